@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/sim/traffic"
-	"github.com/larchpoint/plimsoll/internal/sim/workload"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/traffic"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
 )
 
 // backlogStart is a window boundary, as in the simulator.

@@ -11,8 +11,8 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
-	"github.com/larchpoint/plimsoll/internal/sim/traffic"
-	"github.com/larchpoint/plimsoll/internal/sim/workload"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/traffic"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
 )
 
 // simReport is the part of the simulator's report that the comparison uses.

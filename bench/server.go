@@ -15,8 +15,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/larchpoint/plimsoll/internal/certs"
-	"github.com/larchpoint/plimsoll/internal/link"
+	"github.com/larchpoint/plimsoll/internal/sys/certs"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
 const startLimit = 2 * time.Minute

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchpoint/plimsoll/internal/sim/workload"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
 )
 
 func smallBacklog(t *testing.T, c *codec) (*workload.Workload, *backlog) {

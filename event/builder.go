@@ -3,7 +3,7 @@ package event
 import (
 	"slices"
 
-	"github.com/larchpoint/plimsoll/internal/numbering"
+	"github.com/larchpoint/plimsoll/internal/format/numbering"
 )
 
 // Builder collects events into Columns, storing each shape once. The zero value is ready.

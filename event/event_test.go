@@ -13,7 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/eventtest"
+	"github.com/larchpoint/plimsoll/internal/testing/eventtest"
 )
 
 func init() { _ = flag.Set("rapid.seed", "1") }

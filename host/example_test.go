@@ -9,7 +9,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/host"
-	"github.com/larchpoint/plimsoll/internal/celltest"
+	"github.com/larchpoint/plimsoll/internal/testing/e2e/celltest"
 )
 
 // A sandbox daemon takes the time when a sandbox starts, and saves the event once it knows more.

@@ -6,7 +6,7 @@ every reader do, must cost nothing per string.
 
 **Result.** Columns won. Rows are in the tag `baseline`; columns came in `7b69398`.
 
-`go test ./internal/block -run '^$' -bench Block`, on one core of a lightly loaded EPYC, over the first
+`go test ./internal/format/block -run '^$' -bench Block`, on one core of a lightly loaded EPYC, over the first
 blocks of hosts with uneven rates. Rates are millions of events a second. Decoding includes validation.
 
 | Events a block | Ids and labels | Rows: bytes | encode | decode | Columns: bytes | encode | decode |

@@ -32,7 +32,7 @@ and read in place of the damage. That also keeps it off the bad sector.
 
 ## Figures
 
-`go test ./internal/seglog -run '^$' -bench .`, on a shared 32-core EPYC, with 64 MiB segments:
+`go test ./internal/store/seglog -run '^$' -bench .`, on a shared 32-core EPYC, with 64 MiB segments:
 a 4 KiB entry and its sync take 0.32 ms; 1 MiB entries, each synced, go at 363 MB/s; cached reads at
 2.1 GB/s. Opening scans only the last segment, 17 ms when it is full.
 

@@ -7,7 +7,7 @@ as they came, they take 115 bytes an event. The goal was 29.5, and a random id a
 
 ## Options
 
-`go test ./internal/pack -run '^$' -bench .` builds entries like those of `peak.yaml`. The machine was
+`go test ./internal/store/pack -run '^$' -bench .` builds entries like those of `peak.yaml`. The machine was
 a 32-core EPYC under a load of about 50, so the times are high.
 
 | At rest | Bytes an event | CPU-s a million events |

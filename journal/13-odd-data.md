@@ -16,7 +16,7 @@ Time grew no faster than the data between the two sizes, except for `bills` (12 
 
 In an append, 45% of the time was encoding, mostly a map that numbers each distinct string, which was
 made again for every block. A table that keeps its memory and takes one probe for a new string
-(`internal/numbering`) replaced it and the builder's map. Building and encoding an `odd` event went
+(`internal/format/numbering`) replaced it and the builder's map. Building and encoding an `odd` event went
 from 900 to 955 ns to between 600 and 830, in alternating runs under heavy load. With few shapes the
 change was within the noise. An `odd` event has eight strings to look up, and that cost remains.
 

@@ -15,7 +15,7 @@ alternating runs on an idle machine, 18,000 to 19,000 a second became 28,000 to 
 
 With one client nothing overlaps. Timers in the agent gave, for a batch of 1,000 with ids, about 1.5 ms
 to read and parse, 0.55 to number, 0.45 to encode, 0.8 to write and sync, and 0.25 to reply.
-Parsing was the largest part, so we tried two ways to cut it (`go test ./internal/ingest -bench Request`,
+Parsing was the largest part, so we tried two ways to cut it (`go test ./internal/agent/decode -bench Request`,
 three alternating runs on a busy machine):
 
 | Parser | Thousand events a second |

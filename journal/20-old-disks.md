@@ -28,7 +28,7 @@ echoes a number that its recipient drew at start, so nothing from before the res
 
 ## The cost
 
-On the simulated clock, one seed each (`go test ./internal/consensus -v -run 'PowerCut|Rebooted'`):
+On the simulated clock, one seed each (`go test ./internal/store/consensus -v -run 'PowerCut|Rebooted'`):
 
 | Case | Until it serves |
 | --- | --- |

@@ -12,7 +12,7 @@ The leader keeps a second copy of the ledger, the head, which takes each step as
 
 We did not write a separate layer of pending changes over the applied state. It would have been a second implementation of every rule. With a copy, `Land`, `Note`, `Control` and `Close` exist once, and `Apply` calls the same four and compares results. A replica that disagrees panics. The cost is one clone at each election, and each step taken twice on the leader.
 
-The minimum is an indexed heap, so an entry costs nothing for the hosts that are not in it. `go test -bench Bound ./internal/intake` times an idle host's bound from arrival to apply, with its share of heartbeats, one follower's apply and the test rig's own decoding. On a shared 32-core EPYC, one run:
+The minimum is an indexed heap, so an entry costs nothing for the hosts that are not in it. `go test -bench Bound ./internal/store/intake` times an idle host's bound from arrival to apply, with its share of heartbeats, one follower's apply and the test rig's own decoding. On a shared 32-core EPYC, one run:
 
 | Hosts | Per bound |
 | --- | --- |

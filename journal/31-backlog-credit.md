@@ -6,7 +6,7 @@ When 300 hosts return, the first hour closes only when the last of them has land
 
 ## What we measured
 
-We drove the real scheduler on a simulated clock: 300 hosts with six hours each, about 4 GB in blocks of 128 KiB, a commit delay of 5 ms, and one live host beside them. The rig is `massReturn` in `internal/intake/credit_test.go`. Transit is the time from sending a block to its arrival. The pipeline allows 4 MiB of backlog in flight, so 5.5 s is the least possible total. These are simulated times, and say nothing of a real disk or link.
+We drove the real scheduler on a simulated clock: 300 hosts with six hours each, about 4 GB in blocks of 128 KiB, a commit delay of 5 ms, and one live host beside them. The rig is `massReturn` in `internal/store/intake/credit_test.go`. Transit is the time from sending a block to its arrival. The pipeline allows 4 MiB of backlog in flight, so 5.5 s is the least possible total. These are simulated times, and say nothing of a real disk or link.
 
 | Share of each host | Transit | First hour | Total | Most queued |
 | --- | --- | --- | --- | --- |

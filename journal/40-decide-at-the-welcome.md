@@ -23,7 +23,7 @@ Both came from working through what two returning copies could do.
   epoch. An intact copy then matches the old epoch perfectly, and would land those events a second time.
   So a host stops at any seq where a branch begins, and searches before it goes on.
 
-Taking out either rule fails a test in `internal/shipper`.
+Taking out either rule fails a test in `internal/agent/shipper`.
 
 ## A wrong guess
 

@@ -4,7 +4,7 @@ The leader, the biller and every reader decode each block. With ids and labels, 
 took 11 ns an event: a third in zstd, a quarter in the shapes, a quarter in the loops over keys and times,
 and a tenth in copying the ids.
 
-`go test ./internal/block -run '^$' -bench Block`, in million events a second. These are medians of three alternating
+`go test ./internal/format/block -run '^$' -bench Block`, in million events a second. These are medians of three alternating
 runs on a busy machine.
 
 | Block | Before | After | With the ids borrowed |

@@ -15,7 +15,7 @@ The agent has one window, and a request takes it only if it is free. Several cli
 
 ## What it took
 
-`go test ./internal/ingest -run '^$' -bench Request`, on four busy cores:
+`go test ./internal/agent/decode -run '^$' -bench Request`, on four busy cores:
 
 | Step | Thousand events a second |
 | --- | --- |

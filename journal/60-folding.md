@@ -1,6 +1,6 @@
 # Folding events without changing the answer
 
-The five billing rules are defined on sorted events, and the mass return has 972 million of them to bill in 2 GiB. So the biller folds, and a naive biller that sorts everything says whether the fold is right. The two agree on 30,000 generated histories, with random restarts and landing orders (`go test ./internal/billing -seeds 30000`).
+The five billing rules are defined on sorted events, and the mass return has 972 million of them to bill in 2 GiB. So the biller folds, and a naive biller that sorts everything says whether the fold is right. The two agree on 30,000 generated histories, with random restarts and landing orders (`go test ./internal/biller/billing -seeds 30000`).
 
 ## What is kept
 
@@ -17,7 +17,7 @@ A third took longer to get right: see [sizes behind a closed window](62-sizes-be
 
 ## Cost
 
-On 32 shared cores with a load average near 60, one core folded 16.2 million backlog events in 218 ms, or 13 ns each (`go test ./internal/tally -run '^$' -bench /backlog -cpu 1`). Putting the stop inside its step, and a small track's memory inside the track, cut that benchmark's CPU by 5 to 13%, generator included; the machine was too busy for wall times to say more.
+On 32 shared cores with a load average near 60, one core folded 16.2 million backlog events in 218 ms, or 13 ns each (`go test ./internal/biller -run '^$' -bench /backlog -cpu 1`). Putting the stop inside its step, and a small track's memory inside the track, cut that benchmark's CPU by 5 to 13%, generator included; the machine was too busy for wall times to say more.
 
 The wrong guess was that steps would fill the heap. In a profile of a two-hour return they took 103 MB, sandboxes 149 MB, and decoded pages 680 MB: the queue was limited by pages, and one page can hold many full blocks. It is now limited by events too.
 

@@ -8,7 +8,7 @@ A window, its rows and the state to resume from commit together. With 1 s window
 | A row for each sandbox touched | About 420,000 rows, as 600,000 events fall on 800,000 sandboxes | Not built: 5,000 bill rows already take about 25 ms in SQLite. |
 | 256 shards, saved in turn | 13 shards | Chosen: 4 ms to encode, and 34 to 39 ms for the whole commit. |
 
-The figures are from `go test ./internal/tally -run '^$' -bench /fleet-second`, on 32 shared cores under load. It measures the fifth to seventh second, when the fleet has nearly filled.
+The figures are from `go test ./internal/biller -run '^$' -bench /fleet-second`, on 32 shared cores under load. It measures the fifth to seventh second, when the fleet has nearly filled.
 
 The store is the log. A restart loads shards of different ages, reads again from the oldest, and each shard skips what it has. Windows that the database has are checked against their manifests again and not written. Windows of five minutes or more save every shard, so an hourly biller never reads a closed hour twice.
 

@@ -42,7 +42,7 @@ A profile of the second showed the biller using under half a core for live traff
 
 The first version took 57 s on the fleet. A quarter of its CPU went on reading spilled windows back a few hundred bytes at a time, one read for each shard and worker. Now a window spills as one segment, and a small one is read back whole: with cheaper inserts, 41 s. Varints took 20 CPU-s to read; with the lengths in one word of tags it is 4.
 
-Standing charges were not built. They would let a close skip a running sandbox with no event. But half of the fleet's sandboxes have an event in any second, and all in any ten. Closing a second of 800,000 sandboxes takes about 30 ms on 8 cores (`go test ./internal/tally -run '^$' -bench /fleet-second -benchtime 40x`).
+Standing charges were not built. They would let a close skip a running sandbox with no event. But half of the fleet's sandboxes have an event in any second, and all in any ten. Closing a second of 800,000 sandboxes takes about 30 ms on 8 cores (`go test ./internal/biller -run '^$' -bench /fleet-second -benchtime 40x`).
 
 ## Stragglers
 

@@ -22,7 +22,7 @@ The hashes are the checker's own and not the journal's checksum. An error that b
 
 ## How it is known to work
 
-`internal/sim/check` plants a loss, a duplicate, a loss hidden by a duplicate, a reordering, a changed field, a skipped row, a late event, a backward watermark and cursor, and wrong manifests and bills. Each must give exactly the expected promises. The first five are planted below the store's own bookkeeping, with gapless `seq` and manifests that agree, so only the appends' record can catch them.
+`internal/testing/sim/check` plants a loss, a duplicate, a loss hidden by a duplicate, a reordering, a changed field, a skipped row, a late event, a backward watermark and cursor, and wrong manifests and bills. Each must give exactly the expected promises. The first five are planted below the store's own bookkeeping, with gapless `seq` and manifests that agree, so only the appends' record can catch them.
 
 ## Wrong guesses
 

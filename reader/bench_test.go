@@ -10,14 +10,14 @@ import (
 	"testing"
 
 	"github.com/larchpoint/plimsoll/cell"
-	"github.com/larchpoint/plimsoll/internal/block"
-	"github.com/larchpoint/plimsoll/internal/eventtest"
-	"github.com/larchpoint/plimsoll/internal/export"
-	"github.com/larchpoint/plimsoll/internal/feed/feedtest"
-	"github.com/larchpoint/plimsoll/internal/link"
-	"github.com/larchpoint/plimsoll/internal/sim/traffic"
-	"github.com/larchpoint/plimsoll/internal/sim/workload"
-	"github.com/larchpoint/plimsoll/internal/wire"
+	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/format/export"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/feed/feedtest"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/testing/eventtest"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/traffic"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
 	"github.com/larchpoint/plimsoll/reader"
 )
 

@@ -14,8 +14,8 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/cellclient"
-	"github.com/larchpoint/plimsoll/internal/link"
+	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
 // Options says how to reach one cell.

@@ -10,10 +10,10 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/celltest"
-	"github.com/larchpoint/plimsoll/internal/link"
-	"github.com/larchpoint/plimsoll/internal/memdisk"
-	"github.com/larchpoint/plimsoll/internal/producer"
+	"github.com/larchpoint/plimsoll/internal/agent/producer"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/testing/e2e/celltest"
+	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/reader"
 )
 

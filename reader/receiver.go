@@ -10,10 +10,10 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/clock"
-	"github.com/larchpoint/plimsoll/internal/entry"
-	"github.com/larchpoint/plimsoll/internal/link"
-	"github.com/larchpoint/plimsoll/internal/wire"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
 const (
@@ -101,7 +101,7 @@ func (r *receiver) follow(ctx context.Context, addr string) error {
 	defer func() { _ = conn.Close() }()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	err = conn.Send(&wire.ReadRequest{
-		Version: wire.Version, Cursor: r.at.String(), Until: r.options.Until.String(),
+		Version: wire.ReadVersion, Cursor: r.at.String(), Until: r.options.Until.String(),
 		Follow: r.options.Follow, Host: r.options.Host, Tenant: []byte(r.options.Tenant), Sandbox: []byte(r.options.Sandbox),
 	})
 	for done := false; err == nil && !done; {

@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/ingest"
+	"github.com/larchpoint/plimsoll/internal/agent/decode"
 )
 
 // A form is a way to write an event as a line of JSON.
@@ -16,7 +16,7 @@ type form struct {
 }
 
 var (
-	native      = form{"events", "application/json", ingest.AppendJSON}
+	native      = form{"events", "application/json", decode.AppendJSON}
 	cloudEvents = form{"cloudevents", "application/cloudevents-batch+json", appendCloudEvent}
 )
 
@@ -25,7 +25,7 @@ func appendCloudEvent(dst []byte, e *event.Event) []byte {
 	data := *e
 	data.ID = ""
 	dst = fmt.Appendf(dst, `{"specversion":"1.0","source":"/sandboxd","id":%q,"type":"plimsoll.usage.%s","data":`, cmp.Or(e.ID, fmt.Sprint(rand.Uint64())), e.Type)
-	dst = ingest.AppendJSON(dst, &data)
+	dst = decode.AppendJSON(dst, &data)
 	return append(dst[:len(dst)-1], "}\n"...)
 }
 

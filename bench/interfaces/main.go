@@ -16,7 +16,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/larchpoint/plimsoll/internal/uptest"
+	"github.com/larchpoint/plimsoll/internal/testing/e2e/uptest"
 )
 
 type options struct {

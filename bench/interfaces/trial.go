@@ -22,8 +22,8 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/host"
-	"github.com/larchpoint/plimsoll/internal/billdb"
-	"github.com/larchpoint/plimsoll/internal/uptest"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/testing/e2e/uptest"
 	"github.com/larchpoint/plimsoll/reader"
 )
 

@@ -15,10 +15,10 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/agent"
-	"github.com/larchpoint/plimsoll/internal/ingest"
-	"github.com/larchpoint/plimsoll/internal/link"
-	"github.com/larchpoint/plimsoll/internal/testkit"
-	"github.com/larchpoint/plimsoll/internal/uptest"
+	"github.com/larchpoint/plimsoll/internal/agent/decode"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/testing/e2e/uptest"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 var binary string
@@ -99,7 +99,7 @@ func largest(event func(i int) string) []byte {
 	var body []byte
 	for i := 0; ; i++ {
 		line := event(i)
-		if len(body)+len(line) > ingest.MaxRequestBytes {
+		if len(body)+len(line) > decode.MaxRequestBytes {
 			return body
 		}
 		body = append(body, line...)

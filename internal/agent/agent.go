@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchpoint/plimsoll/host"
-	"github.com/larchpoint/plimsoll/internal/link"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
 const (

@@ -18,10 +18,10 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/host"
-	"github.com/larchpoint/plimsoll/internal/certs"
-	"github.com/larchpoint/plimsoll/internal/ingest"
-	"github.com/larchpoint/plimsoll/internal/link"
-	"github.com/larchpoint/plimsoll/internal/testkit"
+	"github.com/larchpoint/plimsoll/internal/agent/decode"
+	"github.com/larchpoint/plimsoll/internal/sys/certs"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 const events = "/v1/events"
@@ -136,7 +136,7 @@ func TestRefusals(t *testing.T) {
 	if err := r.call("GET", "/readyz", nil, nil); cell.CodeOf(err) != cell.Unavailable {
 		t.Errorf("/readyz gives %v", err)
 	}
-	huge := strings.Repeat(renew+strings.Repeat(" ", 1<<16), ingest.MaxRequestBytes>>16)
+	huge := strings.Repeat(renew+strings.Repeat(" ", 1<<16), decode.MaxRequestBytes>>16)
 	r.refuses(cell.TooLarge, "split it", events, huge)
 	r.refuses(cell.Invalid, "line 1", events, "oops"+huge[:8<<20])
 	if err := r.call("POST", events, struct{ io.Reader }{strings.NewReader(huge)}, nil); cell.CodeOf(err) != cell.TooLarge {
@@ -156,7 +156,7 @@ func TestRefusals(t *testing.T) {
 func TestAStalledBulkLoadDoesNotDelaySmallRequests(t *testing.T) {
 	r := start(t, configFor(t, startCell(t, "")), "/readyz")
 	conn := testkit.Must(net.Dial("unix", filepath.Join(r.cfg.Dir, SocketName)))
-	testkit.Must(fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: h\r\nContent-Length: %d\r\n\r\n", events, ingest.MaxRequestBytes))
+	testkit.Must(fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: h\r\nContent-Length: %d\r\n\r\n", events, decode.MaxRequestBytes))
 	testkit.Must(conn.Write([]byte(strings.Repeat(renew, 50000)))) // more than the socket buffers, so it has been admitted
 	if saved := r.save(renew); saved[0].Seq != 1 {
 		t.Fatalf("saved %+v", saved)

@@ -11,20 +11,20 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/larchpoint/plimsoll/cell"
-	"github.com/larchpoint/plimsoll/internal/ingest"
+	"github.com/larchpoint/plimsoll/internal/agent/decode"
 )
 
 const (
 	// Bodies being handled may add up to largeBudgetBytes. Those known to be small have their own
 	// share, so that a stalled bulk load does not keep out a sandbox's next event.
-	largeBudgetBytes = ingest.MaxRequestBytes
+	largeBudgetBytes = decode.MaxRequestBytes
 	smallBudgetBytes = 1 << 20
 	smallBodyBytes   = 16 << 10
 	// budgetWait is how long a request waits for room before it is told to try again.
 	budgetWait = 5 * time.Second
 )
 
-var errRequestTooLarge = cell.Errorf(cell.TooLarge, "the request is over %d bytes: split it", ingest.MaxRequestBytes)
+var errRequestTooLarge = cell.Errorf(cell.TooLarge, "the request is over %d bytes: split it", decode.MaxRequestBytes)
 
 // budget limits the memory that requests hold, by the size of their bodies.
 type budget struct{ small, large *semaphore.Weighted }
@@ -45,7 +45,7 @@ type body struct {
 func (b *budget) admit(r *http.Request) (*body, error) {
 	in := &body{r: r, budget: b}
 	switch n := r.ContentLength; {
-	case n > ingest.MaxRequestBytes:
+	case n > decode.MaxRequestBytes:
 		in.drain()
 		return nil, errRequestTooLarge
 	case n > smallBodyBytes:
@@ -73,13 +73,13 @@ func (b *body) take(from *semaphore.Weighted, held *int64, n int64) error {
 func (b *body) Read(p []byte) (int, error) {
 	n, err := b.r.Body.Read(p)
 	switch b.read += int64(n); {
-	case b.read > ingest.MaxRequestBytes:
+	case b.read > decode.MaxRequestBytes:
 		return 0, errRequestTooLarge
 	case err != nil && !errors.Is(err, io.EOF):
 		return 0, cell.Errorf(cell.Invalid, "the body did not arrive whole: %v", err)
 	case b.read > b.small+b.large:
 		// Taking the most it could need at once means that two growing bodies cannot deadlock.
-		if err := b.take(b.budget.large, &b.large, ingest.MaxRequestBytes); err != nil {
+		if err := b.take(b.budget.large, &b.large, decode.MaxRequestBytes); err != nil {
 			return 0, err
 		}
 	}
@@ -99,7 +99,7 @@ func (b *body) buffered() io.Reader {
 // have sent everything, and would see a broken pipe in place of the cause.
 func (b *body) drain() {
 	if waiting := b.read == 0 && b.r.Header.Get("Expect") != ""; !waiting {
-		_, _ = io.CopyN(io.Discard, b.r.Body, 4*ingest.MaxRequestBytes)
+		_, _ = io.CopyN(io.Discard, b.r.Body, 4*decode.MaxRequestBytes)
 	}
 }
 

@@ -13,10 +13,10 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/host"
-	"github.com/larchpoint/plimsoll/internal/celltest"
-	"github.com/larchpoint/plimsoll/internal/httpapi"
-	"github.com/larchpoint/plimsoll/internal/link"
-	"github.com/larchpoint/plimsoll/internal/testkit"
+	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/testing/e2e/celltest"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 const renew = `{"type":"renew","tenant":"t","sandbox":"s"}` + "\n"

@@ -13,9 +13,9 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/host"
-	"github.com/larchpoint/plimsoll/internal/httpapi"
-	"github.com/larchpoint/plimsoll/internal/ingest"
-	"github.com/larchpoint/plimsoll/internal/link"
+	"github.com/larchpoint/plimsoll/internal/agent/decode"
+	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
 const (
@@ -43,13 +43,13 @@ type server struct {
 // cores busy without it.
 type bulk struct {
 	sync.Mutex
-	splitter ingest.Splitter
+	splitter decode.Splitter
 	reply    []byte
 }
 
 // scratch is the memory of one append request.
 type scratch struct {
-	decoder ingest.Decoder
+	decoder decode.Decoder
 	reply   []byte
 }
 
@@ -122,7 +122,7 @@ func (s *server) appendEvents(w http.ResponseWriter, r *http.Request) error {
 			s.scratch.Put(work)
 		}
 	}()
-	var splitter *ingest.Splitter
+	var splitter *decode.Splitter
 	reply, chunkBytes := &work.reply, replyChunkBytes
 	if r.ContentLength >= bulkBodyBytes && s.bulk.TryLock() {
 		defer s.bulk.Unlock()

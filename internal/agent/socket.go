@@ -14,8 +14,8 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/larchpoint/plimsoll/internal/disk"
-	"github.com/larchpoint/plimsoll/internal/link"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
 // SocketName is the agent's socket in its journal's directory.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/producer"
+	"github.com/larchpoint/plimsoll/internal/agent/producer"
 )
 
 type adoptCmd struct {

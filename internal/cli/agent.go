@@ -10,7 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/host"
 	"github.com/larchpoint/plimsoll/internal/agent"
-	"github.com/larchpoint/plimsoll/internal/disk"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
 type agentCmd struct {

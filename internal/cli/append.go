@@ -12,8 +12,8 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent"
-	"github.com/larchpoint/plimsoll/internal/ingest"
-	"github.com/larchpoint/plimsoll/internal/link"
+	"github.com/larchpoint/plimsoll/internal/agent/decode"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
 // appendRequestBytes is about the size of each request, and so of what is saved all or none.
@@ -88,12 +88,12 @@ type appendPiece struct {
 	events int
 }
 
-// Add implements ingest.Sink.
+// Add implements decode.Sink.
 func (p *appendPiece) Add(e *event.Event) error {
 	if err := e.Normalize(); err != nil {
 		return err
 	}
-	p.body, p.events = ingest.AppendJSON(p.body, e), p.events+1
+	p.body, p.events = decode.AppendJSON(p.body, e), p.events+1
 	return nil
 }
 
@@ -152,14 +152,14 @@ func (l *appendLoad) check(in io.Reader, requests *gob.Encoder) error {
 		}
 		return err
 	}
-	var rest ingest.Decoder
-	err := ingest.Split(new(ingest.Splitter), &rest, in, l.form(), func(piece *appendPiece, line int) error {
+	var rest decode.Decoder
+	err := decode.Split(new(decode.Splitter), &rest, in, l.form(), func(piece *appendPiece, line int) error {
 		part.Body = append(part.Body, piece.body...)
 		return added(piece.events, line)
 	})
 	if err == nil {
 		err = eachEvent(&rest, func(e *event.Event, line int) error {
-			part.Body = ingest.AppendJSON(part.Body, e)
+			part.Body = decode.AppendJSON(part.Body, e)
 			return added(1, line)
 		})
 	}
@@ -177,7 +177,7 @@ func (l *appendLoad) stream(ctx context.Context, in io.Reader) error {
 	var readErr error
 	go func() {
 		defer close(waiting)
-		var decoder ingest.Decoder
+		var decoder decode.Decoder
 		decoder.Reset(in, l.form())
 		readErr = eachEvent(&decoder, func(e *event.Event, line int) error {
 			var part appendPart
@@ -185,7 +185,7 @@ func (l *appendLoad) stream(ctx context.Context, in io.Reader) error {
 			case part = <-waiting:
 			default:
 			}
-			part.Body, part.Line = ingest.AppendJSON(part.Body, e), line
+			part.Body, part.Line = decode.AppendJSON(part.Body, e), line
 			if waiting <- part; len(part.Body) >= appendRequestBytes {
 				select {
 				case <-room:
@@ -210,14 +210,14 @@ func (l *appendLoad) stream(ctx context.Context, in io.Reader) error {
 	return readErr
 }
 
-func (l *appendLoad) form() ingest.Form {
+func (l *appendLoad) form() decode.Form {
 	if l.cmd.Input == "cloudevents" {
-		return ingest.CloudEvents
+		return decode.CloudEvents
 	}
-	return ingest.Native
+	return decode.Native
 }
 
-func eachEvent(decoder *ingest.Decoder, visit func(e *event.Event, line int) error) error {
+func eachEvent(decoder *decode.Decoder, visit func(e *event.Event, line int) error) error {
 	for e := new(event.Event); ; {
 		if err := decoder.Next(e); errors.Is(err, io.EOF) {
 			return nil

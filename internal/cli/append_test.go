@@ -13,7 +13,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/agent"
-	"github.com/larchpoint/plimsoll/internal/httpapi"
+	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 )
 
 const renewLine = `{"type":"renew","tenant":"t","sandbox":"s"}` + "\r\n"

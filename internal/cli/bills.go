@@ -13,9 +13,9 @@ import (
 	"strings"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/billdb"
-	"github.com/larchpoint/plimsoll/internal/billing"
-	"github.com/larchpoint/plimsoll/internal/export"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/format/export"
 )
 
 type billsCmd struct {

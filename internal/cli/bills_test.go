@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/billdb"
-	"github.com/larchpoint/plimsoll/internal/billing"
-	"github.com/larchpoint/plimsoll/internal/feed/feedtest"
-	"github.com/larchpoint/plimsoll/internal/link"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/store/feed/feedtest"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
 func printBills(t *testing.T, status int, args ...string) string {

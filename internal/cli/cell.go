@@ -9,8 +9,8 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/consensus"
-	"github.com/larchpoint/plimsoll/internal/replica"
+	"github.com/larchpoint/plimsoll/internal/store/consensus"
+	"github.com/larchpoint/plimsoll/internal/store/replica"
 )
 
 // patience is how long a command waits for one answer, elections included.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/larchpoint/plimsoll/internal/certs"
-	"github.com/larchpoint/plimsoll/internal/link"
+	"github.com/larchpoint/plimsoll/internal/sys/certs"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
 type certsCACmd struct {

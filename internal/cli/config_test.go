@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchpoint/plimsoll/internal/testkit"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // settingsCmd prints the flags that it was given.

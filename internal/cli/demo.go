@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/larchpoint/plimsoll/internal/sim"
-	"github.com/larchpoint/plimsoll/internal/sim/report"
-	"github.com/larchpoint/plimsoll/internal/sim/workload"
+	"github.com/larchpoint/plimsoll/internal/testing/sim"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/report"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
 )
 
 const demoWorkload = `

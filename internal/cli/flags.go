@@ -13,8 +13,8 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/larchpoint/plimsoll/internal/agent"
-	"github.com/larchpoint/plimsoll/internal/cellclient"
-	"github.com/larchpoint/plimsoll/internal/link"
+	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
 // netFlags say how connections are secured.

@@ -8,10 +8,10 @@ import (
 	"fmt"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/clock"
-	"github.com/larchpoint/plimsoll/internal/disk"
-	"github.com/larchpoint/plimsoll/internal/export"
-	"github.com/larchpoint/plimsoll/internal/journal"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/format/export"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
 type journalFlags struct {

@@ -11,10 +11,10 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/feed/feedtest"
-	"github.com/larchpoint/plimsoll/internal/httpapi"
-	"github.com/larchpoint/plimsoll/internal/link"
-	"github.com/larchpoint/plimsoll/internal/wire"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/feed/feedtest"
+	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
 // askReplica runs a command against r, and checks its exit status and what it says on stderr.

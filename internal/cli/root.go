@@ -16,7 +16,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/larchpoint/plimsoll/internal/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 // console is where a command reads, prints and logs.

@@ -13,11 +13,11 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/link"
-	"github.com/larchpoint/plimsoll/internal/sim"
-	"github.com/larchpoint/plimsoll/internal/sim/actor"
-	"github.com/larchpoint/plimsoll/internal/sim/report"
-	"github.com/larchpoint/plimsoll/internal/sim/workload"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/testing/sim"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/actor"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/report"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
 )
 
 type simCmd struct {

@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/larchpoint/plimsoll/internal/disk"
 	"github.com/larchpoint/plimsoll/internal/store"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
 // leastStoreBytes catches a size given without its unit.

@@ -11,9 +11,9 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/billdb"
-	"github.com/larchpoint/plimsoll/internal/link"
-	"github.com/larchpoint/plimsoll/internal/tally"
+	"github.com/larchpoint/plimsoll/internal/biller"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/reader"
 )
 
@@ -64,7 +64,7 @@ func (cmd *tallyCmd) checkConfig() error {
 }
 
 func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
-	config := tally.Config{DB: cmd.DB, From: cmd.From, Memory: int64(cmd.Memory), ScratchDir: cmd.ScratchDir, Log: c.Log}
+	config := biller.Config{DB: cmd.DB, From: cmd.From, Memory: int64(cmd.Memory), ScratchDir: cmd.ScratchDir, Log: c.Log}
 	for _, replicas := range slices.Concat(cmd.Store...) {
 		client, err := reader.Open(reader.Options{Replicas: replicas, TLSDir: cmd.TLSDir, Insecure: cmd.Insecure})
 		if err != nil {
@@ -80,6 +80,6 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 		}
 		config.Name = pair.Leaf.Subject.CommonName
 	}
-	defer debug.SetMemoryLimit(debug.SetMemoryLimit(tally.HeapLimit(config.Memory)))
-	return tally.Run(ctx, config)
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(biller.HeapLimit(config.Memory)))
+	return biller.Run(ctx, config)
 }

@@ -15,9 +15,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/larchpoint/plimsoll/internal/clock"
-	"github.com/larchpoint/plimsoll/internal/link"
-	"github.com/larchpoint/plimsoll/internal/sim"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/sys/proc"
 )
 
 type upCmd struct {
@@ -133,7 +133,7 @@ func (p *processes) run(ctx context.Context, name string, args ...string) error 
 		return err
 	}
 	defer log.Close()
-	child := sim.Command(ctx, p.self, args...)
+	child := proc.Command(ctx, p.self, args...)
 	child.Stdout, child.Stderr = log, log
 	child.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
 	child.Cancel, child.WaitDelay = func() error { return child.Process.Signal(syscall.SIGTERM) }, 10*time.Second

@@ -7,10 +7,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/larchpoint/plimsoll/internal/block"
-	"github.com/larchpoint/plimsoll/internal/intake"
-	"github.com/larchpoint/plimsoll/internal/link"
-	"github.com/larchpoint/plimsoll/internal/wire"
+	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/intake"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
 // A hello has at most smallFrame bytes. A larger message waits, unread, for room in the budget of

@@ -14,14 +14,14 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/cellclient"
-	"github.com/larchpoint/plimsoll/internal/certs"
+	"github.com/larchpoint/plimsoll/internal/agent/producer"
 	"github.com/larchpoint/plimsoll/internal/cli"
-	"github.com/larchpoint/plimsoll/internal/link"
-	"github.com/larchpoint/plimsoll/internal/producer"
-	"github.com/larchpoint/plimsoll/internal/replica"
 	"github.com/larchpoint/plimsoll/internal/store"
-	"github.com/larchpoint/plimsoll/internal/testkit"
+	"github.com/larchpoint/plimsoll/internal/store/replica"
+	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
+	"github.com/larchpoint/plimsoll/internal/sys/certs"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // testCell is real replicas in this process, on loopback and under TLS, with windows of a second.

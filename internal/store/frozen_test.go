@@ -19,12 +19,12 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/cellclient"
-	"github.com/larchpoint/plimsoll/internal/link"
-	"github.com/larchpoint/plimsoll/internal/producer"
-	"github.com/larchpoint/plimsoll/internal/replica"
+	"github.com/larchpoint/plimsoll/internal/agent/producer"
 	"github.com/larchpoint/plimsoll/internal/store"
-	"github.com/larchpoint/plimsoll/internal/testkit"
+	"github.com/larchpoint/plimsoll/internal/store/replica"
+	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 var freeze = flag.Bool("freeze", false, "write testdata/v1; a released format must never be written again")

@@ -5,11 +5,11 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/clock"
-	"github.com/larchpoint/plimsoll/internal/entry"
-	"github.com/larchpoint/plimsoll/internal/feed"
-	"github.com/larchpoint/plimsoll/internal/replica"
-	"github.com/larchpoint/plimsoll/internal/wire"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/feed"
+	"github.com/larchpoint/plimsoll/internal/store/replica"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 // source is the replica as a feed.Source.

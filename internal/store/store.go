@@ -16,16 +16,16 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/clock"
-	"github.com/larchpoint/plimsoll/internal/disk"
-	"github.com/larchpoint/plimsoll/internal/entry"
-	"github.com/larchpoint/plimsoll/internal/feed"
-	"github.com/larchpoint/plimsoll/internal/httpapi"
-	"github.com/larchpoint/plimsoll/internal/intake"
-	"github.com/larchpoint/plimsoll/internal/link"
-	"github.com/larchpoint/plimsoll/internal/replica"
-	"github.com/larchpoint/plimsoll/internal/statuspage"
-	"github.com/larchpoint/plimsoll/internal/wire"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/feed"
+	"github.com/larchpoint/plimsoll/internal/store/intake"
+	"github.com/larchpoint/plimsoll/internal/store/replica"
+	"github.com/larchpoint/plimsoll/internal/store/statuspage"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
 const (

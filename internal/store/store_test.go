@@ -13,10 +13,10 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/link"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store"
-	"github.com/larchpoint/plimsoll/internal/testkit"
-	"github.com/larchpoint/plimsoll/internal/wire"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestP4TheWatermarkNeverFallsWhicheverReplicaIsAsked(t *testing.T) {
@@ -156,7 +156,7 @@ func TestP7WindowsComeOutTheSameAfterARecovery(t *testing.T) {
 		conn, err := c.net(link.Host, "a").Dial(testkit.Context(c), c.addrs[0], wire.ReadService)
 		c.check(err)
 		var frame wire.ReadFrame
-		c.check(errors.Join(conn.Send(&wire.ReadRequest{Version: wire.Version, Host: "a", Search: search}), conn.Recv(&frame), conn.Close()))
+		c.check(errors.Join(conn.Send(&wire.ReadRequest{Version: wire.ReadVersion, Host: "a", Search: search}), conn.Recv(&frame), conn.Close()))
 		if (frame.ErrorCode == "") != search {
 			t.Fatalf("with search %v: %v", search, &frame)
 		}

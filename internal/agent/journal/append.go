@@ -1,0 +1,435 @@
+package journal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"syscall"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+)
+
+// MaxQueuedBytes limits the events that wait for a sync. Past it, appends are told to try again.
+const MaxQueuedBytes = 32 << 20
+
+// Commit is the appends that share one sync.
+type Commit struct {
+	full     []encoded // runs that filled a record, and take less memory encoded
+	run      *scratch  // the events after those
+	first    event.Seq // of run
+	earliest event.Time
+	origin   origin
+	moved    uint64
+	closed   bool // being written, so later appends go to the next
+	done     bool
+	err      error
+}
+
+// Result reports whether the commit has ended, and how. A nil Commit has succeeded.
+func (c *Commit) Result() (done bool, err error) {
+	if c == nil {
+		return true, nil
+	}
+	return c.done, c.err
+}
+
+// add closes the run first if it has reached limit bytes.
+func (c *Commit) add(e *event.Event, limit int) {
+	if c.run.full() || c.run.Bytes() >= limit {
+		last := c.encode()
+		last.data = slices.Clone(last.data)
+		c.full, c.first = append(c.full, last), last.last()+1
+		c.run.Reset()
+	}
+	c.run.Add(e)
+	c.earliest = min(c.earliest, e.Time)
+	if e.Moved() {
+		c.moved++
+	}
+}
+
+// encode returns the record of run, in run's memory.
+func (c *Commit) encode() encoded {
+	e := encodeRecord(c.run.data[:0], c.first, &c.run.Columns)
+	c.run.data = e.data
+	return e
+}
+
+func (c *Commit) bytes() int {
+	n := c.run.Bytes() + headerBytes
+	for i := range c.full {
+		n += len(c.full[i].data)
+	}
+	return n
+}
+
+func (c *Commit) end(err error) {
+	c.run.release()
+	c.full, c.run, c.done, c.err = nil, nil, true, err
+}
+
+// Events is the input of one append, such as an *event.Packed. Drain is its last use.
+type Events interface {
+	Len() int
+	All() iter.Seq2[int, *event.Event]
+	Drain() iter.Seq2[int, *event.Event]
+}
+
+// Slice is Events.
+type Slice []event.Event
+
+// Len implements Events.
+func (s Slice) Len() int { return len(s) }
+
+// Drain implements Events.
+func (s Slice) Drain() iter.Seq2[int, *event.Event] { return s.All() }
+
+// All implements Events.
+func (s Slice) All() iter.Seq2[int, *event.Event] {
+	return func(yield func(int, *event.Event) bool) {
+		for i := 0; i < len(s) && yield(i, &s[i]); i++ {
+		}
+	}
+}
+
+// Check normalizes events for Append. It needs no journal, so it can run outside the lock.
+func Check(events []event.Event) error {
+	for i := range events {
+		if err := events[i].Normalize(); errors.Is(err, event.ErrTooLarge) {
+			return cell.Errorf(cell.TooLarge, "event %d: %v", i+1, err)
+		} else if err != nil {
+			return cell.Errorf(cell.Invalid, "event %d: %v", i+1, err)
+		}
+	}
+	return nil
+}
+
+// Refusal is why the journal takes no events at present, or nil.
+func (j *Journal) Refusal() error {
+	switch {
+	case j.failed != nil:
+		return j.failed
+	case j.state.Seal != nil || j.sealing:
+		return cell.Errorf(cell.Sealed, "the journal of %v is sealed: start the agent with --rejoin to enrol a new epoch", j.Producer())
+	case j.state.Epoch == 0:
+		return cell.Errorf(cell.NotEnrolled, "host %s has not enrolled yet: it must reach the store once before it can save events", j.state.Host)
+	case disk.IsFull(j.unsettled):
+		return errFull(j.unsettled)
+	case j.unsettled != nil:
+		return cell.Errorf(cell.Unavailable, "the journal's state cannot be written: %v", j.unsettled)
+	}
+	return nil
+}
+
+func errFull(cause error) error {
+	return cell.Errorf(cell.JournalFull, "the journal is full (%v): nothing was saved, and room returns as events land", cause)
+}
+
+// Append is AppendAll for a slice that has passed Check.
+func (j *Journal) Append(events []event.Event, saved []Saved, now clock.Now) (*Commit, error) {
+	return j.AppendAll(Slice(events), saved, now)
+}
+
+// AppendAll gives normalized events their seq and time, and fills in saved. They are saved once the
+// Commit has succeeded.
+func (j *Journal) AppendAll(events Events, saved []Saved, now clock.Now) (*Commit, error) {
+	count := events.Len()
+	if err := j.Refusal(); err != nil || count == 0 {
+		return nil, err
+	}
+	if n := len(j.queue); n > 0 && !j.queue[n-1].closed && j.queue[n-1].bytes() >= MaxQueuedBytes {
+		return nil, cell.Errorf(cell.Unavailable, "the disk is behind: %d MiB of events are waiting for it", MaxQueuedBytes>>20)
+	}
+	at := j.read(now)
+	fresh, err := j.number(events, saved, at)
+	if err != nil {
+		j.ids.undo(j.state.Epoch, j.assigned)
+		return nil, err
+	}
+	if fresh > 0 && (len(j.queue) == 0 || j.queue[len(j.queue)-1].closed) {
+		j.queue = append(j.queue, &Commit{run: getScratch(), first: j.assigned + 1, earliest: event.MaxTime, origin: origin{savedAt: at.time}})
+	}
+	// A duplicate waits for the last commit too, as its first copy may be in it.
+	var c *Commit
+	if len(j.queue) > 0 {
+		c = j.queue[len(j.queue)-1]
+	}
+	limit := block.FullBytes
+	if _, packed := events.(*event.Packed); packed { // its caller is short of memory
+		limit = BatchBytes
+	}
+	var placed event.Event
+	for i, e := range events.Drain() {
+		if e.Hold != "" {
+			j.Release(e.Hold)
+		}
+		if !saved[i].Duplicate {
+			placed = *e
+			j.place(&placed, at)
+			c.add(&placed, limit)
+		}
+	}
+	if fresh > 0 && at.blind {
+		c.origin.blindFrom = max(j.floor, 1)
+	}
+	j.assigned += event.Seq(fresh)
+	j.ordinal += uint64(fresh)
+	j.counts.Duplicates += uint64(count - fresh)
+	return c, nil
+}
+
+// number works out each event's result, and changes nothing but the ids.
+func (j *Journal) number(events Events, saved []Saved, at reading) (fresh int, err error) {
+	if !at.blind {
+		j.ids.expire(idAge{at.time, j.savedOrdinal()})
+	}
+	w := getScratch()
+	defer w.release()
+	var e event.Event
+	w.queries = w.queries[:0]
+	for i, given := range events.All() {
+		if e = *given; e.Hold != "" {
+			if _, ok := tokenTime(e.Hold); !ok {
+				return 0, cell.Errorf(cell.Invalid, `event %d: "hold" %.80q is not a token that a journal gave`, i+1, e.Hold)
+			}
+		}
+		q := idQuery{asked: j.place(&e, at)}
+		saved[i] = Saved{Epoch: j.state.Epoch, Time: e.Time, Moved: e.Moved()}
+		if q.has = e.ID != ""; q.has {
+			q.key, q.content, q.original = idKey(e.ID), j.ids.content(&e), cmp.Or(e.ReportedTime, e.Time)
+		}
+		if w.queries = append(w.queries, q); len(w.queries) < idQueries && i+1 < len(saved) {
+			continue
+		}
+		j.screenIDs(w.queries)
+		refusal := j.idRefusal()
+		for k := range w.queries {
+			n := i + 1 - len(w.queries) + k
+			saved[n].Seq = j.assigned + event.Seq(fresh) + 1
+			if q := &w.queries[k]; q.has {
+				if err := j.claimID(q, &saved[n], idAge{at.time, j.ordinal + uint64(fresh) + 1}, refusal); errors.Is(err, errIDConflict) {
+					return 0, conflict(events, n)
+				} else if err != nil {
+					return 0, err
+				}
+			}
+			if !saved[n].Duplicate {
+				fresh++
+			}
+		}
+		w.queries = w.queries[:0]
+	}
+	return fresh, nil
+}
+
+var errIDConflict = errors.New("already used for an event with other content")
+
+func conflict(events Events, n int) (err error) {
+	for i, e := range events.All() {
+		if i == n {
+			err = cell.Errorf(cell.IDConflict, "event %d: id %.80q was %v", n+1, e.ID, errIDConflict)
+		}
+	}
+	return err
+}
+
+// claimID remembers a new id, or replaces the result of a retry by the first.
+func (j *Journal) claimID(q *idQuery, result *Saved, age idAge, refusal error) error {
+	switch first, known, err := j.findID(q.key, q.onDisk); {
+	case err != nil:
+		j.stop(err) // a restart rebuilds the ids
+		return j.failed
+	// A retry may come with a new hold, so only a time of the caller's own must match.
+	case known && first.content == q.content && (q.asked == event.Unset || q.asked == first.original):
+		*result = first.Saved
+	case known:
+		return errIDConflict
+	case refusal != nil:
+		return refusal
+	default:
+		j.ids.add(q.key, firstResult{*result, q.content, q.original}, age)
+	}
+	return nil
+}
+
+// place gives an event a time that the floor and the clock allow. It returns the time that the
+// caller gave, unless a hold overrides it.
+func (j *Journal) place(e *event.Event, at reading) (asked event.Time) {
+	switch {
+	case e.Hold != "":
+		e.Time, _ = tokenTime(e.Hold)
+	case e.Time != event.Unset:
+		asked = e.Time
+	case at.good() || j.floor <= at.time.Add(j.opt.MaxSkew+ceilingLead):
+		e.Time = max(at.time, j.floor)
+		return event.Unset
+	default:
+		e.Time = at.time // so far below the floor that it must show as a move
+	}
+	switch {
+	case e.Time < j.floor:
+		move(e, j.floor, !at.good())
+	case e.Time > at.time.Add(j.opt.MaxSkew):
+		move(e, max(at.time, j.floor), !at.good())
+	}
+	return asked
+}
+
+// move gives an event another time, and keeps the first that it had.
+func move(e *event.Event, to event.Time, clockFault bool) {
+	if to == e.Time {
+		return
+	}
+	if !e.Moved() {
+		e.ReportedTime = e.Time
+	}
+	e.Time, e.ClockFault = to, e.ClockFault || clockFault
+	if e.Time == e.ReportedTime {
+		e.ReportedTime, e.ClockFault = event.Unset, false
+	}
+}
+
+// NextCommit returns the job that writes and syncs the oldest commit, or nil if there is none or
+// one is under way.
+func (j *Journal) NextCommit() *Job {
+	if len(j.queue) == 0 || j.committing {
+		return nil
+	}
+	c := j.queue[0]
+	c.closed, j.committing = true, true
+	err := j.makeRoom(int64(c.bytes()))
+	w := write{commit: c, file: j.file, marks: j.marks, epoch: j.state.Epoch, salt: j.salt, after: j.Saved(), offset: j.active().bytes, room: j.room()}
+	return &Job{
+		run: func() error {
+			if err != nil {
+				return err
+			}
+			return w.run()
+		},
+		finish: func(err error) error { return j.finishCommit(&w, err) },
+	}
+}
+
+// write is a commit on its way to the disk.
+type write struct {
+	commit  *Commit
+	file    disk.File
+	marks   disk.File
+	epoch   event.Epoch
+	salt    uint32
+	after   Position
+	offset  int64
+	room    int64
+	records []record
+	broken  bool // what the file holds is unknown
+}
+
+var errBudget = fmt.Errorf("--max-bytes is spent: %w", syscall.EDQUOT)
+
+func (w *write) run() error {
+	c, before, offset := w.commit, w.after.Sum, w.offset
+	runs := append(slices.Clip(c.full), c.encode())
+	if runs[0].first != w.after.Seq+1 {
+		panic("journal: a commit does not follow the saved events")
+	}
+	for i := range runs {
+		o := c.origin
+		if i == 0 {
+			o.flags |= flagBegin
+		}
+		if i == len(runs)-1 {
+			o.flags |= flagEnd
+		}
+		o.flags |= blanks(runs[i].data[headerBytes:], offset+headerBytes) << blanksShift
+		r := runs[i].frame(w.salt, before, o)
+		r.offset = offset
+		w.records, before, offset = append(w.records, r), r.sum, r.endOffset()
+	}
+	if offset-w.offset > w.room {
+		return errBudget
+	}
+	var err error
+	for i := 0; i < len(runs) && err == nil; i++ {
+		_, err = w.file.WriteAt(runs[i].data, w.records[i].offset)
+	}
+	var fatal error
+	if err != nil {
+		fatal = w.file.Truncate(w.offset)
+	}
+	if fatal == nil {
+		fatal = w.file.Sync()
+	}
+	if err == nil && fatal == nil {
+		writeReceipt(w.marks, w.epoch, w.records[len(w.records)-1].end())
+	}
+	w.broken = fatal != nil
+	return errors.Join(err, fatal)
+}
+
+func (j *Journal) finishCommit(w *write, err error) error {
+	j.committing = false
+	c := w.commit
+	switch {
+	case err == nil:
+		for _, r := range w.records {
+			j.active().add(r)
+			j.bytes += headerBytes + int64(r.length)
+			j.counts.Events += uint64(r.count)
+		}
+		j.full = nil
+		j.counts.Commits++
+		j.counts.Moved += c.moved
+		j.queue = j.queue[1:]
+		c.end(nil)
+		if j.failed != nil {
+			j.abandon(j.failed)
+		}
+	case w.broken || !disk.IsFull(err):
+		j.stop(err)
+	case j.failed == nil && j.dropLanded(int64(c.bytes())):
+		return nil // the commit is tried again
+	default:
+		j.full = errFull(err)
+		j.abandon(j.full)
+	}
+	return err
+}
+
+// savedOrdinal leaves out the events that may yet be taken back.
+func (j *Journal) savedOrdinal() uint64 { return j.ordinal - uint64(j.assigned-j.Saved().Seq) }
+
+// abandon fails every commit that waits, and takes back their numbers.
+func (j *Journal) abandon(err error) {
+	for _, c := range j.queue {
+		c.end(err)
+	}
+	j.ordinal = j.savedOrdinal()
+	j.queue, j.assigned = nil, j.Saved().Seq
+	j.ids.undo(j.state.Epoch, j.assigned)
+}
+
+// stop ends all writing, as the kernel may have dropped what a failed sync covered. Saved events
+// still ship, under a bound that stays below the events which a restart may yet find.
+func (j *Journal) stop(cause error) {
+	if j.failed == nil {
+		j.failed = cell.Errorf(cell.Internal, "the journal has stopped writing, and needs a restart on a sound disk: %v", cause)
+	}
+	for _, c := range j.queue {
+		j.doubtful = min(j.doubtful, c.earliest)
+	}
+	if !j.committing {
+		j.abandon(j.failed)
+	}
+}
+
+// Flush ends every commit that waits. No commit job may be under way.
+func (j *Journal) Flush() {
+	for j.NextCommit().do() { // each commit holds its own result
+	}
+}

@@ -1,0 +1,125 @@
+package journal
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// carryStep is how many segments one call of Begin gains on the appends. They wait meanwhile, and
+// so does a watchdog, which would otherwise end every attempt at a long backlog.
+const carryStep = 4
+
+// ErrCarrying means that Begin has copied a part of the events for the new epoch.
+var ErrCarrying = errors.New("events are being copied to the new epoch")
+
+// ErrStalePlan means that events which Begin was to copy can no longer be read. A copy of the
+// journal may begin the same epoch with them, so leaving them out would give the rest two seqs.
+var ErrStalePlan = errors.New("events have been damaged since the new epoch was asked for")
+
+var errSpanEnd = errors.New("the end of the range")
+
+// carrying is the progress of that copy. A restart begins it again.
+type carrying struct {
+	epoch     event.Epoch
+	floor     event.Time
+	journalID []byte
+	segments  []*segment // the last is empty and has no file
+	moved     uint64
+	through   event.Seq // of the old epoch
+	saved     event.Seq // at the last step
+}
+
+// carry writes a new epoch's first segments.
+func (j *Journal) carry(next State, now clock.Now) error {
+	c := j.carrying
+	if c == nil || c.epoch != next.Epoch || c.floor != next.EnrolFloor || !bytes.Equal(c.journalID, next.Enrolment.JournalID) {
+		// An attempt that failed may have left files, and this one may cut its segments elsewhere.
+		if err := errors.Join(j.abandonCarry(), j.removeEpoch(next.Epoch)); err != nil {
+			return err
+		}
+		c = &carrying{
+			epoch: next.Epoch, floor: next.EnrolFloor, journalID: next.Enrolment.JournalID,
+			segments: []*segment{{epoch: next.Epoch}}, saved: j.Saved().Seq,
+		}
+		j.carrying = c
+	}
+	err := j.carryOn(c, next.Enrolment.Carry, j.read(now).good())
+	if err != nil && !errors.Is(err, ErrCarrying) {
+		return errors.Join(err, j.abandonCarry())
+	}
+	return err
+}
+
+func (j *Journal) carryOn(c *carrying, spans []Range, goodClock bool) error {
+	p := j.newPacker(c.epoch, c.segments[len(c.segments)-1].start)
+	defer p.release()
+	pauseAt := len(c.segments) + carryStep + len(j.from(c.saved))
+	c.saved = j.Saved().Seq
+	closeSegment := func() error {
+		if p.flush(); p.segment.events() == 0 {
+			return nil
+		}
+		s, data := p.segment, p.out
+		p.segment, p.out = &segment{epoch: s.epoch, start: s.end, end: s.end}, p.out[:0]
+		c.segments = append(c.segments[:len(c.segments)-1], s, &segment{epoch: s.epoch, start: s.end, end: s.end})
+		return writeFile(j.fs, j.path(s), data)
+	}
+	for _, span := range spans {
+		after := max(span.After, c.through)
+		err := j.walkFrom(after, func(r *record, events *event.Columns) error {
+			first := max(r.first, after+1)
+			if first > span.Through {
+				return errSpanEnd
+			}
+			if c.through = min(r.last(), span.Through); events == nil {
+				return ErrStalePlan
+			}
+			events.Truncate(int(c.through - first + 1))
+			for _, e := range events.All() {
+				if e.Time < c.floor {
+					move(e, c.floor, !goodClock)
+					c.moved++
+				}
+				p.addEvent(r.origin, e)
+			}
+			if p.segment.events()+p.Len() < segmentEvents && p.segment.bytes < segmentBytes {
+				return nil
+			}
+			if err := closeSegment(); err != nil || len(c.segments) < pauseAt {
+				return err
+			}
+			return ErrCarrying
+		})
+		if err != nil && !errors.Is(err, errSpanEnd) {
+			return err
+		}
+	}
+	return closeSegment()
+}
+
+func (j *Journal) abandonCarry() error {
+	c := j.carrying
+	if j.carrying = nil; c == nil {
+		return nil
+	}
+	return j.removeEpoch(c.epoch)
+}
+
+func (j *Journal) removeEpoch(epoch event.Epoch) error {
+	if j.unsettled != nil {
+		// The state on disk may already name that epoch.
+		if err := j.setState(j.state); err != nil {
+			return err
+		}
+	}
+	names, err := j.fs.List(j.dir)
+	for _, name := range names {
+		if s, ok := parseSegmentName(name); ok && s.epoch == epoch {
+			err = errors.Join(err, j.remove(s))
+		}
+	}
+	return err
+}

@@ -1,0 +1,151 @@
+package journal
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// End is a Range's Through for all the events that there will be.
+const End = event.Seq(math.MaxInt64)
+
+// Seal saves what waits and closes the journal to appends, across restarts. No commit job may be
+// under way.
+func (j *Journal) Seal() error {
+	if j.state.Seal != nil {
+		return nil
+	}
+	j.sealing = true
+	if j.Flush(); j.failed != nil {
+		return j.failed // the disk may hold more than Saved
+	}
+	state, saved := j.state, j.Saved()
+	state.Seal = &saved
+	if err := j.setState(state); err != nil {
+		return err
+	}
+	j.sealing = false
+	clear(j.holds)
+	return nil
+}
+
+// OweLoss keeps the epoch's bound from rising, and its seal from ending it. No commit job may be
+// under way.
+func (j *Journal) OweLoss() error {
+	state := j.state
+	state.Enrolment.OwesLoss = true
+	return j.setState(state)
+}
+
+// FillsGap records that this journal has the events that a branch could not read. No commit job may
+// be under way.
+func (j *Journal) FillsGap(branch event.Epoch) error {
+	state := j.state
+	state.Enrolment.FillsGapsTo = branch
+	return j.setState(state)
+}
+
+// Prepare syncs a request for a new epoch under a fresh journal id, so that asking again after a
+// crash gets the same epoch. With no branch, the new epoch is a rejoin: empty and unsealed.
+// Appends go on meanwhile. A nil request withdraws one that the store has refused. No commit job
+// may be under way.
+func (j *Journal) Prepare(next *Enrolment) (err error) {
+	if j.failed != nil {
+		return j.failed
+	}
+	if next != nil {
+		next.Parent, next.Saved = j.state.Epoch, j.Saved()
+		if next.JournalID, err = j.newID(); err != nil {
+			return err
+		}
+	}
+	state := j.state
+	state.Next = next
+	return j.setState(state)
+}
+
+// Begin starts the epoch that the store gave for the prepared request. The events that it carries
+// over are copied first, and moved up to the new floor if need be; writing the state then switches
+// epochs at once. If they are many it returns ErrCarrying, and must be called again. No commit job
+// may be under way.
+func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now clock.Now) error {
+	if epoch <= j.state.Epoch {
+		return fmt.Errorf("the store gave epoch %d to a journal that already has epoch %d", epoch, j.state.Epoch)
+	}
+	if j.Flush(); j.failed != nil {
+		return j.failed
+	}
+	state := j.state
+	state.CellID, state.Epoch, state.EnrolFloor, state.Enrolment, state.Next = cellID, epoch, floor, *state.Next, nil
+	rejoin := state.Enrolment.Branch == nil && j.state.Epoch != 0
+	state.Past = slices.DeleteFunc(slices.Clone(state.Past), func(p Past) bool { return p.Epoch < j.segments[0].epoch })
+	if old := j.state; old.Epoch != 0 {
+		state.Past = append(state.Past, Past{old.Epoch, old.Enrolment, old.EnrolFloor, state.Enrolment.Landed, rejoin && old.Enrolment.Sealable()})
+	}
+	state.Asked = slices.DeleteFunc(slices.Clone(state.Asked), func(q Question) bool { return q.Epoch < j.segments[0].epoch })
+	if err := j.withRoom(func() error { return j.carry(state, now) }); err != nil {
+		return err
+	}
+	segments, moved := j.carrying.segments, j.carrying.moved
+	j.carrying = nil
+	last := segments[len(segments)-1]
+	state.Carried = last.end.Seq
+	file, err := j.create(last)
+	if err != nil {
+		return err
+	}
+	if rejoin {
+		state.Seal = nil
+	} else if state.Seal != nil {
+		state.Seal = new(last.end)
+	}
+	if err := j.setState(state); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	for _, s := range j.segments {
+		s.index = nil
+	}
+	j.segments = slices.DeleteFunc(j.segments, func(s *segment) bool { return s.bytes == 0 && j.remove(s) == nil })
+	j.current, j.segments = len(j.segments), append(j.segments, segments...)
+	for _, s := range segments {
+		j.bytes += s.bytes
+	}
+	j.setFile(file)
+	j.verified, j.reached, j.assigned, j.floor = Verified{}, 0, last.end.Seq, max(j.floor, floor)
+	maps.DeleteFunc(j.holds, func(_ string, h hold) bool { return h.time < floor }) // the watermark has passed them
+	j.counts.Moved += moved
+	return nil
+}
+
+// View returns an earlier epoch as a journal that can only be read. Its floor is Unset, so it
+// promises nothing.
+func (j *Journal) View(p Past) *Journal {
+	v := &Journal{segmentDir: j.segmentDir, opt: j.opt, anchor: j.anchor, segments: []*segment{{epoch: p.Epoch}}}
+	v.state = State{Host: j.state.Host, CellID: j.state.CellID, Epoch: p.Epoch, Enrolment: p.Enrolment, EnrolFloor: p.EnrolFloor}
+	for _, s := range j.segments[:j.current] {
+		if s.epoch == p.Epoch && s.start.Seq < p.Landed.Seq {
+			v.active().end = s.start
+			v.segments = append(v.segments, &segment{epoch: s.epoch, start: s.start, end: s.end, bytes: s.bytes})
+		}
+	}
+	if last := v.active(); last.end.Seq < p.Landed.Seq {
+		last.end = p.Landed
+	}
+	if p.Retired {
+		v.state.Seal = &p.Landed
+	}
+	return v
+}
+
+func (j *Journal) remove(s *segment) error {
+	if err := j.fs.Remove(j.path(s)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

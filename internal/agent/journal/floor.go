@@ -1,0 +1,205 @@
+package journal
+
+import (
+	"cmp"
+	"encoding/hex"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+)
+
+const (
+	// The ceiling is put this far above the floor, and again once less than ceilingLow is left.
+	// After a crash the floor is the ceiling, so this is also how far ahead stamps can then be.
+	ceilingLead = 1500 * time.Millisecond
+	ceilingLow  = 750 * time.Millisecond
+	// How long the mark may leave out saved events.
+	markEvery  = time.Second
+	tokenBytes = 16 // the time, and eight random bytes
+)
+
+type hold struct {
+	time   event.Time
+	expiry time.Duration // on the boot-time clock
+}
+
+// Hold takes a time, and keeps the floor at or below it for ttl.
+func (j *Journal) Hold(ttl time.Duration, now clock.Now) (Hold, error) {
+	if ttl < 0 || ttl > MaxHoldTTL {
+		return Hold{}, cell.Errorf(cell.Invalid, `"ttl" is %v, and must be above zero and at most %v`, ttl, MaxHoldTTL)
+	}
+	if err := j.Refusal(); err != nil {
+		return Hold{}, err
+	}
+	if len(j.holds) >= MaxHolds && j.Holds(now) >= MaxHolds {
+		return Hold{}, cell.Errorf(cell.Unavailable, "there are already %d holds: use or release some", MaxHolds)
+	}
+	t := max(j.Time(now), j.floor)
+	var raw [tokenBytes]byte
+	le.PutUint64(raw[:], uint64(t))
+	if _, err := io.ReadFull(j.opt.Rand, raw[8:]); err != nil {
+		return Hold{}, err
+	}
+	token := hex.EncodeToString(raw[:])
+	j.holds[token] = hold{t, now.Boot + cmp.Or(ttl, DefaultHoldTTL)}
+	return Hold{token, t}, nil
+}
+
+// Release ends a hold.
+func (j *Journal) Release(token string) { delete(j.holds, token) }
+
+// tokenTime is the time in a hold's token, which outlives the hold.
+func tokenTime(token string) (event.Time, bool) {
+	raw, err := hex.DecodeString(token)
+	if err != nil || len(raw) != tokenBytes {
+		return event.Unset, false
+	}
+	t := event.Time(le.Uint64(raw))
+	return t, t.Valid()
+}
+
+// Holds is the number of live holds.
+func (j *Journal) Holds(now clock.Now) int {
+	j.oldestHold(now)
+	return len(j.holds)
+}
+
+// oldestHold ends the holds that have lapsed, and returns the lowest time of the others.
+func (j *Journal) oldestHold(now clock.Now) event.Time {
+	oldest := event.MaxTime
+	for token, h := range j.holds {
+		if now.Boot >= h.expiry {
+			delete(j.holds, token)
+		} else {
+			oldest = min(oldest, h.time)
+		}
+	}
+	return oldest
+}
+
+// HeldAt returns the time of the oldest live hold, or MaxTime, and whether it keeps the floor down.
+func (j *Journal) HeldAt(now clock.Now) (event.Time, bool) {
+	oldest := j.oldestHold(now)
+	return oldest, oldest < j.Time(now).Add(-j.opt.Grace)
+}
+
+// limit is the highest that floor and ceiling may be raised. While cut off, they stay.
+func (j *Journal) limit() event.Time {
+	if j.cellClock == event.Unset {
+		return event.Unset
+	}
+	return j.cellClock.Add(j.opt.MaxSkew)
+}
+
+// target is where the floor would be if no ceiling were needed.
+func (j *Journal) target(now clock.Now) event.Time {
+	return min(j.Time(now).Add(-j.opt.Grace), j.oldestHold(now), j.limit())
+}
+
+// Advance raises the floor as far as the clock, the holds and the ceiling allow.
+func (j *Journal) Advance(now clock.Now) {
+	j.floor = max(j.floor, min(j.target(now), j.mark.Ceiling))
+}
+
+// Ceiling is at or above every bound that this journal has sent.
+func (j *Journal) Ceiling() event.Time { return max(j.mark.Ceiling, j.floor) }
+
+// RaiseFloor takes a bound that has landed for this epoch, which a copy may have published. It
+// must not be above a live hold.
+func (j *Journal) RaiseFloor(bound event.Time) { j.floor = max(j.floor, bound) }
+
+// Bound is the promise that can go with the events up to seq: no later event, whether saved,
+// being synced, stamped or yet to come, has an earlier time.
+func (j *Journal) Bound(seq event.Seq) (event.Time, error) {
+	if j.state.Enrolment.Shared != nil {
+		return event.Unset, nil
+	}
+	bound, err := j.earliest(seq)
+	if seq < j.state.Carried {
+		// Other copies of the journal learn from a higher bound that all which was carried has landed.
+		bound = min(bound, j.state.EnrolFloor)
+	} else if j.state.Enrolment.OwesLoss {
+		bound = min(bound, j.state.EnrolFloor+1)
+	}
+	for _, c := range j.queue {
+		bound = min(bound, c.earliest)
+	}
+	return min(bound, j.floor, j.doubtful), err
+}
+
+// earliest is at most the time of any saved event after seq.
+func (j *Journal) earliest(seq event.Seq) (event.Time, error) {
+	earliest := event.MaxTime
+	for _, s := range j.from(seq) {
+		records, err := j.records(s, seq)
+		if err != nil {
+			return event.Unset, err
+		}
+		if s.start.Seq >= seq && len(records) > 0 {
+			earliest = min(earliest, s.earliest)
+			continue
+		}
+		for i := range records {
+			earliest = min(earliest, j.earliestIn(s, records[i:i+1], seq))
+		}
+	}
+	return earliest, nil
+}
+
+// earliestIn is at most the time of any event after seq in one record. Compaction can join sent
+// events to waiting ones. If the sent ones held the bound down, a full store could never seal the
+// windows whose room the others need.
+func (j *Journal) earliestIn(s *segment, one []record, seq event.Seq) event.Time {
+	earliest := one[0].earliest
+	if one[0].first <= seq {
+		// If the record cannot be read, its own time stands, and shipping it finds the cause.
+		_ = j.walk(s, one, seq, func(_ *record, c *event.Columns) error {
+			if c != nil {
+				earliest = slices.Min(c.Times)
+			}
+			return nil
+		})
+	}
+	return earliest
+}
+
+// NextMark returns the job that raises the ceiling and records progress, or nil if none is due.
+func (j *Journal) NextMark(now clock.Now) *Job {
+	if j.failed != nil || j.marking || j.state.Epoch == 0 {
+		return nil
+	}
+	m, target := j.newMark(), j.target(now)
+	if target.Add(ceilingLow) > m.Ceiling {
+		m.Ceiling = max(m.Ceiling, min(target.Add(ceilingLead), j.limit()))
+	}
+	behind := m.Epoch != j.mark.Epoch || m.Saved != j.mark.Saved || m.Verified.Position != j.mark.Verified.Position
+	// A host is switched off once its seal has landed, so that is recorded at once.
+	due := now.Boot-j.markedAt >= markEvery || j.state.Seal != nil && m.Verified.Position == m.Saved
+	if m.Ceiling == j.mark.Ceiling && (!behind || !due) {
+		return nil
+	}
+	j.marking, j.markedAt = true, now.Boot
+	return &Job{
+		run: func() error { return writeMark(j.marks, m) },
+		finish: func(err error) error {
+			if j.marking = false; err == nil {
+				j.mark = m
+			} else if !disk.IsFull(err) {
+				j.stop(err)
+			}
+			return err
+		},
+	}
+}
+
+func (j *Journal) newMark() mark {
+	return mark{
+		Number: j.mark.Number + 1, Ceiling: max(j.mark.Ceiling, j.floor), Anchor: j.anchor,
+		Epoch: j.state.Epoch, Saved: j.Saved(), Verified: j.verified, Reached: j.reached,
+	}
+}

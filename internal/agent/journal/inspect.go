@@ -1,0 +1,64 @@
+package journal
+
+import (
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+)
+
+// Inspect reads a journal without locking or changing it. Only the methods that read may be used.
+func Inspect(files disk.FS, dir string) (*Journal, error) {
+	j := &Journal{opt: Options{FS: files, Dir: dir}}
+	var err error
+	if j.state, _, err = readState(files, dir); err != nil {
+		return nil, describeMissing(dir, err)
+	}
+	if _, err := j.load(); err != nil {
+		return nil, err
+	}
+	return j, nil
+}
+
+// Report is the result of Verify.
+type Report struct {
+	event.Producer
+	Sealed    bool      `json:"sealed"`
+	FirstSeq  event.Seq `json:"first_seq"` // the oldest that has not been trimmed
+	SavedSeq  event.Seq `json:"saved_seq"`
+	LandedSeq event.Seq `json:"landed_seq"` // as far as the journal knows; it may be higher
+	Events    uint64    `json:"events"`     // that can be read
+	Bytes     int64     `json:"bytes"`
+	Damage    []Damage  `json:"damage"`
+}
+
+// FirstSeq is the first event that has not been trimmed.
+func (j *Journal) FirstSeq() event.Seq {
+	if j.state.Epoch == 0 || j.segments[j.current].bytes > 0 {
+		return 1
+	}
+	return min(j.segments[j.current].end.Seq, j.verified.Seq) + 1
+}
+
+// Verify reads every event of the present epoch, and recomputes the running checksum.
+func (j *Journal) Verify() (Report, error) {
+	report := Report{
+		Producer: j.Producer(), Sealed: j.state.Seal != nil, FirstSeq: j.FirstSeq(),
+		SavedSeq: j.Saved().Seq, LandedSeq: j.verified.Seq, Bytes: j.bytes, Damage: []Damage{},
+	}
+	var prints []event.Fingerprint
+	var previous *record
+	err := j.walkFrom(report.FirstSeq-1, func(r *record, c *event.Columns) error {
+		ok := c != nil && (previous == nil || previous.sum == r.before)
+		if previous = r; ok {
+			prints = c.Fingerprints(prints[:0])
+			ok = r.before.After(r.first, prints) == r.sum
+		}
+		if ok {
+			report.Events += uint64(r.count)
+		} else {
+			first := max(r.first, report.FirstSeq)
+			report.Damage = append(report.Damage, Damage{File: j.from(first - 1)[0].name(), From: first, To: r.last()})
+		}
+		return nil
+	})
+	return report, err
+}

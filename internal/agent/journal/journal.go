@@ -1,0 +1,493 @@
+// Package journal keeps one host's events on its own disk, gives them their seq and time, and
+// works out the bound that may be promised with them.
+//
+// A Journal holds no goroutine, clock or lock. Its methods must not overlap, except that the slow
+// part of a Job runs beside them.
+//
+// # Files
+//
+//	lock                    held while open; its file identity tells the journal from a copy
+//	state, state.copy       host, cell, epoch and seal; replaced whole, or on a full disk overwritten
+//	mark                    two 4 KiB slots, written in turn: ceiling, clock anchor, progress; then a receipt
+//	EPOCH-SEQ-SUM.seg       the records that follow that position
+//	kept-N.ids              the ids of segments that had to make way early
+//	spare.tmp               zeros, deleted to make room for a kept file on a full disk
+//	ids-N.tmp               a busy host's older ids, while it runs
+//
+// The state and each mark slot are a frame of JSON, with zeros to a multiple of 4 KiB. A kept file
+// is a series of frames. The receipt is a frame of the epoch (4), seq (8) and sum (8) of the last
+// commit. A frame is, with little-endian numbers:
+//
+//	"PLM" | version (1) | length (4) | CRC-32C of the rest (4) | content
+//
+// A record is a 72-byte header and a block:
+//
+//	 0 "PLJ", version    4 flags             8 count            12 block length
+//	16 first seq        24 sum before       32 sum after        40 earliest time
+//	48 floor, if blind  56 time of saving   64 block's CRC-32C  68 header's CRC-32C, salted
+//
+// A commit is one or more records under one sync, and begins only after the one before it has been
+// synced. So a bad record is a torn tail only if no later commit, segment, mark or receipt covers it, and it
+// has the shape of one. The top half of the flags counts the block's sectors that hold only zeros.
+package journal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+)
+
+// Options describe a journal. No field has a default.
+type Options struct {
+	FS  disk.FS
+	Dir string
+	// Host is the journal's owner, for whom it is created if need be. Empty opens someone
+	// else's: it must exist, and be either sealed or the original.
+	Host     string
+	Grace    time.Duration
+	MaxSkew  time.Duration
+	Keep     time.Duration
+	MaxBytes int64 // zero for no limit
+	BootID   string
+	Rand     io.Reader
+}
+
+// Journal is an open journal.
+type Journal struct {
+	segmentDir
+	opt   Options
+	lock  io.Closer
+	marks disk.File
+	file  disk.File // the active segment's
+
+	state       State
+	mark        mark // the newest that is synced
+	markedAt    time.Duration
+	verified    Verified
+	reached     event.Seq  // the highest that verified has been, in any life of the cell
+	segments    []*segment // earlier epochs', then from current on this epoch's, which cover every seq
+	current     int
+	bytes       int64
+	failed      error // set for good once the disk cannot be trusted
+	full        error // why the last commit was refused, until there may be room
+	unsettled   error // the state on disk may not be the one in memory
+	uncorrected error // a correction may not be durable, so nothing may ship
+	carrying    *carrying
+	sealing     bool
+
+	queue                        []*Commit
+	assigned                     event.Seq // the last seq given out
+	ordinal                      uint64    // counts events across epochs
+	ids                          idTable
+	spilled                      idFiles
+	kept                         []*keptFile
+	spare                        int64 // the size of that file
+	counts                       Counts
+	committing, marking, packing bool
+
+	floor     event.Time
+	doubtful  event.Time // the earliest event whose sync failed
+	holds     map[string]hold
+	anchor    anchor
+	cellClock event.Time // Unset while cut off
+	believed  event.Time // the first time since Open that Trim could believe
+	trimmedAt event.Time // the last such time
+	disputed  bool       // the cell clock last disagreed with the wall clock
+}
+
+// Job is disk work. Run may overlap the journal's methods and other jobs; Finish may not.
+type Job struct {
+	run    func() error
+	finish func(error) error
+	err    error
+}
+
+// Run does the slow part.
+func (job *Job) Run() { job.err = job.run() }
+
+// Finish tells the journal the result.
+func (job *Job) Finish() error { return job.finish(job.err) }
+
+// do runs and finishes the job, and reports whether there was one.
+func (job *Job) do() bool {
+	if job != nil {
+		job.Run()
+		_ = job.Finish() // the journal keeps what matters of a failure
+	}
+	return job != nil
+}
+
+// Open locks a journal and recovers it from any crash.
+func Open(opt Options, now clock.Now) (*Journal, error) {
+	j := &Journal{opt: opt, holds: map[string]hold{}, doubtful: event.MaxTime}
+	if err := j.open(now); err != nil {
+		return nil, errors.Join(err, j.closeFiles())
+	}
+	return j, nil
+}
+
+func (j *Journal) open(now clock.Now) (err error) {
+	if err := j.takeLock(); err != nil {
+		return err
+	}
+	if err := j.claim(); err != nil {
+		return err
+	}
+	if j.marks, err = openMark(j.opt.FS, j.opt.Dir); err != nil {
+		return err
+	}
+	// A crash of the process leaves writes that can be read and are not yet durable.
+	size, err := j.marks.Size()
+	if err := errors.Join(err, disk.Rewrite(&salvager{File: j.marks}, 0, size), j.marks.Sync(), j.opt.FS.SyncDir(j.opt.Dir)); err != nil {
+		return err
+	}
+	leftovers, err := j.load()
+	if err != nil {
+		return err
+	}
+	for _, name := range leftovers {
+		if err := j.opt.FS.Remove(filepath.Join(j.opt.Dir, name)); err != nil {
+			return err
+		}
+	}
+	if j.state.Epoch == 0 {
+		return nil
+	}
+	if err := j.openActive(); err != nil {
+		return err
+	}
+	if state := j.state; state.Enrolment.Shared != nil && *state.Enrolment.Shared > j.Saved().Seq {
+		state.Enrolment.Shared = new(j.Saved().Seq)
+		if err := j.setState(state); err != nil {
+			return err
+		}
+	}
+	j.assigned, j.floor = j.Saved().Seq, max(j.mark.Ceiling, j.state.EnrolFloor)
+	if j.mark.Anchor.BootID == j.opt.BootID && j.mark.Anchor.Boot <= now.Boot {
+		j.anchor = j.mark.Anchor
+	}
+	if err := j.loadIDs(j.Time(now)); err != nil {
+		return err
+	}
+	j.dropIndexes(0)
+	_, err = j.earliest(j.verified.Seq) // indexes the backlog before the store is waiting for it
+	return err
+}
+
+func (j *Journal) takeLock() (err error) {
+	if j.opt.Host == "" {
+		_, _, err = readState(j.opt.FS, j.opt.Dir)
+		err = describeMissing(j.opt.Dir, err)
+	} else if err = event.CheckHost(j.opt.Host); err == nil {
+		err = j.opt.FS.MkdirAll(j.opt.Dir)
+	}
+	if err != nil {
+		return err
+	}
+	lock, err := j.opt.FS.Lock(filepath.Join(j.opt.Dir, lockFile))
+	if errors.Is(err, disk.ErrLocked) {
+		return fmt.Errorf("the journal in %s is in use: stop its agent first, or use `plimsoll host retire` (%w)", j.opt.Dir, disk.ErrLocked)
+	} else if err == nil {
+		j.lock = lock
+	}
+	return err
+}
+
+func describeMissing(dir string, err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("there is no journal in %s", dir)
+	}
+	return err
+}
+
+// claim reads or creates the state, and checks that this process may write under it.
+func (j *Journal) claim() error {
+	dir, host := j.opt.Dir, j.opt.Host
+	identity, err := j.opt.FS.Identity(filepath.Join(dir, lockFile))
+	if err != nil {
+		return err
+	}
+	state, whole, err := readState(j.opt.FS, dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		state, err = j.newState()
+	}
+	switch {
+	case err != nil:
+		return err
+	case host != "" && host != state.Host:
+		return fmt.Errorf("the journal in %s belongs to host %s, not %s", dir, state.Host, host)
+	case host == "" && state.Seal == nil && state.Identity != identity:
+		return fmt.Errorf("%s is an unsealed copy of the journal of %s, and the original may hold more events: "+
+			"run `plimsoll journal seal` on the original, and copy it again", dir, state.Host)
+	case whole && state.Identity == identity:
+		j.state = state
+		return nil
+	}
+	// An agent may run on a copy. But the original may have gone on saving, under its epoch or the
+	// one that it had asked for.
+	if state.Identity != identity && state.Identity != "" {
+		if state.Seal == nil && state.Enrolment.Shared == nil {
+			state.Enrolment.Shared = new(End) // until the segments have been read
+		}
+		if next := state.Next; next != nil && (state.Seal == nil || next.Branch == nil && state.Epoch != 0) {
+			next.Shared = new(event.Seq)
+		}
+	}
+	// The lock must outlast a power cut if the state does, or the journal would look like a copy.
+	if err := j.opt.FS.SyncDir(dir); err != nil {
+		return err
+	}
+	state.Identity = identity
+	return j.setState(state)
+}
+
+func (j *Journal) newState() (State, error) {
+	names, err := j.opt.FS.List(j.opt.Dir)
+	if err != nil {
+		return State{}, err
+	}
+	if slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".seg") }) {
+		return State{}, fmt.Errorf("%s has segments and no state file: restore it, or move the directory away", j.opt.Dir)
+	}
+	id, err := j.newID()
+	if err != nil {
+		return State{}, err
+	}
+	return State{Host: j.opt.Host, Salt: le.Uint32(id), Next: &Enrolment{JournalID: id}}, nil
+}
+
+func (j *Journal) newID() ([]byte, error) {
+	id := make([]byte, 16)
+	_, err := io.ReadFull(j.opt.Rand, id)
+	return id, err
+}
+
+// load reads the mark and lists the segments, writing nothing. It returns the names of files
+// that unfinished work left behind.
+func (j *Journal) load() (leftovers []string, err error) {
+	j.segmentDir = segmentDir{j.opt.FS, j.opt.Dir, j.state.Salt}
+	var receipt Position
+	if j.mark, receipt, err = readMark(j.fs, j.dir, j.state.Epoch); err != nil {
+		return nil, err
+	}
+	names, err := j.fs.List(j.dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		s, ok := parseSegmentName(name)
+		if strings.HasSuffix(name, ".tmp") || ok && s.epoch > j.state.Epoch {
+			leftovers = append(leftovers, name)
+		} else if k, kept := parseKeptName(name); kept {
+			j.kept = append(j.kept, k)
+		} else if ok {
+			if err := j.addSegment(s); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if j.state.Epoch == 0 {
+		return leftovers, nil
+	}
+	if j.current == len(j.segments) || j.segments[j.current].start.Seq > 0 {
+		// Stands for what has been trimmed or deleted.
+		j.segments = slices.Insert(j.segments, j.current, &segment{epoch: j.state.Epoch})
+	}
+	for i, s := range j.segments {
+		if i+1 < len(j.segments) && j.segments[i+1].epoch == s.epoch {
+			s.end = j.segments[i+1].start
+		} else if err := j.findEnd(s, receipt); err != nil {
+			return nil, err
+		}
+	}
+	return leftovers, nil
+}
+
+func (j *Journal) addSegment(s *segment) error {
+	f, err := j.fs.Open(j.path(s))
+	if err != nil {
+		return err
+	}
+	s.bytes, err = f.Size()
+	j.segments, j.bytes = append(j.segments, s), j.bytes+s.bytes
+	if s.epoch < j.state.Epoch {
+		j.current++
+	}
+	return errors.Join(err, f.Close())
+}
+
+// findEnd indexes the last segment of an epoch, leaving out a torn tail.
+func (j *Journal) findEnd(s *segment, receipt Position) error {
+	if s.epoch == j.state.Epoch {
+		if j.mark.Epoch == s.epoch {
+			j.verified, j.reached = j.mark.Verified, max(j.mark.Reached, j.mark.Verified.Seq)
+			if j.mark.Saved.Seq > s.end.Seq {
+				s.end = j.mark.Saved
+			}
+		}
+		if receipt.Seq > s.end.Seq {
+			s.end = receipt
+		}
+		if next := j.state.Next; next != nil && next.Saved.Seq > s.end.Seq {
+			s.end = next.Saved
+		}
+		if j.state.Seal != nil {
+			s.end = *j.state.Seal
+		}
+	}
+	records, whole, err := j.scan(s)
+	if err != nil {
+		return err
+	}
+	if whole.Seq > s.end.Seq && s.epoch == j.state.Epoch && j.state.Seal == nil {
+		s.end = whole
+	}
+	if records = cutTorn(records, s.end.Seq); len(records) > 0 && records[len(records)-1].last() > s.end.Seq {
+		s.end = records[len(records)-1].end()
+	}
+	s.setIndex(records)
+	return nil
+}
+
+// openActive readies the last segment for appends.
+func (j *Journal) openActive() (err error) {
+	s := j.active()
+	size := int64(0)
+	if n := len(s.index); n > 0 {
+		if s.index[n-1].is(flagHole) {
+			return j.rotate() // the next segment's name keeps the position that the hole ends at
+		}
+		size = s.index[n-1].endOffset()
+	}
+	file, err := j.fs.Open(j.path(s))
+	if errors.Is(err, fs.ErrNotExist) {
+		j.file, err = j.create(s)
+		return err
+	} else if err != nil {
+		return err
+	}
+	j.file, j.bytes, s.bytes = file, j.bytes-s.bytes+size, size
+	if err := j.file.Truncate(size); err != nil {
+		return err
+	}
+	if err := disk.Rewrite(j.file, s.lastCommit(), size); err != nil {
+		return err
+	}
+	return j.file.Sync()
+}
+
+func (j *Journal) create(s *segment) (disk.File, error) {
+	f, err := j.fs.Create(j.path(s))
+	if err != nil {
+		return nil, err
+	}
+	if err := j.fs.SyncDir(j.dir); err != nil {
+		// The name may or may not survive, and would end the segment before it.
+		j.stop(err)
+		return nil, errors.Join(j.failed, f.Close())
+	}
+	return f, nil
+}
+
+// rotate closes the active segment and begins the next.
+func (j *Journal) rotate() error {
+	if j.failed != nil || j.active().events() == 0 {
+		return j.failed
+	}
+	s := &segment{epoch: j.state.Epoch, start: j.Saved(), end: j.Saved()}
+	f, err := j.create(s)
+	if err != nil {
+		return err
+	}
+	j.segments = append(j.segments, s)
+	j.setFile(f)
+	return nil
+}
+
+func (j *Journal) setFile(f disk.File) {
+	if j.file != nil {
+		_ = j.file.Close() // all that it holds has been synced
+	}
+	j.file = f
+}
+
+func (j *Journal) active() *segment { return j.segments[len(j.segments)-1] }
+
+// from is this epoch's segments that hold an event after seq.
+func (j *Journal) from(seq event.Seq) []*segment {
+	segments := j.segments[j.current:]
+	return segments[sort.Search(len(segments), func(i int) bool { return segments[i].end.Seq > seq }):]
+}
+
+// Close saves what waits, lowers the ceiling to the floor so that the next start moves nothing,
+// and unlocks the journal. No job may be under way.
+func (j *Journal) Close() error {
+	j.Flush()
+	var err error
+	if j.failed == nil && j.state.Epoch != 0 {
+		m := j.newMark()
+		m.Ceiling = j.floor
+		err = writeMark(j.marks, m)
+	}
+	j.failed = cmp.Or(j.failed, cell.Errorf(cell.Unavailable, "the journal is closed"))
+	return errors.Join(err, j.closeFiles())
+}
+
+func (j *Journal) closeFiles() (err error) {
+	if m := j.spilled.merge; m != nil {
+		m.to.discard(j.fs)
+	}
+	j.dropIDFiles(len(j.spilled.files))
+	j.spilled = idFiles{}
+	j.releaseSpare()
+	for _, c := range []io.Closer{j.file, j.marks, j.lock} {
+		if c != nil {
+			err = errors.Join(err, c.Close())
+		}
+	}
+	j.file, j.marks, j.lock = nil, nil, nil
+	return err
+}
+
+// State is who the journal is.
+func (j *Journal) State() State { return j.state }
+
+// Producer names the present epoch.
+func (j *Journal) Producer() event.Producer {
+	return event.Producer{Host: j.state.Host, Epoch: j.state.Epoch}
+}
+
+// Saved is the position after the last synced event.
+func (j *Journal) Saved() Position {
+	if j.state.Epoch == 0 {
+		return Position{}
+	}
+	return j.active().end
+}
+
+// Verified is how far the journal is known to have landed.
+func (j *Journal) Verified() Verified { return j.verified }
+
+// Reached is how far the journal is known to have landed in any life of the cell.
+func (j *Journal) Reached() event.Seq { return j.reached }
+
+// Bytes is the size of the segments.
+func (j *Journal) Bytes() int64 { return j.bytes }
+
+// Counts are the totals since Open.
+func (j *Journal) Counts() Counts { return j.counts }
+
+// Failed is the error that stopped all writing, or nil.
+func (j *Journal) Failed() error { return j.failed }

@@ -1,0 +1,171 @@
+package journal
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/block"
+)
+
+const (
+	// BatchBytes is the size at which Read stops adding records to a batch.
+	BatchBytes = 1 << 20
+	// A record of this many events, or of half of BatchBytes, is shipped as it is stored. Merging
+	// decodes and encodes it again, while appends wait.
+	shippedEvents = 512
+	// And one of this many gains too little from compaction.
+	packedEvents = 8 << 10
+)
+
+// Batch is a run of saved events as one block.
+type Batch struct {
+	End   Position
+	Block []byte
+}
+
+func (r *record) reaches(events int) bool { return r.count >= events || r.length >= BatchBytes/2 }
+
+// Read returns the next batch after seq, with no event beyond through, where seq < through ≤ Saved.
+// If the event after seq cannot be read, the error is a *Damage.
+func (j *Journal) Read(seq, through event.Seq) (Batch, error) {
+	s := j.from(seq)[0]
+	records, err := j.records(s, seq)
+	if err != nil {
+		return Batch{}, err
+	}
+	n, events := 1, records[0].count
+	for ; n < len(records) && !records[0].reaches(shippedEvents) && !records[n].reaches(shippedEvents) && records[n].endOffset()-records[0].offset <= BatchBytes; n++ {
+		if events += records[n].count; events > event.MaxColumnEvents {
+			break
+		}
+	}
+	var b Batch
+	if n == 1 && records[0].first == seq+1 && records[0].last() <= through {
+		var data []byte
+		err = j.blocks(s, records[:1], &data, func(r *record, body []byte) (bool, error) {
+			b = Batch{r.end(), body}
+			return false, nil
+		})
+		return b, err
+	}
+	w := getScratch()
+	defer w.release()
+	err = j.blocks(s, records[:n], &w.data, func(r *record, body []byte) (bool, error) {
+		if err := decode(r, body, 0, &w.decoded); err != nil {
+			return false, err
+		}
+		end := r.end()
+		if through < end.Seq {
+			w.decoded.Truncate(int(through - r.first + 1))
+			end = Position{through, r.before.After(r.first, w.decoded.Fingerprints(nil))}
+		}
+		if seq >= r.first {
+			w.decoded.Drop(int(seq - r.first + 1))
+		}
+		if !w.merge() {
+			return false, nil
+		}
+		b.End = end
+		return end.Seq < through, nil
+	})
+	if w.Len() == 0 {
+		return Batch{}, err
+	}
+	b.Block = block.Append(nil, &w.Columns)
+	return b, nil
+}
+
+// Waiting describes the saved events after seq: when the first was saved, and about how many
+// bytes they take.
+func (j *Journal) Waiting(seq event.Seq) (savedAt event.Time, bytes int64, err error) {
+	segments := j.from(seq)
+	if len(segments) == 0 {
+		return event.Unset, 0, nil
+	}
+	records, err := j.records(segments[0], seq)
+	if err != nil {
+		return event.Unset, 0, err
+	}
+	for _, s := range segments {
+		bytes += s.bytes
+	}
+	return records[0].savedAt, max(bytes-records[0].offset, 1), nil
+}
+
+// Walk calls visit with each run of saved events after seq, in order. The
+// columns are nil for count events that cannot be read, and valid only during the call.
+func (j *Journal) Walk(seq event.Seq, visit func(first event.Seq, count int, c *event.Columns) error) error {
+	return j.walkFrom(seq, func(r *record, c *event.Columns) error {
+		first := max(r.first, seq+1)
+		return visit(first, int(r.last()-first+1), c)
+	})
+}
+
+func (j *Journal) walkFrom(seq event.Seq, visit func(*record, *event.Columns) error) error {
+	for _, s := range j.from(seq) {
+		records, err := j.records(s, seq)
+		if err == nil {
+			err = j.walk(s, records, seq, visit)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Probe is what the journal knows about the position after one event.
+type Probe struct {
+	Sum      event.Sum
+	Known    bool       // false inside damaged or trimmed events
+	Earliest event.Time // of the saved events after it that can be read
+	Damage   *Damage    // set if the next event cannot be read
+	Resume   Position   // where that damage ends
+}
+
+// Probe examines the position at seq, which must not be beyond Saved.
+func (j *Journal) Probe(seq event.Seq) (Probe, error) {
+	p := Probe{Sum: j.Saved().Sum, Known: true, Earliest: event.MaxTime}
+	for i, s := range j.from(seq) {
+		records, err := j.records(s, seq)
+		if err != nil {
+			return p, err
+		}
+		if i == 0 {
+			if err := j.walk(s, records[:1], seq, func(r *record, c *event.Columns) error {
+				p.examine(s, r, c, seq)
+				return nil
+			}); err != nil {
+				return p, err
+			}
+			records = records[1:]
+		}
+		for k := range records {
+			if r := &records[k]; !r.is(flagHole) {
+				p.Earliest = min(p.Earliest, r.earliest)
+			} else if p.Damage != nil && p.Damage.To+1 == r.first {
+				p.Damage.To, p.Resume = r.last(), r.end()
+			}
+		}
+	}
+	return p, nil
+}
+
+// examine takes the record that holds the event after seq, and its events from there on.
+func (p *Probe) examine(s *segment, r *record, c *event.Columns, seq event.Seq) {
+	if c == nil {
+		p.Sum, p.Known = r.before, r.first == seq+1
+		p.Damage, p.Resume = &Damage{File: s.name(), From: seq + 1, To: r.last()}, r.end()
+		return
+	}
+	// The checksum is a sum of terms, so those after seq can be taken off the end.
+	p.Sum = r.sum - event.Sum(0).After(seq+1, c.Fingerprints(nil))
+	p.Earliest = slices.Min(c.Times)
+}
+
+// IsDamage reports whether err says that saved events cannot be read.
+func IsDamage(err error) bool {
+	_, ok := errors.AsType[*Damage](err)
+	return ok
+}

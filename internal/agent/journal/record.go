@@ -1,0 +1,180 @@
+package journal
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+	"sync"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/block"
+)
+
+const (
+	formatVersion = 1
+	headerBytes   = 72
+)
+
+var (
+	recordMagic = []byte("PLJ")
+	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
+	le          = binary.LittleEndian
+
+	fingerprints = sync.Pool{New: func() any { return new([]event.Fingerprint) }}
+)
+
+type flags uint32
+
+const (
+	flagBegin flags = 1 << iota // first of a commit, so all that is before it had been synced
+	flagEnd                     // last of a commit
+	flagIDs                     // some event has an id
+	flagHole                    // never stored: stands for events that cannot be read
+)
+
+// origin is how a record's events came to be saved.
+type origin struct {
+	savedAt event.Time
+	// If they were stamped with no good clock, the floor at the time. Another copy of the journal may
+	// have corrected them to any time from then on, so this outlasts every rewrite.
+	blindFrom event.Time
+	flags     flags
+}
+
+// record is a header and its place in a segment.
+type record struct {
+	origin
+	first    event.Seq
+	before   event.Sum
+	sum      event.Sum
+	earliest event.Time // Unset in a hole, which therefore pins the bound
+	offset   int64
+	count    int
+	length   int32 // of the block
+}
+
+func (r *record) last() event.Seq  { return r.first + event.Seq(r.count) - 1 }
+func (r *record) end() Position    { return Position{r.last(), r.sum} }
+func (r *record) endOffset() int64 { return r.offset + headerBytes + int64(r.length) }
+func (r *record) blind() bool      { return r.blindFrom != event.Unset }
+func (r *record) is(f flags) bool  { return r.flags&f != 0 }
+
+// hole stands for the events after from, up to and including to.
+func hole(from, to Position) record {
+	return record{first: from.Seq + 1, count: int(to.Seq - from.Seq), before: from.Sum, sum: to.Sum, origin: origin{flags: flagHole}}
+}
+
+// appendRecord encodes the events that follow position after.
+func appendRecord(dst []byte, salt uint32, after Position, c *event.Columns, o origin) ([]byte, record) {
+	e := encodeRecord(dst, after.Seq+1, c)
+	return e.data, e.frame(salt, after.Sum, o)
+}
+
+// encoded is a record whose header is not written yet. Its sum counts only its own events.
+type encoded struct {
+	record
+	data []byte // has the record at its offset
+}
+
+func encodeRecord(dst []byte, first event.Seq, c *event.Columns) encoded {
+	prints := fingerprints.Get().(*[]event.Fingerprint)
+	defer fingerprints.Put(prints)
+	*prints = c.Fingerprints((*prints)[:0])
+	r := record{
+		first: first, count: c.Len(), sum: event.Sum(0).After(first, *prints),
+		earliest: slices.Min(c.Times), offset: int64(len(dst)),
+	}
+	if len(c.IDs.Packed) > 0 {
+		r.flags = flagIDs
+	}
+	dst = block.Append(append(dst, make([]byte, headerBytes)...), c)
+	r.length = int32(int64(len(dst)) - r.offset - headerBytes)
+	return encoded{r, dst}
+}
+
+// frame writes the header. It may be called again.
+func (e *encoded) frame(salt uint32, before event.Sum, o origin) record {
+	r, dst := e.record, e.data
+	o.flags |= r.flags
+	r.before, r.sum, r.origin = before, before+r.sum, o
+	body := dst[r.offset+headerBytes:]
+	h := append(append(dst[r.offset:r.offset], recordMagic...), formatVersion)
+	h = le.AppendUint32(le.AppendUint32(le.AppendUint32(h, uint32(r.flags)), uint32(r.count)), uint32(r.length))
+	for _, field := range [...]uint64{uint64(r.first), uint64(r.before), uint64(r.sum), uint64(r.earliest), uint64(r.blindFrom), uint64(r.savedAt)} {
+		h = le.AppendUint64(h, field)
+	}
+	h = le.AppendUint32(h, crc32.Checksum(body, castagnoli))
+	le.PutUint32(dst[r.offset+headerBytes-4:], crc32.Update(salt, castagnoli, h))
+	return r
+}
+
+// isHeader reports whether data starts with an intact header of any version.
+func isHeader(data []byte, salt uint32) bool {
+	return len(data) >= headerBytes && bytes.HasPrefix(data, recordMagic) && le.Uint32(data[68:]) == crc32.Update(salt, castagnoli, data[:68])
+}
+
+// parseRecord reads the record at the start of data, if it is whole and intact.
+func parseRecord(data []byte, salt uint32) (r record, body []byte, ok bool) {
+	if !isHeader(data, salt) || data[3] != formatVersion {
+		return r, nil, false
+	}
+	r = record{
+		count: int(le.Uint32(data[8:])), length: int32(le.Uint32(data[12:])),
+		first: event.Seq(le.Uint64(data[16:])), before: event.Sum(le.Uint64(data[24:])), sum: event.Sum(le.Uint64(data[32:])),
+		earliest: event.Time(le.Uint64(data[40:])),
+		origin:   origin{blindFrom: event.Time(le.Uint64(data[48:])), savedAt: event.Time(le.Uint64(data[56:])), flags: flags(le.Uint32(data[4:]))},
+	}
+	if r.length < 0 || int(r.length) > len(data)-headerBytes || r.count < 1 || r.count > event.MaxColumnEvents || r.first < 1 || r.is(flagHole) {
+		return r, nil, false
+	}
+	body = data[headerBytes : headerBytes+int(r.length)]
+	return r, body, le.Uint32(data[64:]) == crc32.Checksum(body, castagnoli)
+}
+
+// scan lists a segment's records, with a hole wherever intact ones leave events out.
+func scan(data []byte, salt uint32, start Position) ([]record, error) {
+	var records []record
+	for offset := 0; offset < len(data); {
+		r, _, ok := parseRecord(data[offset:], salt)
+		if !ok && isHeader(data[offset:], salt) && data[offset+3] != formatVersion {
+			return nil, otherVersion(data[offset+3])
+		}
+		if !ok || r.first <= start.Seq {
+			skip := bytes.Index(data[offset+1:], recordMagic)
+			if skip < 0 {
+				break
+			}
+			offset += 1 + skip
+			continue
+		}
+		if r.first > start.Seq+1 {
+			records = append(records, hole(start, Position{r.first - 1, r.before}))
+		}
+		r.offset = int64(offset)
+		records = append(records, r)
+		start, offset = r.end(), int(r.endOffset())
+	}
+	return records, nil
+}
+
+// cutTorn drops an unfinished commit from the end of the last segment's records. Events up to
+// synced are known to have been saved, so a hole among them is damage and not a tear.
+func cutTorn(records []record, synced event.Seq) []record {
+	for i := range records {
+		if records[i].is(flagBegin) {
+			synced = max(synced, records[i].first-1)
+		}
+	}
+	keep := 0
+	for i := range records {
+		r := &records[i]
+		if r.last() > synced && r.is(flagHole) {
+			break
+		}
+		if r.last() <= synced || r.is(flagEnd) {
+			keep = i + 1
+		}
+	}
+	return records[:keep]
+}

@@ -1,0 +1,149 @@
+package journal
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+)
+
+// packer builds the content of a whole segment from runs of events, in few large records.
+type packer struct {
+	*scratch
+	salt    uint32
+	segment *segment
+	out     []byte
+	origin  origin
+}
+
+func (d segmentDir) newPacker(epoch event.Epoch, start Position) *packer {
+	return &packer{scratch: getScratch(), salt: d.salt, segment: &segment{epoch: epoch, start: start, end: start}}
+}
+
+// note carries an origin over to the record being built. Taking the latest time of saving keeps
+// ids and landed events for longer, never shorter.
+func (p *packer) note(o origin) {
+	p.origin = origin{savedAt: max(p.origin.savedAt, o.savedAt), blindFrom: o.blindFrom}
+}
+
+func (p *packer) addEvent(o origin, e *event.Event) {
+	if p.full() || o.blindFrom != p.origin.blindFrom {
+		p.flush()
+	}
+	p.note(o)
+	p.Add(e)
+}
+
+// addRecord adds the events that have been decoded into the scratch.
+func (p *packer) addRecord(r *record) {
+	if r.blindFrom != p.origin.blindFrom || !p.merge() {
+		p.flush()
+		p.merge()
+	}
+	p.note(r.origin)
+}
+
+func (p *packer) flush() {
+	if p.Len() == 0 {
+		return
+	}
+	var r record
+	p.origin.flags = flagBegin | flagEnd
+	p.out, r = appendRecord(p.out, p.salt, p.segment.end, &p.Columns, p.origin)
+	p.segment.add(r)
+	p.Reset()
+	p.origin = origin{}
+}
+
+// skip leaves out a record that cannot be read.
+func (p *packer) skip(r *record) {
+	p.flush()
+	p.segment.index = append(p.segment.index, hole(p.segment.end, r.end()))
+	p.segment.end, p.segment.earliest = r.end(), event.Unset
+}
+
+// writeFile makes a synced file, and leaves none if it cannot.
+func writeFile(files disk.FS, path string, data []byte) error {
+	f, err := files.Create(path)
+	if err != nil {
+		return err
+	}
+	if err := writeSynced(f, data, 0); err != nil {
+		return errors.Join(err, files.Remove(path))
+	}
+	return nil
+}
+
+// install puts a rewritten file in the place of a closed segment's.
+func (j *Journal) install(s, rewritten *segment, temp string) error {
+	if rewritten.end != s.end {
+		panic("journal: a rewrite changed the events of " + s.name())
+	}
+	if err := j.fs.Rename(temp, j.path(s)); err != nil {
+		return err
+	}
+	j.bytes += rewritten.bytes - s.bytes
+	*s = *rewritten
+	s.packed = true
+	return nil
+}
+
+// CloseSegment lets compaction reach the newest events. No commit job may be under way.
+func (j *Journal) CloseSegment() error {
+	if j.state.Epoch == 0 || j.landed(j.active()) {
+		return nil
+	}
+	return j.rotate()
+}
+
+// NextCompaction returns the job that merges the small records of one closed segment, none of
+// whose events is at or before seq, or nil if there is none to do.
+func (j *Journal) NextCompaction(seq event.Seq) *Job {
+	if j.packing || j.failed != nil {
+		return nil
+	}
+	for _, s := range j.from(seq) {
+		if s.packed || s == j.active() || s.start.Seq < seq || len(s.index) < 2 || s.index[0].first != s.start.Seq+1 {
+			continue
+		}
+		if slices.ContainsFunc(s.index[:len(s.index)-1], func(r record) bool { return !r.reaches(packedEvents) }) {
+			return j.compaction(s)
+		}
+	}
+	return nil
+}
+
+func (j *Journal) compaction(s *segment) *Job {
+	j.packing, s.packed = true, true
+	d, old, temp := j.segmentDir, *s, j.path(s)+".pack.tmp"
+	p := d.newPacker(s.epoch, s.start)
+	return &Job{
+		run: func() error {
+			err := d.blocks(&old, old.index, &p.data, func(r *record, body []byte) (bool, error) {
+				err := decode(r, body, 0, &p.decoded)
+				if err == nil {
+					p.addRecord(r)
+				}
+				return true, err
+			})
+			if err != nil {
+				return err
+			}
+			p.flush()
+			return writeFile(d.fs, temp, p.out)
+		},
+		finish: func(err error) error {
+			j.packing = false
+			p.release()
+			switch {
+			case err != nil:
+				return err
+			case j.landed(s) || j.verified.Seq > s.start.Seq || len(s.index) == 0 || &s.index[0] != &old.index[0]:
+				return j.fs.Remove(temp) // shipping or a correction got there first
+			}
+			// The directory needs no sync: after a crash, either file will do.
+			return j.install(s, p.segment, temp)
+		},
+	}
+}

@@ -1,0 +1,47 @@
+package journal
+
+import (
+	"sync"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/block"
+)
+
+// scratch is working memory. It is pooled so that an idle journal holds none.
+type scratch struct {
+	event.Builder
+	decoded event.Columns
+	queries []idQuery
+	data    []byte
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+func getScratch() *scratch { return scratches.Get().(*scratch) }
+
+func (s *scratch) release() {
+	s.Reset()
+	scratches.Put(s)
+}
+
+// full reports whether the builder must be closed before it takes another event.
+func (s *scratch) full() bool {
+	return s.Len() == event.MaxColumnEvents || s.Bytes() >= block.FullBytes
+}
+
+// merge adds the decoded events to the builder, unless that would overfill it. An empty builder
+// takes any block.
+func (s *scratch) merge() bool {
+	had := s.Len()
+	if had > 0 && (s.full() || had+s.decoded.Len() > event.MaxColumnEvents) {
+		return false
+	}
+	shapes := len(s.Shapes)
+	s.AddColumns(&s.decoded)
+	if had == 0 || s.Bytes() < block.FullBytes+event.MaxBytes {
+		return true
+	}
+	s.Truncate(had)
+	s.Shapes = s.Shapes[:shapes] // the builder is only encoded and reset from here on
+	return false
+}

@@ -1,0 +1,180 @@
+package journal
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+)
+
+const (
+	// A budget is split into at least this many segments, so that landing frees some of it soon.
+	budgetSegments = 8
+)
+
+// Landed records a position that has been checked against the store's. After a recovery of the
+// cell, it can be lower than the last.
+func (j *Journal) Landed(v Verified) {
+	before := j.verified.Seq
+	j.verified, j.reached = v, max(j.reached, v.Seq)
+	if v.Seq > before {
+		j.full = nil
+		j.dropIndexes(len(j.segments) - len(j.from(before)))
+	}
+}
+
+// dropIndexes forgets the landed records of the segments from the given one on.
+func (j *Journal) dropIndexes(from int) {
+	for _, s := range j.segments[from:] {
+		if !j.landed(s) {
+			s.index = s.after(j.verified.Seq)
+			return
+		}
+		s.index = nil
+	}
+}
+
+// landed reports whether none of a segment's events is left to ship. An earlier epoch's have all
+// landed or been carried over.
+func (j *Journal) landed(s *segment) bool {
+	return s.epoch != j.state.Epoch || s.end.Seq <= j.verified.Seq
+}
+
+// Full is the refusal that the last append got for want of room, while nothing has made more.
+func (j *Journal) Full() error { return j.full }
+
+// room is what is left of the budget.
+func (j *Journal) room() int64 {
+	if j.opt.MaxBytes == 0 {
+		return math.MaxInt64
+	}
+	return min(j.opt.MaxBytes, max(j.opt.MaxBytes, minIDBudget)-j.idSpace()) - j.bytes
+}
+
+// makeRoom prepares for a commit of at most the given size.
+func (j *Journal) makeRoom(size int64) error {
+	j.growSpare(size)
+	if short := size - j.room(); short > 0 {
+		j.dropLanded(short)
+	}
+	s := j.active()
+	if s.events() >= segmentEvents || s.bytes >= segmentBytes || j.opt.MaxBytes > 0 && s.bytes >= j.opt.MaxBytes/budgetSegments {
+		return j.rotate()
+	}
+	return j.failed
+}
+
+// dropLanded deletes landed segments, oldest first, until it has freed size bytes. It reports
+// whether it freed any. No commit may be being written.
+func (j *Journal) dropLanded(size int64) bool {
+	before := j.bytes
+	for j.state.Epoch != 0 && before-j.bytes < size {
+		i := j.oldest()
+		s := j.segments[i]
+		if !j.landed(s) || s == j.active() && (s.events() == 0 || j.rotate() != nil) || j.dropKeepingIDs(i) != nil {
+			break
+		}
+	}
+	return j.bytes < before
+}
+
+// withRoom runs write, and again for as long as the disk is full and landed segments can make way.
+func (j *Journal) withRoom(write func() error) error {
+	err := write()
+	for size := int64(1); disk.IsFull(err) && j.dropLanded(size); size = min(2*size+segmentBytes, 1<<40) {
+		err = write()
+	}
+	return err
+}
+
+// oldest is the index of the first segment that can have a file.
+func (j *Journal) oldest() int {
+	if j.current == 0 && len(j.segments) > 1 && j.segments[0].bytes == 0 {
+		return 1
+	}
+	return 0
+}
+
+// drop deletes the oldest segment. In this epoch, one segment without a file stands for all that
+// have gone.
+func (j *Journal) drop(i int) error {
+	s := j.segments[i]
+	if err := j.remove(s); err != nil {
+		return err
+	}
+	j.bytes -= s.bytes
+	if j.current > 0 {
+		j.segments, j.current = slices.Delete(j.segments, 0, 1), j.current-1
+	} else {
+		j.segments = slices.Replace(j.segments, 0, i+1, &segment{epoch: s.epoch, end: s.end})
+	}
+	return nil
+}
+
+// newest is when a segment's last record was saved. It is 1 if none can be read.
+func (j *Journal) newest(s *segment) (event.Time, error) {
+	if s.newest == event.Unset {
+		records, _, err := j.scan(s)
+		if err != nil {
+			return event.Unset, err
+		}
+		s.newest = 1
+		for i := range records {
+			s.newest = max(s.newest, records[i].savedAt)
+		}
+		s.newest = min(s.newest, cmp.Or(j.believed, event.MaxTime)) // it was written before Open
+	}
+	return s.newest, nil
+}
+
+// Trim deletes the landed segments that are older than Keep and hold no id that is still needed.
+// It also notices that a full disk has room again, and mends a state that could not be written.
+func (j *Journal) Trim(now clock.Now) error {
+	if j.unsettled != nil && j.failed == nil && !j.committing {
+		// Appends wait for this, and must not wait for the store to bring about another try.
+		if err := j.setState(j.state); err != nil {
+			return err
+		}
+	}
+	if j.full != nil && j.room() >= min(segmentBytes, j.opt.MaxBytes/2) {
+		if free, err := j.fs.Free(j.dir); err == nil && free >= segmentBytes {
+			j.full = nil
+		}
+	}
+	at := j.read(now)
+	if j.state.Epoch == 0 || at.blind {
+		return nil
+	}
+	j.expireIDs(at.time)
+	j.believed, j.trimmedAt = cmp.Or(j.believed, at.time), at.time
+	for _, s := range j.segments {
+		s.newest = min(s.newest, at.time) // one saved with no good clock may claim to be years ahead
+	}
+	j.growSpare(0)
+	return errors.Join(j.dropOld(at.time), j.expireKept(at.time))
+}
+
+func (j *Journal) dropOld(now event.Time) error {
+	for {
+		i := j.oldest()
+		s := j.segments[i]
+		if s == j.active() || !j.landed(s) {
+			return nil
+		}
+		if newest, err := j.newest(s); err != nil || newest > now.Add(-j.opt.Keep) {
+			return err
+		}
+		if j.hasIDs() {
+			if horizon, err := j.idHorizon(now); err != nil || i >= horizon {
+				return err
+			}
+		}
+		if err := j.drop(i); err != nil {
+			return err
+		}
+	}
+}

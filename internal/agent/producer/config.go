@@ -1,0 +1,89 @@
+package producer
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+)
+
+// What a zero Config field means.
+const (
+	DefaultGrace   = 250 * time.Millisecond
+	DefaultMaxSkew = 5 * time.Second
+	DefaultKeep    = 24 * time.Hour
+)
+
+// Config describes one host. Host, Dir, Replicas and Net are required.
+type Config struct {
+	Host     string
+	Dir      string
+	Replicas []string
+	Grace    time.Duration // negative for none
+	MaxSkew  time.Duration
+	Keep     time.Duration // negative for none
+	MaxBytes int64         // zero for no limit but the disk's
+	Rejoin   bool
+
+	Net   *link.Net
+	Clock clock.Clock
+	FS    disk.FS
+	Log   *slog.Logger
+	// OnLanded is called, one call at a time, when more events have landed. It must not block.
+	OnLanded func(event.Epoch, event.Seq)
+}
+
+func (c *Config) complete() error {
+	switch {
+	case c.Dir == "":
+		return errors.New("a journal directory is required")
+	case len(c.Replicas) == 0:
+		return errors.New("the address of at least one replica is required")
+	case c.MaxSkew < 0 || c.MaxBytes < 0:
+		return errors.New("the maximum skew and the byte budget must not be negative")
+	}
+	for _, addr := range c.Replicas {
+		if err := c.Net.Allow(addr); err != nil {
+			return err
+		}
+	}
+	c.Grace = max(cmp.Or(c.Grace, DefaultGrace), 0)
+	c.Keep = max(cmp.Or(c.Keep, DefaultKeep), 0)
+	c.MaxSkew = cmp.Or(c.MaxSkew, DefaultMaxSkew)
+	c.Clock = cmp.Or[clock.Clock](c.Clock, clock.System{})
+	c.FS = cmp.Or[disk.FS](c.FS, disk.OS{})
+	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
+	return nil
+}
+
+type (
+	// Saved is a result of Append.
+	Saved = journal.Saved
+	// Hold is the result of Producer.Hold.
+	Hold = journal.Hold
+)
+
+// Status is a host's view of itself.
+type Status struct {
+	Host      string      `json:"host"`
+	Epoch     event.Epoch `json:"epoch"` // zero until enrolled
+	SavedSeq  event.Seq   `json:"saved_seq"`
+	LandedSeq event.Seq   `json:"landed_seq"`
+	Bound     event.Time  `json:"bound"` // the landed bound
+	Connected bool        `json:"connected"`
+
+	Sealed     bool           `json:"sealed"`
+	Left       bool           `json:"left"` // sealed, landed and out of the minimum
+	ClockFault bool           `json:"clock_fault"`
+	Holds      int            `json:"holds"`
+	Bytes      int64          `json:"bytes"`
+	Counts     journal.Counts `json:"counts"`
+	Refusal    string         `json:"refusal,omitzero"` // why appends are refused
+	Detail     string         `json:"detail,omitzero"`  // why shipping is held up
+}

@@ -1,0 +1,423 @@
+// Package producer runs one host's journal and shipper. It supplies the goroutines, clock and
+// connections that those two leave out, and makes no decision of its own.
+package producer
+
+import (
+	"cmp"
+	"context"
+	crand "crypto/rand"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/agent/shipper"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+)
+
+const (
+	tendEvery = 500 * time.Millisecond // within the margin that the ceiling keeps
+	trimEvery = 10                     // rounds of tending
+)
+
+var errClosed = cell.Errorf(cell.Unavailable, "the journal is closed")
+
+// Producer is a running host. Its methods may be called concurrently.
+type Producer struct {
+	cfg     Config
+	adopter bool
+	ctx     context.Context // ends at Close
+	cancel  context.CancelFunc
+	loops   sync.WaitGroup
+	close   func() error
+
+	// Locks are taken in this order. The first two are held across disk writes, and are channels
+	// so that a caller can give up waiting.
+	tender gate // for marks, compactions and id files
+	writer gate // for commits, and for whatever must not overlap one
+
+	mu      sync.Mutex
+	journal *journal.Journal
+	shipper *shipper.Shipper
+	changed chan struct{} // closed at the next news from the store; nil if nobody waits
+	newest  *sharedCommit
+	fatal   error // what ends an adoption
+
+	sendNow, tendNow signal
+	pings            chan struct{}
+}
+
+// sharedCommit lets the first append of a commit wait for the writer, and wake the others at once.
+type sharedCommit struct {
+	commit *journal.Commit
+	left   chan struct{} // closed when the first append has stopped waiting
+	saved  bool          // set before that
+}
+
+type gate chan struct{}
+
+func (g gate) enter(ctx context.Context) error {
+	select {
+	case g <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (g gate) leave() { <-g }
+
+type signal chan struct{}
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// Open locks and recovers the journal, and starts shipping. It does not wait for the store.
+func Open(cfg Config) (*Producer, error) {
+	if err := event.CheckHost(cfg.Host); err != nil {
+		return nil, err
+	}
+	return open(cfg, false)
+}
+
+func open(cfg Config, adopter bool) (*Producer, error) {
+	if err := cfg.complete(); err != nil {
+		return nil, err
+	}
+	if err := disk.CheckOwner(cfg.FS, cfg.Dir, disk.Journal); err != nil {
+		return nil, err
+	}
+	j, err := journal.Open(journal.Options{
+		FS: cfg.FS, Dir: cfg.Dir, Host: cfg.Host, Grace: cfg.Grace, MaxSkew: cfg.MaxSkew, Keep: cfg.Keep,
+		MaxBytes: cfg.MaxBytes, BootID: cfg.Clock.BootID(), Rand: crand.Reader,
+	}, cfg.Clock.Now())
+	if err != nil {
+		return nil, err
+	}
+	p := &Producer{
+		cfg: cfg, adopter: adopter, journal: j, tender: make(gate, 1), writer: make(gate, 1),
+		sendNow: make(signal, 1), tendNow: make(signal, 1), pings: make(chan struct{}),
+		shipper: shipper.New(j, shipper.Options{Replicas: cfg.Replicas, Adopt: adopter, Rejoin: cfg.Rejoin, Jitter: rand.N[time.Duration]}),
+	}
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	p.close = sync.OnceValue(p.shutDown)
+	p.loops.Go(p.ship)
+	p.loops.Go(p.tend)
+	return p, nil
+}
+
+// Close stops shipping and unlocks the journal.
+func (p *Producer) Close() error { return p.close() }
+
+func (p *Producer) shutDown() error {
+	p.cancel()
+	p.loops.Wait()
+	_ = p.tender.enter(context.Background()) // cannot fail
+	defer p.tender.leave()
+	return p.exclusively(context.Background(), p.journal.Close)
+}
+
+// locked runs f under the lock of the journal and the shipper.
+func (p *Producer) locked(f func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	f()
+}
+
+// exclusively runs f under the lock, while no commit is under way.
+func (p *Producer) exclusively(ctx context.Context, f func() error) (err error) {
+	if err := p.writer.enter(ctx); err != nil {
+		return err
+	}
+	defer p.writer.leave()
+	p.locked(func() { err = f() })
+	return err
+}
+
+// do runs the job that next returns, if there is one, with the slow part outside the lock.
+func (p *Producer) do(next func() *journal.Job) (ran bool, err error) {
+	var job *journal.Job
+	if p.locked(func() { job = next() }); job == nil {
+		return false, nil
+	}
+	job.Run()
+	p.locked(func() { err = job.Finish() })
+	return true, err
+}
+
+// Append saves all of the events or none, and returns after the sync. It may put their values and
+// labels in order. Refusals are *cell.Error. If ctx ends first, the events may still be saved.
+func (p *Producer) Append(ctx context.Context, events []event.Event) ([]Saved, error) {
+	if err := journal.Check(events); err != nil {
+		return nil, err
+	}
+	return p.AppendAll(ctx, journal.Slice(events))
+}
+
+// AppendAll is Append for events that are normalized.
+func (p *Producer) AppendAll(ctx context.Context, events journal.Events) ([]Saved, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	saved := make([]Saved, events.Len())
+	var shared *sharedCommit
+	var err error
+	var first, due, overdue bool
+	p.locked(func() {
+		var commit *journal.Commit
+		if commit, err = p.journal.AppendAll(events, saved, p.cfg.Clock.Now()); commit != nil {
+			if first = p.newest == nil || p.newest.commit != commit; first {
+				p.newest = &sharedCommit{commit: commit, left: make(chan struct{})}
+			}
+			shared = p.newest
+		}
+		due, overdue = p.journal.IDPressure()
+	})
+	if err == nil && shared != nil {
+		err = p.share(ctx, shared, first)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if due {
+		p.tendNow.raise()
+	}
+	if overdue {
+		p.relieveIDs(ctx)
+	}
+	return saved, nil
+}
+
+// relieveIDs holds a caller back until the ids in memory are within their limit again.
+func (p *Producer) relieveIDs(ctx context.Context) {
+	if p.tender.enter(ctx) != nil {
+		return
+	}
+	defer p.tender.leave()
+	_, _ = p.do(func() *journal.Job { // the chores try again, and report a failure
+		if _, overdue := p.journal.IDPressure(); !overdue {
+			return nil
+		}
+		return p.journal.NextIDJob()
+	})
+}
+
+// share returns the commit's result. If the first append fails or gives up, each finds out for itself.
+func (p *Producer) share(ctx context.Context, s *sharedCommit, first bool) error {
+	if first {
+		defer close(s.left)
+		err := p.await(ctx, s.commit)
+		s.saved = err == nil
+		return err
+	}
+	select {
+	case <-s.left:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if s.saved {
+		return nil
+	}
+	return p.await(ctx, s.commit)
+}
+
+// await is the group commit: whoever gets the writer first syncs for all who queue behind.
+func (p *Producer) await(ctx context.Context, commit *journal.Commit) (err error) {
+	if err := p.writer.enter(ctx); err != nil {
+		return err
+	}
+	defer p.writer.leave()
+	for {
+		// The commit's own result says more than the job's.
+		var done bool
+		ran, _ := p.do(func() *journal.Job {
+			if done, err = commit.Result(); done {
+				return nil
+			}
+			return p.journal.NextCommit()
+		})
+		if done {
+			return err
+		} else if !ran { // a commit is under way with no writer
+			panic("producer: an earlier commit panicked, and its caller carried on")
+		}
+		p.sendNow.raise()
+	}
+}
+
+// Hold takes the present time for an event that comes later. A ttl of zero is 30 s.
+func (p *Producer) Hold(ttl time.Duration) (Hold, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.journal.Hold(ttl, p.cfg.Clock.Now())
+}
+
+// Release ends a hold. An unknown token is ignored.
+func (p *Producer) Release(token string) { p.locked(func() { p.journal.Release(token) }) }
+
+// Status reports progress, and any trouble.
+func (p *Producer) Status() Status {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	j, ship, now := p.journal, p.shipper.Status(), p.cfg.Clock.Now()
+	s := Status{
+		Host: j.State().Host, Epoch: j.State().Epoch, SavedSeq: j.Saved().Seq, LandedSeq: j.Verified().Seq,
+		Bound: ship.Bound, Connected: ship.Connected, Sealed: j.State().Seal != nil, Left: ship.Left,
+		ClockFault: j.ClockFault(now), Holds: j.Holds(now), Bytes: j.Bytes(), Counts: j.Counts(), Detail: ship.Problem,
+	}
+	if err := cmp.Or(j.Refusal(), j.Full()); err != nil {
+		s.Refusal = err.Error()
+	}
+	return s
+}
+
+// until waits for a condition that only news from the store can bring about. It is tested under
+// the lock.
+func (p *Producer) until(ctx context.Context, reached func() bool) error {
+	for {
+		var changed chan struct{}
+		p.locked(func() {
+			if reached() {
+				return
+			}
+			if p.changed == nil {
+				p.changed = make(chan struct{})
+			}
+			changed = p.changed
+		})
+		if changed == nil {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-p.ctx.Done():
+			return errClosed
+		case <-ctx.Done():
+			if detail := p.Status().Detail; detail != "" {
+				return fmt.Errorf("%w; the last problem was: %s", ctx.Err(), detail)
+			}
+			return ctx.Err()
+		}
+	}
+}
+
+// announce wakes those in until. The lock must be held.
+func (p *Producer) announce() {
+	if p.changed != nil {
+		close(p.changed)
+		p.changed = nil
+	}
+}
+
+// WaitEnrolled returns once the journal has an epoch: with Rejoin, one that is not sealed.
+func (p *Producer) WaitEnrolled(ctx context.Context) error {
+	return p.until(ctx, func() bool {
+		state := p.journal.State()
+		return state.Epoch != 0 && (!p.cfg.Rejoin || state.Seal == nil || p.shipper.Status().Left)
+	})
+}
+
+// WaitLanded returns once every event saved before the call has landed.
+func (p *Producer) WaitLanded(ctx context.Context) error {
+	var epoch event.Epoch
+	var seq event.Seq
+	return p.until(ctx, func() bool {
+		if now := p.journal.State().Epoch; now != epoch { // a new epoch numbers them afresh
+			epoch, seq = now, p.journal.Saved().Seq
+		}
+		return p.journal.Verified().Seq >= seq
+	})
+}
+
+// tend does the journal's chores.
+func (p *Producer) tend() {
+	ticker := time.NewTicker(tendEvery)
+	defer ticker.Stop()
+	var last string
+	for round := 0; ; round++ {
+		select {
+		case <-p.ctx.Done():
+			return
+		case <-ticker.C:
+		case <-p.tendNow:
+		case <-p.pings:
+		}
+		err := p.chores(round%trimEvery == 0)
+		if err != nil && err.Error() != last && p.ctx.Err() == nil {
+			last = err.Error()
+			p.cfg.Log.Error("the journal's upkeep failed", "error", err)
+		}
+	}
+}
+
+func (p *Producer) chores(trim bool) error {
+	if err := p.tender.enter(p.ctx); err != nil {
+		return err
+	}
+	defer p.tender.leave()
+	marked, markErr := p.do(func() *journal.Job { return p.journal.NextMark(p.cfg.Clock.Now()) })
+	var commitErr, trimErr error
+	select {
+	case p.writer <- struct{}{}: // an append whose caller gave up may have left a commit behind
+		var committed bool
+		committed, commitErr = p.do(p.journal.NextCommit)
+		marked = marked || committed
+		p.writer.leave()
+	default:
+	}
+	if marked {
+		p.sendNow.raise()
+	}
+	if trim {
+		p.locked(func() { trimErr = p.journal.Trim(p.cfg.Clock.Now()) })
+	}
+	packed, packErr := p.do(p.shipper.NextCompaction)
+	indexed, idErr := p.do(p.journal.NextIDJob)
+	if packed || indexed && idErr == nil {
+		p.tendNow.raise()
+	}
+	return errors.Join(markErr, commitErr, trimErr, packErr, idErr)
+}
+
+// Compact packs the events that wait into large blocks, as a host does by itself while cut off.
+func (p *Producer) Compact(ctx context.Context) error {
+	if err := p.tender.enter(ctx); err != nil {
+		return err
+	}
+	defer p.tender.leave()
+	err := p.exclusively(ctx, p.journal.CloseSegment)
+	for ran := true; ran && err == nil; {
+		if err = ctx.Err(); err == nil {
+			ran, err = p.do(func() *journal.Job { return p.journal.NextCompaction(p.journal.Verified().Seq) })
+		}
+	}
+	return err
+}
+
+// Ping returns nil once it has passed through every lock and the loop that does the chores, so a
+// hung disk or a deadlock makes it wait. The shipper waits for nothing else without a deadline.
+func (p *Producer) Ping(ctx context.Context) error {
+	select {
+	case p.pings <- struct{}{}:
+	case <-p.ctx.Done():
+		return errClosed
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	passed := make(chan error, 1)
+	go func() { passed <- p.exclusively(ctx, p.journal.Failed) }()
+	select {
+	case err := <-passed:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,201 @@
+package producer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/shipper"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+)
+
+const (
+	welcomeTimeout = 2 * time.Second // as it may need a commit; a slow link gets more
+	sendTimeout    = time.Minute
+	frameTimeout   = 5 * time.Second // of a fork search
+	logAfter       = time.Second     // finding the leader takes a few tries
+	logEvery       = 30 * time.Second
+)
+
+// ship keeps a connection to the leader until the journal has left or is closed.
+func (p *Producer) ship() {
+	quietUntil := time.Now().Add(logAfter)
+	dialer := &dialer{net: p.cfg.Net, to: map[string]*target{}}
+	defer dialer.dials.Wait()
+	for p.ctx.Err() == nil {
+		var attempt shipper.Attempt
+		p.locked(func() { attempt = p.shipper.Connect() })
+		err := p.converse(dialer, attempt)
+		var wait time.Duration
+		var before shipper.Status
+		p.locked(func() {
+			before, wait = p.shipper.Status(), p.shipper.Disconnected(err, p.cfg.Clock.Now())
+			dialer.ended(before.Connected, p.shipper.Pace())
+			if p.adopter && (errors.Is(err, shipper.ErrDenied) || p.journal.Failed() != nil) {
+				p.fatal = errors.Join(err, p.journal.Failed())
+			}
+			p.announce()
+		})
+		switch {
+		case before.Left:
+			p.cfg.Log.Info("the journal is sealed, has landed and has left the watermark")
+			return
+		case p.ctx.Err() != nil:
+			return
+		case before.Connected || time.Now().After(quietUntil):
+			quietUntil = time.Now().Add(logEvery)
+			if errors.Is(err, shipper.ErrReconnect) {
+				p.cfg.Log.Info("reconnecting", "replica", attempt.Addr, "reason", err)
+			} else {
+				p.cfg.Log.Warn("not connected to the store", "replica", attempt.Addr, "reason", err)
+			}
+		}
+		if wait > 0 && !before.Connected {
+			wait += dialer.backOff(attempt.Addr)
+		}
+		clock.Sleep(p.ctx, wait)
+	}
+}
+
+// converse runs one connection, and returns why it ended.
+func (p *Producer) converse(dialer *dialer, attempt shipper.Attempt) error {
+	ctx, cancel := context.WithCancel(p.ctx)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	conn, took, err := dialer.dial(p.ctx, attempt.Addr)
+	if err != nil {
+		return err
+	}
+	closeWith(ctx, conn)
+	if err := send(conn, attempt.Hello); err != nil {
+		return err
+	}
+	if err := p.receive(ctx, conn, welcomeTimeout+2*took); err != nil {
+		return err
+	}
+	p.tendNow.raise() // the ceiling has stood still
+	var search *shipper.Search
+	p.locked(func() {
+		search = p.shipper.Search()
+		p.cfg.Log.Info("connected", "replica", attempt.Addr, "epoch", p.journal.State().Epoch,
+			"saved_seq", p.journal.Saved().Seq, "landed_seq", p.journal.Verified().Seq)
+		if problem := p.shipper.Status().Problem; problem != "" {
+			p.cfg.Log.Warn("shipping is held up", "reason", problem)
+		}
+	})
+	if search != nil {
+		group.Go(func() error { return p.search(ctx, attempt.Addr, search.Request) })
+	}
+	group.Go(func() error { return p.transmit(ctx, conn) })
+	group.Go(func() (err error) {
+		for err == nil {
+			err = p.receive(ctx, conn, p.silence())
+		}
+		return err
+	})
+	return group.Wait()
+}
+
+func (p *Producer) silence() (limit time.Duration) {
+	p.locked(func() { limit = p.shipper.Silence() })
+	return limit
+}
+
+func send(conn *link.Conn, up *wire.Up) error {
+	if err := conn.SetWriteDeadline(time.Now().Add(sendTimeout)); err != nil {
+		return err
+	}
+	return conn.Send(up)
+}
+
+// transmit sends whatever the shipper has to say.
+func (p *Producer) transmit(ctx context.Context, conn *link.Conn) error {
+	timer := time.NewTimer(shipper.Heartbeat)
+	defer timer.Stop()
+	for ctx.Err() == nil {
+		var up *wire.Up
+		var wait time.Duration
+		var err error
+		if p.locked(func() { up, wait, err = p.shipper.Next(p.cfg.Clock.Now()) }); err != nil {
+			return err
+		}
+		if up != nil {
+			if err := send(conn, up); err != nil {
+				// The store may have closed after a refusal, which says more. Let that be read first.
+				clock.Sleep(ctx, p.silence())
+				return err
+			}
+			continue
+		}
+		timer.Reset(wait)
+		select {
+		case <-timer.C:
+		case <-p.sendNow:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// receive hands one message to the shipper.
+func (p *Producer) receive(ctx context.Context, conn *link.Conn, timeout time.Duration) error {
+	var down wire.Down
+	if err := errors.Join(conn.SetReadDeadline(time.Now().Add(timeout)), conn.Recv(&down)); err != nil {
+		return fmt.Errorf("no word from the store: %w", err)
+	}
+	var epoch event.Epoch
+	var before, landed event.Seq
+	take := func() error {
+		epoch, before = p.journal.State().Epoch, p.journal.Verified().Seq
+		err := p.shipper.Receive(&down, p.cfg.Clock.Now())
+		if now := p.journal.State().Epoch; now != epoch {
+			epoch, before = now, 0
+		}
+		if landed = p.journal.Verified().Seq; p.shipper.Waiting() {
+			p.sendNow.raise()
+		}
+		if landed > before && p.journal.State().Seal != nil {
+			p.tendNow.raise() // to mark how far it has landed
+		}
+		p.announce()
+		return err
+	}
+	var err error
+	if down.Welcome != nil || down.Refusal != nil {
+		err = p.exclusively(ctx, take)
+	} else {
+		p.locked(func() { err = take() })
+	}
+	if landed > before && p.cfg.OnLanded != nil {
+		p.cfg.OnLanded(epoch, landed)
+	}
+	return err
+}
+
+// search streams the host's part of the log to the shipper.
+func (p *Producer) search(ctx context.Context, addr string, request *wire.ReadRequest) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	conn, err := p.cfg.Net.Dial(ctx, addr, wire.ReadService)
+	if err == nil {
+		closeWith(ctx, conn)
+		err = conn.Send(request)
+	}
+	for done := false; err == nil && !done; {
+		var frame wire.ReadFrame
+		if err = errors.Join(conn.SetReadDeadline(time.Now().Add(frameTimeout)), conn.Recv(&frame)); err != nil {
+			return fmt.Errorf("searching for the fork: %w", err)
+		}
+		err = p.exclusively(ctx, func() (err error) {
+			done, err = p.shipper.Found(&frame, p.cfg.Clock.Now())
+			return err
+		})
+	}
+	return err
+}

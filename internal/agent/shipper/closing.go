@@ -1,0 +1,57 @@
+package shipper
+
+import (
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// closing times the one bound that a bill waits for: the first at or past the end of a window.
+// It does not wait for a heartbeat or for the pace.
+type closing struct {
+	window  time.Duration // zero if the store has not said
+	end     event.Time    // the next end of a window that no bound has reached
+	reached bool          // the journal could promise it
+	at      time.Duration // when to send the bound if so, and else when to look again
+}
+
+// untilClosing returns how long until a window's end needs attention. Zero or less means that its
+// bound is due.
+func (s *Shipper) untilClosing(now clock.Now) time.Duration {
+	c := &s.closing
+	if c.window == 0 || s.stall != nil {
+		return Heartbeat
+	}
+	if !c.reached && now.Boot >= c.at {
+		s.j.Advance(now)
+		bound, err := s.j.Bound(s.j.Saved().Seq)
+		switch {
+		case err != nil: // the next batch reports it
+			c.at = now.Boot + Heartbeat
+		case bound < c.end:
+			c.at = now.Boot + min(max(c.end.Sub(bound), LiveEvery/2), 2*(Heartbeat+s.pace))
+		default:
+			c.reached, c.end = true, bound.Window(c.window).Add(c.window)
+			c.at = s.beatAfter(now.Boot + s.turn(now))
+		}
+	}
+	return c.at - now.Boot
+}
+
+// turn spreads a large cell's bounds over half its pace. A host whose clock is slow has waited already.
+func (s *Shipper) turn(now clock.Now) time.Duration {
+	if s.pace == 0 {
+		return 0
+	}
+	slow := now.Boot + s.cellAhead - time.Duration(s.j.Time(now))*time.Microsecond
+	return max(s.opt.Jitter(s.pace/2)-max(slow, 0), 0)
+}
+
+// sentBound notes a message that had the highest bound there was. Looking again after each spares an
+// idle host a wake of its own for that.
+func (c *closing) sentBound(bound event.Time) {
+	if c.reached, c.at = false, 0; c.window > 0 && bound >= c.end {
+		c.end = bound.Window(c.window).Add(c.window)
+	}
+}

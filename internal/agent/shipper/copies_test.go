@@ -1,0 +1,360 @@
+package shipper
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+)
+
+// The model store fails a test in which an event lands twice.
+
+// withGaps saves, while cut off, runs of events with the given number of gaps between them. It
+// returns what damages the gaps.
+func (m *machine) withGaps(gaps int) (damage func()) {
+	m.goAway()
+	var flips []func()
+	for range gaps {
+		m.save(2)
+		_, flip := m.saveDamaged(3)
+		flips = append(flips, flip)
+	}
+	m.save(2)
+	return func() {
+		for _, flip := range flips {
+			flip()
+		}
+	}
+}
+
+// stepUntilPlanned runs one machine until it has asked for a branch, and not yet been given it.
+func (m *machine) stepUntilPlanned() {
+	m.t.Helper()
+	m.cut = false
+	for end := m.elapsed + 5*time.Second; m.j.State().Next == nil; m.elapsed += 25 * time.Millisecond {
+		if m.step(); m.elapsed > end {
+			m.t.Fatalf("no branch was planned: %+v", m.s.Status())
+		}
+	}
+	m.cut = true
+}
+
+func TestP1AnIntactCopyFillsEveryGapOfABranch(t *testing.T) {
+	w, m := newWorld(t, 1)
+	damage := m.withGaps(2)
+	intact := m.fs.Clone()
+	damage()
+	m.cut = false
+	w.run(3 * time.Second)
+	w.add(intact)
+	w.run(6 * time.Second)
+	w.wantAllLanded()
+}
+
+func TestP1AnIntactCopyOvertakesAPlannedBranch(t *testing.T) {
+	w, m := newWorld(t, 1)
+	damage := m.withGaps(1)
+	intact := m.fs.Clone()
+	damage()
+	m.stepUntilPlanned()
+	w.add(intact)
+	w.run(3 * time.Second)
+	m.cut = false
+	w.run(6 * time.Second)
+	w.wantAllLanded()
+}
+
+func TestP1DamageDoesNotHideAFork(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.goAway()
+	other := w.add(m.fs.Clone())
+	other.save(3)
+	w.run(2 * time.Second)
+	m.save(2)
+	gap, flip := m.saveDamaged(3) // the other copy's last event has a seq among these
+	m.save(2)
+	flip()
+	m.cut = false
+	w.run(6 * time.Second)
+	w.wantAllLanded(gap...)
+}
+
+func TestP1TwoCopiesBeginOneEpochWithDifferentDamage(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.goAway()
+	first, flipFirst := m.saveDamaged(1)
+	m.save(2)
+	_, flipSecond := m.saveDamaged(3)
+	m.save(2)
+	flipFirst()
+	m.stepUntilPlanned()
+	twin := m.fs.Clone()
+	flipSecond()
+	w.add(twin)
+	w.run(3 * time.Second)
+	m.cut = false
+	w.run(6 * time.Second)
+	w.wantAllLanded(first...)
+}
+
+// Another copy keeps the old epoch healthy or retires it, so nothing there stands for the gap.
+func TestP1AForkDoesNotHideDamage(t *testing.T) {
+	for _, order := range []string{"other first", "damaged first", "other retired", "other idle"} {
+		for _, tail := range []int{0, 2} {
+			t.Run(fmt.Sprint(order, tail), func(t *testing.T) {
+				w, m := newWorld(t, 1)
+				m.goAway()
+				other := w.add(m.fs.Clone())
+				if other.cut = order == "damaged first"; order != "other idle" {
+					other.save(4)
+				}
+				if order == "other retired" {
+					w.store.set(1, wire.State_STATE_FENCED)
+				}
+				if !other.cut { // it would win the epoch, and the other copy would branch too
+					m.save(1)
+				}
+				gap, flip := m.saveDamaged(3)
+				m.save(tail)
+				w.run(2 * time.Second)
+				flip()
+				m.cut = false
+				w.run(4 * time.Second)
+				other.cut = false
+				w.run(4 * time.Second)
+				m.reboot()
+				other.reboot()
+				w.run(4 * time.Second)
+				w.wantAllLanded(gap...)
+				stalled := slices.IndexFunc(w.copies, func(c *machine) bool { return c.report.GetTrouble() == wire.Trouble_TROUBLE_DAMAGED })
+				if lag := w.store.now().Sub(w.store.watermark); stalled < 0 || lag < 3*time.Second {
+					t.Fatalf("events are gone and no loss was declared, yet the watermark is %v behind", lag)
+				}
+				w.store.set(uint32(w.copies[stalled].j.State().Epoch), wire.State_STATE_LOST)
+				m.save(1)
+				w.run(6 * time.Second)
+				w.wantAllLanded(gap...)
+				w.wantCurrentWatermark()
+			})
+		}
+	}
+}
+
+func TestP1AForgottenBranchLeavesOutWhatItsParentHasLandedSince(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.goAway()
+	m.save(3)
+	twin := m.fs.Clone()
+	w.store.set(1, wire.State_STATE_LOST)
+	m.stepUntilPlanned()
+	m.cut = false
+	m.step() // enrols, and begins the branch
+	m.goAway()
+	if m.j.State().Epoch != 2 || len(w.store.landed) > 0 {
+		t.Fatalf("the journal is epoch %d, and %d events have landed", m.j.State().Epoch, len(w.store.landed))
+	}
+
+	// The survivor has heard of neither the loss nor the branch.
+	w.store.epochs, w.store.recovered = w.store.epochs[:1], true
+	w.store.epochs[0].standing.State, w.store.watermark = wire.State_STATE_LIVE, event.Time(w.store.epochs[0].standing.Bound)
+	w.add(twin)
+	w.run(2 * time.Second)
+	m.save(2)
+	m.cut = false
+	w.run(6 * time.Second)
+	w.wantAllLanded()
+}
+
+// Epoch 3 carries the events of epoch 1 by way of an epoch that the survivor has forgotten. Nothing
+// ties it to epoch 1 but its doubt.
+func TestP1ALowerEpochWaitsForADoubtfulBranchOfAnother(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.goAway()
+	m.save(3)
+	twin := m.fs.Clone()
+	w.store.recovered = true
+	for epoch := range event.Epoch(2) {
+		branch := &journal.Enrolment{Branch: &journal.Branch{Epoch: epoch + 1}, Searched: epoch + 1, Carry: []journal.Range{{Through: journal.End}}}
+		if err := m.j.Prepare(branch); err != nil {
+			t.Fatal(err)
+		}
+		m.cut = false
+		m.step() // enrols, and begins the branch
+		m.goAway()
+	}
+	w.store.set(2, wire.State_STATE_LOST)
+	w.store.epochs[1].branch = nil
+
+	w.add(twin)
+	w.run(3 * time.Second)
+	w.wantStates("live 0, declared lost 0, live 0")
+	m.cut = false
+	w.run(6 * time.Second)
+	w.wantStates("live 0, declared lost 0, live 3, live 0")
+}
+
+// The clone's bound has passed the hold. Another host keeps the watermark below it.
+func TestP5AForkKeepsAHoldThatTheWatermarkHasNotPassed(t *testing.T) {
+	for _, away := range []bool{false, true} {
+		w, m := newWorld(t, 1)
+		w.store.hello(&wire.Hello{JournalId: []byte("absent")})
+		w.add(m.fs.Clone())
+		hold, err := m.j.Hold(time.Minute, m.now())
+		if err != nil {
+			t.Fatal(err)
+		}
+		m.cut = away
+		w.run(2 * time.Second)
+		m.cut = false
+		w.run(2 * time.Second)
+		name := m.stamp(1, func(e *event.Event) { e.Hold = hold.Token })()[0]
+		w.run(2 * time.Second)
+		if got := w.store.landed[name]; got.Time != hold.Time || got.Moved() {
+			t.Fatalf("away %t: held at %v, and landed as %+v", away, hold.Time, got)
+		}
+	}
+}
+
+// The original landed nothing but bounds after the image was taken, so seq and checksum agree.
+func TestP1ARestoredImageDoesNotHideWhatItsOriginalNeverSent(t *testing.T) {
+	w, m := newWorld(t, 1)
+	image := m.fs.Clone()
+	w.run(10 * time.Second)
+	m.goAway()
+	unsent := w.saved[m.save(1)[0]]
+	w.add(image)
+	w.run(5 * time.Second)
+	if w.wantStates("live 0, live 0"); w.store.watermark > unsent.Time {
+		t.Fatal("the watermark has passed a saved event, and no loss was declared")
+	}
+}
+
+// Once the branch is declared lost, nothing keeps what its parent has landed from expiring.
+func TestP1ALostDoubtfulBranchDoesNotTrustAnExpiredLog(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.goAway()
+	m.save(3)
+	w.add(m.fs.Clone())
+	if err := m.j.Prepare(&journal.Enrolment{Branch: &journal.Branch{Epoch: 1}, Searched: 1, Carry: []journal.Range{{Through: journal.End}}}); err != nil {
+		t.Fatal(err)
+	}
+	w.run(time.Second) // the twin lands them, as the cell has forgotten the branch
+	w.store.recovered, m.cut = true, false
+	m.step()
+	m.goAway()
+	w.store.set(2, wire.State_STATE_LOST)
+	w.store.expired, m.cut = len(w.store.log), false
+	if w.run(5 * time.Second); !strings.Contains(m.s.Status().Problem, "journal landed") {
+		t.Fatalf("it does not ask: %+v", m.s.Status())
+	}
+}
+
+// The twin corrects the stamp and lands it. The journal branches, and keeps the false one in its past.
+func TestP7AReplayDoesNotSendAStampThatACopyCorrected(t *testing.T) {
+	w, m := newWorld(t, 1)
+	survivor := w.store.standing(1)
+	m.goAway()
+	m.skew = 9000 * time.Hour
+	m.reboot()
+	name := m.save(1)[0]
+	m.skew = 0
+	twin := w.add(m.fs.Clone())
+	twin.save(1)
+	w.run(2 * time.Second)
+	m.cut = false
+	w.run(2 * time.Second)
+	w.wantStates("live 2, live 0")
+	billed := w.store.landed[name]
+	m.goAway()
+	twin.goAway()
+	clear(w.store.landed)
+	w.store.log, w.store.epochs[0].standing, w.store.watermark = nil, survivor, event.Time(survivor.Bound)
+	m.cut = false
+	w.run(3 * time.Second)
+	twin.cut = false
+	if w.run(3 * time.Second); w.store.landed[name].Time != billed.Time {
+		t.Fatalf("it was billed as %+v, and is now %+v", billed, w.store.landed[name])
+	}
+}
+
+// A branch leaves a gap, and a copy lands other events in its place. That copy's twin cannot read them.
+func TestP1ACopyThatCannotCheckAGapOwesItsLoss(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.goAway()
+	other := w.add(m.fs.Clone())
+	other.cut = true
+	_, flip := m.saveDamaged(1)
+	flip()
+	m.cut = false
+	w.run(2 * time.Second)
+	other.save(3)
+	other.save(1)
+	twin := other.fs.Clone()
+	other.cut = false
+	w.run(2 * time.Second)
+	other.goAway()
+	twin.FlipBitAt(other.lastSegment(), 75)
+	last := w.add(twin)
+	if w.run(2 * time.Second); !last.s.Status().OwesLoss {
+		t.Fatalf("an event is gone, and nothing stalls for it: %+v", last.s.Status())
+	}
+}
+
+func TestAGapThatWasFilledOwesNothingOnceItCannotBeRead(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.goAway()
+	_, flip := m.saveDamaged(3)
+	intact := w.add(m.fs.Clone())
+	intact.cut, m.cut = true, false
+	flip()
+	w.run(2 * time.Second)
+	intact.save(1)
+	intact.save(1)
+	if err := intact.j.CloseSegment(); err != nil {
+		t.Fatal(err)
+	}
+	intact.cut = false
+	w.run(3 * time.Second)
+	w.elapsed += 2 * time.Hour // past Keep
+	w.run(time.Second)
+	intact.reboot()
+	w.run(2 * time.Second)
+	if probe, _ := intact.j.Probe(3); probe.Known {
+		t.Fatal("the gap's events were not trimmed")
+	}
+	w.wantAllLanded()
+	w.wantCurrentWatermark()
+}
+
+// One copy has only the operator's word for what had landed. Its twin saw it, and knows no reason to
+// look in a branch that had parted from it earlier.
+func TestP1ABranchIsNamedAfterWhatAnOperatorSaysHadLanded(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.save(2)
+	w.run(2 * time.Second)
+	m.goAway()
+	other := w.add(m.fs.Clone())
+	m.save(3)
+	twin := w.add(m.fs.Clone())
+	twin.cut = true
+	if err := m.fs.Remove("/j/mark"); err != nil {
+		t.Fatal(err)
+	}
+	m.fs.Kill()
+	m.open()
+	other.save(1)
+	w.run(time.Second)
+	other.goAway()
+	w.store.set(1, wire.State_STATE_LOST)
+	w.store.expired, m.cut = len(w.store.log), false
+	m.answer(1, 2)
+	twin.cut = false
+	twin.save(1)
+	twin.answer(1, 2)
+	w.wantAllLanded()
+}

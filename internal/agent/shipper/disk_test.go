@@ -1,0 +1,271 @@
+package shipper
+
+import (
+	"fmt"
+	"io/fs"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+)
+
+func (m *machine) fillDisk() { m.fs.SetCapacity(1) }
+
+func TestP6ACopyCannotRetireItsOriginal(t *testing.T) {
+	for name, leave := range map[string]func(*machine){
+		"retire": func(m *machine) { m.store.set(1, wire.State_STATE_FENCED) },
+		"adopt":  func(m *machine) { m.opt.Adopt = true; m.reboot() },
+		"adopt a sealed copy of it": func(m *machine) {
+			m.goAway()
+			_ = m.j.Seal()
+			m.add(m.fs.Copy()).opt.Adopt = true
+			m.copies[2].reboot()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, original := newWorld(t, 1)
+			original.goAway()
+			original.save(2)
+			copied := w.add(original.fs.Copy())
+			leave(copied)
+			w.run(2 * time.Second)
+			w.wantStates("fenced 2, retired 0")
+			if status := w.copies[len(w.copies)-1].s.Status(); !status.Left || !slices.Equal(status.Stranded, []event.Epoch{1}) {
+				t.Fatalf("the copy's status is %+v", status)
+			}
+			name := original.save(1)[0]
+			original.cut = false
+			w.run(2 * time.Second)
+			if w.wantStates("retired 3, retired 0"); w.store.landed[name].Time != w.saved[name].Time {
+				t.Fatalf("the original's event landed as %+v", w.store.landed[name])
+			}
+		})
+	}
+}
+
+func TestP6ACopyCannotRetireTheEpochThatItsOriginalAskedFor(t *testing.T) {
+	w, original := newWorld(t, 1)
+	w.store.set(1, wire.State_STATE_FENCED)
+	w.run(time.Second)
+	if err := original.j.Prepare(&journal.Enrolment{}); err != nil {
+		t.Fatal(err)
+	}
+	adopter := w.add(original.fs.Copy())
+	adopter.opt.Adopt = true
+	adopter.reboot()
+	w.run(2 * time.Second)
+	w.wantStates("retired 0, fenced 0, retired 0")
+}
+
+func TestP6AFullDiskCanBeSealedAndLanded(t *testing.T) {
+	for _, adopt := range []bool{false, true} {
+		everyCrashPoint(t, func(w *world, m *machine) *machine {
+			m.goAway()
+			m.save(5)
+			m.fillDisk()
+			m.opt.Adopt = adopt
+			m.reboot()
+			w.store.set(1, wire.State_STATE_FENCED)
+			return m
+		}, "retired 5")
+	}
+}
+
+func TestAppendsResumeWithoutTheStoreAfterTheStateCouldNotBeWritten(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.goAway()
+	m.fs.SetHook(func(memdisk.Op, string) error { return syscall.ENOSPC })
+	if m.j.Prepare(nil) == nil {
+		t.Fatal("the state was written")
+	}
+	m.fs.SetHook(nil)
+	if w.run(time.Second); m.save(1) == nil {
+		t.Fatal(m.j.Refusal())
+	}
+}
+
+// badSector fails every read that touches one byte of one file, as a worn disk does, and as a file
+// system with checksums does for any flipped bit.
+type badSector struct {
+	disk.FS
+	path string
+	at   int64
+}
+
+type badSectorFile struct {
+	disk.File
+	at int64
+}
+
+func (b *badSector) Open(path string) (disk.File, error) {
+	f, err := b.FS.Open(path)
+	if err == nil && path == b.path {
+		f = badSectorFile{f, b.at}
+	}
+	return f, err
+}
+
+func (f badSectorFile) ReadAt(p []byte, offset int64) (int, error) {
+	if page := f.at &^ 4095; offset < page+4096 && page < offset+int64(len(p)) {
+		return 0, &fs.PathError{Op: "read", Err: syscall.EIO}
+	}
+	return f.File.ReadAt(p, offset)
+}
+
+func TestP1AnUnreadableSectorLosesOnlyItsRecords(t *testing.T) {
+	for _, c := range []struct{ landed, restart bool }{{false, false}, {false, true}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			w, m := newWorld(t, 1)
+			bad := &badSector{FS: m.fs}
+			m.files, m.cut = bad, !c.landed
+			m.reboot()
+			var lost []string
+			for m.j.Bytes() < 3*4096 {
+				from, names := m.j.Bytes(), m.save(1)
+				if !c.landed && from < 2*4096 && m.j.Bytes() > 4096 {
+					lost = append(lost, names...)
+				}
+			}
+			w.run(2 * time.Second)
+			if bad.path, bad.at = m.lastSegment(), 4096; c.restart {
+				m.reboot()
+			}
+			m.cut = false
+			m.save(1)
+			w.run(3 * time.Second)
+			if w.wantAllLanded(lost...); (len(m.s.Status().Stranded) == 0) != c.landed {
+				t.Fatalf("the status is %+v", m.s.Status())
+			}
+		})
+	}
+}
+
+func TestP1AnUnreadableTailIsNotCut(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.goAway()
+	m.save(3) // which no mark vouches for yet
+	m.files = &badSector{FS: m.fs, path: m.lastSegment()}
+	m.reboot()
+	if name := m.save(1)[0]; w.saved[name].Seq <= 3 {
+		t.Fatalf("a seq was given out twice: %+v", w.saved[name])
+	}
+	m.cut = false
+	w.run(3 * time.Second)
+	if w.wantStates("live 0, live 1"); len(m.s.Status().Stranded) != 1 {
+		t.Fatalf("no epoch stalls for the events: %+v", m.s.Status())
+	}
+}
+
+// Appends and the watchdog wait for each step.
+func TestP1ALongBacklogOfALostDiskIsCarriedInSteps(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.goAway()
+	for range 10 {
+		m.save(50_000)
+	}
+	w.run(5 * time.Second)
+	w.store.set(1, wire.State_STATE_LOST)
+	m.cut = false
+	steps := 0
+	for ; m.j.State().Epoch == 1; steps++ {
+		before := m.fs.Used()
+		if m.step(); m.fs.Used()-before > m.j.Bytes()*2/3 {
+			t.Fatalf("one step wrote %d of %d bytes", m.fs.Used()-before, m.j.Bytes())
+		}
+		if m.save(1); steps == 1 {
+			m.reboot()
+		}
+	}
+	w.run(3 * time.Second)
+	w.wantStates(fmt.Sprint("declared lost 0, live ", 500_000+steps))
+	w.wantAllLanded()
+}
+
+func TestP6ACopyLeavesItsOriginalTheEpoch(t *testing.T) {
+	w, original := newWorld(t, 1)
+	original.goAway()
+	original.save(1)
+	w.add(original.fs.Copy()).save(2)
+	name := original.save(1)[0]
+	w.run(5 * time.Second)
+	original.cut = false
+	w.run(time.Second)
+	w.store.set(1, wire.State_STATE_FENCED)
+	w.run(time.Second)
+	if w.wantStates("retired 2, live 2"); w.store.landed[name].Time != w.saved[name].Time {
+		t.Fatalf("the original's event landed as %+v", w.store.landed[name])
+	}
+}
+
+// Nothing has reached the store since the backup, so only the files' identity shows the restore.
+func TestP1ARestoredBackupDoesNotHideWhatItsOriginalNeverSent(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.goAway()
+	m.save(2)
+	backup := m.fs.Copy()
+	unsent := w.saved[m.save(1)[0]]
+	restored := w.add(backup)
+	restored.save(1)
+	restored.reboot()
+	w.run(5 * time.Second)
+	if w.wantStates("live 2, live 1"); w.store.watermark > unsent.Time {
+		t.Fatal("the watermark has passed a saved event, and no loss was declared")
+	}
+}
+
+func TestASearchDoesNotHoldTheWholeBacklog(t *testing.T) {
+	w, m := newWorld(t, 1)
+	old := w.add(m.fs.Copy())
+	old.cut = true
+	m.save(3)
+	for range 20 {
+		old.save(1000)
+	}
+	w.run(time.Second)
+	old.cut = false
+	if old.step(); len(old.s.Search().events) > 1000 {
+		t.Fatalf("it holds %d fingerprints to compare with 3", len(old.s.Search().events))
+	}
+	w.run(2 * time.Second)
+	w.wantStates("live 3, live 20000")
+}
+
+// The cell has lost events that a retired journal landed. A copy comes back first, and branches.
+func TestP1AReplayDoesNotRepeatWhatABranchHasLanded(t *testing.T) {
+	for _, shared := range []bool{true, false} {
+		w, m := newWorld(t, 1)
+		m.goAway()
+		survivor, old := w.store.standing(1), m.fs.Clone()
+		if m.save(2); shared {
+			old = m.fs.Clone()
+		}
+		m.cut = false
+		w.store.set(1, wire.State_STATE_FENCED)
+		w.run(time.Second)
+		m.opt.Rejoin = true
+		m.reboot()
+		w.run(time.Second)
+		m.goAway()
+
+		clear(w.store.landed)
+		w.store.log, w.store.epochs[0].standing, w.store.watermark = nil, survivor, event.Time(survivor.Bound)
+		copied := w.add(old)
+		copied.save(1)
+		if err := copied.j.Prepare(&journal.Enrolment{Branch: &journal.Branch{Epoch: 1}, Searched: 2, Carry: []journal.Range{{Through: journal.End}}}); err != nil {
+			t.Fatal(err)
+		}
+		w.run(time.Second)
+		m.cut = false
+		m.reboot()
+		m.save(1)
+		w.run(3 * time.Second)
+		w.wantStates(map[bool]string{true: "live 0, live 1, live 3", false: "retired 2, live 1, live 1"}[shared])
+		w.wantAllLanded()
+	}
+}

@@ -1,0 +1,97 @@
+package biller
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/reader"
+)
+
+// fakeCell serves one landing order of a history, an entry to a page.
+type fakeCell struct {
+	id, life uint64
+	window   time.Duration
+	pages    []reader.Page
+	shared   uint64        // so many pages are the same in earlier lives
+	dropped  uint64        // by retention
+	pace     time.Duration // the wait before each page
+
+	mu         sync.Mutex
+	starts     []cell.Cursor // where each stream began
+	registered []cell.Cursor
+}
+
+// cellsOf lands a history. Each life lands it in another order.
+func cellsOf(h billingtest.History, life uint64) (cells []*fakeCell) {
+	for i := range h.Cells {
+		c := &fakeCell{id: uint64(100 - i), life: life, window: h.Window}
+		tallies, sealed := map[event.Time]event.Tally{}, billingtest.Start
+		for _, e := range h.Log(i, rand.New(rand.NewPCG(life, c.id))) {
+			page := reader.Page{
+				Batches: []reader.Batch{{Producer: e.Producer, FirstSeq: e.FirstSeq, Columns: e.Columns}},
+				Cursor:  cell.Cursor{Cell: c.id, Life: life, Index: uint64(len(c.pages) + 1)}, Watermark: e.Watermark,
+			}
+			for start, tally := range e.Tallies(e.DigestKey(), e.FirstSeq, h.Window) {
+				tally.Add(tallies[start])
+				tallies[start] = tally
+			}
+			for ; sealed.Add(h.Window) <= e.Watermark; sealed = sealed.Add(h.Window) {
+				if tally, ok := tallies[sealed]; ok {
+					page.Sealed = append(page.Sealed, cell.Manifest{Start: sealed, End: sealed.Add(h.Window), Sealed: true, Tally: tally})
+				}
+			}
+			c.pages = append(c.pages, page)
+		}
+		cells = append(cells, c)
+	}
+	return cells
+}
+
+// sealing counts the pages up to the one whose watermark reaches t.
+func (c *fakeCell) sealing(t event.Time) uint64 {
+	return uint64(1 + slices.IndexFunc(c.pages, func(p reader.Page) bool { return p.Watermark >= t }))
+}
+
+func (c *fakeCell) Status(context.Context) (cell.Status, error) {
+	return cell.Status{Cell: string(rune(c.id)), CellID: c.id, WindowSeconds: int64(c.window / time.Second)}, nil
+}
+
+func (c *fakeCell) Register(_ context.Context, _ string, cursor cell.Cursor) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.registered = append(c.registered, cursor)
+	return nil
+}
+
+func (c *fakeCell) follow(ctx context.Context, options reader.StreamOptions, visit func(*reader.Page) error) error {
+	from := options.From
+	c.mu.Lock()
+	c.starts = append(c.starts, from)
+	c.mu.Unlock()
+	switch {
+	case from.IsZero():
+		from.Index = c.dropped
+	case from.Life != c.life && from.Index > c.shared:
+		return cell.Errorf(cell.CursorDiverged, "another life")
+	case from.Index < c.dropped:
+		return cell.Errorf(cell.CursorExpired, "dropped")
+	}
+	opening := reader.Page{Cursor: cell.Cursor{Cell: c.id, Life: c.life, Index: from.Index}}
+	if from.Index > 0 {
+		opening.Watermark = c.pages[from.Index-1].Watermark
+	}
+	for _, page := range append([]reader.Page{opening}, c.pages[from.Index:]...) {
+		time.Sleep(c.pace)
+		if err := visit(&page); err != nil {
+			return err
+		}
+	}
+	<-ctx.Done()
+	return ctx.Err()
+}

@@ -1,0 +1,69 @@
+package biller
+
+import (
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+var freeze = flag.Bool("freeze", false, "write the frozen database; only for a new format version, under a new name")
+
+const frozenDB = "testdata/bills-v2.db.gz"
+
+// frozenHistory must never change. At its third hour, where the frozen database ends, it has
+// running, hibernated and reaped sandboxes, and each one's later bill depends on what was saved.
+func frozenHistory() billingtest.History {
+	h := billingtest.History{Cells: 1, Window: time.Hour, End: minute(300), Journals: []billingtest.Journal{
+		{Producer: event.Producer{Host: "a", Epoch: 1}}, {Producer: event.Producer{Host: "a", Epoch: 2}}, {Producer: event.Producer{Host: "b", Epoch: 1}},
+	}}
+	for at, kinds := range [][3]event.Type{10: {event.Claim, event.Claim, event.Claim}, 70: {event.Renew, event.Renew, event.Renew},
+		130: {event.Renew, event.Hibernate, event.Reap}, 250: {event.Adopt, event.Wake, event.Claim}} {
+		for i := 0; i < len(kinds) && kinds[i] != 0; i++ {
+			e := event.Event{Type: kinds[i], Tenant: []string{"acme", "b\x00\\é"}[i%2], Sandbox: fmt.Sprint("sb", i), Time: minute(at + i)}
+			if at == 10 {
+				e.Values = []event.Value{{Name: "egress", Amount: -7}, {Name: event.LeaseMS, Amount: 6e6}, {Name: event.MemoryMiB, Amount: 1 << 62}, {Name: event.VCPUMilli, Amount: 500}}
+			}
+			j := &h.Journals[at/120]
+			j.Events = append(j.Events, e)
+		}
+	}
+	return h
+}
+
+func TestP7FrozenDatabaseResumes(t *testing.T) {
+	h, config := frozenHistory(), tempDB(t)
+	config.Memory = 1 // so that it has archived sandboxes
+	if *freeze {
+		end := billingtest.Start.Add(3 * h.Window)
+		early := h
+		early.End, early.Journals = end, h.Journals[:2]
+		testkit.Check(t, billUntil(t.Context(), config, cellsOf(early, 1), end))
+		data, err := os.ReadFile(config.DB)
+		testkit.Check(t, err)
+		var packed bytes.Buffer
+		w := gzip.NewWriter(&packed)
+		_, err = w.Write(data)
+		testkit.Check(t, errors.Join(err, w.Close(), os.WriteFile(frozenDB, packed.Bytes(), 0o600)))
+	}
+	packed, err := os.ReadFile(frozenDB)
+	testkit.Check(t, err)
+	r, err := gzip.NewReader(bytes.NewReader(packed))
+	testkit.Check(t, err)
+	data, err := io.ReadAll(r)
+	testkit.Check(t, errors.Join(err, os.WriteFile(config.DB, data, 0o600)))
+	if closed, err := openDB(t, config.DB).ClosedThrough(t.Context()); err != nil || closed != billingtest.Start.Add(3*h.Window) {
+		t.Fatalf("closed through %v: %v", closed, err)
+	}
+	testkit.Check(t, billUntil(t.Context(), config, cellsOf(h, 2), h.End)) // another life, so that no cursor's value matters
+	checkBills(t, config.DB, h, billingtest.Start)
+}

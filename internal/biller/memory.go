@@ -1,0 +1,71 @@
+package biller
+
+import (
+	"cmp"
+	"os"
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/reader"
+)
+
+// This file divides Config.Memory. What is left over is for a close, a commit and the collector.
+
+// HeapLimit is what a process that only bills should give debug.SetMemoryLimit to stay within memory.
+func HeapLimit(memory int64) int64 { return memory / 16 * 13 }
+
+// bookBytes is for running sandboxes and open windows.
+func (b *biller) bookBytes() int64 { return b.Memory / 16 * 5 }
+
+// maxDormant gives a sixteenth of the whole to sandboxes that are not running.
+func (b *biller) maxDormant() int {
+	const bytesPerDormant = 250
+	return int(b.Memory / 16 / bytesPerDormant)
+}
+
+// decoders gives a sixth to the pages that the streams read ahead.
+func (b *biller) decoders() int {
+	const bytesPerDecoder = 16 << 20
+	return max(1, int(b.Memory/6/bytesPerDecoder)/len(b.sources))
+}
+
+// queuedEvents gives a sixteenth to the pages that wait for a fold, or are in one. It is for each cell.
+func (b *biller) queuedEvents() int64 {
+	const bytesPerEvent, fewest, most = 32, 1 << 12, 2 << 20
+	return min(max(b.Memory/16/bytesPerEvent/int64(len(b.sources)), fewest), most)
+}
+
+// weight is about a page's memory, counted in events.
+func (b *biller) weight(page *reader.Page) (events int64) {
+	const eventsPerBatch, eventsPerShape = 64, 16
+	for _, batch := range page.Batches {
+		events += int64(batch.Len() + eventsPerBatch + eventsPerShape*len(batch.Shapes))
+	}
+	return min(events, b.queuedEvents())
+}
+
+// checkMemory says so when the running sandboxes, which cannot leave memory, crowd out the rest.
+func (b *biller) checkMemory(book *billing.Book) {
+	const interval = 10 * time.Minute
+	if running := book.Bytes(); running > b.bookBytes()/4*3 && time.Since(b.warnedAt) > interval {
+		b.warnedAt = time.Now()
+		b.Log.Warn("the running sandboxes have outgrown --memory, which slows billing; raise it", "needed_mib", 5*running>>20)
+	}
+}
+
+// scratch returns a file with no name, so that it goes with the process.
+func (b *biller) scratch() (billing.Scratch, error) {
+	dir := cmp.Or(b.ScratchDir, os.Getenv("TMPDIR"))
+	file, err := os.CreateTemp(cmp.Or(dir, "/var/tmp"), "plimsoll-tally") // /tmp is often in memory
+	if err != nil && dir == "" {
+		file, err = os.CreateTemp("", "plimsoll-tally")
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		_ = file.Close()
+		return nil, err
+	}
+	return file, nil
+}

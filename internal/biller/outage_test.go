@@ -1,0 +1,97 @@
+package biller
+
+import (
+	"io"
+	"net"
+	"net/url"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// flakyProxy stands between a biller and the test's PostgreSQL. Once it is armed, the next reply
+// with a given word in it is lost, and its connection closed or left silent.
+type flakyProxy struct {
+	armed  atomic.Pointer[outage]
+	struck atomic.Int32
+}
+
+type outage struct {
+	word   string
+	silent bool
+}
+
+// start returns the URL that leads to dsn through the proxy.
+func (p *flakyProxy) start(t *testing.T, dsn string) string {
+	u, err := url.Parse(dsn)
+	testkit.Check(t, err)
+	query := u.Query()
+	socket := filepath.Join(query.Get("host"), ".s.PGSQL."+query.Get("port"))
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testkit.Check(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			go p.relay(client, socket)
+		}
+	}()
+	query.Del("host")
+	query.Del("port")
+	u.Host, u.RawQuery = listener.Addr().String(), query.Encode()+"&sslmode=disable"
+	return u.String()
+}
+
+func (p *flakyProxy) relay(client net.Conn, socket string) {
+	defer func() { _ = client.Close() }()
+	server, err := net.Dial("unix", socket)
+	if err != nil {
+		return
+	}
+	var requests sync.WaitGroup
+	requests.Go(func() { _, _ = io.Copy(server, client); _ = server.Close() })
+	for buffer := make([]byte, 1<<16); ; {
+		n, err := server.Read(buffer)
+		if o := p.armed.Load(); o != nil && strings.Contains(string(buffer[:n]), o.word) && p.armed.CompareAndSwap(o, nil) {
+			if p.struck.Add(1); o.silent {
+				requests.Wait()
+			}
+			return
+		}
+		if _, failed := client.Write(buffer[:n]); err != nil || failed != nil {
+			return
+		}
+	}
+}
+
+// A lost COMMIT leaves the biller unsure whether the window is closed.
+func TestP7DatabaseOutagesLoseAndDoubleNothing(t *testing.T) {
+	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
+		dsn := fresh()
+		if !strings.HasPrefix(dsn, "postgres:") {
+			t.Skip("there is no connection to lose")
+		}
+		outages := []outage{{"COMMIT", true}, {"COMMIT", false}, {"UPDATE 1", false}, {"INSERT", true}}
+		h, proxy := steady(), &flakyProxy{}
+		cells := cellsOf(h, 1)
+		for _, c := range cells {
+			c.pace = 100 * time.Millisecond / time.Duration(c.sealing(billingtest.Start.Add(h.Window)))
+		}
+		// One biller lives through them all: each commit that it hears of arms the next outage.
+		config := Config{DB: proxy.start(t, dsn), patience: time.Second, OnClosed: func(_, _ event.Time) {
+			if i := int(proxy.struck.Load()); i < len(outages) {
+				proxy.armed.CompareAndSwap(nil, &outages[i])
+			}
+		}}
+		testkit.Check(t, billUntil(t.Context(), config, cells, h.End))
+		if checkBills(t, dsn, h, billingtest.Start); proxy.struck.Load() < 2 {
+			t.Errorf("%d outages struck", proxy.struck.Load())
+		}
+	})
+}

@@ -1,0 +1,271 @@
+// Package block encodes a run of one producer's events by column. A block stands alone, and is
+// the same bytes in the journal, on the wire, in the store and on the way to a reader. Whatever
+// holds a block checksums it.
+//
+//	block   = version (1 byte) | events | shapes | keys | times | amounts | moves | ids
+//	shapes  = count | sized(fields) | sized(text)         see shapes.go
+//	keys    = ints: (type-1) << bits | shape, with as many bits as the highest shape needs
+//	times   = first | unit | ints: each later time less the one before, in units of microseconds
+//	amounts = ints: every event's meters, in order
+//	moves   = count | ints: index << 1 | clock fault | ints: time less reported time
+//	ids     = sized(packed ids) | if any, ints: the length of each
+//
+//	ints    = width | that many streams, of each value's top byte down to its lowest (signed)
+//	sized   = length | stream
+//	stream  = 0, the bytes | 1, the byte that they all are | n > 1, a zstd frame of n bytes
+//
+// Single numbers are unsigned varints. Empty ints and streams take no bytes.
+package block
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/varint"
+)
+
+const (
+	// MaxBytes limits an encoded block, and each part of it when decompressed.
+	MaxBytes = 8 << 20
+	// FullBytes is the event.Builder.Bytes at which a block is closed, which keeps it in MaxBytes.
+	FullBytes = 4 << 20
+
+	version     = 2
+	maxAmounts  = MaxBytes / 8
+	millisecond = 1000
+	uuidBytes   = 16
+)
+
+// ErrMalformed marks bytes that are not a block of valid events.
+var ErrMalformed = errors.New("the block is malformed")
+
+// Append appends the encoding of c, whose events must be normalized and have times.
+func Append(dst []byte, c *event.Columns) []byte {
+	w := writers.Get().(*writer)
+	defer writers.Put(w)
+	w.out = append(dst, version)
+	w.number(c.Len())
+	if c.Len() > 0 {
+		w.shapes(c.Shapes)
+		w.keys(c)
+		w.times(c.Times)
+		w.ints(c.Amounts)
+		w.moves(c)
+		w.ids(&c.IDs)
+	}
+	out := w.out
+	w.out = nil
+	if len(out)-len(dst) > MaxBytes || len(c.Amounts) > maxAmounts {
+		panic("block: the events were not closed at FullBytes")
+	}
+	return out
+}
+
+// Decode replaces c with the block's events, having checked that each is valid. The result shares
+// no memory with data.
+func Decode(data []byte, c *event.Columns) error { return decode(data, c, copied) }
+
+// View is Decode, except that c's ids may point into data, which must not change while c is in use.
+// Random ids are most of a block.
+func View(data []byte, c *event.Columns) error { return decode(data, c, borrowed) }
+
+// DecodeBare is Decode without the ids, which it does not check, and without the labels.
+func DecodeBare(data []byte, c *event.Columns) error { return decode(data, c, leftOut) }
+
+// idMode is what decoding does with the ids.
+type idMode int
+
+const (
+	copied idMode = iota
+	borrowed
+	leftOut // and the labels too
+)
+
+func decode(data []byte, c *event.Columns, ids idMode) error {
+	c.Reset()
+	if len(data) == 0 || len(data) > MaxBytes {
+		return ErrMalformed
+	}
+	if data[0] != version {
+		return fmt.Errorf("the block has format version %d, and this release reads version %d", data[0], version)
+	}
+	r := readers.Get().(*reader)
+	defer readers.Put(r)
+	r.Reader = varint.NewReader(data[1:])
+	if n := r.UpTo(event.MaxColumnEvents); n > 0 {
+		r.shapes(c, ids == leftOut)
+		r.keys(c, n)
+		r.times(c, n)
+		r.amounts(c)
+		r.moves(c)
+		if ids == leftOut {
+			r.Take(r.Len())
+		} else {
+			r.ids(&c.IDs, n, ids)
+		}
+	}
+	if !r.Done() {
+		c.Reset()
+		return ErrMalformed
+	}
+	return nil
+}
+
+func shapeBits(c *event.Columns) int { return bits.Len16(uint16(len(c.Shapes) - 1)) }
+
+func (w *writer) keys(c *event.Columns) {
+	keys, shift := resize(&w.values, c.Len()), shapeBits(c)
+	for i, ref := range c.Refs {
+		keys[i] = int64(c.Types[i]-event.Claim)<<shift | int64(ref)
+	}
+	w.ints(keys)
+}
+
+func (r *reader) keys(c *event.Columns, n int) {
+	p := r.planes(n)
+	if !r.Check(p != nil && len(p) <= narrowPlanes) {
+		return
+	}
+	refs, types, shift := resize(&c.Refs, n), resize(&c.Types, n), uint(shapeBits(c))&63
+	done := 0
+	if len(p) == 2 && n >= lanes {
+		done = n &^ (lanes - 1)
+		r.Check(splitKeys(refs[:done], types, p[0], p[1], shift, len(c.Shapes)))
+	}
+	top, middle, low, spare := p.narrow()
+	mask := uint64(1)<<shift - 1
+	var topKey, topRef uint64
+	for i := done; i < n; i++ {
+		key := uint64(join(top[i], middle[i], low[i], spare))
+		refs[i], types[i] = uint16(key&mask), event.Type(key>>shift)+event.Claim
+		topKey, topRef = max(topKey, key), max(topRef, key&mask)
+	}
+	r.Check(topRef < uint64(len(c.Shapes)) && topKey>>shift <= uint64(event.Reap-event.Claim))
+}
+
+func (w *writer) times(times []event.Time) {
+	gaps := resize(&w.values, len(times)-1)
+	for i := range gaps {
+		gaps[i] = int64(times[i+1] - times[i])
+	}
+	unit := 1
+	if !slices.ContainsFunc(gaps, func(gap int64) bool { return gap%millisecond != 0 }) {
+		unit = millisecond
+		for i := range gaps {
+			gaps[i] /= millisecond
+		}
+	}
+	w.number(int(times[0]))
+	w.number(unit)
+	w.ints(gaps)
+}
+
+func (r *reader) times(c *event.Columns, n int) {
+	t, unit := event.Time(r.UpTo(int(event.MaxTime))), int64(r.UpTo(millisecond))
+	p := r.planes(n - 1)
+	if r.Bad() {
+		return
+	}
+	resize(&c.Times, n)[0] = t
+	if later := c.Times[1:]; p != nil && len(p) <= narrowPlanes {
+		addGaps(later, t, unit, p)
+		if reach := event.Time(int64(n) * unit << (8*len(p) - 1)); (t - reach).Valid() && (t + reach).Valid() {
+			return // as is every time between
+		}
+	} else {
+		for i, gap := range p.values(&r.values) {
+			t += event.Time(gap * unit)
+			later[i] = t
+		}
+	}
+	r.Check(!slices.ContainsFunc(c.Times, func(t event.Time) bool { return !t.Valid() }))
+}
+
+func (r *reader) amounts(c *event.Columns) {
+	if r.Bad() || len(c.MeterPool) == 0 {
+		return
+	}
+	n := 0
+	for _, ref := range c.Refs {
+		n += len(c.Shapes[ref].Meters)
+	}
+	r.Check(n <= maxAmounts)
+	r.ints(&c.Amounts, n)
+}
+
+func (w *writer) moves(c *event.Columns) {
+	w.number(len(c.Moves))
+	values := resize(&w.values, len(c.Moves))
+	for i, m := range c.Moves {
+		values[i] = int64(m.Index) << 1
+		if m.ClockFault {
+			values[i]++
+		}
+	}
+	w.ints(values)
+	for i, m := range c.Moves {
+		values[i] = int64(c.Times[m.Index] - m.Reported)
+	}
+	w.ints(values)
+}
+
+func (r *reader) moves(c *event.Columns) {
+	n, last := r.UpTo(c.Len()), -1
+	for _, v := range r.ints(&r.values, n) {
+		index := int(v >> 1)
+		r.Check(last < index && index < c.Len())
+		c.Moves, last = append(c.Moves, event.Move{Index: index, ClockFault: v&1 == 1}), index
+	}
+	for i, shift := range r.ints(&r.values, n) {
+		m := &c.Moves[i]
+		m.Reported = c.Times[m.Index] - event.Time(shift)
+		r.Check(m.Reported.Valid())
+	}
+}
+
+func (w *writer) ids(ids *event.IDs) {
+	w.sized(ids.Packed)
+	if len(ids.Packed) == 0 {
+		return
+	}
+	lengths, start := resize(&w.values, len(ids.Ends)), uint32(0)
+	for i, end := range ids.Ends {
+		lengths[i], start = int64(end-start), end
+	}
+	w.ints(lengths)
+}
+
+func (r *reader) ids(ids *event.IDs, n int, mode idMode) {
+	if packed, raw := r.stream(&ids.Packed, r.UpTo(MaxBytes)); raw && mode == borrowed {
+		ids.Borrow(packed)
+	} else if raw {
+		ids.Packed = append(ids.Packed, packed...)
+	}
+	if len(ids.Packed) == 0 || r.Bad() {
+		return
+	}
+	p := r.planes(n)
+	if len(p) == 1 && len(ids.Packed) == n*uuidBytes && bytes.Count(p[0], []byte{uuidBytes}) == n {
+		fillEnds(resize(&ids.Ends, n))
+		return
+	}
+	lengths, end := p.values(&r.values), 0
+	ends := resize(&ids.Ends, len(lengths))
+	for i, length := range lengths {
+		if !r.Check(uint64(length) <= uint64(min(len(ids.Packed)-end, event.MaxBytes+1))) {
+			return
+		}
+		end += int(length)
+		ends[i] = uint32(end)
+		if length != uuidBytes {
+			r.text = event.UnpackID(r.text[:0], ids.Packed[end-int(length):end])
+			r.Check(utf8.Valid(r.text))
+		}
+	}
+	r.Check(end == len(ids.Packed))
+}

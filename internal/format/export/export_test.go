@@ -1,0 +1,207 @@
+package export
+
+import (
+	"bytes"
+	"encoding/csv"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+	"pgregory.net/rapid"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/testing/eventtest"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// row is an event as another program would read it.
+type row struct {
+	Host                      string
+	Epoch                     int64
+	Seq                       exact
+	ID, Type, Tenant, Sandbox string
+	Time                      event.Time
+	ReportedTime              event.Time `json:"reported_time"`
+	ClockFault                bool       `json:"clock_fault"`
+	Values                    map[string]exact
+	Labels                    map[string]string
+}
+
+// exact is an integer that is quoted if and only if a float64 might not hold it.
+type exact int64
+
+func (e *exact) UnmarshalJSON(text []byte) error {
+	n, err := strconv.ParseInt(strings.Trim(string(text), `"`), 10, 64)
+	if *e = exact(n); (text[0] == '"') != (n >= 1<<53 || n <= -1<<53) {
+		return strconv.ErrRange
+	}
+	return err
+}
+
+func fromJSON[T any](text string) (v T) {
+	if text != "" {
+		testkit.Must(0, json.Unmarshal([]byte(text), &v))
+	}
+	return v
+}
+
+func rowOf(seq int, e event.Event) row {
+	r := row{"h-1", 2, exact(seq), e.ID, e.Type.String(), e.Tenant, e.Sandbox, e.Time, e.ReportedTime, e.ClockFault, map[string]exact{}, map[string]string{}}
+	for _, v := range e.Values {
+		r.Values[v.Name] = exact(v.Amount)
+	}
+	for _, l := range e.Labels {
+		r.Labels[l.Name] = l.Text
+	}
+	return r
+}
+
+var readers = map[string]func(data string) []row{
+	"jsonl": func(data string) (rows []row) {
+		for line := range strings.Lines(data) {
+			rows = append(rows, fromJSON[row](line))
+		}
+		return rows
+	},
+	"cloudevents": func(data string) (rows []row) {
+		for line := range strings.Lines(data) {
+			e := fromJSON[struct {
+				Source, ID, Type, Host string
+				Epoch                  int64
+				Time, ReportedTime     event.Time
+				ClockFault             bool
+				Data                   row
+			}](line)
+			r := e.Data
+			r.Host, r.Epoch, r.Seq = strings.TrimSuffix(strings.TrimPrefix(e.Source, "/plimsoll/c%201/"), "/2"), e.Epoch, exact(fromJSON[int64](e.ID))
+			r.Type, r.Time, r.ReportedTime, r.ClockFault = strings.TrimPrefix(e.Type, "plimsoll.usage."), e.Time, e.ReportedTime, e.ClockFault
+			rows = append(rows, r)
+		}
+		return rows
+	},
+	"csv": func(data string) (rows []row) {
+		// Go's reader would turn a CRLF inside a cell into LF.
+		const carriageReturn = "<carriage return>"
+		for _, c := range testkit.Must(csv.NewReader(strings.NewReader(strings.ReplaceAll(data, "\r", carriageReturn))).ReadAll())[1:] {
+			for i := range c {
+				c[i] = strings.TrimPrefix(strings.ReplaceAll(c[i], carriageReturn, "\r"), "'")
+			}
+			reported, _ := event.ParseTime(c[8]) // Unset if empty
+			rows = append(rows, row{
+				c[0], fromJSON[int64](c[1]), exact(fromJSON[int64](c[2])), c[3], c[4], c[5], c[6], testkit.Must(event.ParseTime(c[7])), reported,
+				fromJSON[bool](c[9]), fromJSON[map[string]exact](c[10]), fromJSON[map[string]string](c[11]),
+			})
+		}
+		return rows
+	},
+	"parquet": func(data string) (rows []row) {
+		for _, p := range testkit.Must(parquet.Read[parquetRow](strings.NewReader(data), int64(len(data)))) {
+			values := map[string]exact{}
+			for name, amount := range p.Values {
+				values[name] = exact(amount)
+			}
+			rows = append(rows, row{p.Host, p.Epoch, exact(p.Seq), p.ID, p.Type, p.Tenant, p.Sandbox, event.Time(p.Time), event.Time(p.ReportedTime), p.ClockFault, values, p.Labels})
+		}
+		return rows
+	},
+}
+
+func sameRow(a, b row) bool {
+	same := maps.Equal(a.Values, b.Values) && maps.Equal(a.Labels, b.Labels)
+	a.Values, a.Labels, b.Values, b.Labels = nil, nil, nil, nil
+	return same && reflect.DeepEqual(a, b)
+}
+
+func TestEveryFormatReadsBackAsTheFilteredEvents(t *testing.T) {
+	for format, read := range readers {
+		t.Run(format, rapid.MakeCheck(func(t *rapid.T) {
+			events := rapid.SliceOfN(eventtest.Event, 1, 30).Draw(t, "events")
+			one := events[len(events)/2]
+			f := rapid.SampledFrom([]Filter{{}, {Tenant: one.Tenant}, {Sandbox: one.Sandbox}, {From: one.Time, To: events[0].Time}}).Draw(t, "filter")
+			var out bytes.Buffer
+			var want []row
+			w := testkit.Must(NewWriter(&out, format, "c 1", f))
+			for seq := 1; seq < 300; slices.Reverse(events) {
+				testkit.Must(0, w.Write(Batch{event.Producer{Host: "h-1", Epoch: 2}, event.Seq(seq), eventtest.Columns(events)}))
+				for _, e := range events {
+					if (f == Filter{}) || e.Tenant == f.Tenant || e.Sandbox == f.Sandbox || f.From <= e.Time && e.Time < f.To {
+						want = append(want, rowOf(seq, e))
+					}
+					seq++
+				}
+			}
+			testkit.Must(0, w.Close())
+			if got := read(out.String()); !slices.EqualFunc(got, want, sameRow) || w.Written() != uint64(len(want)) {
+				t.Fatalf("got  %+v\nwant %+v", got, want)
+			}
+		}))
+	}
+}
+
+func TestManyPartsKeepTheirOrder(t *testing.T) {
+	var batches []Batch
+	var want []row
+	seq := 1<<53 - 9000 // on the way it needs quotes
+	for _, size := range []int{3, 9000, 1, 1, 700, 6000} {
+		var b event.Builder
+		batches = append(batches, Batch{event.Producer{Host: "h-1", Epoch: 2}, event.Seq(seq), &b.Columns})
+		for i := range size {
+			e := event.Event{
+				ID: fmt.Sprint("id-", seq), Type: event.Renew, Time: event.Time(1e15 + i), Tenant: fmt.Sprint(min(i%7, 1)), Sandbox: fmt.Sprint(i % 50),
+				Values: []event.Value{{Name: "egress", Amount: int64(i)}}[:i%2], Labels: []event.Label{{Name: "note", Text: strings.Repeat("x", i%200)}},
+			}
+			if i%11 == 0 {
+				e.ReportedTime = event.Time(1 + i)
+			}
+			if b.Add(&e); e.Tenant == "1" {
+				want = append(want, rowOf(seq, e))
+			}
+			seq++
+		}
+	}
+	for format, read := range readers {
+		var out bytes.Buffer
+		w := testkit.Must(NewWriter(&out, format, "c 1", Filter{Tenant: "1"}))
+		testkit.Check(t, errors.Join(w.Write(batches[:2]...), w.Write(batches[2:]...), w.Close()))
+		if got := read(out.String()); !slices.EqualFunc(got, want, sameRow) {
+			t.Errorf("%s: the %d rows differ from the %d wanted", format, len(got), len(want))
+		}
+	}
+}
+
+func TestCSVTextCannotBeAFormula(t *testing.T) {
+	for text, want := range map[string]string{"": "", "a=1": "a=1", "=1": "'=1", "+1": "'+1", "-1": "'-1", "@a": "'@a", "'a": "''a", "\ta": "'\ta", "\ra": "'\ra"} {
+		if got := CSVText(text); got != want {
+			t.Errorf("%q gave %q, want %q", text, got, want)
+		}
+	}
+}
+
+// BenchmarkLiveBatch encodes a batch that has few events to a shape.
+func BenchmarkLiveBatch(b *testing.B) {
+	var batch event.Builder
+	for i := range 1000 {
+		batch.Add(&event.Event{
+			ID: fmt.Sprintf("%08x-0000-4000-8000-%012x", i, i), Type: event.Renew, Time: 1799056800e6 + event.Time(i),
+			Tenant: fmt.Sprint("tenant-", i%50), Sandbox: fmt.Sprintf("sb-%08d", i%200), Labels: []event.Label{{Name: "template", Text: "py"}},
+			Values: []event.Value{{Name: event.LeaseMS, Amount: 30000}, {Name: event.MemoryMiB, Amount: 4096}, {Name: event.VCPUMilli, Amount: 2000}},
+		})
+	}
+	for _, format := range []string{"jsonl", "csv", "cloudevents"} {
+		b.Run(format, func(b *testing.B) {
+			w := testkit.Must(NewWriter(io.Discard, format, "cell", Filter{}))
+			for b.Loop() {
+				testkit.OK(w.Write(Batch{event.Producer{Host: "h", Epoch: 1}, 1e6, &batch.Columns}))
+			}
+			b.ReportMetric(float64(b.N*batch.Len())/b.Elapsed().Seconds()/1e6, "Mevents/s")
+		})
+	}
+}

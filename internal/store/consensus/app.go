@@ -1,0 +1,61 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// App is the replicated state machine and its leader. Its methods are called on the loop only.
+type App interface {
+	// Restore replaces all state by a checkpoint taken after entry index; data is empty in a new
+	// cell. It is the first call, and comes again whenever the replica starts over.
+	Restore(id Identity, index uint64, data []byte) error
+	// Apply gets every later committed entry, in order. data is empty for Raft's own entries.
+	// It is never changed afterwards, so it may be kept.
+	Apply(index, term uint64, data []byte, now clock.Now)
+	// Lead says that this replica leads and has applied everything from earlier terms.
+	Lead(term uint64, now clock.Now)
+	// Follow ends Lead and voids what was proposed. It comes again when the leader, which may be
+	// unknown (""), changes.
+	Follow(leader string, now clock.Now)
+	// Propose is polled between Lead and Follow, after each batch of input and each Tick, until it
+	// returns no data. Data gets the index p.NextIndex, or else Follow comes. soon asks for
+	// another poll within a few milliseconds. There are no polls during a hand-over.
+	Propose(p Pipeline, now clock.Now) (data []byte, soon bool)
+	// Proves returns an index that had been committed when an entry was proposed, or zero.
+	Proves(index uint64, data []byte) uint64
+	// Checkpoint returns the applied state.
+	Checkpoint() []byte
+	// Keep returns the first index that retention must keep. It is asked about once a second.
+	Keep(now clock.Now) uint64
+}
+
+// Pipeline is what a leader needs to know to shape its next entry.
+type Pipeline struct {
+	NextIndex       uint64
+	InFlightEntries int // proposed and not yet applied
+	InFlightBytes   int64
+	CellClock       event.Time
+	Space           int64         // bytes that a majority, this replica among them, can still store
+	RoundTrip       time.Duration // to the nearest follower, with no disk in it; zero if unknown
+}
+
+// Identity is what all replicas of a cell agree on outside the log.
+type Identity struct {
+	Cell   uint64        `json:"cell,string"` // zero until the replica belongs to a cell
+	Name   string        `json:"name"`
+	Window time.Duration `json:"window"`
+	// Life changes at each recovery. Published is the highest watermark of earlier lives.
+	Life      uint64     `json:"life,string"`
+	Published event.Time `json:"published"`
+	Earlier   []Life     `json:"earlier,omitempty"`
+}
+
+// Life is a life of the cell that a recovery ended.
+type Life struct {
+	ID uint64 `json:"id,string"`
+	// LastIndex is the last entry that the present log is known to share with that life's.
+	LastIndex uint64 `json:"last_index"`
+}

@@ -1,0 +1,207 @@
+package consensus
+
+import (
+	"bytes"
+	"encoding/binary"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/store/seglog"
+)
+
+// progress is how far this run of Raft has got.
+type progress struct {
+	commit  uint64
+	applied position
+	// restored is the checkpoint that the App started from. While the log is being copied it is
+	// ahead of applied, and entries up to it are passed over.
+	restored position
+	// ahead is the last entry that a leader gave the App before its own disk had it.
+	ahead position
+	// settled says that the replica has applied up to settleAt, which a leader had committed
+	// after this replica started.
+	settled  bool
+	settleAt uint64
+
+	proposed      []proposal // that the App has yet to get
+	proposedBytes int64
+
+	changeIndex uint64 // of the last change of members that this leader proposed
+	// recent is what had been applied a second or two ago. A learner that has it has caught up.
+	recent, mark uint64
+	markTimer    timer
+}
+
+type proposal struct {
+	index uint64
+	data  []byte
+}
+
+// given is the last entry that the App has had from this run of Raft.
+func (p *progress) given() position { return later(p.applied, p.ahead) }
+
+func (c *Core) apply(m *pb.Message) {
+	for _, e := range m.Entries {
+		c.applied = position{e.GetTerm(), e.GetIndex()}
+		data := e.Data
+		if e.GetType() != pb.EntryNormal {
+			c.applyChange(e)
+			data = nil
+		}
+		if c.applied.Index > max(c.restored.Index, c.ahead.Index) {
+			c.give(c.applied, data)
+		}
+	}
+	for _, reply := range m.Responses {
+		c.step(reply)
+	}
+	if c.isLeader && !c.leading && c.applied.Term == c.state.Term {
+		c.leading, c.settleAt, c.changeIndex, c.mark, c.markTimer = true, c.applied.Index, 0, c.applied.Index, 0
+		c.app.Lead(c.state.Term, c.now)
+	}
+	c.settle()
+}
+
+func (c *Core) give(at position, data []byte) {
+	if len(c.proposed) > 0 && c.proposed[0].index == at.Index {
+		c.proposedBytes -= int64(len(c.proposed[0].data))
+		c.proposed[0], c.proposed = proposal{}, c.proposed[1:]
+	}
+	c.sinceCheckpoint += int64(len(data))
+	c.newest.add(seglog.Entry{Index: at.Index, Term: at.Term, Data: data})
+	c.app.Apply(at.Index, at.Term, data, c.now)
+}
+
+// How far a leader's App may be ahead of its disk. Beyond that, the disk sets the pace.
+const maxAheadBytes, maxAheadEntries = 16 << 20, maxProposed
+
+// applyAhead gives the App a leader's own proposals that a majority has synced without it. Raft
+// would hold them back until they are on this disk too, which makes every slow write here a slow
+// commit. It stops at any other entry, such as a change of members.
+func (c *Core) applyAhead() {
+	for c.leading && c.writeErr == nil && !c.checkpointDue && len(c.proposed) > 0 {
+		p, unwritten := c.proposed[0], c.queued.bytes
+		if c.writing != nil {
+			unwritten += c.writing.bytes
+		}
+		if p.index > c.commit || p.index != c.given().Index+1 || unwritten > maxAheadBytes || p.index > c.applied.Index+maxAheadEntries {
+			return
+		}
+		c.ahead = position{c.state.Term, p.index}
+		c.give(c.ahead, p.data)
+	}
+}
+
+func (c *Core) settle() {
+	c.settled = c.settled || c.settleAt > 0 && c.applied.Index >= max(c.settleAt, c.restored.Index)
+}
+
+// mayPropose reports whether Raft would take a proposal at the end of the log as the Core knows it.
+func (c *Core) mayPropose() bool {
+	c.drain()
+	return c.leading && c.raft.BasicStatus().LeadTransferee == raft.None
+}
+
+const (
+	maxProposed = 128
+	// So no log has more entries than this that were never committed, counting Raft's own.
+	maxUncommitted = 2 * maxProposed
+)
+
+func (c *Core) propose() {
+	for c.mayPropose() && len(c.proposed) < maxProposed {
+		data, soon := c.app.Propose(Pipeline{
+			NextIndex: c.last.Index + 1, InFlightEntries: len(c.proposed), InFlightBytes: c.proposedBytes,
+			CellClock: c.cellClock(), Space: c.cellSpace(), RoundTrip: c.roundTrip(),
+		}, c.now)
+		c.work.Soon = soon
+		if len(data) == 0 {
+			return
+		}
+		if err := c.raft.Propose(data); err != nil {
+			panic("consensus: a leader's proposal was dropped: " + err.Error())
+		}
+		c.proposed = append(c.proposed, proposal{c.last.Index + 1, data})
+		c.proposedBytes += int64(len(data))
+		// Raft makes a copy. Keeping ours too would double the memory of the newest entries.
+		if c.drain(); len(c.proposed) > 0 && len(c.queued.entries) > 0 {
+			if p, e := &c.proposed[len(c.proposed)-1], c.queued.entries[len(c.queued.entries)-1]; e.GetIndex() == p.index {
+				p.data = e.Data
+			}
+		}
+	}
+}
+
+const (
+	maxBarriers    = 1 << 16
+	barrierTimeout = time.Second
+)
+
+// barriers are the callers that wait for a linearizable read, oldest first. All that arrive while
+// the leader is being asked share the next round.
+type barriers struct {
+	waiting []barrier
+	asked   int // how many of them the running round is for
+	round   []byte
+	rounds  uint64
+	retry   timer
+}
+
+type barrier struct {
+	done      func(uint64, error)
+	deadline  time.Duration
+	confirmed bool
+	index     uint64
+}
+
+// Barrier calls done, on the loop, once all that is committed now has been applied here. It fails
+// if that takes over a second.
+func (c *Core) Barrier(done func(applied uint64, err error)) {
+	b := &c.barriers
+	if len(b.waiting) >= maxBarriers {
+		done(0, cell.Errorf(cell.Unavailable, "replica %s has too many queries waiting", c.cfg.Addr))
+		return
+	}
+	b.waiting = append(b.waiting, barrier{done: done, deadline: c.now.Boot + barrierTimeout})
+}
+
+func (b *barriers) confirm(read raft.ReadState) {
+	if !bytes.Equal(read.RequestCtx, b.round) {
+		return
+	}
+	for i := range b.waiting[:b.asked] {
+		if w := &b.waiting[i]; !w.confirmed {
+			w.confirmed, w.index = true, read.Index
+		}
+	}
+	b.asked, b.retry = 0, 0
+}
+
+func (c *Core) tendBarriers() {
+	b := &c.barriers
+	n := len(b.waiting)
+	// A lone voter answers without checking its term, so it is asked only once it leads.
+	canAsk := c.leading || c.raft != nil && !c.isLeader && c.leader != raft.None
+	if n > 0 && !b.waiting[n-1].confirmed && canAsk && b.retry.due(c.now, retryEvery) {
+		b.rounds++
+		b.asked, b.round = n, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.run), b.rounds)
+		c.raft.ReadIndex(b.round)
+		c.drain()
+	}
+	for len(b.waiting) > 0 {
+		w := b.waiting[0]
+		passed := w.confirmed && c.settled && c.given().Index >= w.index
+		if !passed && c.now.Boot < w.deadline {
+			return
+		}
+		b.waiting[0], b.waiting, b.asked = barrier{}, b.waiting[1:], max(0, b.asked-1)
+		if passed {
+			w.done(c.given().Index, nil)
+		} else {
+			w.done(0, cell.Errorf(cell.Unavailable, "replica %s cannot confirm that it is up to date", c.cfg.Addr))
+		}
+	}
+}

@@ -1,0 +1,402 @@
+package consensus
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchpoint/plimsoll/internal/store/seglog"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+)
+
+// TickEvery is how often the driver calls Tick.
+const TickEvery = 25 * time.Millisecond
+
+const (
+	heartbeatTicks   = 2
+	quorumTicks      = 24 // a leader that hears no majority for this long steps down
+	maxMessageBytes  = 4 << 20
+	maxInFlight      = 1024 // appends on their way to one follower
+	maxInFlightBytes = 32 << 20
+	retryEvery       = 200 * time.Millisecond
+)
+
+// Config describes one replica.
+type Config struct {
+	Dir        string
+	Addr       string // as advertised
+	WitnessDir string // empty for no witness
+	BootID     string
+	MaxBytes   int64 // zero for the whole disk
+	Segments   seglog.Options
+	EarlyBytes int // the least that is worth copying into the log during a sync; zero for the default
+	FS         disk.FS
+	Rand       *rand.Rand // must not repeat from one start to the next
+	Log        *slog.Logger
+}
+
+// Job is disk work. The driver calls Run off the loop and then Core.Finish on it. Jobs may
+// overlap and end in any order.
+type Job struct {
+	run  func() error
+	done func(error)
+	err  error
+}
+
+// Run does the work.
+func (j *Job) Run() { j.err = j.run() }
+
+// Work is what the driver must do next.
+type Work struct {
+	Messages []*Message
+	Jobs     []*Job
+	Soon     bool  // call Work again within a few milliseconds
+	Err      error // the replica must stop
+}
+
+// Core is one replica. Only Log and Read are safe off the loop.
+type Core struct {
+	cfg   Config
+	app   App
+	files *files
+	now   clock.Now
+	run   uint64
+	work  Work
+	jobs  int // handed out and not finished
+
+	state   state
+	members membership // as applied
+	roster  membership // the newest known, from the log or from a peer
+	peers   map[string]*peer
+	gate    *gate // nil once the disk is known to be current
+
+	// raft is nil while the replica is blank, lacks a checkpoint or is starting over.
+	raft    *raft.RawNode
+	storage *storage
+	// change is disk work that must be done, with no job running, before Raft starts over.
+	change     func() error
+	changeWait timer
+	told       position // committed, according to a peer
+
+	writer
+	progress
+	election
+	upkeep
+	barriers barriers
+	newest   recent
+
+	space        int64 // that this replica can still store
+	helloTimer   timer
+	supersededBy string // a replica of a later life of the cell
+}
+
+// timer is the boot time at which something is next due. The zero timer is due at once.
+type timer time.Duration
+
+// due reports whether t has passed, and if so sets it again.
+func (t *timer) due(now clock.Now, every time.Duration) bool {
+	if now.Boot < time.Duration(*t) {
+		return false
+	}
+	*t = timer(now.Boot + every)
+	return true
+}
+
+// Open locks and reads a replica's directory. app is first called from Work.
+func Open(cfg Config, app App, now clock.Now) (*Core, error) {
+	f, err := openFiles(cfg)
+	if err != nil {
+		return nil, err
+	}
+	c := &Core{cfg: cfg, app: app, files: f, now: now, peers: map[string]*peer{}, change: func() error { return nil }}
+	c.run, c.cfg.EarlyBytes = c.newID(), cmp.Or(cfg.EarlyBytes, defaultEarlyBytes)
+	saved, _, err := load[state](f, stateName, kindState)
+	if err != nil {
+		return nil, errors.Join(err, f.close())
+	}
+	if saved == nil {
+		c.becomeBlank()
+	} else {
+		c.state = *saved
+		c.consultWitness()
+	}
+	return c, nil
+}
+
+// Close releases the directory. No job may be running. It first saves a checkpoint, which is how a
+// restart knows what was committed, and so what a recovery may keep.
+func (c *Core) Close() error {
+	if c.raft != nil && c.work.Err == nil && c.applied.Index > c.checkpointed && c.given() == c.applied {
+		c.warnOn("cannot save a checkpoint", c.files.saveCheckpoint(c.takeCheckpoint()))
+	}
+	return c.files.close()
+}
+
+// Log is the replica's log. Only applied entries are final, and it may lack the newest of those: see Read.
+func (c *Core) Log() *seglog.Log { return c.files.log }
+
+// newID stays clear of zero and of the ids that Raft reserves.
+func (c *Core) newID() uint64 { return c.cfg.Rand.Uint64()>>1 | 1 }
+
+func (c *Core) blank() bool { return c.state.Charter.Cell == 0 }
+
+// Step takes a message from a peer.
+func (c *Core) Step(m *Message, now clock.Now) {
+	c.now = now
+	if c.change != nil {
+		return
+	}
+	if m.kind == kindHello {
+		c.onHello(m)
+		return
+	}
+	p := c.peers[m.from]
+	if c.blank() || c.supersededBy != "" || !c.sameLife(m) || p == nil || m.run != p.run || m.id != p.id || m.echo != c.run {
+		return
+	}
+	switch m.kind {
+	case kindRaft:
+		c.onRaft(m)
+	case kindWantCheckpoint:
+		c.sendCheckpoint(m.from)
+	case kindCheckpoint:
+		c.receiveCheckpoint(m.checkpoint)
+	case kindWantEntries:
+		c.sendEntries(m.from, m.span)
+	case kindEntries:
+		c.repair(m.entries)
+	}
+}
+
+// Tick moves the timers on.
+func (c *Core) Tick(now clock.Now) {
+	c.now = now
+	if c.change != nil {
+		return
+	}
+	c.tickUpkeep()
+	c.tickGate()
+	if c.raft != nil && c.gate == nil {
+		c.tickElection()
+	}
+	if c.leading {
+		c.tendMembers()
+	}
+	c.drain()
+	if c.helloTimer.due(now, helloEvery) {
+		c.greetAll()
+	}
+}
+
+// Finish takes a job that has run.
+func (c *Core) Finish(j *Job, now clock.Now) {
+	c.now = now
+	c.jobs--
+	j.done(j.err)
+}
+
+// Work polls the App and returns all that has become due.
+func (c *Core) Work(now clock.Now) Work {
+	c.now = now
+	if c.change != nil && c.jobs == 0 && c.work.Err == nil && c.changeWait.due(now, 0) {
+		c.startOver()
+	}
+	c.drain()
+	c.startCheckpoint()
+	c.applyAhead()
+	c.acceptHandOver()
+	c.propose()
+	c.tendBarriers()
+	c.drain()
+	c.startWrite()
+	work := c.work
+	c.work = Work{Err: work.Err}
+	return work
+}
+
+func (c *Core) start(run func() error, done func(error)) {
+	c.jobs++
+	c.work.Jobs = append(c.work.Jobs, &Job{run: run, done: done})
+}
+
+func (c *Core) fail(err error) {
+	if c.work.Err == nil {
+		c.work.Err = err
+	}
+}
+
+func diskFull(err error) bool { return disk.IsFull(err) && !errors.Is(err, seglog.ErrFailed) }
+
+// restart stops Raft, to start it again after change, which must be safe to repeat. Writes that
+// have not begun are dropped: nobody has been told of them.
+func (c *Core) restart(change func() error) {
+	c.drain()
+	c.raft, c.change, c.queued = nil, change, write{}
+	c.settled = false
+	c.observe(&raft.SoftState{})
+}
+
+func (c *Core) startOver() {
+	if c.writing != nil { // it found the disk full
+		c.writing, c.dirty = nil, true
+	}
+	err := c.change()
+	if err == nil {
+		err = c.files.log.Sync()
+	}
+	if err == nil {
+		c.last = c.files.last()
+		c.durable = c.last.Index
+		w := c.takeWrite()
+		if err = w.run(c.files); err != nil {
+			c.dirty = true
+		}
+	}
+	if c.writeErr = err; diskFull(err) {
+		c.changeWait = timer(c.now.Boot + retryEvery)
+		return
+	}
+	if err == nil {
+		c.change, c.savedTerm = nil, c.state.Term
+		err = c.startRaft()
+	}
+	if err != nil {
+		c.fail(err)
+	}
+}
+
+// startRaft builds the App's state and the Raft node from the disk.
+func (c *Core) startRaft() error {
+	founders, base := c.state.Charter.Founders, c.files.base()
+	c.progress, c.election, c.upkeep = progress{}, election{stopping: c.stopping}, upkeep{}
+	c.members, c.helloTimer = founders, 0
+	c.newest.clear()
+	c.learnRoster(founders)
+	if c.blank() {
+		return nil
+	}
+	cp, data, err := load[checkpoint](c.files, checkpointName, kindCheckpoint)
+	switch {
+	case err != nil:
+		return err
+	case cp != nil && cp.At.Index >= base.Index:
+	case base.Index == 0:
+		cp, data = &checkpoint{}, nil // the log is whole, so replay it
+	default:
+		c.cfg.Log.Error("no usable checkpoint: asking the other replicas for one")
+		return nil
+	}
+	if err := c.app.Restore(c.state.Charter.Identity, cp.At.Index, data); err != nil {
+		return fmt.Errorf("restoring the checkpoint in %s: %w", c.cfg.Dir, err)
+	}
+	if cp.Members.Index > founders.Index {
+		c.members = cp.Members
+		c.learnRoster(cp.Members)
+	}
+	c.restored, c.applied = cp.At, base
+	if c.holds(cp.At) {
+		c.applied = cp.At
+	} else if c.holds(cp.Base) { // the peer that sent it has nothing earlier, so damage there could never be repaired
+		c.applied = later(base, cp.Base)
+	}
+	c.commit = max(c.applied.Index, c.provenCommit())
+	if c.holds(c.told) {
+		c.commit = max(c.commit, c.told.Index)
+	}
+	// A pass over a long log takes days, so starts that all began at its oldest entry might never finish one.
+	c.scrubFrom = base.Index + c.run%(c.last.Index-base.Index+1)
+	c.storage = &storage{core: c}
+	c.resetElection()
+	c.raft, err = raft.NewRawNode(&raft.Config{
+		ID: c.state.ID, Storage: c.storage, Applied: c.applied.Index, Logger: raftLogger{c.cfg.Log},
+		HeartbeatTick: heartbeatTicks, ElectionTick: quorumTicks,
+		MaxSizePerMsg: maxMessageBytes, MaxInflightMsgs: maxInFlight, MaxInflightBytes: maxInFlightBytes,
+		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+	})
+	return err
+}
+
+// holds reports whether the synced log has a committed entry, or has had it.
+func (c *Core) holds(p position) bool {
+	return p.Index < c.files.log.FirstIndex() || p.Index <= c.durable && c.files.at(p.Index) == p
+}
+
+// unawareOf reports whether the log has an entry that a peer knows to be committed, with no leader to say so.
+func (c *Core) unawareOf(committed position) bool {
+	return c.leader == raft.None && committed.Index > c.commit && c.holds(committed)
+}
+
+// learnCommitted starts Raft again, which is the only time that it takes a commit index from anyone but a leader.
+func (c *Core) learnCommitted(committed position) {
+	c.told = committed
+	c.restart(func() error { return nil })
+}
+
+// step feeds Raft. It fails only on messages from replicas that are no longer members.
+func (c *Core) step(m *pb.Message) {
+	if c.raft != nil {
+		_ = c.raft.Step(m)
+	}
+}
+
+// drain takes everything that Raft has ready.
+func (c *Core) drain() {
+	for more := true; more && c.raft != nil && c.raft.HasReady(); {
+		ready := c.raft.Ready()
+		if hard := ready.HardState; !raft.IsEmptyHardState(hard) {
+			c.commit = hard.GetCommit()
+			if hard.GetTerm() != c.state.Term || hard.GetVote() != c.state.Vote {
+				c.state.Term, c.state.Vote, c.dirty = hard.GetTerm(), hard.GetVote(), true
+				c.abdicate()
+			}
+		}
+		if ready.SoftState != nil {
+			c.observe(ready.SoftState)
+		}
+		for _, read := range ready.ReadStates {
+			c.barriers.confirm(read)
+		}
+		// Raft stays ready while it waits for entries that are being fetched, so go on only after progress.
+		more = false
+		for _, m := range ready.Messages {
+			switch {
+			case m.GetTo() == raft.LocalAppendThread:
+				c.enqueue(m)
+			case m.GetTo() == raft.LocalApplyThread:
+				c.apply(m)
+			case m.GetType() == pb.MsgVote:
+				// Raft would ask for votes before the new term is saved, and can win without its own.
+				// Killed then, this replica could win the same term again with another log.
+				c.queued.replies = append(c.queued.replies, m)
+			default:
+				c.deliver(m)
+			}
+			more = true
+		}
+	}
+}
+
+// deliver sends one of Raft's messages, which may be for this replica.
+func (c *Core) deliver(m *pb.Message) {
+	if m.GetTo() == c.state.ID {
+		c.step(m)
+	} else if addr := c.addrOf(m.GetTo()); addr != "" {
+		c.send(addr, &Message{kind: kindRaft, raft: m})
+	}
+}
+
+func (c *Core) send(addr string, m *Message) {
+	m.To, m.from, m.id, m.run = addr, c.cfg.Addr, c.state.ID, c.run
+	m.cell, m.life = c.state.Charter.Cell, c.state.Charter.Life
+	if p := c.peers[addr]; p != nil {
+		m.echo = p.run
+	}
+	c.work.Messages = append(c.work.Messages, m)
+}

@@ -1,0 +1,206 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"math"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/store/seglog"
+)
+
+// Message goes from one replica to another. It may be lost, repeated or reordered, though
+// reordering the Bulk ones costs time. It is a record with this head:
+//
+//	cell (8) | life (8) | sender's id (8) | run (8) | echo (8) | address length (2) | address | detail
+//
+// The detail is a Raft message without its entries, or JSON. The body is a checkpoint's, or entries:
+//
+//	index (8) | term (8) | type (1) | length (4) | data
+type Message struct {
+	To string // the recipient's address, which is not encoded
+
+	kind           kind
+	from           string
+	cell, life, id uint64
+	// run is drawn at each start of the sender. echo is the recipient's run as the sender knows
+	// it, which proves that the message was made after the recipient started.
+	run, echo uint64
+
+	raft       *pb.Message
+	hello      *hello
+	checkpoint *checkpoint
+	span       span
+	entries    []seglog.Entry
+}
+
+// span is the entries From to To, both included.
+type span struct{ From, To uint64 }
+
+// hello is what replicas tell each other several times a second. It is also the restart gate's
+// probe and its answer, and a blank replica's invitation.
+type hello struct {
+	Charter charter
+	Roster  membership
+	Reply   bool
+	Wall    event.Time
+	Space   int64
+	// Sent is the sender's boot time. Echo is the last that it had from the recipient, plus the
+	// time since, so the recipient can measure the round trip.
+	Sent, Echo time.Duration
+
+	Term      uint64
+	SavedTerm uint64
+	WantTerm  uint64   // asks the recipient to leave all earlier terms
+	Last      position // of the log, synced or not
+	Base      position // the entry before the log's first, which is committed
+	Changed   position // the last change of members that it has applied
+	Settled   bool     // has caught up since it started
+	Old       bool     // is known to have lost entries
+	Stuck     bool     // cannot write
+	Fit       bool     // could lead
+
+	// From a leader only.
+	Leader bool
+	Commit uint64
+	Match  position // what it believes the recipient holds
+}
+
+const (
+	messageHead = 42
+	entryHead   = 21
+)
+
+// Bulk reports whether m belongs on the ordered path for large messages, which must not delay the others.
+func (m *Message) Bulk() bool {
+	return m.kind == kindEntries || m.kind == kindCheckpoint || m.raft.GetType() == pb.MsgApp
+}
+
+// Heartbeat reports whether m is a heartbeat or its answer. These need keep no order.
+func (m *Message) Heartbeat() bool {
+	return m.raft.GetType() == pb.MsgHeartbeat || m.raft.GetType() == pb.MsgHeartbeatResp
+}
+
+// Encode returns the parts of m's wire form. It may run off the loop.
+func (m *Message) Encode() [][]byte {
+	head := make([]byte, 0, 128)
+	for _, field := range []uint64{m.cell, m.life, m.id, m.run, m.echo} {
+		head = binary.BigEndian.AppendUint64(head, field)
+	}
+	head = append(binary.BigEndian.AppendUint16(head, uint16(len(m.from))), m.from...)
+	entries := m.entries
+	var body [][]byte
+	switch m.kind {
+	case kindRaft:
+		r := m.raft
+		entries = fromRaft(r.Entries)
+		head = append(head, mustProto(&pb.Message{
+			Type: r.Type, To: r.To, From: r.From, Term: r.Term, LogTerm: r.LogTerm, Index: r.Index,
+			Commit: r.Commit, Reject: r.Reject, RejectHint: r.RejectHint, Context: r.Context,
+		})...)
+	case kindHello:
+		head = append(head, mustJSON(m.hello)...)
+	case kindCheckpoint:
+		head, body = append(head, mustJSON(m.checkpoint)...), [][]byte{m.checkpoint.data}
+	default:
+		head = append(head, mustJSON(m.span)...)
+	}
+	for _, e := range entries {
+		prefix := binary.BigEndian.AppendUint64(make([]byte, 0, entryHead), e.Index)
+		prefix = append(binary.BigEndian.AppendUint64(prefix, e.Term), e.Type)
+		body = append(body, binary.BigEndian.AppendUint32(prefix, uint32(len(e.Data))), e.Data)
+	}
+	return record(m.kind, head, body...)
+}
+
+// Decode reads a message, which keeps referring to data.
+func Decode(data []byte) (*Message, error) {
+	k, head, body, err := parseRecord(data)
+	if err != nil {
+		return nil, err
+	}
+	if len(head) < messageHead {
+		return nil, errDamaged
+	}
+	m := &Message{kind: k}
+	for i, field := range []*uint64{&m.cell, &m.life, &m.id, &m.run, &m.echo} {
+		*field = binary.BigEndian.Uint64(head[8*i:])
+	}
+	end := messageHead + int(binary.BigEndian.Uint16(head[messageHead-2:]))
+	if end > len(head) {
+		return nil, errDamaged
+	}
+	m.from = string(head[messageHead:end])
+	if err := m.decodeDetail(head[end:], body); err != nil {
+		return nil, fmt.Errorf("a message from %.80q: %w", m.from, err)
+	}
+	return m, nil
+}
+
+func (m *Message) decodeDetail(detail, body []byte) (err error) {
+	if m.kind == kindCheckpoint {
+		m.checkpoint = &checkpoint{data: body}
+		return json.Unmarshal(detail, m.checkpoint)
+	}
+	if m.entries, err = decodeEntries(body); err != nil {
+		return err
+	}
+	switch m.kind {
+	case kindRaft:
+		m.raft = &pb.Message{}
+		err = proto.Unmarshal(detail, m.raft)
+		m.raft.Entries, m.entries = toRaft(m.entries), nil
+		return err
+	case kindHello:
+		m.hello = &hello{}
+		return json.Unmarshal(detail, m.hello)
+	case kindWantCheckpoint, kindWantEntries, kindEntries:
+		return json.Unmarshal(detail, &m.span)
+	}
+	return fmt.Errorf("unknown kind %d", m.kind)
+}
+
+func decodeEntries(body []byte) (entries []seglog.Entry, err error) {
+	for len(body) > 0 {
+		if len(body) < entryHead {
+			return nil, errDamaged
+		}
+		end := entryHead + uint64(binary.BigEndian.Uint32(body[17:]))
+		e := seglog.Entry{Index: binary.BigEndian.Uint64(body), Term: binary.BigEndian.Uint64(body[8:]), Type: body[16]}
+		if end > uint64(len(body)) || e.Index == math.MaxUint64 || len(entries) > 0 && e.Index != entries[len(entries)-1].Index+1 {
+			return nil, errDamaged
+		}
+		e.Data, body = body[entryHead:end:end], body[end:]
+		entries = append(entries, e)
+	}
+	return entries, nil
+}
+
+func mustProto(m proto.Message) []byte {
+	data, err := proto.Marshal(m)
+	if err != nil {
+		panic("consensus: " + err.Error())
+	}
+	return data
+}
+
+func fromRaft(entries []*pb.Entry) []seglog.Entry {
+	out := make([]seglog.Entry, len(entries))
+	for i, e := range entries {
+		out[i] = seglog.Entry{Index: e.GetIndex(), Term: e.GetTerm(), Type: uint8(e.GetType()), Data: e.Data}
+	}
+	return out
+}
+
+func toRaft(entries []seglog.Entry) []*pb.Entry {
+	out := make([]*pb.Entry, len(entries))
+	for i, e := range entries {
+		out[i] = &pb.Entry{Index: new(e.Index), Term: new(e.Term), Type: pb.EntryType(e.Type).Enum(), Data: e.Data}
+	}
+	return out
+}

@@ -1,0 +1,164 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/larchpoint/plimsoll/internal/store/seglog"
+)
+
+const (
+	maxTailBytes   = 48 << 20
+	maxTailEntries = 4096
+	maxFetched     = 6 // runs of up to maxMessageBytes, held or being read
+)
+
+// storage is the log as Raft reads it, which must neither block nor fail. So Entries answers from
+// memory only. On a miss it returns nothing, which Raft takes as "none to send or apply yet", and
+// a job fetches them.
+type storage struct {
+	core      *Core
+	tail      []*pb.Entry // the newest that were written
+	tailBytes int
+	fetched   [][]*pb.Entry // oldest fetch first
+	fetching  []uint64      // first indexes
+	cuts      int           // counts replaced suffixes, which make a running fetch worthless
+}
+
+func (s *storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
+	c := s.core
+	return &pb.HardState{Term: new(c.state.Term), Vote: new(c.state.Vote), Commit: new(c.commit)}, c.members.confState(), nil
+}
+
+func (s *storage) FirstIndex() (uint64, error) { return s.core.files.log.FirstIndex(), nil }
+func (s *storage) LastIndex() (uint64, error)  { return s.core.files.log.LastIndex(), nil }
+
+// Snapshot never has one: a follower that is behind the retained log asks for a checkpoint itself.
+func (s *storage) Snapshot() (*pb.Snapshot, error) {
+	return nil, raft.ErrSnapshotTemporarilyUnavailable
+}
+
+func (s *storage) Term(index uint64) (uint64, error) {
+	term, err := s.core.files.log.Term(index)
+	switch {
+	case errors.Is(err, seglog.ErrCompacted):
+		return 0, raft.ErrCompacted
+	case err != nil:
+		return 0, raft.ErrUnavailable
+	}
+	return term, nil
+}
+
+func (s *storage) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
+	run := s.tail
+	for i := 0; !covers(run, lo) && i < len(s.fetched); i++ {
+		run = s.fetched[i]
+	}
+	if !covers(run, lo) {
+		s.fetch(lo, hi)
+		return nil, nil
+	}
+	run = run[lo-run[0].GetIndex():]
+	n, size := 1, uint64(len(run[0].Data))
+	for ; n < len(run) && lo+uint64(n) < hi; n++ {
+		if size += entryHead + uint64(len(run[n].Data)); size > maxBytes {
+			break
+		}
+	}
+	return slices.Clone(run[:n]), nil
+}
+
+func covers(run []*pb.Entry, index uint64) bool {
+	return len(run) > 0 && run[0].GetIndex() <= index && index <= run[len(run)-1].GetIndex()
+}
+
+func (s *storage) remember(entries []*pb.Entry) {
+	want := len(s.tail) + len(entries)
+	s.tail, s.tailBytes = extend(s.tail, entries), s.tailBytes+dataBytes(entries)
+	if len(s.tail) != want {
+		s.tailBytes = dataBytes(s.tail)
+	}
+	for len(s.tail) > maxTailEntries || s.tailBytes > maxTailBytes {
+		s.tailBytes -= len(s.tail[0].Data)
+		s.tail[0], s.tail = nil, s.tail[1:]
+	}
+}
+
+func (s *storage) forgetFetched() {
+	s.fetched = nil
+	s.cuts++
+}
+
+func (s *storage) fetch(lo, hi uint64) {
+	c, cuts := s.core, s.cuts
+	if slices.Contains(s.fetching, lo) || len(s.fetching) >= maxFetched || c.isDamaged(lo) {
+		return
+	}
+	s.fetching = append(s.fetching, lo)
+	var run []*pb.Entry
+	c.start(func() error {
+		entries, err := c.files.log.Read(lo, min(hi, lo+maxTailEntries), maxMessageBytes)
+		run = toRaft(entries)
+		return err
+	}, func(err error) {
+		s.fetching = slices.DeleteFunc(s.fetching, func(index uint64) bool { return index == lo })
+		if c.raft == nil || cuts != s.cuts {
+			return
+		}
+		if err != nil {
+			c.readFailed(err)
+			return
+		}
+		s.fetched = append(slices.Delete(s.fetched, 0, max(0, len(s.fetched)+1-maxFetched)), run)
+		c.resumeAppends(lo)
+	})
+}
+
+// resumeAppends has a leader send to the followers that waited for an entry, for as long as it
+// has entries at hand. Raft sends one message for each answer to a heartbeat.
+func (c *Core) resumeAppends(index uint64) {
+	for _, m := range c.members.Members {
+		if !c.isLeader || m.ID == c.state.ID || c.heard(m) == nil || c.progressOf(m.ID).Next != index {
+			continue
+		}
+		for next := uint64(0); next != c.progressOf(m.ID).Next; {
+			next = c.progressOf(m.ID).Next
+			c.step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(m.ID), Term: new(c.state.Term)})
+		}
+	}
+}
+
+func (c *Core) progressOf(id uint64) (found tracker.Progress) {
+	c.raft.WithProgress(func(other uint64, _ raft.ProgressType, p tracker.Progress) {
+		if other == id {
+			found = p
+		}
+	})
+	return found
+}
+
+// raftLogger passes on what Raft finds wrong. The Core logs changes of leader and members itself.
+type raftLogger struct{ log *slog.Logger }
+
+func (raftLogger) Debug(...any)          {}
+func (raftLogger) Debugf(string, ...any) {}
+func (raftLogger) Info(...any)           {}
+func (raftLogger) Infof(string, ...any)  {}
+func (l raftLogger) Warning(v ...any)    { l.Warningf("%s", fmt.Sprint(v...)) }
+func (l raftLogger) Warningf(format string, v ...any) {
+	l.log.Warn("raft: " + fmt.Sprintf(format, v...))
+}
+func (l raftLogger) Error(v ...any) { l.Errorf("%s", fmt.Sprint(v...)) }
+func (l raftLogger) Errorf(format string, v ...any) {
+	l.log.Error("raft: " + fmt.Sprintf(format, v...))
+}
+func (l raftLogger) Fatal(v ...any)                 { l.Panic(v...) }
+func (l raftLogger) Fatalf(format string, v ...any) { l.Panicf(format, v...) }
+func (raftLogger) Panic(v ...any)                   { panic("raft: " + fmt.Sprint(v...)) }
+func (raftLogger) Panicf(format string, v ...any)   { panic("raft: " + fmt.Sprintf(format, v...)) }

@@ -1,0 +1,200 @@
+package consensus
+
+import (
+	"errors"
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/store/seglog"
+)
+
+const (
+	// A restart replays at most about this much.
+	checkpointEvery = 5 * time.Second
+	checkpointBytes = 512 << 20
+
+	spaceEvery     = 100 * time.Millisecond
+	retentionEvery = time.Second
+	wantEvery      = time.Second // between requests for a checkpoint
+	scrubEvery     = 500 * time.Millisecond
+	scrubBytes     = 4 << 20
+	scrubRest      = time.Minute // between passes
+	maxDamage      = 16          // spans under repair; more are found again later
+	maxPeerJobs    = 16          // a peer's request is dropped while this many jobs run
+)
+
+// upkeep is the background work. Each chore has one job at a time.
+type upkeep struct {
+	checkpointed    uint64 // the index of the checkpoint on disk
+	sinceCheckpoint int64
+	checkpointDue   bool        // and waits until the log has all that the App has, as a restart needs
+	arriving        *checkpoint // from a peer, so far
+	scrubFrom       uint64
+	scrubbedFirst   bool // this pass began at the oldest entry
+
+	damage    []span
+	damagedAt time.Duration
+	asked     int // counts requests for repair, so that peers take turns
+
+	checkpointing, measuring, dropping, scrubbing, repairing                        bool
+	checkpointTimer, spaceTimer, retentionTimer, scrubTimer, repairTimer, wantTimer timer
+}
+
+// chore starts a job and keeps busy set while it runs.
+func (c *Core) chore(busy *bool, run func() error, done func(error)) {
+	*busy = true
+	c.start(run, func(err error) {
+		*busy = false
+		if errors.Is(err, seglog.ErrFailed) {
+			c.fail(err)
+		}
+		done(err)
+	})
+}
+
+func (c *Core) warnOn(what string, err error) {
+	if err != nil && !diskFull(err) {
+		c.cfg.Log.Warn(what, "error", err)
+	}
+}
+
+func (c *Core) tickUpkeep() {
+	if !c.measuring && c.spaceTimer.due(c.now, spaceEvery) {
+		c.measure()
+	}
+	if c.raft == nil {
+		return
+	}
+	if !c.checkpointing && c.applied.Index > c.checkpointed && (c.checkpointTimer.due(c.now, checkpointEvery) || c.sinceCheckpoint > checkpointBytes) {
+		c.checkpointDue = true
+	}
+	if !c.dropping && c.settled && c.retentionTimer.due(c.now, retentionEvery) {
+		c.retain()
+	}
+	if !c.scrubbing && c.scrubTimer.due(c.now, scrubEvery) {
+		c.scrub()
+	}
+	if len(c.damage) > 0 && c.repairTimer.due(c.now, retryEvery) {
+		c.askForRepair()
+	}
+}
+
+func (c *Core) startCheckpoint() {
+	if !c.checkpointDue || c.raft == nil || c.given() != c.applied {
+		return
+	}
+	cp := c.takeCheckpoint()
+	c.checkpointDue, c.sinceCheckpoint = false, 0
+	c.chore(&c.checkpointing, func() error { return c.files.saveCheckpoint(cp) }, func(err error) {
+		if c.warnOn("cannot save a checkpoint", err); err == nil {
+			c.checkpointed = cp.At.Index
+		}
+	})
+}
+
+func (c *Core) measure() {
+	var free int64
+	c.chore(&c.measuring, func() (err error) {
+		free, err = c.cfg.FS.Free(c.cfg.Dir)
+		return err
+	}, func(err error) {
+		if err != nil {
+			return // the last reading stands, and a disk that is failing shows in writes
+		}
+		if c.cfg.MaxBytes > 0 {
+			free = min(free, c.cfg.MaxBytes-c.files.log.Bytes())
+		}
+		c.space = max(free, 0)
+	})
+}
+
+func (c *Core) takeCheckpoint() *checkpoint {
+	return &checkpoint{At: later(c.given(), c.restored), Members: c.members, data: c.app.Checkpoint()}
+}
+
+// retain drops the segments that the App, a restart and the replicas that are up can all do without.
+func (c *Core) retain() {
+	keep := min(c.app.Keep(c.now), c.applied.Index+1)
+	for _, m := range c.roster.Members {
+		// Followers hold back too, since any of them may have to finish a copy as leader. But a
+		// copy that waits for a damaged entry may never go on until that is dropped.
+		if p := c.heard(m); p != nil && !p.Stuck && !c.isDamaged(p.Last.Index+1) {
+			keep = min(keep, p.Last.Index+1)
+		}
+	}
+	if keep > c.checkpointed+1 && c.space < lowSpace {
+		c.checkpointTimer = 0
+	}
+	keep = min(keep, c.checkpointed+1)
+	if keep > c.files.log.FirstIndex() {
+		c.chore(&c.dropping, func() error { return c.files.log.DropBefore(keep) }, func(err error) { c.warnOn("cannot drop old segments", err) })
+	}
+}
+
+func (c *Core) wantCheckpoint(addr string) {
+	if c.wantTimer.due(c.now, wantEvery) {
+		c.send(addr, &Message{kind: kindWantCheckpoint})
+	}
+}
+
+func (c *Core) sendCheckpoint(addr string) {
+	base := c.peers[addr].Base
+	switch {
+	case c.raft == nil:
+	case c.unawareOf(base):
+		// The peer needs a later checkpoint than ours, and there may be no leader until it has one.
+		c.learnCommitted(base)
+	default:
+		cp := c.takeCheckpoint()
+		cp.Base, cp.Bytes = c.files.base(), len(cp.data)
+		for at := 0; at == 0 || at < cp.Bytes; at += maxMessageBytes {
+			part := *cp
+			part.Offset, part.data = at, cp.data[at:min(at+maxMessageBytes, cp.Bytes)]
+			c.send(addr, &Message{kind: kindCheckpoint, checkpoint: &part})
+		}
+	}
+}
+
+// receiveCheckpoint joins the parts of a checkpoint. If one is lost, the whole is asked for again.
+func (c *Core) receiveCheckpoint(part *checkpoint) {
+	cp := c.arriving
+	switch {
+	case part.Offset == 0:
+		cp = new(*part)
+	case cp != nil && cp.At == part.At && cp.Bytes == part.Bytes && len(cp.data) == part.Offset:
+		cp.data = append(cp.data, part.data...)
+	default:
+		return
+	}
+	if c.arriving = nil; len(cp.data) < cp.Bytes {
+		c.arriving, c.wantTimer = cp, timer(c.now.Boot+wantEvery)
+		return
+	}
+	cp.Bytes = 0
+	c.install(cp)
+}
+
+// install starts over from a peer's checkpoint. The log stays if it reaches the peer's; otherwise
+// nothing in it can count towards a commit, and it is emptied to continue from there.
+func (c *Core) install(cp *checkpoint) {
+	if c.isLeader || c.raft != nil && c.holds(cp.Base) && !c.blockedByDamage() {
+		return
+	}
+	if cp.At.Index < max(c.files.log.FirstIndex()-1, c.applied.Index) {
+		return
+	}
+	c.cfg.Log.Info("starting from a peer's checkpoint", "index", cp.At.Index, "log_from", cp.Base.Index+1)
+	c.raiseTerm(cp.At.Term)
+	c.restart(func() error {
+		// The checkpoint goes first, as it suits the old log too. On a full disk it needs that log's space.
+		err := c.files.saveCheckpoint(cp)
+		if err != nil && !diskFull(err) {
+			return err
+		}
+		if c.files.log.FirstIndex() <= cp.Base.Index && c.files.at(cp.Base.Index) != cp.Base {
+			if err := c.files.log.Reset(cp.Base.Index, cp.Base.Term); err != nil {
+				return err
+			}
+		}
+		return err
+	})
+}

@@ -1,0 +1,241 @@
+package feed
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/format/export"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+)
+
+const (
+	// Streams of one host have their own limit, so that hosts searching for forks cannot shut out billing.
+	maxStreams, maxSearches = 64, 16
+	// A frame closes at any of these, or when it has taken a heartbeat to make. A decoded batch
+	// takes about 2 KiB however small it is, and a reader holds several frames of each cell.
+	frameBytes, frameEvents, frameBatches = 1 << 20, 1 << 18, 1 << 10
+	// Frames that wait to be sent, so that reading the disk overlaps writing the socket.
+	framesAhead = 1
+	// An idle stream waits a heartbeat for an entry, then gives a majority idleBarrier to
+	// answer. Together they are less than the silence at which a reader gives up.
+	heartbeat, idleBarrier = 150 * time.Millisecond, 250 * time.Millisecond
+	// A replica that needs longer than this to catch up with its cell sends waiting readers elsewhere.
+	maxLag = time.Second
+
+	maxRequestBytes = 64 << 10
+	requestTimeout  = 10 * time.Second
+	// A reader that takes no frame for this long is dropped, and resumes from its cursor.
+	sendTimeout = time.Minute
+)
+
+func (s *server) stream(ctx context.Context, conn *link.Conn, peer link.Peer) {
+	var request wire.ReadRequest
+	if conn.SetReadDeadline(time.Now().Add(requestTimeout)) != nil {
+		return
+	}
+	if size, err := conn.NextSize(); err != nil || size > maxRequestBytes || conn.Recv(&request) != nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	frames := make(chan *wire.ReadFrame, framesAhead)
+	go func() {
+		defer close(frames)
+		if err := s.produce(ctx, &request, peer, frames); err != nil {
+			frames <- &wire.ReadFrame{ErrorCode: string(cmp.Or(cell.CodeOf(err), cell.Unavailable)), ErrorMessage: err.Error()}
+		}
+	}()
+	for frame := range frames {
+		if ctx.Err() == nil && send(conn, frame) != nil {
+			cancel()
+		}
+	}
+}
+
+func send(conn *link.Conn, frame *wire.ReadFrame) error {
+	entries := frame.Entries
+	frame.Entries = nil
+	parts, err := entry.FrameParts(frame, entries)
+	if err != nil {
+		return err
+	}
+	if err := conn.SetWriteDeadline(time.Now().Add(sendTimeout)); err != nil {
+		return err
+	}
+	return conn.SendBytes(parts...)
+}
+
+func (s *server) produce(ctx context.Context, request *wire.ReadRequest, peer link.Peer, frames chan<- *wire.ReadFrame) error {
+	switch {
+	case request.Version != wire.ReadVersion:
+		return cell.Errorf(cell.Invalid, "the reader speaks version %d, and this replica version %d", request.Version, wire.ReadVersion)
+	case peer.Role == link.Host && request.Host != peer.Name:
+		return cell.Errorf(cell.Forbidden, "host %s may read only its own events", peer.Name)
+	}
+	slots := s.streams
+	if request.Host != "" {
+		slots = s.searches
+	}
+	select {
+	case slots <- struct{}{}:
+		defer func() { <-slots }()
+	default:
+		return cell.Errorf(cell.Unavailable, "this replica already serves %d such streams", cap(slots))
+	}
+	stream, opening, err := Open(ctx, s.src, request)
+	if err != nil {
+		return err
+	}
+	w := stream.walk
+	w.readers = min(maxReaders, (cores+1)/2)
+	frames <- opening
+	lagging, traffic := watchLag(ctx, s.src), meter{since: time.Now()}
+	for !w.done() && ctx.Err() == nil {
+		if w.at.Index > s.src.Applied() {
+			if lagging.Load() {
+				return cell.Errorf(cell.Unavailable, "this replica is more than %s behind its cell", maxLag)
+			}
+			if err := w.await(ctx, heartbeat, idleBarrier); err != nil {
+				return err
+			}
+		}
+		began := time.Now()
+		frame, err := stream.Next(func() bool { return time.Since(began) > heartbeat })
+		if err != nil {
+			return err
+		}
+		heavy := traffic.heavy(frame, time.Now()) // before the sender takes the frame apart
+		if frames <- frame; heavy && !w.done() && s.leadsOthers() {
+			return cell.Errorf(cell.Unavailable, "the leader needs its link for replication, so a follower should serve this much")
+		}
+	}
+	return ctx.Err()
+}
+
+// watchLag keeps its result current until ctx ends.
+func watchLag(ctx context.Context, src Source) *atomic.Bool {
+	var lagging atomic.Bool
+	go func() {
+		for {
+			if !clock.Sleep(ctx, maxLag) {
+				return
+			}
+			began := time.Now()
+			_, err := barrier(ctx, src, maxLag)
+			lagging.Store(err != nil && time.Since(began) >= maxLag) // a quick failure is only an election
+		}
+	}()
+	return &lagging
+}
+
+// stamp says in frame where the walk stands.
+func stamp(frame *wire.ReadFrame, w *walk) error {
+	at, watermark, err := w.position()
+	frame.CellId, frame.Life, frame.WindowSeconds = at.Cell, at.Life, uint32(w.id.Window/time.Second)
+	frame.NextIndex, frame.NextOffset, frame.Watermark, frame.Done = at.Index, at.Offset, int64(watermark), w.done()
+	return err
+}
+
+// Stream makes the frames that answer one request of the read service. It keeps no time.
+type Stream struct {
+	walk *walk
+	host string
+}
+
+// Open returns a stream and its first frame, which has no entries.
+func Open(ctx context.Context, src Source, request *wire.ReadRequest) (*Stream, *wire.ReadFrame, error) {
+	if request.Search && request.Host != "" {
+		src = searched{src}
+	}
+	w, err := newWalk(ctx, src, request.Cursor, request.Until)
+	if err != nil {
+		return nil, nil, err
+	}
+	if !request.Follow && w.until.IsZero() {
+		head, err := barrier(ctx, src, barrierTimeout)
+		if err != nil {
+			return nil, nil, err
+		}
+		w.until = w.id.Cursor(head + 1)
+	}
+	if filter := (export.Filter{Tenant: string(request.Tenant), Sandbox: string(request.Sandbox)}); filter != (export.Filter{}) {
+		w.wanted.Shape = filter.Wants
+	}
+	w.wanted.Host = request.Host
+	opening := &wire.ReadFrame{Replicas: w.id.Replicas}
+	return &Stream{w, request.Host}, opening, stamp(opening, w)
+}
+
+// Next takes what the log has now, up to the limits of a frame. Between reads of the log it asks
+// whether the frame is overdue.
+func (st *Stream) Next(overdue func() bool) (*wire.ReadFrame, error) {
+	w, frame := st.walk, new(wire.ReadFrame)
+	for bytes, events, batches := 0, uint32(0), 0; bytes < frameBytes && events < frameEvents && batches < frameBatches; {
+		s, ok, err := w.peek()
+		if err != nil {
+			return nil, err
+		}
+		if !ok {
+			break
+		}
+		logged, err := selection(s, st.host)
+		if err != nil {
+			return nil, err
+		}
+		if logged != nil {
+			frame.Entries = append(frame.Entries, logged)
+			bytes, events, batches = bytes+len(logged.Entry), events+s.to-s.from, batches+len(s.Landings)
+		}
+		w.pass(s)
+		if len(w.ahead) == 0 && overdue() {
+			break
+		}
+	}
+	return frame, stamp(frame, w)
+}
+
+// selection returns what a reader wants of s, which is nil if that is nothing.
+func selection(s span, host string) (*wire.Logged, error) {
+	if host == "" {
+		if s.from == s.to && (!s.whole || len(s.Notices)+len(s.Sealed)+len(s.Losses) == 0) {
+			return nil, nil
+		}
+		return &wire.Logged{Index: s.Index, Entry: s.Data, Skip: s.from, Beyond: s.Events - s.to, Partial: !s.whole}, nil
+	}
+	logged := &wire.Logged{Index: s.Index, Partial: !s.whole}
+	own := &wire.Entry{Version: s.Version, Term: s.Term, CellClock: s.CellClock, WatermarkBefore: s.WatermarkBefore, Watermark: s.Watermark}
+	for run := range s.Runs(s.from, s.to) {
+		if string(run.Host) != host {
+			continue
+		}
+		// Only the first run can start late, and only the last can end early.
+		logged.Skip, logged.Beyond = logged.Skip+uint32(run.From), run.Count-uint32(run.To)
+		own.Batches = append(own.Batches, &wire.Landing{
+			Host: host, Epoch: uint32(run.Epoch), FirstSeq: uint64(run.FirstSeq), Count: run.Count,
+			Sum: uint64(run.Sum), Block: run.Block, Bound: int64(run.Bound),
+		})
+	}
+	for _, n := range s.Notices {
+		if s.whole && n.Host == host {
+			own.Notices = append(own.Notices, n)
+		}
+	}
+	if len(own.Batches)+len(own.Notices) == 0 {
+		return nil, nil
+	}
+	var err error
+	logged.Entry, err = proto.Marshal(own)
+	return logged, err
+}
+
+// cores is taken at the start, since a replica lowers GOMAXPROCS while its load is light.
+var cores = runtime.GOMAXPROCS(0)

@@ -1,0 +1,144 @@
+package intake
+
+import (
+	"strings"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/ledger"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+const (
+	maxRequests   = MaxSessions + 1024
+	entryRequests = 1024
+	// MaxTextBytes limits the free text that the leader keeps: reasons, names and details.
+	MaxTextBytes = 1024
+	// A loss reaches this far past its declaration. By default a host's clock may be 5 s ahead of
+	// the cell's, and an event 5 s ahead of that.
+	lossLead = 10 * time.Second
+)
+
+// request is a change that waits for the next entry. If run fails it has changed nothing.
+// done is called once: with run's error, when the entry has been applied, or when the term ends.
+type request struct {
+	run  func(*draft) error
+	done func(error, clock.Now)
+}
+
+func (c *Core) submit(r request, now clock.Now) {
+	switch t := c.tenure; {
+	case t == nil:
+		r.done(errNotLeader, now)
+	case len(t.requests) >= maxRequests:
+		r.done(cell.Errorf(cell.Unavailable, "the leader has too many changes waiting"), now)
+	default:
+		t.requests = append(t.requests, r)
+	}
+}
+
+func (c *Core) takeRequests(d *draft) {
+	t := c.tenure
+	n := min(len(t.requests), entryRequests)
+	for _, r := range t.requests[:n] {
+		if err := r.run(d); err != nil {
+			r.done(err, d.now)
+		} else {
+			d.done = append(d.done, r.done)
+		}
+	}
+	clear(t.requests[:n])
+	t.requests = t.requests[n:]
+}
+
+// change submits an operator's request. Each is idempotent, so after cell.Unavailable, which
+// leaves open whether it was made, the caller can ask again.
+func (c *Core) change(run func(*draft) error, done func(error), now clock.Now) {
+	c.submit(request{run, func(err error, _ clock.Now) { done(err) }}, now)
+}
+
+// Fence asks a producer to seal and land its journal. It stays in the minimum until then.
+func (c *Core) Fence(id event.Producer, by string, done func(error), now clock.Now) {
+	c.change(func(d *draft) error {
+		p, err := d.producer(id)
+		if err == nil {
+			d.fence(p, by)
+		}
+		return err
+	}, done, now)
+}
+
+// DeclareLost fences a producer and removes it from the minimum without its seal. It refuses one
+// that can still land its journal. Until a recovery is confirmed, it takes one that the survivor has
+// never heard of, as billing must be told of that disk too.
+func (c *Core) DeclareLost(id event.Producer, by, reason string, done func(error), now clock.Now) {
+	c.change(func(d *draft) error {
+		p, err := d.producer(id)
+		if err != nil && d.head.Unconfirmed() && id.Epoch > 0 && event.CheckHost(id.Host) == nil {
+			if p, err = d.enrol(&wire.Notice{Kind: wire.NoticeKind_NOTICE_ENROLLED, Host: id.Host, Epoch: uint32(id.Epoch), Floor: int64(d.head.Watermark())}); err == nil {
+				c.lose(d, p, by, reason)
+			}
+		}
+		if err != nil || p.State == wire.State_STATE_LOST {
+			return err
+		}
+		s := c.tenure.connection(id, d.now)
+		switch {
+		case p.Left():
+			return cell.Errorf(cell.Conflict, "%v has retired, and all its events have landed", id)
+		case s != nil && !s.cannotLand() && s.report.Trouble != wire.Trouble_TROUBLE_UNCONFIRMED:
+			return cell.Errorf(cell.Conflict, "%v is connected and its journal is intact; to remove it, use `plimsoll host retire %s --epoch %d`", id, id.Host, id.Epoch)
+		case d.now.Boot-c.tenure.began < 2*silentAfter+reconnectPaces*paceOf(len(d.head.Minimum()), maxStretch):
+			return cell.Errorf(cell.Unavailable, "the leader is new, and %v may be about to reconnect", id)
+		}
+		c.lose(d, p, by, reason)
+		return nil
+	}, done, now)
+}
+
+func (c *Core) lose(d *draft, p *ledger.Producer, by, reason string) {
+	d.fence(p, by)
+	d.note(p, &wire.Notice{Kind: wire.NoticeKind_NOTICE_LOST, Loss: &wire.Loss{
+		Host: p.Host, Epoch: uint32(p.Epoch), LandedSeq: uint64(p.Seq),
+		From: int64(p.Bound), To: int64(max(p.Bound, c.tenure.cellClock).Add(lossLead)), By: clip(by), Reason: clip(reason),
+	}})
+}
+
+// SetReader registers a reader, or moves it. Retention keeps everything from its position on.
+func (c *Core) SetReader(name string, at cell.Cursor, done func(error), now clock.Now) {
+	position := &wire.ReaderPosition{Name: clip(name), Index: at.Index, Offset: at.Offset}
+	c.control(&wire.Control{Change: &wire.Control_SetReader{SetReader: position}}, done, now)
+}
+
+// DeleteReader forgets a reader, if it is registered.
+func (c *Core) DeleteReader(name string, done func(error), now clock.Now) {
+	c.control(&wire.Control{Change: &wire.Control_DeleteReader{DeleteReader: clip(name)}}, done, now)
+}
+
+// ConfirmRecovery lets the watermark of a recovered cell move again.
+func (c *Core) ConfirmRecovery(done func(error), now clock.Now) {
+	c.control(&wire.Control{Change: &wire.Control_ConfirmRecovery{ConfirmRecovery: true}}, done, now)
+}
+
+func (c *Core) control(change *wire.Control, done func(error), now clock.Now) {
+	c.change(func(d *draft) error {
+		if err := d.control(change); err != nil {
+			return cell.Errorf(cell.Conflict, "%v", err)
+		}
+		return nil
+	}, done, now)
+}
+
+func (d *draft) producer(id event.Producer) (*ledger.Producer, error) {
+	if p := d.head.Producer(id); p != nil {
+		return p, nil
+	}
+	return nil, cell.Errorf(cell.NotFound, "the cell has no epoch %d of host %.300q", id.Epoch, id.Host)
+}
+
+// clip makes text fit in an entry, whose strings must be valid UTF-8.
+func clip(text string) string {
+	return strings.Clone(strings.ToValidUTF8(text[:min(len(text), MaxTextBytes)], ""))
+}

@@ -1,0 +1,150 @@
+package intake
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/ledger"
+)
+
+// Checker does the part of checking one producer's batches that needs no shared state, which is
+// all the work done per event. It is safe for concurrent use.
+type Checker struct {
+	key    event.DigestKey
+	window time.Duration
+	// Reserve, if set, is the store's. A small store must not be overrun by one batch, so a block
+	// that is large beside the reserve is split, and lands a part at a time.
+	Reserve int64
+}
+
+// NewChecker returns the checker for a session that was welcomed as p.
+func NewChecker(p event.Producer, window time.Duration) Checker {
+	return Checker{key: p.DigestKey(), window: window}
+}
+
+// Message is a message from a host that has been through Check.
+type Message struct {
+	report *wire.Report
+	batch  *batch
+	parts  []*batch // in place of batch, if it was split
+	err    error
+}
+
+// batch is a wire.Batch whose block has been found to match it.
+type batch struct {
+	*wire.Batch
+	earliest event.Time      // MaxTime if it has no events
+	windows  []ledger.Window // what it adds to each
+	partial  bool            // the host sent it together with the next
+}
+
+type scratch struct {
+	columns event.Columns
+	prints  []event.Fingerprint
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+// Check decodes a message that follows the welcome, and takes it over.
+func (c Checker) Check(up *wire.Up) Message {
+	m := Message{report: up.Report}
+	if up.Hello != nil {
+		m.err = errors.New("a second hello")
+	} else if up.Batch != nil {
+		m.batch = &batch{Batch: up.Batch, earliest: event.MaxTime}
+		if err := c.check(m.batch); err != nil {
+			m.err = fmt.Errorf("the batch at seq %d: %w", up.Batch.FirstSeq, err)
+		} else if limit := lastPart(c.Reserve) / 2; limit > 0 && int64(len(up.Batch.Block)) > limit {
+			m.parts, m.err = c.split(up.Batch, max(1, int(int64(up.Batch.Count)*limit/int64(len(up.Batch.Block)))))
+		}
+	}
+	return m
+}
+
+func (c Checker) check(b *batch) error {
+	if event.Time(b.Bound) > event.MaxTime {
+		return errors.New("its bound is after the year 9999")
+	}
+	if b.Count == 0 {
+		if len(b.Block) > 0 {
+			return errors.New("it has a block and no events")
+		}
+		b.Sum = b.SumBefore
+		return nil
+	}
+	s := scratches.Get().(*scratch)
+	defer scratches.Put(s)
+	if err := block.View(b.Block, &s.columns); err != nil {
+		return err
+	}
+	if s.columns.Len() != int(b.Count) {
+		return fmt.Errorf("it claims %d events and has %d", b.Count, s.columns.Len())
+	}
+	first := event.Seq(b.FirstSeq)
+	s.prints = s.columns.Fingerprints(s.prints[:0])
+	if event.Sum(b.SumBefore).After(first, s.prints) != event.Sum(b.Sum) {
+		return errors.New("its events do not match its checksum")
+	}
+	b.earliest = slices.Min(s.columns.Times)
+	for start, tally := range s.columns.Tallies(c.key, first, c.window) {
+		b.windows = ledger.Merge(b.windows, ledger.Window{Start: start, Tally: tally})
+	}
+	return nil
+}
+
+// split cuts a checked batch into parts of so many events, each with the bound that holds after it.
+func (c Checker) split(whole *wire.Batch, events int) (parts []*batch, err error) {
+	var columns event.Columns
+	if err := block.Decode(whole.Block, &columns); err != nil {
+		return nil, err
+	}
+	var part event.Builder
+	seq, sum := event.Seq(whole.FirstSeq), event.Sum(whole.SumBefore)
+	for i, e := range columns.All() {
+		if part.Add(e); part.Len() < events && part.Bytes() < block.FullBytes && i+1 < columns.Len() {
+			continue
+		}
+		after := sum.After(seq, part.Fingerprints(nil))
+		parts = append(parts, &batch{partial: true, Batch: &wire.Batch{
+			FirstSeq: uint64(seq), Count: uint32(part.Len()), SumBefore: uint64(sum), Sum: uint64(after),
+			Block: block.Append(nil, &part.Columns), Backlog: whole.Backlog,
+		}})
+		seq, sum = seq+event.Seq(part.Len()), after
+		part.Reset()
+	}
+	bound := whole.Bound
+	for _, b := range slices.Backward(parts) {
+		if err := c.check(b); err != nil {
+			return nil, err
+		}
+		b.Bound, bound = bound, min(bound, int64(b.earliest))
+	}
+	last := parts[len(parts)-1]
+	last.partial, last.Seal = false, whole.Seal
+	return parts, nil
+}
+
+// size is about the memory that b takes, and at least what it adds to an entry.
+func (b *batch) size() int {
+	const fixed, perWindow = 64 + event.MaxHostBytes, 48
+	return fixed + len(b.Block) + perWindow*len(b.windows)
+}
+
+// bare reports whether b is only a bound.
+func (b *batch) bare() bool { return b.Count == 0 && !b.Seal }
+
+// continues reports whether b comes right after the position (seq, sum).
+func (b *batch) continues(seq event.Seq, sum event.Sum) bool {
+	return event.Seq(b.FirstSeq) == seq+1 && event.Sum(b.SumBefore) == sum
+}
+
+// follows reports whether b comes right after the batch before.
+func (b *batch) follows(before *batch) bool {
+	return b.continues(event.Seq(before.FirstSeq+uint64(before.Count)-1), event.Sum(before.Sum))
+}

@@ -1,0 +1,230 @@
+// Package intake is the state machine of a replica. On every replica it applies entries to the
+// ledger. On the leader it also takes hosts' sessions, checks their batches, folds them into
+// entries, hands out backlog credit and explains stalls.
+//
+// It holds no goroutine, clock, socket or file. Everything but Checker runs on the replica's loop,
+// and so do the callbacks, which must not block or call back in.
+//
+// The way of a batch:
+//
+//	Checker.Check   decodes it, off the loop
+//	Core.Receive    queues it on its session
+//	Core.Propose    checks it against the head ledger and puts it in an entry
+//	Core.Apply      checks it again, against the applied ledger, and acknowledges it
+package intake
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/consensus"
+	"github.com/larchpoint/plimsoll/internal/store/ledger"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// Config sets up a Core.
+type Config struct {
+	Retain time.Duration
+	// Reserve is the free space below which only the producers that hold the watermark may land.
+	Reserve int64
+	// Replicas returns the addresses that hosts are told of.
+	Replicas func() []string
+	// Applied, if set, follows each entry that is not void, and each Restore with a nil entry.
+	// The entry is valid only during the call.
+	Applied func(index uint64, e *entry.Entry)
+}
+
+// Core implements consensus.App.
+type Core struct {
+	cfg     Config
+	id      consensus.Identity
+	applied *ledger.Ledger
+	index   uint64
+	parsed  entry.Entry // reused
+	leader  string      // as last told by Follow
+	tenure  *tenure     // nil unless this replica leads
+}
+
+// tenure is what a leader keeps in memory. It all ends with the term.
+type tenure struct {
+	number uint64
+	began  time.Duration
+	head   *ledger.Ledger // has taken every proposed entry
+
+	sessions    []*Session // those that are open, in no particular but a repeatable order
+	presence    map[event.Producer]*presence
+	ready       []*Session // those with queued batches
+	wanting     []*Session // those with a backlog
+	queuedBytes int
+	urgent      bool          // something other than a bound is queued
+	urgentAt    time.Duration // since when
+	requests    []request
+
+	flights  []flight // proposed and not yet applied, in order
+	throttle throttle
+	space
+	pacer pacer
+
+	cellClock                    event.Time
+	proposedAt, tickedAt         time.Duration
+	grantedAt, ratedAt           time.Duration
+	backlogLanded, backlogPerSec float64 // events since ratedAt, and their smoothed rate
+}
+
+// flight is what is owed when a proposed entry has been applied.
+type flight struct {
+	index         uint64
+	proposedAt    time.Duration
+	acks          []*Session
+	done          []func(error, clock.Now)
+	backlogBytes  int
+	backlogEvents int
+}
+
+var _ consensus.App = (*Core)(nil)
+
+// New returns a Core that waits for Restore.
+func New(cfg Config) *Core { return &Core{cfg: cfg, applied: ledger.New()} }
+
+// SetReserve replaces Config.Reserve, for a caller that learns the size of its disk after New.
+func (c *Core) SetReserve(bytes int64) { c.cfg.Reserve = bytes }
+
+// Ledger is the applied state, which the caller must not change, and the index it has reached.
+func (c *Core) Ledger() (*ledger.Ledger, uint64) { return c.applied, c.index }
+
+// Identity is the cell's, as Restore gave it.
+func (c *Core) Identity() consensus.Identity { return c.id }
+
+// Leader reports whether this replica leads and, if not, which one does. That may be unknown.
+func (c *Core) Leader() (addr string, self bool) { return c.leader, c.tenure != nil }
+
+// Restore implements consensus.App.
+func (c *Core) Restore(id consensus.Identity, index uint64, data []byte) (err error) {
+	state := ledger.New()
+	if len(data) > 0 {
+		if state, err = ledger.Restore(data); err != nil {
+			return err
+		}
+	}
+	c.Follow("", clock.Now{})
+	c.id, c.applied, c.index = id, state, index
+	if c.cfg.Applied != nil {
+		c.cfg.Applied(index, nil)
+	}
+	return nil
+}
+
+// Checkpoint implements consensus.App.
+func (c *Core) Checkpoint() []byte { return c.applied.Checkpoint() }
+
+// Proves implements consensus.App.
+func (c *Core) Proves(index uint64, data []byte) uint64 {
+	var e entry.Entry
+	if e.Parse(data) != nil || e.CommitLag == 0 {
+		return 0
+	}
+	return index - min(index, uint64(e.CommitLag))
+}
+
+// Keep implements consensus.App.
+func (c *Core) Keep(clock.Now) uint64 { return c.applied.Keep(c.cfg.Retain) }
+
+// Apply implements consensus.App. It panics rather than go on from an entry that the ledger refuses.
+func (c *Core) Apply(index, term uint64, data []byte, now clock.Now) {
+	c.index = index
+	if len(data) > 0 {
+		if err := c.apply(term, data); err != nil {
+			panic(fmt.Sprintf("intake: committed entry %d cannot be applied: %v", index, err))
+		}
+	}
+	t := c.tenure
+	if t == nil || len(t.flights) == 0 || t.flights[0].index != index {
+		return
+	}
+	if term != t.number || len(data) == 0 { // the proposal was lost, so the head is wrong
+		c.Follow("", now)
+		return
+	}
+	f := t.flights[0]
+	t.flights[0], t.flights = flight{}, t.flights[1:]
+	t.throttle.committed(f.backlogBytes, now.Boot-f.proposedAt)
+	t.backlogLanded += float64(f.backlogEvents)
+	for _, s := range f.acks {
+		c.tell(s, nil, now)
+	}
+	for _, done := range f.done {
+		done(nil, now)
+	}
+}
+
+func (c *Core) apply(term uint64, data []byte) error {
+	e := &c.parsed
+	if err := e.Parse(data); err != nil {
+		return err
+	}
+	if e.Term != term {
+		return nil
+	}
+	if err := c.applied.Apply(c.index, e, c.id.Window); err != nil {
+		return err
+	}
+	if c.cfg.Applied != nil {
+		c.cfg.Applied(c.index, e)
+	}
+	return nil
+}
+
+// Lead implements consensus.App.
+func (c *Core) Lead(term uint64, now clock.Now) {
+	c.Follow("", now)
+	c.tenure = &tenure{
+		number: term, began: now.Boot, head: c.applied.Clone(), presence: map[event.Producer]*presence{},
+		cellClock: now.Wall, proposedAt: now.Boot, ratedAt: now.Boot, pacer: newPacer(len(c.applied.Minimum()), now),
+	}
+}
+
+var errNotLeader = cell.Errorf(cell.Unavailable, "this replica does not lead the cell")
+
+// Follow implements consensus.App.
+func (c *Core) Follow(leader string, now clock.Now) {
+	c.leader = leader
+	t := c.tenure
+	if t == nil {
+		return
+	}
+	for len(t.sessions) > 0 {
+		c.refuse(t.sessions[len(t.sessions)-1], wire.RefusalKind_REFUSAL_NOT_LEADER, errNotLeader)
+	}
+	c.tenure = nil
+	for _, f := range t.flights {
+		for _, done := range f.done {
+			done(errNotLeader, now)
+		}
+	}
+	for _, r := range t.requests {
+		r.done(errNotLeader, now)
+	}
+}
+
+// ConfirmAdvice tells an operator how to end a recovery.
+const ConfirmAdvice = "once every host has reconnected or been adopted again, run `plimsoll cell recover --confirm`"
+
+// Serving returns nil if the applied state may be shown to readers, or else why not.
+func (c *Core) Serving() error {
+	l, published := c.applied, c.id.Published
+	switch {
+	case l.Life() == nil || l.Life().Id != c.id.Life:
+		return errStarting
+	case l.Watermark() >= published:
+		return nil
+	case l.Unconfirmed():
+		return cell.Errorf(cell.Unavailable, "the cell was recovered, and serves no reads until its watermark is back at %v; %s", published, ConfirmAdvice)
+	}
+	return cell.Errorf(cell.Unavailable, "the cell was recovered, and serves no reads until its watermark, now %v, is back at %v", l.Watermark(), published)
+}
+
+var errStarting = cell.Errorf(cell.Unavailable, "the cell is starting")

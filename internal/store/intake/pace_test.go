@@ -1,0 +1,85 @@
+package intake
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+)
+
+func TestOnlyALargeCellSlowsItsHostsAndMoreWhileMessagesQueue(t *testing.T) {
+	r := newRig(t)
+	first, enrolled := r.enrol("first"), 1
+	for _, c := range []struct {
+		hosts     int
+		roundTrip time.Duration
+		paceMS    uint32
+	}{
+		{unpacedHosts, 2 * time.Millisecond, 0},
+		{unpacedHosts, 100 * time.Millisecond, 0},
+		{unpacedHosts + 500, 11 * time.Millisecond, 30},
+		{unpacedHosts + 500, 100 * time.Millisecond, 30 * maxStretch},
+		{unpacedHosts + 500, 2 * time.Millisecond, 30},
+	} {
+		for ; enrolled < c.hosts; enrolled++ {
+			r.enrol(fmt.Sprint("h", enrolled))
+		}
+		r.roundTrip = c.roundTrip
+		for range 300 {
+			first.send(r.now.Wall)
+			r.run(100 * time.Millisecond)
+		}
+		if first.last.PaceMs != c.paceMS {
+			t.Errorf("%+v: pace %d ms", c, first.last.PaceMs)
+		}
+	}
+}
+
+func TestTheBeatQuickensOnlyWhileBacklogLandsAndMessagesDoNotQueue(t *testing.T) {
+	r := newRig(t)
+	live, returning := r.enrol("live"), r.enrol("returning")
+	for _, c := range []struct {
+		backlog   uint64
+		roundTrip time.Duration
+		quick     bool
+	}{
+		{0, 2 * time.Millisecond, false},
+		{1 << 30, 2 * time.Millisecond, true},
+		{1 << 30, 100 * time.Millisecond, false},
+		{1 << 30, 2 * time.Millisecond, true},
+		{0, 2 * time.Millisecond, false},
+	} {
+		r.roundTrip = c.roundTrip
+		for range 10 {
+			returning.up(&wire.Up{Report: &wire.Report{BacklogBytes: c.backlog}})
+			live.send(r.now.Wall)
+			r.run(100 * time.Millisecond)
+		}
+		if live.last.QuickBeat != c.quick {
+			t.Errorf("%+v: quick is %v", c, live.last.QuickBeat)
+		}
+	}
+}
+
+func TestP8AHostWhoseBoundStandsIsNotHealthy(t *testing.T) {
+	for name, c := range map[string]struct {
+		step func(*rig, *host) *host
+		want cell.Reason
+	}{
+		"bounds rise, from a slow clock": {func(r *rig, h *host) *host { h.send(r.now.Wall.Add(-4 * time.Second)); return h }, cell.Healthy},
+		"only reports arrive":            {func(_ *rig, h *host) *host { h.up(&wire.Up{Report: &wire.Report{}}); return h }, cell.Unreachable},
+		"it keeps reconnecting":          {func(r *rig, h *host) *host { r.leader.Close(h.session); return r.connect(h.again()) }, cell.Unreachable},
+	} {
+		r := newRig(t)
+		h := r.enrol("a")
+		for range 10 {
+			r.run(time.Second)
+			h = c.step(r, h)
+		}
+		if got := r.watermark().HeldBy[0]; got.Reason != c.want || (got.Detail == notArriving) != (c.want == cell.Unreachable) {
+			t.Errorf("%s: %+v", name, got)
+		}
+	}
+}

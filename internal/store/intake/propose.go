@@ -1,0 +1,214 @@
+package intake
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/consensus"
+	"github.com/larchpoint/plimsoll/internal/store/ledger"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+const (
+	// Hosts send on a common beat. The first live batch of a beat waits this long for the rest.
+	gatherFor = 5 * time.Millisecond
+	// The least time between entries that have requests, that have only bounds, that only move
+	// the watermark of a cell with no producers, and that only tell the time.
+	requestsEvery, boundsEvery, idleEvery, clockEvery = 4 * time.Millisecond, 25 * time.Millisecond, 200 * time.Millisecond, time.Second
+
+	// Each entry has room for both kinds of traffic, so neither starves. A batch is never split,
+	// so each kind may run over by one.
+	entryLiveBytes, entryBacklogBytes = 1 << 20, 512 << 10
+	maxInFlightBytes                  = 24 << 20
+	maxInFlightEntries                = 64
+
+	// The clock in entries rises at most this many times faster than real time.
+	maxClockSpeed = 4
+)
+
+// draft is an entry being built. Every step in it has been taken on head.
+//
+// The steps are taken as they come, though replicas take all batches first and then all notices.
+// That gives the same result: a producer's batch never follows its enrolment in one entry, as it
+// waits for the welcome, nor its leaving, and a fence does not affect batches.
+type draft struct {
+	flight
+	head      *ledger.Ledger
+	entry     *wire.Entry
+	added     []ledger.Window
+	liveBytes int
+	now       clock.Now
+}
+
+// Propose implements consensus.App.
+func (c *Core) Propose(p consensus.Pipeline, now clock.Now) (data []byte, soon bool) {
+	t := c.tenure
+	if t == nil || !p.CellClock.Valid() {
+		return nil, false
+	}
+	t.cellClock = p.CellClock
+	t.gauge(p.Space-p.InFlightBytes, c.cfg.Reserve, now)
+	c.tick(p.RoundTrip, now)
+	if p.InFlightEntries < maxInFlightEntries && p.InFlightBytes < maxInFlightBytes {
+		data = c.build(p.NextIndex, now)
+		t.recent[0] += int64(len(data))
+	}
+	c.grant(now)
+	return data, t.room == ample && (t.urgent || len(t.wanting) > 0) || len(t.requests) > 0
+}
+
+func (c *Core) build(index uint64, now clock.Now) []byte {
+	t := c.tenure
+	idle := now.Boot - t.proposedAt
+	newLife := t.head.Life() == nil || t.head.Life().Id != c.id.Life
+	overdue := idle >= clockEvery || idle >= idleEvery && len(t.head.Minimum()) == 0
+	due := idle >= boundsEvery && len(t.ready) > 0 ||
+		idle >= requestsEvery && len(t.requests) > 0 ||
+		t.urgent && t.room == ample && now.Boot-t.urgentAt >= gatherFor ||
+		t.room == ample && t.throttle.open(now.Boot) && slices.ContainsFunc(t.wanting, c.offersBacklog)
+	if !newLife && !overdue && !due {
+		return nil
+	}
+	d := &draft{flight: flight{index: index, proposedAt: now.Boot}, head: t.head, now: now, entry: &wire.Entry{Version: wire.EntryVersion, Term: t.number}}
+	if newLife { // alone, since it decides the floor of whoever enrols next
+		life := &wire.Life{Id: c.id.Life, Published: int64(c.id.Published)}
+		if c.recovered() { // the ledger must know that, even if the survivor's log has no earlier life
+			life.Published = max(life.Published, 1)
+		}
+		must(d.control(&wire.Control{Change: &wire.Control_BeginLife{BeginLife: life}}))
+	} else {
+		c.takeBatches(d)
+		c.takeRequests(d)
+		if !overdue && len(d.entry.Batches) == 0 && len(d.entry.Notices) == 0 && len(d.done) == 0 {
+			return nil
+		}
+	}
+	for _, w := range d.added {
+		d.entry.Added = append(d.entry.Added, w.Wire())
+	}
+	d.entry.CellClock, d.entry.CommitLag = int64(t.pacedClock(d.entry, idle)), uint32(index-c.index)
+	must(t.head.Close(index, d.entry, c.id.Window))
+	data, err := proto.Marshal(d.entry)
+	must(err)
+	t.flights, t.proposedAt = append(t.flights, d.flight), now.Boot
+	return data
+}
+
+// pacedClock is the cell clock, except that it neither falls nor leaps ahead. The watermark of a
+// cell with no producers follows it, and so does retention. A host's bound shows that a leap is
+// real, as after an outage of the whole cell.
+func (t *tenure) pacedClock(e *wire.Entry, idle time.Duration) event.Time {
+	if t.head.Clock() == event.Unset {
+		return t.cellClock
+	}
+	limit := max(t.head.Clock().Add(maxClockSpeed*idle), t.head.Floor())
+	for _, b := range e.Batches {
+		limit = max(limit, event.Time(b.Bound))
+	}
+	return max(t.head.Clock(), min(t.cellClock, limit))
+}
+
+// takeBatches takes live batches in order of arrival, and then backlog, oldest bound first.
+func (c *Core) takeBatches(d *draft) {
+	t := c.tenure
+	for i, s := range t.ready {
+		for d.liveBytes < entryLiveBytes && c.mayLand(s) && !s.queue[0].Backlog {
+			c.take(d, s)
+		}
+		if d.liveBytes >= entryLiveBytes { // those that had their turn go to the back
+			t.ready = append(t.ready[i+1:], t.ready[:i+1]...)
+			break
+		}
+	}
+	c.takeBacklog(d)
+	t.urgent = false
+	t.ready = slices.DeleteFunc(t.ready, func(s *Session) bool {
+		s.ready = len(s.queue) > 0
+		t.urgent = t.urgent || s.ready && !s.queue[0].Backlog
+		return !s.ready
+	})
+}
+
+// take moves the first batch of s into the draft, or refuses the session.
+func (c *Core) take(d *draft, s *Session) {
+	b, p := c.tenure.dequeue(s), s.head
+	if err := b.fits(p); err != nil {
+		c.refuse(s, wire.RefusalKind_REFUSAL_RESYNC, err)
+		return
+	}
+	b.Bound = min(b.Bound, int64(s.presence.limit(s, d.now)))
+	if b.partial && mayBeCarrying(p) {
+		b.Bound = int64(p.Bound)
+	}
+	c.tenure.use(b.size())
+	if b.Backlog {
+		s.queuedBacklog -= int64(len(b.Block))
+		d.backlogBytes, d.backlogEvents = d.backlogBytes+b.size(), d.backlogEvents+int(b.Count)
+	} else {
+		d.liveBytes += b.size()
+	}
+	if b.Count > 0 || event.Time(b.Bound) > p.Bound {
+		landing := &wire.Landing{Host: p.Host, Epoch: uint32(p.Epoch), Bound: max(b.Bound, int64(p.Bound))}
+		if b.Count > 0 {
+			landing.FirstSeq, landing.Count, landing.Sum, landing.Block = b.FirstSeq, b.Count, b.Sum, b.Block
+		}
+		must(d.head.Land(landing))
+		d.entry.Batches = append(d.entry.Batches, landing)
+	}
+	for _, w := range b.windows {
+		d.added = ledger.Merge(d.added, w)
+	}
+	if b.Seal {
+		d.fence(p, p.Host)
+		d.note(p, &wire.Notice{Kind: wire.NoticeKind_NOTICE_RETIRED})
+	}
+	if !b.bare() && !b.partial && (len(d.acks) == 0 || d.acks[len(d.acks)-1] != s) {
+		d.acks = append(d.acks, s)
+	}
+}
+
+func (b *batch) fits(p *ledger.Producer) error {
+	switch {
+	case p.Left():
+		return fmt.Errorf("%v has left", p.Producer)
+	case event.Seq(b.FirstSeq) != p.Seq+1:
+		return fmt.Errorf("the batch starts at seq %d, and the next of %v is %d", b.FirstSeq, p.Producer, p.Seq+1)
+	case !b.continues(p.Seq, p.Sum):
+		return fmt.Errorf("the journal's events up to seq %d are not those that landed for %v", p.Seq, p.Producer)
+	case b.earliest < p.Bound:
+		return fmt.Errorf("the batch has an event at %v, and the bound of %v is %v", b.earliest, p.Producer, p.Bound)
+	}
+	return nil
+}
+
+func (d *draft) fence(p *ledger.Producer, by string) {
+	if p.State == wire.State_STATE_LIVE {
+		d.note(p, &wire.Notice{Kind: wire.NoticeKind_NOTICE_FENCED, By: clip(by)})
+	}
+}
+
+func (d *draft) note(p *ledger.Producer, n *wire.Notice) {
+	n.Host, n.Epoch = p.Host, uint32(p.Epoch)
+	must(d.head.Note(n))
+	d.entry.Notices = append(d.entry.Notices, n)
+}
+
+func (d *draft) control(c *wire.Control) error {
+	if err := d.head.Control(c); err != nil {
+		return err
+	}
+	d.entry.Controls = append(d.entry.Controls, c)
+	return nil
+}
+
+// must is for steps that have already been checked.
+func must(err error) {
+	if err != nil {
+		panic("intake: building an entry: " + err.Error())
+	}
+}

@@ -1,0 +1,271 @@
+package intake
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/ledger"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+const (
+	// MaxSessions limits the ship connections to a leader.
+	MaxSessions = 100_000
+	// A new session does not end its producer's others, or two landers would starve each other.
+	// Whichever does not continue the producer is refused. Past this limit, the oldest ends.
+	maxProducerSessions = 4
+	// Queued batches, of one session and of all.
+	maxSessionBytes, maxQueuedBytes = 32 << 20, 256 << 20
+
+	tickEvery      = 30 * time.Millisecond
+	heartbeatAfter = 140 * time.Millisecond
+	// A session that has been silent this long no longer counts as connected.
+	silentAfter = 2 * time.Second
+)
+
+// Session is one ship connection.
+type Session struct {
+	send func(*wire.Down) // nil once closed
+	slot int              // in tenure.sessions
+
+	head, applied *ledger.Producer // its row in each ledger; applied is nil until the welcome
+	presence      *presence        // nil until the welcome
+	promised      event.Time       // the highest bound that it has sent
+	report        *wire.Report
+	since         event.Time // when the report last changed in kind
+	heard         event.Time // the last message, by the cell clock
+	heardAt       time.Duration
+	burstEnd      time.Duration // of what was held up on the way, if it has been silent
+	toldAt        time.Duration
+	pace          time.Duration // as it was told
+
+	queue       []*batch
+	queuedBytes int
+	ready       bool // is in tenure.ready
+	account
+}
+
+// presence is what the leader knows of a producer beside the ledger.
+type presence struct {
+	sessions []*Session
+	heard    event.Time    // the last word from a session that has ended
+	bound    event.Time    // the landed one, as last seen
+	risenAt  time.Duration // when it was seen to rise; zero if it has not in this term
+	departed []claim       // of those that ended while another was open
+}
+
+// Open starts a session. by names the peer, which the caller has found to be allowed this hello.
+//
+// send gets each message for the host. The first is a welcome or a refusal, and a refusal is the
+// last. A message that is neither may be dropped in favour of a later one.
+func (c *Core) Open(hello *wire.Hello, by string, send func(*wire.Down), now clock.Now) *Session {
+	s := &Session{send: send, slot: -1, heardAt: now.Boot, report: new(wire.Report)}
+	t := c.tenure
+	if t == nil {
+		c.refuse(s, wire.RefusalKind_REFUSAL_NOT_LEADER, errNotLeader)
+		return s
+	}
+	if err := c.checkHello(hello); err != nil {
+		c.refuse(s, wire.RefusalKind_REFUSAL_DENIED, err)
+		return s
+	}
+	if len(t.sessions) >= MaxSessions {
+		c.refuse(s, wire.RefusalKind_REFUSAL_BUSY, errors.New("the leader has all the sessions it can take"))
+		return s
+	}
+	s.slot, t.sessions = len(t.sessions), append(t.sessions, s)
+	// The welcome waits for an entry to commit, even an empty one. That shows that this replica
+	// still leads, and lands whatever the producer's earlier sessions had in flight.
+	// A refusal waits too, as a deposed leader does not know the newest journals.
+	var verdict error
+	c.submit(request{
+		run: func(d *draft) error {
+			verdict = c.admit(d, s, hello, by)
+			return nil
+		},
+		done: func(err error, now clock.Now) {
+			if err = cmp.Or(err, verdict); err == nil {
+				c.welcome(s, now)
+				return
+			}
+			kind := wire.RefusalKind_REFUSAL_BUSY
+			if r, ok := errors.AsType[refusal](err); ok {
+				kind = r.kind
+			}
+			c.refuse(s, kind, err)
+		},
+	}, now)
+	return s
+}
+
+func (c *Core) welcome(s *Session, now clock.Now) {
+	if s.send == nil {
+		return
+	}
+	t, p := c.tenure, c.applied.Producer(s.head.Producer)
+	s.applied, s.heardAt, s.heard, s.since = p, now.Boot, t.cellClock, t.cellClock
+	at := t.presence[p.Producer]
+	if at == nil {
+		at = &presence{bound: p.Bound}
+		t.presence[p.Producer] = at
+	}
+	if len(at.sessions) == maxProducerSessions {
+		c.refuse(at.sessions[0], wire.RefusalKind_REFUSAL_BUSY, errors.New("this producer has too many connections"))
+	}
+	s.presence, s.promised, at.sessions = at, p.Bound, append(at.sessions, s)
+	w := &wire.Welcome{
+		CellId: c.id.Cell, Life: c.id.Life, Epoch: uint32(p.Epoch), EnrolFloor: p.Enrolled.Floor, Replicas: c.cfg.Replicas(),
+		SealedBefore: c.sealedBefore(), WindowSeconds: uint32(c.id.Window / time.Second),
+		Unconfirmed: c.applied.Unconfirmed(),
+	}
+	for _, e := range c.applied.Epochs(p.Host) {
+		w.Epochs = append(w.Epochs, &wire.HostEpoch{
+			Epoch: uint32(e.Epoch), Standing: e.Standing(c.index), Branch: e.Enrolled.Branch, Gap: e.Enrolled.Gap, EnrolFloor: e.Enrolled.Floor,
+		})
+	}
+	c.tell(s, w, now)
+}
+
+// Receive takes a message that followed the welcome.
+func (c *Core) Receive(s *Session, m Message, now clock.Now) {
+	switch {
+	case s.send == nil:
+		return
+	case s.applied == nil:
+		c.refuse(s, wire.RefusalKind_REFUSAL_DENIED, errors.New("a message came before the welcome"))
+		return
+	case m.err != nil:
+		c.refuse(s, wire.RefusalKind_REFUSAL_BAD_BATCH, m.err)
+		return
+	}
+	if now.Boot-s.heardAt >= silentAfter {
+		s.burstEnd = now.Boot + staleBurst
+	}
+	s.heardAt, s.heard = now.Boot, c.tenure.cellClock
+	if r := m.report; r != nil {
+		if r.Trouble != s.report.Trouble || (r.BacklogBytes > 0) != (s.report.BacklogBytes > 0) {
+			s.since = c.tenure.cellClock
+		}
+		// A copy, so that a session keeps nothing else of a message, however large.
+		s.report = &wire.Report{SavedSeq: r.SavedSeq, BacklogBytes: r.BacklogBytes, Trouble: r.Trouble, Detail: clip(r.Detail), HeldAt: r.HeldAt}
+	}
+	if b := m.batch; b != nil {
+		s.promised = max(s.promised, event.Time(b.Bound))
+		if b.Backlog {
+			s.spend(len(b.Block), now)
+		}
+		if m.parts == nil {
+			c.enqueue(s, b, now)
+		}
+	}
+	for _, part := range m.parts {
+		if s.send != nil {
+			c.enqueue(s, part, now)
+		}
+	}
+	if s.send != nil {
+		c.tenure.enlist(s)
+	}
+}
+
+func (c *Core) enqueue(s *Session, b *batch, now clock.Now) {
+	t := c.tenure
+	if n := len(s.queue); n > 0 && b.bare() {
+		if last := s.queue[n-1]; b.follows(last) {
+			last.Bound = max(last.Bound, b.Bound)
+			return
+		}
+	}
+	// Batches held back in a full store must not keep out those that would free it.
+	crowded := t.queuedBytes+b.size() > maxQueuedBytes && (t.room == ample || !c.holdsWindow(s.head.Bound) || len(s.queue) > 0)
+	if crowded || s.queuedBytes+b.size() > maxSessionBytes {
+		c.refuse(s, wire.RefusalKind_REFUSAL_BUSY, errors.New("the leader's queue is full"))
+		return
+	}
+	s.queue = append(s.queue, b)
+	s.queuedBytes, t.queuedBytes = s.queuedBytes+b.size(), t.queuedBytes+b.size()
+	if !t.urgent && !b.bare() {
+		t.urgent, t.urgentAt = true, now.Boot
+	}
+	if b.Backlog {
+		s.queuedBacklog += int64(len(b.Block))
+	}
+	if !s.ready {
+		s.ready, t.ready = true, append(t.ready, s)
+	}
+}
+
+func (t *tenure) dequeue(s *Session) *batch {
+	b := s.queue[0]
+	s.queue[0], s.queue = nil, s.queue[1:]
+	s.queuedBytes, t.queuedBytes = s.queuedBytes-b.size(), t.queuedBytes-b.size()
+	return b
+}
+
+// Close ends a session whose connection is gone, and drops its queued batches.
+func (c *Core) Close(s *Session) {
+	open := s.send != nil && s.slot >= 0
+	s.send = nil
+	if !open {
+		return
+	}
+	t := c.tenure
+	last := t.sessions[len(t.sessions)-1]
+	t.sessions[s.slot], last.slot = last, s.slot
+	t.sessions = slices.Delete(t.sessions, len(t.sessions)-1, len(t.sessions))
+	t.queuedBytes -= s.queuedBytes
+	s.queue, s.queuedBytes = nil, 0
+	if s.applied != nil {
+		s.presence.leave(s)
+	}
+}
+
+// refusal is an error that says how to refuse a session.
+type refusal struct {
+	kind wire.RefusalKind
+	error
+}
+
+func (c *Core) refuse(s *Session, kind wire.RefusalKind, why error) {
+	if s.send != nil {
+		r := &wire.Refusal{Kind: kind, Message: why.Error(), Leader: c.leader, Replicas: c.cfg.Replicas()}
+		if kind == wire.RefusalKind_REFUSAL_RENUMBER {
+			r.Life, r.SealedBefore, r.Watermark = c.id.Life, c.sealedBefore(), int64(c.applied.Watermark())
+		}
+		s.send(&wire.Down{Refusal: r, PaceMs: uint32(paceOf(len(c.applied.Minimum()), 1).Milliseconds())})
+		c.Close(s)
+	}
+}
+
+// tell sends a session all that it needs to know, so any later message can stand in for this one.
+func (c *Core) tell(s *Session, w *wire.Welcome, now clock.Now) {
+	if s.send != nil {
+		s.toldAt, s.pace = now.Boot, c.tenure.pacer.pace
+		s.send(&wire.Down{
+			Welcome: w, Standing: s.applied.Standing(c.index), Credit: uint64(s.credit),
+			CellClock: int64(c.tenure.cellClock), PaceMs: uint32(s.pace.Milliseconds()), QuickBeat: c.tenure.quickBeat(),
+		})
+	}
+}
+
+// tick sends the heartbeats. They also carry landed bounds and fences, which are in no hurry.
+func (c *Core) tick(roundTrip time.Duration, now clock.Now) {
+	t := c.tenure
+	if now.Boot-t.tickedAt < tickEvery {
+		return
+	}
+	t.tickedAt = now.Boot
+	t.pacer.judge(len(c.applied.Minimum()), roundTrip, now)
+	for _, s := range t.sessions {
+		if s.applied != nil && now.Boot-s.toldAt >= heartbeatAfter+s.pace {
+			c.tell(s, nil, now)
+		}
+		s.watchBound(now)
+		c.liftBound(s)
+	}
+	t.measureRate(now)
+}

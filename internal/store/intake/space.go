@@ -1,0 +1,100 @@
+package intake
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/ledger"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// room is how much a store that is filling up still takes. Controls always fit.
+type room int
+
+const (
+	ample room = iota
+	tight      // only batches that help seal the oldest window
+	full       // only seals, and bounds that pass the end of that window
+)
+
+// A reading of free space can be this old, and a backlog can fill a small store in less.
+const spaceAge = 250 * time.Millisecond
+
+// lastPart is the part of the reserve in which a store counts as full.
+func lastPart(reserve int64) int64 { return reserve / 8 }
+
+// space tracks the room that is left.
+type space struct {
+	room          room
+	free, reserve int64
+	recent        [2]int64 // bytes proposed since turnedAt, and in the spaceAge before it
+	turnedAt      time.Duration
+}
+
+// gauge sets the room, taking it that free does not yet show what was proposed recently.
+func (s *space) gauge(free, reserve int64, now clock.Now) {
+	if now.Boot-s.turnedAt >= spaceAge {
+		s.recent, s.turnedAt = [2]int64{0, s.recent[0]}, now.Boot
+	}
+	s.free, s.reserve = free-s.recent[0]-s.recent[1], reserve
+	s.use(0)
+}
+
+// use takes room for a part of the entry being built.
+func (s *space) use(bytes int) {
+	switch s.free -= int64(bytes); {
+	case s.free < lastPart(s.reserve):
+		s.room = full
+	case s.free < s.reserve:
+		s.room = tight
+	default:
+		s.room = ample
+	}
+}
+
+// mayLand reports whether s has a queued batch that the store has room for.
+func (c *Core) mayLand(s *Session) bool {
+	if len(s.queue) == 0 {
+		return false
+	}
+	b := s.queue[0]
+	return !c.heldBack(s) || b.Count == 0 && (b.Seal || c.holdsWindow(s.head.Bound) && !c.holdsWindow(event.Time(b.Bound)))
+}
+
+// heldBack reports whether the store is too full for the events of s.
+func (c *Core) heldBack(s *Session) bool {
+	return c.tenure.room == full || c.tenure.room == tight && !c.holdsWindow(s.head.Bound)
+}
+
+// holdsWindow reports whether the oldest unsealed window waits for a producer with this bound.
+func (c *Core) holdsWindow(bound event.Time) bool {
+	return bound.Window(c.id.Window) <= c.tenure.head.Watermark()
+}
+
+// mayBeCarrying reports whether p is a branch whose bound is still its floor. Only its host may
+// raise that bound: other copies of the journal take it to mean that all it carried has landed.
+func mayBeCarrying(p *ledger.Producer) bool {
+	return p.Enrolled.Branch != nil && p.Bound == event.Time(p.Enrolled.Floor)
+}
+
+// liftBound puts the bound that a held-back queue implies in front of it, if that lets the oldest
+// window seal. The bound could otherwise wait behind events that need the room it would free.
+func (c *Core) liftBound(s *Session) {
+	if len(s.queue) == 0 || c.mayLand(s) || !c.holdsWindow(s.head.Bound) || mayBeCarrying(s.head) {
+		return
+	}
+	var bound event.Time
+	for i, b := range slices.Backward(s.queue) {
+		if i+1 < len(s.queue) && !s.queue[i+1].follows(b) {
+			bound = event.Unset
+		}
+		bound = min(max(bound, event.Time(b.Bound)), b.earliest)
+	}
+	if first := s.queue[0]; !c.holdsWindow(bound) {
+		b := &batch{earliest: event.MaxTime, Batch: &wire.Batch{FirstSeq: first.FirstSeq, SumBefore: first.SumBefore, Sum: first.SumBefore, Bound: int64(bound)}}
+		s.queue = slices.Insert(s.queue, 0, b)
+		s.queuedBytes, c.tenure.queuedBytes = s.queuedBytes+b.size(), c.tenure.queuedBytes+b.size()
+	}
+}

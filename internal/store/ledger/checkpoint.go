@@ -1,0 +1,90 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+)
+
+const checkpointVersion = 1
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Checkpoint encodes the ledger. Equal ledgers give equal bytes.
+func (l *Ledger) Checkpoint() []byte {
+	data, err := proto.MarshalOptions{}.MarshalAppend([]byte{checkpointVersion}, l.state())
+	if err != nil {
+		panic("ledger: encoding a checkpoint: " + err.Error())
+	}
+	return binary.BigEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
+}
+
+// Restore decodes a checkpoint.
+func Restore(data []byte) (*Ledger, error) {
+	body := len(data) - crc32.Size
+	switch {
+	case body < 1 || binary.BigEndian.Uint32(data[body:]) != crc32.Checksum(data[:body], castagnoli):
+		return nil, errors.New("the ledger's checkpoint fails its checksum")
+	case data[0] != checkpointVersion:
+		return nil, fmt.Errorf("the ledger's checkpoint has format version %d, and this release reads version %d", data[0], checkpointVersion)
+	}
+	var state wire.LedgerState
+	if err := proto.Unmarshal(data[1:body], &state); err != nil {
+		return nil, fmt.Errorf("the ledger's checkpoint: %w", err)
+	}
+	return fromState(&state)
+}
+
+// Clone returns a ledger that changes independently of l.
+func (l *Ledger) Clone() *Ledger {
+	clone, err := fromState(l.state())
+	if err != nil {
+		panic("ledger: " + err.Error())
+	}
+	return clone
+}
+
+// state shares the messages that the ledger holds, none of which is ever changed.
+func (l *Ledger) state() *wire.LedgerState {
+	s := &wire.LedgerState{
+		Watermark: int64(l.watermark), CellClock: int64(l.clock), Life: l.life, Unconfirmed: l.unconfirmed,
+		Losses: l.losses, Readers: l.Readers(), Marks: l.marks,
+	}
+	for _, p := range l.Producers() {
+		s.Producers = append(s.Producers, &wire.LedgerProducer{Enrolled: p.Enrolled, Standing: p.Standing(0)})
+	}
+	for _, w := range l.open {
+		s.Open = append(s.Open, w.Wire())
+	}
+	return s
+}
+
+func fromState(s *wire.LedgerState) (*Ledger, error) {
+	l := New()
+	l.watermark, l.clock, l.life, l.unconfirmed = event.Time(s.Watermark), event.Time(s.CellClock), s.Life, s.Unconfirmed
+	l.losses, l.marks = slices.Clone(s.Losses), slices.Clone(s.Marks)
+	for _, p := range s.Producers {
+		err := l.insert(&Producer{
+			Producer: event.Producer{Host: p.Enrolled.GetHost(), Epoch: event.Epoch(p.Enrolled.GetEpoch())},
+			Enrolled: p.Enrolled, State: p.Standing.GetState(),
+			Seq: event.Seq(p.Standing.GetSeq()), Sum: event.Sum(p.Standing.GetSum()), Bound: event.Time(p.Standing.GetBound()),
+		})
+		if err != nil {
+			return nil, fmt.Errorf("the ledger's checkpoint: %w", err)
+		}
+	}
+	for _, w := range s.Open {
+		l.open = Merge(l.open, windowOf(w, w.FirstIndex))
+	}
+	for _, r := range s.Readers {
+		l.readers[r.Name] = r
+	}
+	return l, nil
+}

@@ -1,0 +1,176 @@
+// Package ledger is a cell's replicated state: the producer table, the watermark, the open
+// windows, declared losses and registered readers. It does not grow with the log.
+//
+// The leader builds an entry by calling Land, Note and Control on a copy that runs ahead of the
+// log, and then Close, which writes the results into the entry. Every replica later calls Apply,
+// which takes the same steps and must reach the same results.
+//
+// Invariants:
+//
+//  1. The watermark never falls, and is at or below the bound of every producer in the minimum.
+//  2. A producer's bound never falls, and its events have seq 1, 2, … with no gap.
+//  3. Every open window ends after the watermark.
+//
+// A checkpoint is:
+//
+//	version (1) | wire.LedgerState | CRC-32C of the rest (4, big-endian)
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+)
+
+const (
+	// IdleLag is how far the watermark of a cell with no producers trails the cell clock, so that
+	// the first host to enrol can be a little behind and still keep its events' times.
+	IdleLag = time.Second
+	// MaxReaders limits the registered readers.
+	MaxReaders = 1024
+	// maxSealed limits the manifests in one entry. After a long stall the watermark takes several.
+	maxSealed = 16 << 10
+)
+
+// Ledger is the state after some entry. A step that returns an error has changed nothing,
+// except for Apply. It is not safe for concurrent use.
+type Ledger struct {
+	watermark   event.Time
+	clock       event.Time // the latest that an entry gave
+	life        *wire.Life // nil before the first entry
+	unconfirmed bool       // recovered, and the producer table may be missing some
+	hosts       map[string][]*Producer
+	minimum     boundHeap
+	open        []Window // by start
+	losses      []*wire.Loss
+	readers     map[string]*wire.ReaderPosition
+	marks       []*wire.LedgerMark
+}
+
+// New returns the ledger of a cell with no entries.
+func New() *Ledger {
+	return &Ledger{hosts: map[string][]*Producer{}, readers: map[string]*wire.ReaderPosition{}}
+}
+
+// Watermark is a time before which no event will ever land.
+func (l *Ledger) Watermark() event.Time { return l.watermark }
+
+// Clock is the latest cell clock that an entry gave.
+func (l *Ledger) Clock() event.Time { return l.clock }
+
+// Life is the life that the log has reached, or nil before the first entry.
+func (l *Ledger) Life() *wire.Life { return l.life }
+
+// Unconfirmed reports whether the watermark waits for an operator to confirm a recovery.
+func (l *Ledger) Unconfirmed() bool { return l.unconfirmed }
+
+// Floor is the floor of a producer that enrols now.
+func (l *Ledger) Floor() event.Time { return max(l.watermark, event.Time(l.life.GetPublished())) }
+
+// Readers returns the registered readers by name.
+func (l *Ledger) Readers() []*wire.ReaderPosition {
+	return slices.SortedFunc(maps.Values(l.readers), func(a, b *wire.ReaderPosition) int { return cmp.Compare(a.Name, b.Name) })
+}
+
+// Control makes a change that readers do not see.
+func (l *Ledger) Control(c *wire.Control) error {
+	switch change := c.Change.(type) {
+	case *wire.Control_SetReader:
+		if l.readers[change.SetReader.Name] == nil && len(l.readers) >= MaxReaders {
+			return fmt.Errorf("the cell has %d registered readers, which is the limit", MaxReaders)
+		}
+		l.readers[change.SetReader.Name] = change.SetReader
+	case *wire.Control_DeleteReader:
+		delete(l.readers, change.DeleteReader)
+	case *wire.Control_BeginLife:
+		l.unconfirmed = l.life != nil || change.BeginLife.Published != 0
+		l.life = &wire.Life{Id: change.BeginLife.Id, Published: max(change.BeginLife.Published, l.life.GetPublished())}
+	case *wire.Control_ConfirmRecovery:
+		l.unconfirmed = false
+	default:
+		return errors.New("unknown control")
+	}
+	return nil
+}
+
+// Close ends entry e, whose other steps have been taken. It counts e.Added, advances the
+// watermark, and sets e's watermarks, sealed windows and losses.
+func (l *Ledger) Close(index uint64, e *wire.Entry, window time.Duration) error {
+	if err := l.count(index, e.Added, window); err != nil {
+		return err
+	}
+	before := l.watermark
+	l.clock = max(l.clock, event.Time(e.CellClock))
+	l.mark(index)
+	switch {
+	case l.unconfirmed:
+	case len(l.minimum) > 0:
+		l.watermark = l.minimum[0].Bound
+	default:
+		l.watermark = max(before, l.clock.Add(-IdleLag))
+	}
+	if len(l.open) > maxSealed {
+		l.watermark = min(l.watermark, l.open[maxSealed].Start)
+	}
+	e.WatermarkBefore, e.Watermark = int64(before), int64(l.watermark)
+	e.Sealed, e.Losses = l.seal(before.Window(window), l.watermark.Window(window))
+	if end := before.Window(window).Add(window); end <= min(l.watermark, event.Time(l.life.GetPublished())) {
+		e.SealedBefore = l.life.Published
+	}
+	return nil
+}
+
+// Apply takes the steps of a committed entry that is not void, and checks the leader's results.
+// It keeps parts of e, but no block. After an error the ledger must not be used.
+func (l *Ledger) Apply(index uint64, e *entry.Entry, window time.Duration) error {
+	uncounted := uint64(e.Events)
+	for _, b := range e.Landings {
+		err := l.Land(&wire.Landing{
+			Host: string(b.Host), Epoch: uint32(b.Epoch), FirstSeq: uint64(b.FirstSeq), Count: b.Count, Sum: uint64(b.Sum), Bound: int64(b.Bound),
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for _, w := range e.Added {
+		uncounted -= w.Events
+	}
+	if uncounted != 0 {
+		return errors.New("its windows do not add up to its batches")
+	}
+	for _, n := range e.Notices {
+		if err := l.Note(n); err != nil {
+			return err
+		}
+	}
+	for _, c := range e.Controls {
+		if err := l.Control(c); err != nil {
+			return err
+		}
+	}
+	own := wire.Entry{CellClock: e.CellClock, Added: e.Added}
+	if err := l.Close(index, &own, window); err != nil {
+		return err
+	}
+	if own.WatermarkBefore != e.WatermarkBefore || own.Watermark != e.Watermark {
+		return fmt.Errorf("it moves the watermark from %d to %d, and the ledger from %d to %d",
+			e.WatermarkBefore, e.Watermark, own.WatermarkBefore, own.Watermark)
+	}
+	if !equal(own.Sealed, e.Sealed) || !equal(own.Losses, e.Losses) || own.SealedBefore != e.SealedBefore {
+		return errors.New("its manifests differ from the ledger's")
+	}
+	return nil
+}
+
+func equal[M proto.Message](a, b []M) bool {
+	return slices.EqualFunc(a, b, func(x, y M) bool { return proto.Equal(x, y) })
+}

@@ -1,0 +1,176 @@
+package ledger
+
+import (
+	"cmp"
+	"container/heap"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+)
+
+// Producer is a row of the producer table. Only the ledger changes it, and it is never removed.
+type Producer struct {
+	event.Producer
+	Enrolled *wire.Notice // has its journal id, first floor and branch
+	State    wire.State
+	Seq      event.Seq // the last that has landed
+	Sum      event.Sum
+	Bound    event.Time
+	slot     int // its place in the heap, until it leaves
+}
+
+// Left reports whether p has left the minimum.
+func (p *Producer) Left() bool {
+	return p.State == wire.State_STATE_RETIRED || p.State == wire.State_STATE_LOST
+}
+
+// Standing describes p as of the entry at index.
+func (p *Producer) Standing(index uint64) *wire.Standing {
+	return &wire.Standing{Seq: uint64(p.Seq), Sum: uint64(p.Sum), Bound: int64(p.Bound), State: p.State, Index: index}
+}
+
+// Epochs returns a host's producers in order. After a recovery, some may be missing.
+func (l *Ledger) Epochs(host string) []*Producer { return l.hosts[host] }
+
+// Producer returns nil if there is no such producer.
+func (l *Ledger) Producer(id event.Producer) *Producer {
+	if at, ok := l.place(id); ok {
+		return l.hosts[id.Host][at]
+	}
+	return nil
+}
+
+func (l *Ledger) place(id event.Producer) (int, bool) {
+	return slices.BinarySearchFunc(l.hosts[id.Host], id.Epoch, func(p *Producer, e event.Epoch) int { return cmp.Compare(p.Epoch, e) })
+}
+
+// Producers returns every producer, by host and epoch.
+func (l *Ledger) Producers() (all []*Producer) {
+	for _, host := range slices.Sorted(maps.Keys(l.hosts)) {
+		all = append(all, l.hosts[host]...)
+	}
+	return all
+}
+
+// Minimum returns the producers that have not left, with the lowest bound first and the rest in
+// no order. The slice is the ledger's own, and is valid until its next step.
+func (l *Ledger) Minimum() []*Producer { return l.minimum }
+
+// ByBound yields the producers in the minimum, lowest bound first. Stopping early is cheap.
+func (l *Ledger) ByBound() iter.Seq[*Producer] {
+	return func(yield func(*Producer) bool) {
+		// The next is always a child, in the heap, of one that has been yielded.
+		next := slices.Clone(l.minimum[:min(1, len(l.minimum))])
+		for len(next) > 0 && yield(next[0]) {
+			first := min(2*next[0].slot+1, len(l.minimum))
+			next = next[1:]
+			for _, child := range l.minimum[first:min(first+2, len(l.minimum))] {
+				at, _ := slices.BinarySearchFunc(next, child, compareBounds)
+				next = slices.Insert(next, at, child)
+			}
+		}
+	}
+}
+
+// Land adds a run of events to its producer and raises the producer's bound.
+func (l *Ledger) Land(b *wire.Landing) error {
+	p, err := l.member(event.Producer{Host: b.Host, Epoch: event.Epoch(b.Epoch)})
+	switch {
+	case err != nil:
+		return err
+	case b.Count > 0 && event.Seq(b.FirstSeq) != p.Seq+1:
+		return fmt.Errorf("a batch of %v starts at seq %d, and the next to land is %d", p.Producer, b.FirstSeq, p.Seq+1)
+	case event.Time(b.Bound) < p.Bound || event.Time(b.Bound) > event.MaxTime:
+		return fmt.Errorf("the bound of %v cannot go from %d to %d", p.Producer, p.Bound, b.Bound)
+	}
+	if b.Count > 0 {
+		p.Seq, p.Sum = p.Seq+event.Seq(b.Count), event.Sum(b.Sum)
+	}
+	p.Bound = event.Time(b.Bound)
+	heap.Fix(&l.minimum, p.slot)
+	return nil
+}
+
+// Note changes a producer's state. One leaves the minimum only after it has been fenced.
+func (l *Ledger) Note(n *wire.Notice) error {
+	id := event.Producer{Host: n.Host, Epoch: event.Epoch(n.Epoch)}
+	if n.Kind == wire.NoticeKind_NOTICE_ENROLLED {
+		return l.insert(&Producer{Producer: id, Enrolled: n, State: wire.State_STATE_LIVE, Bound: event.Time(n.Floor)})
+	}
+	p, err := l.member(id)
+	if err != nil {
+		return err
+	}
+	fenced := p.State == wire.State_STATE_FENCED
+	switch {
+	case n.Kind == wire.NoticeKind_NOTICE_FENCED && !fenced:
+		p.State = wire.State_STATE_FENCED
+		return nil
+	case n.Kind == wire.NoticeKind_NOTICE_RETIRED && fenced:
+		p.State = wire.State_STATE_RETIRED
+	case n.Kind == wire.NoticeKind_NOTICE_LOST && fenced && n.Loss != nil && event.Time(n.Loss.From) == p.Bound:
+		p.State = wire.State_STATE_LOST
+		l.losses = append(l.losses, n.Loss)
+	default:
+		return fmt.Errorf("%v does not fit %v, which is in %v", n.Kind, id, p.State)
+	}
+	heap.Remove(&l.minimum, p.slot)
+	return nil
+}
+
+// member returns a producer that is in the minimum.
+func (l *Ledger) member(id event.Producer) (*Producer, error) {
+	p := l.Producer(id)
+	if p == nil || p.Left() {
+		return nil, fmt.Errorf("%v has left or was never enrolled", id)
+	}
+	return p, nil
+}
+
+func (l *Ledger) insert(p *Producer) error {
+	at, taken := l.place(p.Producer)
+	switch {
+	case taken || p.Epoch == 0:
+		return fmt.Errorf("the epoch of %v is not free", p.Producer)
+	case !p.Left() && (p.Bound < l.watermark || p.Bound > event.MaxTime):
+		return fmt.Errorf("%v cannot join at %d when the watermark is %d", p.Producer, p.Bound, l.watermark)
+	}
+	l.hosts[p.Host] = slices.Insert(l.hosts[p.Host], at, p)
+	if !p.Left() {
+		heap.Push(&l.minimum, p)
+	}
+	return nil
+}
+
+// compareBounds is a total order, so that the heap's history never shows.
+func compareBounds(a, b *Producer) int {
+	if a.Bound != b.Bound {
+		return cmp.Compare(a.Bound, b.Bound)
+	}
+	return a.Compare(b.Producer)
+}
+
+type boundHeap []*Producer
+
+func (h boundHeap) Len() int           { return len(h) }
+func (h boundHeap) Less(i, j int) bool { return compareBounds(h[i], h[j]) < 0 }
+
+func (h boundHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].slot, h[j].slot = i, j
+}
+
+func (h *boundHeap) Push(x any) {
+	p := x.(*Producer)
+	p.slot, *h = len(*h), append(*h, p)
+}
+
+func (h *boundHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}

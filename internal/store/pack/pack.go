@@ -1,0 +1,188 @@
+package pack
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/format/varint"
+	"github.com/larchpoint/plimsoll/internal/store/seglog"
+)
+
+const (
+	// A block this large gains too little from joining others, so its entry is left as it is.
+	largeBlockEvents = 4096
+	largeBlockBytes  = 128 << 10
+	// maxEvents limits the events that are joined, and so the memory of an open packed segment.
+	maxEvents = 1 << 22
+
+	batchesField = 6
+)
+
+// errUnfit means that the entries cannot be packed, and so stay as they are.
+var errUnfit = errors.New("the entries do not fit the packed form")
+
+// chain is one producer's part of a segment that is being packed.
+type chain struct {
+	event.Producer
+	number uint64
+	next   event.Seq // zero if the next landing must be a restart
+	bound  event.Time
+	blocks [][]byte
+}
+
+// packing takes a segment's entries in order.
+type packing struct {
+	skeleton
+	source []seglog.Entry
+	events uint64
+	chains []*chain
+	byHost map[string][]*chain
+	parsed entry.Entry
+}
+
+// add keeps e's data until finish.
+func (p *packing) add(e seglog.Entry) {
+	p.source = append(p.source, e)
+	before, after, landings := e.Data, []byte(nil), []entry.Landing(nil)
+	if p.separable(e) && p.events+uint64(p.parsed.Events) <= maxEvents {
+		before, after = aroundLandings(e.Data)
+		landings, p.events = p.parsed.Landings, p.events+uint64(p.parsed.Events)
+	}
+	for _, n := range []int{int(e.Type), len(before), len(after), len(landings)} {
+		p.entries.put(uint64(n))
+	}
+	p.literals = append(append(p.literals, before...), after...)
+	for i := range landings {
+		p.addLanding(&landings[i])
+	}
+}
+
+// separable parses e, and reports whether it is worth taking apart.
+func (p *packing) separable(e seglog.Entry) bool {
+	return p.parsed.Parse(e.Data) == nil && p.parsed.Term == e.Term && !slices.ContainsFunc(p.parsed.Landings, isLarge)
+}
+
+// Backlog reports whether an entry has a block so large that packing leaves it as it is.
+func Backlog(data []byte) bool {
+	var e entry.Entry
+	return e.Parse(data) == nil && slices.ContainsFunc(e.Landings, isLarge)
+}
+
+func isLarge(l entry.Landing) bool {
+	return l.Count >= largeBlockEvents || len(l.Block) >= largeBlockBytes
+}
+
+// aroundLandings returns the fields of a valid entry that precede its first landing, and those
+// that follow its last.
+func aroundLandings(data []byte) (before, after []byte) {
+	before = data
+	for rest := data; len(rest) > 0; {
+		number, _, size := protowire.ConsumeField(rest)
+		if number == batchesField {
+			before, after = before[:min(len(before), len(data)-len(rest))], rest[size:]
+		}
+		rest = rest[size:]
+	}
+	return before, after
+}
+
+func (p *packing) addLanding(l *entry.Landing) {
+	c, count := p.chainOf(l), uint64(l.Count)<<1
+	if l.Count > 0 {
+		if l.FirstSeq != c.next || c.next == 0 {
+			count |= 1
+			p.restarts.put(uint64(l.FirstSeq))
+			p.restarts.put(uint64(l.Sum))
+		}
+		c.next, c.blocks = l.FirstSeq+event.Seq(l.Count), append(c.blocks, l.Block)
+	}
+	p.producers.put(c.number)
+	p.counts.put(count)
+	p.bounds.put(uint64(l.Bound - c.bound))
+	c.bound = l.Bound
+}
+
+func (p *packing) chainOf(l *entry.Landing) *chain {
+	for _, c := range p.byHost[string(l.Host)] {
+		if c.Epoch == l.Epoch {
+			return c
+		}
+	}
+	if p.byHost == nil {
+		p.byHost = map[string][]*chain{}
+	}
+	c := &chain{Producer: event.Producer{Host: string(l.Host), Epoch: l.Epoch}, number: uint64(len(p.chains))}
+	p.chains, p.byHost[c.Host] = append(p.chains, c), append(p.byHost[c.Host], c)
+	return c
+}
+
+// finish returns the packed segment, having checked that every entry comes back byte for byte.
+func (p *packing) finish() ([]byte, error) {
+	out := []byte{version}
+	for _, stream := range p.streams() {
+		out = varint.AppendSized(out, compressor.EncodeAll(*stream, nil))
+	}
+	out = binary.AppendUvarint(out, uint64(len(p.chains)))
+	var j joiner
+	for _, c := range p.chains {
+		blocks, err := j.join(c.blocks)
+		if err != nil {
+			return nil, err
+		}
+		out = binary.AppendUvarint(varint.AppendSized(out, c.Host), uint64(c.Epoch))
+		out = binary.AppendUvarint(out, uint64(len(blocks)))
+		for _, b := range blocks {
+			out = varint.AppendSized(out, b)
+		}
+	}
+	check, err := Unpack(out)
+	if err != nil {
+		return nil, errUnfit
+	}
+	for i, e := range p.source {
+		kind, data, err := check.Entry(i)
+		if err != nil || kind != e.Type {
+			return nil, errUnfit
+		}
+		if !bytes.Equal(data, e.Data) { // such as a block that describes a sandbox it does not use
+			out = varint.AppendSized(binary.AppendUvarint(out, uint64(i)), e.Data)
+		}
+	}
+	return out, nil
+}
+
+// joiner is the memory for joining blocks.
+type joiner struct {
+	small event.Columns
+	large event.Builder
+}
+
+// join returns as few blocks as hold the same events. None of the given blocks is split.
+func (j *joiner) join(blocks [][]byte) (joined [][]byte, err error) {
+	flush := func() {
+		if j.large.Len() > 0 {
+			joined = append(joined, block.Append(nil, &j.large.Columns))
+		}
+		j.large.Reset()
+	}
+	for _, b := range blocks {
+		if block.Decode(b, &j.small) != nil {
+			return nil, errUnfit
+		}
+		if j.large.Len()+j.small.Len() > event.MaxColumnEvents || j.large.Bytes() >= block.FullBytes {
+			flush()
+		}
+		if j.large.AddColumns(&j.small); j.large.Bytes() > block.MaxBytes {
+			return nil, errUnfit
+		}
+	}
+	flush()
+	return joined, nil
+}

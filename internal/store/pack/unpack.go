@@ -1,0 +1,325 @@
+package pack
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/format/varint"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/seglog"
+)
+
+// segment is an open packed segment. A producer's blocks are decoded when an entry first needs them.
+type segment struct {
+	entries  []outline
+	landings []landing
+}
+
+// outline is an entry without its landings.
+type outline struct {
+	kind          uint8
+	before, after []byte
+	from, to      int // its landings
+}
+
+type landing struct {
+	producer *producer
+	bound    event.Time
+	count    uint32
+	restart  bool
+
+	// Set when the producer is decoded and summed, except that a restart has first and sum from the start.
+	first        event.Seq
+	sum          event.Sum
+	columns      *event.Columns
+	row, amounts int32 // where its events and their meters start in columns
+}
+
+type producer struct {
+	host     []byte
+	epoch    uint64
+	blocks   [][]byte
+	bound    event.Time
+	landings []int32 // those with events
+	key      event.DigestKey
+
+	decoded, summed sync.Once
+	err             error
+}
+
+// Unpack opens a packed segment, and keeps data. It is the seglog.Options.Unpack of a replica.
+func Unpack(data []byte) (seglog.Unpacked, error) {
+	if len(data) == 0 {
+		return nil, errMalformed
+	} else if data[0] != version {
+		return nil, fmt.Errorf("the packed segment has format version %d, and this release reads version %d", data[0], version)
+	}
+	in := varint.NewReader(data[1:])
+	var bones skeleton
+	for _, stream := range bones.streams() {
+		var err error
+		if *stream, err = decompressor.DecodeAll(in.Sized(), nil); err != nil {
+			return nil, errMalformed
+		}
+	}
+	var producers []*producer
+	for n := in.Uint(); n > 0 && !in.Bad(); n-- {
+		p := &producer{host: in.Sized(), epoch: in.Uint()}
+		for blocks := in.Uint(); blocks > 0 && !in.Bad(); blocks-- {
+			p.blocks = append(p.blocks, in.Sized())
+		}
+		producers = append(producers, p)
+	}
+	s := &segment{landings: make([]landing, 0, min(len(bones.counts[0]), maxEvents))}
+	if in.Bad() || !s.read(&bones, producers) {
+		return nil, errMalformed
+	}
+	for in.Len() > 0 {
+		i, whole := in.Uint(), in.Sized()
+		if in.Bad() || i >= uint64(len(s.entries)) {
+			return nil, errMalformed
+		}
+		s.entries[i] = outline{kind: s.entries[i].kind, before: whole}
+	}
+	return s, nil
+}
+
+// read takes the skeleton apart, and reports whether it was well formed.
+func (s *segment) read(bones *skeleton, producers []*producer) bool {
+	in := varint.NewReader(bones.literals)
+	for len(bones.entries[0]) > 0 && !in.Bad() {
+		e := outline{kind: uint8(bones.entries.take(&in)), from: len(s.landings)}
+		e.before, e.after = in.Take(int(bones.entries.take(&in))), in.Take(int(bones.entries.take(&in)))
+		for n := bones.entries.take(&in); n > 0 && !in.Bad(); n-- {
+			number, count := bones.producers.take(&in), bones.counts.take(&in)
+			if number >= uint64(len(producers)) || count>>1 >= largeBlockEvents || len(s.landings) == math.MaxInt32 {
+				return false
+			}
+			p := producers[number]
+			p.bound += event.Time(bones.bounds.take(&in))
+			l := landing{producer: p, bound: p.bound, count: uint32(count >> 1), restart: count&1 == 1}
+			if l.restart {
+				l.first, l.sum = event.Seq(bones.restarts.take(&in)), event.Sum(bones.restarts.take(&in))
+			}
+			if l.count > 0 {
+				p.landings = append(p.landings, int32(len(s.landings)))
+			}
+			s.landings = append(s.landings, l)
+		}
+		e.to = len(s.landings)
+		s.entries = append(s.entries, e)
+	}
+	return !in.Bad()
+}
+
+// decode finds the events and the seq of each of a producer's landings.
+func (s *segment) decode(p *producer) error {
+	p.key = event.Producer{Host: string(p.host), Epoch: event.Epoch(p.epoch)}.DigestKey()
+	landings, next := p.landings, event.Seq(0)
+	for _, b := range p.blocks {
+		c := new(event.Columns)
+		if err := block.Decode(b, c); err != nil {
+			return err
+		}
+		for row, amounts := 0, 0; row < c.Len(); landings = landings[1:] {
+			if len(landings) == 0 || row+int(s.landings[landings[0]].count) > c.Len() {
+				return errMalformed
+			}
+			l := &s.landings[landings[0]]
+			if !l.restart {
+				l.first = next
+			}
+			next = l.first + event.Seq(l.count)
+			end := row + int(l.count)
+			l.columns, l.row, l.amounts = c, int32(row), int32(amounts)
+			for ; row < end; row++ {
+				amounts += len(c.Shapes[c.Refs[row]].Meters)
+			}
+		}
+	}
+	if len(landings) > 0 {
+		return errMalformed
+	}
+	return nil
+}
+
+// sum finds the checksum of each landing of a decoded producer.
+func (s *segment) sum(p *producer) {
+	var sum event.Sum
+	var prints []event.Fingerprint
+	for _, i := range p.landings {
+		l := &s.landings[i]
+		if l.row == 0 {
+			prints = l.columns.Fingerprints(prints[:0])
+		}
+		if !l.restart {
+			l.sum = sum.After(l.first, prints[l.row:][:l.count])
+		}
+		sum = l.sum
+	}
+}
+
+// Sieve spares the work of rebuilding the landings that are not wanted. In their place come
+// landings with nothing but a count, so every event keeps its offset. Those of other hosts are not even
+// decoded. The rest are tallied by window in the entry's left_out, so a reader can still check a manifest.
+func Sieve(wanted entry.Wanted, window time.Duration) seglog.Sieve {
+	return func(u seglog.Unpacked, i int) (uint8, []byte, error) { return u.(*segment).entry(i, wanted, window) }
+}
+
+// Entry implements seglog.Unpacked.
+func (s *segment) Entry(i int) (kind uint8, data []byte, err error) {
+	return s.entry(i, entry.Wanted{}, 0)
+}
+
+func (s *segment) entry(i int, wanted entry.Wanted, window time.Duration) (kind uint8, data []byte, err error) {
+	if i < 0 || i >= len(s.entries) {
+		return 0, nil, errMalformed
+	}
+	e, w := &s.entries[i], writers.Get().(*writer)
+	defer writers.Put(w)
+	w.landings, w.leftOut = w.landings[:0], nil
+	var skipped uint32
+	for j := e.from; j < e.to; j++ {
+		l := &s.landings[j]
+		p := l.producer
+		if wanted.Host != "" && wanted.Host != string(p.host) {
+			skipped += l.count
+			continue
+		}
+		if l.count > 0 {
+			if p.decoded.Do(func() { p.err = s.decode(p) }); p.err != nil {
+				return 0, nil, p.err
+			}
+		}
+		if wanted.Shape != nil && !l.has(wanted.Shape) {
+			w.tally(l, window)
+			skipped += l.count
+			continue
+		}
+		if l.count > 0 {
+			p.summed.Do(func() { s.sum(p) })
+		}
+		w.skip(skipped)
+		w.add(l)
+		skipped = 0
+	}
+	if w.skip(skipped); w.leftOut != nil {
+		w.landings, err = proto.MarshalOptions{}.MarshalAppend(w.landings, &wire.Entry{LeftOut: w.leftOut})
+	}
+	return e.kind, slices.Concat(e.before, w.landings, e.after), err
+}
+
+func (l *landing) has(wanted func(*event.Shape) bool) bool {
+	return l.count > 0 && slices.ContainsFunc(l.columns.Refs[l.row:][:l.count], func(ref uint16) bool { return wanted(&l.columns.Shapes[ref]) })
+}
+
+// writer is the memory for rebuilding landings.
+type writer struct {
+	landings, fields, block []byte
+	leftOut                 []*wire.Window
+	small                   event.Columns
+	refs                    [event.MaxColumnEvents]uint16 // from a large block's shapes to small's, plus 1
+}
+
+var writers = sync.Pool{New: func() any { return new(writer) }}
+
+// add appends a wire.Landing as the protobuf library encodes it, without the reflection.
+func (w *writer) add(l *landing) {
+	b := w.fields[:0]
+	number := func(field protowire.Number, v uint64) {
+		b = protowire.AppendVarint(protowire.AppendTag(b, field, protowire.VarintType), v)
+	}
+	fixed := func(field protowire.Number, v uint64) {
+		if v != 0 {
+			b = protowire.AppendFixed64(protowire.AppendTag(b, field, protowire.Fixed64Type), v)
+		}
+	}
+	b = varint.AppendSized(protowire.AppendTag(b, 1, protowire.BytesType), l.producer.host)
+	number(2, l.producer.epoch)
+	if l.count > 0 {
+		number(3, uint64(l.first))
+		number(4, uint64(l.count))
+		fixed(5, uint64(l.sum))
+		w.block = block.Append(w.block[:0], w.cut(l))
+		b = varint.AppendSized(protowire.AppendTag(b, 6, protowire.BytesType), w.block)
+	}
+	fixed(7, uint64(l.bound))
+	w.fields, w.landings = b, varint.AppendSized(protowire.AppendTag(w.landings, batchesField, protowire.BytesType), b)
+}
+
+// skip appends landings that stand for so many events.
+func (w *writer) skip(events uint32) {
+	for events > 0 {
+		count := min(events, event.MaxColumnEvents)
+		w.fields = protowire.AppendVarint(protowire.AppendTag(w.fields[:0], 4, protowire.VarintType), uint64(count))
+		w.landings, events = varint.AppendSized(protowire.AppendTag(w.landings, batchesField, protowire.BytesType), w.fields), events-count
+	}
+}
+
+// tally adds a landing's events to those left out.
+func (w *writer) tally(l *landing, window time.Duration) {
+	if l.count == 0 {
+		return
+	}
+	w.small.Moves = l.appendMoves(w.small.Moves[:0])
+	events := event.Columns{Times: l.columns.Times[l.row:][:l.count], Moves: w.small.Moves}
+	for start, t := range events.Tallies(l.producer.key, l.first, window) {
+		at := slices.IndexFunc(w.leftOut, func(w *wire.Window) bool { return w.Start == int64(start) })
+		if at < 0 {
+			at, w.leftOut = len(w.leftOut), append(w.leftOut, &wire.Window{Start: int64(start)})
+		}
+		sum := w.leftOut[at]
+		sum.Events, sum.Moved, sum.Digest = sum.Events+t.Events, sum.Moved+t.Moved, sum.Digest+uint64(t.Digest)
+	}
+}
+
+// appendMoves appends a landing's moves, indexed from its first event.
+func (l *landing) appendMoves(dst []event.Move) []event.Move {
+	moves, from := l.columns.Moves, int(l.row)
+	at, _ := slices.BinarySearchFunc(moves, from, func(m event.Move, index int) int { return m.Index - index })
+	for ; at < len(moves) && moves[at].Index < from+int(l.count); at++ {
+		m := moves[at]
+		m.Index -= from
+		dst = append(dst, m)
+	}
+	return dst
+}
+
+// cut returns a landing's events with their shapes in order of first use, as a host builds them.
+func (w *writer) cut(l *landing) *event.Columns {
+	c, from, to := l.columns, int(l.row), int(l.row)+int(l.count)
+	small := &w.small
+	small.Reset()
+	amounts := int(l.amounts)
+	for _, ref := range c.Refs[from:to] {
+		if w.refs[ref] == 0 {
+			small.Shapes = append(small.Shapes, c.Shapes[ref])
+			w.refs[ref] = uint16(len(small.Shapes))
+		}
+		small.Refs = append(small.Refs, w.refs[ref]-1)
+		amounts += len(c.Shapes[ref].Meters)
+	}
+	for _, ref := range c.Refs[from:to] {
+		w.refs[ref] = 0
+	}
+	small.Times, small.Types = append(small.Times, c.Times[from:to]...), append(small.Types, c.Types[from:to]...)
+	small.Amounts = append(small.Amounts, c.Amounts[l.amounts:amounts]...)
+	small.Moves = l.appendMoves(small.Moves)
+	for i := from; i < to; i++ {
+		small.IDs.Packed = append(small.IDs.Packed, c.IDs.At(i)...)
+		small.IDs.Ends = append(small.IDs.Ends, uint32(len(small.IDs.Packed)))
+	}
+	if len(small.IDs.Packed) == 0 {
+		small.IDs.Ends = small.IDs.Ends[:0]
+	}
+	return small
+}

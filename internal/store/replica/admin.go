@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"context"
+	"net"
+	"net/http"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/store/consensus"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+)
+
+// Change names the replica that /v1/cell/add or /v1/cell/remove is about. Both answer 503, with
+// their progress, until the change is complete.
+type Change struct {
+	Replica string `json:"replica"`
+}
+
+// Recovery is the body of /v1/cell/recover.
+type Recovery struct {
+	Published event.Time `json:"published"`
+}
+
+// Mount adds the peer service and /v1/cell/{member,init,add,remove,vouch,recover}.
+func (r *Replica) Mount(mux *http.ServeMux) {
+	a := &arrivals{bundles: map[uint64]*arrival{}}
+	link.Handle(mux, peerService, func(ctx context.Context, conn *link.Conn, peer link.Peer) { r.receive(ctx, a, conn, peer) }, link.Replica)
+	for pattern, handler := range map[string]http.HandlerFunc{
+		"GET /v1/cell/member":   operation(r, func(struct{}) error { return nil }),
+		"POST /v1/cell/init":    operation(r, r.core.Init),
+		"POST /v1/cell/add":     r.onLeader(operation(r, r.add)),
+		"POST /v1/cell/remove":  r.onLeader(operation(r, func(c Change) error { return r.core.Remove(c.Replica) })),
+		"POST /v1/cell/vouch":   operation(r, func(struct{}) error { return r.core.Vouch() }),
+		"POST /v1/cell/recover": operation(r, r.recover),
+	} {
+		mux.HandleFunc(pattern, link.Require(handler, link.Operator))
+	}
+}
+
+func (r *Replica) add(c Change) error {
+	if _, _, err := net.SplitHostPort(c.Replica); err != nil || len(c.Replica) > maxAddrBytes {
+		return cell.Errorf(cell.Invalid, "replica %.80q is not host:port", c.Replica)
+	}
+	return r.core.Add(c.Replica)
+}
+
+func (r *Replica) recover(in Recovery) error {
+	if in.Published == event.Unset {
+		return cell.Errorf(cell.Invalid, "a recovery needs the highest watermark that was published")
+	}
+	return r.core.Recover(in.Published)
+}
+
+const maxAddrBytes = 300
+
+// operation runs do on the loop with the request's body, and replies with a consensus.Member.
+func operation[T any](r *Replica, do func(T) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, req *http.Request) {
+		var in T
+		var member consensus.Member
+		var refusal error
+		err := httpapi.Decode(w, req, &in)
+		if err == nil {
+			err = r.Call(req.Context(), func(clock.Now) { refusal, member = do(in), r.core.Member() })
+		}
+		if err == nil {
+			err = refusal
+		}
+		if err != nil {
+			httpapi.Fail(w, err)
+			return
+		}
+		httpapi.Reply(w, member)
+	}
+}
+
+func (r *Replica) onLeader(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, req *http.Request) {
+		if s := r.Status(); s.Leader != "" && s.Leader != s.Replica {
+			r.cfg.Net.Forward(w, req, s.Leader)
+			return
+		}
+		next(w, req)
+	}
+}

@@ -1,0 +1,103 @@
+package replica
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/store/pack"
+	"github.com/larchpoint/plimsoll/internal/store/seglog"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+const (
+	packEvery      = 100 * time.Millisecond
+	packRetryAfter = 10 * time.Second
+	// A log that grows by this much between two looks is taking a backlog. Packing would gain little
+	// and delay live events, so it waits, though not for longer than packPatience.
+	burstBytes   = 8 << 20
+	packPatience = time.Minute
+	// Meanwhile its pages are given back this many times as often, so that it needs few fresh ones.
+	burstUncaches = 6
+	// Reading a packed segment takes many times the work and memory. So the newest ones stay as
+	// they are while a replica or a reader has yet to get them, up to so much of the disk.
+	maxSpared, sparedShare = 4 << 30, 8
+	// A reader that is behind counts for between one and two of these after its last read.
+	laggardsEvery = 5 * time.Second
+)
+
+// packSegments shrinks applied segments until the replica stops. Each replica does so by itself,
+// and off the loop, since it changes no entry.
+func (r *Replica) packSegments() {
+	var packer pack.Packer
+	size, caughtUp := r.Log().Bytes(), time.Now()
+	for pause, looks := packEvery, 1; ; {
+		for range looks {
+			select {
+			case <-r.stopped:
+				return
+			case <-time.After(pause / time.Duration(looks)):
+			}
+			r.Log().Uncache()
+		}
+		before := size
+		if size, looks = r.Log().Bytes(), 1; size-before > burstBytes && time.Since(caughtUp) < packPatience {
+			pause, looks = packEvery, burstUncaches
+			continue
+		}
+		v := r.current.Load()
+		had := min(v.Shared, r.laggards.had(time.Now()))
+		more, err := packer.Step(r.Log(), min(v.Stored, packable(r.Log().Segments(), had, min(maxSpared, v.Space/sparedShare))))
+		if damage, ok := errors.AsType[*seglog.DamageError](err); ok {
+			r.Do(func(clock.Now) { r.core.Damaged(damage) })
+		} else if err != nil {
+			r.cfg.Log.Warn("a segment could not be packed, and stays as it is", "error", err)
+			pause = packRetryAfter
+			continue
+		}
+		if pause = packEvery; more {
+			pause = 0
+		} else {
+			caughtUp = time.Now()
+		}
+	}
+}
+
+// packable returns the last entry that may be packed, if everyone has those up to had.
+func packable(segments []seglog.Segment, had uint64, spare int64) uint64 {
+	last := uint64(math.MaxUint64)
+	for _, s := range slices.Backward(segments) {
+		if spare -= s.Bytes; spare < 0 || s.Last <= had {
+			break
+		}
+		last = s.First - 1
+	}
+	return last
+}
+
+// laggards remembers how far the readers that are behind have got.
+type laggards struct {
+	mu    sync.Mutex
+	next  [2]uint64 // the lowest entry wanted in this period and in the last; zero for none
+	since time.Time
+}
+
+func (l *laggards) want(index uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.next[0] == 0 || index < l.next[0] {
+		l.next[0] = index
+	}
+}
+
+// had returns the last entry that all of them have read.
+func (l *laggards) had(now time.Time) uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if now.Sub(l.since) >= laggardsEvery {
+		l.next, l.since = [2]uint64{0, l.next[0]}, now
+	}
+	return min(l.next[0]-1, l.next[1]-1) // zero wraps to the highest
+}

@@ -1,0 +1,321 @@
+// Package replica drives a consensus.Core with real goroutines, timers and sockets.
+package replica
+
+import (
+	"context"
+	crand "crypto/rand"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/store/consensus"
+	"github.com/larchpoint/plimsoll/internal/store/pack"
+	"github.com/larchpoint/plimsoll/internal/store/seglog"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+)
+
+const (
+	maxCalls      = 4096 // queued by Do; more wait
+	maxInbox      = 64   // messages and finished jobs; more wait
+	maxBatch      = 256  // inputs between two turns of work
+	soon          = 2 * time.Millisecond
+	handOverLimit = 2 * time.Second
+	repairWait    = 400 * time.Millisecond // how long a read waits for damage to be repaired
+	// A store with a budget has at least this many segments, as space is freed a segment at a time.
+	minSegments     = 16
+	minSegmentBytes = 16 << 10
+	// A segment of backlog is this many times the usual size, which a return fills in under 0.1 s.
+	backlogSegments = 5
+)
+
+// Config describes one replica.
+type Config struct {
+	Dir        string
+	Addr       string // as advertised
+	WitnessDir string // empty for no witness
+	MaxBytes   int64  // zero for the whole disk
+	Net        *link.Net
+	Clock      clock.Clock
+	FS         disk.FS
+	Log        *slog.Logger
+}
+
+// Replica is one running replica. All its methods are safe for concurrent use.
+type Replica struct {
+	cfg  Config
+	core *consensus.Core // on the loop only
+
+	// The inbox has its own queue, so that Raft's messages never wait behind thousands of hosts.
+	calls, inbox chan func(clock.Now)
+	stopped      chan struct{}
+	laggards     laggards
+	current      atomic.Pointer[moment]
+}
+
+// moment is what the loop last published. next is closed once a later one has another applied index.
+type moment struct {
+	consensus.View
+	boot time.Duration
+	next chan struct{}
+}
+
+// Open locks and reads the directory. app is first called from Run.
+func Open(cfg Config, app consensus.App) (*Replica, error) {
+	var seed [32]byte
+	_, _ = crand.Read(seed[:]) // never fails
+	segments := seglog.Options{Unpack: pack.Unpack, Backlog: pack.Backlog}
+	// Closing a segment takes several syncs. Replicas do so at different entries, so a majority is never held up.
+	segments.SegmentBytes = seglog.DefaultSegmentBytes*7/8 + rand.Int64N(seglog.DefaultSegmentBytes/4)
+	segments.BacklogSegmentBytes = backlogSegments * segments.SegmentBytes
+	if cfg.MaxBytes > 0 {
+		most := max(cfg.MaxBytes/minSegments, minSegmentBytes)
+		segments.SegmentBytes, segments.BacklogSegmentBytes = min(segments.SegmentBytes, most), min(segments.BacklogSegmentBytes, most)
+	}
+	now := cfg.Clock.Now()
+	core, err := consensus.Open(consensus.Config{
+		Dir: cfg.Dir, Addr: cfg.Addr, WitnessDir: cfg.WitnessDir, BootID: cfg.Clock.BootID(), MaxBytes: cfg.MaxBytes,
+		Segments: segments, FS: cfg.FS, Rand: rand.New(rand.NewChaCha8(seed)), Log: cfg.Log,
+	}, app, now)
+	if err != nil {
+		return nil, err
+	}
+	r := &Replica{
+		cfg: cfg, core: core, stopped: make(chan struct{}),
+		calls: make(chan func(clock.Now), maxCalls), inbox: make(chan func(clock.Now), maxInbox),
+	}
+	r.current.Store(&moment{core.View(), now.Boot, make(chan struct{})})
+	return r, nil
+}
+
+// Run runs the loop until ctx ends, hands over the lead, and closes the files. Keep serving HTTP
+// until it returns.
+func (r *Replica) Run(ctx context.Context) error {
+	var jobs sync.WaitGroup
+	peers := newTransport(r.cfg.Net, r.cfg.Log)
+	jobs.Go(r.packSegments)
+	err := r.loop(ctx, peers, &jobs)
+	close(r.stopped)
+	peers.close()
+	jobs.Wait()
+	return errors.Join(err, r.core.Close())
+}
+
+func (r *Replica) loop(ctx context.Context, peers *transport, jobs *sync.WaitGroup) error {
+	ticker, poll := time.NewTicker(consensus.TickEvery), time.NewTimer(0)
+	defer ticker.Stop()
+	defer poll.Stop()
+	polling := true
+	stop := ctx.Done()
+	var giveUp <-chan time.Time
+	for {
+		now := r.cfg.Clock.Now()
+		work := r.core.Work(now)
+		if work.Err != nil {
+			return work.Err
+		}
+		for _, job := range work.Jobs {
+			jobs.Go(func() {
+				job.Run()
+				r.put(r.inbox, func(now clock.Now) { r.core.Finish(job, now) })
+			})
+		}
+		for _, m := range work.Messages {
+			peers.send(m)
+		}
+		r.publish(now)
+		if giveUp != nil && r.core.Stop() {
+			return nil
+		}
+		if work.Soon && !polling {
+			poll.Reset(soon)
+			polling = true
+		}
+		select {
+		case f := <-r.inbox:
+			f(r.cfg.Clock.Now())
+		case f := <-r.calls:
+			f(r.cfg.Clock.Now())
+		case <-ticker.C:
+			r.takeQueued(r.inbox) // a heartbeat that has arrived counts before the time that has passed
+			r.core.Tick(r.cfg.Clock.Now())
+		case <-poll.C:
+			polling = false
+		case <-stop:
+			stop, giveUp = nil, time.After(handOverLimit)
+		case <-giveUp:
+			return nil
+		}
+		r.takeQueued(r.inbox)
+		r.takeQueued(r.calls)
+	}
+}
+
+func (r *Replica) takeQueued(queue chan func(clock.Now)) {
+	if n := min(len(queue), maxBatch); n > 0 {
+		now := r.cfg.Clock.Now()
+		for range n {
+			(<-queue)(now)
+		}
+	}
+}
+
+func (r *Replica) publish(now clock.Now) {
+	old := r.current.Load()
+	m := &moment{r.core.View(), now.Boot, old.next}
+	if m.Status.AppliedIndex != old.Status.AppliedIndex {
+		m.next = make(chan struct{})
+		defer close(old.next)
+	}
+	r.current.Store(m)
+}
+
+func (r *Replica) put(queue chan func(clock.Now), f func(clock.Now)) bool {
+	select {
+	case <-r.stopped:
+		return false
+	default:
+	}
+	select {
+	case queue <- f:
+		return true
+	case <-r.stopped:
+		return false
+	}
+}
+
+func (r *Replica) errStopped() error {
+	return cell.Errorf(cell.Unavailable, "replica %s has stopped", r.cfg.Addr)
+}
+
+// Do queues f for the loop, and reports false if the replica has stopped. Never call it on the loop.
+func (r *Replica) Do(f func(clock.Now)) bool { return r.put(r.calls, f) }
+
+// Call runs f on the loop and waits for it. After an error f may still run.
+func (r *Replica) Call(ctx context.Context, f func(clock.Now)) error {
+	done := make(chan struct{})
+	r.Do(func(now clock.Now) {
+		f(now)
+		close(done)
+	})
+	return r.await(ctx, done)
+}
+
+func (r *Replica) await(ctx context.Context, done <-chan struct{}) error {
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-r.stopped:
+		return r.errStopped()
+	}
+}
+
+// Barrier returns once everything committed before the call has been applied here.
+func (r *Replica) Barrier(ctx context.Context) (uint64, error) {
+	if err := r.Serving(); err != nil {
+		return 0, err
+	}
+	var applied uint64
+	var failure error
+	done := make(chan struct{})
+	r.Do(func(clock.Now) {
+		r.core.Barrier(func(index uint64, err error) {
+			applied, failure = index, err
+			close(done)
+		})
+	})
+	if err := r.await(ctx, done); err != nil {
+		return 0, err
+	}
+	if failure != nil {
+		return 0, failure
+	}
+	return applied, r.WaitApplied(ctx, applied)
+}
+
+// Applied is the last applied index.
+func (r *Replica) Applied() uint64 { return r.current.Load().Status.AppliedIndex }
+
+// WaitApplied waits until Applied reaches index.
+func (r *Replica) WaitApplied(ctx context.Context, index uint64) error {
+	for {
+		m := r.current.Load()
+		if m.Status.AppliedIndex >= index {
+			return nil
+		}
+		if err := r.await(ctx, m.next); err != nil {
+			return err
+		}
+	}
+}
+
+// Read returns the applied entries from lo up to but not including hi, as seglog.Log.Read does.
+// Raft's own entries have no data. Damage that is not repaired in a moment is Unavailable.
+func (r *Replica) Read(lo, hi uint64, maxBytes int) ([]seglog.Entry, error) {
+	return r.Sift(lo, hi, maxBytes, entry.Wanted{})
+}
+
+// Sift is Read, except that it may leave out batches that are not wanted, as pack.Sieve does.
+func (r *Replica) Sift(lo, hi uint64, maxBytes int, wanted entry.Wanted) ([]seglog.Entry, error) {
+	if hi = min(hi, r.Applied()+1); lo >= hi {
+		return nil, nil
+	}
+	for waited := time.Duration(0); ; waited += consensus.TickEvery {
+		entries, err := r.core.Read(lo, hi, maxBytes, pack.Sieve(wanted, r.Identity().Window))
+		damage, damaged := errors.AsType[*seglog.DamageError](err)
+		if !damaged {
+			if n := len(entries); n > 0 && entries[n-1].Index+1 < hi {
+				r.laggards.want(entries[n-1].Index + 1)
+			}
+			for i := range entries {
+				if pb.EntryType(entries[i].Type) != pb.EntryNormal {
+					entries[i].Data = nil
+				}
+			}
+			return entries, err
+		}
+		if waited >= repairWait || waited == 0 && !r.Do(func(clock.Now) { r.core.Damaged(damage) }) {
+			return nil, cell.Errorf(cell.Unavailable, "replica %s is repairing its log: %v", r.cfg.Addr, damage)
+		}
+		time.Sleep(consensus.TickEvery)
+	}
+}
+
+// FirstIndex is the oldest retained entry.
+func (r *Replica) FirstIndex() uint64 { return r.Log().FirstIndex() }
+
+// Log is the replica's log, for reading. Only applied entries are final.
+func (r *Replica) Log() *seglog.Log { return r.core.Log() }
+
+// Status is this replica's view of the cell.
+func (r *Replica) Status() cell.Status { return r.current.Load().Status }
+
+// Identity is the cell's.
+func (r *Replica) Identity() consensus.Identity { return r.current.Load().Identity }
+
+// CellClock is the median of the replicas' clocks.
+func (r *Replica) CellClock() event.Time {
+	m := r.current.Load()
+	return m.CellClock.Add(r.cfg.Clock.Now().Boot - m.boot)
+}
+
+// Serving returns nil if the replica may answer readers, or else why not.
+func (r *Replica) Serving() error {
+	select {
+	case <-r.stopped:
+		return r.errStopped()
+	default:
+		return r.current.Load().Serving
+	}
+}

@@ -1,0 +1,256 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/store/consensus"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+)
+
+// A replica has two lanes to each peer: one for control messages, so that a heartbeat never waits
+// behind an append, and one for bulk. A lane is a bundle of connections that take messages in turn,
+// because one TCP stream cannot fill a fast link. The receiver reads them in the same turn, which
+// keeps the order with no buffer. If any connection fails, the bundle is replaced.
+//
+// A packet that is lost twice holds its connection up for longer than an election timeout. So
+// heartbeats also use spare control lanes in turn, and all would have to stall at once.
+//
+// A connection's first frame is
+//
+//	version (1) | stripes (1) | this stripe (1) | bundle id (8)
+//
+// and each later one is a consensus.Message. The receiver sends only empty frames, as a sign of life.
+const (
+	peerService      = "raft"
+	transportVersion = 1
+	greetingBytes    = 11
+
+	controlLanes = 3
+	bulkStripes  = 4
+	maxStripes   = 16
+	maxQueued    = 512 // messages for one connection; more are dropped, and Raft sends them again
+
+	dialTimeout = time.Second
+	redialAfter = 50 * time.Millisecond
+	pulseEvery  = 250 * time.Millisecond
+	// TCP backs off during a cut, so a new connection resumes sooner than a silent one.
+	deadAfter = 2 * time.Second
+	idleAfter = time.Minute
+)
+
+// transport is the sending side. It is used from the loop only.
+type transport struct {
+	net    *link.Net
+	log    *slog.Logger
+	ctx    context.Context
+	cancel context.CancelFunc
+	wg     sync.WaitGroup
+	lanes  map[lane]*bundle
+	beats  map[string]int // the lane of the last heartbeat to each peer
+}
+
+type lane struct {
+	addr  string
+	bulk  bool
+	spare int
+}
+
+type bundle struct {
+	ctx    context.Context // ends when any connection does
+	cancel context.CancelFunc
+	queues []chan *consensus.Message
+	turn   int
+	opened time.Time
+}
+
+func newTransport(net *link.Net, log *slog.Logger) *transport {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &transport{net: net, log: log, ctx: ctx, cancel: cancel, lanes: map[lane]*bundle{}, beats: map[string]int{}}
+}
+
+func (t *transport) close() {
+	t.cancel()
+	t.wg.Wait()
+}
+
+// send never blocks.
+func (t *transport) send(m *consensus.Message) {
+	l := lane{addr: m.To, bulk: m.Bulk()}
+	if m.Heartbeat() {
+		l.spare = (t.beats[m.To] + 1) % controlLanes
+		t.beats[m.To] = l.spare
+	}
+	b := t.lanes[l]
+	if b == nil || b.ctx.Err() != nil {
+		if b != nil && time.Since(b.opened) < redialAfter {
+			return
+		}
+		b = t.open(l)
+		t.lanes[l] = b
+	}
+	select {
+	case b.queues[b.turn] <- m:
+		b.turn = (b.turn + 1) % len(b.queues)
+	default:
+	}
+}
+
+func (t *transport) open(l lane) *bundle {
+	stripes := 1
+	if l.bulk {
+		stripes = bulkStripes
+	}
+	b, id := &bundle{opened: time.Now()}, rand.Uint64()
+	b.ctx, b.cancel = context.WithCancel(t.ctx)
+	for stripe := range stripes {
+		queue := make(chan *consensus.Message, maxQueued)
+		b.queues = append(b.queues, queue)
+		greeting := binary.BigEndian.AppendUint64([]byte{transportVersion, byte(stripes), byte(stripe)}, id)
+		t.wg.Go(func() {
+			defer b.cancel()
+			if err := t.carry(b.ctx, l.addr, greeting, queue); b.ctx.Err() == nil {
+				t.log.Debug("no connection to a replica", "replica", l.addr, "error", err)
+			}
+		})
+	}
+	return b
+}
+
+// carry sends a queue over one connection, until it fails or falls idle.
+func (t *transport) carry(ctx context.Context, addr string, greeting []byte, queue <-chan *consensus.Message) error {
+	dialing, cancel := context.WithTimeout(ctx, dialTimeout)
+	conn, err := t.net.Dial(dialing, addr, peerService)
+	cancel()
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	dead := make(chan struct{})
+	go func() {
+		defer close(dead)
+		for err := error(nil); err == nil; {
+			_ = conn.SetReadDeadline(time.Now().Add(deadAfter))
+			_, err = conn.RecvBytes(nil)
+		}
+		_ = conn.Close()
+	}()
+	idle := time.NewTimer(idleAfter)
+	defer idle.Stop()
+	for err = conn.SendBytes(greeting); err == nil; {
+		select {
+		case m := <-queue:
+			err = conn.SendBytes(m.Encode()...)
+			idle.Reset(idleAfter)
+		case <-dead:
+			err = errors.New("the connection was closed or fell silent")
+		case <-idle.C:
+			err = errors.New("the connection is idle")
+		}
+	}
+	_ = conn.Close()
+	<-dead
+	return err
+}
+
+// arrivals is the receiving side: the bundles that have a connection.
+type arrivals struct {
+	mu      sync.Mutex
+	bundles map[uint64]*arrival
+}
+
+// arrival passes a token round the connections of a bundle.
+type arrival struct {
+	turns  []chan struct{}
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func (a *arrivals) join(ctx context.Context, id uint64, stripes int) *arrival {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	b := a.bundles[id]
+	if b == nil {
+		b = &arrival{}
+		b.ctx, b.cancel = context.WithCancel(ctx)
+		for range stripes {
+			b.turns = append(b.turns, make(chan struct{}, 1))
+		}
+		b.turns[0] <- struct{}{}
+		a.bundles[id] = b
+	}
+	return b
+}
+
+func (a *arrivals) leave(id uint64, b *arrival) {
+	b.cancel()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	delete(a.bundles, id)
+}
+
+// receive serves one connection from a peer.
+func (r *Replica) receive(ctx context.Context, a *arrivals, conn *link.Conn, peer link.Peer) {
+	_ = conn.SetReadDeadline(time.Now().Add(deadAfter))
+	greeting, err := conn.RecvBytes(nil)
+	if err != nil {
+		return
+	}
+	if len(greeting) != greetingBytes || greeting[0] != transportVersion || greeting[1] > maxStripes || greeting[2] >= greeting[1] {
+		r.cfg.Log.Warn("a peer speaks another version of the replica protocol", "peer", peer, "want", transportVersion)
+		return
+	}
+	stripes, stripe, id := int(greeting[1]), int(greeting[2]), binary.BigEndian.Uint64(greeting[3:])
+	b := a.join(ctx, id, stripes)
+	var pulsing sync.WaitGroup
+	defer pulsing.Wait()
+	defer a.leave(id, b)
+	pulsing.Go(func() { pulse(b, conn) })
+	for len(b.turns) == stripes {
+		_ = conn.SetReadDeadline(time.Now().Add(2 * idleAfter))
+		frame, err := conn.RecvBytes(nil)
+		if err != nil {
+			return
+		}
+		m, err := consensus.Decode(frame)
+		if err != nil {
+			r.cfg.Log.Warn("bad message from a replica", "peer", peer, "error", err)
+			return
+		}
+		select {
+		case <-b.turns[stripe]:
+		case <-b.ctx.Done():
+			return
+		}
+		if !r.put(r.inbox, func(now clock.Now) { r.core.Step(m, now) }) {
+			return
+		}
+		select {
+		case b.turns[(stripe+1)%stripes] <- struct{}{}:
+		default: // there is one token, so there is always room
+		}
+	}
+}
+
+// pulse sends signs of life, and closes the connection when its bundle ends.
+func pulse(b *arrival, conn *link.Conn) {
+	defer b.cancel()
+	ticker := time.NewTicker(pulseEvery)
+	defer ticker.Stop()
+	for err := error(nil); err == nil; {
+		select {
+		case <-ticker.C:
+			_ = conn.SetWriteDeadline(time.Now().Add(deadAfter))
+			err = conn.SendBytes()
+		case <-b.ctx.Done():
+			err = b.ctx.Err()
+		}
+	}
+	_ = conn.Close()
+}

@@ -1,0 +1,155 @@
+package seglog
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+)
+
+// Unpacked gives the entries of a packed segment, counted from 0. Calls may overlap, and the data
+// is the caller's.
+type Unpacked interface {
+	Entry(i int) (kind uint8, data []byte, err error)
+}
+
+// maxUnpacked limits how many packed segments are open, however many readers there are. Each can take
+// over 100 MB, so it is also dropped after maxIdle calls of Uncache with no read.
+const maxUnpacked, maxIdle = 3, 10
+
+// unpacker opens packed segments, one at a time.
+type unpacker struct {
+	unpack func([]byte) (Unpacked, error)
+
+	mu     sync.Mutex
+	recent []*openSegment // the most recently read is last
+	ended  sync.Cond      // a read has
+}
+
+type openSegment struct {
+	id    uint64
+	reads int // under way
+	idle  int // calls of dropIdle since it was read
+	Unpacked
+}
+
+func (o *openSegment) unused() bool { return o.reads == 0 }
+
+// Pack durably replaces a closed segment, as Segments listed it, with the bytes that
+// Options.Unpack turns back into its entries. The caller has checked that it does, and that the
+// entries are committed. A segment that has gone or changed meanwhile is left alone.
+func (l *Log) Pack(old Segment, packed []byte) error {
+	l.installing.RLock()
+	defer l.installing.RUnlock()
+	s := &segment{id: l.newID(), first: old.First, form: formPacked}
+	frame := append(make([]byte, 0, len(packed)+32), packKind...)
+	frame = sealed(append(le.AppendUint64(append(frame, formatVersion), s.id), packed...))
+	err := l.install(s, packSuffix, frame, func() bool {
+		at := l.segmentAt(old.First)
+		if at < 0 || l.segments[at] == l.tail() || l.segments[at].isShelf() || l.segments[at].id != old.id || l.end(at) != old.Last+1 {
+			return false
+		}
+		l.drop(at, at+1)
+		l.segments = slices.Insert(l.segments, at, s)
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	return l.Sync()
+}
+
+// packedBytes returns what was given to Pack. If the file is bad, all from index to end is damaged.
+func (l *Log) packedBytes(s *segment, index, end uint64) ([]byte, error) {
+	path := l.path(s, packSuffix)
+	b, err := disk.ReadFile(l.fs, path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
+		return nil, err
+	}
+	if b, err = frameBody(packKind, b); errors.Is(err, ErrVersion) {
+		return nil, err
+	} else if err != nil || len(b) < 8 || le.Uint64(b) != s.id {
+		return nil, &DamageError{From: index, To: end - 1, Path: path}
+	}
+	return b[8:], nil
+}
+
+// begin returns the segment with an id for one read, which the caller must end. If it is not open,
+// it waits for the place of one that nobody is reading.
+func (u *unpacker) begin(id uint64, open func() (Unpacked, error)) (o *openSegment, err error) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for o == nil {
+		if i := slices.IndexFunc(u.recent, func(o *openSegment) bool { return o.id == id }); i >= 0 {
+			o = u.recent[i]
+			u.recent = slices.Delete(u.recent, i, i+1)
+		} else if len(u.recent) < maxUnpacked {
+			o = &openSegment{id: id}
+			if o.Unpacked, err = open(); err != nil {
+				return nil, err
+			}
+		} else if i := slices.IndexFunc(u.recent, (*openSegment).unused); i >= 0 {
+			u.recent = slices.Delete(u.recent, i, i+1)
+		} else {
+			u.ended.Wait()
+		}
+	}
+	o.reads, o.idle, u.recent = o.reads+1, 0, append(u.recent, o)
+	return o, nil
+}
+
+func (u *unpacker) end(o *openSegment) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	o.reads--
+	u.ended.Broadcast()
+}
+
+func (u *unpacker) dropIdle() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, o := range u.recent {
+		o.idle++
+	}
+	u.recent = slices.DeleteFunc(u.recent, func(o *openSegment) bool { return o.idle > maxIdle && o.unused() })
+}
+
+func (l *Log) unpack(s *segment, index, end uint64) (Unpacked, error) {
+	packed, err := l.packedBytes(s, index, end)
+	if err != nil {
+		return nil, err
+	} else if l.unpacker.unpack == nil {
+		return nil, errors.New("the log was opened without a way to unpack its segments")
+	}
+	open, err := l.unpacker.unpack(packed)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", l.path(s, packSuffix), err)
+	}
+	return open, nil
+}
+
+func (l *Log) readPacked(s *segment, end uint64, r *reading) error {
+	u, err := l.unpacker.begin(s.id, func() (Unpacked, error) { return l.unpack(s, r.next, end) })
+	if err != nil {
+		return err
+	}
+	defer l.unpacker.end(u)
+	for ; r.next < min(end, r.hi); r.next++ {
+		e := Entry{Index: r.next}
+		if e.Term, err = l.Term(e.Index); err != nil {
+			return err
+		}
+		if e.Type, e.Data, err = r.sieve(u.Unpacked, int(e.Index-s.first)); err != nil {
+			return fmt.Errorf("%s: %w", l.path(s, packSuffix), err)
+		}
+		if !r.fits(len(e.Data)) {
+			return nil
+		}
+		r.entries = append(r.entries, e)
+	}
+	return nil
+}

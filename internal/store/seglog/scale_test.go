@@ -1,0 +1,112 @@
+package seglog
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// long makes a log of n packed segments, whose files are empty.
+func long(files disk.FS, dir string, n int) {
+	l := testkit.Must(Open(files, dir, Options{}))
+	l.segments, l.runs = nil, []termRun{{0, 1}}
+	for range n {
+		s := &segment{id: l.newID(), first: l.last + 1, form: formPacked, bytes: 6 << 20}
+		testkit.OK(testkit.Must(files.Create(l.path(s, packSuffix))).Close())
+		l.segments, l.last = append(l.segments, s), l.last+1250
+	}
+	l.segments, l.reshaped = append(l.segments, &segment{id: l.newID(), first: l.last + 1, points: points{{l.last + 1, 0}}}), true
+	for before := 0; before != len(l.segments); testkit.OK(l.Shelve(l.last)) {
+		before = len(l.segments)
+	}
+	testkit.OK(l.Sync())
+	testkit.OK(l.Close())
+}
+
+func TestOpenAndTheManifestDoNotGrowWithTheLog(t *testing.T) {
+	files := memdisk.New(1)
+	long(files, "log", 10*defaultShelfSegments+5)
+	files.SetHook(func(op memdisk.Op, path string) error {
+		if strings.Contains(path, "shelf") || strings.Contains(path, packSuffix) {
+			t.Errorf("%v on %s", op, path)
+		}
+		return nil
+	})
+	l := open(files)
+	files.SetHook(nil)
+	if size := len(testkit.Must(disk.ReadFile(files, "log/manifest.a"))); len(l.Segments()) != 16 || size > 300 {
+		t.Fatalf("%d segments are in memory, and the manifest has %d bytes", len(l.Segments()), size)
+	}
+}
+
+// Retention frees space a segment at a time on a shelf too, and no file outlives its entries.
+func TestShelvesAreDroppedInPartAndLeaveNothing(t *testing.T) {
+	files := memdisk.New(1)
+	l := filled(files)
+	segments := l.Segments()
+	testkit.OK(l.Shelve(600))
+	testkit.OK(testkit.Must(files.Create("log/0000000000009999-00000001.pack")).Close())
+	for _, s := range segments[1:] {
+		want := l.Bytes() - segments[0].Bytes
+		testkit.OK(l.DropBefore(s.First))
+		files.CrashKeeping(0)
+		l, segments = open(files), segments[1:]
+		testkit.Must(l.Scrub(0, 1))
+		if l.FirstIndex() != s.First || l.Bytes() != want || files.Used() > want+1000 || len(termsOf(t, l)) != int(601-s.First) {
+			t.Fatalf("from %d: the log has %v, and the disk %v", s.First, l.Segments(), files.Paths())
+		}
+	}
+	if paths := files.Paths(); len(paths) != 4 {
+		t.Fatalf("left: %v", paths)
+	}
+}
+
+func TestTheScrubMendsAShelfAndSweepsAfterACrash(t *testing.T) {
+	files := memdisk.New(1)
+	testkit.OK(filled(files).Shelve(600))
+	want, shelf := files.Paths(), open(files).segments[0].name()
+	for _, suffix := range shelfSuffixes {
+		files.FlipBit("log/" + shelf + suffix)
+		testkit.OK(testkit.Must(files.Create("log/0000000000009999-00000001.pack")).Close())
+		if l := open(files); heal(l, nil) != 0 || len(termsOf(t, l)) != 600 || !slices.Equal(files.Paths(), want) {
+			t.Fatalf("the disk has %v", files.Paths())
+		}
+	}
+}
+
+func heapBytes() float64 {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&m)
+	return float64(m.HeapAlloc)
+}
+
+// BenchmarkLongLog measures what could grow with retention. The longest is five weeks at 50,000
+// events a second. One operation is a commit that starts a segment.
+func BenchmarkLongLog(b *testing.B) {
+	for _, n := range []int{600, 60_000, 600_000} {
+		b.Run(fmt.Sprint(n), func(b *testing.B) {
+			dir := b.TempDir()
+			long(disk.OS{}, dir, n)
+			before, start := heapBytes(), time.Now()
+			l := testkit.Must(Open(disk.OS{}, dir, Options{SegmentBytes: 1}))
+			opening, heap := time.Since(start), heapBytes()-before
+			defer l.Close()
+			for b.Loop() {
+				testkit.OK(l.Append([]Entry{{Index: l.LastIndex() + 1, Term: 1}}))
+				testkit.OK(l.Sync())
+			}
+			b.ReportMetric(opening.Seconds()*1e3, "open-ms")
+			b.ReportMetric(heap/(1<<20), "heap-MiB")
+			b.ReportMetric(float64(testkit.Must(os.Stat(dir+"/manifest.a")).Size()), "manifest-B")
+		})
+	}
+}

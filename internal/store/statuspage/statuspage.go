@@ -1,0 +1,24 @@
+// Package statuspage serves the page that shows a cell at a glance. The page reads the public API.
+package statuspage
+
+import (
+	"embed"
+	"net/http"
+
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+)
+
+//go:embed index.html status.css status.js
+var files embed.FS
+
+// Mount adds the page and its two files.
+func Mount(mux *http.ServeMux) {
+	server := http.FileServerFS(files)
+	serve := link.Require(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")
+		server.ServeHTTP(w, r)
+	}, link.Reader, link.Operator)
+	for _, path := range []string{"/{$}", "/status.css", "/status.js"} {
+		mux.HandleFunc("GET "+path, serve)
+	}
+}

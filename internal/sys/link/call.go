@@ -1,0 +1,78 @@
+package link
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
+)
+
+// Client sends requests to the addresses that URL makes.
+func (n *Net) Client() *http.Client { return n.client }
+
+// URL is the address of a path, which may have a query, on a replica.
+func (n *Net) URL(addr, path string) string { return n.scheme() + "://" + addr + path }
+
+func (n *Net) scheme() string {
+	if n.keys != nil {
+		return "https"
+	}
+	return "http"
+}
+
+// Call sends in and reads the reply into out, both as JSON. Either may be nil.
+func (n *Net) Call(ctx context.Context, addr, method, path string, in, out any) error {
+	var body bytes.Buffer
+	if in != nil {
+		if err := json.NewEncoder(&body).Encode(in); err != nil {
+			return err
+		}
+	}
+	req, err := http.NewRequestWithContext(ctx, method, n.URL(addr, path), &body)
+	if err != nil {
+		return cell.Errorf(cell.Invalid, "%v", err)
+	}
+	resp, err := n.client.Do(req)
+	if err != nil {
+		return unreachable(addr, errors.Unwrap(err))
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode >= http.StatusMultipleChoices {
+		return httpapi.Refusal(resp)
+	}
+	if out == nil || resp.StatusCode == http.StatusNoContent {
+		return nil
+	}
+	if err := json.NewDecoder(resp.Body).Decode(out); err != nil {
+		return unreachable(addr, err)
+	}
+	return nil
+}
+
+// Forward has the replica at addr answer r for the same caller. A request is forwarded only
+// once, so replicas that disagree about the leader cannot pass it around.
+func (n *Net) Forward(w http.ResponseWriter, r *http.Request, addr string) {
+	if addr == "" || r.Header.Get(callerHeader) != "" {
+		httpapi.Fail(w, cell.Errorf(cell.Unavailable, "the cell has no leader at the moment"))
+		return
+	}
+	peer := PeerOf(r)
+	proxy := httputil.ReverseProxy{
+		Transport: n.client.Transport,
+		Rewrite: func(p *httputil.ProxyRequest) {
+			p.SetURL(&url.URL{Scheme: n.scheme(), Host: addr})
+			p.Out.Header.Del("Origin") // checked here, and the leader has another
+			p.Out.Header.Set(callerHeader, url.Values{"role": {string(peer.Role)}, "name": {peer.Name}}.Encode())
+		},
+		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
+			httpapi.Fail(w, cell.Errorf(cell.Unavailable, "the leader %s did not answer: %v", addr, err))
+		},
+	}
+	proxy.ServeHTTP(w, r)
+}

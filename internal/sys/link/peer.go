@@ -1,0 +1,73 @@
+package link
+
+import (
+	"crypto/x509"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
+)
+
+// Role is what a certificate allows. It is the subject's organizational unit.
+type Role string
+
+// The roles.
+const (
+	Replica  Role = "replica"
+	Host     Role = "host"
+	Reader   Role = "reader"
+	Operator Role = "operator"
+	// Anyone is the caller on a connection without TLS. No certificate gives this role.
+	Anyone Role = "anyone"
+)
+
+// Roles are those that a certificate can give.
+var Roles = []Role{Replica, Host, Reader, Operator}
+
+// A replica that forwards a request names its caller in this header.
+const callerHeader = "Plimsoll-Caller"
+
+// Peer is the other end of a connection.
+type Peer struct {
+	Role Role
+	Name string // the certificate's common name; without TLS, the IP address
+}
+
+func (p Peer) String() string { return fmt.Sprintf("%s %q", p.Role, p.Name) }
+
+// Is reports whether the peer may act in one of the roles.
+func (p Peer) Is(roles ...Role) bool { return p.Role == Anyone || slices.Contains(roles, p.Role) }
+
+func peerOfCertificate(cert *x509.Certificate) Peer {
+	peer := Peer{Role: "unknown role", Name: cert.Subject.CommonName}
+	if units := cert.Subject.OrganizationalUnit; len(units) == 1 && slices.Contains(Roles, Role(units[0])) {
+		peer.Role = Role(units[0])
+	}
+	return peer
+}
+
+// PeerOf returns who made the request.
+func PeerOf(r *http.Request) Peer {
+	if r.TLS == nil {
+		return Peer{Anyone, hostOf(r.RemoteAddr)}
+	}
+	peer := peerOfCertificate(r.TLS.PeerCertificates[0])
+	if caller, err := url.ParseQuery(r.Header.Get(callerHeader)); err == nil && caller.Has("role") && peer.Role == Replica {
+		return Peer{Role(caller.Get("role")), caller.Get("name")}
+	}
+	return peer
+}
+
+// Require refuses callers that have none of the roles.
+func Require(next http.HandlerFunc, roles ...Role) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if peer := PeerOf(r); !peer.Is(roles...) {
+			httpapi.Fail(w, cell.Errorf(cell.Forbidden, "%s %s needs a certificate with a role in %v, and this one is for %s", r.Method, r.URL.Path, roles, peer))
+			return
+		}
+		next(w, r)
+	}
+}

@@ -1,0 +1,114 @@
+package dst
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+)
+
+// pendingAppend is a call that waits for its commit.
+type pendingAppend struct {
+	commit *journal.Commit
+	facts  []*fact
+	saved  []journal.Saved
+}
+
+// use does one thing that a sandbox daemon would.
+func (h *host) use() {
+	switch n := h.rand.IntN(20); {
+	case n < 2:
+		h.hold()
+	case n < 4:
+		h.retry()
+	default:
+		facts := make([]*fact, 1+h.rand.IntN(pick(h.world, 3, 3, 3, h.plan.burst)))
+		for i := range facts {
+			facts[i] = h.newFact()
+			if h.oneIn(3) { // the caller's own time, which may be late or absurd
+				facts[i].event.Time = h.clock().Wall.Add(h.upTo(pick(h.world, 10*ms, time.Second, 2*maxSkew)) - h.upTo(pick(h.world, 10*ms, 2*time.Second)))
+			}
+		}
+		h.append(facts...)
+	}
+}
+
+func (h *host) newFact() *fact {
+	f := &fact{number: len(h.check.facts), host: h.id}
+	h.check.facts = append(h.check.facts, f)
+	f.event = event.Event{Type: event.Renew, Tenant: "t", Sandbox: strconv.Itoa(f.number)}
+	return f
+}
+
+// hold stamps first and appends later, sometimes too late.
+func (h *host) hold() {
+	ttl := pick(h.world, 300*ms, 2*time.Second)
+	hold, err := h.journal.Hold(ttl, h.clock())
+	if err != nil {
+		return
+	}
+	expiry, fences := h.now+ttl, h.fences
+	h.process.after(h.upTo(1200*ms), func() {
+		f := h.newFact()
+		if f.event.Hold = hold.Token; h.now < expiry && h.fences == fences {
+			f.heldAt = hold.Time
+		}
+		h.append(f)
+	})
+}
+
+// retry appends an event with an id, and again later, whatever has become of the first call.
+func (h *host) retry() {
+	f := h.newFact()
+	f.event.ID = f.event.Sandbox
+	h.append(f)
+	h.after(h.while(), func() {
+		// An id is forgotten with its record, and a copy may hold a first try that this disk has lost.
+		if p := h.process; p != nil && !h.adopt {
+			p.after(0, func() {
+				if !h.id.flipped && !h.id.copied {
+					h.append(f)
+				}
+			})
+		}
+	})
+}
+
+func (h *host) append(facts ...*fact) {
+	events, saved := make([]event.Event, len(facts)), make([]journal.Saved, len(facts))
+	for i, f := range facts {
+		events[i] = f.event
+	}
+	must(journal.Check(events))
+	commit, err := h.journal.Append(events, saved, h.clock())
+	if err != nil {
+		h.reached["append refused"]++
+		return
+	}
+	for i, f := range facts {
+		if !saved[i].Duplicate {
+			h.check.appends++
+			f.order = h.check.appends
+			if h.id.flipped {
+				f.promised = h.promised
+			}
+		}
+	}
+	h.appends = append(h.appends, pendingAppend{commit, facts, saved})
+}
+
+func (h *host) answerAppends() {
+	waiting := h.appends[:0]
+	for _, a := range h.appends {
+		done, err := a.commit.Result()
+		if !done {
+			waiting = append(waiting, a)
+		}
+		for i := 0; done && err == nil && h.process.alive() && i < len(a.facts); i++ {
+			h.check.confirmed(a.facts[i], a.saved[i])
+			h.saved = append(h.saved, a.facts[i])
+		}
+	}
+	h.appends = waiting
+}

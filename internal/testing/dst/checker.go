@@ -1,0 +1,166 @@
+package dst
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/store/consensus"
+)
+
+// checker knows what callers, readers and operators were told. What was committed is in a history.
+type checker struct {
+	*world
+	facts      []*fact
+	appends    int
+	identities map[string]*identity
+	lives      map[uint64]*history
+	current    *history
+	published  event.Time                   // the highest watermark that a reader has seen
+	declared   map[event.Producer]bool      // an operator has asked to declare it lost
+	manifests  map[event.Time]cell.Manifest // each sealed window, as first given
+}
+
+// identity is a host name, and which promises its faults have weakened.
+type identity struct {
+	name string
+	// A journal was cloned, rolled back, damaged, destroyed or declared lost. Events may then be
+	// left behind the watermark, and land later under a new epoch.
+	irregular bool
+	copied    bool // another copy may have let the watermark pass its events
+	cloned    bool // a block-level image may have kept its epoch going, so that no loss was declared
+	trimmed   bool // landed events may have been deleted
+	flipped   bool // a bit of one of its disks
+	badClock  bool
+}
+
+// fact is one event.
+type fact struct {
+	number  int
+	host    *identity
+	event   event.Event   // as the caller gave it
+	heldAt  event.Time    // if it came within the life of its hold
+	order   int           // among all appends; zero if no journal took it
+	saved   journal.Saved // as confirmed; zero if it never was
+	savedAt event.Time    // by the true clock
+	damaged bool          // a flipped bit has made a copy of it unreadable
+	// The highest bound that its disk had sent, if a flipped bit may have made the journal forget that.
+	// The event could land no earlier.
+	promised event.Time
+	// A file copy saved it, and was destroyed before it had enrolled an epoch of its own.
+	unenrolled bool
+}
+
+func (f *fact) String() string {
+	return fmt.Sprintf("event %d (saved as %s/%d seq %d at %s)", f.number, f.host.name, f.saved.Epoch, f.saved.Seq, show(f.saved.Time))
+}
+
+// show writes a time as the story does.
+func show(t event.Time) string { return fmt.Sprintf("%.6f", float64(t-beginning)/1e6) }
+
+func newChecker(w *world) *checker {
+	return &checker{
+		world: w, identities: map[string]*identity{}, lives: map[uint64]*history{},
+		declared: map[event.Producer]bool{}, manifests: map[event.Time]cell.Manifest{},
+	}
+}
+
+func (c *checker) factOf(e *event.Event) *fact {
+	number, err := strconv.Atoi(e.Sandbox)
+	must(err)
+	return c.facts[number]
+}
+
+func (c *checker) newIdentity() *identity {
+	id := &identity{name: fmt.Sprint("h", len(c.identities)), trimmed: c.plan.journalBytes > 0 || c.plan.keep < forever}
+	c.identities[id.name] = id
+	return id
+}
+
+// life returns the history of a life of the cell. A new one begins with what it shares with the last.
+func (c *checker) life(id consensus.Identity) *history {
+	if h := c.lives[id.Life]; h != nil {
+		return h
+	}
+	h := newHistory(c, id)
+	if n := len(id.Earlier); n > 0 {
+		h.inherit(c.lives[id.Earlier[n-1].ID], id.Earlier[n-1].LastIndex)
+	}
+	c.lives[id.Life], c.current = h, h
+	return h
+}
+
+// confirmed takes the result of an append.
+func (c *checker) confirmed(f *fact, saved journal.Saved) {
+	if saved.Duplicate {
+		c.reached["append deduplicated"]++
+	}
+	if f.saved.Seq != 0 {
+		if !saved.Duplicate || saved.Seq != f.saved.Seq {
+			fail("P1", "%v was saved again, as %+v", f, saved)
+		}
+		return
+	}
+	f.saved, f.savedAt = saved, c.trueTime()
+	h := c.current
+	if saved.Moved && !f.host.badClock && !c.cellClockWrong && h.earlier == nil {
+		switch {
+		case f.event.Time == event.Unset && f.event.Hold == "":
+			fail("P5", "%v was moved, though the journal gave it its time", f)
+		case f.heldAt != event.Unset && (f.heldAt >= h.watermark || !f.host.irregular):
+			fail("P5", "%v was moved from its hold at %s, with the watermark at %s", f, show(f.heldAt), show(h.watermark))
+		}
+	}
+	if at, landed := h.landed[f]; landed {
+		h.checkPlace(f, at)
+	} else {
+		h.awaited = append(h.awaited, f)
+		h.checkAwaited()
+	}
+}
+
+// sawWatermark checks the answer to a query that began when the watermark was at least floor.
+func (c *checker) sawWatermark(by *replica, w cell.Watermark, floor event.Time) {
+	h := c.lives[w.Cursor.Life]
+	at := h.entries[w.Cursor.Index-1]
+	switch {
+	case w.Watermark < floor:
+		fail("P4", "%s answers %s to a query that came after %s", by.name, show(w.Watermark), show(floor))
+	case w.Watermark != at.watermark:
+		fail("P5", "%s answers %s at entry %d, where it is %s", by.name, show(w.Watermark), w.Cursor.Index-1, show(at.watermark))
+	}
+	c.published = max(c.published, w.Watermark)
+	if w.Cursor.Index == h.last()+1 {
+		h.checkHolders(by, w.HeldBy)
+	}
+}
+
+// sawManifest checks the answer to a query that began when the watermark was at least floor.
+func (c *checker) sawManifest(by *replica, m cell.Manifest, floor event.Time) {
+	h := c.lives[m.ToCursor.Life]
+	if !m.Sealed {
+		if m.End <= floor {
+			fail("P7", "%s calls the window at %s open, after the watermark was %s", by.name, show(m.Start), show(floor))
+		}
+		return
+	}
+	c.reached["sealed window queried"]++
+	c.published = max(c.published, m.End)
+	if first, seen := c.manifests[m.Start]; !seen {
+		c.manifests[m.Start] = m
+	} else if !m.Resealed && (m.Tally != first.Tally || !slices.Equal(m.Losses, first.Losses)) {
+		fail("P7", "%s gives the window at %s as %+v, and it was %+v", by.name, show(m.Start), m, first)
+	}
+	if at := h.entries[m.ToCursor.Index-1]; at.watermark < m.End || m.Tally != h.windows[m.Start].Tally {
+		fail("P7", "%s gives the window at %s as %+v, and %+v landed in it", by.name, show(m.Start), m.Tally, h.windows[m.Start].Tally)
+	}
+	for _, p := range h.producers {
+		listed := slices.ContainsFunc(m.Losses, func(l cell.Loss) bool { return l.Producer == p.Producer })
+		if overlaps := p.loss != nil && p.lostAt < m.ToCursor.Index && event.Time(p.loss.From) < m.End && event.Time(p.loss.To) >= m.Start; listed != overlaps {
+			fail("P7", "the window at %s lists the loss of %v: %t, want %t", show(m.Start), p.Producer, listed, overlaps)
+		}
+	}
+}

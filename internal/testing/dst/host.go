@@ -1,0 +1,286 @@
+package dst
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/agent/shipper"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+)
+
+const (
+	journalDir = "/journal"
+	maxSkew    = 5 * time.Second
+)
+
+// host is a machine with a journal. Its methods do what package producer does.
+type host struct {
+	*machine
+	*agent
+	id            *identity
+	saved         []*fact    // the events that this disk has confirmed and still holds
+	adopt, rejoin bool       // how the process is next started
+	welcomedIn    uint64     // the life of the cell that last took its journal
+	promised      event.Time // the highest bound that it has sent
+	copied        bool       // the disk is a file-by-file copy
+}
+
+// agent is what a host's process has in memory.
+type agent struct {
+	journal          *journal.Journal
+	shipper          *shipper.Shipper
+	ship, search     *conn
+	writing, tending bool
+	fences           int // welcomes that told it to seal, which ends its holds
+	wakeAt           time.Duration
+	appends          []pendingAppend
+}
+
+func (w *world) addHost(id *identity, disk *memdisk.FS) *host {
+	h := &host{id: id}
+	h.machine = w.newMachine(fmt.Sprintf("%s#%d", id.name, len(w.hosts)), disk, h.open)
+	w.hosts = append(w.hosts, h)
+	w.often(w.plan.appendEvery, func() {
+		if h.process != nil && !h.adopt {
+			h.process.after(0, h.use)
+		}
+	})
+	return h
+}
+
+func (h *host) options(fs *memdisk.FS) journal.Options {
+	return journal.Options{
+		FS: fs, Dir: journalDir, Host: h.id.name, Grace: h.plan.grace, MaxSkew: maxSkew, Keep: h.plan.keep,
+		MaxBytes: h.plan.journalBytes, BootID: h.bootID, Rand: h.entropy,
+	}
+}
+
+func (h *host) open() error {
+	p, opt := h.process, h.options(h.disk)
+	if h.adopt {
+		opt.Host = ""
+	}
+	j, err := journal.Open(opt, h.clock())
+	if err != nil {
+		return err
+	}
+	var addrs []string
+	for _, i := range h.rand.Perm(len(h.replicas)) {
+		addrs = append(addrs, h.replicas[i].name)
+	}
+	h.agent = &agent{journal: j, shipper: shipper.New(j, shipper.Options{Replicas: addrs, Adopt: h.adopt, Rejoin: h.rejoin, Jitter: h.upTo})}
+	p.settle = h.work
+	p.after(0, h.connect)
+	p.every(500*ms, h.tend)
+	return nil
+}
+
+// work answers the appends that have ended, starts the next commit, and sends what is due.
+func (h *host) work() {
+	h.answerAppends()
+	if job := h.nextCommit(); job != nil {
+		h.writing = true
+		h.process.job(job.Run, func() {
+			_ = job.Finish() // each commit holds its own result
+			h.writing = false
+		})
+	}
+	for h.ship != nil && h.shipper.Status().Connected {
+		up, wait, err := h.shipper.Next(h.clock())
+		switch {
+		case err != nil:
+			h.disconnect(err)
+		case up != nil:
+			h.promised = max(h.promised, event.Time(up.Batch.GetBound()))
+			h.ship.send(up)
+		default:
+			if h.wakeAt <= h.now || h.now+wait < h.wakeAt {
+				h.wakeAt = h.now + wait
+				h.process.after(wait, func() {})
+			}
+			return
+		}
+	}
+}
+
+// nextCommit lets a message that needs the writer go first, as the driver's gate takes turns.
+func (h *host) nextCommit() *journal.Job {
+	for _, c := range []*conn{h.ship, h.search} {
+		if c != nil && len(c.inbound) > 0 && exclusive(c.inbound[0]) && h.now-c.heardAt < ms+h.plan.diskTime+h.diskDelay {
+			return nil
+		}
+	}
+	return h.journal.NextCommit()
+}
+
+func exclusive(message any) bool {
+	down, ok := message.(*wire.Down)
+	return message != nil && (!ok || down.Welcome != nil || down.Refusal != nil)
+}
+
+func (h *host) tend() {
+	if h.tending {
+		return
+	}
+	if h.journal.Failed() != nil && h.oneIn(4) { // the watchdog
+		h.kill()
+		return
+	}
+	h.chore(h.journal.NextMark(h.clock()), func() {
+		if h.oneIn(8) {
+			_ = h.journal.Trim(h.clock()) // like all chores, it is tried again
+		}
+		if !h.writing && h.oneIn(6) {
+			_ = h.journal.CloseSegment()
+		}
+		if job := h.shipper.NextCompaction(); job != nil {
+			h.reached["journal compacted"]++
+			h.chore(job, func() {})
+		}
+	})
+}
+
+func (h *host) chore(job *journal.Job, then func()) {
+	if job == nil {
+		then()
+		return
+	}
+	h.tending = true
+	h.process.job(job.Run, func() {
+		_ = job.Finish()
+		h.tending = false
+		then()
+	})
+}
+
+// stop ends the process as a signal would.
+func (h *host) stop() {
+	if p := h.process; p != nil {
+		p.after(h.diskTime()+ms, func() {
+			if h.writing || h.tending {
+				h.stop()
+				return
+			}
+			_ = h.journal.Close() // a failure leaves the journal as a kill does
+			h.answerAppends()
+			h.kill()
+		})
+	}
+}
+
+func (h *host) connect() {
+	attempt := h.shipper.Connect()
+	to := h.replicaAt(attempt.Addr)
+	if h.cut[route{h.machine, to.machine}] || h.cut[route{to.machine, h.machine}] {
+		h.process.after(250*ms, func() { h.disconnect(errors.New("the dial timed out")) })
+		return
+	}
+	near, far := h.process.dial(to.machine)
+	if near == nil {
+		h.process.after(h.latency(), func() { h.disconnect(errors.New("connection refused")) })
+		return
+	}
+	to.serveShip(far)
+	h.ship, near.busy = near, h.mustWait
+	near.receive = func(message any) {
+		if err := h.receive(to, message); err != nil {
+			h.disconnect(err)
+		}
+	}
+	near.deadline(func() time.Duration {
+		if h.shipper.Status().Connected {
+			return h.shipper.Silence()
+		}
+		return 2 * time.Second
+	})
+	near.send(attempt.Hello)
+}
+
+func (h *host) mustWait(message any) bool { return h.writing && exclusive(message) }
+
+func (h *host) receive(from *replica, message any) error {
+	down, open := message.(*wire.Down)
+	if !open {
+		return io.EOF
+	}
+	if down.Refusal.GetKind() == wire.RefusalKind_REFUSAL_BAD_BATCH {
+		fail("P1", "%s sent a bad batch: %s", h.name, down.Refusal.Message)
+	}
+	if down.Refusal.GetKind() == wire.RefusalKind_REFUSAL_RENUMBER && h.check.current.earlier != nil {
+		h.id.irregular = true // it must branch, though it was never copied
+		h.reached["journal renumbered"]++
+	}
+	if down.Welcome != nil {
+		if h.welcomedIn = down.Welcome.Life; down.Standing.State == wire.State_STATE_FENCED {
+			h.fences++
+		}
+		h.tell("%s is welcomed by %s as epoch %d, with %d saved: %v", h.name, from.name, down.Welcome.Epoch, h.journal.Saved().Seq, standing(down.Standing))
+	}
+	if err := h.shipper.Receive(down, h.clock()); err != nil || down.Welcome == nil {
+		return err
+	}
+	h.process.after(0, h.tend)
+	search := h.shipper.Search()
+	if search == nil {
+		return nil
+	}
+	h.reached["fork search"]++
+	near, far := h.process.dial(from.machine)
+	if near == nil {
+		return io.EOF
+	}
+	from.serveRead(far)
+	h.search, near.busy, near.receive = near, h.mustWait, h.found
+	near.deadline(func() time.Duration { return 5 * time.Second })
+	near.send(search.Request)
+	return nil
+}
+
+func standing(s *wire.Standing) string {
+	return fmt.Sprintf("%v at seq %d, bound %s", s.State, s.Seq, show(event.Time(s.Bound)))
+}
+
+func (h *host) found(message any) {
+	done, err := false, io.EOF
+	if frame, open := message.(*wire.ReadFrame); open {
+		done, err = h.shipper.Found(frame, h.clock())
+	}
+	if err != nil {
+		h.disconnect(err)
+	} else if done {
+		h.search.close()
+	}
+}
+
+func (h *host) disconnect(cause error) {
+	h.ship.close()
+	h.search.close()
+	h.ship, h.search = nil, nil
+	before := h.shipper.Status()
+	if before.Connected || errors.Is(cause, shipper.ErrDenied) {
+		h.tell("%s disconnects: %v", h.name, cause)
+	}
+	if wait := h.shipper.Disconnected(cause, h.clock()); !before.Left {
+		h.process.after(wait, h.connect)
+	}
+}
+
+// present is the hosts whose disks exist.
+func (w *world) present() []*host {
+	return slices.DeleteFunc(slices.Clone(w.hosts), func(h *host) bool { return h.off })
+}
+
+func (h *host) String() string {
+	if h.process == nil {
+		return h.name + " is down"
+	}
+	s := h.shipper.Status()
+	return fmt.Sprintf("%s is epoch %d, saved %d, landed %d, sealed %t, connected %t, left %t: %s", h.name, h.journal.State().Epoch,
+		h.journal.Saved().Seq, h.journal.Verified().Seq, h.journal.State().Seal != nil, s.Connected, s.Left, s.Problem)
+}

@@ -1,0 +1,98 @@
+package apitest
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/host"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+	"github.com/larchpoint/plimsoll/reader"
+)
+
+// The store would drop each segment at once, were it not for the stopped biller's registered cursor.
+func TestP7TallyUnderTLSResumesBehindRetention(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	dir := t.TempDir()
+	run(t, "certs", "ca", "--ca-dir", dir)
+	for role, name := range map[string]string{"replica": "127.0.0.1", "host": "h1", "reader": "billing", "operator": "ops"} {
+		run(t, "certs", "issue", role, name, "--ca-dir", dir, "--out", filepath.Join(dir, role))
+	}
+	store, db := testkit.FreeAddr("127.0.0.1"), filepath.Join(dir, "bills.db")
+	background(t, "store", "--listen", store, "--dir", t.TempDir(), "--witness-dir", t.TempDir(), "--retain", "1ms", "--max-bytes", "8MiB",
+		"--tls-dir", filepath.Join(dir, "replica"))
+	run(t, "cell", "init", "--store", store, "--name", "tls", "--window", "1s", "--tls-dir", filepath.Join(dir, "operator"))
+	client, err := reader.Open(reader.Options{Replicas: []string{store}, TLSDir: filepath.Join(dir, "operator")})
+	testkit.Check(t, err)
+	defer client.Close()
+	tally := []string{"tally", "--store", store, "--db", db, "--tls-dir", filepath.Join(dir, "reader")}
+	stop := background(t, tally...)
+	var first cell.Cursor
+	testkit.Eventually(t, "the biller to register", func() bool {
+		readers, err := client.Readers(ctx)
+		if testkit.Check(t, err); len(readers) == 1 && readers[0].Name == "billing" {
+			first = readers[0].Cursor
+		}
+		return !first.IsZero()
+	})
+
+	journal, err := host.Open(host.Options{Host: "h1", Dir: t.TempDir(), Replicas: []string{store}, TLSDir: filepath.Join(dir, "host")})
+	testkit.Check(t, err)
+	defer journal.Close()
+	testkit.Check(t, journal.WaitEnrolled(ctx))
+	var saved, running int64
+	claimAndReap := func() { // a segment's worth
+		sandbox := fmt.Sprint("sb", saved)
+		var times [2]event.Time
+		for i, kind := range []event.Type{event.Claim, event.Reap} {
+			events := make([]event.Event, 100)
+			for j := range events {
+				events[j] = event.Event{Type: kind, Tenant: "acme", Sandbox: sandbox, ID: noise(4000)}
+			}
+			results, err := journal.Append(ctx, events)
+			testkit.Check(t, err)
+			times[i], saved = results[0].Time, saved+int64(len(events))
+		}
+		running += int64(times[1] - times[0])
+	}
+	billed := func() bool {
+		var events, microseconds int64
+		for line := range strings.Lines(run(t, "bills", "--db", db, "--json", "--tenant", "acme")) {
+			var row struct {
+				Events    int64
+				RunningUS int64 `json:"running_us"`
+			}
+			testkit.Check(t, json.Unmarshal([]byte(line), &row))
+			events, microseconds = events+row.Events, microseconds+row.RunningUS
+		}
+		return events == saved && microseconds == running
+	}
+	claimAndReap()
+	testkit.Eventually(t, "the first bill", billed)
+	stop()
+	claimAndReap()
+	claimAndReap()
+	time.Sleep(3 * time.Second) // for these windows to seal, and retention to try
+	background(t, tally...)
+	testkit.Eventually(t, "the second bill", billed)
+	testkit.Eventually(t, "retention to follow the biller", func() bool {
+		_, err := client.Stream(ctx, reader.StreamOptions{From: first, Until: first}).Next(ctx)
+		return cell.CodeOf(err) == cell.CursorExpired
+	})
+}
+
+func noise(length int) string {
+	raw := make([]byte, length/2)
+	_, _ = rand.Read(raw)
+	return hex.EncodeToString(raw)
+}

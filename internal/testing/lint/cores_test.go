@@ -1,0 +1,56 @@
+package lint
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// The deterministic simulation replays a seed only while these packages take all input from their caller.
+var (
+	cores           = []string{"agent/journal", "agent/shipper", "store/intake", "store/ledger", "store/consensus", "store/seglog"}
+	impurePackages  = []string{`"net"`, `"net/http"`, `"os"`, `"crypto/rand"`}
+	impureFunctions = []string{
+		"time.Now", "time.Since", "time.Until", "time.Sleep", "time.After", "time.AfterFunc", "time.Tick", "time.NewTicker", "time.NewTimer",
+		"clock.System", "clock.Sleep", "disk.OS", "sync.WaitGroup", "errgroup.Group",
+	}
+)
+
+func TestCoresHoldNoGoroutineClockOrSocket(t *testing.T) {
+	positions := token.NewFileSet()
+	for _, core := range cores {
+		paths := testkit.Must(filepath.Glob("../../" + core + "/*.go"))
+		if len(paths) == 0 {
+			t.Errorf("there is no package %s", core)
+		}
+		for _, path := range paths {
+			if strings.HasSuffix(path, "_test.go") {
+				continue
+			}
+			for node := range ast.Preorder(testkit.Must(parser.ParseFile(positions, path, nil, 0))) {
+				if impure(node) {
+					t.Errorf("%v: this belongs in the core's driver", positions.Position(node.Pos()))
+				}
+			}
+		}
+	}
+}
+
+func impure(node ast.Node) bool {
+	switch node := node.(type) {
+	case *ast.GoStmt:
+		return true
+	case *ast.ImportSpec:
+		return slices.Contains(impurePackages, node.Path.Value)
+	case *ast.SelectorExpr:
+		pkg, ok := node.X.(*ast.Ident)
+		return ok && slices.Contains(impureFunctions, pkg.Name+"."+node.Sel.Name)
+	}
+	return false
+}

@@ -1,0 +1,217 @@
+// Package actor is the inside of the simulator's child processes. Each runs shipped code (a
+// replica, a group of hosts or the biller) on a clock, network and disk that its parent controls.
+//
+// The parent writes a Spec and then Orders to standard input, and reads Notes from standard
+// output, all as JSON lines. The end of the input stops the process.
+package actor
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"path/filepath"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller"
+	"github.com/larchpoint/plimsoll/internal/store"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/check"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/fault"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/report"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
+	"github.com/larchpoint/plimsoll/reader"
+)
+
+// Role is what a process runs.
+type Role string
+
+// The roles.
+const (
+	Replica Role = "replica"
+	Hosts   Role = "hosts"
+	Biller  Role = "biller"
+)
+
+// Spec says what a process is.
+type Spec struct {
+	Role        Role
+	Process     string // its name
+	Credentials Credentials
+	Workload    *workload.Workload
+	Cells       [][]string // each cell's replicas
+	Dir         string     // the disk that faults act on; each host has a directory in it
+	SafeDir     string     // what outlives that disk: a replica's witness, the hosts' receipts
+	Addr        string     // where others reach a replica
+	Listen      string     // and where it listens
+	Hosts       []workload.Host
+	Biller      int // which of the billers it is
+	Life        int // how many times the process has been started before
+	Order       Order
+}
+
+// Order is the conditions that a process runs under. It replaces the one before it.
+type Order struct {
+	Timeline fault.Timeline
+	Cut      bool
+	Delay    time.Duration
+	Step     time.Duration
+	Full     bool
+}
+
+// Note is what a process tells its parent. It has one of these.
+type Note struct {
+	Ready     bool       `json:",omitzero"` // the hosts have enrolled and written their backlogs
+	Load      *Load      `json:",omitzero"`
+	Closed    *Closed    `json:",omitzero"`
+	Watermark *Watermark `json:",omitzero"`
+}
+
+// Load is what a group of hosts has done since its process started.
+type Load struct {
+	Done            bool // and landed
+	Backlog         uint64
+	Saved           map[string]check.Trail `json:",omitzero"` // once Done, of the hosts that keep no receipts
+	Append, Landed  *report.Histogram
+	WorstHostLanded time.Duration // p99
+}
+
+// Closed says that the biller committed the window [Start, End) at the true time At.
+type Closed struct{ Start, End, At event.Time }
+
+// Watermark says that the biller had read up to a watermark at the true time At.
+type Watermark struct{ Watermark, At event.Time }
+
+type actor struct {
+	Spec
+	log    *slog.Logger
+	clocks fault.Clocks
+	disk   fault.Disk
+	live   chan struct{} // closed once the timeline has a start
+
+	mu    sync.Mutex
+	order Order
+	nets  map[*fault.Net]bool // true while a host with a backlog is still away
+
+	outMu sync.Mutex
+	out   *json.Encoder
+}
+
+// Main runs the process that in describes, until in ends.
+func Main(ctx context.Context, in io.Reader, out io.Writer, log *slog.Logger) error {
+	a := &actor{log: log, live: make(chan struct{}), nets: map[*fault.Net]bool{}, out: json.NewEncoder(out)}
+	orders := json.NewDecoder(in)
+	if err := orders.Decode(&a.Spec); err != nil {
+		return fmt.Errorf("this command is started by `plimsoll sim`: %w", err)
+	}
+	a.obey(a.Order)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		defer stop()
+		for order := (Order{}); orders.Decode(&order) == nil; {
+			a.obey(order)
+		}
+	}()
+	run, ok := map[Role]func(context.Context) error{Replica: a.replica, Hosts: a.hosts, Biller: a.biller}[a.Role]
+	if !ok {
+		return fmt.Errorf("unknown role %q", a.Role)
+	}
+	if err := run(ctx); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (a *actor) obey(order Order) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.clocks.Set(order.Timeline, order.Step)
+	a.disk.Full.Store(order.Full)
+	for n, away := range a.nets {
+		n.Set(order.Cut || away, order.Delay)
+	}
+	if a.order.Timeline.Start == event.Unset && order.Timeline.Start != event.Unset {
+		close(a.live)
+	}
+	a.order = order
+}
+
+// setAway puts n under the parent's orders, and keeps it cut while away.
+func (a *actor) setAway(n *fault.Net, away bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.nets[n] = away
+	n.Set(a.order.Cut || away, a.order.Delay)
+}
+
+// network returns options for a network that can be cut, or for the plain one if it never will be.
+// A process gets its certificate in its first life.
+func (a *actor) network(role link.Role, name string, faulty bool) (n *fault.Net, options link.Options, err error) {
+	if options = a.Credentials.Options(name); a.Life == 0 && role == link.Replica {
+		err = a.Credentials.Issue(role, name, a.Addr)
+	} else if a.Life == 0 {
+		err = a.Credentials.Issue(role, name)
+	}
+	if faulty {
+		n = fault.NewNet()
+		a.setAway(n, false)
+		options.Dial, options.WrapListener = n.Dial, n.Wrap
+	}
+	return n, options, err
+}
+
+func (a *actor) note(n Note) {
+	a.outMu.Lock()
+	defer a.outMu.Unlock()
+	_ = a.out.Encode(n) // if the parent is gone, the input ends too
+}
+
+func (a *actor) replica(ctx context.Context) error {
+	go store.FitRuntime(ctx)
+	_, options, err := a.network(link.Replica, a.Process, a.Workload.Impairs(workload.Leader, workload.Follower, workload.Replicas))
+	if err != nil {
+		return err
+	}
+	network, err := link.New(options)
+	if err != nil {
+		return err
+	}
+	return store.Run(ctx, store.Config{
+		Dir: a.Dir, WitnessDir: a.SafeDir, Listen: a.Listen, Advertise: a.Addr, Retain: a.Workload.Retain,
+		Net: network, Clock: a.clocks.New(0), FS: &a.disk, Log: a.log,
+	})
+}
+
+func (a *actor) biller(ctx context.Context) error {
+	_, options, err := a.network(link.Reader, a.Process, a.Workload.Impairs(workload.Biller))
+	if err != nil {
+		return err
+	}
+	memory := a.Workload.BillerGiB << 30
+	debug.SetMemoryLimit(biller.HeapLimit(memory))
+	config := biller.Config{
+		DB: BillsPath(a.Dir), Name: a.Process, Memory: memory, Log: a.log,
+		OnClosed:    func(start, end event.Time) { a.note(Note{Closed: &Closed{start, end, a.clocks.Timeline().True()}}) },
+		OnWatermark: func(w event.Time) { a.note(Note{Watermark: &Watermark{w, a.clocks.Timeline().True()}}) },
+	}
+	for _, cell := range a.Workload.CellsOf(a.Biller) {
+		client, err := reader.Open(reader.Options{Replicas: a.Cells[cell], TLSDir: options.TLSDir, Insecure: options.Insecure, Dial: options.Dial})
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		config.Cells = append(config.Cells, client)
+	}
+	return biller.Run(ctx, config)
+}
+
+// BillsPath is the database of a biller whose disk is dir.
+func BillsPath(dir string) string { return filepath.Join(dir, "bills.db") }
+
+// ReceiptsPath is the receipts of a host whose process has safeDir.
+func ReceiptsPath(safeDir, host string) string { return filepath.Join(safeDir, host+".receipts") }

@@ -1,0 +1,179 @@
+package actor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"runtime"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/producer"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/check"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/fault"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/report"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/traffic"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
+)
+
+const (
+	// backlogBatch is the size of block that an agent makes of its events while it is cut off.
+	backlogBatch = 1 << 15
+	// A group that may be killed reports its latencies this often, so that few are lost with it.
+	loadNoteEvery = 500 * time.Millisecond
+	pollEvery     = 10 * time.Millisecond
+)
+
+func (a *actor) hosts(ctx context.Context) error {
+	sources, err := traffic.Sources(a.Workload, a.Hosts)
+	if err != nil {
+		return err
+	}
+	model, appends := traffic.NewModel(a.Workload), report.NewHistogram()
+	hosts := make([]*host, len(a.Hosts))
+	for i, spec := range a.Hosts {
+		hosts[i] = &host{
+			Host: spec, actor: a, source: sources[i], lifecycle: model.Host(spec.Index, a.Life),
+			clock: a.clocks.New(spec.Skew), appends: appends, landings: landings{histogram: report.NewHistogram()},
+		}
+		defer hosts[i].close()
+	}
+	if err := each(ctx, hosts, len(hosts), (*host).open); err != nil {
+		return err
+	}
+	if a.Life == 0 {
+		if err := each(ctx, hosts, runtime.GOMAXPROCS(0), (*host).writeBacklog); err != nil {
+			return err
+		}
+	}
+	a.note(Note{Ready: true})
+	select {
+	case <-a.live:
+	case <-ctx.Done():
+		return nil
+	}
+	done := make(chan error, 1)
+	go func() { done <- each(ctx, hosts, len(hosts), (*host).run) }()
+	var notes <-chan time.Time
+	if a.Workload.Exposed(a.Hosts[0]) {
+		a.note(Note{Load: load(hosts, false)})
+		notes = time.Tick(loadNoteEvery)
+	}
+	for {
+		select {
+		case <-notes:
+			a.note(Note{Load: load(hosts, false)})
+		case err := <-done:
+			if err == nil {
+				a.note(Note{Load: load(hosts, true)})
+				<-ctx.Done()
+			}
+			return err
+		}
+	}
+}
+
+func each(ctx context.Context, hosts []*host, atOnce int, step func(*host, context.Context) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for _, h := range hosts {
+		group.Go(func() error {
+			if err := step(h, ctx); err != nil {
+				return fmt.Errorf("%s: %w", h.Name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func load(hosts []*host, done bool) *Load {
+	l := &Load{Done: done, Append: hosts[0].appends, Landed: report.NewHistogram(), Saved: map[string]check.Trail{}}
+	for _, h := range hosts {
+		l.Backlog += h.backlog
+		l.Landed.Merge(h.landings.histogram)
+		l.WorstHostLanded = max(l.WorstHostLanded, h.landings.histogram.Percentile(99))
+		if done && h.receipts == nil {
+			l.Saved[h.Name] = h.trail
+		}
+	}
+	return l
+}
+
+// HostDir is a host's journal, in a process whose disk is dir.
+func HostDir(dir, host string) string { return filepath.Join(dir, host) }
+
+// open starts the host. In its first life it enrols, and is then cut off if it has a backlog.
+func (h *host) open(ctx context.Context) (err error) {
+	w := h.Workload
+	if w.Exposed(h.Host) {
+		if h.receipts, err = check.OpenReceipts(ReceiptsPath(h.SafeDir, h.Name)); err != nil {
+			return err
+		}
+	}
+	var options link.Options
+	if h.net, options, err = h.network(link.Host, h.Name, h.Backlogged || w.Suffers(h.Host, workload.Cut, workload.Slow)); err != nil {
+		return err
+	}
+	network, err := link.New(options)
+	if err != nil {
+		return err
+	}
+	if h.Backlogged && h.Life > 0 {
+		h.setAway(h.net, h.elapsed() < h.ReturnAt)
+	}
+	config := producer.Config{
+		Host: h.Name, Dir: HostDir(h.Dir, h.Name), Replicas: h.Cells[h.Cell],
+		Net: network, Clock: h.clock, FS: &h.disk, Log: h.log,
+		OnLanded: func(epoch event.Epoch, seq event.Seq) { h.landings.landed(epoch, seq, h.elapsed()) },
+	}
+	// A new journal cannot be made on a full disk. A supervisor would keep starting the agent.
+	for h.producer, err = producer.Open(config); errors.Is(err, syscall.ENOSPC) && fault.Sleep(ctx, pollEvery) == nil; {
+		h.producer, err = producer.Open(config)
+	}
+	if err != nil || h.Life > 0 {
+		return err
+	}
+	if err := h.producer.WaitEnrolled(ctx); err != nil || !h.Backlogged {
+		return err
+	}
+	// A host that still thought itself connected would raise its floor as its clock ran ahead.
+	for h.setAway(h.net, true); h.producer.Status().Connected; {
+		if err := fault.Sleep(ctx, pollEvery); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *host) writeBacklog(ctx context.Context) error {
+	if !h.Backlogged {
+		return nil
+	}
+	from := h.clocks.Timeline().Origin.Add(-h.Workload.Backlog.Span)
+	for batch := range h.lifecycle.Backlog(h.Host, from, backlogBatch) {
+		h.clock.Advance(batch[len(batch)-1].Time)
+		if _, err := h.save(ctx, batch); err != nil {
+			return fmt.Errorf("writing its backlog: %w", err)
+		}
+		h.backlog += uint64(len(batch))
+	}
+	h.scratch = nil
+	return h.producer.Compact(ctx)
+}
+
+func (h *host) close() {
+	if h.producer != nil {
+		if err := h.producer.Close(); err != nil {
+			h.log.Warn("closing", "host", h.Name, "error", err)
+		}
+	}
+	if h.receipts != nil {
+		_ = h.receipts.Close() // every write has been checked
+	}
+}

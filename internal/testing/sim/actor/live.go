@@ -1,0 +1,242 @@
+package actor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/producer"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/check"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/fault"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/report"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/traffic"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
+)
+
+const (
+	// Overtime is how long after the workload's end a host that has fallen behind keeps appending.
+	Overtime = 2 * time.Second
+
+	maxLiveBatch = 4096
+	holdTTL      = 5 * time.Minute
+	// Past this many unlanded events, a host's next ones are timed with the earlier due time of
+	// the last one queued, which errs high.
+	maxUnlanded = 1 << 16
+)
+
+// errReceipts stops a host: without its receipts, nothing about it can be checked.
+var errReceipts = errors.New("the receipts cannot be written")
+
+// host is one simulated host. Once it runs, all but its histograms belong to one goroutine.
+type host struct {
+	workload.Host
+	*actor
+	source    *traffic.Source
+	lifecycle *traffic.Host
+	clock     *fault.Clock
+	net       *fault.Net
+	producer  *producer.Producer
+
+	trail    check.Trail
+	receipts *check.Receipts // only if the host is exposed
+	scratch  []check.Receipt
+	backlog  uint64
+	appends  *report.Histogram
+	landings landings
+
+	held   []heldEvent // by due time
+	batch  []event.Event
+	dues   []time.Duration
+	random *rand.Rand
+}
+
+type heldEvent struct {
+	due time.Duration
+	event.Event
+}
+
+func (h *host) elapsed() time.Duration { return h.clocks.Timeline().Elapsed() }
+
+// run offers the host's load in open loop: an event's latency counts from when it was due,
+// however long earlier appends took. It returns once all that was saved has landed.
+func (h *host) run(ctx context.Context) error {
+	if h.Backlogged {
+		time.AfterFunc(h.ReturnAt-h.elapsed(), func() { h.setAway(h.net, false) })
+	}
+	if h.Life > 0 {
+		h.source.Skip(h.elapsed())
+	}
+	h.random = rand.New(rand.NewPCG(h.Workload.Seed, uint64(h.Index)))
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for last := h.Workload.End() + Overtime; h.elapsed() < last; {
+		due, more := h.source.Due()
+		if len(h.held) > 0 && (!more || h.held[0].due < due) {
+			due = h.held[0].due
+		} else if !more {
+			break
+		}
+		timer.Reset(due - h.elapsed())
+		select {
+		case <-timer.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if err := cmp.Or(h.gather(max(due, h.elapsed())), h.appendLive(ctx)); err != nil {
+			return err
+		}
+	}
+	for _, e := range h.held {
+		h.producer.Release(e.Hold)
+	}
+	return h.producer.WaitLanded(ctx)
+}
+
+// gather makes a batch of the events that are due, and takes holds for those that come later.
+func (h *host) gather(now time.Duration) error {
+	h.batch, h.dues = h.batch[:0], h.dues[:0]
+	for len(h.held) > 0 && h.held[0].due <= now && len(h.batch) < maxLiveBatch {
+		h.batch, h.dues = append(h.batch, h.held[0].Event), append(h.dues, h.held[0].due)
+		h.held = h.held[1:]
+	}
+	stampFirst, origin := h.Workload.StampFirst, h.clocks.Timeline().Origin
+	for due, more := h.source.Due(); more && due <= now && len(h.batch) < maxLiveBatch; due, more = h.source.Due() {
+		var e event.Event
+		if h.source.Take(h.lifecycle, origin, &e); h.random.Float64() >= stampFirst.Share {
+			h.batch, h.dues = append(h.batch, e), append(h.dues, due)
+		} else if hold, err := h.producer.Hold(holdTTL); err == nil {
+			e.Hold, e.Time = hold.Token, hold.Time
+			due += time.Duration(h.random.Float64() * float64(stampFirst.Max))
+			at, _ := slices.BinarySearchFunc(h.held, due, func(e heldEvent, due time.Duration) int { return cmp.Compare(e.due, due) })
+			h.held = slices.Insert(h.held, at, heldEvent{due, e})
+		} else if len(h.Faults) == 0 {
+			return err
+		}
+	}
+	return nil
+}
+
+// appendLive returns an error only if the host has no fault to excuse it, or its record is in doubt.
+func (h *host) appendLive(ctx context.Context) error {
+	if len(h.batch) == 0 {
+		return nil
+	}
+	saved, err := h.save(ctx, h.batch)
+	if err != nil {
+		if len(h.Faults) == 0 || h.receipts == nil && !refused(err) || errors.Is(err, errReceipts) {
+			return err
+		}
+		for _, e := range h.batch {
+			if e.Hold != "" {
+				h.producer.Release(e.Hold)
+			}
+		}
+		return nil
+	}
+	now := h.elapsed()
+	for i, s := range saved {
+		h.appends.Record(now-h.dues[i], 1)
+		if !s.Duplicate && !h.Backlogged && !h.underFault(h.dues[i]) {
+			h.landings.saved(s.Epoch, s.Seq, h.dues[i], now)
+		}
+	}
+	return nil
+}
+
+// underFault includes the second before a fault, since those events may be caught by it.
+func (h *host) underFault(due time.Duration) bool {
+	return slices.ContainsFunc(h.Faults, func(i int) bool {
+		f := h.Workload.Faults[i]
+		return f.Covers(due) || f.Covers(due+time.Second)
+	})
+}
+
+// refused reports whether err promises that nothing was saved.
+func refused(err error) bool {
+	return slices.Contains([]cell.Code{cell.NotEnrolled, cell.Sealed, cell.JournalFull, cell.IDConflict}, cell.CodeOf(err))
+}
+
+// save appends the events, and records what the append returned.
+func (h *host) save(ctx context.Context, events []event.Event) ([]producer.Saved, error) {
+	h.scratch = h.scratch[:0]
+	for i := range events {
+		h.scratch = append(h.scratch, check.Receipt{Content: check.Content(&events[i])})
+	}
+	if h.receipts != nil {
+		if err := h.receipts.Begin(h.scratch); err != nil {
+			return nil, errors.Join(errReceipts, err)
+		}
+	}
+	saved, err := h.producer.Append(ctx, events)
+	for i, s := range saved {
+		if s.Duplicate {
+			continue
+		}
+		if h.scratch[i].Time = s.Time; s.Moved {
+			h.scratch[i].Time = events[i].Time
+		}
+		h.trail.Add(s.Seq, h.scratch[i])
+	}
+	var failed error
+	switch {
+	case h.receipts == nil:
+	case err == nil:
+		failed = h.receipts.Saved(h.scratch)
+	case refused(err):
+		failed = h.receipts.Refused()
+	}
+	if failed != nil {
+		return nil, errors.Join(errReceipts, failed)
+	}
+	return saved, err
+}
+
+// landings times a host's events from when they were due until they have landed.
+type landings struct {
+	histogram *report.Histogram
+
+	mu      sync.Mutex
+	epoch   event.Epoch
+	seq     event.Seq
+	waiting []unlanded
+}
+
+type unlanded struct {
+	epoch event.Epoch
+	seq   event.Seq
+	due   time.Duration
+	count int64
+}
+
+func (l *landings) saved(epoch event.Epoch, seq event.Seq, due, now time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch n := len(l.waiting); {
+	case epoch == l.epoch && seq <= l.seq:
+		l.histogram.Record(now-due, 1)
+	case n == maxUnlanded:
+		l.waiting[n-1] = unlanded{epoch, seq, l.waiting[n-1].due, l.waiting[n-1].count + 1}
+	default:
+		l.waiting = append(l.waiting, unlanded{epoch, seq, due, 1})
+	}
+}
+
+func (l *landings) landed(epoch event.Epoch, seq event.Seq, now time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.epoch, l.seq = epoch, seq
+	for ; len(l.waiting) > 0; l.waiting = l.waiting[1:] {
+		// An event of an earlier epoch went through fork recovery, and is not timed.
+		if e := l.waiting[0]; e.epoch > epoch || e.epoch == epoch && e.seq > seq {
+			break
+		} else if e.epoch == epoch {
+			l.histogram.Record(now-e.due, e.count)
+		}
+	}
+}

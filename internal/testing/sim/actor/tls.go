@@ -1,0 +1,31 @@
+package actor
+
+import (
+	"path/filepath"
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/sys/certs"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+)
+
+// CertificatesValid outlasts any run.
+const CertificatesValid = 90 * 24 * time.Hour
+
+// Credentials says where a run's certificates come from and go. With no CADir it has no TLS.
+type Credentials struct{ CADir, Dir string }
+
+// Options returns how the named process connects, with a certificate that Issue made earlier.
+func (c Credentials) Options(name string) link.Options {
+	if c.CADir == "" {
+		return link.Options{Insecure: true}
+	}
+	return link.Options{TLSDir: filepath.Join(c.Dir, name)}
+}
+
+// Issue makes the certificate that Options uses. addrs are where a replica is reached.
+func (c Credentials) Issue(role link.Role, name string, addrs ...string) error {
+	if c.CADir == "" {
+		return nil
+	}
+	return certs.Issue(c.CADir, c.Options(name).TLSDir, certs.Request{Role: role, Name: name, Addrs: addrs, Valid: CertificatesValid})
+}

@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"errors"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strconv"
+
+	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
+)
+
+// layout says which machine does what. Every machine works out the same one.
+type layout struct {
+	cells    [][]string // each cell's replicas
+	replicas [][]int    // and their machines
+	billers  []int
+	checkers []int // one for each cell
+	hosts    []int // hosts are dealt to these in turn
+}
+
+// newLayout gives the first machines a replica each, cell by cell; the next a biller each; the next
+// a checker each; and the rest the hosts. With too few for that, all but the replicas share the
+// machines that are left, and with none left everything is shared.
+func newLayout(w *workload.Workload, machines []string, port func(replica int) int) layout {
+	var l layout
+	n := len(machines)
+	for cell := range w.Cells {
+		l.cells, l.replicas = append(l.cells, nil), append(l.replicas, nil)
+		for i := cell * w.Replicas; i < (cell+1)*w.Replicas; i++ {
+			l.cells[cell] = append(l.cells[cell], net.JoinHostPort(machines[i%n], strconv.Itoa(port(i))))
+			l.replicas[cell] = append(l.replicas[cell], i%n)
+		}
+	}
+	first := w.Cells * w.Replicas
+	if first >= n {
+		first = 0
+	}
+	for machine := first; machine < n; machine++ {
+		l.hosts = append(l.hosts, machine)
+	}
+	for biller := range w.Billers {
+		l.billers = append(l.billers, l.hosts[biller%len(l.hosts)])
+	}
+	for cell := range w.Cells {
+		l.checkers = append(l.checkers, l.hosts[(w.Billers+cell)%len(l.hosts)])
+	}
+	if len(l.hosts) > w.Billers+w.Cells {
+		l.hosts = l.hosts[w.Billers+w.Cells:]
+	}
+	return l
+}
+
+func (l layout) machineOf(h workload.Host) int { return l.hosts[h.Index%len(l.hosts)] }
+
+// freePorts returns n unused loopback ports. They are below the range that the kernel gives to
+// outgoing connections, so that none is taken while its replica is down.
+func freePorts(n int) ([]int, error) {
+	const lowest, count, maxTries = 10000, 22000, 1000
+	var ports []int
+	for tries := 0; len(ports) < n; tries++ {
+		if tries == n+maxTries {
+			return nil, errors.New("there are too few free ports on 127.0.0.1")
+		}
+		port := lowest + rand.IntN(count)
+		if l, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port)); err == nil && l.Close() == nil && !slices.Contains(ports, port) {
+			ports = append(ports, port)
+		}
+	}
+	return ports, nil
+}

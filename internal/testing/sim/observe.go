@@ -1,0 +1,218 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/check"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/fault"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/report"
+	"github.com/larchpoint/plimsoll/reader"
+)
+
+const (
+	queryEvery   = 250 * time.Millisecond // of each replica
+	queryTimeout = time.Second
+	// A stall may go this long without a reason.
+	reasonWithin  = 5 * time.Second
+	maxSamples    = 1200
+	maxSummarizer = 16
+	// This many sealed windows are asked for again at the end.
+	windowsRechecked = 50
+)
+
+// observer reads a whole cell into the checker, and queries each of its replicas.
+type observer struct {
+	*run
+	cell       int
+	stream     *check.Stream
+	underFault map[string]bool
+	lease      *lease
+
+	mu          sync.Mutex
+	seen        report.Cell
+	firstTerm   uint64
+	named       map[report.Naming]time.Duration // with no At; when it was last given
+	watermark   event.Time
+	answeredAt  time.Duration
+	explainedAt time.Duration // when the watermark last moved, had a reason, or could not be asked for
+	stalled     bool          // as narrated
+}
+
+func newObserver(r *run, cell int) *observer {
+	return &observer{
+		run: r, cell: cell, stream: check.NewStream(&r.violations, r.Workload.Window),
+		underFault: map[string]bool{}, seen: report.Cell{Cell: cell}, named: map[report.Naming]time.Duration{},
+	}
+}
+
+func (o *observer) start(ctx context.Context) {
+	o.spawn(func() error { return fmt.Errorf("reading cell %d: %w", o.cell, o.read(ctx)) })
+	o.spawn(func() error { return o.sample(ctx) })
+	for _, addr := range o.layout.cells[o.cell] {
+		o.spawn(func() error { return o.query(ctx, addr) })
+	}
+	o.lease = o.newLease(ctx, o.cell, "checker", func(context.Context) (cell.Cursor, error) {
+		_, _, cursor := o.stream.Progress()
+		return cursor, nil
+	})
+}
+
+// read summarizes several pages at once, and checks them in order. It returns only an error.
+func (o *observer) read(ctx context.Context) error {
+	stream := o.clients[o.cell].Stream(ctx, reader.StreamOptions{Follow: true})
+	defer stream.Close()
+	summaries := make(chan chan *check.Summary, min(runtime.GOMAXPROCS(0), maxSummarizer))
+	var group errgroup.Group
+	group.Go(func() error {
+		for summary := range summaries {
+			o.stream.Page(<-summary)
+		}
+		return nil
+	})
+	group.Go(func() error {
+		defer close(summaries)
+		for behind := true; ; {
+			page, err := stream.Next(ctx)
+			if err != nil {
+				return err
+			}
+			if t := o.timeline.Load(); behind && t.Start != event.Unset && page.Watermark >= t.Origin {
+				o.mu.Lock()
+				behind, o.seen.BacklogRead = false, t.Elapsed()
+				o.mu.Unlock()
+			}
+			summary := make(chan *check.Summary, 1)
+			summaries <- summary
+			go func() {
+				summary <- check.Summarize(page, o.Workload.Window)
+				page.Release()
+			}()
+		}
+	})
+	return group.Wait()
+}
+
+// awaitLive returns at the start of live load.
+func (r *run) awaitLive(ctx context.Context) error {
+	for r.timeline.Load().Start == event.Unset {
+		if err := fault.Sleep(ctx, pollEvery); err != nil {
+			return err
+		}
+	}
+	return r.sleepUntil(ctx, 0)
+}
+
+func (o *observer) sample(ctx context.Context) error {
+	err := o.awaitLive(ctx)
+	if err == nil {
+		term := o.highestTerm(ctx)
+		o.mu.Lock()
+		o.firstTerm = term
+		o.mu.Unlock()
+	}
+	for every := max(queryEvery, o.Workload.End()/maxSamples); err == nil; err = fault.Sleep(ctx, every) {
+		events, watermark, _ := o.stream.Progress()
+		o.mu.Lock()
+		o.seen.Samples = append(o.seen.Samples, report.Sample{At: o.elapsed(), Lag: o.timeline.Load().True().Sub(watermark), Events: events})
+		o.mu.Unlock()
+	}
+	return err
+}
+
+func (o *observer) highestTerm(ctx context.Context) (term uint64) {
+	for _, status := range o.statuses(ctx, o.layout.cells[o.cell]) {
+		term = max(term, status.Term)
+	}
+	return term
+}
+
+// query keeps asking one replica for the watermark. It may refuse, but must not be stale.
+func (o *observer) query(ctx context.Context, addr string) error {
+	err := o.awaitLive(ctx)
+	for ; err == nil; err = fault.Sleep(ctx, queryEvery) {
+		answer, refused := o.stream.Query(func() (answer cell.Watermark, err error) {
+			ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+			defer cancel()
+			err = o.net.Call(ctx, addr, http.MethodGet, "/v1/watermark", nil, &answer)
+			return answer, err
+		})
+		if refused == nil {
+			o.answered(answer)
+		}
+	}
+	return err
+}
+
+// answered checks that a stall has a reason.
+func (o *observer) answered(answer cell.Watermark) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	now := o.elapsed()
+	for _, h := range answer.HeldBy {
+		if naming := (report.Naming{Host: h.Host, Reason: h.Reason}); h.Reason != cell.Healthy && o.underFault[h.Host] {
+			last, before := o.named[naming]
+			if o.named[naming], naming.At = now, now; !before || now-last > queryTimeout {
+				o.seen.Named = append(o.seen.Named, naming)
+			}
+		}
+	}
+	o.seen.Unanswered = max(o.seen.Unanswered, now-o.answeredAt)
+	moved, explained := answer.Watermark > o.watermark, len(answer.HeldBy) > 0 && answer.HeldBy[0].Reason != cell.Healthy
+	if moved || explained || now-o.answeredAt > 2*queryTimeout {
+		o.explainedAt = now
+	} else if now-o.explainedAt > reasonWithin {
+		o.explainedAt = now
+		o.violations.Addf("P8", "cell %d: the watermark stood at %s for %s with no reason given", o.cell, answer.Watermark, reasonWithin)
+	}
+	switch lag := o.timeline.Load().True().Sub(answer.Watermark); {
+	case !o.stalled && explained && !moved && lag > time.Second:
+		o.stalled = true
+		o.narrate("cell %d: the watermark is stalled by %s: %s", o.cell, answer.HeldBy[0].Producer, answer.HeldBy[0].Reason)
+	case o.stalled && moved && !explained:
+		o.stalled = false
+		o.narrate("cell %d: the watermark moves again, %.1f s behind", o.cell, lag.Seconds())
+	}
+	o.watermark, o.answeredAt = max(o.watermark, answer.Watermark), now
+}
+
+// finish waits for the final watermark, and checks that sealed windows have not changed.
+func (o *observer) finish(ctx context.Context, final event.Time) error {
+	err := retry(ctx, o.patience(), fmt.Sprintf("reading cell %d up to %s", o.cell, final), func(ctx context.Context) error {
+		if _, watermark, _ := o.stream.Progress(); watermark < final {
+			return fmt.Errorf("the reader is at %s", watermark)
+		}
+		_, windows := o.stream.Result()
+		for i := 0; i < len(windows); i += 1 + len(windows)/windowsRechecked {
+			manifest, err := o.clients[o.cell].Window(ctx, windows[i].Start)
+			if code := cell.CodeOf(err); code == cell.CursorExpired || code == cell.NotFound {
+				continue // retention has taken it
+			} else if err != nil {
+				return err
+			}
+			check.CompareManifest(&o.violations, manifest, windows[i])
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	term := o.highestTerm(ctx)
+	o.mu.Lock()
+	o.seen.Elections = max(term, o.firstTerm) - o.firstTerm
+	o.mu.Unlock()
+	return o.lease.release(ctx)
+}
+
+func (o *observer) result() report.Cell {
+	o.seen.Hosts, o.seen.Windows = o.stream.Result()
+	return o.seen
+}

@@ -1,0 +1,536 @@
+// Package sim runs a workload on real processes and checks every promise.
+//
+// A run has one or more machines. Each works out its own part from the workload and the list of
+// machines, starts its processes (package actor), applies the faults that hit them, and writes a
+// record. They talk only to the cells, never to each other. Package report merges the records.
+package sim
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/producer"
+	"github.com/larchpoint/plimsoll/internal/sys/certs"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/sys/proc"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/actor"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/check"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/fault"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/report"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
+	"github.com/larchpoint/plimsoll/reader"
+)
+
+const (
+	hostsPerProcess = 200
+	// settle is the time from the jump of the clocks to the start of live load. The jump costs an
+	// election and every host's connection.
+	settle = 3 * time.Second
+	// A phase fails after basePatience, and a second more for each slowestRate events of backlog.
+	basePatience = time.Minute
+	slowestRate  = 500_000
+	// The run waits for its last window to close if windows are no longer than this.
+	longestAwaitedWindow = 10 * time.Second
+	pollEvery            = 50 * time.Millisecond
+	// operator is the name on the certificate of the simulator itself.
+	operator = "simulator"
+)
+
+// Config says what to run, and where.
+type Config struct {
+	Workload *workload.Workload
+	Binary   string // the plimsoll command
+	Dir      string // empty or missing
+	HostDir  string // likewise; under Dir if it is not given
+
+	// TLS gives every process and host a certificate of its own. They come from the CA in CADir,
+	// which several machines must share, or else from a new one.
+	TLS   bool
+	CADir string
+
+	// For a run on several machines: their names, this one's place among them, when live load
+	// starts, and the first of the replicas' ports.
+	Machines []string
+	Index    int
+	Start    event.Time
+	Port     int
+	// Resume joins a run in progress with whatever Dir holds, as after a power cut or on a
+	// replacement. Only a machine that has nothing but replicas can.
+	Resume bool
+
+	// Narrate is told what happens, one call at a time. Windows are told too if NarrateWindows.
+	Narrate        func(at time.Duration, text string)
+	NarrateWindows bool
+}
+
+// run is one machine's part of a run.
+type run struct {
+	Config
+	layout      layout
+	credentials actor.Credentials
+	net         *link.Net        // as an operator
+	clients     []*reader.Client // for each cell
+	timeline    atomic.Pointer[fault.Timeline]
+	violations  check.Violations
+	abort       context.CancelCauseFunc
+	background  sync.WaitGroup
+
+	processes []*process
+	replicas  []*process
+	groups    []*process // of hosts
+	billers   []*bills
+	observers []*observer
+	audits    []*audit
+
+	mu         sync.Mutex // also orders calls of Narrate
+	faultsDone []int
+}
+
+// Run carries out this machine's part. Once processes have started, what goes wrong is a
+// violation in the record and not an error.
+func Run(ctx context.Context, config Config) (*report.Record, error) {
+	r := &run{Config: config}
+	if err := r.plan(); err != nil {
+		return nil, err
+	}
+	ctx, r.abort = context.WithCancelCause(ctx)
+	record := &report.Record{Workload: *r.Workload, Machine: r.Index, Machines: len(r.Machines), HostDir: r.HostDir, TLS: r.TLS}
+	err := r.prepare(ctx)
+	if err == nil {
+		err = r.live(ctx)
+	}
+	if err == nil {
+		err = r.drain(ctx)
+	}
+	if err != nil {
+		record.Aborted = true
+		r.violations.Addf(check.Run, "%v", cmp.Or(context.Cause(ctx), err))
+	}
+	r.abort(nil)
+	r.background.Wait()
+	for _, p := range r.processes {
+		p.stop(0) // a hand-over among replicas that are all stopping would only take time
+	}
+	for _, client := range r.clients {
+		_ = client.Close() // it only read
+	}
+	r.fill(record)
+	return record, nil
+}
+
+// plan works out this machine's processes.
+func (r *run) plan() (err error) {
+	w := r.Workload
+	port := func(replica int) int { return r.Port + replica }
+	if len(r.Machines) == 0 {
+		ports, err := freePorts(w.Cells * w.Replicas)
+		if err != nil {
+			return err
+		}
+		r.Machines, port = []string{"127.0.0.1"}, func(replica int) int { return ports[replica] }
+	}
+	r.layout = newLayout(w, r.Machines, port)
+	r.HostDir = cmp.Or(r.HostDir, filepath.Join(r.Dir, "hosts"))
+	for _, dir := range []string{r.Dir, r.HostDir} {
+		if entries, _ := os.ReadDir(dir); len(entries) > 0 && !r.Resume {
+			return fmt.Errorf("%s is not empty", dir)
+		}
+	}
+	if err := errors.Join(os.MkdirAll(filepath.Join(r.Dir, "logs"), 0o700), os.MkdirAll(r.HostDir, 0o700)); err != nil {
+		return err
+	}
+	if err := r.connect(); err != nil {
+		return err
+	}
+	for cell, addrs := range r.layout.cells {
+		if err := r.planCell(cell, addrs); err != nil {
+			return err
+		}
+	}
+	for i, machine := range r.layout.billers {
+		if machine == r.Index {
+			p := r.newProcess(billerName(i), actor.Spec{Role: actor.Biller, Biller: i, Dir: filepath.Join(r.Dir, billerName(i))})
+			p.bills = &bills{run: r, biller: p}
+			r.billers = append(r.billers, p.bills)
+		}
+	}
+	r.timeline.Store(r.firstTimeline())
+	if err := r.planHosts(); err != nil {
+		return err
+	}
+	if r.Resume && len(r.processes)+len(r.observers) > len(r.replicas) {
+		return fmt.Errorf("machine %d cannot resume: it has hosts, a checker or the biller, and their records are gone", r.Index)
+	}
+	return nil
+}
+
+// connect gives this machine its own way to the cells.
+func (r *run) connect() (err error) {
+	if r.TLS {
+		dir := filepath.Join(r.Dir, "tls")
+		r.credentials = actor.Credentials{CADir: cmp.Or(r.CADir, filepath.Join(r.Dir, "ca")), Dir: dir}
+		if r.CADir == "" {
+			err = certs.NewCA(r.credentials.CADir, actor.CertificatesValid)
+		}
+	}
+	if err == nil {
+		err = r.credentials.Issue(link.Operator, operator)
+	}
+	if err == nil {
+		r.net, err = link.New(r.credentials.Options(operator))
+	}
+	return err
+}
+
+func (r *run) planCell(cell int, addrs []string) error {
+	options := r.credentials.Options(operator)
+	client, err := reader.Open(reader.Options{Replicas: addrs, TLSDir: options.TLSDir, Insecure: options.Insecure})
+	if err != nil {
+		return err
+	}
+	r.clients = append(r.clients, client)
+	for i, addr := range addrs {
+		if r.layout.replicas[cell][i] != r.Index {
+			continue
+		}
+		name, listen := fmt.Sprintf("cell-%d-replica-%d", cell, i), addr
+		if host, port, _ := net.SplitHostPort(addr); !net.ParseIP(host).IsLoopback() {
+			listen = net.JoinHostPort("", port) // a machine's own name often resolves to loopback
+		}
+		p := r.newProcess(name, actor.Spec{Role: actor.Replica, Dir: filepath.Join(r.Dir, name), Addr: addr, Listen: listen})
+		p.cell, r.replicas = cell, append(r.replicas, p)
+	}
+	if r.layout.checkers[cell] == r.Index {
+		r.observers = append(r.observers, newObserver(r, cell))
+	}
+	return nil
+}
+
+// planHosts puts hosts in one process only if the same faults hit them, so that a fault can be a
+// real signal to a real process.
+func (r *run) planHosts() error {
+	hosts, err := r.Workload.Deal()
+	if err != nil {
+		return err
+	}
+	filling := map[string]*process{}
+	for _, h := range hosts {
+		for _, o := range r.observers {
+			o.underFault[h.Name] = len(h.Faults) > 0
+		}
+		if r.layout.machineOf(h) != r.Index {
+			continue
+		}
+		kind := fmt.Sprint(h.Faults, h.Backlogged)
+		p := filling[kind]
+		if p == nil || len(p.spec.Hosts) == hostsPerProcess {
+			name := fmt.Sprint("hosts-", len(r.groups))
+			p = r.newProcess(name, actor.Spec{Role: actor.Hosts, Dir: filepath.Join(r.HostDir, name)})
+			p.spec.Credentials.Dir = filepath.Join(r.HostDir, "tls") // thousands of syncs, kept off the replicas' disk
+			filling[kind], r.groups = p, append(r.groups, p)
+			if r.Workload.Suffers(h, workload.Join) {
+				p.faults, p.ready = []workload.Fault{r.Workload.Faults[h.Faults[0]]}, true // down until it joins
+			}
+		}
+		if p.spec.Hosts = append(p.spec.Hosts, h); r.Workload.Exposed(h) {
+			r.audits = append(r.audits, &audit{run: r, host: h, dir: p.spec.SafeDir})
+		}
+	}
+	return nil
+}
+
+func (r *run) patience() time.Duration {
+	b := r.Workload.Backlog
+	return basePatience + time.Duration(float64(b.Hosts)*b.RatePerHost*float64(b.Span)/slowestRate)
+}
+
+// firstTimeline puts a run with a backlog in the past, so far that it cannot reach the backlog's
+// start before the hosts have enrolled. A run on one machine starts when it is ready.
+func (r *run) firstTimeline() *fault.Timeline {
+	w, t := r.Workload, &fault.Timeline{Origin: r.Start, Start: r.Start}
+	if r.Start != event.Unset {
+		t.JumpAt = r.Start.Add(-settle)
+	}
+	if w.Backlog.Hosts > 0 {
+		from := cmp.Or(r.Start, fault.Real()).Add(-w.Backlog.Span).Window(w.Window)
+		t.Origin = from.Add(w.Backlog.Span)
+		t.PastShift = from.Sub(cmp.Or(r.Start, fault.Real().Add(r.patience())))
+	}
+	return t
+}
+
+func (r *run) elapsed() time.Duration { return r.timeline.Load().Elapsed() }
+
+func (r *run) narrate(format string, args ...any) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	at := -time.Second
+	if r.timeline.Load().Start != event.Unset {
+		at = r.elapsed()
+	}
+	if r.Narrate != nil {
+		r.Narrate(at, fmt.Sprintf(format, args...))
+	}
+}
+
+// spawn runs a task until the run ends. Its failure ends the run.
+func (r *run) spawn(task func() error) {
+	r.background.Go(func() {
+		if err := task(); err != nil {
+			r.abort(err)
+		}
+	})
+}
+
+// retry calls try until it succeeds or patience runs out.
+func retry(ctx context.Context, patience time.Duration, what string, try func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for {
+		err := try(ctx)
+		if err == nil {
+			return nil
+		}
+		if fault.Sleep(ctx, pollEvery) != nil {
+			return fmt.Errorf("gave up after %s on %s: %w", patience.Round(time.Second), what, err)
+		}
+	}
+}
+
+// awaitGroups waits until every group of hosts has reached a state.
+func (r *run) awaitGroups(ctx context.Context, patience time.Duration, what string, reached func(*process) bool) error {
+	return retry(ctx, patience, what, func(context.Context) error {
+		for _, p := range r.groups {
+			if !reached(p) {
+				return fmt.Errorf("%s, with %s, has not finished", p.name, p.spec.Hosts[0].Name)
+			}
+		}
+		return nil
+	})
+}
+
+// command runs one of the product's own commands on a cell until it succeeds.
+func (r *run) command(ctx context.Context, patience time.Duration, cell int, args ...string) error {
+	what := "`" + strings.Join(args, " ") + "`"
+	security := "--insecure"
+	if r.TLS {
+		security = "--tls-dir=" + r.credentials.Options(operator).TLSDir
+	}
+	args = append(args, security, "--store", strings.Join(r.layout.cells[cell], ","))
+	return retry(ctx, patience, what, func(ctx context.Context) error {
+		if output, err := proc.Command(ctx, r.Binary, args...).CombinedOutput(); err != nil {
+			return fmt.Errorf("%w: %s", err, output)
+		}
+		return nil
+	})
+}
+
+func changeAll(processes []*process) error {
+	for _, p := range processes {
+		if err := p.change(nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// prepare starts everything, and returns once the hosts have enrolled and written their backlogs.
+func (r *run) prepare(ctx context.Context) error {
+	if r.Resume {
+		return changeAll(r.replicas)
+	}
+	w, patience := r.Workload, r.patience()
+	if r.Start != event.Unset {
+		patience = -r.elapsed() - settle
+	}
+	if patience <= 0 {
+		return fmt.Errorf("the start, %s, has passed or is less than %s away", r.Start, settle)
+	}
+	r.narrate("starting: cells %d, replicas in each %d, hosts %d, billers %d", w.Cells, w.Replicas, w.Hosts, w.Billers)
+	if err := changeAll(r.replicas); err != nil {
+		return err
+	}
+	for _, o := range r.observers {
+		if err := r.command(ctx, patience, o.cell, "cell", "init", "--name", fmt.Sprint("cell-", o.cell), "--window", w.Window.String()); err != nil {
+			return err
+		}
+		o.start(ctx)
+	}
+	if b := w.Backlog; b.Hosts > 0 {
+		r.narrate("%d hosts are cut off, and write %s of backlog each", b.Hosts, b.Span)
+	}
+	if err := changeAll(r.processes); err != nil {
+		return err
+	}
+	for _, b := range r.billers {
+		b.start(ctx)
+	}
+	for _, a := range r.audits {
+		if err := a.start(ctx); err != nil {
+			return err
+		}
+	}
+	if r.Start != event.Unset {
+		return r.awaitGroups(ctx, -r.elapsed()-settle, "getting ready before the start, which must be later", (*process).isReady)
+	}
+	if err := r.awaitGroups(ctx, patience, "enrolling and writing backlogs", (*process).isReady); err != nil {
+		return err
+	}
+	const notice = 500 * time.Millisecond // for the processes to get the timeline
+	t := *r.timeline.Load()
+	if t.JumpAt = fault.Real().Add(notice); w.Backlog.Hosts > 0 {
+		t.Start = t.JumpAt.Add(settle)
+	} else {
+		// On a whole second, so that a window does not end just before a fault and count as steady.
+		t.Start = t.JumpAt.Window(time.Second).Add(time.Second)
+		t.Origin = t.Start
+	}
+	r.timeline.Store(&t)
+	return changeAll(r.processes)
+}
+
+// live returns once the load has been offered and landed, and every fault is undone.
+func (r *run) live(ctx context.Context) error {
+	if err := r.sleepUntil(ctx, 0); err != nil {
+		return err
+	}
+	for _, p := range r.replicas {
+		r.spawn(func() error { return p.meter(ctx) })
+	}
+	r.narrate("live load runs until %s", r.Workload.Duration)
+	if err := errors.Join(r.inflictAll(ctx), r.sleepUntil(ctx, r.Workload.End())); err != nil {
+		return err
+	}
+	r.narrate("live load has ended; draining and checking")
+	var waits errgroup.Group
+	if len(r.Machines) > 1 {
+		waits.Go(func() error { return r.awaitFinal(ctx, r.finalWatermark()) })
+	}
+	waits.Go(func() error {
+		return r.awaitGroups(ctx, r.patience(), "landing what the hosts saved", (*process).isDone)
+	})
+	return waits.Wait()
+}
+
+// awaitFinal waits until each cell here has passed final, and so no longer needs its hosts' bounds.
+func (r *run) awaitFinal(ctx context.Context, final event.Time) error {
+	var cells errgroup.Group
+	for _, cell := range r.cellsHere() {
+		cells.Go(func() error {
+			return retry(ctx, r.patience(), fmt.Sprintf("cell %d's watermark reaching %s", cell, final), func(ctx context.Context) error {
+				w, err := r.clients[cell].Watermark(ctx)
+				if err == nil && w.Watermark < final {
+					err = fmt.Errorf("it is %s, held by %+v", w.Watermark, w.HeldBy[:min(1, len(w.HeldBy))])
+					_ = fault.Sleep(ctx, time.Duration(len(r.Machines))*time.Millisecond) // every machine is asking
+				}
+				return err
+			})
+		})
+	}
+	return cells.Wait()
+}
+
+func (r *run) sleepUntil(ctx context.Context, at time.Duration) error {
+	return fault.Sleep(ctx, at-r.elapsed())
+}
+
+// finalWatermark is above the time of every event of the run.
+func (r *run) finalWatermark() event.Time {
+	w, last := r.Workload, r.elapsed()
+	if len(r.Machines) > 1 {
+		last = w.End() + actor.Overtime + time.Second
+	}
+	if w.StepsClocks(workload.OnHost, workload.Leader, workload.Follower, workload.Replicas) {
+		last += producer.DefaultMaxSkew
+	}
+	final := r.timeline.Load().Origin.Add(last + w.ClockSkew)
+	if w.Window <= longestAwaitedWindow {
+		final = final.Window(w.Window).Add(w.Window)
+	}
+	return final
+}
+
+// drain waits until this machine's readers have seen every event, and until no other machine
+// needs its replicas.
+func (r *run) drain(ctx context.Context) error {
+	final := r.finalWatermark()
+	if len(r.Machines) == 1 {
+		if err := r.awaitFinal(ctx, final); err != nil {
+			return err
+		}
+	}
+	var errs []error
+	for _, o := range r.observers {
+		errs = append(errs, o.finish(ctx, final))
+	}
+	for _, b := range r.billers {
+		errs = append(errs, b.finish(ctx, final))
+	}
+	for _, a := range r.audits {
+		errs = append(errs, a.finish(ctx))
+	}
+	if err := errors.Join(errs...); err != nil || len(r.Machines) == 1 {
+		return err
+	}
+	for _, p := range r.groups {
+		p.stop(0) // their connections keep the cells up
+	}
+	return r.outlastClients(ctx)
+}
+
+// cellsHere returns the cells that this machine has hosts or replicas of.
+func (r *run) cellsHere() (cells []int) {
+	for _, p := range r.replicas {
+		cells = append(cells, p.cell)
+	}
+	for _, p := range r.groups {
+		for _, h := range p.spec.Hosts {
+			cells = append(cells, h.Cell)
+		}
+	}
+	slices.Sort(cells)
+	return slices.Compact(cells)
+}
+
+// fill completes the record, once the processes have stopped.
+func (r *run) fill(record *report.Record) {
+	record.Origin, record.FaultsDone = r.timeline.Load().Origin, r.faultsDone
+	if err := r.fillHosts(record); err != nil {
+		r.violations.Addf(check.Run, "%v", err)
+	}
+	for _, p := range r.replicas {
+		record.Replicas = append(record.Replicas, report.Replica{Cell: p.cell, Bytes: dirBytes(p.spec.Dir), CPU: p.cpu, MaxRSS: p.maxRSS, Sizes: p.sizes})
+	}
+	for _, o := range r.observers {
+		record.Cells = append(record.Cells, o.result())
+	}
+	for _, b := range r.billers {
+		b.MaxRSS = b.biller.maxRSS
+		record.Billers = append(record.Billers, b.Biller)
+	}
+	record.Violations = r.violations.List()
+}
+
+func dirBytes(dir string) (total int64) {
+	_ = filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().IsRegular() {
+			total += info.Size()
+		}
+		return nil // what cannot be read counts for nothing
+	})
+	return total
+}

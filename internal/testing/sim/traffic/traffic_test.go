@@ -1,0 +1,73 @@
+package traffic
+
+import (
+	"math"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
+)
+
+const origin = event.Time(1_800_000_000_000_000)
+
+func parse(t testing.TB, text string) (*workload.Workload, []workload.Host) {
+	t.Helper()
+	w, err := workload.Parse([]byte(text), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	hosts, _ := w.Deal()
+	return w, hosts
+}
+
+func TestLifecyclesAreValidAndRepeatable(t *testing.T) {
+	w, hosts := parse(t, "{name: a, ids: uuid, labels: 6, lifetime: 10s, backlog: {hosts: 1, span: 5m, rate_per_host: 200}}")
+	model := NewModel(w)
+	twin, last, ids := model.Host(0, 0), map[string]event.Type{}, map[string]bool{}
+	counts := map[event.Type]int{}
+	for batch := range model.Host(0, 0).Backlog(hosts[0], origin, 1000) {
+		for _, e := range batch {
+			var again event.Event
+			twin.Next(e.Time, &again)
+			if again.Time = e.Time; again.Normalize() != nil || !reflect.DeepEqual(e, again) || ids[e.ID] || len(e.Labels) != 6 {
+				t.Fatalf("%+v is invalid, not in order, repeated, or not %+v", e, again)
+			}
+			before, born := last[e.Sandbox], e.Type == event.Claim || e.Type == event.Adopt
+			if born != (before == 0) || before == event.Reap || e.Type != event.Reap && (e.Type == event.Wake) != (before == event.Hibernate) {
+				t.Fatalf("%s follows %s", e.Type, before)
+			}
+			last[e.Sandbox], ids[e.ID] = e.Type, true
+			counts[e.Type]++
+		}
+	}
+	if len(counts) != 6 || math.Abs(float64(len(ids))-60000) > 1000 || counts[event.Renew] < len(ids)*9/10 {
+		t.Errorf("%d events: %v", len(ids), counts)
+	}
+}
+
+func TestBurstsMultiplyTheRate(t *testing.T) {
+	w, hosts := parse(t, "{name: a, hosts: 1, rate: 10000, duration: 5s, bursts: [{at: 1s, for: 2s, times: 3}, {at: 2s, for: 1s, times: 2}, {at: 3s, for: 1s, times: 0}]}")
+	sources, err := Sources(w, hosts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for second, want := range []float64{10000, 30000, 60000, 0, 10000, 0} {
+		if got := sources[0].Skip(time.Duration(second+1) * time.Second); math.Abs(float64(got)-want) > want/25 {
+			t.Errorf("second %d has %d events, want about %.0f", second, got, want)
+		}
+	}
+}
+
+func BenchmarkNext(b *testing.B) {
+	for _, ids := range []string{"none", "uuid"} {
+		b.Run(ids, func(b *testing.B) {
+			w, _ := parse(b, "{name: a, tenants: 5000, sandboxes_per_host: 200, lifetime: 17m, ids: "+ids+"}")
+			h, now := NewModel(w).Host(0, 0), origin
+			for e := new(event.Event); b.Loop(); now += 6667 {
+				h.Next(now, e)
+			}
+		})
+	}
+}
