@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
 	"runtime"
 	"slices"
 	"time"
@@ -45,8 +44,8 @@ type backlog struct {
 }
 
 // encodeBacklog generates the events that the simulator gives w's returning hosts. With a codec
-// that has a record for each event, it stops at about prefix events.
-func encodeBacklog(ctx context.Context, w *workload.Workload, c *codec, batch, prefix int) (*backlog, error) {
+// that has a record for each event, it stops at about prefix events. Hosts that are not mine get no records.
+func encodeBacklog(ctx context.Context, w *workload.Workload, c *codec, batch, prefix int, mine func(host int) bool) (*backlog, error) {
 	if c.single {
 		short := *w
 		perSecond := w.Backlog.RatePerHost * float64(w.Backlog.Hosts)
@@ -69,6 +68,9 @@ func encodeBacklog(ctx context.Context, w *workload.Workload, c *codec, batch, p
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i, h := range hosts {
+		if !mine(i) {
+			continue
+		}
 		group.Go(func() error {
 			var d digester
 			for events := range model.Host(h.Index, 0).Backlog(h, backlogStart, batch) {
@@ -97,11 +99,10 @@ func encodeBacklog(ctx context.Context, w *workload.Workload, c *codec, batch, p
 			b.records, b.bytes = b.records+1, b.bytes+uint64(len(r.data))
 		}
 	}
-	if b.events == 0 {
-		return nil, errors.New("the backlog has no events")
-	}
 	return b, nil
 }
+
+func everyHost(int) bool { return true }
 
 // commits cuts each host's records into runs of at most size, and orders them so that all hosts
 // finish together. Writers take them in turn, so a busy host is not limited to one connection.

@@ -40,6 +40,8 @@ type options struct {
 	Plimsoll string        `type:"existingfile" help:"A plimsoll binary to run in place of building this checkout."`
 	Timeout  time.Duration `default:"30m" help:"The limit for one run."`
 	JSON     bool          `help:"Print every run as JSON in place of the table."`
+
+	Fleet fleet `embed:"" group:"PostgreSQL on several machines"`
 }
 
 // A system is one line of the comparison.
@@ -64,6 +66,14 @@ func main() {
 	var o options
 	kong.Parse(&o, kong.Name("bench"), kong.Vars{"cores": fmt.Sprint(runtime.GOMAXPROCS(0)), "tmp": os.TempDir()})
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	if len(o.Fleet.Machines) > 0 {
+		err := runOnFleet(ctx, &o)
+		stop()
+		if err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
 	r, err := compare(ctx, &o)
 	stop()
 	if err != nil {
@@ -195,8 +205,11 @@ func prepare(ctx context.Context, o *options, w *workload.Workload, root string,
 		b := backlogs[s.codec]
 		if b == nil {
 			log.Printf("encoding the backlog as %s", s.codec.name)
-			if b, err = encodeBacklog(ctx, w, s.codec, o.Batch, o.Prefix); err != nil {
+			if b, err = encodeBacklog(ctx, w, s.codec, o.Batch, o.Prefix, everyHost); err != nil {
 				return nil, err
+			}
+			if b.events == 0 {
+				return nil, errors.New("the backlog has no events")
 			}
 			backlogs[s.codec] = b
 		}

@@ -4,11 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
+	"net"
 	"os/exec"
-	"path/filepath"
-	"slices"
-	"strings"
 	"syscall"
 	"time"
 
@@ -27,16 +24,6 @@ var postgresServer = &server{
 	single:  tuning{writers: 12, commit: 4000},
 }
 
-// The large max_wal_size and checkpoint_timeout keep checkpoints out of the timed part.
-var postgresSettings = []string{
-	"listen_addresses=127.0.0.1", "unix_socket_directories=",
-	"fsync=on", "synchronous_commit=on", "synchronous_standby_names=ANY 1 (s1, s2)",
-	"max_wal_size=32GB", "checkpoint_timeout=30min", "wal_buffers=64MB", "wal_init_zero=off",
-	"jit=off", "enable_seqscan=off", "enable_bitmapscan=off", "autovacuum=off",
-}
-
-const postgresTLSRules = "hostssl all,replication all 127.0.0.1/32 trust clientcert=verify-ca\n"
-
 // The cursor is the writer's transaction id, and the reader stays below the oldest transaction
 // that is still open. So it skips nothing, and commits need no lock and can share a sync.
 const (
@@ -53,7 +40,6 @@ const (
 
 	postgresPoll    = time.Millisecond
 	uniqueViolation = "23505"
-	nobody          = 65534
 )
 
 // postgres is a primary and two streaming standbys.
@@ -68,84 +54,54 @@ func startPostgres(ctx context.Context, program, dir string, t tuning) (_ cluste
 	if err != nil {
 		return nil, err
 	}
-	p := &postgres{url: fmt.Sprintf("postgres://bench@127.0.0.1:%d/postgres?sslmode=disable", ports[0]), copy: t.commit > 1}
-	p.quit = syscall.SIGQUIT
+	var files *tlsFiles
+	if t.tls {
+		issued, err := issue(dir)
+		if err != nil {
+			return nil, err
+		}
+		files = &issued
+	}
+	p := newPostgres(net.JoinHostPort("127.0.0.1", fmt.Sprint(ports[0])), files)
+	p.copy = t.commit > 1
 	defer func() {
 		if err != nil {
 			p.stop()
 		}
 	}()
-	var user *syscall.Credential
-	if os.Geteuid() == 0 { // which PostgreSQL refuses
-		user = &syscall.Credential{Uid: nobody, Gid: nobody}
-		if err := os.Chown(dir, nobody, nobody); err != nil {
-			return nil, err
-		}
-	}
-	settings := postgresSettings
-	if t.tls {
-		files, err := issue(dir)
-		if err != nil {
-			return nil, err
-		}
-		rules := filepath.Join(dir, "hba.conf")
-		if err := os.WriteFile(rules, []byte(postgresTLSRules), 0o644); err != nil {
-			return nil, err
-		}
-		for _, path := range []string{files.ca, files.cert, files.key} {
-			if user != nil {
-				err = errors.Join(err, os.Chown(path, nobody, nobody))
-			}
-		}
-		if err != nil {
-			return nil, err
-		}
-		p.url = strings.Replace(p.url, "disable", fmt.Sprintf("verify-ca&sslrootcert=%s&sslcert=%s&sslkey=%s", files.ca, files.cert, files.key), 1)
-		settings = append(slices.Clip(settings), "ssl=on", "ssl_min_protocol_version=TLSv1.3", "ssl_tls13_ciphers=TLS_AES_128_GCM_SHA256",
-			"ssl_ca_file="+files.ca, "ssl_cert_file="+files.cert, "ssl_key_file="+files.key, "hba_file="+rules)
-	}
-	command := func(name string, args ...string) *exec.Cmd {
-		cmd := exec.Command(filepath.Join(filepath.Dir(program), name), args...)
-		cmd.Dir, cmd.SysProcAttr = dir, &syscall.SysProcAttr{Credential: user}
-		return cmd
-	}
-	var machine syscall.Sysinfo_t
-	if err := syscall.Sysinfo(&machine); err != nil {
-		return nil, err
-	}
-	buffersMiB := min(6<<10, machine.Totalram*uint64(machine.Unit)>>20/16)
-
 	for i, port := range ports {
-		name := fmt.Sprint("s", i)
-		create := command("initdb", "-D", name, "-U", "bench", "--auth=trust", "--no-locale", "--data-checksums", "--no-sync")
-		if i > 0 {
-			create = command("pg_basebackup", "-D", name, "-d", p.url+"&application_name="+name,
-				"--write-recovery-conf", "--create-slot", "--slot="+name, "--checkpoint=fast", "--no-sync")
-		}
-		if err := finish(create); err != nil {
-			if user != nil && errors.Is(err, os.ErrPermission) {
-				err = fmt.Errorf("%w; --tools and --dir must be open to the user nobody", err)
-			}
-			return nil, err
-		}
-		args := []string{"-D", name, "-p", fmt.Sprint(port), "-N", fmt.Sprint(t.writers + 20), "-B", fmt.Sprint(buffersMiB, "MB")}
-		for _, setting := range settings {
-			args = append(args, "-c", setting)
-		}
-		if err := p.launch(command("postgres", args...), filepath.Join(dir, name+".log")); err != nil {
+		node := postgresNode{program: program, dir: dir, index: i, host: "127.0.0.1", port: port, writers: t.writers, tls: files}
+		if err := node.start(ctx, p); err != nil {
 			return nil, err
 		}
 		if err := p.await(ctx, func(ctx context.Context) error { return p.hasStandbys(ctx, uint64(i)) }); err != nil {
 			return nil, err
 		}
 	}
-	conn, err := p.connect(ctx)
-	if err != nil {
-		return nil, err
-	}
-	_, err = conn.Exec(ctx, postgresSchema)
+	err = p.exec(ctx, postgresSchema)
 	syscall.Sync()
 	return p, err
+}
+
+// newPostgres returns a client of the primary at address. files is nil without TLS.
+func newPostgres(address string, files *tlsFiles) *postgres {
+	mode := "disable"
+	if files != nil {
+		mode = fmt.Sprintf("verify-ca&sslrootcert=%s&sslcert=%s&sslkey=%s", files.ca, files.cert, files.key)
+	}
+	p := &postgres{url: fmt.Sprintf("postgres://bench@%s/postgres?sslmode=%s", address, mode)}
+	p.quit = syscall.SIGQUIT
+	return p
+}
+
+func (p *postgres) exec(ctx context.Context, statement string, args ...any) error {
+	conn, err := pgx.Connect(ctx, p.url)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	_, err = conn.Exec(ctx, statement, args...)
+	return err
 }
 
 func (p *postgres) hasStandbys(ctx context.Context, want uint64) error {

@@ -134,12 +134,18 @@ func (p *processes) await(ctx context.Context, ready func(context.Context) error
 // tlsFiles are a CA, and one certificate that a peer's servers and clients share.
 type tlsFiles struct{ ca, cert, key string }
 
+const certificateLife = 24 * time.Hour
+
+// issue makes a new CA in dir, and a certificate beside it.
 func issue(dir string) (tlsFiles, error) {
-	const valid = 24 * time.Hour
-	err := certs.NewCA(dir, valid)
-	if err == nil {
-		err = certs.Issue(dir, dir, certs.Request{Role: link.Replica, Name: "127.0.0.1", Valid: valid})
+	if err := certs.NewCA(dir, certificateLife); err != nil {
+		return tlsFiles{}, err
 	}
+	return issueFrom(dir, dir)
+}
+
+func issueFrom(caDir, dir string) (tlsFiles, error) {
+	err := certs.Issue(caDir, dir, certs.Request{Role: link.Replica, Name: "127.0.0.1", Valid: certificateLife})
 	return tlsFiles{filepath.Join(dir, link.CAFile), filepath.Join(dir, link.CertFile), filepath.Join(dir, link.KeyFile)}, err
 }
 

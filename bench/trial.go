@@ -57,31 +57,19 @@ func (t trial) run(ctx context.Context, dir string) (run, error) {
 }
 
 // measure times the landing with a reader close behind it, and then checks the log.
-func (t trial) measure(ctx context.Context, c cluster) (_ run, err error) {
-	writers := make([]func(context.Context, []record) error, t.writers)
-	for i := range writers {
-		if writers[i], err = c.writer(ctx); err != nil {
-			return run{}, err
-		}
+func (t trial) measure(ctx context.Context, c cluster) (run, error) {
+	writers, err := t.connect(ctx, c)
+	if err != nil {
+		return run{}, err
 	}
 	follow, err := c.reader(ctx)
 	if err != nil {
 		return run{}, err
 	}
-	b, commits := t.backlog, t.backlog.commits(t.commit)
-	var next atomic.Int64
+	commits := t.backlog.commits(t.commit)
 	group, timed := errgroup.WithContext(ctx)
 	start := time.Now()
-	for _, write := range writers {
-		group.Go(func() error {
-			for i := next.Add(1) - 1; i < int64(len(commits)); i = next.Add(1) - 1 {
-				if err := write(timed, commits[i]); err != nil {
-					return fmt.Errorf("writing: %w", err)
-				}
-			}
-			return nil
-		})
-	}
+	group.Go(func() error { return writers.send(timed, commits) })
 	var took time.Duration
 	group.Go(func() error {
 		_, err := t.read(timed, follow, false)
@@ -92,17 +80,22 @@ func (t trial) measure(ctx context.Context, c cluster) (_ run, err error) {
 		return run{}, err
 	}
 
-	for _, commit := range commits[max(len(commits)-resentCommits, 0):] {
-		if err := writers[0](ctx, commit); err != nil {
-			return run{}, fmt.Errorf("resending: %w", err)
-		}
+	if err := writers.resend(ctx, commits); err != nil {
+		return run{}, err
 	}
+	return t.check(ctx, c, took)
+}
+
+// check reads the log a second time, and returns the run if the log is the backlog.
+func (t trial) check(ctx context.Context, c cluster, took time.Duration) (run, error) {
+	b := t.backlog
 	if n, err := c.count(ctx); err != nil {
 		return run{}, err
 	} else if n != b.records {
 		return run{}, fmt.Errorf("the log has %d records, and %d were sent", n, b.records)
 	}
-	if follow, err = c.reader(ctx); err != nil {
+	follow, err := c.reader(ctx)
+	if err != nil {
 		return run{}, err
 	}
 	if got, err := t.read(ctx, follow, true); err != nil {
@@ -111,6 +104,41 @@ func (t trial) measure(ctx context.Context, c cluster) (_ run, err error) {
 		return run{}, fmt.Errorf("read %d events with digest %x, and sent %d with %x", got.events, got.digest, b.events, b.digest)
 	}
 	return run{Events: b.events, Seconds: took.Seconds(), BytesPerEvent: float64(b.bytes) / float64(b.events)}, nil
+}
+
+// writers are connections, each with one commit in flight.
+type writers []func(context.Context, []record) error
+
+func (t trial) connect(ctx context.Context, c cluster) (_ writers, err error) {
+	all := make(writers, t.writers)
+	for i := range all {
+		if all[i], err = c.writer(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return all, nil
+}
+
+// send gives each commit, in order, to the next writer that is free.
+func (w writers) send(ctx context.Context, commits [][]record) error {
+	var next atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	for _, write := range w {
+		group.Go(func() error {
+			for i := next.Add(1) - 1; i < int64(len(commits)); i = next.Add(1) - 1 {
+				if err := write(ctx, commits[i]); err != nil {
+					return fmt.Errorf("writing: %w", err)
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// resend sends the last commits again, which must not make the log grow.
+func (w writers) resend(ctx context.Context, commits [][]record) error {
+	return w[:1].send(ctx, commits[max(len(commits)-resentCommits, 0):])
 }
 
 var errAllRead = errors.New("every event has been read")

@@ -17,7 +17,7 @@ func smallBacklog(t *testing.T, c *codec) (*workload.Workload, *backlog) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	b, err := encodeBacklog(t.Context(), w, c, 100, 1e6)
+	b, err := encodeBacklog(t.Context(), w, c, 100, 1e6, everyHost)
 	if err != nil {
 		t.Fatal(err)
 	}
