@@ -43,6 +43,7 @@ type Holder struct {
 	event.Producer
 	Bound         event.Time `json:"bound"`
 	Reason        Reason     `json:"reason"`
+	Cause         Cause      `json:"cause,omitzero"`
 	Since         event.Time `json:"since,omitzero"`
 	Detail        string     `json:"detail,omitzero"`
 	BacklogEvents uint64     `json:"backlog_events,omitzero"`
@@ -112,8 +113,11 @@ type Host struct {
 	Bound     event.Time `json:"bound"`
 	Connected bool       `json:"connected"`
 	Reason    Reason     `json:"reason,omitzero"` // while it is in the minimum
+	Cause     Cause      `json:"cause,omitzero"`
 	Detail    string     `json:"detail,omitzero"` // as in Holder, when one host is asked for
 	Remedy    string     `json:"remedy,omitzero"`
+	// AgentVersion is the release that a connected host runs.
+	AgentVersion string `json:"agent_version,omitzero"`
 }
 
 // Reader is a registered reader. Retention keeps everything after its cursor.

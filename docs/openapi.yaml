@@ -224,6 +224,9 @@ components:
     Cursor: {type: string, description: An opaque position in one cell's commit order.}
     Type: {type: string, enum: [claim, renew, hibernate, wake, adopt, reap]}
     Reason: {type: string, enum: [healthy, unreachable, backlog, hold, clock, fenced, forked, damaged]}
+    Cause:
+      type: string
+      description: Finer than the reason, and decides the remedy. The runbook lists them, and later releases may add more.
     Labels: {type: object, maxProperties: 256, additionalProperties: {type: string}}
     Values:
       type: object
@@ -312,6 +315,7 @@ components:
           epoch: {type: integer}
           bound: {$ref: "#/components/schemas/Time"}
           reason: {$ref: "#/components/schemas/Reason"}
+          cause: {$ref: "#/components/schemas/Cause"}
           since: {$ref: "#/components/schemas/Time"}
           detail: {type: string}
           backlog_events: {type: integer, format: int64}
@@ -359,6 +363,8 @@ components:
         bound: {$ref: "#/components/schemas/Time"}
         connected: {type: boolean}
         reason: {$ref: "#/components/schemas/Reason"}
+        cause: {$ref: "#/components/schemas/Cause"}
+        agent_version: {type: string, description: The release that a connected host runs.}
         detail: {type: string, description: Only when one host is asked for.}
         remedy: {type: string, description: Only when one host is asked for.}
     AgentStatus:

@@ -10,13 +10,13 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"runtime/debug"
 	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
 
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/release"
 )
 
 // console is where a command reads, prints and logs.
@@ -72,14 +72,6 @@ type globalFlags struct {
 	Version   kong.VersionFlag `help:"Print the version." env:"-"`
 }
 
-// version is set by the linker in a package build.
-var version string
-
-func describeVersion() string {
-	info, _ := debug.ReadBuildInfo()
-	return "plimsoll " + cmp.Or(version, info.Main.Version)
-}
-
 // Main runs one command and returns the exit status.
 func Main(ctx context.Context, args []string, in io.Reader, out, errs io.Writer) int {
 	return run(ctx, new(commands), args, in, out, errs)
@@ -94,7 +86,7 @@ func run(ctx context.Context, grammar any, args []string, in io.Reader, out, err
 		kong.Name("plimsoll"),
 		kong.Description("Ships usage events from hosts to billing, exactly once and in order, and proves when an hour is complete."),
 		kong.Embed(&global), kong.DefaultEnvars("PLIMSOLL"), kong.PostBuild(ignoreEmptyVariables), kong.Resolvers(&file),
-		kong.Vars{"version": describeVersion()}, kong.Writers(out, errs),
+		kong.Vars{"version": "plimsoll " + release.Version()}, kong.Writers(out, errs),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.Exit(func(int) { finished = true }),
 	)
 	if len(args) == 0 {

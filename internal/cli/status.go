@@ -175,13 +175,13 @@ func (r *statusReport) print(out io.Writer) error {
 	return nil
 }
 
-// printHolders gives a remedy for the first holder with each reason, as the others' are alike.
+// printHolders gives a remedy for the first holder with each cause, as the others' are alike.
 func (r *statusReport) printHolders(table io.Writer) {
 	const maxRows = 10
 	var remedies []cell.Holder
 	fmt.Fprint(table, "\nHELD BY\tEPOCH\tBOUND\tBEHIND\tREASON\t\n")
 	for i, h := range r.HeldBy {
-		if h.Remedy != "" && !slices.ContainsFunc(remedies, func(o cell.Holder) bool { return o.Reason == h.Reason }) {
+		if h.Remedy != "" && !slices.ContainsFunc(remedies, func(o cell.Holder) bool { return o.Cause == h.Cause }) {
 			remedies = append(remedies, h)
 		}
 		if h.BacklogEvents > 0 {

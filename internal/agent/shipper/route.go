@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/release"
 )
 
 const (
@@ -23,6 +24,8 @@ const (
 
 // ErrDenied marks a refusal that retrying will not end.
 var ErrDenied = errors.New("refused by the store")
+
+var agentVersion = release.Version()
 
 // route chooses the replica to try.
 type route struct {
@@ -57,6 +60,7 @@ type Attempt struct {
 func (s *Shipper) Connect() Attempt {
 	state := s.j.State()
 	hello := &wire.Hello{Version: wire.ShipVersion, CellId: state.CellID, Host: state.Host, Fence: s.opt.Adopt && s.replay == nil}
+	hello.AgentVersion = agentVersion
 	enrolment := &state.Enrolment
 	if state.Next != nil {
 		hello.SearchedLife = state.Next.Life

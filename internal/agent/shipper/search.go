@@ -295,7 +295,7 @@ func (s *Shipper) conclude(q *Search, now clock.Now) error {
 			}
 			fallthrough
 		case err != nil:
-			s.stallOn(wire.Trouble_TROUBLE_FORKED, fmt.Errorf("%s; epoch %d %w", s.stall.detail, l.epoch, err), now)
+			s.stallOn(troubleOf(err, wire.Trouble_TROUBLE_FORKED), fmt.Errorf("%s; epoch %d %w", s.stall.detail, l.epoch, err), now)
 			if errors.Is(err, errUnsettled) {
 				s.stall.until = now.Boot + s.waiting.next(q.view)
 			}

@@ -349,45 +349,6 @@ func (s *Shipper) track(b *wire.Batch) {
 	s.inFlight, s.live, s.liveAt = append(s.inFlight, f), s.live+f.live, 0
 }
 
-// describe says what holds the bound back, if anything does.
-func (s *Shipper) describe(backlog uint64, now clock.Now) report {
-	r := report{backlog: backlog}
-	heldAt, held := s.j.HeldAt(now)
-	switch {
-	case s.stall != nil:
-		r.trouble, r.detail = s.stall.trouble, s.stall.detail
-	case s.j.Failed() != nil:
-		r.trouble, r.detail = wire.Trouble_TROUBLE_DAMAGED, s.j.Failed().Error()
-	case s.j.State().Enrolment.OwesLoss:
-		r.trouble, r.detail = wire.Trouble_TROUBLE_DAMAGED, errGap.Error()
-	case held:
-		r.trouble, r.detail = wire.Trouble_TROUBLE_HOLD, "a hold taken at "+heldAt.String()+" has not been used"
-	case s.j.ClockFault(now):
-		off := now.Wall.Sub(s.j.Time(now)).Round(time.Second)
-		r.trouble, r.detail = wire.Trouble_TROUBLE_CLOCK, fmt.Sprintf("the wall clock disagrees with the cell clock, and is %v from the time in use", off)
-	}
-	if heldAt < event.MaxTime && (r.trouble == wire.Trouble_TROUBLE_FORKED || r.trouble == wire.Trouble_TROUBLE_DAMAGED) {
-		r.heldAt = heldAt
-	}
-	return r
-}
-
-func (s *Shipper) stallOn(trouble wire.Trouble, cause error, now clock.Now) {
-	s.problem = cause.Error()
-	s.stall = &stall{trouble, s.problem, now.Boot + stallRetry}
-}
-
-// stallFor names the trouble by its cause.
-func (s *Shipper) stallFor(cause error, now clock.Now) {
-	trouble := wire.Trouble_TROUBLE_DAMAGED
-	if errors.Is(cause, errUnconfirmed) {
-		trouble = wire.Trouble_TROUBLE_UNCONFIRMED
-	} else if errors.Is(cause, errDoubt) {
-		trouble = wire.Trouble_TROUBLE_FORKED
-	}
-	s.stallOn(trouble, cause, now)
-}
-
 func position(st *wire.Standing) journal.Position {
 	return journal.Position{Seq: event.Seq(st.GetSeq()), Sum: event.Sum(st.GetSum())}
 }

@@ -24,6 +24,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Trouble is a cause of a stall that only the host can see. intake/causes.go gives each its remedy.
 type Trouble int32
 
 const (
@@ -33,6 +34,7 @@ const (
 	Trouble_TROUBLE_FORKED      Trouble = 3
 	Trouble_TROUBLE_DAMAGED     Trouble = 4
 	Trouble_TROUBLE_UNCONFIRMED Trouble = 5 // its next events wait for the recovery to be confirmed
+	Trouble_TROUBLE_ASKS        Trouble = 6 // it waits for an operator to say how far it had landed
 )
 
 // Enum value maps for Trouble.
@@ -44,6 +46,7 @@ var (
 		3: "TROUBLE_FORKED",
 		4: "TROUBLE_DAMAGED",
 		5: "TROUBLE_UNCONFIRMED",
+		6: "TROUBLE_ASKS",
 	}
 	Trouble_value = map[string]int32{
 		"TROUBLE_NONE":        0,
@@ -52,6 +55,7 @@ var (
 		"TROUBLE_FORKED":      3,
 		"TROUBLE_DAMAGED":     4,
 		"TROUBLE_UNCONFIRMED": 5,
+		"TROUBLE_ASKS":        6,
 	}
 )
 
@@ -291,8 +295,9 @@ type Hello struct {
 	// floor must let them keep their times.
 	KeepTimes bool `protobuf:"varint,11,opt,name=keep_times,json=keepTimes,proto3" json:"keep_times,omitempty"`
 	// If set, the earliest such event. The store refuses with REFUSAL_RESYNC if the watermark has passed it.
-	KeepFrom      int64 `protobuf:"fixed64,15,opt,name=keep_from,json=keepFrom,proto3" json:"keep_from,omitempty"`
-	Gap           *Gap  `protobuf:"bytes,13,opt,name=gap,proto3" json:"gap,omitempty"`
+	KeepFrom      int64  `protobuf:"fixed64,15,opt,name=keep_from,json=keepFrom,proto3" json:"keep_from,omitempty"`
+	Gap           *Gap   `protobuf:"bytes,13,opt,name=gap,proto3" json:"gap,omitempty"`
+	AgentVersion  string `protobuf:"bytes,14,opt,name=agent_version,json=agentVersion,proto3" json:"agent_version,omitempty"` // the release, for operators
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,6 +430,13 @@ func (x *Hello) GetGap() *Gap {
 	return nil
 }
 
+func (x *Hello) GetAgentVersion() string {
+	if x != nil {
+		return x.AgentVersion
+	}
+	return ""
+}
+
 // Batch continues the producer exactly: first_seq is one past all that was sent or had landed.
 type Batch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -537,7 +549,7 @@ type Report struct {
 	BacklogBytes uint64  `protobuf:"varint,2,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
 	Trouble      Trouble `protobuf:"varint,3,opt,name=trouble,proto3,enum=plimsoll.Trouble" json:"trouble,omitempty"`
 	Detail       string  `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
-	// With trouble FORKED or DAMAGED: the time of the oldest live hold, if there is one.
+	// With a trouble that strands the epoch: the time of the oldest live hold, if there is one.
 	HeldAt        int64 `protobuf:"fixed64,15,opt,name=held_at,json=heldAt,proto3" json:"held_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1076,7 +1088,7 @@ const file_ship_proto_rawDesc = "" +
 	"\x02Up\x12%\n" +
 	"\x05hello\x18\x01 \x01(\v2\x0f.plimsoll.HelloR\x05hello\x12%\n" +
 	"\x05batch\x18\x02 \x01(\v2\x0f.plimsoll.BatchR\x05batch\x12(\n" +
-	"\x06report\x18\x03 \x01(\v2\x10.plimsoll.ReportR\x06report\"\xb0\x03\n" +
+	"\x06report\x18\x03 \x01(\v2\x10.plimsoll.ReportR\x06report\"\xd5\x03\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\x06R\x06cellId\x12\x12\n" +
@@ -1095,7 +1107,8 @@ const file_ship_proto_rawDesc = "" +
 	"\n" +
 	"keep_times\x18\v \x01(\bR\tkeepTimes\x12\x1b\n" +
 	"\tkeep_from\x18\x0f \x01(\x10R\bkeepFrom\x12\x1f\n" +
-	"\x03gap\x18\r \x01(\v2\r.plimsoll.GapR\x03gap\"\xc5\x01\n" +
+	"\x03gap\x18\r \x01(\v2\r.plimsoll.GapR\x03gap\x12#\n" +
+	"\ragent_version\x18\x0e \x01(\tR\fagentVersion\"\xc5\x01\n" +
 	"\x05Batch\x12\x1b\n" +
 	"\tfirst_seq\x18\x01 \x01(\x04R\bfirstSeq\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x1d\n" +
@@ -1153,14 +1166,15 @@ const file_ship_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\tR\breplicas\x12\x12\n" +
 	"\x04life\x18\x05 \x01(\x04R\x04life\x12#\n" +
 	"\rsealed_before\x18\x06 \x01(\x10R\fsealedBefore\x12\x1c\n" +
-	"\twatermark\x18\a \x01(\x10R\twatermark*\x82\x01\n" +
+	"\twatermark\x18\a \x01(\x10R\twatermark*\x94\x01\n" +
 	"\aTrouble\x12\x10\n" +
 	"\fTROUBLE_NONE\x10\x00\x12\x10\n" +
 	"\fTROUBLE_HOLD\x10\x01\x12\x11\n" +
 	"\rTROUBLE_CLOCK\x10\x02\x12\x12\n" +
 	"\x0eTROUBLE_FORKED\x10\x03\x12\x13\n" +
 	"\x0fTROUBLE_DAMAGED\x10\x04\x12\x17\n" +
-	"\x13TROUBLE_UNCONFIRMED\x10\x05*_\n" +
+	"\x13TROUBLE_UNCONFIRMED\x10\x05\x12\x10\n" +
+	"\fTROUBLE_ASKS\x10\x06*_\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_UNKNOWN\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -20,7 +20,7 @@ const (
 // higher, so the store admits it, but marks it doubtful.
 const NotSearched = math.MaxUint32
 
-// AnswerCommand is in the detail of a report whose host waits for an operator's answer.
+// AnswerCommand is how an operator answers a host that reports TROUBLE_ASKS.
 const AnswerCommand = "plimsoll journal landed"
 
 // The services of a replica's port.

@@ -132,7 +132,7 @@ func TestAFullStoreKeepsRoomForThoseThatHoldTheWatermark(t *testing.T) {
 	r.settle()
 	ahead.wantLanded(0)
 	r.wantWatermark(at(time.Second))
-	if h := r.watermark().HeldBy[1]; h.Reason != cell.Backlog || h.Detail != storeFull {
+	if h := r.watermark().HeldBy[1]; h.Reason != cell.Backlog || h.Cause != cell.CauseStoreFull {
 		t.Errorf("the host that is held back: %+v", h)
 	}
 

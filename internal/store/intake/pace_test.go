@@ -78,7 +78,7 @@ func TestP8AHostWhoseBoundStandsIsNotHealthy(t *testing.T) {
 			r.run(time.Second)
 			h = c.step(r, h)
 		}
-		if got := r.watermark().HeldBy[0]; got.Reason != c.want || (got.Detail == notArriving) != (c.want == cell.Unreachable) {
+		if got := r.watermark().HeldBy[0]; got.Reason != c.want || (got.Cause == cell.CauseNotArriving) != (c.want == cell.Unreachable) {
 			t.Errorf("%s: %+v", name, got)
 		}
 	}

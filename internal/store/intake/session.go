@@ -32,6 +32,8 @@ type Session struct {
 	send func(*wire.Down) // nil once closed
 	slot int              // in tenure.sessions
 
+	agentVersion string
+
 	head, applied *ledger.Producer // its row in each ledger; applied is nil until the welcome
 	presence      *presence        // nil until the welcome
 	promised      event.Time       // the highest bound that it has sent
@@ -63,7 +65,7 @@ type presence struct {
 // send gets each message for the host. The first is a welcome or a refusal, and a refusal is the
 // last. A message that is neither may be dropped in favour of a later one.
 func (c *Core) Open(hello *wire.Hello, by string, send func(*wire.Down), now clock.Now) *Session {
-	s := &Session{send: send, slot: -1, heardAt: now.Boot, report: new(wire.Report)}
+	s := &Session{send: send, slot: -1, heardAt: now.Boot, report: new(wire.Report), agentVersion: clipVersion(hello.AgentVersion)}
 	t := c.tenure
 	if t == nil {
 		c.refuse(s, wire.RefusalKind_REFUSAL_NOT_LEADER, errNotLeader)
@@ -100,6 +102,12 @@ func (c *Core) Open(hello *wire.Hello, by string, send func(*wire.Down), now clo
 		},
 	}, now)
 	return s
+}
+
+// clipVersion keeps a list of thousands of hosts small, whatever they send.
+func clipVersion(version string) string {
+	const longest = 64
+	return clip(version[:min(len(version), longest)])
 }
 
 func (c *Core) welcome(s *Session, now clock.Now) {

@@ -16,7 +16,7 @@ func TestP8SlowCommitsAreNotCalledHealthy(t *testing.T) {
 		r.run(500 * time.Millisecond)
 	}
 	w, err := r.leader.Watermark(r.now)
-	if err != nil || w.HeldBy[0].Reason != cell.Backlog || w.HeldBy[0].Detail != storeSlow || w.HeldBy[0].Remedy == "" {
+	if err != nil || w.HeldBy[0].Reason != cell.Backlog || w.HeldBy[0].Cause != cell.CauseStoreSlow || w.HeldBy[0].Remedy == "" {
 		t.Fatalf("%+v, %v", w.HeldBy, err)
 	}
 }

@@ -2,7 +2,6 @@ package intake
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -16,15 +15,12 @@ import (
 // In a recovered cell it also has all that keep the cell from serving, healthy or not.
 const leastHolders, mostHolders = 10, 1000
 
-// While an entry has waited this long to commit, no host's bound can land.
 const (
+	// While an entry has waited this long to commit, no host's bound can land.
 	slowCommit = 2 * time.Second
-	storeSlow  = "the followers are slow to take the leader's entries"
 	// A bound that has stood this long is not healthy, whatever else is known. It is three of the
 	// longest paces.
-	stuckAfter  = 3 * time.Second
-	storeBusy   = "its events wait in the leader's queue"
-	notArriving = "it is connected, but its bounds do not arrive: its link or the leader's may be overloaded"
+	stuckAfter = 3 * time.Second
 )
 
 var states = map[wire.State]cell.State{
@@ -74,7 +70,10 @@ func (c *Core) Hosts(host string, now clock.Now) ([]cell.Host, error) {
 		h := cell.Host{Producer: p.Producer, State: states[p.State], LandedSeq: p.Seq, Bound: p.Bound}
 		if !p.Left() {
 			why := c.explain(p, now)
-			h.Connected, h.Reason = c.tenure.connection(p.Producer, now) != nil, why.Reason
+			h.Reason, h.Cause = why.Reason, why.Cause
+			if s := c.tenure.connection(p.Producer, now); s != nil {
+				h.Connected, h.AgentVersion = true, s.agentVersion
+			}
 			if host != "" { // for thousands of hosts, the words would be most of the reply
 				h.Detail, h.Remedy = why.Detail, c.remedy(why)
 			}
@@ -153,11 +152,6 @@ func (t *tenure) stuck(s *Session, now clock.Now) bool {
 	return s.applied.Bound == at.bound && t.cellClock.Sub(at.bound) > stuckAfter && (at.risenAt == 0 || now.Boot-at.risenAt > stuckAfter)
 }
 
-const (
-	storeFull     = "the store is too full to take its events"
-	awaitsConfirm = "it has events for sealed windows that it never saw land, and keeps them until the recovery is confirmed"
-)
-
 // explain says why the bound of a producer in the minimum is where it is.
 func (c *Core) explain(p *ledger.Producer, now clock.Now) cell.Holder {
 	s := c.tenure.connection(p.Producer, now)
@@ -166,42 +160,49 @@ func (c *Core) explain(p *ledger.Producer, now clock.Now) cell.Holder {
 	}
 	s = s.presence.slowest(s, now)
 	h := cell.Holder{Producer: p.Producer, Bound: p.Bound, Since: s.since, Detail: s.report.Detail}
-	if s.hasBacklog() {
+	blame(&h, c.causeOf(s, now))
+	if s.hasBacklog() || h.Reason == cell.Backlog {
 		h.BacklogEvents = s.unlanded()
 	}
-	stuck := c.tenure.stuck(s, now)
-	switch trouble := s.report.Trouble; {
-	case trouble == wire.Trouble_TROUBLE_DAMAGED:
-		h.Reason = cell.Damaged
-	case trouble == wire.Trouble_TROUBLE_FORKED:
-		h.Reason = cell.Forked
-	case trouble == wire.Trouble_TROUBLE_UNCONFIRMED:
-		h.Reason, h.Detail, h.BacklogEvents = cell.Backlog, awaitsConfirm, s.unlanded()
-	case c.heldBack(s) && (s.unlanded() > 0 || len(s.queue) > 0):
-		h.Reason, h.Detail, h.BacklogEvents = cell.Backlog, storeFull, s.unlanded()
-	case s.hasBacklog():
-		h.Reason = cell.Backlog
-	case p.State == wire.State_STATE_FENCED:
-		h.Reason = cell.Fenced
-	case trouble == wire.Trouble_TROUBLE_CLOCK:
-		h.Reason = cell.Clock
-	case trouble == wire.Trouble_TROUBLE_HOLD:
-		h.Reason = cell.Hold
-	case c.tenure.waiting(now) > slowCommit:
-		h.Reason, h.Detail, h.BacklogEvents = cell.Backlog, storeSlow, s.unlanded()
-	case stuck && (len(s.queue) > 0 || s.head.Bound > p.Bound):
-		h.Reason, h.Detail, h.BacklogEvents = cell.Backlog, storeBusy, s.unlanded()
-	case stuck:
-		h.Reason, h.Detail, h.Since = cell.Unreachable, notArriving, p.Bound
-	default:
-		h.Reason, h.Since = cell.Healthy, event.Unset
+	switch {
+	case h.Reason == cell.Healthy:
+		h.Since = event.Unset
+	case h.Cause == cell.CauseNotArriving:
+		h.Since = p.Bound
 	}
 	return h
 }
 
+// causeOf returns what holds back a connected producer, if anything does.
+func (c *Core) causeOf(s *Session, now clock.Now) cell.Cause {
+	reported, stuck := troubles[s.report.Trouble], c.tenure.stuck(s, now)
+	switch {
+	case reported.stops:
+		return reported.cause
+	case c.heldBack(s) && (s.unlanded() > 0 || len(s.queue) > 0):
+		return cell.CauseStoreFull
+	case s.hasBacklog():
+		return cell.CauseBacklog
+	case s.applied.State == wire.State_STATE_FENCED:
+		return cell.CauseFenced
+	case reported.cause != "":
+		return reported.cause
+	case c.tenure.waiting(now) > slowCommit:
+		return cell.CauseStoreSlow
+	case stuck && (len(s.queue) > 0 || s.head.Bound > s.applied.Bound):
+		return cell.CauseStoreBusy
+	case stuck:
+		return cell.CauseNotArriving
+	case c.applied.Unconfirmed():
+		return cell.CauseRecoveryUnconfirmed
+	}
+	return ""
+}
+
 // explainAbsence reads the reason from the host's later epochs, so that a new leader gives it too.
 func (c *Core) explainAbsence(p *ledger.Producer) cell.Holder {
-	h := cell.Holder{Producer: p.Producer, Bound: p.Bound, Reason: cell.Unreachable, Since: p.Bound}
+	h := cell.Holder{Producer: p.Producer, Bound: p.Bound, Since: p.Bound}
+	blame(&h, cell.CauseAbsent)
 	if at := c.tenure.presence[p.Producer]; at != nil {
 		h.Since = at.heard
 		for _, s := range at.sessions {
@@ -209,7 +210,8 @@ func (c *Core) explainAbsence(p *ledger.Producer) cell.Holder {
 		}
 	}
 	if p.State == wire.State_STATE_FENCED {
-		h.Reason, h.Detail = cell.Fenced, "not connected"
+		blame(&h, cell.CauseFenced)
+		h.Detail = "not connected"
 	}
 	for _, later := range c.applied.Epochs(p.Host) {
 		switch branch := later.Enrolled.Branch; {
@@ -217,56 +219,16 @@ func (c *Core) explainAbsence(p *ledger.Producer) cell.Holder {
 		case event.Epoch(branch.GetEpoch()) != p.Epoch:
 			h.Detail = fmt.Sprintf("the host has since enrolled another journal, as epoch %d", later.Epoch)
 		case event.Seq(branch.Seq) > p.Seq:
-			h.Reason = cell.Damaged
+			blame(&h, cell.CauseDamaged)
 			h.Detail = fmt.Sprintf("seq %d to %d have not landed; the events after them went to epoch %d", p.Seq+1, branch.Seq, later.Epoch)
 			return h
 		default:
-			h.Reason = cell.Forked
+			blame(&h, cell.CauseForked)
 			h.Detail = fmt.Sprintf("a copy of the journal forked after seq %d and went on as epoch %d", branch.Seq, later.Epoch)
 			return h
 		}
 	}
 	return h
-}
-
-func (c *Core) remedy(h cell.Holder) string {
-	if h.Reason == cell.Healthy && !c.applied.Unconfirmed() {
-		return ""
-	}
-	store := "--store " + strings.Join(c.cfg.Replicas(), ",")
-	adopt := fmt.Sprintf("`plimsoll host adopt --from DIR %s`", store)
-	lose := fmt.Sprintf("`plimsoll host declare-lost %s --epoch %d --reason TEXT --yes %s`", h.Host, h.Epoch, store)
-	if h.Detail == notArriving {
-		return "check the host's cores and link, and the leader's"
-	}
-	if strings.Contains(h.Detail, wire.AnswerCommand) {
-		return fmt.Sprintf("if another copy of the journal exists, land it with %s; if the host still asks, answer it with `%s`", adopt, wire.AnswerCommand)
-	}
-	switch h.Reason {
-	case cell.Healthy:
-		return fmt.Sprintf("the cell was recovered; once every host has reconnected or been adopted, run `plimsoll cell recover --confirm %s`", store)
-	case cell.Backlog:
-		if h.Detail == awaitsConfirm {
-			return "if it had been declared lost before the recovery, or a copy of its journal had shipped in its place, declare it lost; " + ConfirmAdvice
-		}
-		if h.Detail == storeSlow || h.Detail == storeBusy {
-			return "check the replicas' cores, disks and links"
-		}
-		if h.Detail == storeFull {
-			return "give the replicas more disk or a higher --max-bytes, lower --retain, or delete a registered reader that has stopped"
-		}
-		return "wait for the backlog to land"
-	case cell.Hold:
-		return "wait for the hold to end or expire, or restart the host's agent"
-	case cell.Clock:
-		return "correct the host's clock"
-	case cell.Forked:
-		return fmt.Sprintf("if another copy of the journal exists, land it with %s; if none does, run %s", adopt, lose)
-	case cell.Damaged:
-		return fmt.Sprintf("if an intact copy of the journal exists, land it with %s; if none does, run %s", adopt, lose)
-	default:
-		return fmt.Sprintf("bring the host's agent back, or land its journal with %s; only if its disk is destroyed, run %s", adopt, lose)
-	}
 }
 
 // waiting is the age of the oldest entry that has not committed, or zero.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -27,7 +26,7 @@ type claim struct {
 
 // cannotLand reports whether the host says that its epoch is forked or damaged.
 func (s *Session) cannotLand() bool {
-	return s.report.Trouble == wire.Trouble_TROUBLE_FORKED || s.report.Trouble == wire.Trouble_TROUBLE_DAMAGED
+	return s.report.Trouble.Strands()
 }
 
 // claim leaves out the promise of a copy that cannot land, as its stall may never end.

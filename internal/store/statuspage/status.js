@@ -1,8 +1,8 @@
 // Draws the page from the public API, once a second. Text from the cell is only ever set as text.
 
 /** @typedef {{host: string, epoch: number, bound: string}} Producer */
-/** @typedef {Producer & {reason: string, since?: string, detail?: string, remedy?: string, backlog_events?: number, seconds_left?: number}} Holder */
-/** @typedef {Producer & {state: string, reason?: string, landed_seq: number}} Host */
+/** @typedef {Producer & {reason: string, cause?: string, since?: string, detail?: string, remedy?: string, backlog_events?: number, seconds_left?: number}} Holder */
+/** @typedef {Producer & {state: string, reason?: string, cause?: string, landed_seq: number}} Host */
 /** @typedef {{watermark: string, cell_clock: string, held_by: Holder[], backlog_events: number, seconds_left?: number}} Watermark */
 /** @typedef {{cell: string, replica: string, leader: string, role: string, replicas: string[] | null, silent?: string[], window_seconds: number, term: number, bytes: number, detail?: string}} Status */
 /** @typedef {{start: string, events: number, moved: number, losses: unknown[]}} Manifest */
@@ -112,11 +112,11 @@ function showWatermark(w) {
   else if (lag > STALL_SECONDS) verdict(`${span(lag)} behind`, "hold");
   else verdict("Keeping up", "healthy");
 
-  // Hundreds can be away at once, so each reason gets one row: that of the host furthest behind.
-  const firsts = new Map([...w.held_by].reverse().map((h) => [h.reason, h]));
-  const shown = w.held_by.filter((h) => firsts.get(h.reason) === h && (h.reason !== "healthy" || h === worst));
+  // Hundreds can be away at once, so each cause gets one row: that of the host furthest behind.
+  const firsts = new Map([...w.held_by].reverse().map((h) => [h.cause, h]));
+  const shown = w.held_by.filter((h) => firsts.get(h.cause) === h && (h.reason !== "healthy" || h === worst));
   fill("holders", shown.map((h) => {
-    const others = hosts.filter((other) => other.reason === h.reason && name(other) !== name(h)).length;
+    const others = hosts.filter((other) => other.reason === h.reason && other.cause === h.cause && name(other) !== name(h)).length;
     const advice = [h.detail, h.backlog_events ? toLand(h.backlog_events, h.seconds_left) : "", h.remedy];
     return [
       others ? `${name(h)} and ${count(others)} more` : name(h), h.reason, span(behind(h.bound)), h.since ? clock(h.since) : "",

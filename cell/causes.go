@@ -1,0 +1,38 @@
+package cell
+
+// Cause says exactly what holds a producer back. Each belongs to one Reason and has one remedy.
+// A healthy producer has none, unless its cell waits for an operator. Later releases may add more.
+type Cause string
+
+// The causes, by their reasons.
+const (
+	// Healthy
+	CauseRecoveryUnconfirmed Cause = "recovery_unconfirmed"
+
+	// Unreachable
+	CauseAbsent      Cause = "absent"
+	CauseNotArriving Cause = "not_arriving"
+
+	// Backlog
+	CauseBacklog            Cause = "backlog"
+	CauseAwaitsConfirmation Cause = "awaits_confirmation"
+	CauseStoreFull          Cause = "store_full"
+	CauseStoreSlow          Cause = "store_slow"
+	CauseStoreBusy          Cause = "store_busy"
+
+	// Hold
+	CauseHold Cause = "hold"
+
+	// Clock
+	CauseHostClock Cause = "host_clock"
+
+	// Fenced
+	CauseFenced Cause = "fenced"
+
+	// Forked
+	CauseForked       Cause = "forked"
+	CauseAwaitsAnswer Cause = "awaits_answer"
+
+	// Damaged
+	CauseDamaged Cause = "damaged"
+)

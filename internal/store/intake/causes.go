@@ -1,0 +1,102 @@
+package intake
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+)
+
+// explanation is what an operator is told of a cause.
+type explanation struct {
+	reason cell.Reason
+	detail string // if empty, the host's own words stand
+	remedy string // in which {adopt}, {lose} and {store} stand for commands and the flag
+}
+
+const (
+	bringBack     = "bring the host's agent back, or land its journal with {adopt}; only if its disk is destroyed, run {lose}"
+	checkReplicas = "check the replicas' cores, disks and links"
+)
+
+var explanations = map[cell.Cause]explanation{
+	"": {reason: cell.Healthy},
+	cell.CauseRecoveryUnconfirmed: {
+		reason: cell.Healthy,
+		remedy: "the cell was recovered; once every host has reconnected or been adopted, run `plimsoll cell recover --confirm {store}`",
+	},
+	cell.CauseAbsent: {reason: cell.Unreachable, remedy: bringBack},
+	cell.CauseNotArriving: {
+		reason: cell.Unreachable,
+		detail: "it is connected, but its bounds do not arrive: its link or the leader's may be overloaded",
+		remedy: "check the host's cores and link, and the leader's",
+	},
+	cell.CauseBacklog: {reason: cell.Backlog, remedy: "wait for the backlog to land"},
+	cell.CauseAwaitsConfirmation: {
+		reason: cell.Backlog,
+		detail: "it has events for sealed windows that it never saw land, and keeps them until the recovery is confirmed",
+		remedy: "if it had been declared lost before the recovery, or a copy of its journal had shipped in its place, declare it lost; " + ConfirmAdvice,
+	},
+	cell.CauseStoreFull: {
+		reason: cell.Backlog,
+		detail: "the store is too full to take its events",
+		remedy: "give the replicas more disk or a higher --max-bytes, lower --retain, or delete a registered reader that has stopped",
+	},
+	cell.CauseStoreSlow: {reason: cell.Backlog, detail: "the followers are slow to take the leader's entries", remedy: checkReplicas},
+	cell.CauseStoreBusy: {reason: cell.Backlog, detail: "its events wait in the leader's queue", remedy: checkReplicas},
+	cell.CauseHold:      {reason: cell.Hold, remedy: "wait for the hold to end or expire, or restart the host's agent"},
+	cell.CauseHostClock: {reason: cell.Clock, remedy: "correct the host's clock"},
+	cell.CauseFenced:    {reason: cell.Fenced, remedy: bringBack},
+	cell.CauseForked: {
+		reason: cell.Forked,
+		remedy: "if another copy of the journal exists, land it with {adopt}; if none does, run {lose}",
+	},
+	cell.CauseAwaitsAnswer: {
+		reason: cell.Forked,
+		remedy: "if another copy of the journal exists, land it with {adopt}; if the host still asks, answer it with `" + wire.AnswerCommand + "`",
+	},
+	cell.CauseDamaged: {
+		reason: cell.Damaged,
+		remedy: "if an intact copy of the journal exists, land it with {adopt}; if none does, run {lose}",
+	},
+}
+
+// trouble is what the leader makes of a host's report.
+type trouble struct {
+	cause cell.Cause
+	// stops says that no event lands meanwhile. Otherwise a backlog, a full store or a fence is named first.
+	stops bool
+}
+
+var troubles = map[wire.Trouble]trouble{
+	wire.Trouble_TROUBLE_HOLD:        {cause: cell.CauseHold},
+	wire.Trouble_TROUBLE_CLOCK:       {cause: cell.CauseHostClock},
+	wire.Trouble_TROUBLE_UNCONFIRMED: {cause: cell.CauseAwaitsConfirmation, stops: true},
+	wire.Trouble_TROUBLE_FORKED:      {cause: cell.CauseForked, stops: true},
+	wire.Trouble_TROUBLE_ASKS:        {cause: cell.CauseAwaitsAnswer, stops: true},
+	wire.Trouble_TROUBLE_DAMAGED:     {cause: cell.CauseDamaged, stops: true},
+}
+
+// blame gives a holder its cause, and the reason and words that go with it.
+func blame(h *cell.Holder, cause cell.Cause) {
+	e := explanations[cause]
+	h.Cause, h.Reason = cause, e.reason
+	if e.detail != "" {
+		h.Detail = e.detail
+	}
+}
+
+// remedy says what ends the holder's stall, with the commands spelled out.
+func (c *Core) remedy(h cell.Holder) string {
+	remedy := explanations[h.Cause].remedy
+	if !strings.Contains(remedy, "{") {
+		return remedy
+	}
+	store := "--store " + strings.Join(c.cfg.Replicas(), ",")
+	return strings.NewReplacer(
+		"{store}", store,
+		"{adopt}", fmt.Sprintf("`plimsoll host adopt --from DIR %s`", store),
+		"{lose}", fmt.Sprintf("`plimsoll host declare-lost %s --epoch %d --reason TEXT --yes %s`", h.Host, h.Epoch, store),
+	).Replace(remedy)
+}
