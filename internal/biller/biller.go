@@ -166,7 +166,7 @@ func (b *biller) ask(ctx context.Context, request func(context.Context) error) e
 	ctx, cancel := context.WithTimeout(ctx, b.patience<<min(b.timeouts.Load(), maxDoublings))
 	defer cancel()
 	err := request(ctx)
-	if err == nil || errors.Is(err, billing.ErrBadState) {
+	if err == nil || errors.Is(err, billing.ErrBadState) || errors.Is(err, billdb.ErrReplaced) {
 		return err
 	} else if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		b.timeouts.Add(1)

@@ -27,7 +27,10 @@ type billsCmd struct {
 	From        event.Time `help:"Only windows that start at or after this time." placeholder:"TIME"`
 	To          event.Time `help:"Only windows that start before this time." placeholder:"TIME"`
 	Tenant      string     `help:"Only this tenant."`
+	Insecure    bool       `help:"Allow a PostgreSQL server other than loopback without verified TLS."`
 }
+
+func (cmd *billsCmd) checkFlags() error { return cmd.checkDB(cmd.Insecure) }
 
 func (cmd *billsCmd) Run(ctx context.Context, c *console) error {
 	db, err := billdb.OpenExisting(ctx, cmd.DB)

@@ -19,10 +19,17 @@ import (
 
 // dbFlags name a billing database.
 type dbFlags struct {
-	DB string `name:"db" required:"" help:"A SQLite file, or a postgres:// URL." placeholder:"PATH|URL"`
+	DB string `name:"db" required:"" help:"A SQLite file, or PostgreSQL as a postgres:// URL or as host=… dbname=…." placeholder:"PATH|URL"`
 }
 
-func (f *dbFlags) checkFlags() error { return usage(billdb.CheckDSN(f.DB)) }
+// checkDB refuses a --db that cannot be used. Unless insecure, it has remote servers verified.
+func (f *dbFlags) checkDB(insecure bool) (err error) {
+	if insecure {
+		return usage(billdb.CheckDSN(f.DB))
+	}
+	f.DB, err = billdb.Secured(f.DB)
+	return usage(err)
+}
 
 // cellAddrs is one or more cells. Semicolons let a single variable name several.
 type cellAddrs []addrs
@@ -53,7 +60,7 @@ func (cmd *tallyCmd) checkFlags() error {
 	if cmd.Memory < leastMemory {
 		return usagef("--memory must be at least 64MiB")
 	}
-	return cmd.dbFlags.checkFlags()
+	return cmd.checkDB(cmd.Insecure)
 }
 
 func (cmd *tallyCmd) checkConfig() error {

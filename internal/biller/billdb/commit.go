@@ -146,7 +146,7 @@ func (c *Closing) shards() table {
 
 func (db *DB) insert(ctx context.Context, tx *sql.Tx, t table) (err error) {
 	const bytesPerQuery = 1 << 20 // a shard or a sheet may be megabytes
-	var statement *sql.Stmt       // closed with tx
+	var exec execution
 	var values []any
 	for next, prepared := 0, 0; next < t.rows; {
 		rows, size := 0, 0
@@ -161,12 +161,12 @@ func (db *DB) insert(ctx context.Context, tx *sql.Tx, t table) (err error) {
 		}
 		if rows != prepared {
 			prepared = rows
-			statement, err = tx.PrepareContext(ctx, db.insertInto+t.name+" VALUES "+db.tuples(rows, len(values)/rows)+t.onConflict)
+			exec, err = db.statement(ctx, tx, db.insertInto+t.name+" VALUES "+db.tuples(rows, len(values)/rows)+t.onConflict)
 			if err != nil {
 				return err
 			}
 		}
-		if _, err = statement.ExecContext(ctx, values...); err != nil {
+		if _, err = exec(ctx, values...); err != nil {
 			return err
 		}
 	}

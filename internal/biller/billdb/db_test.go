@@ -174,7 +174,7 @@ func testDurability(t *testing.T, dsn string) {
 func testFrozenBiller(t *testing.T, standby *DB) {
 	hasty := *postgres
 	hasty.beginWrite = strings.Replace(hasty.beginWrite, "30s", "1s", 1)
-	frozen := &DB{standby.sql, &hasty}
+	frozen := &DB{sql: standby.sql, dialect: &hasty}
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	err := frozen.transact(ctx, nil, func(tx *sql.Tx) error {

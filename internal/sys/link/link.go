@@ -61,14 +61,14 @@ func New(options Options) (*Net, error) {
 
 // Allow refuses an address that would be neither loopback nor secured.
 func (n *Net) Allow(addr string) error {
-	if n.keys != nil || n.options.Insecure || isLoopback(addr) {
+	if n.keys != nil || n.options.Insecure || IsLoopback(addr) {
 		return nil
 	}
 	return cell.Errorf(cell.Forbidden, "%s is not a loopback address: give --tls-dir for mutual TLS, or --insecure to go without", addr)
 }
 
-// isLoopback reports whether a host, with or without a port, is this machine by definition.
-func isLoopback(addr string) bool {
+// IsLoopback reports whether a host, with or without a port, is this machine by definition.
+func IsLoopback(addr string) bool {
 	host := hostOf(addr)
 	return strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
 }

@@ -69,7 +69,7 @@ func (n *Net) Listen(addr string) (net.Listener, error) {
 func (n *Net) Serve(ctx context.Context, l net.Listener, handler http.Handler) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	s := &serving{handler: handler, limit: n.MaxConnections(), loopback: isLoopback(l.Addr().String())}
+	s := &serving{handler: handler, limit: n.MaxConnections(), loopback: IsLoopback(l.Addr().String())}
 	if n.keys != nil && l.Addr().Network() != "unix" {
 		go s.secured.review(ctx, n.keys)
 	}
@@ -179,7 +179,7 @@ func logPanic(r *http.Request) {
 // refuseWebPages keeps other sites' pages out. A page can make a browser send a request to any
 // address, and can read the reply after pointing its own name at loopback.
 func refuseWebPages(r *http.Request, loopback bool) error {
-	if loopback && r.TLS == nil && !isLoopback(r.Host) {
+	if loopback && r.TLS == nil && !IsLoopback(r.Host) {
 		return cell.Errorf(cell.Forbidden, "this loopback listener answers only to localhost and loopback addresses, not %.100q", r.Host)
 	}
 	site, origin := r.Header.Get("Sec-Fetch-Site"), r.Header.Get("Origin")

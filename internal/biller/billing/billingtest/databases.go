@@ -8,9 +8,10 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // Databases runs a test on SQLite, and on a PostgreSQL server of its own if postgres is on PATH.
@@ -22,7 +23,7 @@ func Databases(t *testing.T, test func(t *testing.T, fresh func() string)) {
 	})
 	t.Run("postgres", func(t *testing.T) {
 		t.Parallel()
-		admin, url := startPostgres(t)
+		admin, url := Postgres(t)
 		count := 0
 		test(t, func() string {
 			count++
@@ -34,28 +35,15 @@ func Databases(t *testing.T, test func(t *testing.T, fresh func() string)) {
 	})
 }
 
-func startPostgres(t *testing.T) (*pgx.Conn, string) {
+// Postgres starts a server for the test, and returns a session and a URL. It skips the test if there is none to start.
+func Postgres(t *testing.T) (*pgx.Conn, string) {
 	program, err := exec.LookPath("postgres")
 	if err != nil {
 		t.Skip("postgres is not on PATH")
 	}
-	must := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	program, err = filepath.EvalSymlinks(program)
-	must(err)
-	dir, err := os.MkdirTemp("/tmp", "plimsoll-pg") // short, for the socket, and open to another user
-	must(err)
-	t.Cleanup(func() { _ = os.RemoveAll(dir) })
-	attributes := &syscall.SysProcAttr{}
-	if os.Getuid() == 0 { // PostgreSQL does not run as root
-		const nobody = 65534
-		attributes.Credential = &syscall.Credential{Uid: nobody, Gid: nobody}
-		must(os.Chown(dir, nobody, nobody))
-	}
+	testkit.Check(t, err)
+	dir, attributes := serverHome(t)
 	command := func(name string, args ...string) *exec.Cmd {
 		cmd := exec.Command(filepath.Join(filepath.Dir(program), name), append(args, "-D", "data")...)
 		cmd.Dir, cmd.SysProcAttr = dir, attributes
@@ -64,20 +52,62 @@ func startPostgres(t *testing.T) (*pgx.Conn, string) {
 	if output, err := command("initdb", "--no-sync", "-A", "trust", "-U", "test", "-E", "UTF8", "--no-locale").CombinedOutput(); err != nil {
 		t.Fatalf("initdb: %v\n%s", err, output)
 	}
-	server := command("postgres", "-k", dir, "-p", "5432", "-c", "listen_addresses=", "-c", "fsync=off")
-	must(server.Start())
+	url := "postgres:///postgres?user=test&port=5432&host=" + dir
+	return serve(t, command("postgres", "-k", dir, "-p", "5432", "-c", "listen_addresses=", "-c", "fsync=off"), url), url
+}
+
+// PgBouncer starts a server behind a pooler in transaction mode, and returns the pooler's URL.
+// Transactions take the pooler's sessions in turn.
+func PgBouncer(t *testing.T) string {
+	program, err := exec.LookPath("pgbouncer")
+	if err != nil {
+		t.Skip("pgbouncer is not on PATH")
+	}
+	admin, _ := Postgres(t)
+	dir, attributes := serverHome(t)
+	settings := fmt.Sprintf(`[databases]
+postgres = host=%s user=test
+[pgbouncer]
+unix_socket_dir = %s
+listen_port = 6432
+auth_type = any
+pool_mode = transaction
+min_pool_size = 3
+server_round_robin = 1
+`, admin.Config().Host, dir)
+	testkit.Check(t, os.WriteFile(filepath.Join(dir, "pgbouncer.ini"), []byte(settings), 0o644))
+	pooler := exec.Command(program, "pgbouncer.ini")
+	pooler.Dir, pooler.SysProcAttr = dir, attributes
+	url := "postgres:///postgres?user=test&port=6432&host=" + dir
+	serve(t, pooler, url)
+	return url
+}
+
+// serverHome returns a directory for a server, and who it runs as: neither server runs as root.
+func serverHome(t *testing.T) (string, *syscall.SysProcAttr) {
+	dir, err := os.MkdirTemp("/tmp", "plimsoll-pg") // short, for the socket, and open to another user
+	testkit.Check(t, err)
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	attributes := &syscall.SysProcAttr{}
+	if os.Getuid() == 0 {
+		const nobody = 65534
+		attributes.Credential = &syscall.Credential{Uid: nobody, Gid: nobody}
+		testkit.Check(t, os.Chown(dir, nobody, nobody))
+	}
+	return dir, attributes
+}
+
+// serve runs a server until the test ends, and returns its first session.
+func serve(t *testing.T, server *exec.Cmd, url string) (conn *pgx.Conn) {
+	testkit.Check(t, server.Start())
 	t.Cleanup(func() {
 		_ = server.Process.Signal(syscall.SIGINT)
 		_ = server.Wait()
 	})
-	url := "postgres:///postgres?user=test&port=5432&host=" + dir
-	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
-		conn, err := pgx.Connect(t.Context(), url)
-		if err == nil {
-			t.Cleanup(func() { _ = conn.Close(context.Background()) })
-			return conn, url
-		} else if time.Now().After(deadline) {
-			t.Fatal(err)
-		}
-	}
+	testkit.Retry(t, func() (err error) {
+		conn, err = pgx.Connect(t.Context(), url)
+		return err
+	})
+	t.Cleanup(func() { _ = conn.Close(context.Background()) })
+	return conn
 }

@@ -1,0 +1,131 @@
+package billdb
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+)
+
+// connections is the size of the pool. Each SQLite connection has its own cache.
+const connections = 4
+
+// DB is a billing database. It is safe for concurrent use, also by several processes.
+type DB struct {
+	sql *sql.DB
+	*dialect
+	files *heldFiles // nil unless it writes to SQLite
+}
+
+// Open opens a SQLite file or a PostgreSQL database, and creates the tables if they are missing.
+func Open(ctx context.Context, dsn string) (*DB, error) { return open(ctx, dsn, true) }
+
+// OpenExisting is Open for those who only read: it creates nothing.
+func OpenExisting(ctx context.Context, dsn string) (*DB, error) { return open(ctx, dsn, false) }
+
+func open(ctx context.Context, dsn string, writer bool) (*DB, error) {
+	if err := CheckDSN(dsn); err != nil {
+		return nil, err
+	}
+	db := &DB{}
+	connect, name := db.openSQLite, dsn
+	if isPostgres(dsn) {
+		connect, name = db.openPostgres, "in PostgreSQL" // dsn may hold a password
+	}
+	if err := connect(ctx, dsn, writer); err != nil {
+		_ = db.Close()
+		return nil, fmt.Errorf("billing database %s: %w", name, err)
+	}
+	return db, nil
+}
+
+// use gives db its pool.
+func (db *DB) use(pool *sql.DB, d *dialect) {
+	pool.SetMaxOpenConns(connections)
+	pool.SetMaxIdleConns(connections)
+	db.sql, db.dialect = pool, d
+}
+
+// findTables checks the biller's tables, which a writer creates if there are none.
+func (db *DB) findTables(ctx context.Context, writer bool) error {
+	var exist bool
+	if err := db.sql.QueryRowContext(ctx, db.hasSchema).Scan(&exist); err != nil {
+		return err
+	}
+	if !exist && !writer {
+		return errors.New("it has no bills: `plimsoll tally` has not run on it")
+	}
+	if !exist {
+		if err := db.transact(ctx, nil, func(tx *sql.Tx) error { return db.createOnce(ctx, tx) }); err != nil {
+			return fmt.Errorf("cannot create the biller's tables, which need a database or schema of their own: %w", err)
+		}
+	}
+	return db.checkVersion(ctx)
+}
+
+// createOnce creates the tables, unless a biller that started at the same time has.
+func (db *DB) createOnce(ctx context.Context, tx *sql.Tx) error {
+	if db.lockSchema != "" {
+		if _, err := tx.ExecContext(ctx, db.lockSchema); err != nil {
+			return err
+		}
+	}
+	var exist bool
+	if err := tx.QueryRowContext(ctx, db.hasSchema).Scan(&exist); err != nil || exist {
+		return err
+	}
+	return db.createSchema(ctx, tx)
+}
+
+// Close releases the connections.
+func (db *DB) Close() error {
+	if db.sql == nil {
+		return nil
+	}
+	return errors.Join(db.files.release(), db.sql.Close())
+}
+
+// snapshot makes a transaction's reads see one state of the database.
+var snapshot = &sql.TxOptions{ReadOnly: true, Isolation: sql.LevelRepeatableRead}
+
+// transact does work in one transaction. When it returns nil, the writes are durable in the
+// database that was named to Open.
+func (db *DB) transact(ctx context.Context, options *sql.TxOptions, work func(*sql.Tx) error) error {
+	if err := db.files.check(); err != nil {
+		return err
+	}
+	tx, err := db.sql.BeginTx(ctx, options)
+	if err != nil {
+		return err
+	}
+	if options != snapshot && db.beginWrite != "" {
+		_, err = tx.ExecContext(ctx, db.beginWrite)
+	}
+	if err == nil {
+		err = work(tx)
+	}
+	if err != nil {
+		_ = tx.Rollback()
+		return err
+	}
+	if err := tx.Commit(); err != nil {
+		return err
+	}
+	return db.files.check()
+}
+
+// execution runs one statement with some arguments.
+type execution func(ctx context.Context, args ...any) (sql.Result, error)
+
+// statement readies a query that tx will run many times. Use it in place of PrepareContext, whose
+// statements outlive the transaction in PostgreSQL, where a pooler then lends the session to others.
+func (db *DB) statement(ctx context.Context, tx *sql.Tx, query string) (execution, error) {
+	if db.dialect != sqlite {
+		return func(ctx context.Context, args ...any) (sql.Result, error) { return tx.ExecContext(ctx, query, args...) }, nil
+	}
+	prepared, err := tx.PrepareContext(ctx, query) // closed with tx
+	if err != nil {
+		return nil, err
+	}
+	return prepared.ExecContext, nil
+}

@@ -1,0 +1,79 @@
+package billdb
+
+import (
+	"context"
+	"database/sql"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/stdlib"
+)
+
+// readOnlySession is the SQLSTATE of a write to a standby, or to a primary that is stepping down.
+const readOnlySession = "25006"
+
+func (db *DB) openPostgres(ctx context.Context, dsn string, writer bool) error {
+	config, err := parsePostgres(dsn)
+	if err != nil {
+		return err
+	}
+	// Named statements stay in the server's session, which a pooler shares among its clients.
+	if config.DefaultQueryExecMode == pgx.QueryExecModeCacheStatement {
+		config.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
+	}
+	// A read-only session may stay so for good, while a new one would reach the new primary.
+	survives := config.OnPgError
+	config.OnPgError = func(conn *pgconn.PgConn, failure *pgconn.PgError) bool {
+		return failure.Code != readOnlySession && survives(conn, failure)
+	}
+	if writer && config.ValidateConnect == nil && namesSeveralServers(config) {
+		config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
+	}
+	db.use(stdlib.OpenDB(*config), postgres)
+
+	var encoding string
+	if err := db.sql.QueryRowContext(ctx, "SHOW server_encoding").Scan(&encoding); err != nil {
+		return err
+	}
+	if encoding != "UTF8" {
+		return fmt.Errorf("its encoding is %s, and tenants' names need UTF8", encoding)
+	}
+	_, chosen := config.RuntimeParams["search_path"]
+	if err := db.checkSearchPath(ctx, chosen); err != nil {
+		return err
+	}
+	return db.findTables(ctx, writer)
+}
+
+func namesSeveralServers(config *pgx.ConnConfig) bool {
+	return slices.ContainsFunc(config.Fallbacks, func(other *pgconn.FallbackConfig) bool {
+		return other.Host != config.Host || other.Port != config.Port
+	})
+}
+
+// checkSearchPath makes sure that the first schema on the path is the one meant, since the biller
+// uses no other. A path that was not chosen for this biller may have changed since its last start.
+func (db *DB) checkSearchPath(ctx context.Context, chosen bool) error {
+	const query = `SELECT first, current_schema(),
+		coalesce(first = '"$user"' OR to_regnamespace(nullif(nullif(first, '""'), '')) = to_regnamespace(quote_ident(current_schema())), false),
+		(SELECT nspname FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace WHERE pg_class.oid = to_regclass('biller'))
+		FROM (SELECT trim(split_part(current_setting('search_path'), ',', 1)) AS first) AS path`
+	var (
+		first           string
+		usable          bool
+		current, billed sql.NullString
+	)
+	if err := db.sql.QueryRowContext(ctx, query).Scan(&first, &current, &usable, &billed); err != nil {
+		return err
+	}
+	if !usable {
+		return fmt.Errorf("schema %s, the first on search_path, does not exist or is closed to this user", first)
+	}
+	if billed.Valid && billed != current && !chosen {
+		return fmt.Errorf("schema %[1]q comes first on search_path, but the bills are in %[2]q: set search_path to %[2]s to use them, or to %[1]s for new ones",
+			current.String, billed.String)
+	}
+	return nil
+}

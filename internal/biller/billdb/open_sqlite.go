@@ -1,0 +1,129 @@
+package billdb
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+	"time"
+
+	_ "modernc.org/sqlite" // the "sqlite" driver
+
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+)
+
+const sqliteSettings = "?_txlock=immediate&_pragma=busy_timeout(10000)&_pragma=page_size(16384)" +
+	"&_pragma=synchronous(full)&_pragma=cache_size(-16384)&_pragma=journal_size_limit(67108864)"
+
+func (db *DB) openSQLite(ctx context.Context, path string, writer bool) error {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return err
+	}
+	if writer {
+		err = createPrivate(path)
+	} else {
+		_, err = os.Stat(path)
+	}
+	if err != nil {
+		return err
+	}
+	pool, err := sql.Open("sqlite", (&url.URL{Scheme: "file", Path: path}).String()+sqliteSettings)
+	if err != nil {
+		return err
+	}
+	db.use(pool, sqlite)
+	if err := db.findTables(ctx, writer); err != nil || !writer {
+		return err
+	}
+	if err := db.useLog(ctx); err != nil { // only now, when the file is known to be the biller's
+		return err
+	}
+	return db.holdFiles(ctx, path)
+}
+
+// createPrivate makes an empty file, unless there is one. SQLite would let every user read the
+// bills, but keeps this mode and gives it to its other files.
+func createPrivate(path string) error {
+	if err := (disk.OS{}).MkdirAll(filepath.Dir(path)); err != nil {
+		return err
+	}
+	f, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, os.ErrExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return f.Close()
+}
+
+// useLog gives SQLite a write-ahead log, which a restored copy lacks too. The change does not wait
+// for a lock, so processes that start together retry.
+func (db *DB) useLog(ctx context.Context) error {
+	const tries, pause = 500, 20 * time.Millisecond
+	for try := 1; ; try++ {
+		if _, err := db.sql.ExecContext(ctx, "PRAGMA journal_mode = wal"); err == nil || try == tries {
+			return err
+		}
+		time.Sleep(pause)
+	}
+}
+
+// ErrReplaced says that SQLite's files are no longer those that were opened. Nobody would see a
+// further commit, and the new files may bill other cells, so the biller must start again.
+var ErrReplaced = errors.New("was replaced or deleted under the running biller, which must be restarted")
+
+// heldFiles are the files that a writer opened.
+type heldFiles struct {
+	keeper *sql.Conn // SQLite deletes the log with its last connection, so this one stays open
+	opened map[string]os.FileInfo
+}
+
+func (db *DB) holdFiles(ctx context.Context, path string) error {
+	db.sql.SetMaxOpenConns(connections + 1)
+	keeper, err := db.sql.Conn(ctx)
+	if err != nil {
+		return err
+	}
+	db.files = &heldFiles{keeper: keeper, opened: map[string]os.FileInfo{}}
+	if _, err := keeper.ExecContext(ctx, db.hasSchema); err != nil { // a read opens the log
+		return err
+	}
+	target, err := filepath.EvalSymlinks(path) // the log lies beside a link's target
+	if err != nil {
+		return err
+	}
+	for _, name := range []string{path, target + "-wal", target + "-shm"} {
+		if db.files.opened[name], err = os.Stat(name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// check returns ErrReplaced if a name no longer leads to the file that was opened.
+func (h *heldFiles) check() error {
+	if h == nil {
+		return nil
+	}
+	for name, opened := range h.opened {
+		present, err := os.Stat(name)
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		if err != nil || !os.SameFile(opened, present) {
+			return fmt.Errorf("%s %w", name, ErrReplaced)
+		}
+	}
+	return nil
+}
+
+func (h *heldFiles) release() error {
+	if h == nil {
+		return nil
+	}
+	return h.keeper.Close()
+}
