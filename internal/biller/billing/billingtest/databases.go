@@ -8,10 +8,9 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
-
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // Databases runs a test on SQLite, and on a PostgreSQL server of its own if postgres is on PATH.
@@ -42,7 +41,7 @@ func Postgres(t *testing.T) (*pgx.Conn, string) {
 		t.Skip("postgres is not on PATH")
 	}
 	program, err = filepath.EvalSymlinks(program)
-	testkit.Check(t, err)
+	must(t, err)
 	dir, attributes := serverHome(t)
 	command := func(name string, args ...string) *exec.Cmd {
 		cmd := exec.Command(filepath.Join(filepath.Dir(program), name), append(args, "-D", "data")...)
@@ -75,7 +74,7 @@ pool_mode = transaction
 min_pool_size = 3
 server_round_robin = 1
 `, admin.Config().Host, dir)
-	testkit.Check(t, os.WriteFile(filepath.Join(dir, "pgbouncer.ini"), []byte(settings), 0o644))
+	must(t, os.WriteFile(filepath.Join(dir, "pgbouncer.ini"), []byte(settings), 0o644))
 	pooler := exec.Command(program, "pgbouncer.ini")
 	pooler.Dir, pooler.SysProcAttr = dir, attributes
 	url := "postgres:///postgres?user=test&port=6432&host=" + dir
@@ -86,28 +85,38 @@ server_round_robin = 1
 // serverHome returns a directory for a server, and who it runs as: neither server runs as root.
 func serverHome(t *testing.T) (string, *syscall.SysProcAttr) {
 	dir, err := os.MkdirTemp("/tmp", "plimsoll-pg") // short, for the socket, and open to another user
-	testkit.Check(t, err)
+	must(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(dir) })
 	attributes := &syscall.SysProcAttr{}
 	if os.Getuid() == 0 {
 		const nobody = 65534
 		attributes.Credential = &syscall.Credential{Uid: nobody, Gid: nobody}
-		testkit.Check(t, os.Chown(dir, nobody, nobody))
+		must(t, os.Chown(dir, nobody, nobody))
 	}
 	return dir, attributes
 }
 
 // serve runs a server until the test ends, and returns its first session.
-func serve(t *testing.T, server *exec.Cmd, url string) (conn *pgx.Conn) {
-	testkit.Check(t, server.Start())
+func serve(t *testing.T, server *exec.Cmd, url string) *pgx.Conn {
+	must(t, server.Start())
 	t.Cleanup(func() {
 		_ = server.Process.Signal(syscall.SIGINT)
 		_ = server.Wait()
 	})
-	testkit.Retry(t, func() (err error) {
-		conn, err = pgx.Connect(t.Context(), url)
-		return err
-	})
-	t.Cleanup(func() { _ = conn.Close(context.Background()) })
-	return conn
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+		conn, err := pgx.Connect(t.Context(), url)
+		if err == nil {
+			t.Cleanup(func() { _ = conn.Close(context.Background()) })
+			return conn
+		} else if time.Now().After(deadline) {
+			t.Fatal(err)
+		}
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
 }
