@@ -1,14 +1,9 @@
 package consensus
 
 import (
-	"bytes"
-	"encoding/binary"
-	"time"
-
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 )
 
@@ -131,77 +126,6 @@ func (c *Core) propose() {
 			if p, e := &c.proposed[len(c.proposed)-1], c.queued.entries[len(c.queued.entries)-1]; e.GetIndex() == p.index {
 				p.data = e.Data
 			}
-		}
-	}
-}
-
-const (
-	maxBarriers    = 1 << 16
-	barrierTimeout = time.Second
-)
-
-// barriers are the callers that wait for a linearizable read, oldest first. All that arrive while
-// the leader is being asked share the next round.
-type barriers struct {
-	waiting []barrier
-	asked   int // how many of them the running round is for
-	round   []byte
-	rounds  uint64
-	retry   timer
-}
-
-type barrier struct {
-	done      func(uint64, error)
-	deadline  time.Duration
-	confirmed bool
-	index     uint64
-}
-
-// Barrier calls done, on the loop, once all that is committed now has been applied here. It fails
-// if that takes over a second.
-func (c *Core) Barrier(done func(applied uint64, err error)) {
-	b := &c.barriers
-	if len(b.waiting) >= maxBarriers {
-		done(0, cell.Errorf(cell.Unavailable, "replica %s has too many queries waiting", c.cfg.Addr))
-		return
-	}
-	b.waiting = append(b.waiting, barrier{done: done, deadline: c.now.Boot + barrierTimeout})
-}
-
-func (b *barriers) confirm(read raft.ReadState) {
-	if !bytes.Equal(read.RequestCtx, b.round) {
-		return
-	}
-	for i := range b.waiting[:b.asked] {
-		if w := &b.waiting[i]; !w.confirmed {
-			w.confirmed, w.index = true, read.Index
-		}
-	}
-	b.asked, b.retry = 0, 0
-}
-
-func (c *Core) tendBarriers() {
-	b := &c.barriers
-	n := len(b.waiting)
-	// A lone voter answers without checking its term, so it is asked only once it leads.
-	canAsk := c.leading || c.raft != nil && !c.isLeader && c.leader != raft.None
-	if n > 0 && !b.waiting[n-1].confirmed && canAsk && b.retry.due(c.now, retryEvery) {
-		b.rounds++
-		b.asked, b.round = n, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.run), b.rounds)
-		c.raft.ReadIndex(b.round)
-		c.drain()
-	}
-	for len(b.waiting) > 0 {
-		w := b.waiting[0]
-		passed := w.confirmed && c.settled && c.given().Index >= w.index
-		if !passed && c.now.Boot < w.deadline {
-			return
-		}
-		b.waiting[0], b.waiting, b.asked = barrier{}, b.waiting[1:], max(0, b.asked-1)
-		if passed {
-			w.done(c.given().Index, nil)
-		} else {
-			w.done(0, cell.Errorf(cell.Unavailable, "replica %s cannot confirm that it is up to date", c.cfg.Addr))
 		}
 	}
 }

@@ -33,16 +33,18 @@ type cluster struct {
 	events []scheduled // by time, latest first
 	nodes  []*node
 
-	cut        map[[2]*node]bool
-	loss       float64
-	jitter     time.Duration
-	idle       bool   // leaders propose nothing
-	retain     uint64 // entries; zero keeps all
-	history    []uint32
-	leaders    map[uint64]*node
-	earlyBytes int
-	broken     func(format string, args ...any)
-	trace      uint32 // a checksum of every message
+	cut          map[[2]*node]bool
+	loss         float64
+	jitter       time.Duration
+	delay        time.Duration // of every message
+	idle         bool          // leaders propose nothing
+	retain       uint64        // entries; zero keeps all
+	history      []uint32
+	leaders      map[uint64]*node
+	earlyBytes   int
+	segmentBytes int64
+	broken       func(format string, args ...any)
+	trace        uint32 // a checksum of every message
 }
 
 const maxFrame = link.MaxFrame
@@ -63,6 +65,7 @@ type node struct {
 	skew  time.Duration
 
 	pausedUntil, diskDelay time.Duration
+	syncTime               time.Duration // that each sync adds to its job
 	index                  uint64
 	sum                    uint32
 	inCharge, wasBlank     bool
@@ -70,8 +73,14 @@ type node struct {
 	padding                int // of its checkpoints
 }
 
+// newCluster has tiny segments, so that they are closed and dropped often.
 func newCluster(t *testing.T, seed uint64, size int) *cluster {
+	return newClusterWithSegments(t, seed, size, 4<<10)
+}
+
+func newClusterWithSegments(t *testing.T, seed uint64, size int, segmentBytes int64) *cluster {
 	c := &cluster{T: t, rand: rand.New(rand.NewPCG(seed, 0)), cut: map[[2]*node]bool{}, history: []uint32{0}, leaders: map[uint64]*node{}}
+	c.segmentBytes = segmentBytes
 	c.earlyBytes = []int{0, 1, 1, 150}[seed/6%4]
 	c.broken = func(format string, args ...any) {
 		t.Fatalf("seed %d at %v: %s", seed, c.now, fmt.Sprintf(format, args...))
@@ -194,7 +203,7 @@ func (n *node) start() {
 		}}))
 	}
 	core, err := Open(Config{
-		Dir: "/data", Addr: n.addr, WitnessDir: "/run", BootID: fmt.Sprint(n.boots), Segments: seglog.Options{SegmentBytes: 4 << 10},
+		Dir: "/data", Addr: n.addr, WitnessDir: "/run", BootID: fmt.Sprint(n.boots), Segments: seglog.Options{SegmentBytes: n.c.segmentBytes},
 		FS: machine{n.disk, n.run}, Rand: rand.New(rand.NewPCG(n.c.rand.Uint64(), 0)), Log: log, EarlyBytes: n.c.earlyBytes,
 	}, n, n.clock())
 	if diskFull(err) || errors.Is(err, memdisk.ErrDead) {
@@ -239,8 +248,8 @@ func (n *node) work() {
 	}
 	for _, job := range work.Jobs {
 		n.input(c.upTo(2*time.Millisecond)+n.diskDelay, func(clock.Now) {
-			job.Run()
-			n.input(c.upTo(time.Millisecond), func(now clock.Now) { n.Finish(job, now) })
+			syncing := n.runJob(job)
+			n.input(syncing+c.upTo(time.Millisecond), func(now clock.Now) { n.Finish(job, now) })
 		})
 	}
 	for _, m := range work.Messages {
@@ -255,9 +264,24 @@ func (n *node) work() {
 		m, err := Decode(frame)
 		c.must(err)
 		for again := true; again; again = c.rand.Float64() < c.loss {
-			c.after(200*time.Microsecond+c.upTo(c.jitter), func() { to.input(0, func(now clock.Now) { to.Step(m, now) }) })
+			c.after(200*time.Microsecond+c.delay+c.upTo(c.jitter), func() { to.input(0, func(now clock.Now) { to.Step(m, now) }) })
 		}
 	}
+}
+
+// runJob returns how long the job's syncs take.
+func (n *node) runJob(job *Job) (syncing time.Duration) {
+	if n.syncTime > 0 {
+		n.disk.SetHook(func(op memdisk.Op, _ string) error {
+			if op == memdisk.OpSync || op == memdisk.OpSyncDir {
+				syncing += n.syncTime
+			}
+			return nil
+		})
+		defer n.disk.SetHook(nil)
+	}
+	job.Run()
+	return syncing
 }
 
 func (n *node) kill() {

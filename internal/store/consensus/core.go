@@ -354,6 +354,7 @@ func (c *Core) drain() {
 			c.commit = hard.GetCommit()
 			if hard.GetTerm() != c.state.Term || hard.GetVote() != c.state.Vote {
 				c.state.Term, c.state.Vote, c.dirty = hard.GetTerm(), hard.GetVote(), true
+				c.helloTimer = 0 // so that the others wait for the save
 				c.abdicate()
 			}
 		}
@@ -361,7 +362,7 @@ func (c *Core) drain() {
 			c.observe(ready.SoftState)
 		}
 		for _, read := range ready.ReadStates {
-			c.barriers.confirm(read)
+			c.barriers.confirm(c.run, read)
 		}
 		// Raft stays ready while it waits for entries that are being fetched, so go on only after progress.
 		more = false

@@ -29,6 +29,7 @@ type election struct {
 	leading  bool          // between App.Lead and App.Follow
 
 	lastTick, heardLeader, campaignAt time.Duration
+	raftTickAt                        time.Duration // when a leader's Raft is next ticked
 	handOverWait                      timer
 	handedOver                        *pb.Message // a leader's request to take over
 	stopping                          bool
@@ -37,7 +38,15 @@ type election struct {
 
 func (c *Core) resetElection() {
 	c.heardLeader = c.now.Boot
-	c.campaignAt = c.now.Boot + minElection + time.Duration(c.cfg.Rand.Int64N(int64(minElection)))
+	c.putOffCampaign()
+}
+
+func (c *Core) putOffCampaign() {
+	least := c.stretch(minElection)
+	c.campaignAt = c.now.Boot + least + time.Duration(c.cfg.Rand.Int64N(int64(least)))
+	if c.outpaced() { // it would only hand over again, which is a second election
+		c.campaignAt += least
+	}
 }
 
 func (c *Core) observe(soft *raft.SoftState) {
@@ -136,8 +145,7 @@ func (c *Core) tickElection() {
 	paused := c.now.Boot-c.lastTick > ownPause
 	c.lastTick = c.now.Boot
 	if c.isLeader {
-		c.raft.Tick()
-		c.drain()
+		c.tickLeader()
 		c.considerHandOver()
 		return
 	}
@@ -145,13 +153,27 @@ func (c *Core) tickElection() {
 		c.heardLeader = max(c.heardLeader, c.now.Boot-leaderLease+ownPause)
 		c.campaignAt = max(c.campaignAt, c.now.Boot+ownPause)
 	}
-	if c.leader != raft.None && c.now.Boot-c.heardLeader >= leaderLease {
+	if c.leader != raft.None && c.now.Boot-c.heardLeader >= c.stretch(leaderLease) {
 		c.step(&pb.Message{Type: pb.MsgForgetLeader.Enum()})
+	}
+	if c.leader == raft.None && c.electionAwaitsDisks() {
+		c.putOffCampaign()
 	}
 	if c.now.Boot >= c.campaignAt && c.mayCampaign() {
 		c.resetElection()
 		_ = c.raft.Campaign() // never fails
 	}
+}
+
+// tickLeader passes a tick on to Raft, or skips it if the followers are far away. Raft counts
+// ticks to send heartbeats, and to step down when too few are answered.
+func (c *Core) tickLeader() {
+	if c.now.Boot < c.raftTickAt {
+		return
+	}
+	c.raftTickAt = c.now.Boot + c.stretch(TickEvery) - TickEvery
+	c.raft.Tick()
+	c.drain()
 }
 
 func (c *Core) acceptHandOver() {
@@ -181,6 +203,7 @@ func (c *Core) considerHandOver() {
 	if p == nil {
 		return
 	}
+	slow = slow && c.slowerThan(p)
 	var why string
 	switch {
 	case c.stopping:

@@ -64,6 +64,8 @@ type hello struct {
 	Old       bool     // is known to have lost entries
 	Stuck     bool     // cannot write
 	Fit       bool     // could lead
+	Saving    bool     // answers no request for a vote until a write has ended
+	WriteTime time.Duration
 
 	// From a leader only.
 	Leader bool

@@ -24,6 +24,7 @@ type peer struct {
 	blank   bool
 	current bool // made after this replica started
 	at      time.Duration
+	trips   roundTrips
 }
 
 func (c *Core) sameLife(m *Message) bool {
@@ -63,6 +64,7 @@ func (c *Core) greet(addr string, reply bool) {
 		Charter: c.state.Charter, Roster: c.roster, Reply: reply, Wall: c.now.Wall, Space: c.space,
 		Term: c.state.Term, SavedTerm: c.savedTerm, Last: c.last, Base: c.files.base(), Changed: c.state.Changed,
 		Settled: c.settled, Old: c.knownOld(), Stuck: c.writeErr != nil, Fit: c.fit(),
+		Saving: c.saving(), WriteTime: c.writeTime(),
 	}
 	if h.Sent = c.now.Boot; c.peers[addr] != nil {
 		h.Echo = c.peers[addr].Sent + c.now.Boot - c.peers[addr].at
@@ -96,6 +98,9 @@ func (c *Core) onHello(m *Message) {
 	}
 	p := &peer{hello: *h, id: m.id, run: m.run, blank: m.cell == 0, current: m.echo == c.run, at: c.now.Boot}
 	fresh := old == nil || old.run != m.run
+	if !fresh && p.current {
+		p.trips = old.trips.with(p.at - p.Echo)
+	}
 	if p.current || fresh || !old.current {
 		c.peers[m.from] = p
 	}
@@ -208,4 +213,16 @@ func (c *Core) cellSpace() int64 {
 		return min(c.space, others[len(others)-need])
 	}
 	return c.space
+}
+
+// majorityUp reports whether most voters are up and could lead.
+func (c *Core) majorityUp() bool {
+	up := 0
+	for _, m := range c.roster.Members {
+		p := c.heard(m)
+		if m.ID == c.state.ID && c.fit() || p != nil && p.Fit {
+			up++
+		}
+	}
+	return up > len(c.roster.Voters)/2
 }

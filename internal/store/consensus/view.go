@@ -21,13 +21,16 @@ type View struct {
 	Stored    uint64 // the last applied entry that is synced here
 	Shared    uint64 // the last entry that every replica is known to have
 	Space     int64  // bytes that this replica can still store
-	Serving   error  // nil if the replica may answer readers, else an Unavailable error that says why not
+	// CommitTime is how long an entry may take to commit, with the disks and links as they are.
+	CommitTime time.Duration
+	Voters     int
+	Serving    error // nil if the replica may answer readers, else an Unavailable error that says why not
 }
 
 // View describes the replica as of the last input.
 func (c *Core) View() View {
 	id := c.state.Charter.Identity
-	v := View{Identity: id, CellClock: c.cellClock(), Stored: c.applied.Index, Shared: c.shared(), Space: c.space, Status: cell.Status{
+	v := View{Identity: id, CellClock: c.cellClock(), Stored: c.applied.Index, Shared: c.shared(), Space: c.space, CommitTime: c.commitTime(), Voters: len(c.roster.Voters), Status: cell.Status{
 		Cell: id.Name, CellID: id.Cell, WindowSeconds: int64(id.Window / time.Second),
 		Replica: c.cfg.Addr, Leader: c.addrOf(c.leader), Role: cell.Follower, Replicas: c.roster.addrs(),
 		Term: c.state.Term, AppliedIndex: c.given().Index, Bytes: c.files.log.Bytes(), Detail: c.obstacle(),
@@ -80,6 +83,8 @@ func (c *Core) obstacle() string {
 			strings.Join(addrs, ", "), c.vouchCommand())
 	case c.raft == nil:
 		return "its checkpoints are damaged, and it waits for one from another replica"
+	case leaderless && c.majorityUp() && c.commitTime() > minElection:
+		return fmt.Sprintf("an election is under way, and is slow because the replicas' disks and links take up to %v for a commit; wait, and check them", c.commitTime().Round(100*time.Millisecond))
 	case leaderless && c.last.before(owed):
 		return fmt.Sprintf("it may have acknowledged entries up to %d, and waits for a leader that has them; if none can come and this disk was never restored or rolled back, run `%s`", owed.Index, c.vouchCommand())
 	case leaderless:

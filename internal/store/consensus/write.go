@@ -29,6 +29,7 @@ type writer struct {
 	last      position // the end of the log as Raft sees it
 	durable   uint64   // up to here the log is synced, and no write will replace it
 	savedTerm uint64
+	slowest   time.Duration // of the recent writes
 }
 
 // write is what must be on disk before some messages may be sent.
@@ -152,6 +153,9 @@ func (c *Core) startWrite() {
 func (c *Core) runWrite() {
 	w := c.writing
 	c.running = true
+	if c.writeErr != nil { // waiting for space says nothing of the disk's speed
+		w.began = c.now.Boot
+	}
 	c.start(func() error { return w.run(c.files) }, c.wrote)
 }
 
@@ -243,6 +247,7 @@ func (c *Core) wrote(err error) {
 		return
 	}
 	c.writing = nil
+	c.noteWrite(c.now.Boot - w.began)
 	if w.state != nil {
 		c.savedTerm = w.state.Term
 	}

@@ -123,11 +123,19 @@ func (t *transport) open(l lane) *bundle {
 	return b
 }
 
+// dial gives up soon on a peer that does not accept the connection. One that has accepted is
+// alive, and gets longer for the handshakes, which take several round trips.
+func (t *transport) dial(ctx context.Context, addr string) (*link.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	unanswered := time.AfterFunc(dialTimeout, cancel)
+	defer unanswered.Stop()
+	return t.net.DialNoting(ctx, addr, peerService, func() { unanswered.Stop() })
+}
+
 // carry sends a queue over one connection, until it fails or falls idle.
 func (t *transport) carry(ctx context.Context, addr string, greeting []byte, queue <-chan *consensus.Message) error {
-	dialing, cancel := context.WithTimeout(ctx, dialTimeout)
-	conn, err := t.net.Dial(dialing, addr, peerService)
-	cancel()
+	conn, err := t.dial(ctx, addr)
 	if err != nil {
 		return err
 	}
