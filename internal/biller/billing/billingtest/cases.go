@@ -1,0 +1,124 @@
+package billingtest
+
+import (
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// Case is one sandbox's history in the form that Parse reads, and what it must be charged.
+type Case struct {
+	Events               string
+	Seconds, SizeSeconds float64
+}
+
+// Cases are the worked examples of the rules.
+var Cases = []Case{
+	{"a 0 claim lease=30; a 20 renew", 50, 0},
+	{"a 0 claim lease=30; a 100 renew; a 105 reap", 35, 0},
+	{"a 0 claim lease=100; b 10 adopt; b 12 reap", 12, 0},
+	{"a 0 claim; b 10 adopt; a 20 renew; b 25 reap; a 30 reap", 30, 0},
+	{"a 0 claim; a 10800 reap", 10800, 0},
+	{"a 0 claim", 3600, 0},
+	{"a 0 claim; a 10800 claim; a 10805 reap", 3605, 0},
+	{"a 0 claim lease=40; a 3 renew; b 3.5 adopt; b 6.5 reap", 6.5, 0},
+	{"a 0 claim; b 0.5 adopt; b 1.5 reap", 1.5, 0},
+	{"a 0 claim lease=40; b 3 reap", 3, 0},
+	{"a 0 claim; b 10 adopt lease=100; a 10.2 reap", 110, 0},
+	{"a 0 claim; b 10 adopt; a 10.2 reap; b 10800 reap", 10800, 0},
+	{"a 0 claim; b 0.5 adopt; a 0.7 reap; b 10800 reap", 10800, 0},
+	{"a 0 claim; b 10 adopt; b 20 reap; a 10800 reap", 20, 0},
+	{"a 0 claim lease=30; a 10 reap; a 100 claim; a 10900 reap", 10810, 0},
+	{"a 100 reap; a 0 claim", 100, 0},
+	{"a 0 claim; a 35 reap; a 30 renew", 35, 0},
+	{"a 10 claim; a 9.9 reap", 0, 0},
+	{"a 0 claim lease=10; a 1 reap; a 1.1 renew", 1, 0},
+	{"a 0 claim lease=10; a 1 hibernate; a 5 renew; a 10 renew; a 12 reap", 8, 0},
+	{"a 0 claim lease=2; a 1 hibernate; b 5 wake", 3, 0},
+	{"a 0 claim size=2; b 2 adopt size=16; b 3 reap; a 5 renew size=2; a 10 reap", 10, 34},
+	{"a 0 claim lease=30; b 10 adopt; b 13 reap; a 100 claim; a 5100 reap", 5013, 0},
+	{"a 0 claim; a 0 claim; a 5 reap", 5, 0},
+	{"a 0 wake; a 0 claim; a 5 reap", 5, 0},
+	{"a 0 claim; b 7200 adopt; a 7260 reap; b 10800 reap", 10800, 0},
+	{"a 0 claim; b 10 adopt; a 15 renew; b 20 reap", 20, 0},
+	{"a 0 claim; b 10 adopt; a 15 renew; b 20 reap; a 86400 reap", 20, 0},
+	{"a 0 claim; b 0.5 adopt; b 5 reap; a 86400 reap", 5, 0},
+	{"c 0 claim; a 10 renew; a 20 reap", 20, 0},
+	{"c 0 claim; a 10 renew; a 20 hibernate; c 86400 reap", 20, 0},
+	{"a 0 claim; c 0.05 claim; a 20 reap", 20, 0},
+	{"a 0 claim; c 10 renew; a 20 hibernate; a 86400 wake; c 86410 renew; a 86420 reap", 40, 0},
+	{"a 0 claim; b 10 adopt; a 11 reap; a 14 reap; b 7200 reap", 7200, 0},
+	{"a 0 claim; a 10 hibernate; b 20 wake; a 25 reap; b 7200 reap", 7190, 0},
+	{"a 0 claim; b 10 claim; a 15 reap; b 7200 reap", 7200, 0},
+	{"a 0 claim; a 10 hibernate; a 10.1 renew; a 86399.9 renew; a 86400 wake; a 86410 reap", 20, 0},
+	{"a 0 claim; a 10 hibernate; a 12 renew; a 100 wake; a 110 renew; a 120 reap", 30, 0},
+	{"a 0 claim lease=30; a 10 renew lease=0; a 10 hibernate; b 20 wake; b 30 renew; b 40 reap", 30, 0},
+	{"a 0 claim lease=30 size=2; a 10 claim size=4", 40, 140},
+	{"a 0 claim size=2; a 1 hibernate; a 5 wake; a 5.5 claim; a 10 reap", 6, 12},
+	{"b 0 adopt; a 0.1 claim size=2; a 0.7 reap; b 10 reap", 10, 20},
+
+	// Between cells.
+	{"a 0 claim lease=600 size=2; a 10 renew; 1/b 15 adopt; 1/b 20 reap", 20, 40},
+	{"a 0 claim size=2; 1/b 5 claim size=4; a 10 reap; 1/b 20 reap", 25, 80},
+	{"a 0 claim lease=100 size=2; 1/b 1 claim size=4; 1/b 2 hibernate; 1/b 8 wake; 1/b 9 reap", 102, 208},
+	{"a 0 claim lease=2 size=2; a 1 hibernate; 1/b 5 wake", 3, 6},
+}
+
+// Parse reads one sandbox's events, in journal order and with semicolons between them. Each is
+//
+//	[CELL/]HOST SECOND TYPE [lease=SECONDS] [size=VCPU_MILLI] [at=SECOND]
+//
+// where at is the time that the event was moved to. The history goes on for two hours after the last.
+func Parse(text string, window time.Duration) History {
+	h := History{Cells: 1, Window: window}
+	for part := range strings.SplitSeq(text, ";") {
+		words := strings.Fields(part)
+		j := Journal{Producer: event.Producer{Host: words[0], Epoch: 1}}
+		if cell, host, ok := strings.Cut(words[0], "/"); ok {
+			j.Cell, j.Host = int(number(cell, 1)), host
+		}
+		e := parseEvent(words[1:])
+		i := slices.IndexFunc(h.Journals, func(k Journal) bool { return k.Cell == j.Cell && k.Host == j.Host })
+		if i < 0 {
+			i, h.Journals = len(h.Journals), append(h.Journals, j)
+		}
+		h.Journals[i].Events = append(h.Journals[i].Events, e)
+		h.Cells, h.End = max(h.Cells, j.Cell+1), max(h.End, (e.Time+2*hour).Window(window).Add(window))
+	}
+	return h
+}
+
+func parseEvent(words []string) event.Event {
+	e := event.Event{Tenant: "acme", Sandbox: "sb", Time: Start + event.Time(number(words[0], 1e6))}
+	for e.Type = event.Claim; e.Type.String() != words[1]; e.Type++ {
+		if !e.Type.Valid() {
+			panic("no such type: " + words[1])
+		}
+	}
+	for _, word := range words[2:] {
+		switch name, amount, _ := strings.Cut(word, "="); name {
+		case "lease":
+			e.Values = append(e.Values, event.Value{Name: event.LeaseMS, Amount: number(amount, 1e3)})
+		case "size":
+			e.Values = append(e.Values, event.Value{Name: event.VCPUMilli, Amount: number(amount, 1)})
+		case "at":
+			e.Time, e.ReportedTime = Start+event.Time(number(amount, 1e6)), e.Time
+		default:
+			e.Values = append(e.Values, event.Value{Name: name, Amount: number(amount, 1)})
+		}
+	}
+	slices.SortFunc(e.Values, func(a, b event.Value) int { return strings.Compare(a.Name, b.Name) })
+	return e
+}
+
+func number(text string, scale float64) int64 {
+	n, err := strconv.ParseFloat(text, 64)
+	if err != nil {
+		panic(err)
+	}
+	return int64(math.Round(n * scale))
+}

@@ -1,0 +1,313 @@
+package billingtest
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// This file states the rules of docs/billing.md on one name's whole history. It is quadratic, and
+// shares no code with the biller that it judges.
+
+const (
+	second = event.Time(1e6)
+	hour   = 3600 * second
+)
+
+// Event is an event, and where it stands in its journal.
+type Event struct {
+	Cell int
+	event.Producer
+	Seq event.Seq
+	event.Event
+}
+
+// Place is the time that an event is billed at.
+func (e *Event) Place() event.Time {
+	if e.Moved() && !e.ClockFault {
+		return min(e.Time, e.ReportedTime)
+	}
+	return e.Time
+}
+
+func (e *Event) isTake() bool {
+	return e.Type == event.Claim || e.Type == event.Wake || e.Type == event.Adopt
+}
+
+func (e *Event) isStop() bool { return e.Type == event.Hibernate || e.Type == event.Reap }
+
+func (e *Event) sameHost(f *Event) bool { return e.Cell == f.Cell && e.Host == f.Host }
+
+// byPlace is rule 1, with the hosts in order of their names on a tie.
+func byPlace(a, b *Event) int {
+	return cmp.Or(cmp.Compare(a.Place(), b.Place()), cmp.Compare(a.Host, b.Host), cmp.Compare(a.Cell, b.Cell),
+		cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Seq, b.Seq))
+}
+
+// Cover is time that is charged, at one size.
+type Cover struct {
+	Cell                 int
+	From, To             event.Time
+	VCPUMilli, MemoryMiB int64
+}
+
+// Verdict is what the rules make of a name's history.
+type Verdict struct {
+	Covers  []Cover      // those of one cell do not overlap
+	Lapses  []event.Time // when a lease ran out with no renew or stop
+	Ignored int          // renews that are in no stay
+	// Unsized has, for each stay, the time that it covers with no vcpu_milli.
+	Unsized [][]Cover
+}
+
+type stay struct {
+	events []*Event // a take or a renew, and then renews
+	stop   *Event
+	fresh  bool // begun by a claim that is no repeat
+}
+
+type terms map[string]int64
+
+// judge holds a name's history in order of place, and what has been worked out about it.
+type judge struct {
+	events  []*Event
+	crosses map[*Event]bool // the takes that reach other cells
+	stays   []*stay
+	began   map[*Event]*Event // for a stop, the event that began its host's last stay
+	terms   map[*Event]terms
+}
+
+// Rules bills the events of one tenant and sandbox name, from every cell and in any order.
+func Rules(history []Event) Verdict {
+	j := judge{crosses: map[*Event]bool{}, began: map[*Event]*Event{}, terms: map[*Event]terms{}}
+	for i := range history {
+		j.events = append(j.events, &history[i])
+	}
+	slices.SortFunc(j.events, byPlace)
+	j.findCrossings()
+	for i, e := range j.events {
+		if !slices.ContainsFunc(j.events[:i], e.sameHost) {
+			j.findStays(e)
+		}
+	}
+	slices.SortFunc(j.stays, func(a, b *stay) int { return byPlace(a.events[0], b.events[0]) })
+	j.findTerms()
+	return j.verdict()
+}
+
+// findCrossings is the first half of rule 7.
+func (j *judge) findCrossings() {
+	last := map[int]event.Type{}
+	for _, e := range j.events {
+		j.crosses[e] = (e.Type == event.Adopt || e.Type == event.Wake) && last[e.Cell] != event.Hibernate
+		if e.Type != event.Renew {
+			last[e.Cell] = e.Type
+		}
+	}
+}
+
+// marks reports whether mark is a take or a stop that counts in e's cell.
+func (j *judge) marks(mark, e *Event) bool {
+	return mark.Type != event.Renew && (mark.Cell == e.Cell || j.crosses[mark])
+}
+
+// findStays is rule 2, for the host of an event.
+func (j *judge) findStays(host *Event) {
+	var open *stay
+	var first, stop *Event
+	var strays []*Event
+	for _, e := range j.events {
+		switch {
+		case !e.sameHost(host):
+		case e.isStop():
+			if open != nil {
+				open.stop = e
+			}
+			j.began[e] = first
+			open, stop, strays = nil, e, nil
+		case e.isTake():
+			open = &stay{events: []*Event{e}, fresh: e.Type == event.Claim && !j.repeats(open, e)}
+			first, strays, j.stays = e, nil, append(j.stays, open)
+		case open != nil:
+			open.events = append(open.events, e)
+		case stop == nil || e.Place() > stop.Place()+second:
+			strays = slices.DeleteFunc(strays, func(stray *Event) bool { return e.Place() > stray.Place()+hour })
+			strays = append(strays, e)
+			if stop == nil || e.Place() > strays[0].Place()+second {
+				open = &stay{events: strays}
+				first, j.stays = strays[0], append(j.stays, open)
+			}
+		}
+	}
+}
+
+// repeats reports whether a claim only restates its host's open stay.
+func (j *judge) repeats(open *stay, claim *Event) bool {
+	if open == nil {
+		return false
+	}
+	heard := open.events[len(open.events)-1].Place()
+	return !slices.ContainsFunc(j.events, func(e *Event) bool {
+		return !e.sameHost(claim) && j.marks(e, claim) && heard-second < e.Place() && e.Place() <= claim.Place()
+	})
+}
+
+// findTerms is rule 3, and the second half of rule 7.
+func (j *judge) findTerms() {
+	turn := func(s *stay) event.Time {
+		if s.fresh {
+			return s.events[0].Place() - second
+		}
+		return s.events[0].Place()
+	}
+	var heard []*Event
+	for _, s := range slices.SortedStableFunc(slices.Values(j.stays), func(a, b *stay) int { return cmp.Compare(turn(a), turn(b)) }) {
+		first, now := s.events[0], terms{}
+		if !s.fresh {
+			now = j.inherit(heard, first, true)
+		}
+		if len(now) == 0 && j.crosses[first] {
+			now = j.inherit(heard, first, false)
+		}
+		for _, e := range s.events {
+			now = maps.Clone(now)
+			for _, v := range e.Values {
+				if event.IsSize(v.Name) {
+					now[v.Name] = v.Amount
+				}
+			}
+			j.terms[e], heard = now, append(heard, e)
+		}
+	}
+}
+
+// inherit returns the terms last heard in the cell of a stay's first event, or else outside it.
+func (j *judge) inherit(heard []*Event, first *Event, inCell bool) terms {
+	var last *Event
+	for _, e := range heard {
+		if (e.Cell == first.Cell) == inCell && e.Place() <= first.Place()+second && (last == nil || e.Place() >= last.Place()) {
+			last = e
+		}
+	}
+	inherited := terms{}
+	maps.Copy(inherited, j.terms[last])
+	if inherited[event.LeaseMS] <= 0 {
+		delete(inherited, event.LeaseMS)
+	}
+	return inherited
+}
+
+// tookOver reports whether next is a take after old. Within a second, a claim is never the later.
+func tookOver(next, old *Event) bool {
+	switch {
+	case !next.isTake():
+		return false
+	case next.Type == event.Claim:
+		return next.Place() > old.Place()+second
+	case old.Type == event.Claim:
+		return next.Place() > old.Place()-second
+	default:
+		return next.Place() > old.Place()
+	}
+}
+
+// cuts returns the events that can cut a stay.
+func (j *judge) cuts(s *stay) (cuts []*Event) {
+	first := s.events[0]
+	for _, e := range j.events {
+		clearsUp := j.began[e] != nil && !e.sameHost(first) && tookOver(first, j.began[e])
+		if j.marks(e, first) && !clearsUp {
+			cuts = append(cuts, e)
+		}
+	}
+	return cuts
+}
+
+// end is rules 4 and 5. It returns where an event's cover ends, and whether its lease ran out there.
+func (j *judge) end(e, following *Event, cuts []*Event) (end event.Time, lapsed bool) {
+	const longestLeaseMS = int64(event.MaxTime) / 1000
+	ms, leased := j.terms[e][event.LeaseMS]
+	expiry := e.Place() + hour
+	if leased {
+		expiry = e.Place() + event.Time(min(max(ms, 0), longestLeaseMS)*1000)
+	}
+	if following != nil && following.Place() <= expiry {
+		return following.Place(), false
+	}
+	if following != nil && !leased {
+		end = following.Place()
+		for _, cut := range cuts {
+			if cut.Place() > e.Place()+second {
+				end = min(end, cut.Place())
+			}
+		}
+		return end, false
+	}
+	end = event.MaxTime * 4
+	for _, cut := range cuts {
+		counts := cut.Place() > e.Place()-second
+		if cut.sameHost(e) {
+			counts = byPlace(cut, e) > 0
+		} else if cut.Type == event.Claim {
+			counts = cut.Place() > e.Place()
+		}
+		if counts {
+			end = min(end, cut.Place())
+		}
+	}
+	for _, stop := range j.events {
+		if stop.isStop() && stop.sameHost(e) && stop.Epoch == e.Epoch && stop.Seq > e.Seq && stop.Place() < e.Place() {
+			return e.Place(), false
+		}
+	}
+	return min(end, expiry), expiry < end
+}
+
+func (j *judge) verdict() (v Verdict) {
+	var covers []Cover // by the rank of their stays
+	for _, s := range j.stays {
+		var unsized []Cover
+		cuts, following := j.cuts(s), append(slices.Clone(s.events[1:]), s.stop)
+		for i, e := range s.events {
+			end, lapsed := j.end(e, following[i], cuts)
+			if lapsed {
+				v.Lapses = append(v.Lapses, end)
+			}
+			vcpu, sized := j.terms[e][event.VCPUMilli]
+			covers = append(covers, Cover{e.Cell, e.Place(), end, vcpu, j.terms[e][event.MemoryMiB]})
+			if !sized {
+				unsized = append(unsized, covers[len(covers)-1])
+			}
+		}
+		v.Unsized = append(v.Unsized, unsized)
+	}
+	for _, e := range j.events {
+		if e.Type == event.Renew && j.terms[e] == nil {
+			v.Ignored++
+		}
+	}
+	v.Covers = chargeOnce(covers)
+	return v
+}
+
+// chargeOnce is rule 6: in each cell, an instant goes to the last cover that has it.
+func chargeOnce(covers []Cover) (charged []Cover) {
+	var edges []event.Time
+	for _, c := range covers {
+		edges = append(edges, c.From, c.To)
+	}
+	slices.Sort(edges)
+	edges = slices.Compact(edges)
+	for i := 1; i < len(edges); i++ {
+		var cells []int
+		for _, c := range slices.Backward(covers) {
+			if c.From <= edges[i-1] && edges[i] <= c.To && !slices.Contains(cells, c.Cell) {
+				c.From, c.To = edges[i-1], edges[i]
+				charged, cells = append(charged, c), append(cells, c.Cell)
+			}
+		}
+	}
+	return charged
+}

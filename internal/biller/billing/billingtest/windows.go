@@ -1,0 +1,155 @@
+package billingtest
+
+import (
+	"cmp"
+	"maps"
+	"math/big"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+)
+
+// Name is a tenant's sandbox, in whichever cells it has been.
+type Name struct{ Tenant, Sandbox string }
+
+// Names returns each name's events. A journal's first event has seq 1.
+func (h History) Names() map[Name][]Event {
+	names := map[Name][]Event{}
+	for _, j := range h.Journals {
+		for i, e := range j.Events {
+			name := Name{e.Tenant, e.Sandbox}
+			names[name] = append(names[name], Event{j.Cell, j.Producer, event.Seq(i + 1), e})
+		}
+	}
+	return names
+}
+
+// Closed is what a window must close with.
+type Closed struct {
+	Rows []billing.Row // by tenant, with their adjustments
+	// Adjustments are by window and then tenant. Start and End are those of the window that each is for.
+	Adjustments              []billing.Row
+	Lapsed, Ignored, Unsized int64
+}
+
+// Close gives the window at start as P9 defines it, by billing every name's whole history twice.
+func (h History) Close(start event.Time) (c Closed) {
+	length := event.Time(h.Window.Microseconds())
+	end, sums := start+length, sums{length: length, rows: map[rowKey]*billing.Row{}}
+	for name, events := range h.Names() {
+		for _, side := range []struct {
+			end  event.Time
+			sign int64
+		}{{end, 1}, {start, -1}} {
+			verdict := Rules(slices.DeleteFunc(slices.Clone(events), func(e Event) bool { return e.Time >= side.end }))
+			sums.addCovers(name.Tenant, verdict.Covers, side.end, side.sign)
+			c.count(verdict, start, side.end, side.sign)
+		}
+		for _, e := range events {
+			if start <= e.Time && e.Time < end {
+				sums.row(e.Tenant, start).Events++
+				sums.addMeters(&e)
+			}
+		}
+	}
+	totals := map[string]*billing.Row{}
+	for _, key := range slices.SortedFunc(maps.Keys(sums.rows), rowKey.compare) {
+		r := sums.rows[key]
+		if r.Events == 0 && r.RunningUS.Sign() == 0 && r.VCPUMilliUS.Sign() == 0 && r.MemoryMiBUS.Sign() == 0 && r.Values == nil {
+			continue
+		}
+		if key.start != start {
+			c.Adjustments = append(c.Adjustments, *r)
+		}
+		if totals[key.tenant] == nil {
+			totals[key.tenant] = newRow(key.tenant, start, end)
+		}
+		addRow(totals[key.tenant], r)
+	}
+	for _, tenant := range slices.Sorted(maps.Keys(totals)) {
+		c.Rows = append(c.Rows, *totals[tenant])
+	}
+	return c
+}
+
+// count adds or subtracts what a verdict has before end.
+func (c *Closed) count(v Verdict, start, end event.Time, sign int64) {
+	c.Ignored += sign * int64(v.Ignored)
+	for _, lapse := range v.Lapses {
+		if lapse < end {
+			c.Lapsed += sign
+		}
+	}
+	for _, covers := range v.Unsized {
+		if slices.ContainsFunc(covers, func(c Cover) bool { return max(c.From, start) < min(c.To, end) }) {
+			c.Unsized += sign
+		}
+	}
+}
+
+type rowKey struct {
+	start  event.Time
+	tenant string
+}
+
+func (k rowKey) compare(l rowKey) int {
+	return cmp.Or(cmp.Compare(k.start, l.start), cmp.Compare(k.tenant, l.tenant))
+}
+
+// sums is usage by window and tenant.
+type sums struct {
+	length event.Time
+	rows   map[rowKey]*billing.Row
+}
+
+func newRow(tenant string, start, end event.Time) *billing.Row {
+	return &billing.Row{Start: start, End: end, Tenant: tenant, RunningUS: new(big.Int), VCPUMilliUS: new(big.Int), MemoryMiBUS: new(big.Int)}
+}
+
+// row returns a tenant's sums in the window that has an instant.
+func (s sums) row(tenant string, at event.Time) *billing.Row {
+	key := rowKey{at - at%s.length, tenant}
+	if s.rows[key] == nil {
+		s.rows[key] = newRow(tenant, key.start, key.start+s.length)
+	}
+	return s.rows[key]
+}
+
+func (s sums) addCovers(tenant string, covers []Cover, end event.Time, sign int64) {
+	for _, c := range covers {
+		for from := c.From; from < min(c.To, end); {
+			r := s.row(tenant, from)
+			micros := big.NewInt(sign * int64(min(c.To, r.End)-from))
+			r.RunningUS.Add(r.RunningUS, micros)
+			r.VCPUMilliUS.Add(r.VCPUMilliUS, new(big.Int).Mul(micros, big.NewInt(c.VCPUMilli)))
+			r.MemoryMiBUS.Add(r.MemoryMiBUS, new(big.Int).Mul(micros, big.NewInt(c.MemoryMiB)))
+			from = r.End
+		}
+	}
+}
+
+func (s sums) addMeters(e *Event) {
+	for _, v := range e.Values {
+		if !event.IsSize(v.Name) {
+			addMeter(s.row(e.Tenant, e.Place()), v.Name, big.NewInt(v.Amount))
+		}
+	}
+}
+
+func addMeter(r *billing.Row, name string, amount *big.Int) {
+	if r.Values == nil {
+		r.Values = map[string]*big.Int{}
+	}
+	r.Values[name] = new(big.Int).Add(cmp.Or(r.Values[name], new(big.Int)), amount)
+}
+
+func addRow(to, r *billing.Row) {
+	to.Events += r.Events
+	to.RunningUS.Add(to.RunningUS, r.RunningUS)
+	to.VCPUMilliUS.Add(to.VCPUMilliUS, r.VCPUMilliUS)
+	to.MemoryMiBUS.Add(to.MemoryMiBUS, r.MemoryMiBUS)
+	for name, amount := range r.Values {
+		addMeter(to, name, amount)
+	}
+}
