@@ -87,17 +87,16 @@ func Parse(text string, window time.Duration) History {
 			i, h.Journals = len(h.Journals), append(h.Journals, j)
 		}
 		h.Journals[i].Events = append(h.Journals[i].Events, e)
-		h.Cells, h.End = max(h.Cells, j.Cell+1), max(h.End, (e.Time+2*hour).Window(window).Add(window))
+		h.Cells, h.End = max(h.Cells, j.Cell+1), max(h.End, e.Time.Add(2*time.Hour).Window(window).Add(window))
 	}
 	return h
 }
 
 func parseEvent(words []string) event.Event {
 	e := event.Event{Tenant: "acme", Sandbox: "sb", Time: Start + event.Time(number(words[0], 1e6))}
-	for e.Type = event.Claim; e.Type.String() != words[1]; e.Type++ {
-		if !e.Type.Valid() {
-			panic("no such type: " + words[1])
-		}
+	var err error
+	if e.Type, err = event.ParseType(words[1]); err != nil {
+		panic(err)
 	}
 	for _, word := range words[2:] {
 		switch name, amount, _ := strings.Cut(word, "="); name {

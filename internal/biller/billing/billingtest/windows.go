@@ -8,18 +8,19 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
 )
 
 // Name is a tenant's sandbox, in whichever cells it has been.
 type Name struct{ Tenant, Sandbox string }
 
 // Names returns each name's events. A journal's first event has seq 1.
-func (h History) Names() map[Name][]Event {
-	names := map[Name][]Event{}
+func (h History) Names() map[Name][]naive.Event {
+	names := map[Name][]naive.Event{}
 	for _, j := range h.Journals {
 		for i, e := range j.Events {
 			name := Name{e.Tenant, e.Sandbox}
-			names[name] = append(names[name], Event{j.Cell, j.Producer, event.Seq(i + 1), e})
+			names[name] = append(names[name], naive.Event{Cell: j.Cell, Producer: j.Producer, Seq: event.Seq(i + 1), Event: e})
 		}
 	}
 	return names
@@ -42,7 +43,7 @@ func (h History) Close(start event.Time) (c Closed) {
 			end  event.Time
 			sign int64
 		}{{end, 1}, {start, -1}} {
-			verdict := Rules(slices.DeleteFunc(slices.Clone(events), func(e Event) bool { return e.Time >= side.end }))
+			verdict := naive.Rules(slices.DeleteFunc(slices.Clone(events), func(e naive.Event) bool { return e.Time >= side.end }))
 			sums.addCovers(name.Tenant, verdict.Covers, side.end, side.sign)
 			c.count(verdict, start, side.end, side.sign)
 		}
@@ -74,7 +75,7 @@ func (h History) Close(start event.Time) (c Closed) {
 }
 
 // count adds or subtracts what a verdict has before end.
-func (c *Closed) count(v Verdict, start, end event.Time, sign int64) {
+func (c *Closed) count(v naive.Verdict, start, end event.Time, sign int64) {
 	c.Ignored += sign * int64(v.Ignored)
 	for _, lapse := range v.Lapses {
 		if lapse < end {
@@ -82,7 +83,7 @@ func (c *Closed) count(v Verdict, start, end event.Time, sign int64) {
 		}
 	}
 	for _, covers := range v.Unsized {
-		if slices.ContainsFunc(covers, func(c Cover) bool { return max(c.From, start) < min(c.To, end) }) {
+		if slices.ContainsFunc(covers, func(c naive.Cover) bool { return max(c.From, start) < min(c.To, end) }) {
 			c.Unsized += sign
 		}
 	}
@@ -116,7 +117,7 @@ func (s sums) row(tenant string, at event.Time) *billing.Row {
 	return s.rows[key]
 }
 
-func (s sums) addCovers(tenant string, covers []Cover, end event.Time, sign int64) {
+func (s sums) addCovers(tenant string, covers []naive.Cover, end event.Time, sign int64) {
 	for _, c := range covers {
 		for from := c.From; from < min(c.To, end); {
 			r := s.row(tenant, from)
@@ -129,7 +130,7 @@ func (s sums) addCovers(tenant string, covers []Cover, end event.Time, sign int6
 	}
 }
 
-func (s sums) addMeters(e *Event) {
+func (s sums) addMeters(e *naive.Event) {
 	for _, v := range e.Values {
 		if !event.IsSize(v.Name) {
 			addMeter(s.row(e.Tenant, e.Place()), v.Name, big.NewInt(v.Amount))

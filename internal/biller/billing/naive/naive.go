@@ -1,4 +1,6 @@
-package billingtest
+// Package naive states the rules of docs/billing.md on one name's whole history. It is quadratic,
+// and shares no code with the biller that it judges.
+package naive
 
 import (
 	"cmp"
@@ -7,9 +9,6 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 )
-
-// This file states the rules of docs/billing.md on one name's whole history. It is quadratic, and
-// shares no code with the biller that it judges.
 
 const (
 	second = event.Time(1e6)
