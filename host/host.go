@@ -6,11 +6,13 @@ package host
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/producer"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
@@ -24,12 +26,17 @@ type Options struct {
 	Grace time.Duration
 	// MaxSkew is how far a clock may be from the cell's and still be believed. Zero is 5 s.
 	MaxSkew time.Duration
-	// Keep is how long landed events stay while there is room. Zero is 24 h; negative is not at all.
+	// Keep is how long events stay after they have landed, while there is room. Zero is 24 h;
+	// negative is not at all.
 	Keep time.Duration
 	// MaxBytes limits the journal's size. Zero leaves only the disk's limit.
 	MaxBytes int64
 	// Rejoin enrols a new epoch once a journal that was already sealed at Open has landed.
 	Rejoin bool
+	// WitnessDir is a directory that is not restored with Dir, for telling the journal from a backup
+	// of it. Empty means two: one in memory, and one under /var/tmp. In a container that loses
+	// those when it restarts, give a volume of its own.
+	WitnessDir string
 
 	TLSDir   string // certificates for mutual TLS
 	Insecure bool   // allow plain connections beyond loopback
@@ -54,9 +61,13 @@ func Open(o Options) (*Journal, error) {
 	if err != nil {
 		return nil, err
 	}
+	witnessDirs := disk.WitnessDirs(o.Dir, o.WitnessDir)
+	if len(witnessDirs) == 0 {
+		return nil, errors.New("no directory can be written for the journal's witness: give one with --witness-dir, or Options.WitnessDir")
+	}
 	p, err := producer.Open(producer.Config{
 		Host: o.Host, Dir: o.Dir, Replicas: o.Replicas, Grace: o.Grace, MaxSkew: o.MaxSkew,
-		Keep: o.Keep, MaxBytes: o.MaxBytes, Rejoin: o.Rejoin, Net: net, Log: o.Log,
+		Keep: o.Keep, MaxBytes: o.MaxBytes, Rejoin: o.Rejoin, WitnessDirs: witnessDirs, Net: net, Log: o.Log,
 	})
 	if err != nil {
 		return nil, err

@@ -304,7 +304,7 @@ func (j *Journal) NextCommit() *Job {
 	c := j.queue[0]
 	c.closed, j.committing = true, true
 	err := j.makeRoom(int64(c.bytes()))
-	w := write{commit: c, file: j.file, marks: j.marks, epoch: j.state.Epoch, salt: j.salt, after: j.Saved(), offset: j.active().bytes, room: j.room()}
+	w := write{commit: c, file: j.file, marks: j.marks, witness: j.witness, epoch: j.state.Epoch, salt: j.salt, after: j.Saved(), offset: j.active().bytes, room: j.room()}
 	return &Job{
 		run: func() error {
 			if err != nil {
@@ -321,6 +321,7 @@ type write struct {
 	commit  *Commit
 	file    disk.File
 	marks   disk.File
+	witness witness
 	epoch   event.Epoch
 	salt    uint32
 	after   Position
@@ -366,7 +367,9 @@ func (w *write) run() error {
 		fatal = w.file.Sync()
 	}
 	if err == nil && fatal == nil {
-		writeReceipt(w.marks, w.epoch, w.records[len(w.records)-1].end())
+		end := w.records[len(w.records)-1].end()
+		writeReceipt(w.marks, w.epoch, end)
+		w.witness.attest(w.epoch, end)
 	}
 	w.broken = fatal != nil
 	return errors.Join(err, fatal)
@@ -390,6 +393,8 @@ func (j *Journal) finishCommit(w *write, err error) error {
 		if j.failed != nil {
 			j.abandon(j.failed)
 		}
+	case !w.broken && disk.NoDescriptor(err):
+		j.abandon(cell.Errorf(cell.Unavailable, "nothing was saved: %v", err))
 	case w.broken || !disk.IsFull(err):
 		j.stop(err)
 	case j.failed == nil && j.dropLanded(int64(c.bytes())):
@@ -430,6 +435,9 @@ func (j *Journal) stop(cause error) {
 
 // Flush ends every commit that waits. No commit job may be under way.
 func (j *Journal) Flush() {
+	if j.failed == nil {
+		_ = j.restoreActive() // callers read it next; Mend reports a failure
+	}
 	for j.NextCommit().do() { // each commit holds its own result
 	}
 }

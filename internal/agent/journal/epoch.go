@@ -65,6 +65,9 @@ func (j *Journal) Prepare(next *Enrolment) (err error) {
 			return err
 		}
 	}
+	if err := j.abandonCarry(); err != nil { // only a request accounts for the files of a later epoch
+		return err
+	}
 	state := j.state
 	state.Next = next
 	return j.setState(state)

@@ -200,6 +200,6 @@ func (j *Journal) NextMark(now clock.Now) *Job {
 func (j *Journal) newMark() mark {
 	return mark{
 		Number: j.mark.Number + 1, Ceiling: max(j.mark.Ceiling, j.floor), Anchor: j.anchor,
-		Epoch: j.state.Epoch, Saved: j.Saved(), Verified: j.verified, Reached: j.reached,
+		Epoch: j.state.Epoch, Saved: j.Saved(), Verified: j.verified, Reached: j.reached, Landings: j.landings,
 	}
 }

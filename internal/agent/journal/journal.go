@@ -6,13 +6,15 @@
 //
 // # Files
 //
-//	lock                    held while open; its file identity tells the journal from a copy
+//	lock                    empty; its file identity tells the journal from a copy
 //	state, state.copy       host, cell, epoch and seal; replaced whole, or on a full disk overwritten
 //	mark                    two 4 KiB slots, written in turn: ceiling, clock anchor, progress; then a receipt
 //	EPOCH-SEQ-SUM.seg       the records that follow that position
 //	kept-N.ids              the ids of segments that had to make way early
 //	spare.tmp               zeros, deleted to make room for a kept file on a full disk
 //	ids-N.tmp               a busy host's older ids, while it runs
+//
+// Outside the directory, each witness, journal-HASH, holds a second copy of the receipt.
 //
 // The state and each mark slot are a frame of JSON, with zeros to a multiple of 4 KiB. A kept file
 // is a series of frames. The receipt is a frame of the epoch (4), seq (8) and sum (8) of the last
@@ -62,21 +64,25 @@ type Options struct {
 	MaxBytes int64 // zero for no limit
 	BootID   string
 	Rand     io.Reader
+	// WitnessDirs are places that are not restored with Dir. Each gets a witness.
+	WitnessDirs []string
 }
 
 // Journal is an open journal.
 type Journal struct {
 	segmentDir
-	opt   Options
-	lock  io.Closer
-	marks disk.File
-	file  disk.File // the active segment's
+	opt     Options
+	lock    io.Closer
+	marks   *disk.Pinned
+	file    *disk.Pinned // the active segment's
+	witness witness
 
 	state       State
 	mark        mark // the newest that is synced
 	markedAt    time.Duration
 	verified    Verified
-	reached     event.Seq  // the highest that verified has been, in any life of the cell
+	reached     event.Seq // the highest that verified has been, in any life of the cell
+	landings    landings
 	segments    []*segment // earlier epochs', then from current on this epoch's, which cover every seq
 	current     int
 	bytes       int64
@@ -145,9 +151,11 @@ func (j *Journal) open(now clock.Now) (err error) {
 	if err := j.claim(); err != nil {
 		return err
 	}
-	if j.marks, err = openMark(j.opt.FS, j.opt.Dir); err != nil {
+	marks, err := openMark(j.opt.FS, j.opt.Dir)
+	if err != nil {
 		return err
 	}
+	j.marks = disk.Pin(j.opt.FS, filepath.Join(j.opt.Dir, markFile), marks)
 	// A crash of the process leaves writes that can be read and are not yet durable.
 	size, err := j.marks.Size()
 	if err := errors.Join(err, disk.Rewrite(&salvager{File: j.marks}, 0, size), j.marks.Sync(), j.opt.FS.SyncDir(j.opt.Dir)); err != nil {
@@ -163,11 +171,15 @@ func (j *Journal) open(now clock.Now) (err error) {
 		}
 	}
 	if j.state.Epoch == 0 {
-		return nil
+		return j.consultWitness()
 	}
 	if err := j.openActive(); err != nil {
 		return err
 	}
+	if err := j.consultWitness(); err != nil {
+		return err
+	}
+	j.landings = j.mark.Landings
 	if state := j.state; state.Enrolment.Shared != nil && *state.Enrolment.Shared > j.Saved().Seq {
 		state.Enrolment.Shared = new(j.Saved().Seq)
 		if err := j.setState(state); err != nil {
@@ -229,21 +241,17 @@ func (j *Journal) claim() error {
 	case host != "" && host != state.Host:
 		return fmt.Errorf("the journal in %s belongs to host %s, not %s", dir, state.Host, host)
 	case host == "" && state.Seal == nil && state.Identity != identity:
-		return fmt.Errorf("%s is an unsealed copy of the journal of %s, and the original may hold more events: "+
-			"run `plimsoll journal seal` on the original, and copy it again", dir, state.Host)
-	case whole && state.Identity == identity:
+		return errUnsealedCopy(dir, state.Host)
+	}
+	if err := j.refuseStrays(state); err != nil {
+		return err
+	}
+	if whole && state.Identity == identity {
 		j.state = state
 		return nil
 	}
-	// An agent may run on a copy. But the original may have gone on saving, under its epoch or the
-	// one that it had asked for.
-	if state.Identity != identity && state.Identity != "" {
-		if state.Seal == nil && state.Enrolment.Shared == nil {
-			state.Enrolment.Shared = new(End) // until the segments have been read
-		}
-		if next := state.Next; next != nil && (state.Seal == nil || next.Branch == nil && state.Epoch != 0) {
-			next.Shared = new(event.Seq)
-		}
+	if state.Identity != identity && state.Identity != "" { // an agent may run on a copy
+		state = state.asCopy(End) // until the segments have been read
 	}
 	// The lock must outlast a power cut if the state does, or the journal would look like a copy.
 	if err := j.opt.FS.SyncDir(dir); err != nil {
@@ -251,6 +259,11 @@ func (j *Journal) claim() error {
 	}
 	state.Identity = identity
 	return j.setState(state)
+}
+
+func errUnsealedCopy(dir, host string) error {
+	return fmt.Errorf("%s is an unsealed copy of the journal of %s, and the original may hold more events: "+
+		"run `plimsoll journal seal` on the original, and copy it again", dir, host)
 }
 
 func (j *Journal) newState() (State, error) {
@@ -378,7 +391,7 @@ func (j *Journal) openActive() (err error) {
 	} else if err != nil {
 		return err
 	}
-	j.file, j.bytes, s.bytes = file, j.bytes-s.bytes+size, size
+	j.file, j.bytes, s.bytes = disk.Pin(j.fs, j.path(s), file), j.bytes-s.bytes+size, size
 	if err := j.file.Truncate(size); err != nil {
 		return err
 	}
@@ -388,7 +401,7 @@ func (j *Journal) openActive() (err error) {
 	return j.file.Sync()
 }
 
-func (j *Journal) create(s *segment) (disk.File, error) {
+func (j *Journal) create(s *segment) (*disk.Pinned, error) {
 	f, err := j.fs.Create(j.path(s))
 	if err != nil {
 		return nil, err
@@ -398,13 +411,18 @@ func (j *Journal) create(s *segment) (disk.File, error) {
 		j.stop(err)
 		return nil, errors.Join(j.failed, f.Close())
 	}
-	return f, nil
+	return disk.Pin(j.fs, j.path(s), f), nil
 }
 
 // rotate closes the active segment and begins the next.
 func (j *Journal) rotate() error {
 	if j.failed != nil || j.active().events() == 0 {
 		return j.failed
+	}
+	if !j.landed(j.active()) {
+		if err := j.restoreActive(); err != nil {
+			return err
+		}
 	}
 	s := &segment{epoch: j.state.Epoch, start: j.Saved(), end: j.Saved()}
 	f, err := j.create(s)
@@ -416,10 +434,8 @@ func (j *Journal) rotate() error {
 	return nil
 }
 
-func (j *Journal) setFile(f disk.File) {
-	if j.file != nil {
-		_ = j.file.Close() // all that it holds has been synced
-	}
+func (j *Journal) setFile(f *disk.Pinned) {
+	_ = j.file.Close() // all that it holds has been synced
 	j.file = f
 }
 
@@ -435,11 +451,11 @@ func (j *Journal) from(seq event.Seq) []*segment {
 // and unlocks the journal. No job may be under way.
 func (j *Journal) Close() error {
 	j.Flush()
-	var err error
+	_, err := j.Mend()
 	if j.failed == nil && j.state.Epoch != 0 {
 		m := j.newMark()
 		m.Ceiling = j.floor
-		err = writeMark(j.marks, m)
+		err = errors.Join(err, writeMark(j.marks, m))
 	}
 	j.failed = cmp.Or(j.failed, cell.Errorf(cell.Unavailable, "the journal is closed"))
 	return errors.Join(err, j.closeFiles())
@@ -452,12 +468,12 @@ func (j *Journal) closeFiles() (err error) {
 	j.dropIDFiles(len(j.spilled.files))
 	j.spilled = idFiles{}
 	j.releaseSpare()
-	for _, c := range []io.Closer{j.file, j.marks, j.lock} {
+	for _, c := range []io.Closer{j.file, j.marks, j.witness, j.lock} {
 		if c != nil {
 			err = errors.Join(err, c.Close())
 		}
 	}
-	j.file, j.marks, j.lock = nil, nil, nil
+	j.file, j.marks, j.witness, j.lock = nil, nil, nil, nil
 	return err
 }
 

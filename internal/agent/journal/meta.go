@@ -71,8 +71,8 @@ type Enrolment struct {
 	Carry     Ranges      `json:"carry,omitzero"`          // the old epoch's events that the new one begins with
 	KeepTimes bool        `json:"keep_times,omitzero"`     // the carried events may have landed before a recovery of the cell
 	KeepFrom  event.Time  `json:"keep_from,omitzero"`      // the earliest of them that was in a sealed window
-	// Set in a file copy of a journal that could still save: the last event that the two share. The
-	// copy lands those, but it cannot speak for the original, so it gives the epoch no bound or seal.
+	// Set in a file copy or a restored backup of a journal that could still save: the last event that the
+	// two share. The copy lands those, but it cannot speak for the original, so it gives the epoch no bound or seal.
 	Shared *event.Seq `json:"shared,omitzero"`
 	// Saved events are gone, and no other epoch stalls for them. This one does, until it is declared lost.
 	OwesLoss bool `json:"owes_loss,omitzero"`
@@ -108,6 +108,7 @@ type mark struct {
 	Saved    Position    `json:"saved"`
 	Verified Verified    `json:"verified"`
 	Reached  event.Seq   `json:"reached,omitzero"` // the highest that Verified has been
+	Landings landings    `json:"landings,omitzero"`
 }
 
 func metaSum(head, text []byte) uint32 {

@@ -65,7 +65,7 @@ func (j *Journal) makeRoom(size int64) error {
 	if s.events() >= segmentEvents || s.bytes >= segmentBytes || j.opt.MaxBytes > 0 && s.bytes >= j.opt.MaxBytes/budgetSegments {
 		return j.rotate()
 	}
-	return j.failed
+	return cmp.Or(j.failed, j.restoreActive())
 }
 
 // dropLanded deletes landed segments, oldest first, until it has freed size bytes. It reports
@@ -131,7 +131,7 @@ func (j *Journal) newest(s *segment) (event.Time, error) {
 	return s.newest, nil
 }
 
-// Trim deletes the landed segments that are older than Keep and hold no id that is still needed.
+// Trim deletes the segments that landed more than Keep ago and hold no id that is still needed.
 // It also notices that a full disk has room again, and mends a state that could not be written.
 func (j *Journal) Trim(now clock.Now) error {
 	if j.unsettled != nil && j.failed == nil && !j.committing {
@@ -154,6 +154,7 @@ func (j *Journal) Trim(now clock.Now) error {
 	for _, s := range j.segments {
 		s.newest = min(s.newest, at.time) // one saved with no good clock may claim to be years ahead
 	}
+	j.landings = j.landings.with(j.state.Epoch, j.verified.Seq, at.time, j.opt.Keep)
 	j.growSpare(0)
 	return errors.Join(j.dropOld(at.time), j.expireKept(at.time))
 }
@@ -162,11 +163,8 @@ func (j *Journal) dropOld(now event.Time) error {
 	for {
 		i := j.oldest()
 		s := j.segments[i]
-		if s == j.active() || !j.landed(s) {
+		if s == j.active() || !j.landed(s) || !j.landings.before(s, now.Add(-j.opt.Keep)) {
 			return nil
-		}
-		if newest, err := j.newest(s); err != nil || newest > now.Add(-j.opt.Keep) {
-			return err
 		}
 		if j.hasIDs() {
 			if horizon, err := j.idHorizon(now); err != nil || i >= horizon {

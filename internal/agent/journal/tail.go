@@ -20,20 +20,33 @@ const (
 	blanksShift = 16
 )
 
-// writeReceipt records that an epoch has been synced up to a position.
-func writeReceipt(marks disk.File, epoch event.Epoch, at Position) {
+// encodeReceipt says that an epoch has been synced up to a position.
+func encodeReceipt(epoch event.Epoch, at Position) []byte {
 	var buf [receiptBytes]byte
-	content := le.AppendUint64(le.AppendUint64(le.AppendUint32(buf[:0], uint32(epoch)), uint64(at.Seq)), uint64(at.Sum))
-	_, _ = marks.WriteAt(frame(content), receiptOffset) // the events are saved all the same, and the next mark meets the cause
+	content := le.AppendUint32(buf[:0], uint32(epoch))
+	content = le.AppendUint64(content, uint64(at.Seq))
+	return frame(le.AppendUint64(content, uint64(at.Sum)))
+}
+
+// parseReceipt returns epoch zero unless data begins with a receipt.
+func parseReceipt(data []byte) (event.Epoch, Position) {
+	content, err := unframe(data)
+	if err != nil || len(content) != receiptBytes {
+		return 0, Position{}
+	}
+	return event.Epoch(le.Uint32(content)), Position{event.Seq(le.Uint64(content[4:])), event.Sum(le.Uint64(content[12:]))}
+}
+
+func writeReceipt(marks disk.File, epoch event.Epoch, at Position) {
+	_, _ = marks.WriteAt(encodeReceipt(epoch, at), receiptOffset) // the events are saved all the same, and the next mark meets the cause
 }
 
 // readReceipt returns the position that the mark file's receipt gives for an epoch, if any.
 func readReceipt(marks []byte, epoch event.Epoch) Position {
-	content, err := unframe(marks[min(receiptOffset, len(marks)):])
-	if err != nil || len(content) != receiptBytes || event.Epoch(le.Uint32(content)) != epoch {
-		return Position{}
+	if of, at := parseReceipt(marks[min(receiptOffset, len(marks)):]); of == epoch {
+		return at
 	}
-	return Position{event.Seq(le.Uint64(content[4:])), event.Sum(le.Uint64(content[12:]))}
+	return Position{}
 }
 
 // blanks counts the sectors in which data, which lies at offset in its file, has only zeros.

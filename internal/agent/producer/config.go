@@ -30,6 +30,8 @@ type Config struct {
 	Keep     time.Duration // negative for none
 	MaxBytes int64         // zero for no limit but the disk's
 	Rejoin   bool
+	// WitnessDirs are places that are not restored with Dir, such as disk.WitnessDirs gives.
+	WitnessDirs []string
 
 	Net   *link.Net
 	Clock clock.Clock
@@ -47,6 +49,9 @@ func (c *Config) complete() error {
 		return errors.New("the address of at least one replica is required")
 	case c.MaxSkew < 0 || c.MaxBytes < 0:
 		return errors.New("the maximum skew and the byte budget must not be negative")
+	}
+	if err := disk.CheckOutside(c.Dir, c.WitnessDirs); err != nil {
+		return err
 	}
 	for _, addr := range c.Replicas {
 		if err := c.Net.Allow(addr); err != nil {

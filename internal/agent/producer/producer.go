@@ -97,7 +97,7 @@ func open(cfg Config, adopter bool) (*Producer, error) {
 	}
 	j, err := journal.Open(journal.Options{
 		FS: cfg.FS, Dir: cfg.Dir, Host: cfg.Host, Grace: cfg.Grace, MaxSkew: cfg.MaxSkew, Keep: cfg.Keep,
-		MaxBytes: cfg.MaxBytes, BootID: cfg.Clock.BootID(), Rand: crand.Reader,
+		MaxBytes: cfg.MaxBytes, BootID: cfg.Clock.BootID(), Rand: crand.Reader, WitnessDirs: cfg.WitnessDirs,
 	}, cfg.Clock.Now())
 	if err != nil {
 		return nil, err
@@ -363,6 +363,7 @@ func (p *Producer) chores(trim bool) error {
 		return err
 	}
 	defer p.tender.leave()
+	mendErr := p.mend()
 	marked, markErr := p.do(func() *journal.Job { return p.journal.NextMark(p.cfg.Clock.Now()) })
 	var commitErr, trimErr error
 	select {
@@ -384,7 +385,16 @@ func (p *Producer) chores(trim bool) error {
 	if packed || indexed && idErr == nil {
 		p.tendNow.raise()
 	}
-	return errors.Join(markErr, commitErr, trimErr, packErr, idErr)
+	return errors.Join(mendErr, markErr, commitErr, trimErr, packErr, idErr)
+}
+
+func (p *Producer) mend() (err error) {
+	var mended bool
+	p.locked(func() { mended, err = p.journal.Mend() })
+	if mended && err == nil {
+		p.cfg.Log.Warn("something has deleted or replaced files of the open journal; those that were open have been saved again", "dir", p.cfg.Dir)
+	}
+	return err
 }
 
 // Compact packs the events that wait into large blocks, as a host does by itself while cut off.

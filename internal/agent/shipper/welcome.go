@@ -66,17 +66,15 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 			return err
 		}
 	}
-	if s.opt.Adopt {
-		if err := j.Seal(); err != nil {
-			return err
-		}
-	}
 	if err := s.beginReplay(w, now); err != nil {
 		return err
 	}
 	s.stranded = stranded(w)
 	at := position(st)
 	agrees, fork, err := s.compare(w, st, now)
+	if err == nil && s.opt.Adopt {
+		err = j.Seal() // after comparing, which can tell more of a journal that is not sealed
+	}
 	switch {
 	case err != nil:
 		return err
@@ -151,10 +149,16 @@ func (s *Shipper) compare(w *wire.Welcome, st *wire.Standing, now clock.Now) (ag
 }
 
 // outrun reports whether the landed bound shows that this is an old image, whose original went on
-// and may have saved events that it never sent. A journal that has lost its mark cannot tell, and
-// sealed copies have the same events whatever their bounds.
+// and may have saved events that it never sent. A journal that has lost its mark cannot tell.
+//
+// Copies of a sealed journal give bounds of their own, but send the seal with the last event. So
+// for those the bound shows something only if every event has landed and the epoch has not left.
 func (s *Shipper) outrun(w *wire.Welcome, st *wire.Standing) bool {
-	return s.j.Verified().Life != 0 && s.j.State().Seal == nil && event.Time(st.Bound) > max(s.j.Ceiling(), event.Time(w.EnrolFloor))
+	state := s.j.State()
+	if state.Seal != nil && (!state.Enrolment.Sealable() || event.Seq(st.Seq) < state.Seal.Seq) {
+		return false
+	}
+	return s.j.Verified().Life != 0 && event.Time(st.Bound) > max(s.j.Ceiling(), event.Time(w.EnrolFloor))
 }
 
 // checkHolds fails if a copy's bound has passed a live hold. A branch starts at the watermark, and

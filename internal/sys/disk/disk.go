@@ -28,8 +28,10 @@ type FS interface {
 	List(dir string) ([]string, error)
 	// MkdirAll makes a directory and its parents, durably.
 	MkdirAll(dir string) error
+	// SyncDir needs no descriptor for a directory that this process has locked.
 	SyncDir(dir string) error
-	// Lock creates the file if need be and locks it until Close or the end of the process.
+	// Lock locks the directory of path until Close or the end of the process, and creates the file
+	// at path if need be. Deleting that file does not end the lock.
 	Lock(path string) (io.Closer, error)
 	// Identity names the file itself: it survives renames and restarts, and a copy has another.
 	Identity(path string) (string, error)

@@ -3,7 +3,6 @@ package disk
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -117,31 +116,6 @@ func parentsOnDevice(dir string) (parents []string, err error) {
 		parents = append(parents, dir)
 	}
 	return parents, err
-}
-
-// SyncDir implements FS.
-func (OS) SyncDir(dir string) error {
-	f, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
-}
-
-// Lock implements FS.
-func (OS) Lock(path string) (io.Closer, error) {
-	f, err := create(path, 0)
-	if err != nil {
-		return nil, err
-	}
-	err = f.(osFile).syscall("lock", func(fd int) error { return unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB) })
-	if err == nil {
-		return f, nil
-	}
-	if errors.Is(err, unix.EWOULDBLOCK) {
-		err = &fs.PathError{Op: "lock", Path: path, Err: ErrLocked}
-	}
-	return nil, errors.Join(err, f.Close())
 }
 
 // Identity is the inode number and birth time. It leaves out the device, whose number changes

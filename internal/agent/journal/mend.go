@@ -1,0 +1,72 @@
+package journal
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+)
+
+// Mend saves again the files that have been deleted or replaced under the open journal, as far as
+// it has them open or in memory. It reports whether there were any.
+func (j *Journal) Mend() (mended bool, err error) {
+	if j.failed != nil || j.unsettled != nil {
+		return false, nil
+	}
+	for _, file := range append([]*disk.Pinned{j.file, j.marks}, j.witness...) {
+		if file == nil {
+			continue
+		}
+		lost, problem := file.Restore()
+		mended, err = mended || lost, errors.Join(err, problem)
+	}
+	lost, problem := j.mendState()
+	return mended || lost, errors.Join(err, problem)
+}
+
+// restoreActive must come before the active segment takes a commit or is closed.
+func (j *Journal) restoreActive() error {
+	if j.file == nil {
+		return nil
+	}
+	_, err := j.file.Restore()
+	return err
+}
+
+// mendState writes the state again if a copy of it is missing, or if the lock file is not the one
+// that it names, since the journal would then pass for a copy.
+func (j *Journal) mendState() (lost bool, err error) {
+	lock := filepath.Join(j.dir, lockFile)
+	identity, err := j.fs.Identity(lock)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = disk.Replace(j.fs, lock, nil); err == nil {
+			identity, err = j.fs.Identity(lock)
+		}
+	}
+	if err != nil {
+		return false, err
+	}
+	relocked := identity != j.state.Identity
+	lost = relocked
+	for _, name := range stateFiles {
+		_, err := j.fs.Identity(filepath.Join(j.dir, name))
+		lost = lost || errors.Is(err, fs.ErrNotExist)
+	}
+	if !lost {
+		return false, nil
+	}
+	state := j.state
+	state.Identity = identity
+	for _, name := range stateFiles {
+		// Unlike setState this makes no room, so a commit may be under way.
+		if err := disk.Replace(j.fs, filepath.Join(j.dir, name), encodeMeta(state)); err != nil {
+			return true, err
+		}
+	}
+	j.state = state
+	if relocked {
+		err = j.openWitness() // its name follows the identity
+	}
+	return true, err
+}

@@ -1,0 +1,62 @@
+package journal
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// refuseStrays fails if the directory has events of an epoch that the state cannot account for, as
+// when a state file has been restored from another time. Opening would delete those of a later
+// epoch as unfinished work, and trimming those of an earlier one as landed. It writes nothing.
+func (j *Journal) refuseStrays(state State) error {
+	names, err := j.opt.FS.List(j.opt.Dir)
+	if err != nil {
+		return err
+	}
+	found := &Journal{opt: j.opt, state: state, segmentDir: segmentDir{j.opt.FS, j.opt.Dir, state.Salt}}
+	for _, name := range names {
+		s, ok := parseSegmentName(name)
+		if !ok || s.epoch == state.Epoch || slices.ContainsFunc(state.Past, func(p Past) bool { return p.Epoch == s.epoch }) {
+			continue
+		}
+		if spare, err := found.isSpare(s); err != nil {
+			return err
+		} else if !spare {
+			return fmt.Errorf("%s has events of epoch %d that may not have landed, and its state file, of epoch %d, knows nothing of them: "+
+				"restore the state and state.copy that belong with them, or move the directory away and declare that epoch lost; nothing has been changed",
+				j.opt.Dir, s.epoch, state.Epoch)
+		}
+	}
+	return nil
+}
+
+// isSpare reports whether a segment of an unknown epoch is empty, or holds only what an unfinished
+// Begin had copied from the present one.
+func (j *Journal) isSpare(s *segment) (bool, error) {
+	data, _, err := salvageFile(j.fs, j.path(s))
+	if err != nil || len(data) == 0 {
+		return true, err
+	}
+	if s.epoch < j.state.Epoch || j.state.Next == nil {
+		return false, nil
+	}
+	if j.segments == nil {
+		if _, err := j.load(); err != nil {
+			return false, err
+		}
+	}
+	records, _, err := j.scan(s)
+	last := s.start.Seq + 1
+	for _, r := range records {
+		if !r.is(flagHole) {
+			last = r.last()
+		}
+	}
+	var carried event.Seq
+	for _, r := range j.state.Next.Carry.Through(j.Saved().Seq) {
+		carried += r.Through - r.After
+	}
+	return last <= carried && j.mark.Epoch < s.epoch, err
+}

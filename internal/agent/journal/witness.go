@@ -1,0 +1,123 @@
+package journal
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+)
+
+// witness keeps the receipt of the last commit outside the journal's directory. A backup that is
+// restored in place keeps the lock file's identity, so nothing inside the directory shows its age.
+//
+// A receipt is written after its commit's sync and is never synced itself. So a witness can be
+// missing or behind, and then shows nothing, but it is never ahead of a journal that is whole.
+type witness []*disk.Pinned
+
+// witnessPaths tell this journal's witness from a file copy's, which may run on the same machine.
+func (j *Journal) witnessPaths() (paths []string) {
+	sum := sha256.Sum256(fmt.Append(nil, j.state.Host, " ", j.state.Salt, " ", j.state.Identity))
+	for _, dir := range j.opt.WitnessDirs {
+		paths = append(paths, filepath.Join(dir, fmt.Sprintf("journal-%x", sum[:12])))
+	}
+	return paths
+}
+
+// consultWitness makes a journal that lacks events which it once confirmed go on as a copy, so that
+// its epoch stalls for them. It then begins the witness afresh.
+func (j *Journal) consultWitness() error {
+	state, err := j.witnessedState()
+	if err == nil && state != nil {
+		err = j.setState(*state)
+	}
+	if err != nil {
+		return err
+	}
+	return j.openWitness()
+}
+
+// witnessedState returns the state as a copy's if a witness saw more than the journal has, or else nil.
+func (j *Journal) witnessedState() (*State, error) {
+	for _, path := range j.witnessPaths() {
+		data, err := disk.ReadFile(j.opt.FS, path)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return nil, fmt.Errorf("reading the journal's witness: %w", err)
+		}
+		if lacks, err := j.lacks(parseReceipt(data)); err != nil || lacks {
+			return new(j.state.asCopy(j.Saved().Seq)), err
+		}
+	}
+	return nil, nil
+}
+
+// lacks reports whether the journal is known never to have reached a position.
+func (j *Journal) lacks(epoch event.Epoch, at Position) (bool, error) {
+	if epoch != j.state.Epoch || epoch == 0 {
+		return epoch > j.state.Epoch, nil
+	}
+	if at.Seq > j.Saved().Seq {
+		return true, nil
+	}
+	probe, err := j.Probe(at.Seq)
+	return probe.Known && probe.Damage == nil && probe.Sum != at.Sum, err
+}
+
+func (j *Journal) openWitness() error {
+	var opened witness
+	for _, path := range j.witnessPaths() {
+		file, err := createWithDir(j.opt.FS, path)
+		if disk.IsFull(err) {
+			continue // appends matter more, and the other places still speak
+		} else if err != nil {
+			return errors.Join(fmt.Errorf("writing the journal's witness: %w", err), opened.Close())
+		}
+		opened = append(opened, disk.Pin(j.opt.FS, path, file))
+	}
+	opened.attest(j.state.Epoch, j.Saved())
+	_ = j.witness.Close() // never synced, so closing tells nothing
+	j.witness = opened
+	return nil
+}
+
+func createWithDir(files disk.FS, path string) (disk.File, error) {
+	file, err := files.Create(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return file, err
+	}
+	if err := files.MkdirAll(filepath.Dir(path)); err != nil {
+		return nil, err
+	}
+	return files.Create(path)
+}
+
+func (w witness) attest(epoch event.Epoch, at Position) {
+	for _, file := range w {
+		_, _ = file.WriteAt(encodeReceipt(epoch, at), 0) // a witness that is behind does no harm
+	}
+}
+
+func (w witness) Close() (err error) {
+	for _, file := range w {
+		err = errors.Join(err, file.Close())
+	}
+	return err
+}
+
+// asCopy is the state of a journal whose original may have gone on saving after the event at
+// shared: under this epoch, or under the one that it had asked for.
+func (s State) asCopy(shared event.Seq) State {
+	if s.Seal == nil && s.Enrolment.Shared == nil {
+		s.Enrolment.Shared = &shared
+	}
+	if s.Next != nil && (s.Seal == nil || s.Next.Branch == nil && s.Epoch != 0) {
+		s.Next = new(*s.Next)
+		s.Next.Shared = new(event.Seq)
+	}
+	return s
+}

@@ -1,0 +1,89 @@
+package disk
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// A witness is kept outside the directory that it speaks for. These are its usual places, each a
+// directory that only its owner can have filled.
+
+const serviceStateDir = "/var/lib/plimsoll-witness" // the agent's unit makes it
+
+func memoryPlaces(uid int) []string {
+	return []string{"/run/plimsoll", fmt.Sprint("/dev/shm/plimsoll-", uid)}
+}
+
+func lastingPlace(uid int) string { return fmt.Sprint("/var/tmp/plimsoll-", uid) }
+
+// MemoryDir returns a directory of this user's that no snapshot of a disk brings back, or "".
+func MemoryDir() string { return firstOwned(memoryPlaces(os.Getuid())...) }
+
+// LastingDir returns a directory of this user's that outlasts a reboot, or "".
+func LastingDir() string {
+	if usable(serviceStateDir) {
+		return serviceStateDir
+	}
+	return firstOwned(lastingPlace(os.Getuid()))
+}
+
+// WitnessDirs returns the places for the witness of a journal in dir: the one that was chosen, or
+// else the usual ones. For root those include the ones of dir's owner, so that a command under
+// sudo sees what the agent saw.
+func WitnessDirs(dir, chosen string) (dirs []string) {
+	if chosen != "" {
+		return []string{chosen}
+	}
+	for _, place := range []string{MemoryDir(), LastingDir()} {
+		if place != "" {
+			dirs = append(dirs, place)
+		}
+	}
+	uid := owner(dir + "/.")
+	if os.Getuid() != 0 || uid <= 0 {
+		return dirs
+	}
+	for _, place := range append(memoryPlaces(uid), serviceStateDir, lastingPlace(uid)) {
+		if owner(place) == uid {
+			dirs = append(dirs, place)
+		}
+	}
+	return dirs
+}
+
+// CheckOutside refuses a witness directory that would be restored along with dir.
+func CheckOutside(dir string, witnessDirs []string) error {
+	dir, err := filepath.Abs(dir)
+	for _, place := range witnessDirs {
+		abs, _ := filepath.Abs(place) // fails only as the call above did
+		if rel, _ := filepath.Rel(dir, abs); filepath.IsLocal(rel) {
+			return fmt.Errorf("the witness directory %s is inside %s, and would be restored with it", place, dir)
+		}
+	}
+	return err
+}
+
+func firstOwned(dirs ...string) string {
+	for _, dir := range dirs {
+		_ = os.Mkdir(dir, 0o700) // it may exist; what counts is what is there afterwards
+		if usable(dir) {
+			return dir
+		}
+	}
+	return ""
+}
+
+func usable(dir string) bool { return owner(dir) == os.Getuid() && unix.Access(dir, unix.W_OK) == nil }
+
+// owner is the user of a directory that is not a link, or -1.
+func owner(dir string) int {
+	info, err := os.Lstat(dir)
+	if err != nil || !info.IsDir() {
+		return -1
+	}
+	return int(info.Sys().(*syscall.Stat_t).Uid)
+}
