@@ -78,12 +78,13 @@ func (cmd *cellAddCmd) Run(ctx context.Context, c *console) error {
 	if err := cmd.call(ctx, c, http.MethodGet, "/v1/status", nil, &status); err != nil {
 		return err
 	}
-	if m.Identity.Cell != 0 && m.Identity.Cell != status.CellID {
+	if m.Identity.Cell != 0 && status.CellID != 0 && m.Identity.Cell != status.CellID {
 		return fmt.Errorf("%s belongs to another cell, %q", cmd.Replica, m.Identity.Name)
 	}
+	var leader consensus.Member
 	// A copy can take hours, so go on for as long as the answer changes.
 	for last := ""; ; {
-		err := cmd.call(ctx, c, http.MethodPost, "/v1/cell/add", replica.Change{Replica: m.Addr}, nil)
+		err := cmd.call(ctx, c, http.MethodPost, "/v1/cell/add", replica.Change{Replica: m.Addr}, &leader)
 		if err == nil {
 			break
 		}
@@ -93,18 +94,21 @@ func (cmd *cellAddCmd) Run(ctx context.Context, c *console) error {
 		last = err.Error()
 		c.Log.Info("still adding", "progress", last)
 	}
-	_, err = fmt.Fprintf(c.Out, "%s is a voting replica of cell %s.\n", m.Addr, status.Cell)
+	_, err = fmt.Fprintf(c.Out, "%s is a voting replica of cell %s. Voting replicas: %d.\n", m.Addr, leader.Identity.Name, leader.Voters)
 	return err
 }
 
-type cellRemoveCmd struct{ replicaFlags }
+type cellRemoveCmd struct {
+	replicaFlags
+	Force bool `help:"Go on even if fewer than three voting replicas are left, so that the loss of any one stops the cell."`
+}
 
 func (cmd *cellRemoveCmd) Run(ctx context.Context, c *console) error {
 	var leader consensus.Member
-	if err := cmd.call(ctx, c, http.MethodPost, "/v1/cell/remove", replica.Change{Replica: cmd.Replica}, &leader); err != nil {
+	if err := cmd.call(ctx, c, http.MethodPost, "/v1/cell/remove", replica.Change{Replica: cmd.Replica, Force: cmd.Force}, &leader); err != nil {
 		return err
 	}
-	_, err := fmt.Fprintf(c.Out, "Cell %s has no replica at %s.\n", leader.Identity.Name, cmd.Replica)
+	_, err := fmt.Fprintf(c.Out, "%s is out of cell %s. Voting replicas: %d.\n", cmd.Replica, leader.Identity.Name, leader.Voters)
 	return err
 }
 

@@ -174,22 +174,23 @@ func TestACellGrowsToFiveAndShrinksAgain(t *testing.T) {
 			t.Fatalf("want %d voters, have %+v", voters, m)
 		}
 	}
+	remove := func(leader *Core, addr string) error { return leader.Remove(addr, false) }
 	change((*Core).Add, c.addNode(), 4)
 	change((*Core).Add, c.addNode(), 5)
 	leader, dead, live := c.roles()
 	dead.kill()
-	change((*Core).Remove, leader, 4)
-	change((*Core).Remove, dead, 3)
+	change(remove, leader, 4)
+	change(remove, dead, 3)
 	dead.start()
 	c.runFor(time.Second)
 	leader.says("removed")
 	dead.says("removed")
 	change((*Core).Add, dead, 4)
-	change((*Core).Remove, dead, 3)
+	change(remove, dead, 3)
 
 	live.kill()
 	c.runFor(3 * time.Second)
-	if err := c.leader().Remove(c.leader().addr); cell.CodeOf(err) != cell.Conflict {
+	if err := c.leader().Remove(c.leader().addr, true); cell.CodeOf(err) != cell.Conflict {
 		t.Fatalf("a removal that leaves no majority gave %v", err)
 	}
 }

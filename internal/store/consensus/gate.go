@@ -2,18 +2,14 @@ package consensus
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 )
 
-// gatePatience is how long a replica that has enough reports waits for the rest, since passing
-// without them costs an election.
-const gatePatience = time.Second
-
-// gate keeps a replica out of Raft until it is safe to take part with a disk that may be old,
-// and so may have forgotten votes and acknowledgements. It needs reports, made after this start,
-// from enough peers that every majority it was ever part of includes one of them.
+// gate keeps a replica out of Raft until it is safe to take part with a disk that may be old.
+// The rule is in decide.
 type gate struct {
 	since    time.Duration
 	known    fence  // what the witness says the disk once held
@@ -47,39 +43,28 @@ func (c *Core) consultWitness() {
 	}
 }
 
-// reports returns the other voters that have reported from at least the given term, and the rest.
-func (c *Core) reports(term uint64) (reported []*peer, missing []member) {
-	for _, m := range c.roster.Members {
-		if m.ID == c.state.ID || !c.roster.votes(m.ID) {
-			continue
-		}
-		if p := c.peers[m.Addr]; p != nil && p.id == m.ID && p.current && !p.blank && p.SavedTerm >= term {
+// reporter returns the hello of a member that has spoken since this replica started, or nil.
+func (c *Core) reporter(id uint64) *peer {
+	if p := c.peers[c.addrOf(id)]; p != nil && p.id == id && p.current && !p.blank {
+		return p
+	}
+	return nil
+}
+
+// reports returns the other voters that have reported from at least the given term, and the ids of the rest.
+func (c *Core) reports(term uint64) (reported []*peer, missing []uint64) {
+	for _, id := range c.roster.otherVoters(c.state.ID) {
+		if p := c.reporter(id); p != nil && p.SavedTerm >= term {
 			reported = append(reported, p)
 		} else {
-			missing = append(missing, m)
+			missing = append(missing, id)
 		}
 	}
 	return reported, missing
 }
 
-// covered reports whether no majority can be formed of this replica and the missing ones alone.
-func (c *Core) covered(missing []member) bool {
-	for _, voters := range [][]uint64{c.roster.Voters, c.roster.Outgoing} {
-		unknown := 0
-		for _, id := range voters {
-			if id == c.state.ID || slices.ContainsFunc(missing, func(m member) bool { return m.ID == id }) {
-				unknown++
-			}
-		}
-		if unknown > len(voters)/2 && !slices.Equal(voters, []uint64{c.state.ID}) {
-			return false
-		}
-	}
-	return true
-}
-
 // alone reports whether this replica is the only voter that it knows of.
-func (c *Core) alone() bool { return slices.Equal(c.roster.Voters, []uint64{c.state.ID}) }
+func (c *Core) alone() bool { return c.roster.only(c.state.ID) }
 
 // newcomers returns the learners and invited replicas that a lone voter has not heard from. If its
 // disk is old, they may have become a majority without it.
@@ -90,47 +75,71 @@ func (c *Core) newcomers() []string {
 	})
 }
 
-func (c *Core) tickGate() {
+// knowsItsCell reports whether the roster is as new as this disk can make it, and has this replica.
+func (c *Core) knowsItsCell() bool {
+	replaying := c.roster.Index < c.state.Changed.Index && len(c.damage) == 0 && c.applied.Index < c.commit
+	return !c.blank() && !c.removed() && c.roster.Index >= c.state.Joined && !replaying
+}
+
+func (c *Core) gatherEvidence() evidence {
 	g := c.gate
-	if g == nil {
+	e := evidence{
+		self: c.state.ID, roster: c.roster, reports: map[uint64]report{}, newcomers: len(c.newcomers()),
+		wantTerm: g.wantTerm, waited: c.now.Boot - g.since, vouched: g.vouched,
+	}
+	e.known.Term = max(c.state.Term, g.known.Term)
+	e.known.Witnessed = later(c.state.Fence.Witnessed, g.known.Witnessed)
+	for _, id := range c.roster.otherVoters(c.state.ID) {
+		if p := c.reporter(id); p != nil {
+			e.reports[id] = report{
+				term: p.Term, savedTerm: p.SavedTerm, last: p.Last,
+				up: c.now.Boot-p.at < peerSilence, miscounts: p.Leader && !c.holds(p.Match),
+			}
+		}
+	}
+	return e
+}
+
+func (c *Core) tickGate() {
+	if c.gate == nil {
 		c.lowerFence()
 		return
 	}
-	if c.blank() || c.removed() || c.roster.Index < c.state.Joined || c.roster.Index < c.state.Changed.Index && len(c.damage) == 0 && c.applied.Index < c.commit {
+	if !c.knowsItsCell() {
 		return
 	}
-	reported, missing := c.reports(g.wantTerm)
-	if g.vouched {
-		if slices.ContainsFunc(missing, func(m member) bool { return c.heard(m) != nil }) {
-			return
+	e := c.gatherEvidence()
+	switch v := decide(e); v.kind {
+	case keepWaiting:
+	case askForTerm:
+		c.gate.wantTerm, c.helloTimer = v.term, 0
+	case pass:
+		c.cfg.Log.Info("passed the restart gate", "reports", len(e.reports), "vouched", e.vouched, "term", v.fence.Term, "must_reach", v.fence.Reported.Index)
+		c.raiseTerm(v.fence.Term)
+		c.gate = nil
+		c.state.Fence, c.state.Line, c.dirty = v.fence, c.newID(), true
+		c.resetElection()
+	}
+}
+
+// awaited says what has become of each replica that the gate waits for.
+func (c *Core) awaited() string {
+	addrs := c.newcomers()
+	_, missing := c.reports(c.gate.wantTerm)
+	for _, id := range missing {
+		addrs = append(addrs, c.addrOf(id))
+	}
+	for i, addr := range addrs {
+		switch p := c.peers[addr]; {
+		case p == nil || c.now.Boot-p.at >= peerSilence:
+			addrs[i] += " does not answer"
+		case p.blank:
+			addrs[i] += " answers with an empty disk"
+		default:
+			addrs[i] += " answers, and its report is on the way"
 		}
-	} else if !c.covered(missing) || len(c.newcomers()) > 0 {
-		return
-	} else if c.alone() && c.now.Boot-g.since < gatePatience {
-		return // replicas that were added since the disk was current would greet it by then
 	}
-	f := fence{
-		Term:      max(c.state.Term, g.known.Term, g.wantTerm),
-		Witnessed: later(c.state.Fence.Witnessed, g.known.Witnessed),
-	}
-	miscounted := false
-	for _, p := range reported {
-		f.Term, f.Reported = max(f.Term, p.Term), later(f.Reported, p.Last)
-		miscounted = miscounted || p.Leader && !c.holds(p.Match)
-	}
-	// A leader that counts entries which this disk lacks, or a leader or candidate among the
-	// missing, could still complete a majority with something that this replica has forgotten.
-	// Once the reporters have moved to a new term, none can.
-	if g.wantTerm == 0 && (miscounted || len(missing) > 0) {
-		if miscounted || c.now.Boot-g.since >= gatePatience {
-			g.wantTerm, c.helloTimer = f.Term+1, 0
-		}
-		return
-	}
-	c.cfg.Log.Info("passed the restart gate", "reports", len(reported), "vouched", g.vouched, "term", f.Term, "must_reach", f.Reported.Index)
-	c.raiseTerm(f.Term)
-	c.gate, c.state.Fence, c.state.Line, c.dirty = nil, f, c.newID(), true
-	c.resetElection()
+	return strings.Join(addrs, "; ")
 }
 
 // lowerFence gives up on entries that the peers no longer have. They cannot have been committed,
@@ -142,7 +151,7 @@ func (c *Core) lowerFence() {
 		return
 	}
 	reported, missing := c.reports(f.Term)
-	if len(reported) == 0 || !c.covered(missing) || slices.ContainsFunc(reported, func(p *peer) bool { return p.Old }) && c.knownOld() {
+	if len(reported) == 0 || !c.roster.covered(c.state.ID, missing) || slices.ContainsFunc(reported, func(p *peer) bool { return p.Old }) && c.knownOld() {
 		return
 	}
 	var best position

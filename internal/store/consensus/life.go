@@ -23,6 +23,7 @@ type Member struct {
 	ID       uint64   `json:"id,string"`
 	Addr     string   `json:"addr"`
 	Identity Identity `json:"identity"`
+	Voters   int      `json:"voters,omitzero"` // of its cell
 }
 
 // Founding asks for a new cell of blank replicas.
@@ -46,7 +47,9 @@ func (f Founding) Check() error {
 }
 
 // Member describes this replica.
-func (c *Core) Member() Member { return Member{c.state.ID, c.cfg.Addr, c.state.Charter.Identity} }
+func (c *Core) Member() Member {
+	return Member{c.state.ID, c.cfg.Addr, c.state.Charter.Identity, len(c.roster.Voters)}
+}
 
 // becomeBlank takes a new id. That id has promised nothing, so there is no gate. Any log stays
 // until a cell takes the replica in.

@@ -150,7 +150,7 @@ func TestARemovalDoesNotCountOnAReplicaThatCannotWrite(t *testing.T) {
 	leader, full, healthy := c.roles()
 	full.disk.SetCapacity(full.disk.Used())
 	c.runFor(time.Second)
-	if err := leader.Remove(healthy.addr); cell.CodeOf(err) != cell.Conflict {
+	if err := leader.Remove(healthy.addr, true); cell.CodeOf(err) != cell.Conflict {
 		t.Fatalf("got %v", err)
 	}
 }

@@ -12,9 +12,13 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 )
 
-const maxVoters = 7
+const (
+	maxVoters = 7
+	// With fewer voters than this, the loss of any one stops the cell.
+	safeVoters = 3
+)
 
-// member is a Raft id and its address. While an empty replica copies the log, its address has two ids.
+// member is a Raft id and its address. An empty disk has a new id.
 type member struct {
 	ID   uint64
 	Addr string
@@ -148,7 +152,8 @@ func (c *Core) changeMembers(n note, changes ...*pb.ConfChangeSingle) {
 }
 
 // tendMembers takes in the empty replicas at the cell's addresses, and makes them voters once
-// they have copied the log.
+// they have copied the log. The voter that an empty replica replaces is dropped first. It can
+// acknowledge nothing more, and while it is a voter, every restart gate waits for its report.
 func (c *Core) tendMembers() {
 	if c.markTimer.due(c.now, time.Second) {
 		c.recent, c.mark = c.mark, c.applied.Index
@@ -160,17 +165,16 @@ func (c *Core) tendMembers() {
 		}
 		_, isMember := c.members.byID(p.id)
 		learner, copying := c.members.at(addr, c.members.Learners)
+		voter, voting := c.members.at(addr, c.members.Voters)
 		switch {
+		case voting && voter.ID != p.id && (p.blank && !isMember || copying && learner.ID == p.id):
+			c.changeMembers(note{Invite: addr}, single(pb.ConfChangeRemoveNode, voter.ID))
 		case copying && learner.ID != p.id && p.blank != isMember: // the learner's disk is gone
 			c.changeMembers(note{Invite: addr}, single(pb.ConfChangeRemoveNode, learner.ID))
 		case p.blank && !isMember:
 			c.changeMembers(note{Add: member{p.id, addr}}, single(pb.ConfChangeAddLearnerNode, p.id))
 		case copying && learner.ID == p.id && p.Settled && c.progressOf(p.id).Match >= c.recent:
-			changes := []*pb.ConfChangeSingle{single(pb.ConfChangeAddNode, p.id)}
-			if old, ok := c.members.at(addr, c.members.Voters); ok {
-				changes = append(changes, single(pb.ConfChangeRemoveNode, old.ID))
-			}
-			c.changeMembers(note{}, changes...)
+			c.changeMembers(note{}, single(pb.ConfChangeAddNode, p.id))
 		}
 	}
 }
@@ -200,7 +204,8 @@ func (c *Core) Add(addr string) error {
 }
 
 // Remove moves towards having no replica at addr. Call it on the leader until it is not Unavailable.
-func (c *Core) Remove(addr string) error {
+// Only with force does it leave too few voters to outlive the loss of one.
+func (c *Core) Remove(addr string, force bool) error {
 	if !c.leading {
 		return c.notLeader()
 	}
@@ -221,6 +226,9 @@ func (c *Core) Remove(addr string) error {
 	}
 	if up <= voters/2 {
 		return cell.Errorf(cell.Conflict, "without %s the cell would have %d voting replicas with %d up and able to write, which is no majority", addr, voters, up)
+	}
+	if len(changes) > 0 && voters < safeVoters && !force {
+		return cell.Errorf(cell.Conflict, "without %s the cell would have %d of the %d voting replicas that it needs to outlive the loss of one: add another first, or give --force", addr, voters, safeVoters)
 	}
 	if addr != c.cfg.Addr {
 		c.changeMembers(note{Dismiss: addr}, changes...)

@@ -139,9 +139,10 @@ func (c *cluster) heal(victim *node) {
 		n.disk.DieAfter(1 << 30)
 		n.start()
 	}
-	// Of three replicas, one that rebooted needs an operator if another has lost what it must hear of.
+	// Of three replicas, one that rebooted needs an operator if another has lost what it must hear of,
+	// and its replacement has not been taken in.
 	goal := c.committed() + 20
-	if !c.reaches(8*time.Second, func() bool { return c.committed() > goal }) && (len(c.nodes) == 3 && victim.wasBlank || victim.blockedByDamage()) {
+	if !c.reaches(8*time.Second, func() bool { return c.committed() > goal }) && (len(c.nodes) == 3 && victim.wasBlank && c.stillVotes(victim) || victim.blockedByDamage()) {
 		for _, n := range c.nodes {
 			if n != victim {
 				c.must(n.Vouch())
@@ -153,4 +154,12 @@ func (c *cluster) heal(victim *node) {
 		c.until("a whole log on "+n.addr, n.intact)
 	}
 	c.converge()
+}
+
+// stillVotes reports whether every other replica has a voter at the victim's address.
+func (c *cluster) stillVotes(victim *node) bool {
+	return !slices.ContainsFunc(c.nodes, func(n *node) bool {
+		_, votes := n.roster.at(victim.addr, n.roster.Voters)
+		return n != victim && !votes
+	})
 }

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -74,13 +73,8 @@ func (c *Core) obstacle() string {
 	case c.knownOld() && c.leader == 0:
 		return "its disk lacks entries that it once acknowledged, so it waits for the replicas that have them; if their disks are destroyed, see `plimsoll cell recover --help`"
 	case c.gate != nil:
-		_, missing := c.reports(c.gate.wantTerm)
-		addrs := c.newcomers()
-		for _, m := range missing {
-			addrs = append(addrs, m.Addr)
-		}
-		return fmt.Sprintf("its disk may be old, so it waits to hear from the other replicas (missing: %s); if they cannot return and this disk was never restored or rolled back, run `%s`",
-			strings.Join(addrs, ", "), c.vouchCommand())
+		return fmt.Sprintf("its disk may be old, so it waits to hear from the other replicas (%s); if they cannot return and this disk was never restored or rolled back, run `%s`",
+			c.awaited(), c.vouchCommand())
 	case c.raft == nil:
 		return "its checkpoints are damaged, and it waits for one from another replica"
 	case leaderless && c.majorityUp() && c.commitTime() > minElection:

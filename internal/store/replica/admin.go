@@ -17,6 +17,7 @@ import (
 // their progress, until the change is complete.
 type Change struct {
 	Replica string `json:"replica"`
+	Force   bool   `json:"force,omitzero"` // lets a removal leave fewer than three voters
 }
 
 // Recovery is the body of /v1/cell/recover.
@@ -32,7 +33,7 @@ func (r *Replica) Mount(mux *http.ServeMux) {
 		"GET /v1/cell/member":   operation(r, func(struct{}) error { return nil }),
 		"POST /v1/cell/init":    operation(r, r.core.Init),
 		"POST /v1/cell/add":     r.onLeader(operation(r, r.add)),
-		"POST /v1/cell/remove":  r.onLeader(operation(r, func(c Change) error { return r.core.Remove(c.Replica) })),
+		"POST /v1/cell/remove":  r.onLeader(operation(r, func(c Change) error { return r.core.Remove(c.Replica, c.Force) })),
 		"POST /v1/cell/vouch":   operation(r, func(struct{}) error { return r.core.Vouch() }),
 		"POST /v1/cell/recover": operation(r, r.recover),
 	} {

@@ -301,6 +301,12 @@ func (r *Replica) Log() *seglog.Log { return r.core.Log() }
 // Status is this replica's view of the cell.
 func (r *Replica) Status() cell.Status { return r.current.Load().Status }
 
+// Voters counts the cell's voting replicas, as far as this one knows.
+func (r *Replica) Voters() int { return r.current.Load().Voters }
+
+// CommitTime is how long an entry may take to commit, with the disks and links as they are.
+func (r *Replica) CommitTime() time.Duration { return r.current.Load().CommitTime }
+
 // Identity is the cell's.
 func (r *Replica) Identity() consensus.Identity { return r.current.Load().Identity }
 

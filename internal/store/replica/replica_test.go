@@ -161,13 +161,13 @@ func TestReplicasComeAndGo(t *testing.T) {
 	requireLog(t, nodes[i], 300)
 
 	fourth := blank(t)
-	testkit.Check(t, Ask(testkit.Context(t), plain, nodes[i].cfg.Addr, http.MethodPost, "/v1/cell/add", Change{fourth.cfg.Addr}, nil))
+	testkit.Check(t, Ask(testkit.Context(t), plain, nodes[i].cfg.Addr, http.MethodPost, "/v1/cell/add", Change{Replica: fourth.cfg.Addr}, nil))
 	leader = fill(t, append(nodes, fourth), 1, 1)
 	via := fourth
 	if leader == fourth {
 		via = nodes[0]
 	}
-	testkit.Check(t, Ask(testkit.Context(t), plain, via.cfg.Addr, http.MethodPost, "/v1/cell/remove", Change{leader.cfg.Addr}, nil))
+	testkit.Check(t, Ask(testkit.Context(t), plain, via.cfg.Addr, http.MethodPost, "/v1/cell/remove", Change{Replica: leader.cfg.Addr}, nil))
 	requireLog(t, via, 301)
 	if got := via.Status().Replicas; len(got) != 3 || slices.Contains(got, leader.cfg.Addr) {
 		t.Fatalf("the replicas are %v after removing %s", got, leader.cfg.Addr)
@@ -188,7 +188,7 @@ func TestInitRepeatsAndRefuses(t *testing.T) {
 		"one replica more":  {Found(testkit.Context(t), plain, addrsOf(one, spare), "east", time.Hour), cell.Conflict},
 		"a replica twice":   {Found(testkit.Context(t), plain, addrsOf(spare, spare), "east", time.Hour), cell.Invalid},
 		"an uneven window":  {Found(testkit.Context(t), plain, addrsOf(spare), "east", 7*time.Second), cell.Invalid},
-		"the last replica":  {Ask(testkit.Context(t), plain, one.cfg.Addr, http.MethodPost, "/v1/cell/remove", Change{one.cfg.Addr}, nil), cell.Conflict},
+		"the last replica":  {Ask(testkit.Context(t), plain, one.cfg.Addr, http.MethodPost, "/v1/cell/remove", Change{Replica: one.cfg.Addr, Force: true}, nil), cell.Conflict},
 		"a blind rescue":    {Ask(testkit.Context(t), plain, one.cfg.Addr, http.MethodPost, "/v1/cell/recover", nil, nil), cell.Invalid},
 		"a needless rescue": {Ask(testkit.Context(t), plain, one.cfg.Addr, http.MethodPost, "/v1/cell/recover", Recovery{1}, nil), cell.Conflict},
 	} {

@@ -52,7 +52,7 @@ func (w *world) changeMembers() string {
 		}
 		w.after(50*ms, ask)
 		w.onLeader(func(r *replica) {
-			change := r.core.Remove
+			change := func(addr string) error { return r.core.Remove(addr, false) }
 			if add {
 				change = r.core.Add
 			}
