@@ -28,6 +28,11 @@ type simCmd struct {
 	TLS      bool    `name:"tls" help:"Use mutual TLS, with a certificate for each replica, host and biller."`
 	simOutputFlags
 
+	BillerBinary string        `group:"The biller" help:"Bill with the 'tally' command of this plimsoll binary, which may be of another release." type:"existingfile" placeholder:"FILE"`
+	Postgres     bool          `group:"The biller" help:"Bill into a PostgreSQL server of its own, started from the postgres on PATH."`
+	DBDelay      time.Duration `group:"The biller" name:"db-delay" help:"With --postgres: add this to each round trip to the server." placeholder:"DURATION"`
+	DBDrop       time.Duration `group:"The biller" name:"db-drop" help:"With --postgres: drop a connection, with a request on it, this long before the first live window ends." placeholder:"DURATION"`
+
 	Machines []string   `group:"On several machines" help:"The names or IP addresses of all the machines, separated by commas."`
 	Index    int        `group:"On several machines" help:"This machine's place in --machines, from 0."`
 	Start    event.Time `group:"On several machines" help:"When live load starts, in RFC 3339. Leave time to enrol and write backlogs." placeholder:"TIME"`
@@ -58,9 +63,19 @@ func (s *simCmd) Run(ctx context.Context, c *console) error {
 	if err != nil {
 		return usageError{err}
 	}
+	if s.BillerBinary != "" && w.Impairs(workload.Biller) {
+		return usagef("the network of a --biller-binary cannot be cut or slowed")
+	}
+	harmsBillersDisk := func(f workload.Fault) bool {
+		return f.Target == workload.Biller && slices.Contains([]workload.Action{workload.Wipe, workload.Rollback, workload.DiskFull}, f.Do)
+	}
+	if s.Postgres && slices.ContainsFunc(w.Faults, harmsBillersDisk) {
+		return usagef("faults of the biller's disk need SQLite, not --postgres")
+	}
 	config := sim.Config{
 		Workload: w, Dir: s.Dir, HostDir: s.HostDir, TLS: s.TLS, CADir: s.CADir, Narrate: narrator(c.Err),
 		Machines: s.Machines, Index: s.Index, Start: s.Start, Port: s.Port, Resume: s.Resume,
+		BillerBinary: s.BillerBinary, Postgres: s.Postgres, DBDelay: s.DBDelay, DBDrop: s.DBDrop,
 	}
 	return simulate(ctx, config, func(record *report.Record, _ string) error {
 		if s.Record != "" {
@@ -90,6 +105,8 @@ func (s *simCmd) checkFlags() error {
 		return usagef("with several machines, the report and the plot come from sim-merge")
 	case s.CADir != "" && !s.TLS || several && s.TLS && s.CADir == "":
 		return usagef("--ca-dir goes with --tls, and --tls on several machines needs it")
+	case s.DBDelay < 0 || s.DBDrop < 0 || !s.Postgres && (s.DBDelay > 0 || s.DBDrop > 0):
+		return usagef("--db-delay and --db-drop go with --postgres, and must not be negative")
 	case s.Port < 1 || s.Port > math.MaxUint16:
 		return usagef("--port must be from 1 to 65535")
 	case s.Index < 0 || s.Index >= max(len(s.Machines), 1) || slices.Contains(s.Machines, ""):

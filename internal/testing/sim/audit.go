@@ -4,78 +4,102 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
-	"path/filepath"
+	"runtime"
+	"time"
 
-	"github.com/larchpoint/plimsoll/cell"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/larchpoint/plimsoll/internal/testing/sim/actor"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/check"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/fault"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/report"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/traffic"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
-	"github.com/larchpoint/plimsoll/reader"
+	"github.com/larchpoint/plimsoll/internal/testing/truth"
 )
 
-// audit compares an exposed host's receipts, one by one, with what landed for it.
+// audit compares an exposed host's receipts, one by one, with what landed for it. That comes from
+// the cell's observer, so the log is read once however many hosts are exposed.
 type audit struct {
 	*run
-	host   workload.Host
-	dir    string
-	spool  check.Spool
-	cursor cell.Cursor
-	lease  *lease
+	host workload.Host
+	dir  string
 
-	saved, destroyed uint64
+	saved, destroyed, landed uint64
 }
 
-func (a *audit) start(ctx context.Context) (err error) {
-	if err = os.MkdirAll(a.dir, 0o700); err == nil {
-		a.spool.Receipts, err = check.OpenReceipts(filepath.Join(a.dir, a.host.Name+".landed"))
+func (r *run) auditAll(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, a := range r.audits {
+		group.Go(func() error { return a.finish(ctx) })
 	}
-	if err == nil {
-		a.lease = a.newLease(ctx, a.host.Cell, fmt.Sprint("audit-", a.host.Index), a.catchUp)
-	}
-	return err
-}
-
-// catchUp spools what has landed for the host since the last call.
-func (a *audit) catchUp(ctx context.Context) (cell.Cursor, error) {
-	stream := a.clients[a.host.Cell].Stream(ctx, reader.StreamOptions{From: a.cursor, Host: a.host.Name, GiveUp: basePatience})
-	err := stream.Each(ctx, func(page *reader.Page) error {
-		for _, b := range page.Batches {
-			if err := a.spool.Batch(b.FirstSeq, b.Columns); err != nil {
-				return err
-			}
-		}
-		a.cursor = page.Cursor
-		return nil
-	})
-	return a.cursor, err
+	return group.Wait()
 }
 
 func (a *audit) finish(ctx context.Context) error {
-	a.lease.pause()
-	defer a.spool.Close()
-	if _, err := a.catchUp(ctx); err != nil {
-		return fmt.Errorf("reading the events of %s: %w", a.host.Name, err)
+	if a.layout.checkers[a.host.Cell] != a.Index {
+		if err := retry(ctx, drainPhases*a.patience(), "fetching what landed for "+a.host.Name, a.fetch); err != nil {
+			return err
+		}
 	}
+	landed, err := check.OpenReceipts(a.spoolPath(a.host.Name))
+	if err != nil {
+		return err
+	}
+	defer landed.Close()
 	receipts, err := check.OpenReceipts(actor.ReceiptsPath(a.dir, a.host.Name))
 	if err != nil {
 		return err
 	}
-	a.saved, a.destroyed = check.Audit(&a.violations, a.host.Name, receipts, a.spool.Receipts)
-	return errors.Join(receipts.Close(), a.lease.release(ctx))
+	a.saved, a.destroyed = check.Audit(&a.violations, a.host.Name, receipts, landed)
+	a.landed = landed.Len()
+	return receipts.Close()
+}
+
+// fetch copies the host's spool from the machine of its cell's observer.
+func (a *audit) fetch(ctx context.Context) error {
+	addr, path := a.layout.evidence[a.host.Cell], "/landed/"+a.host.Name
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, a.net.URL(addr, path), nil)
+	if err != nil {
+		return err
+	}
+	response, err := a.net.Client().Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		_ = fault.Sleep(ctx, time.Duration(len(a.Machines))*time.Millisecond) // every machine is asking
+		return fmt.Errorf("the checker at %s answers %s", addr, response.Status)
+	}
+	file, err := os.Create(a.spoolPath(a.host.Name))
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, response.Body)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	// The checker may leave before its last reply arrives. If it never hears this, it says so.
+	_ = a.net.Call(ctx, addr, http.MethodDelete, path, nil, nil)
+	return nil
 }
 
 // fillHosts records what this machine's hosts were offered and saved.
 func (r *run) fillHosts(record *report.Record) error {
 	record.Trails, record.Append, record.Landed = map[string]check.Trail{}, report.NewHistogram(), report.NewHistogram()
+	record.Owed = new(truth.Account)
 	var hosts []workload.Host
 	for _, p := range r.groups {
 		hosts = append(hosts, p.spec.Hosts...)
 		for _, load := range p.loads {
 			record.Append.Merge(load.Append)
 			record.Landed.Merge(load.Landed)
+			record.Owed.Merge(load.Owed)
 			record.Backlog += load.Backlog
 			record.WorstHostLanded = max(record.WorstHostLanded, load.WorstHostLanded)
 			for host, trail := range load.Saved {
@@ -84,7 +108,7 @@ func (r *run) fillHosts(record *report.Record) error {
 		}
 	}
 	for _, a := range r.audits {
-		record.Trails[a.host.Name] = a.spool.Trail
+		record.Trails[a.host.Name] = check.Trail{Events: a.landed}
 		record.Saved, record.Destroyed = record.Saved+a.saved, record.Destroyed+a.destroyed
 	}
 	sources, err := traffic.Sources(r.Workload, hosts)

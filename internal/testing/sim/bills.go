@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/actor"
-	"github.com/larchpoint/plimsoll/internal/testing/sim/check"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/database"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/report"
 )
 
@@ -26,6 +26,10 @@ type bills struct {
 	*run
 	biller *process
 	leases []*lease
+
+	directDB string           // the biller's database, by a way that has no faults
+	server   *database.Server // nil with SQLite
+	dropped  atomic.Bool
 
 	mu sync.Mutex
 	report.Biller
@@ -41,6 +45,13 @@ func (b *bills) start(ctx context.Context) {
 			head, err := b.clients[i].Watermark(ctx) // the biller holds retention back by itself
 			return head.Cursor, err
 		}))
+	}
+	if !b.biller.isTally() {
+		return
+	}
+	b.spawn(func() error { return b.watchCloses(ctx) })
+	if b.Workload.Backlog.LevelBy > 0 {
+		b.spawn(func() error { return b.watchBacklog(ctx) })
 	}
 }
 
@@ -62,7 +73,9 @@ func (b *bills) take(note actor.Note) {
 	}
 	if m := note.Watermark; m != nil && m.Watermark > b.watermark {
 		if at := m.At.Sub(t.Origin); t.Start != event.Unset && at > 0 {
-			b.Stall, b.movedAt = max(b.Stall, at-b.movedAt), at
+			if !b.biller.isTally() {
+				b.Stall, b.movedAt = max(b.Stall, at-b.movedAt), at
+			}
 			if m.Watermark >= t.Origin && b.BacklogRead == 0 {
 				b.BacklogRead = at
 			}
@@ -85,7 +98,8 @@ func (b *bills) finish(ctx context.Context, final event.Time) error {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		// A run shorter than a window may have none to close.
-		if first := b.timeline.Load().Origin.Add(-b.Workload.Backlog.Span); b.watermark < final || b.closed < until && first < until {
+		first := b.timeline.Load().Origin.Add(-b.Workload.Backlog.Span)
+		if b.watermark < final && !b.biller.isTally() || b.closed < until && first < until {
 			return fmt.Errorf("the biller has read up to %s and closed up to %s", b.watermark, b.closed)
 		}
 		return nil
@@ -100,36 +114,4 @@ func (b *bills) finish(ctx context.Context, final event.Time) error {
 		errs = append(errs, l.release(ctx))
 	}
 	return errors.Join(errs...)
-}
-
-func (b *bills) readDatabase(ctx context.Context) error {
-	db, err := billdb.OpenExisting(ctx, actor.BillsPath(b.biller.spec.Dir))
-	if err != nil {
-		return err
-	}
-	defer db.Close()
-	var last event.Time
-	first := b.timeline.Load().Origin.Add(-b.Workload.Backlog.Span)
-	for w, err := range db.Windows(ctx, event.Unset, b.BilledUntil) {
-		if err != nil {
-			return err
-		}
-		if w.Start < last {
-			b.violations.Addf("P7", "the biller's database has window %s twice", w.Start)
-		}
-		if last = w.End; w.End > first || w.Events > 0 {
-			b.Windows++
-		}
-	}
-	for row, err := range db.Rows(ctx, event.Unset, b.BilledUntil) {
-		if err != nil {
-			return err
-		}
-		if n := len(b.Billed); n == 0 || b.Billed[n-1].Start != row.Start {
-			b.Billed = append(b.Billed, check.Window{Start: row.Start})
-		}
-		w := &b.Billed[len(b.Billed)-1]
-		w.Events, w.Tenants = w.Events+row.Events, w.Tenants+row.Events*check.TenantHash(row.Tenant)
-	}
-	return nil
 }

@@ -15,8 +15,9 @@ type layout struct {
 	cells    [][]string // each cell's replicas
 	replicas [][]int    // and their machines
 	billers  []int
-	checkers []int // one for each cell
-	hosts    []int // hosts are dealt to these in turn
+	checkers []int    // one for each cell
+	evidence []string // where each checker serves what landed
+	hosts    []int    // hosts are dealt to these in turn
 }
 
 // newLayout gives the first machines a replica each, cell by cell; the next a biller each; the next
@@ -44,6 +45,7 @@ func newLayout(w *workload.Workload, machines []string, port func(replica int) i
 	}
 	for cell := range w.Cells {
 		l.checkers = append(l.checkers, l.hosts[(w.Billers+cell)%len(l.hosts)])
+		l.evidence = append(l.evidence, net.JoinHostPort(machines[l.checkers[cell]], strconv.Itoa(port(w.Cells*w.Replicas+cell))))
 	}
 	if len(l.hosts) > w.Billers+w.Cells {
 		l.hosts = l.hosts[w.Billers+w.Cells:]
@@ -52,6 +54,15 @@ func newLayout(w *workload.Workload, machines []string, port func(replica int) i
 }
 
 func (l layout) machineOf(h workload.Host) int { return l.hosts[h.Index%len(l.hosts)] }
+
+// listenAddr is where to listen in order to be reached at addr.
+func listenAddr(addr string) string {
+	host, port, _ := net.SplitHostPort(addr)
+	if net.ParseIP(host).IsLoopback() {
+		return addr
+	}
+	return net.JoinHostPort("", port) // a machine's own name often resolves to loopback
+}
 
 // freePorts returns n unused loopback ports. They are below the range that the kernel gives to
 // outgoing connections, so that none is taken while its replica is down.

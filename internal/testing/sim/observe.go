@@ -15,6 +15,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/sim/check"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/fault"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/report"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
 	"github.com/larchpoint/plimsoll/reader"
 )
 
@@ -36,6 +37,8 @@ type observer struct {
 	stream     *check.Stream
 	underFault map[string]bool
 	lease      *lease
+	evidence   *evidence
+	oneHost    *hostReader // nil if no host is exposed
 
 	mu          sync.Mutex
 	seen        report.Cell
@@ -49,12 +52,24 @@ type observer struct {
 
 func newObserver(r *run, cell int) *observer {
 	return &observer{
-		run: r, cell: cell, stream: check.NewStream(&r.violations, r.Workload.Window),
+		run: r, cell: cell, stream: check.NewStream(&r.violations, r.Workload.Window), evidence: newEvidence(r, cell),
 		underFault: map[string]bool{}, seen: report.Cell{Cell: cell}, named: map[report.Naming]time.Duration{},
 	}
 }
 
-func (o *observer) start(ctx context.Context) {
+// expect is told of every host before the run.
+func (o *observer) expect(h workload.Host) {
+	if h.Cell != o.cell {
+		return
+	}
+	o.underFault[h.Name] = len(h.Faults) > 0
+	o.evidence.expect(h)
+	if o.oneHost == nil && o.Workload.Exposed(h) {
+		o.oneHost = &hostReader{run: o.run, cell: o.cell, host: h.Name}
+	}
+}
+
+func (o *observer) start(ctx context.Context) error {
 	o.spawn(func() error { return fmt.Errorf("reading cell %d: %w", o.cell, o.read(ctx)) })
 	o.spawn(func() error { return o.sample(ctx) })
 	for _, addr := range o.layout.cells[o.cell] {
@@ -64,17 +79,30 @@ func (o *observer) start(ctx context.Context) {
 		_, _, cursor := o.stream.Progress()
 		return cursor, nil
 	})
+	if o.oneHost != nil {
+		o.oneHost.start(ctx)
+	}
+	return o.evidence.serve(ctx)
 }
 
 // read summarizes several pages at once, and checks them in order. It returns only an error.
 func (o *observer) read(ctx context.Context) error {
 	stream := o.clients[o.cell].Stream(ctx, reader.StreamOptions{Follow: true})
 	defer stream.Close()
-	summaries := make(chan chan *check.Summary, min(runtime.GOMAXPROCS(0), maxSummarizer))
+	type summarized struct {
+		page    *reader.Page
+		summary chan *check.Summary
+	}
+	summaries := make(chan summarized, min(runtime.GOMAXPROCS(0), maxSummarizer))
 	var group errgroup.Group
 	group.Go(func() error {
-		for summary := range summaries {
-			o.stream.Page(<-summary)
+		for next := range summaries {
+			summary := <-next.summary
+			if err := o.evidence.take(next.page); err != nil {
+				o.abort(err)
+			}
+			next.page.Release()
+			o.stream.Page(summary)
 		}
 		return nil
 	})
@@ -91,11 +119,8 @@ func (o *observer) read(ctx context.Context) error {
 				o.mu.Unlock()
 			}
 			summary := make(chan *check.Summary, 1)
-			summaries <- summary
-			go func() {
-				summary <- check.Summarize(page, o.Workload.Window)
-				page.Release()
-			}()
+			summaries <- summarized{page, summary}
+			go func() { summary <- check.Summarize(page, o.Workload.Window) }()
 		}
 	})
 	return group.Wait()
@@ -205,6 +230,14 @@ func (o *observer) finish(ctx context.Context, final event.Time) error {
 	if err != nil {
 		return err
 	}
+	if err := o.evidence.close(); err != nil {
+		return err
+	}
+	if one := o.oneHost; one != nil {
+		if err := one.finish(ctx, o.evidence.spools[one.host].Trail); err != nil {
+			return err
+		}
+	}
 	term := o.highestTerm(ctx)
 	o.mu.Lock()
 	o.seen.Elections = max(term, o.firstTerm) - o.firstTerm
@@ -214,5 +247,6 @@ func (o *observer) finish(ctx context.Context, final event.Time) error {
 
 func (o *observer) result() report.Cell {
 	o.seen.Hosts, o.seen.Windows = o.stream.Result()
+	o.seen.Owed, o.seen.Shared = &o.evidence.owed, o.evidence.shared
 	return o.seen
 }

@@ -138,7 +138,14 @@ func (p *process) start() error {
 		return err
 	}
 	defer log.Close()
-	cmd := proc.Command(context.Background(), p.run.Binary, ActorCommand)
+	binary, args := p.run.Binary, []string{ActorCommand}
+	if p.isTally() {
+		binary = p.run.BillerBinary
+		if args, err = p.tallyArgs(); err != nil {
+			return err
+		}
+	}
+	cmd := proc.Command(context.Background(), binary, args...)
 	// Its own group keeps an interrupt from reaching it before the parent has noticed.
 	cmd.Stderr, cmd.SysProcAttr = log, &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	orders, err := cmd.StdinPipe()
@@ -171,6 +178,9 @@ func (p *process) watch(l *life, number int, notes io.Reader) {
 			p.loads[number] = note.Load
 		}
 		p.notesMu.Unlock()
+		if note.Misdated != "" {
+			p.run.violations.Addf("P9", "%s", note.Misdated)
+		}
 		if note.Closed != nil || note.Watermark != nil {
 			p.bills.take(note)
 		}
@@ -234,6 +244,9 @@ func (p *process) end(grace time.Duration) {
 	if grace > 0 {
 		p.freeze(false)
 		_ = l.orders.Close()
+		if p.isTally() {
+			_ = l.cmd.Process.Signal(syscall.SIGTERM) // fails if it has stopped
+		}
 		select {
 		case <-l.exited:
 		case <-time.After(grace):

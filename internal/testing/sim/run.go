@@ -2,7 +2,8 @@
 //
 // A run has one or more machines. Each works out its own part from the workload and the list of
 // machines, starts its processes (package actor), applies the faults that hit them, and writes a
-// record. They talk only to the cells, never to each other. Package report merges the records.
+// record. They talk to the cells, and at the end fetch what landed from the cells' checkers.
+// Package report merges the records.
 package sim
 
 import (
@@ -11,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -43,9 +43,7 @@ const (
 	// A phase fails after basePatience, and a second more for each slowestRate events of backlog.
 	basePatience = time.Minute
 	slowestRate  = 500_000
-	// The run waits for its last window to close if windows are no longer than this.
-	longestAwaitedWindow = 10 * time.Second
-	pollEvery            = 50 * time.Millisecond
+	pollEvery    = 50 * time.Millisecond
 	// operator is the name on the certificate of the simulator itself.
 	operator = "simulator"
 )
@@ -71,6 +69,13 @@ type Config struct {
 	// Resume joins a run in progress with whatever Dir holds, as after a power cut or on a
 	// replacement. Only a machine that has nothing but replicas can.
 	Resume bool
+
+	// BillerBinary, if set, is a plimsoll command of any release, whose `tally` is the biller.
+	BillerBinary string
+	// Postgres gives each biller a PostgreSQL server. DBDelay is added to each round trip to it,
+	// and a connection is dropped DBDrop before the end of the first live window, if that is set.
+	Postgres        bool
+	DBDelay, DBDrop time.Duration
 
 	// Narrate is told what happens, one call at a time. Windows are told too if NarrateWindows.
 	Narrate        func(at time.Duration, text string)
@@ -125,6 +130,9 @@ func Run(ctx context.Context, config Config) (*report.Record, error) {
 	for _, p := range r.processes {
 		p.stop(0) // a hand-over among replicas that are all stopping would only take time
 	}
+	for _, b := range r.billers {
+		b.stopPostgres()
+	}
 	for _, client := range r.clients {
 		_ = client.Close() // it only read
 	}
@@ -137,7 +145,7 @@ func (r *run) plan() (err error) {
 	w := r.Workload
 	port := func(replica int) int { return r.Port + replica }
 	if len(r.Machines) == 0 {
-		ports, err := freePorts(w.Cells * w.Replicas)
+		ports, err := freePorts(w.Cells * (w.Replicas + 1))
 		if err != nil {
 			return err
 		}
@@ -150,7 +158,7 @@ func (r *run) plan() (err error) {
 			return fmt.Errorf("%s is not empty", dir)
 		}
 	}
-	if err := errors.Join(os.MkdirAll(filepath.Join(r.Dir, "logs"), 0o700), os.MkdirAll(r.HostDir, 0o700)); err != nil {
+	if err := errors.Join(os.MkdirAll(filepath.Join(r.Dir, "logs"), 0o700), os.MkdirAll(r.spoolPath(""), 0o700), os.MkdirAll(r.HostDir, 0o700)); err != nil {
 		return err
 	}
 	if err := r.connect(); err != nil {
@@ -164,7 +172,8 @@ func (r *run) plan() (err error) {
 	for i, machine := range r.layout.billers {
 		if machine == r.Index {
 			p := r.newProcess(billerName(i), actor.Spec{Role: actor.Biller, Biller: i, Dir: filepath.Join(r.Dir, billerName(i))})
-			p.bills = &bills{run: r, biller: p}
+			p.spec.DB = actor.BillsPath(p.spec.Dir)
+			p.bills = &bills{run: r, biller: p, directDB: p.spec.DB}
 			r.billers = append(r.billers, p.bills)
 		}
 	}
@@ -207,11 +216,8 @@ func (r *run) planCell(cell int, addrs []string) error {
 		if r.layout.replicas[cell][i] != r.Index {
 			continue
 		}
-		name, listen := fmt.Sprintf("cell-%d-replica-%d", cell, i), addr
-		if host, port, _ := net.SplitHostPort(addr); !net.ParseIP(host).IsLoopback() {
-			listen = net.JoinHostPort("", port) // a machine's own name often resolves to loopback
-		}
-		p := r.newProcess(name, actor.Spec{Role: actor.Replica, Dir: filepath.Join(r.Dir, name), Addr: addr, Listen: listen})
+		name := fmt.Sprintf("cell-%d-replica-%d", cell, i)
+		p := r.newProcess(name, actor.Spec{Role: actor.Replica, Dir: filepath.Join(r.Dir, name), Addr: addr, Listen: listenAddr(addr)})
 		p.cell, r.replicas = cell, append(r.replicas, p)
 	}
 	if r.layout.checkers[cell] == r.Index {
@@ -230,7 +236,7 @@ func (r *run) planHosts() error {
 	filling := map[string]*process{}
 	for _, h := range hosts {
 		for _, o := range r.observers {
-			o.underFault[h.Name] = len(h.Faults) > 0
+			o.expect(h)
 		}
 		if r.layout.machineOf(h) != r.Index {
 			continue
@@ -326,17 +332,21 @@ func (r *run) awaitGroups(ctx context.Context, patience time.Duration, what stri
 // command runs one of the product's own commands on a cell until it succeeds.
 func (r *run) command(ctx context.Context, patience time.Duration, cell int, args ...string) error {
 	what := "`" + strings.Join(args, " ") + "`"
-	security := "--insecure"
-	if r.TLS {
-		security = "--tls-dir=" + r.credentials.Options(operator).TLSDir
-	}
-	args = append(args, security, "--store", strings.Join(r.layout.cells[cell], ","))
+	args = append(args, r.securityFlag(operator), "--store", strings.Join(r.layout.cells[cell], ","))
 	return retry(ctx, patience, what, func(ctx context.Context) error {
 		if output, err := proc.Command(ctx, r.Binary, args...).CombinedOutput(); err != nil {
 			return fmt.Errorf("%w: %s", err, output)
 		}
 		return nil
 	})
+}
+
+// securityFlag lets a command connect under a name that has been issued a certificate.
+func (r *run) securityFlag(name string) string {
+	if r.TLS {
+		return "--tls-dir=" + r.credentials.Options(name).TLSDir
+	}
+	return "--insecure"
 }
 
 func changeAll(processes []*process) error {
@@ -368,7 +378,16 @@ func (r *run) prepare(ctx context.Context) error {
 		if err := r.command(ctx, patience, o.cell, "cell", "init", "--name", fmt.Sprint("cell-", o.cell), "--window", w.Window.String()); err != nil {
 			return err
 		}
-		o.start(ctx)
+		if err := o.start(ctx); err != nil {
+			return err
+		}
+	}
+	if r.Postgres {
+		for _, b := range r.billers {
+			if err := b.startPostgres(ctx); err != nil {
+				return err
+			}
+		}
 	}
 	if b := w.Backlog; b.Hosts > 0 {
 		r.narrate("%d hosts are cut off, and write %s of backlog each", b.Hosts, b.Span)
@@ -378,11 +397,6 @@ func (r *run) prepare(ctx context.Context) error {
 	}
 	for _, b := range r.billers {
 		b.start(ctx)
-	}
-	for _, a := range r.audits {
-		if err := a.start(ctx); err != nil {
-			return err
-		}
 	}
 	if r.Start != event.Unset {
 		return r.awaitGroups(ctx, -r.elapsed()-settle, "getting ready before the start, which must be later", (*process).isReady)
@@ -458,7 +472,7 @@ func (r *run) finalWatermark() event.Time {
 		last += producer.DefaultMaxSkew
 	}
 	final := r.timeline.Load().Origin.Add(last + w.ClockSkew)
-	if w.Window <= longestAwaitedWindow {
+	if w.Window <= workload.LongestAwaitedWindow {
 		final = final.Window(w.Window).Add(w.Window)
 	}
 	return final
@@ -480,11 +494,16 @@ func (r *run) drain(ctx context.Context) error {
 	for _, b := range r.billers {
 		errs = append(errs, b.finish(ctx, final))
 	}
-	for _, a := range r.audits {
-		errs = append(errs, a.finish(ctx))
-	}
-	if err := errors.Join(errs...); err != nil || len(r.Machines) == 1 {
+	if err := errors.Join(errs...); err != nil {
 		return err
+	}
+	if err := r.auditAll(ctx); err != nil || len(r.Machines) == 1 {
+		return err
+	}
+	for _, o := range r.observers {
+		if err := o.evidence.outlastAudits(ctx); err != nil {
+			return err
+		}
 	}
 	for _, p := range r.groups {
 		p.stop(0) // their connections keep the cells up

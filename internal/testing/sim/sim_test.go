@@ -157,7 +157,7 @@ faults:
 		t.Fatal(err)
 	}
 	shared := []string{
-		"sim", workload, "--tls", "--ca-dir", ca, "--machines", strings.Repeat(",127.0.0.1", machines)[1:], "--port", fmt.Sprint(consecutivePorts(t, 6)),
+		"sim", workload, "--tls", "--ca-dir", ca, "--machines", strings.Repeat(",127.0.0.1", machines)[1:], "--port", fmt.Sprint(consecutivePorts(t, 8)),
 		"--start", time.Now().Add(15 * time.Second).Format(time.RFC3339),
 	}
 	var records []string

@@ -24,6 +24,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/sim/fault"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/report"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
+	"github.com/larchpoint/plimsoll/internal/testing/truth"
 	"github.com/larchpoint/plimsoll/reader"
 )
 
@@ -49,8 +50,9 @@ type Spec struct {
 	Addr        string     // where others reach a replica
 	Listen      string     // and where it listens
 	Hosts       []workload.Host
-	Biller      int // which of the billers it is
-	Life        int // how many times the process has been started before
+	Biller      int    // which of the billers it is
+	DB          string // and its database
+	Life        int    // how many times the process has been started before
 	Order       Order
 }
 
@@ -69,6 +71,7 @@ type Note struct {
 	Load      *Load      `json:",omitzero"`
 	Closed    *Closed    `json:",omitzero"`
 	Watermark *Watermark `json:",omitzero"`
+	Misdated  string     `json:",omitzero"` // a journal gave an event a time that was not true
 }
 
 // Load is what a group of hosts has done since its process started.
@@ -76,6 +79,7 @@ type Load struct {
 	Done            bool // and landed
 	Backlog         uint64
 	Saved           map[string]check.Trail `json:",omitzero"` // once Done, of the hosts that keep no receipts
+	Owed            *truth.Account         `json:",omitzero"` // once Done, by the hosts that are not Watched
 	Append, Landed  *report.Histogram
 	WorstHostLanded time.Duration // p99
 }
@@ -195,7 +199,7 @@ func (a *actor) biller(ctx context.Context) error {
 	memory := a.Workload.BillerGiB << 30
 	debug.SetMemoryLimit(biller.HeapLimit(memory))
 	config := biller.Config{
-		DB: BillsPath(a.Dir), Name: a.Process, Memory: memory, Log: a.log,
+		DB: a.DB, Name: a.Process, Memory: memory, Log: a.log,
 		OnClosed:    func(start, end event.Time) { a.note(Note{Closed: &Closed{start, end, a.clocks.Timeline().True()}}) },
 		OnWatermark: func(w event.Time) { a.note(Note{Watermark: &Watermark{w, a.clocks.Timeline().True()}}) },
 	}

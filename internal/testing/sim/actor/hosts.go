@@ -19,6 +19,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/sim/report"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/traffic"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
+	"github.com/larchpoint/plimsoll/internal/testing/truth"
 )
 
 const (
@@ -94,7 +95,13 @@ func each(ctx context.Context, hosts []*host, atOnce int, step func(*host, conte
 
 func load(hosts []*host, done bool) *Load {
 	l := &Load{Done: done, Append: hosts[0].appends, Landed: report.NewHistogram(), Saved: map[string]check.Trail{}}
+	if done {
+		l.Owed = new(truth.Account)
+	}
 	for _, h := range hosts {
+		if done {
+			l.Owed.Merge(&h.owed)
+		}
 		l.Backlog += h.backlog
 		l.Landed.Merge(h.landings.histogram)
 		l.WorstHostLanded = max(l.WorstHostLanded, h.landings.histogram.Percentile(99))

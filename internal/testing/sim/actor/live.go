@@ -17,6 +17,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/sim/report"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/traffic"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
+	"github.com/larchpoint/plimsoll/internal/testing/truth"
 )
 
 const (
@@ -49,6 +50,11 @@ type host struct {
 	backlog  uint64
 	appends  *report.Histogram
 	landings landings
+
+	ledger       *truth.Ledger // nil until it has an event
+	owed         truth.Account
+	misdated     int
+	clockStepped bool
 
 	held   []heldEvent // by due time
 	batch  []event.Event
@@ -95,7 +101,7 @@ func (h *host) run(ctx context.Context) error {
 	for _, e := range h.held {
 		h.producer.Release(e.Hold)
 	}
-	return h.producer.WaitLanded(ctx)
+	return errors.Join(h.producer.WaitLanded(ctx), h.closeAccount())
 }
 
 // gather makes a batch of the events that are due, and takes holds for those that come later.
@@ -108,10 +114,12 @@ func (h *host) gather(now time.Duration) error {
 	stampFirst, origin := h.Workload.StampFirst, h.clocks.Timeline().Origin
 	for due, more := h.source.Due(); more && due <= now && len(h.batch) < maxLiveBatch; due, more = h.source.Due() {
 		var e event.Event
+		called := h.trueTime()
 		if h.source.Take(h.lifecycle, origin, &e); h.random.Float64() >= stampFirst.Share {
 			h.batch, h.dues = append(h.batch, e), append(h.dues, due)
 		} else if hold, err := h.producer.Hold(holdTTL); err == nil {
 			e.Hold, e.Time = hold.Token, hold.Time
+			h.checkStamp(hold.Time, called)
 			due += time.Duration(h.random.Float64() * float64(stampFirst.Max))
 			at, _ := slices.BinarySearchFunc(h.held, due, func(e heldEvent, due time.Duration) int { return cmp.Compare(e.due, due) })
 			h.held = slices.Insert(h.held, at, heldEvent{due, e})
@@ -127,6 +135,7 @@ func (h *host) appendLive(ctx context.Context) error {
 	if len(h.batch) == 0 {
 		return nil
 	}
+	called := h.trueTime()
 	saved, err := h.save(ctx, h.batch)
 	if err != nil {
 		if len(h.Faults) == 0 || h.receipts == nil && !refused(err) || errors.Is(err, errReceipts) {
@@ -141,6 +150,9 @@ func (h *host) appendLive(ctx context.Context) error {
 	}
 	now := h.elapsed()
 	for i, s := range saved {
+		if h.batch[i].Time == event.Unset && !s.Moved && !s.Duplicate {
+			h.checkStamp(s.Time, called)
+		}
 		h.appends.Record(now-h.dues[i], 1)
 		if !s.Duplicate && !h.Backlogged && !h.underFault(h.dues[i]) {
 			h.landings.saved(s.Epoch, s.Seq, h.dues[i], now)
@@ -183,6 +195,7 @@ func (h *host) save(ctx context.Context, events []event.Event) ([]producer.Saved
 		}
 		h.trail.Add(s.Seq, h.scratch[i])
 	}
+	h.account(events, saved)
 	var failed error
 	switch {
 	case h.receipts == nil:

@@ -213,8 +213,6 @@ func TestAuditExcusesOnlyWhatADiskOrADeathExplains(t *testing.T) {
 	} {
 		receipts, err := OpenReceipts(filepath.Join(t.TempDir(), "receipts"))
 		must(err)
-		landed, err := OpenReceipts(filepath.Join(t.TempDir(), "landed"))
-		must(err)
 		of := func(letter rune) *event.Event { return &saved()[letter|0x20-'a'] }
 		for _, step := range c.history {
 			switch {
@@ -229,10 +227,13 @@ func TestAuditExcusesOnlyWhatADiskOrADeathExplains(t *testing.T) {
 				}
 			}
 		}
-		spool := Spool{Receipts: landed}
+		spool := Spool{Path: filepath.Join(t.TempDir(), "landed")}
 		for i, letter := range c.landed {
 			must(spool.Batch(event.Seq(i+1), columns([]event.Event{*of(letter)})))
 		}
+		must(spool.Flush())
+		landed, err := OpenReceipts(spool.Path)
+		must(err)
 		var v Violations
 		n, gone := Audit(&v, "h", receipts, landed)
 		if ok := broken(&v) == ""; ok != c.ok || ok && (n != c.saved || gone != c.gone) {

@@ -74,20 +74,43 @@ func (r *Receipts) Destroyed(kept uint64) error { return r.Begin([]Receipt{{kept
 // Close closes the file.
 func (r *Receipts) Close() error { return r.file.Close() }
 
-// Spool copies a host's landed events, in commit order, to a Receipts file of their own.
+// Spool copies a host's landed events, in commit order, to a Receipts file of their own. It keeps
+// no file open, so there can be one for each of thousands of hosts.
 type Spool struct {
-	*Receipts
-	Trail    Trail
-	unpacker unpacker
+	Path    string // if empty, only Trail is kept
+	Trail   Trail
+	waiting []Receipt
 }
+
+// spoolBatch is how many receipts a Spool writes at once.
+const spoolBatch = 1024
 
 // Batch takes the next events that landed.
 func (s *Spool) Batch(first event.Seq, c *event.Columns) error {
-	receipts := s.unpacker.unpack(c)
+	u, _ := unpackers.Get().(*unpacker)
+	defer unpackers.Put(u)
+	receipts := u.unpack(c)
 	for i, r := range receipts {
 		s.Trail.Add(first+event.Seq(i), r)
 	}
-	return s.Begin(receipts)
+	if s.Path != "" {
+		s.waiting = append(s.waiting, receipts...)
+	}
+	if len(s.waiting) < spoolBatch {
+		return nil
+	}
+	return s.Flush()
+}
+
+// Flush completes the file.
+func (s *Spool) Flush() error {
+	file, err := OpenReceipts(s.Path)
+	if err != nil {
+		return err
+	}
+	err = file.Begin(s.waiting)
+	s.waiting = nil
+	return errors.Join(err, file.Close())
 }
 
 // all yields the entries from the first. A failed read ends them early, which fails an audit.

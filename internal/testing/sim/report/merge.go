@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/testing/sim/check"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
+	"github.com/larchpoint/plimsoll/internal/testing/truth"
 )
 
 // Report is the outcome of a run. docs/simulator.md describes the fields.
@@ -31,6 +32,8 @@ type Report struct {
 	Billed        uint64 `json:"billed"`
 	WindowsClosed int    `json:"windows_closed"`
 	Elections     uint64 `json:"elections"`
+
+	Usage Usage `json:"usage"`
 
 	CloseMS       Latency `json:"close_ms"`
 	SteadyCloseMS Latency `json:"steady_close_ms"`
@@ -89,10 +92,16 @@ func Merge(records []*Record) (*Report, error) {
 	}
 	if !all.Aborted {
 		verify(&violations, w, hosts, all)
+		r.checkUsage(&violations, w, all)
 	}
 	r.measureCells(w, hosts, all)
 	r.measureStore(all.Replicas)
 	r.measureBiller(w, together(all.Billers))
+	if b := w.Backlog; b.LevelBy > 0 && !all.Aborted {
+		if read := slices.IndexFunc(all.Billers, func(b Biller) bool { return b.BacklogRead == 0 }) < 0; !read || r.Return.Seconds > (b.LevelBy-b.ReturnAt).Seconds() {
+			violations.Addf(check.Run, "the biller was not level by %s, so the next close includes catching up", b.LevelBy)
+		}
+	}
 	r.Violations = violations.List()
 	r.OK = len(r.Violations) == 0
 	return r, nil
@@ -119,7 +128,7 @@ func oneRun(records []*Record) error {
 
 // add counts the records in r, and returns their lists joined into one record.
 func (r *Report) add(v *check.Violations, records []*Record) *Record {
-	all := &Record{Trails: map[string]check.Trail{}, Append: NewHistogram(), Landed: NewHistogram()}
+	all := &Record{Origin: records[0].Origin, Owed: new(truth.Account), Trails: map[string]check.Trail{}, Append: NewHistogram(), Landed: NewHistogram()}
 	for _, m := range records {
 		for _, violation := range m.Violations {
 			if m.Machines > 1 {
@@ -133,6 +142,7 @@ func (r *Report) add(v *check.Violations, records []*Record) *Record {
 		r.Offered, r.Saved, r.Destroyed = r.Offered+m.Offered, r.Saved+m.Saved, r.Destroyed+m.Destroyed
 		r.Return.Events += m.Backlog
 		r.LandedMS.WorstHostP99 = max(r.LandedMS.WorstHostP99, milliseconds(m.WorstHostLanded))
+		all.Owed.Merge(m.Owed)
 		all.Append.Merge(m.Append)
 		all.Landed.Merge(m.Landed)
 		all.Aborted = all.Aborted || m.Aborted
@@ -161,7 +171,11 @@ func verify(v *check.Violations, w *workload.Workload, hosts []workload.Host, al
 	replicaClocks := w.StepsClocks(workload.Leader, workload.Follower, workload.Replicas)
 	for _, h := range hosts {
 		landed := all.Cells[h.Cell].Hosts[h.Name]
-		check.CompareTrails(v, h.Name, all.Trails[h.Name], landed.Trail)
+		saved := all.Trails[h.Name]
+		if w.Exposed(h) { // its audit has matched the events themselves
+			saved.Set, saved.Order = landed.Set, landed.Order
+		}
+		check.CompareTrails(v, h.Name, saved, landed.Trail)
 		if landed.Moved > 0 && !replicaClocks && !w.Suffers(h, workload.ClockStep, workload.Wipe, workload.Rollback) {
 			v.Addf(check.Moved, "%d events of %s were moved, though its disk and clock were healthy", landed.Moved, h.Name)
 		}

@@ -25,6 +25,9 @@ func (r *Report) Summary() string {
 	if r.Refused+r.Destroyed+r.Moved > 0 {
 		line("", "%s refused, %s destroyed with a disk, %s moved", Count(r.Refused), Count(r.Destroyed), Count(r.Moved))
 	}
+	if u := r.Usage; u.OwedS > 0 || u.BilledS > 0 {
+		line("running time", "%.3f s billed for %.3f s, of which %.2f%% is judged by the rules", u.BilledS, u.OwedS, 100*u.ByRules)
+	}
 	latency("append", r.AppendMS)
 	latency("landed", r.LandedMS.Latency)
 	latency("close", r.CloseMS)

@@ -17,10 +17,11 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/check"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
+	"github.com/larchpoint/plimsoll/internal/testing/truth"
 )
 
 const (
-	recordVersion  = 1
+	recordVersion  = 2
 	maxRecordBytes = 256 << 20
 )
 
@@ -39,7 +40,8 @@ type Record struct {
 	FaultsDone []int // indexes into Workload.Faults
 
 	// Of the machine's hosts.
-	Trails                             map[string]check.Trail // what must have landed
+	Trails                             map[string]check.Trail // what must have landed; of an exposed host, only the count that its audit matched
+	Owed                               *truth.Account         // by those that are not Watched
 	Offered, Saved, Destroyed, Backlog uint64
 	Append, Landed                     *Histogram
 	WorstHostLanded                    time.Duration
@@ -69,6 +71,8 @@ type Cell struct {
 	Cell        int
 	Hosts       map[string]check.Landed
 	Windows     []check.Window
+	Owed        *truth.Account // by the hosts that are Watched
+	Shared      []truth.Landed // every event, if sandboxes move between hosts
 	Samples     []Sample
 	Named       []Naming
 	BacklogRead time.Duration // when the reader had decoded the whole backlog
@@ -95,6 +99,7 @@ type Biller struct {
 	Closes      []Close        // of the windows that end after the backlog, or live load, starts
 	Billed      []check.Window // from its database, if they have events
 	BilledUntil event.Time
+	Charged     *truth.Account // in the windows before Workload.AccountedUntil
 	Windows     int
 	Stall       time.Duration
 	BacklogRead time.Duration // when its watermark passed the backlog

@@ -44,7 +44,11 @@ func NewModel(w *workload.Workload) *Model {
 		total += math.Pow(float64(rank), -w.TenantZipf)
 		m.tenants, m.cumulative = append(m.tenants, fmt.Sprintf("tenant-%04d", rank)), append(m.cumulative, total)
 	}
-	for _, lease := range []int64{30_000, 60_000, 300_000} {
+	leases := []int64{30_000, 60_000, 300_000}
+	if w.Lease > 0 {
+		leases = []int64{w.Lease.Milliseconds()}
+	}
+	for _, lease := range leases {
 		for _, vcpu := range []int64{500, 1000, 2000, 4000, 8000} {
 			for _, memory := range []int64{512, 1024, 2048, 4096, 16384} {
 				m.sizes = append(m.sizes, []event.Value{

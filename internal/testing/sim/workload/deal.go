@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/larchpoint/plimsoll/event"
 )
 
 // Host is one simulated host's part of a workload.
@@ -30,6 +32,39 @@ func (w *Workload) Suffers(h Host, actions ...Action) bool {
 // Exposed reports whether h may die in an append, leave, or lose saved events with its disk.
 func (w *Workload) Exposed(h Host) bool {
 	return w.Suffers(h, Kill, Wipe, Rollback, DiskFull, Retire, Adopt, Lose)
+}
+
+// UpsetsClockOf reports whether a fault steps h's clock, or the clocks that h checks it against.
+func (w *Workload) UpsetsClockOf(h Host) bool {
+	return w.Suffers(h, ClockStep) || w.StepsClocks(Leader, Follower, Replicas)
+}
+
+// Watched reports whether h cannot know which of its events land, or at what times. What its
+// sandboxes ran is then worked out by its cell's checker.
+func (w *Workload) Watched(h Host) bool { return w.Exposed(h) || w.UpsetsClockOf(h) }
+
+// SharesSandboxes reports whether several hosts may have events for one sandbox.
+func (w *Workload) SharesSandboxes() bool { return w.Trace != "" }
+
+// AccountedUntil is the end of the last window that ends during live load, which starts at origin.
+// Usage is checked up to there.
+func (w *Workload) AccountedUntil(origin event.Time) event.Time {
+	until := origin.Add(w.Duration)
+	if w.SharesSandboxes() && w.Window <= LongestAwaitedWindow {
+		until = until.Add(w.Window) // the last events are part of the story
+	}
+	return until.Window(w.Window)
+}
+
+// LongestAwaitedWindow is the longest window that a run waits for the end of.
+const LongestAwaitedWindow = 10 * time.Second
+
+// LongestFault is how long an event can wait for a fault to be undone.
+func (w *Workload) LongestFault() (longest time.Duration) {
+	for _, f := range w.Faults {
+		longest = max(longest, f.For)
+	}
+	return longest
 }
 
 // FaultCell is the cell that a fault on replicas hits. All such faults hit the same one, so that

@@ -34,6 +34,7 @@ type Workload struct {
 	TenantZipf       float64       `yaml:"tenant_zipf"`
 	SandboxesPerHost int           `yaml:"sandboxes_per_host"`
 	Lifetime         time.Duration `yaml:"lifetime"`
+	Lease            time.Duration `yaml:"lease"`
 	IDs              string        `yaml:"ids"`
 	Labels           int           `yaml:"labels"`
 	ClockSkew        time.Duration `yaml:"clock_skew"`
@@ -67,6 +68,8 @@ type Backlog struct {
 	RatePerHost float64       `yaml:"rate_per_host"`
 	ReturnAt    time.Duration `yaml:"return_at"`
 	ReturnOver  time.Duration `yaml:"return_over"`
+	// LevelBy, if set, is when the biller must have caught up.
+	LevelBy time.Duration `yaml:"level_by"`
 }
 
 // Fault is done At after the start of live load, and undone For later.
@@ -216,11 +219,13 @@ func (w *Workload) checkKeys() error {
 		rule{0 <= w.Labels && w.Labels <= 256, "labels must be from 0 to 256"},
 		rule{0 < w.Billers && w.Billers <= w.Cells, "billers must be from 1 to cells"},
 		rule{0 < w.BillerGiB && w.BillerGiB <= 1<<20, "biller_gib must be from 1 to 1048576"},
+		rule{w.Lease >= 0 && w.Lease%time.Millisecond == 0, "lease must be a whole number of milliseconds"},
 		rule{w.ClockSkew >= 0, "clock_skew must not be negative"},
 		rule{0 <= w.StampFirst.Max && w.StampFirst.Max <= maxHold, "stamp_first.max must be from 0 to 4m"},
 		rule{!slices.ContainsFunc(w.Bursts, func(b Burst) bool { return b.At < 0 || b.For <= 0 || !rate(b.Times) }), "a burst needs at ≥ 0, for > 0 and times ≥ 0"},
 		rule{0 <= b.Hosts && b.Hosts <= w.Hosts, "backlog.hosts must be from 0 to hosts"},
 		rule{b.Hosts == 0 || b.Span > 0, "a backlog needs a span"},
+		rule{0 <= b.LevelBy && b.LevelBy <= w.Duration, "backlog.level_by must be within the duration"},
 		rule{b.ReturnAt >= 0 && b.ReturnOver >= 0 && b.ReturnAt+b.ReturnOver <= w.Duration, "the backlog must return within the duration"},
 	)
 }

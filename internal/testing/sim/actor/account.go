@@ -1,0 +1,67 @@
+package actor
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/producer"
+	"github.com/larchpoint/plimsoll/internal/testing/truth"
+)
+
+const (
+	// stampSlack allows for the gap between a reading of the true time and one of a host's clock.
+	stampSlack = 2 * time.Millisecond
+	// settleLag is more than a live stamp can lie before the backlog's last event, beyond the skew.
+	settleLag = time.Second
+)
+
+// account charges the saved events to the host's ledger, unless the cell's observer keeps that.
+func (h *host) account(events []event.Event, saved []producer.Saved) {
+	w := h.Workload
+	if len(saved) == 0 || w.Watched(h.Host) || w.SharesSandboxes() {
+		return
+	}
+	if h.ledger == nil {
+		h.ledger = truth.NewLedger(&h.owed, w.AccountedUntil(h.clocks.Timeline().Origin), false)
+	}
+	for i, s := range saved {
+		e := events[i]
+		e.Time = s.Time
+		h.ledger.Add(s.Epoch, &e)
+	}
+	if !h.ledger.Crowded() {
+		return
+	}
+	horizon := saved[len(saved)-1].Time
+	for _, e := range h.held {
+		horizon = min(horizon, e.Time)
+	}
+	h.ledger.Settle(horizon.Add(-settleLag - w.ClockSkew))
+}
+
+func (h *host) closeAccount() error {
+	if h.ledger == nil {
+		return nil
+	}
+	return h.ledger.Close()
+}
+
+// trueTime is the run's true time, as this host's clock should show it.
+func (h *host) trueTime() event.Time { return h.clocks.Timeline().True().Add(h.Skew) }
+
+// checkStamp holds a time that the journal gave to the true time of the call, which began at from.
+// That is what lets a ledger take an event's time for the truth.
+func (h *host) checkStamp(stamp, from event.Time) {
+	to := h.trueTime()
+	wall := h.clock.Now().Wall
+	if wall < to.Add(-stampSlack) || wall > h.trueTime().Add(stampSlack) {
+		h.clockStepped = true // perhaps from outside the simulator
+	}
+	if h.clockStepped || h.Workload.UpsetsClockOf(h.Host) || from.Add(-stampSlack) <= stamp && stamp <= to.Add(stampSlack) {
+		return
+	}
+	if h.misdated++; h.misdated == 1 {
+		h.note(Note{Misdated: fmt.Sprintf("%s has a sound clock, and stamped %s on an event of between %s and %s", h.Name, stamp, from, to)})
+	}
+}

@@ -1,0 +1,167 @@
+package sim
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/check"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
+	"github.com/larchpoint/plimsoll/internal/testing/truth"
+	"github.com/larchpoint/plimsoll/reader"
+)
+
+// latestMove is how far behind the watermark an event can be placed, beyond the run's faults.
+const latestMove = time.Minute
+
+// evidence is what a cell's observer keeps, from its one reading of the log, about hosts that
+// cannot say for themselves what landed: each one's events for its audit, and what it ran.
+type evidence struct {
+	*run
+	cell   int
+	spools map[string]*check.Spool // of the exposed hosts
+	owed   truth.Account
+
+	mu       sync.Mutex
+	complete bool                     // every event of the run has been taken
+	ledgers  map[string]*truth.Ledger // of the hosts that are Watched; nil until they have an event
+	shared   []truth.Landed           // every event, if sandboxes move between hosts
+	awaited  map[string]bool          // hosts whose audits are on other machines, and have not ended
+}
+
+func newEvidence(r *run, cell int) *evidence {
+	return &evidence{run: r, cell: cell, spools: map[string]*check.Spool{}, ledgers: map[string]*truth.Ledger{}, awaited: map[string]bool{}}
+}
+
+// spoolPath is where a machine keeps what landed for a host.
+func (r *run) spoolPath(host string) string { return filepath.Join(r.Dir, "landed", host) }
+
+// expect is told of each of the cell's hosts before the run.
+func (e *evidence) expect(h workload.Host) {
+	if e.Workload.Watched(h) {
+		e.ledgers[h.Name] = nil
+	}
+	if !e.Workload.Exposed(h) {
+		return
+	}
+	e.spools[h.Name] = &check.Spool{Path: e.spoolPath(h.Name)}
+	if e.layout.machineOf(h) != e.Index {
+		e.awaited[h.Name] = true
+	}
+}
+
+func (e *evidence) take(page *reader.Page) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, b := range page.Batches {
+		if spool := e.spools[b.Host]; spool != nil {
+			if err := spool.Batch(b.FirstSeq, b.Columns); err != nil {
+				return err
+			}
+		}
+		if e.Workload.SharesSandboxes() {
+			for i, landed := range b.All() {
+				e.shared = append(e.shared, truth.NewLanded(e.cell, b.Producer, b.FirstSeq+event.Seq(i), landed))
+			}
+		} else if _, watched := e.ledgers[b.Host]; watched {
+			e.account(b, page.Watermark)
+		}
+	}
+	return nil
+}
+
+func (e *evidence) account(b reader.Batch, watermark event.Time) {
+	ledger := e.ledgers[b.Host]
+	if ledger == nil {
+		ledger = truth.NewLedger(&e.owed, e.Workload.AccountedUntil(e.timeline.Load().Origin), true)
+		e.ledgers[b.Host] = ledger
+	}
+	for _, landed := range b.All() {
+		ledger.Add(b.Epoch, landed)
+	}
+	if ledger.Crowded() {
+		// Later batches of this page may still lie before the page's watermark.
+		ledger.Settle(min(watermark, b.Times[0]).Add(-latestMove - e.Workload.StampFirst.Max - e.Workload.LongestFault()))
+	}
+}
+
+// close is called once the observer has passed the last event.
+func (e *evidence) close() error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	var errs []error
+	for _, spool := range e.spools {
+		errs = append(errs, spool.Flush())
+	}
+	for _, ledger := range e.ledgers {
+		if ledger != nil {
+			errs = append(errs, ledger.Close())
+		}
+	}
+	e.complete = true
+	return errors.Join(errs...)
+}
+
+// serve lets the audits on other machines fetch their hosts' spools, and say when they are done.
+func (e *evidence) serve(ctx context.Context) error {
+	if len(e.awaited) == 0 {
+		return nil
+	}
+	name, addr := fmt.Sprint("checker-", e.cell), e.layout.evidence[e.cell]
+	if err := e.credentials.Issue(link.Replica, name, addr); err != nil {
+		return err
+	}
+	network, err := link.New(e.credentials.Options(name))
+	if err != nil {
+		return err
+	}
+	listener, err := network.Listen(listenAddr(addr))
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /landed/{host}", link.Require(e.sendSpool, link.Operator))
+	mux.HandleFunc("DELETE /landed/{host}", link.Require(e.noteAudited, link.Operator))
+	e.spawn(func() error { return cmp.Or(network.Serve(ctx, listener, mux), ctx.Err()) })
+	return nil
+}
+
+func (e *evidence) sendSpool(w http.ResponseWriter, r *http.Request) {
+	e.mu.Lock()
+	complete := e.complete
+	e.mu.Unlock()
+	switch spool := e.spools[r.PathValue("host")]; {
+	case spool == nil:
+		http.NotFound(w, r)
+	case !complete:
+		http.Error(w, "the checker is still reading", http.StatusServiceUnavailable)
+	default:
+		http.ServeFile(w, r, spool.Path)
+	}
+}
+
+func (e *evidence) noteAudited(w http.ResponseWriter, r *http.Request) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	delete(e.awaited, r.PathValue("host"))
+	w.WriteHeader(http.StatusNoContent)
+}
+
+// outlastAudits returns once no other machine needs a spool.
+func (e *evidence) outlastAudits(ctx context.Context) error {
+	return retry(ctx, drainPhases*e.patience(), "the other machines' audits", func(context.Context) error {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		if len(e.awaited) > 0 {
+			return fmt.Errorf("%d hosts of cell %d are left", len(e.awaited), e.cell)
+		}
+		return nil
+	})
+}

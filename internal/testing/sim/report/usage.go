@@ -1,0 +1,44 @@
+package report
+
+import (
+	"github.com/larchpoint/plimsoll/internal/testing/sim/check"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
+	"github.com/larchpoint/plimsoll/internal/testing/truth"
+)
+
+// Usage compares the running time that was billed with what is owed.
+type Usage struct {
+	OwedS   float64 `json:"owed_s"`
+	BilledS float64 `json:"billed_s"`
+	// ByRules is the share of OwedS where the events cannot tell what really ran.
+	ByRules float64 `json:"by_rules"`
+}
+
+// checkUsage holds the sum of the bills to what the sandboxes did.
+func (r *Report) checkUsage(v *check.Violations, w *workload.Workload, all *Record) {
+	owed, billed := new(truth.Account), new(truth.Account)
+	owed.Merge(all.Owed)
+	shared := make([][]truth.Landed, w.Billers)
+	for _, c := range all.Cells {
+		owed.Merge(c.Owed)
+		shared[c.Cell%w.Billers] = append(shared[c.Cell%w.Billers], c.Shared...)
+	}
+	for _, landed := range shared {
+		for _, history := range truth.Histories(landed) {
+			owed.ChargeByRules(history[0].Tenant, truth.ByRules(history, w.AccountedUntil(all.Origin)))
+		}
+	}
+	for _, b := range all.Billers {
+		billed.Merge(b.Charged)
+	}
+	r.Usage = Usage{OwedS: owed.Running(), BilledS: billed.Running()}
+	if r.Usage.OwedS > 0 {
+		r.Usage.ByRules = float64(owed.ByRulesUS) / 1e6 / r.Usage.OwedS
+	}
+	if w.StampFirst.Share > 0 || len(w.Faults) > 0 {
+		return // the biller does not yet bill these rightly
+	}
+	for _, difference := range truth.Differences(owed, billed) {
+		v.Addf("P9", "%s", difference)
+	}
+}

@@ -1,0 +1,202 @@
+package truth
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// Ledger works out what one host's sandboxes ran, from the host's events in journal order. It is
+// for traffic in which a sandbox stays on its host, has no meters, and gives the same lease and
+// size on every event. Its memory follows the sandboxes that are alive, not the events.
+//
+// A sandbox runs from a take to the next stop. The host's skew cancels out of that, so the
+// result is exact.
+type Ledger struct {
+	account   *Account
+	until     event.Time
+	abandoned bool
+	sandboxes map[string]*sandbox
+
+	steps, crowdedAt int
+	settled          event.Time // the latest horizon
+	err              error
+}
+
+// leastCrowd is how many steps a Ledger keeps before it is worth settling.
+const leastCrowd = 4096
+
+type sandbox struct {
+	tenant string
+	size   Size
+	lease  time.Duration
+	steps  []step // not yet charged, in journal order
+}
+
+type step struct {
+	place event.Time
+	epoch event.Epoch
+	kind  event.Type
+}
+
+func isTake(t event.Type) bool { return t == event.Claim || t == event.Wake || t == event.Adopt }
+func isStop(t event.Type) bool { return t == event.Hibernate || t == event.Reap }
+
+// NewLedger charges account for the time before until. If the host may have abandoned sandboxes,
+// by dying or by losing events, one that has no stop is not known to be running at the end.
+func NewLedger(account *Account, until event.Time, abandoned bool) *Ledger {
+	return &Ledger{account: account, until: until, abandoned: abandoned, sandboxes: map[string]*sandbox{}, crowdedAt: leastCrowd}
+}
+
+// Add takes the host's next event, which has its time.
+func (l *Ledger) Add(epoch event.Epoch, e *event.Event) {
+	if e.Time >= l.until {
+		return
+	}
+	place := (&Landed{Event: *e}).Place()
+	if place < l.settled && l.err == nil {
+		l.err = fmt.Errorf("an event of %s at %s came after all before %s had been accounted for", e.Sandbox, place, l.settled)
+	}
+	s := l.sandboxes[e.Sandbox]
+	if s == nil {
+		s = newSandbox(e)
+		l.sandboxes[e.Sandbox] = s
+	}
+	s.steps = append(s.steps, step{place, epoch, e.Type})
+	l.steps++
+}
+
+func newSandbox(e *event.Event) *sandbox {
+	s := &sandbox{tenant: e.Tenant}
+	for _, v := range e.Values {
+		switch v.Name {
+		case event.VCPUMilli:
+			s.size.VCPUMilli = v.Amount
+		case event.MemoryMiB:
+			s.size.MemoryMiB = v.Amount
+		case event.LeaseMS:
+			s.lease = time.Duration(v.Amount) * time.Millisecond
+		}
+	}
+	return s
+}
+
+// Crowded reports whether it is time to call Settle.
+func (l *Ledger) Crowded() bool { return l.steps >= l.crowdedAt }
+
+// Settle charges and forgets the stays that are over. No later event is placed before horizon.
+func (l *Ledger) Settle(horizon event.Time) {
+	l.settled = max(l.settled, horizon)
+	for name, s := range l.sandboxes {
+		n, end := s.over(horizon)
+		if n == 0 {
+			continue
+		}
+		l.charge(s, s.steps[:n], min(end, l.until))
+		l.steps -= n
+		s.steps = slices.Delete(s.steps, 0, n)
+		if len(s.steps) == 0 {
+			delete(l.sandboxes, name)
+		}
+	}
+	l.crowdedAt = max(leastCrowd, 2*l.steps)
+}
+
+// over returns how many of the steps no other step can bear on, and a time by which their stays
+// have ended. Those are all the steps up to a reap, or those before a take, if the order of the
+// journal and the order of time agree about which these are.
+func (s *sandbox) over(horizon event.Time) (n int, end event.Time) {
+	latest := event.Unset
+	for i, next := range s.steps {
+		switch {
+		case next.place < end:
+			n, end = 0, event.Unset
+		case next.place >= horizon:
+		case next.place > latest && isTake(next.kind):
+			n, end = i, next.place
+		case next.place > latest && next.kind == event.Reap && i == len(s.steps)-1:
+			return len(s.steps), next.place
+		}
+		latest = max(latest, next.place)
+	}
+	return n, end
+}
+
+// Close charges what is left. It fails if a horizon was wrong.
+func (l *Ledger) Close() error {
+	for _, s := range l.sandboxes {
+		l.charge(s, s.steps, l.until)
+	}
+	l.sandboxes = nil
+	return l.err
+}
+
+func byPlace(a, b step) int {
+	return cmp.Or(cmp.Compare(a.place, b.place), cmp.Compare(a.epoch, b.epoch))
+}
+
+// charge counts the time before end that a sandbox's steps show.
+func (l *Ledger) charge(s *sandbox, journal []step, end event.Time) {
+	steps := journal
+	if !slices.IsSortedFunc(steps, byPlace) {
+		steps = slices.SortedStableFunc(slices.Values(journal), byPlace)
+	}
+	var ran, guessed Usage
+	running, sensible, proven := false, true, true
+	for i, this := range steps {
+		// A take finds the sandbox stopped, and any other event finds it running. A reap may find it asleep.
+		sensible = sensible && (isTake(this.kind) != running || this.kind == event.Reap)
+		running = !isStop(this.kind)
+		last, next := i == len(steps)-1, end
+		if !last {
+			next = steps[i+1].place
+		}
+		switch lapse := this.place.Add(s.lease); {
+		case !running:
+		case next > lapse || last && l.abandoned:
+			guessed.Add(s.size.For(this.place, min(next, lapse)))
+			proven = false
+		default:
+			ran.Add(s.size.For(this.place, next))
+			proven = proven && !last
+		}
+	}
+	if !sensible || !proven && hasLateStop(journal) {
+		l.account.ChargeByRules(s.tenant, ByRules(s.history(journal), end))
+		return
+	}
+	l.account.Charge(s.tenant, ran)
+	l.account.ChargeByRules(s.tenant, guessed)
+}
+
+// hasLateStop reports whether a stop was appended after an event that it happened before.
+func hasLateStop(journal []step) bool {
+	latest := event.Unset
+	for _, s := range journal {
+		if isStop(s.kind) && s.place < latest {
+			return true
+		}
+		latest = max(latest, s.place)
+	}
+	return false
+}
+
+func (s *sandbox) history(journal []step) []Landed {
+	terms := []event.Value{
+		{Name: event.LeaseMS, Amount: s.lease.Milliseconds()},
+		{Name: event.MemoryMiB, Amount: s.size.MemoryMiB},
+		{Name: event.VCPUMilli, Amount: s.size.VCPUMilli},
+	}
+	history := make([]Landed, len(journal))
+	for i, step := range journal {
+		history[i] = Landed{
+			Producer: event.Producer{Host: "host", Epoch: step.epoch},
+			Seq:      event.Seq(i + 1),
+			Event:    event.Event{Type: step.kind, Tenant: s.tenant, Sandbox: "sandbox", Time: step.place, Values: terms},
+		}
+	}
+	return history
+}
