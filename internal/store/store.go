@@ -84,6 +84,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer listener.Close()
 	cfg.Advertise = advertised(cfg, listener.Addr())
+	cfg.FS = patientFS(ctx, cfg)
 	s, err := open(cfg)
 	if err != nil {
 		return err
@@ -101,6 +102,7 @@ func Run(ctx context.Context, cfg Config) error {
 		serveErr = cfg.Net.Serve(serving, listener, s.routes())
 	})
 	running.Go(func() { s.watch(ctx) })
+	running.Go(func() { s.mendLog(ctx) })
 	err = s.replica.Run(ctx)
 	stopServing()
 	running.Wait()

@@ -84,7 +84,7 @@ type Log struct {
 	buf     []byte
 
 	syncing sync.Mutex
-	mark    disk.File
+	mark    *disk.Pinned
 
 	pages pageCache
 
@@ -145,14 +145,22 @@ func (l *Log) Segments() []Segment {
 	return list
 }
 
-// Close releases the files. It does not sync.
+// Close releases the files. It syncs only if it has to mend the log.
 func (l *Log) Close() error {
+	err := l.Mend()
+	if errors.Is(err, ErrFailed) {
+		err = nil // whoever was writing has been told
+	}
+	return errors.Join(err, l.release())
+}
+
+func (l *Log) release() error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	l.syncing.Lock()
 	defer l.syncing.Unlock()
 	l.mu.Lock()
-	files := []disk.File{l.mark}
+	files := []*disk.Pinned{l.mark}
 	for _, s := range append(l.closed, l.tail()) {
 		files, s.file = append(files, s.file), nil
 	}
@@ -160,9 +168,7 @@ func (l *Log) Close() error {
 	l.mu.Unlock()
 	var err error
 	for _, f := range files {
-		if f != nil {
-			err = errors.Join(err, f.Close())
-		}
+		err = errors.Join(err, f.Close())
 	}
 	return err
 }

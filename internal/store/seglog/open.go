@@ -24,7 +24,7 @@ func Open(files disk.FS, dir string, options Options) (*Log, error) {
 	l.unpacker.ended.L = &l.unpacker.mu
 	if err := l.open(); err != nil {
 		if len(l.segments) > 0 {
-			_ = l.Close()
+			_ = l.release()
 		}
 		return nil, fmt.Errorf("opening the log in %s: %w", dir, err)
 	}
@@ -90,12 +90,15 @@ func (l *Log) create() error {
 
 func outOfSpace(err error) bool { return disk.IsFull(err) && !errors.Is(err, ErrFailed) }
 
-func (l *Log) openOrCreate(path string) (disk.File, error) {
+func (l *Log) openOrCreate(path string) (*disk.Pinned, error) {
 	f, err := l.fs.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return l.fs.Create(path)
+		f, err = l.fs.Create(path)
 	}
-	return f, err
+	if err != nil {
+		return nil, err
+	}
+	return disk.Pin(l.fs, path, f), nil
 }
 
 // loadManifest takes the newer intact copy.

@@ -30,10 +30,10 @@ type segment struct {
 
 	patches []*segment // oldest first; the newest that has an entry is read
 	bytes   int64
-	backlog int64     // how many of the bytes, as far as they were written since Open
-	synced  uint64    // the last index known to be durable in this file
-	points  points    // nil if not in memory
-	file    disk.File // from the first write until the sync after the last; readers open their own
+	backlog int64        // how many of the bytes, as far as they were written since Open
+	synced  uint64       // the last index known to be durable in this file
+	points  points       // nil if not in memory
+	file    *disk.Pinned // from the first write until the sync after the last; readers open their own
 }
 
 func (s *segment) withPatches() []*segment { return append([]*segment{s}, s.patches...) }

@@ -22,10 +22,13 @@ type syncJob struct {
 
 // Sync makes durable all that was appended before the call. Appends and reads go on meanwhile.
 // A failure is final and wraps ErrFailed, because the kernel may have dropped the data. The one
-// exception is no space for a new manifest, after which Sync can be repeated.
+// exception is no space for a new manifest or a lost file, after which Sync can be repeated.
 func (l *Log) Sync() error {
 	l.syncing.Lock()
 	defer l.syncing.Unlock()
+	if _, err := l.restoreNames(); err != nil {
+		return err
+	}
 	job, err := l.beginSync()
 	if err != nil {
 		return err

@@ -3,6 +3,8 @@ package seglog
 import (
 	"fmt"
 	"slices"
+
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
 // Data of at least directBytes is written from the caller's memory. Smaller records are gathered
@@ -94,10 +96,12 @@ func (l *Log) write(entries []Entry) (int, error) {
 	file, start, synced, limit := s.file, s.bytes, s.synced, l.limit(s)
 	l.mu.Unlock()
 	if file == nil {
-		var err error
-		if file, err = l.fs.Create(l.path(s, segmentSuffix)); err != nil {
+		path := l.path(s, segmentSuffix)
+		created, err := l.fs.Create(path)
+		if err != nil {
 			return 0, err
 		}
+		file = disk.Pin(l.fs, path, created)
 		l.mu.Lock()
 		s.file, l.newNames = file, true
 		l.mu.Unlock()

@@ -21,6 +21,7 @@ import (
 // Limits of every listener.
 const (
 	maxConnections = 32768
+	sparedFiles    = 64           // descriptors that connections leave, even under a low limit
 	maxHeaderBytes = 8<<10 - 4096 // net/http adds 4096
 	headerTimeout  = 10 * time.Second
 	idleTimeout    = 2 * time.Minute
@@ -31,7 +32,8 @@ const (
 func (n *Net) MaxConnections() int64 {
 	limit := cmp.Or(n.options.MaxConnections, maxConnections)
 	if files := (syscall.Rlimit{}); syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
-		limit = int64(min(uint64(limit), files.Cur-files.Cur/16))
+		spared := max(files.Cur/16, min(files.Cur/2, sparedFiles))
+		limit = int64(min(uint64(limit), files.Cur-spared))
 	}
 	return limit
 }
