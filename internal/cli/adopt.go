@@ -3,31 +3,42 @@ package cli
 import (
 	"context"
 	"fmt"
+	"net/http"
+	"os"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/producer"
+	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
 type adoptCmd struct {
-	From    string        `required:"" help:"The journal's directory: on the host's own disk, or a copy made after sealing." placeholder:"DIR"`
-	Timeout time.Duration `help:"Give up after this long. Running it again resumes." placeholder:"DURATION"`
+	From     string        `required:"" help:"The journal's directory: on the host's own disk, or a copy made after sealing." placeholder:"DIR"`
+	Timeout  time.Duration `help:"Give up after this long. Running it again resumes." placeholder:"DURATION"`
+	OutOfUse bool          `help:"For a disk that can be read but not written: your word, in the place of a seal, that no agent will run on it again."`
+	CopyTo   string        `help:"With --out-of-use, where a copy of the journal is kept until it has landed (default: under /var/tmp)." placeholder:"DIR"`
+	witnessFlags
 	storeFlags
 	reportFlags
 }
 
-func (a *adoptCmd) Run(ctx context.Context, c *console) error {
-	network, err := a.net()
-	if err != nil {
-		return err
+func (a *adoptCmd) checkFlags() error {
+	if a.CopyTo != "" && !a.OutOfUse {
+		return usagef("--copy-to goes with --out-of-use")
 	}
+	return nil
+}
+
+func (a *adoptCmd) Run(ctx context.Context, c *console) error {
 	landing := ctx
 	if a.Timeout > 0 {
 		var cancel context.CancelFunc
 		landing, cancel = context.WithTimeout(ctx, a.Timeout)
 		defer cancel()
 	}
-	status, err := producer.Adopt(landing, producer.Config{Dir: a.From, Replicas: a.Store, Net: network, Log: c.Log})
+	status, err := a.land(landing, c)
 	if err != nil {
 		return err
 	}
@@ -41,4 +52,36 @@ func (a *adoptCmd) Run(ctx context.Context, c *console) error {
 	}
 	_, err = fmt.Fprintf(c.Out, "%v has left the watermark. All %d of its events have landed.\n", adopted, status.LandedSeq)
 	return err
+}
+
+func (a *adoptCmd) land(ctx context.Context, c *console) (status producer.Status, err error) {
+	cfg := producer.Config{Dir: a.From, Replicas: a.Store, WitnessDirs: disk.WitnessDirs(a.From, a.WitnessDir), Log: c.Log}
+	if cfg.Net, err = a.net(); err != nil {
+		return status, err
+	}
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	go func() {
+		// The shipper would try for ever, as an agent must while certificates are being replaced.
+		err := cellclient.New(cfg.Net, a.Store).Call(ctx, http.MethodGet, "/v1/status", nil, nil)
+		if cell.CodeOf(err) == cell.Forbidden {
+			giveUp(err)
+		}
+	}()
+	if a.OutOfUse {
+		if cfg.Dir, err = a.copyOut(ctx, c); err != nil {
+			return status, err
+		}
+		cfg.WitnessDirs = []string{} // the original's have been heard
+	}
+	status, err = producer.Adopt(ctx, cfg)
+	switch {
+	case err == nil && a.OutOfUse:
+		return status, os.RemoveAll(cfg.Dir)
+	case err != nil && cell.CodeOf(context.Cause(ctx)) == cell.Forbidden:
+		return status, context.Cause(ctx)
+	case err != nil && a.OutOfUse:
+		return status, fmt.Errorf("%w\nthe journal's copy stays in %s, and running this again resumes with it", err, cfg.Dir)
+	}
+	return status, adviseUnwritable(err)
 }

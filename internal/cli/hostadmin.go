@@ -163,7 +163,7 @@ func (d *declareLostCmd) checkFlags() error {
 	switch {
 	case d.Epoch == 0:
 		return usagef("--epoch counts from 1")
-	case strings.TrimSpace(d.Reason) == "" || len(d.Reason) > intake.MaxTextBytes:
+	case strings.TrimSpace(d.Reason) == "" || d.Reason == "TEXT" || len(d.Reason) > intake.MaxTextBytes:
 		return usagef("--reason must say what happened to the disk, in at most %d bytes", intake.MaxTextBytes)
 	case !d.Yes:
 		return usagef("this seals windows without whatever %s/%d has not landed, and cannot be undone; "+

@@ -18,14 +18,24 @@ type journalFlags struct {
 	Dir string `required:"" help:"The journal's directory." placeholder:"DIR"`
 }
 
+// witnessFlags go with the commands that open a journal.
+type witnessFlags struct {
+	WitnessDir string `help:"A directory that is not restored with the journal, for telling it from a backup. By default there are two: one in memory, and one under /var." placeholder:"DIR"`
+}
+
 // open locks the journal. An empty host refuses an unsealed copy.
-func (f journalFlags) open(host string) (*journal.Journal, error) {
+func (f witnessFlags) open(dir, host string) (*journal.Journal, error) {
 	system := clock.System{}
-	return journal.Open(journal.Options{FS: disk.OS{}, Dir: f.Dir, Host: host, BootID: system.BootID(), Rand: rand.Reader}, system.Now())
+	j, err := journal.Open(journal.Options{
+		FS: disk.OS{}, Dir: dir, Host: host, BootID: system.BootID(), Rand: rand.Reader,
+		WitnessDirs: disk.WitnessDirs(dir, f.WitnessDir),
+	}, system.Now())
+	return j, adviseUnwritable(err)
 }
 
 type journalLandedCmd struct {
 	journalFlags
+	witnessFlags
 	Through uint64 `required:"" help:"The last event that had landed." placeholder:"SEQ"`
 	Epoch   uint32 `help:"The epoch that the agent asks about, if it is not the present one." placeholder:"N"`
 }
@@ -33,7 +43,7 @@ type journalLandedCmd struct {
 func (l *journalLandedCmd) Run(_ context.Context, c *console) error {
 	j, err := journal.Inspect(disk.OS{}, l.Dir)
 	if err == nil {
-		j, err = l.open(j.State().Host)
+		j, err = l.open(l.Dir, j.State().Host)
 	}
 	if err != nil {
 		return err
@@ -49,11 +59,12 @@ func (l *journalLandedCmd) Run(_ context.Context, c *console) error {
 
 type journalSealCmd struct {
 	journalFlags
+	witnessFlags
 	reportFlags
 }
 
 func (s *journalSealCmd) Run(_ context.Context, c *console) error {
-	j, err := s.open("")
+	j, err := s.open(s.Dir, "")
 	if err != nil {
 		return err
 	}
@@ -73,7 +84,7 @@ type journalVerifyCmd struct {
 }
 
 func (v *journalVerifyCmd) Run(_ context.Context, c *console) error {
-	j, err := journal.Inspect(disk.OS{}, v.Dir)
+	j, err := journal.Inspect(disk.ReadOnly{}, v.Dir)
 	if err != nil {
 		return err
 	}
@@ -105,7 +116,7 @@ type journalDumpCmd struct {
 }
 
 func (d *journalDumpCmd) Run(ctx context.Context, c *console) error {
-	j, err := journal.Inspect(disk.OS{}, d.Dir)
+	j, err := journal.Inspect(disk.ReadOnly{}, d.Dir)
 	if err != nil {
 		return err
 	}

@@ -210,6 +210,9 @@ func (s *server) fence(w http.ResponseWriter, r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if change.Reason != "" {
+		change.By += ": " + change.Reason
+	}
 	return nil, s.change(r, func(done func(error), now clock.Now) { s.core.Fence(p, change.By, done, now) })
 }
 

@@ -4,12 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
 // Adopt fences, seals and lands the journal in cfg.Dir, whichever host it belongs to, and returns
 // its status when it has left the minimum. It can be run again after any failure.
 func Adopt(ctx context.Context, cfg Config) (Status, error) {
 	cfg.Host, cfg.Rejoin = "", false
+	if cfg.FS == nil && cfg.WitnessDirs == nil {
+		cfg.WitnessDirs = disk.WitnessDirs(cfg.Dir, "")
+	}
 	p, err := open(cfg, true)
 	if err != nil {
 		return Status{}, err
@@ -21,7 +26,7 @@ func Adopt(ctx context.Context, cfg Config) (Status, error) {
 			outcome = fmt.Errorf("%s: run `plimsoll host declare-lost %s --epoch %d`", status.Problem, who.Host, who.Epoch)
 		} else if status.Left && len(status.Stranded) > 0 {
 			outcome = fmt.Errorf("all that this journal holds has landed, and %v has left, but epoch %d is still in the watermark, "+
-				"as the journal is damaged, forked or was copied unsealed: adopt the original or another copy, or run `plimsoll host declare-lost %s --epoch %[2]d`",
+				"as the journal is damaged, forked, restored or was copied unsealed: adopt the original or another copy, or run `plimsoll host declare-lost %s --epoch %[2]d`",
 				who, status.Stranded[0], who.Host)
 		}
 		return status.Left || outcome != nil

@@ -97,6 +97,6 @@ func (c *Core) remedy(h cell.Holder) string {
 	return strings.NewReplacer(
 		"{store}", store,
 		"{adopt}", fmt.Sprintf("`plimsoll host adopt --from DIR %s`", store),
-		"{lose}", fmt.Sprintf("`plimsoll host declare-lost %s --epoch %d --reason TEXT --yes %s`", h.Host, h.Epoch, store),
+		"{lose}", fmt.Sprintf("`plimsoll host declare-lost %s --epoch %d %s`", h.Host, h.Epoch, store),
 	).Replace(remedy)
 }

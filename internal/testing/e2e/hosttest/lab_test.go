@@ -30,12 +30,19 @@ import (
 // childVariable makes the test binary stand in for the plimsoll command.
 const childVariable = "HOSTTEST_CHILD"
 
+// unprivileged, as a first argument, makes the command heed the modes of files, as root does not.
+const unprivileged = "unprivileged"
+
 func TestMain(m *testing.M) {
 	switch {
 	case os.Getenv(childVariable) == "":
 		os.Exit(m.Run())
 	case os.Args[1] == "doomed-adopter":
 		os.Exit(doomedAdopter(os.Args[2], os.Args[3], os.Args[4]))
+	case os.Args[1] == unprivileged:
+		const nobody = 65534
+		_ = syscall.Setuid(nobody) // only root needs to, and only root may
+		os.Args = os.Args[1:]
 	}
 	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	os.Exit(cli.Main(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
