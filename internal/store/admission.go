@@ -22,6 +22,8 @@ const (
 	// A batch with this many events is checked on half the cores at most, so that the loop and
 	// live batches always find one free.
 	largeBatch = 4096
+
+	arrivingEvery = 500 * time.Millisecond
 )
 
 // admission limits the memory that hosts' messages take on their way to the loop.
@@ -39,7 +41,9 @@ func newAdmission() *admission {
 }
 
 // receive reads a message of at most limit bytes. Unless it fails, the caller must call release.
-func (a *admission) receive(ctx context.Context, conn *link.Conn, limit int, timeout time.Duration) (up *wire.Up, release func(), err error) {
+// timeout limits each pause, and not the whole. While a message is slow to arrive, arriving is
+// called every arrivingEvery.
+func (a *admission) receive(ctx context.Context, conn *link.Conn, limit int, timeout time.Duration, arriving func()) (up *wire.Up, release func(), err error) {
 	if err := conn.SetReadDeadline(time.Now().Add(timeout)); err != nil {
 		return nil, nil, err
 	}
@@ -58,11 +62,15 @@ func (a *admission) receive(ctx context.Context, conn *link.Conn, limit int, tim
 			return nil, nil, err
 		}
 		release = func() { budget.Release(int64(size)) }
-		err = conn.SetReadDeadline(time.Now().Add(timeout)) // the wait was not the host's fault
 	}
-	if up = new(wire.Up); err == nil {
-		err = conn.Recv(up)
-	}
+	up = new(wire.Up)
+	noted := time.Now()
+	err = conn.RecvSteadily(up, timeout, func() {
+		if time.Since(noted) >= arrivingEvery {
+			noted = time.Now()
+			arriving()
+		}
+	})
 	if err != nil {
 		release()
 	}

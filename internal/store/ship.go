@@ -16,8 +16,7 @@ import (
 
 const (
 	helloTimeout = 5 * time.Second
-	// The core stops counting on a silent host much sooner. This only frees the connection, and
-	// leaves time for a large block on a slow link.
+	// The core stops counting on a silent host much sooner. This only frees the connection.
 	shipTimeout = 30 * time.Second
 	// A refused host has this long to read why and hang up. Closing first, with its batches
 	// unread, would reset the connection and could discard the refusal.
@@ -26,7 +25,7 @@ const (
 
 // ship serves one host's connection. This goroutine writes, and another reads.
 func (s *server) ship(ctx context.Context, conn *link.Conn, peer link.Peer) {
-	first, release, err := s.admission.receive(ctx, conn, smallFrame, helloTimeout)
+	first, release, err := s.admission.receive(ctx, conn, smallFrame, helloTimeout, func() {})
 	if err != nil {
 		return
 	}
@@ -74,7 +73,7 @@ func (s *server) ship(ctx context.Context, conn *link.Conn, peer link.Peer) {
 			checker.Reserve = s.reserve
 			reading.Go(func() {
 				defer cancel()
-				s.readBatches(ctx, conn, checker, func(m intake.Message, now clock.Now) { s.core.Receive(session, m, now) })
+				s.readBatches(ctx, conn, checker, session)
 			})
 		}
 	}
@@ -94,15 +93,16 @@ func mayShip(peer link.Peer, hello *wire.Hello) error {
 	return nil
 }
 
-func (s *server) readBatches(ctx context.Context, conn *link.Conn, checker intake.Checker, deliver func(intake.Message, clock.Now)) {
+func (s *server) readBatches(ctx context.Context, conn *link.Conn, checker intake.Checker, session *intake.Session) {
+	arriving := func() { s.replica.Do(func(now clock.Now) { s.core.Arriving(session, now) }) }
 	for {
-		up, release, err := s.admission.receive(ctx, conn, largeFrame, shipTimeout)
+		up, release, err := s.admission.receive(ctx, conn, largeFrame, shipTimeout, arriving)
 		if err != nil {
 			return
 		}
 		m := s.admission.check(checker, up)
 		if !s.replica.Do(func(now clock.Now) {
-			deliver(m, now)
+			s.core.Receive(session, m, now)
 			release()
 		}) {
 			return

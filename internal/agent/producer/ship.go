@@ -16,8 +16,7 @@ import (
 )
 
 const (
-	welcomeTimeout = 2 * time.Second // as it may need a commit; a slow link gets more
-	sendTimeout    = time.Minute
+	welcomeTimeout = 2 * time.Second // for each word before the welcome; a slow link gets more
 	frameTimeout   = 5 * time.Second // of a fork search
 	logAfter       = time.Second     // finding the leader takes a few tries
 	logEvery       = 30 * time.Second
@@ -73,10 +72,10 @@ func (p *Producer) converse(dialer *dialer, attempt shipper.Attempt) error {
 		return err
 	}
 	closeWith(ctx, conn)
-	if err := send(conn, attempt.Hello); err != nil {
+	if err := conn.Send(attempt.Hello); err != nil {
 		return err
 	}
-	if err := p.receive(ctx, conn, welcomeTimeout+2*took); err != nil {
+	if err := p.awaitWelcome(ctx, conn, welcomeTimeout+2*took); err != nil {
 		return err
 	}
 	p.tendNow.raise() // the ceiling has stood still
@@ -107,14 +106,19 @@ func (p *Producer) silence() (limit time.Duration) {
 	return limit
 }
 
-func send(conn *link.Conn, up *wire.Up) error {
-	if err := conn.SetWriteDeadline(time.Now().Add(sendTimeout)); err != nil {
-		return err
+// awaitWelcome waits for as long as the leader keeps saying that the welcome is to come.
+func (p *Producer) awaitWelcome(ctx context.Context, conn *link.Conn, silence time.Duration) error {
+	for welcomed := false; !welcomed; {
+		if err := p.receive(ctx, conn, silence); err != nil {
+			return err
+		}
+		p.locked(func() { welcomed = p.shipper.Status().Connected })
 	}
-	return conn.Send(up)
+	return nil
 }
 
-// transmit sends whatever the shipper has to say.
+// transmit sends whatever the shipper has to say. A send may take any time: it is the store's
+// silence that ends a connection.
 func (p *Producer) transmit(ctx context.Context, conn *link.Conn) error {
 	timer := time.NewTimer(shipper.Heartbeat)
 	defer timer.Stop()
@@ -126,7 +130,7 @@ func (p *Producer) transmit(ctx context.Context, conn *link.Conn) error {
 			return err
 		}
 		if up != nil {
-			if err := send(conn, up); err != nil {
+			if err := conn.Send(up); err != nil {
 				// The store may have closed after a refusal, which says more. Let that be read first.
 				clock.Sleep(ctx, p.silence())
 				return err

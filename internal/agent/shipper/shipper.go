@@ -46,6 +46,7 @@ type Shipper struct {
 	opt Options
 	route
 	session
+	patience patience
 
 	bound    event.Time // the landed one
 	left     bool
@@ -86,8 +87,9 @@ type session struct {
 }
 
 type flight struct {
-	end  journal.Position
-	live int
+	end         journal.Position
+	bytes, live int
+	sentAt      time.Duration
 }
 
 type report struct {
@@ -130,7 +132,7 @@ func (s *Shipper) Status() Status {
 }
 
 // Silence is how long the store may say nothing before it counts as gone.
-func (s *Shipper) Silence() time.Duration { return silence + 2*s.pace }
+func (s *Shipper) Silence() time.Duration { return silence + 2*s.pace + s.patience.allowance() }
 
 // Pace is the gap between messages that the cell last asked for. It is zero in a small cell.
 func (s *Shipper) Pace() time.Duration { return s.pace }
@@ -142,6 +144,8 @@ func (s *Shipper) Receive(down *wire.Down, now clock.Now) error {
 	case down.Refusal != nil:
 		s.pace = max(s.pace, paceIn(down)) // a host that has just started learns how crowded the cell is
 		return s.refused(down.Refusal)
+	case !s.welcomed && down.Welcome == nil && down.Standing == nil:
+		return nil // the leader is there, and the welcome waits for a commit
 	case s.welcomed == (down.Welcome != nil), down.Welcome != nil && down.Standing == nil:
 		return errors.New("the store did not begin with exactly one welcome and its standing")
 	}
@@ -150,6 +154,7 @@ func (s *Shipper) Receive(down *wire.Down, now clock.Now) error {
 	s.credit, s.pace, s.quick = max(s.credit, down.Credit), paceIn(down), down.QuickBeat
 	switch {
 	case down.Welcome != nil:
+		s.patience.welcomed()
 		return s.welcome(down.Welcome, down.Standing, now)
 	case down.Standing == nil || s.stall != nil:
 		return nil
@@ -182,6 +187,7 @@ func (s *Shipper) acknowledge(st *wire.Standing, now clock.Now) error {
 	at := position(st)
 	for len(s.inFlight) > 0 && s.inFlight[0].end.Seq <= at.Seq {
 		f := s.inFlight[0]
+		s.patience.acknowledged(f.bytes, now.Boot-f.sentAt)
 		if s.inFlight, s.live = s.inFlight[1:], s.live-f.live; f.end == at {
 			s.j.Landed(journal.Verified{Position: at, Life: s.life.id, Index: st.Index})
 		}
@@ -333,14 +339,15 @@ func (s *Shipper) batch(beat bool, now clock.Now) (b *wire.Batch, pause time.Dur
 	}
 	s.sent, s.sealSent, s.promised = next.End, seal, max(s.promised, bound)
 	if ready {
-		s.track(b)
+		s.track(b, now)
 		s.more = s.sent.Seq < through
 	}
 	return b, pause, nil
 }
 
-func (s *Shipper) track(b *wire.Batch) {
-	f := flight{end: s.sent}
+func (s *Shipper) track(b *wire.Batch, now clock.Now) {
+	f := flight{end: s.sent, bytes: len(b.Block), sentAt: now.Boot}
+	s.patience.sent(f.bytes)
 	if b.Backlog {
 		s.spent += uint64(len(b.Block))
 	} else {

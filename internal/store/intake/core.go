@@ -57,8 +57,9 @@ type tenure struct {
 
 	sessions    []*Session // those that are open, in no particular but a repeatable order
 	presence    map[event.Producer]*presence
-	ready       []*Session // those with queued batches
-	wanting     []*Session // those with a backlog
+	greetings   map[string]int // counts the sessions of each host that wait for a welcome
+	ready       []*Session     // those with queued batches
+	wanting     []*Session     // those with a backlog
 	queuedBytes int
 	urgent      bool          // something other than a bound is queued
 	urgentAt    time.Duration // since when
@@ -182,7 +183,7 @@ func (c *Core) apply(term uint64, data []byte) error {
 func (c *Core) Lead(term uint64, now clock.Now) {
 	c.Follow("", now)
 	c.tenure = &tenure{
-		number: term, began: now.Boot, head: c.applied.Clone(), presence: map[event.Producer]*presence{},
+		number: term, began: now.Boot, head: c.applied.Clone(), presence: map[event.Producer]*presence{}, greetings: map[string]int{},
 		cellClock: now.Wall, proposedAt: now.Boot, ratedAt: now.Boot, pacer: newPacer(len(c.applied.Minimum()), now),
 	}
 }

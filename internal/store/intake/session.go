@@ -33,6 +33,7 @@ type Session struct {
 	slot int              // in tenure.sessions
 
 	agentVersion string
+	greeting     string // the host that its hello names, until the hello is answered
 
 	head, applied *ledger.Producer // its row in each ledger; applied is nil until the welcome
 	presence      *presence        // nil until the welcome
@@ -42,6 +43,7 @@ type Session struct {
 	heard         event.Time // the last message, by the cell clock
 	heardAt       time.Duration
 	burstEnd      time.Duration // of what was held up on the way, if it has been silent
+	slowUntil     time.Duration // till then it counts as being on a slow link
 	toldAt        time.Duration
 	pace          time.Duration // as it was told
 
@@ -62,8 +64,8 @@ type presence struct {
 
 // Open starts a session. by names the peer, which the caller has found to be allowed this hello.
 //
-// send gets each message for the host. The first is a welcome or a refusal, and a refusal is the
-// last. A message that is neither may be dropped in favour of a later one.
+// send gets each message for the host. Only empty ones come before the welcome, and a refusal is
+// the last. A message that is neither may be dropped in favour of a later one.
 func (c *Core) Open(hello *wire.Hello, by string, send func(*wire.Down), now clock.Now) *Session {
 	s := &Session{send: send, slot: -1, heardAt: now.Boot, report: new(wire.Report), agentVersion: clipVersion(hello.AgentVersion)}
 	t := c.tenure
@@ -80,6 +82,8 @@ func (c *Core) Open(hello *wire.Hello, by string, send func(*wire.Down), now clo
 		return s
 	}
 	s.slot, t.sessions = len(t.sessions), append(t.sessions, s)
+	s.toldAt = now.Boot
+	t.awaitsWelcome(s, hello.Host)
 	// The welcome waits for an entry to commit, even an empty one. That shows that this replica
 	// still leads, and lands whatever the producer's earlier sessions had in flight.
 	// A refusal waits too, as a deposed leader does not know the newest journals.
@@ -115,6 +119,7 @@ func (c *Core) welcome(s *Session, now clock.Now) {
 		return
 	}
 	t, p := c.tenure, c.applied.Producer(s.head.Producer)
+	t.answered(s)
 	s.applied, s.heardAt, s.heard, s.since = p, now.Boot, t.cellClock, t.cellClock
 	at := t.presence[p.Producer]
 	if at == nil {
@@ -222,6 +227,7 @@ func (c *Core) Close(s *Session) {
 		return
 	}
 	t := c.tenure
+	t.answered(s)
 	last := t.sessions[len(t.sessions)-1]
 	t.sessions[s.slot], last.slot = last, s.slot
 	t.sessions = slices.Delete(t.sessions, len(t.sessions)-1, len(t.sessions))
@@ -269,7 +275,9 @@ func (c *Core) tick(roundTrip time.Duration, now clock.Now) {
 	t.tickedAt = now.Boot
 	t.pacer.judge(len(c.applied.Minimum()), roundTrip, now)
 	for _, s := range t.sessions {
-		if s.applied != nil && now.Boot-s.toldAt >= heartbeatAfter+s.pace {
+		if s.applied == nil {
+			c.reassure(s, now)
+		} else if now.Boot-s.toldAt >= heartbeatAfter+s.pace {
 			c.tell(s, nil, now)
 		}
 		s.watchBound(now)

@@ -156,7 +156,11 @@ func (t *tenure) stuck(s *Session, now clock.Now) bool {
 func (c *Core) explain(p *ledger.Producer, now clock.Now) cell.Holder {
 	s := c.tenure.connection(p.Producer, now)
 	if s == nil {
-		return c.explainAbsence(p)
+		h := c.explainAbsence(p)
+		if h.Cause == cell.CauseAbsent && c.keptWaiting(p, now) {
+			blame(&h, cell.CauseStoreSlow)
+		}
+		return h
 	}
 	s = s.presence.slowest(s, now)
 	h := cell.Holder{Producer: p.Producer, Bound: p.Bound, Since: s.since, Detail: s.report.Detail}

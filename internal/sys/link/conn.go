@@ -99,13 +99,16 @@ func checkSize(size int) error {
 }
 
 // Recv waits for a message and reads it into m.
-func (c *Conn) Recv(m proto.Message) error {
+func (c *Conn) Recv(m proto.Message) error { return c.recv(m, c.in) }
+
+// recv reads the message's body through from, which reads c.in.
+func (c *Conn) recv(m proto.Message, from io.Reader) error {
 	if _, err := c.in.Peek(1); err != nil {
 		return err
 	}
 	buf := buffers.Get().(*[]byte)
 	defer buffers.Put(buf)
-	body, err := c.RecvBytes(*buf)
+	body, err := c.recvBytes(*buf, from)
 	if err != nil {
 		return err
 	}
@@ -124,7 +127,9 @@ func (c *Conn) NextSize() (int, error) {
 }
 
 // RecvBytes waits for a message and returns it, in buf if that has room.
-func (c *Conn) RecvBytes(buf []byte) ([]byte, error) {
+func (c *Conn) RecvBytes(buf []byte) ([]byte, error) { return c.recvBytes(buf, c.in) }
+
+func (c *Conn) recvBytes(buf []byte, from io.Reader) ([]byte, error) {
 	size, err := c.NextSize()
 	if err != nil {
 		return nil, err
@@ -136,7 +141,7 @@ func (c *Conn) RecvBytes(buf []byte) ([]byte, error) {
 		have := len(buf)
 		want := min(size, max(cap(buf), 4*have, firstReadBytes))
 		buf = slices.Grow(buf, want-have)[:want]
-		if _, err := io.ReadFull(c.in, buf[have:]); err != nil {
+		if _, err := io.ReadFull(from, buf[have:]); err != nil {
 			return nil, fmt.Errorf("a frame was cut short: %w", err)
 		}
 	}

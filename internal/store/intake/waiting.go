@@ -1,0 +1,60 @@
+package intake
+
+import (
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/ledger"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// A host that waits for its welcome hears from the leader this often, which is well within its
+// patience. So it waits for as long as the replicas' disks take.
+const reassureEvery = 500 * time.Millisecond
+
+// A welcome that waits for less than this is no reason to blame the store.
+const promptCommit = 100 * time.Millisecond
+
+// reassure sends an empty message to a session whose welcome waits for a commit.
+func (c *Core) reassure(s *Session, now clock.Now) {
+	if now.Boot-s.toldAt >= reassureEvery {
+		s.toldAt = now.Boot
+		s.send(new(wire.Down))
+	}
+}
+
+// awaitsWelcome counts a session among those that have said hello and have no answer yet.
+func (t *tenure) awaitsWelcome(s *Session, host string) {
+	s.greeting = host
+	t.greetings[host]++
+}
+
+// answered ends awaitsWelcome.
+func (t *tenure) answered(s *Session) {
+	if s.greeting == "" {
+		return
+	}
+	t.greetings[s.greeting]--
+	if t.greetings[s.greeting] == 0 {
+		delete(t.greetings, s.greeting)
+	}
+	s.greeting = ""
+}
+
+// keptWaiting reports whether the host of p, which is its latest epoch, has connected and waits
+// for its welcome because commits are slow.
+func (c *Core) keptWaiting(p *ledger.Producer, now clock.Now) bool {
+	if c.tenure.greetings[p.Host] == 0 || c.tenure.waiting(now) < promptCommit {
+		return false
+	}
+	epochs := c.applied.Epochs(p.Host)
+	return epochs[len(epochs)-1] == p
+}
+
+// Arriving notes that bytes have come of a message that is slow to arrive whole.
+func (c *Core) Arriving(s *Session, now clock.Now) {
+	if s.send != nil && s.applied != nil {
+		s.heardAt, s.heard = now.Boot, c.tenure.cellClock
+		s.slowUntil = now.Boot + silentAfter
+	}
+}
