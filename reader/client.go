@@ -21,6 +21,7 @@ import (
 // Options says how to reach one cell.
 type Options struct {
 	// Replicas are host:port addresses. Any one that is up is enough; it names the others.
+	// The client keeps to the cell that most of them belong to, and follows its membership.
 	Replicas []string
 	// TLSDir holds the CA and a reader's certificate. Loopback addresses need none.
 	TLSDir string

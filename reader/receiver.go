@@ -14,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/sys/roster"
 )
 
 const (
@@ -40,10 +41,14 @@ type receiver struct {
 // run returns io.EOF at the end of the stream.
 func (r *receiver) run(ctx context.Context) error {
 	r.silence, r.served = minSilence, time.Now()
-	resting := map[string]time.Time{}
+	started, turns, forbidders := time.Now(), roster.Turns{}, map[string]bool{}
 	for {
-		addr := pick(r.client.cell.Replicas(), resting)
-		if !clock.Sleep(ctx, min(time.Until(resting[addr]), restAfterRefusal)) {
+		if err := r.client.cell.Find(ctx); err != nil {
+			return err
+		}
+		addrs := r.client.cell.Replicas()
+		addr := turns.Next(addrs, rand.IntN(len(addrs))) // ties fall at random, which spreads readers
+		if !clock.Sleep(ctx, min(turns[addr]-time.Since(started), restAfterRefusal)) {
 			return r.stream.explain(ctx)
 		}
 		began, pages := time.Now(), r.pages
@@ -54,33 +59,30 @@ func (r *receiver) run(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return r.stream.explain(ctx)
 		}
-		if code := cell.CodeOf(err); code != "" && code != cell.Unavailable {
+		rest := restAfterRefusal
+		delete(forbidders, addr)
+		switch code := cell.CodeOf(err); {
+		case code == cell.Forbidden: // one replica's certificate may be at fault, or another cell's
+			forbidders[addr], rest = true, restAfterSilence
+			if r.client.cell.Most(len(forbidders)) {
+				return err
+			}
+		case code != "" && code != cell.Unavailable:
 			return err
-		}
-		resting[addr] = time.Now().Add(restAfterRefusal)
-		if errors.Is(err, errSilent) {
-			resting[addr] = time.Now().Add(restAfterSilence)
+		case errors.Is(err, roster.ErrForeign):
+			rest = roster.RestForeign
+		case errors.Is(err, errSilent):
+			rest = restAfterSilence
 			if r.pages == pages && time.Since(began) < 2*r.silence {
 				r.silence = min(2*r.silence, maxSilence)
 			}
 		}
+		turns[addr] = time.Since(started) + rest
 		r.stream.trouble.Store(new(fmt.Errorf("%s: %w", addr, err)))
 		if limit := r.options.GiveUp; limit > 0 && time.Since(r.served) > limit {
 			return cell.Errorf(cell.Unavailable, "no replica has served for %s; the last tried was %s: %v", limit, addr, err)
 		}
 	}
-}
-
-// pick returns the replica whose rest ends first. Ties fall at random, which spreads readers.
-func pick(addrs []string, resting map[string]time.Time) string {
-	offset := rand.IntN(len(addrs))
-	best := addrs[offset]
-	for i := range addrs {
-		if addr := addrs[(offset+i)%len(addrs)]; resting[addr].Before(resting[best]) {
-			best = addr
-		}
-	}
-	return best
 }
 
 var errSilent = errors.New("the replica is silent")
@@ -105,7 +107,7 @@ func (r *receiver) follow(ctx context.Context, addr string) error {
 		Follow: r.options.Follow, Host: r.options.Host, Tenant: []byte(r.options.Tenant), Sandbox: []byte(r.options.Sandbox),
 	})
 	for done := false; err == nil && !done; {
-		done, err = r.receive(ctx, conn)
+		done, err = r.receive(ctx, addr, conn)
 	}
 	return err
 }
@@ -118,7 +120,7 @@ func silentAfter(deadline time.Time, err error) error {
 }
 
 // receive takes one frame, and queues it as a page unless it is only a heartbeat.
-func (r *receiver) receive(ctx context.Context, conn *link.Conn) (done bool, err error) {
+func (r *receiver) receive(ctx context.Context, addr string, conn *link.Conn) (done bool, err error) {
 	began := time.Now()
 	deadline := began.Add(r.silence)
 	if err := conn.SetReadDeadline(deadline); err != nil {
@@ -132,15 +134,16 @@ func (r *receiver) receive(ctx context.Context, conn *link.Conn) (done bool, err
 	if err := entry.ParseFrame(w.raw, frame); err != nil {
 		return false, err
 	}
+	answer := roster.Answer{Cell: frame.CellId, Members: frame.Replicas, Current: frame.ErrorCode == ""}
+	if err := r.client.cell.Heard(addr, answer); err != nil {
+		return false, err
+	}
 	if frame.ErrorCode != "" {
 		return false, &cell.Error{Code: cell.Code(frame.ErrorCode), Message: frame.ErrorMessage}
 	}
 	at := cell.Cursor{Cell: frame.CellId, Life: frame.Life, Index: frame.NextIndex, Offset: frame.NextOffset}
 	if at.Compare(r.at) < 0 || frame.WindowSeconds == 0 {
 		return false, errors.New("the replica sent a frame that does not continue the stream")
-	}
-	if len(frame.Replicas) > 0 {
-		r.client.cell.Learn(frame.Replicas)
 	}
 	r.stream.trouble.Store(nil)
 	defer func() { r.served = time.Now() }() // time spent waiting for the caller is no replica's fault

@@ -70,6 +70,9 @@ func (f *configFile) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (
 		}
 		return list, nil
 	}
+	if flag.Name == "store" && len(items) > 1 && slices.ContainsFunc(items, func(item string) bool { return strings.ContainsAny(item, ", ") }) {
+		return nil, fmt.Errorf("line %d of the config file lists %d cells, and this command takes one: give its replicas with --store", node.Line, len(items))
+	}
 	return strings.Join(items, ","), nil
 }
 

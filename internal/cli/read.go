@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/mattn/go-isatty"
@@ -208,12 +209,22 @@ func toFileOr(out io.Writer, path string, write func(io.Writer) error) error {
 		return write(out)
 	}
 	partial := fmt.Sprintf("%s.%d.partial", path, os.Getpid())
-	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+	mode := os.FileMode(0o666)
+	old, err := os.Lstat(path)
+	replaces := err == nil && old.Mode().IsRegular()
+	if replaces {
+		mode = 0o600 // until it has the old file's owners
+	} else if err == nil {
 		partial = path // a device, pipe or link is written to, never replaced
 	}
-	file, err := os.Create(partial)
+	file, err := os.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
 	if err != nil {
 		return err
+	}
+	if replaces {
+		if err := inheritAccess(file, old); err != nil {
+			return errors.Join(err, file.Close(), os.Remove(partial))
+		}
 	}
 	if err = write(file); partial == path {
 		return cmp.Or(err, file.Close())
@@ -225,6 +236,16 @@ func toFileOr(out io.Writer, path string, write func(io.Writer) error) error {
 		return errors.Join(err, os.Remove(partial))
 	}
 	return nil
+}
+
+// inheritAccess opens file to those who could use the old one, and to nobody else.
+func inheritAccess(file *os.File, old os.FileInfo) error {
+	mode, owners := old.Mode().Perm(), old.Sys().(*syscall.Stat_t)
+	_ = file.Chown(int(owners.Uid), -1) // only root may give a file away
+	if file.Chown(-1, int(owners.Gid)) != nil {
+		mode &^= 0o070 // the group is another one
+	}
+	return file.Chmod(mode)
 }
 
 func onTerminal(w io.Writer) bool {

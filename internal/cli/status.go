@@ -73,13 +73,13 @@ func (s *statusCmd) Run(ctx context.Context, c *console) error {
 	asking, done := c.patiently(ctx, s.Timeout, s.Store...)
 	failure := report.askCell(asking, client)
 	done()
-	if cell.CodeOf(failure) == cell.Forbidden {
+	if code := cell.CodeOf(failure); code == cell.Forbidden || code == cell.Conflict {
 		return failure
 	}
 	if failure != nil {
 		report.Error = failure.Error()
 	}
-	report.askReplicas(ctx, network, slices.Sorted(slices.Values(client.Replicas())))
+	report.askReplicas(ctx, network, client.Cell(), slices.Sorted(slices.Values(client.Replicas())))
 	if s.JSON {
 		return cmp.Or(c.JSON(report), failure)
 	}
@@ -112,7 +112,7 @@ func (r *statusReport) askCell(ctx context.Context, client *cellclient.Client) e
 	return nil
 }
 
-func (r *statusReport) askReplicas(ctx context.Context, network *link.Net, addrs []string) {
+func (r *statusReport) askReplicas(ctx context.Context, network *link.Net, id uint64, addrs []string) {
 	const patience = time.Second
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -122,6 +122,8 @@ func (r *statusReport) askReplicas(ctx context.Context, network *link.Net, addrs
 		asking.Go(func() {
 			if err := network.Call(ctx, addr, http.MethodGet, "/v1/status", nil, &answers[i]); err != nil {
 				answers[i] = cell.Status{Replica: addr, Role: roleUnreachable, Detail: strings.TrimPrefix(err.Error(), addr+": ")}
+			} else if other := answers[i]; other.CellID != id && other.CellID != 0 {
+				answers[i] = cell.Status{Replica: addr, Role: roleUnreachable, Detail: fmt.Sprintf("it belongs to another cell, %q", other.Cell)}
 			}
 		})
 	}

@@ -166,7 +166,7 @@ func (s *server) routes() http.Handler {
 	s.mountAPI(mux)
 	statuspage.Mount(mux)
 	httpapi.Health(mux, s.ready, s.metrics.registry)
-	return mux
+	return link.ForCell(s.replica.Status, mux)
 }
 
 // applied runs on the loop after each entry.

@@ -1,6 +1,9 @@
 package export
 
-import "io"
+import (
+	"io"
+	"time"
+)
 
 // Relay writes one buffer while its caller fills another. Writing to a pipe or a socket takes about
 // as long as encoding. The zero value is ready for Reset.
@@ -31,6 +34,18 @@ func (r *Relay) Finish(buf []byte) error {
 		_, r.err = r.out.Write(buf)
 	}
 	return r.err
+}
+
+// Await waits at most so long for the write under way, and reports whether there is none.
+func (r *Relay) Await(limit time.Duration) bool {
+	if r.writing != nil {
+		select {
+		case r.err = <-r.writing:
+			r.writing = nil
+		case <-time.After(limit):
+		}
+	}
+	return r.writing == nil
 }
 
 // Reset starts on another writer. Any earlier one must have had Finish.

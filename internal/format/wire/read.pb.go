@@ -132,7 +132,7 @@ func (x *ReadRequest) GetSandbox() []byte {
 // has lost touch with its cell ends the stream with the error unavailable.
 type ReadFrame struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	CellId  uint64                 `protobuf:"fixed64,1,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	CellId  uint64                 `protobuf:"fixed64,1,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"` // also with an error, which means nothing to a reader of another cell
 	Life    uint64                 `protobuf:"varint,2,opt,name=life,proto3" json:"life,omitempty"`
 	Entries []*Logged              `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Every entry before this index has been sent, or had nothing for a reader.
@@ -146,7 +146,7 @@ type ReadFrame struct {
 	// The watermark in force at (next_index, next_offset).
 	Watermark     int64    `protobuf:"fixed64,9,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	WindowSeconds uint32   `protobuf:"varint,10,opt,name=window_seconds,json=windowSeconds,proto3" json:"window_seconds,omitempty"`
-	Replicas      []string `protobuf:"bytes,11,rep,name=replicas,proto3" json:"replicas,omitempty"` // in the first frame
+	Replicas      []string `protobuf:"bytes,11,rep,name=replicas,proto3" json:"replicas,omitempty"` // in the first frame, and whenever they change
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

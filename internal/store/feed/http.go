@@ -23,7 +23,6 @@ const (
 	maxPageBytes   = 16 << 20 // of JSON; one more event may follow
 	maxScanBytes   = 64 << 20 // of log
 	maxPageNotices = 10_000   // one more entry's may follow
-	maxBusyPages   = 16       // that hold events at once; others wait their turn
 	pageTimeout    = time.Minute
 	// A long poll on an idle cell checks this often that the replica is still in touch.
 	pollPatience = time.Second
@@ -31,15 +30,15 @@ const (
 
 type server struct {
 	src      Source
-	pages    chan struct{} // a slot for each busy page
-	streams  chan struct{} // for each stream of all hosts
+	pages    slots
+	streams  chan struct{} // a slot for each stream of all hosts
 	searches chan struct{} // for each stream of one host
 	pagers   pagers
 }
 
 // Mount adds GET /v1/events, GET /v1/windows/{start} and the read service.
 func Mount(mux *http.ServeMux, src Source) {
-	s := &server{src: src, pages: make(chan struct{}, maxBusyPages), streams: make(chan struct{}, maxStreams), searches: make(chan struct{}, maxSearches)}
+	s := &server{src: src, pages: newSlots(), streams: make(chan struct{}, maxStreams), searches: make(chan struct{}, maxSearches)}
 	mux.HandleFunc("GET /v1/events", link.Require(s.events, link.Reader, link.Operator))
 	mux.HandleFunc("GET /v1/windows/{start}", link.Require(s.window, link.Reader, link.Operator))
 	link.Handle(mux, wire.ReadService, s.stream, link.Reader, link.Operator, link.Host)
@@ -78,19 +77,18 @@ func (s *server) servePage(w http.ResponseWriter, r *http.Request) error {
 	if err := awaitNews(ctx, walk, wait); err != nil {
 		return err
 	}
-	if len(s.pages) == maxBusyPages { // any number may wait, so they hold no entries meanwhile
+	if s.pages.crowded() { // any number may wait, so they hold no entries meanwhile
 		walk.ahead, walk.entry = nil, entry.Entry{}
 	}
-	select {
-	case s.pages <- struct{}{}:
-		defer func() { <-s.pages }()
-	case <-time.After(barrierTimeout):
-		return cell.Errorf(cell.Unavailable, "this replica is already sending %d pages", maxBusyPages)
+	turn, err := s.pages.take()
+	if err != nil {
+		return err
 	}
+	defer turn.end()
 	// A client that has stopped reading must not keep its slot.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(pageTimeout))
 	w.Header().Set("Content-Type", "application/json")
-	return s.pagers.serve(ctx, w, walk, limit)
+	return s.pagers.serve(ctx, w, turn, walk, limit)
 }
 
 func parseQuery(query url.Values) (limit int, wait time.Duration, err error) {

@@ -30,11 +30,13 @@ type pager struct {
 	columns event.Columns
 	json    export.JSON // if it has more, they start at the walk's cursor
 
-	out     export.Relay
+	out     *export.Relay
+	turn    *turn // of the request under way
 	chunk   []byte
 	sent    int // bytes
 	events  int
 	limit   int
+	filled  bool // the last page ended at a limit
 	gone    bool // the client takes no more
 	notices []cell.Notice
 }
@@ -52,7 +54,7 @@ type pagers struct {
 }
 
 // serve writes the page at w's cursor.
-func (ps *pagers) serve(ctx context.Context, out http.ResponseWriter, w *walk, limit int) error {
+func (ps *pagers) serve(ctx context.Context, out http.ResponseWriter, t *turn, w *walk, limit int) error {
 	asked := query{w.at, w.until, limit}
 	p := ps.take(asked)
 	p.drafting.Wait()
@@ -62,11 +64,11 @@ func (ps *pagers) serve(ctx context.Context, out http.ResponseWriter, w *walk, l
 		p.walk, p.limit = w, limit
 		p.begin()
 	}
-	if err := p.send(ctx, out); err != nil {
+	if err := p.send(ctx, out, t); err != nil {
 		return err
 	}
 	// Only a client that has come back once is likely to again.
-	again := resumed && p.full() && !p.gone
+	again := resumed && p.filled && !p.gone
 	p.last = query{p.walk.at, asked.until, limit}
 	if p.begin(); again {
 		p.drafting.Go(p.fillDraft)
@@ -81,7 +83,7 @@ func (ps *pagers) take(q query) *pager {
 	defer ps.mu.Unlock()
 	i := slices.IndexFunc(ps.idle, func(p *pager) bool { return p.last == q })
 	if i < 0 && len(ps.idle) < maxIdlePagers {
-		return new(pager)
+		return &pager{out: new(export.Relay)}
 	}
 	p := ps.idle[max(i, 0)]
 	ps.idle = slices.Delete(ps.idle, max(i, 0), max(i, 0)+1)
@@ -116,15 +118,20 @@ func (p *pager) forget() { p.json.Start(event.Producer{}, 0, new(event.Columns))
 // send completes the page and writes it, or nothing if it fails. Trouble that comes after an event
 // only ends the page, since committed events are right on any replica. If it lasts, the next request
 // meets it.
-func (p *pager) send(ctx context.Context, out http.ResponseWriter) error {
+func (p *pager) send(ctx context.Context, out http.ResponseWriter, t *turn) error {
 	p.out.Reset(out)
+	p.turn = t
 	defer func() {
+		if t.yielded { // the turn finishes the write, while the pager serves others
+			t.out, p.out = p.out, new(export.Relay)
+		}
 		_ = p.out.Finish(nil) // out must not be used after the return
 		p.out.Reset(nil)
 	}()
 	if err := p.fill(ctx); err != nil && p.events == 0 {
 		return err
 	}
+	p.filled = p.full()
 	cursor, watermark, err := p.walk.position() // known, once an event has been taken
 	if err != nil {
 		return err
@@ -142,11 +149,20 @@ func (p *pager) send(ctx context.Context, out http.ResponseWriter) error {
 	if p.sent == 0 {
 		out.Header().Set("Content-Length", strconv.Itoa(len(p.chunk)))
 	}
-	_ = p.out.Finish(p.chunk) // if the client is gone there is nobody to tell
+	if !t.await(p.out) {
+		t.rest, p.chunk = p.chunk, nil
+		return nil
+	}
+	p.chunk, _ = p.out.Pass(p.chunk) // if the client is gone there is nobody to tell
+	t.await(p.out)
 	return nil
 }
 
 func (p *pager) flush() {
+	if !p.turn.await(p.out) {
+		p.gone = true
+		return
+	}
 	var err error
 	p.sent += len(p.chunk)
 	p.chunk, err = p.out.Pass(p.chunk)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -51,7 +52,11 @@ func (s *server) stream(ctx context.Context, conn *link.Conn, peer link.Peer) {
 	go func() {
 		defer close(frames)
 		if err := s.produce(ctx, &request, peer, frames); err != nil {
-			frames <- &wire.ReadFrame{ErrorCode: string(cmp.Or(cell.CodeOf(err), cell.Unavailable)), ErrorMessage: err.Error()}
+			id, _ := s.src.Identity() // a replica that may not serve still knows its cell
+			frames <- &wire.ReadFrame{
+				CellId: id.Cell, Replicas: id.Replicas,
+				ErrorCode: string(cmp.Or(cell.CodeOf(err), cell.Unavailable)), ErrorMessage: err.Error(),
+			}
 		}
 	}()
 	for frame := range frames {
@@ -147,8 +152,9 @@ func stamp(frame *wire.ReadFrame, w *walk) error {
 
 // Stream makes the frames that answer one request of the read service. It keeps no time.
 type Stream struct {
-	walk *walk
-	host string
+	walk    *walk
+	host    string
+	members []string // as last sent
 }
 
 // Open returns a stream and its first frame, which has no entries.
@@ -172,7 +178,7 @@ func Open(ctx context.Context, src Source, request *wire.ReadRequest) (*Stream, 
 	}
 	w.wanted.Host = request.Host
 	opening := &wire.ReadFrame{Replicas: w.id.Replicas}
-	return &Stream{w, request.Host}, opening, stamp(opening, w)
+	return &Stream{w, request.Host, w.id.Replicas}, opening, stamp(opening, w)
 }
 
 // Next takes what the log has now, up to the limits of a frame. Between reads of the log it asks
@@ -199,6 +205,9 @@ func (st *Stream) Next(overdue func() bool) (*wire.ReadFrame, error) {
 		if len(w.ahead) == 0 && overdue() {
 			break
 		}
+	}
+	if id, err := w.src.Identity(); err == nil && !slices.Equal(id.Replicas, st.members) {
+		st.members, frame.Replicas = id.Replicas, id.Replicas
 	}
 	return frame, stamp(frame, w)
 }

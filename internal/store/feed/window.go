@@ -27,11 +27,13 @@ func Window(ctx context.Context, src Source, start event.Time, allowResealed boo
 	if _, err := barrier(ctx, src, barrierTimeout); err != nil {
 		return cell.Manifest{}, err
 	}
+	// Events may land at any moment, so the cursors are taken on either side of the tally.
+	before := src.Applied()
 	if w, losses, open := src.OpenWindow(start); open {
-		if w == nil {
-			w = &wire.Window{Start: int64(start)}
+		if w.GetEvents() == 0 {
+			return entry.Describe(&wire.Window{Start: int64(start)}, id.Window, losses, id.Cursor(before+1)), nil
 		}
-		return entry.Describe(w, id.Window, losses, id.Cursor(src.Applied()+1)), nil
+		return entry.Describe(w, id.Window, losses, id.Cursor(max(src.Applied(), w.FirstIndex)+1)), nil
 	}
 
 	m, err := sealed(ctx, src, id, start)

@@ -1,10 +1,9 @@
-// Package cellclient calls a cell's HTTP API on whichever replica answers.
+// Package cellclient calls a cell's HTTP API on whichever of its replicas answers, and on no other cell's.
 package cellclient
 
 import (
 	"context"
 	"maps"
-	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +12,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/sys/roster"
 )
 
 const (
@@ -27,32 +27,14 @@ const (
 type Client struct {
 	net *link.Net
 
-	mu       sync.Mutex
-	replicas []string // the one to try first is in front
-	asked    bool     // a replica has been asked for the others
+	mu        sync.Mutex
+	roster    *roster.Roster
+	preferred string // the last to have answered
 }
 
 // New returns a client that starts from the given replicas.
 func New(net *link.Net, replicas []string) *Client {
-	return &Client{net: net, replicas: slices.Clone(replicas)}
-}
-
-// Replicas returns the known replicas, the last to have answered first.
-func (c *Client) Replicas() []string {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return slices.Clone(c.replicas)
-}
-
-// Learn adds replicas that the client did not know.
-func (c *Client) Learn(replicas []string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, addr := range replicas {
-		if addr != "" && !slices.Contains(c.replicas, addr) {
-			c.replicas = append(c.replicas, addr)
-		}
-	}
+	return &Client{net: net, roster: roster.New(replicas, 0)}
 }
 
 // Call is link.Net.Call on any replica. It tries them in turn while they are unavailable, until
@@ -61,11 +43,14 @@ func (c *Client) Learn(replicas []string) {
 func (c *Client) Call(ctx context.Context, method, path string, in, out any) error {
 	causes := map[string]string{}
 	for {
+		if err := c.Find(ctx); err != nil {
+			return err
+		}
 		refusals := 0
 		for _, addr := range c.Replicas() {
 			err := c.try(ctx, addr, method, path, in, out)
 			if code := cell.CodeOf(err); code == cell.Forbidden {
-				if refusals++; 2*refusals > len(c.Replicas()) {
+				if refusals++; c.Most(refusals) {
 					return err
 				}
 			} else if code != cell.Unavailable {
@@ -86,49 +71,20 @@ func (c *Client) Call(ctx context.Context, method, path string, in, out any) err
 	}
 }
 
-func (c *Client) prefer(addr string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	i := slices.Index(c.replicas, addr)
-	c.replicas[0], c.replicas[i] = addr, c.replicas[0]
-}
-
 func (c *Client) try(ctx context.Context, addr, method, path string, in, out any) error {
-	c.mu.Lock()
-	asked := c.asked
-	c.mu.Unlock()
-	if !asked {
-		if err := c.probe(ctx, addr); cell.CodeOf(err) == cell.Unavailable {
-			return err
-		}
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		defer cancel()
-		for {
-			if !clock.Sleep(ctx, probeEvery) {
-				return
-			}
-			if cell.CodeOf(c.probe(ctx, addr)) == cell.Unavailable {
+		for clock.Sleep(ctx, probeEvery) {
+			if _, err := c.probe(ctx, addr); cell.CodeOf(err) == cell.Unavailable {
 				return
 			}
 		}
 	}()
-	return c.net.Call(ctx, addr, method, path, in, out)
-}
-
-// probe checks that a replica is awake, and learns its peers.
-func (c *Client) probe(ctx context.Context, addr string) error {
-	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
-	defer cancel()
-	var status cell.Status
-	if err := c.net.Call(ctx, addr, http.MethodGet, "/v1/status", nil, &status); err != nil {
-		return err
+	answer, err := c.net.CallCell(ctx, c.Cell(), addr, method, path, in, out)
+	if unusable := c.Heard(addr, answer); unusable != nil {
+		return cell.Errorf(cell.Unavailable, "%v", unusable)
 	}
-	c.Learn(status.Replicas)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.asked = c.asked || len(status.Replicas) > 0
-	return nil
+	return err
 }

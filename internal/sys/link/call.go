@@ -28,31 +28,38 @@ func (n *Net) scheme() string {
 
 // Call sends in and reads the reply into out, both as JSON. Either may be nil.
 func (n *Net) Call(ctx context.Context, addr, method, path string, in, out any) error {
+	_, err := n.call(ctx, addr, method, path, http.Header{}, in, out)
+	return err
+}
+
+// call also returns the reply's header, if a reply came.
+func (n *Net) call(ctx context.Context, addr, method, path string, header http.Header, in, out any) (http.Header, error) {
 	var body bytes.Buffer
 	if in != nil {
 		if err := json.NewEncoder(&body).Encode(in); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	req, err := http.NewRequestWithContext(ctx, method, n.URL(addr, path), &body)
 	if err != nil {
-		return cell.Errorf(cell.Invalid, "%v", err)
+		return nil, cell.Errorf(cell.Invalid, "%v", err)
 	}
+	req.Header = header
 	resp, err := n.client.Do(req)
 	if err != nil {
-		return unreachable(addr, errors.Unwrap(err))
+		return nil, unreachable(addr, errors.Unwrap(err))
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode >= http.StatusMultipleChoices {
-		return httpapi.Refusal(resp)
+		return resp.Header, httpapi.Refusal(resp)
 	}
 	if out == nil || resp.StatusCode == http.StatusNoContent {
-		return nil
+		return resp.Header, nil
 	}
 	if err := json.NewDecoder(resp.Body).Decode(out); err != nil {
-		return unreachable(addr, err)
+		return resp.Header, unreachable(addr, err)
 	}
-	return nil
+	return resp.Header, nil
 }
 
 // Forward has the replica at addr answer r for the same caller. A request is forwarded only
@@ -69,6 +76,11 @@ func (n *Net) Forward(w http.ResponseWriter, r *http.Request, addr string) {
 			p.SetURL(&url.URL{Scheme: n.scheme(), Host: addr})
 			p.Out.Header.Del("Origin") // checked here, and the leader has another
 			p.Out.Header.Set(callerHeader, url.Values{"role": {string(peer.Role)}, "name": {peer.Name}}.Encode())
+		},
+		ModifyResponse: func(resp *http.Response) error { // this replica has set its own
+			resp.Header.Del(cellHeader)
+			resp.Header.Del(membersHeader)
+			return nil
 		},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
 			httpapi.Fail(w, cell.Errorf(cell.Unavailable, "the leader %s did not answer: %v", addr, err))
