@@ -10,12 +10,15 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/alecthomas/kong"
 
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/logqueue"
 	"github.com/larchpoint/plimsoll/internal/sys/release"
 )
 
@@ -114,11 +117,20 @@ func run(ctx context.Context, grammar any, args []string, in io.Reader, out, err
 		}
 	default:
 		parsed.BindTo(ctx, (*context.Context)(nil))
-		log := global.logger(errs)
-		if errs == os.Stderr { // the process is ours, so what has no logger of its own gets the same format
-			slog.SetDefault(log)
+		c := &console{In: in, Out: out, Err: errs}
+		ours := errs == os.Stderr // the process is this command's
+		if ours && isService(parsed.Selected()) {
+			queue := logqueue.New(global.logger(errs))
+			defer queue.Flush()
+			errs = queue.Writer(errs)
+			// Otherwise the service would end with its log's reader. Ignoring it would pass to children.
+			signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 		}
-		err = parsed.Run(&console{In: in, Out: out, Err: errs, Log: log})
+		c.Log = global.logger(errs)
+		if ours { // what has no logger of its own gets the same
+			slog.SetDefault(c.Log)
+		}
+		err = parsed.Run(c)
 	}
 	if err == nil {
 		return 0
@@ -128,6 +140,11 @@ func run(ctx context.Context, grammar any, args []string, in io.Reader, out, err
 		return 2
 	}
 	return 1
+}
+
+// isService reports whether a command must go on working when nobody reads its log.
+func isService(command *kong.Node) bool {
+	return command.Group != nil && command.Group.Key == "Services"
 }
 
 // checkFlags makes every check that needs nothing but the flags. It comes before Run and before

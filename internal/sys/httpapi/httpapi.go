@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/sys/logqueue"
 )
 
 const (
@@ -117,8 +118,12 @@ func Health(mux *http.ServeMux, ready func() error, metrics *prometheus.Registry
 		}
 		Reply(w, map[string]bool{"ok": true})
 	})
+	process := prometheus.NewRegistry()
+	process.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "plimsoll_log_lines_dropped_total", Help: "Log lines dropped because standard error was not being read.",
+	}, func() float64 { return float64(logqueue.Dropped()) }))
 	// The text is a few kilobytes, and a compressor for it would take a megabyte or more.
-	scrape := promhttp.HandlerFor(metrics, promhttp.HandlerOpts{DisableCompression: true})
+	scrape := promhttp.HandlerFor(prometheus.Gatherers{metrics, process}, promhttp.HandlerOpts{DisableCompression: true})
 	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
 		LimitReply(w)
 		scrape.ServeHTTP(w, r)
