@@ -11,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/host"
 	"github.com/larchpoint/plimsoll/internal/agent"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
 type agentCmd struct {
@@ -34,12 +35,26 @@ func (a *agentCmd) checkFlags() error {
 
 func (a *agentCmd) checkConfig() error {
 	ports := slices.DeleteFunc([]string{a.Listen, a.MetricsListen}, agent.IsPath)
-	return cmp.Or(a.allow(append(ports, a.Store...)...), agent.CheckSocket(a.Listen, a.Dir, a.SocketGroup), disk.CheckOwner(disk.OS{}, a.Dir, disk.Journal))
+	return cmp.Or(
+		a.allow(append(ports, a.Store...)...),
+		a.checkCertificate(a.certificateUse()),
+		agent.CheckSocket(a.Listen, a.Dir, a.SocketGroup),
+		disk.CheckOwner(disk.OS{}, a.Dir, disk.Journal),
+	)
+}
+
+// certificateUse allows for an operator, who may ship as any host.
+func (a *agentCmd) certificateUse() link.Use {
+	serves := !agent.IsPath(a.Listen) || a.MetricsListen != ""
+	return link.Use{Roles: []link.Role{link.Host, link.Operator}, Host: a.Host, Serves: serves}
 }
 
 func (a *agentCmd) Run(ctx context.Context, c *console) error {
 	if c.Err == os.Stderr { // the process is ours
 		agent.TuneRuntime()
+	}
+	if err := a.checkCertificate(a.certificateUse()); err != nil { // events must be saved all the same
+		c.Log.Error("the certificate will be refused until it is replaced", "error", err)
 	}
 	// To the host package, zero means the default and a negative duration means none.
 	exact := func(d time.Duration) time.Duration {

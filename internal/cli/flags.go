@@ -27,9 +27,12 @@ func (f *netFlags) net() (*link.Net, error) {
 	return link.New(link.Options{TLSDir: f.TLSDir, Insecure: f.Insecure})
 }
 
-// allow loads the certificates, and refuses addresses that would need some.
+// allow checks the certificates, and refuses addresses that would need some.
 func (f *netFlags) allow(addrs ...string) error {
 	network, err := f.net()
+	if err == nil {
+		err = network.CheckCertificate(link.Use{})
+	}
 	for i := 0; err == nil && i < len(addrs); i++ {
 		err = network.Allow(addrs[i])
 	}

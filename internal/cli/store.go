@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/store"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
 // leastStoreBytes catches a size given without its unit.
@@ -37,7 +38,9 @@ func (s *storeCmd) checkConfig() error {
 	if err != nil {
 		return err
 	}
-	return store.Config{Dir: s.Dir, Listen: s.Listen, Advertise: s.Advertise, Net: network, FS: disk.OS{}}.Check()
+	config := store.Config{Dir: s.Dir, Listen: s.Listen, Advertise: s.Advertise, Net: network, FS: disk.OS{}}
+	use := link.Use{Roles: []link.Role{link.Replica}, Serves: true, Addr: cmp.Or(s.Advertise, s.Listen)}
+	return cmp.Or(config.Check(), network.CheckCertificate(use))
 }
 
 func (s *storeCmd) Run(ctx context.Context, c *console) error {

@@ -45,7 +45,7 @@ func NewCA(dir string, valid time.Duration) error {
 type Request struct {
 	Role  link.Role
 	Name  string   // for a host, its --host
-	Addrs []string // for a replica, other names and IP addresses that clients reach it by
+	Addrs []string // other names and IP addresses that clients reach it by
 	Valid time.Duration
 }
 
@@ -73,9 +73,13 @@ func Issue(caDir, dir string, req Request) error {
 		Subject:  pkix.Name{CommonName: req.Name, OrganizationalUnit: []string{string(req.Role)}},
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
+	addrs := req.Addrs                                     // a reader or an operator needs them only to serve metrics
 	if req.Role == link.Replica || req.Role == link.Host { // a host's agent may listen on a port
+		addrs = append([]string{req.Name}, addrs...)
+	}
+	if len(addrs) > 0 {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
-		for _, addr := range append([]string{req.Name}, req.Addrs...) {
+		for _, addr := range addrs {
 			if host, _, err := net.SplitHostPort(addr); err == nil {
 				addr = host
 			}

@@ -7,8 +7,6 @@ import (
 	"log/slog"
 	"sync"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
 )
 
 // admitted is a listener's connections that have passed the handshake. A stream lasts for months,
@@ -18,6 +16,7 @@ type admitted struct{ conns sync.Map } // from *tls.Conn to *admission
 type admission struct {
 	chain []*x509.Certificate
 	roots *x509.CertPool // that it was last verified against
+	until time.Time      // the end of what was verified then
 }
 
 func (a *admitted) add(conn *tls.Conn, state *tls.ConnectionState) {
@@ -48,27 +47,13 @@ func (a *admitted) review(ctx context.Context, keys *keyring) {
 }
 
 func (a *admission) verify(roots *x509.CertPool, now time.Time) error {
-	if roots == a.roots && !now.After(a.chain[0].NotAfter) {
+	if roots == a.roots && !now.After(a.until) {
 		return nil
 	}
-	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool(), CurrentTime: now, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
-	for _, cert := range a.chain[1:] {
-		options.Intermediates.AddCert(cert)
+	paths, err := verifyChain(a.chain, roots, now, x509.ExtKeyUsageClientAuth)
+	if err != nil {
+		return err
 	}
-	a.roots = roots
-	_, err := a.chain[0].Verify(options)
-	return err
-}
-
-// Register adds the time at which this process's certificate expires, if it has one.
-func (n *Net) Register(metrics prometheus.Registerer) {
-	if n.keys == nil {
-		return
-	}
-	metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "plimsoll_certificate_expiry_timestamp_seconds", Help: "When the certificate in --tls-dir expires.",
-	}, func() float64 {
-		config, _ := n.keys.current() // it has loaded before
-		return float64(config.Certificates[0].Leaf.NotAfter.Unix())
-	}))
+	a.roots, a.until = roots, lastingEnd(paths)
+	return nil
 }

@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+)
+
+// maxScrapers limits the connections to --metrics-listen.
+const maxScrapers = 16
+
+// metricsFlags go with a service that has no other port.
+type metricsFlags struct {
+	MetricsListen string `help:"Serve /metrics, /healthz and /readyz on this host:port." placeholder:"ADDR"`
+}
+
+func (f *metricsFlags) checkFlags() error { return checkHostPort("--metrics-listen", f.MetricsListen) }
+
+// checkMetrics refuses a port that no scraper could use.
+func (f *metricsFlags) checkMetrics(security netFlags) error {
+	if f.MetricsListen == "" {
+		return nil
+	}
+	return cmp.Or(security.allow(f.MetricsListen), security.checkCertificate(link.Use{Serves: true}))
+}
+
+// serveBeside runs a service, and serves its metrics and health for as long as it runs.
+func (f *metricsFlags) serveBeside(ctx context.Context, security netFlags, registry *prometheus.Registry, ready func() error, service func(context.Context) error) error {
+	if f.MetricsListen == "" {
+		return service(ctx)
+	}
+	network, err := link.New(link.Options{TLSDir: security.TLSDir, Insecure: security.Insecure, MaxConnections: maxScrapers})
+	if err != nil {
+		return err
+	}
+	listener, err := network.Listen(f.MetricsListen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	network.Register(registry)
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	mux := http.NewServeMux()
+	httpapi.Health(mux, ready, registry)
+
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return network.Serve(ctx, listener, mux) })
+	group.Go(func() error {
+		defer stop()
+		return service(ctx)
+	})
+	return group.Wait()
+}
+
+// checkCertificate refuses a certificate that the other side would.
+func (f *netFlags) checkCertificate(use link.Use) error {
+	network, err := f.net()
+	if err != nil {
+		return err
+	}
+	return network.CheckCertificate(use)
+}
