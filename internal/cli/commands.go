@@ -6,9 +6,10 @@ type commands struct {
 	Demo demoCmd `cmd:"" group:"Try it" help:"Show a host being cut off, the watermark waiting for it, and the windows closing with checked totals."`
 	Up   upCmd   `cmd:"" group:"Try it" help:"Run three replicas, an agent and the biller on this machine, until interrupted."`
 
-	Agent agentCmd `cmd:"" group:"Services" help:"Run a host's journal and shipper."`
-	Store storeCmd `cmd:"" group:"Services" help:"Run one replica of a cell."`
-	Tally tallyCmd `cmd:"" group:"Services" help:"Close windows and bill them: the reference biller."`
+	Agent  agentCmd  `cmd:"" group:"Services" help:"Run a host's journal and shipper."`
+	Store  storeCmd  `cmd:"" group:"Services" help:"Run one replica of a cell."`
+	Tally  tallyCmd  `cmd:"" group:"Services" help:"Close windows and bill them: the reference biller."`
+	Rescue rescueCmd `cmd:"" group:"Services" help:"Have a program reboot each dead host or attach its disk, and adopt its journal."`
 
 	Append appendCmd `cmd:"" group:"Events and bills" help:"Save events from a file or standard input."`
 	Read   readCmd   `cmd:"" group:"Events and bills" help:"Print or export events."`

@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os/exec"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/larchpoint/plimsoll/internal/rescue"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+)
+
+const maxRescuesAtOnce = 1000
+
+type rescueCmd struct {
+	Store       []cellAddrs   `required:"" sep:"none" help:"One cell's replicas, separated by commas. Repeat it for each cell, or separate cells by semicolons." placeholder:"ADDRS"`
+	After       time.Duration `default:"2m" help:"How long a host must be seen disconnected."`
+	Program     string        `name:"run" required:"" help:"Reboots a machine or attaches its disk. It is run with no shell, and is given the cell, the host and the epoch." placeholder:"PROGRAM"`
+	Timeout     time.Duration `default:"10m" help:"Kill a program that has run this long."`
+	AtOnce      int           `default:"8" help:"The most programs that run at once."`
+	MaxAway     int           `default:"100" help:"Run no program while more hosts than this are away, in all the cells."`
+	DeclareLost bool          `help:"Declare a disk lost when the program says that it is destroyed. That cannot be undone."`
+	DryRun      bool          `help:"Log each run of the program instead of making it."`
+	metricsFlags
+	netFlags
+}
+
+func (cmd *rescueCmd) checkFlags() error {
+	switch {
+	case cmd.AtOnce < 1 || cmd.AtOnce > maxRescuesAtOnce:
+		return usagef("--at-once must be from 1 to %d", maxRescuesAtOnce)
+	case cmd.MaxAway < 1:
+		return usagef("--max-away must be at least 1")
+	}
+	return cmp.Or(checkPositive("--after", cmd.After), checkPositive("--timeout", cmd.Timeout), cmd.metricsFlags.checkFlags())
+}
+
+func (cmd *rescueCmd) checkConfig() error {
+	if _, err := exec.LookPath(cmd.Program); err != nil {
+		return fmt.Errorf("--run takes one program, with no arguments: %w", err)
+	}
+	return cmp.Or(
+		cmd.allow(slices.Concat(slices.Concat(cmd.Store...)...)...),
+		cmd.checkCertificate(link.Use{Roles: []link.Role{link.Operator}}),
+		cmd.checkMetrics(cmd.netFlags),
+	)
+}
+
+func (cmd *rescueCmd) Run(ctx context.Context, c *console) error {
+	// Otherwise a mistake would first show on the day that a host died.
+	if err := cmd.checkConfig(); err != nil {
+		return err
+	}
+	network, err := cmd.net()
+	if err != nil {
+		return err
+	}
+	config := rescue.Config{
+		After: cmd.After, Program: cmd.Program, Timeout: cmd.Timeout, AtOnce: cmd.AtOnce, MaxAway: cmd.MaxAway,
+		DeclareLost: cmd.DeclareLost, DryRun: cmd.DryRun, Net: network, Log: c.Log,
+	}
+	for _, replicas := range slices.Concat(cmd.Store...) {
+		config.Cells = append(config.Cells, replicas)
+	}
+	registry := prometheus.NewRegistry()
+	rescuer := rescue.New(config, registry)
+	return cmd.serveBeside(ctx, cmd.netFlags, registry, rescuer.Ready, func(ctx context.Context) error {
+		rescuer.Run(ctx)
+		return nil
+	})
+}

@@ -1,0 +1,152 @@
+package rescue
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/agent/producer"
+	"github.com/larchpoint/plimsoll/internal/store"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+)
+
+// declarer is who a loss is declared by. Under TLS, the certificate's name takes its place.
+const declarer = "rescue"
+
+// outcome is how an attempt ended. It is a label of the metrics.
+type outcome string
+
+const (
+	adopted      outcome = "adopted"
+	declaredLost outcome = "declared_lost"
+	noAnswer     outcome = "no_answer"
+	notNeeded    outcome = "not_needed"
+	dryRun       outcome = "dry_run"
+
+	programFailed  outcome = "program_failed"
+	timedOut       outcome = "timed_out"
+	badAnswer      outcome = "bad_answer"
+	wrongDisk      outcome = "wrong_disk"
+	lossNotAllowed outcome = "loss_not_allowed"
+	actionFailed   outcome = "action_failed"
+)
+
+// messages has the log line of every outcome.
+var messages = map[outcome]string{
+	adopted:        "adopted the journal",
+	declaredLost:   "declared the disk lost",
+	noAnswer:       "the program printed nothing, and will be asked again if the host stays away",
+	notNeeded:      "the producer has come back or left meanwhile, so nothing was done",
+	dryRun:         "would run the program, but for --dry-run",
+	programFailed:  "the program failed",
+	timedOut:       "the program took too long",
+	badAnswer:      "the program's answer is not understood",
+	wrongDisk:      "the program gave the wrong disk",
+	lossNotAllowed: "the program says that the disk is destroyed, and --declare-lost was not given",
+	actionFailed:   "acting on the program's answer failed",
+}
+
+// attempt runs the program for one target, acts on its answer, and logs and counts the outcome.
+func (r *Rescuer) attempt(ctx context.Context, t target) {
+	log := r.cfg.Log.With("cell", t.cell.name, "host", t.Host, "epoch", t.Epoch)
+	began := time.Now()
+	result, err := r.try(ctx, t, log)
+	if err != nil && ctx.Err() != nil {
+		return // the rescuer is stopping
+	}
+	r.metrics.attempts.WithLabelValues(string(result)).Inc()
+	log = log.With("outcome", result, "took", time.Since(began).Round(time.Millisecond).String())
+	if err != nil {
+		log.Warn(messages[result], "error", err)
+		return
+	}
+	log.Info(messages[result])
+}
+
+func (r *Rescuer) try(ctx context.Context, t target, log *slog.Logger) (outcome, error) {
+	if r.cfg.DryRun {
+		return dryRun, nil
+	}
+	log.Info("running the program", "program", r.cfg.Program)
+	printed, said, err := runProgram(ctx, r.cfg.Program, r.cfg.Timeout, t.cell.name, t.Host, fmt.Sprint(t.Epoch))
+	if said != "" {
+		log.Info("the program wrote to its standard error", "text", said)
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		return timedOut, err
+	}
+	if err != nil {
+		return programFailed, err
+	}
+	a, err := parseAnswer(printed)
+	if err != nil {
+		return badAnswer, err
+	}
+	if a == (answer{}) {
+		return noAnswer, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.cfg.Timeout)
+	defer cancel()
+	return r.act(ctx, t, a)
+}
+
+func (r *Rescuer) act(ctx context.Context, t target, a answer) (outcome, error) {
+	now, err := t.look(ctx)
+	switch {
+	case err != nil:
+		return actionFailed, err
+	case now.Connected || !inMinimum(now):
+		return notNeeded, nil
+	case a.Dir != "":
+		return r.adopt(ctx, t, a.Dir)
+	case !r.cfg.DeclareLost:
+		return lossNotAllowed, errors.New(a.Destroyed)
+	}
+	change := store.HostChange{By: declarer, Reason: a.Destroyed}
+	if err := t.cell.client.Call(ctx, http.MethodPost, store.HostPath(t.Producer, "lost"), change, nil); err != nil {
+		return actionFailed, err
+	}
+	return declaredLost, nil
+}
+
+func (r *Rescuer) adopt(ctx context.Context, t target, dir string) (outcome, error) {
+	if err := t.checkJournal(dir); err != nil {
+		return wrongDisk, err
+	}
+	_, err := producer.Adopt(ctx, producer.Config{
+		Dir: dir, Replicas: t.cell.client.Replicas(), Net: r.cfg.Net, Clock: r.cfg.Clock,
+	})
+	if err != nil {
+		return actionFailed, err
+	}
+	now, err := t.look(ctx)
+	if err != nil {
+		return actionFailed, err
+	}
+	if inMinimum(now) {
+		return wrongDisk, fmt.Errorf("the journal in %s has landed, and %v is still in the watermark", dir, t.Producer)
+	}
+	return adopted, nil
+}
+
+// checkJournal changes nothing in dir, since adopting would seal the journal of some other host.
+func (t target) checkJournal(dir string) error {
+	j, err := journal.Inspect(disk.OS{}, dir)
+	if err != nil {
+		return err
+	}
+	state := j.State()
+	// A machine can die after the cell has given it an epoch, and before it has heard the number.
+	enrolling := state.Next != nil && state.Epoch < t.Epoch
+	switch {
+	case state.Host != t.Host || state.Epoch != t.Epoch && !enrolling:
+		return fmt.Errorf("%s holds the journal of %v, not of %v", dir, j.Producer(), t.Producer)
+	case state.Epoch != 0 && state.CellID != t.cell.id:
+		return fmt.Errorf("%s holds a journal of the cell with id %d, and cell %s has id %d", dir, state.CellID, t.cell.name, t.cell.id)
+	}
+	return nil
+}

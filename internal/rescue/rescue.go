@@ -1,0 +1,159 @@
+// Package rescue takes dead hosts out of the watermark with no person. It watches cells for
+// producers that stay away, has the operator's program reboot each machine or attach its disk, and
+// adopts the journal on that disk.
+//
+// Time alone removes no host: it decides only when the program is asked. A rescuer keeps nothing on
+// disk, and each of its steps can be repeated, so it may be killed or run twice.
+//
+//	survey.go    asks the cells who is away
+//	absences.go  decides whose turn it is; it has no clock or socket
+//	program.go   runs the program, and reads its answer
+//	attempt.go   acts on that answer
+package rescue
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+)
+
+// The cells are surveyed four times in Config.After, within these limits.
+const leastPause, longestPause = 50 * time.Millisecond, time.Second
+
+// Config describes a rescuer. Only Clock has a default.
+type Config struct {
+	Cells       [][]string    // each cell's replicas
+	After       time.Duration // how long a producer must be seen away
+	Program     string        // is given the cell, the host and the epoch
+	Timeout     time.Duration // of the program, and then of the adoption
+	AtOnce      int
+	MaxAway     int  // with more hosts away in all the cells, no program is started
+	DeclareLost bool // believe a program that says a disk is destroyed
+	DryRun      bool // log each run of the program instead
+
+	Net   *link.Net   // as an operator
+	Clock clock.Clock // for adopted journals
+	Log   *slog.Logger
+}
+
+// Rescuer watches cells. Ready and its metrics may be used while it runs.
+type Rescuer struct {
+	cfg      Config
+	cells    []*watchedCell
+	metrics  *metrics
+	standing atomic.Pointer[standing]
+}
+
+// standing says whether programs may be started.
+type standing struct {
+	cause restraint
+	why   error // nil with unrestrained
+}
+
+// restraint is a cause for starting no program.
+type restraint string
+
+const (
+	unrestrained restraint = ""
+	noLeader     restraint = "no_leader" // or the cell cannot be asked
+	tooManyAway  restraint = "too_many_away"
+	sameName     restraint = "same_name" // the program could not tell two cells apart
+)
+
+// New returns a rescuer whose metrics are in the registry.
+func New(cfg Config, registry prometheus.Registerer) *Rescuer {
+	cfg.Clock = cmp.Or[clock.Clock](cfg.Clock, clock.System{})
+	r := &Rescuer{cfg: cfg, metrics: newMetrics(registry)}
+	for _, replicas := range cfg.Cells {
+		r.cells = append(r.cells, &watchedCell{client: cellclient.New(cfg.Net, replicas)})
+	}
+	return r
+}
+
+// Ready returns nil if a dead host would be rescued now, or else why not.
+func (r *Rescuer) Ready() error {
+	if s := r.standing.Load(); s != nil {
+		return s.why
+	}
+	return errors.New("the cells have not been asked yet")
+}
+
+// Run rescues until ctx ends, and then kills the programs that are running.
+func (r *Rescuer) Run(ctx context.Context) {
+	pause := min(max(r.cfg.After/4, leastPause), longestPause)
+	away := newAbsences(r.cfg.After, pause+surveyTimeout)
+	ended := make(chan target, r.cfg.AtOnce)
+	var attempts sync.WaitGroup
+	defer attempts.Wait()
+	began := time.Now()
+	for running := 0; ; {
+		view, err := r.survey(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		s := r.judge(view, err)
+		r.report(s, view)
+		if s.cause == unrestrained {
+			away.see(view.absent, time.Since(began))
+			for _, t := range away.take(r.cfg.AtOnce - running) {
+				running++
+				attempts.Go(func() {
+					r.attempt(ctx, t)
+					ended <- t
+				})
+			}
+		} else {
+			away.lookAway()
+		}
+		r.metrics.running.Set(float64(running))
+		r.metrics.unresolved.Set(float64(away.unresolved()))
+
+		if !clock.Sleep(ctx, pause) {
+			return
+		}
+		for len(ended) > 0 {
+			away.putBack(<-ended)
+			running--
+		}
+	}
+}
+
+// judge decides whether what a survey shows is dead hosts, or more likely a fault of the network.
+func (r *Rescuer) judge(v view, err error) standing {
+	switch {
+	case errors.Is(err, errSameName):
+		return standing{sameName, err}
+	case err != nil:
+		return standing{noLeader, fmt.Errorf("a cell has no leader, or cannot be asked: %w", err)}
+	case v.hostsAway > r.cfg.MaxAway:
+		return standing{tooManyAway, fmt.Errorf("%d hosts are away, which is over --max-away (%d), so the likely cause is the network", v.hostsAway, r.cfg.MaxAway)}
+	}
+	return standing{}
+}
+
+// report publishes a standing, and logs it if its cause is new.
+func (r *Rescuer) report(s standing, v view) {
+	r.metrics.setRestraint(s.cause)
+	if s.cause == unrestrained || s.cause == tooManyAway {
+		r.metrics.hostsAway.Set(float64(v.hostsAway))
+	}
+	before := r.standing.Swap(&s)
+	switch {
+	case before != nil && before.cause == s.cause:
+	case s.cause == unrestrained:
+		r.cfg.Log.Info("watching for dead hosts", "cells", len(r.cells), "hosts_away", v.hostsAway)
+	default:
+		r.cfg.Log.Warn("running no program", "why", s.why)
+	}
+}

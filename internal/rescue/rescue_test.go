@@ -1,0 +1,113 @@
+package rescue
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+)
+
+func TestOnlyADocumentedAnswerIsTaken(t *testing.T) {
+	for printed, want := range map[string]*answer{
+		"":      {},
+		" \r\n": {},
+		`{"dir": "/mnt/x", "stopped": true}` + "\n": {Dir: "/mnt/x", Stopped: true},
+		`{"destroyed": "fire"}`:                     {Destroyed: "fire"},
+
+		`{"dir": "/mnt/x"}`:                                   nil,
+		`{"dir": "/mnt/x", "stopped": false}`:                 nil,
+		`{"dir": "/mnt/x", "stopped": "true"}`:                nil,
+		`{"dir": "mnt/x", "stopped": true}`:                   nil,
+		`{"dir": "/mnt/x", "stopped": true, "snapshot": 1}`:   nil,
+		`{"dir": "/x", "stopped": true, "destroyed": "fire"}`: nil,
+		`{"destroyed": " "}`:                                  nil,
+		`{"destroyed": true}`:                                 nil,
+		`{"destroyed": "fire"} or perhaps not`:                nil,
+		`{"destroyed": "` + strings.Repeat("x", 2000) + `"}`:  nil,
+		strings.Repeat(" ", 1<<20) + `{"destroyed": "fire"}`:  nil,
+		`{}`: nil, `null`: nil, `/mnt/x`: nil, "\x00\xff": nil,
+	} {
+		var out output
+		_, _ = out.Write([]byte(printed))
+		got, err := parseAnswer(&out)
+		if want == nil && err == nil || want != nil && (err != nil || got != *want) {
+			t.Errorf("%.80q gives %+v, %v", printed, got, err)
+		}
+	}
+}
+
+func TestAHostWithAConnectedEpochIsNotAway(t *testing.T) {
+	epoch := func(host string, epoch event.Epoch, state cell.State, connected bool) cell.Host {
+		return cell.Host{Producer: event.Producer{Host: host, Epoch: epoch}, State: state, Connected: connected}
+	}
+	v := view{absent: map[target]event.Time{}}
+	v.add(nil, []cell.Host{
+		epoch("replaced", 1, cell.StateLive, false), epoch("replaced", 2, cell.StateLive, true),
+		epoch("twice", 1, cell.StateFenced, false), epoch("twice", 2, cell.StateLive, false),
+		epoch("gone", 1, cell.StateRetired, false),
+	})
+	if len(v.absent) != 2 || v.hostsAway != 1 {
+		t.Errorf("the view is %+v", v)
+	}
+}
+
+func TestOnlyTimeThatWasWatchedCounts(t *testing.T) {
+	dead := target{Producer: event.Producer{Host: "dead", Epoch: 1}}
+	// Each letter is a survey, a second after the last: the host is (a)way or (c)onnected, its (b)ound
+	// has risen, or a rescue is (r)estrained. A dot is a second with no survey.
+	for surveys, want := range map[string][]int{
+		"aaaaaaaaaaaaaaaaaaaaaaaaa": {3, 6, 12, 24},
+		"aaacaaaa":                  {7},
+		"aaabaaa":                   {6},
+		"arrrrrrraaaa":              {11},
+		"aaarrraa":                  {7},
+		"aa.......aaa":              {11},
+	} {
+		away, bound := newAbsences(3*time.Second, 2*time.Second), event.Time(1)
+		var attempts []int
+		for second, survey := range surveys {
+			now := time.Duration(second) * time.Second
+			switch survey {
+			case '.':
+				continue
+			case 'r':
+				away.lookAway()
+				continue
+			case 'c':
+				away.see(nil, now)
+			case 'b':
+				bound++
+				fallthrough
+			default:
+				away.see(map[target]event.Time{dead: bound}, now)
+			}
+			for _, taken := range away.take(1) {
+				attempts = append(attempts, second)
+				away.putBack(taken)
+			}
+		}
+		if !slices.Equal(attempts, want) {
+			t.Errorf("%s: attempts at %v, want %v", surveys, attempts, want)
+		}
+	}
+}
+
+func TestATargetHasOneAttemptAtATimeWithinTheLimit(t *testing.T) {
+	absent := map[target]event.Time{}
+	for epoch := range event.Epoch(5) {
+		absent[target{Producer: event.Producer{Host: "h", Epoch: epoch}}] = 1
+	}
+	away := newAbsences(time.Second, time.Second)
+	away.see(absent, 0)
+	away.see(absent, time.Second)
+	first := len(away.take(3))
+	away.see(nil, 2*time.Second) // they come back and go again while their programs run
+	away.see(absent, 3*time.Second)
+	away.see(absent, 4*time.Second)
+	if second := len(away.take(5)); first != 3 || second != 2 {
+		t.Errorf("took %d, and then %d", first, second)
+	}
+}

@@ -1,0 +1,142 @@
+package rescue
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
+)
+
+// surveyTimeout outlasts an ordinary election.
+const surveyTimeout = 5 * time.Second
+
+var errSameName = errors.New("the program could not tell two cells apart")
+
+// watchedCell is one --store. Its id and name are set by the first survey that reaches it.
+type watchedCell struct {
+	client *cellclient.Client
+	id     uint64
+	name   string
+}
+
+// target is a producer of one cell.
+type target struct {
+	cell *watchedCell
+	event.Producer
+}
+
+// view is what one survey of every cell found.
+type view struct {
+	// absent has each producer in the minimum whose host has no connected epoch, with its bound.
+	absent    map[target]event.Time
+	hostsAway int
+}
+
+// survey asks all the cells at once, and fails if any does not answer.
+func (r *Rescuer) survey(ctx context.Context) (view, error) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	producers := make([][]cell.Host, len(r.cells))
+	var asking errgroup.Group
+	for i, c := range r.cells {
+		asking.Go(func() (err error) {
+			if err := c.identify(ctx); err != nil {
+				return err
+			}
+			producers[i], err = c.hosts(ctx, url.Values{"state": {"live,fenced"}})
+			return err
+		})
+	}
+	if err := asking.Wait(); err != nil {
+		return view{}, err
+	}
+	v := view{absent: map[target]event.Time{}}
+	named := map[string]bool{}
+	for i, c := range r.cells {
+		if named[c.name] {
+			return view{}, fmt.Errorf("%w: more than one --store is a cell named %q", errSameName, c.name)
+		}
+		named[c.name] = true
+		v.add(c, producers[i])
+	}
+	return v, nil
+}
+
+func (v *view) add(c *watchedCell, producers []cell.Host) {
+	connected := map[string]bool{}
+	for _, p := range producers {
+		if p.Connected {
+			connected[p.Host] = true
+		}
+	}
+	away := map[string]bool{}
+	for _, p := range producers {
+		if inMinimum(p) && !connected[p.Host] {
+			v.absent[target{c, p.Producer}] = p.Bound
+			away[p.Host] = true
+		}
+	}
+	v.hostsAway += len(away)
+}
+
+func inMinimum(p cell.Host) bool { return p.State == cell.StateLive || p.State == cell.StateFenced }
+
+func (c *watchedCell) identify(ctx context.Context) error {
+	if c.name != "" {
+		return nil
+	}
+	// A replica that has yet to join its cell passes this over, and would answer for its status.
+	if err := c.client.Call(ctx, http.MethodGet, "/v1/holders", nil, nil); err != nil {
+		return err
+	}
+	var status cell.Status
+	if err := c.client.Call(ctx, http.MethodGet, "/v1/status", nil, &status); err != nil {
+		return err
+	}
+	if status.Cell == "" {
+		return fmt.Errorf("%s belongs to no cell", status.Replica)
+	}
+	c.id, c.name = status.CellID, status.Cell
+	return nil
+}
+
+// hosts returns every page of a query. Only a leader answers it.
+func (c *watchedCell) hosts(ctx context.Context, query url.Values) ([]cell.Host, error) {
+	var all []cell.Host
+	for {
+		var page struct {
+			Hosts []cell.Host
+			Next  string
+		}
+		if err := c.client.Call(ctx, http.MethodGet, "/v1/hosts?"+query.Encode(), nil, &page); err != nil {
+			return nil, fmt.Errorf("cell %s: %w", c.name, err)
+		}
+		all = append(all, page.Hosts...)
+		if page.Next == "" {
+			return all, nil
+		}
+		query.Set("after", page.Next)
+	}
+}
+
+// look returns the target as its cell sees it now.
+func (t target) look(ctx context.Context) (cell.Host, error) {
+	epochs, err := t.cell.hosts(ctx, url.Values{"host": {t.Host}})
+	if err != nil {
+		return cell.Host{}, err
+	}
+	for _, p := range epochs {
+		if p.Producer == t.Producer {
+			return p, nil
+		}
+	}
+	return cell.Host{}, fmt.Errorf("cell %s no longer has %v", t.cell.name, t.Producer)
+}
