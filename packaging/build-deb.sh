@@ -12,6 +12,8 @@ chmod 755 "$root"
 CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/larchpoint/plimsoll/internal/sys/release.version=$version" -o "$root/usr/bin/plimsoll" ./cmd/plimsoll
 install -Dm644 -t "$root/lib/systemd/system" packaging/systemd/*.service
 install -Dm644 -t "$root/lib/systemd/system/plimsoll-.service.d" packaging/systemd/hardening.conf
+install -Dm644 -t "$root/lib/systemd/system/plimsoll-rescue.service.d" packaging/systemd/plimsoll-rescue.service.d/*
+install -Dm755 -t "$root/usr/share/plimsoll" examples/rescue.sh
 install -Dm640 -t "$root/etc/plimsoll" packaging/config/*.yaml
 install -d "$root/etc/plimsoll/tls"
 install -Dm644 -t "$root/usr/share/plimsoll" packaging/monitoring/{alerts.yml,dashboard.json}

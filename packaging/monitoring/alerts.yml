@@ -94,3 +94,34 @@ groups:
         annotations:
           summary: The clock of {{ $labels.instance }} disagrees with its cell's.
           action: Correct the host's clock.
+  - name: plimsoll-rescue
+    rules:
+      - alert: PlimsollRescueFailing
+        expr: plimsoll_rescue_unresolved_producers > 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: The rescuer on {{ $labels.instance }} has tried, and {{ $value }} producers are still away.
+          action: Its log gives each host and what went wrong.
+      - alert: PlimsollRescueRestrained
+        expr: plimsoll_rescue_restrained == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The rescuer on {{ $labels.instance }} starts no program ({{ $labels.cause }}).
+          action: Its /readyz says why.
+      - alert: PlimsollRescuerDown
+        expr: count(max_over_time(plimsoll_rescue_running[1d])) unless count(plimsoll_rescue_running)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: No rescuer is running, so a dead host will wait for a person.
+          action: Start plimsoll-rescue.
+  - name: plimsoll-process
+    rules:
+      - alert: PlimsollLogLinesDropped
+        expr: increase(plimsoll_log_lines_dropped_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is dropping log lines."
+          action: Restart whatever reads its standard error.

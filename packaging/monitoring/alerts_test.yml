@@ -53,3 +53,41 @@ tests:
             exp_annotations:
               summary: The agent on stuck has saved events that are not landing.
               action: Its /v1/status says why.
+  - interval: 1m
+    input_series: # a rescuer that gets nowhere, then meets a partition, and then vanishes
+      - {series: 'plimsoll_rescue_running{instance="r"}', values: 0x40 stale}
+      - {series: 'plimsoll_rescue_unresolved_producers{instance="r"}', values: 0 1 1 0 2x15 0x20 stale}
+      - {series: 'plimsoll_rescue_restrained{instance="r",cause="too_many_away"}', values: 0x20 1x19 stale}
+      - {series: 'plimsoll_log_lines_dropped_total{instance="r"}', values: 0x30 7x9 stale}
+    alert_rule_test:
+      - {eval_time: 12m, alertname: PlimsollRescueFailing}
+      - eval_time: 16m
+        alertname: PlimsollRescueFailing
+        exp_alerts:
+          - exp_labels: {instance: r, severity: page}
+            exp_annotations:
+              summary: The rescuer on r has tried, and 2 producers are still away.
+              action: Its log gives each host and what went wrong.
+      - eval_time: 30m
+        alertname: PlimsollRescueRestrained
+        exp_alerts:
+          - exp_labels: {instance: r, cause: too_many_away, severity: warning}
+            exp_annotations:
+              summary: The rescuer on r starts no program (too_many_away).
+              action: Its /readyz says why.
+      - {eval_time: 30m, alertname: PlimsollLogLinesDropped}
+      - eval_time: 35m
+        alertname: PlimsollLogLinesDropped
+        exp_alerts:
+          - exp_labels: {instance: r, severity: warning}
+            exp_annotations:
+              summary: r is dropping log lines.
+              action: Restart whatever reads its standard error.
+      - {eval_time: 40m, alertname: PlimsollRescuerDown}
+      - eval_time: 50m
+        alertname: PlimsollRescuerDown
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: No rescuer is running, so a dead host will wait for a person.
+              action: Start plimsoll-rescue.

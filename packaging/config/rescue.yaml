@@ -1,0 +1,8 @@
+# Flags of `plimsoll rescue`. Give one store line for each cell.
+store:
+  - 127.0.0.1:7401
+# Your program. /usr/share/plimsoll/rescue.sh is an example to start from.
+# run: /etc/plimsoll/rescue
+after: 2m
+metrics-listen: 127.0.0.1:7403
+# tls-dir: /etc/plimsoll/tls/rescue
