@@ -91,7 +91,8 @@ const (
 type Notice struct {
 	Kind NoticeKind `json:"kind"`
 	event.Producer
-	Loss *Loss `json:"loss,omitzero"`
+	Loss *Loss  `json:"loss,omitzero"`
+	By   string `json:"by,omitzero"` // who fenced it, and any reason that they gave
 }
 
 // State is where a producer is in its life. Live and fenced producers are in the minimum.

@@ -285,6 +285,7 @@ components:
         host: {type: string}
         epoch: {type: integer}
         loss: {$ref: "#/components/schemas/Loss"}
+        by: {type: string, description: "Who fenced it, and any reason that they gave."}
     Page:
       type: object
       required: [events, notices, cursor, watermark]

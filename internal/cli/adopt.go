@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"os"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -69,19 +68,16 @@ func (a *adoptCmd) land(ctx context.Context, c *console) (status producer.Status
 		}
 	}()
 	if a.OutOfUse {
-		if cfg.Dir, err = a.copyOut(ctx, c); err != nil {
-			return status, err
+		fence := func(ctx context.Context, who event.Producer, reason string) error {
+			return hostAdmin{&a.storeFlags, c, who.Host}.change(ctx, who, "fence", reason)
 		}
-		cfg.WitnessDirs = []string{} // the original's have been heard
+		status, err = producer.OutOfUse{CopyTo: a.CopyTo, Fence: fence}.Adopt(ctx, cfg)
+	} else {
+		status, err = producer.Adopt(ctx, cfg)
+		err = adviseUnwritable(err)
 	}
-	status, err = producer.Adopt(ctx, cfg)
-	switch {
-	case err == nil && a.OutOfUse:
-		return status, os.RemoveAll(cfg.Dir)
-	case err != nil && cell.CodeOf(context.Cause(ctx)) == cell.Forbidden:
-		return status, context.Cause(ctx)
-	case err != nil && a.OutOfUse:
-		return status, fmt.Errorf("%w\nthe journal's copy stays in %s, and running this again resumes with it", err, cfg.Dir)
+	if cause := context.Cause(ctx); err != nil && cell.CodeOf(cause) == cell.Forbidden {
+		return status, cause
 	}
-	return status, adviseUnwritable(err)
+	return status, err
 }

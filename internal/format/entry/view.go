@@ -74,6 +74,9 @@ var noticeKinds = map[wire.NoticeKind]cell.NoticeKind{
 func (e *Entry) AppendNotices(dst []cell.Notice) []cell.Notice {
 	for _, n := range e.Notices {
 		notice := cell.Notice{Kind: noticeKinds[n.Kind], Producer: event.Producer{Host: n.Host, Epoch: event.Epoch(n.Epoch)}}
+		if n.Kind == wire.NoticeKind_NOTICE_FENCED {
+			notice.By = n.By
+		}
 		if n.Loss != nil {
 			notice.Loss = new(Loss(n.Loss))
 		}
