@@ -16,6 +16,7 @@ const (
 	// Backlog
 	CauseBacklog            Cause = "backlog"
 	CauseAwaitsConfirmation Cause = "awaits_confirmation"
+	CauseSlowLink           Cause = "slow_link"
 	CauseStoreFull          Cause = "store_full"
 	CauseStoreSlow          Cause = "store_slow"
 	CauseStoreBusy          Cause = "store_busy"

@@ -143,14 +143,29 @@ paths:
     get:
       tags: [store]
       operationId: listHosts
-      summary: List every epoch of every host.
-      parameters: [{name: host, in: query, description: Only this host., schema: {type: string}}]
+      summary: List the epochs of hosts, by name and epoch. With no parameter, all of them.
+      parameters:
+        - {name: host, in: query, description: Only this host., schema: {type: string}}
+        - {name: prefix, in: query, description: Only hosts whose names start with this., schema: {type: string}}
+        - {name: state, in: query, description: "Only these states, with commas between: live, fenced, retired, lost.", schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000}}
+        - {name: after, in: query, description: The last reply's `next`., schema: {type: string}}
       responses:
         "200":
           description: Those that have left are included.
           content:
             application/json:
-              schema: {type: object, required: [hosts], properties: {hosts: {type: array, items: {$ref: "#/components/schemas/Host"}}}}
+              schema:
+                type: object
+                required: [hosts]
+                properties:
+                  hosts: {type: array, items: {$ref: "#/components/schemas/Host"}}
+                  next: {type: string, description: Absent on the last page.}
+                  counts:
+                    type: object
+                    description: Of the whole cell. It comes with `prefix`, `state`, `limit` or `after`.
+                    required: [live, fenced, retired, lost]
+                    properties: {live: {type: integer}, fenced: {type: integer}, retired: {type: integer}, lost: {type: integer}}
         default: {$ref: "#/components/responses/Error"}
   /v1/hosts/{host}/{epoch}/fence:
     parameters: &producer

@@ -148,7 +148,7 @@ func (cmd *cellRecoverCmd) Run(ctx context.Context, c *console) error {
 		return err
 	}
 	_, err = fmt.Fprintf(c.Out, "Cell %s starts again from %s. Empty replicas at its other addresses join by themselves.\n"+
-		"Once every host has reconnected or been adopted again, run:\n  plimsoll cell recover --store %[2]s --replica %[2]s --confirm\n",
+		"Once every host has reconnected or been adopted again, run:\n  plimsoll cell recover --store %[2]s --replica ADDR --confirm\n",
 		m.Identity.Name, cmp.Or(m.Addr, cmd.Replica))
 	return err
 }

@@ -92,18 +92,18 @@ func (r *statusReport) askCell(ctx context.Context, client *cellclient.Client) e
 		return err
 	}
 	r.HeldBy, r.CellClock = holders.HeldBy, holders.CellClock
-	var reply struct{ Hosts []cell.Host }
-	if err := client.Call(ctx, http.MethodGet, "/v1/hosts", nil, &reply); err != nil {
+	reply := cell.HostPage{Counts: new(cell.HostCounts)}
+	if err := client.Call(ctx, http.MethodGet, "/v1/hosts?state=live,fenced", nil, &reply); err != nil {
 		return err
 	}
 	states, connected := map[cell.State]int{}, 0
 	for _, h := range reply.Hosts {
 		states[h.State]++
-		if h.Connected && (h.State == cell.StateLive || h.State == cell.StateFenced) {
+		if h.Connected {
 			connected++
 		}
 	}
-	r.Hosts = &hostCounts{states[cell.StateLive], states[cell.StateFenced], states[cell.StateRetired], states[cell.StateLost], connected}
+	r.Hosts = &hostCounts{states[cell.StateLive], states[cell.StateFenced], reply.Counts.Retired, reply.Counts.Lost, connected}
 	if err := client.Call(ctx, http.MethodGet, "/v1/watermark", nil, &r.Watermark); err != nil {
 		r.Watermark = nil
 		return err

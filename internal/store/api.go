@@ -1,12 +1,10 @@
 package store
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
@@ -15,12 +13,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
-
-// leaderTimeout is how long a request waits for a leader that may have been cut off or frozen.
-const leaderTimeout = 3 * time.Second
-
-// handler answers a request on the leader. A nil reply is 204.
-type handler func(http.ResponseWriter, *http.Request) (any, error)
 
 func (s *server) mountAPI(mux *http.ServeMux) {
 	route := func(pattern string, h handler, roles ...link.Role) {
@@ -36,39 +28,6 @@ func (s *server) mountAPI(mux *http.ServeMux) {
 	route("POST /v1/hosts/{host}/{epoch}/fence", s.fence, link.Operator)
 	route("POST /v1/hosts/{host}/{epoch}/lost", s.declareLost, link.Operator)
 	route("POST /v1/cell/confirm", s.confirmRecovery, link.Operator)
-}
-
-// onLeader runs h if this replica leads, once it has applied all that was committed before the
-// request came. Otherwise it passes the request on.
-func (s *server) onLeader(h handler) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		ctx, cancel := context.WithTimeout(r.Context(), leaderTimeout)
-		defer cancel()
-		r = r.WithContext(ctx)
-		status, err := s.replica.Status(), s.replica.Serving()
-		switch {
-		case status.Leader != "" && status.Leader != status.Replica:
-			s.Net.Forward(w, r, status.Leader)
-			return
-		case err != nil:
-		case status.Leader == "":
-			err = errNoLeader
-		default:
-			_, err = s.replica.Barrier(ctx)
-		}
-		var reply any
-		if err == nil {
-			reply, err = h(w, r)
-		}
-		switch {
-		case err != nil:
-			httpapi.Fail(w, err)
-		case reply == nil:
-			w.WriteHeader(http.StatusNoContent)
-		default:
-			httpapi.Reply(w, reply)
-		}
-	}
 }
 
 func (s *server) status(w http.ResponseWriter, _ *http.Request) {
@@ -101,12 +60,6 @@ func (s *server) watermark(_ http.ResponseWriter, r *http.Request) (any, error) 
 func (s *server) holders(_ http.ResponseWriter, r *http.Request) (any, error) {
 	w, err := onLoop(r.Context(), s, s.core.Watermark)
 	return cell.Holders{HeldBy: w.HeldBy, CellClock: w.CellClock}, err
-}
-
-func (s *server) hosts(_ http.ResponseWriter, r *http.Request) (any, error) {
-	host := r.URL.Query().Get("host")
-	hosts, err := onLoop(r.Context(), s, func(now clock.Now) ([]cell.Host, error) { return s.core.Hosts(host, now) })
-	return map[string]any{"hosts": hosts}, err
 }
 
 func (s *server) readers(_ http.ResponseWriter, r *http.Request) (any, error) {

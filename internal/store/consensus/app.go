@@ -26,8 +26,9 @@ type App interface {
 	Propose(p Pipeline, now clock.Now) (data []byte, soon bool)
 	// Proves returns an index that had been committed when an entry was proposed, or zero.
 	Proves(index uint64, data []byte) uint64
-	// Checkpoint returns the applied state.
-	Checkpoint() []byte
+	// Snapshot captures the applied state, quickly. The function that it returns encodes that
+	// state as a checkpoint, and is called once, off the loop.
+	Snapshot() func() []byte
 	// Keep returns the first index that retention must keep. It is asked about once a second.
 	Keep(now clock.Now) uint64
 }

@@ -369,8 +369,9 @@ func (n *node) Propose(p Pipeline, now clock.Now) ([]byte, bool) {
 
 func (n *node) Proves(_ uint64, data []byte) uint64 { return binary.BigEndian.Uint64(data[16:]) }
 
-func (n *node) Checkpoint() []byte {
-	return append(binary.BigEndian.AppendUint32(nil, n.sum), make([]byte, n.padding)...)
+func (n *node) Snapshot() func() []byte {
+	data := append(binary.BigEndian.AppendUint32(nil, n.sum), make([]byte, n.padding)...)
+	return func() []byte { return data }
 }
 
 func (n *node) Keep(clock.Now) uint64 {

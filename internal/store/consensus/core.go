@@ -134,7 +134,7 @@ func Open(cfg Config, app App, now clock.Now) (*Core, error) {
 // restart knows what was committed, and so what a recovery may keep.
 func (c *Core) Close() error {
 	if c.raft != nil && c.work.Err == nil && c.applied.Index > c.checkpointed && c.given() == c.applied {
-		c.warnOn("cannot save a checkpoint", c.files.saveCheckpoint(c.takeCheckpoint()))
+		c.warnOn("cannot save a checkpoint", c.files.saveCheckpoint(c.takeCheckpoint()()))
 	}
 	return c.files.close()
 }

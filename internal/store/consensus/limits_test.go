@@ -239,7 +239,7 @@ func TestAPeersCheckpointPassesDamageThatNoPeerRetains(t *testing.T) {
 	c.until("retention", func() bool { return leader.Log().FirstIndex() > 50 })
 	c.retain = 1 << 30
 	c.runFor(time.Second)
-	cp := leader.takeCheckpoint()
+	cp := leader.takeCheckpoint()()
 	cp.Base = leader.files.base()
 	n.start()
 	if !n.holds(cp.Base) || n.holds(cp.At) {

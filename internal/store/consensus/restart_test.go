@@ -157,7 +157,7 @@ func TestARebootBesideADeadReplicaWaitsForAVouch(t *testing.T) {
 	a.reboot()
 	a.start()
 	c.staysLeaderless(10 * time.Second)
-	a.says(fmt.Sprintf("plimsoll cell vouch --store %s --replica %[1]s", a.addr))
+	a.says(fmt.Sprintf("plimsoll cell vouch --store %s --replica ADDR", a.addr))
 	c.must(a.Vouch())
 	c.converge()
 }

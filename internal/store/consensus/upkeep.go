@@ -11,6 +11,8 @@ const (
 	// A restart replays at most about this much.
 	checkpointEvery = 5 * time.Second
 	checkpointBytes = 512 << 20
+	// Checkpoints that are larger than this come less often in proportion, so that they cost no more.
+	usualCheckpoint = 2 << 20
 
 	spaceEvery     = 100 * time.Millisecond
 	retentionEvery = time.Second
@@ -25,6 +27,7 @@ const (
 // upkeep is the background work. Each chore has one job at a time.
 type upkeep struct {
 	checkpointed    uint64 // the index of the checkpoint on disk
+	checkpointSize  int
 	sinceCheckpoint int64
 	checkpointDue   bool        // and waits until the log has all that the App has, as a restart needs
 	arriving        *checkpoint // from a peer, so far
@@ -35,7 +38,7 @@ type upkeep struct {
 	damagedAt time.Duration
 	asked     int // counts requests for repair, so that peers take turns
 
-	checkpointing, measuring, dropping, scrubbing, repairing                        bool
+	checkpointing, sharing, measuring, dropping, scrubbing, repairing               bool
 	checkpointTimer, spaceTimer, retentionTimer, scrubTimer, repairTimer, wantTimer timer
 }
 
@@ -64,7 +67,8 @@ func (c *Core) tickUpkeep() {
 	if c.raft == nil {
 		return
 	}
-	if !c.checkpointing && c.applied.Index > c.checkpointed && (c.checkpointTimer.due(c.now, checkpointEvery) || c.sinceCheckpoint > checkpointBytes) {
+	every := checkpointEvery * time.Duration(max(1, c.checkpointSize/usualCheckpoint))
+	if !c.checkpointing && c.applied.Index > c.checkpointed && (c.checkpointTimer.due(c.now, every) || c.sinceCheckpoint > checkpointBytes) {
 		c.checkpointDue = true
 	}
 	if !c.dropping && c.settled && c.retentionTimer.due(c.now, retentionEvery) {
@@ -82,11 +86,17 @@ func (c *Core) startCheckpoint() {
 	if !c.checkpointDue || c.raft == nil || c.given() != c.applied {
 		return
 	}
-	cp := c.takeCheckpoint()
+	encode := c.takeCheckpoint()
 	c.checkpointDue, c.sinceCheckpoint = false, 0
-	c.chore(&c.checkpointing, func() error { return c.files.saveCheckpoint(cp) }, func(err error) {
-		if c.warnOn("cannot save a checkpoint", err); err == nil {
-			c.checkpointed = cp.At.Index
+	var cp *checkpoint
+	save := func() error {
+		cp = encode()
+		return c.files.saveCheckpoint(cp)
+	}
+	c.chore(&c.checkpointing, save, func(err error) {
+		c.warnOn("cannot save a checkpoint", err)
+		if err == nil {
+			c.checkpointed, c.checkpointSize = cp.At.Index, len(cp.data)
 		}
 	})
 }
@@ -107,8 +117,14 @@ func (c *Core) measure() {
 	})
 }
 
-func (c *Core) takeCheckpoint() *checkpoint {
-	return &checkpoint{At: later(c.given(), c.restored), Members: c.members, data: c.app.Checkpoint()}
+// takeCheckpoint captures the state. The function that it returns encodes it, and may run off the loop.
+func (c *Core) takeCheckpoint() func() *checkpoint {
+	cp := &checkpoint{At: later(c.given(), c.restored), Members: c.members}
+	encode := c.app.Snapshot()
+	return func() *checkpoint {
+		cp.data = encode()
+		return cp
+	}
 }
 
 // retain drops the segments that the App, a restart and the replicas that are up can all do without.
@@ -143,15 +159,28 @@ func (c *Core) sendCheckpoint(addr string) {
 	case c.unawareOf(base):
 		// The peer needs a later checkpoint than ours, and there may be no leader until it has one.
 		c.learnCommitted(base)
-	default:
-		cp := c.takeCheckpoint()
-		cp.Base, cp.Bytes = c.files.base(), len(cp.data)
+	case !c.sharing: // otherwise the peer asks again
+		c.shareCheckpoint(addr)
+	}
+}
+
+func (c *Core) shareCheckpoint(addr string) {
+	encode, base := c.takeCheckpoint(), c.files.base()
+	var cp *checkpoint
+	c.chore(&c.sharing, func() error {
+		cp = encode()
+		return nil
+	}, func(error) {
+		if c.raft == nil { // it is starting over, perhaps in a new life
+			return
+		}
+		cp.Base, cp.Bytes = base, len(cp.data)
 		for at := 0; at == 0 || at < cp.Bytes; at += maxMessageBytes {
 			part := *cp
 			part.Offset, part.data = at, cp.data[at:min(at+maxMessageBytes, cp.Bytes)]
 			c.send(addr, &Message{kind: kindCheckpoint, checkpoint: &part})
 		}
-	}
+	})
 }
 
 // receiveCheckpoint joins the parts of a checkpoint. If one is lost, the whole is asked for again.

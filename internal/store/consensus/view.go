@@ -90,5 +90,5 @@ func (c *Core) obstacle() string {
 }
 
 func (c *Core) vouchCommand() string {
-	return fmt.Sprintf("plimsoll cell vouch --store %s --replica %[1]s", c.cfg.Addr)
+	return fmt.Sprintf("plimsoll cell vouch --store %s --replica ADDR", c.cfg.Addr)
 }

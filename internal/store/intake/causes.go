@@ -38,6 +38,11 @@ var explanations = map[cell.Cause]explanation{
 		detail: "it has events for sealed windows that it never saw land, and keeps them until the recovery is confirmed",
 		remedy: "if it had been declared lost before the recovery, or a copy of its journal had shipped in its place, declare it lost; " + ConfirmAdvice,
 	},
+	cell.CauseSlowLink: {
+		reason: cell.Backlog,
+		detail: "its events are arriving, slowly",
+		remedy: "wait for them to land, or give the host a faster link",
+	},
 	cell.CauseStoreFull: {
 		reason: cell.Backlog,
 		detail: "the store is too full to take its events",

@@ -119,7 +119,10 @@ func (c *Core) Restore(id consensus.Identity, index uint64, data []byte) (err er
 	return nil
 }
 
-// Checkpoint implements consensus.App.
+// Snapshot implements consensus.App.
+func (c *Core) Snapshot() func() []byte { return c.applied.Snapshot().Checkpoint }
+
+// Checkpoint encodes the applied state at once.
 func (c *Core) Checkpoint() []byte { return c.applied.Checkpoint() }
 
 // Proves implements consensus.App.

@@ -55,34 +55,6 @@ func (c *Core) Watermark(now clock.Now) (cell.Watermark, error) {
 	return w, nil
 }
 
-// Hosts describes every epoch of a host, or of all if host is empty. Only the leader knows which
-// are connected.
-func (c *Core) Hosts(host string, now clock.Now) ([]cell.Host, error) {
-	if c.tenure == nil {
-		return nil, errNotLeader
-	}
-	hosts := []cell.Host{}
-	producers := c.applied.Epochs(host)
-	if host == "" {
-		producers = c.applied.Producers()
-	}
-	for _, p := range producers {
-		h := cell.Host{Producer: p.Producer, State: states[p.State], LandedSeq: p.Seq, Bound: p.Bound}
-		if !p.Left() {
-			why := c.explain(p, now)
-			h.Reason, h.Cause = why.Reason, why.Cause
-			if s := c.tenure.connection(p.Producer, now); s != nil {
-				h.Connected, h.AgentVersion = true, s.agentVersion
-			}
-			if host != "" { // for thousands of hosts, the words would be most of the reply
-				h.Detail, h.Remedy = why.Detail, c.remedy(why)
-			}
-		}
-		hosts = append(hosts, h)
-	}
-	return hosts, nil
-}
-
 // Load is what the leader has in hand. It is zero on other replicas.
 type Load struct {
 	Sessions      int
@@ -185,6 +157,8 @@ func (c *Core) causeOf(s *Session, now clock.Now) cell.Cause {
 		return reported.cause
 	case c.heldBack(s) && (s.unlanded() > 0 || len(s.queue) > 0):
 		return cell.CauseStoreFull
+	case now.Boot < s.slowUntil && (stuck || s.hasBacklog()):
+		return cell.CauseSlowLink
 	case s.hasBacklog():
 		return cell.CauseBacklog
 	case s.applied.State == wire.State_STATE_FENCED:

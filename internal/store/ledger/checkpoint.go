@@ -18,8 +18,15 @@ const checkpointVersion = 1
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Checkpoint encodes the ledger. Equal ledgers give equal bytes.
-func (l *Ledger) Checkpoint() []byte {
-	data, err := proto.MarshalOptions{}.MarshalAppend([]byte{checkpointVersion}, l.state())
+func (l *Ledger) Checkpoint() []byte { return l.Snapshot().Checkpoint() }
+
+// Checkpoint encodes the snapshot.
+func (s *Snapshot) Checkpoint() []byte {
+	for p := range s.Producers(event.Producer{}, true) {
+		s.rest.Producers = append(s.rest.Producers, &wire.LedgerProducer{Enrolled: p.Enrolled, Standing: p.Standing(0)})
+	}
+	data, err := proto.MarshalOptions{}.MarshalAppend([]byte{checkpointVersion}, s.rest)
+	s.rest.Producers = nil
 	if err != nil {
 		panic("ledger: encoding a checkpoint: " + err.Error())
 	}
@@ -44,21 +51,25 @@ func Restore(data []byte) (*Ledger, error) {
 
 // Clone returns a ledger that changes independently of l.
 func (l *Ledger) Clone() *Ledger {
-	clone, err := fromState(l.state())
+	s := l.Snapshot()
+	clone, err := fromState(s.rest)
 	if err != nil {
 		panic("ledger: " + err.Error())
+	}
+	clone.departed = s.departed
+	for _, p := range s.members {
+		if err := clone.insert(p); err != nil {
+			panic("ledger: " + err.Error())
+		}
 	}
 	return clone
 }
 
-// state shares the messages that the ledger holds, none of which is ever changed.
+// state leaves out the producers. It shares the messages that the ledger holds, none of which is ever changed.
 func (l *Ledger) state() *wire.LedgerState {
 	s := &wire.LedgerState{
 		Watermark: int64(l.watermark), CellClock: int64(l.clock), Life: l.life, Unconfirmed: l.unconfirmed,
-		Losses: l.losses, Readers: l.Readers(), Marks: l.marks,
-	}
-	for _, p := range l.Producers() {
-		s.Producers = append(s.Producers, &wire.LedgerProducer{Enrolled: p.Enrolled, Standing: p.Standing(0)})
+		Losses: slices.Clone(l.losses), Readers: l.Readers(), Marks: slices.Clone(l.marks),
 	}
 	for _, w := range l.open {
 		s.Open = append(s.Open, w.Wire())

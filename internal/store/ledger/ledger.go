@@ -45,10 +45,11 @@ const (
 // except for Apply. It is not safe for concurrent use.
 type Ledger struct {
 	watermark   event.Time
-	clock       event.Time // the latest that an entry gave
-	life        *wire.Life // nil before the first entry
-	unconfirmed bool       // recovered, and the producer table may be missing some
-	hosts       map[string][]*Producer
+	clock       event.Time             // the latest that an entry gave
+	life        *wire.Life             // nil before the first entry
+	unconfirmed bool                   // recovered, and the producer table may be missing some
+	hosts       map[string][]*Producer // those in the minimum, by epoch
+	departed    departed
 	minimum     boundHeap
 	open        []Window // by start
 	losses      []*wire.Loss
@@ -58,7 +59,7 @@ type Ledger struct {
 
 // New returns the ledger of a cell with no entries.
 func New() *Ledger {
-	return &Ledger{hosts: map[string][]*Producer{}, readers: map[string]*wire.ReaderPosition{}}
+	return &Ledger{hosts: map[string][]*Producer{}, departed: newDeparted(), readers: map[string]*wire.ReaderPosition{}}
 }
 
 // Watermark is a time before which no event will ever land.

@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -104,9 +105,9 @@ func TestByBoundMatchesASort(t *testing.T) {
 		} else {
 			testkit.Check(t, l.Land(&wire.Landing{Host: p.Host, Epoch: 1, Bound: int64(p.Bound) + rng.Int64N(4)}))
 		}
-		want := slices.DeleteFunc(l.Producers(), (*Producer).Left)
+		want := slices.DeleteFunc(slices.Collect(l.Snapshot().Producers(event.Producer{}, true)), (*Producer).Left)
 		slices.SortFunc(want, compareBounds)
-		if !slices.Equal(slices.Collect(l.ByBound()), want) {
+		if !slices.EqualFunc(slices.Collect(l.ByBound()), want, func(a, b *Producer) bool { return *a == *b }) {
 			t.Fatalf("after step %d the order is wrong", i)
 		}
 	}

@@ -5,14 +5,14 @@ import (
 	"container/heap"
 	"fmt"
 	"iter"
-	"maps"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
 
-// Producer is a row of the producer table. Only the ledger changes it, and it is never removed.
+// Producer is a row of the producer table. Only the ledger changes it, and only until it leaves.
+// It is never removed.
 type Producer struct {
 	event.Producer
 	Enrolled *wire.Notice // has its journal id, first floor and branch
@@ -34,26 +34,29 @@ func (p *Producer) Standing(index uint64) *wire.Standing {
 }
 
 // Epochs returns a host's producers in order. After a recovery, some may be missing.
-func (l *Ledger) Epochs(host string) []*Producer { return l.hosts[host] }
+func (l *Ledger) Epochs(host string) []*Producer {
+	epochs := slices.Clone(l.hosts[host])
+	for p := range l.departed.from(event.Producer{Host: host}) {
+		if p.Host != host {
+			break
+		}
+		epochs = append(epochs, p)
+	}
+	slices.SortFunc(epochs, compareNames)
+	return epochs
+}
 
 // Producer returns nil if there is no such producer.
 func (l *Ledger) Producer(id event.Producer) *Producer {
 	if at, ok := l.place(id); ok {
 		return l.hosts[id.Host][at]
 	}
-	return nil
+	p, _ := l.departed.tree.Get(&Producer{Producer: id})
+	return p
 }
 
 func (l *Ledger) place(id event.Producer) (int, bool) {
 	return slices.BinarySearchFunc(l.hosts[id.Host], id.Epoch, func(p *Producer, e event.Epoch) int { return cmp.Compare(p.Epoch, e) })
-}
-
-// Producers returns every producer, by host and epoch.
-func (l *Ledger) Producers() (all []*Producer) {
-	for _, host := range slices.Sorted(maps.Keys(l.hosts)) {
-		all = append(all, l.hosts[host]...)
-	}
-	return all
 }
 
 // Minimum returns the producers that have not left, with the lowest bound first and the rest in
@@ -118,8 +121,18 @@ func (l *Ledger) Note(n *wire.Notice) error {
 	default:
 		return fmt.Errorf("%v does not fit %v, which is in %v", n.Kind, id, p.State)
 	}
-	heap.Remove(&l.minimum, p.slot)
+	l.leave(p)
 	return nil
+}
+
+func (l *Ledger) leave(p *Producer) {
+	heap.Remove(&l.minimum, p.slot)
+	at, _ := l.place(p.Producer)
+	l.hosts[p.Host] = slices.Delete(l.hosts[p.Host], at, at+1)
+	if len(l.hosts[p.Host]) == 0 {
+		delete(l.hosts, p.Host)
+	}
+	l.departed.add(p)
 }
 
 // member returns a producer that is in the minimum.
@@ -132,17 +145,18 @@ func (l *Ledger) member(id event.Producer) (*Producer, error) {
 }
 
 func (l *Ledger) insert(p *Producer) error {
-	at, taken := l.place(p.Producer)
 	switch {
-	case taken || p.Epoch == 0:
+	case l.Producer(p.Producer) != nil || p.Epoch == 0:
 		return fmt.Errorf("the epoch of %v is not free", p.Producer)
-	case !p.Left() && (p.Bound < l.watermark || p.Bound > event.MaxTime):
+	case p.Left():
+		l.departed.add(p)
+		return nil
+	case p.Bound < l.watermark || p.Bound > event.MaxTime:
 		return fmt.Errorf("%v cannot join at %d when the watermark is %d", p.Producer, p.Bound, l.watermark)
 	}
+	at, _ := l.place(p.Producer)
 	l.hosts[p.Host] = slices.Insert(l.hosts[p.Host], at, p)
-	if !p.Left() {
-		heap.Push(&l.minimum, p)
-	}
+	heap.Push(&l.minimum, p)
 	return nil
 }
 

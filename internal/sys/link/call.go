@@ -65,9 +65,15 @@ func (n *Net) call(ctx context.Context, addr, method, path string, header http.H
 // Forward has the replica at addr answer r for the same caller. A request is forwarded only
 // once, so replicas that disagree about the leader cannot pass it around.
 func (n *Net) Forward(w http.ResponseWriter, r *http.Request, addr string) {
+	if err := n.TryForward(w, r, addr); err != nil {
+		httpapi.Fail(w, err)
+	}
+}
+
+// TryForward is Forward, but if no answer comes it writes nothing and returns why.
+func (n *Net) TryForward(w http.ResponseWriter, r *http.Request, addr string) (failure error) {
 	if addr == "" || r.Header.Get(callerHeader) != "" {
-		httpapi.Fail(w, cell.Errorf(cell.Unavailable, "the cell has no leader at the moment"))
-		return
+		return cell.Errorf(cell.Unavailable, "the cell has no leader at the moment")
 	}
 	peer := PeerOf(r)
 	proxy := httputil.ReverseProxy{
@@ -82,9 +88,10 @@ func (n *Net) Forward(w http.ResponseWriter, r *http.Request, addr string) {
 			resp.Header.Del(membersHeader)
 			return nil
 		},
-		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
-			httpapi.Fail(w, cell.Errorf(cell.Unavailable, "the leader %s did not answer: %v", addr, err))
+		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, err error) {
+			failure = cell.Errorf(cell.Unavailable, "the leader %s did not answer: %v", addr, err)
 		},
 	}
 	proxy.ServeHTTP(w, r)
+	return failure
 }
