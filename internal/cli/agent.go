@@ -26,6 +26,7 @@ type agentCmd struct {
 	MaxBytes      byteSize      `help:"The most that the journal may take, such as 10GiB (default: the disk)." placeholder:"SIZE"`
 	Keep          time.Duration `default:"24h" help:"How long landed events stay while there is room."`
 	Rejoin        bool          `help:"If the journal is sealed, enrol a new epoch once it has landed."`
+	witnessFlags
 }
 
 func (a *agentCmd) checkFlags() error {
@@ -66,7 +67,7 @@ func (a *agentCmd) Run(ctx context.Context, c *console) error {
 	return agent.Run(ctx, agent.Config{
 		Options: host.Options{
 			Host: a.Host, Dir: a.Dir, Replicas: a.Store, Grace: exact(a.Grace), MaxSkew: a.MaxSkew, Keep: exact(a.Keep),
-			MaxBytes: int64(a.MaxBytes), Rejoin: a.Rejoin, TLSDir: a.TLSDir, Insecure: a.Insecure, Log: c.Log,
+			MaxBytes: int64(a.MaxBytes), Rejoin: a.Rejoin, WitnessDir: a.WitnessDir, TLSDir: a.TLSDir, Insecure: a.Insecure, Log: c.Log,
 		},
 		Listen: a.Listen, SocketGroup: a.SocketGroup, MetricsListen: a.MetricsListen,
 	})

@@ -3,9 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"os"
-	"syscall"
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/store"
@@ -50,7 +47,7 @@ func (s *storeCmd) Run(ctx context.Context, c *console) error {
 		return err
 	}
 	if s.WitnessDir == "" {
-		if s.WitnessDir = defaultWitnessDir(); s.WitnessDir == "" {
+		if s.WitnessDir = disk.MemoryDir(); s.WitnessDir == "" {
 			c.Log.Warn("no witness directory can be made, so each restart will wait for the other replicas; give --witness-dir")
 		}
 	}
@@ -58,16 +55,4 @@ func (s *storeCmd) Run(ctx context.Context, c *console) error {
 		Dir: s.Dir, Listen: s.Listen, Advertise: s.Advertise, Retain: s.Retain,
 		MaxBytes: int64(s.MaxBytes), WitnessDir: s.WitnessDir, Net: network, Log: c.Log,
 	})
-}
-
-// defaultWitnessDir returns a directory that belongs to this user, or "" if there is none. Both
-// places are in memory, so no snapshot of a disk brings the witness back with the data.
-func defaultWitnessDir() string {
-	for _, dir := range []string{"/run/plimsoll", fmt.Sprint("/dev/shm/plimsoll-", os.Getuid())} {
-		_ = os.Mkdir(dir, 0o700) // it may exist; what counts is what is there afterwards
-		if info, err := os.Lstat(dir); err == nil && info.IsDir() && int(info.Sys().(*syscall.Stat_t).Uid) == os.Getuid() {
-			return dir
-		}
-	}
-	return ""
 }

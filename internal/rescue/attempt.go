@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/agent/producer"
 	"github.com/larchpoint/plimsoll/internal/store"
@@ -117,9 +118,11 @@ func (r *Rescuer) adopt(ctx context.Context, t target, dir string) (outcome, err
 	if err := t.checkJournal(dir); err != nil {
 		return wrongDisk, err
 	}
-	_, err := producer.Adopt(ctx, producer.Config{
-		Dir: dir, Replicas: t.cell.client.Replicas(), Net: r.cfg.Net, Clock: r.cfg.Clock,
-	})
+	cfg := producer.Config{Dir: dir, Replicas: t.cell.client.Replicas(), Net: r.cfg.Net, Clock: r.cfg.Clock}
+	_, err := producer.Adopt(ctx, cfg)
+	if disk.CannotWrite(err) { // the program has said that the machine is stopped
+		_, err = producer.OutOfUse{Fence: t.fence}.Adopt(ctx, cfg)
+	}
 	if err != nil {
 		return actionFailed, err
 	}
@@ -133,9 +136,14 @@ func (r *Rescuer) adopt(ctx context.Context, t target, dir string) (outcome, err
 	return adopted, nil
 }
 
+func (t target) fence(ctx context.Context, who event.Producer, reason string) error {
+	change := store.HostChange{By: declarer, Reason: reason}
+	return t.cell.client.Call(ctx, http.MethodPost, store.HostPath(who, "fence"), change, nil)
+}
+
 // checkJournal changes nothing in dir, since adopting would seal the journal of some other host.
 func (t target) checkJournal(dir string) error {
-	j, err := journal.Inspect(disk.OS{}, dir)
+	j, err := journal.Inspect(disk.ReadOnly{}, dir)
 	if err != nil {
 		return err
 	}

@@ -74,6 +74,8 @@ type Enrolment struct {
 	// Set in a file copy or a restored backup of a journal that could still save: the last event that the
 	// two share. The copy lands those, but it cannot speak for the original, so it gives the epoch no bound or seal.
 	Shared *event.Seq `json:"shared,omitzero"`
+	// Set in a restored backup: the last event that its witness saw the original save in this epoch.
+	Witnessed event.Seq `json:"witnessed,omitzero"`
 	// Saved events are gone, and no other epoch stalls for them. This one does, until it is declared lost.
 	OwesLoss bool `json:"owes_loss,omitzero"`
 	// The highest branch whose gap this journal was seen to have the events for.

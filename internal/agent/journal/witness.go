@@ -49,9 +49,18 @@ func (j *Journal) witnessedState() (*State, error) {
 		} else if err != nil {
 			return nil, fmt.Errorf("reading the journal's witness: %w", err)
 		}
-		if lacks, err := j.lacks(parseReceipt(data)); err != nil || lacks {
-			return new(j.state.asCopy(j.Saved().Seq)), err
+		epoch, at := parseReceipt(data)
+		lacks, err := j.lacks(epoch, at)
+		if err != nil {
+			return nil, err
+		} else if !lacks {
+			continue
 		}
+		state := j.state.asCopy(j.Saved().Seq)
+		if epoch == state.Epoch {
+			state.Enrolment.Witnessed = max(state.Enrolment.Witnessed, at.Seq)
+		}
+		return &state, nil
 	}
 	return nil, nil
 }

@@ -18,6 +18,7 @@ var errGap = errors.New("saved events were damaged or forgotten in a copy of the
 // makes the new epoch owe the loss. One that has been declared already may be older than the gap.
 func (s *Shipper) accountForGap(q *Search, next *journal.Enrolment) error {
 	own := q.own.standing
+	next.OwesLoss = next.OwesLoss || hasLeft(own) && event.Seq(own.Seq) < s.j.State().Enrolment.Witnessed
 	if q.gapEnd == 0 {
 		return nil
 	}

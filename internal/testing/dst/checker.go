@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
+	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 )
 
 // checker knows what callers, readers and operators were told. What was committed is in a history.
@@ -30,10 +31,11 @@ type identity struct {
 	// A journal was cloned, rolled back, damaged, destroyed or declared lost. Events may then be
 	// left behind the watermark, and land later under a new epoch.
 	irregular bool
-	copied    bool // another copy may have let the watermark pass its events
-	cloned    bool // a block-level image may have kept its epoch going, so that no loss was declared
-	trimmed   bool // landed events may have been deleted
-	flipped   bool // a bit of one of its disks
+	copied    bool          // another copy may have let the watermark pass its events
+	cloned    bool          // a block-level image has been taken
+	images    []*memdisk.FS // those that have yet to start
+	trimmed   bool          // landed events may have been deleted
+	flipped   bool          // a bit of one of its disks
 	badClock  bool
 }
 
@@ -52,6 +54,8 @@ type fact struct {
 	promised event.Time
 	// A file copy saved it, and was destroyed before it had enrolled an epoch of its own.
 	unenrolled bool
+	// Its disk was destroyed, and a block-level image that the store could not tell from it kept the epoch going.
+	twinned bool
 }
 
 func (f *fact) String() string {

@@ -108,6 +108,7 @@ var faults = slices.Concat(
 		{"host clock step", onHost((*host).stepClock)},
 		{"host wipe", onHost((*host).wipe)},
 		{"host rollback", onHost((*host).rollBack)},
+		{"host rollback in place", onHost((*host).restoreInPlace)},
 		{"host clone", onHost((*host).clone)},
 		{"host bit flip", onHost((*host).flipBit)},
 		{"host bit flip in its last commit", onHost((*host).flipLastCommit)},
@@ -304,6 +305,11 @@ func (w *world) newHost() string {
 func (h *host) destroy() {
 	h.powerLoss()
 	h.off, h.id.irregular = true, true
+	if h.id.cloned && h.hasTwin() {
+		for _, f := range h.saved {
+			f.twinned = true
+		}
+	}
 	if j, err := journal.Inspect(h.disk.Clone(), journalDir); err == nil && j.State().Enrolment.Shared != nil {
 		for _, f := range h.saved {
 			f.unenrolled = f.unenrolled || f.saved.Epoch == j.State().Epoch && f.saved.Seq > *j.State().Enrolment.Shared
@@ -324,11 +330,14 @@ func (h *host) image() (start func()) {
 		disk = disk.Copy()
 		h.reached["journal copied file by file"]++
 	} else {
-		h.id.cloned = true
+		h.id.cloned, h.id.images = true, append(h.id.images, disk)
 	}
 	disk.SetCapacity(memdisk.DefaultCapacity)
 	h.id.irregular, h.id.copied = true, true
-	return func() { h.addHost(h.id, disk).saved = saved }
+	return func() {
+		h.id.images = slices.DeleteFunc(h.id.images, func(image *memdisk.FS) bool { return image == disk })
+		h.addHost(h.id, disk).saved = saved
+	}
 }
 
 func (h *host) rollBack() {

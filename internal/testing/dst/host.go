@@ -24,11 +24,12 @@ type host struct {
 	*machine
 	*agent
 	id            *identity
-	saved         []*fact    // the events that this disk has confirmed and still holds
-	adopt, rejoin bool       // how the process is next started
-	welcomedIn    uint64     // the life of the cell that last took its journal
-	promised      event.Time // the highest bound that it has sent
-	copied        bool       // the disk is a file-by-file copy
+	witnesses     *memdisk.FS // outlasts a reboot, and is in no image
+	saved         []*fact     // the events that this disk has confirmed and still holds
+	adopt, rejoin bool        // how the process is next started
+	welcomedIn    uint64      // the life of the cell that last took its journal
+	promised      event.Time  // the highest bound that it has sent
+	copied        bool        // the disk is a file-by-file copy
 }
 
 // agent is what a host's process has in memory.
@@ -43,7 +44,7 @@ type agent struct {
 }
 
 func (w *world) addHost(id *identity, disk *memdisk.FS) *host {
-	h := &host{id: id}
+	h := &host{id: id, witnesses: memdisk.New(0)}
 	h.machine = w.newMachine(fmt.Sprintf("%s#%d", id.name, len(w.hosts)), disk, h.open)
 	w.hosts = append(w.hosts, h)
 	w.often(w.plan.appendEvery, func() {
@@ -63,6 +64,7 @@ func (h *host) options(fs *memdisk.FS) journal.Options {
 
 func (h *host) open() error {
 	p, opt := h.process, h.options(h.disk)
+	opt.FS, opt.WitnessDirs = hostMounts{h.disk, h.witnesses}, []string{witnessDir}
 	if h.adopt {
 		opt.Host = ""
 	}

@@ -263,7 +263,8 @@ func (w *world) lackOfLosses(goal event.Time) string {
 	h := w.check.current
 	for _, disk := range w.hosts {
 		for _, f := range disk.saved {
-			traceless := disk.off && (f.host.cloned || f.unenrolled)
+			// A recovery may forget all that told an image from its original.
+			traceless := disk.off && (f.twinned || f.unenrolled || f.host.cloned && h.earlier != nil)
 			if !traceless && !h.has(f) && f.savedAt < goal && !h.tellsOf(f) {
 				return fmt.Sprintf("%v is gone, and no loss tells of it", f)
 			}

@@ -76,6 +76,7 @@ var bugs = []bug{
 	{"renumbered journal carries what was billed", "agent/shipper/search.go", "err := s.protectBilled(q, next); err != nil", "err != nil"},
 	{"confirmation speaks for a forked journal", "agent/shipper/billed.go", "!w.Unconfirmed && !forked", "!w.Unconfirmed && (!forked || asked.Answer == nil)"},
 	{"forgotten events leave no gap", "agent/shipper/gap.go", "if begun && ", "if false && "},
+	{"backup restored in place passes for the journal", "agent/journal/witness.go", "} else if !lacks {", "} else if !lacks || true {"},
 	{"file copy takes over an epoch", "agent/journal/witness.go", "if s.Seal == nil && s.Enrolment.Shared == nil {", "if false {"},
 	{"branch is named before what it was told", "agent/shipper/search.go", "max(at.Seq, q.told)", "at.Seq"},
 	{"billed events are left out with no loss", "agent/shipper/billed.go", "if len(billed) > 0 &&", "if false &&"},

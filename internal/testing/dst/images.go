@@ -1,0 +1,93 @@
+package dst
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+)
+
+const witnessDir = "/witness"
+
+// hostMounts keeps a host's witness off the journal's disk.
+type hostMounts struct {
+	*memdisk.FS
+	witnesses *memdisk.FS
+}
+
+func (m hostMounts) of(path string) *memdisk.FS {
+	if strings.HasPrefix(path, witnessDir) {
+		return m.witnesses
+	}
+	return m.FS
+}
+
+func (m hostMounts) MkdirAll(dir string) error             { return m.of(dir).MkdirAll(dir) }
+func (m hostMounts) Create(path string) (disk.File, error) { return m.of(path).Create(path) }
+func (m hostMounts) Open(path string) (disk.File, error)   { return m.of(path).Open(path) }
+func (m hostMounts) Identity(path string) (string, error)  { return m.of(path).Identity(path) }
+
+// restoreInPlace puts a backup of the journal's directory back, on a machine that keeps its witness.
+func (h *host) restoreInPlace() {
+	backup, saved := h.disk.Clone(), slices.Clone(h.saved)
+	backup.Crash()
+	backup.SetCapacity(memdisk.DefaultCapacity)
+	if h.oneIn(2) { // so that only the witness can tell
+		h.isolateFor(2 * h.while())
+	}
+	h.after(h.while(), func() {
+		if h.stormy && !h.off {
+			h.tell("%s is restored in place", h.name)
+			h.id.copied = true
+			h.destroy()
+			restored := h.addHost(h.id, backup)
+			restored.saved, restored.witnesses = saved, h.witnesses
+			h.reached["journal restored in place"]++
+		}
+	})
+}
+
+// hasTwin reports whether a block-level image can go on under the epoch of a disk that is being
+// destroyed, with nothing in the store to tell the two apart.
+func (h *host) hasTwin() bool {
+	own := inspect(h.disk)
+	if own == nil {
+		return false
+	}
+	for _, other := range h.present() {
+		if other != h && other.id == h.id && sharesEpoch(inspect(other.disk), own) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(h.id.images, func(image *memdisk.FS) bool {
+		j := inspect(image)
+		return sharesEpoch(j, own) && !h.outran(j)
+	})
+}
+
+// inspect returns nil for a disk with no journal.
+func inspect(files *memdisk.FS) *journal.Journal {
+	j, _ := journal.Inspect(files.Clone(), journalDir)
+	return j
+}
+
+func sharesEpoch(image, own *journal.Journal) bool {
+	if image == nil {
+		return false
+	}
+	state, id := image.State(), own.State().Enrolment.JournalID
+	return bytes.Equal(state.Enrolment.JournalID, id) || state.Next != nil && bytes.Equal(state.Next.JournalID, id)
+}
+
+// outran reports whether the host has reached the store since about when an image was taken: the
+// store has an event or a bound that the image cannot have sent.
+func (h *host) outran(image *journal.Journal) bool {
+	p := h.check.current.find(image.Producer())
+	if p == nil {
+		return false
+	}
+	return p.seq > image.Saved().Seq || image.Verified().Life != 0 && p.bound > max(image.Ceiling(), image.State().EnrolFloor)
+}
