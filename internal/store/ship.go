@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -54,6 +55,7 @@ func (s *server) ship(ctx context.Context, conn *link.Conn, peer link.Peer) {
 	defer cancel()
 	defer conn.Close()
 	welcomed := false
+	var members []string // as the host last heard them
 	for down := box.take(ctx); down != nil; down = box.take(ctx) {
 		if down.Refusal != nil {
 			if s.refused(peer, conn, down) && welcomed {
@@ -64,11 +66,14 @@ func (s *server) ship(ctx context.Context, conn *link.Conn, peer link.Peer) {
 			}
 			return
 		}
+		if present := s.replica.Status().Replicas; welcomed && !slices.Equal(present, members) {
+			down.Replicas, members = present, present
+		}
 		if send(conn, down) != nil {
 			return
 		}
 		if w := down.Welcome; w != nil {
-			welcomed = true
+			welcomed, members = true, w.Replicas
 			checker := intake.NewChecker(event.Producer{Host: hello.Host, Epoch: event.Epoch(w.Epoch)}, s.replica.Identity().Window)
 			checker.Reserve = s.reserve
 			reading.Go(func() {
@@ -113,6 +118,7 @@ func (s *server) readBatches(ctx context.Context, conn *link.Conn, checker intak
 // refused records a refusal, and reports whether it was sent.
 func (s *server) refused(peer link.Peer, conn *link.Conn, down *wire.Down) bool {
 	kind := down.Refusal.Kind
+	down.Refusal.CellId = s.replica.Status().CellID
 	s.metrics.refusalsOf(kind).Inc()
 	if kind == wire.RefusalKind_REFUSAL_DENIED || kind == wire.RefusalKind_REFUSAL_BAD_BATCH {
 		s.Log.Warn("refused a host", "peer", peer.String(), "why", down.Refusal.Message)

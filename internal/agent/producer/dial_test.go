@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -25,9 +26,9 @@ func TestAReplicaThatIsSlowToAnswerGetsOneConnectionAtATime(t *testing.T) {
 				<-ctx.Done()
 				return nil, os.ErrDeadlineExceeded
 			}}))
-			d := &dialer{net: network, to: map[string]*target{}, small: true}
+			d := &dialer{net: network, to: map[string]*target{}, handshake: func(string, time.Duration, bool) {}}
 			for range tries {
-				if _, _, err := d.dial(t.Context(), "127.0.0.1:1"); err == nil {
+				if _, _, err := d.dial(t.Context(), "127.0.0.1:1", 250*time.Millisecond); err == nil {
 					t.Fatal("a silent replica answered")
 				}
 			}

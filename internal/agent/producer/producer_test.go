@@ -16,6 +16,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/shipper"
 	"github.com/larchpoint/plimsoll/internal/store"
 	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -285,7 +286,7 @@ func TestASlowLinkConnects(t *testing.T) {
 	c := startCell(t)
 	cfg := c.config(memdisk.New(1), false)
 	cfg.Net = testkit.Must(link.New(link.Options{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
-		clock.Sleep(ctx, 3*dialPatience)
+		clock.Sleep(ctx, 3*shipper.DialPatience)
 		return new(net.Dialer).DialContext(ctx, "tcp", addr)
 	}}))
 	c.save(c.open(cfg), 1)

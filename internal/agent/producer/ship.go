@@ -26,7 +26,13 @@ const (
 func (p *Producer) ship() {
 	quietUntil := time.Now().Add(logAfter)
 	dialer := &dialer{net: p.cfg.Net, to: map[string]*target{}}
+	dialer.handshake = func(addr string, took time.Duration, failed bool) {
+		p.locked(func() { p.shipper.Handshake(addr, took, failed) })
+	}
 	defer dialer.dials.Wait()
+	if !p.adopter { // an adopter goes where its operator says, and may not be able to write
+		p.recallMembers()
+	}
 	for p.ctx.Err() == nil {
 		var attempt shipper.Attempt
 		p.locked(func() { attempt = p.shipper.Connect() })
@@ -35,7 +41,6 @@ func (p *Producer) ship() {
 		var before shipper.Status
 		p.locked(func() {
 			before, wait = p.shipper.Status(), p.shipper.Disconnected(err, p.cfg.Clock.Now())
-			dialer.ended(before.Connected, p.shipper.Pace())
 			if p.adopter && (errors.Is(err, shipper.ErrDenied) || p.journal.Failed() != nil) {
 				p.fatal = errors.Join(err, p.journal.Failed())
 			}
@@ -55,9 +60,6 @@ func (p *Producer) ship() {
 				p.cfg.Log.Warn("not connected to the store", "replica", attempt.Addr, "reason", err)
 			}
 		}
-		if wait > 0 && !before.Connected {
-			wait += dialer.backOff(attempt.Addr)
-		}
 		clock.Sleep(p.ctx, wait)
 	}
 }
@@ -67,7 +69,7 @@ func (p *Producer) converse(dialer *dialer, attempt shipper.Attempt) error {
 	ctx, cancel := context.WithCancel(p.ctx)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	conn, took, err := dialer.dial(p.ctx, attempt.Addr)
+	conn, took, err := dialer.dial(p.ctx, attempt.Addr, attempt.Patience)
 	if err != nil {
 		return err
 	}
@@ -175,6 +177,9 @@ func (p *Producer) receive(ctx context.Context, conn *link.Conn, timeout time.Du
 		err = p.exclusively(ctx, take)
 	} else {
 		p.locked(func() { err = take() })
+	}
+	if !p.adopter && (down.Welcome != nil || len(down.Replicas) > 0) {
+		p.rememberMembers()
 	}
 	if landed > before && p.cfg.OnLanded != nil {
 		p.cfg.OnLanded(epoch, landed)

@@ -1,15 +1,13 @@
 package shipper
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/format/wire"
-	"github.com/larchpoint/plimsoll/internal/sys/clock"
-	"github.com/larchpoint/plimsoll/internal/sys/release"
+	"github.com/larchpoint/plimsoll/internal/sys/roster"
 )
 
 const (
@@ -18,133 +16,164 @@ const (
 	retryLongest = 320 * time.Millisecond // dials are nearly all that a host does while it is cut off and idle
 	retryDenied  = 2 * time.Second
 	// A replica that did not answer is passed over for this long, even if others name it as leader.
-	shunFor     = time.Second
-	maxReplicas = 32
+	shunFor = time.Second
+
+	// DialPatience is the least that an attempt waits for its connection.
+	DialPatience      = 250 * time.Millisecond
+	maxHandshake      = time.Second
+	backOffHandshakes = 8 // how many of a slow replica's handshakes a wait may last
 )
 
-// ErrDenied marks a refusal that retrying will not end.
-var ErrDenied = errors.New("refused by the store")
-
-var agentVersion = release.Version()
-
-// route chooses the replica to try.
+// route chooses the replica to try, and when.
 type route struct {
-	replicas []string
-	current  int
-	hint     string // the leader, as a replica named it
-	answered bool   // the present attempt has been refused in words
-	failures int    // attempts since the last welcome
-	silent   int    // attempts since the last answer
-	shunned  string
-	shunEnd  time.Duration
-	hinted   bool          // the present attempt followed a hint at once
-	pace     time.Duration // the last that a leader set; it tells how crowded the cell is
-	again    time.Duration // paces deliberate reconnections
+	roster  *roster.Roster
+	turns   roster.Turns
+	jitter  func(time.Duration) time.Duration
+	current string
+	reply   reply // to the present attempt
+	hinted  bool  // the present attempt follows a hint
+
+	failures   int // attempts since the last welcome
+	silent     int // attempts since the last answer
+	lastSilent string
+
+	pace       time.Duration            // the last that a leader set; it tells how crowded the cell is
+	small      bool                     // the cell has welcomed this host, and set no pace
+	handshakes map[string]time.Duration // how long the last with each replica took; it doubles while they fail
+	again      time.Duration            // paces deliberate reconnections
 }
 
-func (r *route) learn(replicas []string) {
-	for _, addr := range replicas {
-		if addr != "" && !slices.Contains(r.replicas, addr) && len(r.replicas) < maxReplicas {
-			r.replicas = append(r.replicas, addr)
-		}
+// reply is what a refusal has said of the way to the leader. It is zero if none came.
+type reply struct {
+	came   bool
+	leader string
+	asked  bool // it only answers a hello that asked for the cell
+}
+
+func newRoute(opt Options, cell uint64) route {
+	r := route{roster: roster.New(opt.Replicas, cell), turns: roster.Turns{}, jitter: opt.Jitter, handshakes: map[string]time.Duration{}}
+	if len(opt.Replicas) > 0 {
+		r.current = opt.Replicas[0]
 	}
+	return r
 }
 
-// Attempt is one try at a connection.
-type Attempt struct {
-	Addr  string
-	Hello *wire.Up
-}
+// Members returns what Recall needs after a restart, which may be nil.
+func (r *route) Members() []byte { return r.roster.Memory() }
 
-// Connect begins an attempt.
-func (s *Shipper) Connect() Attempt {
-	state := s.j.State()
-	hello := &wire.Hello{Version: wire.ShipVersion, CellId: state.CellID, Host: state.Host, Fence: s.opt.Adopt && s.replay == nil}
-	hello.AgentVersion = agentVersion
-	enrolment := &state.Enrolment
-	if state.Next != nil {
-		hello.SearchedLife = state.Next.Life
-		enrolment, hello.SearchedEpoch, hello.BranchAhead = state.Next, uint32(state.Next.Searched), state.Next.Ahead
-		hello.KeepTimes, hello.KeepFrom = state.Next.KeepTimes, int64(state.Next.KeepFrom)
-	} else {
-		hello.Epoch, hello.EnrolFloor = uint32(state.Epoch), int64(state.EnrolFloor)
+// Recall takes what Members gave in an earlier run.
+func (r *route) Recall(members []byte) { r.roster.Recall(members) }
+
+// Handshake takes how long a replica that had accepted a connection took to complete it, or to fail.
+func (r *route) Handshake(addr string, took time.Duration, failed bool) {
+	if failed && took > DialPatience { // the replica had no time for it
+		took = max(took, 2*r.handshakes[addr])
 	}
-	hello.JournalId = enrolment.JournalID
-	if b := enrolment.Branch; b != nil {
-		hello.Branch = &wire.Branch{Epoch: uint32(b.Epoch), Seq: uint64(b.Seq), Sum: uint64(b.Sum)}
-	}
-	hello.Gap = gapOf(enrolment, state.Next == nil)
-	return Attempt{s.replicas[s.current], &wire.Up{Hello: hello}}
+	r.handshakes[addr] = min(took, maxHandshake)
 }
 
-func (s *Shipper) refused(r *wire.Refusal) error {
-	s.learn(r.Replicas)
-	s.learn([]string{r.Leader})
-	s.answered, s.hint = true, r.Leader
-	switch r.Kind {
-	case wire.RefusalKind_REFUSAL_RESYNC:
-		if next := s.j.State().Next; !s.welcomed && next != nil && next.Branch != nil {
-			// Another copy has branched or landed more since the search.
-			if err := s.j.Prepare(nil); err != nil {
-				return err
-			}
-		}
-		return fmt.Errorf("%s: %w", r.Message, ErrReconnect)
-	case wire.RefusalKind_REFUSAL_RENUMBER:
-		if s.replay != nil {
-			return s.endReplay("was refused: " + r.Message)
-		}
-		return cmp.Or(s.renumber(r), fmt.Errorf("%s; going on under a new epoch: %w", r.Message, ErrReconnect))
-	case wire.RefusalKind_REFUSAL_DENIED, wire.RefusalKind_REFUSAL_BAD_BATCH:
-		if s.replay != nil {
-			return s.endReplay("was refused: " + r.Message)
-		}
-		return fmt.Errorf("%w: %s", ErrDenied, r.Message)
-	}
-	return fmt.Errorf("%s does not take events now: %s", s.replicas[s.current], r.Message)
-}
-
-// Disconnected ends an attempt or a connection, and returns how long to wait before the next.
-func (s *Shipper) Disconnected(cause error, now clock.Now) time.Duration {
-	s.j.Disconnected()
-	welcomed, answered, hint := s.welcomed, s.answered, s.hint
-	s.session, s.answered, s.hint = session{}, false, ""
-	if s.left {
+// slowness tells how crowded the present replica is. In a small cell, a slow one has failed instead.
+func (r *route) slowness() time.Duration {
+	if r.small {
 		return 0
 	}
-	s.problem = cause.Error()
+	return r.handshakes[r.current]
+}
+
+// dialPatience grows in a crowded cell, where every replica is slow and moving on only adds handshakes.
+func (r *route) dialPatience() time.Duration { return DialPatience + 2*max(r.pace, r.slowness()) }
+
+// asks reports whether the addresses must first say which cell they belong to.
+func (r *route) asks() bool { return r.roster.Cell() == 0 && r.roster.Size() > 1 }
+
+// refusedBy notes who has refused. It returns an error if the refusal is not that of this host's cell.
+func (r *route) refusedBy(refusal *wire.Refusal) error {
+	r.reply = reply{came: true, asked: r.asks()}
+	err := r.roster.Heard(r.current, roster.Answer{Cell: refusal.CellId, Members: refusal.Replicas})
+	switch {
+	case err == nil:
+		r.reply.leader = refusal.Leader
+	case errors.Is(err, roster.ErrAmbiguous) || r.roster.AllForeign():
+		return fmt.Errorf("%w: %w; correct --store", ErrDenied, err)
+	}
+	return err
+}
+
+// moveOn chooses the next replica, and returns how long to wait before trying it.
+func (r *route) moveOn(cause error, welcomed bool, now time.Duration) time.Duration {
+	got := r.reply
+	r.reply = reply{}
+	r.small = (r.small || welcomed) && r.pace == 0
+	if welcomed {
+		r.hinted = false
+	}
 	if errors.Is(cause, ErrReconnect) {
 		// A few in a row are normal. Two copies that keep displacing each other must not spin.
-		s.again = max(s.again, now.Boot-4*retryLast) + retryLast
-		return min(max(s.again-now.Boot, 0), retryLast)
+		r.again = max(r.again, now-4*retryLast) + retryLast
+		return min(max(r.again-now, 0), retryLast)
 	}
 	if welcomed {
-		s.failures, s.silent = 0, 0
+		r.failures, r.silent = 0, 0
 	}
+	r.rest(cause, got.came, now)
+	r.failures++
+
+	// A hint is one step aside from the turns, so a leader's name that leads nowhere from here
+	// cannot keep the host from another address of the same replica.
+	r.hinted = !r.hinted && r.promising(got, now)
+	if r.hinted {
+		r.current = got.leader
+		return 0
+	}
+	wait := r.backOff(cause, welcomed)
+	addrs := r.roster.Addrs()
+	r.current = r.turns.Next(addrs, slices.Index(addrs, r.current)+1)
+	return wait
+}
+
+// rest sends the present replica to the back of the turns.
+func (r *route) rest(cause error, answered bool, now time.Duration) {
 	switch {
+	case errors.Is(cause, roster.ErrForeign):
+		r.turns[r.current] = now + roster.RestForeign
 	case !answered:
-		s.silent, s.shunned, s.shunEnd = s.silent+1, s.replicas[s.current], now.Boot+shunFor
-	case s.silent >= len(s.replicas): // none answered, so the fault was this host's own, and it is over
-		s.silent, s.failures, s.shunned = 0, 0, ""
+		r.roster.Missed(r.current)
+		r.turns[r.current] = now + shunFor
+		r.lastSilent = r.current
+		r.silent++
 	default:
-		s.silent = 0
-	}
-	s.failures++
-	usable := func(i int) bool { return i >= 0 && (s.replicas[i] != s.shunned || now.Boot >= s.shunEnd) }
-	if i := slices.Index(s.replicas, hint); usable(i) && i != s.current {
-		if s.current = i; !s.hinted {
-			s.hinted = true
-			return 0
+		if r.silent >= r.roster.Size() { // none answered, so the fault was this host's own, and it is over
+			clear(r.turns)
+			r.failures = 0
 		}
-	} else if s.current = (s.current + 1) % len(s.replicas); !usable(s.current) {
-		s.current = (s.current + 1) % len(s.replicas)
+		r.turns[r.current] = now + retryFirst
+		r.silent = 0
 	}
-	s.hinted = false
+}
+
+// promising reports whether a reply names a leader that is worth a try at once.
+func (r *route) promising(got reply, now time.Duration) bool {
+	switch got.leader {
+	case "":
+		return false
+	case r.current:
+		return got.asked
+	case r.lastSilent:
+		return now >= r.turns[got.leader]
+	}
+	return true
+}
+
+func (r *route) backOff(cause error, welcomed bool) time.Duration {
 	if errors.Is(cause, ErrDenied) {
 		return retryDenied
 	}
 	// Slow down gently: an election is over after a dozen tries.
-	wait := min(retryFirst*time.Duration(1+s.failures/2), retryLongest)
+	wait := min(retryFirst*time.Duration(1+r.failures/2), retryLongest)
 	// A connection costs several messages, and after a failover the whole cell makes one.
-	return wait/2 + s.opt.Jitter(wait/2+3*s.pace)
+	spread := wait/2 + 3*r.pace
+	if !welcomed {
+		spread += backOffHandshakes * r.slowness()
+	}
+	return wait/2 + r.jitter(spread)
 }

@@ -2,10 +2,14 @@ package shipper
 
 import (
 	"os"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 )
 
 func TestAHostGoesStraightToTheLeaderAfterItsOwnOutage(t *testing.T) {
@@ -22,6 +26,70 @@ func TestAHostGoesStraightToTheLeaderAfterItsOwnOutage(t *testing.T) {
 		// While others answer, a silent leader has failed, whatever they still say of it.
 		if straight := wait == 0 && s.Connect().Addr == leader; straight != (silent >= 3) {
 			t.Errorf("after %d silent tries it waits %v and tries %s; the leader is %s", silent, wait, s.Connect().Addr, leader)
+		}
+	}
+}
+
+// seek runs a shipper's attempts until it tries the address "leader", and returns how long that took.
+// answer gives each other address's refusal, or nil for silence.
+func seek(t *testing.T, s *Shipper, now clock.Now, leader string, answer func(addr string) *wire.Refusal) time.Duration {
+	t.Helper()
+	for began := now.Boot; now.Boot-began < time.Minute; now.Boot += time.Millisecond {
+		attempt := s.Connect()
+		if attempt.Addr == leader && !attempt.Hello.Hello.Ask {
+			return now.Boot - began
+		}
+		cause := os.ErrDeadlineExceeded
+		if refusal := answer(attempt.Addr); refusal != nil {
+			cause = s.Receive(&wire.Down{Refusal: refusal}, now)
+		} else {
+			now.Boot += attempt.Patience
+		}
+		now.Boot += s.Disconnected(cause, now)
+	}
+	t.Fatalf("it never tried %s: %s", leader, s.Status().Problem)
+	return 0
+}
+
+func notLeader(cell uint64, leader string, members ...string) *wire.Refusal {
+	return &wire.Refusal{Kind: wire.RefusalKind_REFUSAL_NOT_LEADER, CellId: cell, Leader: leader, Replicas: members}
+}
+
+func noJitter(time.Duration) time.Duration { return 0 }
+
+func TestAHostFindsTheLeaderWhenAdvertisedAddressesLeadNowhere(t *testing.T) {
+	_, m := newWorld(t, 1)
+	given := []string{"nat-a", "nat-b", "nat-c"}
+	for _, leader := range []string{"a", "b", "c"} {
+		s := New(m.j, Options{Replicas: given, Jitter: noJitter})
+		took := seek(t, s, m.now(), "nat-"+leader, func(addr string) *wire.Refusal {
+			if !slices.Contains(given, addr) {
+				return nil
+			}
+			return notLeader(m.j.State().CellID, leader, "a", "b", "c")
+		})
+		if took > time.Second {
+			t.Errorf("it took %v to find %s", took, leader)
+		}
+	}
+}
+
+func TestAHostPassesOverAMachineThatJoinedAnotherCell(t *testing.T) {
+	w, m := newWorld(t, 1)
+	east, fresh := m.j.State().CellID, w.add(memdisk.New(2))
+	for name, j := range map[string]*journal.Journal{"enrolled": m.j, "new": fresh.j} {
+		s := New(j, Options{Replicas: []string{"moved", "e2", "e3"}, Jitter: noJitter})
+		took := seek(t, s, m.now(), "e4", func(addr string) *wire.Refusal {
+			if addr[0] == 'w' {
+				t.Errorf("the %s host went to %s", name, addr)
+			}
+			if addr == "moved" {
+				return notLeader(east+1, "w1", "w1", "w2", "moved")
+			}
+			return notLeader(east, "e4", "e2", "e3", "e4")
+		})
+		if got := s.Connect().Hello.Hello.CellId; took > 100*time.Millisecond || got != east {
+			t.Errorf("the %s host took %v, and wants cell %d", name, took, got)
 		}
 	}
 }

@@ -110,7 +110,7 @@ type stall struct {
 func New(j *journal.Journal, opt Options) *Shipper {
 	opt.Rejoin = opt.Rejoin && j.State().Seal != nil
 	s := &Shipper{own: j, j: j, opt: opt}
-	s.learn(opt.Replicas)
+	s.route = newRoute(opt, j.State().CellID)
 	return s
 }
 
@@ -134,9 +134,6 @@ func (s *Shipper) Status() Status {
 // Silence is how long the store may say nothing before it counts as gone.
 func (s *Shipper) Silence() time.Duration { return silence + 2*s.pace + s.patience.allowance() }
 
-// Pace is the gap between messages that the cell last asked for. It is zero in a small cell.
-func (s *Shipper) Pace() time.Duration { return s.pace }
-
 // Receive takes a message from the store. An error ends the connection. A welcome or a refusal
 // can write to the journal, so no commit job may be under way for those.
 func (s *Shipper) Receive(down *wire.Down, now clock.Now) error {
@@ -148,6 +145,9 @@ func (s *Shipper) Receive(down *wire.Down, now clock.Now) error {
 		return nil // the leader is there, and the welcome waits for a commit
 	case s.welcomed == (down.Welcome != nil), down.Welcome != nil && down.Standing == nil:
 		return errors.New("the store did not begin with exactly one welcome and its standing")
+	}
+	if s.welcomed && len(down.Replicas) > 0 {
+		s.roster.Joined(s.roster.Cell(), down.Replicas)
 	}
 	s.j.Observe(event.Time(down.CellClock), now)
 	s.findBeat(event.Time(down.CellClock), now)

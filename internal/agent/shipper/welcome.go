@@ -39,8 +39,8 @@ func (s *Shipper) welcome(w *wire.Welcome, st *wire.Standing, now clock.Now) err
 	if state.CellID != 0 && w.CellId != state.CellID || state.Next == nil && event.Epoch(w.Epoch) != state.Epoch {
 		return fmt.Errorf("%w: it welcomed epoch %d of cell %x, and this is epoch %d of cell %x", ErrDenied, w.Epoch, w.CellId, state.Epoch, state.CellID)
 	}
-	s.learn(w.Replicas)
-	s.welcomed, s.life, s.limit, s.problem, s.hinted = true, life{w.Life, event.Time(w.SealedBefore)}, journal.End, "", false
+	s.roster.Joined(w.CellId, w.Replicas)
+	s.welcomed, s.life, s.limit, s.problem = true, life{w.Life, event.Time(w.SealedBefore)}, journal.End, ""
 	s.closing.window = time.Duration(w.WindowSeconds) * time.Second
 	s.heartbeatAt, s.reportAt = now.Boot, now.Boot-Heartbeat
 	if s.replay != nil {

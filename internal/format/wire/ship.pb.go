@@ -271,7 +271,7 @@ func (x *Up) GetReport() *Report {
 type Hello struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	CellId  uint64                 `protobuf:"fixed64,2,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"` // zero until enrolled
+	CellId  uint64                 `protobuf:"fixed64,2,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"` // zero until the host knows its cell
 	Host    string                 `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
 	// Random, and synced before it is sent. Each epoch has its own.
 	JournalId []byte `protobuf:"bytes,4,opt,name=journal_id,json=journalId,proto3" json:"journal_id,omitempty"`
@@ -295,8 +295,10 @@ type Hello struct {
 	// floor must let them keep their times.
 	KeepTimes bool `protobuf:"varint,11,opt,name=keep_times,json=keepTimes,proto3" json:"keep_times,omitempty"`
 	// If set, the earliest such event. The store refuses with REFUSAL_RESYNC if the watermark has passed it.
-	KeepFrom      int64  `protobuf:"fixed64,15,opt,name=keep_from,json=keepFrom,proto3" json:"keep_from,omitempty"`
-	Gap           *Gap   `protobuf:"bytes,13,opt,name=gap,proto3" json:"gap,omitempty"`
+	KeepFrom int64 `protobuf:"fixed64,15,opt,name=keep_from,json=keepFrom,proto3" json:"keep_from,omitempty"`
+	Gap      *Gap  `protobuf:"bytes,13,opt,name=gap,proto3" json:"gap,omitempty"`
+	// Only ask which cell this is, and who leads it. Any replica answers with REFUSAL_NOT_LEADER.
+	Ask           bool   `protobuf:"varint,20,opt,name=ask,proto3" json:"ask,omitempty"`
 	AgentVersion  string `protobuf:"bytes,14,opt,name=agent_version,json=agentVersion,proto3" json:"agent_version,omitempty"` // the release, for operators
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -428,6 +430,13 @@ func (x *Hello) GetGap() *Gap {
 		return x.Gap
 	}
 	return nil
+}
+
+func (x *Hello) GetAsk() bool {
+	if x != nil {
+		return x.Ask
+	}
+	return false
 }
 
 func (x *Hello) GetAgentVersion() string {
@@ -636,7 +645,8 @@ type Down struct {
 	// heartbeats come that much later.
 	PaceMs uint32 `protobuf:"varint,6,opt,name=pace_ms,json=paceMs,proto3" json:"pace_ms,omitempty"`
 	// Commits take longer while backlog lands, so the host makes up for it with a quicker beat.
-	QuickBeat     bool `protobuf:"varint,7,opt,name=quick_beat,json=quickBeat,proto3" json:"quick_beat,omitempty"`
+	QuickBeat     bool     `protobuf:"varint,7,opt,name=quick_beat,json=quickBeat,proto3" json:"quick_beat,omitempty"`
+	Replicas      []string `protobuf:"bytes,20,rep,name=replicas,proto3" json:"replicas,omitempty"` // after the welcome, whenever they change
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -718,6 +728,13 @@ func (x *Down) GetQuickBeat() bool {
 		return x.QuickBeat
 	}
 	return false
+}
+
+func (x *Down) GetReplicas() []string {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
 }
 
 // Welcome comes with a standing that covers every batch which the leader had accepted.
@@ -992,6 +1009,7 @@ type Refusal struct {
 	Message  string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	Leader   string                 `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
 	Replicas []string               `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	CellId   uint64                 `protobuf:"fixed64,20,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"` // zero from an empty replica. A host heeds only its own cell's refusals.
 	// With REFUSAL_RENUMBER, what the branch must be planned for. The first two are as in a welcome.
 	Life          uint64 `protobuf:"varint,5,opt,name=life,proto3" json:"life,omitempty"`
 	SealedBefore  int64  `protobuf:"fixed64,6,opt,name=sealed_before,json=sealedBefore,proto3" json:"sealed_before,omitempty"`
@@ -1058,6 +1076,13 @@ func (x *Refusal) GetReplicas() []string {
 	return nil
 }
 
+func (x *Refusal) GetCellId() uint64 {
+	if x != nil {
+		return x.CellId
+	}
+	return 0
+}
+
 func (x *Refusal) GetLife() uint64 {
 	if x != nil {
 		return x.Life
@@ -1088,7 +1113,7 @@ const file_ship_proto_rawDesc = "" +
 	"\x02Up\x12%\n" +
 	"\x05hello\x18\x01 \x01(\v2\x0f.plimsoll.HelloR\x05hello\x12%\n" +
 	"\x05batch\x18\x02 \x01(\v2\x0f.plimsoll.BatchR\x05batch\x12(\n" +
-	"\x06report\x18\x03 \x01(\v2\x10.plimsoll.ReportR\x06report\"\xd5\x03\n" +
+	"\x06report\x18\x03 \x01(\v2\x10.plimsoll.ReportR\x06report\"\xe7\x03\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\x06R\x06cellId\x12\x12\n" +
@@ -1107,7 +1132,8 @@ const file_ship_proto_rawDesc = "" +
 	"\n" +
 	"keep_times\x18\v \x01(\bR\tkeepTimes\x12\x1b\n" +
 	"\tkeep_from\x18\x0f \x01(\x10R\bkeepFrom\x12\x1f\n" +
-	"\x03gap\x18\r \x01(\v2\r.plimsoll.GapR\x03gap\x12#\n" +
+	"\x03gap\x18\r \x01(\v2\r.plimsoll.GapR\x03gap\x12\x10\n" +
+	"\x03ask\x18\x14 \x01(\bR\x03ask\x12#\n" +
 	"\ragent_version\x18\x0e \x01(\tR\fagentVersion\"\xc5\x01\n" +
 	"\x05Batch\x12\x1b\n" +
 	"\tfirst_seq\x18\x01 \x01(\x04R\bfirstSeq\x12\x14\n" +
@@ -1124,7 +1150,7 @@ const file_ship_proto_rawDesc = "" +
 	"\rbacklog_bytes\x18\x02 \x01(\x04R\fbacklogBytes\x12+\n" +
 	"\atrouble\x18\x03 \x01(\x0e2\x11.plimsoll.TroubleR\atrouble\x12\x16\n" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x17\n" +
-	"\aheld_at\x18\x0f \x01(\x10R\x06heldAt\"\xff\x01\n" +
+	"\aheld_at\x18\x0f \x01(\x10R\x06heldAt\"\x9b\x02\n" +
 	"\x04Down\x12+\n" +
 	"\awelcome\x18\x01 \x01(\v2\x11.plimsoll.WelcomeR\awelcome\x12.\n" +
 	"\bstanding\x18\x02 \x01(\v2\x12.plimsoll.StandingR\bstanding\x12\x16\n" +
@@ -1134,7 +1160,8 @@ const file_ship_proto_rawDesc = "" +
 	"\arefusal\x18\x05 \x01(\v2\x11.plimsoll.RefusalR\arefusal\x12\x17\n" +
 	"\apace_ms\x18\x06 \x01(\rR\x06paceMs\x12\x1d\n" +
 	"\n" +
-	"quick_beat\x18\a \x01(\bR\tquickBeat\"\xa4\x02\n" +
+	"quick_beat\x18\a \x01(\bR\tquickBeat\x12\x1a\n" +
+	"\breplicas\x18\x14 \x03(\tR\breplicas\"\xa4\x02\n" +
 	"\aWelcome\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12\x14\n" +
@@ -1158,12 +1185,13 @@ const file_ship_proto_rawDesc = "" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\x12\x14\n" +
 	"\x05bound\x18\x03 \x01(\x10R\x05bound\x12%\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x0f.plimsoll.StateR\x05state\x12\x14\n" +
-	"\x05index\x18\x05 \x01(\x04R\x05index\"\xd9\x01\n" +
+	"\x05index\x18\x05 \x01(\x04R\x05index\"\xf2\x01\n" +
 	"\aRefusal\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.plimsoll.RefusalKindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\tR\x06leader\x12\x1a\n" +
-	"\breplicas\x18\x04 \x03(\tR\breplicas\x12\x12\n" +
+	"\breplicas\x18\x04 \x03(\tR\breplicas\x12\x17\n" +
+	"\acell_id\x18\x14 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04life\x18\x05 \x01(\x04R\x04life\x12#\n" +
 	"\rsealed_before\x18\x06 \x01(\x10R\fsealedBefore\x12\x1c\n" +
 	"\twatermark\x18\a \x01(\x10R\twatermark*\x94\x01\n" +

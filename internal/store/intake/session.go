@@ -68,6 +68,10 @@ type presence struct {
 // the last. A message that is neither may be dropped in favour of a later one.
 func (c *Core) Open(hello *wire.Hello, by string, send func(*wire.Down), now clock.Now) *Session {
 	s := &Session{send: send, slot: -1, heardAt: now.Boot, report: new(wire.Report), agentVersion: clipVersion(hello.AgentVersion)}
+	if hello.Ask {
+		c.refuse(s, wire.RefusalKind_REFUSAL_NOT_LEADER, errors.New("it was only asked for its cell"))
+		return s
+	}
 	t := c.tenure
 	if t == nil {
 		c.refuse(s, wire.RefusalKind_REFUSAL_NOT_LEADER, errNotLeader)
@@ -246,7 +250,7 @@ type refusal struct {
 
 func (c *Core) refuse(s *Session, kind wire.RefusalKind, why error) {
 	if s.send != nil {
-		r := &wire.Refusal{Kind: kind, Message: why.Error(), Leader: c.leader, Replicas: c.cfg.Replicas()}
+		r := &wire.Refusal{Kind: kind, Message: why.Error(), Leader: c.leader, Replicas: c.cfg.Replicas(), CellId: c.id.Cell}
 		if kind == wire.RefusalKind_REFUSAL_RENUMBER {
 			r.Life, r.SealedBefore, r.Watermark = c.id.Life, c.sealedBefore(), int64(c.applied.Watermark())
 		}

@@ -87,6 +87,12 @@ func (r *Roster) Heard(addr string, answer Answer) error {
 	return nil
 }
 
+// Joined takes the word of a cell's leader that has welcomed the client, which needs no vote.
+func (r *Roster) Joined(cell uint64, members []string) {
+	r.cell = cell
+	r.learn(Answer{Members: members, Current: true})
+}
+
 // Missed notes that addr did not say which cell it belongs to.
 func (r *Roster) Missed(addr string) {
 	if r.cell == 0 {
