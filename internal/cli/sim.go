@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,11 +22,12 @@ import (
 )
 
 type simCmd struct {
-	Workload string  `arg:"" help:"A workload file." placeholder:"WORKLOAD.yaml"`
-	Dir      string  `help:"An empty directory for the run's data and logs, which stay. Without it they go unless the run fails." placeholder:"DIR"`
-	HostDir  string  `help:"A directory on another file system, under which the hosts keep their journals." placeholder:"DIR"`
-	Seed     *uint64 `help:"Use this seed in place of the workload's."`
-	TLS      bool    `name:"tls" help:"Use mutual TLS, with a certificate for each replica, host and biller."`
+	Workload string        `arg:"" help:"A workload file." placeholder:"WORKLOAD.yaml"`
+	Dir      string        `help:"An empty directory for the run's data and logs, which stay. Without it they go unless the run fails." placeholder:"DIR"`
+	HostDir  string        `help:"A directory on another file system, under which the hosts keep their journals." placeholder:"DIR"`
+	Seed     *uint64       `help:"Use this seed in place of the workload's."`
+	Duration time.Duration `help:"Run the live load for this long, in place of the workload's duration." placeholder:"DURATION"`
+	TLS      bool          `name:"tls" help:"Use mutual TLS, with a certificate for each replica, host and biller."`
 	simOutputFlags
 
 	BillerBinary string        `group:"The biller" help:"Bill with the 'tally' command of this plimsoll binary, which may be of another release." type:"existingfile" placeholder:"FILE"`
@@ -51,15 +53,19 @@ type simOutputFlags struct {
 }
 
 func (s *simCmd) checkConfig() error {
-	_, err := workload.Load(s.Workload)
+	_, err := workload.Load(s.Workload, s.override)
 	return usage(err)
 }
 
-func (s *simCmd) Run(ctx context.Context, c *console) error {
-	w, err := workload.Load(s.Workload)
-	if err == nil && s.Seed != nil {
+func (s *simCmd) override(w *workload.Workload) {
+	if s.Seed != nil {
 		w.Seed = *s.Seed
 	}
+	w.Duration = cmp.Or(s.Duration, w.Duration)
+}
+
+func (s *simCmd) Run(ctx context.Context, c *console) error {
+	w, err := workload.Load(s.Workload, s.override)
 	if err != nil {
 		return usageError{err}
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net/http"
 	"os"
 	"slices"
@@ -13,8 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchpoint/plimsoll/cell"
-	"github.com/larchpoint/plimsoll/internal/agent/producer"
-	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/actor"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/check"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/fault"
@@ -81,12 +78,17 @@ func (s *strike) carryOut(ctx context.Context) error {
 	if err = errors.Join(err, s.sleepUntil(ctx, s.At)); err != nil || len(victims) == 0 {
 		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, hitting := errgroup.WithContext(ctx)
 	for _, p := range victims {
-		group.Go(func() error { return s.hit(ctx, p, copies[p]) })
+		group.Go(func() error { return s.hit(hitting, p, copies[p]) })
 	}
 	if err := group.Wait(); err != nil {
 		return err
+	}
+	if s.Do.NeedsRescue() {
+		if err := s.rescue(ctx, victims); err != nil {
+			return err
+		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -193,6 +195,9 @@ func (s *strike) hit(ctx context.Context, p *process, old diskCopy) error {
 			return err
 		}
 	}
+	if s.Do.NeedsRescue() {
+		return nil
+	}
 	if err := fault.Sleep(ctx, max(s.At+s.For-s.elapsed(), 0)); err != nil || s.Do == workload.ClockStep && s.For == 0 {
 		return err
 	}
@@ -204,7 +209,7 @@ func (s *strike) hit(ctx context.Context, p *process, old diskCopy) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, h := range p.spec.Hosts {
-		group.Go(func() error { return s.remove(ctx, p, h) })
+		group.Go(func() error { return s.remove(ctx, h) })
 	}
 	return group.Wait()
 }
@@ -253,20 +258,9 @@ func eachReceipts(p *process, visit func(host string, r *check.Receipts) error) 
 }
 
 // remove does what an operator would to take a host, or the epochs that it has lost, out of the minimum.
-func (s *strike) remove(ctx context.Context, p *process, h workload.Host) error {
-	switch s.Do {
-	case workload.Retire:
+func (s *strike) remove(ctx context.Context, h workload.Host) error {
+	if s.Do == workload.Retire {
 		return s.command(ctx, s.patience(), h.Cell, "host", "retire", h.Name)
-	case workload.Adopt:
-		var clocks fault.Clocks
-		clocks.Set(*s.timeline.Load(), 0)
-		ctx, cancel := context.WithTimeout(ctx, s.patience())
-		defer cancel()
-		_, err := producer.Adopt(ctx, producer.Config{
-			Dir: actor.HostDir(p.spec.Dir, h.Name), Replicas: s.layout.cells[h.Cell],
-			Net: s.net, Clock: clocks.New(0), FS: disk.OS{}, Log: slog.New(slog.DiscardHandler),
-		})
-		return err
 	}
 	var orphans []cell.Host
 	steadySince := s.elapsed()
@@ -275,9 +269,7 @@ func (s *strike) remove(ctx context.Context, p *process, h workload.Host) error 
 		orphans = slices.DeleteFunc(orphans, func(e cell.Host) bool {
 			return e.Host != h.Name || e.State == cell.StateRetired || e.State == cell.StateLost
 		})
-		if n := len(orphans); n > 0 && s.Do == workload.Lose {
-			return nil
-		} else if n == 0 || !orphans[n-1].Connected || orphans[n-1].Reason == cell.Forked {
+		if n := len(orphans); n == 0 || !orphans[n-1].Connected || orphans[n-1].Reason == cell.Forked {
 			steadySince = s.elapsed()
 		} else if orphans = orphans[:n-1]; n > 1 || s.elapsed()-steadySince > 2*time.Second {
 			return nil // with one epoch, the old copy had all that had landed

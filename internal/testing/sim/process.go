@@ -82,7 +82,10 @@ func (p *process) change(edit func([]workload.Fault) []workload.Fault) error {
 	if edit != nil {
 		p.faults = edit(p.faults)
 	}
-	if p.under(workload.Kill, workload.Wipe, workload.Rollback, workload.Adopt, workload.Lose, workload.Join) {
+	if p.under(workload.Reboot) && p.life != nil {
+		p.spec.Reboots++
+	}
+	if p.under(workload.Kill, workload.Reboot, workload.Wipe, workload.Rollback, workload.Adopt, workload.Lose, workload.Join) {
 		p.end(0)
 		return nil
 	}
@@ -94,6 +97,8 @@ func (p *process) change(edit func([]workload.Fault) []workload.Fault) error {
 		switch f.Do {
 		case workload.Slow:
 			p.spec.Order.Delay += f.By
+		case workload.SlowDisk:
+			p.spec.Order.SyncDelay += f.By
 		case workload.ClockStep:
 			p.spec.Order.Step += f.By
 		}

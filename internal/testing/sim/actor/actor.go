@@ -53,16 +53,18 @@ type Spec struct {
 	Biller      int    // which of the billers it is
 	DB          string // and its database
 	Life        int    // how many times the process has been started before
+	Reboots     int    // how many times its machine has
 	Order       Order
 }
 
 // Order is the conditions that a process runs under. It replaces the one before it.
 type Order struct {
-	Timeline fault.Timeline
-	Cut      bool
-	Delay    time.Duration
-	Step     time.Duration
-	Full     bool
+	Timeline  fault.Timeline
+	Cut       bool
+	Delay     time.Duration
+	SyncDelay time.Duration
+	Step      time.Duration
+	Full      bool
 }
 
 // Note is what a process tells its parent. It has one of these.
@@ -112,6 +114,7 @@ func Main(ctx context.Context, in io.Reader, out io.Writer, log *slog.Logger) er
 	if err := orders.Decode(&a.Spec); err != nil {
 		return fmt.Errorf("this command is started by `plimsoll sim`: %w", err)
 	}
+	a.clocks.Reboots = a.Reboots
 	a.obey(a.Order)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -136,6 +139,7 @@ func (a *actor) obey(order Order) {
 	defer a.mu.Unlock()
 	a.clocks.Set(order.Timeline, order.Step)
 	a.disk.Full.Store(order.Full)
+	a.disk.SyncDelay.Store(int64(order.SyncDelay))
 	for n, away := range a.nets {
 		n.Set(order.Cut || away, order.Delay)
 	}

@@ -3,6 +3,7 @@ package fault
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -45,6 +46,9 @@ func between(from, to event.Time) time.Duration { return time.Duration(to-from) 
 
 // Clocks is what all the clocks of one process share.
 type Clocks struct {
+	// Reboots gives the machine another boot id. It is set before any clock is read.
+	Reboots int
+
 	timeline atomic.Pointer[Timeline]
 	step     atomic.Int64
 }
@@ -78,6 +82,14 @@ func (c *Clock) Now() clock.Now {
 	}
 	// The boot clock leaves out PastShift, which would take it below zero.
 	return clock.Now{Wall: now.Wall.Add(shift + c.skew + time.Duration(c.shared.step.Load())), Boot: now.Boot + shift - t.PastShift}
+}
+
+// BootID implements clock.Clock.
+func (c *Clock) BootID() string {
+	if c.shared.Reboots == 0 {
+		return c.System.BootID()
+	}
+	return fmt.Sprint(c.System.BootID(), "+", c.shared.Reboots)
 }
 
 // Advance moves this clock alone forward to a true time in the past. It then runs on, and waits

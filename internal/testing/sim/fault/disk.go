@@ -4,15 +4,18 @@ import (
 	"io/fs"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
-// Disk is the real file system, which can be made full.
+// Disk is the real file system, which can be made full or slow.
 type Disk struct {
 	disk.OS
 	// While Full is set, no file can be made or grow.
 	Full atomic.Bool
+	// SyncDelay is added to every sync, as a time.Duration.
+	SyncDelay atomic.Int64
 }
 
 type file struct {
@@ -48,6 +51,17 @@ func (d *Disk) Free(dir string) (int64, error) {
 		return 0, nil
 	}
 	return d.OS.Free(dir)
+}
+
+// SyncDir implements disk.FS.
+func (d *Disk) SyncDir(dir string) error {
+	time.Sleep(time.Duration(d.SyncDelay.Load()))
+	return d.OS.SyncDir(dir)
+}
+
+func (f file) Sync() error {
+	time.Sleep(time.Duration(f.on.SyncDelay.Load()))
+	return f.File.Sync()
 }
 
 func (f file) WriteAt(data []byte, offset int64) (int, error) {

@@ -34,7 +34,7 @@ func (r *Report) Summary() string {
 	latency("steady close", r.SteadyCloseMS)
 	line("longest stall", "%.0f ms; elections: %d", r.StallMS, r.Elections)
 	if r.AdoptedMS > 0 {
-		line("dead hosts", "named in %.0f ms, overdue windows closed %.0f ms after the adoption began", r.NamedMS, r.AdoptedMS)
+		line("dead hosts", "named in %.0f ms, overdue windows closed %.0f ms after the rescuer's wait", r.NamedMS, r.AdoptedMS)
 	}
 	if back := r.Return; back.Events > 0 {
 		line("return", "%s events read in %.2f s, billed in %.2f s, first window in %.2f s", Count(back.Events), back.ReadSeconds, back.Seconds, back.FirstWindowS)

@@ -31,7 +31,7 @@ func (w *Workload) Suffers(h Host, actions ...Action) bool {
 
 // Exposed reports whether h may die in an append, leave, or lose saved events with its disk.
 func (w *Workload) Exposed(h Host) bool {
-	return w.Suffers(h, Kill, Wipe, Rollback, DiskFull, Retire, Adopt, Lose)
+	return w.Suffers(h, Kill, Reboot, Wipe, Rollback, DiskFull, Retire, Adopt, Lose)
 }
 
 // UpsetsClockOf reports whether a fault steps h's clock, or the clocks that h checks it against.

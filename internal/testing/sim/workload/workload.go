@@ -43,6 +43,7 @@ type Workload struct {
 	Backlog          Backlog       `yaml:"backlog"`
 	Trace            string        `yaml:"trace"`
 	Faults           []Fault       `yaml:"faults"`
+	RandomFaults     RandomFaults  `yaml:"random_faults"`
 
 	// TraceHosts are the hosts that the trace names, sorted.
 	TraceHosts []string `yaml:"-"`
@@ -92,9 +93,11 @@ type Action string
 // The actions. The last four are permanent, and for hosts only.
 const (
 	Kill      Action = "kill"
+	Reboot    Action = "reboot"
 	Pause     Action = "pause"
 	Cut       Action = "cut"
 	Slow      Action = "slow"
+	SlowDisk  Action = "slow_disk"
 	Wipe      Action = "wipe"
 	Rollback  Action = "rollback"
 	ClockStep Action = "clock_step"
@@ -105,13 +108,16 @@ const (
 	Lose      Action = "lose"
 )
 
-var actions = []Action{Kill, Pause, Cut, Slow, Wipe, Rollback, ClockStep, DiskFull, Join, Retire, Adopt, Lose}
+var actions = []Action{Kill, Reboot, Pause, Cut, Slow, SlowDisk, Wipe, Rollback, ClockStep, DiskFull, Join, Retire, Adopt, Lose}
 
 // Permanent reports whether the action is never undone.
 func (a Action) Permanent() bool { return a == Join || a.Removes() }
 
 // Removes reports whether the action takes a host out of its cell for good.
 func (a Action) Removes() bool { return a == Retire || a == Adopt || a == Lose }
+
+// NeedsRescue reports whether the action leaves a dead host for the rescuer.
+func (a Action) NeedsRescue() bool { return a == Adopt || a == Lose }
 
 // Target is what a fault hits.
 type Target string
@@ -127,13 +133,16 @@ const (
 
 var targets = []Target{Leader, Follower, Replicas, OnHost, Biller}
 
+// Change replaces something that a workload's file gives, before anything is drawn or checked.
+type Change func(*Workload)
+
 // Load reads a workload file and the trace that it names.
-func Load(path string) (*Workload, error) {
+func Load(path string, changes ...Change) (*Workload, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	w, err := Parse(text, filepath.Dir(path))
+	w, err := Parse(text, filepath.Dir(path), changes...)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -141,7 +150,7 @@ func Load(path string) (*Workload, error) {
 }
 
 // Parse reads a workload, fills in defaults and checks it. A trace is looked for under dir.
-func Parse(text []byte, dir string) (*Workload, error) {
+func Parse(text []byte, dir string, changes ...Change) (*Workload, error) {
 	w := &Workload{
 		Seed: 1, Window: time.Second, Retain: 840 * time.Hour, Billers: 1, BillerGiB: 2, Cells: 1, Replicas: 3, Hosts: 10, Rate: 1000,
 		Tenants: 100, SandboxesPerHost: 20, Lifetime: time.Minute, IDs: "none",
@@ -160,6 +169,13 @@ func Parse(text []byte, dir string) (*Workload, error) {
 	if w.Backlog.Hosts == 0 {
 		w.Backlog = Backlog{}
 	}
+	for _, change := range changes {
+		change(w)
+	}
+	if err := w.checkKeys(); err != nil {
+		return nil, err
+	}
+	w.drawFaults()
 	for i := range w.Faults {
 		f := &w.Faults[i]
 		f.Count = cmp.Or(f.Count, 1)
@@ -184,7 +200,7 @@ func (w *Workload) Check() error {
 	return err
 }
 
-const maxHosts = 1_000_000
+const maxHosts, maxRandomFaults = 1_000_000, 100_000
 
 type rule struct {
 	holds bool
@@ -220,6 +236,7 @@ func (w *Workload) checkKeys() error {
 		rule{0 < w.Billers && w.Billers <= w.Cells, "billers must be from 1 to cells"},
 		rule{0 < w.BillerGiB && w.BillerGiB <= 1<<20, "biller_gib must be from 1 to 1048576"},
 		rule{w.Lease >= 0 && w.Lease%time.Millisecond == 0, "lease must be a whole number of milliseconds"},
+		rule{len(w.RandomFaults.Of) == 0 || w.RandomFaults.Every > w.Duration/maxRandomFaults, "random_faults.every must be over a 100000th of the duration"},
 		rule{w.ClockSkew >= 0, "clock_skew must not be negative"},
 		rule{0 <= w.StampFirst.Max && w.StampFirst.Max <= maxHold, "stamp_first.max must be from 0 to 4m"},
 		rule{!slices.ContainsFunc(w.Bursts, func(b Burst) bool { return b.At < 0 || b.For <= 0 || !rate(b.Times) }), "a burst needs at ≥ 0, for > 0 and times ≥ 0"},
@@ -238,10 +255,11 @@ func (w *Workload) checkFault(f Fault) error {
 		rule{0 < f.Count && f.Count <= maxHosts, "count must be from 1 to 1000000"},
 		rule{!f.Do.Permanent() || f.Target == OnHost, "its target must be host"},
 		rule{!f.Backlogged || f.Target == OnHost && f.Do != Join, "backlogged is for hosts that are already there"},
-		rule{f.Do != Slow && f.Do != Rollback || f.By > 0, "by must be above zero"},
+		rule{f.Do != Slow && f.Do != SlowDisk && f.Do != Rollback || f.By > 0, "by must be above zero"},
 		rule{f.Do != ClockStep || f.By != 0, "by is required"},
 		rule{f.Do != ClockStep || f.Target != Biller, "the biller does not use a clock"},
-		rule{f.For > 0 || !slices.Contains([]Action{Pause, Cut, Slow, DiskFull}, f.Do), "for is required"},
+		rule{f.Do != SlowDisk || f.Target != Biller, "the biller's database opens its own files"},
+		rule{f.For > 0 || !slices.Contains([]Action{Pause, Cut, Slow, SlowDisk, DiskFull}, f.Do), "for is required"},
 		rule{f.Target != Follower || f.Count < w.Replicas, "a cell has fewer followers than count"},
 		rule{f.Target != Leader && f.Target != Biller || f.Count == 1, "count must be 1"},
 	)
