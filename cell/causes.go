@@ -17,6 +17,7 @@ const (
 	CauseBacklog            Cause = "backlog"
 	CauseAwaitsConfirmation Cause = "awaits_confirmation"
 	CauseSlowLink           Cause = "slow_link"
+	CauseHostDescriptors    Cause = "host_descriptors"
 	CauseStoreFull          Cause = "store_full"
 	CauseStoreSlow          Cause = "store_slow"
 	CauseStoreBusy          Cause = "store_busy"

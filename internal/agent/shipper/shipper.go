@@ -255,7 +255,7 @@ func (s *Shipper) Next(now clock.Now) (*wire.Up, time.Duration, error) {
 		if journal.IsDamage(err) {
 			return nil, 0, fmt.Errorf("%w: %w", err, ErrReconnect)
 		} else if err != nil {
-			s.stallOn(wire.Trouble_TROUBLE_DAMAGED, err, now)
+			s.stallFor(err, now)
 		}
 		wait = min(wait, pause)
 	}

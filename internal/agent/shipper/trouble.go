@@ -8,6 +8,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
 // describe says what holds the bound back, if anything does.
@@ -48,6 +49,8 @@ func troubleOf(cause error, otherwise wire.Trouble) wire.Trouble {
 	switch {
 	case errors.Is(cause, errUnconfirmed):
 		return wire.Trouble_TROUBLE_UNCONFIRMED
+	case disk.NoDescriptor(cause):
+		return wire.Trouble_TROUBLE_DESCRIPTORS
 	case errors.Is(cause, errDoubt):
 		return wire.Trouble_TROUBLE_ASKS
 	}

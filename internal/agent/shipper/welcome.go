@@ -128,7 +128,8 @@ func (s *Shipper) compare(w *wire.Welcome, st *wire.Standing, now clock.Now) (ag
 	case probe.Damage != nil:
 		return known, probe.Damage, nil
 	case s.outrun(w, st):
-		return true, fmt.Errorf("the landed bound, %v, is later than any that this journal has given", event.Time(st.Bound)), nil
+		// The ceiling now rises, so the next handshake could not tell.
+		return true, fmt.Errorf("the landed bound, %v, is later than any that this journal has given", event.Time(st.Bound)), s.j.BecomeCopy()
 	}
 	if err := s.checkHolds(st, now); err != nil {
 		return true, err, nil

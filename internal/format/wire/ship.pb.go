@@ -35,6 +35,7 @@ const (
 	Trouble_TROUBLE_DAMAGED     Trouble = 4
 	Trouble_TROUBLE_UNCONFIRMED Trouble = 5 // its next events wait for the recovery to be confirmed
 	Trouble_TROUBLE_ASKS        Trouble = 6 // it waits for an operator to say how far it had landed
+	Trouble_TROUBLE_DESCRIPTORS Trouble = 7 // it cannot open its journal's files
 )
 
 // Enum value maps for Trouble.
@@ -47,6 +48,7 @@ var (
 		4: "TROUBLE_DAMAGED",
 		5: "TROUBLE_UNCONFIRMED",
 		6: "TROUBLE_ASKS",
+		7: "TROUBLE_DESCRIPTORS",
 	}
 	Trouble_value = map[string]int32{
 		"TROUBLE_NONE":        0,
@@ -56,6 +58,7 @@ var (
 		"TROUBLE_DAMAGED":     4,
 		"TROUBLE_UNCONFIRMED": 5,
 		"TROUBLE_ASKS":        6,
+		"TROUBLE_DESCRIPTORS": 7,
 	}
 )
 
@@ -1194,7 +1197,7 @@ const file_ship_proto_rawDesc = "" +
 	"\acell_id\x18\x14 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04life\x18\x05 \x01(\x04R\x04life\x12#\n" +
 	"\rsealed_before\x18\x06 \x01(\x10R\fsealedBefore\x12\x1c\n" +
-	"\twatermark\x18\a \x01(\x10R\twatermark*\x94\x01\n" +
+	"\twatermark\x18\a \x01(\x10R\twatermark*\xad\x01\n" +
 	"\aTrouble\x12\x10\n" +
 	"\fTROUBLE_NONE\x10\x00\x12\x10\n" +
 	"\fTROUBLE_HOLD\x10\x01\x12\x11\n" +
@@ -1202,7 +1205,8 @@ const file_ship_proto_rawDesc = "" +
 	"\x0eTROUBLE_FORKED\x10\x03\x12\x13\n" +
 	"\x0fTROUBLE_DAMAGED\x10\x04\x12\x17\n" +
 	"\x13TROUBLE_UNCONFIRMED\x10\x05\x12\x10\n" +
-	"\fTROUBLE_ASKS\x10\x06*_\n" +
+	"\fTROUBLE_ASKS\x10\x06\x12\x17\n" +
+	"\x13TROUBLE_DESCRIPTORS\x10\a*_\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_UNKNOWN\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -43,6 +43,7 @@ var explanations = map[cell.Cause]explanation{
 		detail: "its events are arriving, slowly",
 		remedy: "wait for them to land, or give the host a faster link",
 	},
+	cell.CauseHostDescriptors: {reason: cell.Backlog, remedy: "raise the agent's limit on open files, or close what holds them"},
 	cell.CauseStoreFull: {
 		reason: cell.Backlog,
 		detail: "the store is too full to take its events",
@@ -78,6 +79,7 @@ var troubles = map[wire.Trouble]trouble{
 	wire.Trouble_TROUBLE_HOLD:        {cause: cell.CauseHold},
 	wire.Trouble_TROUBLE_CLOCK:       {cause: cell.CauseHostClock},
 	wire.Trouble_TROUBLE_UNCONFIRMED: {cause: cell.CauseAwaitsConfirmation, stops: true},
+	wire.Trouble_TROUBLE_DESCRIPTORS: {cause: cell.CauseHostDescriptors, stops: true},
 	wire.Trouble_TROUBLE_FORKED:      {cause: cell.CauseForked, stops: true},
 	wire.Trouble_TROUBLE_ASKS:        {cause: cell.CauseAwaitsAnswer, stops: true},
 	wire.Trouble_TROUBLE_DAMAGED:     {cause: cell.CauseDamaged, stops: true},
