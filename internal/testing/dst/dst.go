@@ -4,6 +4,7 @@
 //
 // A run founds a cell and then has one or two rounds. A round is a storm, in which faults of the
 // kinds that the seed has drawn strike at random, and then a calm, in which the cell must recover.
+// Some runs end with a crawl, in which disks or links stay slow and the cell must still go on.
 // The checker knows what callers were told and what was committed, and shares no state machine
 // with the store.
 package dst
@@ -50,6 +51,11 @@ func Run(seed uint64, story io.Writer) (result Result) {
 			w.runFor(500 * ms) // until a swap of members has ended, the last victim's old id still counts
 		}
 		w.storm()
+		w.calm()
+	}
+	if w.oneIn(6) {
+		w.runFor(500 * ms)
+		w.crawl()
 		w.calm()
 	}
 	return result

@@ -10,9 +10,11 @@ const retransmit = 200 * ms
 // network carries messages between replicas, which may be lost, repeated and reordered, and
 // connections from hosts. A connection keeps its order, but an old one can outlast a newer.
 type network struct {
-	cut    map[route]bool
-	loss   float64
-	jitter time.Duration
+	cut       map[route]bool
+	loss      float64
+	jitter    time.Duration
+	distance  time.Duration // between replicas, one way
+	blockTime time.Duration // that a block takes on a host's link
 }
 
 type route struct{ from, to *machine }
@@ -26,7 +28,7 @@ func (w *world) post(from, to *machine, deliver func()) {
 		return
 	}
 	for again := true; again; again = w.lost() {
-		w.after(w.latency(), func() {
+		w.after(w.distance+w.latency(), func() {
 			if p := to.process; p != nil {
 				p.run(deliver)
 			}
@@ -36,13 +38,15 @@ func (w *world) post(from, to *machine, deliver func()) {
 
 // conn is one end of a connection.
 type conn struct {
-	owner   *process
-	peer    *conn
-	receive func(message any) // nil means that the peer has closed
-	busy    func(message any) bool
-	heardAt time.Duration
-	inbound []any
-	closed  bool
+	owner    *process
+	peer     *conn
+	receive  func(message any) // nil means that the peer has closed
+	busy     func(message any) bool
+	trickle  func()        // is told that a part of a message has come
+	blockEnd time.Duration // when the first block will have come whole
+	heardAt  time.Duration
+	inbound  []any
+	closed   bool
 }
 
 // dial returns nil if nothing listens there.
@@ -84,6 +88,10 @@ func (c *conn) arrive() {
 	case c.closed:
 	case p.cut[route{c.peer.owner.machine, p.machine}] || p.lost():
 		p.after(retransmit+p.upTo(retransmit), c.arrive)
+	case c.crossesSlowly(message):
+		c.heardAt = p.now
+		c.trickle()
+		p.after(500*ms, c.arrive)
 	case c.busy != nil && c.busy(message):
 		c.heardAt = p.now
 		p.after(ms+p.diskTime()/4, c.arrive)

@@ -172,6 +172,11 @@ func (r *replica) serveShip(c *conn) {
 			c.close()
 		}
 	}
+	c.trickle = func() {
+		r.heard[producer] = r.now
+		r.intake.Arriving(session, r.clock())
+		r.checkArriving(producer)
+	}
 	c.receive = func(message any) {
 		up, open := message.(*wire.Up)
 		switch {

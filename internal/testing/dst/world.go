@@ -160,6 +160,7 @@ type machine struct {
 	skew        time.Duration
 	pausedUntil time.Duration
 	diskDelay   time.Duration
+	diskFloor   time.Duration // the least that each half of a job takes
 }
 
 func (w *world) newMachine(name string, disk *memdisk.FS, launch func() error) *machine {
@@ -182,7 +183,9 @@ func (m *machine) clock() clock.Now {
 }
 
 // diskTime is how long one half of a job takes: before its work is done, or before it is known to be.
-func (m *machine) diskTime() time.Duration { return m.upTo(m.plan.diskTime + m.diskDelay) }
+func (m *machine) diskTime() time.Duration {
+	return m.diskFloor + m.upTo(m.plan.diskTime+m.diskDelay)
+}
 
 // start does what a supervisor would.
 func (m *machine) start() {

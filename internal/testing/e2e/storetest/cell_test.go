@@ -34,6 +34,9 @@ func TestMain(m *testing.M) {
 		os.Exit(1)
 	}()
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	if slices.Contains(os.Args, slowable) {
+		os.Exit(runSlowable(ctx, os.Args))
+	}
 	status := cli.Main(ctx, os.Args[1:], nil, os.Stdout, os.Stderr)
 	stop()
 	os.Exit(status)
