@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -76,7 +77,9 @@ type addrs []string
 
 // UnmarshalText reads a comma-separated list of host:port.
 func (a *addrs) UnmarshalText(text []byte) error {
-	*a = nil
+	if len(*a) > 0 {
+		return errors.New("it is given twice, and this command takes one cell, with commas between its replicas")
+	}
 	for _, addr := range strings.Fields(strings.ReplaceAll(string(text), ",", " ")) {
 		if !isHostPort(addr) {
 			return fmt.Errorf("%q is not host:port", addr)

@@ -143,7 +143,9 @@ func (r *route) rest(cause error, answered bool, now time.Duration) {
 		r.silent++
 	default:
 		if r.silent >= r.roster.Size() { // none answered, so the fault was this host's own, and it is over
-			clear(r.turns)
+			for addr := range r.turns { // the rests end, and the order of turns stands
+				r.turns[addr] -= shunFor
+			}
 			r.failures = 0
 		}
 		r.turns[r.current] = now + retryFirst

@@ -19,7 +19,9 @@ type View struct {
 	CellClock event.Time
 	Stored    uint64 // the last applied entry that is synced here
 	Shared    uint64 // the last entry that every replica is known to have
-	Space     int64  // bytes that this replica can still store
+	// ReadableFrom, if above the log's first entry, is where the log begins for readers.
+	ReadableFrom uint64
+	Space        int64 // bytes that this replica can still store
 	// CommitTime is how long an entry may take to commit, with the disks and links as they are.
 	CommitTime time.Duration
 	Voters     int
@@ -34,6 +36,7 @@ func (c *Core) View() View {
 		Replica: c.cfg.Addr, Leader: c.addrOf(c.leader), Role: cell.Follower, Replicas: c.roster.addrs(),
 		Term: c.state.Term, AppliedIndex: c.given().Index, Bytes: c.files.log.Bytes(), Detail: c.obstacle(),
 	}}
+	v.ReadableFrom = c.readableFrom()
 	for _, addr := range v.Status.Replicas {
 		if p := c.peers[addr]; addr != c.cfg.Addr && (p == nil || c.now.Boot-p.at >= peerSilence) {
 			v.Status.Silent = append(v.Status.Silent, addr)

@@ -293,7 +293,9 @@ func (r *Replica) Sift(lo, hi uint64, maxBytes int, wanted entry.Wanted) ([]segl
 }
 
 // FirstIndex is the oldest retained entry.
-func (r *Replica) FirstIndex() uint64 { return r.Log().FirstIndex() }
+func (r *Replica) FirstIndex() uint64 {
+	return max(r.Log().FirstIndex(), r.current.Load().ReadableFrom)
+}
 
 // Log is the replica's log, for reading. Only applied entries are final.
 func (r *Replica) Log() *seglog.Log { return r.core.Log() }

@@ -16,6 +16,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -83,7 +84,7 @@ func Issue(caDir, dir string, req Request) error {
 			if host, _, err := net.SplitHostPort(addr); err == nil {
 				addr = host
 			}
-			if ip := net.ParseIP(addr); ip != nil {
+			if ip := net.ParseIP(strings.Trim(addr, "[]")); ip != nil {
 				template.IPAddresses = append(template.IPAddresses, ip)
 			} else {
 				template.DNSNames = append(template.DNSNames, addr)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -34,6 +35,8 @@ type host struct {
 
 // agent is what a host's process has in memory.
 type agent struct {
+	given []string // a replica that is given through a NAT cannot be reached at the address that it advertises
+
 	journal          *journal.Journal
 	shipper          *shipper.Shipper
 	ship, search     *conn
@@ -73,10 +76,14 @@ func (h *host) open() error {
 		return err
 	}
 	var addrs []string
-	for _, i := range h.rand.Perm(len(h.replicas)) {
-		addrs = append(addrs, h.replicas[i].name)
+	prefix := ""
+	if h.oneIn(6) {
+		prefix = throughNAT
 	}
-	h.agent = &agent{journal: j, shipper: shipper.New(j, shipper.Options{Replicas: addrs, Adopt: h.adopt, Rejoin: h.rejoin, Jitter: h.upTo})}
+	for _, i := range h.rand.Perm(len(h.replicas)) {
+		addrs = append(addrs, prefix+h.replicas[i].name)
+	}
+	h.agent = &agent{given: addrs, journal: j, shipper: shipper.New(j, shipper.Options{Replicas: addrs, Adopt: h.adopt, Rejoin: h.rejoin, Jitter: h.upTo})}
 	p.settle = h.work
 	p.after(0, h.connect)
 	p.every(500*ms, h.tend)
@@ -176,17 +183,24 @@ func (h *host) stop() {
 	}
 }
 
+// throughNAT begins the other address of each replica.
+const throughNAT = "nat-"
+
 func (h *host) connect() {
 	attempt := h.shipper.Connect()
-	to := h.replicaAt(attempt.Addr)
-	if h.cut[route{h.machine, to.machine}] || h.cut[route{to.machine, h.machine}] {
-		h.process.after(250*ms, func() { h.disconnect(errors.New("the dial timed out")) })
+	name, translated := strings.CutPrefix(attempt.Addr, throughNAT)
+	to := h.replicaAt(name)
+	if slices.Contains(h.given, throughNAT+attempt.Addr) || h.cut[route{h.machine, to.machine}] || h.cut[route{to.machine, h.machine}] {
+		h.process.after(attempt.Patience, func() { h.disconnect(errors.New("the dial timed out")) })
 		return
 	}
 	near, far := h.process.dial(to.machine)
 	if near == nil {
 		h.process.after(h.latency(), func() { h.disconnect(errors.New("connection refused")) })
 		return
+	}
+	if translated {
+		h.reached["connection through a NAT"]++
 	}
 	to.serveShip(far)
 	h.ship, near.busy = near, h.mustWait

@@ -46,7 +46,10 @@ func (s source) Barrier(context.Context) (uint64, error) {
 	return s.barrier, nil
 }
 
-func (s source) FirstIndex() uint64                        { return s.core.Log().FirstIndex() }
+func (s source) FirstIndex() uint64 {
+	return max(s.core.Log().FirstIndex(), s.core.View().ReadableFrom)
+}
+
 func (s source) Applied() uint64                           { return s.core.View().Status.AppliedIndex }
 func (s source) WaitApplied(context.Context, uint64) error { return errNoBarrier }
 

@@ -129,6 +129,7 @@ func TestACommandForOneCellRefusesTwo(t *testing.T) {
 	east.check(os.WriteFile(config, fmt.Appendf(nil, "db: bills.db\nstore:\n- %s\n- %s\n", a, b), 0o600))
 	for _, name := range []string{"status", "read"} {
 		for flags, want := range map[string]string{
+			"--store " + a + " --store " + b:       "takes one cell",
 			"--config " + config:                   "lists 2 cells",
 			"--store " + east.addrs()[0] + "," + b: "belong to several",
 		} {
