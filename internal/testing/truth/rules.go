@@ -1,7 +1,6 @@
 package truth
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -16,22 +15,6 @@ func NewLanded(cell int, producer event.Producer, seq event.Seq, e *event.Event)
 	kept := e.Clone()
 	kept.ID, kept.Labels = "", nil
 	return Landed{Cell: cell, Producer: producer, Seq: seq, Event: kept}
-}
-
-// Histories sorts events, and splits them by tenant and sandbox.
-func Histories(landed []Landed) (histories [][]Landed) {
-	byName := func(a, b Landed) int {
-		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Sandbox, b.Sandbox))
-	}
-	slices.SortStableFunc(landed, byName)
-	from := 0
-	for i := range landed {
-		if i+1 == len(landed) || byName(landed[i], landed[i+1]) != 0 {
-			histories = append(histories, landed[from:i+1])
-			from = i + 1
-		}
-	}
-	return histories
 }
 
 // ByRules returns what the closed windows before until must add up to, for one sandbox's history.

@@ -25,6 +25,7 @@ const (
 	Overtime = 2 * time.Second
 
 	maxLiveBatch = 4096
+	retryEvery   = 200 * time.Millisecond
 	holdTTL      = 5 * time.Minute
 	// Past this many unlanded events, a host's next ones are timed with the earlier due time of
 	// the last one queued, which errs high.
@@ -69,13 +70,19 @@ type heldEvent struct {
 
 func (h *host) elapsed() time.Duration { return h.clocks.Timeline().Elapsed() }
 
+// retries reports whether the host's daemon sends a refused append again, and after a restart all
+// that it ever did. That is safe with ids and true times, on a disk that remembers the ids.
+func (h *host) retries() bool {
+	return h.Workload.Scripted() && !h.Workload.Suffers(h.Host, workload.Wipe, workload.Rollback)
+}
+
 // run offers the host's load in open loop: an event's latency counts from when it was due,
 // however long earlier appends took. It returns once all that was saved has landed.
 func (h *host) run(ctx context.Context) error {
 	if h.Backlogged {
 		time.AfterFunc(h.ReturnAt-h.elapsed(), func() { h.setAway(h.net, false) })
 	}
-	if h.Life > 0 {
+	if h.Life > 0 && !h.retries() {
 		h.source.Skip(h.elapsed())
 	}
 	h.random = rand.New(rand.NewPCG(h.Workload.Seed, uint64(h.Index)))
@@ -137,6 +144,9 @@ func (h *host) appendLive(ctx context.Context) error {
 	}
 	called := h.trueTime()
 	saved, err := h.save(ctx, h.batch)
+	for h.retries() && refused(err) && len(h.Faults) > 0 && h.elapsed() < h.Workload.End() && fault.Sleep(ctx, retryEvery) == nil {
+		saved, err = h.save(ctx, h.batch)
+	}
 	if err != nil {
 		if len(h.Faults) == 0 || h.receipts == nil && !refused(err) || errors.Is(err, errReceipts) {
 			return err
@@ -153,7 +163,9 @@ func (h *host) appendLive(ctx context.Context) error {
 		if h.batch[i].Time == event.Unset && !s.Moved && !s.Duplicate {
 			h.checkStamp(s.Time, called)
 		}
-		h.appends.Record(now-h.dues[i], 1)
+		if !s.Duplicate {
+			h.appends.Record(now-h.dues[i], 1)
+		}
 		if !s.Duplicate && !h.Backlogged && !h.underFault(h.dues[i]) {
 			h.landings.saved(s.Epoch, s.Seq, h.dues[i], now)
 		}

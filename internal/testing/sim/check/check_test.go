@@ -199,6 +199,8 @@ func TestAuditExcusesOnlyWhatADiskOrADeathExplains(t *testing.T) {
 		{"abc", "abc", true, 3, 0},
 		{"aBc", "abc", true, 3, 0},
 		{"aBc", "ac", true, 2, 0},
+		{"aBCbc", "abc", true, 3, 0},
+		{"aBbb", "ab", false, 0, 0},
 		{"aB!c", "ac", true, 2, 0},
 		{"abc0d", "ad", true, 4, 2},
 		{"abc2d", "abd", true, 4, 1},

@@ -135,6 +135,8 @@ func Audit(v *Violations, host string, receipts, landed *Receipts) (saved, gone 
 	nextLanded, stop := iter.Pull(landed.all())
 	defer stop()
 	next, more := nextLanded()
+	// What an append that never returned seems to have landed may be the work of its retry.
+	unclaimed := map[Receipt]bool{}
 	var number, missing, firstMissing uint64
 	reportMissing := func() {
 		if missing > 0 {
@@ -152,7 +154,12 @@ func Audit(v *Violations, host string, receipts, landed *Receipts) (saved, gone 
 		case more && r.Content == next.Content && (r.Time == next.Time || r.Time == event.Unset):
 			reportMissing()
 			saved++
+			if r.Time == event.Unset {
+				unclaimed[next] = true
+			}
 			next, more = nextLanded()
+		case unclaimed[r]:
+			delete(unclaimed, r)
 		case r.Time != event.Unset:
 			if saved++; missing == 0 {
 				firstMissing = number

@@ -176,7 +176,7 @@ func verify(v *check.Violations, w *workload.Workload, hosts []workload.Host, al
 			saved.Set, saved.Order = landed.Set, landed.Order
 		}
 		check.CompareTrails(v, h.Name, saved, landed.Trail)
-		if landed.Moved > 0 && !replicaClocks && !w.Suffers(h, workload.ClockStep, workload.Wipe, workload.Rollback) {
+		if landed.Moved > 0 && !w.Scripted() && !replicaClocks && !w.Suffers(h, workload.ClockStep, workload.Wipe, workload.Rollback) {
 			v.Addf(check.Moved, "%d events of %s were moved, though its disk and clock were healthy", landed.Moved, h.Name)
 		}
 		if landed.Retired != w.Suffers(h, workload.Retire, workload.Adopt) {

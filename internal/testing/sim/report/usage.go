@@ -1,6 +1,7 @@
 package report
 
 import (
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/check"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
 	"github.com/larchpoint/plimsoll/internal/testing/truth"
@@ -24,9 +25,7 @@ func (r *Report) checkUsage(v *check.Violations, w *workload.Workload, all *Reco
 		shared[c.Cell%w.Billers] = append(shared[c.Cell%w.Billers], c.Shared...)
 	}
 	for _, landed := range shared {
-		for _, history := range truth.Histories(landed) {
-			owed.ChargeByRules(history[0].Tenant, truth.ByRules(history, w.AccountedUntil(all.Origin)))
-		}
+		chargeShared(v, w, owed, landed, w.AccountedUntil(all.Origin))
 	}
 	for _, b := range all.Billers {
 		billed.Merge(b.Charged)
@@ -40,5 +39,25 @@ func (r *Report) checkUsage(v *check.Violations, w *workload.Workload, all *Reco
 	}
 	for _, difference := range truth.Differences(owed, billed) {
 		v.Addf("P9", "%s", difference)
+	}
+}
+
+// chargeShared counts the events of one biller's cells: by the truth for stories, and by the rules
+// for a trace.
+func chargeShared(v *check.Violations, w *workload.Workload, owed *truth.Account, landed []truth.Landed, until event.Time) {
+	histories := map[[2]string][]truth.Landed{}
+	for _, e := range landed {
+		name := [2]string{e.Tenant, e.Sandbox}
+		histories[name] = append(histories[name], e)
+	}
+	for _, story := range w.Stories() {
+		name := [2]string{story.Tenant, story.Sandbox}
+		if err := story.Charge(owed, histories[name], until, w.ClockSkew); err != nil {
+			v.Addf("P9", "%v", err)
+		}
+		delete(histories, name)
+	}
+	for name, history := range histories {
+		owed.ChargeByRules(name[0], truth.ByRules(history, until))
 	}
 }

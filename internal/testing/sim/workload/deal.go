@@ -44,7 +44,7 @@ func (w *Workload) UpsetsClockOf(h Host) bool {
 func (w *Workload) Watched(h Host) bool { return w.Exposed(h) || w.UpsetsClockOf(h) }
 
 // SharesSandboxes reports whether several hosts may have events for one sandbox.
-func (w *Workload) SharesSandboxes() bool { return w.Trace != "" }
+func (w *Workload) SharesSandboxes() bool { return w.Trace != "" || w.Scripted() }
 
 // AccountedUntil is the end of the last window that ends during live load, which starts at origin.
 // Usage is checked up to there.

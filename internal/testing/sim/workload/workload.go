@@ -35,6 +35,7 @@ type Workload struct {
 	SandboxesPerHost int           `yaml:"sandboxes_per_host"`
 	Lifetime         time.Duration `yaml:"lifetime"`
 	Lease            time.Duration `yaml:"lease"`
+	Traffic          string        `yaml:"traffic"`
 	IDs              string        `yaml:"ids"`
 	Labels           int           `yaml:"labels"`
 	ClockSkew        time.Duration `yaml:"clock_skew"`
@@ -153,7 +154,7 @@ func Load(path string, changes ...Change) (*Workload, error) {
 func Parse(text []byte, dir string, changes ...Change) (*Workload, error) {
 	w := &Workload{
 		Seed: 1, Window: time.Second, Retain: 840 * time.Hour, Billers: 1, BillerGiB: 2, Cells: 1, Replicas: 3, Hosts: 10, Rate: 1000,
-		Tenants: 100, SandboxesPerHost: 20, Lifetime: time.Minute, IDs: "none",
+		Tenants: 100, SandboxesPerHost: 20, Lifetime: time.Minute, IDs: "none", Traffic: Plain,
 	}
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	decoder.KnownFields(true)
@@ -188,7 +189,7 @@ func Parse(text []byte, dir string, changes ...Change) (*Workload, error) {
 
 // Check refuses a workload that cannot be run.
 func (w *Workload) Check() error {
-	if err := w.checkKeys(); err != nil {
+	if err := cmp.Or(w.checkKeys(), w.checkTraffic()); err != nil {
 		return err
 	}
 	for i, f := range w.Faults {

@@ -1,0 +1,114 @@
+package truth
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+func terms(lease time.Duration) []event.Value {
+	return []event.Value{{Name: event.LeaseMS, Amount: lease.Milliseconds()}, {Name: event.MemoryMiB, Amount: 512}, {Name: event.VCPUMilli, Amount: 2000}}
+}
+
+func TestLedgerCountsWhatRanAndWhatIsGuessed(t *testing.T) {
+	for _, abandoned := range []bool{false, true} {
+		var got Account
+		ledger := NewLedger(&got, origin.Add(100*time.Second), abandoned)
+		for second, kind := range []event.Type{0: event.Claim, 5: event.Hibernate, 20: event.Wake, 50: event.Renew, 52: event.Hibernate, 97: event.Wake, 101: event.Reap} {
+			if kind.Valid() {
+				ledger.Add(1, &event.Event{Type: kind, Tenant: "t", Sandbox: "s", Time: origin.Add(time.Duration(second) * time.Second), Values: terms(10 * time.Second)})
+			}
+		}
+		// It ran for 5 s, for a lease that lapsed, for 2 s, and for 3 s if its host lived.
+		guessed := map[bool]int64{false: 10e6, true: 13e6}[abandoned]
+		if err := ledger.Close(); err != nil || got.Running() != 20 || got.ByRulesUS != guessed {
+			t.Errorf("abandoned=%t: %v s, of which %d µs by the rules; %v", abandoned, got.Running(), got.ByRulesUS, err)
+		}
+	}
+}
+
+// plainJournal is one host's traffic, in which events are late, lost, tied and out of order.
+func plainJournal(random *rand.Rand) (journal []Landed) {
+	const slots, events = 4, 200
+	type appended struct {
+		Landed
+		due event.Time
+	}
+	var all []appended
+	var names [slots]int
+	var last [slots]event.Type
+	for now := origin; len(all) < events; now = now.Add(time.Duration(random.IntN(5)) * 100 * ms) {
+		slot := random.IntN(slots)
+		kind := []event.Type{event.Renew, event.Renew, event.Renew, event.Renew, event.Hibernate, event.Reap}[random.IntN(6)]
+		switch {
+		case !last[slot].Valid() || last[slot] == event.Reap:
+			kind, names[slot] = event.Claim, len(all)
+		case last[slot] == event.Hibernate && kind != event.Reap:
+			kind = event.Wake
+		}
+		last[slot] = kind
+		e := event.Event{Type: kind, Tenant: fmt.Sprint(slot), Sandbox: fmt.Sprint(slot, "-", names[slot]), Time: now, Values: terms(2 * time.Second)}
+		due := now
+		switch random.IntN(30) {
+		case 0:
+			continue
+		case 1:
+			e.Time = now.Add(-300 * ms)
+		case 2, 3, 4:
+			due = now.Add(900 * ms)
+		}
+		all = append(all, appended{Landed{Event: e}, due})
+	}
+	slices.SortStableFunc(all, func(a, b appended) int { return int(a.due - b.due) })
+	for i, a := range all {
+		a.Seq = event.Seq(i + 1)
+		journal = append(journal, a.Landed)
+	}
+	return journal
+}
+
+func TestLedgerAgreesWithTheRulesOnWholeHistories(t *testing.T) {
+	until := origin.Add(35 * time.Second)
+	for seed := range uint64(1000) {
+		var got, want Account
+		ledger, histories := NewLedger(&got, until, seed%2 == 0), map[string][]Landed{}
+		for _, e := range plainJournal(rand.New(rand.NewPCG(seed, 0))) {
+			ledger.Add(1, &e.Event)
+			ledger.Settle(e.Time.Add(-time.Second))
+			histories[e.Sandbox] = append(histories[e.Sandbox], e)
+		}
+		kept := ledger.steps
+		for _, history := range histories {
+			want.Charge(history[0].Tenant, ByRules(history, until))
+		}
+		if err, found := ledger.Close(), Differences(&want, &got); err != nil || len(found) > 0 || kept > 100 {
+			t.Fatalf("seed %d: %v, %v, with %d steps kept", seed, err, found, kept)
+		}
+	}
+}
+
+func TestLedgerRefusesAnEventBehindItsHorizon(t *testing.T) {
+	ledger := NewLedger(new(Account), event.MaxTime, false)
+	ledger.Settle(origin)
+	ledger.Add(1, &event.Event{Type: event.Claim, Time: origin - 1})
+	if ledger.Close() == nil {
+		t.Error("it was accepted")
+	}
+}
+
+func TestAccountsDifferWhenUsageGoesToAnotherTenantOfTheGroup(t *testing.T) {
+	for i := 1; i < 2000; i++ {
+		var owed, billed Account
+		owed.Charge("t0", Usage{RunningUS: 1})
+		billed.Charge(fmt.Sprint("t", i), Usage{RunningUS: 1})
+		if len(Differences(&owed, &billed)) == 0 {
+			t.Fatalf("t%d was billed for t0", i)
+		}
+	}
+}
+
+const origin = event.Time(1_800_000_000_000_000)
