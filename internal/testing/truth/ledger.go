@@ -118,7 +118,7 @@ func (s *sandbox) over(horizon event.Time) (n int, end event.Time) {
 		case next.place > latest && isTake(next.kind):
 			n, end = i, next.place
 		case next.place > latest && next.kind == event.Reap && i == len(s.steps)-1:
-			return len(s.steps), next.place
+			return len(s.steps), next.place + 1
 		}
 		latest = max(latest, next.place)
 	}

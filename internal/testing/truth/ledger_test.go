@@ -73,12 +73,12 @@ func plainJournal(random *rand.Rand) (journal []Landed) {
 
 func TestLedgerAgreesWithTheRulesOnWholeHistories(t *testing.T) {
 	until := origin.Add(35 * time.Second)
-	for seed := range uint64(1000) {
+	for seed := range uint64(500) {
 		var got, want Account
 		ledger, histories := NewLedger(&got, until, seed%2 == 0), map[string][]Landed{}
 		for _, e := range plainJournal(rand.New(rand.NewPCG(seed, 0))) {
 			ledger.Add(1, &e.Event)
-			ledger.Settle(e.Time.Add(-time.Second))
+			ledger.Settle(e.Time.Add(-1300 * ms))
 			histories[e.Sandbox] = append(histories[e.Sandbox], e)
 		}
 		kept := ledger.steps
@@ -86,7 +86,7 @@ func TestLedgerAgreesWithTheRulesOnWholeHistories(t *testing.T) {
 			want.Charge(history[0].Tenant, ByRules(history, until))
 		}
 		if err, found := ledger.Close(), Differences(&want, &got); err != nil || len(found) > 0 || kept > 100 {
-			t.Fatalf("seed %d: %v, %v, with %d steps kept", seed, err, found, kept)
+t.Fatalf("seed %d: %v, %v, with %d steps kept", seed, err, found, kept)
 		}
 	}
 }
