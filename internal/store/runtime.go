@@ -35,7 +35,6 @@ const (
 	fitEvery   = 40 * time.Millisecond
 	lateTick   = 10 * time.Millisecond // goroutines are queueing, perhaps behind other programs
 	calmTicks  = 8
-	surge      = 8       // times the processors, once they have all been busy
 	limitStep  = 4 << 20 // setting the memory limit stops the world, so it does not follow every byte
 	// A replica that writes bulkBytes in a tick spends its time in system calls, each of which keeps
 	// a processor. So it gets bulkProcs, however few cores it uses.
@@ -104,8 +103,6 @@ func (f *procsFit) next(busy float64, late bool) int {
 	fewer := max(f.procs*2/3, min(leastProcs, f.most))
 	bulk := f.bulk > 1 // one tick may be only a packed segment
 	switch {
-	case busy > 0.9*float64(f.procs): // nothing tells how many are needed, as when hundreds of hosts shake hands
-		f.procs, f.calm = min(surge*f.procs, f.most), 0
 	case bulk && f.procs < min(bulkProcs, f.most):
 		f.procs, f.calm = min(bulkProcs, f.most), 0
 	case late || busy > 0.6*float64(f.procs):

@@ -17,7 +17,7 @@ func TestProcessorsFollowTheLoad(t *testing.T) {
 		{busy: 0.1, ticks: 100, want: 2},
 		{busy: 1.5, ticks: 1, want: 4},
 		{busy: 0.1, ticks: 100, want: 2},
-		{busy: 2, ticks: 1, want: 16},
+		{busy: 2, ticks: 1, want: 4},
 		{busy: 6, ticks: 3, want: 16},
 		{busy: 6, ticks: 100, want: 16},
 		{busy: 0.1, late: true, ticks: 5, want: 32},

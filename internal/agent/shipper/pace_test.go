@@ -39,26 +39,23 @@ func TestALargeCellsPaceSlowsMessagesAndLosesNothing(t *testing.T) {
 	w.wantCurrentWatermark()
 }
 
-func TestAHostSendsOnTheBeatThatTheLeaderAsksFor(t *testing.T) {
+func TestAHostSendsOnTheBeat(t *testing.T) {
 	const span = 3 * time.Second
-	for quick, beat := range map[bool]time.Duration{false: LiveEvery, true: quickBeat} {
-		w, m := newWorld(t, 1)
-		messages := 0
-		for end := w.elapsed + span; w.elapsed < end; w.elapsed += time.Millisecond {
-			for _, down := range m.downs {
-				down.QuickBeat = quick
-				m.check(m.s.Receive(down, m.now()))
-			}
-			m.downs = nil
-			m.save(1)
-			up, _, err := m.s.Next(m.now())
-			if m.check(err); up != nil {
-				messages, m.downs = messages+1, []*wire.Down{m.store.batch(m.epoch, up.Batch)}
-			}
+	w, m := newWorld(t, 1)
+	messages := 0
+	for end := w.elapsed + span; w.elapsed < end; w.elapsed += time.Millisecond {
+		for _, down := range m.downs {
+			m.check(m.s.Receive(down, m.now()))
 		}
-		if want := int(span / beat); messages < want-2 || messages > want+2 {
-			t.Errorf("quick %v: %d messages, want about %d", quick, messages, want)
+		m.downs = nil
+		m.save(1)
+		up, _, err := m.s.Next(m.now())
+		if m.check(err); up != nil {
+			messages, m.downs = messages+1, []*wire.Down{m.store.batch(m.epoch, up.Batch)}
 		}
+	}
+	if want := int(span / LiveEvery); messages < want-2 || messages > want+2 {
+		t.Errorf("%d messages, want about %d", messages, want)
 	}
 }
 

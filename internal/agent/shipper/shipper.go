@@ -15,8 +15,8 @@ const (
 	// Heartbeat is the longest gap between messages to the store, unless it sets a slower pace.
 	Heartbeat = 190 * time.Millisecond
 	// LiveEvery is the cell's beat. Every host sends on it, so the leader gets them in one burst
-	// and makes one entry, where scattered arrivals would each wake it. The leader may ask for quickBeat.
-	LiveEvery, quickBeat = 25 * time.Millisecond, 10 * time.Millisecond
+	// and makes one entry, where scattered arrivals would each wake it.
+	LiveEvery = 25 * time.Millisecond
 	// BacklogAge is how long ago the oldest waiting event was saved when it becomes backlog.
 	BacklogAge = 3 * time.Second
 
@@ -79,7 +79,6 @@ type session struct {
 	pacedUntil            time.Duration // live events wait at least until then
 	liveAt                time.Duration // when the waiting live events go; zero if none wait
 	cellAhead             time.Duration // the cell clock less the boot-time clock
-	quick                 bool          // the leader asks for the quick beat
 	closing               closing
 
 	search *Search
@@ -151,7 +150,8 @@ func (s *Shipper) Receive(down *wire.Down, now clock.Now) error {
 	}
 	s.j.Observe(event.Time(down.CellClock), now)
 	s.findBeat(event.Time(down.CellClock), now)
-	s.credit, s.pace, s.quick = max(s.credit, down.Credit), paceIn(down), down.QuickBeat
+	s.credit = max(s.credit, down.Credit)
+	s.pace = paceIn(down)
 	switch {
 	case down.Welcome != nil:
 		s.patience.welcomed()
@@ -175,11 +175,7 @@ func (s *Shipper) findBeat(cell event.Time, now clock.Now) {
 
 // beatAfter returns the first beat after a boot time.
 func (s *Shipper) beatAfter(t time.Duration) time.Duration {
-	beat := LiveEvery
-	if s.quick {
-		beat = quickBeat
-	}
-	return t + beat - ((t+s.cellAhead)%beat+beat)%beat
+	return t + LiveEvery - ((t+s.cellAhead)%LiveEvery+LiveEvery)%LiveEvery
 }
 
 // acknowledge checks that what has landed is what this connection sent.

@@ -646,9 +646,7 @@ type Down struct {
 	// Above zero in a large cell, whose leader could not keep up with the usual beat. The host
 	// leaves so many milliseconds between live messages, heartbeats included, and the store's
 	// heartbeats come that much later.
-	PaceMs uint32 `protobuf:"varint,6,opt,name=pace_ms,json=paceMs,proto3" json:"pace_ms,omitempty"`
-	// Commits take longer while backlog lands, so the host makes up for it with a quicker beat.
-	QuickBeat     bool     `protobuf:"varint,7,opt,name=quick_beat,json=quickBeat,proto3" json:"quick_beat,omitempty"`
+	PaceMs        uint32   `protobuf:"varint,6,opt,name=pace_ms,json=paceMs,proto3" json:"pace_ms,omitempty"`
 	Replicas      []string `protobuf:"bytes,20,rep,name=replicas,proto3" json:"replicas,omitempty"` // after the welcome, whenever they change
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -724,13 +722,6 @@ func (x *Down) GetPaceMs() uint32 {
 		return x.PaceMs
 	}
 	return 0
-}
-
-func (x *Down) GetQuickBeat() bool {
-	if x != nil {
-		return x.QuickBeat
-	}
-	return false
 }
 
 func (x *Down) GetReplicas() []string {
@@ -1153,7 +1144,7 @@ const file_ship_proto_rawDesc = "" +
 	"\rbacklog_bytes\x18\x02 \x01(\x04R\fbacklogBytes\x12+\n" +
 	"\atrouble\x18\x03 \x01(\x0e2\x11.plimsoll.TroubleR\atrouble\x12\x16\n" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x17\n" +
-	"\aheld_at\x18\x0f \x01(\x10R\x06heldAt\"\x9b\x02\n" +
+	"\aheld_at\x18\x0f \x01(\x10R\x06heldAt\"\xfc\x01\n" +
 	"\x04Down\x12+\n" +
 	"\awelcome\x18\x01 \x01(\v2\x11.plimsoll.WelcomeR\awelcome\x12.\n" +
 	"\bstanding\x18\x02 \x01(\v2\x12.plimsoll.StandingR\bstanding\x12\x16\n" +
@@ -1161,9 +1152,7 @@ const file_ship_proto_rawDesc = "" +
 	"\n" +
 	"cell_clock\x18\x04 \x01(\x10R\tcellClock\x12+\n" +
 	"\arefusal\x18\x05 \x01(\v2\x11.plimsoll.RefusalR\arefusal\x12\x17\n" +
-	"\apace_ms\x18\x06 \x01(\rR\x06paceMs\x12\x1d\n" +
-	"\n" +
-	"quick_beat\x18\a \x01(\bR\tquickBeat\x12\x1a\n" +
+	"\apace_ms\x18\x06 \x01(\rR\x06paceMs\x12\x1a\n" +
 	"\breplicas\x18\x14 \x03(\tR\breplicas\"\xa4\x02\n" +
 	"\aWelcome\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +

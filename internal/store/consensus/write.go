@@ -34,16 +34,14 @@ type writer struct {
 
 // write is what must be on disk before some messages may be sent.
 type write struct {
-	state   *state
-	entries []*pb.Entry
-	bytes   int
-	logged  int      // how many of the entries are in the log already
-	witness *witness // nil while the disk is in doubt
-	replies []*pb.Message
-	// How many of the replies need only the logged entries, and how many will once the early job ends.
-	covered, covering int
-	began             time.Duration
-	appended          *atomic.Bool // set by its job, once only the sync is left
+	state    *state
+	entries  []*pb.Entry
+	bytes    int
+	logged   int      // how many of the entries are in the log already
+	witness  *witness // nil while the disk is in doubt
+	replies  []*pb.Message
+	began    time.Duration
+	appended *atomic.Bool // set by its job, once only the sync is left
 }
 
 func (c *Core) enqueue(m *pb.Message) {
@@ -55,7 +53,6 @@ func (c *Core) enqueue(m *pb.Message) {
 	if first.GetIndex() <= c.last.Index {
 		c.durable = min(c.durable, first.GetIndex()-1)
 		c.storage.forgetFetched()
-		c.queued.covered = 0
 		c.damage = nil // whatever is still damaged will be found again
 	}
 	for _, e := range m.Entries {
@@ -88,23 +85,7 @@ func dataBytes(entries []*pb.Entry) (n int) {
 func (c *Core) takeWrite() *write {
 	w := c.queued
 	c.queued = write{}
-	return c.begin(w, c.last)
-}
-
-// takeLogged takes the queued entries that only lack a sync, and leaves the rest to be copied meanwhile.
-func (c *Core) takeLogged() *write {
-	q := &c.queued
-	w := write{entries: slices.Clone(q.entries[:q.logged]), logged: q.logged, replies: slices.Clone(q.replies[:q.covered])}
-	w.bytes = dataBytes(w.entries)
-	*q = write{entries: q.entries[q.logged:], bytes: q.bytes - w.bytes, replies: q.replies[q.covered:], covering: q.covering - q.covered}
-	last := w.entries[len(w.entries)-1]
-	taken := c.begin(w, position{last.GetTerm(), last.GetIndex()})
-	taken.appended.Store(true)
-	return taken
-}
-
-// begin completes a write, after which the synced log ends at last.
-func (c *Core) begin(w write, last position) *write {
+	last := c.last
 	w.began, w.appended = c.now.Boot, new(atomic.Bool)
 	if c.dirty {
 		c.state.Serial, c.state.InDoubt = c.state.Serial+1, c.gate != nil
@@ -122,10 +103,6 @@ func (c *Core) begin(w write, last position) *write {
 func (c *Core) startWrite() {
 	if c.change != nil || c.work.Err != nil {
 		return
-	}
-	if q := &c.queued; c.writing == nil && q.covered > 0 && !c.dirty && (c.early || dataBytes(q.entries[q.logged:]) >= c.cfg.EarlyBytes) {
-		c.writing = c.takeLogged()
-		c.runWrite()
 	}
 	if c.early {
 		return
@@ -147,10 +124,6 @@ func (c *Core) startWrite() {
 	} else if !c.writeWait.due(c.now, retryEvery) {
 		return
 	}
-	c.runWrite()
-}
-
-func (c *Core) runWrite() {
 	w := c.writing
 	c.running = true
 	if c.writeErr != nil { // waiting for space says nothing of the disk's speed
@@ -170,15 +143,14 @@ func (c *Core) appendEarly() {
 	if entries[0].Index != c.files.log.LastIndex()+1 { // to replace entries, the witness must be told first
 		return
 	}
-	c.early, q.covering = true, len(q.replies)
+	c.early = true
 	c.start(func() error { return c.files.log.Append(entries) }, func(err error) {
 		// After a failure the write itself appends them again, and meets the cause.
-		if c.early = false; err == nil && c.raft != nil && cuts == c.storage.cuts {
-			q.logged, q.covered = q.logged+len(entries), q.covering
-		} else if err != nil {
-			if q.covered = 0; c.writing != nil {
-				c.writing.appended.Store(false)
-			}
+		c.early = false
+		if err == nil && c.raft != nil && cuts == c.storage.cuts {
+			q.logged += len(entries)
+		} else if err != nil && c.writing != nil {
+			c.writing.appended.Store(false)
 		}
 	})
 }

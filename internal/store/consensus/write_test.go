@@ -16,7 +16,9 @@ func TestP1AWriteThatIsRepeatedAfterAFullDiskKeepsWhatWasAppendedEarly(t *testin
 	config := Config{FS: fs, Dir: "/data", Log: slog.New(slog.DiscardHandler)}
 	f, entries := testkit.Must(openFiles(config)), []seglog.Entry{{Index: 1, Term: 1}, {Index: 2, Term: 1}, {Index: 3, Term: 1}}
 	begin := func(from, to, logged int) *write {
-		return new(Core).begin(write{entries: toRaft(entries[from:to]), logged: logged}, position{})
+		c := new(Core)
+		c.queued = write{entries: toRaft(entries[from:to]), logged: logged}
+		return c.takeWrite()
 	}
 	fs.SetHook(func(_ memdisk.Op, path string) error {
 		if strings.Contains(path, "manifest") {

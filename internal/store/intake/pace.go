@@ -32,8 +32,7 @@ type pacer struct {
 	stretch       float64
 	quickest      time.Duration // round trip of the term
 	judgedAt      time.Duration
-	samples, slow int  // round trips since judgedAt, and those that queued
-	crowded       bool // most did, the time before
+	samples, slow int // round trips since judgedAt, and those that queued
 }
 
 func newPacer(producers int, now clock.Now) pacer {
@@ -53,7 +52,7 @@ func (p *pacer) judge(producers int, roundTrip time.Duration, now clock.Now) {
 		p.slow++
 	}
 	if now.Boot-p.judgedAt >= judgeEvery {
-		if p.crowded = 2*p.slow > p.samples; !p.crowded {
+		if 2*p.slow <= p.samples {
 			p.stretch = max(p.stretch*relaxDown, 1)
 		} else if p.pace > 0 && p.pace < maxPace {
 			p.stretch = min(p.stretch*stretchUp, maxStretch)
@@ -61,10 +60,4 @@ func (p *pacer) judge(producers int, roundTrip time.Duration, now clock.Now) {
 		p.judgedAt, p.samples, p.slow = now.Boot, 0, 0
 	}
 	p.pace = paceOf(producers, p.stretch)
-}
-
-// quickBeat reports whether hosts should send more often, to make up for commits that wait behind
-// backlog. That takes about twice the messages, so only a leader with room for them asks.
-func (t *tenure) quickBeat() bool {
-	return len(t.wanting) > 0 && t.room == ample && t.pacer.pace == 0 && !t.pacer.crowded
 }

@@ -37,32 +37,6 @@ func TestOnlyALargeCellSlowsItsHostsAndMoreWhileMessagesQueue(t *testing.T) {
 	}
 }
 
-func TestTheBeatQuickensOnlyWhileBacklogLandsAndMessagesDoNotQueue(t *testing.T) {
-	r := newRig(t)
-	live, returning := r.enrol("live"), r.enrol("returning")
-	for _, c := range []struct {
-		backlog   uint64
-		roundTrip time.Duration
-		quick     bool
-	}{
-		{0, 2 * time.Millisecond, false},
-		{1 << 30, 2 * time.Millisecond, true},
-		{1 << 30, 100 * time.Millisecond, false},
-		{1 << 30, 2 * time.Millisecond, true},
-		{0, 2 * time.Millisecond, false},
-	} {
-		r.roundTrip = c.roundTrip
-		for range 10 {
-			returning.up(&wire.Up{Report: &wire.Report{BacklogBytes: c.backlog}})
-			live.send(r.now.Wall)
-			r.run(100 * time.Millisecond)
-		}
-		if live.last.QuickBeat != c.quick {
-			t.Errorf("%+v: quick is %v", c, live.last.QuickBeat)
-		}
-	}
-}
-
 func TestP8AHostWhoseBoundStandsIsNotHealthy(t *testing.T) {
 	for name, c := range map[string]struct {
 		step func(*rig, *host) *host

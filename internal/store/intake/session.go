@@ -265,7 +265,7 @@ func (c *Core) tell(s *Session, w *wire.Welcome, now clock.Now) {
 		s.toldAt, s.pace = now.Boot, c.tenure.pacer.pace
 		s.send(&wire.Down{
 			Welcome: w, Standing: s.applied.Standing(c.index), Credit: uint64(s.credit),
-			CellClock: int64(c.tenure.cellClock), PaceMs: uint32(s.pace.Milliseconds()), QuickBeat: c.tenure.quickBeat(),
+			CellClock: int64(c.tenure.cellClock), PaceMs: uint32(s.pace.Milliseconds()),
 		})
 	}
 }

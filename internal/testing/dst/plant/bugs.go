@@ -50,9 +50,7 @@ var bugs = []bug{
 	{"entry applied ahead is applied again", "store/consensus/apply.go", "max(c.restored.Index, c.ahead.Index)", "c.restored.Index"},
 	{"memory outlives a recovery", "store/consensus/core.go", "c.newest.clear()", ""},
 	{"entry proves itself committed", "store/intake/propose.go", "uint32(index-c.index)", "uint32(1)"},
-	{"sync acknowledges entries still being copied", "store/consensus/write.go", "slices.Clone(q.replies[:q.covered])", "slices.Clone(q.replies)"},
 	{"sync of copied entries is skipped", "store/consensus/write.go", "if err := f.log.Sync(); err != nil {", "if len(fresh) == 0 {\n} else if err := f.log.Sync(); err != nil {"},
-	{"witness counts entries still being copied", "store/consensus/write.go", "c.begin(w, position{last.GetTerm(), last.GetIndex()})", "c.begin(w, later(c.last, position{last.GetTerm(), 0}))"},
 	{"damage is not repaired", "store/consensus/repair.go", "return c.files.log.Repair(entries)", "return nil"},
 
 	// These were real, and the simulation found them.
