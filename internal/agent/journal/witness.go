@@ -1,11 +1,13 @@
 package journal
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -16,6 +18,9 @@ import (
 //
 // A receipt is written after its commit's sync and is never synced itself. So a witness can be
 // missing or behind, and then shows nothing, but it is never ahead of a journal that is whole.
+//
+// After that receipt come any earlier ones that the journal was found to lack. The state records
+// such a finding too, but the same backup may be restored again.
 type witness []*disk.Pinned
 
 // witnessPaths tell this journal's witness from a file copy's, which may run on the same machine.
@@ -42,6 +47,21 @@ func (j *Journal) consultWitness() error {
 
 // witnessedState returns the state as a copy's if a witness saw more than the journal has, or else nil.
 func (j *Journal) witnessedState() (*State, error) {
+	lacked, err := j.lackedReceipts()
+	if err != nil || len(lacked) == 0 {
+		return nil, err
+	}
+	state := j.state.asCopy(j.Saved().Seq)
+	for _, receipt := range lacked {
+		if epoch, at := parseReceipt(receipt); epoch == state.Epoch {
+			state.Enrolment.Witnessed = max(state.Enrolment.Witnessed, at.Seq)
+		}
+	}
+	return &state, nil
+}
+
+// lackedReceipts returns the witnesses' receipts for commits that the journal does not have.
+func (j *Journal) lackedReceipts() (lacked [][]byte, err error) {
 	for _, path := range j.witnessPaths() {
 		data, err := disk.ReadFile(j.opt.FS, path)
 		if errors.Is(err, fs.ErrNotExist) {
@@ -49,20 +69,17 @@ func (j *Journal) witnessedState() (*State, error) {
 		} else if err != nil {
 			return nil, fmt.Errorf("reading the journal's witness: %w", err)
 		}
-		epoch, at := parseReceipt(data)
-		lacks, err := j.lacks(epoch, at)
-		if err != nil {
-			return nil, err
-		} else if !lacks {
-			continue
+		for receipt := range slices.Chunk(data, metaHead+receiptBytes) {
+			if lacks, err := j.lacks(parseReceipt(receipt)); err != nil {
+				return nil, err
+			} else if !lacks {
+				continue
+			}
+			lacked = append(lacked, receipt)
 		}
-		state := j.state.asCopy(j.Saved().Seq)
-		if epoch == state.Epoch {
-			state.Enrolment.Witnessed = max(state.Enrolment.Witnessed, at.Seq)
-		}
-		return &state, nil
 	}
-	return nil, nil
+	slices.SortFunc(lacked, bytes.Compare)
+	return slices.CompactFunc(lacked, bytes.Equal), nil
 }
 
 // lacks reports whether the journal is known never to have reached a position.
@@ -78,6 +95,11 @@ func (j *Journal) lacks(epoch event.Epoch, at Position) (bool, error) {
 }
 
 func (j *Journal) openWitness() error {
+	lacked, err := j.lackedReceipts()
+	if err != nil {
+		return err
+	}
+	content := slices.Concat(encodeReceipt(j.state.Epoch, j.Saved()), slices.Concat(lacked...))
 	var opened witness
 	for _, path := range j.witnessPaths() {
 		file, err := createWithDir(j.opt.FS, path)
@@ -86,9 +108,9 @@ func (j *Journal) openWitness() error {
 		} else if err != nil {
 			return errors.Join(fmt.Errorf("writing the journal's witness: %w", err), opened.Close())
 		}
+		_, _ = file.WriteAt(content, 0) // as in attest
 		opened = append(opened, disk.Pin(j.opt.FS, path, file))
 	}
-	opened.attest(j.state.Epoch, j.Saved())
 	_ = j.witness.Close() // never synced, so closing tells nothing
 	j.witness = opened
 	return nil

@@ -31,11 +31,12 @@ type identity struct {
 	// A journal was cloned, rolled back, damaged, destroyed or declared lost. Events may then be
 	// left behind the watermark, and land later under a new epoch.
 	irregular bool
-	copied    bool          // another copy may have let the watermark pass its events
-	cloned    bool          // a block-level image has been taken
-	images    []*memdisk.FS // those that have yet to start
-	trimmed   bool          // landed events may have been deleted
-	flipped   bool          // a bit of one of its disks
+	copied    bool            // another copy may have let the watermark pass its events
+	cloned    bool            // a block-level image has been taken
+	images    []*memdisk.FS   // those that have yet to start
+	replaced  map[*host]*host // the journal that each was restored over, in place
+	trimmed   bool            // landed events may have been deleted
+	flipped   bool            // a bit of one of its disks
 	badClock  bool
 }
 
@@ -80,6 +81,7 @@ func (c *checker) factOf(e *event.Event) *fact {
 
 func (c *checker) newIdentity() *identity {
 	id := &identity{name: fmt.Sprint("h", len(c.identities)), trimmed: c.plan.journalBytes > 0 || c.plan.keep < forever}
+	id.replaced = map[*host]*host{}
 	c.identities[id.name] = id
 	return id
 }

@@ -306,9 +306,7 @@ func (h *host) destroy() {
 	h.powerLoss()
 	h.off, h.id.irregular = true, true
 	if h.id.cloned && h.hasTwin() {
-		for _, f := range h.saved {
-			f.twinned = true
-		}
+		h.excuse()
 	}
 	if j, err := journal.Inspect(h.disk.Clone(), journalDir); err == nil && j.State().Enrolment.Shared != nil {
 		for _, f := range h.saved {
@@ -331,6 +329,7 @@ func (h *host) image() (start func()) {
 		h.reached["journal copied file by file"]++
 	} else {
 		h.id.cloned, h.id.images = true, append(h.id.images, disk)
+		h.leaveWitness(disk)
 	}
 	disk.SetCapacity(memdisk.DefaultCapacity)
 	h.id.irregular, h.id.copied = true, true

@@ -45,9 +45,30 @@ func (h *host) restoreInPlace() {
 			h.destroy()
 			restored := h.addHost(h.id, backup)
 			restored.saved, restored.witnesses = saved, h.witnesses
+			h.id.replaced[restored] = h
 			h.reached["journal restored in place"]++
 		}
 	})
+}
+
+// leaveWitness accounts for an image that goes to another machine before its journal has heard from
+// the witness that it was restored in place.
+func (h *host) leaveWitness(image *memdisk.FS) {
+	j := inspect(image)
+	if j == nil || j.State().Enrolment.Shared != nil {
+		return
+	}
+	for old := h.id.replaced[h]; old != nil; old = h.id.replaced[old] {
+		if own := inspect(old.disk); own != nil && sharesEpoch(j, own) && !h.outran(j) {
+			old.excuse()
+		}
+	}
+}
+
+func (h *host) excuse() {
+	for _, f := range h.saved {
+		f.twinned = true
+	}
 }
 
 // hasTwin reports whether a block-level image can go on under the epoch of a disk that is being
@@ -86,7 +107,7 @@ func sharesEpoch(image, own *journal.Journal) bool {
 // store has an event or a bound that the image cannot have sent.
 func (h *host) outran(image *journal.Journal) bool {
 	p := h.check.current.find(image.Producer())
-	if p == nil {
+	if p == nil || p.left { // a disk that had heard of its leaving would have sealed, or have another epoch
 		return false
 	}
 	return p.seq > image.Saved().Seq || image.Verified().Life != 0 && p.bound > max(image.Ceiling(), image.State().EnrolFloor)

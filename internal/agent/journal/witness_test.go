@@ -1,0 +1,66 @@
+package journal
+
+import (
+	"os"
+	"testing"
+
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+func newWitnessedRig(t *testing.T) *rig {
+	return newRig(t, 1, func(o *Options) { o.WitnessDirs = []string{"/w"} })
+}
+
+// backUp returns what restores the journal's directory in place, and opens it.
+func (r *rig) backUp() (restore func()) {
+	files := map[string][]byte{}
+	for _, name := range testkit.Must(r.disk.List("/j")) {
+		files["/j/"+name] = testkit.Must(disk.ReadFile(r.disk, "/j/"+name))
+	}
+	return func() {
+		r.disk.Kill()
+		for path, data := range files {
+			r.must(writeFile(r.disk, path, data))
+		}
+		r.reopen()
+	}
+}
+
+func (r *rig) isCopy() bool { return r.State().Enrolment.Shared != nil }
+
+func TestP1AWitnessKnowsABackupEachTimeItIsRestored(t *testing.T) {
+	r := newWitnessedRig(t)
+	r.save(renews(1)...)
+	restore := r.backUp()
+	if restore(); r.isCopy() {
+		t.Fatal("a backup that lacks nothing passes for a copy")
+	}
+	r.save(renews(100)...)
+	for i := range 3 {
+		if restore(); !r.isCopy() || r.State().Enrolment.Witnessed != 101 {
+			t.Fatalf("restore %d gives %+v", i+1, r.State().Enrolment)
+		}
+	}
+}
+
+func TestP1AWitnessKnowsWhatWasSavedBeforeARestoreWasUndone(t *testing.T) {
+	r := newWitnessedRig(t)
+	restoreOld := r.backUp()
+	r.save(renews(100)...)
+	restoreNew := r.backUp()
+	restoreOld()
+	r.save(withIDs("other", renews(50))...)
+	if restoreNew(); !r.isCopy() {
+		t.Fatal("50 saved events are gone with no trace")
+	}
+}
+
+func TestAFrozenWitnessIsRead(t *testing.T) {
+	r := newWitnessedRig(t)
+	r.disk.Kill()
+	r.must(writeFile(r.disk, r.witnessPaths()[0], testkit.Must(os.ReadFile("testdata/witness-v1/journal"))))
+	if r.reopen(); r.State().Enrolment.Witnessed != 101 {
+		t.Fatalf("it gives %+v", r.State().Enrolment)
+	}
+}
