@@ -12,21 +12,36 @@ paths:
       tags: [agent]
       operationId: appendEvents
       summary: Save events, all or none.
+      description: With `ce-specversion`, the request is one CloudEvent in binary mode, and the body is its data.
+      parameters:
+        - {name: Prefer, in: header, description: "`return=minimal` asks for counts in place of each event's result.", schema: {type: string}}
+        - {name: Content-Encoding, in: header, description: The size limit applies after decoding., schema: {type: string, enum: [gzip, identity]}}
+        - {name: ce-specversion, in: header, schema: {type: string, enum: ["1.0"]}}
+        - {name: ce-id, in: header, description: "With `ce-source`, the event's id.", schema: {type: string}}
+        - {name: ce-source, in: header, schema: {type: string}}
+        - {name: ce-type, in: header, description: The part after the last dot is the event's type., schema: {type: string}}
+        - {name: ce-subject, in: header, description: The tenant., schema: {type: string}}
+        - {name: ce-time, in: header, schema: {type: string}}
+        - {name: ce-sandbox, in: header, schema: {type: string}}
+        - {name: ce-hold, in: header, schema: {type: string}}
       requestBody:
         required: true
         content:
           application/json:
             schema:
-              oneOf:
+              anyOf:
                 - $ref: "#/components/schemas/NewEvent"
                 - {type: array, items: {$ref: "#/components/schemas/NewEvent"}}
+                - {type: object, description: In binary mode; the fields of an event that the headers leave out.}
           application/x-ndjson: {schema: {type: string}}
           application/cloudevents+json: {schema: {type: object}}
           application/cloudevents-batch+json: {schema: {type: array, items: {type: object}}}
       responses:
         "200":
           description: The events are synced to the host's disk.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}
+          content:
+            application/json:
+              schema: {oneOf: [{$ref: "#/components/schemas/Saved"}, {$ref: "#/components/schemas/SavedCounts"}]}
         default: {$ref: "#/components/responses/Error"}
     get:
       tags: [store]
@@ -53,10 +68,37 @@ paths:
             schema: {type: object, additionalProperties: false, properties: {ttl: {$ref: "#/components/schemas/Duration"}}}
       responses:
         "200":
-          description: The hold lasts for ttl, 30s by default and 5m at most.
+          description: The hold lasts for ttl, 30s by default and 5m at most. It is synced, and outlives a restart.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Hold"}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      tags: [agent]
+      operationId: listHolds
+      summary: List the live holds.
+      responses:
+        "200":
+          description: The oldest first.
           content:
             application/json:
-              schema: {type: object, required: [hold, time], properties: {hold: {type: string}, time: {$ref: "#/components/schemas/Time"}}}
+              schema: {type: object, required: [holds], properties: {holds: {type: array, items: {$ref: "#/components/schemas/Hold"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sandboxes:
+    get:
+      tags: [agent]
+      operationId: listSandboxes
+      summary: List the sandboxes whose last event on this host is not a hibernate or a reap.
+      responses:
+        "200":
+          description: By tenant, then name.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [sandboxes]
+                properties:
+                  sandboxes: {type: array, items: {$ref: "#/components/schemas/Sandbox"}}
+                  last_alive: {$ref: "#/components/schemas/Time"}
+                  incomplete: {type: boolean, description: "There were once too many, and those silent for longest were left out."}
         default: {$ref: "#/components/responses/Error"}
   /v1/holds/{hold}:
     delete:
@@ -383,6 +425,33 @@ components:
         agent_version: {type: string, description: The release that a connected host runs.}
         detail: {type: string, description: Only when one host is asked for.}
         remedy: {type: string, description: Only when one host is asked for.}
+    SavedCounts:
+      type: object
+      required: [saved, moved, duplicates]
+      properties:
+        saved: {type: integer, description: "With the moved, and without the duplicates."}
+        moved: {type: integer}
+        duplicates: {type: integer}
+    Hold:
+      type: object
+      required: [hold, time, expires]
+      properties:
+        hold: {type: string}
+        time: {$ref: "#/components/schemas/Time"}
+        expires: {$ref: "#/components/schemas/Time"}
+    Sandbox:
+      type: object
+      description: "`time` is the last event's true time. `ended` is there if the machine has rebooted since, and is when it was last known to be up."
+      required: [tenant, sandbox, last_event, time]
+      properties:
+        tenant: {type: string}
+        sandbox: {type: string}
+        last_event: {type: string, enum: [claim, renew, wake, adopt]}
+        time: {$ref: "#/components/schemas/Time"}
+        vcpu_milli: {type: integer, format: int64}
+        memory_mib: {type: integer, format: int64}
+        lease_ms: {type: integer, format: int64}
+        ended: {$ref: "#/components/schemas/Time"}
     AgentStatus:
       type: object
       required: [host, epoch, saved_seq, landed_seq, bound, connected]
@@ -393,6 +462,8 @@ components:
         landed_seq: {type: integer, format: int64}
         bound: {$ref: "#/components/schemas/Time"}
         connected: {type: boolean}
+        id_horizon_seconds: {type: integer, description: How far back every id is remembered.}
+        ids_shortened: {type: boolean, description: The horizon is less than `--max-late`.}
         refusal: {type: string, description: Why appends are refused.}
         detail: {type: string, description: Why shipping is held up.}
     ReplicaStatus:

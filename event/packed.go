@@ -9,6 +9,10 @@ import (
 // Packed is a list of events to append, in less memory than their JSON. A slice of small events
 // takes over three times that. The zero value is empty. It must not be copied.
 type Packed struct {
+	// Disposable lets an append free the events as it takes them, which lowers its peak of memory.
+	// They are then gone even if it fails.
+	Disposable bool
+
 	chunks []string // rows, none of which spans two chunks
 	last   strings.Builder
 	row    []byte
@@ -53,6 +57,12 @@ func (p *Packed) Add(e *Event) error {
 	return nil
 }
 
+// Reset empties p.
+func (p *Packed) Reset() {
+	p.last.Reset()
+	p.chunks, p.count = nil, 0
+}
+
 // Join moves all of q's events to the end of p.
 func (p *Packed) Join(q *Packed) {
 	p.closeChunk()
@@ -77,6 +87,9 @@ func (p *Packed) All() iter.Seq2[int, *Event] { return p.each(false) }
 
 // Drain is All, but empties p and lets go of its memory on the way.
 func (p *Packed) Drain() iter.Seq2[int, *Event] { return p.each(true) }
+
+// Take is Drain if p is Disposable, and otherwise All.
+func (p *Packed) Take() iter.Seq2[int, *Event] { return p.each(p.Disposable) }
 
 func (p *Packed) each(drain bool) iter.Seq2[int, *Event] {
 	return func(yield func(int, *Event) bool) {

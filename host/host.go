@@ -31,6 +31,9 @@ type Options struct {
 	Keep time.Duration
 	// MaxBytes limits the journal's size. Zero leaves only the disk's limit.
 	MaxBytes int64
+	// MaxLate is how long ids are remembered, and so how old an event's own time may be. Zero is 24 h,
+	// and the least is 10 min.
+	MaxLate time.Duration
 	// Rejoin enrols a new epoch once a journal that was already sealed at Open has landed.
 	Rejoin bool
 	// WitnessDir is a directory that is not restored with Dir, for telling the journal from a backup
@@ -48,6 +51,10 @@ type (
 	Saved = producer.Saved
 	// Hold is a time taken ahead of the event that will carry it.
 	Hold = producer.Hold
+	// Running is what the saved events say is running on this host.
+	Running = producer.Running
+	// Sandbox is one of those.
+	Sandbox = producer.Sandbox
 	// Status is a host's view of itself.
 	Status = producer.Status
 )
@@ -67,7 +74,7 @@ func Open(o Options) (*Journal, error) {
 	}
 	p, err := producer.Open(producer.Config{
 		Host: o.Host, Dir: o.Dir, Replicas: o.Replicas, Grace: o.Grace, MaxSkew: o.MaxSkew,
-		Keep: o.Keep, MaxBytes: o.MaxBytes, Rejoin: o.Rejoin, WitnessDirs: witnessDirs, Net: net, Log: o.Log,
+		Keep: o.Keep, MaxBytes: o.MaxBytes, MaxLate: o.MaxLate, Rejoin: o.Rejoin, WitnessDirs: witnessDirs, Net: net, Log: o.Log,
 	})
 	if err != nil {
 		return nil, err
@@ -79,24 +86,36 @@ func Open(o Options) (*Journal, error) {
 // sync. It may put each event's values and labels in order of name, and keeps none of the slices.
 //
 // A refusal is a *cell.Error with the code Invalid, TooLarge, IDConflict, NotEnrolled, Sealed,
-// JournalFull or Unavailable, and saves nothing. After any other error, ctx's included, the
+// JournalFull or Unavailable, and changes nothing. After any other error, ctx's included, the
 // events may or may not be saved: give them ids, and try again.
 func (j *Journal) Append(ctx context.Context, events []event.Event) ([]Saved, error) {
 	return j.p.Append(ctx, events)
 }
 
-// AppendPacked is Append for a large number of events, in a fraction of the memory. Unless it is
-// refused at once, it empties events.
+// AppendPacked is Append for a large number of events, in a fraction of the memory. It empties
+// events if it succeeds. After an error they can be sent again, unless they are Disposable.
 func (j *Journal) AppendPacked(ctx context.Context, events *event.Packed) ([]Saved, error) {
-	return j.p.AppendAll(ctx, events)
+	saved, err := j.p.AppendAll(ctx, events)
+	if err == nil {
+		events.Reset()
+	}
+	return saved, err
 }
 
 // Hold takes the present time for an event that will be appended later, with the token in its
 // Hold field. The cell's watermark waits for it for up to ttl: 30 s if zero, and at most 5 min.
+// A hold is synced, and outlives a restart: use or release each one that Holds then lists.
 func (j *Journal) Hold(ttl time.Duration) (Hold, error) { return j.p.Hold(ttl) }
 
 // Release ends a hold whose event will not come. An unknown token is ignored.
 func (j *Journal) Release(token string) { j.p.Release(token) }
+
+// Holds lists the live holds, the oldest first.
+func (j *Journal) Holds() []Hold { return j.p.Holds() }
+
+// Running lists the sandboxes whose last saved event is not a hibernate or a reap. A daemon that has
+// crashed needs it to put its record right.
+func (j *Journal) Running() Running { return j.p.Running() }
 
 // Status reports progress, and any trouble.
 func (j *Journal) Status() Status { return j.p.Status() }

@@ -17,6 +17,7 @@ import (
 	cehttp "github.com/cloudevents/sdk-go/v2/protocol/http"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/host"
 	"github.com/larchpoint/plimsoll/internal/agent/decode"
 	"github.com/larchpoint/plimsoll/internal/sys/certs"
@@ -26,11 +27,13 @@ import (
 
 const events = "/v1/events"
 
+var anHourAgo = event.TimeOf(time.Now().Add(-time.Hour).Truncate(time.Second))
+
 func withField(field string) string { return strings.Replace(renew, "{", "{"+field+",", 1) }
 
 func TestP1SavedEventsLandAndRetriesAreRecognizedAfterARestart(t *testing.T) {
 	r := start(t, configFor(t, startCell(t, "")), "/readyz")
-	first := r.save(withField(`"id":"a"`) + withField(`"time":"2001-01-01T00:00:00Z"`))
+	first := r.save(withField(`"id":"a"`) + withField(`"time":"`+anHourAgo.String()+`"`))
 	if len(first) != 2 || first[0].Epoch != 1 || first[1].Seq != 2 || first[0].Moved || !first[1].Moved {
 		t.Fatalf("saved %+v", first)
 	}
@@ -58,7 +61,7 @@ func TestP1SavedEventsLandAndRetriesAreRecognizedAfterARestart(t *testing.T) {
 			t.Errorf("the metrics lack %s", line)
 		}
 	}
-	mixed := renew + renew + withField(`"id":"a"`) + withField(`"time":"2001-01-01T00:00:00Z"`)
+	mixed := renew + renew + withField(`"id":"a"`) + withField(`"time":"`+anHourAgo.String()+`"`)
 	if counts, err := r.client.Load(t.Context(), []byte(mixed), 0); err != nil || counts != (Counts{Saved: 3, Moved: 1, Duplicates: 1}) {
 		t.Errorf("the counts are %+v: %v", counts, err)
 	}
@@ -97,7 +100,7 @@ func TestCloudEventsFromTheOfficialSDK(t *testing.T) {
 		e.SetSource(source)
 		e.SetType("plimsoll.usage.claim")
 		e.SetSubject("acme")
-		e.SetTime(time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC))
+		e.SetTime(anHourAgo.Std())
 		e.SetExtension("priority", 3)
 		testkit.OK(e.SetData(cloudevents.ApplicationJSON, map[string]any{"sandbox": "s", "values": map[string]int{"vcpu_milli": 2000}}))
 		return e
@@ -113,7 +116,7 @@ func TestCloudEventsFromTheOfficialSDK(t *testing.T) {
 	testkit.OK(err)
 	testkit.OK(resp.Body.Close())
 	// Each mode gave the same event as this, or the id would conflict.
-	same := r.save(`{"id":"/a 1","type":"claim","tenant":"acme","sandbox":"s","time":"2020-01-01T00:00:00Z","values":{"vcpu_milli":2000}}`)
+	same := r.save(`{"id":"/a 1","type":"claim","tenant":"acme","sandbox":"s","time":"` + anHourAgo.String() + `","values":{"vcpu_milli":2000}}`)
 	if s := r.status(); !same[0].Duplicate || s.SavedSeq != 2 || s.Counts.Duplicates != 3 {
 		t.Fatalf("the batch got %s, and the status is %+v", resp.Status, s)
 	}

@@ -72,6 +72,8 @@ func (s *server) routes() *http.ServeMux {
 	mux := s.watchRoutes()
 	mux.HandleFunc("POST /v1/events", s.writer(s.appendEvents))
 	mux.HandleFunc("POST /v1/holds", s.writer(s.hold))
+	mux.HandleFunc("GET /v1/holds", s.writer(s.listHolds))
+	mux.HandleFunc("GET /v1/sandboxes", s.writer(s.listSandboxes))
 	mux.HandleFunc("DELETE /v1/holds/{hold}", s.writer(s.release))
 	return mux
 }
@@ -91,7 +93,7 @@ func (s *server) writer(handle func(http.ResponseWriter, *http.Request) error) h
 		if peer := link.PeerOf(r); peer.Is(link.Operator) || peer.Is(link.Host) && peer.Name == s.host {
 			err = handle(w, r)
 		} else {
-			err = cell.Errorf(cell.Forbidden, "only host %s or an operator may write to this journal, not %s", s.host, peer)
+			err = cell.Errorf(cell.Forbidden, "only host %s or an operator may use this journal, not %s", s.host, peer)
 		}
 		if err != nil {
 			s.metrics.refuse(err)
@@ -128,7 +130,7 @@ func (s *server) appendEvents(w http.ResponseWriter, r *http.Request) error {
 		defer s.bulk.Unlock()
 		splitter, reply, chunkBytes = &s.bulk.splitter, &s.bulk.reply, bulkReplyChunkBytes
 	}
-	var events event.Packed
+	events := event.Packed{Disposable: true}
 	if err := work.decoder.Request(&events, r.Header, body.buffered(), splitter); err != nil {
 		body.drain()
 		return err
@@ -220,6 +222,18 @@ func (s *server) hold(w http.ResponseWriter, r *http.Request) error {
 		httpapi.Reply(w, hold)
 	}
 	return err
+}
+
+func (s *server) listHolds(w http.ResponseWriter, _ *http.Request) error {
+	httpapi.Reply(w, struct {
+		Holds []host.Hold `json:"holds"`
+	}{s.journal.Holds()})
+	return nil
+}
+
+func (s *server) listSandboxes(w http.ResponseWriter, _ *http.Request) error {
+	httpapi.Reply(w, s.journal.Running())
+	return nil
 }
 
 func (s *server) release(w http.ResponseWriter, r *http.Request) error {

@@ -10,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/host"
 	"github.com/larchpoint/plimsoll/internal/agent"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
@@ -25,11 +26,15 @@ type agentCmd struct {
 	MaxSkew       time.Duration `default:"5s" help:"How far the clock may be from the cell's and still be believed."`
 	MaxBytes      byteSize      `help:"The most that the journal may take, such as 10GiB (default: the disk)." placeholder:"SIZE"`
 	Keep          time.Duration `default:"24h" help:"How long landed events stay while there is room."`
+	MaxLate       time.Duration `default:"24h" help:"How long ids are remembered, and so how old an event's own time may be."`
 	Rejoin        bool          `help:"If the journal is sealed, enrol a new epoch once it has landed."`
 	witnessFlags
 }
 
 func (a *agentCmd) checkFlags() error {
+	if a.MaxLate < journal.MinMaxLate {
+		return usagef("--max-late must be at least %v", journal.MinMaxLate)
+	}
 	return cmp.Or(usage(event.CheckHost(a.Host)), checkPositive("--max-skew", a.MaxSkew),
 		checkAgentAddr("--listen", a.Listen), checkHostPort("--metrics-listen", a.MetricsListen))
 }
@@ -67,7 +72,7 @@ func (a *agentCmd) Run(ctx context.Context, c *console) error {
 	return agent.Run(ctx, agent.Config{
 		Options: host.Options{
 			Host: a.Host, Dir: a.Dir, Replicas: a.Store, Grace: exact(a.Grace), MaxSkew: a.MaxSkew, Keep: exact(a.Keep),
-			MaxBytes: int64(a.MaxBytes), Rejoin: a.Rejoin, WitnessDir: a.WitnessDir, TLSDir: a.TLSDir, Insecure: a.Insecure, Log: c.Log,
+			MaxBytes: int64(a.MaxBytes), MaxLate: a.MaxLate, Rejoin: a.Rejoin, WitnessDir: a.WitnessDir, TLSDir: a.TLSDir, Insecure: a.Insecure, Log: c.Log,
 		},
 		Listen: a.Listen, SocketGroup: a.SocketGroup, MetricsListen: a.MetricsListen,
 	})

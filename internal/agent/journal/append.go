@@ -1,15 +1,16 @@
 package journal
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -26,7 +27,8 @@ type Commit struct {
 	earliest event.Time
 	origin   origin
 	moved    uint64
-	closed   bool // being written, so later appends go to the next
+	holds    []string // the tokens of its events, whose holds end if it succeeds
+	closed   bool     // being written, so later appends go to the next
 	done     bool
 	err      error
 }
@@ -71,14 +73,14 @@ func (c *Commit) bytes() int {
 
 func (c *Commit) end(err error) {
 	c.run.release()
-	c.full, c.run, c.done, c.err = nil, nil, true, err
+	c.full, c.run, c.holds, c.done, c.err = nil, nil, nil, true, err
 }
 
-// Events is the input of one append, such as an *event.Packed. Drain is its last use.
+// Events is the input of one append, such as an *event.Packed. Take is its last use, and may empty it.
 type Events interface {
 	Len() int
 	All() iter.Seq2[int, *event.Event]
-	Drain() iter.Seq2[int, *event.Event]
+	Take() iter.Seq2[int, *event.Event]
 }
 
 // Slice is Events.
@@ -87,8 +89,8 @@ type Slice []event.Event
 // Len implements Events.
 func (s Slice) Len() int { return len(s) }
 
-// Drain implements Events.
-func (s Slice) Drain() iter.Seq2[int, *event.Event] { return s.All() }
+// Take implements Events.
+func (s Slice) Take() iter.Seq2[int, *event.Event] { return s.All() }
 
 // All implements Events.
 func (s Slice) All() iter.Seq2[int, *event.Event] {
@@ -115,6 +117,8 @@ func (j *Journal) Refusal() error {
 	switch {
 	case j.failed != nil:
 		return j.failed
+	case j.state.Seal != nil && j.opt.Rejoin:
+		return cell.Errorf(cell.NotEnrolled, "the journal of %v is sealed, and has yet to reach the store and enrol a new epoch", j.Producer())
 	case j.state.Seal != nil || j.sealing:
 		return cell.Errorf(cell.Sealed, "the journal of %v is sealed: start the agent with --rejoin to enrol a new epoch", j.Producer())
 	case j.state.Epoch == 0:
@@ -147,9 +151,12 @@ func (j *Journal) AppendAll(events Events, saved []Saved, now clock.Now) (*Commi
 		return nil, cell.Errorf(cell.Unavailable, "the disk is behind: %d MiB of events are waiting for it", MaxQueuedBytes>>20)
 	}
 	at := j.read(now)
-	fresh, err := j.number(events, saved, at)
+	fresh, err := j.number(events, saved, at, now)
 	if err != nil {
-		j.ids.undo(j.state.Epoch, j.assigned)
+		j.ids.Undo(j.placeAt(j.assigned))
+		if cell.CodeOf(err) == cell.JournalFull {
+			j.refuseAsFull(err)
+		}
 		return nil, err
 	}
 	if fresh > 0 && (len(j.queue) == 0 || j.queue[len(j.queue)-1].closed) {
@@ -161,17 +168,22 @@ func (j *Journal) AppendAll(events Events, saved []Saved, now clock.Now) (*Commi
 		c = j.queue[len(j.queue)-1]
 	}
 	limit := block.FullBytes
-	if _, packed := events.(*event.Packed); packed { // its caller is short of memory
+	if _, plain := events.(Slice); !plain { // its caller is short of memory
 		limit = BatchBytes
 	}
 	var placed event.Event
-	for i, e := range events.Drain() {
-		if e.Hold != "" {
+	for i, e := range events.Take() {
+		if e.Hold != "" && c != nil {
+			c.holds = append(c.holds, strings.Clone(e.Hold))
+		} else if e.Hold != "" {
 			j.Release(e.Hold)
 		}
 		if !saved[i].Duplicate {
 			placed = *e
 			j.place(&placed, at)
+			if j.sandboxes.AnyEnded() {
+				j.dateStop(e, &placed, &saved[i])
+			}
 			c.add(&placed, limit)
 		}
 	}
@@ -179,83 +191,47 @@ func (j *Journal) AppendAll(events Events, saved []Saved, now clock.Now) (*Commi
 		c.origin.blindFrom = max(j.floor, 1)
 	}
 	j.assigned += event.Seq(fresh)
-	j.ordinal += uint64(fresh)
 	j.counts.Duplicates += uint64(count - fresh)
 	return c, nil
 }
 
 // number works out each event's result, and changes nothing but the ids.
-func (j *Journal) number(events Events, saved []Saved, at reading) (fresh int, err error) {
-	if !at.blind {
-		j.ids.expire(idAge{at.time, j.savedOrdinal()})
-	}
-	w := getScratch()
+func (j *Journal) number(events Events, saved []Saved, at reading, now clock.Now) (fresh int, err error) {
+	a, w := j.newAdmission(at, now), getScratch()
 	defer w.release()
 	var e event.Event
-	w.queries = w.queries[:0]
+	w.queries, w.attempts = w.queries[:0], w.attempts[:0]
 	for i, given := range events.All() {
 		if e = *given; e.Hold != "" {
 			if _, ok := tokenTime(e.Hold); !ok {
 				return 0, cell.Errorf(cell.Invalid, `event %d: "hold" %.80q is not a token that a journal gave`, i+1, e.Hold)
 			}
 		}
-		q := idQuery{asked: j.place(&e, at)}
+		var q retryid.Query
+		try := attempt{asked: j.place(&e, at), hasID: e.ID != ""}
 		saved[i] = Saved{Epoch: j.state.Epoch, Time: e.Time, Moved: e.Moved()}
-		if q.has = e.ID != ""; q.has {
-			q.key, q.content, q.original = idKey(e.ID), j.ids.content(&e), cmp.Or(e.ReportedTime, e.Time)
+		if try.hasID {
+			q.Key, try.content = retryid.Key(e.ID), w.contentHash(&e)
 		}
-		if w.queries = append(w.queries, q); len(w.queries) < idQueries && i+1 < len(saved) {
+		w.queries, w.attempts = append(w.queries, q), append(w.attempts, try)
+		if len(w.queries) < retryid.Group && i+1 < len(saved) {
 			continue
 		}
-		j.screenIDs(w.queries)
-		refusal := j.idRefusal()
-		for k := range w.queries {
+		j.ids.Screen(w.queries)
+		a.refusal = j.idRefusal()
+		for k, q := range w.queries {
 			n := i + 1 - len(w.queries) + k
 			saved[n].Seq = j.assigned + event.Seq(fresh) + 1
-			if q := &w.queries[k]; q.has {
-				if err := j.claimID(q, &saved[n], idAge{at.time, j.ordinal + uint64(fresh) + 1}, refusal); errors.Is(err, errIDConflict) {
-					return 0, conflict(events, n)
-				} else if err != nil {
-					return 0, err
-				}
+			if err := a.admit(&w.attempts[k], q, &saved[n]); err != nil {
+				return 0, a.explain(err, events, n)
 			}
 			if !saved[n].Duplicate {
 				fresh++
 			}
 		}
-		w.queries = w.queries[:0]
+		w.queries, w.attempts = w.queries[:0], w.attempts[:0]
 	}
 	return fresh, nil
-}
-
-var errIDConflict = errors.New("already used for an event with other content")
-
-func conflict(events Events, n int) (err error) {
-	for i, e := range events.All() {
-		if i == n {
-			err = cell.Errorf(cell.IDConflict, "event %d: id %.80q was %v", n+1, e.ID, errIDConflict)
-		}
-	}
-	return err
-}
-
-// claimID remembers a new id, or replaces the result of a retry by the first.
-func (j *Journal) claimID(q *idQuery, result *Saved, age idAge, refusal error) error {
-	switch first, known, err := j.findID(q.key, q.onDisk); {
-	case err != nil:
-		j.stop(err) // a restart rebuilds the ids
-		return j.failed
-	// A retry may come with a new hold, so only a time of the caller's own must match.
-	case known && first.content == q.content && (q.asked == event.Unset || q.asked == first.original):
-		*result = first.Saved
-	case known:
-		return errIDConflict
-	case refusal != nil:
-		return refusal
-	default:
-		j.ids.add(q.key, firstResult{*result, q.content, q.original}, age)
-	}
-	return nil
 }
 
 // place gives an event a time that the floor and the clock allow. It returns the time that the
@@ -305,6 +281,7 @@ func (j *Journal) NextCommit() *Job {
 	c.closed, j.committing = true, true
 	err := j.makeRoom(int64(c.bytes()))
 	w := write{commit: c, file: j.file, marks: j.marks, witness: j.witness, epoch: j.state.Epoch, salt: j.salt, after: j.Saved(), offset: j.active().bytes, room: j.room()}
+	w.ids = j.ids.BeginLog(j.placeAt(c.first + event.Seq(c.run.Len()) - 1))
 	return &Job{
 		run: func() error {
 			if err != nil {
@@ -322,6 +299,7 @@ type write struct {
 	file    disk.File
 	marks   disk.File
 	witness witness
+	ids     *retryid.LogWrite
 	epoch   event.Epoch
 	salt    uint32
 	after   Position
@@ -355,6 +333,9 @@ func (w *write) run() error {
 	if offset-w.offset > w.room {
 		return errBudget
 	}
+	if err := w.ids.Reserve(); err != nil {
+		return err
+	}
 	var err error
 	for i := 0; i < len(runs) && err == nil; i++ {
 		_, err = w.file.WriteAt(runs[i].data, w.records[i].offset)
@@ -370,6 +351,7 @@ func (w *write) run() error {
 		end := w.records[len(w.records)-1].end()
 		writeReceipt(w.marks, w.epoch, end)
 		w.witness.attest(w.epoch, end)
+		w.ids.Write()
 	}
 	w.broken = fatal != nil
 	return errors.Join(err, fatal)
@@ -377,6 +359,7 @@ func (w *write) run() error {
 
 func (j *Journal) finishCommit(w *write, err error) error {
 	j.committing = false
+	j.ids.EndLog(w.ids, err == nil)
 	c := w.commit
 	switch {
 	case err == nil:
@@ -384,6 +367,10 @@ func (j *Journal) finishCommit(w *write, err error) error {
 			j.active().add(r)
 			j.bytes += headerBytes + int64(r.length)
 			j.counts.Events += uint64(r.count)
+		}
+		j.noteSandboxes(c)
+		for _, token := range c.holds {
+			j.Release(token)
 		}
 		j.full = nil
 		j.counts.Commits++
@@ -397,26 +384,25 @@ func (j *Journal) finishCommit(w *write, err error) error {
 		j.abandon(cell.Errorf(cell.Unavailable, "nothing was saved: %v", err))
 	case w.broken || !disk.IsFull(err):
 		j.stop(err)
-	case j.failed == nil && j.dropLanded(int64(c.bytes())):
+	case j.failed == nil && j.makeWay(int64(c.bytes())):
 		return nil // the commit is tried again
 	default:
-		j.full = errFull(err)
+		j.refuseAsFull(errFull(err))
 		j.abandon(j.full)
 	}
 	return err
 }
-
-// savedOrdinal leaves out the events that may yet be taken back.
-func (j *Journal) savedOrdinal() uint64 { return j.ordinal - uint64(j.assigned-j.Saved().Seq) }
 
 // abandon fails every commit that waits, and takes back their numbers.
 func (j *Journal) abandon(err error) {
 	for _, c := range j.queue {
 		c.end(err)
 	}
-	j.ordinal = j.savedOrdinal()
 	j.queue, j.assigned = nil, j.Saved().Seq
-	j.ids.undo(j.state.Epoch, j.assigned)
+	clear(j.sandboxes.revived)
+	if j.ids != nil { // Open can fail before they are loaded
+		j.ids.Undo(j.placeAt(j.assigned))
+	}
 }
 
 // stop ends all writing, as the kernel may have dropped what a failed sync covered. Saved events

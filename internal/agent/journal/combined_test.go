@@ -46,7 +46,7 @@ func TestP1IDsSurviveAClockJumpDuringACommit(t *testing.T) {
 	r.save(events[0])
 	_, err := r.Append(events[1:], make([]Saved, 1), r.now)
 	r.must(err)
-	r.now.Wall = r.now.Wall.Add(2 * IDWindow)
+	r.now.Wall = r.now.Wall.Add(2 * DefaultMaxLate)
 	if !r.save(events[0])[0].Duplicate {
 		t.Fatal("a retry was saved again")
 	}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"math"
 	"slices"
 
@@ -31,7 +30,7 @@ func (j *Journal) Seal() error {
 		return err
 	}
 	j.sealing = false
-	clear(j.holds)
+	j.endHolds(event.MaxTime)
 	return nil
 }
 
@@ -121,8 +120,9 @@ func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now 
 	}
 	j.setFile(file)
 	j.verified, j.reached, j.assigned, j.floor = Verified{}, 0, last.end.Seq, max(j.floor, floor)
-	maps.DeleteFunc(j.holds, func(_ string, h hold) bool { return h.time < floor }) // the watermark has passed them
+	j.endHolds(floor) // the watermark has passed them
 	j.counts.Moved += moved
+	j.opt.Rejoin = j.opt.Rejoin && !rejoin
 	return nil
 }
 

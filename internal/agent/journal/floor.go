@@ -1,13 +1,9 @@
 package journal
 
 import (
-	"cmp"
-	"encoding/hex"
-	"io"
 	"slices"
 	"time"
 
-	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -19,74 +15,8 @@ const (
 	ceilingLead = 1500 * time.Millisecond
 	ceilingLow  = 750 * time.Millisecond
 	// How long the mark may leave out saved events.
-	markEvery  = time.Second
-	tokenBytes = 16 // the time, and eight random bytes
+	markEvery = time.Second
 )
-
-type hold struct {
-	time   event.Time
-	expiry time.Duration // on the boot-time clock
-}
-
-// Hold takes a time, and keeps the floor at or below it for ttl.
-func (j *Journal) Hold(ttl time.Duration, now clock.Now) (Hold, error) {
-	if ttl < 0 || ttl > MaxHoldTTL {
-		return Hold{}, cell.Errorf(cell.Invalid, `"ttl" is %v, and must be above zero and at most %v`, ttl, MaxHoldTTL)
-	}
-	if err := j.Refusal(); err != nil {
-		return Hold{}, err
-	}
-	if len(j.holds) >= MaxHolds && j.Holds(now) >= MaxHolds {
-		return Hold{}, cell.Errorf(cell.Unavailable, "there are already %d holds: use or release some", MaxHolds)
-	}
-	t := max(j.Time(now), j.floor)
-	var raw [tokenBytes]byte
-	le.PutUint64(raw[:], uint64(t))
-	if _, err := io.ReadFull(j.opt.Rand, raw[8:]); err != nil {
-		return Hold{}, err
-	}
-	token := hex.EncodeToString(raw[:])
-	j.holds[token] = hold{t, now.Boot + cmp.Or(ttl, DefaultHoldTTL)}
-	return Hold{token, t}, nil
-}
-
-// Release ends a hold.
-func (j *Journal) Release(token string) { delete(j.holds, token) }
-
-// tokenTime is the time in a hold's token, which outlives the hold.
-func tokenTime(token string) (event.Time, bool) {
-	raw, err := hex.DecodeString(token)
-	if err != nil || len(raw) != tokenBytes {
-		return event.Unset, false
-	}
-	t := event.Time(le.Uint64(raw))
-	return t, t.Valid()
-}
-
-// Holds is the number of live holds.
-func (j *Journal) Holds(now clock.Now) int {
-	j.oldestHold(now)
-	return len(j.holds)
-}
-
-// oldestHold ends the holds that have lapsed, and returns the lowest time of the others.
-func (j *Journal) oldestHold(now clock.Now) event.Time {
-	oldest := event.MaxTime
-	for token, h := range j.holds {
-		if now.Boot >= h.expiry {
-			delete(j.holds, token)
-		} else {
-			oldest = min(oldest, h.time)
-		}
-	}
-	return oldest
-}
-
-// HeldAt returns the time of the oldest live hold, or MaxTime, and whether it keeps the floor down.
-func (j *Journal) HeldAt(now clock.Now) (event.Time, bool) {
-	oldest := j.oldestHold(now)
-	return oldest, oldest < j.Time(now).Add(-j.opt.Grace)
-}
 
 // limit is the highest that floor and ceiling may be raised. While cut off, they stay.
 func (j *Journal) limit() event.Time {
@@ -98,6 +28,9 @@ func (j *Journal) limit() event.Time {
 
 // target is where the floor would be if no ceiling were needed.
 func (j *Journal) target(now clock.Now) event.Time {
+	if j.awaitingRetries(now) {
+		return event.Unset
+	}
 	return min(j.Time(now).Add(-j.opt.Grace), j.oldestHold(now), j.limit())
 }
 
@@ -173,14 +106,17 @@ func (j *Journal) NextMark(now clock.Now) *Job {
 	if j.failed != nil || j.marking || j.state.Epoch == 0 {
 		return nil
 	}
-	m, target := j.newMark(), j.target(now)
+	j.NoteAlive(now)
+	target := j.target(now)
+	m := j.newMark()
 	if target.Add(ceilingLow) > m.Ceiling {
 		m.Ceiling = max(m.Ceiling, min(target.Add(ceilingLead), j.limit()))
 	}
 	behind := m.Epoch != j.mark.Epoch || m.Saved != j.mark.Saved || m.Verified.Position != j.mark.Verified.Position
+	behind = behind || j.sandboxes.Len() > 0 && m.Vitals.Time != j.mark.Vitals.Time
 	// A host is switched off once its seal has landed, so that is recorded at once.
 	due := now.Boot-j.markedAt >= markEvery || j.state.Seal != nil && m.Verified.Position == m.Saved
-	if m.Ceiling == j.mark.Ceiling && (!behind || !due) {
+	if m.Ceiling == j.mark.Ceiling && m.RetryWait == j.mark.RetryWait && (!behind || !due) {
 		return nil
 	}
 	j.marking, j.markedAt = true, now.Boot
@@ -201,5 +137,6 @@ func (j *Journal) newMark() mark {
 	return mark{
 		Number: j.mark.Number + 1, Ceiling: max(j.mark.Ceiling, j.floor), Anchor: j.anchor,
 		Epoch: j.state.Epoch, Saved: j.Saved(), Verified: j.verified, Reached: j.reached, Landings: j.landings,
+		Vitals: j.vitals, RetryWait: j.retries.began,
 	}
 }

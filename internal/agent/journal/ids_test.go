@@ -2,7 +2,6 @@ package journal
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"syscall"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 )
 
@@ -34,51 +34,88 @@ func TestP1AnIDGivesItsFirstResultAcrossRestarts(t *testing.T) {
 		}
 	}
 	again("at once")
-	r.pass(24 * time.Hour)
-	r.save(withIDs("b", renews(IDEvents-2))...)
-	again("a day and 99,999 events later")
+	r.pass(48 * time.Hour)
+	r.save(withIDs("b", renews(retryid.MinIDs-2))...)
+	again("two days and 99,999 events later")
 	events[1].Time++
 	r.refuses(cell.IDConflict, events[1])
+}
 
-	r.save(renews(2 * IDEvents)...)
-	r.save(renews(IDEvents)...)
-	r.land()
-	r.pass(IDWindow + time.Second)
-	if r.must(r.Trim(r.now)); r.ids.count != 0 || r.FirstSeq() < IDEvents {
-		t.Fatalf("%d ids and the events from %d are kept past both limits", r.ids.count, r.FirstSeq())
+func TestP1ARetryMayGiveTheTimeThatTheFirstTryLeftOut(t *testing.T) {
+	r := newRig(t, 1)
+	e := withIDs("a", renews(1))[0]
+	want := r.save(e)[0]
+	want.Duplicate = true
+	e.Time = start - 1234
+	for range 2 {
+		if got := r.save(e)[0]; got != want {
+			t.Fatalf("got %+v, want %+v", got, want)
+		}
+		r.disk.Crash()
+		r.reopen()
 	}
 }
 
-func TestTheIDTableAgreesWithAMap(t *testing.T) {
-	rng := rand.New(rand.NewPCG(1, 2))
-	table := idTable{first: idChunkNumbers - 2}
-	var keys []uint64 // by seq
-	for range 60 {
-		saved := len(keys)
-		for range rng.IntN(20_000) {
-			keys = append(keys, rng.Uint64())
-			table.add(keys[len(keys)-1], firstResult{Saved: Saved{Epoch: 1, Seq: event.Seq(len(keys))}}, idAge{1, uint64(len(keys))})
-		}
-		keep := max(len(keys)-rng.IntN(5000), saved)
-		table.undo(1, event.Seq(keep))
-		table.expire(idAge{start, uint64(keep)})
-		for i := max(keep-IDEvents, 0); i < len(keys); i += 1 + rng.IntN(50) {
-			if got, ok := table.find(keys[i]); ok != (i < keep) || ok && got.Seq != event.Seq(i+1) {
-				t.Fatalf("id %d of %d: %+v, %v", i+1, keep, got, ok)
-			}
-		}
-		keys = keys[:keep]
+func TestP1AnIDOutlivesDamageToItsLandedRecord(t *testing.T) {
+	r := newRig(t, 1)
+	events := withIDs("a", renews(3))
+	r.save(events...)
+	r.land()
+	r.pass(time.Second)
+	r.disk.Kill()
+	r.disk.FlipBitAt(r.path(r.active()), headerBytes+5)
+	r.reopen()
+	if len(r.verify().Damage) == 0 || !r.save(events...)[2].Duplicate {
+		t.Fatal("the record is whole, or a retry was saved again")
 	}
-	if table.count > IDEvents+2*idChunkEntries {
-		t.Fatalf("it still holds %d ids", table.count)
+}
+
+func TestP1IDsOutliveALogThatIsDeletedUnderTheJournal(t *testing.T) {
+	r := newRig(t, 1)
+	events := withIDs("a", renews(3))
+	r.save(events...)
+	r.land()
+	r.must(r.disk.Remove("/j/ids-0000000001.log"))
+	if !r.dropLanded(1) {
+		t.Fatal("the segment was kept")
 	}
+	r.disk.Crash()
+	r.reopen()
+	if !r.save(events...)[2].Duplicate {
+		t.Fatal("a retry was saved again")
+	}
+}
+
+func TestAnOwnTimeFromBeforeTheHorizonIsRefusedByPosition(t *testing.T) {
+	r := newRig(t, 1)
+	events := withIDs("a", renews(3))
+	events[1].ID, events[1].Time = "", start.Add(-DefaultMaxLate)-1
+	if _, err := r.try(events...); cell.CodeOf(err) != cell.Invalid || !strings.Contains(err.Error(), "event 2") {
+		t.Fatalf("got %v", err)
+	}
+	events[1].Time++
+	if saved := r.save(events...); saved[0].Duplicate || !saved[1].Moved {
+		t.Fatalf("the refusal spent an id, or the late event kept its time: %+v", saved)
+	}
+
+	// A daemon reads the same wall clock, which here is years behind.
+	r.now.Wall = r.now.Wall.Add(-20_000 * time.Hour)
+	events[1].Time = r.now.Wall
+	r.save(events[1])
+
+	// After a reboot it is years ahead, and nothing says so.
+	r.disk.Crash()
+	r.now.Wall, r.options.BootID = start.Add(20_000*time.Hour), "next"
+	r.reopen()
+	events[1].Time = start
+	r.save(events[1])
 }
 
 // flood saves batches of events with ids, and does the chores that they cause.
 func (r *rig) flood(name string, batches int) (firsts []event.Event, results []Saved) {
 	for i := range batches {
 		events := withIDs(fmt.Sprint(name, i, "-"), renews(25_000))
-		events[0].Time = start - 9e6 // so that it is moved
+		events[0].Time = r.now.Wall - 9e6 // so that it is moved
 		saved := r.save(events...)
 		for k := 0; k < len(events); k += 97 {
 			saved[k].Duplicate = true
@@ -92,57 +129,58 @@ func (r *rig) flood(name string, batches int) (firsts []event.Event, results []S
 	return firsts, results
 }
 
-func (r *rig) idPaths() []string {
-	return slices.DeleteFunc(r.disk.Paths(), func(path string) bool { return !strings.Contains(path, "ids-") })
+func (r *rig) idFiles() []string {
+	return slices.DeleteFunc(r.disk.Paths(), func(path string) bool { return !strings.HasSuffix(path, ".idx") })
 }
 
-func TestP1IDsThatDoNotFitInMemoryAreRemembered(t *testing.T) {
+func TestP1IDsAreRememberedForADayWithoutTheirSegments(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
 	events, want := r.flood("a", 42)
-	for _, when := range []string{"at once", "with the coarsest filters", "after a power cut"} {
-		switch when {
-		case "with the coarsest filters":
-			for _, f := range r.spilled.files {
-				for len(f.filter) > 1 {
-					f.filter = f.filter.halved()
-				}
-			}
-		case "after a power cut":
-			r.disk.Crash()
-			r.reopen()
-		}
-		if r.ids.count >= idsInMemory || len(r.idPaths()) > 2 || r.spilled.files[0].level != 1 {
-			t.Fatalf("%s: %d ids are in memory, and the rest in %v", when, r.ids.count, r.idPaths())
+	for _, wait := range []time.Duration{0, 2 * time.Hour, 21 * time.Hour} {
+		r.land()
+		r.must(r.Trim(r.now))
+		r.pass(wait)
+		r.must(r.Trim(r.now))
+		r.disk.Crash()
+		r.reopen()
+		if due, _ := r.IDPressure(); due || len(r.idFiles()) != 2 || wait > 0 && r.FirstSeq() < 1_000_000 {
+			t.Fatalf("after %v: the ids are in %v, and the events begin at %d", wait, r.idFiles(), r.FirstSeq())
 		}
 		if !slices.Equal(r.save(events...), want) {
-			t.Fatalf("%s: a retry did not get its first result", when)
+			t.Fatalf("after %v: a retry did not get its first result", wait)
 		}
-		if slices.ContainsFunc(r.save(withIDs(when, renews(1000))...), func(s Saved) bool { return s.Duplicate }) {
-			t.Fatalf("%s: a new id passed as a retry", when)
+		if slices.ContainsFunc(r.save(withIDs(wait.String(), renews(1000))...), func(s Saved) bool { return s.Duplicate }) {
+			t.Fatalf("after %v: a new id passed as a retry", wait)
 		}
 		other := events[1]
 		other.Tenant = "other"
 		r.refuses(cell.IDConflict, other)
 	}
-	r.save(renews(IDEvents)...)
-	r.pass(IDWindow + time.Second)
-	if r.must(r.Trim(r.now)); len(r.idPaths()) > 0 || r.ids.count > 0 {
-		t.Fatalf("%v and %d ids in memory outlive the window", r.idPaths(), r.ids.count)
+	r.pass(time.Hour + time.Second)
+	r.must(r.Trim(r.now))
+	if len(r.idFiles()) != 1 {
+		t.Fatalf("%v outlive the horizon", r.idFiles())
 	}
+
+	// The horizon does not go back, so a longer one cannot let those retries through.
+	r.disk.Crash()
+	r.options.MaxLate = 100 * time.Hour
+	r.reopen()
+	r.refuses(cell.Invalid, events[0])
 }
 
-func TestIDFiltersKeepTheirLimit(t *testing.T) {
+func TestP1AnIDIsRememberedFromItsOwnTimeIfThatIsLater(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1)
-	for range 40 {
-		r.spilled.files = append(r.spilled.files, r.newIDWriter(3_000_000).idFile)
-		bytes := 0
-		for _, f := range r.spilled.files {
-			bytes += 8 * len(f.filter)
-		}
-		if bytes > idFilterBytes {
-			t.Fatalf("%d filters take %d bytes", len(r.spilled.files), bytes)
-		}
+	e := withIDs("ahead", renews(1))[0]
+	e.Time = start.Add(10 * time.Hour)
+	r.save(e)
+	r.flood("a", 18)
+	r.pass(33 * time.Hour)
+	r.must(r.Trim(r.now))
+	if !r.save(e)[0].Duplicate {
+		t.Fatal("a retry was saved again")
 	}
 }
 
@@ -150,12 +188,12 @@ func TestP1AFailingIDFileNeverLetsARetryThrough(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
 	r.disk.SetHook(func(op memdisk.Op, path string) error {
-		if op == memdisk.OpWrite && strings.Contains(path, "ids-") {
+		if op == memdisk.OpWrite && strings.Contains(path, ".idx") {
 			return syscall.ENOSPC
 		}
 		return nil
 	})
-	events := withIDs("a", renews(2*idsInMemory))
+	events := withIDs("a", renews(2*retryid.InMemory))
 	r.save(events...)
 	r.NextIDJob().do()
 	r.refuses(cell.JournalFull, withIDs("b", renews(1))...)
@@ -166,21 +204,42 @@ func TestP1AFailingIDFileNeverLetsARetryThrough(t *testing.T) {
 	r.do(r.NextIDJob())
 	r.save(withIDs("b", renews(1))...)
 
-	r.disk.FlipBitAt(r.idPaths()[0], 3)
-	r.refuses(cell.Internal, events...)
-	r.disk.Kill()
-	r.reopen()
-	if before := r.Saved(); r.save(events...) == nil || r.Saved() != before {
-		t.Fatal("after the restart, retries were saved again")
+	for _, offset := range []int64{4 << 20, 9, 5000} { // a page, the header and the filter
+		r.disk.FlipBitAt(r.idFiles()[0], offset)
+		if offset == 4<<20 {
+			r.refuses(cell.Internal, events...)
+		}
+		r.disk.Kill()
+		r.reopen()
+		if before := r.Saved(); r.save(events...) == nil || r.Saved() != before || r.IDHorizon(r.now) != DefaultMaxLate {
+			t.Fatalf("after damage at %d, retries were saved again, or the horizon is %v", offset, r.IDHorizon(r.now))
+		}
+	}
+}
+
+func TestP1ADamagedIDFileWhoseSegmentsHaveGoneShortensTheHorizon(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	events, _ := r.flood("a", 9)
+	r.must(r.Trim(r.now))
+	r.pass(2 * time.Hour)
+	r.must(r.Trim(r.now))
+	r.disk.FlipBitAt(r.idFiles()[0], 9)
+	for range 2 {
+		r.disk.Crash()
+		r.reopen()
+		r.refuses(cell.Invalid, events[0])
 	}
 }
 
 func TestP1AForgottenIDThatIsUsedAgainKeepsItsNewResult(t *testing.T) {
-	r := newRig(t, 1)
-	e := withIDs("a", renews(1))[0]
+	t.Parallel()
+	r := newRig(t, 1, func(o *Options) { o.Keep = 100 * time.Hour })
+	e := withIDs("once", renews(1))[0]
 	r.save(e)
-	r.save(renews(IDEvents)...)
-	r.pass(IDWindow + time.Second)
+	r.flood("a", 18)
+	r.pass(DefaultMaxLate + time.Second)
+	r.must(r.Trim(r.now))
 	e.Tenant = "other"
 	want := r.save(e)[0]
 	r.disk.Crash()
@@ -194,27 +253,29 @@ func TestP1AForgottenIDThatIsUsedAgainKeepsItsNewResult(t *testing.T) {
 }
 
 func TestAClockThatWasYearsAheadDoesNotKeepIDsOrSegmentsForYears(t *testing.T) {
+	t.Parallel()
 	for _, restart := range []bool{false, true} {
 		r := newRig(t, 1)
 		r.disk.Crash()
 		truth := r.now
 		r.now.Wall, r.options.BootID = r.now.Wall.Add(20_000*time.Hour), "next"
 		r.reopen()
-		r.save(withIDs("a", renews(segmentEvents))...)
+		first := withIDs("a", renews(retryid.InMemory+1))
+		r.save(first...)
+		r.do(r.NextIDJob())
 		r.now = truth
 		r.pass(0)
-		r.save(renews(IDEvents)...)
-		r.save(renews(1)...)
-		if r.land(); restart {
+		r.flood("b", 9)
+		if restart {
 			r.must(r.Close())
 			r.reopen()
 		}
 		for range 2 {
 			r.must(r.Trim(r.now))
-			r.pass(2 * time.Hour)
+			r.pass(DefaultMaxLate + time.Hour)
 		}
-		if r.ids.count != 0 || r.FirstSeq() == 1 {
-			t.Fatalf("restart=%v: it keeps %d ids, and the events from %d", restart, r.ids.count, r.FirstSeq())
+		if r.FirstSeq() == 1 || r.save(first[0])[0].Duplicate {
+			t.Fatalf("restart=%v: it keeps %d ids, and the events from %d", restart, r.ids.Count(), r.FirstSeq())
 		}
 	}
 }
@@ -235,17 +296,10 @@ func TestP1IDsOutliveTheSegmentsThatMakeWay(t *testing.T) {
 		}
 		r.disk.Crash()
 		r.reopen()
-		r.pass(2 * IDWindow)
+		r.pass(20 * time.Hour)
 		r.must(r.Trim(r.now))
 		if got := r.save(events...); !slices.Equal(got, want) {
 			t.Fatalf("crash point %d: got %+v, want %+v", n, got, want)
-		}
-		if !died {
-			r.opt.MaxBytes = 0
-			r.save(renews(IDEvents)...)
-			if r.must(r.Trim(r.now)); slices.ContainsFunc(r.disk.Paths(), func(path string) bool { return strings.HasSuffix(path, ".ids") }) {
-				t.Fatalf("past both limits it keeps %v", r.disk.Paths())
-			}
 		}
 	}
 }
@@ -264,26 +318,13 @@ func TestP1IDsOutliveTheSegmentsOfAFullDisk(t *testing.T) {
 }
 
 func FuzzKeptFrames(f *testing.F) {
-	f.Add(frame(appendID(make([]byte, 8), 7, &firstResult{})))
+	f.Add(frame(make([]byte, 8+keptEntryBytes)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		frames, _ := keptFrames(data)
 		for _, content := range frames {
-			if new(keptFile).note(content); len(content)%idBytes != 8 {
+			if parseKeptEntry(content[8:]); len(content)%keptEntryBytes != 8 {
 				t.Fatalf("a frame of %d bytes", len(content))
 			}
-		}
-	})
-}
-
-func FuzzIDPage(f *testing.F) {
-	w := idWriter{idFile: &idFile{filter: newIDFilter(1)}}
-	_ = w.add(appendID(nil, 7, &firstResult{}))
-	w.endPage()
-	f.Add(w.buf)
-	f.Fuzz(func(t *testing.T, data []byte) {
-		entries, err := pageEntries(append(data, make([]byte, idPageBytes)...)[:idPageBytes])
-		if (err == nil) != (len(entries) > 0) || len(entries)%idBytes != 0 {
-			t.Fatalf("%d bytes of entries, and %v", len(entries), err)
 		}
 	})
 }
@@ -312,6 +353,9 @@ func TestIDsCountAgainstTheBudget(t *testing.T) {
 	t.Parallel()
 	const budget = 72 << 20
 	r := newRig(t, 1, func(o *Options) { o.MaxBytes = budget })
+	early := withIDs("early", renews(1))[0]
+	early.Time = start
+	r.save(early)
 	for round := range 2 {
 		var err error
 		for i := 0; err == nil; i++ {
@@ -325,7 +369,13 @@ func TestIDsCountAgainstTheBudget(t *testing.T) {
 				t.Fatalf("round %d, append %d: %v", round, i, err)
 			}
 		}
-		r.pass(IDWindow + time.Second) // which must end the refusal
+		r.pass(retryid.MinLate + time.Second) // which must end the refusal
 		r.must(r.Trim(r.now))
 	}
+	r.disk.Crash()
+	r.reopen()
+	if horizon := r.IDHorizon(r.now); horizon < retryid.MinLate || horizon > 2*(retryid.MinLate+time.Second) {
+		t.Fatalf("the horizon is %v", horizon)
+	}
+	r.refuses(cell.Invalid, early)
 }

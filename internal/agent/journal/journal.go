@@ -10,14 +10,14 @@
 //	state, state.copy       host, cell, epoch and seal; replaced whole, or on a full disk overwritten
 //	mark                    two 4 KiB slots, written in turn: ceiling, clock anchor, progress; then a receipt
 //	EPOCH-SEQ-SUM.seg       the records that follow that position
-//	kept-N.ids              the ids of segments that had to make way early
-//	spare.tmp               zeros, deleted to make room for a kept file on a full disk
-//	ids-N.tmp               a busy host's older ids, while it runs
+//	holds                   the live holds; see holds.go
+//	running                 the sandboxes that were running at some position
+//	ids-*                   the ids that are remembered; see package retryid
 //
 // Outside the directory, each witness, journal-HASH, holds a second copy of the receipt.
 //
-// The state and each mark slot are a frame of JSON, with zeros to a multiple of 4 KiB. A kept file
-// is a series of frames. The receipt is a frame of the epoch (4), seq (8) and sum (8) of the last
+// The state, the running sandboxes and each mark slot are a frame of JSON, with zeros to a multiple
+// of 4 KiB. The receipt is a frame of the epoch (4), seq (8) and sum (8) of the last
 // commit. A frame is, with little-endian numbers:
 //
 //	"PLM" | version (1) | length (4) | CRC-32C of the rest (4) | content
@@ -47,11 +47,13 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
-// Options describe a journal. No field has a default.
+// Options describe a journal. Only MaxLate has a default.
 type Options struct {
 	FS  disk.FS
 	Dir string
@@ -61,9 +63,14 @@ type Options struct {
 	Grace    time.Duration
 	MaxSkew  time.Duration
 	Keep     time.Duration
-	MaxBytes int64 // zero for no limit
-	BootID   string
-	Rand     io.Reader
+	MaxBytes int64         // zero for no limit
+	MaxLate  time.Duration // how long ids are remembered, and so how old an event's own time may be
+	// RetryWait is how long the floor waits for callers' retries after a start, or once the journal is full.
+	RetryWait time.Duration
+	// Rejoin says that a journal which is sealed at Open will enrol a new epoch.
+	Rejoin bool
+	BootID string
+	Rand   io.Reader
 	// WitnessDirs are places that are not restored with Dir. Each gets a witness.
 	WitnessDirs []string
 }
@@ -95,21 +102,21 @@ type Journal struct {
 
 	queue                        []*Commit
 	assigned                     event.Seq // the last seq given out
-	ordinal                      uint64    // counts events across epochs
-	ids                          idTable
-	spilled                      idFiles
-	kept                         []*keptFile
-	spare                        int64 // the size of that file
+	ids                          *retryid.Store
+	kept                         []string // the names of the first release's files of ids
+	sandboxes                    sandboxes
 	counts                       Counts
 	committing, marking, packing bool
 
 	floor     event.Time
 	doubtful  event.Time // the earliest event whose sync failed
-	holds     map[string]hold
+	holds     holdTable
+	retries   retryWait
+	vitals    vitals
+	lastAlive event.Time
 	anchor    anchor
 	cellClock event.Time // Unset while cut off
-	believed  event.Time // the first time since Open that Trim could believe
-	trimmedAt event.Time // the last such time
+	trimmedAt event.Time // the last time that Trim could believe
 	disputed  bool       // the cell clock last disagreed with the wall clock
 }
 
@@ -137,7 +144,9 @@ func (job *Job) do() bool {
 
 // Open locks a journal and recovers it from any crash.
 func Open(opt Options, now clock.Now) (*Journal, error) {
-	j := &Journal{opt: opt, holds: map[string]hold{}, doubtful: event.MaxTime}
+	j := &Journal{opt: opt, doubtful: event.MaxTime}
+	j.holds = holdTable{live: map[string]*hold{}, refused: map[string]error{}}
+	j.sandboxes.revived = map[running.Name]event.Seq{}
 	if err := j.open(now); err != nil {
 		return nil, errors.Join(err, j.closeFiles())
 	}
@@ -171,7 +180,7 @@ func (j *Journal) open(now clock.Now) (err error) {
 		}
 	}
 	if j.state.Epoch == 0 {
-		return j.consultWitness()
+		return errors.Join(j.consultWitness(), j.loadIDs(j.Time(now)))
 	}
 	if err := j.openActive(); err != nil {
 		return err
@@ -180,6 +189,7 @@ func (j *Journal) open(now clock.Now) (err error) {
 		return err
 	}
 	j.landings = j.mark.Landings
+	j.opt.Rejoin = j.opt.Rejoin && j.state.Seal != nil
 	if state := j.state; state.Enrolment.Shared != nil && *state.Enrolment.Shared > j.Saved().Seq {
 		state.Enrolment.Shared = new(j.Saved().Seq)
 		if err := j.setState(state); err != nil {
@@ -190,12 +200,31 @@ func (j *Journal) open(now clock.Now) (err error) {
 	if j.mark.Anchor.BootID == j.opt.BootID && j.mark.Anchor.Boot <= now.Boot {
 		j.anchor = j.mark.Anchor
 	}
-	if err := j.loadIDs(j.Time(now)); err != nil {
+	if err := j.resume(now); err != nil {
 		return err
 	}
 	j.dropIndexes(0)
 	_, err = j.earliest(j.verified.Seq) // indexes the backlog before the store is waiting for it
 	return err
+}
+
+// resume takes up what the previous process had in memory.
+func (j *Journal) resume(now clock.Now) error {
+	if err := j.loadHolds(now); err != nil {
+		return err
+	}
+	j.floor = max(min(j.floor, j.oldestHold(now)), j.state.EnrolFloor)
+	j.retries = retryWait{began: j.mark.RetryWait, wanted: j.opt.Host != ""}
+	j.awaitingRetries(now)
+	if j.loadVitals() {
+		if err := j.markReboot(now); err != nil {
+			return err
+		}
+	}
+	if err := j.loadIDs(j.Time(now)); err != nil {
+		return err
+	}
+	return j.loadSandboxes()
 }
 
 func (j *Journal) takeLock() (err error) {
@@ -303,8 +332,8 @@ func (j *Journal) load() (leftovers []string, err error) {
 		s, ok := parseSegmentName(name)
 		if strings.HasSuffix(name, ".tmp") || ok && s.epoch > j.state.Epoch {
 			leftovers = append(leftovers, name)
-		} else if k, kept := parseKeptName(name); kept {
-			j.kept = append(j.kept, k)
+		} else if isKeptName(name) {
+			j.kept = append(j.kept, name)
 		} else if ok {
 			if err := j.addSegment(s); err != nil {
 				return nil, err
@@ -451,6 +480,7 @@ func (j *Journal) from(seq event.Seq) []*segment {
 // and unlocks the journal. No job may be under way.
 func (j *Journal) Close() error {
 	j.Flush()
+	j.NextHoldSync().do()
 	_, err := j.Mend()
 	if j.failed == nil && j.state.Epoch != 0 {
 		m := j.newMark()
@@ -462,18 +492,15 @@ func (j *Journal) Close() error {
 }
 
 func (j *Journal) closeFiles() (err error) {
-	if m := j.spilled.merge; m != nil {
-		m.to.discard(j.fs)
+	if j.ids != nil {
+		j.ids.Close()
 	}
-	j.dropIDFiles(len(j.spilled.files))
-	j.spilled = idFiles{}
-	j.releaseSpare()
-	for _, c := range []io.Closer{j.file, j.marks, j.witness, j.lock} {
+	for _, c := range []io.Closer{j.file, j.marks, j.holds.file, j.witness, j.lock} {
 		if c != nil {
 			err = errors.Join(err, c.Close())
 		}
 	}
-	j.file, j.marks, j.witness, j.lock = nil, nil, nil, nil
+	j.file, j.marks, j.holds.file, j.witness, j.lock = nil, nil, nil, nil, nil
 	return err
 }
 

@@ -73,6 +73,8 @@ func (r *rig) do(job *Job) {
 func (r *rig) pass(d time.Duration) {
 	r.now = clock.Now{Wall: r.now.Wall.Add(d), Boot: r.now.Boot + d}
 	r.Observe(r.now.Wall, r.now)
+	r.Holds(r.now)
+	r.do(r.NextHoldSync())
 	r.do(r.NextMark(r.now))
 	r.Advance(r.now)
 }

@@ -14,7 +14,7 @@ func (j *Journal) Mend() (mended bool, err error) {
 	if j.failed != nil || j.unsettled != nil {
 		return false, nil
 	}
-	for _, file := range append([]*disk.Pinned{j.file, j.marks}, j.witness...) {
+	for _, file := range append([]*disk.Pinned{j.file, j.marks, j.holds.file}, j.witness...) {
 		if file == nil {
 			continue
 		}

@@ -103,14 +103,16 @@ type Verified struct {
 // mark is what changes about once a second. An older mark is always safe to fall back on, except
 // that a lower ceiling can cost a fork recovery.
 type mark struct {
-	Number   uint64      `json:"number"`
-	Ceiling  event.Time  `json:"ceiling"`
-	Anchor   anchor      `json:"anchor"`
-	Epoch    event.Epoch `json:"epoch"` // of the positions
-	Saved    Position    `json:"saved"`
-	Verified Verified    `json:"verified"`
-	Reached  event.Seq   `json:"reached,omitzero"` // the highest that Verified has been
-	Landings landings    `json:"landings,omitzero"`
+	Number    uint64      `json:"number"`
+	Ceiling   event.Time  `json:"ceiling"`
+	Anchor    anchor      `json:"anchor"`
+	Epoch     event.Epoch `json:"epoch"` // of the positions
+	Saved     Position    `json:"saved"`
+	Verified  Verified    `json:"verified"`
+	Reached   event.Seq   `json:"reached,omitzero"` // the highest that Verified has been
+	Landings  landings    `json:"landings,omitzero"`
+	Vitals    vitals      `json:"vitals,omitzero"`
+	RetryWait event.Time  `json:"retry_wait,omitzero"` // when the floor last began to wait for retries
 }
 
 func metaSum(head, text []byte) uint32 {
@@ -196,6 +198,15 @@ func (j *Journal) setState(s State) error {
 	}
 	j.state = s
 	return nil
+}
+
+// writeSynced writes, syncs and closes.
+func writeSynced(f disk.File, data []byte, offset int64) error {
+	_, err := f.WriteAt(data, offset)
+	if err == nil {
+		err = f.Sync()
+	}
+	return errors.Join(err, f.Close())
 }
 
 func overwrite(files disk.FS, path string, data []byte) error {

@@ -4,15 +4,17 @@ import (
 	"sync"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 )
 
 // scratch is working memory. It is pooled so that an idle journal holds none.
 type scratch struct {
 	event.Builder
-	decoded event.Columns
-	queries []idQuery
-	data    []byte
+	decoded  event.Columns
+	queries  []retryid.Query
+	attempts []attempt
+	data     []byte
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}

@@ -30,7 +30,6 @@ type segment struct {
 	// land, so its memory follows the backlog's record count, which compaction keeps small.
 	index    []record
 	earliest event.Time // at most that of any event in index
-	newest   event.Time // when its last record was saved; Unset until known
 	packed   bool       // compaction has been tried
 }
 
@@ -56,7 +55,7 @@ func (s *segment) setIndex(records []record) {
 	}
 	s.index, s.earliest = records, event.MaxTime
 	for i := range records {
-		s.earliest, s.newest = min(s.earliest, records[i].earliest), max(s.newest, records[i].savedAt)
+		s.earliest = min(s.earliest, records[i].earliest)
 	}
 }
 
@@ -67,7 +66,7 @@ func (s *segment) add(r record) {
 	}
 	s.index = append(s.index, r)
 	s.end, s.bytes = r.end(), r.endOffset()
-	s.earliest, s.newest = min(s.earliest, r.earliest), max(s.newest, r.savedAt)
+	s.earliest = min(s.earliest, r.earliest)
 }
 
 // lastCommit is the offset at which the last indexed commit begins.

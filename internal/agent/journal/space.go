@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -52,12 +53,12 @@ func (j *Journal) room() int64 {
 	if j.opt.MaxBytes == 0 {
 		return math.MaxInt64
 	}
-	return min(j.opt.MaxBytes, max(j.opt.MaxBytes, minIDBudget)-j.idSpace()) - j.bytes
+	others := j.ids.Bytes() + j.sandboxes.fileBytes + int64(j.holds.slots)*holdSlotBytes
+	return min(j.opt.MaxBytes, max(j.opt.MaxBytes, retryid.MinBudget)-others) - j.bytes
 }
 
 // makeRoom prepares for a commit of at most the given size.
 func (j *Journal) makeRoom(size int64) error {
-	j.growSpare(size)
 	if short := size - j.room(); short > 0 {
 		j.dropLanded(short)
 	}
@@ -75,12 +76,15 @@ func (j *Journal) dropLanded(size int64) bool {
 	for j.state.Epoch != 0 && before-j.bytes < size {
 		i := j.oldest()
 		s := j.segments[i]
-		if !j.landed(s) || s == j.active() && (s.events() == 0 || j.rotate() != nil) || j.dropKeepingIDs(i) != nil {
+		if !j.landed(s) || s == j.active() && (s.events() == 0 || j.rotate() != nil) || j.release(i) != nil {
 			break
 		}
 	}
 	return j.bytes < before
 }
+
+// makeWay frees some room for a commit that did not fit: landed segments, or else the oldest ids.
+func (j *Journal) makeWay(size int64) bool { return j.dropLanded(size) || j.yieldIDs(size) }
 
 // withRoom runs write, and again for as long as the disk is full and landed segments can make way.
 func (j *Journal) withRoom(write func() error) error {
@@ -115,23 +119,7 @@ func (j *Journal) drop(i int) error {
 	return nil
 }
 
-// newest is when a segment's last record was saved. It is 1 if none can be read.
-func (j *Journal) newest(s *segment) (event.Time, error) {
-	if s.newest == event.Unset {
-		records, _, err := j.scan(s)
-		if err != nil {
-			return event.Unset, err
-		}
-		s.newest = 1
-		for i := range records {
-			s.newest = max(s.newest, records[i].savedAt)
-		}
-		s.newest = min(s.newest, cmp.Or(j.believed, event.MaxTime)) // it was written before Open
-	}
-	return s.newest, nil
-}
-
-// Trim deletes the segments that landed more than Keep ago and hold no id that is still needed.
+// Trim deletes the segments that landed more than Keep ago, and the ids that have expired.
 // It also notices that a full disk has room again, and mends a state that could not be written.
 func (j *Journal) Trim(now clock.Now) error {
 	if j.unsettled != nil && j.failed == nil && !j.committing {
@@ -149,14 +137,10 @@ func (j *Journal) Trim(now clock.Now) error {
 	if j.state.Epoch == 0 || at.blind {
 		return nil
 	}
-	j.expireIDs(at.time)
-	j.believed, j.trimmedAt = cmp.Or(j.believed, at.time), at.time
-	for _, s := range j.segments {
-		s.newest = min(s.newest, at.time) // one saved with no good clock may claim to be years ahead
-	}
+	j.trimmedAt = at.time
+	j.fitIDs(at.time)
 	j.landings = j.landings.with(j.state.Epoch, j.verified.Seq, at.time, j.opt.Keep)
-	j.growSpare(0)
-	return errors.Join(j.dropOld(at.time), j.expireKept(at.time))
+	return errors.Join(j.ids.Expire(at.time), j.tendSandboxes(at.time), j.dropOld(at.time), j.dropKept())
 }
 
 func (j *Journal) dropOld(now event.Time) error {
@@ -166,12 +150,7 @@ func (j *Journal) dropOld(now event.Time) error {
 		if s == j.active() || !j.landed(s) || !j.landings.before(s, now.Add(-j.opt.Keep)) {
 			return nil
 		}
-		if j.hasIDs() {
-			if horizon, err := j.idHorizon(now); err != nil || i >= horizon {
-				return err
-			}
-		}
-		if err := j.drop(i); err != nil {
+		if err := j.release(i); err != nil {
 			return err
 		}
 	}

@@ -23,10 +23,11 @@ type Saved struct {
 	Duplicate bool        `json:"duplicate"` // its id was saved before, and this is that result
 }
 
-// Hold keeps the floor at or below Time until an event with the token arrives.
+// Hold keeps the floor at or below Time until an event with the token is saved. It outlives a restart.
 type Hold struct {
-	Token string     `json:"hold"`
-	Time  event.Time `json:"time"`
+	Token   string     `json:"hold"`
+	Time    event.Time `json:"time"`
+	Expires event.Time `json:"expires"`
 }
 
 // Position is a place in one epoch: just after the event at Seq.

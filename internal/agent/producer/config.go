@@ -3,6 +3,7 @@ package producer
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -29,6 +30,7 @@ type Config struct {
 	MaxSkew  time.Duration
 	Keep     time.Duration // negative for none
 	MaxBytes int64         // zero for no limit but the disk's
+	MaxLate  time.Duration
 	Rejoin   bool
 	// WitnessDirs are places that are not restored with Dir, such as disk.WitnessDirs gives.
 	WitnessDirs []string
@@ -49,6 +51,8 @@ func (c *Config) complete() error {
 		return errors.New("the address of at least one replica is required")
 	case c.MaxSkew < 0 || c.MaxBytes < 0:
 		return errors.New("the maximum skew and the byte budget must not be negative")
+	case c.MaxLate != 0 && c.MaxLate < journal.MinMaxLate:
+		return fmt.Errorf("ids must be remembered for at least %v, not %v", journal.MinMaxLate, c.MaxLate)
 	}
 	if err := disk.CheckOutside(c.Dir, c.WitnessDirs); err != nil {
 		return err
@@ -60,6 +64,7 @@ func (c *Config) complete() error {
 	}
 	c.Grace = max(cmp.Or(c.Grace, DefaultGrace), 0)
 	c.Keep = max(cmp.Or(c.Keep, DefaultKeep), 0)
+	c.MaxLate = cmp.Or(c.MaxLate, journal.DefaultMaxLate)
 	c.MaxSkew = cmp.Or(c.MaxSkew, DefaultMaxSkew)
 	c.Clock = cmp.Or[clock.Clock](c.Clock, clock.System{})
 	c.FS = cmp.Or[disk.FS](c.FS, disk.OS{})
@@ -72,6 +77,10 @@ type (
 	Saved = journal.Saved
 	// Hold is the result of Producer.Hold.
 	Hold = journal.Hold
+	// Running is the result of Producer.Running.
+	Running = journal.Running
+	// Sandbox is one of those.
+	Sandbox = journal.Sandbox
 )
 
 // Status is a host's view of itself.
@@ -89,6 +98,9 @@ type Status struct {
 	Holds      int            `json:"holds"`
 	Bytes      int64          `json:"bytes"`
 	Counts     journal.Counts `json:"counts"`
-	Refusal    string         `json:"refusal,omitzero"` // why appends are refused
-	Detail     string         `json:"detail,omitzero"`  // why shipping is held up
+	// IDHorizonSeconds is how far back every id is remembered. IDsShortened says that this is less than MaxLate.
+	IDHorizonSeconds int64  `json:"id_horizon_seconds"`
+	IDsShortened     bool   `json:"ids_shortened"`
+	Refusal          string `json:"refusal,omitzero"` // why appends are refused
+	Detail           string `json:"detail,omitzero"`  // why shipping is held up
 }

@@ -47,8 +47,9 @@ type Producer struct {
 	newest  *sharedCommit
 	fatal   error // what ends an adoption
 
-	sendNow, tendNow signal
-	pings            chan struct{}
+	sendNow, tendNow, holdsNow signal
+	holdsSynced                chan struct{} // closed after the next sync of the holds
+	pings                      chan struct{}
 }
 
 // sharedCommit lets the first append of a commit wait for the writer, and wake the others at once.
@@ -98,19 +99,22 @@ func open(cfg Config, adopter bool) (*Producer, error) {
 	j, err := journal.Open(journal.Options{
 		FS: cfg.FS, Dir: cfg.Dir, Host: cfg.Host, Grace: cfg.Grace, MaxSkew: cfg.MaxSkew, Keep: cfg.Keep,
 		MaxBytes: cfg.MaxBytes, BootID: cfg.Clock.BootID(), Rand: crand.Reader, WitnessDirs: cfg.WitnessDirs,
+		MaxLate: cfg.MaxLate, RetryWait: journal.RetryWait, Rejoin: cfg.Rejoin,
 	}, cfg.Clock.Now())
 	if err != nil {
 		return nil, err
 	}
 	p := &Producer{
 		cfg: cfg, adopter: adopter, journal: j, tender: make(gate, 1), writer: make(gate, 1),
-		sendNow: make(signal, 1), tendNow: make(signal, 1), pings: make(chan struct{}),
+		sendNow: make(signal, 1), tendNow: make(signal, 1), holdsNow: make(signal, 1), holdsSynced: make(chan struct{}),
+		pings:   make(chan struct{}),
 		shipper: shipper.New(j, shipper.Options{Replicas: cfg.Replicas, Adopt: adopter, Rejoin: cfg.Rejoin, Jitter: rand.N[time.Duration]}),
 	}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.close = sync.OnceValue(p.shutDown)
 	p.loops.Go(p.ship)
 	p.loops.Go(p.tend)
+	p.loops.Go(p.syncHolds)
 	return p, nil
 }
 
@@ -122,7 +126,10 @@ func (p *Producer) shutDown() error {
 	p.loops.Wait()
 	_ = p.tender.enter(context.Background()) // cannot fail
 	defer p.tender.leave()
-	return p.exclusively(context.Background(), p.journal.Close)
+	return p.exclusively(context.Background(), func() error {
+		p.journal.NoteAlive(p.cfg.Clock.Now())
+		return p.journal.Close()
+	})
 }
 
 // locked runs f under the lock of the journal and the shipper.
@@ -149,7 +156,12 @@ func (p *Producer) do(next func() *journal.Job) (ran bool, err error) {
 		return false, nil
 	}
 	job.Run()
-	p.locked(func() { err = job.Finish() })
+	p.locked(func() {
+		err = job.Finish()
+		if err == nil {
+			p.wakeHolds()
+		}
+	})
 	return true, err
 }
 
@@ -180,6 +192,7 @@ func (p *Producer) AppendAll(ctx context.Context, events journal.Events) ([]Save
 			shared = p.newest
 		}
 		due, overdue = p.journal.IDPressure()
+		p.wakeHolds()
 	})
 	if err == nil && shared != nil {
 		err = p.share(ctx, shared, first)
@@ -253,15 +266,11 @@ func (p *Producer) await(ctx context.Context, commit *journal.Commit) (err error
 	}
 }
 
-// Hold takes the present time for an event that comes later. A ttl of zero is 30 s.
-func (p *Producer) Hold(ttl time.Duration) (Hold, error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.journal.Hold(ttl, p.cfg.Clock.Now())
+// Running lists the sandboxes that the saved events leave running.
+func (p *Producer) Running() (r Running) {
+	p.locked(func() { r = p.journal.Running() })
+	return r
 }
-
-// Release ends a hold. An unknown token is ignored.
-func (p *Producer) Release(token string) { p.locked(func() { p.journal.Release(token) }) }
 
 // Status reports progress, and any trouble.
 func (p *Producer) Status() Status {
@@ -273,6 +282,8 @@ func (p *Producer) Status() Status {
 		Bound: ship.Bound, Connected: ship.Connected, Sealed: j.State().Seal != nil, Left: ship.Left,
 		ClockFault: j.ClockFault(now), Holds: j.Holds(now), Bytes: j.Bytes(), Counts: j.Counts(), Detail: ship.Problem,
 	}
+	horizon := j.IDHorizon(now)
+	s.IDHorizonSeconds, s.IDsShortened = int64(horizon.Seconds()), horizon < p.cfg.MaxLate
 	if err := cmp.Or(j.Refusal(), j.Full()); err != nil {
 		s.Refusal = err.Error()
 	}
@@ -364,6 +375,7 @@ func (p *Producer) chores(trim bool) error {
 	}
 	defer p.tender.leave()
 	mendErr := p.mend()
+	p.locked(p.wakeHolds) // some may have lapsed
 	marked, markErr := p.do(func() *journal.Job { return p.journal.NextMark(p.cfg.Clock.Now()) })
 	var commitErr, trimErr error
 	select {

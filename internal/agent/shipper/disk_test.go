@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -172,11 +173,19 @@ func TestP1ALongBacklogOfALostDiskIsCarriedInSteps(t *testing.T) {
 	w.run(5 * time.Second)
 	w.store.set(1, wire.State_STATE_LOST)
 	m.cut = false
+	segmentBytes := func() (bytes int64) {
+		for _, path := range m.fs.Paths() {
+			if data, _ := disk.ReadFile(m.fs, path); strings.HasSuffix(path, ".seg") {
+				bytes += int64(len(data))
+			}
+		}
+		return bytes
+	}
 	steps := 0
 	for ; m.j.State().Epoch == 1; steps++ {
-		before := m.fs.Used()
-		if m.step(); m.fs.Used()-before > m.j.Bytes()*2/3 {
-			t.Fatalf("one step wrote %d of %d bytes", m.fs.Used()-before, m.j.Bytes())
+		before := segmentBytes()
+		if m.step(); segmentBytes()-before > m.j.Bytes()*2/3 {
+			t.Fatalf("one step wrote %d of %d bytes", segmentBytes()-before, m.j.Bytes())
 		}
 		if m.save(1); steps == 1 {
 			m.reboot()

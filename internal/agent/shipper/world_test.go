@@ -132,6 +132,7 @@ func (m *machine) do(job *journal.Job) {
 
 // step does one thing that a driver would.
 func (m *machine) step() {
+	m.do(m.j.NextHoldSync())
 	m.do(m.j.NextMark(m.now()))
 	_ = m.j.Trim(m.now()) // fails if the disk is dying
 	switch {

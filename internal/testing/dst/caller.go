@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"slices"
 	"strconv"
 	"time"
 
@@ -41,20 +42,64 @@ func (h *host) newFact() *fact {
 	return f
 }
 
+// pendingHold is a call that waits for its hold to be synced.
+type pendingHold struct {
+	journal.Hold
+	expiry time.Duration
+}
+
 // hold stamps first and appends later, sometimes too late.
 func (h *host) hold() {
 	ttl := pick(h.world, 300*ms, 2*time.Second)
-	hold, err := h.journal.Hold(ttl, h.clock())
-	if err != nil {
-		return
+	if hold, err := h.journal.Hold(ttl, h.clock()); err == nil {
+		h.holds = append(h.holds, pendingHold{hold, h.now + ttl})
 	}
-	expiry, fences := h.now+ttl, h.fences
-	h.process.after(h.upTo(1200*ms), func() {
-		f := h.newFact()
-		if f.event.Hold = hold.Token; h.now < expiry && h.fences == fences {
-			f.heldAt = hold.Time
+}
+
+// syncHolds answers the holds that have been synced, and starts the next sync.
+func (h *host) syncHolds() {
+	h.holds = slices.DeleteFunc(h.holds, func(hold pendingHold) bool {
+		synced, err := h.journal.HoldSynced(hold.Token)
+		if synced && h.process.alive() {
+			h.useLater(hold)
 		}
-		h.append(f)
+		return synced || err != nil
+	})
+	if job := h.journal.NextHoldSync(); job != nil {
+		h.syncingHolds = true
+		h.process.job(job.Run, func() {
+			_ = job.Finish() // each hold has its own result
+			h.syncingHolds = false
+		})
+	}
+}
+
+// useLater keeps a token, as a daemon does, whatever becomes of the agent meanwhile.
+func (h *host) useLater(hold pendingHold) {
+	taker, fences, bootID := h.agent, h.fences, h.bootID
+	h.after(h.upTo(1200*ms), func() {
+		p := h.process
+		if p == nil || h.adopt {
+			return
+		}
+		p.after(0, func() {
+			f := h.newFact()
+			f.event.Hold = hold.Token
+			live := h.now < hold.expiry && taker.fences == fences
+			if h.agent != taker {
+				// The hold's end is now read on the clock, which may have been set. A disk that was
+				// damaged, copied or sealed meanwhile may lack the hold.
+				live = live && h.bootID == bootID && h.fences == 0 && !h.rejoin && !h.id.flipped && !h.id.copied && !h.id.irregular &&
+					h.journal.Time(h.clock()) < hold.Expires && taker.journal.State().Epoch == h.journal.State().Epoch
+			}
+			if live {
+				f.heldAt = hold.Time
+			}
+			if live && h.agent != taker {
+				h.reached["hold outlived a restart"]++
+			}
+			h.append(f)
+		})
 	})
 }
 

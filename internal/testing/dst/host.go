@@ -41,6 +41,8 @@ type agent struct {
 	shipper          *shipper.Shipper
 	ship, search     *conn
 	writing, tending bool
+	syncingHolds     bool
+	holds            []pendingHold
 	fences           int // welcomes that told it to seal, which ends its holds
 	wakeAt           time.Duration
 	appends          []pendingAppend
@@ -61,7 +63,7 @@ func (w *world) addHost(id *identity, disk *memdisk.FS) *host {
 func (h *host) options(fs *memdisk.FS) journal.Options {
 	return journal.Options{
 		FS: fs, Dir: journalDir, Host: h.id.name, Grace: h.plan.grace, MaxSkew: maxSkew, Keep: h.plan.keep,
-		MaxBytes: h.plan.journalBytes, BootID: h.bootID, Rand: h.entropy,
+		MaxBytes: h.plan.journalBytes, RetryWait: journal.RetryWait, BootID: h.bootID, Rand: h.entropy,
 	}
 }
 
@@ -100,6 +102,7 @@ func (h *host) work() {
 			h.writing = false
 		})
 	}
+	h.syncHolds()
 	for h.ship != nil && h.shipper.Status().Connected {
 		up, wait, err := h.shipper.Next(h.clock())
 		switch {
@@ -172,7 +175,7 @@ func (h *host) chore(job *journal.Job, then func()) {
 func (h *host) stop() {
 	if p := h.process; p != nil {
 		p.after(h.diskTime()+ms, func() {
-			if h.writing || h.tending {
+			if h.writing || h.tending || h.syncingHolds {
 				h.stop()
 				return
 			}

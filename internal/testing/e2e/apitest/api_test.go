@@ -25,6 +25,8 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
+var anHourAgo = time.Now().UTC().Add(-time.Hour).Truncate(time.Second)
+
 func run(t *testing.T, args ...string) string {
 	t.Helper()
 	var out, errs strings.Builder
@@ -164,10 +166,12 @@ func TestBothServersKeepToTheOpenAPIFile(t *testing.T) {
 	const renew = `"type":"renew","tenant":"acme","sandbox":"sb-1"`
 	c.call(agent, fmt.Sprint("DELETE /v1/holds/", c.call(agent, "POST /v1/holds", `{"ttl":"1m"}`, 200)["hold"]), "", 204)
 	hold := c.call(agent, "POST /v1/holds", `{}`, 200)
-	c.call(agent, "POST /v1/events", fmt.Sprintf(`[{%s,"hold":%q},{%[1]s,"time":"2020-01-01T00:00:00+02:00"}]`, renew, hold["hold"]), 200)
+	c.call(agent, "GET /v1/holds", "", 200)
+	c.call(agent, "POST /v1/events", fmt.Sprintf(`[{%s,"hold":%q},{%[1]s,"time":%[3]q}]`, renew, hold["hold"], anHourAgo.In(time.FixedZone("", 7200)).Format(time.RFC3339)), 200)
 	c.call(agent, "POST /v1/events", `{`+renew+`,"id":"a","values":{"big":"9223372036854775807","small":-1},"labels":{"k":"v"}}`, 200)
 	c.call(agent, "POST /v1/events", `{`+renew+`,"id":"a"}`, 409)
 	c.call(agent, "POST /v1/events", `{"type":"nap"}`, 400)
+	c.call(agent, "GET /v1/sandboxes", "", 200)
 
 	destroy()
 	await(t, replica, "/v1/watermark", `"unreachable"`)
@@ -211,14 +215,14 @@ func TestTheCloudEventsSDKReadsTheExportAndAnAgentTakesItBack(t *testing.T) {
 		}
 		await(t, agent, "/v1/status", fmt.Sprintf(`"landed_seq":%d,`, landed))
 	}
-	post("application/json", `{"id":"a","type":"wake","tenant":"é","sandbox":"sb-1","time":"2020-01-01T00:00:00Z","values":{"n":"9223372036854775807"}}`, 1)
+	post("application/json", `{"id":"a","type":"wake","tenant":"é","sandbox":"sb-1","time":"`+anHourAgo.Format(time.RFC3339)+`","values":{"n":"9223372036854775807"}}`, 1)
 	line := run(t, "read", "--store", store, "--format", "cloudevents")
 	var e cloudevents.Event
 	testkit.Check(t, json.Unmarshal([]byte(line), &e))
 	testkit.Check(t, e.Validate())
 	const data = `{"tenant":"é","sandbox":"sb-1","values":{"n":"9223372036854775807"},"id":"a"}`
 	if e.Source() != "/plimsoll/api/h1/1" || e.ID() != "1" || e.Type() != "plimsoll.usage.wake" || e.Subject() != "é" ||
-		e.Extensions()["reportedtime"] != "2020-01-01T00:00:00.000000Z" || string(e.Data()) != data {
+		e.Extensions()["reportedtime"] != anHourAgo.Format("2006-01-02T15:04:05.000000Z") || string(e.Data()) != data {
 		t.Fatalf("the SDK read %v", e)
 	}
 	agent, _ = startAgent(t, store, "h2")

@@ -1,0 +1,72 @@
+package journal
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+)
+
+// The ids and the running sandboxes are both drawn from the events, and both outlive their segments.
+// Each has files that reach some place in the history, and takes the rest from the segments at a start.
+
+// replay visits the readable events after one place and up to another, a record at a time. It skips
+// the segments in which no record is wanted.
+func (j *Journal) replay(after, through place, wanted func(record) bool, visit func(first place, r *record, c *event.Columns) error) error {
+	for _, s := range j.segments {
+		if s.bytes == 0 || !after.Before(s.placeAt(s.end.Seq)) || !s.placeAt(s.start.Seq).Before(through) {
+			continue
+		}
+		seq := s.start.Seq
+		if after.Epoch == s.epoch {
+			seq = max(seq, after.Seq)
+		}
+		records, err := j.records(s, seq)
+		if err == nil && slices.ContainsFunc(records, wanted) {
+			err = j.walk(s, records, seq, func(r *record, c *event.Columns) error {
+				first := s.placeAt(max(r.first, seq+1))
+				if c == nil || through.Before(first) {
+					return nil
+				}
+				if through.Before(s.placeAt(r.last())) {
+					c.Truncate(int(through.Seq - first.Seq + 1))
+				}
+				return visit(first, r, c)
+			})
+		}
+		if err != nil {
+			return err
+		}
+		if j.landed(s) && s != j.active() {
+			s.index = nil
+		}
+	}
+	return nil
+}
+
+var errOpening = errors.New("the journal is still being opened")
+
+// release deletes the oldest segment, once what a start needs of it is in other files.
+func (j *Journal) release(i int) error {
+	if j.ids == nil {
+		return errOpening
+	}
+	s := j.segments[i]
+	end := s.placeAt(s.end.Seq)
+	if err := j.secureIDs(end); err != nil {
+		return err
+	}
+	// Appends matter more than the list of sandboxes, which can use the room that this makes.
+	err := j.saveSandboxes(end)
+	if err != nil && !disk.IsFull(err) {
+		return err
+	}
+	if err := j.drop(i); err != nil {
+		return err
+	}
+	if err != nil {
+		_ = j.saveSandboxes(end) // Trim tries again
+	}
+	return nil
+}

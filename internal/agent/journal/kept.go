@@ -1,0 +1,94 @@
+package journal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+)
+
+// The first release kept the ids of deleted segments in kept files. They are read until their ids
+// are safe in the store. A file is a series of frames, whose content is
+//
+//	time of saving (8) | entries: key (8) | time (8) | original time (8) | seq (8) | epoch (4) | content (4)
+const (
+	keptName       = "kept-%010d.ids"
+	keptEntryBytes = 40
+)
+
+func isKeptName(name string) bool {
+	var number int
+	_, err := fmt.Sscanf(name, keptName, &number)
+	return err == nil && name == fmt.Sprintf(keptName, number)
+}
+
+// eachKeptID calls visit with the ids of the kept files, in order.
+func (j *Journal) eachKeptID(visit func(e *retryid.Entry, savedAt event.Time) error) error {
+	for _, name := range j.kept {
+		path := filepath.Join(j.dir, name)
+		data, _, err := salvageFile(j.fs, path)
+		if err != nil {
+			return err
+		}
+		frames, err := keptFrames(data)
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		for _, content := range frames {
+			for entry := range slices.Chunk(content[8:], keptEntryBytes) {
+				if err := visit(parseKeptEntry(entry), event.Time(le.Uint64(content))); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func parseKeptEntry(data []byte) *retryid.Entry {
+	time, original := event.Time(le.Uint64(data[8:])), event.Time(le.Uint64(data[16:]))
+	return &retryid.Entry{
+		Key: le.Uint64(data), Time: time, Moved: time != original, Content: le.Uint32(data[36:]),
+		Position: place{Epoch: event.Epoch(le.Uint32(data[32:])), Seq: event.Seq(le.Uint64(data[24:]))},
+	}
+}
+
+// keptFrames returns the content of each intact frame.
+func keptFrames(data []byte) (frames [][]byte, err error) {
+	for len(data) > 0 {
+		content, err := unframe(data)
+		switch {
+		case errors.Is(err, errVersion):
+			return nil, err
+		case err == nil && len(content) > 8 && (len(content)-8)%keptEntryBytes == 0:
+			frames, data = append(frames, content), data[metaHead+len(content):]
+		default:
+			skip := bytes.Index(data[1:], []byte(metaMagic))
+			if skip < 0 {
+				return frames, nil
+			}
+			data = data[1+skip:]
+		}
+	}
+	return frames, nil
+}
+
+// dropKept deletes the kept files, once their ids are safe in the store.
+func (j *Journal) dropKept() error {
+	if len(j.kept) == 0 || j.committing {
+		return nil
+	}
+	if err := j.secureIDs(j.placeAt(j.Saved().Seq)); err != nil {
+		return err
+	}
+	for ; len(j.kept) > 0; j.kept = j.kept[1:] {
+		if err := j.fs.Remove(filepath.Join(j.dir, j.kept[0])); err != nil && !isLoss(err) {
+			return err
+		}
+	}
+	return nil
+}

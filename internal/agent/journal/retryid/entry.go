@@ -1,0 +1,115 @@
+package retryid
+
+import (
+	"cmp"
+	"encoding/binary"
+	"hash/crc32"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+const entryBytes = 34
+
+var (
+	le         = binary.LittleEndian
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// Position is a place in a journal: just after one event. Epochs only rise, so positions are ordered.
+type Position struct {
+	Epoch event.Epoch `json:"epoch"`
+	Seq   event.Seq   `json:"seq"`
+}
+
+// Compare orders positions by epoch, then seq.
+func (p Position) Compare(q Position) int {
+	return cmp.Or(cmp.Compare(p.Epoch, q.Epoch), cmp.Compare(p.Seq, q.Seq))
+}
+
+// Before reports whether p is the earlier position.
+func (p Position) Before(q Position) bool { return p.Compare(q) < 0 }
+
+// Entry is what an id got the first time. It stands for the id and its event by 64 and 32 bits of
+// hash. A collision of ids is refused as a conflict; passing as a duplicate takes a collision of all 96.
+type Entry struct {
+	Key uint64
+	Position
+	Time    event.Time
+	Content uint32
+	Asked   Asked
+	Moved   bool
+}
+
+// Key hashes an id.
+func Key(id string) uint64 { return xxh3.HashString(id) }
+
+// Asked is 15 bits that stand for the time which a caller gave. It is zero if the caller gave none.
+type Asked uint16
+
+// AskedFor returns the Asked of a time, which may be Unset.
+func AskedFor(t event.Time) Asked {
+	if t == event.Unset {
+		return 0
+	}
+	const prime = 32749 // so that no round difference between two times is missed
+	return Asked(t%prime) + 1
+}
+
+// Contradicts reports whether two tries both gave a time, and not the same one.
+func (a Asked) Contradicts(b Asked) bool { return a != 0 && b != 0 && a != b }
+
+const movedBit = 1 << 15
+
+func (e *Entry) timing() uint16 {
+	if e.Moved {
+		return uint16(e.Asked) | movedBit
+	}
+	return uint16(e.Asked)
+}
+
+func (e *Entry) setTiming(bits uint16) {
+	e.Asked = Asked(bits &^ movedBit)
+	e.Moved = bits&movedBit != 0
+}
+
+func appendEntry(dst []byte, e *Entry) []byte {
+	dst = le.AppendUint64(dst, e.Key)
+	dst = le.AppendUint64(dst, uint64(e.Time))
+	dst = le.AppendUint64(dst, uint64(e.Seq))
+	dst = le.AppendUint32(dst, uint32(e.Epoch))
+	dst = le.AppendUint32(dst, e.Content)
+	return le.AppendUint16(dst, e.timing())
+}
+
+func parseEntry(data []byte) Entry {
+	e := Entry{
+		Key:      le.Uint64(data),
+		Time:     event.Time(le.Uint64(data[8:])),
+		Position: Position{event.Epoch(le.Uint32(data[24:])), event.Seq(le.Uint64(data[16:]))},
+		Content:  le.Uint32(data[28:]),
+	}
+	e.setTiming(le.Uint16(data[32:]))
+	return e
+}
+
+// Unknown is the time of a save that had no good clock. The next known time takes its place.
+const Unknown = event.MaxTime
+
+// Age is how old a group of ids is.
+type Age struct {
+	Saved event.Time // when the last was saved, or Unknown
+	Dated event.Time // the latest time that a caller gave, or Unset
+}
+
+// include adds ids that were saved after those of a.
+func (a *Age) include(later Age) {
+	a.Saved = later.Saved
+	a.Dated = max(a.Dated, later.Dated)
+}
+
+// reach is the latest own time that a retry of these events can have, if their clock was sound.
+func (a Age) reach() event.Time {
+	return max(a.Saved, min(a.Dated, a.Saved.Add(maxAhead)))
+}

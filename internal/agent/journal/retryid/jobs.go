@@ -1,0 +1,250 @@
+package retryid
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// InMemory is the number of ids at which they are written out to a file.
+	InMemory   = 200_000
+	mergeFiles = 4
+	mergeStep  = 1 << 17 // entries in one job, so that other chores are not kept waiting
+	// A file is forgotten whole, so a merge may take only these shares of the horizon and the budget.
+	mergeSpanShare, mergeBudgetShare = 4, 8
+)
+
+// Job is disk work. Run may overlap the store's methods; Finish, which takes Run's result, may not.
+type Job struct {
+	Run    func() error
+	Finish func(error) error
+}
+
+// Pressure says whether NextJob has ids to write out, and whether appends should wait for that.
+func (s *Store) Pressure() (due, overdue bool) {
+	ok := s.problem == nil
+	return ok && s.table.count >= InMemory, ok && s.table.count >= InMemory*5/4
+}
+
+// NextJob returns the job that writes out ids or merges their files, or nil if none is due. A merge
+// begins only if it fits in room.
+func (s *Store) NextJob(room int64) *Job {
+	if s.working {
+		return nil
+	}
+	job := s.nextSpill()
+	if job == nil {
+		job = s.nextMerge(room)
+	}
+	if job == nil {
+		s.problem = nil
+		return nil
+	}
+	s.working = true
+	return &Job{Run: job.Run, Finish: func(err error) error {
+		s.working = false
+		s.problem = job.Finish(err)
+		return s.problem
+	}}
+}
+
+// nextSpill writes out the chunks that can no longer change.
+func (s *Store) nextSpill() *Job {
+	chunks, n, count := s.table.chunks, 0, 0
+	if s.table.count < InMemory {
+		return nil
+	}
+	for ; n < len(chunks)-1 && !s.saved.Before(chunks[n].last()) && count < 2*InMemory; n++ {
+		count += len(chunks[n].entries)
+	}
+	if count < InMemory/2 {
+		return nil
+	}
+	return s.spill(n, chunks[n-1].last())
+}
+
+// spill returns the job that moves the first n chunks to a file, whose span ends at through.
+func (s *Store) spill(n int, through Position) *Job {
+	h := fileHeader{Span: span{s.spilled, through}, Earlier: s.earlier, First: s.earlier, Age: Age{Saved: s.earlier}}
+	chunks, count := make([]chunk, n), 0
+	for i, c := range s.table.chunks[:n] {
+		chunks[i] = *c
+		count += len(c.entries)
+		h.First = chunks[0].first
+		h.Age.include(c.Age)
+	}
+	w := s.newWriter(h, count)
+	return &Job{
+		Run: func() error { return w.fill(chunks, count) },
+		Finish: func(err error) error {
+			if err == nil {
+				err = w.readIndex(s.fitFilter(int(w.FilterWords)))
+			}
+			if err != nil {
+				w.discard()
+				return err
+			}
+			s.addFile(w.file)
+			s.table.dropFirst(n)
+			s.dropLogs()
+			return nil
+		},
+	}
+}
+
+func (w *writer) fill(chunks []chunk, count int) error {
+	if err := w.create(); err != nil {
+		return err
+	}
+	var data []byte
+	var gathered [Group]packed // in a tight loop, so that the cache misses overlap
+	for refs := range slices.Chunk(sortRefs(chunks, count), len(gathered)) {
+		for i, r := range refs {
+			gathered[i] = chunks[r.at/chunkEntries].entries[r.at%chunkEntries]
+		}
+		for i, r := range refs {
+			e := chunks[r.at/chunkEntries].unpack(&gathered[i])
+			data = appendEntry(data[:0], &e)
+			if err := w.add(data); err != nil {
+				return err
+			}
+		}
+	}
+	return w.finish()
+}
+
+type ref struct {
+	key uint64
+	at  int // chunk * chunkEntries + entry
+}
+
+// sortRefs orders entries by key, the newest first. Keys are hashes, so buckets do most of it.
+func sortRefs(chunks []chunk, count int) []ref {
+	const shift = 64 - 16
+	refs, next := make([]ref, count), make([]int32, 1<<(64-shift)+1)
+	for _, c := range chunks {
+		for k := range c.entries {
+			next[c.entries[k].key>>shift+1]++
+		}
+	}
+	for i := 1; i < len(next); i++ {
+		next[i] += next[i-1]
+	}
+	for n, c := range slices.Backward(chunks) {
+		for k, e := range slices.Backward(c.entries) {
+			refs[next[e.key>>shift]] = ref{e.key, n*chunkEntries + k}
+			next[e.key>>shift]++
+		}
+	}
+	begin := int32(0)
+	for _, end := range next {
+		slices.SortStableFunc(refs[begin:end], func(a, b ref) int { return cmp.Compare(a.key, b.key) })
+		begin = end
+	}
+	return refs
+}
+
+// merge is neighbouring files on their way into one.
+type merge struct {
+	from    []reader // newest first
+	to      *writer
+	done    bool
+	damaged *file // the source that could not be read
+}
+
+func (m *merge) reads(f *file) bool {
+	return m != nil && slices.ContainsFunc(m.from, func(r reader) bool { return r.file == f })
+}
+
+// nextMerge takes a merge one step further.
+func (s *Store) nextMerge(room int64) *Job {
+	if s.merge == nil {
+		s.merge = s.chooseMerge(room)
+	}
+	m := s.merge
+	if m == nil {
+		return nil
+	}
+	return &Job{Run: m.step, Finish: func(err error) error {
+		if err == nil && m.done {
+			err = s.install(m)
+		}
+		if err != nil {
+			m.to.discard()
+		}
+		if err != nil || m.done {
+			s.merge = nil
+		}
+		if m.damaged != nil {
+			return s.condemn(m.damaged, err)
+		}
+		return err
+	}}
+}
+
+// install puts a merged file in the place of its sources.
+func (s *Store) install(m *merge) error {
+	all := s.files
+	s.files = slices.DeleteFunc(slices.Clone(all), m.reads)
+	if err := m.to.readIndex(s.fitFilter(int(m.to.FilterWords))); err != nil {
+		s.files = all
+		return err
+	}
+	s.files = slices.Insert(s.files, slices.IndexFunc(all, m.reads), m.to.file)
+	for _, r := range m.from {
+		_, _ = r.file.Close(), s.opt.FS.Remove(r.file.path) // the next start removes whatever is left
+	}
+	return nil
+}
+
+// chooseMerge looks for neighbours of one level.
+func (s *Store) chooseMerge(room int64) *merge {
+	room = min(room, s.opt.Budget/mergeBudgetShare, s.roomyBudget()-s.Bytes())
+	for files := s.files; len(files) >= mergeFiles; files = files[1:] {
+		oldest := files[0]
+		h := fileHeader{Span: span{oldest.Span.After, oldest.Span.After}, First: oldest.First, Earlier: oldest.Earlier, Level: oldest.Level + 1}
+		m, count := new(merge), 0
+		for _, f := range files[:mergeFiles] {
+			if f.Level != oldest.Level || f.Span.After != h.Span.Through {
+				break
+			}
+			h.Span.Through = f.Span.Through
+			h.Age.include(f.Age)
+			count += int(f.Count)
+			m.from = slices.Insert(m.from, 0, reader{file: f})
+		}
+		if len(m.from) == mergeFiles && h.Age.Saved.Sub(h.First) <= s.opt.MaxLate/mergeSpanShare && fileBytes(count) <= room {
+			m.to = s.newWriter(h, count)
+			return m
+		}
+	}
+	return nil
+}
+
+func (m *merge) step() error {
+	if err := m.to.create(); err != nil {
+		return err
+	}
+	for range mergeStep {
+		var least *reader
+		for i := range m.from {
+			r := &m.from[i]
+			if err := r.fill(); err != nil {
+				m.damaged = r.file
+				return err
+			}
+			if len(r.entries) > 0 && (least == nil || le.Uint64(r.entries) < le.Uint64(least.entries)) {
+				least = r
+			}
+		}
+		if least == nil {
+			m.done = true
+			return m.to.finish()
+		}
+		if err := m.to.add(least.entries[:entryBytes]); err != nil {
+			return err
+		}
+		least.entries = least.entries[entryBytes:]
+	}
+	return m.to.Sync() // one sync at the end would keep the journal's own syncs waiting
+}

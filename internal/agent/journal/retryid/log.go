@@ -1,0 +1,290 @@
+package retryid
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+)
+
+const (
+	logName  = "ids-%010d.log"
+	logBytes = 2 << 20 // at which the next log is begun
+	// A frame is written after this many events even if none had an id, so that a start need not
+	// look through their segments.
+	quietEvents = 48 << 10
+)
+
+var (
+	frameMagic       = [3]byte{'P', 'L', 'R'}
+	frameHeaderBytes = binary.Size(frameHeader{}) + 4
+	zeros            [ioBytes]byte
+
+	errLogBusy = errors.New("the log of ids is being written")
+)
+
+type frameHeader struct {
+	Kind  kind
+	Span  span
+	Age   Age
+	Count uint32
+	Sum   uint32 // of the entries
+}
+
+// logFile holds frames of the ids that are in memory, and then zeros.
+type logFile struct {
+	number   int
+	path     string
+	used     int64
+	size     int64
+	through  Position // of its last frame
+	unsynced bool
+}
+
+// LogWrite is the ids of one commit on their way to the log. Reserve comes before the commit is
+// written, and Write after its sync, so the log never holds an id that was not saved, and a full
+// disk refuses the commit and not its ids. Both may overlap the store's methods.
+type LogWrite struct {
+	fs       disk.FS
+	log      logFile
+	file     disk.File
+	span     span
+	runs     []chunk
+	wanted   bool
+	reserved bool
+	written  bool
+	err      error
+}
+
+// BeginLog starts the logging of all ids up to a position. EndLog must follow, before the next.
+func (s *Store) BeginLog(through Position) *LogWrite {
+	w := &LogWrite{fs: s.opt.FS, span: span{s.logged, through}, runs: s.table.between(s.logged, through)}
+	w.wanted = len(w.runs) > 0 || through.Seq >= s.logged.Seq+quietEvents || through.Epoch != s.logged.Epoch && through.Seq >= quietEvents
+	s.logging = true
+	if !w.wanted {
+		return w
+	}
+	n := len(s.logs)
+	if n == 0 || s.logs[n-1].used >= logBytes {
+		s.closeLog()
+		s.lastLog++
+		w.log = logFile{number: s.lastLog, path: s.path(fmt.Sprintf(logName, s.lastLog))}
+	} else {
+		w.log, w.file = s.logs[n-1], s.logHandle
+	}
+	return w
+}
+
+// Reserve takes the space for the frames. It fails only if there are ids to log.
+func (w *LogWrite) Reserve() error {
+	if !w.wanted {
+		return nil
+	}
+	err := w.grow()
+	w.reserved = err == nil
+	if len(w.runs) == 0 {
+		return nil
+	}
+	return err
+}
+
+func (w *LogWrite) grow() error {
+	if w.file == nil {
+		open := w.fs.Open
+		if w.log.size == 0 {
+			open = w.fs.Create
+		}
+		f, err := open(w.log.path)
+		if err != nil {
+			return err
+		}
+		w.file = f
+	}
+	need := w.log.used + int64(max(len(w.runs), 1)*frameHeaderBytes)
+	for i := range w.runs {
+		need += int64(len(w.runs[i].entries)) * entryBytes
+	}
+	need += -need & (pageBytes - 1)
+	for w.log.size < need {
+		n, err := w.file.WriteAt(zeros[:min(ioBytes, need-w.log.size)], w.log.size)
+		w.log.size += int64(n)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Write logs the ids, unsynced. If it fails, the segments still have them, and the next one tries again.
+func (w *LogWrite) Write() {
+	if !w.reserved {
+		return
+	}
+	runs := w.runs
+	if len(runs) == 0 {
+		runs = []chunk{{}}
+	}
+	offset, after := w.log.used, w.span.After
+	var frame []byte
+	for i := range runs {
+		through := w.span.Through
+		if i+1 < len(runs) {
+			through = runs[i].last()
+		}
+		frame = appendFrame(frame[:0], span{after, through}, &runs[i])
+		if _, w.err = w.file.WriteAt(frame, offset); w.err != nil {
+			return
+		}
+		offset += int64(len(frame))
+		after = through
+	}
+	w.log.used, w.log.through, w.written = offset, after, true
+}
+
+func appendFrame(dst []byte, covers span, c *chunk) []byte {
+	dst = slices.Grow(dst, frameHeaderBytes+len(c.entries)*entryBytes)[:frameHeaderBytes]
+	for k := range c.entries {
+		e := c.unpack(&c.entries[k])
+		dst = appendEntry(dst, &e)
+	}
+	sum := crc32.Checksum(dst[frameHeaderBytes:], castagnoli)
+	appendHeader(dst[:0], &frameHeader{kind{frameMagic, version}, covers, c.Age, uint32(len(c.entries)), sum})
+	return dst
+}
+
+// EndLog takes the result of a LogWrite, and whether its events were saved.
+func (s *Store) EndLog(w *LogWrite, saved bool) {
+	s.logging = false
+	if saved {
+		s.saved = w.span.Through
+	}
+	if w.file == nil {
+		return
+	}
+	w.log.unsynced = true
+	if n := len(s.logs); n > 0 && s.logs[n-1].number == w.log.number {
+		s.logs[n-1] = w.log
+	} else {
+		s.logs = append(s.logs, w.log)
+	}
+	s.logHandle = w.file
+	if w.written && s.logged.Before(w.span.Through) {
+		s.logged = w.span.Through
+	}
+}
+
+// ErrSync marks a failed sync, after which the log cannot be trusted until a restart.
+var ErrSync = errors.New("the log of ids cannot be synced")
+
+// Secure makes the ids up to a position durable without their segments.
+func (s *Store) Secure(through Position) error {
+	if !s.secured.Before(through) || len(s.table.between(s.secured, through)) == 0 {
+		return nil
+	}
+	err := s.secure(through)
+	if !isMissing(err) || s.logging {
+		return err
+	}
+	// Something has deleted a log. A new one takes all that is in memory, and the others go.
+	stale := s.logs
+	s.closeLog()
+	s.logs, s.logged, s.secured = nil, s.spilled, s.spilled
+	if err := s.secure(s.saved); err != nil {
+		return err
+	}
+	for _, l := range stale {
+		_ = s.opt.FS.Remove(l.path) // one has gone already
+	}
+	return nil
+}
+
+func (s *Store) secure(through Position) error {
+	if len(s.table.between(s.logged, through)) > 0 {
+		if s.logging {
+			return errLogBusy
+		}
+		w := s.BeginLog(through)
+		err := w.Reserve()
+		w.Write()
+		s.EndLog(w, false)
+		if err := errors.Join(err, w.err); err != nil {
+			return err
+		}
+	}
+	for i := range s.logs {
+		if err := s.syncLog(&s.logs[i]); err != nil {
+			return err
+		}
+	}
+	if err := s.opt.FS.SyncDir(s.opt.Dir); err != nil {
+		return fmt.Errorf("%w: %w", ErrSync, err)
+	}
+	s.secured = s.logged
+	return nil
+}
+
+func (s *Store) syncLog(l *logFile) error {
+	if !l.unsynced {
+		return nil
+	}
+	f, err := s.opt.FS.Open(l.path)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(f.Sync(), f.Close()); err != nil {
+		return fmt.Errorf("%w: %w", ErrSync, err)
+	}
+	l.unsynced = false
+	return nil
+}
+
+func (s *Store) closeLog() {
+	if s.logHandle != nil {
+		_ = s.logHandle.Close() // Secure finds out whether its content can be synced
+		s.logHandle = nil
+	}
+}
+
+// dropLogs deletes the logs whose ids are all in files, but for the one that is being written.
+func (s *Store) dropLogs() {
+	for len(s.logs) > 1 && !s.spilled.Before(s.logs[0].through) {
+		_ = s.opt.FS.Remove(s.logs[0].path) // the next start removes whatever is left
+		s.logs = slices.Delete(s.logs, 0, 1)
+	}
+}
+
+// frame is an intact part of a log.
+type frame struct {
+	frameHeader
+	entries []byte
+	end     int // its offset in the log
+}
+
+// nextFrame returns the first intact frame at or after an offset.
+func nextFrame(data []byte, offset int) (f frame, found bool, err error) {
+	for ; ; offset++ {
+		skip := bytes.Index(data[offset:], frameMagic[:])
+		if skip < 0 {
+			return f, false, nil
+		}
+		offset += skip
+		err := parseHeader(data[offset:], frameMagic, &f.frameHeader)
+		if errors.Is(err, errDamaged) {
+			continue
+		} else if err != nil {
+			return f, false, err
+		}
+		f.end = offset + frameHeaderBytes + int(f.Count)*entryBytes
+		if f.end > len(data) {
+			continue
+		}
+		f.entries = data[offset+frameHeaderBytes : f.end]
+		if crc32.Checksum(f.entries, castagnoli) == f.Sum {
+			return f, true, nil
+		}
+	}
+}

@@ -1,0 +1,45 @@
+package journal
+
+import (
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+const (
+	// RetryWait is the usual Options.RetryWait.
+	RetryWait = 3 * time.Second
+	// At most one wait begins in this long, so that a crash loop cannot freeze the cell.
+	retryWaitEvery = time.Minute
+)
+
+// retryWait keeps the floor still after a start, or the first refusal for want of room. Callers have
+// events that they could not save, and a retry can keep its time only until the floor catches up.
+type retryWait struct {
+	began  event.Time    // the last wait, of any process; it is kept in the mark
+	until  time.Duration // on the boot-time clock
+	wanted bool
+}
+
+// awaitingRetries reports whether the floor must stay, and begins a wait that is wanted and allowed.
+func (j *Journal) awaitingRetries(now clock.Now) bool {
+	w := &j.retries
+	if w.wanted && j.opt.RetryWait > 0 {
+		t := j.Time(now)
+		if t.Sub(w.began).Abs() >= retryWaitEvery {
+			w.began = t
+		}
+		if t >= w.began { // a restart within a wait gets the rest of it
+			w.until = now.Boot + j.opt.RetryWait - t.Sub(w.began)
+		}
+	}
+	w.wanted = false
+	return now.Boot < w.until && j.state.Seal == nil
+}
+
+// refuseAsFull records why appends are refused, until there may be room.
+func (j *Journal) refuseAsFull(refusal error) {
+	j.retries.wanted = j.retries.wanted || j.full == nil
+	j.full = refusal
+}

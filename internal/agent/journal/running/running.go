@@ -1,0 +1,249 @@
+// Package running works out from a host's events which sandboxes are running on it.
+package running
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+const (
+	// MaxBytes limits a table's memory. It holds about 16,000 sandboxes with short names, and then
+	// forgets those that have been silent for longest.
+	MaxBytes   = 3 << 20
+	entryBytes = 160 // beside the names
+
+	// A renew this soon after a stop raced it, and starts nothing.
+	raceWindow = time.Second
+	// An event that was not moved can be appended this long after a later one: the longest hold.
+	// A greater step back is the clock's.
+	reorderWindow = 5 * time.Minute
+)
+
+// Name identifies a sandbox.
+type Name struct {
+	Tenant  string `json:"tenant"`
+	Sandbox string `json:"sandbox"`
+}
+
+// Sandbox is what a host's events last said of one.
+type Sandbox struct {
+	Name
+	LastEvent string     `json:"last_event"` // its type
+	Time      event.Time `json:"time"`       // its true time
+	// The size and lease that were last given, or zero.
+	VCPUMilli int64 `json:"vcpu_milli,omitzero"`
+	MemoryMiB int64 `json:"memory_mib,omitzero"`
+	LeaseMS   int64 `json:"lease_ms,omitzero"`
+	// Ended is set if the machine has rebooted since, to the last time at which it was known to be up.
+	Ended event.Time `json:"ended,omitzero"`
+}
+
+// Covered reports whether the sandbox is still being billed: it has no lease, or one that has not run out.
+func (s *Sandbox) Covered(now event.Time) bool {
+	return s.LeaseMS <= 0 || now.Sub(s.Time).Milliseconds() < s.LeaseMS
+}
+
+// Stops reports whether an event of that type ends a sandbox's time on its host.
+func Stops(t event.Type) bool { return t == event.Hibernate || t == event.Reap }
+
+func (s *Sandbox) running() bool {
+	return s.LastEvent != "" && s.LastEvent != event.Hibernate.String() && s.LastEvent != event.Reap.String()
+}
+
+// Table is the running sandboxes, and for a while the stopped ones. The zero value is empty.
+type Table struct {
+	entries        map[Name]*entry
+	bytes          int
+	running, ended int
+	forgot         bool
+	byShape        []*entry
+}
+
+type entry struct {
+	Sandbox
+	live bool // as Sandbox.running, which is slower
+}
+
+// Len is the number of running sandboxes.
+func (t *Table) Len() int { return t.running }
+
+// Incomplete reports whether a running sandbox has been forgotten for want of room.
+func (t *Table) Incomplete() bool { return t.forgot }
+
+// AnyEnded reports whether some sandbox has had no event since a reboot ended it.
+func (t *Table) AnyEnded() bool { return t.ended > 0 }
+
+// Ended returns when a reboot ended a sandbox that has had no event since, or Unset.
+func (t *Table) Ended(name Name) event.Time {
+	if e := t.entries[name]; e != nil {
+		return e.Ended
+	}
+	return event.Unset
+}
+
+// Running yields the running sandboxes, in no order.
+func (t *Table) Running() iter.Seq[*Sandbox] {
+	return func(yield func(*Sandbox) bool) {
+		for _, e := range t.entries {
+			if e.live && !yield(&e.Sandbox) {
+				return
+			}
+		}
+	}
+}
+
+// List returns the running sandboxes by name.
+func (t *Table) List() []Sandbox {
+	list := make([]Sandbox, 0, t.running)
+	for s := range t.Running() {
+		list = append(list, *s)
+	}
+	slices.SortFunc(list, func(a, b Sandbox) int { return a.compare(b.Name) })
+	return list
+}
+
+func (n Name) compare(m Name) int {
+	return cmp.Or(strings.Compare(n.Tenant, m.Tenant), strings.Compare(n.Sandbox, m.Sandbox))
+}
+
+// Restore fills an empty table with what List and Incomplete returned.
+func (t *Table) Restore(list []Sandbox, incomplete bool) {
+	t.forgot = incomplete
+	for _, s := range list {
+		e := t.entry(s.Name)
+		t.count(e, -1)
+		e.Sandbox, e.live = s, s.running()
+		t.count(e, 1)
+	}
+}
+
+func (t *Table) count(e *entry, sign int) {
+	if e.live {
+		t.running += sign
+	}
+	if e.Ended != event.Unset {
+		t.ended += sign
+	}
+}
+
+func (t *Table) entry(name Name) *entry {
+	e := t.entries[name]
+	if e != nil {
+		return e
+	}
+	if t.entries == nil {
+		t.entries = map[Name]*entry{}
+	}
+	both := name.Tenant + name.Sandbox // a copy, as the names may be slices of a whole request
+	name = Name{both[:len(name.Tenant)], both[len(name.Tenant):]}
+	e = &entry{Sandbox: Sandbox{Name: name}}
+	t.entries[name] = e
+	t.bytes += entryBytes + len(both)
+	return e
+}
+
+// Note takes saved events, in the journal's order.
+func (t *Table) Note(c *event.Columns) {
+	t.byShape = append(t.byShape[:0], make([]*entry, len(c.Shapes))...)
+	moves := c.Moves
+	for i, ref := range c.Refs {
+		at, moved := c.Times[i], false
+		if len(moves) > 0 && moves[0].Index == i {
+			if !moves[0].ClockFault && moves[0].Reported < at {
+				at, moved = moves[0].Reported, true
+			}
+			moves = moves[1:]
+		}
+		shape := &c.Shapes[ref]
+		if t.byShape[ref] == nil {
+			if t.bytes > MaxBytes {
+				t.shed()
+				clear(t.byShape)
+			}
+			t.byShape[ref] = t.entry(Name{shape.Tenant, shape.Sandbox})
+		}
+		t.apply(t.byShape[ref], c.Types[i], at, moved, shape.Sizes)
+	}
+	clear(t.byShape)
+}
+
+func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, sizes []event.Value) {
+	reordered := at < e.Time && (moved || e.Ended == event.Unset && at >= e.Time.Add(-reorderWindow))
+	raced := kind == event.Renew && !e.live && e.Time <= at && at <= e.Time.Add(raceWindow)
+	if reordered || raced {
+		return
+	}
+	t.count(e, -1)
+	if kind == event.Claim && (!e.live || e.Ended != event.Unset) {
+		e.VCPUMilli, e.MemoryMiB, e.LeaseMS = 0, 0, 0
+	}
+	e.LastEvent, e.Time, e.live = kind.String(), at, !Stops(kind)
+	if !e.live || !moved || at > e.Ended { // or else it is news from before the reboot
+		e.Ended = event.Unset
+	}
+	for i := 0; e.live && i < len(sizes); i++ {
+		switch sizes[i].Name {
+		case event.VCPUMilli:
+			e.VCPUMilli = sizes[i].Amount
+		case event.MemoryMiB:
+			e.MemoryMiB = sizes[i].Amount
+		case event.LeaseMS:
+			e.LeaseMS = sizes[i].Amount
+		}
+	}
+	t.count(e, 1)
+}
+
+// Reboot ends every running sandbox at the given time, or at its last event if that is later.
+func (t *Table) Reboot(lastAlive event.Time) {
+	for _, e := range t.entries {
+		if e.live && e.Ended == event.Unset {
+			e.Ended = max(lastAlive, e.Time)
+			t.ended++
+		}
+	}
+}
+
+// Tidy forgets the sandboxes that stopped too long ago for an earlier event to follow unmoved.
+func (t *Table) Tidy(now event.Time) {
+	for _, e := range t.entries {
+		if !e.live && e.Time < now.Add(-reorderWindow) {
+			t.remove(e)
+		}
+	}
+}
+
+func (t *Table) remove(e *entry) {
+	t.count(e, -1)
+	t.bytes -= entryBytes + len(e.Tenant) + len(e.Name.Sandbox)
+	t.forgot = t.forgot || e.live
+	delete(t.entries, e.Name)
+}
+
+// shed frees a quarter of the table. The stopped go first, and then those silent for longest.
+func (t *Table) shed() {
+	entries := slices.AppendSeq(make([]*entry, 0, len(t.entries)), maps.Values(t.entries))
+	slices.SortFunc(entries, func(a, b *entry) int {
+		switch {
+		case a.live != b.live && b.live:
+			return -1
+		case a.live != b.live:
+			return 1
+		case a.Time != b.Time:
+			return cmp.Compare(a.Time, b.Time)
+		}
+		return a.compare(b.Name)
+	})
+	for _, e := range entries {
+		if t.bytes <= MaxBytes*3/4 {
+			return
+		}
+		t.remove(e)
+	}
+}

@@ -1,0 +1,179 @@
+package journal
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+)
+
+const runningFile = "running"
+
+// Sandbox is one that is running on the journal's host.
+type Sandbox = running.Sandbox
+
+// Running is what the journal's saved events say is running on its host.
+type Running struct {
+	Sandboxes []Sandbox `json:"sandboxes"` // by tenant, then name
+	// LastAlive is the last time at which the journal's previous process is known to have run, or Unset.
+	LastAlive event.Time `json:"last_alive,omitzero"`
+	// Incomplete says that there were once too many, and those silent for longest were left out.
+	Incomplete bool `json:"incomplete,omitzero"`
+}
+
+// sandboxes is the running sandboxes, and how much of them is on the disk.
+type sandboxes struct {
+	running.Table
+	filed     place
+	fileBytes int64
+	// Those that a reboot ended, and for which an event is waiting for its sync: that event's seq.
+	revived map[running.Name]event.Seq
+}
+
+// sandboxList is the content of the file.
+type sandboxList struct {
+	Through    place     `json:"through"`
+	Sandboxes  []Sandbox `json:"sandboxes"`
+	Incomplete bool      `json:"incomplete,omitzero"`
+}
+
+// Running lists the sandboxes whose last saved event is not a stop.
+func (j *Journal) Running() Running {
+	return Running{Sandboxes: j.sandboxes.List(), LastAlive: j.lastAlive, Incomplete: j.sandboxes.Incomplete()}
+}
+
+// Covered lists the running sandboxes that are still being billed.
+func (j *Journal) Covered(now clock.Now) []Sandbox {
+	t := j.Time(now)
+	return slices.DeleteFunc(j.sandboxes.List(), func(s Sandbox) bool { return !s.Covered(t) })
+}
+
+// noteSandboxes takes the events of a commit that has been synced.
+func (j *Journal) noteSandboxes(c *Commit) {
+	for i := range c.full {
+		if err := block.DecodeBare(c.full[i].data[headerBytes:], &c.run.decoded); err != nil {
+			panic("journal: a block that was just encoded cannot be read: " + err.Error())
+		}
+		j.sandboxes.Note(&c.run.decoded)
+	}
+	j.sandboxes.Note(&c.run.Columns)
+	saved := j.Saved().Seq
+	maps.DeleteFunc(j.sandboxes.revived, func(_ running.Name, seq event.Seq) bool { return seq <= saved })
+}
+
+// dateStop keeps a sandbox from outliving its machine. A stop with no time, for a sandbox that was
+// running when the machine went down, is dated then. It takes an event as it was given and as it
+// has been placed, and its result.
+func (j *Journal) dateStop(given, placed *event.Event, result *Saved) {
+	name := running.Name{Tenant: given.Tenant, Sandbox: given.Sandbox}
+	ended := j.sandboxes.Ended(name)
+	if _, revived := j.sandboxes.revived[name]; revived || ended == event.Unset {
+		return
+	}
+	stamped, stops := given.Time == event.Unset && given.Hold == "", running.Stops(given.Type)
+	if stops || given.Time == event.Unset || given.Time > ended {
+		j.sandboxes.revived[name] = result.Seq
+	}
+	if !stops || !stamped || ended >= placed.Time {
+		return
+	}
+	// The time was read before the reboot, so the present clock casts no doubt on it.
+	placed.Time, placed.ReportedTime, placed.ClockFault = ended, event.Unset, false
+	move(placed, max(ended, j.floor), false)
+	result.Time, result.Moved = placed.Time, placed.Moved()
+	if given.ID != "" {
+		j.ids.Amend(retryid.Key(given.ID), result.Time, result.Moved)
+	}
+}
+
+// saveSandboxes brings the file up to date, unless it already reaches the given place.
+func (j *Journal) saveSandboxes(needed place) error {
+	if !j.sandboxes.filed.Before(needed) {
+		return nil
+	}
+	list := sandboxList{j.placeAt(j.Saved().Seq), j.sandboxes.List(), j.sandboxes.Incomplete()}
+	data := encodeMeta(list)
+	if err := disk.Replace(j.fs, filepath.Join(j.dir, runningFile), data); err != nil {
+		return errors.Join(err, j.removeIfThere(runningFile+".tmp"))
+	}
+	j.sandboxes.filed, j.sandboxes.fileBytes = list.Through, int64(len(data))
+	j.vitals.Reboots = nil
+	return nil
+}
+
+func (j *Journal) removeIfThere(name string) error {
+	if err := j.fs.Remove(filepath.Join(j.dir, name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// tendSandboxes keeps the file within a segment of the end, and past the last reboot.
+func (j *Journal) tendSandboxes(now event.Time) error {
+	j.sandboxes.Tidy(now)
+	if j.failed != nil {
+		return nil
+	}
+	if len(j.vitals.Reboots) > 0 {
+		j.sandboxes.filed = place{}
+		return j.saveSandboxes(j.placeAt(0))
+	}
+	if start := j.active().start.Seq; start > 0 {
+		return j.saveSandboxes(j.placeAt(start))
+	}
+	return nil
+}
+
+// loadSandboxes reads the file, and then the events and reboots that follow it. Without the file,
+// the segments that are left must do.
+func (j *Journal) loadSandboxes() error {
+	var list sandboxList
+	path := filepath.Join(j.dir, runningFile)
+	data, _, err := salvageFile(j.fs, path)
+	if err == nil {
+		err = decodeMeta(data, &list)
+	}
+	if err != nil && !isLoss(err) && !errors.Is(err, errUnreadable) {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	saved := j.placeAt(j.Saved().Seq)
+	j.sandboxes.Restore(list.Sandboxes, list.Incomplete)
+	j.sandboxes.fileBytes = int64(len(data))
+	at := list.Through
+	if saved.Before(at) { // the file was copied later than the segments
+		at = saved
+	} else {
+		j.sandboxes.filed = at
+	}
+	for _, r := range j.vitals.Reboots {
+		if r.After.Before(at) {
+			continue
+		}
+		if err := j.replaySandboxes(at, r.After); err != nil {
+			return err
+		}
+		j.sandboxes.Reboot(r.LastAlive)
+		at = r.After
+	}
+	return j.replaySandboxes(at, saved)
+}
+
+func (j *Journal) replaySandboxes(after, through place) error {
+	return j.replay(after, through, func(record) bool { return true }, func(first place, r *record, c *event.Columns) error {
+		// What this epoch carried over was noted in the one before.
+		if first.Epoch == j.state.Epoch && first.Seq <= j.state.Carried {
+			c.Drop(int(min(j.state.Carried, first.Seq+event.Seq(c.Len())-1) - first.Seq + 1))
+		}
+		j.sandboxes.Note(c)
+		return nil
+	})
+}
