@@ -70,26 +70,6 @@ func (c *Core) give(at position, data []byte) {
 	c.app.Apply(at.Index, at.Term, data, c.now)
 }
 
-// How far a leader's App may be ahead of its disk. Beyond that, the disk sets the pace.
-const maxAheadBytes, maxAheadEntries = 16 << 20, maxProposed
-
-// applyAhead gives the App a leader's own proposals that a majority has synced without it. Raft
-// would hold them back until they are on this disk too, which makes every slow write here a slow
-// commit. It stops at any other entry, such as a change of members.
-func (c *Core) applyAhead() {
-	for c.leading && c.writeErr == nil && !c.checkpointDue && len(c.proposed) > 0 {
-		p, unwritten := c.proposed[0], c.queued.bytes
-		if c.writing != nil {
-			unwritten += c.writing.bytes
-		}
-		if p.index > c.commit || p.index != c.given().Index+1 || unwritten > maxAheadBytes || p.index > c.applied.Index+maxAheadEntries {
-			return
-		}
-		c.ahead = position{c.state.Term, p.index}
-		c.give(c.ahead, p.data)
-	}
-}
-
 func (c *Core) settle() {
 	c.settled = c.settled || c.settleAt > 0 && c.applied.Index >= max(c.settleAt, c.restored.Index)
 }

@@ -372,9 +372,7 @@ func (c *Core) drain() {
 				c.enqueue(m)
 			case m.GetTo() == raft.LocalApplyThread:
 				c.apply(m)
-			case m.GetType() == pb.MsgVote:
-				// Raft would ask for votes before the new term is saved, and can win without its own.
-				// Killed then, this replica could win the same term again with another log.
+			case waitsForSave(m):
 				c.queued.replies = append(c.queued.replies, m)
 			default:
 				c.deliver(m)

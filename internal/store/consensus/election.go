@@ -126,7 +126,7 @@ func (c *Core) raiseTerm(term uint64) {
 	case c.raft == nil:
 		c.state.Term, c.state.Vote, c.dirty = term, raft.None, true
 	default:
-		c.step(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(term)})
+		c.step(enterTerm(term))
 		c.drain()
 	}
 }

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/larchpoint/plimsoll/event"
 )
 
@@ -161,7 +159,7 @@ func (c *Core) heedLeader(addr string, p *peer) {
 	case !c.holds(p.Base) && (c.last.Index < p.Base.Index || c.durable >= p.Base.Index), unrepairable:
 		c.wantCheckpoint(addr)
 	case c.holds(p.Base) && p.Match.Index < p.Base.Index:
-		c.deliver(&pb.Message{Type: pb.MsgAppResp.Enum(), From: new(c.state.ID), To: new(p.id), Term: new(p.Term), Index: new(p.Base.Index)})
+		c.deliver(acknowledgeBase(c.state.ID, p.id, p.Term, p.Base.Index))
 	}
 }
 

@@ -20,8 +20,7 @@ const (
 )
 
 // storage is the log as Raft reads it, which must neither block nor fail. So Entries answers from
-// memory only. On a miss it returns nothing, which Raft takes as "none to send or apply yet", and
-// a job fetches them.
+// memory only. On a miss, a job fetches them.
 type storage struct {
 	core      *Core
 	tail      []*pb.Entry // the newest that were written
@@ -62,7 +61,7 @@ func (s *storage) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
 	}
 	if !covers(run, lo) {
 		s.fetch(lo, hi)
-		return nil, nil
+		return notInMemory()
 	}
 	run = run[lo-run[0].GetIndex():]
 	n, size := 1, uint64(len(run[0].Data))
@@ -129,7 +128,7 @@ func (c *Core) resumeAppends(index uint64) {
 		}
 		for next := uint64(0); next != c.progressOf(m.ID).Next; {
 			next = c.progressOf(m.ID).Next
-			c.step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(m.ID), Term: new(c.state.Term)})
+			c.step(promptToSend(m.ID, c.state.Term))
 		}
 	}
 }

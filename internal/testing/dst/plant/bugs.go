@@ -46,7 +46,7 @@ var bugs = []bug{
 	{"arriving bytes are no sign of life", "store/intake/waiting.go", "s.heardAt, s.heard = now.Boot, c.tenure.cellClock", ""},
 	{"query needs no majority", "store/consensus/barrier.go", "passed := w.confirmed && c.settled && c.given().Index >= w.index", "passed := c.settled"},
 	{"follower answers before it has applied", "store/consensus/barrier.go", "c.settled && c.given().Index >= w.index", "c.settled"},
-	{"leader applies ahead what is not committed", "store/consensus/apply.go", "p.index > c.commit ||", "p.index > c.commit+1 ||"},
+	{"leader applies ahead what is not committed", "store/consensus/departures.go", "p.index > c.commit ||", "p.index > c.commit+1 ||"},
 	{"entry applied ahead is applied again", "store/consensus/apply.go", "max(c.restored.Index, c.ahead.Index)", "c.restored.Index"},
 	{"memory outlives a recovery", "store/consensus/core.go", "c.newest.clear()", ""},
 	{"entry proves itself committed", "store/intake/propose.go", "uint32(index-c.index)", "uint32(1)"},
