@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 )
 
 // Only its low ceiling shows that an image is old, and the ceiling rises while it is connected.
@@ -23,6 +25,21 @@ func TestP1AnOldImageStaysOldWhenItsSearchIsInterrupted(t *testing.T) {
 	}
 	late.do(late.j.NextMark(late.now()))
 	late.check(errors.New("the connection breaks"))
+	w.run(5 * time.Second)
+	if w.store.watermark > unsent.Time {
+		t.Fatal("the watermark has passed a saved event, and no loss was declared")
+	}
+}
+
+// Machine images are often made with a journal that has an id and has never reached a store.
+func TestP1AnImageFromBeforeEnrolmentDoesNotTakeOverTheEpoch(t *testing.T) {
+	w, _ := newWorld(t, 1)
+	m := w.add(memdisk.New(2))
+	image := m.fs.Clone()
+	w.run(10 * time.Second)
+	m.goAway()
+	unsent := w.saved[m.save(1)[0]]
+	w.add(image)
 	w.run(5 * time.Second)
 	if w.store.watermark > unsent.Time {
 		t.Fatal("the watermark has passed a saved event, and no loss was declared")

@@ -65,6 +65,12 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 		} else if err != nil {
 			return err
 		}
+		// Another copy has begun the same epoch. A journal that has just begun it needs no mark to know that.
+		if j.State().Seal == nil && s.aboveCeiling(w, st) {
+			if err := j.BecomeCopy(); err != nil {
+				return err
+			}
+		}
 	}
 	if err := s.beginReplay(w, now); err != nil {
 		return err
@@ -159,7 +165,11 @@ func (s *Shipper) outrun(w *wire.Welcome, st *wire.Standing) bool {
 	if state.Seal != nil && (!state.Enrolment.Sealable() || event.Seq(st.Seq) < state.Seal.Seq) {
 		return false
 	}
-	return s.j.Verified().Life != 0 && event.Time(st.Bound) > max(s.j.Ceiling(), event.Time(w.EnrolFloor))
+	return s.j.Verified().Life != 0 && s.aboveCeiling(w, st)
+}
+
+func (s *Shipper) aboveCeiling(w *wire.Welcome, st *wire.Standing) bool {
+	return event.Time(st.Bound) > max(s.j.Ceiling(), event.Time(w.EnrolFloor))
 }
 
 // checkHolds fails if a copy's bound has passed a live hold. A branch starts at the watermark, and

@@ -59,7 +59,7 @@ func (h *host) leaveWitness(image *memdisk.FS) {
 		return
 	}
 	for old := h.id.replaced[h]; old != nil; old = h.id.replaced[old] {
-		if own := inspect(old.disk); own != nil && sharesEpoch(j, own) && !h.outran(j) {
+		if own := inspect(old.disk); own != nil && sharesEpoch(j, own) && !h.outran(j, own) {
 			old.excuse()
 		}
 	}
@@ -85,7 +85,7 @@ func (h *host) hasTwin() bool {
 	}
 	return slices.ContainsFunc(h.id.images, func(image *memdisk.FS) bool {
 		j := inspect(image)
-		return sharesEpoch(j, own) && !h.outran(j)
+		return sharesEpoch(j, own) && !h.outran(j, own)
 	})
 }
 
@@ -105,10 +105,13 @@ func sharesEpoch(image, own *journal.Journal) bool {
 
 // outran reports whether the host has reached the store since about when an image was taken: the
 // store has an event or a bound that the image cannot have sent.
-func (h *host) outran(image *journal.Journal) bool {
-	p := h.check.current.find(image.Producer())
+func (h *host) outran(image, own *journal.Journal) bool {
+	p := h.check.current.find(own.Producer())
 	if p == nil || p.left { // a disk that had heard of its leaving would have sealed, or have another epoch
 		return false
+	}
+	if image.Producer() != own.Producer() { // it has yet to begin the epoch
+		return p.seq > own.State().Carried || p.bound > max(image.Ceiling(), own.State().EnrolFloor)
 	}
 	return p.seq > image.Saved().Seq || image.Verified().Life != 0 && p.bound > max(image.Ceiling(), image.State().EnrolFloor)
 }
