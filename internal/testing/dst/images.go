@@ -78,6 +78,9 @@ func (h *host) hasTwin() bool {
 	if own == nil {
 		return false
 	}
+	if p := h.check.current.find(own.Producer()); p != nil && p.left && p.loss == nil && own.State().Seal == nil {
+		return true // one has already retired the epoch
+	}
 	for _, other := range h.present() {
 		if other != h && other.id == h.id && sharesEpoch(inspect(other.disk), own) {
 			return true
