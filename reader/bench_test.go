@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/export"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/feed/feedtest"
@@ -55,6 +57,25 @@ func reportRate(b *testing.B, events int) {
 	b.ReportMetric(float64(b.N*events)/b.Elapsed().Seconds()/1e6, "Mevents/s")
 }
 
+func BenchmarkBareStream(b *testing.B) {
+	for _, name := range []string{"mass-return", "mass-return-ids"} {
+		for _, log := range []struct{ size, events int }{{backlogBlock, 32 << 20}, {liveBlock, 2 << 20}} {
+			addr, events, _ := serve(b, name, log.size, log.events)
+			b.Run(fmt.Sprintf("%s/block=%d", name, log.size), func(b *testing.B) {
+				var received atomic.Int64
+				client := open(b, reader.Options{Replicas: []string{addr}, Dial: counting(&received)})
+				for b.Loop() {
+					if err := client.Stream(b.Context(), reader.StreamOptions{Bare: true}).Each(b.Context(), func(*reader.Page) error { return nil }); err != nil {
+						b.Fatal(err)
+					}
+				}
+				reportRate(b, events)
+				b.ReportMetric(float64(received.Load())/float64(b.N*events), "B/event")
+			})
+		}
+	}
+}
+
 func BenchmarkStream(b *testing.B) {
 	for _, name := range []string{"mass-return", "mass-return-ids"} {
 		for _, log := range []struct{ size, events int }{{backlogBlock, 32 << 20}, {liveBlock, 2 << 20}} {
@@ -81,7 +102,7 @@ func BenchmarkExport(b *testing.B) {
 		b.Run(format, func(b *testing.B) {
 			var size byteCounter
 			for b.Loop() {
-				w, err := export.NewWriter(&size, format, "cell", export.Filter{})
+				w, err := export.NewWriter(&size, format, "cell", entry.Wanted{})
 				if err == nil {
 					err = client.Stream(b.Context(), reader.StreamOptions{}).Each(b.Context(), func(p *reader.Page) error {
 						var batches []export.Batch

@@ -102,10 +102,9 @@ func (r *receiver) follow(ctx context.Context, addr string) error {
 	}
 	defer func() { _ = conn.Close() }()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	err = conn.Send(&wire.ReadRequest{
-		Version: wire.ReadVersion, Cursor: r.at.String(), Until: r.options.Until.String(),
-		Follow: r.options.Follow, Host: r.options.Host, Tenant: []byte(r.options.Tenant), Sandbox: []byte(r.options.Sandbox),
-	})
+	request := r.options.wanted().Request()
+	request.Cursor, request.Until, request.Follow = r.at.String(), r.options.Until.String(), r.options.Follow
+	err = conn.Send(request)
 	for done := false; err == nil && !done; {
 		done, err = r.receive(ctx, addr, conn)
 	}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
 )
 
 // StreamOptions selects a stretch of a cell's commit order.
@@ -27,13 +28,18 @@ type StreamOptions struct {
 	// Tenant and Sandbox, if set, let the replica leave out batches that have no such event, which
 	// makes old live traffic many times quicker to search. The caller must still filter the rest.
 	Tenant, Sandbox string
-	// Bare leaves out ids and labels, which saves the time and memory of decoding them.
+	// Bare leaves out ids and labels, which saves decoding them. The replica does not even send the
+	// ids of a backlog, which are most of its bytes. Manifests can be checked all the same.
 	Bare bool
 	// GiveUp, if set, ends the stream with cell.Unavailable when no replica has served it for so long.
 	GiveUp time.Duration
 	// MaxDecoders, if set, lowers Options.Decoders for this stream, and with it the pages that it
 	// holds ahead of the caller.
 	MaxDecoders int
+}
+
+func (o StreamOptions) wanted() entry.Wanted {
+	return entry.Wanted{Host: o.Host, Tenant: o.Tenant, Sandbox: o.Sandbox, NoIDs: o.Bare}
 }
 
 const (
@@ -87,7 +93,7 @@ func (c *Client) Stream(ctx context.Context, o StreamOptions) *Stream {
 	for range decoders {
 		go func() {
 			for p := range s.decode {
-				if p.err = p.page.decode(o.Tenant+o.Sandbox != "", o.Bare); len(p.page.work.raw) >= telling {
+				if p.err = p.page.decode(!o.wanted().AllShapes(), o.Bare); len(p.page.work.raw) >= telling {
 					s.growth.Store(p.page.bytes()/int64(len(p.page.work.raw)) + 1)
 				}
 				close(p.ready)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/export"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -120,7 +121,7 @@ func (d *journalDumpCmd) Run(ctx context.Context, c *console) error {
 	if err != nil {
 		return err
 	}
-	out, err := export.NewWriter(c.Out, d.Format, "", export.Filter{})
+	out, err := export.NewWriter(c.Out, d.Format, "", entry.Wanted{})
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/export"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/reader"
@@ -49,7 +50,7 @@ func (r *readCmd) Run(ctx context.Context, c *console) error {
 		return err
 	}
 	job := &readJob{client: client, options: options, console: c, progress: onTerminal(c.Err) && (r.Output != "" || !onTerminal(c.Out))}
-	filter := export.Filter{Tenant: r.Tenant, Sandbox: r.Sandbox}
+	filter := entry.Wanted{Tenant: r.Tenant, Sandbox: r.Sandbox}
 	if r.Window != "" {
 		m, err := r.sealedWindow(ctx, client, start)
 		if err != nil {

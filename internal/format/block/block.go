@@ -77,6 +77,25 @@ func View(data []byte, c *event.Columns) error { return decode(data, c, borrowed
 // DecodeBare is Decode without the ids, which it does not check, and without the labels.
 func DecodeBare(data []byte, c *event.Columns) error { return decode(data, c, leftOut) }
 
+// NoIDs ends a block whose events have no ids.
+const NoIDs = "\x00"
+
+// HasIDs looks only at a block's last byte, so it can miss the ids of one in which some events have none.
+func HasIDs(data []byte) bool { return !bytes.HasSuffix(data, []byte(NoIDs)) }
+
+// BeforeIDs returns the start of a block, which with NoIDs after it is the block without its ids.
+// It returns nil if the block is malformed, or unless HasIDs. scratch is overwritten.
+func BeforeIDs(data []byte, scratch *event.Columns) []byte {
+	if !HasIDs(data) {
+		return nil
+	}
+	unread, err := decodeParts(data, scratch, leftOut)
+	if err != nil {
+		return nil
+	}
+	return data[:len(data)-unread]
+}
+
 // idMode is what decoding does with the ids.
 type idMode int
 
@@ -87,12 +106,18 @@ const (
 )
 
 func decode(data []byte, c *event.Columns, ids idMode) error {
+	_, err := decodeParts(data, c, ids)
+	return err
+}
+
+// decodeParts also returns the size of the ids that it has left out.
+func decodeParts(data []byte, c *event.Columns, ids idMode) (unread int, err error) {
 	c.Reset()
 	if len(data) == 0 || len(data) > MaxBytes {
-		return ErrMalformed
+		return 0, ErrMalformed
 	}
 	if data[0] != version {
-		return fmt.Errorf("the block has format version %d, and this release reads version %d", data[0], version)
+		return 0, fmt.Errorf("the block has format version %d, and this release reads version %d", data[0], version)
 	}
 	r := readers.Get().(*reader)
 	defer readers.Put(r)
@@ -104,16 +129,16 @@ func decode(data []byte, c *event.Columns, ids idMode) error {
 		r.amounts(c)
 		r.moves(c)
 		if ids == leftOut {
-			r.Take(r.Len())
+			unread = len(r.Take(r.Len()))
 		} else {
 			r.ids(&c.IDs, n, ids)
 		}
 	}
 	if !r.Done() {
 		c.Reset()
-		return ErrMalformed
+		return 0, ErrMalformed
 	}
-	return nil
+	return unread, nil
 }
 
 func shapeBits(c *event.Columns) int { return bits.Len16(uint16(len(c.Shapes) - 1)) }

@@ -18,6 +18,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/testing/eventtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -125,14 +126,14 @@ func TestEveryFormatReadsBackAsTheFilteredEvents(t *testing.T) {
 		t.Run(format, rapid.MakeCheck(func(t *rapid.T) {
 			events := rapid.SliceOfN(eventtest.Event, 1, 30).Draw(t, "events")
 			one := events[len(events)/2]
-			f := rapid.SampledFrom([]Filter{{}, {Tenant: one.Tenant}, {Sandbox: one.Sandbox}, {From: one.Time, To: events[0].Time}}).Draw(t, "filter")
+			f := rapid.SampledFrom([]entry.Wanted{{}, {Tenant: one.Tenant}, {Sandbox: one.Sandbox}, {From: one.Time, To: events[0].Time}}).Draw(t, "filter")
 			var out bytes.Buffer
 			var want []row
 			w := testkit.Must(NewWriter(&out, format, "c 1", f))
 			for seq := 1; seq < 300; slices.Reverse(events) {
 				testkit.Must(0, w.Write(Batch{event.Producer{Host: "h-1", Epoch: 2}, event.Seq(seq), eventtest.Columns(events)}))
 				for _, e := range events {
-					if (f == Filter{}) || e.Tenant == f.Tenant || e.Sandbox == f.Sandbox || f.From <= e.Time && e.Time < f.To {
+					if (f == entry.Wanted{}) || e.Tenant == f.Tenant || e.Sandbox == f.Sandbox || f.From <= e.Time && e.Time < f.To {
 						want = append(want, rowOf(seq, e))
 					}
 					seq++
@@ -169,7 +170,7 @@ func TestManyPartsKeepTheirOrder(t *testing.T) {
 	}
 	for format, read := range readers {
 		var out bytes.Buffer
-		w := testkit.Must(NewWriter(&out, format, "c 1", Filter{Tenant: "1"}))
+		w := testkit.Must(NewWriter(&out, format, "c 1", entry.Wanted{Tenant: "1"}))
 		testkit.Check(t, errors.Join(w.Write(batches[:2]...), w.Write(batches[2:]...), w.Close()))
 		if got := read(out.String()); !slices.EqualFunc(got, want, sameRow) {
 			t.Errorf("%s: the %d rows differ from the %d wanted", format, len(got), len(want))
@@ -197,7 +198,7 @@ func BenchmarkLiveBatch(b *testing.B) {
 	}
 	for _, format := range []string{"jsonl", "csv", "cloudevents"} {
 		b.Run(format, func(b *testing.B) {
-			w := testkit.Must(NewWriter(io.Discard, format, "cell", Filter{}))
+			w := testkit.Must(NewWriter(io.Discard, format, "cell", entry.Wanted{}))
 			for b.Loop() {
 				testkit.OK(w.Write(Batch{event.Producer{Host: "h", Epoch: 1}, 1e6, &batch.Columns}))
 			}

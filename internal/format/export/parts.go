@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
 )
 
 // Batch is consecutive events of one producer.
@@ -71,7 +72,7 @@ const partBytes, rowOverhead = 512 << 10, 64
 
 // cutter filters batches and cuts them into parts. Those last until its next use.
 type cutter struct {
-	filter    Filter
+	filter    entry.Wanted
 	kept      uint64 // events, in all uses
 	parts     []part
 	stretches []stretch
@@ -111,7 +112,7 @@ func (k *cutter) cut(batches []Batch) []part {
 func (k *cutter) weigh(shapes []event.Shape) (some bool) {
 	k.sizes = slices.Grow(k.sizes[:0], len(shapes))[:len(shapes)]
 	for i := range shapes {
-		if k.sizes[i] = 0; k.filter.Wants(&shapes[i]) {
+		if k.sizes[i] = 0; k.filter.Shape(&shapes[i]) {
 			k.sizes[i], some = shapes[i].Size()+rowOverhead, true
 		}
 	}

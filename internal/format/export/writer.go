@@ -7,19 +7,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
 )
-
-// Filter selects events. Its zero value selects all.
-type Filter struct {
-	Tenant, Sandbox string
-	From, To        event.Time // only times in [From, To), if To is set
-}
-
-// Wants reports whether a shape has the filter's tenant and sandbox.
-func (f *Filter) Wants(s *event.Shape) bool {
-	return (f.Tenant == "" || s.Tenant == f.Tenant) && (f.Sandbox == "" || s.Sandbox == f.Sandbox)
-}
 
 // Writer writes the events that pass a filter in one format.
 type Writer struct {
@@ -38,7 +27,7 @@ const bufferBytes = 256 << 10
 
 // NewWriter returns a writer of jsonl, csv, cloudevents or parquet. The cell's name goes into
 // the source of CloudEvents.
-func NewWriter(out io.Writer, name, cell string, filter Filter) (*Writer, error) {
+func NewWriter(out io.Writer, name, cell string, filter entry.Wanted) (*Writer, error) {
 	if file, ok := out.(*os.File); ok {
 		widenPipe(file)
 	}

@@ -36,8 +36,10 @@ type ReadRequest struct {
 	// watermark may wait for this host. Watermarks in the answer mean nothing.
 	Search bool `protobuf:"varint,6,opt,name=search,proto3" json:"search,omitempty"`
 	// If either is set, batches with no such event may give way to landings that have only a count.
-	Tenant        []byte `protobuf:"bytes,7,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Sandbox       []byte `protobuf:"bytes,8,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
+	Tenant  []byte `protobuf:"bytes,7,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Sandbox []byte `protobuf:"bytes,8,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
+	// Blocks may come without their events' ids, and landings without their sums. Digests need neither.
+	NoIds         bool `protobuf:"varint,9,opt,name=no_ids,json=noIds,proto3" json:"no_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,6 +128,13 @@ func (x *ReadRequest) GetSandbox() []byte {
 		return x.Sandbox
 	}
 	return nil
+}
+
+func (x *ReadRequest) GetNoIds() bool {
+	if x != nil {
+		return x.NoIds
+	}
+	return false
 }
 
 // ReadFrame comes at least every 200 ms, with no entries if there are none. A replica that
@@ -341,7 +350,7 @@ var File_read_proto protoreflect.FileDescriptor
 const file_read_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"read.proto\x12\bplimsoll\"\xcb\x01\n" +
+	"read.proto\x12\bplimsoll\"\xe2\x01\n" +
 	"\vReadRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
@@ -350,7 +359,8 @@ const file_read_proto_rawDesc = "" +
 	"\x04host\x18\x05 \x01(\tR\x04host\x12\x16\n" +
 	"\x06search\x18\x06 \x01(\bR\x06search\x12\x16\n" +
 	"\x06tenant\x18\a \x01(\fR\x06tenant\x12\x18\n" +
-	"\asandbox\x18\b \x01(\fR\asandbox\"\xdd\x02\n" +
+	"\asandbox\x18\b \x01(\fR\asandbox\x12\x15\n" +
+	"\x06no_ids\x18\t \x01(\bR\x05noIds\"\xdd\x02\n" +
 	"\tReadFrame\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12*\n" +

@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/export"
 )
 
@@ -44,6 +45,7 @@ type pager struct {
 // query is what decides the events of a page.
 type query struct {
 	at, until cell.Cursor
+	wanted    entry.Wanted
 	limit     int
 }
 
@@ -55,7 +57,7 @@ type pagers struct {
 
 // serve writes the page at w's cursor.
 func (ps *pagers) serve(ctx context.Context, out http.ResponseWriter, t *turn, w *walk, limit int) error {
-	asked := query{w.at, w.until, limit}
+	asked := query{w.at, w.until, w.wanted, limit}
 	p := ps.take(asked)
 	p.drafting.Wait()
 	resumed := p.last == asked
@@ -69,7 +71,7 @@ func (ps *pagers) serve(ctx context.Context, out http.ResponseWriter, t *turn, w
 	}
 	// Only a client that has come back once is likely to again.
 	again := resumed && p.filled && !p.gone
-	p.last = query{p.walk.at, asked.until, limit}
+	p.last = query{p.walk.at, asked.until, asked.wanted, limit}
 	if p.begin(); again {
 		p.drafting.Go(p.fillDraft)
 	}

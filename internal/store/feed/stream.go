@@ -12,7 +12,6 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
-	"github.com/larchpoint/plimsoll/internal/format/export"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
@@ -153,7 +152,6 @@ func stamp(frame *wire.ReadFrame, w *walk) error {
 // Stream makes the frames that answer one request of the read service. It keeps no time.
 type Stream struct {
 	walk    *walk
-	host    string
 	members []string // as last sent
 }
 
@@ -173,18 +171,16 @@ func Open(ctx context.Context, src Source, request *wire.ReadRequest) (*Stream, 
 		}
 		w.until = w.id.Cursor(head + 1)
 	}
-	if filter := (export.Filter{Tenant: string(request.Tenant), Sandbox: string(request.Sandbox)}); filter != (export.Filter{}) {
-		w.wanted.Shape = filter.Wants
-	}
-	w.wanted.Host = request.Host
+	w.wanted = entry.WantedBy(request)
 	opening := &wire.ReadFrame{Replicas: w.id.Replicas}
-	return &Stream{w, request.Host, w.id.Replicas}, opening, stamp(opening, w)
+	return &Stream{walk: w, members: w.id.Replicas}, opening, stamp(opening, w)
 }
 
 // Next takes what the log has now, up to the limits of a frame. Between reads of the log it asks
 // whether the frame is overdue.
 func (st *Stream) Next(overdue func() bool) (*wire.ReadFrame, error) {
 	w, frame := st.walk, new(wire.ReadFrame)
+	var toCut []*wire.Logged
 	for bytes, events, batches := 0, uint32(0), 0; bytes < frameBytes && events < frameEvents && batches < frameBatches; {
 		s, ok, err := w.peek()
 		if err != nil {
@@ -193,18 +189,25 @@ func (st *Stream) Next(overdue func() bool) (*wire.ReadFrame, error) {
 		if !ok {
 			break
 		}
-		logged, err := selection(s, st.host)
+		logged, err := selection(s, w.wanted.Host)
 		if err != nil {
 			return nil, err
 		}
 		if logged != nil {
 			frame.Entries = append(frame.Entries, logged)
-			bytes, events, batches = bytes+len(logged.Entry), events+s.to-s.from, batches+len(s.Landings)
+			size := len(logged.Entry)
+			if w.wanted.NoIDs && slices.ContainsFunc(s.Landings, entry.Landing.WorthCutting) {
+				toCut, size = append(toCut, logged), size/cutShrinkage
+			}
+			bytes, events, batches = bytes+size, events+s.to-s.from, batches+len(s.Landings)
 		}
 		w.pass(s)
 		if len(w.ahead) == 0 && overdue() {
 			break
 		}
+	}
+	if err := cutIDs(toCut, w.readers); err != nil {
+		return nil, err
 	}
 	if id, err := w.src.Identity(); err == nil && !slices.Equal(id.Replicas, st.members) {
 		st.members, frame.Replicas = id.Replicas, id.Replicas

@@ -11,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
+	"github.com/larchpoint/plimsoll/internal/testing/eventtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -68,7 +69,7 @@ func TestSieveKeepsWantedLandingsAtTheirOffsets(t *testing.T) {
 	wanted := func(s *event.Shape) bool { return s.Sandbox == one.Sandbox }
 	open, bytes, landings := testkit.Must(Unpack(packAll(entries))), 0, 0
 	for i, e := range entries {
-		_, data, err := Sieve(entry.Wanted{Shape: wanted}, sieveWindow)(open, i)
+		_, data, err := Sieve(entry.Wanted{Sandbox: one.Sandbox}, sieveWindow)(open, i)
 		testkit.OK(err)
 		got, gotEvents := wantedLandings(data, wanted)
 		want, wantEvents := wantedLandings(e.Data, wanted)
@@ -109,11 +110,40 @@ func TestSieveGivesAHostAllItsLandingsAndNoOthers(t *testing.T) {
 	}
 }
 
+func TestSievedEntriesLoseOnlyTheirIDs(t *testing.T) {
+	entries, _ := liveTraffic(20, 5000, 1<<18)
+	open, ids := testkit.Must(Unpack(packAll(entries))), 0
+	events := func(data []byte) (all []event.Event) {
+		var e entry.Entry
+		testkit.OK(e.Parse(data))
+		for run := range e.Runs(0, e.Events) {
+			var c event.Columns
+			testkit.OK(run.Decode(&c))
+			all = append(all, eventtest.Events(&c)...)
+		}
+		return all
+	}
+	for i, e := range entries {
+		want := events(e.Data)
+		for i := range want {
+			ids, want[i].ID = ids+len(want[i].ID), ""
+		}
+		_, sifted, err := Sieve(entry.Wanted{NoIDs: true}, sieveWindow)(open, i)
+		testkit.OK(err)
+		if !reflect.DeepEqual(events(sifted), want) || !maps.Equal(tallies(sifted), tallies(e.Data)) {
+			t.Fatalf("entry %d has %+v, want %+v", i, events(sifted), want)
+		}
+	}
+	if ids == 0 {
+		t.Fatal("the traffic has no ids")
+	}
+}
+
 func BenchmarkSieve(b *testing.B) {
 	entries, events := liveTraffic(300, 50000, seglog.DefaultSegmentBytes)
 	packed, one := packAll(entries), firstShape(entries)
 	for name, wanted := range map[string]entry.Wanted{
-		"all": {}, "sandbox": {Shape: func(s *event.Shape) bool { return s.Sandbox == one.Sandbox }}, "host": {Host: firstHost(entries)},
+		"all": {}, "sandbox": {Sandbox: one.Sandbox}, "no ids": {NoIDs: true}, "host": {Host: firstHost(entries)},
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

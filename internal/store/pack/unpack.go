@@ -200,16 +200,16 @@ func (s *segment) entry(i int, wanted entry.Wanted, window time.Duration) (kind 
 				return 0, nil, p.err
 			}
 		}
-		if wanted.Shape != nil && !l.has(wanted.Shape) {
+		if !wanted.AllShapes() && !l.has(wanted.Shape) {
 			w.tally(l, window)
 			skipped += l.count
 			continue
 		}
-		if l.count > 0 {
+		if l.count > 0 && !wanted.NoIDs {
 			p.summed.Do(func() { s.sum(p) })
 		}
 		w.skip(skipped)
-		w.add(l)
+		w.add(l, !wanted.NoIDs)
 		skipped = 0
 	}
 	if w.skip(skipped); w.leftOut != nil {
@@ -233,7 +233,8 @@ type writer struct {
 var writers = sync.Pool{New: func() any { return new(writer) }}
 
 // add appends a wire.Landing as the protobuf library encodes it, without the reflection.
-func (w *writer) add(l *landing) {
+// Without the ids it leaves out the sum too, which covers them.
+func (w *writer) add(l *landing, withIDs bool) {
 	b := w.fields[:0]
 	number := func(field protowire.Number, v uint64) {
 		b = protowire.AppendVarint(protowire.AppendTag(b, field, protowire.VarintType), v)
@@ -248,8 +249,10 @@ func (w *writer) add(l *landing) {
 	if l.count > 0 {
 		number(3, uint64(l.first))
 		number(4, uint64(l.count))
-		fixed(5, uint64(l.sum))
-		w.block = block.Append(w.block[:0], w.cut(l))
+		if withIDs {
+			fixed(5, uint64(l.sum))
+		}
+		w.block = block.Append(w.block[:0], w.cut(l, withIDs))
 		b = varint.AppendSized(protowire.AppendTag(b, 6, protowire.BytesType), w.block)
 	}
 	fixed(7, uint64(l.bound))
@@ -295,7 +298,7 @@ func (l *landing) appendMoves(dst []event.Move) []event.Move {
 }
 
 // cut returns a landing's events with their shapes in order of first use, as a host builds them.
-func (w *writer) cut(l *landing) *event.Columns {
+func (w *writer) cut(l *landing, withIDs bool) *event.Columns {
 	c, from, to := l.columns, int(l.row), int(l.row)+int(l.count)
 	small := &w.small
 	small.Reset()
@@ -314,7 +317,7 @@ func (w *writer) cut(l *landing) *event.Columns {
 	small.Times, small.Types = append(small.Times, c.Times[from:to]...), append(small.Types, c.Types[from:to]...)
 	small.Amounts = append(small.Amounts, c.Amounts[l.amounts:amounts]...)
 	small.Moves = l.appendMoves(small.Moves)
-	for i := from; i < to; i++ {
+	for i := from; withIDs && i < to; i++ {
 		small.IDs.Packed = append(small.IDs.Packed, c.IDs.At(i)...)
 		small.IDs.Ends = append(small.IDs.Ends, uint32(len(small.IDs.Packed)))
 	}

@@ -116,7 +116,7 @@ func (r *Replica) Read(lo, hi uint64, maxBytes int, wanted entry.Wanted) ([]feed
 	for ; end < hi && maxBytes > 0; end++ {
 		maxBytes -= len(r.log.records[end-1].Data)
 	}
-	if wanted.Shape != nil {
+	if !wanted.AllShapes() {
 		return sift(r.log.records[lo-1:end-1], wanted.Shape)
 	}
 	return r.log.records[lo-1 : end-1], nil
