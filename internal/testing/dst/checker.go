@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -74,7 +75,7 @@ func newChecker(w *world) *checker {
 }
 
 func (c *checker) factOf(e *event.Event) *fact {
-	number, err := strconv.Atoi(e.Sandbox)
+	number, err := strconv.Atoi(cmp.Or(e.ID, e.Sandbox))
 	must(err)
 	return c.facts[number]
 }

@@ -33,8 +33,9 @@ type Failure struct {
 func (f *Failure) Error() string { return f.Promise + ": " + f.Detail }
 
 // Run simulates one seed. If story is not nil, the faults and all processes' logs go to it.
-func Run(seed uint64, story io.Writer) (result Result) {
-	w := newWorld(seed, story)
+func Run(seed uint64, story io.Writer) Result { return newWorld(seed, story).play() }
+
+func (w *world) play() (result Result) {
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
@@ -46,6 +47,9 @@ func Run(seed uint64, story io.Writer) (result Result) {
 		result.Trace, result.Elapsed, result.Reached = w.trace, w.now, w.reached
 	}()
 	w.found()
+	if w.billing != nil {
+		w.actStories()
+	}
 	for round := range w.plan.rounds {
 		if round > 0 {
 			w.runFor(500 * ms) // until a swap of members has ended, the last victim's old id still counts
@@ -57,6 +61,9 @@ func Run(seed uint64, story io.Writer) (result Result) {
 		w.runFor(500 * ms)
 		w.crawl()
 		w.calm()
+	}
+	if w.billing != nil {
+		w.endStories()
 	}
 	return result
 }

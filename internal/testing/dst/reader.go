@@ -210,6 +210,7 @@ func (rd *reader) read(s source, request *wire.ReadRequest) {
 			fail("P3", "%s takes a cursor at entry %d of a life that it shares only up to %d", s.name, rd.at.Index, h.shared)
 		}
 		rd.at, rd.watermark, rd.check.published = to, watermark, max(rd.check.published, watermark)
+		rd.saw(to)
 	case code == cell.CursorDiverged && rd.check.current.earlier != nil, code == cell.CursorExpired && !rd.registered && rd.plan.retain < forever:
 		rd.reached[string(code)]++
 		rd.at, rd.registered = cell.Cursor{}, false

@@ -35,6 +35,7 @@ type world struct {
 	hosts      []*host // one for each disk that has a journal, so copies share a name
 	check      *checker
 	readerBack time.Duration // the end of its stall
+	billing    *billing      // nil unless daemons act out stories
 	stormy     bool
 
 	story   io.Writer

@@ -12,7 +12,7 @@ import (
 const ms = time.Millisecond
 
 // MaxSkew is how far apart the clocks of a story's hosts may be.
-const MaxSkew = 400 * ms
+const MaxSkew = 200 * ms
 
 // Fleet is where stories take place. Host i is in cell i mod Cells.
 type Fleet struct{ Hosts, Cells int }

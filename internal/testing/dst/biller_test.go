@@ -1,0 +1,211 @@
+package dst
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+	"github.com/larchpoint/plimsoll/internal/testing/truth"
+	client "github.com/larchpoint/plimsoll/reader"
+)
+
+var billedSeeds = flag.Uint64("billed-seeds", 0, "how many seeds to run with a biller")
+
+// TestP7AndP9 runs seeds in which daemons act out stories, and then the shipped biller on what each
+// seed's reader was given, at the pace it was given, with restarts. A recovered cell shows the
+// biller first the entries that it will lose.
+func TestP7AndP9(t *testing.T) {
+	for seed := *first; seed < *first+*billedSeeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(seed, nil)
+			if *story {
+				w.story = os.Stdout
+			}
+			w.billing = new(billing)
+			if seed%2 == 0 {
+				w.plan.addFault("majority destroyed")
+			}
+			if failure := w.play().Failure; failure != nil {
+				t.Fatal(failure)
+			}
+			synctest.Test(t, func(t *testing.T) {
+				b := &billerRun{t: t, world: w, db: filepath.Join(t.TempDir(), "bills.db")}
+				b.follow()
+				b.checkBills(b.checkWindows())
+			})
+		})
+	}
+}
+
+func (p *plan) addFault(name string) {
+	if !p.has(name) {
+		p.faults = append(p.faults, faults[slices.IndexFunc(faults, func(f fault) bool { return f.name == name })])
+	}
+}
+
+// billerRun is one database, and the billers that use it in turn.
+type billerRun struct {
+	*world
+	t       *testing.T
+	db      string
+	cell    atomic.Pointer[replay]
+	replays []*replay // one for each life
+	stop    func()
+
+	mu     sync.Mutex
+	closed event.Time
+}
+
+func (b *billerRun) start() {
+	dial := func(context.Context, string) (net.Conn, error) { return b.cell.Load().dial() }
+	cell := testkit.Must(client.Open(client.Options{Replicas: []string{replayAddr}, Dial: dial, Decoders: 1}))
+	config := biller.Config{Cells: []*client.Client{cell}, DB: b.db, Memory: 64 << 20, OnClosed: b.onClosed}
+	if *story {
+		config.Log = slog.New(slog.NewTextHandler(os.Stdout, nil))
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := biller.Run(ctx, config); err != nil {
+			b.t.Errorf("the biller stopped: %v", err)
+		}
+	})
+	b.stop = func() {
+		cancel()
+		running.Wait()
+		_ = cell.Close()
+	}
+}
+
+func (b *billerRun) onClosed(start, end event.Time) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if start < b.closed {
+		b.t.Errorf("P7: the window at %s is closed after all up to %s", show(start), show(b.closed))
+	}
+	b.closed = end
+}
+
+// follow reveals the log to the biller as it was revealed to the reader.
+func (b *billerRun) follow() {
+	began := time.Now()
+	for _, s := range b.billing.sightings {
+		time.Sleep(s.at - time.Since(began))
+		if serving := b.cell.Load(); serving != nil && serving.life.id.Life == s.Life {
+			serving.applied.Store(max(serving.Applied(), s.Index-1))
+		} else {
+			b.changeLife(s)
+		}
+		if b.stop == nil {
+			b.start()
+		} else if b.oneIn(15) {
+			time.Sleep(b.upTo(100 * ms))
+			b.stop()
+			b.stop = nil
+		}
+	}
+	if b.stop == nil {
+		b.start()
+	}
+	time.Sleep(patience)
+	b.stop()
+	b.cell.Load().stop()
+}
+
+func (b *billerRun) changeLife(s sighting) {
+	life := b.check.lives[s.Life]
+	if slices.ContainsFunc(b.replays, func(r *replay) bool { return r.life == life }) {
+		return // a replica of the earlier life answered late
+	}
+	next := serveReplay(life, max(s.Index-1, min(life.shared, life.last())))
+	b.replays = append(b.replays, next)
+	if earlier := b.cell.Swap(next); earlier != nil {
+		earlier.stop()
+	}
+}
+
+// checkWindows returns the events of the closed windows, by sandbox. Each window must be as one of
+// the cell's lives had sealed it.
+func (b *billerRun) checkWindows() (histories map[string][]truth.Landed, until event.Time) {
+	db := testkit.Must(billdb.OpenExisting(b.t.Context(), b.db))
+	defer db.Close()
+	billedIn := map[event.Time]*history{}
+	for w, err := range db.Windows(b.t.Context(), event.Unset, event.Unset) {
+		testkit.Check(b.t, err)
+		for _, r := range b.replays {
+			if w.End <= r.watermark() && w.Tally == r.life.windows[w.Start].Tally {
+				billedIn[w.Start] = r.life
+			}
+		}
+		if billedIn[w.Start] == nil || until != event.Unset && w.Start != until {
+			b.t.Fatalf("P7: the window at %s, which follows %s, was closed with %+v", show(w.Start), show(until), w.Tally)
+		}
+		until = w.End
+	}
+	if sealed := b.check.current.watermark.Window(window); until != sealed && len(b.check.current.landed) > 0 {
+		b.t.Fatalf("the biller has closed up to %s, and the cell has sealed up to %s", show(until), show(sealed))
+	}
+	histories = map[string][]truth.Landed{}
+	for _, r := range b.replays {
+		for f, at := range r.life.landed {
+			if in := billedIn[at.time.Window(window)]; in == r.life {
+				e := f.event
+				e.Time, e.ReportedTime, e.ClockFault = at.time, at.reported, at.clockFault
+				histories[e.Sandbox] = append(histories[e.Sandbox], truth.NewLanded(0, at.Producer, at.seq, &e))
+			} else if in == nil && at.time < until {
+				b.t.Fatalf("P7: %v is in no closed window", f)
+			}
+		}
+	}
+	return histories, until
+}
+
+func (b *billerRun) checkBills(histories map[string][]truth.Landed, until event.Time) {
+	var owed, billed truth.Account
+	var events uint64
+	for _, history := range histories {
+		events += uint64(len(history))
+	}
+	for _, s := range b.billing.stories {
+		if err := s.Charge(&owed, histories[s.Sandbox], until, truth.MaxSkew); err != nil {
+			b.t.Errorf("P9: %v", err)
+		}
+		delete(histories, s.Sandbox)
+	}
+	for _, history := range histories {
+		owed.ChargeByRules(history[0].Tenant, truth.ByRules(history, until))
+	}
+	db := testkit.Must(billdb.OpenExisting(b.t.Context(), b.db))
+	defer db.Close()
+	for row, err := range db.Rows(b.t.Context(), event.Unset, event.Unset) {
+		testkit.Check(b.t, err)
+		u := truth.Usage{RunningUS: row.RunningUS.Int64(), VCPUMilliUS: row.VCPUMilliUS.Int64(), MemoryMiBUS: row.MemoryMiBUS.Int64()}
+		for name, amount := range row.Values {
+			u.AddValue(name, amount.Int64())
+		}
+		billed.Charge(row.Tenant, u)
+		events -= row.Events
+	}
+	if events != 0 {
+		b.t.Errorf("P7: the rows count %d fewer events than their windows have", int64(events))
+	}
+	for _, difference := range truth.Differences(&owed, &billed) {
+		b.t.Errorf("P9: %s", difference)
+	}
+	b.t.Logf("%d stories, %d lives", len(b.billing.stories), len(b.replays))
+}
