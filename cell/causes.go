@@ -10,8 +10,9 @@ const (
 	CauseRecoveryUnconfirmed Cause = "recovery_unconfirmed"
 
 	// Unreachable
-	CauseAbsent      Cause = "absent"
-	CauseNotArriving Cause = "not_arriving"
+	CauseAbsent             Cause = "absent"
+	CauseCertificateExpired Cause = "certificate_expired"
+	CauseNotArriving        Cause = "not_arriving"
 
 	// Backlog
 	CauseBacklog            Cause = "backlog"

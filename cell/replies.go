@@ -135,6 +135,18 @@ const (
 	Leader     Role = "leader"
 	Follower   Role = "follower"
 	Recovering Role = "recovering"
+	// NoAnswer is the role, in a list of replicas, of one that could not be asked.
+	NoAnswer Role = "unreachable"
+)
+
+// Room is how much a cell still takes.
+type Room string
+
+// The degrees of room.
+const (
+	RoomAmple   Room = "ample"
+	RoomReserve Room = "reserve" // only events that the oldest unsealed window waits for
+	RoomFull    Room = "full"
 )
 
 // Status is one replica's view of its cell.
@@ -150,7 +162,9 @@ type Status struct {
 	Term          uint64   `json:"term"`
 	AppliedIndex  uint64   `json:"applied_index"`
 	Bytes         int64    `json:"bytes"`
-	Detail        string   `json:"detail,omitzero"` // why it does not serve, and the remedy
+	Detail        string   `json:"detail,omitzero"`      // why it does not serve, and the remedy
+	Room          Room     `json:"room,omitzero"`        // only the leader knows
+	Unconfirmed   bool     `json:"unconfirmed,omitzero"` // the cell was recovered, and waits for `cell recover --confirm`
 }
 
 // Window is the length of the cell's windows.

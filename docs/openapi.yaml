@@ -228,6 +228,18 @@ paths:
         required: true
         content: {application/json: {schema: {type: object, required: [reason], properties: {reason: {type: string}}}}}
       responses: *done
+  /v1/replicas:
+    get:
+      tags: [store]
+      operationId: listReplicas
+      summary: Get what each replica says of itself. It needs no leader.
+      responses:
+        "200":
+          description: One that does not answer has the role unreachable, and the cause in detail.
+          content:
+            application/json:
+              schema: {type: object, required: [replicas], properties: {replicas: {type: array, items: {$ref: "#/components/schemas/ReplicaStatus"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
       tags: [agent, store]
@@ -410,6 +422,9 @@ components:
       properties:
         name: {type: string}
         cursor: {$ref: "#/components/schemas/Cursor"}
+        cursor_time: {$ref: "#/components/schemas/Time"}
+        behind_seconds: {type: number, description: "In the list: how far the watermark is past the end of the window that the cursor is in."}
+        pins_retention: {type: boolean, description: "In the list: entries are kept only because it is behind."}
     Host:
       type: object
       required: [host, epoch, state, landed_seq, bound, connected]
@@ -473,7 +488,9 @@ components:
         cell: {type: string}
         replica: {type: string}
         leader: {type: string}
-        role: {type: string, enum: [leader, follower, recovering]}
+        role: {type: string, enum: [leader, follower, recovering, unreachable]}
+        room: {type: string, enum: [ample, reserve, full], description: Only the leader gives it.}
+        unconfirmed: {type: boolean, description: "The cell was recovered, and waits to be confirmed."}
         window_seconds: {type: integer}
         replicas: {type: array, nullable: true, items: {type: string}}
         silent: {type: array, items: {type: string}, description: The replicas that this one does not hear.}

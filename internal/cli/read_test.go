@@ -95,8 +95,11 @@ func TestP8StatusNamesTheHolderAndTheRemedy(t *testing.T) {
 	r.Mux.HandleFunc("GET /v1/hosts", func(w http.ResponseWriter, _ *http.Request) {
 		httpapi.Reply(w, map[string][]cell.Host{"hosts": {{Producer: holder, State: cell.StateLive}}})
 	})
+	r.Mux.HandleFunc("GET /v1/readers", func(w http.ResponseWriter, _ *http.Request) {
+		httpapi.Reply(w, map[string][]cell.ReaderStatus{"readers": {{Reader: cell.Reader{Name: "billing"}, BehindSeconds: 90, PinsRetention: true}}})
+	})
 	out, _ := askReplica(t, r, 0, "", "status")
-	for _, want := range []string{"1h0m0s behind", "about 12s left", "1 live", replicas[1].Addr + " unreachable", "h7/2 (unreachable): bring it back"} {
+	for _, want := range []string{"1m30s pins retention", "1h0m0s behind", "about 12s left", "1 live", replicas[1].Addr + " unreachable", "h7/2 (unreachable): bring it back"} {
 		if !strings.Contains(strings.Join(strings.Fields(out), " "), want) {
 			t.Errorf("%q is not in\n%s", want, out)
 		}

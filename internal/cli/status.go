@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"text/tabwriter"
 	"time"
 	"unicode"
@@ -34,10 +33,12 @@ type statusReport struct {
 	Replicas      []replicaView `json:"replicas"`
 	*cell.Watermark
 	// These two hide the watermark's, since a recovered cell gives them without it.
-	HeldBy    []cell.Holder `json:"held_by,omitzero"`
-	CellClock event.Time    `json:"cell_clock,omitzero"`
-	Hosts     *hostCounts   `json:"hosts,omitzero"`
-	Error     string        `json:"error,omitzero"`
+	HeldBy    []cell.Holder       `json:"held_by,omitzero"`
+	CellClock event.Time          `json:"cell_clock,omitzero"`
+	Hosts     *hostCounts         `json:"hosts,omitzero"`
+	Room      cell.Room           `json:"room,omitzero"`
+	Readers   []cell.ReaderStatus `json:"readers,omitzero"`
+	Error     string              `json:"error,omitzero"`
 }
 
 // replicaView is what a replica says of itself. The role of one that does not answer is unreachable.
@@ -49,8 +50,6 @@ type replicaView struct {
 	Bytes        int64     `json:"bytes"`
 	Detail       string    `json:"detail,omitzero"`
 }
-
-const roleUnreachable cell.Role = "unreachable"
 
 // hostCounts counts producers. Connected is of the live and the fenced.
 type hostCounts struct {
@@ -104,6 +103,11 @@ func (r *statusReport) askCell(ctx context.Context, client *cellclient.Client) e
 		}
 	}
 	r.Hosts = &hostCounts{states[cell.StateLive], states[cell.StateFenced], reply.Counts.Retired, reply.Counts.Lost, connected}
+	var registered struct{ Readers []cell.ReaderStatus }
+	if err := client.Call(ctx, http.MethodGet, "/v1/readers", nil, &registered); err != nil {
+		return err
+	}
+	r.Readers = registered.Readers
 	if err := client.Call(ctx, http.MethodGet, "/v1/watermark", nil, &r.Watermark); err != nil {
 		r.Watermark = nil
 		return err
@@ -113,25 +117,11 @@ func (r *statusReport) askCell(ctx context.Context, client *cellclient.Client) e
 }
 
 func (r *statusReport) askReplicas(ctx context.Context, network *link.Net, id uint64, addrs []string) {
-	const patience = time.Second
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	answers := make([]cell.Status, len(addrs))
-	var asking sync.WaitGroup
-	for i, addr := range addrs {
-		asking.Go(func() {
-			if err := network.Call(ctx, addr, http.MethodGet, "/v1/status", nil, &answers[i]); err != nil {
-				answers[i] = cell.Status{Replica: addr, Role: roleUnreachable, Detail: strings.TrimPrefix(err.Error(), addr+": ")}
-			} else if other := answers[i]; other.CellID != id && other.CellID != 0 {
-				answers[i] = cell.Status{Replica: addr, Role: roleUnreachable, Detail: fmt.Sprintf("it belongs to another cell, %q", other.Cell)}
-			}
-		})
-	}
-	asking.Wait()
 	var term uint64
-	for _, a := range answers {
+	for _, a := range cellclient.Statuses(ctx, network, id, addrs) {
 		if a.Cell != "" && a.Term >= term {
 			r.Cell, r.WindowSeconds, r.Leader, term = a.Cell, a.WindowSeconds, cmp.Or(a.Leader, r.Leader), a.Term
+			r.Room = cmp.Or(a.Room, r.Room)
 		}
 		// One replica may have been reached by two names.
 		if !slices.ContainsFunc(r.Replicas, func(v replicaView) bool { return v.Replica == a.Replica }) {
@@ -155,13 +145,19 @@ func (r *statusReport) print(out io.Writer) error {
 	if h := r.Hosts; h != nil {
 		fmt.Fprintf(table, "Hosts\t%d live and %d fenced, of which %d connected; %d retired, %d lost\n", h.Live, h.Fenced, h.Connected, h.Retired, h.Lost)
 	}
+	if words := shortOfRoom[r.Room]; words != "" {
+		fmt.Fprintf(table, "Store\t%s\n", words)
+	}
 	fmt.Fprint(table, "\nREPLICA\tROLE\tTERM\tAPPLIED\tSIZE\t\n")
 	for _, v := range r.Replicas {
-		if v.Role == roleUnreachable {
+		if v.Role == cell.NoAnswer {
 			fmt.Fprintf(table, "%s\t%s\t-\t-\t-\t%s\n", v.Replica, v.Role, v.Detail)
 			continue
 		}
 		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%.1f MiB\t%s\n", v.Replica, v.Role, v.Term, v.AppliedIndex, float64(v.Bytes)/(1<<20), v.Detail)
+	}
+	if len(r.Readers) > 0 {
+		r.printReaders(table)
 	}
 	if len(r.HeldBy) > 0 {
 		r.printHolders(table)
@@ -175,6 +171,23 @@ func (r *statusReport) print(out io.Writer) error {
 		}
 	}
 	return nil
+}
+
+var shortOfRoom = map[cell.Room]string{
+	cell.RoomReserve: "into its reserve: it takes only the events that the oldest window waits for",
+	cell.RoomFull:    "full: it takes no events",
+}
+
+func (r *statusReport) printReaders(table io.Writer) {
+	fmt.Fprint(table, "\nREADER\tAT\tBEHIND\t\n")
+	for _, reader := range r.Readers {
+		note := ""
+		if reader.PinsRetention {
+			note = "pins retention: restart it, or remove it with DELETE /v1/readers/" + reader.Name
+		}
+		behind := roughly(time.Duration(reader.BehindSeconds * float64(time.Second)))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", reader.Name, reader.CursorTime, behind, note)
+	}
 }
 
 // printHolders gives a remedy for the first holder with each cause, as the others' are alike.

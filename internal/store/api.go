@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/store/intake"
+	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
@@ -19,6 +20,7 @@ func (s *server) mountAPI(mux *http.ServeMux) {
 		mux.HandleFunc(pattern, link.Require(s.onLeader(h), roles...))
 	}
 	mux.HandleFunc("GET /v1/status", link.Require(s.status, link.Roles...))
+	mux.HandleFunc("GET /v1/replicas", link.Require(s.replicas, link.Reader, link.Operator))
 	route("GET /v1/watermark", s.watermark, link.Reader, link.Operator)
 	route("GET /v1/holders", s.holders, link.Reader, link.Operator)
 	route("GET /v1/hosts", s.hosts, link.Reader, link.Operator)
@@ -39,7 +41,17 @@ func (s *server) status(w http.ResponseWriter, _ *http.Request) {
 	case p.unconfirmed:
 		status.Detail = "the cell was recovered, and its watermark stands still; " + intake.ConfirmAdvice
 	}
+	status.Unconfirmed = p.unconfirmed
+	if load := s.load.Load(); load != nil {
+		status.Room = load.Room
+	}
 	httpapi.Reply(w, status)
+}
+
+// replicas gives what each replica says of itself, for a browser, which cannot ask them.
+func (s *server) replicas(w http.ResponseWriter, r *http.Request) {
+	own := s.replica.Status()
+	httpapi.Reply(w, map[string]any{"replicas": cellclient.Statuses(r.Context(), s.Net, own.CellID, own.Replicas)})
 }
 
 func (s *server) watermark(_ http.ResponseWriter, r *http.Request) (any, error) {
@@ -63,14 +75,7 @@ func (s *server) holders(_ http.ResponseWriter, r *http.Request) (any, error) {
 }
 
 func (s *server) readers(_ http.ResponseWriter, r *http.Request) (any, error) {
-	readers, err := onLoop(r.Context(), s, func(clock.Now) ([]cell.Reader, error) {
-		l, _ := s.core.Ledger()
-		id, readers := s.core.Identity(), []cell.Reader{}
-		for _, at := range l.Readers() {
-			readers = append(readers, cell.Reader{Name: at.Name, Cursor: cell.Cursor{Cell: id.Cell, Life: id.Life, Index: at.Index, Offset: at.Offset}})
-		}
-		return readers, nil
-	})
+	readers, err := onLoop(r.Context(), s, func(clock.Now) ([]cell.ReaderStatus, error) { return s.core.Readers(), nil })
 	return map[string]any{"readers": readers}, err
 }
 
@@ -92,8 +97,8 @@ func (s *server) setReader(w http.ResponseWriter, r *http.Request) (any, error) 
 		return nil, err
 	}
 	var body struct {
-		Name   string `json:"name"` // so that an item of the list can be sent back; the path decides
-		Cursor string `json:"cursor"`
+		cell.ReaderStatus        // so that an item of the list can be sent back; only its cursor counts
+		Cursor            string `json:"cursor"`
 	}
 	if err := httpapi.Decode(w, r, &body); err != nil {
 		return nil, err

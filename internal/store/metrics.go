@@ -40,6 +40,7 @@ func newMetrics(s *server) *metrics {
 	const prefix = "plimsoll_store_"
 	registry := prometheus.NewRegistry()
 	s.Net.Register(registry)
+	registry.MustRegister(retentionCollector{s})
 	add := promauto.With(registry)
 	counter := func(name, help string) prometheus.Counter {
 		return add.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
@@ -127,6 +128,7 @@ func (s *server) watch(ctx context.Context) {
 		if err != nil {
 			return
 		}
+		s.load.Store(&load)
 		s.metrics.sessions.Set(float64(load.Sessions))
 		s.metrics.pace.Set(load.Pace.Seconds())
 		s.metrics.queued.Set(float64(load.QueuedBytes))

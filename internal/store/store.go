@@ -54,6 +54,7 @@ type server struct {
 	replica   *replica.Replica
 	core      *intake.Core // only on the replica's loop
 	progress  atomic.Pointer[progress]
+	load      atomic.Pointer[intake.Load] // as watch last saw it; nil at first
 	admission *admission
 	reserve   int64
 	metrics   *metrics
@@ -140,7 +141,7 @@ func open(cfg Config) (*server, error) {
 	}
 	s := &server{Config: cfg, admission: newAdmission(), maxHosts: cfg.Net.MaxConnections() * 7 / 8}
 	s.core = intake.New(intake.Config{
-		Retain: cfg.Retain, Applied: s.applied,
+		Retain: cfg.Retain, Applied: s.applied, Lapsed: cfg.Net.Lapsed,
 		Replicas: func() []string { return s.replica.Status().Replicas },
 	})
 	s.applied(0, nil)

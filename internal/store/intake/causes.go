@@ -12,7 +12,7 @@ import (
 type explanation struct {
 	reason cell.Reason
 	detail string // if empty, the host's own words stand
-	remedy string // in which {adopt}, {lose} and {store} stand for commands and the flag
+	remedy string // in which {adopt}, {lose} and {store} stand for commands and the flag, and {readers} for those that pin retention
 }
 
 const (
@@ -27,6 +27,10 @@ var explanations = map[cell.Cause]explanation{
 		remedy: "the cell was recovered; once every host has reconnected or been adopted, run `plimsoll cell recover --confirm {store}`",
 	},
 	cell.CauseAbsent: {reason: cell.Unreachable, remedy: bringBack},
+	cell.CauseCertificateExpired: {
+		reason: cell.Unreachable,
+		remedy: "its agent is running: renew its certificate with `plimsoll certs issue`, and replace the files in its --tls-dir",
+	},
 	cell.CauseNotArriving: {
 		reason: cell.Unreachable,
 		detail: "it is connected, but its bounds do not arrive: its link or the leader's may be overloaded",
@@ -47,7 +51,7 @@ var explanations = map[cell.Cause]explanation{
 	cell.CauseStoreFull: {
 		reason: cell.Backlog,
 		detail: "the store is too full to take its events",
-		remedy: "give the replicas more disk or a higher --max-bytes, lower --retain, or delete a registered reader that has stopped",
+		remedy: "{readers}give the replicas more disk, a higher --max-bytes or a lower --retain",
 	},
 	cell.CauseStoreSlow: {reason: cell.Backlog, detail: "the followers are slow to take the leader's entries", remedy: checkReplicas},
 	cell.CauseStoreBusy: {reason: cell.Backlog, detail: "its events wait in the leader's queue", remedy: checkReplicas},
@@ -99,6 +103,9 @@ func (c *Core) remedy(h cell.Holder) string {
 	remedy := explanations[h.Cause].remedy
 	if !strings.Contains(remedy, "{") {
 		return remedy
+	}
+	if h.Cause == cell.CauseStoreFull {
+		return strings.Replace(remedy, "{readers}", c.freeReaders(), 1)
 	}
 	store := "--store " + strings.Join(c.cfg.Replicas(), ",")
 	return strings.NewReplacer(

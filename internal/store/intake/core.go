@@ -33,6 +33,8 @@ type Config struct {
 	Reserve int64
 	// Replicas returns the addresses that hosts are told of.
 	Replicas func() []string
+	// Lapsed, if set, returns when a host's certificate expired, if it is being turned away for that.
+	Lapsed func(host string) (time.Time, bool)
 	// Applied, if set, follows each entry that is not void, and each Restore with a nil entry.
 	// The entry is valid only during the call.
 	Applied func(index uint64, e *entry.Entry)

@@ -28,6 +28,8 @@ var states = map[wire.State]cell.State{
 	wire.State_STATE_RETIRED: cell.StateRetired, wire.State_STATE_LOST: cell.StateLost,
 }
 
+var rooms = map[room]cell.Room{ample: cell.RoomAmple, tight: cell.RoomReserve, full: cell.RoomFull}
+
 // Watermark returns the applied watermark and who holds it. Only the leader knows why.
 func (c *Core) Watermark(now clock.Now) (cell.Watermark, error) {
 	t := c.tenure
@@ -55,8 +57,11 @@ func (c *Core) Watermark(now clock.Now) (cell.Watermark, error) {
 	return w, nil
 }
 
-// Load is what the leader has in hand. It is zero on other replicas.
+// Load is what the leader has in hand. On other replicas it has only Readers.
 type Load struct {
+	Readers       []cell.ReaderStatus
+	Room          cell.Room
+	RoomBytes     int64 // until the reserve
 	Sessions      int
 	Pace          time.Duration // between each host's live messages
 	QueuedBytes   int
@@ -70,9 +75,10 @@ type Load struct {
 func (c *Core) Load(now clock.Now) Load {
 	t := c.tenure
 	if t == nil {
-		return Load{}
+		return Load{Readers: c.Readers()}
 	}
 	load := Load{
+		Readers: c.Readers(), Room: rooms[t.room], RoomBytes: max(t.free-t.reserve, 0),
 		Sessions: len(t.sessions), Pace: t.pacer.pace, QueuedBytes: t.queuedBytes, PushingBack: t.room != ample,
 		BacklogEvents: t.backlogEvents(now), Reasons: map[cell.Reason]int{},
 	}
@@ -191,6 +197,10 @@ func (c *Core) explainAbsence(p *ledger.Producer) cell.Holder {
 		blame(&h, cell.CauseFenced)
 		h.Detail = "not connected"
 	}
+	if expired, ok := c.lapsed(p); ok {
+		blame(&h, cell.CauseCertificateExpired)
+		h.Detail = fmt.Sprintf("it is turned away, as its certificate expired at %v", expired)
+	}
 	for _, later := range c.applied.Epochs(p.Host) {
 		switch branch := later.Enrolled.Branch; {
 		case later.Epoch <= p.Epoch:
@@ -207,6 +217,17 @@ func (c *Core) explainAbsence(p *ledger.Producer) cell.Holder {
 		}
 	}
 	return h
+}
+
+// lapsed returns when the certificate of a producer's host expired, if that is why it is away. An
+// older epoch is not the one that the agent runs.
+func (c *Core) lapsed(p *ledger.Producer) (event.Time, bool) {
+	if c.cfg.Lapsed == nil {
+		return event.Unset, false
+	}
+	expired, ok := c.cfg.Lapsed(p.Host)
+	epochs := c.applied.Epochs(p.Host)
+	return event.TimeOf(expired), ok && epochs[len(epochs)-1].Epoch == p.Epoch
 }
 
 // waiting is the age of the oldest entry that has not committed, or zero.

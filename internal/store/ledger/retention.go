@@ -17,6 +17,15 @@ const (
 // Keep returns the first entry that retention must keep: the earliest that is younger than retain,
 // that a registered reader has not passed, or that has an event of an unsealed window.
 func (l *Ledger) Keep(retain time.Duration) uint64 {
+	keep := l.KeepWithoutReaders(retain)
+	for _, r := range l.readers {
+		keep = min(keep, r.Index)
+	}
+	return keep
+}
+
+// KeepWithoutReaders is what Keep would be if no reader were registered.
+func (l *Ledger) KeepWithoutReaders(retain time.Duration) uint64 {
 	var keep uint64
 	for _, m := range l.marks {
 		if event.Time(m.Time) > l.clock.Add(-retain) {
@@ -26,9 +35,6 @@ func (l *Ledger) Keep(retain time.Duration) uint64 {
 	}
 	for _, w := range l.open {
 		keep = min(keep, w.FirstIndex)
-	}
-	for _, r := range l.readers {
-		keep = min(keep, r.Index)
 	}
 	return keep
 }

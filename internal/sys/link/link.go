@@ -35,11 +35,12 @@ type Net struct {
 	options Options
 	keys    *keyring // nil without TLS
 	client  *http.Client
+	lapses  *lapses
 }
 
 // New loads the certificates, if there are any.
 func New(options Options) (*Net, error) {
-	n := &Net{options: options}
+	n := &Net{options: options, lapses: new(lapses)}
 	if options.Dial == nil {
 		n.options.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
 			return (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", addr)

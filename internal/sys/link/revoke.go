@@ -26,7 +26,7 @@ func (a *admitted) add(conn *tls.Conn, state *tls.ConnectionState) {
 }
 
 // review closes the connections that a handshake would now refuse, until ctx ends.
-func (a *admitted) review(ctx context.Context, keys *keyring) {
+func (a *admitted) review(ctx context.Context, keys *keyring, refused *lapses) {
 	for tick := time.Tick(reloadEvery); ; {
 		select {
 		case <-ctx.Done():
@@ -38,6 +38,7 @@ func (a *admitted) review(ctx context.Context, keys *keyring) {
 		a.conns.Range(func(conn, entry any) bool {
 			if err := entry.(*admission).verify(config.ClientCAs, now); err != nil {
 				slog.Warn("closing a connection whose certificate is no longer valid", "peer", peerOfCertificate(entry.(*admission).chain[0]).String(), "error", err)
+				refused.note(entry.(*admission).chain, config.ClientCAs)
 				a.conns.Delete(conn)
 				_ = conn.(*tls.Conn).NetConn().Close() // it may have closed already
 			}

@@ -71,9 +71,9 @@ func (n *Net) Listen(addr string) (net.Listener, error) {
 func (n *Net) Serve(ctx context.Context, l net.Listener, handler http.Handler) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	s := &serving{handler: handler, limit: n.MaxConnections(), loopback: IsLoopback(l.Addr().String())}
+	s := &serving{net: n, handler: handler, limit: n.MaxConnections(), loopback: IsLoopback(l.Addr().String())}
 	if n.keys != nil && l.Addr().Network() != "unix" {
-		go s.secured.review(ctx, n.keys)
+		go s.secured.review(ctx, n.keys, n.lapses)
 	}
 	server := &http.Server{
 		Handler: s, ConnState: s.track,
@@ -107,6 +107,7 @@ type connKey struct{}
 
 // serving applies one listener's limits and checks around its handler.
 type serving struct {
+	net      *Net
 	handler  http.Handler
 	loopback bool
 	limit    int64
@@ -127,6 +128,7 @@ func (s *serving) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	conn, isTLS := metered.Conn.(*tls.Conn)
 	if isTLS {
 		s.secured.add(conn, r.TLS)
+		s.net.lapses.forget(peerOfCertificate(r.TLS.PeerCertificates[0]))
 	}
 	if r.Header.Get("Upgrade") != "" { // a stream is hijacked, so track never hears of its end
 		s.open.Add(1)
@@ -159,6 +161,9 @@ func (s *serving) track(conn net.Conn, state http.ConnState) {
 	case http.StateClosed:
 		metered.release()
 		s.secured.conns.Delete(metered.Conn)
+		if secured, ok := metered.Conn.(*tls.Conn); ok {
+			s.net.lapses.noteHandshake(secured, s.net.keys)
+		}
 		s.open.Add(-1)
 	case http.StateHijacked:
 		metered.phase.Store(inStream)

@@ -197,6 +197,7 @@ func TestBothServersKeepToTheOpenAPIFile(t *testing.T) {
 	c.call(replica, "GET /v1/events?cursor=junk", "", 400)
 	c.call(replica, "PUT /v1/readers/billing", fmt.Sprintf(`{"cursor":%q}`, page["cursor"]), 200)
 	c.call(replica, "GET /v1/readers", "", 200)
+	c.call(replica, "GET /v1/replicas", "", 200)
 	c.call(replica, "DELETE /v1/readers/billing", "", 204)
 	if len(c.unused) > 0 {
 		t.Errorf("never tried: %v", c.unused)

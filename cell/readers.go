@@ -1,0 +1,15 @@
+package cell
+
+import "github.com/larchpoint/plimsoll/event"
+
+// ReaderStatus is an item of GET /v1/readers: a registered reader, and how far behind it is.
+type ReaderStatus struct {
+	Reader
+	// CursorTime is about when the events at the cursor landed.
+	CursorTime event.Time `json:"cursor_time"`
+	// BehindSeconds is how far the watermark has gone past the end of the window that the cursor is
+	// in. It is zero for a biller that has closed every sealed window, however long windows are.
+	BehindSeconds float64 `json:"behind_seconds"`
+	// PinsRetention says that the reader is behind, and that entries are kept only for such readers.
+	PinsRetention bool `json:"pins_retention"`
+}

@@ -1,0 +1,69 @@
+package opstest
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// startBiller returns once it has registered, with the name that it chose.
+func (l *lab) startBiller(flags ...string) (biller *process, name string) {
+	biller = l.start(append([]string{"tally", "--store", l.store, "--db", l.path("bills.db")}, flags...)...)
+	testkit.Eventually(l, "the biller to register", func() bool { return len(l.readers()) > 0 })
+	return biller, l.readers()[0].Name
+}
+
+func (l *lab) call(method, path string, in, out any) error {
+	return testkit.Must(link.New(link.Options{})).Call(l.ctx, l.addrs[0], method, path, in, out)
+}
+
+func (l *lab) readers() []cell.ReaderStatus {
+	var reply struct{ Readers []cell.ReaderStatus }
+	_ = l.call(http.MethodGet, "/v1/readers", nil, &reply) // an error shows as no readers
+	return reply.Readers
+}
+
+// flood saves events that do not compress, until the test ends.
+func (m *machine) flood() {
+	go func() {
+		for ; m.lab.ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			var body bytes.Buffer
+			for range 1000 {
+				fmt.Fprintf(&body, `{"type":"reap","tenant":"acme","sandbox":"%x%x"}`, rand.Uint64(), rand.Uint64())
+			}
+			_, _ = m.agent.Append(m.lab.ctx, body.Bytes(), 0) // the store's size shows a failure
+		}
+	}()
+}
+
+func TestAStoppedBillerThatPinsRetentionIsNamedBeforeAndWhenTheStoreFills(t *testing.T) {
+	t.Parallel()
+	l := startLab(t, labOptions{replicas: 1, name: "test", storeFlags: []string{"--max-bytes", "8MiB", "--retain", "1s"}})
+	m := l.machine("h").boot(l.store, "--max-bytes", "32MiB")
+	biller, name := l.startBiller()
+	if r := l.readers()[0]; r.BehindSeconds > 0 || r.PinsRetention {
+		t.Errorf("a running biller is %+v", r)
+	}
+	testkit.Check(t, biller.end(syscall.SIGTERM))
+	l.awaitMetric(l.store, `plimsoll_store_reader_pins_retention{reader="`+name+`"}`, 1)
+	l.awaitMetric(l.store, `plimsoll_store_reader_behind_seconds{reader="`+name+`"}`, 1)
+	l.awaitMetric(l.store, "plimsoll_store_room_bytes", 4<<20)
+	status := func() string { return l.run("status", "--store", l.store) }
+	l.await("pins retention: restart it, or remove it with DELETE /v1/readers/"+name, status)
+	testkit.Check(t, l.call(http.MethodPut, "/v1/readers/"+name, l.readers()[0], nil)) // an item can be sent back
+
+	m.flood()
+	l.await("(backlog): the registered reader "+name+" pins retention", status)
+	l.await("\nStore ", status)
+	testkit.Check(t, l.call(http.MethodDelete, "/v1/readers/"+name, nil, nil))
+	testkit.Eventually(t, "its series to go", func() bool { return !strings.Contains(get(l.store, "/metrics"), name) })
+}
