@@ -1,193 +1,175 @@
-// Draws the page from the public API, once a second. Text from the cell is only ever set as text.
+// Draws the page from the public API. Each part is asked for and fails by itself, and one that is
+// stale loses its colours and says since when.
 
-/** @typedef {{host: string, epoch: number, bound: string}} Producer */
-/** @typedef {Producer & {reason: string, cause?: string, since?: string, detail?: string, remedy?: string, backlog_events?: number, seconds_left?: number}} Holder */
-/** @typedef {Producer & {state: string, reason?: string, cause?: string, landed_seq: number}} Host */
-/** @typedef {{watermark: string, cell_clock: string, held_by: Holder[], backlog_events: number, seconds_left?: number}} Watermark */
-/** @typedef {{cell: string, replica: string, leader: string, role: string, replicas: string[] | null, silent?: string[], window_seconds: number, term: number, bytes: number, detail?: string}} Status */
-/** @typedef {{start: string, events: number, moved: number, losses: unknown[]}} Manifest */
+import { get, Part } from "./api.js";
+import { byId, clock, count, fill, fillList, name, pageOf, put, secondsBetween, sentence, span } from "./draw.js";
+import { advice, listenForSearches, search, showHosts, toLand } from "./hosts.js";
+import { byCause, isBehind, problems } from "./problems.js";
+import { askWindows, listenForPaging, showWindows } from "./windows.js";
+
+/** @typedef {import("./api.js").Holders} Holders */
+/** @typedef {import("./api.js").HostPage} HostPage */
+/** @typedef {import("./api.js").Reader} Reader */
+/** @typedef {import("./api.js").Status} Status */
+/** @typedef {import("./api.js").Watermark} Watermark */
+/** @typedef {typeof parts} Parts */
 
 const HISTORY_MS = 5 * 60_000;
-const STALL_SECONDS = 5;
-const MAX_MATCHES = 20;
+// The chart joins no two samples that are further apart.
+const GAP_MS = 2500;
 
-/** @type {{at: number, lag: number}[]} */
+/** By the wall clock, which goes on while the machine sleeps. @type {{at: number, lag: number}[]} */
 const samples = [];
-/** @type {Host[]} */
-let hosts = [];
 let backlogPeak = 0;
 
-/** @type {(id: string) => HTMLElement} */
-const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
-const filter = /** @type {HTMLInputElement} */ (byId("filter"));
+/** @type {Part<Status>} */
+const status = new Part(() => get("v1/status"));
+/** @type {Part<Watermark>} */
+const watermark = new Part(async () => {
+  const w = /** @type {Watermark} */ (await get("v1/watermark"));
+  samples.push({ at: Date.now(), lag: Math.max(0, secondsBetween(w.watermark, w.cell_clock)) });
+  return w;
+});
+const parts = {
+  status,
+  watermark,
+  /** A recovered cell gives these while it gives no watermark. @type {Part<Holders>} */
+  holders: new Part(() => get("v1/holders")),
+  /** @type {Part<Status[]>} */
+  replicas: new Part(async () => /** @type {{replicas: Status[]}} */ (await get("v1/replicas")).replicas),
+  /** @type {Part<Reader[]>} */
+  readers: new Part(async () => /** @type {{readers: Reader[]}} */ (await get("v1/readers")).readers),
+  /** @type {Part<HostPage>} */
+  hosts: new Part(() => get("v1/hosts?state=live,fenced")),
+  windows: new Part(async () => watermark.answer && status.answer && askWindows(watermark.answer, status.answer.window_seconds)),
+  search,
+};
 
-/** @type {(tag: string, text?: string, className?: string) => HTMLElement} */
-const element = (tag, text = "", className = "") => Object.assign(document.createElement(tag), { textContent: text, className });
-
-/** @type {(n: number) => string} */
-const count = (n) => Number(n).toLocaleString("en");
-/** @type {(time: string) => string} */
-const clock = (time) => time.slice(0, 19).replace("T", " ");
-/** @type {(p: Producer) => string} */
-const name = (p) => `${p.host}/${p.epoch}`;
-/** @type {(h: Host) => string} */
-const condition = (h) => h.reason ?? h.state;
-
-/** @type {(seconds: number) => string} */
-function span(seconds) {
-  if (seconds < 100) return `${seconds.toFixed(1)} s`;
-  return seconds < 6000 ? `${(seconds / 60).toFixed(1)} min` : `${(seconds / 3600).toFixed(1)} h`;
-}
-
-/** @type {<T>(path: string) => Promise<T>} */
-async function get(path) {
-  const reply = await fetch(path, { signal: AbortSignal.timeout(4000) });
-  const body = await reply.json();
-  if (!reply.ok) throw new Error(body.error.message);
-  return body;
-}
-
-/**
- * Fills a table, leaving alone the cells that are the same, so that a command can be selected.
- * The second column is a state and takes its colour. Text in backquotes is a command, on a line of its own.
- * @type {(id: string, rows: string[][]) => void}
- */
-function fill(id, rows) {
-  const body = /** @type {HTMLTableSectionElement} */ (byId(id));
-  while (body.rows.length > rows.length) body.deleteRow(-1);
-  rows.forEach((texts, r) => {
-    const row = body.rows[r] ?? body.insertRow();
-    texts.forEach((text, c) => {
-      const cell = row.cells[c] ?? row.insertCell();
-      if (cell.dataset.text === text) return;
-      cell.dataset.text = text;
-      cell.className = c === 1 ? text : "";
-      cell.replaceChildren(...text.split("`").map((part, i) => (i % 2 ? element("code", part) : part.replace(/^[;.] ?/, ""))));
-    });
-  });
-}
-
-/** @type {(text: string, tone: string) => void} */
-function verdict(text, tone) {
-  Object.assign(byId("verdict"), { textContent: text, className: tone });
-}
-
-/** @type {(s: Status) => void} */
-function showReplicas(s) {
-  byId("cell").textContent = s.cell;
-  document.title = `Plimsoll ${s.cell}`;
-  /** @type {(addr: string) => string} */
-  const peerRole = (addr) => (s.silent?.includes(addr) ? "unreachable" : addr === s.leader ? "leader" : "follower");
-  fill("replicas", (s.replicas ?? [s.replica]).map((addr) => [addr, addr === s.replica ? s.role : peerRole(addr)]));
-  byId("replica").textContent = `Seen from ${s.replica}: term ${s.term}, ${count(Math.round(s.bytes / 2 ** 20))} MiB of log. ${s.detail ?? ""}`;
-}
-
-/** @type {(lag: number) => void} */
-function showLag(lag) {
-  const now = performance.now();
-  samples.push({ at: now, lag });
-  while (samples[0].at < now - HISTORY_MS) samples.shift();
-  const top = Math.max(1, ...samples.map((s) => s.lag));
-  const width = Math.max(30_000, now - samples[0].at);
-  byId("lag").textContent = span(lag);
-  byId("chart-top").textContent = span(top);
-  byId("chart-from").textContent = `${span(width / 1000)} ago`;
-  byId("chart-line").setAttribute("points", samples.map((s) => `${598 - (548 * (now - s.at)) / width},${110 - (100 * s.lag) / top}`).join(" "));
-}
-
-/** @type {(events: number, seconds: number | undefined) => string} */
-const toLand = (events, seconds) => `${count(events)} events to land${seconds ? `, about ${span(seconds)} left` : ""}`;
-/** @type {(text: string | undefined) => string} */
-const sentence = (text) => (text ? `${text[0].toUpperCase()}${text.slice(1)}.` : "");
-
-/** @type {(w: Watermark) => void} */
-function showWatermark(w) {
-  /** @type {(time: string) => number} */
-  const behind = (time) => Math.max(0, (Date.parse(w.cell_clock) - Date.parse(time)) / 1000);
-  const lag = behind(w.watermark);
-  const [worst] = w.held_by;
-  byId("watermark").textContent = `${clock(w.watermark)} UTC`;
-  showLag(lag);
-  if (worst && worst.reason !== "healthy") verdict(`Held back ${span(lag)} by ${name(worst)}: ${worst.reason}`, worst.reason);
-  else if (lag > STALL_SECONDS) verdict(`${span(lag)} behind`, "hold");
-  else verdict("Keeping up", "healthy");
-
-  // Hundreds can be away at once, so each cause gets one row: that of the host furthest behind.
-  const firsts = new Map([...w.held_by].reverse().map((h) => [h.cause, h]));
-  const shown = w.held_by.filter((h) => firsts.get(h.cause) === h && (h.reason !== "healthy" || h === worst));
-  fill("holders", shown.map((h) => {
-    const others = hosts.filter((other) => other.reason === h.reason && other.cause === h.cause && name(other) !== name(h)).length;
-    const advice = [h.detail, h.backlog_events ? toLand(h.backlog_events, h.seconds_left) : "", h.remedy];
-    return [
-      others ? `${name(h)} and ${count(others)} more` : name(h), h.reason, span(behind(h.bound)), h.since ? clock(h.since) : "",
-      advice.map(sentence).join(" ").trim() || "Nothing.",
-    ];
-  }));
-
-  backlogPeak = w.backlog_events ? Math.max(backlogPeak, w.backlog_events) : 0;
-  byId("backlog").hidden = !backlogPeak;
-  Object.assign(byId("backlog-bar"), { max: backlogPeak || 1, value: backlogPeak - w.backlog_events });
-  byId("backlog-text").textContent = `Backlog: ${toLand(w.backlog_events, w.seconds_left)}.`;
+/** @type {(id: string, ...sources: Part<unknown>[]) => void} */
+function showStaleness(id, ...sources) {
+  const failed = [...sources, status].find((part) => part.failure);
+  const notice = /** @type {HTMLElement} */ (byId(id).querySelector(".failure"));
+  byId(id).classList.toggle("stale", Boolean(failed));
+  notice.hidden = !failed;
+  const { answeredAt } = sources[0];
+  if (failed) put(notice, `${answeredAt ? `Stale since ${clock(answeredAt)}` : "Not known"}: ${failed.failure}.`);
 }
 
 /** @type {() => void} */
-function showHosts() {
-  /** @type {Map<string, number>} */
-  const totals = new Map();
-  for (const h of hosts) totals.set(condition(h), (totals.get(condition(h)) ?? 0) + 1);
-  byId("legend").replaceChildren(...[...totals].sort().map(([state, n]) => element("span", `■ ${count(n)} ${state}`, state)));
+function showVerdict() {
+  const waiting = Object.values(parts).some((part) => !part.answeredAt);
+  const fine = waiting ? { text: "Connecting…", tone: "" } : { text: "Keeping up", tone: "healthy" };
+  const [worst = fine, ...others] = problems(parts);
+  const cell = status.answer?.cell ?? "";
+  put(byId("cell"), cell);
+  put(byId("verdict"), worst.text);
+  byId("verdict").className = worst.tone;
+  document.title = `${worst.text} · Plimsoll ${cell}`;
+  fillList("also", "li", others.map(({ text, tone }) => ({ content: text, tone })));
 
-  const present = hosts.filter((h) => h.reason);
-  const grid = byId("hosts");
-  grid.className = present.length > 600 ? "many" : "";
-  while (grid.children.length > present.length) grid.lastChild?.remove();
-  const squares = [...grid.children];
-  present.forEach((h, i) => {
-    const square = /** @type {HTMLElement} */ (squares[i] ?? grid.appendChild(element("i")));
-    const title = `${name(h)}: ${condition(h)}`;
-    if (square.title !== title) Object.assign(square, { title, className: condition(h) });
+  const peers = (status.answer?.replicas ?? []).filter((addr) => addr !== status.answer?.replica);
+  byId("elsewhere").hidden = peers.length === 0 || !(status.failure || watermark.failure);
+  put(byId("elsewhere"), "Ask another replica:", ...peers.flatMap((addr) => [" ", { text: addr, href: pageOf(addr) }]));
+}
+
+/** @type {(own: Status, replicas: Status[]) => void} */
+function showReplicas(own, replicas) {
+  const known = !parts.replicas.failure && !status.failure;
+  const all = replicas.length > 0 ? replicas : [own];
+  fill("replicas", all.map((r) => [
+    { text: r.replica, href: pageOf(r.replica) },
+    known ? r.role : "unknown",
+    r.role === "unreachable" ? "" : `${count(Math.round(r.bytes / 2 ** 20))} MiB`,
+  ]));
+  const details = all.filter((r) => r.detail).map((r) => `${r.replica}: ${r.detail}.`);
+  fillList("replica", "p", [`Seen from ${own.replica}, in term ${own.term}.`, ...details].map((content) => ({ content })));
+}
+
+/** @type {(readers: Reader[]) => void} */
+function showReaders(readers) {
+  fill("readers", readers.map((r) => [r.name, isBehind(r) || r.pins_retention ? "behind" : "current", span(r.behind_seconds)]));
+  const notes = readers.filter((r) => isBehind(r) || r.pins_retention).map((r) => {
+    const pins = r.pins_retention ? " Retention waits for it." : "";
+    return `${r.name} has got to the events of ${clock(r.cursor_time)}.${pins} Restart it or, if it is gone for good, remove it: \`DELETE /v1/readers/${r.name}\``;
   });
-
-  const wanted = filter.value.trim().toLowerCase();
-  const matches = hosts.filter((h) => `${name(h)}: ${condition(h)}`.toLowerCase().includes(wanted));
-  byId("found").hidden = !wanted;
-  byId("match-count").textContent = matches.length > MAX_MATCHES ? `The first ${MAX_MATCHES} of ${count(matches.length)}.` : `${matches.length} found.`;
-  fill("matches", matches.slice(0, wanted ? MAX_MATCHES : 0).map((h) => [name(h), condition(h), count(h.landed_seq), clock(h.bound)]));
+  if (readers.length === 0) notes.push("No reader is registered, so the cell cannot tell whether its windows are billed.");
+  fillList("reader-notes", "p", notes.map((content) => ({ content })));
 }
 
-/** @type {(watermark: string, seconds: number) => Promise<void>} */
-async function showWindows(watermark, seconds) {
-  const length = seconds * 1000;
-  const open = Math.floor(Date.parse(watermark) / length) * length;
-  const starts = [0, 1, 2, 3, 4, 5, 6].map((back) => new Date(open - back * length).toISOString());
-  // A window from before the cell, or past its retention, has no manifest.
-  const replies = await Promise.allSettled(starts.map((start) => /** @type {Promise<Manifest>} */ (get(`v1/windows/${start}?resealed=true`))));
-  const manifests = replies.flatMap((reply) => (reply.status === "fulfilled" ? [reply.value] : []));
-  // The newest may have sealed since, but the page goes by the one watermark that it shows.
-  fill("windows", manifests.map((m) => [clock(m.start), Date.parse(m.start) < open ? "sealed" : "open", count(m.events), count(m.moved), count(m.losses.length)]));
+/** @type {() => void} */
+function showChart() {
+  const now = Date.now();
+  while (samples.length > 0 && samples[0].at < now - HISTORY_MS) samples.shift();
+  const top = Math.max(1, ...samples.map((s) => s.lag));
+  const width = Math.max(30_000, now - (samples[0]?.at ?? now));
+  byId("chart-top").textContent = span(top);
+  byId("chart-from").textContent = `${span(width / 1000)} ago`;
+  const steps = samples.map((s, i) => {
+    const joined = i > 0 && s.at - samples[i - 1].at < GAP_MS;
+    const point = `${598 - (548 * (now - s.at)) / width},${210 - (200 * s.lag) / top}`;
+    return joined ? `L${point}` : `M${point}h0`; // so that a sample by itself is a dot
+  });
+  byId("chart-line").setAttribute("d", steps.join(""));
 }
 
-/** @type {() => Promise<void>} */
-async function refresh() {
-  try {
-    const status = /** @type {Status} */ (await get("v1/status"));
-    showReplicas(status);
-    const watermark = /** @type {Watermark} */ (await get("v1/watermark"));
-    hosts = /** @type {{hosts: Host[]}} */ (await get("v1/hosts")).hosts;
-    showWatermark(watermark);
-    showHosts();
-    await showWindows(watermark.watermark, status.window_seconds);
-    document.body.className = "";
-  } catch (error) {
-    verdict(`No answer: ${/** @type {Error} */ (error).message}`, "unreachable");
-    document.body.className = "stale";
-  }
-  setTimeout(refresh, 1000);
+/** @type {(w: Watermark) => void} */
+function showWatermark(w) {
+  put(byId("watermark"), clock(w.watermark));
+  put(byId("lag"), watermark.failure ? "unknown" : span(Math.max(0, secondsBetween(w.watermark, w.cell_clock))));
+  backlogPeak = w.backlog_events ? Math.max(backlogPeak, w.backlog_events) : 0;
+  byId("backlog").hidden = !backlogPeak;
+  Object.assign(byId("backlog-bar"), { max: backlogPeak || 1, value: backlogPeak - w.backlog_events });
+  put(byId("backlog-text"), sentence(`Backlog: ${toLand(w.backlog_events, w.seconds_left)}`));
 }
 
-filter.addEventListener("input", showHosts);
-byId("hosts").addEventListener("click", (click) => {
-  filter.value = /** @type {HTMLElement} */ (click.target).title.split(":")[0];
-  showHosts();
-});
-void refresh();
+/** @type {(holders: Holders) => void} */
+function showHolders({ held_by, cell_clock }) {
+  const groups = byCause(held_by, parts.hosts.answer?.hosts ?? []).filter(({ first }) => first.cause || first === held_by[0]);
+  fill("holders", groups.map(({ first, all }) => [
+    first.cause && all > 1 ? { text: `${name(first)} and ${count(all - 1)} more`, finds: first.cause } : name(first),
+    first.cause === "recovery_unconfirmed" ? "unconfirmed" : first.reason,
+    span(Math.max(0, secondsBetween(first.bound, cell_clock))),
+    first.since ? clock(first.since) : "",
+    advice(first) || "No host needs attention.",
+  ]));
+}
+
+/** @type {() => void} */
+function render() {
+  showVerdict();
+  showChart();
+  if (status.answer) showReplicas(status.answer, parts.replicas.answer ?? []);
+  if (watermark.answer) showWatermark(watermark.answer);
+  if (parts.holders.answer) showHolders(parts.holders.answer);
+  if (parts.readers.answer) showReaders(parts.readers.answer);
+  if (parts.windows.answer) showWindows(parts.windows.answer);
+  showHosts(parts);
+  showStaleness("watermark-part", watermark);
+  showStaleness("replicas-part", parts.replicas);
+  showStaleness("readers-part", parts.readers);
+  showStaleness("holders-part", parts.holders);
+  showStaleness("hosts-part", parts.hosts, search);
+  showStaleness("windows-part", parts.windows, watermark);
+}
+
+let renderDue = false;
+
+/** Draws once for answers that come together. @type {() => void} */
+function renderSoon() {
+  if (renderDue) return;
+  renderDue = true;
+  setTimeout(() => {
+    renderDue = false;
+    render();
+  }, 50);
+}
+
+listenForSearches(render);
+listenForPaging(() => parts.windows.refresh());
+for (const part of Object.values(parts)) {
+  void part.poll(() => {
+    if (part === watermark) parts.windows.refresh(); // which windows are open follows from it
+    renderSoon();
+  });
+}
+setInterval(renderSoon, 1000); // a part that gets no answer becomes stale by itself

@@ -1,0 +1,85 @@
+// Words and elements. Text from the cell is only ever set as text.
+
+/** @typedef {import("./api.js").Producer} Producer */
+/** @typedef {string | {text: string, href?: string, finds?: string}} Cell Plain text, a link, or a button that searches the hosts. */
+
+/** @type {(id: string) => HTMLElement} */
+export const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
+
+/** @type {(tag: string, text?: string, className?: string) => HTMLElement} */
+export const element = (tag, text = "", className = "") => Object.assign(document.createElement(tag), { textContent: text, className });
+
+/** @type {(n: number) => string} */
+export const count = (n) => Number(n).toLocaleString("en");
+/** @type {(n: number, noun: string) => string} */
+export const plural = (n, noun) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
+/** @type {(time: string | number) => string} */
+export const clock = (time) => `${new Date(time).toISOString().slice(0, 19).replace("T", " ")} UTC`;
+/** @type {(from: string, to: string) => number} */
+export const secondsBetween = (from, to) => (Date.parse(to) - Date.parse(from)) / 1000;
+/** @type {(p: Producer) => string} */
+export const name = (p) => `${p.host}/${p.epoch}`;
+/** @type {(text: string | undefined) => string} */
+export const sentence = (text) => (text ? `${text[0].toUpperCase()}${text.slice(1)}.` : "");
+/** @type {(replica: string) => string} */
+export const pageOf = (replica) => `${location.protocol}//${replica}/`;
+
+/** @type {(seconds: number) => string} */
+export function span(seconds) {
+  if (seconds < 100) return `${seconds.toFixed(1)} s`;
+  return seconds < 6000 ? `${(seconds / 60).toFixed(1)} min` : `${(seconds / 3600).toFixed(1)} h`;
+}
+
+/** Text in backquotes is a command, on a line of its own. @type {(cell: Cell) => (HTMLElement | string)[]} */
+function nodesOf(cell) {
+  if (typeof cell === "string") {
+    return cell.split("`").map((part, i) => (i % 2 ? element("code", part) : part.replace(/^[;.] ?/, "")));
+  }
+  if (cell.href) return [Object.assign(element("a", cell.text), { href: cell.href })];
+  const button = element("button", cell.text, "link");
+  button.dataset.finds = cell.finds;
+  return [button];
+}
+
+/**
+ * Leaves an element alone if it is the same, so that a command stays selected and a link keeps the focus.
+ * @type {(target: HTMLElement, ...content: Cell[]) => void}
+ */
+export function put(target, ...content) {
+  const key = JSON.stringify(content);
+  if (target.dataset.content === key) return;
+  target.dataset.content = key;
+  target.replaceChildren(...content.flatMap(nodesOf));
+}
+
+/** Gives a list so many children, and returns them. @type {(list: HTMLElement, tag: string, length: number) => HTMLElement[]} */
+export function resize(list, tag, length) {
+  while (list.children.length > length) list.lastChild?.remove();
+  for (let n = list.children.length; n < length; n++) list.append(element(tag));
+  return /** @type {HTMLElement[]} */ ([...list.children]);
+}
+
+/** @type {(id: string, tag: string, items: {content: Cell, tone?: string}[]) => void} */
+export function fillList(id, tag, items) {
+  resize(byId(id), tag, items.length).forEach((child, i) => {
+    put(child, items[i].content);
+    child.className = items[i].tone ?? "";
+  });
+}
+
+/**
+ * Fills a table. The second column is a state and takes its colour. Each cell carries its column's
+ * heading, which a narrow screen shows beside it.
+ * @type {(id: string, rows: Cell[][]) => void}
+ */
+export function fill(id, rows) {
+  const body = byId(id);
+  const headings = [...(body.parentElement?.querySelectorAll("th") ?? [])];
+  resize(body, "tr", rows.length).forEach((row, r) => {
+    resize(row, "td", headings.length).forEach((cell, c) => {
+      put(cell, rows[r][c]);
+      cell.dataset.label = headings[c].textContent?.trim();
+      cell.className = c === 1 ? String(rows[r][c]) : "";
+    });
+  });
+}

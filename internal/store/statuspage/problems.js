@@ -1,0 +1,111 @@
+// Decides what is wrong, the worst first. The page says "Keeping up" only if this finds nothing.
+
+import { clock, count, name, plural, secondsBetween, span } from "./draw.js";
+
+/** @typedef {import("./api.js").Holder} Holder */
+/** @typedef {import("./api.js").Host} Host */
+/** @typedef {import("./api.js").Reader} Reader */
+/** @typedef {import("./status.js").Parts} Parts */
+/** @typedef {{text: string, tone: "bad" | "warn" | "busy"}} Problem */
+
+const STALL_SECONDS = 5;
+// A biller needs a moment to close a window and to say so.
+const READER_BEHIND_SECONDS = 10;
+const TONES = ["bad", "warn", "busy"];
+
+/** @type {Record<string, Problem["tone"]>} */
+const TONE_OF_REASON = { unreachable: "bad", forked: "bad", damaged: "bad", backlog: "busy" };
+
+/** What is said in place of the hosts' names, when the fault is not theirs. @type {Record<string, string>} */
+const STORE_CAUSES = {
+  store_full: "the store's lack of room",
+  store_slow: "slow replicas",
+  store_busy: "a busy leader",
+};
+
+/** @type {(r: Reader) => boolean} */
+export const isBehind = (r) => r.behind_seconds > READER_BEHIND_SECONDS;
+
+/**
+ * Hundreds can be away at once, so each cause is given once: by the host furthest behind, with the count of all.
+ * @type {(holders: Holder[], hosts: Host[]) => {first: Holder, all: number}[]}
+ */
+export function byCause(holders, hosts) {
+  return [...Map.groupBy(holders, (h) => h.cause)].map(([cause, group]) => ({
+    first: group[0],
+    all: Math.max(group.length, cause ? hosts.filter((h) => h.cause === cause).length : 0),
+  }));
+}
+
+/** @type {(parts: Parts) => Generator<Problem>} */
+function* ofTheCell(parts) {
+  const replicas = parts.replicas.fresh ?? [];
+  if (parts.status.fresh?.unconfirmed) {
+    yield { text: "The cell was recovered, and its watermark stands until that is confirmed", tone: "bad" };
+  } else if (parts.watermark.failure) {
+    const leaderless = replicas.length > 0 && !replicas.some((r) => r.role === "leader");
+    yield { text: leaderless ? "The cell has no leader" : "The cell gives no watermark", tone: "bad" };
+  }
+  const room = replicas.find((r) => r.room)?.room;
+  if (room === "full") yield { text: "The store is full, and takes no events", tone: "bad" };
+  if (room === "reserve") yield { text: "The store is nearly full, and is into its reserve", tone: "bad" };
+}
+
+/** @type {(parts: Parts) => Generator<Problem>} */
+function* ofTheHosts(parts) {
+  const holders = parts.holders.fresh;
+  if (!holders) return;
+  const held = byCause(holders.held_by, parts.hosts.fresh?.hosts ?? []).filter(({ first }) => first.reason !== "healthy");
+  for (const { first, all } of held) {
+    const lag = span(Math.max(0, secondsBetween(first.bound, holders.cell_clock)));
+    const store = STORE_CAUSES[first.cause ?? ""];
+    const who = all === 1 ? name(first) : `${count(all)} hosts, the furthest ${name(first)}`;
+    const why = first.cause === "certificate_expired" ? "certificate expired" : first.reason;
+    yield store
+      ? { text: `Held back ${lag} by ${store}, with ${plural(all, "host")} waiting`, tone: "warn" }
+      : { text: `Held back ${lag} by ${who}: ${why}`, tone: TONE_OF_REASON[first.reason] ?? "warn" };
+  }
+  const w = parts.watermark.fresh;
+  const lag = w ? secondsBetween(w.watermark, w.cell_clock) : 0;
+  if (lag > STALL_SECONDS && held.length === 0) yield { text: `The watermark is ${span(lag)} behind`, tone: "warn" };
+  if (-lag > STALL_SECONDS) yield { text: `The watermark is ${span(-lag)} ahead of the cell clock`, tone: "bad" };
+}
+
+/** @type {(parts: Parts) => Generator<Problem>} */
+function* ofTheReaders(parts) {
+  const late = (parts.readers.fresh ?? []).filter((r) => isBehind(r) || r.pins_retention);
+  const [worst] = late.toSorted((a, b) => b.behind_seconds - a.behind_seconds);
+  if (!worst) return;
+  const pins = worst.pins_retention ? ", and pins retention" : "";
+  const others = late.length > 1 ? `; ${plural(late.length, "reader")} are behind` : "";
+  yield { text: `Reader ${worst.name} is ${span(worst.behind_seconds)} behind${pins}${others}`, tone: "bad" };
+}
+
+/** @type {(parts: Parts) => Generator<Problem>} */
+function* ofTheReplicas(parts) {
+  const replicas = parts.replicas.fresh ?? [];
+  /** @type {(r: import("./api.js").Status) => string} */
+  const trouble = (r) => {
+    if (r.role !== "leader" && r.role !== "follower") return r.role;
+    return r.detail && !r.unconfirmed ? "in trouble" : "";
+  };
+  for (const [state, group] of Map.groupBy(replicas.filter(trouble), trouble)) {
+    const verb = group.length === 1 ? "is" : "are";
+    yield { text: `${group.length} of ${plural(replicas.length, "replica")} ${verb} ${state}`, tone: state === "unreachable" ? "bad" : "warn" };
+  }
+}
+
+/** @type {(parts: Parts) => Problem[]} */
+export function problems(parts) {
+  const { status } = parts;
+  if (status.failure) {
+    const since = status.answeredAt ? ` since ${clock(status.answeredAt)}` : "";
+    return [{ text: `No answer from ${location.host}${since}`, tone: "bad" }];
+  }
+  const found = [...ofTheCell(parts), ...ofTheHosts(parts), ...ofTheReaders(parts), ...ofTheReplicas(parts)];
+  const failed = Object.entries(parts).filter(([, part]) => part.failure).map(([key]) => key);
+  if (failed.length > 0 && !parts.watermark.failure) {
+    found.push({ text: `Not up to date: ${failed.join(", ")}`, tone: "warn" });
+  }
+  return found.toSorted((a, b) => TONES.indexOf(a.tone) - TONES.indexOf(b.tone));
+}

@@ -1,0 +1,61 @@
+// The table of windows: the newest first, a page at a time.
+
+import { get, Refusal } from "./api.js";
+import { byId, clock, count, fill, plural, put } from "./draw.js";
+
+/** @typedef {import("./api.js").Manifest} Manifest */
+/** @typedef {import("./api.js").Watermark} Watermark */
+/** @typedef {{manifests: Manifest[], open: number, newest: boolean}} WindowPage */
+
+const PAGE_ROWS = 10;
+
+/** The start of the top row, once the reader has paged back. @type {number | undefined} */
+let top;
+let shown = { top: 0, present: 0, length: 0 };
+/** Sealed windows do not change, and finding one searches the log. @type {Map<number, Manifest>} */
+let sealed = new Map();
+
+/** @type {(start: number) => Promise<Manifest[]>} */
+async function manifestAt(start) {
+  try {
+    return [sealed.get(start) ?? (await get(`v1/windows/${new Date(start).toISOString()}?resealed=true`))];
+  } catch (error) {
+    if (error instanceof Refusal && error.code === "cursor_expired") return []; // before the cell, or past retention
+    sealed.clear(); // the cell may have been recovered
+    throw error;
+  }
+}
+
+/** @type {(w: Watermark, seconds: number) => Promise<WindowPage>} */
+export async function askWindows(w, seconds) {
+  const length = seconds * 1000;
+  /** @type {(time: string) => number} */
+  const startOf = (time) => Math.floor(Date.parse(time) / length) * length;
+  const oldestOpen = startOf(w.watermark);
+  const present = Math.max(startOf(w.cell_clock), oldestOpen);
+  shown = { top: top ?? present, present, length };
+  const starts = Array.from({ length: PAGE_ROWS }, (_, back) => shown.top - back * length);
+  const manifests = (await Promise.all(starts.map(manifestAt))).flat();
+  sealed = new Map(manifests.filter((m) => m.sealed).map((m) => [Date.parse(m.start), m]));
+  return { manifests, open: (present - oldestOpen) / length + 1, newest: top === undefined };
+}
+
+/** @type {(page: WindowPage) => void} */
+export function showWindows({ manifests, open, newest }) {
+  fill("windows", manifests.map((m) => [clock(m.start), m.sealed ? "sealed" : "open", count(m.events), count(m.moved), count(m.losses.length)]));
+  put(byId("open-count"), `${plural(open, "open window")}.`);
+  byId("newer").ariaDisabled = String(newest);
+  byId("older").ariaDisabled = String(manifests.length < PAGE_ROWS);
+}
+
+/** @type {(refresh: () => void) => void} */
+export function listenForPaging(refresh) {
+  for (const [id, direction] of /** @type {const} */ ([["newer", 1], ["older", -1]])) {
+    byId(id).addEventListener("click", () => {
+      if (byId(id).ariaDisabled === "true") return;
+      const next = (top ?? shown.top) + direction * PAGE_ROWS * shown.length;
+      top = next < shown.present ? next : undefined;
+      refresh();
+    });
+  }
+}
