@@ -61,7 +61,7 @@ func (c *Core) distance() time.Duration {
 // stretch lengthens a time limit of Raft's for replicas that are far apart.
 func (c *Core) stretch(limit time.Duration) time.Duration {
 	tick := max(TickEvery, c.distance()/ticksPerRoundTrip)
-	return limit / TickEvery * tick
+	return time.Duration(int64(limit/TickEvery) * int64(tick))
 }
 
 // noteWrite takes the time of a write that has ended. A slow one is forgotten over the next few.
@@ -75,9 +75,9 @@ func (c *Core) writeTime() time.Duration {
 	return c.slowest
 }
 
-func (c *Core) slowerThan(p *peer) bool {
-	return c.writeTime() > max(slowerTimes*p.WriteTime, p.WriteTime+slowerBy)
-}
+func muchSlower(write, than time.Duration) bool { return write > max(slowerTimes*than, than+slowerBy) }
+
+func (c *Core) slowerThan(p *peer) bool { return muchSlower(c.writeTime(), p.WriteTime) }
 
 // outpaced reports whether a follower with a much quicker disk could lead.
 func (c *Core) outpaced() bool {
@@ -89,9 +89,12 @@ func (c *Core) outpaced() bool {
 
 // commitTime is how long an entry may take to commit and be applied here. On each disk it can
 // find another write ahead of it.
-func (c *Core) commitTime() time.Duration {
+func (c *Core) commitTime() time.Duration { return c.distance() + 2*c.majorityWriteTime() }
+
+// majorityWriteTime is the slowest write in the quickest majority that has this replica.
+func (c *Core) majorityWriteTime() time.Duration {
 	others := c.ofMajority(func(p *peer) time.Duration { return p.WriteTime })
-	return c.distance() + 2*max(others, c.writeTime())
+	return max(others, c.writeTime())
 }
 
 // saving reports whether a term, a vote or an entry has yet to reach the disk. No answer to a
@@ -100,23 +103,28 @@ func (c *Core) saving() bool {
 	return c.writeErr == nil && (c.dirty || c.writing != nil || len(c.queued.entries) > 0)
 }
 
-// electionAwaitsDisks reports whether the election under way can end only when a disk has finished
+// electionAwaitsDisks reports whether the election under way waits for a disk to finish
 // a write. A new campaign would throw that work away and need the same disks again. And campaigns
 // that began meanwhile would all go on at the same moment, and split the vote.
+// A disk that is much slower than a majority's is waited for only if the others are too few.
 func (c *Core) electionAwaitsDisks() bool {
 	if c.saving() {
 		return true
 	}
-	saving, ready := 0, 1
+	usual := c.majorityWriteTime()
+	stragglers, ready := 0, 1
 	for _, m := range c.roster.Members {
 		p := c.heard(m)
 		switch {
 		case p == nil || !c.roster.votes(m.ID):
-		case p.Saving && p.WriteTime < longestSave:
-			saving++
-		case p.Fit && !p.Saving:
+		case !p.Saving && p.Fit:
 			ready++
+		case !p.Saving || p.WriteTime >= longestSave:
+		case muchSlower(p.WriteTime, usual):
+			stragglers++
+		default:
+			return true
 		}
 	}
-	return saving > 0 && ready <= len(c.roster.Voters)/2
+	return stragglers > 0 && ready <= len(c.roster.Voters)/2
 }

@@ -41,7 +41,7 @@ var bugs = []bug{
 	{"witness vouches for an old disk", "store/consensus/gate.go", "case w.Serial > c.state.Serial", "case !c.state.InDoubt:\nc.gate = nil\ncase w.Serial > c.state.Serial"},
 	{"old disk votes for any log", "store/consensus/gate.go", "return term > f.Term &&", "return true || term > f.Term &&"},
 	{"election does not wait for disks", "store/consensus/election.go", "&& c.electionAwaitsDisks()", "&& false"},
-	{"election does not wait for distant replicas", "store/consensus/timing.go", "limit / TickEvery * tick", "min(limit, tick*1000)"},
+	{"election does not wait for distant replicas", "store/consensus/timing.go", "c.distance()/ticksPerRoundTrip", "0"},
 	{"welcome is given up on slow disks", "store/intake/waiting.go", "s.send(new(wire.Down))", "_ = new(wire.Down)"},
 	{"arriving bytes are no sign of life", "store/intake/waiting.go", "s.heardAt, s.heard = now.Boot, c.tenure.cellClock", ""},
 	{"query needs no majority", "store/consensus/barrier.go", "passed := w.confirmed && c.settled && c.given().Index >= w.index", "passed := c.settled"},

@@ -62,7 +62,7 @@ func TestP8AHostConnectsToAStoreWithSlowDisksWhichIsNamed(t *testing.T) {
 	for _, r := range others {
 		r.syncsTake(time.Hour)
 	}
-	p = c.host(dir, c.net)
+	c.host(dir, c.net)
 	testkit.Eventually(c, "the store to be named", func() bool { return leader.holder().Cause == cell.CauseStoreSlow })
 	for _, r := range others {
 		r.syncsTake(2500 * time.Millisecond)
@@ -73,7 +73,7 @@ func TestP8AHostConnectsToAStoreWithSlowDisksWhichIsNamed(t *testing.T) {
 			return
 		}
 		if h.Reason == cell.Unreachable || event.TimeOf(time.Now()).Sub(now) > testkit.Patience {
-			t.Fatalf("got %+v", h)
+			t.Fatalf("%s: %s", h.Cause, h.Detail)
 		}
 	}
 }
