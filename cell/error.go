@@ -21,6 +21,7 @@ const (
 	Resealed       Code = "resealed"        // 410: a recovered cell cannot give the window's first manifest
 	Sealed         Code = "sealed"          // 410
 	TooLarge       Code = "too_large"       // 413
+	BadEncoding    Code = "bad_encoding"    // 415
 	Internal       Code = "internal"        // 500
 	Unavailable    Code = "unavailable"     // 503: try again, here or on another replica
 	NotEnrolled    Code = "not_enrolled"    // 503

@@ -145,6 +145,9 @@ func (e *Event) Normalize() error {
 		return fmt.Errorf("event is %w: %d labels, the limit is %d", ErrTooLarge, len(e.Labels), MaxLabels)
 	case e.Size() > MaxBytes:
 		return fmt.Errorf("event is %w: %d bytes, the limit is %d", ErrTooLarge, e.Size(), MaxBytes)
+	case slices.ContainsFunc(e.Values, negativeSize):
+		v := e.Values[slices.IndexFunc(e.Values, negativeSize)]
+		return fmt.Errorf("value %q is %d, and must not be negative", v.Name, v.Amount)
 	case e.plain():
 		return nil
 	case !utf8.ValidString(e.ID) || !utf8.ValidString(e.Tenant) || !utf8.ValidString(e.Sandbox):
@@ -162,6 +165,8 @@ func (e *Event) Normalize() error {
 	e.Labels, err = byName("label", e.Labels, func(l Label) string { return l.Name })
 	return err
 }
+
+func negativeSize(v Value) bool { return v.Amount < 0 && IsSize(v.Name) }
 
 // plain reports, quickly, whether e is all ASCII and has its values and labels in strict order.
 func (e *Event) plain() bool {

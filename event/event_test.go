@@ -92,7 +92,7 @@ func TestTalliesMatchANaiveCount(t *testing.T) {
 }
 
 func TestParseTime(t *testing.T) {
-	for _, text := range []string{"2027-01-04T10:00:00.9Z", "2027-01-04t10:00:00.900000999z", "2027-01-04 11:30:00.900+01:30"} {
+	for _, text := range []string{"2027-01-04T10:00:00.9Z", "2027-01-04t10:00:00.900000999z", "2027-01-04 11:30:00.900+01:30", "2027-01-04T11:30:00.9+0130"} {
 		if got, err := event.ParseTime(text); err != nil || got.String() != "2027-01-04T10:00:00.900000Z" {
 			t.Errorf("%s: %v, %v", text, got, err)
 		}
@@ -129,7 +129,7 @@ func TestPackedEventsComeBackAndDrain(t *testing.T) {
 		var packed event.Packed
 		var want []event.Event
 		for range rapid.IntRange(0, 40).Draw(t, "events") {
-			e := eventtest.Event.Draw(t, "event")
+			e := eventtest.Unsigned(eventtest.Event.Draw(t, "event"))
 			e.ReportedTime, e.ClockFault, e.Hold = event.Unset, false, strings.Repeat("h", rapid.IntRange(0, 40000).Draw(t, "hold"))
 			if err := packed.Add(&e); err != nil {
 				t.Fatal(err)

@@ -24,7 +24,7 @@ func TimeOf(t time.Time) Time { return Time(t.UnixMicro()) }
 
 var leapSecond = regexp.MustCompile(`(T\d\d:\d\d:)60(\.\d+)?`)
 
-// ParseTime reads RFC 3339 with an offset, and cuts it to microseconds. A leap second is the
+// ParseTime reads RFC 3339 with an offset, which may lack its colon, and cuts it to microseconds. A leap second is the
 // microsecond before it.
 func ParseTime(text string) (Time, error) {
 	usual := text // RFC 3339 allows a lower-case t and z, a space between date and time, and a leap second
@@ -35,6 +35,9 @@ func ParseTime(text string) (Time, error) {
 		usual = leapSecond.ReplaceAllString(usual, "${1}59.999999")
 	}
 	parsed, err := time.Parse(time.RFC3339Nano, usual)
+	if err != nil { // strftime writes an offset with no colon
+		parsed, err = time.Parse("2006-01-02T15:04:05Z0700", usual)
+	}
 	if err != nil {
 		return Unset, fmt.Errorf("time %.80q is not RFC 3339 with an offset, such as 2027-01-04T10:00:00Z", text)
 	}

@@ -1,11 +1,9 @@
 package agent
 
 import (
-	"bufio"
 	"context"
-	"errors"
-	"io"
 	"net/http"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -16,94 +14,127 @@ import (
 
 const (
 	// Bodies being handled may add up to largeBudgetBytes. Those known to be small have their own
-	// share, so that a stalled bulk load does not keep out a sandbox's next event.
+	// share, so that a bulk load does not keep out a sandbox's next event.
 	largeBudgetBytes = decode.MaxRequestBytes
 	smallBudgetBytes = 1 << 20
 	smallBodyBytes   = 16 << 10
+	// Bodies of unknown length grow in a third share, a step at a time. One that outgrows
+	// growingBodyBytes, or finds the share spent, takes the whole large one.
+	growingBudgetBytes = 2 << 20
+	growingBodyBytes   = 1 << 20
+	growthBytes        = 64 << 10
+
 	// budgetWait is how long a request waits for room before it is told to try again.
 	budgetWait = 5 * time.Second
+	// A body that takes this long over growthBytes has stalled, and gives way to one that waits.
+	stallAfter = time.Second
+	stallCheck = 100 * time.Millisecond
 )
 
-var errRequestTooLarge = cell.Errorf(cell.TooLarge, "the request is over %d bytes: split it", decode.MaxRequestBytes)
+var (
+	errRequestTooLarge = cell.Errorf(cell.TooLarge, "the request is over %d bytes: split it", decode.MaxRequestBytes)
+	errBusy            = cell.Errorf(cell.Unavailable, "the agent is busy with other requests: try again")
+	errStalled         = cell.Errorf(cell.Unavailable, "the body stalled while other requests were waiting: send it again")
+)
 
 // budget limits the memory that requests hold, by the size of their bodies.
-type budget struct{ small, large *semaphore.Weighted }
+type budget struct {
+	small, growing, large *semaphore.Weighted
+
+	mu   sync.Mutex
+	bulk map[*body]struct{} // those that hold some of large
+}
 
 func newBudget() *budget {
-	return &budget{semaphore.NewWeighted(smallBudgetBytes), semaphore.NewWeighted(largeBudgetBytes)}
+	return &budget{
+		small: semaphore.NewWeighted(smallBudgetBytes), growing: semaphore.NewWeighted(growingBudgetBytes),
+		large: semaphore.NewWeighted(largeBudgetBytes), bulk: map[*body]struct{}{},
+	}
 }
 
-// body is a request's body with the room that it holds.
-type body struct {
-	r            *http.Request
-	budget       *budget
-	small, large int64
-	read         int64
-}
+// portion is the room that one body holds.
+type portion struct{ small, growing, large int64 }
 
-// admit waits for room. A body of unknown length starts as a small one.
-func (b *budget) admit(r *http.Request) (*body, error) {
-	in := &body{r: r, budget: b}
-	switch n := r.ContentLength; {
+func (s portion) bytes() int64 { return s.small + s.growing + s.large }
+
+// admit waits for room for a body of n bytes, or for the start of one whose length is unknown.
+func (b *budget) admit(in *body, n int64) error {
+	switch {
 	case n > decode.MaxRequestBytes:
-		in.drain()
-		return nil, errRequestTooLarge
+		return errRequestTooLarge
 	case n > smallBodyBytes:
-		return in, in.take(b.large, &in.large, n)
+		return b.takeLarge(in, n)
 	case n < 0:
-		return in, in.take(b.small, &in.small, smallBodyBytes)
-	default:
-		return in, in.take(b.small, &in.small, n)
+		n = smallBodyBytes
 	}
-}
-
-func (b *body) take(from *semaphore.Weighted, held *int64, n int64) error {
-	if !from.TryAcquire(n) {
-		ctx, cancel := context.WithTimeout(b.r.Context(), budgetWait)
-		defer cancel()
-		if from.Acquire(ctx, n) != nil {
-			b.drain()
-			return cell.Errorf(cell.Unavailable, "the agent is busy with other requests: try again")
-		}
+	if err := b.wait(in.r, b.small, n); err != nil {
+		return err
 	}
-	*held = n
+	in.room.small = n
 	return nil
 }
 
-func (b *body) Read(p []byte) (int, error) {
-	n, err := b.r.Body.Read(p)
-	switch b.read += int64(n); {
-	case b.read > decode.MaxRequestBytes:
-		return 0, errRequestTooLarge
-	case err != nil && !errors.Is(err, io.EOF):
-		return 0, cell.Errorf(cell.Invalid, "the body did not arrive whole: %v", err)
-	case b.read > b.small+b.large:
-		// Taking the most it could need at once means that two growing bodies cannot deadlock.
-		if err := b.take(b.budget.large, &b.large, decode.MaxRequestBytes); err != nil {
-			return 0, err
+// grow makes room for what a body of unknown length has read.
+func (b *budget) grow(in *body) error {
+	n := max(in.read-in.room.bytes(), growthBytes)
+	if in.read <= growingBodyBytes && b.growing.TryAcquire(n) {
+		in.room.growing += n
+		return nil
+	}
+	// Taking the most it could need at once means that two growing bodies cannot deadlock.
+	return b.takeLarge(in, decode.MaxRequestBytes)
+}
+
+func (b *budget) takeLarge(in *body, n int64) error {
+	if err := b.wait(in.r, b.large, n); err != nil {
+		return err
+	}
+	in.room.large = n
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.bulk[in] = struct{}{}
+	return nil
+}
+
+func (b *budget) wait(r *http.Request, from *semaphore.Weighted, n int64) error {
+	if from.TryAcquire(n) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), budgetWait)
+	defer cancel()
+	if from == b.large {
+		go b.cutStalled(ctx)
+	}
+	if from.Acquire(ctx, n) != nil {
+		return errBusy
+	}
+	return nil
+}
+
+// cutStalled ends the bodies that hold room and do not arrive, for as long as a request waits.
+func (b *budget) cutStalled(waiting context.Context) {
+	for tick := time.Tick(stallCheck); ; {
+		b.mu.Lock()
+		for in := range b.bulk {
+			in.cutIfStalled()
+		}
+		b.mu.Unlock()
+		select {
+		case <-waiting.Done():
+			return
+		case <-tick:
 		}
 	}
-	return n, err
 }
 
-// buffered spares a long body the many short reads that a decoder makes.
-func (b *body) buffered() io.Reader {
-	const least, most = 2 << 10, 64 << 10
-	if room := b.small + b.large; room > least {
-		return bufio.NewReaderSize(b, int(min(room, most)))
+func (b *budget) release(in *body) {
+	if in.room.large > 0 {
+		b.mu.Lock()
+		delete(b.bulk, in)
+		b.mu.Unlock()
 	}
-	return b
-}
-
-// drain reads the rest of a refused body, within reason. Many clients read no reply until they
-// have sent everything, and would see a broken pipe in place of the cause.
-func (b *body) drain() {
-	if waiting := b.read == 0 && b.r.Header.Get("Expect") != ""; !waiting {
-		_, _ = io.CopyN(io.Discard, b.r.Body, 4*decode.MaxRequestBytes)
-	}
-}
-
-func (b *body) release() {
-	b.budget.small.Release(b.small)
-	b.budget.large.Release(b.large)
+	b.small.Release(in.room.small)
+	b.growing.Release(in.room.growing)
+	b.large.Release(in.room.large)
+	in.room = portion{}
 }

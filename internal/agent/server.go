@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"runtime/debug"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -97,7 +98,7 @@ func (s *server) writer(handle func(http.ResponseWriter, *http.Request) error) h
 		}
 		if err != nil {
 			s.metrics.refuse(err)
-			httpapi.Fail(w, err)
+			refuse(w, r, err)
 		}
 	}
 }
@@ -113,11 +114,11 @@ func crashOnPanic() {
 
 func (s *server) appendEvents(w http.ResponseWriter, r *http.Request) error {
 	start := time.Now()
-	body, err := s.budget.admit(r)
+	body, err := openBody(w, r, s.budget)
+	defer body.release()
 	if err != nil {
 		return err
 	}
-	defer body.release()
 	work := s.scratch.Get().(*scratch)
 	defer func() {
 		if body.read <= maxPooledBytes {
@@ -132,17 +133,17 @@ func (s *server) appendEvents(w http.ResponseWriter, r *http.Request) error {
 	}
 	events := event.Packed{Disposable: true}
 	if err := work.decoder.Request(&events, r.Header, body.buffered(), splitter); err != nil {
-		body.drain()
 		return err
 	}
 	saved, err := s.journal.AppendPacked(s.appends, &events)
 	if err != nil && cell.CodeOf(err) == "" {
-		return cell.Errorf(cell.Internal, "the events may or may not be saved: %v", err)
+		return cell.Errorf(cell.Internal, "the agent is stopping: %v", err)
 	} else if err != nil {
 		return err
 	}
 	s.metrics.appendSeconds.Observe(time.Since(start).Seconds())
-	if r.Header.Get("Prefer") == preferCounts {
+	if prefersCounts(r.Header) {
+		w.Header().Set("Preference-Applied", preferCounts)
 		httpapi.Reply(w, count(saved))
 		return nil
 	}
@@ -153,6 +154,17 @@ func (s *server) appendEvents(w http.ResponseWriter, r *http.Request) error {
 
 // preferCounts is the Prefer header (RFC 7240) that asks for Counts in place of each event's result.
 const preferCounts = "return=minimal"
+
+func prefersCounts(header http.Header) bool {
+	for _, line := range header.Values("Prefer") {
+		for preference := range strings.SplitSeq(line, ",") {
+			if strings.EqualFold(strings.TrimSpace(preference), preferCounts) {
+				return true
+			}
+		}
+	}
+	return false
+}
 
 // Counts sums up an append. Saved includes Moved and leaves out Duplicates.
 type Counts struct {

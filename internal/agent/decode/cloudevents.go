@@ -46,9 +46,9 @@ func (a *attributes) fill(e *event.Event) (err error) {
 	if media := mediaType(a[contentType]); media != "" && !strings.HasSuffix(media, "/json") && !strings.HasSuffix(media, "+json") {
 		return fmt.Errorf(`"datacontenttype" must be JSON, not %.80q`, media)
 	}
-	// A CloudEvent is identified by its source and id together. A source is a URI, where a space
-	// is written %20.
-	e.ID = cmp.Or(e.ID, strings.ReplaceAll(a[eventSource], " ", "%20")+" "+a[eventID])
+	// A CloudEvent is identified by its source and id together. An id in its data may be a sandbox's,
+	// so it has no say. A source is a URI, where a space is written %20.
+	e.ID = strings.ReplaceAll(a[eventSource], " ", "%20") + " " + a[eventID]
 	e.Tenant, e.Sandbox, e.Hold = cmp.Or(e.Tenant, a[subject]), cmp.Or(e.Sandbox, a[sandbox]), cmp.Or(e.Hold, a[hold])
 	if e.Time == event.Unset && a[eventTime] != "" {
 		if e.Time, err = event.ParseTime(a[eventTime]); err != nil {

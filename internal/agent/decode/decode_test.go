@@ -210,7 +210,7 @@ func roundTrip(t interface{ Fatalf(string, ...any) }, events []event.Event) {
 
 func TestEventsComeBackByteForByte(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		events := rapid.SliceOf(eventtest.Event).Draw(t, "events")
+		events := rapid.SliceOf(rapid.Map(eventtest.Event, eventtest.Unsigned)).Draw(t, "events")
 		for i := range events {
 			events[i].ReportedTime, events[i].ClockFault, events[i].Hold = event.Unset, false, events[i].ID
 		}

@@ -137,7 +137,7 @@ func (d *Decoder) readLabels(e *event.Event) error {
 	d.labels = d.labels[:0]
 	err := d.object("labels", func(name string) error {
 		v, err := d.json.ReadValue()
-		if err != nil {
+		if err != nil || v.Kind() == 'n' {
 			return err
 		} else if v.Kind() != '"' {
 			return fmt.Errorf("label %.80q must be a string, not %s", name, describe(v.Kind()))

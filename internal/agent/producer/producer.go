@@ -52,13 +52,6 @@ type Producer struct {
 	pings                      chan struct{}
 }
 
-// sharedCommit lets the first append of a commit wait for the writer, and wake the others at once.
-type sharedCommit struct {
-	commit *journal.Commit
-	left   chan struct{} // closed when the first append has stopped waiting
-	saved  bool          // set before that
-}
-
 type gate chan struct{}
 
 func (g gate) enter(ctx context.Context) error {
@@ -163,107 +156,6 @@ func (p *Producer) do(next func() *journal.Job) (ran bool, err error) {
 		}
 	})
 	return true, err
-}
-
-// Append saves all of the events or none, and returns after the sync. It may put their values and
-// labels in order. Refusals are *cell.Error. If ctx ends first, the events may still be saved.
-func (p *Producer) Append(ctx context.Context, events []event.Event) ([]Saved, error) {
-	if err := journal.Check(events); err != nil {
-		return nil, err
-	}
-	return p.AppendAll(ctx, journal.Slice(events))
-}
-
-// AppendAll is Append for events that are normalized.
-func (p *Producer) AppendAll(ctx context.Context, events journal.Events) ([]Saved, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	saved := make([]Saved, events.Len())
-	var shared *sharedCommit
-	var err error
-	var first, due, overdue bool
-	p.locked(func() {
-		var commit *journal.Commit
-		if commit, err = p.journal.AppendAll(events, saved, p.cfg.Clock.Now()); commit != nil {
-			if first = p.newest == nil || p.newest.commit != commit; first {
-				p.newest = &sharedCommit{commit: commit, left: make(chan struct{})}
-			}
-			shared = p.newest
-		}
-		due, overdue = p.journal.IDPressure()
-		p.wakeHolds()
-	})
-	if err == nil && shared != nil {
-		err = p.share(ctx, shared, first)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if due {
-		p.tendNow.raise()
-	}
-	if overdue {
-		p.relieveIDs(ctx)
-	}
-	return saved, nil
-}
-
-// relieveIDs holds a caller back until the ids in memory are within their limit again.
-func (p *Producer) relieveIDs(ctx context.Context) {
-	if p.tender.enter(ctx) != nil {
-		return
-	}
-	defer p.tender.leave()
-	_, _ = p.do(func() *journal.Job { // the chores try again, and report a failure
-		if _, overdue := p.journal.IDPressure(); !overdue {
-			return nil
-		}
-		return p.journal.NextIDJob()
-	})
-}
-
-// share returns the commit's result. If the first append fails or gives up, each finds out for itself.
-func (p *Producer) share(ctx context.Context, s *sharedCommit, first bool) error {
-	if first {
-		defer close(s.left)
-		err := p.await(ctx, s.commit)
-		s.saved = err == nil
-		return err
-	}
-	select {
-	case <-s.left:
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	if s.saved {
-		return nil
-	}
-	return p.await(ctx, s.commit)
-}
-
-// await is the group commit: whoever gets the writer first syncs for all who queue behind.
-func (p *Producer) await(ctx context.Context, commit *journal.Commit) (err error) {
-	if err := p.writer.enter(ctx); err != nil {
-		return err
-	}
-	defer p.writer.leave()
-	for {
-		// The commit's own result says more than the job's.
-		var done bool
-		ran, _ := p.do(func() *journal.Job {
-			if done, err = commit.Result(); done {
-				return nil
-			}
-			return p.journal.NextCommit()
-		})
-		if done {
-			return err
-		} else if !ran { // a commit is under way with no writer
-			panic("producer: an earlier commit panicked, and its caller carried on")
-		}
-		p.sendNow.raise()
-	}
 }
 
 // Running lists the sandboxes that the saved events leave running.
@@ -377,15 +269,7 @@ func (p *Producer) chores(trim bool) error {
 	mendErr := p.mend()
 	p.locked(p.wakeHolds) // some may have lapsed
 	marked, markErr := p.do(func() *journal.Job { return p.journal.NextMark(p.cfg.Clock.Now()) })
-	var commitErr, trimErr error
-	select {
-	case p.writer <- struct{}{}: // an append whose caller gave up may have left a commit behind
-		var committed bool
-		committed, commitErr = p.do(p.journal.NextCommit)
-		marked = marked || committed
-		p.writer.leave()
-	default:
-	}
+	var trimErr error
 	if marked {
 		p.sendNow.raise()
 	}
@@ -397,7 +281,7 @@ func (p *Producer) chores(trim bool) error {
 	if packed || indexed && idErr == nil {
 		p.tendNow.raise()
 	}
-	return errors.Join(mendErr, markErr, commitErr, trimErr, packErr, idErr)
+	return errors.Join(mendErr, markErr, trimErr, packErr, idErr)
 }
 
 func (p *Producer) mend() (err error) {

@@ -127,7 +127,7 @@ func FuzzDecode(f *testing.F) {
 			return
 		}
 		for _, e := range c.All() {
-			given := *e
+			given := eventtest.Unsigned(*e)
 			given.ReportedTime, given.ClockFault = event.Unset, false
 			if err := given.Normalize(); err != nil || !e.Time.Valid() {
 				t.Fatalf("decoded %+v: %v", e, err)

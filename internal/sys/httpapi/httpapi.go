@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -31,7 +32,7 @@ var statuses = map[cell.Code]int{
 	cell.CursorExpired: http.StatusGone, cell.CursorDiverged: http.StatusGone, cell.Resealed: http.StatusGone, cell.Sealed: http.StatusGone,
 	cell.TooLarge: http.StatusRequestEntityTooLarge, cell.Internal: http.StatusInternalServerError,
 	cell.Unavailable: http.StatusServiceUnavailable, cell.NotEnrolled: http.StatusServiceUnavailable,
-	cell.JournalFull: http.StatusInsufficientStorage,
+	cell.JournalFull: http.StatusInsufficientStorage, cell.BadEncoding: http.StatusUnsupportedMediaType,
 }
 
 type failure struct {
@@ -39,17 +40,23 @@ type failure struct {
 }
 
 // Reply sends v as JSON.
-func Reply(w http.ResponseWriter, v any) { reply(w, http.StatusOK, v) }
+func Reply(w http.ResponseWriter, v any) {
+	beginReply(w, http.StatusOK)
+	encode(w, v)
+}
 
 // LimitReply gives the client TransferTimeout from now to take the reply.
 func LimitReply(w http.ResponseWriter) {
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(TransferTimeout)) // fails only if the client has gone
 }
 
-func reply(w http.ResponseWriter, status int, v any) {
+func beginReply(w http.ResponseWriter, status int) {
 	LimitReply(w)
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
+}
+
+func encode(w io.Writer, v any) {
 	encoder := json.NewEncoder(w)
 	encoder.SetEscapeHTML(false)
 	_ = encoder.Encode(v) // the client has gone
@@ -66,7 +73,12 @@ func Fail(w http.ResponseWriter, err error) {
 	default:
 		code = cell.Internal
 	}
-	reply(w, statuses[code], failure{cell.Error{Code: code, Message: err.Error()}})
+	// With a length, the client has the whole reply even if the handler goes on reading the request.
+	var body bytes.Buffer
+	encode(&body, failure{cell.Error{Code: code, Message: err.Error()}})
+	w.Header().Set("Content-Length", strconv.Itoa(body.Len()))
+	beginReply(w, statuses[code])
+	_, _ = body.WriteTo(w) // the client has gone
 }
 
 // Refusal returns the error in a reply that is not a success.

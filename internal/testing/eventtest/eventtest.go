@@ -44,6 +44,17 @@ var Event = rapid.Custom(func(t *rapid.T) event.Event {
 	return e
 })
 
+// Unsigned returns e without the negative sizes that stored events may have and new ones may not.
+func Unsigned(e event.Event) event.Event {
+	e.Values = slices.Clone(e.Values)
+	for i, v := range e.Values {
+		if v.Amount < 0 && event.IsSize(v.Name) {
+			e.Values[i].Amount = ^v.Amount
+		}
+	}
+	return e
+}
+
 // Columns returns the events in column form.
 func Columns(events []event.Event) *event.Columns {
 	var b event.Builder

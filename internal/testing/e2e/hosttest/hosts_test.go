@@ -14,6 +14,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/agent/producer"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
@@ -210,8 +211,8 @@ func TestARollingRestartCostsOneAbsence(t *testing.T) {
 	}
 	l.waitPast(event.TimeOf(time.Now()))
 	stall := l.history.longestStall()
-	if t.Logf("away for %v; the watermark stood still for %v and was %v behind", absence, stall, lag); max(stall, lag) > absence+2*time.Second {
-		t.Error("that is more than the absence and 2 s")
+	if t.Logf("away for %v; the watermark stood still for %v and was %v behind", absence, stall, lag); max(stall, lag) > absence+journal.RetryWait+time.Second {
+		t.Error("that is more than the absence, the wait for retries and 1 s")
 	}
 	stop()
 	l.finish()

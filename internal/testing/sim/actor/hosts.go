@@ -143,8 +143,15 @@ func (h *host) open(ctx context.Context) (err error) {
 	for h.producer, err = producer.Open(config); errors.Is(err, syscall.ENOSPC) && fault.Sleep(ctx, pollEvery) == nil; {
 		h.producer, err = producer.Open(config)
 	}
-	if err != nil || h.Life > 0 {
+	if err != nil {
 		return err
+	}
+	// The events that an earlier life had yet to append died with it, and their holds did not.
+	for _, hold := range h.producer.Holds() {
+		h.producer.Release(hold.Token)
+	}
+	if h.Life > 0 {
+		return nil
 	}
 	if err := h.producer.WaitEnrolled(ctx); err != nil || !h.Backlogged {
 		return err

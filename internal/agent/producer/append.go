@@ -1,0 +1,158 @@
+package producer
+
+import (
+	"context"
+	"fmt"
+	"runtime/debug"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+)
+
+// sharedCommit is a commit that appends wait for. The first of them has it written.
+type sharedCommit struct {
+	commit   *journal.Commit
+	ended    chan struct{}
+	err      error  // set before that
+	panicked string // or this
+}
+
+// Append saves all of the events or none, and returns after the sync. It may put their values and
+// labels in order. Refusals are *cell.Error. If ctx ends first, the events may still be saved.
+func (p *Producer) Append(ctx context.Context, events []event.Event) ([]Saved, error) {
+	if err := journal.Check(events); err != nil {
+		return nil, err
+	}
+	return p.AppendAll(ctx, journal.Slice(events))
+}
+
+// AppendAll is Append for events that are normalized.
+func (p *Producer) AppendAll(ctx context.Context, events journal.Events) ([]Saved, error) {
+	if err := p.lockBy(ctx); err != nil {
+		return nil, err
+	}
+	saved := make([]Saved, events.Len())
+	var shared *sharedCommit
+	var err error
+	var first, due, overdue bool
+	func() {
+		defer p.mu.Unlock()
+		var commit *journal.Commit
+		if commit, err = p.journal.AppendAll(events, saved, p.cfg.Clock.Now()); commit != nil {
+			if first = p.newest == nil || p.newest.commit != commit; first {
+				p.newest = &sharedCommit{commit: commit, ended: make(chan struct{})}
+			}
+			shared = p.newest
+		}
+		due, overdue = p.journal.IDPressure()
+		p.wakeHolds()
+	}()
+	if err == nil && shared != nil {
+		err = p.share(ctx, shared, first)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if due {
+		p.tendNow.raise()
+	}
+	if overdue {
+		p.relieveIDs(ctx)
+	}
+	return saved, nil
+}
+
+// lockBy takes the lock, unless ctx has ended or its deadline comes first. The lock is held across a
+// sync now and then, as when a segment is begun.
+func (p *Producer) lockBy(ctx context.Context) error {
+	if err := ctx.Err(); err != nil || p.mu.TryLock() {
+		return err
+	}
+	if _, timed := ctx.Deadline(); !timed {
+		p.mu.Lock()
+		return nil
+	}
+	locked := make(chan struct{})
+	go func() {
+		p.mu.Lock()
+		select {
+		case locked <- struct{}{}:
+		case <-ctx.Done():
+			p.mu.Unlock()
+		}
+	}()
+	select {
+	case <-locked:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// relieveIDs holds a caller back until the ids in memory are within their limit again.
+func (p *Producer) relieveIDs(ctx context.Context) {
+	if p.tender.enter(ctx) != nil {
+		return
+	}
+	relieved := make(chan struct{})
+	go func() {
+		defer close(relieved)
+		defer p.tender.leave()
+		_, _ = p.do(func() *journal.Job { // the chores try again, and report a failure
+			if _, overdue := p.journal.IDPressure(); !overdue {
+				return nil
+			}
+			return p.journal.NextIDJob()
+		})
+	}()
+	select {
+	case <-relieved:
+	case <-ctx.Done():
+	}
+}
+
+// share returns the commit's result. The commit goes on if its callers give up.
+func (p *Producer) share(ctx context.Context, s *sharedCommit, first bool) error {
+	if first && ctx.Done() == nil {
+		p.write(s)
+	} else if first {
+		go p.write(s)
+	}
+	select {
+	case <-s.ended:
+	case <-ctx.Done():
+		return fmt.Errorf("the events may or may not be saved: %w", ctx.Err())
+	}
+	if s.panicked != "" {
+		panic(s.panicked)
+	}
+	return s.err
+}
+
+// write is the group commit: whoever gets the writer first syncs for all who queue behind.
+func (p *Producer) write(s *sharedCommit) {
+	defer close(s.ended)
+	defer func() {
+		if cause := recover(); cause != nil {
+			s.panicked = fmt.Sprintf("%v\n\n%s", cause, debug.Stack())
+		}
+	}()
+	p.writer <- struct{}{}
+	defer p.writer.leave()
+	for {
+		// The commit's own result says more than the job's.
+		var done bool
+		ran, _ := p.do(func() *journal.Job {
+			if done, s.err = s.commit.Result(); done {
+				return nil
+			}
+			return p.journal.NextCommit()
+		})
+		if done {
+			return
+		} else if !ran { // a commit is under way with no writer
+			panic("producer: an earlier commit panicked, and its caller carried on")
+		}
+		p.sendNow.raise()
+	}
+}
