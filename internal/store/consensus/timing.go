@@ -117,6 +117,7 @@ func (c *Core) electionAwaitsDisks() bool {
 		p := c.heard(m)
 		switch {
 		case p == nil || !c.roster.votes(m.ID):
+		case p.Leader: // the last word of a leader that has died is often of a write
 		case !p.Saving && p.Fit:
 			ready++
 		case !p.Saving || p.WriteTime >= longestSave:

@@ -67,8 +67,9 @@ type tenure struct {
 	urgentAt    time.Duration // since when
 	requests    []request
 
-	flights  []flight // proposed and not yet applied, in order
-	throttle throttle
+	flights        []flight // proposed and not yet applied, in order
+	lastCommitTook time.Duration
+	throttle       throttle
 	space
 	pacer pacer
 
@@ -157,7 +158,8 @@ func (c *Core) Apply(index, term uint64, data []byte, now clock.Now) {
 	}
 	f := t.flights[0]
 	t.flights[0], t.flights = flight{}, t.flights[1:]
-	t.throttle.committed(f.backlogBytes, now.Boot-f.proposedAt)
+	t.lastCommitTook = now.Boot - f.proposedAt
+	t.throttle.committed(f.backlogBytes, t.lastCommitTook)
 	t.backlogLanded += float64(f.backlogEvents)
 	for _, s := range f.acks {
 		c.tell(s, nil, now)

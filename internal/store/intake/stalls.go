@@ -171,7 +171,7 @@ func (c *Core) causeOf(s *Session, now clock.Now) cell.Cause {
 		return cell.CauseFenced
 	case reported.cause != "":
 		return reported.cause
-	case c.tenure.waiting(now) > slowCommit:
+	case c.tenure.waiting(now) > slowCommit, stuck && c.tenure.lastCommitTook > slowCommit/2:
 		return cell.CauseStoreSlow
 	case stuck && (len(s.queue) > 0 || s.head.Bound > s.applied.Bound):
 		return cell.CauseStoreBusy
