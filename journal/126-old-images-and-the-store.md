@@ -16,7 +16,7 @@ window until all of it had landed, and a full store would never make room for it
 destroyed: another copy must be able to go on under the same epoch, and if it has yet to start, the store must have no event or bound beyond it. After
 `cell recover` the wide excuse stays, as the survivor may have forgotten all that told the two apart.
 In 30,000 seeds the narrow excuse failed five times. Two were the witness's fault. Three were cases that the docs state and the checker had missed, and one of those
-led to the last row above.
+led to the last row above. Two later seeds showed one more stated case, and then 15,000 new ones passed.
 
 **A state file from another time.** Opening deleted segments of a later epoch as unfinished work, and so 100 unlanded events when an old `state` was restored.
 Comparing fingerprints would prove such a segment to be a copy, but fails when the original has since been damaged. A count is enough: a later epoch's segment is spare only
