@@ -5,6 +5,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -14,6 +15,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/producer"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/sys/logqueue"
 )
 
 // Options describes a host. Host, Dir and Replicas are required.
@@ -41,9 +43,9 @@ type Options struct {
 	// those when it restarts, give a volume of its own.
 	WitnessDir string
 
-	TLSDir   string // certificates for mutual TLS
-	Insecure bool   // allow plain connections beyond loopback
-	Log      *slog.Logger
+	TLSDir   string       // certificates for mutual TLS
+	Insecure bool         // allow plain connections beyond loopback
+	Log      *slog.Logger // is called from a goroutine of its own; if it blocks, lines are dropped
 }
 
 type (
@@ -60,7 +62,10 @@ type (
 )
 
 // Journal is an open journal with its shipper. Its methods may be called concurrently.
-type Journal struct{ p *producer.Producer }
+type Journal struct {
+	p   *producer.Producer
+	log *logqueue.Queue
+}
 
 // Open locks and recovers the journal, and starts shipping. It does not wait for the store.
 func Open(o Options) (*Journal, error) {
@@ -72,14 +77,15 @@ func Open(o Options) (*Journal, error) {
 	if len(witnessDirs) == 0 {
 		return nil, errors.New("no directory can be written for the journal's witness: give one with --witness-dir, or Options.WitnessDir")
 	}
+	log := logqueue.New(cmp.Or(o.Log, slog.New(slog.DiscardHandler)))
 	p, err := producer.Open(producer.Config{
 		Host: o.Host, Dir: o.Dir, Replicas: o.Replicas, Grace: o.Grace, MaxSkew: o.MaxSkew,
-		Keep: o.Keep, MaxBytes: o.MaxBytes, MaxLate: o.MaxLate, Rejoin: o.Rejoin, WitnessDirs: witnessDirs, Net: net, Log: o.Log,
+		Keep: o.Keep, MaxBytes: o.MaxBytes, MaxLate: o.MaxLate, Rejoin: o.Rejoin, WitnessDirs: witnessDirs, Net: net, Log: log.Logger(),
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &Journal{p}, nil
+	return &Journal{p, log}, nil
 }
 
 // Append saves all of the events or none, and returns after the sync. Concurrent calls share a
@@ -120,11 +126,20 @@ func (j *Journal) Running() Running { return j.p.Running() }
 // Status reports progress, and any trouble.
 func (j *Journal) Status() Status { return j.p.Status() }
 
-// WaitEnrolled returns once the journal has an epoch. Until then, appends are refused.
+// WaitEnrolled returns once the journal has an epoch. Until then, appends are refused. If the
+// journal is sealed and will not rejoin, it returns a *cell.Error with the code Sealed.
 func (j *Journal) WaitEnrolled(ctx context.Context) error { return j.p.WaitEnrolled(ctx) }
 
 // WaitLanded returns once every event saved before the call has landed.
 func (j *Journal) WaitLanded(ctx context.Context) error { return j.p.WaitLanded(ctx) }
+
+// Retire takes the host out of the watermark for good, before its machine is shut down. It waits
+// until no sandbox is running and no hold is open, seals the journal, and returns nil once all of it has
+// landed: the disk can then be wiped. The host's own certificate is enough.
+//
+// If ctx ends while sandboxes are running, the error has the code Conflict and names them, and nothing
+// has changed. After any other error the journal may be sealed: open it with Rejoin to go on using it.
+func (j *Journal) Retire(ctx context.Context) error { return j.p.Retire(ctx) }
 
 // Ping returns nil once the writer and the shipper have shown that they are not hung, whether or
 // not the store can be reached. It suits a watchdog.
@@ -132,4 +147,7 @@ func (j *Journal) Ping(ctx context.Context) error { return j.p.Ping(ctx) }
 
 // Close stops shipping and unlocks the journal. What has not landed ships after the next Open,
 // and the cell's watermark waits until then.
-func (j *Journal) Close() error { return j.p.Close() }
+func (j *Journal) Close() error {
+	defer j.log.Flush()
+	return j.p.Close()
+}

@@ -33,6 +33,10 @@ type Config struct {
 	Listen        string // a path or host:port; empty for SocketName in Dir
 	SocketGroup   string // a group that may use the socket, beside its owner
 	MetricsListen string // an optional host:port that serves all but appends and holds
+
+	// RetireOnExit has Run retire the host when its context ends, taking up to RetireTimeout.
+	RetireOnExit  bool
+	RetireTimeout time.Duration
 }
 
 // Run opens the journal and serves it until ctx ends.
@@ -67,6 +71,9 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	}
 	defer func() { err = errors.Join(err, journal.Close()) }()
 
+	asked := ctx
+	ctx, stop := context.WithCancel(context.WithoutCancel(asked))
+	defer stop()
 	group, ctx := errgroup.WithContext(ctx)
 	appends, abandon := context.WithCancel(context.WithoutCancel(ctx))
 	defer abandon()
@@ -76,6 +83,10 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	group.Go(func() error { return network.Serve(ctx, listener, s.routes()) })
 	group.Go(func() error { return serveMetrics(ctx, s.watchRoutes()) })
 	group.Go(func() error { return supervise(ctx, journal, cfg.Log) })
+	group.Go(func() error {
+		defer stop()
+		return awaitExit(ctx, asked, cfg, journal)
+	})
 	cfg.Log.Info("agent is listening", "host", cfg.Host, "address", listener.Addr().String())
 	return group.Wait()
 }

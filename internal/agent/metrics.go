@@ -31,6 +31,7 @@ func newMetrics(status func() host.Status) *metrics {
 	}
 	m.registry.MustRegister(m.appendSeconds, m.refusals, statusCollector(status),
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.refusals.WithLabelValues(string(cell.Sealed)) // from zero, so that an alert sees the first
 	return m
 }
 

@@ -28,6 +28,8 @@ type agentCmd struct {
 	Keep          time.Duration `default:"24h" help:"How long landed events stay while there is room."`
 	MaxLate       time.Duration `default:"24h" help:"How long ids are remembered, and so how old an event's own time may be."`
 	Rejoin        bool          `help:"If the journal is sealed, enrol a new epoch once it has landed."`
+	RetireOnExit  bool          `help:"On SIGTERM or SIGINT, wait for the sandboxes to stop, land the journal and leave the watermark. Implies --rejoin."`
+	RetireTimeout time.Duration `default:"25s" help:"How long --retire-on-exit may take. The agent then exits 1."`
 	witnessFlags
 }
 
@@ -35,7 +37,7 @@ func (a *agentCmd) checkFlags() error {
 	if a.MaxLate < journal.MinMaxLate {
 		return usagef("--max-late must be at least %v", journal.MinMaxLate)
 	}
-	return cmp.Or(usage(event.CheckHost(a.Host)), checkPositive("--max-skew", a.MaxSkew),
+	return cmp.Or(usage(event.CheckHost(a.Host)), checkPositive("--max-skew", a.MaxSkew), checkPositive("--retire-timeout", a.RetireTimeout),
 		checkAgentAddr("--listen", a.Listen), checkHostPort("--metrics-listen", a.MetricsListen))
 }
 
@@ -72,8 +74,9 @@ func (a *agentCmd) Run(ctx context.Context, c *console) error {
 	return agent.Run(ctx, agent.Config{
 		Options: host.Options{
 			Host: a.Host, Dir: a.Dir, Replicas: a.Store, Grace: exact(a.Grace), MaxSkew: a.MaxSkew, Keep: exact(a.Keep),
-			MaxBytes: int64(a.MaxBytes), MaxLate: a.MaxLate, Rejoin: a.Rejoin, WitnessDir: a.WitnessDir, TLSDir: a.TLSDir, Insecure: a.Insecure, Log: c.Log,
+			MaxBytes: int64(a.MaxBytes), MaxLate: a.MaxLate, Rejoin: a.Rejoin || a.RetireOnExit, WitnessDir: a.WitnessDir, TLSDir: a.TLSDir, Insecure: a.Insecure, Log: c.Log,
 		},
 		Listen: a.Listen, SocketGroup: a.SocketGroup, MetricsListen: a.MetricsListen,
+		RetireOnExit: a.RetireOnExit, RetireTimeout: a.RetireTimeout,
 	})
 }

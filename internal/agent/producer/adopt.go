@@ -19,8 +19,14 @@ func Adopt(ctx context.Context, cfg Config) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
+	err = p.awaitLeft(ctx)
+	return p.Status(), errors.Join(err, p.Close())
+}
+
+// awaitLeft returns once a sealed journal has left the minimum, or says why waiting will not bring that about.
+func (p *Producer) awaitLeft(ctx context.Context) error {
 	var outcome error
-	err = p.until(ctx, func() bool {
+	err := p.until(ctx, func() bool {
 		status, who := p.shipper.Status(), p.journal.Producer()
 		if outcome = p.fatal; status.OwesLoss && !status.Left {
 			outcome = fmt.Errorf("%s: run `plimsoll host declare-lost %s --epoch %d`", status.Problem, who.Host, who.Epoch)
@@ -31,5 +37,5 @@ func Adopt(ctx context.Context, cfg Config) (Status, error) {
 		}
 		return status.Left || outcome != nil
 	})
-	return p.Status(), errors.Join(err, outcome, p.Close())
+	return errors.Join(err, outcome)
 }

@@ -220,12 +220,22 @@ func (p *Producer) announce() {
 	}
 }
 
-// WaitEnrolled returns once the journal has an epoch: with Rejoin, one that is not sealed.
+// WaitEnrolled returns once the journal has an epoch that is not sealed. If it is sealed, and is not
+// about to rejoin, it returns the refusal that an append would get.
 func (p *Producer) WaitEnrolled(ctx context.Context) error {
-	return p.until(ctx, func() bool {
+	var sealed error
+	err := p.until(ctx, func() bool {
 		state := p.journal.State()
-		return state.Epoch != 0 && (!p.cfg.Rejoin || state.Seal == nil || p.shipper.Status().Left)
+		if state.Seal == nil {
+			return state.Epoch != 0
+		}
+		if p.cfg.Rejoin && !p.shipper.Status().Left {
+			return false
+		}
+		sealed = p.journal.Refusal()
+		return true
 	})
+	return cmp.Or(err, sealed)
 }
 
 // WaitLanded returns once every event saved before the call has landed.

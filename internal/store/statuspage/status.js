@@ -52,7 +52,8 @@ function showStaleness(id, ...sources) {
   byId(id).classList.toggle("stale", Boolean(failed));
   notice.hidden = !failed;
   const { answeredAt } = sources[0];
-  if (failed) put(notice, `${answeredAt ? `Stale since ${clock(answeredAt)}` : "Not known"}: ${failed.failure}.`);
+  // What follows a semicolon is a remedy, which the replicas and the holders give.
+  if (failed) put(notice, `${answeredAt ? `Stale since ${clock(answeredAt)}` : "Not known"}: ${failed.failure?.split(";")[0]}.`);
 }
 
 /** @type {() => void} */
