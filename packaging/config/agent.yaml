@@ -7,4 +7,6 @@ store: 127.0.0.1:7401
 # For a daemon that runs as another user, who must be in the group:
 # listen: /run/plimsoll-agent/agent.sock
 # socket-group: plimsoll-append
+# For a machine that is thrown away once it has shut down:
+# retire-on-exit: true
 # tls-dir: /etc/plimsoll/tls/host

@@ -38,6 +38,13 @@ groups:
         annotations:
           summary: Replica {{ $labels.instance }} is down or not ready.
           action: Restart it, or replace it with an empty one.
+      - alert: PlimsollTooFewVoters
+        expr: max by (cell) (plimsoll_store_voters) < 3
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.cell }} has {{ $value }} voting replicas, so the loss of any one stops it."
+          action: Add a replica with `plimsoll cell add`.
       - alert: PlimsollStoreFull
         expr: max by (cell) (plimsoll_store_pushing_back) == 1
         for: 1m
@@ -45,6 +52,34 @@ groups:
         annotations:
           summary: "{{ $labels.cell }} is holding back events for lack of space."
           action: Add disk, lower --retain, or delete a registered reader that has stopped.
+      - alert: PlimsollStoreFilling
+        expr: predict_linear(max by (cell) (plimsoll_store_room_bytes)[1h:1m], 6 * 3600) < 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: At its present rate, {{ $labels.cell }} will be into its reserve within 6 hours.
+          action: Run `plimsoll status`, which names any reader that pins retention. Otherwise add disk or lower --retain.
+      - alert: PlimsollReaderBehind
+        expr: min by (cell, reader) (plimsoll_store_reader_behind_seconds) > 20
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: Reader {{ $labels.reader }} of {{ $labels.cell }} is {{ $value | humanizeDuration }} behind the sealed windows.
+          action: Restart it, or see its log. A biller also waits for its slowest cell.
+      - alert: PlimsollReaderDeadlineNear
+        expr: min by (cell, reader) (plimsoll_store_reader_behind_seconds) > 4 * 3600
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: A window of {{ $labels.cell }} ended more than 4 hours ago and is sealed, and {{ $labels.reader }} has not closed it.
+          action: Restart it, or see its log.
+      - alert: PlimsollReaderPinsRetention
+        expr: max by (cell, reader) (plimsoll_store_reader_pins_retention) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.cell }} is growing, as it keeps entries past --retain for reader {{ $labels.reader }}."
+          action: Restart it or, if it is gone for good, DELETE /v1/readers/{{ $labels.reader }}.
       - alert: PlimsollFrequentElections
         expr: max by (cell) (changes(plimsoll_store_term[15m])) > 3
         labels: {severity: warning}
@@ -73,12 +108,24 @@ groups:
   - name: plimsoll-agent
     rules:
       - alert: PlimsollAgentRefusingAppends
-        expr: plimsoll_agent_accepting == 0 and plimsoll_agent_sealed == 0
+        # A sealed journal is at rest, unless its daemon still has events for it.
+        expr: |
+          plimsoll_agent_accepting == 0 and ignoring (code) (
+            plimsoll_agent_sealed == 0
+            or ignoring (code) increase(plimsoll_agent_refusals_total{code="sealed"}[15m]) > 0
+          )
         for: 2m
         labels: {severity: page}
         annotations:
           summary: The agent on {{ $labels.instance }} is not saving events.
           action: Its /v1/status says why.
+      - alert: PlimsollAgentSealed
+        expr: plimsoll_agent_sealed == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The agent on {{ $labels.instance }} runs on a sealed journal, and would refuse every event.
+          action: Stop it or, if the host is back in service, restart it with --rejoin.
       # An epoch that has left holds no watermark, so no alert of the cell covers its events.
       - alert: PlimsollAgentNotLanding
         expr: plimsoll_agent_unlanded_events > 0 and time() - plimsoll_agent_bound_timestamp_seconds > 900

@@ -1,5 +1,6 @@
 # promtool test rules alerts_test.yml
 rule_files: [alerts.yml]
+evaluation_interval: 15s
 tests:
   - interval: 1m
     input_series: # stuck at 00:30, so the oldest unsealed window ends at 01:00
@@ -91,3 +92,78 @@ tests:
             exp_annotations:
               summary: No rescuer is running, so a dead host will wait for a person.
               action: Start plimsoll-rescue.
+  - interval: 15s
+    input_series: # a biller that stops at 0, seen by a replica that is up to date and one that is not; and one that catches up after a stall
+      - {series: 'plimsoll_store_reader_behind_seconds{cell="c1",instance="a",reader="stopped"}', values: 0 5+15x1100}
+      - {series: 'plimsoll_store_reader_behind_seconds{cell="c1",instance="a",reader="busy"}', values: 0x4 20000 0x1100}
+      - {series: 'plimsoll_store_reader_behind_seconds{cell="c1",instance="b",reader="busy"}', values: 0x4 20000x1100}
+      - {series: 'plimsoll_store_reader_pins_retention{cell="c1",instance="a",reader="stopped"}', values: 0x40 1x40}
+      - {series: 'plimsoll_store_reader_pins_retention{cell="c1",instance="a",reader="busy"}', values: 0x80}
+    alert_rule_test:
+      - eval_time: 90s
+        alertname: PlimsollReaderBehind
+        exp_alerts:
+          - exp_labels: {cell: c1, reader: stopped, severity: warning}
+            exp_annotations:
+              summary: Reader stopped of c1 is 1m 20s behind the sealed windows.
+              action: Restart it, or see its log. A biller also waits for its slowest cell.
+      - {eval_time: 10m, alertname: PlimsollReaderPinsRetention}
+      - eval_time: 12m
+        alertname: PlimsollReaderPinsRetention
+        exp_alerts:
+          - exp_labels: {cell: c1, reader: stopped, severity: page}
+            exp_annotations:
+              summary: c1 is growing, as it keeps entries past --retain for reader stopped.
+              action: Restart it or, if it is gone for good, DELETE /v1/readers/stopped.
+      - {eval_time: 4h, alertname: PlimsollReaderDeadlineNear}
+      - eval_time: 4h10m
+        alertname: PlimsollReaderDeadlineNear
+        exp_alerts:
+          - exp_labels: {cell: c1, reader: stopped, severity: page}
+            exp_annotations:
+              summary: A window of c1 ended more than 4 hours ago and is sealed, and stopped has not closed it.
+              action: Restart it, or see its log.
+  - interval: 1m
+    input_series: # room for five hours, and for five days
+      - {series: 'plimsoll_store_room_bytes{cell="c1",instance="a"}', values: 300000-1000x60}
+      - {series: 'plimsoll_store_room_bytes{cell="c2",instance="b"}', values: 7200000-1000x60}
+      - {series: 'plimsoll_store_voters{cell="c1",instance="a"}', values: 2x60}
+      - {series: 'plimsoll_store_voters{cell="c2",instance="b"}', values: 3x60}
+    alert_rule_test:
+      - eval_time: 40m
+        alertname: PlimsollStoreFilling
+        exp_alerts:
+          - exp_labels: {cell: c1, severity: warning}
+            exp_annotations:
+              summary: At its present rate, c1 will be into its reserve within 6 hours.
+              action: Run `plimsoll status`, which names any reader that pins retention. Otherwise add disk or lower --retain.
+      - eval_time: 40m
+        alertname: PlimsollTooFewVoters
+        exp_alerts:
+          - exp_labels: {cell: c1, severity: warning}
+            exp_annotations:
+              summary: c1 has 2 voting replicas, so the loss of any one stops it.
+              action: Add a replica with `plimsoll cell add`.
+  - interval: 1m
+    input_series: # a retired host that is back in service, and one that is switched off ten minutes later
+      - {series: 'plimsoll_agent_accepting{instance="back"}', values: 0x30}
+      - {series: 'plimsoll_agent_sealed{instance="back"}', values: 1x30}
+      - {series: 'plimsoll_agent_refusals_total{instance="back",code="sealed"}', values: 0 1x30}
+      - {series: 'plimsoll_agent_accepting{instance="resting"}', values: 0x10 stale}
+      - {series: 'plimsoll_agent_sealed{instance="resting"}', values: 1x10 stale}
+      - {series: 'plimsoll_agent_refusals_total{instance="resting",code="sealed"}', values: 0x10 stale}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: PlimsollAgentRefusingAppends
+        exp_alerts:
+          - exp_labels: {instance: back, severity: page}
+            exp_annotations:
+              summary: The agent on back is not saving events.
+              action: Its /v1/status says why.
+      - eval_time: 20m
+        alertname: PlimsollAgentSealed
+        exp_alerts:
+          - exp_labels: {instance: back, severity: warning}
+            exp_annotations:
+              summary: The agent on back runs on a sealed journal, and would refuse every event.
+              action: Stop it or, if the host is back in service, restart it with --rejoin.
