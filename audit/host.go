@@ -128,7 +128,7 @@ func (h *host) declareLost(epoch uint64) {
 }
 
 func (h *host) retire(epoch uint64) {
-	h.cell.operate("host", "retire", h.host, "--epoch", fmt.Sprint(epoch))
+	h.cell.operate("host", "retire", "--force", h.host, "--epoch", fmt.Sprint(epoch))
 }
 
 // hostFaults each leave the host running and the watermark free. Each takes about s seconds at a step.

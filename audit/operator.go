@@ -157,7 +157,7 @@ func (c *cellCheck) checkDepartures() {
 func retireHosts(c *cell, rng *rand.Rand) {
 	c.settle()
 	s, h := 1+rng.Float64(), c.hosts
-	retire := func(h *host) { h.depart("host", "retire", h.host) }
+	retire := func(h *host) { h.depart("host", "retire", "--force", h.host) }
 	adopt := func(h *host) { h.depart("host", "adopt", "--from", h.dir()) }
 	// succeed leaves unlanded events in the host's journal, and starts the one that next gives in its place.
 	succeed := func(h *host, next func() *host) *host {
@@ -200,7 +200,7 @@ func retireHosts(c *cell, rng *rand.Rand) {
 		},
 		func() { // the first is fenced, and its seal has not landed
 			empty(h[4])
-			c.refuse("host", "retire", h[4].host, "--epoch", "1", "--timeout", "1s")
+			c.refuse("host", "retire", "--force", h[4].host, "--epoch", "1", "--timeout", "1s")
 			retire(h[4])
 			adopt(h[4])
 		},

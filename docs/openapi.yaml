@@ -217,6 +217,13 @@ paths:
       tags: [store]
       operationId: fenceHost
       summary: Have a producer seal and land its journal. For operators.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                if_idle: {type: boolean, description: "Refuse with `conflict` while the host, if it is connected, has sandboxes running."}
       responses: *done
   /v1/hosts/{host}/{epoch}/lost:
     parameters: *producer
@@ -286,7 +293,7 @@ components:
                   code:
                     type: string
                     enum: [invalid, bad_cursor, forbidden, not_found, conflict, id_conflict, cursor_expired, cursor_diverged, resealed,
-                      sealed, too_large, internal, unavailable, not_enrolled, journal_full]
+                      sealed, too_large, bad_encoding, internal, unavailable, not_enrolled, journal_full]
   schemas:
     Time: {type: string, format: date-time, description: RFC 3339. Replies are in UTC with six decimals.}
     Duration: {type: string, example: 30s}

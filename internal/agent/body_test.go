@@ -108,6 +108,16 @@ func TestAGzipBodyIsLimitedAfterDecoding(t *testing.T) {
 	}
 }
 
+func TestAHealthCheckNeedsNoHostHeader(t *testing.T) {
+	cfg := configFor(t, startCell(t, ""))
+	cfg.MetricsListen = testkit.FreeAddr(testkit.OwnIP())
+	start(t, cfg, "/readyz")
+	conn := testkit.Must(net.Dial("tcp", cfg.MetricsListen))
+	defer conn.Close()
+	testkit.Must(io.WriteString(conn, "GET /readyz HTTP/1.0\r\n\r\n"))
+	upload{conn, t}.wantStatus(http.StatusOK)
+}
+
 func TestEventsAsOtherProgramsWriteThem(t *testing.T) {
 	r := start(t, configFor(t, startCell(t, "")), "/readyz")
 	first := r.save(withField(`"id":"a","time":"` + anHourAgo.String() + `"`))

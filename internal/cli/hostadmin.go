@@ -57,8 +57,7 @@ func inMinimum(h cell.Host) bool { return h.State == cell.StateLive || h.State =
 // stuck reports whether waiting will not make a producer leave.
 func stuck(h cell.Host) bool { return h.Reason == cell.Forked || h.Reason == cell.Damaged }
 
-func (a hostAdmin) change(ctx context.Context, p event.Producer, action, reason string) error {
-	change := store.HostChange{Reason: reason}
+func (a hostAdmin) change(ctx context.Context, p event.Producer, action string, change store.HostChange) error {
 	if u, err := user.Current(); err == nil {
 		change.By = u.Username
 	}
@@ -93,6 +92,7 @@ type retireCmd struct {
 	Host    string        `arg:"" help:"The host's name."`
 	Epoch   event.Epoch   `help:"Only this one of its journals. Without it, the command fails while any other has not left." placeholder:"N"`
 	Timeout time.Duration `help:"Stop waiting after this long. The host stays fenced." placeholder:"DURATION"`
+	Force   bool          `help:"Retire it even while sandboxes are running there. Each is then billed to the end of its lease."`
 	storeFlags
 	reportFlags
 }
@@ -123,11 +123,11 @@ func (r *retireCmd) Run(ctx context.Context, c *console) error {
 
 // retire fences one epoch, and waits until it has left.
 func (r *retireCmd) retire(ctx context.Context, admin hostAdmin, h cell.Host) (cell.Host, error) {
-	if err := admin.change(ctx, h.Producer, "fence", ""); err != nil {
+	if err := admin.change(ctx, h.Producer, "fence", store.HostChange{IfIdle: !r.Force}); err != nil {
 		return h, err
 	}
 	if inMinimum(h) && !h.Connected {
-		fmt.Fprintf(admin.console.Err, "%v is fenced, but is not connected. Waiting for its agent to return, or for `plimsoll host adopt` to land its journal.\n", h.Producer)
+		fmt.Fprintf(admin.console.Err, "%v is fenced, but is not connected, so it was not asked about running sandboxes. Waiting for its agent to return, or for `plimsoll host adopt` to land its journal.\n", h.Producer)
 	}
 	for start, told := time.Now(), false; inMinimum(h); {
 		if !told && time.Since(start) > retireQuiet && stuck(h) {
@@ -174,7 +174,7 @@ func (d *declareLostCmd) checkFlags() error {
 
 func (d *declareLostCmd) Run(ctx context.Context, c *console) error {
 	admin := hostAdmin{&d.storeFlags, c, d.Host}
-	if err := admin.change(ctx, event.Producer{Host: d.Host, Epoch: d.Epoch}, "lost", d.Reason); err != nil {
+	if err := admin.change(ctx, event.Producer{Host: d.Host, Epoch: d.Epoch}, "lost", store.HostChange{Reason: d.Reason}); err != nil {
 		return err
 	}
 	h, err := admin.find(ctx, d.Epoch)

@@ -1,10 +1,13 @@
 package store
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
@@ -147,6 +150,8 @@ func HostPath(p event.Producer, action string) string {
 type HostChange struct {
 	By     string `json:"by,omitzero"` // counts only without TLS; with it, the certificate's name does
 	Reason string `json:"reason,omitzero"`
+	// IfIdle refuses a fence while the host, if it can be asked, has sandboxes running.
+	IfIdle bool `json:"if_idle,omitzero"`
 }
 
 func hostChange(w http.ResponseWriter, r *http.Request) (p event.Producer, change HostChange, err error) {
@@ -168,10 +173,33 @@ func (s *server) fence(w http.ResponseWriter, r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if change.IfIdle {
+		if err := s.checkIdle(r.Context(), p); err != nil {
+			return nil, err
+		}
+	}
 	if change.Reason != "" {
 		change.By += ": " + change.Reason
 	}
 	return nil, s.change(r, func(done func(error), now clock.Now) { s.core.Fence(p, change.By, done, now) })
+}
+
+// checkIdle waits until the leader has asked a host what is running on it.
+func (s *server) checkIdle(ctx context.Context, p event.Producer) error {
+	const poll = 20 * time.Millisecond
+	var since time.Duration // used only on the loop
+	for {
+		settled, err := onLoop(ctx, s, func(now clock.Now) (bool, error) {
+			since = cmp.Or(since, now.Boot)
+			return s.core.CheckIdle(p, since, now)
+		})
+		if settled || err != nil {
+			return err
+		}
+		if !clock.Sleep(ctx, poll) {
+			return cell.Errorf(cell.Unavailable, "%v has not yet said whether sandboxes are running on it", p)
+		}
+	}
 }
 
 func (s *server) declareLost(w http.ResponseWriter, r *http.Request) (any, error) {

@@ -79,6 +79,7 @@ type session struct {
 	pacedUntil            time.Duration // live events wait at least until then
 	liveAt                time.Duration // when the waiting live events go; zero if none wait
 	cellAhead             time.Duration // the cell clock less the boot-time clock
+	census                census
 	closing               closing
 
 	search *Search
@@ -152,6 +153,10 @@ func (s *Shipper) Receive(down *wire.Down, now clock.Now) error {
 	s.findBeat(event.Time(down.CellClock), now)
 	s.credit = max(s.credit, down.Credit)
 	s.pace = paceIn(down)
+	s.census.asked = down.AskRunning
+	if down.Welcome != nil {
+		s.census.answered = 0
+	}
 	switch {
 	case down.Welcome != nil:
 		s.patience.welcomed()
@@ -266,6 +271,7 @@ func (s *Shipper) Next(now clock.Now) (*wire.Up, time.Duration, error) {
 	if up.Batch == nil && up.Report == nil && !beat {
 		return nil, wait, nil
 	}
+	up.Running = s.answerCensus(now)
 	s.closing.sentBound(s.promised)
 	if s.pace > 0 && now.Boot < s.pacedUntil && beat {
 		return up, 0, nil // out of turn, for a window's end; if that moved the turns, they would bunch

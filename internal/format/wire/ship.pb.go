@@ -216,6 +216,7 @@ type Up struct {
 	Hello         *Hello                 `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
 	Batch         *Batch                 `protobuf:"bytes,2,opt,name=batch,proto3" json:"batch,omitempty"`
 	Report        *Report                `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
+	Running       *Running               `protobuf:"bytes,10,opt,name=running,proto3" json:"running,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -271,6 +272,74 @@ func (x *Up) GetReport() *Report {
 	return nil
 }
 
+func (x *Up) GetRunning() *Running {
+	if x != nil {
+		return x.Running
+	}
+	return nil
+}
+
+// Running answers Down.ask_running.
+type Running struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Question      int64                  `protobuf:"varint,1,opt,name=question,proto3" json:"question,omitempty"`
+	Count         uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"` // of the sandboxes that are being billed on the host
+	Names         []string               `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"`  // of a few
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Running) Reset() {
+	*x = Running{}
+	mi := &file_ship_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Running) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Running) ProtoMessage() {}
+
+func (x *Running) ProtoReflect() protoreflect.Message {
+	mi := &file_ship_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Running.ProtoReflect.Descriptor instead.
+func (*Running) Descriptor() ([]byte, []int) {
+	return file_ship_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Running) GetQuestion() int64 {
+	if x != nil {
+		return x.Question
+	}
+	return 0
+}
+
+func (x *Running) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Running) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 type Hello struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -309,7 +378,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_ship_proto_msgTypes[1]
+	mi := &file_ship_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +390,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[1]
+	mi := &file_ship_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +403,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{1}
+	return file_ship_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Hello) GetVersion() uint32 {
@@ -469,7 +538,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_ship_proto_msgTypes[2]
+	mi := &file_ship_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +550,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[2]
+	mi := &file_ship_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +563,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{2}
+	return file_ship_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Batch) GetFirstSeq() uint64 {
@@ -569,7 +638,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_ship_proto_msgTypes[3]
+	mi := &file_ship_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +650,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[3]
+	mi := &file_ship_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +663,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{3}
+	return file_ship_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Report) GetSavedSeq() uint64 {
@@ -646,7 +715,9 @@ type Down struct {
 	// Above zero in a large cell, whose leader could not keep up with the usual beat. The host
 	// leaves so many milliseconds between live messages, heartbeats included, and the store's
 	// heartbeats come that much later.
-	PaceMs        uint32   `protobuf:"varint,6,opt,name=pace_ms,json=paceMs,proto3" json:"pace_ms,omitempty"`
+	PaceMs uint32 `protobuf:"varint,6,opt,name=pace_ms,json=paceMs,proto3" json:"pace_ms,omitempty"`
+	// Each new value asks the host which sandboxes are running on it.
+	AskRunning    int64    `protobuf:"varint,10,opt,name=ask_running,json=askRunning,proto3" json:"ask_running,omitempty"`
 	Replicas      []string `protobuf:"bytes,20,rep,name=replicas,proto3" json:"replicas,omitempty"` // after the welcome, whenever they change
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -654,7 +725,7 @@ type Down struct {
 
 func (x *Down) Reset() {
 	*x = Down{}
-	mi := &file_ship_proto_msgTypes[4]
+	mi := &file_ship_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +737,7 @@ func (x *Down) String() string {
 func (*Down) ProtoMessage() {}
 
 func (x *Down) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[4]
+	mi := &file_ship_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +750,7 @@ func (x *Down) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Down.ProtoReflect.Descriptor instead.
 func (*Down) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{4}
+	return file_ship_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Down) GetWelcome() *Welcome {
@@ -724,6 +795,13 @@ func (x *Down) GetPaceMs() uint32 {
 	return 0
 }
 
+func (x *Down) GetAskRunning() int64 {
+	if x != nil {
+		return x.AskRunning
+	}
+	return 0
+}
+
 func (x *Down) GetReplicas() []string {
 	if x != nil {
 		return x.Replicas
@@ -752,7 +830,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_ship_proto_msgTypes[5]
+	mi := &file_ship_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +842,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[5]
+	mi := &file_ship_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +855,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{5}
+	return file_ship_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Welcome) GetCellId() uint64 {
@@ -856,7 +934,7 @@ type HostEpoch struct {
 
 func (x *HostEpoch) Reset() {
 	*x = HostEpoch{}
-	mi := &file_ship_proto_msgTypes[6]
+	mi := &file_ship_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +946,7 @@ func (x *HostEpoch) String() string {
 func (*HostEpoch) ProtoMessage() {}
 
 func (x *HostEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[6]
+	mi := &file_ship_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +959,7 @@ func (x *HostEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostEpoch.ProtoReflect.Descriptor instead.
 func (*HostEpoch) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{6}
+	return file_ship_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HostEpoch) GetEpoch() uint32 {
@@ -934,7 +1012,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_ship_proto_msgTypes[7]
+	mi := &file_ship_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1024,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[7]
+	mi := &file_ship_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1037,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{7}
+	return file_ship_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Standing) GetSeq() uint64 {
@@ -1014,7 +1092,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_ship_proto_msgTypes[8]
+	mi := &file_ship_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1104,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[8]
+	mi := &file_ship_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1117,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{8}
+	return file_ship_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Refusal) GetKind() RefusalKind {
@@ -1103,11 +1181,17 @@ var File_ship_proto protoreflect.FileDescriptor
 const file_ship_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"ship.proto\x12\bplimsoll\x1a\ventry.proto\"|\n" +
+	"ship.proto\x12\bplimsoll\x1a\ventry.proto\"\xa9\x01\n" +
 	"\x02Up\x12%\n" +
 	"\x05hello\x18\x01 \x01(\v2\x0f.plimsoll.HelloR\x05hello\x12%\n" +
 	"\x05batch\x18\x02 \x01(\v2\x0f.plimsoll.BatchR\x05batch\x12(\n" +
-	"\x06report\x18\x03 \x01(\v2\x10.plimsoll.ReportR\x06report\"\xe7\x03\n" +
+	"\x06report\x18\x03 \x01(\v2\x10.plimsoll.ReportR\x06report\x12+\n" +
+	"\arunning\x18\n" +
+	" \x01(\v2\x11.plimsoll.RunningR\arunning\"Q\n" +
+	"\aRunning\x12\x1a\n" +
+	"\bquestion\x18\x01 \x01(\x03R\bquestion\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +
+	"\x05names\x18\x03 \x03(\tR\x05names\"\xe7\x03\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\x06R\x06cellId\x12\x12\n" +
@@ -1144,7 +1228,7 @@ const file_ship_proto_rawDesc = "" +
 	"\rbacklog_bytes\x18\x02 \x01(\x04R\fbacklogBytes\x12+\n" +
 	"\atrouble\x18\x03 \x01(\x0e2\x11.plimsoll.TroubleR\atrouble\x12\x16\n" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x17\n" +
-	"\aheld_at\x18\x0f \x01(\x10R\x06heldAt\"\xfc\x01\n" +
+	"\aheld_at\x18\x0f \x01(\x10R\x06heldAt\"\x9d\x02\n" +
 	"\x04Down\x12+\n" +
 	"\awelcome\x18\x01 \x01(\v2\x11.plimsoll.WelcomeR\awelcome\x12.\n" +
 	"\bstanding\x18\x02 \x01(\v2\x12.plimsoll.StandingR\bstanding\x12\x16\n" +
@@ -1152,7 +1236,10 @@ const file_ship_proto_rawDesc = "" +
 	"\n" +
 	"cell_clock\x18\x04 \x01(\x10R\tcellClock\x12+\n" +
 	"\arefusal\x18\x05 \x01(\v2\x11.plimsoll.RefusalR\arefusal\x12\x17\n" +
-	"\apace_ms\x18\x06 \x01(\rR\x06paceMs\x12\x1a\n" +
+	"\apace_ms\x18\x06 \x01(\rR\x06paceMs\x12\x1f\n" +
+	"\vask_running\x18\n" +
+	" \x01(\x03R\n" +
+	"askRunning\x12\x1a\n" +
 	"\breplicas\x18\x14 \x03(\tR\breplicas\"\xa4\x02\n" +
 	"\aWelcome\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
@@ -1226,44 +1313,46 @@ func file_ship_proto_rawDescGZIP() []byte {
 }
 
 var file_ship_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ship_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_ship_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_ship_proto_goTypes = []any{
 	(Trouble)(0),      // 0: plimsoll.Trouble
 	(State)(0),        // 1: plimsoll.State
 	(RefusalKind)(0),  // 2: plimsoll.RefusalKind
 	(*Up)(nil),        // 3: plimsoll.Up
-	(*Hello)(nil),     // 4: plimsoll.Hello
-	(*Batch)(nil),     // 5: plimsoll.Batch
-	(*Report)(nil),    // 6: plimsoll.Report
-	(*Down)(nil),      // 7: plimsoll.Down
-	(*Welcome)(nil),   // 8: plimsoll.Welcome
-	(*HostEpoch)(nil), // 9: plimsoll.HostEpoch
-	(*Standing)(nil),  // 10: plimsoll.Standing
-	(*Refusal)(nil),   // 11: plimsoll.Refusal
-	(*Branch)(nil),    // 12: plimsoll.Branch
-	(*Gap)(nil),       // 13: plimsoll.Gap
+	(*Running)(nil),   // 4: plimsoll.Running
+	(*Hello)(nil),     // 5: plimsoll.Hello
+	(*Batch)(nil),     // 6: plimsoll.Batch
+	(*Report)(nil),    // 7: plimsoll.Report
+	(*Down)(nil),      // 8: plimsoll.Down
+	(*Welcome)(nil),   // 9: plimsoll.Welcome
+	(*HostEpoch)(nil), // 10: plimsoll.HostEpoch
+	(*Standing)(nil),  // 11: plimsoll.Standing
+	(*Refusal)(nil),   // 12: plimsoll.Refusal
+	(*Branch)(nil),    // 13: plimsoll.Branch
+	(*Gap)(nil),       // 14: plimsoll.Gap
 }
 var file_ship_proto_depIdxs = []int32{
-	4,  // 0: plimsoll.Up.hello:type_name -> plimsoll.Hello
-	5,  // 1: plimsoll.Up.batch:type_name -> plimsoll.Batch
-	6,  // 2: plimsoll.Up.report:type_name -> plimsoll.Report
-	12, // 3: plimsoll.Hello.branch:type_name -> plimsoll.Branch
-	13, // 4: plimsoll.Hello.gap:type_name -> plimsoll.Gap
-	0,  // 5: plimsoll.Report.trouble:type_name -> plimsoll.Trouble
-	8,  // 6: plimsoll.Down.welcome:type_name -> plimsoll.Welcome
-	10, // 7: plimsoll.Down.standing:type_name -> plimsoll.Standing
-	11, // 8: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
-	9,  // 9: plimsoll.Welcome.epochs:type_name -> plimsoll.HostEpoch
-	10, // 10: plimsoll.HostEpoch.standing:type_name -> plimsoll.Standing
-	12, // 11: plimsoll.HostEpoch.branch:type_name -> plimsoll.Branch
-	13, // 12: plimsoll.HostEpoch.gap:type_name -> plimsoll.Gap
-	1,  // 13: plimsoll.Standing.state:type_name -> plimsoll.State
-	2,  // 14: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	5,  // 0: plimsoll.Up.hello:type_name -> plimsoll.Hello
+	6,  // 1: plimsoll.Up.batch:type_name -> plimsoll.Batch
+	7,  // 2: plimsoll.Up.report:type_name -> plimsoll.Report
+	4,  // 3: plimsoll.Up.running:type_name -> plimsoll.Running
+	13, // 4: plimsoll.Hello.branch:type_name -> plimsoll.Branch
+	14, // 5: plimsoll.Hello.gap:type_name -> plimsoll.Gap
+	0,  // 6: plimsoll.Report.trouble:type_name -> plimsoll.Trouble
+	9,  // 7: plimsoll.Down.welcome:type_name -> plimsoll.Welcome
+	11, // 8: plimsoll.Down.standing:type_name -> plimsoll.Standing
+	12, // 9: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
+	10, // 10: plimsoll.Welcome.epochs:type_name -> plimsoll.HostEpoch
+	11, // 11: plimsoll.HostEpoch.standing:type_name -> plimsoll.Standing
+	13, // 12: plimsoll.HostEpoch.branch:type_name -> plimsoll.Branch
+	14, // 13: plimsoll.HostEpoch.gap:type_name -> plimsoll.Gap
+	1,  // 14: plimsoll.Standing.state:type_name -> plimsoll.State
+	2,  // 15: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_ship_proto_init() }
@@ -1278,7 +1367,7 @@ func file_ship_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ship_proto_rawDesc), len(file_ship_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

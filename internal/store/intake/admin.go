@@ -90,7 +90,7 @@ func (c *Core) DeclareLost(id event.Producer, by, reason string, done func(error
 			return cell.Errorf(cell.Conflict, "%v has retired, and all its events have landed", id)
 		case s != nil && !s.cannotLand() && s.report.Trouble != wire.Trouble_TROUBLE_UNCONFIRMED:
 			return cell.Errorf(cell.Conflict, "%v is connected and its journal is intact; to remove it, use `plimsoll host retire %s --epoch %d`", id, id.Host, id.Epoch)
-		case d.now.Boot-c.tenure.began < 2*silentAfter+reconnectPaces*paceOf(len(d.head.Minimum()), maxStretch):
+		case c.tenure.young(len(d.head.Minimum()), d.now):
 			return cell.Errorf(cell.Unavailable, "the leader is new, and %v may be about to reconnect", id)
 		}
 		c.lose(d, p, by, reason)

@@ -30,10 +30,11 @@ func NewChecker(p event.Producer, window time.Duration) Checker {
 
 // Message is a message from a host that has been through Check.
 type Message struct {
-	report *wire.Report
-	batch  *batch
-	parts  []*batch // in place of batch, if it was split
-	err    error
+	report  *wire.Report
+	running *wire.Running
+	batch   *batch
+	parts   []*batch // in place of batch, if it was split
+	err     error
 }
 
 // batch is a wire.Batch whose block has been found to match it.
@@ -53,7 +54,7 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 // Check decodes a message that follows the welcome, and takes it over.
 func (c Checker) Check(up *wire.Up) Message {
-	m := Message{report: up.Report}
+	m := Message{report: up.Report, running: up.Running}
 	if up.Hello != nil {
 		m.err = errors.New("a second hello")
 	} else if up.Batch != nil {

@@ -39,6 +39,7 @@ type Session struct {
 	presence      *presence        // nil until the welcome
 	promised      event.Time       // the highest bound that it has sent
 	report        *wire.Report
+	census        census
 	since         event.Time // when the report last changed in kind
 	heard         event.Time // the last message, by the cell clock
 	heardAt       time.Duration
@@ -163,6 +164,7 @@ func (c *Core) Receive(s *Session, m Message, now clock.Now) {
 		s.burstEnd = now.Boot + staleBurst
 	}
 	s.heardAt, s.heard = now.Boot, c.tenure.cellClock
+	s.census.take(m.running)
 	if r := m.report; r != nil {
 		if r.Trouble != s.report.Trouble || (r.BacklogBytes > 0) != (s.report.BacklogBytes > 0) {
 			s.since = c.tenure.cellClock
@@ -264,7 +266,7 @@ func (c *Core) tell(s *Session, w *wire.Welcome, now clock.Now) {
 	if s.send != nil {
 		s.toldAt, s.pace = now.Boot, c.tenure.pacer.pace
 		s.send(&wire.Down{
-			Welcome: w, Standing: s.applied.Standing(c.index), Credit: uint64(s.credit),
+			Welcome: w, Standing: s.applied.Standing(c.index), Credit: uint64(s.credit), AskRunning: int64(s.census.asked),
 			CellClock: int64(c.tenure.cellClock), PaceMs: uint32(s.pace.Milliseconds()),
 		})
 	}

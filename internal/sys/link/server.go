@@ -186,7 +186,7 @@ func logPanic(r *http.Request) {
 // refuseWebPages keeps other sites' pages out. A page can make a browser send a request to any
 // address, and can read the reply after pointing its own name at loopback.
 func refuseWebPages(r *http.Request, loopback bool) error {
-	if loopback && r.TLS == nil && !IsLoopback(r.Host) {
+	if loopback && r.TLS == nil && r.Host != "" && !IsLoopback(r.Host) { // a browser always sends a Host, and a health check may not
 		return cell.Errorf(cell.Forbidden, "this loopback listener answers only to localhost and loopback addresses, not %.100q", r.Host)
 	}
 	site, origin := r.Header.Get("Sec-Fetch-Site"), r.Header.Get("Origin")

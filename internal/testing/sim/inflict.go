@@ -260,7 +260,7 @@ func eachReceipts(p *process, visit func(host string, r *check.Receipts) error) 
 // remove does what an operator would to take a host, or the epochs that it has lost, out of the minimum.
 func (s *strike) remove(ctx context.Context, h workload.Host) error {
 	if s.Do == workload.Retire {
-		return s.command(ctx, s.patience(), h.Cell, "host", "retire", h.Name)
+		return s.command(ctx, s.patience(), h.Cell, "host", "retire", "--force", h.Name)
 	}
 	var orphans []cell.Host
 	steadySince := s.elapsed()

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -109,13 +110,16 @@ type contract struct {
 	deadline time.Time       // until which a 503 is tried again
 }
 
-func (c *contract) call(addr, request, body string, status int) (reply map[string]any) {
+func (c *contract) call(addr, request, body string, status int, header ...string) (reply map[string]any) {
 	t := c.t
 	t.Helper()
 	method, path, _ := strings.Cut(request, " ")
 	req, err := http.NewRequestWithContext(t.Context(), method, "http://"+addr+path, strings.NewReader(body))
 	testkit.Check(t, err)
 	req.Header.Set("Content-Type", "application/json")
+	for pair := range slices.Chunk(header, 2) {
+		req.Header.Set(pair[0], pair[1])
+	}
 	route, params, err := c.router.FindRoute(req)
 	testkit.Check(t, err)
 	input := &openapi3filter.RequestValidationInput{Request: req, Route: route, PathParams: params}
@@ -129,7 +133,7 @@ func (c *contract) call(addr, request, body string, status int) (reply map[strin
 	text, err := io.ReadAll(resp.Body)
 	if testkit.Check(t, err); resp.StatusCode == http.StatusServiceUnavailable && time.Now().Before(c.deadline) {
 		time.Sleep(100 * time.Millisecond)
-		return c.call(addr, request, body, status)
+		return c.call(addr, request, body, status, header...)
 	}
 	if resp.StatusCode != status {
 		t.Fatalf("%s: %s %s, want %d", request, resp.Status, text, status)
@@ -171,14 +175,21 @@ func TestBothServersKeepToTheOpenAPIFile(t *testing.T) {
 	c.call(agent, "POST /v1/events", `{`+renew+`,"id":"a","values":{"big":"9223372036854775807","small":-1},"labels":{"k":"v"}}`, 200)
 	c.call(agent, "POST /v1/events", `{`+renew+`,"id":"a"}`, 409)
 	c.call(agent, "POST /v1/events", `{"type":"nap"}`, 400)
+	c.call(agent, "POST /v1/events", `{`+renew+`}`, 415, "Content-Encoding", "br")
+	binary := []string{"ce-specversion", "1.0", "ce-id", "7", "ce-source", "/d", "ce-type", "renew", "ce-subject", "acme"}
+	c.call(agent, "POST /v1/events", `{"sandbox":"sb-1"}`, 200, binary...)
+	if counts := c.call(agent, "POST /v1/events", `{"sandbox":"sb-1"}`, 200, append(binary, "Prefer", "return=minimal")...); counts["duplicates"] != 1.0 {
+		t.Errorf("the counts are %v", counts)
+	}
 	c.call(agent, "GET /v1/sandboxes", "", 200)
+	c.call(replica, "POST /v1/hosts/h1/1/fence", `{"if_idle":true}`, 409)
 
 	destroy()
 	await(t, replica, "/v1/watermark", `"unreachable"`)
 	c.call(replica, "GET /v1/holders", "", 200)
 	stalled := c.call(replica, "GET /v1/watermark", "", 200)
 	c.call(replica, "POST /v1/hosts/h2/1/lost", `{"reason":"fire"}`, 204)
-	c.call(replica, "POST /v1/hosts/h1/1/fence", "", 204)
+	c.call(replica, "POST /v1/hosts/h1/1/fence", "{}", 204)
 	await(t, replica, "/v1/hosts", `"retired"`)
 	c.call(agent, "POST /v1/events", `{`+renew+`}`, 410)
 	c.call(replica, "GET /v1/hosts", "", 200)
@@ -191,7 +202,7 @@ func TestBothServersKeepToTheOpenAPIFile(t *testing.T) {
 		t.Errorf("the manifest does not have the loss: %v", m)
 	}
 	page := c.call(replica, "GET /v1/events?limit=10&wait=1s", "", 200)
-	if len(page["events"].([]any)) != 3 || len(page["notices"].([]any)) < 5 {
+	if len(page["events"].([]any)) != 4 || len(page["notices"].([]any)) < 5 {
 		t.Errorf("got the page %v", page)
 	}
 	c.call(replica, "GET /v1/events?cursor=junk", "", 400)
@@ -228,7 +239,7 @@ func TestTheCloudEventsSDKReadsTheExportAndAnAgentTakesItBack(t *testing.T) {
 	}
 	agent, _ = startAgent(t, store, "h2")
 	post("application/cloudevents+json", line, 1)
-	if both := run(t, "read", "--store", store, "--format", "cloudevents"); strings.Count(both, data) != 2 {
+	if both := run(t, "read", "--store", store, "--format", "cloudevents"); !strings.Contains(both, strings.Replace(data, `"id":"a"`, `"id":"/plimsoll/api/h1/1 1"`, 1)) {
 		t.Fatalf("got %s", both)
 	}
 }

@@ -116,7 +116,7 @@ func TestP6AnOldSnapshotIsNotAdoptedAsTheWholeJournal(t *testing.T) {
 func TestP1AnEarlierEpochsStateDeletesNothing(t *testing.T) {
 	l := newLab(t)
 	h := l.newHost("h")
-	l.run("host", "retire", "h", "--store", l.store)
+	l.run("host", "retire", "--force", "h", "--store", l.store)
 	h.end(syscall.SIGTERM)
 	early := h.copy()
 	h.up(l.store, "--rejoin").goAway(100)

@@ -102,7 +102,7 @@ func TestP6AFrozenAgentThatWakesFencedLandsItsOwnSeal(t *testing.T) {
 	h.signal(syscall.SIGSTOP)
 	l.refused("in use", "host", "adopt", "--from", h.dir, "--store", l.store)
 	frozen := event.TimeOf(time.Now())
-	retire := l.start("host", "retire", "h", "--store", l.store)
+	retire := l.start("host", "retire", "--force", "h", "--store", l.store)
 	l.wantStates("h", "fenced")
 	l.wantHeldBy("h/1 fenced", frozen)
 	h.signal(syscall.SIGCONT)
@@ -126,7 +126,7 @@ func TestP1AJournalClonedOntoTwoHostsLandsEachEventOnce(t *testing.T) {
 	l.waitPast(event.TimeOf(time.Now()))
 	stop()
 	for _, epoch := range []string{"1", "2"} { // whichever of them has kept the first
-		l.run("host", "retire", "h", "--epoch", epoch, "--store", l.store)
+		l.run("host", "retire", "--force", "h", "--epoch", epoch, "--store", l.store)
 	}
 	l.finish()
 }
@@ -145,7 +145,7 @@ func TestP6ACopyCannotRetireItsOriginal(t *testing.T) {
 	first := h.goAway(10)
 	l.refused("adopt the original", "host", "adopt", "--from", twin.dir, "--store", l.store)
 	l.wantHeldBy("h/1 forked", first)
-	l.refused("To end the wait", "host", "retire", "h", "--epoch", "1", "--timeout", "4s", "--store", l.store)
+	l.refused("To end the wait", "host", "retire", "--force", "h", "--epoch", "1", "--timeout", "4s", "--store", l.store)
 	l.run("host", "adopt", "--from", h.dir, "--store", l.store)
 	l.wantStates("h", "retired, retired")
 	l.finish()
@@ -226,7 +226,7 @@ func TestP7HostsGiveARecoveredCellTheSameWindows(t *testing.T) {
 	l.replicas[0].end(syscall.SIGTERM)
 
 	rejoiner.save(100)
-	l.run("host", "retire", "rejoiner", "--store", l.store)
+	l.run("host", "retire", "--force", "rejoiner", "--store", l.store)
 	rejoiner.end(syscall.SIGTERM)
 	rejoiner.up(l.store, "--rejoin").save(100)
 	adopted.goAway(100)

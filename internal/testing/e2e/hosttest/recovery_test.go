@@ -85,7 +85,7 @@ func TestP7AForgottenHostThatReturnsAfterTheConfirmationIsNotBilledAgain(t *test
 	l.replicas[0].end(syscall.SIGTERM)
 	l.unload() // so that the events' numbers are known
 	from, h := l.history.name(0), l.newHost("h")
-	l.run("host", "retire", "h", "--store", l.store)
+	l.run("host", "retire", "--force", "h", "--store", l.store)
 	h.end(syscall.SIGTERM)
 	l.waitPast(h.up(l.store, "--rejoin").save(100).Add(2 * time.Second))
 	h.end(syscall.SIGTERM)
