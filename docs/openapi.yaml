@@ -5,7 +5,7 @@ info:
   description: The HTTP API of an agent and of a replica. Each operation is tagged with the servers that have it.
 tags:
   - {name: agent, description: "One host's journal."}
-  - {name: store, description: "Any replica of a cell."}
+  - {name: store, description: "Any replica of a cell. Each reply has the cell's id in the header `Plimsoll-Cell`. A request with that header gets 503 from a replica of any other cell, and from its own the members in `Plimsoll-Replicas`."}
 paths:
   /v1/events:
     post:
