@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -9,10 +10,16 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/monitor"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/reader"
 )
@@ -52,6 +59,7 @@ type tallyCmd struct {
 	From       event.Time `help:"With a new database, leave out the windows that start before this time." placeholder:"TIME"`
 	Memory     byteSize   `help:"The memory to stay within. Open windows that do not fit wait in --scratch-dir." default:"2GiB"`
 	ScratchDir string     `help:"A directory on a disk for temporary files. The default is TMPDIR, or else /var/tmp." placeholder:"DIR"`
+	metricsFlags
 	netFlags
 }
 
@@ -60,17 +68,24 @@ func (cmd *tallyCmd) checkFlags() error {
 	if cmd.Memory < leastMemory {
 		return usagef("--memory must be at least 64MiB")
 	}
-	return cmd.checkDB(cmd.Insecure)
+	return cmp.Or(cmd.checkDB(cmd.Insecure), cmd.metricsFlags.checkFlags())
 }
 
 func (cmd *tallyCmd) checkConfig() error {
 	if _, err := os.ReadDir(cmd.ScratchDir); err != nil && cmd.ScratchDir != "" {
 		return fmt.Errorf("scratch directory: %w", err)
 	}
-	return cmd.allow(slices.Concat(slices.Concat(cmd.Store...)...)...)
+	return cmp.Or(
+		cmd.allow(slices.Concat(slices.Concat(cmd.Store...)...)...),
+		cmd.checkCertificate(link.Use{Roles: []link.Role{link.Reader, link.Operator}}),
+		cmd.checkMetrics(cmd.netFlags),
+	)
 }
 
 func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
+	if err := cmd.checkMetrics(cmd.netFlags); err != nil {
+		return err
+	}
 	config := biller.Config{DB: cmd.DB, From: cmd.From, Memory: int64(cmd.Memory), ScratchDir: cmd.ScratchDir, Log: c.Log}
 	for _, replicas := range slices.Concat(cmd.Store...) {
 		client, err := reader.Open(reader.Options{Replicas: replicas, TLSDir: cmd.TLSDir, Insecure: cmd.Insecure})
@@ -88,5 +103,27 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 		config.Name = pair.Leaf.Subject.CommonName
 	}
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(biller.HeapLimit(config.Memory)))
-	return biller.Run(ctx, config)
+
+	progress, registry := new(monitor.Monitor), prometheus.NewRegistry()
+	registry.MustRegister(progress)
+	config.OnClosed, config.OnWatermark = progress.Closed, progress.Watermark
+	return cmd.serveBeside(ctx, cmd.netFlags, registry, progress.Ready, func(ctx context.Context) error {
+		return billThroughRefusals(ctx, config, progress)
+	})
+}
+
+// billThroughRefusals takes a refusal at the start for a mistake, and a later one for a certificate that has
+// expired or is being replaced. New files are picked up by themselves, so it waits for them.
+func billThroughRefusals(ctx context.Context, config biller.Config, progress *monitor.Monitor) error {
+	const pause = 2 * time.Second
+	for {
+		err := biller.Run(ctx, config)
+		if cell.CodeOf(err) != cell.Forbidden || !progress.HasRead() {
+			return err
+		}
+		config.Log.Error("a cell refuses the biller, which waits for its certificate to be renewed", "error", err)
+		if !clock.Sleep(ctx, pause) {
+			return nil
+		}
+	}
 }

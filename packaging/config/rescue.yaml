@@ -4,5 +4,5 @@ store:
 # Your program. /usr/share/plimsoll/rescue.sh is an example to start from.
 # run: /etc/plimsoll/rescue
 after: 2m
-metrics-listen: 127.0.0.1:7403
+# metrics-listen: 127.0.0.1:7403
 # tls-dir: /etc/plimsoll/tls/rescue

@@ -141,6 +141,28 @@ groups:
         annotations:
           summary: The clock of {{ $labels.instance }} disagrees with its cell's.
           action: Correct the host's clock.
+  - name: plimsoll-biller
+    rules:
+      - alert: PlimsollBillerDown
+        expr: max_over_time(plimsoll_biller_ready[1d]) unless plimsoll_biller_ready
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The biller on {{ $labels.instance }} is not running, or cannot be scraped.
+          action: Start plimsoll-tally, and see its log.
+      - alert: PlimsollBillerNotClosing
+        expr: plimsoll_biller_waiting_seconds > 300
+        labels: {severity: page}
+        annotations:
+          summary: The biller on {{ $labels.instance }} has had a sealed window for {{ $value | humanizeDuration }}, and has not closed it.
+          action: See its log, and its database.
+      - alert: PlimsollBillerNotReady
+        expr: plimsoll_biller_ready == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The biller on {{ $labels.instance }} is making no bills.
+          action: Its /readyz says why.
   - name: plimsoll-rescue
     rules:
       - alert: PlimsollRescueFailing

@@ -167,3 +167,32 @@ tests:
             exp_annotations:
               summary: The agent on back runs on a sealed journal, and would refuse every event.
               action: Stop it or, if the host is back in service, restart it with --rejoin.
+  - interval: 1m
+    input_series: # a biller that is stopped, one whose database is gone, and one that is well
+      - {series: 'plimsoll_biller_ready{instance="stopped"}', values: 1 stale}
+      - {series: 'plimsoll_biller_ready{instance="stuck"}', values: 1 0x20}
+      - {series: 'plimsoll_biller_waiting_seconds{instance="stuck"}', values: 0+60x20}
+      - {series: 'plimsoll_biller_ready{instance="well"}', values: 1x20}
+      - {series: 'plimsoll_biller_waiting_seconds{instance="well"}', values: 2x20}
+    alert_rule_test:
+      - eval_time: 2m30s
+        alertname: PlimsollBillerDown
+        exp_alerts:
+          - exp_labels: {instance: stopped, severity: warning}
+            exp_annotations:
+              summary: The biller on stopped is not running, or cannot be scraped.
+              action: Start plimsoll-tally, and see its log.
+      - eval_time: 6m
+        alertname: PlimsollBillerNotClosing
+        exp_alerts:
+          - exp_labels: {instance: stuck, severity: page}
+            exp_annotations:
+              summary: The biller on stuck has had a sealed window for 6m 0s, and has not closed it.
+              action: See its log, and its database.
+      - eval_time: 15m
+        alertname: PlimsollBillerNotReady
+        exp_alerts:
+          - exp_labels: {instance: stuck, severity: warning}
+            exp_annotations:
+              summary: The biller on stuck is making no bills.
+              action: Its /readyz says why.

@@ -67,3 +67,40 @@ func TestAStoppedBillerThatPinsRetentionIsNamedBeforeAndWhenTheStoreFills(t *tes
 	testkit.Check(t, l.call(http.MethodDelete, "/v1/readers/"+name, nil, nil))
 	testkit.Eventually(t, "its series to go", func() bool { return !strings.Contains(get(l.store, "/metrics"), name) })
 }
+
+func TestTheBillerServesItsHealthAndProgress(t *testing.T) {
+	l := newLab(t)
+	metrics := l.freeAddr()
+	l.replicas[0].signal(syscall.SIGSTOP)
+	l.start("tally", "--store", l.store, "--db", l.path("bills.db"), "--metrics-listen", metrics)
+	l.await("200", func() string { return get(metrics, "/healthz") })
+	l.await("has yet to", func() string { return get(metrics, "/readyz") })
+	l.replicas[0].signal(syscall.SIGCONT)
+	l.machine("h").boot(l.store)
+	l.awaitMetric(metrics, "plimsoll_biller_closed_through_timestamp_seconds", float64(time.Now().Unix()))
+	l.awaitMetric(metrics, "plimsoll_biller_closed_windows_total", 1)
+	l.await("200", func() string { return get(metrics, "/readyz") })
+}
+
+func TestTheBillerOutlastsItsCertificate(t *testing.T) {
+	l := newTLSLab(t)
+	m, metrics := l.machine("h").boot(l.store, "--tls-dir", l.issue("host", "h")), l.freeAddr()
+	tally := func(dir string, flags ...string) []string {
+		return append([]string{"tally", "--store", l.store, "--db", l.path("bills.db"), "--tls-dir", dir}, flags...)
+	}
+	l.refused("issue it again with --addr", tally(l.issue("reader", "billing"), "--metrics-listen", metrics)...)
+	l.refused("needs the role reader", tally(l.issue("host", "h"), "--check-config")...)
+
+	biller := l.start(tally(l.issue("reader", "billing", "--valid", "3s", "--addr", l.ip), "--metrics-listen", metrics)...)
+	l.await("expired", biller.output)
+	m.save("claim")
+	l.issue("reader", "billing", "--addr", l.ip)
+	renewed := time.Now()
+	testkit.Eventually(t, "a window that ends after the renewal", func() bool {
+		return strings.Contains(l.run("bills", "--db", l.path("bills.db"), "--from", renewed.UTC().Truncate(time.Second).Add(time.Second).Format(time.RFC3339)), "acme")
+	})
+	if left := time.Until(l.scrapeExpiry(metrics, l.path("tls-operator-operator"), link.Reader)); left < 24*time.Hour {
+		t.Errorf("the metric gives its certificate %v", left)
+	}
+	testkit.Check(t, biller.end(syscall.SIGTERM))
+}

@@ -1,0 +1,116 @@
+// Package monitor turns what a running biller reports into metrics and a verdict on its health.
+package monitor
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+const (
+	metricPrefix = "plimsoll_biller_"
+	// A biller whose watermark has stood this long, or that has left a sealed window open, is not ready.
+	readyWithin = time.Minute
+)
+
+// Monitor is a prometheus.Collector. Its methods may be called concurrently, and its zero value is ready to use.
+type Monitor struct {
+	mu            sync.Mutex
+	watermark     event.Time
+	risenAt       time.Time
+	closedThrough event.Time
+	window        time.Duration // zero while closedThrough is not known
+	dueSince      time.Time     // when a sealed window began to wait; zero if none does
+	closed        uint64
+	closeDelay    time.Duration
+}
+
+// Watermark takes the lowest of the cells' watermarks, as far as the biller has read.
+func (m *Monitor) Watermark(w event.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if w > m.watermark {
+		m.watermark, m.risenAt = w, time.Now()
+	}
+	m.noteDue()
+}
+
+// Closed takes a window whose bill has been committed.
+func (m *Monitor) Closed(start, end event.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.closedThrough, m.window, m.dueSince = end, end.Sub(start), time.Time{}
+	m.closed++
+	m.closeDelay = max(event.TimeOf(time.Now()).Sub(end), 0)
+	m.noteDue()
+}
+
+func (m *Monitor) noteDue() {
+	if m.window > 0 && m.dueSince.IsZero() && m.watermark >= m.closedThrough.Add(m.window) {
+		m.dueSince = time.Now()
+	}
+}
+
+func (m *Monitor) waiting() time.Duration {
+	if m.dueSince.IsZero() {
+		return 0
+	}
+	return time.Since(m.dueSince)
+}
+
+// HasRead reports whether every cell has answered at some time.
+func (m *Monitor) HasRead() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return !m.risenAt.IsZero()
+}
+
+// Ready returns nil if bills are being made, or else why not.
+func (m *Monitor) Ready() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	switch {
+	case m.risenAt.IsZero():
+		return errors.New("the biller has yet to open its database and read from every cell")
+	case m.waiting() > readyWithin:
+		return fmt.Errorf("the window at %v has been sealed for %v, and is not closed: see the biller's log", m.closedThrough, m.waiting().Round(time.Second))
+	case time.Since(m.risenAt) > readyWithin:
+		return fmt.Errorf("the biller has read no further than %v for %v: see its log, and `plimsoll status` on each cell", m.watermark, time.Since(m.risenAt).Round(time.Second))
+	}
+	return nil
+}
+
+// Describe declares nothing, since a series is left out until its value is known.
+func (*Monitor) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (m *Monitor) Collect(out chan<- prometheus.Metric) {
+	emit := func(kind prometheus.ValueType, name, help string, v float64) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, nil), kind, v)
+	}
+	gauge := func(name, help string, v float64) { emit(prometheus.GaugeValue, name, help, v) }
+	ready := 0.0
+	if m.Ready() == nil {
+		ready = 1
+	}
+	gauge("ready", "1 while bills are being made.", ready)
+
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	emit(prometheus.CounterValue, "closed_windows_total", "Windows closed.", float64(m.closed))
+	gauge("waiting_seconds", "How long a window has been sealed in every cell with none being closed.", m.waiting().Seconds())
+	if !m.risenAt.IsZero() {
+		gauge("watermark_timestamp_seconds", "The lowest of the cells' watermarks, as far as the biller has read.", float64(m.watermark)/1e6)
+	}
+	if m.window > 0 {
+		gauge("closed_through_timestamp_seconds", "The end of the last closed window.", float64(m.closedThrough)/1e6)
+	}
+	if m.closed > 0 {
+		gauge("close_delay_seconds", "From the end of the last closed window to its commit.", m.closeDelay.Seconds())
+	}
+}

@@ -1,0 +1,40 @@
+package monitor
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+func TestABillerIsReadyOnlyWhileItReadsAndCloses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var m Monitor
+		start := event.TimeOf(time.Now())
+		read := func(d time.Duration) {
+			for range d / time.Second {
+				time.Sleep(time.Second)
+				m.Watermark(event.TimeOf(time.Now()))
+			}
+		}
+		expect := func(words string) {
+			t.Helper()
+			if got := fmt.Sprint(m.Ready()); !strings.Contains(got, words) {
+				t.Errorf("got %q, want %q", got, words)
+			}
+		}
+		expect("has yet to")
+		m.Closed(start.Add(-time.Hour), start)
+		read(time.Hour + 30*time.Second)
+		expect("<nil>")
+		read(time.Minute)
+		expect("has been sealed for 1m30s")
+		m.Closed(start, start.Add(time.Hour))
+		expect("<nil>")
+		time.Sleep(2 * time.Minute)
+		expect("has read no further")
+	})
+}
