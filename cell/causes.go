@@ -22,12 +22,16 @@ const (
 	CauseStoreFull          Cause = "store_full"
 	CauseStoreSlow          Cause = "store_slow"
 	CauseStoreBusy          Cause = "store_busy"
+	CauseHostDisk           Cause = "host_disk"
 
 	// Hold
 	CauseHold Cause = "hold"
 
 	// Clock
-	CauseHostClock Cause = "host_clock"
+	CauseHostClock      Cause = "host_clock"
+	CauseTimeUnknown    Cause = "time_unknown"
+	CauseCellClock      Cause = "cell_clock"
+	CauseWatermarkAhead Cause = "watermark_ahead"
 
 	// Fenced
 	CauseFenced Cause = "fenced"
@@ -39,3 +43,10 @@ const (
 	// Damaged
 	CauseDamaged Cause = "damaged"
 )
+
+// Trouble is a fault of the whole cell, which no producer need show.
+type Trouble struct {
+	Cause  Cause  `json:"cause"`
+	Detail string `json:"detail"`
+	Remedy string `json:"remedy"`
+}

@@ -27,6 +27,7 @@ type Watermark struct {
 	Cursor    Cursor     `json:"cursor"`
 	HeldBy    []Holder   `json:"held_by"` // the producers furthest behind, lowest bound first
 	CellClock event.Time `json:"cell_clock"`
+	Troubles  []Trouble  `json:"troubles,omitempty"`
 	// The backlog that connected hosts report, and how long it will take at the present rate.
 	BacklogEvents uint64  `json:"backlog_events"`
 	SecondsLeft   float64 `json:"seconds_left,omitzero"`

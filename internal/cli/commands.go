@@ -32,11 +32,12 @@ type certsCommands struct {
 }
 
 type cellCommands struct {
-	Init    cellInitCmd    `cmd:"" help:"Create a cell from empty replicas."`
-	Add     cellAddCmd     `cmd:"" help:"Add an empty replica, and wait until it has copied the log."`
-	Remove  cellRemoveCmd  `cmd:"" help:"Remove a replica."`
-	Vouch   cellVouchCmd   `cmd:"" help:"Let a replica start without hearing from its peers. Only for a disk that was never rolled back."`
-	Recover cellRecoverCmd `cmd:"" help:"Start again from one survivor after most of the disks were destroyed."`
+	Init         cellInitCmd         `cmd:"" help:"Create a cell from empty replicas."`
+	Add          cellAddCmd          `cmd:"" help:"Add an empty replica, and wait until it has copied the log."`
+	Remove       cellRemoveCmd       `cmd:"" help:"Remove a replica."`
+	Vouch        cellVouchCmd        `cmd:"" help:"Let a replica start without hearing from its peers. Only for a disk that was never rolled back."`
+	AcceptClocks cellAcceptClocksCmd `cmd:"" help:"Take the replicas' wall clocks to be right, after they have all stepped."`
+	Recover      cellRecoverCmd      `cmd:"" help:"Start again from one survivor after most of the disks were destroyed."`
 }
 
 type hostCommands struct {

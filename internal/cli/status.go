@@ -137,7 +137,10 @@ func (r *statusReport) print(out io.Writer) error {
 		fmt.Fprintf(table, "Cell\t%s, with windows of %s\n", r.Cell, time.Duration(r.WindowSeconds)*time.Second)
 	}
 	if w := r.Watermark; w != nil {
-		fmt.Fprintf(table, "Watermark\t%s, %s behind the cell clock\n", w.Watermark, roughly(w.CellClock.Sub(w.Watermark)))
+		fmt.Fprintf(table, "Watermark\t%s, %s the cell clock\n", w.Watermark, behindOrAhead(w.CellClock.Sub(w.Watermark)))
+		for _, t := range w.Troubles {
+			fmt.Fprintf(table, "Trouble\t%s: %s\n", t.Detail, t.Remedy)
+		}
 		if w.BacklogEvents > 0 {
 			fmt.Fprintf(table, "Backlog\t%s\n", backlogLeft(w.BacklogEvents, w.SecondsLeft))
 		}

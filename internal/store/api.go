@@ -32,6 +32,7 @@ func (s *server) mountAPI(mux *http.ServeMux) {
 	route("DELETE /v1/readers/{name}", s.deleteReader, link.Reader, link.Operator)
 	route("POST /v1/hosts/{host}/{epoch}/fence", s.fence, link.Operator)
 	route("POST /v1/hosts/{host}/{epoch}/lost", s.declareLost, link.Operator)
+	route("POST /v1/cell/accept-clocks", s.acceptClocks, link.Operator)
 	route("POST /v1/cell/confirm", s.confirmRecovery, link.Operator)
 }
 

@@ -34,6 +34,7 @@ type metrics struct {
 	// Zero except on the leader.
 	sessions, pace, queued, pushingBack, backlog prometheus.Gauge
 	producers                                    *prometheus.GaugeVec
+	clocks                                       *clockMetrics
 }
 
 func newMetrics(s *server) *metrics {
@@ -64,6 +65,7 @@ func newMetrics(s *server) *metrics {
 	reading("log_bytes", "The size of the retained log.", func() float64 { return float64(s.replica.Status().Bytes) })
 	m := &metrics{
 		registry:    registry,
+		clocks:      newClockMetrics(s, add),
 		entries:     counter("entries_total", "Entries applied."),
 		events:      counter("events_total", "Events landed."),
 		moved:       counter("moved_events_total", "Events landed with a time other than their own."),
@@ -129,6 +131,7 @@ func (s *server) watch(ctx context.Context) {
 			return
 		}
 		s.load.Store(&load)
+		s.metrics.clocks.set(load)
 		s.metrics.sessions.Set(float64(load.Sessions))
 		s.metrics.pace.Set(load.Pace.Seconds())
 		s.metrics.queued.Set(float64(load.QueuedBytes))

@@ -159,8 +159,9 @@ func (j *Journal) AppendAll(events Events, saved []Saved, now clock.Now) (*Commi
 		}
 		return nil, err
 	}
-	if fresh > 0 && (len(j.queue) == 0 || j.queue[len(j.queue)-1].closed) {
-		j.queue = append(j.queue, &Commit{run: getScratch(), first: j.assigned + 1, earliest: event.MaxTime, origin: origin{savedAt: at.time}})
+	spell := j.spellOf(at, now)
+	if n := len(j.queue); fresh > 0 && (n == 0 || j.queue[n-1].closed || j.queue[n-1].origin.blindFrom != spell) {
+		j.queue = append(j.queue, &Commit{run: getScratch(), first: j.assigned + 1, earliest: event.MaxTime, origin: origin{savedAt: at.time, blindFrom: spell}})
 	}
 	// A duplicate waits for the last commit too, as its first copy may be in it.
 	var c *Commit
@@ -187,8 +188,8 @@ func (j *Journal) AppendAll(events Events, saved []Saved, now clock.Now) (*Commi
 			c.add(&placed, limit)
 		}
 	}
-	if fresh > 0 && at.blind {
-		c.origin.blindFrom = max(j.floor, 1)
+	if fresh > 0 && at.unchecked {
+		c.origin.savedAt = at.time // the end of its spell
 	}
 	j.assigned += event.Seq(fresh)
 	j.counts.Duplicates += uint64(count - fresh)
@@ -232,43 +233,6 @@ func (j *Journal) number(events Events, saved []Saved, at reading, now clock.Now
 		w.queries, w.attempts = w.queries[:0], w.attempts[:0]
 	}
 	return fresh, nil
-}
-
-// place gives an event a time that the floor and the clock allow. It returns the time that the
-// caller gave, unless a hold overrides it.
-func (j *Journal) place(e *event.Event, at reading) (asked event.Time) {
-	switch {
-	case e.Hold != "":
-		e.Time, _ = tokenTime(e.Hold)
-	case e.Time != event.Unset:
-		asked = e.Time
-	case at.good() || j.floor <= at.time.Add(j.opt.MaxSkew+ceilingLead):
-		e.Time = max(at.time, j.floor)
-		return event.Unset
-	default:
-		e.Time = at.time // so far below the floor that it must show as a move
-	}
-	switch {
-	case e.Time < j.floor:
-		move(e, j.floor, !at.good())
-	case e.Time > at.time.Add(j.opt.MaxSkew):
-		move(e, max(at.time, j.floor), !at.good())
-	}
-	return asked
-}
-
-// move gives an event another time, and keeps the first that it had.
-func move(e *event.Event, to event.Time, clockFault bool) {
-	if to == e.Time {
-		return
-	}
-	if !e.Moved() {
-		e.ReportedTime = e.Time
-	}
-	e.Time, e.ClockFault = to, e.ClockFault || clockFault
-	if e.Time == e.ReportedTime {
-		e.ReportedTime, e.ClockFault = event.Unset, false
-	}
 }
 
 // NextCommit returns the job that writes and syncs the oldest commit, or nil if there is none or

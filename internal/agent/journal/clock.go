@@ -1,73 +1,197 @@
 package journal
 
 import (
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
-// anchor is the last good reading of the time, tied to the boot-time clock.
+// borrowWithin is the longest that a reading of the cell clock may have been on its way, if it is to
+// replace the wall clock.
+const borrowWithin = 2 * time.Second
+
+// ErrTimeUnknown means that the clocks disagree, and nothing says which is right.
+var ErrTimeUnknown = errors.New("the time is not known")
+
+// anchor is the time when the clocks last agreed, tied to the boot-time clock.
 type anchor struct {
-	BootID   string        `json:"boot_id"`
-	Boot     time.Duration `json:"boot"`
-	Time     event.Time    `json:"time"`     // Unset if there has been none since the boot
-	Borrowed bool          `json:"borrowed"` // taken from the cell clock, as the wall clock was wrong
+	BootID string        `json:"boot_id"`
+	Boot   time.Duration `json:"boot"`
+	Time   event.Time    `json:"time"` // Unset if they have not since the boot
+	// WrongWall is the offset of a wall clock that is known to be wrong.
+	WrongWall *clock.Offset `json:"wrong_wall,omitzero"`
+	// Borrowed marks a time that release 0.1 took from the cell clock with no evidence.
+	Borrowed bool `json:"borrowed,omitzero"`
+}
+
+func (a *anchor) offset() clock.Offset { return clock.OffsetOf(a.Time, a.Boot) }
+
+// usable reports whether a stored anchor holds for this boot.
+func (a *anchor) usable(bootID string, now clock.Now) bool {
+	return a.BootID == bootID && a.Boot <= now.Boot && !a.Borrowed
+}
+
+// wallState is how the wall clock stands to the anchor.
+type wallState int
+
+const (
+	wallFresh   wallState = iota // there is no anchor
+	wallSteady                   // it agrees
+	wallWrong                    // it differs, and the cell has sided with the anchor
+	wallStepped                  // it differs: either it is wrong, or the machine was paused
+)
+
+func (j *Journal) agree(a, b clock.Offset) bool { return a.Within(j.opt.MaxSkew, b) }
+
+func (j *Journal) wallState(now clock.Now) wallState {
+	switch a := &j.anchor; {
+	case a.Time == event.Unset:
+		return wallFresh
+	case j.agree(now.WallOffset(), a.offset()):
+		return wallSteady
+	case a.WrongWall != nil && j.agree(now.WallOffset(), *a.WrongWall):
+		return wallWrong
+	}
+	return wallStepped
 }
 
 // reading is the journal's time.
 type reading struct {
-	time  event.Time
-	fault bool // the wall clock is wrong, and time comes from the anchor
-	blind bool // nothing to check the wall clock against
+	time      event.Time
+	wall      event.Time
+	fault     bool // the wall clock is not believed, and time comes from the anchor
+	blind     bool // there is no anchor
+	unchecked bool // time may have to be shifted, so nothing may be promised by it
 }
 
-func (r reading) good() bool { return !r.fault && !r.blind }
-
-func (a *anchor) project(now clock.Now) event.Time { return a.Time.Add(now.Boot - a.Boot) }
-
-func (j *Journal) agree(t, u event.Time) bool {
-	skew := event.Time(j.opt.MaxSkew.Microseconds())
-	return t-skew <= u && u <= t+skew
-}
+func (r reading) good() bool { return !r.fault && !r.unchecked }
 
 // read decides what time it is. The anchor moves only with the cell clock, so a series of small
 // steps cannot walk a host that is cut off away from true time.
 func (j *Journal) read(now clock.Now) reading {
-	switch projected := j.anchor.project(now); {
-	case j.anchor.Time == event.Unset:
-		return reading{time: min(max(now.Wall, 1), event.MaxTime), blind: true}
-	case j.agree(now.Wall, projected) && !j.disputed:
-		return reading{time: now.Wall}
-	default:
-		return reading{time: projected, fault: true}
+	r := reading{time: min(max(now.Wall, 1), event.MaxTime), wall: now.Wall, unchecked: j.contradicted}
+	switch state := j.wallState(now); state {
+	case wallFresh:
+		r.blind, r.unchecked = true, true
+	case wallWrong, wallStepped:
+		r.time, r.fault = j.anchor.offset().At(now.Boot), true
+		r.unchecked = r.unchecked || state == wallStepped
+	case wallSteady:
 	}
+	return r
 }
 
-// Observe takes a reading of the cell clock.
-func (j *Journal) Observe(cell event.Time, now clock.Now) {
-	if cell == event.Unset {
+// CellTime is a reading of the cell clock.
+type CellTime struct {
+	Time  event.Time
+	Doubt clock.Doubt
+	Delay time.Duration // the longest that it can have been on its way, if that is known
+}
+
+// judge returns the anchor that a reading of the cell clock justifies, if any. Only a host with no
+// anchor takes the cell's word alone. Any other needs one of its own two clocks to agree.
+func (j *Journal) judge(c CellTime, now clock.Now) (anchor, bool) {
+	earliest, wall := clock.OffsetOf(c.Time, now.Boot), now.WallOffset()
+	latest := clock.OffsetOf(c.Time.Add(c.Delay), now.Boot)
+	nearest := func(o clock.Offset) clock.Offset { return min(max(o, earliest), latest) }
+	fits := func(o clock.Offset) bool { return c.Doubt != clock.Unknown && j.agree(o, nearest(o)) }
+	anchorAt := func(o clock.Offset) anchor {
+		a := anchor{BootID: j.opt.BootID, Boot: now.Boot, Time: o.At(now.Boot)}
+		if !j.agree(wall, o) {
+			a.WrongWall = new(wall)
+		}
+		return a
+	}
+	state, kept := j.wallState(now), j.anchor.offset()
+	switch {
+	case state == wallFresh && fits(wall):
+		return anchorAt(nearest(wall)), true
+	case state == wallFresh:
+		return anchorAt(earliest), c.Doubt == clock.Proven && c.Delay <= borrowWithin
+	case fits(kept):
+		return anchorAt(kept), state == wallSteady || c.Doubt <= clock.Agreed
+	case fits(wall) && (state == wallSteady || c.Doubt == clock.Proven):
+		return anchorAt(nearest(wall)), true
+	}
+	// A carried time is never too high, so a cell clock that is behind it proves nothing.
+	return anchorAt(kept), state != wallStepped && (c.Doubt == clock.Unknown || kept > latest)
+}
+
+// Observe takes a reading of the cell clock that came after the welcome, and so after an unknown
+// delay. It may put the time in doubt, and only Settle ends that.
+func (j *Journal) Observe(c CellTime, now clock.Now) {
+	if j.cellClock = c.Time; j.anchor.Time == event.Unset {
 		return
 	}
-	j.cellClock, j.disputed = cell, !j.agree(now.Wall, cell)
-	switch {
-	case !j.disputed:
-		j.anchor = anchor{BootID: j.opt.BootID, Boot: now.Boot, Time: now.Wall}
-	case j.anchor.Time == event.Unset, j.anchor.Borrowed && !j.agree(j.anchor.project(now), cell):
-		j.anchor = anchor{BootID: j.opt.BootID, Boot: now.Boot, Time: cell, Borrowed: true}
+	cell, a := clock.OffsetOf(c.Time, now.Boot), &j.anchor
+	switch next, known := j.judge(c, now); {
+	case !known || next.offset() != a.offset():
+		j.contradicted = true
+	case c.Doubt <= clock.Agreed && j.agree(cell, a.offset()):
+		j.follow(cell, now)
 	}
 }
 
-// Disconnected stops the floor and the ceiling until the next Observe.
+// follow makes up for the drift of the boot-time clock. The cell's reading is low by its delay, so
+// within a second above it the host's own clocks decide.
+func (j *Journal) follow(cell clock.Offset, now clock.Now) {
+	a := &j.anchor
+	own := a.offset()
+	if j.wallState(now) == wallSteady {
+		own, a.WrongWall = now.WallOffset(), nil
+	}
+	target := min(max(own, cell), cell+clock.Offset(time.Second.Microseconds()))
+	a.Time, a.Boot = a.offset().Follow(target, min(now.Boot-a.Boot, time.Second)).At(now.Boot), now.Boot
+}
+
+// CanSettle reports whether a reading like this one would let Settle decide the time.
+func (j *Journal) CanSettle(c CellTime, now clock.Now) bool {
+	_, known := j.judge(c, now)
+	return known
+}
+
+// Settle decides the time by a reading of the cell clock, and shifts the events that were saved while
+// it was not known, as far as the limits allow. It must come before they are first sent or carried.
+// No commit job may be under way.
+func (j *Journal) Settle(c CellTime, limits ShiftLimits, now clock.Now) error {
+	next, known := j.judge(c, now)
+	if j.contradicted = !known; !known {
+		ahead := now.Wall.Sub(c.Time).Round(time.Second)
+		return fmt.Errorf("%w: the wall clock is %v from the cell clock, and nothing shows which is right", ErrTimeUnknown, ahead)
+	}
+	j.anchor, j.cellClock = next, c.Time
+	return j.shiftSpells(limits, now)
+}
+
+// Unsettled reports whether Settle must come before anything more is sent.
+func (j *Journal) Unsettled(now clock.Now) bool { return j.spells.pending() || j.read(now).unchecked }
+
+// Testimony is the time by a clock that has not stepped, or Unset. steady says that it has agreed
+// with the cell clock during this boot.
+func (j *Journal) Testimony(now clock.Now) (t event.Time, steady bool) {
+	switch j.wallState(now) {
+	case wallFresh:
+		return now.Wall, false
+	case wallSteady:
+		return j.anchor.offset().At(now.Boot), true
+	default:
+		return event.Unset, false
+	}
+}
+
+// Disconnected stops the floor and the ceiling until the next reading of the cell clock.
 func (j *Journal) Disconnected() { j.cellClock = event.Unset }
 
 // Time is the journal's time.
 func (j *Journal) Time(now clock.Now) event.Time { return j.read(now).time }
 
-// Horizon is the latest time that an event may ship with. Correct moves later ones down.
+// Horizon is the latest time that an event may ship with.
 func (j *Journal) Horizon(now clock.Now) event.Time {
 	return max(j.Time(now).Add(j.opt.MaxSkew), j.floor)
 }
 
 // ClockFault reports whether the wall clock is not believed.
-func (j *Journal) ClockFault(now clock.Now) bool { return j.read(now).fault }
+func (j *Journal) ClockFault(now clock.Now) bool { return j.contradicted || j.read(now).fault }

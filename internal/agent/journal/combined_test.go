@@ -15,7 +15,7 @@ import (
 func TestP5ACeilingWhoseSyncFailedSurvivesOnceItIsUsed(t *testing.T) {
 	r := newRig(t, 1)
 	r.now.Wall = r.now.Wall.Add(3 * time.Second)
-	r.Observe(r.now.Wall, r.now)
+	r.Observe(CellTime{Time: r.now.Wall}, r.now)
 	r.disk.FailSyncs()
 	job := r.NextMark(r.now)
 	if job.Run(); job.Finish() == nil {
@@ -80,8 +80,7 @@ func TestACorrectionMakesRoomOnAFullDisk(t *testing.T) {
 	r.Landed(landed)
 	r.disk.SetCapacity(r.disk.Used() - 2*r.segments[0].bytes)
 	r.now.Wall = start
-	r.Observe(start, r.now)
-	r.must(r.Correct(landed.Seq, event.Unset, r.now))
+	r.must(r.Settle(CellTime{Time: start}, ShiftLimits{}, r.now))
 	events, _ := r.shipped(landed.Seq)
 	for _, e := range events {
 		if e.Time > start.Add(time.Minute) || e.ReportedTime == event.Unset {

@@ -18,9 +18,9 @@ const (
 	markEvery = time.Second
 )
 
-// limit is the highest that floor and ceiling may be raised. While cut off, they stay.
-func (j *Journal) limit() event.Time {
-	if j.cellClock == event.Unset {
+// limit is the highest that floor and ceiling may be raised. While cut off or unsure of the time, they stay.
+func (j *Journal) limit(now clock.Now) event.Time {
+	if j.cellClock == event.Unset || j.Unsettled(now) {
 		return event.Unset
 	}
 	return j.cellClock.Add(j.opt.MaxSkew)
@@ -31,7 +31,7 @@ func (j *Journal) target(now clock.Now) event.Time {
 	if j.awaitingRetries(now) {
 		return event.Unset
 	}
-	return min(j.Time(now).Add(-j.opt.Grace), j.oldestHold(now), j.limit())
+	return min(j.Time(now).Add(-j.opt.Grace), j.oldestHold(now), j.limit(now))
 }
 
 // Advance raises the floor as far as the clock, the holds and the ceiling allow.
@@ -110,7 +110,7 @@ func (j *Journal) NextMark(now clock.Now) *Job {
 	target := j.target(now)
 	m := j.newMark()
 	if target.Add(ceilingLow) > m.Ceiling {
-		m.Ceiling = max(m.Ceiling, min(target.Add(ceilingLead), j.limit()))
+		m.Ceiling = max(m.Ceiling, min(target.Add(ceilingLead), j.limit(now)))
 	}
 	behind := m.Epoch != j.mark.Epoch || m.Saved != j.mark.Saved || m.Verified.Position != j.mark.Verified.Position
 	behind = behind || j.sandboxes.Len() > 0 && m.Vitals.Time != j.mark.Vitals.Time

@@ -32,6 +32,7 @@ const (
 
 type hold struct {
 	time     event.Time
+	read     event.Time // the clock, which the floor may have been ahead of; Unset if restored
 	end      event.Time
 	expiry   time.Duration // on the boot-time clock
 	slot     int
@@ -65,7 +66,9 @@ func (j *Journal) Hold(ttl time.Duration, now clock.Now) (Hold, error) {
 		return Hold{}, cell.Errorf(cell.Unavailable, "there are already %d holds: use or release some", MaxHolds)
 	}
 	ttl = cmp.Or(ttl, DefaultHoldTTL)
-	h := &hold{time: max(j.Time(now), j.floor), end: j.Time(now).Add(ttl), expiry: now.Boot + ttl}
+	at := j.read(now)
+	j.spellOf(at, now)
+	h := &hold{time: max(at.time, j.floor), read: at.time, end: at.time.Add(ttl), expiry: now.Boot + ttl}
 	var raw [tokenBytes]byte
 	le.PutUint64(raw[:], uint64(h.time))
 	if _, err := io.ReadFull(j.opt.Rand, raw[8:]); err != nil {

@@ -9,6 +9,7 @@
 //	lock                    empty; its file identity tells the journal from a copy
 //	state, state.copy       host, cell, epoch and seal; replaced whole, or on a full disk overwritten
 //	mark                    two 4 KiB slots, written in turn: ceiling, clock anchor, progress; then a receipt
+//	spells                  the unchecked clocks that events were stamped by, until they are shifted
 //	EPOCH-SEQ-SUM.seg       the records that follow that position
 //	holds                   the live holds; see holds.go
 //	running                 the sandboxes that were running at some position
@@ -108,16 +109,18 @@ type Journal struct {
 	counts                       Counts
 	committing, marking, packing bool
 
-	floor     event.Time
-	doubtful  event.Time // the earliest event whose sync failed
-	holds     holdTable
-	retries   retryWait
-	vitals    vitals
-	lastAlive event.Time
-	anchor    anchor
-	cellClock event.Time // Unset while cut off
-	trimmedAt event.Time // the last time that Trim could believe
-	disputed  bool       // the cell clock last disagreed with the wall clock
+	floor        event.Time
+	doubtful     event.Time // the earliest event whose sync failed
+	holds        holdTable
+	retries      retryWait
+	vitals       vitals
+	lastAlive    event.Time
+	anchor       anchor
+	cellClock    event.Time // Unset while cut off
+	trimmedAt    event.Time // the last time that Trim could believe
+	contradicted bool       // the cell clock disagrees, and nothing shows which is right
+	spells       spells
+	syncs        syncWatch
 }
 
 // Job is disk work. Run may overlap the journal's methods and other jobs; Finish may not.
@@ -197,15 +200,14 @@ func (j *Journal) open(now clock.Now) (err error) {
 		}
 	}
 	j.assigned, j.floor = j.Saved().Seq, max(j.mark.Ceiling, j.state.EnrolFloor)
-	if j.mark.Anchor.BootID == j.opt.BootID && j.mark.Anchor.Boot <= now.Boot {
+	if j.mark.Anchor.usable(j.opt.BootID, now) {
 		j.anchor = j.mark.Anchor
 	}
 	if err := j.resume(now); err != nil {
 		return err
 	}
 	j.dropIndexes(0)
-	_, err = j.earliest(j.verified.Seq) // indexes the backlog before the store is waiting for it
-	return err
+	return j.loadSpells() // which also indexes the backlog before the store is waiting for it
 }
 
 // resume takes up what the previous process had in memory.

@@ -72,7 +72,7 @@ func (r *rig) do(job *Job) {
 // pass lets time go by while connected.
 func (r *rig) pass(d time.Duration) {
 	r.now = clock.Now{Wall: r.now.Wall.Add(d), Boot: r.now.Boot + d}
-	r.Observe(r.now.Wall, r.now)
+	r.must(r.Settle(CellTime{Time: r.now.Wall}, ShiftLimits{}, r.now))
 	r.Holds(r.now)
 	r.do(r.NextHoldSync())
 	r.do(r.NextMark(r.now))
@@ -254,14 +254,14 @@ func TestP5TheFloorSurvivesACrashAndAClockSetBack(t *testing.T) {
 	r := newRig(t, 1)
 	r.pass(time.Minute)
 	r.now = clock.Now{Wall: r.now.Wall.Add(3 * time.Second), Boot: r.now.Boot + 3*time.Second}
-	r.Observe(r.now.Wall, r.now)
+	r.must(r.Settle(CellTime{Time: r.now.Wall}, ShiftLimits{}, r.now))
 	r.NextMark(r.now) // the disk is slow, and the power goes before the new ceiling is written
 	r.Advance(r.now)
 	promised, _ := r.Bound(0)
 	r.disk.CrashKeeping(0)
 	r.options.BootID, r.now.Wall = "next", r.now.Wall.Add(-2*time.Second)
 	r.reopen()
-	if got := r.save(renews(1)...)[0]; got.Time < promised || got.Moved {
+	if got := r.save(renews(1)...)[0]; got.Time < promised || !got.Moved {
 		t.Fatalf("stamped %+v after promising %v", got, promised)
 	}
 }

@@ -35,7 +35,7 @@ func (p *Producer) ship() {
 	}
 	for p.ctx.Err() == nil {
 		var attempt shipper.Attempt
-		p.locked(func() { attempt = p.shipper.Connect() })
+		p.locked(func() { attempt = p.shipper.Connect(p.cfg.Clock.Now()) })
 		err := p.converse(dialer, attempt)
 		var wait time.Duration
 		var before shipper.Status

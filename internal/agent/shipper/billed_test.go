@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
 
@@ -57,7 +58,8 @@ func TestP7AStampThatACopyCorrectedIsBilledOnce(t *testing.T) {
 				m.goAway()
 				w.wantStates("live 1")
 				if w.elapsed += 10 * time.Second; how == "corrected it too" {
-					if err := m.j.Correct(0, event.Unset, m.now()); err != nil {
+					m.reboot() // so that it can only guess, and puts the stamp later than its twin did
+					if err := m.j.Settle(journal.CellTime{Time: w.store.now()}, journal.ShiftLimits{}, m.now()); err != nil {
 						t.Fatal(err)
 					}
 				}

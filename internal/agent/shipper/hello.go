@@ -26,7 +26,8 @@ type Attempt struct {
 }
 
 // Connect begins an attempt.
-func (s *Shipper) Connect() Attempt {
+func (s *Shipper) Connect(now clock.Now) Attempt {
+	s.helloAt = now.Boot
 	state := s.j.State()
 	hello := &wire.Hello{Version: wire.ShipVersion, CellId: s.roster.Cell(), Host: state.Host, Fence: s.opt.Adopt && s.replay == nil}
 	hello.AgentVersion = agentVersion

@@ -18,14 +18,14 @@ func TestAHostGoesStraightToTheLeaderAfterItsOwnOutage(t *testing.T) {
 		s := New(m.j, Options{Replicas: []string{"a", "b", "c"}, Jitter: func(time.Duration) time.Duration { return 0 }})
 		var leader string // the last that did not answer
 		for range silent {
-			leader = s.Connect().Addr
+			leader = s.Connect(clock.Now{}).Addr
 			s.Disconnected(os.ErrDeadlineExceeded, m.now())
 		}
 		err := s.Receive(&wire.Down{Refusal: &wire.Refusal{Kind: wire.RefusalKind_REFUSAL_NOT_LEADER, Leader: leader}}, m.now())
 		wait := s.Disconnected(err, m.now())
 		// While others answer, a silent leader has failed, whatever they still say of it.
-		if straight := wait == 0 && s.Connect().Addr == leader; straight != (silent >= 3) {
-			t.Errorf("after %d silent tries it waits %v and tries %s; the leader is %s", silent, wait, s.Connect().Addr, leader)
+		if straight := wait == 0 && s.Connect(clock.Now{}).Addr == leader; straight != (silent >= 3) {
+			t.Errorf("after %d silent tries it waits %v and tries %s; the leader is %s", silent, wait, s.Connect(clock.Now{}).Addr, leader)
 		}
 	}
 }
@@ -35,7 +35,7 @@ func TestAHostGoesStraightToTheLeaderAfterItsOwnOutage(t *testing.T) {
 func seek(t *testing.T, s *Shipper, now clock.Now, leader string, answer func(addr string) *wire.Refusal) time.Duration {
 	t.Helper()
 	for began := now.Boot; now.Boot-began < time.Minute; now.Boot += time.Millisecond {
-		attempt := s.Connect()
+		attempt := s.Connect(clock.Now{})
 		if attempt.Addr == leader && !attempt.Hello.Hello.Ask {
 			return now.Boot - began
 		}
@@ -88,7 +88,7 @@ func TestAHostPassesOverAMachineThatJoinedAnotherCell(t *testing.T) {
 			}
 			return notLeader(east, "e4", "e2", "e3", "e4")
 		})
-		if got := s.Connect().Hello.Hello.CellId; took > 100*time.Millisecond || got != east {
+		if got := s.Connect(clock.Now{}).Hello.Hello.CellId; took > 100*time.Millisecond || got != east {
 			t.Errorf("the %s host took %v, and wants cell %d", name, took, got)
 		}
 	}

@@ -57,6 +57,7 @@ type Shipper struct {
 	replay   *journal.Past
 	replayed replayed
 	problem  string
+	helloAt  time.Duration // when the present attempt began
 }
 
 // session is what is forgotten with the connection.
@@ -149,7 +150,9 @@ func (s *Shipper) Receive(down *wire.Down, now clock.Now) error {
 	if s.welcomed && len(down.Replicas) > 0 {
 		s.roster.Joined(s.roster.Cell(), down.Replicas)
 	}
-	s.j.Observe(event.Time(down.CellClock), now)
+	if down.Welcome == nil {
+		s.observeTime(down, now)
+	}
 	s.findBeat(event.Time(down.CellClock), now)
 	s.credit = max(s.credit, down.Credit)
 	s.pace = paceIn(down)
@@ -160,7 +163,7 @@ func (s *Shipper) Receive(down *wire.Down, now clock.Now) error {
 	switch {
 	case down.Welcome != nil:
 		s.patience.welcomed()
-		return s.welcome(down.Welcome, down.Standing, now)
+		return s.welcome(down, now)
 	case down.Standing == nil || s.stall != nil:
 		return nil
 	}
@@ -242,6 +245,9 @@ func (s *Shipper) Next(now clock.Now) (*wire.Up, time.Duration, error) {
 	if s.stall != nil && s.search == nil && now.Boot >= s.stall.until {
 		return nil, 0, fmt.Errorf("%s: %w", s.stall.detail, ErrReconnect)
 	}
+	if s.stall == nil && s.own.Unsettled(now) {
+		return nil, 0, errTimeInDoubt
+	}
 	if again := s.replayed.again; again != 0 && now.Boot >= again && s.stall == nil {
 		return nil, 0, fmt.Errorf("an earlier epoch has yet to be sent again: %w", ErrReconnect)
 	}
@@ -265,6 +271,7 @@ func (s *Shipper) Next(now clock.Now) (*wire.Up, time.Duration, error) {
 	if now.Boot-s.reportAt >= Heartbeat || r.trouble != s.report.trouble || (r.backlog > 0) != (s.report.backlog > 0) || up.Batch.GetBacklog() {
 		if beat || up.Batch != nil || r.backlog > 0 && s.report.backlog == 0 {
 			up.Report = &wire.Report{SavedSeq: uint64(s.j.Saved().Seq), BacklogBytes: r.backlog, Trouble: r.trouble, Detail: r.detail, HeldAt: int64(r.heldAt)}
+			s.testify(up.Report, now)
 			s.report, s.reportAt = r, now.Boot
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -22,6 +23,8 @@ func (s *Shipper) describe(backlog uint64, now clock.Now) report {
 		r.trouble, r.detail = wire.Trouble_TROUBLE_DAMAGED, s.j.Failed().Error()
 	case s.j.State().Enrolment.OwesLoss:
 		r.trouble, r.detail = wire.Trouble_TROUBLE_DAMAGED, errGap.Error()
+	case s.j.SlowSync(now) > 0:
+		r.trouble, r.detail = wire.Trouble_TROUBLE_DISK, fmt.Sprintf("a sync of its journal has taken %v", s.j.SlowSync(now).Round(100*time.Millisecond))
 	case held:
 		r.trouble, r.detail = wire.Trouble_TROUBLE_HOLD, "a hold taken at "+heldAt.String()+" has not been used"
 	case s.j.ClockFault(now):
@@ -51,6 +54,8 @@ func troubleOf(cause error, otherwise wire.Trouble) wire.Trouble {
 		return wire.Trouble_TROUBLE_UNCONFIRMED
 	case disk.NoDescriptor(cause):
 		return wire.Trouble_TROUBLE_DESCRIPTORS
+	case errors.Is(cause, journal.ErrTimeUnknown):
+		return wire.Trouble_TROUBLE_TIME_UNKNOWN
 	case errors.Is(cause, errDoubt):
 		return wire.Trouble_TROUBLE_ASKS
 	}

@@ -34,7 +34,8 @@ type hostView struct {
 
 func viewOf(w *wire.Welcome) hostView { return hostView{w.Life, w.Epoch, len(w.Epochs)} }
 
-func (s *Shipper) welcome(w *wire.Welcome, st *wire.Standing, now clock.Now) error {
+func (s *Shipper) welcome(down *wire.Down, now clock.Now) error {
+	w, st := down.Welcome, down.Standing
 	state := s.j.State()
 	if state.CellID != 0 && w.CellId != state.CellID || state.Next == nil && event.Epoch(w.Epoch) != state.Epoch {
 		return fmt.Errorf("%w: it welcomed epoch %d of cell %x, and this is epoch %d of cell %x", ErrDenied, w.Epoch, w.CellId, state.Epoch, state.CellID)
@@ -43,6 +44,9 @@ func (s *Shipper) welcome(w *wire.Welcome, st *wire.Standing, now clock.Now) err
 	s.welcomed, s.life, s.limit, s.problem = true, life{w.Life, event.Time(w.SealedBefore)}, journal.End, ""
 	s.closing.window = time.Duration(w.WindowSeconds) * time.Second
 	s.heartbeatAt, s.reportAt = now.Boot, now.Boot-Heartbeat
+	if !s.settleTime(down, now) {
+		return nil
+	}
 	if s.replay != nil {
 		return s.resumeReplay(w, st, now)
 	}
@@ -108,10 +112,8 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 	}
 	if errors.Is(err, errBilled) || errors.Is(err, errUnbilled) {
 		return s.beginSearch(w, st, true, err, now)
-	} else if err != nil {
-		return err
 	}
-	return j.Correct(at.Seq, s.life.sealedBefore, now)
+	return err
 }
 
 // compare reports whether the journal holds what has landed, and why it cannot go on under its

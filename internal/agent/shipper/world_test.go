@@ -140,7 +140,7 @@ func (m *machine) step() {
 		m.check(errors.New("cut off"))
 	case m.cut || m.s.Status().Left || m.fs.Dead():
 	case m.epoch == 0:
-		down := m.store.hello(m.s.Connect().Hello.Hello)
+		down := m.store.hello(m.s.Connect(m.now()).Hello.Hello)
 		m.epoch = down.GetWelcome().GetEpoch()
 		m.check(m.s.Receive(down, m.now()))
 	case m.s.Search() != nil:

@@ -28,37 +28,43 @@ const (
 type Trouble int32
 
 const (
-	Trouble_TROUBLE_NONE        Trouble = 0
-	Trouble_TROUBLE_HOLD        Trouble = 1
-	Trouble_TROUBLE_CLOCK       Trouble = 2
-	Trouble_TROUBLE_FORKED      Trouble = 3
-	Trouble_TROUBLE_DAMAGED     Trouble = 4
-	Trouble_TROUBLE_UNCONFIRMED Trouble = 5 // its next events wait for the recovery to be confirmed
-	Trouble_TROUBLE_ASKS        Trouble = 6 // it waits for an operator to say how far it had landed
-	Trouble_TROUBLE_DESCRIPTORS Trouble = 7 // it cannot open its journal's files
+	Trouble_TROUBLE_NONE         Trouble = 0
+	Trouble_TROUBLE_HOLD         Trouble = 1
+	Trouble_TROUBLE_CLOCK        Trouble = 2
+	Trouble_TROUBLE_FORKED       Trouble = 3
+	Trouble_TROUBLE_DAMAGED      Trouble = 4
+	Trouble_TROUBLE_UNCONFIRMED  Trouble = 5  // its next events wait for the recovery to be confirmed
+	Trouble_TROUBLE_ASKS         Trouble = 6  // it waits for an operator to say how far it had landed
+	Trouble_TROUBLE_DESCRIPTORS  Trouble = 7  // it cannot open its journal's files
+	Trouble_TROUBLE_TIME_UNKNOWN Trouble = 13 // the clocks disagree, so it sends nothing
+	Trouble_TROUBLE_DISK         Trouble = 14 // its syncs are slow
 )
 
 // Enum value maps for Trouble.
 var (
 	Trouble_name = map[int32]string{
-		0: "TROUBLE_NONE",
-		1: "TROUBLE_HOLD",
-		2: "TROUBLE_CLOCK",
-		3: "TROUBLE_FORKED",
-		4: "TROUBLE_DAMAGED",
-		5: "TROUBLE_UNCONFIRMED",
-		6: "TROUBLE_ASKS",
-		7: "TROUBLE_DESCRIPTORS",
+		0:  "TROUBLE_NONE",
+		1:  "TROUBLE_HOLD",
+		2:  "TROUBLE_CLOCK",
+		3:  "TROUBLE_FORKED",
+		4:  "TROUBLE_DAMAGED",
+		5:  "TROUBLE_UNCONFIRMED",
+		6:  "TROUBLE_ASKS",
+		7:  "TROUBLE_DESCRIPTORS",
+		13: "TROUBLE_TIME_UNKNOWN",
+		14: "TROUBLE_DISK",
 	}
 	Trouble_value = map[string]int32{
-		"TROUBLE_NONE":        0,
-		"TROUBLE_HOLD":        1,
-		"TROUBLE_CLOCK":       2,
-		"TROUBLE_FORKED":      3,
-		"TROUBLE_DAMAGED":     4,
-		"TROUBLE_UNCONFIRMED": 5,
-		"TROUBLE_ASKS":        6,
-		"TROUBLE_DESCRIPTORS": 7,
+		"TROUBLE_NONE":         0,
+		"TROUBLE_HOLD":         1,
+		"TROUBLE_CLOCK":        2,
+		"TROUBLE_FORKED":       3,
+		"TROUBLE_DAMAGED":      4,
+		"TROUBLE_UNCONFIRMED":  5,
+		"TROUBLE_ASKS":         6,
+		"TROUBLE_DESCRIPTORS":  7,
+		"TROUBLE_TIME_UNKNOWN": 13,
+		"TROUBLE_DISK":         14,
 	}
 )
 
@@ -631,7 +637,11 @@ type Report struct {
 	Trouble      Trouble `protobuf:"varint,3,opt,name=trouble,proto3,enum=plimsoll.Trouble" json:"trouble,omitempty"`
 	Detail       string  `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
 	// With a trouble that strands the epoch: the time of the oldest live hold, if there is one.
-	HeldAt        int64 `protobuf:"fixed64,15,opt,name=held_at,json=heldAt,proto3" json:"held_at,omitempty"`
+	HeldAt int64 `protobuf:"fixed64,15,opt,name=held_at,json=heldAt,proto3" json:"held_at,omitempty"`
+	// The time by a clock that has not stepped, if it has one. It is steady if it has agreed with the
+	// cell clock during this boot.
+	Clock         int64 `protobuf:"fixed64,13,opt,name=clock,proto3" json:"clock,omitempty"`
+	ClockSteady   bool  `protobuf:"varint,14,opt,name=clock_steady,json=clockSteady,proto3" json:"clock_steady,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -701,6 +711,20 @@ func (x *Report) GetHeldAt() int64 {
 	return 0
 }
 
+func (x *Report) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *Report) GetClockSteady() bool {
+	if x != nil {
+		return x.ClockSteady
+	}
+	return false
+}
+
 // Down goes from store to host. The first has a welcome or a refusal. After the welcome the
 // store sends one at least every 200 ms while it leads, so silence means that it is gone.
 type Down struct {
@@ -709,9 +733,10 @@ type Down struct {
 	Standing *Standing              `protobuf:"bytes,2,opt,name=standing,proto3" json:"standing,omitempty"`
 	// The host may send a backlog batch while the block bytes of those it has sent on this
 	// connection total less than this. It never falls.
-	Credit    uint64   `protobuf:"varint,3,opt,name=credit,proto3" json:"credit,omitempty"`
-	CellClock int64    `protobuf:"fixed64,4,opt,name=cell_clock,json=cellClock,proto3" json:"cell_clock,omitempty"`
-	Refusal   *Refusal `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"` // the store then closes the connection
+	Credit     uint64   `protobuf:"varint,3,opt,name=credit,proto3" json:"credit,omitempty"`
+	CellClock  int64    `protobuf:"fixed64,4,opt,name=cell_clock,json=cellClock,proto3" json:"cell_clock,omitempty"`
+	ClockDoubt uint32   `protobuf:"varint,14,opt,name=clock_doubt,json=clockDoubt,proto3" json:"clock_doubt,omitempty"` // a clock.Doubt
+	Refusal    *Refusal `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`                           // the store then closes the connection
 	// Above zero in a large cell, whose leader could not keep up with the usual beat. The host
 	// leaves so many milliseconds between live messages, heartbeats included, and the store's
 	// heartbeats come that much later.
@@ -777,6 +802,13 @@ func (x *Down) GetCredit() uint64 {
 func (x *Down) GetCellClock() int64 {
 	if x != nil {
 		return x.CellClock
+	}
+	return 0
+}
+
+func (x *Down) GetClockDoubt() uint32 {
+	if x != nil {
+		return x.ClockDoubt
 	}
 	return 0
 }
@@ -1222,19 +1254,23 @@ const file_ship_proto_rawDesc = "" +
 	"\x05block\x18\x05 \x01(\fR\x05block\x12\x14\n" +
 	"\x05bound\x18\x06 \x01(\x10R\x05bound\x12\x12\n" +
 	"\x04seal\x18\a \x01(\bR\x04seal\x12\x18\n" +
-	"\abacklog\x18\b \x01(\bR\abacklog\"\xa8\x01\n" +
+	"\abacklog\x18\b \x01(\bR\abacklog\"\xe1\x01\n" +
 	"\x06Report\x12\x1b\n" +
 	"\tsaved_seq\x18\x01 \x01(\x04R\bsavedSeq\x12#\n" +
 	"\rbacklog_bytes\x18\x02 \x01(\x04R\fbacklogBytes\x12+\n" +
 	"\atrouble\x18\x03 \x01(\x0e2\x11.plimsoll.TroubleR\atrouble\x12\x16\n" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x17\n" +
-	"\aheld_at\x18\x0f \x01(\x10R\x06heldAt\"\x9d\x02\n" +
+	"\aheld_at\x18\x0f \x01(\x10R\x06heldAt\x12\x14\n" +
+	"\x05clock\x18\r \x01(\x10R\x05clock\x12!\n" +
+	"\fclock_steady\x18\x0e \x01(\bR\vclockSteady\"\xbe\x02\n" +
 	"\x04Down\x12+\n" +
 	"\awelcome\x18\x01 \x01(\v2\x11.plimsoll.WelcomeR\awelcome\x12.\n" +
 	"\bstanding\x18\x02 \x01(\v2\x12.plimsoll.StandingR\bstanding\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\x04R\x06credit\x12\x1d\n" +
 	"\n" +
-	"cell_clock\x18\x04 \x01(\x10R\tcellClock\x12+\n" +
+	"cell_clock\x18\x04 \x01(\x10R\tcellClock\x12\x1f\n" +
+	"\vclock_doubt\x18\x0e \x01(\rR\n" +
+	"clockDoubt\x12+\n" +
 	"\arefusal\x18\x05 \x01(\v2\x11.plimsoll.RefusalR\arefusal\x12\x17\n" +
 	"\apace_ms\x18\x06 \x01(\rR\x06paceMs\x12\x1f\n" +
 	"\vask_running\x18\n" +
@@ -1273,7 +1309,7 @@ const file_ship_proto_rawDesc = "" +
 	"\acell_id\x18\x14 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04life\x18\x05 \x01(\x04R\x04life\x12#\n" +
 	"\rsealed_before\x18\x06 \x01(\x10R\fsealedBefore\x12\x1c\n" +
-	"\twatermark\x18\a \x01(\x10R\twatermark*\xad\x01\n" +
+	"\twatermark\x18\a \x01(\x10R\twatermark*\xd9\x01\n" +
 	"\aTrouble\x12\x10\n" +
 	"\fTROUBLE_NONE\x10\x00\x12\x10\n" +
 	"\fTROUBLE_HOLD\x10\x01\x12\x11\n" +
@@ -1282,7 +1318,9 @@ const file_ship_proto_rawDesc = "" +
 	"\x0fTROUBLE_DAMAGED\x10\x04\x12\x17\n" +
 	"\x13TROUBLE_UNCONFIRMED\x10\x05\x12\x10\n" +
 	"\fTROUBLE_ASKS\x10\x06\x12\x17\n" +
-	"\x13TROUBLE_DESCRIPTORS\x10\a*_\n" +
+	"\x13TROUBLE_DESCRIPTORS\x10\a\x12\x18\n" +
+	"\x14TROUBLE_TIME_UNKNOWN\x10\r\x12\x10\n" +
+	"\fTROUBLE_DISK\x10\x0e*_\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_UNKNOWN\x10\x00\x12\x0e\n" +
 	"\n" +

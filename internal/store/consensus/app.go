@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/store/celltime"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -39,8 +40,9 @@ type Pipeline struct {
 	InFlightEntries int // proposed and not yet applied
 	InFlightBytes   int64
 	CellClock       event.Time
-	Space           int64         // bytes that a majority, this replica among them, can still store
-	RoundTrip       time.Duration // to the nearest follower, with no disk in it; zero if unknown
+	Clocks          *celltime.Keeper // what stands behind CellClock; it may be kept, and used on the loop
+	Space           int64            // bytes that a majority, this replica among them, can still store
+	RoundTrip       time.Duration    // to the nearest follower, with no disk in it; zero if unknown
 }
 
 // Identity is what all replicas of a cell agree on outside the log.

@@ -90,7 +90,7 @@ func (c *Core) propose() {
 	for c.mayPropose() && len(c.proposed) < maxProposed {
 		data, soon := c.app.Propose(Pipeline{
 			NextIndex: c.last.Index + 1, InFlightEntries: len(c.proposed), InFlightBytes: c.proposedBytes,
-			CellClock: c.cellClock(), Space: c.cellSpace(), RoundTrip: c.roundTrip(),
+			CellClock: c.cellClock(), Clocks: &c.clocks.keeper, Space: c.cellSpace(), RoundTrip: c.roundTrip(),
 		}, c.now)
 		c.work.Soon = soon
 		if len(data) == 0 {

@@ -75,6 +75,7 @@ type Core struct {
 	members membership // as applied
 	roster  membership // the newest known, from the log or from a peer
 	peers   map[string]*peer
+	clocks  clocks
 	gate    *gate // nil once the disk is known to be current
 
 	// raft is nil while the replica is blank, lacks a checkpoint or is starting over.
@@ -117,6 +118,8 @@ func Open(cfg Config, app App, now clock.Now) (*Core, error) {
 	}
 	c := &Core{cfg: cfg, app: app, files: f, now: now, peers: map[string]*peer{}, change: func() error { return nil }}
 	c.run, c.cfg.EarlyBytes = c.newID(), cmp.Or(cfg.EarlyBytes, defaultEarlyBytes)
+	c.loadClock()
+	c.judgeClocks()
 	saved, _, err := load[state](f, stateName, kindState)
 	if err != nil {
 		return nil, errors.Join(err, f.close())
@@ -178,9 +181,11 @@ func (c *Core) Step(m *Message, now clock.Now) {
 // Tick moves the timers on.
 func (c *Core) Tick(now clock.Now) {
 	c.now = now
+	c.judgeClocks()
 	if c.change != nil {
 		return
 	}
+	c.storeClock()
 	c.tickUpkeep()
 	c.tickGate()
 	if c.raft != nil && c.gate == nil {

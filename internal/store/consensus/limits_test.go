@@ -203,9 +203,10 @@ func TestACopyThatWaitsForALostEntryDoesNotHoldRetention(t *testing.T) {
 	c.until("the addition", added)
 }
 
+// spoilOldest strikes the first record, as a random bit may lie in no entry.
 func (n *node) spoilOldest() {
 	paths := n.disk.Paths()
-	n.disk.FlipBit(paths[slices.IndexFunc(paths, func(path string) bool { return strings.HasSuffix(path, ".seg") })])
+	n.disk.FlipBitAt(paths[slices.IndexFunc(paths, func(path string) bool { return strings.HasSuffix(path, ".seg") })], 12)
 }
 
 // Once a replacement serves, an operator may take the next replica down.

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/store/celltime"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 )
 
@@ -49,6 +50,7 @@ type hello struct {
 	Roster  membership
 	Reply   bool
 	Wall    event.Time
+	Kept    *celltime.Kept // by the boot time in Sent
 	Space   int64
 	// Sent is the sender's boot time. Echo is the last that it had from the recipient, plus the
 	// time since, so the recipient can measure the round trip.

@@ -4,15 +4,13 @@ import (
 	"maps"
 	"slices"
 	"time"
-
-	"github.com/larchpoint/plimsoll/event"
 )
 
 const (
-	helloEvery   = 100 * time.Millisecond
-	peerSilence  = 500 * time.Millisecond // after this a peer counts as down
-	clockSilence = time.Minute            // after this its clock no longer counts
-	maxStrangers = 32                     // peers that are remembered though they are not members
+	helloEvery      = 100 * time.Millisecond
+	peerSilence     = 500 * time.Millisecond // after this a peer counts as down
+	strangerSilence = time.Minute            // after this one that is not a member is forgotten
+	maxStrangers    = 32                     // peers that are remembered though they are not members
 )
 
 // peer is the last hello from an address.
@@ -53,12 +51,13 @@ func (c *Core) greetAll() {
 		}
 	}
 	maps.DeleteFunc(c.peers, func(addr string, p *peer) bool {
-		return c.now.Boot-p.at > clockSilence && !slices.Contains(known, addr)
+		return c.now.Boot-p.at > strangerSilence && !slices.Contains(known, addr)
 	})
 }
 
 func (c *Core) greet(addr string, reply bool) {
 	h := &hello{
+		Kept:    c.clocks.keeper.Kept(),
 		Charter: c.state.Charter, Roster: c.roster, Reply: reply, Wall: c.now.Wall, Space: c.space,
 		Term: c.state.Term, SavedTerm: c.savedTerm, Last: c.last, Base: c.files.base(), Changed: c.state.Changed,
 		Settled: c.settled, Old: c.knownOld(), Stuck: c.writeErr != nil, Fit: c.fit(),
@@ -95,6 +94,7 @@ func (c *Core) onHello(m *Message) {
 		return
 	}
 	p := &peer{hello: *h, id: m.id, run: m.run, blank: m.cell == 0, current: m.echo == c.run, at: c.now.Boot}
+	c.hearClocks(p)
 	fresh := old == nil || old.run != m.run
 	if !fresh && p.current {
 		p.trips = old.trips.with(p.at - p.Echo)
@@ -161,19 +161,6 @@ func (c *Core) heedLeader(addr string, p *peer) {
 	case c.holds(p.Base) && p.Match.Index < p.Base.Index:
 		c.deliver(acknowledgeBase(c.state.ID, p.id, p.Term, p.Base.Index))
 	}
-}
-
-// cellClock is the median of the voters' clocks. Of two in the middle it is the earlier, since a
-// slow clock only delays.
-func (c *Core) cellClock() event.Time {
-	readings := append(make([]event.Time, 0, maxVoters+1), c.now.Wall)
-	for _, m := range c.roster.Members {
-		if p := c.peers[m.Addr]; p != nil && p.id == m.ID && c.roster.votes(m.ID) && c.now.Boot-p.at < clockSilence {
-			readings = append(readings, p.Wall.Add(c.now.Boot-p.at))
-		}
-	}
-	slices.Sort(readings)
-	return readings[(len(readings)-1)/2]
 }
 
 // roundTrip is the time through this replica's loop and network to the nearest peer's and back,

@@ -26,6 +26,7 @@ const (
 	kindWantCheckpoint
 	kindWantEntries
 	kindEntries
+	kindClock
 )
 
 var (

@@ -17,6 +17,7 @@ type explanation struct {
 
 const (
 	bringBack     = "bring the host's agent back, or land its journal with {adopt}; only if its disk is destroyed, run {lose}"
+	acceptClocks  = "if all are right, as after the replicas were paused or had all been wrong, run `plimsoll cell accept-clocks {store}`"
 	checkReplicas = "check the replicas' cores, disks and links"
 )
 
@@ -58,6 +59,17 @@ var explanations = map[cell.Cause]explanation{
 	cell.CauseHold:      {reason: cell.Hold, remedy: "wait for the hold to end or expire, or restart the host's agent"},
 	cell.CauseHostClock: {reason: cell.Clock, remedy: "correct the host's clock"},
 	cell.CauseFenced:    {reason: cell.Fenced, remedy: bringBack},
+	cell.CauseTimeUnknown: {
+		reason: cell.Clock,
+		remedy: "correct whichever clocks are wrong, the host's or the replicas'; " + acceptClocks,
+	},
+	cell.CauseCellClock: {reason: cell.Clock, remedy: "correct the replicas' clocks; " + acceptClocks},
+	cell.CauseWatermarkAhead: {
+		reason: cell.Clock,
+		detail: "the watermark is ahead of the cell clock",
+		remedy: "if the replicas' clocks are slow, correct them; if they are right, windows have closed early, and events are moved until the time catches up",
+	},
+	cell.CauseHostDisk: {reason: cell.Backlog, remedy: "check the disk that holds the host's journal"},
 	cell.CauseForked: {
 		reason: cell.Forked,
 		remedy: "if another copy of the journal exists, land it with {adopt}; if none does, run {lose}",
@@ -80,13 +92,15 @@ type trouble struct {
 }
 
 var troubles = map[wire.Trouble]trouble{
-	wire.Trouble_TROUBLE_HOLD:        {cause: cell.CauseHold},
-	wire.Trouble_TROUBLE_CLOCK:       {cause: cell.CauseHostClock},
-	wire.Trouble_TROUBLE_UNCONFIRMED: {cause: cell.CauseAwaitsConfirmation, stops: true},
-	wire.Trouble_TROUBLE_DESCRIPTORS: {cause: cell.CauseHostDescriptors, stops: true},
-	wire.Trouble_TROUBLE_FORKED:      {cause: cell.CauseForked, stops: true},
-	wire.Trouble_TROUBLE_ASKS:        {cause: cell.CauseAwaitsAnswer, stops: true},
-	wire.Trouble_TROUBLE_DAMAGED:     {cause: cell.CauseDamaged, stops: true},
+	wire.Trouble_TROUBLE_HOLD:         {cause: cell.CauseHold},
+	wire.Trouble_TROUBLE_CLOCK:        {cause: cell.CauseHostClock},
+	wire.Trouble_TROUBLE_TIME_UNKNOWN: {cause: cell.CauseTimeUnknown, stops: true},
+	wire.Trouble_TROUBLE_DISK:         {cause: cell.CauseHostDisk, stops: true},
+	wire.Trouble_TROUBLE_UNCONFIRMED:  {cause: cell.CauseAwaitsConfirmation, stops: true},
+	wire.Trouble_TROUBLE_DESCRIPTORS:  {cause: cell.CauseHostDescriptors, stops: true},
+	wire.Trouble_TROUBLE_FORKED:       {cause: cell.CauseForked, stops: true},
+	wire.Trouble_TROUBLE_ASKS:         {cause: cell.CauseAwaitsAnswer, stops: true},
+	wire.Trouble_TROUBLE_DAMAGED:      {cause: cell.CauseDamaged, stops: true},
 }
 
 // blame gives a holder its cause, and the reason and words that go with it.

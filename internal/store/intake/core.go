@@ -21,6 +21,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/celltime"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -74,6 +75,7 @@ type tenure struct {
 	pacer pacer
 
 	cellClock                    event.Time
+	clocks                       *celltime.Keeper
 	proposedAt, tickedAt         time.Duration
 	grantedAt, ratedAt           time.Duration
 	backlogLanded, backlogPerSec float64 // events since ratedAt, and their smoothed rate
@@ -191,7 +193,7 @@ func (c *Core) Lead(term uint64, now clock.Now) {
 	c.Follow("", now)
 	c.tenure = &tenure{
 		number: term, began: now.Boot, head: c.applied.Clone(), presence: map[event.Producer]*presence{}, greetings: map[string]int{},
-		cellClock: now.Wall, proposedAt: now.Boot, ratedAt: now.Boot, pacer: newPacer(len(c.applied.Minimum()), now),
+		cellClock: now.Wall, clocks: new(celltime.Keeper), proposedAt: now.Boot, ratedAt: now.Boot, pacer: newPacer(len(c.applied.Minimum()), now),
 	}
 }
 

@@ -51,7 +51,7 @@ func (c *Core) Propose(p consensus.Pipeline, now clock.Now) (data []byte, soon b
 	if t == nil || !p.CellClock.Valid() {
 		return nil, false
 	}
-	t.cellClock = p.CellClock
+	t.cellClock, t.clocks = p.CellClock, p.Clocks
 	t.gauge(p.Space-p.InFlightBytes, c.cfg.Reserve, now)
 	c.tick(p.RoundTrip, now)
 	if p.InFlightEntries < maxInFlightEntries && p.InFlightBytes < maxInFlightBytes {
@@ -101,9 +101,11 @@ func (c *Core) build(index uint64, now clock.Now) []byte {
 
 // pacedClock is the cell clock, except that it neither falls nor leaps ahead. The watermark of a
 // cell with no producers follows it, and so does retention. A host's bound shows that a leap is
-// real, as after an outage of the whole cell.
+// real, as after an outage of the whole cell. While the clocks disagree, only such bounds raise it.
 func (t *tenure) pacedClock(e *wire.Entry, idle time.Duration) event.Time {
-	if t.head.Clock() == event.Unset {
+	if t.clocks.Verdict().Unsettled {
+		idle = 0
+	} else if t.head.Clock() == event.Unset {
 		return t.cellClock
 	}
 	limit := max(t.head.Clock().Add(maxClockSpeed*idle), t.head.Floor())

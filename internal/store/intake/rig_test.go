@@ -12,6 +12,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/celltime"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -89,7 +90,7 @@ func (r *rig) run(d time.Duration) {
 }
 
 func (r *rig) poll() bool {
-	p := consensus.Pipeline{NextIndex: r.index + 1 + uint64(len(r.flying)), InFlightEntries: len(r.flying), CellClock: r.now.Wall, Space: r.space, RoundTrip: r.roundTrip}
+	p := consensus.Pipeline{NextIndex: r.index + 1 + uint64(len(r.flying)), InFlightEntries: len(r.flying), CellClock: r.now.Wall, Clocks: new(celltime.Keeper), Space: r.space, RoundTrip: r.roundTrip}
 	for _, f := range r.flying {
 		p.InFlightBytes += int64(len(f.data))
 	}

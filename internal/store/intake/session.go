@@ -169,6 +169,7 @@ func (c *Core) Receive(s *Session, m Message, now clock.Now) {
 		if r.Trouble != s.report.Trouble || (r.BacklogBytes > 0) != (s.report.BacklogBytes > 0) {
 			s.since = c.tenure.cellClock
 		}
+		c.tenure.hearClock(r, now)
 		// A copy, so that a session keeps nothing else of a message, however large.
 		s.report = &wire.Report{SavedSeq: r.SavedSeq, BacklogBytes: r.BacklogBytes, Trouble: r.Trouble, Detail: clip(r.Detail), HeldAt: r.HeldAt}
 	}
@@ -267,7 +268,8 @@ func (c *Core) tell(s *Session, w *wire.Welcome, now clock.Now) {
 		s.toldAt, s.pace = now.Boot, c.tenure.pacer.pace
 		s.send(&wire.Down{
 			Welcome: w, Standing: s.applied.Standing(c.index), Credit: uint64(s.credit), AskRunning: int64(s.census.asked),
-			CellClock: int64(c.tenure.cellClock), PaceMs: uint32(s.pace.Milliseconds()),
+			CellClock: int64(c.tenure.cellClock), ClockDoubt: uint32(c.tenure.clocks.Verdict().Doubt),
+			PaceMs: uint32(s.pace.Milliseconds()),
 		})
 	}
 }

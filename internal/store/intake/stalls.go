@@ -38,7 +38,7 @@ func (c *Core) Watermark(now clock.Now) (cell.Watermark, error) {
 	}
 	w := cell.Watermark{
 		Watermark: c.applied.Watermark(), Cursor: cell.Cursor{Cell: c.id.Cell, Life: c.id.Life, Index: c.index + 1},
-		HeldBy: []cell.Holder{}, CellClock: t.cellClock, BacklogEvents: t.backlogEvents(now),
+		HeldBy: []cell.Holder{}, CellClock: t.cellClock, BacklogEvents: t.backlogEvents(now), Troubles: c.cellTroubles(),
 	}
 	if t.backlogPerSec >= 1 {
 		w.SecondsLeft = float64(w.BacklogEvents) / t.backlogPerSec
@@ -69,6 +69,8 @@ type Load struct {
 	BacklogEvents uint64
 	Reasons       map[cell.Reason]int // counts the producers in the minimum
 	Furthest      cell.Holder         // the one with the lowest bound
+	Troubles      []cell.Trouble
+	Ahead         time.Duration // of the watermark, over the clocks
 }
 
 // Load looks at every producer in the minimum.
@@ -80,7 +82,7 @@ func (c *Core) Load(now clock.Now) Load {
 	load := Load{
 		Readers: c.Readers(), Room: rooms[t.room], RoomBytes: max(t.free-t.reserve, 0),
 		Sessions: len(t.sessions), Pace: t.pacer.pace, QueuedBytes: t.queuedBytes, PushingBack: t.room != ample,
-		BacklogEvents: t.backlogEvents(now), Reasons: map[cell.Reason]int{},
+		BacklogEvents: t.backlogEvents(now), Reasons: map[cell.Reason]int{}, Troubles: c.cellTroubles(), Ahead: max(c.ahead(), 0),
 	}
 	for i, p := range c.applied.Minimum() {
 		h := c.explain(p, now)
@@ -177,6 +179,8 @@ func (c *Core) causeOf(s *Session, now clock.Now) cell.Cause {
 		return cell.CauseStoreBusy
 	case stuck:
 		return cell.CauseNotArriving
+	case c.ahead() > AheadAfter:
+		return cell.CauseWatermarkAhead
 	case c.applied.Unconfirmed():
 		return cell.CauseRecoveryUnconfirmed
 	}

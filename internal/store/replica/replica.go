@@ -312,7 +312,7 @@ func (r *Replica) CommitTime() time.Duration { return r.current.Load().CommitTim
 // Identity is the cell's.
 func (r *Replica) Identity() consensus.Identity { return r.current.Load().Identity }
 
-// CellClock is the median of the replicas' clocks.
+// CellClock is the time as the replicas have agreed it.
 func (r *Replica) CellClock() event.Time {
 	m := r.current.Load()
 	return m.CellClock.Add(r.cfg.Clock.Now().Boot - m.boot)

@@ -135,6 +135,7 @@ func (h *host) append(facts ...*fact) {
 		if !saved[i].Duplicate {
 			h.check.appends++
 			f.order = h.check.appends
+			f.stamp = h.stampOf(f)
 			if h.id.flipped {
 				f.promised = h.promised
 			}

@@ -50,7 +50,8 @@ type fact struct {
 	order   int           // among all appends; zero if no journal took it
 	saved   journal.Saved // as confirmed; zero if it never was
 	savedAt event.Time    // by the true clock
-	damaged bool          // a flipped bit has made a copy of it unreadable
+	stamp   stamp
+	damaged bool // a flipped bit has made a copy of it unreadable
 	// The highest bound that its disk had sent, if a flipped bit may have made the journal forget that.
 	// The event could land no earlier.
 	promised event.Time
@@ -113,7 +114,7 @@ func (c *checker) confirmed(f *fact, saved journal.Saved) {
 	}
 	f.saved, f.savedAt = saved, c.trueTime()
 	h := c.current
-	if saved.Moved && !f.host.badClock && !c.cellClockWrong && h.earlier == nil {
+	if saved.Moved && !f.lifted() && !f.host.badClock && !c.cellClockWrong && h.earlier == nil {
 		switch {
 		case f.event.Time == event.Unset && f.event.Hold == "":
 			fail("P5", "%v was moved, though the journal gave it its time", f)

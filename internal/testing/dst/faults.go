@@ -40,6 +40,7 @@ type plan struct {
 // A theme names faults that are likely to be drawn together.
 var themes = []*regexp.Regexp{
 	regexp.MustCompile(`^$`),
+	regexp.MustCompile(`clock|freeze|power loss|host (kill|isolation)`),
 	regexp.MustCompile(`host (clone|rollback|bit flip|declared lost|isolation|retire|adopt)`),
 	regexp.MustCompile(`host (clone|rollback|declared lost)|majority`),
 	regexp.MustCompile(`host (kill|power loss|death|failed sync|full disk|clock step|isolation)`),
@@ -88,6 +89,7 @@ var faults = slices.Concat(
 	onBoth("power loss", (*machine).powerLoss),
 	onBoth("death between two disk operations", func(m *machine) { m.disk.DieAfter(m.rand.IntN(pick(m.world, 4, 30))) }),
 	onBoth("pause", func(m *machine) { m.pausedUntil = m.now + m.while() }),
+	clockFaults,
 	onBoth("isolation", (*machine).isolate),
 	onBoth("one-way cut", (*machine).cutOneWay),
 	onBoth("slow disk", (*machine).slowDisk),
@@ -252,6 +254,7 @@ func (r *replica) stepClock() {
 		r.skew = pick(r.world, forever, -forever)
 	}
 	r.cellClockWrong = true
+	r.weighClocks()
 }
 
 func (r *replica) wipe() {

@@ -170,6 +170,7 @@ func (h *history) member(host string, epoch uint32) *producer {
 }
 
 func (h *history) land(index uint64, e *wire.Entry, rows []row) {
+	h.checkNotEarly(event.Time(e.Watermark))
 	for _, r := range rows {
 		f, p := r.fact, h.member(r.Host, uint32(r.Epoch))
 		switch first, again := h.landed[f]; {
@@ -181,11 +182,12 @@ func (h *history) land(index uint64, e *wire.Entry, rows []row) {
 			fail("P2", "%v lands as %v seq %d, and is append %d; the last was seq %d and append %d", f, r.Producer, r.seq, f.order, p.seq, p.order)
 		case r.time < h.watermark:
 			fail("P5", "%v lands at %s, after the watermark was %s", f, show(r.time), show(h.watermark))
-		case r.time > h.check.trueTime().Add(3*maxSkew) && !h.check.cellClockWrong:
+		case r.time > h.check.trueTime().Add(3*maxSkew) && !h.check.weighClocks():
 			fail("P5", "%v lands in the future, at %s", f, show(r.time))
 		}
 		h.checkPlace(f, r.place)
 		h.checkBilledOnce(f, r.place)
+		h.checkTrueTime(f, r.place)
 		h.landed[f], p.seq, p.order = r.place, r.seq, f.order
 		start := r.time.Window(window)
 		t := h.windows[start]
@@ -212,9 +214,9 @@ func (h *history) checkPlace(f *fact, at place) {
 	case s.Seq == 0:
 	case at.Epoch == s.Epoch && at.seq != s.Seq, at.Epoch != s.Epoch && !f.host.irregular:
 		fail("P2", "%v lands as %v seq %d", f, at.Producer, at.seq)
-	case at.time != s.Time && (at.reported == event.Unset && !s.Moved || at.Epoch == s.Epoch && !at.clockFault && !s.Duplicate && !f.host.badClock):
+	case at.time != s.Time && (at.reported == event.Unset && !s.Moved || at.Epoch == s.Epoch && !at.clockFault && !s.Duplicate && !f.host.badClock && !f.stamp.mayBeShifted()):
 		fail("P1", "%v lands at %s, and is not marked as moved for a reason", f, show(at.time))
-	case at.time > s.Time && s.Time >= max(h.watermark, h.id.Published) && !f.host.badClock && h.earlier == nil:
+	case at.time > s.Time && s.Time >= max(h.watermark, h.id.Published) && !f.host.badClock && !f.stamp.mayBeShifted() && h.earlier == nil:
 		fail("P5", "%v is moved to %s, though the watermark had not passed it", f, show(at.time))
 	}
 	if h.earlier == nil || f.host.irregular {
@@ -328,6 +330,7 @@ func (h *history) checkAwaited() {
 		switch {
 		case p != nil && p.left:
 			fail("P6", "%v has retired, and %v has not landed", p.Producer, f)
+		case f.stamp.mayBeShifted(): // its landing is checked all the same
 		case p != nil && f.saved.Time < p.bound, f.saved.Time < h.watermark:
 			fail("P5", "%v has not landed, and its bound or the watermark, %s, has passed it", f, show(h.watermark))
 		}
@@ -349,7 +352,7 @@ func (h *history) checkHolders(by *replica, holders []cell.Holder) {
 		if p == nil || p.left || p.bound != held.Bound || held.Reason == "" || held.Reason != cell.Healthy && held.Remedy == "" {
 			fail("P8", "%+v does not describe %+v", held, p)
 		}
-		if silence := by.now - by.heard[held.Producer]; held.Reason == cell.Healthy && silence > 2*time.Second {
+		if silence := by.now - by.lostTime - by.frozenFor() - by.heard[held.Producer]; held.Reason == cell.Healthy && silence > 2*time.Second {
 			fail("P8", "%v is called healthy after %v of silence", held.Producer, silence)
 		}
 		h.check.reached["holder is "+string(held.Reason)]++

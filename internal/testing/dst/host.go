@@ -190,7 +190,7 @@ func (h *host) stop() {
 const throughNAT = "nat-"
 
 func (h *host) connect() {
-	attempt := h.shipper.Connect()
+	attempt := h.shipper.Connect(h.clock())
 	name, translated := strings.CutPrefix(attempt.Addr, throughNAT)
 	to := h.replicaAt(name)
 	if slices.Contains(h.given, throughNAT+attempt.Addr) || h.cut[route{h.machine, to.machine}] || h.cut[route{to.machine, h.machine}] {

@@ -19,6 +19,7 @@ type operator struct {
 	survivor       *replica      // the cell is being recovered from it
 	changing       bool          // `cell add` or `cell remove` is running
 	cellClockWrong bool
+	misled         bool // see weighClocks
 }
 
 // onLeader runs a command on a replica that believes it leads, if there is one.

@@ -165,7 +165,7 @@ func (r *replica) serveShip(c *conn) {
 	send := func(down *wire.Down) {
 		if w := down.Welcome; w != nil {
 			producer = event.Producer{Host: hello.Host, Epoch: event.Epoch(w.Epoch)}
-			checker, r.heard[producer] = intake.NewChecker(producer, window), r.now
+			checker, r.heard[producer] = intake.NewChecker(producer, window), r.now-r.lostTime
 			checker.Reserve = storeReserve
 		}
 		if c.send(down); down.Refusal != nil {
@@ -173,7 +173,7 @@ func (r *replica) serveShip(c *conn) {
 		}
 	}
 	c.trickle = func() {
-		r.heard[producer] = r.now
+		r.heard[producer] = r.now - r.lostTime
 		r.intake.Arriving(session, r.clock())
 		r.checkArriving(producer)
 	}

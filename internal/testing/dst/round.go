@@ -88,6 +88,7 @@ func (w *world) storm() {
 // calm ends the faults. The cell must then recover, with no help but what its status asks for.
 func (w *world) calm() {
 	w.tell("CALM")
+	w.weighClocks()
 	clear(w.cut)
 	w.loss, w.jitter = 0, 0
 	for _, m := range w.machines {
@@ -97,6 +98,7 @@ func (w *world) calm() {
 		m.disk.DieAfter(1 << 60)
 		m.disk.SetHook(nil)
 		m.disk.SetCapacity(memdisk.DefaultCapacity)
+		m.thaw()
 		m.diskDelay, m.pausedUntil, m.skew = 0, 0, w.usualSkew()
 		m.start()
 	}
@@ -229,8 +231,9 @@ func (w *world) repeatLosses() {
 // remedy does what the holders of the watermark ask for, but only where the harm is known to be
 // real, so that it hides no stall that the cell should end by itself.
 func (w *world) remedy(answer cell.Watermark, goal event.Time) {
+	w.acceptClocks(answer)
 	for _, held := range answer.HeldBy {
-		if held.Bound < max(goal, w.trueTime().Add(-remedyAfter)) && w.check.identities[held.Host].irregular && strings.Contains(held.Remedy, "declare-lost") {
+		if (w.misled || held.Bound < max(goal, w.trueTime().Add(-remedyAfter))) && w.check.identities[held.Host].irregular && strings.Contains(held.Remedy, "declare-lost") {
 			w.lose(held.Producer)
 		}
 		if budget := w.plan.storeBytes; budget > 0 && strings.Contains(held.Remedy, "--max-bytes") && w.check.current.pinnedBytes() > budget/2 {

@@ -156,9 +156,11 @@ type machine struct {
 	launch  func() error
 	off     bool // nothing starts the process again
 
-	bootID      string
-	bootedAt    time.Duration
-	skew        time.Duration
+	bootID   string
+	bootedAt time.Duration
+	skew     time.Duration
+	freezes
+	rebooted    bool
 	pausedUntil time.Duration
 	diskDelay   time.Duration
 	diskFloor   time.Duration // the least that each half of a job takes
@@ -176,11 +178,13 @@ func (w *world) newDisk() *memdisk.FS     { return memdisk.New(w.rand.Uint64()) 
 func (w *world) usualSkew() time.Duration { return w.upTo(400*ms) - 200*ms }
 
 func (m *machine) boot() {
+	m.freezes.count, m.rebooted = 0, m.bootID != ""
 	m.bootID, m.bootedAt, m.tmpfs = fmt.Sprint(m.rand.Uint64()), m.now-10*time.Second, m.newDisk()
 }
 
 func (m *machine) clock() clock.Now {
-	return clock.Now{Wall: m.trueTime().Add(m.skew), Boot: m.now - m.bootedAt}
+	lost := m.frozenFor()
+	return clock.Now{Wall: m.trueTime().Add(m.skew - lost), Boot: m.now - m.bootedAt - lost}
 }
 
 // diskTime is how long one half of a job takes: before its work is done, or before it is known to be.
@@ -194,6 +198,7 @@ func (m *machine) start() {
 		return
 	}
 	m.tell("%s starts", m.name)
+	m.thaw()
 	m.process, m.pausedUntil = &process{machine: m}, 0
 	if err := m.launch(); err != nil {
 		m.exit(err)
@@ -219,6 +224,7 @@ func (m *machine) exit(err error) {
 func (m *machine) die() { pick(m.world, m.kill, m.powerLoss, m.powerLoss)() }
 
 func (m *machine) kill() {
+	m.thaw()
 	if p := m.process; p != nil {
 		m.tell("%s is down", m.name)
 		for _, c := range p.conns {

@@ -1,0 +1,72 @@
+package journal
+
+import (
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// place gives an event a time that the floor and the clock allow. It returns the time that the
+// caller gave, unless a hold overrides it.
+func (j *Journal) place(e *event.Event, at reading) (asked event.Time) {
+	// No sound clock is this far below a floor that it has itself given.
+	wrong := at.unchecked && j.floor > at.time.Add(j.opt.MaxSkew+ceilingLead)
+	switch {
+	case e.Hold != "":
+		e.Time = j.heldTime(e.Hold)
+	case e.Time != event.Unset:
+		asked, wrong = e.Time, wrong || at.fault
+	default:
+		e.Time = at.time
+	}
+	if t, known := j.trueTime(e.Time, at); known {
+		move(e, t, true)
+	} else if asked != event.Unset && j.byWrongWall(asked, at) {
+		move(e, asked+at.time-at.wall, true)
+	}
+	switch {
+	case e.Time < j.floor:
+		move(e, j.floor, wrong)
+	case e.Time > at.time.Add(j.opt.MaxSkew):
+		move(e, max(at.time, j.floor), wrong)
+	}
+	return asked
+}
+
+// byWrongWall reports whether a caller read t from a wall clock that the journal does not believe.
+func (j *Journal) byWrongWall(t event.Time, at reading) bool {
+	return at.fault && j.agree(clock.Offset(t), clock.Offset(at.wall)) && !j.agree(clock.Offset(t), clock.Offset(at.time))
+}
+
+// move gives an event another time, and keeps the first that it had.
+func move(e *event.Event, to event.Time, clockFault bool) {
+	if to == e.Time {
+		return
+	}
+	if !e.Moved() {
+		e.ReportedTime = e.Time
+	}
+	e.Time, e.ClockFault = to, e.ClockFault || clockFault
+	if e.Time == e.ReportedTime {
+		e.ReportedTime, e.ClockFault = event.Unset, false
+	}
+}
+
+// heldTime is what the clock read when a hold was taken, if that is still known.
+func (j *Journal) heldTime(token string) event.Time {
+	if h := j.holds.live[token]; h != nil && h.read != event.Unset {
+		return h.read
+	}
+	t, _ := tokenTime(token)
+	return t
+}
+
+// lowerHolds makes the floor wait for the holds that were taken by a clock that was ahead. None is
+// raised, as a restart lets the floor begin at the time in a token.
+func (j *Journal) lowerHolds(at reading) {
+	for token, h := range j.holds.live {
+		if t, known := j.trueTime(j.heldTime(token), at); known {
+			h.end += t - j.heldTime(token)
+			h.time = min(h.time, max(t, j.floor))
+		}
+	}
+}

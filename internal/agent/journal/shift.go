@@ -1,0 +1,262 @@
+package journal
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+)
+
+// ShiftLimits are what the store has made final.
+type ShiftLimits struct {
+	Least event.Time // no event goes to before it
+	// If the journal has this position, a copy has landed the events up to it, perhaps at other times.
+	// They keep their stamps, so that Unsure can find them after a recovery.
+	Landed Position
+}
+
+// shiftSpells gives the events of every pending spell their true times. A shift changes no checksum,
+// and starts from the time that an event first had, so it can be repeated after a crash.
+func (j *Journal) shiftSpells(limits ShiftLimits, now clock.Now) error {
+	if j.uncorrected != nil || j.state.Epoch == 0 {
+		return j.uncorrected
+	}
+	j.Flush()
+	seen, err := j.blindRecords()
+	if err != nil {
+		return err
+	}
+	if j.adoptStrays(seen, now); !j.spells.pending() {
+		return nil
+	}
+	least := max(limits.Least, j.floor)
+	if j.chooseShifts(seen, least, now) {
+		if err := j.withRoom(j.saveSpells); err != nil {
+			return err
+		}
+		if err := j.shiftSegments(j.landedThrough(limits.Landed), least); err != nil {
+			return err
+		}
+	}
+	return j.finishSpells(now)
+}
+
+func (j *Journal) landedThrough(landed Position) event.Seq {
+	if landed.Seq > j.verified.Seq && landed.Seq <= j.Saved().Seq {
+		if probe, err := j.Probe(landed.Seq); err == nil && probe.Known && probe.Sum == landed.Sum {
+			return landed.Seq
+		}
+	}
+	return j.verified.Seq
+}
+
+// extent is the earliest time in a spell's records, and the latest at which one was saved.
+type extent struct{ earliest, savedAt event.Time }
+
+// blindRecords describes the records that have not landed, by their spells.
+func (j *Journal) blindRecords() (map[event.Time]extent, error) {
+	seen := map[event.Time]extent{}
+	for _, s := range j.from(j.verified.Seq) {
+		records, err := j.records(s, j.verified.Seq)
+		if err != nil {
+			return nil, err
+		}
+		for i := range records {
+			if r := &records[i]; r.blind() {
+				e := seen[r.blindFrom]
+				seen[r.blindFrom] = extent{min(cmp.Or(e.earliest, r.earliest), r.earliest), max(e.savedAt, r.savedAt)}
+			}
+		}
+	}
+	return seen, nil
+}
+
+// adoptStrays makes a spell for unchecked records that lie in the future and have none. Release 0.1
+// kept no spells, and the file can be lost.
+func (j *Journal) adoptStrays(seen map[event.Time]extent, now clock.Now) {
+	s := &j.spells
+	for from, e := range seen {
+		known := slices.ContainsFunc(s.List, func(p spell) bool { return p.From == from && !p.Done })
+		if !known && e.savedAt > j.Horizon(now) {
+			s.List = append(s.List, spell{From: from, Start: int64(e.earliest)})
+		}
+	}
+	slices.SortStableFunc(s.List, func(a, b spell) int { return cmp.Or(compareDone(a, b), cmp.Compare(a.From, b.From)) })
+}
+
+func compareDone(a, b spell) int {
+	switch {
+	case a.Done == b.Done:
+		return 0
+	case a.Done:
+		return -1
+	}
+	return 1
+}
+
+// chooseShifts works from the newest spell back, and reports whether any has to be shifted.
+func (j *Journal) chooseShifts(seen map[event.Time]extent, least event.Time, now clock.Now) (needed bool) {
+	present := j.Time(now)
+	// The present is a spell with no error.
+	later := spell{BootID: j.opt.BootID, Offset: clock.OffsetOf(present, now.Boot), Start: int64(present), Shift: new(clock.Offset)}
+	for i := len(j.spells.List) - 1; i >= 0 && !j.spells.List[i].Done; i-- {
+		s := &j.spells.List[i]
+		if s.Shift == nil {
+			s.End = max(s.Start, int64(seen[s.From].savedAt))
+			if s.BootID == j.opt.BootID && i == len(j.spells.List)-1 {
+				s.End = max(s.End, int64(s.Offset.At(now.Boot))) // for its holds
+			}
+			s.Shift = new(j.shiftOf(s, &later, least))
+		}
+		needed, later = needed || *s.Shift != 0, *s
+	}
+	return needed
+}
+
+// shiftOf is exact for a spell of the same boot as the one after it. Of an earlier boot, it is known
+// only that it lies between its floor and the later spell.
+func (j *Journal) shiftOf(s, later *spell, least event.Time) clock.Offset {
+	skew := clock.Offset(j.opt.MaxSkew.Microseconds())
+	toFloor := clock.Offset(int64(s.From) - s.Start)
+	toLater := clock.Offset(later.Start-s.End) + *later.Shift
+	fits := func(shift clock.Offset) bool {
+		return toFloor-skew-clock.Offset(ceilingLead.Microseconds()) <= shift && shift <= toLater+skew
+	}
+	var shift clock.Offset
+	switch {
+	case s.BootID == later.BootID && s.BootID != "":
+		shift = later.Offset + *later.Shift - s.Offset
+	case fits(0):
+	case fits(*later.Shift): // a hardware clock is often as wrong at one boot as at the next
+		shift = *later.Shift
+	case toLater < 0:
+		shift = toLater
+	default:
+		shift = toFloor
+	}
+	if j.agree(shift, 0) {
+		return 0
+	}
+	// Just after a crash the floor is ahead of the time. Starting there keeps the durations.
+	below := clock.Offset(int64(least)-s.Start) - shift
+	return shift + min(max(below, 0), skew)
+}
+
+// shifting returns the pending spell of a record, if its events have to be shifted.
+func (j *Journal) shifting(r *record) *spell {
+	for i := range j.spells.List {
+		if s := &j.spells.List[i]; s.From == r.blindFrom && !s.Done && *s.Shift != 0 {
+			return s
+		}
+	}
+	return nil
+}
+
+func (j *Journal) shiftSegments(after event.Seq, least event.Time) error {
+	for _, s := range slices.Clone(j.from(after)) {
+		records, err := j.records(s, 0)
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(records, func(r record) bool { return r.blind() && j.shifting(&r) != nil }) {
+			continue
+		}
+		if s == j.active() {
+			if err := j.rotate(); err != nil {
+				return err
+			}
+		}
+		if err := j.shiftSegment(s, records, after, least); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (j *Journal) shiftSegment(s *segment, records []record, after event.Seq, least event.Time) error {
+	p := j.newPacker(s.epoch, s.start)
+	defer p.release()
+	moved := uint64(0)
+	err := j.walk(s, records, 0, func(r *record, c *event.Columns) error {
+		if c == nil {
+			p.skip(r)
+			return nil
+		}
+		spell, o := j.shifting(r), origin{savedAt: r.savedAt, blindFrom: r.blindFrom}
+		if spell != nil {
+			o.savedAt = spell.shiftSaving(r.savedAt, j.opt.MaxSkew)
+		}
+		for i, e := range c.All() {
+			was := e.Moved()
+			if spell != nil && r.first+event.Seq(i) > after {
+				j.shiftEvent(spell, e, least)
+			}
+			if e.Moved() && !was {
+				moved++
+			}
+			p.addEvent(o, e)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	p.flush()
+	temp := j.path(s) + ".tmp"
+	if err := j.withRoom(func() error { return writeFile(j.fs, temp, p.out) }); err != nil {
+		return err
+	}
+	j.counts.Moved += moved
+	if err := j.install(s, p.segment, temp); err != nil {
+		return err
+	}
+	if j.uncorrected = j.fs.SyncDir(j.dir); j.uncorrected != nil {
+		j.stop(j.uncorrected)
+	}
+	return j.uncorrected
+}
+
+// shiftEvent places an event of the spell by the time that it first had.
+func (j *Journal) shiftEvent(s *spell, e *event.Event, least event.Time) {
+	first, shift := cmp.Or(e.ReportedTime, e.Time), event.Time(*s.Shift)
+	switch {
+	case s.gave(first, j.opt.MaxSkew):
+		move(e, max(first+shift, least), true)
+		e.ClockFault = e.Moved() // even if the floor had already put it there
+	case s.gave(first-shift, j.opt.MaxSkew): // its caller had the right time from elsewhere
+		e.ClockFault = false
+		move(e, max(first, least), false)
+	default:
+		move(e, min(e.Time, max(event.Time(s.End)+shift, least)), true)
+	}
+}
+
+// shiftSaving shifts a record's time of saving, unless an earlier try has.
+func (s *spell) shiftSaving(savedAt event.Time, skew time.Duration) event.Time {
+	if s.gave(savedAt, skew) {
+		return max(savedAt+event.Time(*s.Shift), 1)
+	}
+	return savedAt
+}
+
+// finishSpells lets the events ship. It keeps the spells that live holds may have come from.
+func (j *Journal) finishSpells(now clock.Now) error {
+	before, present := j.spells.List, j.read(now)
+	j.spells.List = slices.DeleteFunc(slices.Clone(before), func(s spell) bool {
+		return *s.Shift == 0 || present.time.Sub(event.Time(s.End)+event.Time(*s.Shift)) > MaxHoldTTL
+	})
+	shifts := false
+	for i := range j.spells.List {
+		shifts, j.spells.List[i].Done = shifts || !j.spells.List[i].Done, true
+	}
+	// With no shift made, a full disk must not keep the events from landing, which is what frees it.
+	if err := j.withRoom(j.saveSpells); err != nil && (shifts || !disk.IsFull(err)) {
+		j.spells.List = before
+		return err
+	}
+	j.lowerHolds(present)
+	return nil
+}

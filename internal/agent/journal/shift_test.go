@@ -1,0 +1,165 @@
+package journal
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// away is a rig that is cut off, and knows the true time.
+type away struct {
+	*rig
+	truth    event.Time
+	happened []event.Time
+}
+
+func newAway(t *testing.T, seed uint64) *away {
+	r := newRig(t, seed)
+	r.Disconnected()
+	return &away{rig: r, truth: r.now.Wall}
+}
+
+func (a *away) wait(d time.Duration) {
+	a.truth, a.now = a.truth.Add(d), clock.Now{Wall: a.now.Wall.Add(d), Boot: a.now.Boot + d}
+}
+
+func (a *away) reboot(wrong time.Duration) {
+	a.disk.Crash()
+	a.wait(time.Minute)
+	a.options.BootID, a.now = a.options.BootID+"+", clock.Now{Wall: a.truth.Add(wrong), Boot: time.Second}
+	a.reopen()
+}
+
+// work saves a stamp, an event with the wall clock's time, and one with a hold, a second apart.
+func (a *away) work() {
+	hold, err := a.Hold(0, a.now)
+	a.must(err)
+	events := renews(3)
+	events[0].Hold = hold.Token
+	for i := range events {
+		if i == 2 {
+			events[i].Time = a.now.Wall
+		}
+		a.save(events[i])
+		a.happened = append(a.happened, a.truth)
+		a.wait(time.Second)
+	}
+	a.must(a.CloseSegment())
+}
+
+func (a *away) settle() error { return a.Settle(CellTime{Time: a.truth}, ShiftLimits{}, a.now) }
+
+func (a *away) wantTrueTimes() {
+	a.t.Helper()
+	a.must(a.settle())
+	events, _ := a.shipped(0)
+	var got []event.Time
+	for _, e := range events {
+		got = append(got, e.Time)
+	}
+	if !slices.Equal(got, a.happened) || a.Unsettled(a.now) {
+		a.t.Fatalf("they land at\n%v, and happened at\n%v", got, a.happened)
+	}
+}
+
+func TestP9UncheckedStampsAreShiftedToTheirTrueTimes(t *testing.T) {
+	stories := map[string]func(a *away, wrong time.Duration){
+		"the clock stays wrong": func(*away, time.Duration) {},
+		"it is set right":       func(a *away, _ time.Duration) { a.now.Wall = a.truth },
+		"the agent restarts":    func(a *away, _ time.Duration) { a.disk.Kill(); a.reopen() },
+		"it reboots as wrong":   (*away).reboot,
+	}
+	for name, then := range stories {
+		for _, wrong := range []time.Duration{time.Hour, -time.Hour, 80_000 * time.Hour} {
+			t.Run(fmt.Sprint(wrong, " ", name), func(t *testing.T) {
+				a := newAway(t, 1)
+				a.reboot(wrong)
+				a.work()
+				then(a, wrong)
+				a.work()
+				a.wantTrueTimes()
+			})
+		}
+	}
+}
+
+func TestP9AShiftThatIsInterruptedIsMadeOnce(t *testing.T) {
+	for n := 0; ; n++ {
+		a := newAway(t, uint64(n))
+		a.reboot(-time.Hour)
+		a.work()
+		a.work()
+		a.disk.DieAfter(n)
+		if a.settle() == nil && !a.disk.Dead() {
+			return
+		}
+		a.disk.Kill()
+		a.reopen()
+		a.wantTrueTimes()
+	}
+}
+
+func TestP9EventsAfterAPauseAreShiftedAndThoseOfAWrongStepAreNot(t *testing.T) {
+	for _, paused := range []bool{true, false} {
+		a := newAway(t, 1)
+		a.work()
+		if a.now.Wall = a.now.Wall.Add(10 * time.Minute); paused {
+			a.truth = a.now.Wall
+		}
+		a.work()
+		a.wantTrueTimes()
+	}
+}
+
+func TestP9AHoldByAWrongClockIsUsedAtItsTrueTime(t *testing.T) {
+	for _, wrong := range []time.Duration{time.Hour, -time.Hour} {
+		a := newAway(t, 1)
+		a.reboot(wrong)
+		hold, err := a.Hold(0, a.now)
+		a.must(err)
+		a.happened = append(a.happened, a.truth)
+		for range 3 {
+			a.wait(time.Second)
+			a.must(a.settle())
+			a.do(a.NextMark(a.now))
+			a.Advance(a.now)
+		}
+		events := renews(1)
+		events[0].Hold = hold.Token
+		a.save(events...)
+		a.wantTrueTimes()
+	}
+}
+
+// The first release kept no spells.
+func TestFutureStampsWithNoSpellKeepTheirDurations(t *testing.T) {
+	a := newAway(t, 1)
+	a.reboot(time.Hour)
+	a.work()
+	a.disk.Kill()
+	a.must(a.disk.Remove("/j/" + spellsFile))
+	a.reopen()
+	a.must(a.settle())
+	if events, _ := a.shipped(0); events[2].Time > a.truth || events[2].Time.Sub(events[0].Time) != 2*time.Second {
+		t.Fatalf("at %v they are %+v", a.truth, events)
+	}
+}
+
+func TestP5ADisputedClockNeverRaisesTheFloor(t *testing.T) {
+	for _, doubt := range []clock.Doubt{clock.Agreed, clock.Contested, clock.Unknown} {
+		a := newAway(t, 1)
+		a.reboot(0)
+		floor, cell := a.floor, CellTime{Time: a.truth.Add(time.Hour), Doubt: doubt}
+		err := a.Settle(cell, ShiftLimits{}, a.now)
+		a.Observe(cell, a.now)
+		a.do(a.NextMark(a.now))
+		if a.Advance(a.now); !errors.Is(err, ErrTimeUnknown) || a.Ceiling() != floor {
+			t.Errorf("doubt %d: the ceiling went from %v to %v: %v", doubt, floor, a.Ceiling(), err)
+		}
+	}
+}

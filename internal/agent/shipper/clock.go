@@ -1,0 +1,61 @@
+package shipper
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// The time is decided only at a welcome. The delay of its reading is known, and the journal may be
+// rewritten then. Any later doubt ends the connection.
+
+// timeRetry is how long a host that does not know the time stays connected, if no reading helps.
+const timeRetry = 30 * time.Second
+
+var errTimeInDoubt = fmt.Errorf("the time must be checked again: %w", ErrReconnect)
+
+func cellTime(down *wire.Down) journal.CellTime {
+	return journal.CellTime{Time: event.Time(down.CellClock), Doubt: clock.Doubt(down.ClockDoubt)}
+}
+
+// settleTime reports whether the welcome may go on. If not, the shipper has stalled.
+func (s *Shipper) settleTime(down *wire.Down, now clock.Now) bool {
+	w, reading := down.Welcome, cellTime(down)
+	reading.Delay = now.Boot - s.helloAt
+	err := s.own.Settle(reading, journal.ShiftLimits{Least: s.life.sealedBefore, Landed: position(down.Standing)}, now)
+	unknown := errors.Is(err, journal.ErrTimeUnknown)
+	// A new epoch that carries nothing begins all the same, so that events can be saved.
+	if next := s.own.State().Next; unknown && s.replay == nil && next != nil && next.Branch == nil {
+		if failure := s.own.Begin(w.CellId, event.Epoch(w.Epoch), event.Time(w.EnrolFloor), now); failure != nil {
+			err, unknown = failure, false
+		}
+	}
+	if err != nil {
+		s.stallFor(err, now)
+	}
+	if unknown {
+		s.stall.until = now.Boot + timeRetry
+	}
+	return err == nil
+}
+
+// observeTime takes the reading in any later message.
+func (s *Shipper) observeTime(down *wire.Down, now clock.Now) {
+	reading := cellTime(down)
+	if s.stall == nil || s.stall.trouble != wire.Trouble_TROUBLE_TIME_UNKNOWN {
+		s.own.Observe(reading, now)
+	} else if s.own.CanSettle(reading, now) {
+		s.stall.until = min(s.stall.until, s.helloAt+Heartbeat)
+	}
+}
+
+// testify adds what the host's clocks say to a report.
+func (s *Shipper) testify(r *wire.Report, now clock.Now) {
+	t, steady := s.own.Testimony(now)
+	r.Clock, r.ClockSteady = int64(t), steady
+}

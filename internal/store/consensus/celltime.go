@@ -1,0 +1,101 @@
+package consensus
+
+import (
+	"errors"
+	"path/filepath"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/store/celltime"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+)
+
+const (
+	clockFile = "clock"
+	// A peer's clocks count for so long after its hello, if that came within celltime.Tolerance.
+	readingLasts = 10 * time.Second
+	// The kept time is stored again once it has moved this far.
+	storeClockAfter = 200 * time.Millisecond
+)
+
+// clocks is this replica's part in the cell clock.
+type clocks struct {
+	keeper  celltime.Keeper
+	heard   map[uint64]heardClocks // by the replica's id
+	stored  *celltime.Kept
+	storing bool
+}
+
+type heardClocks struct {
+	celltime.Reading
+	at time.Duration
+}
+
+// storedClock outlives the process, but is of no use after a reboot. So it is never synced.
+type storedClock struct {
+	BootID string `json:"boot_id"`
+	celltime.Kept
+}
+
+func (c *Core) cellClock() event.Time { return c.clocks.keeper.Verdict().Offset.At(c.now.Boot) }
+
+// hearClocks leaves out a hello that was held up, as its clocks would look slow.
+func (c *Core) hearClocks(p *peer) {
+	if _, member := c.roster.byID(p.id); !member || !p.current || p.at-p.Echo > celltime.Tolerance*3/4 {
+		return
+	}
+	r := celltime.Reading{Wall: clock.OffsetOf(p.Wall, p.at)}
+	if p.Kept != nil {
+		r.Kept = &celltime.Kept{Offset: clock.OffsetOf(p.Kept.Offset.At(p.Sent), p.at), Proven: p.Kept.Proven}
+	}
+	c.clocks.heard[p.id] = heardClocks{r, p.at}
+	c.judgeClocks()
+}
+
+func (c *Core) judgeClocks() {
+	others, replicas := make([]celltime.Reading, 0, maxVoters+1), 0
+	for _, m := range c.roster.Members {
+		if m.ID == c.state.ID || !c.roster.votes(m.ID) {
+			continue
+		}
+		replicas++
+		if h, ok := c.clocks.heard[m.ID]; ok && c.now.Boot-h.at < readingLasts {
+			others = append(others, h.Reading)
+		}
+	}
+	if len(c.roster.Members) > 0 {
+		replicas++
+	}
+	c.clocks.keeper.Judge(others, replicas, c.now)
+}
+
+// loadClock goes on without a file that cannot be read, as after a reboot.
+func (c *Core) loadClock() {
+	c.clocks.heard = map[uint64]heardClocks{}
+	var stored storedClock
+	data, _ := disk.ReadFile(c.cfg.FS, filepath.Join(c.cfg.Dir, clockFile))
+	if _, err := decodeJSON(data, kindClock, &stored); err == nil && stored.BootID == c.cfg.BootID {
+		c.clocks.keeper.Restore(stored.Kept)
+		c.clocks.stored = &stored.Kept
+	}
+}
+
+// storeClock ignores a failure: the peers hold the time too.
+func (c *Core) storeClock() {
+	kept, stored := c.clocks.keeper.Kept(), c.clocks.stored
+	if kept == nil || c.clocks.storing || stored != nil && stored.Proven == kept.Proven && stored.Offset.Within(storeClockAfter, kept.Offset) {
+		return
+	}
+	c.clocks.stored, c.clocks.storing = kept, true
+	files, path := c.cfg.FS, filepath.Join(c.cfg.Dir, clockFile)
+	data := encodeJSON(kindClock, storedClock{c.cfg.BootID, *kept}, nil)
+	c.start(func() error {
+		f, err := files.Create(path)
+		if err != nil {
+			return err
+		}
+		_, err = f.WriteAt(data, 0)
+		return errors.Join(err, f.Close())
+	}, func(error) { c.clocks.storing = false })
+}

@@ -1,0 +1,167 @@
+package clocktest
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+)
+
+// slack allows for a reading of the cell clock that was held up on a busy machine.
+const slack = time.Second
+
+func (l *lab) wantCause(want string) {
+	l.Helper()
+	l.eventually("a stall for "+want, func(w cell.Watermark) bool {
+		return len(w.HeldBy) > 0 && string(w.HeldBy[0].Cause) == want && w.HeldBy[0].Remedy != ""
+	})
+}
+
+func (l *lab) wantTrouble(want string) {
+	l.Helper()
+	l.eventually("the trouble "+want, func(w cell.Watermark) bool {
+		return slices.ContainsFunc(w.Troubles, func(t cell.Trouble) bool { return string(t.Cause) == want })
+	})
+}
+
+func TestP9StampsJustAfterACrashKeepTheirTrueTimes(t *testing.T) {
+	l := newLab(t)
+	h := l.newHost("h")
+	h.restart(l.store)
+	h.save("claim")
+	time.Sleep(time.Second)
+	h.save("reap")
+	l.wantTrueTimes(time.Millisecond)
+}
+
+func TestP5TwoWrongReplicaClocksCloseNoWindowEarlyWhileEveryHostReboots(t *testing.T) {
+	l := newLab(t)
+	hosts := []*machine{l.newHost("a"), l.newHost("b")}
+	setClocks(time.Hour, l.replicas[:2]...)
+	l.replicas[0].restart(l.addrs[0])
+	for i, h := range hosts {
+		h.reboot(l.store, 0)
+		h.save(fmt.Sprint("claim ", i))
+	}
+	l.watchFor(4 * time.Second)
+	l.wantTrouble("cell_clock")
+	setClocks(0, l.replicas...)
+	for i, h := range hosts {
+		h.save(fmt.Sprint("reap ", i))
+	}
+	l.wantTrueTimes(time.Millisecond)
+}
+
+func TestP5WrongClocksCloseNoWindowEarlyInACellWithNoProducers(t *testing.T) {
+	l := newLab(t)
+	l.waitPast(now())
+	setClocks(time.Hour, l.replicas...)
+	l.watchFor(3 * time.Second)
+	l.wantTrouble("cell_clock")
+	l.eventually("the metric", func(cell.Watermark) bool { return l.metric("plimsoll_store_clock_disputed") == 1 })
+	setClocks(0, l.replicas...)
+	l.waitPast(now())
+}
+
+func TestP5AStepOfEveryClockStallsByNameAndMovesNothing(t *testing.T) {
+	l := newLab(t)
+	h := l.newHost("h")
+	all := append(l.replicas, h)
+	setClocks(25*time.Second, all...)
+	h.save("claim")
+	l.watchFor(3 * time.Second)
+	l.wantCause("time_unknown")
+	h.save("renew")
+	setClocks(0, all...)
+	h.save("reap")
+	for name, e := range l.wantTrueTimes(100 * time.Millisecond) {
+		if e.Moved() {
+			t.Errorf("%s was moved: %+v", name, e)
+		}
+	}
+}
+
+func TestP9ARebootWithAWrongClockWhileCutOffKeepsDurations(t *testing.T) {
+	for _, wrong := range []time.Duration{time.Hour, -time.Hour} {
+		t.Run(wrong.String(), func(t *testing.T) {
+			l := newLab(t)
+			h := l.newHost("h")
+			h.reboot(l.nowhere, wrong)
+			h.save("claim")
+			time.Sleep(4 * time.Second)
+			h.save("reap")
+			h.restart(l.store)
+			events := l.wantTrueTimes(1500*time.Millisecond + slack) // the ceiling's lead
+			claim, reap := events["claim"], events["reap"]
+			if ran := billedAt(reap).Sub(billedAt(claim)); ran < 4*time.Second || ran != reap.ReportedTime.Sub(claim.ReportedTime) {
+				t.Errorf("4 s is billed as %v", ran)
+			}
+		})
+	}
+}
+
+func TestP9AnEventAfterAPauseLandsAtItsTrueTime(t *testing.T) {
+	l := newLab(t)
+	h := l.newHost("h")
+	l.watchFor(time.Second) // for a mark
+	h.restart(l.nowhere)
+	h.save("before")
+	freeze(8*time.Second, h)
+	h.save("after")
+	h.restart(l.store)
+	l.wantTrueTimes(slack)
+}
+
+func TestAHostsClockShowsThatEveryReplicaWasPaused(t *testing.T) {
+	l := newLab(t)
+	h := l.newHost("h")
+	freeze(7*time.Second, l.replicas...)
+	h.save("after")
+	l.wantTrueTimes(time.Millisecond)
+	l.eventually("no trouble", func(w cell.Watermark) bool { return len(w.Troubles) == 0 })
+}
+
+func TestWhenEveryMachineWasPausedAnOperatorSaysSo(t *testing.T) {
+	l := newLab(t)
+	h := l.newHost("h")
+	freeze(7*time.Second, append(l.replicas, h)...)
+	h.save("after")
+	l.wantCause("time_unknown")
+	l.wantTrouble("cell_clock")
+	if status := l.run("status"); !strings.Contains(status, "plimsoll cell accept-clocks") {
+		t.Errorf("status gives no remedy:\n%s", status)
+	}
+	l.run("cell", "accept-clocks")
+	l.wantTrueTimes(slack)
+}
+
+func TestP8AWatermarkAheadOfTheClocksIsReported(t *testing.T) {
+	l := newLab(t)
+	h := l.newHost("h")
+	setClocks(-time.Minute, append(l.replicas, h)...) // as if all had been fast from the start
+	l.wantTrouble("watermark_ahead")
+	l.run("cell", "accept-clocks")
+	l.wantCause("watermark_ahead")
+	l.eventually("the metric", func(cell.Watermark) bool { return l.metric("plimsoll_store_watermark_ahead_seconds") > 10 })
+	if status := l.run("status"); !strings.Contains(status, "ahead of the cell clock") || strings.Contains(status, "healthy") {
+		t.Errorf("status hides it:\n%s", status)
+	}
+}
+
+func TestP8AHostsSlowDiskIsNamed(t *testing.T) {
+	l := newLab(t)
+	h := l.newHost("h")
+	h.Sync = 5 * time.Second
+	h.apply()
+	l.wantCause("host_disk")
+	end := now().Add(6 * time.Second)
+	l.eventually("two syncs", func(w cell.Watermark) bool {
+		if held := w.HeldBy[0]; string(held.Cause) != "host_disk" && held.Reason == cell.Healthy {
+			t.Fatalf("it is %v behind, and called %+v", w.CellClock.Sub(w.Watermark), held)
+		}
+		return now() > end
+	})
+}
