@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"testing"
@@ -33,16 +34,18 @@ func TestStalledPageReadersKeepNobodyOutAndLoseNothing(t *testing.T) {
 	const stalled = 20
 	log := feedtest.NewLog(1, 8000)
 	r := log.Serve(t, 1, link.Options{WrapListener: func(l net.Listener) net.Listener { return smallBuffers{l} }})[0]
-	var replies []*http.Response
+	var replies []io.Reader
 	for range stalled {
 		conn := testkit.Must(net.Dial("tcp", r.Addr))
 		defer conn.Close()
 		testkit.Must(fmt.Fprint(conn, "GET /v1/events?limit=100000 HTTP/1.1\r\nHost: localhost\r\n\r\n"))
-		reply := testkit.Must(http.ReadResponse(bufio.NewReader(conn), nil))
+		reply, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		testkit.Check(t, err)
+		defer reply.Body.Close()
 		if reply.StatusCode != http.StatusOK {
 			t.Fatalf("after %d stalled readers: %s", len(replies), reply.Status)
 		}
-		replies = append(replies, reply)
+		replies = append(replies, reply.Body)
 	}
 	if p := getPage(t, r, cell.Cursor{}, cell.Cursor{}, 10, ""); len(p.Events) != 10 {
 		t.Errorf("%d events", len(p.Events))
@@ -50,8 +53,7 @@ func TestStalledPageReadersKeepNobodyOutAndLoseNothing(t *testing.T) {
 	shortened := 0
 	for _, reply := range replies {
 		var p page
-		testkit.Check(t, json.NewDecoder(reply.Body).Decode(&p))
-		testkit.Check(t, reply.Body.Close())
+		testkit.Check(t, json.NewDecoder(reply).Decode(&p))
 		if len(p.Events) < len(log.Rows) {
 			shortened++
 			p.Events = append(p.Events, getPage(t, r, p.Cursor, cell.Cursor{}, 1, "").Events...)
