@@ -3,7 +3,7 @@ package running
 
 import (
 	"cmp"
-	"iter"
+	"hash/maphash"
 	"maps"
 	"slices"
 	"strings"
@@ -29,6 +29,14 @@ const (
 type Name struct {
 	Tenant  string `json:"tenant"`
 	Sandbox string `json:"sandbox"`
+}
+
+var tenantSeed, sandboxSeed = maphash.MakeSeed(), maphash.MakeSeed()
+
+// key stands for a name. Comparing the names themselves would double the cache misses of a lookup,
+// and the chance that a name meets another in a full table is one in 10^15.
+func (n Name) key() uint64 {
+	return maphash.String(tenantSeed, n.Tenant) ^ maphash.String(sandboxSeed, n.Sandbox)
 }
 
 // Sandbox is what a host's events last said of one.
@@ -58,11 +66,10 @@ func (s *Sandbox) running() bool {
 
 // Table is the running sandboxes, and for a while the stopped ones. The zero value is empty.
 type Table struct {
-	entries        map[Name]*entry
+	entries        map[uint64]*entry // by key
 	bytes          int
 	running, ended int
 	forgot         bool
-	byShape        []*entry
 }
 
 type entry struct {
@@ -81,28 +88,19 @@ func (t *Table) AnyEnded() bool { return t.ended > 0 }
 
 // Ended returns when a reboot ended a sandbox that has had no event since, or Unset.
 func (t *Table) Ended(name Name) event.Time {
-	if e := t.entries[name]; e != nil {
+	if e := t.entries[name.key()]; e != nil {
 		return e.Ended
 	}
 	return event.Unset
 }
 
-// Running yields the running sandboxes, in no order.
-func (t *Table) Running() iter.Seq[*Sandbox] {
-	return func(yield func(*Sandbox) bool) {
-		for _, e := range t.entries {
-			if e.live && !yield(&e.Sandbox) {
-				return
-			}
-		}
-	}
-}
-
 // List returns the running sandboxes by name.
 func (t *Table) List() []Sandbox {
 	list := make([]Sandbox, 0, t.running)
-	for s := range t.Running() {
-		list = append(list, *s)
+	for _, e := range t.entries {
+		if e.live {
+			list = append(list, e.Sandbox)
+		}
 	}
 	slices.SortFunc(list, func(a, b Sandbox) int { return a.compare(b.Name) })
 	return list
@@ -133,24 +131,25 @@ func (t *Table) count(e *entry, sign int) {
 }
 
 func (t *Table) entry(name Name) *entry {
-	e := t.entries[name]
+	key := name.key()
+	e := t.entries[key]
 	if e != nil {
 		return e
 	}
 	if t.entries == nil {
-		t.entries = map[Name]*entry{}
+		t.entries = map[uint64]*entry{}
 	}
 	both := name.Tenant + name.Sandbox // a copy, as the names may be slices of a whole request
 	name = Name{both[:len(name.Tenant)], both[len(name.Tenant):]}
 	e = &entry{Sandbox: Sandbox{Name: name}}
-	t.entries[name] = e
+	t.entries[key] = e
 	t.bytes += entryBytes + len(both)
 	return e
 }
 
 // Note takes saved events, in the journal's order.
 func (t *Table) Note(c *event.Columns) {
-	t.byShape = append(t.byShape[:0], make([]*entry, len(c.Shapes))...)
+	byShape := t.lookUp(c.Shapes)
 	moves := c.Moves
 	for i, ref := range c.Refs {
 		at, moved := c.Times[i], false
@@ -161,16 +160,31 @@ func (t *Table) Note(c *event.Columns) {
 			moves = moves[1:]
 		}
 		shape := &c.Shapes[ref]
-		if t.byShape[ref] == nil {
+		if byShape[ref] == nil {
 			if t.bytes > MaxBytes {
 				t.shed()
-				clear(t.byShape)
+				clear(byShape)
 			}
-			t.byShape[ref] = t.entry(Name{shape.Tenant, shape.Sandbox})
+			byShape[ref] = t.entry(Name{shape.Tenant, shape.Sandbox})
 		}
-		t.apply(t.byShape[ref], c.Types[i], at, moved, shape.Sizes)
+		t.apply(byShape[ref], c.Types[i], at, moved, shape.Sizes)
 	}
-	clear(t.byShape)
+}
+
+// lookUp finds the entries that exist. Doing so in tight loops lets their cache misses overlap.
+func (t *Table) lookUp(shapes []event.Shape) []*entry {
+	found := make([]*entry, len(shapes))
+	var keys [256]uint64
+	for start := 0; start < len(shapes); start += len(keys) {
+		group := shapes[start:min(start+len(keys), len(shapes))]
+		for i := range group {
+			keys[i] = Name{group[i].Tenant, group[i].Sandbox}.key()
+		}
+		for i := range group {
+			found[start+i] = t.entries[keys[i]]
+		}
+	}
+	return found
 }
 
 func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, sizes []event.Value) {
@@ -223,7 +237,7 @@ func (t *Table) remove(e *entry) {
 	t.count(e, -1)
 	t.bytes -= entryBytes + len(e.Tenant) + len(e.Name.Sandbox)
 	t.forgot = t.forgot || e.live
-	delete(t.entries, e.Name)
+	delete(t.entries, e.key())
 }
 
 // shed frees a quarter of the table. The stopped go first, and then those silent for longest.
