@@ -226,6 +226,7 @@ func (m *machine) slowDisk() {
 
 func (m *machine) fillDisk() {
 	disk := m.disk
+	m.wasFull = true
 	disk.SetCapacity(disk.Used() + m.rand.Int64N(pick[int64](m.world, 1, 500, 2*storeReserve)))
 	m.after(m.while(), func() { disk.SetCapacity(memdisk.DefaultCapacity) })
 	for _, h := range m.hosts {

@@ -24,6 +24,7 @@ const (
 type host struct {
 	*machine
 	*agent
+	listed        lastList
 	id            *identity
 	witnesses     *memdisk.FS // outlasts a reboot, and is in no image
 	saved         []*fact     // the events that this disk has confirmed and still holds
@@ -86,6 +87,7 @@ func (h *host) open() error {
 		addrs = append(addrs, prefix+h.replicas[i].name)
 	}
 	h.agent = &agent{given: addrs, journal: j, shipper: shipper.New(j, shipper.Options{Replicas: addrs, Adopt: h.adopt, Rejoin: h.rejoin, Jitter: h.upTo})}
+	h.checkSandboxes()
 	p.settle = h.work
 	p.after(0, h.connect)
 	p.every(500*ms, h.tend)

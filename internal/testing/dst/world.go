@@ -156,6 +156,7 @@ type machine struct {
 	launch  func() error
 	off     bool // nothing starts the process again
 
+	wasFull  bool // its disk has been
 	bootID   string
 	bootedAt time.Duration
 	skew     time.Duration

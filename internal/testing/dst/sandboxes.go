@@ -1,0 +1,45 @@
+package dst
+
+import (
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+)
+
+// lastList is the running sandboxes as a host's previous process had them.
+type lastList struct {
+	journal *journal.Journal
+	bootID  string
+}
+
+// checkSandboxes holds a journal that has just been opened to the list of the process before it. No
+// simulated caller stops a sandbox, so none may leave the list, and only a reboot may end one.
+func (h *host) checkSandboxes() {
+	before := h.listed
+	h.listed = lastList{}
+	if h.adopt {
+		return
+	}
+	h.listed = lastList{h.journal, h.bootID}
+	// A damaged, copied or full disk may have lost the list, or the mark that dates a reboot.
+	if before.journal == nil || h.id.flipped || h.id.copied || h.id.irregular || h.wasFull {
+		return
+	}
+	now := map[string]journal.Sandbox{}
+	for _, s := range h.journal.Running().Sandboxes {
+		now[s.Sandbox] = s
+	}
+	rebooted := before.bootID != h.bootID
+	for _, was := range before.journal.Running().Sandboxes {
+		is, listed := now[was.Sandbox]
+		switch {
+		case !listed:
+			fail("P9", "%s has forgotten that sandbox %s is running", h.name, was.Sandbox)
+		case was.Ended != event.Unset && is.Ended == event.Unset, rebooted && is.Ended == event.Unset:
+			fail("P9", "sandbox %s has outlived a reboot of %s", was.Sandbox, h.name)
+		case !rebooted && was.Ended == event.Unset && is.Ended != event.Unset:
+			fail("P9", "sandbox %s was ended, though %s has not rebooted", was.Sandbox, h.name)
+		case rebooted:
+			h.reached["sandbox ended by a reboot"]++
+		}
+	}
+}
