@@ -102,7 +102,9 @@ func (l *lab) scrapeExpiry(addr, tlsDir string, server link.Role) time.Time {
 
 func TestP8AnExpiredCertificateIsNamedUntilItIsRenewed(t *testing.T) {
 	l := newTLSLab(t)
-	status := func() string { return l.run("status", "--store", l.store, "--tls-dir", l.path("tls-operator-operator")) }
+	status := func() string {
+		return l.run("status", "--store", l.store, "--tls-dir", l.path("tls-operator-operator"))
+	}
 	m := l.machine("h").boot(l.store, "--tls-dir", l.issue("host", "h"))
 	testkit.Check(t, m.end(syscall.SIGTERM))
 	m.boot(l.store, "--tls-dir", l.issue("host", "h", "--valid", "3s")) // it expires while connected
