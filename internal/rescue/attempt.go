@@ -100,7 +100,7 @@ func (r *Rescuer) act(ctx context.Context, t target, a answer) (outcome, error) 
 	switch {
 	case err != nil:
 		return actionFailed, err
-	case now.Connected || !inMinimum(now):
+	case isThere(now) || !inMinimum(now):
 		return notNeeded, nil
 	case a.Dir != "":
 		return r.adopt(ctx, t, a.Dir)

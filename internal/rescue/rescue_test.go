@@ -48,6 +48,7 @@ func TestAHostWithAConnectedEpochIsNotAway(t *testing.T) {
 		epoch("replaced", 1, cell.StateLive, false), epoch("replaced", 2, cell.StateLive, true),
 		epoch("twice", 1, cell.StateFenced, false), epoch("twice", 2, cell.StateLive, false),
 		epoch("gone", 1, cell.StateRetired, false),
+		{Producer: event.Producer{Host: "kept-waiting", Epoch: 1}, State: cell.StateLive, Cause: cell.CauseStoreSlow},
 	})
 	if len(v.absent) != 2 || v.hostsAway != 1 {
 		t.Errorf("the view is %+v", v)

@@ -73,7 +73,7 @@ func (r *Rescuer) survey(ctx context.Context) (view, error) {
 func (v *view) add(c *watchedCell, producers []cell.Host) {
 	connected := map[string]bool{}
 	for _, p := range producers {
-		if p.Connected {
+		if isThere(p) {
 			connected[p.Host] = true
 		}
 	}
@@ -86,6 +86,9 @@ func (v *view) add(c *watchedCell, producers []cell.Host) {
 	}
 	v.hostsAway += len(away)
 }
+
+// isThere includes a host whose welcome waits for a slow store.
+func isThere(p cell.Host) bool { return p.Connected || p.Cause == cell.CauseStoreSlow }
 
 func inMinimum(p cell.Host) bool { return p.State == cell.StateLive || p.State == cell.StateFenced }
 

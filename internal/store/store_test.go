@@ -325,14 +325,18 @@ func TestMonitoringUsesMetricsThatExist(t *testing.T) {
 	c.save(a, 3, 1)
 	network := c.net(link.Reader, "prometheus")
 	var metrics string
-	testkit.Eventually(c, "the metrics to show the host", func() bool {
+	testkit.Retry(c, func() error { // a reader has series of its own
+		return network.Call(testkit.Context(c), c.addrs[0], http.MethodPut, "/v1/readers/prometheus", nil, nil)
+	})
+	testkit.Eventually(c, "the metrics to show the host and the reader", func() bool {
 		resp, err := network.Client().Get(network.URL(c.addrs[0], "/metrics"))
 		c.check(err)
 		defer resp.Body.Close()
 		body, err := io.ReadAll(resp.Body)
 		c.check(err)
 		metrics = string(body)
-		return strings.Contains(metrics, "plimsoll_store_events_total 3\n") && strings.Contains(metrics, `plimsoll_store_producers{reason="healthy"} 1`)
+		return strings.Contains(metrics, "plimsoll_store_events_total 3\n") && strings.Contains(metrics, `plimsoll_store_producers{reason="healthy"} 1`) &&
+			strings.Contains(metrics, `{reader="prometheus"}`)
 	})
 	for _, path := range []string{"packaging/monitoring/alerts.yml", "packaging/monitoring/dashboard.json", "docs/monitoring.md"} {
 		text, err := os.ReadFile("../../" + path)
