@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 )
@@ -127,7 +128,9 @@ func (l *lane) encode(events []usage) encoded {
 	case form == 1 && events[0].ID != "": // a CloudEvent always has an id
 		var batch []any
 		for _, e := range events {
-			batch = append(batch, map[string]any{"specversion": "1.0", "source": "/audit", "id": "unused", "type": cloudEventType + e.Type, "data": e})
+			source, id, _ := strings.Cut(e.ID, " ")
+			e.ID = ""
+			batch = append(batch, map[string]any{"specversion": "1.0", "source": source, "id": id, "type": cloudEventType + e.Type, "data": e})
 		}
 		values = []any{batch}
 		header.Set("Content-Type", "application/cloudevents-batch+json")
@@ -138,6 +141,9 @@ func (l *lane) encode(events []usage) encoded {
 	}
 	return encoded{text.Bytes(), header}
 }
+
+// idFor gives an id that a CloudEvent's source and id can spell, so that a retry may change its encoding.
+func idFor(token string) string { return "/audit " + token }
 
 func pick[T any](rng *rand.Rand, from ...T) T { return from[rng.IntN(len(from))] }
 
@@ -157,7 +163,7 @@ func (l *lane) invent(withID bool) usage {
 		e.Sandbox = fmt.Sprint("sb-old-", l.rng.IntN(1+l.rng.IntN(300)))
 	}
 	if withID {
-		e.ID = token
+		e.ID = idFor(token)
 	}
 	maybe := func(name string, amounts ...int64) {
 		if l.rng.IntN(2) == 0 {
