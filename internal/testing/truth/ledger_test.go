@@ -112,3 +112,26 @@ func TestAccountsDifferWhenUsageGoesToAnotherTenantOfTheGroup(t *testing.T) {
 }
 
 const origin = event.Time(1_800_000_000_000_000)
+
+func BenchmarkLedger(b *testing.B) {
+	const slots = 200
+	events, random := make([]event.Event, slots), rand.New(rand.NewPCG(1, 0))
+	for i := range events {
+		events[i] = event.Event{Type: event.Hibernate, Tenant: "t", Sandbox: fmt.Sprintf("%036d", i), Values: terms(time.Minute)}
+	}
+	ledger := NewLedger(new(Account), event.MaxTime, false)
+	for now := origin; b.Loop(); now += 6667 {
+		e := &events[random.IntN(slots)]
+		switch e.Time = now; {
+		case e.Type == event.Hibernate:
+			e.Type = event.Wake
+		case random.IntN(38) == 0:
+			e.Type = event.Hibernate
+		default:
+			e.Type = event.Renew
+		}
+		if ledger.Add(1, e); ledger.Crowded() {
+			ledger.Settle(now)
+		}
+	}
+}

@@ -58,7 +58,7 @@ func (h *host) checkStamp(stamp, from event.Time) {
 	if wall < to.Add(-stampSlack) || wall > h.trueTime().Add(stampSlack) {
 		h.clockStepped = true // perhaps from outside the simulator
 	}
-	if h.Life > 0 || h.clockStepped || h.Workload.UpsetsClockOf(h.Host) || from.Add(-stampSlack) <= stamp && stamp <= to.Add(stampSlack) {
+	if h.clockStepped || h.Workload.UpsetsClockOf(h.Host) || from.Add(-stampSlack) <= stamp && stamp <= to.Add(stampSlack) {
 		return
 	}
 	if h.misdated++; h.misdated == 1 {
