@@ -141,7 +141,7 @@ func consecutivePorts(t *testing.T, n int) int {
 
 func TestMachinesWorkOutTheirPartsAndTheirRecordsMerge(t *testing.T) {
 	t.Parallel()
-	const machines = 8
+	const machines = 9 // so that hosts are audited on other machines than their checkers
 	dir := t.TempDir()
 	workload := write(t, dir, "w.yaml", traffic+`
 cells: 2
@@ -151,6 +151,7 @@ duration: 3s
 backlog: {hosts: 2, span: 10s, rate_per_host: 100}
 faults:
   - {at: 1s, for: 1s, do: kill, target: leader}
+  - {at: 500ms, for: 200ms, do: kill, target: host, count: 3}
   - {at: 2s, do: adopt, count: 2}`)
 	ca := filepath.Join(dir, "ca")
 	if err := certs.NewCA(ca, time.Hour); err != nil {
@@ -180,7 +181,7 @@ faults:
 	if svg, _ := os.ReadFile(plot); r.Machines != machines || !r.TLS || r.Elections == 0 || bytes.Count(svg, []byte("<polyline")) != 2*2+2*6 {
 		t.Errorf("%+v\n%s", r, svg)
 	}
-	if status, out, _ := plimsoll(t, append([]string{"sim-merge"}, records[1:]...)...); status != 1 || !strings.Contains(out, "only 7 of the 8") {
+	if status, out, _ := plimsoll(t, append([]string{"sim-merge"}, records[1:]...)...); status != 1 || !strings.Contains(out, "only 8 of the 9") {
 		t.Errorf("without one record: status %d\n%s", status, out)
 	}
 }
