@@ -86,7 +86,7 @@ func TestLedgerAgreesWithTheRulesOnWholeHistories(t *testing.T) {
 			want.Charge(history[0].Tenant, ByRules(history, until))
 		}
 		if err, found := ledger.Close(), Differences(&want, &got); err != nil || len(found) > 0 || kept > 100 {
-t.Fatalf("seed %d: %v, %v, with %d steps kept", seed, err, found, kept)
+			t.Fatalf("seed %d: %v, %v, with %d steps kept", seed, err, found, kept)
 		}
 	}
 }
