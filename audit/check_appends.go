@@ -150,12 +150,17 @@ func (c *cellCheck) checkMovedCounts(all map[string]*written) {
 	}
 }
 
+// ceilingLead is the most that a floor is ahead of a sound clock, with room for skew.
+const ceilingLead = 2 * second
+
 func (c *cellCheck) checkLanded(w *written, e *usage) {
 	c.expect("P1 same content", e.Host == w.call.Host && e.ID == w.ID && e.Type == w.Type && e.Tenant == w.Tenant && e.Sandbox == w.Sandbox &&
 		maps.Equal(e.Values, w.Values) && maps.Equal(e.Labels, w.Labels), "sent %+v, read %+v", w.usage, e)
 	original, r := cmp.Or(e.Reported, e.Time), w.receipt
+	// Just after a crash the floor is ahead of the clock. It lifts stamps and holds, and says so.
+	lifted := e.Reported != 0 && original < e.Time && e.Time-original <= ceilingLead && (w.asked() == 0 || w.held && e.Time == w.asked())
 	if w.asked() != 0 {
-		c.expect("moves keep the time", original == w.asked(), "%s asked for %v: %+v", e.token(), w.asked(), e)
+		c.expect("moves keep the time", lifted || original == w.asked(), "%s asked for %v: %+v", e.token(), w.asked(), e)
 	}
 	if r == nil {
 		return
@@ -164,10 +169,10 @@ func (c *cellCheck) checkLanded(w *written, e *usage) {
 		c.expect("stamps are true", w.sent-stampError < original && original < w.got+stampError, "%s was sent at %v, and stamped %v", e.token(), w.sent, original)
 	}
 	if w.asked() == 0 || w.held {
-		c.expect("stamps not moved", !r.Moved || w.held && c.forced(w, w.asked()), "%s: %+v", e.token(), r)
+		c.expect("stamps not moved", !r.Moved || lifted || w.held && c.forced(w, w.asked()), "%s: %+v", e.token(), r)
 	}
 	if c.forked(e.Host) && e.Epoch != r.Epoch {
-		c.expect("moves keep the time", e.Time >= r.Time && original == cmp.Or(w.asked(), r.Time), "saved as %+v, read as %+v", r, e)
+		c.expect("moves keep the time", e.Time >= r.Time && (original == cmp.Or(w.asked(), r.Time) || r.Moved && r.Time-original <= ceilingLead), "saved as %+v, read as %+v", r, e)
 		c.expect("stamps not moved", e.Time == r.Time || c.forced(w, r.Time), "saved as %+v, and moved needlessly: %+v", r, e)
 		return
 	}

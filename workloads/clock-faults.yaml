@@ -1,8 +1,9 @@
 # Clocks step by milliseconds, minutes and years, each way, on hosts and on replicas.
+# Machines reboot with wrong clocks, and are paused.
 name: clock-faults
 seed: 11
 hosts: 8
-duration: 40s
+duration: 80s
 window: 1s
 rate: 2000
 host_zipf: 0.6
@@ -29,3 +30,16 @@ faults:
   - {at: 25s, for: 3s, do: clock_step, target: leader, by: 8760h}
   - {at: 29s, for: 3s, do: clock_step, target: follower, by: -1h}
   - {at: 33s, for: 3s, do: clock_step, target: replicas, by: -10m}
+  # Most replicas are an hour ahead while every host reboots.
+  - {at: 38s, for: 6s, do: clock_step, target: follower, count: 2, by: 1h}
+  - {at: 39s, for: 1s, do: reboot, target: host, count: 8}
+  # Every clock steps ahead and back.
+  - {at: 46s, for: 3s, do: clock_step, target: replicas, by: 25s}
+  - {at: 46s, for: 3s, do: clock_step, target: host, count: 8, by: 25s}
+  # Every host reboots with a wrong clock while it is cut off.
+  - {at: 52s, for: 6s, do: cut, target: host, count: 8}
+  - {at: 52s, for: 8s, do: clock_step, target: host, by: 1h, count: 4}
+  - {at: 52s, for: 8s, do: clock_step, target: host, by: -1h, count: 4}
+  - {at: 53s, for: 1s, do: reboot, target: host, count: 8}
+  - {at: 61s, for: 7s, do: freeze, target: host, count: 2}
+  - {at: 70s, for: 7s, do: freeze, target: replicas}

@@ -186,6 +186,11 @@ func (s *strike) hit(ctx context.Context, p *process, old diskCopy) error {
 	if s.Do == workload.Join {
 		return p.change(undo)
 	}
+	if s.Do == workload.Freeze {
+		if err := p.announceFreeze(ctx, s.For); err != nil {
+			return err
+		}
+	}
 	if err := p.change(func(faults []workload.Fault) []workload.Fault { return append(faults, s.Fault) }); err != nil {
 		return err
 	}

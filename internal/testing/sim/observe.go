@@ -12,6 +12,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/producer"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/check"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/fault"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/report"
@@ -177,10 +178,13 @@ func (o *observer) query(ctx context.Context, addr string) error {
 	return err
 }
 
-// answered checks that a stall has a reason.
+// answered checks that a stall has a reason, and that no window has closed early.
 func (o *observer) answered(answer cell.Watermark) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if early := answer.Watermark.Sub(o.timeline.Load().True()); early > producer.DefaultMaxSkew+o.Workload.ClockSkew {
+		o.violations.Addf("P5", "cell %d: the watermark, %s, is %s ahead of the true time", o.cell, answer.Watermark, early)
+	}
 	now := o.elapsed()
 	for _, h := range answer.HeldBy {
 		if naming := (report.Naming{Host: h.Host, Reason: h.Reason}); h.Reason != cell.Healthy && o.underFault[h.Host] {

@@ -92,7 +92,7 @@ func (p *process) change(edit func([]workload.Fault) []workload.Fault) error {
 	if p.spec.Role == actor.Biller && p.spec.Order.Full && !p.under(workload.DiskFull) {
 		p.end(0) // it may be on its way out for want of room, so start it as a supervisor would
 	}
-	p.spec.Order = actor.Order{Timeline: *p.run.timeline.Load(), Cut: p.under(workload.Cut), Full: p.under(workload.DiskFull)}
+	p.spec.Order = actor.Order{Timeline: *p.run.timeline.Load(), Freezes: p.spec.Order.Freezes, Cut: p.under(workload.Cut), Full: p.under(workload.DiskFull)}
 	for _, f := range p.faults {
 		switch f.Do {
 		case workload.Slow:
@@ -110,7 +110,7 @@ func (p *process) change(edit func([]workload.Fault) []workload.Fault) error {
 	}
 	// These fail only if the process has died, which watch reports.
 	_ = json.NewEncoder(p.life.orders).Encode(p.spec.Order)
-	p.freeze(p.under(workload.Pause))
+	p.freeze(p.under(workload.Pause, workload.Freeze))
 	if p.spec.Role == actor.Biller {
 		// SQLite opens its own files, so its disk is filled by a limit on their size.
 		limit := unix.Rlimit{Cur: unix.RLIM_INFINITY, Max: unix.RLIM_INFINITY}
@@ -122,6 +122,17 @@ func (p *process) change(edit func([]workload.Fault) []workload.Fault) error {
 		}
 	}
 	return nil
+}
+
+// announceFreeze tells the process when its boot-time clock will stop, and waits until then. If it
+// learned that only on waking, the clock would go back.
+func (p *process) announceFreeze(ctx context.Context, d time.Duration) error {
+	const notice = 200 * time.Millisecond
+	err := p.change(func(faults []workload.Fault) []workload.Fault {
+		p.spec.Order.Freezes = p.spec.Order.Freezes.Then(fault.Real().Add(notice), max(d-notice, 0))
+		return faults
+	})
+	return errors.Join(err, fault.Sleep(ctx, notice))
 }
 
 func (p *process) freeze(frozen bool) {
@@ -289,7 +300,7 @@ func (p *process) snapshot(to string, frozen func() error) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.freeze(true); p.life != nil {
-		defer p.freeze(p.under(workload.Pause))
+		defer p.freeze(p.under(workload.Pause, workload.Freeze))
 		var info unix.Siginfo
 		err := unix.Waitid(unix.P_PID, p.life.cmd.Process.Pid, &info, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
 		if err != nil && !errors.Is(err, unix.EINTR) {

@@ -1,6 +1,7 @@
 package hosttest
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"sync"
@@ -128,8 +129,12 @@ func (h *history) complete() error {
 	defer h.mu.Unlock()
 	for n, s := range h.saved {
 		got := h.landed[n]
-		carried := got.epoch > s.Epoch && (got.time == s.Time || got.reported == s.Time)
-		if !carried && got != (landing{s.Epoch, s.Seq, s.Time, event.Unset}) {
+		own := event.Unset
+		if lift := s.Time.Sub(got.reported); s.Moved && lift > 0 && lift <= 2*time.Second { // by the ceiling, after a kill
+			own = got.reported
+		}
+		carried := got.epoch > s.Epoch && (got.time == s.Time || got.reported == cmp.Or(own, s.Time))
+		if !carried && got != (landing{s.Epoch, s.Seq, s.Time, own}) {
 			return fmt.Errorf("event %d was saved as %+v and landed as %+v", n, s, got)
 		}
 	}

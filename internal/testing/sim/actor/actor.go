@@ -64,6 +64,7 @@ type Order struct {
 	Delay     time.Duration
 	SyncDelay time.Duration
 	Step      time.Duration
+	Freezes   fault.Freezes
 	Full      bool
 }
 
@@ -138,6 +139,7 @@ func (a *actor) obey(order Order) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.clocks.Set(order.Timeline, order.Step)
+	a.clocks.Freeze(order.Freezes)
 	a.disk.Full.Store(order.Full)
 	a.disk.SyncDelay.Store(int64(order.SyncDelay))
 	for n, away := range a.nets {

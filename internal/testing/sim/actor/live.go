@@ -205,6 +205,9 @@ func (h *host) save(ctx context.Context, events []event.Event) ([]producer.Saved
 		if h.scratch[i].Time = s.Time; s.Moved {
 			h.scratch[i].Time = events[i].Time
 		}
+		if stamped := events[i].Time == event.Unset || events[i].Hold != ""; s.Moved && stamped && h.receipts != nil {
+			h.scratch[i].Time = check.Lifted
+		}
 		h.trail.Add(s.Seq, h.scratch[i])
 	}
 	h.account(events, saved)

@@ -28,6 +28,8 @@ type Receipts struct {
 const (
 	receiptBytes = 16
 	destroyed    = event.Time(-1)
+	// Lifted is the time in the receipt of a stamp that was moved. Its append does not say from where.
+	Lifted = event.Time(-2)
 )
 
 // OpenReceipts opens or creates the file, to add to it.
@@ -151,7 +153,7 @@ func Audit(v *Violations, host string, receipts, landed *Receipts) (saved, gone 
 				gone, missing = gone+missing, 0
 			}
 			reportMissing()
-		case more && r.Content == next.Content && (r.Time == next.Time || r.Time == event.Unset):
+		case more && r.Content == next.Content && (r.Time == next.Time || r.Time == event.Unset || r.Time == Lifted):
 			reportMissing()
 			saved++
 			if r.Time == event.Unset {

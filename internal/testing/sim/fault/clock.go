@@ -51,7 +51,30 @@ type Clocks struct {
 
 	timeline atomic.Pointer[Timeline]
 	step     atomic.Int64
+	freezes  atomic.Pointer[Freezes]
 }
+
+// Freezes is the time that a paused virtual machine's boot-time clock leaves out.
+type Freezes struct {
+	Earlier time.Duration // in all but the last
+	At      event.Time    // the real time at which the last begins
+	For     time.Duration
+}
+
+// Then returns the freezes with one more.
+func (f Freezes) Then(at event.Time, d time.Duration) Freezes {
+	return Freezes{f.Earlier + f.For, at, d}
+}
+
+func (f *Freezes) lostBy(now event.Time) time.Duration {
+	if f == nil {
+		return 0
+	}
+	return f.Earlier + min(max(between(f.At, now), 0), f.For)
+}
+
+// Freeze replaces the freezes.
+func (c *Clocks) Freeze(f Freezes) { c.freezes.Store(&f) }
 
 // Set replaces the timeline, and puts every wall clock off by step.
 func (c *Clocks) Set(t Timeline, step time.Duration) {
@@ -80,6 +103,7 @@ func (c *Clock) Now() clock.Now {
 	if ahead := c.ahead.Load(); ahead != 0 {
 		shift = max(shift, min(t.PastShift+time.Duration(ahead), between(at, t.Origin)))
 	}
+	now.Boot -= c.shared.freezes.Load().lostBy(at)
 	// The boot clock leaves out PastShift, which would take it below zero.
 	return clock.Now{Wall: now.Wall.Add(shift + c.skew + time.Duration(c.shared.step.Load())), Boot: now.Boot + shift - t.PastShift}
 }

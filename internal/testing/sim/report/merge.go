@@ -168,7 +168,6 @@ func verify(v *check.Violations, w *workload.Workload, hosts []workload.Host, al
 			v.Addf(check.Run, "fault %d (%s) was not carried out", i+1, f)
 		}
 	}
-	replicaClocks := w.StepsClocks(workload.Leader, workload.Follower, workload.Replicas)
 	for _, h := range hosts {
 		landed := all.Cells[h.Cell].Hosts[h.Name]
 		saved := all.Trails[h.Name]
@@ -176,7 +175,9 @@ func verify(v *check.Violations, w *workload.Workload, hosts []workload.Host, al
 			saved.Set, saved.Order = landed.Set, landed.Order
 		}
 		check.CompareTrails(v, h.Name, saved, landed.Trail)
-		if landed.Moved > 0 && !w.Scripted() && !replicaClocks && !w.Suffers(h, workload.ClockStep, workload.Wipe, workload.Rollback) {
+		// Just after a crash the floor is ahead of the clock. The bills show whether that cost anything.
+		upset := w.UpsetsClockOf(h) || w.Suffers(h, workload.Kill, workload.Reboot, workload.Wipe, workload.Rollback)
+		if landed.Moved > 0 && !w.Scripted() && !upset {
 			v.Addf(check.Moved, "%d events of %s were moved, though its disk and clock were healthy", landed.Moved, h.Name)
 		}
 		if landed.Retired != w.Suffers(h, workload.Retire, workload.Adopt) {

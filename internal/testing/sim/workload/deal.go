@@ -29,14 +29,15 @@ func (w *Workload) Suffers(h Host, actions ...Action) bool {
 	return slices.ContainsFunc(h.Faults, func(i int) bool { return slices.Contains(actions, w.Faults[i].Do) })
 }
 
-// Exposed reports whether h may die in an append, leave, or lose saved events with its disk.
+// Exposed reports whether h may die in an append, leave, lose saved events with its disk, or have
+// its stamps moved.
 func (w *Workload) Exposed(h Host) bool {
-	return w.Suffers(h, Kill, Reboot, Wipe, Rollback, DiskFull, Retire, Adopt, Lose)
+	return w.Suffers(h, Kill, Reboot, Wipe, Rollback, DiskFull, Retire, Adopt, Lose, ClockStep, Freeze)
 }
 
 // UpsetsClockOf reports whether a fault steps h's clock, or the clocks that h checks it against.
 func (w *Workload) UpsetsClockOf(h Host) bool {
-	return w.Suffers(h, ClockStep) || w.StepsClocks(Leader, Follower, Replicas)
+	return w.Suffers(h, ClockStep, Freeze) || w.StepsClocks(Leader, Follower, Replicas)
 }
 
 // Watched reports whether h cannot know which of its events land, or at what times. What its

@@ -96,6 +96,7 @@ const (
 	Kill      Action = "kill"
 	Reboot    Action = "reboot"
 	Pause     Action = "pause"
+	Freeze    Action = "freeze"
 	Cut       Action = "cut"
 	Slow      Action = "slow"
 	SlowDisk  Action = "slow_disk"
@@ -109,7 +110,7 @@ const (
 	Lose      Action = "lose"
 )
 
-var actions = []Action{Kill, Reboot, Pause, Cut, Slow, SlowDisk, Wipe, Rollback, ClockStep, DiskFull, Join, Retire, Adopt, Lose}
+var actions = []Action{Kill, Reboot, Pause, Freeze, Cut, Slow, SlowDisk, Wipe, Rollback, ClockStep, DiskFull, Join, Retire, Adopt, Lose}
 
 // Permanent reports whether the action is never undone.
 func (a Action) Permanent() bool { return a == Join || a.Removes() }
@@ -258,17 +259,19 @@ func (w *Workload) checkFault(f Fault) error {
 		rule{!f.Backlogged || f.Target == OnHost && f.Do != Join, "backlogged is for hosts that are already there"},
 		rule{f.Do != Slow && f.Do != SlowDisk && f.Do != Rollback || f.By > 0, "by must be above zero"},
 		rule{f.Do != ClockStep || f.By != 0, "by is required"},
-		rule{f.Do != ClockStep || f.Target != Biller, "the biller does not use a clock"},
+		rule{f.Do != ClockStep && f.Do != Freeze || f.Target != Biller, "the biller does not use a clock"},
 		rule{f.Do != SlowDisk || f.Target != Biller, "the biller's database opens its own files"},
-		rule{f.For > 0 || !slices.Contains([]Action{Pause, Cut, Slow, SlowDisk, DiskFull}, f.Do), "for is required"},
+		rule{f.For > 0 || !slices.Contains([]Action{Pause, Freeze, Cut, Slow, SlowDisk, DiskFull}, f.Do), "for is required"},
 		rule{f.Target != Follower || f.Count < w.Replicas, "a cell has fewer followers than count"},
 		rule{f.Target != Leader && f.Target != Biller || f.Count == 1, "count must be 1"},
 	)
 }
 
-// StepsClocks reports whether the clock of one of the targets is ever stepped.
+// StepsClocks reports whether the clock of one of the targets is ever stepped or frozen.
 func (w *Workload) StepsClocks(targets ...Target) bool {
-	return slices.ContainsFunc(w.Faults, func(f Fault) bool { return f.Do == ClockStep && slices.Contains(targets, f.Target) })
+	return slices.ContainsFunc(w.Faults, func(f Fault) bool {
+		return (f.Do == ClockStep || f.Do == Freeze) && slices.Contains(targets, f.Target)
+	})
 }
 
 // End is when, after the start of live load, the load has stopped and every fault is undone.
