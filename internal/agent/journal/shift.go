@@ -25,7 +25,8 @@ func (j *Journal) shiftSpells(limits ShiftLimits, now clock.Now) error {
 		return j.uncorrected
 	}
 	j.Flush()
-	seen, err := j.blindRecords()
+	after := j.landedThrough(limits.Landed)
+	seen, err := j.blindRecords(min(after, j.verified.Seq))
 	if err != nil {
 		return err
 	}
@@ -37,30 +38,31 @@ func (j *Journal) shiftSpells(limits ShiftLimits, now clock.Now) error {
 		if err := j.withRoom(j.saveSpells); err != nil {
 			return err
 		}
-		if err := j.shiftSegments(j.landedThrough(limits.Landed), least); err != nil {
+		if err := j.shiftSegments(after, least); err != nil {
 			return err
 		}
 	}
 	return j.finishSpells(now)
 }
 
+// landedThrough is the last event that will not be sent. A recovered cell has fewer than were verified.
 func (j *Journal) landedThrough(landed Position) event.Seq {
 	if landed.Seq > j.verified.Seq && landed.Seq <= j.Saved().Seq {
 		if probe, err := j.Probe(landed.Seq); err == nil && probe.Known && probe.Sum == landed.Sum {
 			return landed.Seq
 		}
 	}
-	return j.verified.Seq
+	return min(j.verified.Seq, landed.Seq)
 }
 
 // extent is the earliest time in a spell's records, and the latest at which one was saved.
 type extent struct{ earliest, savedAt event.Time }
 
-// blindRecords describes the records that have not landed, by their spells.
-func (j *Journal) blindRecords() (map[event.Time]extent, error) {
+// blindRecords describes the records after seq, by their spells.
+func (j *Journal) blindRecords(seq event.Seq) (map[event.Time]extent, error) {
 	seen := map[event.Time]extent{}
-	for _, s := range j.from(j.verified.Seq) {
-		records, err := j.records(s, j.verified.Seq)
+	for _, s := range j.from(seq) {
+		records, err := j.records(s, seq)
 		if err != nil {
 			return nil, err
 		}
@@ -185,14 +187,15 @@ func (j *Journal) shiftSegment(s *segment, records []record, after event.Seq, le
 			p.skip(r)
 			return nil
 		}
-		spell, o := j.shifting(r), origin{savedAt: r.savedAt, blindFrom: r.blindFrom}
-		if spell != nil {
-			o.savedAt = spell.shiftSaving(r.savedAt, j.opt.MaxSkew)
-		}
+		spell := j.shifting(r)
 		for i, e := range c.All() {
-			was := e.Moved()
-			if spell != nil && r.first+event.Seq(i) > after {
+			seq, was, o := r.first+event.Seq(i), e.Moved(), origin{savedAt: r.savedAt, blindFrom: r.blindFrom}
+			if seq == after+1 {
+				p.flush() // what keeps a wrong stamp keeps its time of saving, by which it can be found
+			}
+			if spell != nil && seq > after {
 				j.shiftEvent(spell, e, least)
+				o.savedAt = spell.shiftSaving(r.savedAt, j.opt.MaxSkew)
 			}
 			if e.Moved() && !was {
 				moved++

@@ -61,7 +61,7 @@ func (j *Journal) loadSpells() error {
 	} else if err != nil {
 		j.spells = spells{}
 	}
-	seen, err := j.blindRecords()
+	seen, err := j.blindRecords(j.verified.Seq)
 	for from := range seen { // so that no new spell takes the name of a lost one
 		j.spells.Last = max(j.spells.Last, from)
 	}

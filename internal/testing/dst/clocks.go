@@ -25,6 +25,7 @@ var clockFaults = []fault{
 // freezes are the pauses of a virtual machine, which neither of its clocks counts.
 type freezes struct {
 	frozen   bool
+	masked   bool // its wall clock was already wrong, so setting it right may not show the freeze
 	frozenAt time.Duration
 	count    int           // in this boot
 	lostTime time.Duration // in all that have ended
@@ -40,6 +41,7 @@ func (m *machine) frozenFor() time.Duration {
 func (m *machine) freeze(d time.Duration) {
 	m.frozen, m.frozenAt, m.pausedUntil = true, m.now, m.now+d
 	m.count++
+	m.masked = m.masked || m.wallIsWrong()
 	m.after(d, m.thaw)
 }
 
@@ -213,7 +215,7 @@ func (h *history) checkTrueTime(f *fact, at place) {
 	case !s.own || f.host.irregular || h.earlier != nil || w.weighClocks():
 	case s.by.bootID != s.bootID && (s.wrong || s.freezes > 0): // the boot's clock is gone
 	case s.by.bootID != s.bootID && s.by.lostTime > 0, s.by.count != s.freezes: // nothing says when it froze
-	case s.wrong && s.freezes > 0: // it had yet to learn of the freeze
+	case (s.wrong || s.by.masked) && s.freezes > 0: // it had yet to learn of the freeze
 	case at.time.Sub(s.at).Abs() > w.allowedError():
 		fail("P5", "%v lands at %s, and happened at %s", f, show(at.time), show(s.at))
 	case !f.host.badClock && !w.cellClockWrong && cmp.Or(at.reported, at.time) != s.wall:

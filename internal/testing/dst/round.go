@@ -233,7 +233,7 @@ func (w *world) repeatLosses() {
 func (w *world) remedy(answer cell.Watermark, goal event.Time) {
 	w.acceptClocks(answer)
 	for _, held := range answer.HeldBy {
-		if (w.misled || held.Bound < max(goal, w.trueTime().Add(-remedyAfter))) && w.check.identities[held.Host].irregular && strings.Contains(held.Remedy, "declare-lost") {
+		if (held.Bound > w.trueTime().Add(w.allowedError()) || held.Bound < max(goal, w.trueTime().Add(-remedyAfter))) && w.check.identities[held.Host].irregular && strings.Contains(held.Remedy, "declare-lost") {
 			w.lose(held.Producer)
 		}
 		if budget := w.plan.storeBytes; budget > 0 && strings.Contains(held.Remedy, "--max-bytes") && w.check.current.pinnedBytes() > budget/2 {
