@@ -381,6 +381,16 @@ components:
         backlog_events: {type: integer, format: int64}
         seconds_left: {type: number}
         held_by: {$ref: "#/components/schemas/HeldBy"}
+        troubles:
+          type: array
+          description: Faults of the cell's clocks, which no producer need show.
+          items:
+            type: object
+            required: [cause, detail, remedy]
+            properties:
+              cause: {$ref: "#/components/schemas/Cause"}
+              detail: {type: string}
+              remedy: {type: string}
     HeldBy:
       type: array
       description: The producers furthest behind, lowest bound first.

@@ -9,6 +9,27 @@ groups:
         annotations:
           summary: The watermark of {{ $labels.cell }} is more than 5 minutes behind.
           action: Run `plimsoll status`, which names the hosts and the remedy.
+      - alert: PlimsollWatermarkAhead
+        expr: max by (cell) (plimsoll_store_watermark_ahead_seconds) > 5
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The watermark of {{ $labels.cell }} is ahead of its clocks.
+          action: Run `plimsoll status`. Windows may have closed early.
+      - alert: PlimsollCellClockDisputed
+        expr: max by (cell) (plimsoll_store_clock_disputed) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The replicas of {{ $labels.cell }} cannot tell what time it is.
+          action: Correct their clocks. If those are right, run `plimsoll cell accept-clocks`.
+      - alert: PlimsollReplicaClockWrong
+        expr: abs(plimsoll_store_clock_offset_seconds) > 5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The clock of {{ $labels.instance }} disagrees with its cell's.
+          action: Correct the replica's clock.
       # Billing is taken to need each window within 6 hours of its end. This fires after 4.
       - alert: PlimsollBillingDeadlineNear
         expr: |

@@ -196,3 +196,16 @@ tests:
             exp_annotations:
               summary: The biller on stuck is making no bills.
               action: Its /readyz says why.
+  - interval: 1m
+    input_series: # a leader that finds the watermark an hour ahead, and a follower
+      - {series: 'plimsoll_store_watermark_ahead_seconds{cell="c1",instance="a"}', values: 0x4 3600x10}
+      - {series: 'plimsoll_store_watermark_ahead_seconds{cell="c1",instance="b"}', values: 0x15}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: PlimsollWatermarkAhead}
+      - eval_time: 8m
+        alertname: PlimsollWatermarkAhead
+        exp_alerts:
+          - exp_labels: {cell: c1, severity: page}
+            exp_annotations:
+              summary: The watermark of c1 is ahead of its clocks.
+              action: Run `plimsoll status`. Windows may have closed early.

@@ -12,6 +12,7 @@
 //	log/                          the entries; see package seglog
 //	state.a, state.b              Raft id, cell, term, vote and fence
 //	checkpoint.a, checkpoint.b    the App's state and the members at one index
+//	clock                         the kept time, for this boot; never synced
 //
 // The two copies of a file are overwritten and synced one after the other, so a crash or a flipped
 // bit leaves one whole. They, the witness and every message are records, with big-endian integers:

@@ -6,7 +6,7 @@
 /** @typedef {Producer & Explanation & {state: string, landed_seq: number}} Host */
 /** @typedef {{hosts: Host[], counts: {retired: number, lost: number}, next?: string}} HostPage */
 /** @typedef {{cell_clock: string, held_by: Holder[]}} Holders */
-/** @typedef {Holders & {watermark: string, backlog_events: number, seconds_left?: number}} Watermark */
+/** @typedef {Holders & {watermark: string, troubles?: {cause: string, detail: string, remedy: string}[], backlog_events: number, seconds_left?: number}} Watermark */
 /** @typedef {{cell: string, replica: string, role: string, replicas: string[] | null, window_seconds: number, term: number, bytes: number, detail?: string, room?: string, unconfirmed?: boolean}} Status */
 /** @typedef {{name: string, cursor_time: string, behind_seconds: number, pins_retention: boolean}} Reader */
 /** @typedef {{start: string, sealed: boolean, events: number, moved: number, losses: unknown[]}} Manifest */

@@ -46,6 +46,7 @@ function* ofTheCell(parts) {
     const leaderless = replicas.length > 0 && !replicas.some((r) => r.role === "leader");
     yield { text: leaderless ? "The cell has no leader" : "The cell gives no watermark", tone: "bad" };
   }
+  for (const t of parts.watermark.fresh?.troubles ?? []) yield { text: `Clocks: ${t.detail}; ${t.remedy}`, tone: "bad" };
   const room = replicas.find((r) => r.room)?.room;
   if (room === "full") yield { text: "The store is full, and takes no events", tone: "bad" };
   if (room === "reserve") yield { text: "The store is nearly full, and is into its reserve", tone: "bad" };
