@@ -56,7 +56,7 @@ var explanations = map[cell.Cause]explanation{
 	},
 	cell.CauseStoreSlow: {reason: cell.Backlog, detail: "the followers are slow to take the leader's entries", remedy: checkReplicas},
 	cell.CauseStoreBusy: {reason: cell.Backlog, detail: "its events wait in the leader's queue", remedy: checkReplicas},
-	cell.CauseHold:      {reason: cell.Hold, remedy: "wait for the hold to end or expire, or restart the host's agent"},
+	cell.CauseHold:      {reason: cell.Hold, remedy: "wait for the hold to end or expire, or delete it: GET /v1/holds on the host's agent lists them"},
 	cell.CauseHostClock: {reason: cell.Clock, remedy: "correct the host's clock"},
 	cell.CauseFenced:    {reason: cell.Fenced, remedy: bringBack},
 	cell.CauseTimeUnknown: {
