@@ -21,6 +21,8 @@ const STORE_CAUSES = {
   store_full: "the store's lack of room",
   store_slow: "slow replicas",
   store_busy: "a busy leader",
+  cell_clock: "the replicas' clocks",
+  watermark_ahead: "a watermark that is ahead of the clocks",
 };
 
 /** @type {(r: Reader) => boolean} */
@@ -61,7 +63,7 @@ function* ofTheHosts(parts) {
     const lag = span(Math.max(0, secondsBetween(first.bound, holders.cell_clock)));
     const store = STORE_CAUSES[first.cause ?? ""];
     const who = all === 1 ? name(first) : `${count(all)} hosts, the furthest ${name(first)}`;
-    const why = first.cause === "certificate_expired" ? "certificate expired" : first.reason;
+    const why = !first.cause || first.cause === "absent" ? first.reason : first.cause.replaceAll("_", " ");
     yield store
       ? { text: `Held back ${lag} by ${store}, with ${plural(all, "host")} waiting`, tone: "warn" }
       : { text: `Held back ${lag} by ${who}: ${why}`, tone: TONE_OF_REASON[first.reason] ?? "warn" };
