@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
 // away is a rig that is cut off, and knows the true time.
@@ -162,4 +163,16 @@ func TestP5ADisputedClockNeverRaisesTheFloor(t *testing.T) {
 			t.Errorf("doubt %d: the ceiling went from %v to %v: %v", doubt, floor, a.Ceiling(), err)
 		}
 	}
+}
+
+func TestSpellsOfVersion1AreRead(t *testing.T) {
+	const frozen = `{"spells":[{"from":"2027-01-15T08:00:01.250001Z","boot_id":"boot+","offset":"1800003659000000","start":"1800003660000000","end":"0"}],` +
+		`"last":"2027-01-15T08:00:01.250001Z"}`
+	a := newAway(t, 1)
+	a.reboot(time.Hour)
+	a.work()
+	a.disk.Kill()
+	a.must(disk.Replace(a.disk, "/j/"+spellsFile, frame([]byte(frozen))))
+	a.reopen()
+	a.wantTrueTimes()
 }

@@ -40,6 +40,12 @@ func (c *trio) testify(wrong time.Duration, steady bool) {
 	c.keepers[0].Testify(start.Add(c.boot+wrong), steady, c.now(0))
 }
 
+func (c *trio) stepAll(by time.Duration) {
+	for i := range c.wrong {
+		c.wrong[i] += by
+	}
+}
+
 func proven() *trio {
 	c := new(trio)
 	c.run(time.Second)
@@ -82,8 +88,8 @@ func TestP5TheCellClockNeedsEvidenceToMove(t *testing.T) {
 
 func TestP5SmallStepsDoNotWalkTheCellClock(t *testing.T) {
 	c := proven()
-	for step := range time.Duration(20) {
-		c.wrong = [3]time.Duration{step * 3 * time.Second, step * 3 * time.Second, step * 3 * time.Second}
+	for range 20 {
+		c.stepAll(3 * time.Second)
 		if off, _ := c.run(time.Second); off > Tolerance+time.Second {
 			t.Fatalf("it is %v off", off)
 		}
@@ -92,8 +98,8 @@ func TestP5SmallStepsDoNotWalkTheCellClock(t *testing.T) {
 
 func TestTheCellClockFollowsADriftingBootClock(t *testing.T) {
 	c := proven()
-	for step := range time.Duration(300) { // 500 parts in a million
-		c.wrong = [3]time.Duration{step * 50 * time.Millisecond, step * 50 * time.Millisecond, step * 50 * time.Millisecond}
+	for range 300 {
+		c.stepAll(50 * time.Millisecond) // 500 parts in a million
 		if off, v := c.run(100 * time.Second); off != c.wrong[0] || v.Doubt != clock.Proven {
 			t.Fatalf("it is %v off, with doubt %d", off-c.wrong[0], v.Doubt)
 		}

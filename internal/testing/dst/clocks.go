@@ -149,18 +149,30 @@ func (w *world) weighClocks() bool {
 	return w.misled
 }
 
-// acceptClocks does what the cell asks, but only if it had no way to know the time.
+// acceptClocks does what the cell asks, but only if it may have had no way to know the time.
 func (w *world) acceptClocks(answer cell.Watermark) {
 	asks := slices.ContainsFunc(answer.Troubles, func(t cell.Trouble) bool { return t.Cause == cell.CauseCellClock })
 	doubted := slices.ContainsFunc(answer.HeldBy, func(h cell.Holder) bool { return h.Cause == cell.CauseTimeUnknown })
 	// If every host has been frozen, none can show that the wall clocks are right.
 	noWitness := !slices.ContainsFunc(w.present(), func(h *host) bool { return h.count == 0 && !h.adopt && h.process != nil && !h.shipper.Status().Left })
-	if (asks || doubted) && (w.misled || noWitness) {
+	froze := slices.ContainsFunc(w.replicas, func(r *replica) bool { return r.lostTime > 0 })
+	if (asks || doubted) && (w.misled || noWitness || froze) {
 		w.onLeader(func(r *replica) {
 			if r.intake.AcceptClocks() == nil {
 				w.reached["clocks accepted"]++
 			}
 		})
+	}
+}
+
+// leftAhead ends a run that is no failure, and that could go on only once the time had caught up.
+type leftAhead struct{}
+
+// endIfLeftAhead is for a cell that was misled beyond detection, and has closed windows far ahead.
+func (w *world) endIfLeftAhead() {
+	if w.misled && w.check.current.watermark > w.trueTime() {
+		w.reached["misled, and left ahead of the time"]++
+		panic(leftAhead{})
 	}
 }
 
@@ -203,9 +215,10 @@ func (s stamp) mayBeShifted() bool {
 }
 
 // lifted reports whether an event was saved at the time of its hold, or was stamped no more than a
-// ceiling's lead below the floor. Either is marked as moved if the floor was ahead of the clock.
+// ceiling's lead below the floor, or below the watermark at which its host enrolled. Each is marked as
+// moved if the floor was ahead of the clock.
 func (f *fact) lifted() bool {
-	return f.saved.Time == f.heldAt || f.stamp.own && f.saved.Time <= f.stamp.at.Add(2*time.Second)
+	return f.saved.Time == f.heldAt || f.stamp.own && f.saved.Time <= max(f.stamp.at.Add(2*time.Second), f.stamp.by.check.current.watermark)
 }
 
 // checkTrueTime holds an event that the journal stamped to the time at which it really did.

@@ -38,7 +38,7 @@ func Run(seed uint64, story io.Writer) Result { return newWorld(seed, story).pla
 func (w *world) play() (result Result) {
 	defer func() {
 		switch cause := recover().(type) {
-		case nil:
+		case nil, leftAhead:
 		case *Failure:
 			result.Failure = cause
 		default:

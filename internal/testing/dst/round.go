@@ -28,6 +28,7 @@ func (w *world) await(lacking func() string) {
 			return
 		}
 		if w.now-began > patience {
+			w.endIfLeftAhead()
 			lines := []string{what}
 			for _, r := range w.replicas {
 				lines = append(lines, r.String())

@@ -179,7 +179,7 @@ func (w *world) newDisk() *memdisk.FS     { return memdisk.New(w.rand.Uint64()) 
 func (w *world) usualSkew() time.Duration { return w.upTo(400*ms) - 200*ms }
 
 func (m *machine) boot() {
-	m.freezes.count, m.rebooted = 0, m.bootID != ""
+	m.count, m.rebooted = 0, m.bootID != ""
 	m.bootID, m.bootedAt, m.tmpfs = fmt.Sprint(m.rand.Uint64()), m.now-10*time.Second, m.newDisk()
 }
 

@@ -2,12 +2,14 @@ package clocktest
 
 import (
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/cli"
 )
 
 // slack allows for a reading of the cell clock that was held up on a busy machine.
@@ -24,6 +26,14 @@ func (l *lab) wantTrouble(want string) {
 	l.Helper()
 	l.eventually("the trouble "+want, func(w cell.Watermark) bool {
 		return slices.ContainsFunc(w.Troubles, func(t cell.Trouble) bool { return string(t.Cause) == want })
+	})
+}
+
+// acceptClocks is refused until the leader has heard that every replica's clock has stepped.
+func (l *lab) acceptClocks() {
+	l.Helper()
+	l.eventually("the clocks accepted", func(cell.Watermark) bool {
+		return cli.Main(l.ctx, []string{"cell", "accept-clocks", "--store", l.store}, nil, io.Discard, io.Discard) == 0
 	})
 }
 
@@ -134,7 +144,7 @@ func TestWhenEveryMachineWasPausedAnOperatorSaysSo(t *testing.T) {
 	if status := l.run("status"); !strings.Contains(status, "plimsoll cell accept-clocks") {
 		t.Errorf("status gives no remedy:\n%s", status)
 	}
-	l.run("cell", "accept-clocks")
+	l.acceptClocks()
 	l.wantTrueTimes(slack)
 }
 
@@ -143,7 +153,7 @@ func TestP8AWatermarkAheadOfTheClocksIsReported(t *testing.T) {
 	h := l.newHost("h")
 	setClocks(-time.Minute, append(l.replicas, h)...) // as if all had been fast from the start
 	l.wantTrouble("watermark_ahead")
-	l.run("cell", "accept-clocks")
+	l.acceptClocks()
 	l.wantCause("watermark_ahead")
 	l.eventually("the metric", func(cell.Watermark) bool { return l.metric("plimsoll_store_watermark_ahead_seconds") > 10 })
 	if status := l.run("status"); !strings.Contains(status, "ahead of the cell clock") || strings.Contains(status, "healthy") {

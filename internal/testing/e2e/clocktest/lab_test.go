@@ -304,7 +304,9 @@ func (l *lab) wantTrueTimes(slack time.Duration) map[string]event.Event {
 // metric is the highest value that a replica gives.
 func (l *lab) metric(name string) (highest float64) {
 	for _, addr := range l.addrs {
-		reply := testkit.Must(http.DefaultClient.Do(testkit.Must(http.NewRequestWithContext(l.ctx, http.MethodGet, "http://"+addr+"/metrics", nil))))
+		request := testkit.Must(http.NewRequestWithContext(l.ctx, http.MethodGet, "http://"+addr+"/metrics", nil))
+		reply, err := http.DefaultClient.Do(request)
+		testkit.Check(l, err)
 		for lines := bufio.NewScanner(reply.Body); lines.Scan(); {
 			if value, found := strings.CutPrefix(lines.Text(), name+" "); found {
 				highest = max(highest, testkit.Must(strconv.ParseFloat(value, 64)))
