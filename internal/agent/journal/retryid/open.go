@@ -23,6 +23,16 @@ type Source struct {
 
 // Open loads the ids in a directory, and takes those that it lacks from the source.
 func Open(opt Options, from Source) (*Store, error) {
+	const tries = 4 // each may find another damaged file, for the next to rebuild
+	for try := 1; ; try++ {
+		s, err := open(opt, from)
+		if !errors.Is(err, ErrRestart) || try == tries {
+			return s, err
+		}
+	}
+}
+
+func open(opt Options, from Source) (*Store, error) {
 	s := &Store{opt: opt, page: make([]byte, pageBytes), saved: from.Saved}
 	l := loader{Store: s, from: from}
 	if err := l.load(); err != nil {

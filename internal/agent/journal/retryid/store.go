@@ -40,9 +40,10 @@ import (
 )
 
 const (
-	// MinLate and MinIDs are what is remembered whatever the budget.
+	// MinLate is how long an id is remembered whatever the budget.
 	MinLate = 10 * time.Minute
-	MinIDs  = 100_000
+	// MinIDs is how many are.
+	MinIDs = 100_000
 	// MinBudget is more than the ids that cannot be forgotten while new ones are refused.
 	MinBudget = 32 << 20
 	// Group is how many queries are best screened together.

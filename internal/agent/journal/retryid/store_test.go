@@ -140,6 +140,28 @@ func TestP1IDsThatAreAheadOfTheSegmentsAreDropped(t *testing.T) {
 	}
 }
 
+func TestP1DamageThatAStartMeetsIsMendedByThatStart(t *testing.T) {
+	r := newRig(t, 1)
+	r.commit(100)
+	r.file()
+	r.disk.FlipBitAt(r.files[0].path, r.files[0].pageOffset(0)+3)
+	replay := func(after, through Position, visit func(*Entry, Age, bool) error) error {
+		for seq := after.Seq + 1; after.Epoch < 2 && seq <= 100; seq++ {
+			r.must(visit(new(entryOf(seq)), Age{Saved: start}, false))
+		}
+		if through.Epoch < 2 {
+			return nil
+		}
+		carried := entryOf(1) // to the second epoch
+		carried.Position = Position{2, 1}
+		return visit(&carried, Age{Saved: start}, true)
+	}
+	var err error
+	r.Store, err = Open(r.opt, Source{Saved: Position{2, 1}, Now: start, Replay: replay})
+	r.must(err)
+	r.wantAll()
+}
+
 func TestTheTableAgreesWithAMap(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	ids := table{first: chunkNumbers - 2}

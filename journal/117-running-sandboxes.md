@@ -1,0 +1,30 @@
+# The journal knows what is running
+
+A daemon that has crashed cannot put its record right without knowing what it last said. `host retire` succeeded under a running sandbox, whose reap then got 410, so 1 s was
+billed as a whole lease. And once time runs on to a later stop, a reap that is sent after a reboot charges for the whole outage.
+
+## The list
+
+Each commit updates a table, once for each shape. The table is saved when a segment has been closed, and before one is deleted; a start reads the file and the events after it.
+Folding the segments only on demand would cost appends nothing, but dating a stop needs the answer inside the append.
+
+The first table was a map by name (252357c). With 8,000 sandboxes in a commit it took 0.73 as much CPU as encoding the block, nearly all in cache misses, and appends
+were about 30% slower on a busy machine. Keyed by hash and looked up in groups, it takes 0.42. With 200 sandboxes it does not show in a profile.
+
+## Reboots
+
+The mark keeps the boot id and the time, each second while something runs. A start under another boot id syncs the place in the journal at which the machine went down.
+We first meant to call a sandbox dead if its last event is older than that time. But a machine that boots with its clock behind stamps new sandboxes before it,
+and their reaps would be dated in their future.
+
+One case is left. A host that was cut off, and boots with its clock behind its last sign of life, gives such a stop the ordinary stamp.
+
+## Retiring
+
+| Design, on paper | Against it |
+| --- | --- |
+| Every report names some sandboxes | About 600 KB/s in a cell of 4,000, for a rare question, and stale by a heartbeat |
+| The command reads the host's events | A scan of the log, which lacks what has not landed |
+| The leader asks the host | Two fields in the protocol |
+
+A host that is not connected cannot be asked, and is fenced as before.
