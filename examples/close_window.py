@@ -73,6 +73,7 @@ def main() -> None:
 
     by_tenant: collections.Counter[str] = collections.Counter()
     digest = 0
+    moved: list[dict[str, Any]] = []
     cursor, watermark = call(store, window)["from_cursor"], 0
     while watermark < start + length:
         page = call(store, "/v1/events?" + urllib.parse.urlencode({"cursor": cursor, "limit": 10000, "wait": "5s"}))
@@ -80,12 +81,17 @@ def main() -> None:
             if start <= micros(event["time"]) < start + length:
                 by_tenant[event["tenant"]] += 1
                 digest = (digest + term(event)) % 2**64
+                if event.get("reported_time"):
+                    moved.append({name: event[name] for name in ("tenant", "sandbox", "type", "time", "reported_time")})
         cursor, watermark = page["cursor"], micros(page["watermark"])
 
     manifest = call(store, window)
     if not manifest["sealed"] or (int(manifest["events"]), manifest["digest"]) != (sum(by_tenant.values()), f"{digest:016x}"):
         sys.exit(f"read {by_tenant} with digest {digest:016x}, but the manifest is {manifest}")
-    print(json.dumps({"closed": manifest["start"], "events": by_tenant, "digest": manifest["digest"], "losses": manifest["losses"]}))
+    if len(moved) != int(manifest["moved"]):
+        sys.exit(f"read {len(moved)} moved events, but the manifest is {manifest}")
+    # A moved event happened at its reported_time, so a real biller may owe an adjustment for a closed window.
+    print(json.dumps({"closed": manifest["start"], "events": by_tenant, "digest": manifest["digest"], "losses": manifest["losses"], "moved": moved}))
 
 
 if __name__ == "__main__":

@@ -1,8 +1,9 @@
-// Package biller is the reference biller. It reads cells through the public client, folds their
-// events into a billing.Book, and commits each window once every cell has sealed it.
+// Package biller is the reference biller. It reads cells through the public client, and drives the
+// core in package core, which bills them, against a database.
 //
-// It has one way to recover: drop the book, load the last commit and read again from there. A
-// restart, a database error, a second biller and a recovered cell all take it.
+// A request that the database fails is made again, and costs nothing but time. For all else there
+// is one way to recover: drop the core, load the last checkpoint and read again from there. A
+// restart, a second biller and a recovered cell all take it.
 package biller
 
 import (
@@ -22,6 +23,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/reader"
 )
@@ -49,22 +51,26 @@ type Config struct {
 	OnClosed func(start, end event.Time)
 	// OnWatermark is called when the lowest of the cells' watermarks rises.
 	OnWatermark func(event.Time)
+	// OnResumed is called each time that the database has been loaded. The time is Unset if no window is closed.
+	OnResumed func(closedThrough event.Time, window time.Duration)
+	// OnAdjusted is called before OnClosed, with how many adjustments the window has made and how
+	// many it has left unresolved.
+	OnAdjusted func(made, unresolved int)
 
-	patience time.Duration // for tests
+	patience, longestSlice time.Duration // for tests
 }
 
 // source is a cell, as the biller uses it.
 type source interface {
 	Status(context.Context) (cell.Status, error)
 	Register(ctx context.Context, name string, cursor cell.Cursor) error
-	// follow calls visit with each page of a stream that has no end, until either fails.
-	follow(ctx context.Context, options reader.StreamOptions, visit func(*reader.Page) error) error
+	// each calls visit with each page of a stream, until either fails. A stream that ends gives io.EOF.
+	each(ctx context.Context, options reader.StreamOptions, visit func(*reader.Page) error) error
 }
 
 type client struct{ *reader.Client }
 
-func (c client) follow(ctx context.Context, options reader.StreamOptions, visit func(*reader.Page) error) error {
-	options.Follow = true
+func (c client) each(ctx context.Context, options reader.StreamOptions, visit func(*reader.Page) error) error {
 	stream := c.Stream(ctx, options)
 	defer stream.Close()
 	for {
@@ -87,11 +93,10 @@ type biller struct {
 	positions []chan cell.Cursor // the latest cursor to register with each
 	window    time.Duration
 
-	watermark event.Time // the highest given to OnWatermark
-	quietFrom time.Time  // when it last rose, or a stall was last logged
-	warnedAt  time.Time  // of memory
-	verbatim  map[billing.Host]event.Time
-	retraces  []*billing.Retrace
+	watermark event.Time   // the highest given to OnWatermark
+	quietFrom time.Time    // when it last rose, or a stall was last logged
+	warnedAt  time.Time    // of memory
+	closed    event.Time   // the highest that the database has been seen closed through
 	timeouts  atomic.Int32 // of the database
 }
 
@@ -112,7 +117,7 @@ func run(ctx context.Context, config Config, sources []source) (err error) {
 	config.Memory = cmp.Or(config.Memory, DefaultMemory)
 	config.patience = cmp.Or(config.patience, patience)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	b := &biller{Config: config, quietFrom: time.Now(), verbatim: map[billing.Host]event.Time{}}
+	b := &biller{Config: config, quietFrom: time.Now()}
 	probe, err := b.scratch() // so that a bad directory shows now, and not in the first long stall
 	if err != nil {
 		return fmt.Errorf("scratch directory: %w", err)
@@ -134,44 +139,57 @@ func run(ctx context.Context, config Config, sources []source) (err error) {
 		b.positions = append(b.positions, positions)
 		registrars.Go(func() { b.register(ctx, i, positions) })
 	}
-	for {
-		const retryPause = time.Second
-		err := b.pass(ctx)
-		if inexact, ok := errors.AsType[*billing.InexactError](err); ok {
-			err = b.retrace(ctx, inexact.Retraces)
-		}
+	for rewind := false; ; {
+		const standbyPause = time.Second
+		err := b.pass(ctx, rewind)
+		rewind = errors.Is(err, core.ErrRewind)
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case err == nil || errors.Is(err, errReread):
-		case errors.Is(err, errDatabase):
-			b.Log.Warn("resuming from the last commit", "error", err)
-			clock.Sleep(ctx, retryPause)
+		case rewind || errors.Is(err, errReread):
+			b.Log.Warn("resuming from a checkpoint", "why", err)
+		case errors.Is(err, billdb.ErrOvertaken):
+			b.Log.Info("resuming from the last checkpoint", "why", err)
+			clock.Sleep(ctx, standbyPause)
 		default:
 			return err
 		}
 	}
 }
 
-// The errors after which a new pass goes on.
-var (
-	errReread   = errors.New("the open windows must be read again")
-	errDatabase = errors.New("billing database")
-)
+// errReread says that a cell can no longer be read from where the biller was.
+var errReread = errors.New("lost the position in a cell")
 
-// ask makes a request of the database. A connection that has died without closing would otherwise
-// hold up billing until the kernel gave up on it, or for ever behind a proxy.
+// ask makes a request of the database until it gets an answer, or ctx ends. Each try has a limit: a
+// connection that has died without closing would otherwise hold up billing until the kernel gave up
+// on it, or for ever behind a proxy.
 func (b *biller) ask(ctx context.Context, request func(context.Context) error) error {
-	const maxDoublings = 6
-	ctx, cancel := context.WithTimeout(ctx, b.patience<<min(b.timeouts.Load(), maxDoublings))
-	defer cancel()
-	err := request(ctx)
-	if err == nil || errors.Is(err, billing.ErrBadState) || errors.Is(err, billdb.ErrReplaced) {
-		return err
-	} else if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		b.timeouts.Add(1)
+	const maxDoublings, firstPause, longestPause = 6, 20 * time.Millisecond, time.Second
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		try, cancel := context.WithTimeout(ctx, b.patience<<min(b.timeouts.Load(), maxDoublings))
+		err := request(try)
+		if err != nil && errors.Is(try.Err(), context.DeadlineExceeded) {
+			b.timeouts.Add(1)
+		}
+		cancel()
+		final := errors.Is(err, billing.ErrBadState) || errors.Is(err, billdb.ErrReplaced) || errors.Is(err, billdb.ErrOvertaken)
+		if err == nil || final || ctx.Err() != nil {
+			return err
+		}
+		if pause == firstPause || pause == longestPause {
+			b.Log.Warn("the billing database has failed; trying again", "error", err)
+		}
+		clock.Sleep(ctx, pause)
 	}
-	return fmt.Errorf("%w: %w", errDatabase, err)
+}
+
+// query is ask for a request with a result.
+func query[T any](ctx context.Context, b *biller, request func(context.Context) (T, error)) (result T, err error) {
+	err = b.ask(ctx, func(ctx context.Context) (err error) {
+		result, err = request(ctx)
+		return err
+	})
+	return result, err
 }
 
 // identify asks each cell who it is, and checks the answers against the database.
@@ -196,12 +214,14 @@ func (b *biller) identify(ctx context.Context, sources []source) (err error) {
 		want.Cells = append(want.Cells, billdb.Cell{ID: status.CellID, Name: status.Cell})
 	}
 	slices.SortFunc(want.Cells, func(a, b billdb.Cell) int { return cmp.Compare(a.ID, b.ID) })
-	for _, c := range want.Cells {
+	if b.pin, err = b.db.Pin(ctx, want); err != nil {
+		return err
+	}
+	for _, c := range b.pin.Cells {
 		b.sources = append(b.sources, byID[c.ID])
 	}
-	b.pin, err = b.db.Pin(ctx, want)
 	b.Name = cmp.Or(b.Name, b.pin.Reader)
-	return err
+	return nil
 }
 
 // awaitCell returns a cell's status.

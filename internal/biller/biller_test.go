@@ -65,12 +65,24 @@ func checkBills(t *testing.T, dsn string, h billingtest.History, start event.Tim
 	t.Helper()
 	db := openDB(t, dsn)
 	defer func() { _ = db.Close() }()
-	var got, want []billing.Row
+	var got, want, gotAdjustments, wantAdjustments []billing.Row
 	for w, err := range db.Windows(t.Context(), 0, 0) {
 		if err != nil || w.Start != start {
 			t.Fatalf("found window %v where %v belongs: %v", w.Start, start, err)
 		}
-		want, start = append(want, h.Bill(w.Start)...), w.End
+		closed := h.Close(w.Start)
+		want, wantAdjustments, start = append(want, closed.Rows...), append(wantAdjustments, closed.Adjustments...), w.End
+		if w.Lapsed != closed.Lapsed || w.Ignored != closed.Ignored || w.Unsized != closed.Unsized {
+			t.Errorf("window %v counts %+v, want %+v", w.Start, w.Counts, closed)
+		}
+	}
+	for a, err := range db.Adjustments(t.Context(), "", 0, 0) {
+		testkit.Check(t, err)
+		a.Start, a.End = a.For, a.For.Add(h.Window)
+		gotAdjustments = append(gotAdjustments, a.Row)
+	}
+	if billingtest.Text(gotAdjustments) != billingtest.Text(wantAdjustments) {
+		t.Errorf("adjustments\ngot\n%swant\n%s", billingtest.Text(gotAdjustments), billingtest.Text(wantAdjustments))
 	}
 	for row, err := range db.Rows(t.Context(), 0, 0) {
 		testkit.Check(t, err)
@@ -283,74 +295,16 @@ func TestP7WindowThatOneCellNoLongerRetainsIsNotBilledAsEmpty(t *testing.T) {
 	}
 }
 
-// resized is a history in which host a's old epoch gives another size between two renews of its new
-// one, long after their window has closed. The second renew then sets the size again: before host b
-// did at minute adopted, or after.
-func resized(reported, adopted int) billingtest.History {
-	sized := func(kind event.Type, at int, cpus int64) event.Event {
-		return event.Event{Type: kind, Tenant: "t", Sandbox: "s", Time: minute(at), Values: []event.Value{{Name: event.LeaseMS, Amount: 1e9}, {Name: event.VCPUMilli, Amount: cpus}}}
-	}
-	late := sized(event.Renew, 310, 3)
-	late.ReportedTime = minute(reported)
-	h := billingtest.History{Cells: 1, Window: time.Hour, End: minute(420), Journals: []billingtest.Journal{
-		{Producer: event.Producer{Host: "a", Epoch: 1}, Events: []event.Event{late}},
-		{Producer: event.Producer{Host: "a", Epoch: 2}, Events: []event.Event{sized(event.Claim, 0, 1), sized(event.Renew, 130, 1), sized(event.Renew, 150, 1)}},
-		{Producer: event.Producer{Host: "b", Epoch: 1}, Events: []event.Event{sized(event.Adopt, adopted, 2)}},
-	}}
-	return h
-}
-
 func minute(n int) event.Time { return billingtest.Start.Add(time.Duration(n) * time.Minute) }
 
-func TestSizeBehindAClosedWindowIsRetraced(t *testing.T) {
-	for reported, want := range map[int]int64{125: 2, 135: 1} {
-		h, config := resized(reported, 140), tempDB(t)
-		testkit.Check(t, billUntil(t.Context(), config, cellsOf(h, 1), h.End))
-		if checkBills(t, config.DB, h, billingtest.Start); h.Bill(minute(360))[0].VCPUMilliUS.Int64() != want*3600e6 {
-			t.Errorf("reported at minute %d: %s", reported, billingtest.Text(h.Bill(minute(360))))
-		}
-	}
-}
-
-func TestSizeThatNeedsExpiredRenewsStopsTheBillerOnlyIfItMatters(t *testing.T) {
-	for adopted, matters := range map[int]bool{140: true, 100: false, 160: false} {
-		h, config := resized(125, adopted), tempDB(t)
-		var journal []event.Event // so that each hour is sealed by a page of its own
-		for at := 0; at < 420; at++ {
-			journal = append(journal, event.Event{Type: event.Renew, Tenant: "t", Sandbox: "clock", Time: minute(at)})
-		}
-		h.Journals = append([]billingtest.Journal{{Producer: event.Producer{Host: "c", Epoch: 1}, Events: journal}}, h.Journals...)
-		early := h
-		early.End, early.Journals = minute(300), []billingtest.Journal{h.Journals[0], h.Journals[2], h.Journals[3]}
-		early.Journals[0].Events = journal[:300]
-		testkit.Check(t, billUntil(t.Context(), config, cellsOf(early, 1), early.End))
-		// The cell goes on with the rest, and has dropped all that came before.
-		rest := h
-		rest.Journals = []billingtest.Journal{{Producer: h.Journals[0].Producer, Events: journal[300:]}, h.Journals[1]}
-		c := cellsOf(rest, 1)[0]
-		c.pages = append([]reader.Page{{Watermark: early.End}}, c.pages...)
-		for i := range c.pages {
-			c.pages[i].Cursor = cell.Cursor{Cell: c.id, Life: 1, Index: uint64(1001 + i)}
-		}
-		c.pages, c.dropped = append(make([]reader.Page, 1000), c.pages...), 1001
-		err := billUntil(t.Context(), config, []*fakeCell{c}, h.End)
-		if !matters {
-			testkit.Check(t, err)
-			checkBills(t, config.DB, h, billingtest.Start)
-		} else if closed, _ := openDB(t, config.DB).ClosedThrough(t.Context()); closed != early.End || err == nil || !strings.Contains(err.Error(), "size depends on") {
-			t.Errorf("closed through %v: %v", closed, err)
-		}
-	}
-}
-
-// The second life gives no terms, so it is billed by those of the first.
+// The wake gives no terms, so it is billed by those of the claim.
 func TestReapedSandboxIsRememberedForYears(t *testing.T) {
 	const day = 24 * 60
 	h := billingtest.History{Cells: 1, Window: 24 * time.Hour, End: minute(800 * day), Journals: []billingtest.Journal{{
 		Producer: event.Producer{Host: "a", Epoch: 1}, Events: []event.Event{
 			{Type: event.Claim, Tenant: "t", Sandbox: "s", Time: minute(1), Values: []event.Value{{Name: event.LeaseMS, Amount: 5000}, {Name: event.VCPUMilli, Amount: 3}}},
 			{Type: event.Reap, Tenant: "t", Sandbox: "s", Time: minute(2)},
-			{Type: event.Claim, Tenant: "t", Sandbox: "s", Time: minute(799 * day)},
+			{Type: event.Wake, Tenant: "t", Sandbox: "s", Time: minute(799 * day)},
 		},
 	}}}
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
@@ -387,44 +341,43 @@ func TestNewDatabaseNeedsFromIfACellHasDroppedEvents(t *testing.T) {
 func TestRestartResumesFromTheCursorThatItRegisters(t *testing.T) {
 	h, config := steady(), tempDB(t)
 	billEachWindow(t, h, config, billingtest.Start.Add(3*h.Window))
-	state, err := openDB(t, config.DB).Load(t.Context())
-	testkit.Check(t, err)
+	state := testkit.Must(openDB(t, config.DB).Load(t.Context())).Saved().Checkpoint
 	cells := cellsOf(h, 1)
 	testkit.Check(t, billUntil(t.Context(), config, cells, h.End))
 	for _, c := range cells {
-		if !slices.Contains(state.Cursors, c.starts[0]) || c.starts[0].IsZero() || len(c.registered) == 0 || c.registered[0].Compare(c.starts[0]) < 0 {
+		if !slices.Contains(state.Cursors, c.starts[0]) || c.starts[0].IsZero() || len(c.registered) == 0 || c.registered[0].Compare(c.starts[0]) > 0 {
 			t.Errorf("began at %+v and registered %+v; the database has %+v", c.starts[0], c.registered, state.Cursors)
 		}
 	}
 }
 
-// A full store frees nothing behind the registered cursor, and closes nothing until it has.
+// A full store frees nothing behind the registered cursor, and closes nothing until it has. The
+// state here is so large that the next checkpoint would not otherwise be due for 20 windows.
 func TestStalledBillerLetsRetentionPassEveryClosedWindow(t *testing.T) {
 	t.Parallel()
-	h, config := steady(), tempDB(t)
-	h.Window, h.End = time.Second, billingtest.Start.Add(10*time.Second)
-	for _, j := range h.Journals {
-		for i := range j.Events {
-			j.Events[i].Time = billingtest.Start.Add(time.Duration(i) * h.End.Sub(billingtest.Start) / time.Duration(len(j.Events)))
+	h := billingtest.History{Cells: 1, Window: time.Second, End: billingtest.Start.Add(5 * time.Second), Journals: make([]billingtest.Journal, 1)}
+	h.Journals[0].Producer = event.Producer{Host: "h", Epoch: 1}
+	for i := range 500 {
+		name := strings.Repeat(" ", 8<<10)
+		name = strings.Map(func(rune) rune { return 'a' + rand.N[rune](26) }, name)
+		h.Journals[0].Events = append(h.Journals[0].Events, event.Event{Type: event.Claim, Tenant: "t", Sandbox: name, Time: billingtest.Start + event.Time(i)*10_000})
+	}
+	config, cells := tempDB(t), cellsOf(h, 1)
+	cells[0].pace = time.Second / time.Duration(len(cells[0].pages))
+	db := testkit.Must(billdb.Open(t.Context(), config.DB))
+	defer func() { _ = db.Close() }()
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	var biller sync.WaitGroup
+	defer biller.Wait()
+	defer cancel()
+	biller.Go(func() { _ = billUntil(ctx, config, cells, event.MaxTime) })
+	for base := event.Unset; base < h.End; time.Sleep(50 * time.Millisecond) {
+		session, err := db.Load(ctx)
+		testkit.Check(t, err)
+		if session.Base() != nil {
+			base = session.Base().AsOf
 		}
 	}
-	billEachWindow(t, h, config, billingtest.Start.Add(4*h.Window))
-	db, cells := openDB(t, config.DB), cut(cellsOf(h, 1), billingtest.Start.Add(5*h.Window))
-	state, err := db.Load(t.Context())
-	if testkit.Check(t, err); state.From == state.ClosedThrough {
-		t.Fatal("no shard trails")
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	var biller sync.WaitGroup
-	biller.Go(func() { _ = billUntil(ctx, config, cells, h.End) })
-	for ; state.From < state.ClosedThrough && err == nil; time.Sleep(50 * time.Millisecond) {
-		state, err = db.Load(ctx)
-	}
-	cancel()
-	biller.Wait()
-	testkit.Check(t, err)
-	testkit.Check(t, billUntil(t.Context(), config, cellsOf(h, 1), h.End))
-	checkBills(t, config.DB, h, billingtest.Start)
 }
 
 func TestOtherCellsOrWindowsAreRefused(t *testing.T) {
@@ -472,33 +425,42 @@ func TestWindowsBeforeOneThatStaysOpenAreCommitted(t *testing.T) {
 }
 
 func TestClosedWindowThatARecoveredCellResealsDifferentlyIsReported(t *testing.T) {
-	h, config := steady(), tempDB(t)
-	h.Window = time.Second
-	for i := range h.Journals {
-		h.Journals[i].Events = h.Journals[i].Events[:10]
-	}
-	end := minute(3).Add(time.Second)
-	for _, h.End = range []event.Time{minute(3), end} { // the second commit leaves most shards behind
+	for name, spoil := range map[string]func([]event.Event) []event.Event{
+		"another time": func(events []event.Event) []event.Event { events[3].Time++; return events },
+		"emptied":      func(events []event.Event) []event.Event { events[3].Time = minute(9); return events },
+	} {
+		h, config, log := steady(), tempDB(t), &strings.Builder{}
+		h.Window, h.End = time.Minute, minute(10)
+		for i := range h.Journals {
+			h.Journals[i].Events = h.Journals[i].Events[:10]
+		}
 		early := h
-		early.Journals = slices.Clone(h.Journals)
+		early.End, early.Journals = minute(6), slices.Clone(h.Journals)
 		for i := range early.Journals {
-			early.Journals[i].Events = slices.DeleteFunc(slices.Clone(h.Journals[i].Events), func(e event.Event) bool { return e.Time >= h.End })
+			early.Journals[i].Events = h.Journals[i].Events[:6]
 		}
-		testkit.Check(t, billUntil(t.Context(), config, cellsOf(early, uint64(h.End)), h.End))
-	}
-	h.End = minute(10)
-	h.Journals[0].Events[3].Time++
-	cells, log := cellsOf(h, 2), &strings.Builder{}
-	for _, page := range cells[0].pages {
-		for i := range page.Sealed {
-			page.Sealed[i].Resealed = true
+		billEachWindow(t, early, config, early.End)
+		h.Journals[0].Events = spoil(h.Journals[0].Events)
+		config.Log = slog.New(slog.NewTextHandler(log, nil))
+		testkit.Check(t, billUntil(t.Context(), config, cellsOf(h, 2), h.End))
+		h.End = minute(11)
+		testkit.Check(t, billUntil(t.Context(), config, cellsOf(h, 3), h.End))
+		if strings.Count(log.String(), "its bill stands") != 1 || !strings.Contains(log.String(), fmt.Sprint(`stands" window=`, minute(3))) {
+			t.Errorf("%s: %s", name, log)
+		}
+		got := unresolvedIn(t, config.DB)
+		if len(got) != 1 || got[0].Start != minute(6) || got[0].For != minute(3) || got[0].Reason != billing.Resealed || got[0].Cell != "d" {
+			t.Errorf("%s: %+v", name, got)
 		}
 	}
-	config.Log = slog.New(slog.NewTextHandler(log, nil))
-	testkit.Check(t, billUntil(t.Context(), config, cells, h.End))
-	if strings.Count(log.String(), "its bill stands") != 1 || !strings.Contains(log.String(), fmt.Sprint(`stands" window=`, minute(3))) {
-		t.Error(log)
+}
+
+func unresolvedIn(t *testing.T, dsn string) (all []billdb.Unresolved) {
+	for u, err := range openDB(t, dsn).Unresolved(t.Context(), 0, 0) {
+		testkit.Check(t, err)
+		all = append(all, u)
 	}
+	return all
 }
 
 func TestReadingGoesOnWhileManyWindowsWaitForACommit(t *testing.T) {
@@ -536,7 +498,7 @@ func TestReadingGoesOnWhileManyWindowsWaitForACommit(t *testing.T) {
 }
 
 func TestFromLeavesOutEarlierWindows(t *testing.T) {
-	h, config := twoCells(), tempDB(t)
+	h, config := steady(), tempDB(t)
 	config.From, config.Memory = billingtest.Start.Add(h.Window+time.Millisecond), 1
 	testkit.Check(t, billUntil(t.Context(), config, cellsOf(h, 1), h.End))
 	checkBills(t, config.DB, h, billingtest.Start.Add(2*h.Window))

@@ -2,7 +2,7 @@ package biller
 
 import (
 	"context"
-	"math/rand/v2"
+	"io"
 	"slices"
 	"sync"
 	"time"
@@ -30,24 +30,8 @@ type fakeCell struct {
 // cellsOf lands a history. Each life lands it in another order.
 func cellsOf(h billingtest.History, life uint64) (cells []*fakeCell) {
 	for i := range h.Cells {
-		c := &fakeCell{id: uint64(100 - i), life: life, window: h.Window}
-		tallies, sealed := map[event.Time]event.Tally{}, billingtest.Start
-		for _, e := range h.Log(i, rand.New(rand.NewPCG(life, c.id))) {
-			page := reader.Page{
-				Batches: []reader.Batch{{Producer: e.Producer, FirstSeq: e.FirstSeq, Columns: e.Columns}},
-				Cursor:  cell.Cursor{Cell: c.id, Life: life, Index: uint64(len(c.pages) + 1)}, Watermark: e.Watermark,
-			}
-			for start, tally := range e.Tallies(e.DigestKey(), e.FirstSeq, h.Window) {
-				tally.Add(tallies[start])
-				tallies[start] = tally
-			}
-			for ; sealed.Add(h.Window) <= e.Watermark; sealed = sealed.Add(h.Window) {
-				if tally, ok := tallies[sealed]; ok {
-					page.Sealed = append(page.Sealed, cell.Manifest{Start: sealed, End: sealed.Add(h.Window), Sealed: true, Tally: tally})
-				}
-			}
-			c.pages = append(c.pages, page)
-		}
+		id := uint64(100 + i)
+		c := &fakeCell{id: id, life: life, window: h.Window, pages: h.Pages(i, id, life)}
 		cells = append(cells, c)
 	}
 	return cells
@@ -69,7 +53,7 @@ func (c *fakeCell) Register(_ context.Context, _ string, cursor cell.Cursor) err
 	return nil
 }
 
-func (c *fakeCell) follow(ctx context.Context, options reader.StreamOptions, visit func(*reader.Page) error) error {
+func (c *fakeCell) each(ctx context.Context, options reader.StreamOptions, visit func(*reader.Page) error) error {
 	from := options.From
 	c.mu.Lock()
 	c.starts = append(c.starts, from)
@@ -91,6 +75,9 @@ func (c *fakeCell) follow(ctx context.Context, options reader.StreamOptions, vis
 		if err := visit(&page); err != nil {
 			return err
 		}
+	}
+	if !options.Follow {
+		return io.EOF
 	}
 	<-ctx.Done()
 	return ctx.Err()

@@ -1,41 +1,42 @@
 package biller
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"maps"
 	"slices"
+	"sync"
 	"time"
 
-	"github.com/larchpoint/plimsoll/cell"
-	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
 )
 
 const (
-	// The windows that close during one commit share the next, up to these limits.
-	windowsPerCommit, rowsPerCommit = 1024, 100_000
-	// verbatimPeriod is how long after an overlap of its epochs a host's renews are not merged.
-	verbatimPeriod = 10 * time.Minute
+	// Checkpoints are written at about this many bytes a second, so a small state is saved with every
+	// slice. A large one is saved at least as often as checkpointPeriod says.
+	checkpointRate = 100 << 10
 
-	// Provisional bills come at most this often, take at most one part in previewShare of the
-	// biller's time, and cover at most so many windows.
-	previewInterval, previewShare, previewWindows = time.Second, 20, 64
+	// Provisional bills come at most this often, take at most one part in previewShare of the biller's
+	// time, are written at about previewRate bytes a second, and cover at most so many windows.
+	previewInterval, previewShare, previewRate, previewWindows = time.Second, 20, 20 << 10, 64
 )
 
-// closing is the stage that bills sealed windows, and starts their commits.
+// checkpointPeriod is a little less than the most that a restart reads again, beside the open slices.
+func checkpointPeriod(window time.Duration) time.Duration { return min(20*window, 4*time.Minute) }
+
+// closing is the stage that bills sealed slices, and gives the writer its work.
 type closing struct {
 	*pass
-	book      *billing.Book
-	next      event.Time // the end of the last window that the book closed
-	committed event.Time // the end of the last window in the database, once writing is done
-	saved     event.Time // the start of the first window that a restart would then read
-	closedAt  time.Time
-	cursors   map[event.Time][]cell.Cursor // to resume from each window since saved
-	pending   billdb.Closing               // the windows for the next commit
-	writing   *write                       // nil if there is none
+	closer *core.Closer
+	writer *writer
+
+	tenants      int       // how many of the book's the writer has been given
+	unsaved      bool      // whether a slice has been billed since the last checkpoint
+	billedAt     time.Time // the last slice
+	checkpointAt time.Time // when the next is due
+
+	merges sync.WaitGroup
+	merged chan mergeResult
 
 	preview      *billing.Preview // while one is in progress
 	previewAt    time.Time        // when the next is due
@@ -43,209 +44,154 @@ type closing struct {
 	previewAsked bool
 }
 
-// write is a request of the database that runs beside the closing stage.
-type write struct {
-	done chan struct{}
-	err  error
+type mergeResult struct {
+	*billing.Merge
+	err error
 }
 
-func (w *write) wait() error {
-	if w == nil {
-		return nil
-	}
-	<-w.done
-	return w.err
+func newClosing(p *pass, closer *core.Closer, w *writer) *closing {
+	return &closing{pass: p, closer: closer, writer: w, merged: make(chan mergeResult, 1), checkpointAt: time.Now()}
 }
 
-// start begins a write. No other may be in progress.
-func (c *closing) start(do func() error) {
-	w := &write{done: make(chan struct{})}
-	c.writing = w
-	go func() {
-		defer close(w.done)
-		w.err = do()
-	}()
-}
-
-func (c *closing) run(ctx context.Context) (err error) {
-	defer func() { _ = c.writing.wait() }()
+// run works until ctx ends. If that is because the process's has, it leaves a last checkpoint.
+func (c *closing) run(ctx, process context.Context) (err error) {
+	defer c.merges.Wait()
+	defer c.writer.endMerges()
 	tick := time.NewTicker(previewInterval / 4)
 	defer tick.Stop()
 	ready := make(chan struct{})
 	close(ready)
 	for err == nil {
-		jobs, written, previewing := c.jobs, chan struct{}(nil), chan struct{}(nil)
-		switch {
-		case c.writing != nil:
-		case c.next > c.committed:
-			c.commit(ctx)
-		case c.refreshDue():
-			c.store(ctx, billdb.Closing{After: c.committed, Saved: c.book.Refresh()})
-		case c.preview != nil && len(jobs) == 0:
+		var previewing chan struct{}
+		if c.preview != nil && len(c.jobs) == 0 {
 			previewing = ready
-		case c.preview == nil && !c.previewAsked && c.next >= c.committed && time.Now().After(c.previewAt):
-			c.previewAsked = true
-			c.previewWanted.Store(true)
-			signal(c.wake)
-		}
-		if c.writing != nil {
-			written = c.writing.done
-		}
-		if len(c.pending.Windows) >= windowsPerCommit || len(c.pending.Rows) >= rowsPerCommit || c.next > c.committed && c.book.Crowded() {
-			jobs = nil
 		}
 		select {
-		case j := <-jobs:
-			err = c.take(ctx, j)
-		case <-written:
-			err, c.writing = c.writing.err, nil
+		case j := <-c.jobs:
+			err = c.take(j)
 		case <-previewing:
-			err = c.advancePreview(ctx)
+			err = c.advancePreview()
+		case result := <-c.merged:
+			if err = result.err; err == nil {
+				c.closer.Book().FinishMerge(result.Merge)
+			}
+		case <-c.writer.committed:
 		case <-tick.C:
 		case <-ctx.Done():
-			err = ctx.Err()
+			if process.Err() != nil && c.unsaved {
+				_ = c.checkpoint() // without it, the next start only has more to read
+			}
+			return ctx.Err()
+		}
+		if err == nil {
+			err = c.keepUp()
 		}
 	}
 	return err
 }
 
-func (c *closing) take(ctx context.Context, j job) error {
-	switch {
-	case j.refusal != nil:
-		if len(c.pending.Windows) > 0 && c.writing.wait() == nil {
-			c.commit(ctx)
-		}
-		return cmp.Or(c.writing.wait(), c.overtaken(ctx), j.refusal)
-	case j.preview != nil:
+func (c *closing) take(j job) error {
+	if j.sealed == nil {
 		c.preview, c.previewTook, c.previewAsked = j.preview, 0, false
 		return nil
 	}
-	return c.close(ctx, j)
-}
-
-// overtaken returns an error that starts a new pass, if a rival no longer needs the next window.
-// Retention follows that rival, so it is no fault if the window has gone.
-func (c *closing) overtaken(ctx context.Context) error {
-	return c.ask(ctx, func(ctx context.Context) error {
-		resume, err := c.db.ResumeBy(ctx, event.MaxTime)
-		if err == nil && resume.From > c.next {
-			return billdb.ErrOvertaken
-		}
-		return err
-	})
-}
-
-// close bills one window, and adds it to the next commit unless the database has it already.
-func (c *closing) close(ctx context.Context, j job) error {
-	window := billdb.Window{Start: j.Start, End: j.Start.Add(c.window), ClosedAt: event.TimeOf(time.Now())}
-	rows, err := c.book.Close(j.Window)
-	if inexact, ok := errors.AsType[*billing.InexactError](err); ok {
-		for _, host := range inexact.Hosts {
-			c.verbatim[host] = window.End.Add(verbatimPeriod)
-		}
-		c.Log.Info("reading a window again", "window", window.Start, "why", err)
-	}
+	commit, err := c.closer.Close(j.sealed)
 	if err != nil {
 		return err
 	}
 	c.unclosed.Add(-1)
 	signal(c.freed)
-	c.next, c.cursors[window.Start], c.cursors[window.End] = window.End, j.before, j.after
-	resealed := false
-	for i, manifest := range j.manifests {
-		window.Add(manifest.Tally)
-		for _, loss := range manifest.Losses {
-			window.Losses = append(window.Losses, billdb.Loss{Cell: c.pin.Cells[i].Name, Loss: loss})
+	c.unsaved, c.billedAt = true, time.Now()
+	c.checkMemory(c.closer.Book())
+	if commit.First != nil {
+		if err := c.writer.stageAndWait(billdb.Write{Checkpoint: commit.First}); err != nil {
+			return err
 		}
-		resealed = resealed || manifest.Resealed
 	}
-	if window.Start >= max(c.committed, c.From) {
-		c.pending.Windows, c.pending.Rows = append(c.pending.Windows, window), append(c.pending.Rows, rows...)
-	} else if resealed {
-		return c.compare(ctx, window)
+	if commit.Window != nil {
+		return c.writer.commit(commit.Window)
 	}
 	return nil
 }
 
-// compare warns if a recovered cell has sealed a closed window again, with other events.
-func (c *closing) compare(ctx context.Context, again billdb.Window) error {
-	return c.ask(ctx, func(ctx context.Context) error {
-		for billed, err := range c.db.Windows(ctx, again.Start, again.End) {
-			if err != nil {
-				return err
-			} else if billed.Tally != again.Tally {
-				c.Log.Warn("a recovered cell has other events in a closed window; its bill stands",
-					"window", again.Start, "billed_events", billed.Events, "events", again.Events)
-			}
-		}
-		return nil
-	})
-}
-
-// savePeriod is about the most event time that a restart reads again, beside the open windows.
-// A close saves a twentieth of the state if windows are short, and all of it if they are long.
-func savePeriod(window time.Duration) time.Duration { return min(20*window, 5*time.Minute) }
-
-func (c *closing) commit(ctx context.Context) {
-	commit, period := c.pending, savePeriod(c.window)
-	if len(commit.Windows) > 0 && c.upToFirst(commit.Windows[0].Start) {
-		period = c.window // all the shards, so that no restart reads a window that was left out
-	}
-	commit.After, commit.Through, commit.Saved = c.committed, c.next, c.book.Save(period)
-	c.pending, c.committed, c.closedAt = billdb.Closing{Rows: make([]billing.Row, 0, len(commit.Rows))}, c.next, time.Now()
-	c.store(ctx, commit)
-	c.checkMemory(c.book)
-}
-
-// store starts a commit with the cursors for its saved state. Once it is done, retention may pass the rest.
-func (c *closing) store(ctx context.Context, commit billdb.Closing) {
-	c.saved, commit.Cursors = commit.Saved.From, c.cursors[commit.Saved.From]
-	maps.DeleteFunc(c.cursors, func(start event.Time, _ []cell.Cursor) bool { return start < c.saved })
-	c.start(func() error {
-		if err := c.ask(ctx, func(ctx context.Context) error { return c.db.Commit(ctx, commit) }); err != nil {
+// keepUp starts whatever is due, beside the slices. None of it may delay a window.
+func (c *closing) keepUp() error {
+	book, now := c.closer.Book(), time.Now()
+	idle := len(c.jobs) == 0 && !c.writer.hasWindows()
+	if c.unsaved && c.checkpointDue(now, idle) {
+		if err := c.checkpoint(); err != nil {
 			return err
 		}
-		c.retraces = slices.DeleteFunc(slices.Clone(c.retraces), func(r *billing.Retrace) bool { return r.Window < commit.Saved.From })
-		for i, cursor := range commit.Cursors {
-			c.advertise(i, cursor)
-		}
-		c.announce(commit)
+	}
+	if !idle {
 		return nil
-	})
+	}
+	if err := c.stageTenants(); err != nil {
+		return err
+	}
+	if merge := book.PlanMerge(c.writer.forMerges()); merge != nil {
+		c.merges.Go(func() { c.merged <- mergeResult{merge, merge.Run()} })
+	}
+	if c.preview == nil && !c.previewAsked && now.After(c.previewAt) && c.writer.wantsProvisional(now) {
+		c.previewAsked = true
+		c.previewWanted.Store(true)
+		signal(c.wake)
+	}
+	return nil
 }
 
-func (b *biller) announce(commit billdb.Closing) {
-	var events uint64
-	for _, w := range commit.Windows {
-		if events += w.Events; b.OnClosed != nil {
-			b.OnClosed(w.Start, w.End)
-		}
-		for _, loss := range w.Losses {
-			b.Log.Warn("closed a window with a declared loss", "window", w.Start, "cell", loss.Cell, "producer", loss.Producer, "reason", loss.Reason)
+func (c *closing) checkpointDue(now time.Time, idle bool) bool {
+	const leastStall, longestCatchUp = 3 * time.Second, 30 * time.Second
+	if !idle {
+		return now.After(c.checkpointAt.Add(longestCatchUp))
+	}
+	// A full store may be waiting to free the closed windows, and seal nothing until it has.
+	stalled := now.Sub(c.billedAt) > max(leastStall, 2*c.closer.Book().Grain())
+	return stalled || !now.Before(c.checkpointAt)
+}
+
+func (c *closing) checkpoint() error {
+	checkpoint, written, err := c.closer.Checkpoint()
+	if err != nil {
+		return err
+	}
+	c.unsaved = false
+	c.checkpointAt = time.Now().Add(min(time.Duration(written)*time.Second/checkpointRate, checkpointPeriod(c.window)))
+	return c.writer.stage(billdb.Write{Checkpoint: checkpoint})
+}
+
+// stageTenants has the database learn new tenants before a window names them.
+func (c *closing) stageTenants() error {
+	const tenantsPerWrite = 8 << 10
+	fresh := c.closer.Book().Tenants(c.tenants)
+	if len(fresh) < tenantsPerWrite/8 {
+		return nil // so few cost a window's commit nothing
+	}
+	c.tenants += len(fresh)
+	for some := range slices.Chunk(fresh, tenantsPerWrite) {
+		if err := c.writer.stage(billdb.Write{Tenants: some}); err != nil {
+			return err
 		}
 	}
-	if n := len(commit.Windows); n > 0 {
-		b.Log.Info("closed", "from", commit.Windows[0].Start, "to", commit.Windows[n-1].End, "events", events, "rows", len(commit.Rows))
-	}
+	return nil
 }
 
-// refreshDue reports whether closing has stalled while a restart would still read closed windows.
-// A full store may be waiting to free just those, and seal nothing until it has.
-func (c *closing) refreshDue() bool {
-	const leastStall = 3 * time.Second
-	return c.saved < c.committed && c.next == c.committed && time.Since(c.closedAt) > max(leastStall, 2*c.window)
-}
-
-// advancePreview works on the bills of the open windows, and stores them once done.
-func (c *closing) advancePreview(ctx context.Context) error {
+// advancePreview works on the bills of the open windows, and has them stored once done.
+func (c *closing) advancePreview() error {
 	began := time.Now()
-	rows, done, err := c.preview.Step()
-	if c.previewTook += time.Since(began); done {
-		c.preview, c.previewAt = nil, time.Now().Add(max(previewInterval, previewShare*c.previewTook))
-		rows = slices.DeleteFunc(rows, func(r billing.Row) bool { return r.Start < c.From })
-		c.start(func() error {
-			return c.ask(ctx, func(ctx context.Context) error { return c.db.SetProvisional(ctx, rows) })
-		})
+	drafts, done, ok, err := c.preview.Step()
+	if ok && done {
+		drafts = slices.DeleteFunc(drafts, func(d billing.Draft) bool { return d.Start < c.closer.From })
+		packed := make([]billdb.Draft, len(drafts))
+		for i, draft := range drafts {
+			packed[i] = billdb.PackDraft(draft)
+		}
+		c.writer.setProvisional(packed)
+	}
+	c.previewTook += time.Since(began)
+	if done {
+		c.preview = nil
+		c.previewAt = time.Now().Add(max(previewInterval, previewShare*c.previewTook))
 	}
 	return err
 }

@@ -22,17 +22,6 @@ func truncated(h billingtest.History) []*fakeCell {
 	return []*fakeCell{c}
 }
 
-// The error about renews that a cell no longer retains advises this.
-func TestFromGetsPastASizeThatNeedsARetrace(t *testing.T) {
-	h := resized(135, 140)
-	for _, from := range []event.Time{minute(300), minute(360)} {
-		config := tempDB(t)
-		config.From = from
-		testkit.Check(t, billUntil(t.Context(), config, truncated(h), h.End))
-		checkBills(t, config.DB, h, from)
-	}
-}
-
 // Otherwise a biller that waits for a later day would keep every reaped sandbox in memory, and
 // hold back retention until the store was full and could seal no more.
 func TestWindowsThatFromLeavesOutAreCommittedAsState(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"compress/gzip"
 	"errors"
-	"flag"
 	"fmt"
 	"io"
 	"os"
@@ -15,8 +14,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
-
-var freeze = flag.Bool("freeze", false, "write the frozen database; only for a new format version, under a new name")
 
 const frozenDB = "testdata/bills-v2.db.gz"
 
@@ -43,18 +40,6 @@ func frozenHistory() billingtest.History {
 func TestP7FrozenDatabaseResumes(t *testing.T) {
 	h, config := frozenHistory(), tempDB(t)
 	config.Memory = 1 // so that it has archived sandboxes
-	if *freeze {
-		end := billingtest.Start.Add(3 * h.Window)
-		early := h
-		early.End, early.Journals = end, h.Journals[:2]
-		testkit.Check(t, billUntil(t.Context(), config, cellsOf(early, 1), end))
-		data, err := os.ReadFile(config.DB)
-		testkit.Check(t, err)
-		var packed bytes.Buffer
-		w := gzip.NewWriter(&packed)
-		_, err = w.Write(data)
-		testkit.Check(t, errors.Join(err, w.Close(), os.WriteFile(frozenDB, packed.Bytes(), 0o600)))
-	}
 	packed, err := os.ReadFile(frozenDB)
 	testkit.Check(t, err)
 	r, err := gzip.NewReader(bytes.NewReader(packed))

@@ -19,9 +19,12 @@ func (b *biller) bookBytes() int64 { return b.Memory / 16 * 5 }
 
 // maxDormant gives a sixteenth of the whole to sandboxes that are not running.
 func (b *biller) maxDormant() int {
-	const bytesPerDormant = 250
+	const bytesPerDormant = 350
 	return int(b.Memory / 16 / bytesPerDormant)
 }
+
+// stagedBytes gives a thirty-second to the pages that wait for the database.
+func (b *biller) stagedBytes() int { return int(b.Memory / 32) }
 
 // decoders gives a sixth to the pages that the streams read ahead.
 func (b *biller) decoders() int {

@@ -3,26 +3,31 @@ package biller
 import (
 	"context"
 	"errors"
-	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/biller/spread"
 )
 
-// queuedWindows is how many sealed windows may wait to be closed.
-const queuedWindows = 64
+const (
+	// queuedSlices is how many sealed slices may wait to be billed.
+	queuedSlices = 64
+	// grace is how long a pass that is ending has to commit its windows, and a last checkpoint.
+	grace = 5 * time.Second
+)
 
-// pass bills from the last commit on, in stages that work at the same time: a reader for each cell,
-// the folding stage, the closing stage, and a commit.
+// pass bills from the last checkpoint on, in stages that work at the same time: a reader for each
+// cell, the folding stage, the closing stage, and the writer.
 type pass struct {
 	*biller
 	jobs chan job // from folding to closing
-	// unclosed counts the windows that have been sealed and not closed, and freed tells of a fall.
+	// unclosed counts the slices that have been sealed and not billed, and freed tells of a fall.
 	unclosed atomic.Int32
 	freed    chan struct{}
 	// previewWanted is set by the closing stage, and cleared by the folding stage as it answers.
@@ -30,14 +35,10 @@ type pass struct {
 	wake          chan struct{} // the folding stage
 }
 
-// job is a sealed window, a preview of those after the last, or why the next must stay open.
+// job is a sealed slice, or else a preview of what follows the last.
 type job struct {
-	*billing.Window
-	manifests []cell.Manifest // by cell
-	// before and after are the cursors to resume from, for the window's start and end.
-	before, after []cell.Cursor
-	preview       *billing.Preview
-	refusal       error
+	sealed  *core.Sealed
+	preview *billing.Preview
 }
 
 func signal(c chan<- struct{}) {
@@ -47,70 +48,100 @@ func signal(c chan<- struct{}) {
 	}
 }
 
-// pass runs until an error.
-func (b *biller) pass(ctx context.Context) error {
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	p := &pass{biller: b, jobs: make(chan job, queuedWindows), freed: make(chan struct{}, 1), wake: make(chan struct{}, 1)}
-	closer, err := p.load(ctx)
+// pass runs until an error. If rewind is set, it begins by answering core.ErrRewind.
+func (b *biller) pass(ctx context.Context, rewind bool) error {
+	session, err := b.load(ctx, rewind)
 	if err != nil {
 		return err
 	}
-	folder := p.newFolding(closer.book.Folder(closer.saved), closer.saved)
-	defer folder.Discard()
-	var stages sync.WaitGroup
-	for i, f := range folder.feeds {
-		since := closer.saved
-		stages.Go(func() { stop(p.read(ctx, i, f, since)) })
-	}
-	stages.Go(func() { stop(folder.run(ctx)) })
-	stop(closer.run(ctx))
-	stages.Wait()
-	return context.Cause(ctx)
-}
-
-func (p *pass) load(ctx context.Context) (*closing, error) {
-	var state billdb.State
-	if err := p.ask(ctx, func(ctx context.Context) (err error) { state, err = p.db.Load(ctx); return err }); err != nil {
-		return nil, err
-	}
-	c := &closing{pass: p, committed: state.ClosedThrough, next: state.From, saved: state.From, closedAt: time.Now(), cursors: map[event.Time][]cell.Cursor{}}
-	c.book = p.newBook(func(keys []billing.Key, visit func([]byte) error) error {
-		if err := c.writing.wait(); err != nil { // it may have the keys
-			return err
-		}
-		return p.ask(ctx, func(ctx context.Context) error { return p.db.Recall(ctx, keys, visit) })
-	})
-	if state.Billed {
-		p.From = event.Unset
-	} else if c.committed != event.Unset && !p.upToFirst(c.committed) {
-		return nil, fmt.Errorf("the database has left out the windows before %v; give --from that time or a later one, or use a new --db", c.committed)
-	}
-	if c.committed != event.Unset {
-		if err := c.book.Load(state.Shards); err != nil {
-			return nil, err
-		} else if state.From == event.Unset {
-			return nil, fmt.Errorf("%w: it has no cursors", billing.ErrBadState)
-		}
-	}
-	p.Log.Info("billing", "cells", len(p.sources), "window", p.window, "closed_through", c.committed, "reader", p.Name)
-	return c, nil
-}
-
-// upToFirst reports whether the window at start is the first that From keeps, or one before it.
-func (b *biller) upToFirst(start event.Time) bool { return start < b.From.Add(b.window) }
-
-func (b *biller) newBook(recall func([]billing.Key, func([]byte) error) error) *billing.Book {
-	return billing.New(billing.Options{
-		Cells: len(b.sources), Window: b.window, Verbatim: b.verbatim, Retraces: b.retraces,
-		MaxBytes: b.bookBytes(), MaxDormant: b.maxDormant(), Scratch: b.scratch, Recall: recall,
-	})
-}
-
-// explain names the cell of a LateError.
-func (b *biller) explain(err error) error {
-	if late, ok := errors.AsType[*billing.LateError](err); ok {
-		return fmt.Errorf("cell %q broke its watermark: %w", b.pin.Cells[late.Cell].Name, err)
+	err = b.bill(ctx, session)
+	// Retention follows the biller that commits, and so do the database's pages. So what one that has
+	// been overtaken fails to find is no fault.
+	if ctx.Err() == nil && !errors.Is(err, billdb.ErrOvertaken) && errors.Is(b.ask(ctx, session.Verify), billdb.ErrOvertaken) {
+		return billdb.ErrOvertaken
 	}
 	return err
+}
+
+func (b *biller) load(ctx context.Context, rewind bool) (*billdb.Session, error) {
+	session, err := query(ctx, b, b.db.Load)
+	if err == nil && rewind && session.Base() != nil {
+		err = b.ask(ctx, session.Rewind)
+	}
+	if err != nil {
+		return nil, err
+	}
+	closed := session.Saved().ClosedThrough
+	if closed < b.closed {
+		b.Log.Error("the database's closed_through has gone back, as after a failover that lost commits; "+
+			"the windows between will be closed again, and whoever has read them must not charge them twice", "was", b.closed, "closed_through", closed)
+	}
+	b.closed = closed
+	b.Log.Info("billing", "cells", len(b.sources), "window", b.window, "closed_through", closed, "reader", b.Name)
+	if b.OnResumed != nil {
+		b.OnResumed(closed, b.window)
+	}
+	return session, nil
+}
+
+// bill runs the stages. Reading stops first, and the writer last.
+func (b *biller) bill(ctx context.Context, session *billdb.Session) error {
+	reading, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	writing, abort := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer abort(nil)
+	p := &pass{biller: b, jobs: make(chan job, queuedSlices), freed: make(chan struct{}, 1), wake: make(chan struct{}, 1)}
+	base, saved := session.Base(), session.Saved()
+	w := newWriter(writing, b, session)
+	var stages sync.WaitGroup
+	stages.Go(func() {
+		err := w.run()
+		stop(err)
+		abort(err)
+	})
+	stages.Go(func() {
+		<-reading.Done()
+		select {
+		case <-time.After(grace):
+			abort(context.Cause(reading))
+		case <-writing.Done():
+		}
+	})
+	intake, closer, err := core.New(b.coreConfig(reading, w), saved)
+	if err == nil {
+		defer intake.Discard()
+		folder := p.newFolding(intake, base, closer.Book().AsOf)
+		for i, f := range folder.feeds {
+			stages.Go(func() { stop(p.read(reading, i, f, folder.since)) })
+		}
+		stages.Go(func() { stop(folder.run(reading)) })
+		err = newClosing(p, closer, w).run(reading, ctx)
+	}
+	stop(err)
+	w.finish()
+	stages.Wait()
+	return context.Cause(reading)
+}
+
+func (b *biller) coreConfig(ctx context.Context, w *writer) core.Config {
+	config := core.Config{
+		From: b.From,
+		Options: billing.Options{
+			Window: b.window, LongestSlice: b.longestSlice, MaxBytes: b.bookBytes(), MaxDormant: b.maxDormant(), Scratch: b.scratch,
+			Pages: w.forBook(), Spread: spread.Tasks, Workers: runtime.GOMAXPROCS(0),
+			Reread: func(cell int, since event.Time, filter billing.Filter, visit func(billing.Batch) bool) error {
+				return b.reread(ctx, cell, since, filter, visit)
+			},
+		},
+		Billed: func(from, to event.Time) ([]core.Billed, error) {
+			return query(ctx, b, func(ctx context.Context) ([]core.Billed, error) { return b.db.Billed(ctx, from, to) })
+		},
+		OnDispute: func(u billing.Unresolved) {
+			b.Log.Warn("a recovered cell has other events in a closed window; its bill stands", "window", u.For, "cell", u.Cell, "detail", u.Detail)
+		},
+	}
+	for _, c := range b.pin.Cells {
+		config.Names = append(config.Names, c.Name)
+	}
+	return config
 }

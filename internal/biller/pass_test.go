@@ -2,15 +2,11 @@ package biller
 
 import (
 	"context"
-	"errors"
-	"log/slog"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/biller/billdb"
-	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 	"github.com/larchpoint/plimsoll/reader"
@@ -22,9 +18,9 @@ type cutOff struct {
 	until func()
 }
 
-func (c cutOff) follow(ctx context.Context, options reader.StreamOptions, visit func(*reader.Page) error) error {
+func (c cutOff) each(ctx context.Context, options reader.StreamOptions, visit func(*reader.Page) error) error {
 	c.until()
-	return c.fakeCell.follow(ctx, options, visit)
+	return c.fakeCell.each(ctx, options, visit)
 }
 
 // Retention follows the biller that commits, and not its standby.
@@ -45,26 +41,10 @@ func TestStandbyThatRetentionHasPassedGoesOnFromItsRivalsCommit(t *testing.T) {
 		if err := billUntil(ctx, config, cut(cellsOf(h, 1), minute(8*60)), minute(7*60)); err != nil {
 			t.Error(err)
 		}
-		c.dropped = testkit.Must(db.Load(ctx)).Cursors[0].Index
+		c.dropped = testkit.Must(db.Load(ctx)).Saved().Checkpoint.Cursors[0].Index
 	})}})
 	if ctx.Err() == nil || len(c.starts) < 3 {
 		t.Fatal(err, c.starts)
 	}
 	checkBills(t, config.DB, h, billingtest.Start)
-}
-
-// The book has let go of what a commit archives, so it may not recall until that is done.
-func TestRecallWaitsForTheCommitInProgress(t *testing.T) {
-	config := tempDB(t)
-	db, err := billdb.Open(t.Context(), config.DB)
-	testkit.Check(t, err)
-	defer func() { _ = db.Close() }()
-	config.Memory, config.patience, config.Log = 1, time.Minute, slog.New(slog.DiscardHandler)
-	c, err := (&pass{biller: &biller{Config: config, db: db, window: time.Hour, sources: make([]source, 1)}}).load(t.Context())
-	testkit.Check(t, err)
-	failed := errors.New("the commit failed")
-	c.start(func() error { return failed })
-	if err := c.book.Recall([]billing.Key{{}}, nil); !errors.Is(err, failed) {
-		t.Errorf("recalled without waiting: %v", err)
-	}
 }

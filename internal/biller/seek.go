@@ -4,37 +4,41 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"io"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/reader"
 )
 
-// followSince follows cell i from a cursor that has no event with a time of since or later before
-// it, or else from its oldest event. A recovered cell refuses the latest cursors, so it tries
-// earlier and earlier ones. Each producer's order is the same in the new life, and a book skips
-// what it has. Visit learns whether the stream began at a stored cursor.
-func (b *biller) followSince(ctx context.Context, i int, since event.Time, host string, visit func(page *reader.Page, stored bool) error) error {
+// readSince reads cell i from a cursor that has no event with a time of since or later before it,
+// or else from its oldest event. A recovered cell refuses the latest cursors, so it tries earlier
+// and earlier ones. Each producer's order is the same in the new life, and the core skips what it has.
+func (b *biller) readSince(ctx context.Context, i int, since event.Time, options reader.StreamOptions, visit func(*reader.Page) error) error {
 	name := b.pin.Cells[i].Name
+	options.Bare, options.MaxDecoders = true, b.decoders()
 	for back := b.window; ; back *= 2 {
-		var resume billdb.Resume
-		if err := b.ask(ctx, func(ctx context.Context) (err error) { resume, err = b.db.ResumeBy(ctx, since); return err }); err != nil {
+		resume, err := query(ctx, b, func(ctx context.Context) (billdb.Resume, error) { return b.db.ResumeBy(ctx, since) })
+		if err != nil {
 			return err
 		}
-		options, opened := reader.StreamOptions{Host: host, Bare: true, MaxDecoders: b.decoders()}, false
+		options.From = cell.Cursor{}
 		if i < len(resume.Cursors) {
 			options.From = resume.Cursors[i]
 		}
-		err := b.sources[i].follow(ctx, options, func(page *reader.Page) error { opened = true; return visit(page, !options.From.IsZero()) })
+		opened := false
+		err = b.sources[i].each(ctx, options, func(page *reader.Page) error {
+			opened = true
+			return visit(page)
+		})
 		switch code := cell.CodeOf(err); {
 		case code != cell.CursorDiverged && code != cell.CursorExpired:
 			return fmt.Errorf("reading cell %q: %w", name, err)
 		case opened || options.From.IsZero():
-			b.Log.Warn("lost the position in a cell; resuming from the last commit", "cell", name, "error", err)
-			return errReread
+			return fmt.Errorf("%w: %s: %w", errReread, name, err)
 		case code == cell.CursorExpired:
 			b.Log.Warn("a cell no longer retains a stored cursor; reading from its oldest event", "cell", name)
 			since = event.Unset
@@ -45,45 +49,21 @@ func (b *biller) followSince(ctx context.Context, i int, since event.Time, host 
 	}
 }
 
-var errRetraced = errors.New("the closed windows have been read")
-
-// retrace reads the closed windows that a book has asked for, each cell's once, for the next pass.
-func (b *biller) retrace(ctx context.Context, wanted []*billing.Retrace) error {
-	for i := range b.sources {
-		byHost, since, until, only := map[string]*billing.Retrace{}, event.MaxTime, event.Unset, ""
-		for _, r := range wanted {
-			if r.Cell == i {
-				byHost[r.Name], since, until, only = r, min(since, r.Since), r.Window, r.Name
+// reread is billing.Options.Reread.
+func (b *biller) reread(ctx context.Context, i int, since event.Time, filter billing.Filter, visit func(billing.Batch) bool) error {
+	b.Log.Info("reading some renews again, for an event that came late", "cell", b.pin.Cells[i].Name, "since", since, "host", filter.Host)
+	options := reader.StreamOptions{Host: filter.Host, Tenant: filter.Tenant, Sandbox: filter.Sandbox}
+	err := b.readSince(ctx, i, since, options, func(page *reader.Page) error {
+		defer page.Release()
+		for _, batch := range page.Batches {
+			if !visit(core.BatchOf(i, batch)) {
+				return io.EOF
 			}
 		}
-		if len(byHost) == 0 {
-			continue
-		} else if len(byHost) > 1 {
-			only = ""
-		}
-		opened := false
-		err := b.followSince(ctx, i, since, only, func(page *reader.Page, stored bool) error {
-			defer page.Release()
-			// Up to its first window, a database goes without what retention has dropped.
-			if !opened && !stored && page.Watermark != event.Unset && !b.upToFirst(until) {
-				return fmt.Errorf("window %v stays open: a sandbox's size depends on the order of events from %v on, "+
-					"which the cell no longer retains; to go on without them, use a new --db with --from %[1]v", until, since)
-			}
-			opened = true
-			for _, batch := range page.Batches {
-				if r := byHost[batch.Host]; r != nil {
-					r.Add(batchOf(i, batch))
-				}
-			}
-			if page.Watermark >= until {
-				return errRetraced
-			}
-			return nil
-		})
-		if !errors.Is(err, errRetraced) {
-			return err
-		}
+		return nil
+	})
+	if errors.Is(err, io.EOF) {
+		return nil
 	}
-	b.retraces = slices.Concat(b.retraces, wanted)
-	return nil
+	return err
 }

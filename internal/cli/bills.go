@@ -1,21 +1,21 @@
 package cli
 
 import (
-	"bufio"
 	"cmp"
 	"context"
-	"encoding/csv"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"math/big"
-	"strings"
+	"runtime"
+	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/spread"
 	"github.com/larchpoint/plimsoll/internal/format/export"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 type billsCmd struct {
@@ -24,13 +24,33 @@ type billsCmd struct {
 	JSON        bool       `name:"json" help:"The same as --format jsonl."`
 	Provisional bool       `help:"Also print the open windows so far, marked as provisional." xor:"what"`
 	Windows     bool       `help:"Print the closed windows themselves, with their digests and declared losses." xor:"what"`
+	Adjustments bool       `help:"Print the corrections to earlier windows that the rows include." xor:"what"`
+	Unresolved  bool       `help:"Print the corrections that may be owed and could not be worked out." xor:"what"`
+	Explain     bool       `help:"Print the sandboxes and stays behind the rows of --tenant." xor:"what"`
 	From        event.Time `help:"Only windows that start at or after this time." placeholder:"TIME"`
-	To          event.Time `help:"Only windows that start before this time." placeholder:"TIME"`
+	To          event.Time `help:"Only windows before this time, which must be the end of a closed window." placeholder:"TIME"`
 	Tenant      string     `help:"Only this tenant."`
 	Insecure    bool       `help:"Allow a PostgreSQL server other than loopback without verified TLS."`
 }
 
-func (cmd *billsCmd) checkFlags() error { return cmd.checkDB(cmd.Insecure) }
+func (cmd *billsCmd) checkFlags() error {
+	if cmd.Explain && cmd.Tenant == "" {
+		return usagef("--explain needs --tenant")
+	}
+	return cmd.checkDB(cmd.Insecure)
+}
+
+// listing is one run of the command.
+type listing struct {
+	*billsCmd
+	db  *billdb.DB
+	out *recordWriter
+	pin billdb.Pin
+	// One reading divides closed from open, so a window that closes meanwhile is printed once.
+	closed event.Time
+	end    event.Time    // of the closed windows to print
+	open   []billing.Row // if Provisional
+}
 
 func (cmd *billsCmd) Run(ctx context.Context, c *console) error {
 	db, err := billdb.OpenExisting(ctx, cmd.DB)
@@ -38,123 +58,172 @@ func (cmd *billsCmd) Run(ctx context.Context, c *console) error {
 		return err
 	}
 	defer func() { _ = db.Close() }()
-	out := newRecordWriter(c.Out, cmd.JSON || cmd.Format == "jsonl")
-	if cmd.Windows {
-		err = cmd.printWindows(ctx, db, out)
-	} else {
-		err = cmd.printBills(ctx, db, out)
-	}
-	return cmp.Or(err, out.flush())
-}
-
-func (cmd *billsCmd) printWindows(ctx context.Context, db *billdb.DB, out *recordWriter) error {
-	out.header("window_start", "window_end", "events", "moved", "digest", "losses", "closed_at")
-	for w, err := range db.Windows(ctx, cmd.From, cmd.To) {
-		if err == nil {
-			err = out.write(w.Start, w.End, exactInt{new(big.Int).SetUint64(w.Events)}, exactInt{new(big.Int).SetUint64(w.Moved)}, w.Digest, w.Losses, w.ClosedAt)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (cmd *billsCmd) printBills(ctx context.Context, db *billdb.DB, out *recordWriter) (err error) {
-	names := []string{"window_start", "window_end", "tenant", "events", "running_us", "vcpu_milli_us", "memory_mib_us", "values"}
-	var open []billing.Row
-	if cmd.Provisional {
-		names = append(names, "provisional")
-		open, err = db.Provisional(ctx)
-	}
-	// One reading divides closed from open, so a window that closes meanwhile is printed once.
-	closed, closedErr := db.ClosedThrough(ctx)
-	if err = errors.Join(err, closedErr); err != nil {
+	l := &listing{billsCmd: cmd, db: db, out: newRecordWriter(c.Out, cmd.JSON || cmd.Format == "jsonl")}
+	if err := l.begin(ctx); err != nil {
 		return err
 	}
-	out.header(names...)
-	to := cmp.Or(cmd.To, event.MaxTime)
-	write := func(r billing.Row, provisional bool) error {
-		if r.Start < cmd.From || r.Start >= to || provisional != (r.Start >= closed) || cmd.Tenant != "" && r.Tenant != cmd.Tenant {
-			return nil
-		}
-		return out.write(r.Start, r.End, r.Tenant, exactInt{new(big.Int).SetUint64(r.Events)},
-			exactInt{r.RunningUS}, exactInt{r.VCPUMilliUS}, exactInt{r.MemoryMiBUS}, encoded(export.AppendSums(nil, r.Values)), provisional)
+	switch {
+	case cmd.Windows:
+		err = l.printWindows(ctx)
+	case cmd.Adjustments:
+		err = l.printAdjustments(ctx)
+	case cmd.Unresolved:
+		err = l.printUnresolved(ctx)
+	case cmd.Explain:
+		err = l.printStays(ctx)
+	default:
+		err = l.printBills(ctx)
 	}
-	for row, err := range db.TenantRows(ctx, cmd.Tenant, cmd.From, to) {
-		if err == nil {
-			err = write(row, false)
-		}
-		if err != nil {
+	if err != nil {
+		return err
+	}
+	return l.out.flush()
+}
+
+func (l *listing) begin(ctx context.Context) (err error) {
+	if err := l.db.Check(ctx); err != nil {
+		return err
+	}
+	if l.Provisional {
+		if l.open, err = l.db.Provisional(ctx); err != nil {
 			return err
 		}
 	}
-	for _, row := range open {
-		if err := write(row, true); err != nil {
+	if l.closed, err = l.db.ClosedThrough(ctx); err != nil {
+		return err
+	}
+	if l.pin, err = l.db.Pinned(ctx); err != nil {
+		return err
+	}
+	l.end = max(min(cmp.Or(l.To, l.closed), l.closed), event.Unset+1)
+	if l.To == event.Unset || l.Provisional {
+		return nil
+	}
+	return l.checkRange()
+}
+
+// checkRange refuses a range whose rows would not add up to its usage.
+func (l *listing) checkRange() error {
+	const instead = "leave out --to for what is closed, or add --provisional"
+	if l.closed == event.Unset {
+		return errors.New("no window is closed yet; " + instead)
+	}
+	window := l.pin.Window()
+	for _, edge := range []struct {
+		flag string
+		at   event.Time
+	}{{"--to", l.To}, {"--from", l.From}} {
+		if start := edge.at.Window(window); start != edge.at {
+			return fmt.Errorf("%s %v is inside a window, which cannot be divided; the nearest ends of windows are %v and %v", edge.flag, edge.at, start, start.Add(window))
+		}
+	}
+	if l.closed < l.To {
+		return fmt.Errorf("windows are closed only through %v, which is before --to; %s", l.closed, instead)
+	}
+	return nil
+}
+
+func count(n uint64) exactInt { return exactInt{new(big.Int).SetUint64(n)} }
+
+func meters(r *billing.Row) encoded { return encoded(export.AppendSums(nil, r.Values)) }
+
+func (l *listing) printWindows(ctx context.Context) error {
+	l.out.header("window_start", "window_end", "events", "moved", "digest", "losses", "closed_at", "adjustments", "unresolved", "lapsed", "ignored", "unsized")
+	for w, err := range l.db.Windows(ctx, l.From, l.end) {
+		if err == nil {
+			err = l.out.write(w.Start, w.End, count(w.Events), count(w.Moved), w.Digest, w.Losses, w.ClosedAt, w.Adjustments, w.Unresolved, w.Lapsed, w.Ignored, w.Unsized)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// exactInt is a JSON number if every reader can hold it exactly, and else a decimal string.
-type exactInt struct{ *big.Int }
-
-func (n exactInt) MarshalJSON() ([]byte, error) { return export.AppendSum(nil, n.Int), nil }
-
-// encoded is a field that is JSON already.
-type encoded []byte
-
-// recordWriter prints records as CSV or as JSON Lines.
-type recordWriter struct {
-	out   *bufio.Writer // keeps its first error
-	csv   *csv.Writer   // nil for JSON Lines
-	names []string
-}
-
-func newRecordWriter(to io.Writer, jsonLines bool) *recordWriter {
-	w := &recordWriter{out: bufio.NewWriter(to)}
-	if !jsonLines {
-		w.csv = csv.NewWriter(w.out)
+func (l *listing) printBills(ctx context.Context) error {
+	names := []string{"window_start", "window_end", "tenant", "events", "running_us", "vcpu_milli_us", "memory_mib_us", "values"}
+	if l.Provisional {
+		names = append(names, "provisional")
 	}
-	return w
-}
-
-func (w *recordWriter) header(names ...string) {
-	if w.names = names; w.csv != nil {
-		_ = w.csv.Write(names)
+	l.out.header(names...)
+	write := func(r *billing.Row) error {
+		return l.out.write(r.Start, r.End, r.Tenant, count(r.Events),
+			exactInt{r.RunningUS}, exactInt{r.VCPUMilliUS}, exactInt{r.MemoryMiBUS}, meters(r), r.Start >= l.closed)
 	}
-}
-
-// write prints as many of the fields as there are names.
-func (w *recordWriter) write(fields ...any) error {
-	cells := make([]string, len(w.names))
-	for i := range cells {
-		if text, ok := fields[i].(encoded); ok {
-			cells[i] = string(text)
-		} else if text, ok := fields[i].(string); ok && w.csv != nil {
-			cells[i] = export.CSVText(text)
-		} else if value, ok := fields[i].(fmt.Stringer); ok && w.csv != nil {
-			cells[i] = value.String()
-		} else if text, err := json.Marshal(fields[i]); err == nil {
-			cells[i] = string(text)
-		} else {
+	for row, err := range l.db.TenantRows(ctx, l.Tenant, l.From, l.end) {
+		if err == nil {
+			err = write(&row)
+		}
+		if err != nil {
 			return err
 		}
 	}
-	if w.csv != nil {
-		return w.csv.Write(cells)
+	for _, row := range l.open {
+		if row.Start < max(l.From, l.closed) || row.Start >= cmp.Or(l.To, event.MaxTime) || !l.wants(row.Tenant) {
+			continue
+		}
+		if err := write(&row); err != nil {
+			return err
+		}
 	}
-	for i, name := range w.names {
-		cells[i] = `"` + name + `":` + cells[i]
-	}
-	_, err := w.out.WriteString("{" + strings.Join(cells, ",") + "}\n")
-	return err
+	return nil
 }
 
-func (w *recordWriter) flush() error {
-	if w.csv != nil {
-		w.csv.Flush()
+func (l *listing) wants(tenant string) bool { return l.Tenant == "" || tenant == l.Tenant }
+
+func (l *listing) printAdjustments(ctx context.Context) error {
+	l.out.header("window_start", "for_window_start", "tenant", "running_us", "vcpu_milli_us", "memory_mib_us", "values")
+	for a, err := range l.db.Adjustments(ctx, l.Tenant, l.From, l.end) {
+		if err == nil {
+			err = l.out.write(a.Start, a.For, a.Tenant, exactInt{a.RunningUS}, exactInt{a.VCPUMilliUS}, exactInt{a.MemoryMiBUS}, meters(&a.Row))
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return w.out.Flush()
+	return nil
+}
+
+func (l *listing) printUnresolved(ctx context.Context) error {
+	l.out.header("window_start", "for_window_start", "reason", "tenant", "sandbox", "cell", "detail")
+	for u, err := range l.db.Unresolved(ctx, l.From, l.end) {
+		if err == nil && (l.wants(u.Tenant) || u.Reason == billing.Resealed) { // that may concern any tenant
+			err = l.out.write(u.Start, u.For, string(u.Reason), u.Tenant, u.Sandbox, u.Cell, u.Detail)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *listing) printStays(ctx context.Context) error {
+	stays, err := l.explain(ctx)
+	if err != nil {
+		return err
+	}
+	l.out.header("tenant", "sandbox", "cell", "host", "from", "to", "began", "ended", "running_us", "vcpu_milli_us", "memory_mib_us")
+	for _, s := range stays {
+		err := l.out.write(l.Tenant, s.Sandbox, l.pin.Cells[s.Cell].Name, s.Name, s.From, s.To, s.Began.String(), s.Ended,
+			exactInt{s.Running.Big()}, exactInt{s.Sized[rules.VCPU].Big()}, exactInt{s.Sized[rules.Memory].Big()})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// explain gives a running biller a little time to save the stays of a window that it has just closed.
+func (l *listing) explain(ctx context.Context) ([]billing.Stay, error) {
+	const patience, pause = 10 * time.Second, 100 * time.Millisecond
+	if l.closed == event.Unset {
+		return nil, nil
+	}
+	options := billing.Options{Cells: len(l.pin.Cells), Window: l.pin.Window(), Spread: spread.Tasks, Workers: runtime.GOMAXPROCS(0)}
+	for began := time.Now(); ; clock.Sleep(ctx, pause) {
+		stays, err := l.db.Explain(ctx, options, l.Tenant, l.From, l.end)
+		if _, lags := errors.AsType[*billdb.LagError](err); !lags || time.Since(began) > patience {
+			return stays, err
+		}
+	}
 }

@@ -3,12 +3,16 @@ package billdb
 import (
 	"context"
 	"database/sql"
-	"encoding/json"
-	"fmt"
+	"errors"
 	"iter"
+	"slices"
+	"strings"
 
-	"github.com/larchpoint/plimsoll/cell"
+	"github.com/go-json-experiment/json"
+
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
 )
 
 // Window is a closed window. Its Tally is the sum of the cells' manifests.
@@ -18,24 +22,47 @@ type Window struct {
 	event.Tally
 	Losses   []Loss     `json:"losses"`
 	ClosedAt event.Time `json:"closed_at"`
+	billing.Counts
+	Unresolved  int64 `json:"unresolved"`
+	Adjustments int64 `json:"adjustments"`
+
+	cells []event.Tally
 }
 
 // Loss is a declared loss that touches a window.
-type Loss struct {
-	Cell string `json:"cell"`
-	cell.Loss
+type Loss = core.Loss
+
+// ClosedThrough returns the end of the last window that was closed or left out, or Unset.
+func (db *DB) ClosedThrough(ctx context.Context) (t event.Time, err error) {
+	err = db.sql.QueryRowContext(ctx, "SELECT closed_through FROM biller").Scan(&t)
+	return t, err
+}
+
+// Pinned returns what the database bills, which is nothing before a biller has reached its cells.
+func (db *DB) Pinned(ctx context.Context) (pin Pin, err error) {
+	err = db.sql.QueryRowContext(ctx, "SELECT pin FROM biller").Scan(asJSON{&pin})
+	return pin, err
 }
 
 // Windows yields the closed windows that start in [from, to), in order. An Unset to has no limit.
 func (db *DB) Windows(ctx context.Context, from, to event.Time) iter.Seq2[Window, error] {
-	const query = `SELECT window_start, window_end, events, moved, digest, losses, closed_at FROM windows
-		WHERE window_start >= $1 AND window_start < $2 ORDER BY window_start`
-	return each(ctx, db.sql, query, between(from, to), func(rows *sql.Rows) (w Window, err error) {
-		var digest []byte
-		if err = rows.Scan(&w.Start, &w.End, &w.Events, &w.Moved, &digest, asJSON{&w.Losses}, &w.ClosedAt); err == nil {
-			err = w.Digest.UnmarshalText(digest)
-		}
-		return w, err
+	added := "lapsed, ignored, unsized, unresolved, adjustments, cells"
+	if db.released {
+		added = "0, 0, 0, 0, 0, ''"
+	}
+	query := "SELECT window_start, window_end, events, moved, digest, losses, closed_at, " + added +
+		" FROM windows WHERE window_start >= $1 AND window_start < $2 ORDER BY window_start LIMIT 4096"
+	return batches(func() ([]Window, error) {
+		return all(ctx, db.sql, query, between(from, to), func(rows *sql.Rows) (w Window, err error) {
+			var digest []byte
+			err = rows.Scan(&w.Start, &w.End, &w.Events, &w.Moved, &digest, asJSON{&w.Losses}, &w.ClosedAt,
+				&w.Lapsed, &w.Ignored, &w.Unsized, &w.Unresolved, &w.Adjustments, asJSON{&w.cells})
+			if err != nil {
+				return w, err
+			}
+			from = w.Start + 1
+			return w, w.Digest.UnmarshalText(digest)
+		})
 	})
 }
 
@@ -46,42 +73,157 @@ func between(from, to event.Time) []any {
 	return []any{int64(from), int64(to)}
 }
 
-type querier interface {
-	QueryContext(ctx context.Context, query string, args ...any) (*sql.Rows, error)
-	QueryRowContext(ctx context.Context, query string, args ...any) *sql.Row
+// Billed is that of core.Config.
+func (db *DB) Billed(ctx context.Context, from, to event.Time) (billed []core.Billed, err error) {
+	const query = "SELECT for_window_start, cell FROM unresolved WHERE reason = 'resealed' AND for_window_start >= $1 AND for_window_start < $2"
+	disputed := map[event.Time][]string{}
+	_, err = all(ctx, db.sql, query, between(from, to), func(rows *sql.Rows) (start event.Time, err error) {
+		var cell string
+		err = rows.Scan(&start, &cell)
+		disputed[start] = append(disputed[start], cell)
+		return start, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	for w, err := range db.Windows(ctx, from, to) {
+		if err != nil {
+			return nil, err
+		}
+		billed = append(billed, core.Billed{Start: w.Start, Tallies: w.cells, Disputed: disputed[w.Start]})
+	}
+	return billed, nil
 }
 
-// each yields a query's rows. An error is the last thing that it yields.
-func each[T any](ctx context.Context, q querier, query string, args []any, scan func(*sql.Rows) (T, error)) iter.Seq2[T, error] {
-	return func(yield func(T, error) bool) {
-		var none T
-		rows, err := q.QueryContext(ctx, query, args...)
-		if err != nil {
-			yield(none, err)
-			return
+// sheet is lines of one window, or of its adjustments for one other.
+type sheet struct {
+	start, other event.Time // other is the window's end, or the start of the one that is adjusted
+	lines        []line
+}
+
+// sheetQuery says which sheets to read.
+type sheetQuery struct {
+	table, other string
+	condition    string // more SQL, which begins with AND
+	tenant       string // as it is stored; if set, other tenants' lines are left out
+}
+
+// sheets yields whole windows' lines, by window, then by other and then by tenant.
+func (s sheetQuery) sheets(ctx context.Context, q querier, from, to event.Time) iter.Seq2[sheet, error] {
+	where := " FROM " + s.table + " WHERE window_start >= $1 AND window_start < $2 " + s.condition
+	query := "SELECT window_start, " + s.other + ", lines" + where + " AND window_start <= coalesce((SELECT window_start" + where +
+		" ORDER BY window_start LIMIT 1 OFFSET 63), $2) ORDER BY window_start, " + s.other
+	return batches(func() (joined []sheet, err error) {
+		for part, err := range each(ctx, q, query, between(from, to), s.scan) {
+			if err != nil {
+				return nil, err
+			}
+			if n := len(joined) - 1; n >= 0 && joined[n].start == part.start && joined[n].other == part.other {
+				joined[n].lines = append(joined[n].lines, part.lines...)
+			} else {
+				joined = append(joined, part)
+			}
+			from = part.start + 1
 		}
-		defer func() { _ = rows.Close() }()
-		for rows.Next() {
-			if item, err := scan(rows); !yield(item, err) || err != nil {
+		return joined, nil
+	})
+}
+
+func (s sheetQuery) scan(rows *sql.Rows) (part sheet, err error) {
+	var text []byte
+	if err := rows.Scan(&part.start, &part.other, &text); err != nil {
+		return part, err
+	}
+	err = json.Unmarshal(text, &part.lines)
+	part.lines = slices.DeleteFunc(part.lines, func(l line) bool { return s.tenant != "" && l[0] != s.tenant })
+	return part, err
+}
+
+// rows yields the lines of some sheets as rows, each sheet's by tenant. End is the sheet's other.
+func (db *DB) rows(sheets iter.Seq2[sheet, error]) iter.Seq2[billing.Row, error] {
+	return func(yield func(billing.Row, error) bool) {
+		for s, err := range sheets {
+			slices.SortFunc(s.lines, func(a, b line) int { return strings.Compare(unescaper.Replace(a[0]), unescaper.Replace(b[0])) })
+			for i := 0; i < len(s.lines) && err == nil; i++ {
+				r := billing.Row{Start: s.start, End: s.other}
+				if err = s.lines[i].parse(&r, db.released); err == nil && !yield(r, nil) {
+					return
+				}
+			}
+			if err != nil {
+				yield(billing.Row{}, err)
 				return
 			}
 		}
-		if err := rows.Err(); err != nil {
-			yield(none, err)
+	}
+}
+
+// Rows yields the usage of the same windows as Windows, by window and then by tenant.
+func (db *DB) Rows(ctx context.Context, from, to event.Time) iter.Seq2[billing.Row, error] {
+	return db.TenantRows(ctx, "", from, to)
+}
+
+// TenantRows is Rows for one tenant, or for all if that is empty.
+func (db *DB) TenantRows(ctx context.Context, tenant string, from, to event.Time) iter.Seq2[billing.Row, error] {
+	query := sheetQuery{table: "sheets", other: "window_end", tenant: escaper.Replace(tenant)}
+	if tenant != "" && !db.released {
+		var number string
+		err := db.sql.QueryRowContext(ctx, "SELECT sheet FROM tenants WHERE name = $1", query.tenant).Scan(&number)
+		if errors.Is(err, sql.ErrNoRows) {
+			err = nil
+		}
+		if number == "" {
+			return batches(func() ([]billing.Row, error) { return nil, err })
+		}
+		query.condition = "AND sheet = " + number
+	}
+	return db.rows(query.sheets(ctx, db.sql, from, to))
+}
+
+// Adjustment is what the window at Start has added to its tenant's row, for an earlier window.
+type Adjustment struct {
+	For event.Time
+	billing.Row
+}
+
+// Adjustments yields those of the same rows as TenantRows, by window, then by For and then by tenant.
+func (db *DB) Adjustments(ctx context.Context, tenant string, from, to event.Time) iter.Seq2[Adjustment, error] {
+	query := sheetQuery{table: "adjustment_sheets", other: "for_window_start", tenant: escaper.Replace(tenant)}
+	return func(yield func(Adjustment, error) bool) {
+		if db.released {
+			return
+		}
+		for row, err := range db.rows(query.sheets(ctx, db.sql, from, to)) {
+			adjusted := row.End
+			row.End = event.Unset
+			if !yield(Adjustment{adjusted, row}, err) {
+				return
+			}
 		}
 	}
 }
 
-// asJSON scans a column that holds JSON. Empty text leaves the target as it is.
-type asJSON struct{ target any }
+// Unresolved is one that the window at Start has recorded.
+type Unresolved struct {
+	Start event.Time
+	billing.Unresolved
+}
 
-func (j asJSON) Scan(column any) error {
-	text, ok := column.(string)
-	if !ok {
-		return fmt.Errorf("found %T where text belongs", column)
-	}
-	if text == "" {
-		return nil
-	}
-	return json.Unmarshal([]byte(text), j.target)
+// Unresolved yields those of the same windows as Windows.
+func (db *DB) Unresolved(ctx context.Context, from, to event.Time) iter.Seq2[Unresolved, error] {
+	const query = `SELECT window_start, number, for_window_start, reason, tenant, sandbox, cell, detail FROM unresolved
+		WHERE (window_start, number) >= ($1, $3) AND window_start < $2 ORDER BY window_start, number LIMIT 4096`
+	next := 0
+	return batches(func() ([]Unresolved, error) {
+		if db.released {
+			return nil, nil
+		}
+		return all(ctx, db.sql, query, append(between(from, to), next), func(rows *sql.Rows) (u Unresolved, err error) {
+			var number int
+			err = rows.Scan(&u.Start, &number, &u.For, &u.Reason, &u.Tenant, &u.Sandbox, &u.Cell, &u.Detail)
+			u.Tenant, u.Sandbox = unescaper.Replace(u.Tenant), unescaper.Replace(u.Sandbox)
+			from, next = u.Start, number+1
+			return u, err
+		})
+	})
 }

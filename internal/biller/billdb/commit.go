@@ -3,202 +3,160 @@ package billdb
 import (
 	"context"
 	"database/sql"
-	"encoding/json"
-	"errors"
-	"maps"
+	"fmt"
 	"slices"
-	"strconv"
-	"strings"
+	"time"
 
-	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
 )
 
-// Resume says where a biller goes on from.
-type Resume struct {
-	From    event.Time    // as in billing.Saved
-	Cursors []cell.Cursor // for each pinned cell; no earlier event has a time of From or later
+// Write is what one transaction adds. Any part may be empty.
+type Write struct {
+	Windows  []*core.Window // consecutive, from where the last ended
+	ClosedAt event.Time
+	// Tenants are those that windows will name. Adding them beforehand keeps a window's commit small.
+	Tenants    []string
+	Pages      []history.Page
+	Checkpoint *core.Checkpoint
 }
 
-// State is what the last commit left. All of it is zero before the first.
-type State struct {
-	ClosedThrough event.Time
-	Billed        bool // whether it has a window, and has not only left some out
-	Resume
-	Shards map[int][]byte
-}
-
-// Load reads the state to resume from.
-func (db *DB) Load(ctx context.Context) (State, error) {
-	s := State{Shards: map[int][]byte{}}
-	err := db.transact(ctx, snapshot, func(tx *sql.Tx) error {
-		err := tx.QueryRowContext(ctx, "SELECT closed_through, EXISTS (SELECT 1 FROM windows) FROM biller").Scan(&s.ClosedThrough, &s.Billed)
-		if err == nil {
-			s.Resume, err = resumeBy(ctx, tx, event.MaxTime)
+// Write stores all of w or none of it.
+func (s *Session) Write(ctx context.Context, w *Write) error {
+	next := s.head
+	s.directory.begin()
+	for _, tenant := range w.Tenants {
+		s.directory.sheetOf(tenant)
+	}
+	bills := billTables{
+		windows: table{name: "windows"}, sheets: table{name: "sheets"}, adjustments: table{name: "adjustment_sheets"}, unresolved: table{name: "unresolved"},
+		directory: &s.directory, commitNumber: s.commitNumber + 1,
+	}
+	for _, window := range w.Windows {
+		if next.closedThrough != event.Unset && window.Start != next.closedThrough {
+			panic(fmt.Sprintf("billdb: committing window %v after %v", window.Start, next.closedThrough))
 		}
-		if err != nil {
+		next.closedThrough = window.End
+		if window.LeftOut {
+			continue
+		}
+		if next.firstWindow == event.Unset {
+			next.firstWindow = window.Start
+		}
+		bills.add(window, w.ClosedAt)
+	}
+	next.tenants = s.directory.count()
+	if len(w.Windows)+len(w.Pages) == 0 && w.Checkpoint == nil && next.tenants == s.tenants {
+		return nil
+	}
+	kept := s.checkpoints
+	if w.Checkpoint != nil {
+		older := slices.DeleteFunc(slices.Clone(kept), func(c *core.Checkpoint) bool { return c.AsOf >= w.Checkpoint.AsOf })
+		kept = core.Retain(append(older, w.Checkpoint), next.closedThrough)
+	}
+	err := s.commit(ctx, next, func(tx *sql.Tx) error {
+		err := s.db.insert(ctx, tx, &s.directory.rows, &bills.windows, &bills.sheets, &bills.adjustments, &bills.unresolved, pageTable(w.Pages))
+		if err != nil || w.Checkpoint == nil {
 			return err
 		}
-		return collect(ctx, tx, "SELECT shard, state FROM shards", nil, s.Shards)
+		return s.db.keepCheckpoints(ctx, tx, kept)
 	})
-	return s, err
-}
-
-// ResumeBy returns the last Resume ever committed whose From is t or earlier. It is zero if there is none.
-func (db *DB) ResumeBy(ctx context.Context, t event.Time) (Resume, error) {
-	return resumeBy(ctx, db.sql, t)
-}
-
-func resumeBy(ctx context.Context, q querier, t event.Time) (r Resume, err error) {
-	err = q.QueryRowContext(ctx, "SELECT since, cursors FROM resumes WHERE since <= $1 ORDER BY since DESC LIMIT 1", int64(t)).
-		Scan(&r.From, asJSON{&r.Cursors})
-	if errors.Is(err, sql.ErrNoRows) {
-		return r, nil
+	if err != nil {
+		return err
 	}
-	return r, err
-}
-
-// collect adds a query's keys and states to a map.
-func collect[K comparable](ctx context.Context, q querier, query string, args []any, into map[K][]byte) error {
-	type pair struct {
-		key   K
-		state []byte
-	}
-	for p, err := range each(ctx, q, query, args, func(rows *sql.Rows) (p pair, err error) {
-		err = rows.Scan(&p.key, &p.state)
-		return p, err
-	}) {
-		if err != nil {
-			return err
+	s.directory.finish()
+	s.checkpoints = kept
+	for _, page := range w.Pages {
+		if !slices.Contains(s.files, page.File) {
+			s.files = append(s.files, page.File)
 		}
-		into[p.key] = p.state
 	}
 	return nil
 }
 
-// Closing is consecutive windows, which may be none, and the state after the last.
-type Closing struct {
-	After   event.Time // the State.ClosedThrough that it follows
-	Through event.Time // the new one, if it leaves out windows and has none
-	Windows []Window
-	Rows    []billing.Row
-	Saved   billing.Saved
-	Cursors []cell.Cursor // as in Resume, for Saved.From
+// billTables is the rows of some windows.
+type billTables struct {
+	windows, sheets, adjustments, unresolved table
+
+	directory    *directory
+	commitNumber int64
 }
 
-// ErrOvertaken says that another biller has closed the windows.
-var ErrOvertaken = errors.New("another biller closed the window first")
-
-// Commit stores all of c or none of it.
-func (db *DB) Commit(ctx context.Context, c Closing) error {
-	through := max(c.After, c.Through)
-	if len(c.Windows) > 0 {
-		through = c.Windows[len(c.Windows)-1].End
+func (t *billTables) add(w *core.Window, closedAt event.Time) {
+	start, sum := int64(w.Start), w.Tally()
+	t.windows.add(start, int64(w.End), int64(sum.Events), int64(sum.Moved), sum.Digest.String(), jsonText(append([]Loss{}, w.Losses...)), int64(closedAt),
+		w.Lapsed, w.Ignored, w.Unsized, int64(len(w.Unresolved)), int64(len(w.Adjustments)), jsonText(w.Tallies))
+	t.directory.deal(len(w.Lines),
+		func(i int) string { return w.Lines[i].Tenant },
+		func(sheet []byte, i int) []byte { return appendLine(sheet, &w.Lines[i]) },
+		func(number int32, text string) {
+			t.sheets.add(start, int64(number), t.commitNumber, int64(w.End), text)
+		})
+	const sheetBytes = 256 << 10
+	var text []byte
+	for i := range w.Adjustments {
+		a := &w.Adjustments[i]
+		text = appendLine(text, &a.Line)
+		if i+1 == len(w.Adjustments) || w.Adjustments[i+1].For != a.For || len(text) > sheetBytes {
+			t.adjustments.add(start, int64(a.For), int64(i), t.commitNumber, endSheet(text))
+			text = text[:0]
+		}
 	}
-	tables := []table{c.windows(), sheets("sheets", c.Rows), c.resume(), c.shards()}
-	return db.transact(ctx, nil, func(tx *sql.Tx) error {
-		result, err := tx.ExecContext(ctx, "UPDATE biller SET closed_through = $1 WHERE closed_through = $2",
-			int64(through), int64(c.After))
-		if err != nil {
-			return err
+	for i, u := range w.Unresolved {
+		t.unresolved.add(start, int64(i), int64(u.For), string(u.Reason), escaper.Replace(u.Tenant), escaper.Replace(u.Sandbox), u.Cell, u.Detail)
+	}
+}
+
+// keepCheckpoints adds the last of some checkpoints, and deletes all but those.
+func (db *DB) keepCheckpoints(ctx context.Context, tx *sql.Tx, kept []*core.Checkpoint) error {
+	last := kept[len(kept)-1]
+	if _, err := tx.ExecContext(ctx, "DELETE FROM checkpoints WHERE as_of <> $1 OR as_of = $2", int64(kept[0].AsOf), int64(last.AsOf)); err != nil {
+		return err
+	}
+	checkpoints := table{name: "checkpoints"}
+	checkpoints.add(int64(last.AsOf), sealedJSON(last))
+	resumes := table{name: "resumes", onConflict: " ON CONFLICT (since) DO UPDATE SET cursors = excluded.cursors"}
+	resumes.add(int64(last.AsOf), jsonText(last.Cursors))
+	return db.insert(ctx, tx, &checkpoints, &resumes)
+}
+
+// Garbage lists the files that no checkpoint needs, or ever will.
+func (s *Session) Garbage() (files []int64) {
+	if len(s.checkpoints) == 0 {
+		return nil
+	}
+	last := s.checkpoints[len(s.checkpoints)-1]
+	for _, file := range s.files {
+		needed := slices.ContainsFunc(s.checkpoints, func(c *core.Checkpoint) bool { return slices.Contains(c.Files(), file) })
+		if !needed && file < last.File && file != last.Merging {
+			files = append(files, file)
 		}
-		if changed, err := result.RowsAffected(); err != nil {
-			return err
-		} else if changed != 1 {
-			return ErrOvertaken
-		}
-		for _, t := range tables {
-			if err := db.insert(ctx, tx, t); err != nil {
-				return err
-			}
-		}
-		return db.archive(ctx, tx, c.Saved.Parcels)
-	})
+	}
+	return files
 }
 
-// table is rows to insert. Each is made only when it is needed, and in order.
-type table struct {
-	name       string
-	rows       int
-	row        func(dst []any, i int) []any // appends a row's values
-	onConflict string
-}
-
-func (c *Closing) windows() table {
-	return table{name: "windows", rows: len(c.Windows), row: func(dst []any, i int) []any {
-		w := &c.Windows[i]
-		return append(dst, int64(w.Start), int64(w.End), int64(w.Events), int64(w.Moved), w.Digest.String(),
-			jsonText(append([]Loss{}, w.Losses...)), int64(w.ClosedAt))
-	}}
-}
-
-func (c *Closing) resume() table {
-	return table{"resumes", 1, func(dst []any, _ int) []any { return append(dst, int64(c.Saved.From), jsonText(c.Cursors)) },
-		" ON CONFLICT (since) DO UPDATE SET cursors = excluded.cursors"}
-}
-
-func (c *Closing) shards() table {
-	numbers := slices.Sorted(maps.Keys(c.Saved.Shards))
-	return table{"shards", len(numbers), func(dst []any, i int) []any { return append(dst, int64(numbers[i]), c.Saved.Shards[numbers[i]]) },
-		" ON CONFLICT (shard) DO UPDATE SET state = excluded.state"}
-}
-
-func (db *DB) insert(ctx context.Context, tx *sql.Tx, t table) (err error) {
-	const bytesPerQuery = 1 << 20 // a shard or a sheet may be megabytes
-	var exec execution
-	var values []any
-	for next, prepared := 0, 0; next < t.rows; {
-		rows, size := 0, 0
-		for values = values[:0]; next < t.rows && rows < db.rowsPerQuery && size < bytesPerQuery; next, rows = next+1, rows+1 {
-			values = t.row(values, next)
-			switch last := values[len(values)-1].(type) {
-			case []byte:
-				size += len(last)
-			case string:
-				size += len(last)
-			}
-		}
-		if rows != prepared {
-			prepared = rows
-			exec, err = db.statement(ctx, tx, db.insertInto+t.name+" VALUES "+db.tuples(rows, len(values)/rows)+t.onConflict)
+// Sweep deletes some of the Garbage, in a transaction that is short enough not to hold up a window.
+func (s *Session) Sweep(ctx context.Context) error {
+	const pagesPerStatement, long = 32, 50 * time.Millisecond
+	const query = "DELETE FROM pages WHERE file = $1 AND last IN (SELECT last FROM pages WHERE file = $1 ORDER BY last LIMIT $2)"
+	garbage, gone := s.Garbage(), 0
+	err := s.commit(ctx, s.head, func(tx *sql.Tx) error {
+		for began := time.Now(); gone < len(garbage) && time.Since(began) < long; {
+			result, err := tx.ExecContext(ctx, query, garbage[gone], pagesPerStatement)
 			if err != nil {
 				return err
 			}
+			if deleted, err := result.RowsAffected(); err != nil {
+				return err
+			} else if deleted < pagesPerStatement {
+				gone++
+			}
 		}
-		if _, err = exec(ctx, values...); err != nil {
-			return err
-		}
+		return nil
+	})
+	if err == nil {
+		s.files = slices.DeleteFunc(s.files, func(file int64) bool { return slices.Contains(garbage[:gone], file) })
 	}
-	return nil
-}
-
-// tuples returns parameters in the form (a,b),(c,d).
-func (d *dialect) tuples(rows, columns int) string {
-	var text strings.Builder
-	for i := range rows * columns {
-		switch {
-		case i == 0:
-			text.WriteString("(")
-		case i%columns == 0:
-			text.WriteString("),(")
-		default:
-			text.WriteString(",")
-		}
-		if d.numbered {
-			text.WriteString("$" + strconv.Itoa(i+1))
-		} else {
-			text.WriteString("?")
-		}
-	}
-	return text.String() + ")"
-}
-
-// jsonText encodes a value of a type that always can be.
-func jsonText(v any) string {
-	text, err := json.Marshal(v)
-	if err != nil {
-		panic(err)
-	}
-	return string(text)
+	return err
 }

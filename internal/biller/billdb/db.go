@@ -1,42 +1,66 @@
-// Package billdb keeps closed windows, their usage rows and the biller's resume state in SQLite
-// or PostgreSQL. Everything about a close commits in one transaction, which succeeds only if it
-// starts where the last one ended.
+// Package billdb keeps closed windows, their rows and the biller's state in SQLite or PostgreSQL.
+// A window commits in one transaction, which succeeds only if it starts where the last one ended.
+// The state is written apart from that, as pages, and a checkpoint says which of those count.
 package billdb
 
 import (
 	"context"
 	"database/sql"
-	"encoding/json"
 	"fmt"
-	"slices"
 	"strings"
-
-	"github.com/larchpoint/plimsoll/event"
 )
 
-const schemaVersion = 2
+const schemaVersion = 3
 
-// The tables. Times are microseconds since 1970. See sheets.go for the lines.
-const schema = `
+// Times are microseconds since 1970. See sheets.go for the lines.
+const (
+	// lastingTables are as in format 2, and newColumns what they have gained since.
+	lastingTables = `
 CREATE TABLE biller (
 	id INTEGER PRIMARY KEY CHECK (id = 1), version INTEGER NOT NULL,
 	pin TEXT NOT NULL, closed_through BIGINT NOT NULL);
 CREATE TABLE resumes (since BIGINT PRIMARY KEY, cursors TEXT NOT NULL);
 CREATE TABLE windows (
 	window_start BIGINT PRIMARY KEY, window_end BIGINT NOT NULL, events BIGINT NOT NULL, moved BIGINT NOT NULL,
-	digest TEXT NOT NULL, losses TEXT NOT NULL, closed_at BIGINT NOT NULL);
+	digest TEXT NOT NULL, losses TEXT NOT NULL, closed_at BIGINT NOT NULL);`
+	newColumns = `
+ALTER TABLE biller ADD first_window BIGINT NOT NULL DEFAULT 0;
+ALTER TABLE biller ADD tenants BIGINT NOT NULL DEFAULT 0;
+ALTER TABLE biller ADD commit_number BIGINT NOT NULL DEFAULT 0;
+ALTER TABLE biller ADD writer TEXT NOT NULL DEFAULT '';
+ALTER TABLE windows ADD lapsed BIGINT NOT NULL DEFAULT 0;
+ALTER TABLE windows ADD ignored BIGINT NOT NULL DEFAULT 0;
+ALTER TABLE windows ADD unsized BIGINT NOT NULL DEFAULT 0;
+ALTER TABLE windows ADD unresolved BIGINT NOT NULL DEFAULT 0;
+ALTER TABLE windows ADD adjustments BIGINT NOT NULL DEFAULT 0;
+ALTER TABLE windows ADD cells TEXT NOT NULL DEFAULT '';`
+	newTables = `
+CREATE TABLE tenants (number BIGINT PRIMARY KEY, sheet INTEGER NOT NULL, name TEXT NOT NULL);
+CREATE INDEX tenants_by_name ON tenants {by name} (name);
 CREATE TABLE sheets (
-	window_start BIGINT NOT NULL, first_line INTEGER NOT NULL, window_end BIGINT NOT NULL, lines TEXT NOT NULL,
-	PRIMARY KEY (window_start, first_line));
-CREATE VIEW bills AS SELECT
-	window_start, first_line + {index} AS line, window_end, {field 0 of line} AS tenant, CAST({field 1 of line} AS BIGINT) AS events,
+	window_start BIGINT NOT NULL, sheet INTEGER NOT NULL, commit_number BIGINT NOT NULL, window_end BIGINT NOT NULL, lines TEXT NOT NULL,
+	PRIMARY KEY (window_start, sheet, commit_number));
+CREATE INDEX sheets_by_sheet ON sheets (sheet, window_start);
+CREATE {replace} VIEW bills AS SELECT
+	window_start, CAST(sheets.sheet AS BIGINT) * 65536 + {index} + 1 AS line, window_end, name AS tenant, CAST({field 1 of line} AS BIGINT) AS events,
 	CAST({field 2 of line} AS {number}) AS running_us, CAST({field 3 of line} AS {number}) AS vcpu_milli_us,
-	CAST({field 4 of line} AS {number}) AS memory_mib_us, {field 5 of line} AS meters FROM sheets, {lines};
-CREATE TABLE shards (shard INTEGER PRIMARY KEY, state {bytes} NOT NULL);
-CREATE TABLE archive (node BIGINT NOT NULL, number INTEGER NOT NULL, parcel {bytes} NOT NULL, PRIMARY KEY (node, number));
-CREATE TABLE provisional (
-	window_start BIGINT NOT NULL, first_line INTEGER NOT NULL, window_end BIGINT NOT NULL, lines TEXT NOT NULL,
-	PRIMARY KEY (window_start, first_line))`
+	CAST({field 4 of line} AS {number}) AS memory_mib_us, {field 5 of line} AS meters
+	FROM sheets, {lines}, tenants WHERE tenants.sheet = sheets.sheet AND name = {field 0 of line};
+CREATE TABLE adjustment_sheets (
+	window_start BIGINT NOT NULL, for_window_start BIGINT NOT NULL, sheet INTEGER NOT NULL, commit_number BIGINT NOT NULL, lines TEXT NOT NULL,
+	PRIMARY KEY (window_start, for_window_start, sheet, commit_number));
+CREATE VIEW adjustments AS SELECT
+	window_start, for_window_start, {field 0 of line} AS tenant,
+	CAST({field 2 of line} AS {number}) AS running_us, CAST({field 3 of line} AS {number}) AS vcpu_milli_us,
+	CAST({field 4 of line} AS {number}) AS memory_mib_us, {field 5 of line} AS meters FROM adjustment_sheets, {lines};
+CREATE TABLE unresolved (
+	window_start BIGINT NOT NULL, number INTEGER NOT NULL, for_window_start BIGINT NOT NULL, reason TEXT NOT NULL,
+	tenant TEXT NOT NULL, sandbox TEXT NOT NULL, cell TEXT NOT NULL, detail TEXT NOT NULL, PRIMARY KEY (window_start, number));
+CREATE INDEX resealed ON unresolved (for_window_start) WHERE reason = 'resealed';
+CREATE TABLE checkpoints (as_of BIGINT PRIMARY KEY, state TEXT NOT NULL);
+CREATE TABLE pages (file BIGINT NOT NULL, last BIGINT NOT NULL, data {bytes} NOT NULL, PRIMARY KEY (file, last));
+CREATE TABLE drafts (window_start BIGINT PRIMARY KEY, window_end BIGINT NOT NULL, lines {bytes} NOT NULL)`
+)
 
 // dialect is what differs between the two databases.
 type dialect struct {
@@ -44,6 +68,8 @@ type dialect struct {
 	lockSchema   string // makes billers that start together create the tables in turn
 	tuneSchema   string
 	hasSchema    string
+	numbersIn    string // a query for the numbers in a parameter that is a JSON array
+	dropView     string // makes way for a new bills view, unless {replace} does
 	beginWrite   string
 	insertInto   string
 	numbered     bool // whether parameters are $1, $2, … rather than ?
@@ -53,20 +79,24 @@ type dialect struct {
 var (
 	sqlite = &dialect{
 		types: strings.NewReplacer("{number}", "TEXT", "{bytes}", "BLOB",
-			"{lines}", "json_each(lines)", "{index}", "key",
+			"{lines}", "json_each(lines)", "{index}", "key", "{replace}", "", "{by name}", "",
 			"{field ", "json_extract(value, '$[", " of line}", "]')"), // ->> would keep clients before 3.38 from the whole file
 		hasSchema:    "SELECT count(*) > 0 FROM sqlite_schema WHERE name = 'biller'",
+		numbersIn:    "SELECT value FROM json_each(%s)",
+		dropView:     "DROP VIEW bills;",
 		insertInto:   "INSERT OR FAIL INTO ", // needs no journal for each statement; a failure ends the transaction anyway
 		rowsPerQuery: 32,
 	}
 	postgres = &dialect{
 		types: strings.NewReplacer("{number}", "NUMERIC", "{bytes}", "BYTEA",
 			"{lines}", "json_array_elements(CAST(lines AS json)) WITH ORDINALITY", "{index}", "ordinality - 1",
+			"{replace}", "OR REPLACE", "{by name}", "USING hash", // a B-tree refuses long names
 			"{field ", "value ->> ", " of line}", ""),
 		lockSchema: "SELECT pg_advisory_xact_lock(hashtext('plimsoll schema'))",
 		// Compressing these would take most of a commit's time.
-		tuneSchema: `; ALTER TABLE sheets ALTER lines SET STORAGE EXTERNAL; ALTER TABLE provisional ALTER lines SET STORAGE EXTERNAL;
-			ALTER TABLE shards ALTER state SET STORAGE EXTERNAL; ALTER TABLE archive ALTER parcel SET STORAGE EXTERNAL`,
+		tuneSchema: `; ALTER TABLE sheets ALTER lines SET STORAGE EXTERNAL; ALTER TABLE adjustment_sheets ALTER lines SET STORAGE EXTERNAL;
+			ALTER TABLE pages ALTER data SET STORAGE EXTERNAL; ALTER TABLE drafts ALTER lines SET STORAGE EXTERNAL`,
+		numbersIn: "SELECT CAST(value AS BIGINT) AS value FROM json_array_elements_text(CAST(CAST(%s AS TEXT) AS json))",
 		hasSchema: `SELECT count(*) > 0 FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
 			WHERE nspname = current_schema() AND relname = 'biller'`,
 		// A biller that freezes inside a transaction must not keep its locks from a standby, and a
@@ -75,74 +105,34 @@ var (
 			set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'on'), true)`,
 		insertInto:   "INSERT INTO ",
 		numbered:     true,
-		rowsPerQuery: 512,
+		rowsPerQuery: 4096,
 	}
 )
 
 // createSchema makes the tables. A name that is already taken is an error: that table is someone else's.
 func (db *DB) createSchema(ctx context.Context, tx *sql.Tx) error {
-	_, err := tx.ExecContext(ctx, db.types.Replace(schema)+db.tuneSchema+
-		fmt.Sprintf("; INSERT INTO biller VALUES (1, %d, '', 0)", schemaVersion))
+	tables := strings.Replace(lastingTables+newColumns+newTables, "{replace}", "", 1)
+	_, err := tx.ExecContext(ctx, db.types.Replace(tables)+db.tuneSchema+
+		fmt.Sprintf("; INSERT INTO biller (id, version, pin, closed_through) VALUES (1, %d, '', 0)", schemaVersion))
 	return err
 }
 
-// checkVersion refuses tables that this release cannot use.
-func (db *DB) checkVersion(ctx context.Context) error {
+// checkVersion refuses tables that this release cannot use. A writer upgrades those of format 2, and
+// a reader takes them as they are.
+func (db *DB) checkVersion(ctx context.Context, writer bool) error {
 	var version int
 	if err := db.sql.QueryRowContext(ctx, "SELECT version FROM biller").Scan(&version); err != nil {
 		return fmt.Errorf("reading the format version from its table `biller`: %w", err)
 	}
-	if version != schemaVersion {
-		return fmt.Errorf("it has format version %d, and this release reads version %d", version, schemaVersion)
+	switch {
+	case version == releasedVersion && writer:
+		if err := db.transact(ctx, nil, func(tx *sql.Tx) error { return db.upgrade(ctx, tx) }); err != nil {
+			return fmt.Errorf("upgrading it from format version %d, which it still has: %w", version, err)
+		}
+	case version == releasedVersion:
+		db.released = true
+	case version != schemaVersion:
+		return fmt.Errorf("it has format version %d, and this release reads versions %d and %d", version, releasedVersion, schemaVersion)
 	}
 	return nil
-}
-
-// Cell identifies a cell.
-type Cell struct {
-	ID   uint64 `json:"id,string"`
-	Name string `json:"name"`
-}
-
-// Pin is what a database bills. It is fixed by the first biller.
-type Pin struct {
-	Cells         []Cell `json:"cells"` // by ID
-	WindowSeconds int64  `json:"window_seconds"`
-	// Reader is the name under which the billers of this database register with the cells.
-	Reader string `json:"reader"`
-}
-
-// Pin records want if the database is new, and otherwise checks that it bills the same cells and
-// window. It returns the pin in force.
-func (db *DB) Pin(ctx context.Context, want Pin) (have Pin, err error) {
-	text, err := json.Marshal(want)
-	if err != nil {
-		return have, err
-	}
-	if _, err = db.sql.ExecContext(ctx, "UPDATE biller SET pin = $1 WHERE pin = ''", string(text)); err != nil {
-		return have, err
-	}
-	if err = db.sql.QueryRowContext(ctx, "SELECT pin FROM biller").Scan(asJSON{&have}); err != nil {
-		return have, err
-	}
-	for _, c := range have.Cells {
-		if !slices.Contains(want.Cells, c) {
-			return have, fmt.Errorf("the database bills cell %q (id %d), which no --store names", c.Name, c.ID)
-		}
-	}
-	for _, c := range want.Cells {
-		if !slices.Contains(have.Cells, c) {
-			return have, fmt.Errorf("the database does not bill cell %q (id %d); its cells are fixed, so use another --db", c.Name, c.ID)
-		}
-	}
-	if have.WindowSeconds != want.WindowSeconds {
-		return have, fmt.Errorf("the database has windows of %ds, and the cells of %ds", have.WindowSeconds, want.WindowSeconds)
-	}
-	return have, nil
-}
-
-// ClosedThrough returns the end of the last window that was closed or left out, or Unset.
-func (db *DB) ClosedThrough(ctx context.Context) (t event.Time, err error) {
-	err = db.sql.QueryRowContext(ctx, "SELECT closed_through FROM biller").Scan(&t)
-	return t, err
 }

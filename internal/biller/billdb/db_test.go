@@ -3,9 +3,8 @@ package billdb
 import (
 	"context"
 	"database/sql"
-	"encoding/binary"
+	"errors"
 	"fmt"
-	"hash/crc32"
 	"iter"
 	"math/big"
 	"math/rand/v2"
@@ -16,27 +15,37 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/biller/spread"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-func openNew(t *testing.T, dsn string) *DB {
+func openNew(t testing.TB, dsn string) *DB {
 	db, err := Open(t.Context(), dsn)
 	testkit.Check(t, err)
 	t.Cleanup(func() { _ = db.Close() })
 	return db
 }
 
-// day is the closing of the nth day, which is one window.
-func day(n int) Closing {
-	start := billingtest.Start.Add(time.Duration(n) * 24 * time.Hour)
-	end := start.Add(24 * time.Hour)
-	c := Closing{Windows: []Window{{Start: start, End: end}}, Saved: billing.Saved{From: end}}
-	if n > 0 {
-		c.After = start
+// load pins one cell with hourly windows, and commits a first checkpoint.
+func load(t testing.TB, db *DB) *Session {
+	testkit.Must(db.Pin(t.Context(), Pin{Cells: []Cell{{1, "c"}}, WindowSeconds: 3600}))
+	s := testkit.Must(db.Load(t.Context()))
+	if s.Base() == nil {
+		first := &core.Checkpoint{State: billing.State{AsOf: billingtest.Start, File: 1}}
+		testkit.Check(t, s.Write(t.Context(), &Write{Pages: []history.Page{history.NewPage(1, 0, history.End, nil)}, Checkpoint: first}))
 	}
-	return c
+	return s
+}
+
+// hour is the commit of the nth window.
+func hour(n int, lines ...billing.Line) *Write {
+	start := billingtest.Start.Add(time.Duration(n) * time.Hour)
+	return &Write{Windows: []*core.Window{{Start: start, End: start.Add(time.Hour), Bill: billing.Bill{Lines: lines}}}}
 }
 
 func TestANewFileIsClosedToOtherUsers(t *testing.T) {
@@ -58,7 +67,9 @@ func TestARestoredFileGetsItsLogBack(t *testing.T) {
 
 func TestDatabases(t *testing.T) {
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
-		t.Run("archived sandboxes come back in order, and few others with them", func(t *testing.T) { testArchive(t, openNew(t, fresh())) })
+		t.Run("records come back from runs, also once merged", func(t *testing.T) { testRuns(t, openNew(t, fresh())) })
+		t.Run("a commit whose answer was lost counts once", func(t *testing.T) { testLostAnswer(t, openNew(t, fresh())) })
+		t.Run("tables that contradict each other are refused", func(t *testing.T) { testContradictions(t, fresh) })
 		t.Run("a newer version is refused", func(t *testing.T) {
 			dsn := fresh()
 			_, err := openNew(t, dsn).sql.ExecContext(t.Context(), "UPDATE biller SET version = 99")
@@ -82,20 +93,23 @@ func TestDatabases(t *testing.T) {
 }
 
 func testRows(t *testing.T, db *DB) {
-	c, huge := day(0), new(big.Int).Lsh(big.NewInt(-3), 150)
-	for i := range 12_000 { // more than one sheet
-		row := billing.Row{
-			Start: c.Windows[0].Start, End: c.Windows[0].End, Tenant: fmt.Sprintf("%05d \"\x00\\0é\n\x01\u2028😀\\u0000", i), Events: uint64(i),
-			RunningUS: big.NewInt(int64(i)), VCPUMilliUS: huge, MemoryMiBUS: new(big.Int),
-		}
+	s, huge := load(t, db), billing.Sum{5, 0, 1<<64 - 3}
+	lines := make([]billing.Line, 3000)
+	for i := range lines {
+		lines[i].Tenant = fmt.Sprintf("%05d \"\x00\\0é\n\x01\u2028😀\\u0000", i)
+		lines[i].Usage = billing.Usage{Events: uint64(i), Running: billing.Sum{uint64(i)}, Sized: [2]billing.Sum{huge}}
 		if i%3 == 0 {
-			row.Values = map[string]*big.Int{"a\x00\"": huge, "b": big.NewInt(-1)}
+			lines[i].Meters = []billing.Meter{{Name: "a\x00\"\\0", Sum: huge}, {Name: "b", Sum: billing.Sum{1}}}
 		}
-		c.Rows = append(c.Rows, row)
 	}
-	testkit.Check(t, db.Commit(t.Context(), c))
-	testkit.Check(t, db.SetProvisional(t.Context(), c.Rows[:7]))
-	testkit.Check(t, db.SetProvisional(t.Context(), c.Rows[5:]))
+	for i := range 10_000 { // too long for a B-tree
+		lines[7].Tenant += fmt.Sprint(i)
+	}
+	w := hour(0, lines...)
+	window := w.Windows[0]
+	rows := billingtest.RowsOf(lines, window.Start, window.End)
+	rand.Shuffle(len(lines), func(i, j int) { lines[i], lines[j] = lines[j], lines[i] })
+	testkit.Check(t, s.Write(t.Context(), w))
 	same := func(name string, want []billing.Row, got iter.Seq2[billing.Row, error]) {
 		for row, err := range got {
 			if err != nil || len(want) == 0 || billingtest.Text([]billing.Row{row}) != billingtest.Text(want[:1]) {
@@ -107,55 +121,142 @@ func testRows(t *testing.T, db *DB) {
 			t.Errorf("%s: %d rows are missing", name, len(want))
 		}
 	}
-	same("all", c.Rows, db.Rows(t.Context(), 0, 0))
-	same("one tenant", c.Rows[11_111:11_112], db.TenantRows(t.Context(), c.Rows[11_111].Tenant, 0, 0))
-	if open := testkit.Must(db.Provisional(t.Context())); len(open) != len(c.Rows)-5 || open[0].Tenant != c.Rows[5].Tenant {
-		t.Errorf("%d provisional rows", len(open))
-	}
-	same("view", c.Rows, each(t.Context(), db.sql, "SELECT * FROM bills ORDER BY line", nil, func(rows *sql.Rows) (billing.Row, error) {
-		r, line := billing.Row{RunningUS: new(big.Int), VCPUMilliUS: new(big.Int), MemoryMiBUS: new(big.Int)}, uint64(0)
-		err := rows.Scan(&r.Start, &line, &r.End, &r.Tenant, &r.Events, asJSON{r.RunningUS}, asJSON{r.VCPUMilliUS}, asJSON{r.MemoryMiBUS}, asJSON{&r.Values})
-		if r.Tenant = tenantUnescaper.Replace(r.Tenant); line != r.Events+1 {
-			t.Fatalf("row %d is on line %d", r.Events, line)
-		}
+	same("all", rows, db.Rows(t.Context(), 0, 0))
+	same("one tenant", rows[2111:2112], db.TenantRows(t.Context(), rows[2111].Tenant, 0, 0))
+	same("no such tenant", nil, db.TenantRows(t.Context(), "nobody", 0, 0))
+	same("view", rows, each(t.Context(), db.sql, "SELECT * FROM bills ORDER BY events", nil, func(rows *sql.Rows) (billing.Row, error) {
+		r := billing.Row{RunningUS: new(big.Int), VCPUMilliUS: new(big.Int), MemoryMiBUS: new(big.Int)}
+		err := rows.Scan(&r.Start, new(int64), &r.End, &r.Tenant, &r.Events, asJSON{r.RunningUS}, asJSON{r.VCPUMilliUS}, asJSON{r.MemoryMiBUS}, asJSON{&r.Values})
+		r.Tenant, r.Values = unescaper.Replace(r.Tenant), rename(r.Values, unescaper)
 		return r, err
 	}))
+	if db.dialect == postgres { // jsonb refuses a NUL
+		var sum int
+		testkit.Check(t, db.sql.QueryRow("SELECT sum((meters::jsonb ->> 'b')::int) FROM bills").Scan(&sum))
+		if sum != len(lines)/3 {
+			t.Errorf("the meters add up to %d", sum)
+		}
+	}
+	for i, some := range [][]billing.Line{lines[:7], lines[5:], lines[5:]} {
+		written := testkit.Must(s.SetProvisional(t.Context(), []Draft{PackDraft(billing.Draft{Start: window.End, Lines: some})}))
+		if open := testkit.Must(db.Provisional(t.Context())); len(open) != len(some) || (written == 0) != (i == 2) {
+			t.Errorf("%d provisional rows took %d bytes, and %d came back", len(some), written, len(open))
+		}
+	}
 }
 
-// Each day adds a record for some of the keys, which are all in one shard.
-func testArchive(t *testing.T, db *DB) {
-	const days, recordBytes = 30, 16 + 1 + 100
-	r, keys, want := rand.New(rand.NewPCG(1, 1)), make([]billing.Key, 5000), map[billing.Key][]byte{}
-	for i := range keys {
-		binary.BigEndian.PutUint64(keys[i][1:], r.Uint64())
+// written is a history.Store that commits each Put.
+type written struct {
+	history.Store
+	*Session
+}
+
+func (w written) Put(pages []history.Page) error {
+	return w.Write(context.Background(), &Write{Pages: pages})
+}
+
+func testRuns(t *testing.T, db *DB) {
+	store, r := written{db.Pages(t.Context()), load(t, db)}, rand.New(rand.NewPCG(1, 1))
+	locators, want := make([]int64, 5000), map[int64]int{}
+	for i := range locators {
+		locators[i] = r.Int64()
 	}
-	for n := range days {
-		parcel := []byte{2}
-		for _, i := range r.Perm(len(keys))[:1+r.IntN(1+n%3*2000)] {
-			parcel = append(append(append(parcel, keys[i][:]...), 100, 1, byte(n)), make([]byte, 98)...)
-			want[keys[i]] = append(want[keys[i]], byte(n))
+	slices.Sort(locators)
+	var runs []history.Run
+	for file := range int64(9) {
+		var records []byte
+		for _, i := range r.Perm(len(locators))[:1+r.IntN(len(locators))] {
+			records = history.AppendRecord(records, locators[i], make([]byte, 400))
+			want[locators[i]]++
 		}
-		c := day(n)
-		c.Saved.Parcels = map[int][]byte{0: binary.BigEndian.AppendUint32(parcel, crc32.Checksum(parcel, crc32.MakeTable(crc32.Castagnoli)))}
-		testkit.Check(t, db.Commit(t.Context(), c))
+		runs = append(runs, testkit.Must(history.Write(store, 2+file, [][]byte{records}, func(tasks int, do func(int) error) error {
+			return spread.Tasks(2, tasks, func(_, task int) error { return do(task) })
+		})))
 	}
-	for _, some := range [][]billing.Key{keys, keys[:1], keys[1:2]} {
-		got, read := map[billing.Key][]byte{}, 0
-		testkit.Check(t, db.Recall(t.Context(), some, func(parcel []byte) error {
-			for record := range slices.Chunk(parcel[1:len(parcel)-4], recordBytes) {
-				got[billing.Key(record)] = append(got[billing.Key(record)], record[18])
-			}
-			read += len(parcel)
-			return nil
-		}))
-		for _, key := range some {
-			if !slices.Equal(got[key], want[key]) {
-				t.Fatalf("key %x has records of days %v, want %v", key, got[key], want[key])
+	merged := append(runs[:1:1], testkit.Must(history.Merge(store, 20, runs[1:])))
+	for _, from := range [][]history.Run{runs, merged} {
+		for _, some := range [][]int64{locators, locators[:1], locators[4900:]} {
+			got := map[int64]int{}
+			testkit.Check(t, history.Lookup(store, from, some, func(locator int64, _ []byte) error { got[locator]++; return nil }))
+			if slices.ContainsFunc(some, func(locator int64) bool { return got[locator] != want[locator] }) || len(got) > len(some) {
+				t.Errorf("%d locators in %d runs found %d", len(some), len(from), len(got))
 			}
 		}
-		if len(some) == 1 && read > 6*nodeBytes || len(some) > 1 && read < 32*nodeBytes {
-			t.Errorf("%d keys took %d bytes", len(some), read)
+	}
+	testkit.Must(db.sql.Exec("DELETE FROM pages WHERE last = (SELECT min(last) FROM pages WHERE file = 20)"))
+	for _, some := range [][]int64{locators, locators[:1]} {
+		if err := history.Lookup(store, merged, some, func(int64, []byte) error { return nil }); !errors.Is(err, billing.ErrBadState) {
+			t.Errorf("with a page missing: %v", err)
 		}
+	}
+	testkit.Check(t, store.Write(t.Context(), &Write{
+		Pages:      []history.Page{history.NewPage(21, 0, history.End, nil)},
+		Checkpoint: &core.Checkpoint{State: billing.State{AsOf: billingtest.Start + 1, File: 21, Runs: merged}},
+	}))
+	for len(store.Garbage()) > 0 {
+		testkit.Check(t, store.Sweep(t.Context()))
+	}
+	if files := load(t, db).files; !slices.Equal(files, []int64{1, 2, 20, 21}) {
+		t.Errorf("a sweep left files %v", files)
+	}
+}
+
+func testLostAnswer(t *testing.T, db *DB) {
+	s, rival := load(t, db), load(t, db)
+	unaware := *s
+	testkit.Check(t, s.Write(t.Context(), hour(0)))
+	testkit.Check(t, unaware.Write(t.Context(), hour(0)))
+	testkit.Check(t, unaware.Write(t.Context(), hour(1)))
+	if err := rival.Write(t.Context(), hour(0)); !errors.Is(err, ErrOvertaken) {
+		t.Errorf("a rival's commit: %v", err)
+	}
+}
+
+func testContradictions(t *testing.T, fresh func() string) {
+	for _, damage := range []string{
+		"UPDATE biller SET closed_through = 0, first_window = 0, tenants = 0, commit_number = 0",
+		"DELETE FROM windows", "DELETE FROM sheets", "DELETE FROM tenants", "DELETE FROM checkpoints", "DELETE FROM pages",
+		"UPDATE checkpoints SET state = replace(state, '2027', '2026')",
+	} {
+		db, w := openNew(t, fresh()), hour(0, billing.Line{Tenant: "t"})
+		w.Windows[0].Tallies = []event.Tally{{Events: 1}}
+		testkit.Check(t, load(t, db).Write(t.Context(), w))
+		testkit.Must(db.sql.Exec(damage))
+		if _, err := db.Load(t.Context()); !errors.Is(err, billing.ErrBadState) {
+			t.Errorf("after %s: %v", damage, err)
+		}
+		testkit.Check(t, db.Close())
+	}
+	db := openNew(t, fresh())
+	running := load(t, db)
+	testkit.Must(db.sql.Exec("INSERT INTO windows (window_start, window_end, events, moved, digest, losses, closed_at) VALUES (1, 2, 0, 0, '', '', 0)"))
+	if err := running.Write(t.Context(), hour(0)); !errors.Is(err, ErrOvertaken) {
+		t.Errorf("a biller committed beside a restore: %v", err)
+	}
+}
+
+func TestAPausedReaderDoesNotKeepTheLogFromBeingEmptied(t *testing.T) {
+	db := openNew(t, filepath.Join(t.TempDir(), "bills.db"))
+	s := load(t, db)
+	for n := range 3 {
+		testkit.Check(t, s.Write(t.Context(), hour(n, billing.Line{Tenant: "a"}, billing.Line{Tenant: "b"})))
+	}
+	n := 3
+	pause := func() {
+		testkit.Check(t, s.Write(t.Context(), hour(n)))
+		var busy int
+		testkit.Check(t, db.sql.QueryRow("PRAGMA wal_checkpoint(TRUNCATE)").Scan(&busy, new(int), new(int)))
+		if n++; busy != 0 {
+			t.Error("the reader holds a snapshot")
+		}
+	}
+	for range db.Rows(t.Context(), 0, 0) {
+		pause()
+		break
+	}
+	for range db.Windows(t.Context(), 0, 0) {
+		pause()
+		break
 	}
 }
 
@@ -172,7 +273,7 @@ func testDurability(t *testing.T, dsn string) {
 }
 
 func testFrozenBiller(t *testing.T, standby *DB) {
-	hasty := *postgres
+	session, hasty := load(t, standby), *postgres
 	hasty.beginWrite = strings.Replace(hasty.beginWrite, "30s", "1s", 1)
 	frozen := &DB{sql: standby.sql, dialect: &hasty}
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
@@ -180,7 +281,7 @@ func testFrozenBiller(t *testing.T, standby *DB) {
 	err := frozen.transact(ctx, nil, func(tx *sql.Tx) error {
 		_, err := tx.ExecContext(ctx, "UPDATE biller SET closed_through = 1")
 		testkit.Check(t, err)
-		testkit.Check(t, standby.Commit(ctx, day(0)))
+		testkit.Check(t, session.Write(ctx, hour(0)))
 		return nil
 	})
 	if err == nil {

@@ -15,6 +15,8 @@ type DB struct {
 	sql *sql.DB
 	*dialect
 	files *heldFiles // nil unless it writes to SQLite
+	// released says that it has format 2, which can only be read.
+	released bool
 }
 
 // Open opens a SQLite file or a PostgreSQL database, and creates the tables if they are missing.
@@ -60,7 +62,7 @@ func (db *DB) findTables(ctx context.Context, writer bool) error {
 			return fmt.Errorf("cannot create the biller's tables, which need a database or schema of their own: %w", err)
 		}
 	}
-	return db.checkVersion(ctx)
+	return db.checkVersion(ctx, writer)
 }
 
 // createOnce creates the tables, unless a biller that started at the same time has.

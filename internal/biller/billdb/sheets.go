@@ -1,75 +1,66 @@
 package billdb
 
 import (
-	"context"
-	"database/sql"
 	"errors"
 	"fmt"
-	"iter"
-	"maps"
 	"math/big"
-	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 )
 
-// A sheet is consecutive rows of one window, as a JSON array of lines. A database takes it many
-// times faster than it would take the rows, and the view named bills shows them one by one.
+// A sheet is some rows of one window, as a JSON array of lines. A database takes it many times
+// faster than it would take the rows, and the view named bills shows them one by one. Each tenant is
+// on one sheet for good, with few others, so that its rows are found without reading the rest.
 
 // line has a row's tenant, events, three sums, and meters as JSON. All are strings, which a
 // database hands on without rounding them.
 type line [6]string
 
-// sheetBytes is the size at which a sheet ends.
-const sheetBytes = 1 << 20
-
-// PostgreSQL's text cannot hold a NUL, and a tenant's name can.
-var (
-	tenantEscaper   = strings.NewReplacer(`\`, `\\`, "\x00", `\0`)
-	tenantUnescaper = strings.NewReplacer(`\\`, `\`, `\0`, "\x00")
-)
-
-// sheets packs rows for the named table.
-func sheets(name string, rows []billing.Row) table {
-	var packed [][]any
-	var text []byte
-	for first, number := 0, 1; first < len(rows); {
-		head, next := &rows[first], first
-		if first > 0 && head.Start != rows[first-1].Start {
-			number = 1
-		}
-		for text = append(text[:0], '['); next < len(rows) && rows[next].Start == head.Start && len(text) < sheetBytes; next++ {
-			text = append(appendLine(text, &rows[next]), ',')
-		}
-		text[len(text)-1] = ']'
-		packed = append(packed, []any{int64(head.Start), int64(number), int64(head.End), string(text)})
-		first, number = next, number+next-first
-	}
-	return table{name: name, rows: len(packed), row: func(dst []any, i int) []any { return append(dst, packed[i]...) }}
+// tenantsPerSheet is higher for short windows, which make many more commits and fewer queries of a month.
+func tenantsPerSheet(window time.Duration) int {
+	const inAnHour, most = 32, 16 << 10
+	return int(min(max(inAnHour*time.Hour/window, inAnHour), most))
 }
 
-func appendLine(dst []byte, r *billing.Row) []byte {
-	dst = appendQuoted(append(dst, '['), tenantEscaper.Replace(r.Tenant))
-	dst = strconv.AppendUint(append(dst, `,"`...), r.Events, 10)
-	for _, sum := range [...]*big.Int{r.RunningUS, r.VCPUMilliUS, r.MemoryMiBUS} {
-		dst = appendDecimal(append(dst, `","`...), sum)
+// PostgreSQL's text and jsonb cannot hold a NUL, and a name can.
+var (
+	escaper   = strings.NewReplacer(`\`, `\\`, "\x00", `\0`)
+	unescaper = strings.NewReplacer(`\\`, `\`, `\0`, "\x00")
+)
+
+// appendLine adds a line to a sheet that has yet to be ended.
+func appendLine(sheet []byte, l *billing.Line) []byte {
+	dst := appendQuoted(append(beginLine(sheet), '['), escaper.Replace(l.Tenant))
+	dst = strconv.AppendUint(append(dst, `,"`...), l.Events, 10)
+	for _, sum := range [...]billing.Sum{l.Running, l.Sized[rules.VCPU], l.Sized[rules.Memory]} {
+		dst = sum.AppendDecimal(append(dst, `","`...))
 	}
-	if len(r.Values) == 0 {
+	if len(l.Meters) == 0 {
 		return append(dst, `","{}"]`...)
 	}
-	meters := []byte{'{'}
-	for _, name := range slices.Sorted(maps.Keys(r.Values)) {
-		meters = append(appendDecimal(append(appendQuoted(meters, name), ':'), r.Values[name]), ',')
+	meters := append(make([]byte, 0, 128), '{')
+	for _, m := range l.Meters {
+		meters = append(m.Sum.AppendDecimal(append(appendQuoted(meters, escaper.Replace(m.Name)), ':')), ',')
 	}
 	meters[len(meters)-1] = '}'
 	return append(appendQuoted(append(dst, `",`...), meters), ']')
 }
+
+func beginLine(sheet []byte) []byte {
+	if len(sheet) == 0 {
+		return append(sheet, '[')
+	}
+	return append(sheet, ',')
+}
+
+func endSheet(sheet []byte) string { return string(append(sheet, ']')) }
 
 func appendQuoted[T string | []byte](dst []byte, text T) []byte {
 	dst, err := jsontext.AppendQuote(dst, text)
@@ -77,13 +68,6 @@ func appendQuoted[T string | []byte](dst []byte, text T) []byte {
 		panic(err) // an event's strings are UTF-8
 	}
 	return dst
-}
-
-func appendDecimal(dst []byte, n *big.Int) []byte {
-	if n.IsInt64() {
-		return strconv.AppendInt(dst, n.Int64(), 10)
-	}
-	return n.Append(dst, 10)
 }
 
 // parseDecimal returns nil if the text is not a number.
@@ -95,8 +79,9 @@ func parseDecimal(text string) *big.Int {
 	return n
 }
 
-func (l *line) parse(r *billing.Row) (err error) {
-	r.Tenant, r.Values = tenantUnescaper.Replace(l[0]), nil
+// parse fills in all of a row but its window. Format 2 did not escape the names of meters.
+func (l *line) parse(r *billing.Row, released bool) (err error) {
+	r.Tenant, r.Values = unescaper.Replace(l[0]), nil
 	r.RunningUS, r.VCPUMilliUS, r.MemoryMiBUS = parseDecimal(l[2]), parseDecimal(l[3]), parseDecimal(l[4])
 	r.Events, err = strconv.ParseUint(l[1], 10, 64)
 	if err == nil && l[5] != "{}" {
@@ -105,65 +90,16 @@ func (l *line) parse(r *billing.Row) (err error) {
 	if err != nil || r.RunningUS == nil || r.VCPUMilliUS == nil || r.MemoryMiBUS == nil {
 		return errors.Join(fmt.Errorf("the bill of tenant %q for window %v is malformed", r.Tenant, r.Start), err)
 	}
+	if !released && strings.Contains(l[5], `\\`) {
+		r.Values = rename(r.Values, unescaper)
+	}
 	return nil
 }
 
-// Rows yields the usage of the same windows as Windows, by window and then by tenant.
-func (db *DB) Rows(ctx context.Context, from, to event.Time) iter.Seq2[billing.Row, error] {
-	return db.TenantRows(ctx, "", from, to)
-}
-
-// TenantRows is Rows for one tenant, or for all if that is empty.
-func (db *DB) TenantRows(ctx context.Context, tenant string, from, to event.Time) iter.Seq2[billing.Row, error] {
-	return db.unpack(ctx, "sheets", tenantEscaper.Replace(tenant), from, to)
-}
-
-func (db *DB) unpack(ctx context.Context, name, tenant string, from, to event.Time) iter.Seq2[billing.Row, error] {
-	query := "SELECT window_start, window_end, lines FROM " + name + " WHERE window_start >= $1 AND window_start < $2 ORDER BY window_start, first_line"
-	return func(yield func(billing.Row, error) bool) {
-		var r billing.Row
-		for lines, err := range each(ctx, db.sql, query, between(from, to), func(rows *sql.Rows) (lines []line, err error) {
-			var text []byte
-			if err = rows.Scan(&r.Start, &r.End, &text); err == nil {
-				err = json.Unmarshal(text, &lines)
-			}
-			return lines, err
-		}) {
-			for i := 0; i < len(lines) && err == nil; i++ {
-				if tenant != "" && lines[i][0] != tenant {
-					continue
-				}
-				if err = lines[i].parse(&r); err == nil && !yield(r, nil) {
-					return
-				}
-			}
-			if err != nil {
-				yield(billing.Row{}, err)
-				return
-			}
-		}
+func rename[V any](values map[string]V, replacer *strings.Replacer) map[string]V {
+	renamed := make(map[string]V, len(values))
+	for name, value := range values {
+		renamed[replacer.Replace(name)] = value
 	}
-}
-
-// SetProvisional replaces the rows of the open windows.
-func (db *DB) SetProvisional(ctx context.Context, rows []billing.Row) error {
-	packed := sheets("provisional", rows)
-	return db.transact(ctx, nil, func(tx *sql.Tx) error {
-		// The update only makes rival billers take turns.
-		if _, err := tx.ExecContext(ctx, "UPDATE biller SET id = id; DELETE FROM provisional"); err != nil {
-			return err
-		}
-		return db.insert(ctx, tx, packed)
-	})
-}
-
-// Provisional returns the rows that SetProvisional last got. Some windows may have closed since.
-func (db *DB) Provisional(ctx context.Context) (rows []billing.Row, err error) {
-	for row, err := range db.unpack(ctx, "provisional", "", event.Unset, event.Unset) {
-		if err != nil {
-			return nil, err
-		}
-		rows = append(rows, row)
-	}
-	return rows, nil
+	return renamed
 }

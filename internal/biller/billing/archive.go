@@ -1,202 +1,191 @@
 package billing
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 	"slices"
+	"unsafe"
 
-	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
-// No sandbox is ever forgotten. One that is reaped, or long dormant, becomes a record in a parcel,
-// and the archive only gains parcels. It is read only for a sandbox whose bill may depend on its
-// past, so most are written once and never looked at. A key's records apply from the oldest on.
+// No step is ever forgotten. Those of a sandbox that has ended, and the older ones of a sandbox that
+// has many, become a record in the archive. A name's history is the steps of all its records, and
+// those in memory. The archive is read only for a sandbox whose bill may depend on its past, so most
+// records are written once and never looked at. Numbers are varints, and a text is a length and bytes.
 //
-//	parcel   version (1) | records | CRC-32C (4)
-//	record   key (16) | length (varint) | partial (1) | histories
+//	record  tenant text | name text | key (16), if the name is empty | count | count × (host | step)
+//	host    0 if it is that of the step before, or else one more than its cell | name text
 //
-// A record that is not partial replaces those before it. See save.go for the histories.
+// rules.Step.Append gives the form of a step. Its base is the place of the step before, or 0.
 
-// retire moves a sandbox to the shard's records if it has been reaped, and reports whether it did.
-func (c *closer) retire(key Key, partial bool, hosts []history) bool {
-	reaped := false
-	for i := range hosts {
-		reaped = reaped || hosts[i].reaped
-	}
-	if !reaped || lapseOf(hosts) > c.end {
-		return false
-	}
-	c.record(key, partial, hosts)
-	return true
+// ErrBadState marks saved state that is damaged, missing, or of an unknown version.
+var ErrBadState = history.ErrBadState
+
+var errMalformed = fmt.Errorf("%w: a sandbox is malformed", ErrBadState)
+
+// record is the decoded form.
+type record struct {
+	key          key
+	tenant, name string
+	steps        []rules.Step
 }
 
-func (c *closer) record(key Key, partial bool, hosts []history) {
-	c.room = c.book.appendHistories(appendBool(c.room[:0], partial), hosts)
-	c.shard.retired = varint.AppendSized(append(c.shard.retired, key[:]...), c.room)
-}
-
-// retireDormant takes the longest dormant sandboxes out of a shard that has too many.
-func (c *closer) retireDormant() {
-	sh, limit, dormant := c.shard, c.book.MaxDormant/Shards, 0
-	for i := range sh.heads {
-		if sh.heads[i].lapse <= c.end {
-			dormant++
-		}
+// appendRecord encodes those of the steps that have none of the flags in skip.
+func (b *Book) appendRecord(dst []byte, r *record, skip rules.Flags) []byte {
+	dst = varint.AppendSized(varint.AppendSized(dst, r.tenant), r.name)
+	if r.name == "" {
+		dst = append(dst, r.key[:]...)
 	}
-	if dormant > limit {
-		lapses := make([]event.Time, len(sh.heads))
-		for i := range lapses {
-			lapses[i] = sh.heads[i].lapse
-		}
-		slices.Sort(lapses)
-		cut := lapses[dormant-limit/4*3-1]
-		for i := len(sh.heads) - 1; i >= 0; i-- {
-			if h, sb := &sh.heads[i], &sh.sandboxes[i]; h.lapse <= cut {
-				c.hosts = sh.histories(c.hosts[:0], h.key, sb)
-				c.record(h.key, sb.partial, c.hosts)
-				sh.remove(i)
-			}
-		}
-	}
-	if cap(sh.heads) > 2*len(sh.heads)+16 {
-		sh.resize()
-	}
-}
-
-// recall bills the waiting sandboxes, each with its past.
-func (c *closer) recall() error {
-	if len(c.waiting) == 0 {
-		return nil
-	}
-	keys, pasts := make([]Key, len(c.waiting)), make(map[Key][]history, len(c.waiting))
-	for i, v := range c.waiting {
-		keys[i], pasts[v.key] = v.key, nil
-	}
-	if c.shard.archived {
-		err := c.book.Recall(keys, func(parcel []byte) error {
-			records, err := unseal(parcel)
-			return cmp.Or(err, c.book.remember(records, pasts))
-		})
-		if err != nil {
-			return err
-		}
-	}
-	if err := c.book.remember(c.shard.retired, pasts); err != nil {
-		return err
-	}
-	for _, v := range c.waiting {
-		hosts := pasts[v.key]
-		if len(v.hosts) > 0 {
-			hosts = resume(hosts, v.hosts[0])
-		}
-		c.collect(v.group)
-		c.admit(false, hosts)
-	}
-	return nil
-}
-
-// remember applies those of the records whose keys are in pasts.
-func (b *Book) remember(records []byte, pasts map[Key][]history) error {
-	return eachRecord(records, func(key Key, body, _ []byte) bool {
-		past, wanted := pasts[key]
-		if !wanted {
-			return true
-		}
-		r := varint.NewReader(body)
-		partial, hosts := r.UpTo(1) == 1, b.readHistories(&r, nil)
-		if !r.Done() || partial && len(hosts) > 1 {
-			return false
-		} else if partial {
-			hosts = resume(past, hosts[0])
-		}
-		pasts[key] = hosts
-		return true
-	})
-}
-
-// resume adds a partial sandbox's history to its past. It replaces all of its host's but the epochs.
-func resume(past []history, h history) []history {
-	i := findHost(past, h.host)
-	if i < 0 {
-		return append(past, h)
-	}
-	past[i].reached(h.last)
-	past[i].summary = h.summary
-	return past
-}
-
-// eachRecord calls visit with each record's key, what follows its length, and all of it. Visit
-// reports whether the record is well formed.
-func eachRecord(records []byte, visit func(key Key, body, whole []byte) bool) error {
-	for r := varint.NewReader(records); r.Len() > 0; records = records[len(records)-r.Len():] {
-		key, body := r.Take(keyBytes), r.Sized()
-		if len(body) == 0 || !visit(Key(key), body, records[:len(records)-r.Len()]) {
-			return fmt.Errorf("%w: an archived sandbox is malformed", ErrBadState)
-		}
-	}
-	return nil
-}
-
-// Branches is how many ways SplitParcels divides.
-const Branches = 16
-
-// Branch returns the part that SplitParcels gives a key at a depth, which starts from 0.
-func (k Key) Branch(depth int) int { return int(k[1+depth/2] >> (4 * (1 - depth%2)) & 15) }
-
-// SplitParcels joins parcels, which are given oldest first, and divides them by Key.Branch. A part
-// with no records is nil. It drops the records that a later one replaces.
-func SplitParcels(parcels [][]byte, depth int) (parts [Branches][]byte, err error) {
-	var records [Branches][][]byte
-	var sizes [Branches]int
-	whole := map[Key]int{} // where the last record that is not partial is
-	for _, parcel := range parcels {
-		body, err := unseal(parcel)
-		if err == nil {
-			err = eachRecord(body, func(key Key, body, record []byte) bool {
-				i := key.Branch(depth)
-				if body[0] == 0 {
-					whole[key] = len(records[i])
-				}
-				records[i], sizes[i] = append(records[i], record), sizes[i]+len(record)
-				return true
-			})
-		}
-		if err != nil {
-			return parts, err
-		}
-	}
-	for i := range parts {
-		if len(records[i]) == 0 {
+	dst = binary.AppendUvarint(dst, uint64(countSteps(r.steps, skip)))
+	var before *rules.Step
+	for i := range r.steps {
+		s := &r.steps[i]
+		if s.Flags&skip != 0 {
 			continue
 		}
-		parts[i] = append(make([]byte, 0, 1+sizes[i]+crc32.Size), formatVersion)
-		for j, record := range records[i] {
-			if j >= whole[Key(record)] {
-				parts[i] = append(parts[i], record...)
-			}
+		if before != nil && before.Host == s.Host {
+			dst = append(dst, 0)
+		} else {
+			host := b.hosts.value(s.Host)
+			dst = varint.AppendSized(binary.AppendUvarint(dst, uint64(host.Cell)+1), host.Name)
 		}
-		parts[i] = seal(parts[i])
+		if before == nil {
+			dst = s.Append(dst, 0)
+		} else {
+			dst = s.Append(dst, before.Place)
+		}
+		before = s
 	}
-	return parts, nil
+	return dst
 }
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-func seal(body []byte) []byte {
-	return binary.BigEndian.AppendUint32(body, crc32.Checksum(body, castagnoli))
+func countSteps(steps []rules.Step, skip rules.Flags) (n int) {
+	for i := range steps {
+		if steps[i].Flags&skip == 0 {
+			n++
+		}
+	}
+	return n
 }
 
-// unseal returns what lies between a version and a checksum.
-func unseal(sealed []byte) ([]byte, error) {
-	switch end := len(sealed) - crc32.Size; {
-	case end < 1 || binary.BigEndian.Uint32(sealed[end:]) != crc32.Checksum(sealed[:end], castagnoli):
-		return nil, fmt.Errorf("%w: it is missing, or its checksum is wrong", ErrBadState)
-	case sealed[0] != formatVersion:
-		return nil, fmt.Errorf("%w: it has format version %d, and this release reads version %d", ErrBadState, sealed[0], formatVersion)
-	default:
-		return sealed[1:end], nil
+// borrow returns bytes as a string that is valid only as long as they are.
+func borrow(text []byte) string { return unsafe.String(unsafe.SliceData(text), len(text)) }
+
+func (b *Book) readRecord(body []byte) (record, error) {
+	r := varint.NewReader(body)
+	found := b.decodeRecord(&r)
+	if !r.Done() {
+		return record{}, errMalformed
 	}
+	return found, nil
+}
+
+func (b *Book) decodeRecord(r *varint.Reader) (found record) {
+	found.tenant, found.name = string(r.Sized()), string(r.Sized())
+	if found.name == "" {
+		copy(found.key[:], r.Take(keyBytes))
+	} else {
+		found.key = keyOf(found.tenant, found.name)
+	}
+	found.steps = make([]rules.Step, r.UpTo(r.Len()))
+	var before rules.Step
+	for i := range found.steps {
+		s := &found.steps[i]
+		s.Host = before.Host
+		if cell := r.UpTo(b.Cells); cell > 0 {
+			s.Host = b.hostNumber(rules.Host{Cell: cell - 1, Name: borrow(r.Sized())})
+		} else {
+			r.Check(i > 0)
+		}
+		s.Read(r, before.Place)
+		before = *s
+	}
+	return found
+}
+
+// retire adds those of a sandbox's steps that the archive lacks to its shard's records.
+func (w *worker) retire(sb *sandbox, steps []rules.Step, name string) {
+	const known = rules.StandIn | rules.Archived
+	if sb.open {
+		w.shard.abandon(&sb.key)
+	}
+	if countSteps(steps, known) == 0 {
+		return
+	}
+	r := record{sb.key, w.book.tenants.value(sb.tenant), name, steps}
+	locator := sb.key.locator(r.tenant)
+	if w.shard.unnamed {
+		locator = sb.key.locator("")
+	}
+	w.room = w.book.appendRecord(w.room[:0], &r, known)
+	w.shard.retired = history.AppendRecord(w.shard.retired, locator, w.room)
+}
+
+// hasPast reports whether the archive, or a released biller, may know a name.
+func (b *Book) hasPast() bool { return len(b.Runs) > 0 || b.UpgradedCells > 0 }
+
+func (b *Book) retiredBytes() (n int64) {
+	for i := range b.shards {
+		n += int64(len(b.shards[i].retired))
+	}
+	return n + int64(len(b.unnamed.retired))
+}
+
+// archive writes the shards' records as a run.
+func (b *Book) archive() error {
+	size := b.retiredBytes()
+	if size == 0 {
+		return nil
+	}
+	lists := [][]byte{b.unnamed.retired}
+	b.unnamed.retired = nil
+	for i := range b.shards {
+		lists = append(lists, b.shards[i].retired)
+		b.shards[i].retired = nil
+	}
+	run, err := history.Write(b.Pages, b.newFile(), lists, func(tasks int, do func(int) error) error {
+		return b.spread(tasks, 5*int(size), func(_, task int) error { return do(task) })
+	})
+	b.Runs = append(slices.Clip(b.Runs), run)
+	return err
+}
+
+func (b *Book) newFile() int64 {
+	b.nextFile++
+	return b.nextFile - 1
+}
+
+// Merge is the joining of some of the archive's runs.
+type Merge struct {
+	pages  history.Store
+	file   int64
+	runs   []history.Run
+	merged history.Run
+}
+
+// PlanMerge returns a merge that is worth doing, or nil. There is one at a time, until FinishMerge.
+// It will reach the Book's Pages through the given store.
+func (b *Book) PlanMerge(pages history.Store) *Merge {
+	runs := history.Mergeable(b.Runs)
+	if runs == nil || b.merging != 0 {
+		return nil
+	}
+	b.merging = b.newFile()
+	return &Merge{pages: pages, file: b.merging, runs: runs}
+}
+
+// Run does the merge. It may overlap with the Book's methods.
+func (m *Merge) Run() (err error) {
+	m.merged, err = history.Merge(m.pages, m.file, m.runs)
+	return err
+}
+
+// FinishMerge puts the result of a merge that has run in the place of its runs.
+func (b *Book) FinishMerge(m *Merge) {
+	kept := slices.DeleteFunc(slices.Clone(b.Runs), func(r history.Run) bool { return slices.Contains(m.runs, r) })
+	b.Runs = append(kept, m.merged)
+	b.merging = 0
 }

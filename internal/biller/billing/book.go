@@ -1,76 +1,126 @@
-// Package billing turns events into each tenant's usage per window, by the five rules in
-// docs/billing.md. Its only I/O is through its Options.
+// Package billing turns events into each tenant's usage per window, and into adjustments for
+// earlier windows. It has no goroutine, clock or I/O, but for what its Options give it.
 //
-// It has two halves, which can work at the same time. A Folder turns events into steps, where a
-// step is one event and the like renews that follow it, and files them by window. A Book takes one
-// sealed Window after another, and plays its steps onto each sandbox's histories, which have a
-// fixed size. Sandboxes that have stopped leave the Book for an archive; see archive.go.
-//
-// Neither half keeps a pointer for each sandbox or step, so the collector has little to scan.
+// It has two halves, which can work at the same time. A Folder turns events into steps, and files
+// them by slice, which is a window or a part of one. A Book takes one sealed Slice after another. It
+// bills each sandbox with and without the new steps, and adds the difference to the open window's
+// totals. Those differences add up to the same bill however a window is sliced, so an hour's work
+// is done as the hour passes. Sandboxes that have stopped leave the Book for an archive.
 package billing
 
 import (
 	"cmp"
-	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 )
 
-// Shards is the number of parts that a Book is closed and saved in.
-const Shards = 256
-
-// Host names a host in the cell with the given index.
-type Host struct {
-	Cell int
-	Name string
-}
+// shards is the number of parts that a Book works in.
+const shards = 256
 
 // Options configure a Book and its Folder.
 type Options struct {
 	Cells  int
 	Window time.Duration
-	// Verbatim gives the hosts whose renews are kept one by one, and until when. See InexactError.
-	Verbatim map[Host]event.Time
-	// Retraces answer an earlier InexactError.
-	Retraces []*Retrace
-	// MaxBytes is the memory for sandboxes and open windows. See Folder.Fullness.
+	// LongestSlice is the most that a slice lasts while the cells keep up. The default is five minutes.
+	LongestSlice time.Duration
+
+	// MaxBytes is the memory for sandboxes and open slices. See Folder.Fullness.
 	MaxBytes int64
 	Scratch  func() (Scratch, error)
 	// MaxDormant is the most sandboxes to keep in memory that neither run nor have been reaped.
 	MaxDormant int
-	// Recall visits, oldest first, parcels that hold all that Save has archived under the keys, which
-	// are in one shard. Calls may overlap.
-	Recall func(keys []Key, visit func(parcel []byte) error) error
+
+	// Pages holds the archive and the saved states.
+	Pages history.Store
+	// Reread visits a cell's batches again, from the first that may have a time of since or later,
+	// until visit returns false or there are no more. It may leave out what the cell no longer
+	// retains, and what does not match those parts of the filter that are set.
+	Reread func(cell int, since event.Time, filter Filter, visit func(Batch) bool) error
+
+	// Spread calls do for each task, on at most so many workers, and returns the first error. Without
+	// it, and Workers, everything happens in the caller's goroutine.
+	Spread  func(workers, tasks int, do func(worker, task int) error) error
+	Workers int
 }
 
-// Book holds what the closed windows have left of every sandbox. Its methods use every core, and
-// must not overlap. After an error it cannot be used.
+// Filter selects events of a cell.
+type Filter struct{ Host, Tenant, Sandbox string }
+
+// spread does tasks on as many workers as that many nanoseconds of work deserve.
+func (o *Options) spread(tasks, nanos int, do func(worker, task int) error) error {
+	const nanosPerWorker = 200_000
+	return o.spreadOver(min(o.Workers, nanos/nanosPerWorker), tasks, do)
+}
+
+func (o *Options) spreadOver(workers, tasks int, do func(worker, task int) error) error {
+	if o.Spread != nil && workers > 1 {
+		return o.Spread(workers, tasks, do)
+	}
+	for task := range tasks {
+		if err := do(0, task); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Book holds what the slices so far have left of every sandbox. Its methods must not overlap. After
+// an error it cannot be used.
 type Book struct {
 	Options
-	length  event.Time
+	State
+	length  event.Time // of a window
+	grain   event.Time // of the shortest slice; it divides length
 	tenants names[string]
-	hosts   names[Host]
-	shards  [Shards]shard
-	closers []*closer
-	total   sheet
-	billed  atomic.Int64 // the end of the last window that was closed
-	bytes   atomic.Int64 // of the shards
+	hosts   names[rules.Host]
+	shards  [shards]shard
+	unnamed shard // see upgrade.go
+	workers []*worker
+	totals  *totals // of the window that AsOf is in, or ends
+
+	nextFile int64
+	merging  int64        // the file that a Merge is writing, or 0
+	reached  atomic.Int64 // AsOf
+	bytes    atomic.Int64 // of the shards
 }
 
-// New returns an empty Book.
-func New(options Options) *Book {
-	b := &Book{Options: options, length: event.Time(options.Window.Microseconds())}
-	for range runtime.GOMAXPROCS(0) {
-		b.closers = append(b.closers, &closer{book: b})
+// New returns an empty Book, whose files are numbered from firstFile on, which is above 0.
+func New(options Options, firstFile int64) *Book {
+	b := &Book{Options: options, length: event.Time(options.Window.Microseconds()), totals: newTotals(), nextFile: firstFile}
+	b.Workers = max(b.Workers, 1)
+	b.unnamed.unnamed = true
+	longest := event.Time(cmp.Or(options.LongestSlice, 5*time.Minute).Microseconds())
+	parts := (b.length + longest - 1) / longest
+	for b.length%parts != 0 {
+		parts++
+	}
+	b.grain = b.length / parts
+	for range b.Workers {
+		b.workers = append(b.workers, &worker{book: b, before: rules.Judge{Hosts: b.hosts.value}, after: rules.Judge{Hosts: b.hosts.value}})
 	}
 	return b
 }
 
+// Grain is the length of the shortest slice. Every slice begins at a multiple of it.
+func (b *Book) Grain() time.Duration { return b.grain.Sub(0) }
+
 // Bytes is the memory of the Book's sandboxes, most of which run and so cannot leave it.
 func (b *Book) Bytes() int64 { return b.bytes.Load() }
+
+// Tenants returns the names that the Book has met, but for the first so many.
+func (b *Book) Tenants(skip int) []string { return b.tenants.all()[skip:] }
+
+func (b *Book) tenantNumber(name string) uint32 { return b.tenants.number(name, strings.Clone) }
+
+func (b *Book) hostNumber(h rules.Host) uint32 {
+	return b.hosts.number(h, func(h rules.Host) rules.Host { return rules.Host{Cell: h.Cell, Name: strings.Clone(h.Name)} })
+}
 
 // names numbers values, so that what refers to them needs no pointer. It is safe for concurrent use.
 type names[T comparable] struct {
@@ -91,11 +141,10 @@ func (n *names[T]) number(v T, own func(T) T) uint32 {
 	defer n.mu.Unlock()
 	if n.numbers == nil {
 		n.numbers = map[T]uint32{}
-		n.values.Store(new([]T))
 	}
 	if number, ok = n.numbers[v]; !ok {
 		kept := own(v)
-		values := append(*n.values.Load(), kept)
+		values := append(n.all(), kept)
 		number = uint32(len(values) - 1)
 		n.numbers[kept] = number
 		n.values.Store(&values)
@@ -103,32 +152,11 @@ func (n *names[T]) number(v T, own func(T) T) uint32 {
 	return number
 }
 
-func (n *names[T]) value(number uint32) T { return (*n.values.Load())[number] }
-
-// nanosPerWorker is the least work that is worth another core.
-const nanosPerWorker = 200_000
-
-// parallel calls do for 0 to tasks-1, on as many of the workers as that many nanoseconds of work
-// deserve. It returns the first error, and skips the tasks after it.
-func parallel[W any](workers []W, tasks, nanos int, do func(w W, task int) error) error {
-	var next atomic.Int64
-	var failure atomic.Pointer[error]
-	var left sync.WaitGroup // tasks and not goroutines: on busy cores, some start only once all is done
-	left.Add(tasks)
-	run := func(w W) {
-		for task := int(next.Add(1)) - 1; task < tasks; task = int(next.Add(1)) - 1 {
-			if failure.Load() == nil {
-				if err := do(w, task); err != nil {
-					failure.CompareAndSwap(nil, new(err))
-				}
-			}
-			left.Done()
-		}
+func (n *names[T]) all() []T {
+	if values := n.values.Load(); values != nil {
+		return *values
 	}
-	for _, w := range workers[1:max(1, min(len(workers), tasks, nanos/nanosPerWorker))] {
-		go run(w)
-	}
-	run(workers[0])
-	left.Wait()
-	return *cmp.Or(failure.Load(), new(error))
+	return nil
 }
+
+func (n *names[T]) value(number uint32) T { return (*n.values.Load())[number] }

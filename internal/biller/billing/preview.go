@@ -6,38 +6,53 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 )
 
-// Preview bills open windows from the events folded so far, and closes nothing. It works a few
-// shards at a time, so that a close never waits long.
+// Preview bills open windows from the events folded so far, and changes nothing. It works a few
+// shards at a time, so that a slice never waits long.
 type Preview struct {
-	book    *Book
-	now     event.Time
-	windows []*Window
-	sheets  []sheet // in step with windows
-	next    int     // shard
+	book   *Book
+	slices []*Slice
+	rounds []*round // in step with slices, from the first Step on
+	next   int      // shard
 }
 
-// Preview copies the windows from start, which is the first that is not sealed, up to now. They
-// are charged for the time before now, but count all their events.
+// Draft is the bill of an open window so far.
+type Draft struct {
+	Start event.Time
+	Lines []Line
+}
+
+// Preview copies the slices from start, which is the first that is not sealed, up to now.
 func (f *Folder) Preview(start, now event.Time) *Preview {
-	length := f.book.length
-	p := &Preview{book: f.book, now: now}
-	for from := start; from < now; from += length {
-		p.windows, p.sheets = append(p.windows, &Window{Start: from}), append(p.sheets, sheet{})
+	p := &Preview{book: f.book}
+	starts := append(f.open(), start)
+	for window := start.Window(f.book.Window) + f.book.length; window < now; window += f.book.length {
+		starts = append(starts, window)
+	}
+	slices.Sort(starts)
+	starts = slices.DeleteFunc(slices.Compact(starts), func(t event.Time) bool { return t < start || t >= now })
+	for i, from := range starts {
+		p.slices = append(p.slices, &Slice{Start: from, End: now})
+		if i > 0 {
+			p.slices[i-1].End = from
+		}
 	}
 	// Each task copies one worker's drafts, and a share of the steps that have yet to be filed.
 	tasks, copies := len(f.workers), make([][][]segment, len(f.workers))
-	_ = parallel(f.workers, tasks, int(f.bytes()), func(_ *folder, task int) error {
-		unfiled := make([]draft, len(p.windows))
+	_ = f.book.spread(tasks, int(f.bytes()), func(_, task int) error {
+		unfiled := make([]draft, len(starts))
+		var record []byte
 		for i := task; i < len(f.all); i += tasks {
-			for j := range f.all[i].steps {
-				if s := &f.all[i].steps[j]; s.events > 0 && start <= s.window && s.window < now {
-					unfiled[(s.window-start)/length].add(s, length)
+			for j := range f.all[i].tracks {
+				t := &f.all[i].tracks[j]
+				if at, open := slices.BinarySearch(starts, t.slice); open {
+					record = t.append(record[:0], f.all[i].host)
+					unfiled[at].add(record)
 				}
 			}
 		}
-		for i, window := range p.windows {
+		for i, from := range starts {
 			var segments []segment
-			if d := f.workers[task].drafts[window.Start]; d != nil {
+			if d := f.workers[task].drafts[from]; d != nil {
 				segments = append(slices.Clone(d.segments), newSegment(d, &unfiled[i]))
 			} else if unfiled[i].room > 0 {
 				segments = append(segments, newSegment(&unfiled[i]))
@@ -47,50 +62,73 @@ func (f *Folder) Preview(start, now event.Time) *Preview {
 		}
 		return nil
 	})
-	for _, byWindow := range copies {
-		for i, segments := range byWindow {
-			p.windows[i].segments = append(p.windows[i].segments, segments...)
+	for _, bySlice := range copies {
+		for i, segments := range bySlice {
+			p.slices[i].segments = append(p.slices[i].segments, segments...)
 		}
 	}
 	return p
 }
 
-// Step does some of the work, and the last step returns the rows. It counts as a method of the Book,
-// which must have closed the windows before the Preview's, and may close more between steps.
-func (p *Preview) Step() (rows []Row, done bool, err error) {
-	const shardsPerStep = 8
+// Step does some of the work, and the last step returns the bills. It counts as a method of the
+// Book, which must have taken the slices before the Preview's. If it takes another between steps,
+// the Preview ends with ok false.
+func (p *Preview) Step() (drafts []Draft, done, ok bool, err error) {
+	const shardsPerStep = 16
 	b := p.book
-	for len(p.windows) > 0 && p.windows[0].Start < event.Time(b.billed.Load()) {
-		p.windows, p.sheets = p.windows[1:], p.sheets[1:]
+	if len(p.slices) == 0 || b.AsOf > p.slices[0].Start {
+		return nil, true, false, nil
 	}
-	if len(p.windows) == 0 {
-		return nil, true, nil
+	if p.rounds == nil {
+		p.begin()
 	}
-	first, twins := p.next, make([]*shardState, shardsPerStep)
-	p.next += shardsPerStep
-	for i, window := range p.windows {
-		err := parallel(b.closersFor(window), shardsPerStep, (3*window.size()+int(b.Bytes()))/Shards*shardsPerStep, func(c *closer, j int) error {
-			if twins[j] == nil {
-				twins[j] = b.shards[first+j].clone()
-			}
-			return c.closeShard(twins[j], first+j, window, p.now)
-		})
-		if err != nil {
-			return nil, false, err
-		}
-		for _, c := range b.closers {
-			p.sheets[i].take(&c.sheet)
-			c.inexact, c.doubts, c.shard = nil, nil, nil
+	twins := make([]*shard, shardsPerStep)
+	_ = b.spread(len(twins), int(b.Bytes())/shards*shardsPerStep, func(_, i int) error {
+		twins[i] = b.shards[p.next+i].clone()
+		return nil
+	})
+	for _, r := range p.rounds {
+		if err := b.billShards(r, p.next, twins); err != nil {
+			return nil, true, false, err
 		}
 	}
-	if p.next < Shards {
-		return nil, false, nil
+	if p.next += shardsPerStep; p.next < shards {
+		return nil, false, true, nil
 	}
-	for i, window := range p.windows {
-		if err := window.addMeters(b, &p.sheets[i]); err != nil {
-			return nil, false, err
+	drafts, err = p.finish()
+	return drafts, true, err == nil, err
+}
+
+func (p *Preview) begin() {
+	to := p.book.totals.clone()
+	for i, slice := range p.slices {
+		if i > 0 && slice.Start%p.book.length == 0 {
+			to = newTotals()
 		}
-		rows = append(rows, p.sheets[i].rows(&b.tenants, window.Start, window.Start+b.length)...)
+		r := p.book.newRound(slice, to)
+		r.rehearsal = true
+		if i > 0 {
+			r.named = p.rounds[0].named
+		}
+		p.rounds = append(p.rounds, r)
 	}
-	return rows, true, nil
+}
+
+func (p *Preview) finish() (drafts []Draft, err error) {
+	b, unnamed := p.book, p.book.unnamed.clone()
+	for i, r := range p.rounds {
+		if i > 0 {
+			r.named = make([]bool, len(unnamed.sandboxes))
+		}
+		if err := b.billUnnamed(r, unnamed); err != nil {
+			return nil, err
+		}
+		if err := r.addMeters(b, r.totals); err != nil {
+			return nil, err
+		}
+		if i == len(p.rounds)-1 || p.rounds[i+1].totals != r.totals {
+			drafts = append(drafts, Draft{Start: r.window, Lines: r.totals.finish(&b.tenants, r.window).Lines})
+		}
+	}
+	return drafts, nil
 }

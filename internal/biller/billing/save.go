@@ -1,245 +1,295 @@
 package billing
 
 import (
-	"cmp"
 	"encoding/binary"
-	"errors"
-	"fmt"
-	"hash/crc32"
-	"math"
 	"slices"
-	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
-// A saved shard has this form, in which numbers are varints and a text is a length and bytes:
+// A saved Book is a file of pages, each with some whole parts. Numbers are varints, a text is a
+// length and bytes, and archive.go gives the form of a record.
 //
-//	shard      version (1) | as of | has archived (1) | count | count × sandbox |
-//	           count | count × straggler | retired records as a text | CRC-32C (4)
-//	sandbox    key (16) | tenant text | partial (1) | histories
-//	straggler  tenant text | host | window | a step's record as a text, in which tenant and host are 0
-//	histories  count | count × history
-//	history    host | covering, reaped and 2 × vague (1) | lease in ms | 2 × amount | last rank |
-//	           leased rank | 2 × given rank | took over | 2 × (set rank, fixed rank) | count | count × rank
-//	host       cell | name text
-//	rank       0 if it is the rank before, else one more than its epoch | its place less that rank's
-//
-// Took over is written as a rank with the last one's epoch.
-const formatVersion = 2
+//	part        number | text: a shard, numbered from 0; then the unnamed shard; then the totals
+//	shard       Bloom filter text | count | count × (whole + 2 × claimed | horizon | due | record)
+//	totals      3 × count | count | count × (tenant text | usage) | count | count × (account | usage) |
+//	            count | count × (account | count | count × (name text | sum)) | count | count × unresolved
+//	account     window | tenant text
+//	usage       events | 3 × sum, each as three words
+//	unresolved  window | 5 × text
+const (
+	unnamedPart = shards + iota
+	totalsPart
+	parts
+)
 
-// ErrBadState marks saved state that is damaged, or of an unknown version.
-var ErrBadState = errors.New("the saved billing state cannot be read")
+// State says where a saved Book is, and holds the little that its pages do not.
+type State struct {
+	// AsOf is the end of the last slice. To resume, fold every event with that time or a later one.
+	AsOf event.Time    `json:"as_of,omitzero"`
+	File int64         `json:"file"`
+	Runs []history.Run `json:"runs"`
+	// Merging is a file that was being written, or 0.
+	Merging int64 `json:"merging,omitzero"`
 
-// Saved is part of a Book, to be stored all or none.
-type Saved struct {
-	Shards map[int][]byte // each replaces the shard's earlier state
-	// Parcels, by shard, are to be added to the archive for Options.Recall.
-	Parcels map[int][]byte
-	// From is the oldest state of any shard. To resume, load the shards, fold everything from the
-	// first event with a time of From or later, and close the windows from From on again.
-	From event.Time
+	// Since is the start of the first window that can be adjusted.
+	Since event.Time `json:"since,omitzero"`
+	// Truncated says that retention had dropped events before the Book's first.
+	Truncated bool `json:"truncated,omitzero"`
+	// UpgradedCells is how many cells a released biller left sandboxes for. See upgrade.go.
+	UpgradedCells int `json:"upgraded_cells,omitzero"`
 }
 
-// Crowded reports whether so many sandboxes wait to be archived that Save should come before
-// another Close.
-func (b *Book) Crowded() bool {
-	total := 0
-	for i := range b.shards {
-		total += len(b.shards[i].retired)
+// Files lists those that the state needs. It will never need another with a lower number than File.
+func (s *State) Files() []int64 {
+	files := []int64{s.File}
+	for _, run := range s.Runs {
+		files = append(files, run.File)
 	}
-	return int64(total) > b.MaxBytes/16
+	return files
 }
 
-// Save encodes the shards that were saved longest ago: enough of them that all get their turn
-// once in each period of event time. The first time, it saves them all.
-func (b *Book) Save(period time.Duration) Saved {
-	last := event.Unset
-	for i := range b.shards {
-		last = max(last, b.shards[i].saved)
+// Save writes the Book to its Pages, and returns what Load needs and how many bytes it wrote. The
+// State is good once all that was Put before it is durable.
+func (b *Book) Save() (state State, written int64, err error) {
+	const sandboxesPerPage = 8 << 10
+	if err := b.archive(); err != nil {
+		return state, 0, err
 	}
-	since := min(event.Time(b.billed.Load()).Sub(last), period)
-	return b.save(int((Shards*since+period-1)/period), true)
-}
-
-// Refresh encodes a few of the shards that were saved longest ago, so that Saved.From catches up
-// while no window closes. It archives nothing, so a rival that has loaded the same windows and is
-// folding them again will not recall a state from their end.
-func (b *Book) Refresh() Saved { return b.save(Shards/16, false) }
-
-func (b *Book) save(count int, archive bool) Saved {
-	order := make([]int, Shards)
-	for i := range order {
-		order[i] = i
-	}
-	slices.SortStableFunc(order, func(i, j int) int { return cmp.Compare(b.shards[i].saved, b.shards[j].saved) })
-	due, saved := order[:count], Saved{Shards: map[int][]byte{}, Parcels: map[int][]byte{}, From: event.Time(b.billed.Load())}
-	if count < Shards {
-		saved.From = b.shards[order[count]].saved
-	}
-	states, parcels := make([][]byte, count), make([][]byte, count)
-	_ = parallel(b.closers, count, count*int(b.Bytes()/Shards), func(c *closer, i int) error {
-		sh := &b.shards[due[i]]
-		if archive && len(sh.retired) > 0 {
-			parcels[i] = seal(append(append(make([]byte, 0, 1+len(sh.retired)+crc32.Size), formatVersion), sh.retired...))
-			sh.retired, sh.archived = nil, true
+	b.File, b.Merging = b.newFile(), b.merging
+	var bounds []int // the last part of each page
+	count := 0
+	for part := range totalsPart {
+		if count += len(b.shardAt(part).sandboxes); count >= sandboxesPerPage {
+			bounds = append(bounds, part)
+			count = 0
 		}
-		c.room = c.encode(c.room[:0], &sh.shardState)
-		states[i], sh.saved = slices.Clone(c.room), sh.asOf
-		return nil
-	})
-	for i, number := range due {
-		if saved.Shards[number] = states[i]; parcels[i] != nil {
-			saved.Parcels[number] = parcels[i]
+	}
+	bounds = append(bounds, totalsPart)
+	// A few pages at a time, so that they need little memory.
+	for at := 0; at < len(bounds); at += b.Workers {
+		pages := make([]history.Page, min(b.Workers, len(bounds)-at))
+		_ = b.spreadOver(b.Workers, len(pages), func(worker, i int) error {
+			first := 0
+			if at+i > 0 {
+				first = bounds[at+i-1] + 1
+			}
+			pages[i] = b.workers[worker].page(first, bounds[at+i])
+			return nil
+		})
+		for _, page := range pages {
+			written += int64(len(page.Data))
+		}
+		if err := b.Pages.Put(pages); err != nil {
+			return state, 0, err
 		}
 	}
 	b.measure()
-	return saved
+	return b.State, written, nil
 }
 
-func (c *closer) encode(dst []byte, sh *shardState) []byte {
-	b := c.book
-	dst = appendBool(binary.AppendUvarint(append(dst, formatVersion), uint64(sh.asOf)), sh.archived)
-	dst = binary.AppendUvarint(dst, uint64(len(sh.heads)))
-	for i := range sh.heads {
-		key, sb := &sh.heads[i].key, &sh.sandboxes[i]
-		dst = appendBool(varint.AppendSized(append(dst, key[:]...), b.tenants.value(sb.tenant)), sb.partial)
-		c.hosts = sh.histories(c.hosts[:0], *key, sb)
-		dst = b.appendHistories(dst, c.hosts)
+func (b *Book) shardAt(part int) *shard {
+	if part == unnamedPart {
+		return &b.unnamed
 	}
-	dst = binary.AppendUvarint(dst, uint64(len(sh.stragglers)))
-	for _, s := range sh.stragglers {
-		dst = b.appendHost(varint.AppendSized(dst, b.tenants.value(s.tenant)), s.host)
-		s.tenant, s.host = 0, 0
-		dst = varint.AppendSized(binary.AppendUvarint(dst, uint64(s.window)), s.append(make([]byte, 0, mostStepBytes), b.length))
+	return &b.shards[part]
+}
+
+// page encodes some consecutive parts.
+func (w *worker) page(first, last int) history.Page {
+	b, content := w.book, w.records[:0]
+	for part := first; part <= last; part++ {
+		if part == totalsPart {
+			w.room = b.appendTotals(w.room[:0])
+		} else if sh := b.shardAt(part); len(sh.sandboxes) > 0 || sh.abandoned != nil {
+			w.room = b.appendShard(w.room[:0], sh)
+		} else {
+			continue
+		}
+		content = varint.AppendSized(binary.AppendUvarint(content, uint64(part)), w.room)
 	}
-	return seal(varint.AppendSized(dst, sh.retired))
+	w.records = content
+	if last == totalsPart {
+		return history.NewPage(b.File, int64(first), history.End, content)
+	}
+	return history.NewPage(b.File, int64(first), int64(last), content)
 }
 
-func (b *Book) appendHost(dst []byte, number uint32) []byte {
-	host := b.hosts.value(number)
-	return varint.AppendSized(binary.AppendUvarint(dst, uint64(host.Cell)), host.Name)
+func (b *Book) appendShard(dst []byte, sh *shard) []byte {
+	if sh.abandoned == nil {
+		dst = append(dst, 0)
+	} else {
+		dst = varint.AppendSized(dst, sh.abandoned[:])
+	}
+	dst = binary.AppendUvarint(dst, uint64(len(sh.sandboxes)))
+	for i := range sh.sandboxes {
+		sb := &sh.sandboxes[i]
+		dst = append(dst, bit(sb.whole)|bit(sb.claimed)<<1)
+		dst = binary.AppendUvarint(dst, uint64(sb.horizon))
+		dst = binary.AppendUvarint(dst, uint64(sb.due))
+		dst = b.appendRecord(dst, &record{sb.key, b.tenants.value(sb.tenant), sb.name, sb.steps}, 0)
+	}
+	return dst
 }
 
-func (b *Book) readHost(r *varint.Reader) uint32 {
-	return b.hostNumber(Host{r.UpTo(b.Cells - 1), string(r.Sized())})
+func bit(set bool) byte {
+	if set {
+		return 1
+	}
+	return 0
 }
 
-// ranks lists a history's ranks in their saved order, in which most equal the one before.
-func (h *summary) ranks(tookOver *rank) [9]*rank {
-	c, m := &h.sizes[vcpu], &h.sizes[memory]
-	return [...]*rank{&h.last, &h.leased, &c.given, &m.given, tookOver, &c.set, &c.fixed, &m.set, &m.fixed}
+// Load fills a new Book with a saved one.
+func (b *Book) Load(state State) error {
+	b.State = state
+	b.reached.Store(int64(b.AsOf))
+	defer b.measure()
+	return b.eachPart(state.File, func(part int, r *varint.Reader) {
+		if part == totalsPart {
+			b.readTotals(r)
+			return
+		}
+		sh := b.shardAt(part)
+		sh.abandoned = b.readShard(r, func(count int) { sh.sandboxes = make([]sandbox, 0, count+count/8) }, func(sb sandbox, tenant string) {
+			sb.tenant = b.tenantNumber(tenant)
+			sh.sandboxes = append(sh.sandboxes, sb)
+		})
+	})
 }
 
-func (h *summary) flags() [4]*bool {
-	return [...]*bool{&h.covering, &h.reaped, &h.vague[vcpu], &h.vague[memory]}
-}
-
-func (b *Book) appendHistories(dst []byte, hosts []history) []byte {
-	dst = binary.AppendUvarint(dst, uint64(len(hosts)))
-	for i := range hosts {
-		h, flags, before := &hosts[i], byte(0), rank{}
-		for bit, flag := range h.flags() {
-			if *flag {
-				flags |= 1 << bit
+// eachPart has a function read each part of a saved Book, several at once.
+func (b *Book) eachPart(file int64, read func(part int, r *varint.Reader)) error {
+	scanner := history.Scanner{Store: b.Pages, File: file, Ahead: 16}
+	for more := true; more; {
+		var contents [][]byte
+		for more && len(contents) < scanner.Ahead {
+			content, ok, err := scanner.Next()
+			if err != nil {
+				return err
 			}
+			contents, more = append(contents, content), ok
 		}
-		dst = binary.AppendUvarint(append(b.appendHost(dst, h.host), flags), uint64(h.lease/1000))
-		dst = binary.AppendVarint(binary.AppendVarint(dst, h.sizes[vcpu].amount), h.sizes[memory].amount)
-		for _, r := range h.ranks(&rank{h.tookOver, h.last.epoch}) {
-			dst, before = r.append(dst, before), *r
+		err := b.spreadOver(b.Workers, len(contents), func(_, i int) error {
+			for page := varint.NewReader(contents[i]); page.Len() > 0; {
+				part := page.UpTo(parts - 1)
+				r := varint.NewReader(page.Sized())
+				if read(part, &r); page.Bad() || !r.Done() {
+					return errMalformed
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
 		}
-		dst = binary.AppendUvarint(dst, uint64(len(h.others)))
-		for _, r := range h.others {
-			dst, before = r.append(dst, before), r
+	}
+	return nil
+}
+
+// readShard gives a shard's count and then its sandboxes to two functions, and returns its filter.
+// The sandboxes are tangled, so the next slice bills each by the rules.
+func (b *Book) readShard(r *varint.Reader, expect func(count int), add func(sb sandbox, tenant string)) (abandoned *[abandonedBytes]byte) {
+	if filter := r.Sized(); len(filter) > 0 && r.Check(len(filter) == abandonedBytes) {
+		abandoned = (*[abandonedBytes]byte)(slices.Clone(filter))
+	}
+	count := r.UpTo(r.Len())
+	expect(count)
+	for range count {
+		flags := r.UpTo(3)
+		sb := sandbox{whole: flags&1 != 0, claimed: flags&2 != 0, settled: event.MaxTime}
+		sb.horizon = event.Time(r.Uint())
+		sb.due = event.Time(r.Uint())
+		found := b.decodeRecord(r)
+		if !r.Check(len(found.steps) > 0) || r.Bad() {
+			break
+		}
+		sb.key, sb.name, sb.steps = found.key, found.name, found.steps
+		add(sb, found.tenant)
+	}
+	return abandoned
+}
+
+func (b *Book) appendTotals(dst []byte) []byte {
+	t := b.totals
+	appendAccount := func(a account) {
+		dst = varint.AppendSized(binary.AppendVarint(dst, int64(a.window)), b.tenants.value(a.tenant))
+	}
+	for _, count := range []int64{t.Lapsed, t.Ignored, t.Unsized} {
+		dst = binary.AppendVarint(dst, count)
+	}
+	lines := 0
+	for i := range t.stripes {
+		lines += len(t.stripes[i].lines)
+	}
+	dst = binary.AppendUvarint(dst, uint64(lines))
+	for i := range t.stripes {
+		for _, line := range t.stripes[i].lines {
+			dst = line.append(varint.AppendSized(dst, b.tenants.value(line.tenant)))
+		}
+	}
+	dst = binary.AppendUvarint(dst, uint64(len(t.late)))
+	for a, u := range t.late {
+		appendAccount(a)
+		dst = u.append(dst)
+	}
+	dst = binary.AppendUvarint(dst, uint64(len(t.meters)))
+	for a, meters := range t.meters {
+		appendAccount(a)
+		dst = binary.AppendUvarint(dst, uint64(len(meters)))
+		for _, m := range meters {
+			dst = m.Sum.append(varint.AppendSized(dst, m.Name))
+		}
+	}
+	dst = binary.AppendUvarint(dst, uint64(len(t.unresolved)))
+	for u := range t.unresolved {
+		dst = binary.AppendVarint(dst, int64(u.For))
+		for _, text := range []string{string(u.Reason), u.Tenant, u.Sandbox, u.Cell, u.Detail} {
+			dst = varint.AppendSized(dst, text)
 		}
 	}
 	return dst
 }
 
-func (r rank) append(dst []byte, before rank) []byte {
-	if r == before {
-		return append(dst, 0)
+func (b *Book) readTotals(r *varint.Reader) {
+	t := b.totals
+	readAccount := func() account { return account{event.Time(r.Int()), b.tenantNumber(borrow(r.Sized()))} }
+	t.Counts = Counts{Lapsed: r.Int(), Ignored: r.Int(), Unsized: r.Int()}
+	for range r.UpTo(r.Len()) {
+		tenant := b.tenantNumber(borrow(r.Sized()))
+		t.add(tenant, new(readUsage(r)))
 	}
-	return binary.AppendVarint(binary.AppendUvarint(dst, uint64(r.epoch)+1), int64(r.place-before.place))
-}
-
-func readRank(r *varint.Reader, before rank) rank {
-	if epoch := r.Uint(); epoch != 0 {
-		return rank{before.place + event.Time(r.Int()), event.Epoch(epoch - 1)}
+	for range r.UpTo(r.Len()) {
+		a := readAccount()
+		t.late[a] = new(readUsage(r))
 	}
-	return before
-}
-
-func (b *Book) readHistories(r *varint.Reader, hosts []history) []history {
-	for n := r.Uint(); n > 0 && !r.Bad(); n-- {
-		var h history
-		var before, tookOver rank
-		h.host = b.readHost(r)
-		flags := r.UpTo(1<<len(h.flags()) - 1)
-		for bit, flag := range h.flags() {
-			*flag = flags>>bit&1 == 1
-		}
-		h.lease, h.sizes[vcpu].amount, h.sizes[memory].amount = event.Time(r.UpTo(math.MaxInt/1000))*1000, r.Int(), r.Int()
-		for _, to := range h.ranks(&tookOver) {
-			before = readRank(r, before)
-			*to = before
-		}
-		for others := r.Uint(); others > 0 && !r.Bad(); others-- {
-			before = readRank(r, before)
-			h.others = append(h.others, before)
-		}
-		h.tookOver = tookOver.place
-		hosts = append(hosts, h)
-	}
-	r.Check(len(hosts) > 0)
-	return hosts
-}
-
-func appendBool(dst []byte, v bool) []byte {
-	if v {
-		return append(dst, 1)
-	}
-	return append(dst, 0)
-}
-
-// Load fills a new Book with the latest state of every shard.
-func (b *Book) Load(states map[int][]byte) error {
-	defer b.measure()
-	return parallel(b.closers, Shards, Shards*len(states[0])*5, func(c *closer, i int) error {
-		sh := &b.shards[i]
-		if err := c.decode(&sh.shardState, states[i]); err != nil {
-			return fmt.Errorf("shard %d: %w", i, err)
-		}
-		sh.saved = sh.asOf
-		return nil
-	})
-}
-
-func (c *closer) decode(sh *shardState, state []byte) error {
-	body, err := unseal(state)
-	if err != nil {
-		return err
-	}
-	b, r := c.book, varint.NewReader(body)
-	sh.asOf, sh.archived = event.Time(r.Uint()), r.UpTo(1) == 1
-	for n := r.Uint(); n > 0 && !r.Bad(); n-- {
-		key, tenant, partial := r.Take(keyBytes), b.tenantNumber(string(r.Sized())), r.UpTo(1) == 1
-		if c.hosts = b.readHistories(&r, c.hosts[:0]); !r.Bad() && r.Check(!partial || len(c.hosts) == 1 && len(c.hosts[0].others) == 0) {
-			sh.add(Key(key), tenant, partial, c.hosts)
+	for range r.UpTo(r.Len()) {
+		a := readAccount()
+		for range r.UpTo(r.Len()) {
+			name := r.Sized()
+			t.addMeter(a, name, readSum(r))
 		}
 	}
-	for n := r.Uint(); n > 0 && !r.Bad(); n-- {
-		var s step
-		tenant, host := b.tenantNumber(string(r.Sized())), b.readHost(&r)
-		window, record := event.Time(r.Uint()), r.Sized()
-		r.Check(len(record) > 0 && s.read(record, window, b.length) == len(record))
-		s.tenant, s.host = tenant, host
-		sh.stragglers = append(sh.stragglers, s)
+	for range r.UpTo(r.Len()) {
+		text := func() string { return string(r.Sized()) }
+		t.unresolved[Unresolved{For: event.Time(r.Int()), Reason: Reason(text()), Tenant: text(), Sandbox: text(), Cell: text(), Detail: text()}] = true
 	}
-	if sh.retired = slices.Clone(r.Sized()); !r.Done() {
-		return fmt.Errorf("%w: it is malformed", ErrBadState)
+}
+
+func (u *Usage) append(dst []byte) []byte {
+	dst = u.Running.append(binary.AppendUvarint(dst, u.Events))
+	for _, sum := range u.Sized {
+		dst = sum.append(dst)
 	}
-	return nil
+	return dst
+}
+
+func readUsage(r *varint.Reader) (u Usage) {
+	u.Events = r.Uint()
+	u.Running = readSum(r)
+	for d := range u.Sized {
+		u.Sized[d] = readSum(r)
+	}
+	return u
 }

@@ -1,130 +1,140 @@
 package billing
 
 import (
+	"encoding/binary"
 	"slices"
-	"sync"
 	"unsafe"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 )
 
 // shard has the sandboxes whose keys start with its number, but for those that have been archived.
 type shard struct {
-	mu sync.Mutex // held by Close, and by the Folder when it asks for a lease
-	shardState
-	saved event.Time // asOf, when it was last saved
+	sandboxes []sandbox
+	retired   []byte // records that wait for the next run of the archive
+	// abandoned is a Bloom filter of the sandboxes that were archived with a stay still open. Only
+	// for those can a claim be a repeat, so other claims need not ask the archive. Nil if empty.
+	abandoned *[abandonedBytes]byte
+	unnamed   bool // whether it is Book.unnamed
 }
 
-type shardState struct {
-	asOf       event.Time // the histories hold the windows before this
-	heads      []head
-	sandboxes  []sandbox         // in step with heads
-	crowds     map[Key][]history // of the crowded sandboxes
-	stragglers []step            // from windows before asOf, and not yet in the histories
-	retired    []byte            // records that wait for Save to archive them
-	archived   bool              // whether Recall may know any of the shard's keys
-}
-
-// head is all that a close reads of a sandbox that neither runs nor has events.
-type head struct {
-	key   Key
-	lapse event.Time // of the last cover or event
-}
-
+// sandbox is a name's recent steps, and what the rules last made of them.
 type sandbox struct {
+	key    key
 	tenant uint32
-	// partial says that the archive may know the sandbox's earlier life, and has not been asked. It
-	// has come from one producer, starting with a takeover that gave all terms, so nothing before
-	// that has mattered yet.
-	partial bool
-	crowded bool // whether it has had several hosts or epochs, so that shard.crowds replaces summary
-	summary
+	// whole says that steps is all that the name has had. Otherwise the archive may have more, all of
+	// it too long before horizon to matter, unless the rules say that they need the past.
+	whole bool
+	// claimed says that a claim has been seen, so that no size is missing for want of history.
+	claimed bool
+	state   state
+	open    bool // as in rules.Verdict
+
+	settled event.Time  // nothing of it is charged or counted from here on, without new steps
+	terms   rules.Terms // in force at its last event, if it runs
+	steps   []rules.Step
+	horizon event.Time
+	due     event.Time // the highest of its arrivals'
+	last    event.Time // the place of its last event
+	name    string
 }
 
-const sandboxBytes = int64(unsafe.Sizeof(head{}) + unsafe.Sizeof(sandbox{}))
+// state is how a sandbox is billed for a slice.
+type state uint8
+
+const (
+	// tangled: by the rules, until it is settled.
+	tangled state = iota
+	// running: only its last step has cover left, which lasts for the whole of its lease.
+	running
+	// reaped: as tangled, and its last event is a reap, so it goes to the archive once it rests.
+	reaped
+)
+
+const (
+	sandboxBytes   = int64(unsafe.Sizeof(sandbox{}))
+	heldBytes      = 32 + 3*int64(unsafe.Sizeof(rules.Step{}))/2 // a typical name and steps
+	abandonedBytes = 4 << 10
+	// margin is how long after an event another can still bear on it, with no lease between them.
+	margin = 2 * rules.Slack
+)
+
+// rests returns the time from which on the sandbox can be archived.
+func (sb *sandbox) rests() event.Time { return max(sb.settled, sb.last+margin, sb.due+1) }
 
 func (sh *shard) bytes() int64 {
-	const crowdBytes = 500
-	return int64(cap(sh.heads))*sandboxBytes + int64(len(sh.crowds))*crowdBytes + int64(cap(sh.stragglers))*stepBytes + int64(cap(sh.retired))
+	return int64(cap(sh.sandboxes))*sandboxBytes + int64(len(sh.sandboxes))*heldBytes + int64(cap(sh.retired))
 }
 
-// histories appends copies of a sandbox's histories.
-func (sh *shardState) histories(dst []history, key Key, sb *sandbox) []history {
-	if sb.crowded {
-		return append(dst, sh.crowds[key]...)
-	}
-	return append(dst, history{summary: sb.summary})
-}
-
-// put replaces the histories of the sandbox at index i.
-func (sh *shardState) put(i int, hosts []history) {
-	h, sb := &sh.heads[i], &sh.sandboxes[i]
-	h.lapse = lapseOf(hosts)
-	if sb.crowded = len(hosts) > 1 || len(hosts[0].others) > 0; !sb.crowded {
-		sb.summary = hosts[0].summary
-		return
-	}
-	if sh.crowds == nil {
-		sh.crowds = map[Key][]history{}
-	}
-	sh.crowds[h.key] = append(sh.crowds[h.key][:0], hosts...)
-}
-
-func (sh *shardState) add(key Key, tenant uint32, partial bool, hosts []history) {
-	if len(sh.heads) == cap(sh.heads) {
+// add leaves less room to grow than append would.
+func (sh *shard) add(sb *sandbox) {
+	if len(sh.sandboxes) == cap(sh.sandboxes) {
 		sh.resize()
 	}
-	sh.heads, sh.sandboxes = append(sh.heads, head{key: key}), append(sh.sandboxes, sandbox{tenant: tenant, partial: partial})
-	sh.put(len(sh.heads)-1, hosts)
+	sh.sandboxes = append(sh.sandboxes, *sb)
 }
 
-// remove moves the last sandbox to index i.
-func (sh *shardState) remove(i int) {
-	if sh.sandboxes[i].crowded {
-		delete(sh.crowds, sh.heads[i].key)
+func (sh *shard) resize() {
+	room := len(sh.sandboxes) + len(sh.sandboxes)/4 + 4
+	sh.sandboxes = append(make([]sandbox, 0, room), sh.sandboxes...)
+}
+
+// keep drops the sandboxes for which a function returns false, and keeps the order of the rest.
+func (sh *shard) keep(stays func(i int, sb *sandbox) bool) {
+	kept := 0
+	for i := range sh.sandboxes {
+		if !stays(i, &sh.sandboxes[i]) {
+			continue
+		}
+		if kept != i {
+			sh.sandboxes[kept] = sh.sandboxes[i]
+		}
+		kept++
 	}
-	last := len(sh.heads) - 1
-	sh.heads[i], sh.sandboxes[i] = sh.heads[last], sh.sandboxes[last]
-	sh.heads, sh.sandboxes = sh.heads[:last], sh.sandboxes[:last]
+	clear(sh.sandboxes[kept:])
+	sh.sandboxes = sh.sandboxes[:kept]
 }
 
-// resize leaves less room to grow than append would.
-func (sh *shardState) resize() {
-	room := len(sh.heads) + len(sh.heads)/4 + 4
-	sh.heads, sh.sandboxes = append(make([]head, 0, room), sh.heads...), append(make([]sandbox, 0, room), sh.sandboxes...)
-}
-
-// clone returns a state that can be closed in place of sh.
-func (sh *shardState) clone() *shardState {
-	twin := *sh
-	twin.heads, twin.sandboxes, twin.stragglers = slices.Clone(sh.heads), slices.Clone(sh.sandboxes), slices.Clone(sh.stragglers)
-	twin.retired, twin.crowds = slices.Clip(sh.retired), make(map[Key][]history, len(sh.crowds))
-	for key, hosts := range sh.crowds {
-		twin.crowds[key] = slices.Clone(hosts)
+// clone returns a shard that can be billed in place of sh.
+func (sh *shard) clone() *shard {
+	twin := &shard{sandboxes: slices.Clone(sh.sandboxes), retired: slices.Clip(sh.retired), unnamed: sh.unnamed}
+	if sh.abandoned != nil {
+		twin.abandoned = new(*sh.abandoned)
 	}
-	return &twin
-}
-
-func lapseOf(hosts []history) (lapse event.Time) {
-	for i := range hosts {
-		lapse = max(lapse, hosts[i].lapse())
+	steps := make([]rules.Step, 0, 2*len(sh.sandboxes))
+	for i := range twin.sandboxes {
+		sb := &twin.sandboxes[i]
+		steps = append(steps, sb.steps...)
+		sb.steps = slices.Clip(steps[len(steps)-len(sb.steps):])
 	}
-	return lapse
+	return twin
 }
 
-// leaseOf guesses at the lease that a host's next event for a sandbox has, if it gives none.
-func (b *Book) leaseOf(key Key, host uint32) event.Time {
-	sh := &b.shards[key[0]]
-	sh.mu.Lock()
-	defer sh.mu.Unlock()
-	for i := range sh.heads {
-		if sh.heads[i].key == key {
-			hosts := sh.histories(make([]history, 0, 1), key, &sh.sandboxes[i])
-			if i := findHost(hosts, host); i >= 0 {
-				return hosts[i].lease
-			}
-			break
+func (k *key) bloomBits() (bits [4]uint16) {
+	for i := range bits {
+		bits[i] = binary.LittleEndian.Uint16(k[8+2*i:]) % (8 * abandonedBytes)
+	}
+	return bits
+}
+
+func (sh *shard) abandon(k *key) {
+	if sh.abandoned == nil {
+		sh.abandoned = new([abandonedBytes]byte)
+	}
+	for _, bit := range k.bloomBits() {
+		sh.abandoned[bit/8] |= 1 << (bit % 8)
+	}
+}
+
+func (sh *shard) mayBeAbandoned(k *key) bool {
+	if sh.abandoned == nil {
+		return false
+	}
+	for _, bit := range k.bloomBits() {
+		if sh.abandoned[bit/8]&(1<<(bit%8)) == 0 {
+			return false
 		}
 	}
-	return defaultLease
+	return true
 }

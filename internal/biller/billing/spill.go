@@ -19,14 +19,16 @@ type Scratch interface {
 	io.Closer
 }
 
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
 // file has the segments of one Spill.
 type file struct {
 	Scratch
 	end  atomic.Int64
-	last event.Time // the highest window
+	last event.Time // the highest slice
 }
 
-// room is the memory for the open windows. The Book's sandboxes come first, but never take it all.
+// room is the memory for the open slices. The Book's sandboxes come first, but never take it all.
 func (f *Folder) room() int64 { return max(f.book.MaxBytes-f.book.Bytes(), f.book.MaxBytes/2) }
 
 func (f *Folder) bytes() (n int64) {
@@ -36,13 +38,13 @@ func (f *Folder) bytes() (n int64) {
 	return n
 }
 
-// Fullness is the share of their memory that the open windows use, with the sealed ones that have
-// yet to close. At 1, wait for those, and Spill if that is not enough.
+// Fullness is the share of their memory that the open slices use, with the sealed ones that have
+// yet to be billed. At 1, wait for those, and Spill if that is not enough.
 func (f *Folder) Fullness() float64 {
 	return float64(f.bytes()-f.stuck+f.handed.Load()) / float64(f.room()+1)
 }
 
-// Spill moves open windows to a new scratch file, the latest first, until a quarter of their memory
+// Spill moves open slices to a new scratch file, the latest first, until a quarter of their memory
 // is free. Running sandboxes stay, and so does an index of what has moved.
 func (f *Folder) Spill() error {
 	scratch, err := f.book.Scratch()
@@ -53,15 +55,15 @@ func (f *Folder) Spill() error {
 	f.files = append(f.files, out)
 	unfiled := int64(0)
 	for _, p := range f.all {
-		unfiled += int64(cap(p.steps)) * stepBytes
+		unfiled += int64(cap(p.tracks)) * trackBytes
 	}
 	if unfiled > goal/2 {
-		_ = parallel(f.workers, len(f.all), int(unfiled), func(w *folder, i int) error {
-			w.weed(f.all[i], f.all[i].runs)
+		_ = f.book.spread(len(f.all), int(unfiled), func(worker, i int) error {
+			f.workers[worker].weed(f.all[i], f.all[i].runs)
 			return nil
 		})
 	}
-	var windows [][]*draft
+	var chosen [][]*draft
 	excess := f.bytes() - goal
 	for _, start := range slices.Backward(f.open()) {
 		if excess <= 0 {
@@ -73,11 +75,11 @@ func (f *Folder) Spill() error {
 				drafts, excess = append(drafts, d), excess-d.bytes()+draftBytes+indexBytes*int64(len(d.segments))
 			}
 		}
-		windows, out.last = append(windows, drafts), max(out.last, start)
+		chosen, out.last = append(chosen, drafts), max(out.last, start)
 	}
 	defer func() { f.stuck = max(f.bytes()-goal, 0) }()
-	return parallel(f.workers, len(windows), len(windows)*nanosPerWorker, func(w *folder, i int) error {
-		drafts := windows[i]
+	return f.book.spreadOver(f.book.Workers, len(chosen), func(worker, i int) error {
+		w, drafts := f.workers[worker], chosen[i]
 		for _, d := range drafts {
 			w.bytes -= d.bytes() - draftBytes
 		}
@@ -103,7 +105,8 @@ func (f *file) take(s *segment) error {
 	}
 	for i := range meterPart + 1 {
 		if part := s.data[s.parts[i]:s.parts[i+1]]; len(part) > 0 {
-			seal(part[:len(part)-crc32.Size])
+			body := part[:len(part)-crc32.Size]
+			binary.BigEndian.PutUint32(part[len(body):], crc32.Checksum(body, castagnoli))
 		}
 	}
 	offset := f.end.Add(int64(len(s.data))) - int64(len(s.data))
@@ -148,7 +151,7 @@ func (s *segment) part(i int, room *[]byte) (part []byte, err error) {
 	return body, err
 }
 
-// dropFiles closes the files that have nothing from that window on.
+// dropFiles closes the files that have nothing from that time on.
 func (f *Folder) dropFiles(from event.Time) {
 	f.files = slices.DeleteFunc(f.files, func(s *file) bool {
 		if s.last < from {
@@ -158,5 +161,5 @@ func (f *Folder) dropFiles(from event.Time) {
 	})
 }
 
-// Discard closes the scratch files. Neither the Folder nor its windows can be used afterwards.
+// Discard closes the scratch files. Neither the Folder nor its slices can be used afterwards.
 func (f *Folder) Discard() { f.dropFiles(event.MaxTime) }

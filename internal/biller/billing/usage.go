@@ -1,16 +1,18 @@
 package billing
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math/big"
 	"math/bits"
 	"slices"
+	"strconv"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
-// Row is one tenant's usage in the window [Start, End).
+// Row is one tenant's usage in the window [Start, End), as it is read back.
 type Row struct {
 	Start, End  event.Time
 	Tenant      string
@@ -21,131 +23,154 @@ type Row struct {
 	Values      map[string]*big.Int // the sum of each meter; nil if there is none
 }
 
-// wide is a 192-bit two's complement sum, low word first. It has room for 2^64 products of an
-// int64 and a window's length.
-type wide [3]uint64
+// Sum is a 192-bit two's complement number, low word first. It has room for 2^64 products of an
+// int64 and a stretch of time.
+type Sum [3]uint64
 
-func (w *wide) add(v wide) {
+func (s *Sum) add(v Sum) {
 	var carry uint64
-	w[0], carry = bits.Add64(w[0], v[0], 0)
-	w[1], carry = bits.Add64(w[1], v[1], carry)
-	w[2] += v[2] + carry
+	s[0], carry = bits.Add64(s[0], v[0], 0)
+	s[1], carry = bits.Add64(s[1], v[1], carry)
+	s[2] += v[2] + carry
 }
 
-func (w *wide) addProduct(amount int64, times uint64) {
-	high, low := bits.Mul64(uint64(amount), times)
-	high -= times & uint64(amount>>63)
-	w.add(wide{low, high, uint64(int64(high) >> 63)})
+func (s *Sum) addProduct(a, b int64) {
+	high, low := bits.Mul64(uint64(a), uint64(b))
+	high -= uint64(b)&uint64(a>>63) + uint64(a)&uint64(b>>63)
+	s.add(Sum{low, high, uint64(int64(high) >> 63)})
 }
 
-// set gives n the sum's value. A small one uses room for its digits.
-func (w wide) set(n *big.Int, room []big.Word) *big.Int {
-	if w[1]|w[2] == 0 {
-		return n.SetBits(room).SetUint64(w[0])
+func (s Sum) small() bool {
+	sign := uint64(int64(s[0]) >> 63)
+	return s[1] == sign && s[2] == sign
+}
+
+// Big returns the sum's value.
+func (s Sum) Big() *big.Int {
+	if s.small() {
+		return big.NewInt(int64(s[0]))
 	}
 	raw := make([]byte, 0, 24)
-	for _, word := range slices.Backward(w[:]) {
+	for _, word := range slices.Backward(s[:]) {
 		raw = binary.BigEndian.AppendUint64(raw, word)
 	}
-	if n.SetBytes(raw); int64(w[2]) < 0 {
+	n := new(big.Int).SetBytes(raw)
+	if int64(s[2]) < 0 {
 		n.Sub(n, new(big.Int).Lsh(big.NewInt(1), 192))
 	}
 	return n
 }
 
-// usage is a Row in the making, but for its meters.
-type usage struct {
-	tenant  uint32
-	events  uint64
-	running wide
-	sized   [dimensions]wide
+// AppendDecimal appends the sum's digits.
+func (s Sum) AppendDecimal(dst []byte) []byte {
+	if s.small() {
+		return strconv.AppendInt(dst, int64(s[0]), 10)
+	}
+	return s.Big().Append(dst, 10)
 }
 
-// charge adds a stretch of time at one size.
-func (u *usage) charge(h *summary, micros event.Time) {
-	u.running.add(wide{uint64(micros)})
-	u.sized[vcpu].addProduct(h.sizes[vcpu].amount, uint64(micros))
-	u.sized[memory].addProduct(h.sizes[memory].amount, uint64(micros))
+// append encodes a sum as three signed varints.
+func (s Sum) append(dst []byte) []byte {
+	for _, word := range s {
+		dst = binary.AppendVarint(dst, int64(word))
+	}
+	return dst
 }
 
-func (u *usage) add(v *usage) {
-	u.events += v.events
-	u.running.add(v.running)
-	u.sized[vcpu].add(v.sized[vcpu])
-	u.sized[memory].add(v.sized[memory])
+func readSum(r *varint.Reader) Sum { return Sum{uint64(r.Int()), uint64(r.Int()), uint64(r.Int())} }
+
+// Usage is a count of events, and time that is charged.
+type Usage struct {
+	Events  uint64
+	Running Sum                   // microseconds
+	Sized   [rules.Dimensions]Sum // the same, times each size
 }
 
-// sheet is the usage of each tenant in one window.
-type sheet struct {
-	lines  []usage
-	index  []int32 // by tenant: one more than its place in lines, or 0
-	meters map[uint32]map[string]*wide
+// charge adds a stretch of time at one size, or takes it away if it is negative.
+func (u *Usage) charge(size *[rules.Dimensions]int64, micros event.Time) {
+	sign := uint64(micros >> 63)
+	u.Running.add(Sum{uint64(micros), sign, sign})
+	u.Sized[rules.VCPU].addProduct(size[rules.VCPU], int64(micros))
+	u.Sized[rules.Memory].addProduct(size[rules.Memory], int64(micros))
 }
 
-// line returns a tenant's usage, which is valid until the next call.
-func (s *sheet) line(tenant uint32) *usage {
-	if int(tenant) >= len(s.index) {
-		s.index = append(s.index, make([]int32, int(tenant)+1-len(s.index))...)
-	}
-	if s.index[tenant] == 0 {
-		s.lines = append(s.lines, usage{tenant: tenant})
-		s.index[tenant] = int32(len(s.lines))
-	}
-	return &s.lines[s.index[tenant]-1]
+func (u *Usage) add(v *Usage) {
+	u.Events += v.Events
+	u.Running.add(v.Running)
+	u.Sized[rules.VCPU].add(v.Sized[rules.VCPU])
+	u.Sized[rules.Memory].add(v.Sized[rules.Memory])
 }
 
-func (s *sheet) meter(tenant uint32, name string) *wide {
-	if s.line(tenant); s.meters == nil {
-		s.meters = map[uint32]map[string]*wide{}
-	}
-	if s.meters[tenant] == nil {
-		s.meters[tenant] = map[string]*wide{}
-	}
-	if s.meters[tenant][name] == nil {
-		s.meters[tenant][name] = new(wide)
-	}
-	return s.meters[tenant][name]
+// Meter is the sum of a value that is no size.
+type Meter struct {
+	Name string
+	Sum  Sum
 }
 
-// take moves the lines of another sheet into s.
-func (s *sheet) take(other *sheet) {
-	for i := range other.lines {
-		s.line(other.lines[i].tenant).add(&other.lines[i])
-	}
-	other.reset()
+// Line is one tenant's usage, as it is written.
+type Line struct {
+	Tenant string
+	Usage
+	Meters []Meter // by name
 }
 
-func (s *sheet) reset() {
-	for i := range s.lines {
-		s.index[s.lines[i].tenant] = 0
+// Row returns the line as a row of the window [start, end).
+func (l *Line) Row(start, end event.Time) Row {
+	row := Row{
+		Start: start, End: end, Tenant: l.Tenant, Events: l.Events,
+		RunningUS: l.Running.Big(), VCPUMilliUS: l.Sized[rules.VCPU].Big(), MemoryMiBUS: l.Sized[rules.Memory].Big(),
 	}
-	s.lines, s.meters = s.lines[:0], nil
+	if len(l.Meters) > 0 {
+		row.Values = make(map[string]*big.Int, len(l.Meters))
+	}
+	for _, m := range l.Meters {
+		row.Values[m.Name] = m.Sum.Big()
+	}
+	return row
 }
 
-// rows lists the tenants by name.
-func (s *sheet) rows(tenants *names[string], start, end event.Time) []Row {
-	type named struct {
-		name string
-		*usage
-	}
-	order := make([]named, len(s.lines))
-	for i := range s.lines {
-		order[i] = named{tenants.value(s.lines[i].tenant), &s.lines[i]}
-	}
-	slices.SortFunc(order, func(a, b named) int { return cmp.Compare(a.name, b.name) })
-	rows, numbers, digits := make([]Row, len(order)), make([][3]big.Int, len(order)), make([][3][1]big.Word, len(order))
-	for i, u := range order {
-		n, d := &numbers[i], &digits[i]
-		rows[i] = Row{
-			Start: start, End: end, Tenant: u.name, Events: u.events, RunningUS: u.running.set(&n[0], d[0][:]),
-			VCPUMilliUS: u.sized[vcpu].set(&n[1], d[1][:]), MemoryMiBUS: u.sized[memory].set(&n[2], d[2][:]),
-		}
-		if meters := s.meters[u.tenant]; meters != nil {
-			rows[i].Values = make(map[string]*big.Int, len(meters))
-			for name, sum := range meters {
-				rows[i].Values[name] = sum.set(new(big.Int), nil)
-			}
-		}
-	}
-	return rows
+// Bill is what a window closes with.
+type Bill struct {
+	Lines       []Line       // in no order; they include the adjustments
+	Adjustments []Adjustment // by window and then tenant
+	Unresolved  []Unresolved // in order
+	Counts
 }
+
+// Adjustment is a correction to an earlier window.
+type Adjustment struct {
+	For event.Time // the start of that window
+	Line
+}
+
+// Counts tell of what a daemon may be doing wrong. A late event can take back what an earlier window counted.
+type Counts struct {
+	Lapsed  int64 `json:"lapsed"`  // leases that ran out with no renew or stop
+	Ignored int64 `json:"ignored"` // renews that followed a stop, and began no stay
+	Unsized int64 `json:"unsized"` // stays that were charged for time with no vcpu_milli
+}
+
+func (c *Counts) add(d Counts) {
+	c.Lapsed += d.Lapsed
+	c.Ignored += d.Ignored
+	c.Unsized += d.Unsized
+}
+
+// Unresolved is an adjustment that may be owed, and that could not be worked out.
+type Unresolved struct {
+	For             event.Time // the start of the first window that it may concern
+	Reason          Reason
+	Tenant, Sandbox string // empty for Resealed
+	Cell, Detail    string // only for Resealed
+}
+
+// Reason is why an adjustment is unresolved.
+type Reason string
+
+// The reasons.
+const (
+	BeforeHistory Reason = "before_history" // it concerns time before State.Since
+	NotRetained   Reason = "not_retained"   // it depends on renews that the cell no longer has
+	UnknownSize   Reason = "unknown_size"   // retention had dropped the claim before billing began
+	Resealed      Reason = "resealed"       // a recovered cell has other events in a closed window
+)

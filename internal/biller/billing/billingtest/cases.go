@@ -61,7 +61,12 @@ var Cases = []Case{
 	{"a 0 claim size=2; a 1 hibernate; a 5 wake; a 5.5 claim; a 10 reap", 6, 12},
 	{"b 0 adopt; a 0.1 claim size=2; a 0.7 reap; b 10 reap", 10, 20},
 
+	// A stay hears nothing after its own stop.
+	{"a 0 claim size=4; a 1 hibernate; a 3.5 wake; a 4 reap; a 4.25 claim size=2; a 5.25 reap", 2.5, 8},
+
 	// Between cells.
+	{"a 0 claim size=1; a 1 reap; 1/b 2 claim size=2; a 4 adopt; a 6 reap", 5, 9},
+	{"a 0 claim; a 1 hibernate; 1/b 4 wake; a 7 adopt; a 10 reap", 7, 0},
 	{"a 0 claim lease=600 size=2; a 10 renew; 1/b 15 adopt; 1/b 20 reap", 20, 40},
 	{"a 0 claim size=2; 1/b 5 claim size=4; a 10 reap; 1/b 20 reap", 25, 80},
 	{"a 0 claim lease=100 size=2; 1/b 1 claim size=4; 1/b 2 hibernate; 1/b 8 wake; 1/b 9 reap", 102, 208},

@@ -101,6 +101,9 @@ func (j *judge) findCrossings() {
 	last := map[int]event.Type{}
 	for _, e := range j.events {
 		j.crosses[e] = (e.Type == event.Adopt || e.Type == event.Wake) && last[e.Cell] != event.Hibernate
+		if j.crosses[e] {
+			clear(last) // it has left any cell that it slept in
+		}
 		if e.Type != event.Renew {
 			last[e.Cell] = e.Type
 		}
@@ -163,12 +166,9 @@ func (j *judge) findTerms() {
 	}
 	var heard []*Event
 	for _, s := range slices.SortedStableFunc(slices.Values(j.stays), func(a, b *stay) int { return cmp.Compare(turn(a), turn(b)) }) {
-		first, now := s.events[0], terms{}
+		now := terms{}
 		if !s.fresh {
-			now = j.inherit(heard, first, true)
-		}
-		if len(now) == 0 && j.crosses[first] {
-			now = j.inherit(heard, first, false)
+			now = j.inherit(heard, s)
 		}
 		for _, e := range s.events {
 			now = maps.Clone(now)
@@ -182,11 +182,15 @@ func (j *judge) findTerms() {
 	}
 }
 
-// inherit returns the terms last heard in the cell of a stay's first event, or else outside it.
-func (j *judge) inherit(heard []*Event, first *Event, inCell bool) terms {
+// inherit returns the terms last heard by a second after a stay begins, or by its stop if that is sooner.
+func (j *judge) inherit(heard []*Event, s *stay) terms {
+	first, by := s.events[0], s.events[0].Place()+second
+	if s.stop != nil {
+		by = min(by, s.stop.Place())
+	}
 	var last *Event
 	for _, e := range heard {
-		if (e.Cell == first.Cell) == inCell && e.Place() <= first.Place()+second && (last == nil || e.Place() >= last.Place()) {
+		if (e.Cell == first.Cell || j.crosses[first]) && e.Place() <= by && (last == nil || e.Place() >= last.Place()) {
 			last = e
 		}
 	}

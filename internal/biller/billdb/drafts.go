@@ -1,0 +1,103 @@
+package billdb
+
+import (
+	"context"
+	"database/sql"
+
+	"github.com/go-json-experiment/json"
+	"github.com/klauspost/compress/zstd"
+	"github.com/zeebo/xxh3"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+)
+
+// A draft is all the provisional lines of an open window, as one sheet in a Zstandard frame.
+
+// Neither can fail with these options.
+var (
+	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<20))
+	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
+)
+
+// Draft is a billing.Draft that is ready to be stored.
+type Draft struct {
+	start event.Time
+	sum   uint64 // of the lines, in any order
+	Data  []byte
+}
+
+// PackDraft encodes a draft.
+func PackDraft(draft billing.Draft) Draft {
+	packed, text := Draft{start: draft.Start}, []byte(nil)
+	for i := range draft.Lines {
+		at := len(text) + 1
+		text = appendLine(text, &draft.Lines[i])
+		packed.sum += xxh3.Hash(text[at:])
+	}
+	if len(text) == 0 {
+		text = beginLine(text)
+	}
+	packed.Data = compressor.EncodeAll(append(text, ']'), nil)
+	return packed
+}
+
+// SetProvisional replaces the rows of the open windows. It writes only the windows that have
+// changed, and returns how many bytes those took.
+func (s *Session) SetProvisional(ctx context.Context, drafts []Draft) (written int64, err error) {
+	changed := table{name: "drafts", onConflict: " ON CONFLICT (window_start) DO UPDATE SET lines = excluded.lines"}
+	sums := map[event.Time]uint64{}
+	first, last := event.MaxTime, event.Unset
+	for _, d := range drafts {
+		sums[d.start] = d.sum
+		first, last = min(first, d.start), max(last, d.start)
+		if sum, stored := s.drafts[d.start]; !stored || sum != d.sum {
+			changed.add(int64(d.start), int64(d.start.Add(s.pin.Window())), d.Data)
+			written += int64(len(d.Data))
+		}
+	}
+	if len(changed.rows) == 0 && len(sums) == len(s.drafts) {
+		return 0, s.Verify(ctx)
+	}
+	// This is no commit of the Session's, so that it does not make a standby load everything again.
+	err = s.db.transact(ctx, nil, func(tx *sql.Tx) error {
+		if err := s.verify(ctx, tx); err != nil {
+			return err
+		}
+		if _, err := tx.ExecContext(ctx, "DELETE FROM drafts WHERE window_start < $1 OR window_start > $2", int64(first), int64(last)); err != nil {
+			return err
+		}
+		return s.db.insert(ctx, tx, &changed)
+	})
+	if err == nil {
+		s.drafts = sums
+	}
+	return written, err
+}
+
+// Provisional returns the rows that SetProvisional last got. Some windows may have closed since.
+func (db *DB) Provisional(ctx context.Context) (rows []billing.Row, err error) {
+	sheets := sheetQuery{table: "provisional", other: "window_end"}.sheets(ctx, db.sql, event.Unset, event.Unset)
+	if !db.released {
+		sheets = each(ctx, db.sql, "SELECT window_start, window_end, lines FROM drafts ORDER BY window_start", nil, scanDraft)
+	}
+	for row, err := range db.rows(sheets) {
+		if err != nil {
+			return nil, err
+		}
+		rows = append(rows, row)
+	}
+	return rows, nil
+}
+
+func scanDraft(rows *sql.Rows) (s sheet, err error) {
+	var data []byte
+	if err := rows.Scan(&s.start, &s.other, &data); err != nil {
+		return s, err
+	}
+	if data, err = decompressor.DecodeAll(data, nil); err != nil {
+		return s, err
+	}
+	err = json.Unmarshal(data, &s.lines)
+	return s, err
+}

@@ -1,0 +1,89 @@
+package billdb
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+)
+
+func pageTable(pages []history.Page) *table {
+	t := &table{name: "pages"}
+	for _, page := range pages {
+		t.add(page.File, page.Last, page.Data)
+	}
+	return t
+}
+
+// pageStore is a history.Store. Only one that is in a transaction can Put.
+type pageStore struct {
+	ctx context.Context
+	db  *DB
+	querier
+}
+
+// Pages returns a store that reads the committed pages.
+func (db *DB) Pages(ctx context.Context) history.Store { return pageStore{ctx, db, db.sql} }
+
+func (p pageStore) Put(pages []history.Page) error {
+	return p.db.insert(p.ctx, p.querier.(*sql.Tx), pageTable(pages))
+}
+
+func (p pageStore) Scan(file, from int64, limit int) ([]history.Page, error) {
+	const query = "SELECT file, last, data FROM pages WHERE file = $1 AND last >= $2 ORDER BY last LIMIT $3"
+	return all(p.ctx, p, query, []any{file, from, limit}, scanPage)
+}
+
+func (p pageStore) Find(files, numbers []int64) ([]history.Page, error) {
+	query := fmt.Sprintf(`SELECT pages.file, pages.last, data FROM (
+		SELECT DISTINCT files.value AS file, (SELECT min(last) FROM pages WHERE file = files.value AND last >= numbers.value) AS last
+		FROM (`+p.db.numbersIn+`) AS files, (`+p.db.numbersIn+`) AS numbers
+	) AS wanted CROSS JOIN pages WHERE pages.file = wanted.file AND pages.last = wanted.last`, "$1", "$2")
+	return all(p.ctx, p, query, []any{jsonText(files), jsonText(numbers)}, scanPage)
+}
+
+func scanPage(rows *sql.Rows) (page history.Page, err error) {
+	err = rows.Scan(&page.File, &page.Last, &page.Data)
+	return page, err
+}
+
+// ErrNoHistory says that the database does not have the steps for all of some time.
+var ErrNoHistory = errors.New("the database has no stays")
+
+// LagError says that the last checkpoint is before the time that was asked about.
+type LagError struct{ AsOf event.Time }
+
+func (e *LagError) Error() string {
+	return fmt.Sprintf("the biller has saved stays only up to %v; it saves them every few minutes, and when it stops", e.AsOf)
+}
+
+// Explain is billing.Explain on the last checkpoint, which must have reached to.
+func (db *DB) Explain(ctx context.Context, options billing.Options, tenant string, from, to event.Time) (stays []billing.Stay, err error) {
+	if db.released {
+		return nil, fmt.Errorf("%w until `plimsoll tally` has upgraded it", ErrNoHistory)
+	}
+	err = db.transact(ctx, snapshot, func(tx *sql.Tx) error {
+		_, checkpoints, err := check(ctx, tx)
+		if err != nil {
+			return err
+		}
+		if len(checkpoints) == 0 {
+			return &LagError{}
+		}
+		last := checkpoints[len(checkpoints)-1]
+		if last.AsOf < to {
+			return &LagError{last.AsOf}
+		}
+		if from < last.Since && last.UpgradedCells > 0 {
+			return fmt.Errorf("%w from before it was upgraded; give --from %v or later", ErrNoHistory, last.Since)
+		}
+		options.Pages = pageStore{ctx, db, tx}
+		stays, err = billing.Explain(options, last.State, tenant, max(from, last.Since), to)
+		return err
+	})
+	return stays, err
+}

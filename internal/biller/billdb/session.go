@@ -1,0 +1,219 @@
+package billdb
+
+import (
+	"context"
+	"crypto/rand"
+	"database/sql"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
+)
+
+// head is the row of the table named biller. Every transaction that a Session commits replaces it.
+type head struct {
+	closedThrough, firstWindow event.Time
+	tenants                    int64 // rows of that table
+	commitNumber               int64
+	writer                     string // the Session that made the last commit
+}
+
+func readHead(ctx context.Context, q querier) (h head, err error) {
+	err = q.QueryRowContext(ctx, "SELECT closed_through, first_window, tenants, commit_number, writer FROM biller").
+		Scan(&h.closedThrough, &h.firstWindow, &h.tenants, &h.commitNumber, &h.writer)
+	return h, err
+}
+
+// Session is a biller's hold on the database, from a Load until another biller commits. Its methods
+// must not overlap. One that fails has changed nothing in the Session, and may be called again with
+// the same arguments: if its commit did happen, that is noticed.
+type Session struct {
+	db *DB
+	head
+	name        string
+	pin         Pin
+	directory   directory
+	checkpoints []*core.Checkpoint // oldest first
+	files       []int64            // that may have pages
+	drafts      map[event.Time]uint64
+}
+
+// ErrOvertaken says that the database has changed since the Session last saw it.
+var ErrOvertaken = errors.New("the database has changed under this biller, as when another one commits")
+
+// Load reads the state to resume from.
+func (db *DB) Load(ctx context.Context) (*Session, error) {
+	s := &Session{db: db, name: rand.Text()}
+	err := db.transact(ctx, snapshot, func(tx *sql.Tx) (err error) {
+		if s.head, s.checkpoints, err = check(ctx, tx); err != nil {
+			return err
+		}
+		if err := tx.QueryRowContext(ctx, "SELECT pin FROM biller").Scan(asJSON{&s.pin}); err != nil {
+			return err
+		}
+		const files = `WITH RECURSIVE found (file) AS (
+			SELECT min(file) FROM pages UNION ALL SELECT (SELECT min(file) FROM pages WHERE file > found.file) FROM found WHERE file IS NOT NULL)
+			SELECT file FROM found WHERE file IS NOT NULL`
+		if s.files, err = all(ctx, tx, files, nil, scanOne[int64]); err != nil {
+			return err
+		}
+		return s.directory.load(ctx, tx, s.pin.Window())
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range s.checkpoints {
+		if i := slices.IndexFunc(c.Files(), func(file int64) bool { return !slices.Contains(s.files, file) }); i >= 0 {
+			return nil, contradiction("table `pages` lacks file %d, which a checkpoint needs", c.Files()[i])
+		}
+	}
+	return s, nil
+}
+
+// Saved returns what core.New needs.
+func (s *Session) Saved() core.Saved {
+	saved := core.Saved{ClosedThrough: s.closedThrough, FirstWindow: s.firstWindow, LastFile: slices.Max(append(s.files, 0))}
+	if n := len(s.checkpoints); n > 0 {
+		saved.Checkpoint = s.checkpoints[n-1]
+	}
+	return saved
+}
+
+// Base returns the checkpoint whose cursors the cells must retain, or nil.
+func (s *Session) Base() *core.Checkpoint {
+	if len(s.checkpoints) == 0 {
+		return nil
+	}
+	return core.Retain(s.checkpoints, s.closedThrough)[0]
+}
+
+// Rewind drops the checkpoints after the base. See core.ErrRewind.
+func (s *Session) Rewind(ctx context.Context) error {
+	base := s.Base()
+	err := s.commit(ctx, s.head, func(tx *sql.Tx) error {
+		_, err := tx.ExecContext(ctx, "DELETE FROM checkpoints WHERE as_of <> $1", int64(base.AsOf))
+		return err
+	})
+	if err == nil {
+		s.checkpoints = []*core.Checkpoint{base}
+	}
+	return err
+}
+
+var errCommitted = errors.New("an earlier try was committed")
+
+// commit does work in a transaction that replaces the head, unless someone else has.
+func (s *Session) commit(ctx context.Context, next head, work func(*sql.Tx) error) error {
+	const swap = `UPDATE biller SET closed_through = $1, first_window = $2, tenants = $3, commit_number = $4, writer = $5
+		WHERE commit_number = $6 AND writer = $7 AND NOT EXISTS (SELECT 1 FROM windows WHERE window_start >= $8)`
+	next.commitNumber, next.writer = s.commitNumber+1, s.name
+	err := s.db.transact(ctx, nil, func(tx *sql.Tx) error {
+		result, err := tx.ExecContext(ctx, swap, int64(next.closedThrough), int64(next.firstWindow), next.tenants, next.commitNumber, next.writer,
+			s.commitNumber, s.writer, int64(s.closedThrough))
+		if err != nil {
+			return err
+		}
+		if changed, err := result.RowsAffected(); err != nil {
+			return err
+		} else if changed == 1 {
+			return work(tx)
+		}
+		found, err := readHead(ctx, tx)
+		if err != nil {
+			return err
+		}
+		if found == next {
+			return errCommitted
+		}
+		return ErrOvertaken
+	})
+	if err != nil && !errors.Is(err, errCommitted) {
+		return err
+	}
+	s.head = next
+	return nil
+}
+
+// Verify returns ErrOvertaken if the database has changed since the Session last saw it.
+func (s *Session) Verify(ctx context.Context) error { return s.verify(ctx, s.db.sql) }
+
+func (s *Session) verify(ctx context.Context, q querier) error {
+	found, err := readHead(ctx, q)
+	if err == nil && found != s.head && (found.writer != s.name || found.commitNumber < s.commitNumber) {
+		return ErrOvertaken
+	}
+	return err
+}
+
+// Resume says where the cells can be read from.
+type Resume struct {
+	From    event.Time
+	Cursors []cell.Cursor // by slot; no earlier event has a time of From or later
+}
+
+// ResumeBy returns the last Resume ever committed whose From is t or earlier. It is zero if there is none.
+func (db *DB) ResumeBy(ctx context.Context, t event.Time) (Resume, error) {
+	return resumeBy(ctx, db.sql, t)
+}
+
+func resumeBy(ctx context.Context, q querier, t event.Time) (r Resume, err error) {
+	err = q.QueryRowContext(ctx, "SELECT since, cursors FROM resumes WHERE since <= $1 ORDER BY since DESC LIMIT 1", int64(t)).
+		Scan(&r.From, asJSON{&r.Cursors})
+	if errors.Is(err, sql.ErrNoRows) {
+		return r, nil
+	}
+	return r, err
+}
+
+func contradiction(format string, args ...any) error {
+	return fmt.Errorf("%w: the database contradicts itself, as after a restore that skipped a table or ran beside `plimsoll tally`: %s; "+
+		"stop every biller, and restore into an empty database", billing.ErrBadState, fmt.Sprintf(format, args...))
+}
+
+// Check refuses a database whose tables are not of one moment.
+func (db *DB) Check(ctx context.Context) error {
+	return db.transact(ctx, snapshot, func(tx *sql.Tx) (err error) {
+		if db.released {
+			return checkReleased(ctx, tx)
+		}
+		_, _, err = check(ctx, tx)
+		return err
+	})
+}
+
+func check(ctx context.Context, q querier) (h head, checkpoints []*core.Checkpoint, err error) {
+	const query = `SELECT coalesce((SELECT min(window_start) FROM windows), 0),
+		coalesce((SELECT window_end FROM windows ORDER BY window_start DESC LIMIT 1), 0),
+		coalesce((SELECT window_start FROM windows WHERE events > 0 ORDER BY window_start DESC LIMIT 1), 0),
+		coalesce((SELECT max(window_start) FROM sheets), 0), coalesce((SELECT max(number) + 1 FROM tenants), 0)`
+	var first, end, lastUsed, lastSheet event.Time
+	var tenants int64
+	if h, err = readHead(ctx, q); err != nil {
+		return h, nil, err
+	}
+	if err := q.QueryRowContext(ctx, query).Scan(&first, &end, &lastUsed, &lastSheet, &tenants); err != nil {
+		return h, nil, err
+	}
+	checkpoints, err = all(ctx, q, "SELECT state FROM checkpoints ORDER BY as_of", nil, func(rows *sql.Rows) (*core.Checkpoint, error) {
+		c := new(core.Checkpoint)
+		return c, rows.Scan(asSealedJSON{c})
+	})
+	switch {
+	case err != nil:
+	case first != h.firstWindow || first != event.Unset && end != h.closedThrough:
+		err = contradiction("table `windows` runs from %v to %v, and table `biller` says from %v to %v", first, end, h.firstWindow, h.closedThrough)
+	case lastSheet < lastUsed || lastSheet != event.Unset && lastSheet >= end:
+		err = contradiction("table `sheets` ends with window %v, and table `windows` has events in %v and ends at %v", lastSheet, lastUsed, end)
+	case tenants != h.tenants:
+		err = contradiction("table `tenants` has %d, and table `biller` says %d", tenants, h.tenants)
+	case h.closedThrough != event.Unset && (len(checkpoints) == 0 || checkpoints[0].AsOf > h.closedThrough):
+		err = contradiction("table `checkpoints` has none up to %v", h.closedThrough)
+	case len(checkpoints) > 0 && h.commitNumber == 0:
+		err = contradiction("table `checkpoints` has rows, and table `biller` is new")
+	}
+	return h, checkpoints, err
+}

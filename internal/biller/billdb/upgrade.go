@@ -1,0 +1,155 @@
+package billdb
+
+import (
+	"context"
+	"database/sql"
+	"iter"
+	"math"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
+)
+
+// Format 2 has the lasting tables, sheets that hold any tenants, `provisional` in the same form, and
+// the state in `shards` and `archive`. Its last row of `resumes` says where that state goes on from.
+const releasedVersion = 2
+
+// upgrade turns format 2 into the present one, unless a biller that started at the same time has.
+func (db *DB) upgrade(ctx context.Context, tx *sql.Tx) error {
+	result, err := tx.ExecContext(ctx, "UPDATE biller SET version = $1 WHERE version = $2", schemaVersion, releasedVersion)
+	if err != nil {
+		return err
+	}
+	if changed, err := result.RowsAffected(); err != nil || changed == 0 {
+		return err
+	}
+	if err := checkReleased(ctx, tx); err != nil {
+		return err
+	}
+	alter := db.dropView + "ALTER TABLE sheets RENAME TO released_sheets;" + db.types.Replace(newColumns+newTables) + db.tuneSchema
+	if _, err := tx.ExecContext(ctx, alter); err != nil {
+		return err
+	}
+	var pin Pin
+	var closedThrough event.Time
+	if err := tx.QueryRowContext(ctx, "SELECT pin, closed_through FROM biller").Scan(asJSON{&pin}, &closedThrough); err != nil {
+		return err
+	}
+	if closedThrough != event.Unset {
+		if err := db.upgradeState(ctx, tx, pin, closedThrough); err != nil {
+			return err
+		}
+		if err := db.upgradeSheets(ctx, tx, pin); err != nil {
+			return err
+		}
+	}
+	finish := `UPDATE biller SET first_window = coalesce((SELECT min(window_start) FROM windows), 0), tenants = (SELECT count(*) FROM tenants), commit_number = 1;
+		DROP TABLE released_sheets; DROP TABLE provisional; DROP TABLE shards; DROP TABLE archive`
+	if len(pin.Cells) == 1 { // the sum of the manifests is then that cell's
+		finish += `; UPDATE windows SET cells = '[{"events":' || events || ',"moved":' || moved || ',"digest":"' || digest || '"}]'`
+	}
+	_, err = tx.ExecContext(ctx, finish)
+	return err
+}
+
+func checkReleased(ctx context.Context, q querier) error {
+	var end, closedThrough event.Time
+	err := q.QueryRowContext(ctx, "SELECT coalesce((SELECT window_end FROM windows ORDER BY window_start DESC LIMIT 1), 0), closed_through FROM biller").
+		Scan(&end, &closedThrough)
+	if err == nil && end != event.Unset && end != closedThrough {
+		return contradiction("table `windows` ends at %v, and table `biller` says %v", end, closedThrough)
+	}
+	return err
+}
+
+func (db *DB) upgradeState(ctx context.Context, tx *sql.Tx, pin Pin, closedThrough event.Time) error {
+	const memory = 256 << 20
+	resume, err := resumeBy(ctx, tx, event.MaxTime)
+	if err != nil {
+		return err
+	}
+	if len(resume.Cursors) != len(pin.Cells) {
+		return contradiction("table `resumes` has no cursors")
+	}
+	book := billing.New(billing.Options{Cells: len(pin.Cells), Window: pin.Window(), MaxBytes: memory, Pages: pageStore{ctx, db, tx}}, 1)
+	states := blobs(ctx, tx, "SELECT shard, 0, state FROM shards WHERE (shard, 0) > ($1, $2) ORDER BY shard LIMIT 16")
+	parcels := blobs(ctx, tx, "SELECT node, number, parcel FROM archive WHERE (node, number) > ($1, $2) ORDER BY node, number LIMIT 256")
+	if err := book.Upgrade(resume.From, closedThrough, states, parcels); err != nil {
+		return err
+	}
+	checkpoint := &core.Checkpoint{Cursors: resume.Cursors, Tallies: make([]event.Tally, len(pin.Cells))}
+	for _, cursor := range resume.Cursors {
+		checkpoint.Lives = append(checkpoint.Lives, cursor.Life)
+	}
+	if checkpoint.State, _, err = book.Save(); err != nil {
+		return err
+	}
+	return db.keepCheckpoints(ctx, tx, []*core.Checkpoint{checkpoint})
+}
+
+// blobs yields the third column of a query, which returns some of the rows after a pair of numbers.
+func blobs(ctx context.Context, q querier, query string) iter.Seq2[[]byte, error] {
+	after := [2]int64{math.MinInt32, 0}
+	return batches(func() ([][]byte, error) {
+		return all(ctx, q, query, []any{after[0], after[1]}, func(rows *sql.Rows) (blob []byte, err error) {
+			err = rows.Scan(&after[0], &after[1], &blob)
+			return blob, err
+		})
+	})
+}
+
+// upgradeSheets deals every row to its tenant's sheet.
+func (db *DB) upgradeSheets(ctx context.Context, tx *sql.Tx, pin Pin) error {
+	var d directory
+	if err := d.load(ctx, tx, pin.Window()); err != nil {
+		return err
+	}
+	d.begin()
+	for old, err := range (sheetQuery{table: "released_sheets", other: "window_end"}).sheets(ctx, tx, event.Unset, event.Unset) {
+		for i := 0; i < len(old.lines) && err == nil; i++ {
+			err = old.lines[i].escapeMeters()
+		}
+		if err != nil {
+			return err
+		}
+		sheets := table{name: "sheets"}
+		d.deal(len(old.lines),
+			func(i int) string { return unescaper.Replace(old.lines[i][0]) },
+			func(sheet []byte, i int) []byte { return old.lines[i].append(beginLine(sheet)) },
+			func(number int32, text string) {
+				sheets.add(int64(old.start), int64(number), int64(0), int64(old.other), text)
+			})
+		if err := db.insert(ctx, tx, &d.rows, &sheets); err != nil {
+			return err
+		}
+		d.finish()
+	}
+	return nil
+}
+
+func (l *line) escapeMeters() error {
+	if !strings.Contains(l[5], `\`) {
+		return nil
+	}
+	var meters map[string]jsontext.Value
+	if err := json.Unmarshal([]byte(l[5]), &meters); err != nil {
+		return err
+	}
+	text, err := json.Marshal(rename(meters, escaper), json.Deterministic(true))
+	l[5] = string(text)
+	return err
+}
+
+func (l *line) append(dst []byte) []byte {
+	dst = append(dst, '[')
+	for _, field := range l {
+		dst = append(appendQuoted(dst, field), ',')
+	}
+	dst[len(dst)-1] = ']'
+	return dst
+}

@@ -1,0 +1,234 @@
+package billing
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+)
+
+const nanosPerSandbox = 50
+
+// round is the billing of one slice.
+type round struct {
+	*Slice
+	window event.Time // the start of the slice's window
+	totals *totals
+	// rehearsal says that the round is a preview: it works on copies, and reads no cell again.
+	rehearsal bool
+	named     []bool // which of Book.unnamed have been given their names; see upgrade.go
+}
+
+// worker is one core's scratch space, and what it has yet to add to the totals.
+type worker struct {
+	book *Book
+	*round
+	cache
+	late       map[account]*Usage
+	unresolved []Unresolved
+	counts     Counts
+	waiting    []*visitor
+
+	// The shard that it is billing.
+	shard   *shard
+	records []byte // its arrivals
+	links   []link
+	groups  []group
+	index   keyIndex // one more than a key's place in groups
+	room    []byte
+
+	// The sandbox that it is billing.
+	arrivals      []arrival
+	steps         []rules.Step
+	before, after rules.Judge
+}
+
+// group is the chain of links to one sandbox's arrivals.
+type group struct {
+	first, last int32
+	met         bool // in the shard
+}
+
+type link struct {
+	at   int   // in records
+	next int32 // or 0
+}
+
+// Advance bills a slice. Slices come in order, none left out.
+func (b *Book) Advance(slice *Slice) error {
+	defer slice.handed.Add(-slice.bytes)
+	if b.AsOf != event.Unset && slice.Start != b.AsOf {
+		panic(fmt.Sprintf("billing: a slice begins at %v, after one that ended at %v", slice.Start, b.AsOf))
+	}
+	if err := slice.sort(b); err != nil {
+		return err
+	}
+	r := b.newRound(slice, b.totals)
+	// A slice that is too large for memory takes several turns, between which the archive is written.
+	turns := min(int(8*int64(slice.size())/max(b.MaxBytes, 1<<20))+1, shards/8)
+	for turn := range turns {
+		first, end := shards*turn/turns, shards*(turn+1)/turns
+		some := make([]*shard, end-first)
+		for i := range some {
+			some[i] = &b.shards[first+i]
+		}
+		if err := b.billShards(r, first, some); err != nil {
+			return err
+		}
+		if b.retiredBytes() > b.MaxBytes/16 {
+			if err := b.archive(); err != nil {
+				return err
+			}
+		}
+	}
+	if err := b.billUnnamed(r, &b.unnamed); err != nil {
+		return err
+	}
+	b.AsOf = slice.End
+	b.reached.Store(int64(b.AsOf))
+	b.measure()
+	return slice.addMeters(b, b.totals)
+}
+
+// Close returns the bill of the window that the last slice ended, and begins the next.
+func (b *Book) Close() Bill { return b.totals.finish(&b.tenants, b.AsOf-b.length) }
+
+func (b *Book) newRound(slice *Slice, to *totals) *round {
+	return &round{Slice: slice, window: slice.Start.Window(b.Window), totals: to, named: make([]bool, len(b.unnamed.sandboxes))}
+}
+
+func (b *Book) measure() {
+	total := b.unnamed.bytes()
+	for i := range b.shards {
+		total += b.shards[i].bytes()
+	}
+	b.bytes.Store(total)
+}
+
+// billShards bills consecutive shards, or copies of them, the first of which has the given number.
+func (b *Book) billShards(r *round, first int, some []*shard) error {
+	nanos := (6*r.size() + int(b.Bytes()/sandboxBytes)*nanosPerSandbox) / shards * len(some)
+	err := b.work(r, len(some), nanos, func(w *worker, i int) error {
+		if err := w.gather(first + i); err != nil {
+			return err
+		}
+		w.billShard(some[i])
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return b.serveVisitors(r)
+}
+
+// work has the workers do tasks of a round, and then adds what they gathered to its totals.
+func (b *Book) work(r *round, tasks, nanos int, do func(w *worker, task int) error) error {
+	for _, w := range b.workers {
+		w.round, w.cache.totals = r, r.totals
+	}
+	err := b.spread(tasks, nanos, func(worker, task int) error { return do(b.workers[worker], task) })
+	cached := 0
+	for _, w := range b.workers {
+		r.totals.take(w)
+		cached += len(w.used)
+	}
+	_ = b.spread(len(b.workers), cached*nanosPerSandbox, func(_, i int) error {
+		b.workers[i].flush()
+		b.workers[i].round, b.workers[i].shard = nil, nil
+		return nil
+	})
+	return err
+}
+
+// gather reads a shard's arrivals, and links those of each sandbox.
+func (w *worker) gather(number int) error {
+	w.index.reset(len(w.groups))
+	w.records, w.links, w.groups = w.records[:0], w.links[:0], w.groups[:0]
+	for i := range w.segments {
+		part, err := w.segments[i].part(number, &w.room)
+		if err != nil {
+			return err
+		}
+		w.records = append(w.records, part...)
+	}
+	for at := 0; at < len(w.records); at += recordLength(w.records[at:]) {
+		next := int32(len(w.links))
+		if i := w.index.number(recordKey(w.records[at:])) - 1; i == len(w.groups) {
+			w.groups = append(w.groups, group{first: next, last: next})
+		} else {
+			w.links[w.groups[i].last].next = next
+			w.groups[i].last = next
+		}
+		w.links = append(w.links, link{at: at})
+	}
+	return nil
+}
+
+// collect decodes a group's arrivals, and counts their events.
+func (w *worker) collect(g *group) {
+	w.arrivals = w.arrivals[:0]
+	for l := &w.links[g.first]; ; l = &w.links[l.next] {
+		w.arrivals = slices.Grow(w.arrivals, 1)[:len(w.arrivals)+1]
+		a := &w.arrivals[len(w.arrivals)-1]
+		a.read(w.records[l.at:], w.Start)
+		w.line(a.tenant).Events += a.Events()
+		if l.next == 0 {
+			return
+		}
+	}
+}
+
+// billShard bills the shard's sandboxes and those that arrive, but for those that must wait.
+func (w *worker) billShard(sh *shard) {
+	w.shard = sh
+	sh.keep(func(_ int, sb *sandbox) bool {
+		w.arrivals = w.arrivals[:0]
+		if number := w.index.find(&sb.key).number; number > 0 {
+			w.groups[number-1].met = true
+			w.collect(&w.groups[number-1])
+		}
+		return w.bill(sb)
+	})
+	whole := !w.book.hasPast() && len(sh.retired) == 0
+	for i := range w.groups {
+		if w.groups[i].met {
+			continue
+		}
+		w.collect(&w.groups[i])
+		a := &w.arrivals[0]
+		sb := sandbox{key: a.key, tenant: a.tenant, whole: whole, horizon: w.Start}
+		if len(w.named) > 0 {
+			w.takeUnnamed(&sb)
+		}
+		if w.bill(&sb) {
+			sh.add(&sb)
+		}
+	}
+	w.retireDormant(w.book.MaxDormant / shards)
+}
+
+// retireDormant archives the sandboxes that have rested longest, if the shard has too many.
+func (w *worker) retireDormant(limit int) {
+	sh := w.shard
+	var rests []event.Time
+	for i := 0; i < len(sh.sandboxes) && len(sh.sandboxes) > limit; i++ {
+		if sb := &sh.sandboxes[i]; sb.settled <= w.End && sb.rests() <= w.End {
+			rests = append(rests, sb.rests())
+		}
+	}
+	if len(rests) > limit {
+		slices.Sort(rests)
+		cut := rests[len(rests)-limit/4*3-1]
+		sh.keep(func(_ int, sb *sandbox) bool {
+			if sb.rests() > cut {
+				return true
+			}
+			w.retire(sb, sb.steps, sb.name)
+			return false
+		})
+	}
+	if cap(sh.sandboxes) > 2*len(sh.sandboxes)+16 {
+		sh.resize()
+	}
+}

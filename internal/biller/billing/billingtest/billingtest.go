@@ -1,0 +1,40 @@
+// Package billingtest has what tests of the biller share: histories, generated and written by hand,
+// and the windows that the naive rules close on them.
+package billingtest
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+)
+
+// Journal is all of one producer's events.
+type Journal struct {
+	Cell int
+	event.Producer
+	Events []event.Event
+}
+
+// Bill returns the rows of the window at start.
+func (h History) Bill(start event.Time) []billing.Row { return h.Close(start).Rows }
+
+// RowsOf returns lines as the rows of the window [start, end), by tenant.
+func RowsOf(lines []billing.Line, start, end event.Time) (rows []billing.Row) {
+	for i := range lines {
+		rows = append(rows, lines[i].Row(start, end))
+	}
+	slices.SortFunc(rows, func(a, b billing.Row) int { return strings.Compare(a.Tenant, b.Tenant) })
+	return rows
+}
+
+// Text prints rows so that equal ones give equal text.
+func Text(rows []billing.Row) (text string) {
+	for _, r := range rows {
+		text += fmt.Sprintf("%v..%v %q events=%d running=%v vcpu=%v memory=%v %v\n",
+			r.Start, r.End, r.Tenant, r.Events, r.RunningUS, r.VCPUMilliUS, r.MemoryMiBUS, r.Values)
+	}
+	return text
+}

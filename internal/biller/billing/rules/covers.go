@@ -1,0 +1,167 @@
+package rules
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+const never = event.Time(math.MaxInt64)
+
+// findCovers is rules 4 and 5.
+func (j *Judge) findCovers() {
+	for number := range int32(len(j.Stays)) {
+		stay := &j.Stays[number]
+		for i := stay.first; i != none && !IsStop(j.points[i].kind); i = j.points[i].next {
+			p := &j.points[i]
+			end, ending := j.coverEnd(i)
+			stay.To, stay.End = max(end, p.place), ending
+			if ending == Lapsed {
+				j.Lapses = append(j.Lapses, end)
+			}
+			if end > p.place {
+				j.Covers = appendCover(j.Covers, Cover{From: p.place, To: end, Size: p.terms.Size, Stay: number, Cell: p.cell, Sized: p.terms.Sized()})
+			}
+		}
+	}
+}
+
+// appendCover adds a cover, or lengthens the last if it goes on from that.
+func appendCover(covers []Cover, c Cover) []Cover {
+	if n := len(covers); n > 0 {
+		if last := &covers[n-1]; last.Stay == c.Stay && last.To == c.From && last.Size == c.Size && last.Sized == c.Sized {
+			last.To = c.To
+			return covers
+		}
+	}
+	return append(covers, c)
+}
+
+// coverEnd returns where the cover of a take or renew ends, and why.
+func (j *Judge) coverEnd(i int32) (event.Time, Ending) {
+	p := &j.points[i]
+	if p.hides && p.step.Gap() > p.terms.Reach() {
+		j.doubt(p)
+	}
+	expiry := p.place + p.terms.Reach()
+	if p.next != none {
+		next := &j.points[p.next]
+		if next.place <= expiry || p.hides {
+			return next.place, endingAt(next.kind)
+		}
+		if !p.terms.Leased() {
+			if cut := j.firstCut(i, next.place, func(_ int32, cut *point) bool { return cut.place > p.place+Slack }); cut < next.place {
+				return cut, Cut
+			}
+			return next.place, endingAt(next.kind)
+		}
+	}
+	if p.overruled {
+		return p.place, Cut
+	}
+	cut := j.firstCut(i, expiry, func(at int32, cut *point) bool {
+		if cut.host == p.host {
+			return at > i
+		}
+		return cut.kind != event.Claim || cut.place > p.place
+	})
+	if cut <= expiry {
+		return cut, Cut
+	}
+	return expiry, Lapsed
+}
+
+func endingAt(kind event.Type) Ending {
+	switch kind {
+	case event.Hibernate:
+		return Hibernated
+	case event.Reap:
+		return Reaped
+	default:
+		return Renewed
+	}
+}
+
+// firstCut returns the place of the first cut that counts for a point, from within Slack before it
+// up to a limit, or never.
+func (j *Judge) firstCut(i int32, limit event.Time, counts func(at int32, cut *point) bool) event.Time {
+	p := &j.points[i]
+	first := &j.points[j.Stays[p.stay].first]
+	for _, at := range j.marksAfter(p.place - Slack) {
+		cut := &j.points[at]
+		if cut.place > limit {
+			break
+		}
+		clearsUp := cut.began != none && cut.host != p.host && tookOver(first, &j.points[cut.began])
+		if cut.reaches(p) && !clearsUp && counts(at, cut) {
+			return cut.place
+		}
+	}
+	return never
+}
+
+// tookOver reports whether next is a take after old. Within Slack, a claim is never the later.
+func tookOver(next, old *point) bool {
+	switch {
+	case !IsTake(next.kind):
+		return false
+	case next.kind == event.Claim:
+		return next.place > old.place+Slack
+	case old.kind == event.Claim:
+		return next.place > old.place-Slack
+	default:
+		return next.place > old.place
+	}
+}
+
+// chargeOnce is rule 6: in each cell, an instant goes to the stay that began last.
+func (j *Judge) chargeOnce() {
+	apart := true
+	for i := 1; i < len(j.Covers); i++ {
+		apart = apart && j.Covers[i-1].To <= j.Covers[i].From
+	}
+	if apart {
+		j.Charged = append(j.Charged, j.Covers...)
+		return
+	}
+	j.sorted = append(j.sorted[:0], j.Covers...)
+	slices.SortFunc(j.sorted, func(a, b Cover) int { return cmp.Or(cmp.Compare(a.Cell, b.Cell), cmp.Compare(a.From, b.From)) })
+	for rest := j.sorted; len(rest) > 0; {
+		n := 1
+		for n < len(rest) && rest[n].Cell == rest[0].Cell {
+			n++
+		}
+		j.chargeCell(rest[:n])
+		rest = rest[n:]
+	}
+	slices.SortFunc(j.Charged, CompareCovers)
+}
+
+// CompareCovers is the order of Verdict.Charged.
+func CompareCovers(a, b Cover) int {
+	return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.Cell, b.Cell))
+}
+
+// chargeCell sweeps over one cell's covers, which are in order of From, and overwrites them.
+func (j *Judge) chargeCell(covers []Cover) {
+	j.edges = j.edges[:0]
+	for _, c := range covers {
+		j.edges = append(j.edges, c.From, c.To)
+	}
+	slices.Sort(j.edges)
+	edges, active := slices.Compact(j.edges), covers[:0]
+	for i, from := range edges[:len(edges)-1] {
+		active = slices.DeleteFunc(active, func(c Cover) bool { return c.To <= from })
+		for len(covers) > 0 && covers[0].From == from {
+			active = append(active, covers[0])
+			covers = covers[1:]
+		}
+		if len(active) > 0 {
+			c := slices.MaxFunc(active, func(a, b Cover) int { return cmp.Compare(j.Stays[a.Stay].first, j.Stays[b.Stay].first) })
+			c.From, c.To = from, edges[i+1]
+			j.Charged = appendCover(j.Charged, c)
+		}
+	}
+}

@@ -1,0 +1,295 @@
+// Package rules bills one name's steps by the rules in docs/billing.md. Bill is a pure function of
+// the set of steps. Closes, adjustments and explanations all come from it.
+package rules
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// Host names a host in the cell with the given slot.
+type Host struct {
+	Cell int
+	Name string
+}
+
+// Verdict is what the rules make of some steps. It is valid until its Judge bills again.
+type Verdict struct {
+	Stays   []Stay
+	Covers  []Cover      // of each stay in turn; those of different stays may overlap
+	Charged []Cover      // each instant once in a cell, by From and then Cell
+	Lapses  []event.Time // when a lease ran out with no renew or stop
+	Ignored int          // renews that are in no stay
+
+	// Inexact lists the steps on whose hidden renews the verdict depends. If there are any, it is
+	// only a guess.
+	Inexact []int
+	// NeedsPast says that the verdict could change if the name had steps from long before these.
+	// MayRepeat says so too, but only if one of those left a stay open.
+	NeedsPast, MayRepeat bool
+
+	Open bool // whether a host has a stay that it has not ended
+	Last Latest
+}
+
+// Latest describes the event that is placed last.
+type Latest struct {
+	Step  int
+	Kind  event.Type
+	Place event.Time
+	Terms Terms // in force at it, and so throughout its step
+	// Runs says that it covers its whole lease, and that no other host was heard within Slack.
+	Runs bool
+	// Others is when the last cover ends that is not of its stay.
+	Others event.Time
+	// Apart says that all of its step is in one stay, and that no other step can bear on what
+	// follows that step's first event, except through Terms.
+	Apart bool
+}
+
+// Stay is a stretch in which one host ran the sandbox.
+type Stay struct {
+	Host     uint32
+	Kind     event.Type // of its first event
+	From, To event.Time // To is the end of its last cover
+	End      Ending
+
+	first, last int32 // points; last is a take or renew
+	fresh       bool  // begun by a claim that is no repeat
+	heard       int32 // the point that inherit has reached
+}
+
+// Ending is why a cover ends.
+type Ending uint8
+
+// The endings.
+const (
+	Renewed Ending = iota
+	Hibernated
+	Reaped
+	Cut    // by a take, or by a stop that is not its stay's
+	Lapsed // its lease ran out
+)
+
+func (e Ending) String() string { return [...]string{"renew", "hibernate", "reap", "cut", "lease"}[e] }
+
+// Cover is time that a stay vouches for, at one size.
+type Cover struct {
+	From, To event.Time
+	Size     [Dimensions]int64
+	Stay     int32
+	Cell     int32
+	Sized    bool
+}
+
+// point is an event that a step does not hide. Points refer to each other by their index.
+type point struct {
+	place event.Time
+	terms Terms // in force
+	step  *Step
+	index int32 // of the step
+	host  int32 // in Judge.hosts
+	cell  int32
+	stay  int32 // for a take or renew; none if it is ignored
+	next  int32 // its stay's next renew or stop
+	began int32 // for a stop: what began its host's last stay
+	part  uint8 // its order in the step
+	kind  event.Type
+
+	hides     bool // whether hidden renews follow it
+	crosses   bool // whether it cuts in other cells
+	overruled bool // whether its journal has a later stop that is placed before it
+}
+
+const none = -1
+
+// Judge is the scratch space of Bill.
+type Judge struct {
+	// Hosts says who a Step.Host is.
+	Hosts func(number uint32) Host
+
+	Verdict
+	points []point
+	marks  []int32 // the takes and stops
+	hosts  []hostState
+	stops  []journalStop
+	order  []int32
+	heard  []int32
+	edges  []event.Time
+	sorted []Cover
+}
+
+// Bill judges all the steps of one tenant's sandbox name, from every cell and in any order.
+func (j *Judge) Bill(steps []Step) *Verdict {
+	v := &j.Verdict
+	*v = Verdict{Stays: v.Stays[:0], Covers: v.Covers[:0], Charged: v.Charged[:0], Lapses: v.Lapses[:0], Inexact: v.Inexact[:0]}
+	if len(steps) == 0 {
+		return v
+	}
+	j.findHosts(steps)
+	j.findPoints(steps)
+	j.findMarks()
+	j.findStays()
+	j.findTerms()
+	j.findCovers()
+	j.chargeOnce()
+	j.describeLast(steps)
+	return v
+}
+
+// findHosts lists the hosts in the order that breaks ties between them.
+func (j *Judge) findHosts(steps []Step) {
+	j.hosts = j.hosts[:0]
+	for i := range steps {
+		if j.hostOf(&steps[i]) == none {
+			number := steps[i].Host
+			j.hosts = append(j.hosts, hostState{number: number, Host: j.Hosts(number), open: none, began: none, stop: none, hider: none})
+		}
+	}
+	if len(j.hosts) > 1 {
+		slices.SortFunc(j.hosts, func(a, b hostState) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Cell, b.Cell)) })
+	}
+}
+
+func (j *Judge) hostOf(s *Step) int32 {
+	for i := range j.hosts {
+		if j.hosts[i].number == s.Host {
+			return int32(i)
+		}
+	}
+	return none
+}
+
+// findPoints is rule 1.
+func (j *Judge) findPoints(steps []Step) {
+	j.points = j.points[:0]
+	rising := true
+	for i := range steps {
+		s := &steps[i]
+		host := j.hostOf(s)
+		rising = rising && (i == 0 || steps[i-1].Last() < s.Place)
+		add := func(part uint8, kind event.Type, place event.Time) {
+			j.points = append(j.points, point{
+				place: place, step: s, index: int32(i), host: host, cell: int32(j.hosts[host].Cell),
+				stay: none, next: none, began: none, part: part, kind: kind, hides: part == 0 && s.Renews > 2,
+			})
+		}
+		add(0, s.Kind, s.Place)
+		if s.Renews > 1 {
+			add(1, event.Renew, s.Before)
+		}
+		if s.Renews > 0 {
+			add(2, event.Renew, s.Until)
+		}
+		if s.Stop != 0 {
+			add(3, s.Stop, s.StopAt)
+		}
+	}
+	if !rising {
+		slices.SortFunc(j.points, func(a, b point) int {
+			if a.place != b.place {
+				return cmp.Compare(a.place, b.place)
+			}
+			return cmp.Or(cmp.Compare(a.host, b.host), cmp.Compare(a.step.Epoch, b.step.Epoch),
+				cmp.Compare(a.step.Seq, b.step.Seq), cmp.Compare(a.part, b.part))
+		})
+	}
+}
+
+// findMarks lists the takes and stops, and finds those that reach other cells (rule 7).
+func (j *Judge) findMarks() {
+	j.marks = j.marks[:0]
+	severalCells := slices.ContainsFunc(j.hosts[1:], func(h hostState) bool { return h.Cell != j.hosts[0].Cell })
+	for i := range j.points {
+		p := &j.points[i]
+		if p.kind == event.Renew {
+			continue
+		}
+		if severalCells && (p.kind == event.Adopt || p.kind == event.Wake) {
+			last := j.lastMarkIn(p.cell)
+			p.crosses = last == nil || last.kind != event.Hibernate
+			j.NeedsPast = j.NeedsPast || last == nil
+		}
+		j.marks = append(j.marks, int32(i))
+	}
+}
+
+// lastMarkIn returns the last take or stop so far that counts in a cell.
+func (j *Judge) lastMarkIn(cell int32) *point {
+	for _, i := range slices.Backward(j.marks) {
+		if j.points[i].cell == cell || j.points[i].crosses {
+			return &j.points[i]
+		}
+	}
+	return nil
+}
+
+// marksAfter returns the takes and stops that are placed after a time.
+func (j *Judge) marksAfter(t event.Time) []int32 {
+	first, _ := slices.BinarySearchFunc(j.marks, t+1, func(i int32, t event.Time) int { return cmp.Compare(j.points[i].place, t) })
+	return j.marks[first:]
+}
+
+// reaches reports whether a take or stop counts in another event's cell.
+func (p *point) reaches(other *point) bool { return p.cell == other.cell || p.crosses }
+
+// doubt records that the verdict depends on the renews that follow a point.
+func (j *Judge) doubt(p *point) {
+	if p.step.Flags&Vague == 0 && !slices.Contains(j.Inexact, int(p.index)) {
+		j.Inexact = append(j.Inexact, int(p.index))
+	}
+}
+
+func (j *Judge) describeLast(steps []Step) {
+	p := &j.points[len(j.points)-1]
+	last := &j.Last
+	*last = Latest{Step: int(p.index), Kind: p.kind, Place: p.place}
+	var first *point
+	foreign := event.Unset // the place of other hosts' last event
+	for i := range j.points {
+		if q := &j.points[i]; q.host != p.host {
+			foreign = q.place
+		} else if q.step == p.step && first == nil {
+			first = q
+		}
+	}
+	if p.stay != none {
+		last.Terms = p.terms
+		last.Runs = j.Stays[p.stay].End == Lapsed && p.terms.Reach() > 0 && foreign <= p.place-Slack
+	}
+	stay := p.stay
+	if stay == none {
+		stay = first.stay
+	}
+	last.Others = j.endOfOthers(stay)
+	last.Apart = first.stay != none && j.apart(steps, first, foreign)
+	if last.Apart {
+		last.Terms = first.terms
+	}
+}
+
+func (j *Judge) endOfOthers(stay int32) (end event.Time) {
+	for i := range j.Stays {
+		if int32(i) != stay {
+			end = max(end, j.Stays[i].To)
+		}
+	}
+	return end
+}
+
+// apart gives Latest.Apart for the step that begins at a point.
+func (j *Judge) apart(steps []Step, first *point, foreign event.Time) bool {
+	if foreign+2*Slack >= first.place || j.Last.Others > first.place {
+		return false
+	}
+	for i := range steps {
+		s := &steps[i]
+		sameJournal := s.Host == first.step.Host && s.Epoch == first.step.Epoch
+		if s != first.step && (s.Last() >= first.place || sameJournal && s.Seq >= first.step.Seq) {
+			return false
+		}
+	}
+	return true
+}

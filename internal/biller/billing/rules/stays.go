@@ -1,0 +1,249 @@
+package rules
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// hostState is how far findStays has got with one host's points.
+type hostState struct {
+	Host
+	number uint32
+	seen   bool
+	open   int32   // its stay, if one is open
+	began  int32   // the point that began its last stay
+	stop   int32   // its last stop
+	hider  int32   // a point whose hidden renews may not all have passed
+	strays []int32 // renews since its stop, which count once a later one confirms them
+}
+
+// journalStop is the stop that comes last in a journal, among those placed so far.
+type journalStop struct {
+	host  int32
+	epoch event.Epoch
+	seq   event.Seq
+}
+
+// findStays is rule 2.
+func (j *Judge) findStays() {
+	j.stops = j.stops[:0]
+	for i := range int32(len(j.points)) {
+		p := &j.points[i]
+		h := &j.hosts[p.host]
+		j.notePoint(h, i)
+		switch {
+		case IsStop(p.kind):
+			if h.open != none {
+				j.points[j.Stays[h.open].last].next = i
+			}
+			p.began = h.began
+			h.open, h.stop, h.strays = none, i, nil
+		case p.kind != event.Renew:
+			fresh := p.kind == event.Claim && !j.repeats(h, p)
+			j.begin(h, i)
+			j.Stays[h.open].fresh = fresh
+		case h.open != none:
+			j.extend(h.open, i)
+		case h.stop == none:
+			j.begin(h, i)
+		default:
+			j.stray(h, i)
+		}
+	}
+	for i := range j.hosts {
+		j.Open = j.Open || j.hosts[i].open != none
+	}
+	for i := range j.points {
+		if p := &j.points[i]; p.kind == event.Renew && p.stay == none {
+			j.Ignored++
+		}
+	}
+}
+
+// notePoint works out what a point owes to its host's earlier ones, apart from its stay.
+func (j *Judge) notePoint(h *hostState, i int32) {
+	p := &j.points[i]
+	if !h.seen {
+		h.seen = true
+		j.NeedsPast = j.NeedsPast || !IsTake(p.kind)
+		j.MayRepeat = j.MayRepeat || p.kind == event.Claim
+	}
+	if h.hider != none && j.points[h.hider].step != p.step {
+		j.doubt(&j.points[h.hider])
+	}
+	h.hider = none
+	if p.hides {
+		h.hider = i
+	}
+	at := slices.IndexFunc(j.stops, func(s journalStop) bool { return s.host == p.host && s.epoch == p.step.Epoch })
+	switch {
+	case !IsStop(p.kind):
+		p.overruled = at >= 0 && j.stops[at].seq > p.step.Seq
+	case at >= 0:
+		j.stops[at].seq = max(j.stops[at].seq, p.step.Seq)
+	default:
+		j.stops = append(j.stops, journalStop{p.host, p.step.Epoch, p.step.Seq})
+	}
+}
+
+func (j *Judge) begin(h *hostState, i int32) {
+	p := &j.points[i]
+	p.stay = int32(len(j.Stays))
+	j.Stays = append(j.Stays, Stay{Host: h.number, Kind: p.kind, From: p.place, first: i, last: i, heard: i})
+	h.open, h.began, h.strays = p.stay, i, nil
+}
+
+func (j *Judge) extend(stay, i int32) {
+	j.points[j.Stays[stay].last].next = i
+	j.Stays[stay].last = i
+	j.points[i].stay = stay
+}
+
+// stray takes a renew that follows its host's stop.
+func (j *Judge) stray(h *hostState, i int32) {
+	p := &j.points[i]
+	if p.place > j.points[h.stop].place+Slack {
+		for len(h.strays) > 0 && p.place > j.points[h.strays[0]].place+AssumedLease {
+			h.strays = h.strays[1:]
+		}
+		strays := append(h.strays, i)
+		h.strays = strays
+		confirmed := p.place > j.points[strays[0]].place+Slack
+		confirmedUnseen := p.hides && len(strays) == 1 && p.step.Before > p.place+Slack && p.step.Gap() <= AssumedLease-Slack
+		if confirmed || confirmedUnseen {
+			j.begin(h, strays[0])
+			for _, later := range strays[1:] {
+				j.extend(h.open, later)
+			}
+		}
+	}
+	if p.hides && p.stay == none {
+		j.doubt(p)
+	}
+}
+
+// repeats reports whether a claim only restates its host's open stay: no other host has taken or
+// stopped the sandbox since that was last heard from.
+func (j *Judge) repeats(h *hostState, claim *point) bool {
+	if h.open == none {
+		return false
+	}
+	for _, i := range j.marksAfter(j.points[j.Stays[h.open].last].place - Slack) {
+		mark := &j.points[i]
+		if mark.place > claim.place {
+			break
+		}
+		if mark.host != claim.host && mark.reaches(claim) {
+			return false
+		}
+	}
+	return true
+}
+
+// findTerms is rule 3, and the second half of rule 7.
+func (j *Judge) findTerms() {
+	j.order, j.heard = j.order[:0], j.heard[:0]
+	for i := range j.Stays {
+		j.order = append(j.order, int32(i))
+	}
+	if len(j.order) > 1 {
+		slices.SortFunc(j.order, func(a, b int32) int {
+			s, t := &j.Stays[a], &j.Stays[b]
+			return cmp.Or(cmp.Compare(s.turn(), t.turn()), cmp.Compare(s.first, t.first))
+		})
+	}
+	for _, number := range j.order {
+		stay := &j.Stays[number]
+		terms := j.startingTerms(stay)
+		for i := stay.first; i != none && !IsStop(j.points[i].kind); i = j.points[i].next {
+			terms.Update(&j.points[i].step.Terms)
+			j.points[i].terms = terms
+		}
+		j.heard = append(j.heard, number)
+	}
+}
+
+// turn orders the stays for rule 3. A claim that skew has placed just after an adopt still comes first.
+func (s *Stay) turn() event.Time {
+	if s.fresh {
+		return s.From - Slack
+	}
+	return s.From
+}
+
+func (j *Judge) startingTerms(stay *Stay) Terms {
+	first := &j.points[stay.first]
+	if stay.fresh || first.step.Given == allTerms || first.step.Flags&StandIn != 0 {
+		return Terms{}
+	}
+	return j.inherit(stay)
+}
+
+// inherit returns the terms last heard by Slack after a stay begins, or by its stop if that is sooner.
+// Only a stay that crosses hears other cells.
+func (j *Judge) inherit(stay *Stay) Terms {
+	first := &j.points[stay.first]
+	limit := first.place + Slack
+	if stop := j.points[stay.last].next; stop != none {
+		limit = min(limit, j.points[stop].place)
+	}
+	var best *point
+	var bestAt event.Time
+	for _, number := range j.heard {
+		p, earliest, _ := j.lastHeard(&j.Stays[number], first.place, limit)
+		if p != nil && first.reaches(p) && (best == nil || earliest >= bestAt) {
+			best, bestAt = p, earliest
+		}
+	}
+	if best == nil {
+		j.NeedsPast = true
+		return Terms{}
+	}
+	j.heard = slices.DeleteFunc(j.heard, func(number int32) bool {
+		other := &j.Stays[number]
+		p, _, latest := j.lastHeard(other, first.place, limit)
+		if p == nil || p == best || !first.reaches(p) {
+			return false
+		}
+		if latest >= bestAt && !p.terms.Equal(&best.terms) {
+			j.doubtHiders(p, best)
+		}
+		// A stay that was over before best will never be the last heard again.
+		return p.cell == best.cell && j.points[other.last].place < best.place && best.place <= first.place
+	})
+	terms := best.terms
+	if terms.Lease == 0 {
+		terms.Given &^= LeaseBit
+	}
+	return terms
+}
+
+func (j *Judge) doubtHiders(points ...*point) {
+	for _, p := range points {
+		if p.hides {
+			j.doubt(p)
+		}
+	}
+}
+
+// lastHeard returns a stay's last point up to a limit, and the range in which its last event up to
+// that limit lies. No later call has a limit below floor.
+func (j *Judge) lastHeard(stay *Stay, floor, limit event.Time) (p *point, earliest, latest event.Time) {
+	advance := func(at int32, to event.Time) int32 {
+		for at != stay.last && j.points[j.points[at].next].place <= to {
+			at = j.points[at].next
+		}
+		return at
+	}
+	stay.heard = advance(stay.heard, floor)
+	switch p = &j.points[advance(stay.heard, limit)]; {
+	case p.place > limit:
+		return nil, 0, 0
+	case p.hides:
+		return p, max(p.place, limit-p.step.Gap()), limit
+	default:
+		return p, p.place, p.place
+	}
+}

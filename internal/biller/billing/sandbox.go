@@ -1,0 +1,301 @@
+package billing
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+)
+
+const (
+	// mostSteps is how many steps a sandbox keeps before it archives all but the last, if it can.
+	mostSteps = 4
+	// crowdedSteps is how many it has before it joins steps even though that may hide a renew that matters.
+	crowdedSteps = 16
+)
+
+// bill charges a sandbox for the slice, with the worker's arrivals. It reports whether the sandbox
+// stays in its shard: otherwise it has been archived, or waits as a visitor.
+func (w *worker) bill(sb *sandbox) bool {
+	switch {
+	case len(w.arrivals) == 0 && sb.settled <= w.Start:
+		if sb.state == reaped && sb.rests() <= w.End {
+			w.retire(sb, sb.steps, sb.name)
+			return false
+		}
+		return true
+	case sb.state == running && (len(w.arrivals) == 0 || len(w.arrivals) == 1 && w.renew(sb, &w.arrivals[0])):
+		w.chargeRunning(sb)
+		return true
+	}
+	need := w.rebill(sb, w.arrivals)
+	if need != nothing {
+		w.wait(sb, need)
+		return false
+	}
+	return w.settle(sb, w.arrivals)
+}
+
+// renew takes the common arrival, if this is it: the running host renews in time, on the same terms.
+func (w *worker) renew(sb *sandbox, a *arrival) bool {
+	tail, terms, reach := &sb.steps[len(sb.steps)-1], sb.terms, sb.terms.Reach()
+	terms.Update(&a.Terms)
+	switch {
+	case a.Kind != event.Renew || a.Stop != 0 || a.Host != tail.Host || a.Epoch != tail.Epoch || a.Seq <= tail.LastSeq:
+		return false
+	case a.Place < w.Start || a.Place > sb.last+reach || a.Gap() > reach || !terms.Equal(&sb.terms):
+		return false
+	}
+	// Joining hides renews, so no other event may be placed among them.
+	alone := !slices.ContainsFunc(sb.steps[:len(sb.steps)-1], func(s rules.Step) bool { return s.Last() > tail.Place })
+	if !alone || a.after != tail.LastSeq || !tail.Join(&a.Step) {
+		if len(sb.steps) >= mostSteps {
+			return false
+		}
+		sb.steps = append(append(make([]rules.Step, 0, len(sb.steps)+1), sb.steps...), a.Step)
+	}
+	sb.last = a.Until
+	sb.settled = a.Until + reach + 1
+	return true
+}
+
+// chargeRunning charges a sandbox whose cover runs on from before the slice, until its lease ends.
+func (w *worker) chargeRunning(sb *sandbox) {
+	expiry := sb.settled - 1
+	if expiry < w.End {
+		w.counts.Lapsed++
+	}
+	if expiry == w.Start {
+		return
+	}
+	w.line(sb.tenant).charge(&sb.terms.Size, min(expiry, w.End)-w.Start)
+	if !sb.terms.Sized() && w.Start == w.window {
+		w.countUnsized(sb, nil, 1)
+	}
+}
+
+// need is what a sandbox lacks before it can be billed.
+type need uint8
+
+const (
+	nothing      need = iota
+	past              // its archived steps
+	hiddenRenews      // those of the steps that the worker's judges find inexact
+)
+
+// rebill bills a sandbox's steps with and without some arrivals, into the worker's judges. The steps
+// with the arrivals are left in w.steps.
+func (w *worker) rebill(sb *sandbox, arrivals []arrival) need {
+	w.steps = append(w.steps[:0], sb.steps...)
+	early := false
+	for i := range arrivals {
+		early = early || arrivals[i].Place < sb.horizon
+		if len(sb.steps) < crowdedSteps || !w.join(&arrivals[i]) {
+			w.steps = append(w.steps, arrivals[i].Step)
+		}
+	}
+	after := w.after.Bill(w.steps)
+	if !sb.whole && (early || after.NeedsPast || after.MayRepeat && w.shard.mayBeAbandoned(&sb.key)) {
+		return past
+	}
+	for len(after.Inexact) > 0 && w.splitArrivals(arrivals, after.Inexact) {
+		after = w.after.Bill(w.steps)
+	}
+	before := w.before.Bill(sb.steps)
+	if len(before.Inexact)+len(after.Inexact) > 0 && !w.rehearsal {
+		return hiddenRenews
+	}
+	return nothing
+}
+
+// join adds an arrival to the one of w.steps that it follows, and reports whether it could.
+func (w *worker) join(a *arrival) bool {
+	for i := len(w.steps) - 1; i >= 0; i-- {
+		if s := &w.steps[i]; s.Host == a.Host && s.Epoch == a.Epoch && s.LastSeq == a.after {
+			return len(a.gaps) == 0 && s.Join(&a.Step)
+		}
+	}
+	return false
+}
+
+// splitArrivals takes apart those of some of w.steps that arrived with their gaps, and reports whether any did.
+func (w *worker) splitArrivals(arrivals []arrival, inexact []int) (split bool) {
+	for _, i := range inexact {
+		for j := range arrivals {
+			if a := &arrivals[j]; len(a.gaps) > 0 && a.Step == w.steps[i] {
+				w.steps = replace(w.steps, i, a.Split(a.places()))
+				split = true
+			}
+		}
+	}
+	return split
+}
+
+// replace puts parts in the place of one step, and leaves the others where they are.
+func replace(steps []rules.Step, i int, parts []rules.Step) []rules.Step {
+	steps[i] = parts[0]
+	return append(steps, parts[1:]...)
+}
+
+// settle charges the difference that rebill found, and gives the sandbox its new steps. It reports
+// whether the sandbox stays in memory.
+func (w *worker) settle(sb *sandbox, arrivals []arrival) bool {
+	before, after := &w.before.Verdict, &w.after.Verdict
+	for i := range arrivals {
+		sb.due = max(sb.due, arrivals[i].due)
+		if arrivals[i].Place < w.book.Since {
+			w.unresolve(sb, arrivals, arrivals[i].Place, BeforeHistory)
+		}
+	}
+	sb.claimed = sb.claimed || slices.ContainsFunc(after.Stays, func(s rules.Stay) bool { return s.Kind == event.Claim })
+	w.chargeDifference(sb, arrivals, before.Charged, after.Charged)
+	w.counts.Ignored += int64(after.Ignored - before.Ignored)
+	w.counts.Lapsed += countBefore(after.Lapses, w.End) - countBefore(before.Lapses, w.Start)
+	w.countUnsized(sb, arrivals, unsized(after.Covers, w.window, w.End)-unsized(before.Covers, w.window, w.Start))
+
+	last := &after.Last
+	sb.open, sb.last, sb.terms, sb.settled = after.Open, last.Place, last.Terms, 0
+	for i := range after.Stays {
+		sb.settled = max(sb.settled, after.Stays[i].To+1)
+	}
+	switch {
+	case last.Runs && last.Others < w.End && last.Place < w.End && last.Place+last.Terms.Reach() >= w.End:
+		sb.state = running
+	case last.Kind == event.Reap:
+		sb.state = reaped
+	default:
+		sb.state = tangled
+	}
+	name := nameOf(sb, arrivals)
+	if sb.state == reaped && sb.rests() <= w.End {
+		w.retire(sb, w.steps, name)
+		return false
+	}
+	if sb.name == "" {
+		sb.name = strings.Clone(name)
+	}
+	w.keepSteps(sb, last)
+	return true
+}
+
+// keepSteps gives a sandbox w.steps, with the latest last. If they are many, it archives the others.
+func (w *worker) keepSteps(sb *sandbox, last *rules.Latest) {
+	steps, end := w.steps, len(w.steps)-1
+	steps[last.Step], steps[end] = steps[end], steps[last.Step]
+	if tail := steps[end]; len(steps) > mostSteps && last.Apart && tail.Seq > 0 && tail.Place+margin <= w.End && sb.due < w.End {
+		w.retire(sb, steps[:end], sb.name)
+		standIn := rules.Step{
+			Place: tail.Place, Before: tail.Place, Until: tail.Place, Seq: tail.Seq - 1, LastSeq: tail.Seq - 1,
+			Terms: last.Terms, Host: tail.Host, Epoch: tail.Epoch, Kind: event.Adopt, Flags: rules.StandIn,
+		}
+		steps = append(steps[:0], standIn, tail)
+		sb.whole, sb.horizon = false, tail.Place+margin
+	}
+	if len(steps) > cap(sb.steps) || 2*len(steps) < cap(sb.steps) {
+		sb.steps = make([]rules.Step, 0, len(steps))
+	}
+	sb.steps = append(sb.steps[:0], steps...)
+}
+
+// nameOf returns a sandbox's name, or "" if it is unknown. It may point into the arrivals.
+func nameOf(sb *sandbox, arrivals []arrival) string {
+	for i := 0; i < len(arrivals) && sb.name == ""; i++ {
+		if name := arrivals[i].name; len(name) > 0 {
+			return borrow(name)
+		}
+	}
+	return sb.name
+}
+
+// chargeDifference charges what is covered now up to the slice's end, less what was up to its start.
+func (w *worker) chargeDifference(sb *sandbox, arrivals []arrival, before, after []rules.Cover) {
+	for len(before)+len(after) > 0 {
+		order := 0
+		switch {
+		case len(before) == 0:
+			order = 1
+		case len(after) == 0:
+			order = -1
+		default:
+			order = rules.CompareCovers(before[0], after[0])
+		}
+		switch {
+		case order == 0 && before[0].Size == after[0].Size:
+			from := after[0].From
+			w.charge(sb, arrivals, &after[0].Size, max(min(before[0].To, w.Start), from), max(min(after[0].To, w.End), from))
+			before, after = before[1:], after[1:]
+		case order <= 0:
+			w.charge(sb, arrivals, &before[0].Size, max(min(before[0].To, w.Start), before[0].From), before[0].From)
+			before = before[1:]
+		default:
+			w.charge(sb, arrivals, &after[0].Size, after[0].From, max(min(after[0].To, w.End), after[0].From))
+			after = after[1:]
+		}
+	}
+}
+
+// charge adds the time between two instants to the windows that it is in. If the second is the
+// earlier, it takes that time away.
+func (w *worker) charge(sb *sandbox, arrivals []arrival, size *[rules.Dimensions]int64, from, to event.Time) {
+	sign := event.Time(1)
+	if to < from {
+		from, to, sign = to, from, -1
+	}
+	if from < to && from < w.book.Since {
+		w.unresolve(sb, arrivals, from, BeforeHistory)
+		from = w.book.Since
+	}
+	for from < min(to, w.window) {
+		if w.late == nil {
+			w.late = map[account]*Usage{}
+		}
+		window := from.Window(w.book.Window)
+		end := min(to, window+w.book.length)
+		lateUsage(w.late, account{window, sb.tenant}).charge(size, sign*(end-from))
+		from = end
+	}
+	if from < to {
+		w.line(sb.tenant).charge(size, sign*(to-from))
+	}
+}
+
+func (w *worker) unresolve(sb *sandbox, arrivals []arrival, at event.Time, reason Reason) {
+	if w.window < w.book.Since {
+		return // the window is not billed
+	}
+	u := Unresolved{For: at.Window(w.book.Window), Reason: reason, Tenant: w.book.tenants.value(sb.tenant), Sandbox: strings.Clone(nameOf(sb, arrivals))}
+	if n := len(w.unresolved) - 1; n >= 0 && w.unresolved[n].Sandbox == u.Sandbox && w.unresolved[n].Tenant == u.Tenant && w.unresolved[n].Reason == reason {
+		w.unresolved[n].For = min(w.unresolved[n].For, u.For)
+		return
+	}
+	w.unresolved = append(w.unresolved, u)
+}
+
+func (w *worker) countUnsized(sb *sandbox, arrivals []arrival, stays int64) {
+	w.counts.Unsized += stays
+	if stays > 0 && w.book.Truncated && !sb.claimed {
+		w.unresolve(sb, arrivals, w.window, UnknownSize)
+	}
+}
+
+func countBefore(times []event.Time, end event.Time) (n int64) {
+	for _, t := range times {
+		if t < end {
+			n++
+		}
+	}
+	return n
+}
+
+// unsized counts the stays that cover some of [from, to) with no size.
+func unsized(covers []rules.Cover, from, to event.Time) (n int64) {
+	counted := int32(-1)
+	for i := range covers {
+		if c := &covers[i]; !c.Sized && c.Stay != counted && max(c.From, from) < min(c.To, to) {
+			counted = c.Stay
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,182 @@
+package billing
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+)
+
+// slicer decides where slices begin. Near the watermark each grain is a slice, so that little is
+// left to do when a window ends. Far ahead of it, as in a stall, a slice lasts until its window ends,
+// so that a running sandbox costs one step. It is safe for concurrent use.
+type slicer struct {
+	length, grain event.Time
+	low           event.Time // the lowest watermark; it changes only between folds
+
+	mu     sync.Mutex
+	owners map[event.Time]event.Time // the start of the slice, for each grain that has been decided
+}
+
+func (s *slicer) sliceOf(grain event.Time) event.Time {
+	if s.grain == s.length {
+		return grain
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.decide(grain)
+}
+
+func (s *slicer) decide(grain event.Time) event.Time {
+	owner, decided := s.owners[grain]
+	if !decided {
+		owner = grain
+		if grain > s.low+2*s.grain && grain%s.length != 0 {
+			owner = s.decide(grain - s.grain)
+		}
+		s.owners[grain] = owner
+	}
+	return owner
+}
+
+// take returns the end of the slice that begins at start, and forgets its grains, if a watermark
+// has reached that end. The slice takes in grains without events that follow it.
+func (s *slicer) take(start, low event.Time) (end event.Time, ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for end = start + s.grain; end%s.length != 0; end += s.grain {
+		if owner, decided := s.owners[end]; decided && owner != start || !decided && end+s.grain > low {
+			break
+		}
+	}
+	if end > low {
+		return end, false
+	}
+	for grain := start; grain < end; grain += s.grain {
+		delete(s.owners, grain)
+	}
+	s.low = max(s.low, low)
+	return end, true
+}
+
+// Slice is all the steps and sums whose times are in [Start, End), which lies in one window.
+type Slice struct {
+	Start, End event.Time
+	Tallies    []event.Tally // by cell
+
+	drafts   []*draft  // until sort
+	segments []segment // after it
+	bytes    int64
+	handed   *atomic.Int64 // counts bytes until the Book has taken the slice
+}
+
+// Seal takes out the slice that begins at start, or returns nil if the lowest watermark has not
+// reached its end. Slices are sealed in order, none left out.
+func (f *Folder) Seal(start, low event.Time) *Slice {
+	const nanosPerTrack = 60
+	end, ok := f.slicer.take(start, low)
+	if !ok {
+		return nil
+	}
+	var due []*producer
+	nanos := 0
+	for _, p := range f.all {
+		if p.oldest < end || len(p.tracks) > 0 && f.silent(p, end) {
+			due = append(due, p)
+			nanos += len(p.tracks) * nanosPerTrack
+		}
+	}
+	_ = f.book.spread(len(due), nanos, func(worker, i int) error {
+		f.workers[worker].flush(due[i], end)
+		return nil
+	})
+	slice := &Slice{Start: start, End: end, Tallies: make([]event.Tally, f.book.Cells), handed: &f.handed}
+	for _, w := range f.workers {
+		if d := w.drafts[start]; d != nil {
+			for cell, tally := range d.tallies {
+				slice.Tallies[cell].Add(tally)
+			}
+			slice.drafts = append(slice.drafts, d)
+			slice.bytes += d.bytes()
+			w.bytes -= d.bytes()
+			w.last = nil
+			delete(w.drafts, start)
+		}
+	}
+	f.sealed = end
+	f.stuck = min(f.stuck, max(f.bytes()-f.room()/4*3, 0))
+	f.handed.Add(slice.bytes)
+	f.dropFiles(event.Time(f.book.reached.Load()))
+	return slice
+}
+
+// silent reports whether a producer has had no event for long before a time.
+func (f *Folder) silent(p *producer, now event.Time) bool {
+	return p.latest+f.book.grain+rules.AssumedLease < now
+}
+
+// flush files a producer's steps in the slices before end. If it is silent, it drops its tracks.
+func (w *folder) flush(p *producer, end event.Time) {
+	p.oldest = event.MaxTime
+	if w.silent(p, end) {
+		w.weed(p, func(*track) bool { return false })
+	}
+	for i := range p.tracks {
+		switch t := &p.tracks[i]; {
+		case t.slice == noSlice:
+		case t.slice < end:
+			w.file(p, t)
+		default:
+			p.oldest = min(p.oldest, t.slice)
+		}
+	}
+}
+
+// Earliest returns the start of the first open slice that has an event, if there is one.
+func (f *Folder) Earliest() (start event.Time, ok bool) {
+	if open := f.open(); len(open) > 0 {
+		return open[0], true
+	}
+	return event.Unset, false
+}
+
+// open lists the slices that have events, in order.
+func (f *Folder) open() (starts []event.Time) {
+	for _, w := range f.workers {
+		starts = slices.AppendSeq(starts, maps.Keys(w.drafts))
+	}
+	slices.Sort(starts)
+	return slices.Compact(starts)
+}
+
+// sort turns the slice's drafts into segments. Unless it is large, it also reads those that are
+// in files, which saves a read for each shard.
+func (s *Slice) sort(b *Book) error {
+	nanos := 0
+	for _, d := range s.drafts {
+		nanos += d.room
+	}
+	_ = b.spread(len(s.drafts), nanos, func(_, i int) error {
+		merge(s.drafts[i])
+		return nil
+	})
+	for _, d := range s.drafts {
+		s.segments = append(s.segments, d.segments...)
+	}
+	s.drafts = nil
+	if int64(s.size()) > b.MaxBytes/16 || !slices.ContainsFunc(s.segments, func(s segment) bool { return s.file != nil }) {
+		return nil
+	}
+	return b.spread(len(s.segments), s.size()/2, func(_, i int) error { return s.segments[i].load() })
+}
+
+// size is the bytes of the slice's segments, wherever they are.
+func (s *Slice) size() (n int) {
+	for i := range s.segments {
+		n += int(s.segments[i].parts[meterPart+1])
+	}
+	return n
+}

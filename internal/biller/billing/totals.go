@@ -1,0 +1,207 @@
+package billing
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// stripes is how many locks the tenants' usage is behind.
+const stripes = 64
+
+// account is a tenant's part of the window that starts at a time.
+type account struct {
+	window event.Time
+	tenant uint32
+}
+
+// totals is a Bill in the making.
+type totals struct {
+	stripes    [stripes]stripe // usage in the window itself
+	late       map[account]*Usage
+	meters     map[account][]Meter
+	unresolved map[Unresolved]bool
+	Counts
+}
+
+// stripe has the tenants whose numbers leave one remainder.
+type stripe struct {
+	mu    sync.Mutex
+	index []int32 // by the quotient: one more than a place in lines, or 0
+	lines []tenantUsage
+}
+
+type tenantUsage struct {
+	tenant uint32
+	Usage
+}
+
+func newTotals() *totals {
+	return &totals{late: map[account]*Usage{}, meters: map[account][]Meter{}, unresolved: map[Unresolved]bool{}}
+}
+
+// add is safe for concurrent use. It gives the tenant a line, even if the usage is zero.
+func (t *totals) add(tenant uint32, u *Usage) {
+	s, at := &t.stripes[tenant%stripes], int(tenant/stripes)
+	s.mu.Lock()
+	if at >= len(s.index) {
+		s.index = append(s.index, make([]int32, at+1-len(s.index))...)
+	}
+	if s.index[at] == 0 {
+		s.lines = append(s.lines, tenantUsage{tenant: tenant})
+		s.index[at] = int32(len(s.lines))
+	}
+	s.lines[s.index[at]-1].add(u)
+	s.mu.Unlock()
+}
+
+func lateUsage(late map[account]*Usage, a account) *Usage {
+	u := late[a]
+	if u == nil {
+		u = new(Usage)
+		late[a] = u
+	}
+	return u
+}
+
+func (t *totals) addMeter(a account, name []byte, sum Sum) {
+	t.meters[a] = addMeter(t.meters[a], name, sum)
+}
+
+func addMeter[T string | []byte](meters []Meter, name T, sum Sum) []Meter {
+	at, found := slices.BinarySearchFunc(meters, name, func(m Meter, name T) int { return strings.Compare(m.Name, string(name)) })
+	if !found {
+		meters = slices.Insert(meters, at, Meter{Name: string(name)})
+	}
+	meters[at].Sum.add(sum)
+	return meters
+}
+
+// take moves what a worker has gathered into the totals, but for its cache.
+func (t *totals) take(w *worker) {
+	for a, u := range w.late {
+		lateUsage(t.late, a).add(u)
+	}
+	for _, u := range w.unresolved {
+		t.unresolved[u] = true
+	}
+	t.Counts.add(w.counts)
+	w.late, w.unresolved, w.counts = nil, nil, Counts{}
+}
+
+func (t *totals) clone() *totals {
+	twin := newTotals()
+	for i := range t.stripes {
+		twin.stripes[i].index = slices.Clone(t.stripes[i].index)
+		twin.stripes[i].lines = slices.Clone(t.stripes[i].lines)
+	}
+	for a, u := range t.late {
+		twin.late[a] = new(*u)
+	}
+	for a, meters := range t.meters {
+		twin.meters[a] = slices.Clone(meters)
+	}
+	return twin
+}
+
+// finish returns the bill of the window that starts at a time, and empties the totals.
+func (t *totals) finish(tenants *names[string], window event.Time) Bill {
+	bill := Bill{Counts: t.Counts, Unresolved: slices.SortedFunc(maps.Keys(t.unresolved), compareUnresolved)}
+	bill.Adjustments = t.adjust(tenants, window)
+	count := 0
+	for i := range t.stripes {
+		count += len(t.stripes[i].lines)
+	}
+	bill.Lines = make([]Line, 0, count)
+	for i := range t.stripes {
+		s := &t.stripes[i]
+		for j := range s.lines {
+			u := &s.lines[j]
+			s.index[u.tenant/stripes] = 0
+			bill.Lines = append(bill.Lines, Line{Tenant: tenants.value(u.tenant), Usage: u.Usage, Meters: t.meters[account{window, u.tenant}]})
+		}
+		s.lines = s.lines[:0]
+	}
+	t.late, t.meters, t.unresolved, t.Counts = map[account]*Usage{}, map[account][]Meter{}, map[Unresolved]bool{}, Counts{}
+	return bill
+}
+
+// adjust lists the adjustments, and adds them to the window's own usage.
+func (t *totals) adjust(tenants *names[string], window event.Time) (adjustments []Adjustment) {
+	t.dropEmptyLines()
+	for a := range t.meters {
+		if a.window != window {
+			lateUsage(t.late, a)
+		}
+	}
+	for a, u := range t.late {
+		meters := t.meters[a]
+		if *u == (Usage{}) && len(meters) == 0 {
+			continue
+		}
+		adjustments = append(adjustments, Adjustment{a.window, Line{tenants.value(a.tenant), *u, meters}})
+		t.add(a.tenant, u)
+		for _, m := range meters {
+			own := account{window, a.tenant}
+			t.meters[own] = addMeter(t.meters[own], m.Name, m.Sum)
+		}
+	}
+	slices.SortFunc(adjustments, func(a, b Adjustment) int { return cmp.Or(cmp.Compare(a.For, b.For), cmp.Compare(a.Tenant, b.Tenant)) })
+	return adjustments
+}
+
+// dropEmptyLines takes out the tenants for whom a later slice took back all that an earlier one charged.
+func (t *totals) dropEmptyLines() {
+	for i := range t.stripes {
+		s := &t.stripes[i]
+		for j := len(s.lines) - 1; j >= 0; j-- {
+			if s.lines[j].Usage != (Usage{}) {
+				continue
+			}
+			last := len(s.lines) - 1
+			s.index[s.lines[last].tenant/stripes] = int32(j + 1)
+			s.index[s.lines[j].tenant/stripes] = 0
+			s.lines[j] = s.lines[last]
+			s.lines = s.lines[:last]
+		}
+	}
+}
+
+func compareUnresolved(a, b Unresolved) int {
+	return cmp.Or(cmp.Compare(a.For, b.For), cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Sandbox, b.Sandbox),
+		cmp.Compare(a.Reason, b.Reason), cmp.Compare(a.Cell, b.Cell), cmp.Compare(a.Detail, b.Detail))
+}
+
+// cache gathers a worker's usage by tenant, so that a large tenant's lock is seldom taken.
+type cache struct {
+	totals *totals
+	slots  [2048]tenantUsage // a tenant is one more than its number, or 0
+	used   []uint32
+}
+
+// line returns a tenant's usage, which is valid until the next call.
+func (c *cache) line(tenant uint32) *Usage {
+	at := tenant % uint32(len(c.slots))
+	slot := &c.slots[at]
+	if slot.tenant != tenant+1 {
+		if slot.tenant == 0 {
+			c.used = append(c.used, at)
+		} else {
+			c.totals.add(slot.tenant-1, &slot.Usage)
+		}
+		*slot = tenantUsage{tenant: tenant + 1}
+	}
+	return &slot.Usage
+}
+
+func (c *cache) flush() {
+	for _, at := range c.used {
+		c.totals.add(c.slots[at].tenant-1, &c.slots[at].Usage)
+		c.slots[at].tenant = 0
+	}
+	c.used = c.used[:0]
+}

@@ -1,0 +1,179 @@
+package billing
+
+import (
+	"encoding/binary"
+	"strings"
+	"unsafe"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+)
+
+// track is a producer's last step for one sandbox. The fields that it shares with an arrival mean the same.
+type track struct {
+	rules.Step
+	slice   event.Time // the start of the slice that holds the step's times; noSlice once it is filed
+	longest event.Time // the longest gap to a renew that the step may take in; negative for none
+	lease   event.Time // what this journal has put in force, or unknown
+	after   event.Seq
+	due     event.Time
+	gaps    []byte
+	name    string
+	key     key
+	tenant  uint32
+	// continues says that the step renews in time, so the Book still has the sandbox and its name.
+	continues bool
+}
+
+const (
+	noSlice, unknown = event.Time(-1), event.Time(-1)
+	trackBytes       = int64(unsafe.Sizeof(track{})) + 32 + 32 // with its name and its slot in the index
+)
+
+// extend folds events of one slice, the first of which has seq. Most only move the end of a step.
+func (w *folder) extend(p *producer, slice event.Time, seq event.Seq, shapes []event.Shape, refs []uint16, kinds []event.Type, places []event.Time) {
+	slots := w.shapes
+	kinds, places = kinds[:len(refs)], places[:len(refs)]
+	for i, ref := range refs {
+		shape, kind, place := &slots[ref], kinds[i], places[i]
+		if shape.track == 0 {
+			w.resolve(shape, p, &shapes[ref])
+		}
+		t := &p.tracks[shape.track-1]
+		gap := place - t.Until
+		if t.slice == slice && gap >= 0 {
+			if kind == event.Renew && gap <= t.longest && t.Equal(&shape.terms) {
+				t.Before, t.Until = t.Until, place
+				t.LastSeq = seq + event.Seq(i)
+				t.Renews++
+				if gap > t.Gap() {
+					t.Widen(gap)
+				}
+				if t.lease == unknown {
+					w.keepGap(t, gap)
+				}
+				continue
+			}
+			if rules.IsStop(kind) {
+				t.Stop, t.StopAt = kind, place
+				w.fileStop(p, t)
+				continue
+			}
+		}
+		w.begin(p, t, slice, seq+event.Seq(i), kind, place, &shape.terms)
+	}
+}
+
+// interrupt ends the steps of some events' sandboxes. The Book has those events already, but no
+// step may reach across one.
+func (w *folder) interrupt(p *producer, shapes []event.Shape, refs []uint16) {
+	for _, ref := range refs {
+		shape := &w.shapes[ref]
+		if shape.track == 0 {
+			w.resolve(shape, p, &shapes[ref])
+		}
+		t := &p.tracks[shape.track-1]
+		if t.slice != noSlice {
+			w.file(p, t)
+		}
+		t.Step, t.lease = rules.Step{}, unknown
+	}
+}
+
+// keepGap lets the Book take the step apart, should the lease turn out to be shorter than a gap.
+func (w *folder) keepGap(t *track, gap event.Time) {
+	had := cap(t.gaps)
+	t.gaps = binary.AppendUvarint(t.gaps, uint64(gap))
+	w.bytes += int64(cap(t.gaps) - had)
+}
+
+// begin starts a track's next step.
+func (w *folder) begin(p *producer, t *track, slice event.Time, seq event.Seq, kind event.Type, place event.Time, terms *rules.Terms) {
+	inOrder := t.running() && place >= t.Until
+	racesStop := t.Kind != 0 && !t.running() && kind == event.Renew && place <= t.Last()+rules.Slack
+	if t.slice != noSlice {
+		w.file(p, t)
+	}
+	t.continues = inOrder && kind == event.Renew && place-t.Until <= t.lease
+	t.after = 0
+	if inOrder {
+		t.after = t.LastSeq
+	}
+	t.Step = rules.Step{Place: place, Before: place, Until: place, Seq: seq, LastSeq: seq, Epoch: p.Epoch, Kind: kind}
+	t.slice, t.due = slice, 0
+	if rules.IsStop(kind) {
+		w.fileStop(p, t)
+		return
+	}
+	t.Terms = *terms
+	if terms.Leased() {
+		t.lease = terms.Lease
+	} else if kind != event.Renew {
+		t.lease = unknown
+	}
+	switch {
+	case racesStop:
+		t.longest = -1
+	case t.lease == unknown:
+		t.longest = rules.AssumedLease
+	default:
+		t.longest = min(t.lease, rules.AssumedLease)
+	}
+}
+
+// running reports whether the track's last event is a take or a renew.
+func (t *track) running() bool { return t.Kind != 0 && t.Stop == 0 && !rules.IsStop(t.Kind) }
+
+func (w *folder) fileStop(p *producer, t *track) {
+	if p.latest > t.slice {
+		t.due = p.latest
+	}
+	t.lease = unknown
+	w.file(p, t)
+}
+
+// runs reports whether more renews are likely to follow one of the producer's tracks.
+func (p *producer) runs(t *track) bool { return t.running() && t.Until+t.longest >= p.latest }
+
+// resolve finds or makes the track of a shape's sandbox.
+func (w *folder) resolve(to *shapeSlot, p *producer, shape *event.Shape) {
+	key := keyOf(shape.Tenant, shape.Sandbox)
+	to.terms = rules.TermsOf(shape.Sizes)
+	to.track = int32(p.index.number(&key))
+	if int(to.track) <= len(p.tracks) {
+		return
+	}
+	if len(p.tracks) == cap(p.tracks) {
+		w.resize(p, len(p.tracks)+len(p.tracks)/3+4)
+	}
+	p.tracks = append(p.tracks, track{
+		key: key, tenant: w.book.tenantNumber(shape.Tenant), name: strings.Clone(shape.Sandbox), slice: noSlice, lease: unknown,
+	})
+}
+
+func (w *folder) resize(p *producer, room int) {
+	w.bytes += int64(room-cap(p.tracks)) * trackBytes
+	p.tracks = append(make([]track, 0, room), p.tracks...)
+}
+
+// weed files and drops the tracks that keep does not want.
+func (w *folder) weed(p *producer, keep func(*track) bool) {
+	p.kept = 0
+	for i := range p.tracks {
+		if t := &p.tracks[i]; keep(t) {
+			p.tracks[p.kept] = *t
+			p.kept++
+		} else if t.slice != noSlice {
+			w.file(p, t)
+		}
+	}
+	clear(p.tracks[p.kept:])
+	p.tracks = p.tracks[:p.kept]
+	if cap(p.tracks) > 8*p.kept {
+		w.resize(p, 2*p.kept)
+	}
+	p.index.reset(p.kept + p.kept/4)
+	for i := range p.tracks {
+		p.index.number(&p.tracks[i].key)
+	}
+}

@@ -1,0 +1,196 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+)
+
+// backdating is how long before a cell's first window an event can still be charged.
+const backdating = 7 * 24 * time.Hour
+
+// Closer bills sealed slices. Its methods must not overlap. After an error it cannot be used.
+type Closer struct {
+	Config
+	saved Saved
+	book  *billing.Book
+
+	// As in Checkpoint, for the book as it is.
+	cursors  []cell.Cursor
+	lives    []uint64
+	tallies  []event.Tally
+	disputes []billing.Unresolved
+}
+
+// Book returns the Closer's book, whose slices only the Closer may advance.
+func (c *Closer) Book() *billing.Book { return c.book }
+
+func (c *Closer) load(from *Checkpoint) error {
+	if len(from.Cursors) != c.Cells || len(from.Lives) != c.Cells || len(from.Tallies) != c.Cells {
+		return fmt.Errorf("%w: its checkpoint is for other cells", billing.ErrBadState)
+	}
+	c.cursors, c.lives, c.tallies = from.Cursors, from.Lives, slices.Clone(from.Tallies)
+	for _, dispute := range from.Disputes {
+		billed, err := c.Billed(dispute.For, dispute.For+1)
+		if err != nil {
+			return err
+		}
+		if len(billed) == 1 && !slices.Contains(billed[0].Disputed, dispute.Cell) {
+			c.disputes = append(c.disputes, dispute)
+		}
+	}
+	return c.book.Load(from.State)
+}
+
+// Commit is what a slice leads to. Either part may be nil.
+type Commit struct {
+	// First is a new database's first checkpoint, which must be committed before any window.
+	First  *Checkpoint
+	Window *Window
+}
+
+// Close bills a slice. If that ends a window which the database lacks, it returns that too.
+func (c *Closer) Close(s *Sealed) (commit Commit, err error) {
+	start := s.Start.Window(c.Window)
+	if err := c.compare(s); err != nil {
+		return commit, err
+	}
+	for i := range s.cells {
+		c.tallies[i].Add(s.Tallies[i])
+		if err := c.check(s, i, start); err != nil {
+			return commit, fmt.Errorf("window %v stays open: %w", start, err)
+		}
+	}
+	if c.cursors == nil {
+		if commit.First, err = c.begin(s); err != nil {
+			return commit, err
+		}
+	}
+	if start < c.From { // a window that is left out cannot be adjusted
+		c.book.Since = max(c.book.Since, start.Add(c.Window))
+	}
+	if err := c.book.Advance(s.Slice); err != nil {
+		return commit, err
+	}
+	c.note(s, func(c *sealedCell) cell.Cursor { return c.after })
+	if s.End == start.Add(c.Window) {
+		commit.Window = c.closeWindow(s, start)
+	}
+	return commit, nil
+}
+
+// begin returns the checkpoint of an empty book, at the start of the first slice.
+func (c *Closer) begin(s *Sealed) (*Checkpoint, error) {
+	c.book.AsOf = s.Start
+	c.book.Since = max(s.Start.Add(-backdating).Window(c.Window), event.Unset)
+	c.book.Truncated = slices.ContainsFunc(s.cells, func(c sealedCell) bool { return c.opening.Watermark != event.Unset })
+	if c.book.Truncated {
+		c.book.Since = s.Start
+	}
+	c.note(s, func(c *sealedCell) cell.Cursor { return c.before })
+	first, _, err := c.Checkpoint()
+	if err == nil {
+		clear(first.Tallies)
+	}
+	return first, err
+}
+
+func (c *Closer) note(s *Sealed, cursor func(*sealedCell) cell.Cursor) {
+	c.cursors, c.lives = make([]cell.Cursor, c.Cells), make([]uint64, c.Cells)
+	for i := range s.cells {
+		c.cursors[i], c.lives[i] = cursor(&s.cells[i]), s.cells[i].life
+	}
+}
+
+func (c *Closer) closeWindow(s *Sealed, start event.Time) *Window {
+	w := &Window{Start: start, End: s.End, Tallies: c.tallies, Bill: c.book.Close()}
+	c.tallies = make([]event.Tally, c.Cells)
+	switch {
+	case start < c.saved.ClosedThrough:
+		return nil
+	case start < c.From:
+		return &Window{Start: start, End: s.End, LeftOut: true}
+	}
+	for i := range s.cells {
+		for _, loss := range s.cells[i].manifest.Losses {
+			w.Losses = append(w.Losses, Loss{Cell: c.Names[i], Loss: loss})
+		}
+	}
+	w.Unresolved = append(w.Unresolved, c.disputes...)
+	c.disputes = nil
+	return w
+}
+
+// Checkpoint saves the book as it is, and returns how many bytes that took. A slice must have been closed.
+func (c *Closer) Checkpoint() (*Checkpoint, int64, error) {
+	state, written, err := c.book.Save()
+	return &Checkpoint{state, c.cursors, c.lives, slices.Clone(c.tallies), slices.Clone(c.disputes)}, written, err
+}
+
+// check refuses a slice of the window at start, unless all that a cell has of it was read. An empty
+// window has no manifest in the stream, and neither has one that retention has dropped.
+func (c *Closer) check(s *Sealed, i int, start event.Time) (err error) {
+	from, name, resumed := &s.cells[i], c.Names[i], c.saved.Checkpoint
+	oldest, end := from.opening.Watermark, start.Add(c.Window)
+	// A window that is closed, and that the checkpoint has part of, may be another in a new life.
+	mixed := resumed != nil && start < resumed.AsOf && start < c.saved.ClosedThrough && from.life != resumed.Lives[i]
+	if start < c.From || mixed {
+		if resumed != nil && oldest != event.Unset && from.opening.Cursor.Index > resumed.Cursors[i].Index {
+			return fmt.Errorf("cell %q no longer retains the events from %v on, which the saved state needs; use a new --db", name, resumed.AsOf)
+		}
+		return nil
+	}
+	read, manifest := c.tallies[i], from.manifest.Tally
+	switch {
+	case end <= oldest:
+		err = fmt.Errorf("cell %q no longer retains it", name)
+	case s.End == end && read != manifest:
+		err = fmt.Errorf("read %d events (%d moved, digest %v) from cell %q, whose manifest has %d (%d moved, digest %v)",
+			read.Events, read.Moved, read.Digest, name, manifest.Events, manifest.Moved, manifest.Digest)
+	case resumed == nil && c.From == event.Unset && oldest != event.Unset:
+		err = fmt.Errorf("cell %q no longer retains the events before it, which may have set sizes and leases", name)
+	}
+	if err != nil && c.saved.FirstWindow == event.Unset && oldest != event.Unset {
+		return fmt.Errorf("%w; to leave out what retention has dropped, start with --from %v", err, max(end, oldest.Window(c.Window)))
+	}
+	return err
+}
+
+// compare finds the closed windows that a cell has sealed again, with other events than were billed.
+func (c *Closer) compare(s *Sealed) error {
+	for i := range s.cells {
+		from := &s.cells[i]
+		if from.from >= from.to {
+			continue
+		}
+		windows, err := c.Billed(from.from, from.to)
+		if err != nil {
+			return err
+		}
+		for _, w := range windows {
+			if i >= len(w.Tallies) || w.Tallies[i] == from.again[w.Start] || slices.Contains(w.Disputed, c.Names[i]) {
+				continue
+			}
+			billed, now := w.Tallies[i], from.again[w.Start]
+			c.dispute(billing.Unresolved{
+				For: w.Start, Reason: billing.Resealed, Cell: c.Names[i],
+				Detail: fmt.Sprintf("billed %d events (digest %v); the cell now has %d (digest %v)", billed.Events, billed.Digest, now.Events, now.Digest),
+			})
+		}
+	}
+	return nil
+}
+
+func (c *Closer) dispute(u billing.Unresolved) {
+	if slices.Contains(c.disputes, u) {
+		return
+	}
+	c.disputes = append(c.disputes, u)
+	if c.OnDispute != nil {
+		c.OnDispute(u)
+	}
+}

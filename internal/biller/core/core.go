@@ -1,0 +1,136 @@
+// Package core is the biller without its goroutines, clocks and SQL. An Intake takes the cells'
+// pages and seals slices of time. A Closer bills those, and returns windows and checkpoints to commit.
+//
+// A window's bill is a function of the cells' events alone, so its commit holds no state. A
+// checkpoint is committed apart, whenever the driver likes, and a restart bills again from the last
+// one, passing over the windows that are closed. The driver must keep three rules:
+//
+//   - Windows are committed in order, each once, by a transaction that starts where the last ended.
+//   - A checkpoint is committed after the pages that were Put before it, and after the windows that
+//     came before it.
+//   - The checkpoints that Retain names are kept, with their files.
+package core
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+)
+
+// Config says what to bill.
+type Config struct {
+	billing.Options          // New sets Cells
+	Names           []string // of the cells, by slot
+	// From, if set, makes a database with no window leave out those that start before it.
+	From event.Time
+	// Billed returns the committed windows that start in [from, to).
+	Billed func(from, to event.Time) ([]Billed, error)
+	// OnDispute, if set, is told when a recovered cell turns out to have other events in a closed window.
+	OnDispute func(billing.Unresolved)
+}
+
+// Saved is what the database holds. All of it is zero at first.
+type Saved struct {
+	ClosedThrough event.Time // the end of the last window that was committed, or left out
+	FirstWindow   event.Time // the start of the first that was not left out
+	Checkpoint    *Checkpoint
+	LastFile      int64 // no page has a higher file
+}
+
+// Checkpoint is a state to resume from.
+type Checkpoint struct {
+	billing.State
+	// Cursors have, for each cell, no event with a time of AsOf or later before them.
+	Cursors []cell.Cursor `json:"cursors"`
+	// Lives are those that the cells were in, and Tallies what they have given of AsOf's window before it.
+	Lives    []uint64             `json:"lives"`
+	Tallies  []event.Tally        `json:"tallies"`
+	Disputes []billing.Unresolved `json:"disputes,omitzero"` // that no window has recorded yet
+}
+
+// Retain returns those to keep of some checkpoints, which are oldest first: the last, and the base.
+// The base holds nothing of the open windows, so it outlives a recovery of a cell, and the cells must
+// retain all from its cursors on.
+func Retain(checkpoints []*Checkpoint, closedThrough event.Time) []*Checkpoint {
+	if len(checkpoints) == 0 {
+		return nil
+	}
+	base, last := checkpoints[0], checkpoints[len(checkpoints)-1]
+	for _, c := range checkpoints {
+		if c.AsOf <= closedThrough {
+			base = c
+		}
+	}
+	if base == last {
+		return []*Checkpoint{last}
+	}
+	return []*Checkpoint{base, last}
+}
+
+// ErrRewind says that a cell has been recovered since a checkpoint that holds part of an open
+// window. The driver must drop that checkpoint, and start again from the base.
+var ErrRewind = errors.New("a cell was recovered, so the open window must be read again")
+
+// Window is a window to commit.
+type Window struct {
+	Start, End event.Time
+	// LeftOut says that it is before Config.From, and only moves Saved.ClosedThrough.
+	LeftOut bool
+	Tallies []event.Tally // by cell
+	Losses  []Loss
+	billing.Bill
+}
+
+// Tally is the sum of the cells' manifests.
+func (w *Window) Tally() (sum event.Tally) {
+	for _, t := range w.Tallies {
+		sum.Add(t)
+	}
+	return sum
+}
+
+// Loss is a declared loss that touches a window.
+type Loss struct {
+	Cell string `json:"cell"`
+	cell.Loss
+}
+
+// Billed is what a committed window was made from.
+type Billed struct {
+	Start    event.Time
+	Tallies  []event.Tally // by cell; nil if they were not kept
+	Disputed []string      // the cells for which a later window has recorded billing.Resealed
+}
+
+// New loads the saved state. Each cell must then be read from the checkpoint's cursor, or an earlier
+// one, or with no checkpoint from its oldest event. The Intake's methods may overlap with the Closer's.
+func New(config Config, saved Saved) (*Intake, *Closer, error) {
+	config.Cells = len(config.Names)
+	config.From = ceiling(config.From, config.Window)
+	if saved.FirstWindow != event.Unset {
+		config.From = saved.FirstWindow
+	} else if config.From < saved.ClosedThrough {
+		return nil, nil, fmt.Errorf("the database has left out the windows before %v; give --from that time or a later one, or use a new --db", saved.ClosedThrough)
+	}
+	c := &Closer{Config: config, saved: saved, book: billing.New(config.Options, saved.LastFile+1), tallies: make([]event.Tally, config.Cells)}
+	if saved.Checkpoint != nil {
+		if err := c.load(saved.Checkpoint); err != nil {
+			return nil, nil, err
+		}
+	} else if saved.ClosedThrough != event.Unset {
+		return nil, nil, fmt.Errorf("%w: it has closed windows and no checkpoint", billing.ErrBadState)
+	}
+	return newIntake(config, saved, c.book), c, nil
+}
+
+// ceiling returns the start of the first window that does not start before t.
+func ceiling(t event.Time, window time.Duration) event.Time {
+	if start := t.Window(window); start < t {
+		return start.Add(window)
+	}
+	return t
+}

@@ -1,0 +1,226 @@
+package core_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math/big"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/biller/core/memdb"
+	"github.com/larchpoint/plimsoll/internal/biller/spread"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+	"github.com/larchpoint/plimsoll/reader"
+)
+
+var seeds = flag.Int("seeds", 150, "how many histories of each kind to generate")
+
+// trial bills a history, with restarts at random.
+type trial struct {
+	*testing.T
+	billingtest.History
+	config  core.Config
+	db      memdb.DB
+	r       *rand.Rand
+	life    uint64
+	cells   [][]reader.Page
+	faults  float64 // the chance of a checkpoint, and of a kill, after each page
+	forgets bool    // whether the cells retain nothing for a second reading
+	rereads int
+}
+
+func newTrial(t *testing.T, h billingtest.History, seed uint64) *trial {
+	x := &trial{T: t, History: h, r: rand.New(rand.NewPCG(seed, 7))}
+	x.config = core.Config{Names: []string{"a", "b"}[:h.Cells], Options: billing.Options{
+		Window: h.Window, MaxBytes: 1 << 30, MaxDormant: 1 << 20, Reread: x.reread,
+		Scratch: func() (billing.Scratch, error) { return os.CreateTemp(t.TempDir(), "") },
+	}}
+	x.land()
+	return x
+}
+
+// land gives the cells a new life, in which the events are in another order.
+func (x *trial) land() {
+	x.life++
+	x.cells = nil
+	for slot := range x.Cells {
+		x.cells = append(x.cells, x.Pages(slot, uint64(1+slot), x.life))
+	}
+}
+
+func (x *trial) position(slot int, since event.Time) uint64 {
+	cursors := x.db.Cursors(slot, since)
+	return cursors[slices.IndexFunc(cursors, func(c cell.Cursor) bool { return c.IsZero() || c.Life == x.life })].Index
+}
+
+func (x *trial) reread(slot int, since event.Time, _ billing.Filter, visit func(billing.Batch) bool) error {
+	x.rereads++
+	for _, page := range x.cells[slot][x.position(slot, since):] {
+		if x.forgets || !visit(core.BatchOf(slot, page.Batches[0])) {
+			break
+		}
+	}
+	return nil
+}
+
+// run reads the cells until they end or the biller is killed, and returns it if they ended.
+func (x *trial) run(kill float64) (*memdb.Biller, error) {
+	b, err := x.db.Start(x.config)
+	if err != nil {
+		return nil, err
+	}
+	x.Cleanup(b.Discard)
+	var left [][]reader.Page
+	for slot, pages := range x.cells {
+		at := x.position(slot, b.Book().AsOf)
+		opening := reader.Page{Cursor: cell.Cursor{Cell: uint64(1 + slot), Life: x.life, Index: at}}
+		if at > 0 {
+			opening.Watermark = pages[at-1].Watermark
+		}
+		left = append(left, append([]reader.Page{opening}, pages[at:]...))
+	}
+	for slices.ContainsFunc(left, func(pages []reader.Page) bool { return len(pages) > 0 }) {
+		slot := x.r.IntN(len(left))
+		if len(left[slot]) == 0 {
+			continue
+		}
+		if err := b.Read(slot, &left[slot][0]); err != nil {
+			return nil, err
+		}
+		left[slot] = left[slot][1:]
+		if x.r.Float64() < x.faults {
+			testkit.Check(x.T, b.Save())
+		}
+		if x.r.Float64() < kill {
+			return nil, nil
+		}
+	}
+	return b, nil
+}
+
+func (x *trial) finish() *memdb.Biller {
+	x.Helper()
+	for kill := x.faults / 4; ; kill *= 0.8 {
+		b, err := x.run(kill)
+		if errors.Is(err, core.ErrRewind) {
+			x.db.Rewind()
+			continue
+		}
+		testkit.Check(x.T, err)
+		if b != nil {
+			return b
+		}
+		if x.r.IntN(4) == 0 {
+			x.land()
+		}
+	}
+}
+
+func (x *trial) adjustments(w *core.Window) (rows []billing.Row) {
+	for _, a := range w.Adjustments {
+		rows = append(rows, a.Row(a.For, a.For.Add(x.Window)))
+	}
+	return rows
+}
+
+// check wants each window to be as the naive rules close it.
+func (x *trial) check(name string) {
+	x.Helper()
+	if x.db.ClosedThrough != x.End {
+		x.Fatalf("%s: closed through %v of %v", name, x.db.ClosedThrough, x.End)
+	}
+	const form = "%sadjustments\n%slapsed %d, ignored %d, unsized %d, unresolved %v"
+	for _, w := range x.db.Windows {
+		c := x.Close(w.Start)
+		want := fmt.Sprintf(form, billingtest.Text(c.Rows), billingtest.Text(c.Adjustments), c.Lapsed, c.Ignored, c.Unsized, "[]")
+		got := fmt.Sprintf(form, billingtest.Text(billingtest.RowsOf(w.Lines, w.Start, w.End)), billingtest.Text(x.adjustments(w)), w.Lapsed, w.Ignored, w.Unsized, w.Unresolved)
+		if got != want {
+			x.Fatalf("%s: window %v\ngot\n%s\nwant\n%s", name, w.Start, got, want)
+		}
+	}
+}
+
+// checkExplained wants each tenant's stays to add up to its rows.
+func (x *trial) checkExplained(name string, b *memdb.Biller) {
+	x.Helper()
+	testkit.Check(x.T, b.Save())
+	left := map[string][2]*big.Int{}
+	for _, w := range x.db.Windows {
+		for _, row := range billingtest.RowsOf(w.Lines, w.Start, w.End) {
+			if left[row.Tenant][0] == nil {
+				left[row.Tenant] = [2]*big.Int{new(big.Int), new(big.Int)}
+			}
+			sums := left[row.Tenant]
+			sums[0].Add(sums[0], row.RunningUS)
+			sums[1].Add(sums[1], row.VCPUMilliUS)
+		}
+	}
+	for tenant, sums := range left {
+		for _, stay := range testkit.Must(billing.Explain(b.Options, b.Book().State, tenant, event.Unset, x.End)) {
+			sums[0].Sub(sums[0], stay.Running.Big())
+			sums[1].Sub(sums[1], stay.Sized[0].Big())
+		}
+		if sums[0].Sign() != 0 || sums[1].Sign() != 0 {
+			x.Fatalf("%s: the stays of %q leave %v unexplained", name, tenant, sums)
+		}
+	}
+}
+
+func TestP9WorkedExamples(t *testing.T) {
+	for i, c := range billingtest.Cases {
+		for _, window := range []time.Duration{time.Hour, 10 * time.Minute} {
+			x := newTrial(t, billingtest.Parse(c.Events, window), uint64(i))
+			x.config.MaxDormant = 0
+			x.finish()
+			x.check(c.Events)
+			var micros, sized int64
+			for _, w := range x.db.Windows {
+				for _, line := range w.Lines {
+					micros += line.Running.Big().Int64()
+					sized += line.Sized[0].Big().Int64()
+				}
+			}
+			if float64(micros) != c.Seconds*1e6 || float64(sized) != c.SizeSeconds*1e6 {
+				t.Errorf("%s: %d µs and %d, want %v s and %v", c.Events, micros, sized, c.Seconds, c.SizeSeconds)
+			}
+		}
+	}
+}
+
+// The order of arrival, the slices, the memory, restarts and recoveries must all make no difference.
+func TestP9BillsAreThoseOfTheNaiveRules(t *testing.T) {
+	for kind, generate := range map[string]func(uint64) billingtest.History{
+		"dense": billingtest.Generate, "lives": billingtest.GenerateLives, "busy": billingtest.GenerateBusy,
+	} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			count := *seeds
+			if kind == "busy" {
+				count /= 15
+			}
+			for seed := range uint64(count) {
+				t.Run(fmt.Sprint(seed), func(t *testing.T) {
+					x := newTrial(t, generate(seed), seed)
+					x.faults = []float64{0, 0.02, 0.3}[x.r.IntN(3)]
+					x.config.LongestSlice = x.Window / time.Duration(1+x.r.IntN(5))
+					x.config.MaxDormant *= x.r.IntN(2)
+					if x.r.IntN(8) == 0 {
+						x.config.MaxBytes, x.config.Spread, x.config.Workers = 1<<12, spread.Tasks, 3
+					}
+					b := x.finish()
+					x.check(t.Name())
+					x.checkExplained(t.Name(), b)
+				})
+			}
+		})
+	}
+}

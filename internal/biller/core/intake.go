@@ -1,0 +1,213 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/reader"
+)
+
+// Intake folds the cells' pages, and seals each slice that all their watermarks have passed. Its
+// methods must not overlap. After an error it can only be discarded.
+type Intake struct {
+	*billing.Folder
+	config Config
+	saved  Saved
+	grain  time.Duration
+	feeds  []*feed
+	next   event.Time // the start of the next slice to seal; Unset until a new database's is known
+	first  event.Time // the lowest watermark or manifest seen
+	now    event.Time // about the highest time that any cell has shown
+}
+
+// feed is the position in one cell.
+type feed struct {
+	cursor    cell.Cursor
+	opening   *Opening // nil until the first page
+	watermark event.Time
+	manifests map[event.Time]cell.Manifest
+	marks     []mark     // rising
+	compared  event.Time // the closed windows before this have been handed on for comparison
+}
+
+// Opening is where a cell's stream began.
+type Opening struct {
+	Cursor    cell.Cursor
+	Watermark event.Time // the stream lacks the windows that this seals
+}
+
+// mark is a cursor just before the cell first showed a time in the grain that starts at reach.
+type mark struct {
+	reach  event.Time
+	cursor cell.Cursor
+}
+
+// resumeAt returns a cursor that has nothing about the time from t on before it. The cell must
+// have reached t, which may not fall from one call to the next.
+func (f *feed) resumeAt(t event.Time) cell.Cursor {
+	for f.marks[0].reach < t {
+		f.marks = f.marks[1:]
+	}
+	return f.marks[0].cursor
+}
+
+// Sealed is a slice for the Closer.
+type Sealed struct {
+	*billing.Slice
+	cells []sealedCell
+}
+
+// sealedCell is what one cell has to do with a slice.
+type sealedCell struct {
+	opening       *Opening
+	life          uint64
+	before, after cell.Cursor   // to resume from the slice's start and end
+	manifest      cell.Manifest // if the slice ends a window
+	// The cell has sealed the closed windows in [from, to) since the last slice, with these tallies.
+	from, to event.Time
+	again    map[event.Time]event.Tally
+}
+
+func newIntake(config Config, saved Saved, book *billing.Book) *Intake {
+	in := &Intake{Folder: book.Folder(), config: config, saved: saved, grain: book.Grain(), next: book.AsOf, first: event.MaxTime}
+	for range config.Cells {
+		in.feeds = append(in.feeds, &feed{manifests: map[event.Time]cell.Manifest{}})
+	}
+	return in
+}
+
+// Take folds each cell's next pages. A stream's first page is empty. It keeps no reference to them.
+func (in *Intake) Take(pages [][]*reader.Page) error {
+	var batches []billing.Batch
+	before := make([]cell.Cursor, len(in.feeds))
+	for i, f := range in.feeds {
+		if f.opening == nil && len(pages[i]) > 0 {
+			first := pages[i][0]
+			f.opening = &Opening{first.Cursor, first.Watermark}
+			f.cursor, f.compared = first.Cursor, first.Watermark.Window(in.config.Window)
+		}
+		before[i] = f.cursor
+		for _, page := range pages[i] {
+			if in.mustRewind(i, page.Cursor) {
+				return ErrRewind
+			}
+			for _, batch := range page.Batches {
+				if batch.Len() > 0 {
+					batches = append(batches, BatchOf(i, batch))
+					in.now = max(in.now, batch.Times[batch.Len()-1])
+				}
+			}
+			in.note(f, page)
+		}
+	}
+	latest, err := in.Fold(batches, in.Low())
+	if late, ok := errors.AsType[*billing.LateError](err); ok {
+		return fmt.Errorf("cell %q broke its watermark: %w", in.config.Names[late.Cell], err)
+	}
+	for i, f := range in.feeds {
+		reach := max(latest[i], f.watermark.Window(in.grain))
+		if f.opening != nil && (len(f.marks) == 0 || reach > f.marks[len(f.marks)-1].reach) {
+			f.marks = append(f.marks, mark{reach, before[i]})
+		}
+	}
+	return err
+}
+
+// BatchOf returns a batch of the cell with the given slot.
+func BatchOf(cell int, b reader.Batch) billing.Batch {
+	return billing.Batch{Cell: cell, Producer: b.Producer, FirstSeq: b.FirstSeq, Columns: b.Columns}
+}
+
+// mustRewind reports whether a cursor shows that the checkpoint may hold events which its cell has lost.
+func (in *Intake) mustRewind(i int, cursor cell.Cursor) bool {
+	c := in.saved.Checkpoint
+	holdsOpenEvents := c != nil && c.AsOf > in.saved.ClosedThrough && c.AsOf != c.AsOf.Window(in.config.Window)
+	return holdsOpenEvents && in.next < ceiling(c.AsOf, in.config.Window) && cursor.Life != c.Lives[i]
+}
+
+// note takes in all of a page but its events.
+func (in *Intake) note(f *feed, page *reader.Page) {
+	f.cursor = page.Cursor
+	f.watermark = max(f.watermark, page.Watermark)
+	in.now = max(in.now, page.Watermark)
+	if page.Watermark != event.Unset {
+		in.first = min(in.first, page.Watermark)
+	}
+	for _, m := range page.Sealed {
+		in.first = min(in.first, m.Start)
+		f.manifests[m.Start] = m
+	}
+}
+
+// Watermark returns the highest that a cell has shown.
+func (in *Intake) Watermark(cell int) event.Time { return in.feeds[cell].watermark }
+
+// Low returns the lowest of the cells' watermarks.
+func (in *Intake) Low() event.Time {
+	low := event.MaxTime
+	for _, f := range in.feeds {
+		low = min(low, f.watermark)
+	}
+	return low
+}
+
+// Next returns the next slice if all cells have passed it, and otherwise nil.
+func (in *Intake) Next() *Sealed {
+	low, window := in.Low(), in.config.Window
+	if low == event.Unset {
+		return nil
+	}
+	if in.next == event.Unset {
+		in.next = in.first.Window(window)
+		if start, ok := in.Earliest(); ok {
+			in.next = min(in.next, start.Window(window))
+		}
+	}
+	slice := in.Seal(in.next, low)
+	if slice == nil {
+		return nil
+	}
+	in.next = slice.End
+	sealed := &Sealed{Slice: slice}
+	for _, f := range in.feeds {
+		c := sealedCell{opening: f.opening, life: f.cursor.Life, before: f.resumeAt(slice.Start), after: f.resumeAt(slice.End)}
+		in.sealedAgain(f, &c)
+		if start := slice.Start.Window(window); slice.End == start.Add(window) {
+			c.manifest = f.manifests[start]
+			delete(f.manifests, start)
+		}
+		sealed.cells = append(sealed.cells, c)
+	}
+	return sealed
+}
+
+// sealedAgain lists the closed windows that a cell's stream has sealed since the last call.
+func (in *Intake) sealedAgain(f *feed, c *sealedCell) {
+	c.from, c.to = f.compared, min(f.watermark.Window(in.config.Window), in.saved.ClosedThrough)
+	if c.from >= c.to {
+		return
+	}
+	f.compared = c.to
+	c.again = map[event.Time]event.Tally{}
+	for start, m := range f.manifests {
+		if start < c.to {
+			c.again[start] = m.Tally
+		}
+		if start < in.saved.Checkpoint.AsOf.Window(in.config.Window) {
+			delete(f.manifests, start)
+		}
+	}
+}
+
+// Preview returns one of at most so many open windows, or nil if no cell has shown a time yet.
+func (in *Intake) Preview(windows int) *billing.Preview {
+	if in.next == event.Unset {
+		return nil
+	}
+	last := in.next.Window(in.config.Window).Add(time.Duration(windows) * in.config.Window)
+	return in.Folder.Preview(in.next, min(max(in.now, in.next)+1, last))
+}

@@ -1,0 +1,166 @@
+// Package memdb is a billing database in memory, with a driver for the biller's core that does
+// everything in its caller's goroutine. Tests and the deterministic simulation use it.
+package memdb
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/reader"
+)
+
+// DB is what outlasts a Biller. The zero value is a new database.
+type DB struct {
+	Windows       []*core.Window // those that were not left out
+	ClosedThrough event.Time
+	Checkpoints   []*core.Checkpoint // those that are retained; the base is the first
+
+	resumes []*core.Checkpoint // all that there have been, for their cursors
+	files   map[int64][]history.Page
+}
+
+// Put is that of history.Store.
+func (db *DB) Put(pages []history.Page) error {
+	if db.files == nil {
+		db.files = map[int64][]history.Page{}
+	}
+	for _, page := range pages {
+		db.files[page.File] = append(db.files[page.File], page)
+	}
+	return nil
+}
+
+// Scan is that of history.Store.
+func (db *DB) Scan(file, from int64, limit int) ([]history.Page, error) {
+	pages := db.files[file]
+	at, _ := slices.BinarySearchFunc(pages, from, func(p history.Page, from int64) int { return cmp.Compare(p.Last, from) })
+	return pages[at:min(at+limit, len(pages))], nil
+}
+
+// Find is that of history.Store.
+func (db *DB) Find(files, numbers []int64) (pages []history.Page, err error) {
+	for _, file := range files {
+		for _, number := range numbers {
+			page, _ := db.Scan(file, number, 1)
+			pages = append(pages, page...)
+		}
+	}
+	return slices.CompactFunc(pages, func(a, b history.Page) bool { return a.File == b.File && a.Last == b.Last }), nil
+}
+
+func (db *DB) billed(from, to event.Time) (billed []core.Billed, err error) {
+	for _, w := range db.Windows {
+		if from <= w.Start && w.Start < to {
+			billed = append(billed, core.Billed{Start: w.Start, Tallies: w.Tallies})
+		}
+		for _, u := range w.Unresolved {
+			if i := slices.IndexFunc(billed, func(b core.Billed) bool { return b.Start == u.For }); i >= 0 && u.Reason == billing.Resealed {
+				billed[i].Disputed = append(billed[i].Disputed, u.Cell)
+			}
+		}
+	}
+	return billed, nil
+}
+
+// Cursors lists where a cell may be read from to get every event with a time of since or later, the
+// best first. The last is the zero cursor.
+func (db *DB) Cursors(slot int, since event.Time) (cursors []cell.Cursor) {
+	for _, c := range slices.Backward(db.resumes) {
+		if c.AsOf <= since {
+			cursors = append(cursors, c.Cursors[slot])
+		}
+	}
+	return append(cursors, cell.Cursor{})
+}
+
+// Rewind answers core.ErrRewind.
+func (db *DB) Rewind() { db.Checkpoints = db.Checkpoints[:1] }
+
+func (db *DB) keep(c *core.Checkpoint) {
+	db.resumes = append(db.resumes, c)
+	db.Checkpoints = core.Retain(append(db.Checkpoints, c), db.ClosedThrough)
+	maps.DeleteFunc(db.files, func(file int64, _ []history.Page) bool {
+		return file < c.File && !slices.ContainsFunc(db.Checkpoints, func(c *core.Checkpoint) bool { return slices.Contains(c.Files(), file) })
+	})
+}
+
+// Biller is one run of a biller. To kill it, drop it.
+type Biller struct {
+	*core.Intake
+	*core.Closer
+	db *DB
+}
+
+// Start loads the last checkpoint. It sets the Pages and Billed of config. Each cell must then be
+// read from the first of Cursors, for Biller.Book().AsOf, that it accepts.
+func (db *DB) Start(config core.Config) (*Biller, error) {
+	config.Pages, config.Billed = db, db.billed
+	saved := core.Saved{ClosedThrough: db.ClosedThrough}
+	if len(db.Windows) > 0 {
+		saved.FirstWindow = db.Windows[0].Start
+	}
+	if len(db.Checkpoints) > 0 {
+		saved.Checkpoint = db.Checkpoints[len(db.Checkpoints)-1]
+	}
+	for file := range db.files {
+		saved.LastFile = max(saved.LastFile, file)
+	}
+	intake, closer, err := core.New(config, saved)
+	return &Biller{intake, closer, db}, err
+}
+
+// Read takes a cell's next page, and commits the windows that it closes.
+func (b *Biller) Read(slot int, page *reader.Page) error {
+	pages := make([][]*reader.Page, b.Cells)
+	pages[slot] = []*reader.Page{page}
+	if err := b.Take(pages); err != nil {
+		return err
+	}
+	for sealed := b.Next(); sealed != nil; sealed = b.Next() {
+		commit, err := b.Close(sealed)
+		if err != nil {
+			return err
+		}
+		if commit.First != nil {
+			b.db.keep(commit.First)
+		}
+		if w := commit.Window; w != nil {
+			if b.db.ClosedThrough != event.Unset && w.Start != b.db.ClosedThrough {
+				return fmt.Errorf("window %v is committed after %v", w.Start, b.db.ClosedThrough)
+			}
+			b.db.ClosedThrough = w.End
+			if !w.LeftOut {
+				b.db.Windows = append(b.db.Windows, w)
+			}
+		}
+	}
+	if b.Scratch != nil && b.Fullness() >= 1 {
+		return b.Spill()
+	}
+	return nil
+}
+
+// Save merges what the archive needs merged, and commits a checkpoint if a slice has ever been closed.
+func (b *Biller) Save() error {
+	if b.Book().AsOf == event.Unset {
+		return nil
+	}
+	if merge := b.Book().PlanMerge(b.db); merge != nil {
+		if err := merge.Run(); err != nil {
+			return err
+		}
+		b.Book().FinishMerge(merge)
+	}
+	checkpoint, _, err := b.Checkpoint()
+	if err == nil {
+		b.db.keep(checkpoint)
+	}
+	return err
+}

@@ -1,0 +1,246 @@
+package biller
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
+)
+
+const (
+	// The windows that close during one commit share the next, up to these limits.
+	windowsPerCommit, linesPerCommit = 1024, 100_000
+	// bytesPerWrite is the most pages in a transaction, and so about the longest that a window waits for one.
+	bytesPerWrite = 2 << 20
+	// Garbage is swept once there are so many files, or has waited so long.
+	sweepFiles, sweepAfter = 16, 10 * time.Second
+)
+
+// writer makes all of a pass's writes, one transaction at a time. Windows go first. Everything else
+// keeps its order, and so a checkpoint follows its pages and the windows before it.
+type writer struct {
+	*biller
+	session   *billdb.Session
+	ctx       context.Context // ends with the writer
+	committed chan struct{}   // tells that windows have been committed
+	merges    context.Context
+	endMerges context.CancelFunc
+	sweptAt   time.Time
+
+	mu        sync.Mutex
+	changed   chan struct{}  // closed and replaced at each change of what follows
+	windows   []*core.Window // until they are committed
+	lines     int            // of those
+	staged    []billdb.Write // until they are committed
+	bytes     int            // of their pages
+	drafts    []billdb.Draft
+	hasDrafts bool
+	draftsAt  time.Time // when more are welcome
+	finishing bool
+}
+
+func newWriter(ctx context.Context, b *biller, session *billdb.Session) *writer {
+	w := &writer{biller: b, session: session, ctx: ctx, committed: make(chan struct{}, 1), changed: make(chan struct{}), sweptAt: time.Now()}
+	w.merges, w.endMerges = context.WithCancel(ctx)
+	return w
+}
+
+// update waits until ready is true, and then makes a change. Both are called under the lock.
+func (w *writer) update(ctx context.Context, ready func() bool, change func()) error {
+	for {
+		w.mu.Lock()
+		changed := w.changed
+		if ready == nil || ready() {
+			if change != nil {
+				change()
+				close(changed)
+				w.changed = make(chan struct{})
+			}
+			w.mu.Unlock()
+			return nil
+		}
+		w.mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// commit queues a window.
+func (w *writer) commit(window *core.Window) error {
+	return w.update(w.ctx, func() bool { return len(w.windows) < 2*windowsPerCommit && w.lines < 2*linesPerCommit }, func() {
+		w.windows = append(w.windows, window)
+		w.lines += len(window.Lines)
+	})
+}
+
+func (w *writer) hasWindows() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.windows) > 0
+}
+
+// stage queues a write that has no pages.
+func (w *writer) stage(write billdb.Write) error {
+	return w.update(w.ctx, nil, func() { w.staged = append(w.staged, write) })
+}
+
+func (w *writer) stageAndWait(write billdb.Write) error {
+	if err := w.stage(write); err != nil {
+		return err
+	}
+	return w.update(w.ctx, func() bool { return len(w.staged) == 0 }, nil)
+}
+
+func (w *writer) wantsProvisional(now time.Time) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return !w.hasDrafts && now.After(w.draftsAt)
+}
+
+func (w *writer) setProvisional(drafts []billdb.Draft) {
+	_ = w.update(w.ctx, nil, func() { w.drafts, w.hasDrafts = drafts, true })
+}
+
+// finish has run return once the queues are empty.
+func (w *writer) finish() { _ = w.update(w.ctx, nil, func() { w.finishing = true }) }
+
+func (w *writer) run() error {
+	for {
+		var write billdb.Write
+		var staged, bytes int
+		var drafts []billdb.Draft
+		var hasDrafts, finishing bool
+		sweep := w.sweepDue()
+		err := w.update(w.ctx, func() bool {
+			write, staged, bytes = w.next()
+			drafts, hasDrafts, finishing = w.drafts, w.hasDrafts, w.finishing
+			return len(write.Windows)+staged > 0 || hasDrafts || finishing || sweep
+		}, nil)
+		switch {
+		case err != nil:
+		case len(write.Windows)+staged > 0:
+			err = w.write(&write, staged, bytes)
+		case finishing:
+			return nil
+		case hasDrafts:
+			err = w.writeDrafts(drafts)
+		default:
+			err = w.ask(w.ctx, w.session.Sweep)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (w *writer) sweepDue() bool {
+	files := len(w.session.Garbage())
+	if files == 0 {
+		w.sweptAt = time.Now()
+	}
+	if files >= sweepFiles {
+		w.sweptAt = time.Time{} // until all is gone
+	}
+	return time.Since(w.sweptAt) > sweepAfter
+}
+
+// next returns the next transaction, and how many of the staged writes and their bytes it has.
+func (w *writer) next() (write billdb.Write, staged, bytes int) {
+	for lines := 0; len(write.Windows) < min(len(w.windows), windowsPerCommit) && lines < linesPerCommit; {
+		lines += len(w.windows[len(write.Windows)].Lines)
+		write.Windows = w.windows[:len(write.Windows)+1]
+	}
+	for ; len(write.Windows) == 0 && staged < len(w.staged) && bytes < bytesPerWrite && write.Checkpoint == nil && write.Tenants == nil; staged++ {
+		part := &w.staged[staged]
+		write.Pages = append(write.Pages, part.Pages...)
+		write.Tenants, write.Checkpoint = part.Tenants, part.Checkpoint
+		bytes += sizeOf(part.Pages)
+	}
+	return write, staged, bytes
+}
+
+func sizeOf(pages []history.Page) (bytes int) {
+	for _, page := range pages {
+		bytes += len(page.Data)
+	}
+	return bytes
+}
+
+func (w *writer) write(write *billdb.Write, staged, bytes int) error {
+	base := w.session.Base()
+	err := w.ask(w.ctx, func(ctx context.Context) error {
+		write.ClosedAt = event.TimeOf(time.Now())
+		return w.session.Write(ctx, write)
+	})
+	if err != nil {
+		return err
+	}
+	if now := w.session.Base(); now != base {
+		for i, cursor := range now.Cursors {
+			w.advertise(i, cursor)
+		}
+	}
+	w.closed = w.session.Saved().ClosedThrough
+	lines := w.announce(write.Windows)
+	defer signal(w.committed)
+	return w.update(w.ctx, nil, func() {
+		w.windows, w.lines = slices.Delete(w.windows, 0, len(write.Windows)), w.lines-lines
+		w.staged, w.bytes = slices.Delete(w.staged, 0, staged), w.bytes-bytes
+	})
+}
+
+func (w *writer) writeDrafts(drafts []billdb.Draft) error {
+	written, err := query(w.ctx, w.biller, func(ctx context.Context) (int64, error) { return w.session.SetProvisional(ctx, drafts) })
+	if err != nil {
+		return err
+	}
+	return w.update(w.ctx, nil, func() {
+		w.drafts, w.hasDrafts = nil, false
+		w.draftsAt = time.Now().Add(time.Duration(written) * time.Second / previewRate)
+	})
+}
+
+// announce tells of windows that have been committed, and returns how many lines they have.
+func (b *biller) announce(windows []*core.Window) (lines int) {
+	windows = slices.DeleteFunc(slices.Clone(windows), func(w *core.Window) bool { return w.LeftOut })
+	var events uint64
+	var adjustments int
+	var unsized int64
+	for _, w := range windows {
+		events += w.Tally().Events
+		lines += len(w.Lines)
+		adjustments += len(w.Adjustments)
+		unsized = max(unsized, w.Unsized)
+		if b.OnAdjusted != nil {
+			b.OnAdjusted(len(w.Adjustments), len(w.Unresolved))
+		}
+		if b.OnClosed != nil {
+			b.OnClosed(w.Start, w.End)
+		}
+		for _, loss := range w.Losses {
+			b.Log.Warn("closed a window with a declared loss", "window", w.Start, "cell", loss.Cell, "producer", loss.Producer, "reason", loss.Reason)
+		}
+		if len(w.Unresolved) > 0 {
+			b.warnUnresolved(w.Start, w.Unresolved)
+		}
+	}
+	if n := len(windows); n > 0 {
+		b.Log.Info("closed", "from", windows[0].Start, "to", windows[n-1].End, "events", events, "rows", lines, "adjustments", adjustments, "unsized", unsized)
+	}
+	return lines
+}
+
+func (b *biller) warnUnresolved(window event.Time, all []billing.Unresolved) {
+	u := all[0]
+	b.Log.Warn("closed a window with unresolved adjustments; `plimsoll bills --unresolved` lists them",
+		"window", window, "count", len(all), "first_reason", u.Reason, "for", u.For, "tenant", u.Tenant, "sandbox", u.Sandbox, "cell", u.Cell)
+}
