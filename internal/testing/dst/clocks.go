@@ -22,8 +22,11 @@ var clockFaults = []fault{
 	{"replica freeze", (*world).freezeReplicas},
 }
 
-// freezes are the pauses of a virtual machine, which neither of its clocks counts.
-type freezes struct {
+// clockHistory is what has befallen a machine's clocks. A freeze is a pause of a virtual machine,
+// which neither of them counts.
+type clockHistory struct {
+	wrongBoots []string // in which it saved an event while its wall clock was wrong
+
 	frozen   bool
 	masked   bool // its wall clock was already wrong, so setting it right may not show the freeze
 	frozenAt time.Duration
@@ -203,6 +206,9 @@ type stamp struct {
 }
 
 func (h *host) stampOf(f *fact) stamp {
+	if h.wallIsWrong() && !slices.Contains(h.wrongBoots, h.bootID) {
+		h.wrongBoots = append(h.wrongBoots, h.bootID)
+	}
 	return stamp{
 		by: h.machine, own: f.event.Time == event.Unset && f.event.Hold == "", at: h.trueTime(),
 		bootID: h.bootID, freezes: h.count, wrong: h.wallIsWrong(), wall: h.clock().Wall,
@@ -226,7 +232,7 @@ func (h *history) checkTrueTime(f *fact, at place) {
 	s, w := f.stamp, h.check.world
 	switch {
 	case !s.own || f.host.irregular || h.earlier != nil || w.weighClocks():
-	case s.by.bootID != s.bootID && (s.wrong || s.freezes > 0): // the boot's clock is gone
+	case s.by.bootID != s.bootID && (slices.Contains(s.by.wrongBoots, s.bootID) || s.freezes > 0): // the boot's clock is gone
 	case s.by.bootID != s.bootID && s.by.lostTime > 0, s.by.count != s.freezes: // nothing says when it froze
 	case (s.wrong || s.by.masked) && s.freezes > 0: // it had yet to learn of the freeze
 	case at.time.Sub(s.at).Abs() > w.allowedError():

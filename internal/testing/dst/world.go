@@ -160,7 +160,7 @@ type machine struct {
 	bootID   string
 	bootedAt time.Duration
 	skew     time.Duration
-	freezes
+	clockHistory
 	rebooted    bool
 	pausedUntil time.Duration
 	diskDelay   time.Duration
