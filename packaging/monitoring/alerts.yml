@@ -177,6 +177,12 @@ groups:
         annotations:
           summary: The biller on {{ $labels.instance }} has had a sealed window for {{ $value | humanizeDuration }}, and has not closed it.
           action: See its log, and its database.
+      - alert: PlimsollBillUnresolved
+        expr: increase(plimsoll_biller_unresolved_total[2h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The biller on {{ $labels.instance }} closed a window with an adjustment that it could not work out.
+          action: Run `plimsoll bills --unresolved`, and correct those tenants' bills by hand.
       - alert: PlimsollBillerNotReady
         expr: plimsoll_biller_ready == 0
         for: 10m

@@ -174,7 +174,16 @@ tests:
       - {series: 'plimsoll_biller_waiting_seconds{instance="stuck"}', values: 0+60x20}
       - {series: 'plimsoll_biller_ready{instance="well"}', values: 1x20}
       - {series: 'plimsoll_biller_waiting_seconds{instance="well"}', values: 2x20}
+      - {series: 'plimsoll_biller_unresolved_total{instance="well"}', values: 0x10 1x10}
     alert_rule_test:
+      - {eval_time: 10m, alertname: PlimsollBillUnresolved}
+      - eval_time: 12m
+        alertname: PlimsollBillUnresolved
+        exp_alerts:
+          - exp_labels: {instance: well, severity: warning}
+            exp_annotations:
+              summary: The biller on well closed a window with an adjustment that it could not work out.
+              action: Run `plimsoll bills --unresolved`, and correct those tenants' bills by hand.
       - eval_time: 2m30s
         alertname: PlimsollBillerDown
         exp_alerts:

@@ -20,14 +20,15 @@ const (
 
 // Monitor is a prometheus.Collector. Its methods may be called concurrently, and its zero value is ready to use.
 type Monitor struct {
-	mu            sync.Mutex
-	watermark     event.Time
-	risenAt       time.Time
-	closedThrough event.Time
-	window        time.Duration // zero while closedThrough is not known
-	dueSince      time.Time     // when a sealed window began to wait; zero if none does
-	closed        uint64
-	closeDelay    time.Duration
+	mu                      sync.Mutex
+	watermark               event.Time
+	risenAt                 time.Time
+	closedThrough           event.Time
+	window                  time.Duration // zero while closedThrough is not known
+	dueSince                time.Time     // when a sealed window began to wait; zero if none does
+	closed                  uint64
+	adjustments, unresolved uint64
+	closeDelay              time.Duration
 }
 
 // Watermark takes the lowest of the cells' watermarks, as far as the biller has read.
@@ -38,6 +39,25 @@ func (m *Monitor) Watermark(w event.Time) {
 		m.watermark, m.risenAt = w, time.Now()
 	}
 	m.noteDue()
+}
+
+// Resumed takes what the database holds, each time that it is loaded.
+func (m *Monitor) Resumed(closedThrough event.Time, window time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if closedThrough == event.Unset || closedThrough == m.closedThrough {
+		return
+	}
+	m.closedThrough, m.window, m.dueSince = closedThrough, window, time.Time{}
+	m.noteDue()
+}
+
+// Adjusted takes the adjustments of a window that is being closed.
+func (m *Monitor) Adjusted(made, unresolved int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.adjustments += uint64(made)
+	m.unresolved += uint64(unresolved)
 }
 
 // Closed takes a window whose bill has been committed.
@@ -103,6 +123,8 @@ func (m *Monitor) Collect(out chan<- prometheus.Metric) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	emit(prometheus.CounterValue, "closed_windows_total", "Windows closed.", float64(m.closed))
+	emit(prometheus.CounterValue, "adjustments_total", "Adjustments made for earlier windows.", float64(m.adjustments))
+	emit(prometheus.CounterValue, "unresolved_total", "Adjustments that could not be worked out.", float64(m.unresolved))
 	gauge("waiting_seconds", "How long a window has been sealed in every cell with none being closed.", m.waiting().Seconds())
 	if !m.risenAt.IsZero() {
 		gauge("watermark_timestamp_seconds", "The lowest of the cells' watermarks, as far as the biller has read.", float64(m.watermark)/1e6)

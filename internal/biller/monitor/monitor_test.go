@@ -27,10 +27,11 @@ func TestABillerIsReadyOnlyWhileItReadsAndCloses(t *testing.T) {
 			}
 		}
 		expect("has yet to")
-		m.Closed(start.Add(-time.Hour), start)
+		m.Resumed(start, time.Hour)
 		read(time.Hour + 30*time.Second)
 		expect("<nil>")
 		read(time.Minute)
+		m.Resumed(start, time.Hour) // as after each failure of the database
 		expect("has been sealed for 1m30s")
 		m.Closed(start, start.Add(time.Hour))
 		expect("<nil>")

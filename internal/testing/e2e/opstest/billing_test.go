@@ -76,10 +76,17 @@ func TestTheBillerServesItsHealthAndProgress(t *testing.T) {
 	l.await("200", func() string { return get(metrics, "/healthz") })
 	l.await("has yet to", func() string { return get(metrics, "/readyz") })
 	l.replicas[0].signal(syscall.SIGCONT)
-	l.machine("h").boot(l.store)
+	m := l.machine("h").boot(l.store)
+	m.save("claim")
 	l.awaitMetric(metrics, "plimsoll_biller_closed_through_timestamp_seconds", float64(time.Now().Unix()))
 	l.awaitMetric(metrics, "plimsoll_biller_closed_windows_total", 1)
 	l.await("200", func() string { return get(metrics, "/readyz") })
+
+	// A reap whose true time is in a closed window takes back what was billed since.
+	reaped := time.Now()
+	l.awaitMetric(metrics, "plimsoll_biller_closed_through_timestamp_seconds", float64(reaped.Unix()+2))
+	testkit.Must(m.agent.Append(l.ctx, fmt.Appendf(nil, `{"type":"reap","tenant":"acme","sandbox":"sb-h","time":%q}`, reaped.Format(time.RFC3339Nano)), 0))
+	l.awaitMetric(metrics, "plimsoll_biller_adjustments_total", 1)
 }
 
 func TestTheBillerOutlastsItsCertificate(t *testing.T) {
