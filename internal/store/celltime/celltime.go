@@ -58,6 +58,7 @@ type Keeper struct {
 	verdict      Verdict
 	judgedAt     time.Duration
 	dissentUntil time.Duration
+	borneOut     bool // a steady host has agreed with the kept time, even if that did not prove it
 }
 
 // Restore takes what Kept returned earlier in this boot.
@@ -97,11 +98,12 @@ func (k *Keeper) Testify(t event.Time, steady bool, now clock.Now) {
 	unanimous := s.hasMajority() && s.wallsFor(s.median) == len(s.readings)
 	switch {
 	case s.best != nil && agree(host, s.best.Offset):
+		k.borneOut = k.borneOut || steady
 		if steady && unanimous && k.own != nil && agree(k.own.Offset, s.median) {
 			k.own = &Kept{Offset: k.own.Offset, Proven: true}
 		}
-	case s.hasMajority() && agree(host, s.median) && (steady || s.best == nil || unanimous && !s.best.Proven):
-		k.own = &Kept{Offset: s.median}
+	case s.hasMajority() && agree(host, s.median) && (steady || s.best == nil || unanimous && !s.best.Proven && !k.borneOut):
+		k.own, k.borneOut = &Kept{Offset: s.median}, false
 	case steady:
 		k.dissentUntil = now.Boot + dissentLasts
 	}

@@ -113,3 +113,15 @@ func TestAnOperatorCannotAcceptClocksThatDiffer(t *testing.T) {
 		t.Fatal("two of three were accepted")
 	}
 }
+
+func TestP5AHostThatHasJustBootedDoesNotOutweighASteadyOne(t *testing.T) {
+	c := new(trio)
+	c.run(time.Second)
+	c.stepAll(time.Hour)
+	c.run(time.Second)
+	c.testify(0, true)
+	c.testify(time.Hour, false)
+	if off, _ := c.run(time.Second); off != 0 {
+		t.Fatalf("it is %v off", off)
+	}
+}

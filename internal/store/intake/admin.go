@@ -88,7 +88,7 @@ func (c *Core) DeclareLost(id event.Producer, by, reason string, done func(error
 		switch {
 		case p.Left():
 			return cell.Errorf(cell.Conflict, "%v has retired, and all its events have landed", id)
-		case s != nil && !s.cannotLand() && s.report.Trouble != wire.Trouble_TROUBLE_UNCONFIRMED:
+		case s != nil && !s.cannotLand() && !c.mayAwaitConfirmation(s):
 			return cell.Errorf(cell.Conflict, "%v is connected and its journal is intact; to remove it, use `plimsoll host retire %s --epoch %d`", id, id.Host, id.Epoch)
 		case c.tenure.young(len(d.head.Minimum()), d.now):
 			return cell.Errorf(cell.Unavailable, "the leader is new, and %v may be about to reconnect", id)

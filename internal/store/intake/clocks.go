@@ -50,3 +50,11 @@ func (c *Core) cellTroubles() (troubles []cell.Trouble) {
 	}
 	return troubles
 }
+
+// mayAwaitConfirmation reports whether a host may be keeping back events for windows that closed
+// before a recovery. One that does not know the time has not looked, and must not keep an operator
+// from declaring its loss again.
+func (c *Core) mayAwaitConfirmation(s *Session) bool {
+	trouble := s.report.Trouble
+	return trouble == wire.Trouble_TROUBLE_UNCONFIRMED || trouble == wire.Trouble_TROUBLE_TIME_UNKNOWN && c.applied.Unconfirmed()
+}
