@@ -17,6 +17,7 @@ const (
 	// Backlog
 	CauseBacklog            Cause = "backlog"
 	CauseAwaitsConfirmation Cause = "awaits_confirmation"
+	CauseAwaitsWatermark    Cause = "awaits_watermark"
 	CauseSlowLink           Cause = "slow_link"
 	CauseHostDescriptors    Cause = "host_descriptors"
 	CauseStoreFull          Cause = "store_full"

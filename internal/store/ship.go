@@ -75,7 +75,7 @@ func (s *server) ship(ctx context.Context, conn *link.Conn, peer link.Peer) {
 		if w := down.Welcome; w != nil {
 			welcomed, members = true, w.Replicas
 			checker := intake.NewChecker(event.Producer{Host: hello.Host, Epoch: event.Epoch(w.Epoch)}, s.replica.Identity().Window)
-			checker.Reserve = s.reserve
+			checker.Reserve, checker.Retain = s.reserve, s.Retain
 			reading.Go(func() {
 				defer cancel()
 				s.readBatches(ctx, conn, checker, session)

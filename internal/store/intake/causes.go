@@ -54,6 +54,11 @@ var explanations = map[cell.Cause]explanation{
 		detail: "the store is too full to take its events",
 		remedy: "{readers}give the replicas more disk, a higher --max-bytes or a lower --retain",
 	},
+	cell.CauseAwaitsWatermark: {
+		reason: cell.Backlog,
+		detail: "its events wait, to leave room for those of the hosts that are further behind",
+		remedy: "end the stall of the host with the lowest bound, or give the replicas more room",
+	},
 	cell.CauseStoreSlow: {reason: cell.Backlog, detail: "the followers are slow to take the leader's entries", remedy: checkReplicas},
 	cell.CauseStoreBusy: {reason: cell.Backlog, detail: "its events wait in the leader's queue", remedy: checkReplicas},
 	cell.CauseHold:      {reason: cell.Hold, remedy: "wait for the hold to end or expire, or delete it: GET /v1/holds on the host's agent lists them"},

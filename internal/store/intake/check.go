@@ -21,7 +21,13 @@ type Checker struct {
 	// Reserve, if set, is the store's. A small store must not be overrun by one batch, so a block
 	// that is large beside the reserve is split, and lands a part at a time.
 	Reserve int64
+	// Retain, if set, is the store's. A block that spans more is split too, so that its first
+	// events can land without those that are past the horizon.
+	Retain time.Duration
 }
+
+// mostSpans limits the parts that a block is split into for the sake of time.
+const mostSpans = 256
 
 // NewChecker returns the checker for a session that was welcomed as p.
 func NewChecker(p event.Producer, window time.Duration) Checker {
@@ -61,11 +67,23 @@ func (c Checker) Check(up *wire.Up) Message {
 		m.batch = &batch{Batch: up.Batch, earliest: event.MaxTime}
 		if err := c.check(m.batch); err != nil {
 			m.err = fmt.Errorf("the batch at seq %d: %w", up.Batch.FirstSeq, err)
-		} else if limit := lastPart(c.Reserve) / 2; limit > 0 && int64(len(up.Batch.Block)) > limit {
-			m.parts, m.err = c.split(up.Batch, max(1, int(int64(up.Batch.Count)*limit/int64(len(up.Batch.Block)))))
+		} else if events, span := c.partLimits(m.batch); events < int(m.batch.Count) || span < m.batch.span() {
+			m.parts, m.err = c.split(up.Batch, events, span)
 		}
 	}
 	return m
+}
+
+// partLimits returns the most events that may land together from b, and how far apart their windows may start.
+func (c Checker) partLimits(b *batch) (events int, span time.Duration) {
+	events, span = int(b.Count), b.span()
+	if limit := lastPart(c.Reserve) / 2; limit > 0 && int64(len(b.Block)) > limit {
+		events = max(1, int(int64(b.Count)*limit/int64(len(b.Block))))
+	}
+	if c.Retain > 0 {
+		span = max(c.Retain, span/mostSpans)
+	}
+	return events, span
 }
 
 func (c Checker) check(b *batch) error {
@@ -99,16 +117,23 @@ func (c Checker) check(b *batch) error {
 	return nil
 }
 
-// split cuts a checked batch into parts of so many events, each with the bound that holds after it.
-func (c Checker) split(whole *wire.Batch, events int) (parts []*batch, err error) {
+// split cuts a checked batch into parts, each with the bound that holds after it. A part has at most
+// so many events, and none whose window starts more than span after that of its first, or of an earlier part's.
+func (c Checker) split(whole *wire.Batch, events int, span time.Duration) (parts []*batch, err error) {
 	var columns event.Columns
 	if err := block.Decode(whole.Block, &columns); err != nil {
 		return nil, err
 	}
 	var part event.Builder
 	seq, sum := event.Seq(whole.FirstSeq), event.Sum(whole.SumBefore)
+	var reach event.Time // the last window that the part may have; it only rises
 	for i, e := range columns.All() {
-		if part.Add(e); part.Len() < events && part.Bytes() < block.FullBytes && i+1 < columns.Len() {
+		if part.Len() == 0 {
+			reach = max(reach, e.Time.Window(c.window).Add(span))
+		}
+		part.Add(e)
+		nextFits := i+1 < columns.Len() && columns.Times[i+1].Window(c.window) <= reach
+		if nextFits && part.Len() < events && part.Bytes() < block.FullBytes {
 			continue
 		}
 		after := sum.After(seq, part.Fingerprints(nil))

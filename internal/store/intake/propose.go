@@ -131,7 +131,7 @@ func (c *Core) takeBatches(d *draft) {
 	t.urgent = false
 	t.ready = slices.DeleteFunc(t.ready, func(s *Session) bool {
 		s.ready = len(s.queue) > 0
-		t.urgent = t.urgent || s.ready && !s.queue[0].Backlog
+		t.urgent = t.urgent || s.ready && !s.queue[0].Backlog && !c.tooFarAhead(s)
 		return !s.ready
 	})
 }

@@ -52,6 +52,7 @@ type Session struct {
 	queuedBytes int
 	ready       bool // is in tenure.ready
 	account
+	holdUp holdUp
 }
 
 // presence is what the leader knows of a producer beside the ledger.
@@ -200,8 +201,10 @@ func (c *Core) enqueue(s *Session, b *batch, now clock.Now) {
 			return
 		}
 	}
-	// Batches held back in a full store must not keep out those that would free it.
-	crowded := t.queuedBytes+b.size() > maxQueuedBytes && (t.room == ample || !c.holdsWindow(s.head.Bound) || len(s.queue) > 0)
+	// Batches that are held back must not keep out those that they wait for.
+	holdingBack := t.room != ample || c.pastHorizon(t.cellClock)
+	awaited := holdingBack && c.holdsWindow(s.head.Bound) && len(s.queue) == 0
+	crowded := t.queuedBytes+b.size() > maxQueuedBytes && !awaited
 	if crowded || s.queuedBytes+b.size() > maxSessionBytes {
 		c.refuse(s, wire.RefusalKind_REFUSAL_BUSY, errors.New("the leader's queue is full"))
 		return
@@ -290,6 +293,7 @@ func (c *Core) tick(roundTrip time.Duration, now clock.Now) {
 		}
 		s.watchBound(now)
 		c.liftBound(s)
+		c.watchHoldUp(s, now)
 	}
 	t.measureRate(now)
 }

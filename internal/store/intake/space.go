@@ -63,8 +63,11 @@ func (c *Core) mayLand(s *Session) bool {
 	return !c.heldBack(s) || b.Count == 0 && (b.Seal || c.holdsWindow(s.head.Bound) && !c.holdsWindow(event.Time(b.Bound)))
 }
 
-// heldBack reports whether the store is too full for the events of s.
-func (c *Core) heldBack(s *Session) bool {
+// heldBack reports whether the events of s must wait, for room or for the watermark.
+func (c *Core) heldBack(s *Session) bool { return c.lacksRoom(s) || c.tooFarAhead(s) }
+
+// lacksRoom reports whether the store is too full for the events of s.
+func (c *Core) lacksRoom(s *Session) bool {
 	return c.tenure.room == full || c.tenure.room == tight && !c.holdsWindow(s.head.Bound)
 }
 
@@ -85,13 +88,7 @@ func (c *Core) liftBound(s *Session) {
 	if len(s.queue) == 0 || c.mayLand(s) || !c.holdsWindow(s.head.Bound) || mayBeCarrying(s.head) {
 		return
 	}
-	var bound event.Time
-	for i, b := range slices.Backward(s.queue) {
-		if i+1 < len(s.queue) && !s.queue[i+1].follows(b) {
-			bound = event.Unset
-		}
-		bound = min(max(bound, event.Time(b.Bound)), b.earliest)
-	}
+	bound := s.impliedBound()
 	if first := s.queue[0]; !c.holdsWindow(bound) {
 		b := &batch{earliest: event.MaxTime, Batch: &wire.Batch{FirstSeq: first.FirstSeq, SumBefore: first.SumBefore, Sum: first.SumBefore, Bound: int64(bound)}}
 		s.queue = slices.Insert(s.queue, 0, b)

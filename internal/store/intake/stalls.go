@@ -163,8 +163,10 @@ func (c *Core) causeOf(s *Session, now clock.Now) cell.Cause {
 	switch {
 	case reported.stops:
 		return reported.cause
-	case c.heldBack(s) && (s.unlanded() > 0 || len(s.queue) > 0):
+	case c.lacksRoom(s) && (s.unlanded() > 0 || len(s.queue) > 0):
 		return cell.CauseStoreFull
+	case c.tooFarAhead(s):
+		return cell.CauseAwaitsWatermark
 	case now.Boot < s.slowUntil && (stuck || s.hasBacklog()):
 		return cell.CauseSlowLink
 	case s.hasBacklog():

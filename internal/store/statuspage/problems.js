@@ -18,6 +18,7 @@ const TONE_OF_REASON = { unreachable: "bad", forked: "bad", damaged: "bad", back
 
 /** What is said in place of the hosts' names, when the fault is not theirs. @type {Record<string, string>} */
 const STORE_CAUSES = {
+  awaits_watermark: "the hosts that are further behind",
   store_full: "the store's lack of room",
   store_slow: "slow replicas",
   store_busy: "a busy leader",

@@ -166,7 +166,7 @@ func (r *replica) serveShip(c *conn) {
 		if w := down.Welcome; w != nil {
 			producer = event.Producer{Host: hello.Host, Epoch: event.Epoch(w.Epoch)}
 			checker, r.heard[producer] = intake.NewChecker(producer, window), r.now-r.lostTime
-			checker.Reserve = storeReserve
+			checker.Reserve, checker.Retain = storeReserve, r.plan.retain
 		}
 		if c.send(down); down.Refusal != nil {
 			c.close()

@@ -1,0 +1,87 @@
+package intake
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// Retention frees only a prefix of the log, and keeps the first event of every unsealed window. So
+// once an event of a late window has landed, all that absent hosts bring for the windows up to it
+// must fit behind it. The horizon is how far ahead of the watermark events may land.
+
+// mostBytesPerSecond is the backlog that the absent hosts are allowed for, for each second of their
+// absence. It is about thirty times a cell's traffic at its peak.
+const mostBytesPerSecond = 32 << 20
+
+// pastHorizon reports whether a time is too far ahead of the watermark. Retain is never too far,
+// since the store is sized for that much traffic.
+func (c *Core) pastHorizon(at event.Time) bool {
+	t := c.tenure
+	ahead := at.Sub(t.head.Watermark())
+	roomFor := float64(t.free-t.reserve) / mostBytesPerSecond
+	return ahead > c.cfg.Retain && ahead.Seconds() > roomFor
+}
+
+// tooFarAhead reports whether the next batch of s waits for the watermark. Nothing waits that the
+// watermark may be waiting for in turn.
+func (c *Core) tooFarAhead(s *Session) bool {
+	if len(s.queue) == 0 || s.queue[0].Count == 0 {
+		return false
+	}
+	windows := s.queue[0].windows
+	switch {
+	case !c.pastHorizon(windows[len(windows)-1].Start):
+		return false
+	case s.head.State == wire.State_STATE_FENCED, c.tenure.head.Unconfirmed():
+		return false // an operator or the rescuer may finish this before turning to the holder
+	case c.holdsWindow(s.head.Bound):
+		awaited := slices.ContainsFunc(s.queue, func(b *batch) bool { return c.holdsWindow(b.earliest) })
+		return !awaited && !mayBeCarrying(s.head) && !s.holdUp.overdue
+	}
+	return true
+}
+
+// boundPatience is more than a host that has just returned takes to raise its bound.
+const boundPatience = 5 * time.Second
+
+// holdUp is the wait of a producer that holds the oldest window, and has queued only later events.
+// Its bound usually follows them. If none does, an early event may be waiting for their credit.
+type holdUp struct {
+	since   time.Duration // zero if it is not waiting
+	overdue bool
+}
+
+func (c *Core) watchHoldUp(s *Session, now clock.Now) {
+	switch h := &s.holdUp; {
+	case s.head == nil:
+	case !c.holdsWindow(s.head.Bound):
+		*h = holdUp{}
+	case h.since != 0:
+		h.overdue = now.Boot-h.since > boundPatience
+	case c.tooFarAhead(s):
+		h.since = now.Boot
+	}
+}
+
+// impliedBound is the bound that holds before the whole queue of s.
+func (s *Session) impliedBound() (bound event.Time) {
+	for i, b := range slices.Backward(s.queue) {
+		if i+1 < len(s.queue) && !s.queue[i+1].follows(b) {
+			bound = event.Unset
+		}
+		bound = min(max(bound, event.Time(b.Bound)), b.earliest)
+	}
+	return bound
+}
+
+// span is how far apart the first and last windows of b start.
+func (b *batch) span() time.Duration {
+	if len(b.windows) == 0 {
+		return 0
+	}
+	return b.windows[len(b.windows)-1].Start.Sub(b.windows[0].Start)
+}

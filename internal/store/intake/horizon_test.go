@@ -1,0 +1,83 @@
+package intake
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// newShortRig retains a second, and has room for three seconds of backlog.
+func newShortRig(t *testing.T) *rig {
+	r := newRig(t)
+	r.leader.cfg.Retain, r.space = time.Second, testReserve+3*mostBytesPerSecond+1<<20
+	r.run(10 * time.Second)
+	return r
+}
+
+func TestEventsFarAheadOfTheWatermarkWaitOnlyInASmallStoreWithShortRetention(t *testing.T) {
+	for name, end := range map[string]func(r *rig, absent, live *host){
+		"the return":       func(_ *rig, absent, _ *host) { absent.send(at(17 * time.Second)) },
+		"more room":        func(r *rig, _, _ *host) { r.space *= 4 },
+		"longer retention": func(r *rig, _, _ *host) { r.leader.cfg.Retain = time.Minute },
+		"a fence": func(r *rig, _, live *host) {
+			r.check(r.ask(func(done func(error), now clock.Now) { r.leader.Fence(live.id, "op", done, now) }))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newShortRig(t)
+			absent, live := r.enrol("absent"), r.enrol("live")
+			absent.send(at(10 * time.Second))
+			r.run(10 * time.Second)
+			live.send(at(13*time.Second), at(13*time.Second))
+			r.settle()
+			live.send(at(20*time.Second), at(20*time.Second))
+			r.settle()
+			live.wantLanded(1)
+			if h := r.watermark().HeldBy[1]; h.Cause != cell.CauseAwaitsWatermark {
+				t.Errorf("the host that waits: %+v", h)
+			}
+			end(r, absent, live)
+			r.settle()
+			live.wantLanded(2)
+		})
+	}
+}
+
+func TestABlockThatSpansAnAbsenceLandsOnlyUpToTheHorizon(t *testing.T) {
+	r := newShortRig(t)
+	absent, quiet := r.enrol("absent"), r.enrol("quiet")
+	absent.send(at(10 * time.Second))
+	r.run(20 * time.Second)
+	checker := NewChecker(quiet.id, time.Second)
+	checker.Retain = time.Second
+	block := quiet.batch(0, at(10*time.Second), at(12*time.Second), at(20*time.Second), at(29*time.Second))
+	r.leader.Receive(quiet.session, checker.Check(&wire.Up{Batch: block}), r.now)
+	r.run(time.Second) // a host raises its bound some time after it returns
+	quiet.send(at(30 * time.Second))
+	r.settle()
+	quiet.wantLanded(2)
+	absent.send(at(30 * time.Second))
+	r.settle()
+	quiet.wantLanded(4)
+	r.wantWatermark(at(30 * time.Second))
+}
+
+func TestTheHorizonNeverKeepsOutWhatTheWatermarkWaitsFor(t *testing.T) {
+	r := newShortRig(t)
+	h := r.enrol("a")
+	h.send(at(10 * time.Second))
+	r.run(10 * time.Second)
+	h.send(0, at(20*time.Second))
+	h.send(0, at(10*time.Second))
+	r.settle()
+	h.wantLanded(2)
+
+	h.send(0, at(20*time.Second)) // and the early event behind it has no credit yet
+	r.settle()
+	h.wantLanded(2)
+	r.run(boundPatience)
+	h.wantLanded(3)
+}
