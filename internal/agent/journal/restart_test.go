@@ -201,6 +201,7 @@ func TestTheRunningSandboxesOutliveRestartsAndSegments(t *testing.T) {
 		about(event.Claim, "reused", vcpu(500)), about(event.Reap, "reused"),
 		about(event.Claim, "raced"), about(event.Reap, "raced"), about(event.Renew, "raced"),
 		about(event.Reap, "late"),
+		about(event.Claim, "overtaken"), dated(about(event.Renew, "overtaken"), start+59), dated(about(event.Reap, "overtaken"), start+38),
 	)
 	r.pass(2 * time.Second)
 	r.save(about(event.Renew, "resized", vcpu(2000)), about(event.Wake, "woken"), about(event.Claim, "reused"), dated(about(event.Claim, "late"), start-1))

@@ -190,7 +190,9 @@ func (t *Table) lookUp(shapes []event.Shape) []*entry {
 func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, sizes []event.Value) {
 	reordered := at < e.Time && (moved || e.Ended == event.Unset && at >= e.Time.Add(-reorderWindow))
 	raced := kind == event.Renew && !e.live && e.Time <= at && at <= e.Time.Add(raceWindow)
-	if reordered || raced {
+	// A stop that was held or retried ends the renews that overtook it.
+	overtaken := Stops(kind) && e.LastEvent == event.Renew.String()
+	if reordered && !overtaken || raced {
 		return
 	}
 	t.count(e, -1)
