@@ -7,8 +7,10 @@ type ReaderStatus struct {
 	Reader
 	// CursorTime is about when the events at the cursor landed.
 	CursorTime event.Time `json:"cursor_time"`
-	// BehindSeconds is how far the watermark has gone past the end of the window that the cursor is
-	// in. It is zero for a biller that has closed every sealed window, however long windows are.
+	// ClosedThrough is the end of its last closed window, if it has told this leader.
+	ClosedThrough event.Time `json:"closed_through,omitzero"`
+	// BehindSeconds is how far the watermark has gone past the end of the first window that it has not
+	// closed. It is zero for a biller that has closed every sealed window, however long windows are.
 	BehindSeconds float64 `json:"behind_seconds"`
 	// PinsRetention says that the reader is behind, and that entries are kept only for such readers.
 	PinsRetention bool `json:"pins_retention"`

@@ -170,7 +170,7 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, additionalProperties: false, properties: {cursor: {$ref: "#/components/schemas/Cursor"}}}
+            schema: {type: object, additionalProperties: false, properties: {cursor: {$ref: "#/components/schemas/Cursor"}, closed_through: {$ref: "#/components/schemas/Time"}}}
       responses:
         "200":
           description: The position is committed.
@@ -439,6 +439,7 @@ components:
       properties:
         name: {type: string}
         cursor: {$ref: "#/components/schemas/Cursor"}
+        closed_through: {$ref: "#/components/schemas/Time"}
         cursor_time: {$ref: "#/components/schemas/Time"}
         behind_seconds: {type: number, description: "In the list: how far the watermark is past the end of the window that the cursor is in."}
         pins_retention: {type: boolean, description: "In the list: entries are kept only because it is behind."}

@@ -13,10 +13,14 @@ open window, so with hourly windows it is up to an hour old.
 | The reader reports `closed_through` | Exact. But it changes a stored entry, and every outside biller would show nothing until it was changed too. |
 | **How far the watermark is past the end of the window that the cursor's time is in** | Chosen. It needs nothing new, and is zero for any reader that has closed all that is sealed. |
 
-Only the last was built. The cursor's time comes from the marks that retention already keeps. It is rounded
+The last was built first. The cursor's time comes from the marks that retention already keeps. It is rounded
 up, and 10 s is added because an event can land that far ahead of its time. So the measure errs low, which
 suits an alert. With one-second windows a stopped biller shows after 11 s, and the page's headline turns
 after 21. With hourly windows it shows once a window has sealed, which is when a bill is first late.
+
+That was not enough. The reference biller came to register its last checkpoint, which with a large state can be four
+minutes before a window that it has closed, so it would have alerted every hour. A reader may therefore also say how
+far it has closed. The leader keeps that in memory and not in the log: it decides nothing, and is repeated every 5 s.
 
 The biller serves its own metrics as well, since it alone knows that it has read a window and cannot commit
 it. That needed a reader's certificate to be usable by a server, which `--addr` now allows. A client checks

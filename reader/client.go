@@ -122,6 +122,16 @@ func (c *Client) Register(ctx context.Context, name string, cursor cell.Cursor) 
 	return c.cell.Call(ctx, http.MethodPut, "/v1/readers/"+url.PathEscape(name), map[string]cell.Cursor{"cursor": cursor}, nil)
 }
 
+// RegisterClosed is Register for a biller whose cursor may be well before the windows that it has closed.
+// The cell then reports it as behind only by closedThrough. A new leader does not know that, so repeat it every few seconds.
+func (c *Client) RegisterClosed(ctx context.Context, name string, cursor cell.Cursor, closedThrough event.Time) error {
+	body := struct {
+		Cursor        cell.Cursor `json:"cursor"`
+		ClosedThrough event.Time  `json:"closed_through,omitzero"`
+	}{cursor, closedThrough}
+	return c.cell.Call(ctx, http.MethodPut, "/v1/readers/"+url.PathEscape(name), body, nil)
+}
+
 // Unregister stops retention from waiting for a reader.
 func (c *Client) Unregister(ctx context.Context, name string) error {
 	return c.cell.Call(ctx, http.MethodDelete, "/v1/readers/"+url.PathEscape(name), nil, nil)

@@ -63,7 +63,7 @@ type Config struct {
 // source is a cell, as the biller uses it.
 type source interface {
 	Status(context.Context) (cell.Status, error)
-	Register(ctx context.Context, name string, cursor cell.Cursor) error
+	RegisterClosed(ctx context.Context, name string, cursor cell.Cursor, closedThrough event.Time) error
 	// each calls visit with each page of a stream, until either fails. A stream that ends gives io.EOF.
 	each(ctx context.Context, options reader.StreamOptions, visit func(*reader.Page) error) error
 }
@@ -97,6 +97,7 @@ type biller struct {
 	quietFrom time.Time    // when it last rose, or a stall was last logged
 	warnedAt  time.Time    // of memory
 	closed    event.Time   // the highest that the database has been seen closed through
+	published atomic.Int64 // closed, for the registrars
 	timeouts  atomic.Int32 // of the database
 }
 
@@ -249,22 +250,22 @@ func (b *biller) advertise(i int, cursor cell.Cursor) {
 	}
 }
 
-// register runs beside the passes, so that a slow cell never delays a close.
+// register runs beside the passes, so that a slow cell never delays a close. It repeats itself, since
+// windows close between checkpoints, and a new leader has yet to hear of them.
 func (b *biller) register(ctx context.Context, i int, positions <-chan cell.Cursor) {
 	const interval = 5 * time.Second
 	var cursor cell.Cursor
-	var retry <-chan time.Time
+	var again <-chan time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case cursor = <-positions:
-		case <-retry:
+		case <-again:
 		}
-		retry = nil
-		if err := b.sources[i].Register(ctx, b.Name, cursor); err != nil && ctx.Err() == nil {
+		again = time.After(interval)
+		if err := b.sources[i].RegisterClosed(ctx, b.Name, cursor, event.Time(b.published.Load())); err != nil && ctx.Err() == nil {
 			b.Log.Warn("cannot register as a reader, so retention may not wait", "cell", b.pin.Cells[i].Name, "error", err)
-			retry = time.After(interval)
 		}
 		clock.Sleep(ctx, interval)
 	}

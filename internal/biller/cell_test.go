@@ -46,7 +46,7 @@ func (c *fakeCell) Status(context.Context) (cell.Status, error) {
 	return cell.Status{Cell: string(rune(c.id)), CellID: c.id, WindowSeconds: int64(c.window / time.Second)}, nil
 }
 
-func (c *fakeCell) Register(_ context.Context, _ string, cursor cell.Cursor) error {
+func (c *fakeCell) RegisterClosed(_ context.Context, _ string, cursor cell.Cursor, _ event.Time) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.registered = append(c.registered, cursor)

@@ -77,6 +77,7 @@ func (b *biller) load(ctx context.Context, rewind bool) (*billdb.Session, error)
 			"the windows between will be closed again, and whoever has read them must not charge them twice", "was", b.closed, "closed_through", closed)
 	}
 	b.closed = closed
+	b.published.Store(int64(closed))
 	b.Log.Info("billing", "cells", len(b.sources), "window", b.window, "closed_through", closed, "reader", b.Name)
 	if b.OnResumed != nil {
 		b.OnResumed(closed, b.window)

@@ -190,6 +190,7 @@ func (w *writer) write(write *billdb.Write, staged, bytes int) error {
 		}
 	}
 	w.closed = w.session.Saved().ClosedThrough
+	w.published.Store(int64(w.closed))
 	lines := w.announce(write.Windows)
 	defer signal(w.committed)
 	return w.update(w.ctx, nil, func() {

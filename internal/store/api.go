@@ -101,7 +101,7 @@ func (s *server) setReader(w http.ResponseWriter, r *http.Request) (any, error) 
 		return nil, err
 	}
 	var body struct {
-		cell.ReaderStatus        // so that an item of the list can be sent back; only its cursor counts
+		cell.ReaderStatus        // so that an item of the list can be sent back; only the cursor and ClosedThrough count
 		Cursor            string `json:"cursor"`
 	}
 	if err := httpapi.Decode(w, r, &body); err != nil {
@@ -111,7 +111,9 @@ func (s *server) setReader(w http.ResponseWriter, r *http.Request) (any, error) 
 	if err != nil {
 		return nil, err
 	}
-	return cell.Reader{Name: name, Cursor: at}, s.change(r, func(done func(error), now clock.Now) { s.core.SetReader(name, at, done, now) })
+	return cell.Reader{Name: name, Cursor: at}, s.change(r, func(done func(error), now clock.Now) {
+		s.core.SetClosingReader(name, at, body.ClosedThrough, done, now)
+	})
 }
 
 // position reads a cursor that must lie in the retained log.

@@ -95,7 +95,7 @@ groups:
           summary: A window of {{ $labels.cell }} ended more than 4 hours ago and is sealed, and {{ $labels.reader }} has not closed it.
           action: Restart it, or see its log.
       - alert: PlimsollReaderPinsRetention
-        expr: max by (cell, reader) (plimsoll_store_reader_pins_retention) == 1
+        expr: min by (cell, reader) (plimsoll_store_reader_pins_retention) == 1
         for: 1m
         labels: {severity: page}
         annotations:

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -61,6 +62,13 @@ func TestAStoppedBillerThatPinsRetentionIsNamedBeforeAndWhenTheStoreFills(t *tes
 	l.await("pins retention: restart it, or remove it with DELETE /v1/readers/"+name, status)
 	testkit.Check(t, l.call(http.MethodPut, "/v1/readers/"+name, l.readers()[0], nil)) // an item can be sent back
 
+	// One that has closed every window is not behind, however old its cursor.
+	testkit.Check(t, l.client.RegisterClosed(l.ctx, "checkpointed", l.readers()[0].Cursor, event.TimeOf(time.Now().Add(time.Minute))))
+	if r := l.readers(); r[0].BehindSeconds > 0 || r[0].PinsRetention || r[1].BehindSeconds == 0 {
+		t.Errorf("the readers are %+v", r)
+	}
+	testkit.Check(t, l.client.Unregister(l.ctx, "checkpointed"))
+
 	m.flood()
 	l.await("(backlog): the registered reader "+name+" pins retention", status)
 	l.await("\nStore ", status)
@@ -87,6 +95,10 @@ func TestTheBillerServesItsHealthAndProgress(t *testing.T) {
 	l.awaitMetric(metrics, "plimsoll_biller_closed_through_timestamp_seconds", float64(reaped.Unix()+2))
 	testkit.Must(m.agent.Append(l.ctx, fmt.Appendf(nil, `{"type":"reap","tenant":"acme","sandbox":"sb-h","time":%q}`, reaped.Format(time.RFC3339Nano)), 0))
 	l.awaitMetric(metrics, "plimsoll_biller_adjustments_total", 1)
+	testkit.Eventually(t, "the cell to hear what is closed", func() bool {
+		r := l.readers()
+		return len(r) == 1 && r[0].ClosedThrough > event.TimeOf(reaped)
+	})
 }
 
 func TestTheBillerOutlastsItsCertificate(t *testing.T) {
