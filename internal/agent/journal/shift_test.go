@@ -176,3 +176,17 @@ func TestSpellsOfVersion1AreRead(t *testing.T) {
 	a.reopen()
 	a.wantTrueTimes()
 }
+
+func TestP9AHoldJustAfterACrashKeepsItsTrueTime(t *testing.T) {
+	r := newRig(t, 1)
+	r.disk.Kill()
+	r.reopen()
+	hold, err := r.Hold(0, r.now)
+	r.must(err)
+	events := renews(1)
+	events[0].Hold = hold.Token
+	r.save(events...)
+	if got, _ := r.shipped(0); got[0].Time != hold.Time || got[0].ReportedTime != r.now.Wall || got[0].ClockFault {
+		t.Fatalf("a hold taken at %v gave %+v", r.now.Wall, got[0])
+	}
+}

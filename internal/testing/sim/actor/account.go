@@ -65,3 +65,12 @@ func (h *host) checkStamp(stamp, from event.Time) {
 		h.note(Note{Misdated: fmt.Sprintf("%s has a sound clock, and stamped %s on an event of between %s and %s", h.Name, stamp, from, to)})
 	}
 }
+
+// checkHold is checkStamp for a hold. Just after a crash its time is the floor, which is ahead. Its
+// event then lands moved, with the true time beside it.
+func (h *host) checkHold(held, from event.Time) {
+	const ceilingLead = 1500 * time.Millisecond
+	if lifted := h.Life > 0 && from < held && held <= from.Add(ceilingLead); !lifted {
+		h.checkStamp(held, from)
+	}
+}

@@ -126,7 +126,7 @@ func (h *host) gather(now time.Duration) error {
 			h.batch, h.dues = append(h.batch, e), append(h.dues, due)
 		} else if hold, err := h.producer.Hold(holdTTL); err == nil {
 			e.Hold, e.Time = hold.Token, hold.Time
-			h.checkStamp(hold.Time, called)
+			h.checkHold(hold.Time, called)
 			due += time.Duration(h.random.Float64() * float64(stampFirst.Max))
 			at, _ := slices.BinarySearchFunc(h.held, due, func(e heldEvent, due time.Duration) int { return cmp.Compare(e.due, due) })
 			h.held = slices.Insert(h.held, at, heldEvent{due, e})
