@@ -23,7 +23,7 @@ import (
 	client "github.com/larchpoint/plimsoll/reader"
 )
 
-var billedSeeds = flag.Uint64("billed-seeds", 0, "how many seeds to run with a biller")
+var billedSeeds = flag.Uint64("billed-seeds", 40, "how many seeds to run with a biller")
 
 // TestP7AndP9 runs seeds in which daemons act out stories, and then the shipped biller on what each
 // seed's reader was given, at the pace it was given, with restarts. A recovered cell shows the

@@ -27,6 +27,8 @@ type Story struct {
 	// Unprovable is set if the events cannot show what ran: a lease lapsed, a host crashed, or only a
 	// collector on another host reaped.
 	Unprovable bool
+	// FailsOver is set if a host leaves a stay with no stop, and another adopts the sandbox.
+	FailsOver bool
 	// Handovers counts the instants that are read from two hosts' clocks.
 	Handovers int
 	// Twice is the time for which two cells both had a copy, during migrations. Each cell bills its own.
@@ -56,13 +58,12 @@ var (
 type teller struct {
 	Story
 	Fleet
-	random   *rand.Rand
-	now      time.Duration
-	host     int
-	size     Size
-	lease    time.Duration
-	silenced []int // the hosts that a failover has left
-	terse    bool  // only claims and resizes give terms
+	random *rand.Rand
+	now    time.Duration
+	host   int
+	size   Size
+	lease  time.Duration
+	terse  bool // only claims and resizes give terms
 }
 
 // Tell makes up a story that is over, retries included, within the given time, which must be at
@@ -207,7 +208,7 @@ func (t *teller) failOver() {
 	if t.lastWordIsDisputed() {
 		t.Unprovable = true
 	}
-	t.silenced = append(t.silenced, t.host)
+	t.FailsOver = true
 	t.moveTo(t.other())
 	t.say(t.host, event.Adopt, 0, false)
 }
@@ -246,10 +247,6 @@ func (t *teller) delay() {
 	for i := range len(t.Acts) {
 		if t.oneIn(10) {
 			t.Acts[i].Due += t.gap()
-			// A stop that follows the last word of a host in its journal may be the end of that stay.
-			if isStop(t.Acts[i].Event.Type) && slices.Contains(t.silenced, t.Acts[i].Host) {
-				t.Unprovable = true
-			}
 		}
 		if again := t.Acts[i]; t.oneIn(20) {
 			again.Due += t.gap()
@@ -267,7 +264,7 @@ func (t *teller) delay() {
 // landed at their own times, it fails unless the rules give that, to within skew at each handover.
 func (s *Story) Charge(account *Account, history []Landed, until event.Time, skew time.Duration) error {
 	owed := ByRules(history, until)
-	if s.Unprovable || !s.whole(history, until) {
+	if s.Unprovable || !s.whole(history, until) || s.FailsOver && stopsLate(history) {
 		account.ChargeByRules(s.Tenant, owed)
 		return nil
 	}
@@ -299,6 +296,20 @@ func (s *Story) whole(history []Landed, until event.Time) bool {
 		}
 	}
 	return len(history) == events
+}
+
+// stopsLate reports whether a journal has a stop after an event that the stop happened before. If
+// that host then says no more, the stop may be the end of the later stay.
+func stopsLate(history []Landed) bool {
+	for _, stop := range history {
+		overtook := func(e Landed) bool {
+			return e.Producer == stop.Producer && e.Seq < stop.Seq && e.Place() > stop.Place()
+		}
+		if isStop(stop.Type) && slices.ContainsFunc(history, overtook) {
+			return true
+		}
+	}
+	return false
 }
 
 func show(history []Landed) (text string) {

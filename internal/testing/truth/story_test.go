@@ -12,7 +12,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 )
 
-var stories = flag.Uint64("stories", 0, "how many stories to bill")
+var stories = flag.Uint64("stories", 3000, "how many stories to bill")
 
 // land returns the story's events as hosts with skewed clocks would save them.
 func land(s Story, fleet Fleet, random *rand.Rand, skew time.Duration) (history []Landed) {

@@ -34,9 +34,6 @@ func (r *Report) checkUsage(v *check.Violations, w *workload.Workload, all *Reco
 	if r.Usage.OwedS > 0 {
 		r.Usage.ByRules = float64(owed.ByRulesUS) / 1e6 / r.Usage.OwedS
 	}
-	if w.StampFirst.Share > 0 || len(w.Faults) > 0 {
-		return // the biller does not yet bill these rightly
-	}
 	for _, difference := range truth.Differences(owed, billed) {
 		v.Addf("P9", "%s", difference)
 	}
