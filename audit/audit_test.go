@@ -14,8 +14,8 @@ import (
 	"time"
 )
 
-// TestP1ToP8FromOutside plays the shortest scenario, and then falsifies its record in every way that a rule should catch.
-func TestP1ToP8FromOutside(t *testing.T) {
+// TestP1ToP9FromOutside plays the shortest scenario, and then falsifies its record in every way that a rule should catch.
+func TestP1ToP9FromOutside(t *testing.T) {
 	dir, err := os.MkdirTemp("", "audit") // t.TempDir is too long for a socket
 	if err != nil {
 		t.Fatal(err)
@@ -25,7 +25,7 @@ func TestP1ToP8FromOutside(t *testing.T) {
 	if output, err := exec.Command("go", "build", "-o", binary, "../cmd/plimsoll").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
-	run := runCommand{Scenario: "return", Plimsoll: binary, Dir: filepath.Join(dir, "run"), Cells: 1, Replicas: 3, Hosts: 6, Rate: 15, Seed: 1}
+	run := runCommand{Scenario: "return", Plimsoll: binary, Dir: filepath.Join(dir, "run"), Cells: 1, Replicas: 3, Hosts: 6, Rate: 15, Lives: 20, Seed: 1}
 	lines, err := run.record(t.Context())
 	if err != nil {
 		t.Fatal(err)
@@ -126,6 +126,18 @@ func (r record) hosts() []hostState {
 }
 func (r record) bills() *billing {
 	return r.last(func(l *line) bool { return l.Billing != nil }).Billing
+}
+
+func (r record) adjustments() []adjustment {
+	return *r.last(func(l *line) bool { return l.Adjustments != nil }).Adjustments
+}
+
+func (r record) stories(change func(*story)) {
+	for _, l := range r {
+		if l.Story != nil {
+			change(l.Story)
+		}
+	}
 }
 
 func (r record) recounted() *line {
@@ -270,13 +282,40 @@ var forgeries = map[string]func(r *record){
 		call := r.saved().Append
 		call.Status, call.Saved, call.Events = 0, nil, append(call.Events, usage{})
 	},
-	"filtered reads":      func(r *record) { s := r.selection(); s.Events = s.Events[1:] },
-	"replies with counts": func(r *record) { r.counted().Counts.Moved++ },
-	"append replies":      func(r *record) { r.saved().Append.Status = 400 },
-	"retry by id":         func(r *record) { r.add(*r.saved()) },
-	"bills":               func(r *record) { r.bills().Rows[0].VCPU = r.bills().Rows[0].VCPU.add(1, 1) },
-	"commands":            func(r *record) { r.add(line{Fault: &fault{Kind: faultBroken, Target: "x"}}) },
-	"complete":            func(r *record) { r.bills().Windows = r.bills().Windows[:1] },
+	"filtered reads":           func(r *record) { s := r.selection(); s.Events = s.Events[1:] },
+	"replies with counts":      func(r *record) { r.counted().Counts.Moved++ },
+	"append replies":           func(r *record) { r.saved().Append.Status = 400 },
+	"retry by id":              func(r *record) { r.add(*r.saved()) },
+	"P9 rows":                  func(r *record) { r.bills().Rows[0].add(amounts{VCPU: "1"}, 1) },
+	"P9 rows: one is missing":  func(r *record) { r.bills().Rows = r.bills().Rows[1:] },
+	"P9 rows: one is needless": func(r *record) { r.bills().Rows[0] = billRow{Start: r.bills().Rows[0].Start, Tenant: "x"} },
+	"P9 adjustments":           func(r *record) { r.adjustments()[0].For -= 24 * hour },
+	"P9 adjustments: none":     func(r *record) { r.add(line{Adjustments: &[]adjustment{}}) },
+	"nothing unresolved":       func(r *record) { r.add(line{Unresolved: []unresolved{{Reason: "not_retained"}}}) },
+	"explanations": func(r *record) {
+		e := r.last(func(l *line) bool { return l.Explanation != nil }).Explanation
+		e.Stays = append(e.Stays, amounts{Running: "1"})
+	},
+	"true bills":                         func(r *record) { r.stories(func(s *story) { s.Running += int64(10 * second) }) },
+	"true bills: a microsecond too much": func(r *record) { r.stories(func(s *story) { s.Running-- }) },
+	"true bills: another size":           func(r *record) { r.stories(func(s *story) { s.Memory *= 2 }) },
+	"true values":                        func(r *record) { r.stories(func(s *story) { s.Egress++ }) },
+	"true times":                         func(r *record) { r.stories(func(s *story) { s.Acts[0].Latest -= second }) },
+	"running sandboxes": func(r *record) {
+		list := &runningList{Host: "x"}
+		r.stories(func(s *story) { list.Tenants = append(list.Tenants, s.Tenant) })
+		r.add(line{Running: list})
+	},
+	"complete: all are excused": func(r *record) { r.stories(func(s *story) { s.Excuse = "x" }) },
+	"stamps not moved: lifted with no crash": func(r *record) {
+		e := r.final().Events[0]
+		e.Labels, e.Reported = map[string]string{tokenLabel: "x"}, e.Time-1
+		r.follow(page{Events: []usage{e}})
+		call := &appendCall{Host: e.Host, Events: []usage{{Labels: e.Labels}}, Status: 200, Saved: []receipt{{Time: e.Time, Moved: true}}}
+		r.add(line{Append: call})
+	},
+	"commands": func(r *record) { r.add(line{Fault: &fault{Kind: faultBroken, Target: "x"}}) },
+	"complete": func(r *record) { r.bills().Windows = r.bills().Windows[:1] },
 	"losses are told": func(r *record) {
 		r.dropRetired()
 		r.add(line{Fault: &fault{Kind: faultDestroyed, Target: r.retired().Host}})
@@ -335,16 +374,18 @@ func TestDigestVectors(t *testing.T) {
 
 // TestNaiveBiller uses the examples in docs/billing.md.
 func TestNaiveBiller(t *testing.T) {
-	at := func(host string, s micros, kind string, leaseMS integer) usage {
-		return usage{Host: host, Time: s * second, Type: kind, Values: map[string]integer{"lease_ms": leaseMS}}
+	at := func(host string, ms micros, kind string, leaseMS integer) sited {
+		return site("c0", &usage{Host: host, Seq: uint64(ms), Time: ms * 1000, Type: kind, Values: map[string]integer{"lease_ms": leaseMS}})
 	}
-	for want, events := range map[integer][]usage{
-		"50000000": {at("a", 0, "claim", "30000"), at("a", 20, "renew", "")},
-		"35000000": {at("a", 0, "claim", "30000"), at("a", 100, "renew", ""), at("a", 105, "reap", "")},
-		"12000000": {at("a", 0, "claim", "100000"), at("b", 10, "adopt", ""), at("b", 12, "reap", "")},
-		"30000000": {at("a", 0, "claim", ""), at("b", 10, "adopt", ""), at("a", 20, "renew", ""), at("b", 25, "reap", ""), at("a", 30, "reap", "")},
+	for want, events := range map[integer][]sited{
+		"50000000":    {at("a", 0, "claim", "30000"), at("a", 20000, "renew", "")},
+		"35000000":    {at("a", 0, "claim", "30000"), at("a", 100000, "renew", ""), at("a", 105000, "reap", "")},
+		"10800000000": {at("a", 0, "claim", ""), at("a", 10800000, "reap", "")},
+		"6500000":     {at("a", 0, "claim", "40000"), at("a", 3000, "renew", ""), at("b", 3500, "adopt", ""), at("b", 6500, "reap", "")},
+		"30000000":    {at("a", 0, "claim", ""), at("b", 10000, "adopt", ""), at("a", 20000, "renew", ""), at("b", 25000, "reap", ""), at("a", 30000, "reap", "")},
+		"1000000":     {at("a", 0, "claim", "10000"), at("a", 1000, "reap", ""), at("a", 1100, "renew", "")},
 	} {
-		if got := bill(0, 3600*second, events)[""].Running; got != want {
+		if got := usageByWindow(events, 24*hour, 24*hour)[0].Running; got != want {
 			t.Errorf("got %s, want %s", got, want)
 		}
 	}

@@ -10,12 +10,13 @@ import (
 	"strings"
 )
 
-const examplesShown = 3
+const examplesShown = 5
 
 // verdict counts how often each rule was applied, and lists how it was broken.
 type verdict struct {
 	applied map[string]int
 	broken  map[string][]string
+	shares  map[string]int // how the sandboxes with a story were judged
 }
 
 func (v *verdict) expect(rule string, ok bool, format string, args ...any) bool {
@@ -34,6 +35,13 @@ func (v *verdict) report(w io.Writer) error {
 			fmt.Fprintln(w, "    "+strings.ReplaceAll(example, "\x00", `\0`))
 		}
 	}
+	stories := 0
+	for _, count := range v.shares {
+		stories += count
+	}
+	for _, how := range slices.Sorted(maps.Keys(v.shares)) {
+		fmt.Fprintf(w, "%6d sandboxes (%4.1f%%) %s\n", v.shares[how], 100*float64(v.shares[how])/float64(stories), how)
+	}
 	if len(v.broken) > 0 {
 		return fmt.Errorf("broken: %q", slices.Sorted(maps.Keys(v.broken)))
 	}
@@ -46,6 +54,8 @@ type cellCheck struct {
 	name   string
 	lines  []line
 	faults map[fault]micros // when each was last recorded
+	// crashes gives when each host's agents were killed. It is nil if the faults came from outside, with no record.
+	crashes map[string][]micros
 
 	landed    []usage // the longest final reading
 	watermark micros  // and where it ended
@@ -58,11 +68,17 @@ type cellCheck struct {
 }
 
 func check(lines []line) *verdict {
-	v := &verdict{map[string]int{}, map[string][]string{}}
+	v := &verdict{map[string]int{}, map[string][]string{}, map[string]int{}}
 	faults, byCell := map[fault]micros{}, map[string][]line{}
+	var crashes map[string][]micros
 	for _, l := range lines {
 		if l.Fault != nil {
-			if faults[*l.Fault] = l.Got; l.Fault.Kind == faultKept {
+			if l.Fault.Kind == "start" && crashes == nil {
+				crashes = map[string][]micros{}
+			} else if l.Fault.Kind == faultCrashed && crashes != nil {
+				crashes[l.Fault.Target] = append(crashes[l.Fault.Target], l.Got)
+			}
+			if faults[*l.Fault] = l.Got; l.Fault.Kind == faultKept || l.Fault.Kind == faultUpgraded {
 				faults[*l.Fault] = l.Sent
 			}
 			v.expect("commands", l.Fault.Kind != faultBroken, "%s", l.Fault.Target)
@@ -73,7 +89,7 @@ func check(lines []line) *verdict {
 	}
 	var cells []*cellCheck
 	for _, name := range slices.Sorted(maps.Keys(byCell)) {
-		c := &cellCheck{verdict: v, name: name, lines: byCell[name], faults: faults}
+		c := &cellCheck{verdict: v, name: name, lines: byCell[name], faults: faults, crashes: crashes}
 		if c.checkPasses() {
 			c.checkSamples()
 			c.checkWindows()
@@ -91,7 +107,8 @@ func check(lines []line) *verdict {
 	windows, rows := v.checkListings(lines)
 	// Bills can be recounted only from all the events of every cell.
 	if v.expect("complete", len(cells) > 0 && len(cells) == len(byCell), "the record is incomplete, so no bill was recounted: it needs a file of `watch` that ran to its end for each cell") {
-		v.checkBills(windows, rows, cells)
+		v.checkClosing(windows, cells)
+		v.checkTruth(lines, rows, cells, v.checkBills(lines, windows, rows, cells))
 		v.expect("complete", v.applied["P1 lands"] > 0, "the record has no saved event")
 	}
 	return v

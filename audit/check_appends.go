@@ -13,6 +13,7 @@ const stampError = 10 * second
 // written is all that a writer learned about one event.
 type written struct {
 	*usage
+	retry   *usage // a later try, if it gave the time that the first left out
 	call    *appendCall
 	writer  string
 	sent    micros // the first try
@@ -49,6 +50,9 @@ func (c *cellCheck) collectAppends() map[string]*written {
 				all[e.token()] = &written{usage: e, call: call, writer: l.Client, sent: l.Sent, landed: -1}
 			}
 			w := all[e.token()]
+			if e.Time != w.Time {
+				w.retry = e
+			}
 			if call.Status == inFlight {
 				w.open++
 				continue
@@ -62,7 +66,7 @@ func (c *cellCheck) collectAppends() map[string]*written {
 			case i >= len(call.Saved):
 				w.unsure = w.unsure || call.Status == 0 || call.Status == http.StatusInternalServerError
 			case w.receipt == nil:
-				w.receipt, w.got, w.held = &call.Saved[i], l.Got, call.HoldLive && e.Hold != ""
+				w.receipt, w.got, w.held, w.writer = &call.Saved[i], l.Got, call.HoldLive && e.Hold != "", l.Client
 				c.expect("retry by id", w.receipt.Duplicate == w.counted || w.unsure && !w.counted, "%s has the wrong first receipt: %+v", e.token(), w.receipt)
 			default:
 				first := *w.receipt
@@ -153,12 +157,25 @@ func (c *cellCheck) checkMovedCounts(all map[string]*written) {
 // ceilingLead is the most that a floor is ahead of a sound clock, with room for skew.
 const ceilingLead = 2 * second
 
+// underCeiling reports whether a crash can have left the host's floor at that time.
+func (c *cellCheck) underCeiling(host string, floor micros) bool {
+	return c.crashes == nil || slices.ContainsFunc(c.crashes[host], func(at micros) bool { return at < floor && floor <= at+ceilingLead })
+}
+
 func (c *cellCheck) checkLanded(w *written, e *usage) {
+	if w.retry != nil && w.retry.Time == cmp.Or(e.Reported, e.Time) {
+		w.usage = w.retry
+	}
 	c.expect("P1 same content", e.Host == w.call.Host && e.ID == w.ID && e.Type == w.Type && e.Tenant == w.Tenant && e.Sandbox == w.Sandbox &&
 		maps.Equal(e.Values, w.Values) && maps.Equal(e.Labels, w.Labels), "sent %+v, read %+v", w.usage, e)
 	original, r := cmp.Or(e.Reported, e.Time), w.receipt
 	// Just after a crash the floor is ahead of the clock. It lifts stamps and holds, and says so.
-	lifted := e.Reported != 0 && original < e.Time && e.Time-original <= ceilingLead && (w.asked() == 0 || w.held && e.Time == w.asked())
+	// A fork may have moved the event again since.
+	saved := e.Time
+	if r != nil {
+		saved = r.Time
+	}
+	lifted := e.Reported != 0 && original < saved && saved-original <= ceilingLead && c.underCeiling(e.Host, saved) && (w.asked() == 0 || w.Hold != "" && saved == w.asked())
 	if w.asked() != 0 {
 		c.expect("moves keep the time", lifted || original == w.asked(), "%s asked for %v: %+v", e.token(), w.asked(), e)
 	}
@@ -172,7 +189,7 @@ func (c *cellCheck) checkLanded(w *written, e *usage) {
 		c.expect("stamps not moved", !r.Moved || lifted || w.held && c.forced(w, w.asked()), "%s: %+v", e.token(), r)
 	}
 	if c.forked(e.Host) && e.Epoch != r.Epoch {
-		c.expect("moves keep the time", e.Time >= r.Time && (original == cmp.Or(w.asked(), r.Time) || r.Moved && r.Time-original <= ceilingLead), "saved as %+v, read as %+v", r, e)
+		c.expect("moves keep the time", e.Time >= r.Time && (original == cmp.Or(w.asked(), r.Time) || lifted), "saved as %+v, read as %+v", r, e)
 		c.expect("stamps not moved", e.Time == r.Time || c.forced(w, r.Time), "saved as %+v, and moved needlessly: %+v", r, e)
 		return
 	}

@@ -102,8 +102,8 @@ func (v *verdict) checkListings(lines []line) (windows []closedWindow, rows map[
 	return windows, rows
 }
 
-// checkBills compares a listing with the naive biller.
-func (v *verdict) checkBills(windows []closedWindow, rows map[rowKey]billRow, cells []*cellCheck) {
+// checkClosing compares the closed windows with the stream.
+func (v *verdict) checkClosing(windows []closedWindow, cells []*cellCheck) {
 	if !v.expect("complete", len(windows) > 0, "the record has no closed window") {
 		return
 	}
@@ -126,22 +126,6 @@ func (v *verdict) checkBills(windows []closedWindow, rows map[rowKey]billRow, ce
 					told = !slices.ContainsFunc(versions[0].Losses, func(l loss) bool { return !(&manifest{Losses: w.Losses}).tellsOf(l.producer) })
 				}
 				v.expect("losses are told", told, "%v was closed with %+v, and its manifest has %+v", w.Start, w.Losses, versions[0].Losses)
-			}
-		}
-		want := bill(w.Start, w.End, events...)
-		for tenant, row := range want {
-			got := rows[rowKey{w.Start, tenant}]
-			// Whether the biller still knows a sandbox's forgotten events depends on when it last saved that sandbox.
-			if slices.ContainsFunc(cells, func(c *cellCheck) bool {
-				return c.forgot && w.ClosedAt > c.faults[fault{Kind: faultRecovered, Target: c.name}]
-			}) {
-				row.Running, row.VCPU, row.Memory = got.Running, got.VCPU, got.Memory
-			}
-			v.expect("bills", reflect.DeepEqual(got, *row), "billed %+v, and the rules give %+v", got, *row)
-		}
-		for k, row := range rows {
-			if k.start == w.Start {
-				v.expect("bills", want[k.tenant] != nil, "billed %+v, and the rules give no row", row)
 			}
 		}
 	}

@@ -1,10 +1,9 @@
 package main
 
-// What the lab reads once the load has ended: each format and filter of `plimsoll read`, and the biller's tables.
+// What the lab reads once the load has ended: each format and filter of `plimsoll read`.
 
 import (
 	"cmp"
-	"database/sql"
 	"encoding/csv"
 	"encoding/json"
 	"errors"
@@ -14,9 +13,7 @@ import (
 	"strconv"
 	"strings"
 
-	_ "github.com/jackc/pgx/v5/stdlib"
 	"github.com/parquet-go/parquet-go"
-	_ "modernc.org/sqlite"
 )
 
 const selections = 12
@@ -155,40 +152,4 @@ func decodeParquet(_ *cell, file *os.File) (events []usage, err error) {
 		events = append(events, e)
 	}
 	return events, err
-}
-
-// recordTables records `windows` and `bills`, read with SQL, as one more listing of the bills.
-func (l *lab) recordTables() {
-	driver, source := "sqlite", "file:"+l.DB+"?mode=ro&_pragma=busy_timeout(10000)"
-	if strings.HasPrefix(l.DB, "postgres") {
-		driver, source = "pgx", l.DB
-	}
-	db, err := sql.Open(driver, source)
-	must(err)
-	defer db.Close()
-	each := func(query string, visit func(), fields ...any) {
-		rows, err := db.QueryContext(l.ctx, query+" ORDER BY window_start")
-		must(err)
-		defer rows.Close()
-		for rows.Next() {
-			must(rows.Scan(fields...))
-			visit()
-		}
-		must(rows.Err())
-	}
-	listing := line{Client: "sql", Sent: now(), Billing: &billing{}}
-	var w closedWindow
-	var row billRow
-	var text []byte
-	each("SELECT window_start, window_end, events, moved, digest, losses, closed_at FROM windows", func() {
-		w.Losses = nil
-		must(json.Unmarshal(text, &w.Losses))
-		listing.Billing.Windows = append(listing.Billing.Windows, w)
-	}, &w.Start, &w.End, &w.Events, &w.Moved, &w.Digest, &text, &w.ClosedAt)
-	each("SELECT window_start, window_end, tenant, events, running_us, vcpu_milli_us, memory_mib_us, meters FROM bills", func() {
-		row.Tenant, row.Values = strings.NewReplacer(`\\`, `\`, `\0`, "\x00").Replace(row.Tenant), nil
-		must(json.Unmarshal(text, &row.Values))
-		listing.Billing.Rows = append(listing.Billing.Rows, row)
-	}, &row.Start, &row.End, &row.Tenant, &row.Events, &row.Running, &row.VCPU, &row.Memory, &text)
-	l.rec.add(listing)
 }

@@ -13,8 +13,8 @@ import (
 type host struct {
 	*process
 	cell       *cell
-	host       string
 	agent      *client
+	daemon     *daemon
 	stopWriter func()
 
 	forked        bool   // it has run beside a file copy, is that copy, or came back after being declared lost
@@ -23,11 +23,12 @@ type host struct {
 }
 
 func (c *cell) newDisk(name string) *host {
-	h := &host{process: &process{lab: c.lab, name: fmt.Sprint(name, "-disk", c.serial.Add(1))}, cell: c, host: name, stopWriter: func() {}}
+	h := &host{process: &process{lab: c.lab, name: fmt.Sprint(name, "-disk", c.serial.Add(1)), host: name}, cell: c, stopWriter: func() {}}
 	h.args = []string{"agent", "--host", name, "--dir", h.dir(), "--listen", h.socket(), "--store", strings.Join(c.addrs, ","), "--tls-dir", c.path("tls/" + name)}
 	var err error
 	h.agent, err = newClient("", h.socket(), impatience)
 	must(err)
+	h.daemon = newDaemon(h)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.disks = append(c.disks, h)
@@ -55,13 +56,19 @@ func (h *host) socket() string { return h.dir() + ".sock" }
 // boot starts the agent with a new writer, which knows nothing of what was sent to another copy.
 func (h *host) boot(extra ...string) {
 	h.stopWriter()
+	h.daemon.boots.Add(1)
 	h.start(extra...)
 	h.startWriter()
 }
 
+func (h *host) writer() writer {
+	return writer{h.cell.name, h.host, h.socket(), h.lab.Rate, h.lab.Seed, h.lab.upgrades()}
+}
+
 func (h *host) startWriter() {
-	l := h.lab
-	h.stopWriter = l.background(writer{h.cell.name, h.host, h.socket(), l.Rate, l.Seed + uint64(l.serial.Add(1))<<32}.record)
+	w := h.writer()
+	w.Seed += uint64(h.lab.serial.Add(1)) << 32
+	h.stopWriter = h.lab.background(w.record)
 }
 
 func (h *host) awaitEpochAfter(old uint64) uint64 {
@@ -79,6 +86,7 @@ func (h *host) away(during func()) {
 
 // destroyed records that what the host has saved so far under an epoch, and has not landed, may be gone.
 func (h *host) destroyed(epoch uint64) {
+	h.daemon.forget()
 	h.lab.rec.add(line{Sent: now(), Fault: &fault{faultDestroyed, h.host, epoch}})
 }
 
@@ -205,6 +213,22 @@ var hostFaults = map[string]func(h *host, s float64){
 		h.cut(false)
 		h.awaitEpochAfter(epoch)
 		h.declareLost(epoch)
+	},
+	// A hold is taken before a crash, and used well after it.
+	"hold": func(h *host, s float64) {
+		save := h.takeHold()
+		h.kill()
+		h.start()
+		h.lab.sleep(3 + s)
+		save()
+	},
+	"daemon": func(h *host, s float64) { h.daemon.crash(2 * s) },
+	// The agent, the daemon and the sandboxes end together, as in a power cut that spares the page cache.
+	"fail": func(h *host, s float64) {
+		h.daemon.fail(func() {
+			h.away(func() { h.lab.sleep(s) })
+			h.start()
+		})
 	},
 	"clone": func(h *host, s float64) { h.race(s) },
 }

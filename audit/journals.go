@@ -102,9 +102,9 @@ func twins(c *cell, rng *rand.Rand) {
 // takeHold gives the function that saves the held event.
 func (h *host) takeHold() (save func()) {
 	l := h.lab
-	caller := writer{Cell: h.cell.name, Host: h.host, Socket: h.socket(), Seed: l.Seed}.newLane(l.rec, h.name+" holder", 0)
+	caller := h.writer().newLane(l.rec, fmt.Sprint(h.name, " holder ", l.serial.Add(1)), 0)
 	call := appendCall{Host: h.host, Events: []usage{caller.invent(true)}}
-	stillHeld := caller.hold(&call)
+	stillHeld := caller.hold(caller.agent, &call)
 	return func() {
 		defer caller.agent.http.CloseIdleConnections()
 		l.await("a held event to be saved", func() bool { return caller.try(call, stillHeld) == 200 })

@@ -23,17 +23,22 @@ const patience = 90 * time.Second
 
 const window = 2 * second
 
+// withLives lists the scenarios that also run true lives. The others need a journal to stand still, or all of its callers to follow a copy.
+var withLives = []string{"daemons", "rescue", "upgrade", "storm", "return", "replicas", "minority", "rotate", "full", "recover", "recover-absent"}
+
 type runCommand struct {
-	Scenario string        `arg:"" enum:"return,replicas,forks,recover,recover-fork,recover-loss,recover-return,recover-wait,recover-absent,retire,twins,tail,full,guards,minority,rot,retention,rotate,storm" help:"One of ${enum}."`
+	Scenario string        `arg:"" enum:"return,replicas,forks,recover,recover-fork,recover-loss,recover-return,recover-wait,recover-absent,retire,twins,tail,full,guards,minority,rot,retention,rotate,daemons,rescue,upgrade,storm" help:"One of ${enum}."`
 	Plimsoll string        `default:"plimsoll" help:"The binary."`
+	Released string        `help:"For upgrade: the binary of the previous release."`
 	Dir      string        `required:"" help:"A new directory for data, logs and record.jsonl. Keep its name short: sockets go in it."`
 	DB       string        `help:"An empty database for the biller. By default, SQLite in --dir."`
 	Cells    int           `default:"1" help:"Cells. Faults hit the first."`
 	Replicas int           `default:"3" help:"Replicas in each cell: 3 or 5."`
 	Hosts    int           `default:"8" help:"Hosts in each cell; at least 6."`
 	Rate     int           `default:"100" help:"Events a second on each host, at most."`
+	Lives    int           `default:"60" help:"Sandboxes that live true lives at once, in the scenarios that have them."`
 	Seed     uint64        `default:"1" help:"Seeds the events and the faults."`
-	For      time.Duration `default:"1m" help:"The length of a storm."`
+	For      time.Duration `default:"1m" help:"The length of storm and daemons."`
 }
 
 func (c *runCommand) Run() error {
@@ -60,6 +65,10 @@ type lab struct {
 
 	cells   []*cell
 	billers []*process
+
+	commands             string // the binary that the operator runs
+	upgraded             micros // the end of the last window that the previous release closed
+	stopBills, stopLives func()
 }
 
 type cell struct {
@@ -109,6 +118,9 @@ func (c *runCommand) record(ctx context.Context) (_ []line, err error) {
 	if c.Hosts < 6 || c.Cells < 1 || c.Replicas != 3 && c.Replicas != 5 {
 		return nil, errors.New("a run needs a cell of 3 or 5 replicas and at least 6 hosts")
 	}
+	if (c.Scenario == "upgrade") != (c.Released != "") {
+		return nil, errors.New("--released and the scenario upgrade go together")
+	}
 	l := &lab{runCommand: *c, net: &network{pids: map[string]int{}, cut: map[string]bool{}}}
 	if err := os.Mkdir(l.Dir, 0o755); err != nil {
 		return nil, err
@@ -128,6 +140,7 @@ func (c *runCommand) record(ctx context.Context) (_ []line, err error) {
 }
 
 func (l *lab) play() {
+	l.commands = cmp.Or(l.Released, l.Plimsoll)
 	l.run("certs", "ca", "--ca-dir", l.path("ca"))
 	l.certify("operator", "ops")
 	var err error
@@ -152,13 +165,16 @@ func (l *lab) play() {
 	for _, biller := range l.billers {
 		biller.start()
 	}
-	bills := billWatcher{l.Plimsoll, l.DB}
-	stopBills := l.background(bills.record)
+	l.watchBills()
+	l.stopLives = func() {}
+	if slices.Contains(withLives, l.Scenario) {
+		l.stopLives = l.startLives(l.Lives)
+	}
 
 	rng := rand.New(rand.NewPCG(l.Seed, 0))
 	scenarios[l.Scenario](l.cells[0], rng)
 
-	var writers []func()
+	writers := []func(){l.stopLives}
 	for _, c := range l.cells {
 		for _, h := range c.disks {
 			writers = append(writers, h.stopWriter)
@@ -167,15 +183,20 @@ func (l *lab) play() {
 	l.together(writers...)
 	end := now() + 2*second // past the events that were stamped ahead
 	l.await("the last window to close", func() bool {
-		listed, err := bills.read()
+		listed, err := billWatcher{l.Plimsoll, l.DB}.read()
 		return err == nil && len(listed.Windows) > 0 && listed.Windows[len(listed.Windows)-1].End > end
 	})
-	stopBills()
-	l.recordTables()
+	l.stopBills()
+	l.recordStatements(rng)
 	l.together(stops...)
 	if !l.retains() {
 		l.cells[0].export(rng)
 	}
+}
+
+// watchBills lists the bills with the billers' own binary.
+func (l *lab) watchBills() {
+	l.stopBills = l.background(billWatcher{l.billers[0].binary(), l.DB}.record)
 }
 
 // background starts a recorder, and returns the function that ends it.
@@ -240,7 +261,7 @@ func (l *lab) await(what string, done func() bool) {
 func (l *lab) attempt(limit time.Duration, args ...string) error {
 	ctx, cancel := context.WithTimeout(l.ctx, limit)
 	defer cancel()
-	output, err := exec.CommandContext(ctx, l.Plimsoll, args...).CombinedOutput()
+	output, err := exec.CommandContext(ctx, l.commands, args...).CombinedOutput()
 	l.note("command", fmt.Sprintf("%s: %v: %s", strings.Join(args, " "), err, output))
 	if err != nil {
 		return fmt.Errorf("%s: %w: %s", strings.Join(args, " "), err, output)

@@ -1,176 +1,310 @@
 package main
 
-// The digest and the billing rules, written from docs/readers.md and docs/billing.md alone.
-// Each window is worked out from all events, with nothing carried over.
+// The billing rules, written from docs/billing.md alone. They look at one name's whole history, and carry nothing over.
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
-	"fmt"
 	"maps"
 	"math/big"
 	"slices"
 	"strconv"
 )
 
-func term(e usage) uint64 {
-	key := sha256.Sum256(fmt.Appendf(nil, "%s/%d", e.Host, e.Epoch))
-	x := (binary.BigEndian.Uint64(key[:]) + e.Seq*0x9E3779B97F4A7C15) ^ uint64(e.Time)
-	x = (x ^ x>>30) * 0xBF58476D1CE4E5B9
-	x = (x ^ x>>27) * 0x94D049BB133111EB
-	return x ^ x>>31
+const (
+	slack = second        // within which two hosts' events may be in either order
+	hour  = 3600 * second // the lease that is assumed
+	// longestLeaseMS outlasts any run, and cannot overflow.
+	longestLeaseMS = 1 << 50
+)
+
+func (e *usage) isTake() bool { return e.Type == "claim" || e.Type == "wake" || e.Type == "adopt" }
+func (e *usage) isStop() bool { return e.Type == "hibernate" || e.Type == "reap" }
+
+// sited is an event with its cell and its place.
+type sited struct {
+	*usage
+	cell string
+	at   micros
 }
 
-func summarize(start, end micros, cells ...[]usage) (s summary) {
-	var digest uint64
-	for _, events := range cells {
-		for _, e := range events {
-			if start <= e.Time && e.Time < end {
-				s.Events++
-				digest += term(e)
-				if e.Reported != 0 {
-					s.Moved++
-				}
+func site(cell string, e *usage) sited {
+	if e.Reported != 0 && !e.ClockFault {
+		return sited{e, cell, min(e.Time, e.Reported)}
+	}
+	return sited{e, cell, e.Time}
+}
+
+// machine is a host of one cell.
+type machine struct{ cell, host string }
+
+func (e sited) machine() machine { return machine{e.cell, e.Host} }
+
+func journalOrder(a, b sited) int {
+	return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Seq, b.Seq))
+}
+
+// placeOrder is rule 1.
+func placeOrder(a, b sited) int {
+	return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.Host, b.Host), cmp.Compare(a.cell, b.cell), journalOrder(a, b))
+}
+
+type stay struct {
+	events []sited // a take or a renew, and then renews
+	stop   *sited
+	fresh  bool // begun by a claim that is no repeat
+}
+
+// history is one name's events.
+type history struct {
+	events  []sited // in the order of rule 1
+	stays   []*stay
+	began   map[*usage]sited // for each stop, the event that began its host's last stay
+	terms   map[*usage]terms
+	crosses map[*usage]bool
+}
+
+// bearsOn reports whether e is a take or a stop that counts in the cell.
+func (h *history) bearsOn(cell string, e sited) bool {
+	return e.Type != "renew" && (e.cell == cell || h.crosses[e.usage])
+}
+
+// terms has lease_ms, vcpu_milli and memory_mib, as far as they are known.
+type terms map[string]int64
+
+var termNames = []string{"lease_ms", "vcpu_milli", "memory_mib"}
+
+func (t terms) after(e *usage) terms {
+	next := terms{}
+	for _, name := range termNames {
+		if amount, err := strconv.ParseInt(string(e.Values[name]), 10, 64); err == nil {
+			next[name] = amount
+		} else if amount, known := t[name]; known {
+			next[name] = amount
+		}
+	}
+	return next
+}
+
+// findStays is rule 2, for one host.
+func (h *history) findStays(host machine) {
+	var open *stay
+	var first, stop *sited
+	var strays []sited
+	for _, e := range h.events {
+		switch {
+		case e.machine() != host:
+		case e.isStop():
+			if open != nil {
+				open.stop = &e
+			}
+			if first != nil {
+				h.began[e.usage] = *first
+			}
+			open, stop, strays = nil, &e, nil
+		case e.isTake():
+			open, first, strays = &stay{events: []sited{e}, fresh: e.Type == "claim" && !h.repeats(open, e)}, &e, nil
+			h.stays = append(h.stays, open)
+		case open != nil:
+			open.events = append(open.events, e)
+		case stop == nil || e.at > stop.at+slack:
+			strays = append(slices.DeleteFunc(strays, func(stray sited) bool { return e.at > stray.at+hour }), e)
+			if stop == nil || e.at > strays[0].at+slack {
+				open = &stay{events: slices.Clone(strays)}
+				first = &open.events[0]
+				h.stays = append(h.stays, open)
 			}
 		}
 	}
-	s.Digest = fmt.Sprintf("%016x", digest)
-	return s
 }
 
-func (e *usage) value(name string) (int64, bool) {
-	n, err := strconv.ParseInt(string(e.Values[name]), 10, 64)
-	return n, err == nil
-}
-
-func (e *usage) takesOver() bool { return e.Type == "claim" || e.Type == "wake" || e.Type == "adopt" }
-func (e *usage) covers() bool    { return e.takesOver() || e.Type == "renew" }
-
-type placed struct {
-	*usage
-	at micros
-}
-
-// place is rule 1, for one sandbox's events in stream order.
-func place(events []*usage) []placed {
-	var all []placed
-	latest := map[producer]micros{}
-	for _, e := range events {
-		at := e.Time
-		if e.Reported != 0 && !e.ClockFault {
-			at = min(at, e.Reported)
-		}
-		latest[e.producer()] = max(at, latest[e.producer()])
-		all = append(all, placed{e, latest[e.producer()]})
-	}
-	slices.SortFunc(all, func(a, b placed) int {
-		return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.Host, b.Host), cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Seq, b.Seq))
+// repeats reports whether a claim only restates its host's open stay.
+func (h *history) repeats(open *stay, claim sited) bool {
+	return open != nil && !slices.ContainsFunc(h.events, func(e sited) bool {
+		return e.machine() != claim.machine() && h.bearsOn(claim.cell, e) && open.events[len(open.events)-1].at-slack < e.at && placeOrder(e, claim) < 0
 	})
-	return all
 }
 
-type span struct{ from, to micros }
+// findTerms is rule 3.
+func (h *history) findTerms() {
+	begins := func(s *stay) micros {
+		if s.fresh {
+			return s.events[0].at - slack
+		}
+		return s.events[0].at
+	}
+	var heard []sited
+	for _, s := range slices.SortedStableFunc(slices.Values(h.stays), func(a, b *stay) int { return cmp.Compare(begins(a), begins(b)) }) {
+		inForce := h.inherited(s, heard)
+		for _, e := range s.events {
+			inForce = inForce.after(e.usage)
+			h.terms[e.usage], heard = inForce, append(heard, e)
+		}
+	}
+}
 
-// cover is rules 2 and 3.
-func cover(all []placed) (spans []span) {
-	const longestLeaseMS = 1 << 50 // outlasts any window, and cannot overflow
-	leases := map[string]micros{}
-	for i, e := range all {
-		if !e.covers() {
+// inherited gives the terms that a stay starts with, from the events of earlier stays.
+func (h *history) inherited(s *stay, heard []sited) terms {
+	first := s.events[0]
+	var last *sited
+	for i, e := range heard {
+		inReach := (e.cell == first.cell || h.crosses[first.usage]) && e.at <= first.at+slack && (s.stop == nil || placeOrder(e, *s.stop) < 0)
+		if inReach && (last == nil || placeOrder(e, *last) > 0) {
+			last = &heard[i]
+		}
+	}
+	if last == nil || s.fresh {
+		return nil
+	}
+	handedOn := maps.Clone(h.terms[last.usage])
+	if handedOn["lease_ms"] <= 0 {
+		delete(handedOn, "lease_ms")
+	}
+	return handedOn
+}
+
+// tookOver reports whether next is a take after old. Within a second of each other, a claim is never the later.
+func tookOver(next, old sited) bool {
+	switch {
+	case next.Type == "claim":
+		return next.at > old.at+slack
+	case old.Type == "claim":
+		return next.isTake() && next.at > old.at-slack
+	}
+	return next.isTake() && next.at > old.at
+}
+
+// cuts lists what can cut a stay's time.
+func (h *history) cuts(s *stay) (cuts []sited) {
+	for _, e := range h.events {
+		began, known := h.began[e.usage]
+		if clearsUp := known && e.machine() != s.events[0].machine() && tookOver(s.events[0], began); h.bearsOn(s.events[0].cell, e) && !clearsUp {
+			cuts = append(cuts, e)
+		}
+	}
+	return cuts
+}
+
+// coverEnd is rules 4 and 5: where the time that e covers ends. next is its stay's next renew or stop.
+func (h *history) coverEnd(e sited, next *sited, cuts []sited) micros {
+	lease, leased := h.terms[e.usage]["lease_ms"]
+	end := e.at + hour
+	if leased {
+		end = e.at + micros(min(lease, longestLeaseMS))*1000
+	}
+	if next != nil && next.at <= end {
+		return next.at
+	}
+	if next != nil && !leased {
+		end = next.at
+		for _, cut := range cuts {
+			if cut.at > e.at+slack {
+				end = min(end, cut.at)
+			}
+		}
+		return end
+	}
+	for _, cut := range cuts {
+		own := cut.machine() == e.machine()
+		if own && placeOrder(cut, e) > 0 || !own && (cut.at > e.at || cut.Type != "claim" && cut.at > e.at-slack) {
+			end = min(end, cut.at)
+		}
+	}
+	if slices.ContainsFunc(h.events, func(stop sited) bool {
+		return stop.machine() == e.machine() && stop.isStop() && journalOrder(stop, e) > 0 && stop.at < e.at
+	}) {
+		return e.at
+	}
+	return end
+}
+
+// piece is time that is charged at one size.
+type piece struct {
+	from, to micros
+	terms    terms
+}
+
+// pieces is rule 6.
+func (h *history) pieces(cell string) (pieces []piece) {
+	var covers []piece
+	var edges []micros
+	for _, s := range h.stays {
+		if s.events[0].cell != cell {
 			continue
 		}
-		if ms, given := e.value("lease_ms"); given {
-			leases[e.Host] = micros(min(max(ms, 0), longestLeaseMS)) * 1000
-		} else if _, known := leases[e.Host]; !known {
-			leases[e.Host] = 3600 * second
+		cuts := h.cuts(s)
+		for i, e := range s.events {
+			next := s.stop
+			if i+1 < len(s.events) {
+				next = &s.events[i+1]
+			}
+			if end := h.coverEnd(e, next, cuts); end > e.at {
+				covers, edges = append(covers, piece{e.at, end, h.terms[e.usage]}), append(edges, e.at, end)
+			}
 		}
-		end, endedInTime := e.at+leases[e.Host], false
-		for _, next := range all[i+1:] {
-			if next.Host == e.Host {
-				end, endedInTime = min(end, next.at), next.at <= end && !next.takesOver()
+	}
+	slices.Sort(edges)
+	edges = slices.Compact(edges)
+	for i := 1; i < len(edges); i++ {
+		for _, cover := range slices.Backward(covers) {
+			if cover.from <= edges[i-1] && edges[i] <= cover.to {
+				pieces = append(pieces, piece{edges[i-1], edges[i], cover.terms})
 				break
 			}
 		}
-		for _, other := range all[i+1:] {
-			if !endedInTime && other.Host != e.Host && other.takesOver() && other.at > e.at+second {
-				end = min(end, other.at)
-				break
-			}
-		}
-		spans = append(spans, span{e.at, end})
 	}
-	return spans
+	return pieces
 }
 
-// sizeAt is the second half of rule 4.
-func sizeAt(all []placed, name string, at micros) (size int64) {
-	hostsLast := map[string]int64{}
-	for _, e := range all {
-		if given, ok := e.value(name); ok && e.covers() && e.at <= at {
-			if last, known := hostsLast[e.Host]; e.takesOver() || !known || last != given {
-				size = given
-			}
-			hostsLast[e.Host] = given
-		}
-	}
-	return size
-}
-
-// add adds amount × times to a sum, which may still be empty.
-func (n integer) add(amount int64, times micros) integer {
-	sum, _ := new(big.Int).SetString(cmp.Or(string(n), "0"), 10)
-	product := new(big.Int).Mul(big.NewInt(amount), big.NewInt(int64(times)))
-	return integer(sum.Add(sum, product).String())
-}
-
-// charge cuts the row's window wherever anything changes, and charges each covered piece once.
-func (row *billRow) charge(all []placed) {
-	spans := cover(all)
-	cuts := []micros{row.Start, row.End}
-	for _, s := range spans {
-		cuts = append(cuts, min(max(s.from, row.Start), row.End), min(max(s.to, row.Start), row.End))
-	}
-	slices.Sort(cuts)
-	cuts = slices.Compact(cuts)
-	for i, at := range cuts[:len(cuts)-1] {
-		if slices.ContainsFunc(spans, func(s span) bool { return s.from <= at && at < s.to }) {
-			length := cuts[i+1] - at
-			row.Running = row.Running.add(1, length)
-			row.VCPU = row.VCPU.add(sizeAt(all, "vcpu_milli", at), length)
-			row.Memory = row.Memory.add(sizeAt(all, "memory_mib", at), length)
+// findCrossings is the first half of rule 7.
+func (h *history) findCrossings() {
+	asleep := map[string]bool{}
+	for _, e := range h.events {
+		if (e.Type == "adopt" || e.Type == "wake") && !asleep[e.cell] {
+			h.crosses[e.usage] = true
+			clear(asleep)
+		} else if e.Type != "renew" {
+			asleep[e.cell] = e.Type == "hibernate"
 		}
 	}
 }
 
-// bill gives one window's rows, by tenant.
-func bill(start, end micros, cells ...[]usage) map[string]*billRow {
-	rows := map[string]*billRow{}
-	for _, events := range cells {
-		sandboxes := map[[2]string][]*usage{}
-		for i := range events {
-			e := &events[i]
-			if e.Time >= end {
-				continue
-			}
-			key := [2]string{e.Tenant, e.Sandbox}
-			sandboxes[key] = append(sandboxes[key], e)
-			if rows[e.Tenant] == nil {
-				rows[e.Tenant] = &billRow{start, end, e.Tenant, 0, "0", "0", "0", map[string]integer{}}
-			}
-			if row := rows[e.Tenant]; e.Time >= start {
-				row.Events++
-				for name := range e.Values {
-					if amount, _ := e.value(name); name != "vcpu_milli" && name != "memory_mib" && name != "lease_ms" {
-						row.Values[name] = row.Values[name].add(amount, 1)
-					}
-				}
-			}
-		}
-		for key, events := range sandboxes {
-			rows[key[0]].charge(place(events))
+// charged gives the time that the rules charge for one name's events, in every cell.
+func charged(events []sited) (pieces []piece) {
+	h := &history{events: slices.SortedFunc(slices.Values(events), placeOrder), began: map[*usage]sited{}, terms: map[*usage]terms{}, crosses: map[*usage]bool{}}
+	h.findCrossings()
+	hosts, cells := map[machine]bool{}, map[string]bool{}
+	for _, e := range h.events {
+		hosts[e.machine()], cells[e.cell] = true, true
+	}
+	for host := range hosts {
+		h.findStays(host)
+	}
+	slices.SortFunc(h.stays, func(a, b *stay) int { return placeOrder(a.events[0], b.events[0]) })
+	h.findTerms()
+	for cell := range cells {
+		pieces = append(pieces, h.pieces(cell)...)
+	}
+	return pieces
+}
+
+// usageByWindow gives what one name's events come to in each window up to end.
+func usageByWindow(events []sited, end, length micros) map[micros]*amounts {
+	windows := map[micros]*amounts{}
+	for _, p := range charged(events) {
+		for from := p.from; from < min(p.to, end); from += length - from%length {
+			start := from - from%length
+			a, ran := entry(windows, start), int64(min(p.to, start+length)-from)
+			a.Running = a.Running.plus(big.NewInt(1), ran)
+			a.VCPU = a.VCPU.plus(big.NewInt(p.terms["vcpu_milli"]), ran)
+			a.Memory = a.Memory.plus(big.NewInt(p.terms["memory_mib"]), ran)
 		}
 	}
-	maps.DeleteFunc(rows, func(_ string, row *billRow) bool { return row.Events == 0 && row.Running == "0" })
-	return rows
+	for _, e := range events {
+		for name, amount := range e.Values {
+			if !slices.Contains(termNames, name) {
+				entry(windows, e.at-e.at%length).add(amounts{Values: map[string]integer{name: amount}}, 1)
+			}
+		}
+	}
+	return windows
 }

@@ -17,12 +17,22 @@ import (
 type process struct {
 	lab    *lab
 	name   string
+	host   string // of an agent
 	args   []string
 	cmd    *exec.Cmd
 	exited chan struct{}
+
+	upgraded bool
 }
 
 func (p *process) dir() string { return p.lab.path(p.name) }
+
+func (p *process) binary() string {
+	if p.lab.upgrades() && !p.upgraded {
+		return p.lab.Released
+	}
+	return p.lab.Plimsoll
+}
 
 func (p *process) start(extra ...string) {
 	l := p.lab
@@ -30,7 +40,7 @@ func (p *process) start(extra ...string) {
 	log, err := os.OpenFile(l.path(p.name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	must(err)
 	defer log.Close()
-	cmd, exited := exec.CommandContext(l.ctx, l.Plimsoll, slices.Concat(p.args, extra)...), make(chan struct{})
+	cmd, exited := exec.CommandContext(l.ctx, p.binary(), slices.Concat(p.args, extra)...), make(chan struct{})
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must(cmd.Start())
@@ -64,6 +74,9 @@ func (p *process) running() bool {
 func (p *process) kill() {
 	p.signal(syscall.SIGKILL)
 	<-p.exited
+	if p.host != "" {
+		p.lab.note(faultCrashed, p.host)
+	}
 }
 
 // stop asks the process to end, which it must do with status 0.

@@ -193,14 +193,36 @@ type manifest struct {
 }
 
 type billRow struct {
-	Start   micros             `json:"window_start"`
-	End     micros             `json:"window_end"`
-	Tenant  string             `json:"tenant"`
-	Events  int                `json:"events"`
-	Running integer            `json:"running_us"`
-	VCPU    integer            `json:"vcpu_milli_us"`
-	Memory  integer            `json:"memory_mib_us"`
-	Values  map[string]integer `json:"values"`
+	Start  micros `json:"window_start"`
+	End    micros `json:"window_end"`
+	Tenant string `json:"tenant"`
+	Events int    `json:"events"`
+	amounts
+}
+
+// adjustment is a line of `bills --adjustments`.
+type adjustment struct {
+	Start  micros `json:"window_start"`
+	For    micros `json:"for_window_start"`
+	Tenant string `json:"tenant"`
+	amounts
+}
+
+// unresolved is a line of `bills --unresolved`.
+type unresolved struct {
+	Start  micros `json:"window_start"`
+	For    micros `json:"for_window_start"`
+	Reason string `json:"reason"`
+	Tenant string `json:"tenant"`
+	Detail string `json:"detail"`
+}
+
+// explanation is the output of `bills --explain`.
+type explanation struct {
+	Tenant string    `json:"tenant"`
+	From   micros    `json:"from"`
+	To     micros    `json:"to"`
+	Stays  []amounts `json:"stays"`
 }
 
 type closedWindow struct {
@@ -230,6 +252,8 @@ const (
 	faultMissed    = "missed"    // and nothing of what followed Got
 	faultForgotten = "forgotten" // the recovery lost landed events of this host, which could not send them again
 	faultAway      = "away"      // the host's agent was gone from Sent to Got
+	faultCrashed   = "crashed"   // an agent of the host was killed
+	faultUpgraded  = "upgraded"  // the windows that end by Sent were closed by the previous release
 	faultBroken    = "broken"    // a command did not do what the docs say
 )
 
@@ -259,6 +283,12 @@ type line struct {
 	Window    *manifest       `json:"window,omitempty"`
 	Billing   *billing        `json:"billing,omitempty"`
 	Fault     *fault          `json:"fault,omitempty"`
+	Story     *story          `json:"story,omitempty"`
+	Running   *runningList    `json:"running,omitempty"`
+
+	Adjustments *[]adjustment `json:"adjustments,omitempty"`
+	Unresolved  []unresolved  `json:"unresolved,omitempty"`
+	Explanation *explanation  `json:"explanation,omitempty"`
 }
 
 // recorder writes each line at once, so that it can be killed.

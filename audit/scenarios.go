@@ -13,6 +13,7 @@ import (
 var scenarios = map[string]func(*cell, *rand.Rand){
 	"return": massReturn, "replicas": breakReplicas, "forks": forks, "full": full, "guards": guards, "storm": storm,
 	"minority": minority, "rot": rot, "retention": retention, "rotate": rotate, "twins": twins, "tail": tail, "retire": retireHosts,
+	"daemons": daemons, "rescue": rescue, "upgrade": upgrade,
 	"recover":        func(c *cell, rng *rand.Rand) { recoverCell(c, rng, missedNothing) },
 	"recover-fork":   func(c *cell, rng *rand.Rand) { recoverCell(c, rng, missedFork) },
 	"recover-loss":   func(c *cell, rng *rand.Rand) { recoverCell(c, rng, missedLoss) },
@@ -31,6 +32,7 @@ func massReturn(c *cell, rng *rand.Rand) {
 		h.cut(true)
 	}
 	dead.strand(1)
+	dead.daemon.setCrashed(true)
 	c.refuse("host", "adopt", "--from", dead.clone().dir())
 	dead.away(func() { c.sleep(6) })
 	killAfter, delay := time.Duration(rng.IntN(80))*time.Millisecond, rng.Float64()/10
@@ -271,7 +273,11 @@ func recoverCell(c *cell, rng *rand.Rand, missed func(*host) (again func()), abs
 	var again func()
 	c.together(
 		func() { joined = c.join() },
-		func() { adopted.strand(1); adopted.adopt(patience) },
+		func() {
+			adopted.strand(1)
+			adopted.daemon.setCrashed(true)
+			adopted.adopt(patience)
+		},
 		func() { c.hosts[1].suffer("retire", 1) },
 		func() { again = missed(c.hosts[2]) })
 	c.sleep(2 + 2*rng.Float64())
@@ -395,28 +401,12 @@ func recoverAndReturn(c *cell, rng *rand.Rand) {
 // storm draws faults for the replicas, each of three hosts and the billers, all at once.
 func storm(c *cell, rng *rand.Rand) {
 	deadline := time.Now().Add(c.For)
-	repeat := func(step func(*rand.Rand)) func() {
-		own := rand.New(rand.NewPCG(rng.Uint64(), 0))
-		return func() {
-			for time.Now().Before(deadline) {
-				step(own)
-			}
-		}
-	}
 	steps := []func(){
-		repeat(func(rng *rand.Rand) { c.breakReplica(rng, shuffled(rng, replicaFaults)[0]) }),
-		repeat(func(rng *rand.Rand) {
-			c.sleep(3 * rng.Float64())
-			if biller := pick(rng, c.billers...); rng.IntN(3) == 0 {
-				biller.pause(2 * rng.Float64())
-			} else {
-				biller.kill()
-				biller.start()
-			}
-		}),
+		repeatFor(deadline, rng, func(rng *rand.Rand) { c.breakReplica(rng, shuffled(rng, replicaFaults)[0]) }),
+		repeatFor(deadline, rng, c.harassBiller),
 	}
 	for _, h := range c.hosts[:3] {
-		steps = append(steps, repeat(func(rng *rand.Rand) {
+		steps = append(steps, repeatFor(deadline, rng, func(rng *rand.Rand) {
 			c.sleep(3 * rng.Float64())
 			h.suffer(shuffled(rng, hostFaults)[0], 0.2+3.5*rng.Float64())
 		}))

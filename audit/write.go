@@ -29,6 +29,8 @@ type writer struct {
 	Socket string `required:"" help:"The agent's Unix socket."`
 	Rate   int    `default:"100" help:"Events a second, at most."`
 	Seed   uint64 `default:"1" help:"Seeds the events."`
+
+	holdsLapse bool // the agent may be of a release that ends its holds when it restarts
 }
 
 func (w writer) record(ctx context.Context, rec *recorder) error {
@@ -68,7 +70,7 @@ func (l *lane) run(ctx context.Context) {
 		}
 		stillHeld := func() bool { return false }
 		if l.rng.IntN(25) == 0 {
-			stillHeld = l.hold(&call)
+			stillHeld = l.hold(l.agent, &call)
 			rest(ctx, time.Duration(l.rng.IntN(900))*time.Millisecond)
 		}
 		status := l.try(call, stillHeld)
@@ -85,20 +87,19 @@ func (l *lane) run(ctx context.Context) {
 	}
 }
 
-// hold stamps the first event. The function it returns says whether the hold must still be live:
-// an agent that has restarted needs a new connection.
-func (l *lane) hold(call *appendCall) func() bool {
+// hold stamps the first event. The function it returns says whether the hold must still be live.
+func (w writer) hold(agent *client, call *appendCall) func() bool {
 	var hold struct {
 		Hold string
 		Time micros
 	}
 	taken := time.Now()
-	if l.agent.call(context.Background(), "localhost", "/v1/holds", map[string]string{"ttl": holdTTL.String()}, &hold) != nil {
+	if agent.call(context.Background(), "localhost", "/v1/holds", map[string]string{"ttl": holdTTL.String()}, &hold) != nil {
 		return func() bool { return false }
 	}
-	dials := l.agent.dials.Load()
+	dials := agent.dials.Load() // an agent that has restarted needs a new connection
 	call.Events[0].Hold, call.Events[0].Time, call.HoldTime = hold.Hold, 0, hold.Time
-	return func() bool { return l.agent.dials.Load() == dials && time.Since(taken) < holdTTL }
+	return func() bool { return (!w.holdsLapse || agent.dials.Load() == dials) && time.Since(taken) < holdTTL }
 }
 
 // try sends the batch once, in any of the encodings, and now and then asks only for counts.
@@ -175,7 +176,10 @@ func (l *lane) invent(withID bool) usage {
 	maybe("memory_mib", 128, 4096, math.MaxInt64)
 	maybe("egress_bytes", 1, 1500, -7, math.MaxInt64, math.MinInt64)
 	if l.rng.IntN(4) == 0 {
-		e.Time = now() + pick(l.rng, 0, -second/10, -second/4, -second/2, -4*second, -3600*second, second, 3600*second)
+		e.Time = now() + pick(l.rng, 0, -second/10, -second/4, -second/2, -4*second, -40*second, second, 3600*second)
+	}
+	if l.rng.IntN(1000) == 0 { // rare, since it adjusts 1,800 windows
+		e.Time = now() - 3600*second
 	}
 	return e
 }
