@@ -364,20 +364,7 @@ func TestStalledBillerLetsRetentionPassEveryClosedWindow(t *testing.T) {
 	}
 	config, cells := tempDB(t), cellsOf(h, 1)
 	cells[0].pace = time.Second / time.Duration(len(cells[0].pages))
-	db := testkit.Must(billdb.Open(t.Context(), config.DB))
-	defer func() { _ = db.Close() }()
-	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
-	var biller sync.WaitGroup
-	defer biller.Wait()
-	defer cancel()
-	biller.Go(func() { _ = billUntil(ctx, config, cells, event.MaxTime) })
-	for base := event.Unset; base < h.End; time.Sleep(50 * time.Millisecond) {
-		session, err := db.Load(ctx)
-		testkit.Check(t, err)
-		if session.Base() != nil {
-			base = session.Base().AsOf
-		}
-	}
+	billUntilSaved(t, config, cells, h.End)
 }
 
 func TestOtherCellsOrWindowsAreRefused(t *testing.T) {

@@ -20,6 +20,7 @@ type fakeCell struct {
 	pages    []reader.Page
 	shared   uint64        // so many pages are the same in earlier lives
 	dropped  uint64        // by retention
+	forgets  bool          // whether it retains nothing for a second reading
 	pace     time.Duration // the wait before each page
 
 	mu         sync.Mutex
@@ -59,6 +60,8 @@ func (c *fakeCell) each(ctx context.Context, options reader.StreamOptions, visit
 	c.starts = append(c.starts, from)
 	c.mu.Unlock()
 	switch {
+	case c.forgets && !options.Follow:
+		from.Index = uint64(len(c.pages))
 	case from.IsZero():
 		from.Index = c.dropped
 	case from.Life != c.life && from.Index > c.shared:

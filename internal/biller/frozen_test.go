@@ -3,7 +3,6 @@ package biller
 import (
 	"bytes"
 	"compress/gzip"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -37,15 +36,15 @@ func frozenHistory() billingtest.History {
 	return h
 }
 
+func thaw(t *testing.T, frozen, path string) {
+	r := testkit.Must(gzip.NewReader(bytes.NewReader(testkit.Must(os.ReadFile(frozen)))))
+	testkit.Check(t, os.WriteFile(path, testkit.Must(io.ReadAll(r)), 0o600))
+}
+
 func TestP7FrozenDatabaseResumes(t *testing.T) {
 	h, config := frozenHistory(), tempDB(t)
 	config.Memory = 1 // so that it has archived sandboxes
-	packed, err := os.ReadFile(frozenDB)
-	testkit.Check(t, err)
-	r, err := gzip.NewReader(bytes.NewReader(packed))
-	testkit.Check(t, err)
-	data, err := io.ReadAll(r)
-	testkit.Check(t, errors.Join(err, os.WriteFile(config.DB, data, 0o600)))
+	thaw(t, frozenDB, config.DB)
 	if closed, err := openDB(t, config.DB).ClosedThrough(t.Context()); err != nil || closed != billingtest.Start.Add(3*h.Window) {
 		t.Fatalf("closed through %v: %v", closed, err)
 	}

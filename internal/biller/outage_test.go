@@ -93,5 +93,8 @@ func TestP7DatabaseOutagesLoseAndDoubleNothing(t *testing.T) {
 		if checkBills(t, dsn, h, billingtest.Start); proxy.struck.Load() < 2 {
 			t.Errorf("%d outages struck", proxy.struck.Load())
 		}
+		if reads := len(cells[0].starts); reads != 1 {
+			t.Errorf("the biller dropped its state, and read a cell %d times", reads)
+		}
 	})
 }

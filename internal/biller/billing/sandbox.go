@@ -47,9 +47,7 @@ func (w *worker) renew(sb *sandbox, a *arrival) bool {
 	case a.Place < w.Start || a.Place > sb.last+reach || a.Gap() > reach || !terms.Equal(&sb.terms):
 		return false
 	}
-	// Joining hides renews, so no other event may be placed among them.
-	alone := !slices.ContainsFunc(sb.steps[:len(sb.steps)-1], func(s rules.Step) bool { return s.Last() > tail.Place })
-	if !alone || a.after != tail.LastSeq || !tail.Join(&a.Step) {
+	if !mayHideRenews(sb.steps, reach) || a.after != tail.LastSeq || !tail.Join(&a.Step) {
 		if len(sb.steps) >= mostSteps {
 			return false
 		}
@@ -58,6 +56,23 @@ func (w *worker) renew(sb *sandbox, a *arrival) bool {
 	sb.last = a.Until
 	sb.settled = a.Until + reach + 1
 	return true
+}
+
+// mayHideRenews reports whether nothing depends on the renews of the last step, whose lease has
+// the given reach: all were in time, and no other event is near enough to need them.
+func mayHideRenews(steps []rules.Step, reach event.Time) bool {
+	tail := &steps[len(steps)-1]
+	for i := range steps[:len(steps)-1] {
+		s := &steps[i]
+		last := s.Last()
+		if s.Host != tail.Host || tail.Kind == event.Renew && (s.Stop != 0 || rules.IsStop(s.Kind)) {
+			last += margin
+		}
+		if last > tail.Place {
+			return false
+		}
+	}
+	return tail.Gap() <= reach
 }
 
 // chargeRunning charges a sandbox whose cover runs on from before the slice, until its lease ends.

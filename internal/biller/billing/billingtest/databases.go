@@ -35,7 +35,7 @@ func Databases(t *testing.T, test func(t *testing.T, fresh func() string)) {
 }
 
 // Postgres starts a server for the test, and returns a session and a URL. It skips the test if there is none to start.
-func Postgres(t *testing.T) (*pgx.Conn, string) {
+func Postgres(t testing.TB) (*pgx.Conn, string) {
 	program, err := exec.LookPath("postgres")
 	if err != nil {
 		t.Skip("postgres is not on PATH")
@@ -57,7 +57,7 @@ func Postgres(t *testing.T) (*pgx.Conn, string) {
 
 // PgBouncer starts a server behind a pooler in transaction mode, and returns the pooler's URL.
 // Transactions take the pooler's sessions in turn.
-func PgBouncer(t *testing.T) string {
+func PgBouncer(t testing.TB) string {
 	program, err := exec.LookPath("pgbouncer")
 	if err != nil {
 		t.Skip("pgbouncer is not on PATH")
@@ -83,7 +83,7 @@ server_round_robin = 1
 }
 
 // serverHome returns a directory for a server, and who it runs as: neither server runs as root.
-func serverHome(t *testing.T) (string, *syscall.SysProcAttr) {
+func serverHome(t testing.TB) (string, *syscall.SysProcAttr) {
 	dir, err := os.MkdirTemp("/tmp", "plimsoll-pg") // short, for the socket, and open to another user
 	must(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(dir) })
@@ -97,7 +97,7 @@ func serverHome(t *testing.T) (string, *syscall.SysProcAttr) {
 }
 
 // serve runs a server until the test ends, and returns its first session.
-func serve(t *testing.T, server *exec.Cmd, url string) *pgx.Conn {
+func serve(t testing.TB, server *exec.Cmd, url string) *pgx.Conn {
 	must(t, server.Start())
 	t.Cleanup(func() {
 		_ = server.Process.Signal(syscall.SIGINT)
@@ -114,7 +114,7 @@ func serve(t *testing.T, server *exec.Cmd, url string) *pgx.Conn {
 	}
 }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
