@@ -36,7 +36,7 @@ ALTER TABLE windows ADD adjustments BIGINT NOT NULL DEFAULT 0;
 ALTER TABLE windows ADD cells TEXT NOT NULL DEFAULT '';`
 	newTables = `
 CREATE TABLE tenants (number BIGINT PRIMARY KEY, sheet INTEGER NOT NULL, name TEXT NOT NULL);
-CREATE INDEX tenants_by_name ON tenants {by name} (name);
+CREATE {by name} (name);
 CREATE TABLE sheets (
 	window_start BIGINT NOT NULL, sheet INTEGER NOT NULL, commit_number BIGINT NOT NULL, window_end BIGINT NOT NULL, lines TEXT NOT NULL,
 	PRIMARY KEY (window_start, sheet, commit_number));
@@ -45,7 +45,7 @@ CREATE {replace} VIEW bills AS SELECT
 	window_start, CAST(sheets.sheet AS BIGINT) * 65536 + {index} + 1 AS line, window_end, name AS tenant, CAST({field 1 of line} AS BIGINT) AS events,
 	CAST({field 2 of line} AS {number}) AS running_us, CAST({field 3 of line} AS {number}) AS vcpu_milli_us,
 	CAST({field 4 of line} AS {number}) AS memory_mib_us, {field 5 of line} AS meters
-	FROM sheets, {lines}, tenants WHERE tenants.sheet = sheets.sheet AND name = {field 0 of line};
+	FROM sheets, {lines}, tenants WHERE {same sheet} AND name = {field 0 of line};
 CREATE TABLE adjustment_sheets (
 	window_start BIGINT NOT NULL, for_window_start BIGINT NOT NULL, sheet INTEGER NOT NULL, commit_number BIGINT NOT NULL, lines TEXT NOT NULL,
 	PRIMARY KEY (window_start, for_window_start, sheet, commit_number));
@@ -79,7 +79,9 @@ type dialect struct {
 var (
 	sqlite = &dialect{
 		types: strings.NewReplacer("{number}", "TEXT", "{bytes}", "BLOB",
-			"{lines}", "json_each(lines)", "{index}", "key", "{replace}", "", "{by name}", "",
+			"{lines}", "json_each(lines)", "{index}", "key", "{replace}", "", "{by name}", "UNIQUE INDEX tenants_by_name ON tenants",
+			// Without the hint, a query of all tenants reads each sheet once for every tenant on it.
+			"{same sheet}", "likelihood(tenants.sheet = sheets.sheet, 0.01)",
 			"{field ", "json_extract(value, '$[", " of line}", "]')"), // ->> would keep clients before 3.38 from the whole file
 		hasSchema:    "SELECT count(*) > 0 FROM sqlite_schema WHERE name = 'biller'",
 		numbersIn:    "SELECT value FROM json_each(%s)",
@@ -90,7 +92,8 @@ var (
 	postgres = &dialect{
 		types: strings.NewReplacer("{number}", "NUMERIC", "{bytes}", "BYTEA",
 			"{lines}", "json_array_elements(CAST(lines AS json)) WITH ORDINALITY", "{index}", "ordinality - 1",
-			"{replace}", "OR REPLACE", "{by name}", "USING hash", // a B-tree refuses long names
+			"{same sheet}", "tenants.sheet = sheets.sheet",
+			"{replace}", "OR REPLACE", "{by name}", "INDEX tenants_by_name ON tenants USING hash", // a B-tree refuses long names
 			"{field ", "value ->> ", " of line}", ""),
 		lockSchema: "SELECT pg_advisory_xact_lock(hashtext('plimsoll schema'))",
 		// Compressing these would take most of a commit's time.

@@ -235,6 +235,21 @@ func testContradictions(t *testing.T, fresh func() string) {
 	}
 }
 
+func TestTheViewReadsASheetOnlyOnceAndATenantsRowsAlone(t *testing.T) {
+	db := openNew(t, filepath.Join(t.TempDir(), "bills.db"))
+	for query, outermost := range map[string]string{
+		"": "sheets", "WHERE window_start > 5": "sheets", "WHERE window_start > 5 AND window_start < 9 GROUP BY tenant": "sheets", "GROUP BY tenant": "sheets",
+		"WHERE tenant = 'a'": "SEARCH tenants", "WHERE tenant IN ('a', 'b') AND window_start > 5 AND window_start < 9": "SEARCH tenants",
+		"WHERE tenant = 'a' AND window_start > 5 ORDER BY window_start": "SEARCH tenants",
+	} {
+		var step string
+		testkit.Check(t, db.sql.QueryRow("EXPLAIN QUERY PLAN SELECT tenant, running_us FROM bills "+query).Scan(new(int), new(int), new(int), &step))
+		if !strings.Contains(step, outermost) {
+			t.Errorf("%q begins with %s", query, step)
+		}
+	}
+}
+
 func TestAPausedReaderDoesNotKeepTheLogFromBeingEmptied(t *testing.T) {
 	db := openNew(t, filepath.Join(t.TempDir(), "bills.db"))
 	s := load(t, db)

@@ -171,6 +171,7 @@ func (w *worker) settle(sb *sandbox, arrivals []arrival) bool {
 
 	last := &after.Last
 	sb.open, sb.last, sb.terms, sb.settled = after.Open, last.Place, last.Terms, 0
+	sb.due = max(sb.due, after.Undecided)
 	for i := range after.Stays {
 		sb.settled = max(sb.settled, after.Stays[i].To+1)
 	}

@@ -35,7 +35,7 @@ type sandbox struct {
 	terms   rules.Terms // in force at its last event, if it runs
 	steps   []rules.Step
 	horizon event.Time
-	due     event.Time // the highest of its arrivals'
+	due     event.Time // an event up to this time may bear on its steps, with no sign that it needs them
 	last    event.Time // the place of its last event
 	name    string
 }

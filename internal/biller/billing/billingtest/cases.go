@@ -61,6 +61,10 @@ var Cases = []Case{
 	{"a 0 claim size=2; a 1 hibernate; a 5 wake; a 5.5 claim; a 10 reap", 6, 12},
 	{"b 0 adopt; a 0.1 claim size=2; a 0.7 reap; b 10 reap", 10, 20},
 
+	// An adopt proves that the sandbox ran on after a migration was aborted.
+	{"a 0 claim lease=30; b 2 adopt; a 2.25 adopt; b 2.5 reap; c 9 adopt; c 12 reap", 12, 0},
+	{"a 0 claim lease=30; b 2 adopt; a 2.25 renew; b 2.5 reap; c 9 adopt; c 12 reap", 12, 0},
+
 	// A stay hears nothing after its own stop.
 	{"a 0 claim size=4; a 1 hibernate; a 3.5 wake; a 4 reap; a 4.25 claim size=2; a 5.25 reap", 2.5, 8},
 

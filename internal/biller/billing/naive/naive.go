@@ -265,6 +265,15 @@ func (j *judge) end(e, following *Event, cuts []*Event) (end event.Time, lapsed 
 			return e.Place(), false
 		}
 	}
+	for _, cut := range cuts {
+		if byPlace(cut, e) <= 0 || cut.isStop() && !cut.sameHost(e) && cut.Place() < e.Place()+second {
+			continue
+		}
+		if cut.Type == event.Adopt && cut.Place() <= expiry {
+			return cut.Place(), false
+		}
+		break
+	}
 	return min(end, expiry), expiry < end
 }
 

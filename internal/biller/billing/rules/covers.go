@@ -52,7 +52,8 @@ func (j *Judge) coverEnd(i int32) (event.Time, Ending) {
 			return next.place, endingAt(next.kind)
 		}
 		if !p.terms.Leased() {
-			if cut := j.firstCut(i, next.place, func(_ int32, cut *point) bool { return cut.place > p.place+Slack }); cut < next.place {
+			cut := placeOf(j.firstCut(i, next.place, func(_ int32, cut *point) bool { return cut.place > p.place+Slack }))
+			if cut < next.place {
 				return cut, Cut
 			}
 			return next.place, endingAt(next.kind)
@@ -61,16 +62,36 @@ func (j *Judge) coverEnd(i int32) (event.Time, Ending) {
 	if p.overruled {
 		return p.place, Cut
 	}
-	cut := j.firstCut(i, expiry, func(at int32, cut *point) bool {
+	cut := placeOf(j.firstCut(i, expiry, func(at int32, cut *point) bool {
 		if cut.host == p.host {
 			return at > i
 		}
 		return cut.kind != event.Claim || cut.place > p.place
-	})
-	if cut <= expiry {
+	}))
+	if cut > expiry {
+		return expiry, Lapsed
+	}
+	if cut >= p.place+Slack {
 		return cut, Cut
 	}
-	return expiry, Lapsed
+	// A cut this near may be about another copy of the sandbox. An adopt then proves that one ran on.
+	next := j.firstCut(i, expiry, func(at int32, cut *point) bool {
+		return at > i && (cut.host == p.host || !IsStop(cut.kind) || cut.place >= p.place+Slack)
+	})
+	if next == nil {
+		j.Undecided = max(j.Undecided, expiry)
+	} else if next.kind == event.Adopt {
+		return next.place, Cut
+	}
+	return cut, Cut
+}
+
+// placeOf returns the place of a cut, or never if there is none.
+func placeOf(cut *point) event.Time {
+	if cut == nil {
+		return never
+	}
+	return cut.place
 }
 
 func endingAt(kind event.Type) Ending {
@@ -84,9 +105,9 @@ func endingAt(kind event.Type) Ending {
 	}
 }
 
-// firstCut returns the place of the first cut that counts for a point, from within Slack before it
-// up to a limit, or never.
-func (j *Judge) firstCut(i int32, limit event.Time, counts func(at int32, cut *point) bool) event.Time {
+// firstCut returns the first cut that counts for a point, from within Slack before it
+// up to a limit, or nil.
+func (j *Judge) firstCut(i int32, limit event.Time, counts func(at int32, cut *point) bool) *point {
 	p := &j.points[i]
 	first := &j.points[j.Stays[p.stay].first]
 	for _, at := range j.marksAfter(p.place - Slack) {
@@ -96,10 +117,10 @@ func (j *Judge) firstCut(i int32, limit event.Time, counts func(at int32, cut *p
 		}
 		clearsUp := cut.began != none && cut.host != p.host && tookOver(first, &j.points[cut.began])
 		if cut.reaches(p) && !clearsUp && counts(at, cut) {
-			return cut.place
+			return cut
 		}
 	}
-	return never
+	return nil
 }
 
 // tookOver reports whether next is a take after old. Within Slack, a claim is never the later.

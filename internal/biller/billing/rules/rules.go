@@ -30,6 +30,9 @@ type Verdict struct {
 	// MayRepeat says so too, but only if one of those left a stay open.
 	NeedsPast, MayRepeat bool
 
+	// Undecided is the last time at which an adopt would lengthen a cover that has been cut.
+	Undecided event.Time
+
 	Open bool // whether a host has a stay that it has not ended
 	Last Latest
 }
@@ -281,7 +284,7 @@ func (j *Judge) endOfOthers(stay int32) (end event.Time) {
 
 // apart gives Latest.Apart for the step that begins at a point.
 func (j *Judge) apart(steps []Step, first *point, foreign event.Time) bool {
-	if foreign+2*Slack >= first.place || j.Last.Others > first.place {
+	if foreign+2*Slack >= first.place || max(j.Last.Others, j.Undecided) > first.place {
 		return false
 	}
 	for i := range steps {
