@@ -169,19 +169,21 @@ func TestACheckpointLargerThanAFrameReachesAnEmptyReplica(t *testing.T) {
 
 // A pass over a long log takes days. If each start began at the oldest entry, the rest might never be read.
 func TestTheScrubStartsAnywhereAndStillReadsEverything(t *testing.T) {
-	c := newCluster(t, 1, 3)
-	c.runFor(5 * time.Second)
-	_, n, _ := c.roles()
-	starts := map[uint64]bool{}
-	for range 5 {
-		n.kill()
-		n.start()
-		starts[n.scrubFrom] = true
-	}
-	n.spoilOldest()
-	c.until("a repair", func() bool { return n.asked > 0 })
-	if len(starts) < 3 {
-		t.Fatalf("five scrubs started at %v", starts)
+	for seed := range uint64(20) {
+		c := newCluster(t, seed, 3)
+		c.runFor(5 * time.Second)
+		_, n, _ := c.roles()
+		starts := map[uint64]bool{}
+		for range 5 {
+			n.kill()
+			n.start()
+			starts[n.scrubFrom] = true
+		}
+		n.spoilOldest()
+		c.until("a repair", func() bool { return n.asked > 0 })
+		if len(starts) < 3 {
+			t.Fatalf("five scrubs started at %v", starts)
+		}
 	}
 }
 
@@ -203,10 +205,9 @@ func TestACopyThatWaitsForALostEntryDoesNotHoldRetention(t *testing.T) {
 	c.until("the addition", added)
 }
 
-// spoilOldest strikes the first record, as a random bit may lie in no entry.
 func (n *node) spoilOldest() {
 	paths := n.disk.Paths()
-	n.disk.FlipBitAt(paths[slices.IndexFunc(paths, func(path string) bool { return strings.HasSuffix(path, ".seg") })], 12)
+	n.disk.FlipBit(paths[slices.IndexFunc(paths, func(path string) bool { return strings.HasSuffix(path, ".seg") })])
 }
 
 // Once a replacement serves, an operator may take the next replica down.

@@ -204,7 +204,8 @@ func (l *Log) scrub(from uint64, maxBytes int) (next uint64, err error) {
 		return end, err
 	}
 	l.mu.Lock()
-	hasIndexFile := s != l.tail() && !slices.Contains(l.closed, s)
+	isTail := s == l.tail()
+	hasIndexFile := !isTail && !slices.Contains(l.closed, s)
 	l.mu.Unlock()
 	if from == s.first && hasIndexFile {
 		if _, err := l.loadIndex(s); err != nil {
@@ -217,5 +218,9 @@ func (l *Log) scrub(from uint64, maxBytes int) (next uint64, err error) {
 	} else if errors.Is(err, ErrCompacted) || errors.Is(err, ErrUnavailable) {
 		return 0, nil
 	}
-	return from + uint64(len(entries)), err
+	next = from + uint64(len(entries))
+	if isTail && next == end {
+		return 0, err // by the next call a busy log has more, so the pass would never end
+	}
+	return next, err
 }
