@@ -3,6 +3,7 @@ package core
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -109,12 +110,43 @@ func (in *Intake) Take(pages [][]*reader.Page) error {
 		return fmt.Errorf("cell %q broke its watermark: %w", in.config.Names[late.Cell], err)
 	}
 	for i, f := range in.feeds {
-		reach := max(latest[i], f.watermark.Window(in.grain))
-		if f.opening != nil && (len(f.marks) == 0 || reach > f.marks[len(f.marks)-1].reach) {
-			f.marks = append(f.marks, mark{reach, before[i]})
+		if f.opening != nil {
+			in.markPages(f, pages[i], mark{max(latest[i], f.watermark.Window(in.grain)), before[i]})
 		}
 	}
 	return err
+}
+
+// markPages notes how far some pages reached, given one mark for them all. If they begin a new
+// window, it finds the page that does. The cell retains all that follows a mark, and a small store
+// may be unable to seal another window until it has dropped the pages before that one.
+func (in *Intake) markPages(f *feed, pages []*reader.Page, all mark) {
+	window := in.config.Window
+	if len(f.marks) == 0 || all.reach.Window(window) > f.marks[len(f.marks)-1].reach.Window(window) {
+		before := all.cursor
+		for _, page := range pages {
+			f.addMark(mark{latestIn(page).Window(in.grain), before})
+			before = page.Cursor
+		}
+	}
+	f.addMark(all)
+}
+
+func (f *feed) addMark(m mark) {
+	if len(f.marks) == 0 || m.reach > f.marks[len(f.marks)-1].reach {
+		f.marks = append(f.marks, m)
+	}
+}
+
+// latestIn is the highest time that a page shows.
+func latestIn(page *reader.Page) event.Time {
+	latest := page.Watermark
+	for _, batch := range page.Batches {
+		if batch.Len() > 0 {
+			latest = max(latest, slices.Max(batch.Times))
+		}
+	}
+	return latest
 }
 
 // BatchOf returns a batch of the cell with the given slot.

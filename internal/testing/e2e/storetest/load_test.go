@@ -15,6 +15,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/agent/producer"
 	"github.com/larchpoint/plimsoll/internal/biller"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
@@ -89,12 +90,16 @@ func (l *load) save(ctx context.Context, p *producer.Producer) {
 			l.Errorf("an append failed: %v", err)
 			return
 		}
-		l.mu.Lock()
-		for _, s := range saved {
-			id := event.Producer{Host: p.Status().Host, Epoch: s.Epoch}
-			l.saved[id] = append(l.saved[id], s.Time)
-		}
-		l.mu.Unlock()
+		l.note(p.Status().Host, saved)
+	}
+}
+
+func (l *load) note(host string, saved []journal.Saved) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range saved {
+		id := event.Producer{Host: host, Epoch: s.Epoch}
+		l.saved[id] = append(l.saved[id], s.Time)
 	}
 }
 
