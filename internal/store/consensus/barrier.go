@@ -39,8 +39,18 @@ func (c *Core) Barrier(done func(applied uint64, err error)) {
 		done(0, cell.Errorf(cell.Unavailable, "replica %s has too many queries waiting", c.cfg.Addr))
 		return
 	}
-	deadline := c.now.Boot + barrierTimeout + c.distance() + c.commitTime()
+	deadline := c.now.Boot + barrierTimeout + c.distance() + c.catchUpTime()
 	b.waiting = append(b.waiting, barrier{done: done, deadline: deadline, round: b.rounds + 1})
+}
+
+// catchUpTime is how long a query waits for this replica to apply what has been committed. A
+// follower whose disk is much slower than the others' sends the caller to them instead.
+func (c *Core) catchUpTime() time.Duration {
+	others := c.ofMajority(func(p *peer) time.Duration { return p.WriteTime })
+	if !c.isLeader && muchSlower(c.writeTime(), others) {
+		return min(c.commitTime(), c.distance()+barrierTimeout)
+	}
+	return c.commitTime()
 }
 
 // roundName is what Raft hands back with its answer: run (8) | round (8).

@@ -34,11 +34,14 @@ type turn struct {
 	rest    []byte        // and what follows that
 }
 
+// slotPatience is how long a request waits for its turn.
+const slotPatience = 2 * time.Second
+
 func (s slots) take() (*turn, error) {
 	select {
 	case s.busy <- struct{}{}:
 		return &turn{slots: s}, nil
-	case <-time.After(barrierTimeout):
+	case <-time.After(slotPatience):
 		return nil, cell.Errorf(cell.Unavailable, "this replica is already sending %d pages", maxBusyPages)
 	}
 }

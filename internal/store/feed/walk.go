@@ -19,8 +19,9 @@ const (
 	maxReaders, smallEntryBytes = 4, 128 << 10
 	// Sifted entries are tiny, so it is their number that keeps a read shorter than a heartbeat.
 	maxSifted = 256
-	// How long a request waits for a majority to confirm the end of the log.
-	barrierTimeout = 2 * time.Second
+	// The most that a request waits for a majority to confirm the end of the log. The replica gives
+	// up sooner, by what its disks and links are known to take.
+	barrierTimeout = time.Minute
 )
 
 // walk moves a cursor through the applied log.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/feed"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
@@ -82,7 +84,10 @@ func (r *Replica) Identity() (feed.Identity, error) {
 // Barrier implements feed.Source.
 func (r *Replica) Barrier(ctx context.Context) (uint64, error) {
 	if r.CutAt.Load() > 0 || r.Lagging.Load() {
-		<-ctx.Done()
+		const patience = 2 * time.Second // as a replica gives up by itself
+		if clock.Sleep(ctx, patience) {
+			return 0, context.DeadlineExceeded
+		}
 	}
 	return r.Applied(), ctx.Err()
 }

@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/rand"
 	"net"
+	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -75,6 +77,44 @@ func TestP8AHostConnectsToAStoreWithSlowDisksWhichIsNamed(t *testing.T) {
 		if h.Reason == cell.Unreachable || event.TimeOf(time.Now()).Sub(now) > testkit.Patience {
 			t.Fatalf("%s: %s", h.Cause, h.Detail)
 		}
+	}
+}
+
+func (r *replica) askForWindow() error {
+	path := "/v1/windows/" + event.TimeOf(time.Now()).Window(time.Second).String()
+	return r.net.Call(testkit.Context(r), r.addr, http.MethodGet, path, nil, nil)
+}
+
+func TestP7AWindowQueryWaitsForDisksThatAreAllSlow(t *testing.T) {
+	c := newCell(t, 3, slowable)
+	c.check(c.host(t.TempDir(), c.net).WaitEnrolled(testkit.Context(c)))
+	leader, others := c.roles()
+	leader.syncsTake(2 * time.Second)
+	others[0].syncsTake(2 * time.Second)
+	others[1].syncsTake(4 * time.Second)
+	time.Sleep(5 * time.Second) // for the replicas to measure that
+	var asking sync.WaitGroup
+	for range 5 { // at each point of a sync
+		asking.Go(func() {
+			if err := others[1].askForWindow(); err != nil {
+				t.Error(err)
+			}
+		})
+		time.Sleep(time.Second)
+	}
+	asking.Wait()
+}
+
+func TestAFollowerWhoseDiskHasHungSendsAQueryElsewhere(t *testing.T) {
+	c := newCell(t, 3, slowable)
+	c.check(c.host(t.TempDir(), c.net).WaitEnrolled(testkit.Context(c)))
+	_, others := c.roles()
+	others[0].syncsTake(time.Hour)
+	time.Sleep(5 * time.Second)
+	began := time.Now()
+	err := others[0].askForWindow()
+	if took := time.Since(began); cell.CodeOf(err) != cell.Unavailable || took > 8*time.Second {
+		t.Fatalf("after %v: %v", took, err)
 	}
 }
 
