@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/producer"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
 	"github.com/larchpoint/plimsoll/internal/testing/truth"
 )
 
@@ -14,6 +15,8 @@ const (
 	stampSlack = 2 * time.Millisecond
 	// settleLag is more than a live stamp can lie before the backlog's last event, beyond the skew.
 	settleLag = time.Second
+	// ceilingLead is the most that a floor is ahead of the clock after a crash.
+	ceilingLead = 1500 * time.Millisecond
 )
 
 // account charges the saved events to the host's ledger, unless the cell's observer keeps that.
@@ -61,15 +64,29 @@ func (h *host) checkStamp(stamp, from event.Time) {
 	if h.clockStepped || h.Workload.UpsetsClockOf(h.Host) || from.Add(-stampSlack) <= stamp && stamp <= to.Add(stampSlack) {
 		return
 	}
+	h.noteMisdated(fmt.Sprintf("%s has a sound clock, and stamped %s on an event of between %s and %s", h.Name, stamp, from, to))
+}
+
+func (h *host) noteMisdated(detail string) {
 	if h.misdated++; h.misdated == 1 {
-		h.note(Note{Misdated: fmt.Sprintf("%s has a sound clock, and stamped %s on an event of between %s and %s", h.Name, stamp, from, to)})
+		h.note(Note{Misdated: detail})
+	}
+}
+
+// checkMove excuses a crash for the events that it lifts to the last process's ceiling, and no others.
+func (h *host) checkMove(to event.Time) {
+	w := h.Workload
+	if h.Life == 0 || h.clockStepped || w.Scripted() || w.UpsetsClockOf(h.Host) || w.Suffers(h.Host, workload.Wipe, workload.Rollback) {
+		return
+	}
+	if to > h.openedAt.Add(ceilingLead+stampSlack) {
+		h.noteMisdated(fmt.Sprintf("%s has a sound clock and started at %s, and moved an event to %s", h.Name, h.openedAt, to))
 	}
 }
 
 // checkHold is checkStamp for a hold. Just after a crash its time is the floor, which is ahead. Its
 // event then lands moved, with the true time beside it.
 func (h *host) checkHold(held, from event.Time) {
-	const ceilingLead = 1500 * time.Millisecond
 	if lifted := h.Life > 0 && from < held && held <= from.Add(ceilingLead); !lifted {
 		h.checkStamp(held, from)
 	}

@@ -146,6 +146,7 @@ func (h *host) open(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	h.openedAt = h.trueTime()
 	// The events that an earlier life had yet to append died with it, and their holds did not.
 	for _, hold := range h.producer.Holds() {
 		h.producer.Release(hold.Token)

@@ -54,6 +54,7 @@ type host struct {
 
 	ledger       *truth.Ledger // nil until it has an event
 	owed         truth.Account
+	openedAt     event.Time // by trueTime
 	misdated     int
 	clockStepped bool
 
@@ -162,6 +163,9 @@ func (h *host) appendLive(ctx context.Context) error {
 	for i, s := range saved {
 		if h.batch[i].Time == event.Unset && !s.Moved && !s.Duplicate {
 			h.checkStamp(s.Time, called)
+		}
+		if s.Moved && !s.Duplicate {
+			h.checkMove(s.Time)
 		}
 		if !s.Duplicate {
 			h.appends.Record(now-h.dues[i], 1)
