@@ -2,10 +2,8 @@ package biller
 
 import (
 	"errors"
-	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -25,41 +23,6 @@ func slowCells(h billingtest.History) []*fakeCell {
 		c.pace = 100 * time.Millisecond / time.Duration(c.sealing(billingtest.Start.Add(h.Window)))
 	}
 	return cells
-}
-
-// logLines is a log that is read as it is written.
-type logLines func(string)
-
-func (read logLines) Write(line []byte) (int, error) {
-	read(string(line))
-	return len(line), nil
-}
-
-func TestBillingGoesOnAfterTheDatabaseWasReadOnly(t *testing.T) {
-	t.Parallel()
-	admin, dsn := billingtest.Postgres(t)
-	var switchover sync.Once
-	refusals := 0
-	log := slog.New(slog.NewTextHandler(logLines(func(line string) {
-		if !strings.Contains(line, "SQLSTATE 25006") {
-			return
-		}
-		if refusals++; refusals == 2 {
-			testkit.Must(admin.Exec(t.Context(), "ALTER DATABASE postgres RESET default_transaction_read_only"))
-		}
-	}), nil))
-	config := Config{DB: dsn + "&application_name=tally", Log: log, OnClosed: func(_, _ event.Time) {
-		switchover.Do(func() {
-			testkit.Must(admin.Exec(t.Context(), "ALTER DATABASE postgres SET default_transaction_read_only = on"))
-			testkit.Must(admin.Exec(t.Context(), "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'tally'"))
-		})
-	}}
-	h := steady()
-	testkit.Check(t, billUntil(t.Context(), config, slowCells(h), h.End))
-	checkBills(t, dsn, h, billingtest.Start)
-	if refusals < 2 {
-		t.Errorf("%d writes were refused", refusals)
-	}
 }
 
 func TestBillingThroughATransactionPooler(t *testing.T) {

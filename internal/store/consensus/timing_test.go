@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-func TestSlowDisksElectALeaderWithinAFewSyncs(t *testing.T) {
+func TestSlowDisksElectALeaderWithinElevenSyncs(t *testing.T) {
 	const ms = time.Millisecond
 	for name, syncs := range map[string][]time.Duration{ // of the replicas that survive the leader
 		"one follower at 0.5 s": {500 * ms, 0},
@@ -41,10 +41,11 @@ func TestSlowDisksElectALeaderWithinAFewSyncs(t *testing.T) {
 			// The first entry of a term takes five syncs, as it changes the log's manifest.
 			const syncsNeeded = 2 + 2 + 2 + 5
 			limit := 1700*ms + syncsNeeded*syncs[0]
+			worstLimit := limit + 4*syncs[0] // a split vote is saved twice
 			slices.Sort(took)
 			median, worst := took[len(took)/2], took[len(took)-1]
-			if t.Logf("median %v, max %v", median, worst); median > limit || worst > 2*limit {
-				t.Fatalf("want a median within %v", limit)
+			if t.Logf("median %v, max %v", median, worst); median > limit || worst > worstLimit {
+				t.Fatalf("want a median within %v, and all within %v", limit, worstLimit)
 			}
 		})
 	}
