@@ -19,6 +19,12 @@ const (
 	leastHeld = 0.25
 )
 
+// Two reasons why landed events cannot tell the truth. A story may give others.
+const (
+	notLanded   = "not all landed"
+	stampedLate = "stamped late" // the daemon gave no time, and the agent was slow to stamp them, or did so out of order
+)
+
 // act is one event of a story. Its place must be from Earliest to Latest.
 type act struct {
 	Token    string `json:"token"`
@@ -51,7 +57,7 @@ func (v *verdict) measure(s *story, landed map[string]sited) (doubt int64, excus
 	for _, a := range s.Acts {
 		e, ok := landed[a.Token]
 		if !ok {
-			excuse = "not all landed"
+			excuse = notLanded
 			continue
 		}
 		v.expect("true times", a.Earliest-clockJitter <= e.at && e.at <= a.Latest+clockJitter, "%+v landed as %+v", *a, *e.usage)
@@ -59,7 +65,7 @@ func (v *verdict) measure(s *story, landed map[string]sited) (doubt int64, excus
 			doubt += int64(max(e.at-a.At, a.At-e.at))
 		}
 		if e.at > a.At+lateStamp || e.at < latest[e.Host] {
-			excuse = cmp.Or(excuse, "stamped late")
+			excuse = cmp.Or(excuse, stampedLate)
 		}
 		latest[e.Host] = e.at
 	}
@@ -87,8 +93,10 @@ func (v *verdict) checkTruth(lines []line, rows map[rowKey]billRow, cells []*cel
 		stories++
 		doubt, excuse := v.measure(s, landed)
 		sum := entry(sums, s.Tenant)
-		if excuse != "not all landed" {
+		if excuse != notLanded && excuse != stampedLate {
 			v.checkRunning(lists, s, landed)
+		}
+		if excuse != notLanded {
 			v.expect("true values", sum.Values["egress_bytes"].int().Cmp(big.NewInt(s.Egress)) == 0 || unsettled[s.Tenant] != "", "%s sent %d, and was billed %v", s.Tenant, s.Egress, sum.Values)
 		}
 		if excuse = cmp.Or(excuse, unsettled[s.Tenant]); excuse != "" {

@@ -75,6 +75,7 @@ type sandbox struct {
 	terse   bool // a wake or an adopt within a cell leaves out the size and the lease
 	wordy   bool // every renew gives them
 	skews   map[*daemon]micros
+	spoke   map[*daemon]micros // when each last took or stopped it
 	reports sync.WaitGroup
 
 	lease  micros // 0 for none
@@ -87,7 +88,7 @@ type sandbox struct {
 }
 
 func (f *fleet) newSandbox(rng *rand.Rand, tenant string) *sandbox {
-	s := &sandbox{fleet: f, rng: rng, story: story{Tenant: tenant}, terse: rng.IntN(3) == 0, wordy: rng.IntN(4) == 0, skews: map[*daemon]micros{}}
+	s := &sandbox{fleet: f, rng: rng, story: story{Tenant: tenant}, terse: rng.IntN(3) == 0, wordy: rng.IntN(4) == 0, skews: map[*daemon]micros{}, spoke: map[*daemon]micros{}}
 	s.dating = pick(rng, byClock, byClock, bySkewedClock, byStamp, byStamp, byHold)
 	if s.dating == bySkewedClock {
 		for _, d := range f.daemons {
@@ -151,6 +152,9 @@ func (s *sandbox) say(d *daemon, what saying) micros {
 	e := usage{ID: token, Type: what.kind, Tenant: s.story.Tenant, Sandbox: "sb", Values: s.values(what), Labels: map[string]string{tokenLabel: token}}
 	a := &act{Token: token, At: cmp.Or(what.at, now()), Edge: what.kind != "renew" || what.terms}
 	s.story.Acts = append(s.story.Acts, a)
+	if what.kind != "renew" {
+		s.spoke[d] = a.At
+	}
 	r := &report{appendCall: appendCall{Host: d.host.host, Events: []usage{e}}, stillHeld: func() bool { return false }}
 	r.trueTime = cmp.Or(what.dated, a.At+s.skews[d])
 	r.Events[0].Time, a.Earliest, a.Latest = r.trueTime, r.trueTime, r.trueTime
@@ -370,6 +374,9 @@ func (s *sandbox) step() {
 		s.runOn(next, s.take("wake", next, here))
 	case "repeated claim": // by a daemon that cannot tell whether it had reported the first
 		s.did(what)
+		if s.contested(here) {
+			s.excuse("claimed again after a contest")
+		}
 		s.runOn(here, s.say(here, saying{kind: "claim", terms: true}))
 	case "silence": // longer than the short lease
 		s.did(what)
@@ -379,6 +386,17 @@ func (s *sandbox) step() {
 		case <-time.After(s.pause(1, 6)):
 		}
 	}
+}
+
+// contested reports whether another host took or stopped the sandbox at about the time that owner was last heard from.
+// A claim by owner then reads just like a late renew of a dead sandbox, and a new one of the same name.
+func (s *sandbox) contested(owner *daemon) bool {
+	for d, at := range s.spoke {
+		if d != owner && at > s.heard-slack-2*maxSkew-lateStamp {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *sandbox) end() {

@@ -147,7 +147,7 @@ func (h *history) inherited(s *stay, heard []sited) terms {
 	first := s.events[0]
 	var last *sited
 	for i, e := range heard {
-		inReach := (e.cell == first.cell || h.crosses[first.usage]) && e.at <= first.at+slack && (s.stop == nil || placeOrder(e, *s.stop) < 0)
+		inReach := (e.cell == first.cell || h.crosses[first.usage]) && e.at <= first.at+slack && (s.stop == nil || e.at <= s.stop.at)
 		if inReach && (last == nil || placeOrder(e, *last) > 0) {
 			last = &heard[i]
 		}
@@ -203,16 +203,29 @@ func (h *history) coverEnd(e sited, next *sited, cuts []sited) micros {
 		}
 		return end
 	}
+	if slices.ContainsFunc(h.events, func(stop sited) bool {
+		return stop.machine() == e.machine() && stop.Epoch == e.Epoch && stop.isStop() && stop.Seq > e.Seq && stop.at < e.at
+	}) {
+		return e.at
+	}
+	return guessEnd(e, end, cuts)
+}
+
+// guessEnd is rule 5's part about cuts.
+func guessEnd(e sited, leaseEnd micros, cuts []sited) micros {
+	first := slices.IndexFunc(cuts, func(cut sited) bool {
+		passedOver := cut.isStop() && cut.machine() != e.machine() && cut.at < e.at+slack
+		return placeOrder(cut, e) > 0 && !passedOver
+	})
+	if first >= 0 && cuts[first].Type == "adopt" && cuts[first].at <= leaseEnd {
+		return cuts[first].at
+	}
+	end := leaseEnd
 	for _, cut := range cuts {
 		own := cut.machine() == e.machine()
 		if own && placeOrder(cut, e) > 0 || !own && (cut.at > e.at || cut.Type != "claim" && cut.at > e.at-slack) {
 			end = min(end, cut.at)
 		}
-	}
-	if slices.ContainsFunc(h.events, func(stop sited) bool {
-		return stop.machine() == e.machine() && stop.isStop() && journalOrder(stop, e) > 0 && stop.at < e.at
-	}) {
-		return e.at
 	}
 	return end
 }
