@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 )
 
@@ -40,10 +41,15 @@ func guards(c *cell, _ *rand.Rand) {
 	expect("257 labels", 413, post(h, good, event("labels", labels)))
 	expect("a hold of over 5 minutes", 400, h.agent.call(c.ctx, "localhost", "/v1/holds", map[string]string{"ttl": "301s"}, new(any)))
 	expect("headers over 8 KiB", 431, h.agent.call(c.ctx, "localhost", "/v1/events", encoded{header: http.Header{"X": {strings.Repeat("x", 9<<10)}}}, new(any)))
+	expect("a negative size", 400, post(h, good, event("values", map[string]int{"vcpu_milli": -1})))
+	expect("a time beyond --max-late", 400, post(h, good, event("time", now()-25*hour)))
+	expect("an unknown encoding", 415, h.agent.call(c.ctx, "localhost", "/v1/events", encoded{[]byte("{}"), http.Header{"Content-Encoding": {"br"}}}, new(any)))
+	refusalsChangeNothing(h)
 	changed := event("id", "k")
 	changed["tenant"] = "u"
 	expect("a new id", 200, post(spare, event("id", "k")))
 	expect("the id with other content", 409, post(spare, changed))
+	other.refuse("host", "retire", spare.host) // a sandbox runs there
 	spare.retire(1)
 	expect("an append to a sealed journal", 410, post(spare, good))
 
@@ -76,4 +82,36 @@ func guards(c *cell, _ *rand.Rand) {
 		return err == nil && len(listed.Windows) > 0
 	})
 	other.refuse("tally", "--db", c.DB) // the database is pinned to other cells
+	if c.attempt(patience, c.asOperator("status", "--store", other.addrs[0])...) == nil {
+		c.broken("status answered for one of two cells")
+	}
+}
+
+// refusalsChangeNothing has a held event refused for its neighbour's fault. Its hold must stand, and its id be unspent.
+func refusalsChangeNothing(h *host) {
+	l := h.lab
+	caller := h.writer().newLane(l.rec, h.name+" refused", 0)
+	defer caller.agent.http.CloseIdleConnections()
+	first, call := caller.invent(true), appendCall{Host: h.host, Events: []usage{caller.invent(true)}}
+	first.Time = 0
+	caller.try(appendCall{Host: h.host, Events: []usage{first}}, func() bool { return false })
+	stillHeld := caller.hold(caller.agent, &call)
+	first.Tenant += " changed"
+	if err := h.agent.call(l.ctx, "localhost", "/v1/events", []usage{call.Events[0], first}, nil); statusOf(err) != http.StatusConflict {
+		l.broken("an id with other content got %v", err)
+	}
+	l.sleep(1.5) // in which the floor would pass a hold that had ended
+	if !h.listsHold(call.Events[0].Hold) {
+		l.broken("%s does not list a hold whose event it refused", h.host)
+	}
+	caller.try(call, stillHeld)
+	if h.listsHold(call.Events[0].Hold) {
+		l.broken("%s lists a hold whose event it has saved", h.host)
+	}
+}
+
+func (h *host) listsHold(token string) bool {
+	var listed struct{ Holds []struct{ Hold string } }
+	must(h.agent.call(h.lab.ctx, "localhost", "/v1/holds", nil, &listed))
+	return slices.Contains(listed.Holds, struct{ Hold string }{token})
 }

@@ -36,11 +36,11 @@ func (c *cell) newDisk(name string) *host {
 }
 
 // enrol adds a host that has no writer, and waits until it has an epoch.
-func (c *cell) enrol() *host {
+func (c *cell) enrol(flags ...string) *host {
 	name := fmt.Sprint("h", c.serial.Add(1))
 	c.certify("host", name)
 	h := c.newDisk(name)
-	h.start()
+	h.start(flags...)
 	h.awaitEpochAfter(0)
 	return h
 }

@@ -24,10 +24,10 @@ const patience = 90 * time.Second
 const window = 2 * second
 
 // withLives lists the scenarios that also run true lives. The others need a journal to stand still, or all of its callers to follow a copy.
-var withLives = []string{"daemons", "rescue", "upgrade", "storm", "return", "replicas", "minority", "rotate", "full", "recover", "recover-absent"}
+var withLives = []string{"daemons", "rescue", "autoscale", "upgrade", "storm", "return", "replicas", "minority", "rotate", "full", "recover", "recover-absent"}
 
 type runCommand struct {
-	Scenario string        `arg:"" enum:"return,replicas,forks,recover,recover-fork,recover-loss,recover-return,recover-wait,recover-absent,retire,twins,tail,full,guards,minority,rot,retention,rotate,daemons,rescue,upgrade,storm" help:"One of ${enum}."`
+	Scenario string        `arg:"" enum:"return,replicas,forks,recover,recover-fork,recover-loss,recover-return,recover-wait,recover-absent,retire,twins,tail,full,guards,minority,rot,retention,rotate,daemons,rescue,autoscale,upgrade,storm" help:"One of ${enum}."`
 	Plimsoll string        `default:"plimsoll" help:"The binary."`
 	Released string        `help:"For upgrade: the binary of the previous release."`
 	Dir      string        `required:"" help:"A new directory for data, logs and record.jsonl. Keep its name short: sockets go in it."`
@@ -38,7 +38,7 @@ type runCommand struct {
 	Rate     int           `default:"100" help:"Events a second on each host, at most."`
 	Lives    int           `default:"60" help:"Sandboxes that live true lives at once, in the scenarios that have them."`
 	Seed     uint64        `default:"1" help:"Seeds the events and the faults."`
-	For      time.Duration `default:"1m" help:"The length of storm and daemons."`
+	For      time.Duration `default:"1m" help:"The length of storm, daemons and autoscale."`
 }
 
 func (c *runCommand) Run() error {
@@ -162,6 +162,10 @@ func (l *lab) play() {
 	}
 	// Two billers race for every window, one of them with the least memory allowed.
 	l.billers = []*process{{lab: l, name: "tally-a", args: tally}, {lab: l, name: "tally-b", args: slices.Concat(tally, []string{"--memory", "64MiB"})}}
+	if len(l.cells) > 1 && !l.upgrades() { // and with an address of one cell among another's, as when a machine has moved
+		list := &l.billers[1].args[slices.Index(tally, "--store")+1]
+		*list = l.cells[1].addrs[0] + "," + *list
+	}
 	for _, biller := range l.billers {
 		biller.start()
 	}

@@ -3,6 +3,7 @@ package main
 // Scenarios of a fleet in service: daemons that crash, a rescuer that needs nobody, and an upgrade.
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -150,6 +151,41 @@ func rescue(c *cell, rng *rand.Rand) {
 	if slices.ContainsFunc(h[4:], func(h *host) bool { return asked(h) > 0 }) {
 		c.broken("a rescuer asked about a host that was never away for --after")
 	}
+}
+
+// autoscale adds hosts that retire themselves on SIGTERM, while replicas fail. Once one has exited with 0, its disk is wiped.
+func autoscale(c *cell, rng *rand.Rand) {
+	deadline := time.Now().Add(c.For)
+	steps := []func(){repeatFor(deadline, rng, func(rng *rand.Rand) { c.breakReplica(rng, pick(rng, "kill", "cut", "pause")) })}
+	for range 3 {
+		steps = append(steps, repeatFor(deadline, rng, c.serveAndLeave))
+	}
+	c.together(steps...)
+}
+
+// serveAndLeave stops a new host's agent while a sandbox runs there. The agent must wait for its reap.
+func (c *cell) serveAndLeave(rng *rand.Rand) {
+	h := c.enrol("--retire-on-exit", "--retire-timeout", "80s")
+	f := &fleet{lab: c.lab, daemons: []*daemon{h.daemon}, living: c.ctx}
+	var giveUp context.CancelFunc
+	f.trying, giveUp = context.WithTimeout(c.ctx, patience)
+	defer giveUp()
+	s := f.newSandbox(rng, h.host)
+	s.vcpu = 1000
+	s.runOn(h.daemon, s.say(h.daemon, saying{kind: "claim", terms: true}))
+	s.reports.Wait()
+	c.together(h.stop, func() {
+		c.sleep(0.5 + 2*rng.Float64())
+		if !h.running() {
+			c.broken("%s retired while a sandbox ran there", h.host)
+			giveUp()
+		}
+		s.runOn(nil, s.say(h.daemon, saying{kind: "reap"}))
+	})
+	giveUp()
+	s.tell()
+	must(os.RemoveAll(h.dir()))
+	c.rec.add(line{Client: "agent --retire-on-exit", Cell: c.name, Sent: now(), Departure: &departure{Exit: h.cmd.ProcessState.ExitCode(), Epochs: c.epochs("?host=" + h.host)}})
 }
 
 func (l *lab) upgrades() bool { return l.Released != "" }

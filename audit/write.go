@@ -2,8 +2,10 @@ package main
 
 import (
 	"bytes"
+	"compress/gzip"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"hash/fnv"
 	"math"
@@ -30,7 +32,7 @@ type writer struct {
 	Rate   int    `default:"100" help:"Events a second, at most."`
 	Seed   uint64 `default:"1" help:"Seeds the events."`
 
-	holdsLapse bool // the agent may be of a release that ends its holds when it restarts
+	released bool // the agent may be of the previous release, which takes no gzip, and ends its holds when it restarts
 }
 
 func (w writer) record(ctx context.Context, rec *recorder) error {
@@ -99,7 +101,7 @@ func (w writer) hold(agent *client, call *appendCall) func() bool {
 	}
 	dials := agent.dials.Load() // an agent that has restarted needs a new connection
 	call.Events[0].Hold, call.Events[0].Time, call.HoldTime = hold.Hold, 0, hold.Time
-	return func() bool { return (!w.holdsLapse || agent.dials.Load() == dials) && time.Since(taken) < holdTTL }
+	return func() bool { return (!w.released || agent.dials.Load() == dials) && time.Since(taken) < holdTTL }
 }
 
 // try sends the batch once, in any of the encodings, and now and then asks only for counts.
@@ -140,7 +142,15 @@ func (l *lane) encode(events []usage) encoded {
 	for _, value := range values {
 		must(json.NewEncoder(&text).Encode(value))
 	}
-	return encoded{text.Bytes(), header}
+	if l.released || l.rng.IntN(8) > 0 {
+		return encoded{text.Bytes(), header}
+	}
+	var packed bytes.Buffer
+	packer := gzip.NewWriter(&packed)
+	_, err := text.WriteTo(packer)
+	must(errors.Join(err, packer.Close()))
+	header.Set("Content-Encoding", "gzip")
+	return encoded{packed.Bytes(), header}
 }
 
 // idFor gives an id that a CloudEvent's source and id can spell, so that a retry may change its encoding.
