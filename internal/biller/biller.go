@@ -42,6 +42,8 @@ type Config struct {
 	Name string
 	// From, if set, makes a new database leave out the windows that start before it.
 	From event.Time
+	// ByTenant has a tenant's window closed as soon as it is final in every cell.
+	ByTenant bool
 	// Memory is the bytes to stay within. Open windows that do not fit wait in files in ScratchDir,
 	// which by default is $TMPDIR or /var/tmp.
 	Memory     int64
@@ -49,11 +51,14 @@ type Config struct {
 	Log        *slog.Logger
 	// OnClosed is called after each window's commit, and may overlap with OnWatermark.
 	OnClosed func(start, end event.Time)
+	// OnClosedEarly is called after a commit of some tenants' rows in a window that is not sealed, with
+	// how far each tenant's windows are then closed.
+	OnClosedEarly func(billing.Progress)
 	// OnWatermark is called when the lowest of the cells' watermarks rises.
 	OnWatermark func(event.Time)
 	// OnResumed is called each time that the database has been loaded. The time is Unset if no window is closed.
 	OnResumed func(closedThrough event.Time, window time.Duration)
-	// OnAdjusted is called before OnClosed, with how many adjustments the window has made and how
+	// OnAdjusted is called before OnClosed or OnClosedEarly, with how many adjustments the window has made and how
 	// many it has left unresolved.
 	OnAdjusted func(made, unresolved int)
 

@@ -91,11 +91,18 @@ func (c *closing) run(ctx, process context.Context) (err error) {
 }
 
 func (c *closing) take(j job) error {
-	if j.sealed == nil {
+	var commit core.Commit
+	var err error
+	switch {
+	case j.sealed != nil:
+		commit, err = c.closer.Close(j.sealed)
+	case j.part != nil:
+		commit, err = c.closer.ClosePart(j.part)
+		c.hasPart.Store(false)
+	default:
 		c.preview, c.previewTook, c.previewAsked = j.preview, 0, false
 		return nil
 	}
-	commit, err := c.closer.Close(j.sealed)
 	if err != nil {
 		return err
 	}

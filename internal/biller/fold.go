@@ -86,10 +86,10 @@ func (s *folding) run(ctx context.Context) error {
 // fold takes in the pages that are waiting. It reports whether any cell has a backlog.
 func (s *folding) fold() (count int, backlogged bool, err error) {
 	pages, weights := make([][]*reader.Page, len(s.feeds)), make([]int64, len(s.feeds))
-	low := s.Low()
+	low := s.Frontier()
 	horizon := s.pacer.horizon(low, s.Fullness())
 	for i, f := range s.feeds {
-		if s.Watermark(i) > horizon {
+		if s.Reach(i) > horizon {
 			continue
 		}
 		for range len(f.pages) {
@@ -103,7 +103,7 @@ func (s *folding) fold() (count int, backlogged bool, err error) {
 		}
 		if weights[i] > s.queuedEvents()/2 {
 			backlogged = true
-			if s.Watermark(i) == low {
+			if s.Reach(i) == low {
 				s.pacer.excuse()
 			}
 		}
@@ -148,16 +148,24 @@ func (s *folding) report() {
 	}
 }
 
-// handOver passes on the slices that all cells have sealed. It does not wait for the closing stage:
+// handOver passes on the slices that all cells have sealed, and a part. It does not wait for the closing stage:
 // live traffic left unread meanwhile may be packed by the cell, and is then slow to read.
 func (s *folding) handOver() {
-	for len(s.jobs) < cap(s.jobs) {
+	for len(s.jobs) < queuedSlices {
 		sealed := s.Next()
 		if sealed == nil {
-			return
+			break
 		}
 		s.unclosed.Add(1)
 		s.jobs <- job{sealed: sealed}
+	}
+	if s.hasPart.Load() {
+		return
+	}
+	if part := s.NextPart(); part != nil {
+		s.hasPart.Store(true)
+		s.unclosed.Add(1)
+		s.jobs <- job{part: part}
 	}
 }
 

@@ -30,14 +30,17 @@ type pass struct {
 	// unclosed counts the slices that have been sealed and not billed, and freed tells of a fall.
 	unclosed atomic.Int32
 	freed    chan struct{}
+	// hasPart says that a part is queued or being billed. There is one at a time, so that the most urgent goes next.
+	hasPart atomic.Bool
 	// previewWanted is set by the closing stage, and cleared by the folding stage as it answers.
 	previewWanted atomic.Bool
 	wake          chan struct{} // the folding stage
 }
 
-// job is a sealed slice, or else a preview of what follows the last.
+// job is one of a sealed slice, a part of an open window, and a preview of what follows the last slice.
 type job struct {
 	sealed  *core.Sealed
+	part    *core.Part
 	preview *billing.Preview
 }
 
@@ -68,6 +71,9 @@ func (b *biller) load(ctx context.Context, rewind bool) (*billdb.Session, error)
 	if err == nil && rewind && session.Base() != nil {
 		err = b.ask(ctx, session.Rewind)
 	}
+	if err == nil && b.ByTenant {
+		err = b.ask(ctx, session.CloseByTenant)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +97,7 @@ func (b *biller) bill(ctx context.Context, session *billdb.Session) error {
 	defer stop(nil)
 	writing, abort := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer abort(nil)
-	p := &pass{biller: b, jobs: make(chan job, queuedSlices), freed: make(chan struct{}, 1), wake: make(chan struct{}, 1)}
+	p := &pass{biller: b, jobs: make(chan job, queuedSlices+1), freed: make(chan struct{}, 1), wake: make(chan struct{}, 1)}
 	base, saved := session.Base(), session.Saved()
 	w := newWriter(writing, b, session)
 	var stages sync.WaitGroup
@@ -126,7 +132,7 @@ func (b *biller) bill(ctx context.Context, session *billdb.Session) error {
 
 func (b *biller) coreConfig(ctx context.Context, w *writer) core.Config {
 	config := core.Config{
-		From: b.From,
+		From: b.From, ByTenant: b.ByTenant,
 		Options: billing.Options{
 			Window: b.window, LongestSlice: b.longestSlice, MaxBytes: b.bookBytes(), MaxDormant: b.maxDormant(), Scratch: b.scratch,
 			Pages: w.forBook(), Spread: spread.Tasks, Workers: runtime.GOMAXPROCS(0),

@@ -156,7 +156,11 @@ func (w *writer) sweepDue() bool {
 // next returns the next transaction, and how many of the staged writes and their bytes it has.
 func (w *writer) next() (write billdb.Write, staged, bytes int) {
 	for lines := 0; len(write.Windows) < min(len(w.windows), windowsPerCommit) && lines < linesPerCommit; {
-		lines += len(w.windows[len(write.Windows)].Lines)
+		window := w.windows[len(write.Windows)]
+		if n := len(write.Windows); n > 0 && window.Start <= write.Windows[n-1].Start {
+			break // a commit has at most one part of a window
+		}
+		lines += len(window.Lines)
 		write.Windows = w.windows[:len(write.Windows)+1]
 	}
 	for ; len(write.Windows) == 0 && staged < len(w.staged) && bytes < bytesPerWrite && write.Checkpoint == nil && write.Tenants == nil; staged++ {
@@ -212,7 +216,8 @@ func (w *writer) writeDrafts(drafts []billdb.Draft) error {
 
 // announce tells of windows that have been committed, and returns how many lines they have.
 func (b *biller) announce(windows []*core.Window) (lines int) {
-	windows = slices.DeleteFunc(slices.Clone(windows), func(w *core.Window) bool { return w.LeftOut })
+	lines = b.announceParts(windows)
+	windows = slices.DeleteFunc(slices.Clone(windows), func(w *core.Window) bool { return w.LeftOut || w.Closed != nil })
 	var events uint64
 	var adjustments int
 	var unsized int64
@@ -237,6 +242,29 @@ func (b *biller) announce(windows []*core.Window) (lines int) {
 	if n := len(windows); n > 0 {
 		b.Log.Info("closed", "from", windows[0].Start, "to", windows[n-1].End, "events", events, "rows", lines, "adjustments", adjustments, "unsized", unsized)
 	}
+	return lines
+}
+
+// announceParts does the same for those that are parts.
+func (b *biller) announceParts(windows []*core.Window) (lines int) {
+	parts := slices.DeleteFunc(slices.Clone(windows), func(w *core.Window) bool { return w.Closed == nil })
+	if len(parts) == 0 {
+		return 0
+	}
+	for _, w := range parts {
+		lines += len(w.Lines)
+		if b.OnAdjusted != nil {
+			b.OnAdjusted(len(w.Adjustments), len(w.Unresolved))
+		}
+		if len(w.Unresolved) > 0 {
+			b.warnUnresolved(w.Start, w.Unresolved)
+		}
+	}
+	last := parts[len(parts)-1]
+	if b.OnClosedEarly != nil {
+		b.OnClosedEarly(*last.Closed)
+	}
+	b.Log.Info("closed for some tenants", "from", parts[0].Start, "to", last.End, "rows", lines, "held_tenants", len(last.Closed.Held))
 	return lines
 }
 

@@ -28,8 +28,9 @@ type billsCmd struct {
 	Unresolved  bool       `help:"Print the corrections that may be owed and could not be worked out." xor:"what"`
 	Explain     bool       `help:"Print the sandboxes and stays behind the rows of --tenant." xor:"what"`
 	From        event.Time `help:"Only windows that start at or after this time." placeholder:"TIME"`
-	To          event.Time `help:"Only windows before this time, which must be the end of a closed window." placeholder:"TIME"`
+	To          event.Time `help:"Only windows before this time, which must be the end of a window that is closed, for --tenant if that is given." placeholder:"TIME"`
 	Tenant      string     `help:"Only this tenant."`
+	AfterCommit *int64     `help:"Only rows with a higher commit_number, which is added to each. Give 0 at first, and then the highest seen." placeholder:"N" xor:"what"`
 	Insecure    bool       `help:"Allow a PostgreSQL server other than loopback without verified TLS."`
 }
 
@@ -47,7 +48,7 @@ type listing struct {
 	out *recordWriter
 	pin billdb.Pin
 	// One reading divides closed from open, so a window that closes meanwhile is printed once.
-	closed event.Time
+	closed billdb.Closed
 	end    event.Time    // of the closed windows to print
 	open   []billing.Row // if Provisional
 }
@@ -89,23 +90,38 @@ func (l *listing) begin(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if l.closed, err = l.db.ClosedThrough(ctx); err != nil {
+	if l.closed, err = l.db.Closed(ctx); err != nil {
 		return err
 	}
 	if l.pin, err = l.db.Pinned(ctx); err != nil {
 		return err
 	}
-	l.end = max(min(cmp.Or(l.To, l.closed), l.closed), event.Unset+1)
+	last := l.closedThrough()
+	if l.Tenant == "" && !l.Windows {
+		last = l.closed.Tenants.Through
+	}
+	l.end = max(min(cmp.Or(l.To, last), last), event.Unset+1)
 	if l.To == event.Unset || l.Provisional {
 		return nil
 	}
 	return l.checkRange()
 }
 
+// closedThrough is the end of the last window that has all the rows asked for.
+func (l *listing) closedThrough() event.Time {
+	if l.Tenant == "" || l.Windows {
+		return l.closed.Whole
+	}
+	return l.closed.Tenants.Of(l.Tenant)
+}
+
+func (l *listing) isClosed(r *billing.Row) bool { return r.Start < l.closed.Tenants.Of(r.Tenant) }
+
 // checkRange refuses a range whose rows would not add up to its usage.
 func (l *listing) checkRange() error {
 	const instead = "leave out --to for what is closed, or add --provisional"
-	if l.closed == event.Unset {
+	closed := l.closedThrough()
+	if closed == event.Unset {
 		return errors.New("no window is closed yet; " + instead)
 	}
 	window := l.pin.Window()
@@ -117,10 +133,15 @@ func (l *listing) checkRange() error {
 			return fmt.Errorf("%s %v is inside a window, which cannot be divided; the nearest ends of windows are %v and %v", edge.flag, edge.at, start, start.Add(window))
 		}
 	}
-	if l.closed < l.To {
-		return fmt.Errorf("windows are closed only through %v, which is before --to; %s", l.closed, instead)
+	switch {
+	case closed >= l.To:
+		return nil
+	case l.closed.Tenants.Through < l.To || l.Windows:
+		return fmt.Errorf("windows are closed only through %v, which is before --to; %s", closed, instead)
+	case l.Tenant == "":
+		return fmt.Errorf("windows are closed for every tenant only through %v, which is before --to; give --tenant, or %s", closed, instead)
 	}
-	return nil
+	return fmt.Errorf("an absent host holds tenant %q, whose windows are closed only through %v, which is before --to; %s", l.Tenant, closed, instead)
 }
 
 func count(n uint64) exactInt { return exactInt{new(big.Int).SetUint64(n)} }
@@ -145,13 +166,28 @@ func (l *listing) printBills(ctx context.Context) error {
 	if l.Provisional {
 		names = append(names, "provisional")
 	}
+	if l.closed.ByTenant || l.AfterCommit != nil {
+		names = append(names, "commit_number")
+	}
 	l.out.header(names...)
 	write := func(r *billing.Row) error {
-		return l.out.write(r.Start, r.End, r.Tenant, count(r.Events),
-			exactInt{r.RunningUS}, exactInt{r.VCPUMilliUS}, exactInt{r.MemoryMiBUS}, meters(r), r.Start >= l.closed)
+		fields := []any{r.Start, r.End, r.Tenant, count(r.Events), exactInt{r.RunningUS}, exactInt{r.VCPUMilliUS}, exactInt{r.MemoryMiBUS}, meters(r)}
+		if l.Provisional {
+			fields = append(fields, !l.isClosed(r))
+		}
+		return l.out.write(append(fields, r.Commit)[:len(names)]...)
 	}
-	for row, err := range l.db.TenantRows(ctx, l.Tenant, l.From, l.end) {
-		if err == nil {
+	from, after := l.From, int64(-1)
+	if l.AfterCommit != nil {
+		after = *l.AfterCommit
+		first, err := l.db.FirstWindowAfter(ctx, after)
+		if err != nil {
+			return err
+		}
+		from = max(from, first)
+	}
+	for row, err := range l.db.TenantRows(ctx, l.Tenant, from, l.end) {
+		if err == nil && l.isClosed(&row) && row.Commit > after {
 			err = write(&row)
 		}
 		if err != nil {
@@ -159,7 +195,7 @@ func (l *listing) printBills(ctx context.Context) error {
 		}
 	}
 	for _, row := range l.open {
-		if row.Start < max(l.From, l.closed) || row.Start >= cmp.Or(l.To, event.MaxTime) || !l.wants(row.Tenant) {
+		if row.Start < l.From || l.isClosed(&row) || row.Start >= cmp.Or(l.To, event.MaxTime) || !l.wants(row.Tenant) {
 			continue
 		}
 		if err := write(&row); err != nil {
@@ -174,7 +210,7 @@ func (l *listing) wants(tenant string) bool { return l.Tenant == "" || tenant ==
 func (l *listing) printAdjustments(ctx context.Context) error {
 	l.out.header("window_start", "for_window_start", "tenant", "running_us", "vcpu_milli_us", "memory_mib_us", "values")
 	for a, err := range l.db.Adjustments(ctx, l.Tenant, l.From, l.end) {
-		if err == nil {
+		if err == nil && l.isClosed(&a.Row) {
 			err = l.out.write(a.Start, a.For, a.Tenant, exactInt{a.RunningUS}, exactInt{a.VCPUMilliUS}, exactInt{a.MemoryMiBUS}, meters(&a.Row))
 		}
 		if err != nil {
@@ -216,7 +252,7 @@ func (l *listing) printStays(ctx context.Context) error {
 // explain gives a running biller a little time to save the stays of a window that it has just closed.
 func (l *listing) explain(ctx context.Context) ([]billing.Stay, error) {
 	const patience, pause = 10 * time.Second, 100 * time.Millisecond
-	if l.closed == event.Unset {
+	if l.closedThrough() == event.Unset {
 		return nil, nil
 	}
 	options := billing.Options{Cells: len(l.pin.Cells), Window: l.pin.Window(), Spread: spread.Tasks, Workers: runtime.GOMAXPROCS(0)}

@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 
@@ -99,11 +100,13 @@ func (db *DB) Billed(ctx context.Context, from, to event.Time) (billed []core.Bi
 type sheet struct {
 	start, other event.Time // other is the window's end, or the start of the one that is adjusted
 	lines        []line
+	commits      map[string]int64 // by tenant, as it is stored
 }
 
 // sheetQuery says which sheets to read.
 type sheetQuery struct {
 	table, other string
+	numbered     bool   // whether the table has commit_number
 	condition    string // more SQL, which begins with AND
 	tenant       string // as it is stored; if set, other tenants' lines are left out
 }
@@ -111,7 +114,11 @@ type sheetQuery struct {
 // sheets yields whole windows' lines, by window, then by other and then by tenant.
 func (s sheetQuery) sheets(ctx context.Context, q querier, from, to event.Time) iter.Seq2[sheet, error] {
 	where := " FROM " + s.table + " WHERE window_start >= $1 AND window_start < $2 " + s.condition
-	query := "SELECT window_start, " + s.other + ", lines" + where + " AND window_start <= coalesce((SELECT window_start" + where +
+	commit := "0"
+	if s.numbered {
+		commit = "commit_number"
+	}
+	query := "SELECT window_start, " + s.other + ", " + commit + ", lines" + where + " AND window_start <= coalesce((SELECT window_start" + where +
 		" ORDER BY window_start LIMIT 1 OFFSET 63), $2) ORDER BY window_start, " + s.other
 	return batches(func() (joined []sheet, err error) {
 		for part, err := range each(ctx, q, query, between(from, to), s.scan) {
@@ -120,6 +127,7 @@ func (s sheetQuery) sheets(ctx context.Context, q querier, from, to event.Time) 
 			}
 			if n := len(joined) - 1; n >= 0 && joined[n].start == part.start && joined[n].other == part.other {
 				joined[n].lines = append(joined[n].lines, part.lines...)
+				maps.Copy(joined[n].commits, part.commits)
 			} else {
 				joined = append(joined, part)
 			}
@@ -131,11 +139,16 @@ func (s sheetQuery) sheets(ctx context.Context, q querier, from, to event.Time) 
 
 func (s sheetQuery) scan(rows *sql.Rows) (part sheet, err error) {
 	var text []byte
-	if err := rows.Scan(&part.start, &part.other, &text); err != nil {
+	var commit int64
+	if err := rows.Scan(&part.start, &part.other, &commit, &text); err != nil {
 		return part, err
 	}
 	err = json.Unmarshal(text, &part.lines)
 	part.lines = slices.DeleteFunc(part.lines, func(l line) bool { return s.tenant != "" && l[0] != s.tenant })
+	part.commits = make(map[string]int64, len(part.lines))
+	for i := range part.lines {
+		part.commits[part.lines[i][0]] = commit
+	}
 	return part, err
 }
 
@@ -145,7 +158,7 @@ func (db *DB) rows(sheets iter.Seq2[sheet, error]) iter.Seq2[billing.Row, error]
 		for s, err := range sheets {
 			slices.SortFunc(s.lines, func(a, b line) int { return strings.Compare(unescaper.Replace(a[0]), unescaper.Replace(b[0])) })
 			for i := 0; i < len(s.lines) && err == nil; i++ {
-				r := billing.Row{Start: s.start, End: s.other}
+				r := billing.Row{Start: s.start, End: s.other, Commit: s.commits[s.lines[i][0]]}
 				if err = s.lines[i].parse(&r, db.released); err == nil && !yield(r, nil) {
 					return
 				}
@@ -158,14 +171,14 @@ func (db *DB) rows(sheets iter.Seq2[sheet, error]) iter.Seq2[billing.Row, error]
 	}
 }
 
-// Rows yields the usage of the same windows as Windows, by window and then by tenant.
+// Rows yields the closed rows of the windows that start in [from, to), by window and then by tenant.
 func (db *DB) Rows(ctx context.Context, from, to event.Time) iter.Seq2[billing.Row, error] {
 	return db.TenantRows(ctx, "", from, to)
 }
 
 // TenantRows is Rows for one tenant, or for all if that is empty.
 func (db *DB) TenantRows(ctx context.Context, tenant string, from, to event.Time) iter.Seq2[billing.Row, error] {
-	query := sheetQuery{table: "sheets", other: "window_end", tenant: escaper.Replace(tenant)}
+	query := sheetQuery{table: "sheets", other: "window_end", numbered: !db.released, tenant: escaper.Replace(tenant)}
 	if tenant != "" && !db.released {
 		var number string
 		err := db.sql.QueryRowContext(ctx, "SELECT sheet FROM tenants WHERE name = $1", query.tenant).Scan(&number)
@@ -188,7 +201,7 @@ type Adjustment struct {
 
 // Adjustments yields those of the same rows as TenantRows, by window, then by For and then by tenant.
 func (db *DB) Adjustments(ctx context.Context, tenant string, from, to event.Time) iter.Seq2[Adjustment, error] {
-	query := sheetQuery{table: "adjustment_sheets", other: "for_window_start", tenant: escaper.Replace(tenant)}
+	query := sheetQuery{table: "adjustment_sheets", other: "for_window_start", numbered: true, tenant: escaper.Replace(tenant)}
 	return func(yield func(Adjustment, error) bool) {
 		if db.released {
 			return
@@ -213,13 +226,13 @@ type Unresolved struct {
 func (db *DB) Unresolved(ctx context.Context, from, to event.Time) iter.Seq2[Unresolved, error] {
 	const query = `SELECT window_start, number, for_window_start, reason, tenant, sandbox, cell, detail FROM unresolved
 		WHERE (window_start, number) >= ($1, $3) AND window_start < $2 ORDER BY window_start, number LIMIT 4096`
-	next := 0
+	next := int64(0)
 	return batches(func() ([]Unresolved, error) {
 		if db.released {
 			return nil, nil
 		}
 		return all(ctx, db.sql, query, append(between(from, to), next), func(rows *sql.Rows) (u Unresolved, err error) {
-			var number int
+			var number int64
 			err = rows.Scan(&u.Start, &number, &u.For, &u.Reason, &u.Tenant, &u.Sandbox, &u.Cell, &u.Detail)
 			u.Tenant, u.Sandbox = unescaper.Replace(u.Tenant), unescaper.Replace(u.Sandbox)
 			from, next = u.Start, number+1

@@ -14,7 +14,7 @@ import (
 
 // Write is what one transaction adds. Any part may be empty.
 type Write struct {
-	Windows  []*core.Window // consecutive, from where the last ended
+	Windows  []*core.Window // the whole ones are consecutive, from where the last ended; no two have one start
 	ClosedAt event.Time
 	// Tenants are those that windows will name. Adding them beforehand keeps a window's commit small.
 	Tenants    []string
@@ -34,6 +34,10 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 		directory: &s.directory, commitNumber: s.commitNumber + 1,
 	}
 	for _, window := range w.Windows {
+		if window.Closed != nil {
+			bills.addRows(window)
+			continue
+		}
 		if next.closedThrough != event.Unset && window.Start != next.closedThrough {
 			panic(fmt.Sprintf("billdb: committing window %v after %v", window.Start, next.closedThrough))
 		}
@@ -57,6 +61,9 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 	}
 	err := s.commit(ctx, next, func(tx *sql.Tx) error {
 		err := s.db.insert(ctx, tx, &s.directory.rows, &bills.windows, &bills.sheets, &bills.adjustments, &bills.unresolved, pageTable(w.Pages))
+		if err == nil {
+			err = s.writeParts(ctx, tx, w.Windows, next.closedThrough)
+		}
 		if err != nil || w.Checkpoint == nil {
 			return err
 		}
@@ -86,7 +93,12 @@ type billTables struct {
 func (t *billTables) add(w *core.Window, closedAt event.Time) {
 	start, sum := int64(w.Start), w.Tally()
 	t.windows.add(start, int64(w.End), int64(sum.Events), int64(sum.Moved), sum.Digest.String(), jsonText(append([]Loss{}, w.Losses...)), int64(closedAt),
-		w.Lapsed, w.Ignored, w.Unsized, int64(len(w.Unresolved)), int64(len(w.Adjustments)), jsonText(w.Tallies))
+		w.Lapsed, w.Ignored, w.Unsized, int64(len(w.Unresolved))+w.Early.Unresolved, int64(len(w.Adjustments))+w.Early.Adjustments, jsonText(w.Tallies))
+	t.addRows(w)
+}
+
+func (t *billTables) addRows(w *core.Window) {
+	start := int64(w.Start)
 	t.directory.deal(len(w.Lines),
 		func(i int) string { return w.Lines[i].Tenant },
 		func(sheet []byte, i int) []byte { return appendLine(sheet, &w.Lines[i]) },
@@ -104,7 +116,7 @@ func (t *billTables) add(w *core.Window, closedAt event.Time) {
 		}
 	}
 	for i, u := range w.Unresolved {
-		t.unresolved.add(start, int64(i), int64(u.For), string(u.Reason), escaper.Replace(u.Tenant), escaper.Replace(u.Sandbox), u.Cell, u.Detail)
+		t.unresolved.add(start, t.commitNumber<<32+int64(i), int64(u.For), string(u.Reason), escaper.Replace(u.Tenant), escaper.Replace(u.Sandbox), u.Cell, u.Detail)
 	}
 }
 

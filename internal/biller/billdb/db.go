@@ -44,7 +44,7 @@ CREATE INDEX sheets_by_sheet ON sheets (sheet, window_start);
 CREATE {replace} VIEW bills AS SELECT
 	window_start, CAST(sheets.sheet AS BIGINT) * 65536 + {index} + 1 AS line, window_end, name AS tenant, CAST({field 1 of line} AS BIGINT) AS events,
 	CAST({field 2 of line} AS {number}) AS running_us, CAST({field 3 of line} AS {number}) AS vcpu_milli_us,
-	CAST({field 4 of line} AS {number}) AS memory_mib_us, {field 5 of line} AS meters
+	CAST({field 4 of line} AS {number}) AS memory_mib_us, {field 5 of line} AS meters, commit_number
 	FROM sheets, {lines}, tenants WHERE {same sheet} AND name = {field 0 of line};
 CREATE TABLE adjustment_sheets (
 	window_start BIGINT NOT NULL, for_window_start BIGINT NOT NULL, sheet INTEGER NOT NULL, commit_number BIGINT NOT NULL, lines TEXT NOT NULL,
@@ -52,14 +52,14 @@ CREATE TABLE adjustment_sheets (
 CREATE VIEW adjustments AS SELECT
 	window_start, for_window_start, {field 0 of line} AS tenant,
 	CAST({field 2 of line} AS {number}) AS running_us, CAST({field 3 of line} AS {number}) AS vcpu_milli_us,
-	CAST({field 4 of line} AS {number}) AS memory_mib_us, {field 5 of line} AS meters FROM adjustment_sheets, {lines};
+	CAST({field 4 of line} AS {number}) AS memory_mib_us, {field 5 of line} AS meters, commit_number FROM adjustment_sheets, {lines};
 CREATE TABLE unresolved (
-	window_start BIGINT NOT NULL, number INTEGER NOT NULL, for_window_start BIGINT NOT NULL, reason TEXT NOT NULL,
+	window_start BIGINT NOT NULL, number BIGINT NOT NULL, for_window_start BIGINT NOT NULL, reason TEXT NOT NULL,
 	tenant TEXT NOT NULL, sandbox TEXT NOT NULL, cell TEXT NOT NULL, detail TEXT NOT NULL, PRIMARY KEY (window_start, number));
 CREATE INDEX resealed ON unresolved (for_window_start) WHERE reason = 'resealed';
 CREATE TABLE checkpoints (as_of BIGINT PRIMARY KEY, state TEXT NOT NULL);
 CREATE TABLE pages (file BIGINT NOT NULL, last BIGINT NOT NULL, data {bytes} NOT NULL, PRIMARY KEY (file, last));
-CREATE TABLE drafts (window_start BIGINT PRIMARY KEY, window_end BIGINT NOT NULL, lines {bytes} NOT NULL)`
+CREATE TABLE drafts (window_start BIGINT PRIMARY KEY, window_end BIGINT NOT NULL, lines {bytes} NOT NULL)` + earlyTables
 )
 
 // dialect is what differs between the two databases.

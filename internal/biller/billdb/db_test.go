@@ -126,7 +126,7 @@ func testRows(t *testing.T, db *DB) {
 	same("no such tenant", nil, db.TenantRows(t.Context(), "nobody", 0, 0))
 	same("view", rows, each(t.Context(), db.sql, "SELECT * FROM bills ORDER BY events", nil, func(rows *sql.Rows) (billing.Row, error) {
 		r := billing.Row{RunningUS: new(big.Int), VCPUMilliUS: new(big.Int), MemoryMiBUS: new(big.Int)}
-		err := rows.Scan(&r.Start, new(int64), &r.End, &r.Tenant, &r.Events, asJSON{r.RunningUS}, asJSON{r.VCPUMilliUS}, asJSON{r.MemoryMiBUS}, asJSON{&r.Values})
+		err := rows.Scan(&r.Start, new(int64), &r.End, &r.Tenant, &r.Events, asJSON{r.RunningUS}, asJSON{r.VCPUMilliUS}, asJSON{r.MemoryMiBUS}, asJSON{&r.Values}, new(int64))
 		r.Tenant, r.Values = unescaper.Replace(r.Tenant), rename(r.Values, unescaper)
 		return r, err
 	}))

@@ -75,8 +75,8 @@ func (db *DB) Explain(ctx context.Context, options billing.Options, tenant strin
 			return &LagError{}
 		}
 		last := checkpoints[len(checkpoints)-1]
-		if last.AsOf < to {
-			return &LagError{last.AsOf}
+		if reached := last.Reached(tenant); reached < to {
+			return &LagError{reached}
 		}
 		if from < last.Since && last.UpgradedCells > 0 {
 			return fmt.Errorf("%w from before it was upgraded; give --from %v or later", ErrNoHistory, last.Since)

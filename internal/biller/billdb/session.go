@@ -39,6 +39,8 @@ type Session struct {
 	directory   directory
 	checkpoints []*core.Checkpoint // oldest first
 	files       []int64            // that may have pages
+	early       core.SavedEarly    // when it was loaded
+	byTenant    bool               // as in Closed
 	drafts      map[event.Time]uint64
 }
 
@@ -61,6 +63,9 @@ func (db *DB) Load(ctx context.Context) (*Session, error) {
 		if s.files, err = all(ctx, tx, files, nil, scanOne[int64]); err != nil {
 			return err
 		}
+		if err := s.loadEarly(ctx, tx); err != nil {
+			return err
+		}
 		return s.directory.load(ctx, tx, s.pin.Window())
 	})
 	if err != nil {
@@ -76,7 +81,7 @@ func (db *DB) Load(ctx context.Context) (*Session, error) {
 
 // Saved returns what core.New needs.
 func (s *Session) Saved() core.Saved {
-	saved := core.Saved{ClosedThrough: s.closedThrough, FirstWindow: s.firstWindow, LastFile: slices.Max(append(s.files, 0))}
+	saved := core.Saved{ClosedThrough: s.closedThrough, FirstWindow: s.firstWindow, Early: s.early, LastFile: slices.Max(append(s.files, 0))}
 	if n := len(s.checkpoints); n > 0 {
 		saved.Checkpoint = s.checkpoints[n-1]
 	}
@@ -206,7 +211,7 @@ func check(ctx context.Context, q querier) (h head, checkpoints []*core.Checkpoi
 	case err != nil:
 	case first != h.firstWindow || first != event.Unset && end != h.closedThrough:
 		err = contradiction("table `windows` runs from %v to %v, and table `biller` says from %v to %v", first, end, h.firstWindow, h.closedThrough)
-	case lastSheet < lastUsed || lastSheet != event.Unset && lastSheet >= end:
+	case lastSheet < lastUsed:
 		err = contradiction("table `sheets` ends with window %v, and table `windows` has events in %v and ends at %v", lastSheet, lastUsed, end)
 	case tenants != h.tenants:
 		err = contradiction("table `tenants` has %d, and table `biller` says %d", tenants, h.tenants)
@@ -214,6 +219,8 @@ func check(ctx context.Context, q querier) (h head, checkpoints []*core.Checkpoi
 		err = contradiction("table `checkpoints` has none up to %v", h.closedThrough)
 	case len(checkpoints) > 0 && h.commitNumber == 0:
 		err = contradiction("table `checkpoints` has rows, and table `biller` is new")
+	default:
+		err = checkEarly(ctx, q, h, lastSheet)
 	}
 	return h, checkpoints, err
 }

@@ -15,6 +15,7 @@ type round struct {
 	*Slice
 	window event.Time // the start of the slice's window
 	totals *totals
+	party
 	// rehearsal says that the round is a preview: it works on copies, and reads no cell again.
 	rehearsal bool
 	named     []bool // which of Book.unnamed have been given their names; see upgrade.go
@@ -61,12 +62,20 @@ func (b *Book) Advance(slice *Slice) error {
 	if b.AsOf != event.Unset && slice.Start != b.AsOf {
 		panic(fmt.Sprintf("billing: a slice begins at %v, after one that ended at %v", slice.Start, b.AsOf))
 	}
-	if err := slice.sort(b); err != nil {
+	if err := b.billRound(b.newRound(slice, b.totals, b.partyFor(slice))); err != nil {
 		return err
 	}
-	r := b.newRound(slice, b.totals)
+	b.AsOf = slice.End
+	b.reached.Store(int64(b.AsOf))
+	return nil
+}
+
+func (b *Book) billRound(r *round) error {
+	if err := r.sort(b); err != nil {
+		return err
+	}
 	// A slice that is too large for memory takes several turns, between which the archive is written.
-	turns := min(int(8*int64(slice.size())/max(b.MaxBytes, 1<<20))+1, shards/8)
+	turns := min(int(8*int64(r.size())/max(b.MaxBytes, 1<<20))+1, shards/8)
 	for turn := range turns {
 		first, end := shards*turn/turns, shards*(turn+1)/turns
 		some := make([]*shard, end-first)
@@ -85,17 +94,21 @@ func (b *Book) Advance(slice *Slice) error {
 	if err := b.billUnnamed(r, &b.unnamed); err != nil {
 		return err
 	}
-	b.AsOf = slice.End
-	b.reached.Store(int64(b.AsOf))
 	b.measure()
-	return slice.addMeters(b, b.totals)
+	return r.addMeters(b)
 }
 
 // Close returns the bill of the window that the last slice ended, and begins the next.
-func (b *Book) Close() Bill { return b.totals.finish(&b.tenants, b.AsOf-b.length) }
+func (b *Book) Close() Bill {
+	bill := b.totals.finish(&b.tenants, b.AsOf-b.length)
+	carry := b.takeCarry()
+	bill.add(carry.Counts)
+	bill.Early = carry.Earlier
+	return bill
+}
 
-func (b *Book) newRound(slice *Slice, to *totals) *round {
-	return &round{Slice: slice, window: slice.Start.Window(b.Window), totals: to, named: make([]bool, len(b.unnamed.sandboxes))}
+func (b *Book) newRound(slice *Slice, to *totals, party party) *round {
+	return &round{Slice: slice, window: slice.Start.Window(b.Window), totals: to, party: party, named: make([]bool, len(b.unnamed.sandboxes))}
 }
 
 func (b *Book) measure() {
@@ -153,6 +166,9 @@ func (w *worker) gather(number int) error {
 		w.records = append(w.records, part...)
 	}
 	for at := 0; at < len(w.records); at += recordLength(w.records[at:]) {
+		if !w.billsRecord(w.records[at:]) {
+			continue
+		}
 		next := int32(len(w.links))
 		if i := w.index.number(recordKey(w.records[at:])) - 1; i == len(w.groups) {
 			w.groups = append(w.groups, group{first: next, last: next})
@@ -183,6 +199,9 @@ func (w *worker) collect(g *group) {
 func (w *worker) billShard(sh *shard) {
 	w.shard = sh
 	sh.keep(func(_ int, sb *sandbox) bool {
+		if !w.bills(sb.tenant) {
+			return true
+		}
 		w.arrivals = w.arrivals[:0]
 		if number := w.index.find(&sb.key).number; number > 0 {
 			w.groups[number-1].met = true
@@ -213,7 +232,7 @@ func (w *worker) retireDormant(limit int) {
 	sh := w.shard
 	var rests []event.Time
 	for i := 0; i < len(sh.sandboxes) && len(sh.sandboxes) > limit; i++ {
-		if sb := &sh.sandboxes[i]; sb.settled <= w.End && sb.rests() <= w.End {
+		if sb := &sh.sandboxes[i]; w.bills(sb.tenant) && sb.settled <= w.End && sb.rests() <= w.End {
 			rests = append(rests, sb.rests())
 		}
 	}
@@ -221,7 +240,7 @@ func (w *worker) retireDormant(limit int) {
 		slices.Sort(rests)
 		cut := rests[len(rests)-limit/4*3-1]
 		sh.keep(func(_ int, sb *sandbox) bool {
-			if sb.rests() > cut {
+			if !w.bills(sb.tenant) || sb.rests() > cut {
 				return true
 			}
 			w.retire(sb, sb.steps, sb.name)

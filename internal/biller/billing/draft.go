@@ -185,18 +185,20 @@ func merge(drafts ...*draft) {
 	}
 }
 
-// addMeters adds the slice's meters to some totals.
-func (s *Slice) addMeters(b *Book, to *totals) error {
+// addMeters adds the slice's meters to the round's totals.
+func (r *round) addMeters(b *Book) error {
 	var room []byte
-	for i := range s.segments {
-		data, err := s.segments[i].part(meterPart, &room)
+	for i := range r.segments {
+		data, err := r.segments[i].part(meterPart, &room)
 		if err != nil {
 			return err
 		}
-		for r := varint.NewReader(data); r.Len() > 0; {
-			tenant, name := b.tenantNumber(string(r.Sized())), r.Sized()
-			window := event.Time(r.Int())
-			to.addMeter(account{window, tenant}, name, readSum(&r))
+		for in := varint.NewReader(data); in.Len() > 0; {
+			tenant, name := b.tenantNumber(string(in.Sized())), in.Sized()
+			window, sum := event.Time(in.Int()), readSum(&in)
+			if r.bills(tenant) {
+				r.totals.addMeter(account{window, tenant}, name, sum)
+			}
 		}
 	}
 	return nil

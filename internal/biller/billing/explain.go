@@ -24,7 +24,7 @@ type Stay struct {
 }
 
 // Explain returns a tenant's stays that touch [from, to), by sandbox and then time. It reads a
-// saved Book, and charges up to its AsOf at most.
+// saved Book, and charges up to where that has billed the tenant at most.
 func Explain(options Options, state State, tenant string, from, to event.Time) ([]Stay, error) {
 	b := New(options, state.File+1)
 	b.State = state
@@ -34,7 +34,8 @@ func Explain(options Options, state State, tenant string, from, to event.Time) (
 	}
 	var stays []Stay
 	judge := rules.Judge{Hosts: b.hosts.value}
-	to = min(to, state.AsOf)
+	reached := state.Reached(tenant)
+	to = min(to, reached)
 	for k, r := range found {
 		verdict := judge.Bill(rules.DropSplit(r.steps))
 		usage := make([]Usage, len(verdict.Stays))
@@ -46,7 +47,7 @@ func Explain(options Options, state State, tenant string, from, to event.Time) (
 				continue
 			}
 			stay := Stay{Sandbox: cmp.Or(r.name, "#"+hex.EncodeToString(k[:])), Host: b.hosts.value(s.Host), From: s.From, To: s.To, Began: s.Kind, Usage: usage[i]}
-			if s.To < state.AsOf {
+			if s.To < reached {
 				stay.Ended = s.End.String()
 			}
 			stays = append(stays, stay)

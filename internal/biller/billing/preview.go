@@ -13,6 +13,7 @@ type Preview struct {
 	slices []*Slice
 	rounds []*round // in step with slices, from the first Step on
 	next   int      // shard
+	ahead  Progress // the Book's, at the first Step
 }
 
 // Draft is the bill of an open window so far.
@@ -71,7 +72,7 @@ func (f *Folder) Preview(start, now event.Time) *Preview {
 }
 
 // Step does some of the work, and the last step returns the bills. It counts as a method of the
-// Book, which must have taken the slices before the Preview's. If it takes another between steps,
+// Book, which must have taken the slices before the Preview's. If it takes another, or closes one early, between steps,
 // the Preview ends with ok false.
 func (p *Preview) Step() (drafts []Draft, done, ok bool, err error) {
 	const shardsPerStep = 16
@@ -81,6 +82,9 @@ func (p *Preview) Step() (drafts []Draft, done, ok bool, err error) {
 	}
 	if p.rounds == nil {
 		p.begin()
+	}
+	if !p.ahead.Equal(b.Ahead) {
+		return nil, true, false, nil
 	}
 	twins := make([]*shard, shardsPerStep)
 	_ = b.spread(len(twins), int(b.Bytes())/shards*shardsPerStep, func(_, i int) error {
@@ -100,12 +104,13 @@ func (p *Preview) Step() (drafts []Draft, done, ok bool, err error) {
 }
 
 func (p *Preview) begin() {
+	p.ahead = p.book.Ahead
 	to := p.book.totals.clone()
 	for i, slice := range p.slices {
 		if i > 0 && slice.Start%p.book.length == 0 {
 			to = newTotals()
 		}
-		r := p.book.newRound(slice, to)
+		r := p.book.newRound(slice, to, p.book.partyFor(slice))
 		r.rehearsal = true
 		if i > 0 {
 			r.named = p.rounds[0].named
@@ -123,7 +128,7 @@ func (p *Preview) finish() (drafts []Draft, err error) {
 		if err := b.billUnnamed(r, unnamed); err != nil {
 			return nil, err
 		}
-		if err := r.addMeters(b, r.totals); err != nil {
+		if err := r.addMeters(b); err != nil {
 			return nil, err
 		}
 		if i == len(p.rounds)-1 || p.rounds[i+1].totals != r.totals {

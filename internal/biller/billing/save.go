@@ -40,6 +40,10 @@ type State struct {
 	Truncated bool `json:"truncated,omitzero"`
 	// UpgradedCells is how many cells a released biller left sandboxes for. See upgrade.go.
 	UpgradedCells int `json:"upgraded_cells,omitzero"`
+
+	// Ahead has the tenants that are billed beyond AsOf, and Carried their counts by window. See early.go.
+	Ahead   Progress        `json:"ahead,omitzero"`
+	Carried map[int64]Carry `json:"carried,omitzero"`
 }
 
 // Files lists those that the state needs. It will never need another with a lower number than File.

@@ -260,7 +260,7 @@ func (b *Book) billUnnamed(r *round, unnamed *shard) error {
 	}
 	return b.work(r, 1, 0, func(w *worker, _ int) error {
 		w.shard, w.arrivals = unnamed, w.arrivals[:0]
-		unnamed.keep(func(i int, sb *sandbox) bool { return !r.named[i] && w.bill(sb) })
+		unnamed.keep(func(i int, sb *sandbox) bool { return !r.named[i] && (!r.bills(sb.tenant) || w.bill(sb)) })
 		w.retireDormant(0)
 		return nil
 	})

@@ -21,6 +21,7 @@ type Row struct {
 	VCPUMilliUS *big.Int
 	MemoryMiBUS *big.Int
 	Values      map[string]*big.Int // the sum of each meter; nil if there is none
+	Commit      int64               // the number of the commit that wrote it; 0 if it is provisional, or in format 2
 }
 
 // Sum is a 192-bit two's complement number, low word first. It has room for 2^64 products of an
@@ -135,6 +136,7 @@ type Bill struct {
 	Adjustments []Adjustment // by window and then tenant
 	Unresolved  []Unresolved // in order
 	Counts
+	Early Earlier
 }
 
 // Adjustment is a correction to an earlier window.
@@ -161,7 +163,7 @@ type Unresolved struct {
 	For             event.Time // the start of the first window that it may concern
 	Reason          Reason
 	Tenant, Sandbox string // empty for Resealed
-	Cell, Detail    string // only for Resealed
+	Cell, Detail    string // only for Resealed, which has no cell if the window was closed by tenant
 }
 
 // Reason is why an adjustment is unresolved.

@@ -18,6 +18,7 @@ type Closer struct {
 	Config
 	saved Saved
 	book  *billing.Book
+	early SavedEarly // with the parts that it has returned
 
 	// As in Checkpoint, for the book as it is.
 	cursors  []cell.Cursor
@@ -120,6 +121,7 @@ func (c *Closer) closeWindow(s *Sealed, start event.Time) *Window {
 			w.Losses = append(w.Losses, Loss{Cell: c.Names[i], Loss: loss})
 		}
 	}
+	c.finishParts(w)
 	w.Unresolved = append(w.Unresolved, c.disputes...)
 	c.disputes = nil
 	return w

@@ -6,6 +6,7 @@
 // one, passing over the windows that are closed. The driver must keep three rules:
 //
 //   - Windows are committed in order, each once, by a transaction that starts where the last ended.
+//     Parts of windows keep their places among them.
 //   - A checkpoint is committed after the pages that were Put before it, and after the windows that
 //     came before it.
 //   - The checkpoints that Retain names are kept, with their files.
@@ -14,6 +15,7 @@ package core
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -27,6 +29,8 @@ type Config struct {
 	Names           []string // of the cells, by slot
 	// From, if set, makes a database with no window leave out those that start before it.
 	From event.Time
+	// ByTenant has a tenant's window closed as soon as it is final in every cell. See early.go.
+	ByTenant bool
 	// Billed returns the committed windows that start in [from, to).
 	Billed func(from, to event.Time) ([]Billed, error)
 	// OnDispute, if set, is told when a recovered cell turns out to have other events in a closed window.
@@ -38,6 +42,7 @@ type Saved struct {
 	ClosedThrough event.Time // the end of the last window that was committed, or left out
 	FirstWindow   event.Time // the start of the first that was not left out
 	Checkpoint    *Checkpoint
+	Early         SavedEarly
 	LastFile      int64 // no page has a higher file
 }
 
@@ -53,7 +58,7 @@ type Checkpoint struct {
 }
 
 // Retain returns those to keep of some checkpoints, which are oldest first: the last, and the base.
-// The base holds nothing of the open windows, so it outlives a recovery of a cell, and the cells must
+// The base holds nothing that has not been committed, so it outlives a recovery of a cell, and the cells must
 // retain all from its cursors on.
 func Retain(checkpoints []*Checkpoint, closedThrough event.Time) []*Checkpoint {
 	if len(checkpoints) == 0 {
@@ -80,6 +85,9 @@ type Window struct {
 	Start, End event.Time
 	// LeftOut says that it is before Config.From, and only moves Saved.ClosedThrough.
 	LeftOut bool
+	// Closed is set if this is only a part of the window, with some tenants' rows and no Tallies or
+	// Losses. It says how far each tenant's windows are closed with it.
+	Closed  *billing.Progress
 	Tallies []event.Tally // by cell
 	Losses  []Loss
 	billing.Bill
@@ -117,6 +125,8 @@ func New(config Config, saved Saved) (*Intake, *Closer, error) {
 		return nil, nil, fmt.Errorf("the database has left out the windows before %v; give --from that time or a later one, or use a new --db", saved.ClosedThrough)
 	}
 	c := &Closer{Config: config, saved: saved, book: billing.New(config.Options, saved.LastFile+1), tallies: make([]event.Tally, config.Cells)}
+	c.early = SavedEarly{Closed: saved.Early.Closed, Events: map[event.Time]uint64{}}
+	maps.Copy(c.early.Events, saved.Early.Events)
 	if saved.Checkpoint != nil {
 		if err := c.load(saved.Checkpoint); err != nil {
 			return nil, nil, err

@@ -54,6 +54,9 @@ func (x *trial) land() {
 	x.cells = nil
 	for slot := range x.Cells {
 		x.cells = append(x.cells, x.Pages(slot, uint64(1+slot), x.life))
+		if x.config.ByTenant {
+			x.AddEarly(x.cells[slot], x.r)
+		}
 	}
 }
 

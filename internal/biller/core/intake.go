@@ -22,6 +22,7 @@ type Intake struct {
 	feeds  []*feed
 	next   event.Time // the start of the next slice to seal; Unset until a new database's is known
 	first  event.Time // the lowest watermark or manifest seen
+	early  earlyIntake
 	now    event.Time // about the highest time that any cell has shown
 }
 
@@ -31,8 +32,10 @@ type feed struct {
 	opening   *Opening // nil until the first page
 	watermark event.Time
 	manifests map[event.Time]cell.Manifest
-	marks     []mark     // rising
-	compared  event.Time // the closed windows before this have been handed on for comparison
+	marks     []mark           // rising
+	compared  event.Time       // the closed windows before this have been handed on for comparison
+	final     billing.Progress // the end of the last window that it has shown to be final for each tenant
+	floor     event.Time       // the sealed windows before this are in final
 }
 
 // Opening is where a cell's stream began.
@@ -75,14 +78,14 @@ type sealedCell struct {
 
 func newIntake(config Config, saved Saved, book *billing.Book) *Intake {
 	in := &Intake{Folder: book.Folder(), config: config, saved: saved, grain: book.Grain(), next: book.AsOf, first: event.MaxTime}
+	in.early = newEarlyIntake(config.Cells, saved.Checkpoint)
 	for range config.Cells {
 		in.feeds = append(in.feeds, &feed{manifests: map[event.Time]cell.Manifest{}})
 	}
 	return in
 }
 
-// Take folds each cell's next pages. A stream's first page is empty. It keeps no reference to them.
-func (in *Intake) Take(pages [][]*reader.Page) error {
+func (in *Intake) take(pages [][]*reader.Page) error {
 	var batches []billing.Batch
 	before := make([]cell.Cursor, len(in.feeds))
 	for i, f := range in.feeds {
@@ -204,6 +207,7 @@ func (in *Intake) Next() *Sealed {
 		return nil
 	}
 	in.next = slice.End
+	in.noteSealed(slice)
 	sealed := &Sealed{Slice: slice}
 	for _, f := range in.feeds {
 		c := sealedCell{opening: f.opening, life: f.cursor.Life, before: f.resumeAt(slice.Start), after: f.resumeAt(slice.End)}

@@ -18,7 +18,10 @@ import (
 
 // DB is what outlasts a Biller. The zero value is a new database.
 type DB struct {
-	Windows       []*core.Window // those that were not left out
+	Windows       []*core.Window   // those that were not left out, with the rows of their parts
+	Parts         []*core.Window   // of the windows that are still open
+	Closed        billing.Progress // by the last part
+	EarlyRows     int              // in all the parts that there have been
 	ClosedThrough event.Time
 	Checkpoints   []*core.Checkpoint // those that are retained; the base is the first
 
@@ -91,6 +94,43 @@ func (db *DB) keep(c *core.Checkpoint) {
 	})
 }
 
+// commit stores what a slice or a part led to, unless that failed.
+func (db *DB) commit(commit core.Commit, err error) error {
+	if commit.First != nil && err == nil {
+		db.keep(commit.First)
+	}
+	switch w := commit.Window; {
+	case w == nil || err != nil:
+	case w.Closed != nil:
+		db.Parts, db.Closed = append(db.Parts, w), *w.Closed
+		db.EarlyRows += len(w.Lines)
+	case db.ClosedThrough != event.Unset && w.Start != db.ClosedThrough:
+		return fmt.Errorf("window %v is committed after %v", w.Start, db.ClosedThrough)
+	case w.LeftOut:
+		db.ClosedThrough = w.End
+	default:
+		db.ClosedThrough = w.End
+		db.Windows = append(db.Windows, db.withParts(w))
+	}
+	return err
+}
+
+// withParts returns a whole window with the rows of its parts, which it takes out of Parts.
+func (db *DB) withParts(w *core.Window) *core.Window {
+	db.Parts = slices.DeleteFunc(db.Parts, func(part *core.Window) bool {
+		if part.Start == w.Start {
+			w.Lines = append(w.Lines, part.Lines...)
+			w.Adjustments = append(w.Adjustments, part.Adjustments...)
+			w.Unresolved = append(w.Unresolved, part.Unresolved...)
+		}
+		return part.Start == w.Start
+	})
+	slices.SortFunc(w.Adjustments, func(a, b billing.Adjustment) int {
+		return cmp.Or(cmp.Compare(a.For, b.For), cmp.Compare(a.Tenant, b.Tenant))
+	})
+	return w
+}
+
 // Biller is one run of a biller. To kill it, drop it.
 type Biller struct {
 	*core.Intake
@@ -103,6 +143,10 @@ type Biller struct {
 func (db *DB) Start(config core.Config) (*Biller, error) {
 	config.Pages, config.Billed = db, db.billed
 	saved := core.Saved{ClosedThrough: db.ClosedThrough}
+	saved.Early = core.SavedEarly{Closed: db.Closed, Events: map[event.Time]uint64{}}
+	for _, part := range db.Parts {
+		saved.Early.Events[part.Start] += part.Events()
+	}
 	if len(db.Windows) > 0 {
 		saved.FirstWindow = db.Windows[0].Start
 	}
@@ -124,21 +168,13 @@ func (b *Biller) Read(slot int, page *reader.Page) error {
 		return err
 	}
 	for sealed := b.Next(); sealed != nil; sealed = b.Next() {
-		commit, err := b.Close(sealed)
-		if err != nil {
+		if err := b.db.commit(b.Close(sealed)); err != nil {
 			return err
 		}
-		if commit.First != nil {
-			b.db.keep(commit.First)
-		}
-		if w := commit.Window; w != nil {
-			if b.db.ClosedThrough != event.Unset && w.Start != b.db.ClosedThrough {
-				return fmt.Errorf("window %v is committed after %v", w.Start, b.db.ClosedThrough)
-			}
-			b.db.ClosedThrough = w.End
-			if !w.LeftOut {
-				b.db.Windows = append(b.db.Windows, w)
-			}
+	}
+	for part := b.NextPart(); part != nil; part = b.NextPart() {
+		if err := b.db.commit(b.ClosePart(part)); err != nil {
+			return err
 		}
 	}
 	if b.Scratch != nil && b.Fullness() >= 1 {

@@ -1,0 +1,152 @@
+package billdb
+
+import (
+	"context"
+	"database/sql"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
+)
+
+// Table closed_tenants says how far each tenant's windows are closed, where that is beyond
+// biller.closed_through. The row whose tenant is empty stands for all that have no row, and is there
+// from the first run that closes by tenant. Table parts counts the events of the rows closed early.
+const earlyTables = `;
+CREATE TABLE closed_tenants (tenant TEXT NOT NULL, closed_through BIGINT NOT NULL);
+CREATE TABLE parts (window_start BIGINT NOT NULL, commit_number BIGINT NOT NULL, events BIGINT NOT NULL, PRIMARY KEY (window_start, commit_number));
+CREATE INDEX sheets_by_commit ON sheets (commit_number)`
+
+// Closed is how far the bills reach at one commit.
+type Closed struct {
+	Whole    event.Time       // the end of the last window that is closed for every tenant, or was left out
+	Tenants  billing.Progress // at least Whole for each
+	ByTenant bool             // whether a biller has ever been told to close by tenant
+	Commit   int64
+}
+
+// Closed reads how far the bills reach.
+func (db *DB) Closed(ctx context.Context) (c Closed, err error) {
+	if db.released {
+		c.Whole, err = db.ClosedThrough(ctx)
+		c.Tenants.Through = c.Whole
+		return c, err
+	}
+	err = db.transact(ctx, snapshot, func(tx *sql.Tx) error {
+		h, err := readHead(ctx, tx)
+		if err != nil {
+			return err
+		}
+		c.Whole, c.Commit = h.closedThrough, h.commitNumber
+		c.Tenants, c.ByTenant, err = readProgress(ctx, tx)
+		return err
+	})
+	c.Tenants = c.Tenants.Max(billing.Progress{Through: c.Whole})
+	return c, err
+}
+
+func readProgress(ctx context.Context, q querier) (p billing.Progress, found bool, err error) {
+	p.Held = map[string]event.Time{}
+	_, err = all(ctx, q, "SELECT tenant, closed_through FROM closed_tenants", nil, func(rows *sql.Rows) (through event.Time, err error) {
+		var tenant string
+		err = rows.Scan(&tenant, &through)
+		p.Held[unescaper.Replace(tenant)] = through
+		return through, err
+	})
+	p.Through, found = p.Held[""]
+	delete(p.Held, "")
+	return p, found, err
+}
+
+// loadEarly reads what has been closed early.
+func (s *Session) loadEarly(ctx context.Context, q querier) (err error) {
+	if s.early.Closed, s.byTenant, err = readProgress(ctx, q); err != nil {
+		return err
+	}
+	s.early.Events = map[event.Time]uint64{}
+	_, err = all(ctx, q, "SELECT window_start, events FROM parts", nil, func(rows *sql.Rows) (start event.Time, err error) {
+		var events uint64
+		err = rows.Scan(&start, &events)
+		s.early.Events[start] += events
+		return start, err
+	})
+	return err
+}
+
+// checkEarly refuses rows of open windows that the other tables do not account for, and the reverse.
+func checkEarly(ctx context.Context, q querier, h head, lastSheet event.Time) error {
+	const query = `SELECT coalesce((SELECT max(closed_through) FROM closed_tenants), 0), coalesce((SELECT max(commit_number) FROM sheets), 0),
+		coalesce((SELECT max(commit_number) FROM sheets WHERE window_start >= $1), 0), coalesce((SELECT max(commit_number) FROM parts), 0)`
+	var through event.Time
+	var lastCommit, lastEarlySheet, lastPart int64
+	if err := q.QueryRowContext(ctx, query, int64(h.closedThrough)).Scan(&through, &lastCommit, &lastEarlySheet, &lastPart); err != nil {
+		return err
+	}
+	switch end := max(h.closedThrough, through); {
+	case lastSheet != event.Unset && lastSheet >= end:
+		return contradiction("table `sheets` ends with window %v, and the other tables have closed none after %v", lastSheet, end)
+	case lastEarlySheet != lastPart:
+		return contradiction("the open windows' rows in table `sheets` end with commit %d, and table `parts` with commit %d", lastEarlySheet, lastPart)
+	case lastCommit > h.commitNumber:
+		return contradiction("table `sheets` has commit %d, and table `biller` ends with commit %d", lastCommit, h.commitNumber)
+	}
+	return nil
+}
+
+// CloseByTenant records that rows may be committed before their windows are.
+func (s *Session) CloseByTenant(ctx context.Context) error {
+	if s.byTenant {
+		return nil
+	}
+	err := s.commit(ctx, s.head, func(tx *sql.Tx) error { return s.db.writeProgress(ctx, tx, billing.Progress{}) })
+	s.byTenant = err == nil
+	return err
+}
+
+func (db *DB) writeProgress(ctx context.Context, tx *sql.Tx, p billing.Progress) error {
+	if _, err := tx.ExecContext(ctx, "DELETE FROM closed_tenants"); err != nil {
+		return err
+	}
+	rows := table{name: "closed_tenants"}
+	rows.add("", int64(p.Through))
+	for tenant, through := range p.Held {
+		rows.add(escaper.Replace(tenant), int64(through))
+	}
+	return db.insert(ctx, tx, &rows)
+}
+
+// writeParts records the parts among some windows, and forgets those of the windows that are now closed.
+func (s *Session) writeParts(ctx context.Context, tx *sql.Tx, windows []*core.Window, closedThrough event.Time) error {
+	if !s.byTenant || len(windows) == 0 {
+		return nil
+	}
+	var closed *billing.Progress
+	parts := table{name: "parts"}
+	for _, w := range windows {
+		if w.Closed != nil {
+			closed = w.Closed
+		}
+		if w.Closed != nil && len(w.Lines) > 0 {
+			parts.add(int64(w.Start), s.commitNumber+1, int64(w.Events()))
+		}
+	}
+	if err := s.db.insert(ctx, tx, &parts); err != nil {
+		return err
+	}
+	if _, err := tx.ExecContext(ctx, "DELETE FROM parts WHERE window_start < $1", int64(closedThrough)); err != nil || closed == nil {
+		return err
+	}
+	return s.db.writeProgress(ctx, tx, *closed)
+}
+
+// FirstWindowAfter returns the start of the first window that has a row from a later commit than
+// the one given, or MaxTime.
+func (db *DB) FirstWindowAfter(ctx context.Context, commit int64) (start event.Time, err error) {
+	if db.released {
+		return event.MaxTime, nil
+	}
+	// The addition keeps the database from walking the windows in order, instead of the commits.
+	const query = "SELECT coalesce(min(window_start + 0), $2) FROM sheets WHERE commit_number > $1"
+	err = db.sql.QueryRowContext(ctx, query, commit, int64(event.MaxTime)).Scan(&start)
+	return start, err
+}

@@ -1,0 +1,204 @@
+package billing
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// No rule looks beyond one tenant, so each tenant can be at a window of its own. Book.AsOf is where
+// the last of them is, and Book.Ahead says where the others are. An early round bills a window for
+// some tenants, from a copy of its open slices. The slices stay in the Folder, for the other tenants
+// and to be checked against the manifests, and every later round passes over the tenants that have
+// had theirs. So a sandbox is held and billed once, however many tenants are ahead.
+
+// Carry is what the early rounds of a window add to the counts that the whole window closes with.
+type Carry struct {
+	Counts
+	Earlier
+}
+
+// Earlier is how many adjustments, made and unresolved, a window has in the bills of its early rounds.
+type Earlier struct {
+	Adjustments int64 `json:"adjustments"`
+	Unresolved  int64 `json:"unresolved"`
+}
+
+// party is the tenants that a round bills. The zero value is all of them.
+type party struct {
+	onlyListed bool   // otherwise, all but those
+	listed     []bool // by tenant number
+}
+
+func (p *party) bills(tenant uint32) bool {
+	return p.onlyListed == (int(tenant) < len(p.listed) && p.listed[tenant])
+}
+
+func (p *party) billsRecord(records []byte) bool {
+	if !p.onlyListed && p.listed == nil {
+		return true
+	}
+	tenant, _ := binary.Uvarint(records[lengthBytes+keyBytes:])
+	return p.bills(uint32(tenant))
+}
+
+// partyOf returns the tenants whose times pass a test.
+func (b *Book) partyOf(times Progress, passes func(event.Time) bool) party {
+	p := party{onlyListed: !passes(times.Through)}
+	for tenant, t := range times.Held {
+		if passes(t) != p.onlyListed {
+			continue
+		}
+		number := int(b.tenantNumber(tenant))
+		p.listed = append(p.listed, make([]bool, max(number+1-len(p.listed), 0))...)
+		p.listed[number] = true
+	}
+	return p
+}
+
+// partyFor returns the tenants that have yet to be billed for a slice.
+func (b *Book) partyFor(slice *Slice) party {
+	return b.partyOf(b.Ahead, func(through event.Time) bool { return through < slice.End })
+}
+
+// Reached returns the time up to which a tenant has been billed.
+func (s *State) Reached(tenant string) event.Time { return max(s.AsOf, s.Ahead.Of(tenant)) }
+
+// Copy returns the open slices from start to the end of its window, as they are now. A slice must
+// begin at start.
+func (f *Folder) Copy(start event.Time) (copies []*Slice) {
+	const nanosPerTrack = 60
+	end := start.Window(f.book.Window) + f.book.length
+	due := slices.DeleteFunc(slices.Clone(f.all), func(p *producer) bool { return p.oldest >= end })
+	nanos := 0
+	for _, p := range due {
+		nanos += len(p.tracks) * nanosPerTrack
+	}
+	_ = f.book.spread(len(due), nanos, func(worker, i int) error {
+		f.workers[worker].flush(due[i], end)
+		return nil
+	})
+	for grain := start; grain < end; grain += f.book.grain {
+		segments := f.segmentsOf(grain)
+		if len(segments) == 0 && grain > start {
+			continue
+		}
+		if len(copies) > 0 {
+			copies[len(copies)-1].End = grain
+		}
+		copies = append(copies, &Slice{Start: grain, End: end, segments: segments})
+	}
+	return copies
+}
+
+// segmentsOf sorts all that an open slice has into segments, whose bytes never change, and returns those.
+func (f *Folder) segmentsOf(start event.Time) []segment {
+	var drafts []*draft
+	var before, after int64
+	for _, w := range f.workers {
+		if d := w.drafts[start]; d != nil {
+			drafts = append(drafts, d)
+			before += d.bytes()
+		}
+	}
+	if len(drafts) == 0 {
+		return nil
+	}
+	merge(drafts...)
+	for _, d := range drafts {
+		after += d.bytes()
+	}
+	f.workers[0].bytes += after - before
+	return slices.Clone(drafts[0].segments)
+}
+
+// Tally sums a cell's events in the open slices that start in [from, to).
+func (f *Folder) Tally(cell int, from, to event.Time) (sum event.Tally) {
+	for _, w := range f.workers {
+		for start, d := range w.drafts {
+			if from <= start && start < to {
+				sum.Add(d.tallies[cell])
+			}
+		}
+	}
+	return sum
+}
+
+// CloseEarly bills the rest of one window, as Copy gave it, for the tenants whom next puts further
+// than they are. They must have been billed up to the first slice, and all their events must be in.
+// The bill has no Counts: they come with the whole window's.
+func (b *Book) CloseEarly(copies []*Slice, next Progress) (Bill, error) {
+	window, end := copies[0].Start.Window(b.Window), copies[len(copies)-1].End
+	moves := b.Ahead.Combine(next, func(was, now event.Time) event.Time {
+		if was < end && end <= now {
+			return end
+		}
+		return event.Unset
+	})
+	party, to := b.partyOf(moves, func(t event.Time) bool { return t == end }), newTotals()
+	if window < b.AsOf {
+		to = b.totals.split(&party, b.tenantNumber)
+	}
+	for _, slice := range copies {
+		if err := b.billRound(b.newRound(slice, to, party)); err != nil {
+			return Bill{}, err
+		}
+	}
+	b.Ahead = b.Ahead.Max(moves)
+	bill := to.finish(&b.tenants, window)
+	carry := b.Carried[int64(window)]
+	carry.add(bill.Counts)
+	carry.Adjustments += int64(len(bill.Adjustments))
+	carry.Unresolved += int64(len(bill.Unresolved))
+	if carry != (Carry{}) {
+		carried := map[int64]Carry{} // a saved State shares the old one
+		maps.Copy(carried, b.Carried)
+		carried[int64(window)] = carry
+		b.Carried = carried
+	}
+	bill.Counts = Counts{}
+	return bill, nil
+}
+
+// takeCarry returns what the early rounds have counted of the window that the last slice ended.
+func (b *Book) takeCarry() Carry {
+	window := int64(b.AsOf - b.length)
+	carry, found := b.Carried[window]
+	if found {
+		b.Carried = maps.Clone(b.Carried)
+		delete(b.Carried, window)
+	}
+	if b.Ahead.Through <= b.AsOf {
+		b.Ahead = Progress{}
+	}
+	return carry
+}
+
+// split takes some tenants out of the totals, and returns theirs.
+func (t *totals) split(p *party, number func(tenant string) uint32) *totals {
+	theirs := newTotals()
+	for i := range t.stripes {
+		for j := range t.stripes[i].lines {
+			if line := &t.stripes[i].lines[j]; p.bills(line.tenant) {
+				theirs.add(line.tenant, &line.Usage)
+				line.Usage = Usage{}
+			}
+		}
+	}
+	t.dropEmptyLines()
+	moveIf(theirs.late, t.late, func(a account) bool { return p.bills(a.tenant) })
+	moveIf(theirs.meters, t.meters, func(a account) bool { return p.bills(a.tenant) })
+	moveIf(theirs.unresolved, t.unresolved, func(u Unresolved) bool { return p.bills(number(u.Tenant)) })
+	return theirs
+}
+
+func moveIf[K comparable, V any](to, from map[K]V, moves func(K) bool) {
+	for key, value := range from {
+		if moves(key) {
+			to[key] = value
+			delete(from, key)
+		}
+	}
+}

@@ -1,0 +1,60 @@
+package biller
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// Each run stops after a few parts, and sees the cells in another life. The last does not close by
+// tenant, and must keep to the rows that the others wrote.
+func TestP10RivalsThatRestartWriteEachEarlyRowOnce(t *testing.T) {
+	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
+		h, dsn := billingtest.GenerateBusy(1).AmongTenants(12), fresh()
+		var parts atomic.Int32
+		run := func(life uint64, memory int64) {
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			cells := cellsOf(h, life)
+			for _, c := range cells {
+				h.AddEarly(c.pages, rand.New(rand.NewPCG(life, c.id)))
+				c.pace = 50 * time.Microsecond
+			}
+			config := Config{DB: dsn, Memory: memory, ByTenant: true, OnClosedEarly: func(billing.Progress) {
+				if parts.Add(1)%3 == 0 {
+					stop()
+				}
+			}}
+			if err := billUntil(ctx, config, cells, h.End); err != nil {
+				t.Error(err)
+			}
+		}
+		var billers sync.WaitGroup
+		for _, memory := range []int64{1 << 20, DefaultMemory} {
+			billers.Go(func() {
+				for life := range uint64(3) {
+					run(1+life, memory)
+				}
+			})
+		}
+		billers.Wait()
+		if parts.Load() == 0 {
+			t.Fatal("nothing closed early")
+		}
+		testkit.Check(t, billUntil(t.Context(), Config{DB: dsn}, cellsOf(h, 9), h.End))
+		checkBills(t, dsn, h, billingtest.Start)
+		db := openDB(t, dsn)
+		for w, err := range db.Windows(t.Context(), 0, 0) {
+			if want := len(h.Close(w.Start).Adjustments); err != nil || w.Unresolved != 0 || w.Adjustments != int64(want) {
+				t.Errorf("%+v, want %d adjustments: %v", w, want, err)
+			}
+		}
+	})
+}
