@@ -38,8 +38,7 @@ const (
 	CauseFenced Cause = "fenced"
 
 	// Forked
-	CauseForked       Cause = "forked"
-	CauseAwaitsAnswer Cause = "awaits_answer"
+	CauseForked Cause = "forked"
 
 	// Damaged
 	CauseDamaged Cause = "damaged"

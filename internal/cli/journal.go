@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -37,24 +36,12 @@ func (f witnessFlags) open(dir, host string) (*journal.Journal, error) {
 type journalLandedCmd struct {
 	journalFlags
 	witnessFlags
-	Through uint64 `required:"" help:"The last event that had landed." placeholder:"SEQ"`
-	Epoch   uint32 `help:"The epoch that the agent asks about, if it is not the present one." placeholder:"N"`
+	Through uint64 `help:"Not used." placeholder:"SEQ"`
+	Epoch   uint32 `help:"Not used." placeholder:"N"`
 }
 
 func (l *journalLandedCmd) Run(_ context.Context, c *console) error {
-	j, err := journal.Inspect(disk.OS{}, l.Dir)
-	if err == nil {
-		j, err = l.open(l.Dir, j.State().Host)
-	}
-	if err != nil {
-		return err
-	}
-	asked := j.Producer()
-	asked.Epoch = cmp.Or(event.Epoch(l.Epoch), asked.Epoch)
-	if err := errors.Join(j.Tell(asked.Epoch, event.Seq(min(l.Through, uint64(journal.End)))), j.Close()); err != nil {
-		return err
-	}
-	_, err = fmt.Fprintf(c.Out, "%v had landed through event %d. Start its agent, or adopt it, to land the rest.\n", asked, l.Through)
+	_, err := fmt.Fprintln(c.Out, "Nothing was asked, and nothing has changed: the store knows each event by name. Start the agent, or adopt its journal.")
 	return err
 }
 

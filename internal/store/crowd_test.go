@@ -22,7 +22,7 @@ func TestHostsCannotTakeEveryConnection(t *testing.T) {
 		conn := testkit.Must(network.Dial(testkit.Context(t), c.addrs[0], wire.ShipService))
 		t.Cleanup(func() { _ = conn.Close() })
 		var down wire.Down
-		c.check(conn.Send(&wire.Up{Hello: &wire.Hello{Version: wire.ShipVersion, Host: fmt.Sprint("h", i), JournalId: []byte("j")}}))
+		c.check(conn.Send(&wire.Up{Hello: &wire.Hello{Version: wire.ShipVersion, Host: fmt.Sprint("h", i), Epochs: []*wire.JournalEpoch{{JournalId: []byte("j"), Runs: []*wire.Span{{Run: 1}}}}}}))
 		c.check(conn.Recv(&down))
 		if busy := down.Refusal.GetKind() == wire.RefusalKind_REFUSAL_BUSY; busy != (i >= forHosts) {
 			t.Fatalf("host %d got %v", i, &down)

@@ -26,7 +26,7 @@ const (
 
 // ship serves one host's connection. This goroutine writes, and another reads.
 func (s *server) ship(ctx context.Context, conn *link.Conn, peer link.Peer) {
-	first, release, err := s.admission.receive(ctx, conn, smallFrame, helloTimeout, func() {})
+	first, release, err := s.admission.receive(ctx, conn, largeFrame, helloTimeout, func() {})
 	if err != nil {
 		return
 	}

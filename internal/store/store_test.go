@@ -151,16 +151,6 @@ func TestP7WindowsComeOutTheSameAfterARecovery(t *testing.T) {
 			t.Fatalf("%s before the confirmation: %v", path, err)
 		}
 	}
-	// The watermark may wait for a host that is searching for a fork, so that must not wait for the watermark.
-	for _, search := range []bool{false, true} {
-		conn, err := c.net(link.Host, "a").Dial(testkit.Context(c), c.addrs[0], wire.ReadService)
-		c.check(err)
-		var frame wire.ReadFrame
-		c.check(errors.Join(conn.Send(&wire.ReadRequest{Version: wire.ReadVersion, Host: "a", Search: search}), conn.Recv(&frame), conn.Close()))
-		if (frame.ErrorCode == "") != search {
-			t.Fatalf("with search %v: %v", search, &frame)
-		}
-	}
 	for range 2 {
 		c.command(0, "confirmed", "cell", "recover", "--replica", c.addrs[0], "--confirm")
 	}

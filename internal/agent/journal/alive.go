@@ -30,7 +30,7 @@ func (j *Journal) LastAlive() event.Time { return j.lastAlive }
 // NoteAlive records for the next mark that the machine is up. A process that only adopts or seals
 // the journal says nothing about its host.
 func (j *Journal) NoteAlive(now clock.Now) {
-	if j.opt.Host != "" && j.state.Epoch != 0 {
+	if j.opt.Host != "" {
 		j.vitals.BootID, j.vitals.Time = j.opt.BootID, j.Time(now)
 	}
 }

@@ -46,14 +46,14 @@ func (j *Journal) carry(next State, now clock.Now) error {
 		}
 		j.carrying = c
 	}
-	err := j.carryOn(c, next.Enrolment.Carry, j.read(now).good())
+	err := j.carryOn(c, next.Enrolment.Plan, j.read(now).good())
 	if err != nil && !errors.Is(err, ErrCarrying) {
 		return errors.Join(err, j.abandonCarry())
 	}
 	return err
 }
 
-func (j *Journal) carryOn(c *carrying, spans []Range, goodClock bool) error {
+func (j *Journal) carryOn(c *carrying, plan Plan, goodClock bool) error {
 	p := j.newPacker(c.epoch, c.segments[len(c.segments)-1].start)
 	defer p.release()
 	pauseAt := len(c.segments) + carryStep + len(j.from(c.saved))
@@ -67,7 +67,7 @@ func (j *Journal) carryOn(c *carrying, spans []Range, goodClock bool) error {
 		c.segments = append(c.segments[:len(c.segments)-1], s, &segment{epoch: s.epoch, start: s.end, end: s.end})
 		return writeFile(j.fs, j.path(s), data)
 	}
-	for _, span := range spans {
+	for _, span := range plan.Carry {
 		after := max(span.After, c.through)
 		err := j.walkFrom(after, func(r *record, events *event.Columns) error {
 			first := max(r.first, after+1)
@@ -78,9 +78,13 @@ func (j *Journal) carryOn(c *carrying, spans []Range, goodClock bool) error {
 				return ErrStalePlan
 			}
 			events.Truncate(int(c.through - first + 1))
-			for _, e := range events.All() {
-				if e.Time < c.floor {
-					move(e, c.floor, !goodClock)
+			for i, e := range events.All() {
+				floor := max(c.floor, plan.Least)
+				if plan.Keep.Has(first + event.Seq(i)) {
+					floor = c.floor
+				}
+				if e.Time < floor {
+					move(e, floor, !goodClock)
 					c.moved++
 				}
 				p.addEvent(r.origin, e)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 )
@@ -56,7 +57,7 @@ func TestP1APlannedBranchKeepsADamagedTailsNumbers(t *testing.T) {
 	r := newRig(t, 1)
 	r.save(renews(1)...)
 	r.disk.FlipBit(r.path(r.active()))
-	r.must(r.Prepare(&Enrolment{Branch: &Branch{Epoch: 1, Position: r.Saved()}, Carry: []Range{{After: 1, Through: End}}}))
+	r.must(r.Prepare(&Enrolment{Plan: Plan{Branch: &Branch{Epoch: 1, Seq: 1}, Carry: runs.Between(1, runs.End)}}))
 	r.disk.Crash()
 	r.reopen()
 	r.save(renews(1)...)

@@ -4,15 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
-
-// End is a Range's Through for all the events that there will be.
-const End = event.Seq(math.MaxInt64)
 
 // Seal saves what waits and closes the journal to appends, across restarts. No commit job may be
 // under way.
@@ -34,22 +31,6 @@ func (j *Journal) Seal() error {
 	return nil
 }
 
-// OweLoss keeps the epoch's bound from rising, and its seal from ending it. No commit job may be
-// under way.
-func (j *Journal) OweLoss() error {
-	state := j.state
-	state.Enrolment.OwesLoss = true
-	return j.setState(state)
-}
-
-// FillsGap records that this journal has the events that a branch could not read. No commit job may
-// be under way.
-func (j *Journal) FillsGap(branch event.Epoch) error {
-	state := j.state
-	state.Enrolment.FillsGapsTo = branch
-	return j.setState(state)
-}
-
 // Prepare syncs a request for a new epoch under a fresh journal id, so that asking again after a
 // crash gets the same epoch. With no branch, the new epoch is a rejoin: empty and unsealed.
 // Appends go on meanwhile. A nil request withdraws one that the store has refused. No commit job
@@ -63,6 +44,9 @@ func (j *Journal) Prepare(next *Enrolment) (err error) {
 		if next.JournalID, err = j.newID(); err != nil {
 			return err
 		}
+		if next.Runs, err = j.nameNext(next.Plan); err != nil {
+			return err
+		}
 	}
 	if err := j.abandonCarry(); err != nil { // only a request accounts for the files of a later epoch
 		return err
@@ -70,6 +54,15 @@ func (j *Journal) Prepare(next *Enrolment) (err error) {
 	state := j.state
 	state.Next = next
 	return j.setState(state)
+}
+
+// nameNext returns the table of the epoch to come. A branch goes on in the present run.
+func (j *Journal) nameNext(plan Plan) (runs.Table, error) {
+	if plan.Branch != nil {
+		return j.state.Enrolment.Runs.Select(plan.Carry), nil
+	}
+	run, err := j.newRun()
+	return runs.Table{{Run: run}}, err
 }
 
 // Begin starts the epoch that the store gave for the prepared request. The events that it carries
@@ -88,9 +81,10 @@ func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now 
 	rejoin := state.Enrolment.Branch == nil && j.state.Epoch != 0
 	state.Past = slices.DeleteFunc(slices.Clone(state.Past), func(p Past) bool { return p.Epoch < j.segments[0].epoch })
 	if old := j.state; old.Epoch != 0 {
-		state.Past = append(state.Past, Past{old.Epoch, old.Enrolment, old.EnrolFloor, state.Enrolment.Landed, rejoin && old.Enrolment.Sealable()})
+		state.Past = append(state.Past, Past{
+			Epoch: old.Epoch, Enrolment: old.Enrolment, EnrolFloor: old.EnrolFloor, Saved: j.Saved(), Landed: Position{Seq: j.reached},
+		})
 	}
-	state.Asked = slices.DeleteFunc(slices.Clone(state.Asked), func(q Question) bool { return q.Epoch < j.segments[0].epoch })
 	if err := j.withRoom(func() error { return j.carry(state, now) }); err != nil {
 		return err
 	}
@@ -119,7 +113,9 @@ func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now 
 		j.bytes += s.bytes
 	}
 	j.setFile(file)
-	j.verified, j.reached, j.assigned, j.floor = Verified{}, 0, last.end.Seq, max(j.floor, floor)
+	j.verified, j.reached, j.assigned = Verified{}, 0, last.end.Seq
+	floor = max(floor, state.Enrolment.Least)
+	j.floor = max(j.floor, floor)
 	j.endHolds(floor) // the watermark has passed them
 	j.counts.Moved += moved
 	j.opt.Rejoin = j.opt.Rejoin && !rejoin
@@ -129,19 +125,16 @@ func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now 
 // View returns an earlier epoch as a journal that can only be read. Its floor is Unset, so it
 // promises nothing.
 func (j *Journal) View(p Past) *Journal {
-	v := &Journal{segmentDir: j.segmentDir, opt: j.opt, anchor: j.anchor, segments: []*segment{{epoch: p.Epoch}}}
+	v := &Journal{segmentDir: j.segmentDir, opt: j.opt, anchor: j.anchor, reached: p.Landed.Seq, segments: []*segment{{epoch: p.Epoch}}}
 	v.state = State{Host: j.state.Host, CellID: j.state.CellID, Epoch: p.Epoch, Enrolment: p.Enrolment, EnrolFloor: p.EnrolFloor}
 	for _, s := range j.segments[:j.current] {
-		if s.epoch == p.Epoch && s.start.Seq < p.Landed.Seq {
+		if s.epoch == p.Epoch && s.start.Seq < p.Saved.Seq {
 			v.active().end = s.start
 			v.segments = append(v.segments, &segment{epoch: s.epoch, start: s.start, end: s.end, bytes: s.bytes})
 		}
 	}
-	if last := v.active(); last.end.Seq < p.Landed.Seq {
-		last.end = p.Landed
-	}
-	if p.Retired {
-		v.state.Seal = &p.Landed
+	if last := v.active(); last.end.Seq < p.Saved.Seq {
+		last.end = p.Saved
 	}
 	return v
 }

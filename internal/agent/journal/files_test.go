@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -82,7 +83,7 @@ func TestP1AStateFromAnotherTimeOpensNothingAndDeletesNothing(t *testing.T) {
 	r := newRig(t, 1)
 	r.save(renews(5)...)
 	states := [][]byte{testkit.Must(disk.ReadFile(r.disk, "/j/state"))}
-	r.must(r.Prepare(&Enrolment{Branch: &Branch{Epoch: 1}, Carry: Ranges{{0, End}}}))
+	r.must(r.Prepare(&Enrolment{Plan: Plan{Branch: &Branch{Epoch: 1}, Carry: runs.Between(0, runs.End)}}))
 	states = append(states, testkit.Must(disk.ReadFile(r.disk, "/j/state")))
 	r.must(r.Begin(7, 2, start, r.now))
 	r.save(renews(1)...)

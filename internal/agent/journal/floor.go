@@ -42,6 +42,14 @@ func (j *Journal) Advance(now clock.Now) {
 // Ceiling is at or above every bound that this journal has sent.
 func (j *Journal) Ceiling() event.Time { return max(j.mark.Ceiling, j.floor) }
 
+// Promised is the ceiling, or MaxTime if the journal has lost the mark that held it.
+func (j *Journal) Promised() event.Time {
+	if j.verified.Life == 0 && j.state.Next == nil {
+		return event.MaxTime
+	}
+	return j.Ceiling()
+}
+
 // RaiseFloor takes a bound that has landed for this epoch, which a copy may have published. It
 // must not be above a live hold.
 func (j *Journal) RaiseFloor(bound event.Time) { j.floor = max(j.floor, bound) }
@@ -49,16 +57,7 @@ func (j *Journal) RaiseFloor(bound event.Time) { j.floor = max(j.floor, bound) }
 // Bound is the promise that can go with the events up to seq: no later event, whether saved,
 // being synced, stamped or yet to come, has an earlier time.
 func (j *Journal) Bound(seq event.Seq) (event.Time, error) {
-	if j.state.Enrolment.Shared != nil {
-		return event.Unset, nil
-	}
 	bound, err := j.earliest(seq)
-	if seq < j.state.Carried {
-		// Other copies of the journal learn from a higher bound that all which was carried has landed.
-		bound = min(bound, j.state.EnrolFloor)
-	} else if j.state.Enrolment.OwesLoss {
-		bound = min(bound, j.state.EnrolFloor+1)
-	}
 	for _, c := range j.queue {
 		bound = min(bound, c.earliest)
 	}

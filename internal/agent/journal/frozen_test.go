@@ -17,10 +17,11 @@ import (
 )
 
 // frozenDir is a journal that version 1 wrote. Every release must open it, so it never changes:
-// a new version gets a directory of its own.
+// a new version gets a directory of its own. It has two ids in a kept file, a past epoch, and a branch
+// that carried four events over.
 const frozenDir = "testdata/v1"
 
-var freeze = flag.Bool("freeze", false, "write "+frozenDir+", if it does not exist")
+var freeze = flag.Bool("freeze", false, "write the frozen files that do not exist")
 
 func frozenEvents() []event.Event {
 	events := withIDs("id-", renews(6))
@@ -29,28 +30,6 @@ func frozenEvents() []event.Event {
 	events[4].Type, events[4].Labels = event.Claim, []event.Label{{Name: "template", Text: "pÿ"}}
 	events[5].Values = []event.Value{{Name: "egress", Amount: -1 << 62}, {Name: event.VCPUMilli, Amount: 2000}}
 	return events
-}
-
-// writeFrozen leaves two ids in a kept file, a past epoch, and a branch that carried four events over.
-func writeFrozen(t *testing.T) {
-	r, events := newRig(t, 1), frozenEvents()
-	r.save(events[:2]...)
-	r.land()
-	landed := r.Saved()
-	r.dropLanded(1)
-	r.save(events[2:]...)
-	r.must(r.Prepare(&Enrolment{Branch: &Branch{Epoch: 1, Position: landed}, Landed: landed, Carry: []Range{{2, End}}}))
-	r.must(r.Begin(7, 2, start+1, r.now))
-	r.pass(time.Second)
-	r.save(renews(1)...)
-	r.must(r.Close())
-	r.must(os.MkdirAll("testdata", 0o750))
-	r.must(os.Mkdir(frozenDir, 0o750))
-	for _, path := range r.disk.Paths() {
-		data, err := disk.ReadFile(r.disk, path)
-		r.must(err)
-		r.must(os.WriteFile(filepath.Join(frozenDir, filepath.Base(path)), data, 0o600))
-	}
 }
 
 // thaw copies the frozen journal to a rig, through change, and does not open it.
@@ -71,9 +50,6 @@ func thaw(t *testing.T, change func(name string, data []byte)) *rig {
 }
 
 func TestAJournalOfVersion1OpensWhole(t *testing.T) {
-	if *freeze {
-		writeFrozen(t)
-	}
 	r := thaw(t, func(string, []byte) {})
 	r.reopen()
 	state, report := r.State(), r.verify()
@@ -109,7 +85,7 @@ func TestAFileOfANewerVersionIsRefusedAndLeftAlone(t *testing.T) {
 			if !strings.HasPrefix(name, victim) || path != "" {
 				return
 			}
-			if data[3]++; strings.HasSuffix(name, ".seg") {
+			if data[3] = 3; strings.HasSuffix(name, ".seg") {
 				le.PutUint32(data[68:], crc32.Update(state.Salt, castagnoli, data[:68]))
 			} else {
 				le.PutUint32(data[8:], metaSum(data[:8], data[metaHead:][:le.Uint32(data[4:])]))
@@ -117,7 +93,7 @@ func TestAFileOfANewerVersionIsRefusedAndLeftAlone(t *testing.T) {
 			path, newer = "/j/"+name, data
 		})
 		_, err := Open(r.options, r.now)
-		if after, _ := disk.ReadFile(r.disk, path); err == nil || !strings.Contains(err.Error(), path+": it has format version 2") || !slices.Equal(after, newer) {
+		if after, _ := disk.ReadFile(r.disk, path); err == nil || !strings.Contains(err.Error(), path+": it has format version 3") || !slices.Equal(after, newer) {
 			t.Errorf("%s gave %v", path, err)
 		}
 	}

@@ -142,6 +142,7 @@ func TestP1IDsAreRememberedForADayWithoutTheirSegments(t *testing.T) {
 		r.must(r.Trim(r.now))
 		r.pass(wait)
 		r.must(r.Trim(r.now))
+		r.must(r.disk.SyncDir("/j")) // or the crash may bring a deleted segment back
 		r.disk.Crash()
 		r.reopen()
 		if due, _ := r.IDPressure(); due || len(r.idFiles()) != 2 || wait > 0 && r.FirstSeq() < 1_000_000 {

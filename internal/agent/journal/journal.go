@@ -7,7 +7,7 @@
 // # Files
 //
 //	lock                    empty; its file identity tells the journal from a copy
-//	state, state.copy       host, cell, epoch and seal; replaced whole, or on a full disk overwritten
+//	state, state.copy       host, cell, epoch, runs and seal; replaced whole, or on a full disk overwritten
 //	mark                    two 4 KiB slots, written in turn: ceiling, clock anchor, progress; then a receipt
 //	spells                  the unchecked clocks that events were stamped by, until they are shifted
 //	EPOCH-SEQ-SUM.seg       the records that follow that position
@@ -50,6 +50,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -183,7 +184,7 @@ func (j *Journal) open(now clock.Now) (err error) {
 		}
 	}
 	if j.state.Epoch == 0 {
-		return errors.Join(j.consultWitness(), j.loadIDs(j.Time(now)))
+		return cmp.Or(j.consultWitness(), j.loadIDs(j.Time(now)), j.beginRun(), j.markReboot(now))
 	}
 	if err := j.openActive(); err != nil {
 		return err
@@ -204,6 +205,9 @@ func (j *Journal) open(now clock.Now) (err error) {
 		j.anchor = j.mark.Anchor
 	}
 	if err := j.resume(now); err != nil {
+		return err
+	}
+	if err := j.beginRun(); err != nil {
 		return err
 	}
 	j.dropIndexes(0)
@@ -282,7 +286,7 @@ func (j *Journal) claim() error {
 		return nil
 	}
 	if state.Identity != identity && state.Identity != "" { // an agent may run on a copy
-		state = state.asCopy(End) // until the segments have been read
+		state = state.asCopy(runs.End) // until the segments have been read
 	}
 	// The lock must outlast a power cut if the state does, or the journal would look like a copy.
 	if err := j.opt.FS.SyncDir(dir); err != nil {
@@ -309,7 +313,7 @@ func (j *Journal) newState() (State, error) {
 	if err != nil {
 		return State{}, err
 	}
-	return State{Host: j.opt.Host, Salt: le.Uint32(id), Next: &Enrolment{JournalID: id}}, nil
+	return State{Host: j.opt.Host, Salt: le.Uint32(id), Next: &Enrolment{JournalID: id, Runs: runs.Table{}}}, nil
 }
 
 func (j *Journal) newID() ([]byte, error) {

@@ -60,7 +60,7 @@ func (j *Journal) mendState() (lost bool, err error) {
 	state.Identity = identity
 	for _, name := range stateFiles {
 		// Unlike setState this makes no room, so a commit may be under way.
-		if err := disk.Replace(j.fs, filepath.Join(j.dir, name), encodeMeta(state)); err != nil {
+		if err := disk.Replace(j.fs, filepath.Join(j.dir, name), encodeState(state)); err != nil {
 			return true, err
 		}
 	}

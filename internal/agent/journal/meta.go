@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -19,6 +20,8 @@ const (
 	markSlot  = pageBytes // a page each, so that a torn write spoils only one
 	metaMagic = "PLM"
 	metaHead  = 12
+	// stateVersion added runs. A release that does not know them would give their names to other events.
+	stateVersion = 2
 )
 
 // The state is kept twice, since without it no event could land. The first is never the older.
@@ -27,7 +30,7 @@ var stateFiles = [...]string{"state", "state.copy"}
 var errUnreadable = errors.New("its checksum is wrong")
 
 // errVersion marks intact data from another release, which must never pass for damage.
-var errVersion = fmt.Errorf("this release reads only version %d", formatVersion)
+var errVersion = errors.New("this release does not read that")
 
 func otherVersion(version byte) error {
 	return fmt.Errorf("it has format version %d, and %w", version, errVersion)
@@ -42,10 +45,9 @@ type State struct {
 	Epoch      event.Epoch `json:"epoch"` // zero until enrolled
 	Enrolment  Enrolment   `json:"enrolment"`
 	EnrolFloor event.Time  `json:"enrol_floor"`
-	Carried    event.Seq   `json:"carried,omitzero"`   // how many events the epoch began with
-	Seal       *Position   `json:"seal,omitzero"`      // the last event there will ever be
-	Next       *Enrolment  `json:"next,omitzero"`      // an epoch that has been asked for and not yet begun
-	Asked      []Question  `json:"questions,omitzero"` // oldest first
+	Carried    event.Seq   `json:"carried,omitzero"` // how many events the epoch began with
+	Seal       *Position   `json:"seal,omitzero"`    // the last event there will ever be
+	Next       *Enrolment  `json:"next,omitzero"`    // an epoch that has been asked for and not yet begun
 	Past       []Past      `json:"past,omitzero"`
 }
 
@@ -54,50 +56,51 @@ type Past struct {
 	Epoch      event.Epoch `json:"epoch"`
 	Enrolment  Enrolment   `json:"enrolment"`
 	EnrolFloor event.Time  `json:"enrol_floor"`
-	Landed     Position    `json:"landed"`
-	Retired    bool        `json:"retired"`
+	Saved      Position    `json:"saved"`            // its last event
+	Landed     Position    `json:"landed"`           // as far as the journal had seen it land
+	Retired    bool        `json:"retired,omitzero"` // only in version 1
 }
 
-// Enrolment asks for an epoch.
+// Enrolment is an epoch as the journal asks for it, and what the journal has since learnt of it.
 type Enrolment struct {
 	JournalID []byte      `json:"journal_id"`
-	Parent    event.Epoch `json:"parent,omitzero"`         // the journal's epoch before this one
-	Branch    *Branch     `json:"branch,omitzero"`         // set by fork recovery and salvage
-	Searched  event.Epoch `json:"searched_epoch,omitzero"` // the highest epoch the search covered
-	Life      uint64      `json:"life,string,omitzero"`    // of the cell that was searched
-	Ahead     bool        `json:"ahead,omitzero"`          // the old epoch had not landed anything after the branch
-	Landed    Position    `json:"landed,omitzero"`         // how much of the old epoch is this journal's and has landed
-	Saved     Position    `json:"saved,omitzero"`          // the old epoch's end when Carry was planned, so no recovery may cut it
-	Carry     Ranges      `json:"carry,omitzero"`          // the old epoch's events that the new one begins with
-	KeepTimes bool        `json:"keep_times,omitzero"`     // the carried events may have landed before a recovery of the cell
-	KeepFrom  event.Time  `json:"keep_from,omitzero"`      // the earliest of them that was in a sealed window
-	// Set in a file copy or a restored backup of a journal that could still save: the last event that the
-	// two share. The copy lands those, but it cannot speak for the original, so it gives the epoch no bound or seal.
-	Shared *event.Seq `json:"shared,omitzero"`
-	// Set in a restored backup: the last event that its witness saw the original save in this epoch.
-	Witnessed event.Seq `json:"witnessed,omitzero"`
-	// Saved events are gone, and no other epoch stalls for them. This one does, until it is declared lost.
+	Parent    event.Epoch `json:"parent,omitzero"` // the journal's epoch before this one
+	Runs      runs.Table  `json:"runs"`            // the names of its events
+	// OwesLoss says that saved events are gone whose names are not known, and that no epoch stalls for them.
 	OwesLoss bool `json:"owes_loss,omitzero"`
-	// The highest branch whose gap this journal was seen to have the events for.
-	FillsGapsTo event.Epoch `json:"fills_gaps_to,omitzero"`
+	// Disputed is the events that may have landed under other names.
+	Disputed runs.Ranges `json:"disputed,omitzero"`
+	// Shared is set in a copy: another run may have saved other events after this one. A copy never owns its epoch.
+	Shared *event.Seq `json:"shared,omitzero"`
+	// Witnessed is set in a restored backup: the last event that its witness saw the original save.
+	Witnessed event.Seq `json:"witnessed,omitzero"`
+	Plan
 }
 
-// Sealable reports whether this journal's seal may end the epoch.
-func (e Enrolment) Sealable() bool { return e.Shared == nil && !e.OwesLoss }
+// Plan is how a branch begins. It is zero in a first epoch and in a rejoin.
+type Plan struct {
+	Branch *Branch     `json:"branch,omitzero"`
+	Life   uint64      `json:"life,string,omitzero"` // of the cell that it was made for
+	Saved  Position    `json:"saved,omitzero"`       // the old epoch's end at the time, so no recovery may cut it
+	Carry  runs.Ranges `json:"carry,omitzero"`       // the old epoch's events that the new one begins with
 
-// Branch is the position that a new epoch's first event followed.
+	// In a recovered cell, the carried events that were billed Keep their times, and the rest move up to Least.
+	Keep      runs.Ranges `json:"keep,omitzero"`
+	Least     event.Time  `json:"least,omitzero"`
+	KeepFrom  event.Time  `json:"keep_from,omitzero"`  // the earliest time in Keep
+	KeepTimes bool        `json:"keep_times,omitzero"` // the epoch starts at the watermark, however low
+}
+
+// Branch is the event that a new epoch's first one followed.
 type Branch struct {
 	Epoch event.Epoch `json:"epoch"`
-	Position
-	Gap Position `json:"gap,omitzero"` // the end of the unreadable events that it left to the old epoch
+	Seq   event.Seq   `json:"seq"`
 }
 
 // Verified is a position that the store has acknowledged and the journal has checked.
 type Verified struct {
 	Position
-	// Whatever lands later is in an entry after Index, within the cell's Life.
-	Life  uint64 `json:"life,string"`
-	Index uint64 `json:"index"`
+	Life uint64 `json:"life,string"` // of the cell that did
 }
 
 // mark is what changes about once a second. An older mark is always safe to fall back on, except
@@ -119,14 +122,18 @@ func metaSum(head, text []byte) uint32 {
 	return crc32.Update(crc32.Checksum(head, castagnoli), castagnoli, text)
 }
 
-func frame(content []byte) []byte {
-	data := append([]byte(metaMagic), formatVersion)
+func frame(content []byte) []byte { return frameAs(formatVersion, content) }
+
+func frameAs(version byte, content []byte) []byte {
+	data := append([]byte(metaMagic), version)
 	data = le.AppendUint32(data, uint32(len(content)))
 	return append(le.AppendUint32(data, metaSum(data, content)), content...)
 }
 
 // unframe returns the content of the frame at the start of data.
-func unframe(data []byte) ([]byte, error) {
+func unframe(data []byte) ([]byte, error) { return unframeUpTo(formatVersion, data) }
+
+func unframeUpTo(newest byte, data []byte) ([]byte, error) {
 	if len(data) < metaHead || string(data[:3]) != metaMagic || int64(le.Uint32(data[4:])) > int64(len(data)-metaHead) {
 		return nil, errUnreadable
 	}
@@ -134,23 +141,29 @@ func unframe(data []byte) ([]byte, error) {
 	switch {
 	case le.Uint32(data[8:]) != metaSum(data[:8], content):
 		return nil, errUnreadable
-	case data[3] != formatVersion:
+	case data[3] < formatVersion || data[3] > newest:
 		return nil, otherVersion(data[3])
 	}
 	return content, nil
 }
 
-func encodeMeta(v any) []byte {
+func encodeMeta(v any) []byte { return encodeAs(formatVersion, v) }
+
+func encodeState(s State) []byte { return encodeAs(stateVersion, s) }
+
+func encodeAs(version byte, v any) []byte {
 	text, err := json.Marshal(v)
 	if err != nil {
 		panic("journal: " + err.Error())
 	}
-	data := frame(text)
+	data := frameAs(version, text)
 	return append(data, make([]byte, -len(data)&(pageBytes-1))...)
 }
 
-func decodeMeta(data []byte, v any) error {
-	text, err := unframe(data)
+func decodeMeta(data []byte, v any) error { return decodeUpTo(formatVersion, data, v) }
+
+func decodeUpTo(newest byte, data []byte, v any) error {
+	text, err := unframeUpTo(newest, data)
 	if err != nil {
 		return err
 	}
@@ -164,10 +177,10 @@ func readState(files disk.FS, dir string) (state State, whole bool, err error) {
 	for i, name := range stateFiles {
 		data, problem := disk.ReadFile(files, filepath.Join(dir, name))
 		if err == nil {
-			return state, problem == nil && string(data) == string(first), nil
+			return state.named(), problem == nil && string(data) == string(first), nil
 		}
 		if problem == nil {
-			problem = decodeMeta(data, &state)
+			problem = decodeUpTo(stateVersion, data, &state)
 		}
 		switch {
 		case problem == nil:
@@ -178,13 +191,13 @@ func readState(files disk.FS, dir string) (state State, whole bool, err error) {
 			err = fmt.Errorf("%s: %w", filepath.Join(dir, name), problem)
 		}
 	}
-	return state, false, err
+	return state.named(), false, err
 }
 
 // setState makes s the state, durably. A failure may leave either state on the disk, so the
 // journal takes no appends until a later call succeeds.
 func (j *Journal) setState(s State) error {
-	data := encodeMeta(s)
+	data := encodeState(s)
 	for _, name := range stateFiles {
 		path := filepath.Join(j.opt.Dir, name)
 		err := disk.Replace(j.opt.FS, path, data)

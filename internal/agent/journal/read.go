@@ -2,7 +2,6 @@ package journal
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
@@ -117,16 +116,14 @@ func (j *Journal) walkFrom(seq event.Seq, visit func(*record, *event.Columns) er
 
 // Probe is what the journal knows about the position after one event.
 type Probe struct {
-	Sum      event.Sum
-	Known    bool       // false inside damaged or trimmed events
-	Earliest event.Time // of the saved events after it that can be read
-	Damage   *Damage    // set if the next event cannot be read
-	Resume   Position   // where that damage ends
+	Sum    event.Sum
+	Known  bool    // false inside damaged or trimmed events
+	Damage *Damage // set if the next event cannot be read
 }
 
 // Probe examines the position at seq, which must not be beyond Saved.
 func (j *Journal) Probe(seq event.Seq) (Probe, error) {
-	p := Probe{Sum: j.Saved().Sum, Known: true, Earliest: event.MaxTime}
+	p := Probe{Sum: j.Saved().Sum, Known: true}
 	for i, s := range j.from(seq) {
 		records, err := j.records(s, seq)
 		if err != nil {
@@ -142,11 +139,10 @@ func (j *Journal) Probe(seq event.Seq) (Probe, error) {
 			records = records[1:]
 		}
 		for k := range records {
-			if r := &records[k]; !r.is(flagHole) {
-				p.Earliest = min(p.Earliest, r.earliest)
-			} else if p.Damage != nil && p.Damage.To+1 == r.first {
-				p.Damage.To, p.Resume = r.last(), r.end()
+			if r := &records[k]; p.Damage == nil || !r.is(flagHole) || p.Damage.To+1 != r.first {
+				return p, nil
 			}
+			p.Damage.To = records[k].last()
 		}
 	}
 	return p, nil
@@ -156,12 +152,11 @@ func (j *Journal) Probe(seq event.Seq) (Probe, error) {
 func (p *Probe) examine(s *segment, r *record, c *event.Columns, seq event.Seq) {
 	if c == nil {
 		p.Sum, p.Known = r.before, r.first == seq+1
-		p.Damage, p.Resume = &Damage{File: s.name(), From: seq + 1, To: r.last()}, r.end()
+		p.Damage = &Damage{File: s.name(), From: seq + 1, To: r.last()}
 		return
 	}
 	// The checksum is a sum of terms, so those after seq can be taken off the end.
 	p.Sum = r.sum - event.Sum(0).After(seq+1, c.Fingerprints(nil))
-	p.Earliest = slices.Min(c.Times)
 }
 
 // IsDamage reports whether err says that saved events cannot be read.

@@ -3,8 +3,6 @@ package journal
 import (
 	"fmt"
 	"slices"
-
-	"github.com/larchpoint/plimsoll/event"
 )
 
 // refuseStrays fails if the directory has events of an epoch that the state cannot account for, as
@@ -54,9 +52,6 @@ func (j *Journal) isSpare(s *segment) (bool, error) {
 			last = r.last()
 		}
 	}
-	var carried event.Seq
-	for _, r := range j.state.Next.Carry.Through(j.Saved().Seq) {
-		carried += r.Through - r.After
-	}
+	carried := j.state.Next.Carry.Through(j.Saved().Seq).Count()
 	return last <= carried && j.mark.Epoch < s.epoch, err
 }

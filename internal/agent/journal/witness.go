@@ -140,10 +140,6 @@ func (w witness) Close() (err error) {
 	return err
 }
 
-// BecomeCopy records that the journal is an old image, whose original went on. No commit job may be
-// under way.
-func (j *Journal) BecomeCopy() error { return j.setState(j.state.asCopy(j.Saved().Seq)) }
-
 // asCopy is the state of a journal whose original may have gone on saving after the event at
 // shared: under this epoch, or under the one that it had asked for.
 func (s State) asCopy(shared event.Seq) State {

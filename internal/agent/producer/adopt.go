@@ -28,9 +28,8 @@ func (p *Producer) awaitLeft(ctx context.Context) error {
 	var outcome error
 	err := p.until(ctx, func() bool {
 		status, who := p.shipper.Status(), p.journal.Producer()
-		if outcome = p.fatal; status.OwesLoss && !status.Left {
-			outcome = fmt.Errorf("%s: run `plimsoll host declare-lost %s --epoch %d`", status.Problem, who.Host, who.Epoch)
-		} else if status.Left && len(status.Stranded) > 0 {
+		outcome = p.fatal
+		if status.Left && len(status.Stranded) > 0 {
 			outcome = fmt.Errorf("all that this journal holds has landed, and %v has left, but epoch %d is still in the watermark, "+
 				"as the journal is damaged, forked, restored or was copied unsealed: adopt the original or another copy, or run `plimsoll host declare-lost %s --epoch %[2]d`",
 				who, status.Stranded[0], who.Host)

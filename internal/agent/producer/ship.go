@@ -17,7 +17,6 @@ import (
 
 const (
 	welcomeTimeout = 2 * time.Second // for each word before the welcome; a slow link gets more
-	frameTimeout   = 5 * time.Second // of a fork search
 	logAfter       = time.Second     // finding the leader takes a few tries
 	logEvery       = 30 * time.Second
 )
@@ -81,18 +80,13 @@ func (p *Producer) converse(dialer *dialer, attempt shipper.Attempt) error {
 		return err
 	}
 	p.tendNow.raise() // the ceiling has stood still
-	var search *shipper.Search
 	p.locked(func() {
-		search = p.shipper.Search()
 		p.cfg.Log.Info("connected", "replica", attempt.Addr, "epoch", p.journal.State().Epoch,
 			"saved_seq", p.journal.Saved().Seq, "landed_seq", p.journal.Verified().Seq)
 		if problem := p.shipper.Status().Problem; problem != "" {
 			p.cfg.Log.Warn("shipping is held up", "reason", problem)
 		}
 	})
-	if search != nil {
-		group.Go(func() error { return p.search(ctx, attempt.Addr, search.Request) })
-	}
 	group.Go(func() error { return p.transmit(ctx, conn) })
 	group.Go(func() (err error) {
 		for err == nil {
@@ -183,28 +177,6 @@ func (p *Producer) receive(ctx context.Context, conn *link.Conn, timeout time.Du
 	}
 	if landed > before && p.cfg.OnLanded != nil {
 		p.cfg.OnLanded(epoch, landed)
-	}
-	return err
-}
-
-// search streams the host's part of the log to the shipper.
-func (p *Producer) search(ctx context.Context, addr string, request *wire.ReadRequest) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	conn, err := p.cfg.Net.Dial(ctx, addr, wire.ReadService)
-	if err == nil {
-		closeWith(ctx, conn)
-		err = conn.Send(request)
-	}
-	for done := false; err == nil && !done; {
-		var frame wire.ReadFrame
-		if err = errors.Join(conn.SetReadDeadline(time.Now().Add(frameTimeout)), conn.Recv(&frame)); err != nil {
-			return fmt.Errorf("searching for the fork: %w", err)
-		}
-		err = p.exclusively(ctx, func() (err error) {
-			done, err = p.shipper.Found(&frame, p.cfg.Clock.Now())
-			return err
-		})
 	}
 	return err
 }

@@ -27,10 +27,10 @@ func cellTime(down *wire.Down) journal.CellTime {
 func (s *Shipper) settleTime(down *wire.Down, now clock.Now) bool {
 	w, reading := down.Welcome, cellTime(down)
 	reading.Delay = now.Boot - s.helloAt
-	err := s.own.Settle(reading, journal.ShiftLimits{Least: s.life.sealedBefore, Landed: position(down.Standing)}, now)
+	err := s.own.Settle(reading, journal.ShiftLimits{Least: s.findings.closedBefore, Landed: position(down.Standing)}, now)
 	unknown := errors.Is(err, journal.ErrTimeUnknown)
 	// A new epoch that carries nothing begins all the same, so that events can be saved.
-	if next := s.own.State().Next; unknown && s.replay == nil && next != nil && next.Branch == nil {
+	if next := s.own.State().Next; unknown && s.j == s.own && next != nil && next.Branch == nil {
 		if failure := s.own.Begin(w.CellId, event.Epoch(w.Epoch), event.Time(w.EnrolFloor), now); failure != nil {
 			err, unknown = failure, false
 		}
@@ -47,7 +47,7 @@ func (s *Shipper) settleTime(down *wire.Down, now clock.Now) bool {
 // observeTime takes the reading in any later message.
 func (s *Shipper) observeTime(down *wire.Down, now clock.Now) {
 	reading := cellTime(down)
-	if s.stall == nil || s.stall.trouble != wire.Trouble_TROUBLE_TIME_UNKNOWN {
+	if s.state != stalled || s.stall.trouble != wire.Trouble_TROUBLE_TIME_UNKNOWN {
 		s.own.Observe(reading, now)
 	} else if s.own.CanSettle(reading, now) {
 		s.stall.until = min(s.stall.until, s.helloAt+Heartbeat)

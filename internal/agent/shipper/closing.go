@@ -20,7 +20,7 @@ type closing struct {
 // bound is due.
 func (s *Shipper) untilClosing(now clock.Now) time.Duration {
 	c := &s.closing
-	if c.window == 0 || s.stall != nil {
+	if c.window == 0 || s.state == stalled || !s.owner {
 		return Heartbeat
 	}
 	if !c.reached && now.Boot >= c.at {

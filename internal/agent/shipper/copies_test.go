@@ -2,17 +2,17 @@ package shipper
 
 import (
 	"fmt"
-	"slices"
-	"strings"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
-	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 )
 
-// The model store fails a test in which an event lands twice.
+// The store fails a test in which an event lands twice.
 
 // withGaps saves, while cut off, runs of events with the given number of gaps between them. It
 // returns what damages the gaps.
@@ -42,6 +42,15 @@ func (m *machine) stepUntilPlanned() {
 		}
 	}
 	m.cut = true
+}
+
+// branchWithAll asks for a new epoch that carries every event.
+func (m *machine) branchWithAll() {
+	m.t.Helper()
+	plan := journal.Plan{Branch: &journal.Branch{Epoch: m.j.State().Epoch}, Life: m.store.id.Life, Carry: runs.Between(0, runs.End), KeepTimes: true}
+	if err := m.j.Prepare(&journal.Enrolment{Plan: plan}); err != nil {
+		m.t.Fatal(err)
+	}
 }
 
 func TestP1AnIntactCopyFillsEveryGapOfABranch(t *testing.T) {
@@ -114,11 +123,9 @@ func TestP1AForkDoesNotHideDamage(t *testing.T) {
 					other.save(4)
 				}
 				if order == "other retired" {
-					w.store.set(1, wire.State_STATE_FENCED)
+					w.store.fence(1)
 				}
-				if !other.cut { // it would win the epoch, and the other copy would branch too
-					m.save(1)
-				}
+				m.save(1)
 				gap, flip := m.saveDamaged(3)
 				m.save(tail)
 				w.run(2 * time.Second)
@@ -131,11 +138,7 @@ func TestP1AForkDoesNotHideDamage(t *testing.T) {
 				other.reboot()
 				w.run(4 * time.Second)
 				w.wantAllLanded(gap...)
-				stalled := slices.IndexFunc(w.copies, func(c *machine) bool { return c.report.GetTrouble() == wire.Trouble_TROUBLE_DAMAGED })
-				if lag := w.store.now().Sub(w.store.watermark); stalled < 0 || lag < 3*time.Second {
-					t.Fatalf("events are gone and no loss was declared, yet the watermark is %v behind", lag)
-				}
-				w.store.set(uint32(w.copies[stalled].j.State().Epoch), wire.State_STATE_LOST)
+				w.wantOneLoss()
 				m.save(1)
 				w.run(6 * time.Second)
 				w.wantAllLanded(gap...)
@@ -149,8 +152,8 @@ func TestP1AForgottenBranchLeavesOutWhatItsParentHasLandedSince(t *testing.T) {
 	w, m := newWorld(t, 1)
 	m.goAway()
 	m.save(3)
-	twin := m.fs.Clone()
-	w.store.set(1, wire.State_STATE_LOST)
+	twin, survivor := m.fs.Clone(), w.store.survivor()
+	w.store.lose(1)
 	m.stepUntilPlanned()
 	m.cut = false
 	m.step() // enrols, and begins the branch
@@ -160,8 +163,8 @@ func TestP1AForgottenBranchLeavesOutWhatItsParentHasLandedSince(t *testing.T) {
 	}
 
 	// The survivor has heard of neither the loss nor the branch.
-	w.store.epochs, w.store.recovered = w.store.epochs[:1], true
-	w.store.epochs[0].standing.State, w.store.watermark = wire.State_STATE_LIVE, event.Time(w.store.epochs[0].standing.Bound)
+	w.store.recover(survivor)
+	w.store.giveBills()
 	w.add(twin)
 	w.run(2 * time.Second)
 	m.save(2)
@@ -170,39 +173,34 @@ func TestP1AForgottenBranchLeavesOutWhatItsParentHasLandedSince(t *testing.T) {
 	w.wantAllLanded()
 }
 
-// Epoch 3 carries the events of epoch 1 by way of an epoch that the survivor has forgotten. Nothing
-// ties it to epoch 1 but its doubt.
-func TestP1ALowerEpochWaitsForADoubtfulBranchOfAnother(t *testing.T) {
+// Epoch 3 carries the events of epoch 1 by way of another, and a twin still has them under epoch 1.
+func TestP1EventsThatWereCarriedTwiceLandOnce(t *testing.T) {
 	w, m := newWorld(t, 1)
 	m.goAway()
 	m.save(3)
 	twin := m.fs.Clone()
-	w.store.recovered = true
-	for epoch := range event.Epoch(2) {
-		branch := &journal.Enrolment{Branch: &journal.Branch{Epoch: epoch + 1}, Searched: epoch + 1, Carry: []journal.Range{{Through: journal.End}}}
-		if err := m.j.Prepare(branch); err != nil {
-			t.Fatal(err)
-		}
+	for range 2 {
+		m.branchWithAll()
 		m.cut = false
 		m.step() // enrols, and begins the branch
 		m.goAway()
 	}
-	w.store.set(2, wire.State_STATE_LOST)
-	w.store.epochs[1].branch = nil
-
 	w.add(twin)
 	w.run(3 * time.Second)
-	w.wantStates("live 0, declared lost 0, live 0")
 	m.cut = false
 	w.run(6 * time.Second)
-	w.wantStates("live 0, declared lost 0, live 3, live 0")
+	w.wantAllLanded()
+	w.wantStates("retired 0, retired 0, retired 0, live 3, live 0")
+	w.wantCurrentWatermark()
 }
 
 // The clone's bound has passed the hold. Another host keeps the watermark below it.
 func TestP5AForkKeepsAHoldThatTheWatermarkHasNotPassed(t *testing.T) {
 	for _, away := range []bool{false, true} {
 		w, m := newWorld(t, 1)
-		w.store.hello(&wire.Hello{JournalId: []byte("absent")})
+		absent := w.add(memdisk.New(2))
+		absent.step()
+		absent.goAway()
 		w.add(m.fs.Clone())
 		hold, err := m.j.Hold(time.Minute, m.now())
 		if err != nil {
@@ -234,30 +232,10 @@ func TestP1ARestoredImageDoesNotHideWhatItsOriginalNeverSent(t *testing.T) {
 	}
 }
 
-// Once the branch is declared lost, nothing keeps what its parent has landed from expiring.
-func TestP1ALostDoubtfulBranchDoesNotTrustAnExpiredLog(t *testing.T) {
-	w, m := newWorld(t, 1)
-	m.goAway()
-	m.save(3)
-	w.add(m.fs.Clone())
-	if err := m.j.Prepare(&journal.Enrolment{Branch: &journal.Branch{Epoch: 1}, Searched: 1, Carry: []journal.Range{{Through: journal.End}}}); err != nil {
-		t.Fatal(err)
-	}
-	w.run(time.Second) // the twin lands them, as the cell has forgotten the branch
-	w.store.recovered, m.cut = true, false
-	m.step()
-	m.goAway()
-	w.store.set(2, wire.State_STATE_LOST)
-	w.store.expired, m.cut = len(w.store.log), false
-	if w.run(5 * time.Second); !strings.Contains(m.s.Status().Problem, "journal landed") {
-		t.Fatalf("it does not ask: %+v", m.s.Status())
-	}
-}
-
 // The twin corrects the stamp and lands it. The journal branches, and keeps the false one in its past.
 func TestP7AReplayDoesNotSendAStampThatACopyCorrected(t *testing.T) {
 	w, m := newWorld(t, 1)
-	survivor := w.store.standing(1)
+	survivor := w.store.survivor()
 	m.goAway()
 	m.skew = 9000 * time.Hour
 	m.reboot()
@@ -272,8 +250,8 @@ func TestP7AReplayDoesNotSendAStampThatACopyCorrected(t *testing.T) {
 	billed := w.store.landed[name]
 	m.goAway()
 	twin.goAway()
-	clear(w.store.landed)
-	w.store.log, w.store.epochs[0].standing, w.store.watermark = nil, survivor, event.Time(survivor.Bound)
+	w.store.recover(survivor)
+	w.store.giveBills()
 	m.cut = false
 	w.run(3 * time.Second)
 	twin.cut = false
@@ -294,15 +272,14 @@ func TestP1ACopyThatCannotCheckAGapOwesItsLoss(t *testing.T) {
 	w.run(2 * time.Second)
 	other.save(3)
 	other.save(1)
-	twin := other.fs.Clone()
+	twin, segment := other.fs.Clone(), other.lastSegment()
 	other.cut = false
 	w.run(2 * time.Second)
 	other.goAway()
-	twin.FlipBitAt(other.lastSegment(), 75)
-	last := w.add(twin)
-	if w.run(2 * time.Second); !last.s.Status().OwesLoss {
-		t.Fatalf("an event is gone, and nothing stalls for it: %+v", last.s.Status())
-	}
+	twin.FlipBitAt(segment, 75)
+	w.add(twin)
+	w.run(2 * time.Second)
+	w.wantOneLoss()
 }
 
 func TestAGapThatWasFilledOwesNothingOnceItCannotBeRead(t *testing.T) {
@@ -324,37 +301,48 @@ func TestAGapThatWasFilledOwesNothingOnceItCannotBeRead(t *testing.T) {
 	w.run(time.Second)
 	intact.reboot()
 	w.run(2 * time.Second)
-	if probe, _ := intact.j.Probe(3); probe.Known {
-		t.Fatal("the gap's events were not trimmed")
-	}
+	w.wantStates("retired 3, live 0, live 2")
 	w.wantAllLanded()
 	w.wantCurrentWatermark()
 }
 
-// One copy has only the operator's word for what had landed. Its twin saw it, and knows no reason to
-// look in a branch that had parted from it earlier.
-func TestP1ABranchIsNamedAfterWhatAnOperatorSaysHadLanded(t *testing.T) {
-	w, m := newWorld(t, 1)
-	m.save(2)
-	w.run(2 * time.Second)
-	m.goAway()
-	other := w.add(m.fs.Clone())
-	m.save(3)
-	twin := w.add(m.fs.Clone())
-	twin.cut = true
-	if err := m.fs.Remove("/j/mark"); err != nil {
-		t.Fatal(err)
+// Before there were runs the two shared an epoch, and the one that stayed let the watermark pass.
+func TestP1ACloneThatIsCutOffAndDestroyedHoldsTheWatermark(t *testing.T) {
+	for _, destroyed := range []int{0, 1} {
+		w, m := newWorld(t, 1)
+		w.add(m.fs.Clone())
+		w.run(2 * time.Second)
+		w.copies[destroyed].goAway()
+		unsent := w.saved[w.copies[destroyed].save(1)[0]]
+		if w.run(10 * time.Second); w.store.watermark > unsent.Time {
+			t.Fatalf("copy %d: the watermark has passed a saved event, and no loss was declared", destroyed)
+		}
 	}
-	m.fs.Kill()
-	m.open()
-	other.save(1)
-	w.run(time.Second)
-	other.goAway()
-	w.store.set(1, wire.State_STATE_LOST)
-	w.store.expired, m.cut = len(w.store.log), false
-	m.answer(1, 2)
-	twin.cut = false
-	twin.save(1)
-	twin.answer(1, 2)
-	w.wantAllLanded()
+}
+
+// A snapshot of a machine with its memory goes on in the same run, so two events can have one name.
+func TestP1ACloneOfARunningProcessLosesNothingUnseen(t *testing.T) {
+	for _, own := range []int{2, 3, 5} {
+		w, m := newWorld(t, 1)
+		m.goAway()
+		image := m.fs.Clone()
+		w.entropy = rand.NewChaCha8([32]byte{9})
+		m.reboot()
+		w.entropy = rand.NewChaCha8([32]byte{9}) // so it draws the same run
+		clone := w.add(image)
+		clone.cut = true
+		m.save(3)
+		m.cut = false
+		w.run(time.Second)
+		names := clone.save(own)
+		clone.cut = false
+		w.run(3 * time.Second)
+		clone.save(1)
+		m.save(4)
+		w.run(3 * time.Second)
+		w.wantAllLanded(names[:min(own, 3)]...)
+		w.wantOneLoss()
+		w.run(time.Second)
+		w.wantCurrentWatermark()
+	}
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
-	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 )
@@ -20,7 +19,7 @@ func (m *machine) fillDisk() { m.fs.SetCapacity(1) }
 
 func TestP6ACopyCannotRetireItsOriginal(t *testing.T) {
 	for name, leave := range map[string]func(*machine){
-		"retire": func(m *machine) { m.store.set(1, wire.State_STATE_FENCED) },
+		"retire": func(m *machine) { m.store.fence(1) },
 		"adopt":  func(m *machine) { m.opt.Adopt = true; m.reboot() },
 		"adopt a sealed copy of it": func(m *machine) {
 			m.goAway()
@@ -52,7 +51,7 @@ func TestP6ACopyCannotRetireItsOriginal(t *testing.T) {
 
 func TestP6ACopyCannotRetireTheEpochThatItsOriginalAskedFor(t *testing.T) {
 	w, original := newWorld(t, 1)
-	w.store.set(1, wire.State_STATE_FENCED)
+	w.store.fence(1)
 	w.run(time.Second)
 	if err := original.j.Prepare(&journal.Enrolment{}); err != nil {
 		t.Fatal(err)
@@ -72,7 +71,7 @@ func TestP6AFullDiskCanBeSealedAndLanded(t *testing.T) {
 			m.fillDisk()
 			m.opt.Adopt = adopt
 			m.reboot()
-			w.store.set(1, wire.State_STATE_FENCED)
+			w.store.fence(1)
 			return m
 		}, "retired 5")
 	}
@@ -165,13 +164,14 @@ func TestP1AnUnreadableTailIsNotCut(t *testing.T) {
 
 // Appends and the watchdog wait for each step.
 func TestP1ALongBacklogOfALostDiskIsCarriedInSteps(t *testing.T) {
+	t.Parallel()
 	w, m := newWorld(t, 1)
 	m.goAway()
 	for range 10 {
 		m.save(50_000)
 	}
 	w.run(5 * time.Second)
-	w.store.set(1, wire.State_STATE_LOST)
+	w.store.lose(1)
 	m.cut = false
 	segmentBytes := func() (bytes int64) {
 		for _, path := range m.fs.Paths() {
@@ -205,7 +205,7 @@ func TestP6ACopyLeavesItsOriginalTheEpoch(t *testing.T) {
 	w.run(5 * time.Second)
 	original.cut = false
 	w.run(time.Second)
-	w.store.set(1, wire.State_STATE_FENCED)
+	w.store.fence(1)
 	w.run(time.Second)
 	if w.wantStates("retired 2, live 2"); w.store.landed[name].Time != w.saved[name].Time {
 		t.Fatalf("the original's event landed as %+v", w.store.landed[name])
@@ -228,53 +228,38 @@ func TestP1ARestoredBackupDoesNotHideWhatItsOriginalNeverSent(t *testing.T) {
 	}
 }
 
-func TestASearchDoesNotHoldTheWholeBacklog(t *testing.T) {
-	w, m := newWorld(t, 1)
-	old := w.add(m.fs.Copy())
-	old.cut = true
-	m.save(3)
-	for range 20 {
-		old.save(1000)
-	}
-	w.run(time.Second)
-	old.cut = false
-	if old.step(); len(old.s.Search().events) > 1000 {
-		t.Fatalf("it holds %d fingerprints to compare with 3", len(old.s.Search().events))
-	}
-	w.run(2 * time.Second)
-	w.wantStates("live 3, live 20000")
-}
-
 // The cell has lost events that a retired journal landed. A copy comes back first, and branches.
 func TestP1AReplayDoesNotRepeatWhatABranchHasLanded(t *testing.T) {
 	for _, shared := range []bool{true, false} {
 		w, m := newWorld(t, 1)
 		m.goAway()
-		survivor, old := w.store.standing(1), m.fs.Clone()
+		survivor, old := w.store.survivor(), m.fs.Clone()
 		if m.save(2); shared {
 			old = m.fs.Clone()
 		}
 		m.cut = false
-		w.store.set(1, wire.State_STATE_FENCED)
+		w.store.fence(1)
 		w.run(time.Second)
 		m.opt.Rejoin = true
 		m.reboot()
 		w.run(time.Second)
 		m.goAway()
 
-		clear(w.store.landed)
-		w.store.log, w.store.epochs[0].standing, w.store.watermark = nil, survivor, event.Time(survivor.Bound)
+		w.store.recover(survivor)
+		w.store.giveBills()
 		copied := w.add(old)
 		copied.save(1)
-		if err := copied.j.Prepare(&journal.Enrolment{Branch: &journal.Branch{Epoch: 1}, Searched: 2, Carry: []journal.Range{{Through: journal.End}}}); err != nil {
-			t.Fatal(err)
-		}
+		copied.branchWithAll()
 		w.run(time.Second)
 		m.cut = false
 		m.reboot()
 		m.save(1)
 		w.run(3 * time.Second)
-		w.wantStates(map[bool]string{true: "live 0, live 1, live 3", false: "retired 2, live 1, live 1"}[shared])
-		w.wantAllLanded()
+		if shared {
+			w.wantAllLanded()
+		} else { // the copy has closed the epoch that they were saved under
+			w.wantAllLanded("sb-1", "sb-2")
+			w.wantOneLoss()
+		}
 	}
 }

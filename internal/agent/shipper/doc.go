@@ -1,32 +1,39 @@
 // Package shipper decides what a host says to the store: it enrols the journal, sends its events
-// with their bounds, checks each acknowledgement, and seals, salvages or recovers from a fork.
+// with their bounds, checks each acknowledgement, and moves to a new epoch when it must.
 //
 // A Shipper holds no goroutine, clock or socket. Its driver repeats
 //
 //	Connect → send the hello → Receive and Next until either fails → Disconnected
 //
 // under the same lock as the journal. Whatever is out of the ordinary ends the connection, and
-// is decided from the next welcome, whose standing covers all that the store has accepted.
+// is decided from the next welcome. The transcripts in testdata show each case.
 //
-// # Forks and recovery
+// # States
 //
-// The everyday path is shipper.go, route.go and closing.go. The rest is for a journal that cannot go
-// on under its epoch: it was restored, cloned or damaged, or the store has forgotten what it
-// acknowledged. Their words:
+//	connecting  the hello has yet to be answered
+//	shipping    events go out in order, up to a limit that the welcome set
+//	stalled     nothing goes out but a report that says why, until the next handshake
+//	left        the journal is sealed, has landed, and is out of the minimum
 //
-//	standing  what the store has of one epoch: its seq, checksum, bound and state
-//	copy      any journal that descends from the same files, the original included
-//	branch    a new epoch that a copy enrols, and the position in its parent that it follows
-//	carry     the parent's events that a branch begins with, under new numbers
-//	gap       saved events that a copy has left to its old epoch, and cannot be sure to land there
-//	doubtful  of a branch: a recovery may have forgotten which of its events have landed elsewhere
-//	replay    sending an earlier epoch again, to a recovered cell that has lost some of it
+// # Invariants
 //
-// Their steps:
+// Every event has one name for good (package runs), and the hello lists the journal's names. The
+// store answers with a role and with the events that have landed, and itself refuses a name twice.
+// So the shipper never compares events. It keeps these:
 //
-//	welcome.go  compares the journal with its standing, and stops where another epoch may overlap it
-//	search.go   reads the host's batches back, and plans a branch that carries what no epoch has landed
-//	gap.go      makes sure that some epoch stalls for each gap until it is declared lost
-//	billed.go   keeps what an earlier life of the cell may have billed out of open windows
-//	replay.go   replays earlier epochs before the present one goes on
+//  1. Only the owner of an epoch sends a bound or a seal.
+//  2. An event is sent under an epoch only if it can be read, and is not earlier than the landed bound.
+//  3. After `cell recover`, an event that was billed lands in a closed window or not at all, and one
+//     that was not lands in an open window.
+//  4. When the next event cannot be sent, a new epoch carries every event that can. The next hello
+//     names both epochs, so the store holds the watermark for whatever was left behind.
+//
+// # Files
+//
+//	shipper.go   the states, and acknowledgements
+//	hello.go     the hello, and refusals
+//	welcome.go   from a welcome to a state
+//	branch.go    the plan for a new epoch
+//	recovery.go  invariant 3
+//	batch.go     what to send, and when
 package shipper

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/release"
@@ -28,24 +30,47 @@ type Attempt struct {
 // Connect begins an attempt.
 func (s *Shipper) Connect(now clock.Now) Attempt {
 	s.helloAt = now.Boot
-	state := s.j.State()
-	hello := &wire.Hello{Version: wire.ShipVersion, CellId: s.roster.Cell(), Host: state.Host, Fence: s.opt.Adopt && s.replay == nil}
-	hello.AgentVersion = agentVersion
-	hello.Ask = s.asks() // a journal enrols for good, so not at whichever address answers first
-	enrolment := &state.Enrolment
-	if state.Next != nil {
-		hello.SearchedLife = state.Next.Life
-		enrolment, hello.SearchedEpoch, hello.BranchAhead = state.Next, uint32(state.Next.Searched), state.Next.Ahead
-		hello.KeepTimes, hello.KeepFrom = state.Next.KeepTimes, int64(state.Next.KeepFrom)
-	} else {
-		hello.Epoch, hello.EnrolFloor = uint32(state.Epoch), int64(state.EnrolFloor)
+	state := s.own.State()
+	hello := &wire.Hello{
+		Version: wire.ShipVersion, AgentVersion: agentVersion, CellId: s.roster.Cell(), Host: state.Host,
+		Ask:   s.asks(), // a journal enrols for good, so not at whichever address answers first
+		Fence: s.opt.Adopt, Ceiling: int64(s.own.Promised()), Epochs: s.epochs(),
 	}
-	hello.JournalId = enrolment.JournalID
-	if b := enrolment.Branch; b != nil {
-		hello.Branch = &wire.Branch{Epoch: uint32(b.Epoch), Seq: uint64(b.Seq), Sum: uint64(b.Sum)}
+	if next := state.Next; next != nil && next.Branch != nil {
+		hello.Plan = &wire.Plan{Life: next.Life, KeepTimes: next.KeepTimes, KeepFrom: int64(next.KeepFrom)}
 	}
-	hello.Gap = gapOf(enrolment, state.Next == nil)
 	return Attempt{Addr: s.current, Hello: &wire.Up{Hello: hello}, Patience: s.dialPatience()}
+}
+
+// epochs lists the journal's epochs, oldest first. The last is the one to ship.
+func (s *Shipper) epochs() []*wire.JournalEpoch {
+	state, saved := s.own.State(), s.own.Saved().Seq
+	var all []*wire.JournalEpoch
+	for _, past := range state.Past {
+		e := describeEpoch(past.Epoch, past.Enrolment, past.EnrolFloor, past.Saved.Seq)
+		e.GivenUp = s.givenUp[past.Epoch]
+		all = append(all, e)
+	}
+	if state.Epoch != 0 {
+		e := describeEpoch(state.Epoch, state.Enrolment, state.EnrolFloor, saved)
+		e.GivenUp = true // if it is an earlier one, it can be sent again only once the next has begun
+		all = append(all, e)
+	}
+	if next := state.Next; next != nil {
+		all = append(all, describeEpoch(0, *next, event.Unset, next.Carry.Through(saved).Count()))
+	}
+	return all
+}
+
+func describeEpoch(epoch event.Epoch, e journal.Enrolment, floor event.Time, saved event.Seq) *wire.JournalEpoch {
+	described := &wire.JournalEpoch{
+		Epoch: uint32(epoch), JournalId: e.JournalID, EnrolFloor: int64(floor), Runs: e.Runs.Wire(),
+		Saved: uint64(saved), Copy: e.Shared != nil, OwesLoss: e.OwesLoss,
+	}
+	if b := e.Branch; b != nil {
+		described.Branch = &wire.Branch{Epoch: uint32(b.Epoch), Seq: uint64(b.Seq)}
+	}
+	return described
 }
 
 func (s *Shipper) refused(r *wire.Refusal) error {
@@ -54,35 +79,33 @@ func (s *Shipper) refused(r *wire.Refusal) error {
 	}
 	switch r.Kind {
 	case wire.RefusalKind_REFUSAL_RESYNC:
-		if next := s.j.State().Next; !s.welcomed && next != nil && next.Branch != nil {
-			// Another copy has branched or landed more since the search.
-			if err := s.j.Prepare(nil); err != nil {
-				return err
-			}
-		}
-		return fmt.Errorf("%s: %w", r.Message, ErrReconnect)
+		return cmp.Or(s.withdrawPlan(), fmt.Errorf("%s: %w", r.Message, ErrReconnect))
 	case wire.RefusalKind_REFUSAL_RENUMBER:
-		if s.replay != nil {
-			return s.endReplay("was refused: " + r.Message)
-		}
-		return cmp.Or(s.renumber(r), fmt.Errorf("%s; going on under a new epoch: %w", r.Message, ErrReconnect))
+		s.own.Flush()
+		s.findings = findingsOf(r.Findings)
+		return s.branch(errors.New(r.Message), false)
 	case wire.RefusalKind_REFUSAL_DENIED, wire.RefusalKind_REFUSAL_BAD_BATCH:
-		if s.replay != nil {
-			return s.endReplay("was refused: " + r.Message)
-		}
 		return fmt.Errorf("%w: %s", ErrDenied, r.Message)
 	}
 	return fmt.Errorf("%s does not take events now: %s", s.current, r.Message)
 }
 
+// withdrawPlan drops a request for a branch that the store has found out of date.
+func (s *Shipper) withdrawPlan() error {
+	if next := s.own.State().Next; s.state != connecting || next == nil || next.Branch == nil {
+		return nil
+	}
+	return s.own.Prepare(nil)
+}
+
 // Disconnected ends an attempt or a connection, and returns how long to wait before the next.
 func (s *Shipper) Disconnected(cause error, now clock.Now) time.Duration {
-	s.j.Disconnected()
-	welcomed := s.welcomed
-	s.session = session{}
-	if s.left {
+	s.own.Disconnected()
+	if s.state == left {
 		return 0
 	}
+	welcomed := s.state != connecting
+	s.session = session{j: s.own}
 	s.problem = cause.Error()
 	if stray := s.roster.Stray(); stray != nil && !welcomed && !errors.Is(cause, roster.ErrForeign) {
 		s.problem += "; and " + stray.Error()

@@ -73,9 +73,9 @@ func TestP5TheBoundFollowsABacklog(t *testing.T) {
 	w.elapsed += time.Minute
 	m.cut = false
 	if m.step(); m.s.credit != 0 {
-		t.Fatal("the model gave credit with its welcome")
+		t.Fatal("the store gave credit with its welcome")
 	}
-	if up, _, _ := m.s.Next(m.now()); up.Batch.GetCount() != 0 || up.Report.BacklogBytes == 0 {
+	if up, _ := m.send(); up.Batch.GetCount() != 0 || up.Report.BacklogBytes == 0 {
 		t.Fatalf("without credit, the host sent %d events and reported %v", up.Batch.GetCount(), up.Report)
 	}
 	steps := map[event.Time]bool{}
@@ -91,7 +91,7 @@ func TestP5TheBoundFollowsABacklog(t *testing.T) {
 func TestP6AFencedHostSealsLandsAndStaysOut(t *testing.T) {
 	w, m := newWorld(t, 1)
 	m.goAway()
-	w.store.set(1, wire.State_STATE_FENCED)
+	w.store.fence(1)
 	m.save(3) // it does not know yet
 	m.cut = false
 	w.run(time.Second)
@@ -135,6 +135,7 @@ func TestP6AnAdopterMayDieAtAnyStep(t *testing.T) {
 }
 
 func TestP6TwoAdoptersRace(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		w, m := newWorld(t, seed)
 		m.goAway()
@@ -183,7 +184,7 @@ func TestP1ALostDiskComesBackTwice(t *testing.T) {
 	twin.cut = true
 	twin.save(2)
 	w.run(5 * time.Second)
-	w.store.set(1, wire.State_STATE_LOST)
+	w.store.lose(1)
 	m.cut = false
 	w.run(time.Second)
 	twin.cut = false
@@ -208,85 +209,19 @@ func TestAnEmptyDirectoryIsANewEpoch(t *testing.T) {
 	}
 }
 
-func TestAForkThatCannotBeFoundStallsByName(t *testing.T) {
-	w, m := newWorld(t, 1)
-	old := w.add(m.fs.Copy())
-	old.cut = true
-	m.save(3)
-	w.run(time.Second)
-	w.store.expired = len(w.store.log)
-	old.save(3)
-	old.cut = false
-	w.run(5 * time.Second)
-	if w.wantStates("live 3"); old.report.GetTrouble() != wire.Trouble_TROUBLE_FORKED || !strings.Contains(old.report.Detail, "cannot be found") {
-		t.Fatalf("it reports %v", old.report)
-	}
-}
-
-// An image is restored after the log has dropped the events that it shares with its original.
-func TestP1AnOperatorCanEndASearchThatTheLogCannot(t *testing.T) {
-	w, m := newWorld(t, 1)
-	m.goAway()
-	m.save(2)
-	image := m.fs.Clone()
-	m.cut = false
-	m.save(3)
-	w.run(time.Second)
-	m.goAway()
-	w.store.set(1, wire.State_STATE_LOST)
-	w.store.expired = len(w.store.log)
-	restored := w.add(image)
-	restored.save(4)
-	if w.run(5 * time.Second); !strings.Contains(restored.s.Status().Problem, "journal landed") {
-		t.Fatalf("it gives no remedy: %+v", restored.s.Status())
-	}
-	if err := restored.j.Tell(1, 2); err != nil {
-		t.Fatal(err)
-	}
-	w.run(5 * time.Second)
-	w.wantStates("declared lost 5, live 4")
-	w.wantAllLanded()
-}
-
-// After the answer a twin lands more of the journal's events, and those expire too.
-func TestP1AnOperatorsAnswerLapsesWithTheLogThatFollowedIt(t *testing.T) {
-	w, m := newWorld(t, 1)
-	image := m.fs.Clone()
-	m.save(3)
-	w.run(time.Second)
-	m.goAway()
-	w.store.expired = len(w.store.log)
-	restored := w.add(image)
-	restored.save(2)
-	w.run(time.Second)
-	restored.goAway()
-	if err := restored.j.Tell(1, 0); err != nil {
-		t.Fatal(err)
-	}
-	w.add(restored.fs.Clone())
-	w.run(3 * time.Second)
-	w.wantStates("live 3, live 2")
-	w.store.expired = len(w.store.log)
-	restored.cut = false
-	if w.run(5 * time.Second); !strings.Contains(restored.s.Status().Problem, "journal landed") {
-		t.Fatalf("it does not ask again: %+v", restored.s.Status())
-	}
-}
-
 // The host was only cut off. The loss tells of no window after its declaration.
 func TestP1DamageToWhatWasSavedAfterALossOwesAnother(t *testing.T) {
 	w, m := newWorld(t, 1)
 	m.goAway()
-	w.store.set(1, wire.State_STATE_LOST)
+	w.store.lose(1)
 	w.run(time.Minute)
 	gap, flip := m.saveDamaged(3)
 	m.save(2)
 	flip()
 	m.cut = false
 	w.run(3 * time.Second)
-	if w.wantAllLanded(gap...); !m.s.Status().OwesLoss {
-		t.Fatalf("events are gone, and nothing stalls for them: %+v", m.s.Status())
-	}
+	w.wantAllLanded(gap...)
+	w.wantOneLoss()
 }
 
 func TestP1DamageLosesOnlyItsRecord(t *testing.T) {
@@ -313,7 +248,7 @@ func TestP1DamageLosesOnlyItsRecord(t *testing.T) {
 			m.goAway()
 			w.add(intact)
 			w.run(3 * time.Second)
-			w.wantStates("live 5, live 4, live 0")
+			w.wantStates("retired 5, live 4, live 0")
 			w.wantAllLanded()
 		})
 	}
@@ -392,15 +327,13 @@ func TestARecoveredCellGetsTheSameEventsAgain(t *testing.T) {
 	w, m := newWorld(t, 1)
 	m.save(2)
 	w.run(time.Second)
-	survivor := w.store.standing(1)
+	survivor := w.store.survivor()
 	lost := append(m.save(3), m.save(2)...)
 	w.run(2 * time.Second)
 	m.goAway()
 	before := w.store.landed[lost[4]]
-	for _, name := range lost {
-		delete(w.store.landed, name)
-	}
-	w.store.epochs[0].standing, w.store.watermark, m.cut = survivor, event.Time(survivor.Bound), false
+	w.store.recover(survivor)
+	m.cut = false
 	w.run(2 * time.Second)
 	if w.wantStates("live 7"); w.store.landed[lost[4]].Time != before.Time {
 		t.Fatal("an event changed")
@@ -409,28 +342,28 @@ func TestARecoveredCellGetsTheSameEventsAgain(t *testing.T) {
 
 func TestARecoveredCellGetsARetiredEpochAgain(t *testing.T) {
 	w, m := newWorld(t, 1)
-	survivor := w.store.standing(1)
-	lost := m.save(3)
-	w.store.set(1, wire.State_STATE_FENCED)
+	survivor := w.store.survivor()
+	m.save(3)
+	w.store.fence(1)
 	w.run(time.Second)
 	m.opt.Rejoin = true
 	m.reboot()
 	w.run(time.Second)
 	m.goAway()
 	m.save(2)
-	for _, name := range lost {
-		delete(w.store.landed, name)
-	}
-	w.store.epochs[0].standing, w.store.watermark, m.cut = survivor, event.Time(survivor.Bound), false
+	w.store.recover(survivor)
+	m.cut = false
 	m.reboot()
 	w.run(2 * time.Second)
+	w.store.confirm()
+	w.run(3 * time.Second)
 	w.wantStates("retired 3, live 2")
 	w.wantCurrentWatermark()
 }
 
 func TestP7EventsThatMayHaveMissedTheirWindowWaitForTheConfirmation(t *testing.T) {
 	w, m := newWorld(t, 1)
-	survivor := w.store.standing(1)
+	survivor := w.store.survivor()
 	m.save(2)
 	w.run(time.Second)
 	m.goAway()
@@ -443,7 +376,7 @@ func TestP7EventsThatMayHaveMissedTheirWindowWaitForTheConfirmation(t *testing.T
 	if w.wantStates("live 2"); m.report.GetTrouble() != wire.Trouble_TROUBLE_UNCONFIRMED {
 		t.Fatalf("it reports %v", m.report)
 	}
-	w.store.unconfirmed = false
+	w.store.confirm()
 	w.run(3 * time.Second)
 	w.wantStates("live 5")
 }

@@ -1,42 +1,39 @@
 package shipper
 
 import (
-	"bytes"
-	"slices"
-	"testing"
+	"fmt"
+	"maps"
+	"math"
+	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/celltime"
+	"github.com/larchpoint/plimsoll/internal/store/consensus"
+	"github.com/larchpoint/plimsoll/internal/store/intake"
+	"github.com/larchpoint/plimsoll/internal/store/ledger"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-// modelStore is the ship protocol for one host, as plainly as it can be written. It fails the
-// test if an event lands twice or late, or is billed in two lives.
-type modelStore struct {
-	t           *testing.T
-	now         func() event.Time
-	epochs      []*modelEpoch
-	log         []*wire.Entry
-	expired     int  // entries that a search can no longer read
-	recovered   bool // so every new branch is doubtful
-	recoveries  uint64
-	sealed      event.Time // by the earlier life
-	unconfirmed bool
-	taken       uint32 // an epoch that the recovered cell has given to another journal
-	watermark   event.Time
-	landed      map[string]landing // by sandbox, which the tests make unique
-	billed      map[string]landing // what the earlier life had landed
-}
-
-type modelEpoch struct {
-	id       []byte
-	floor    event.Time
-	branch   *wire.Branch
-	gap      *wire.Gap
-	standing *wire.Standing
+// testStore is the real leader, with entries that commit at once. It fails the test if an event
+// lands twice or late, or is billed in two lives.
+type testStore struct {
+	*world
+	core      *intake.Core
+	id        consensus.Identity
+	index     uint64
+	lead      time.Duration // of its boot-time clock, which passes the leader's short waits at once
+	watermark event.Time
+	landed    map[string]landing // by sandbox, which the tests make unique
+	billed    map[string]landing // in the earlier life
+	bills     runs.Set
 }
 
 type landing struct {
@@ -45,120 +42,141 @@ type landing struct {
 	event.Event
 }
 
-func refusal(kind wire.RefusalKind) *wire.Down {
-	return &wire.Down{Refusal: &wire.Refusal{Kind: kind, Message: kind.String()}}
+// survivor is a replica's disk.
+type survivor struct {
+	checkpoint []byte
+	index      uint64
+	landed     map[string]landing
 }
 
-func (m *modelStore) standing(epoch uint32) *wire.Standing {
-	st := proto.CloneOf(m.epochs[epoch-1].standing)
-	st.Index = uint64(len(m.log))
-	return st
+func newStore(w *world) *testStore {
+	s := &testStore{world: w, id: consensus.Identity{Cell: 7, Name: "c", Window: time.Second, Life: 1}}
+	s.restore(survivor{landed: map[string]landing{}})
+	return s
 }
 
-// recover begins a life in which epoch 1 stands as given.
-func (m *modelStore) recover(survivor *wire.Standing) {
-	m.recoveries, m.sealed, m.unconfirmed = m.recoveries+1, m.watermark, true
-	m.log, m.epochs[0].standing, m.watermark = nil, proto.CloneOf(survivor), event.Time(survivor.Bound)
-	m.billed, m.landed = m.landed, map[string]landing{}
+func (s *testStore) now() event.Time { return start.Add(s.elapsed) }
+func (s *testStore) clock() clock.Now {
+	return clock.Now{Wall: s.now(), Boot: time.Hour + s.elapsed + s.lead}
 }
 
-func (m *modelStore) hello(h *wire.Hello) *wire.Down {
-	epoch := uint32(1 + slices.IndexFunc(m.epochs, func(e *modelEpoch) bool { return bytes.Equal(e.id, h.JournalId) }))
-	if h.Epoch != 0 && h.Epoch == m.taken {
-		down := refusal(wire.RefusalKind_REFUSAL_RENUMBER)
-		down.Refusal.Life, down.Refusal.SealedBefore, down.Refusal.Watermark = 1+m.recoveries, int64(m.sealed), int64(m.watermark)
-		return down
-	}
-	if epoch == 0 {
-		later := m.epochs[min(int(h.SearchedEpoch), len(m.epochs)):]
-		if h.Branch != nil && slices.ContainsFunc(later, func(e *modelEpoch) bool { return e.branch != nil }) ||
-			h.BranchAhead && m.epochs[h.Branch.Epoch-1].standing.Seq > h.Branch.Seq {
-			return refusal(wire.RefusalKind_REFUSAL_RESYNC)
-		}
-		floor, branch := max(m.watermark, 1), proto.CloneOf(h.Branch)
-		if h.Epoch == 0 && !h.KeepTimes {
-			floor = max(floor, m.sealed)
-		}
-		if branch != nil {
-			branch.Doubtful = m.recovered
-		}
-		m.epochs = append(m.epochs, &modelEpoch{h.JournalId, floor, branch, h.Gap, &wire.Standing{Bound: int64(floor), State: wire.State_STATE_LIVE}})
-		epoch = uint32(len(m.epochs))
-	}
-	if h.Fence {
-		m.set(epoch, wire.State_STATE_FENCED)
-	}
-	w := &wire.Welcome{CellId: 7, Life: 1 + m.recoveries, Epoch: epoch, EnrolFloor: int64(m.epochs[epoch-1].floor)}
-	w.Unconfirmed, w.SealedBefore = m.unconfirmed, int64(m.sealed)
-	for i, e := range m.epochs {
-		w.Epochs = append(w.Epochs, &wire.HostEpoch{Epoch: uint32(i + 1), Standing: m.standing(uint32(i + 1)), Branch: e.branch, Gap: e.gap, EnrolFloor: int64(e.floor)})
-	}
-	return &wire.Down{Welcome: w, Standing: m.standing(epoch), CellClock: int64(m.now())}
+func (s *testStore) ledger() *ledger.Ledger {
+	l, _ := s.core.Ledger()
+	return l
 }
 
-func (m *modelStore) set(epoch uint32, state wire.State) {
-	if st := m.epochs[epoch-1].standing; !hasLeft(st) {
-		st.State = state
-	}
-	low := event.MaxTime
-	for _, e := range m.epochs {
-		if !hasLeft(e.standing) {
-			low = min(low, event.Time(e.standing.Bound))
-		}
-	}
-	if low == event.MaxTime {
-		low = m.now()
-	}
-	m.watermark = max(m.watermark, low)
+func (s *testStore) restore(from survivor) {
+	s.core = intake.New(intake.Config{Retain: 24 * time.Hour, Replicas: func() []string { return []string{"a"} }})
+	testkit.Check(s.t, s.core.Restore(s.id, from.index, from.checkpoint))
+	s.index, s.landed, s.watermark = from.index, maps.Clone(from.landed), s.ledger().Watermark()
+	s.core.Lead(s.id.Life, clock.Now{Wall: s.now()})
+	s.commit()
 }
 
-// batch lands b, and returns the answer.
-func (m *modelStore) batch(epoch uint32, b *wire.Batch) *wire.Down {
-	st := m.epochs[epoch-1].standing
-	if b != nil {
-		var c event.Columns
-		if b.Count > 0 {
-			if err := block.Decode(b.Block, &c); err != nil {
-				m.t.Fatal(err)
-			}
+func (s *testStore) survivor() survivor {
+	return survivor{s.core.Checkpoint(), s.index, maps.Clone(s.landed)}
+}
+
+// recover begins a life from an old disk. The biller had closed every sealed window.
+func (s *testStore) recover(from survivor) {
+	s.id.Life, s.id.Published = s.id.Life+1, max(s.watermark, s.id.Published)
+	s.billed, s.bills = map[string]landing{}, runs.Set{}
+	for name, at := range s.landed {
+		if at.Time < s.closedBefore() {
+			s.billed[name] = at
+			s.bills.AddAll(s.ledger().Producer(producer(at.epoch)).Runs.Names(runs.Between(at.seq-1, at.seq)))
 		}
-		if c.Len() != int(b.Count) || event.Sum(b.SumBefore).After(event.Seq(b.FirstSeq), c.Fingerprints(nil)) != event.Sum(b.Sum) {
-			m.t.Fatalf("the batch at %d does not match its count or checksum", b.FirstSeq)
+	}
+	for _, m := range s.copies {
+		m.hangUp()
+	}
+	s.restore(from)
+}
+
+func (s *testStore) closedBefore() event.Time { return s.id.Published.Window(time.Second) }
+
+func producer(epoch event.Epoch) event.Producer { return event.Producer{Host: "h", Epoch: epoch} }
+
+// ask runs an operator's request.
+func (s *testStore) ask(request func(done func(error), now clock.Now)) (err error) {
+	request(func(e error) { err = e }, s.clock())
+	s.hurry(5 * time.Millisecond)
+	return err
+}
+
+func (s *testStore) giveBills() {
+	bills := &wire.Bills{Names: s.bills.Wire(), Before: int64(s.closedBefore())}
+	testkit.Check(s.t, s.ask(func(done func(error), now clock.Now) { s.core.TakeBills(bills, event.Unset, done, now) }))
+}
+
+func (s *testStore) confirm() { testkit.Check(s.t, s.ask(s.core.ConfirmRecovery)) }
+
+func (s *testStore) fence(epoch event.Epoch) {
+	testkit.Check(s.t, s.ask(func(done func(error), now clock.Now) { s.core.Fence(producer(epoch), "operator", done, now) }))
+}
+
+// lose declares an epoch lost, at a moment when none of its copies is connected.
+func (s *testStore) lose(epoch event.Epoch) {
+	for _, m := range s.copies {
+		if m.epoch == epoch {
+			m.hangUp()
 		}
-		if hasLeft(st) || b.FirstSeq != st.Seq+1 || b.SumBefore != st.Sum || b.Count > 0 && slices.Min(c.Times) < event.Time(st.Bound) {
-			return refusal(wire.RefusalKind_REFUSAL_RESYNC)
+	}
+	_ = s.ask(func(done func(error), now clock.Now) {
+		s.core.DeclareLost(producer(epoch), "operator", "gone", done, now)
+	}) // it may have left
+}
+
+func (s *testStore) holders() []cell.Holder { return testkit.Must(s.core.Watermark(s.clock())).HeldBy }
+
+func (s *testStore) states() string {
+	var all []string
+	for _, p := range s.ledger().Epochs("h") {
+		all = append(all, fmt.Sprintf("%s %d", stateName(p.Standing(0)), p.Seq))
+	}
+	return strings.Join(all, ", ")
+}
+
+// hurry commits what waits, as if some time had passed.
+func (s *testStore) hurry(d time.Duration) {
+	s.commit()
+	s.lead += d
+	s.commit()
+}
+
+func (s *testStore) commit() {
+	for {
+		pipeline := consensus.Pipeline{NextIndex: s.index + 1, CellClock: s.now(), Clocks: new(celltime.Keeper), Space: math.MaxInt64}
+		data, _ := s.core.Propose(pipeline, s.clock())
+		if data == nil {
+			return
 		}
+		e := new(wire.Entry)
+		testkit.Check(s.t, proto.Unmarshal(data, e))
+		s.check(e)
+		s.transcript.entry(e)
+		s.index++
+		s.core.Apply(s.index, s.id.Life, data, s.clock())
+		s.watermark = event.Time(e.Watermark)
+	}
+}
+
+func (s *testStore) check(e *wire.Entry) {
+	var c event.Columns
+	for _, b := range e.Batches {
+		if b.Count == 0 {
+			continue
+		}
+		testkit.Check(s.t, block.Decode(b.Block, &c))
 		for i, e := range c.All() {
-			if first, twice := m.landed[e.Sandbox]; twice || e.Time < m.watermark {
-				m.t.Fatalf("%s lands in epoch %d at %v, with the watermark at %v; before: %+v", e.Sandbox, epoch, e.Time, m.watermark, first)
+			if first, twice := s.landed[e.Sandbox]; twice || e.Time < s.watermark {
+				s.t.Fatalf("%s lands in epoch %d at %v, with the watermark at %v; before: %+v", e.Sandbox, b.Epoch, e.Time, s.watermark, first)
 			}
-			if first, had := m.billed[e.Sandbox]; had && first.Time < m.sealed && e.Time >= m.sealed {
-				m.t.Fatalf("%s lands at %v, and was billed as %+v", e.Sandbox, e.Time, first)
+			if first, billed := s.billed[e.Sandbox]; billed && e.Time >= s.closedBefore() {
+				s.t.Fatalf("%s lands at %v, and was billed as %+v", e.Sandbox, e.Time, first)
 			}
 			kept := e.Clone()
-			m.landed[kept.Sandbox] = landing{event.Epoch(epoch), event.Seq(b.FirstSeq) + event.Seq(i), kept}
+			s.landed[kept.Sandbox] = landing{event.Epoch(b.Epoch), event.Seq(b.FirstSeq) + event.Seq(i), kept}
 		}
-		st.Seq, st.Sum, st.Bound = st.Seq+uint64(b.Count), b.Sum, max(st.Bound, b.Bound)
-		if b.Count > 0 {
-			m.log = append(m.log, &wire.Entry{Batches: []*wire.Landing{{Host: "h", Epoch: epoch, FirstSeq: b.FirstSeq, Count: b.Count, Sum: b.Sum, Block: b.Block}}})
-		}
-		m.set(epoch, map[bool]wire.State{false: st.State, true: wire.State_STATE_RETIRED}[b.Seal])
 	}
-	return &wire.Down{Standing: m.standing(epoch), CellClock: int64(m.now()), Credit: 1 << 40}
-}
-
-func (m *modelStore) read(r *wire.ReadRequest) *wire.ReadFrame {
-	from, err := cell.ParseCursor(r.Cursor)
-	if err != nil {
-		m.t.Fatal(err)
-	}
-	if !from.IsZero() && from.Index <= uint64(m.expired) {
-		return &wire.ReadFrame{ErrorCode: string(cell.CursorExpired)}
-	}
-	frame := &wire.ReadFrame{Done: true, NextIndex: uint64(len(m.log) + 1)}
-	for index := max(from.Index, uint64(m.expired+1)); index <= uint64(len(m.log)); index++ {
-		data, _ := proto.Marshal(m.log[index-1])
-		frame.Entries = append(frame.Entries, &wire.Logged{Index: index, Entry: data})
-	}
-	return frame
 }

@@ -12,9 +12,13 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/intake"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
@@ -22,36 +26,45 @@ import (
 
 const start = event.Time(1_800_000_000_000_000)
 
-// world is a model store and the copies of one host's journal, on one thread and one seed.
+// world is a store and the copies of one host's journal, on one thread and one seed.
 type world struct {
-	t       *testing.T
-	rng     *rand.Rand
-	entropy io.Reader
-	elapsed time.Duration
-	store   *modelStore
-	copies  []*machine
-	saved   map[string]journal.Saved
-	named   int
+	t          *testing.T
+	rng        *rand.Rand
+	entropy    io.Reader
+	elapsed    time.Duration
+	store      *testStore
+	transcript *transcript // nil unless the test prints one
+	copies     []*machine
+	saved      map[string]journal.Saved
+	named      int
 }
 
 type machine struct {
 	*world
-	fs     *memdisk.FS
-	files  disk.FS // in the place of fs, if set
-	skew   time.Duration
-	boots  int
-	cut    bool
-	opt    Options
-	j      *journal.Journal
-	s      *Shipper
-	epoch  uint32 // of the connection; zero if there is none
-	downs  []*wire.Down
-	report *wire.Report
+	fs      *memdisk.FS
+	files   disk.FS // in the place of fs, if set
+	skew    time.Duration
+	boots   int
+	cut     bool
+	opt     Options
+	j       *journal.Journal
+	s       *Shipper
+	name    string
+	session *intake.Session // nil if there is no connection
+	epoch   event.Epoch     // that it was welcomed as
+	pace    time.Duration   // that the store seems to set
+	downs   []*wire.Down
+	report  *wire.Report
+}
+
+func emptyWorld(t *testing.T, seed uint64) *world {
+	w := &world{t: t, rng: rand.New(rand.NewPCG(seed, 1)), entropy: rand.NewChaCha8([32]byte{byte(seed)}), saved: map[string]journal.Saved{}}
+	w.store = newStore(w)
+	return w
 }
 
 func newWorld(t *testing.T, seed uint64) (*world, *machine) {
-	w := &world{t: t, rng: rand.New(rand.NewPCG(seed, 1)), entropy: rand.NewChaCha8([32]byte{byte(seed)}), saved: map[string]journal.Saved{}}
-	w.store = &modelStore{t: t, now: func() event.Time { return start.Add(w.elapsed) }, landed: map[string]landing{}}
+	w := emptyWorld(t, seed)
 	m := w.add(memdisk.New(seed))
 	w.run(time.Second)
 	return w, m
@@ -82,7 +95,8 @@ func (m *machine) open() {
 		m.t.Fatal(err)
 	}
 	m.opt.Replicas, m.opt.Jitter = []string{"a"}, func(time.Duration) time.Duration { return 0 }
-	m.j, m.s, m.epoch, m.downs = j, New(j, m.opt), 0, nil
+	m.close()
+	m.j, m.s = j, New(j, m.opt)
 }
 
 func (m *machine) reboot() {
@@ -119,8 +133,57 @@ func (m *machine) save(n int) []string { return m.stamp(n, nil)() }
 func (m *machine) check(err error) {
 	if err != nil {
 		m.s.Disconnected(err, m.now())
-		m.epoch, m.downs = 0, nil
+		m.transcript.ended(m, err)
+		m.close()
 	}
+}
+
+func (m *machine) close() {
+	if m.session != nil {
+		m.store.core.Close(m.session)
+	}
+	m.session, m.epoch, m.downs = nil, 0, nil
+}
+
+var errCut = errors.New("cut off")
+
+func (m *machine) hangUp() {
+	if m.session != nil {
+		m.check(errCut)
+	}
+}
+
+func (m *machine) connect() {
+	hello := m.s.Connect(m.now()).Hello.Hello
+	m.transcript.hello(m, hello)
+	m.session = m.store.core.Open(hello, "h", func(down *wire.Down) { m.downs = append(m.downs, down) }, m.store.clock())
+	m.store.hurry(4 * time.Millisecond)
+	m.receive()
+}
+
+// receive takes all that the store has sent.
+func (m *machine) receive() {
+	for len(m.downs) > 0 {
+		down := m.downs[0]
+		m.downs = m.downs[1:]
+		if down.Welcome != nil {
+			m.epoch = event.Epoch(down.Welcome.Epoch)
+		}
+		down.PaceMs = uint32(m.pace.Milliseconds())
+		m.transcript.down(m, down)
+		m.check(m.s.Receive(down, m.now()))
+	}
+}
+
+// send passes on the shipper's next message, if it has one.
+func (m *machine) send() (*wire.Up, time.Duration) {
+	up, wait, err := m.s.Next(m.now())
+	if m.check(err); up != nil {
+		m.transcript.up(m, up)
+		m.report = cmp.Or(up.Report, m.report)
+		m.store.core.Receive(m.session, intake.NewChecker(producer(m.epoch), time.Second).Check(proto.CloneOf(up)), m.store.clock())
+	}
+	return up, wait
 }
 
 func (m *machine) do(job *journal.Job) {
@@ -136,29 +199,17 @@ func (m *machine) step() {
 	m.do(m.j.NextMark(m.now()))
 	_ = m.j.Trim(m.now()) // fails if the disk is dying
 	switch {
-	case m.cut && m.epoch != 0:
-		m.check(errors.New("cut off"))
-	case m.cut || m.s.Status().Left || m.fs.Dead():
-	case m.epoch == 0:
-		down := m.store.hello(m.s.Connect(m.now()).Hello.Hello)
-		m.epoch = down.GetWelcome().GetEpoch()
-		m.check(m.s.Receive(down, m.now()))
-	case m.s.Search() != nil:
-		_, err := m.s.Found(m.store.read(m.s.Search().Request), m.now())
-		m.check(err)
-	case len(m.downs) > 0 && (m.downs[len(m.downs)-1].Refusal != nil || m.rng.IntN(3) > 0):
-		down := m.downs[0]
-		m.downs = m.downs[1:]
-		m.check(m.s.Receive(down, m.now()))
+	case m.cut:
+		m.hangUp()
+	case m.s.Status().Left || m.fs.Dead():
+	case m.session == nil:
+		m.connect()
+	case len(m.downs) > 0 && (m.transcript != nil || m.downs[len(m.downs)-1].Refusal != nil || m.rng.IntN(3) > 0):
+		m.receive()
 	default:
-		up, _, err := m.s.Next(m.now())
-		if m.check(err); up != nil {
-			m.downs = append(m.downs, m.store.batch(m.epoch, up.Batch))
-			if up.Report != nil {
-				m.report = up.Report
-			}
-		}
+		m.send()
 	}
+	m.store.commit()
 }
 
 func (w *world) run(d time.Duration) {
@@ -183,13 +234,19 @@ func (w *world) wantAllLanded(except ...string) {
 
 func (w *world) wantStates(want string) {
 	w.t.Helper()
-	var got []string
-	for _, e := range w.store.epochs {
-		got = append(got, fmt.Sprintf("%s %d", stateName(e.standing), e.standing.Seq))
+	if got := w.store.states(); got != want {
+		w.t.Fatalf("the epochs are %q, want %q", got, want)
 	}
-	if strings.Join(got, ", ") != want {
-		w.t.Fatalf("the epochs are %q, want %q", strings.Join(got, ", "), want)
+}
+
+// wantOneLoss checks that exactly one epoch stalls as damaged, and declares it lost.
+func (w *world) wantOneLoss() {
+	w.t.Helper()
+	damaged := slices.DeleteFunc(w.store.holders(), func(h cell.Holder) bool { return h.Reason != cell.Damaged })
+	if len(damaged) != 1 {
+		w.t.Fatalf("events are gone, and the watermark is held by %+v", w.store.holders())
 	}
+	w.store.lose(damaged[0].Epoch)
 }
 
 func (w *world) wantCurrentWatermark() {
@@ -229,7 +286,7 @@ func (m *machine) upset(copies bool) {
 	case n < 82 && copies && len(m.copies) < 3 && !m.fs.Dead():
 		m.add(m.fs.Clone()).cut = m.rng.IntN(2) == 0
 	case n < 84 && copies:
-		m.store.set(uint32(1+m.rng.IntN(len(m.store.epochs))), wire.State_STATE_LOST)
+		m.store.lose(event.Epoch(1 + m.rng.IntN(len(m.store.ledger().Epochs("h")))))
 	default:
 		m.run(time.Duration(m.rng.IntN(1000)) * time.Millisecond)
 	}
@@ -243,6 +300,7 @@ func (m *machine) rot() {
 
 // With bits flipping, events can be lost. None may land twice or late, and shipping must go on.
 func TestP5RotNeverDoublesOrDelaysPastTheWatermark(t *testing.T) {
+	t.Parallel()
 	for seed := range *seedsFlag {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			w, m := newWorld(t, seed)
@@ -286,11 +344,12 @@ func runUpsets(t *testing.T, seed uint64, copies bool) *world {
 var seedsFlag = flag.Uint64("seeds", 150, "how many seeds each random test tries")
 
 func TestP1P2P5ThroughCrashesCutsAndClockSteps(t *testing.T) {
+	t.Parallel()
 	for seed := range *seedsFlag {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			w := runUpsets(t, seed, false)
-			if len(w.store.epochs) != 1 {
-				t.Fatalf("one journal took %d epochs", len(w.store.epochs))
+			if len(w.store.ledger().Epochs("h")) != 1 {
+				t.Fatalf("one journal took the epochs %s", w.store.states())
 			}
 			for name, saved := range w.saved {
 				if got := w.store.landed[name]; got.seq != saved.Seq || got.Time != saved.Time && !got.ClockFault {
@@ -305,6 +364,7 @@ func TestP1P2P5ThroughCrashesCutsAndClockSteps(t *testing.T) {
 }
 
 func TestP1CopiesOfAJournalLandEachEventOnce(t *testing.T) {
+	t.Parallel()
 	for seed := range *seedsFlag {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runUpsets(t, seed, true) })
 	}

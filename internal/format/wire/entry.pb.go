@@ -79,7 +79,7 @@ func (NoticeKind) EnumDescriptor() ([]byte, []int) {
 }
 
 // Entry describes itself: the leader runs the state machine ahead and writes down the results,
-// so a reader needs no state but the entry. Batches apply first, then notices, then controls.
+// so a reader needs no state but the entry. Batches apply first, then namings, notices and controls.
 type Entry struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -96,7 +96,8 @@ type Entry struct {
 	// The windows that this entry seals, by start, leaving out those with no events.
 	Sealed []*Window `protobuf:"bytes,10,rep,name=sealed,proto3" json:"sealed,omitempty"`
 	// Every declared loss that overlaps a window which this entry seals.
-	Losses []*Loss `protobuf:"bytes,11,rep,name=losses,proto3" json:"losses,omitempty"`
+	Losses  []*Loss   `protobuf:"bytes,11,rep,name=losses,proto3" json:"losses,omitempty"`
+	Namings []*Naming `protobuf:"bytes,12,rep,name=namings,proto3" json:"namings,omitempty"`
 	// The entry so many before this one had been committed when this one was proposed.
 	CommitLag uint32 `protobuf:"varint,14,opt,name=commit_lag,json=commitLag,proto3" json:"commit_lag,omitempty"`
 	// Set if an earlier life of the cell may have sealed some of the same windows: those that end by this time.
@@ -210,6 +211,13 @@ func (x *Entry) GetSealed() []*Window {
 func (x *Entry) GetLosses() []*Loss {
 	if x != nil {
 		return x.Losses
+	}
+	return nil
+}
+
+func (x *Entry) GetNamings() []*Naming {
+	if x != nil {
+		return x.Namings
 	}
 	return nil
 }
@@ -336,10 +344,10 @@ type Notice struct {
 	Epoch         uint32                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	JournalId     []byte                 `protobuf:"bytes,4,opt,name=journal_id,json=journalId,proto3" json:"journal_id,omitempty"` // enrolled
 	Floor         int64                  `protobuf:"fixed64,5,opt,name=floor,proto3" json:"floor,omitempty"`                        // enrolled
-	Branch        *Branch                `protobuf:"bytes,6,opt,name=branch,proto3" json:"branch,omitempty"`                        // enrolled by fork recovery
+	Branch        *Branch                `protobuf:"bytes,6,opt,name=branch,proto3" json:"branch,omitempty"`                        // enrolled
 	Loss          *Loss                  `protobuf:"bytes,7,opt,name=loss,proto3" json:"loss,omitempty"`                            // lost
 	By            string                 `protobuf:"bytes,8,opt,name=by,proto3" json:"by,omitempty"`                                // fenced: who asked
-	Gap           *Gap                   `protobuf:"bytes,9,opt,name=gap,proto3" json:"gap,omitempty"`                              // enrolled
+	Naming        *Naming                `protobuf:"bytes,10,opt,name=naming,proto3" json:"naming,omitempty"`                       // enrolled; absent from before there were runs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,102 +438,25 @@ func (x *Notice) GetBy() string {
 	return ""
 }
 
-func (x *Notice) GetGap() *Gap {
+func (x *Notice) GetNaming() *Naming {
 	if x != nil {
-		return x.Gap
+		return x.Naming
 	}
 	return nil
 }
 
-// Gap is the end of the events that a journal has left to its old epoch, and that may not have
-// landed there: it could not read them, or a recovery has forgotten them. A copy that goes on under
-// that epoch without them stalls it until it is declared lost.
-type Gap struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Epoch uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Seq   uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
-	Sum   uint64                 `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
-	// Set by the store. The old epoch had retired at another position, so the new one stalls instead.
-	Abandoned     bool `protobuf:"varint,4,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Gap) Reset() {
-	*x = Gap{}
-	mi := &file_entry_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Gap) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Gap) ProtoMessage() {}
-
-func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
-func (*Gap) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Gap) GetEpoch() uint32 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Gap) GetSeq() uint64 {
-	if x != nil {
-		return x.Seq
-	}
-	return 0
-}
-
-func (x *Gap) GetSum() uint64 {
-	if x != nil {
-		return x.Sum
-	}
-	return 0
-}
-
-func (x *Gap) GetAbandoned() bool {
-	if x != nil {
-		return x.Abandoned
-	}
-	return false
-}
-
-// Branch says that an epoch's first event is the one that followed (epoch, seq) in a journal
-// which forked from that epoch.
+// Branch says which epoch a new one parted from, and after which of its events.
 type Branch struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Epoch uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Seq   uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
-	Sum   uint64                 `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
-	// Set by the store. A recovery may have forgotten what the branch's search found, so it must
-	// look in every lower epoch of its host before it lands what it carried, and they must wait for it.
-	Doubtful      bool `protobuf:"varint,5,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Branch) Reset() {
 	*x = Branch{}
-	mi := &file_entry_proto_msgTypes[4]
+	mi := &file_entry_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +468,7 @@ func (x *Branch) String() string {
 func (*Branch) ProtoMessage() {}
 
 func (x *Branch) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[4]
+	mi := &file_entry_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +481,7 @@ func (x *Branch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Branch.ProtoReflect.Descriptor instead.
 func (*Branch) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{4}
+	return file_entry_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Branch) GetEpoch() uint32 {
@@ -567,18 +498,195 @@ func (x *Branch) GetSeq() uint64 {
 	return 0
 }
 
-func (x *Branch) GetSum() uint64 {
+// Span and RunRanges are the parts of a runs.Table and of a runs.Set.
+type Span struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	Skip          uint64                 `protobuf:"varint,3,opt,name=skip,proto3" json:"skip,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Span) Reset() {
+	*x = Span{}
+	mi := &file_entry_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Span) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Span) ProtoMessage() {}
+
+func (x *Span) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[4]
 	if x != nil {
-		return x.Sum
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Span.ProtoReflect.Descriptor instead.
+func (*Span) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Span) GetRun() uint64 {
+	if x != nil {
+		return x.Run
 	}
 	return 0
 }
 
-func (x *Branch) GetDoubtful() bool {
+func (x *Span) GetAfter() uint64 {
 	if x != nil {
-		return x.Doubtful
+		return x.After
+	}
+	return 0
+}
+
+func (x *Span) GetSkip() uint64 {
+	if x != nil {
+		return x.Skip
+	}
+	return 0
+}
+
+type RunRanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	Ends          []uint64               `protobuf:"varint,2,rep,packed,name=ends,proto3" json:"ends,omitempty"` // after, through, after, through, …
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunRanges) Reset() {
+	*x = RunRanges{}
+	mi := &file_entry_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunRanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunRanges) ProtoMessage() {}
+
+func (x *RunRanges) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunRanges.ProtoReflect.Descriptor instead.
+func (*RunRanges) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RunRanges) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *RunRanges) GetEnds() []uint64 {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
+}
+
+// Naming says what a producer's events are called, from the first that has not landed.
+type Naming struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"` // these two only in Entry.namings
+	Epoch uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Runs  []*Span                `protobuf:"bytes,3,rep,name=runs,proto3" json:"runs,omitempty"`
+	// No journal speaks for the epoch any more. It retires once the events that it owes have landed.
+	Closed        bool         `protobuf:"varint,4,opt,name=closed,proto3" json:"closed,omitempty"`
+	Owes          []*RunRanges `protobuf:"bytes,5,rep,name=owes,proto3" json:"owes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Naming) Reset() {
+	*x = Naming{}
+	mi := &file_entry_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Naming) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Naming) ProtoMessage() {}
+
+func (x *Naming) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Naming.ProtoReflect.Descriptor instead.
+func (*Naming) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Naming) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *Naming) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Naming) GetRuns() []*Span {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *Naming) GetClosed() bool {
+	if x != nil {
+		return x.Closed
 	}
 	return false
+}
+
+func (x *Naming) GetOwes() []*RunRanges {
+	if x != nil {
+		return x.Owes
+	}
+	return nil
 }
 
 type Loss struct {
@@ -596,7 +704,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_entry_proto_msgTypes[5]
+	mi := &file_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +716,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[5]
+	mi := &file_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +729,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{5}
+	return file_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Loss) GetHost() string {
@@ -687,7 +795,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_entry_proto_msgTypes[6]
+	mi := &file_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +807,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[6]
+	mi := &file_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +820,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{6}
+	return file_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Window) GetStart() int64 {
@@ -759,6 +867,7 @@ type Control struct {
 	//	*Control_DeleteReader
 	//	*Control_BeginLife
 	//	*Control_ConfirmRecovery
+	//	*Control_Bills
 	Change        isControl_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -766,7 +875,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_entry_proto_msgTypes[7]
+	mi := &file_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +887,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[7]
+	mi := &file_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +900,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{7}
+	return file_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Control) GetChange() isControl_Change {
@@ -837,6 +946,15 @@ func (x *Control) GetConfirmRecovery() bool {
 	return false
 }
 
+func (x *Control) GetBills() *Bills {
+	if x != nil {
+		if x, ok := x.Change.(*Control_Bills); ok {
+			return x.Bills
+		}
+	}
+	return nil
+}
+
 type isControl_Change interface {
 	isControl_Change()
 }
@@ -857,6 +975,10 @@ type Control_ConfirmRecovery struct {
 	ConfirmRecovery bool `protobuf:"varint,4,opt,name=confirm_recovery,json=confirmRecovery,proto3,oneof"`
 }
 
+type Control_Bills struct {
+	Bills *Bills `protobuf:"bytes,5,opt,name=bills,proto3,oneof"`
+}
+
 func (*Control_SetReader) isControl_Change() {}
 
 func (*Control_DeleteReader) isControl_Change() {}
@@ -864,6 +986,62 @@ func (*Control_DeleteReader) isControl_Change() {}
 func (*Control_BeginLife) isControl_Change() {}
 
 func (*Control_ConfirmRecovery) isControl_Change() {}
+
+func (*Control_Bills) isControl_Change() {}
+
+// Bills is a part of what a biller had billed when the cell's earlier life ended.
+type Bills struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Names []*RunRanges           `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// In the last part: the end of the last window that it had closed.
+	Before        int64 `protobuf:"fixed64,2,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bills) Reset() {
+	*x = Bills{}
+	mi := &file_entry_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bills) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bills) ProtoMessage() {}
+
+func (x *Bills) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bills.ProtoReflect.Descriptor instead.
+func (*Bills) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Bills) GetNames() []*RunRanges {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *Bills) GetBefore() int64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
 
 type ReaderPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -876,7 +1054,7 @@ type ReaderPosition struct {
 
 func (x *ReaderPosition) Reset() {
 	*x = ReaderPosition{}
-	mi := &file_entry_proto_msgTypes[8]
+	mi := &file_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +1066,7 @@ func (x *ReaderPosition) String() string {
 func (*ReaderPosition) ProtoMessage() {}
 
 func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[8]
+	mi := &file_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +1079,7 @@ func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderPosition.ProtoReflect.Descriptor instead.
 func (*ReaderPosition) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{8}
+	return file_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReaderPosition) GetName() string {
@@ -936,7 +1114,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_entry_proto_msgTypes[9]
+	mi := &file_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1126,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[9]
+	mi := &file_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1139,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{9}
+	return file_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Life) GetId() uint64 {
@@ -982,7 +1160,7 @@ var File_entry_proto protoreflect.FileDescriptor
 
 const file_entry_proto_rawDesc = "" +
 	"\n" +
-	"\ventry.proto\x12\bplimsoll\"\x90\x04\n" +
+	"\ventry.proto\x12\bplimsoll\"\xbc\x04\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
@@ -996,7 +1174,8 @@ const file_entry_proto_rawDesc = "" +
 	"\x05added\x18\t \x03(\v2\x10.plimsoll.WindowR\x05added\x12(\n" +
 	"\x06sealed\x18\n" +
 	" \x03(\v2\x10.plimsoll.WindowR\x06sealed\x12&\n" +
-	"\x06losses\x18\v \x03(\v2\x0e.plimsoll.LossR\x06losses\x12\x1d\n" +
+	"\x06losses\x18\v \x03(\v2\x0e.plimsoll.LossR\x06losses\x12*\n" +
+	"\anamings\x18\f \x03(\v2\x10.plimsoll.NamingR\anamings\x12\x1d\n" +
 	"\n" +
 	"commit_lag\x18\x0e \x01(\rR\tcommitLag\x12#\n" +
 	"\rsealed_before\x18\x0f \x01(\x10R\fsealedBefore\x12+\n" +
@@ -1008,7 +1187,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12\x10\n" +
 	"\x03sum\x18\x05 \x01(\x06R\x03sum\x12\x14\n" +
 	"\x05block\x18\x06 \x01(\fR\x05block\x12\x14\n" +
-	"\x05bound\x18\a \x01(\x10R\x05bound\"\x90\x02\n" +
+	"\x05bound\x18\a \x01(\x10R\x05bound\"\x9f\x02\n" +
 	"\x06Notice\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.plimsoll.NoticeKindR\x04kind\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x14\n" +
@@ -1018,18 +1197,26 @@ const file_entry_proto_rawDesc = "" +
 	"\x05floor\x18\x05 \x01(\x10R\x05floor\x12(\n" +
 	"\x06branch\x18\x06 \x01(\v2\x10.plimsoll.BranchR\x06branch\x12\"\n" +
 	"\x04loss\x18\a \x01(\v2\x0e.plimsoll.LossR\x04loss\x12\x0e\n" +
-	"\x02by\x18\b \x01(\tR\x02by\x12\x1f\n" +
-	"\x03gap\x18\t \x01(\v2\r.plimsoll.GapR\x03gap\"]\n" +
-	"\x03Gap\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x10\n" +
-	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x1c\n" +
-	"\tabandoned\x18\x04 \x01(\bR\tabandoned\"^\n" +
+	"\x02by\x18\b \x01(\tR\x02by\x12(\n" +
+	"\x06naming\x18\n" +
+	" \x01(\v2\x10.plimsoll.NamingR\x06namingJ\x04\b\t\x10\n" +
+	"\"<\n" +
 	"\x06Branch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x10\n" +
-	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x1a\n" +
-	"\bdoubtful\x18\x05 \x01(\bR\bdoubtful\"\x9b\x01\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seqJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"B\n" +
+	"\x04Span\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x12\n" +
+	"\x04skip\x18\x03 \x01(\x04R\x04skip\"1\n" +
+	"\tRunRanges\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x12\n" +
+	"\x04ends\x18\x02 \x03(\x04R\x04ends\"\x97\x01\n" +
+	"\x06Naming\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\"\n" +
+	"\x04runs\x18\x03 \x03(\v2\x0e.plimsoll.SpanR\x04runs\x12\x16\n" +
+	"\x06closed\x18\x04 \x01(\bR\x06closed\x12'\n" +
+	"\x04owes\x18\x05 \x03(\v2\x13.plimsoll.RunRangesR\x04owes\"\x9b\x01\n" +
 	"\x04Loss\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1d\n" +
@@ -1045,15 +1232,19 @@ const file_entry_proto_rawDesc = "" +
 	"\x05moved\x18\x03 \x01(\x04R\x05moved\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\x06R\x06digest\x12\x1f\n" +
 	"\vfirst_index\x18\x05 \x01(\x04R\n" +
-	"firstIndex\"\xd3\x01\n" +
+	"firstIndex\"\xfc\x01\n" +
 	"\aControl\x129\n" +
 	"\n" +
 	"set_reader\x18\x01 \x01(\v2\x18.plimsoll.ReaderPositionH\x00R\tsetReader\x12%\n" +
 	"\rdelete_reader\x18\x02 \x01(\tH\x00R\fdeleteReader\x12/\n" +
 	"\n" +
 	"begin_life\x18\x03 \x01(\v2\x0e.plimsoll.LifeH\x00R\tbeginLife\x12+\n" +
-	"\x10confirm_recovery\x18\x04 \x01(\bH\x00R\x0fconfirmRecoveryB\b\n" +
-	"\x06change\"R\n" +
+	"\x10confirm_recovery\x18\x04 \x01(\bH\x00R\x0fconfirmRecovery\x12'\n" +
+	"\x05bills\x18\x05 \x01(\v2\x0f.plimsoll.BillsH\x00R\x05billsB\b\n" +
+	"\x06change\"J\n" +
+	"\x05Bills\x12)\n" +
+	"\x05names\x18\x01 \x03(\v2\x13.plimsoll.RunRangesR\x05names\x12\x16\n" +
+	"\x06before\x18\x02 \x01(\x10R\x06before\"R\n" +
 	"\x0eReaderPosition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
@@ -1082,39 +1273,47 @@ func file_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_entry_proto_goTypes = []any{
 	(NoticeKind)(0),        // 0: plimsoll.NoticeKind
 	(*Entry)(nil),          // 1: plimsoll.Entry
 	(*Landing)(nil),        // 2: plimsoll.Landing
 	(*Notice)(nil),         // 3: plimsoll.Notice
-	(*Gap)(nil),            // 4: plimsoll.Gap
-	(*Branch)(nil),         // 5: plimsoll.Branch
-	(*Loss)(nil),           // 6: plimsoll.Loss
-	(*Window)(nil),         // 7: plimsoll.Window
-	(*Control)(nil),        // 8: plimsoll.Control
-	(*ReaderPosition)(nil), // 9: plimsoll.ReaderPosition
-	(*Life)(nil),           // 10: plimsoll.Life
+	(*Branch)(nil),         // 4: plimsoll.Branch
+	(*Span)(nil),           // 5: plimsoll.Span
+	(*RunRanges)(nil),      // 6: plimsoll.RunRanges
+	(*Naming)(nil),         // 7: plimsoll.Naming
+	(*Loss)(nil),           // 8: plimsoll.Loss
+	(*Window)(nil),         // 9: plimsoll.Window
+	(*Control)(nil),        // 10: plimsoll.Control
+	(*Bills)(nil),          // 11: plimsoll.Bills
+	(*ReaderPosition)(nil), // 12: plimsoll.ReaderPosition
+	(*Life)(nil),           // 13: plimsoll.Life
 }
 var file_entry_proto_depIdxs = []int32{
 	2,  // 0: plimsoll.Entry.batches:type_name -> plimsoll.Landing
 	3,  // 1: plimsoll.Entry.notices:type_name -> plimsoll.Notice
-	8,  // 2: plimsoll.Entry.controls:type_name -> plimsoll.Control
-	7,  // 3: plimsoll.Entry.added:type_name -> plimsoll.Window
-	7,  // 4: plimsoll.Entry.sealed:type_name -> plimsoll.Window
-	6,  // 5: plimsoll.Entry.losses:type_name -> plimsoll.Loss
-	7,  // 6: plimsoll.Entry.left_out:type_name -> plimsoll.Window
-	0,  // 7: plimsoll.Notice.kind:type_name -> plimsoll.NoticeKind
-	5,  // 8: plimsoll.Notice.branch:type_name -> plimsoll.Branch
-	6,  // 9: plimsoll.Notice.loss:type_name -> plimsoll.Loss
-	4,  // 10: plimsoll.Notice.gap:type_name -> plimsoll.Gap
-	9,  // 11: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
-	10, // 12: plimsoll.Control.begin_life:type_name -> plimsoll.Life
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 2: plimsoll.Entry.controls:type_name -> plimsoll.Control
+	9,  // 3: plimsoll.Entry.added:type_name -> plimsoll.Window
+	9,  // 4: plimsoll.Entry.sealed:type_name -> plimsoll.Window
+	8,  // 5: plimsoll.Entry.losses:type_name -> plimsoll.Loss
+	7,  // 6: plimsoll.Entry.namings:type_name -> plimsoll.Naming
+	9,  // 7: plimsoll.Entry.left_out:type_name -> plimsoll.Window
+	0,  // 8: plimsoll.Notice.kind:type_name -> plimsoll.NoticeKind
+	4,  // 9: plimsoll.Notice.branch:type_name -> plimsoll.Branch
+	8,  // 10: plimsoll.Notice.loss:type_name -> plimsoll.Loss
+	7,  // 11: plimsoll.Notice.naming:type_name -> plimsoll.Naming
+	5,  // 12: plimsoll.Naming.runs:type_name -> plimsoll.Span
+	6,  // 13: plimsoll.Naming.owes:type_name -> plimsoll.RunRanges
+	12, // 14: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
+	13, // 15: plimsoll.Control.begin_life:type_name -> plimsoll.Life
+	11, // 16: plimsoll.Control.bills:type_name -> plimsoll.Bills
+	6,  // 17: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }
@@ -1122,11 +1321,12 @@ func file_entry_proto_init() {
 	if File_entry_proto != nil {
 		return
 	}
-	file_entry_proto_msgTypes[7].OneofWrappers = []any{
+	file_entry_proto_msgTypes[9].OneofWrappers = []any{
 		(*Control_SetReader)(nil),
 		(*Control_DeleteReader)(nil),
 		(*Control_BeginLife)(nil),
 		(*Control_ConfirmRecovery)(nil),
+		(*Control_Bills)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1134,7 +1334,7 @@ func file_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_entry_proto_rawDesc), len(file_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,6 +34,7 @@ type LedgerState struct {
 	Losses        []*Loss                `protobuf:"bytes,7,rep,name=losses,proto3" json:"losses,omitempty"`       // those that overlap an unsealed window
 	Readers       []*ReaderPosition      `protobuf:"bytes,8,rep,name=readers,proto3" json:"readers,omitempty"`     // by name
 	Marks         []*LedgerMark          `protobuf:"bytes,9,rep,name=marks,proto3" json:"marks,omitempty"`         // by index
+	Bills         []*Bills               `protobuf:"bytes,10,rep,name=bills,proto3" json:"bills,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -131,6 +132,13 @@ func (x *LedgerState) GetMarks() []*LedgerMark {
 	return nil
 }
 
+func (x *LedgerState) GetBills() []*Bills {
+	if x != nil {
+		return x.Bills
+	}
+	return nil
+}
+
 // LedgerMark says that no entry before index is newer than time.
 type LedgerMark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -188,6 +196,7 @@ type LedgerProducer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Enrolled      *Notice                `protobuf:"bytes,1,opt,name=enrolled,proto3" json:"enrolled,omitempty"`
 	Standing      *Standing              `protobuf:"bytes,2,opt,name=standing,proto3" json:"standing,omitempty"` // without an index
+	Naming        *Naming                `protobuf:"bytes,3,opt,name=naming,proto3" json:"naming,omitempty"`     // absent from version 1
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -236,12 +245,19 @@ func (x *LedgerProducer) GetStanding() *Standing {
 	return nil
 }
 
+func (x *LedgerProducer) GetNaming() *Naming {
+	if x != nil {
+		return x.Naming
+	}
+	return nil
+}
+
 var File_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\fledger.proto\x12\bplimsoll\x1a\ventry.proto\x1a\n" +
-	"ship.proto\"\xf6\x02\n" +
+	"ship.proto\"\x9d\x03\n" +
 	"\vLedgerState\x12\x1c\n" +
 	"\twatermark\x18\x01 \x01(\x10R\twatermark\x12\x1d\n" +
 	"\n" +
@@ -252,14 +268,17 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04open\x18\x06 \x03(\v2\x10.plimsoll.WindowR\x04open\x12&\n" +
 	"\x06losses\x18\a \x03(\v2\x0e.plimsoll.LossR\x06losses\x122\n" +
 	"\areaders\x18\b \x03(\v2\x18.plimsoll.ReaderPositionR\areaders\x12*\n" +
-	"\x05marks\x18\t \x03(\v2\x14.plimsoll.LedgerMarkR\x05marks\"6\n" +
+	"\x05marks\x18\t \x03(\v2\x14.plimsoll.LedgerMarkR\x05marks\x12%\n" +
+	"\x05bills\x18\n" +
+	" \x03(\v2\x0f.plimsoll.BillsR\x05bills\"6\n" +
 	"\n" +
 	"LedgerMark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04time\x18\x02 \x01(\x10R\x04time\"n\n" +
+	"\x04time\x18\x02 \x01(\x10R\x04time\"\x98\x01\n" +
 	"\x0eLedgerProducer\x12,\n" +
 	"\benrolled\x18\x01 \x01(\v2\x10.plimsoll.NoticeR\benrolled\x12.\n" +
-	"\bstanding\x18\x02 \x01(\v2\x12.plimsoll.StandingR\bstandingB5Z3github.com/larchpoint/plimsoll/internal/format/wireb\x06proto3"
+	"\bstanding\x18\x02 \x01(\v2\x12.plimsoll.StandingR\bstanding\x12(\n" +
+	"\x06naming\x18\x03 \x01(\v2\x10.plimsoll.NamingR\x06namingB5Z3github.com/larchpoint/plimsoll/internal/format/wireb\x06proto3"
 
 var (
 	file_ledger_proto_rawDescOnce sync.Once
@@ -282,23 +301,27 @@ var file_ledger_proto_goTypes = []any{
 	(*Window)(nil),         // 4: plimsoll.Window
 	(*Loss)(nil),           // 5: plimsoll.Loss
 	(*ReaderPosition)(nil), // 6: plimsoll.ReaderPosition
-	(*Notice)(nil),         // 7: plimsoll.Notice
-	(*Standing)(nil),       // 8: plimsoll.Standing
+	(*Bills)(nil),          // 7: plimsoll.Bills
+	(*Notice)(nil),         // 8: plimsoll.Notice
+	(*Standing)(nil),       // 9: plimsoll.Standing
+	(*Naming)(nil),         // 10: plimsoll.Naming
 }
 var file_ledger_proto_depIdxs = []int32{
-	3, // 0: plimsoll.LedgerState.life:type_name -> plimsoll.Life
-	2, // 1: plimsoll.LedgerState.producers:type_name -> plimsoll.LedgerProducer
-	4, // 2: plimsoll.LedgerState.open:type_name -> plimsoll.Window
-	5, // 3: plimsoll.LedgerState.losses:type_name -> plimsoll.Loss
-	6, // 4: plimsoll.LedgerState.readers:type_name -> plimsoll.ReaderPosition
-	1, // 5: plimsoll.LedgerState.marks:type_name -> plimsoll.LedgerMark
-	7, // 6: plimsoll.LedgerProducer.enrolled:type_name -> plimsoll.Notice
-	8, // 7: plimsoll.LedgerProducer.standing:type_name -> plimsoll.Standing
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3,  // 0: plimsoll.LedgerState.life:type_name -> plimsoll.Life
+	2,  // 1: plimsoll.LedgerState.producers:type_name -> plimsoll.LedgerProducer
+	4,  // 2: plimsoll.LedgerState.open:type_name -> plimsoll.Window
+	5,  // 3: plimsoll.LedgerState.losses:type_name -> plimsoll.Loss
+	6,  // 4: plimsoll.LedgerState.readers:type_name -> plimsoll.ReaderPosition
+	1,  // 5: plimsoll.LedgerState.marks:type_name -> plimsoll.LedgerMark
+	7,  // 6: plimsoll.LedgerState.bills:type_name -> plimsoll.Bills
+	8,  // 7: plimsoll.LedgerProducer.enrolled:type_name -> plimsoll.Notice
+	9,  // 8: plimsoll.LedgerProducer.standing:type_name -> plimsoll.Standing
+	10, // 9: plimsoll.LedgerProducer.naming:type_name -> plimsoll.Naming
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }

@@ -30,11 +30,8 @@ type ReadRequest struct {
 	Until   string                 `protobuf:"bytes,3,opt,name=until,proto3" json:"until,omitempty"`
 	// Without follow or until, the stream ends at the commit index of a linearizable read.
 	Follow bool `protobuf:"varint,4,opt,name=follow,proto3" json:"follow,omitempty"`
-	// Only this host's batches and notices. A host may read its own, to search for a fork.
+	// Only this host's batches and notices.
 	Host string `protobuf:"bytes,5,opt,name=host,proto3" json:"host,omitempty"`
-	// This is such a search. A recovered cell serves it even while it serves no readers, since its
-	// watermark may wait for this host. Watermarks in the answer mean nothing.
-	Search bool `protobuf:"varint,6,opt,name=search,proto3" json:"search,omitempty"`
 	// If either is set, batches with no such event may give way to landings that have only a count.
 	Tenant  []byte `protobuf:"bytes,7,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Sandbox []byte `protobuf:"bytes,8,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
@@ -107,13 +104,6 @@ func (x *ReadRequest) GetHost() string {
 		return x.Host
 	}
 	return ""
-}
-
-func (x *ReadRequest) GetSearch() bool {
-	if x != nil {
-		return x.Search
-	}
-	return false
 }
 
 func (x *ReadRequest) GetTenant() []byte {
@@ -350,17 +340,16 @@ var File_read_proto protoreflect.FileDescriptor
 const file_read_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"read.proto\x12\bplimsoll\"\xe2\x01\n" +
+	"read.proto\x12\bplimsoll\"\xd0\x01\n" +
 	"\vReadRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05until\x18\x03 \x01(\tR\x05until\x12\x16\n" +
 	"\x06follow\x18\x04 \x01(\bR\x06follow\x12\x12\n" +
 	"\x04host\x18\x05 \x01(\tR\x04host\x12\x16\n" +
-	"\x06search\x18\x06 \x01(\bR\x06search\x12\x16\n" +
 	"\x06tenant\x18\a \x01(\fR\x06tenant\x12\x18\n" +
 	"\asandbox\x18\b \x01(\fR\asandbox\x12\x15\n" +
-	"\x06no_ids\x18\t \x01(\bR\x05noIds\"\xdd\x02\n" +
+	"\x06no_ids\x18\t \x01(\bR\x05noIdsJ\x04\b\x06\x10\a\"\xdd\x02\n" +
 	"\tReadFrame\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12*\n" +

@@ -31,10 +31,8 @@ const (
 	Trouble_TROUBLE_NONE         Trouble = 0
 	Trouble_TROUBLE_HOLD         Trouble = 1
 	Trouble_TROUBLE_CLOCK        Trouble = 2
-	Trouble_TROUBLE_FORKED       Trouble = 3
 	Trouble_TROUBLE_DAMAGED      Trouble = 4
 	Trouble_TROUBLE_UNCONFIRMED  Trouble = 5  // its next events wait for the recovery to be confirmed
-	Trouble_TROUBLE_ASKS         Trouble = 6  // it waits for an operator to say how far it had landed
 	Trouble_TROUBLE_DESCRIPTORS  Trouble = 7  // it cannot open its journal's files
 	Trouble_TROUBLE_TIME_UNKNOWN Trouble = 13 // the clocks disagree, so it sends nothing
 	Trouble_TROUBLE_DISK         Trouble = 14 // its syncs are slow
@@ -46,10 +44,8 @@ var (
 		0:  "TROUBLE_NONE",
 		1:  "TROUBLE_HOLD",
 		2:  "TROUBLE_CLOCK",
-		3:  "TROUBLE_FORKED",
 		4:  "TROUBLE_DAMAGED",
 		5:  "TROUBLE_UNCONFIRMED",
-		6:  "TROUBLE_ASKS",
 		7:  "TROUBLE_DESCRIPTORS",
 		13: "TROUBLE_TIME_UNKNOWN",
 		14: "TROUBLE_DISK",
@@ -58,10 +54,8 @@ var (
 		"TROUBLE_NONE":         0,
 		"TROUBLE_HOLD":         1,
 		"TROUBLE_CLOCK":        2,
-		"TROUBLE_FORKED":       3,
 		"TROUBLE_DAMAGED":      4,
 		"TROUBLE_UNCONFIRMED":  5,
-		"TROUBLE_ASKS":         6,
 		"TROUBLE_DESCRIPTORS":  7,
 		"TROUBLE_TIME_UNKNOWN": 13,
 		"TROUBLE_DISK":         14,
@@ -93,6 +87,56 @@ func (x Trouble) Number() protoreflect.EnumNumber {
 // Deprecated: Use Trouble.Descriptor instead.
 func (Trouble) EnumDescriptor() ([]byte, []int) {
 	return file_ship_proto_rawDescGZIP(), []int{0}
+}
+
+type Role int32
+
+const (
+	// It may only land events that the epoch already names: the epoch is closed, has left, or is an earlier one.
+	Role_ROLE_GUEST Role = 0
+	Role_ROLE_OWNER Role = 1
+	Role_ROLE_COPY  Role = 2 // a guest, because another run owns the epoch
+)
+
+// Enum value maps for Role.
+var (
+	Role_name = map[int32]string{
+		0: "ROLE_GUEST",
+		1: "ROLE_OWNER",
+		2: "ROLE_COPY",
+	}
+	Role_value = map[string]int32{
+		"ROLE_GUEST": 0,
+		"ROLE_OWNER": 1,
+		"ROLE_COPY":  2,
+	}
+)
+
+func (x Role) Enum() *Role {
+	p := new(Role)
+	*p = x
+	return p
+}
+
+func (x Role) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Role) Descriptor() protoreflect.EnumDescriptor {
+	return file_ship_proto_enumTypes[1].Descriptor()
+}
+
+func (Role) Type() protoreflect.EnumType {
+	return &file_ship_proto_enumTypes[1]
+}
+
+func (x Role) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Role.Descriptor instead.
+func (Role) EnumDescriptor() ([]byte, []int) {
+	return file_ship_proto_rawDescGZIP(), []int{1}
 }
 
 type State int32
@@ -134,11 +178,11 @@ func (x State) String() string {
 }
 
 func (State) Descriptor() protoreflect.EnumDescriptor {
-	return file_ship_proto_enumTypes[1].Descriptor()
+	return file_ship_proto_enumTypes[2].Descriptor()
 }
 
 func (State) Type() protoreflect.EnumType {
-	return &file_ship_proto_enumTypes[1]
+	return &file_ship_proto_enumTypes[2]
 }
 
 func (x State) Number() protoreflect.EnumNumber {
@@ -147,7 +191,7 @@ func (x State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use State.Descriptor instead.
 func (State) EnumDescriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{1}
+	return file_ship_proto_rawDescGZIP(), []int{2}
 }
 
 type RefusalKind int32
@@ -161,8 +205,7 @@ const (
 	RefusalKind_REFUSAL_DENIED    RefusalKind = 3 // wrong cell, version, certificate or journal; retrying will not help
 	RefusalKind_REFUSAL_BAD_BATCH RefusalKind = 4 // the block does not decode, or does not match its count or checksum
 	RefusalKind_REFUSAL_BUSY      RefusalKind = 5
-	// A recovered cell has given the journal's epoch or its id to another. Ask for a branch that
-	// carries every event, with the highest searched_epoch there is.
+	// A recovered cell has given the journal's epoch or its id to another. Ask for a branch.
 	RefusalKind_REFUSAL_RENUMBER RefusalKind = 6
 )
 
@@ -199,11 +242,11 @@ func (x RefusalKind) String() string {
 }
 
 func (RefusalKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_ship_proto_enumTypes[2].Descriptor()
+	return file_ship_proto_enumTypes[3].Descriptor()
 }
 
 func (RefusalKind) Type() protoreflect.EnumType {
-	return &file_ship_proto_enumTypes[2]
+	return &file_ship_proto_enumTypes[3]
 }
 
 func (x RefusalKind) Number() protoreflect.EnumNumber {
@@ -212,7 +255,7 @@ func (x RefusalKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RefusalKind.Descriptor instead.
 func (RefusalKind) EnumDescriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{2}
+	return file_ship_proto_rawDescGZIP(), []int{3}
 }
 
 // Up goes from host to store. The first has a hello, and the host then waits for the welcome.
@@ -222,6 +265,7 @@ type Up struct {
 	Hello         *Hello                 `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
 	Batch         *Batch                 `protobuf:"bytes,2,opt,name=batch,proto3" json:"batch,omitempty"`
 	Report        *Report                `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
+	Seen          uint64                 `protobuf:"varint,4,opt,name=seen,proto3" json:"seen,omitempty"` // the index of the last standing that the host has had
 	Running       *Running               `protobuf:"bytes,10,opt,name=running,proto3" json:"running,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -276,6 +320,13 @@ func (x *Up) GetReport() *Report {
 		return x.Report
 	}
 	return nil
+}
+
+func (x *Up) GetSeen() uint64 {
+	if x != nil {
+		return x.Seen
+	}
+	return 0
 }
 
 func (x *Up) GetRunning() *Running {
@@ -351,30 +402,13 @@ type Hello struct {
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	CellId  uint64                 `protobuf:"fixed64,2,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"` // zero until the host knows its cell
 	Host    string                 `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
-	// Random, and synced before it is sent. Each epoch has its own.
-	JournalId []byte `protobuf:"bytes,4,opt,name=journal_id,json=journalId,proto3" json:"journal_id,omitempty"`
-	// Zero enrols the journal id, or finds the epoch that it already has.
-	Epoch uint32 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// With these two, a recovered cell recreates a producer that it has forgotten.
-	EnrolFloor int64 `protobuf:"fixed64,6,opt,name=enrol_floor,json=enrolFloor,proto3" json:"enrol_floor,omitempty"`
-	// Set for an epoch made by fork recovery.
-	Branch *Branch `protobuf:"bytes,7,opt,name=branch,proto3" json:"branch,omitempty"`
 	// Fence the epoch before the welcome. An adopter sets it.
 	Fence bool `protobuf:"varint,8,opt,name=fence,proto3" json:"fence,omitempty"`
-	// When enrolling a branch: the host's highest epoch that the fork search covered. If a later
-	// branch exists the store refuses with REFUSAL_RESYNC, and the search is repeated.
-	SearchedEpoch uint32 `protobuf:"varint,9,opt,name=searched_epoch,json=searchedEpoch,proto3" json:"searched_epoch,omitempty"`
-	// When enrolling a branch: the search found nothing landed after the branch's position. If a
-	// copy has landed more since, the store refuses in the same way.
-	BranchAhead bool `protobuf:"varint,10,opt,name=branch_ahead,json=branchAhead,proto3" json:"branch_ahead,omitempty"`
-	// When enrolling a branch: the life of the cell that was searched, if any. Another is refused too.
-	SearchedLife uint64 `protobuf:"varint,12,opt,name=searched_life,json=searchedLife,proto3" json:"searched_life,omitempty"`
-	// When enrolling a branch: a recovered cell may have billed its events in an earlier life, so its
-	// floor must let them keep their times.
-	KeepTimes bool `protobuf:"varint,11,opt,name=keep_times,json=keepTimes,proto3" json:"keep_times,omitempty"`
-	// If set, the earliest such event. The store refuses with REFUSAL_RESYNC if the watermark has passed it.
-	KeepFrom int64 `protobuf:"fixed64,15,opt,name=keep_from,json=keepFrom,proto3" json:"keep_from,omitempty"`
-	Gap      *Gap  `protobuf:"bytes,13,opt,name=gap,proto3" json:"gap,omitempty"`
+	// The epochs whose events the journal still has, oldest first. The last is the present one.
+	Epochs []*JournalEpoch `protobuf:"bytes,16,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	// At or above every bound that the journal has given.
+	Ceiling int64 `protobuf:"fixed64,17,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
+	Plan    *Plan `protobuf:"bytes,18,opt,name=plan,proto3" json:"plan,omitempty"` // when asking for a branch
 	// Only ask which cell this is, and who leads it. Any replica answers with REFUSAL_NOT_LEADER.
 	Ask           bool   `protobuf:"varint,20,opt,name=ask,proto3" json:"ask,omitempty"`
 	AgentVersion  string `protobuf:"bytes,14,opt,name=agent_version,json=agentVersion,proto3" json:"agent_version,omitempty"` // the release, for operators
@@ -433,34 +467,6 @@ func (x *Hello) GetHost() string {
 	return ""
 }
 
-func (x *Hello) GetJournalId() []byte {
-	if x != nil {
-		return x.JournalId
-	}
-	return nil
-}
-
-func (x *Hello) GetEpoch() uint32 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Hello) GetEnrolFloor() int64 {
-	if x != nil {
-		return x.EnrolFloor
-	}
-	return 0
-}
-
-func (x *Hello) GetBranch() *Branch {
-	if x != nil {
-		return x.Branch
-	}
-	return nil
-}
-
 func (x *Hello) GetFence() bool {
 	if x != nil {
 		return x.Fence
@@ -468,44 +474,23 @@ func (x *Hello) GetFence() bool {
 	return false
 }
 
-func (x *Hello) GetSearchedEpoch() uint32 {
+func (x *Hello) GetEpochs() []*JournalEpoch {
 	if x != nil {
-		return x.SearchedEpoch
+		return x.Epochs
+	}
+	return nil
+}
+
+func (x *Hello) GetCeiling() int64 {
+	if x != nil {
+		return x.Ceiling
 	}
 	return 0
 }
 
-func (x *Hello) GetBranchAhead() bool {
+func (x *Hello) GetPlan() *Plan {
 	if x != nil {
-		return x.BranchAhead
-	}
-	return false
-}
-
-func (x *Hello) GetSearchedLife() uint64 {
-	if x != nil {
-		return x.SearchedLife
-	}
-	return 0
-}
-
-func (x *Hello) GetKeepTimes() bool {
-	if x != nil {
-		return x.KeepTimes
-	}
-	return false
-}
-
-func (x *Hello) GetKeepFrom() int64 {
-	if x != nil {
-		return x.KeepFrom
-	}
-	return 0
-}
-
-func (x *Hello) GetGap() *Gap {
-	if x != nil {
-		return x.Gap
+		return x.Plan
 	}
 	return nil
 }
@@ -522,6 +507,180 @@ func (x *Hello) GetAgentVersion() string {
 		return x.AgentVersion
 	}
 	return ""
+}
+
+type JournalEpoch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero enrols the journal id, or finds the epoch that it already has.
+	Epoch uint32 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Random, and synced before it is sent. Each epoch has its own.
+	JournalId []byte `protobuf:"bytes,2,opt,name=journal_id,json=journalId,proto3" json:"journal_id,omitempty"`
+	// With these two, a recovered cell recreates a producer that it has forgotten.
+	EnrolFloor    int64   `protobuf:"fixed64,3,opt,name=enrol_floor,json=enrolFloor,proto3" json:"enrol_floor,omitempty"`
+	Branch        *Branch `protobuf:"bytes,4,opt,name=branch,proto3" json:"branch,omitempty"`
+	Runs          []*Span `protobuf:"bytes,5,rep,name=runs,proto3" json:"runs,omitempty"` // with the empty ones, since the store may know any of them as the owner
+	Saved         uint64  `protobuf:"varint,6,opt,name=saved,proto3" json:"saved,omitempty"`
+	Copy          bool    `protobuf:"varint,7,opt,name=copy,proto3" json:"copy,omitempty"`                         // another run may have saved more under this epoch
+	GivenUp       bool    `protobuf:"varint,8,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`    // the journal can send no more of this earlier epoch
+	OwesLoss      bool    `protobuf:"varint,9,opt,name=owes_loss,json=owesLoss,proto3" json:"owes_loss,omitempty"` // saved events are gone whose names are not known
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JournalEpoch) Reset() {
+	*x = JournalEpoch{}
+	mi := &file_ship_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JournalEpoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JournalEpoch) ProtoMessage() {}
+
+func (x *JournalEpoch) ProtoReflect() protoreflect.Message {
+	mi := &file_ship_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JournalEpoch.ProtoReflect.Descriptor instead.
+func (*JournalEpoch) Descriptor() ([]byte, []int) {
+	return file_ship_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *JournalEpoch) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *JournalEpoch) GetJournalId() []byte {
+	if x != nil {
+		return x.JournalId
+	}
+	return nil
+}
+
+func (x *JournalEpoch) GetEnrolFloor() int64 {
+	if x != nil {
+		return x.EnrolFloor
+	}
+	return 0
+}
+
+func (x *JournalEpoch) GetBranch() *Branch {
+	if x != nil {
+		return x.Branch
+	}
+	return nil
+}
+
+func (x *JournalEpoch) GetRuns() []*Span {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *JournalEpoch) GetSaved() uint64 {
+	if x != nil {
+		return x.Saved
+	}
+	return 0
+}
+
+func (x *JournalEpoch) GetCopy() bool {
+	if x != nil {
+		return x.Copy
+	}
+	return false
+}
+
+func (x *JournalEpoch) GetGivenUp() bool {
+	if x != nil {
+		return x.GivenUp
+	}
+	return false
+}
+
+func (x *JournalEpoch) GetOwesLoss() bool {
+	if x != nil {
+		return x.OwesLoss
+	}
+	return false
+}
+
+// Plan is what a branch was planned for. The store refuses one that is out of date with REFUSAL_RESYNC.
+type Plan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Life  uint64                 `protobuf:"varint,1,opt,name=life,proto3" json:"life,omitempty"`
+	// Start at the watermark of a recovered cell, though earlier lives had got further.
+	KeepTimes bool `protobuf:"varint,2,opt,name=keep_times,json=keepTimes,proto3" json:"keep_times,omitempty"`
+	// If set, the earliest event that must keep its time.
+	KeepFrom      int64 `protobuf:"fixed64,3,opt,name=keep_from,json=keepFrom,proto3" json:"keep_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Plan) Reset() {
+	*x = Plan{}
+	mi := &file_ship_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Plan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Plan) ProtoMessage() {}
+
+func (x *Plan) ProtoReflect() protoreflect.Message {
+	mi := &file_ship_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Plan.ProtoReflect.Descriptor instead.
+func (*Plan) Descriptor() ([]byte, []int) {
+	return file_ship_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Plan) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *Plan) GetKeepTimes() bool {
+	if x != nil {
+		return x.KeepTimes
+	}
+	return false
+}
+
+func (x *Plan) GetKeepFrom() int64 {
+	if x != nil {
+		return x.KeepFrom
+	}
+	return 0
 }
 
 // Batch continues the producer exactly: first_seq is one past all that was sent or had landed.
@@ -544,7 +703,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_ship_proto_msgTypes[3]
+	mi := &file_ship_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +715,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[3]
+	mi := &file_ship_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +728,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{3}
+	return file_ship_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Batch) GetFirstSeq() uint64 {
@@ -636,8 +795,6 @@ type Report struct {
 	BacklogBytes uint64  `protobuf:"varint,2,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
 	Trouble      Trouble `protobuf:"varint,3,opt,name=trouble,proto3,enum=plimsoll.Trouble" json:"trouble,omitempty"`
 	Detail       string  `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
-	// With a trouble that strands the epoch: the time of the oldest live hold, if there is one.
-	HeldAt int64 `protobuf:"fixed64,15,opt,name=held_at,json=heldAt,proto3" json:"held_at,omitempty"`
 	// The time by a clock that has not stepped, if it has one. It is steady if it has agreed with the
 	// cell clock during this boot.
 	Clock         int64 `protobuf:"fixed64,13,opt,name=clock,proto3" json:"clock,omitempty"`
@@ -648,7 +805,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_ship_proto_msgTypes[4]
+	mi := &file_ship_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +817,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[4]
+	mi := &file_ship_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +830,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{4}
+	return file_ship_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Report) GetSavedSeq() uint64 {
@@ -702,13 +859,6 @@ func (x *Report) GetDetail() string {
 		return x.Detail
 	}
 	return ""
-}
-
-func (x *Report) GetHeldAt() int64 {
-	if x != nil {
-		return x.HeldAt
-	}
-	return 0
 }
 
 func (x *Report) GetClock() int64 {
@@ -750,7 +900,7 @@ type Down struct {
 
 func (x *Down) Reset() {
 	*x = Down{}
-	mi := &file_ship_proto_msgTypes[5]
+	mi := &file_ship_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +912,7 @@ func (x *Down) String() string {
 func (*Down) ProtoMessage() {}
 
 func (x *Down) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[5]
+	mi := &file_ship_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +925,7 @@ func (x *Down) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Down.ProtoReflect.Descriptor instead.
 func (*Down) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{5}
+	return file_ship_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Down) GetWelcome() *Welcome {
@@ -849,20 +999,23 @@ type Welcome struct {
 	Epoch      uint32                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	EnrolFloor int64                  `protobuf:"fixed64,4,opt,name=enrol_floor,json=enrolFloor,proto3" json:"enrol_floor,omitempty"`
 	Replicas   []string               `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	Epochs     []*HostEpoch           `protobuf:"bytes,6,rep,name=epochs,proto3" json:"epochs,omitempty"` // all of this host's, in order
-	// Earlier lives of the cell sealed the windows before this. Zero in its first life.
-	SealedBefore int64 `protobuf:"fixed64,7,opt,name=sealed_before,json=sealedBefore,proto3" json:"sealed_before,omitempty"`
 	// A host sends a bound as soon as it reaches the end of a window.
 	WindowSeconds uint32 `protobuf:"varint,8,opt,name=window_seconds,json=windowSeconds,proto3" json:"window_seconds,omitempty"`
-	// The cell was recovered, and an operator has yet to confirm that.
-	Unconfirmed   bool `protobuf:"varint,15,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Role          Role   `protobuf:"varint,9,opt,name=role,proto3,enum=plimsoll.Role" json:"role,omitempty"`
+	// The journal has every event that the epoch has landed, by name.
+	Agrees bool `protobuf:"varint,10,opt,name=agrees,proto3" json:"agrees,omitempty"`
+	// The last event that the journal may send under this epoch.
+	Reach    uint64    `protobuf:"varint,11,opt,name=reach,proto3" json:"reach,omitempty"`
+	Findings *Findings `protobuf:"bytes,12,opt,name=findings,proto3" json:"findings,omitempty"`
+	// The epochs in the minimum that this journal has left behind, or that owe its events.
+	Stranded      []uint32 `protobuf:"varint,13,rep,packed,name=stranded,proto3" json:"stranded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_ship_proto_msgTypes[6]
+	mi := &file_ship_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +1027,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[6]
+	mi := &file_ship_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +1040,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{6}
+	return file_ship_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Welcome) GetCellId() uint64 {
@@ -925,20 +1078,6 @@ func (x *Welcome) GetReplicas() []string {
 	return nil
 }
 
-func (x *Welcome) GetEpochs() []*HostEpoch {
-	if x != nil {
-		return x.Epochs
-	}
-	return nil
-}
-
-func (x *Welcome) GetSealedBefore() int64 {
-	if x != nil {
-		return x.SealedBefore
-	}
-	return 0
-}
-
 func (x *Welcome) GetWindowSeconds() uint32 {
 	if x != nil {
 		return x.WindowSeconds
@@ -946,39 +1085,75 @@ func (x *Welcome) GetWindowSeconds() uint32 {
 	return 0
 }
 
-func (x *Welcome) GetUnconfirmed() bool {
+func (x *Welcome) GetRole() Role {
 	if x != nil {
-		return x.Unconfirmed
+		return x.Role
+	}
+	return Role_ROLE_GUEST
+}
+
+func (x *Welcome) GetAgrees() bool {
+	if x != nil {
+		return x.Agrees
 	}
 	return false
 }
 
-type HostEpoch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Standing      *Standing              `protobuf:"bytes,2,opt,name=standing,proto3" json:"standing,omitempty"`
-	Branch        *Branch                `protobuf:"bytes,3,opt,name=branch,proto3" json:"branch,omitempty"`
-	EnrolFloor    int64                  `protobuf:"fixed64,4,opt,name=enrol_floor,json=enrolFloor,proto3" json:"enrol_floor,omitempty"`
-	Gap           *Gap                   `protobuf:"bytes,5,opt,name=gap,proto3" json:"gap,omitempty"`
+func (x *Welcome) GetReach() uint64 {
+	if x != nil {
+		return x.Reach
+	}
+	return 0
+}
+
+func (x *Welcome) GetFindings() *Findings {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
+func (x *Welcome) GetStranded() []uint32 {
+	if x != nil {
+		return x.Stranded
+	}
+	return nil
+}
+
+// Findings is what the cell knows of the events of one of a journal's epochs. Each set of seqs is
+// written as after, through, after, through, …
+type Findings struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Life      uint64                 `protobuf:"varint,1,opt,name=life,proto3" json:"life,omitempty"`
+	Watermark int64                  `protobuf:"fixed64,2,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	Landed    []uint64               `protobuf:"varint,3,rep,packed,name=landed,proto3" json:"landed,omitempty"` // under any epoch
+	// A branch from before there were runs may have landed these, under other names.
+	Untraceable []uint64 `protobuf:"varint,4,rep,packed,name=untraceable,proto3" json:"untraceable,omitempty"`
+	// Earlier lives of the cell had closed the windows before this. Zero in its first life.
+	ClosedBefore  int64    `protobuf:"fixed64,5,opt,name=closed_before,json=closedBefore,proto3" json:"closed_before,omitempty"`
+	BillsKnown    bool     `protobuf:"varint,6,opt,name=bills_known,json=billsKnown,proto3" json:"bills_known,omitempty"` // the recovery was given the biller's record
+	Billed        []uint64 `protobuf:"varint,7,rep,packed,name=billed,proto3" json:"billed,omitempty"`
+	Unconfirmed   bool     `protobuf:"varint,8,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"` // an operator has yet to confirm the recovery
+	Forked        bool     `protobuf:"varint,9,opt,name=forked,proto3" json:"forked,omitempty"`           // some epoch of the host is a branch
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *HostEpoch) Reset() {
-	*x = HostEpoch{}
-	mi := &file_ship_proto_msgTypes[7]
+func (x *Findings) Reset() {
+	*x = Findings{}
+	mi := &file_ship_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *HostEpoch) String() string {
+func (x *Findings) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*HostEpoch) ProtoMessage() {}
+func (*Findings) ProtoMessage() {}
 
-func (x *HostEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[7]
+func (x *Findings) ProtoReflect() protoreflect.Message {
+	mi := &file_ship_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,44 +1164,72 @@ func (x *HostEpoch) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use HostEpoch.ProtoReflect.Descriptor instead.
-func (*HostEpoch) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{7}
+// Deprecated: Use Findings.ProtoReflect.Descriptor instead.
+func (*Findings) Descriptor() ([]byte, []int) {
+	return file_ship_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *HostEpoch) GetEpoch() uint32 {
+func (x *Findings) GetLife() uint64 {
 	if x != nil {
-		return x.Epoch
+		return x.Life
 	}
 	return 0
 }
 
-func (x *HostEpoch) GetStanding() *Standing {
+func (x *Findings) GetWatermark() int64 {
 	if x != nil {
-		return x.Standing
-	}
-	return nil
-}
-
-func (x *HostEpoch) GetBranch() *Branch {
-	if x != nil {
-		return x.Branch
-	}
-	return nil
-}
-
-func (x *HostEpoch) GetEnrolFloor() int64 {
-	if x != nil {
-		return x.EnrolFloor
+		return x.Watermark
 	}
 	return 0
 }
 
-func (x *HostEpoch) GetGap() *Gap {
+func (x *Findings) GetLanded() []uint64 {
 	if x != nil {
-		return x.Gap
+		return x.Landed
 	}
 	return nil
+}
+
+func (x *Findings) GetUntraceable() []uint64 {
+	if x != nil {
+		return x.Untraceable
+	}
+	return nil
+}
+
+func (x *Findings) GetClosedBefore() int64 {
+	if x != nil {
+		return x.ClosedBefore
+	}
+	return 0
+}
+
+func (x *Findings) GetBillsKnown() bool {
+	if x != nil {
+		return x.BillsKnown
+	}
+	return false
+}
+
+func (x *Findings) GetBilled() []uint64 {
+	if x != nil {
+		return x.Billed
+	}
+	return nil
+}
+
+func (x *Findings) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
+}
+
+func (x *Findings) GetForked() bool {
+	if x != nil {
+		return x.Forked
+	}
+	return false
 }
 
 // Standing is what has landed for a producer.
@@ -1036,7 +1239,7 @@ type Standing struct {
 	Sum   uint64                 `protobuf:"fixed64,2,opt,name=sum,proto3" json:"sum,omitempty"`
 	Bound int64                  `protobuf:"fixed64,3,opt,name=bound,proto3" json:"bound,omitempty"`
 	State State                  `protobuf:"varint,4,opt,name=state,proto3,enum=plimsoll.State" json:"state,omitempty"`
-	// Whatever lands later for this host is in an entry after this one, within this life.
+	// The entry that it stands at.
 	Index         uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1044,7 +1247,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_ship_proto_msgTypes[8]
+	mi := &file_ship_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1259,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[8]
+	mi := &file_ship_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1272,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{8}
+	return file_ship_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Standing) GetSeq() uint64 {
@@ -1108,23 +1311,20 @@ func (x *Standing) GetIndex() uint64 {
 }
 
 type Refusal struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Kind     RefusalKind            `protobuf:"varint,1,opt,name=kind,proto3,enum=plimsoll.RefusalKind" json:"kind,omitempty"`
-	Message  string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	Leader   string                 `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
-	Replicas []string               `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	CellId   uint64                 `protobuf:"fixed64,20,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"` // zero from an empty replica. A host heeds only its own cell's refusals.
-	// With REFUSAL_RENUMBER, what the branch must be planned for. The first two are as in a welcome.
-	Life          uint64 `protobuf:"varint,5,opt,name=life,proto3" json:"life,omitempty"`
-	SealedBefore  int64  `protobuf:"fixed64,6,opt,name=sealed_before,json=sealedBefore,proto3" json:"sealed_before,omitempty"`
-	Watermark     int64  `protobuf:"fixed64,7,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          RefusalKind            `protobuf:"varint,1,opt,name=kind,proto3,enum=plimsoll.RefusalKind" json:"kind,omitempty"`
+	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Leader        string                 `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	Replicas      []string               `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	CellId        uint64                 `protobuf:"fixed64,20,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"` // zero from an empty replica. A host heeds only its own cell's refusals.
+	Findings      *Findings              `protobuf:"bytes,8,opt,name=findings,proto3" json:"findings,omitempty"`              // with REFUSAL_RENUMBER
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_ship_proto_msgTypes[9]
+	mi := &file_ship_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1336,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[9]
+	mi := &file_ship_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1349,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{9}
+	return file_ship_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Refusal) GetKind() RefusalKind {
@@ -1187,25 +1387,11 @@ func (x *Refusal) GetCellId() uint64 {
 	return 0
 }
 
-func (x *Refusal) GetLife() uint64 {
+func (x *Refusal) GetFindings() *Findings {
 	if x != nil {
-		return x.Life
+		return x.Findings
 	}
-	return 0
-}
-
-func (x *Refusal) GetSealedBefore() int64 {
-	if x != nil {
-		return x.SealedBefore
-	}
-	return 0
-}
-
-func (x *Refusal) GetWatermark() int64 {
-	if x != nil {
-		return x.Watermark
-	}
-	return 0
+	return nil
 }
 
 var File_ship_proto protoreflect.FileDescriptor
@@ -1213,38 +1399,45 @@ var File_ship_proto protoreflect.FileDescriptor
 const file_ship_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"ship.proto\x12\bplimsoll\x1a\ventry.proto\"\xa9\x01\n" +
+	"ship.proto\x12\bplimsoll\x1a\ventry.proto\"\xbd\x01\n" +
 	"\x02Up\x12%\n" +
 	"\x05hello\x18\x01 \x01(\v2\x0f.plimsoll.HelloR\x05hello\x12%\n" +
 	"\x05batch\x18\x02 \x01(\v2\x0f.plimsoll.BatchR\x05batch\x12(\n" +
-	"\x06report\x18\x03 \x01(\v2\x10.plimsoll.ReportR\x06report\x12+\n" +
+	"\x06report\x18\x03 \x01(\v2\x10.plimsoll.ReportR\x06report\x12\x12\n" +
+	"\x04seen\x18\x04 \x01(\x04R\x04seen\x12+\n" +
 	"\arunning\x18\n" +
 	" \x01(\v2\x11.plimsoll.RunningR\arunning\"Q\n" +
 	"\aRunning\x12\x1a\n" +
 	"\bquestion\x18\x01 \x01(\x03R\bquestion\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +
-	"\x05names\x18\x03 \x03(\tR\x05names\"\xe7\x03\n" +
+	"\x05names\x18\x03 \x03(\tR\x05names\"\x9b\x02\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\x06R\x06cellId\x12\x12\n" +
-	"\x04host\x18\x03 \x01(\tR\x04host\x12\x1d\n" +
-	"\n" +
-	"journal_id\x18\x04 \x01(\fR\tjournalId\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\rR\x05epoch\x12\x1f\n" +
-	"\venrol_floor\x18\x06 \x01(\x10R\n" +
-	"enrolFloor\x12(\n" +
-	"\x06branch\x18\a \x01(\v2\x10.plimsoll.BranchR\x06branch\x12\x14\n" +
-	"\x05fence\x18\b \x01(\bR\x05fence\x12%\n" +
-	"\x0esearched_epoch\x18\t \x01(\rR\rsearchedEpoch\x12!\n" +
-	"\fbranch_ahead\x18\n" +
-	" \x01(\bR\vbranchAhead\x12#\n" +
-	"\rsearched_life\x18\f \x01(\x04R\fsearchedLife\x12\x1d\n" +
-	"\n" +
-	"keep_times\x18\v \x01(\bR\tkeepTimes\x12\x1b\n" +
-	"\tkeep_from\x18\x0f \x01(\x10R\bkeepFrom\x12\x1f\n" +
-	"\x03gap\x18\r \x01(\v2\r.plimsoll.GapR\x03gap\x12\x10\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\x12\x14\n" +
+	"\x05fence\x18\b \x01(\bR\x05fence\x12.\n" +
+	"\x06epochs\x18\x10 \x03(\v2\x16.plimsoll.JournalEpochR\x06epochs\x12\x18\n" +
+	"\aceiling\x18\x11 \x01(\x10R\aceiling\x12\"\n" +
+	"\x04plan\x18\x12 \x01(\v2\x0e.plimsoll.PlanR\x04plan\x12\x10\n" +
 	"\x03ask\x18\x14 \x01(\bR\x03ask\x12#\n" +
-	"\ragent_version\x18\x0e \x01(\tR\fagentVersion\"\xc5\x01\n" +
+	"\ragent_version\x18\x0e \x01(\tR\fagentVersionJ\x04\b\x04\x10\bJ\x04\b\t\x10\x0eJ\x04\b\x0f\x10\x10\"\x94\x02\n" +
+	"\fJournalEpoch\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1d\n" +
+	"\n" +
+	"journal_id\x18\x02 \x01(\fR\tjournalId\x12\x1f\n" +
+	"\venrol_floor\x18\x03 \x01(\x10R\n" +
+	"enrolFloor\x12(\n" +
+	"\x06branch\x18\x04 \x01(\v2\x10.plimsoll.BranchR\x06branch\x12\"\n" +
+	"\x04runs\x18\x05 \x03(\v2\x0e.plimsoll.SpanR\x04runs\x12\x14\n" +
+	"\x05saved\x18\x06 \x01(\x04R\x05saved\x12\x12\n" +
+	"\x04copy\x18\a \x01(\bR\x04copy\x12\x19\n" +
+	"\bgiven_up\x18\b \x01(\bR\agivenUp\x12\x1b\n" +
+	"\towes_loss\x18\t \x01(\bR\bowesLoss\"V\n" +
+	"\x04Plan\x12\x12\n" +
+	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x1d\n" +
+	"\n" +
+	"keep_times\x18\x02 \x01(\bR\tkeepTimes\x12\x1b\n" +
+	"\tkeep_from\x18\x03 \x01(\x10R\bkeepFrom\"\xc5\x01\n" +
 	"\x05Batch\x12\x1b\n" +
 	"\tfirst_seq\x18\x01 \x01(\x04R\bfirstSeq\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x1d\n" +
@@ -1254,15 +1447,14 @@ const file_ship_proto_rawDesc = "" +
 	"\x05block\x18\x05 \x01(\fR\x05block\x12\x14\n" +
 	"\x05bound\x18\x06 \x01(\x10R\x05bound\x12\x12\n" +
 	"\x04seal\x18\a \x01(\bR\x04seal\x12\x18\n" +
-	"\abacklog\x18\b \x01(\bR\abacklog\"\xe1\x01\n" +
+	"\abacklog\x18\b \x01(\bR\abacklog\"\xce\x01\n" +
 	"\x06Report\x12\x1b\n" +
 	"\tsaved_seq\x18\x01 \x01(\x04R\bsavedSeq\x12#\n" +
 	"\rbacklog_bytes\x18\x02 \x01(\x04R\fbacklogBytes\x12+\n" +
 	"\atrouble\x18\x03 \x01(\x0e2\x11.plimsoll.TroubleR\atrouble\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x17\n" +
-	"\aheld_at\x18\x0f \x01(\x10R\x06heldAt\x12\x14\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x14\n" +
 	"\x05clock\x18\r \x01(\x10R\x05clock\x12!\n" +
-	"\fclock_steady\x18\x0e \x01(\bR\vclockSteady\"\xbe\x02\n" +
+	"\fclock_steady\x18\x0e \x01(\bR\vclockSteadyJ\x04\b\x0f\x10\x10\"\xbe\x02\n" +
 	"\x04Down\x12+\n" +
 	"\awelcome\x18\x01 \x01(\v2\x11.plimsoll.WelcomeR\awelcome\x12.\n" +
 	"\bstanding\x18\x02 \x01(\v2\x12.plimsoll.StandingR\bstanding\x12\x16\n" +
@@ -1276,51 +1468,60 @@ const file_ship_proto_rawDesc = "" +
 	"\vask_running\x18\n" +
 	" \x01(\x03R\n" +
 	"askRunning\x12\x1a\n" +
-	"\breplicas\x18\x14 \x03(\tR\breplicas\"\xa4\x02\n" +
+	"\breplicas\x18\x14 \x03(\tR\breplicas\"\xe0\x02\n" +
 	"\aWelcome\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x1f\n" +
 	"\venrol_floor\x18\x04 \x01(\x10R\n" +
 	"enrolFloor\x12\x1a\n" +
-	"\breplicas\x18\x05 \x03(\tR\breplicas\x12+\n" +
-	"\x06epochs\x18\x06 \x03(\v2\x13.plimsoll.HostEpochR\x06epochs\x12#\n" +
-	"\rsealed_before\x18\a \x01(\x10R\fsealedBefore\x12%\n" +
-	"\x0ewindow_seconds\x18\b \x01(\rR\rwindowSeconds\x12 \n" +
-	"\vunconfirmed\x18\x0f \x01(\bR\vunconfirmed\"\xbd\x01\n" +
-	"\tHostEpoch\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12.\n" +
-	"\bstanding\x18\x02 \x01(\v2\x12.plimsoll.StandingR\bstanding\x12(\n" +
-	"\x06branch\x18\x03 \x01(\v2\x10.plimsoll.BranchR\x06branch\x12\x1f\n" +
-	"\venrol_floor\x18\x04 \x01(\x10R\n" +
-	"enrolFloor\x12\x1f\n" +
-	"\x03gap\x18\x05 \x01(\v2\r.plimsoll.GapR\x03gap\"\x81\x01\n" +
+	"\breplicas\x18\x05 \x03(\tR\breplicas\x12%\n" +
+	"\x0ewindow_seconds\x18\b \x01(\rR\rwindowSeconds\x12\"\n" +
+	"\x04role\x18\t \x01(\x0e2\x0e.plimsoll.RoleR\x04role\x12\x16\n" +
+	"\x06agrees\x18\n" +
+	" \x01(\bR\x06agrees\x12\x14\n" +
+	"\x05reach\x18\v \x01(\x04R\x05reach\x12.\n" +
+	"\bfindings\x18\f \x01(\v2\x12.plimsoll.FindingsR\bfindings\x12\x1a\n" +
+	"\bstranded\x18\r \x03(\rR\bstrandedJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10\"\x8e\x02\n" +
+	"\bFindings\x12\x12\n" +
+	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x1c\n" +
+	"\twatermark\x18\x02 \x01(\x10R\twatermark\x12\x16\n" +
+	"\x06landed\x18\x03 \x03(\x04R\x06landed\x12 \n" +
+	"\vuntraceable\x18\x04 \x03(\x04R\vuntraceable\x12#\n" +
+	"\rclosed_before\x18\x05 \x01(\x10R\fclosedBefore\x12\x1f\n" +
+	"\vbills_known\x18\x06 \x01(\bR\n" +
+	"billsKnown\x12\x16\n" +
+	"\x06billed\x18\a \x03(\x04R\x06billed\x12 \n" +
+	"\vunconfirmed\x18\b \x01(\bR\vunconfirmed\x12\x16\n" +
+	"\x06forked\x18\t \x01(\bR\x06forked\"\x81\x01\n" +
 	"\bStanding\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\x12\x14\n" +
 	"\x05bound\x18\x03 \x01(\x10R\x05bound\x12%\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x0f.plimsoll.StateR\x05state\x12\x14\n" +
-	"\x05index\x18\x05 \x01(\x04R\x05index\"\xf2\x01\n" +
+	"\x05index\x18\x05 \x01(\x04R\x05index\"\xd1\x01\n" +
 	"\aRefusal\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.plimsoll.RefusalKindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\tR\x06leader\x12\x1a\n" +
 	"\breplicas\x18\x04 \x03(\tR\breplicas\x12\x17\n" +
-	"\acell_id\x18\x14 \x01(\x06R\x06cellId\x12\x12\n" +
-	"\x04life\x18\x05 \x01(\x04R\x04life\x12#\n" +
-	"\rsealed_before\x18\x06 \x01(\x10R\fsealedBefore\x12\x1c\n" +
-	"\twatermark\x18\a \x01(\x10R\twatermark*\xd9\x01\n" +
+	"\acell_id\x18\x14 \x01(\x06R\x06cellId\x12.\n" +
+	"\bfindings\x18\b \x01(\v2\x12.plimsoll.FindingsR\bfindingsJ\x04\b\x05\x10\b*\xbf\x01\n" +
 	"\aTrouble\x12\x10\n" +
 	"\fTROUBLE_NONE\x10\x00\x12\x10\n" +
 	"\fTROUBLE_HOLD\x10\x01\x12\x11\n" +
-	"\rTROUBLE_CLOCK\x10\x02\x12\x12\n" +
-	"\x0eTROUBLE_FORKED\x10\x03\x12\x13\n" +
+	"\rTROUBLE_CLOCK\x10\x02\x12\x13\n" +
 	"\x0fTROUBLE_DAMAGED\x10\x04\x12\x17\n" +
-	"\x13TROUBLE_UNCONFIRMED\x10\x05\x12\x10\n" +
-	"\fTROUBLE_ASKS\x10\x06\x12\x17\n" +
+	"\x13TROUBLE_UNCONFIRMED\x10\x05\x12\x17\n" +
 	"\x13TROUBLE_DESCRIPTORS\x10\a\x12\x18\n" +
 	"\x14TROUBLE_TIME_UNKNOWN\x10\r\x12\x10\n" +
-	"\fTROUBLE_DISK\x10\x0e*_\n" +
+	"\fTROUBLE_DISK\x10\x0e\"\x04\b\x03\x10\x03\"\x04\b\x06\x10\x06*5\n" +
+	"\x04Role\x12\x0e\n" +
+	"\n" +
+	"ROLE_GUEST\x10\x00\x12\x0e\n" +
+	"\n" +
+	"ROLE_OWNER\x10\x01\x12\r\n" +
+	"\tROLE_COPY\x10\x02*_\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_UNKNOWN\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1350,47 +1551,51 @@ func file_ship_proto_rawDescGZIP() []byte {
 	return file_ship_proto_rawDescData
 }
 
-var file_ship_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ship_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_ship_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_ship_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_ship_proto_goTypes = []any{
-	(Trouble)(0),      // 0: plimsoll.Trouble
-	(State)(0),        // 1: plimsoll.State
-	(RefusalKind)(0),  // 2: plimsoll.RefusalKind
-	(*Up)(nil),        // 3: plimsoll.Up
-	(*Running)(nil),   // 4: plimsoll.Running
-	(*Hello)(nil),     // 5: plimsoll.Hello
-	(*Batch)(nil),     // 6: plimsoll.Batch
-	(*Report)(nil),    // 7: plimsoll.Report
-	(*Down)(nil),      // 8: plimsoll.Down
-	(*Welcome)(nil),   // 9: plimsoll.Welcome
-	(*HostEpoch)(nil), // 10: plimsoll.HostEpoch
-	(*Standing)(nil),  // 11: plimsoll.Standing
-	(*Refusal)(nil),   // 12: plimsoll.Refusal
-	(*Branch)(nil),    // 13: plimsoll.Branch
-	(*Gap)(nil),       // 14: plimsoll.Gap
+	(Trouble)(0),         // 0: plimsoll.Trouble
+	(Role)(0),            // 1: plimsoll.Role
+	(State)(0),           // 2: plimsoll.State
+	(RefusalKind)(0),     // 3: plimsoll.RefusalKind
+	(*Up)(nil),           // 4: plimsoll.Up
+	(*Running)(nil),      // 5: plimsoll.Running
+	(*Hello)(nil),        // 6: plimsoll.Hello
+	(*JournalEpoch)(nil), // 7: plimsoll.JournalEpoch
+	(*Plan)(nil),         // 8: plimsoll.Plan
+	(*Batch)(nil),        // 9: plimsoll.Batch
+	(*Report)(nil),       // 10: plimsoll.Report
+	(*Down)(nil),         // 11: plimsoll.Down
+	(*Welcome)(nil),      // 12: plimsoll.Welcome
+	(*Findings)(nil),     // 13: plimsoll.Findings
+	(*Standing)(nil),     // 14: plimsoll.Standing
+	(*Refusal)(nil),      // 15: plimsoll.Refusal
+	(*Branch)(nil),       // 16: plimsoll.Branch
+	(*Span)(nil),         // 17: plimsoll.Span
 }
 var file_ship_proto_depIdxs = []int32{
-	5,  // 0: plimsoll.Up.hello:type_name -> plimsoll.Hello
-	6,  // 1: plimsoll.Up.batch:type_name -> plimsoll.Batch
-	7,  // 2: plimsoll.Up.report:type_name -> plimsoll.Report
-	4,  // 3: plimsoll.Up.running:type_name -> plimsoll.Running
-	13, // 4: plimsoll.Hello.branch:type_name -> plimsoll.Branch
-	14, // 5: plimsoll.Hello.gap:type_name -> plimsoll.Gap
-	0,  // 6: plimsoll.Report.trouble:type_name -> plimsoll.Trouble
-	9,  // 7: plimsoll.Down.welcome:type_name -> plimsoll.Welcome
-	11, // 8: plimsoll.Down.standing:type_name -> plimsoll.Standing
-	12, // 9: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
-	10, // 10: plimsoll.Welcome.epochs:type_name -> plimsoll.HostEpoch
-	11, // 11: plimsoll.HostEpoch.standing:type_name -> plimsoll.Standing
-	13, // 12: plimsoll.HostEpoch.branch:type_name -> plimsoll.Branch
-	14, // 13: plimsoll.HostEpoch.gap:type_name -> plimsoll.Gap
-	1,  // 14: plimsoll.Standing.state:type_name -> plimsoll.State
-	2,  // 15: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	6,  // 0: plimsoll.Up.hello:type_name -> plimsoll.Hello
+	9,  // 1: plimsoll.Up.batch:type_name -> plimsoll.Batch
+	10, // 2: plimsoll.Up.report:type_name -> plimsoll.Report
+	5,  // 3: plimsoll.Up.running:type_name -> plimsoll.Running
+	7,  // 4: plimsoll.Hello.epochs:type_name -> plimsoll.JournalEpoch
+	8,  // 5: plimsoll.Hello.plan:type_name -> plimsoll.Plan
+	16, // 6: plimsoll.JournalEpoch.branch:type_name -> plimsoll.Branch
+	17, // 7: plimsoll.JournalEpoch.runs:type_name -> plimsoll.Span
+	0,  // 8: plimsoll.Report.trouble:type_name -> plimsoll.Trouble
+	12, // 9: plimsoll.Down.welcome:type_name -> plimsoll.Welcome
+	14, // 10: plimsoll.Down.standing:type_name -> plimsoll.Standing
+	15, // 11: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
+	1,  // 12: plimsoll.Welcome.role:type_name -> plimsoll.Role
+	13, // 13: plimsoll.Welcome.findings:type_name -> plimsoll.Findings
+	2,  // 14: plimsoll.Standing.state:type_name -> plimsoll.State
+	3,  // 15: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
+	13, // 16: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_ship_proto_init() }
@@ -1404,8 +1609,8 @@ func file_ship_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ship_proto_rawDesc), len(file_ship_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   10,
+			NumEnums:      4,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

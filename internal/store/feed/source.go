@@ -44,19 +44,6 @@ type Identity struct {
 	Leads      bool
 	// EarlierLives gives, for each earlier life, the last index that this life shares with it.
 	EarlierLives map[uint64]uint64
-	// Searchable says, even beside an error, that the log is current, if not its watermark.
-	Searchable bool
-}
-
-// searched is a Source as a host sees it when it searches for a fork.
-type searched struct{ Source }
-
-func (s searched) Identity() (Identity, error) {
-	id, err := s.Source.Identity()
-	if id.Searchable {
-		return id, nil
-	}
-	return id, err
 }
 
 // Cursor returns the cursor just before the entry at index.

@@ -157,9 +157,6 @@ type Stream struct {
 
 // Open returns a stream and its first frame, which has no entries.
 func Open(ctx context.Context, src Source, request *wire.ReadRequest) (*Stream, *wire.ReadFrame, error) {
-	if request.Search && request.Host != "" {
-		src = searched{src}
-	}
 	w, err := newWalk(ctx, src, request.Cursor, request.Until)
 	if err != nil {
 		return nil, nil, err

@@ -41,7 +41,8 @@ var explanations = map[cell.Cause]explanation{
 	cell.CauseAwaitsConfirmation: {
 		reason: cell.Backlog,
 		detail: "it has events for sealed windows that it never saw land, and keeps them until the recovery is confirmed",
-		remedy: "if it had been declared lost before the recovery, or a copy of its journal had shipped in its place, declare it lost; " + ConfirmAdvice,
+		remedy: "run `plimsoll cell recover --bills DB`; without that record, declare the host lost if it had been before the recovery, " +
+			"or if a copy of its journal had shipped in its place; " + ConfirmAdvice,
 	},
 	cell.CauseSlowLink: {
 		reason: cell.Backlog,
@@ -79,10 +80,6 @@ var explanations = map[cell.Cause]explanation{
 		reason: cell.Forked,
 		remedy: "if another copy of the journal exists, land it with {adopt}; if none does, run {lose}",
 	},
-	cell.CauseAwaitsAnswer: {
-		reason: cell.Forked,
-		remedy: "if another copy of the journal exists, land it with {adopt}; if the host still asks, answer it with `" + wire.AnswerCommand + "`",
-	},
 	cell.CauseDamaged: {
 		reason: cell.Damaged,
 		remedy: "if an intact copy of the journal exists, land it with {adopt}; if none does, run {lose}",
@@ -103,8 +100,6 @@ var troubles = map[wire.Trouble]trouble{
 	wire.Trouble_TROUBLE_DISK:         {cause: cell.CauseHostDisk, stops: true},
 	wire.Trouble_TROUBLE_UNCONFIRMED:  {cause: cell.CauseAwaitsConfirmation, stops: true},
 	wire.Trouble_TROUBLE_DESCRIPTORS:  {cause: cell.CauseHostDescriptors, stops: true},
-	wire.Trouble_TROUBLE_FORKED:       {cause: cell.CauseForked, stops: true},
-	wire.Trouble_TROUBLE_ASKS:         {cause: cell.CauseAwaitsAnswer, stops: true},
 	wire.Trouble_TROUBLE_DAMAGED:      {cause: cell.CauseDamaged, stops: true},
 }
 

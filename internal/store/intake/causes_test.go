@@ -21,7 +21,7 @@ func TestP8EveryTroubleThatAHostCanReportHasACauseAndARemedy(t *testing.T) {
 
 func TestP8AHostsWordsDoNotChooseItsRemedy(t *testing.T) {
 	r := newRig(t)
-	r.enrol("a").up(&wire.Up{Report: &wire.Report{Trouble: wire.Trouble_TROUBLE_DAMAGED, Detail: "open /" + wire.AnswerCommand}})
+	r.enrol("a").up(&wire.Up{Report: &wire.Report{Trouble: wire.Trouble_TROUBLE_DAMAGED, Detail: "open /plimsoll cell recover --confirm"}})
 	if got := r.watermark().HeldBy[0]; got.Cause != cell.CauseDamaged || !strings.Contains(got.Remedy, "declare-lost") {
 		t.Errorf("got %+v", got)
 	}

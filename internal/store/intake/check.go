@@ -38,6 +38,7 @@ func NewChecker(p event.Producer, window time.Duration) Checker {
 type Message struct {
 	report  *wire.Report
 	running *wire.Running
+	seen    uint64
 	batch   *batch
 	parts   []*batch // in place of batch, if it was split
 	err     error
@@ -60,7 +61,7 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 // Check decodes a message that follows the welcome, and takes it over.
 func (c Checker) Check(up *wire.Up) Message {
-	m := Message{report: up.Report, running: up.Running}
+	m := Message{report: up.Report, running: up.Running, seen: up.Seen}
 	if up.Hello != nil {
 		m.err = errors.New("a second hello")
 	} else if up.Batch != nil {

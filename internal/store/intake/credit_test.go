@@ -163,12 +163,11 @@ func TestP5AFullStoreTakesTheBoundFromBehindEventsThatMustWait(t *testing.T) {
 	h.wantLanded(2)
 }
 
-// Other copies of a journal take a branch's rising bound to mean that all it carried has landed.
-func TestP1OnlyItsHostRaisesTheBoundOfABranch(t *testing.T) {
+// A full store lifts a bound out of the queue, and a guest has promised none.
+func TestP5AFullStoreDoesNotRaiseTheBoundForAGuest(t *testing.T) {
 	r := newRig(t)
-	parent := r.enrol("a")
-	hello := newHello("a", "copy")
-	hello.Branch, hello.SearchedEpoch = &wire.Branch{Epoch: uint32(parent.id.Epoch)}, uint32(parent.id.Epoch)
+	hello := r.enrol("a").again()
+	hello.Epochs[0].Copy = true
 	h := r.connect(hello)
 	floor := h.last.Standing.Bound
 	r.space = 0

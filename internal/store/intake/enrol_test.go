@@ -4,15 +4,28 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
-// These are races between a host's fork search and the enrolment of the branch that it planned.
+// These are the checks that a well-behaved shipper meets only in a race. Its own tests have the rest.
 
-func branchHello(journal string, branch *wire.Branch) *wire.Hello {
+// branchHello asks for an epoch that carries all the events of the first one.
+func branchHello(journal string, plan *wire.Plan) *wire.Hello {
 	hello := newHello("a", journal)
-	hello.Branch, hello.SearchedEpoch = branch, 9
+	hello.Epochs[0].Runs, hello.Epochs[0].Branch = runs.Unnamed([]byte("journal")).Wire(), &wire.Branch{Epoch: 1}
+	hello.Plan = plan
+	return hello
+}
+
+// restarted is the hello of the host's next process.
+func (h *host) restarted(run uint64) *wire.Hello {
+	hello := h.again()
+	hello.Epochs[0].Runs = append(hello.Epochs[0].Runs, &wire.Span{Run: run, After: uint64(h.seq)})
+	hello.Ceiling = int64(event.MaxTime)
 	return hello
 }
 
@@ -24,10 +37,9 @@ func TestP7ABranchIsRefusedOnceTheWatermarkHasPassedWhatItMustKeep(t *testing.T)
 	r.settle()
 	r.id.Life, r.id.Published = 2, at(5*time.Second)
 	r.failOver()
+	r.connect(branchHello("branch", &wire.Plan{Life: 1})).wantRefusal(resync)
 	keeping := func(from event.Time) *host {
-		hello := branchHello("branch", &wire.Branch{Epoch: 1})
-		hello.KeepTimes, hello.KeepFrom = true, int64(from)
-		return r.connect(hello)
+		return r.connect(branchHello("branch", &wire.Plan{Life: 2, KeepTimes: true, KeepFrom: int64(from)}))
 	}
 	keeping(watermark - 1).wantRefusal(resync)
 	if h := keeping(watermark); event.Time(h.welcome.GetEnrolFloor()) != watermark {
@@ -35,18 +47,95 @@ func TestP7ABranchIsRefusedOnceTheWatermarkHasPassedWhatItMustKeep(t *testing.T)
 	}
 }
 
-// No epoch would stall for the gap, so its events would be gone with no loss declared.
-func TestP1ABranchCannotLeaveAGapToAParentThatHasRetired(t *testing.T) {
+func TestP1OfTwoEpochsThatNameAnEventOnlyOneLandsIt(t *testing.T) {
+	for _, newLeader := range []bool{false, true} {
+		r := newRig(t)
+		first := r.enrol("a")
+		second := r.connect(branchHello("branch", &wire.Plan{Life: 1}))
+		first.send(t0, t0)
+		if newLeader {
+			r.settle()
+			r.failOver()
+			second = r.connect(second.again())
+		}
+		second.send(t0, t0)
+		second.wantRefusal(resync)
+		first.wantLanded(1)
+		second.wantLanded(0)
+		r.connect(branchHello("planned before", &wire.Plan{Life: 1})).wantRefusal(resync)
+	}
+}
+
+func TestP5ACopyNeitherPromisesNorSealsForTheOwner(t *testing.T) {
 	r := newRig(t)
-	parent := r.enrol("a")
-	seal := parent.batch(t0)
-	seal.Seal = true
-	parent.up(&wire.Up{Batch: seal})
+	owner := r.enrol("a")
+	owner.send(t0)
+	hello := owner.again()
+	hello.Epochs[0].Copy, hello.Epochs[0].Saved = true, 1
+	copied := r.connect(hello)
+	copied.send(at(time.Hour), t0)
 	r.settle()
-	planned := branchHello("planned before", &wire.Branch{Epoch: 1, Seq: 3})
-	planned.Gap = &wire.Gap{Epoch: 1, Seq: 3, Sum: 1}
-	r.connect(planned).wantRefusal(resync)
-	if h := r.connect(branchHello("planned again", &wire.Branch{Epoch: 1, Seq: 3})); h.id.Epoch != 2 {
-		t.Fatalf("with no gap it is %v: %v", h.id, h.refusal)
+	copied.wantLanded(1)
+	r.wantWatermark(t0)
+	copied.send(t0, t0) // beyond what it shares
+	copied.wantRefusal(resync)
+
+	copied = r.connect(hello)
+	seal := copied.batch(t0)
+	seal.Seal = true
+	copied.up(&wire.Up{Batch: seal})
+	copied.wantRefusal(resync)
+}
+
+// A connection can outlive its process, and what it had in flight can still arrive.
+func TestANewRunOwnsTheEpochUnlessTheLastOneAnswers(t *testing.T) {
+	for _, answers := range []bool{false, true} {
+		r := newRig(t)
+		old := r.enrol("a")
+		before := old.last.Standing.Index
+		r.connect(old.restarted(2)).wantRefusal(wire.RefusalKind_REFUSAL_BUSY)
+		want := wire.Role_ROLE_COPY
+		if answers {
+			old.up(&wire.Up{Seen: old.last.Standing.Index})
+		} else {
+			old.up(&wire.Up{Seen: before})
+			r.connect(old.restarted(2)).wantRefusal(wire.RefusalKind_REFUSAL_BUSY)
+			r.run(silentAfter)
+			want = wire.Role_ROLE_OWNER
+		}
+		if h := r.connect(old.restarted(2)); h.welcome.GetRole() != want || (old.refusal == nil) != answers {
+			t.Errorf("answers %t: the new run gets %v, and the old one %v", answers, h.welcome, old.refusal)
+		}
+	}
+}
+
+func TestP7BillsThatCannotSpeakForTheLostWindowsAreRefused(t *testing.T) {
+	r := newRig(t)
+	r.enrol("a").send(at(time.Second))
+	r.settle()
+	give := func(from, before event.Time) cell.Code {
+		return cell.CodeOf(r.ask(func(done func(error), now clock.Now) {
+			r.leader.TakeBills(&wire.Bills{Before: int64(before)}, from, done, now)
+		}))
+	}
+	if give(t0, t0) != cell.Conflict {
+		t.Error("a cell that was never recovered takes bills")
+	}
+	r.id.Life, r.id.Published = 2, at(5*time.Second)
+	r.failOver()
+	for _, c := range []struct {
+		from, before time.Duration
+		want         cell.Code
+	}{
+		{2 * time.Second, 4 * time.Second, cell.Conflict}, // it begins after the survivor's watermark
+		{0, 6 * time.Second, cell.Conflict},               // the recovery's watermark was too low
+		{time.Second, 4 * time.Second, ""},
+		{time.Second, 4 * time.Second, ""},
+		{time.Second, 5 * time.Second, cell.Conflict}, // another biller's
+	} {
+		if got := give(at(c.from), at(c.before)); got != c.want {
+			t.Errorf("%+v gives %q", c, got)
+		}
+		r.failOver()
 	}
 }

@@ -38,9 +38,11 @@ func (c *Core) tooFarAhead(s *Session) bool {
 		return false
 	case s.head.State == wire.State_STATE_FENCED, c.tenure.head.Unconfirmed():
 		return false // an operator or the rescuer may finish this before turning to the holder
+	case !s.owns():
+		return false // its own epoch ships only afterwards
 	case c.holdsWindow(s.head.Bound):
 		awaited := slices.ContainsFunc(s.queue, func(b *batch) bool { return c.holdsWindow(b.earliest) })
-		return !awaited && !mayBeCarrying(s.head) && !s.holdUp.overdue
+		return !awaited && !s.holdUp.overdue
 	}
 	return true
 }

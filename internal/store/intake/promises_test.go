@@ -203,7 +203,7 @@ func TestP8EachStallHasItsReason(t *testing.T) {
 	branch := func(seq uint64) func(*rig, *host) {
 		return func(r *rig, h *host) {
 			hello := newHello(h.id.Host, "branch")
-			hello.Branch = &wire.Branch{Epoch: 1, Seq: seq}
+			hello.Epochs[0].Branch = &wire.Branch{Epoch: 1, Seq: seq}
 			r.connect(hello)
 			r.failOver()
 		}
@@ -249,34 +249,20 @@ func TestAWrongHelloIsDenied(t *testing.T) {
 	r := newRig(t)
 	a := r.enrol("a")
 	for want, spoil := range map[string]func(*wire.Hello){
-		"version 9":      func(h *wire.Hello) { h.Version = 9 },
-		"with id 8":      func(h *wire.Hello) { h.CellId = 8 },
-		"host name":      func(h *wire.Hello) { h.Host = "a b" },
-		"journal id":     func(h *wire.Hello) { h.JournalId = nil },
-		"never enrolled": func(h *wire.Hello) { h.JournalId = []byte("other") },
-		"calls itself":   func(h *wire.Hello) { h.Epoch = 2 },
+		"version 9":        func(h *wire.Hello) { h.Version = 9 },
+		"with id 8":        func(h *wire.Hello) { h.CellId = 8 },
+		"host name":        func(h *wire.Hello) { h.Host = "a b" },
+		"journal id":       func(h *wire.Hello) { h.Epochs[0].JournalId = nil },
+		"never enrolled":   func(h *wire.Hello) { h.Epochs[0].JournalId = []byte("other") },
+		"as a/2":           func(h *wire.Hello) { h.Epochs[0].Epoch = 2 },
+		"no run":           func(h *wire.Hello) { h.Epochs[0].Runs = nil },
+		"upgrade the host": func(h *wire.Hello) { h.Version, h.Epochs = 1, nil },
 	} {
 		hello := a.again()
 		spoil(hello)
 		if h := r.connect(hello); h.refusal.GetKind() != denied || !strings.Contains(h.refusal.Message, want) {
 			t.Errorf("want %q, got %v", want, h.refusal)
 		}
-	}
-}
-
-func TestAForkSearchMustCoverEveryBranch(t *testing.T) {
-	r := newRig(t)
-	parent := r.enrol("a")
-	fork := func(journal string, searched uint32) *host {
-		hello := newHello("a", journal)
-		hello.Branch, hello.SearchedEpoch = &wire.Branch{Epoch: 1}, searched
-		return r.connect(hello)
-	}
-	first, retry := fork("x", 1), fork("x", 1)
-	parent.wantRefusal(resync) // its next welcome tells it of the branch
-	fork("y", 1).wantRefusal(resync)
-	if second := fork("y", 2); first.id.Epoch != 2 || retry.id.Epoch != 2 || second.id.Epoch != 3 {
-		t.Errorf("epochs %v, %v and %v", first.id, retry.id, second.id)
 	}
 }
 
@@ -411,35 +397,4 @@ func FuzzUp(f *testing.F) {
 			t.Error("the watermark fell")
 		}
 	})
-}
-
-func TestP5ACopyDoesNotPromiseForAnotherThatIsConnected(t *testing.T) {
-	r := newRig(t)
-	original := r.enrol("a")
-	held := at(10 * time.Millisecond)
-	original.send(held)
-	clone := r.connect(original.again())
-	for range 12 { // longer than silentAfter
-		clone.send(r.now.Wall)
-		original.up(&wire.Up{Report: &wire.Report{Trouble: wire.Trouble_TROUBLE_HOLD}})
-		r.settle()
-	}
-	if r.wantWatermark(held); r.watermark().HeldBy[0].Reason != cell.Hold {
-		t.Errorf("it is held by %+v", r.watermark().HeldBy)
-	}
-
-	// The original forks. It is still waited for while it searches, and while it asks for its branch.
-	original.up(&wire.Up{Report: &wire.Report{Trouble: wire.Trouble_TROUBLE_FORKED, HeldAt: int64(held)}})
-	r.leader.Close(original.session)
-	clone.send(r.now.Wall)
-	r.settle()
-	r.wantWatermark(held)
-
-	r.run(silentAfter)
-	stalled := r.connect(original.again())
-	stalled.up(&wire.Up{Report: &wire.Report{Trouble: wire.Trouble_TROUBLE_FORKED}})
-	bound := r.now.Wall
-	clone.send(bound)
-	r.settle()
-	r.wantWatermark(bound)
 }

@@ -33,9 +33,9 @@ const (
 
 // draft is an entry being built. Every step in it has been taken on head.
 //
-// The steps are taken as they come, though replicas take all batches first and then all notices.
-// That gives the same result: a producer's batch never follows its enrolment in one entry, as it
-// waits for the welcome, nor its leaving, and a fence does not affect batches.
+// The steps are taken as they come, though replicas take all batches, then all namings, then all
+// notices. That gives the same result: batches are taken before requests, nothing follows a producer's
+// leaving, a naming never follows its enrolment in one entry, and a fence affects neither.
 type draft struct {
 	flight
 	head      *ledger.Ledger
@@ -139,12 +139,11 @@ func (c *Core) takeBatches(d *draft) {
 // take moves the first batch of s into the draft, or refuses the session.
 func (c *Core) take(d *draft, s *Session) {
 	b, p := c.tenure.dequeue(s), s.head
-	if err := b.fits(p); err != nil {
+	if err := b.fits(s); err != nil {
 		c.refuse(s, wire.RefusalKind_REFUSAL_RESYNC, err)
 		return
 	}
-	b.Bound = min(b.Bound, int64(s.presence.limit(s, d.now)))
-	if b.partial && mayBeCarrying(p) {
+	if !s.owns() {
 		b.Bound = int64(p.Bound)
 	}
 	c.tenure.use(b.size())
@@ -166,15 +165,18 @@ func (c *Core) take(d *draft, s *Session) {
 		d.added = ledger.Merge(d.added, w)
 	}
 	if b.Seal {
-		d.fence(p, p.Host)
-		d.note(p, &wire.Notice{Kind: wire.NoticeKind_NOTICE_RETIRED})
+		d.retire(p)
+	}
+	if b.Count > 0 {
+		c.retireSettled(d, p.Host)
 	}
 	if !b.bare() && !b.partial && (len(d.acks) == 0 || d.acks[len(d.acks)-1] != s) {
 		d.acks = append(d.acks, s)
 	}
 }
 
-func (b *batch) fits(p *ledger.Producer) error {
+func (b *batch) fits(s *Session) error {
+	p := s.head
 	switch {
 	case p.Left():
 		return fmt.Errorf("%v has left", p.Producer)
@@ -182,6 +184,10 @@ func (b *batch) fits(p *ledger.Producer) error {
 		return fmt.Errorf("the batch starts at seq %d, and the next of %v is %d", b.FirstSeq, p.Producer, p.Seq+1)
 	case !b.continues(p.Seq, p.Sum):
 		return fmt.Errorf("the journal's events up to seq %d are not those that landed for %v", p.Seq, p.Producer)
+	case p.Seq+event.Seq(b.Count) > p.Limit:
+		return fmt.Errorf("a copy of the journal has landed event %d of %v under another epoch", p.Limit+1, p.Producer)
+	case !s.owns() && (b.Seal || p.Seq+event.Seq(b.Count) > s.reach):
+		return fmt.Errorf("the journal does not speak for %v beyond seq %d", p.Producer, s.reach)
 	case b.earliest < p.Bound:
 		return fmt.Errorf("the batch has an event at %v, and the bound of %v is %v", b.earliest, p.Producer, p.Bound)
 	}
@@ -192,6 +198,11 @@ func (d *draft) fence(p *ledger.Producer, by string) {
 	if p.State == wire.State_STATE_LIVE {
 		d.note(p, &wire.Notice{Kind: wire.NoticeKind_NOTICE_FENCED, By: clip(by)})
 	}
+}
+
+func (d *draft) retire(p *ledger.Producer) {
+	d.fence(p, p.Host)
+	d.note(p, &wire.Notice{Kind: wire.NoticeKind_NOTICE_RETIRED})
 }
 
 func (d *draft) note(p *ledger.Producer, n *wire.Notice) {

@@ -62,33 +62,12 @@ func TestP6AForgottenEpochCanBeDeclaredLostUntilTheConfirmation(t *testing.T) {
 		t.Fatalf("the first open window has the losses %v", losses)
 	}
 	back := r.connect(b.again())
-	if back.wantRefusal(wire.RefusalKind_REFUSAL_RENUMBER); back.refusal.Life != 2 || back.refusal.SealedBefore != int64(at(time.Second).Window(time.Second)) {
-		t.Fatalf("its disk turns up, and is told %v", back.refusal)
+	if back.last.GetStanding().GetState() != wire.State_STATE_LOST || back.welcome.Findings.ClosedBefore != int64(at(time.Second)) {
+		t.Fatalf("its disk turns up, and is told %v", back.last)
 	}
 	r.check(r.ask(r.leader.ConfirmRecovery))
 	if err := r.declareLost(c); cell.CodeOf(err) != cell.NotFound {
 		t.Fatalf("after the confirmation, an unknown epoch gives %v", err)
-	}
-}
-
-// A forgotten epoch enrols again. It had left three landed events to its parent.
-func TestP1AGapInARetiredParentIsAbandoned(t *testing.T) {
-	for _, retired := range []bool{false, true} {
-		r := newRig(t)
-		hello := r.enrol("a").again()
-		r.id.Life, r.id.Published = 2, at(time.Second)
-		r.restart(r.follower.Checkpoint())
-		parent := r.connect(hello)
-		last := parent.batch(t0)
-		last.Seal = retired
-		parent.up(&wire.Up{Batch: last})
-		r.settle()
-		rejoined := newHello("a", "rejoined")
-		rejoined.CellId, rejoined.Epoch, rejoined.Gap = hello.CellId, 2, &wire.Gap{Epoch: 1, Seq: 3, Sum: 1}
-		if gap := r.connect(rejoined).welcome.Epochs[1].Gap; gap.Abandoned != retired {
-			t.Fatalf("retired %t: the gap is %v", retired, gap)
-		}
-		parent.wantRefusal(resync)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/celltime"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
@@ -163,7 +164,8 @@ func (r *rig) dial(hello *wire.Hello) *host {
 }
 
 func newHello(name, journal string) *wire.Hello {
-	return &wire.Hello{Version: wire.ShipVersion, Host: name, JournalId: []byte(journal)}
+	epoch := &wire.JournalEpoch{JournalId: []byte(journal), Runs: runs.Unnamed([]byte(journal)).Wire()}
+	return &wire.Hello{Version: wire.ShipVersion, Host: name, Epochs: []*wire.JournalEpoch{epoch}}
 }
 
 func (r *rig) connect(hello *wire.Hello) *host {
@@ -184,7 +186,8 @@ func (r *rig) enrol(name string) *host {
 // again is the hello of a host that has its epoch on disk.
 func (h *host) again() *wire.Hello {
 	hello := proto.CloneOf(h.hello)
-	hello.CellId, hello.Epoch, hello.EnrolFloor = h.welcome.CellId, h.welcome.Epoch, h.welcome.EnrolFloor
+	e := hello.Epochs[len(hello.Epochs)-1]
+	hello.CellId, e.Epoch, e.EnrolFloor, e.Saved = h.welcome.CellId, h.welcome.Epoch, h.welcome.EnrolFloor, 1<<40
 	return hello
 }
 

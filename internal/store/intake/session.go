@@ -15,7 +15,7 @@ import (
 const (
 	// MaxSessions limits the ship connections to a leader.
 	MaxSessions = 100_000
-	// A new session does not end its producer's others, or two landers would starve each other.
+	// A new session of one run does not end its producer's others, or two landers would starve each other.
 	// Whichever does not continue the producer is refused. Past this limit, the oldest ends.
 	maxProducerSessions = 4
 	// Queued batches, of one session and of all.
@@ -36,14 +36,12 @@ type Session struct {
 	greeting     string // the host that its hello names, until the hello is answered
 
 	head, applied *ledger.Producer // its row in each ledger; applied is nil until the welcome
-	presence      *presence        // nil until the welcome
-	promised      event.Time       // the highest bound that it has sent
+	presence      *presence        // nil until it is admitted
 	report        *wire.Report
 	census        census
 	since         event.Time // when the report last changed in kind
 	heard         event.Time // the last message, by the cell clock
 	heardAt       time.Duration
-	burstEnd      time.Duration // of what was held up on the way, if it has been silent
 	slowUntil     time.Duration // till then it counts as being on a slow link
 	toldAt        time.Duration
 	pace          time.Duration // as it was told
@@ -52,16 +50,8 @@ type Session struct {
 	queuedBytes int
 	ready       bool // is in tenure.ready
 	account
+	seat
 	holdUp holdUp
-}
-
-// presence is what the leader knows of a producer beside the ledger.
-type presence struct {
-	sessions []*Session
-	heard    event.Time    // the last word from a session that has ended
-	bound    event.Time    // the landed one, as last seen
-	risenAt  time.Duration // when it was seen to rise; zero if it has not in this term
-	departed []claim       // of those that ended while another was open
 }
 
 // Open starts a session. by names the peer, which the caller has found to be allowed this hello.
@@ -106,7 +96,7 @@ func (c *Core) Open(hello *wire.Hello, by string, send func(*wire.Down), now clo
 			}
 			kind := wire.RefusalKind_REFUSAL_BUSY
 			if r, ok := errors.AsType[refusal](err); ok {
-				kind = r.kind
+				kind, s.findings = r.kind, r.findings
 			}
 			c.refuse(s, kind, err)
 		},
@@ -127,25 +117,12 @@ func (c *Core) welcome(s *Session, now clock.Now) {
 	t, p := c.tenure, c.applied.Producer(s.head.Producer)
 	t.answered(s)
 	s.applied, s.heardAt, s.heard, s.since = p, now.Boot, t.cellClock, t.cellClock
-	at := t.presence[p.Producer]
-	if at == nil {
-		at = &presence{bound: p.Bound}
-		t.presence[p.Producer] = at
-	}
-	if len(at.sessions) == maxProducerSessions {
-		c.refuse(at.sessions[0], wire.RefusalKind_REFUSAL_BUSY, errors.New("this producer has too many connections"))
-	}
-	s.presence, s.promised, at.sessions = at, p.Bound, append(at.sessions, s)
 	w := &wire.Welcome{
 		CellId: c.id.Cell, Life: c.id.Life, Epoch: uint32(p.Epoch), EnrolFloor: p.Enrolled.Floor, Replicas: c.cfg.Replicas(),
-		SealedBefore: c.sealedBefore(), WindowSeconds: uint32(c.id.Window / time.Second),
-		Unconfirmed: c.applied.Unconfirmed(),
+		WindowSeconds: uint32(c.id.Window / time.Second),
+		Role:          s.role, Agrees: s.agrees, Reach: uint64(s.reach), Findings: s.findings, Stranded: s.stranded,
 	}
-	for _, e := range c.applied.Epochs(p.Host) {
-		w.Epochs = append(w.Epochs, &wire.HostEpoch{
-			Epoch: uint32(e.Epoch), Standing: e.Standing(c.index), Branch: e.Enrolled.Branch, Gap: e.Enrolled.Gap, EnrolFloor: e.Enrolled.Floor,
-		})
-	}
+	s.findings = nil
 	c.tell(s, w, now)
 }
 
@@ -161,9 +138,7 @@ func (c *Core) Receive(s *Session, m Message, now clock.Now) {
 		c.refuse(s, wire.RefusalKind_REFUSAL_BAD_BATCH, m.err)
 		return
 	}
-	if now.Boot-s.heardAt >= silentAfter {
-		s.burstEnd = now.Boot + staleBurst
-	}
+	s.seen = max(s.seen, m.seen)
 	s.heardAt, s.heard = now.Boot, c.tenure.cellClock
 	s.census.take(m.running)
 	if r := m.report; r != nil {
@@ -172,10 +147,9 @@ func (c *Core) Receive(s *Session, m Message, now clock.Now) {
 		}
 		c.tenure.hearClock(r, now)
 		// A copy, so that a session keeps nothing else of a message, however large.
-		s.report = &wire.Report{SavedSeq: r.SavedSeq, BacklogBytes: r.BacklogBytes, Trouble: r.Trouble, Detail: clip(r.Detail), HeldAt: r.HeldAt}
+		s.report = &wire.Report{SavedSeq: r.SavedSeq, BacklogBytes: r.BacklogBytes, Trouble: r.Trouble, Detail: clip(r.Detail)}
 	}
 	if b := m.batch; b != nil {
-		s.promised = max(s.promised, event.Time(b.Bound))
 		if b.Backlog {
 			s.spend(len(b.Block), now)
 		}
@@ -243,7 +217,7 @@ func (c *Core) Close(s *Session) {
 	t.sessions = slices.Delete(t.sessions, len(t.sessions)-1, len(t.sessions))
 	t.queuedBytes -= s.queuedBytes
 	s.queue, s.queuedBytes = nil, 0
-	if s.applied != nil {
+	if s.presence != nil {
 		s.presence.leave(s)
 	}
 }
@@ -252,13 +226,14 @@ func (c *Core) Close(s *Session) {
 type refusal struct {
 	kind wire.RefusalKind
 	error
+	findings *wire.Findings
 }
 
 func (c *Core) refuse(s *Session, kind wire.RefusalKind, why error) {
 	if s.send != nil {
 		r := &wire.Refusal{Kind: kind, Message: why.Error(), Leader: c.leader, Replicas: c.cfg.Replicas(), CellId: c.id.Cell}
 		if kind == wire.RefusalKind_REFUSAL_RENUMBER {
-			r.Life, r.SealedBefore, r.Watermark = c.id.Life, c.sealedBefore(), int64(c.applied.Watermark())
+			r.Findings = s.findings
 		}
 		s.send(&wire.Down{Refusal: r, PaceMs: uint32(paceOf(len(c.applied.Minimum()), 1).Milliseconds())})
 		c.Close(s)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
-	"github.com/larchpoint/plimsoll/internal/store/ledger"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -76,16 +75,10 @@ func (c *Core) holdsWindow(bound event.Time) bool {
 	return bound.Window(c.id.Window) <= c.tenure.head.Watermark()
 }
 
-// mayBeCarrying reports whether p is a branch whose bound is still its floor. Only its host may
-// raise that bound: other copies of the journal take it to mean that all it carried has landed.
-func mayBeCarrying(p *ledger.Producer) bool {
-	return p.Enrolled.Branch != nil && p.Bound == event.Time(p.Enrolled.Floor)
-}
-
 // liftBound puts the bound that a held-back queue implies in front of it, if that lets the oldest
 // window seal. The bound could otherwise wait behind events that need the room it would free.
 func (c *Core) liftBound(s *Session) {
-	if len(s.queue) == 0 || c.mayLand(s) || !c.holdsWindow(s.head.Bound) || mayBeCarrying(s.head) {
+	if len(s.queue) == 0 || c.mayLand(s) || !c.holdsWindow(s.head.Bound) || !s.owns() {
 		return
 	}
 	bound := s.impliedBound()

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -104,24 +105,12 @@ func (t *tenure) backlogEvents(now clock.Now) (events uint64) {
 	return events
 }
 
-// connection returns the producer's newest session that is not silent, or nil.
-func (t *tenure) connection(id event.Producer, now clock.Now) (newest *Session) {
-	if at := t.presence[id]; at != nil {
-		for _, s := range at.sessions {
-			if now.Boot-s.heardAt < silentAfter {
-				newest = s
-			}
-		}
-	}
-	return newest
-}
-
 func (s *Session) unlanded() uint64 {
 	return s.report.SavedSeq - min(s.report.SavedSeq, uint64(s.applied.Seq))
 }
 
 func (s *Session) watchBound(now clock.Now) {
-	if at := s.presence; at != nil && s.applied.Bound > at.bound {
+	if at := s.presence; s.applied != nil && s.applied.Bound > at.bound {
 		at.bound, at.risenAt = s.applied.Bound, now.Boot
 	}
 }
@@ -142,7 +131,6 @@ func (c *Core) explain(p *ledger.Producer, now clock.Now) cell.Holder {
 		}
 		return h
 	}
-	s = s.presence.slowest(s, now)
 	h := cell.Holder{Producer: p.Producer, Bound: p.Bound, Since: s.since, Detail: s.report.Detail}
 	blame(&h, c.causeOf(s, now))
 	if s.hasBacklog() || h.Reason == cell.Backlog {
@@ -194,10 +182,11 @@ func (c *Core) explainAbsence(p *ledger.Producer) cell.Holder {
 	h := cell.Holder{Producer: p.Producer, Bound: p.Bound, Since: p.Bound}
 	blame(&h, cell.CauseAbsent)
 	if at := c.tenure.presence[p.Producer]; at != nil {
-		h.Since = at.heard
+		heard := at.heard
 		for _, s := range at.sessions {
-			h.Since = max(h.Since, s.heard)
+			heard = max(heard, s.heard)
 		}
+		h.Since = cmp.Or(heard, h.Since)
 	}
 	if p.State == wire.State_STATE_FENCED {
 		blame(&h, cell.CauseFenced)
@@ -207,9 +196,14 @@ func (c *Core) explainAbsence(p *ledger.Producer) cell.Holder {
 		blame(&h, cell.CauseCertificateExpired)
 		h.Detail = fmt.Sprintf("it is turned away, as its certificate expired at %v", expired)
 	}
+	if p.Closed {
+		blame(&h, cell.CauseDamaged)
+		h.Detail = c.describeDebt(p)
+		return h
+	}
 	for _, later := range c.applied.Epochs(p.Host) {
 		switch branch := later.Enrolled.Branch; {
-		case later.Epoch <= p.Epoch:
+		case later.Epoch <= p.Epoch || isDebt(later):
 		case event.Epoch(branch.GetEpoch()) != p.Epoch:
 			h.Detail = fmt.Sprintf("the host has since enrolled another journal, as epoch %d", later.Epoch)
 		case event.Seq(branch.Seq) > p.Seq:
@@ -223,6 +217,16 @@ func (c *Core) explainAbsence(p *ledger.Producer) cell.Holder {
 		}
 	}
 	return h
+}
+
+// describeDebt says which events a closed epoch waits for.
+func (c *Core) describeDebt(p *ledger.Producer) string {
+	owed := p.Owes.Without(c.applied.Landed(p.Host))
+	if seqs := p.Runs.Find(owed); len(seqs) > 0 {
+		return fmt.Sprintf("seq %d to %d have not landed, and the journal has gone on under a later epoch without %d of them",
+			seqs[0].After+1, seqs[len(seqs)-1].Through, seqs.Count())
+	}
+	return fmt.Sprintf("it stands for saved events, at least %d, that a journal of this host has lost or could not land", owed.Count())
 }
 
 // lapsed returns when the certificate of a producer's host expired, if that is why it is away. An

@@ -13,7 +13,8 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
 
-const checkpointVersion = 1
+// Version 1 has no runs, and reads as one run for each epoch.
+const checkpointVersion = 2
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -23,7 +24,7 @@ func (l *Ledger) Checkpoint() []byte { return l.Snapshot().Checkpoint() }
 // Checkpoint encodes the snapshot.
 func (s *Snapshot) Checkpoint() []byte {
 	for p := range s.Producers(event.Producer{}, true) {
-		s.rest.Producers = append(s.rest.Producers, &wire.LedgerProducer{Enrolled: p.Enrolled, Standing: p.Standing(0)})
+		s.rest.Producers = append(s.rest.Producers, &wire.LedgerProducer{Enrolled: p.Enrolled, Standing: p.Standing(0), Naming: p.wire()})
 	}
 	data, err := proto.MarshalOptions{}.MarshalAppend([]byte{checkpointVersion}, s.rest)
 	s.rest.Producers = nil
@@ -39,8 +40,8 @@ func Restore(data []byte) (*Ledger, error) {
 	switch {
 	case body < 1 || binary.BigEndian.Uint32(data[body:]) != crc32.Checksum(data[:body], castagnoli):
 		return nil, errors.New("the ledger's checkpoint fails its checksum")
-	case data[0] != checkpointVersion:
-		return nil, fmt.Errorf("the ledger's checkpoint has format version %d, and this release reads version %d", data[0], checkpointVersion)
+	case data[0] < 1 || data[0] > checkpointVersion:
+		return nil, fmt.Errorf("the ledger's checkpoint has format version %d, and this release reads up to version %d", data[0], checkpointVersion)
 	}
 	var state wire.LedgerState
 	if err := proto.Unmarshal(data[1:body], &state); err != nil {
@@ -69,7 +70,7 @@ func (l *Ledger) Clone() *Ledger {
 func (l *Ledger) state() *wire.LedgerState {
 	s := &wire.LedgerState{
 		Watermark: int64(l.watermark), CellClock: int64(l.clock), Life: l.life, Unconfirmed: l.unconfirmed,
-		Losses: slices.Clone(l.losses), Readers: l.Readers(), Marks: slices.Clone(l.marks),
+		Losses: slices.Clone(l.losses), Readers: l.Readers(), Marks: slices.Clone(l.marks), Bills: l.billParts,
 	}
 	for _, w := range l.open {
 		s.Open = append(s.Open, w.Wire())
@@ -82,14 +83,24 @@ func fromState(s *wire.LedgerState) (*Ledger, error) {
 	l.watermark, l.clock, l.life, l.unconfirmed = event.Time(s.Watermark), event.Time(s.CellClock), s.Life, s.Unconfirmed
 	l.losses, l.marks = slices.Clone(s.Losses), slices.Clone(s.Marks)
 	for _, p := range s.Producers {
-		err := l.insert(&Producer{
+		names, err := namingOf(p.Naming, p.Enrolled.GetJournalId())
+		if err != nil {
+			return nil, fmt.Errorf("the ledger's checkpoint: %w", err)
+		}
+		err = l.insert(&Producer{
 			Producer: event.Producer{Host: p.Enrolled.GetHost(), Epoch: event.Epoch(p.Enrolled.GetEpoch())},
-			Enrolled: p.Enrolled, State: p.Standing.GetState(),
+			Enrolled: p.Enrolled, State: p.Standing.GetState(), naming: names,
 			Seq: event.Seq(p.Standing.GetSeq()), Sum: event.Sum(p.Standing.GetSum()), Bound: event.Time(p.Standing.GetBound()),
 		})
 		if err != nil {
 			return nil, fmt.Errorf("the ledger's checkpoint: %w", err)
 		}
+	}
+	for _, p := range l.minimum {
+		l.findLimit(p)
+	}
+	for _, b := range s.Bills {
+		l.takeBills(b)
 	}
 	for _, w := range s.Open {
 		l.open = Merge(l.open, windowOf(w, w.FirstIndex))

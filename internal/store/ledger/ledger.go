@@ -1,7 +1,7 @@
 // Package ledger is a cell's replicated state: the producer table, the watermark, the open
 // windows, declared losses and registered readers. It does not grow with the log.
 //
-// The leader builds an entry by calling Land, Note and Control on a copy that runs ahead of the
+// The leader builds an entry by calling Land, Name, Note and Control on a copy that runs ahead of the
 // log, and then Close, which writes the results into the entry. Every replica later calls Apply,
 // which takes the same steps and must reach the same results.
 //
@@ -10,6 +10,7 @@
 //  1. The watermark never falls, and is at or below the bound of every producer in the minimum.
 //  2. A producer's bound never falls, and its events have seq 1, 2, … with no gap.
 //  3. Every open window ends after the watermark.
+//  4. No name lands twice, under one epoch of a host or under two. Package runs says what a name is.
 //
 // A checkpoint is:
 //
@@ -55,6 +56,8 @@ type Ledger struct {
 	losses      []*wire.Loss
 	readers     map[string]*wire.ReaderPosition
 	marks       []*wire.LedgerMark
+	bills       Bills
+	billParts   []*wire.Bills // as they came
 }
 
 // New returns the ledger of a cell with no entries.
@@ -95,6 +98,9 @@ func (l *Ledger) Control(c *wire.Control) error {
 	case *wire.Control_BeginLife:
 		l.unconfirmed = l.life != nil || change.BeginLife.Published != 0
 		l.life = &wire.Life{Id: change.BeginLife.Id, Published: max(change.BeginLife.Published, l.life.GetPublished())}
+		l.bills, l.billParts = Bills{}, nil
+	case *wire.Control_Bills:
+		l.takeBills(change.Bills)
 	case *wire.Control_ConfirmRecovery:
 		l.unconfirmed = false
 	default:
@@ -147,6 +153,11 @@ func (l *Ledger) Apply(index uint64, e *entry.Entry, window time.Duration) error
 	}
 	if uncounted != 0 {
 		return errors.New("its windows do not add up to its batches")
+	}
+	for _, n := range e.Namings {
+		if err := l.Name(n); err != nil {
+			return err
+		}
 	}
 	for _, n := range e.Notices {
 		if err := l.Note(n); err != nil {

@@ -107,7 +107,7 @@ func TestByBoundMatchesASort(t *testing.T) {
 		}
 		want := slices.DeleteFunc(slices.Collect(l.Snapshot().Producers(event.Producer{}, true)), (*Producer).Left)
 		slices.SortFunc(want, compareBounds)
-		if !slices.EqualFunc(slices.Collect(l.ByBound()), want, func(a, b *Producer) bool { return *a == *b }) {
+		if !slices.EqualFunc(slices.Collect(l.ByBound()), want, func(a, b *Producer) bool { return a.Producer == b.Producer && a.Bound == b.Bound }) {
 			t.Fatalf("after step %d the order is wrong", i)
 		}
 	}

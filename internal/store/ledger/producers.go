@@ -20,7 +20,8 @@ type Producer struct {
 	Seq      event.Seq // the last that has landed
 	Sum      event.Sum
 	Bound    event.Time
-	slot     int // its place in the heap, until it leaves
+	naming
+	slot int // its place in the heap, until it leaves
 }
 
 // Left reports whether p has left the minimum.
@@ -87,11 +88,16 @@ func (l *Ledger) Land(b *wire.Landing) error {
 		return err
 	case b.Count > 0 && event.Seq(b.FirstSeq) != p.Seq+1:
 		return fmt.Errorf("a batch of %v starts at seq %d, and the next to land is %d", p.Producer, b.FirstSeq, p.Seq+1)
+	case b.Count > 0 && p.Seq+event.Seq(b.Count) > p.Limit:
+		return fmt.Errorf("event %d of %v has landed under another epoch", p.Limit+1, p.Producer)
+	case p.Closed && event.Time(b.Bound) != p.Bound:
+		return fmt.Errorf("%v is closed, so its bound stands", p.Producer)
 	case event.Time(b.Bound) < p.Bound || event.Time(b.Bound) > event.MaxTime:
 		return fmt.Errorf("the bound of %v cannot go from %d to %d", p.Producer, p.Bound, b.Bound)
 	}
 	if b.Count > 0 {
 		p.Seq, p.Sum = p.Seq+event.Seq(b.Count), event.Sum(b.Sum)
+		l.limitRivals(p, p.Seq-event.Seq(b.Count))
 	}
 	p.Bound = event.Time(b.Bound)
 	heap.Fix(&l.minimum, p.slot)
@@ -102,7 +108,7 @@ func (l *Ledger) Land(b *wire.Landing) error {
 func (l *Ledger) Note(n *wire.Notice) error {
 	id := event.Producer{Host: n.Host, Epoch: event.Epoch(n.Epoch)}
 	if n.Kind == wire.NoticeKind_NOTICE_ENROLLED {
-		return l.insert(&Producer{Producer: id, Enrolled: n, State: wire.State_STATE_LIVE, Bound: event.Time(n.Floor)})
+		return l.enrol(id, n)
 	}
 	p, err := l.member(id)
 	if err != nil {
@@ -122,6 +128,19 @@ func (l *Ledger) Note(n *wire.Notice) error {
 		return fmt.Errorf("%v does not fit %v, which is in %v", n.Kind, id, p.State)
 	}
 	l.leave(p)
+	return nil
+}
+
+func (l *Ledger) enrol(id event.Producer, n *wire.Notice) error {
+	names, err := namingOf(n.Naming, n.JournalId)
+	if err != nil {
+		return err
+	}
+	p := &Producer{Producer: id, Enrolled: n, State: wire.State_STATE_LIVE, Bound: event.Time(n.Floor), naming: names}
+	if err := l.insert(p); err != nil {
+		return err
+	}
+	l.findLimit(p)
 	return nil
 }
 

@@ -2,56 +2,80 @@ package dst
 
 import (
 	"slices"
-	"strings"
+	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/agent/journal"
-	"github.com/larchpoint/plimsoll/internal/agent/shipper"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
 
-// wasBilled reports whether an earlier life had the event in a window that it sealed.
-func (h *history) wasBilled(f *fact) bool {
-	return h.earlier != nil && h.earlier.has(f) && h.earlier.landed[f].time < h.id.Published.Window(window)
+// bills is the biller's record, which the operator gives to a recovered cell.
+type bills struct {
+	withheld bool          // the biller keeps none
+	lag      time.Duration // of the biller behind the published watermark
+	given    bool
 }
 
-// checkBilledOnce fails an event that an earlier life had sealed and that lands in a later window, and
+func (w *world) planBills() {
+	w.bills.withheld = w.billing == nil && w.oneIn(5)
+	if w.billing == nil && !w.bills.withheld && w.oneIn(3) {
+		w.bills.lag = w.while()
+	}
+	if w.oneIn(2) { // or else only once the faults have ended
+		w.often(300*ms, func() { w.giveBills() })
+	}
+}
+
+// billedBefore is the end of the windows that the biller had closed in the earlier life.
+func (h *history) billedBefore() event.Time {
+	return max(h.id.Published.Add(-h.check.bills.lag).Window(window), event.Unset)
+}
+
+// wasBilled reports whether an earlier life had the event in a window that the biller closed.
+func (h *history) wasBilled(f *fact) bool {
+	return h.earlier != nil && h.earlier.has(f) && h.earlier.landed[f].time < h.billedBefore()
+}
+
+// giveBills runs `cell recover --bills`, and says what is lacking until that has succeeded.
+func (w *world) giveBills() string {
+	h := w.check.current
+	if w.bills.withheld || w.bills.given || h.earlier != nil && h.billedBefore() == event.Unset {
+		return ""
+	}
+	if h.earlier == nil {
+		return "the cell has not been recovered"
+	}
+	names := runs.Set{}
+	for f, at := range h.earlier.landed {
+		if h.wasBilled(f) {
+			names.AddAll(h.earlier.find(at.Producer).runs.Names(runs.Between(at.seq-1, at.seq)))
+		}
+	}
+	w.onLeader(func(r *replica) {
+		r.intake.TakeBills(&wire.Bills{Names: names.Wire(), Before: int64(h.billedBefore())}, event.Unset, func(err error) {
+			if err == nil {
+				w.bills.given = true
+				w.reached["bills given"]++
+			} else if cell.CodeOf(err) != cell.Unavailable && r.intake.Identity().Life == h.id.Life {
+				fail("P7", "the recovered cell refuses the bills: %v", err)
+			}
+		}, r.clock())
+	})
+	return "the bills cannot be given"
+}
+
+// checkBilledOnce fails an event that an earlier life had billed and that lands in a later window, and
 // one that lands in a window which closed without it.
 func (h *history) checkBilledOnce(f *fact, at place) {
-	// If a copy let those windows close and has left no trace, the cell is as it would be after a
-	// recovery whose watermark was too high.
-	traceless := f.host.cloned && !h.find(at.Producer).knowsOfFork
-	switch closed := at.time < h.id.Published.Window(window); {
+	// With no record of the bills, a block-level image that the survivor never heard of leaves the cell
+	// as it would be after a recovery whose watermark was too high.
+	forked := slices.ContainsFunc(h.producers, func(p *producer) bool { return p.Host == at.Host && p.branch })
+	traceless := h.check.bills.withheld && f.host.cloned && !forked
+	switch closed := at.time < h.billedBefore(); {
 	case h.wasBilled(f) && !closed:
 		fail("P7", "%v was billed as %+v, and lands again as %+v", f, h.earlier.landed[f], at)
 	case h.earlier != nil && !h.wasBilled(f) && closed && !traceless:
 		fail("P7", "%v lands as %v at %s, in a window that closed without it", f, at.Producer, show(at.time))
-	}
-}
-
-// answerDoubt runs `journal landed` for an agent that asks for it.
-func (h *host) answerDoubt() {
-	if h.process == nil || h.writing || !strings.Contains(h.shipper.Status().Problem, "journal landed") {
-		return
-	}
-	state, j, now := h.journal.State(), h.journal, h.check.current
-	question := state.Asked[len(state.Asked)-1]
-	if i := slices.IndexFunc(state.Past, func(p journal.Past) bool { return p.Epoch == question.Epoch }); i >= 0 {
-		j = j.View(state.Past[i])
-	}
-	var through event.Seq
-	eachEvent(j, func(seq event.Seq, e *event.Event) {
-		f, sealed := h.check.factOf(e), e.Time < now.id.Published.Window(window)
-		if map[journal.Topic]bool{
-			journal.Expired: now.has(f), journal.Billed: now.wasBilled(f) && sealed, journal.Corrected: now.wasBilled(f) && !sealed,
-		}[question.Topic] {
-			through = seq
-		}
-	})
-	h.tell("%s is told that epoch %d is %s through %d", h.name, question.Epoch, question.Topic, through)
-	if h.journal.Tell(question.Epoch, through) == nil {
-		h.reached["journal told what is "+string(question.Topic)]++
-		if h.ship != nil && h.oneIn(2) { // as the agent's restart would, and otherwise it is slow to come
-			h.disconnect(shipper.ErrReconnect)
-		}
 	}
 }

@@ -309,7 +309,7 @@ func (w *world) newHost() string {
 func (h *host) destroy() {
 	h.powerLoss()
 	h.off, h.id.irregular = true, true
-	if h.id.cloned && h.hasTwin() {
+	if (h.id.cloned && h.hasTwin()) || (h.id.copied && h.wasRetiredByACopy()) {
 		h.excuse()
 	}
 	if j, err := journal.Inspect(h.disk.Clone(), journalDir); err == nil && j.State().Enrolment.Shared != nil {
@@ -437,7 +437,7 @@ func (h *host) readable() map[copyOf]bool {
 	eachEvent(j, note)
 	// After a failed sync of the state, the disk may name an epoch that the agent has not begun.
 	if h.process != nil && h.journal.State().Epoch != j.State().Epoch {
-		j = j.View(journal.Past{Epoch: h.journal.State().Epoch, Landed: h.journal.Saved()})
+		j = j.View(journal.Past{Epoch: h.journal.State().Epoch, Saved: h.journal.Saved()})
 		eachEvent(j, note)
 	}
 	return facts

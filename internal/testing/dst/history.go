@@ -11,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
 )
@@ -65,7 +66,9 @@ type producer struct {
 	order        int // of its last event
 	bound        event.Time
 	fenced, left bool
-	knowsOfFork  bool // every session of it has been told of a branch
+	runs         runs.Table
+	branch       bool
+	closed       bool // no journal speaks for it
 	loss         *wire.Loss
 	lostAt       uint64
 }
@@ -113,6 +116,11 @@ func (h *history) applied(by string, index, term uint64, data []byte) {
 	if e := parse(data); len(data) > 0 && e.Term == term {
 		c.rows = h.rows(e)
 		h.land(index, e, c.rows)
+		for _, n := range e.Namings {
+			p := h.member(n.Host, n.Epoch)
+			p.runs, p.closed = p.runs.Splice(tableOf(n)), n.Closed
+			h.check.tell("entry %d: %v goes on as %v, closed %t, owing %v", index, p.Producer, tableOf(n), n.Closed, n.Owes)
+		}
 		for _, n := range e.Notices {
 			h.notice(index, n)
 		}
@@ -120,6 +128,12 @@ func (h *history) applied(by string, index, term uint64, data []byte) {
 	}
 	c.watermark = h.watermark
 	h.entries = append(h.entries, c)
+}
+
+func tableOf(n *wire.Naming) runs.Table {
+	table, err := runs.TableOf(n.GetRuns())
+	must(err)
+	return table
 }
 
 func parse(data []byte) *wire.Entry {
@@ -236,14 +250,11 @@ func (h *history) notice(index uint64, n *wire.Notice) {
 		}
 		if n.Branch != nil {
 			h.check.reached["fork recovered"]++
-			for _, p := range h.producers {
-				p.knowsOfFork = p.knowsOfFork || p.Host == n.Host && (n.Branch.Doubtful || uint32(p.Epoch) == n.Branch.Epoch)
-			}
 			if !h.check.identities[n.Host].irregular {
 				fail("P2", "%v branches, though its journal was never copied, damaged or declared lost", id)
 			}
 		}
-		h.producers = append(h.producers, &producer{Producer: id, bound: event.Time(n.Floor), knowsOfFork: n.Branch != nil})
+		h.producers = append(h.producers, &producer{Producer: id, bound: event.Time(n.Floor), branch: n.Branch != nil, runs: tableOf(n.Naming), closed: n.Naming.Closed})
 		return
 	}
 	p := h.member(n.Host, n.Epoch)

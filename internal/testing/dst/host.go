@@ -40,7 +40,7 @@ type agent struct {
 
 	journal          *journal.Journal
 	shipper          *shipper.Shipper
-	ship, search     *conn
+	ship             *conn
 	writing, tending bool
 	syncingHolds     bool
 	holds            []pendingHold
@@ -125,10 +125,8 @@ func (h *host) work() {
 
 // nextCommit lets a message that needs the writer go first, as the driver's gate takes turns.
 func (h *host) nextCommit() *journal.Job {
-	for _, c := range []*conn{h.ship, h.search} {
-		if c != nil && len(c.inbound) > 0 && exclusive(c.inbound[0]) && h.now-c.heardAt < ms+h.plan.diskTime+h.diskDelay {
-			return nil
-		}
+	if c := h.ship; c != nil && len(c.inbound) > 0 && exclusive(c.inbound[0]) && h.now-c.heardAt < ms+h.plan.diskTime+h.diskDelay {
+		return nil
 	}
 	return h.journal.NextCommit()
 }
@@ -241,25 +239,13 @@ func (h *host) receive(from *replica, message any) error {
 		if h.welcomedIn = down.Welcome.Life; down.Standing.State == wire.State_STATE_FENCED {
 			h.fences++
 		}
-		h.tell("%s is welcomed by %s as epoch %d, with %d saved: %v", h.name, from.name, down.Welcome.Epoch, h.journal.Saved().Seq, standing(down.Standing))
+		h.tell("%s is welcomed by %s as epoch %d, with %d saved: %v, %v", h.name, from.name, down.Welcome.Epoch, h.journal.Saved().Seq, standing(down.Standing), down.Welcome.Role)
+		h.reached["welcomed as "+down.Welcome.Role.String()]++
 	}
 	if err := h.shipper.Receive(down, h.clock()); err != nil || down.Welcome == nil {
 		return err
 	}
 	h.process.after(0, h.tend)
-	search := h.shipper.Search()
-	if search == nil {
-		return nil
-	}
-	h.reached["fork search"]++
-	near, far := h.process.dial(from.machine)
-	if near == nil {
-		return io.EOF
-	}
-	from.serveRead(far)
-	h.search, near.busy, near.receive = near, h.mustWait, h.found
-	near.deadline(func() time.Duration { return 5 * time.Second })
-	near.send(search.Request)
 	return nil
 }
 
@@ -267,22 +253,9 @@ func standing(s *wire.Standing) string {
 	return fmt.Sprintf("%v at seq %d, bound %s", s.State, s.Seq, show(event.Time(s.Bound)))
 }
 
-func (h *host) found(message any) {
-	done, err := false, io.EOF
-	if frame, open := message.(*wire.ReadFrame); open {
-		done, err = h.shipper.Found(frame, h.clock())
-	}
-	if err != nil {
-		h.disconnect(err)
-	} else if done {
-		h.search.close()
-	}
-}
-
 func (h *host) disconnect(cause error) {
 	h.ship.close()
-	h.search.close()
-	h.ship, h.search = nil, nil
+	h.ship = nil
 	before := h.shipper.Status()
 	if before.Connected || errors.Is(cause, shipper.ErrDenied) {
 		h.tell("%s disconnects: %v", h.name, cause)

@@ -71,22 +71,34 @@ func (h *host) excuse() {
 	}
 }
 
-// hasTwin reports whether a block-level image can go on under the epoch of a disk that is being
-// destroyed, with nothing in the store to tell the two apart.
+// wasRetiredByACopy reports whether a disk that is being destroyed has gone on under an epoch that
+// another copy retired, without having reached the store since.
+func (h *host) wasRetiredByACopy() bool {
+	own := inspect(h.disk)
+	if own == nil {
+		return false
+	}
+	p := h.check.current.find(own.Producer())
+	return p != nil && p.left && p.loss == nil && p.runs.Tip() != own.State().Enrolment.Runs.Tip()
+}
+
+// hasTwin reports whether a block-level image can own the epoch of a disk that is being destroyed, or
+// already has, without the store having told the two apart.
 func (h *host) hasTwin() bool {
 	own := inspect(h.disk)
 	if own == nil {
 		return false
 	}
-	if p := h.check.current.find(own.Producer()); p != nil && p.left && p.loss == nil && own.State().Seal == nil {
-		return true // one has already retired the epoch
+	if p := h.check.current.find(own.Producer()); p != nil && p.loss == nil && !own.State().Enrolment.Runs.Has(p.runs.Tip()) {
+		return true // one has taken the epoch, and this disk has not reached the store since
 	}
+	images := slices.Clone(h.id.images)
 	for _, other := range h.present() {
-		if other != h && other.id == h.id && sharesEpoch(inspect(other.disk), own) {
-			return true
+		if other != h && other.id == h.id {
+			images = append(images, other.disk)
 		}
 	}
-	return slices.ContainsFunc(h.id.images, func(image *memdisk.FS) bool {
+	return slices.ContainsFunc(images, func(image *memdisk.FS) bool {
 		j := inspect(image)
 		return sharesEpoch(j, own) && !h.outran(j, own)
 	})
@@ -107,11 +119,21 @@ func sharesEpoch(image, own *journal.Journal) bool {
 }
 
 // outran reports whether the host has reached the store since about when an image was taken: the
-// store has an event or a bound that the image cannot have sent.
+// store has a run, an event or a bound that the image cannot have sent.
 func (h *host) outran(image, own *journal.Journal) bool {
 	p := h.check.current.find(own.Producer())
 	if p == nil || p.left { // a disk that had heard of its leaving would have sealed, or have another epoch
 		return false
+	}
+	enrolment := image.State().Enrolment
+	if image.Producer() != own.Producer() && image.State().Next != nil {
+		enrolment = *image.State().Next
+	}
+	if !enrolment.Runs.Has(p.runs.Tip()) || enrolment.Shared != nil {
+		return true
+	}
+	if own.State().Enrolment.Runs.Tip() != p.runs.Tip() && enrolment.Runs.Tip() == p.runs.Tip() {
+		return false // what the store has is the image's own
 	}
 	if image.Producer() != own.Producer() { // it has yet to begin the epoch
 		return p.seq > own.State().Carried || p.bound > max(image.Ceiling(), own.State().EnrolFloor)

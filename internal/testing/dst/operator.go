@@ -19,6 +19,7 @@ type operator struct {
 	survivor       *replica      // the cell is being recovered from it
 	changing       bool          // `cell add` or `cell remove` is running
 	cellClockWrong bool
+	bills          bills
 	misled         bool // see weighClocks
 }
 
@@ -127,6 +128,7 @@ func (w *world) recoverCell() {
 			h.isolate()
 		}
 	}
+	w.planBills()
 	var ask func()
 	ask = func() {
 		if w.check.current.earlier == nil {

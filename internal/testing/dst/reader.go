@@ -35,7 +35,6 @@ func (s source) Identity() (feed.Identity, error) {
 	for _, life := range id.Earlier {
 		out.EarlierLives[life.ID] = life.LastIndex
 	}
-	out.Searchable = s.core.View().Serving == nil
 	return out, s.serving()
 }
 
@@ -84,31 +83,6 @@ func (r *replica) linearizably(then func(source)) {
 		return
 	}
 	r.core.Barrier(func(applied uint64, _ error) { p.after(0, func() { then(source{replica: r, barrier: applied}) }) })
-}
-
-// serveRead serves a fork search.
-func (r *replica) serveRead(c *conn) {
-	var pour func(*feed.Stream, *wire.ReadFrame, error)
-	pour = func(stream *feed.Stream, frame *wire.ReadFrame, err error) {
-		if err != nil {
-			frame = &wire.ReadFrame{ErrorCode: string(cmp.Or(cell.CodeOf(err), cell.Unavailable)), ErrorMessage: err.Error()}
-		}
-		if c.send(frame); err != nil || frame.Done || c.closed {
-			c.close()
-			return
-		}
-		c.owner.after(ms+r.diskTime(), func() {
-			frame, err := stream.Next(func() bool { return r.oneIn(2) })
-			pour(stream, frame, err)
-		})
-	}
-	c.receive = func(message any) {
-		if request, open := message.(*wire.ReadRequest); open {
-			r.linearizably(func(s source) { pour(feed.Open(context.Background(), s, request)) })
-		} else {
-			c.close()
-		}
-	}
 }
 
 // floor is the least that a linearizable query may answer if it begins now.

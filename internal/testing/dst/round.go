@@ -122,9 +122,6 @@ func (w *world) calm() {
 		if w.now-began > remedyAfter {
 			w.queryWatermark(func(answer cell.Watermark) { w.remedy(answer, goal) })
 		}
-		for _, h := range w.present() {
-			h.answerDoubt()
-		}
 		return cmp.Or(w.lackOfEvents(&owed, goal), w.lackOfLosses(goal))
 	})
 	w.runFor(max(w.readerBack+500*ms-w.now, 0))
@@ -179,6 +176,7 @@ func (w *world) lackOfLogs() string {
 
 // confirmRecovery waits for every journal to come back, adopting again those that had left.
 func (w *world) confirmRecovery() {
+	w.await(w.giveBills)
 	began := w.now
 	w.await(func() string {
 		lacking := ""
@@ -251,7 +249,9 @@ func (w *world) lackOfEvents(owed *[]*fact, goal event.Time) string {
 	h := w.check.current
 	*owed = slices.DeleteFunc(*owed, func(f *fact) bool {
 		// What a recovery has lost may have been trimmed, or left to another copy. It then needs a loss.
-		return h.has(f) || f.damaged || f.host.irregular && h.earlier != nil && h.earlier.has(f) && h.tellsOf(f)
+		// With no record of the bills, so does an event that may have been billed.
+		inDoubt := h.earlier != nil && (h.earlier.has(f) || w.bills.withheld)
+		return h.has(f) || f.damaged || f.host.irregular && inDoubt && h.tellsOf(f)
 	})
 	if len(*owed) > 0 {
 		return fmt.Sprintf("saved events do not land: %v and %d more", (*owed)[0], len(*owed)-1)

@@ -147,7 +147,7 @@ func TestP6ACopyCannotRetireItsOriginal(t *testing.T) {
 	l.wantHeldBy("h/1 forked", first)
 	l.refused("To end the wait", "host", "retire", "--force", "h", "--epoch", "1", "--timeout", "4s", "--store", l.store)
 	l.run("host", "adopt", "--from", h.dir, "--store", l.store)
-	l.wantStates("h", "retired, retired")
+	l.wantStates("h", "retired, retired, retired") // the copy has landed some of its events, so it needs a new epoch
 	l.finish()
 }
 

@@ -34,12 +34,11 @@ func TestP7ALostDiskGivesARecoveredCellNothingThatWasBilled(t *testing.T) {
 			l.follow()
 			l.waitPast(before.mark)
 
-			// The journal cannot know whether its last 21 events landed, but an answer too low does no harm.
+			// The journal cannot know whether its last events were billed, and the cell was given no bills.
 			adopt := []string{"host", "adopt", "--from", h.dir, "--store", l.store}
-			l.refused("plimsoll journal landed", append(adopt, "--timeout", "5s")...)
-			l.run("journal", "landed", "--dir", h.dir, "--through", map[bool]string{false: "0", true: "111"}[forgetful])
-			l.run(adopt...)
-			l.history.excuse(from, to)
+			l.refused("declare-lost h --epoch 2", adopt...)
+			l.declareLost("h", 2)
+			l.history.excuse(from, l.history.name(0))
 			l.finish()
 			l.wantNotLandedAgain(before, from, to)
 		})
@@ -52,7 +51,10 @@ func TestP7AHostThatReturnsToAForgottenLossLandsNothingInClosedWindows(t *testin
 	h := l.newHost("h")
 	l.waitPast(h.save(10))
 	l.replicas[0].end(syscall.SIGTERM)
+	l.unload() // so that the events' numbers are known
+	from := l.history.name(0)
 	h.goAway(20)
+	to := l.history.name(0)
 	l.declareLost("h", 1)
 	l.waitPast(l.steady[0].save(1).Add(2 * time.Second))
 	before := l.recoverFromFirst()
@@ -63,9 +65,9 @@ func TestP7AHostThatReturnsToAForgottenLossLandsNothingInClosedWindows(t *testin
 	l.run("cell", "recover", "--store", l.store, "--replica", l.addrs[0], "--confirm")
 	l.follow()
 	l.waitPast(before.mark)
-	l.refused("plimsoll journal landed", append(adopt, "--timeout", "3s")...)
-	l.run("journal", "landed", "--dir", h.dir, "--through", "0")
-	l.run(adopt...)
+	l.refused("declare-lost h --epoch 2", adopt...)
+	l.declareLost("h", 2)
+	l.history.excuse(from, to)
 	l.finish()
 	l.history.unfollow()
 	for start, was := range before.windows {

@@ -44,7 +44,7 @@ func TestLargeMessagesFromManyHostsStayWithinAGiB(t *testing.T) {
 		c.check(err)
 		defer conn.Close()
 		if conns[i] = conn; i < 300 {
-			c.check(conn.Send(&wire.Up{Hello: &wire.Hello{Version: wire.ShipVersion, Host: fmt.Sprint("h", i), JournalId: []byte{1}}}))
+			c.check(conn.Send(&wire.Up{Hello: &wire.Hello{Version: wire.ShipVersion, Host: fmt.Sprint("h", i), Epochs: []*wire.JournalEpoch{{JournalId: []byte("j"), Runs: []*wire.Span{{Run: 1}}}}}}))
 		}
 	}
 	var senders sync.WaitGroup

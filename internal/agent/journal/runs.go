@@ -1,0 +1,122 @@
+package journal
+
+import (
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
+)
+
+// keptRuns is how many of an epoch's runs are remembered even when their events are long gone, for
+// the survivor of a recovery that has heard of no later one.
+const keptRuns = 64
+
+func (j *Journal) newRun() (runs.ID, error) {
+	id, err := j.newID()
+	if err != nil {
+		return 0, err
+	}
+	return runs.ID(le.Uint64(id)), nil
+}
+
+// beginRun syncs a new run for the events that this process will save, before the store hears of it.
+// A sealed epoch gets none, so that all of its copies can land it.
+func (j *Journal) beginRun() error {
+	run, err := j.newRun()
+	if err != nil {
+		return err
+	}
+	state, saved := j.state, j.Saved().Seq
+	open := state.Epoch != 0 && state.Seal == nil
+	if open {
+		state.Enrolment.Runs = j.prune(state.Enrolment.Runs).Begin(run, saved)
+	}
+	nextOpen := state.Next != nil && (open || state.Next.Branch == nil)
+	if nextOpen {
+		next := *state.Next
+		next.Runs = next.Runs.Begin(run, next.Carry.Through(saved).Count())
+		state.Next = &next
+	}
+	if !open && !nextOpen {
+		return nil
+	}
+	return j.withRoom(func() error { return j.setState(state) })
+}
+
+// prune forgets old runs, so that a crash loop does not grow the state for ever. It keeps those whose
+// events are still here, and every run since the last event that is known to have landed.
+func (j *Journal) prune(table runs.Table) runs.Table {
+	spare := max(len(table)-keptRuns, 0)
+	var kept runs.Table
+	for i, span := range table[:spare] {
+		seqs := table.Seqs(i)
+		gone := seqs.After == seqs.Through || seqs.Through < j.FirstSeq()
+		if !gone || seqs.Through >= j.verified.Seq {
+			kept = append(kept, span)
+		}
+	}
+	return append(kept, table[spare:]...)
+}
+
+// Disown records that another run speaks for the epoch, or for the one that is being asked for. The
+// store could not tell so later, since the ceiling rises while the journal is connected. No commit
+// job may be under way.
+func (j *Journal) Disown() error {
+	state := j.state
+	switch {
+	case state.Next != nil && state.Next.Shared == nil:
+		next := *state.Next
+		next.Shared = new(event.Seq)
+		state.Next = &next
+	case state.Next == nil && state.Enrolment.Shared == nil:
+		state.Enrolment.Shared = new(j.Saved().Seq)
+	default:
+		return nil
+	}
+	return j.setState(state)
+}
+
+// Dispute takes it that the names of some events, and of all later ones, do not tell them from
+// another copy's. Those in doubt may have landed, so they are never sent, and the store comes to owe
+// their loss. The later ones land under new names. No commit job may be under way.
+func (j *Journal) Dispute(doubt runs.Range) error {
+	run, err := j.newRun()
+	if err != nil {
+		return err
+	}
+	state := j.state
+	e := &state.Enrolment
+	e.Runs = e.Runs.Splice(runs.Table{{Run: run, After: doubt.After}})
+	e.Disputed = e.Disputed.With(runs.Between(doubt.After, doubt.Through))
+	e.Shared = new(doubt.After)
+	return j.setState(state)
+}
+
+// named returns the state with a table for each epoch from before there were runs.
+func (s State) named() State {
+	s.Past = slices.Clone(s.Past)
+	for i := range s.Past {
+		if p := &s.Past[i]; p.Enrolment.Runs == nil {
+			p.Enrolment.Runs, p.Saved = runs.Unnamed(p.Enrolment.JournalID), p.Landed
+			p.Enrolment.OwesLoss = false // the epoch itself has stalled for that
+			if !p.Retired {              // it may have left events behind that it did not list
+				p.Enrolment.Shared = new(p.Landed.Seq)
+			}
+		}
+	}
+	if e := &s.Enrolment; s.Epoch != 0 && e.Runs == nil {
+		e.Runs = runs.Unnamed(e.JournalID)
+		if e.Shared != nil && *e.Shared < runs.End { // what a copy has saved since is its own
+			e.Runs = e.Runs.Begin(runs.Derived(e.JournalID, s.Identity), *e.Shared)
+		}
+	}
+	if s.Next != nil && s.Next.Runs == nil {
+		next := *s.Next
+		next.Runs = runs.Unnamed(next.JournalID)
+		if next.Branch != nil {
+			next.Runs = s.Enrolment.Runs.Select(next.Carry)
+		}
+		s.Next = &next
+	}
+	return s
+}

@@ -1,0 +1,141 @@
+package shipper
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// Next returns the next message for the store, or else how long to wait if neither the journal
+// nor the store has news. An error ends the connection.
+func (s *Shipper) Next(now clock.Now) (*wire.Up, time.Duration, error) {
+	if !s.welcomed() {
+		return nil, Heartbeat, nil
+	}
+	if s.state == stalled && now.Boot >= s.stall.until {
+		return nil, 0, fmt.Errorf("%s: %w", s.stall.detail, ErrReconnect)
+	}
+	if s.state == shipping && s.own.Unsettled(now) {
+		return nil, 0, errTimeInDoubt
+	}
+	up, wait := &wire.Up{Seen: s.seen}, min(s.heartbeatAt-now.Boot, s.untilClosing(now))
+	beat, backlog := wait <= 0, uint64(0)
+	if s.state == shipping {
+		var pause time.Duration
+		var err error
+		if up.Batch, pause, err = s.batch(beat, now); err == nil {
+			backlog, err = s.backlog(now)
+		}
+		if journal.IsDamage(err) {
+			return nil, 0, fmt.Errorf("%w: %w", err, ErrReconnect)
+		} else if err != nil {
+			s.stallFor(err, now)
+		}
+		wait = min(wait, pause)
+	}
+	// The size of a backlog and the detail of a trouble change all the time, and can wait.
+	r := s.describe(backlog, now)
+	if now.Boot-s.reportAt >= Heartbeat || r.trouble != s.report.trouble || (r.backlog > 0) != (s.report.backlog > 0) || up.Batch.GetBacklog() {
+		if beat || up.Batch != nil || r.backlog > 0 && s.report.backlog == 0 {
+			up.Report = &wire.Report{SavedSeq: uint64(s.j.Saved().Seq), BacklogBytes: r.backlog, Trouble: r.trouble, Detail: r.detail}
+			s.testify(up.Report, now)
+			s.report, s.reportAt = r, now.Boot
+		}
+	}
+	if up.Batch == nil && up.Report == nil && !beat {
+		return nil, wait, nil
+	}
+	up.Running = s.answerCensus(now)
+	s.closing.sentBound(s.promised)
+	if s.pace > 0 && now.Boot < s.pacedUntil && beat {
+		return up, 0, nil // out of turn, for a window's end; if that moved the turns, they would bunch
+	}
+	if s.pacedUntil = now.Boot; s.pace > 0 {
+		s.pacedUntil += s.pace - s.opt.Jitter(s.pace/8) // so that hosts which connected together drift apart
+	}
+	s.heartbeatAt = s.beatAfter(max(now.Boot+Heartbeat-LiveEvery, s.pacedUntil))
+	return up, 0, nil
+}
+
+// backlog is the bytes not yet sent, if they count as backlog.
+func (s *Shipper) backlog(now clock.Now) (uint64, error) {
+	if s.sent.Seq >= min(s.limit.seq, s.j.Saved().Seq) {
+		return 0, nil
+	}
+	savedAt, bytes, err := s.j.Waiting(s.sent.Seq)
+	if err != nil || s.j.Time(now).Sub(savedAt).Abs() <= BacklogAge {
+		return 0, err
+	}
+	return uint64(bytes), nil
+}
+
+// batch returns the events that may be sent now, or a bound alone if one is due. With neither, it
+// says when events will next be due.
+func (s *Shipper) batch(beat bool, now clock.Now) (b *wire.Batch, pause time.Duration, err error) {
+	backlog, err := s.backlog(now)
+	if err != nil || s.sealSent {
+		return nil, Heartbeat, err
+	}
+	through, next := min(s.limit.seq, s.j.Saved().Seq), journal.Batch{End: s.sent}
+	ready := s.sent.Seq < through && len(s.inFlight) < maxInFlight
+	pause = Heartbeat
+	if ready && s.liveAt == 0 {
+		s.liveAt = s.beatAfter(max(now.Boot, s.pacedUntil))
+	}
+	switch {
+	case backlog > 0:
+		ready = ready && s.spent < s.credit
+	case ready && !s.more && !beat && now.Boot < s.liveAt:
+		ready, pause = false, s.liveAt-now.Boot
+	default:
+		ready = ready && s.live < maxLiveBytes
+	}
+	if ready {
+		if next, err = s.j.Read(s.sent.Seq, through); err != nil {
+			return nil, pause, err
+		}
+	} else if s.sent.Seq < through && !beat {
+		return nil, pause, nil
+	}
+	bound, err := s.promise(next.End.Seq, now)
+	seal := s.owner && s.j.State().Seal != nil && next.End.Seq == s.j.Saved().Seq
+	// A bound alone waits for the heartbeat, unless it makes up for a stall.
+	due := beat && bound > s.bound || bound.Sub(s.promised) > 2*(Heartbeat+s.pace)
+	if err != nil || !ready && !seal && !due {
+		return nil, pause, err
+	}
+	b = &wire.Batch{
+		FirstSeq: uint64(s.sent.Seq + 1), Count: uint32(next.End.Seq - s.sent.Seq), SumBefore: uint64(s.sent.Sum),
+		Sum: uint64(next.End.Sum), Block: next.Block, Bound: int64(bound), Seal: seal, Backlog: ready && backlog > 0,
+	}
+	s.sent, s.sealSent, s.promised = next.End, seal, max(s.promised, bound)
+	if ready {
+		s.track(b, now)
+		s.more = s.sent.Seq < through
+	}
+	return b, pause, nil
+}
+
+// promise is the bound that goes with the events up to seq. Only an owner has one.
+func (s *Shipper) promise(seq event.Seq, now clock.Now) (event.Time, error) {
+	if !s.owner {
+		return event.Unset, nil
+	}
+	s.j.Advance(now)
+	return s.j.Bound(seq)
+}
+
+func (s *Shipper) track(b *wire.Batch, now clock.Now) {
+	f := flight{end: s.sent, bytes: len(b.Block), sentAt: now.Boot}
+	s.patience.sent(f.bytes)
+	if b.Backlog {
+		s.spent += uint64(len(b.Block))
+	} else {
+		f.live = len(b.Block)
+	}
+	s.inFlight, s.live, s.liveAt = append(s.inFlight, f), s.live+f.live, 0
+}

@@ -1,0 +1,67 @@
+package shipper
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+)
+
+// findings is a wire.Findings: what the cell knows of the welcomed epoch's events.
+type findings struct {
+	life                        uint64
+	watermark, closedBefore     event.Time
+	landed, billed, untraceable runs.Ranges
+	billsKnown                  bool
+	unconfirmed, forked         bool
+}
+
+func findingsOf(f *wire.Findings) findings {
+	return findings{
+		life: f.GetLife(), watermark: event.Time(f.GetWatermark()), closedBefore: event.Time(f.GetClosedBefore()),
+		landed: runs.RangesOf(f.GetLanded()), billed: runs.RangesOf(f.GetBilled()), untraceable: runs.RangesOf(f.GetUntraceable()),
+		billsKnown: f.GetBillsKnown(), unconfirmed: f.GetUnconfirmed(), forked: f.GetForked(),
+	}
+}
+
+// branch asks for a new epoch, which carries every event that has not landed and still can.
+func (s *Shipper) branch(why error, owesLoss bool) error {
+	next, err := s.plan()
+	if err != nil {
+		return fmt.Errorf("%v; %w", why, err)
+	}
+	next.OwesLoss = owesLoss
+	return cmp.Or(s.own.Prepare(next), fmt.Errorf("%v; going on under a new epoch: %w", why, ErrReconnect))
+}
+
+func (s *Shipper) plan() (*journal.Enrolment, error) {
+	j, f := s.own, s.findings
+	after := min(f.landed.Reach(0), j.Saved().Seq)
+	unreadable, err := j.Unreadable(after)
+	if err != nil {
+		return nil, err
+	}
+	carry := runs.Between(after, runs.End).Without(f.landed).Without(unreadable).Without(j.State().Enrolment.Disputed)
+	v, err := s.judge(after, true)
+	if err != nil {
+		return nil, err
+	}
+	if waiting := carry.Within(v.wait); len(waiting) > 0 {
+		return nil, unconfirmed(waiting[0].After)
+	}
+	// A billed event that the watermark has passed cannot land where it did.
+	passed, err := j.Earlier(after, f.watermark)
+	if err != nil {
+		return nil, err
+	}
+	next := &journal.Enrolment{Plan: journal.Plan{Life: f.life, Least: f.closedBefore}}
+	next.Carry = carry.Without(v.never).Without(v.stay.Within(passed))
+	next.Keep = next.Carry.Within(v.stay)
+	next.KeepTimes = f.billsKnown || len(next.Keep) > 0
+	next.Branch = &journal.Branch{Epoch: j.State().Epoch, Seq: next.Carry[0].After}
+	next.KeepFrom, err = j.EarliestOf(next.Keep)
+	return next, err
+}

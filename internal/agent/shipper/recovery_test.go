@@ -1,0 +1,257 @@
+package shipper
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+)
+
+// The store fails a test in which an event is billed in two lives of the cell.
+
+// saveBlind reboots while cut off, and saves one event by a clock that is ahead.
+func (m *machine) saveBlind(ahead time.Duration) string {
+	m.goAway()
+	m.skew = ahead
+	m.reboot()
+	defer func() { m.skew = 0 }()
+	return m.save(1)[0]
+}
+
+func (m *machine) wantProblem(want string) {
+	m.t.Helper()
+	if m.run(5 * time.Second); !strings.Contains(m.s.Status().Problem, want) {
+		m.t.Fatalf("it does not wait for %s: %+v", want, m.s.Status())
+	}
+}
+
+// settleRecovery ends a recovery, with the biller's record or without.
+func (w *world) settleRecovery(withBills bool) {
+	if withBills {
+		w.store.giveBills()
+	}
+	w.run(5 * time.Second)
+	w.store.confirm()
+	w.run(5 * time.Second)
+}
+
+func withAndWithoutBills(t *testing.T, test func(t *testing.T, withBills bool)) {
+	for _, withBills := range []bool{true, false} {
+		t.Run(fmt.Sprint("bills=", withBills), func(t *testing.T) { test(t, withBills) })
+	}
+}
+
+// A twin corrects the stamp, has it billed, and is destroyed. The recovered cell has forgotten that.
+func TestP7AStampThatACopyCorrectedIsBilledOnce(t *testing.T) {
+	for _, ahead := range []time.Duration{time.Minute, 9000 * time.Hour} { // the first has come by the recovery
+		for _, how := range []string{"away", "lost", "saw it land", "corrected it too"} {
+			t.Run(fmt.Sprint(ahead, " ", how), func(t *testing.T) {
+				w, m := newWorld(t, 1)
+				survivor := w.store.survivor()
+				billed := m.saveBlind(ahead)
+				twin := w.add(m.fs.Clone())
+				w.run(500 * time.Millisecond)
+				if how == "saw it land" {
+					twin.goAway()
+					m.cut = false
+				}
+				w.run(5 * time.Second)
+				twin.goAway()
+				m.goAway()
+				if w.elapsed += 10 * time.Second; how == "corrected it too" {
+					m.reboot() // so that it can only guess, and puts the stamp later than its twin did
+					if err := m.j.Settle(journal.CellTime{Time: w.store.now()}, journal.ShiftLimits{}, m.now()); err != nil {
+						t.Fatal(err)
+					}
+				}
+				w.store.recover(survivor)
+				w.elapsed += 2 * time.Minute
+				m.cut = false
+				if how == "lost" {
+					w.store.lose(1)
+				} else if how != "saw it land" {
+					m.wantProblem("--confirm")
+				}
+				m.save(1)
+				w.settleRecovery(true)
+				w.wantAllLanded(billed)
+			})
+		}
+	}
+}
+
+// No copy exists, but the journal cannot know that.
+func TestP1AnUnsureEventThatWasNotBilledKeepsItsPlace(t *testing.T) {
+	for _, rejoined := range []bool{false, true} {
+		w, m := newWorld(t, 1)
+		survivor := w.store.survivor()
+		m.goAway()
+		w.elapsed += time.Minute
+		sealed := w.store.now()
+		name := m.saveBlind(0)
+		if rejoined {
+			w.store.fence(1)
+			m.cut, m.opt.Rejoin = false, true
+			w.run(time.Second)
+			m.reboot()
+			w.run(time.Second)
+			m.opt.Rejoin = false
+		}
+		for _, withBills := range []bool{true, false} {
+			m.goAway()
+			w.store.watermark = sealed
+			w.store.recover(survivor)
+			m.cut = false
+			w.settleRecovery(withBills)
+			w.wantStates(map[bool]string{false: "live 1", true: "retired 1, live 0"}[rejoined])
+			if got := w.store.landed[name]; got.Time != w.saved[name].Time {
+				t.Fatalf("it landed as %+v", got)
+			}
+		}
+	}
+}
+
+// The host rebooted while the cell was down, after it had promised all the sealed windows.
+func TestAStampMadeAfterTheSealedWindowsDoesNotWait(t *testing.T) {
+	for _, ahead := range []time.Duration{0, 9000 * time.Hour} {
+		w, m := newWorld(t, 1)
+		survivor := w.store.survivor()
+		w.run(5 * time.Second)
+		m.saveBlind(ahead)
+		w.store.recover(survivor)
+		m.cut = false
+		w.run(2 * time.Second)
+		w.wantStates("live 1")
+	}
+}
+
+// The journal returns after the watermark has passed it, and its epoch has gone to another.
+func TestP7ARenumberedJournalLeavesOutWhatWasBilled(t *testing.T) {
+	withAndWithoutBills(t, func(t *testing.T, withBills bool) {
+		w := emptyWorld(t, 1)
+		survivor := w.store.survivor()
+		m := w.add(memdisk.New(1))
+		w.run(time.Second)
+		billed := m.save(3)
+		w.run(3 * time.Second)
+		m.goAway()
+		w.store.recover(survivor)
+		w.settleRecovery(withBills)
+		w.add(memdisk.New(2))
+		w.run(time.Second)
+		m.cut = false
+		m.save(1)
+		w.run(3 * time.Second)
+		w.wantAllLanded(billed...)
+		w.wantOneLoss()
+	})
+}
+
+// A clone took the epoch and let the windows close. The survivor has heard of neither.
+func TestP7AJournalDoesNotLandInWindowsThatClosedWithoutIt(t *testing.T) {
+	for _, damaged := range []bool{false, true} {
+		w, m := newWorld(t, 1)
+		survivor := w.store.survivor()
+		m.goAway()
+		clone := w.add(m.fs.Clone())
+		gap, flip := m.saveDamaged(1)
+		name := m.save(1)[0]
+		w.run(5 * time.Second)
+		clone.goAway()
+		if damaged {
+			flip()
+		}
+		w.store.recover(survivor)
+		m.cut = false
+		m.wantProblem("--bills")
+		w.settleRecovery(true)
+		w.wantAllLanded(gap...)
+		if got := w.store.landed[name]; got.Time < w.store.closedBefore() || got.ReportedTime != w.saved[name].Time {
+			t.Fatalf("the windows before %v have closed, and it landed as %+v", w.store.closedBefore(), got)
+		}
+	}
+}
+
+// Some of its last events had landed unacknowledged, and only the biller knows which.
+func TestP7ALostDiskLandsWhatWasNotBilledOrOwesItsLoss(t *testing.T) {
+	withAndWithoutBills(t, func(t *testing.T, withBills bool) {
+		w, m := newWorld(t, 1)
+		survivor := w.store.survivor()
+		billed := m.save(2)
+		for len(w.store.landed) == 0 {
+			m.elapsed += LiveEvery
+			m.send()
+			w.store.commit()
+		}
+		m.goAway()
+		unsent := m.save(3)
+		w.store.lose(1)
+		w.run(5 * time.Second)
+		w.store.recover(survivor)
+		w.store.lose(1)
+		m.cut = false
+		m.save(1)
+		w.settleRecovery(withBills)
+		if withBills {
+			w.wantAllLanded(billed...)
+			w.wantCurrentWatermark()
+		} else {
+			w.wantAllLanded(append(billed, unsent...)...)
+			w.wantOneLoss()
+		}
+	})
+}
+
+// The recovered cell has forgotten events, and an old image takes their place.
+func TestP1EventsThatCannotBeSentAgainOweALoss(t *testing.T) {
+	for how, leave := range map[string]func(*testStore, event.Epoch){
+		"branches": (*testStore).lose, "rejoins": (*testStore).fence, "stays": func(*testStore, event.Epoch) {},
+	} {
+		t.Run(how, func(t *testing.T) {
+			withAndWithoutBills(t, func(t *testing.T, withBills bool) {
+				w, m := newWorld(t, 1)
+				survivor, image := w.store.survivor(), m.fs.Clone()
+				m.save(2)
+				w.run(3 * time.Second)
+				leave(w.store, 1)
+				w.run(time.Second)
+				m.opt.Rejoin = true
+				m.reboot()
+				w.run(time.Second)
+				m.goAway()
+				w.store.recover(survivor)
+				w.add(image).save(3)
+				w.settleRecovery(withBills)
+				m.cut = false
+				w.run(3 * time.Second)
+				w.wantOneLoss()
+				m.reboot()
+				w.run(3 * time.Second)
+				w.wantCurrentWatermark()
+			})
+		})
+	}
+}
+
+// The hold is older than the sealed windows, so a copy or a loss has let them close.
+func TestP7AnOldEventThatIsSavedAfterTheWelcomeWaitsToo(t *testing.T) {
+	w, m := newWorld(t, 1)
+	hold, err := m.j.Hold(time.Minute, m.now())
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.run(3 * time.Second)
+	m.goAway()
+	w.store.watermark = w.store.now()
+	w.store.recover(w.store.survivor())
+	m.cut = false
+	m.save(1)
+	w.run(time.Second)
+	m.stamp(1, func(e *event.Event) { e.Hold = hold.Token })()
+	m.wantProblem("--confirm")
+	w.wantStates("live 1")
+}

@@ -1,0 +1,337 @@
+package intake
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/ledger"
+)
+
+// A hello lists the epochs that a journal has had, and the leader decides from their names alone. It
+// keeps two invariants:
+//
+//  1. One run owns an epoch: only that run's sessions raise the bound or land a seal. Ownership passes
+//     only to a journal that has been through that run, and has all that the run landed or promised.
+//  2. Every event that a hello names has landed, belongs to the journal's present epoch, or is owed by
+//     a closed epoch, which holds the watermark until the event lands or its loss is declared.
+//
+// The ledger keeps the third: no name lands twice.
+
+// admission is one hello on its way into a draft.
+type admission struct {
+	*Core
+	draft   *draft
+	session *Session
+	hello   *wire.Hello
+	present *claim
+	earlier []*claim // oldest first
+	landed  runs.Set // all of the host's
+}
+
+// claim is what a journal says of one of its epochs.
+type claim struct {
+	*wire.JournalEpoch
+	table    runs.Table
+	producer *ledger.Producer // nil if the cell has given the epoch to another journal
+}
+
+func (c *claim) saved() runs.Ranges { return runs.Between(0, event.Seq(c.Saved)) }
+
+// admit gives the session its producer and its role.
+func (c *Core) admit(d *draft, s *Session, h *wire.Hello, by string) error {
+	if s.send == nil {
+		return nil
+	}
+	a := &admission{Core: c, draft: d, session: s, hello: h, landed: d.head.Landed(h.Host)}
+	err := a.decide(by)
+	if _, classified := errors.AsType[refusal](err); err != nil && !classified {
+		return refusal{kind: wire.RefusalKind_REFUSAL_DENIED, error: err}
+	}
+	return err
+}
+
+func (a *admission) decide(by string) error {
+	if err := a.readClaims(); err != nil {
+		return err
+	}
+	if err := a.checkPlan(); err != nil {
+		return err
+	}
+	if err := a.recreateForgotten(); err != nil {
+		return err
+	}
+	unfinished := a.accountForEarlier() // first, so that a new epoch is its host's highest
+	if a.present.Epoch == 0 && a.present.producer == nil {
+		if err := a.enrolPresent(); err != nil {
+			return err
+		}
+	}
+	p := a.present.producer
+	if p == nil {
+		why := fmt.Errorf("the recovered cell has given epoch %d of %s to another journal", a.present.Epoch, a.hello.Host)
+		return refusal{wire.RefusalKind_REFUSAL_RENUMBER, why, a.findings(a.present)}
+	}
+	a.retireSettled(a.draft, p.Host)
+	if unfinished != nil {
+		a.seat(unfinished, wire.Role_ROLE_GUEST)
+		return nil
+	}
+	role, err := a.role(a.present)
+	if err != nil {
+		return err
+	}
+	if role == wire.Role_ROLE_OWNER {
+		a.rename(a.present, &wire.Naming{})
+	}
+	if a.hello.Fence && role != wire.Role_ROLE_GUEST {
+		a.draft.fence(p, by)
+	}
+	a.seat(a.present, role)
+	return nil
+}
+
+func (a *admission) readClaims() error {
+	var claims []*claim
+	for i, e := range a.hello.Epochs {
+		table, err := runs.TableOf(e.Runs)
+		switch {
+		case err != nil:
+			return err
+		case len(e.JournalId) == 0 || len(e.JournalId) > maxJournalIDBytes:
+			return fmt.Errorf("a journal id has 1 to %d bytes", maxJournalIDBytes)
+		case e.Saved >= uint64(runs.End):
+			return errors.New("an epoch has more events than can be numbered")
+		case e.Epoch == 0 && i+1 < len(a.hello.Epochs):
+			return errors.New("an earlier epoch has no number")
+		}
+		c := &claim{JournalEpoch: e, table: table, producer: a.find(e)}
+		if c.producer != nil && a.applied.Producer(c.producer.Producer) == nil {
+			// Replicas apply an entry's namings before its enrolments.
+			return refusal{kind: wire.RefusalKind_REFUSAL_BUSY, error: fmt.Errorf("%v is still being enrolled", c.producer.Producer)}
+		}
+		claims = append(claims, c)
+	}
+	a.earlier, a.present = claims[:len(claims)-1], claims[len(claims)-1]
+	return nil
+}
+
+// accountForEarlier sees that the events of the journal's earlier epochs are owed, unless they have
+// landed or were carried over. It returns the oldest epoch under which the journal can land some.
+func (a *admission) accountForEarlier() (unfinished *claim) {
+	for _, c := range slices.Backward(a.earlier) {
+		missing := a.missing(c)
+		if a.mayOwn(c) {
+			a.rename(c, &wire.Naming{Closed: true, Owes: missing.Wire()})
+		}
+		if a.canLand(c, missing) {
+			unfinished = c
+		} else {
+			a.owe(c, missing)
+		}
+	}
+	for _, c := range append(slices.Clone(a.earlier), a.present) {
+		if c.OwesLoss {
+			a.owe(c, runs.Set{runs.Derived(c.JournalId, "loss"): runs.Between(0, 1)})
+		}
+	}
+	return unfinished
+}
+
+// missing is the events of an earlier epoch that have not landed, and that no later one carries.
+func (a *admission) missing(c *claim) runs.Set {
+	missing := c.table.Names(c.saved()).Without(a.landed)
+	for _, later := range a.earlier[slices.Index(a.earlier, c)+1:] {
+		if len(missing) > 0 {
+			missing = missing.Without(later.table.Names(later.saved()))
+		}
+	}
+	return missing.Without(a.present.table.Names(runs.Between(0, runs.End)))
+}
+
+// canLand reports whether the next event of an earlier epoch is one that this journal should send.
+// That takes a recovery: the journal had landed all it could before it left the epoch.
+func (a *admission) canLand(c *claim, missing runs.Set) bool {
+	p := c.producer
+	if !a.recovered() || c.GivenUp || p == nil || p.Left() {
+		return false
+	}
+	return a.reach(c) > p.Seq && c.table.Find(missing).Has(p.Seq+1)
+}
+
+// owe enrols a closed epoch for those of the missing events that no epoch owes yet.
+func (a *admission) owe(c *claim, missing runs.Set) {
+	for _, p := range a.draft.head.Epochs(a.hello.Host) {
+		missing = missing.Without(p.Owes)
+	}
+	if c.producer != nil && c.producer.State == wire.State_STATE_LOST {
+		missing = missing.Without(a.draft.head.Bills().Names) // they were saved before that loss was declared again
+	}
+	if len(missing) > 0 {
+		a.enrolDebt(c, missing)
+	}
+}
+
+// agrees reports whether the journal has all that its producer has landed, under the same seqs.
+func (c *claim) agrees() bool {
+	p := c.producer
+	return p != nil && c.table[0].After <= p.Seq && p.Seq <= min(c.table.Shared(p.Runs), event.Seq(c.Saved))
+}
+
+// mayOwn reports whether the journal is a continuation of the run that owns its epoch.
+func (a *admission) mayOwn(c *claim) bool {
+	p := c.producer
+	if !c.agrees() || c.Copy || p.Left() || p.Closed || !c.table.Has(p.Runs.Tip()) {
+		return false
+	}
+	if c.table.Tip() == p.Runs.Tip() {
+		return true
+	}
+	// An old image has been through the owner's run too, but the owner has promised more since.
+	outrun := p.Bound > max(event.Time(a.hello.Ceiling), event.Time(p.Enrolled.Floor))
+	return !outrun && (c == a.present || a.owner(p) == nil)
+}
+
+// role decides who speaks for the present epoch.
+func (a *admission) role(c *claim) (wire.Role, error) {
+	p := c.producer
+	if p.Left() || p.Closed {
+		return wire.Role_ROLE_GUEST, nil
+	}
+	if !a.mayOwn(c) {
+		return wire.Role_ROLE_COPY, nil
+	}
+	owner := a.owner(p)
+	if owner == nil || c.table.Tip() == p.Runs.Tip() {
+		return wire.Role_ROLE_OWNER, nil
+	}
+	// The owner's connection may only have outlived its process. It is another copy if it answers an
+	// entry that was proposed after this run had begun.
+	since := owner.challenge(c.table.Tip(), a.draft.index)
+	if owner.seen >= since {
+		return wire.Role_ROLE_COPY, nil
+	}
+	why := fmt.Errorf("an earlier run of %v still has a connection, which must answer or fall silent first", p.Producer)
+	return 0, refusal{kind: wire.RefusalKind_REFUSAL_BUSY, error: why}
+}
+
+// owner returns a session of the run that owns p, unless all of those are closed or silent.
+func (a *admission) owner(p *ledger.Producer) *Session {
+	for _, s := range a.tenure.presenceOf(p).sessions {
+		if s.owns() && !s.silent(a.draft.now) {
+			return s
+		}
+	}
+	return nil
+}
+
+// rename gives the producer the journal's names for the events that have yet to land.
+func (a *admission) rename(c *claim, n *wire.Naming) {
+	p := c.producer
+	tail := c.table.From(p.Seq)
+	if !n.Closed && slices.Equal(tail, p.Runs.From(p.Seq)) {
+		return
+	}
+	n.Host, n.Epoch, n.Runs = p.Host, uint32(p.Epoch), tail.Wire()
+	must(a.draft.head.Name(n))
+	a.draft.entry.Namings = append(a.draft.entry.Namings, n)
+	for _, s := range slices.Clone(a.tenure.presenceOf(p).sessions) {
+		a.refuse(s, wire.RefusalKind_REFUSAL_BUSY, fmt.Errorf("another run of the journal has spoken for %v", p.Producer))
+	}
+}
+
+// reach is the last event that a journal may land under an epoch which it does not own.
+func (a *admission) reach(c *claim) event.Seq {
+	p := c.producer
+	if !c.agrees() || p.Left() {
+		return 0
+	}
+	last := min(c.table.Shared(p.Runs), event.Seq(c.Saved), p.Limit)
+	if p.Closed {
+		last = min(last, p.Runs.Find(p.Owes).Reach(p.Seq))
+	}
+	return last
+}
+
+func (a *admission) seat(c *claim, role wire.Role) {
+	s := a.session
+	s.head, s.role, s.findings = c.producer, role, a.findings(c)
+	s.reach = c.producer.Limit
+	if role != wire.Role_ROLE_OWNER {
+		s.reach = a.reach(c)
+	}
+	s.agrees, s.stranded = c.agrees(), a.stranded()
+	a.join(s)
+}
+
+// stranded lists the epochs in the minimum that the present one descends from, or that owe their events.
+func (a *admission) stranded() []uint32 {
+	head, present := a.draft.head, a.present.producer
+	lineage := map[uint32]bool{uint32(present.Epoch): true}
+	for _, c := range a.earlier {
+		lineage[c.Epoch] = c.producer != nil
+	}
+	for _, p := range slices.Backward(head.Epochs(a.hello.Host)) {
+		if lineage[uint32(p.Epoch)] && p.Enrolled.Branch != nil {
+			lineage[p.Enrolled.Branch.Epoch] = true
+		}
+	}
+	var epochs []uint32
+	for _, p := range head.Members(a.hello.Host) {
+		owesTheirs := isDebt(p) && lineage[p.Enrolled.Branch.GetEpoch()]
+		if p != present && (lineage[uint32(p.Epoch)] || owesTheirs) {
+			epochs = append(epochs, uint32(p.Epoch))
+		}
+	}
+	return epochs
+}
+
+// findings tells the journal, by its own seqs, what the cell knows of one epoch's events.
+func (a *admission) findings(c *claim) *wire.Findings {
+	head, bills := a.draft.head, a.draft.head.Bills()
+	f := &wire.Findings{
+		Life: a.id.Life, Watermark: int64(head.Watermark()), Landed: c.table.Find(a.landed).Wire(),
+		ClosedBefore: int64(cmp.Or(bills.Before, a.id.Published.Window(a.id.Window))), Unconfirmed: head.Unconfirmed(),
+	}
+	if bills.Before != event.Unset {
+		f.BillsKnown, f.Billed = true, c.table.Find(bills.Names).Wire()
+	}
+	var searched runs.Ranges
+	for _, p := range head.Epochs(a.hello.Host) {
+		f.Forked = f.Forked || p.Enrolled.Branch != nil
+		searched = searched.With(c.carriedUnnamed(p))
+	}
+	f.Untraceable = searched.Wire()
+	return f
+}
+
+// carriedUnnamed returns the journal's events that branch p may have landed before there were runs,
+// and so under other names. A copy that went on past the branch has found that p has none of them.
+func (c *claim) carriedUnnamed(p *ledger.Producer) runs.Ranges {
+	branch, own := p.Enrolled.Branch, c.producer
+	if p.Enrolled.Naming != nil || branch == nil || p.Seq == 0 || own == nil || event.Epoch(branch.Epoch) != own.Epoch {
+		return nil
+	}
+	if own.Seq > event.Seq(branch.Seq) {
+		return nil
+	}
+	return c.table.Of(runs.Derived(c.JournalId, "")).Within(runs.Between(event.Seq(branch.Seq), event.Seq(c.Saved)))
+}
+
+// retireSettled retires the closed epochs of a host that owe nothing more.
+func (c *Core) retireSettled(d *draft, host string) {
+	members := d.head.Members(host)
+	if !slices.ContainsFunc(members, func(p *ledger.Producer) bool { return p.Closed }) {
+		return
+	}
+	landed := d.head.Landed(host)
+	for _, p := range slices.Clone(members) {
+		if p.Closed && len(p.Owes.Without(landed)) == 0 {
+			d.retire(p)
+		}
+	}
+}

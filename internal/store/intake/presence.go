@@ -1,0 +1,91 @@
+package intake
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/ledger"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// presence is what the leader knows of a producer beside the ledger.
+type presence struct {
+	sessions []*Session    // from their admission on, oldest first
+	heard    event.Time    // the last word from a session that has ended
+	bound    event.Time    // the landed one, as last seen
+	risenAt  time.Duration // when it was seen to rise; zero if it has not in this term
+}
+
+// seat is what a session was admitted as.
+type seat struct {
+	role     wire.Role
+	reach    event.Seq // the last event that it may land
+	agrees   bool
+	findings *wire.Findings // until the welcome
+	stranded []uint32
+
+	seen       uint64             // the last entry that its host is known to have heard of
+	challenges map[runs.ID]uint64 // the entry in which each other run first asked for its epoch
+}
+
+func (t *tenure) presenceOf(p *ledger.Producer) *presence {
+	at := t.presence[p.Producer]
+	if at == nil {
+		at = &presence{bound: p.Bound}
+		t.presence[p.Producer] = at
+	}
+	return at
+}
+
+// join puts an admitted session among those of its producer.
+func (c *Core) join(s *Session) {
+	at := c.tenure.presenceOf(s.head)
+	if len(at.sessions) == maxProducerSessions {
+		c.refuse(at.sessions[0], wire.RefusalKind_REFUSAL_BUSY, errors.New("this producer has too many connections"))
+	}
+	s.presence, at.sessions = at, append(at.sessions, s)
+}
+
+func (at *presence) leave(s *Session) {
+	at.sessions = slices.DeleteFunc(at.sessions, func(other *Session) bool { return other == s })
+	at.heard = max(at.heard, s.heard)
+}
+
+func (s *Session) owns() bool { return s.role == wire.Role_ROLE_OWNER }
+
+func (s *Session) silent(now clock.Now) bool { return now.Boot-s.heardAt >= silentAfter }
+
+// cannotLand reports whether the host says that its next events may never land.
+func (s *Session) cannotLand() bool { return s.report.Trouble == wire.Trouble_TROUBLE_DAMAGED }
+
+// challenge notes that another run asks for the session's epoch, and returns the entry in which it first did.
+func (s *Session) challenge(run runs.ID, index uint64) uint64 {
+	if s.challenges == nil {
+		s.challenges = map[runs.ID]uint64{}
+	}
+	if s.challenges[run] == 0 {
+		s.challenges[run] = index
+	}
+	return s.challenges[run]
+}
+
+// connection returns the producer's newest session that is not silent, an owner's if there is one, or nil.
+func (t *tenure) connection(id event.Producer, now clock.Now) (newest *Session) {
+	at := t.presence[id]
+	if at == nil {
+		return nil
+	}
+	for _, s := range at.sessions {
+		if s.applied == nil || s.silent(now) {
+			continue
+		}
+		if newest == nil || s.owns() || !newest.owns() {
+			newest = s
+		}
+	}
+	return newest
+}

@@ -1,0 +1,109 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+)
+
+// naming is the part of a producer's row that says what its events are called. Its slices and maps
+// are replaced and never changed, so copies of the row share them.
+type naming struct {
+	// Runs names the events that have landed, and those that may land next.
+	Runs runs.Table
+	// Closed says that no journal speaks for the epoch any more. Its bound stands, and it retires
+	// once all that it Owes has landed, under any epoch of its host.
+	Closed bool
+	Owes   runs.Set
+	// Limit is the last seq that may land, as another epoch has landed the event after it.
+	Limit event.Seq
+}
+
+// Landed is the names of the events that have landed under p.
+func (p *Producer) Landed() runs.Set { return p.Runs.Names(runs.Between(0, p.Seq)) }
+
+// Landed is the names of all the events of a host that have landed.
+func (l *Ledger) Landed(host string) runs.Set {
+	landed := runs.Set{}
+	for _, p := range l.Epochs(host) {
+		landed.AddAll(p.Landed())
+	}
+	return landed
+}
+
+// Members returns a host's producers that are in the minimum. The slice is valid until the next step.
+func (l *Ledger) Members(host string) []*Producer { return l.hosts[host] }
+
+// Name takes a change to what a producer's events are called. It cannot rename one that has landed.
+func (l *Ledger) Name(n *wire.Naming) error {
+	p, err := l.member(event.Producer{Host: n.Host, Epoch: event.Epoch(n.Epoch)})
+	if err != nil {
+		return err
+	}
+	tail, err := runs.TableOf(n.Runs)
+	switch {
+	case err != nil:
+		return err
+	case p.Closed:
+		return fmt.Errorf("%v is closed", p.Producer)
+	case tail[0].After != p.Seq:
+		return fmt.Errorf("the runs of %v change after seq %d, and %d have landed", p.Producer, tail[0].After, p.Seq)
+	}
+	p.naming = naming{Runs: p.Runs.Splice(tail), Closed: n.Closed, Owes: runs.SetOf(n.Owes)}
+	l.findLimit(p)
+	return nil
+}
+
+// namingOf reads a producer's naming as it was enrolled or checkpointed. With none, the epoch is from
+// before there were runs.
+func namingOf(n *wire.Naming, journalID []byte) (naming, error) {
+	if n == nil {
+		return naming{Runs: runs.Unnamed(journalID)}, nil
+	}
+	table, err := runs.TableOf(n.Runs)
+	return naming{Runs: table, Closed: n.Closed, Owes: runs.SetOf(n.Owes)}, err
+}
+
+func (n naming) wire() *wire.Naming {
+	return &wire.Naming{Runs: n.Runs.Wire(), Closed: n.Closed, Owes: n.Owes.Wire()}
+}
+
+func (l *Ledger) findLimit(p *Producer) {
+	p.Limit = p.Runs.Find(l.Landed(p.Host)).Before(p.Seq)
+}
+
+// limitRivals keeps the other producers of p's host from landing the events that p just has.
+func (l *Ledger) limitRivals(p *Producer, after event.Seq) {
+	members := l.hosts[p.Host]
+	if len(members) == 1 {
+		return
+	}
+	names := p.Runs.Names(runs.Between(after, p.Seq))
+	for _, rival := range members {
+		if rival != p {
+			rival.Limit = min(rival.Limit, rival.Runs.Find(names).Before(rival.Seq))
+		}
+	}
+}
+
+// Bills is what the biller of a recovered cell had billed when the earlier life ended.
+type Bills struct {
+	// Before is the end of the last window that it had closed. It is Unset until all of Names is here.
+	Before event.Time
+	Names  runs.Set
+}
+
+// Bills returns what the present life has been told. The caller must not change it.
+func (l *Ledger) Bills() Bills { return l.bills }
+
+func (l *Ledger) takeBills(b *wire.Bills) {
+	if l.bills.Names == nil {
+		l.bills.Names = runs.Set{}
+	}
+	l.bills.Names.AddAll(runs.SetOf(b.Names))
+	l.bills.Before = max(l.bills.Before, event.Time(b.Before))
+	l.billParts = append(slices.Clip(l.billParts), b)
+}
