@@ -15,7 +15,7 @@ import (
 	"go.yaml.in/yaml/v4"
 )
 
-// Workload is a workload file. docs/simulator.md describes the keys.
+// Workload is a workload file. docs/dev/simulator.md describes the keys.
 type Workload struct {
 	Name             string        `yaml:"name"`
 	Seed             uint64        `yaml:"seed"`
