@@ -12,7 +12,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
-	"github.com/larchpoint/plimsoll/internal/biller/core/memdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/traffic"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
@@ -72,7 +72,7 @@ func BenchmarkWindow(b *testing.B) {
 			one := &biller{Config: Config{Memory: DefaultMemory}}
 			book := billing.New(billing.Options{
 				Cells: 1, Window: c.window, MaxBytes: one.bookBytes(), MaxDormant: one.maxDormant(), Scratch: one.scratch,
-				Pages: &memdb.DB{}, Spread: spread.Tasks, Workers: runtime.GOMAXPROCS(0),
+				Pages: &discard{}, Spread: spread.Tasks, Workers: runtime.GOMAXPROCS(0),
 			}, 1)
 			folder, seq := book.Folder(), event.Seq(1)
 			defer folder.Discard()
@@ -128,3 +128,8 @@ func BenchmarkWindow(b *testing.B) {
 		})
 	}
 }
+
+// discard is a store for an archive that is never read, as this traffic's must not be.
+type discard struct{ history.Store }
+
+func (discard) Put([]history.Page) error { return nil }

@@ -8,7 +8,10 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 )
 
-const nanosPerSandbox = 50
+const (
+	nanosPerSandbox = 50
+	none            = -1
+)
 
 // round is the billing of one slice.
 type round struct {
@@ -32,28 +35,29 @@ type worker struct {
 	waiting    []*visitor
 
 	// The shard that it is billing.
-	shard   *shard
-	records []byte // its arrivals
-	links   []link
-	groups  []group
-	index   keyIndex // one more than a key's place in groups
-	room    []byte
+	shard      *shard
+	parts      [][]byte // its arrivals
+	links      []link
+	groups     []group
+	index      keyIndex // one more than a key's place in groups
+	room, list []byte
 
 	// The sandbox that it is billing.
 	arrivals      []arrival
-	steps         []rules.Step
+	old, steps    []rules.Step // without and with the arrivals
 	before, after rules.Judge
 }
 
 // group is the chain of links to one sandbox's arrivals.
 type group struct {
+	key         key
 	first, last int32
 	met         bool // in the shard
 }
 
 type link struct {
-	at   int   // in records
-	next int32 // or 0
+	part, at int32
+	next     int32 // or 0
 }
 
 // Advance bills a slice. Slices come in order, none left out.
@@ -147,38 +151,61 @@ func (b *Book) work(r *round, tasks, nanos int, do func(w *worker, task int) err
 		cached += len(w.used)
 	}
 	_ = b.spread(len(b.workers), cached*nanosPerSandbox, func(_, i int) error {
-		b.workers[i].flush()
-		b.workers[i].round, b.workers[i].shard = nil, nil
+		b.workers[i].rest()
 		return nil
 	})
 	return err
 }
 
+// rest adds the worker's cache to the totals, and lets go of the round.
+func (w *worker) rest() {
+	w.flush()
+	clear(w.parts[:cap(w.parts)])
+	clear(w.arrivals[:cap(w.arrivals)])
+	w.round, w.shard = nil, nil
+}
+
 // gather reads a shard's arrivals, and links those of each sandbox.
 func (w *worker) gather(number int) error {
 	w.index.reset(len(w.groups))
-	w.records, w.links, w.groups = w.records[:0], w.links[:0], w.groups[:0]
+	w.parts, w.links, w.groups = w.parts[:0], w.links[:0], w.groups[:0]
 	for i := range w.segments {
-		part, err := w.segments[i].part(number, &w.room)
+		part, err := w.segments[i].part(number)
 		if err != nil {
 			return err
 		}
-		w.records = append(w.records, part...)
-	}
-	for at := 0; at < len(w.records); at += recordLength(w.records[at:]) {
-		if !w.billsRecord(w.records[at:]) {
-			continue
+		for at := 0; at < len(part); at += recordLength(part[at:]) {
+			if !w.billsRecord(part[at:]) {
+				continue
+			}
+			next := int32(len(w.links))
+			if g := w.groupOf(recordKey(part[at:]), true); g.first == none {
+				g.first, g.last = next, next
+			} else {
+				w.links[g.last].next = next
+				g.last = next
+			}
+			w.links = append(w.links, link{part: int32(len(w.parts)), at: int32(at)})
 		}
-		next := int32(len(w.links))
-		if i := w.index.number(recordKey(w.records[at:])) - 1; i == len(w.groups) {
-			w.groups = append(w.groups, group{first: next, last: next})
-		} else {
-			w.links[w.groups[i].last].next = next
-			w.groups[i].last = next
+		if len(part) > 0 {
+			w.parts = append(w.parts, part)
 		}
-		w.links = append(w.links, link{at: at})
 	}
 	return nil
+}
+
+// groupOf returns a key's group. If there is none, it adds one or returns nil.
+func (w *worker) groupOf(k *key, add bool) *group {
+	slot := w.index.find(k, func(i int32) *key { return &w.groups[i].key })
+	if slot.number == 0 {
+		if !add {
+			return nil
+		}
+		w.groups = append(w.groups, group{key: *k, first: none})
+		w.index.fill(slot, k)
+		return &w.groups[len(w.groups)-1]
+	}
+	return &w.groups[slot.number-1]
 }
 
 // collect decodes a group's arrivals, and counts their events.
@@ -187,7 +214,7 @@ func (w *worker) collect(g *group) {
 	for l := &w.links[g.first]; ; l = &w.links[l.next] {
 		w.arrivals = slices.Grow(w.arrivals, 1)[:len(w.arrivals)+1]
 		a := &w.arrivals[len(w.arrivals)-1]
-		a.read(w.records[l.at:], w.Start)
+		a.read(w.parts[l.part][l.at:], w.Start)
 		w.line(a.tenant).Events += a.Events()
 		if l.next == 0 {
 			return
@@ -198,14 +225,14 @@ func (w *worker) collect(g *group) {
 // billShard bills the shard's sandboxes and those that arrive, but for those that must wait.
 func (w *worker) billShard(sh *shard) {
 	w.shard = sh
-	sh.keep(func(_ int, sb *sandbox) bool {
+	sh.keep(func(sb *sandbox) bool {
 		if !w.bills(sb.tenant) {
 			return true
 		}
 		w.arrivals = w.arrivals[:0]
-		if number := w.index.find(&sb.key).number; number > 0 {
-			w.groups[number-1].met = true
-			w.collect(&w.groups[number-1])
+		if g := w.groupOf(&sb.key, false); g != nil {
+			g.met = true
+			w.collect(g)
 		}
 		return w.bill(sb)
 	})
@@ -239,11 +266,11 @@ func (w *worker) retireDormant(limit int) {
 	if len(rests) > limit {
 		slices.Sort(rests)
 		cut := rests[len(rests)-limit/4*3-1]
-		sh.keep(func(_ int, sb *sandbox) bool {
+		sh.keep(func(sb *sandbox) bool {
 			if !w.bills(sb.tenant) || sb.rests() > cut {
 				return true
 			}
-			w.retire(sb, sb.steps, sb.name)
+			w.retire(sb, sb.name(), sb.appendSteps(w.old[:0]))
 			return false
 		})
 	}

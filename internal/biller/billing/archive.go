@@ -16,10 +16,12 @@ import (
 // those in memory. The archive is read only for a sandbox whose bill may depend on its past, so most
 // records are written once and never looked at. Numbers are varints, and a text is a length and bytes.
 //
-//	record  tenant text | name text | key (16), if the name is empty | count | count × (host | step)
+//	record  tenant text | name text | key (16), if the name is empty | steps text
+//	steps   any number of: host | step
 //	host    0 if it is that of the step before, or else one more than its cell | name text
 //
-// rules.Step.Append gives the form of a step. Its base is the place of the step before, or 0.
+// rules.Step.Append gives the form of a step. After a host of 0 its base is the place of the step
+// before, and otherwise 0. So two lists of steps can be joined as they are.
 
 // ErrBadState marks saved state that is damaged, missing, or of an unknown version.
 var ErrBadState = history.ErrBadState
@@ -33,42 +35,47 @@ type record struct {
 	steps        []rules.Step
 }
 
-// appendRecord encodes those of the steps that have none of the flags in skip.
-func (b *Book) appendRecord(dst []byte, r *record, skip rules.Flags) []byte {
-	dst = varint.AppendSized(varint.AppendSized(dst, r.tenant), r.name)
-	if r.name == "" {
-		dst = append(dst, r.key[:]...)
+// archived has the flags of the steps that must not be archived.
+const archived = rules.StandIn | rules.Archived
+
+func appendRecord(dst []byte, k *key, tenant, name string, steps []byte) []byte {
+	dst = varint.AppendSized(varint.AppendSized(dst, tenant), name)
+	if name == "" {
+		dst = append(dst, k[:]...)
 	}
-	dst = binary.AppendUvarint(dst, uint64(countSteps(r.steps, skip)))
+	return varint.AppendSized(dst, steps)
+}
+
+// encodeSteps appends those of the steps that have none of the flags in skip.
+func (b *Book) encodeSteps(dst []byte, steps []rules.Step, skip rules.Flags) []byte {
 	var before *rules.Step
-	for i := range r.steps {
-		s := &r.steps[i]
-		if s.Flags&skip != 0 {
+	for i := range steps {
+		switch s := &steps[i]; {
+		case s.Flags&skip != 0:
 			continue
-		}
-		if before != nil && before.Host == s.Host {
-			dst = append(dst, 0)
-		} else {
+		case before != nil && before.Host == s.Host:
+			dst = s.Append(append(dst, 0), before.Place)
+		default:
 			host := b.hosts.value(s.Host)
-			dst = varint.AppendSized(binary.AppendUvarint(dst, uint64(host.Cell)+1), host.Name)
+			dst = s.Append(varint.AppendSized(binary.AppendUvarint(dst, uint64(host.Cell)+1), host.Name), 0)
 		}
-		if before == nil {
-			dst = s.Append(dst, 0)
-		} else {
-			dst = s.Append(dst, before.Place)
-		}
-		before = s
+		before = &steps[i]
 	}
 	return dst
 }
 
-func countSteps(steps []rules.Step, skip rules.Flags) (n int) {
-	for i := range steps {
-		if steps[i].Flags&skip == 0 {
-			n++
+// decodeSteps appends the steps of a list, and reports whether it is well formed.
+func (b *Book) decodeSteps(dst []rules.Step, list []byte) ([]rules.Step, bool) {
+	r := varint.NewReader(list)
+	for s := (rules.Step{}); r.Len() > 0; dst = append(dst, s) {
+		if cell := r.UpTo(b.Cells); cell > 0 {
+			s.Host, s.Place = b.hostNumber(rules.Host{Cell: cell - 1, Name: borrow(r.Sized())}), 0
+		} else {
+			r.Check(s.Kind != 0)
 		}
+		s.Read(&r, s.Place)
 	}
-	return n
+	return dst, r.Done()
 }
 
 // borrow returns bytes as a string that is valid only as long as they are.
@@ -90,37 +97,43 @@ func (b *Book) decodeRecord(r *varint.Reader) (found record) {
 	} else {
 		found.key = keyOf(found.tenant, found.name)
 	}
-	found.steps = make([]rules.Step, r.UpTo(r.Len()))
-	var before rules.Step
-	for i := range found.steps {
-		s := &found.steps[i]
-		s.Host = before.Host
-		if cell := r.UpTo(b.Cells); cell > 0 {
-			s.Host = b.hostNumber(rules.Host{Cell: cell - 1, Name: borrow(r.Sized())})
-		} else {
-			r.Check(i > 0)
-		}
-		s.Read(r, before.Place)
-		before = *s
-	}
+	var ok bool
+	found.steps, ok = b.decodeSteps(nil, r.Sized())
+	r.Check(ok)
 	return found
 }
 
-// retire adds those of a sandbox's steps that the archive lacks to its shard's records.
-func (w *worker) retire(sb *sandbox, steps []rules.Step, name string) {
-	const known = rules.StandIn | rules.Archived
+// retire adds a sandbox's older steps and some more to its shard's records, as it leaves memory.
+func (w *worker) retire(sb *sandbox, name string, steps []rules.Step) {
 	if sb.open {
 		w.shard.abandon(&sb.key)
 	}
-	if countSteps(steps, known) == 0 {
+	w.list = w.book.encodeSteps(append(w.list[:0], sb.older()...), steps, archived)
+	w.archiveList(sb, name)
+}
+
+// putAway adds to a sandbox's older steps, and archives them if they are many.
+func (w *worker) putAway(sb *sandbox, steps []rules.Step) {
+	sb.whole = sb.whole && !slices.ContainsFunc(steps, func(s rules.Step) bool { return s.Flags&rules.Archived != 0 })
+	w.list = w.book.encodeSteps(append(w.list[:0], sb.older()...), steps, archived)
+	if len(w.list) > mostOlderBytes {
+		w.archiveList(sb, sb.name())
+		w.list, sb.whole = w.list[:0], false
+	}
+	sb.setText(sb.name(), w.list)
+}
+
+// archiveList makes a record of w.list.
+func (w *worker) archiveList(sb *sandbox, name string) {
+	if len(w.list) == 0 {
 		return
 	}
-	r := record{sb.key, w.book.tenants.value(sb.tenant), name, steps}
-	locator := sb.key.locator(r.tenant)
+	tenant := w.book.tenants.value(sb.tenant)
+	locator := sb.key.locator(tenant)
 	if w.shard.unnamed {
 		locator = sb.key.locator("")
 	}
-	w.room = w.book.appendRecord(w.room[:0], &r, known)
+	w.room = appendRecord(w.room[:0], &sb.key, tenant, name, w.list)
 	w.shard.retired = history.AppendRecord(w.shard.retired, locator, w.room)
 }
 

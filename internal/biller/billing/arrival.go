@@ -10,7 +10,7 @@ import (
 
 // arrival is a step on its way from the Folder to the Book. Its record never outlasts the process.
 //
-//	record  length of all of it (4) | key (16) | tenant | host | seq − after | due | step | name text | gaps text
+//	record  length of all of it (4) | key (16) | tenant | host | seq − after | due | step | [name text | gaps]
 type arrival struct {
 	rules.Step
 	key    key
@@ -32,20 +32,18 @@ func recordLength(records []byte) int { return int(binary.LittleEndian.Uint32(re
 func recordKey(records []byte) *key { return (*key)(records[lengthBytes:]) }
 
 // append adds the track's step as an arrival.
-func (t *track) append(dst []byte, host uint32) []byte {
+func (t *track) append(dst []byte, p *producer) []byte {
 	at := len(dst)
 	dst = append(append(dst, 0, 0, 0, 0), t.key[:]...)
 	dst = binary.AppendUvarint(dst, uint64(t.tenant))
-	dst = binary.AppendUvarint(dst, uint64(host))
+	dst = binary.AppendUvarint(dst, uint64(p.host))
 	dst = binary.AppendUvarint(dst, uint64(t.Seq-t.after))
-	dst = binary.AppendUvarint(dst, uint64(t.due))
-	dst = t.Append(dst, t.slice)
-	if t.continues {
-		dst = append(dst, 0)
-	} else {
-		dst = varint.AppendSized(dst, t.name)
+	due := event.Unset
+	if !t.running() && p.latest > t.slice {
+		due = p.latest
 	}
-	dst = varint.AppendSized(dst, t.gaps)
+	dst = binary.AppendUvarint(dst, uint64(due))
+	dst = append(t.Append(dst, t.slice), t.extra...)
 	binary.LittleEndian.PutUint32(dst[at:], uint32(len(dst)-at))
 	return dst
 }
@@ -60,8 +58,11 @@ func (a *arrival) read(records []byte, slice event.Time) {
 	a.due = event.Time(r.Uint())
 	a.Read(&r, slice)
 	a.after = a.Seq - back
-	a.name = r.Sized()
-	a.gaps = r.Sized()
+	a.name, a.gaps = nil, nil
+	if r.Len() > 0 {
+		a.name = r.Sized()
+		a.gaps = r.Take(r.Len())
+	}
 	if !r.Done() {
 		panic("billing: a step's record is malformed")
 	}

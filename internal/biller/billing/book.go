@@ -10,6 +10,7 @@ package billing
 
 import (
 	"cmp"
+	"hash/maphash"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -124,32 +125,48 @@ func (b *Book) hostNumber(h rules.Host) uint32 {
 
 // names numbers values, so that what refers to them needs no pointer. It is safe for concurrent use.
 type names[T comparable] struct {
-	mu      sync.RWMutex
-	numbers map[T]uint32
+	stripes [stripes]nameStripe[T]
+	adding  sync.Mutex
 	values  atomic.Pointer[[]T]
 }
 
+// nameStripe has some of the names, and a cache line to itself.
+type nameStripe[T comparable] struct {
+	mu      sync.RWMutex
+	numbers map[T]uint32
+	_       [32]byte
+}
+
+var nameSeed = maphash.MakeSeed() // it decides nothing but which lock is taken
+
 // number returns v's number. If v is new, it keeps own(v), which must not share a larger buffer.
 func (n *names[T]) number(v T, own func(T) T) uint32 {
-	n.mu.RLock()
-	number, ok := n.numbers[v]
-	n.mu.RUnlock()
+	s := &n.stripes[maphash.Comparable(nameSeed, v)%stripes]
+	s.mu.RLock()
+	number, ok := s.numbers[v]
+	s.mu.RUnlock()
 	if ok {
 		return number
 	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.numbers == nil {
-		n.numbers = map[T]uint32{}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.numbers == nil {
+		s.numbers = map[T]uint32{}
 	}
-	if number, ok = n.numbers[v]; !ok {
+	if number, ok = s.numbers[v]; !ok {
 		kept := own(v)
-		values := append(n.all(), kept)
-		number = uint32(len(values) - 1)
-		n.numbers[kept] = number
-		n.values.Store(&values)
+		number = n.add(kept)
+		s.numbers[kept] = number
 	}
 	return number
+}
+
+func (n *names[T]) add(v T) uint32 {
+	n.adding.Lock()
+	defer n.adding.Unlock()
+	values := append(n.all(), v)
+	n.values.Store(&values)
+	return uint32(len(values) - 1)
 }
 
 func (n *names[T]) all() []T {

@@ -118,9 +118,9 @@ func (w *folder) draft(start event.Time) *draft {
 // file adds a track's finished step to its slice.
 func (w *folder) file(p *producer, t *track) {
 	d := w.draft(t.slice)
-	w.record = t.append(w.record[:0], p.host)
-	w.bytes += int64(d.add(w.record) - cap(t.gaps))
-	t.slice, t.gaps = noSlice, nil
+	w.record = t.append(w.record[:0], p)
+	w.bytes += int64(d.add(w.record) - cap(t.extra))
+	t.slice, t.extra = noSlice, nil
 	if d.room > segmentBytes {
 		sorted := newSegment(&draft{records: d.records}) // the meters stay, as Fold points to them
 		d.segments = append(d.segments, sorted)
@@ -187,9 +187,8 @@ func merge(drafts ...*draft) {
 
 // addMeters adds the slice's meters to the round's totals.
 func (r *round) addMeters(b *Book) error {
-	var room []byte
 	for i := range r.segments {
-		data, err := r.segments[i].part(meterPart, &room)
+		data, err := r.segments[i].part(meterPart)
 		if err != nil {
 			return err
 		}

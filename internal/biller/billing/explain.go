@@ -78,7 +78,9 @@ func (b *Book) historyOf(tenant string) (map[key]*record, error) {
 		}
 		b.readShard(r, func(int) {}, func(sb sandbox, owner string) {
 			if owner == tenant {
-				add(record{key: sb.key, name: sb.name, steps: sb.steps}, rules.StandIn|rules.Archived)
+				steps, ok := b.decodeSteps(sb.appendSteps(nil), sb.older())
+				r.Check(ok)
+				add(record{key: sb.key, name: sb.name(), steps: steps}, archived)
 			}
 		})
 	})

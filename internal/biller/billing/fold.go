@@ -140,6 +140,7 @@ func (f *Folder) producer(key producerKey) *producer {
 		key.Host = strings.Clone(key.Host)
 		host := f.book.hostNumber(rules.Host{Cell: key.cell, Name: key.Host})
 		p = &producer{producerKey: key, host: host, digest: key.DigestKey(), oldest: event.MaxTime}
+		p.index.reset(0)
 		f.producers[key] = p
 		f.all = append(f.all, p)
 	}
@@ -171,7 +172,7 @@ func (w *folder) fold(p *producer, batch *Batch) error {
 		amounts = w.sumMeters(d, c.Shapes, c.Refs[from:to], places[from:to], amounts)
 		from = to
 	}
-	if len(p.tracks) > p.kept+p.kept/4+8 {
+	if len(p.tracks) > p.kept+p.kept/8+32 {
 		w.weed(p, p.runs)
 	}
 	return nil

@@ -35,21 +35,24 @@ func (k *key) locator(tenant string) int64 {
 	return first + int64(binary.BigEndian.Uint32(k[:]))
 }
 
-// keyIndex gives keys numbers above 0, by open addressing.
+// keyIndex numbers keys from 1 on, by open addressing. Its user keeps the keys themselves.
 type keyIndex struct {
 	slots []keySlot
 	used  int
 }
 
 type keySlot struct {
-	key    key
+	tag    uint32 // part of the key
 	number int32
 }
 
+func (k *key) tag() uint32 { return binary.LittleEndian.Uint32(k[4:]) }
+
 // reset empties the index, and makes room for about n keys.
 func (x *keyIndex) reset(n int) {
-	size := 1 << bits.Len(uint(n+n/2))
-	if x.used = 0; size > cap(x.slots) || 8*size < cap(x.slots) {
+	size := max(1<<bits.Len(uint(n+n/2)), 4)
+	x.used = 0
+	if size > cap(x.slots) || 8*size < cap(x.slots) {
 		x.slots = make([]keySlot, size)
 	} else {
 		x.slots = x.slots[:size]
@@ -57,30 +60,32 @@ func (x *keyIndex) reset(n int) {
 	}
 }
 
-// find returns the slot that has the key, or else the empty one where it belongs.
-func (x *keyIndex) find(k *key) *keySlot {
-	for i := binary.LittleEndian.Uint64(k[8:]); ; i++ {
-		if slot := &x.slots[i&uint64(len(x.slots)-1)]; slot.number == 0 || slot.key == *k {
+// find returns the slot that has the key, or else the empty one where it belongs. keyAt gives the
+// key whose number is one more than its argument.
+func (x *keyIndex) find(k *key, keyAt func(int32) *key) *keySlot {
+	tag := k.tag()
+	for i := tag; ; i++ {
+		if slot := &x.slots[i&uint32(len(x.slots)-1)]; slot.number == 0 || slot.tag == tag && *keyAt(slot.number - 1) == *k {
 			return slot
 		}
 	}
 }
 
-// number returns a key's number. A new key gets the next, from 1 on.
-func (x *keyIndex) number(k *key) int {
-	if 4*(x.used+1) > 3*len(x.slots) {
-		old := x.slots
-		x.slots = make([]keySlot, max(2*len(old), 4))
-		for i := range old {
-			if old[i].number != 0 {
-				*x.find(&old[i].key) = old[i]
+// fill gives the next number to a key, in the slot that find has just returned. That is then invalid.
+func (x *keyIndex) fill(slot *keySlot, k *key) {
+	x.used++
+	*slot = keySlot{k.tag(), int32(x.used)}
+	if 4*x.used <= 3*len(x.slots) {
+		return
+	}
+	old := x.slots
+	x.slots = make([]keySlot, 2*len(old))
+	for _, s := range old {
+		for i := s.tag; s.number != 0; i++ {
+			if to := &x.slots[i&uint32(len(x.slots)-1)]; to.number == 0 {
+				*to = s
+				break
 			}
 		}
 	}
-	slot := x.find(k)
-	if slot.number == 0 {
-		x.used++
-		*slot = keySlot{*k, int32(x.used)}
-	}
-	return int(slot.number)
 }

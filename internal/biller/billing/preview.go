@@ -46,7 +46,7 @@ func (f *Folder) Preview(start, now event.Time) *Preview {
 			for j := range f.all[i].tracks {
 				t := &f.all[i].tracks[j]
 				if at, open := slices.BinarySearch(starts, t.slice); open {
-					record = t.append(record[:0], f.all[i].host)
+					record = t.append(record[:0], f.all[i])
 					unfiled[at].add(record)
 				}
 			}

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// mostSteps is how many steps a sandbox keeps before it archives all but the last, if it can.
-	mostSteps = 4
+	// mostOlderBytes is how much of a running sandbox's past waits in memory, to be archived as one record.
+	mostOlderBytes = 256
 	// crowdedSteps is how many it has before it joins steps even though that may hide a renew that matters.
 	crowdedSteps = 16
 )
@@ -21,7 +21,7 @@ func (w *worker) bill(sb *sandbox) bool {
 	switch {
 	case len(w.arrivals) == 0 && sb.settled <= w.Start:
 		if sb.state == reaped && sb.rests() <= w.End {
-			w.retire(sb, sb.steps, sb.name)
+			w.retire(sb, sb.name(), sb.appendSteps(w.old[:0]))
 			return false
 		}
 		return true
@@ -29,7 +29,8 @@ func (w *worker) bill(sb *sandbox) bool {
 		w.chargeRunning(sb)
 		return true
 	}
-	need := w.rebill(sb, w.arrivals)
+	w.old = sb.appendSteps(w.old[:0])
+	need := w.rebill(sb, w.old, w.arrivals)
 	if need != nothing {
 		w.wait(sb, need)
 		return false
@@ -39,7 +40,7 @@ func (w *worker) bill(sb *sandbox) bool {
 
 // renew takes the common arrival, if this is it: the running host renews in time, on the same terms.
 func (w *worker) renew(sb *sandbox, a *arrival) bool {
-	tail, terms, reach := &sb.steps[len(sb.steps)-1], sb.terms, sb.terms.Reach()
+	tail, terms, reach := &sb.tail, sb.terms, sb.terms.Reach()
 	terms.Update(&a.Terms)
 	switch {
 	case a.Kind != event.Renew || a.Stop != 0 || a.Host != tail.Host || a.Epoch != tail.Epoch || a.Seq <= tail.LastSeq:
@@ -47,23 +48,20 @@ func (w *worker) renew(sb *sandbox, a *arrival) bool {
 	case a.Place < w.Start || a.Place > sb.last+reach || a.Gap() > reach || !terms.Equal(&sb.terms):
 		return false
 	}
-	if !mayHideRenews(sb.steps, reach) || a.after != tail.LastSeq || !tail.Join(&a.Step) {
-		if len(sb.steps) >= mostSteps {
-			return false
-		}
-		sb.steps = append(append(make([]rules.Step, 0, len(sb.steps)+1), sb.steps...), a.Step)
+	if a.after != tail.LastSeq || !sb.mayHideRenews() || !tail.Join(&a.Step) {
+		return false
 	}
 	sb.last = a.Until
 	sb.settled = a.Until + reach + 1
 	return true
 }
 
-// mayHideRenews reports whether nothing depends on the renews of the last step, whose lease has
-// the given reach: all were in time, and no other event is near enough to need them.
-func mayHideRenews(steps []rules.Step, reach event.Time) bool {
-	tail := &steps[len(steps)-1]
-	for i := range steps[:len(steps)-1] {
-		s := &steps[i]
+// mayHideRenews reports whether nothing depends on the renews of a running sandbox's tail: all
+// were in time, and no other event is near enough to need them.
+func (sb *sandbox) mayHideRenews() bool {
+	tail := &sb.tail
+	for i := range sb.others {
+		s := &sb.others[i]
 		last := s.Last()
 		if s.Host != tail.Host || tail.Kind == event.Renew && (s.Stop != 0 || rules.IsStop(s.Kind)) {
 			last += margin
@@ -72,7 +70,7 @@ func mayHideRenews(steps []rules.Step, reach event.Time) bool {
 			return false
 		}
 	}
-	return tail.Gap() <= reach
+	return tail.Gap() <= sb.terms.Reach()
 }
 
 // chargeRunning charges a sandbox whose cover runs on from before the slice, until its lease ends.
@@ -101,23 +99,24 @@ const (
 
 // rebill bills a sandbox's steps with and without some arrivals, into the worker's judges. The steps
 // with the arrivals are left in w.steps.
-func (w *worker) rebill(sb *sandbox, arrivals []arrival) need {
-	w.steps = append(w.steps[:0], sb.steps...)
+func (w *worker) rebill(sb *sandbox, old []rules.Step, arrivals []arrival) need {
+	w.steps = append(w.steps[:0], old...)
 	early := false
 	for i := range arrivals {
 		early = early || arrivals[i].Place < sb.horizon
-		if len(sb.steps) < crowdedSteps || !w.join(&arrivals[i]) {
+		if len(old) < crowdedSteps || !w.join(&arrivals[i]) {
 			w.steps = append(w.steps, arrivals[i].Step)
 		}
 	}
 	after := w.after.Bill(w.steps)
-	if !sb.whole && (early || after.NeedsPast || after.MayRepeat && w.shard.mayBeAbandoned(&sb.key)) {
+	hasPast := !sb.whole || len(sb.older()) > 0
+	if hasPast && (early || after.NeedsPast || after.MayRepeat && w.shard.mayBeAbandoned(&sb.key)) {
 		return past
 	}
 	for len(after.Inexact) > 0 && w.splitArrivals(arrivals, after.Inexact) {
 		after = w.after.Bill(w.steps)
 	}
-	before := w.before.Bill(sb.steps)
+	before := w.before.Bill(old)
 	if len(before.Inexact)+len(after.Inexact) > 0 && !w.rehearsal {
 		return hiddenRenews
 	}
@@ -170,7 +169,7 @@ func (w *worker) settle(sb *sandbox, arrivals []arrival) bool {
 	w.countUnsized(sb, arrivals, unsized(after.Covers, w.window, w.End)-unsized(before.Covers, w.window, w.Start))
 
 	last := &after.Last
-	sb.open, sb.last, sb.terms, sb.settled = after.Open, last.Place, last.Terms, 0
+	sb.open, sb.last, sb.terms, sb.settled = after.Open > 0, last.Place, last.Terms, 0
 	sb.due = max(sb.due, after.Undecided)
 	for i := range after.Stays {
 		sb.settled = max(sb.settled, after.Stays[i].To+1)
@@ -185,43 +184,47 @@ func (w *worker) settle(sb *sandbox, arrivals []arrival) bool {
 	}
 	name := nameOf(sb, arrivals)
 	if sb.state == reaped && sb.rests() <= w.End {
-		w.retire(sb, w.steps, name)
+		w.retire(sb, name, w.steps)
 		return false
 	}
-	if sb.name == "" {
-		sb.name = strings.Clone(name)
+	if sb.nameBytes == 0 && name != "" {
+		sb.setText(name, sb.older())
 	}
-	w.keepSteps(sb, last)
+	w.keepSteps(sb, after)
 	return true
 }
 
-// keepSteps gives a sandbox w.steps, with the latest last. If they are many, it archives the others.
-func (w *worker) keepSteps(sb *sandbox, last *rules.Latest) {
-	steps, end := w.steps, len(w.steps)-1
+// keepSteps gives a sandbox w.steps. If it can, it puts away all but the latest.
+func (w *worker) keepSteps(sb *sandbox, verdict *rules.Verdict) {
+	steps, end, last := w.steps, len(w.steps)-1, &verdict.Last
 	steps[last.Step], steps[end] = steps[end], steps[last.Step]
-	if tail := steps[end]; len(steps) > mostSteps && last.Apart && tail.Seq > 0 && tail.Place+margin <= w.End && sb.due < w.End {
-		w.retire(sb, steps[:end], sb.name)
-		standIn := rules.Step{
+	tail := &steps[end]
+	standsIn := end == 1 && steps[0].Flags&rules.StandIn != 0
+	if end == 0 || standsIn || !last.Apart || w.shard.unnamed || tail.Seq == 0 || tail.Place+margin > w.End || sb.due >= w.End {
+		sb.setSteps(steps)
+		return
+	}
+	if verdict.Open > 1 || verdict.Open == 1 && tail.Stop != 0 { // a stay other than the tail's
+		w.shard.abandon(&sb.key)
+	}
+	w.putAway(sb, steps[:end])
+	sb.others, sb.tail, sb.horizon = nil, *tail, tail.Place+margin
+	if tail.Kind == event.Renew || !tail.Complete() {
+		sb.others = []rules.Step{{
 			Place: tail.Place, Before: tail.Place, Until: tail.Place, Seq: tail.Seq - 1, LastSeq: tail.Seq - 1,
 			Terms: last.Terms, Host: tail.Host, Epoch: tail.Epoch, Kind: event.Adopt, Flags: rules.StandIn,
-		}
-		steps = append(steps[:0], standIn, tail)
-		sb.whole, sb.horizon = false, tail.Place+margin
+		}}
 	}
-	if len(steps) > cap(sb.steps) || 2*len(steps) < cap(sb.steps) {
-		sb.steps = make([]rules.Step, 0, len(steps))
-	}
-	sb.steps = append(sb.steps[:0], steps...)
 }
 
 // nameOf returns a sandbox's name, or "" if it is unknown. It may point into the arrivals.
 func nameOf(sb *sandbox, arrivals []arrival) string {
-	for i := 0; i < len(arrivals) && sb.name == ""; i++ {
+	for i := 0; i < len(arrivals) && sb.nameBytes == 0; i++ {
 		if name := arrivals[i].name; len(name) > 0 {
 			return borrow(name)
 		}
 	}
-	return sb.name
+	return sb.name()
 }
 
 // chargeDifference charges what is covered now up to the slice's end, less what was up to its start.

@@ -13,7 +13,7 @@ import (
 // length and bytes, and archive.go gives the form of a record.
 //
 //	part        number | text: a shard, numbered from 0; then the unnamed shard; then the totals
-//	shard       Bloom filter text | count | count × (whole + 2 × claimed | horizon | due | record)
+//	shard       Bloom filter text | count | count × (whole + 2 × claimed | horizon | due | older steps text | record)
 //	totals      3 × count | count | count × (tenant text | usage) | count | count × (account | usage) |
 //	            count | count × (account | count | count × (name text | sum)) | count | count × unresolved
 //	account     window | tenant text
@@ -103,25 +103,26 @@ func (b *Book) shardAt(part int) *shard {
 
 // page encodes some consecutive parts.
 func (w *worker) page(first, last int) history.Page {
-	b, content := w.book, w.records[:0]
+	b := w.book
+	var content []byte
 	for part := first; part <= last; part++ {
 		if part == totalsPart {
 			w.room = b.appendTotals(w.room[:0])
 		} else if sh := b.shardAt(part); len(sh.sandboxes) > 0 || sh.abandoned != nil {
-			w.room = b.appendShard(w.room[:0], sh)
+			w.room = w.appendShard(w.room[:0], sh)
 		} else {
 			continue
 		}
 		content = varint.AppendSized(binary.AppendUvarint(content, uint64(part)), w.room)
 	}
-	w.records = content
+	w.room = nil // it may be large
 	if last == totalsPart {
 		return history.NewPage(b.File, int64(first), history.End, content)
 	}
 	return history.NewPage(b.File, int64(first), int64(last), content)
 }
 
-func (b *Book) appendShard(dst []byte, sh *shard) []byte {
+func (w *worker) appendShard(dst []byte, sh *shard) []byte {
 	if sh.abandoned == nil {
 		dst = append(dst, 0)
 	} else {
@@ -133,7 +134,10 @@ func (b *Book) appendShard(dst []byte, sh *shard) []byte {
 		dst = append(dst, bit(sb.whole)|bit(sb.claimed)<<1)
 		dst = binary.AppendUvarint(dst, uint64(sb.horizon))
 		dst = binary.AppendUvarint(dst, uint64(sb.due))
-		dst = b.appendRecord(dst, &record{sb.key, b.tenants.value(sb.tenant), sb.name, sb.steps}, 0)
+		dst = varint.AppendSized(dst, sb.older())
+		w.old = sb.appendSteps(w.old[:0])
+		w.list = w.book.encodeSteps(w.list[:0], w.old, 0)
+		dst = appendRecord(dst, &sb.key, w.book.tenants.value(sb.tenant), sb.name(), w.list)
 	}
 	return dst
 }
@@ -205,11 +209,14 @@ func (b *Book) readShard(r *varint.Reader, expect func(count int), add func(sb s
 		sb := sandbox{whole: flags&1 != 0, claimed: flags&2 != 0, settled: event.MaxTime}
 		sb.horizon = event.Time(r.Uint())
 		sb.due = event.Time(r.Uint())
+		older := r.Sized()
 		found := b.decodeRecord(r)
 		if !r.Check(len(found.steps) > 0) || r.Bad() {
 			break
 		}
-		sb.key, sb.name, sb.steps = found.key, found.name, found.steps
+		sb.key = found.key
+		sb.setText(found.name, older)
+		sb.setSteps(found.steps)
 		add(sb, found.tenant)
 	}
 	return abandoned

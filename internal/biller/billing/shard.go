@@ -20,24 +20,52 @@ type shard struct {
 }
 
 // sandbox is a name's recent steps, and what the rules last made of them.
+//
+// Its older steps are put away: first in text, and then in the archive. All of those are too long
+// before horizon to bear on a later event, unless the rules say that they need the past.
 type sandbox struct {
-	key    key
-	tenant uint32
-	// whole says that steps is all that the name has had. Otherwise the archive may have more, all of
-	// it too long before horizon to matter, unless the rules say that they need the past.
-	whole bool
-	// claimed says that a claim has been seen, so that no size is missing for want of history.
-	claimed bool
-	state   state
-	open    bool // as in rules.Verdict
+	key       key
+	tenant    uint32
+	nameBytes int32
+	state     state
+	whole     bool // whether the archive has none of its steps that it lacks
+	claimed   bool // whether a claim has been seen, so that no size is missing for want of history
+	open      bool // whether a host has a stay that it has not ended
 
 	settled event.Time  // nothing of it is charged or counted from here on, without new steps
-	terms   rules.Terms // in force at its last event, if it runs
-	steps   []rules.Step
+	last    event.Time  // the place of its last event
+	terms   rules.Terms // in force at that, if it runs
+	tail    rules.Step  // the step that has that; its Kind is 0 if there is no step
+	others  []rules.Step
 	horizon event.Time
 	due     event.Time // an event up to this time may bear on its steps, with no sign that it needs them
-	last    event.Time // the place of its last event
-	name    string
+	// text is its name, and then the older steps that the archive lacks. Its bytes never change.
+	text []byte
+}
+
+func (sb *sandbox) name() string { return borrow(sb.text[:sb.nameBytes]) }
+
+func (sb *sandbox) older() []byte { return sb.text[sb.nameBytes:] }
+
+func (sb *sandbox) setText(name string, older []byte) {
+	sb.text = append(append(make([]byte, 0, len(name)+len(older)), name...), older...)
+	sb.nameBytes = int32(len(name))
+}
+
+// appendSteps appends copies of the recent steps.
+func (sb *sandbox) appendSteps(dst []rules.Step) []rules.Step {
+	if sb.tail.Kind == 0 {
+		return dst
+	}
+	return append(append(dst, sb.others...), sb.tail)
+}
+
+// setSteps keeps copies of some steps, the last of which is the tail.
+func (sb *sandbox) setSteps(steps []rules.Step) {
+	sb.others, sb.tail = nil, steps[len(steps)-1]
+	if len(steps) > 1 {
+		sb.others = slices.Clone(steps[:len(steps)-1])
+	}
 }
 
 // state is how a sandbox is billed for a slice.
@@ -54,7 +82,7 @@ const (
 
 const (
 	sandboxBytes   = int64(unsafe.Sizeof(sandbox{}))
-	heldBytes      = 32 + 3*int64(unsafe.Sizeof(rules.Step{}))/2 // a typical name and steps
+	heldBytes      = 96 // a typical text
 	abandonedBytes = 4 << 10
 	// margin is how long after an event another can still bear on it, with no lease between them.
 	margin = 2 * rules.Slack
@@ -76,24 +104,31 @@ func (sh *shard) add(sb *sandbox) {
 }
 
 func (sh *shard) resize() {
-	room := len(sh.sandboxes) + len(sh.sandboxes)/4 + 4
+	room := len(sh.sandboxes) + len(sh.sandboxes)/8 + 4
 	sh.sandboxes = append(make([]sandbox, 0, room), sh.sandboxes...)
 }
 
-// keep drops the sandboxes for which a function returns false, and keeps the order of the rest.
-func (sh *shard) keep(stays func(i int, sb *sandbox) bool) {
-	kept := 0
-	for i := range sh.sandboxes {
-		if !stays(i, &sh.sandboxes[i]) {
+// keep drops the sandboxes for which a function returns false. Only the unnamed ones keep their order.
+func (sh *shard) keep(stays func(sb *sandbox) bool) {
+	if sh.unnamed {
+		kept := sh.sandboxes[:0]
+		for i := range sh.sandboxes {
+			if stays(&sh.sandboxes[i]) {
+				kept = append(kept, sh.sandboxes[i])
+			}
+		}
+		sh.sandboxes = kept
+		return
+	}
+	for i := 0; i < len(sh.sandboxes); {
+		if stays(&sh.sandboxes[i]) {
+			i++
 			continue
 		}
-		if kept != i {
-			sh.sandboxes[kept] = sh.sandboxes[i]
-		}
-		kept++
+		last := len(sh.sandboxes) - 1
+		sh.sandboxes[i], sh.sandboxes[last] = sh.sandboxes[last], sandbox{}
+		sh.sandboxes = sh.sandboxes[:last]
 	}
-	clear(sh.sandboxes[kept:])
-	sh.sandboxes = sh.sandboxes[:kept]
 }
 
 // clone returns a shard that can be billed in place of sh.
@@ -101,12 +136,6 @@ func (sh *shard) clone() *shard {
 	twin := &shard{sandboxes: slices.Clone(sh.sandboxes), retired: slices.Clip(sh.retired), unnamed: sh.unnamed}
 	if sh.abandoned != nil {
 		twin.abandoned = new(*sh.abandoned)
-	}
-	steps := make([]rules.Step, 0, 2*len(sh.sandboxes))
-	for i := range twin.sandboxes {
-		sb := &twin.sandboxes[i]
-		steps = append(steps, sb.steps...)
-		sb.steps = slices.Clip(steps[len(steps)-len(sb.steps):])
 	}
 	return twin
 }

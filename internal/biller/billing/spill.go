@@ -133,16 +133,16 @@ func (s *segment) read(into []byte, from int) error {
 	return nil
 }
 
-// part returns one of a segment's parts, which it may read into room.
-func (s *segment) part(i int, room *[]byte) (part []byte, err error) {
+// part returns one of a segment's parts, which it may read from its file.
+func (s *segment) part(i int) (part []byte, err error) {
 	switch from, to := int(s.parts[i]), int(s.parts[i+1]); {
 	case from == to:
 		return nil, nil
 	case s.data != nil:
 		part = s.data[from:to]
 	default:
-		*room = slices.Grow((*room)[:0], to-from)[:to-from]
-		part, err = *room, s.read(*room, from)
+		part = make([]byte, to-from)
+		err = s.read(part, from)
 	}
 	body := part[:len(part)-crc32.Size]
 	if err == nil && s.file != nil && binary.BigEndian.Uint32(part[len(body):]) != crc32.Checksum(body, castagnoli) {

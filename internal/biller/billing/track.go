@@ -2,11 +2,11 @@ package billing
 
 import (
 	"encoding/binary"
-	"strings"
 	"unsafe"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
 // track is a producer's last step for one sandbox. The fields that it shares with an arrival mean the same.
@@ -16,18 +16,16 @@ type track struct {
 	longest event.Time // the longest gap to a renew that the step may take in; negative for none
 	lease   event.Time // what this journal has put in force, or unknown
 	after   event.Seq
-	due     event.Time
-	gaps    []byte
-	name    string
 	key     key
 	tenant  uint32
-	// continues says that the step renews in time, so the Book still has the sandbox and its name.
-	continues bool
+	// extra is the name as a text, and then the gaps, until the step is filed. It is empty if the step
+	// renews in time, since the Book then still has the sandbox and its name.
+	extra []byte
 }
 
 const (
 	noSlice, unknown = event.Time(-1), event.Time(-1)
-	trackBytes       = int64(unsafe.Sizeof(track{})) + 32 + 32 // with its name and its slot in the index
+	trackBytes       = int64(unsafe.Sizeof(track{})) + 16 // with its slot in the index
 )
 
 // extend folds events of one slice, the first of which has seq. Most only move the end of a step.
@@ -56,11 +54,12 @@ func (w *folder) extend(p *producer, slice event.Time, seq event.Seq, shapes []e
 			}
 			if rules.IsStop(kind) {
 				t.Stop, t.StopAt = kind, place
-				w.fileStop(p, t)
+				t.lease = unknown
+				w.file(p, t)
 				continue
 			}
 		}
-		w.begin(p, t, slice, seq+event.Seq(i), kind, place, &shape.terms)
+		w.begin(p, t, slice, seq+event.Seq(i), kind, place, &shape.terms, shapes[ref].Sandbox)
 	}
 }
 
@@ -82,27 +81,31 @@ func (w *folder) interrupt(p *producer, shapes []event.Shape, refs []uint16) {
 
 // keepGap lets the Book take the step apart, should the lease turn out to be shorter than a gap.
 func (w *folder) keepGap(t *track, gap event.Time) {
-	had := cap(t.gaps)
-	t.gaps = binary.AppendUvarint(t.gaps, uint64(gap))
-	w.bytes += int64(cap(t.gaps) - had)
+	had := cap(t.extra)
+	t.extra = binary.AppendUvarint(t.extra, uint64(gap))
+	w.bytes += int64(cap(t.extra) - had)
 }
 
 // begin starts a track's next step.
-func (w *folder) begin(p *producer, t *track, slice event.Time, seq event.Seq, kind event.Type, place event.Time, terms *rules.Terms) {
+func (w *folder) begin(p *producer, t *track, slice event.Time, seq event.Seq, kind event.Type, place event.Time, terms *rules.Terms, name string) {
 	inOrder := t.running() && place >= t.Until
 	racesStop := t.Kind != 0 && !t.running() && kind == event.Renew && place <= t.Last()+rules.Slack
 	if t.slice != noSlice {
 		w.file(p, t)
 	}
-	t.continues = inOrder && kind == event.Renew && place-t.Until <= t.lease
+	if !inOrder || kind != event.Renew || place-t.Until > t.lease {
+		t.extra = varint.AppendSized(make([]byte, 0, len(name)+8), name)
+		w.bytes += int64(cap(t.extra))
+	}
 	t.after = 0
 	if inOrder {
 		t.after = t.LastSeq
 	}
 	t.Step = rules.Step{Place: place, Before: place, Until: place, Seq: seq, LastSeq: seq, Epoch: p.Epoch, Kind: kind}
-	t.slice, t.due = slice, 0
+	t.slice = slice
 	if rules.IsStop(kind) {
-		w.fileStop(p, t)
+		t.lease = unknown
+		w.file(p, t)
 		return
 	}
 	t.Terms = *terms
@@ -124,14 +127,6 @@ func (w *folder) begin(p *producer, t *track, slice event.Time, seq event.Seq, k
 // running reports whether the track's last event is a take or a renew.
 func (t *track) running() bool { return t.Kind != 0 && t.Stop == 0 && !rules.IsStop(t.Kind) }
 
-func (w *folder) fileStop(p *producer, t *track) {
-	if p.latest > t.slice {
-		t.due = p.latest
-	}
-	t.lease = unknown
-	w.file(p, t)
-}
-
 // runs reports whether more renews are likely to follow one of the producer's tracks.
 func (p *producer) runs(t *track) bool { return t.running() && t.Until+t.longest >= p.latest }
 
@@ -139,17 +134,20 @@ func (p *producer) runs(t *track) bool { return t.running() && t.Until+t.longest
 func (w *folder) resolve(to *shapeSlot, p *producer, shape *event.Shape) {
 	key := keyOf(shape.Tenant, shape.Sandbox)
 	to.terms = rules.TermsOf(shape.Sizes)
-	to.track = int32(p.index.number(&key))
-	if int(to.track) <= len(p.tracks) {
+	slot := p.index.find(&key, p.keyAt)
+	if slot.number == 0 {
+		p.index.fill(slot, &key)
+		if len(p.tracks) == cap(p.tracks) {
+			w.resize(p, len(p.tracks)+len(p.tracks)/6+4)
+		}
+		p.tracks = append(p.tracks, track{key: key, tenant: w.book.tenantNumber(shape.Tenant), slice: noSlice, lease: unknown})
+		to.track = int32(len(p.tracks))
 		return
 	}
-	if len(p.tracks) == cap(p.tracks) {
-		w.resize(p, len(p.tracks)+len(p.tracks)/3+4)
-	}
-	p.tracks = append(p.tracks, track{
-		key: key, tenant: w.book.tenantNumber(shape.Tenant), name: strings.Clone(shape.Sandbox), slice: noSlice, lease: unknown,
-	})
+	to.track = slot.number
 }
+
+func (p *producer) keyAt(i int32) *key { return &p.tracks[i].key }
 
 func (w *folder) resize(p *producer, room int) {
 	w.bytes += int64(room-cap(p.tracks)) * trackBytes
@@ -158,22 +156,26 @@ func (w *folder) resize(p *producer, room int) {
 
 // weed files and drops the tracks that keep does not want.
 func (w *folder) weed(p *producer, keep func(*track) bool) {
-	p.kept = 0
-	for i := range p.tracks {
-		if t := &p.tracks[i]; keep(t) {
-			p.tracks[p.kept] = *t
-			p.kept++
-		} else if t.slice != noSlice {
+	p.kept = len(p.tracks)
+	for i := 0; i < p.kept; {
+		t := &p.tracks[i]
+		if keep(t) {
+			i++
+			continue
+		}
+		if t.slice != noSlice {
 			w.file(p, t)
 		}
+		p.kept--
+		*t, p.tracks[p.kept] = p.tracks[p.kept], track{}
 	}
-	clear(p.tracks[p.kept:])
 	p.tracks = p.tracks[:p.kept]
 	if cap(p.tracks) > 8*p.kept {
 		w.resize(p, 2*p.kept)
 	}
 	p.index.reset(p.kept + p.kept/4)
 	for i := range p.tracks {
-		p.index.number(&p.tracks[i].key)
+		k := &p.tracks[i].key
+		p.index.fill(p.index.find(k, p.keyAt), k)
 	}
 }

@@ -91,7 +91,10 @@ func (b *Book) upgradeShard(state []byte) error {
 	asOf := event.Time(r.Uint())
 	r.Uint()
 	add := func(k key, tenant string, steps []rules.Step) {
-		sb := sandbox{key: k, tenant: b.tenantNumber(tenant), whole: true, claimed: true, settled: event.MaxTime, horizon: asOf, steps: steps}
+		sb := sandbox{key: k, tenant: b.tenantNumber(tenant), whole: true, claimed: true, settled: event.MaxTime, horizon: asOf}
+		if r.Check(len(steps) > 0) {
+			sb.setSteps(steps)
+		}
 		b.unnamed.sandboxes = append(b.unnamed.sandboxes, sb)
 	}
 	for range r.UpTo(r.Len()) {
@@ -120,7 +123,7 @@ func (b *Book) joinUnnamed() {
 	joined := all[:0]
 	for _, sb := range all {
 		if n := len(joined) - 1; n >= 0 && joined[n].key == sb.key {
-			joined[n].steps = append(joined[n].steps, sb.steps...)
+			joined[n].others = sb.appendSteps(joined[n].others)
 		} else {
 			joined = append(joined, sb)
 		}
@@ -138,7 +141,7 @@ func (b *Book) upgradeRecords(records []byte) error {
 		if found.steps = b.readSummaries(&r); !r.Done() {
 			return errMalformed
 		}
-		room = b.appendRecord(room[:0], &found, 0)
+		room = appendRecord(room[:0], &found.key, "", "", b.encodeSteps(nil, found.steps, 0))
 		b.unnamed.retired = history.AppendRecord(b.unnamed.retired, found.key.locator(""), room)
 	}
 	return nil
@@ -247,7 +250,7 @@ func (w *worker) takeUnnamed(sb *sandbox) {
 		i, found := slices.BinarySearchFunc(unnamed, &old, func(sb sandbox, k *key) int { return slices.Compare(sb.key[:], k[:]) })
 		if found && !w.named[i] {
 			w.named[i] = true
-			sb.steps = append(sb.steps, unnamed[i].steps...)
+			sb.setSteps(unnamed[i].appendSteps(sb.appendSteps(nil)))
 			sb.claimed = true
 		}
 	}
@@ -260,7 +263,11 @@ func (b *Book) billUnnamed(r *round, unnamed *shard) error {
 	}
 	return b.work(r, 1, 0, func(w *worker, _ int) error {
 		w.shard, w.arrivals = unnamed, w.arrivals[:0]
-		unnamed.keep(func(i int, sb *sandbox) bool { return !r.named[i] && (!r.bills(sb.tenant) || w.bill(sb)) })
+		i := -1
+		unnamed.keep(func(sb *sandbox) bool {
+			i++
+			return !r.named[i] && (!r.bills(sb.tenant) || w.bill(sb))
+		})
 		w.retireDormant(0)
 		return nil
 	})

@@ -1,9 +1,7 @@
 package billing
 
 import (
-	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
@@ -15,15 +13,16 @@ import (
 type visitor struct {
 	sandbox
 	shard    *shard
+	steps    []rules.Step // in place of the sandbox's
 	arrivals []arrival
 	need     need
 	inexact  []rules.Step
 }
 
 func (w *worker) wait(sb *sandbox, need need) {
-	v := &visitor{sandbox: *sb, shard: w.shard, arrivals: slices.Clone(w.arrivals), need: need}
-	if v.name == "" {
-		v.name = strings.Clone(nameOf(sb, w.arrivals))
+	v := &visitor{sandbox: *sb, shard: w.shard, steps: slices.Clone(w.old), arrivals: slices.Clone(w.arrivals), need: need}
+	if v.nameBytes == 0 {
+		v.setText(nameOf(sb, w.arrivals), sb.older())
 	}
 	for i := range v.arrivals {
 		v.arrivals[i].name, v.arrivals[i].gaps = nil, slices.Clone(v.arrivals[i].gaps)
@@ -76,7 +75,7 @@ func (b *Book) serveVisitors(r *round) error {
 		_ = b.work(r, len(byShard), len(visitors)*nanosPerVisitor, func(w *worker, i int) error {
 			for _, v := range byShard[i] {
 				w.shard = v.shard
-				if v.need = w.rebill(&v.sandbox, v.arrivals); v.need != nothing {
+				if v.need = w.rebill(&v.sandbox, v.steps, v.arrivals); v.need != nothing {
 					w.enlist(v)
 				} else if w.settle(&v.sandbox, v.arrivals) {
 					v.shard.add(&v.sandbox)
@@ -104,12 +103,16 @@ func (b *Book) recall(byShard [][]*visitor) error {
 			if v.need != past {
 				continue
 			}
+			v.takeOlder(b)
+			if v.whole {
+				continue
+			}
 			tenant := b.tenants.value(v.tenant)
 			want(v.key, tenant, v)
 			for cell := range b.UpgradedCells {
-				want(releasedKey(cell, tenant, v.name), "", v)
+				want(releasedKey(cell, tenant, v.name()), "", v)
 			}
-			v.steps = slices.DeleteFunc(slices.Clone(v.steps), func(s rules.Step) bool { return s.Flags&(rules.StandIn|rules.Archived) != 0 })
+			v.steps = slices.DeleteFunc(v.steps, func(s rules.Step) bool { return s.Flags&rules.Archived != 0 })
 			v.whole = true
 		}
 		if len(locators) > before {
@@ -125,7 +128,9 @@ func (b *Book) recall(byShard [][]*visitor) error {
 		}
 		found, err := b.readRecord(body)
 		if v := byKey[found.key]; v != nil {
-			v.name = cmp.Or(v.name, found.name)
+			if v.nameBytes == 0 {
+				v.setText(found.name, nil)
+			}
 			for _, s := range found.steps {
 				s.Flags |= rules.Archived
 				v.steps = append(v.steps, s)
@@ -144,6 +149,13 @@ func (b *Book) recall(byShard [][]*visitor) error {
 		v.steps = rules.DropSplit(v.steps)
 	}
 	return err
+}
+
+// takeOlder puts the older steps that the visitor has in the place of its stand-in.
+func (v *visitor) takeOlder(b *Book) {
+	recent := slices.DeleteFunc(v.steps, func(s rules.Step) bool { return s.Flags&rules.StandIn != 0 })
+	v.steps, _ = b.decodeSteps(recent, v.older())
+	v.text = v.text[:v.nameBytes]
 }
 
 // search is a step whose events are being read again.
@@ -172,7 +184,7 @@ func (b *Book) reread(r *round, visitors []*visitor) error {
 		}
 		for _, s := range searches {
 			if !s.apply() && r.window >= b.Since {
-				r.totals.unresolved[Unresolved{For: s.step.Place.Window(b.Window), Reason: NotRetained, Tenant: b.tenants.value(s.tenant), Sandbox: s.name}] = true
+				r.totals.unresolved[Unresolved{For: s.step.Place.Window(b.Window), Reason: NotRetained, Tenant: b.tenants.value(s.tenant), Sandbox: s.name()}] = true
 			}
 		}
 	}
@@ -189,7 +201,7 @@ func (b *Book) search(cell int, searches []*search) error {
 	var filter Filter
 	since := event.MaxTime
 	for i, s := range searches {
-		name := journalName{event.Producer{Host: b.hosts.value(s.step.Host).Name, Epoch: s.step.Epoch}, b.tenants.value(s.tenant), s.name}
+		name := journalName{event.Producer{Host: b.hosts.value(s.step.Host).Name, Epoch: s.step.Epoch}, b.tenants.value(s.tenant), s.name()}
 		byName[name] = append(byName[name], s)
 		ends[name.Producer] = max(ends[name.Producer], s.step.LastSeq)
 		since = min(since, s.step.Place)
@@ -254,7 +266,6 @@ func (s *search) apply() (found bool) {
 		part.Flags |= rules.Vague
 		return []rules.Step{*part}
 	}
-	s.steps = slices.Clone(s.steps)
 	for i := range len(s.steps) {
 		if s.steps[i].Renews > 0 && within(&s.steps[i]) {
 			s.steps = replace(s.steps, i, split(&s.steps[i]))

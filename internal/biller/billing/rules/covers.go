@@ -59,19 +59,18 @@ func (j *Judge) coverEnd(i int32) (event.Time, Ending) {
 			return next.place, endingAt(next.kind)
 		}
 	}
-	if p.overruled {
-		return p.place, Cut
-	}
 	cut := placeOf(j.firstCut(i, expiry, func(at int32, cut *point) bool {
 		if cut.host == p.host {
 			return at > i
 		}
 		return cut.kind != event.Claim || cut.place > p.place
 	}))
-	if cut > expiry {
+	switch {
+	case p.overruled:
+		cut = p.place
+	case cut > expiry:
 		return expiry, Lapsed
-	}
-	if cut >= p.place+Slack {
+	case cut >= p.place+Slack:
 		return cut, Cut
 	}
 	// A cut this near may be about another copy of the sandbox. An adopt then proves that one ran on.

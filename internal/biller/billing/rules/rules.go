@@ -33,7 +33,7 @@ type Verdict struct {
 	// Undecided is the last time at which an adopt would lengthen a cover that has been cut.
 	Undecided event.Time
 
-	Open bool // whether a host has a stay that it has not ended
+	Open int // how many hosts have a stay that they have not ended
 	Last Latest
 }
 
@@ -174,10 +174,13 @@ func (j *Judge) findPoints(steps []Step) {
 		host := j.hostOf(s)
 		rising = rising && (i == 0 || steps[i-1].Last() < s.Place)
 		add := func(part uint8, kind event.Type, place event.Time) {
-			j.points = append(j.points, point{
-				place: place, step: s, index: int32(i), host: host, cell: int32(j.hosts[host].Cell),
-				stay: none, next: none, began: none, part: part, kind: kind, hides: part == 0 && s.Renews > 2,
-			})
+			j.points = append(j.points, point{})
+			p := &j.points[len(j.points)-1]
+			p.place, p.kind, p.part = place, kind, part
+			p.step, p.index = s, int32(i)
+			p.host, p.cell = host, int32(j.hosts[host].Cell)
+			p.stay, p.next, p.began = none, none, none
+			p.hides = part == 0 && s.Renews > 2
 		}
 		add(0, s.Kind, s.Place)
 		if s.Renews > 1 {

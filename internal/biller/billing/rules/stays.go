@@ -53,7 +53,9 @@ func (j *Judge) findStays() {
 		}
 	}
 	for i := range j.hosts {
-		j.Open = j.Open || j.hosts[i].open != none
+		if j.hosts[i].open != none {
+			j.Open++
+		}
 	}
 	for i := range j.points {
 		if p := &j.points[i]; p.kind == event.Renew && p.stay == none {
@@ -175,7 +177,7 @@ func (s *Stay) turn() event.Time {
 
 func (j *Judge) startingTerms(stay *Stay) Terms {
 	first := &j.points[stay.first]
-	if stay.fresh || first.step.Given == allTerms || first.step.Flags&StandIn != 0 {
+	if stay.fresh || first.step.Complete() || first.step.Flags&StandIn != 0 {
 		return Terms{}
 	}
 	return j.inherit(stay)

@@ -60,6 +60,9 @@ func (t *Terms) Leased() bool { return t.Given&LeaseBit != 0 }
 // Sized reports whether the terms have vcpu_milli.
 func (t *Terms) Sized() bool { return t.Given&(1<<VCPU) != 0 }
 
+// Complete reports whether the terms have a lease and every size.
+func (t *Terms) Complete() bool { return t.Given == allTerms }
+
 // Reach is how long an event covers if nothing follows it.
 func (t *Terms) Reach() event.Time {
 	if t.Leased() {
