@@ -107,7 +107,7 @@ func cut(cells []*fakeCell, end event.Time) []*fakeCell {
 func TestP7BillsAreTheSameAcrossRestartsAndLittleMemory(t *testing.T) {
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		for seed := range uint64(12) {
-			h, config := billingtest.Generate(seed), Config{DB: fresh(), Memory: int64(seed % 2)}
+			h, config := billingtest.Generate(seed), Config{DB: fresh(), Memory: []int64{0, 1, 0, 1 << 10}[seed%4]}
 			cells := cellsOf(h, 1)
 			for _, c := range cells {
 				c.pace = time.Duration(seed/2%2) * 50 * time.Microsecond

@@ -136,8 +136,10 @@ func (c *closing) keepUp() error {
 	if err := c.stageTenants(); err != nil {
 		return err
 	}
-	if merge := book.PlanMerge(c.writer.forMerges()); merge != nil {
-		c.merges.Go(func() { c.merged <- mergeResult{merge, merge.Run()} })
+	if !c.writer.hasStaged() {
+		if merge := book.PlanMerge(c.writer.forMerges()); merge != nil {
+			c.merges.Go(func() { c.merged <- mergeResult{merge, merge.Run()} })
+		}
 	}
 	if c.preview == nil && !c.previewAsked && now.After(c.previewAt) && c.writer.wantsProvisional(now) {
 		c.previewAsked = true

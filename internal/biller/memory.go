@@ -26,6 +26,9 @@ func (b *biller) maxDormant() int {
 // stagedBytes gives a thirty-second to the pages that wait for the database.
 func (b *biller) stagedBytes() int { return int(b.Memory / 32) }
 
+// spoolPerMemory is the most scratch space for more of those, as a multiple of the memory.
+const spoolPerMemory = 2
+
 // decoders gives a sixth to the pages that the streams read ahead.
 func (b *biller) decoders() int {
 	const bytesPerDecoder = 16 << 20

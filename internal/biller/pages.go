@@ -11,25 +11,39 @@ import (
 // pageStore is a history.Store whose pages go through the writer.
 type pageStore struct {
 	*writer
-	ctx   context.Context
-	limit int // Put waits while the writer has this many bytes to write
+	ctx context.Context
+	// Put fills the writer's queue up to so many bytes, then the spool up to so many, and then waits.
+	inMemory, inSpool int
 }
 
-// forBook returns the store of the closing stage.
-func (w *writer) forBook() history.Store { return pageStore{w, w.ctx, w.stagedBytes()} }
+// forBook returns the store of the closing stage. A backlog makes history faster than a database
+// takes it, and no bill needs that written, so the spool lets windows close meanwhile.
+func (w *writer) forBook() history.Store {
+	return pageStore{w, w.ctx, w.stagedBytes(), spoolPerMemory * int(w.Memory)}
+}
 
 // forMerges returns a store that leaves most of the writer's queue to the closing stage.
-func (w *writer) forMerges() history.Store { return pageStore{w, w.merges, bytesPerWrite} }
+func (w *writer) forMerges() history.Store { return pageStore{w, w.merges, bytesPerWrite, 0} }
 
 func (s pageStore) Put(pages []history.Page) error {
 	for _, page := range pages {
-		err := s.update(s.ctx, func() bool { return s.bytes <= s.limit }, func() {
-			s.staged = append(s.staged, billdb.Write{Pages: []history.Page{page}})
-			s.bytes += len(page.Data)
-		})
+		var fits bool
+		err := s.update(s.ctx, func() bool {
+			fits = s.bytes <= s.inMemory
+			return fits || s.spool.size() < s.inSpool
+		}, nil)
+		var spooled extent
+		if err == nil && !fits {
+			spooled, err = s.spool.add(s.scratch, page.Data)
+			page.Data = nil
+		}
 		if err != nil {
 			return err
 		}
+		_ = s.update(s.ctx, nil, func() {
+			s.staged = append(s.staged, stagedWrite{billdb.Write{Pages: []history.Page{page}}, spooled})
+			s.bytes += len(page.Data)
+		})
 	}
 	return s.ctx.Err()
 }
@@ -44,7 +58,7 @@ func (s pageStore) Find(files, numbers []int64) ([]history.Page, error) {
 
 // read makes a request once the database has all of some files.
 func (s pageStore) read(files []int64, request func(history.Store) ([]history.Page, error)) ([]history.Page, error) {
-	wanted := func(w billdb.Write) bool { return len(w.Pages) > 0 && slices.Contains(files, w.Pages[0].File) }
+	wanted := func(w stagedWrite) bool { return len(w.Pages) > 0 && slices.Contains(files, w.Pages[0].File) }
 	if err := s.update(s.ctx, func() bool { return !slices.ContainsFunc(s.staged, wanted) }, nil); err != nil {
 		return nil, err
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
-	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 )
 
@@ -37,12 +36,19 @@ type writer struct {
 	changed   chan struct{}  // closed and replaced at each change of what follows
 	windows   []*core.Window // until they are committed
 	lines     int            // of those
-	staged    []billdb.Write // until they are committed
-	bytes     int            // of their pages
+	staged    []stagedWrite  // until they are committed
+	bytes     int            // of their pages, but for those in the spool
+	spool     spool
 	drafts    []billdb.Draft
 	hasDrafts bool
 	draftsAt  time.Time // when more are welcome
 	finishing bool
+}
+
+// stagedWrite has one page, or else tenants or a checkpoint.
+type stagedWrite struct {
+	billdb.Write
+	spooled extent // if its length is not 0, the page's data is there
 }
 
 func newWriter(ctx context.Context, b *biller, session *billdb.Session) *writer {
@@ -90,7 +96,14 @@ func (w *writer) hasWindows() bool {
 
 // stage queues a write that has no pages.
 func (w *writer) stage(write billdb.Write) error {
-	return w.update(w.ctx, nil, func() { w.staged = append(w.staged, write) })
+	return w.update(w.ctx, nil, func() { w.staged = append(w.staged, stagedWrite{Write: write}) })
+}
+
+// hasStaged reports whether anything but windows waits to be written.
+func (w *writer) hasStaged() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.staged) > 0
 }
 
 func (w *writer) stageAndWait(write billdb.Write) error {
@@ -114,21 +127,22 @@ func (w *writer) setProvisional(drafts []billdb.Draft) {
 func (w *writer) finish() { _ = w.update(w.ctx, nil, func() { w.finishing = true }) }
 
 func (w *writer) run() error {
+	defer w.spool.close()
 	for {
 		var write billdb.Write
-		var staged, bytes int
+		var staged []stagedWrite
 		var drafts []billdb.Draft
 		var hasDrafts, finishing bool
 		sweep := w.sweepDue()
 		err := w.update(w.ctx, func() bool {
-			write, staged, bytes = w.next()
+			write, staged = w.next()
 			drafts, hasDrafts, finishing = w.drafts, w.hasDrafts, w.finishing
-			return len(write.Windows)+staged > 0 || hasDrafts || finishing || sweep
+			return len(write.Windows)+len(staged) > 0 || hasDrafts || finishing || sweep
 		}, nil)
 		switch {
 		case err != nil:
-		case len(write.Windows)+staged > 0:
-			err = w.write(&write, staged, bytes)
+		case len(write.Windows)+len(staged) > 0:
+			err = w.write(&write, staged)
 		case finishing:
 			return nil
 		case hasDrafts:
@@ -153,8 +167,8 @@ func (w *writer) sweepDue() bool {
 	return time.Since(w.sweptAt) > sweepAfter
 }
 
-// next returns the next transaction, and how many of the staged writes and their bytes it has.
-func (w *writer) next() (write billdb.Write, staged, bytes int) {
+// next returns the next transaction, which is some windows or else some of the staged writes.
+func (w *writer) next() (write billdb.Write, staged []stagedWrite) {
 	for lines := 0; len(write.Windows) < min(len(w.windows), windowsPerCommit) && lines < linesPerCommit; {
 		window := w.windows[len(write.Windows)]
 		if n := len(write.Windows); n > 0 && window.Start <= write.Windows[n-1].Start {
@@ -163,25 +177,42 @@ func (w *writer) next() (write billdb.Write, staged, bytes int) {
 		lines += len(window.Lines)
 		write.Windows = w.windows[:len(write.Windows)+1]
 	}
-	for ; len(write.Windows) == 0 && staged < len(w.staged) && bytes < bytesPerWrite && write.Checkpoint == nil && write.Tenants == nil; staged++ {
-		part := &w.staged[staged]
-		write.Pages = append(write.Pages, part.Pages...)
+	for bytes := 0; len(write.Windows) == 0 && len(staged) < len(w.staged) && bytes < bytesPerWrite; {
+		part := &w.staged[len(staged)]
+		staged = w.staged[:len(staged)+1]
+		if len(part.Pages) == 0 {
+			break
+		}
+		bytes += len(part.Pages[0].Data) + part.spooled.length
+	}
+	return write, staged
+}
+
+// gather adds some staged writes to a transaction, and returns the bytes that they have in memory.
+func (w *writer) gather(write *billdb.Write, staged []stagedWrite) (bytes int, err error) {
+	for _, part := range staged {
 		write.Tenants, write.Checkpoint = part.Tenants, part.Checkpoint
-		bytes += sizeOf(part.Pages)
+		for _, page := range part.Pages {
+			bytes += len(page.Data)
+			if part.spooled.length > 0 {
+				page.Data, err = w.spool.take(part.spooled)
+			}
+			if err != nil {
+				return 0, err
+			}
+			write.Pages = append(write.Pages, page)
+		}
 	}
-	return write, staged, bytes
+	return bytes, nil
 }
 
-func sizeOf(pages []history.Page) (bytes int) {
-	for _, page := range pages {
-		bytes += len(page.Data)
+func (w *writer) write(write *billdb.Write, staged []stagedWrite) error {
+	bytes, err := w.gather(write, staged)
+	if err != nil {
+		return err
 	}
-	return bytes
-}
-
-func (w *writer) write(write *billdb.Write, staged, bytes int) error {
 	base := w.session.Base()
-	err := w.ask(w.ctx, func(ctx context.Context) error {
+	err = w.ask(w.ctx, func(ctx context.Context) error {
 		write.ClosedAt = event.TimeOf(time.Now())
 		return w.session.Write(ctx, write)
 	})
@@ -199,7 +230,8 @@ func (w *writer) write(write *billdb.Write, staged, bytes int) error {
 	defer signal(w.committed)
 	return w.update(w.ctx, nil, func() {
 		w.windows, w.lines = slices.Delete(w.windows, 0, len(write.Windows)), w.lines-lines
-		w.staged, w.bytes = slices.Delete(w.staged, 0, staged), w.bytes-bytes
+		clear(w.staged[:len(staged)])
+		w.staged, w.bytes = w.staged[len(staged):], w.bytes-bytes
 	})
 }
 

@@ -21,6 +21,11 @@ const releasedVersion = 2
 
 // upgrade turns format 2 into the present one, unless a biller that started at the same time has.
 func (db *DB) upgrade(ctx context.Context, tx *sql.Tx) error {
+	if db.lockSchema != "" { // before any table's lock, which a rival would hold while it waited
+		if _, err := tx.ExecContext(ctx, db.lockSchema); err != nil {
+			return err
+		}
+	}
 	result, err := tx.ExecContext(ctx, "UPDATE biller SET version = $1 WHERE version = $2", schemaVersion, releasedVersion)
 	if err != nil {
 		return err

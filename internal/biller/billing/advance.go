@@ -81,6 +81,11 @@ func (b *Book) billRound(r *round) error {
 	// A slice that is too large for memory takes several turns, between which the archive is written.
 	turns := min(int(8*int64(r.size())/max(b.MaxBytes, 1<<20))+1, shards/8)
 	for turn := range turns {
+		if b.retiredBytes() > b.MaxBytes/16 { // not after the last turn, when a window may be waiting
+			if err := b.archive(); err != nil {
+				return err
+			}
+		}
 		first, end := shards*turn/turns, shards*(turn+1)/turns
 		some := make([]*shard, end-first)
 		for i := range some {
@@ -88,11 +93,6 @@ func (b *Book) billRound(r *round) error {
 		}
 		if err := b.billShards(r, first, some); err != nil {
 			return err
-		}
-		if b.retiredBytes() > b.MaxBytes/16 {
-			if err := b.archive(); err != nil {
-				return err
-			}
 		}
 	}
 	if err := b.billUnnamed(r, &b.unnamed); err != nil {
@@ -244,6 +244,9 @@ func (w *worker) billShard(sh *shard) {
 		w.collect(&w.groups[i])
 		a := &w.arrivals[0]
 		sb := sandbox{key: a.key, tenant: a.tenant, whole: whole, horizon: w.Start}
+		if w.book.UpgradedCells > 0 {
+			sb.horizon = max(w.Start, w.book.Since+margin) // summaries reach up to the upgrade
+		}
 		if len(w.named) > 0 {
 			w.takeUnnamed(&sb)
 		}

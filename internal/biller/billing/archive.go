@@ -20,8 +20,8 @@ import (
 //	steps   any number of: host | step
 //	host    0 if it is that of the step before, or else one more than its cell | name text
 //
-// rules.Step.Append gives the form of a step. After a host of 0 its base is the place of the step
-// before, and otherwise 0. So two lists of steps can be joined as they are.
+// rules.Step.Append gives the form of a step. After a host of 0 its base is the step before, and
+// otherwise the zero step. So two lists of steps can be joined as they are.
 
 // ErrBadState marks saved state that is damaged, missing, or of an unknown version.
 var ErrBadState = history.ErrBadState
@@ -54,10 +54,10 @@ func (b *Book) encodeSteps(dst []byte, steps []rules.Step, skip rules.Flags) []b
 		case s.Flags&skip != 0:
 			continue
 		case before != nil && before.Host == s.Host:
-			dst = s.Append(append(dst, 0), before.Place)
+			dst = s.Append(append(dst, 0), before)
 		default:
 			host := b.hosts.value(s.Host)
-			dst = s.Append(varint.AppendSized(binary.AppendUvarint(dst, uint64(host.Cell)+1), host.Name), 0)
+			dst = s.Append(varint.AppendSized(binary.AppendUvarint(dst, uint64(host.Cell)+1), host.Name), &rules.Step{})
 		}
 		before = &steps[i]
 	}
@@ -69,11 +69,11 @@ func (b *Book) decodeSteps(dst []rules.Step, list []byte) ([]rules.Step, bool) {
 	r := varint.NewReader(list)
 	for s := (rules.Step{}); r.Len() > 0; dst = append(dst, s) {
 		if cell := r.UpTo(b.Cells); cell > 0 {
-			s.Host, s.Place = b.hostNumber(rules.Host{Cell: cell - 1, Name: borrow(r.Sized())}), 0
+			s = rules.Step{Host: b.hostNumber(rules.Host{Cell: cell - 1, Name: borrow(r.Sized())})}
 		} else {
 			r.Check(s.Kind != 0)
 		}
-		s.Read(&r, s.Place)
+		s.Read(&r)
 	}
 	return dst, r.Done()
 }

@@ -43,7 +43,7 @@ func (t *track) append(dst []byte, p *producer) []byte {
 		due = p.latest
 	}
 	dst = binary.AppendUvarint(dst, uint64(due))
-	dst = append(t.Append(dst, t.slice), t.extra...)
+	dst = append(t.Append(dst, &rules.Step{Until: t.slice}), t.extra...)
 	binary.LittleEndian.PutUint32(dst[at:], uint32(len(dst)-at))
 	return dst
 }
@@ -53,10 +53,10 @@ func (a *arrival) read(records []byte, slice event.Time) {
 	r := varint.NewReader(records[lengthBytes+keyBytes : recordLength(records)])
 	a.key = *recordKey(records)
 	a.tenant = uint32(r.Uint())
-	a.Host = uint32(r.Uint())
+	a.Step = rules.Step{Host: uint32(r.Uint()), Until: slice}
 	back := event.Seq(r.Uint())
 	a.due = event.Time(r.Uint())
-	a.Read(&r, slice)
+	a.Read(&r)
 	a.after = a.Seq - back
 	a.name, a.gaps = nil, nil
 	if r.Len() > 0 {

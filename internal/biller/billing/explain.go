@@ -17,7 +17,7 @@ type Stay struct {
 	// Sandbox is its name. One that has had no event since an upgrade has only "#" and its old key.
 	Sandbox string
 	rules.Host
-	From, To event.Time // of the whole stay, as far as is known
+	From, To event.Time // of the whole stay, up to when the Book was saved
 	Began    event.Type
 	Ended    string // a rules.Ending, or "" if it still ran when the Book was saved
 	Usage
@@ -46,7 +46,7 @@ func Explain(options Options, state State, tenant string, from, to event.Time) (
 			if s.From >= to || s.From < from && s.To <= from {
 				continue
 			}
-			stay := Stay{Sandbox: cmp.Or(r.name, "#"+hex.EncodeToString(k[:])), Host: b.hosts.value(s.Host), From: s.From, To: s.To, Began: s.Kind, Usage: usage[i]}
+			stay := Stay{Sandbox: cmp.Or(r.name, "#"+hex.EncodeToString(k[:])), Host: b.hosts.value(s.Host), From: s.From, To: min(s.To, reached), Began: s.Kind, Usage: usage[i]}
 			if s.To < reached {
 				stay.Ended = s.End.String()
 			}

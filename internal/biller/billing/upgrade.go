@@ -15,7 +15,7 @@ import (
 )
 
 // A database of format 2 has only a summary of each sandbox, under a hash of its cell and name. Each
-// host's summary becomes one step: a claim with the terms then in force, and its last event. Those
+// host's summary becomes one step: its last take, with the terms then in force, and its last event. Those
 // that may still run wait in Book.unnamed, in order of key, until an event gives their names. The
 // rest are archived under their old keys, which a recall asks for beside the new one.
 //
@@ -159,7 +159,6 @@ type rank struct {
 
 // readSummaries returns a step for each host. All get the size that any host set last.
 func (b *Book) readSummaries(r *varint.Reader) []rules.Step {
-	const covering, wasReaped = 1, 2
 	steps := make([]rules.Step, r.UpTo(r.Len()))
 	var sizes rules.Terms
 	var setAt [rules.Dimensions]event.Time
@@ -188,28 +187,43 @@ func (b *Book) readSummaries(r *varint.Reader) []rules.Step {
 		for range r.UpTo(r.Len()) {
 			next()
 		}
-		if tookOver == event.Unset {
-			tookOver = last.place
-		}
-		s := rules.Step{Place: tookOver, Before: tookOver, Until: tookOver, Host: host, Epoch: last.epoch, Kind: event.Claim}
-		switch {
-		case flags&covering != 0:
-			s.Until, s.Renews = last.place, 1
-		case flags&wasReaped != 0:
-			s.Stop, s.StopAt = event.Reap, last.place
-		default:
-			s.Stop, s.StopAt = event.Hibernate, last.place
-		}
+		s := summaryStep(tookOver, last.place, flags)
+		s.Host, s.Epoch = host, last.epoch
 		if leased != (rank{}) {
 			s.Lease, s.Given = lease, rules.LeaseBit
 		}
 		steps[i] = s
 	}
 	for i := range steps {
-		steps[i].Update(&sizes)
+		s := &steps[i]
+		s.Update(&sizes)
+		if s.Kind == event.Claim && slices.ContainsFunc(steps, func(other rules.Step) bool { return other.Place < s.Place }) {
+			s.Kind = event.Adopt // it took over from that host
+		}
 	}
 	r.Check(len(steps) > 0)
 	return steps
+}
+
+// summaryStep returns the step of a host's last take, which may be Unset, and its last event.
+func summaryStep(take, last event.Time, flags uint64) rules.Step {
+	const covering, wasReaped = 1, 2
+	kind := event.Hibernate
+	if flags&covering != 0 {
+		kind = event.Renew
+	} else if flags&wasReaped != 0 {
+		kind = event.Reap
+	}
+	if take == event.Unset {
+		return rules.Step{Place: last, Before: last, Until: last, Kind: kind, Flags: rules.Summary}
+	}
+	s := rules.Step{Place: take, Before: take, Until: take, Kind: event.Claim, Flags: rules.Summary}
+	if kind != event.Renew {
+		s.Stop, s.StopAt = kind, last
+	} else if last > take {
+		s.Until, s.Renews = last, 1
+	}
+	return s
 }
 
 // readStraggler returns a step that was not yet in its summary. It has one event, and perhaps a stop.

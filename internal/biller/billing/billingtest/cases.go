@@ -64,6 +64,7 @@ var Cases = []Case{
 	// An adopt proves that the sandbox ran on after a migration was aborted.
 	{"a 0 claim lease=30; b 2 adopt; a 2.25 adopt; b 2.5 reap; c 9 adopt; c 12 reap", 12, 0},
 	{"a 0 claim lease=30; b 2 adopt; a 2.25 renew; b 2.5 reap; c 9 adopt; c 12 reap", 12, 0},
+	{"a 0 claim lease=30; a 4.5 wake; a 4 hibernate; b 7 adopt; b 8 reap", 7.5, 0},
 
 	// A stay hears nothing after its own stop.
 	{"a 0 claim size=4; a 1 hibernate; a 3.5 wake; a 4 reap; a 4.25 claim size=2; a 5.25 reap", 2.5, 8},

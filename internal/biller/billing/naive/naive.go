@@ -260,11 +260,6 @@ func (j *judge) end(e, following *Event, cuts []*Event) (end event.Time, lapsed 
 			end = min(end, cut.Place())
 		}
 	}
-	for _, stop := range j.events {
-		if stop.isStop() && stop.sameHost(e) && stop.Epoch == e.Epoch && stop.Seq > e.Seq && stop.Place() < e.Place() {
-			return e.Place(), false
-		}
-	}
 	for _, cut := range cuts {
 		if byPlace(cut, e) <= 0 || cut.isStop() && !cut.sameHost(e) && cut.Place() < e.Place()+second {
 			continue
@@ -273,6 +268,11 @@ func (j *judge) end(e, following *Event, cuts []*Event) (end event.Time, lapsed 
 			return cut.Place(), false
 		}
 		break
+	}
+	for _, stop := range j.events {
+		if stop.isStop() && stop.sameHost(e) && stop.Epoch == e.Epoch && stop.Seq > e.Seq && stop.Place() < e.Place() {
+			return e.Place(), false
+		}
 	}
 	return min(end, expiry), expiry < end
 }

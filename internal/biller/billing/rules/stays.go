@@ -132,7 +132,11 @@ func (j *Judge) repeats(h *hostState, claim *point) bool {
 	if h.open == none {
 		return false
 	}
-	for _, i := range j.marksAfter(j.points[j.Stays[h.open].last].place - Slack) {
+	heard := &j.points[j.Stays[h.open].last]
+	if heard.step.Flags&Summary != 0 && claim.place > heard.place+heard.step.Reach() {
+		return false // or else every claim after an upgrade would have to ask the archive
+	}
+	for _, i := range j.marksAfter(heard.place - Slack) {
 		mark := &j.points[i]
 		if mark.place > claim.place {
 			break

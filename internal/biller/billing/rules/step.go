@@ -125,6 +125,8 @@ const (
 	Archived
 	// Vague marks a step whose hidden renews were wanted, and were not to be had.
 	Vague
+	// Summary marks a step that an upgrade made up from what an older biller had kept.
+	Summary
 )
 
 // Events counts the step's events.
@@ -200,15 +202,23 @@ func DropSplit(steps []Step) []Step {
 	return slices.DeleteFunc(steps, func(s Step) bool { return s.Renews > 0 && single[first{s.Host, s.Epoch, s.Seq}] })
 }
 
-// Append encodes all of a step but its host. Numbers are varints, and brackets are left out if empty.
+// sameTerms is the bit of an encoded step that says that it has the epoch and terms of its base.
+const sameTerms = 1 << 6
+
+// Append encodes all of a step but its host, as it differs from a base. Numbers are varints, and
+// brackets are left out if empty.
 //
-//	kind + 8 × stop | terms given + 8 × flags | place − base | epoch | seq | renews |
-//	[until − place | until − before | last seq − seq | gap in ms] | [stop − until] | [lease in ms] | 2 × [size]
-func (s *Step) Append(dst []byte, base event.Time) []byte {
-	dst = append(dst, byte(s.Kind)|byte(s.Stop)<<3, s.Given|byte(s.Flags)<<3)
-	dst = binary.AppendVarint(dst, int64(s.Place-base))
-	dst = binary.AppendUvarint(dst, uint64(s.Epoch))
-	dst = binary.AppendUvarint(dst, uint64(s.Seq))
+//	kind + 8 × stop + 64 × same terms | [epoch | terms given + 8 × flags | [lease in ms] | 2 × [size]] |
+//	place − base's last | seq − base's last | renews | [until − place | until − before | last seq − seq | gap in ms] | [stop − until]
+func (s *Step) Append(dst []byte, base *Step) []byte {
+	kinds := byte(s.Kind) | byte(s.Stop)<<3
+	if s.Epoch == base.Epoch && s.Flags == base.Flags && s.Equal(&base.Terms) {
+		dst = append(dst, kinds|sameTerms)
+	} else {
+		dst = s.appendTerms(append(dst, kinds))
+	}
+	dst = binary.AppendVarint(dst, int64(s.Place-base.Last()))
+	dst = binary.AppendVarint(dst, int64(s.Seq-base.LastSeq))
 	dst = binary.AppendUvarint(dst, uint64(s.Renews))
 	if s.Renews > 0 {
 		dst = binary.AppendUvarint(dst, uint64(s.Until-s.Place))
@@ -219,6 +229,11 @@ func (s *Step) Append(dst []byte, base event.Time) []byte {
 	if s.Stop != 0 {
 		dst = binary.AppendUvarint(dst, uint64(s.StopAt-s.Until))
 	}
+	return dst
+}
+
+func (s *Step) appendTerms(dst []byte) []byte {
+	dst = append(binary.AppendUvarint(dst, uint64(s.Epoch)), s.Given|byte(s.Flags)<<3)
 	if s.Leased() {
 		dst = binary.AppendUvarint(dst, uint64(s.Lease)/1000)
 	}
@@ -230,16 +245,18 @@ func (s *Step) Append(dst []byte, base event.Time) []byte {
 	return dst
 }
 
-// Read decodes what Append wrote, and leaves Host as it is.
-func (s *Step) Read(r *varint.Reader, base event.Time) {
-	kinds, bits := r.Uint(), r.Uint()
-	*s = Step{Host: s.Host, Kind: event.Type(kinds & 7), Stop: event.Type(kinds >> 3), Flags: Flags(bits >> 3)}
-	s.Given = uint8(bits & allTerms)
-	s.Place = base + event.Time(r.Int())
-	s.Epoch = event.Epoch(r.Uint())
-	s.Seq = event.Seq(r.Uint())
+// Read decodes what Append wrote, into the step that was its base. It leaves Host as it is.
+func (s *Step) Read(r *varint.Reader) {
+	last, kinds := s.Last(), r.Uint()
+	s.Kind, s.Stop = event.Type(kinds&7), event.Type(kinds>>3&7)
+	if kinds&sameTerms == 0 {
+		s.readTerms(r)
+	}
+	s.Place = last + event.Time(r.Int())
+	s.Seq = s.LastSeq + event.Seq(r.Int())
 	s.Renews = uint32(r.Uint())
 	s.Before, s.Until, s.LastSeq = s.Place, s.Place, s.Seq
+	s.GapMS, s.StopAt = 0, 0
 	if s.Renews > 0 {
 		s.Until += event.Time(r.Uint())
 		s.Before = s.Until - event.Time(r.Uint())
@@ -249,6 +266,13 @@ func (s *Step) Read(r *varint.Reader, base event.Time) {
 	if s.Stop != 0 {
 		s.StopAt = s.Until + event.Time(r.Uint())
 	}
+	r.Check(s.Kind.Valid() && (s.Stop == 0 || IsStop(s.Stop)))
+}
+
+func (s *Step) readTerms(r *varint.Reader) {
+	s.Epoch = event.Epoch(r.Uint())
+	bits := r.Uint()
+	s.Terms, s.Flags = Terms{Given: uint8(bits & allTerms)}, Flags(bits>>3)
 	if s.Leased() {
 		s.Lease = event.Time(r.Limit(r.Uint(), math.MaxInt/1000)) * 1000
 	}
@@ -257,5 +281,4 @@ func (s *Step) Read(r *varint.Reader, base event.Time) {
 			s.Size[d] = r.Int()
 		}
 	}
-	r.Check(s.Kind.Valid() && (s.Stop == 0 || IsStop(s.Stop)))
 }

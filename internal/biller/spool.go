@@ -1,0 +1,87 @@
+package biller
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"sync"
+
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+)
+
+// spool is a scratch file for bytes that are each taken back once. The file goes when all have
+// been. It is safe for concurrent use.
+type spool struct {
+	mu      sync.Mutex
+	file    billing.Scratch // nil while nothing waits
+	end     int
+	waiting int // extents
+	closed  bool
+}
+
+// extent is where some bytes are in a spool.
+type extent struct {
+	offset, length int
+	sum            uint32
+}
+
+func (s *spool) size() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.end
+}
+
+func spoolError(err error) error {
+	return fmt.Errorf("scratch file for the state that waits for the database: %w", err)
+}
+
+func (s *spool) add(create func() (billing.Scratch, error), data []byte) (at extent, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return at, spoolError(errors.New("the writer has stopped"))
+	}
+	if s.file == nil {
+		if s.file, err = create(); err != nil {
+			return at, spoolError(err)
+		}
+	}
+	if _, err := s.file.WriteAt(data, int64(s.end)); err != nil {
+		return at, spoolError(err)
+	}
+	at = extent{s.end, len(data), crc32.ChecksumIEEE(data)}
+	s.end += len(data)
+	s.waiting++
+	return at, nil
+}
+
+func (s *spool) take(at extent) ([]byte, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	data := make([]byte, at.length)
+	if n, err := s.file.ReadAt(data, int64(at.offset)); n < len(data) {
+		return nil, spoolError(err)
+	}
+	if crc32.ChecksumIEEE(data) != at.sum {
+		return nil, spoolError(errors.New("its checksum is wrong"))
+	}
+	s.waiting--
+	if s.waiting == 0 {
+		s.drop()
+	}
+	return data, nil
+}
+
+func (s *spool) drop() {
+	if s.file != nil {
+		_ = s.file.Close() // nothing in it matters any more
+	}
+	s.file, s.end = nil, 0
+}
+
+func (s *spool) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closed = true
+	s.drop()
+}
