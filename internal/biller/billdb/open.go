@@ -84,7 +84,7 @@ func (db *DB) Close() error {
 	if db.sql == nil {
 		return nil
 	}
-	return errors.Join(db.files.release(), db.sql.Close())
+	return errors.Join(db.files.release(), db.sql.Close(), db.files.closeHeader())
 }
 
 // snapshot makes a transaction's reads see one state of the database.
@@ -105,6 +105,9 @@ func (db *DB) transact(ctx context.Context, options *sql.TxOptions, work func(*s
 	}
 	if err == nil {
 		err = work(tx)
+	}
+	if err == nil && options != snapshot {
+		err = db.files.countCommit(ctx, tx)
 	}
 	if err != nil {
 		_ = tx.Rollback()

@@ -36,6 +36,9 @@ func (db *DB) openSQLite(ctx context.Context, path string, writer bool) error {
 		return err
 	}
 	db.use(pool, sqlite)
+	if _, err := commitCount(ctx, pool); err != nil {
+		return err
+	}
 	if err := db.findTables(ctx, writer); err != nil || !writer {
 		return err
 	}
@@ -80,6 +83,7 @@ var ErrReplaced = errors.New("was replaced or deleted under the running biller, 
 type heldFiles struct {
 	keeper *sql.Conn // SQLite deletes the log with its last connection, so this one stays open
 	opened map[string]os.FileInfo
+	header header
 }
 
 func (db *DB) holdFiles(ctx context.Context, path string) error {
@@ -90,6 +94,9 @@ func (db *DB) holdFiles(ctx context.Context, path string) error {
 	}
 	db.files = &heldFiles{keeper: keeper, opened: map[string]os.FileInfo{}}
 	if _, err := keeper.ExecContext(ctx, db.hasSchema); err != nil { // a read opens the log
+		return err
+	}
+	if db.files.header.file, err = os.Open(path); err != nil {
 		return err
 	}
 	target, err := filepath.EvalSymlinks(path) // the log lies beside a link's target
@@ -104,7 +111,7 @@ func (db *DB) holdFiles(ctx context.Context, path string) error {
 	return nil
 }
 
-// check returns ErrReplaced if a name no longer leads to the file that was opened.
+// check returns ErrReplaced if a name no longer leads to the file that was opened, or to its content.
 func (h *heldFiles) check() error {
 	if h == nil {
 		return nil
@@ -118,7 +125,7 @@ func (h *heldFiles) check() error {
 			return fmt.Errorf("%s %w", name, ErrReplaced)
 		}
 	}
-	return nil
+	return h.checkContent()
 }
 
 func (h *heldFiles) release() error {
@@ -126,4 +133,11 @@ func (h *heldFiles) release() error {
 		return nil
 	}
 	return h.keeper.Close()
+}
+
+func (h *heldFiles) closeHeader() error {
+	if h == nil || h.header.file == nil {
+		return nil
+	}
+	return h.header.file.Close()
 }

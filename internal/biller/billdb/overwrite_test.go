@@ -1,0 +1,42 @@
+package billdb
+
+import (
+	"database/sql"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+func TestABackupThatIsCopiedOverTheOpenFileIsRefusedUntilItIsRestoredWhole(t *testing.T) {
+	path, backup := filepath.Join(t.TempDir(), "bills.db"), filepath.Join(t.TempDir(), "backup.db")
+	db := testkit.Must(Open(t.Context(), path))
+	write := func(statement string) error {
+		return db.transact(t.Context(), nil, func(tx *sql.Tx) error {
+			_, err := tx.ExecContext(t.Context(), statement)
+			return err
+		})
+	}
+	testkit.Check(t, write("CREATE TABLE later (n)"))
+	testkit.Must(db.sql.ExecContext(t.Context(), "VACUUM INTO $1", backup))
+	testkit.Check(t, write("INSERT INTO later VALUES (1)"))
+	testkit.Must(db.sql.ExecContext(t.Context(), "PRAGMA wal_checkpoint(RESTART)"))
+	testkit.Check(t, write("UPDATE biller SET commit_number = commit_number + 1"))
+
+	testkit.Check(t, exec.Command("cp", backup, path).Run())
+	if err := write("UPDATE biller SET commit_number = commit_number + 1"); !errors.Is(err, ErrReplaced) {
+		t.Fatalf("a commit gave %v", err)
+	}
+	testkit.Check(t, db.Close())
+	for _, writer := range []bool{true, false} {
+		if _, err := open(t.Context(), path, writer); !errors.Is(err, errSpoiled) {
+			t.Fatalf("opening it again gave %v", err)
+		}
+	}
+
+	testkit.Check(t, errors.Join(os.RemoveAll(path+"-wal"), os.RemoveAll(path+"-shm"), exec.Command("cp", backup, path).Run()))
+	testkit.Check(t, testkit.Must(Open(t.Context(), path)).Close())
+}
