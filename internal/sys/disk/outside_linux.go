@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -43,6 +45,7 @@ func WitnessDirs(dir, chosen string) (dirs []string) {
 			dirs = append(dirs, place)
 		}
 	}
+	sweepOnce.Do(func() { sweepWitnesses(dirs...) })
 	uid := owner(dir + "/.")
 	if os.Getuid() != 0 || uid <= 0 {
 		return dirs
@@ -53,6 +56,24 @@ func WitnessDirs(dir, chosen string) (dirs []string) {
 		}
 	}
 	return dirs
+}
+
+// witnessLife is how long a witness outlasts its journal's last start or commit. It is far more than
+// a cell waits for a host. A journal that is open puts its witness back.
+const witnessLife = 90 * 24 * time.Hour
+
+var sweepOnce sync.Once
+
+// sweepWitnesses removes the witnesses of journals that have gone. It is only tidying, so it ignores failures.
+func sweepWitnesses(dirs ...string) {
+	for _, dir := range dirs {
+		paths, _ := filepath.Glob(filepath.Join(dir, "journal-*"))
+		for _, path := range paths {
+			if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() && time.Since(info.ModTime()) > witnessLife {
+				_ = os.Remove(path)
+			}
+		}
+	}
 }
 
 // CheckOutside refuses a witness directory that would be restored along with dir.
