@@ -1,11 +1,15 @@
 package hosttest
 
 import (
+	"context"
 	"fmt"
+	"net/http/httptrace"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -14,6 +18,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 	"github.com/larchpoint/plimsoll/reader"
 )
@@ -90,21 +95,25 @@ func TestP1ABackupRestoredAfterADeclaredLossOwesAnother(t *testing.T) {
 
 // The snapshot is adopted where no witness is, so only the landed bound shows its age.
 func TestP6AnOldSnapshotIsNotAdoptedAsTheWholeJournal(t *testing.T) {
-	for _, sealed := range []bool{false, true} {
-		t.Run(fmt.Sprint("sealed=", sealed), func(t *testing.T) {
+	for _, snapshotIs := range []string{"landed", "landed and sealed", "unlanded", "unlanded and sealed"} {
+		t.Run(snapshotIs, func(t *testing.T) {
 			l := newLab(t)
 			l.unload()
 			elsewhere := []string{"--witness-dir", filepath.Join(l.dir, "witness")}
 			h := l.hostAt("h").up(l.store, elsewhere...)
 			l.waitPast(h.history.latest())
 			h.end(syscall.SIGTERM)
+			if strings.HasPrefix(snapshotIs, "unlanded") {
+				h.up(h.nowhere, elsewhere...).save(10)
+				h.end(syscall.SIGTERM)
+			}
 			snapshot := h.copy()
 			h.process = l.start(append([]string{"agent", "--host", "h", "--dir", h.dir, "--store", l.store}, elsewhere...)...)
 			l.waitPast(event.TimeOf(time.Now().Add(100 * time.Millisecond)))
 			h.end(syscall.SIGTERM)
 			first := h.saveUnheard(elsewhere...)
 			h.restore(snapshot)
-			if sealed {
+			if strings.HasSuffix(snapshotIs, "sealed") {
 				l.run("journal", "seal", "--dir", h.dir)
 			}
 			l.refused("epoch 1 is still in the watermark", "host", "adopt", "--from", h.dir, "--store", l.store)
@@ -150,6 +159,44 @@ func TestP1WhatIsDeletedUnderARunningAgentIsSavedAgain(t *testing.T) {
 			}
 		})
 	}
+}
+
+// That is a destroyed disk: nothing more is confirmed, and no window closes without what was on it.
+func TestP1AnAgentWhoseWholeDirectoryIsDeletedStopsAndItsEpochStalls(t *testing.T) {
+	l := newLab(t)
+	l.unload()
+	h := l.newHost("h")
+	h.end(syscall.SIGTERM)
+	h.history.excuse(h.lastOwn()+1, h.lastOwn()+1000)
+	first := h.up(l.nowhere).save(50)
+	testkit.Retry(t, func() error { return os.RemoveAll(h.dir) }) // the agent may be putting files back
+	ctx, cancel := context.WithTimeout(l.ctx, 10*time.Second)
+	defer cancel()
+	if _, err := h.tryWith(ctx, 1); err == nil {
+		t.Fatal("an event was confirmed in a file with no name")
+	}
+	h.end(syscall.SIGKILL)
+	h.up(l.store)
+	l.wantHeldBy("h/1 unreachable", first)
+	l.wantStates("h", "live, live")
+}
+
+func TestP6RescueLandsADiskThatCanOnlyBeRead(t *testing.T) {
+	l := newLab(t)
+	h := l.newHost("h")
+	h.goAway(100)
+	program := filepath.Join(l.dir, "program")
+	script := fmt.Sprintf("#!/bin/sh\n[ \"$2\" = h ] && echo '{\"dir\": %q, \"stopped\": true}'\n", h.dir)
+	syscall.ForkLock.RLock() // a file that is open for writing while another test forks could not be run
+	err := os.WriteFile(program, []byte(script), 0o700)
+	syscall.ForkLock.RUnlock()
+	l.check(err)
+	l.check(exec.Command("chmod", "a+rx", l.dir, program).Run())
+	l.check(exec.Command("chmod", "-R", "a=rX", h.dir).Run())
+	t.Cleanup(func() { _ = os.Chmod(h.dir, 0o700) }) // so that it can be removed
+	l.start(unprivileged, "rescue", "--store", l.store, "--after", "300ms", "--run", program)
+	l.wantStates("h", "retired")
+	l.finish()
 }
 
 func TestP1LandedEventsOutliveTheDeletionOfEveryOpenSegment(t *testing.T) {
@@ -223,19 +270,33 @@ func TestAnAgentGoesOnOnceThereAreDescriptors(t *testing.T) {
 	l := newLab(t)
 	h := l.hostAt("h").up(l.store, "--max-bytes", "64KiB") // small segments
 	feed := h.starve()
+	// If the shipper is the first to need a file, it names the cause and then tries a new connection.
+	var named atomic.Bool
+	testkit.Background(t, func(ctx context.Context) error {
+		for !named.Load() && clock.Sleep(ctx, 20*time.Millisecond) {
+			w, err := l.client.Watermark(ctx)
+			named.Store(err == nil && slices.ContainsFunc(w.HeldBy, func(h cell.Holder) bool { return h.Cause == cell.CauseHostDescriptors }))
+		}
+		return nil
+	})
+	// On a busy machine net/http gives up a sound connection, and the agent could not accept another.
+	redialled := false
+	ctx := httptrace.WithClientTrace(l.ctx, &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) {
+		if redialled = !c.Reused; redialled {
+			feed()
+		}
+	}})
 	var err error
-	for range 10_000 { // until it needs a new segment
-		if _, err = h.try(20); err != nil {
-			break
+	for tries := 0; err == nil && tries < 10_000; tries++ { // until it needs a new segment
+		if _, err = h.tryWith(ctx, 20); redialled {
+			t.Log("the client made a new connection")
+			feed = h.starve()
 		}
 	}
 	if cell.CodeOf(err) != cell.Unavailable {
 		t.Fatalf("with no descriptors, an append gave %v", err)
 	}
-	l.eventually("the cause named", func() bool {
-		w, err := l.client.Watermark(l.ctx)
-		return err == nil && len(w.HeldBy) > 0 && w.HeldBy[0].Cause == cell.CauseHostDescriptors
-	})
+	l.eventually("the cause named", named.Load)
 	feed()
 	h.save(20)
 	l.finish()

@@ -222,13 +222,15 @@ func (h *host) copy() *host {
 }
 
 // try appends events, each with a sandbox of its own, and returns the first one's time.
-func (h *host) try(n int) (event.Time, error) {
+func (h *host) try(n int) (event.Time, error) { return h.tryWith(h.ctx, n) }
+
+func (h *host) tryWith(ctx context.Context, n int) (event.Time, error) {
 	var body []byte
 	first := h.history.name(n)
 	for i := range n {
 		body = fmt.Appendf(body, `{"id":"%d","type":"renew","tenant":"t","sandbox":"%[1]d"}`+"\n", first+i)
 	}
-	saved, err := h.agent.Append(h.ctx, body, 0)
+	saved, err := h.agent.Append(ctx, body, 0)
 	if err != nil {
 		return event.Unset, err
 	}

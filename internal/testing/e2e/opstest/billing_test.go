@@ -2,9 +2,12 @@ package opstest
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -12,6 +15,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -74,6 +78,47 @@ func TestAStoppedBillerThatPinsRetentionIsNamedBeforeAndWhenTheStoreFills(t *tes
 	l.await("\nStore ", status)
 	testkit.Check(t, l.call(http.MethodDelete, "/v1/readers/"+name, nil, nil))
 	testkit.Eventually(t, "its series to go", func() bool { return !strings.Contains(get(l.store, "/metrics"), name) })
+}
+
+// A machine has moved from the second cell to the first, and is still among the second's addresses.
+func TestP7AStrayAddressMakesNoBillerCountACellTwice(t *testing.T) {
+	a := newLab(t)
+	b := startLab(t, labOptions{replicas: 3, name: "b"})
+	inA, inB := a.machine("a").boot(a.store), b.machine("b").boot(b.store)
+	inA.save("reap")
+	inB.save("reap")
+	inB.save("reap")
+	b.awaitSealed()
+	end := a.awaitSealed().End
+	for start := range 8 {
+		addrs := slices.Insert(slices.Clone(b.addrs[:2]), start%3, a.addrs[0])
+		path := a.path(fmt.Sprint("bills", start))
+		biller := a.start("tally", "--store", a.store, "--store", strings.Join(addrs, ","), "--db", path)
+		var events uint64
+		testkit.Retry(t, func() (err error) {
+			events, err = billedThrough(a.ctx, path, end)
+			return err
+		})
+		testkit.Check(t, biller.end(syscall.SIGTERM))
+		if events != 2+3 {
+			t.Fatalf("with the addresses %v it billed %d events", addrs, events)
+		}
+	}
+}
+
+// billedThrough counts the events in a database that has closed the windows up to end.
+func billedThrough(ctx context.Context, path string, end event.Time) (events uint64, err error) {
+	db, err := billdb.OpenExisting(ctx, path)
+	if err != nil {
+		return 0, err
+	}
+	defer db.Close()
+	for w, err := range db.Windows(ctx, 0, 0) {
+		if events += w.Events; err != nil || w.End >= end {
+			return events, err
+		}
+	}
+	return 0, errors.New("the last window is still open")
 }
 
 func TestTheBillerServesItsHealthAndProgress(t *testing.T) {
