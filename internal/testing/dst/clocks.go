@@ -147,8 +147,12 @@ func (w *world) weighClocks() bool {
 	}
 	most := len(w.replicas)/2 + 1
 	young := w.check.reached["event landed"] == 0 // no host may have borne out the replicas yet
-	resized := w.survivor != nil || w.check.current.earlier != nil || w.plan.has("replica add or remove")
-	w.misled = w.misled || wrong >= most && (forgetful >= most || young) || wrong > 0 && resized
+	if w.plan.has("replica add or remove") { // the members may be any three, and those added have kept no time
+		most = min(most, 2)
+		forgetful += len(w.replicas) - w.plan.replicas
+	}
+	recovered := w.survivor != nil || w.check.current.earlier != nil // one replica is then the cell
+	w.misled = w.misled || wrong >= most && (forgetful >= most || young) || wrong > 0 && recovered
 	return w.misled
 }
 
