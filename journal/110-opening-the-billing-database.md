@@ -15,5 +15,4 @@ Two wrong guesses. Changing the driver's mode was not enough for PgBouncer, sinc
 `Prepare` still makes a named statement. And a whole biller under load got over a read-only spell even
 before the fix, by luck, as it opened other sessions. The test that tells the two apart uses one session.
 
-A backup that is copied over the open file in place keeps its inode, and is not noticed unless the log is
-removed too. SQLite itself does not survive that.
+A backup that is copied over the open file in place keeps its inode. [Another check](160-a-backup-over-an-open-file.md) notices that.
