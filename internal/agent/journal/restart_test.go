@@ -10,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 )
 
@@ -233,6 +234,18 @@ func TestTooManySandboxesCostOnlyTheSilentOnes(t *testing.T) {
 	}
 	if got := r.Running(); !got.Incomplete || len(got.Sandboxes) > 70 || got.Sandboxes[0].Sandbox != "steady" {
 		t.Fatalf("%d sandboxes are listed; incomplete: %v", len(got.Sandboxes), got.Incomplete)
+	}
+}
+
+func TestNoSandboxOutlivesAPowerCutJustAfterTheFirstEnrolment(t *testing.T) {
+	r := &rig{t: t, disk: memdisk.New(1), now: clock.Now{Wall: start, Boot: time.Hour}, options: newRig(t, 1).options}
+	r.options.FS = r.disk
+	r.reopen()
+	r.must(r.Begin(7, 1, start.Add(-time.Second), r.now))
+	r.save(about(event.Claim, "a")) // before the first chore has written a mark
+	r.reboot(time.Hour)
+	if got := r.Running().Sandboxes; len(got) != 1 || got[0].Ended != start {
+		t.Fatalf("got %+v", got)
 	}
 }
 

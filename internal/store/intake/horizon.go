@@ -26,15 +26,15 @@ func (c *Core) pastHorizon(at event.Time) bool {
 	return ahead > c.cfg.Retain && ahead.Seconds() > roomFor
 }
 
+func (c *Core) reachesPastHorizon(b *batch) bool {
+	return len(b.windows) > 0 && c.pastHorizon(b.windows[len(b.windows)-1].Start)
+}
+
 // tooFarAhead reports whether the next batch of s waits for the watermark. Nothing waits that the
 // watermark may be waiting for in turn.
 func (c *Core) tooFarAhead(s *Session) bool {
-	if len(s.queue) == 0 || s.queue[0].Count == 0 {
-		return false
-	}
-	windows := s.queue[0].windows
 	switch {
-	case !c.pastHorizon(windows[len(windows)-1].Start):
+	case len(s.queue) == 0 || !c.reachesPastHorizon(s.queue[0]):
 		return false
 	case s.head.State == wire.State_STATE_FENCED, c.tenure.head.Unconfirmed():
 		return false // an operator or the rescuer may finish this before turning to the holder
@@ -42,7 +42,7 @@ func (c *Core) tooFarAhead(s *Session) bool {
 		return false // its own epoch ships only afterwards
 	case c.holdsWindow(s.head.Bound):
 		awaited := slices.ContainsFunc(s.queue, func(b *batch) bool { return c.holdsWindow(b.earliest) })
-		return !awaited && !s.holdUp.overdue
+		return !awaited && !s.presence.holdUp.overdue
 	}
 	return true
 }
@@ -58,13 +58,15 @@ type holdUp struct {
 }
 
 func (c *Core) watchHoldUp(s *Session, now clock.Now) {
-	switch h := &s.holdUp; {
-	case s.head == nil:
+	if s.head == nil || s.presence == nil {
+		return
+	}
+	switch h := &s.presence.holdUp; {
 	case !c.holdsWindow(s.head.Bound):
 		*h = holdUp{}
 	case h.since != 0:
 		h.overdue = now.Boot-h.since > boundPatience
-	case c.tooFarAhead(s):
+	case slices.ContainsFunc(s.queue, c.reachesPastHorizon):
 		h.since = now.Boot
 	}
 }

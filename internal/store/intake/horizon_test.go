@@ -78,6 +78,14 @@ func TestTheHorizonNeverKeepsOutWhatTheWatermarkWaitsFor(t *testing.T) {
 	h.send(0, at(20*time.Second)) // and the early event behind it has no credit yet
 	r.settle()
 	h.wantLanded(2)
-	r.run(boundPatience)
+	for range 2 { // and no connection lasts for the whole wait
+		r.run(boundPatience / 2)
+		r.leader.Close(h.session)
+		h = r.connect(h.again())
+		if h.seq == 2 {
+			h.send(0, at(20*time.Second))
+		}
+	}
+	r.settle()
 	h.wantLanded(3)
 }

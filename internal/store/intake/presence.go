@@ -18,6 +18,7 @@ type presence struct {
 	heard    event.Time    // the last word from a session that has ended
 	bound    event.Time    // the landed one, as last seen
 	risenAt  time.Duration // when it was seen to rise; zero if it has not in this term
+	holdUp   holdUp
 }
 
 // seat is what a session was admitted as.

@@ -51,7 +51,6 @@ type Session struct {
 	ready       bool // is in tenure.ready
 	account
 	seat
-	holdUp holdUp
 }
 
 // Open starts a session. by names the peer, which the caller has found to be allowed this hello.
