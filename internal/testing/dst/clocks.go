@@ -147,7 +147,7 @@ func (w *world) weighClocks() bool {
 	}
 	most := len(w.replicas)/2 + 1
 	young := w.check.reached["event landed"] == 0 // no host may have borne out the replicas yet
-	if w.plan.has("replica add or remove") { // the members may be any three, and those added have kept no time
+	if w.plan.has("replica add or remove") {      // the members may be any three, and those added have kept no time
 		most = min(most, 2)
 		forgetful += len(w.replicas) - w.plan.replicas
 	}
