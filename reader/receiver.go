@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -36,6 +37,8 @@ type receiver struct {
 	pages     int
 	silence   time.Duration
 	served    time.Time // when a replica last sent a frame
+	// A spread that could get no further is not tried again until then.
+	spreadAfter time.Time
 }
 
 // run returns io.EOF at the end of the stream.
@@ -52,7 +55,10 @@ func (r *receiver) run(ctx context.Context) error {
 			return r.stream.explain(ctx)
 		}
 		began, pages := time.Now(), r.pages
-		err := r.follow(ctx, addr)
+		behind, err := r.follow(ctx, addr)
+		if err == nil && behind != nil && !r.catchUp(ctx, behind) {
+			continue
+		}
 		if err == nil {
 			return io.EOF
 		}
@@ -87,8 +93,9 @@ func (r *receiver) run(ctx context.Context) error {
 
 var errSilent = errors.New("the replica is silent")
 
-// follow reads from one replica, and returns nil at the end of the stream.
-func (r *receiver) follow(ctx context.Context, addr string) error {
+// follow reads from one replica until the end of the stream, or until the stream is far behind.
+// In that case it returns a plan for catching up.
+func (r *receiver) follow(ctx context.Context, addr string) (behind *plan, err error) {
 	dialing, cancel := context.WithTimeout(ctx, r.silence)
 	defer cancel()
 	deadline, _ := dialing.Deadline()
@@ -98,17 +105,63 @@ func (r *receiver) follow(ctx context.Context, addr string) error {
 	}
 	conn, err := dial(dialing, addr, wire.ReadService)
 	if err != nil {
-		return silentAfter(deadline, err)
+		return nil, silentAfter(deadline, err)
 	}
 	defer func() { _ = conn.Close() }()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	request := r.options.wanted().Request()
 	request.Cursor, request.Until, request.Follow = r.at.String(), r.options.Until.String(), r.options.Follow
 	err = conn.Send(request)
-	for done := false; err == nil && !done; {
-		done, err = r.receive(ctx, addr, conn)
+	for done := false; err == nil && !done && behind == nil; {
+		began := time.Now()
+		var w *work
+		if w, err = r.client.receive(addr, conn, r.silence); err != nil {
+			return nil, err
+		}
+		at := cursorOf(&w.frame)
+		if at.Compare(r.at) < 0 {
+			return nil, errors.New("the replica sent a frame that does not continue the stream")
+		}
+		if at != r.at {
+			r.silence = min(max(2*time.Since(began), minSilence), maxSilence)
+		}
+		done = w.frame.Done
+		behind = r.planAfter(w)
+		err = r.deliver(ctx, w)
 	}
-	return err
+	return behind, err
+}
+
+// planAfter returns nil unless the frame, which is next in the stream, leaves it far behind.
+// A stream that selects events is left with one replica: its cost is the search, and not the path.
+func (r *receiver) planAfter(w *work) *plan {
+	rest := span{w.frame.NextIndex, w.frame.EndIndex}
+	entries := rest.from - r.at.Index
+	switch {
+	case len(w.raw) < fullFrameBytes || entries == 0 || rest.until < rest.from+farFrames*entries:
+		return nil
+	case !r.options.wanted().All() || len(r.client.cell.Replicas()) == 1 || time.Now().Before(r.spreadAfter):
+		return nil
+	}
+	return newPlan(rest, entries, r.stream.window)
+}
+
+// catchUp carries out a plan on every replica, and reports whether that ended the stream.
+func (r *receiver) catchUp(ctx context.Context, p *plan) (ended bool) {
+	s := spread{client: r.client, wanted: r.options.wanted(), start: r.at, plan: p, limit: math.MaxUint64}
+	endsAtPlan := r.options.Until.IsZero() && !r.options.Follow
+	if endsAtPlan {
+		s.limit = p.end
+	} else if !r.options.Until.IsZero() {
+		s.limit = r.options.Until.Index
+	}
+	addrs := r.client.cell.Replicas()
+	patience := r.silence * time.Duration(len(addrs)) // the lanes may share one thin link
+	if !s.run(ctx, addrs, patience, func(w *work) error { return r.deliver(ctx, w) }) {
+		r.spreadAfter = time.Now().Add(restAfterSilence + patience)
+		return false
+	}
+	return endsAtPlan
 }
 
 func silentAfter(deadline time.Time, err error) error {
@@ -118,53 +171,57 @@ func silentAfter(deadline time.Time, err error) error {
 	return errSilent
 }
 
-// receive takes one frame, and queues it as a page unless it is only a heartbeat.
-func (r *receiver) receive(ctx context.Context, addr string, conn *link.Conn) (done bool, err error) {
-	began := time.Now()
-	deadline := began.Add(r.silence)
+func cursorOf(frame *wire.ReadFrame) cell.Cursor {
+	return cell.Cursor{Cell: frame.CellId, Life: frame.Life, Index: frame.NextIndex, Offset: frame.NextOffset}
+}
+
+// receive takes one frame from a replica of the client's cell.
+func (c *Client) receive(addr string, conn *link.Conn, silence time.Duration) (w *work, err error) {
+	deadline := time.Now().Add(silence)
 	if err := conn.SetReadDeadline(deadline); err != nil {
-		return false, err
+		return nil, err
 	}
-	w := workPool.Get().(*work)
+	w = workPool.Get().(*work)
 	if w.raw, err = conn.RecvBytes(w.raw); err != nil {
-		return false, silentAfter(deadline, err)
+		return nil, silentAfter(deadline, err)
 	}
 	frame := &w.frame
 	if err := entry.ParseFrame(w.raw, frame); err != nil {
-		return false, err
+		return nil, err
 	}
 	answer := roster.Answer{Cell: frame.CellId, Members: frame.Replicas, Current: frame.ErrorCode == ""}
-	if err := r.client.cell.Heard(addr, answer); err != nil {
-		return false, err
+	if err := c.cell.Heard(addr, answer); err != nil {
+		return nil, err
 	}
 	if frame.ErrorCode != "" {
-		return false, &cell.Error{Code: cell.Code(frame.ErrorCode), Message: frame.ErrorMessage}
+		return nil, &cell.Error{Code: cell.Code(frame.ErrorCode), Message: frame.ErrorMessage}
 	}
-	at := cell.Cursor{Cell: frame.CellId, Life: frame.Life, Index: frame.NextIndex, Offset: frame.NextOffset}
-	if at.Compare(r.at) < 0 || frame.WindowSeconds == 0 {
-		return false, errors.New("the replica sent a frame that does not continue the stream")
+	if frame.WindowSeconds == 0 {
+		return nil, errors.New("the replica sent a frame with no window length")
 	}
+	return w, nil
+}
+
+// deliver queues the stream's next frame as a page, unless it is only a heartbeat.
+func (r *receiver) deliver(ctx context.Context, w *work) error {
 	r.stream.trouble.Store(nil)
 	defer func() { r.served = time.Now() }() // time spent waiting for the caller is no replica's fault
-	done = frame.Done
+	at := cursorOf(&w.frame)
 	if at == r.at && r.pages > 0 {
 		workPool.Put(w)
-		return done, nil
+		return nil
 	}
-	if at != r.at {
-		r.silence = min(max(2*time.Since(began), minSilence), maxSilence)
-	}
-	r.at, r.watermark, r.pages = at, max(r.watermark, event.Time(frame.Watermark)), r.pages+1
+	r.at, r.watermark, r.pages = at, max(r.watermark, event.Time(w.frame.Watermark)), r.pages+1
 	p := &pending{page: Page{Cursor: at, Watermark: r.watermark, work: w}, ready: make(chan struct{})}
 	p.bytes = min(int64(len(w.raw))*r.stream.growth.Load(), r.stream.roomBytes/2) // two pages always fit
 	if err := r.stream.room.Acquire(ctx, p.bytes); err != nil {
-		return false, err
+		return err
 	}
 	select {
 	case r.stream.pages <- p:
 		r.stream.decode <- p
-		return done, nil
+		return nil
 	case <-ctx.Done():
-		return false, ctx.Err()
+		return ctx.Err()
 	}
 }

@@ -52,7 +52,8 @@ const (
 var ErrClosed = errors.New("the stream is closed")
 
 // Stream yields pages in commit order, with nothing skipped or repeated, whichever replicas
-// serve it. It receives and decodes a few pages ahead. One goroutine at a time may call Next.
+// serve it. It receives and decodes a few pages ahead, and while it is far behind it draws on every
+// replica at once. One goroutine at a time may call Next.
 type Stream struct {
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
@@ -64,6 +65,7 @@ type Stream struct {
 	room      *semaphore.Weighted
 	roomBytes int64
 	growth    atomic.Int64
+	window    int   // how many frames it may ask for ahead of its pages, when it is far behind
 	end       error // set before pages is closed
 
 	head *pending // taken from pages and not yet returned
@@ -87,6 +89,7 @@ func (c *Client) Stream(ctx context.Context, o StreamOptions) *Stream {
 	depth := 2 * decoders // pages ahead of the caller: enough that one slow page idles no decoder
 	s := &Stream{pages: make(chan *pending, depth), decode: make(chan *pending, depth)}
 	s.roomBytes = int64(decoders) * bytesPerDecoder
+	s.window = max(windowPerDecoder*decoders, minWindow)
 	s.room = semaphore.NewWeighted(s.roomBytes)
 	s.growth.Store(firstGrowth)
 	s.ctx, s.cancel = context.WithCancelCause(ctx)

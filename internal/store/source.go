@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 
-	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
@@ -26,7 +25,7 @@ func (s source) Identity() (feed.Identity, error) {
 
 func (s *server) identity() feed.Identity {
 	id, status := s.replica.Identity(), s.replica.Status()
-	out := feed.Identity{Cell: id.Cell, Life: id.Life, Window: id.Window, Replicas: status.Replicas, Leads: status.Role == cell.Leader}
+	out := feed.Identity{Cell: id.Cell, Life: id.Life, Window: id.Window, Replicas: status.Replicas}
 	if len(id.Earlier) > 0 {
 		out.EarlierLives = map[uint64]uint64{}
 		for _, life := range id.Earlier {

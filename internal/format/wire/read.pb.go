@@ -36,7 +36,10 @@ type ReadRequest struct {
 	Tenant  []byte `protobuf:"bytes,7,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Sandbox []byte `protobuf:"bytes,8,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
 	// Blocks may come without their events' ids, and landings without their sums. Digests need neither.
-	NoIds         bool `protobuf:"varint,9,opt,name=no_ids,json=noIds,proto3" json:"no_ids,omitempty"`
+	NoIds bool `protobuf:"varint,9,opt,name=no_ids,json=noIds,proto3" json:"no_ids,omitempty"`
+	// Answer with one frame, from cursor to until or as far as a frame goes, and then take another such
+	// request. A reader that is far behind asks several replicas for pieces at once.
+	Piece         bool `protobuf:"varint,20,opt,name=piece,proto3" json:"piece,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +130,13 @@ func (x *ReadRequest) GetNoIds() bool {
 	return false
 }
 
+func (x *ReadRequest) GetPiece() bool {
+	if x != nil {
+		return x.Piece
+	}
+	return false
+}
+
 // ReadFrame comes at least every 200 ms, with no entries if there are none. A replica that
 // has lost touch with its cell ends the stream with the error unavailable.
 type ReadFrame struct {
@@ -146,6 +156,8 @@ type ReadFrame struct {
 	Watermark     int64    `protobuf:"fixed64,9,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	WindowSeconds uint32   `protobuf:"varint,10,opt,name=window_seconds,json=windowSeconds,proto3" json:"window_seconds,omitempty"`
 	Replicas      []string `protobuf:"bytes,11,rep,name=replicas,proto3" json:"replicas,omitempty"` // in the first frame, and whenever they change
+	// The entries before this index could be sent now. A stream counts none beyond its own end.
+	EndIndex      uint64 `protobuf:"varint,20,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +269,13 @@ func (x *ReadFrame) GetReplicas() []string {
 	return nil
 }
 
+func (x *ReadFrame) GetEndIndex() uint64 {
+	if x != nil {
+		return x.EndIndex
+	}
+	return 0
+}
+
 type Logged struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -340,7 +359,7 @@ var File_read_proto protoreflect.FileDescriptor
 const file_read_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"read.proto\x12\bplimsoll\"\xd0\x01\n" +
+	"read.proto\x12\bplimsoll\"\xe6\x01\n" +
 	"\vReadRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
@@ -349,7 +368,8 @@ const file_read_proto_rawDesc = "" +
 	"\x04host\x18\x05 \x01(\tR\x04host\x12\x16\n" +
 	"\x06tenant\x18\a \x01(\fR\x06tenant\x12\x18\n" +
 	"\asandbox\x18\b \x01(\fR\asandbox\x12\x15\n" +
-	"\x06no_ids\x18\t \x01(\bR\x05noIdsJ\x04\b\x06\x10\a\"\xdd\x02\n" +
+	"\x06no_ids\x18\t \x01(\bR\x05noIds\x12\x14\n" +
+	"\x05piece\x18\x14 \x01(\bR\x05pieceJ\x04\b\x06\x10\a\"\xfa\x02\n" +
 	"\tReadFrame\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12*\n" +
@@ -365,7 +385,8 @@ const file_read_proto_rawDesc = "" +
 	"\twatermark\x18\t \x01(\x10R\twatermark\x12%\n" +
 	"\x0ewindow_seconds\x18\n" +
 	" \x01(\rR\rwindowSeconds\x12\x1a\n" +
-	"\breplicas\x18\v \x03(\tR\breplicas\"z\n" +
+	"\breplicas\x18\v \x03(\tR\breplicas\x12\x1b\n" +
+	"\tend_index\x18\x14 \x01(\x04R\bendIndex\"z\n" +
 	"\x06Logged\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05entry\x18\x02 \x01(\fR\x05entry\x12\x12\n" +

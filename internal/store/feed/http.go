@@ -29,16 +29,20 @@ const (
 )
 
 type server struct {
-	src      Source
-	pages    slots
-	streams  chan struct{} // a slot for each stream of all hosts
-	searches chan struct{} // for each stream of one host
-	pagers   pagers
+	src          Source
+	pages        slots
+	streams      chan struct{} // a slot for each stream of all hosts
+	searches     chan struct{} // for each stream of one host
+	pieceReaders chan struct{}
+	pagers       pagers
 }
 
 // Mount adds GET /v1/events, GET /v1/windows/{start} and the read service.
 func Mount(mux *http.ServeMux, src Source) {
-	s := &server{src: src, pages: newSlots(), streams: make(chan struct{}, maxStreams), searches: make(chan struct{}, maxSearches)}
+	s := &server{
+		src: src, pages: newSlots(), streams: make(chan struct{}, maxStreams), searches: make(chan struct{}, maxSearches),
+		pieceReaders: make(chan struct{}, maxPieceReaders),
+	}
 	mux.HandleFunc("GET /v1/events", link.Require(s.events, link.Reader, link.Operator))
 	mux.HandleFunc("GET /v1/windows/{start}", link.Require(s.window, link.Reader, link.Operator))
 	link.Handle(mux, wire.ReadService, s.stream, link.Reader, link.Operator, link.Host)

@@ -41,7 +41,6 @@ type Identity struct {
 	Cell, Life uint64
 	Window     time.Duration
 	Replicas   []string
-	Leads      bool
 	// EarlierLives gives, for each earlier life, the last index that this life shares with it.
 	EarlierLives map[uint64]uint64
 }

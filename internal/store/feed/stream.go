@@ -38,11 +38,12 @@ const (
 )
 
 func (s *server) stream(ctx context.Context, conn *link.Conn, peer link.Peer) {
-	var request wire.ReadRequest
-	if conn.SetReadDeadline(time.Now().Add(requestTimeout)) != nil {
+	request := nextRequest(conn, requestTimeout)
+	if request == nil {
 		return
 	}
-	if size, err := conn.NextSize(); err != nil || size > maxRequestBytes || conn.Recv(&request) != nil {
+	if request.Piece {
+		s.servePieces(ctx, conn, peer, request)
 		return
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -50,18 +51,34 @@ func (s *server) stream(ctx context.Context, conn *link.Conn, peer link.Peer) {
 	frames := make(chan *wire.ReadFrame, framesAhead)
 	go func() {
 		defer close(frames)
-		if err := s.produce(ctx, &request, peer, frames); err != nil {
-			id, _ := s.src.Identity() // a replica that may not serve still knows its cell
-			frames <- &wire.ReadFrame{
-				CellId: id.Cell, Replicas: id.Replicas,
-				ErrorCode: string(cmp.Or(cell.CodeOf(err), cell.Unavailable)), ErrorMessage: err.Error(),
-			}
+		if err := s.produce(ctx, request, peer, frames); err != nil {
+			frames <- s.refusal(err)
 		}
 	}()
 	for frame := range frames {
 		if ctx.Err() == nil && send(conn, frame) != nil {
 			cancel()
 		}
+	}
+}
+
+// nextRequest returns nil if no request comes in time.
+func nextRequest(conn *link.Conn, timeout time.Duration) *wire.ReadRequest {
+	if conn.SetReadDeadline(time.Now().Add(timeout)) != nil {
+		return nil
+	}
+	request := new(wire.ReadRequest)
+	if size, err := conn.NextSize(); err != nil || size > maxRequestBytes || conn.Recv(request) != nil {
+		return nil
+	}
+	return request
+}
+
+func (s *server) refusal(err error) *wire.ReadFrame {
+	id, _ := s.src.Identity() // a replica that may not serve still knows its cell
+	return &wire.ReadFrame{
+		CellId: id.Cell, Replicas: id.Replicas,
+		ErrorCode: string(cmp.Or(cell.CodeOf(err), cell.Unavailable)), ErrorMessage: err.Error(),
 	}
 }
 
@@ -78,23 +95,39 @@ func send(conn *link.Conn, frame *wire.ReadFrame) error {
 	return conn.SendBytes(parts...)
 }
 
-func (s *server) produce(ctx context.Context, request *wire.ReadRequest, peer link.Peer, frames chan<- *wire.ReadFrame) error {
+func permit(request *wire.ReadRequest, peer link.Peer) error {
 	switch {
 	case request.Version != wire.ReadVersion:
 		return cell.Errorf(cell.Invalid, "the reader speaks version %d, and this replica version %d", request.Version, wire.ReadVersion)
 	case peer.Role == link.Host && request.Host != peer.Name:
 		return cell.Errorf(cell.Forbidden, "host %s may read only its own events", peer.Name)
 	}
+	return nil
+}
+
+// enter takes one of the slots, if any is free.
+func enter(slots chan struct{}) (leave func(), err error) {
+	select {
+	case slots <- struct{}{}:
+		return func() { <-slots }, nil
+	default:
+		return nil, cell.Errorf(cell.Unavailable, "this replica already serves %d such streams", cap(slots))
+	}
+}
+
+func (s *server) produce(ctx context.Context, request *wire.ReadRequest, peer link.Peer, frames chan<- *wire.ReadFrame) error {
+	if err := permit(request, peer); err != nil {
+		return err
+	}
 	slots := s.streams
 	if request.Host != "" {
 		slots = s.searches
 	}
-	select {
-	case slots <- struct{}{}:
-		defer func() { <-slots }()
-	default:
-		return cell.Errorf(cell.Unavailable, "this replica already serves %d such streams", cap(slots))
+	leave, err := enter(slots)
+	if err != nil {
+		return err
 	}
+	defer leave()
 	stream, opening, err := Open(ctx, s.src, request)
 	if err != nil {
 		return err
@@ -102,7 +135,7 @@ func (s *server) produce(ctx context.Context, request *wire.ReadRequest, peer li
 	w := stream.walk
 	w.readers = min(maxReaders, (cores+1)/2)
 	frames <- opening
-	lagging, traffic := watchLag(ctx, s.src), meter{since: time.Now()}
+	lagging := watchLag(ctx, s.src)
 	for !w.done() && ctx.Err() == nil {
 		if w.at.Index > s.src.Applied() {
 			if lagging.Load() {
@@ -117,10 +150,7 @@ func (s *server) produce(ctx context.Context, request *wire.ReadRequest, peer li
 		if err != nil {
 			return err
 		}
-		heavy := traffic.heavy(frame, time.Now()) // before the sender takes the frame apart
-		if frames <- frame; heavy && !w.done() && s.leadsOthers() {
-			return cell.Errorf(cell.Unavailable, "the leader needs its link for replication, so a follower should serve this much")
-		}
+		frames <- frame
 	}
 	return ctx.Err()
 }
@@ -146,6 +176,10 @@ func stamp(frame *wire.ReadFrame, w *walk) error {
 	at, watermark, err := w.position()
 	frame.CellId, frame.Life, frame.WindowSeconds = at.Cell, at.Life, uint32(w.id.Window/time.Second)
 	frame.NextIndex, frame.NextOffset, frame.Watermark, frame.Done = at.Index, at.Offset, int64(watermark), w.done()
+	frame.EndIndex = w.src.Applied() + 1
+	if !w.until.IsZero() {
+		frame.EndIndex = min(frame.EndIndex, w.until.Index)
+	}
 	return err
 }
 

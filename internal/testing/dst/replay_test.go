@@ -79,7 +79,7 @@ func (r *replay) Addr() net.Addr { return testkit.Must(net.ResolveTCPAddr("tcp",
 
 func (r *replay) Identity() (feed.Identity, error) {
 	id := r.life.id
-	out := feed.Identity{Cell: id.Cell, Life: id.Life, Window: id.Window, Replicas: []string{replayAddr}, Leads: true, EarlierLives: map[uint64]uint64{}}
+	out := feed.Identity{Cell: id.Cell, Life: id.Life, Window: id.Window, Replicas: []string{replayAddr}, EarlierLives: map[uint64]uint64{}}
 	for _, life := range id.Earlier {
 		out.EarlierLives[life.ID] = life.LastIndex
 	}

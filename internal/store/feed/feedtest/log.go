@@ -85,6 +85,13 @@ func (l *Log) Add(e *wire.Entry) {
 	l.add(e, event.Time(e.Watermark))
 }
 
+// Pad appends an entry of about so many bytes, which has a notice and leaves the watermark where it is.
+func (l *Log) Pad(bytes int) {
+	watermark := int64(l.WatermarkAt(Cursor(l.Head() + 1)))
+	notice := &wire.Notice{Kind: wire.NoticeKind_NOTICE_ENROLLED, Host: "pad", Epoch: uint32(l.Head()), JournalId: make([]byte, bytes)}
+	l.Add(&wire.Entry{WatermarkBefore: watermark, Watermark: watermark, Notices: []*wire.Notice{notice}})
+}
+
 func (l *Log) add(e *wire.Entry, watermark event.Time) {
 	data, err := proto.Marshal(e)
 	if err != nil {

@@ -42,6 +42,8 @@ type Replica struct {
 	Lagging atomic.Bool
 	// Unpublished is how many of the last entries OpenWindow knows of, and Applied does not yet.
 	Unpublished atomic.Uint64
+	// Stray makes the replica answer for another cell.
+	Stray atomic.Bool
 	// Frozen is locked to make the replica stand still.
 	Frozen sync.RWMutex
 
@@ -78,6 +80,9 @@ func (l *Log) Serve(t testing.TB, n int, options link.Options) []*Replica {
 
 // Identity implements feed.Source.
 func (r *Replica) Identity() (feed.Identity, error) {
+	if r.Stray.Load() {
+		return feed.Identity{Cell: CellID + 1, Life: Life, Window: Window, Replicas: []string{r.Addr}}, nil
+	}
 	return feed.Identity{Cell: CellID, Life: Life, Window: Window, Replicas: r.peers, EarlierLives: map[uint64]uint64{EarlierLife: SharedIndex}}, nil
 }
 

@@ -1,0 +1,73 @@
+package feed
+
+import (
+	"context"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+)
+
+// maxPieceReaders is how many readers may ask for pieces at once. The limit is apart from that of
+// streams, since such a reader takes a place on every replica, and can do without.
+const maxPieceReaders = 16
+
+// servePieces answers request, and each that follows it on conn, with one frame. It makes up to
+// maxReaders frames at once, and sends them in order.
+func (s *server) servePieces(ctx context.Context, conn *link.Conn, peer link.Peer, request *wire.ReadRequest) {
+	leave, err := enter(s.pieceReaders)
+	if err != nil {
+		_ = send(conn, s.refusal(err)) // the connection ends either way
+		return
+	}
+	defer leave()
+	answers := make(chan chan *wire.ReadFrame, maxReaders-1)
+	go func() {
+		defer close(answers)
+		for request != nil {
+			answer := make(chan *wire.ReadFrame, 1)
+			answers <- answer
+			go s.answerPiece(ctx, request, peer, answer)
+			request = nextRequest(conn, sendTimeout)
+		}
+	}()
+	for answer := range answers {
+		if send(conn, <-answer) != nil {
+			_ = conn.Close() // which ends the requests
+		}
+	}
+}
+
+func (s *server) answerPiece(ctx context.Context, request *wire.ReadRequest, peer link.Peer, answer chan<- *wire.ReadFrame) {
+	frame, err := s.piece(ctx, request, peer)
+	if err != nil {
+		frame = s.refusal(err)
+	}
+	answer <- frame
+}
+
+// piece makes the frame that begins at the request's cursor.
+func (s *server) piece(ctx context.Context, request *wire.ReadRequest, peer link.Peer) (*wire.ReadFrame, error) {
+	if err := permit(request, peer); err != nil {
+		return nil, err
+	}
+	if request.Cursor == "" || request.Until == "" {
+		return nil, cell.Errorf(cell.Invalid, "a piece needs both of its cursors")
+	}
+	w, err := newWalk(ctx, s.src, request.Cursor, request.Until)
+	if err != nil {
+		return nil, err
+	}
+	w.wanted = entry.WantedBy(request)
+	w.readBytes = maxReadBytes
+	began := time.Now()
+	stream := Stream{walk: w}
+	frame, err := stream.Next(func() bool { return time.Since(began) > heartbeat })
+	if err != nil {
+		return nil, err
+	}
+	frame.EndIndex = s.src.Applied() + 1 // the reader knows where its stream ends
+	return frame, nil
+}
