@@ -79,7 +79,7 @@ func (NoticeKind) EnumDescriptor() ([]byte, []int) {
 }
 
 // Entry describes itself: the leader runs the state machine ahead and writes down the results,
-// so a reader needs no state but the entry. Batches apply first, then namings, notices and controls.
+// so a reader needs no state but the entry. Batches apply first, then namings, grants, notices and controls.
 type Entry struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -102,6 +102,9 @@ type Entry struct {
 	CommitLag uint32 `protobuf:"varint,14,opt,name=commit_lag,json=commitLag,proto3" json:"commit_lag,omitempty"`
 	// Set if an earlier life of the cell may have sealed some of the same windows: those that end by this time.
 	SealedBefore int64 `protobuf:"fixed64,15,opt,name=sealed_before,json=sealedBefore,proto3" json:"sealed_before,omitempty"`
+	// Only in an entry that raises the frontier above the watermark.
+	Frontier int64          `protobuf:"fixed64,16,opt,name=frontier,proto3" json:"frontier,omitempty"`
+	Grants   []*GrantChange `protobuf:"bytes,17,rep,name=grants,proto3" json:"grants,omitempty"`
 	// Never stored. For a reader that wants few events, what the batches left out add to each window.
 	LeftOut       []*Window `protobuf:"bytes,20,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -234,6 +237,20 @@ func (x *Entry) GetSealedBefore() int64 {
 		return x.SealedBefore
 	}
 	return 0
+}
+
+func (x *Entry) GetFrontier() int64 {
+	if x != nil {
+		return x.Frontier
+	}
+	return 0
+}
+
+func (x *Entry) GetGrants() []*GrantChange {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
 }
 
 func (x *Entry) GetLeftOut() []*Window {
@@ -1160,7 +1177,7 @@ var File_entry_proto protoreflect.FileDescriptor
 
 const file_entry_proto_rawDesc = "" +
 	"\n" +
-	"\ventry.proto\x12\bplimsoll\"\xbc\x04\n" +
+	"\ventry.proto\x12\bplimsoll\x1a\fgrants.proto\"\x87\x05\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
@@ -1178,7 +1195,9 @@ const file_entry_proto_rawDesc = "" +
 	"\anamings\x18\f \x03(\v2\x10.plimsoll.NamingR\anamings\x12\x1d\n" +
 	"\n" +
 	"commit_lag\x18\x0e \x01(\rR\tcommitLag\x12#\n" +
-	"\rsealed_before\x18\x0f \x01(\x10R\fsealedBefore\x12+\n" +
+	"\rsealed_before\x18\x0f \x01(\x10R\fsealedBefore\x12\x1a\n" +
+	"\bfrontier\x18\x10 \x01(\x10R\bfrontier\x12-\n" +
+	"\x06grants\x18\x11 \x03(\v2\x15.plimsoll.GrantChangeR\x06grants\x12+\n" +
 	"\bleft_out\x18\x14 \x03(\v2\x10.plimsoll.WindowR\aleftOut\"\xa4\x01\n" +
 	"\aLanding\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
@@ -1289,6 +1308,7 @@ var file_entry_proto_goTypes = []any{
 	(*Bills)(nil),          // 11: plimsoll.Bills
 	(*ReaderPosition)(nil), // 12: plimsoll.ReaderPosition
 	(*Life)(nil),           // 13: plimsoll.Life
+	(*GrantChange)(nil),    // 14: plimsoll.GrantChange
 }
 var file_entry_proto_depIdxs = []int32{
 	2,  // 0: plimsoll.Entry.batches:type_name -> plimsoll.Landing
@@ -1298,22 +1318,23 @@ var file_entry_proto_depIdxs = []int32{
 	9,  // 4: plimsoll.Entry.sealed:type_name -> plimsoll.Window
 	8,  // 5: plimsoll.Entry.losses:type_name -> plimsoll.Loss
 	7,  // 6: plimsoll.Entry.namings:type_name -> plimsoll.Naming
-	9,  // 7: plimsoll.Entry.left_out:type_name -> plimsoll.Window
-	0,  // 8: plimsoll.Notice.kind:type_name -> plimsoll.NoticeKind
-	4,  // 9: plimsoll.Notice.branch:type_name -> plimsoll.Branch
-	8,  // 10: plimsoll.Notice.loss:type_name -> plimsoll.Loss
-	7,  // 11: plimsoll.Notice.naming:type_name -> plimsoll.Naming
-	5,  // 12: plimsoll.Naming.runs:type_name -> plimsoll.Span
-	6,  // 13: plimsoll.Naming.owes:type_name -> plimsoll.RunRanges
-	12, // 14: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
-	13, // 15: plimsoll.Control.begin_life:type_name -> plimsoll.Life
-	11, // 16: plimsoll.Control.bills:type_name -> plimsoll.Bills
-	6,  // 17: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	14, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
+	9,  // 8: plimsoll.Entry.left_out:type_name -> plimsoll.Window
+	0,  // 9: plimsoll.Notice.kind:type_name -> plimsoll.NoticeKind
+	4,  // 10: plimsoll.Notice.branch:type_name -> plimsoll.Branch
+	8,  // 11: plimsoll.Notice.loss:type_name -> plimsoll.Loss
+	7,  // 12: plimsoll.Notice.naming:type_name -> plimsoll.Naming
+	5,  // 13: plimsoll.Naming.runs:type_name -> plimsoll.Span
+	6,  // 14: plimsoll.Naming.owes:type_name -> plimsoll.RunRanges
+	12, // 15: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
+	13, // 16: plimsoll.Control.begin_life:type_name -> plimsoll.Life
+	11, // 17: plimsoll.Control.bills:type_name -> plimsoll.Bills
+	6,  // 18: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }
@@ -1321,6 +1342,7 @@ func file_entry_proto_init() {
 	if File_entry_proto != nil {
 		return
 	}
+	file_grants_proto_init()
 	file_entry_proto_msgTypes[9].OneofWrappers = []any{
 		(*Control_SetReader)(nil),
 		(*Control_DeleteReader)(nil),

@@ -35,6 +35,7 @@ type LedgerState struct {
 	Readers       []*ReaderPosition      `protobuf:"bytes,8,rep,name=readers,proto3" json:"readers,omitempty"`     // by name
 	Marks         []*LedgerMark          `protobuf:"bytes,9,rep,name=marks,proto3" json:"marks,omitempty"`         // by index
 	Bills         []*Bills               `protobuf:"bytes,10,rep,name=bills,proto3" json:"bills,omitempty"`
+	Frontier      int64                  `protobuf:"fixed64,30,opt,name=frontier,proto3" json:"frontier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -139,6 +140,13 @@ func (x *LedgerState) GetBills() []*Bills {
 	return nil
 }
 
+func (x *LedgerState) GetFrontier() int64 {
+	if x != nil {
+		return x.Frontier
+	}
+	return 0
+}
+
 // LedgerMark says that no entry before index is newer than time.
 type LedgerMark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -197,6 +205,7 @@ type LedgerProducer struct {
 	Enrolled      *Notice                `protobuf:"bytes,1,opt,name=enrolled,proto3" json:"enrolled,omitempty"`
 	Standing      *Standing              `protobuf:"bytes,2,opt,name=standing,proto3" json:"standing,omitempty"` // without an index
 	Naming        *Naming                `protobuf:"bytes,3,opt,name=naming,proto3" json:"naming,omitempty"`     // absent from version 1
+	Grants        *Grants                `protobuf:"bytes,30,opt,name=grants,proto3" json:"grants,omitempty"`    // absent for the grant that every epoch begins with
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,12 +261,19 @@ func (x *LedgerProducer) GetNaming() *Naming {
 	return nil
 }
 
+func (x *LedgerProducer) GetGrants() *Grants {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
 var File_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\fledger.proto\x12\bplimsoll\x1a\ventry.proto\x1a\n" +
-	"ship.proto\"\x9d\x03\n" +
+	"\fledger.proto\x12\bplimsoll\x1a\ventry.proto\x1a\fgrants.proto\x1a\n" +
+	"ship.proto\"\xb9\x03\n" +
 	"\vLedgerState\x12\x1c\n" +
 	"\twatermark\x18\x01 \x01(\x10R\twatermark\x12\x1d\n" +
 	"\n" +
@@ -270,15 +286,17 @@ const file_ledger_proto_rawDesc = "" +
 	"\areaders\x18\b \x03(\v2\x18.plimsoll.ReaderPositionR\areaders\x12*\n" +
 	"\x05marks\x18\t \x03(\v2\x14.plimsoll.LedgerMarkR\x05marks\x12%\n" +
 	"\x05bills\x18\n" +
-	" \x03(\v2\x0f.plimsoll.BillsR\x05bills\"6\n" +
+	" \x03(\v2\x0f.plimsoll.BillsR\x05bills\x12\x1a\n" +
+	"\bfrontier\x18\x1e \x01(\x10R\bfrontier\"6\n" +
 	"\n" +
 	"LedgerMark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04time\x18\x02 \x01(\x10R\x04time\"\x98\x01\n" +
+	"\x04time\x18\x02 \x01(\x10R\x04time\"\xc2\x01\n" +
 	"\x0eLedgerProducer\x12,\n" +
 	"\benrolled\x18\x01 \x01(\v2\x10.plimsoll.NoticeR\benrolled\x12.\n" +
 	"\bstanding\x18\x02 \x01(\v2\x12.plimsoll.StandingR\bstanding\x12(\n" +
-	"\x06naming\x18\x03 \x01(\v2\x10.plimsoll.NamingR\x06namingB5Z3github.com/larchpoint/plimsoll/internal/format/wireb\x06proto3"
+	"\x06naming\x18\x03 \x01(\v2\x10.plimsoll.NamingR\x06naming\x12(\n" +
+	"\x06grants\x18\x1e \x01(\v2\x10.plimsoll.GrantsR\x06grantsB5Z3github.com/larchpoint/plimsoll/internal/format/wireb\x06proto3"
 
 var (
 	file_ledger_proto_rawDescOnce sync.Once
@@ -305,6 +323,7 @@ var file_ledger_proto_goTypes = []any{
 	(*Notice)(nil),         // 8: plimsoll.Notice
 	(*Standing)(nil),       // 9: plimsoll.Standing
 	(*Naming)(nil),         // 10: plimsoll.Naming
+	(*Grants)(nil),         // 11: plimsoll.Grants
 }
 var file_ledger_proto_depIdxs = []int32{
 	3,  // 0: plimsoll.LedgerState.life:type_name -> plimsoll.Life
@@ -317,11 +336,12 @@ var file_ledger_proto_depIdxs = []int32{
 	8,  // 7: plimsoll.LedgerProducer.enrolled:type_name -> plimsoll.Notice
 	9,  // 8: plimsoll.LedgerProducer.standing:type_name -> plimsoll.Standing
 	10, // 9: plimsoll.LedgerProducer.naming:type_name -> plimsoll.Naming
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	11, // 10: plimsoll.LedgerProducer.grants:type_name -> plimsoll.Grants
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -330,6 +350,7 @@ func file_ledger_proto_init() {
 		return
 	}
 	file_entry_proto_init()
+	file_grants_proto_init()
 	file_ship_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -24,7 +24,7 @@ func (l *Ledger) Checkpoint() []byte { return l.Snapshot().Checkpoint() }
 // Checkpoint encodes the snapshot.
 func (s *Snapshot) Checkpoint() []byte {
 	for p := range s.Producers(event.Producer{}, true) {
-		s.rest.Producers = append(s.rest.Producers, &wire.LedgerProducer{Enrolled: p.Enrolled, Standing: p.Standing(0), Naming: p.wire()})
+		s.rest.Producers = append(s.rest.Producers, &wire.LedgerProducer{Enrolled: p.Enrolled, Standing: p.Standing(0), Naming: p.wire(), Grants: p.Grants.Wire()})
 	}
 	data, err := proto.MarshalOptions{}.MarshalAppend([]byte{checkpointVersion}, s.rest)
 	s.rest.Producers = nil
@@ -70,7 +70,7 @@ func (l *Ledger) Clone() *Ledger {
 func (l *Ledger) state() *wire.LedgerState {
 	s := &wire.LedgerState{
 		Watermark: int64(l.watermark), CellClock: int64(l.clock), Life: l.life, Unconfirmed: l.unconfirmed,
-		Losses: slices.Clone(l.losses), Readers: l.Readers(), Marks: slices.Clone(l.marks), Bills: l.billParts,
+		Losses: slices.Clone(l.losses), Readers: l.Readers(), Marks: slices.Clone(l.marks), Bills: l.billParts, Frontier: int64(l.frontier),
 	}
 	for _, w := range l.open {
 		s.Open = append(s.Open, w.Wire())
@@ -81,6 +81,7 @@ func (l *Ledger) state() *wire.LedgerState {
 func fromState(s *wire.LedgerState) (*Ledger, error) {
 	l := New()
 	l.watermark, l.clock, l.life, l.unconfirmed = event.Time(s.Watermark), event.Time(s.CellClock), s.Life, s.Unconfirmed
+	l.frontier = event.Time(s.Frontier)
 	l.losses, l.marks = slices.Clone(s.Losses), slices.Clone(s.Marks)
 	for _, p := range s.Producers {
 		names, err := namingOf(p.Naming, p.Enrolled.GetJournalId())
@@ -89,7 +90,7 @@ func fromState(s *wire.LedgerState) (*Ledger, error) {
 		}
 		err = l.insert(&Producer{
 			Producer: event.Producer{Host: p.Enrolled.GetHost(), Epoch: event.Epoch(p.Enrolled.GetEpoch())},
-			Enrolled: p.Enrolled, State: p.Standing.GetState(), naming: names,
+			Enrolled: p.Enrolled, State: p.Standing.GetState(), naming: names, Grants: grantsOf(p.Grants),
 			Seq: event.Seq(p.Standing.GetSeq()), Sum: event.Sum(p.Standing.GetSum()), Bound: event.Time(p.Standing.GetBound()),
 		})
 		if err != nil {

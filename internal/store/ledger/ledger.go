@@ -1,7 +1,7 @@
-// Package ledger is a cell's replicated state: the producer table, the watermark, the open
+// Package ledger is a cell's replicated state: the producer table, the watermark, the frontier, the open
 // windows, declared losses and registered readers. It does not grow with the log.
 //
-// The leader builds an entry by calling Land, Name, Note and Control on a copy that runs ahead of the
+// The leader builds an entry by calling Land, Name, ChangeGrants, Note and Control on a copy that runs ahead of the
 // log, and then Close, which writes the results into the entry. Every replica later calls Apply,
 // which takes the same steps and must reach the same results.
 //
@@ -46,6 +46,7 @@ const (
 // except for Apply. It is not safe for concurrent use.
 type Ledger struct {
 	watermark   event.Time
+	frontier    event.Time             // Unset until it has been above the watermark
 	clock       event.Time             // the latest that an entry gave
 	life        *wire.Life             // nil before the first entry
 	unconfirmed bool                   // recovered, and the producer table may be missing some
@@ -78,7 +79,9 @@ func (l *Ledger) Life() *wire.Life { return l.life }
 func (l *Ledger) Unconfirmed() bool { return l.unconfirmed }
 
 // Floor is the floor of a producer that enrols now.
-func (l *Ledger) Floor() event.Time { return max(l.watermark, event.Time(l.life.GetPublished())) }
+func (l *Ledger) Floor() event.Time {
+	return max(l.watermark, l.frontier, event.Time(l.life.GetPublished()))
+}
 
 // Readers returns the registered readers by name.
 func (l *Ledger) Readers() []*wire.ReaderPosition {
@@ -99,6 +102,7 @@ func (l *Ledger) Control(c *wire.Control) error {
 		l.unconfirmed = l.life != nil || change.BeginLife.Published != 0
 		l.life = &wire.Life{Id: change.BeginLife.Id, Published: max(change.BeginLife.Published, l.life.GetPublished())}
 		l.bills, l.billParts = Bills{}, nil
+		l.forgetGrants()
 	case *wire.Control_Bills:
 		l.takeBills(change.Bills)
 	case *wire.Control_ConfirmRecovery:
@@ -109,10 +113,13 @@ func (l *Ledger) Control(c *wire.Control) error {
 	return nil
 }
 
-// Close ends entry e, whose other steps have been taken. It counts e.Added, advances the
+// Close ends entry e, whose other steps have been taken. It counts e.Added, takes e.Frontier, advances the
 // watermark, and sets e's watermarks, sealed windows and losses.
 func (l *Ledger) Close(index uint64, e *wire.Entry, window time.Duration) error {
 	if err := l.count(index, e.Added, window); err != nil {
+		return err
+	}
+	if err := l.raiseFrontier(event.Time(e.Frontier), event.Time(e.CellClock), window); err != nil {
 		return err
 	}
 	before := l.watermark
@@ -159,6 +166,11 @@ func (l *Ledger) Apply(index uint64, e *entry.Entry, window time.Duration) error
 			return err
 		}
 	}
+	for _, c := range e.Grants {
+		if err := l.ChangeGrants(c, window); err != nil {
+			return err
+		}
+	}
 	for _, n := range e.Notices {
 		if err := l.Note(n); err != nil {
 			return err
@@ -169,7 +181,7 @@ func (l *Ledger) Apply(index uint64, e *entry.Entry, window time.Duration) error
 			return err
 		}
 	}
-	own := wire.Entry{CellClock: e.CellClock, Added: e.Added}
+	own := wire.Entry{CellClock: e.CellClock, Added: e.Added, Frontier: e.Frontier}
 	if err := l.Close(index, &own, window); err != nil {
 		return err
 	}

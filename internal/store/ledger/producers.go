@@ -20,6 +20,7 @@ type Producer struct {
 	Seq      event.Seq // the last that has landed
 	Sum      event.Sum
 	Bound    event.Time
+	Grants   Grants
 	naming
 	slot int // its place in the heap, until it leaves
 }
@@ -137,6 +138,7 @@ func (l *Ledger) enrol(id event.Producer, n *wire.Notice) error {
 		return err
 	}
 	p := &Producer{Producer: id, Enrolled: n, State: wire.State_STATE_LIVE, Bound: event.Time(n.Floor), naming: names}
+	p.Grants = l.firstGrants(p.Bound)
 	if err := l.insert(p); err != nil {
 		return err
 	}
@@ -151,6 +153,7 @@ func (l *Ledger) leave(p *Producer) {
 	if len(l.hosts[p.Host]) == 0 {
 		delete(l.hosts, p.Host)
 	}
+	p.Grants = Grants{}
 	l.departed.add(p)
 }
 
