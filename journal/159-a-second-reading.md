@@ -24,6 +24,13 @@ restored in place, saved events while cut off, and was wiped. All that is left i
 new disk, which is the [second case that leaves no trace](../docs/promises.md#what-is-not-promised). The
 checker knew that case only for block-level clones.
 
+## Small errors that added up
+
+To test the [horizon](158-a-horizon-for-small-stores.md), 4,000 seeds ran with every store small. One landed an event 8.9 s
+from its true time. A spell's shift is worked out from the next one's, and a shift within `--max-skew` is
+taken as none. So a clock that came back in steps of a few seconds passed each error on, and the events of a
+right clock were moved by their sum. Whether to leave a spell alone is now judged by the newest time of its boot.
+
 ## A window query on slow disks
 
 It had a fixed 2 s. Simply leaving the limit to the replica was wrong too: a follower whose disk had hung

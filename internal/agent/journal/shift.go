@@ -104,6 +104,7 @@ func (j *Journal) chooseShifts(seen map[event.Time]extent, least event.Time, now
 	present := j.Time(now)
 	// The present is a spell with no error.
 	later := spell{BootID: j.opt.BootID, Offset: clock.OffsetOf(present, now.Boot), Start: int64(present), Shift: new(clock.Offset)}
+	newest := later // of the boot that later belongs to
 	for i := len(j.spells.List) - 1; i >= 0 && !j.spells.List[i].Done; i-- {
 		s := &j.spells.List[i]
 		if s.Shift == nil {
@@ -111,7 +112,10 @@ func (j *Journal) chooseShifts(seen map[event.Time]extent, least event.Time, now
 			if s.BootID == j.opt.BootID && i == len(j.spells.List)-1 {
 				s.End = max(s.End, int64(s.Offset.At(now.Boot))) // for its holds
 			}
-			s.Shift = new(j.shiftOf(s, &later, least))
+			s.Shift = new(j.shiftOf(s, &later, &newest, least))
+		}
+		if !s.sharesBoot(&later) {
+			newest = *s
 		}
 		needed, later = needed || *s.Shift != 0, *s
 	}
@@ -119,8 +123,9 @@ func (j *Journal) chooseShifts(seen map[event.Time]extent, least event.Time, now
 }
 
 // shiftOf is exact for a spell of the same boot as the one after it. Of an earlier boot, it is known
-// only that it lies between its floor and the later spell.
-func (j *Journal) shiftOf(s, later *spell, least event.Time) clock.Offset {
+// only that it lies between its floor and the later spell. A clock that was nearly right is left
+// alone. That is judged by the newest time of its boot, or else each small error would add to the next.
+func (j *Journal) shiftOf(s, later, newest *spell, least event.Time) clock.Offset {
 	skew := clock.Offset(j.opt.MaxSkew.Microseconds())
 	toFloor := clock.Offset(int64(s.From) - s.Start)
 	toLater := clock.Offset(later.Start-s.End) + *later.Shift
@@ -129,7 +134,7 @@ func (j *Journal) shiftOf(s, later *spell, least event.Time) clock.Offset {
 	}
 	var shift clock.Offset
 	switch {
-	case s.BootID == later.BootID && s.BootID != "":
+	case s.sharesBoot(later):
 		shift = later.Offset + *later.Shift - s.Offset
 	case fits(0):
 	case fits(*later.Shift): // a hardware clock is often as wrong at one boot as at the next
@@ -139,13 +144,19 @@ func (j *Journal) shiftOf(s, later *spell, least event.Time) clock.Offset {
 	default:
 		shift = toFloor
 	}
-	if j.agree(shift, 0) {
+	wrongBy := shift
+	if s.sharesBoot(later) {
+		wrongBy = newest.Offset + *newest.Shift - s.Offset
+	}
+	if j.agree(wrongBy, 0) {
 		return 0
 	}
 	// Just after a crash the floor is ahead of the time. Starting there keeps the durations.
 	below := clock.Offset(int64(least)-s.Start) - shift
 	return shift + min(max(below, 0), skew)
 }
+
+func (s *spell) sharesBoot(other *spell) bool { return s.BootID == other.BootID && s.BootID != "" }
 
 // shifting returns the pending spell of a record, if its events have to be shifted.
 func (j *Journal) shifting(r *record) *spell {

@@ -68,6 +68,24 @@ func (a *away) wantTrueTimes() {
 	}
 }
 
+// Each step is within the skew that is allowed, and their sum is not.
+func TestP9SmallStepsOfAnUncheckedClockDoNotAddUp(t *testing.T) {
+	a := newAway(t, 1)
+	a.reboot(0)
+	for _, wrong := range []time.Duration{16, 12, 8, 4} {
+		a.now.Wall = a.truth.Add(wrong * time.Second)
+		a.work()
+	}
+	a.now.Wall = a.truth
+	a.must(a.settle())
+	events, _ := a.shipped(0)
+	for i, happened := range a.happened {
+		if off := events[i].Time.Sub(happened); off.Abs() > a.options.MaxSkew {
+			t.Errorf("event %d lands %v from its true time", i, off)
+		}
+	}
+}
+
 func TestP9UncheckedStampsAreShiftedToTheirTrueTimes(t *testing.T) {
 	stories := map[string]func(a *away, wrong time.Duration){
 		"the clock stays wrong": func(*away, time.Duration) {},
