@@ -36,6 +36,9 @@ type Options struct {
 	// MaxLate is how long ids are remembered, and so how old an event's own time may be. Zero is 24 h,
 	// and the least is 10 min.
 	MaxLate time.Duration
+	// LocalIDs keeps events' ids on this host. They stop duplicates as ever, and readers do not get
+	// them, which makes a backlog about a fifth of the size. It applies to events saved from now on.
+	LocalIDs bool
 	// Rejoin enrols a new epoch once a journal that was already sealed at Open has landed.
 	Rejoin bool
 	// WitnessDir is a directory that is not restored with Dir, for telling the journal from a backup
@@ -80,7 +83,8 @@ func Open(o Options) (*Journal, error) {
 	log := logqueue.New(cmp.Or(o.Log, slog.New(slog.DiscardHandler)))
 	p, err := producer.Open(producer.Config{
 		Host: o.Host, Dir: o.Dir, Replicas: o.Replicas, Grace: o.Grace, MaxSkew: o.MaxSkew,
-		Keep: o.Keep, MaxBytes: o.MaxBytes, MaxLate: o.MaxLate, Rejoin: o.Rejoin, WitnessDirs: witnessDirs, Net: net, Log: log.Logger(),
+		Keep: o.Keep, MaxBytes: o.MaxBytes, MaxLate: o.MaxLate, LocalIDs: o.LocalIDs, Rejoin: o.Rejoin,
+		WitnessDirs: witnessDirs, Net: net, Log: log.Logger(),
 	})
 	if err != nil {
 		return nil, err

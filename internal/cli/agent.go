@@ -27,6 +27,7 @@ type agentCmd struct {
 	MaxBytes      byteSize      `help:"The most that the journal may take, such as 10GiB (default: the disk)." placeholder:"SIZE"`
 	Keep          time.Duration `default:"24h" help:"How long landed events stay while there is room."`
 	MaxLate       time.Duration `default:"24h" help:"How long ids are remembered, and so how old an event's own time may be."`
+	LocalIDs      bool          `name:"local-ids" help:"Keep events' ids on this host: they stop duplicates, and are not shipped."`
 	Rejoin        bool          `help:"If the journal is sealed, enrol a new epoch once it has landed."`
 	RetireOnExit  bool          `help:"On SIGTERM or SIGINT, wait for the sandboxes to stop, land the journal and leave the watermark. Implies --rejoin."`
 	RetireTimeout time.Duration `default:"25s" help:"How long --retire-on-exit may take. The agent then exits 1."`
@@ -74,7 +75,8 @@ func (a *agentCmd) Run(ctx context.Context, c *console) error {
 	return agent.Run(ctx, agent.Config{
 		Options: host.Options{
 			Host: a.Host, Dir: a.Dir, Replicas: a.Store, Grace: exact(a.Grace), MaxSkew: a.MaxSkew, Keep: exact(a.Keep),
-			MaxBytes: int64(a.MaxBytes), MaxLate: a.MaxLate, Rejoin: a.Rejoin || a.RetireOnExit, WitnessDir: a.WitnessDir, TLSDir: a.TLSDir, Insecure: a.Insecure, Log: c.Log,
+			MaxBytes: int64(a.MaxBytes), MaxLate: a.MaxLate, LocalIDs: a.LocalIDs, Rejoin: a.Rejoin || a.RetireOnExit,
+			WitnessDir: a.WitnessDir, TLSDir: a.TLSDir, Insecure: a.Insecure, Log: c.Log,
 		},
 		Listen: a.Listen, SocketGroup: a.SocketGroup, MetricsListen: a.MetricsListen,
 		RetireOnExit: a.RetireOnExit, RetireTimeout: a.RetireTimeout,

@@ -58,7 +58,7 @@ func (c *Commit) add(e *event.Event, limit int) {
 
 // encode returns the record of run, in run's memory.
 func (c *Commit) encode() encoded {
-	e := encodeRecord(c.run.data[:0], c.first, &c.run.Columns)
+	e := encodeRecord(c.run.data[:0], c.first, &c.run.Columns, c.origin)
 	c.run.data = e.data
 	return e
 }
@@ -161,7 +161,11 @@ func (j *Journal) AppendAll(events Events, saved []Saved, now clock.Now) (*Commi
 	}
 	spell := j.spellOf(at, now)
 	if n := len(j.queue); fresh > 0 && (n == 0 || j.queue[n-1].closed || j.queue[n-1].origin.blindFrom != spell) {
-		j.queue = append(j.queue, &Commit{run: getScratch(), first: j.assigned + 1, earliest: event.MaxTime, origin: origin{savedAt: at.time, blindFrom: spell}})
+		o := origin{savedAt: at.time, blindFrom: spell}
+		if j.opt.LocalIDs {
+			o.flags = flagLocalIDs
+		}
+		j.queue = append(j.queue, &Commit{run: getScratch(), first: j.assigned + 1, earliest: event.MaxTime, origin: o})
 	}
 	// A duplicate waits for the last commit too, as its first copy may be in it.
 	var c *Commit

@@ -49,7 +49,7 @@ func (j *Journal) Verify() (Report, error) {
 	err := j.walkFrom(report.FirstSeq-1, func(r *record, c *event.Columns) error {
 		ok := c != nil && (previous == nil || previous.sum == r.before)
 		if previous = r; ok {
-			prints = c.Fingerprints(prints[:0])
+			prints = r.shipped(c).Fingerprints(prints[:0])
 			ok = r.before.After(r.first, prints) == r.sum
 		}
 		if ok {

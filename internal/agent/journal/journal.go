@@ -32,6 +32,7 @@
 // A commit is one or more records under one sync, and begins only after the one before it has been
 // synced. So a bad record is a torn tail only if no later commit, segment, mark or receipt covers it, and it
 // has the shape of one. The top half of the flags counts the block's sectors that hold only zeros.
+// One flag says that the record's ids are local: its block has them, and its sums and batches do not.
 package journal
 
 import (
@@ -67,6 +68,8 @@ type Options struct {
 	Keep     time.Duration
 	MaxBytes int64         // zero for no limit
 	MaxLate  time.Duration // how long ids are remembered, and so how old an event's own time may be
+	// LocalIDs keeps the ids of new events out of what is shipped. Saved events keep the choice that they had.
+	LocalIDs bool
 	// RetryWait is how long the floor waits for callers' retries after a start, or once the journal is full.
 	RetryWait time.Duration
 	// Rejoin says that a journal which is sealed at Open will enrol a new epoch.

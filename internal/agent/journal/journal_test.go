@@ -432,7 +432,7 @@ func FuzzScan(f *testing.F) {
 	f.Add(encodeMeta(mark{Number: 1}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = decodeMeta(data, new(mark)), readReceipt(data, 1)
-		damagedTail(data, 1, 0, 0, Position{})
+		damagedTail(data, 1, 0, 0, Position{}, origin{})
 		next := event.Seq(1)
 		records, _ := scan(data, 1, Position{})
 		for _, r := range cutTorn(records, 0) {

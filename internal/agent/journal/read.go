@@ -2,6 +2,8 @@ package journal
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
@@ -17,7 +19,7 @@ const (
 	packedEvents = 8 << 10
 )
 
-// Batch is a run of saved events as one block.
+// Batch is a run of saved events as one block, without the ids that are local.
 type Batch struct {
 	End   Position
 	Block []byte
@@ -44,7 +46,10 @@ func (j *Journal) Read(seq, through event.Seq) (Batch, error) {
 		var data []byte
 		err = j.blocks(s, records[:1], &data, func(r *record, body []byte) (bool, error) {
 			b = Batch{r.end(), body}
-			return false, nil
+			if r.localIDs() && r.is(flagIDs) {
+				b.Block, err = withoutIDs(r, body)
+			}
+			return false, err
 		})
 		return b, err
 	}
@@ -53,6 +58,9 @@ func (j *Journal) Read(seq, through event.Seq) (Batch, error) {
 	err = j.blocks(s, records[:n], &w.data, func(r *record, body []byte) (bool, error) {
 		if err := decode(r, body, 0, &w.decoded); err != nil {
 			return false, err
+		}
+		if r.localIDs() {
+			w.decoded.IDs = event.IDs{}
 		}
 		end := r.end()
 		if through < end.Seq {
@@ -73,6 +81,17 @@ func (j *Journal) Read(seq, through event.Seq) (Batch, error) {
 	}
 	b.Block = block.Append(nil, &w.Columns)
 	return b, nil
+}
+
+// withoutIDs returns a copy of a record's block that has no ids.
+func withoutIDs(r *record, body []byte) ([]byte, error) {
+	w := getScratch()
+	defer w.release()
+	head := block.BeforeIDs(body, &w.decoded)
+	if head == nil {
+		return nil, fmt.Errorf("events %d to %d: %w", r.first, r.last(), block.ErrMalformed)
+	}
+	return slices.Concat(head, []byte(block.NoIDs)), nil
 }
 
 // Waiting describes the saved events after seq: when the first was saved, and about how many
@@ -156,7 +175,7 @@ func (p *Probe) examine(s *segment, r *record, c *event.Columns, seq event.Seq) 
 		return
 	}
 	// The checksum is a sum of terms, so those after seq can be taken off the end.
-	p.Sum = r.sum - event.Sum(0).After(seq+1, c.Fingerprints(nil))
+	p.Sum = r.sum - event.Sum(0).After(seq+1, r.shipped(c).Fingerprints(nil))
 }
 
 // IsDamage reports whether err says that saved events cannot be read.

@@ -27,10 +27,11 @@ var (
 type flags uint32
 
 const (
-	flagBegin flags = 1 << iota // first of a commit, so all that is before it had been synced
-	flagEnd                     // last of a commit
-	flagIDs                     // some event has an id
-	flagHole                    // never stored: stands for events that cannot be read
+	flagBegin    flags = 1 << iota // first of a commit, so all that is before it had been synced
+	flagEnd                        // last of a commit
+	flagIDs                        // some event has an id
+	flagHole                       // never stored: stands for events that cannot be read
+	flagLocalIDs                   // the ids are not shipped, and the sums leave them out
 )
 
 // origin is how a record's events came to be saved.
@@ -40,6 +41,24 @@ type origin struct {
 	// have corrected them to any time from then on, so this outlasts every rewrite.
 	blindFrom event.Time
 	flags     flags
+}
+
+func (o origin) localIDs() bool { return o.flags&flagLocalIDs != 0 }
+
+// joins reports whether events of the two origins may share a record.
+func (o origin) joins(other origin) bool {
+	return o.blindFrom == other.blindFrom && o.localIDs() == other.localIDs()
+}
+
+// shipped returns a record's events as the store gets them, which is what its sums cover. The result
+// shares c's memory.
+func (o origin) shipped(c *event.Columns) *event.Columns {
+	if !o.localIDs() {
+		return c
+	}
+	bare := *c
+	bare.IDs = event.IDs{}
+	return &bare
 }
 
 // record is a header and its place in a segment.
@@ -67,7 +86,7 @@ func hole(from, to Position) record {
 
 // appendRecord encodes the events that follow position after.
 func appendRecord(dst []byte, salt uint32, after Position, c *event.Columns, o origin) ([]byte, record) {
-	e := encodeRecord(dst, after.Seq+1, c)
+	e := encodeRecord(dst, after.Seq+1, c, o)
 	return e.data, e.frame(salt, after.Sum, o)
 }
 
@@ -77,10 +96,10 @@ type encoded struct {
 	data []byte // has the record at its offset
 }
 
-func encodeRecord(dst []byte, first event.Seq, c *event.Columns) encoded {
+func encodeRecord(dst []byte, first event.Seq, c *event.Columns, o origin) encoded {
 	prints := fingerprints.Get().(*[]event.Fingerprint)
 	defer fingerprints.Put(prints)
-	*prints = c.Fingerprints((*prints)[:0])
+	*prints = o.shipped(c).Fingerprints((*prints)[:0])
 	r := record{
 		first: first, count: c.Len(), sum: event.Sum(0).After(first, *prints),
 		earliest: slices.Min(c.Times), offset: int64(len(dst)),

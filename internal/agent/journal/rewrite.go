@@ -24,11 +24,11 @@ func (d segmentDir) newPacker(epoch event.Epoch, start Position) *packer {
 // note carries an origin over to the record being built. Taking the latest time of saving keeps
 // ids and landed events for longer, never shorter.
 func (p *packer) note(o origin) {
-	p.origin = origin{savedAt: max(p.origin.savedAt, o.savedAt), blindFrom: o.blindFrom}
+	p.origin = origin{savedAt: max(p.origin.savedAt, o.savedAt), blindFrom: o.blindFrom, flags: o.flags & flagLocalIDs}
 }
 
 func (p *packer) addEvent(o origin, e *event.Event) {
-	if p.full() || o.blindFrom != p.origin.blindFrom {
+	if p.full() || !o.joins(p.origin) {
 		p.flush()
 	}
 	p.note(o)
@@ -37,7 +37,7 @@ func (p *packer) addEvent(o origin, e *event.Event) {
 
 // addRecord adds the events that have been decoded into the scratch.
 func (p *packer) addRecord(r *record) {
-	if r.blindFrom != p.origin.blindFrom || !p.merge() {
+	if !r.joins(p.origin) || !p.merge() {
 		p.flush()
 		p.merge()
 	}
@@ -49,7 +49,7 @@ func (p *packer) flush() {
 		return
 	}
 	var r record
-	p.origin.flags = flagBegin | flagEnd
+	p.origin.flags |= flagBegin | flagEnd
 	p.out, r = appendRecord(p.out, p.salt, p.segment.end, &p.Columns, p.origin)
 	p.segment.add(r)
 	p.Reset()

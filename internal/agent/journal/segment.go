@@ -109,12 +109,13 @@ func (d segmentDir) scan(s *segment) (records []record, whole Position, err erro
 		return nil, whole, fmt.Errorf("%s: %w", d.path(s), err)
 	}
 	whole, offset := s.start, int64(0)
+	var kind origin
 	for _, r := range cutTorn(records, s.start.Seq) {
 		if !r.is(flagHole) {
-			whole, offset = r.end(), r.endOffset()
+			whole, offset, kind = r.end(), r.endOffset(), r.origin
 		}
 	}
-	return records, damagedTail(data, d.salt, offset, lostTo, whole), nil
+	return records, damagedTail(data, d.salt, offset, lostTo, whole, kind), nil
 }
 
 // records returns those of a segment that hold an event after seq, indexing it if need be.

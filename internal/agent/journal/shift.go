@@ -200,7 +200,7 @@ func (j *Journal) shiftSegment(s *segment, records []record, after event.Seq, le
 		}
 		spell := j.shifting(r)
 		for i, e := range c.All() {
-			seq, was, o := r.first+event.Seq(i), e.Moved(), origin{savedAt: r.savedAt, blindFrom: r.blindFrom}
+			seq, was, o := r.first+event.Seq(i), e.Moved(), r.origin
 			if seq == after+1 {
 				p.flush() // what keeps a wrong stamp keeps its time of saving, by which it can be found
 			}

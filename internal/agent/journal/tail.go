@@ -64,8 +64,8 @@ func blanks(data []byte, offset int64) (n flags) {
 
 // damagedTail looks at what follows the intact commits, which end at offset and at position at. It
 // returns the end of the commits there that are damaged and not torn. The device refuses no page
-// after lostTo.
-func damagedTail(data []byte, salt uint32, offset, lostTo int64, at Position) Position {
+// after lostTo. A record whose header is gone is taken to be of the same kind as the last intact one.
+func damagedTail(data []byte, salt uint32, offset, lostTo int64, at Position, kind origin) Position {
 	for end := at; int64(len(data))-offset >= headerBytes; {
 		rest, refused := data[offset:], offset < lostTo
 		r, body, _ := parseRecord(rest, salt)
@@ -76,7 +76,7 @@ func damagedTail(data []byte, salt uint32, offset, lostTo int64, at Position) Po
 			if blanks(rest[:held], offset) > 0 && !refused {
 				break
 			}
-			r = guessRecord(rest[min(headerBytes, next):next], end, next == len(rest))
+			r = guessRecord(rest[min(headerBytes, next):next], end, kind, next == len(rest))
 			offset += int64(next)
 		} else if body == nil || blanks(body, offset+headerBytes) > r.flags>>blanksShift && !refused {
 			break
@@ -105,11 +105,11 @@ func nextHeader(data []byte, salt uint32) int {
 
 // guessRecord stands in for a damaged header. If the block is gone too, it takes as many seqs as a
 // record can have, so that none which was confirmed is given out again.
-func guessRecord(body []byte, after Position, last bool) record {
+func guessRecord(body []byte, after Position, kind origin, last bool) record {
 	r := record{first: after.Seq + 1, count: event.MaxColumnEvents}
 	var c event.Columns
 	if block.Decode(body, &c) == nil && c.Len() > 0 {
-		r.count, r.sum = c.Len(), after.Sum.After(r.first, c.Fingerprints(nil))
+		r.count, r.sum = c.Len(), after.Sum.After(r.first, kind.shipped(&c).Fingerprints(nil))
 	}
 	if last {
 		r.flags = flagEnd

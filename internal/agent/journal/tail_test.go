@@ -70,7 +70,7 @@ func TestP1ZerosThatWereWrittenAreNoSignOfATear(t *testing.T) {
 	e := encoded{record{first: 1, count: 1, length: int32(len(body))}, append(make([]byte, headerBytes), body...)}
 	e.frame(7, 0, origin{flags: flagBegin | flagEnd | blanks(body, headerBytes)<<blanksShift})
 	e.data[headerBytes] ^= 2
-	if end := damagedTail(e.data, 7, 0, 0, Position{}); end.Seq != 1 {
+	if end := damagedTail(e.data, 7, 0, 0, Position{}, origin{}); end.Seq != 1 {
 		t.Fatal("a flipped bit was taken for a tear")
 	}
 }

@@ -31,6 +31,7 @@ type Config struct {
 	Keep     time.Duration // negative for none
 	MaxBytes int64         // zero for no limit but the disk's
 	MaxLate  time.Duration
+	LocalIDs bool
 	Rejoin   bool
 	// WitnessDirs are places that are not restored with Dir, such as disk.WitnessDirs gives.
 	WitnessDirs []string

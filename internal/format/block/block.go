@@ -84,11 +84,8 @@ const NoIDs = "\x00"
 func HasIDs(data []byte) bool { return !bytes.HasSuffix(data, []byte(NoIDs)) }
 
 // BeforeIDs returns the start of a block, which with NoIDs after it is the block without its ids.
-// It returns nil if the block is malformed, or unless HasIDs. scratch is overwritten.
+// It returns nil if the block is malformed. scratch is overwritten.
 func BeforeIDs(data []byte, scratch *event.Columns) []byte {
-	if !HasIDs(data) {
-		return nil
-	}
 	unread, err := decodeParts(data, scratch, leftOut)
 	if err != nil {
 		return nil

@@ -63,7 +63,7 @@ func WithoutIDs(data []byte, scratch *event.Columns) ([]byte, error) {
 		err := eachField(batch.bytes, func(f field) error {
 			if !f.is(blockField, protowire.BytesType) {
 				landing = append(landing, f.whole...)
-			} else {
+			} else if block.HasIDs(f.bytes) {
 				head = block.BeforeIDs(f.bytes, scratch)
 			}
 			return nil

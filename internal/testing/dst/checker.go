@@ -1,7 +1,6 @@
 package dst
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -76,7 +75,11 @@ func newChecker(w *world) *checker {
 }
 
 func (c *checker) factOf(e *event.Event) *fact {
-	number, err := strconv.Atoi(cmp.Or(e.ID, e.Sandbox))
+	name := e.Sandbox
+	if len(e.Labels) > 0 && e.Labels[0].Name == "fact" {
+		name = e.Labels[0].Text
+	}
+	number, err := strconv.Atoi(name)
 	must(err)
 	return c.facts[number]
 }

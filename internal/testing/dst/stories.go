@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/testing/truth"
 )
 
@@ -57,6 +58,7 @@ func (w *world) actStories() {
 				f := h.newFact()
 				f.event = act.Event
 				f.event.ID, f.event.Time = strconv.Itoa(f.number), start.Add(act.At+skews[act.Host])
+				f.event.Labels = []event.Label{{Name: "fact", Text: f.event.ID}} // the id may stay on the host
 				facts[act.Event.ID] = f
 			}
 			w.after(act.Due, func() { h.report(facts[act.Event.ID]) })

@@ -88,6 +88,14 @@ func (o *observer) start(ctx context.Context) error {
 
 // read summarizes several pages at once, and checks them in order. It returns only an error.
 func (o *observer) read(ctx context.Context) error {
+	if o.Workload.Backlog.CheckAfterwards {
+		if err := o.awaitLive(ctx); err != nil {
+			return err
+		}
+		if err := o.sleepUntil(ctx, o.Workload.Duration); err != nil {
+			return err
+		}
+	}
 	stream := o.clients[o.cell].Stream(ctx, reader.StreamOptions{Follow: true})
 	defer stream.Close()
 	type summarized struct {

@@ -111,6 +111,19 @@ faults:
 	}
 }
 
+func TestAReturnWithLocalIDsIsCheckedAfterwards(t *testing.T) {
+	r := simulate(t, `
+hosts: 4
+duration: 3s
+local_ids: true
+backlog: {hosts: 2, span: 2m, rate_per_host: 500, return_at: 500ms, check_afterwards: true}
+faults:
+  - {at: 1s, for: 500ms, do: kill, target: host}`)
+	if r.Return.Events < 110000 || r.Return.Seconds == 0 || r.Return.ReadSeconds != 0 {
+		t.Errorf("%+v", r)
+	}
+}
+
 func TestTraceIsReplayedWithItsGaps(t *testing.T) {
 	t.Parallel()
 	dir, trace := t.TempDir(), ""

@@ -135,7 +135,7 @@ func (h *host) open(ctx context.Context) (err error) {
 		h.setAway(h.net, h.elapsed() < h.ReturnAt)
 	}
 	config := producer.Config{
-		Host: h.Name, Dir: HostDir(h.Dir, h.Name), Replicas: h.Cells[h.Cell],
+		Host: h.Name, Dir: HostDir(h.Dir, h.Name), Replicas: h.Cells[h.Cell], LocalIDs: w.LocalIDs,
 		Net: network, Clock: h.clock, FS: &h.disk, Log: h.log,
 		OnLanded: func(epoch event.Epoch, seq event.Seq) { h.landings.landed(epoch, seq, h.elapsed()) },
 	}

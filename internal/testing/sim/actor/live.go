@@ -194,7 +194,11 @@ func refused(err error) bool {
 func (h *host) save(ctx context.Context, events []event.Event) ([]producer.Saved, error) {
 	h.scratch = h.scratch[:0]
 	for i := range events {
-		h.scratch = append(h.scratch, check.Receipt{Content: check.Content(&events[i])})
+		shipped := events[i]
+		if h.Workload.LocalIDs {
+			shipped.ID = ""
+		}
+		h.scratch = append(h.scratch, check.Receipt{Content: check.Content(&shipped)})
 	}
 	if h.receipts != nil {
 		if err := h.receipts.Begin(h.scratch); err != nil {

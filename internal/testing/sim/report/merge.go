@@ -232,7 +232,7 @@ func (r *Report) measureCells(w *workload.Workload, hosts []workload.Host, all *
 			}
 		}
 		r.Cells, r.Elections = append(r.Cells, summary), r.Elections+c.Elections
-		if w.Backlog.Hosts > 0 {
+		if w.Backlog.Hosts > 0 && !w.Backlog.CheckAfterwards {
 			r.Return.ReadSeconds = max(r.Return.ReadSeconds, (c.BacklogRead - w.Backlog.ReturnAt).Seconds())
 		}
 		for _, n := range c.Named {

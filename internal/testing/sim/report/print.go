@@ -37,7 +37,11 @@ func (r *Report) Summary() string {
 		line("dead hosts", "named in %.0f ms, overdue windows closed %.0f ms after the rescuer's wait", r.NamedMS, r.AdoptedMS)
 	}
 	if back := r.Return; back.Events > 0 {
-		line("return", "%s events read in %.2f s, billed in %.2f s, first window in %.2f s", Count(back.Events), back.ReadSeconds, back.Seconds, back.FirstWindowS)
+		read := ""
+		if back.ReadSeconds > 0 {
+			read = fmt.Sprintf("read in %.2f s, ", back.ReadSeconds)
+		}
+		line("return", "%s events %sbilled in %.2f s, first window in %.2f s", Count(back.Events), read, back.Seconds, back.FirstWindowS)
 	}
 	line("store", "%.1f bytes an event, %.2f CPU-s a million, %.0f MiB", r.Store.BytesPerEvent, r.Store.CPUSPerMillion, r.Store.MaxRSSMiB)
 	for _, v := range r.Violations {

@@ -37,6 +37,7 @@ type Workload struct {
 	Lease            time.Duration `yaml:"lease"`
 	Traffic          string        `yaml:"traffic"`
 	IDs              string        `yaml:"ids"`
+	LocalIDs         bool          `yaml:"local_ids"`
 	Labels           int           `yaml:"labels"`
 	ClockSkew        time.Duration `yaml:"clock_skew"`
 	StampFirst       StampFirst    `yaml:"stamp_first"`
@@ -72,6 +73,8 @@ type Backlog struct {
 	ReturnOver  time.Duration `yaml:"return_over"`
 	// LevelBy, if set, is when the biller must have caught up.
 	LevelBy time.Duration `yaml:"level_by"`
+	// CheckAfterwards has the checker read only once live load has ended, so that it takes nothing from the return.
+	CheckAfterwards bool `yaml:"check_afterwards"`
 }
 
 // Fault is done At after the start of live load, and undone For later.
