@@ -267,6 +267,7 @@ type Up struct {
 	Report        *Report                `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
 	Seen          uint64                 `protobuf:"varint,4,opt,name=seen,proto3" json:"seen,omitempty"` // the index of the last standing that the host has had
 	Running       *Running               `protobuf:"bytes,10,opt,name=running,proto3" json:"running,omitempty"`
+	Grants        *GrantChange           `protobuf:"bytes,30,opt,name=grants,proto3" json:"grants,omitempty"` // only from the owner
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +333,13 @@ func (x *Up) GetSeen() uint64 {
 func (x *Up) GetRunning() *Running {
 	if x != nil {
 		return x.Running
+	}
+	return nil
+}
+
+func (x *Up) GetGrants() *GrantChange {
+	if x != nil {
+		return x.Grants
 	}
 	return nil
 }
@@ -696,7 +704,9 @@ type Batch struct {
 	// The journal is sealed and has no event after these. Landing it fences and retires the epoch.
 	Seal bool `protobuf:"varint,7,opt,name=seal,proto3" json:"seal,omitempty"`
 	// Sent on credit. A live batch needs none.
-	Backlog       bool `protobuf:"varint,8,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	Backlog bool `protobuf:"varint,8,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	// Its events may be behind the frontier, each under its tenant's grant.
+	ByGrant       bool `protobuf:"varint,30,opt,name=by_grant,json=byGrant,proto3" json:"by_grant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -783,6 +793,13 @@ func (x *Batch) GetSeal() bool {
 func (x *Batch) GetBacklog() bool {
 	if x != nil {
 		return x.Backlog
+	}
+	return false
+}
+
+func (x *Batch) GetByGrant() bool {
+	if x != nil {
+		return x.ByGrant
 	}
 	return false
 }
@@ -892,8 +909,9 @@ type Down struct {
 	// heartbeats come that much later.
 	PaceMs uint32 `protobuf:"varint,6,opt,name=pace_ms,json=paceMs,proto3" json:"pace_ms,omitempty"`
 	// Each new value asks the host which sandboxes are running on it.
-	AskRunning    int64    `protobuf:"varint,10,opt,name=ask_running,json=askRunning,proto3" json:"ask_running,omitempty"`
-	Replicas      []string `protobuf:"bytes,20,rep,name=replicas,proto3" json:"replicas,omitempty"` // after the welcome, whenever they change
+	AskRunning    int64        `protobuf:"varint,10,opt,name=ask_running,json=askRunning,proto3" json:"ask_running,omitempty"`
+	Replicas      []string     `protobuf:"bytes,20,rep,name=replicas,proto3" json:"replicas,omitempty"` // after the welcome, whenever they change
+	Grants        *GrantAnswer `protobuf:"bytes,30,opt,name=grants,proto3" json:"grants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -991,6 +1009,13 @@ func (x *Down) GetReplicas() []string {
 	return nil
 }
 
+func (x *Down) GetGrants() *GrantAnswer {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
 // Welcome comes with a standing that covers every batch which the leader had accepted.
 type Welcome struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1009,6 +1034,8 @@ type Welcome struct {
 	Findings *Findings `protobuf:"bytes,12,opt,name=findings,proto3" json:"findings,omitempty"`
 	// The epochs in the minimum that this journal has left behind, or that owe its events.
 	Stranded      []uint32 `protobuf:"varint,13,rep,packed,name=stranded,proto3" json:"stranded,omitempty"`
+	Grants        *Grants  `protobuf:"bytes,30,opt,name=grants,proto3" json:"grants,omitempty"`         // absent for the grant that every epoch begins with
+	Published     int64    `protobuf:"fixed64,31,opt,name=published,proto3" json:"published,omitempty"` // as in Life
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1118,6 +1145,20 @@ func (x *Welcome) GetStranded() []uint32 {
 		return x.Stranded
 	}
 	return nil
+}
+
+func (x *Welcome) GetGrants() *Grants {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+func (x *Welcome) GetPublished() int64 {
+	if x != nil {
+		return x.Published
+	}
+	return 0
 }
 
 // Findings is what the cell knows of the events of one of a journal's epochs. Each set of seqs is
@@ -1399,14 +1440,15 @@ var File_ship_proto protoreflect.FileDescriptor
 const file_ship_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"ship.proto\x12\bplimsoll\x1a\ventry.proto\"\xbd\x01\n" +
+	"ship.proto\x12\bplimsoll\x1a\ventry.proto\x1a\fgrants.proto\"\xec\x01\n" +
 	"\x02Up\x12%\n" +
 	"\x05hello\x18\x01 \x01(\v2\x0f.plimsoll.HelloR\x05hello\x12%\n" +
 	"\x05batch\x18\x02 \x01(\v2\x0f.plimsoll.BatchR\x05batch\x12(\n" +
 	"\x06report\x18\x03 \x01(\v2\x10.plimsoll.ReportR\x06report\x12\x12\n" +
 	"\x04seen\x18\x04 \x01(\x04R\x04seen\x12+\n" +
 	"\arunning\x18\n" +
-	" \x01(\v2\x11.plimsoll.RunningR\arunning\"Q\n" +
+	" \x01(\v2\x11.plimsoll.RunningR\arunning\x12-\n" +
+	"\x06grants\x18\x1e \x01(\v2\x15.plimsoll.GrantChangeR\x06grants\"Q\n" +
 	"\aRunning\x12\x1a\n" +
 	"\bquestion\x18\x01 \x01(\x03R\bquestion\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +
@@ -1437,7 +1479,7 @@ const file_ship_proto_rawDesc = "" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x1d\n" +
 	"\n" +
 	"keep_times\x18\x02 \x01(\bR\tkeepTimes\x12\x1b\n" +
-	"\tkeep_from\x18\x03 \x01(\x10R\bkeepFrom\"\xc5\x01\n" +
+	"\tkeep_from\x18\x03 \x01(\x10R\bkeepFrom\"\xe0\x01\n" +
 	"\x05Batch\x12\x1b\n" +
 	"\tfirst_seq\x18\x01 \x01(\x04R\bfirstSeq\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x1d\n" +
@@ -1447,14 +1489,15 @@ const file_ship_proto_rawDesc = "" +
 	"\x05block\x18\x05 \x01(\fR\x05block\x12\x14\n" +
 	"\x05bound\x18\x06 \x01(\x10R\x05bound\x12\x12\n" +
 	"\x04seal\x18\a \x01(\bR\x04seal\x12\x18\n" +
-	"\abacklog\x18\b \x01(\bR\abacklog\"\xce\x01\n" +
+	"\abacklog\x18\b \x01(\bR\abacklog\x12\x19\n" +
+	"\bby_grant\x18\x1e \x01(\bR\abyGrant\"\xce\x01\n" +
 	"\x06Report\x12\x1b\n" +
 	"\tsaved_seq\x18\x01 \x01(\x04R\bsavedSeq\x12#\n" +
 	"\rbacklog_bytes\x18\x02 \x01(\x04R\fbacklogBytes\x12+\n" +
 	"\atrouble\x18\x03 \x01(\x0e2\x11.plimsoll.TroubleR\atrouble\x12\x16\n" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x14\n" +
 	"\x05clock\x18\r \x01(\x10R\x05clock\x12!\n" +
-	"\fclock_steady\x18\x0e \x01(\bR\vclockSteadyJ\x04\b\x0f\x10\x10\"\xbe\x02\n" +
+	"\fclock_steady\x18\x0e \x01(\bR\vclockSteadyJ\x04\b\x0f\x10\x10\"\xed\x02\n" +
 	"\x04Down\x12+\n" +
 	"\awelcome\x18\x01 \x01(\v2\x11.plimsoll.WelcomeR\awelcome\x12.\n" +
 	"\bstanding\x18\x02 \x01(\v2\x12.plimsoll.StandingR\bstanding\x12\x16\n" +
@@ -1468,7 +1511,8 @@ const file_ship_proto_rawDesc = "" +
 	"\vask_running\x18\n" +
 	" \x01(\x03R\n" +
 	"askRunning\x12\x1a\n" +
-	"\breplicas\x18\x14 \x03(\tR\breplicas\"\xe0\x02\n" +
+	"\breplicas\x18\x14 \x03(\tR\breplicas\x12-\n" +
+	"\x06grants\x18\x1e \x01(\v2\x15.plimsoll.GrantAnswerR\x06grants\"\xa8\x03\n" +
 	"\aWelcome\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12\x14\n" +
@@ -1482,7 +1526,9 @@ const file_ship_proto_rawDesc = "" +
 	" \x01(\bR\x06agrees\x12\x14\n" +
 	"\x05reach\x18\v \x01(\x04R\x05reach\x12.\n" +
 	"\bfindings\x18\f \x01(\v2\x12.plimsoll.FindingsR\bfindings\x12\x1a\n" +
-	"\bstranded\x18\r \x03(\rR\bstrandedJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10\"\x8e\x02\n" +
+	"\bstranded\x18\r \x03(\rR\bstranded\x12(\n" +
+	"\x06grants\x18\x1e \x01(\v2\x10.plimsoll.GrantsR\x06grants\x12\x1c\n" +
+	"\tpublished\x18\x1f \x01(\x10R\tpublishedJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10\"\x8e\x02\n" +
 	"\bFindings\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x10R\twatermark\x12\x16\n" +
@@ -1570,32 +1616,38 @@ var file_ship_proto_goTypes = []any{
 	(*Findings)(nil),     // 13: plimsoll.Findings
 	(*Standing)(nil),     // 14: plimsoll.Standing
 	(*Refusal)(nil),      // 15: plimsoll.Refusal
-	(*Branch)(nil),       // 16: plimsoll.Branch
-	(*Span)(nil),         // 17: plimsoll.Span
+	(*GrantChange)(nil),  // 16: plimsoll.GrantChange
+	(*Branch)(nil),       // 17: plimsoll.Branch
+	(*Span)(nil),         // 18: plimsoll.Span
+	(*GrantAnswer)(nil),  // 19: plimsoll.GrantAnswer
+	(*Grants)(nil),       // 20: plimsoll.Grants
 }
 var file_ship_proto_depIdxs = []int32{
 	6,  // 0: plimsoll.Up.hello:type_name -> plimsoll.Hello
 	9,  // 1: plimsoll.Up.batch:type_name -> plimsoll.Batch
 	10, // 2: plimsoll.Up.report:type_name -> plimsoll.Report
 	5,  // 3: plimsoll.Up.running:type_name -> plimsoll.Running
-	7,  // 4: plimsoll.Hello.epochs:type_name -> plimsoll.JournalEpoch
-	8,  // 5: plimsoll.Hello.plan:type_name -> plimsoll.Plan
-	16, // 6: plimsoll.JournalEpoch.branch:type_name -> plimsoll.Branch
-	17, // 7: plimsoll.JournalEpoch.runs:type_name -> plimsoll.Span
-	0,  // 8: plimsoll.Report.trouble:type_name -> plimsoll.Trouble
-	12, // 9: plimsoll.Down.welcome:type_name -> plimsoll.Welcome
-	14, // 10: plimsoll.Down.standing:type_name -> plimsoll.Standing
-	15, // 11: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
-	1,  // 12: plimsoll.Welcome.role:type_name -> plimsoll.Role
-	13, // 13: plimsoll.Welcome.findings:type_name -> plimsoll.Findings
-	2,  // 14: plimsoll.Standing.state:type_name -> plimsoll.State
-	3,  // 15: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
-	13, // 16: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	16, // 4: plimsoll.Up.grants:type_name -> plimsoll.GrantChange
+	7,  // 5: plimsoll.Hello.epochs:type_name -> plimsoll.JournalEpoch
+	8,  // 6: plimsoll.Hello.plan:type_name -> plimsoll.Plan
+	17, // 7: plimsoll.JournalEpoch.branch:type_name -> plimsoll.Branch
+	18, // 8: plimsoll.JournalEpoch.runs:type_name -> plimsoll.Span
+	0,  // 9: plimsoll.Report.trouble:type_name -> plimsoll.Trouble
+	12, // 10: plimsoll.Down.welcome:type_name -> plimsoll.Welcome
+	14, // 11: plimsoll.Down.standing:type_name -> plimsoll.Standing
+	15, // 12: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
+	19, // 13: plimsoll.Down.grants:type_name -> plimsoll.GrantAnswer
+	1,  // 14: plimsoll.Welcome.role:type_name -> plimsoll.Role
+	13, // 15: plimsoll.Welcome.findings:type_name -> plimsoll.Findings
+	20, // 16: plimsoll.Welcome.grants:type_name -> plimsoll.Grants
+	2,  // 17: plimsoll.Standing.state:type_name -> plimsoll.State
+	3,  // 18: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
+	13, // 19: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_ship_proto_init() }
@@ -1604,6 +1656,7 @@ func file_ship_proto_init() {
 		return
 	}
 	file_entry_proto_init()
+	file_grants_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

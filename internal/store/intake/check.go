@@ -38,6 +38,7 @@ func NewChecker(p event.Producer, window time.Duration) Checker {
 type Message struct {
 	report  *wire.Report
 	running *wire.Running
+	grants  *wire.GrantChange
 	seen    uint64
 	batch   *batch
 	parts   []*batch // in place of batch, if it was split
@@ -47,9 +48,10 @@ type Message struct {
 // batch is a wire.Batch whose block has been found to match it.
 type batch struct {
 	*wire.Batch
-	earliest event.Time      // MaxTime if it has no events
-	windows  []ledger.Window // what it adds to each
-	partial  bool            // the host sent it together with the next
+	earliest event.Time            // MaxTime if it has no events
+	windows  []ledger.Window       // what it adds to each
+	tenants  map[string]event.Time // the earliest event of each, if ByGrant
+	partial  bool                  // the host sent it together with the next
 }
 
 type scratch struct {
@@ -61,10 +63,10 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 // Check decodes a message that follows the welcome, and takes it over.
 func (c Checker) Check(up *wire.Up) Message {
-	m := Message{report: up.Report, running: up.Running, seen: up.Seen}
+	m := Message{report: up.Report, running: up.Running, grants: up.Grants, seen: up.Seen}
 	if up.Hello != nil {
 		m.err = errors.New("a second hello")
-	} else if up.Batch != nil {
+	} else if m.err = checkGrantChange(up.Grants); m.err == nil && up.Batch != nil {
 		m.batch = &batch{Batch: up.Batch, earliest: event.MaxTime}
 		if err := c.check(m.batch); err != nil {
 			m.err = fmt.Errorf("the batch at seq %d: %w", up.Batch.FirstSeq, err)
@@ -112,6 +114,9 @@ func (c Checker) check(b *batch) error {
 		return errors.New("its events do not match its checksum")
 	}
 	b.earliest = slices.Min(s.columns.Times)
+	if b.ByGrant {
+		b.tenants = earliestByTenant(&s.columns)
+	}
 	for start, tally := range s.columns.Tallies(c.key, first, c.window) {
 		b.windows = ledger.Merge(b.windows, ledger.Window{Start: start, Tally: tally})
 	}
@@ -140,7 +145,7 @@ func (c Checker) split(whole *wire.Batch, events int, span time.Duration) (parts
 		after := sum.After(seq, part.Fingerprints(nil))
 		parts = append(parts, &batch{partial: true, Batch: &wire.Batch{
 			FirstSeq: uint64(seq), Count: uint32(part.Len()), SumBefore: uint64(sum), Sum: uint64(after),
-			Block: block.Append(nil, &part.Columns), Backlog: whole.Backlog,
+			Block: block.Append(nil, &part.Columns), Backlog: whole.Backlog, ByGrant: whole.ByGrant,
 		}})
 		seq, sum = seq+event.Seq(part.Len()), after
 		part.Reset()

@@ -98,7 +98,7 @@ func (a *admission) recreateForgotten() error {
 func (a *admission) enrolPresent() (err error) {
 	floor := a.draft.head.Floor()
 	if a.hello.Plan.GetKeepTimes() {
-		floor = a.draft.head.Watermark()
+		floor = max(a.draft.head.Watermark(), a.draft.head.Frontier(a.id.Window))
 	}
 	a.present.producer, err = a.draft.enrol(a.notice(a.present, a.freeEpoch(), floor))
 	return err

@@ -19,6 +19,8 @@ type presence struct {
 	bound    event.Time    // the landed one, as last seen
 	risenAt  time.Duration // when it was seen to rise; zero if it has not in this term
 	holdUp   holdUp
+	// newestOwner is the only one that may release a grant. It is nil once that has ended.
+	newestOwner *Session
 }
 
 // seat is what a session was admitted as.
@@ -49,11 +51,17 @@ func (c *Core) join(s *Session) {
 		c.refuse(at.sessions[0], wire.RefusalKind_REFUSAL_BUSY, errors.New("this producer has too many connections"))
 	}
 	s.presence, at.sessions = at, append(at.sessions, s)
+	if s.owns() {
+		at.newestOwner = s
+	}
 }
 
 func (at *presence) leave(s *Session) {
 	at.sessions = slices.DeleteFunc(at.sessions, func(other *Session) bool { return other == s })
 	at.heard = max(at.heard, s.heard)
+	if at.newestOwner == s {
+		at.newestOwner = nil
+	}
 }
 
 func (s *Session) owns() bool { return s.role == wire.Role_ROLE_OWNER }

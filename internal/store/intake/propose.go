@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -34,7 +35,7 @@ const (
 // draft is an entry being built. Every step in it has been taken on head.
 //
 // The steps are taken as they come, though replicas take all batches, then all namings, then all
-// notices. That gives the same result: batches are taken before requests, nothing follows a producer's
+// grants, then all notices. That gives the same result: batches are taken before requests, nothing follows a producer's
 // leaving, a naming never follows its enrolment in one entry, and a fence affects neither.
 type draft struct {
 	flight
@@ -92,6 +93,7 @@ func (c *Core) build(index uint64, now clock.Now) []byte {
 		d.entry.Added = append(d.entry.Added, w.Wire())
 	}
 	d.entry.CellClock, d.entry.CommitLag = int64(t.pacedClock(d.entry, idle)), uint32(index-c.index)
+	d.entry.Frontier = int64(c.nextFrontier(event.Time(d.entry.CellClock), now))
 	must(t.head.Close(index, d.entry, c.id.Window))
 	data, err := proto.Marshal(d.entry)
 	must(err)
@@ -139,7 +141,7 @@ func (c *Core) takeBatches(d *draft) {
 // take moves the first batch of s into the draft, or refuses the session.
 func (c *Core) take(d *draft, s *Session) {
 	b, p := c.tenure.dequeue(s), s.head
-	if err := b.fits(s); err != nil {
+	if err := cmp.Or(b.fits(s), b.granted(d.head, p)); err != nil {
 		c.refuse(s, wire.RefusalKind_REFUSAL_RESYNC, err)
 		return
 	}

@@ -39,6 +39,7 @@ type Session struct {
 	presence      *presence        // nil until it is admitted
 	report        *wire.Report
 	census        census
+	grants        grantChanges
 	since         event.Time // when the report last changed in kind
 	heard         event.Time // the last message, by the cell clock
 	heardAt       time.Duration
@@ -120,6 +121,7 @@ func (c *Core) welcome(s *Session, now clock.Now) {
 		CellId: c.id.Cell, Life: c.id.Life, Epoch: uint32(p.Epoch), EnrolFloor: p.Enrolled.Floor, Replicas: c.cfg.Replicas(),
 		WindowSeconds: uint32(c.id.Window / time.Second),
 		Role:          s.role, Agrees: s.agrees, Reach: uint64(s.reach), Findings: s.findings, Stranded: s.stranded,
+		Grants: p.Grants.Wire(), Published: int64(c.id.Published),
 	}
 	s.findings = nil
 	c.tell(s, w, now)
@@ -147,6 +149,11 @@ func (c *Core) Receive(s *Session, m Message, now clock.Now) {
 		c.tenure.hearClock(r, now)
 		// A copy, so that a session keeps nothing else of a message, however large.
 		s.report = &wire.Report{SavedSeq: r.SavedSeq, BacklogBytes: r.BacklogBytes, Trouble: r.Trouble, Detail: clip(r.Detail)}
+	}
+	if m.grants != nil {
+		if c.changeGrants(s, m.grants, now); s.send == nil {
+			return
+		}
 	}
 	if b := m.batch; b != nil {
 		if b.Backlog {
@@ -246,7 +253,7 @@ func (c *Core) tell(s *Session, w *wire.Welcome, now clock.Now) {
 		s.send(&wire.Down{
 			Welcome: w, Standing: s.applied.Standing(c.index), Credit: uint64(s.credit), AskRunning: int64(s.census.asked),
 			CellClock: int64(c.tenure.cellClock), ClockDoubt: uint32(c.tenure.clocks.Verdict().Doubt),
-			PaceMs: uint32(s.pace.Milliseconds()),
+			PaceMs: uint32(s.pace.Milliseconds()), Grants: s.grants.answer,
 		})
 	}
 }

@@ -33,6 +33,11 @@ var rooms = map[room]cell.Room{ample: cell.RoomAmple, tight: cell.RoomReserve, f
 
 // Watermark returns the applied watermark and who holds it. Only the leader knows why.
 func (c *Core) Watermark(now clock.Now) (cell.Watermark, error) {
+	return c.watermarkHeldBy(func(*ledger.Producer) bool { return true }, now)
+}
+
+// watermarkHeldBy lists only the producers that count.
+func (c *Core) watermarkHeldBy(counts func(*ledger.Producer) bool, now clock.Now) (cell.Watermark, error) {
 	t := c.tenure
 	if t == nil {
 		return cell.Watermark{}, errNotLeader
@@ -45,6 +50,9 @@ func (c *Core) Watermark(now clock.Now) (cell.Watermark, error) {
 		w.SecondsLeft = float64(w.BacklogEvents) / t.backlogPerSec
 	}
 	for p := range c.applied.ByBound() {
+		if !counts(p) {
+			continue
+		}
 		h := c.explain(p, now)
 		if len(w.HeldBy) == mostHolders || len(w.HeldBy) >= leastHolders && h.Reason == cell.Healthy && p.Bound >= c.id.Published {
 			break

@@ -1,0 +1,72 @@
+package intake
+
+import (
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/store/ledger"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// connectWithin is how long a new leader's frontier waits for the hosts that have kept up with it.
+const connectWithin = 2 * time.Second
+
+// nextFrontier returns the frontier for an entry with the given clock, or Unset if it has nothing to
+// add to the watermark. Passing a host is always safe. Waiting for one spares its events a move.
+func (c *Core) nextFrontier(entryClock event.Time, now clock.Now) event.Time {
+	t, window := c.tenure, c.id.Window
+	from, to := t.head.Frontier(window), min(entryClock, t.cellClock).Window(window)
+	if to <= from || !t.head.FrontierMayRise() {
+		return event.Unset
+	}
+	passed := 0
+	for p := range t.head.Behind(to) {
+		if !c.mayPass(p, from, now) {
+			to = p.Bound.Window(window)
+			break
+		}
+		passed++
+	}
+	if passed == len(t.head.Minimum()) { // no host vouches for the time
+		to = min(entryClock, t.cellClock).Add(-ledger.IdleLag).Window(window)
+	}
+	if passed == 0 || to <= from || t.head.Minimum()[0].Bound >= to {
+		return event.Unset
+	}
+	return to
+}
+
+// mayPass reports whether the frontier goes on without a producer.
+func (c *Core) mayPass(p *ledger.Producer, frontier event.Time, now clock.Now) bool {
+	if p.Grants.HasAll() {
+		return false
+	}
+	if now.Boot-c.tenure.began < connectWithin && p.Bound >= frontier {
+		return false
+	}
+	h := c.explain(p, now)
+	switch h.Reason {
+	case cell.Unreachable, cell.Fenced, cell.Forked, cell.Damaged:
+		return true
+	case cell.Backlog: // a healthy host is not to blame for a slow store
+		return h.Cause != cell.CauseStoreSlow && h.Cause != cell.CauseStoreBusy
+	}
+	return false
+}
+
+// TenantWatermark is Watermark for one tenant. It lists the producers that keep the tenant's next
+// window from being final: those with a grant for it, and those that the frontier waits for.
+func (c *Core) TenantWatermark(tenant string, now clock.Now) (cell.Watermark, error) {
+	l, window := c.applied, c.id.Window
+	at, frontier := l.TenantWatermark(tenant, window), l.Frontier(window)
+	end := at.Window(window).Add(window)
+	w, err := c.watermarkHeldBy(func(p *ledger.Producer) bool {
+		if max(p.Bound, p.Grants.From(tenant)) < end {
+			return true
+		}
+		return p.Bound < end && frontier < end && !c.mayPass(p, frontier, now)
+	}, now)
+	w.Watermark = at
+	return w, err
+}
