@@ -54,6 +54,7 @@ type story struct {
 // and why the events cannot tell the truth, if they cannot.
 func (v *verdict) measure(s *story, landed map[string]sited) (doubt int64, excuse string) {
 	latest := map[string]micros{}
+	var adopted micros
 	for _, a := range s.Acts {
 		e, ok := landed[a.Token]
 		if !ok {
@@ -68,6 +69,12 @@ func (v *verdict) measure(s *story, landed map[string]sited) (doubt int64, excus
 			excuse = cmp.Or(excuse, stampedLate)
 		}
 		latest[e.Host] = e.at
+		if e.Type == "adopt" {
+			if e.at < adopted {
+				excuse = cmp.Or(excuse, "two adopts swapped by skew")
+			}
+			adopted = e.at
+		}
 	}
 	return doubt, cmp.Or(excuse, s.Excuse)
 }

@@ -17,8 +17,6 @@ type host struct {
 	daemon     *daemon
 	stopWriter func()
 
-	forked        bool   // it has run beside a file copy, is that copy, or came back after being declared lost
-	lost          uint64 // the last epoch that was declared lost
 	onceConfirmed func() // the rest of a fault that an unconfirmed recovery holds up
 }
 
@@ -131,7 +129,6 @@ func (h *host) declaration(epoch uint64) []string {
 
 func (h *host) declareLost(epoch uint64) {
 	h.lab.note(faultDeclared, h.host)
-	h.lost = epoch
 	h.cell.operate(h.declaration(epoch)...)
 }
 
@@ -190,7 +187,6 @@ var hostFaults = map[string]func(h *host, s float64){
 		h.lab.note(faultForked, h.host)
 		h.strand(s)
 		h.declareLost(epoch)
-		h.forked = true
 		h.lab.sleep(s)
 		h.start()
 		h.awaitEpochAfter(epoch)
@@ -240,7 +236,6 @@ func (h *host) race(s float64) *host {
 	h.lab.note(faultForked, h.host)
 	h.strand(s)
 	twin := h.clone()
-	h.forked, twin.forked = true, true
 	h.cut(true)
 	twin.cut(true)
 	h.boot()
@@ -265,8 +260,6 @@ func (h *host) race(s float64) *host {
 // endRace waits for either copy to leave their epoch, and s seconds later retires the clone.
 func (h *host) endRace(twin *host, epoch uint64, s float64) {
 	h.lab.await("a copy of "+h.host+" to fork", func() bool {
-		h.answerDoubt()
-		twin.answerDoubt()
 		return max(h.epoch(), twin.epoch()) > epoch
 	})
 	h.lab.sleep(s)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
-	"regexp"
 	"strings"
 )
 
@@ -35,33 +34,6 @@ func (h *host) status() agentStatus {
 
 func (h *host) awaitConnection() {
 	h.awaitStatus("connect", func(s agentStatus) bool { return s.Connected })
-}
-
-// awaitBranch waits for a new epoch. If the agent asks how far it had landed, it is told.
-func (h *host) awaitBranch(old, landed uint64) {
-	h.awaitStatus("go on", func(s agentStatus) bool {
-		if strings.Contains(s.Detail, "journal landed") {
-			h.stop()
-			h.lab.run("journal", "landed", "--dir", h.dir(), "--through", fmt.Sprint(landed))
-			h.start()
-		}
-		return s.Epoch > old
-	})
-}
-
-var doubt = regexp.MustCompile(`events \d+ to (\d+) may have been billed.* --epoch (\d+)`)
-
-// answerDoubt answers a recovered cell's question as the runbook says for an epoch that was not lost, and that no clone shipped.
-// Only a host with a fork has cause to ask, so any other is left to stall.
-func (h *host) answerDoubt() {
-	if !h.forked || !h.running() || !strings.HasPrefix(h.lab.Scenario, "recover") {
-		return
-	}
-	if asked := doubt.FindStringSubmatch(h.status().Detail); asked != nil && asked[2] != fmt.Sprint(h.lost) {
-		h.stop()
-		h.lab.run("journal", "landed", "--dir", h.dir(), "--epoch", asked[2], "--through", asked[1])
-		h.start()
-	}
 }
 
 // twins runs each journal beside a file copy of it, and each holds a time. Nothing is cut off, so no hold may be moved.

@@ -324,14 +324,10 @@ func (c *cell) leader() (leader int) {
 }
 
 // settle waits until the watermark has passed the present.
-func (c *cell) settle() { c.settleWith(func() {}) }
-
-// settleWith does the same, and calls tend again and again meanwhile.
-func (c *cell) settleWith(tend func()) {
+func (c *cell) settle() {
 	goal := now()
 	var reply watermarkReply
 	c.await("the watermark to pass "+goal.String(), func() bool {
-		tend()
 		return c.ask("/v1/watermark", &reply) && reply.Watermark > goal
 	})
 }

@@ -148,7 +148,7 @@ func (h *history) inherited(s *stay, heard []sited) terms {
 	var last *sited
 	for i, e := range heard {
 		inReach := (e.cell == first.cell || h.crosses[first.usage]) && e.at <= first.at+slack && (s.stop == nil || e.at <= s.stop.at)
-		if inReach && (last == nil || placeOrder(e, *last) > 0) {
+		if inReach && (last == nil || e.at >= last.at) {
 			last = &heard[i]
 		}
 	}
@@ -203,24 +203,14 @@ func (h *history) coverEnd(e sited, next *sited, cuts []sited) micros {
 		}
 		return end
 	}
+	if adopted, ok := nextAdopt(e, cuts); ok && adopted <= end {
+		return adopted
+	}
 	if slices.ContainsFunc(h.events, func(stop sited) bool {
 		return stop.machine() == e.machine() && stop.Epoch == e.Epoch && stop.isStop() && stop.Seq > e.Seq && stop.at < e.at
 	}) {
 		return e.at
 	}
-	return guessEnd(e, end, cuts)
-}
-
-// guessEnd is rule 5's part about cuts.
-func guessEnd(e sited, leaseEnd micros, cuts []sited) micros {
-	first := slices.IndexFunc(cuts, func(cut sited) bool {
-		passedOver := cut.isStop() && cut.machine() != e.machine() && cut.at < e.at+slack
-		return placeOrder(cut, e) > 0 && !passedOver
-	})
-	if first >= 0 && cuts[first].Type == "adopt" && cuts[first].at <= leaseEnd {
-		return cuts[first].at
-	}
-	end := leaseEnd
 	for _, cut := range cuts {
 		own := cut.machine() == e.machine()
 		if own && placeOrder(cut, e) > 0 || !own && (cut.at > e.at || cut.Type != "claim" && cut.at > e.at-slack) {
@@ -228,6 +218,17 @@ func guessEnd(e sited, leaseEnd micros, cuts []sited) micros {
 		}
 	}
 	return end
+}
+
+// nextAdopt gives the place of the first cut after e, if that is an adopt.
+func nextAdopt(e sited, cuts []sited) (at micros, ok bool) {
+	for _, cut := range cuts {
+		passedOver := cut.isStop() && cut.machine() != e.machine() && cut.at < e.at+slack
+		if placeOrder(cut, e) > 0 && !passedOver {
+			return cut.at, cut.Type == "adopt"
+		}
+	}
+	return 0, false
 }
 
 // piece is time that is charged at one size.

@@ -329,11 +329,7 @@ func recoverCell(c *cell, rng *rand.Rand, missed func(*host) (again func()), abs
 			h.onceConfirmed()
 		}
 	}
-	c.settleWith(func() {
-		for _, h := range c.disks {
-			h.answerDoubt()
-		}
-	})
+	c.settle()
 	if after, err := c.read("jsonl", early...); err != nil || !reflect.DeepEqual(before, after) {
 		c.broken("a cursor that the survivor had followed %d events, and now %d: %v", len(before), len(after), err)
 	}
@@ -367,13 +363,11 @@ func missedAbsence(h *host) func() {
 	h.cell.awaitLanding(h)
 	h.strand(2)
 	h.declareLost(1)
-	var before struct{ Hosts []hostState }
-	h.lab.await("the loss", func() bool { return h.cell.ask("/v1/hosts?host="+h.host, &before) })
 	return func() {
 		h.start()
 		h.awaitStatus("wait for the confirmation", agentStatus.awaitsConfirmation)
 		h.declareLost(1)
-		h.awaitBranch(1, before.Hosts[0].LandedSeq)
+		h.awaitEpochAfter(1)
 	}
 }
 
@@ -381,19 +375,17 @@ func missedAbsence(h *host) func() {
 // The survivor has missed events of that disk which were billed. They must not be billed again.
 func recoverAndReturn(c *cell, rng *rand.Rand) {
 	h := c.hosts[2]
-	var before struct{ Hosts []hostState }
 	c.note(faultForked, h.host)
 	c.note(faultForgotten, h.host)
 	recoverCell(c, rng, func(*host) func() {
 		c.sleep(4)
 		h.strand(1)
 		h.declareLost(1)
-		c.await("the loss", func() bool { return c.ask("/v1/hosts?host="+h.host, &before) })
 		c.sleep(4) // for the windows to close
 		return func() { h.declareLost(1) }
 	})
 	h.start()
-	h.awaitBranch(1, before.Hosts[0].LandedSeq)
+	h.awaitEpochAfter(1)
 	c.awaitLanding(h)
 	c.settle()
 }

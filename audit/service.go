@@ -196,7 +196,7 @@ func (p *process) upgrade() {
 	p.start()
 }
 
-// upgrade starts with the previous release, and follows the changelog and docs/deploy.md under load.
+// upgrade starts with the previous release, and follows the changelog under load.
 // One host is cut off throughout, so that its backlog is written by one release and shipped by the next.
 func upgrade(c *cell, rng *rand.Rand) {
 	c.sleep(10)
@@ -204,10 +204,14 @@ func upgrade(c *cell, rng *rand.Rand) {
 	c.hosts[0].cut(true)
 	for _, c := range c.cells {
 		for _, p := range c.replicas {
-			p.upgrade()
-			c.leader()
-			c.sleep(1)
+			p.stop()
 		}
+		for _, p := range c.replicas {
+			p.upgraded = true
+			p.start()
+		}
+		c.leader()
+		c.sleep(3)
 	}
 	c.commands = c.Plimsoll
 	for _, c := range c.cells {

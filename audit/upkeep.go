@@ -115,14 +115,13 @@ func retention(c *cell, rng *rand.Rand) {
 	c.note(faultForked, h.host)
 	c.awaitLanding(h)
 	h.stopWriter()
-	shared := h.status().Saved
 	h.stop()
 	twin := h.clone()
 	h.boot()
 	c.awaitLanding(h)
 	trim()
-	twin.boot() // the log that it would compare itself with is gone
-	twin.awaitBranch(1, shared)
+	twin.boot() // after the log that has their common past is gone
+	twin.awaitEpochAfter(1)
 	c.awaitLanding(twin)
 	twin.discard()
 	for _, biller := range c.billers {
