@@ -181,6 +181,32 @@ paths:
       operationId: unregisterReader
       summary: Stop retention from waiting for a reader.
       responses: *done
+  /v1/names:
+    post:
+      tags: [store]
+      operationId: nameEvents
+      summary: What landed events are called. The biller keeps this for `cell recover --bills`.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                life: {type: string, description: "Of the cursors with which the events were read, in decimal."}
+                events:
+                  type: array
+                  items:
+                    type: object
+                    properties:
+                      host: {type: string}
+                      epoch: {type: integer}
+                      ends: {type: array, items: {type: integer}, description: "Ranges in order, each as the seq before its first event and the seq of its last."}
+      responses:
+        "200":
+          description: An opaque set of names.
+          content: {application/json: {schema: {type: object, required: [names], properties: {names: {type: string, format: byte}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/hosts:
     get:
       tags: [store]

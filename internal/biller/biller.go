@@ -69,6 +69,7 @@ type Config struct {
 type source interface {
 	Status(context.Context) (cell.Status, error)
 	RegisterClosed(ctx context.Context, name string, cursor cell.Cursor, closedThrough event.Time) error
+	Names(context.Context, cell.NamesRequest) (cell.Names, error)
 	// each calls visit with each page of a stream, until either fails. A stream that ends gives io.EOF.
 	each(ctx context.Context, options reader.StreamOptions, visit func(*reader.Page) error) error
 }

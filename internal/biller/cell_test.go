@@ -10,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/reader"
 )
 
@@ -45,6 +46,15 @@ func (c *fakeCell) sealing(t event.Time) uint64 {
 
 func (c *fakeCell) Status(context.Context) (cell.Status, error) {
 	return cell.Status{Cell: string(rune(c.id)), CellID: c.id, WindowSeconds: int64(c.window / time.Second)}, nil
+}
+
+// Names takes each producer for one run.
+func (c *fakeCell) Names(_ context.Context, request cell.NamesRequest) (cell.Names, error) {
+	names := runs.Set{}
+	for _, e := range request.Events {
+		names.Add(runs.Derived([]byte(e.String()), ""), runs.RangesOf(e.Ends))
+	}
+	return cell.Names{Names: names.Encode()}, nil
 }
 
 func (c *fakeCell) RegisterClosed(_ context.Context, _ string, cursor cell.Cursor, _ event.Time) error {

@@ -212,6 +212,7 @@ func (w *writer) write(write *billdb.Write, staged []stagedWrite) error {
 		return err
 	}
 	base := w.session.Base()
+	write.Names = w.nameEvents(w.ctx, write.Windows)
 	err = w.ask(w.ctx, func(ctx context.Context) error {
 		write.ClosedAt = event.TimeOf(time.Now())
 		return w.session.Write(ctx, write)

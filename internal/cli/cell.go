@@ -125,17 +125,34 @@ func (cmd *cellVouchCmd) Run(ctx context.Context, c *console) error {
 type cellRecoverCmd struct {
 	replicaFlags
 	Watermark *event.Time `help:"The highest watermark that any reader has seen, in RFC 3339. Too high delays reads, and the future is refused; too low can change a billed window." placeholder:"TIME"`
-	Confirm   bool        `help:"The second step: every host has reconnected or been adopted again, so the watermark may move."`
+	Bills     string      `help:"The second step: the database of the stopped biller, as for its --db, which says exactly what was billed." placeholder:"PATH|URL"`
+	Confirm   bool        `help:"The last step: every host has reconnected or been adopted again, so the watermark may move."`
 }
 
 func (cmd *cellRecoverCmd) checkFlags() error {
-	if cmd.Confirm == (cmd.Watermark != nil) {
-		return usagef("give --watermark to start a recovery, or --confirm to end one")
+	steps := 0
+	for _, given := range []bool{cmd.Watermark != nil, cmd.Bills != "", cmd.Confirm} {
+		if given {
+			steps++
+		}
+	}
+	if steps != 1 {
+		return usagef("give --watermark to start a recovery, then --bills, and then --confirm to end it")
+	}
+	if cmd.Bills != "" {
+		db := dbFlags{DB: cmd.Bills}
+		if err := db.checkDB(cmd.Insecure); err != nil {
+			return err
+		}
+		cmd.Bills = db.DB
 	}
 	return cmd.replicaFlags.checkFlags()
 }
 
 func (cmd *cellRecoverCmd) Run(ctx context.Context, c *console) error {
+	if cmd.Bills != "" {
+		return cmd.giveBills(ctx, c)
+	}
 	if cmd.Confirm {
 		if err := cmd.call(ctx, c, http.MethodPost, "/v1/cell/confirm", nil, nil); err != nil {
 			return err
@@ -148,6 +165,7 @@ func (cmd *cellRecoverCmd) Run(ctx context.Context, c *console) error {
 		return err
 	}
 	_, err = fmt.Fprintf(c.Out, "Cell %s starts again from %s. Empty replicas at its other addresses join by themselves.\n"+
+		"Now stop the billers, and run:\n  plimsoll cell recover --store %[2]s --replica %[2]s --bills DB\n"+
 		"Once every host has reconnected or been adopted again, run:\n  plimsoll cell recover --store %[2]s --replica ADDR --confirm\n",
 		m.Identity.Name, cmp.Or(m.Addr, cmd.Replica))
 	return err

@@ -33,6 +33,8 @@ func (s *server) mountAPI(mux *http.ServeMux) {
 	route("POST /v1/hosts/{host}/{epoch}/fence", s.fence, link.Operator)
 	route("POST /v1/hosts/{host}/{epoch}/lost", s.declareLost, link.Operator)
 	route("POST /v1/cell/accept-clocks", s.acceptClocks, link.Operator)
+	mux.HandleFunc("POST /v1/names", link.Require(s.names, link.Reader, link.Operator))
+	route("POST /v1/cell/bills", s.takeBills, link.Operator)
 	route("POST /v1/cell/confirm", s.confirmRecovery, link.Operator)
 }
 

@@ -76,17 +76,22 @@ func (j *Journal) Disown() error {
 	return j.setState(state)
 }
 
-// Dispute takes it that the names of some events, and of all later ones, do not tell them from
-// another copy's. Those in doubt may have landed, so they are never sent, and the store comes to owe
-// their loss. The later ones land under new names. No commit job may be under way.
+// Dispute takes it that another copy may have given some events' names to other events. These can
+// neither be trusted to have landed nor be sent under new names, as a third copy may have them under
+// the old. So they are never sent, and get names that the store will come to owe. The journal goes on
+// in a new run. No commit job may be under way.
 func (j *Journal) Dispute(doubt runs.Range) error {
+	owed, err := j.newRun()
+	if err != nil {
+		return err
+	}
 	run, err := j.newRun()
 	if err != nil {
 		return err
 	}
 	state := j.state
 	e := &state.Enrolment
-	e.Runs = e.Runs.Splice(runs.Table{{Run: run, After: doubt.After}})
+	e.Runs = e.Runs.Rename(doubt, owed).Begin(run, j.Saved().Seq)
 	e.Disputed = e.Disputed.With(runs.Between(doubt.After, doubt.Through))
 	e.Shared = new(doubt.After)
 	return j.setState(state)

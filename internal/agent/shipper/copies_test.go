@@ -340,7 +340,7 @@ func TestP1ACloneOfARunningProcessLosesNothingUnseen(t *testing.T) {
 		clone.save(1)
 		m.save(4)
 		w.run(3 * time.Second)
-		w.wantAllLanded(names[:min(own, 3)]...)
+		w.wantAllLanded(names...)
 		w.wantOneLoss()
 		w.run(time.Second)
 		w.wantCurrentWatermark()

@@ -95,7 +95,7 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 		return err
 	}
 	at := position(st)
-	if s.finished(st) {
+	if s.finished(w, st) {
 		if w.Agrees {
 			s.landed(st)
 		}
@@ -105,7 +105,7 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 		return err
 	}
 	if s.limit.seq <= at.Seq && !s.mayIdle(at.Seq) {
-		return s.cannotGoOn(st)
+		return s.cannotGoOn(w, st)
 	}
 	s.sent, s.promised = at, event.Time(st.Bound)
 	s.landed(st)
@@ -144,37 +144,43 @@ func (s *Shipper) checkNames(w *wire.Welcome, st *wire.Standing) error {
 		return err
 	}
 	saved := s.j.Saved().Seq
-	disputed := runs.Range{After: min(doubt[0].After, saved), Through: min(doubt[len(doubt)-1].Through, saved)}
+	runEnd := s.j.State().Enrolment.Runs.RunEnd(doubt[len(doubt)-1].Through) // the other copy may land more of it
+	disputed := runs.Range{After: min(doubt[0].After, saved), Through: min(runEnd, saved)}
 	why := fmt.Errorf("the events after %d cannot be told from those of another copy: %w", disputed.After, ErrReconnect)
 	return cmp.Or(s.j.Dispute(disputed), why)
 }
 
 // ambiguous returns the events whose names have landed, though perhaps for other events.
 func (s *Shipper) ambiguous(w *wire.Welcome, st *wire.Standing) (runs.Ranges, error) {
-	at, verified := position(st), s.j.Verified().Seq
-	e, unverified := s.j.State().Enrolment, runs.Between(verified, runs.End)
-	if s.findings.landed.Has(s.j.Saved().Seq + 1) { // the present run goes on elsewhere too
-		return s.findings.landed.Within(unverified).With(runs.Between(s.j.Saved().Seq, s.j.Saved().Seq+1)), nil
+	at, verified, saved := position(st), s.j.Verified().Seq, s.j.Saved().Seq
+	unchecked := s.findings.landed.Within(runs.Between(verified, runs.End))
+	if s.findings.landed.Has(saved + 1) { // the present run goes on elsewhere too
+		return unchecked.With(runs.Between(saved, saved+1)), nil
 	}
-	if !w.Agrees { // there is no checksum to compare, and one run stands for a whole epoch of version 1
-		return e.Runs.Of(runs.Derived(e.JournalID, "")).Within(s.findings.landed).Within(unverified), nil
+	if w.Agrees {
+		probe, err := s.j.Probe(at.Seq)
+		if err != nil {
+			return nil, err
+		}
+		if probe.Known && probe.Sum != at.Sum {
+			return runs.Between(min(verified, at.Seq-1), at.Seq), nil
+		}
+		unchecked = unchecked.Without(runs.Between(0, at.Seq))
 	}
-	probe, err := s.j.Probe(at.Seq)
-	if err != nil || !probe.Known || probe.Sum == at.Sum {
-		return nil, err
-	}
-	return runs.Between(min(verified, at.Seq-1), at.Seq), nil
+	// One run stands for a whole epoch of version 1, however its copies differed.
+	e := s.j.State().Enrolment
+	return unchecked.Within(e.Runs.Of(runs.Derived(e.JournalID, ""))), nil
 }
 
 // finished reports whether the journal is sealed, its epoch has left, and nothing of it is missing.
-func (s *Shipper) finished(st *wire.Standing) bool {
+func (s *Shipper) finished(w *wire.Welcome, st *wire.Standing) bool {
 	unlanded := runs.Between(0, s.j.Saved().Seq).Without(s.findings.landed)
-	return s.j == s.own && s.j.State().Seal != nil && hasLeft(st) && len(unlanded) == 0 && !s.witnessSawMore(st)
+	return s.j == s.own && s.j.State().Seal != nil && hasLeft(st) && len(unlanded) == 0 && !s.witnessSawMore(w, st)
 }
 
-// witnessSawMore reports whether the epoch has left without events that this journal is known to lack.
-func (s *Shipper) witnessSawMore(st *wire.Standing) bool {
-	return hasLeft(st) && event.Seq(st.Seq) < s.j.State().Enrolment.Witnessed
+// witnessSawMore reports whether the epoch has left or was closed without events that this journal is known to lack.
+func (s *Shipper) witnessSawMore(w *wire.Welcome, st *wire.Standing) bool {
+	return w.Role == wire.Role_ROLE_GUEST && event.Seq(st.Seq) < s.j.State().Enrolment.Witnessed
 }
 
 // findLimit finds the first event that cannot be sent under the welcomed epoch.
@@ -222,7 +228,7 @@ func (s *Shipper) mayIdle(landed event.Seq) bool {
 }
 
 // cannotGoOn deals with an epoch under which the next event cannot be sent.
-func (s *Shipper) cannotGoOn(st *wire.Standing) error {
+func (s *Shipper) cannotGoOn(w *wire.Welcome, st *wire.Standing) error {
 	switch {
 	case errors.Is(s.limit.why, errUnconfirmed):
 		return s.limit.why
@@ -230,7 +236,7 @@ func (s *Shipper) cannotGoOn(st *wire.Standing) error {
 		s.givenUp[s.j.State().Epoch] = true
 		return fmt.Errorf("epoch %d cannot be sent again: %w: %w", s.j.State().Epoch, s.limit.why, ErrReconnect)
 	}
-	return s.branch(s.limit.why, s.witnessSawMore(st))
+	return s.branch(s.limit.why, s.witnessSawMore(w, st))
 }
 
 // checkHolds fails if the landed bound has passed a live hold. A new epoch starts at the watermark,

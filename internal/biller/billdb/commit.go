@@ -16,6 +16,7 @@ import (
 type Write struct {
 	Windows  []*core.Window // the whole ones are consecutive, from where the last ended; no two have one start
 	ClosedAt event.Time
+	Names    []Named // of the whole windows' events
 	// Tenants are those that windows will name. Adding them beforehand keeps a window's commit small.
 	Tenants    []string
 	Pages      []history.Page
@@ -60,11 +61,14 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 		kept = core.Retain(append(older, w.Checkpoint), next.closedThrough)
 	}
 	err := s.commit(ctx, next, func(tx *sql.Tx) error {
-		err := s.db.insert(ctx, tx, &s.directory.rows, &bills.windows, &bills.sheets, &bills.adjustments, &bills.unresolved, pageTable(w.Pages))
+		err := s.db.insert(ctx, tx, &s.directory.rows, &bills.windows, &bills.sheets, &bills.adjustments, &bills.unresolved, pageTable(w.Pages), namesTable(w.Names))
 		if err == nil {
 			err = s.writeParts(ctx, tx, w.Windows, next.closedThrough)
 		}
 		if err != nil || w.Checkpoint == nil {
+			return err
+		}
+		if err := s.db.joinNames(ctx, tx); err != nil {
 			return err
 		}
 		return s.db.keepCheckpoints(ctx, tx, kept)

@@ -57,6 +57,8 @@ CREATE TABLE unresolved (
 	window_start BIGINT NOT NULL, number BIGINT NOT NULL, for_window_start BIGINT NOT NULL, reason TEXT NOT NULL,
 	tenant TEXT NOT NULL, sandbox TEXT NOT NULL, cell TEXT NOT NULL, detail TEXT NOT NULL, PRIMARY KEY (window_start, number));
 CREATE INDEX resealed ON unresolved (for_window_start) WHERE reason = 'resealed';
+CREATE TABLE names (
+	slot INTEGER NOT NULL, window_start BIGINT NOT NULL, window_end BIGINT NOT NULL, names {bytes} NOT NULL, PRIMARY KEY (slot, window_start));
 CREATE TABLE checkpoints (as_of BIGINT PRIMARY KEY, state TEXT NOT NULL);
 CREATE TABLE pages (file BIGINT NOT NULL, last BIGINT NOT NULL, data {bytes} NOT NULL, PRIMARY KEY (file, last));
 CREATE TABLE drafts (window_start BIGINT PRIMARY KEY, window_end BIGINT NOT NULL, lines {bytes} NOT NULL)` + earlyTables

@@ -24,6 +24,7 @@ type Closer struct {
 	cursors  []cell.Cursor
 	lives    []uint64
 	tallies  []event.Tally
+	seqs     []Seqs
 	disputes []billing.Unresolved
 }
 
@@ -35,6 +36,7 @@ func (c *Closer) load(from *Checkpoint) error {
 		return fmt.Errorf("%w: its checkpoint is for other cells", billing.ErrBadState)
 	}
 	c.cursors, c.lives, c.tallies = from.Cursors, from.Lives, slices.Clone(from.Tallies)
+	c.seqs = cloneSeqs(from.Seqs, c.Cells)
 	for _, dispute := range from.Disputes {
 		billed, err := c.Billed(dispute.For, dispute.For+1)
 		if err != nil {
@@ -70,6 +72,9 @@ func (c *Closer) Close(s *Sealed) (commit Commit, err error) {
 		if commit.First, err = c.begin(s); err != nil {
 			return commit, err
 		}
+	}
+	for i := range s.cells {
+		c.seqs[i] = c.seqs[i].with(s.cells[i].seqs)
 	}
 	if start < c.From { // a window that is left out cannot be adjusted
 		c.book.Since = max(c.book.Since, start.Add(c.Window))
@@ -108,8 +113,8 @@ func (c *Closer) note(s *Sealed, cursor func(*sealedCell) cell.Cursor) {
 }
 
 func (c *Closer) closeWindow(s *Sealed, start event.Time) *Window {
-	w := &Window{Start: start, End: s.End, Tallies: c.tallies, Bill: c.book.Close()}
-	c.tallies = make([]event.Tally, c.Cells)
+	w := &Window{Start: start, End: s.End, Tallies: c.tallies, Seqs: c.seqs, Lives: c.lives, Bill: c.book.Close()}
+	c.tallies, c.seqs = make([]event.Tally, c.Cells), make([]Seqs, c.Cells)
 	switch {
 	case start < c.saved.ClosedThrough:
 		return nil
@@ -130,7 +135,7 @@ func (c *Closer) closeWindow(s *Sealed, start event.Time) *Window {
 // Checkpoint saves the book as it is, and returns how many bytes that took. A slice must have been closed.
 func (c *Closer) Checkpoint() (*Checkpoint, int64, error) {
 	state, written, err := c.book.Save()
-	return &Checkpoint{state, c.cursors, c.lives, slices.Clone(c.tallies), slices.Clone(c.disputes)}, written, err
+	return &Checkpoint{state, c.cursors, c.lives, slices.Clone(c.tallies), cloneSeqs(c.seqs, c.Cells), slices.Clone(c.disputes)}, written, err
 }
 
 // check refuses a slice of the window at start, unless all that a cell has of it was read. An empty

@@ -54,6 +54,7 @@ type Checkpoint struct {
 	// Lives are those that the cells were in, and Tallies what they have given of AsOf's window before it.
 	Lives    []uint64             `json:"lives"`
 	Tallies  []event.Tally        `json:"tallies"`
+	Seqs     []Seqs               `json:"seqs,omitzero"`     // at least the events of those tallies
 	Disputes []billing.Unresolved `json:"disputes,omitzero"` // that no window has recorded yet
 }
 
@@ -89,6 +90,8 @@ type Window struct {
 	// Losses. It says how far each tenant's windows are closed with it.
 	Closed  *billing.Progress
 	Tallies []event.Tally // by cell
+	Seqs    []Seqs        // by cell, in those Lives
+	Lives   []uint64
 	Losses  []Loss
 	billing.Bill
 }
@@ -125,6 +128,7 @@ func New(config Config, saved Saved) (*Intake, *Closer, error) {
 		return nil, nil, fmt.Errorf("the database has left out the windows before %v; give --from that time or a later one, or use a new --db", saved.ClosedThrough)
 	}
 	c := &Closer{Config: config, saved: saved, book: billing.New(config.Options, saved.LastFile+1), tallies: make([]event.Tally, config.Cells)}
+	c.seqs = make([]Seqs, config.Cells)
 	c.early = SavedEarly{Closed: saved.Early.Closed, Events: map[event.Time]uint64{}}
 	maps.Copy(c.early.Events, saved.Early.Events)
 	if saved.Checkpoint != nil {

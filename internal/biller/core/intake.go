@@ -32,6 +32,7 @@ type feed struct {
 	opening   *Opening // nil until the first page
 	watermark event.Time
 	manifests map[event.Time]cell.Manifest
+	seqs      seqsByWindow
 	marks     []mark           // rising
 	compared  event.Time       // the closed windows before this have been handed on for comparison
 	final     billing.Progress // the end of the last window that it has shown to be final for each tenant
@@ -70,6 +71,7 @@ type sealedCell struct {
 	opening       *Opening
 	life          uint64
 	before, after cell.Cursor   // to resume from the slice's start and end
+	seqs          Seqs          // of its window, as far as they have been read and no earlier slice has them
 	manifest      cell.Manifest // if the slice ends a window
 	// The cell has sealed the closed windows in [from, to) since the last slice, with these tallies.
 	from, to event.Time
@@ -80,7 +82,7 @@ func newIntake(config Config, saved Saved, book *billing.Book) *Intake {
 	in := &Intake{Folder: book.Folder(), config: config, saved: saved, grain: book.Grain(), next: book.AsOf, first: event.MaxTime}
 	in.early = newEarlyIntake(config.Cells, saved.Checkpoint)
 	for range config.Cells {
-		in.feeds = append(in.feeds, &feed{manifests: map[event.Time]cell.Manifest{}})
+		in.feeds = append(in.feeds, &feed{manifests: map[event.Time]cell.Manifest{}, seqs: seqsByWindow{}})
 	}
 	return in
 }
@@ -102,6 +104,7 @@ func (in *Intake) take(pages [][]*reader.Page) error {
 			for _, batch := range page.Batches {
 				if batch.Len() > 0 {
 					batches = append(batches, BatchOf(i, batch))
+					f.seqs.note(batch, in.next, in.config.Window)
 					in.now = max(in.now, batch.Times[batch.Len()-1])
 				}
 			}
@@ -211,6 +214,7 @@ func (in *Intake) Next() *Sealed {
 	sealed := &Sealed{Slice: slice}
 	for _, f := range in.feeds {
 		c := sealedCell{opening: f.opening, life: f.cursor.Life, before: f.resumeAt(slice.Start), after: f.resumeAt(slice.End)}
+		c.seqs = f.seqs.take(slice.Start.Window(window))
 		in.sealedAgain(f, &c)
 		if start := slice.Start.Window(window); slice.End == start.Add(window) {
 			c.manifest = f.manifests[start]

@@ -136,7 +136,7 @@ func (c *Core) TakeBills(part *wire.Bills, from event.Time, done func(error), no
 		case event.Time(part.Before) > c.id.Published:
 			return cell.Errorf(cell.Conflict, "the biller has closed windows up to %v, and the recovery was given the lower watermark %v: recover again",
 				event.Time(part.Before), c.id.Published)
-		case from > watermark.Window(c.id.Window) && watermark != event.Unset:
+		case from > watermark.Window(c.id.Window):
 			return cell.Errorf(cell.Conflict, "the biller's record of events begins at %v, after the survivor's watermark, %v: go on without it", from, watermark)
 		}
 		return d.control(&wire.Control{Change: &wire.Control_Bills{Bills: part}})

@@ -160,6 +160,7 @@ func (b *billerRun) checkWindows() (histories map[string][]truth.Landed, until e
 	if sealed := b.check.current.watermark.Window(window); until != sealed && len(b.check.current.landed) > 0 {
 		b.t.Fatalf("the biller has closed up to %s, and the cell has sealed up to %s", show(until), show(sealed))
 	}
+	b.checkNames(db, billedIn)
 	histories = map[string][]truth.Landed{}
 	for _, r := range b.replays {
 		for f, at := range r.life.landed {

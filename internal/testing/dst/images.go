@@ -72,14 +72,14 @@ func (h *host) excuse() {
 }
 
 // wasRetiredByACopy reports whether a disk that is being destroyed has gone on under an epoch that
-// another copy retired, without having reached the store since.
+// another copy retired or closed, without having reached the store since.
 func (h *host) wasRetiredByACopy() bool {
 	own := inspect(h.disk)
 	if own == nil {
 		return false
 	}
 	p := h.check.current.find(own.Producer())
-	return p != nil && p.left && p.loss == nil && p.runs.Tip() != own.State().Enrolment.Runs.Tip()
+	return p != nil && (p.left || p.closed) && p.loss == nil && p.runs.Tip() != own.State().Enrolment.Runs.Tip()
 }
 
 // hasTwin reports whether a block-level image can own the epoch of a disk that is being destroyed, or

@@ -21,6 +21,7 @@ import (
 	"github.com/getkin/kin-openapi/routers"
 	"github.com/getkin/kin-openapi/routers/legacy"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/cli"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -208,6 +209,8 @@ func TestBothServersKeepToTheOpenAPIFile(t *testing.T) {
 	c.call(replica, "GET /v1/events?cursor=junk", "", 400)
 	c.call(replica, "PUT /v1/readers/billing", fmt.Sprintf(`{"cursor":%q}`, page["cursor"]), 200)
 	c.call(replica, "GET /v1/readers", "", 200)
+	life := testkit.Must(cell.ParseCursor(page["cursor"].(string))).Life
+	c.call(replica, "POST /v1/names", fmt.Sprintf(`{"life":"%d","events":[]}`, life), 200)
 	c.call(replica, "GET /v1/replicas", "", 200)
 	c.call(replica, "DELETE /v1/readers/billing", "", 204)
 	if len(c.unused) > 0 {

@@ -45,6 +45,41 @@ func TestP7ALostDiskGivesARecoveredCellNothingThatWasBilled(t *testing.T) {
 	}
 }
 
+// The same, with the biller's record: what was never sent lands after all, and no second loss is needed.
+func TestP7ARecoveryWithTheBillsLandsWhatWasNotBilled(t *testing.T) {
+	l := newLab(t)
+	db := filepath.Join(l.dir, "bills.db")
+	biller := l.start("tally", "--store", l.store, "--db", db)
+	h := l.newHost("h")
+	l.waitPast(h.save(10).Add(2 * time.Second))
+	l.replicas[0].end(syscall.SIGTERM)
+	l.unload() // so that the events' numbers are known
+	from := l.history.name(0)
+	l.waitPast(h.save(100).Add(2 * time.Second))
+	to := l.history.name(0)
+	unsent := h.goAway(20)
+	l.declareLost("h", 1)
+	l.eventually("their windows close", func() bool {
+		return l.start("bills", "--db", db, "--to", unsent.Add(2*time.Second).Window(time.Second).String()).wait() == nil
+	})
+	biller.end(syscall.SIGTERM)
+	l.waitPast(l.steady[0].save(1))
+	h.forgetProgress()
+	before := l.recoverFromFirst()
+	for range 2 {
+		l.run("cell", "recover", "--store", l.store, "--replica", l.addrs[0], "--bills", db)
+	}
+	l.declareLost("h", 1)
+	l.run("cell", "recover", "--store", l.store, "--replica", l.addrs[0], "--confirm")
+	l.follow()
+	l.waitPast(before.mark)
+
+	l.run("host", "adopt", "--from", h.dir, "--store", l.store)
+	l.history.excuse(from, to)
+	l.finish()
+	l.wantNotLandedAgain(before, from, to)
+}
+
 // The survivor has forgotten the loss, and the host is back before the operator has repeated it.
 func TestP7AHostThatReturnsToAForgottenLossLandsNothingInClosedWindows(t *testing.T) {
 	l := newLab(t)

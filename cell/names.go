@@ -1,0 +1,31 @@
+package cell
+
+import "github.com/larchpoint/plimsoll/event"
+
+// Seqs is some of one producer's events.
+type Seqs struct {
+	event.Producer
+	// Ends are ranges in order, each as the seq before its first event and the seq of its last.
+	Ends []uint64 `json:"ends"`
+}
+
+// NamesRequest asks what some events that have landed are called. An event's name outlasts its
+// epoch and seq, which a fork or `cell recover` can change.
+type NamesRequest struct {
+	Life   uint64 `json:"life,string"` // of the cursors with which they were read
+	Events []Seqs `json:"events"`
+}
+
+// Names is the reply: an opaque set, for a biller to keep with the windows that it closes.
+type Names struct {
+	Names []byte `json:"names"`
+}
+
+// Bills is a part of what a biller had billed, for a recovered cell.
+type Bills struct {
+	Names []byte `json:"names"`
+	// From is the start of the first window from which the record is unbroken.
+	From event.Time `json:"from"`
+	// Before is the end of the last window that was closed. Only the last part has it.
+	Before event.Time `json:"before,omitzero"`
+}

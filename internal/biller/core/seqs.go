@@ -1,0 +1,99 @@
+package core
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/reader"
+)
+
+// Seqs is which of a cell's events a window has. It travels with the window's tallies, and is what
+// lets a recovered cell know exactly what was billed.
+type Seqs map[event.Producer]runs.Ranges
+
+// with adds the others, and returns the result, as s may be nil. Reading events twice does no harm.
+func (s Seqs) with(others Seqs) Seqs {
+	if len(s) == 0 {
+		return others
+	}
+	for p, seqs := range others {
+		s[p] = s[p].With(seqs)
+	}
+	return s
+}
+
+// List returns the events by producer.
+func (s Seqs) List() []cell.Seqs {
+	list := make([]cell.Seqs, 0, len(s))
+	for _, p := range slices.SortedFunc(maps.Keys(s), event.Producer.Compare) {
+		list = append(list, cell.Seqs{Producer: p, Ends: s[p].Wire()})
+	}
+	return list
+}
+
+// MarshalJSON implements json.Marshaler.
+func (s Seqs) MarshalJSON() ([]byte, error) { return json.Marshal(s.List()) }
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (s *Seqs) UnmarshalJSON(text []byte) error {
+	var list []cell.Seqs
+	err := json.Unmarshal(text, &list)
+	*s = Seqs{}
+	for _, e := range list {
+		(*s)[e.Producer] = runs.RangesOf(e.Ends)
+	}
+	return err
+}
+
+// cloneSeqs copies those of each cell. There may be none, as in a checkpoint of a new database.
+func cloneSeqs(all []Seqs, cells int) []Seqs {
+	clones := make([]Seqs, cells)
+	for i := range min(cells, len(all)) {
+		clones[i] = maps.Clone(all[i])
+	}
+	return clones
+}
+
+// seqsByWindow is the events that a feed has read and no slice has taken yet.
+type seqsByWindow map[event.Time]Seqs
+
+// note takes a batch, and leaves out its events of windows before from.
+func (w seqsByWindow) note(b reader.Batch, from event.Time, window time.Duration) {
+	for first := 0; first < len(b.Times); {
+		start := b.Times[first].Window(window)
+		end, next := start.Add(window), first+1
+		for next < len(b.Times) && start <= b.Times[next] && b.Times[next] < end {
+			next++
+		}
+		if end > from {
+			w.add(start, b.Producer, b.FirstSeq+event.Seq(first)-1, b.FirstSeq+event.Seq(next)-1)
+		}
+		first = next
+	}
+}
+
+func (w seqsByWindow) add(start event.Time, p event.Producer, after, through event.Seq) {
+	seqs := w[start]
+	if seqs == nil {
+		seqs = Seqs{}
+		w[start] = seqs
+	}
+	ranges := seqs[p]
+	if n := len(ranges); n > 0 && ranges[n-1].Through == after {
+		ranges[n-1].Through = through
+		return
+	}
+	seqs[p] = append(ranges, runs.Range{After: after, Through: through})
+}
+
+// take removes what has been read of the window at start.
+func (w seqsByWindow) take(start event.Time) Seqs {
+	seqs := w[start]
+	delete(w, start)
+	return seqs
+}

@@ -1,0 +1,39 @@
+package store
+
+import (
+	"net/http"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
+)
+
+// names needs no leader, so that an election does not delay a bill.
+func (s *server) names(w http.ResponseWriter, r *http.Request) {
+	var request cell.NamesRequest
+	var names runs.Set
+	err := httpapi.Decode(w, r, &request)
+	if err == nil {
+		names, err = onLoop(r.Context(), s, func(clock.Now) (runs.Set, error) { return s.core.Names(request) })
+	}
+	if err != nil {
+		httpapi.Fail(w, err)
+		return
+	}
+	httpapi.Reply(w, cell.Names{Names: names.Encode()})
+}
+
+func (s *server) takeBills(w http.ResponseWriter, r *http.Request) (any, error) {
+	var part cell.Bills
+	if err := httpapi.Decode(w, r, &part); err != nil {
+		return nil, err
+	}
+	names, err := runs.Decode(part.Names)
+	if err != nil {
+		return nil, cell.Errorf(cell.Invalid, "%v", err)
+	}
+	bills := &wire.Bills{Names: names.Wire(), Before: int64(part.Before)}
+	return nil, s.change(r, func(done func(error), now clock.Now) { s.core.TakeBills(bills, part.From, done, now) })
+}
