@@ -22,7 +22,7 @@ func (s *Shipper) Next(now clock.Now) (*wire.Up, time.Duration, error) {
 	if s.state == shipping && s.own.Unsettled(now) {
 		return nil, 0, errTimeInDoubt
 	}
-	up, wait := &wire.Up{Seen: s.seen}, min(s.heartbeatAt-now.Boot, s.untilClosing(now))
+	up, wait := &wire.Up{Seen: s.seen}, min(s.heartbeatAt+s.resting-now.Boot, s.untilClosing(now))
 	beat, backlog := wait <= 0, uint64(0)
 	if s.state == shipping {
 		var pause time.Duration
@@ -39,6 +39,10 @@ func (s *Shipper) Next(now clock.Now) (*wire.Up, time.Duration, error) {
 	}
 	// The size of a backlog and the detail of a trouble change all the time, and can wait.
 	r := s.describe(backlog, now)
+	if r.trouble != s.report.trouble { // it does not wait for a rest to end
+		wait = min(wait, s.heartbeatAt-now.Boot)
+		beat = wait <= 0
+	}
 	if now.Boot-s.reportAt >= Heartbeat || r.trouble != s.report.trouble || (r.backlog > 0) != (s.report.backlog > 0) || up.Batch.GetBacklog() {
 		if beat || up.Batch != nil || r.backlog > 0 && s.report.backlog == 0 {
 			up.Report = &wire.Report{SavedSeq: uint64(s.j.Saved().Seq), BacklogBytes: r.backlog, Trouble: r.trouble, Detail: r.detail}
@@ -104,7 +108,7 @@ func (s *Shipper) batch(beat bool, now clock.Now) (b *wire.Batch, pause time.Dur
 	bound, err := s.promise(next.End.Seq, now)
 	seal := s.owner && s.j.State().Seal != nil && next.End.Seq == s.j.Saved().Seq
 	// A bound alone waits for the heartbeat, unless it makes up for a stall.
-	due := beat && bound > s.bound || bound.Sub(s.promised) > 2*(Heartbeat+s.pace)
+	due := beat && bound > s.bound || bound.Sub(s.promised) > 2*(Heartbeat+s.pace)+s.resting
 	if err != nil || !ready && !seal && !due {
 		return nil, pause, err
 	}

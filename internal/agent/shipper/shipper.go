@@ -25,6 +25,7 @@ const (
 	stallRetry   = 2 * time.Second
 	silence      = 550 * time.Millisecond
 	maxPace      = time.Second // well below BacklogAge
+	maxRest      = time.Second
 )
 
 // ErrReconnect ends a connection on purpose, to begin again from a fresh welcome.
@@ -86,6 +87,7 @@ type session struct {
 	report   report
 
 	heartbeatAt, reportAt time.Duration
+	resting               time.Duration // how much later heartbeats come, both ways
 	pacedUntil            time.Duration // live events wait at least until then
 	liveAt                time.Duration // when the waiting live events go; zero if none wait
 	cellAhead             time.Duration // the cell clock less the boot-time clock
@@ -138,7 +140,9 @@ func (s *Shipper) Status() Status {
 func (s *Shipper) welcomed() bool { return s.state == shipping || s.state == stalled }
 
 // Silence is how long the store may say nothing before it counts as gone.
-func (s *Shipper) Silence() time.Duration { return silence + 2*s.pace + s.patience.allowance() }
+func (s *Shipper) Silence() time.Duration {
+	return silence + 2*s.pace + s.resting + s.patience.allowance()
+}
 
 // Receive takes a message from the store. An error ends the connection. A welcome or a refusal
 // can write to the journal, so no commit job may be under way for those.
@@ -162,6 +166,7 @@ func (s *Shipper) Receive(down *wire.Down, now clock.Now) error {
 	s.seen = max(s.seen, down.Standing.GetIndex())
 	s.credit = max(s.credit, down.Credit)
 	s.pace = paceIn(down)
+	s.resting = min(time.Duration(down.RestMs)*time.Millisecond, maxRest).Truncate(LiveEvery) // which keeps to the beat
 	s.census.asked = down.AskRunning
 	if down.Welcome != nil {
 		s.census.answered = 0

@@ -53,6 +53,7 @@ type machine struct {
 	session *intake.Session // nil if there is no connection
 	epoch   event.Epoch     // that it was welcomed as
 	pace    time.Duration   // that the store seems to set
+	rest    time.Duration   // likewise
 	downs   []*wire.Down
 	report  *wire.Report
 }
@@ -170,6 +171,7 @@ func (m *machine) receive() {
 			m.epoch = event.Epoch(down.Welcome.Epoch)
 		}
 		down.PaceMs = uint32(m.pace.Milliseconds())
+		down.RestMs = uint32(m.rest.Milliseconds())
 		m.transcript.down(m, down)
 		m.check(m.s.Receive(down, m.now()))
 	}

@@ -908,6 +908,9 @@ type Down struct {
 	// leaves so many milliseconds between live messages, heartbeats included, and the store's
 	// heartbeats come that much later.
 	PaceMs uint32 `protobuf:"varint,6,opt,name=pace_ms,json=paceMs,proto3" json:"pace_ms,omitempty"`
+	// Above zero for an idle host of a large cell, while no bill waits for its bound. Heartbeats come
+	// so many milliseconds later still, both ways. Events and troubles do not wait for it.
+	RestMs uint32 `protobuf:"varint,7,opt,name=rest_ms,json=restMs,proto3" json:"rest_ms,omitempty"`
 	// Each new value asks the host which sandboxes are running on it.
 	AskRunning    int64        `protobuf:"varint,10,opt,name=ask_running,json=askRunning,proto3" json:"ask_running,omitempty"`
 	Replicas      []string     `protobuf:"bytes,20,rep,name=replicas,proto3" json:"replicas,omitempty"` // after the welcome, whenever they change
@@ -991,6 +994,13 @@ func (x *Down) GetRefusal() *Refusal {
 func (x *Down) GetPaceMs() uint32 {
 	if x != nil {
 		return x.PaceMs
+	}
+	return 0
+}
+
+func (x *Down) GetRestMs() uint32 {
+	if x != nil {
+		return x.RestMs
 	}
 	return 0
 }
@@ -1497,7 +1507,7 @@ const file_ship_proto_rawDesc = "" +
 	"\atrouble\x18\x03 \x01(\x0e2\x11.plimsoll.TroubleR\atrouble\x12\x16\n" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x14\n" +
 	"\x05clock\x18\r \x01(\x10R\x05clock\x12!\n" +
-	"\fclock_steady\x18\x0e \x01(\bR\vclockSteadyJ\x04\b\x0f\x10\x10\"\xed\x02\n" +
+	"\fclock_steady\x18\x0e \x01(\bR\vclockSteadyJ\x04\b\x0f\x10\x10\"\x86\x03\n" +
 	"\x04Down\x12+\n" +
 	"\awelcome\x18\x01 \x01(\v2\x11.plimsoll.WelcomeR\awelcome\x12.\n" +
 	"\bstanding\x18\x02 \x01(\v2\x12.plimsoll.StandingR\bstanding\x12\x16\n" +
@@ -1507,7 +1517,8 @@ const file_ship_proto_rawDesc = "" +
 	"\vclock_doubt\x18\x0e \x01(\rR\n" +
 	"clockDoubt\x12+\n" +
 	"\arefusal\x18\x05 \x01(\v2\x11.plimsoll.RefusalR\arefusal\x12\x17\n" +
-	"\apace_ms\x18\x06 \x01(\rR\x06paceMs\x12\x1f\n" +
+	"\apace_ms\x18\x06 \x01(\rR\x06paceMs\x12\x17\n" +
+	"\arest_ms\x18\a \x01(\rR\x06restMs\x12\x1f\n" +
 	"\vask_running\x18\n" +
 	" \x01(\x03R\n" +
 	"askRunning\x12\x1a\n" +

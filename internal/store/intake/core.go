@@ -74,6 +74,7 @@ type tenure struct {
 	throttle       throttle
 	space
 	pacer pacer
+	rest  time.Duration // for idle hosts, as of the last tick
 
 	cellClock                    event.Time
 	clocks                       *celltime.Keeper

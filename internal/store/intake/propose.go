@@ -68,7 +68,7 @@ func (c *Core) build(index uint64, now clock.Now) []byte {
 	idle := now.Boot - t.proposedAt
 	newLife := t.head.Life() == nil || t.head.Life().Id != c.id.Life
 	overdue := idle >= clockEvery || idle >= idleEvery && len(t.head.Minimum()) == 0
-	due := idle >= boundsEvery && len(t.ready) > 0 ||
+	due := idle >= t.boundsEvery() && len(t.ready) > 0 ||
 		idle >= requestsEvery && len(t.requests) > 0 ||
 		t.urgent && t.room == ample && now.Boot-t.urgentAt >= gatherFor ||
 		t.room == ample && t.throttle.open(now.Boot) && slices.ContainsFunc(t.wanting, c.offersBacklog)

@@ -45,7 +45,7 @@ type Session struct {
 	heardAt       time.Duration
 	slowUntil     time.Duration // till then it counts as being on a slow link
 	toldAt        time.Duration
-	pace          time.Duration // as it was told
+	pace, resting time.Duration // as it was told
 
 	queue       []*batch
 	queuedBytes int
@@ -247,13 +247,15 @@ func (c *Core) refuse(s *Session, kind wire.RefusalKind, why error) {
 }
 
 // tell sends a session all that it needs to know, so any later message can stand in for this one.
-func (c *Core) tell(s *Session, w *wire.Welcome, now clock.Now) {
+func (c *Core) tell(s *Session, w *wire.Welcome, now clock.Now) { c.tellToRest(s, w, 0, now) }
+
+func (c *Core) tellToRest(s *Session, w *wire.Welcome, rest time.Duration, now clock.Now) {
 	if s.send != nil {
-		s.toldAt, s.pace = now.Boot, c.tenure.pacer.pace
+		s.toldAt, s.pace, s.resting = now.Boot, c.tenure.pacer.pace, rest
 		s.send(&wire.Down{
 			Welcome: w, Standing: s.applied.Standing(c.index), Credit: uint64(s.credit), AskRunning: int64(s.census.asked),
 			CellClock: int64(c.tenure.cellClock), ClockDoubt: uint32(c.tenure.clocks.Verdict().Doubt),
-			PaceMs: uint32(s.pace.Milliseconds()), Grants: s.grants.answer,
+			PaceMs: uint32(s.pace.Milliseconds()), RestMs: uint32(rest.Milliseconds()), Grants: s.grants.answer,
 		})
 	}
 }
@@ -261,16 +263,17 @@ func (c *Core) tell(s *Session, w *wire.Welcome, now clock.Now) {
 // tick sends the heartbeats. They also carry landed bounds and fences, which are in no hurry.
 func (c *Core) tick(roundTrip time.Duration, now clock.Now) {
 	t := c.tenure
-	if now.Boot-t.tickedAt < tickEvery {
+	if now.Boot-t.tickedAt < t.tickEvery() {
 		return
 	}
 	t.tickedAt = now.Boot
 	t.pacer.judge(len(c.applied.Minimum()), roundTrip, now)
+	t.rest = c.rest()
 	for _, s := range t.sessions {
 		if s.applied == nil {
 			c.reassure(s, now)
-		} else if now.Boot-s.toldAt >= heartbeatAfter+s.pace {
-			c.tell(s, nil, now)
+		} else if now.Boot >= s.heartbeatDue() {
+			c.heartbeat(s, now)
 		}
 		s.watchBound(now)
 		c.liftBound(s)

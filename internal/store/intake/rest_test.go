@@ -1,0 +1,48 @@
+package intake
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+)
+
+func TestIdleHostsOfALargeCellRestUntilABillWaitsForThem(t *testing.T) {
+	const window, step = time.Minute, 500 * time.Millisecond
+	r := newRig(t)
+	r.id.Window = window
+	r.restart(nil)
+	hosts := make([]*host, 1000)
+	for i := range hosts {
+		hosts[i] = r.enrol(fmt.Sprint("h", i))
+	}
+	idle, troubled, late := hosts[0], hosts[1], hosts[2]
+	troubled.up(&wire.Up{Report: &wire.Report{Trouble: wire.Trouble_TROUBLE_HOLD}})
+	end := r.now.Wall.Window(window).Add(window)
+	wantRest := func(until event.Time, want bool) {
+		t.Helper()
+		for r.now.Wall < until {
+			for _, h := range hosts {
+				if h != late || r.now.Wall < end || r.now.Wall > end.Add(10*time.Second) {
+					h.send(r.now.Wall)
+				}
+			}
+			r.run(step)
+		}
+		if (idle.last.RestMs > 0) != want || troubled.last.RestMs > 0 {
+			t.Fatalf("%v after the window's end, the rests are %d and %d ms", r.now.Wall.Sub(end), idle.last.RestMs, troubled.last.RestMs)
+		}
+	}
+	wantRest(end.Add(-wakeLead-time.Second), true)
+	wantRest(end.Add(-wakeLead+time.Second), false)
+	wantRest(end.Add(9*time.Second), false)
+	wantRest(end.Add(12*time.Second), true)
+
+	idle.send(r.now.Wall, r.now.Wall)
+	r.run(2 * gatherFor)
+	if idle.last.Standing.Seq != 1 || idle.last.RestMs > 0 {
+		t.Errorf("an event of a resting host was answered with %v", idle.last)
+	}
+}
