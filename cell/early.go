@@ -21,3 +21,9 @@ func (e *Early) Watermark(tenant string) event.Time {
 	}
 	return e.Frontier
 }
+
+// HeldTenants are those that wait for one producer.
+type HeldTenants struct {
+	Count int      `json:"count"`
+	Names []string `json:"names"` // the first hundred, in order
+}

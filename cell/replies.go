@@ -33,10 +33,11 @@ type Watermark struct {
 	SecondsLeft   float64 `json:"seconds_left,omitzero"`
 }
 
-// Holders is the reply to GET /v1/holders: those fields of a Watermark.
+// Holders is the reply to GET /v1/holders: those fields of a Watermark, and who waits for each holder.
 type Holders struct {
 	HeldBy    []Holder   `json:"held_by"`
 	CellClock event.Time `json:"cell_clock"`
+	Frontier  event.Time `json:"frontier,omitzero"` // as in Early, if it is ahead of the watermark
 }
 
 // Holder is a producer that holds the watermark back.
@@ -50,6 +51,8 @@ type Holder struct {
 	BacklogEvents uint64     `json:"backlog_events,omitzero"`
 	SecondsLeft   float64    `json:"seconds_left,omitzero"`
 	Remedy        string     `json:"remedy,omitzero"` // what ends the stall, with the command
+	// Tenants is set, in Holders, if the producer is not healthy and holds only some tenants.
+	Tenants *HeldTenants `json:"tenants,omitzero"`
 }
 
 // Manifest describes the window [Start, End). Once Sealed, it never changes.
@@ -64,6 +67,9 @@ type Manifest struct {
 	Losses     []Loss `json:"losses"`
 	FromCursor Cursor `json:"from_cursor"`
 	ToCursor   Cursor `json:"to_cursor"`
+	// HeldTenants is not nil if the window is unsealed and behind the frontier. It lists, in order, the
+	// only tenants that may get events in it after ToCursor.
+	HeldTenants []string `json:"held_tenants,omitzero"`
 }
 
 // Loss is an operator's declaration that a producer's events after LandedSeq are gone.

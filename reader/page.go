@@ -31,8 +31,8 @@ type Page struct {
 	Cursor cell.Cursor
 	// Watermark says that every event with an earlier time lies before Cursor.
 	Watermark event.Time
-	// Early says which tenants are final at Cursor in windows that are not sealed. It is set about once
-	// a second while there are such windows, once a stream of all events has caught up.
+	// Early says which tenants are final at Cursor in windows that are not sealed. A stream with Follow
+	// and no Until or Host sets it once it has caught up: when the frontier moves, and once a second.
 	Early *cell.Early
 
 	work    *work

@@ -207,12 +207,12 @@ func (r *receiver) deliver(ctx context.Context, w *work) error {
 	r.stream.trouble.Store(nil)
 	defer func() { r.served = time.Now() }() // time spent waiting for the caller is no replica's fault
 	at := cursorOf(&w.frame)
-	if at == r.at && r.pages > 0 {
+	if at == r.at && r.pages > 0 && w.frame.Early == nil {
 		workPool.Put(w)
 		return nil
 	}
 	r.at, r.watermark, r.pages = at, max(r.watermark, event.Time(w.frame.Watermark)), r.pages+1
-	p := &pending{page: Page{Cursor: at, Watermark: r.watermark, work: w}, ready: make(chan struct{})}
+	p := &pending{page: Page{Cursor: at, Watermark: r.watermark, Early: entry.Early(w.frame.Early), work: w}, ready: make(chan struct{})}
 	p.bytes = min(int64(len(w.raw))*r.stream.growth.Load(), r.stream.roomBytes/2) // two pages always fit
 	if err := r.stream.room.Acquire(ctx, p.bytes); err != nil {
 		return err

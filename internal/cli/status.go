@@ -35,6 +35,7 @@ type statusReport struct {
 	// These two hide the watermark's, since a recovered cell gives them without it.
 	HeldBy    []cell.Holder       `json:"held_by,omitzero"`
 	CellClock event.Time          `json:"cell_clock,omitzero"`
+	Frontier  event.Time          `json:"frontier,omitzero"`
 	Hosts     *hostCounts         `json:"hosts,omitzero"`
 	Room      cell.Room           `json:"room,omitzero"`
 	Readers   []cell.ReaderStatus `json:"readers,omitzero"`
@@ -91,6 +92,7 @@ func (r *statusReport) askCell(ctx context.Context, client *cellclient.Client) e
 		return err
 	}
 	r.HeldBy, r.CellClock = holders.HeldBy, holders.CellClock
+	r.Frontier = holders.Frontier
 	reply := cell.HostPage{Counts: new(cell.HostCounts)}
 	if err := client.Call(ctx, http.MethodGet, "/v1/hosts?state=live,fenced", nil, &reply); err != nil {
 		return err
@@ -113,6 +115,7 @@ func (r *statusReport) askCell(ctx context.Context, client *cellclient.Client) e
 		return err
 	}
 	r.HeldBy, r.CellClock = r.Watermark.HeldBy, r.Watermark.CellClock
+	r.addTenants(holders.HeldBy)
 	return nil
 }
 
@@ -138,6 +141,9 @@ func (r *statusReport) print(out io.Writer) error {
 	}
 	if w := r.Watermark; w != nil {
 		fmt.Fprintf(table, "Watermark\t%s, %s the cell clock\n", w.Watermark, behindOrAhead(w.CellClock.Sub(w.Watermark)))
+		if r.Frontier > w.Watermark {
+			fmt.Fprintf(table, "Frontier\t%s, up to which windows are final for the tenants that no host holds\n", r.Frontier)
+		}
 		for _, t := range w.Troubles {
 			fmt.Fprintf(table, "Trouble\t%s: %s\n", t.Detail, t.Remedy)
 		}
@@ -214,6 +220,7 @@ func (r *statusReport) printHolders(table io.Writer) {
 	if len(r.HeldBy) > maxRows {
 		fmt.Fprintf(table, "and %d more, which --json lists\n", len(r.HeldBy)-maxRows)
 	}
+	r.printTenants(table)
 	for _, h := range remedies {
 		fmt.Fprintf(table, "\n%s (%s): %s\n", h.Producer, h.Reason, h.Remedy)
 	}

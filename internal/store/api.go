@@ -76,8 +76,14 @@ func (s *server) watermark(_ http.ResponseWriter, r *http.Request) (any, error) 
 
 // holders leaves out the watermark, so it can answer while a recovered cell may not show that.
 func (s *server) holders(_ http.ResponseWriter, r *http.Request) (any, error) {
-	w, err := onLoop(r.Context(), s, s.core.Watermark)
-	return cell.Holders{HeldBy: w.HeldBy, CellClock: w.CellClock}, err
+	return onLoop(r.Context(), s, func(now clock.Now) (cell.Holders, error) {
+		w, err := s.core.Watermark(now)
+		holders := cell.Holders{HeldBy: w.HeldBy, CellClock: w.CellClock}
+		if err == nil {
+			s.nameTenants(&holders)
+		}
+		return holders, err
+	})
 }
 
 func (s *server) readers(_ http.ResponseWriter, r *http.Request) (any, error) {

@@ -63,3 +63,14 @@ func (s source) OpenWindow(start event.Time) (*wire.Window, []*wire.Loss, bool) 
 	})
 	return a.window, a.losses, a.open
 }
+
+func (s source) Early(start event.Time) *wire.Early {
+	early, err := onLoop(context.Background(), s.server, func(clock.Now) (func() *wire.Early, error) {
+		l, index := s.server.core.Ledger()
+		return l.Early(index, start, s.server.core.Identity().Window), nil
+	})
+	if err != nil {
+		return nil // the replica has stopped
+	}
+	return early()
+}

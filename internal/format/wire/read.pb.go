@@ -158,6 +158,7 @@ type ReadFrame struct {
 	Replicas      []string `protobuf:"bytes,11,rep,name=replicas,proto3" json:"replicas,omitempty"` // in the first frame, and whenever they change
 	// The entries before this index could be sent now. A stream counts none beyond its own end.
 	EndIndex      uint64 `protobuf:"varint,20,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
+	Early         *Early `protobuf:"bytes,21,opt,name=early,proto3" json:"early,omitempty"` // as of next_index
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +277,91 @@ func (x *ReadFrame) GetEndIndex() uint64 {
 	return 0
 }
 
+func (x *ReadFrame) GetEarly() *Early {
+	if x != nil {
+		return x.Early
+	}
+	return nil
+}
+
+// Early says which tenants are final in windows that are not sealed, after the entry at index.
+type Early struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Index       uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Frontier    int64                  `protobuf:"fixed64,2,opt,name=frontier,proto3" json:"frontier,omitempty"`
+	HeldTenants map[string]int64       `protobuf:"bytes,3,rep,name=held_tenants,json=heldTenants,proto3" json:"held_tenants,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // the watermark of each that is behind the frontier
+	// Of the unsealed windows behind the frontier, together.
+	Landed        *Window `protobuf:"bytes,4,opt,name=landed,proto3" json:"landed,omitempty"`
+	Losses        []*Loss `protobuf:"bytes,5,rep,name=losses,proto3" json:"losses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Early) Reset() {
+	*x = Early{}
+	mi := &file_read_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Early) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Early) ProtoMessage() {}
+
+func (x *Early) ProtoReflect() protoreflect.Message {
+	mi := &file_read_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Early.ProtoReflect.Descriptor instead.
+func (*Early) Descriptor() ([]byte, []int) {
+	return file_read_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Early) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Early) GetFrontier() int64 {
+	if x != nil {
+		return x.Frontier
+	}
+	return 0
+}
+
+func (x *Early) GetHeldTenants() map[string]int64 {
+	if x != nil {
+		return x.HeldTenants
+	}
+	return nil
+}
+
+func (x *Early) GetLanded() *Window {
+	if x != nil {
+		return x.Landed
+	}
+	return nil
+}
+
+func (x *Early) GetLosses() []*Loss {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
 type Logged struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -291,7 +377,7 @@ type Logged struct {
 
 func (x *Logged) Reset() {
 	*x = Logged{}
-	mi := &file_read_proto_msgTypes[2]
+	mi := &file_read_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +389,7 @@ func (x *Logged) String() string {
 func (*Logged) ProtoMessage() {}
 
 func (x *Logged) ProtoReflect() protoreflect.Message {
-	mi := &file_read_proto_msgTypes[2]
+	mi := &file_read_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +402,7 @@ func (x *Logged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Logged.ProtoReflect.Descriptor instead.
 func (*Logged) Descriptor() ([]byte, []int) {
-	return file_read_proto_rawDescGZIP(), []int{2}
+	return file_read_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Logged) GetIndex() uint64 {
@@ -359,7 +445,7 @@ var File_read_proto protoreflect.FileDescriptor
 const file_read_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"read.proto\x12\bplimsoll\"\xe6\x01\n" +
+	"read.proto\x12\bplimsoll\x1a\ventry.proto\"\xe6\x01\n" +
 	"\vReadRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
@@ -369,7 +455,7 @@ const file_read_proto_rawDesc = "" +
 	"\x06tenant\x18\a \x01(\fR\x06tenant\x12\x18\n" +
 	"\asandbox\x18\b \x01(\fR\asandbox\x12\x15\n" +
 	"\x06no_ids\x18\t \x01(\bR\x05noIds\x12\x14\n" +
-	"\x05piece\x18\x14 \x01(\bR\x05pieceJ\x04\b\x06\x10\a\"\xfa\x02\n" +
+	"\x05piece\x18\x14 \x01(\bR\x05pieceJ\x04\b\x06\x10\a\"\xa1\x03\n" +
 	"\tReadFrame\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12*\n" +
@@ -386,7 +472,17 @@ const file_read_proto_rawDesc = "" +
 	"\x0ewindow_seconds\x18\n" +
 	" \x01(\rR\rwindowSeconds\x12\x1a\n" +
 	"\breplicas\x18\v \x03(\tR\breplicas\x12\x1b\n" +
-	"\tend_index\x18\x14 \x01(\x04R\bendIndex\"z\n" +
+	"\tend_index\x18\x14 \x01(\x04R\bendIndex\x12%\n" +
+	"\x05early\x18\x15 \x01(\v2\x0f.plimsoll.EarlyR\x05early\"\x90\x02\n" +
+	"\x05Early\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
+	"\bfrontier\x18\x02 \x01(\x10R\bfrontier\x12C\n" +
+	"\fheld_tenants\x18\x03 \x03(\v2 .plimsoll.Early.HeldTenantsEntryR\vheldTenants\x12(\n" +
+	"\x06landed\x18\x04 \x01(\v2\x10.plimsoll.WindowR\x06landed\x12&\n" +
+	"\x06losses\x18\x05 \x03(\v2\x0e.plimsoll.LossR\x06losses\x1a>\n" +
+	"\x10HeldTenantsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x10R\x05value:\x028\x01\"z\n" +
 	"\x06Logged\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05entry\x18\x02 \x01(\fR\x05entry\x12\x12\n" +
@@ -406,19 +502,27 @@ func file_read_proto_rawDescGZIP() []byte {
 	return file_read_proto_rawDescData
 }
 
-var file_read_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_read_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_read_proto_goTypes = []any{
 	(*ReadRequest)(nil), // 0: plimsoll.ReadRequest
 	(*ReadFrame)(nil),   // 1: plimsoll.ReadFrame
-	(*Logged)(nil),      // 2: plimsoll.Logged
+	(*Early)(nil),       // 2: plimsoll.Early
+	(*Logged)(nil),      // 3: plimsoll.Logged
+	nil,                 // 4: plimsoll.Early.HeldTenantsEntry
+	(*Window)(nil),      // 5: plimsoll.Window
+	(*Loss)(nil),        // 6: plimsoll.Loss
 }
 var file_read_proto_depIdxs = []int32{
-	2, // 0: plimsoll.ReadFrame.entries:type_name -> plimsoll.Logged
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 0: plimsoll.ReadFrame.entries:type_name -> plimsoll.Logged
+	2, // 1: plimsoll.ReadFrame.early:type_name -> plimsoll.Early
+	4, // 2: plimsoll.Early.held_tenants:type_name -> plimsoll.Early.HeldTenantsEntry
+	5, // 3: plimsoll.Early.landed:type_name -> plimsoll.Window
+	6, // 4: plimsoll.Early.losses:type_name -> plimsoll.Loss
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_read_proto_init() }
@@ -426,13 +530,14 @@ func file_read_proto_init() {
 	if File_read_proto != nil {
 		return
 	}
+	file_entry_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_read_proto_rawDesc), len(file_read_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

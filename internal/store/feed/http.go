@@ -118,7 +118,7 @@ func parseQuery(query url.Values) (limit int, wait time.Duration, err error) {
 // awaitNews passes entries that tell a reader nothing, until one does or the wait is over.
 func awaitNews(ctx context.Context, w *walk, wait time.Duration) error {
 	deadline := time.Now().Add(wait)
-	for time.Now().Before(deadline) && !w.done() && !w.rose {
+	for time.Now().Before(deadline) && !w.done() && !w.rose && !w.frontierRose {
 		s, ok, err := w.peek()
 		switch {
 		case err != nil || ok && (s.from < s.to || len(s.Notices) > 0):

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
@@ -40,6 +41,7 @@ type pager struct {
 	filled  bool // the last page ended at a limit
 	gone    bool // the client takes no more
 	notices []cell.Notice
+	askedAt time.Time // who is final
 }
 
 // query is what decides the events of a page.
@@ -63,7 +65,7 @@ func (ps *pagers) serve(ctx context.Context, out http.ResponseWriter, t *turn, w
 	resumed := p.last == asked
 	if !resumed {
 		p.forget()
-		p.walk, p.limit = w, limit
+		p.walk, p.limit, p.askedAt = w, limit, time.Time{}
 		p.begin()
 	}
 	if err := p.send(ctx, out, t); err != nil {
@@ -130,7 +132,10 @@ func (p *pager) send(ctx context.Context, out http.ResponseWriter, t *turn) erro
 		_ = p.out.Finish(nil) // out must not be used after the return
 		p.out.Reset(nil)
 	}()
-	if err := p.fill(ctx); err != nil && p.events == 0 {
+	err := p.fill(ctx)
+	early := entry.Early(p.walk.takeEarly())
+	p.walk.early = nil // if the page has filled before it
+	if err != nil && p.events == 0 {
 		return err
 	}
 	p.filled = p.full()
@@ -142,8 +147,9 @@ func (p *pager) send(ctx context.Context, out http.ResponseWriter, t *turn) erro
 		Notices   []cell.Notice `json:"notices"`
 		Cursor    cell.Cursor   `json:"cursor"`
 		Watermark event.Time    `json:"watermark"`
+		Early     *cell.Early   `json:"early,omitzero"`
 		Done      bool          `json:"done,omitzero"`
-	}{p.notices, cursor, watermark, p.walk.done()})
+	}{p.notices, cursor, watermark, early, p.walk.done()})
 	if err != nil {
 		return err
 	}
@@ -178,6 +184,9 @@ func (p *pager) fill(ctx context.Context) error {
 	}
 	if _, err := barrier(ctx, p.walk.src, barrierTimeout); err != nil {
 		return err
+	}
+	if w := p.walk; w.earlyDue(p.askedAt) && w.askEarly() {
+		p.askedAt = time.Now()
 	}
 	_, err := p.fillApplied()
 	return err

@@ -1,5 +1,6 @@
 // Package feed serves a replica's log to readers: pages of JSON, window manifests, and the read
-// service, which streams entries as they are stored. Every answer comes from the log alone.
+// service, which streams entries as they are stored. Every answer comes from the log, or from the
+// ledger that it leads to.
 package feed
 
 import (
@@ -28,6 +29,8 @@ type Source interface {
 	// OpenWindow returns what has landed so far in a window, which is nil if nothing has, and
 	// the declared losses that may overlap it. open is false if an applied entry has sealed it.
 	OpenWindow(start event.Time) (w *wire.Window, losses []*wire.Loss, open bool)
+	// Early is ledger.Ledger.Early on the applied entries, which may be more than Applied has said.
+	Early(start event.Time) *wire.Early
 }
 
 // Record is one Raft entry.

@@ -136,8 +136,12 @@ func (s *server) produce(ctx context.Context, request *wire.ReadRequest, peer li
 	w.readers = min(maxReaders, (cores+1)/2)
 	frames <- opening
 	lagging := watchLag(ctx, s.src)
+	var askedAt time.Time
 	for !w.done() && ctx.Err() == nil {
-		if w.at.Index > s.src.Applied() {
+		if stream.caughtUp && w.earlyDue(askedAt) && w.askEarly() {
+			askedAt = time.Now()
+		}
+		if w.at.Index > s.src.Applied() && !w.atEarly() {
 			if lagging.Load() {
 				return cell.Errorf(cell.Unavailable, "this replica is more than %s behind its cell", maxLag)
 			}
@@ -185,8 +189,9 @@ func stamp(frame *wire.ReadFrame, w *walk) error {
 
 // Stream makes the frames that answer one request of the read service. It keeps no time.
 type Stream struct {
-	walk    *walk
-	members []string // as last sent
+	walk     *walk
+	members  []string // as last sent
+	caughtUp bool     // the last frame took all that the log had
 }
 
 // Open returns a stream and its first frame, which has no entries.
@@ -217,7 +222,7 @@ func (st *Stream) Next(overdue func() bool) (*wire.ReadFrame, error) {
 		if err != nil {
 			return nil, err
 		}
-		if !ok {
+		if st.caughtUp = !ok; st.caughtUp {
 			break
 		}
 		logged, err := selection(s, w.wanted.Host)
@@ -243,6 +248,7 @@ func (st *Stream) Next(overdue func() bool) (*wire.ReadFrame, error) {
 	if id, err := w.src.Identity(); err == nil && !slices.Equal(id.Replicas, st.members) {
 		st.members, frame.Replicas = id.Replicas, id.Replicas
 	}
+	frame.Early = w.takeEarly()
 	return frame, stamp(frame, w)
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
 
 const (
@@ -34,6 +35,9 @@ type walk struct {
 	known     bool
 	rose      bool // an entry that the walk passed raised the watermark
 	bytes     int  // of all the entries passed
+
+	frontierRose bool        // an entry has raised it since the walk last asked who is final
+	early        *wire.Early // the answer, until the walk has reached it
 
 	ahead     []Record // from at.Index
 	detached  bool     // no request is under way, so the walk ends with those
@@ -108,7 +112,7 @@ func (w *walk) done() bool { return !w.until.IsZero() && w.at.Compare(w.until) >
 // peek returns the span at the cursor, or false at the end of the walk or of the applied log.
 // The span is valid until the next peek, and its Data for ever.
 func (w *walk) peek() (span, bool, error) {
-	for !w.done() {
+	for !w.done() && !w.atEarly() {
 		if len(w.ahead) == 0 {
 			if err := w.fill(); err != nil || len(w.ahead) == 0 {
 				return span{}, false, err
@@ -144,6 +148,7 @@ func (w *walk) pass(s span) {
 	}
 	w.ahead, w.at = w.ahead[1:], w.id.Cursor(s.Index+1)
 	w.watermark, w.rose = event.Time(s.Watermark), w.rose || s.Watermark > s.WatermarkBefore
+	w.frontierRose = w.frontierRose || s.Frontier != 0
 	w.bytes += len(s.Data)
 }
 

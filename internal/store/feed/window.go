@@ -2,6 +2,8 @@ package feed
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
@@ -26,6 +28,12 @@ func Window(ctx context.Context, src Source, start event.Time, allowResealed boo
 	}
 	if _, err := barrier(ctx, src, barrierTimeout); err != nil {
 		return cell.Manifest{}, err
+	}
+	if early := src.Early(start); early != nil && start != event.Unset {
+		m := entry.Describe(early.Landed, id.Window, early.Losses, id.Cursor(early.Index+1))
+		m.HeldTenants = slices.AppendSeq([]string{}, maps.Keys(early.HeldTenants))
+		slices.Sort(m.HeldTenants)
+		return m, nil
 	}
 	// Events may land at any moment, so the cursors are taken on either side of the tally.
 	before := src.Applied()

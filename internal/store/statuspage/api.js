@@ -2,10 +2,10 @@
 
 /** @typedef {{host: string, epoch: number, bound: string}} Producer */
 /** @typedef {{reason?: string, cause?: string, detail?: string, remedy?: string, backlog_events?: number, seconds_left?: number}} Explanation */
-/** @typedef {Producer & Explanation & {reason: string, since?: string}} Holder */
+/** @typedef {Producer & Explanation & {reason: string, since?: string, tenants?: {count: number, names: string[]}}} Holder */
 /** @typedef {Producer & Explanation & {state: string, landed_seq: number}} Host */
 /** @typedef {{hosts: Host[], counts: {retired: number, lost: number}, next?: string}} HostPage */
-/** @typedef {{cell_clock: string, held_by: Holder[]}} Holders */
+/** @typedef {{cell_clock: string, held_by: Holder[], frontier?: string}} Holders */
 /** @typedef {Holders & {watermark: string, troubles?: {cause: string, detail: string, remedy: string}[], backlog_events: number, seconds_left?: number}} Watermark */
 /** @typedef {{cell: string, replica: string, role: string, replicas: string[] | null, window_seconds: number, term: number, bytes: number, detail?: string, room?: string, unconfirmed?: boolean}} Status */
 /** @typedef {{name: string, cursor_time: string, behind_seconds: number, pins_retention: boolean}} Reader */

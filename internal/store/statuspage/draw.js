@@ -1,7 +1,7 @@
 // Words and elements. Text from the cell is only ever set as text.
 
 /** @typedef {import("./api.js").Producer} Producer */
-/** @typedef {string | {text: string, href?: string, finds?: string}} Cell Plain text, a link, or a button that searches the hosts. */
+/** @typedef {string | {text: string, href?: string, finds?: string}} Cell Our own words, a user's text as it is, a link, or a button that searches the hosts. */
 
 /** @type {(id: string) => HTMLElement} */
 export const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
@@ -36,6 +36,7 @@ function nodesOf(cell) {
     return cell.split("`").map((part, i) => (i % 2 ? element("code", part) : part.replace(/^[;.] ?/, "")));
   }
   if (cell.href) return [Object.assign(element("a", cell.text), { href: cell.href })];
+  if (cell.finds === undefined) return [cell.text];
   const button = element("button", cell.text, "link");
   button.dataset.finds = cell.finds;
   return [button];

@@ -5,6 +5,7 @@ import { get, Part } from "./api.js";
 import { byId, clock, count, fill, fillList, name, pageOf, put, secondsBetween, sentence, span } from "./draw.js";
 import { advice, listenForSearches, search, showHosts, toLand } from "./hosts.js";
 import { byCause, isBehind, problems } from "./problems.js";
+import { showTenants } from "./tenants.js";
 import { askWindows, listenForPaging, showWindows } from "./windows.js";
 
 /** @typedef {import("./api.js").Holders} Holders */
@@ -142,6 +143,7 @@ function render() {
   if (status.answer) showReplicas(status.answer, parts.replicas.answer ?? []);
   if (watermark.answer) showWatermark(watermark.answer);
   if (parts.holders.answer) showHolders(parts.holders.answer);
+  if (parts.holders.answer) showTenants(parts.holders.answer);
   if (parts.readers.answer) showReaders(parts.readers.answer);
   if (parts.windows.answer) showWindows(parts.windows.answer);
   showHosts(parts);
@@ -149,6 +151,7 @@ function render() {
   showStaleness("replicas-part", parts.replicas);
   showStaleness("readers-part", parts.readers);
   showStaleness("holders-part", parts.holders);
+  showStaleness("tenants-part", parts.holders);
   showStaleness("hosts-part", parts.hosts, search);
   showStaleness("windows-part", parts.windows, watermark);
 }

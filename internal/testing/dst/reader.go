@@ -75,6 +75,11 @@ func (s source) OpenWindow(start event.Time) (*wire.Window, []*wire.Loss, bool) 
 	return w.Wire(), losses, l.Watermark() < start.Add(window)
 }
 
+func (s source) Early(start event.Time) *wire.Early {
+	l, index := s.intake.Ledger()
+	return l.Early(index, start, window)()
+}
+
 // linearizably calls then once a barrier has passed, or with a source that has none if it fails.
 func (r *replica) linearizably(then func(source)) {
 	p := r.process

@@ -110,6 +110,8 @@ func (r *replay) Read(lo, hi uint64, _ int, _ entry.Wanted) (records []feed.Reco
 	return records, nil
 }
 
+func (r *replay) Early(event.Time) *wire.Early { return nil }
+
 // OpenWindow leaves out what has landed so far, since a bill rests only on sealed windows.
 func (r *replay) OpenWindow(start event.Time) (*wire.Window, []*wire.Loss, bool) {
 	return nil, nil, r.watermark() < start.Add(window)

@@ -40,6 +40,9 @@ type Log struct {
 	Rows    []Row
 	Notices []cell.Notice
 	Losses  []*wire.Loss
+	// Frontier and Held are what the replicas say of tenants. Set them before serving.
+	Frontier event.Time
+	Held     []string
 
 	mu         sync.Mutex
 	rand       *rand.Rand

@@ -164,6 +164,34 @@ func (r *Replica) OpenWindow(start event.Time) (*wire.Window, []*wire.Loss, bool
 	return proto.CloneOf(l.open[start]), l.Losses, start.Add(Window) > l.watermarks[len(l.records)]
 }
 
+// Early implements feed.Source. It gives Log.Held as the tenants that are held at the watermark.
+func (r *Replica) Early(start event.Time) *wire.Early {
+	l := r.log
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	watermark := l.watermarks[len(l.records)]
+	from, to := watermark.Window(Window), l.Frontier
+	if start != event.Unset {
+		from, to = max(from, start), min(to, start.Add(Window))
+	}
+	if from >= to {
+		return nil
+	}
+	early := &wire.Early{Index: uint64(len(l.records)), Frontier: int64(l.Frontier), HeldTenants: map[string]int64{}, Landed: &wire.Window{Start: int64(from)}}
+	for _, tenant := range l.Held {
+		early.HeldTenants[tenant] = int64(watermark)
+	}
+	for at, w := range l.open {
+		if from <= at && at < to {
+			early.Landed.Events += w.Events
+			early.Landed.Moved += w.Moved
+			early.Landed.Digest += w.Digest
+			early.Landed.FirstIndex = w.FirstIndex
+		}
+	}
+	return early
+}
+
 // Manifest works out a window's manifest from the rows, with no cursors.
 func (l *Log) Manifest(start event.Time) cell.Manifest {
 	m := cell.Manifest{Start: start, End: start.Add(Window), Losses: []cell.Loss{}}
