@@ -38,7 +38,7 @@ func TestADatabaseThatLosesCommitsIsReported(t *testing.T) {
 	t.Parallel()
 	_, dsn := billingtest.Postgres(t)
 	conn := testkit.Must(pgx.Connect(t.Context(), dsn))
-	tables := strings.Fields("biller resumes windows tenants sheets adjustment_sheets unresolved checkpoints pages")
+	tables := strings.Fields("biller resumes windows tenants sheets adjustment_sheets unresolved names checkpoints pages")
 	forEach := func(statement string) {
 		all := ""
 		for _, table := range tables {

@@ -37,7 +37,7 @@ func (j *Journal) carry(next State, now clock.Now) error {
 	c := j.carrying
 	if c == nil || c.epoch != next.Epoch || c.floor != next.EnrolFloor || !bytes.Equal(c.journalID, next.Enrolment.JournalID) {
 		// An attempt that failed may have left files, and this one may cut its segments elsewhere.
-		if err := errors.Join(j.abandonCarry(), j.removeEpoch(next.Epoch)); err != nil {
+		if err := j.abandonCarry(); err != nil {
 			return err
 		}
 		c = &carrying{
@@ -104,15 +104,9 @@ func (j *Journal) carryOn(c *carrying, plan Plan, goodClock bool) error {
 	return closeSegment()
 }
 
+// abandonCarry deletes the files of every later epoch. A Begin that failed at its last step leaves them too.
 func (j *Journal) abandonCarry() error {
-	c := j.carrying
-	if j.carrying = nil; c == nil {
-		return nil
-	}
-	return j.removeEpoch(c.epoch)
-}
-
-func (j *Journal) removeEpoch(epoch event.Epoch) error {
+	j.carrying = nil
 	if j.unsettled != nil {
 		// The state on disk may already name that epoch.
 		if err := j.setState(j.state); err != nil {
@@ -121,7 +115,7 @@ func (j *Journal) removeEpoch(epoch event.Epoch) error {
 	}
 	names, err := j.fs.List(j.dir)
 	for _, name := range names {
-		if s, ok := parseSegmentName(name); ok && s.epoch == epoch {
+		if s, ok := parseSegmentName(name); ok && s.epoch > j.state.Epoch {
 			err = errors.Join(err, j.remove(s))
 		}
 	}

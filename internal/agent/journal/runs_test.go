@@ -1,0 +1,65 @@
+package journal
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+)
+
+func TestP1NoRestartGivesANameTwice(t *testing.T) {
+	r := newRig(t, 1)
+	given := runs.Set{}
+	for i := range 3 * keptRuns {
+		for _, saved := range r.save(renews(1 + i%2)...) {
+			name := r.State().Enrolment.Runs.Names(runs.Between(saved.Seq-1, saved.Seq))
+			if len(name.Without(given)) != 1 {
+				t.Fatalf("event %d is called %v", saved.Seq, name)
+			}
+			given.AddAll(name)
+		}
+		r.disk.Crash()
+		r.reopen()
+	}
+	if kept := r.State().Enrolment.Runs.Find(given); kept.Count() != r.Saved().Seq {
+		t.Fatalf("of %d events that have not landed, only %v keep their names", r.Saved().Seq, kept)
+	}
+}
+
+func TestACrashLoopLeavesFewRunsOnceAnEventHasLanded(t *testing.T) {
+	r := newRig(t, 1)
+	for range 3 * keptRuns {
+		r.disk.Crash()
+		r.reopen()
+	}
+	r.save(renews(1)...)
+	r.land()
+	r.must(r.Close())
+	r.reopen()
+	if table := r.State().Enrolment.Runs; len(table) > keptRuns+1 || table.Names(runs.Between(0, 1)).Count() != 1 {
+		t.Fatalf("the table has %d runs", len(table))
+	}
+}
+
+// The files of an epoch that the state knows nothing of would keep the journal from opening.
+func TestAWithdrawnPlanLeavesNoFilesAfterBeginHasFailed(t *testing.T) {
+	r := newRig(t, 1)
+	r.save(renews(3)...)
+	r.must(r.Prepare(&Enrolment{Plan: Plan{Branch: &Branch{Epoch: 1}, Carry: runs.Between(0, runs.End)}}))
+	r.disk.SetHook(func(_ memdisk.Op, path string) error {
+		if strings.Contains(path, "state") {
+			return syscall.EIO
+		}
+		return nil
+	})
+	if r.Begin(7, 2, event.Unset, r.now) == nil {
+		t.Fatal("the state was written")
+	}
+	r.disk.SetHook(nil)
+	r.must(r.Prepare(nil))
+	r.disk.Crash()
+	r.reopen()
+}
