@@ -35,6 +35,8 @@ type metrics struct {
 	sessions, pace, queued, pushingBack, backlog prometheus.Gauge
 	producers                                    *prometheus.GaugeVec
 	clocks                                       *clockMetrics
+
+	paths pathMetrics
 }
 
 func newMetrics(s *server) *metrics {
@@ -66,6 +68,7 @@ func newMetrics(s *server) *metrics {
 	m := &metrics{
 		registry:    registry,
 		clocks:      newClockMetrics(s, add),
+		paths:       newPathMetrics(s, add),
 		entries:     counter("entries_total", "Entries applied."),
 		events:      counter("events_total", "Events landed."),
 		moved:       counter("moved_events_total", "Events landed with a time other than their own."),

@@ -24,28 +24,55 @@ const (
 	refusalTimeout = time.Second
 )
 
-// ship serves one host's connection. This goroutine writes, and another reads.
+// ship serves one host's connection, which is a spare whenever it has no session.
 func (s *server) ship(ctx context.Context, conn *link.Conn, peer link.Peer) {
-	first, release, err := s.admission.receive(ctx, conn, largeFrame, helloTimeout, func() {})
+	up, leave := s.enter(ctx, conn, peer)
+	defer leave()
+	if up.GetSpare() {
+		up = s.keepSpare(ctx, conn)
+	}
+	for up != nil && s.permits(conn, peer, up.Hello) {
+		if up.Hello.Carry && s.carry(ctx, conn, peer, up) {
+			return
+		}
+		if spare := s.converse(ctx, conn, peer, up.Hello); !spare {
+			return
+		}
+		up = s.keepSpare(ctx, conn)
+	}
+}
+
+// enter counts a host's connection until leave, and returns its first message, or nil to end it.
+func (s *server) enter(ctx context.Context, conn *link.Conn, peer link.Peer) (first *wire.Up, leave func()) {
+	first, release, err := s.admission.receive(ctx, conn, mediumFrame, helloTimeout, func() {})
 	if err != nil {
-		return
+		return nil, func() {}
 	}
 	release()
-	hello := first.Hello
-	if err := mayShip(peer, hello); err != nil {
-		s.refused(peer, conn, &wire.Down{Refusal: &wire.Refusal{Kind: wire.RefusalKind_REFUSAL_DENIED, Message: err.Error()}})
-		return
-	}
-	defer s.hostsConnected.Add(-1)
 	if s.hostsConnected.Add(1) > s.maxHosts {
 		why := fmt.Sprintf("the replica takes %d hosts, and has that many: split the cell, or raise its limit on open files", s.maxHosts)
 		s.refused(peer, conn, &wire.Down{Refusal: &wire.Refusal{Kind: wire.RefusalKind_REFUSAL_BUSY, Message: why}})
-		return
+		first = nil
 	}
+	return first, func() { s.hostsConnected.Add(-1) }
+}
+
+// permits refuses a hello that the peer may not send.
+func (s *server) permits(conn *link.Conn, peer link.Peer, hello *wire.Hello) bool {
+	err := mayShip(peer, hello)
+	if err != nil {
+		s.refused(peer, conn, &wire.Down{Refusal: &wire.Refusal{Kind: wire.RefusalKind_REFUSAL_DENIED, Message: err.Error()}})
+	}
+	return err == nil
+}
+
+// converse runs a session, and reports whether it has left the connection fit to be a spare. This
+// goroutine writes, and another reads.
+func (s *server) converse(ctx context.Context, conn *link.Conn, peer link.Peer, hello *wire.Hello) (spare bool) {
 	box := &mailbox{wake: make(chan struct{}, 1)}
 	var session *intake.Session // only on the loop
 	if !s.replica.Do(func(now clock.Now) { session = s.core.Open(hello, peer.Name, box.put, now) }) {
-		return
+		return false
 	}
 	defer s.replica.Do(func(clock.Now) { s.core.Close(session) })
 
@@ -53,24 +80,29 @@ func (s *server) ship(ctx context.Context, conn *link.Conn, peer link.Peer) {
 	defer reading.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer conn.Close()
 	welcomed := false
+	defer func() {
+		if !spare {
+			_ = conn.Close() // which ends the reading
+		}
+	}()
 	var members []string // as the host last heard them
 	for down := box.take(ctx); down != nil; down = box.take(ctx) {
 		if down.Refusal != nil {
-			if s.refused(peer, conn, down) && welcomed {
+			sent := s.refused(peer, conn, down)
+			if sent && welcomed {
 				select {
 				case <-ctx.Done():
 				case <-time.After(refusalTimeout):
 				}
 			}
-			return
+			return sent && !welcomed && down.Refusal.Kind == wire.RefusalKind_REFUSAL_NOT_LEADER
 		}
 		if present := s.replica.Status().Replicas; welcomed && !slices.Equal(present, members) {
 			down.Replicas, members = present, present
 		}
 		if send(conn, down) != nil {
-			return
+			return false
 		}
 		if w := down.Welcome; w != nil {
 			welcomed, members = true, w.Replicas
@@ -82,6 +114,7 @@ func (s *server) ship(ctx context.Context, conn *link.Conn, peer link.Peer) {
 			})
 		}
 	}
+	return false
 }
 
 func mayShip(peer link.Peer, hello *wire.Hello) error {

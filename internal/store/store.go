@@ -164,6 +164,7 @@ func (s *server) routes() http.Handler {
 	s.replica.Mount(mux)
 	feed.Mount(mux, source{s.replica, s})
 	link.Handle(mux, wire.ShipService, s.ship, link.Host, link.Operator)
+	link.Handle(mux, carriedService, s.shipCarried, link.Replica)
 	s.mountAPI(mux)
 	statuspage.Mount(mux)
 	httpapi.Health(mux, s.ready, s.metrics.registry)

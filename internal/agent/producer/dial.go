@@ -2,11 +2,13 @@ package producer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/larchpoint/plimsoll/internal/agent/shipper"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
@@ -22,6 +24,7 @@ type dialer struct {
 	to        map[string]*target
 	handshake func(addr string, took time.Duration, failed bool) // as in the shipper; called from any goroutine
 	dials     sync.WaitGroup
+	spares    *spares
 }
 
 type target struct {
@@ -32,6 +35,21 @@ type target struct {
 type dialed struct {
 	conn *link.Conn
 	took time.Duration
+}
+
+// greet sends an attempt's hello, on a spare if there is one, and says how long the connection took to make.
+func (d *dialer) greet(ctx context.Context, attempt shipper.Attempt) (*link.Conn, time.Duration, error) {
+	if conn := d.spares.greet(attempt.Addr, attempt.Hello, attempt.Patience); conn != nil {
+		return conn, 0, nil
+	}
+	conn, took, err := d.dial(ctx, attempt.Addr, attempt.Patience)
+	if err != nil {
+		return nil, 0, err
+	}
+	if err := conn.Send(attempt.Hello); err != nil {
+		return nil, 0, errors.Join(err, conn.Close())
+	}
+	return conn, took, nil
 }
 
 func (d *dialer) dial(ctx context.Context, addr string, patience time.Duration) (*link.Conn, time.Duration, error) {
@@ -82,7 +100,8 @@ func (d *dialer) attempt(ctx context.Context, addr string, to *target, failed ch
 	_ = conn.Close() // never used
 }
 
-// closeWith closes conn when ctx ends, which also ends any send or receive.
-func closeWith(ctx context.Context, conn *link.Conn) {
-	context.AfterFunc(ctx, func() { _ = conn.Close() }) // its errors show in those calls
+// closeWith closes conn when ctx ends, which also ends any send or receive, unless keep reports
+// that it has prevented that.
+func closeWith(ctx context.Context, conn *link.Conn) (keep func() bool) {
+	return context.AfterFunc(ctx, func() { _ = conn.Close() }) // its errors show in those calls
 }

@@ -28,14 +28,20 @@ func (p *Producer) ship() {
 	dialer.handshake = func(addr string, took time.Duration, failed bool) {
 		p.locked(func() { p.shipper.Handshake(addr, took, failed) })
 	}
+	dialer.spares = newSpares(p.cfg.Net, func(addr string) {
+		p.locked(func() { p.shipper.SpareOpened(addr) })
+	})
+	connections, closeAll := context.WithCancel(p.ctx)
 	defer dialer.dials.Wait()
+	defer dialer.spares.running.Wait()
+	defer closeAll()
 	if !p.adopter { // an adopter goes where its operator says, and may not be able to write
 		p.recallMembers()
 	}
 	for p.ctx.Err() == nil {
 		var attempt shipper.Attempt
 		p.locked(func() { attempt = p.shipper.Connect(p.cfg.Clock.Now()) })
-		err := p.converse(dialer, attempt)
+		err := p.converse(connections, dialer, attempt)
 		var wait time.Duration
 		var before shipper.Status
 		p.locked(func() {
@@ -64,19 +70,19 @@ func (p *Producer) ship() {
 }
 
 // converse runs one connection, and returns why it ended.
-func (p *Producer) converse(dialer *dialer, attempt shipper.Attempt) error {
-	ctx, cancel := context.WithCancel(p.ctx)
+func (p *Producer) converse(connections context.Context, dialer *dialer, attempt shipper.Attempt) error {
+	ctx, cancel := context.WithCancel(connections)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	conn, took, err := dialer.dial(p.ctx, attempt.Addr, attempt.Patience)
+	conn, took, err := dialer.greet(connections, attempt)
 	if err != nil {
 		return err
 	}
-	closeWith(ctx, conn)
-	if err := conn.Send(attempt.Hello); err != nil {
-		return err
-	}
+	keep := closeWith(ctx, conn)
 	if err := p.awaitWelcome(ctx, conn, welcomeTimeout+2*took); err != nil {
+		if _, spare := errors.AsType[leavesSpare](err); spare && keep() {
+			dialer.spares.add(connections, attempt.Addr, conn)
+		}
 		return err
 	}
 	p.tendNow.raise() // the ceiling has stood still
@@ -87,7 +93,7 @@ func (p *Producer) converse(dialer *dialer, attempt shipper.Attempt) error {
 			p.cfg.Log.Warn("shipping is held up", "reason", problem)
 		}
 	})
-	group.Go(func() error { return p.transmit(ctx, conn) })
+	group.Go(func() error { return p.transmit(ctx, connections, conn, dialer.spares) })
 	group.Go(func() (err error) {
 		for err == nil {
 			err = p.receive(ctx, conn, p.silence())
@@ -115,14 +121,22 @@ func (p *Producer) awaitWelcome(ctx context.Context, conn *link.Conn, silence ti
 
 // transmit sends whatever the shipper has to say. A send may take any time: it is the store's
 // silence that ends a connection.
-func (p *Producer) transmit(ctx context.Context, conn *link.Conn) error {
+func (p *Producer) transmit(ctx, connections context.Context, conn *link.Conn, spares *spares) error {
 	timer := time.NewTimer(shipper.Heartbeat)
 	defer timer.Stop()
 	for ctx.Err() == nil {
 		var up *wire.Up
 		var wait time.Duration
 		var err error
-		if p.locked(func() { up, wait, err = p.shipper.Next(p.cfg.Clock.Now()) }); err != nil {
+		p.locked(func() {
+			now := p.cfg.Clock.Now()
+			if addrs, due := p.shipper.Spares(now); due {
+				spares.keep(connections, addrs)
+			}
+			up, wait, err = p.shipper.Next(now)
+			p.shipper.Copy(up, spares.offer)
+		})
+		if err != nil {
 			return err
 		}
 		if up != nil {
@@ -154,6 +168,9 @@ func (p *Producer) receive(ctx context.Context, conn *link.Conn, timeout time.Du
 	take := func() error {
 		epoch, before = p.journal.State().Epoch, p.journal.Verified().Seq
 		err := p.shipper.Receive(&down, p.cfg.Clock.Now())
+		if err != nil && p.shipper.LeavesSpare(&down) {
+			err = leavesSpare{err}
+		}
 		if now := p.journal.State().Epoch; now != epoch {
 			epoch, before = now, 0
 		}

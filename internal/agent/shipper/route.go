@@ -32,6 +32,7 @@ type route struct {
 	current string
 	reply   reply // to the present attempt
 	hinted  bool  // the present attempt follows a hint
+	paths
 
 	failures   int // attempts since the last welcome
 	silent     int // attempts since the last answer
@@ -103,6 +104,7 @@ func (r *route) refusedBy(refusal *wire.Refusal) error {
 func (r *route) moveOn(cause error, welcomed bool, now time.Duration) time.Duration {
 	got := r.reply
 	r.reply = reply{}
+	r.endPaths(cause, got, welcomed, now)
 	r.small = (r.small || welcomed) && r.pace == 0
 	if welcomed {
 		r.hinted = false

@@ -147,6 +147,10 @@ func (s *Shipper) Silence() time.Duration {
 // Receive takes a message from the store. An error ends the connection. A welcome or a refusal
 // can write to the journal, so no commit job may be under way for those.
 func (s *Shipper) Receive(down *wire.Down, now clock.Now) error {
+	s.hearPaths(down, now.Boot)
+	if s.inReach {
+		return errLeaderInReach
+	}
 	switch {
 	case down.Refusal != nil:
 		s.pace = max(s.pace, paceIn(down)) // a host that has just started learns how crowded the cell is

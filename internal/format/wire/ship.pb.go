@@ -261,13 +261,18 @@ func (RefusalKind) EnumDescriptor() ([]byte, []int) {
 // Up goes from host to store. The first has a hello, and the host then waits for the welcome.
 // After that it sends one at least every 200 ms.
 type Up struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hello         *Hello                 `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
-	Batch         *Batch                 `protobuf:"bytes,2,opt,name=batch,proto3" json:"batch,omitempty"`
-	Report        *Report                `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
-	Seen          uint64                 `protobuf:"varint,4,opt,name=seen,proto3" json:"seen,omitempty"` // the index of the last standing that the host has had
-	Running       *Running               `protobuf:"bytes,10,opt,name=running,proto3" json:"running,omitempty"`
-	Grants        *GrantChange           `protobuf:"bytes,30,opt,name=grants,proto3" json:"grants,omitempty"` // only from the owner
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Hello   *Hello                 `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
+	Batch   *Batch                 `protobuf:"bytes,2,opt,name=batch,proto3" json:"batch,omitempty"`
+	Report  *Report                `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
+	Seen    uint64                 `protobuf:"varint,4,opt,name=seen,proto3" json:"seen,omitempty"` // the index of the last standing that the host has had
+	Running *Running               `protobuf:"bytes,10,opt,name=running,proto3" json:"running,omitempty"`
+	Grants  *GrantChange           `protobuf:"bytes,30,opt,name=grants,proto3" json:"grants,omitempty"` // only from the owner
+	// A block that the host has also sent to the leader. It comes alone, on a spare: a connection that
+	// began with spare, or whose hello was answered with REFUSAL_NOT_LEADER. A spare may
+	// stay silent, and takes a hello at any time, which an empty message then acknowledges.
+	Copy          []byte `protobuf:"bytes,20,opt,name=copy,proto3" json:"copy,omitempty"`
+	Spare         bool   `protobuf:"varint,21,opt,name=spare,proto3" json:"spare,omitempty"` // in place of the first hello
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,6 +349,20 @@ func (x *Up) GetGrants() *GrantChange {
 	return nil
 }
 
+func (x *Up) GetCopy() []byte {
+	if x != nil {
+		return x.Copy
+	}
+	return nil
+}
+
+func (x *Up) GetSpare() bool {
+	if x != nil {
+		return x.Spare
+	}
+	return false
+}
+
 // Running answers Down.ask_running.
 type Running struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -418,7 +437,9 @@ type Hello struct {
 	Ceiling int64 `protobuf:"fixed64,17,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	Plan    *Plan `protobuf:"bytes,18,opt,name=plan,proto3" json:"plan,omitempty"` // when asking for a branch
 	// Only ask which cell this is, and who leads it. Any replica answers with REFUSAL_NOT_LEADER.
-	Ask           bool   `protobuf:"varint,20,opt,name=ask,proto3" json:"ask,omitempty"`
+	Ask bool `protobuf:"varint,20,opt,name=ask,proto3" json:"ask,omitempty"`
+	// The host cannot reach the leader. A follower that can passes the whole connection on.
+	Carry         bool   `protobuf:"varint,21,opt,name=carry,proto3" json:"carry,omitempty"`
 	AgentVersion  string `protobuf:"bytes,14,opt,name=agent_version,json=agentVersion,proto3" json:"agent_version,omitempty"` // the release, for operators
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -506,6 +527,13 @@ func (x *Hello) GetPlan() *Plan {
 func (x *Hello) GetAsk() bool {
 	if x != nil {
 		return x.Ask
+	}
+	return false
+}
+
+func (x *Hello) GetCarry() bool {
+	if x != nil {
+		return x.Carry
 	}
 	return false
 }
@@ -706,7 +734,8 @@ type Batch struct {
 	// Sent on credit. A live batch needs none.
 	Backlog bool `protobuf:"varint,8,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	// Its events may be behind the frontier, each under its tenant's grant.
-	ByGrant       bool `protobuf:"varint,30,opt,name=by_grant,json=byGrant,proto3" json:"by_grant,omitempty"`
+	ByGrant       bool     `protobuf:"varint,30,opt,name=by_grant,json=byGrant,proto3" json:"by_grant,omitempty"`
+	CopiedTo      []string `protobuf:"bytes,20,rep,name=copied_to,json=copiedTo,proto3" json:"copied_to,omitempty"` // the followers to which a copy of the block is on its way
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -802,6 +831,13 @@ func (x *Batch) GetByGrant() bool {
 		return x.ByGrant
 	}
 	return false
+}
+
+func (x *Batch) GetCopiedTo() []string {
+	if x != nil {
+		return x.CopiedTo
+	}
+	return nil
 }
 
 // Report replaces the one before it. It is kept only in the leader's memory.
@@ -915,6 +951,8 @@ type Down struct {
 	AskRunning    int64        `protobuf:"varint,10,opt,name=ask_running,json=askRunning,proto3" json:"ask_running,omitempty"`
 	Replicas      []string     `protobuf:"bytes,20,rep,name=replicas,proto3" json:"replicas,omitempty"` // after the welcome, whenever they change
 	Grants        *GrantAnswer `protobuf:"bytes,30,opt,name=grants,proto3" json:"grants,omitempty"`
+	CopyTo        []string     `protobuf:"bytes,21,rep,name=copy_to,json=copyTo,proto3" json:"copy_to,omitempty"`          // the followers that should have a copy of each block of backlog
+	CarriedTo     string       `protobuf:"bytes,22,opt,name=carried_to,json=carriedTo,proto3" json:"carried_to,omitempty"` // the leader, from a follower that has begun to carry the connection
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1024,6 +1062,20 @@ func (x *Down) GetGrants() *GrantAnswer {
 		return x.Grants
 	}
 	return nil
+}
+
+func (x *Down) GetCopyTo() []string {
+	if x != nil {
+		return x.CopyTo
+	}
+	return nil
+}
+
+func (x *Down) GetCarriedTo() string {
+	if x != nil {
+		return x.CarriedTo
+	}
+	return ""
 }
 
 // Welcome comes with a standing that covers every batch which the leader had accepted.
@@ -1450,7 +1502,7 @@ var File_ship_proto protoreflect.FileDescriptor
 const file_ship_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"ship.proto\x12\bplimsoll\x1a\ventry.proto\x1a\fgrants.proto\"\xec\x01\n" +
+	"ship.proto\x12\bplimsoll\x1a\ventry.proto\x1a\fgrants.proto\"\x96\x02\n" +
 	"\x02Up\x12%\n" +
 	"\x05hello\x18\x01 \x01(\v2\x0f.plimsoll.HelloR\x05hello\x12%\n" +
 	"\x05batch\x18\x02 \x01(\v2\x0f.plimsoll.BatchR\x05batch\x12(\n" +
@@ -1458,11 +1510,13 @@ const file_ship_proto_rawDesc = "" +
 	"\x04seen\x18\x04 \x01(\x04R\x04seen\x12+\n" +
 	"\arunning\x18\n" +
 	" \x01(\v2\x11.plimsoll.RunningR\arunning\x12-\n" +
-	"\x06grants\x18\x1e \x01(\v2\x15.plimsoll.GrantChangeR\x06grants\"Q\n" +
+	"\x06grants\x18\x1e \x01(\v2\x15.plimsoll.GrantChangeR\x06grants\x12\x12\n" +
+	"\x04copy\x18\x14 \x01(\fR\x04copy\x12\x14\n" +
+	"\x05spare\x18\x15 \x01(\bR\x05spare\"Q\n" +
 	"\aRunning\x12\x1a\n" +
 	"\bquestion\x18\x01 \x01(\x03R\bquestion\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +
-	"\x05names\x18\x03 \x03(\tR\x05names\"\x9b\x02\n" +
+	"\x05names\x18\x03 \x03(\tR\x05names\"\xb1\x02\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\x06R\x06cellId\x12\x12\n" +
@@ -1471,7 +1525,8 @@ const file_ship_proto_rawDesc = "" +
 	"\x06epochs\x18\x10 \x03(\v2\x16.plimsoll.JournalEpochR\x06epochs\x12\x18\n" +
 	"\aceiling\x18\x11 \x01(\x10R\aceiling\x12\"\n" +
 	"\x04plan\x18\x12 \x01(\v2\x0e.plimsoll.PlanR\x04plan\x12\x10\n" +
-	"\x03ask\x18\x14 \x01(\bR\x03ask\x12#\n" +
+	"\x03ask\x18\x14 \x01(\bR\x03ask\x12\x14\n" +
+	"\x05carry\x18\x15 \x01(\bR\x05carry\x12#\n" +
 	"\ragent_version\x18\x0e \x01(\tR\fagentVersionJ\x04\b\x04\x10\bJ\x04\b\t\x10\x0eJ\x04\b\x0f\x10\x10\"\x94\x02\n" +
 	"\fJournalEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1d\n" +
@@ -1489,7 +1544,7 @@ const file_ship_proto_rawDesc = "" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x1d\n" +
 	"\n" +
 	"keep_times\x18\x02 \x01(\bR\tkeepTimes\x12\x1b\n" +
-	"\tkeep_from\x18\x03 \x01(\x10R\bkeepFrom\"\xe0\x01\n" +
+	"\tkeep_from\x18\x03 \x01(\x10R\bkeepFrom\"\xfd\x01\n" +
 	"\x05Batch\x12\x1b\n" +
 	"\tfirst_seq\x18\x01 \x01(\x04R\bfirstSeq\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x1d\n" +
@@ -1500,14 +1555,15 @@ const file_ship_proto_rawDesc = "" +
 	"\x05bound\x18\x06 \x01(\x10R\x05bound\x12\x12\n" +
 	"\x04seal\x18\a \x01(\bR\x04seal\x12\x18\n" +
 	"\abacklog\x18\b \x01(\bR\abacklog\x12\x19\n" +
-	"\bby_grant\x18\x1e \x01(\bR\abyGrant\"\xce\x01\n" +
+	"\bby_grant\x18\x1e \x01(\bR\abyGrant\x12\x1b\n" +
+	"\tcopied_to\x18\x14 \x03(\tR\bcopiedTo\"\xce\x01\n" +
 	"\x06Report\x12\x1b\n" +
 	"\tsaved_seq\x18\x01 \x01(\x04R\bsavedSeq\x12#\n" +
 	"\rbacklog_bytes\x18\x02 \x01(\x04R\fbacklogBytes\x12+\n" +
 	"\atrouble\x18\x03 \x01(\x0e2\x11.plimsoll.TroubleR\atrouble\x12\x16\n" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x14\n" +
 	"\x05clock\x18\r \x01(\x10R\x05clock\x12!\n" +
-	"\fclock_steady\x18\x0e \x01(\bR\vclockSteadyJ\x04\b\x0f\x10\x10\"\x86\x03\n" +
+	"\fclock_steady\x18\x0e \x01(\bR\vclockSteadyJ\x04\b\x0f\x10\x10\"\xbe\x03\n" +
 	"\x04Down\x12+\n" +
 	"\awelcome\x18\x01 \x01(\v2\x11.plimsoll.WelcomeR\awelcome\x12.\n" +
 	"\bstanding\x18\x02 \x01(\v2\x12.plimsoll.StandingR\bstanding\x12\x16\n" +
@@ -1523,7 +1579,10 @@ const file_ship_proto_rawDesc = "" +
 	" \x01(\x03R\n" +
 	"askRunning\x12\x1a\n" +
 	"\breplicas\x18\x14 \x03(\tR\breplicas\x12-\n" +
-	"\x06grants\x18\x1e \x01(\v2\x15.plimsoll.GrantAnswerR\x06grants\"\xa8\x03\n" +
+	"\x06grants\x18\x1e \x01(\v2\x15.plimsoll.GrantAnswerR\x06grants\x12\x17\n" +
+	"\acopy_to\x18\x15 \x03(\tR\x06copyTo\x12\x1d\n" +
+	"\n" +
+	"carried_to\x18\x16 \x01(\tR\tcarriedTo\"\xa8\x03\n" +
 	"\aWelcome\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12\x14\n" +

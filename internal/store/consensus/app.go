@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/store/celltime"
+	"github.com/larchpoint/plimsoll/internal/store/fanout"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -43,6 +44,7 @@ type Pipeline struct {
 	Clocks          *celltime.Keeper // what stands behind CellClock; it may be kept, and used on the loop
 	Space           int64            // bytes that a majority, this replica among them, can still store
 	RoundTrip       time.Duration    // to the nearest follower, with no disk in it; zero if unknown
+	Copies          *fanout.Board    // says which blocks the followers hold, and is told where the entry has them
 }
 
 // Identity is what all replicas of a cell agree on outside the log.

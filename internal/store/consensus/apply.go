@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larchpoint/plimsoll/internal/store/fanout"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 )
 
@@ -55,6 +56,7 @@ func (c *Core) apply(m *pb.Message) {
 	}
 	if c.isLeader && !c.leading && c.applied.Term == c.state.Term {
 		c.leading, c.settleAt, c.changeIndex, c.mark, c.markTimer = true, c.applied.Index, 0, c.applied.Index, 0
+		c.copying.board = fanout.NewBoard(c.last.Index + 1)
 		c.app.Lead(c.state.Term, c.now)
 	}
 	c.settle()
@@ -91,11 +93,13 @@ func (c *Core) propose() {
 		data, soon := c.app.Propose(Pipeline{
 			NextIndex: c.last.Index + 1, InFlightEntries: len(c.proposed), InFlightBytes: c.proposedBytes,
 			CellClock: c.cellClock(), Clocks: &c.clocks.keeper, Space: c.cellSpace(), RoundTrip: c.roundTrip(),
+			Copies: c.copying.board,
 		}, c.now)
 		c.work.Soon = soon
 		if len(data) == 0 {
 			return
 		}
+		c.copying.board.Proposed(c.last.Index+1, len(data))
 		if err := c.raft.Propose(data); err != nil {
 			panic("consensus: a leader's proposal was dropped: " + err.Error())
 		}

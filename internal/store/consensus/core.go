@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larchpoint/plimsoll/internal/store/fanout"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -37,6 +38,7 @@ type Config struct {
 	MaxBytes   int64 // zero for the whole disk
 	Segments   seglog.Options
 	EarlyBytes int // the least that is worth copying into the log during a sync; zero for the default
+	CopyBytes  int // the limit on copies of hosts' blocks; zero for the default
 	FS         disk.FS
 	Rand       *rand.Rand // must not repeat from one start to the next
 	Log        *slog.Logger
@@ -92,6 +94,7 @@ type Core struct {
 	upkeep
 	barriers barriers
 	newest   recent
+	copying  copying
 
 	space        int64 // that this replica can still store
 	helloTimer   timer
@@ -118,6 +121,7 @@ func Open(cfg Config, app App, now clock.Now) (*Core, error) {
 	}
 	c := &Core{cfg: cfg, app: app, files: f, now: now, peers: map[string]*peer{}, change: func() error { return nil }}
 	c.run, c.cfg.EarlyBytes = c.newID(), cmp.Or(cfg.EarlyBytes, defaultEarlyBytes)
+	c.copying.cache.MaxBytes = cmp.Or(cfg.CopyBytes, fanout.DefaultCacheBytes)
 	c.loadClock()
 	c.judgeClocks()
 	saved, _, err := load[state](f, stateName, kindState)
@@ -166,7 +170,11 @@ func (c *Core) Step(m *Message, now clock.Now) {
 	}
 	switch m.kind {
 	case kindRaft:
-		c.onRaft(m)
+		if c.restore(m) {
+			c.onRaft(m)
+		}
+	case kindCopies:
+		c.onCopies(m)
 	case kindWantCheckpoint:
 		c.sendCheckpoint(m.from)
 	case kindCheckpoint:
@@ -188,6 +196,7 @@ func (c *Core) Tick(now clock.Now) {
 	c.storeClock()
 	c.tickUpkeep()
 	c.tickGate()
+	c.tickCopies()
 	if c.raft != nil && c.gate == nil {
 		c.tickElection()
 	}
@@ -219,6 +228,7 @@ func (c *Core) Work(now clock.Now) Work {
 	c.acceptHandOver()
 	c.propose()
 	c.tendBarriers()
+	c.reportCopies()
 	c.drain()
 	c.startWrite()
 	work := c.work
@@ -392,7 +402,7 @@ func (c *Core) deliver(m *pb.Message) {
 	if m.GetTo() == c.state.ID {
 		c.step(m)
 	} else if addr := c.addrOf(m.GetTo()); addr != "" {
-		c.send(addr, &Message{kind: kindRaft, raft: m})
+		c.send(addr, c.abridge(addr, m))
 	}
 }
 

@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"math"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/store/celltime"
+	"github.com/larchpoint/plimsoll/internal/store/fanout"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 )
 
@@ -23,6 +26,8 @@ import (
 // The detail is a Raft message without its entries, or JSON. The body is a checkpoint's, or entries:
 //
 //	index (8) | term (8) | type (1) | length (4) | data
+//
+// An append that leaves blocks out starts its detail with length (4) | the omissions, in JSON.
 type Message struct {
 	To string // the recipient's address, which is not encoded
 
@@ -38,6 +43,9 @@ type Message struct {
 	checkpoint *checkpoint
 	span       span
 	entries    []seglog.Entry
+	news       fanout.News
+	// omit is what Encode will leave out of the entries, and omitted what Decode found left out.
+	omit, omitted []omission
 }
 
 // span is the entries From to To, both included.
@@ -90,6 +98,9 @@ func (m *Message) Heartbeat() bool {
 	return m.raft.GetType() == pb.MsgHeartbeat || m.raft.GetType() == pb.MsgHeartbeatResp
 }
 
+// Abridged reports whether m leaves out blocks when it is encoded.
+func (m *Message) Abridged() bool { return len(m.omit) > 0 }
+
 // Encode returns the parts of m's wire form. It may run off the loop.
 func (m *Message) Encode() [][]byte {
 	head := make([]byte, 0, 128)
@@ -97,12 +108,15 @@ func (m *Message) Encode() [][]byte {
 		head = binary.BigEndian.AppendUint64(head, field)
 	}
 	head = append(binary.BigEndian.AppendUint16(head, uint16(len(m.from))), m.from...)
-	entries := m.entries
+	k, entries := m.kind, m.entries
 	var body [][]byte
 	switch m.kind {
 	case kindRaft:
 		r := m.raft
 		entries = fromRaft(r.Entries)
+		if len(m.omit) > 0 {
+			k, head = kindAbridged, m.appendOmissions(head)
+		}
 		head = append(head, mustProto(&pb.Message{
 			Type: r.Type, To: r.To, From: r.From, Term: r.Term, LogTerm: r.LogTerm, Index: r.Index,
 			Commit: r.Commit, Reject: r.Reject, RejectHint: r.RejectHint, Context: r.Context,
@@ -111,15 +125,41 @@ func (m *Message) Encode() [][]byte {
 		head = append(head, mustJSON(m.hello)...)
 	case kindCheckpoint:
 		head, body = append(head, mustJSON(m.checkpoint)...), [][]byte{m.checkpoint.data}
+	case kindCopies:
+		head = append(head, mustJSON(m.news)...)
 	default:
 		head = append(head, mustJSON(m.span)...)
 	}
 	for _, e := range entries {
 		prefix := binary.BigEndian.AppendUint64(make([]byte, 0, entryHead), e.Index)
 		prefix = append(binary.BigEndian.AppendUint64(prefix, e.Term), e.Type)
-		body = append(body, binary.BigEndian.AppendUint32(prefix, uint32(len(e.Data))), e.Data)
+		parts, size := m.sentOf(e)
+		body = append(body, binary.BigEndian.AppendUint32(prefix, uint32(size)))
+		body = append(body, parts...)
 	}
-	return record(m.kind, head, body...)
+	return record(k, head, body...)
+}
+
+func (m *Message) appendOmissions(head []byte) []byte {
+	omit, first := slices.Clone(m.omit), m.raft.Entries[0].GetIndex()
+	for i, o := range omit {
+		omit[i].Sum = crc32.Checksum(m.raft.Entries[o.Index-first].Data, castagnoli)
+	}
+	text := mustJSON(omit)
+	return append(binary.BigEndian.AppendUint32(head, uint32(len(text))), text...)
+}
+
+// sentOf returns the parts of an entry's data that are not left out, and their size.
+func (m *Message) sentOf(e seglog.Entry) (parts [][]byte, size int) {
+	var pieces []fanout.Piece
+	if at := slices.IndexFunc(m.omit, func(o omission) bool { return o.Index == e.Index }); at >= 0 {
+		pieces = m.omit[at].Pieces
+	}
+	parts = fanout.Around(e.Data, pieces)
+	for _, part := range parts {
+		size += len(part)
+	}
+	return parts, size
 }
 
 // Decode reads a message, which keeps referring to data.
@@ -155,6 +195,18 @@ func (m *Message) decodeDetail(detail, body []byte) (err error) {
 		return err
 	}
 	switch m.kind {
+	case kindAbridged:
+		if len(detail) < 4 || uint64(binary.BigEndian.Uint32(detail)) > uint64(len(detail)-4) {
+			return errDamaged
+		}
+		end := 4 + binary.BigEndian.Uint32(detail)
+		if err := json.Unmarshal(detail[4:end], &m.omitted); err != nil {
+			return err
+		}
+		m.kind = kindRaft
+		return m.decodeDetail(detail[end:], body)
+	case kindCopies:
+		return json.Unmarshal(detail, &m.news)
 	case kindRaft:
 		m.raft = &pb.Message{}
 		err = proto.Unmarshal(detail, m.raft)

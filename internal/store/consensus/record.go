@@ -27,6 +27,8 @@ const (
 	kindWantEntries
 	kindEntries
 	kindClock
+	kindCopies
+	kindAbridged // a kindRaft message that leaves blocks out
 )
 
 var (

@@ -10,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/fanout"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 )
 
@@ -52,6 +53,8 @@ type batch struct {
 	windows  []ledger.Window       // what it adds to each
 	tenants  map[string]event.Time // the earliest event of each, if ByGrant
 	partial  bool                  // the host sent it together with the next
+	digest   fanout.Digest         // of the block, if it has copies
+	queuedAt time.Duration
 }
 
 type scratch struct {
@@ -112,6 +115,9 @@ func (c Checker) check(b *batch) error {
 	s.prints = s.columns.Fingerprints(s.prints[:0])
 	if event.Sum(b.SumBefore).After(first, s.prints) != event.Sum(b.Sum) {
 		return errors.New("its events do not match its checksum")
+	}
+	if len(b.CopiedTo) > 0 {
+		b.digest = fanout.Of(b.Block).Digest
 	}
 	b.earliest = slices.Min(s.columns.Times)
 	if b.ByGrant {

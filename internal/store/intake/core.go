@@ -23,6 +23,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/celltime"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
+	"github.com/larchpoint/plimsoll/internal/store/fanout"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -32,6 +33,10 @@ type Config struct {
 	Retain time.Duration
 	// Reserve is the free space below which only the producers that hold the watermark may land.
 	Reserve int64
+	// Credit, if set, replaces the bytes of backlog that may be on their way or queued. AlwaysFanOut
+	// asks for copies of any backlog. With these, a few events take the paths of a mass return.
+	Credit       int64
+	AlwaysFanOut bool
 	// Replicas returns the addresses that hosts are told of.
 	Replicas func() []string
 	// Lapsed, if set, returns when a host's certificate expired, if it is being turned away for that.
@@ -72,6 +77,8 @@ type tenure struct {
 	flights        []flight // proposed and not yet applied, in order
 	lastCommitTook time.Duration
 	throttle       throttle
+	fan            fan
+	copies         *fanout.Board
 	space
 	pacer pacer
 	rest  time.Duration // for idle hosts, as of the last tick
@@ -163,7 +170,8 @@ func (c *Core) Apply(index, term uint64, data []byte, now clock.Now) {
 	f := t.flights[0]
 	t.flights[0], t.flights = flight{}, t.flights[1:]
 	t.lastCommitTook = now.Boot - f.proposedAt
-	t.throttle.committed(f.backlogBytes, t.lastCommitTook)
+	t.throttle.committed(f.backlogBytes, t.lastCommitTook, now.Boot)
+	t.fan.landed += f.backlogBytes
 	t.backlogLanded += float64(f.backlogEvents)
 	for _, s := range f.acks {
 		c.tell(s, nil, now)

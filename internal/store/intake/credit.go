@@ -64,7 +64,8 @@ func (c *Core) grant(now clock.Now) {
 		return
 	}
 	t.grantedAt = now.Boot
-	budget, backlog := int64(creditBudget), 0.0
+	whole, backlog := c.credit(), 0.0
+	budget := whole
 	t.wanting = slices.DeleteFunc(t.wanting, func(s *Session) bool {
 		if s.wanting = s.hasBacklog(); s.wanting && !c.heldBack(s) {
 			budget -= s.charge(now)
@@ -82,7 +83,7 @@ func (c *Core) grant(now clock.Now) {
 		if s.report.BacklogBytes == 0 || s.sitting(now) || c.heldBack(s) {
 			continue
 		}
-		share := min(max(int64(creditBudget*float64(s.report.BacklogBytes)/backlog), leastShare), topShare)
+		share := min(max(int64(float64(whole)*float64(s.report.BacklogBytes)/backlog), leastShare), topShare, whole)
 		// Small top-ups would each cost a message.
 		if credit := s.received - s.queuedBacklog + share; credit > s.received && credit-s.credit >= share/4 ||
 			s.credit <= s.received && s.queuedBacklog == 0 {

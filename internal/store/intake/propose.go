@@ -42,6 +42,7 @@ type draft struct {
 	head      *ledger.Ledger
 	entry     *wire.Entry
 	added     []ledger.Window
+	copied    []copied
 	liveBytes int
 	now       clock.Now
 }
@@ -52,7 +53,7 @@ func (c *Core) Propose(p consensus.Pipeline, now clock.Now) (data []byte, soon b
 	if t == nil || !p.CellClock.Valid() {
 		return nil, false
 	}
-	t.cellClock, t.clocks = p.CellClock, p.Clocks
+	t.cellClock, t.clocks, t.copies = p.CellClock, p.Clocks, p.Copies
 	t.gauge(p.Space-p.InFlightBytes, c.cfg.Reserve, now)
 	c.tick(p.RoundTrip, now)
 	if p.InFlightEntries < maxInFlightEntries && p.InFlightBytes < maxInFlightBytes {
@@ -71,7 +72,7 @@ func (c *Core) build(index uint64, now clock.Now) []byte {
 	due := idle >= t.boundsEvery() && len(t.ready) > 0 ||
 		idle >= requestsEvery && len(t.requests) > 0 ||
 		t.urgent && t.room == ample && now.Boot-t.urgentAt >= gatherFor ||
-		t.room == ample && t.throttle.open(now.Boot) && slices.ContainsFunc(t.wanting, c.offersBacklog)
+		t.room == ample && t.throttle.open(now.Boot) && slices.ContainsFunc(t.wanting, func(s *Session) bool { return c.offersBacklog(s, now) })
 	if !newLife && !overdue && !due {
 		return nil
 	}
@@ -97,6 +98,7 @@ func (c *Core) build(index uint64, now clock.Now) []byte {
 	must(t.head.Close(index, d.entry, c.id.Window))
 	data, err := proto.Marshal(d.entry)
 	must(err)
+	d.placeCopies(t.copies, data)
 	t.flights, t.proposedAt = append(t.flights, d.flight), now.Boot
 	return data
 }
@@ -161,6 +163,9 @@ func (c *Core) take(d *draft, s *Session) {
 			landing.FirstSeq, landing.Count, landing.Sum, landing.Block = b.FirstSeq, b.Count, b.Sum, b.Block
 		}
 		must(d.head.Land(landing))
+		if b.Count > 0 && len(b.CopiedTo) > 0 {
+			d.copied = append(d.copied, copied{len(d.entry.Batches), b.digest})
+		}
 		d.entry.Batches = append(d.entry.Batches, landing)
 	}
 	for _, w := range b.windows {

@@ -189,6 +189,7 @@ func (c *Core) enqueue(s *Session, b *batch, now clock.Now) {
 		c.refuse(s, wire.RefusalKind_REFUSAL_BUSY, errors.New("the leader's queue is full"))
 		return
 	}
+	b.queuedAt = now.Boot
 	s.queue = append(s.queue, b)
 	s.queuedBytes, t.queuedBytes = s.queuedBytes+b.size(), t.queuedBytes+b.size()
 	if !t.urgent && !b.bare() {
@@ -256,6 +257,7 @@ func (c *Core) tellToRest(s *Session, w *wire.Welcome, rest time.Duration, now c
 			Welcome: w, Standing: s.applied.Standing(c.index), Credit: uint64(s.credit), AskRunning: int64(s.census.asked),
 			CellClock: int64(c.tenure.cellClock), ClockDoubt: uint32(c.tenure.clocks.Verdict().Doubt),
 			PaceMs: uint32(s.pace.Milliseconds()), RestMs: uint32(rest.Milliseconds()), Grants: s.grants.answer,
+			CopyTo: c.copyTo(s, now),
 		})
 	}
 }
@@ -280,4 +282,5 @@ func (c *Core) tick(roundTrip time.Duration, now clock.Now) {
 		c.watchHoldUp(s, now)
 	}
 	t.measureRate(now)
+	c.judgeFan(now)
 }

@@ -3,10 +3,13 @@ package intake
 import (
 	"container/heap"
 	"time"
+
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 // Backlog in flight is all that a live entry can find in front of it, on a link or a disk. Between
 // its limits, the allowance is as much as commits within backlogQueueing of the quickest commit.
+// An entry may also wait out the sync before its own, which on a slow disk takes longer than that.
 const (
 	leastInFlight, mostInFlight = 4 << 20, 16 << 20
 	backlogQueueing             = 7 * time.Millisecond
@@ -14,6 +17,9 @@ const (
 	paceGain = 1.25
 	// Time that went unused is made up for, up to this much, since polls are a little irregular.
 	paceSlack = 2 * time.Millisecond
+	// After this long with the least allowance, the quickest commit is that of this time alone: the
+	// disks or links have become slower, and it is not the backlog that makes them so.
+	relearnAfter = time.Second
 )
 
 // throttle lets backlog into the log, spread evenly over a round trip. A sync frees much of the allowance
@@ -25,6 +31,8 @@ type throttle struct {
 	roundTrip time.Duration // smoothed; zero until a commit has shown it
 	quickest  time.Duration
 	nextAt    time.Duration
+
+	leastSince, quickestSince time.Duration // of the present run of commits with the least allowance
 }
 
 func (t *throttle) size() int { return leastInFlight + t.extra }
@@ -37,15 +45,16 @@ func (t *throttle) sent(bytes int, now time.Duration) {
 }
 
 // committed adjusts the allowance, by up to a quarter in one round trip.
-func (t *throttle) committed(bytes int, took time.Duration) {
+func (t *throttle) committed(bytes int, took, now time.Duration) {
 	if bytes == 0 {
 		return
 	}
 	if t.roundTrip == 0 || took < t.quickest {
 		t.quickest = took
 	}
+	t.relearn(took, now)
 	step := bytes / 4
-	if took > t.quickest+backlogQueueing {
+	if took > t.quickest+max(backlogQueueing, t.quickest*5/4) {
 		step = -step
 	}
 	t.inFlight, t.extra = t.inFlight-bytes, min(max(t.extra+step, 0), mostInFlight-leastInFlight)
@@ -53,7 +62,20 @@ func (t *throttle) committed(bytes int, took time.Duration) {
 	t.roundTrip += (min(took, 2*t.roundTrip+time.Millisecond) - t.roundTrip) / 8
 }
 
-func (c *Core) offersBacklog(s *Session) bool { return c.mayLand(s) && s.queue[0].Backlog }
+func (t *throttle) relearn(took, now time.Duration) {
+	t.quickestSince = min(t.quickestSince, took)
+	if t.extra == 0 && t.roundTrip > 0 && now-t.leastSince < relearnAfter {
+		return
+	}
+	if t.extra == 0 && t.roundTrip > 0 {
+		t.quickest = t.quickestSince
+	}
+	t.leastSince, t.quickestSince = now, took
+}
+
+func (c *Core) offersBacklog(s *Session, now clock.Now) bool {
+	return c.mayLand(s) && s.queue[0].Backlog && !c.awaitsCopies(s.queue[0], now)
+}
 
 // takeBacklog fills the draft's share of backlog, oldest bound first.
 func (c *Core) takeBacklog(d *draft) {
@@ -63,12 +85,12 @@ func (c *Core) takeBacklog(d *draft) {
 	}
 	var offers byBound
 	for _, s := range t.ready {
-		if c.offersBacklog(s) {
+		if c.offersBacklog(s, d.now) {
 			offers = append(offers, s)
 		}
 	}
 	for heap.Init(&offers); len(offers) > 0 && d.backlogBytes < entryBacklogBytes; {
-		if s := offers[0]; c.offersBacklog(s) {
+		if s := offers[0]; c.offersBacklog(s, d.now) {
 			c.take(d, s)
 			heap.Fix(&offers, 0)
 		} else {

@@ -15,7 +15,7 @@ func pipe(bytesPerMS int, delay, syncEvery time.Duration) (use float64, worst ti
 	landed := 0
 	for now := time.Duration(0); now < 3*time.Second; now += time.Millisecond {
 		for ; now%syncEvery == 0 && len(flights) > 0 && flights[0].done <= now; flights = flights[1:] {
-			if w.committed(entryBacklogBytes, now-flights[0].at); now >= time.Second {
+			if w.committed(entryBacklogBytes, now-flights[0].at, now); now >= time.Second {
 				landed, worst = landed+entryBacklogBytes, max(worst, now-flights[0].at)
 			}
 		}
@@ -36,6 +36,41 @@ func TestTheThrottleFillsAPathAndQueuesLittleOnIt(t *testing.T) {
 		use, worst, burst := pipe(500<<10, delay, syncEvery)
 		if use < 0.95 || worst > delay+2*syncEvery+2*backlogQueueing || burst > 4 {
 			t.Errorf("with a delay of %v: %.0f%% of the path used, commits of up to %v, %d entries at once", delay, 100*use, worst, burst)
+		}
+	}
+}
+
+// slowDisk returns the bytes a second that land when each entry waits for the sync after the one under way.
+func slowDisk(w *throttle, from, syncTakes time.Duration) (rate float64) {
+	const length, counted = 20 * time.Second, 10 * time.Second
+	var syncing, waiting []time.Duration
+	for now := from; now < from+length; now += time.Millisecond {
+		if now%syncTakes == 0 {
+			for _, at := range syncing {
+				w.committed(entryBacklogBytes, now-at, now)
+			}
+			if now >= from+length-counted {
+				rate += float64(len(syncing)*entryBacklogBytes) / counted.Seconds()
+			}
+			syncing, waiting = waiting, nil
+		}
+		for w.open(now) {
+			w.sent(entryBacklogBytes, now)
+			waiting = append(waiting, now)
+		}
+	}
+	w.inFlight = 0
+	return rate
+}
+
+func TestTheThrottleOpensForDisksThatAreOrBecomeSlow(t *testing.T) {
+	const syncTakes = 100 * time.Millisecond
+	most := mostInFlight / (2 * syncTakes).Seconds()
+	var fresh, used throttle
+	slowDisk(&used, 0, 2*time.Millisecond)
+	for name, w := range map[string]*throttle{"from the start": &fresh, "later": &used} {
+		if rate := slowDisk(w, time.Minute, syncTakes); rate < 0.85*most {
+			t.Errorf("slow %s: %.0f MB/s of %.0f", name, rate/1e6, most/1e6)
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
+	"github.com/larchpoint/plimsoll/internal/store/fanout"
 	"github.com/larchpoint/plimsoll/internal/store/pack"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -65,8 +66,9 @@ type Replica struct {
 // moment is what the loop last published. next is closed once a later one has another applied index.
 type moment struct {
 	consensus.View
-	boot time.Duration
-	next chan struct{}
+	copies consensus.CopyCounts
+	boot   time.Duration
+	next   chan struct{}
 }
 
 // Open locks and reads the directory. app is first called from Run.
@@ -93,7 +95,7 @@ func Open(cfg Config, app consensus.App) (*Replica, error) {
 		cfg: cfg, core: core, stopped: make(chan struct{}),
 		calls: make(chan func(clock.Now), maxCalls), inbox: make(chan func(clock.Now), maxInbox),
 	}
-	r.current.Store(&moment{core.View(), now.Boot, make(chan struct{})})
+	r.current.Store(&moment{View: core.View(), boot: now.Boot, next: make(chan struct{})})
 	return r, nil
 }
 
@@ -171,7 +173,7 @@ func (r *Replica) takeQueued(queue chan func(clock.Now)) {
 
 func (r *Replica) publish(now clock.Now) {
 	old := r.current.Load()
-	m := &moment{r.core.View(), now.Boot, old.next}
+	m := &moment{r.core.View(), r.core.CopyCounts(), now.Boot, old.next}
 	if m.Status.AppliedIndex != old.Status.AppliedIndex {
 		m.next = make(chan struct{})
 		defer close(old.next)
@@ -199,6 +201,18 @@ func (r *Replica) errStopped() error {
 
 // Do queues f for the loop, and reports false if the replica has stopped. Never call it on the loop.
 func (r *Replica) Do(f func(clock.Now)) bool { return r.put(r.calls, f) }
+
+// KeepCopy takes a block that a host has also sent to the leader, and calls kept once the loop has it.
+func (r *Replica) KeepCopy(block []byte, kept func()) bool {
+	b := fanout.Of(block)
+	return r.Do(func(now clock.Now) {
+		r.core.KeepCopy(b, now)
+		kept()
+	})
+}
+
+// CopyCounts says what has become of those blocks.
+func (r *Replica) CopyCounts() consensus.CopyCounts { return r.current.Load().copies }
 
 // Call runs f on the loop and waits for it. After an error f may still run.
 func (r *Replica) Call(ctx context.Context, f func(clock.Now)) error {

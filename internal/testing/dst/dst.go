@@ -62,6 +62,10 @@ func (w *world) play() (result Result) {
 		w.crawl()
 		w.calm()
 	}
+	if w.oneIn(12) {
+		w.cutHostsFromLeader()
+		w.calm()
+	}
 	if w.billing != nil {
 		w.endStories()
 	}

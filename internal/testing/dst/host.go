@@ -41,6 +41,7 @@ type agent struct {
 	journal          *journal.Journal
 	shipper          *shipper.Shipper
 	ship             *conn
+	spares           map[string]*conn
 	writing, tending bool
 	syncingHolds     bool
 	holds            []pendingHold
@@ -86,7 +87,7 @@ func (h *host) open() error {
 	for _, i := range h.rand.Perm(len(h.replicas)) {
 		addrs = append(addrs, prefix+h.replicas[i].name)
 	}
-	h.agent = &agent{given: addrs, journal: j, shipper: shipper.New(j, shipper.Options{Replicas: addrs, Adopt: h.adopt, Rejoin: h.rejoin, Jitter: h.upTo})}
+	h.agent = &agent{spares: map[string]*conn{}, given: addrs, journal: j, shipper: shipper.New(j, shipper.Options{Replicas: addrs, Adopt: h.adopt, Rejoin: h.rejoin, Jitter: h.upTo})}
 	h.checkSandboxes()
 	p.settle = h.work
 	p.after(0, h.connect)
@@ -106,12 +107,15 @@ func (h *host) work() {
 	}
 	h.syncHolds()
 	for h.ship != nil && h.shipper.Status().Connected {
+		h.keepSpares()
 		up, wait, err := h.shipper.Next(h.clock())
 		switch {
 		case err != nil:
 			h.disconnect(err)
 		case up != nil:
 			h.promised = max(h.promised, event.Time(up.Batch.GetBound()))
+			h.shipper.Copy(up, h.offerCopy)
+			h.ship.spend(up)
 			h.ship.send(up)
 		default:
 			if h.wakeAt <= h.now || h.now+wait < h.wakeAt {
@@ -193,7 +197,13 @@ func (h *host) connect() {
 	attempt := h.shipper.Connect(h.clock())
 	name, translated := strings.CutPrefix(attempt.Addr, throughNAT)
 	to := h.replicaAt(name)
-	if slices.Contains(h.given, throughNAT+attempt.Addr) || h.cut[route{h.machine, to.machine}] || h.cut[route{to.machine, h.machine}] {
+	if spare := h.spares[attempt.Addr]; spare != nil {
+		delete(h.spares, attempt.Addr)
+		h.reached["hello on a spare connection"]++
+		h.greet(spare, to, attempt)
+		return
+	}
+	if !h.reaches(attempt.Addr, to) {
 		h.process.after(attempt.Patience, func() { h.disconnect(errors.New("the dial timed out")) })
 		return
 	}
@@ -206,14 +216,33 @@ func (h *host) connect() {
 		h.reached["connection through a NAT"]++
 	}
 	to.serveShip(far)
-	h.ship, near.busy = near, h.mustWait
+	h.greet(near, to, attempt)
+}
+
+func (h *host) reaches(addr string, to *replica) bool {
+	return !slices.Contains(h.given, throughNAT+addr) && !h.cut[route{h.machine, to.machine}] && !h.cut[route{to.machine, h.machine}]
+}
+
+func (h *host) greet(near *conn, to *replica, attempt shipper.Attempt) {
+	h.ship, near.busy, near.heardAt = near, h.mustWait, h.now
 	near.receive = func(message any) {
-		if err := h.receive(to, message); err != nil {
+		down, _ := message.(*wire.Down)
+		near.credit = max(near.credit, down.GetCredit())
+		spare := h.shipper.LeavesSpare(down)
+		err := h.receive(to, message)
+		if err != nil && spare {
+			h.ship = nil
+			h.addSpare(attempt.Addr, near)
+		}
+		if err != nil {
 			h.disconnect(err)
 		}
 	}
 	near.deadline(func() time.Duration {
-		if h.shipper.Status().Connected {
+		switch {
+		case h.ship != near:
+			return forever
+		case h.shipper.Status().Connected:
 			return h.shipper.Silence()
 		}
 		return 2 * time.Second

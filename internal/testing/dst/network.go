@@ -38,15 +38,16 @@ func (w *world) post(from, to *machine, deliver func()) {
 
 // conn is one end of a connection.
 type conn struct {
-	owner    *process
-	peer     *conn
-	receive  func(message any) // nil means that the peer has closed
-	busy     func(message any) bool
-	trickle  func()        // is told that a part of a message has come
-	blockEnd time.Duration // when the first block will have come whole
-	heardAt  time.Duration
-	inbound  []any
-	closed   bool
+	owner         *process
+	peer          *conn
+	receive       func(message any) // nil means that the peer has closed
+	busy          func(message any) bool
+	trickle       func()        // is told that a part of a message has come
+	blockEnd      time.Duration // when the first block will have come whole
+	heardAt       time.Duration
+	inbound       []any
+	credit, spent uint64 // at a host's end
+	closed        bool
 }
 
 // dial returns nil if nothing listens there.
@@ -104,7 +105,11 @@ func (c *conn) arrive() {
 }
 
 // deadline treats the connection as closed once it has been silent for as long as limit says.
+// A limit of forever ends the watch.
 func (c *conn) deadline(limit func() time.Duration) {
+	if limit() == forever {
+		return
+	}
 	if left := c.heardAt + limit() - c.owner.now; !c.closed && left > 0 {
 		c.owner.after(min(left, 500*ms+limit()/4), func() { c.deadline(limit) })
 	} else if !c.closed {

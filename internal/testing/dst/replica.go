@@ -48,12 +48,13 @@ func (r *replica) open() (err error) {
 	p := r.process
 	r.intake = intake.New(intake.Config{
 		Retain: r.plan.retain, Reserve: storeReserve, Replicas: func() []string { return r.core.View().Status.Replicas },
+		Credit: r.paths.credit, AlwaysFanOut: r.paths.fanOut,
 	})
 	cfg := consensus.Config{
 		Dir: storeDir, Addr: r.name, BootID: r.bootID, MaxBytes: r.plan.storeBytes, FS: mounts{r.disk, r.tmpfs},
 		Segments: seglog.Options{SegmentBytes: r.plan.segmentBytes, Unpack: pack.Unpack},
 		Rand:     rand.New(rand.NewPCG(r.rand.Uint64(), 0)), Log: r.logger(r.name),
-		EarlyBytes: int(r.plan.segmentBytes / 64),
+		EarlyBytes: int(r.plan.segmentBytes / 64), CopyBytes: r.paths.copyBytes,
 	}
 	if r.plan.witness {
 		cfg.WitnessDir = "/run"
@@ -96,12 +97,12 @@ func (r *replica) work() {
 	}
 	for _, m := range work.Messages {
 		to := r.replicaAt(m.To)
-		if r.plan.encode {
+		if r.plan.encode || m.Abridged() {
 			var err error
 			m, err = consensus.Decode(slices.Concat(m.Encode()...))
 			must(err)
 		}
-		r.post(r.machine, to.machine, func() { to.core.Step(m, to.clock()) })
+		r.post(r.machine, to.machine, func() { to.step(m) })
 	}
 	if work.Soon && !r.polling {
 		r.polling = true
@@ -168,7 +169,11 @@ func (r *replica) serveShip(c *conn) {
 			checker, r.heard[producer] = intake.NewChecker(producer, window), r.now-r.lostTime
 			checker.Reserve, checker.Retain = storeReserve, r.plan.retain
 		}
-		if c.send(down); down.Refusal != nil {
+		c.send(down)
+		switch {
+		case down.Refusal.GetKind() == wire.RefusalKind_REFUSAL_NOT_LEADER && producer.Host == "":
+			hello = nil // it is now a spare
+		case down.Refusal != nil:
 			c.close()
 		}
 	}
@@ -184,7 +189,10 @@ func (r *replica) serveShip(c *conn) {
 			if c.close(); session != nil {
 				r.intake.Close(session)
 			}
-		case session == nil:
+		case hello == nil && up.Hello == nil:
+			r.keepCopy(up.Copy)
+		case hello == nil && r.carry(c, up):
+		case hello == nil:
 			hello = up.Hello
 			session = r.intake.Open(hello, hello.Host, send, r.clock())
 		default:
@@ -192,7 +200,12 @@ func (r *replica) serveShip(c *conn) {
 			r.intake.Receive(session, checker.Check(up), r.clock())
 		}
 	}
-	c.deadline(func() time.Duration { return 30 * time.Second })
+	c.deadline(func() time.Duration {
+		if hello == nil { // a spare may be silent
+			c.heardAt = r.now
+		}
+		return 30 * time.Second
+	})
 }
 
 // watched shows the checker what a replica applies.

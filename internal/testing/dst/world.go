@@ -24,6 +24,7 @@ type world struct {
 	rand    *rand.Rand
 	entropy io.Reader
 	plan    plan
+	paths   pathPlan
 	now     time.Duration
 	agenda  agenda
 	steps   uint64
@@ -48,6 +49,7 @@ func newWorld(seed uint64, story io.Writer) *world {
 	w.entropy = rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16)})
 	w.cut, w.check = map[route]bool{}, newChecker(w)
 	w.plan = w.drawPlan()
+	w.paths = w.drawPaths()
 	w.tell("%v", w.plan)
 	return w
 }

@@ -1,0 +1,109 @@
+package consensus
+
+import (
+	"bytes"
+	"hash/crc32"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchpoint/plimsoll/internal/store/fanout"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// This file keeps out of appends the blocks that followers have had from hosts: see package fanout.
+// Raft sees only whole entries, at both ends.
+
+// CopyCounts says what has become of the copies that hosts have sent to a replica.
+type CopyCounts struct {
+	KeptBytes, UsedBytes int64
+	Misses               int64 // appends that were dropped for want of a block
+}
+
+type copying struct {
+	cache  fanout.Cache
+	counts CopyCounts
+	board  *fanout.Board // while leading
+}
+
+// omission is what an append leaves out of one entry.
+type omission struct {
+	Index  uint64
+	Pieces []fanout.Piece
+	Sum    uint32 // CRC-32C of the whole entry
+}
+
+// KeepCopy takes a block that a host has also sent to the leader.
+func (c *Core) KeepCopy(b fanout.Block, now clock.Now) {
+	c.now = now
+	c.copying.cache.Put(b, now.Boot)
+	c.copying.counts.KeptBytes += int64(len(b.Data))
+}
+
+// CopyCounts counts from the start of the process.
+func (c *Core) CopyCounts() CopyCounts { return c.copying.counts }
+
+func (c *Core) reportCopies() {
+	news := c.copying.cache.TakeNews()
+	if len(news.Kept)+len(news.Dropped) == 0 || c.isLeader {
+		return
+	}
+	if leader := c.addrOf(c.leader); leader != "" {
+		c.send(leader, &Message{kind: kindCopies, news: news})
+	}
+}
+
+func (c *Core) onCopies(m *Message) {
+	if c.leading {
+		c.copying.board.Reported(m.from, m.news, c.now.Boot)
+	}
+}
+
+func (c *Core) tickCopies() {
+	c.copying.cache.Trim(c.now.Boot)
+	if !c.leading {
+		return
+	}
+	var up []fanout.Follower
+	for _, m := range c.members.Members {
+		if m.ID != c.state.ID && c.heard(m) != nil {
+			up = append(up, fanout.Follower{Addr: m.Addr, Match: c.progressOf(m.ID).Match})
+		}
+	}
+	c.copying.board.Review(up, c.commit, c.now.Boot)
+}
+
+// abridge wraps one of Raft's messages. Encode leaves out the blocks that the recipient holds.
+func (c *Core) abridge(addr string, m *pb.Message) *Message {
+	out := &Message{kind: kindRaft, raft: m}
+	for _, e := range m.Entries {
+		if !c.leading || e.GetTerm() != c.state.Term {
+			continue
+		}
+		if pieces := c.copying.board.Omit(addr, e.GetIndex()); len(pieces) > 0 {
+			out.omit = append(out.omit, omission{Index: e.GetIndex(), Pieces: pieces})
+		}
+	}
+	return out
+}
+
+// restore makes a decoded append whole. If it cannot, the append must be dropped.
+func (c *Core) restore(m *Message) bool {
+	for _, o := range m.omitted {
+		at := slices.IndexFunc(m.raft.Entries, func(e *pb.Entry) bool { return e.GetIndex() == o.Index })
+		if at < 0 {
+			return false
+		}
+		e := m.raft.Entries[at]
+		parts, ok := c.copying.cache.Rebuild(e.Data, o.Pieces)
+		whole := bytes.Join(parts, nil)
+		if !ok || crc32.Checksum(whole, castagnoli) != o.Sum {
+			c.copying.counts.Misses++
+			return false
+		}
+		c.copying.counts.UsedBytes += int64(len(whole) - len(e.Data))
+		e.Data = whole
+	}
+	m.omitted = nil
+	return true
+}

@@ -1,0 +1,120 @@
+package intake
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/store/fanout"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// Copies multiply a host's upload, so the leader asks for them only once backlog queues for its
+// links to the followers, and only for as long as more then lands than did without them.
+const (
+	queuesAt                 = 6 // backlog queues if one part in so many of the credit waits for the log
+	directTrial, copiesTrial = 300 * time.Millisecond, 2 * time.Second
+	leastRest, longestRest   = time.Second, 30 * time.Second
+
+	// A block waits this long for its copies to be reported. Then it goes whole to those that lack it.
+	// The credit is at least what landed in that time without copies, so late ones cost nothing.
+	copyPatience = 250 * time.Millisecond
+	// Beyond that it is what lands in creditTurn. More would only wait in the network, ahead of live events.
+	creditTurn                      = 80 * time.Millisecond
+	leastCopyCredit, mostCopyCredit = 8 << 20, 64 << 20
+	// A host whose block was slow to arrive is asked for no copies for this long.
+	thinFor = 20 * time.Second
+)
+
+// fan decides whether hosts copy their backlog to the followers.
+type fan struct {
+	on         bool
+	trialAt    time.Duration // when the present trial began
+	landed     int           // bytes of backlog, since then
+	directRate float64       // bytes a second, in the trial before copies were asked for
+	rate       float64       // in the last trial
+	queued     bool          // backlog was queueing when the trial began
+	rest       time.Duration // after copies that gained nothing; it doubles
+	restUntil  time.Duration
+}
+
+// judge ends a trial if it is over. queues says that backlog waits for the log.
+func (f *fan) judge(backlog, queues bool, now time.Duration) {
+	length := directTrial
+	if f.on {
+		length = copiesTrial
+	}
+	elapsed := now - f.trialAt
+	if backlog && elapsed < length {
+		return
+	}
+	rate, queuedThroughout := float64(f.landed)/elapsed.Seconds(), f.queued && queues
+	f.trialAt, f.landed, f.rate, f.queued = now, 0, rate, queues
+	switch {
+	case !backlog:
+		f.on = false
+	case !f.on:
+		f.on, f.directRate = queuedThroughout && now >= f.restUntil, rate
+	case rate > f.directRate:
+		f.rest = 0
+	default:
+		f.rest = min(max(2*f.rest, leastRest), longestRest)
+		f.on, f.restUntil = false, now+f.rest
+	}
+}
+
+func (c *Core) judgeFan(now clock.Now) {
+	t := c.tenure
+	queues := t.room == ample && t.queuedBytes >= creditBudget/queuesAt
+	t.fan.judge(len(t.wanting) > 0, queues, now.Boot)
+}
+
+func (c *Core) fansOut() bool {
+	return c.tenure.copies != nil && (c.tenure.fan.on || c.cfg.AlwaysFanOut)
+}
+
+// credit is the backlog that may be on its way or queued.
+func (c *Core) credit() int64 {
+	budget := int64(creditBudget)
+	if f := &c.tenure.fan; f.on {
+		budget = int64(max(f.directRate*copyPatience.Seconds(), f.rate*creditTurn.Seconds()))
+		budget = min(max(budget, leastCopyCredit), mostCopyCredit)
+	}
+	return cmp.Or(c.cfg.Credit, budget)
+}
+
+// copyTo lists the followers to which a session should copy its backlog.
+func (c *Core) copyTo(s *Session, now clock.Now) []string {
+	thin := s.slowUntil > 0 && now.Boot < s.slowUntil+thinFor
+	if !c.fansOut() || !s.wanting || thin {
+		return nil
+	}
+	return c.tenure.copies.InStep()
+}
+
+// awaitsCopies reports whether a backlog batch had better wait for the followers.
+func (c *Core) awaitsCopies(b *batch, now clock.Now) bool {
+	copies := c.tenure.copies
+	if copies == nil || len(b.CopiedTo) == 0 {
+		return false
+	}
+	return copies.Pauses() || now.Boot-b.queuedAt < copyPatience && copies.Awaits(b.digest, b.CopiedTo)
+}
+
+// copied is a landing of a draft whose block has copies.
+type copied struct {
+	landing int
+	digest  fanout.Digest
+}
+
+// placeCopies tells the board where the encoded draft has those blocks.
+func (d *draft) placeCopies(board *fanout.Board, data []byte) {
+	if board == nil || len(d.copied) == 0 {
+		return
+	}
+	offsets, err := entry.BlockOffsets(data)
+	must(err)
+	for _, b := range d.copied {
+		board.Place(fanout.Piece{Digest: b.digest, Offset: offsets[b.landing], Size: len(d.entry.Batches[b.landing].Block)})
+	}
+}

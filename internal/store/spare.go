@@ -1,0 +1,39 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+)
+
+// keepSpare serves a host's connection that has no session, and takes the copies of blocks that
+// come on it. It returns the next hello, or nil if the connection has ended.
+func (s *server) keepSpare(ctx context.Context, conn *link.Conn) *wire.Up {
+	for {
+		// A spare may be silent for months. TCP's keep-alive finds a host that is gone.
+		if conn.SetReadDeadline(time.Time{}) != nil {
+			return nil
+		}
+		if _, err := conn.NextSize(); err != nil {
+			return nil
+		}
+		up, release, err := s.admission.receive(ctx, conn, largeFrame, shipTimeout, func() {})
+		switch {
+		case err != nil:
+			return nil
+		case up.Hello != nil:
+			release()
+			// The host waits for this word as it would for a handshake.
+			if send(conn, new(wire.Down)) != nil {
+				return nil
+			}
+			return up
+		case len(up.Copy) == 0:
+			release()
+		case !s.replica.KeepCopy(up.Copy, release):
+			return nil
+		}
+	}
+}

@@ -1,0 +1,18 @@
+package dst
+
+import "testing"
+
+func TestSeedsTakeEveryPathToTheLog(t *testing.T) {
+	wanted := map[string]bool{
+		"hello on a spare connection": true, "host carried by a follower": true,
+		"entry rebuilt from copies": true, "append dropped for want of a copy": true, "credit ran out": true,
+	}
+	for seed := uint64(1); len(wanted) > 0; seed++ {
+		if seed > 300 {
+			t.Fatalf("never reached: %v", wanted)
+		}
+		for what := range Run(seed, nil).Reached {
+			delete(wanted, what)
+		}
+	}
+}
