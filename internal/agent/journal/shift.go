@@ -148,6 +148,12 @@ func (j *Journal) shiftOf(s, later, newest *spell, least event.Time) clock.Offse
 	if s.sharesBoot(later) {
 		wrongBy = newest.Offset + *newest.Shift - s.Offset
 	}
+	// The present clock may itself be off by the skew. A spell that is nearer the anchor is the better one.
+	errorOf := func(o clock.Offset) clock.Offset { return max(o-j.anchor.offset(), j.anchor.offset()-o) }
+	better := s.BootID == j.opt.BootID && errorOf(s.Offset) < errorOf(s.Offset+wrongBy)
+	if better {
+		return 0
+	}
 	if j.agree(wrongBy, 0) {
 		return 0
 	}

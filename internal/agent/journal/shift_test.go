@@ -208,3 +208,14 @@ func TestP9AHoldJustAfterACrashKeepsItsTrueTime(t *testing.T) {
 		t.Fatalf("a hold taken at %v gave %+v", r.now.Wall, got[0])
 	}
 }
+
+func TestP9SoundStampsAreNotShiftedToAClockThatHasSteppedWithinTheSkew(t *testing.T) {
+	a := newAway(t, 1)
+	a.reboot(-200 * time.Millisecond)
+	a.work()
+	for i := range a.happened {
+		a.happened[i] = a.happened[i].Add(-200 * time.Millisecond)
+	}
+	a.now.Wall = a.truth.Add(a.options.MaxSkew - 100*time.Millisecond)
+	a.wantTrueTimes()
+}
