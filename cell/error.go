@@ -16,6 +16,7 @@ const (
 	NotFound       Code = "not_found"       // 404
 	Conflict       Code = "conflict"        // 409
 	IDConflict     Code = "id_conflict"     // 409
+	NoGrant        Code = "no_grant"        // 409
 	CursorExpired  Code = "cursor_expired"  // 410
 	CursorDiverged Code = "cursor_diverged" // 410: beyond the log that a recovered cell kept
 	Resealed       Code = "resealed"        // 410: a recovered cell cannot give the window's first manifest
@@ -32,13 +33,16 @@ const (
 type Error struct {
 	Code    Code   `json:"code"`
 	Message string `json:"message"`
+	// With NoGrant: the events that lack a grant, counted from 1, and their tenants. Each has at most 1,000.
+	Events  []int    `json:"events,omitempty"`
+	Tenants []string `json:"tenants,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Message }
 
 // Errorf returns an *Error.
 func Errorf(code Code, format string, args ...any) error {
-	return &Error{code, fmt.Sprintf(format, args...)}
+	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
 }
 
 // CodeOf returns the code of the *Error in err's chain, or "" if there is none.

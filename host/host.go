@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/agent/producer"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
@@ -41,6 +42,11 @@ type Options struct {
 	LocalIDs bool
 	// Rejoin enrols a new epoch once a journal that was already sealed at Open has landed.
 	Rejoin bool
+	// Grants promises the cell that this host starts sandboxes only for tenants that it has been granted,
+	// so that it holds up no others while it is away. A claim, wake or adopt may then be refused with NoGrant.
+	Grants bool
+	// GrantIdle is how long a grant outlasts its tenant's last sandbox here. Zero is 10 min.
+	GrantIdle time.Duration
 	// WitnessDir is a directory that is not restored with Dir, for telling the journal from a backup
 	// of it. Empty means two: one in memory, and one under /var/tmp. In a container that loses
 	// those when it restarts, give a volume of its own.
@@ -85,6 +91,7 @@ func Open(o Options) (*Journal, error) {
 		Host: o.Host, Dir: o.Dir, Replicas: o.Replicas, Grace: o.Grace, MaxSkew: o.MaxSkew,
 		Keep: o.Keep, MaxBytes: o.MaxBytes, MaxLate: o.MaxLate, LocalIDs: o.LocalIDs, Rejoin: o.Rejoin,
 		WitnessDirs: witnessDirs, Net: net, Log: log.Logger(),
+		Grants: o.Grants, GrantIdle: o.GrantIdle,
 	})
 	if err != nil {
 		return nil, err
@@ -96,7 +103,7 @@ func Open(o Options) (*Journal, error) {
 // sync. It may put each event's values and labels in order of name, and keeps none of the slices.
 //
 // A refusal is a *cell.Error with the code Invalid, TooLarge, IDConflict, NotEnrolled, Sealed,
-// JournalFull or Unavailable, and changes nothing. After any other error, ctx's included, the
+// JournalFull, NoGrant or Unavailable, and changes nothing. After any other error, ctx's included, the
 // events may or may not be saved: give them ids, and try again.
 func (j *Journal) Append(ctx context.Context, events []event.Event) ([]Saved, error) {
 	return j.p.Append(ctx, events)
@@ -105,7 +112,11 @@ func (j *Journal) Append(ctx context.Context, events []event.Event) ([]Saved, er
 // AppendPacked is Append for a large number of events, in a fraction of the memory. It empties
 // events if it succeeds. After an error they can be sent again, unless they are Disposable.
 func (j *Journal) AppendPacked(ctx context.Context, events *event.Packed) ([]Saved, error) {
-	saved, err := j.p.AppendAll(ctx, events)
+	return j.appendPacked(ctx, new(journal.Call), events)
+}
+
+func (j *Journal) appendPacked(ctx context.Context, call *journal.Call, events *event.Packed) ([]Saved, error) {
+	saved, err := j.p.AppendCall(ctx, call, events)
 	if err == nil {
 		events.Reset()
 	}

@@ -61,6 +61,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("bound_timestamp_seconds", "The landed bound.", float64(s.Bound)/1e6)
 	gauge("epoch", "The journal's epoch, or 0 before it is enrolled.", float64(s.Epoch))
 	gauge("holds", "Holds that are open.", float64(s.Holds))
+	gauge("grants", "Tenants whose grants are held or asked for.", float64(s.Grants))
 	gauge("journal_bytes", "The journal's size on disk.", float64(s.Bytes))
 	flag("connected", "1 while connected to the cell's leader.", s.Connected)
 	flag("accepting", "1 while appends are accepted.", s.Refusal == "")

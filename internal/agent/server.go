@@ -74,6 +74,8 @@ func (s *server) routes() *http.ServeMux {
 	mux.HandleFunc("POST /v1/events", s.writer(s.appendEvents))
 	mux.HandleFunc("POST /v1/holds", s.writer(s.hold))
 	mux.HandleFunc("GET /v1/holds", s.writer(s.listHolds))
+	mux.HandleFunc("POST /v1/grants", s.writer(s.grant))
+	mux.HandleFunc("GET /v1/grants", s.writer(s.listGrants))
 	mux.HandleFunc("GET /v1/sandboxes", s.writer(s.listSandboxes))
 	mux.HandleFunc("DELETE /v1/holds/{hold}", s.writer(s.release))
 	return mux
@@ -113,7 +115,12 @@ func crashOnPanic() {
 }
 
 func (s *server) appendEvents(w http.ResponseWriter, r *http.Request) error {
-	start := time.Now()
+	start, save := time.Now(), s.journal.AppendPacked
+	if ungranted, err := savesUngranted(r); err != nil {
+		return err
+	} else if ungranted {
+		save = s.journal.AppendPackedUngranted
+	}
 	body, err := openBody(w, r, s.budget)
 	defer body.release()
 	if err != nil {
@@ -135,7 +142,7 @@ func (s *server) appendEvents(w http.ResponseWriter, r *http.Request) error {
 	if err := work.decoder.Request(&events, r.Header, body.buffered(), splitter); err != nil {
 		return err
 	}
-	saved, err := s.journal.AppendPacked(s.appends, &events)
+	saved, err := save(s.appends, &events)
 	if err != nil && cell.CodeOf(err) == "" {
 		return cell.Errorf(cell.Internal, "the agent is stopping: %v", err)
 	} else if err != nil {
@@ -217,7 +224,8 @@ func replySaved(w http.ResponseWriter, buf []byte, chunkBytes int, saved []host.
 
 func (s *server) hold(w http.ResponseWriter, r *http.Request) error {
 	var request struct {
-		TTL string `json:"ttl"`
+		TTL    string `json:"ttl"`
+		Tenant string `json:"tenant"`
 	}
 	err := httpapi.Decode(w, r, &request)
 	if err != nil {
@@ -229,7 +237,7 @@ func (s *server) hold(w http.ResponseWriter, r *http.Request) error {
 			return cell.Errorf(cell.Invalid, `"ttl" must be a positive duration such as "30s", not %.40q`, request.TTL)
 		}
 	}
-	hold, err := s.journal.Hold(ttl)
+	hold, err := s.journal.HoldFor(r.Context(), request.Tenant, ttl)
 	if err == nil {
 		httpapi.Reply(w, hold)
 	}

@@ -28,6 +28,8 @@ type agentCmd struct {
 	Keep          time.Duration `default:"24h" help:"How long landed events stay while there is room."`
 	MaxLate       time.Duration `default:"24h" help:"How long ids are remembered, and so how old an event's own time may be."`
 	LocalIDs      bool          `name:"local-ids" help:"Keep events' ids on this host: they stop duplicates, and are not shipped."`
+	Grants        bool          `help:"Start sandboxes only for tenants that the store has granted, so that this host holds up no others while it is away. A claim may then be refused with no_grant."`
+	GrantIdle     time.Duration `default:"10m" help:"With --grants, how long a grant outlasts its tenant's last sandbox here."`
 	Rejoin        bool          `help:"If the journal is sealed, enrol a new epoch once it has landed."`
 	RetireOnExit  bool          `help:"On SIGTERM or SIGINT, wait for the sandboxes to stop, land the journal and leave the watermark. Implies --rejoin."`
 	RetireTimeout time.Duration `default:"25s" help:"How long --retire-on-exit may take. The agent then exits 1."`
@@ -35,6 +37,9 @@ type agentCmd struct {
 }
 
 func (a *agentCmd) checkFlags() error {
+	if a.GrantIdle <= 0 {
+		return usagef("--grant-idle must be above zero")
+	}
 	if a.MaxLate < journal.MinMaxLate {
 		return usagef("--max-late must be at least %v", journal.MinMaxLate)
 	}
@@ -77,6 +82,7 @@ func (a *agentCmd) Run(ctx context.Context, c *console) error {
 			Host: a.Host, Dir: a.Dir, Replicas: a.Store, Grace: exact(a.Grace), MaxSkew: a.MaxSkew, Keep: exact(a.Keep),
 			MaxBytes: int64(a.MaxBytes), MaxLate: a.MaxLate, LocalIDs: a.LocalIDs, Rejoin: a.Rejoin || a.RetireOnExit,
 			WitnessDir: a.WitnessDir, TLSDir: a.TLSDir, Insecure: a.Insecure, Log: c.Log,
+			Grants: a.Grants, GrantIdle: a.GrantIdle,
 		},
 		Listen: a.Listen, SocketGroup: a.SocketGroup, MetricsListen: a.MetricsListen,
 		RetireOnExit: a.RetireOnExit, RetireTimeout: a.RetireTimeout,

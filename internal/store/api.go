@@ -61,8 +61,14 @@ func (s *server) replicas(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *server) watermark(_ http.ResponseWriter, r *http.Request) (any, error) {
+	watermark, query := s.core.Watermark, r.URL.Query()
+	if tenant := query.Get("tenant"); tenant != "" {
+		watermark = func(now clock.Now) (cell.Watermark, error) { return s.core.TenantWatermark(tenant, now) }
+	} else if query.Has("tenant") {
+		return nil, cell.Errorf(cell.Invalid, `"tenant" is empty: leave it out for the cell's watermark`)
+	}
 	return onLoop(r.Context(), s, func(now clock.Now) (cell.Watermark, error) {
-		w, err := s.core.Watermark(now)
+		w, err := watermark(now)
 		if err != nil {
 			return w, err
 		}

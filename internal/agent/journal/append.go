@@ -143,6 +143,11 @@ func (j *Journal) Append(events []event.Event, saved []Saved, now clock.Now) (*C
 // AppendAll gives normalized events their seq and time, and fills in saved. They are saved once the
 // Commit has succeeded.
 func (j *Journal) AppendAll(events Events, saved []Saved, now clock.Now) (*Commit, error) {
+	return j.AppendCall(nil, events, saved, now)
+}
+
+// AppendCall is AppendAll for a caller that will wait for grants.
+func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock.Now) (*Commit, error) {
 	count := events.Len()
 	if err := j.Refusal(); err != nil || count == 0 {
 		return nil, err
@@ -151,7 +156,11 @@ func (j *Journal) AppendAll(events Events, saved []Saved, now clock.Now) (*Commi
 		return nil, cell.Errorf(cell.Unavailable, "the disk is behind: %d MiB of events are waiting for it", MaxQueuedBytes>>20)
 	}
 	at := j.read(now)
+	at.stamp = j.stampOf(call, at, now)
 	fresh, err := j.number(events, saved, at, now)
+	if err == nil {
+		err = j.checkGrants(call, events, saved, now)
+	}
 	if err != nil {
 		j.ids.Undo(j.placeAt(j.assigned))
 		if cell.CodeOf(err) == cell.JournalFull {
@@ -190,6 +199,9 @@ func (j *Journal) AppendAll(events Events, saved []Saved, now clock.Now) (*Commi
 				j.dateStop(e, &placed, &saved[i])
 			}
 			c.add(&placed, limit)
+			if j.opt.Grants {
+				j.granting.table.Use(e.Tenant, saved[i].Seq, now.Boot)
+			}
 		}
 	}
 	if fresh > 0 && at.unchecked {

@@ -62,9 +62,10 @@ func (j *Journal) wallState(now clock.Now) wallState {
 type reading struct {
 	time      event.Time
 	wall      event.Time
-	fault     bool // the wall clock is not believed, and time comes from the anchor
-	blind     bool // there is no anchor
-	unchecked bool // time may have to be shifted, so nothing may be promised by it
+	fault     bool       // the wall clock is not believed, and time comes from the anchor
+	blind     bool       // there is no anchor
+	unchecked bool       // time may have to be shifted, so nothing may be promised by it
+	stamp     event.Time // only in an append: when it was called, which is before any wait for a grant
 }
 
 func (r reading) good() bool { return !r.fault && !r.unchecked }

@@ -67,7 +67,7 @@ func (j *Journal) copyTo(twin *Journal, state State) (err error) {
 	if _, _, err := readState(files, dir); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	names := []string{markFile, spellsFile}
+	names := []string{markFile, spellsFile, grantsFile}
 	for _, s := range j.segments {
 		names = append(names, s.name())
 	}

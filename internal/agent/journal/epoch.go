@@ -114,6 +114,7 @@ func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now 
 	}
 	j.setFile(file)
 	j.verified, j.reached, j.assigned = Verified{}, 0, last.end.Seq
+	j.resetGrants()
 	floor = max(floor, state.Enrolment.Least)
 	j.floor = max(j.floor, floor)
 	j.endHolds(floor) // the watermark has passed them

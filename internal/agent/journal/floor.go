@@ -31,7 +31,7 @@ func (j *Journal) target(now clock.Now) event.Time {
 	if j.awaitingRetries(now) {
 		return event.Unset
 	}
-	return min(j.Time(now).Add(-j.opt.Grace), j.oldestHold(now), j.limit(now))
+	return min(j.Time(now).Add(-j.opt.Grace), j.oldestHold(now), j.waitingFloor(), j.limit(now))
 }
 
 // Advance raises the floor as far as the clock, the holds and the ceiling allow.
@@ -136,6 +136,6 @@ func (j *Journal) newMark() mark {
 	return mark{
 		Number: j.mark.Number + 1, Ceiling: max(j.mark.Ceiling, j.floor), Anchor: j.anchor,
 		Epoch: j.state.Epoch, Saved: j.Saved(), Verified: j.verified, Reached: j.reached, Landings: j.landings,
-		Vitals: j.vitals, RetryWait: j.retries.began,
+		Vitals: j.vitals, RetryWait: j.retries.began, HasGrants: j.granting.filed,
 	}
 }

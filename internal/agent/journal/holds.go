@@ -35,6 +35,7 @@ type hold struct {
 	read     event.Time // the clock, which the floor may have been ahead of; Unset if restored
 	end      event.Time
 	expiry   time.Duration // on the boot-time clock
+	tenant   string        // whose grant it keeps, if it named one; not in the file
 	slot     int
 	restored bool // so expiry rests on a reading of the clock that may have been wrong
 	synced   bool
@@ -56,6 +57,11 @@ type holdTable struct {
 // Hold takes a time, and keeps the floor at or below it for ttl. The caller may be given it once
 // HoldSynced says so.
 func (j *Journal) Hold(ttl time.Duration, now clock.Now) (Hold, error) {
+	return j.HoldFor(nil, "", ttl, now)
+}
+
+// HoldFor is Hold for an event of the given tenant, if that is not empty. It needs the grant, and keeps it.
+func (j *Journal) HoldFor(call *Call, tenant string, ttl time.Duration, now clock.Now) (Hold, error) {
 	if ttl < 0 || ttl > MaxHoldTTL {
 		return Hold{}, cell.Errorf(cell.Invalid, `"ttl" is %v, and must be above zero and at most %v`, ttl, MaxHoldTTL)
 	}
@@ -65,10 +71,15 @@ func (j *Journal) Hold(ttl time.Duration, now clock.Now) (Hold, error) {
 	if len(j.holds.live) >= MaxHolds && j.Holds(now) >= MaxHolds {
 		return Hold{}, cell.Errorf(cell.Unavailable, "there are already %d holds: use or release some", MaxHolds)
 	}
+	if tenant != "" && j.opt.Grants {
+		if _, err := j.Grant(call, tenant, now); err != nil {
+			return Hold{}, err
+		}
+	}
 	ttl = cmp.Or(ttl, DefaultHoldTTL)
 	at := j.read(now)
 	j.spellOf(at, now)
-	h := &hold{time: max(at.time, j.floor), read: at.time, end: at.time.Add(ttl), expiry: now.Boot + ttl}
+	h := &hold{time: max(at.time, j.floorOf(tenant)), tenant: tenant, read: at.time, end: at.time.Add(ttl), expiry: now.Boot + ttl}
 	var raw [tokenBytes]byte
 	le.PutUint64(raw[:], uint64(h.time))
 	if _, err := io.ReadFull(j.opt.Rand, raw[8:]); err != nil {

@@ -12,6 +12,7 @@
 //	spells                  the unchecked clocks that events were stamped by, until they are shifted
 //	EPOCH-SEQ-SUM.seg       the records that follow that position
 //	holds                   the live holds; see holds.go
+//	grants                  the grants in use, if the epoch has had any; see grantfile.go
 //	running                 the sandboxes that were running at some position
 //	ids-*                   the ids that are remembered; see package retryid
 //
@@ -74,8 +75,11 @@ type Options struct {
 	RetryWait time.Duration
 	// Rejoin says that a journal which is sealed at Open will enrol a new epoch.
 	Rejoin bool
-	BootID string
-	Rand   io.Reader
+	// Grants makes a take wait for its tenant's grant. One is released after GrantIdle, by default 10 min.
+	Grants    bool
+	GrantIdle time.Duration
+	BootID    string
+	Rand      io.Reader
 	// WitnessDirs are places that are not restored with Dir. Each gets a witness.
 	WitnessDirs []string
 }
@@ -116,6 +120,7 @@ type Journal struct {
 	floor        event.Time
 	doubtful     event.Time // the earliest event whose sync failed
 	holds        holdTable
+	granting     granting
 	retries      retryWait
 	vitals       vitals
 	lastAlive    event.Time
@@ -154,6 +159,7 @@ func Open(opt Options, now clock.Now) (*Journal, error) {
 	j := &Journal{opt: opt, doubtful: event.MaxTime}
 	j.holds = holdTable{live: map[string]*hold{}, refused: map[string]error{}}
 	j.sandboxes.revived = map[running.Name]event.Seq{}
+	j.resetGrants()
 	if err := j.open(now); err != nil {
 		return nil, errors.Join(err, j.closeFiles())
 	}
@@ -219,6 +225,9 @@ func (j *Journal) open(now clock.Now) (err error) {
 
 // resume takes up what the previous process had in memory.
 func (j *Journal) resume(now clock.Now) error {
+	if err := j.loadGrants(now); err != nil {
+		return err
+	}
 	if err := j.loadHolds(now); err != nil {
 		return err
 	}
@@ -469,6 +478,7 @@ func (j *Journal) rotate() error {
 	}
 	j.segments = append(j.segments, s)
 	j.setFile(f)
+	j.granting.closeActive = false
 	return nil
 }
 
@@ -528,6 +538,9 @@ func (j *Journal) Saved() Position {
 	}
 	return j.active().end
 }
+
+// Assigned is the last seq that has been given out, to an event that may not be synced yet.
+func (j *Journal) Assigned() event.Seq { return j.assigned }
 
 // Verified is how far the journal is known to have landed.
 func (j *Journal) Verified() Verified { return j.verified }

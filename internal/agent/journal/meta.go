@@ -116,6 +116,7 @@ type mark struct {
 	Landings  landings    `json:"landings,omitzero"`
 	Vitals    vitals      `json:"vitals,omitzero"`
 	RetryWait event.Time  `json:"retry_wait,omitzero"` // when the floor last began to wait for retries
+	HasGrants bool        `json:"has_grants,omitzero"` // so a missing file of grants has been lost
 }
 
 func metaSum(head, text []byte) uint32 {

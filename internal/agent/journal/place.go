@@ -16,18 +16,18 @@ func (j *Journal) place(e *event.Event, at reading) (asked event.Time) {
 	case e.Time != event.Unset:
 		asked, wrong = e.Time, wrong || at.fault
 	default:
-		e.Time = at.time
+		e.Time = at.stamp
 	}
 	if t, known := j.trueTime(e.Time, at); known {
 		move(e, t, true)
 	} else if asked != event.Unset && j.byWrongWall(asked, at) {
 		move(e, asked+at.time-at.wall, true)
 	}
-	switch {
-	case e.Time < j.floor:
-		move(e, j.floor, wrong)
+	switch floor := j.floorOf(e.Tenant); {
+	case e.Time < floor:
+		move(e, floor, wrong)
 	case e.Time > at.time.Add(j.opt.MaxSkew):
-		move(e, max(at.time, j.floor), wrong)
+		move(e, max(at.time, floor), wrong)
 	}
 	return asked
 }

@@ -89,6 +89,22 @@ func (j *Journal) install(s, rewritten *segment, temp string) error {
 	return nil
 }
 
+// replaceSegment durably gives a closed segment the packer's content, in which events have other times.
+func (j *Journal) replaceSegment(s *segment, p *packer) error {
+	p.flush()
+	temp := j.path(s) + ".tmp"
+	if err := j.withRoom(func() error { return writeFile(j.fs, temp, p.out) }); err != nil {
+		return err
+	}
+	if err := j.install(s, p.segment, temp); err != nil {
+		return err
+	}
+	if j.uncorrected = j.fs.SyncDir(j.dir); j.uncorrected != nil {
+		j.stop(j.uncorrected)
+	}
+	return j.uncorrected
+}
+
 // CloseSegment lets compaction reach the newest events. No commit job may be under way.
 func (j *Journal) CloseSegment() error {
 	if j.state.Epoch == 0 || j.landed(j.active()) {

@@ -88,7 +88,7 @@ func (j *Journal) dateStop(given, placed *event.Event, result *Saved) {
 	}
 	// The time was read before the reboot, so the present clock casts no doubt on it.
 	placed.Time, placed.ReportedTime, placed.ClockFault = ended, event.Unset, false
-	move(placed, max(ended, j.floor), false)
+	move(placed, max(ended, j.floorOf(given.Tenant)), false)
 	result.Time, result.Moved = placed.Time, placed.Moved()
 	if given.ID != "" {
 		j.ids.Amend(retryid.Key(given.ID), result.Time, result.Moved)

@@ -224,19 +224,11 @@ func (j *Journal) shiftSegment(s *segment, records []record, after event.Seq, le
 	if err != nil {
 		return err
 	}
-	p.flush()
-	temp := j.path(s) + ".tmp"
-	if err := j.withRoom(func() error { return writeFile(j.fs, temp, p.out) }); err != nil {
+	if err := j.replaceSegment(s, p); err != nil {
 		return err
 	}
 	j.counts.Moved += moved
-	if err := j.install(s, p.segment, temp); err != nil {
-		return err
-	}
-	if j.uncorrected = j.fs.SyncDir(j.dir); j.uncorrected != nil {
-		j.stop(j.uncorrected)
-	}
-	return j.uncorrected
+	return nil
 }
 
 // shiftEvent places an event of the spell by the time that it first had.

@@ -63,7 +63,7 @@ func (j *Journal) makeRoom(size int64) error {
 		j.dropLanded(short)
 	}
 	s := j.active()
-	if s.events() >= segmentEvents || s.bytes >= segmentBytes || j.opt.MaxBytes > 0 && s.bytes >= j.opt.MaxBytes/budgetSegments {
+	if j.granting.closeActive || s.events() >= segmentEvents || s.bytes >= segmentBytes || j.opt.MaxBytes > 0 && s.bytes >= j.opt.MaxBytes/budgetSegments {
 		return j.rotate()
 	}
 	return cmp.Or(j.failed, j.restoreActive())
@@ -89,7 +89,7 @@ func (j *Journal) makeWay(size int64) bool { return j.dropLanded(size) || j.yiel
 // withRoom runs write, and again for as long as the disk is full and landed segments can make way.
 func (j *Journal) withRoom(write func() error) error {
 	err := write()
-	for size := int64(1); disk.IsFull(err) && j.dropLanded(size); size = min(2*size+segmentBytes, 1<<40) {
+	for size := int64(1); disk.IsFull(err) && !j.committing && j.dropLanded(size); size = min(2*size+segmentBytes, 1<<40) {
 		err = write()
 	}
 	return err

@@ -11,7 +11,7 @@ import (
 // Adopt fences, seals and lands the journal in cfg.Dir, whichever host it belongs to, and returns
 // its status when it has left the minimum. It can be run again after any failure.
 func Adopt(ctx context.Context, cfg Config) (Status, error) {
-	cfg.Host, cfg.Rejoin = "", false
+	cfg.Host, cfg.Rejoin, cfg.Grants = "", false, false
 	if cfg.FS == nil && cfg.WitnessDirs == nil {
 		cfg.WitnessDirs = disk.WitnessDirs(cfg.Dir, "")
 	}

@@ -26,8 +26,29 @@ func (p *Producer) Append(ctx context.Context, events []event.Event) ([]Saved, e
 	return p.AppendAll(ctx, journal.Slice(events))
 }
 
+// AppendUngranted is Append, except that no event waits for a grant.
+func (p *Producer) AppendUngranted(ctx context.Context, events []event.Event) ([]Saved, error) {
+	if err := journal.Check(events); err != nil {
+		return nil, err
+	}
+	return p.AppendCall(ctx, &journal.Call{SaveUngranted: true}, journal.Slice(events))
+}
+
 // AppendAll is Append for events that are normalized.
 func (p *Producer) AppendAll(ctx context.Context, events journal.Events) ([]Saved, error) {
+	return p.AppendCall(ctx, new(journal.Call), events)
+}
+
+// AppendCall is AppendAll on the call's terms.
+func (p *Producer) AppendCall(ctx context.Context, call *journal.Call, events journal.Events) (saved []Saved, err error) {
+	err = p.withGrants(ctx, call, func() (err error) {
+		saved, err = p.appendOnce(ctx, call, events)
+		return err
+	})
+	return saved, err
+}
+
+func (p *Producer) appendOnce(ctx context.Context, call *journal.Call, events journal.Events) ([]Saved, error) {
 	if err := p.lockBy(ctx); err != nil {
 		return nil, err
 	}
@@ -38,7 +59,7 @@ func (p *Producer) AppendAll(ctx context.Context, events journal.Events) ([]Save
 	func() {
 		defer p.mu.Unlock()
 		var commit *journal.Commit
-		if commit, err = p.journal.AppendAll(events, saved, p.cfg.Clock.Now()); commit != nil {
+		if commit, err = p.journal.AppendCall(call, events, saved, p.cfg.Clock.Now()); commit != nil {
 			if first = p.newest == nil || p.newest.commit != commit; first {
 				p.newest = &sharedCommit{commit: commit, ended: make(chan struct{})}
 			}
@@ -46,6 +67,7 @@ func (p *Producer) AppendAll(ctx context.Context, events journal.Events) ([]Save
 		}
 		due, overdue = p.journal.IDPressure()
 		p.wakeHolds()
+		p.wakeGrants()
 	}()
 	if err == nil && shared != nil {
 		err = p.share(ctx, shared, first)

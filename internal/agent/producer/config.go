@@ -23,16 +23,18 @@ const (
 
 // Config describes one host. Host, Dir, Replicas and Net are required.
 type Config struct {
-	Host     string
-	Dir      string
-	Replicas []string
-	Grace    time.Duration // negative for none
-	MaxSkew  time.Duration
-	Keep     time.Duration // negative for none
-	MaxBytes int64         // zero for no limit but the disk's
-	MaxLate  time.Duration
-	LocalIDs bool
-	Rejoin   bool
+	Host      string
+	Dir       string
+	Replicas  []string
+	Grace     time.Duration // negative for none
+	MaxSkew   time.Duration
+	Keep      time.Duration // negative for none
+	MaxBytes  int64         // zero for no limit but the disk's
+	MaxLate   time.Duration
+	LocalIDs  bool
+	Rejoin    bool
+	Grants    bool
+	GrantIdle time.Duration
 	// WitnessDirs are places that are not restored with Dir, such as disk.WitnessDirs gives.
 	WitnessDirs []string
 
@@ -52,6 +54,8 @@ func (c *Config) complete() error {
 		return errors.New("the address of at least one replica is required")
 	case c.MaxSkew < 0 || c.MaxBytes < 0:
 		return errors.New("the maximum skew and the byte budget must not be negative")
+	case c.GrantIdle < 0:
+		return errors.New("the time that an idle grant is kept must not be negative")
 	case c.MaxLate != 0 && c.MaxLate < journal.MinMaxLate:
 		return fmt.Errorf("ids must be remembered for at least %v, not %v", journal.MinMaxLate, c.MaxLate)
 	}
@@ -97,6 +101,7 @@ type Status struct {
 	Left       bool           `json:"left"` // sealed, landed and out of the minimum
 	ClockFault bool           `json:"clock_fault"`
 	Holds      int            `json:"holds"`
+	Grants     int            `json:"grants,omitzero"` // of tenants, held or asked for
 	Bytes      int64          `json:"bytes"`
 	Counts     journal.Counts `json:"counts"`
 	// IDHorizonSeconds is how far back every id is remembered. IDsShortened says that this is less than MaxLate.

@@ -1,11 +1,26 @@
 package producer
 
-import "time"
+import (
+	"context"
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+)
 
 // Hold takes the present time for an event that comes later, and returns once that is synced.
 // Concurrent calls share a sync. A ttl of zero is 30 s.
-func (p *Producer) Hold(ttl time.Duration) (hold Hold, err error) {
-	p.locked(func() { hold, err = p.journal.Hold(ttl, p.cfg.Clock.Now()) })
+func (p *Producer) Hold(ttl time.Duration) (Hold, error) { return p.HoldFor(p.ctx, "", ttl) }
+
+// HoldFor is Hold for an event of the given tenant. ctx limits only the wait for its grant.
+func (p *Producer) HoldFor(ctx context.Context, tenant string, ttl time.Duration) (hold Hold, err error) {
+	call := new(journal.Call)
+	err = p.withGrants(ctx, call, func() (err error) {
+		p.locked(func() {
+			hold, err = p.journal.HoldFor(call, tenant, ttl, p.cfg.Clock.Now())
+			p.wakeGrants()
+		})
+		return err
+	})
 	for err == nil {
 		var synced bool
 		var next chan struct{}

@@ -47,9 +47,9 @@ type Producer struct {
 	newest  *sharedCommit
 	fatal   error // what ends an adoption
 
-	sendNow, tendNow, holdsNow signal
-	holdsSynced                chan struct{} // closed after the next sync of the holds
-	pings                      chan struct{}
+	sendNow, tendNow, holdsNow, grantsNow signal
+	holdsSynced                           chan struct{} // closed after the next sync of the holds
+	pings                                 chan struct{}
 }
 
 type gate chan struct{}
@@ -93,6 +93,7 @@ func open(cfg Config, adopter bool) (*Producer, error) {
 		FS: cfg.FS, Dir: cfg.Dir, Host: cfg.Host, Grace: cfg.Grace, MaxSkew: cfg.MaxSkew, Keep: cfg.Keep,
 		MaxBytes: cfg.MaxBytes, BootID: cfg.Clock.BootID(), Rand: crand.Reader, WitnessDirs: cfg.WitnessDirs,
 		MaxLate: cfg.MaxLate, RetryWait: journal.RetryWait, Rejoin: cfg.Rejoin, LocalIDs: cfg.LocalIDs,
+		Grants: cfg.Grants, GrantIdle: cfg.GrantIdle,
 	}, cfg.Clock.Now())
 	if err != nil {
 		return nil, err
@@ -100,7 +101,7 @@ func open(cfg Config, adopter bool) (*Producer, error) {
 	p := &Producer{
 		cfg: cfg, adopter: adopter, journal: j, tender: make(gate, 1), writer: make(gate, 1),
 		sendNow: make(signal, 1), tendNow: make(signal, 1), holdsNow: make(signal, 1), holdsSynced: make(chan struct{}),
-		pings:   make(chan struct{}),
+		pings: make(chan struct{}), grantsNow: make(signal, 1),
 		shipper: shipper.New(j, shipper.Options{Replicas: cfg.Replicas, Adopt: adopter, Rejoin: cfg.Rejoin, Jitter: rand.N[time.Duration]}),
 	}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
@@ -108,6 +109,7 @@ func open(cfg Config, adopter bool) (*Producer, error) {
 	p.loops.Go(p.ship)
 	p.loops.Go(p.tend)
 	p.loops.Go(p.syncHolds)
+	p.loops.Go(p.syncGrants)
 	return p, nil
 }
 
@@ -173,6 +175,7 @@ func (p *Producer) Status() Status {
 		Host: j.State().Host, Epoch: j.State().Epoch, SavedSeq: j.Saved().Seq, LandedSeq: j.Verified().Seq,
 		Bound: ship.Bound, Connected: ship.Connected, Sealed: j.State().Seal != nil, Left: ship.Left,
 		ClockFault: j.ClockFault(now), Holds: j.Holds(now), Bytes: j.Bytes(), Counts: j.Counts(), Detail: ship.Problem,
+		Grants: j.GrantTable().Len(),
 	}
 	horizon := j.IDHorizon(now)
 	s.IDHorizonSeconds, s.IDsShortened = int64(horizon.Seconds()), horizon < p.cfg.MaxLate

@@ -135,6 +135,7 @@ func (p *Producer) transmit(ctx, connections context.Context, conn *link.Conn, s
 			}
 			up, wait, err = p.shipper.Next(now)
 			p.shipper.Copy(up, spares.offer)
+			p.wakeGrants()
 		})
 		if err != nil {
 			return err
@@ -180,6 +181,7 @@ func (p *Producer) receive(ctx context.Context, conn *link.Conn, timeout time.Du
 		if landed > before && p.journal.State().Seal != nil {
 			p.tendNow.raise() // to mark how far it has landed
 		}
+		p.wakeGrants()
 		p.announce()
 		return err
 	}

@@ -37,6 +37,7 @@ func (s *Shipper) Next(now clock.Now) (*wire.Up, time.Duration, error) {
 		}
 		wait = min(wait, pause)
 	}
+	up.Grants = s.grantChange(now)
 	// The size of a backlog and the detail of a trouble change all the time, and can wait.
 	r := s.describe(backlog, now)
 	if r.trouble != s.report.trouble { // it does not wait for a rest to end
@@ -51,6 +52,9 @@ func (s *Shipper) Next(now clock.Now) (*wire.Up, time.Duration, error) {
 		}
 	}
 	if up.Batch == nil && up.Report == nil && !beat {
+		if up.Grants != nil {
+			return up, 0, nil // out of turn
+		}
 		return nil, wait, nil
 	}
 	up.Running = s.answerCensus(now)
@@ -99,10 +103,12 @@ func (s *Shipper) batch(beat bool, now clock.Now) (b *wire.Batch, pause time.Dur
 		ready = ready && s.live < maxLiveBytes
 	}
 	if ready {
-		if next, err = s.j.Read(s.sent.Seq, through); err != nil {
+		if next, err = s.read(through, now); err != nil {
 			return nil, pause, err
 		}
-	} else if s.sent.Seq < through && !beat {
+		ready = next.End != s.sent
+	}
+	if !ready && s.sent.Seq < through && !beat {
 		return nil, pause, nil
 	}
 	bound, err := s.promise(next.End.Seq, now)
@@ -115,6 +121,7 @@ func (s *Shipper) batch(beat bool, now clock.Now) (b *wire.Batch, pause time.Dur
 	b = &wire.Batch{
 		FirstSeq: uint64(s.sent.Seq + 1), Count: uint32(next.End.Seq - s.sent.Seq), SumBefore: uint64(s.sent.Sum),
 		Sum: uint64(next.End.Sum), Block: next.Block, Bound: int64(bound), Seal: seal, Backlog: ready && backlog > 0,
+		ByGrant: ready && s.byGrant(),
 	}
 	s.sent, s.sealSent, s.promised = next.End, seal, max(s.promised, bound)
 	if ready {

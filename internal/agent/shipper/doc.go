@@ -35,5 +35,6 @@
 //	welcome.go   from a welcome to a state
 //	branch.go    the plan for a new epoch
 //	recovery.go  invariant 3
+//	grants.go    asks and releases, and the events that wait for one
 //	batch.go     what to send, and when
 package shipper

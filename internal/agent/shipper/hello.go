@@ -102,6 +102,7 @@ func (s *Shipper) withdrawPlan() error {
 // Disconnected ends an attempt or a connection, and returns how long to wait before the next.
 func (s *Shipper) Disconnected(cause error, now clock.Now) time.Duration {
 	s.own.Disconnected()
+	s.own.GrantTable().Disconnected()
 	if s.state == left {
 		return 0
 	}

@@ -182,6 +182,7 @@ func (s *Shipper) Receive(down *wire.Down, now clock.Now) error {
 	case down.Standing == nil || s.state == stalled:
 		return nil
 	}
+	s.own.GrantTable().Answer(down.Grants)
 	return s.acknowledge(down.Standing, now)
 }
 

@@ -104,6 +104,9 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 	if err := s.findLimit(w, st, now); err != nil {
 		return err
 	}
+	if err := s.welcomeGrants(w, at.Seq); err != nil {
+		return err
+	}
 	if s.limit.seq <= at.Seq && !s.mayIdle(at.Seq) {
 		return s.cannotGoOn(w, st)
 	}

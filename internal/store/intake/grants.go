@@ -43,7 +43,7 @@ func (c *Core) changeGrants(s *Session, change *wire.GrantChange, now clock.Now)
 	answer := &wire.GrantAnswer{Changes: s.grants.received}
 	c.submit(request{
 		run: func(d *draft) error {
-			if err := s.mayChange(change); err != nil {
+			if err := s.mayChange(); err != nil {
 				return err
 			}
 			change.Host, change.Epoch = s.head.Host, uint32(s.head.Epoch)
@@ -65,14 +65,14 @@ func (c *Core) changeGrants(s *Session, change *wire.GrantChange, now clock.Now)
 	}, now)
 }
 
-// mayChange keeps a release that was slow on an old connection from undoing what a later welcome has said.
-func (s *Session) mayChange(change *wire.GrantChange) error {
+// mayChange keeps a change that was slow on an old connection from undoing what a later welcome has said.
+func (s *Session) mayChange() error {
 	switch {
 	case s.send == nil:
 		return errors.New("the session has ended")
 	case !s.owns():
 		return fmt.Errorf("the journal does not speak for %v", s.head.Producer)
-	case len(change.Releases) > 0 && s.presence.newestOwner != s:
+	case s.presence.newestOwner != s:
 		return fmt.Errorf("a later connection speaks for %v", s.head.Producer)
 	}
 	return nil

@@ -19,7 +19,7 @@ type presence struct {
 	bound    event.Time    // the landed one, as last seen
 	risenAt  time.Duration // when it was seen to rise; zero if it has not in this term
 	holdUp   holdUp
-	// newestOwner is the only one that may release a grant. It is nil once that has ended.
+	// newestOwner is the only one that may change grants. It is nil once that has ended.
 	newestOwner *Session
 }
 

@@ -28,7 +28,7 @@ const (
 var statuses = map[cell.Code]int{
 	cell.Invalid: http.StatusBadRequest, cell.BadCursor: http.StatusBadRequest,
 	cell.Forbidden: http.StatusForbidden, cell.NotFound: http.StatusNotFound,
-	cell.Conflict: http.StatusConflict, cell.IDConflict: http.StatusConflict,
+	cell.Conflict: http.StatusConflict, cell.IDConflict: http.StatusConflict, cell.NoGrant: http.StatusConflict,
 	cell.CursorExpired: http.StatusGone, cell.CursorDiverged: http.StatusGone, cell.Resealed: http.StatusGone, cell.Sealed: http.StatusGone,
 	cell.TooLarge: http.StatusRequestEntityTooLarge, cell.Internal: http.StatusInternalServerError,
 	cell.Unavailable: http.StatusServiceUnavailable, cell.NotEnrolled: http.StatusServiceUnavailable,
@@ -75,7 +75,11 @@ func Fail(w http.ResponseWriter, err error) {
 	}
 	// With a length, the client has the whole reply even if the handler goes on reading the request.
 	var body bytes.Buffer
-	encode(&body, failure{cell.Error{Code: code, Message: err.Error()}})
+	refusal := cell.Error{Code: code, Message: err.Error()}
+	if cause, ok := errors.AsType[*cell.Error](err); ok {
+		refusal.Events, refusal.Tenants = cause.Events, cause.Tenants
+	}
+	encode(&body, failure{refusal})
 	w.Header().Set("Content-Length", strconv.Itoa(body.Len()))
 	beginReply(w, statuses[code])
 	_, _ = body.WriteTo(w) // the client has gone

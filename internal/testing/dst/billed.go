@@ -29,7 +29,7 @@ func (w *world) planBills() {
 
 // billedBefore is the end of the windows that the biller had closed in the earlier life.
 func (h *history) billedBefore() event.Time {
-	return max(h.id.Published.Add(-h.check.bills.lag).Window(window), event.Unset)
+	return max(h.closedFor("").Add(-h.check.bills.lag).Window(window), event.Unset)
 }
 
 // wasBilled reports whether an earlier life had the event in a window that the biller closed.

@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"time"
@@ -40,6 +41,7 @@ func (h *host) newFact() *fact {
 	f := &fact{number: len(h.check.facts), host: h.id}
 	h.check.facts = append(h.check.facts, f)
 	f.event = event.Event{Type: event.Renew, Tenant: "t", Sandbox: strconv.Itoa(f.number)}
+	h.giveTenant(&f.event)
 	return f
 }
 
@@ -47,14 +49,23 @@ func (h *host) newFact() *fact {
 type pendingHold struct {
 	journal.Hold
 	expiry time.Duration
+	tenant string // if it named one
 }
 
 // hold stamps first and appends later, sometimes too late.
 func (h *host) hold() {
 	ttl := pick(h.world, 300*ms, 2*time.Second)
-	if hold, err := h.journal.Hold(ttl, h.clock()); err == nil {
-		h.holds = append(h.holds, pendingHold{hold, h.now + ttl})
+	tenant := ""
+	if h.grants && h.oneIn(2) {
+		tenant = h.anyTenant()
 	}
+	h.withGrants(func(call *journal.Call) error {
+		hold, err := h.journal.HoldFor(call, tenant, ttl, h.clock())
+		if err == nil {
+			h.holds = append(h.holds, pendingHold{hold, h.now + ttl, tenant})
+		}
+		return err
+	})
 }
 
 // syncHolds answers the holds that have been synced, and starts the next sync.
@@ -85,7 +96,8 @@ func (h *host) useLater(hold pendingHold) {
 		}
 		p.after(0, func() {
 			f := h.newFact()
-			f.event.Hold = hold.Token
+			f.event.Hold, f.event.Tenant = hold.Token, cmp.Or(hold.tenant, f.event.Tenant)
+			f.heldFor = hold.tenant != ""
 			live := h.now < hold.expiry && taker.fences == fences
 			if h.agent != taker {
 				// The hold's end is now read on the clock, which may have been set. A disk that was
@@ -137,27 +149,38 @@ func (h *host) retryDated(f *fact, happened event.Time) {
 }
 
 func (h *host) append(facts ...*fact) {
+	stamps := make([]stamp, len(facts)) // a wait for a grant does not change them
+	for i, f := range facts {
+		stamps[i] = h.stampOf(f)
+	}
+	h.withGrants(func(call *journal.Call) error { return h.appendOnce(call, facts, stamps) })
+}
+
+func (h *host) appendOnce(call *journal.Call, facts []*fact, stamps []stamp) error {
 	events, saved := make([]event.Event, len(facts)), make([]journal.Saved, len(facts))
 	for i, f := range facts {
 		events[i] = f.event
 	}
 	must(journal.Check(events))
-	commit, err := h.journal.Append(events, saved, h.clock())
+	commit, err := h.journal.AppendCall(call, journal.Slice(events), saved, h.clock())
 	if err != nil {
 		h.reached["append refused"]++
-		return
+		return err
 	}
 	for i, f := range facts {
 		if !saved[i].Duplicate {
 			h.check.appends++
 			f.order = h.check.appends
-			f.stamp = h.stampOf(f)
+			f.stamp = stamps[i]
+			start := h.grantFor(f.event.Tenant)
+			f.ungranted, f.liftedByGrant = start == event.MaxTime, saved[i].Moved && saved[i].Time == start
 			if h.id.flipped {
 				f.promised = h.promised
 			}
 		}
 	}
 	h.appends = append(h.appends, pendingAppend{commit, facts, saved})
+	return nil
 }
 
 func (h *host) answerAppends() {

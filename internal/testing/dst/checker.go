@@ -50,7 +50,9 @@ type fact struct {
 	saved   journal.Saved // as confirmed; zero if it never was
 	savedAt event.Time    // by the true clock
 	stamp   stamp
-	damaged bool // a flipped bit has made a copy of it unreadable
+	// Its hold named its tenant; it was saved with no grant; it was saved at its grant's start, after its own time.
+	heldFor, ungranted, liftedByGrant bool
+	damaged                           bool // a flipped bit has made a copy of it unreadable
 	// The highest bound that its disk had sent, if a flipped bit may have made the journal forget that.
 	// The event could land no earlier.
 	promised event.Time
@@ -119,9 +121,10 @@ func (c *checker) confirmed(f *fact, saved journal.Saved) {
 	h := c.current
 	if saved.Moved && !f.lifted() && !f.host.badClock && !c.cellClockWrong && h.earlier == nil {
 		switch {
+		case f.liftedByGrant && (!f.heldFor || saved.Time <= f.heldAt || f.heldAt == event.Unset):
 		case f.event.Time == event.Unset && f.event.Hold == "":
 			fail("P5", "%v was moved, though the journal gave it its time", f)
-		case f.heldAt != event.Unset && (f.heldAt >= h.watermark || !f.host.irregular):
+		case f.heldAt != event.Unset && (f.heldAt >= h.passed(f) || !f.host.irregular):
 			fail("P5", "%v was moved from its hold at %s, with the watermark at %s", f, show(f.heldAt), show(h.watermark))
 		}
 	}

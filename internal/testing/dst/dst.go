@@ -26,7 +26,7 @@ type Result struct {
 
 // Failure is a broken promise.
 type Failure struct {
-	Promise string // P1 to P8, "progress", "stopped" or "panic"
+	Promise string // P1 to P10, "progress", "stopped" or "panic"
 	Detail  string
 }
 
@@ -68,6 +68,9 @@ func (w *world) play() (result Result) {
 	}
 	if w.billing != nil {
 		w.endStories()
+	}
+	if w.granting != nil {
+		w.endGrants()
 	}
 	return result
 }

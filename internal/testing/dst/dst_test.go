@@ -24,7 +24,12 @@ var (
 )
 
 // TestP1ToP8 runs a range of seeds on all cores. With -v it prints what they reached.
-func TestP1ToP8(t *testing.T) {
+func TestP1ToP8(t *testing.T) { runSeeds(t, Run, *seeds) }
+
+// TestP10 does the same with grants. Its runs are longer, so it takes half as many.
+func TestP10(t *testing.T) { runSeeds(t, RunWithGrants, (*seeds+1)/2) }
+
+func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, seeds uint64) {
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	var out io.Writer
 	if *story {
@@ -54,9 +59,9 @@ func TestP1ToP8(t *testing.T) {
 	}
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for n := next.Add(1) - 1; n < *seeds; n = next.Add(1) - 1 {
-				if !record(*first+n, Run(*first+n, out)) {
-					next.Store(*seeds)
+			for n := next.Add(1) - 1; n < seeds; n = next.Add(1) - 1 {
+				if !record(*first+n, run(*first+n, out)) {
+					next.Store(seeds)
 				}
 			}
 		})
@@ -67,7 +72,7 @@ func TestP1ToP8(t *testing.T) {
 		fmt.Fprintf(&table, "\n%-50s %10d times in %7d seeds", what, total[what], seedsWhere[what])
 	}
 	if failed > 0 {
-		t.Logf("replay one with: go test ./internal/testing/dst -run P1ToP8 -seeds 1 -story -first SEED")
+		t.Logf("replay one with: go test ./internal/testing/dst -run %s -seeds 1 -story -first SEED", t.Name())
 	} else if !*story {
 		t.Log(table.String())
 	}

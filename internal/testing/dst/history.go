@@ -27,6 +27,8 @@ type history struct {
 	leaders map[uint64]string
 
 	watermark event.Time
+	frontier  event.Time            // these two as a replica gives them
+	final     map[string]event.Time // each tenant's watermark
 	producers []*producer
 	landed    map[*fact]place
 	awaited   []*fact // confirmed, and not landed
@@ -76,7 +78,7 @@ type producer struct {
 func newHistory(c *checker, id consensus.Identity) *history {
 	return &history{
 		check: c, id: id, entries: make([]committed, 1), leaders: map[uint64]string{},
-		landed: map[*fact]place{}, windows: map[event.Time]tally{},
+		landed: map[*fact]place{}, windows: map[event.Time]tally{}, final: map[string]event.Time{},
 	}
 }
 
@@ -200,8 +202,11 @@ func (h *history) land(index uint64, e *wire.Entry, rows []row) {
 			fail("P5", "%v lands in the future, at %s", f, show(r.time))
 		}
 		h.checkPlace(f, r.place)
+		h.checkFinal(f, r.place)
 		h.checkBilledOnce(f, r.place)
-		h.checkTrueTime(f, r.place)
+		if at, known := h.beforeGrant(f, r.place); known {
+			h.checkTrueTime(f, at)
+		}
 		h.landed[f], p.seq, p.order = r.place, r.seq, f.order
 		start := r.time.Window(window)
 		t := h.windows[start]
@@ -228,15 +233,15 @@ func (h *history) checkPlace(f *fact, at place) {
 	case s.Seq == 0:
 	case at.Epoch == s.Epoch && at.seq != s.Seq, at.Epoch != s.Epoch && !f.host.irregular:
 		fail("P2", "%v lands as %v seq %d", f, at.Producer, at.seq)
-	case at.time != s.Time && (at.reported == event.Unset && !s.Moved || at.Epoch == s.Epoch && !at.clockFault && !s.Duplicate && !f.host.badClock && !f.stamp.mayBeShifted()):
+	case at.time != s.Time && (at.reported == event.Unset && !s.Moved || at.Epoch == s.Epoch && !at.clockFault && !s.Duplicate && !f.host.badClock && !f.stamp.mayBeShifted() && !h.mayLackGrant(f, at)):
 		fail("P1", "%v lands at %s, and is not marked as moved for a reason", f, show(at.time))
-	case at.time > s.Time && s.Time >= max(h.watermark, h.id.Published) && !f.host.badClock && !f.stamp.mayBeShifted() && h.earlier == nil:
+	case at.time > s.Time && s.Time >= h.passed(f) && !f.host.badClock && !f.stamp.mayBeShifted() && h.earlier == nil:
 		fail("P5", "%v is moved to %s, though the watermark had not passed it", f, show(at.time))
 	}
 	if h.earlier == nil || f.host.irregular {
 		return
 	}
-	if was, had := h.earlier.landed[f]; was != at && (had || at.time < h.id.Published) {
+	if was, had := h.earlier.landed[f]; was != at && (had || at.time < h.closedFor(f.event.Tenant)) {
 		fail("P7", "%v lands as %+v after the recovery, and had landed as %+v", f, at, was)
 	}
 }
@@ -341,7 +346,7 @@ func (h *history) checkAwaited() {
 		switch {
 		case p != nil && p.left:
 			fail("P6", "%v has retired, and %v has not landed", p.Producer, f)
-		case f.stamp.mayBeShifted(): // its landing is checked all the same
+		case f.stamp.mayBeShifted(), f.ungranted: // its landing is checked all the same
 		case p != nil && f.saved.Time < p.bound, f.saved.Time < h.watermark:
 			fail("P5", "%v has not landed, and its bound or the watermark, %s, has passed it", f, show(h.watermark))
 		}

@@ -29,6 +29,7 @@ type host struct {
 	witnesses     *memdisk.FS // outlasts a reboot, and is in no image
 	saved         []*fact     // the events that this disk has confirmed and still holds
 	adopt, rejoin bool        // how the process is next started
+	grants        bool        // its process goes by them
 	welcomedIn    uint64      // the life of the cell that last took its journal
 	promised      event.Time  // the highest bound that it has sent
 	copied        bool        // the disk is a file-by-file copy
@@ -44,7 +45,9 @@ type agent struct {
 	spares           map[string]*conn
 	writing, tending bool
 	syncingHolds     bool
+	syncingGrants    bool
 	holds            []pendingHold
+	calls            []pendingCall
 	fences           int // welcomes that told it to seal, which ends its holds
 	wakeAt           time.Duration
 	appends          []pendingAppend
@@ -55,7 +58,7 @@ func (w *world) addHost(id *identity, disk *memdisk.FS) *host {
 	h.machine = w.newMachine(fmt.Sprintf("%s#%d", id.name, len(w.hosts)), disk, h.open)
 	w.hosts = append(w.hosts, h)
 	w.often(w.plan.appendEvery, func() {
-		if h.process != nil && !h.adopt {
+		if h.process != nil && !h.adopt && (w.granting == nil || !w.granting.quiet) {
 			h.process.after(0, h.use)
 		}
 	})
@@ -75,6 +78,7 @@ func (h *host) open() error {
 	if h.adopt {
 		opt.Host = ""
 	}
+	h.chooseMode(&opt)
 	j, err := journal.Open(opt, h.clock())
 	if err != nil {
 		return err
@@ -97,6 +101,7 @@ func (h *host) open() error {
 
 // work answers the appends that have ended, starts the next commit, and sends what is due.
 func (h *host) work() {
+	h.repeatCalls()
 	h.answerAppends()
 	if job := h.nextCommit(); job != nil {
 		h.writing = true
@@ -106,6 +111,11 @@ func (h *host) work() {
 		})
 	}
 	h.syncHolds()
+	h.send()
+	h.syncGrants()
+}
+
+func (h *host) send() {
 	for h.ship != nil && h.shipper.Status().Connected {
 		h.keepSpares()
 		up, wait, err := h.shipper.Next(h.clock())
@@ -179,7 +189,7 @@ func (h *host) chore(job *journal.Job, then func()) {
 func (h *host) stop() {
 	if p := h.process; p != nil {
 		p.after(h.diskTime()+ms, func() {
-			if h.writing || h.tending || h.syncingHolds {
+			if h.writing || h.tending || h.syncingHolds || h.syncingGrants {
 				h.stop()
 				return
 			}

@@ -135,7 +135,7 @@ func (w *world) recoverCell() {
 			w.after(100*ms, ask)
 			s.call(func() {
 				if w.check.current.earlier == nil {
-					_ = s.core.Recover(w.check.published) // refused until it has noticed that it is alone
+					_ = s.core.Recover(w.highestPublished()) // refused until it has noticed that it is alone
 				}
 			})
 		}

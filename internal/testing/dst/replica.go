@@ -233,6 +233,7 @@ func (a *watched) Apply(index, term uint64, data []byte, now clock.Now) {
 	}
 	a.history.applied(a.replica.name, index, term, data)
 	a.Core.Apply(index, term, data, now)
+	a.history.observe(a.replica, index)
 }
 
 func (a *watched) Lead(term uint64, now clock.Now) {

@@ -37,6 +37,7 @@ type world struct {
 	check      *checker
 	readerBack time.Duration // the end of its stall
 	billing    *billing      // nil unless daemons act out stories
+	granting   *granting     // nil unless hosts go by grants
 	stormy     bool
 
 	story   io.Writer

@@ -1,0 +1,233 @@
+package journal
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+const (
+	// GrantWait is how long a call waits for a grant.
+	GrantWait = 2 * time.Second
+	// maxListed limits the events and the tenants that a refusal names.
+	maxListed = 1000
+	// Grants are swept every quarter of their idle time, within these limits.
+	leastSweepGap, mostSweepGap = 100 * time.Millisecond, 10 * time.Second
+)
+
+// Grant lets a host save a tenant's events, from its start on.
+type Grant = grants.Grant
+
+// Grants is those that a host can use.
+type Grants struct {
+	// All says that the host takes any tenant, and so holds them all if it is cut off.
+	All    bool    `json:"all_tenants"`
+	Grants []Grant `json:"grants"` // by tenant
+}
+
+// granting is the journal's grants, and the calls that wait for some.
+type granting struct {
+	table   *grants.Table
+	file    grantFile
+	filed   bool // the epoch has had a file
+	syncing bool
+	waiting []*Call
+	sweptAt time.Duration
+	// closeActive asks the next commit to begin a segment, so that Place can rewrite the last.
+	closeActive bool
+}
+
+// Call is a request that may have to wait for grants. After the refusal cell.NoGrant, it is made again
+// with the same Call once Granted says so. Meanwhile the floor stands, so that its events keep their
+// times. EndCall must follow.
+type Call struct {
+	// SaveUngranted saves a take that has no grant at once, like a renew.
+	SaveUngranted bool
+
+	tenants     []string // that it waits for; nil until it has
+	since       time.Duration
+	read, floor event.Time // the clock and the floor at that time
+}
+
+// stampOf is the time at which a call was first made. If the clock has since been found wrong, it is
+// counted back from the new reading.
+func (j *Journal) stampOf(c *Call, at reading, now clock.Now) event.Time {
+	if c == nil || c.tenants == nil {
+		return at.time
+	}
+	then := at.time.Add(c.since - now.Boot)
+	if then.Sub(c.read).Abs() > j.opt.MaxSkew {
+		return then
+	}
+	return c.read
+}
+
+// byTenant is true for an adopter too, which asks only for what its events need.
+func (o Options) byTenant() bool { return o.Grants || o.Host == "" }
+
+func (j *Journal) resetGrants() {
+	g := &j.granting
+	g.table, g.file, g.filed = grants.New(j.opt.byTenant(), j.Saved().Seq), grantFile{}, false
+}
+
+// GrantTable is for the shipper, which speaks to the store for it. A new epoch has a new one.
+func (j *Journal) GrantTable() *grants.Table { return j.granting.table }
+
+// Grants lists the grants in use.
+func (j *Journal) Grants() Grants {
+	t := j.granting.table
+	return Grants{All: t.AllFrom() != grants.Never, Grants: t.List()}
+}
+
+// floorOf is the lowest time that an event of the tenant may be given.
+func (j *Journal) floorOf(tenant string) event.Time {
+	t := j.granting.table
+	if t.Latest() <= j.floor {
+		return j.floor
+	}
+	if from := t.From(tenant); from != grants.Never {
+		return max(j.floor, from)
+	}
+	return j.floor
+}
+
+func takes(t event.Type) bool { return t == event.Claim || t == event.Wake || t == event.Adopt }
+
+// checkGrants refuses an append that has a new take with no grant.
+func (j *Journal) checkGrants(call *Call, events Events, saved []Saved, now clock.Now) error {
+	t := j.granting.table
+	if !j.opt.Grants || t.AllFrom() != grants.Never || call != nil && call.SaveUngranted {
+		return nil
+	}
+	var positions []int
+	var tenants []string
+	for i, e := range events.All() {
+		if takes(e.Type) && !saved[i].Duplicate && t.From(e.Tenant) == grants.Never {
+			positions, tenants = append(positions, i+1), append(tenants, strings.Clone(e.Tenant))
+		}
+	}
+	if len(positions) == 0 {
+		return nil
+	}
+	refusal := j.await(call, tenants, now)
+	refusal.Events = positions[:min(len(positions), maxListed)]
+	refusal.Message = fmt.Sprintf("event %d: this host has no grant for tenant %.80q, and the store has not given one; nothing was saved. "+
+		"Start the sandbox on a host that has the grant, try again, or append with ?ungranted=save", positions[0], tenants[0])
+	if len(positions) > 1 {
+		refusal.Message += fmt.Sprintf(" (%d events lack a grant)", len(positions))
+	}
+	return refusal
+}
+
+// await asks for the tenants' grants, and returns the refusal that stands until they come.
+func (j *Journal) await(call *Call, tenants []string, now clock.Now) *cell.Error {
+	g := &j.granting
+	tenants = slices.Compact(slices.Sorted(slices.Values(tenants)))
+	for _, tenant := range tenants {
+		g.table.Use(tenant, 0, now.Boot)
+	}
+	if call != nil {
+		if call.tenants == nil {
+			call.since, call.read, call.floor = now.Boot, j.Time(now), j.floor
+			g.waiting = append(g.waiting, call)
+		}
+		call.tenants = tenants
+	}
+	return &cell.Error{Code: cell.NoGrant, Tenants: tenants[:min(len(tenants), maxListed)]}
+}
+
+// Granted reports whether a call that waits should be made again.
+func (j *Journal) Granted(call *Call) bool {
+	lacks := func(tenant string) bool { return j.granting.table.From(tenant) == grants.Never }
+	return j.Refusal() != nil || !slices.ContainsFunc(call.tenants, lacks)
+}
+
+// EndCall lets the floor go on, if the call has waited.
+func (j *Journal) EndCall(call *Call) {
+	g := &j.granting
+	g.waiting = slices.DeleteFunc(g.waiting, func(other *Call) bool { return other == call })
+	for _, tenant := range call.tenants {
+		g.table.Withdraw(tenant)
+	}
+}
+
+// waitingFloor is the lowest floor that a waiting call found.
+func (j *Journal) waitingFloor() event.Time {
+	floor := event.MaxTime
+	for _, call := range j.granting.waiting {
+		floor = min(floor, call.floor)
+	}
+	return floor
+}
+
+// Grant returns the grant that covers a tenant, and counts as a use of it. With none, it asks for one.
+func (j *Journal) Grant(call *Call, tenant string, now clock.Now) (Grant, error) {
+	if tenant == "" || len(tenant) > event.MaxBytes || !utf8.ValidString(tenant) {
+		return Grant{}, cell.Errorf(cell.Invalid, `"tenant" must be 1 to %d bytes of UTF-8`, event.MaxBytes)
+	}
+	if err := j.Refusal(); err != nil {
+		return Grant{}, err
+	}
+	t := j.granting.table
+	if from := t.From(tenant); from != grants.Never {
+		t.Use(tenant, 0, now.Boot)
+		return Grant{Tenant: tenant, Start: from}, nil
+	}
+	refusal := j.await(call, []string{tenant}, now)
+	refusal.Message = fmt.Sprintf("this host has no grant for tenant %.80q, and the store has not given one", tenant)
+	return Grant{}, refusal
+}
+
+// TendGrants keeps the grants that are needed, and begins to release the others. It takes the landed
+// bound, and is for an owner that is connected.
+func (j *Journal) TendGrants(bound event.Time, now clock.Now) {
+	g := &j.granting
+	idle, switching := cmp.Or(j.opt.GrantIdle, grants.DefaultIdle), g.table.Switching()
+	gap := min(max(idle/4, leastSweepGap), mostSweepGap)
+	if switching {
+		gap = leastSweepGap
+	}
+	// After a failed sync, a restart may find events that the table knows nothing of.
+	if j.state.Seal != nil || j.failed != nil {
+		return
+	}
+	if !j.opt.Grants && !switching || g.sweptAt != 0 && now.Boot-g.sweptAt < gap {
+		return
+	}
+	g.sweptAt = now.Boot
+	if j.opt.Grants && !j.useNeededGrants(now, now.Boot+gap) {
+		return
+	}
+	g.table.Sweep(grants.Progress{Saved: j.assigned, Landed: j.verified.Seq, Bound: bound, Now: now.Boot}, idle)
+}
+
+// useNeededGrants counts each tenant with cover, a hold or a waiting call as in use until the given
+// time. It reports whether those are all: a hold that has outlived a restart names no tenant.
+func (j *Journal) useNeededGrants(now clock.Now, until time.Duration) (known bool) {
+	t := j.granting.table
+	for _, s := range j.Covered(now) {
+		t.Use(s.Tenant, 0, until)
+	}
+	for _, call := range j.granting.waiting {
+		for _, tenant := range call.tenants {
+			t.Use(tenant, 0, until)
+		}
+	}
+	j.lapse(now)
+	known = true
+	for _, h := range j.holds.live {
+		known = known && !h.restored
+		if h.tenant != "" {
+			t.Use(h.tenant, 0, until)
+		}
+	}
+	return known
+}

@@ -1,0 +1,135 @@
+package journal
+
+import (
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
+	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// An event that was saved with no grant keeps its own time in the journal until one has been synced.
+// If the grant starts later, the event is moved up to it on the disk, and only then shipped. So it
+// lands at the same time however often it is sent. No record marks such an event: it is one that
+// the table does not cover, as a grant is released only after its events have landed.
+
+// grantFloor is the earliest time at which the event at seq may ship, or Never. stored is the
+// earliest that the store takes for its tenant.
+func (j *Journal) grantFloor(seq event.Seq, tenant string, stored event.Time) event.Time {
+	t := j.granting.table
+	if t == nil || seq <= max(t.Settled(), j.reached) { // it has landed before, perhaps in another life of the cell
+		return stored
+	}
+	return max(stored, t.From(tenant))
+}
+
+// Shippable is Read for the epoch's owner, which has promised bound. The batch ends before the first
+// event that has to wait for a grant, and so may be empty. Any that are needed are asked for.
+func (j *Journal) Shippable(after Position, through event.Seq, bound event.Time, now clock.Now) (Batch, error) {
+	t := j.granting.table
+	b, err := j.Read(after.Seq, through)
+	if err != nil || max(t.AllFrom(), t.StoredFrom(grants.All)) <= bound {
+		return b, err
+	}
+	w := getScratch()
+	defer w.release()
+	if err := block.DecodeBare(b.Block, &w.decoded); err != nil {
+		return Batch{}, err
+	}
+	c, last := &w.decoded, b.End.Seq
+	var early bool // the first that cannot ship has its grant
+	for i, ref := range c.Refs {
+		seq, tenant := after.Seq+event.Seq(i)+1, c.Shapes[ref].Tenant
+		floor := j.grantFloor(seq, tenant, t.StoredFrom(tenant))
+		if c.Times[i] >= floor {
+			continue
+		}
+		t.Use(tenant, j.assigned, now.Boot)
+		if seq <= last {
+			last, early = seq-1, floor != grants.Never
+		}
+	}
+	switch {
+	case last == b.End.Seq:
+		return b, nil
+	case last > after.Seq:
+		return j.Read(after.Seq, last)
+	case !early:
+		return Batch{End: after}, nil
+	}
+	if moved, err := j.moveUpToGrants(after.Seq, now); !moved {
+		return Batch{End: after}, err
+	}
+	return j.Shippable(after, through, bound, now)
+}
+
+// moveUpToGrants rewrites the segment that holds the event after seq. It does nothing until all of that
+// segment's events have grants, so that once is enough.
+func (j *Journal) moveUpToGrants(after event.Seq, now clock.Now) (moved bool, err error) {
+	t, s := j.granting.table, j.from(after)[0]
+	if s == j.active() && j.committing {
+		j.granting.closeActive = true
+		return false, nil
+	}
+	if s == j.active() {
+		if err := j.rotate(); err != nil {
+			return false, err
+		}
+	}
+	records, err := j.records(s, 0)
+	if err != nil {
+		return false, err
+	}
+	p := j.newPacker(s.epoch, s.start)
+	defer p.release()
+	granted, count := true, uint64(0)
+	err = j.walk(s, records, 0, func(r *record, c *event.Columns) error {
+		if c == nil {
+			p.skip(r)
+			return nil
+		}
+		for i, e := range c.All() {
+			seq := r.first + event.Seq(i)
+			switch floor := j.grantFloor(seq, e.Tenant, t.StoredFrom(e.Tenant)); {
+			case seq <= after || e.Time >= floor:
+			case floor == grants.Never:
+				granted = false
+				t.Use(e.Tenant, j.assigned, now.Boot)
+			default:
+				if !e.Moved() {
+					count++
+				}
+				move(e, floor, false)
+				moved = true
+			}
+			p.addEvent(r.origin, e)
+		}
+		return nil
+	})
+	if err != nil || !granted || !moved {
+		return false, err
+	}
+	if err := j.replaceSegment(s, p); err != nil {
+		return false, err
+	}
+	j.counts.Moved += count
+	return true, nil
+}
+
+// Ungranted returns the last event before one that a journal cannot ship under an epoch which it does
+// not own, and so can ask nothing for. It looks at those after seq.
+func (j *Journal) Ungranted(after event.Seq, stored grants.Stored) (last event.Seq, err error) {
+	last = j.Saved().Seq
+	if j.grantFloor(last, grants.All, stored.From(grants.All)) == event.Unset {
+		return last, nil
+	}
+	err = j.Walk(after, func(first event.Seq, _ int, c *event.Columns) error {
+		for i := 0; c != nil && i < c.Len(); i++ {
+			seq, tenant := first+event.Seq(i), c.Shapes[c.Refs[i]].Tenant
+			if c.Times[i] < j.grantFloor(seq, tenant, stored.From(tenant)) {
+				last = min(last, seq-1)
+			}
+		}
+		return nil
+	})
+	return last, err
+}
