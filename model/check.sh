@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks protocol.pml exhaustively, then removes one rule at a time and expects a violation.
+# Checks protocol.pml and runs.pml exhaustively, then removes one rule at a time and expects a violation.
 # Needs spin and a C compiler.
 #
 #   model/check.sh               everything
@@ -35,26 +35,45 @@ rules=(
   "FILE_IDENTITY P1"
 )
 
+# The same for runs.pml.
+runSizes=("-DFAULTS=2" "-DRECOVER=1 -DEVENTS=1" "-DRECOVER=1 -DFAULTS=0")
+runRules=(
+  "FRESH_RUN P1"
+  "REFUSE_OVERLAP P1"
+  "HAS_OWNERS_RUN P5"
+  "HAS_ALL_LANDED P5"
+  "CEILING_COVERS P5 -DLAST=2 -DFAULTS=0"
+  "OWNER_IS_GONE P5"
+  "CLOSED_EPOCH_OWES TOLD"
+  "DEBT_EPOCH TOLD"
+  "LEAVE_OUT_BILLED P7 -DRECOVER=1 -DFAULTS=1"
+  "MOVE_UNBILLED P7 -DRECOVER=1 -DFAULTS=1"
+)
+
 for tool in spin "${CC:=cc}"; do
   command -v "$tool" >/dev/null || { echo "$tool is missing; on Debian: apt-get install spin gcc" >&2; exit 1; }
 done
 order= # depth first
+model=protocol.pml
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 
 # search NAME CFLAGS SPINFLAGS... builds and runs a verifier, and stays in its directory.
 search() {
-  mkdir "$work/$1" && cd "$work/$1" && cp "$here/protocol.pml" . &&
-    spin "${@:3}" -a protocol.pml >out 2>&1 &&
+  mkdir "$work/$1" && cd "$work/$1" && cp "$here/$model" . &&
+    spin "${@:3}" -a "$model" >out 2>&1 &&
     $CC $2 -w -DSAFETY -DNOREDUCE -o pan pan.c >>out 2>&1 &&
     ./pan -m1000000 -w24 >>out 2>&1
 }
 
-holds() {
-  local size="events=$1 times=$(($2 + 1)) batches=$3"
-  search "$1-$2-$3" "-O2 -DMEMLIM=16000" -DEVENTS="$1" -DLAST="$2" -DSLOTS="$3" || true
+holds() { exhaust "events=$1 times=$(($2 + 1)) batches=$3" -DEVENTS="$1" -DLAST="$2" -DSLOTS="$3"; }
+
+# exhaust SIZE SPINFLAGS... expects every promise to hold.
+exhaust() {
+  local size=$1
+  search "${size// /_}" "-O2 -DMEMLIM=16000" "${@:2}" || true
   # A search that was cut short, or a step that can never run, proves nothing.
-  if grep -q 'errors: 0$' out && grep -q '(0 of [0-9]* states)' out && ! grep -qE 'too small|not completed' out; then
+  if grep -q 'errors: 0$' out && ! grep -E '\.pml:[0-9]+, state' out | grep -qv -- -end- && ! grep -qE 'too small|not completed' out; then
     printf 'ok    %-30s every promise holds in %s states\n' "$size" "$(awk '/states, stored/ {print $1}' out)"
   else
     echo "FAIL  $size" && cat out && return 1
@@ -73,15 +92,16 @@ breaks() {
 case "${1:-all} $#" in
 "size 4") holds "${@:2}" ;;
 "trace 2")
-  for rule in "${rules[@]}"; do
+  for rule in "${rules[@]}" "${runRules[@]}"; do
     read -r name promise size <<<"$rule"
     [ "$name" = "$2" ] || continue
     order=-DBFS
+    [[ " ${rules[*]} " == *" $rule "* ]] || model=runs.pml
     breaks $rule
-    spin -DNO_"$name" -DONLY="$promise" $size -t -T protocol.pml | sed '/assertion violated/q'
+    spin -DNO_"$name" -DONLY="$promise" $size -t -T "$model" | sed '/assertion violated/q'
     exit
   done
-  echo "unknown rule $2; use one of: ${rules[*]%% *}" >&2 && exit 2
+  echo "unknown rule $2; use one of: ${rules[*]%% *} ${runRules[*]%% *}" >&2 && exit 2
   ;;
 "all 0")
   start() {
@@ -90,6 +110,9 @@ case "${1:-all} $#" in
   }
   for size in "${sizes[@]}"; do start holds $size; done
   for rule in "${rules[@]}"; do start breaks $rule; done
+  model=runs.pml
+  for size in "${runSizes[@]}"; do start exhaust "runs $size" $size; done
+  for rule in "${runRules[@]}"; do start breaks $rule; done
   wait
   [ ! -e "$work/failed" ]
   ;;

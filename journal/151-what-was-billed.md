@@ -1,0 +1,20 @@
+# What was billed
+
+**The problem.** A recovered cell lacks events that its earlier life had billed, and a journal cannot know which of its last ones those are.
+[An earlier entry](48-billed-in-an-earlier-life.md) noted that only the biller knows, and then asked an operator to copy a number from it.
+
+| What the biller keeps | Against it |
+| --- | --- |
+| The ledger as it was at the close | That says what had *landed*. Whether it was billed depends on the time that it landed with, which a copy may have moved or shifted. Each such case needs a rule. |
+| The same, with each producer's changes of window logged by the leader | Callers' own times interleave, so with short windows it is a record for each event. |
+| Its seqs, and a copy of the tables that it polls | A restart between the last poll and the close gives events the wrong names. |
+| **The names of exactly the events in the window** | The close asks the cell to name them. |
+
+With the last, the host's rule is a table of four cells, and needs no times but its own. The biller notes seqs as it reads, and they travel with the window's tallies, so
+checkpoints and rewinds treat them alike. Any replica names them, in requests of 48 KiB made eight at a time. A cell that does not answer in a second does not hold up the bill: the record has a gap, and a recovery that needs that window refuses it.
+
+**Without the record**, the old questions become a declared loss. The simulation runs one recovery in five that way, and only there keeps its excuse for an image that the
+survivor never heard of landing in a closed window.
+
+**Open.** A window that `--by-tenant` has closed for only some tenants is not in the record, so the record is refused while there is one. That is likeliest just when a host is absent.
+The cost of naming at the close has not been measured with thousands of hosts.
