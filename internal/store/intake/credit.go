@@ -52,6 +52,22 @@ func (s *Session) hasBacklog() bool {
 	return s.send != nil && (s.report.BacklogBytes > 0 || slices.ContainsFunc(s.queue, func(b *batch) bool { return b.Backlog }))
 }
 
+// compareBacklogs puts the oldest bound first, except that small backlogs go before the rest. A live
+// host that has stalled for a few seconds would otherwise wait out a whole return.
+func compareBacklogs(a, b *Session) int {
+	switch {
+	case a.smallBacklog() == b.smallBacklog():
+		return cmp.Compare(a.head.Bound, b.head.Bound)
+	case a.smallBacklog():
+		return -1
+	}
+	return 1
+}
+
+func (s *Session) smallBacklog() bool {
+	return s.report.BacklogBytes <= leastShare && s.queuedBacklog <= leastShare
+}
+
 func (t *tenure) enlist(s *Session) {
 	if !s.wanting && s.hasBacklog() {
 		s.wanting, t.wanting = true, append(t.wanting, s)
@@ -75,7 +91,7 @@ func (c *Core) grant(now clock.Now) {
 		}
 		return !s.wanting
 	})
-	slices.SortStableFunc(t.wanting, func(a, b *Session) int { return cmp.Compare(a.head.Bound, b.head.Bound) })
+	slices.SortStableFunc(t.wanting, compareBacklogs)
 	for _, s := range t.wanting {
 		if budget <= 0 {
 			return

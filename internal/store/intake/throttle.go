@@ -77,7 +77,7 @@ func (c *Core) offersBacklog(s *Session, now clock.Now) bool {
 	return c.mayLand(s) && s.queue[0].Backlog && !c.awaitsCopies(s.queue[0], now)
 }
 
-// takeBacklog fills the draft's share of backlog, oldest bound first.
+// takeBacklog fills the draft's share of backlog, in the order of compareBacklogs.
 func (c *Core) takeBacklog(d *draft) {
 	t := c.tenure
 	if !t.throttle.open(d.now.Boot) {
@@ -104,7 +104,7 @@ func (c *Core) takeBacklog(d *draft) {
 type byBound []*Session
 
 func (h byBound) Len() int           { return len(h) }
-func (h byBound) Less(i, j int) bool { return h[i].head.Bound < h[j].head.Bound }
+func (h byBound) Less(i, j int) bool { return compareBacklogs(h[i], h[j]) < 0 }
 func (h byBound) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
 func (h *byBound) Push(s any)        { *h = append(*h, s.(*Session)) }
 
