@@ -40,9 +40,9 @@ func (w Wanted) Shape(s *event.Shape) bool {
 
 const (
 	blockField = 6 // of wire.Landing
-	// minCutBytes is the smallest block that loses its ids. In the few events of a live batch they
-	// are a seventh of the bytes, and finding them would make a stream four times slower.
-	minCutBytes = 1 << 10
+	// minCutBytes is the smallest block that loses its ids. A live batch is smaller, and is mostly
+	// shapes, which must be decoded to find the ids: that costs much and saves a fifth at most.
+	minCutBytes = 8 << 10
 )
 
 // WorthCutting reports whether WithoutIDs would look for the landing's ids.
