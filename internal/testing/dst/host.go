@@ -79,6 +79,7 @@ func (h *host) open() error {
 		opt.Host = ""
 	}
 	h.chooseMode(&opt)
+	opt.LocalIDs = h.oneIn(3) // so it differs between starts, copies and adopters
 	j, err := journal.Open(opt, h.clock())
 	if err != nil {
 		return err
