@@ -10,7 +10,7 @@ func (m *manifest) tellsOf(who producer) bool {
 }
 
 // survivesAs reports whether `cell recover` may turn m into later: the cursors may differ. Only if it is
-// resealed, a loss may be declared again, with a later end, but not dropped. Events may go only with such a loss.
+// resealed, a loss may be declared again, with a later end, and is dropped only if nothing is lost after all. Events may go only with such a loss.
 func (c *cellCheck) survivesAs(m *manifest, later manifest) bool {
 	later.FromCursor, later.ToCursor = m.FromCursor, m.ToCursor
 	if !later.Resealed {
@@ -19,7 +19,10 @@ func (c *cellCheck) survivesAs(m *manifest, later manifest) bool {
 	if later.Events < m.Events && slices.ContainsFunc(later.Losses, func(l loss) bool { return c.had(faultForgotten, l.Host) }) {
 		later.summary = m.summary
 	}
-	dropped := slices.ContainsFunc(m.Losses, func(l loss) bool { return !later.tellsOf(l.producer) })
+	dropped := slices.ContainsFunc(m.Losses, func(l loss) bool {
+		_, found := c.faults[fault{faultFound, l.Host, l.Epoch}]
+		return !later.tellsOf(l.producer) && !found
+	})
 	later.Resealed, later.Refused, later.Losses = m.Resealed, m.Refused, m.Losses
 	return !dropped && reflect.DeepEqual(m, &later)
 }

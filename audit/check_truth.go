@@ -69,10 +69,10 @@ func (v *verdict) measure(s *story, landed map[string]sited) (doubt int64, excus
 			excuse = cmp.Or(excuse, stampedLate)
 		}
 		latest[e.Host] = e.at
+		if !e.isStop() && e.at < adopted {
+			excuse = cmp.Or(excuse, "aborted within the skew")
+		}
 		if e.Type == "adopt" {
-			if e.at < adopted {
-				excuse = cmp.Or(excuse, "two adopts swapped by skew")
-			}
 			adopted = e.at
 		}
 	}

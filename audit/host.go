@@ -17,6 +17,7 @@ type host struct {
 	daemon     *daemon
 	stopWriter func()
 
+	inDoubt       bool   // a recovery may leave out events of its that were billed
 	onceConfirmed func() // the rest of a fault that an unconfirmed recovery holds up
 }
 
@@ -130,6 +131,18 @@ func (h *host) declaration(epoch uint64) []string {
 func (h *host) declareLost(epoch uint64) {
 	h.lab.note(faultDeclared, h.host)
 	h.cell.operate(h.declaration(epoch)...)
+}
+
+// repeatLoss declares a loss that a recovery has forgotten, unless the journal has meanwhile landed all of that epoch.
+func (h *host) repeatLoss(epoch uint64) {
+	c := h.cell
+	c.await(h.host+" to be lost again, or found", func() bool {
+		if state, _ := find(c.epochs("?host="+h.host), producer{h.host, epoch}); state.State == "retired" {
+			c.rec.add(line{Sent: now(), Fault: &fault{faultFound, h.host, epoch}})
+			return true
+		}
+		return c.attempt(patience, c.asOperator(h.declaration(epoch)...)...) == nil
+	})
 }
 
 func (h *host) retire(epoch uint64) {

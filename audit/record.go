@@ -251,6 +251,8 @@ const (
 	faultKept      = "kept"      // the survivor knew that the watermark had reached Sent
 	faultMissed    = "missed"    // and nothing of what followed Got
 	faultForgotten = "forgotten" // the recovery lost landed events of this host, which could not send them again
+	faultFound     = "found"     // the recovered cell had all the events of that epoch before its loss could be declared again
+	faultDoubted   = "doubted"   // the recovery had no bills, and the host had been declared lost: what it saved before may be left out
 	faultAway      = "away"      // the host's agent was gone from Sent to Got
 	faultCrashed   = "crashed"   // an agent of the host was killed
 	faultUpgraded  = "upgraded"  // the windows that end by Sent were closed by the previous release

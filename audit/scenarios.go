@@ -298,11 +298,20 @@ func recoverCell(c *cell, rng *rand.Rand, missed func(*host) (again func()), abs
 		c.sleep(2) // for their bounds to be behind
 	}
 	highest := now() // no watermark is ahead of the hosts' clock
+	withBills := c.recoversWithBills()
+	if withBills {
+		for _, biller := range c.billers {
+			biller.stop()
+		}
+	}
 	joined.cut(true)
 	for _, p := range c.replicas {
 		p.start()
 	}
 	c.operate("cell", "recover", "--replica", c.addrs[at], "--watermark", highest.String())
+	if withBills {
+		c.operate("cell", "recover", "--replica", c.addrs[at], "--bills", c.DB)
+	}
 	saveHeld()
 	c.together(func() { c.sleep(2) }, func() { c.recordHolders(highest, append(slices.Clone(absent), adopted)) })
 	survivor.kill()
@@ -319,6 +328,11 @@ func recoverCell(c *cell, rng *rand.Rand, missed func(*host) (again func()), abs
 	}
 	c.operate("cell", "recover", "--replica", c.addrs[at], "--confirm")
 	c.note(faultConfirmed, c.name)
+	if withBills {
+		for _, biller := range c.billers {
+			biller.start()
+		}
+	}
 	for i, h := range absent {
 		c.recordHolders(highest, absent[i:])
 		h.start()
@@ -329,9 +343,37 @@ func recoverCell(c *cell, rng *rand.Rand, missed func(*host) (again func()), abs
 			h.onceConfirmed()
 		}
 	}
-	c.settle()
+	c.settleDebts()
 	if after, err := c.read("jsonl", early...); err != nil || !reflect.DeepEqual(before, after) {
 		c.broken("a cursor that the survivor had followed %d events, and now %d: %v", len(before), len(after), err)
+	}
+}
+
+// recoversWithBills reports whether the operator gives a recovery the bills. The other one leaves the billers running.
+func (l *lab) recoversWithBills() bool { return l.Seed%2 == 0 }
+
+// settleDebts waits until the watermark has passed the present. A recovery that had no bills leaves out the events
+// in doubt of a host that was declared lost, so their loss is declared. Any other stall is a failure.
+func (c *cell) settleDebts() {
+	goal := now()
+	c.await("the watermark to pass "+goal.String(), func() bool {
+		for _, h := range c.hosts {
+			for _, epoch := range c.epochs("?host=" + h.host) {
+				if h.inDoubt && epoch.inMinimum() && epoch.Reason == "damaged" {
+					h.declareLost(epoch.Epoch)
+				}
+			}
+		}
+		var reply watermarkReply
+		return c.ask("/v1/watermark", &reply) && reply.Watermark > goal
+	})
+}
+
+// doubt notes that a recovery with no bills cannot tell which of the host's events were billed.
+func (h *host) doubt() {
+	if h.inDoubt = !h.lab.recoversWithBills(); h.inDoubt {
+		h.lab.note(faultForgotten, h.host)
+		h.lab.note(faultDoubted, h.host)
 	}
 }
 
@@ -348,10 +390,11 @@ func missedFork(h *host) func() {
 }
 
 func missedLoss(h *host) func() {
+	h.doubt()
 	h.suffer("resurface", 1.5)
 	return func() {
 		h.lab.sleep(3)
-		h.declareLost(1)
+		h.repeatLoss(1)
 	}
 }
 
@@ -360,14 +403,15 @@ func missedLoss(h *host) func() {
 func missedAbsence(h *host) func() {
 	h.lab.note(faultForked, h.host)
 	h.lab.note(faultForgotten, h.host) // its last events may land without its hearing so
+	h.doubt()
 	h.cell.awaitLanding(h)
 	h.strand(2)
 	h.declareLost(1)
 	return func() {
 		h.start()
-		h.awaitStatus("wait for the confirmation", agentStatus.awaitsConfirmation)
-		h.declareLost(1)
-		h.awaitEpochAfter(1)
+		h.awaitStatus("wait for the confirmation, or go on", func(s agentStatus) bool { return s.awaitsConfirmation() || s.Epoch > 1 })
+		h.repeatLoss(1)
+		h.onceConfirmed = func() { h.awaitEpochAfter(1) }
 	}
 }
 
@@ -377,6 +421,7 @@ func recoverAndReturn(c *cell, rng *rand.Rand) {
 	h := c.hosts[2]
 	c.note(faultForked, h.host)
 	c.note(faultForgotten, h.host)
+	h.doubt()
 	recoverCell(c, rng, func(*host) func() {
 		c.sleep(4)
 		h.strand(1)
@@ -387,7 +432,7 @@ func recoverAndReturn(c *cell, rng *rand.Rand) {
 	h.start()
 	h.awaitEpochAfter(1)
 	c.awaitLanding(h)
-	c.settle()
+	c.settleDebts()
 }
 
 // storm draws faults for the replicas, each of three hosts and the billers, all at once.
