@@ -14,6 +14,7 @@ paths:
       summary: Save events, all or none.
       description: With `ce-specversion`, the request is one CloudEvent in binary mode, and the body is its data.
       parameters:
+        - {name: ungranted, in: query, description: "Save a claim, wake or adopt that has no grant. It may land moved.", schema: {type: string, enum: [save]}}
         - {name: Prefer, in: header, description: "`return=minimal` asks for counts in place of each event's result.", schema: {type: string}}
         - {name: Content-Encoding, in: header, description: The size limit applies after decoding., schema: {type: string, enum: [gzip, identity]}}
         - {name: ce-specversion, in: header, schema: {type: string, enum: ["1.0"]}}
@@ -65,7 +66,12 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, additionalProperties: false, properties: {ttl: {$ref: "#/components/schemas/Duration"}}}
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                ttl: {$ref: "#/components/schemas/Duration"}
+                tenant: {type: string, description: "With `--grants`, the hold first gets this tenant's grant, and keeps it."}
       responses:
         "200":
           description: The hold lasts for ttl, 30s by default and 5m at most. It is synced, and outlives a restart.
@@ -81,6 +87,37 @@ paths:
           content:
             application/json:
               schema: {type: object, required: [holds], properties: {holds: {type: array, items: {$ref: "#/components/schemas/Hold"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/grants:
+    post:
+      tags: [agent]
+      operationId: askForGrant
+      summary: Get a tenant's grant ahead of its claim.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [tenant], properties: {tenant: {type: string}}}
+      responses:
+        "200":
+          description: The host can take the tenant. If the store gives no grant within 2s, the reply is no_grant.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Grant"}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      tags: [agent]
+      operationId: listGrants
+      summary: List the tenants that this host can take at once.
+      responses:
+        "200":
+          description: By tenant.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [all_tenants, grants]
+                properties:
+                  all_tenants: {type: boolean, description: "It takes any tenant, and holds them all while it is away."}
+                  grants: {type: array, items: {$ref: "#/components/schemas/Grant"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/sandboxes:
     get:
@@ -114,6 +151,8 @@ paths:
       tags: [store]
       operationId: getWatermark
       summary: Get the cell's watermark, and who holds it back.
+      parameters:
+        - {name: tenant, in: query, description: "Get this tenant's watermark, and only the producers that hold it.", schema: {type: string, minLength: 1}}
       responses:
         "200":
           description: Every event before the watermark lies before the cursor.
@@ -319,7 +358,9 @@ components:
                   code:
                     type: string
                     enum: [invalid, bad_cursor, forbidden, not_found, conflict, id_conflict, cursor_expired, cursor_diverged, resealed,
-                      sealed, too_large, bad_encoding, internal, unavailable, not_enrolled, journal_full]
+                      sealed, too_large, bad_encoding, internal, unavailable, not_enrolled, journal_full, no_grant]
+                  events: {type: array, maxItems: 1000, items: {type: integer}, description: "With no_grant, those that lack one, counted from 1."}
+                  tenants: {type: array, maxItems: 1000, items: {type: string}, description: "With no_grant, those whose grants did not come."}
   schemas:
     Time: {type: string, format: date-time, description: RFC 3339. Replies are in UTC with six decimals.}
     Duration: {type: string, example: 30s}
@@ -498,6 +539,12 @@ components:
         hold: {type: string}
         time: {$ref: "#/components/schemas/Time"}
         expires: {$ref: "#/components/schemas/Time"}
+    Grant:
+      type: object
+      required: [tenant]
+      properties:
+        tenant: {type: string}
+        start: {$ref: "#/components/schemas/Time"}
     Sandbox:
       type: object
       description: "`time` is the last event's true time. `ended` is there if the machine has rebooted since, and is when it was last known to be up."
@@ -521,6 +568,7 @@ components:
         landed_seq: {type: integer, format: int64}
         bound: {$ref: "#/components/schemas/Time"}
         connected: {type: boolean}
+        grants: {type: integer, description: Tenants whose grants are held or asked for.}
         id_horizon_seconds: {type: integer, description: How far back every id is remembered.}
         ids_shortened: {type: boolean, description: The horizon is less than `--max-late`.}
         refusal: {type: string, description: Why appends are refused.}

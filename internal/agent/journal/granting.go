@@ -21,6 +21,8 @@ const (
 	maxListed = 1000
 	// Grants are swept every quarter of their idle time, within these limits.
 	leastSweepGap, mostSweepGap = 100 * time.Millisecond, 10 * time.Second
+	// While the mode is changing they are swept more often, at a cost that a full table must not raise.
+	sweepGapPerGrant = 50 * time.Microsecond
 )
 
 // Grant lets a host save a tenant's events, from its start on.
@@ -193,7 +195,7 @@ func (j *Journal) TendGrants(bound event.Time, now clock.Now) {
 	idle, switching := cmp.Or(j.opt.GrantIdle, grants.DefaultIdle), g.table.Switching()
 	gap := min(max(idle/4, leastSweepGap), mostSweepGap)
 	if switching {
-		gap = leastSweepGap
+		gap = leastSweepGap + time.Duration(g.table.Len())*sweepGapPerGrant
 	}
 	// After a failed sync, a restart may find events that the table knows nothing of.
 	if j.state.Seal != nil || j.failed != nil {

@@ -83,9 +83,24 @@ var bugs = []bug{
 	{"file copy takes over an epoch", "agent/journal/witness.go", "if s.Seal == nil && s.Enrolment.Shared == nil {", "if false {"},
 	{"old events are looked for only at the welcome", "agent/shipper/recovery.go", "if floor < s.findings.closedBefore {", "if floor < 0 {"},
 	{"commit has no receipt", "agent/journal/journal.go", "s.end = receipt", "_ = receipt"},
+
+	// Grants.
+	{"grants: one starts at the watermark", "store/ledger/grants.go", "max(l.Frontier(window),", "max(l.watermark,"},
+	{"grants: a recovered cell trusts them", "store/ledger/ledger.go", "l.forgetGrants()", "l.frontier = 0"},
+	{"grants: the frontier waits for no host", "store/intake/frontier.go", "h := c.explain(p, now)", "h := cell.Holder{Reason: cell.Unreachable}"},
+	{"grants: the frontier waits for an absent host", "store/intake/frontier.go", "case cell.Unreachable, cell.Fenced", "case cell.Fenced"},
+	{"grants: an old connection changes them", "store/intake/grants.go", "case s.presence.newestOwner != s:", "case false:"},
+	{"grants: released before its events land", "agent/journal/grants/sweep.go", "min(e.lastSeq, p.Saved) <= p.Landed &&", ""},
+	{"grants: release is not synced", "agent/journal/grantfile.go", "return writeSynced(f, data, offset)", "return f.Close()"},
+	{"grants: taken up from before the recovery", "agent/journal/grants/table.go", "max(e.stored, t.talk.published)", "e.stored"},
+	{"grants: landed events need one again", "agent/journal/ungranted.go", " || seq <= max(t.Settled(), j.reached)", ""},
+	{"grants: a hold does not keep its own", "agent/journal/granting.go", `if h.tenant != "" {`, "if false {"},
+	{"grants: the floor passes a waiting claim", "agent/journal/floor.go", ", j.waitingFloor()", ""},
 }
 
 var byHand = map[string]test{
+	"grants: an old connection changes them":          {"store/intake", "TestP10AChangeFromAnEarlierConnectionDoesNotUndoAWelcome"},
+	"grants: the floor passes a waiting claim":        {"agent/journal", "TestP10AClaimThatWaitsKeepsItsTimeAndCostsOneSync"},
 	"clone takes the epoch of a connected run":        {"store/intake", "TestANewRunOwnsTheEpochUnlessTheLastOneAnswers"},
 	"two epochs land one name":                        {"store/intake", "TestP1OfTwoEpochsThatNameAnEventOnlyOneLandsIt"},
 	"branch moves what was billed":                    {"store/intake", "TestP7ABranchIsRefusedOnceTheWatermarkHasPassedWhatItMustKeep"},

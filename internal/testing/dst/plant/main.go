@@ -43,8 +43,12 @@ func (b bug) apply(root string) (path string, source []byte, err error) {
 
 var failure = regexp.MustCompile(`seed (\d+) at [\d.]+ s: (\w+): (.*)`)
 
-func simulate(flags ...string) ([]byte, error) {
-	return test{"testing/dst", "P1ToP8"}.run(append(flags, "-failures=1")...)
+func (b bug) simulate(flags ...string) ([]byte, error) {
+	suite := "P1ToP8"
+	if strings.HasPrefix(b.name, "grants:") {
+		suite = "TestP10"
+	}
+	return test{"testing/dst", suite}.run(append(flags, "-failures=1")...)
 }
 
 // hunt returns a description of the first failure, or an error if there is none.
@@ -66,9 +70,9 @@ func (b bug) hunt(root, scratch string, seeds int) (string, error) {
 		}
 		return t.name, nil
 	}
-	out, err := simulate("-overlay="+overlay, fmt.Sprint("-seeds=", seeds))
+	out, err := b.simulate("-overlay="+overlay, fmt.Sprint("-seeds=", seeds))
 	if m := failure.FindSubmatch(out); m != nil {
-		if _, err := simulate("-seeds=1", "-first="+string(m[1])); err != nil {
+		if _, err := b.simulate("-seeds=1", "-first="+string(m[1])); err != nil {
 			return "", fmt.Errorf("seed %s fails without the bug too", m[1])
 		}
 		return fmt.Sprintf("%-8s seed %-6s %.100s", m[2], m[1], m[3]), nil

@@ -172,6 +172,8 @@ func TestBothServersKeepToTheOpenAPIFile(t *testing.T) {
 	c.call(agent, fmt.Sprint("DELETE /v1/holds/", c.call(agent, "POST /v1/holds", `{"ttl":"1m"}`, 200)["hold"]), "", 204)
 	hold := c.call(agent, "POST /v1/holds", `{}`, 200)
 	c.call(agent, "GET /v1/holds", "", 200)
+	c.call(agent, "POST /v1/grants", `{"tenant":"acme"}`, 200)
+	c.call(agent, "GET /v1/grants", "", 200)
 	c.call(agent, "POST /v1/events", fmt.Sprintf(`[{%s,"hold":%q},{%[1]s,"time":%[3]q}]`, renew, hold["hold"], anHourAgo.In(time.FixedZone("", 7200)).Format(time.RFC3339)), 200)
 	c.call(agent, "POST /v1/events", `{`+renew+`,"id":"a","values":{"big":"9223372036854775807","small":-1},"labels":{"k":"v"}}`, 200)
 	c.call(agent, "POST /v1/events", `{`+renew+`,"id":"a"}`, 409)

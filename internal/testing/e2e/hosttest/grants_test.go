@@ -154,3 +154,25 @@ func TestAGrantLastsWhileItIsNeeded(t *testing.T) {
 		}
 	}
 }
+
+// TestWhatAGrantCostsAClaim prints the times of claims that have their grant and that need one, in turn.
+func TestWhatAGrantCostsAClaim(t *testing.T) {
+	if *measure == 0 {
+		t.Skip("give -measure a duration")
+	}
+	h := newLab(t).withOwnTenants("--grants")
+	testkit.Must(h.post("", "claim", "usual", ""))
+	took := map[string][]time.Duration{}
+	for i, end := 0, time.Now().Add(*measure); time.Now().Before(end); i++ {
+		for kind, tenant := range map[string]string{"granted": "usual", "new": fmt.Sprint("new-", i)} {
+			time.Sleep(7 * time.Millisecond)
+			began := time.Now()
+			testkit.Must(h.post("", "claim", tenant, ""))
+			took[kind] = append(took[kind], time.Since(began))
+		}
+	}
+	for kind, times := range took {
+		slices.Sort(times)
+		t.Logf("%d %s: median %v, 99th percentile %v", len(times), kind, times[len(times)/2], times[len(times)*99/100])
+	}
+}
