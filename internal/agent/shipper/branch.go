@@ -13,17 +13,18 @@ import (
 // findings is a wire.Findings: what the cell knows of the welcomed epoch's events.
 type findings struct {
 	life                        uint64
-	watermark, closedBefore     event.Time
+	watermark, published        event.Time
+	sealedBefore, billedBefore  event.Time
 	landed, billed, untraceable runs.Ranges
-	billsKnown                  bool
 	unconfirmed, forked         bool
 }
 
 func findingsOf(f *wire.Findings) findings {
 	return findings{
-		life: f.GetLife(), watermark: event.Time(f.GetWatermark()), closedBefore: event.Time(f.GetClosedBefore()),
+		life: f.GetLife(), watermark: event.Time(f.GetWatermark()), published: event.Time(f.GetPublished()),
+		sealedBefore: event.Time(f.GetSealedBefore()), billedBefore: event.Time(f.GetBilledBefore()),
 		landed: runs.RangesOf(f.GetLanded()), billed: runs.RangesOf(f.GetBilled()), untraceable: runs.RangesOf(f.GetUntraceable()),
-		billsKnown: f.GetBillsKnown(), unconfirmed: f.GetUnconfirmed(), forked: f.GetForked(),
+		unconfirmed: f.GetUnconfirmed(), forked: f.GetForked(),
 	}
 }
 
@@ -31,10 +32,10 @@ func findingsOf(f *wire.Findings) findings {
 func (s *Shipper) branch(why error, owesLoss bool) error {
 	next, err := s.plan()
 	if err != nil {
-		return fmt.Errorf("%v; %w", why, err)
+		return fmt.Errorf("%w; %w", why, err)
 	}
 	next.OwesLoss = owesLoss
-	return cmp.Or(s.own.Prepare(next), fmt.Errorf("%v; going on under a new epoch: %w", why, ErrReconnect))
+	return cmp.Or(s.own.Prepare(next), fmt.Errorf("%w; going on under a new epoch: %w", why, ErrReconnect))
 }
 
 func (s *Shipper) plan() (*journal.Enrolment, error) {
@@ -57,10 +58,10 @@ func (s *Shipper) plan() (*journal.Enrolment, error) {
 	if err != nil {
 		return nil, err
 	}
-	next := &journal.Enrolment{Plan: journal.Plan{Life: f.life, Least: f.closedBefore}}
-	next.Carry = carry.Without(v.never).Without(v.stay.Within(passed))
-	next.Keep = next.Carry.Within(v.stay)
-	next.KeepTimes = f.billsKnown || len(next.Keep) > 0
+	next := &journal.Enrolment{Plan: journal.Plan{Life: f.life, Least: f.published}}
+	next.Carry = carry.Without(v.never).Without(v.billed.Within(passed))
+	next.Keep = next.Carry.Within(v.billed.With(v.stay)).Without(passed)
+	next.KeepTimes = len(next.Keep) > 0
 	next.Branch = &journal.Branch{Epoch: j.State().Epoch, Seq: next.Carry[0].After}
 	next.KeepFrom, err = j.EarliestOf(next.Keep)
 	return next, err

@@ -27,7 +27,7 @@ func cellTime(down *wire.Down) journal.CellTime {
 func (s *Shipper) settleTime(down *wire.Down, now clock.Now) bool {
 	w, reading := down.Welcome, cellTime(down)
 	reading.Delay = now.Boot - s.helloAt
-	err := s.own.Settle(reading, journal.ShiftLimits{Least: s.findings.closedBefore, Landed: position(down.Standing)}, now)
+	err := s.own.Settle(reading, journal.ShiftLimits{Least: s.findings.sealedBefore, Landed: position(down.Standing)}, now)
 	unknown := errors.Is(err, journal.ErrTimeUnknown)
 	// A new epoch that carries nothing begins all the same, so that events can be saved.
 	if next := s.own.State().Next; unknown && s.j == s.own && next != nil && next.Branch == nil {

@@ -9,20 +9,22 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
-// A recovered cell lacks events that an earlier life had billed. An event is old if its time is in a
-// window which that life had closed. With the biller's record, the rule is:
+// A recovered cell lacks events that an earlier life had sealed, and some of those were billed. None
+// may be billed again, and no event may appear in a window that was sealed without it.
 //
-//	          billed              not billed
-//	old       stays in its window is moved to an open one, by a new epoch
-//	not old   never lands         lands as usual
+// The biller's record settles the windows that it had closed:
 //
-// Without the record, an old event was billed if the journal saw it land. The other old ones are in
-// doubt, and so are those whose unchecked stamps a copy may have shifted into a closed window. They
-// wait for the recovery to be confirmed. Then they land in place if the host has never forked, and
-// otherwise never.
+//	                    billed               not billed
+//	in a closed window  stays there          is moved to an open one, by a new epoch
+//	later               never lands          see below
+//
+// An event of any other sealed window stays there if the journal saw it land. The rest are in doubt,
+// and wait for the recovery to be confirmed. Then they stay if the host has never forked or been
+// declared lost. Otherwise they are moved, or with no record they never land. With no record, an
+// unchecked stamp that a copy may have shifted into a sealed window is in doubt too.
 
 var (
-	errUnconfirmed = errors.New("waits for `plimsoll cell recover` to be given --bills or --confirm")
+	errUnconfirmed = errors.New("waits for `plimsoll cell recover --bills`, and if that does not settle it, `--confirm`")
 	errUnjudged    = errors.New("an event that was saved since the welcome may belong to a window that has closed")
 )
 
@@ -31,35 +33,60 @@ func unconfirmed(after event.Seq) error {
 }
 
 // verdict sorts the events to which the usual rule does not apply.
-type verdict struct{ stay, move, never, wait runs.Ranges }
+type verdict struct {
+	billed runs.Ranges // they land with their own times or not at all
+	stay   runs.Ranges // they keep their times if they can
+	move   runs.Ranges
+	never  runs.Ranges
+	wait   runs.Ranges
+}
 
 // judge gives the verdict on the events after seq. branching says that the journal leaves its epoch.
 func (s *Shipper) judge(seq event.Seq, branching bool) (verdict, error) {
 	f := s.findings
-	if f.closedBefore == event.Unset {
+	if f.sealedBefore == event.Unset {
 		return verdict{}, nil
 	}
-	old, err := s.j.Earlier(seq, f.closedBefore)
-	if err != nil || f.billsKnown {
-		return verdict{stay: old.Within(f.billed), move: old.Without(f.billed), never: f.billed.Without(old)}, err
+	sealed, err := s.j.Earlier(seq, f.sealedBefore)
+	if err != nil {
+		return verdict{}, err
 	}
-	state := s.j.State()
-	judged := runs.Between(0, s.j.Reached())
-	if state.Enrolment.Life == f.life { // the plan for this epoch has judged what it carried
-		judged = judged.With(runs.Between(0, state.Carried))
+	if f.billedBefore == event.Unset {
+		return s.judgeWithoutBills(seq, sealed, branching)
 	}
-	unsure, err := s.j.Unsure(seq, f.closedBefore)
-	doubt := old.With(unsure).Without(judged)
-	v := verdict{stay: old.Within(judged)}
-	switch {
+	closed, err := s.j.Earlier(seq, f.billedBefore)
+	unbilled := sealed.Without(closed).Without(f.billed)
+	v := verdict{billed: closed.Within(f.billed), move: closed.Without(f.billed), never: f.billed.Without(closed)}
+	v.stay = unbilled.Within(s.seenToLand())
+	switch doubt := unbilled.Without(v.stay); {
+	case f.forked || branching:
+		v.move = v.move.With(doubt)
+	case f.unconfirmed:
+		v.wait = doubt
+	}
+	return v, err
+}
+
+func (s *Shipper) judgeWithoutBills(seq event.Seq, sealed runs.Ranges, branching bool) (verdict, error) {
+	f := s.findings
+	unsure, err := s.j.Unsure(seq, f.sealedBefore)
+	v := verdict{billed: sealed.Within(s.seenToLand())}
+	switch doubt := sealed.With(unsure).Without(s.seenToLand()); {
 	case f.unconfirmed:
 		v.wait = doubt
 	case f.forked || branching:
 		v.never = doubt
-	default:
-		v.stay = old
 	}
 	return v, err
+}
+
+// seenToLand is the events that the journal saw land, or that the plan for this epoch has judged.
+func (s *Shipper) seenToLand() runs.Ranges {
+	last := s.j.Reached()
+	if state := s.j.State(); state.Enrolment.Life == s.findings.life {
+		last = max(last, state.Carried)
+	}
+	return runs.Between(0, last)
 }
 
 // limitByBills lowers the limit to before the first event that cannot land with its own time.
@@ -71,12 +98,12 @@ func (s *Shipper) limitByBills(landed event.Seq, now clock.Now) error {
 	s.limit.lower(v.wait.Before(landed), unconfirmed(v.wait.Before(landed)))
 	s.limit.lower(v.move.Before(landed), errors.New("an event's window closed without it before the cell was recovered"))
 	s.limit.lower(v.never.Before(landed), errors.New("an event may have been billed before the cell was recovered"))
-	if !s.owner || s.j.State().Seal != nil || s.findings.closedBefore == event.Unset {
+	if !s.owner || s.j.State().Seal != nil || s.findings.sealedBefore == event.Unset {
 		return nil
 	}
 	s.j.Advance(now)
 	floor, err := s.j.Bound(s.j.Saved().Seq)
-	if floor < s.findings.closedBefore {
+	if floor < s.findings.sealedBefore {
 		s.limit.lower(s.j.Saved().Seq, errUnjudged)
 	}
 	return err

@@ -223,7 +223,7 @@ func (s *Shipper) acknowledge(st *wire.Standing, now clock.Now) error {
 	case hasLeft(st), s.mustSeal(st):
 		return fmt.Errorf("%v is %s: %w", s.j.Producer(), stateName(st), ErrReconnect)
 	case at.Seq == s.limit.seq && !s.mayIdle(at.Seq):
-		return fmt.Errorf("after event %d: %v: %w", at.Seq, s.limit.why, ErrReconnect)
+		return fmt.Errorf("after event %d: %w: %w", at.Seq, s.limit.why, ErrReconnect)
 	}
 	return nil
 }

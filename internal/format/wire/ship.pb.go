@@ -1232,9 +1232,11 @@ type Findings struct {
 	Landed    []uint64               `protobuf:"varint,3,rep,packed,name=landed,proto3" json:"landed,omitempty"` // under any epoch
 	// A branch from before there were runs may have landed these, under other names.
 	Untraceable []uint64 `protobuf:"varint,4,rep,packed,name=untraceable,proto3" json:"untraceable,omitempty"`
-	// Earlier lives of the cell had closed the windows before this. Zero in its first life.
-	ClosedBefore  int64    `protobuf:"fixed64,5,opt,name=closed_before,json=closedBefore,proto3" json:"closed_before,omitempty"`
-	BillsKnown    bool     `protobuf:"varint,6,opt,name=bills_known,json=billsKnown,proto3" json:"bills_known,omitempty"` // the recovery was given the biller's record
+	// The highest watermark of the cell's earlier lives, and the end of the windows that it sealed. Zero in its first.
+	Published    int64 `protobuf:"fixed64,10,opt,name=published,proto3" json:"published,omitempty"`
+	SealedBefore int64 `protobuf:"fixed64,5,opt,name=sealed_before,json=sealedBefore,proto3" json:"sealed_before,omitempty"`
+	// If the recovery was given the biller's record: the end of the windows that were billed, and their events.
+	BilledBefore  int64    `protobuf:"fixed64,6,opt,name=billed_before,json=billedBefore,proto3" json:"billed_before,omitempty"`
 	Billed        []uint64 `protobuf:"varint,7,rep,packed,name=billed,proto3" json:"billed,omitempty"`
 	Unconfirmed   bool     `protobuf:"varint,8,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"` // an operator has yet to confirm the recovery
 	Forked        bool     `protobuf:"varint,9,opt,name=forked,proto3" json:"forked,omitempty"`           // some epoch of the host is a branch
@@ -1300,18 +1302,25 @@ func (x *Findings) GetUntraceable() []uint64 {
 	return nil
 }
 
-func (x *Findings) GetClosedBefore() int64 {
+func (x *Findings) GetPublished() int64 {
 	if x != nil {
-		return x.ClosedBefore
+		return x.Published
 	}
 	return 0
 }
 
-func (x *Findings) GetBillsKnown() bool {
+func (x *Findings) GetSealedBefore() int64 {
 	if x != nil {
-		return x.BillsKnown
+		return x.SealedBefore
 	}
-	return false
+	return 0
+}
+
+func (x *Findings) GetBilledBefore() int64 {
+	if x != nil {
+		return x.BilledBefore
+	}
+	return 0
 }
 
 func (x *Findings) GetBilled() []uint64 {
@@ -1598,15 +1607,16 @@ const file_ship_proto_rawDesc = "" +
 	"\bfindings\x18\f \x01(\v2\x12.plimsoll.FindingsR\bfindings\x12\x1a\n" +
 	"\bstranded\x18\r \x03(\rR\bstranded\x12(\n" +
 	"\x06grants\x18\x1e \x01(\v2\x10.plimsoll.GrantsR\x06grants\x12\x1c\n" +
-	"\tpublished\x18\x1f \x01(\x10R\tpublishedJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10\"\x8e\x02\n" +
+	"\tpublished\x18\x1f \x01(\x10R\tpublishedJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10\"\xb0\x02\n" +
 	"\bFindings\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x10R\twatermark\x12\x16\n" +
 	"\x06landed\x18\x03 \x03(\x04R\x06landed\x12 \n" +
-	"\vuntraceable\x18\x04 \x03(\x04R\vuntraceable\x12#\n" +
-	"\rclosed_before\x18\x05 \x01(\x10R\fclosedBefore\x12\x1f\n" +
-	"\vbills_known\x18\x06 \x01(\bR\n" +
-	"billsKnown\x12\x16\n" +
+	"\vuntraceable\x18\x04 \x03(\x04R\vuntraceable\x12\x1c\n" +
+	"\tpublished\x18\n" +
+	" \x01(\x10R\tpublished\x12#\n" +
+	"\rsealed_before\x18\x05 \x01(\x10R\fsealedBefore\x12#\n" +
+	"\rbilled_before\x18\x06 \x01(\x10R\fbilledBefore\x12\x16\n" +
 	"\x06billed\x18\a \x03(\x04R\x06billed\x12 \n" +
 	"\vunconfirmed\x18\b \x01(\bR\vunconfirmed\x12\x16\n" +
 	"\x06forked\x18\t \x01(\bR\x06forked\"\x81\x01\n" +

@@ -1,7 +1,6 @@
 package intake
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -295,10 +294,10 @@ func (a *admission) findings(c *claim) *wire.Findings {
 	head, bills := a.draft.head, a.draft.head.Bills()
 	f := &wire.Findings{
 		Life: a.id.Life, Watermark: int64(head.Watermark()), Landed: c.table.Find(a.landed).Wire(),
-		ClosedBefore: int64(cmp.Or(bills.Before, a.id.Published.Window(a.id.Window))), Unconfirmed: head.Unconfirmed(),
+		Published: int64(a.id.Published), SealedBefore: int64(a.id.Published.Window(a.id.Window)), Unconfirmed: head.Unconfirmed(),
 	}
 	if bills.Before != event.Unset {
-		f.BillsKnown, f.Billed = true, c.table.Find(bills.Names).Wire()
+		f.BilledBefore, f.Billed = int64(bills.Before), c.table.Find(bills.Names).Wire()
 	}
 	var searched runs.Ranges
 	for _, p := range head.Epochs(a.hello.Host) {

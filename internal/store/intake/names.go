@@ -16,9 +16,9 @@ func (c *Core) Names(request cell.NamesRequest) (runs.Set, error) {
 		p, seqs := c.applied.Producer(e.Producer), runs.RangesOf(e.Ends)
 		switch {
 		case len(seqs) == 0 || len(e.Ends) != 2*len(seqs):
-			return nil, cell.Errorf(cell.Invalid, "the ends for %.300q are not ranges in order", e.Producer.String())
+			return nil, cell.Errorf(cell.Invalid, "the ends for %.300q are not ranges in order", e.String())
 		case p == nil || seqs[len(seqs)-1].Through > p.Seq:
-			return nil, cell.Errorf(cell.Unavailable, "this replica has not applied those events of %.300q", e.Producer.String())
+			return nil, cell.Errorf(cell.Unavailable, "this replica has not applied those events of %.300q", e.String())
 		}
 		names.AddAll(p.Runs.Names(seqs))
 	}

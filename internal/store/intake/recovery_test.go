@@ -62,7 +62,7 @@ func TestP6AForgottenEpochCanBeDeclaredLostUntilTheConfirmation(t *testing.T) {
 		t.Fatalf("the first open window has the losses %v", losses)
 	}
 	back := r.connect(b.again())
-	if back.last.GetStanding().GetState() != wire.State_STATE_LOST || back.welcome.Findings.ClosedBefore != int64(at(time.Second)) {
+	if back.last.GetStanding().GetState() != wire.State_STATE_LOST || back.welcome.Findings.SealedBefore != int64(at(time.Second)) {
 		t.Fatalf("its disk turns up, and is told %v", back.last)
 	}
 	r.check(r.ask(r.leader.ConfirmRecovery))

@@ -68,14 +68,16 @@ func (w *world) giveBills() string {
 // checkBilledOnce fails an event that an earlier life had billed and that lands in a later window, and
 // one that lands in a window which closed without it.
 func (h *history) checkBilledOnce(f *fact, at place) {
-	// With no record of the bills, a block-level image that the survivor never heard of leaves the cell
-	// as it would be after a recovery whose watermark was too high.
+	// Where the biller's record does not reach, a block-level image that the survivor never heard of
+	// leaves the cell as it would be after a recovery whose watermark was too high.
 	forked := slices.ContainsFunc(h.producers, func(p *producer) bool { return p.Host == at.Host && p.branch })
-	traceless := h.check.bills.withheld && f.host.cloned && !forked
-	switch closed := at.time < h.billedBefore(); {
+	closed, sealed := at.time < h.billedBefore(), at.time < h.id.Published.Window(window)
+	traceless := (h.check.bills.withheld || !closed) && f.host.cloned && !forked
+	switch {
 	case h.wasBilled(f) && !closed:
 		fail("P7", "%v was billed as %+v, and lands again as %+v", f, h.earlier.landed[f], at)
-	case h.earlier != nil && !h.wasBilled(f) && closed && !traceless:
+	case h.earlier == nil || traceless:
+	case closed && !h.wasBilled(f), sealed && !h.earlier.has(f):
 		fail("P7", "%v lands as %v at %s, in a window that closed without it", f, at.Producer, show(at.time))
 	}
 }

@@ -25,9 +25,10 @@ var bugs = []bug{
 	// Runs.
 	{"restart goes on in the last run", "agent/journal/runs.go", "j.prune(state.Enrolment.Runs).Begin(run, saved)", "j.prune(state.Enrolment.Runs)"},
 	{"branch carries what has landed", "agent/shipper/branch.go", "runs.End).Without(f.landed)", "runs.End)"},
-	{"branch carries what was billed", "agent/shipper/branch.go", "carry.Without(v.never).Without(v.stay.Within(passed))", "carry.Without(passed[:0])"},
-	{"billed event lands in an open window", "agent/shipper/recovery.go", "stay: old.Within(f.billed), move: old.Without(f.billed)", "move: old"},
-	{"unbilled event lands in a closed window", "agent/shipper/recovery.go", ", move: old.Without(f.billed)", ""},
+	{"branch carries what was billed", "agent/shipper/branch.go", "carry.Without(v.never).Without(v.billed.Within(passed))", "carry"},
+	{"billed event lands in an open window", "agent/shipper/recovery.go", "billed: closed.Within(f.billed), move: closed.Without(f.billed)", "move: closed"},
+	{"unbilled event lands in a closed window", "agent/shipper/recovery.go", ", move: closed.Without(f.billed)", ""},
+	{"branch moves events only up to the bills", "agent/shipper/branch.go", "Least: f.published", "Least: f.billedBefore"},
 	{"two epochs land one name", "store/ledger/names.go", "if len(members) == 1 {", "if len(members) > 0 {"},
 	{"copy owns an epoch without its last run", "store/intake/admit.go", " || !c.table.Has(p.Runs.Tip())", ""},
 	{"clone takes the epoch of a connected run", "store/intake/admit.go", "if owner == nil ||", "if true || owner == nil ||"},
@@ -77,11 +78,11 @@ var bugs = []bug{
 	{"branch moves what was billed", "store/intake/enrol.go", "plan.KeepFrom != 0 &&", "false &&"},
 	{"restored image takes over an idle epoch", "store/intake/admit.go", "return !outrun &&", "return (true || !outrun) &&"},
 	{"leader reads only its disk", "store/consensus/recent.go", "entries != nil &&", "false &&"},
-	{"unconfirmed cell takes unbilled events", "agent/shipper/recovery.go", "case f.unconfirmed:", "case false:"},
+	{"unconfirmed cell takes unbilled events", "agent/shipper/recovery.go", "case f.unconfirmed:\n\t\tv.wait = doubt\n\tcase", "case"},
 	{"stamp that a copy may have corrected is trusted", "agent/journal/select.go", "r.blind() && r.blindFrom < t", "false"},
 	{"backup restored in place passes for the journal", "agent/journal/witness.go", "} else if !lacks {", "} else if !lacks || true {"},
 	{"file copy takes over an epoch", "agent/journal/witness.go", "if s.Seal == nil && s.Enrolment.Shared == nil {", "if false {"},
-	{"old events are looked for only at the welcome", "agent/shipper/recovery.go", "if floor < s.findings.closedBefore {", "if floor < 0 {"},
+	{"old events are looked for only at the welcome", "agent/shipper/recovery.go", "if floor < s.findings.sealedBefore {", "if floor < 0 {"},
 	{"commit has no receipt", "agent/journal/journal.go", "s.end = receipt", "_ = receipt"},
 
 	// Grants.
