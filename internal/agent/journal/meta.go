@@ -74,6 +74,8 @@ type Enrolment struct {
 	Shared *event.Seq `json:"shared,omitzero"`
 	// Witnessed is set in a restored backup: the last event that its witness saw the original save.
 	Witnessed event.Seq `json:"witnessed,omitzero"`
+	// Met is how far it had saved when it first reached a recovered cell. No earlier life has had the rest.
+	Met Verified `json:"met,omitzero"`
 	Plan
 }
 

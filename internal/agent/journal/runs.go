@@ -76,6 +76,16 @@ func (j *Journal) Disown() error {
 	return j.setState(state)
 }
 
+// Meet records that the journal has reached a life of a recovered cell. No commit job may be under way.
+func (j *Journal) Meet(life uint64) error {
+	state := j.state
+	if state.Enrolment.Met.Life == life {
+		return nil
+	}
+	state.Enrolment.Met = Verified{j.Saved(), life}
+	return j.setState(state)
+}
+
 // Dispute takes it that another copy may have given some events' names to other events. These can
 // neither be trusted to have landed nor be sent under new names, as a third copy may have them under
 // the old. So they are never sent, and get names that the store will come to owe. The journal goes on

@@ -20,8 +20,8 @@ import (
 //
 // An event of any other sealed window stays there if the journal saw it land. The rest are in doubt,
 // and wait for the recovery to be confirmed. Then they stay if the host has never forked or been
-// declared lost. Otherwise they are moved, or with no record they never land. With no record, an
-// unchecked stamp that a copy may have shifted into a sealed window is in doubt too.
+// declared lost. Otherwise they are moved, or never land if they may have been billed. With no record,
+// an unchecked stamp that a copy may have shifted into a sealed window is in doubt too.
 
 var (
 	errUnconfirmed = errors.New("waits for `plimsoll cell recover --bills`, and if that does not settle it, `--confirm`")
@@ -70,14 +70,30 @@ func (s *Shipper) judge(seq event.Seq, branching bool) (verdict, error) {
 func (s *Shipper) judgeWithoutBills(seq event.Seq, sealed runs.Ranges, branching bool) (verdict, error) {
 	f := s.findings
 	unsure, err := s.j.Unsure(seq, f.sealedBefore)
-	v := verdict{billed: sealed.Within(s.seenToLand())}
-	switch doubt := sealed.With(unsure).Without(s.seenToLand()); {
+	seen, fresh := s.seenToLand(), s.savedSinceRecovery()
+	v := verdict{billed: sealed.Within(seen).Without(fresh)}
+	switch doubt := sealed.With(unsure.Without(fresh)).Without(seen); {
 	case f.unconfirmed:
 		v.wait = doubt
 	case f.forked || branching:
-		v.never = doubt
+		v.never, v.move = doubt.Without(fresh), doubt.Within(fresh)
 	}
 	return v, err
+}
+
+// meetRecovery notes which events are too new for an earlier life to have billed.
+func (s *Shipper) meetRecovery() error {
+	if s.findings.sealedBefore == event.Unset || s.j != s.own {
+		return nil
+	}
+	return s.own.Meet(s.findings.life)
+}
+
+func (s *Shipper) savedSinceRecovery() runs.Ranges {
+	if met := s.j.State().Enrolment.Met; met.Life == s.findings.life {
+		return runs.Between(met.Seq, runs.End)
+	}
+	return nil
 }
 
 // seenToLand is the events that the journal saw land, or that the plan for this epoch has judged.

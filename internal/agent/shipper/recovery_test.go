@@ -8,7 +8,10 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // The store fails a test in which an event is billed in two lives of the cell.
@@ -254,4 +257,43 @@ func TestP7AnOldEventThatIsSavedAfterTheWelcomeWaitsToo(t *testing.T) {
 	m.stamp(1, func(e *event.Event) { e.Hold = hold.Token })()
 	m.wantProblem("--confirm")
 	w.wantStates("live 1")
+}
+
+// It has a time in a sealed window, but was saved when no earlier life could have it.
+func TestP1AnEventSavedAfterMeetingTheRecoveredCellIsInNoDoubt(t *testing.T) {
+	w, m := newWorld(t, 1)
+	survivor := w.store.survivor()
+	m.goAway()
+	past, inDoubt := w.store.now(), m.save(1)
+	w.store.lose(1)
+	w.run(5 * time.Second)
+	w.store.recover(survivor)
+	m.cut = false
+	m.wantProblem("--confirm")
+	m.stamp(1, func(e *event.Event) { e.Time = past })()
+	m.reboot()
+	w.store.lose(1)
+	w.settleRecovery(false)
+	w.wantAllLanded(inDoubt...)
+}
+
+// The biller was behind, and a reader has seen the later watermark.
+func TestP5WhatWasNeverSealedIsMovedPastThePublishedWatermark(t *testing.T) {
+	w, m := newWorld(t, 1)
+	survivor, billedBefore := w.store.survivor(), w.store.watermark.Window(time.Second)
+	m.goAway()
+	w.run(2 * time.Second)
+	name := m.save(1)[0]
+	w.store.lose(1)
+	w.run(5 * time.Second)
+	w.store.recover(survivor)
+	bills := &wire.Bills{Before: int64(billedBefore)}
+	testkit.Check(t, w.store.ask(func(done func(error), now clock.Now) { w.store.core.TakeBills(bills, event.Unset, done, now) }))
+	m.cut = false
+	m.wantProblem("--confirm")
+	w.store.lose(1)
+	w.settleRecovery(false)
+	if w.wantAllLanded(); w.store.landed[name].Time < w.store.id.Published {
+		t.Fatalf("the watermark was %v, and it landed as %+v", w.store.id.Published, w.store.landed[name])
+	}
 }

@@ -91,6 +91,9 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 			return err
 		}
 	}
+	if err := s.meetRecovery(); err != nil {
+		return err
+	}
 	if err := s.checkNames(w, st); err != nil {
 		return err
 	}
