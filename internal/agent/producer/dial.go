@@ -18,7 +18,8 @@ const dialKeep = 2 * time.Second // how long a late connection waits to be used
 // dialer moves on quickly from a replica that does not answer, so that a frozen leader or the end
 // of an outage costs little. The dial goes on, and serves a later attempt, so a slow link
 // connects too. While a replica has accepted a connection and not yet answered on it, it gets no
-// other, since handshakes that pile up would keep an overloaded leader overloaded.
+// other, since handshakes that pile up would keep an overloaded leader overloaded. And the first
+// dial that it accepts ends the others, or the end of an outage would begin them all at once.
 type dialer struct {
 	net       *link.Net
 	to        map[string]*target
@@ -30,6 +31,34 @@ type dialer struct {
 type target struct {
 	ready    chan dialed
 	accepted atomic.Int32 // connections in their handshake
+
+	mu         sync.Mutex
+	unanswered map[*context.CancelFunc]bool
+}
+
+// await adds a dial to those that no connection has come of yet.
+func (t *target) await(cancel *context.CancelFunc) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.unanswered[cancel] = true
+}
+
+// settle takes a dial off that list, and reports false if another has ended it. One that was
+// accepted ends the rest.
+func (t *target) settle(cancel *context.CancelFunc, accepted bool) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.unanswered[cancel] {
+		return false
+	}
+	delete(t.unanswered, cancel)
+	if accepted {
+		for other := range t.unanswered {
+			(*other)()
+		}
+		clear(t.unanswered)
+	}
+	return true
 }
 
 type dialed struct {
@@ -52,9 +81,21 @@ func (d *dialer) greet(ctx context.Context, attempt shipper.Attempt) (*link.Conn
 	return conn, took, nil
 }
 
+// keepSpares is spares.keep, and first makes spares of the connections that came too late for their attempts.
+func (d *dialer) keepSpares(ctx context.Context, addrs []string) {
+	for addr, to := range d.to {
+		select {
+		case late := <-to.ready:
+			d.spares.open(ctx, addr, late.conn)
+		default:
+		}
+	}
+	d.spares.keep(ctx, addrs)
+}
+
 func (d *dialer) dial(ctx context.Context, addr string, patience time.Duration) (*link.Conn, time.Duration, error) {
 	if d.to[addr] == nil {
-		d.to[addr] = &target{ready: make(chan dialed)}
+		d.to[addr] = &target{ready: make(chan dialed), unanswered: map[*context.CancelFunc]bool{}}
 	}
 	to, failed := d.to[addr], make(chan error, 1)
 	select {
@@ -79,10 +120,18 @@ func (d *dialer) dial(ctx context.Context, addr string, patience time.Duration) 
 
 func (d *dialer) attempt(ctx context.Context, addr string, to *target, failed chan<- error) {
 	began, accepted := time.Now(), time.Time{}
-	conn, err := d.net.DialNoting(ctx, addr, wire.ShipService, func() {
-		accepted = time.Now()
-		to.accepted.Add(1)
+	dialing, cancel := context.WithCancel(ctx)
+	defer cancel()
+	to.await(&cancel)
+	conn, err := d.net.DialNoting(dialing, addr, wire.ShipService, func() {
+		if to.settle(&cancel, true) {
+			accepted = time.Now()
+			to.accepted.Add(1)
+		}
 	})
+	if accepted.IsZero() && !to.settle(&cancel, false) {
+		return
+	}
 	if !accepted.IsZero() {
 		d.handshake(addr, time.Since(accepted), err != nil)
 		to.accepted.Add(-1)

@@ -38,3 +38,31 @@ func TestAReplicaThatIsSlowToAnswerGetsOneConnectionAtATime(t *testing.T) {
 		})
 	}
 }
+
+func TestTheDialsOfAnOutageEndInOneHandshake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var handshakes atomic.Int32
+		healed := make(chan struct{})
+		network := testkit.Must(link.New(link.Options{Dial: func(context.Context, string) (net.Conn, error) {
+			<-healed
+			conn, replica := net.Pipe()
+			go func() {
+				if _, err := replica.Read(make([]byte, 1)); err == nil {
+					handshakes.Add(1)
+				}
+			}()
+			return conn, nil
+		}}))
+		d := &dialer{net: network, to: map[string]*target{}, handshake: func(string, time.Duration, bool) {}}
+		for range 8 {
+			if _, _, err := d.dial(t.Context(), "127.0.0.1:1", 250*time.Millisecond); err == nil {
+				t.Fatal("a replica answered during the outage")
+			}
+		}
+		close(healed)
+		d.dials.Wait()
+		if handshakes.Load() != 1 {
+			t.Errorf("%d handshakes", handshakes.Load())
+		}
+	})
+}

@@ -93,7 +93,7 @@ func (p *Producer) converse(connections context.Context, dialer *dialer, attempt
 			p.cfg.Log.Warn("shipping is held up", "reason", problem)
 		}
 	})
-	group.Go(func() error { return p.transmit(ctx, connections, conn, dialer.spares) })
+	group.Go(func() error { return p.transmit(ctx, connections, conn, dialer) })
 	group.Go(func() (err error) {
 		for err == nil {
 			err = p.receive(ctx, conn, p.silence())
@@ -121,7 +121,7 @@ func (p *Producer) awaitWelcome(ctx context.Context, conn *link.Conn, silence ti
 
 // transmit sends whatever the shipper has to say. A send may take any time: it is the store's
 // silence that ends a connection.
-func (p *Producer) transmit(ctx, connections context.Context, conn *link.Conn, spares *spares) error {
+func (p *Producer) transmit(ctx, connections context.Context, conn *link.Conn, dialer *dialer) error {
 	timer := time.NewTimer(shipper.Heartbeat)
 	defer timer.Stop()
 	for ctx.Err() == nil {
@@ -131,10 +131,10 @@ func (p *Producer) transmit(ctx, connections context.Context, conn *link.Conn, s
 		p.locked(func() {
 			now := p.cfg.Clock.Now()
 			if addrs, due := p.shipper.Spares(now); due {
-				spares.keep(connections, addrs)
+				dialer.keepSpares(connections, addrs)
 			}
 			up, wait, err = p.shipper.Next(now)
-			p.shipper.Copy(up, spares.offer)
+			p.shipper.Copy(up, dialer.spares.offer)
 			p.wakeGrants()
 		})
 		if err != nil {

@@ -65,13 +65,18 @@ func (s *spares) keep(ctx context.Context, addrs []string) {
 func (s *spares) dial(ctx context.Context, addr string) {
 	conn, err := s.net.Dial(ctx, addr, wire.ShipService)
 	if err == nil {
-		_ = conn.Send(&wire.Up{Spare: true}) // a failure also ends the listening
-		s.add(ctx, addr, conn)
+		s.open(ctx, addr, conn)
 		s.opened(addr)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.dialing, addr)
+}
+
+// open makes a spare of a connection that has sent nothing.
+func (s *spares) open(ctx context.Context, addr string, conn *link.Conn) {
+	_ = conn.Send(&wire.Up{Spare: true}) // a failure also ends the listening
+	s.add(ctx, addr, conn)
 }
 
 // add takes a connection over, until ctx ends.

@@ -25,15 +25,20 @@ func (n *Net) Dial(ctx context.Context, addr, service string) (*Conn, error) {
 	return n.dialStream(ctx, addr, service, "")
 }
 
-// DialNoting is Dial, and calls accepted between the connection and its handshakes.
+// DialNoting is Dial, and calls accepted between the connection and its handshakes, which do
+// not begin if ctx has ended by then.
 func (n *Net) DialNoting(ctx context.Context, addr, service string, accepted func()) (*Conn, error) {
 	noting := *n
 	noting.options.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
 		conn, err := n.options.Dial(ctx, addr)
-		if err == nil {
-			accepted()
+		if err != nil {
+			return nil, err
 		}
-		return conn, err
+		accepted()
+		if ctx.Err() != nil {
+			return nil, errors.Join(ctx.Err(), conn.Close())
+		}
+		return conn, nil
 	}
 	return noting.Dial(ctx, addr, service)
 }
