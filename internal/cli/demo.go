@@ -13,25 +13,28 @@ import (
 const demoWorkload = `
 name: demo
 hosts: 20
-duration: 14s
+grants: true
+grant_idle: 1s
+duration: 16s
 window: 2s
 rate: 2000
 host_zipf: 0.6
-tenants: 3
+tenants: 60
 tenant_zipf: 1.1
-sandboxes_per_host: 10
+sandboxes_per_host: 4
 lifetime: 5s
 ids: uuid
 labels: 2
 clock_skew: 200ms
 stamp_first: {share: 0.02, max: 200ms}
 faults:
-  - {at: 4s, for: 6s, do: cut, target: host}
+  - {at: 4s, for: 8s, do: cut, target: host}
 `
 
 const demoIntro = `Twenty hosts, with clocks 200 ms apart, ship 2,000 events a second to three replicas.
 The biller closes 2 s windows, each only when the watermark proves it complete.
-One host will be cut off. It goes on saving events, so billing must wait for it.
+One host will be cut off. It goes on saving events, so its own tenants must wait for it.
+It has promised to start no others, so they are billed on time.
 
 `
 

@@ -57,6 +57,7 @@ type tallyCmd struct {
 	Store []cellAddrs `required:"" sep:"none" help:"One cell's replicas, separated by commas. Repeat it for each cell, or separate cells by semicolons." placeholder:"ADDRS"`
 	dbFlags
 	From       event.Time `help:"With a new database, leave out the windows that start before this time." placeholder:"TIME"`
+	ByTenant   bool       `help:"Close a tenant's window once it is final in every cell, even while an absent host holds others. It gains only if hosts run with --grants."`
 	Memory     byteSize   `help:"The memory to stay within. Open windows that do not fit wait in --scratch-dir." default:"2GiB"`
 	ScratchDir string     `help:"A directory on a disk for temporary files. The default is TMPDIR, or else /var/tmp." placeholder:"DIR"`
 	metricsFlags
@@ -86,7 +87,7 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 	if err := cmd.checkMetrics(cmd.netFlags); err != nil {
 		return err
 	}
-	config := biller.Config{DB: cmd.DB, From: cmd.From, Memory: int64(cmd.Memory), ScratchDir: cmd.ScratchDir, Log: c.Log}
+	config := biller.Config{DB: cmd.DB, From: cmd.From, ByTenant: cmd.ByTenant, Memory: int64(cmd.Memory), ScratchDir: cmd.ScratchDir, Log: c.Log}
 	for _, replicas := range slices.Concat(cmd.Store...) {
 		client, err := reader.Open(reader.Options{Replicas: replicas, TLSDir: cmd.TLSDir, Insecure: cmd.Insecure})
 		if err != nil {

@@ -92,6 +92,7 @@ func (a *audit) fetch(ctx context.Context) error {
 // fillHosts records what this machine's hosts were offered and saved.
 func (r *run) fillHosts(record *report.Record) error {
 	record.Trails, record.Append, record.Landed = map[string]check.Trail{}, report.NewHistogram(), report.NewHistogram()
+	record.Granted = report.NewHistogram()
 	record.Owed = new(truth.Account)
 	var hosts []workload.Host
 	for _, p := range r.groups {
@@ -99,6 +100,7 @@ func (r *run) fillHosts(record *report.Record) error {
 		for _, load := range p.loads {
 			record.Append.Merge(load.Append)
 			record.Landed.Merge(load.Landed)
+			record.Granted.Merge(load.Granted)
 			record.Owed.Merge(load.Owed)
 			record.Backlog += load.Backlog
 			record.WorstHostLanded = max(record.WorstHostLanded, load.WorstHostLanded)

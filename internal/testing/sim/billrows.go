@@ -51,9 +51,13 @@ func (r *billRow) usage() truth.Usage {
 
 // eachRow reads the bills as a user does, with the biller's own `bills` command.
 func (b *bills) eachRow(ctx context.Context, visit func(*billRow), flags ...string) error {
+	return b.eachRowOf(ctx, b.directDB, visit, flags...)
+}
+
+func (b *bills) eachRowOf(ctx context.Context, db string, visit func(*billRow), flags ...string) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	args := append([]string{"bills", "--format", "jsonl", "--db", b.directDB}, flags...)
+	args := append([]string{"bills", "--format", "jsonl", "--db", db}, flags...)
 	cmd := proc.Command(ctx, cmp.Or(b.BillerBinary, b.Binary), args...)
 	var complaint bytes.Buffer
 	cmd.Stderr = &complaint
@@ -97,7 +101,14 @@ func (b *bills) readDatabase(ctx context.Context) error {
 		return err
 	}
 	b.Charged = new(truth.Account)
+	var timer *rowTimer
+	if b.closesByTenant() {
+		timer = b.newRowTimer()
+	}
 	return b.eachRow(ctx, func(row *billRow) {
+		if timer != nil {
+			timer.add(row)
+		}
 		if row.Start < accounted {
 			b.Charged.Charge(row.Tenant, row.usage())
 		}

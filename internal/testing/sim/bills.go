@@ -33,6 +33,7 @@ type bills struct {
 
 	mu sync.Mutex
 	report.Biller
+	parts     []actor.Part
 	closed    event.Time // the end of the last window closed on its present disk
 	furthest  event.Time // and on any
 	watermark event.Time
@@ -66,10 +67,13 @@ func (b *bills) take(note actor.Note) {
 		if end := c.End.Sub(t.Origin); t.Start != event.Unset && c.End > b.furthest && end > -w.Backlog.Span {
 			b.Closes = append(b.Closes, report.Close{End: end, At: c.At.Sub(t.Origin)})
 			if b.NarrateWindows && end > 0 && end <= w.Duration {
-				b.narrate("billed the window %s, %.1f s after its end", c.Start.Std().Format(time.TimeOnly), c.At.Sub(c.End).Seconds())
+				b.narrate("billed the window %s, %.1f s after its end%s", c.Start.Std().Format(time.TimeOnly), c.At.Sub(c.End).Seconds(), b.restOf(c.End))
 			}
 		}
 		b.closed, b.furthest = c.End, max(b.furthest, c.End)
+	}
+	if note.Part != nil {
+		b.takePart(*note.Part)
 	}
 	if m := note.Watermark; m != nil && m.Watermark > b.watermark {
 		if at := m.At.Sub(t.Origin); t.Start != event.Unset && at > 0 {
@@ -110,6 +114,10 @@ func (b *bills) finish(ctx context.Context, final event.Time) error {
 	b.biller.stop(stopTimeout)
 	b.BilledUntil = until
 	errs := []error{b.readDatabase(ctx)}
+	// A new biller needs the whole log, and a window to compare.
+	if b.closesByTenant() && b.Workload.Retain > b.elapsed()+b.patience() && b.Windows > 0 {
+		errs = append(errs, b.compareWithWholeWindows(ctx))
+	}
 	for _, l := range b.leases {
 		errs = append(errs, l.release(ctx))
 	}

@@ -36,6 +36,7 @@ type observer struct {
 	*run
 	cell       int
 	stream     *check.Stream
+	tenants    *check.Tenants
 	underFault map[string]bool
 	lease      *lease
 	evidence   *evidence
@@ -54,6 +55,7 @@ type observer struct {
 func newObserver(r *run, cell int) *observer {
 	return &observer{
 		run: r, cell: cell, stream: check.NewStream(&r.violations, r.Workload.Window), evidence: newEvidence(r, cell),
+		tenants:    check.NewTenants(&r.violations, r.Workload.Window),
 		underFault: map[string]bool{}, seen: report.Cell{Cell: cell}, named: map[report.Naming]time.Duration{},
 	}
 }
@@ -109,6 +111,9 @@ func (o *observer) read(ctx context.Context) error {
 			summary := <-next.summary
 			if err := o.evidence.take(next.page); err != nil {
 				o.abort(err)
+			}
+			if o.Workload.Grants {
+				o.tenants.Page(next.page)
 			}
 			next.page.Release()
 			o.stream.Page(summary)

@@ -197,7 +197,7 @@ func (p *process) watch(l *life, number int, notes io.Reader) {
 		if note.Misdated != "" {
 			p.run.violations.Addf("P9", "%s", note.Misdated)
 		}
-		if note.Closed != nil || note.Watermark != nil {
+		if note.Closed != nil || note.Part != nil || note.Watermark != nil {
 			p.bills.take(note)
 		}
 	}

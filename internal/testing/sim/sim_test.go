@@ -96,6 +96,24 @@ faults:
 	}
 }
 
+func TestP10AnAbsentHostHoldsUpOnlyItsOwnTenants(t *testing.T) {
+	r := simulate(t, `
+cells: 2
+hosts: 8
+grants: true
+grant_idle: 1s
+tenants: 500
+sandboxes_per_host: 5
+duration: 10s
+faults:
+  - {at: 500ms, for: 9s, do: cut, target: host}
+  - {at: 1s, for: 1s, do: kill, target: host}
+  - {at: 6s, for: 200ms, do: kill, target: biller}`)
+	if e := r.Early; e == nil || e.TenantShare < 0.8 || e.TenantShare == 1 || e.GrantMS.Count == 0 || r.CloseMS.Max < 8000 {
+		t.Errorf("%+v in %+v", e, r)
+	}
+}
+
 func TestHostsDropOutOfTheirReturn(t *testing.T) {
 	r := simulate(t, `
 hosts: 5

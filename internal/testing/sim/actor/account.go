@@ -79,7 +79,8 @@ func (h *host) checkMove(to event.Time) {
 	if h.Life == 0 || h.clockStepped || w.Scripted() || w.UpsetsClockOf(h.Host) || w.Suffers(h.Host, workload.Wipe, workload.Rollback) {
 		return
 	}
-	if to > h.openedAt.Add(ceilingLead+stampSlack) {
+	toGrant := w.Grants && to == to.Window(w.Window) // a grant starts at a window's end
+	if to > h.openedAt.Add(ceilingLead+stampSlack) && !toGrant {
 		h.noteMisdated(fmt.Sprintf("%s has a sound clock and started at %s, and moved an event to %s", h.Name, h.openedAt, to))
 	}
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/store"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/check"
@@ -73,6 +74,7 @@ type Note struct {
 	Ready     bool       `json:",omitzero"` // the hosts have enrolled and written their backlogs
 	Load      *Load      `json:",omitzero"`
 	Closed    *Closed    `json:",omitzero"`
+	Part      *Part      `json:",omitzero"`
 	Watermark *Watermark `json:",omitzero"`
 	Misdated  string     `json:",omitzero"` // a journal gave an event a time that was not true
 }
@@ -84,11 +86,18 @@ type Load struct {
 	Saved           map[string]check.Trail `json:",omitzero"` // once Done, of the hosts that keep no receipts
 	Owed            *truth.Account         `json:",omitzero"` // once Done, by the hosts that are not Watched
 	Append, Landed  *report.Histogram
-	WorstHostLanded time.Duration // p99
+	Granted         *report.Histogram // takes that needed a new grant
+	WorstHostLanded time.Duration     // p99
 }
 
 // Closed says that the biller committed the window [Start, End) at the true time At.
 type Closed struct{ Start, End, At event.Time }
+
+// Part says that the biller committed some tenants' rows at the true time At, and how far each was then closed.
+type Part struct {
+	billing.Progress
+	At event.Time
+}
 
 // Watermark says that the biller had read up to a watermark at the true time At.
 type Watermark struct{ Watermark, At event.Time }
@@ -205,9 +214,10 @@ func (a *actor) biller(ctx context.Context) error {
 	memory := a.Workload.BillerGiB << 30
 	debug.SetMemoryLimit(biller.HeapLimit(memory))
 	config := biller.Config{
-		DB: a.DB, Name: a.Process, Memory: memory, Log: a.log,
-		OnClosed:    func(start, end event.Time) { a.note(Note{Closed: &Closed{start, end, a.clocks.Timeline().True()}}) },
-		OnWatermark: func(w event.Time) { a.note(Note{Watermark: &Watermark{w, a.clocks.Timeline().True()}}) },
+		DB: a.DB, Name: a.Process, Memory: memory, ByTenant: a.Workload.Grants, Log: a.log,
+		OnClosed:      func(start, end event.Time) { a.note(Note{Closed: &Closed{start, end, a.clocks.Timeline().True()}}) },
+		OnClosedEarly: func(p billing.Progress) { a.note(Note{Part: &Part{p, a.clocks.Timeline().True()}}) },
+		OnWatermark:   func(w event.Time) { a.note(Note{Watermark: &Watermark{w, a.clocks.Timeline().True()}}) },
 	}
 	for _, cell := range a.Workload.CellsOf(a.Biller) {
 		client, err := reader.Open(reader.Options{Replicas: a.Cells[cell], TLSDir: options.TLSDir, Insecure: options.Insecure, Dial: options.Dial})

@@ -35,12 +35,12 @@ func (a *actor) hosts(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	model, appends := traffic.NewModel(a.Workload), report.NewHistogram()
+	model, appends, granted := traffic.NewModel(a.Workload), report.NewHistogram(), report.NewHistogram()
 	hosts := make([]*host, len(a.Hosts))
 	for i, spec := range a.Hosts {
 		hosts[i] = &host{
 			Host: spec, actor: a, source: sources[i], lifecycle: model.Host(spec.Index, a.Life),
-			clock: a.clocks.New(spec.Skew), appends: appends, landings: landings{histogram: report.NewHistogram()},
+			clock: a.clocks.New(spec.Skew), appends: appends, granted: granted, landings: landings{histogram: report.NewHistogram()},
 		}
 		defer hosts[i].close()
 	}
@@ -94,7 +94,7 @@ func each(ctx context.Context, hosts []*host, atOnce int, step func(*host, conte
 }
 
 func load(hosts []*host, done bool) *Load {
-	l := &Load{Done: done, Append: hosts[0].appends, Landed: report.NewHistogram(), Saved: map[string]check.Trail{}}
+	l := &Load{Done: done, Append: hosts[0].appends, Granted: hosts[0].granted, Landed: report.NewHistogram(), Saved: map[string]check.Trail{}}
 	if done {
 		l.Owed = new(truth.Account)
 	}
@@ -136,7 +136,7 @@ func (h *host) open(ctx context.Context) (err error) {
 	}
 	config := producer.Config{
 		Host: h.Name, Dir: HostDir(h.Dir, h.Name), Replicas: h.Cells[h.Cell], LocalIDs: w.LocalIDs,
-		Net: network, Clock: h.clock, FS: &h.disk, Log: h.log,
+		Net: network, Clock: h.clock, FS: &h.disk, Log: h.log, Grants: w.Grants, GrantIdle: w.GrantIdle,
 		OnLanded: func(epoch event.Epoch, seq event.Seq) { h.landings.landed(epoch, seq, h.elapsed()) },
 	}
 	// A new journal cannot be made on a full disk. A supervisor would keep starting the agent.
@@ -154,8 +154,11 @@ func (h *host) open(ctx context.Context) (err error) {
 	if h.Life > 0 {
 		return nil
 	}
-	if err := h.producer.WaitEnrolled(ctx); err != nil || !h.Backlogged {
+	if err := h.producer.WaitEnrolled(ctx); err != nil {
 		return err
+	}
+	if !h.Backlogged {
+		return h.awaitPromise(ctx)
 	}
 	// A host that still thought itself connected would raise its floor as its clock ran ahead.
 	for h.setAway(h.net, true); h.producer.Status().Connected; {

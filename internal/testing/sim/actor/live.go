@@ -50,6 +50,7 @@ type host struct {
 	scratch  []check.Receipt
 	backlog  uint64
 	appends  *report.Histogram
+	granted  *report.Histogram
 	landings landings
 
 	ledger       *truth.Ledger // nil until it has an event
@@ -102,7 +103,7 @@ func (h *host) run(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if err := cmp.Or(h.gather(max(due, h.elapsed())), h.appendLive(ctx)); err != nil {
+		if err := cmp.Or(h.gather(ctx, max(due, h.elapsed())), h.appendLive(ctx)); err != nil {
 			return err
 		}
 	}
@@ -113,7 +114,7 @@ func (h *host) run(ctx context.Context) error {
 }
 
 // gather makes a batch of the events that are due, and takes holds for those that come later.
-func (h *host) gather(now time.Duration) error {
+func (h *host) gather(ctx context.Context, now time.Duration) error {
 	h.batch, h.dues = h.batch[:0], h.dues[:0]
 	for len(h.held) > 0 && h.held[0].due <= now && len(h.batch) < maxLiveBatch {
 		h.batch, h.dues = append(h.batch, h.held[0].Event), append(h.dues, h.held[0].due)
@@ -125,12 +126,14 @@ func (h *host) gather(now time.Duration) error {
 		called := h.trueTime()
 		if h.source.Take(h.lifecycle, origin, &e); h.random.Float64() >= stampFirst.Share {
 			h.batch, h.dues = append(h.batch, e), append(h.dues, due)
-		} else if hold, err := h.producer.Hold(holdTTL); err == nil {
+		} else if hold, err := h.hold(ctx, &e); err == nil {
 			e.Hold, e.Time = hold.Token, hold.Time
 			h.checkHold(hold.Time, called)
 			due += time.Duration(h.random.Float64() * float64(stampFirst.Max))
 			at, _ := slices.BinarySearchFunc(h.held, due, func(e heldEvent, due time.Duration) int { return cmp.Compare(e.due, due) })
 			h.held = slices.Insert(h.held, at, heldEvent{due, e})
+		} else if cell.CodeOf(err) == cell.NoGrant {
+			h.abandon(e.Sandbox, len(h.batch))
 		} else if len(h.Faults) == 0 {
 			return err
 		}
@@ -144,8 +147,8 @@ func (h *host) appendLive(ctx context.Context) error {
 		return nil
 	}
 	called := h.trueTime()
-	saved, err := h.save(ctx, h.batch)
-	for h.retries() && refused(err) && len(h.Faults) > 0 && h.elapsed() < h.Workload.End() && fault.Sleep(ctx, retryEvery) == nil {
+	saved, err := h.saveGranted(ctx)
+	for h.retries() && refused(err) && (len(h.Faults) > 0 || h.Workload.Grants) && h.elapsed() < h.Workload.End() && fault.Sleep(ctx, retryEvery) == nil {
 		saved, err = h.save(ctx, h.batch)
 	}
 	if err != nil {
@@ -187,7 +190,7 @@ func (h *host) underFault(due time.Duration) bool {
 
 // refused reports whether err promises that nothing was saved.
 func refused(err error) bool {
-	return slices.Contains([]cell.Code{cell.NotEnrolled, cell.Sealed, cell.JournalFull, cell.IDConflict}, cell.CodeOf(err))
+	return slices.Contains([]cell.Code{cell.NotEnrolled, cell.Sealed, cell.JournalFull, cell.IDConflict, cell.NoGrant}, cell.CodeOf(err))
 }
 
 // save appends the events, and records what the append returned.

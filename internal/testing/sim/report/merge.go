@@ -46,6 +46,8 @@ type Report struct {
 	NamedMS   float64 `json:"named_ms"`
 	AdoptedMS float64 `json:"adopted_ms"`
 
+	Early *Early `json:"early,omitzero"`
+
 	Return struct {
 		Events       uint64  `json:"events"`
 		Seconds      float64 `json:"seconds"`
@@ -96,6 +98,7 @@ func Merge(records []*Record) (*Report, error) {
 	}
 	r.measureCells(w, hosts, all)
 	r.measureStore(all.Replicas)
+	r.measureEarly(all)
 	r.measureBiller(w, together(all.Billers))
 	if b := w.Backlog; b.LevelBy > 0 && !all.Aborted {
 		if read := slices.IndexFunc(all.Billers, func(b Biller) bool { return b.BacklogRead == 0 }) < 0; !read || r.Return.Seconds > (b.LevelBy-b.ReturnAt).Seconds() {
@@ -129,6 +132,7 @@ func oneRun(records []*Record) error {
 // add counts the records in r, and returns their lists joined into one record.
 func (r *Report) add(v *check.Violations, records []*Record) *Record {
 	all := &Record{Origin: records[0].Origin, Owed: new(truth.Account), Trails: map[string]check.Trail{}, Append: NewHistogram(), Landed: NewHistogram()}
+	all.Granted = NewHistogram()
 	for _, m := range records {
 		for _, violation := range m.Violations {
 			if m.Machines > 1 {
@@ -145,6 +149,7 @@ func (r *Report) add(v *check.Violations, records []*Record) *Record {
 		all.Owed.Merge(m.Owed)
 		all.Append.Merge(m.Append)
 		all.Landed.Merge(m.Landed)
+		all.Granted.Merge(m.Granted)
 		all.Aborted = all.Aborted || m.Aborted
 		all.FaultsDone = append(all.FaultsDone, m.FaultsDone...)
 		all.Replicas, all.Cells = append(all.Replicas, m.Replicas...), append(all.Cells, m.Cells...)
@@ -177,6 +182,8 @@ func verify(v *check.Violations, w *workload.Workload, hosts []workload.Host, al
 		check.CompareTrails(v, h.Name, saved, landed.Trail)
 		// Just after a crash the floor is ahead of the clock. The bills show whether that cost anything.
 		upset := w.UpsetsClockOf(h) || w.Suffers(h, workload.Kill, workload.Reboot, workload.Wipe, workload.Rollback)
+		// So may an event that has no grant be, on a host that is away when the frontier passes it.
+		upset = upset || w.Grants && len(h.Faults) > 0
 		if landed.Moved > 0 && !w.Scripted() && !upset {
 			v.Addf(check.Moved, "%d events of %s were moved, though its disk and clock were healthy", landed.Moved, h.Name)
 		}

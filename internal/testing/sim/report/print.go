@@ -32,6 +32,10 @@ func (r *Report) Summary() string {
 	latency("landed", r.LandedMS.Latency)
 	latency("close", r.CloseMS)
 	latency("steady close", r.SteadyCloseMS)
+	if e := r.Early; e != nil {
+		line("by tenant", "%.2f%% of rows and %.1f%% of running time closed within %s; p99 %.0f ms if no host held them", 100*e.TenantShare, 100*e.UsageShare, onTime, e.FreeP99MS)
+		latency("new grant", e.GrantMS)
+	}
 	line("longest stall", "%.0f ms; elections: %d", r.StallMS, r.Elections)
 	if r.AdoptedMS > 0 {
 		line("dead hosts", "named in %.0f ms, overdue windows closed %.0f ms after the rescuer's wait", r.NamedMS, r.AdoptedMS)

@@ -44,6 +44,7 @@ type Record struct {
 	Owed                               *truth.Account         // by those that are not Watched
 	Offered, Saved, Destroyed, Backlog uint64
 	Append, Landed                     *Histogram
+	Granted                            *Histogram
 	WorstHostLanded                    time.Duration
 
 	Replicas []Replica
@@ -100,6 +101,7 @@ type Biller struct {
 	Billed      []check.Window // from its database, if they have events
 	BilledUntil event.Time
 	Charged     *truth.Account // in the windows before Workload.AccountedUntil
+	Early       *EarlyRows     // if it closed by tenant
 	Windows     int
 	Stall       time.Duration
 	BacklogRead time.Duration // when its watermark passed the backlog

@@ -135,6 +135,13 @@ func (h *Host) Next(now event.Time, e *event.Event) {
 	}
 }
 
+// Forget empties the slot of a sandbox that was refused.
+func (h *Host) Forget(name string) {
+	if i := slices.IndexFunc(h.slots, func(s sandbox) bool { return s.name == name }); i >= 0 {
+		h.slots[i] = sandbox{}
+	}
+}
+
 func (h *Host) newSandbox(now event.Time) sandbox {
 	rank, _ := slices.BinarySearch(h.cumulative, h.random.Float64()*h.cumulative[len(h.cumulative)-1])
 	life := float64(h.w.Lifetime.Microseconds()) * math.Exp(lifetimeSigma*h.random.NormFloat64())

@@ -32,6 +32,9 @@ func (w *Workload) Suffers(h Host, actions ...Action) bool {
 // Exposed reports whether h may die in an append, leave, lose saved events with its disk, or have
 // its stamps moved.
 func (w *Workload) Exposed(h Host) bool {
+	if w.Grants && len(h.Faults) > 0 {
+		return true // a take that waits for its host to return is moved, and its append does not say from where
+	}
 	return w.Suffers(h, Kill, Reboot, Wipe, Rollback, DiskFull, Retire, Adopt, Lose, ClockStep, Freeze)
 }
 

@@ -1,0 +1,85 @@
+package actor
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/producer"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/fault"
+)
+
+// A simulated scheduler places sandboxes with no regard to grants. One that its host refuses with
+// no_grant never starts, and its slot is tried again at its next event.
+
+func isTake(e *event.Event) bool {
+	return e.Type == event.Claim || e.Type == event.Wake || e.Type == event.Adopt
+}
+
+// awaitPromise returns once a new host has given up its grant for all tenants.
+func (h *host) awaitPromise(ctx context.Context) (err error) {
+	for err == nil && h.Workload.Grants && h.producer.Grants().All {
+		err = fault.Sleep(ctx, pollEvery)
+	}
+	return err
+}
+
+// hold takes a hold for an event, which for a take comes with a grant.
+func (h *host) hold(ctx context.Context, e *event.Event) (producer.Hold, error) {
+	if h.Workload.Grants && isTake(e) {
+		return h.producer.HoldFor(ctx, e.Tenant, holdTTL)
+	}
+	return h.producer.Hold(holdTTL)
+}
+
+// needsGrant reports whether the batch has a take that must wait for one.
+func (h *host) needsGrant() bool {
+	if !h.Workload.Grants {
+		return false
+	}
+	return slices.ContainsFunc(h.batch, func(e event.Event) bool {
+		return isTake(&e) && !slices.ContainsFunc(h.producer.Grants().Grants, func(g producer.Grant) bool { return g.Tenant == e.Tenant })
+	})
+}
+
+// saveGranted saves the batch, less the sandboxes that are refused a grant. It times the wait for one.
+func (h *host) saveGranted(ctx context.Context) ([]producer.Saved, error) {
+	began, waits := h.elapsed(), h.needsGrant()
+	saved, err := h.save(ctx, h.batch)
+	if waits && !h.underFault(began) {
+		h.granted.Record(h.elapsed()-began, 1)
+	}
+	for cell.CodeOf(err) == cell.NoGrant && !h.Workload.SharesSandboxes() {
+		refusal, _ := errors.AsType[*cell.Error](err)
+		for _, position := range slices.Backward(refusal.Events) {
+			h.abandon(h.batch[position-1].Sandbox, position-1)
+		}
+		if len(h.batch) == 0 {
+			return nil, nil
+		}
+		saved, err = h.save(ctx, h.batch)
+	}
+	return saved, err
+}
+
+// abandon drops a sandbox's events from a place in the batch on, and those that are held, and has no more made.
+func (h *host) abandon(sandbox string, from int) {
+	h.lifecycle.Forget(sandbox)
+	for i := len(h.batch) - 1; i >= from; i-- {
+		if h.batch[i].Sandbox != sandbox {
+			continue
+		}
+		if token := h.batch[i].Hold; token != "" {
+			h.producer.Release(token)
+		}
+		h.batch, h.dues = slices.Delete(h.batch, i, i+1), slices.Delete(h.dues, i, i+1)
+	}
+	h.held = slices.DeleteFunc(h.held, func(e heldEvent) bool {
+		if e.Sandbox == sandbox {
+			h.producer.Release(e.Hold)
+		}
+		return e.Sandbox == sandbox
+	})
+}

@@ -1,0 +1,53 @@
+# A window for each tenant
+
+With grants the store can say that a window is final for most tenants while a host is away. The biller had one position
+for all: its book had billed every sandbox up to one time. In a fleet where some host is always away, tenants are released
+at many different moments, and the whole window may be hours behind all of them.
+
+| Design | Why not |
+| --- | --- |
+| Commit the provisional rows of the final tenants | A preview bills every open window again from the book. In a six-hour stall with 10 s windows that is 2,160 windows for each new one. It also does not read hidden renews again, so it is not exact. |
+| A second book that runs ahead without the held tenants | Twice the memory and the work. A released tenant has to be moved between books while the first is still stalled. Its archive would share files that the first merges and sweeps. |
+| A book for each group of tenants | Groups split and join with each absence, and each needs a checkpoint. |
+| **One book, with a position for each tenant** | Chosen. |
+
+Only the last was built; the others were ruled out on paper. No rule looks beyond a tenant and a name, so a round of billing
+can simply pass over some tenants. The positions are one time and a map of exceptions. An early round bills a copy of one
+window's open slices, which stay where they are: the whole window still sums its tallies from them and checks the manifests.
+The book needed one filter, in five places.
+
+## Restarts
+
+Which tenants share a commit depends on when the cell spoke, so a restart groups them differently. The database therefore records
+how far each tenant is closed, and not which parts were written. A biller bills again from its checkpoint and drops the lines that
+are there. That also makes the flag safe to turn off. A window's counts (`lapsed` and so on) cannot be split by tenant
+afterwards, so they are carried in the book and written with the whole window.
+
+One book gives up something that two would have had: the whole window does not work the early rows out again, so it cannot compare
+them. In its place are two cheap checks. Before any tenant closes, the biller's count and digest must equal the cell's at that very cursor.
+When the window is sealed, the events in its rows must add up to the manifests'; a difference is an unresolved `resealed`. The full
+comparison is in tests: against the naive rules, where about half of the rows close early, and in the simulator against a second biller.
+
+## Order
+
+A host that returns after six hours releases 2,160 windows at once. One part is in flight at a time, and the next is chosen when it is done:
+first the tenants that nobody holds, and then the lowest position. Highest first would serve short absences sooner, but groups would then never
+merge, and k groups cost k²/2 rounds.
+
+## Figures
+
+`BenchmarkStallByTenant`, one run on 6 cores of a machine that others were loading, with SQLite. One tenant in a hundred is held throughout.
+
+| Stall | From final to committed | Memory, and `--memory` | The held tenants, on return |
+| --- | --- | --- | --- |
+| Six hours of 10 s windows; 10,000 sandboxes, 2,000 tenants, 22 million events | 11 ms median, 59 ms worst | 128 of 167 MiB | 1.8 s |
+| Two real hours; 200,000 sandboxes that live ten minutes, 20,000 tenants, 24 million events an hour | 1.7 s worst | 608 of 909 MiB | 0.2 s |
+
+The second row is the price of a frontier that stops only at windows' ends. A healthy biller does an hour's work in slices as it passes. Once a
+host is away, nothing is final until the hour ends, so the rest of the hour is billed then. A frontier that also stopped at every five minutes would remove that,
+but a grant starts at the frontier, so it would also move more of an absent host's ungranted events.
+
+## What is left
+
+`cell recover --bills` names the events of whole windows, and refuses a database in which some are closed for only some tenants. Naming a part
+would take a range for nearly every event, since tenants interleave in each journal.
