@@ -174,6 +174,7 @@ paths:
                 properties:
                   held_by: {$ref: "#/components/schemas/HeldBy"}
                   cell_clock: {$ref: "#/components/schemas/Time"}
+                  frontier: {$ref: "#/components/schemas/Time"}
         default: {$ref: "#/components/responses/Error"}
   /v1/windows/{start}:
     get:
@@ -438,6 +439,20 @@ components:
         cursor: {$ref: "#/components/schemas/Cursor"}
         watermark: {$ref: "#/components/schemas/Time"}
         done: {type: boolean, description: The page reaches until.}
+        early:
+          type: object
+          description: Which tenants are final at the cursor in unsealed windows. The counts and losses are of all such windows behind the frontier.
+          required: [frontier, held_tenants, events, moved, digest, losses]
+          properties:
+            frontier: {$ref: "#/components/schemas/Time"}
+            held_tenants:
+              type: object
+              description: The watermark of each tenant that is behind the frontier.
+              additionalProperties: {$ref: "#/components/schemas/Time"}
+            events: {type: integer, format: int64}
+            moved: {type: integer, format: int64}
+            digest: {type: string, pattern: "^[0-9a-f]{16}$"}
+            losses: {type: array, items: {$ref: "#/components/schemas/Loss"}}
     Watermark:
       type: object
       required: [watermark, cursor, held_by]
@@ -475,6 +490,13 @@ components:
           backlog_events: {type: integer, format: int64}
           seconds_left: {type: number}
           remedy: {type: string}
+          tenants:
+            type: object
+            description: In /v1/holders, the tenants that wait for a producer that is not healthy and holds only some.
+            required: [count, names]
+            properties:
+              count: {type: integer}
+              names: {type: array, maxItems: 100, items: {type: string}}
     Loss:
       type: object
       required: [host, epoch, landed_seq, from, to, by, reason]
@@ -500,6 +522,10 @@ components:
         losses: {type: array, items: {$ref: "#/components/schemas/Loss"}}
         from_cursor: {$ref: "#/components/schemas/Cursor"}
         to_cursor: {$ref: "#/components/schemas/Cursor"}
+        held_tenants:
+          type: array
+          description: Present on an unsealed window behind the frontier. No other tenant gets an event in it after to_cursor.
+          items: {type: string}
     Reader:
       type: object
       required: [name, cursor]
