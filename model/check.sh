@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks protocol.pml and runs.pml exhaustively, then removes one rule at a time and expects a violation.
+# Checks each model exhaustively, then removes one rule at a time and expects a violation.
 # Needs spin and a C compiler.
 #
 #   model/check.sh               everything
@@ -50,6 +50,25 @@ runRules=(
   "MOVE_UNBILLED P7 -DRECOVER=1 -DFAULTS=1"
 )
 
+# And for grants.pml.
+grantSizes=("-DEVENTS=2" "-DEVENTS=1 -DLAST=3")
+grantRules=(
+  "START_AT_FRONTIER P10 -DEVENTS=1"
+  "ENROL_AT_FRONTIER P10 -DEVENTS=1"
+  "WAIT_FOR_ALL P10 -DEVENTS=1"
+  "MOVE_UP P10 -DEVENTS=1"
+  "SYNC_START SAME -DEVENTS=1"
+  "SYNC_RELEASE KEPT -DEVENTS=1"
+  "RELEASE_AFTER_LANDING KEPT -DEVENTS=1"
+  "BOUND_PAST_START KEPT -DEVENTS=1"
+  "NEWEST_RELEASES KEPT -DEVENTS=1"
+  "HIGHEST_PUBLISHED P10 -DEVENTS=1"
+  "RESET_AT_RECOVERY KEPT -DEVENTS=1"
+  "KEEP_START KEPT -DEVENTS=1"
+  "TAKE_UP_AT_PUBLISHED P10 -DEVENTS=1"
+  "SETTLED SAME -DEVENTS=1"
+)
+
 for tool in spin "${CC:=cc}"; do
   command -v "$tool" >/dev/null || { echo "$tool is missing; on Debian: apt-get install spin gcc" >&2; exit 1; }
 done
@@ -92,16 +111,17 @@ breaks() {
 case "${1:-all} $#" in
 "size 4") holds "${@:2}" ;;
 "trace 2")
-  for rule in "${rules[@]}" "${runRules[@]}"; do
+  for rule in "${rules[@]}" "${runRules[@]}" "${grantRules[@]}"; do
     read -r name promise size <<<"$rule"
     [ "$name" = "$2" ] || continue
     order=-DBFS
     [[ " ${rules[*]} " == *" $rule "* ]] || model=runs.pml
+    [[ " ${grantRules[*]} " != *" $rule "* ]] || model=grants.pml
     breaks $rule
     spin -DNO_"$name" -DONLY="$promise" $size -t -T "$model" | sed '/assertion violated/q'
     exit
   done
-  echo "unknown rule $2; use one of: ${rules[*]%% *} ${runRules[*]%% *}" >&2 && exit 2
+  echo "unknown rule $2; use one of: ${rules[*]%% *} ${runRules[*]%% *} ${grantRules[*]%% *}" >&2 && exit 2
   ;;
 "all 0")
   start() {
@@ -113,6 +133,9 @@ case "${1:-all} $#" in
   model=runs.pml
   for size in "${runSizes[@]}"; do start exhaust "runs $size" $size; done
   for rule in "${runRules[@]}"; do start breaks $rule; done
+  model=grants.pml
+  for size in "${grantSizes[@]}"; do start exhaust "grants $size" $size; done
+  for rule in "${grantRules[@]}"; do start breaks $rule; done
   wait
   [ ! -e "$work/failed" ]
   ;;

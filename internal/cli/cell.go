@@ -124,7 +124,7 @@ func (cmd *cellVouchCmd) Run(ctx context.Context, c *console) error {
 
 type cellRecoverCmd struct {
 	replicaFlags
-	Watermark *event.Time `help:"The highest watermark that any reader has seen, in RFC 3339. Too high delays reads, and the future is refused; too low can change a billed window." placeholder:"TIME"`
+	Watermark *event.Time `help:"The highest watermark that any reader has seen, of the cell or of any tenant, in RFC 3339. Too high delays reads, and the future is refused; too low can change a billed window." placeholder:"TIME"`
 	Bills     string      `help:"The second step: the database of the stopped biller, as for its --db, which says exactly what was billed." placeholder:"PATH|URL"`
 	Confirm   bool        `help:"The last step: every host has reconnected or been adopted again, so the watermark may move."`
 }
