@@ -16,6 +16,19 @@ const borrowWithin = 2 * time.Second
 // ErrTimeUnknown means that the clocks disagree, and nothing says which is right.
 var ErrTimeUnknown = errors.New("the time is not known")
 
+// timekeeper decides what time it is, from the host's clocks and the cell's. It touches no file.
+type timekeeper struct {
+	bootID       string
+	maxSkew      time.Duration
+	anchor       anchor
+	cellClock    event.Time // Unset while cut off
+	contradicted bool       // the cell clock disagrees, and nothing shows which is right
+}
+
+func newTimekeeper(opt Options) timekeeper {
+	return timekeeper{bootID: opt.BootID, maxSkew: opt.MaxSkew}
+}
+
 // anchor is the time when the clocks last agreed, tied to the boot-time clock.
 type anchor struct {
 	BootID string        `json:"boot_id"`
@@ -44,15 +57,15 @@ const (
 	wallStepped                  // it differs: either it is wrong, or the machine was paused
 )
 
-func (j *Journal) agree(a, b clock.Offset) bool { return a.Within(j.opt.MaxSkew, b) }
+func (k *timekeeper) agree(a, b clock.Offset) bool { return a.Within(k.maxSkew, b) }
 
-func (j *Journal) wallState(now clock.Now) wallState {
-	switch a := &j.anchor; {
+func (k *timekeeper) wallState(now clock.Now) wallState {
+	switch a := &k.anchor; {
 	case a.Time == event.Unset:
 		return wallFresh
-	case j.agree(now.WallOffset(), a.offset()):
+	case k.agree(now.WallOffset(), a.offset()):
 		return wallSteady
-	case a.WrongWall != nil && j.agree(now.WallOffset(), *a.WrongWall):
+	case a.WrongWall != nil && k.agree(now.WallOffset(), *a.WrongWall):
 		return wallWrong
 	}
 	return wallStepped
@@ -72,13 +85,13 @@ func (r reading) good() bool { return !r.fault && !r.unchecked }
 
 // read decides what time it is. The anchor moves only with the cell clock, so a series of small
 // steps cannot walk a host that is cut off away from true time.
-func (j *Journal) read(now clock.Now) reading {
-	r := reading{time: min(max(now.Wall, 1), event.MaxTime), wall: now.Wall, unchecked: j.contradicted}
-	switch state := j.wallState(now); state {
+func (k *timekeeper) read(now clock.Now) reading {
+	r := reading{time: min(max(now.Wall, 1), event.MaxTime), wall: now.Wall, unchecked: k.contradicted}
+	switch state := k.wallState(now); state {
 	case wallFresh:
 		r.blind, r.unchecked = true, true
 	case wallWrong, wallStepped:
-		r.time, r.fault = j.anchor.offset().At(now.Boot), true
+		r.time, r.fault = k.anchor.offset().At(now.Boot), true
 		r.unchecked = r.unchecked || state == wallStepped
 	case wallSteady:
 	}
@@ -94,19 +107,19 @@ type CellTime struct {
 
 // judge returns the anchor that a reading of the cell clock justifies, if any. Only a host with no
 // anchor takes the cell's word alone. Any other needs one of its own two clocks to agree.
-func (j *Journal) judge(c CellTime, now clock.Now) (anchor, bool) {
+func (k *timekeeper) judge(c CellTime, now clock.Now) (anchor, bool) {
 	earliest, wall := clock.OffsetOf(c.Time, now.Boot), now.WallOffset()
 	latest := clock.OffsetOf(c.Time.Add(c.Delay), now.Boot)
 	nearest := func(o clock.Offset) clock.Offset { return min(max(o, earliest), latest) }
-	fits := func(o clock.Offset) bool { return c.Doubt != clock.Unknown && j.agree(o, nearest(o)) }
+	fits := func(o clock.Offset) bool { return c.Doubt != clock.Unknown && k.agree(o, nearest(o)) }
 	anchorAt := func(o clock.Offset) anchor {
-		a := anchor{BootID: j.opt.BootID, Boot: now.Boot, Time: o.At(now.Boot)}
-		if !j.agree(wall, o) {
+		a := anchor{BootID: k.bootID, Boot: now.Boot, Time: o.At(now.Boot)}
+		if !k.agree(wall, o) {
 			a.WrongWall = new(wall)
 		}
 		return a
 	}
-	state, kept := j.wallState(now), j.anchor.offset()
+	state, kept := k.wallState(now), k.anchor.offset()
 	switch {
 	case state == wallFresh && fits(wall):
 		return anchorAt(nearest(wall)), true
@@ -123,25 +136,25 @@ func (j *Journal) judge(c CellTime, now clock.Now) (anchor, bool) {
 
 // Observe takes a reading of the cell clock that came after the welcome, and so after an unknown
 // delay. It may put the time in doubt, and only Settle ends that.
-func (j *Journal) Observe(c CellTime, now clock.Now) {
-	if j.cellClock = c.Time; j.anchor.Time == event.Unset {
+func (k *timekeeper) Observe(c CellTime, now clock.Now) {
+	if k.cellClock = c.Time; k.anchor.Time == event.Unset {
 		return
 	}
-	cell, a := clock.OffsetOf(c.Time, now.Boot), &j.anchor
-	switch next, known := j.judge(c, now); {
+	cell, a := clock.OffsetOf(c.Time, now.Boot), &k.anchor
+	switch next, known := k.judge(c, now); {
 	case !known || next.offset() != a.offset():
-		j.contradicted = true
-	case c.Doubt <= clock.Agreed && j.agree(cell, a.offset()):
-		j.follow(cell, now)
+		k.contradicted = true
+	case c.Doubt <= clock.Agreed && k.agree(cell, a.offset()):
+		k.follow(cell, now)
 	}
 }
 
 // follow makes up for the drift of the boot-time clock. The cell's reading is low by its delay, so
 // within a second above it the host's own clocks decide.
-func (j *Journal) follow(cell clock.Offset, now clock.Now) {
-	a := &j.anchor
+func (k *timekeeper) follow(cell clock.Offset, now clock.Now) {
+	a := &k.anchor
 	own := a.offset()
-	if j.wallState(now) == wallSteady {
+	if k.wallState(now) == wallSteady {
 		own, a.WrongWall = now.WallOffset(), nil
 	}
 	target := min(max(own, cell), cell+clock.Offset(time.Second.Microseconds()))
@@ -149,8 +162,8 @@ func (j *Journal) follow(cell clock.Offset, now clock.Now) {
 }
 
 // CanSettle reports whether a reading like this one would let Settle decide the time.
-func (j *Journal) CanSettle(c CellTime, now clock.Now) bool {
-	_, known := j.judge(c, now)
+func (k *timekeeper) CanSettle(c CellTime, now clock.Now) bool {
+	_, known := k.judge(c, now)
 	return known
 }
 
@@ -172,22 +185,22 @@ func (j *Journal) Unsettled(now clock.Now) bool { return j.spells.pending() || j
 
 // Testimony is the time by a clock that has not stepped, or Unset. steady says that it has agreed
 // with the cell clock during this boot.
-func (j *Journal) Testimony(now clock.Now) (t event.Time, steady bool) {
-	switch j.wallState(now) {
+func (k *timekeeper) Testimony(now clock.Now) (t event.Time, steady bool) {
+	switch k.wallState(now) {
 	case wallFresh:
 		return now.Wall, false
 	case wallSteady:
-		return j.anchor.offset().At(now.Boot), true
+		return k.anchor.offset().At(now.Boot), true
 	default:
 		return event.Unset, false
 	}
 }
 
 // Disconnected stops the floor and the ceiling until the next reading of the cell clock.
-func (j *Journal) Disconnected() { j.cellClock = event.Unset }
+func (k *timekeeper) Disconnected() { k.cellClock = event.Unset }
 
 // Time is the journal's time.
-func (j *Journal) Time(now clock.Now) event.Time { return j.read(now).time }
+func (k *timekeeper) Time(now clock.Now) event.Time { return k.read(now).time }
 
 // Horizon is the latest time that an event may ship with.
 func (j *Journal) Horizon(now clock.Now) event.Time {
@@ -195,4 +208,4 @@ func (j *Journal) Horizon(now clock.Now) event.Time {
 }
 
 // ClockFault reports whether the wall clock is not believed.
-func (j *Journal) ClockFault(now clock.Now) bool { return j.contradicted || j.read(now).fault }
+func (k *timekeeper) ClockFault(now clock.Now) bool { return k.contradicted || k.read(now).fault }

@@ -3,7 +3,6 @@ package journal
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -126,7 +125,8 @@ func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now 
 // View returns an earlier epoch as a journal that can only be read. Its floor is Unset, so it
 // promises nothing.
 func (j *Journal) View(p Past) *Journal {
-	v := &Journal{segmentDir: j.segmentDir, opt: j.opt, anchor: j.anchor, reached: p.Landed.Seq, segments: []*segment{{epoch: p.Epoch}}}
+	v := &Journal{opt: j.opt, timekeeper: j.timekeeper, progress: progress{reached: p.Landed.Seq}}
+	v.eventLog = eventLog{segmentDir: j.segmentDir, segments: []*segment{{epoch: p.Epoch}}}
 	v.state = State{Host: j.state.Host, CellID: j.state.CellID, Epoch: p.Epoch, Enrolment: p.Enrolment, EnrolFloor: p.EnrolFloor}
 	for _, s := range j.segments[:j.current] {
 		if s.epoch == p.Epoch && s.start.Seq < p.Saved.Seq {
@@ -138,11 +138,4 @@ func (j *Journal) View(p Past) *Journal {
 		last.end = p.Saved
 	}
 	return v
-}
-
-func (j *Journal) remove(s *segment) error {
-	if err := j.fs.Remove(j.path(s)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
 }

@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -62,42 +61,6 @@ func (j *Journal) Bound(seq event.Seq) (event.Time, error) {
 		bound = min(bound, c.earliest)
 	}
 	return min(bound, j.floor, j.doubtful), err
-}
-
-// earliest is at most the time of any saved event after seq.
-func (j *Journal) earliest(seq event.Seq) (event.Time, error) {
-	earliest := event.MaxTime
-	for _, s := range j.from(seq) {
-		records, err := j.records(s, seq)
-		if err != nil {
-			return event.Unset, err
-		}
-		if s.start.Seq >= seq && len(records) > 0 {
-			earliest = min(earliest, s.earliest)
-			continue
-		}
-		for i := range records {
-			earliest = min(earliest, j.earliestIn(s, records[i:i+1], seq))
-		}
-	}
-	return earliest, nil
-}
-
-// earliestIn is at most the time of any event after seq in one record. Compaction can join sent
-// events to waiting ones. If the sent ones held the bound down, a full store could never seal the
-// windows whose room the others need.
-func (j *Journal) earliestIn(s *segment, one []record, seq event.Seq) event.Time {
-	earliest := one[0].earliest
-	if one[0].first <= seq {
-		// If the record cannot be read, its own time stands, and shipping it finds the cause.
-		_ = j.walk(s, one, seq, func(_ *record, c *event.Columns) error {
-			if c != nil {
-				earliest = slices.Min(c.Times)
-			}
-			return nil
-		})
-	}
-	return earliest
 }
 
 // NextMark returns the job that raises the ceiling and records progress, or nil if none is due.

@@ -44,7 +44,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"sort"
 	"strings"
 	"time"
 
@@ -84,9 +83,12 @@ type Options struct {
 	WitnessDirs []string
 }
 
-// Journal is an open journal.
+// Journal is an open journal. It joins parts that each have one job, and holds what they must agree on.
 type Journal struct {
-	segmentDir
+	eventLog
+	timekeeper
+	progress
+
 	opt     Options
 	lock    io.Closer
 	marks   *disk.Pinned
@@ -96,12 +98,6 @@ type Journal struct {
 	state       State
 	mark        mark // the newest that is synced
 	markedAt    time.Duration
-	verified    Verified
-	reached     event.Seq // the highest that verified has been, in any life of the cell
-	landings    landings
-	segments    []*segment // earlier epochs', then from current on this epoch's, which cover every seq
-	current     int
-	bytes       int64
 	failed      error // set for good once the disk cannot be trusted
 	full        error // why the last commit was refused, until there may be room
 	unsettled   error // the state on disk may not be the one in memory
@@ -117,19 +113,16 @@ type Journal struct {
 	counts                       Counts
 	committing, marking, packing bool
 
-	floor        event.Time
-	doubtful     event.Time // the earliest event whose sync failed
-	holds        holdTable
-	granting     granting
-	retries      retryWait
-	vitals       vitals
-	lastAlive    event.Time
-	anchor       anchor
-	cellClock    event.Time // Unset while cut off
-	trimmedAt    event.Time // the last time that Trim could believe
-	contradicted bool       // the cell clock disagrees, and nothing shows which is right
-	spells       spells
-	syncs        syncWatch
+	floor     event.Time
+	doubtful  event.Time // the earliest event whose sync failed
+	holds     holdTable
+	granting  granting
+	retries   retryWait
+	vitals    vitals
+	lastAlive event.Time
+	trimmedAt event.Time // the last time that Trim could believe
+	spells    spells
+	syncs     syncWatch
 }
 
 // Job is disk work. Run may overlap the journal's methods and other jobs; Finish may not.
@@ -156,7 +149,7 @@ func (job *Job) do() bool {
 
 // Open locks a journal and recovers it from any crash.
 func Open(opt Options, now clock.Now) (*Journal, error) {
-	j := &Journal{opt: opt, doubtful: event.MaxTime}
+	j := &Journal{opt: opt, timekeeper: newTimekeeper(opt), doubtful: event.MaxTime}
 	j.holds = holdTable{live: map[string]*hold{}, refused: map[string]error{}}
 	j.sandboxes.revived = map[running.Name]event.Seq{}
 	j.resetGrants()
@@ -487,14 +480,6 @@ func (j *Journal) setFile(f *disk.Pinned) {
 	j.file = f
 }
 
-func (j *Journal) active() *segment { return j.segments[len(j.segments)-1] }
-
-// from is this epoch's segments that hold an event after seq.
-func (j *Journal) from(seq event.Seq) []*segment {
-	segments := j.segments[j.current:]
-	return segments[sort.Search(len(segments), func(i int) bool { return segments[i].end.Seq > seq }):]
-}
-
 // Close saves what waits, lowers the ceiling to the floor so that the next start moves nothing,
 // and unlocks the journal. No job may be under way.
 func (j *Journal) Close() error {
@@ -531,25 +516,8 @@ func (j *Journal) Producer() event.Producer {
 	return event.Producer{Host: j.state.Host, Epoch: j.state.Epoch}
 }
 
-// Saved is the position after the last synced event.
-func (j *Journal) Saved() Position {
-	if j.state.Epoch == 0 {
-		return Position{}
-	}
-	return j.active().end
-}
-
 // Assigned is the last seq that has been given out, to an event that may not be synced yet.
 func (j *Journal) Assigned() event.Seq { return j.assigned }
-
-// Verified is how far the journal is known to have landed.
-func (j *Journal) Verified() Verified { return j.verified }
-
-// Reached is how far the journal is known to have landed in any life of the cell.
-func (j *Journal) Reached() event.Seq { return j.reached }
-
-// Bytes is the size of the segments.
-func (j *Journal) Bytes() int64 { return j.bytes }
 
 // Counts are the totals since Open.
 func (j *Journal) Counts() Counts { return j.counts }

@@ -13,6 +13,19 @@ const (
 	maxLandings  = 2 * landingSteps // so that they fit in a mark
 )
 
+// progress is how far the journal is known to have landed, and since when.
+type progress struct {
+	verified Verified
+	reached  event.Seq // the highest that verified has been, in any life of the cell
+	landings landings
+}
+
+// Verified is how far the journal is known to have landed.
+func (p *progress) Verified() Verified { return p.verified }
+
+// Reached is how far the journal is known to have landed in any life of the cell.
+func (p *progress) Reached() event.Seq { return p.reached }
+
 // landing says that the events up to a position, and those of earlier epochs, had landed by a time.
 type landing struct {
 	Epoch event.Epoch `json:"epoch"`

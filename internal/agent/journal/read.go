@@ -29,9 +29,9 @@ func (r *record) reaches(events int) bool { return r.count >= events || r.length
 
 // Read returns the next batch after seq, with no event beyond through, where seq < through ≤ Saved.
 // If the event after seq cannot be read, the error is a *Damage.
-func (j *Journal) Read(seq, through event.Seq) (Batch, error) {
-	s := j.from(seq)[0]
-	records, err := j.records(s, seq)
+func (l *eventLog) Read(seq, through event.Seq) (Batch, error) {
+	s := l.from(seq)[0]
+	records, err := l.records(s, seq)
 	if err != nil {
 		return Batch{}, err
 	}
@@ -44,7 +44,7 @@ func (j *Journal) Read(seq, through event.Seq) (Batch, error) {
 	var b Batch
 	if n == 1 && records[0].first == seq+1 && records[0].last() <= through {
 		var data []byte
-		err = j.blocks(s, records[:1], &data, func(r *record, body []byte) (bool, error) {
+		err = l.blocks(s, records[:1], &data, func(r *record, body []byte) (bool, error) {
 			b = Batch{r.end(), body}
 			if r.localIDs() && r.is(flagIDs) {
 				b.Block, err = withoutIDs(r, body)
@@ -55,7 +55,7 @@ func (j *Journal) Read(seq, through event.Seq) (Batch, error) {
 	}
 	w := getScratch()
 	defer w.release()
-	err = j.blocks(s, records[:n], &w.data, func(r *record, body []byte) (bool, error) {
+	err = l.blocks(s, records[:n], &w.data, func(r *record, body []byte) (bool, error) {
 		if err := decode(r, body, 0, &w.decoded); err != nil {
 			return false, err
 		}
@@ -96,12 +96,12 @@ func withoutIDs(r *record, body []byte) ([]byte, error) {
 
 // Waiting describes the saved events after seq: when the first was saved, and about how many
 // bytes they take.
-func (j *Journal) Waiting(seq event.Seq) (savedAt event.Time, bytes int64, err error) {
-	segments := j.from(seq)
+func (l *eventLog) Waiting(seq event.Seq) (savedAt event.Time, bytes int64, err error) {
+	segments := l.from(seq)
 	if len(segments) == 0 {
 		return event.Unset, 0, nil
 	}
-	records, err := j.records(segments[0], seq)
+	records, err := l.records(segments[0], seq)
 	if err != nil {
 		return event.Unset, 0, err
 	}
@@ -113,18 +113,18 @@ func (j *Journal) Waiting(seq event.Seq) (savedAt event.Time, bytes int64, err e
 
 // Walk calls visit with each run of saved events after seq, in order. The
 // columns are nil for count events that cannot be read, and valid only during the call.
-func (j *Journal) Walk(seq event.Seq, visit func(first event.Seq, count int, c *event.Columns) error) error {
-	return j.walkFrom(seq, func(r *record, c *event.Columns) error {
+func (l *eventLog) Walk(seq event.Seq, visit func(first event.Seq, count int, c *event.Columns) error) error {
+	return l.walkFrom(seq, func(r *record, c *event.Columns) error {
 		first := max(r.first, seq+1)
 		return visit(first, int(r.last()-first+1), c)
 	})
 }
 
-func (j *Journal) walkFrom(seq event.Seq, visit func(*record, *event.Columns) error) error {
-	for _, s := range j.from(seq) {
-		records, err := j.records(s, seq)
+func (l *eventLog) walkFrom(seq event.Seq, visit func(*record, *event.Columns) error) error {
+	for _, s := range l.from(seq) {
+		records, err := l.records(s, seq)
 		if err == nil {
-			err = j.walk(s, records, seq, visit)
+			err = l.walk(s, records, seq, visit)
 		}
 		if err != nil {
 			return err
@@ -141,15 +141,15 @@ type Probe struct {
 }
 
 // Probe examines the position at seq, which must not be beyond Saved.
-func (j *Journal) Probe(seq event.Seq) (Probe, error) {
-	p := Probe{Sum: j.Saved().Sum, Known: true}
-	for i, s := range j.from(seq) {
-		records, err := j.records(s, seq)
+func (l *eventLog) Probe(seq event.Seq) (Probe, error) {
+	p := Probe{Sum: l.Saved().Sum, Known: true}
+	for i, s := range l.from(seq) {
+		records, err := l.records(s, seq)
 		if err != nil {
 			return p, err
 		}
 		if i == 0 {
-			if err := j.walk(s, records[:1], seq, func(r *record, c *event.Columns) error {
+			if err := l.walk(s, records[:1], seq, func(r *record, c *event.Columns) error {
 				p.examine(s, r, c, seq)
 				return nil
 			}); err != nil {

@@ -8,18 +8,18 @@ import (
 )
 
 // Earlier lists the readable events after seq whose time is before t.
-func (j *Journal) Earlier(seq event.Seq, t event.Time) (runs.Ranges, error) {
-	return j.choose(seq, func(r *record) bool { return r.earliest < t }, func(time event.Time) bool { return time < t })
+func (l *eventLog) Earlier(seq event.Seq, t event.Time) (runs.Ranges, error) {
+	return l.choose(seq, func(r *record) bool { return r.earliest < t }, func(time event.Time) bool { return time < t })
 }
 
 // Unsure lists the events after seq that are at or after t here, and that another copy of the journal
 // may have shifted to before t, as nothing had checked the clock that stamped them.
-func (j *Journal) Unsure(seq event.Seq, t event.Time) (runs.Ranges, error) {
-	return j.choose(seq, func(r *record) bool { return r.blind() && r.blindFrom < t }, func(time event.Time) bool { return time >= t })
+func (l *eventLog) Unsure(seq event.Seq, t event.Time) (runs.Ranges, error) {
+	return l.choose(seq, func(r *record) bool { return r.blind() && r.blindFrom < t }, func(time event.Time) bool { return time >= t })
 }
 
 // choose lists the readable events after seq that have a wanted time, in the records that may have one.
-func (j *Journal) choose(seq event.Seq, mayHave func(*record) bool, wanted func(event.Time) bool) (runs.Ranges, error) {
+func (l *eventLog) choose(seq event.Seq, mayHave func(*record) bool, wanted func(event.Time) bool) (runs.Ranges, error) {
 	var chosen runs.Ranges
 	visit := func(r *record, c *event.Columns) error {
 		before := max(r.first-1, seq)
@@ -30,11 +30,11 @@ func (j *Journal) choose(seq event.Seq, mayHave func(*record) bool, wanted func(
 		}
 		return nil
 	}
-	for _, s := range j.from(seq) {
-		records, err := j.records(s, seq)
+	for _, s := range l.from(seq) {
+		records, err := l.records(s, seq)
 		for i := 0; err == nil && i < len(records); i++ {
 			if mayHave(&records[i]) {
-				err = j.walk(s, records[i:i+1], seq, visit)
+				err = l.walk(s, records[i:i+1], seq, visit)
 			}
 		}
 		if err != nil {
@@ -45,9 +45,9 @@ func (j *Journal) choose(seq event.Seq, mayHave func(*record) bool, wanted func(
 }
 
 // Unreadable lists the events after seq that are damaged or gone.
-func (j *Journal) Unreadable(seq event.Seq) (runs.Ranges, error) {
+func (l *eventLog) Unreadable(seq event.Seq) (runs.Ranges, error) {
 	var unreadable runs.Ranges
-	err := j.Walk(seq, func(first event.Seq, count int, c *event.Columns) error {
+	err := l.Walk(seq, func(first event.Seq, count int, c *event.Columns) error {
 		if c == nil {
 			unreadable.Add(first-1, first-1+event.Seq(count))
 		}
@@ -57,12 +57,12 @@ func (j *Journal) Unreadable(seq event.Seq) (runs.Ranges, error) {
 }
 
 // EarliestOf is the earliest time among some events, or Unset if there are none.
-func (j *Journal) EarliestOf(events runs.Ranges) (event.Time, error) {
+func (l *eventLog) EarliestOf(events runs.Ranges) (event.Time, error) {
 	if len(events) == 0 {
 		return event.Unset, nil
 	}
 	earliest := event.MaxTime
-	err := j.Walk(events[0].After, func(first event.Seq, count int, c *event.Columns) error {
+	err := l.Walk(events[0].After, func(first event.Seq, count int, c *event.Columns) error {
 		if c == nil {
 			return nil
 		}

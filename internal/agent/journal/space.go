@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"math"
-	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
@@ -93,30 +92,6 @@ func (j *Journal) withRoom(write func() error) error {
 		err = write()
 	}
 	return err
-}
-
-// oldest is the index of the first segment that can have a file.
-func (j *Journal) oldest() int {
-	if j.current == 0 && len(j.segments) > 1 && j.segments[0].bytes == 0 {
-		return 1
-	}
-	return 0
-}
-
-// drop deletes the oldest segment. In this epoch, one segment without a file stands for all that
-// have gone.
-func (j *Journal) drop(i int) error {
-	s := j.segments[i]
-	if err := j.remove(s); err != nil {
-		return err
-	}
-	j.bytes -= s.bytes
-	if j.current > 0 {
-		j.segments, j.current = slices.Delete(j.segments, 0, 1), j.current-1
-	} else {
-		j.segments = slices.Replace(j.segments, 0, i+1, &segment{epoch: s.epoch, end: s.end})
-	}
-	return nil
 }
 
 // Trim deletes the segments that landed more than Keep ago, and the ids that have expired.
