@@ -9,7 +9,7 @@ landed is then the tables cut at each producer's `seq`.
 
 | Choice | Other option | Why |
 | --- | --- | --- |
-| The table changes at a hello | A run in every landing | `Landing`, packing, the read path and the checksum do not change at all. A host with one epoch pays one map look-up a batch. |
+| The table changes at a hello | A run in every landing | `Landing`, packing, the read path and the checksum do not change at all. A host with one epoch pays a few map look-ups a batch. |
 | A branch still copies its events | Moves on the way out, with a clamp kept in the ledger | Receipts, retry ids and the checksum all speak of (epoch, seq), and a second numbering would have touched each. Weighed on paper only. |
 | A name is taken when it lands | When an epoch is enrolled for it | A reservation needs waiting, and a way to end it. The loser of a race only asks for another epoch. |
 | A debt is a producer, closed or enrolled for the purpose | A new kind of row | The minimum, the status, `declare-lost --epoch` and the manifests need nothing new. |

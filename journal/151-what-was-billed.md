@@ -16,5 +16,9 @@ checkpoints and rewinds treat them alike. Any replica names them, in requests of
 **Without the record**, the old questions become a declared loss. The simulation runs one recovery in five that way, and only there keeps its excuse for an image that the
 survivor never heard of landing in a closed window.
 
+**Two faults that the audit found and the simulation had not.** With the bills of a biller that was behind, unbilled events were moved only up to its last window, below a
+watermark that readers had seen. I had restated the simulation's check in terms of the biller, and so lost the half about readers; it has both again. And without the bills, an event
+saved after its journal had met the recovered cell was doubted like the older ones. The journal now records that meeting.
+
 **Open.** A window that `--by-tenant` has closed for only some tenants is not in the record, so the record is refused while there is one. That is likeliest just when a host is absent.
 The cost of naming at the close has not been measured with thousands of hosts.

@@ -164,6 +164,9 @@ func (a *admission) canLand(c *claim, missing runs.Set) bool {
 
 // owe enrols a closed epoch for those of the missing events that no epoch owes yet.
 func (a *admission) owe(c *claim, missing runs.Set) {
+	if len(missing) == 0 {
+		return
+	}
 	for _, p := range a.draft.head.Epochs(a.hello.Host) {
 		missing = missing.Without(p.Owes)
 	}
