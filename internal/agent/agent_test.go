@@ -19,6 +19,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/host"
+	"github.com/larchpoint/plimsoll/host/hostmetrics"
 	"github.com/larchpoint/plimsoll/internal/agent/decode"
 	"github.com/larchpoint/plimsoll/internal/sys/certs"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
@@ -57,7 +58,7 @@ func TestP1SavedEventsLandAndRetriesAreRecognizedAfterARestart(t *testing.T) {
 	var metrics string
 	testkit.OK(r.call("GET", "/metrics", nil, &metrics))
 	for _, line := range []string{"saved_events_total 5000", "unlanded_events 0", `refusals_total{code="invalid"} 1`} {
-		if !strings.Contains(metrics, metricPrefix+line+"\n") {
+		if !strings.Contains(metrics, hostmetrics.Prefix+line+"\n") {
 			t.Errorf("the metrics lack %s", line)
 		}
 	}
