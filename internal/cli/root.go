@@ -89,6 +89,7 @@ func run(ctx context.Context, grammar any, args []string, in io.Reader, out, err
 		kong.Name("plimsoll"),
 		kong.Description("Ships usage events from hosts to billing, exactly once and in order, and proves when an hour is complete."),
 		kong.Embed(&global), kong.DefaultEnvars("PLIMSOLL"), kong.PostBuild(ignoreEmptyVariables), kong.Resolvers(&file),
+		durationMapper, timeMapper,
 		kong.Vars{"version": "plimsoll " + release.Version()}, kong.Writers(out, errs),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.Exit(func(int) { finished = true }),
 	)

@@ -1,8 +1,13 @@
 package opstest
 
 import (
+	"io"
+	"net"
 	"regexp"
+	"strings"
 	"testing"
+
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // The store's own tests do the same for a replica.
@@ -21,5 +26,24 @@ func TestAlertsAndDocsNameOnlyMetricsThatTheOtherServicesHave(t *testing.T) {
 		for _, metric := range found {
 			l.await("\n"+metric[1], func() string { return get(servedAt[metric[2]], "/metrics") })
 		}
+	}
+}
+
+// That is how HAProxy checks.
+func TestEveryServerAnswersAHealthCheckThatHasNoHost(t *testing.T) {
+	l := newLab(t)
+	agent, biller := l.freeAddr(), l.freeAddr()
+	l.machine("h").boot(l.store, "--metrics-listen", agent)
+	l.startBiller("--metrics-listen", biller)
+	for _, addr := range append(strings.Split(l.store, ","), agent, biller, l.rescuer("true").metrics) {
+		l.await("HTTP/1.0 200 OK", func() string {
+			conn, err := net.Dial("tcp", addr)
+			if err != nil {
+				return err.Error()
+			}
+			defer conn.Close()
+			testkit.Must(io.WriteString(conn, "GET /readyz HTTP/1.0\r\n\r\n"))
+			return string(testkit.Must(io.ReadAll(conn)))
+		})
 	}
 }
