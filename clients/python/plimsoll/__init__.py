@@ -1,0 +1,12 @@
+"""Records sandboxes' usage through a Plimsoll agent, and reads a cell."""
+
+from .agent import Agent
+from .cell import Cell, Page, Window
+from .events import Event, Name, Sandbox
+from .lifecycle import Change, Size, Step
+from .tracker import Tracker
+from .transport import Error, tls_context
+
+__all__ = [
+    "Agent", "Cell", "Change", "Error", "Event", "Name", "Page", "Sandbox", "Size", "Step", "Tracker", "Window", "tls_context",
+]

@@ -1,0 +1,56 @@
+"""The API's objects and times."""
+
+from datetime import UTC, datetime, timedelta
+from typing import NamedTuple, NotRequired, TypedDict
+
+_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+MICROSECOND = timedelta(microseconds=1)
+
+
+class Name(NamedTuple):
+    """Identifies a sandbox."""
+
+    tenant: str
+    sandbox: str
+
+
+class Event(TypedDict):
+    """An event as docs/api.md describes it. The last five fields are for readers only."""
+
+    type: str
+    tenant: str
+    sandbox: str
+    id: NotRequired[str]
+    time: NotRequired[str]
+    values: NotRequired[dict[str, int]]
+    labels: NotRequired[dict[str, str]]
+    host: NotRequired[str]
+    epoch: NotRequired[int]
+    seq: NotRequired[int]
+    reported_time: NotRequired[str]
+    clock_fault: NotRequired[bool]
+
+
+class Sandbox(TypedDict):
+    """One that the journal takes to be running."""
+
+    tenant: str
+    sandbox: str
+    last_event: str
+    time: str
+    vcpu_milli: NotRequired[int]
+    memory_mib: NotRequired[int]
+    lease_ms: NotRequired[int]
+    ended: NotRequired[str]
+
+
+def micros(time: datetime | str) -> int:
+    """Microseconds since 1970."""
+    parsed = datetime.fromisoformat(time) if isinstance(time, str) else time
+    if parsed.utcoffset() is None:
+        raise ValueError(f"{time} has no time zone: use datetime.now(UTC)")
+    return (parsed - _EPOCH) // MICROSECOND
+
+
+def from_micros(time: int) -> datetime:
+    return _EPOCH + time * MICROSECOND

@@ -1,0 +1,67 @@
+"""One JSON request, over a socket or a port."""
+
+import http.client
+import json
+import os
+import socket
+import ssl
+from typing import Any
+
+RETRY_PAUSE = 0.1  # seconds
+
+
+class Error(Exception):
+    """A failed request. code is one of the API's, and "unavailable" if nothing answered."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(message)
+        self.code = code
+
+
+def tls_context(tls_dir: str) -> ssl.SSLContext:
+    """Mutual TLS, from a directory that `plimsoll certs issue` wrote."""
+    context = ssl.create_default_context(cafile=os.path.join(tls_dir, "ca.pem"))
+    context.load_cert_chain(os.path.join(tls_dir, "cert.pem"), os.path.join(tls_dir, "key.pem"))
+    return context
+
+
+class _UnixConnection(http.client.HTTPConnection):
+    def __init__(self, path: str, timeout: float) -> None:
+        super().__init__("localhost", timeout=timeout)
+        self._path = path
+
+    def connect(self) -> None:
+        self.sock = socket.socket(socket.AF_UNIX)
+        self.sock.settimeout(self.timeout)
+        self.sock.connect(self._path)
+
+
+def _connection(address: str, tls: ssl.SSLContext | None, timeout: float) -> http.client.HTTPConnection:
+    if "/" in address or ":" not in address:
+        return _UnixConnection(os.path.join(address, "agent.sock") if os.path.isdir(address) else address, timeout)
+    if tls:
+        return http.client.HTTPSConnection(address, timeout=timeout, context=tls)
+    return http.client.HTTPConnection(address, timeout=timeout)
+
+
+def call(
+    address: str, tls: ssl.SSLContext | None, method: str, path: str, body: object = None,
+    headers: dict[str, str] | None = None, timeout: float = 10,
+) -> tuple[Any, http.client.HTTPMessage]:
+    """Returns the reply and its headers, or raises Error."""
+    connection = _connection(address, tls, timeout)
+    try:
+        connection.request(method, path, None if body is None else json.dumps(body).encode(), headers or {})
+        response = connection.getresponse()
+        text = response.read()
+    except (OSError, http.client.HTTPException) as failure:
+        raise Error("unavailable", f"{address}: {failure}") from failure
+    finally:
+        connection.close()
+    try:
+        reply = json.loads(text)
+    except ValueError as failure:
+        raise Error("unavailable", f"{address}: status {response.status}: {text[:200]!r}") from failure
+    if response.status != 200:
+        raise Error(reply["error"]["code"], reply["error"]["message"])
+    return reply, response.headers

@@ -1,0 +1,96 @@
+// Daemon is a sandbox daemon whose bills survive its crashes. It takes orders as lines of JSON, and
+// answers each once it is saved. Kill it at any moment, and start it again.
+//
+//	plimsoll up &
+//	go run ./examples/daemon --dir /tmp/usage --runtime /tmp/sandboxes
+//	{"tenant": "acme", "sandbox": "sb-1", "step": "start", "vcpu_milli": 2000}
+//	{"tenant": "acme", "sandbox": "sb-1", "step": "end", "meters": {"egress": 512}}
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/larchpoint/plimsoll/host"
+)
+
+func main() {
+	name := flag.String("host", "example", "this host's name")
+	dir := flag.String("dir", "usage", "the journal's directory")
+	store := flag.String("store", "127.0.0.1:7401", "the cell's replicas, separated by commas")
+	sandboxes := flag.String("runtime", "sandboxes", "the directory that stands in for a runtime")
+	lease := flag.Duration("lease", 30*time.Second, "the most that a customer overpays if this host is destroyed")
+	flag.Parse()
+	options := host.Options{Host: *name, Dir: *dir, Replicas: strings.Split(*store, ",")}
+	if err := serve(context.Background(), options, runtime(*sandboxes), *lease); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func serve(ctx context.Context, options host.Options, sandboxes runtime, lease time.Duration) (err error) {
+	journal, err := host.OpenWhenFree(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, journal.Close()) }()
+	if err := errors.Join(journal.WaitEnrolled(ctx), os.MkdirAll(string(sandboxes), 0o700)); err != nil {
+		return err
+	}
+	history, err := sandboxes.history()
+	if err != nil {
+		return err
+	}
+
+	// These sandboxes stop only when told to. One that is being changed is not renewed until that is recorded.
+	var changing sync.Mutex
+	alive := func(host.Name) bool {
+		changing.Lock()
+		defer changing.Unlock()
+		return true
+	}
+	tracker, err := host.Track(ctx, journal, host.TrackOptions{History: history, Lease: lease, Alive: alive})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, tracker.Close(ctx)) }()
+	for _, c := range history {
+		if err := forgetIfEnded(sandboxes, c); err != nil {
+			return err
+		}
+	}
+	fmt.Println("ready")
+
+	return eachChange(os.Stdin, func(c host.Change) error {
+		changing.Lock()
+		defer changing.Unlock()
+		c.At = time.Now()
+		if err := c.Check(); err != nil {
+			fmt.Println("refused:", err)
+			return nil
+		}
+		if err := sandboxes.do(c); err != nil {
+			return err
+		}
+		if err := tracker.Record(ctx, c); err != nil { // anything but a refusal is retried
+			fmt.Println("refused:", err)
+			return nil
+		}
+		fmt.Println("saved")
+		return forgetIfEnded(sandboxes, c)
+	})
+}
+
+// forgetIfEnded takes a change that is saved.
+func forgetIfEnded(sandboxes runtime, c host.Change) error {
+	if c.Step != host.End {
+		return nil
+	}
+	return sandboxes.forget(c.Name)
+}

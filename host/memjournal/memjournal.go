@@ -1,0 +1,131 @@
+// Package memjournal is a journal in memory, for a daemon's own tests. It needs no cell, disk or port.
+//
+// It runs the real journal's code, so it checks, stamps and deduplicates events and lists sandboxes
+// as that does. It promises a cell nothing, so an event from the past keeps its time. It starts no
+// goroutine and reads the time package's clock, so it works under testing/synctest.
+package memjournal
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/host"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/agent/producer"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+)
+
+// Journal is a host.Recorder. Its methods may be called concurrently.
+type Journal struct {
+	mu      sync.Mutex
+	disk    *memdisk.FS
+	journal *journal.Journal
+	booted  time.Time
+	failure error
+	saved   []event.Event
+}
+
+// New returns an empty journal that is enrolled.
+func New() *Journal {
+	j := &Journal{disk: memdisk.New(0)}
+	j.boot()
+	now := j.now()
+	must(j.journal.Begin(1, 1, now.Wall.Add(-journal.DefaultMaxLate), now))
+	j.checkClock()
+	return j
+}
+
+// must is for what a disk in memory cannot make fail.
+func must(err error) {
+	if err != nil {
+		panic("memjournal: " + err.Error())
+	}
+}
+
+func (j *Journal) now() clock.Now {
+	return clock.Now{Wall: event.TimeOf(time.Now()), Boot: time.Since(j.booted)}
+}
+
+func (j *Journal) boot() {
+	j.booted = time.Now()
+	opened, err := journal.Open(journal.Options{
+		FS: j.disk, Dir: "/journal", Host: "test", BootID: rand.Text(), Rand: rand.Reader,
+		Grace: journal.DefaultMaxLate, MaxSkew: producer.DefaultMaxSkew, MaxLate: journal.DefaultMaxLate,
+	}, j.now())
+	must(err)
+	j.journal = opened
+}
+
+// checkClock tells the journal that its clock is right, as a cell's welcome would.
+func (j *Journal) checkClock() {
+	now := j.now()
+	must(j.journal.Settle(journal.CellTime{Time: now.Wall, Doubt: clock.Agreed}, journal.ShiftLimits{}, now))
+}
+
+// Append is host.Journal's.
+func (j *Journal) Append(ctx context.Context, events []event.Event) ([]host.Saved, error) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	if j.failure != nil {
+		return nil, j.failure
+	}
+	if err := journal.Check(events); err != nil {
+		return nil, err
+	}
+	results := make([]host.Saved, len(events))
+	if _, err := j.journal.Append(events, results, j.now()); err != nil {
+		return nil, err
+	}
+	j.journal.Flush()
+	if job := j.journal.NextIDJob(); job != nil {
+		job.Run()
+		must(job.Finish())
+	}
+	for i, result := range results {
+		if !result.Duplicate {
+			e := events[i].Clone()
+			e.Time = result.Time
+			j.saved = append(j.saved, e)
+		}
+	}
+	return results, nil
+}
+
+// Running is host.Journal's.
+func (j *Journal) Running() host.Running {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.journal.Running()
+}
+
+// Events returns what has been saved, in order, with the times that the journal gave.
+func (j *Journal) Events() []event.Event {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return slices.Clone(j.saved)
+}
+
+// Fail makes every append return err and save nothing, until it is called with nil.
+func (j *Journal) Fail(err error) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.failure = err
+}
+
+// Reboot takes the machine down now and brings it back, so that its sandboxes are listed as Ended.
+func (j *Journal) Reboot() {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.journal.NoteAlive(j.now())
+	must(j.journal.Close())
+	j.boot()
+	j.checkClock()
+}
