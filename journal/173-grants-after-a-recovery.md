@@ -22,12 +22,13 @@ It leaves the host to tell three kinds of unlanded event apart:
 | The first seeds | A claim that had waited was stamped by counting back from the present, and raised to the floor with no mark. It was a microsecond off, or just after a crash as much as the floor's lead. | The call keeps its first reading. |
 | 4 seeds of 10,000 | After a failed sync, the journal released a grant whose event a restart then found on the disk. | A journal that has stopped writing releases nothing. |
 | 1 of those seeds | An ask that was slow on an old connection landed after the next welcome, and the host never heard of it. We had guarded only against late releases, since "an ask is always safe". It is safe, and it leaks. | Only the latest connection may do either. |
+| 1 seed of 6,000 | A clone had landed an event under its own grant. After a recovery the original, which had none, moved it up, and it was billed twice. | An event in the biller's record is never moved. |
 | Spin | `*` could be released while a tenant's grant was in use and had not been given again. The code allowed it only for an idle grant whose ask was on its way. | Such a grant keeps `*`. |
 
-Two more of those seeds were the checker's fault. One clone of a disk released a grant that another had used, and it had not expected a move within an epoch.
+Two more of the 10,000 were the checker's fault. One clone of a disk released a grant that another had used, and it had not expected a move within an epoch.
 
 ## What is left
 
-A biller's record, as a recovery takes it, covers whole windows. So a branch that is planned in the new life cannot tell which of its events were on a
-tenant's early row, and may put one into a window that was final for that tenant. It takes a fork, a recovery and an absence at once, and
-docs/promises.md says so. Closing it needs the early rows' events in that record.
+A biller's record, as a recovery takes it, covers whole windows, so it cannot be used while some are closed for only some tenants. The
+recovery's watermark is then the frontier, and all that an absent host saved before it is in doubt. That lands in place after the
+confirmation, unless the host has ever forked, in which case its loss is declared. Closing that needs the early rows' events in the record.

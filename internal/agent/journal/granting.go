@@ -11,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -42,6 +43,7 @@ type granting struct {
 	filed   bool // the epoch has had a file
 	syncing bool
 	waiting []*Call
+	billed  runs.Ranges // as of the last welcome
 	sweptAt time.Duration
 	// closeActive asks the next commit to begin a segment, so that Place can rewrite the last.
 	closeActive bool

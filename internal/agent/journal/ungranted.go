@@ -4,6 +4,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
 	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -16,11 +17,16 @@ import (
 // earliest that the store takes for its tenant.
 func (j *Journal) grantFloor(seq event.Seq, tenant string, stored event.Time) event.Time {
 	t := j.granting.table
-	if t == nil || seq <= max(t.Settled(), j.reached) { // it has landed before, perhaps in another life of the cell
+	// An event that has landed in an earlier life of the cell needs nothing more to land again.
+	if t == nil || seq <= max(t.Settled(), j.reached) || j.granting.billed.Has(seq) {
 		return stored
 	}
 	return max(stored, t.From(tenant))
 }
+
+// NoteBilled takes the events that a recovered cell knows to have been billed. A copy of the journal may
+// have landed them under a grant that this one never had.
+func (j *Journal) NoteBilled(events runs.Ranges) { j.granting.billed = events }
 
 // Shippable is Read for the epoch's owner, which has promised bound. The batch ends before the first
 // event that has to wait for a grant, and so may be empty. Any that are needed are asked for.
@@ -56,15 +62,15 @@ func (j *Journal) Shippable(after Position, through event.Seq, bound event.Time,
 	case !early:
 		return Batch{End: after}, nil
 	}
-	if moved, err := j.moveUpToGrants(after.Seq, now); !moved {
+	if moved, err := j.moveUpToGrants(after.Seq, through, now); !moved {
 		return Batch{End: after}, err
 	}
 	return j.Shippable(after, through, bound, now)
 }
 
-// moveUpToGrants rewrites the segment that holds the event after seq. It does nothing until all of that
-// segment's events have grants, so that once is enough.
-func (j *Journal) moveUpToGrants(after event.Seq, now clock.Now) (moved bool, err error) {
+// moveUpToGrants rewrites the segment that holds the next event, and moves none beyond through. It does
+// nothing until all of those have grants, so that once is enough.
+func (j *Journal) moveUpToGrants(after, through event.Seq, now clock.Now) (moved bool, err error) {
 	t, s := j.granting.table, j.from(after)[0]
 	if s == j.active() && j.committing {
 		j.granting.closeActive = true
@@ -90,7 +96,7 @@ func (j *Journal) moveUpToGrants(after event.Seq, now clock.Now) (moved bool, er
 		for i, e := range c.All() {
 			seq := r.first + event.Seq(i)
 			switch floor := j.grantFloor(seq, e.Tenant, t.StoredFrom(e.Tenant)); {
-			case seq <= after || e.Time >= floor:
+			case seq <= after || seq > through || e.Time >= floor:
 			case floor == grants.Never:
 				granted = false
 				t.Use(e.Tenant, j.assigned, now.Boot)

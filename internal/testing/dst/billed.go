@@ -71,7 +71,7 @@ func (h *history) checkBilledOnce(f *fact, at place) {
 	// Where the biller's record does not reach, a block-level image that the survivor never heard of
 	// leaves the cell as it would be after a recovery whose watermark was too high.
 	forked := slices.ContainsFunc(h.producers, func(p *producer) bool { return p.Host == at.Host && p.branch })
-	closed, sealed := at.time < h.billedBefore(), at.time < h.id.Published.Window(window)
+	closed, sealed := at.time < h.billedBefore(), at.time < h.closedFor(f.event.Tenant).Window(window)
 	traceless := (h.check.bills.withheld || !closed) && f.host.cloned && !forked
 	switch {
 	case h.wasBilled(f) && !closed:
