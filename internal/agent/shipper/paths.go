@@ -28,22 +28,18 @@ type paths struct {
 	named       string                   // the leader, according to the last refusal
 	missedSince map[string]time.Duration // for each replica that has not answered since the leader last did
 
-	relay string // the follower that is to take the backlog, from its choice until the attempt has ended
-
 	// Of the present connection.
-	chosen        bool // whether to relay
-	spareToLeader bool
-	carriedTo     string // the leader, if a follower carries it
-	inReach       bool   // a spare has since been opened to that leader
-	members       []string
-	copyTo        []string
-	sparesAt      time.Duration
+	carriedTo string // the leader, if a follower carries it
+	inReach   bool   // a spare has since been opened to that leader
+	members   []string
+	copyTo    []string
+	sparesAt  time.Duration
 }
 
 // wantsCarrying reports whether the followers go on naming a leader that does not answer this host.
 func (r *route) wantsCarrying(now time.Duration) bool {
 	since, missed := r.missedSince[r.named]
-	return r.relay != "" || missed && r.named != r.current && now-since >= carryAfterDial*r.dialPatience()
+	return missed && r.named != r.current && now-since >= carryAfterDial*r.dialPatience()
 }
 
 // hearPaths takes each message from the store.
@@ -62,13 +58,6 @@ func (r *route) hearPaths(down *wire.Down, now time.Duration) {
 		r.sparesAt = now
 	}
 	r.copyTo = down.CopyTo
-	if len(r.copyTo) > 0 && r.carriedTo == "" && !r.chosen {
-		r.chosen = true
-		if turn := int(r.jitter(time.Duration(len(r.copyTo) + 1))); turn < len(r.copyTo) {
-			r.relay, r.inReach = r.copyTo[turn], true
-		}
-	}
-	r.inReach = r.inReach || r.spareToLeader && len(r.copyTo) == 0
 }
 
 func sparesPeriod(pace time.Duration) time.Duration { return sparesEvery + sparesPerPace*pace }
@@ -86,9 +75,7 @@ func (r *route) endPaths(cause error, got reply, welcomed bool, now time.Duratio
 	} else if _, missed := next.missedSince[r.current]; !missed {
 		next.missedSince[r.current] = now
 	}
-	if backToLeader && r.carriedTo == "" {
-		r.current, next.relay = r.relay, r.relay
-	} else if backToLeader {
+	if backToLeader {
 		r.current = r.carriedTo
 	}
 	r.paths = next
@@ -105,7 +92,7 @@ func (r *route) Spares(now clock.Now) (addrs []string, due bool) {
 }
 
 // SpareOpened takes the news that a replica has completed a handshake.
-func (r *route) SpareOpened(addr string) { r.spareToLeader = r.spareToLeader || addr == r.carriedTo }
+func (r *route) SpareOpened(addr string) { r.inReach = r.inReach || addr == r.carriedTo }
 
 // LeavesSpare reports whether a message that ends an attempt leaves its connection fit to be a spare.
 func (r *route) LeavesSpare(down *wire.Down) bool {
@@ -115,7 +102,7 @@ func (r *route) LeavesSpare(down *wire.Down) bool {
 // Copy offers a message's block to the spares that the leader has named, and notes in the message
 // which took it. Call it before the message is sent.
 func (r *route) Copy(up *wire.Up, offer func(addr string, block []byte) bool) {
-	if !up.GetBatch().GetBacklog() || r.chosen || r.carriedTo != "" { // the follower copies it
+	if !up.GetBatch().GetBacklog() {
 		return
 	}
 	for _, addr := range r.copyTo {
