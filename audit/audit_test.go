@@ -306,6 +306,32 @@ var forgeries = map[string]func(r *record){
 		r.stories(func(s *story) { list.Tenants = append(list.Tenants, s.Tenant) })
 		r.add(line{Running: list})
 	},
+	"P10 nothing late": func(r *record) {
+		r.follow(page{Watermark: r.final().Watermark, Early: &early{Frontier: now() + hour}})
+		r.follow(page{Watermark: r.final().Watermark, Events: []usage{{Time: now()}}})
+	},
+	"P10 nothing late: a query": func(r *record) {
+		r.follow(page{Watermark: r.final().Watermark, PromisedTo: &tenantMark{"x", now() + hour}})
+		r.follow(page{Watermark: r.final().Watermark, Events: []usage{{Tenant: "x", Time: now()}}})
+	},
+	"P10 never falls": func(r *record) {
+		r.follow(page{Early: &early{Frontier: 2 * window}})
+		r.follow(page{Early: &early{Frontier: 2 * window, Held: map[string]micros{"x": window}}})
+	},
+	"P10 never falls: a query": func(r *record) {
+		r.add(line{TenantMark: &tenantMark{"x", 2}})
+		r.add(line{TenantMark: &tenantMark{"x", 1}})
+	},
+	"P10 early counts":                        func(r *record) { r.follow(page{Early: &early{Frontier: now()}}) },
+	"append replies: no grant without grants": func(r *record) { call := r.saved().Append; call.Status, call.NoGrant = 409, true },
+	"P1 as acknowledged: a take is moved to its grant": func(r *record) {
+		r.add(line{Fault: &fault{Kind: faultGrants}})
+		r.landed(func(e *usage) {
+			if e.isTake() && e.Reported == 0 {
+				e.Reported, e.Time = e.Time, e.Time-e.Time%window+window
+			}
+		})
+	},
 	"complete: all are excused": func(r *record) { r.stories(func(s *story) { s.Excuse = "x" }) },
 	"stamps not moved: lifted with no crash": func(r *record) {
 		e := r.final().Events[0]

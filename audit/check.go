@@ -53,6 +53,7 @@ type cellCheck struct {
 	*verdict
 	name   string
 	lines  []line
+	window micros           // its length
 	faults map[fault]micros // when each was last recorded
 	// crashes gives when each host's agents were killed. It is nil if the faults came from outside, with no record.
 	crashes map[string][]micros
@@ -89,7 +90,12 @@ func check(lines []line) *verdict {
 	}
 	var cells []*cellCheck
 	for _, name := range slices.Sorted(maps.Keys(byCell)) {
-		c := &cellCheck{verdict: v, name: name, lines: byCell[name], faults: faults, crashes: crashes}
+		c := &cellCheck{verdict: v, name: name, lines: byCell[name], faults: faults, crashes: crashes, window: window}
+		for _, l := range c.lines {
+			if l.Window != nil {
+				c.window = l.Window.End - l.Window.Start
+			}
+		}
 		if c.checkPasses() {
 			c.checkSamples()
 			c.checkWindows()
@@ -98,6 +104,7 @@ func check(lines []line) *verdict {
 			c.checkLeaving()
 			c.checkAppends()
 			c.checkQueries()
+			c.checkTenantQueries()
 			c.checkStalls()
 			c.checkHolders()
 			c.checkDepartures()
@@ -127,12 +134,13 @@ type walk struct {
 	events          []usage
 	notices         []notice
 	ends            map[string]int // how many events lie before each cursor
-	watermark       micros         // the highest that was published for what it has read
+	tenants         tenantMarks
+	watermark       micros // the highest that was published for what it has read
 	final, diverged bool
 }
 
 func (c *cellCheck) replay(name string, pages []*page) *walk {
-	w := &walk{name: name, ends: map[string]int{}}
+	w := &walk{name: name, ends: map[string]int{}, tenants: tenantMarks{own: map[string]micros{}}}
 	var last micros
 	seqs, states := map[producer]uint64{}, map[producer]string{}
 	for _, p := range pages {
@@ -144,6 +152,9 @@ func (c *cellCheck) replay(name string, pages []*page) *walk {
 			who := e.producer()
 			c.expect("P2 no gap", e.Seq == seqs[who]+1, "%s: %v has seq %d after %d", name, who, e.Seq, seqs[who])
 			c.expect("P5 nothing late", e.Time >= w.watermark, "%s: %v seq %d at %v came after watermark %v", name, who, e.Seq, e.Time, w.watermark)
+			if mark := w.tenants.of(e.Tenant); mark > w.watermark {
+				c.expect("P10 nothing late", e.Time >= mark, "%s: %+v came after its tenant's watermark %v", name, e, mark)
+			}
 			c.expect("P6 gone for good", states[who] != "retired" && states[who] != "lost", "%s: %v seq %d came after it left", name, who, e.Seq)
 			seqs[who] = e.Seq
 		}
@@ -157,6 +168,7 @@ func (c *cellCheck) replay(name string, pages []*page) *walk {
 		last, w.watermark, w.final = p.Watermark, max(w.watermark, p.Watermark, p.Promised), p.Final
 		w.events, w.notices = append(w.events, p.Events...), append(w.notices, p.Notices...)
 		w.ends[p.Cursor] = len(w.events)
+		c.takeMarks(w, p)
 	}
 	return w
 }
@@ -231,7 +243,7 @@ func (c *cellCheck) compare(w, final *walk) {
 		if seen := unmatched[at]; seen != nil {
 			c.expect("P3 same event", reflect.DeepEqual(seen, e), "%s read %+v, and the final reading %+v", w.name, seen, e)
 		} else {
-			c.expect("P5 nothing missed", e.Time >= w.watermark, "%s had watermark %v without %v at %v", w.name, w.watermark, at, e.Time)
+			c.expect("P5 nothing missed", e.Time >= max(w.watermark, w.tenants.of(e.Tenant)), "%s had watermark %v, and %v for the tenant, without %v at %v", w.name, w.watermark, w.tenants.of(e.Tenant), at, e.Time)
 		}
 		if delete(unmatched, at); i < len(w.events) && !w.diverged {
 			c.expect("P3 same order", w.events[i].producer() == at.producer && w.events[i].Seq == e.Seq, "%s differs at event %d", w.name, i)

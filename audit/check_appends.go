@@ -20,6 +20,7 @@ type written struct {
 	got     micros // the first receipt
 	receipt *receipt
 	counted bool // a reply with counts said that it was saved
+	granted bool // a take that no try sent with ?ungranted=save
 	held    bool // saved under a live hold
 	unsure  bool // some try had no clear answer
 	open    int  // tries whose end was not recorded
@@ -42,14 +43,16 @@ func (c *cellCheck) collectAppends() map[string]*written {
 			continue
 		}
 		saved := call.Status == http.StatusOK
-		c.expect("append replies", saved && (call.Counts != nil || len(call.Saved) == len(call.Events)) || slices.Contains([]int{inFlight, 0, 410, 500, 503, 507}, call.Status),
+		c.expect("append replies", saved && (call.Counts != nil || len(call.Saved) == len(call.Events)) || call.NoGrant && !call.Ungranted && c.had(faultGrants, "") ||
+			slices.Contains([]int{inFlight, 0, 410, 500, 503, 507}, call.Status),
 			"%s got %d and %d receipts for %d good events, the first %s", l.Client, call.Status, len(call.Saved), len(call.Events), call.Events[0].token())
 		for i := range call.Events {
 			e := &call.Events[i]
 			if all[e.token()] == nil {
-				all[e.token()] = &written{usage: e, call: call, writer: l.Client, sent: l.Sent, landed: -1}
+				all[e.token()] = &written{usage: e, call: call, writer: l.Client, sent: l.Sent, granted: e.isTake(), landed: -1}
 			}
 			w := all[e.token()]
+			w.granted = w.granted && !call.Ungranted
 			if e.Time != w.Time {
 				w.retry = e
 			}
@@ -97,8 +100,11 @@ func (c *cellCheck) leftOut(w *written) bool {
 
 // forced reports whether a fork had to move an event, because the watermark had passed the time it was promised.
 // After `cell recover`, that may have been the watermark of the earlier life.
+// With grants a new epoch starts at the frontier, which is the end of a window.
 func (c *cellCheck) forced(w *written, promised micros) bool {
-	return c.forked(w.call.Host) && !c.had(faultTogether, w.call.Host) && (c.recovered() || promised < c.watermarkAbove(w.landed))
+	landed := c.events[w.landed].Time
+	pastFrontier := c.had(faultGrants, "") && promised < landed-landed%c.window
+	return c.forked(w.call.Host) && !c.had(faultTogether, w.call.Host) && (c.recovered() || pastFrontier || promised < c.watermarkAbove(w.landed))
 }
 
 func (c *cellCheck) checkAppends() {
@@ -147,7 +153,7 @@ func (c *cellCheck) checkMovedCounts(all map[string]*written) {
 		if call := l.Append; call != nil && call.Counts != nil && call.Counts.Saved > 0 && !c.forked(call.Host) {
 			moved, unknown := 0, 0
 			for _, e := range call.Events {
-				if at := all[e.token()].landed; at < 0 || c.events[at].ClockFault {
+				if at := all[e.token()].landed; at < 0 || c.events[at].ClockFault || c.movedToGrant(call.Host, c.events[at].Time) {
 					unknown++
 				} else if c.events[at].Reported != 0 {
 					moved++
@@ -171,7 +177,7 @@ func (c *cellCheck) checkLanded(w *written, e *usage) {
 	if w.retry != nil && w.retry.Time == cmp.Or(e.Reported, e.Time) {
 		w.usage = w.retry
 	}
-	c.expect("P1 same content", e.Host == w.call.Host && e.ID == w.ID && e.Type == w.Type && e.Tenant == w.Tenant && e.Sandbox == w.Sandbox &&
+	c.expect("P1 same content", e.Host == w.call.Host && (e.ID == w.ID || e.ID == "" && c.had(faultLocalIDs, "")) && e.Type == w.Type && e.Tenant == w.Tenant && e.Sandbox == w.Sandbox &&
 		maps.Equal(e.Values, w.Values) && maps.Equal(e.Labels, w.Labels), "sent %+v, read %+v", w.usage, e)
 	original, r := cmp.Or(e.Reported, e.Time), w.receipt
 	// Just after a crash the floor is ahead of the clock. It lifts stamps and holds, and says so.
@@ -191,12 +197,16 @@ func (c *cellCheck) checkLanded(w *written, e *usage) {
 		c.expect("stamps are true", w.sent-stampError < original && original < w.got+stampError, "%s was sent at %v, and stamped %v", e.token(), w.sent, original)
 	}
 	if w.asked() == 0 || w.held {
-		c.expect("stamps not moved", !r.Moved || lifted || w.held && c.forced(w, w.asked()), "%s: %+v", e.token(), r)
+		c.expect("stamps not moved", !r.Moved || lifted || c.movedToGrant(e.Host, r.Time) || w.held && c.forced(w, w.asked()), "%s: %+v", e.token(), r)
 	}
 	if c.forked(e.Host) && e.Epoch != r.Epoch {
 		c.expect("moves keep the time", e.Time >= r.Time && (original == cmp.Or(w.asked(), r.Time) || lifted), "saved as %+v, read as %+v", r, e)
-		c.expect("stamps not moved", e.Time == r.Time || c.forced(w, r.Time), "saved as %+v, and moved needlessly: %+v", r, e)
+		c.expect("stamps not moved", e.Time == r.Time || c.forced(w, r.Time) || c.movedToGrant(e.Host, e.Time), "saved as %+v, and moved needlessly: %+v", r, e)
 		return
+	}
+	if e.Time > r.Time && e.Reported != 0 && !w.granted && c.movedToGrant(e.Host, e.Time) {
+		c.expect("moves keep the time", r.Moved || original == r.Time, "saved as %+v, read as %+v", r, e)
+		r = &receipt{r.Epoch, r.Seq, e.Time, true, r.Duplicate}
 	}
 	c.expect("P1 as acknowledged", *r == receipt{e.Epoch, e.Seq, e.Time, e.Reported != 0, r.Duplicate}, "saved as %+v, read as %+v", r, e)
 }

@@ -88,7 +88,9 @@ func (v *verdict) checkBills(lines []line, windows []closedWindow, rows map[rowK
 		}
 	}
 	for key := range rows {
-		entry(r.want.rows, key)
+		if key.start < windows[len(windows)-1].End { // rows are listed after windows
+			entry(r.want.rows, key)
+		}
 	}
 	r.checkUnresolved(lines, cells)
 	r.checkRows()

@@ -19,10 +19,11 @@ const (
 	leastHeld = 0.25
 )
 
-// Two reasons why landed events cannot tell the truth. A story may give others.
+// Some reasons why landed events cannot tell the truth. A story may give others.
 const (
-	notLanded   = "not all landed"
-	stampedLate = "stamped late" // the daemon gave no time, and the agent was slow to stamp them, or did so out of order
+	claimedAgain = "claimed again after a contest"
+	notLanded    = "not all landed"
+	stampedLate  = "stamped late" // the daemon gave no time, and the agent was slow to stamp them, or did so out of order
 )
 
 // act is one event of a story. Its place must be from Earliest to Latest.
@@ -54,6 +55,7 @@ type story struct {
 // and why the events cannot tell the truth, if they cannot.
 func (v *verdict) measure(s *story, landed map[string]sited) (doubt int64, excuse string) {
 	latest := map[string]micros{}
+	prior, stops := map[string]sited{}, map[string]sited{} // each host's last event, and last stop
 	var adopted micros
 	for _, a := range s.Acts {
 		e, ok := landed[a.Token]
@@ -69,6 +71,12 @@ func (v *verdict) measure(s *story, landed map[string]sited) (doubt int64, excus
 			excuse = cmp.Or(excuse, stampedLate)
 		}
 		latest[e.Host] = e.at
+		if stop, stopped := stops[e.Host]; e.Type == "claim" && stopped && prior[e.Host].isTake() && journalOrder(stop, prior[e.Host]) > 0 {
+			excuse = cmp.Or(excuse, claimedAgain)
+		}
+		if prior[e.Host] = e; e.isStop() {
+			stops[e.Host] = e
+		}
 		if !e.isStop() && e.at < adopted {
 			excuse = cmp.Or(excuse, "aborted within the skew")
 		}

@@ -84,6 +84,11 @@ func statusOf(err error) int {
 	return http.StatusOK
 }
 
+func lacksGrant(err error) bool {
+	r, ok := errors.AsType[*refusal](err)
+	return ok && r.Code == "no_grant"
+}
+
 // call makes a GET, or a POST if there is a body.
 func (c *client) call(ctx context.Context, addr, path string, body, reply any) error {
 	if body == nil {

@@ -93,12 +93,14 @@ func (d *daemon) sandboxes() (listed listedSandboxes) {
 func (d *daemon) fail(outage func()) {
 	past, _ := d.state()
 	d.setCrashed(true)
+	d.sandboxes() // on a busy machine, an agent that has not answered may not be running
+	answered := now()
 	d.host.kill()
 	past.endedAt = now()
 	close(past.ended)
 	outage()
 	past.lastAlive = d.sandboxes().LastAlive
-	if past.lastAlive != 0 && (past.lastAlive < past.endedAt-aliveLag || past.lastAlive > past.endedAt) {
+	if past.lastAlive != 0 && (past.lastAlive < answered-aliveLag || past.lastAlive > past.endedAt) {
 		d.host.lab.broken("the agent of %s died at %v, and its last_alive is %v", d.host.host, past.endedAt, past.lastAlive)
 	}
 	close(past.reviewed)
@@ -162,14 +164,22 @@ func (d *daemon) try(r *report) (done bool) {
 	}
 	call := r.appendCall
 	entry := line{Client: fmt.Sprint(d.host.host, " daemon ", d.replaced), Cell: d.host.cell.name, Sent: now(), Append: &call}
-	err := d.agent.call(context.Background(), "localhost", "/v1/events", call.Events, &struct{ Saved *[]receipt }{&call.Saved})
+	path := "/v1/events"
+	if r.Ungranted {
+		path += "?ungranted=save"
+	}
+	err := d.agent.call(context.Background(), "localhost", path, call.Events, &struct{ Saved *[]receipt }{&call.Saved})
 	if errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ENOENT) {
 		return false // nothing was sent
 	}
-	call.Status, call.HoldLive = statusOf(err), r.stillHeld()
+	call.Status, call.NoGrant, call.HoldLive = statusOf(err), lacksGrant(err), r.stillHeld()
 	d.host.lab.rec.add(entry)
 	if call.Status == 0 || call.Status == http.StatusInternalServerError {
 		r.doubtful, r.journal = true, d.replaced
+	}
+	if call.NoGrant { // the sandbox is already running
+		r.Ungranted = true
+		return false
 	}
 	// A sealed journal may rejoin. Any other refusal below 500 is for good.
 	return call.Status != 0 && call.Status < 500 && call.Status != http.StatusGone

@@ -24,10 +24,10 @@ const patience = 90 * time.Second
 const window = 2 * second
 
 // withLives lists the scenarios that also run true lives. The others need a journal to stand still, or all of its callers to follow a copy.
-var withLives = []string{"daemons", "rescue", "autoscale", "upgrade", "storm", "return", "replicas", "minority", "rotate", "full", "recover", "recover-absent"}
+var withLives = []string{"daemons", "rescue", "autoscale", "absence", "upgrade", "storm", "return", "replicas", "minority", "rotate", "full", "recover", "recover-absent"}
 
 type runCommand struct {
-	Scenario string        `arg:"" enum:"return,replicas,forks,recover,recover-fork,recover-loss,recover-return,recover-wait,recover-absent,retire,twins,tail,full,guards,minority,rot,retention,rotate,daemons,rescue,autoscale,upgrade,storm" help:"One of ${enum}."`
+	Scenario string        `arg:"" enum:"return,replicas,forks,recover,recover-fork,recover-loss,recover-return,recover-wait,recover-absent,retire,twins,tail,full,guards,minority,rot,retention,rotate,daemons,rescue,autoscale,absence,upgrade,storm" help:"One of ${enum}."`
 	Plimsoll string        `default:"plimsoll" help:"The binary."`
 	Released string        `help:"For upgrade: the binary of the previous release."`
 	Dir      string        `required:"" help:"A new directory for data, logs and record.jsonl. Keep its name short: sockets go in it."`
@@ -37,6 +37,8 @@ type runCommand struct {
 	Hosts    int           `default:"8" help:"Hosts in each cell; at least 6."`
 	Rate     int           `default:"100" help:"Events a second on each host, at most."`
 	Lives    int           `default:"60" help:"Sandboxes that live true lives at once, in the scenarios that have them."`
+	Grants   bool          `help:"Run the agents with --grants, and the billers with --by-tenant. The scenario absence always does."`
+	LocalIDs bool          `name:"local-ids" help:"Run each agent with --local-ids at every other start."`
 	Seed     uint64        `default:"1" help:"Seeds the events and the faults."`
 	For      time.Duration `default:"1m" help:"The length of storm, daemons and autoscale."`
 }
@@ -122,6 +124,7 @@ func (c *runCommand) record(ctx context.Context) (_ []line, err error) {
 		return nil, errors.New("--released and the scenario upgrade go together")
 	}
 	l := &lab{runCommand: *c, net: &network{pids: map[string]int{}, cut: map[string]bool{}}}
+	l.Grants = l.Grants || l.Scenario == "absence"
 	if err := os.Mkdir(l.Dir, 0o755); err != nil {
 		return nil, err
 	}
@@ -148,6 +151,13 @@ func (l *lab) play() {
 	must(err)
 	l.DB = cmp.Or(l.DB, l.path("bills.db"))
 	tally := []string{"tally", "--db", l.DB, "--tls-dir", l.certify("reader", "billing")}
+	if l.Grants {
+		l.note(faultGrants, "")
+		tally = append(tally, "--by-tenant")
+	}
+	if l.LocalIDs {
+		l.note(faultLocalIDs, "")
+	}
 	var stops []func()
 	for i := range l.Cells {
 		c := l.newCell(fmt.Sprint("c", i))
@@ -158,7 +168,7 @@ func (l *lab) play() {
 			c.hosts = append(c.hosts, c.join())
 		}
 		l.cells, tally = append(l.cells, c), append(tally, "--store", strings.Join(c.addrs, ","))
-		stops = append(stops, l.background(watcher{c.addrs, l.path("tls/audit"), l.retains()}.record))
+		stops = append(stops, l.background(watcher{c.addrs, l.path("tls/audit"), l.Grants, l.retains()}.record))
 	}
 	// Two billers race for every window, one of them with the least memory allowed.
 	l.billers = []*process{{lab: l, name: "tally-a", args: tally}, {lab: l, name: "tally-b", args: slices.Concat(tally, []string{"--memory", "64MiB"})}}

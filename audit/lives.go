@@ -375,7 +375,7 @@ func (s *sandbox) step() {
 	case "repeated claim": // by a daemon that cannot tell whether it had reported the first
 		s.did(what)
 		if s.contested(here) {
-			s.excuse("claimed again after a contest")
+			s.excuse(claimedAgain)
 		}
 		s.runOn(here, s.say(here, saying{kind: "claim", terms: true}))
 	case "silence": // longer than the short lease

@@ -59,6 +59,8 @@ type checkCommand struct {
 	Forked    []string `help:"Hosts whose journals were cloned, restored or damaged, or came back after being declared lost."`
 	Declared  []string `help:"Hosts that an operator declared lost."`
 	Recovered []string `help:"Cells on which 'cell recover' was run."`
+	Grants    bool     `help:"The agents ran with --grants."`
+	LocalIDs  bool     `name:"local-ids" help:"Some ran with --local-ids."`
 }
 
 func (c *checkCommand) Run() error {
@@ -69,6 +71,11 @@ func (c *checkCommand) Run() error {
 	for kind, targets := range map[string][]string{faultDestroyed: c.Destroyed, faultForked: c.Forked, faultDeclared: c.Declared, faultRecovered: c.Recovered} {
 		for _, target := range targets {
 			lines = append(lines, line{Fault: &fault{Kind: kind, Target: target}})
+		}
+	}
+	for kind, given := range map[string]bool{faultGrants: c.Grants, faultLocalIDs: c.LocalIDs} {
+		if given {
+			lines = append(lines, line{Fault: &fault{Kind: kind}})
 		}
 	}
 	return check(lines).report(os.Stdout)

@@ -23,6 +23,7 @@ type process struct {
 	exited chan struct{}
 
 	upgraded bool
+	localIDs bool
 }
 
 func (p *process) dir() string { return p.lab.path(p.name) }
@@ -37,6 +38,9 @@ func (p *process) binary() string {
 func (p *process) start(extra ...string) {
 	l := p.lab
 	l.note("start", p.name)
+	if p.localIDs = !p.localIDs; p.localIDs && l.LocalIDs && p.host != "" {
+		extra = append(slices.Clip(extra), "--local-ids")
+	}
 	log, err := os.OpenFile(l.path(p.name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	must(err)
 	defer log.Close()

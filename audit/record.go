@@ -85,13 +85,15 @@ const inFlight = -1
 
 // appendCall is one try at saving a batch. Status is 0 if no reply came.
 type appendCall struct {
-	Host     string    `json:"host"`
-	Events   []usage   `json:"events"`
-	HoldTime micros    `json:"hold_time,omitempty"` // of the first event's hold
-	HoldLive bool      `json:"hold_live,omitempty"` // the hold cannot have lapsed
-	Status   int       `json:"status"`
-	Saved    []receipt `json:"saved,omitempty"`
-	Counts   *counts   `json:"counts,omitempty"` // in place of Saved, if the writer preferred that
+	Host      string    `json:"host"`
+	Events    []usage   `json:"events"`
+	HoldTime  micros    `json:"hold_time,omitempty"` // of the first event's hold
+	HoldLive  bool      `json:"hold_live,omitempty"` // the hold cannot have lapsed
+	Status    int       `json:"status"`
+	NoGrant   bool      `json:"no_grant,omitempty"`  // it was refused with that code
+	Ungranted bool      `json:"ungranted,omitempty"` // it was sent with ?ungranted=save
+	Saved     []receipt `json:"saved,omitempty"`
+	Counts    *counts   `json:"counts,omitempty"` // in place of Saved, if the writer preferred that
 }
 
 type counts struct {
@@ -111,13 +113,15 @@ type page struct {
 	Cursor    string   `json:"cursor"`
 	Watermark micros   `json:"watermark"`
 	Done      bool     `json:"done,omitempty"`
+	Early     *early   `json:"early,omitempty"`
 
 	// The rest is the recorder's.
-	Promised micros `json:"promised,omitempty"` // the watermark that a query gave with this page's end
-	Final    bool   `json:"final,omitempty"`    // ends a reading of the whole cell, made after the load
-	Refused  string `json:"refused,omitempty"`  // the code with which the cursor was refused
-	Sample   bool   `json:"sample,omitempty"`   // stands alone, and is no part of a pass
-	From     string `json:"from,omitempty"`     // the cursor that a sample was asked for
+	Promised   micros      `json:"promised,omitempty"`    // the watermark that a query gave with this page's end
+	PromisedTo *tenantMark `json:"promised_to,omitempty"` // or a query for one tenant
+	Final      bool        `json:"final,omitempty"`       // ends a reading of the whole cell, made after the load
+	Refused    string      `json:"refused,omitempty"`     // the code with which the cursor was refused
+	Sample     bool        `json:"sample,omitempty"`      // stands alone, and is no part of a pass
+	From       string      `json:"from,omitempty"`        // the cursor that a sample was asked for
 }
 
 // selection is what `plimsoll read --window` gave. An empty filter was not applied.
@@ -253,6 +257,9 @@ const (
 	faultForgotten = "forgotten" // the recovery lost landed events of this host, which could not send them again
 	faultFound     = "found"     // the recovered cell had all the events of that epoch before its loss could be declared again
 	faultDoubted   = "doubted"   // the recovery had no bills, and the host had been declared lost: what it saved before may be left out
+	faultGrants    = "grants"    // the agents run with --grants
+	faultSteady    = "steady"    // but this host stayed connected to a healthy cell
+	faultLocalIDs  = "local-ids" // some agents run with --local-ids
 	faultAway      = "away"      // the host's agent was gone from Sent to Got
 	faultCrashed   = "crashed"   // an agent of the host was killed
 	faultUpgraded  = "upgraded"  // the windows that end by Sent were closed by the previous release
@@ -288,6 +295,7 @@ type line struct {
 	Story     *story          `json:"story,omitempty"`
 	Running   *runningList    `json:"running,omitempty"`
 
+	TenantMark  *tenantMark   `json:"tenant_mark,omitempty"`
 	Adjustments *[]adjustment `json:"adjustments,omitempty"`
 	Unresolved  []unresolved  `json:"unresolved,omitempty"`
 	Explanation *explanation  `json:"explanation,omitempty"`

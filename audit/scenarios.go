@@ -13,7 +13,7 @@ import (
 var scenarios = map[string]func(*cell, *rand.Rand){
 	"return": massReturn, "replicas": breakReplicas, "forks": forks, "full": full, "guards": guards, "storm": storm,
 	"minority": minority, "rot": rot, "retention": retention, "rotate": rotate, "twins": twins, "tail": tail, "retire": retireHosts,
-	"daemons": daemons, "rescue": rescue, "autoscale": autoscale, "upgrade": upgrade,
+	"daemons": daemons, "rescue": rescue, "autoscale": autoscale, "absence": absence, "upgrade": upgrade,
 	"recover":        func(c *cell, rng *rand.Rand) { recoverCell(c, rng, missedNothing) },
 	"recover-fork":   func(c *cell, rng *rand.Rand) { recoverCell(c, rng, missedFork) },
 	"recover-loss":   func(c *cell, rng *rand.Rand) { recoverCell(c, rng, missedLoss) },

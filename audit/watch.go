@@ -20,12 +20,15 @@ const (
 	// impatience is how long a pager waits for a replica before it asks another.
 	impatience = 2 * time.Second
 	finalLimit = 3 * time.Minute
+	// latestTenants is from how many of the last events a tenant is drawn.
+	latestTenants = 1000
 )
 
 // watcher reads one cell in every way that HTTP offers, and records the replies.
 type watcher struct {
 	Store   []string `required:"" help:"Every replica of one cell."`
 	TLSDir  string   `name:"tls-dir" help:"A reader's certificate."`
+	Tenants bool     `help:"Hosts run with --grants. Also asks for tenants' watermarks."`
 	Retains bool     `help:"The cell's --retain is shorter than the run. Registers a reader named audit, and tries old cursors."`
 }
 
@@ -65,6 +68,9 @@ func (config watcher) record(ctx context.Context, rec *recorder) (err error) {
 		group.Go(func() { w.follow(ctx) })
 		group.Go(func() { w.hop(ctx) })
 	}
+	if w.Tenants && !w.Retains {
+		group.Go(func() { w.hopByTenant(ctx) })
+	}
 	for _, replica := range w.Store {
 		group.Go(func() { w.poll(ctx, replica) })
 	}
@@ -91,6 +97,8 @@ func (w *watch) line(replica string) line { return line{Cell: w.cell, Replica: r
 type pass struct {
 	name, cursor string
 	oldest       micros
+	tenants      []string    // of the latest events
+	promised     *tenantMark // with the cursor that it is reading up to
 }
 
 func (w *watch) newPass() pass {
@@ -116,10 +124,11 @@ func (w *watch) next(ctx context.Context, p *pass, replica string, limit int, go
 		return false, err
 	}
 	if goal != nil && l.Page.Done {
-		l.Page.Promised, l.Page.Final = goal.Watermark, final
+		l.Page.Promised, l.Page.PromisedTo, l.Page.Final = goal.Watermark, p.promised, final
 	}
 	for _, e := range l.Page.Events {
 		p.oldest = min(p.oldest, e.Time)
+		p.tenants = append(p.tenants[max(0, len(p.tenants)-latestTenants):], e.Tenant)
 	}
 	p.cursor = l.Page.Cursor
 	w.rec.add(l)

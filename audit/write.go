@@ -114,8 +114,8 @@ func (l *lane) try(call appendCall, stillHeld func() bool) int {
 		body.header.Set("Prefer", "return=minimal")
 		reply = &call.Counts
 	}
-	call.Status = statusOf(l.agent.call(context.Background(), "localhost", "/v1/events", body, reply))
-	call.HoldLive = stillHeld()
+	err := l.agent.call(context.Background(), "localhost", "/v1/events", body, reply)
+	call.Status, call.NoGrant, call.HoldLive = statusOf(err), lacksGrant(err), stillHeld()
 	l.rec.add(line{Client: l.name, Cell: l.Cell, Sent: sent, Append: &call})
 	return call.Status
 }
