@@ -28,4 +28,12 @@ type Bills struct {
 	From event.Time `json:"from"`
 	// Before is the end of the last window that was closed. Only the last part has it.
 	Before event.Time `json:"before,omitzero"`
+	// Word stands in place of the rest, for a biller that keeps no record.
+	Word *Word `json:"word,omitzero"`
+}
+
+// Word says that none of a producer's events after a seq was billed.
+type Word struct {
+	event.Producer
+	Through event.Seq `json:"through"`
 }

@@ -126,12 +126,13 @@ type cellRecoverCmd struct {
 	replicaFlags
 	Watermark *event.Time `help:"The highest watermark that any reader has seen, of the cell or of any tenant, in RFC 3339. Too high delays reads, and the future is refused; too low can change a billed window." placeholder:"TIME"`
 	Bills     string      `help:"The second step: the database of the stopped biller, as for its --db, which says exactly what was billed." placeholder:"PATH|URL"`
+	Billed    string      `help:"Only if a host asks for it: the last event of its epoch that may have been billed. Later ones land." placeholder:"HOST/EPOCH/SEQ"`
 	Confirm   bool        `help:"The last step: every host has reconnected or been adopted again, so the watermark may move."`
 }
 
 func (cmd *cellRecoverCmd) checkFlags() error {
 	steps := 0
-	for _, given := range []bool{cmd.Watermark != nil, cmd.Bills != "", cmd.Confirm} {
+	for _, given := range []bool{cmd.Watermark != nil, cmd.Bills != "", cmd.Billed != "", cmd.Confirm} {
 		if given {
 			steps++
 		}
@@ -150,6 +151,9 @@ func (cmd *cellRecoverCmd) checkFlags() error {
 }
 
 func (cmd *cellRecoverCmd) Run(ctx context.Context, c *console) error {
+	if cmd.Billed != "" {
+		return cmd.giveWord(ctx, c)
+	}
 	if cmd.Bills != "" {
 		return cmd.giveBills(ctx, c)
 	}

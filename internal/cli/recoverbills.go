@@ -2,10 +2,14 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"regexp"
+	"strconv"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 )
 
@@ -38,5 +42,26 @@ func (cmd *cellRecoverCmd) giveBills(ctx context.Context, c *console) error {
 		}
 	}
 	_, err = fmt.Fprintf(c.Out, "The cell knows the %d events that were billed before %v. Hosts land the rest, and none twice.\n", billed.Names.Count(), billed.To)
+	return err
+}
+
+var wordPattern = regexp.MustCompile(`^([^/]+)/([0-9]+)/([0-9]+)$`)
+
+// giveWord tells a recovered cell how far one epoch had been billed.
+func (cmd *cellRecoverCmd) giveWord(ctx context.Context, c *console) error {
+	parts := wordPattern.FindStringSubmatch(cmd.Billed)
+	if parts == nil {
+		return usagef("--billed takes HOST/EPOCH/SEQ, such as host-0412/1/5210, and not %q", cmd.Billed)
+	}
+	epoch, epochErr := strconv.ParseUint(parts[2], 10, 32)
+	through, seqErr := strconv.ParseUint(parts[3], 10, 63)
+	if err := errors.Join(epochErr, seqErr); err != nil {
+		return usagef("--billed: %v", err)
+	}
+	word := &cell.Word{Producer: event.Producer{Host: parts[1], Epoch: event.Epoch(epoch)}, Through: event.Seq(through)}
+	if err := cmd.call(ctx, c, http.MethodPost, "/v1/cell/bills", cell.Bills{Word: word}, nil); err != nil {
+		return err
+	}
+	_, err := fmt.Fprintf(c.Out, "The events of %v after %d will land. Any in doubt up to there are left out, and an epoch will stall for their loss.\n", word.Producer, through)
 	return err
 }

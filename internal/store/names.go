@@ -30,6 +30,9 @@ func (s *server) takeBills(w http.ResponseWriter, r *http.Request) (any, error) 
 	if err := httpapi.Decode(w, r, &part); err != nil {
 		return nil, err
 	}
+	if word := part.Word; word != nil {
+		return nil, s.change(r, func(done func(error), now clock.Now) { s.core.TakeWord(word.Producer, word.Through, done, now) })
+	}
 	names, err := runs.Decode(part.Names)
 	if err != nil {
 		return nil, cell.Errorf(cell.Invalid, "%v", err)

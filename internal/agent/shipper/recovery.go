@@ -20,16 +20,24 @@ import (
 //
 // An event of any other sealed window stays there if the journal saw it land. The rest are in doubt,
 // and wait for the recovery to be confirmed. Then they stay if the host has never forked or been
-// declared lost. Otherwise they are moved, or never land if they may have been billed. With no record,
-// an unchecked stamp that a copy may have shifted into a sealed window is in doubt too.
+// declared lost. Otherwise they are moved, or if they may have been billed they wait for an operator's
+// word. With no record, an unchecked stamp that a copy may have shifted into a sealed window is in doubt too.
 
 var (
-	errUnconfirmed = errors.New("waits for `plimsoll cell recover --bills`, and if that does not settle it, `--confirm`")
+	errUnconfirmed = errors.New("may have been billed before the cell was recovered")
 	errUnjudged    = errors.New("an event that was saved since the welcome may belong to a window that has closed")
 )
 
-func unconfirmed(after event.Seq) error {
-	return fmt.Errorf("event %d may have been billed before the cell was recovered, and %w", after+1, errUnconfirmed)
+// whyWait says what the events in doubt wait for.
+func (s *Shipper) whyWait(doubt runs.Ranges) error {
+	if len(doubt) == 0 {
+		return nil
+	}
+	events := fmt.Sprintf("events %d to %d", doubt[0].After+1, doubt[len(doubt)-1].Through)
+	if s.findings.unconfirmed {
+		return fmt.Errorf("%s %w, and wait for `plimsoll cell recover --bills` or `--confirm`", events, errUnconfirmed)
+	}
+	return fmt.Errorf("%s %w, and wait for `plimsoll cell recover --billed %v/SEQ`; the runbook says how to find SEQ", events, errUnconfirmed, s.j.Producer())
 }
 
 // verdict sorts the events to which the usual rule does not apply.
@@ -73,10 +81,13 @@ func (s *Shipper) judgeWithoutBills(seq event.Seq, sealed runs.Ranges, branching
 	seen, fresh := s.seenToLand(), s.savedSinceRecovery()
 	v := verdict{billed: sealed.Within(seen).Without(fresh)}
 	switch doubt := sealed.With(unsure.Without(fresh)).Without(seen); {
+	case f.word != nil:
+		v.never = doubt.Without(fresh).Through(event.Seq(f.word.Through))
+		v.move = doubt.Within(sealed).Without(v.never)
 	case f.unconfirmed:
 		v.wait = doubt
 	case f.forked || branching:
-		v.never, v.move = doubt.Without(fresh), doubt.Within(fresh)
+		v.wait, v.move = doubt.Without(fresh), doubt.Within(fresh)
 	}
 	return v, err
 }
@@ -111,7 +122,7 @@ func (s *Shipper) limitByBills(landed event.Seq, now clock.Now) error {
 	if err != nil {
 		return err
 	}
-	s.limit.lower(v.wait.Before(landed), unconfirmed(v.wait.Before(landed)))
+	s.limit.lower(v.wait.Before(landed), s.whyWait(v.wait))
 	s.limit.lower(v.move.Before(landed), errors.New("an event's window closed without it before the cell was recovered"))
 	s.limit.lower(v.never.Before(landed), errors.New("an event may have been billed before the cell was recovered"))
 	if !s.owner || s.j.State().Seal != nil || s.findings.sealedBefore == event.Unset {

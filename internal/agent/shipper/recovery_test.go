@@ -180,7 +180,7 @@ func TestP7AJournalDoesNotLandInWindowsThatClosedWithoutIt(t *testing.T) {
 }
 
 // Some of its last events had landed unacknowledged, and only the biller knows which.
-func TestP7ALostDiskLandsWhatWasNotBilledOrOwesItsLoss(t *testing.T) {
+func TestP7ALostDiskLandsWhatWasNotBilled(t *testing.T) {
 	withAndWithoutBills(t, func(t *testing.T, withBills bool) {
 		w, m := newWorld(t, 1)
 		survivor := w.store.survivor()
@@ -191,7 +191,7 @@ func TestP7ALostDiskLandsWhatWasNotBilledOrOwesItsLoss(t *testing.T) {
 			w.store.commit()
 		}
 		m.goAway()
-		unsent := m.save(3)
+		m.save(3)
 		w.store.lose(1)
 		w.run(5 * time.Second)
 		w.store.recover(survivor)
@@ -203,7 +203,10 @@ func TestP7ALostDiskLandsWhatWasNotBilledOrOwesItsLoss(t *testing.T) {
 			w.wantAllLanded(billed...)
 			w.wantCurrentWatermark()
 		} else {
-			w.wantAllLanded(append(billed, unsent...)...)
+			m.wantProblem("--billed h/1/SEQ")
+			w.store.giveWord(1, 2)
+			w.run(5 * time.Second)
+			w.wantAllLanded(billed...)
 			w.wantOneLoss()
 		}
 	})
@@ -274,6 +277,8 @@ func TestP1AnEventSavedAfterMeetingTheRecoveredCellIsInNoDoubt(t *testing.T) {
 	m.reboot()
 	w.store.lose(1)
 	w.settleRecovery(false)
+	w.store.giveWord(1, 2) // even if an operator gives both up
+	w.run(5 * time.Second)
 	w.wantAllLanded(inDoubt...)
 }
 

@@ -109,6 +109,10 @@ func (s *testStore) giveBills() {
 	testkit.Check(s.t, s.ask(func(done func(error), now clock.Now) { s.core.TakeBills(bills, event.Unset, done, now) }))
 }
 
+func (s *testStore) giveWord(epoch event.Epoch, through event.Seq) {
+	testkit.Check(s.t, s.ask(func(done func(error), now clock.Now) { s.core.TakeWord(producer(epoch), through, done, now) }))
+}
+
 func (s *testStore) confirm() { testkit.Check(s.t, s.ask(s.core.ConfirmRecovery)) }
 
 func (s *testStore) fence(epoch event.Epoch) {

@@ -62,6 +62,8 @@ func (tr *transcript) do(words []string) {
 		w.store.recover(tr.survivor)
 	case "recover-bills":
 		w.store.giveBills()
+	case "recover-billed":
+		w.store.giveWord(1, event.Seq(number()))
 	case "recover-confirm":
 		w.store.confirm()
 	default:

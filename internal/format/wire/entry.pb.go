@@ -1012,6 +1012,7 @@ type Bills struct {
 	Names []*RunRanges           `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
 	// In the last part: the end of the last window that it had closed.
 	Before        int64 `protobuf:"fixed64,2,opt,name=before,proto3" json:"before,omitempty"`
+	Word          *Word `protobuf:"bytes,3,opt,name=word,proto3" json:"word,omitempty"` // in place of the other two
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1060,6 +1061,74 @@ func (x *Bills) GetBefore() int64 {
 	return 0
 }
 
+func (x *Bills) GetWord() *Word {
+	if x != nil {
+		return x.Word
+	}
+	return nil
+}
+
+// Word is an operator's, for a biller that keeps no record: none of an epoch's events after this seq was billed.
+type Word struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	Epoch         uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Through       uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Word) Reset() {
+	*x = Word{}
+	mi := &file_entry_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Word) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Word) ProtoMessage() {}
+
+func (x *Word) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Word.ProtoReflect.Descriptor instead.
+func (*Word) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Word) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *Word) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Word) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
 type ReaderPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1071,7 +1140,7 @@ type ReaderPosition struct {
 
 func (x *ReaderPosition) Reset() {
 	*x = ReaderPosition{}
-	mi := &file_entry_proto_msgTypes[11]
+	mi := &file_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1152,7 @@ func (x *ReaderPosition) String() string {
 func (*ReaderPosition) ProtoMessage() {}
 
 func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[11]
+	mi := &file_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1165,7 @@ func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderPosition.ProtoReflect.Descriptor instead.
 func (*ReaderPosition) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{11}
+	return file_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReaderPosition) GetName() string {
@@ -1131,7 +1200,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_entry_proto_msgTypes[12]
+	mi := &file_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1212,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[12]
+	mi := &file_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1225,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{12}
+	return file_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Life) GetId() uint64 {
@@ -1260,10 +1329,15 @@ const file_entry_proto_rawDesc = "" +
 	"begin_life\x18\x03 \x01(\v2\x0e.plimsoll.LifeH\x00R\tbeginLife\x12+\n" +
 	"\x10confirm_recovery\x18\x04 \x01(\bH\x00R\x0fconfirmRecovery\x12'\n" +
 	"\x05bills\x18\x05 \x01(\v2\x0f.plimsoll.BillsH\x00R\x05billsB\b\n" +
-	"\x06change\"J\n" +
+	"\x06change\"n\n" +
 	"\x05Bills\x12)\n" +
 	"\x05names\x18\x01 \x03(\v2\x13.plimsoll.RunRangesR\x05names\x12\x16\n" +
-	"\x06before\x18\x02 \x01(\x10R\x06before\"R\n" +
+	"\x06before\x18\x02 \x01(\x10R\x06before\x12\"\n" +
+	"\x04word\x18\x03 \x01(\v2\x0e.plimsoll.WordR\x04word\"J\n" +
+	"\x04Word\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\"R\n" +
 	"\x0eReaderPosition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
@@ -1292,7 +1366,7 @@ func file_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_entry_proto_goTypes = []any{
 	(NoticeKind)(0),        // 0: plimsoll.NoticeKind
 	(*Entry)(nil),          // 1: plimsoll.Entry
@@ -1306,9 +1380,10 @@ var file_entry_proto_goTypes = []any{
 	(*Window)(nil),         // 9: plimsoll.Window
 	(*Control)(nil),        // 10: plimsoll.Control
 	(*Bills)(nil),          // 11: plimsoll.Bills
-	(*ReaderPosition)(nil), // 12: plimsoll.ReaderPosition
-	(*Life)(nil),           // 13: plimsoll.Life
-	(*GrantChange)(nil),    // 14: plimsoll.GrantChange
+	(*Word)(nil),           // 12: plimsoll.Word
+	(*ReaderPosition)(nil), // 13: plimsoll.ReaderPosition
+	(*Life)(nil),           // 14: plimsoll.Life
+	(*GrantChange)(nil),    // 15: plimsoll.GrantChange
 }
 var file_entry_proto_depIdxs = []int32{
 	2,  // 0: plimsoll.Entry.batches:type_name -> plimsoll.Landing
@@ -1318,7 +1393,7 @@ var file_entry_proto_depIdxs = []int32{
 	9,  // 4: plimsoll.Entry.sealed:type_name -> plimsoll.Window
 	8,  // 5: plimsoll.Entry.losses:type_name -> plimsoll.Loss
 	7,  // 6: plimsoll.Entry.namings:type_name -> plimsoll.Naming
-	14, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
+	15, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
 	9,  // 8: plimsoll.Entry.left_out:type_name -> plimsoll.Window
 	0,  // 9: plimsoll.Notice.kind:type_name -> plimsoll.NoticeKind
 	4,  // 10: plimsoll.Notice.branch:type_name -> plimsoll.Branch
@@ -1326,15 +1401,16 @@ var file_entry_proto_depIdxs = []int32{
 	7,  // 12: plimsoll.Notice.naming:type_name -> plimsoll.Naming
 	5,  // 13: plimsoll.Naming.runs:type_name -> plimsoll.Span
 	6,  // 14: plimsoll.Naming.owes:type_name -> plimsoll.RunRanges
-	12, // 15: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
-	13, // 16: plimsoll.Control.begin_life:type_name -> plimsoll.Life
+	13, // 15: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
+	14, // 16: plimsoll.Control.begin_life:type_name -> plimsoll.Life
 	11, // 17: plimsoll.Control.bills:type_name -> plimsoll.Bills
 	6,  // 18: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	12, // 19: plimsoll.Bills.word:type_name -> plimsoll.Word
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }
@@ -1356,7 +1432,7 @@ func file_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_entry_proto_rawDesc), len(file_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -40,9 +40,8 @@ var explanations = map[cell.Cause]explanation{
 	cell.CauseBacklog: {reason: cell.Backlog, remedy: "wait for the backlog to land"},
 	cell.CauseAwaitsConfirmation: {
 		reason: cell.Backlog,
-		detail: "it has events for sealed windows that it never saw land, and keeps them until the recovery is confirmed",
 		remedy: "run `plimsoll cell recover --bills DB`; without that record, declare the host lost if it had been before the recovery, " +
-			"or if a copy of its journal had shipped in its place; " + ConfirmAdvice,
+			"or if a copy of its journal had shipped in its place; " + ConfirmAdvice + "; if it still waits, run the command that it gives",
 	},
 	cell.CauseSlowLink: {
 		reason: cell.Backlog,

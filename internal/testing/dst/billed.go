@@ -1,11 +1,14 @@
 package dst
 
 import (
+	"regexp"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
@@ -63,6 +66,34 @@ func (w *world) giveBills() string {
 		}, r.clock())
 	})
 	return "the bills cannot be given"
+}
+
+var asksForWord = regexp.MustCompile(`--billed [^/]+/([0-9]+)/SEQ`)
+
+// giveWord runs `cell recover --billed` for an agent that asks for it.
+func (h *host) giveWord() {
+	if h.process == nil {
+		return
+	}
+	asked := asksForWord.FindStringSubmatch(h.shipper.Status().Problem)
+	if asked == nil {
+		return
+	}
+	number, err := strconv.Atoi(asked[1])
+	must(err)
+	j, id := h.journal, event.Producer{Host: h.id.name, Epoch: event.Epoch(number)}
+	if i := slices.IndexFunc(j.State().Past, func(p journal.Past) bool { return p.Epoch == id.Epoch }); i >= 0 {
+		j = j.View(j.State().Past[i])
+	}
+	var through event.Seq
+	eachEvent(j, func(seq event.Seq, e *event.Event) {
+		if h.check.current.wasBilled(h.check.factOf(e)) {
+			through = seq
+		}
+	})
+	h.tell("%s: the cell is told that %v was billed through %d", h.name, id, through)
+	h.reached["word given"]++
+	h.onLeader(func(r *replica) { r.intake.TakeWord(id, through, func(error) {}, r.clock()) })
 }
 
 // checkBilledOnce fails an event that an earlier life had billed and that lands in a later window, and

@@ -122,6 +122,9 @@ func (w *world) calm() {
 		if w.now-began > remedyAfter {
 			w.queryWatermark(func(answer cell.Watermark) { w.remedy(answer, goal) })
 		}
+		for _, h := range w.present() {
+			h.giveWord()
+		}
 		return cmp.Or(w.lackOfEvents(&owed, goal), w.lackOfLosses(goal))
 	})
 	w.runFor(max(w.readerBack+500*ms-w.now, 0))
@@ -249,9 +252,7 @@ func (w *world) lackOfEvents(owed *[]*fact, goal event.Time) string {
 	h := w.check.current
 	*owed = slices.DeleteFunc(*owed, func(f *fact) bool {
 		// What a recovery has lost may have been trimmed, or left to another copy. It then needs a loss.
-		// With no record of the bills, so does an event that may have been billed.
-		inDoubt := h.earlier != nil && (h.earlier.has(f) || w.bills.withheld)
-		return h.has(f) || f.damaged || f.host.irregular && inDoubt && h.tellsOf(f)
+		return h.has(f) || f.damaged || f.host.irregular && h.earlier != nil && h.earlier.has(f) && h.tellsOf(f)
 	})
 	if len(*owed) > 0 {
 		return fmt.Sprintf("saved events do not land: %v and %d more", (*owed)[0], len(*owed)-1)

@@ -100,6 +100,9 @@ var bugs = []bug{
 }
 
 var byHand = map[string]test{
+	"billed event lands in an open window":            {"agent/shipper", "TestP7ALostDiskLandsWhatWasNotBilled"},
+	"unbilled event lands in a closed window":         {"agent/shipper", "TestP7AJournalDoesNotLandInWindowsThatClosedWithoutIt"},
+	"branch moves events only up to the bills":        {"agent/shipper", "TestP5WhatWasNeverSealedIsMovedPastThePublishedWatermark"},
 	"grants: an old connection changes them":          {"store/intake", "TestP10AChangeFromAnEarlierConnectionDoesNotUndoAWelcome"},
 	"grants: the floor passes a waiting claim":        {"agent/journal", "TestP10AClaimThatWaitsKeepsItsTimeAndCostsOneSync"},
 	"clone takes the epoch of a connected run":        {"store/intake", "TestANewRunOwnsTheEpochUnlessTheLastOneAnswers"},

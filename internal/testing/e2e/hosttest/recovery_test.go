@@ -36,9 +36,11 @@ func TestP7ALostDiskGivesARecoveredCellNothingThatWasBilled(t *testing.T) {
 
 			// The journal cannot know whether its last events were billed, and the cell was given no bills.
 			adopt := []string{"host", "adopt", "--from", h.dir, "--store", l.store}
-			l.refused("declare-lost h --epoch 2", adopt...)
+			l.refused("--billed h/1/SEQ", append(adopt, "--timeout", "5s")...)
+			l.run("cell", "recover", "--store", l.store, "--replica", l.addrs[0], "--billed", "h/1/111")
+			l.refused("declare-lost h --epoch 2", adopt...) // the billed events are missing from their resealed windows
 			l.declareLost("h", 2)
-			l.history.excuse(from, l.history.name(0))
+			l.history.excuse(from, to)
 			l.finish()
 			l.wantNotLandedAgain(before, from, to)
 		})
@@ -86,10 +88,7 @@ func TestP7AHostThatReturnsToAForgottenLossLandsNothingInClosedWindows(t *testin
 	h := l.newHost("h")
 	l.waitPast(h.save(10))
 	l.replicas[0].end(syscall.SIGTERM)
-	l.unload() // so that the events' numbers are known
-	from := l.history.name(0)
 	h.goAway(20)
-	to := l.history.name(0)
 	l.declareLost("h", 1)
 	l.waitPast(l.steady[0].save(1).Add(2 * time.Second))
 	before := l.recoverFromFirst()
@@ -100,9 +99,9 @@ func TestP7AHostThatReturnsToAForgottenLossLandsNothingInClosedWindows(t *testin
 	l.run("cell", "recover", "--store", l.store, "--replica", l.addrs[0], "--confirm")
 	l.follow()
 	l.waitPast(before.mark)
-	l.refused("declare-lost h --epoch 2", adopt...)
-	l.declareLost("h", 2)
-	l.history.excuse(from, to)
+	l.refused("--billed h/1/SEQ", append(adopt, "--timeout", "3s")...)
+	l.run("cell", "recover", "--store", l.store, "--replica", l.addrs[0], "--billed", "h/1/11")
+	l.run(adopt...)
 	l.finish()
 	l.history.unfollow()
 	for start, was := range before.windows {
