@@ -38,3 +38,16 @@ Renews that overtake a death cannot be taken back, since time between two renews
 
 The Python client repeats about 150 lines of this logic. The agent could track for every language, but it
 cannot tell a dead daemon from a quiet one without a lease of its own, which is the renew again. The two share a kill test and a fixed id.
+
+## What was measured
+
+The kill test passed on 12 further seeds in each language, and fails in both if missed renews are left out.
+These are single runs on an overloaded machine, with sandboxes that began a minute before and were never saved.
+
+| Tracker | Sandboxes | Recovery | One change | Between renews |
+| --- | --- | --- | --- | --- |
+| Go | 10,000 | 0.16 s | 0.7 ms | Not measured |
+| Python, on the socket | 1,000 | 0.5 s | 2.7 ms | 1% of a core |
+| Python, on a port with TLS | 10,000 | 1.3 s | 18 ms | 30% of a core |
+
+Both look at every sandbox 20 times a second. A heap would be the next step, if a Python host runs many thousands.
