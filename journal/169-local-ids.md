@@ -22,4 +22,7 @@ A record with no ids has the flag too, or a host that gives ids to only some eve
 If the header of the very last commit is damaged, its checksum is guessed from its block, by the flag of the record before it in that segment. A wrong guess is
 the case that already exists when the block is damaged as well.
 
+With `local_ids: true`, four minutes of `peak` left 9.9 bytes an event on a replica, the open segment included; with ids shipped, two minutes leave about 30.
+That is one run, with one-minute windows, on a machine so overloaded that live batches were larger than usual.
+
 It is off by default, since readers of the first release see ids.

@@ -1,9 +1,14 @@
 package intake
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/ledger"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -71,4 +76,26 @@ func (c *Core) heartbeat(s *Session, now clock.Now) {
 	} else {
 		c.tell(s, nil, now)
 	}
+}
+
+// appendAbsent adds to the lowest holders the other producers that count and are not connected. Beside
+// the older bounds of resting hosts, one that has just gone would take a second to be among the lowest.
+func (c *Core) appendAbsent(holders []cell.Holder, counts func(*ledger.Producer) bool, now clock.Now) []cell.Holder {
+	listed := map[event.Producer]bool{}
+	for _, h := range holders {
+		listed[h.Producer] = true
+	}
+	var absent []*ledger.Producer
+	for _, p := range c.applied.Minimum() {
+		if c.tenure.connection(p.Producer, now) == nil && !listed[p.Producer] && counts(p) {
+			absent = append(absent, p)
+		}
+	}
+	slices.SortStableFunc(absent, func(a, b *ledger.Producer) int { return cmp.Compare(a.Bound, b.Bound) })
+	for _, p := range absent[:min(len(absent), mostHolders-len(holders))] {
+		h := c.explain(p, now)
+		h.Remedy = c.remedy(h)
+		holders = append(holders, h)
+	}
+	return holders
 }

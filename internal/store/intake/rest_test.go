@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
@@ -44,5 +45,10 @@ func TestIdleHostsOfALargeCellRestUntilABillWaitsForThem(t *testing.T) {
 	r.run(2 * gatherFor)
 	if idle.last.Standing.Seq != 1 || idle.last.RestMs > 0 {
 		t.Errorf("an event of a resting host was answered with %v", idle.last)
+	}
+
+	r.leader.Close(idle.session) // it has the highest bound of all
+	if holders := r.watermark().HeldBy; holders[len(holders)-1].Producer != idle.id || holders[len(holders)-1].Reason != cell.Unreachable {
+		t.Errorf("a host that has just gone is not named: %+v", holders)
 	}
 }

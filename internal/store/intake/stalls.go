@@ -63,6 +63,9 @@ func (c *Core) watermarkHeldBy(counts func(*ledger.Producer) bool, now clock.Now
 		h.Remedy = c.remedy(h)
 		w.HeldBy = append(w.HeldBy, h)
 	}
+	if t.rest > 0 {
+		w.HeldBy = c.appendAbsent(w.HeldBy, counts, now)
+	}
 	return w, nil
 }
 
