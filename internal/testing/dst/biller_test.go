@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -66,15 +67,20 @@ type billerRun struct {
 	cell    atomic.Pointer[replay]
 	replays []*replay // one for each life
 	stop    func()
+	parts   *atomic.Int64 // counts their commits; nil unless it closes by tenant
 
 	mu     sync.Mutex
 	closed event.Time
+	early  []closedPart
 }
 
 func (b *billerRun) start() {
 	dial := func(context.Context, string) (net.Conn, error) { return b.cell.Load().dial() }
 	cell := testkit.Must(client.Open(client.Options{Replicas: []string{replayAddr}, Dial: dial, Decoders: 1}))
 	config := biller.Config{Cells: []*client.Client{cell}, DB: b.db, Memory: 64 << 20, OnClosed: b.onClosed}
+	if b.parts != nil {
+		config.ByTenant, config.OnClosedEarly = true, b.onClosedEarly
+	}
 	if *story {
 		config.Log = slog.New(slog.NewTextHandler(os.Stdout, nil))
 	}
@@ -162,9 +168,14 @@ func (b *billerRun) checkWindows() (histories map[string][]truth.Landed, until e
 	}
 	b.checkNames(db, billedIn)
 	histories = map[string][]truth.Landed{}
+	billed := map[*fact]bool{}
 	for _, r := range b.replays {
 		for f, at := range r.life.landed {
-			if in := billedIn[at.time.Window(window)]; in == r.life {
+			if in := cmp.Or(b.billedEarlyIn(f.event.Tenant, at.time), billedIn[at.time.Window(window)]); in == r.life {
+				if billed[f] {
+					b.t.Errorf("P7: %v is billed in two lives", f)
+				}
+				billed[f] = true
 				e := f.event
 				e.Time, e.ReportedTime, e.ClockFault = at.time, at.reported, at.clockFault
 				histories[e.Sandbox] = append(histories[e.Sandbox], truth.NewLanded(0, at.Producer, at.seq, &e))

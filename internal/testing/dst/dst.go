@@ -67,9 +67,8 @@ func (w *world) play() (result Result) {
 		w.calm()
 	}
 	if w.billing != nil {
-		w.endStories()
-	}
-	if w.granting != nil {
+		w.endStories() // whose sandboxes may keep their grants for an hour
+	} else if w.granting != nil {
 		w.endGrants()
 	}
 	return result

@@ -14,10 +14,14 @@ import (
 // RunWithGrants is Run for a cell in which most hosts go by grants.
 func RunWithGrants(seed uint64, story io.Writer) Result {
 	w := newWorld(seed, story)
+	w.useGrants()
+	return w.play()
+}
+
+func (w *world) useGrants() {
 	w.granting = &granting{idle: pick(w, 200*ms, time.Second, 3*time.Second), seen: map[string]event.Time{}}
 	w.plan.hosts = pick(w, 1, 2, 2, 3)
 	w.often(100*ms, w.queryTenant)
-	return w.play()
 }
 
 // tenants is all that are asked about. The last has no events, so its watermark is the frontier.

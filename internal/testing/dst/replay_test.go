@@ -26,6 +26,7 @@ const replayAddr = "127.0.0.1:1"
 type replay struct {
 	life    *history
 	applied atomic.Uint64
+	ledger  replayedLedger
 	conns   chan net.Conn
 	closed  chan struct{}
 	once    sync.Once
@@ -109,8 +110,6 @@ func (r *replay) Read(lo, hi uint64, _ int, _ entry.Wanted) (records []feed.Reco
 	}
 	return records, nil
 }
-
-func (r *replay) Early(event.Time) *wire.Early { return nil }
 
 // OpenWindow leaves out what has landed so far, since a bill rests only on sealed windows.
 func (r *replay) OpenWindow(start event.Time) (*wire.Window, []*wire.Loss, bool) {

@@ -1,6 +1,8 @@
 package dst
 
 import (
+	"slices"
+
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 )
@@ -11,8 +13,8 @@ type lastList struct {
 	bootID  string
 }
 
-// checkSandboxes holds a journal that has just been opened to the list of the process before it. No
-// simulated caller stops a sandbox, so none may leave the list, and only a reboot may end one.
+// checkSandboxes holds a journal that has just been opened to the list of the process before it. None
+// may leave the list but by a stop that the crash left in doubt, and only a reboot may end one.
 func (h *host) checkSandboxes() {
 	before := h.listed
 	h.listed = lastList{}
@@ -32,6 +34,7 @@ func (h *host) checkSandboxes() {
 	for _, was := range before.journal.Running().Sandboxes {
 		is, listed := now[was.Sandbox]
 		switch {
+		case !listed && h.stopInDoubt(was.Sandbox):
 		case !listed:
 			fail("P9", "%s has forgotten that sandbox %s is running", h.name, was.Sandbox)
 		case was.Ended != event.Unset && is.Ended == event.Unset, rebooted && is.Ended == event.Unset:
@@ -42,4 +45,12 @@ func (h *host) checkSandboxes() {
 			h.reached["sandbox ended by a reboot"]++
 		}
 	}
+}
+
+// stopInDoubt reports whether the host was given a stop for the sandbox, and never answered.
+func (h *host) stopInDoubt(sandbox string) bool {
+	return slices.ContainsFunc(h.check.facts, func(f *fact) bool {
+		stops := f.event.Type == event.Hibernate || f.event.Type == event.Reap
+		return stops && f.host == h.id && f.event.Sandbox == sandbox && f.saved.Seq == 0
+	})
 }
