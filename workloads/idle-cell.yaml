@@ -4,4 +4,5 @@ hosts: 4000
 duration: 1m
 window: 1h
 rate: 0
+idle_hosts: 1
 clock_skew: 200ms
