@@ -17,9 +17,9 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
-// The holds file is an array of slots. One that is in use has a frame of a token (16) and the
-// hold's end in the journal's time (8). Ending a hold overwrites its slot with zeros, which needs no
-// room on the disk.
+// The holds file is an array of slots. One that is in use has a frame of a token (16), the
+// hold's end in the journal's time (8) and, if the floor lifted the hold above the time in its token,
+// the time that it holds (8). Ending a hold overwrites its slot with zeros, which needs no room on the disk.
 //
 // A hold is synced before its caller gets it, and the floor waits until its end is synced too. So no
 // bound has passed a hold that a start finds, and the floor can begin there. A slot that cannot be
@@ -27,12 +27,11 @@ import (
 const (
 	holdsFile     = "holds"
 	holdSlotBytes = 64
-	tokenBytes    = 16 // the time, and eight random bytes
+	tokenBytes    = 16 // what the clock read, and eight random bytes
 )
 
 type hold struct {
 	time     event.Time
-	read     event.Time // the clock, which the floor may have been ahead of; Unset if restored
 	end      event.Time
 	expiry   time.Duration // on the boot-time clock
 	tenant   string        // whose grant it keeps, if it named one; not in the file
@@ -79,9 +78,9 @@ func (j *Journal) HoldFor(call *Call, tenant string, ttl time.Duration, now cloc
 	ttl = cmp.Or(ttl, DefaultHoldTTL)
 	at := j.read(now)
 	j.spellOf(at, now)
-	h := &hold{time: max(at.time, j.floorOf(tenant)), tenant: tenant, read: at.time, end: at.time.Add(ttl), expiry: now.Boot + ttl}
+	h := &hold{time: max(at.time, j.floorOf(tenant)), tenant: tenant, end: at.time.Add(ttl), expiry: now.Boot + ttl}
 	var raw [tokenBytes]byte
-	le.PutUint64(raw[:], uint64(h.time))
+	le.PutUint64(raw[:], uint64(at.time))
 	if _, err := io.ReadFull(j.opt.Rand, raw[8:]); err != nil {
 		return Hold{}, err
 	}
@@ -122,7 +121,11 @@ func (j *Journal) writeHold(h *hold, token []byte) error {
 		t.slots += len(t.free)
 	}
 	h.slot, t.free = t.free[0], t.free[1:]
-	err := writeSlot(t.file, h.slot, frame(le.AppendUint64(slices.Clone(token), uint64(h.end))))
+	content := le.AppendUint64(slices.Clone(token), uint64(h.end))
+	if h.time != event.Time(le.Uint64(token)) {
+		content = le.AppendUint64(content, uint64(h.time))
+	}
+	err := writeSlot(t.file, h.slot, frame(content))
 	if err != nil {
 		t.ending = append(t.ending, h) // the slot may hold it all the same
 	}
@@ -260,11 +263,14 @@ func (j *Journal) loadHolds(now clock.Now) error {
 		if errors.Is(err, errVersion) {
 			return fmt.Errorf("%s: %w", path, err)
 		}
-		if err != nil || len(content) != tokenBytes+8 {
+		if err != nil || len(content) < tokenBytes+8 {
 			t.free = append(t.free, t.slots)
 			continue
 		}
 		h := &hold{time: event.Time(le.Uint64(content)), end: event.Time(le.Uint64(content[tokenBytes:])), slot: t.slots, restored: true, synced: true}
+		if lifted := content[tokenBytes+8:]; len(lifted) == 8 {
+			h.time = event.Time(le.Uint64(lifted))
+		}
 		h.expiry = now.Boot + min(h.end.Sub(j.Time(now)), MaxHoldTTL)
 		t.live[hex.EncodeToString(content[:tokenBytes])] = h
 	}
@@ -277,7 +283,7 @@ func (j *Journal) loadHolds(now clock.Now) error {
 	return errors.Join(disk.Rewrite(&salvager{File: t.file}, 0, int64(len(data))), t.file.Sync())
 }
 
-// tokenTime is the time in a hold's token, which outlives the hold.
+// tokenTime is what the clock read when a hold was taken. The token has it, so it outlives the hold.
 func tokenTime(token string) (event.Time, bool) {
 	raw, err := hex.DecodeString(token)
 	if err != nil || len(raw) != tokenBytes {

@@ -12,7 +12,7 @@ func (j *Journal) place(e *event.Event, at reading) (asked event.Time) {
 	wrong := at.unchecked && j.floor > at.time.Add(j.opt.MaxSkew+ceilingLead)
 	switch {
 	case e.Hold != "":
-		e.Time = j.heldTime(e.Hold)
+		e.Time, _ = tokenTime(e.Hold) // the append has checked the token
 	case e.Time != event.Unset:
 		asked, wrong = e.Time, wrong || at.fault
 	default:
@@ -51,21 +51,13 @@ func move(e *event.Event, to event.Time, clockFault bool) {
 	}
 }
 
-// heldTime is what the clock read when a hold was taken, if that is still known.
-func (j *Journal) heldTime(token string) event.Time {
-	if h := j.holds.live[token]; h != nil && h.read != event.Unset {
-		return h.read
-	}
-	t, _ := tokenTime(token)
-	return t
-}
-
 // lowerHolds makes the floor wait for the holds that were taken by a clock that was ahead. None is
-// raised, as a restart lets the floor begin at the time in a token.
+// raised, as a restart lets the floor begin at the time in its slot.
 func (j *Journal) lowerHolds(at reading) {
 	for token, h := range j.holds.live {
-		if t, known := j.trueTime(j.heldTime(token), at); known {
-			h.end += t - j.heldTime(token)
+		read, _ := tokenTime(token) // the journal made it
+		if t, known := j.trueTime(read, at); known {
+			h.end += t - read
 			h.time = min(h.time, max(t, j.floor))
 		}
 	}

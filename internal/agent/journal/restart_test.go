@@ -131,6 +131,32 @@ func TestP5AHoldOutlivesARestartUntilItsTTL(t *testing.T) {
 	}
 }
 
+func TestP9AHoldThatTheFloorLiftedKeepsItsTrueTime(t *testing.T) {
+	for name, meanwhile := range map[string]func(*rig){
+		"it is live":     func(*rig) {},
+		"it has lapsed":  func(r *rig) { r.pass(2 * time.Minute) },
+		"a second crash": func(r *rig) { r.disk.Kill(); r.reopen() },
+	} {
+		r := newRig(t, 1)
+		r.pass(5 * time.Second)
+		r.disk.Kill()
+		r.reopen()
+		taken, hold := r.Time(r.now), r.hold(time.Minute)
+		if hold.Time <= taken {
+			t.Fatalf("%s: the hold at %v was not lifted above %v", name, hold.Time, taken)
+		}
+		meanwhile(r)
+		if r.floor < hold.Time {
+			t.Errorf("%s: the floor went back to %v", name, r.floor)
+		}
+		e := held(about(event.Reap, "a"), hold)
+		r.place(&e, r.read(r.now))
+		if e.Time < hold.Time || e.ReportedTime != taken {
+			t.Errorf("%s: placed at %v from %v, and the hold was taken at %v", name, e.Time, e.ReportedTime, taken)
+		}
+	}
+}
+
 func TestP5TheFloorPassesAHoldOnlyOnceItsEndIsSynced(t *testing.T) {
 	for n, died := 0, true; died; n++ {
 		r := newRig(t, uint64(n))
