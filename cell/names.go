@@ -35,5 +35,6 @@ type Bills struct {
 // Word says that none of a producer's events after a seq was billed.
 type Word struct {
 	event.Producer
+	Ticket  uint32    `json:"ticket"` // as the journal that asks gave it
 	Through event.Seq `json:"through"`
 }

@@ -14,7 +14,8 @@ With the last, the host's rule is a table of four cells, and needs no times but 
 checkpoints and rewinds treat them alike. Any replica names them, in requests of 48 KiB made eight at a time. A cell that does not answer in a second does not hold up the bill: the record has a gap, and a recovery that needs that window refuses it.
 
 **Without the record**, the first version left events in doubt out, with a declared loss. That dropped unbilled events from an intact disk, which 0.1 had not. So they wait, and one
-question is left of the three, answered at the cell with no restart. The simulation runs one recovery in five that way, and only there keeps its excuse for an image that the
+question is left of the three, answered at the cell with no restart. An answer was at first for an epoch, and two seeds in 5,000 billed an event twice, as one copy took another's
+answer. So a question has a ticket, made from the name of its last event. The simulation runs one recovery in five that way, and only there keeps its excuse for an image that the
 survivor never heard of landing in a closed window.
 
 **Two faults that the audit found and the simulation had not.** With the bills of a biller that was behind, unbilled events were moved only up to its last window, below a

@@ -45,20 +45,21 @@ func (cmd *cellRecoverCmd) giveBills(ctx context.Context, c *console) error {
 	return err
 }
 
-var wordPattern = regexp.MustCompile(`^([^/]+)/([0-9]+)/([0-9]+)$`)
+var wordPattern = regexp.MustCompile(`^([^/]+)/([0-9]+)/([0-9]+)/([0-9]+)$`)
 
 // giveWord tells a recovered cell how far one epoch had been billed.
 func (cmd *cellRecoverCmd) giveWord(ctx context.Context, c *console) error {
 	parts := wordPattern.FindStringSubmatch(cmd.Billed)
 	if parts == nil {
-		return usagef("--billed takes HOST/EPOCH/SEQ, such as host-0412/1/5210, and not %q", cmd.Billed)
+		return usagef("--billed takes HOST/EPOCH/TICKET/SEQ as the host gives it, with a number for SEQ, and not %q", cmd.Billed)
 	}
 	epoch, epochErr := strconv.ParseUint(parts[2], 10, 32)
-	through, seqErr := strconv.ParseUint(parts[3], 10, 63)
-	if err := errors.Join(epochErr, seqErr); err != nil {
+	ticket, ticketErr := strconv.ParseUint(parts[3], 10, 32)
+	through, seqErr := strconv.ParseUint(parts[4], 10, 63)
+	if err := errors.Join(epochErr, ticketErr, seqErr); err != nil {
 		return usagef("--billed: %v", err)
 	}
-	word := &cell.Word{Producer: event.Producer{Host: parts[1], Epoch: event.Epoch(epoch)}, Through: event.Seq(through)}
+	word := &cell.Word{Producer: event.Producer{Host: parts[1], Epoch: event.Epoch(epoch)}, Ticket: uint32(ticket), Through: event.Seq(through)}
 	if err := cmd.call(ctx, c, http.MethodPost, "/v1/cell/bills", cell.Bills{Word: word}, nil); err != nil {
 		return err
 	}

@@ -31,7 +31,7 @@ func (s *server) takeBills(w http.ResponseWriter, r *http.Request) (any, error) 
 		return nil, err
 	}
 	if word := part.Word; word != nil {
-		return nil, s.change(r, func(done func(error), now clock.Now) { s.core.TakeWord(word.Producer, word.Through, done, now) })
+		return nil, s.change(r, func(done func(error), now clock.Now) { s.core.TakeWord(*word, done, now) })
 	}
 	names, err := runs.Decode(part.Names)
 	if err != nil {

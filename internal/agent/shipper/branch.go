@@ -16,7 +16,7 @@ type findings struct {
 	watermark, published        event.Time
 	sealedBefore, billedBefore  event.Time
 	landed, billed, untraceable runs.Ranges
-	word                        *wire.Word
+	words                       []*wire.Word
 	unconfirmed, forked         bool
 }
 
@@ -25,7 +25,7 @@ func findingsOf(f *wire.Findings) findings {
 		life: f.GetLife(), watermark: event.Time(f.GetWatermark()), published: event.Time(f.GetPublished()),
 		sealedBefore: event.Time(f.GetSealedBefore()), billedBefore: event.Time(f.GetBilledBefore()),
 		landed: runs.RangesOf(f.GetLanded()), billed: runs.RangesOf(f.GetBilled()), untraceable: runs.RangesOf(f.GetUntraceable()),
-		word: f.GetWord(), unconfirmed: f.GetUnconfirmed(), forked: f.GetForked(),
+		words: f.GetWords(), unconfirmed: f.GetUnconfirmed(), forked: f.GetForked(),
 	}
 }
 
@@ -51,8 +51,8 @@ func (s *Shipper) plan() (*journal.Enrolment, error) {
 	if err != nil {
 		return nil, err
 	}
-	if waiting := carry.Within(v.wait); len(waiting) > 0 {
-		return nil, s.whyWait(waiting)
+	if len(carry.Within(v.wait)) > 0 {
+		return nil, s.whyWait(v.wait)
 	}
 	// A billed event that the watermark has passed cannot land where it did.
 	passed, err := j.Earlier(after, f.watermark)

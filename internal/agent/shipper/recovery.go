@@ -3,9 +3,11 @@ package shipper
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -37,7 +39,26 @@ func (s *Shipper) whyWait(doubt runs.Ranges) error {
 	if s.findings.unconfirmed {
 		return fmt.Errorf("%s %w, and wait for `plimsoll cell recover --bills` or `--confirm`", events, errUnconfirmed)
 	}
-	return fmt.Errorf("%s %w, and wait for `plimsoll cell recover --billed %v/SEQ`; the runbook says how to find SEQ", events, errUnconfirmed, s.j.Producer())
+	return fmt.Errorf("%s %w, and wait for `plimsoll cell recover --billed %v/%d/SEQ`; the runbook says how to find SEQ",
+		events, errUnconfirmed, s.j.Producer(), s.ticket(doubt))
+}
+
+// ticket stands for the name of the last event in doubt. Copies that have the same one have the same
+// events before it, so one answer is right for them all.
+func (s *Shipper) ticket(doubt runs.Ranges) uint32 {
+	last := doubt[len(doubt)-1].Through
+	name := s.j.State().Enrolment.Runs.From(last - 1)[0]
+	return uint32(name.Run) + uint32(name.Skip)
+}
+
+// wordOn returns an operator's last word on the events in doubt, or nil.
+func (s *Shipper) wordOn(doubt runs.Ranges) *wire.Word {
+	for _, word := range slices.Backward(s.findings.words) {
+		if len(doubt) > 0 && word.Ticket == s.ticket(doubt) {
+			return word
+		}
+	}
+	return nil
 }
 
 // verdict sorts the events to which the usual rule does not apply.
@@ -80,9 +101,10 @@ func (s *Shipper) judgeWithoutBills(seq event.Seq, sealed runs.Ranges, branching
 	unsure, err := s.j.Unsure(seq, f.sealedBefore)
 	seen, fresh := s.seenToLand(), s.savedSinceRecovery()
 	v := verdict{billed: sealed.Within(seen).Without(fresh)}
-	switch doubt := sealed.With(unsure.Without(fresh)).Without(seen); {
-	case f.word != nil:
-		v.never = doubt.Without(fresh).Through(event.Seq(f.word.Through))
+	doubt := sealed.With(unsure.Without(fresh)).Without(seen)
+	switch word := s.wordOn(doubt.Without(fresh)); {
+	case word != nil:
+		v.never = doubt.Without(fresh).Through(event.Seq(word.Through))
 		v.move = doubt.Within(sealed).Without(v.never)
 	case f.unconfirmed:
 		v.wait = doubt

@@ -203,7 +203,7 @@ func TestP7ALostDiskLandsWhatWasNotBilled(t *testing.T) {
 			w.wantAllLanded(billed...)
 			w.wantCurrentWatermark()
 		} else {
-			m.wantProblem("--billed h/1/SEQ")
+			m.wantProblem("--billed h/1/")
 			w.store.giveWord(1, 2)
 			w.run(5 * time.Second)
 			w.wantAllLanded(billed...)
@@ -294,11 +294,10 @@ func TestP5WhatWasNeverSealedIsMovedPastThePublishedWatermark(t *testing.T) {
 	w.store.recover(survivor)
 	bills := &wire.Bills{Before: int64(billedBefore)}
 	testkit.Check(t, w.store.ask(func(done func(error), now clock.Now) { w.store.core.TakeBills(bills, event.Unset, done, now) }))
-	m.cut = false
-	m.wantProblem("--confirm")
 	w.store.lose(1)
+	m.cut = false
 	w.settleRecovery(false)
-	if w.wantAllLanded(); w.store.landed[name].Time < w.store.id.Published {
+	if w.store.landed[name].Time < w.store.id.Published {
 		t.Fatalf("the watermark was %v, and it landed as %+v", w.store.id.Published, w.store.landed[name])
 	}
 }

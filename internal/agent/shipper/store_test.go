@@ -109,8 +109,12 @@ func (s *testStore) giveBills() {
 	testkit.Check(s.t, s.ask(func(done func(error), now clock.Now) { s.core.TakeBills(bills, event.Unset, done, now) }))
 }
 
+// giveWord answers the first copy, which must have asked.
 func (s *testStore) giveWord(epoch event.Epoch, through event.Seq) {
-	testkit.Check(s.t, s.ask(func(done func(error), now clock.Now) { s.core.TakeWord(producer(epoch), through, done, now) }))
+	word := cell.Word{Producer: producer(epoch), Through: through}
+	_, asked, _ := strings.Cut(s.copies[0].s.Status().Problem, "--billed ")
+	testkit.Must(fmt.Sscanf(asked, word.String()+"/%d/SEQ", &word.Ticket))
+	testkit.Check(s.t, s.ask(func(done func(error), now clock.Now) { s.core.TakeWord(word, done, now) }))
 }
 
 func (s *testStore) confirm() { testkit.Check(s.t, s.ask(s.core.ConfirmRecovery)) }

@@ -1238,7 +1238,7 @@ type Findings struct {
 	// If the recovery was given the biller's record: the end of the windows that were billed, and their events.
 	BilledBefore  int64    `protobuf:"fixed64,6,opt,name=billed_before,json=billedBefore,proto3" json:"billed_before,omitempty"`
 	Billed        []uint64 `protobuf:"varint,7,rep,packed,name=billed,proto3" json:"billed,omitempty"`
-	Word          *Word    `protobuf:"bytes,11,opt,name=word,proto3" json:"word,omitempty"`               // without that record, the last that an operator has given for this epoch
+	Words         []*Word  `protobuf:"bytes,11,rep,name=words,proto3" json:"words,omitempty"`             // what operators have said of this epoch, oldest first
 	Unconfirmed   bool     `protobuf:"varint,8,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"` // an operator has yet to confirm the recovery
 	Forked        bool     `protobuf:"varint,9,opt,name=forked,proto3" json:"forked,omitempty"`           // some epoch of the host is a branch
 	unknownFields protoimpl.UnknownFields
@@ -1331,9 +1331,9 @@ func (x *Findings) GetBilled() []uint64 {
 	return nil
 }
 
-func (x *Findings) GetWord() *Word {
+func (x *Findings) GetWords() []*Word {
 	if x != nil {
-		return x.Word
+		return x.Words
 	}
 	return nil
 }
@@ -1615,7 +1615,7 @@ const file_ship_proto_rawDesc = "" +
 	"\bfindings\x18\f \x01(\v2\x12.plimsoll.FindingsR\bfindings\x12\x1a\n" +
 	"\bstranded\x18\r \x03(\rR\bstranded\x12(\n" +
 	"\x06grants\x18\x1e \x01(\v2\x10.plimsoll.GrantsR\x06grants\x12\x1c\n" +
-	"\tpublished\x18\x1f \x01(\x10R\tpublishedJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10\"\xd4\x02\n" +
+	"\tpublished\x18\x1f \x01(\x10R\tpublishedJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10\"\xd6\x02\n" +
 	"\bFindings\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x10R\twatermark\x12\x16\n" +
@@ -1625,8 +1625,8 @@ const file_ship_proto_rawDesc = "" +
 	" \x01(\x10R\tpublished\x12#\n" +
 	"\rsealed_before\x18\x05 \x01(\x10R\fsealedBefore\x12#\n" +
 	"\rbilled_before\x18\x06 \x01(\x10R\fbilledBefore\x12\x16\n" +
-	"\x06billed\x18\a \x03(\x04R\x06billed\x12\"\n" +
-	"\x04word\x18\v \x01(\v2\x0e.plimsoll.WordR\x04word\x12 \n" +
+	"\x06billed\x18\a \x03(\x04R\x06billed\x12$\n" +
+	"\x05words\x18\v \x03(\v2\x0e.plimsoll.WordR\x05words\x12 \n" +
 	"\vunconfirmed\x18\b \x01(\bR\vunconfirmed\x12\x16\n" +
 	"\x06forked\x18\t \x01(\bR\x06forked\"\x81\x01\n" +
 	"\bStanding\x12\x10\n" +
@@ -1730,7 +1730,7 @@ var file_ship_proto_depIdxs = []int32{
 	1,  // 14: plimsoll.Welcome.role:type_name -> plimsoll.Role
 	13, // 15: plimsoll.Welcome.findings:type_name -> plimsoll.Findings
 	20, // 16: plimsoll.Welcome.grants:type_name -> plimsoll.Grants
-	21, // 17: plimsoll.Findings.word:type_name -> plimsoll.Word
+	21, // 17: plimsoll.Findings.words:type_name -> plimsoll.Word
 	2,  // 18: plimsoll.Standing.state:type_name -> plimsoll.State
 	3,  // 19: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
 	13, // 20: plimsoll.Refusal.findings:type_name -> plimsoll.Findings

@@ -302,7 +302,7 @@ func (a *admission) findings(c *claim) *wire.Findings {
 	if bills.Before != event.Unset {
 		f.BilledBefore, f.Billed = int64(bills.Before), c.table.Find(bills.Names).Wire()
 	}
-	f.Word = head.Word(a.hello.Host, c.Epoch)
+	f.Words = head.Words(a.hello.Host, c.Epoch)
 	var searched runs.Ranges
 	for _, p := range head.Epochs(a.hello.Host) {
 		f.Forked = f.Forked || p.Enrolled.Branch != nil

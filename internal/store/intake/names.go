@@ -2,7 +2,6 @@ package intake
 
 import (
 	"github.com/larchpoint/plimsoll/cell"
-	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -30,15 +29,15 @@ func (c *Core) Names(request cell.NamesRequest) (runs.Set, error) {
 
 // TakeWord tells a recovered cell that no event of an epoch after a seq was billed. The journal's
 // events in doubt after it then land, and those up to it are left out.
-func (c *Core) TakeWord(id event.Producer, through event.Seq, done func(error), now clock.Now) {
+func (c *Core) TakeWord(w cell.Word, done func(error), now clock.Now) {
 	c.change(func(d *draft) error {
 		if !c.recovered() {
 			return cell.Errorf(cell.Conflict, "the cell has never been recovered, so no event is in doubt")
 		}
-		if _, err := d.producer(id); err != nil {
+		if _, err := d.producer(w.Producer); err != nil {
 			return err
 		}
-		word := &wire.Word{Host: id.Host, Epoch: uint32(id.Epoch), Through: uint64(min(through, runs.End))}
+		word := &wire.Word{Host: w.Host, Epoch: uint32(w.Epoch), Ticket: w.Ticket, Through: uint64(min(w.Through, runs.End))}
 		return d.control(&wire.Control{Change: &wire.Control_Bills{Bills: &wire.Bills{Word: word}}})
 	}, done, now)
 }

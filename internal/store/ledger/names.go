@@ -99,14 +99,15 @@ type Bills struct {
 // Bills returns what the present life has been told. The caller must not change it.
 func (l *Ledger) Bills() Bills { return l.bills }
 
-// Word returns the last that an operator has given in this life about what an epoch had billed, or nil.
-func (l *Ledger) Word(host string, epoch uint32) *wire.Word {
-	for _, part := range slices.Backward(l.billParts) {
+// Words returns what operators have said in this life about what an epoch had billed, oldest first.
+func (l *Ledger) Words(host string, epoch uint32) []*wire.Word {
+	var words []*wire.Word
+	for _, part := range l.billParts {
 		if w := part.Word; w != nil && w.Host == host && w.Epoch == epoch {
-			return w
+			words = append(words, w)
 		}
 	}
-	return nil
+	return words
 }
 
 func (l *Ledger) takeBills(b *wire.Bills) {

@@ -68,7 +68,7 @@ func (w *world) giveBills() string {
 	return "the bills cannot be given"
 }
 
-var asksForWord = regexp.MustCompile(`--billed [^/]+/([0-9]+)/SEQ`)
+var asksForWord = regexp.MustCompile(`--billed [^/]+/([0-9]+)/([0-9]+)/SEQ`)
 
 // giveWord runs `cell recover --billed` for an agent that asks for it.
 func (h *host) giveWord() {
@@ -80,6 +80,8 @@ func (h *host) giveWord() {
 		return
 	}
 	number, err := strconv.Atoi(asked[1])
+	must(err)
+	ticket, err := strconv.ParseUint(asked[2], 10, 32)
 	must(err)
 	j, id := h.journal, event.Producer{Host: h.id.name, Epoch: event.Epoch(number)}
 	if i := slices.IndexFunc(j.State().Past, func(p journal.Past) bool { return p.Epoch == id.Epoch }); i >= 0 {
@@ -93,7 +95,9 @@ func (h *host) giveWord() {
 	})
 	h.tell("%s: the cell is told that %v was billed through %d", h.name, id, through)
 	h.reached["word given"]++
-	h.onLeader(func(r *replica) { r.intake.TakeWord(id, through, func(error) {}, r.clock()) })
+	h.onLeader(func(r *replica) {
+		r.intake.TakeWord(cell.Word{Producer: id, Ticket: uint32(ticket), Through: through}, func(error) {}, r.clock())
+	})
 }
 
 // checkBilledOnce fails an event that an earlier life had billed and that lands in a later window, and

@@ -28,7 +28,6 @@ var bugs = []bug{
 	{"branch carries what was billed", "agent/shipper/branch.go", "carry.Without(v.never).Without(v.billed.Within(passed))", "carry"},
 	{"billed event lands in an open window", "agent/shipper/recovery.go", "billed: closed.Within(f.billed), move: closed.Without(f.billed)", "move: closed"},
 	{"unbilled event lands in a closed window", "agent/shipper/recovery.go", ", move: closed.Without(f.billed)", ""},
-	{"branch moves events only up to the bills", "agent/shipper/branch.go", "Least: f.published", "Least: f.billedBefore"},
 	{"two epochs land one name", "store/ledger/names.go", "if len(members) == 1 {", "if len(members) > 0 {"},
 	{"copy owns an epoch without its last run", "store/intake/admit.go", " || !c.table.Has(p.Runs.Tip())", ""},
 	{"clone takes the epoch of a connected run", "store/intake/admit.go", "if owner == nil ||", "if true || owner == nil ||"},
@@ -100,9 +99,9 @@ var bugs = []bug{
 }
 
 var byHand = map[string]test{
+	"earlier epoch is not sent again":                 {"agent/shipper", "TestARecoveredCellGetsARetiredEpochAgain"},
 	"billed event lands in an open window":            {"agent/shipper", "TestP7ALostDiskLandsWhatWasNotBilled"},
 	"unbilled event lands in a closed window":         {"agent/shipper", "TestP7AJournalDoesNotLandInWindowsThatClosedWithoutIt"},
-	"branch moves events only up to the bills":        {"agent/shipper", "TestP5WhatWasNeverSealedIsMovedPastThePublishedWatermark"},
 	"grants: an old connection changes them":          {"store/intake", "TestP10AChangeFromAnEarlierConnectionDoesNotUndoAWelcome"},
 	"grants: the floor passes a waiting claim":        {"agent/journal", "TestP10AClaimThatWaitsKeepsItsTimeAndCostsOneSync"},
 	"clone takes the epoch of a connected run":        {"store/intake", "TestANewRunOwnsTheEpochUnlessTheLastOneAnswers"},

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"syscall"
 	"testing"
 	"time"
@@ -36,8 +37,7 @@ func TestP7ALostDiskGivesARecoveredCellNothingThatWasBilled(t *testing.T) {
 
 			// The journal cannot know whether its last events were billed, and the cell was given no bills.
 			adopt := []string{"host", "adopt", "--from", h.dir, "--store", l.store}
-			l.refused("--billed h/1/SEQ", append(adopt, "--timeout", "5s")...)
-			l.run("cell", "recover", "--store", l.store, "--replica", l.addrs[0], "--billed", "h/1/111")
+			l.answer(adopt, 111)
 			l.refused("declare-lost h --epoch 2", adopt...) // the billed events are missing from their resealed windows
 			l.declareLost("h", 2)
 			l.history.excuse(from, to)
@@ -99,8 +99,7 @@ func TestP7AHostThatReturnsToAForgottenLossLandsNothingInClosedWindows(t *testin
 	l.run("cell", "recover", "--store", l.store, "--replica", l.addrs[0], "--confirm")
 	l.follow()
 	l.waitPast(before.mark)
-	l.refused("--billed h/1/SEQ", append(adopt, "--timeout", "3s")...)
-	l.run("cell", "recover", "--store", l.store, "--replica", l.addrs[0], "--billed", "h/1/11")
+	l.answer(adopt, 11)
 	l.run(adopt...)
 	l.finish()
 	l.history.unfollow()
@@ -109,6 +108,18 @@ func TestP7AHostThatReturnsToAForgottenLossLandsNothingInClosedWindows(t *testin
 			t.Errorf("a closed window was %+v and is %+v", was, is)
 		}
 	}
+}
+
+// answer runs an adoption until it asks how far its epoch was billed, and says.
+func (l *lab) answer(adopt []string, through int) {
+	l.Helper()
+	p := l.start(append(adopt, "--timeout", "5s")...)
+	_ = p.wait() // it cannot finish
+	asked := regexp.MustCompile(`--billed (\S+/)SEQ`).FindStringSubmatch(p.output.String())
+	if asked == nil {
+		l.Fatal("the adoption does not ask")
+	}
+	l.run("cell", "recover", "--store", l.store, "--replica", l.addrs[0], "--billed", fmt.Sprint(asked[1], through))
 }
 
 // forgetProgress removes the journal's record of what has landed.
