@@ -63,6 +63,10 @@ But only the producers behind the frontier can hold anyone, and there are few. W
 | An ask | 7 µs |
 | One tenant's watermark; all that are held | 18 µs; 1.6 ms |
 
+A claim over HTTP took 7.7 to 7.9 ms at the median when it needed a new grant, and 2.8 to 3.0 ms when it had one. The 99th percentiles were 17 to 21 ms
+and 10 ms. That is three runs of 219 of each, in turn, with three replicas on the same busy machine
+(`go test ./internal/testing/e2e/hosttest -run WhatAGrant -measure 6s -v`).
+
 A stall adds one field to one entry for each window, and nothing to the ledger.
 
 A host's table is limited to 2 MiB. Past that it asks for `*`, so a flood of tenants costs early bills and refuses no claim.

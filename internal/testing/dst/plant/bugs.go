@@ -99,6 +99,7 @@ var bugs = []bug{
 }
 
 var byHand = map[string]test{
+	"grants: a hold does not keep its own":            {"agent/journal", "TestP10AGrantOutlastsItsEventsAndItsHolds"},
 	"earlier epoch is not sent again":                 {"agent/shipper", "TestARecoveredCellGetsARetiredEpochAgain"},
 	"billed event lands in an open window":            {"agent/shipper", "TestP7ALostDiskLandsWhatWasNotBilled"},
 	"unbilled event lands in a closed window":         {"agent/shipper", "TestP7AJournalDoesNotLandInWindowsThatClosedWithoutIt"},
