@@ -81,12 +81,14 @@ func (d *dialer) greet(ctx context.Context, attempt shipper.Attempt) (*link.Conn
 	return conn, took, nil
 }
 
-// keepSpares is spares.keep, and first makes spares of the connections that came too late for their attempts.
-func (d *dialer) keepSpares(ctx context.Context, addrs []string) {
+// keepSpares is spares.keep, and first makes spares of the connections that came too late for their
+// attempts. It calls opened for each of those before it returns.
+func (d *dialer) keepSpares(ctx context.Context, addrs []string, opened func(addr string)) {
 	for addr, to := range d.to {
 		select {
 		case late := <-to.ready:
 			d.spares.open(ctx, addr, late.conn)
+			opened(addr)
 		default:
 		}
 	}

@@ -131,7 +131,7 @@ func (p *Producer) transmit(ctx, connections context.Context, conn *link.Conn, d
 		p.locked(func() {
 			now := p.cfg.Clock.Now()
 			if addrs, due := p.shipper.Spares(now); due {
-				dialer.keepSpares(connections, addrs)
+				dialer.keepSpares(connections, addrs, p.shipper.SpareOpened)
 			}
 			up, wait, err = p.shipper.Next(now)
 			p.shipper.Copy(up, dialer.spares.offer)

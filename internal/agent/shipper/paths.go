@@ -25,8 +25,7 @@ var errLeaderInReach = fmt.Errorf("the leader can be reached again: %w", ErrReco
 
 // paths is what a shipper knows of the ways to its cell, beside the present connection.
 type paths struct {
-	named       string                   // the leader, according to the last refusal
-	missedSince map[string]time.Duration // for each replica that has not answered since the leader last did
+	rumour rumour
 
 	// Of the present connection.
 	carriedTo string // the leader, if a follower carries it
@@ -36,10 +35,25 @@ type paths struct {
 	sparesAt  time.Duration
 }
 
+// rumour is a run of refusals that have all named one leader, with no long silence between them.
+type rumour struct {
+	leader      string
+	first, last time.Duration
+	missed      bool // the leader has failed to answer since the first
+}
+
+func (r *route) carryAfter() time.Duration { return carryAfterDial * r.dialPatience() }
+
+// fresh is false after an outage of the host's own, which says nothing of the leader.
+func (r *route) fresh(now time.Duration) bool {
+	round := time.Duration(len(r.roster.Addrs())) * (r.dialPatience() + retryLongest)
+	return now-r.rumour.last < round
+}
+
 // wantsCarrying reports whether the followers go on naming a leader that does not answer this host.
 func (r *route) wantsCarrying(now time.Duration) bool {
-	since, missed := r.missedSince[r.named]
-	return missed && r.named != r.current && now-since >= carryAfterDial*r.dialPatience()
+	heard := r.rumour
+	return heard.missed && heard.leader != r.current && heard.last-heard.first >= r.carryAfter() && r.fresh(now)
 }
 
 // hearPaths takes each message from the store.
@@ -64,21 +78,23 @@ func sparesPeriod(pace time.Duration) time.Duration { return sparesEvery + spare
 
 // endPaths ends an attempt or a connection.
 func (r *route) endPaths(cause error, got reply, welcomed bool, now time.Duration) {
-	next := paths{named: r.named, missedSince: r.missedSince}
-	backToLeader := errors.Is(cause, errLeaderInReach)
-	if welcomed && r.carriedTo == "" || backToLeader || next.missedSince == nil {
-		next.missedSince = map[string]time.Duration{}
+	heard := r.rumour
+	switch {
+	case errors.Is(cause, errLeaderInReach):
+		r.current, heard = r.carriedTo, rumour{}
+	case welcomed && r.carriedTo == "":
+		heard = rumour{}
+	case welcomed: // it is carried again at once
+		heard.last = now
+	case !got.came:
+		heard.missed = heard.missed || r.current == heard.leader
+	case got.leader == "": // an empty or removed replica names none
+	case got.leader == heard.leader && r.fresh(now):
+		heard.last = now
+	default:
+		heard = rumour{leader: got.leader, first: now, last: now}
 	}
-	if got.came {
-		next.named = got.leader
-		delete(next.missedSince, r.current)
-	} else if _, missed := next.missedSince[r.current]; !missed {
-		next.missedSince[r.current] = now
-	}
-	if backToLeader {
-		r.current = r.carriedTo
-	}
-	r.paths = next
+	r.paths = paths{rumour: heard}
 }
 
 // Spares returns, now and then, the replicas to which the host should have a spare. The driver

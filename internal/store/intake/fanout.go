@@ -26,66 +26,79 @@ const (
 	thinFor = 20 * time.Second
 )
 
+type fanState int
+
+const (
+	direct   fanState = iota // hosts send to the leader alone
+	draining                 // copies are asked for, and what lands was still queued without them
+	copying
+)
+
 // fan decides whether hosts copy their backlog to the followers.
 type fan struct {
-	on         bool
+	state      fanState
+	since      time.Duration // when it last began copying
 	trialAt    time.Duration // when the present trial began
+	queued     bool          // backlog was queueing then
 	landed     int           // bytes of backlog, since then
-	directRate float64       // bytes a second, in the trial before copies were asked for
-	rate       float64       // in the last trial
-	queued     bool          // backlog was queueing when the trial began
+	rate       float64       // bytes a second, in the last trial
+	directRate float64       // and in the last without copies
 	rest       time.Duration // after copies that gained nothing; it doubles
 	restUntil  time.Duration
 }
 
-// judge ends a trial if it is over. queues says that backlog waits for the log.
-func (f *fan) judge(backlog, queues bool, now time.Duration) {
-	length := directTrial
-	if f.on {
-		length = copiesTrial
-	}
-	elapsed := now - f.trialAt
-	if backlog && elapsed < length {
-		return
-	}
-	rate, queuedThroughout := float64(f.landed)/elapsed.Seconds(), f.queued && queues
-	f.trialAt, f.landed, f.rate, f.queued = now, 0, rate, queues
+// judge ends a trial if it is over. queued is the bytes that wait for the log.
+func (f *fan) judge(backlog bool, queued int, now time.Duration) {
+	elapsed, queues := now-f.trialAt, queued >= creditBudget/queuesAt
+	rate := float64(f.landed) / elapsed.Seconds()
 	switch {
 	case !backlog:
-		f.on = false
-	case !f.on:
-		f.on, f.directRate = queuedThroughout && now >= f.restUntil, rate
+		f.state = direct
+	case f.state == direct && elapsed < directTrial, f.state == copying && elapsed < copiesTrial:
+		return
+	case f.state == direct && f.queued && queues && now >= f.restUntil:
+		// The trial goes on, as commits come in lumps and the longer one measures better.
+		f.state, f.rate, f.directRate = draining, rate, rate
+		return
+	case f.state == direct:
+	case f.state == draining && int64(queued) > f.credit():
+		f.rate, f.directRate = rate, rate
+		return
+	case f.state == draining:
+		f.state, f.since = copying, now
 	case rate > f.directRate:
 		f.rest = 0
 	default:
 		f.rest = min(max(2*f.rest, leastRest), longestRest)
-		f.on, f.restUntil = false, now+f.rest
+		f.state, f.restUntil = direct, now+f.rest
 	}
+	f.trialAt, f.queued, f.landed, f.rate = now, queues, 0, rate
+}
+
+func (f *fan) credit() int64 {
+	if f.state == direct {
+		return creditBudget
+	}
+	credit := int64(max(f.directRate*copyPatience.Seconds(), f.rate*creditTurn.Seconds()))
+	return min(max(credit, leastCopyCredit), mostCopyCredit)
 }
 
 func (c *Core) judgeFan(now clock.Now) {
 	t := c.tenure
-	queues := t.room == ample && t.queuedBytes >= creditBudget/queuesAt
-	t.fan.judge(len(t.wanting) > 0, queues, now.Boot)
+	t.fan.judge(len(t.wanting) > 0 && t.room == ample, t.queuedBytes, now.Boot)
 }
 
 func (c *Core) fansOut() bool {
-	return c.tenure.copies != nil && (c.tenure.fan.on || c.cfg.AlwaysFanOut)
+	return c.tenure.copies != nil && (c.tenure.fan.state != direct || c.cfg.AlwaysFanOut)
 }
 
 // credit is the backlog that may be on its way or queued.
-func (c *Core) credit() int64 {
-	budget := int64(creditBudget)
-	if f := &c.tenure.fan; f.on {
-		budget = int64(max(f.directRate*copyPatience.Seconds(), f.rate*creditTurn.Seconds()))
-		budget = min(max(budget, leastCopyCredit), mostCopyCredit)
-	}
-	return cmp.Or(c.cfg.Credit, budget)
-}
+func (c *Core) credit() int64 { return cmp.Or(c.cfg.Credit, c.tenure.fan.credit()) }
 
 // copyTo lists the followers to which a session should copy its backlog.
 func (c *Core) copyTo(s *Session, now clock.Now) []string {
-	thin := s.slowUntil > 0 && now.Boot < s.slowUntil+thinFor
+	// Before the copying began, it may have been the leader's own link that was crowded.
+	thin := s.slowUntil > c.tenure.fan.since+silentAfter && now.Boot < s.slowUntil+thinFor
 	if !c.fansOut() || !s.wanting || thin {
 		return nil
 	}

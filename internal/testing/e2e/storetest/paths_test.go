@@ -133,12 +133,13 @@ func TestP1BacklogThatIsCopiedToFollowersIsWholeOnEach(t *testing.T) {
 		c.check(err)
 	}
 	time.Sleep(shipper.BacklogAge)
-	for _, r := range c.replicas {
-		r.syncsTake(150 * time.Millisecond) // so that backlog queues for the log
+	_, followers := c.roles()
+	for _, r := range followers {
+		r.syncsTake(700 * time.Millisecond) // so that backlog queues for the log
 	}
 	routes.cutAll(false)
 	testkit.Eventually(c, "a follower to use a copy", func() bool {
-		return c.replicas[0].metric("copied_bytes_used_total")+c.replicas[1].metric("copied_bytes_used_total") > 0
+		return followers[0].metric("copied_bytes_used_total")+followers[1].metric("copied_bytes_used_total") > 0
 	})
 	for _, r := range c.replicas {
 		r.syncsTake(0)
