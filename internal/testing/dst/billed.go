@@ -40,6 +40,16 @@ func (h *history) wasBilled(f *fact) bool {
 	return h.earlier != nil && h.earlier.has(f) && h.earlier.landed[f].time < h.billedBefore()
 }
 
+func (h *history) billedNames() runs.Set {
+	names := runs.Set{}
+	for f, at := range h.earlier.landed {
+		if h.wasBilled(f) {
+			names.AddAll(h.earlier.find(at.Producer).runs.Names(runs.Between(at.seq-1, at.seq)))
+		}
+	}
+	return names
+}
+
 // giveBills runs `cell recover --bills`, and says what is lacking until that has succeeded.
 func (w *world) giveBills() string {
 	h := w.check.current
@@ -49,12 +59,7 @@ func (w *world) giveBills() string {
 	if h.earlier == nil {
 		return "the cell has not been recovered"
 	}
-	names := runs.Set{}
-	for f, at := range h.earlier.landed {
-		if h.wasBilled(f) {
-			names.AddAll(h.earlier.find(at.Producer).runs.Names(runs.Between(at.seq-1, at.seq)))
-		}
-	}
+	names := h.billedNames()
 	w.onLeader(func(r *replica) {
 		r.intake.TakeBills(&wire.Bills{Names: names.Wire(), Before: int64(h.billedBefore())}, event.Unset, func(err error) {
 			if err == nil {
@@ -88,11 +93,9 @@ func (h *host) giveWord() {
 		j = j.View(j.State().Past[i])
 	}
 	var through event.Seq
-	eachEvent(j, func(seq event.Seq, e *event.Event) {
-		if h.check.current.wasBilled(h.check.factOf(e)) {
-			through = seq
-		}
-	})
+	for _, r := range j.State().Enrolment.Runs.Find(h.check.current.billedNames()) { // it may have trimmed them since it asked
+		through = r.Through
+	}
 	h.tell("%s: the cell is told that %v was billed through %d", h.name, id, through)
 	h.reached["word given"]++
 	h.onLeader(func(r *replica) {
