@@ -108,6 +108,7 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 	progress, registry := new(monitor.Monitor), prometheus.NewRegistry()
 	registry.MustRegister(progress)
 	config.OnClosed, config.OnWatermark = progress.Closed, progress.Watermark
+	config.OnClosedEarly = progress.ClosedEarly
 	config.OnResumed, config.OnAdjusted = progress.Resumed, progress.Adjusted
 	return cmd.serveBeside(ctx, cmd.netFlags, registry, progress.Ready, func(ctx context.Context) error {
 		return billThroughRefusals(ctx, config, progress)

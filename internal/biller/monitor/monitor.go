@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
 )
 
 const (
@@ -29,6 +30,7 @@ type Monitor struct {
 	closed                  uint64
 	adjustments, unresolved uint64
 	closeDelay              time.Duration
+	early                   billing.Progress
 }
 
 // Watermark takes the lowest of the cells' watermarks, as far as the biller has read.
@@ -68,6 +70,13 @@ func (m *Monitor) Closed(start, end event.Time) {
 	m.closed++
 	m.closeDelay = max(event.TimeOf(time.Now()).Sub(end), 0)
 	m.noteDue()
+}
+
+// ClosedEarly takes how far each tenant is closed, after a commit of some tenants' rows.
+func (m *Monitor) ClosedEarly(p billing.Progress) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.early = p
 }
 
 func (m *Monitor) noteDue() {
@@ -131,6 +140,10 @@ func (m *Monitor) Collect(out chan<- prometheus.Metric) {
 	}
 	if m.window > 0 {
 		gauge("closed_through_timestamp_seconds", "The end of the last closed window.", float64(m.closedThrough)/1e6)
+	}
+	if closed := m.early.Max(billing.Progress{Through: m.closedThrough}); closed.Through != event.Unset {
+		gauge("frontier_timestamp_seconds", "The end of the last window that is closed for the tenants that no host holds.", float64(closed.Through)/1e6)
+		gauge("held_tenants", "Tenants whose windows are not closed that far.", float64(len(closed.Held)))
 	}
 	if m.closed > 0 {
 		gauge("close_delay_seconds", "From the end of the last closed window to its commit.", m.closeDelay.Seconds())

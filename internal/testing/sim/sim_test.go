@@ -114,6 +114,19 @@ faults:
 	}
 }
 
+func TestP10ABacklogHoldsUpOnlyItsOwnTenants(t *testing.T) {
+	r := simulate(t, `
+hosts: 6
+grants: true
+tenants: 500
+sandboxes_per_host: 5
+duration: 9s
+backlog: {hosts: 2, span: 1m, rate_per_host: 100, return_at: 8s}`)
+	if e := r.Early; e == nil || e.TenantShare < 0.8 || e.TenantShare == 1 || r.Return.Events < 11000 {
+		t.Errorf("%+v in %+v", e, r)
+	}
+}
+
 func TestHostsDropOutOfTheirReturn(t *testing.T) {
 	r := simulate(t, `
 hosts: 5

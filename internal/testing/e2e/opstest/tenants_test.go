@@ -51,7 +51,8 @@ func (l *lab) stallWithGrants() (away *machine, end event.Time) {
 
 func TestP10OtherTenantsAreBilledWhileAHostIsAwayAndItsOwnWhenItReturns(t *testing.T) {
 	l := newLab(t)
-	biller, _ := l.startBiller("--by-tenant")
+	metrics := l.freeAddr()
+	biller, _ := l.startBiller("--by-tenant", "--metrics-listen", metrics)
 	away, end := l.stallWithGrants()
 	args := func(tenant string) []string {
 		return []string{"bills", "--db", l.path("bills.db"), "--tenant", tenant, "--from", end.Add(-time.Second).String(), "--to", end.String()}
@@ -66,6 +67,7 @@ func TestP10OtherTenantsAreBilledWhileAHostIsAwayAndItsOwnWhenItReturns(t *testi
 		return out
 	}
 	early := awaitSecond("free")
+	l.awaitMetric(metrics, "plimsoll_biller_held_tenants", 15)
 	l.refused(`an absent host holds tenant "held-3"`, args("held-3")...)
 	if stays := l.run(append(args("free"), "--explain")...); !strings.Contains(stays, "sb-here") {
 		t.Errorf("the stays of a row that closed early: %s", stays)

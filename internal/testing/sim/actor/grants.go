@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/producer"
@@ -12,7 +14,36 @@ import (
 )
 
 // A simulated scheduler places sandboxes with no regard to grants. One that its host refuses with
-// no_grant never starts, and its slot is tried again at its next event.
+// no_grant never starts, and its slot is tried again at its next event. A host with a backlog was
+// granted some tenants before it left, and starts only those while it writes that. In live load it
+// saves a take whether or not it has the grant, since an ask would wait behind the backlog.
+
+func (h *host) waitsForGrants() bool { return h.Workload.Grants && !h.Backlogged }
+
+func (h *host) append(ctx context.Context, events []event.Event) ([]producer.Saved, error) {
+	if h.Workload.Grants && h.Backlogged {
+		return h.producer.AppendUngranted(ctx, events)
+	}
+	return h.producer.Append(ctx, events)
+}
+
+// grantBacklog gets the grants that a host's backlog will need.
+func (h *host) grantBacklog(ctx context.Context) error {
+	if !h.Workload.Grants {
+		return nil
+	}
+	var asks errgroup.Group
+	for _, tenant := range h.lifecycle.Confine() {
+		asks.Go(func() error {
+			_, err := h.producer.Grant(ctx, tenant)
+			for cell.CodeOf(err) == cell.NoGrant && ctx.Err() == nil { // the cell is busy enrolling
+				_, err = h.producer.Grant(ctx, tenant)
+			}
+			return err
+		})
+	}
+	return asks.Wait()
+}
 
 func isTake(e *event.Event) bool {
 	return e.Type == event.Claim || e.Type == event.Wake || e.Type == event.Adopt
@@ -28,7 +59,7 @@ func (h *host) awaitPromise(ctx context.Context) (err error) {
 
 // hold takes a hold for an event, which for a take comes with a grant.
 func (h *host) hold(ctx context.Context, e *event.Event) (producer.Hold, error) {
-	if h.Workload.Grants && isTake(e) {
+	if h.waitsForGrants() && isTake(e) {
 		return h.producer.HoldFor(ctx, e.Tenant, holdTTL)
 	}
 	return h.producer.Hold(holdTTL)
@@ -36,7 +67,7 @@ func (h *host) hold(ctx context.Context, e *event.Event) (producer.Hold, error) 
 
 // needsGrant reports whether the batch has a take that must wait for one.
 func (h *host) needsGrant() bool {
-	if !h.Workload.Grants {
+	if !h.waitsForGrants() {
 		return false
 	}
 	return slices.ContainsFunc(h.batch, func(e event.Event) bool {

@@ -157,8 +157,11 @@ func (h *host) open(ctx context.Context) (err error) {
 	if err := h.producer.WaitEnrolled(ctx); err != nil {
 		return err
 	}
-	if !h.Backlogged {
-		return h.awaitPromise(ctx)
+	if err := h.awaitPromise(ctx); err != nil || !h.Backlogged {
+		return err
+	}
+	if err := h.grantBacklog(ctx); err != nil {
+		return err
 	}
 	// A host that still thought itself connected would raise its floor as its clock ran ahead.
 	for h.setAway(h.net, true); h.producer.Status().Connected; {
@@ -182,6 +185,7 @@ func (h *host) writeBacklog(ctx context.Context) error {
 		h.backlog += uint64(len(batch))
 	}
 	h.scratch = nil
+	h.lifecycle.Free()
 	return h.producer.Compact(ctx)
 }
 

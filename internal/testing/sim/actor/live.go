@@ -208,7 +208,7 @@ func (h *host) save(ctx context.Context, events []event.Event) ([]producer.Saved
 			return nil, errors.Join(errReceipts, err)
 		}
 	}
-	saved, err := h.producer.Append(ctx, events)
+	saved, err := h.append(ctx, events)
 	for i, s := range saved {
 		if s.Duplicate {
 			continue

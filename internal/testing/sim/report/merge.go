@@ -183,7 +183,7 @@ func verify(v *check.Violations, w *workload.Workload, hosts []workload.Host, al
 		// Just after a crash the floor is ahead of the clock. The bills show whether that cost anything.
 		upset := w.UpsetsClockOf(h) || w.Suffers(h, workload.Kill, workload.Reboot, workload.Wipe, workload.Rollback)
 		// So may an event that has no grant be, on a host that is away when the frontier passes it.
-		upset = upset || w.Grants && len(h.Faults) > 0
+		upset = upset || w.Grants && (len(h.Faults) > 0 || h.Backlogged)
 		if landed.Moved > 0 && !w.Scripted() && !upset {
 			v.Addf(check.Moved, "%d events of %s were moved, though its disk and clock were healthy", landed.Moved, h.Name)
 		}

@@ -90,6 +90,7 @@ type Host struct {
 	random *rand.Rand
 	slots  []sandbox
 	uuids  strings.Builder
+	only   []string // if set, the tenants that new sandboxes are drawn from
 }
 
 // Host returns a generator. Two with the same arguments give the same events, and two with
@@ -142,11 +143,32 @@ func (h *Host) Forget(name string) {
 	}
 }
 
-func (h *Host) newSandbox(now event.Time) sandbox {
+func (h *Host) drawTenant() string {
+	if h.only != nil {
+		return h.only[h.random.IntN(len(h.only))]
+	}
 	rank, _ := slices.BinarySearch(h.cumulative, h.random.Float64()*h.cumulative[len(h.cumulative)-1])
+	return h.tenants[rank]
+}
+
+// Confine draws a tenant for each slot, and returns them. Until Free, new sandboxes are only theirs.
+func (h *Host) Confine() []string {
+	only := make([]string, len(h.slots))
+	for i := range only {
+		only[i] = h.drawTenant()
+	}
+	h.only = only
+	return slices.Compact(slices.Sorted(slices.Values(only)))
+}
+
+// Free ends Confine.
+func (h *Host) Free() { h.only = nil }
+
+func (h *Host) newSandbox(now event.Time) sandbox {
+	tenant := h.drawTenant()
 	life := float64(h.w.Lifetime.Microseconds()) * math.Exp(lifetimeSigma*h.random.NormFloat64())
 	s := sandbox{
-		name: strings.Clone(h.uuid()), tenant: h.tenants[rank], ends: now + event.Time(life),
+		name: strings.Clone(h.uuid()), tenant: tenant, ends: now + event.Time(life),
 		sizes: h.sizes[h.random.IntN(len(h.sizes))],
 	}
 	for _, choices := range h.labels {

@@ -245,7 +245,6 @@ func (w *Workload) checkKeys() error {
 		rule{w.Lease >= 0 && w.Lease%time.Millisecond == 0, "lease must be a whole number of milliseconds"},
 		rule{len(w.RandomFaults.Of) == 0 || w.RandomFaults.Every > w.Duration/maxRandomFaults, "random_faults.every must be over a 100000th of the duration"},
 		rule{w.GrantIdle >= 0 && (w.Grants || w.GrantIdle == 0), "grant_idle needs grants, and must not be negative"},
-		rule{!w.Grants || b.Hosts == 0, "a host with grants starts no new tenant while it is cut off, so it cannot write a backlog"},
 		rule{w.ClockSkew >= 0, "clock_skew must not be negative"},
 		rule{0 <= w.StampFirst.Max && w.StampFirst.Max <= maxHold, "stamp_first.max must be from 0 to 4m"},
 		rule{!slices.ContainsFunc(w.Bursts, func(b Burst) bool { return b.At < 0 || b.For <= 0 || !rate(b.Times) }), "a burst needs at ≥ 0, for > 0 and times ≥ 0"},
