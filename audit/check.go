@@ -79,7 +79,7 @@ func check(lines []line) *verdict {
 			} else if l.Fault.Kind == faultCrashed && crashes != nil {
 				crashes[l.Fault.Target] = append(crashes[l.Fault.Target], l.Got)
 			}
-			if faults[*l.Fault] = l.Got; l.Fault.Kind == faultKept || l.Fault.Kind == faultUpgraded {
+			if faults[*l.Fault] = l.Got; slices.Contains([]string{faultKept, faultResumed, faultUpgraded}, l.Fault.Kind) {
 				faults[*l.Fault] = l.Sent
 			}
 			v.expect("commands", l.Fault.Kind != faultBroken, "%s", l.Fault.Target)

@@ -93,11 +93,6 @@ func (c *cellCheck) destroyed(w *written) bool {
 	return false
 }
 
-// leftOut reports whether a recovery that had no bills may have taken the event for billed.
-func (c *cellCheck) leftOut(w *written) bool {
-	return c.had(faultDoubted, w.call.Host) && w.sent < c.faults[fault{Kind: faultRecovered, Target: c.name}]
-}
-
 // forced reports whether a fork had to move an event, because the watermark had passed the time it was promised.
 // After `cell recover`, that may have been the watermark of the earlier life.
 // With grants a new epoch starts at the frontier, which is the end of a window.
@@ -125,10 +120,10 @@ func (c *cellCheck) checkAppends() {
 		w := all[token]
 		switch {
 		case w.receipt == nil && w.counted:
-			c.expect("P1 lands", w.landed >= 0 || c.destroyed(w) || c.leftOut(w), "%s was counted as saved, and never landed", token)
+			c.expect("P1 lands", w.landed >= 0 || c.destroyed(w), "%s was counted as saved, and never landed", token)
 		case w.receipt == nil:
 			first := all[w.call.Events[0].token()]
-			c.expect("all or none", (w.landed < 0) == (first.landed < 0) || c.destroyed(w) || c.leftOut(w), "only part of the batch of %s landed", token)
+			c.expect("all or none", (w.landed < 0) == (first.landed < 0) || c.destroyed(w), "only part of the batch of %s landed", token)
 		case w.landed >= 0:
 			c.expect("P1 lands", true, "")
 			journals[w.writer] = append(journals[w.writer], w)
@@ -211,29 +206,18 @@ func (c *cellCheck) checkLanded(w *written, e *usage) {
 	c.expect("P1 as acknowledged", *r == receipt{e.Epoch, e.Seq, e.Time, e.Reported != 0, r.Duplicate}, "saved as %+v, read as %+v", r, e)
 }
 
-// checkMissing excuses a saved event only if its disk was destroyed, or a recovery left it out, and its own window says so.
+// checkMissing excuses a saved event only if its disk was destroyed and its own window says so.
 func (c *cellCheck) checkMissing(w *written) {
 	who, r := producer{w.call.Host, w.receipt.Epoch}, w.receipt
-	if c.leftOut(w) {
-		c.expect("losses are told", c.tells(r.Time, func(versions []*manifest) bool {
-			return slices.ContainsFunc(versions[len(versions)-1].Losses, func(l loss) bool { return l.Host == who.Host })
-		}), "%s, saved as %+v, was left out, and its window does not say so", w.token(), r)
-		return
-	}
 	c.expect("P6 landed in full", c.states[who].State != "retired", "%v retired without %s, saved as %+v", who, w.token(), r)
 	if !c.expect("P1 lands", c.destroyed(w) && c.states[who].State == "lost", "%s, saved as %+v, never landed", w.token(), r) {
 		return
 	}
-	told := c.tells(r.Time, func(versions []*manifest) bool { return versions[0].tellsOf(who) })
-	c.expect("losses are told", told, "%s, saved as %+v, is lost, and its window does not say so", w.token(), r)
-}
-
-// tells reports whether the window with that time is sealed, and its manifests satisfy test.
-func (c *cellCheck) tells(at micros, test func(versions []*manifest) bool) bool {
+	told := false
 	for _, versions := range c.sealed {
-		if m := versions[0]; m.Start <= at && at < m.End {
-			return test(versions)
+		if m := versions[0]; m.Start <= r.Time && r.Time < m.End {
+			told = m.tellsOf(who)
 		}
 	}
-	return false
+	c.expect("losses are told", told, "%s, saved as %+v, is lost, and its window does not say so", w.token(), r)
 }

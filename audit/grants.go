@@ -130,7 +130,8 @@ func (c *cellCheck) checkTenantQueries() {
 	}
 }
 
-// movedToGrant reports whether a grant's start, which is the end of a window, may have moved an event of the host to that time.
+// movedToGrant reports whether a grant's start may have moved an event of the host to that time.
+// A grant starts at the end of a window, or at a recovery's --watermark.
 func (c *cellCheck) movedToGrant(host string, to micros) bool {
-	return c.had(faultGrants, "") && !c.had(faultSteady, host) && to%c.window == 0
+	return c.had(faultGrants, "") && !c.had(faultSteady, host) && (to%c.window == 0 || to == c.faults[fault{Kind: faultResumed, Target: c.name}])
 }

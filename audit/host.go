@@ -17,7 +17,6 @@ type host struct {
 	daemon     *daemon
 	stopWriter func()
 
-	inDoubt       bool   // a recovery may leave out events of its that were billed
 	onceConfirmed func() // the rest of a fault that an unconfirmed recovery holds up
 }
 

@@ -251,12 +251,12 @@ const (
 	faultTogether  = "together"  // but no copy of it was ever cut off, or declared lost
 	faultDeclared  = "declared"  // an operator declared an epoch of the host lost
 	faultRecovered = "recovered" // `cell recover` was run; the target is the cell
+	faultResumed   = "resumed"   // with Sent as its --watermark
 	faultConfirmed = "confirmed" // and that recovery was confirmed
 	faultKept      = "kept"      // the survivor knew that the watermark had reached Sent
 	faultMissed    = "missed"    // and nothing of what followed Got
 	faultForgotten = "forgotten" // the recovery lost landed events of this host, which could not send them again
 	faultFound     = "found"     // the recovered cell had all the events of that epoch before its loss could be declared again
-	faultDoubted   = "doubted"   // the recovery had no bills, and the host had been declared lost: what it saved before may be left out
 	faultGrants    = "grants"    // the agents run with --grants
 	faultSteady    = "steady"    // but this host stayed connected to a healthy cell
 	faultLocalIDs  = "local-ids" // some agents run with --local-ids

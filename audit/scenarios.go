@@ -1,11 +1,13 @@
 package main
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"slices"
 	"time"
 )
@@ -284,6 +286,7 @@ func recoverCell(c *cell, rng *rand.Rand, missed func(*host) (again func()), abs
 	c.settle()
 	saveHeld := pick(rng, c.hosts[3:5]...).takeHold()
 	c.sleep(2) // so that its event, still unsaved, is in a window that may have closed
+	earlier := c.epochs("")
 	c.note(faultRecovered, c.name)
 	for _, p := range c.replicas {
 		if p != survivor {
@@ -304,6 +307,7 @@ func recoverCell(c *cell, rng *rand.Rand, missed func(*host) (again func()), abs
 			biller.stop()
 		}
 	}
+	c.rec.add(line{Sent: highest, Fault: &fault{Kind: faultResumed, Target: c.name}})
 	joined.cut(true)
 	for _, p := range c.replicas {
 		p.start()
@@ -332,6 +336,8 @@ func recoverCell(c *cell, rng *rand.Rand, missed func(*host) (again func()), abs
 		for _, biller := range c.billers {
 			biller.start()
 		}
+	} else {
+		c.running.Go(func() { c.guard(func() { c.answerDoubts(c.addrs[at], earlier) }) })
 	}
 	for i, h := range absent {
 		c.recordHolders(highest, absent[i:])
@@ -343,7 +349,7 @@ func recoverCell(c *cell, rng *rand.Rand, missed func(*host) (again func()), abs
 			h.onceConfirmed()
 		}
 	}
-	c.settleDebts()
+	c.settle()
 	if after, err := c.read("jsonl", early...); err != nil || !reflect.DeepEqual(before, after) {
 		c.broken("a cursor that the survivor had followed %d events, and now %d: %v", len(before), len(after), err)
 	}
@@ -352,28 +358,38 @@ func recoverCell(c *cell, rng *rand.Rand, missed func(*host) (again func()), abs
 // recoversWithBills reports whether the operator gives a recovery the bills. The other one leaves the billers running.
 func (l *lab) recoversWithBills() bool { return l.Seed%2 == 0 }
 
-// settleDebts waits until the watermark has passed the present. A recovery that had no bills leaves out the events
-// in doubt of a host that was declared lost, so their loss is declared. Any other stall is a failure.
-func (c *cell) settleDebts() {
-	goal := now()
-	c.await("the watermark to pass "+goal.String(), func() bool {
-		for _, h := range c.hosts {
+var doubt = regexp.MustCompile(`events (\d+) to \d+ may have been billed.* --billed \S+/(\d+)/SEQ`)
+
+// answerDoubts does the runbook's steps for a recovery that has no bills, for as long as the run lasts.
+// Its operator knows how far each epoch had landed in the earlier life.
+// Only a host that was declared lost or has forked has cause to ask, so any other is left to stall.
+func (c *cell) answerDoubts(survivor string, earlier []hostState) {
+	for answered := map[string]bool{}; ; c.sleep(0.5) {
+		c.mu.Lock()
+		disks := slices.Clone(c.disks)
+		c.mu.Unlock()
+		for _, h := range disks {
+			var status agentStatus
+			if h.host != c.hosts[2].host && h.host != c.hosts[3].host || h.agent.call(c.ctx, "localhost", "/v1/status", nil, &status) != nil {
+				continue
+			}
+			if asked := doubt.FindStringSubmatch(status.Detail); asked != nil {
+				var first, epoch uint64
+				_, err := fmt.Sscan(asked[1]+" "+asked[2], &first, &epoch)
+				must(err)
+				was, _ := find(earlier, producer{h.host, epoch})
+				if first <= was.LandedSeq { // they landed without its hearing so, and are given up
+					c.note(faultForgotten, h.host)
+				}
+				c.operate("cell", "recover", "--replica", survivor, "--billed", fmt.Sprint(h.host, "/", epoch, "/", was.LandedSeq))
+				answered[h.host] = true
+			}
 			for _, epoch := range c.epochs("?host=" + h.host) {
-				if h.inDoubt && epoch.inMinimum() && epoch.Reason == "damaged" {
+				if answered[h.host] && epoch.inMinimum() && epoch.Reason == "damaged" {
 					h.declareLost(epoch.Epoch)
 				}
 			}
 		}
-		var reply watermarkReply
-		return c.ask("/v1/watermark", &reply) && reply.Watermark > goal
-	})
-}
-
-// doubt notes that a recovery with no bills cannot tell which of the host's events were billed.
-func (h *host) doubt() {
-	if h.inDoubt = !h.lab.recoversWithBills(); h.inDoubt {
-		h.lab.note(faultForgotten, h.host)
-		h.lab.note(faultDoubted, h.host)
 	}
 }
 
@@ -390,8 +406,10 @@ func missedFork(h *host) func() {
 }
 
 func missedLoss(h *host) func() {
-	h.doubt()
 	h.suffer("resurface", 1.5)
+	if !h.lab.recoversWithBills() {
+		h.lab.note(faultForgotten, h.host) // its last events may have landed without its hearing so
+	}
 	return func() {
 		h.lab.sleep(3)
 		h.repeatLoss(1)
@@ -403,7 +421,6 @@ func missedLoss(h *host) func() {
 func missedAbsence(h *host) func() {
 	h.lab.note(faultForked, h.host)
 	h.lab.note(faultForgotten, h.host) // its last events may land without its hearing so
-	h.doubt()
 	h.cell.awaitLanding(h)
 	h.strand(2)
 	h.declareLost(1)
@@ -421,7 +438,6 @@ func recoverAndReturn(c *cell, rng *rand.Rand) {
 	h := c.hosts[2]
 	c.note(faultForked, h.host)
 	c.note(faultForgotten, h.host)
-	h.doubt()
 	recoverCell(c, rng, func(*host) func() {
 		c.sleep(4)
 		h.strand(1)
@@ -432,7 +448,7 @@ func recoverAndReturn(c *cell, rng *rand.Rand) {
 	h.start()
 	h.awaitEpochAfter(1)
 	c.awaitLanding(h)
-	c.settleDebts()
+	c.settle()
 }
 
 // storm draws faults for the replicas, each of three hosts and the billers, all at once.

@@ -37,3 +37,4 @@ A reap that was appended after a renew with a slightly later time left its sandb
 - A daemon that reaps at `last_alive` can date the reap before its own last event, since that time is good only to a second. The audit's daemon takes the later of the two.
 - A hold was expected to outlive everything. A seal ends it, as the docs say.
 - When lifted stamps became `moved`, the audit first excused any move of under 2 s. It now excuses one only up to the ceiling of a crash that it recorded.
+- `last_alive` was 10 s old in one run. The machine's load was 1,200 and the agent had answered nothing for that long, so it was true. It is now compared with the agent's last answer.
