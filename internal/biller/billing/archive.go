@@ -157,7 +157,7 @@ func (b *Book) archive() error {
 	b.unnamed.retired = nil
 	for i := range b.shards {
 		lists = append(lists, b.shards[i].retired)
-		b.shards[i].retired = nil
+		b.shards[i].retired = make([]byte, 0, len(b.shards[i].retired)) // the next run will be like it
 	}
 	run, err := history.Write(b.Pages, b.newFile(), lists, func(tasks int, do func(int) error) error {
 		return b.spread(tasks, 5*int(size), func(_, task int) error { return do(task) })

@@ -120,6 +120,7 @@ func (w *folder) file(p *producer, t *track) {
 	d := w.draft(t.slice)
 	w.record = t.append(w.record[:0], p)
 	w.bytes += int64(d.add(w.record) - cap(t.extra))
+	t.filedIn = t.slice
 	t.slice, t.extra = noSlice, nil
 	if d.room > segmentBytes {
 		sorted := newSegment(&draft{records: d.records}) // the meters stay, as Fold points to them

@@ -13,13 +13,14 @@ import (
 type track struct {
 	rules.Step
 	slice   event.Time // the start of the slice that holds the step's times; noSlice once it is filed
+	filedIn event.Time // the slice of the last step that was filed
 	longest event.Time // the longest gap to a renew that the step may take in; negative for none
 	lease   event.Time // what this journal has put in force, or unknown
 	after   event.Seq
 	key     key
 	tenant  uint32
-	// extra is the name as a text, and then the gaps, until the step is filed. It is empty if the step
-	// renews in time, since the Book then still has the sandbox and its name.
+	// extra is the name as a text, and then the gaps, until the step is filed. The name is left out if
+	// the step renews in time, or is not the sandbox's first in its slice: the Book then has it.
 	extra []byte
 }
 
@@ -82,6 +83,9 @@ func (w *folder) interrupt(p *producer, shapes []event.Shape, refs []uint16) {
 // keepGap lets the Book take the step apart, should the lease turn out to be shorter than a gap.
 func (w *folder) keepGap(t *track, gap event.Time) {
 	had := cap(t.extra)
+	if len(t.extra) == 0 {
+		t.extra = append(t.extra, 0) // no name
+	}
 	t.extra = binary.AppendUvarint(t.extra, uint64(gap))
 	w.bytes += int64(cap(t.extra) - had)
 }
@@ -93,7 +97,8 @@ func (w *folder) begin(p *producer, t *track, slice event.Time, seq event.Seq, k
 	if t.slice != noSlice {
 		w.file(p, t)
 	}
-	if !inOrder || kind != event.Renew || place-t.Until > t.lease {
+	renewsInTime := inOrder && kind == event.Renew && place-t.Until <= t.lease
+	if !renewsInTime && t.filedIn != slice {
 		t.extra = varint.AppendSized(make([]byte, 0, len(name)+8), name)
 		w.bytes += int64(cap(t.extra))
 	}
@@ -140,7 +145,7 @@ func (w *folder) resolve(to *shapeSlot, p *producer, shape *event.Shape) {
 		if len(p.tracks) == cap(p.tracks) {
 			w.resize(p, len(p.tracks)+len(p.tracks)/6+4)
 		}
-		p.tracks = append(p.tracks, track{key: key, tenant: w.book.tenantNumber(shape.Tenant), slice: noSlice, lease: unknown})
+		p.tracks = append(p.tracks, track{key: key, tenant: w.book.tenantNumber(shape.Tenant), slice: noSlice, filedIn: noSlice, lease: unknown})
 		to.track = int32(len(p.tracks))
 		return
 	}

@@ -4,6 +4,7 @@ package rules
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -114,6 +115,7 @@ type Judge struct {
 	Hosts func(number uint32) Host
 
 	Verdict
+	words  []uint64
 	points []point
 	marks  []int32 // the takes and stops
 	hosts  []hostState
@@ -168,11 +170,12 @@ func (j *Judge) hostOf(s *Step) int32 {
 // findPoints is rule 1.
 func (j *Judge) findPoints(steps []Step) {
 	j.points = j.points[:0]
-	rising := true
-	for i := range steps {
-		s := &steps[i]
+	rising, last := true, event.Time(math.MinInt64)
+	for _, i := range j.roughOrder(steps) {
+		s := &steps[uint32(i)]
 		host := j.hostOf(s)
-		rising = rising && (i == 0 || steps[i-1].Last() < s.Place)
+		rising = rising && last < s.Place
+		last = s.Last()
 		add := func(part uint8, kind event.Type, place event.Time) {
 			j.points = append(j.points, point{})
 			p := &j.points[len(j.points)-1]
@@ -202,6 +205,22 @@ func (j *Judge) findPoints(steps []Step) {
 				cmp.Compare(a.step.Seq, b.step.Seq), cmp.Compare(a.part, b.part))
 		})
 	}
+}
+
+// roughOrder returns the steps' indices in the low halves of words, mostly by place. Steps seldom
+// overlap, and sorting words takes a fraction of the time of sorting points.
+func (j *Judge) roughOrder(steps []Step) []uint64 {
+	const coarseness = 10 // bits of a place that are left out
+	first := steps[0].Place
+	for i := range steps {
+		first = min(first, steps[i].Place)
+	}
+	j.words = j.words[:0]
+	for i := range steps {
+		j.words = append(j.words, min(uint64(steps[i].Place-first)>>coarseness, math.MaxUint32)<<32|uint64(i))
+	}
+	slices.Sort(j.words)
+	return j.words
 }
 
 // findMarks lists the takes and stops, and finds those that reach other cells (rule 7).
