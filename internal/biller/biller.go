@@ -62,7 +62,7 @@ type Config struct {
 	// many it has left unresolved.
 	OnAdjusted func(made, unresolved int)
 
-	patience, longestSlice time.Duration // for tests
+	patience time.Duration // for tests
 }
 
 // source is a cell, as the biller uses it.

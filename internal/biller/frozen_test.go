@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -57,20 +56,18 @@ func TestP7FrozenDatabaseResumes(t *testing.T) {
 
 var freeze = flag.Bool("freeze", false, "write the frozen database; only for a new format version, under a new name")
 
-// The frozen database ends in the middle of a window, with sandboxes running, asleep and archived.
+// The frozen database ends with sandboxes running, asleep and archived.
 func TestP7FrozenDatabaseOfFormat3Resumes(t *testing.T) {
 	const frozen = "testdata/bills-v3.db.gz"
 	h, config := upgradedHistory(), tempDB(t)
-	config.longestSlice = h.Window / 5
 	if *freeze {
-		stop := upgradedAt.Add(2 * config.longestSlice)
-		cells := cellsOf(h, 1)
-		for _, c := range cells {
-			c.pages = c.pages[:c.sealing(stop)]
-			c.pages[len(c.pages)-1].Watermark, c.pages[len(c.pages)-1].Sealed = stop, slices.DeleteFunc(
-				c.pages[len(c.pages)-1].Sealed, func(m cell.Manifest) bool { return m.End > stop })
+		early := upgradedHistory()
+		early.End = upgradedAt
+		for i := range early.Journals {
+			j := &early.Journals[i]
+			j.Events = slices.DeleteFunc(j.Events, func(e event.Event) bool { return e.Time >= upgradedAt })
 		}
-		billUntilSaved(t, config, cells, stop)
+		billUntilSaved(t, config, cellsOf(early, 1), upgradedAt)
 		var packed bytes.Buffer
 		w := gzip.NewWriter(&packed)
 		testkit.Must(w.Write(testkit.Must(os.ReadFile(config.DB))))
@@ -81,6 +78,6 @@ func TestP7FrozenDatabaseOfFormat3Resumes(t *testing.T) {
 	if closed, err := openDB(t, config.DB).ClosedThrough(t.Context()); err != nil || closed != upgradedAt {
 		t.Fatalf("closed through %v: %v", closed, err)
 	}
-	testkit.Check(t, billUntil(t.Context(), config, cellsOf(h, 1), h.End))
+	testkit.Check(t, billUntil(t.Context(), config, cellsOf(h, 2), h.End))
 	checkBills(t, config.DB, h, billingtest.Start)
 }

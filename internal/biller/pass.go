@@ -134,7 +134,7 @@ func (b *biller) coreConfig(ctx context.Context, w *writer) core.Config {
 	config := core.Config{
 		From: b.From, ByTenant: b.ByTenant,
 		Options: billing.Options{
-			Window: b.window, LongestSlice: b.longestSlice, MaxBytes: b.bookBytes(), MaxDormant: b.maxDormant(), Scratch: b.scratch,
+			Window: b.window, MaxBytes: b.bookBytes(), MaxDormant: b.maxDormant(), Scratch: b.scratch,
 			Pages: w.forBook(), Spread: spread.Tasks, Workers: runtime.GOMAXPROCS(0),
 			Reread: func(cell int, since event.Time, filter billing.Filter, visit func(billing.Batch) bool) error {
 				return b.reread(ctx, cell, since, filter, visit)

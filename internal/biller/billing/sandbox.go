@@ -230,7 +230,7 @@ func nameOf(sb *sandbox, arrivals []arrival) string {
 // chargeDifference charges what is covered now up to the slice's end, less what was up to its start.
 func (w *worker) chargeDifference(sb *sandbox, arrivals []arrival, before, after []rules.Cover) {
 	for len(before)+len(after) > 0 {
-		order := 0
+		var order int
 		switch {
 		case len(before) == 0:
 			order = 1

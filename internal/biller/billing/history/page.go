@@ -7,7 +7,7 @@ import (
 	"hash/crc32"
 	"math"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/snappy"
 
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
@@ -15,7 +15,7 @@ import (
 // A file is pages that never change. Each has the numbers from one more than the page before up to
 // its Last, and says so itself, so that a missing page is noticed.
 //
-//	page    version (1) | file (8) | first (8) | last (8) | content, as an S2 block | CRC-32C (4)
+//	page    version (1) | file (8) | first (8) | last (8) | content, as a Snappy block | CRC-32C (4)
 //	record  locator (8) | length (varint) | body
 //
 // The content of a run's page is records, in order of locator. Fixed numbers are big-endian.
@@ -42,12 +42,12 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // NewPage packs the content for the numbers from first to last.
 func NewPage(file, first, last int64, content []byte) Page {
-	data := make([]byte, headerBytes+s2.MaxEncodedLen(len(content))+crc32.Size)
+	data := make([]byte, headerBytes+snappy.MaxEncodedLen(len(content))+crc32.Size)
 	data[0] = formatVersion
 	binary.BigEndian.PutUint64(data[1:], uint64(file))
 	binary.BigEndian.PutUint64(data[9:], uint64(first))
 	binary.BigEndian.PutUint64(data[17:], uint64(last))
-	data = data[:headerBytes+len(s2.Encode(data[headerBytes:], content))]
+	data = data[:headerBytes+len(snappy.Encode(data[headerBytes:], content))]
 	data = binary.BigEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
 	return Page{File: file, Last: last, Data: append([]byte(nil), data...)}
 }
@@ -64,7 +64,7 @@ func (p Page) Open() (first int64, content []byte, err error) {
 	if binary.BigEndian.Uint64(p.Data[1:]) != uint64(p.File) || binary.BigEndian.Uint64(p.Data[17:]) != uint64(p.Last) {
 		return 0, nil, p.fault("it belongs elsewhere")
 	}
-	if content, err = s2.Decode(nil, p.Data[headerBytes:end]); err != nil {
+	if content, err = snappy.Decode(nil, p.Data[headerBytes:end]); err != nil {
 		return 0, nil, p.fault(err.Error())
 	}
 	return int64(binary.BigEndian.Uint64(p.Data[9:])), content, nil
