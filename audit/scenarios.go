@@ -358,7 +358,7 @@ func recoverCell(c *cell, rng *rand.Rand, missed func(*host) (again func()), abs
 // recoversWithBills reports whether the operator gives a recovery the bills. The other one leaves the billers running.
 func (l *lab) recoversWithBills() bool { return l.Seed%2 == 0 }
 
-var doubt = regexp.MustCompile(`events (\d+) to \d+ may have been billed.* --billed \S+/(\d+)/SEQ`)
+var doubt = regexp.MustCompile(`events (\d+) to \d+ may have been billed.* --billed ([^/\s]+/(\d+)/\S+/)SEQ`)
 
 // answerDoubts does the runbook's steps for a recovery that has no bills, for as long as the run lasts.
 // Its operator knows how far each epoch had landed in the earlier life.
@@ -375,13 +375,13 @@ func (c *cell) answerDoubts(survivor string, earlier []hostState) {
 			}
 			if asked := doubt.FindStringSubmatch(status.Detail); asked != nil {
 				var first, epoch uint64
-				_, err := fmt.Sscan(asked[1]+" "+asked[2], &first, &epoch)
+				_, err := fmt.Sscan(asked[1]+" "+asked[3], &first, &epoch)
 				must(err)
 				was, _ := find(earlier, producer{h.host, epoch})
 				if first <= was.LandedSeq { // they landed without its hearing so, and are given up
 					c.note(faultForgotten, h.host)
 				}
-				c.operate("cell", "recover", "--replica", survivor, "--billed", fmt.Sprint(h.host, "/", epoch, "/", was.LandedSeq))
+				c.operate("cell", "recover", "--replica", survivor, "--billed", fmt.Sprint(asked[2], was.LandedSeq))
 				answered[h.host] = true
 			}
 			for _, epoch := range c.epochs("?host=" + h.host) {
