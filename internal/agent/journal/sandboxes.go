@@ -95,6 +95,23 @@ func (j *Journal) dateStop(given, placed *event.Event, result *Saved) {
 	}
 }
 
+// redateSandboxes goes over the events after seq again once they have been shifted. By their first
+// times, a stop could look older than the event before it.
+func (j *Journal) redateSandboxes(seq event.Seq) error {
+	var shifted running.Table
+	note := func(_ place, _ *record, c *event.Columns) error {
+		shifted.Note(c)
+		return nil
+	}
+	if err := j.replay(j.placeAt(seq), j.placeAt(j.Saved().Seq), func(record) bool { return true }, note); err != nil {
+		return err
+	}
+	j.sandboxes.Correct(&shifted, j.byShiftedClock)
+	j.sandboxes.filed = place{}
+	_ = j.saveSandboxes(j.placeAt(0)) // Trim tries again, and the events must land whether or not there is room
+	return nil
+}
+
 // saveSandboxes brings the file up to date, unless it already reaches the given place.
 func (j *Journal) saveSandboxes(needed place) error {
 	if !j.sandboxes.filed.Before(needed) {

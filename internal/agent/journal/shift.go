@@ -41,6 +41,9 @@ func (j *Journal) shiftSpells(limits ShiftLimits, now clock.Now) error {
 		if err := j.shiftSegments(after, least); err != nil {
 			return err
 		}
+		if err := j.redateSandboxes(after); err != nil {
+			return err
+		}
 	}
 	return j.finishSpells(now)
 }
@@ -112,7 +115,7 @@ func (j *Journal) chooseShifts(seen map[event.Time]extent, least event.Time, now
 			if s.BootID == j.opt.BootID && i == len(j.spells.List)-1 {
 				s.End = max(s.End, int64(s.Offset.At(now.Boot))) // for its holds
 			}
-			s.Shift = new(j.shiftOf(s, &later, &newest, least))
+			s.Shift = new(j.shiftOf(s, &later, &newest, j.spells.List[:i], least))
 		}
 		if !s.sharesBoot(&later) {
 			newest = *s
@@ -125,13 +128,14 @@ func (j *Journal) chooseShifts(seen map[event.Time]extent, least event.Time, now
 // shiftOf is exact for a spell of the same boot as the one after it. Of an earlier boot, it is known
 // only that it lies between its floor and the later spell. A clock that was nearly right is left
 // alone. That is judged by the newest time of its boot, or else each small error would add to the next.
-func (j *Journal) shiftOf(s, later, newest *spell, least event.Time) clock.Offset {
+func (j *Journal) shiftOf(s, later, newest *spell, earlier []spell, least event.Time) clock.Offset {
 	skew := clock.Offset(j.opt.MaxSkew.Microseconds())
 	toFloor := clock.Offset(int64(s.From) - s.Start)
 	toLater := clock.Offset(later.Start-s.End) + *later.Shift
 	fits := func(shift clock.Offset) bool {
-		return toFloor-skew-clock.Offset(ceilingLead.Microseconds()) <= shift && shift <= toLater+skew
+		return j.clearsFloor(s, shift) && shift <= toLater+skew
 	}
+	toSound, anySound := j.shiftToEarlierClock(s, earlier, fits)
 	var shift clock.Offset
 	switch {
 	case s.sharesBoot(later):
@@ -139,6 +143,8 @@ func (j *Journal) shiftOf(s, later, newest *spell, least event.Time) clock.Offse
 	case fits(0):
 	case fits(*later.Shift): // a hardware clock is often as wrong at one boot as at the next
 		shift = *later.Shift
+	case anySound:
+		shift = toSound
 	case toLater < 0:
 		shift = toLater
 	default:
@@ -162,6 +168,25 @@ func (j *Journal) shiftOf(s, later, newest *spell, least event.Time) clock.Offse
 	return shift + min(max(below, 0), skew)
 }
 
+// clearsFloor reports whether a spell, so shifted, begins no further below its floor than a sound clock can.
+func (j *Journal) clearsFloor(s *spell, shift clock.Offset) bool {
+	return event.Time(s.Start+int64(shift)) >= s.From.Add(-j.opt.MaxSkew-ceilingLead)
+}
+
+// shiftToEarlierClock looks for the newest clock of the spell's boot that could have been right, and
+// returns the shift that puts the spell on that clock.
+func (j *Journal) shiftToEarlierClock(s *spell, earlier []spell, fits func(clock.Offset) bool) (clock.Offset, bool) {
+	for _, e := range slices.Backward(earlier) {
+		if e.Done || !e.sharesBoot(s) {
+			break
+		}
+		if shift := e.Offset - s.Offset; fits(shift) && j.clearsFloor(&e, 0) {
+			return shift, true
+		}
+	}
+	return 0, false
+}
+
 func (s *spell) sharesBoot(other *spell) bool { return s.BootID == other.BootID && s.BootID != "" }
 
 // shifting returns the pending spell of a record, if its events have to be shifted.
@@ -172,6 +197,11 @@ func (j *Journal) shifting(r *record) *spell {
 		}
 	}
 	return nil
+}
+
+// byShiftedClock reports whether a time was read from the clock of a spell that is being shifted.
+func (j *Journal) byShiftedClock(t event.Time) bool {
+	return slices.ContainsFunc(j.spells.List, func(s spell) bool { return !s.Done && *s.Shift != 0 && s.gave(t, j.opt.MaxSkew) })
 }
 
 func (j *Journal) shiftSegments(after event.Seq, least event.Time) error {

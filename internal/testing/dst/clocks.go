@@ -25,7 +25,8 @@ var clockFaults = []fault{
 // clockHistory is what has befallen a machine's clocks. A freeze is a pause of a virtual machine,
 // which neither of them counts.
 type clockHistory struct {
-	wrongBoots []string // in which it saved an event while its wall clock was wrong
+	wrongBoots  []string // in which it saved an event while its wall clock was wrong
+	wrongStamps []stamp
 
 	frozen   bool
 	masked   bool // its wall clock was already wrong, so setting it right may not show the freeze
@@ -213,15 +214,28 @@ func (h *host) stampOf(f *fact) stamp {
 	if h.wallIsWrong() && !slices.Contains(h.wrongBoots, h.bootID) {
 		h.wrongBoots = append(h.wrongBoots, h.bootID)
 	}
-	return stamp{
+	s := stamp{
 		by: h.machine, own: f.event.Time == event.Unset && f.event.Hold == "", at: h.trueTime(),
 		bootID: h.bootID, freezes: h.count, wrong: h.wallIsWrong(), wall: h.clock().Wall,
 	}
+	if s.wrong {
+		h.wrongStamps = append(h.wrongStamps, s)
+	}
+	return s
 }
 
 // mayBeShifted reports whether the event's clock may yet turn out to have been slow.
 func (s stamp) mayBeShifted() bool {
-	return s.by != nil && (s.wrong || s.by.lostTime > 0 || s.by.frozen || s.by.weighClocks())
+	return s.by != nil && (s.wrong || s.by.lostTime > 0 || s.by.frozen || s.by.weighClocks() || s.outvoted())
+}
+
+// outvoted reports whether the stamp's boot is gone, and went on to stamp by a wrong clock at times
+// that could have been right. Nothing then says which of its two clocks was.
+func (s stamp) outvoted() bool {
+	earliest, latest := beginning.Add(-2*maxSkew), s.by.trueTime().Add(2*maxSkew)
+	return s.by.bootID != s.bootID && slices.ContainsFunc(s.by.wrongStamps, func(w stamp) bool {
+		return w.bootID == s.bootID && w.at >= s.at && earliest <= w.wall && w.wall <= latest
+	})
 }
 
 // lifted reports whether an event was saved at the time of its hold, or was stamped no more than a

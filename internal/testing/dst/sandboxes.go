@@ -14,7 +14,8 @@ type lastList struct {
 }
 
 // checkSandboxes holds a journal that has just been opened to the list of the process before it. None
-// may leave the list but by a stop that the crash left in doubt, and only a reboot may end one.
+// may leave the list or come back to life but by an event that the crash left in doubt, and only a
+// reboot may end one.
 func (h *host) checkSandboxes() {
 	before := h.listed
 	h.listed = lastList{}
@@ -34,9 +35,10 @@ func (h *host) checkSandboxes() {
 	for _, was := range before.journal.Running().Sandboxes {
 		is, listed := now[was.Sandbox]
 		switch {
-		case !listed && h.stopInDoubt(was.Sandbox):
+		case !listed && h.inDoubt(was.Sandbox, event.Hibernate, event.Reap):
 		case !listed:
 			fail("P9", "%s has forgotten that sandbox %s is running", h.name, was.Sandbox)
+		case !rebooted && is.Ended == event.Unset && is.Time > was.Time && h.inDoubt(was.Sandbox, event.Claim, event.Renew, event.Wake, event.Adopt):
 		case was.Ended != event.Unset && is.Ended == event.Unset, rebooted && is.Ended == event.Unset:
 			fail("P9", "sandbox %s has outlived a reboot of %s", was.Sandbox, h.name)
 		case !rebooted && was.Ended == event.Unset && is.Ended != event.Unset:
@@ -47,10 +49,9 @@ func (h *host) checkSandboxes() {
 	}
 }
 
-// stopInDoubt reports whether the host was given a stop for the sandbox, and never answered.
-func (h *host) stopInDoubt(sandbox string) bool {
+// inDoubt reports whether the host took an event of one of those types for the sandbox, and never answered.
+func (h *host) inDoubt(sandbox string, types ...event.Type) bool {
 	return slices.ContainsFunc(h.check.facts, func(f *fact) bool {
-		stops := f.event.Type == event.Hibernate || f.event.Type == event.Reap
-		return stops && f.host == h.id && f.event.Sandbox == sandbox && f.saved.Seq == 0
+		return slices.Contains(types, f.event.Type) && f.host == h.id && f.event.Sandbox == sandbox && f.order != 0 && f.saved.Seq == 0
 	})
 }

@@ -216,6 +216,28 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, size
 	t.count(e, 1)
 }
 
+// Correct takes a table of the latest events, noted again at their true times. It replaces each entry
+// that is older than those, or whose time was read from a wrong clock.
+func (t *Table) Correct(right *Table, wrong func(event.Time) bool) {
+	for key, r := range right.entries {
+		e := t.entries[key]
+		if e == nil || r.Time <= e.Time && !wrong(e.Time) {
+			continue
+		}
+		t.count(e, -1)
+		e.LastEvent, e.Time, e.live = r.LastEvent, r.Time, r.live
+		e.VCPUMilli = cmp.Or(r.VCPUMilli, e.VCPUMilli)
+		e.MemoryMiB = cmp.Or(r.MemoryMiB, e.MemoryMiB)
+		e.LeaseMS = cmp.Or(r.LeaseMS, e.LeaseMS)
+		if !e.live {
+			e.Ended = event.Unset
+		} else if e.Ended != event.Unset {
+			e.Ended = max(e.Ended, e.Time)
+		}
+		t.count(e, 1)
+	}
+}
+
 // Reboot ends every running sandbox at the given time, or at its last event if that is later.
 func (t *Table) Reboot(lastAlive event.Time) {
 	for _, e := range t.entries {
