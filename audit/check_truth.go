@@ -71,7 +71,7 @@ func (v *verdict) measure(s *story, landed map[string]sited) (doubt int64, excus
 			excuse = cmp.Or(excuse, stampedLate)
 		}
 		latest[e.Host] = e.at
-		if stop, stopped := stops[e.Host]; e.Type == "claim" && stopped && prior[e.Host].isTake() && journalOrder(stop, prior[e.Host]) > 0 {
+		if stop, stopped := stops[e.Host]; e.Type == "claim" && stopped && !prior[e.Host].isStop() && journalOrder(stop, prior[e.Host]) > 0 {
 			excuse = cmp.Or(excuse, claimedAgain)
 		}
 		if prior[e.Host] = e; e.isStop() {
