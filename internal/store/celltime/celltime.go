@@ -82,8 +82,8 @@ func (k *Keeper) Judge(others []Reading, replicas int, now clock.Now) {
 	case s.best == nil:
 	case k.own != nil && agree(k.own.Offset, s.best.Offset):
 		k.own = &Kept{Offset: k.own.Offset, Proven: k.own.Proven || s.best.Proven}
-	case !self.steady() && s.backing(s.best.Offset) > alone:
-		k.own = s.best // a steady clock keeps its own time, as evidence against the others
+	case (!self.steady() || agree(self.Wall, s.best.Offset)) && s.backing(s.best.Offset) > alone:
+		k.own = s.best // a steady clock that differs keeps its own time, as evidence against the others
 	}
 	if k.own != nil && s.hasMajority() && agree(k.own.Offset, s.median) {
 		k.own = &Kept{Offset: k.own.Offset.Follow(s.median, now.Boot-k.judgedAt), Proven: k.own.Proven}
