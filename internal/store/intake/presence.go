@@ -48,12 +48,27 @@ func (t *tenure) presenceOf(p *ledger.Producer) *presence {
 func (c *Core) join(s *Session) {
 	at := c.tenure.presenceOf(s.head)
 	if len(at.sessions) == maxProducerSessions {
-		c.refuse(at.sessions[0], wire.RefusalKind_REFUSAL_BUSY, errors.New("this producer has too many connections"))
+		c.refuse(at.displacedBy(s), wire.RefusalKind_REFUSAL_BUSY, errors.New("this producer has too many connections"))
 	}
 	s.presence, at.sessions = at, append(at.sessions, s)
 	if s.owns() {
 		at.newestOwner = s
 	}
+}
+
+// displacedBy picks the session that makes room for a new one. Of copies that are all at work it is the
+// newest, or each would be ended in turn before it had landed anything.
+func (at *presence) displacedBy(newcomer *Session) *Session {
+	displaced := at.sessions[0]
+	for _, s := range at.sessions {
+		if newcomer.heardAt-s.heardAt >= silentAfter || newcomer.owns() && s.owns() {
+			return s
+		}
+		if !s.owns() {
+			displaced = s
+		}
+	}
+	return displaced
 }
 
 func (at *presence) leave(s *Session) {

@@ -16,7 +16,7 @@ const (
 	// MaxSessions limits the ship connections to a leader.
 	MaxSessions = 100_000
 	// A new session of one run does not end its producer's others, or two landers would starve each other.
-	// Whichever does not continue the producer is refused. Past this limit, the oldest ends.
+	// Whichever does not continue the producer is refused. Past this limit, one of them ends.
 	maxProducerSessions = 4
 	// Queued batches, of one session and of all.
 	maxSessionBytes, maxQueuedBytes = 32 << 20, 256 << 20
