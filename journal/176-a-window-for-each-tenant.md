@@ -47,6 +47,26 @@ The second row is the price of a frontier that stops only at windows' ends. A he
 host is away, nothing is final until the hour ends, so the rest of the hour is billed then. A frontier that also stopped at every five minutes would remove that,
 but a grant starts at the frontier, so it would also move more of an absent host's ungranted events.
 
+## End to end, at a small scale
+
+The whole of `never-whole` (4,000 hosts, 36 replicas) overwhelmed the one shared machine, and was stopped. These runs keep its faults and its
+rate for each host, in two cells on 6 contended cores. The same nine absences hold a larger share of a smaller fleet. The checker passed in all four.
+
+| Run | Load average | Rows within 5 s | Running time | p99 if not held | p99 for a new grant |
+| --- | --- | --- | --- | --- | --- |
+| 250 hosts, seed 10 | about 350 | 97.5% | 68.9% | 2.4 s | 36 ms |
+| 500 hosts, seed 11 | about 200 | 86.3% | 58.9% | 18.6 s | 78 ms |
+| The same again | 50 to 175 | 98.7% | 70.1% | 3.4 s | 12 ms |
+| `fleet` with grants, 100 hosts for 80 s | about 100 | 98.7% | 91.2% | 1.3 s | 31 ms |
+
+Whole windows took 79 s at the median in the third. The second had an election that no fault called for, which points to starved processes, but its
+logs were not kept, so that is a guess.
+
+## What the seeds showed
+
+With the shipped biller behind the deterministic simulation, one seed in 200 gave other totals than the recovered cell's events. The oracle was wrong: it
+took each window from one life of the cell, and a window closed in parts can have rows from two. It now goes by tenant, and also fails an event that is billed in both.
+
 ## What is left
 
 `cell recover --bills` names the events of whole windows, and refuses a database in which some are closed for only some tenants. Naming a part
