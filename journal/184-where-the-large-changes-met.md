@@ -18,6 +18,9 @@ The restart was right, and the process before it was wrong. It had noted the eve
 claim and was ignored. The shift mended the segments and not the list. Now the shifted events are noted again, and the list is saved. Loading
 the list afresh would have been shorter, but its file can hold the wrong times too. The time at which a reboot ended a sandbox is still not shifted.
 
+**A spell that ended too soon** (seed 1,019,756, at `7693b20`). A record's sync failed, so its process never counted it, shifted the others and finished
+the spell. The restart found the record, and shipped it 9 s wrong. A journal that has stopped writing now leaves a shift to its next start.
+
 **A replica that dissented for ever** (seed 9,107,219). Agreement within 5 s is not transitive. A replica's kept time was 5.06 s from the others' and
 4.89 s from its own wall clock, so it counted as a steady clock against them and never took their time. The cell clock was never proven, even on an
 operator's word, and hosts that had stepped could not ship. A replica whose wall clock agrees with the others now takes their time.

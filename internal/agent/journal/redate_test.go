@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 )
 
@@ -50,4 +51,18 @@ func TestP9TheListOfSandboxesIsShiftedWithItsEvents(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestP9AnEventWhoseSyncFailedIsShiftedWithItsSpell(t *testing.T) {
+	a := newAway(t, 1)
+	a.reboot(-time.Hour)
+	a.work()
+	a.disk.FailSyncs()
+	a.refuses(cell.Internal, renews(1)...)
+	a.happened = append(a.happened, a.truth)
+	a.disk.SetHook(nil)
+	_ = a.settle() // it may wait for the restart
+	a.disk.Kill()
+	a.reopen()
+	a.wantTrueTimes()
 }

@@ -35,6 +35,9 @@ func (j *Journal) shiftSpells(limits ShiftLimits, now clock.Now) error {
 	}
 	least := max(limits.Least, j.floor)
 	if j.chooseShifts(seen, least, now) {
+		if j.failed != nil {
+			return j.failed // the next start may find records that this one cannot see, and needs their spell
+		}
 		if err := j.withRoom(j.saveSpells); err != nil {
 			return err
 		}

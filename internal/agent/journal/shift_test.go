@@ -72,8 +72,8 @@ func (a *away) wantTrueTimes() {
 func TestP9SmallStepsOfAnUncheckedClockDoNotAddUp(t *testing.T) {
 	a := newAway(t, 1)
 	a.reboot(0)
-	for _, wrong := range []time.Duration{16, 12, 8, 4} {
-		a.now.Wall = a.truth.Add(wrong * time.Second)
+	for _, wrong := range []time.Duration{16 * time.Second, 12 * time.Second, 8 * time.Second, 4 * time.Second} {
+		a.now.Wall = a.truth.Add(wrong)
 		a.work()
 	}
 	a.now.Wall = a.truth
