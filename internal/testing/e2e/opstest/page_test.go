@@ -166,8 +166,12 @@ func TestOnePartOfThePageFailsByItself(t *testing.T) {
 		broken.Store(part)
 		p.expectHeadline("Not up to date: " + part)
 		p.expect("#"+part+"-part", "UTC: <b>out of order</b>")
-		if stale := p.evaluate(`document.querySelectorAll(".stale").length`); stale != "1" {
-			t.Errorf("with %s broken, %s parts are stale", part, stale)
+		want := part + "-part"
+		if part == "holders" {
+			want += " tenants-part" // which the same reply fills
+		}
+		if stale := p.evaluate(`[...document.querySelectorAll(".stale")].map((e) => e.id).sort().join(" ")`); stale != want {
+			t.Errorf("with %s broken, these parts are stale: %s", part, stale)
 		}
 		broken.Store("nothing")
 	}

@@ -72,7 +72,7 @@ func TestP6AGoDaemonRetiresAndIsToldIfItComesBackSealed(t *testing.T) {
 	j := testkit.Must(host.Open(options))
 	testkit.Check(t, j.WaitEnrolled(testkit.Context(t)))
 	hold := testkit.Must(j.Hold(0))
-	brief, cancel := context.WithTimeout(l.ctx, 200*time.Millisecond)
+	brief, cancel := context.WithTimeout(l.ctx, 3*time.Second) // Retire must first wait for a running sync
 	defer cancel()
 	if err := j.Retire(brief); cell.CodeOf(err) != cell.Conflict {
 		t.Fatalf("with a hold open, Retire gives %v", err)
