@@ -16,7 +16,7 @@ func (s *Shipper) Next(now clock.Now) (*wire.Up, time.Duration, error) {
 	if !s.welcomed() {
 		return nil, Heartbeat, nil
 	}
-	if s.state == stalled && now.Boot >= s.stall.until {
+	if s.state == stalled && s.mayRetry(now) {
 		return nil, 0, fmt.Errorf("%s: %w", s.stall.detail, ErrReconnect)
 	}
 	if s.state == shipping && s.own.Unsettled(now) {

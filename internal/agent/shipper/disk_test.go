@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -262,4 +263,25 @@ func TestP1AReplayDoesNotRepeatWhatABranchHasLanded(t *testing.T) {
 			w.wantOneLoss()
 		}
 	}
+}
+
+// It could not dial again.
+func TestP8AHostWithNoDescriptorsKeepsItsConnection(t *testing.T) {
+	w, m := newWorld(t, 1)
+	session := m.session
+	m.fs.SetHook(func(op memdisk.Op, _ string) error {
+		if op == memdisk.OpOpen {
+			return syscall.EMFILE
+		}
+		return nil
+	})
+	m.s.stallFor(syscall.EMFILE, m.now())
+	w.run(5 * stallRetry)
+	if held := w.store.holders()[0]; m.session != session || held.Cause != cell.CauseHostDescriptors {
+		t.Fatalf("it has kept its connection: %t, and is shown as %+v", m.session == session, held)
+	}
+	m.fs.SetHook(nil)
+	m.save(1)
+	w.run(2 * stallRetry)
+	w.wantAllLanded()
 }

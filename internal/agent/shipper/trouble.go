@@ -37,6 +37,15 @@ func (s *Shipper) stallFor(cause error, now clock.Now) {
 	s.stall = stall{troubleOf(cause), s.problem, now.Boot + stallRetry}
 }
 
+// mayRetry reports whether a stall should end in a new connection. With no descriptor, the host could
+// not make one, and the store would call it unreachable.
+func (s *Shipper) mayRetry(now clock.Now) bool {
+	if now.Boot >= s.stall.until && s.own.LacksDescriptors() {
+		s.stall.until = now.Boot + Heartbeat
+	}
+	return now.Boot >= s.stall.until
+}
+
 func troubleOf(cause error) wire.Trouble {
 	switch {
 	case errors.Is(cause, errUnconfirmed):

@@ -7,9 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -18,7 +16,6 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 	"github.com/larchpoint/plimsoll/reader"
 )
@@ -270,15 +267,6 @@ func TestAnAgentGoesOnOnceThereAreDescriptors(t *testing.T) {
 	l := newLab(t)
 	h := l.hostAt("h").up(l.store, "--max-bytes", "64KiB") // small segments
 	feed := h.starve()
-	// If the shipper is the first to need a file, it names the cause and then tries a new connection.
-	var named atomic.Bool
-	testkit.Background(t, func(ctx context.Context) error {
-		for !named.Load() && clock.Sleep(ctx, 20*time.Millisecond) {
-			w, err := l.client.Watermark(ctx)
-			named.Store(err == nil && slices.ContainsFunc(w.HeldBy, func(h cell.Holder) bool { return h.Cause == cell.CauseHostDescriptors }))
-		}
-		return nil
-	})
 	// On a busy machine net/http gives up a sound connection, and the agent could not accept another.
 	redialled := false
 	ctx := httptrace.WithClientTrace(l.ctx, &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) {
@@ -296,7 +284,13 @@ func TestAnAgentGoesOnOnceThereAreDescriptors(t *testing.T) {
 	if cell.CodeOf(err) != cell.Unavailable {
 		t.Fatalf("with no descriptors, an append gave %v", err)
 	}
-	l.eventually("the cause named", named.Load)
+	named := func() bool {
+		w, err := l.client.Watermark(l.ctx)
+		return err == nil && len(w.HeldBy) > 0 && w.HeldBy[0].Cause == cell.CauseHostDescriptors
+	}
+	l.eventually("the cause named", named)
+	time.Sleep(3 * time.Second) // after which any other stall tries a new connection
+	l.eventually("the cause still named", named)
 	feed()
 	h.save(20)
 	l.finish()
