@@ -36,12 +36,14 @@ func TestAnEntryWithoutIDsIsThatOfTheSameEventsWithNone(t *testing.T) {
 		return blocks
 	})
 	var scratch event.Columns
+	small := block.Append(nil, eventtest.Columns([]event.Event{{ID: "kept", Type: event.Renew, Tenant: "t", Sandbox: "s", Time: 1}}))
 	rapid.Check(t, func(t *rapid.T) {
 		pairs := rapid.SliceOfN(withAndWithout, 0, 4).Draw(t, "blocks")
 		entryOf := func(side int) *wire.Entry {
 			e := &wire.Entry{Version: wire.EntryVersion, Watermark: 7, Notices: []*wire.Notice{{Host: "h"}}}
 			for _, blocks := range pairs {
 				e.Batches = append(e.Batches, &wire.Landing{Host: "h", Sum: 3, Block: blocks[side], Bound: 5}, &wire.Landing{Host: "idle", Bound: 6})
+				e.Batches = append(e.Batches, &wire.Landing{Host: "live", Block: small})
 			}
 			return e
 		}

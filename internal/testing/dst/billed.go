@@ -35,9 +35,17 @@ func (h *history) billedBefore() event.Time {
 	return max(h.closedFor("").Add(-h.check.bills.lag).Window(window), event.Unset)
 }
 
+// billedFor is billedBefore for one tenant. With grants, the biller that gives no record is `tally --by-tenant`.
+func (h *history) billedFor(tenant string) event.Time {
+	if h.check.bills.withheld {
+		return max(h.closedFor(tenant).Window(window), event.Unset)
+	}
+	return h.billedBefore()
+}
+
 // wasBilled reports whether an earlier life had the event in a window that the biller closed.
 func (h *history) wasBilled(f *fact) bool {
-	return h.earlier != nil && h.earlier.has(f) && h.earlier.landed[f].time < h.billedBefore()
+	return h.earlier != nil && h.earlier.has(f) && h.earlier.landed[f].time < h.billedFor(f.event.Tenant)
 }
 
 func (h *history) billedNames() runs.Set {
@@ -109,7 +117,7 @@ func (h *history) checkBilledOnce(f *fact, at place) {
 	// Where the biller's record does not reach, a block-level image that the survivor never heard of
 	// leaves the cell as it would be after a recovery whose watermark was too high.
 	forked := slices.ContainsFunc(h.producers, func(p *producer) bool { return p.Host == at.Host && p.branch })
-	closed, sealed := at.time < h.billedBefore(), at.time < h.closedFor(f.event.Tenant).Window(window)
+	closed, sealed := at.time < h.billedFor(f.event.Tenant), at.time < h.closedFor(f.event.Tenant).Window(window)
 	traceless := (h.check.bills.withheld || !closed) && f.host.cloned && !forked
 	switch {
 	case h.wasBilled(f) && !closed:

@@ -52,6 +52,7 @@ type fact struct {
 	stamp   stamp
 	// Its hold named its tenant; it was saved with no grant; it was saved at its grant's start, after its own time.
 	heldFor, ungranted, liftedByGrant bool
+	idStays, idShips                  bool // it was saved with local ids; without. Two copies may each have saved it.
 	damaged                           bool // a flipped bit has made a copy of it unreadable
 	// The highest bound that its disk had sent, if a flipped bit may have made the journal forget that.
 	// The event could land no earlier.
@@ -84,6 +85,14 @@ func (c *checker) factOf(e *event.Event) *fact {
 	number, err := strconv.Atoi(name)
 	must(err)
 	return c.facts[number]
+}
+
+// checkID fails an event that has landed without the id that it should have, or with one that it should not.
+func (f *fact) checkID(id string) {
+	shipped, stayed := f.idShips && id == f.event.ID, f.idStays && id == ""
+	if f.order != 0 && !shipped && !stayed {
+		fail("P1", "%v has the id %q, and lands with %q", f, f.event.ID, id)
+	}
 }
 
 func (c *checker) newIdentity() *identity {

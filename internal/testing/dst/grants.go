@@ -162,7 +162,17 @@ func (h *history) beforeGrant(f *fact, at place) (was place, known bool) {
 // mayLackGrant reports whether an event may have been moved up to a grant within its epoch: it was saved
 // with none, or another copy of its journal may have released it.
 func (h *history) mayLackGrant(f *fact, at place) bool {
-	return f.ungranted || h.check.granting != nil && f.host.copied && at.time <= max(h.frontier, h.id.Published)
+	movedUp := f.saved.Time < at.time && at.time <= max(h.frontier, h.id.Published)
+	return movedUp && (f.ungranted || h.check.granting != nil && f.host.copied)
+}
+
+// checkUngranted fails an event that may not be saved with no grant. The journal's own table says which
+// events have none, and those are excused from keeping their times.
+func (h *host) checkUngranted(f *fact, call *journal.Call) {
+	takes := f.event.Type == event.Claim || f.event.Type == event.Wake || f.event.Type == event.Adopt
+	if f.ungranted && (h.granting == nil || takes && h.grants && !call.SaveUngranted) {
+		fail("P10", "%v, a %v, is saved with no grant", f, f.event.Type)
+	}
 }
 
 // passed is the time up to which an event may have to be moved. Only the watermark moves one that was

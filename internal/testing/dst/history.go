@@ -164,7 +164,9 @@ func (h *history) rows(e *wire.Entry) (rows []row) {
 		must(block.Decode(b.Block, &h.columns))
 		for i, e := range h.columns.All() {
 			at := place{event.Producer{Host: b.Host, Epoch: event.Epoch(b.Epoch)}, event.Seq(b.FirstSeq) + event.Seq(i), e.Time, e.ReportedTime, e.ClockFault}
-			rows = append(rows, row{h.check.factOf(e), at})
+			f := h.check.factOf(e)
+			f.checkID(e.ID)
+			rows = append(rows, row{f, at})
 		}
 	}
 	return rows

@@ -33,6 +33,7 @@ type host struct {
 	welcomedIn    uint64      // the life of the cell that last took its journal
 	promised      event.Time  // the highest bound that it has sent
 	copied        bool        // the disk is a file-by-file copy
+	localIDs      bool        // the present process keeps ids on the host
 }
 
 // agent is what a host's process has in memory.
@@ -80,6 +81,7 @@ func (h *host) open() error {
 	}
 	h.chooseMode(&opt)
 	opt.LocalIDs = h.oneIn(3) // so it differs between starts, copies and adopters
+	h.localIDs = opt.LocalIDs
 	j, err := journal.Open(opt, h.clock())
 	if err != nil {
 		return err
