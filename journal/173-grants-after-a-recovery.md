@@ -31,4 +31,4 @@ Two more of the 10,000 were the checker's fault. One clone of a disk released a 
 
 A biller's record, as a recovery takes it, covers whole windows, so it cannot be used while some are closed for only some tenants. The
 recovery's watermark is then the frontier, and all that an absent host saved before it is in doubt. That lands in place after the
-confirmation, unless the host has ever forked, in which case its loss is declared. Closing that needs the early rows' events in the record.
+confirmation, unless it [needs an operator's word](185-billed-for-some-tenants.md). Closing that needs the early rows' events in the record.

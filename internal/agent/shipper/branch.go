@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
@@ -18,6 +19,7 @@ type findings struct {
 	landed, billed, untraceable runs.Ranges
 	words                       []*wire.Word
 	unconfirmed, forked         bool
+	granted                     grants.Stored // from a welcome only
 }
 
 func findingsOf(f *wire.Findings) findings {
@@ -52,11 +54,14 @@ func (s *Shipper) plan() (*journal.Enrolment, error) {
 		return nil, err
 	}
 	if len(carry.Within(v.wait)) > 0 {
-		return nil, s.whyWait(v.wait)
+		return nil, s.whyWait(v.wait, v.asks)
 	}
 	// A billed event that the watermark has passed cannot land where it did.
 	passed, err := j.Earlier(after, f.watermark)
 	if err != nil {
+		return nil, err
+	}
+	if v, err = s.askBeforeLeavingOut(v, carry.Within(passed)); err != nil {
 		return nil, err
 	}
 	next := &journal.Enrolment{Plan: journal.Plan{Life: f.life, Least: f.published}}

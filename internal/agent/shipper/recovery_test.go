@@ -148,6 +148,10 @@ func TestP7ARenumberedJournalLeavesOutWhatWasBilled(t *testing.T) {
 		w.run(time.Second)
 		m.cut = false
 		m.save(1)
+		if !withBills {
+			m.wantProblem("--billed h/1/")
+			w.store.giveWord(1, 3)
+		}
 		w.run(3 * time.Second)
 		w.wantAllLanded(billed...)
 		w.wantOneLoss()
@@ -233,6 +237,10 @@ func TestP1EventsThatCannotBeSentAgainOweALoss(t *testing.T) {
 				w.add(image).save(3)
 				w.settleRecovery(withBills)
 				m.cut = false
+				if !withBills && how == "stays" { // the others have gone on to a later epoch
+					m.wantProblem("--billed h/1/")
+					w.store.giveWord(1, 2)
+				}
 				w.run(3 * time.Second)
 				w.wantOneLoss()
 				m.reboot()
@@ -300,4 +308,79 @@ func TestP5WhatWasNeverSealedIsMovedPastThePublishedWatermark(t *testing.T) {
 	if w.store.landed[name].Time < w.store.id.Published {
 		t.Fatalf("the watermark was %v, and it landed as %+v", w.store.id.Published, w.store.landed[name])
 	}
+}
+
+// goByGrants restarts the host, which then gives up the grant for all tenants.
+func (m *machine) goByGrants() {
+	m.grants = true
+	m.reboot()
+	if m.run(5 * time.Second); m.j.Grants().All {
+		m.t.Fatal("it keeps the grant for all tenants")
+	}
+}
+
+// These events would land after the sealed windows. Nothing tells the survivor or the host of a clone
+// that had them billed, and there is no record, as while some windows are closed for only some tenants.
+func TestP7AnUnknownCloneGetsNothingBilledTwice(t *testing.T) {
+	for name, save := range map[string]func(*machine) string{
+		"no grant":        func(m *machine) string { m.goAway(); return m.save(1)[0] },
+		"unchecked stamp": func(m *machine) string { return m.saveBlind(time.Minute) },
+	} {
+		for _, cloned := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, " cloned=", cloned), func(t *testing.T) {
+				w, m := newWorld(t, 1)
+				if name == "no grant" {
+					m.goByGrants()
+				}
+				survivor, saved := w.store.survivor(), save(m)
+				if cloned {
+					clone := w.add(m.fs.Clone())
+					clone.grants = m.grants
+					clone.reboot()
+					w.run(5 * time.Second)
+					clone.goAway()
+				} else {
+					w.run(5 * time.Second)
+					w.store.watermark = w.store.now() // another tenant's
+				}
+				w.store.recover(survivor)
+				if _, billed := w.store.billed[saved]; billed != cloned {
+					t.Fatalf("it was billed: %t", billed)
+				}
+				w.elapsed += 2 * time.Minute
+				m.cut = false
+				w.settleRecovery(false)
+				m.wantProblem("SEQ is 0 if no image")
+				if cloned {
+					w.store.giveWord(1, 1)
+					w.run(5 * time.Second)
+					w.wantOneLoss()
+				} else {
+					w.store.giveWord(1, 0)
+					w.run(5 * time.Second)
+					w.wantStates("live 1")
+				}
+			})
+		}
+	}
+}
+
+// The events had landed in a sealed window, but their tenant was held, so they were on no bill.
+func TestP1WhatWasSeenToLandIsNotTakenForBilled(t *testing.T) {
+	w, m := newWorld(t, 1)
+	survivor := w.store.survivor()
+	m.save(3)
+	w.run(3 * time.Second)
+	m.goAway()
+	w.store.recover(survivor)
+	clear(w.store.billed)
+	w.store.lose(1)
+	w.settleRecovery(false)
+	w.add(memdisk.New(2))
+	w.run(time.Second)
+	m.cut = false
+	m.wantProblem("--billed h/1/")
+	w.store.giveWord(1, 0)
+	w.run(5 * time.Second)
+	w.wantAllLanded()
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -37,6 +38,7 @@ func (s *Shipper) welcome(down *wire.Down, now clock.Now) error {
 	s.roster.Joined(w.CellId, w.Replicas)
 	s.state, s.problem = shipping, ""
 	s.owner, s.findings = w.Role == wire.Role_ROLE_OWNER, findingsOf(w.Findings)
+	s.findings.granted = grants.StoredOf(w.Grants)
 	s.stranded = nil
 	for _, epoch := range w.Stranded {
 		s.stranded = append(s.stranded, event.Epoch(epoch))

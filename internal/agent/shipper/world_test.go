@@ -46,6 +46,7 @@ type machine struct {
 	skew    time.Duration
 	boots   int
 	cut     bool
+	grants  bool
 	opt     Options
 	j       *journal.Journal
 	s       *Shipper
@@ -85,7 +86,7 @@ func (m *machine) now() clock.Now {
 func (m *machine) options() journal.Options {
 	return journal.Options{
 		FS: cmp.Or[disk.FS](m.files, m.fs), Dir: "/j", Host: "h", Grace: 250 * time.Millisecond, MaxSkew: 5 * time.Second,
-		Keep: time.Hour, BootID: fmt.Sprint(m.boots), Rand: m.entropy,
+		Keep: time.Hour, BootID: fmt.Sprint(m.boots), Rand: m.entropy, Grants: m.grants, GrantIdle: time.Second,
 	}
 }
 
@@ -198,6 +199,7 @@ func (m *machine) do(job *journal.Job) {
 // step does one thing that a driver would.
 func (m *machine) step() {
 	m.do(m.j.NextHoldSync())
+	m.do(m.j.NextGrantSync())
 	m.do(m.j.NextMark(m.now()))
 	_ = m.j.Trim(m.now()) // fails if the disk is dying
 	switch {
