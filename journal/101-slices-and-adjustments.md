@@ -20,3 +20,9 @@ Billing a sandbox with and without some new events, and charging the difference,
 - We expected a mass return to cost what it had. It went from 10.0 to 16.8 s, since 24 million sleeps are now stays that are judged and kept. A third of the billing was sorting events that arrive out of order from different workers; sorting steps first came after that measurement. Short lives went from 15.5 to 9.3 s.
 
 The next thing to try is a path for one host's orderly sleeps and wakes that does not go through the rules. It would be a second statement of part of them, which is why we have not.
+
+## What is left at an hour's end
+
+The last slice is five minutes long, and every running sandbox has a step in it, so a close still bills a million sandboxes once. In one run of `real-hour` on a badly overloaded
+machine (commit 3d9ee07, PostgreSQL 7 ms away) the close took 14 s. About 8 s went by before the log showed that the rules needed one host's renews from the last two minutes, and reading
+those again, with the commit, took the other 5.6 s. Two things follow, and neither is built: slices that shrink toward a window's end, and a way to fetch one step's events without scanning the log.
