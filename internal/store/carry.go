@@ -32,7 +32,7 @@ func (s *server) carry(ctx context.Context, conn *link.Conn, peer link.Peer, fir
 	s.metrics.paths.carried.Inc()
 	defer s.metrics.paths.carried.Dec()
 	if send(conn, &wire.Down{CarriedTo: status.Leader}) == nil {
-		link.Splice(conn, leader)
+		s.relay(ctx, conn, leader, status.Leader, caller)
 	}
 	return true
 }
@@ -49,7 +49,9 @@ func (s *server) shipCarried(ctx context.Context, conn *link.Conn, _ link.Peer) 
 	}
 	first, leave := s.enter(ctx, conn, peer)
 	defer leave()
-	if first != nil && s.permits(conn, peer, first.Hello) {
+	if first.GetSpare() {
+		s.keepSpare(ctx, conn)
+	} else if first != nil && s.permits(conn, peer, first.Hello) {
 		s.converse(ctx, conn, peer, first.Hello)
 	}
 }
