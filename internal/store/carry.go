@@ -32,7 +32,7 @@ func (s *server) carry(ctx context.Context, conn *link.Conn, peer link.Peer, fir
 	s.metrics.paths.carried.Inc()
 	defer s.metrics.paths.carried.Dec()
 	if send(conn, &wire.Down{CarriedTo: status.Leader}) == nil {
-		s.relay(ctx, conn, leader, status.Leader, caller)
+		link.Splice(conn, leader)
 	}
 	return true
 }
@@ -49,9 +49,7 @@ func (s *server) shipCarried(ctx context.Context, conn *link.Conn, _ link.Peer) 
 	}
 	first, leave := s.enter(ctx, conn, peer)
 	defer leave()
-	if first.GetSpare() {
-		s.keepSpare(ctx, conn)
-	} else if first != nil && s.permits(conn, peer, first.Hello) {
+	if first != nil && s.permits(conn, peer, first.Hello) {
 		s.converse(ctx, conn, peer, first.Hello)
 	}
 }

@@ -27,16 +27,12 @@ var errLeaderInReach = fmt.Errorf("the leader can be reached again: %w", ErrReco
 type paths struct {
 	rumour rumour
 
-	relay string // the follower that is to take the backlog, from its choice until the attempt has ended
-
 	// Of the present connection.
-	chosen        bool // whether to relay
-	spareToLeader bool
-	carriedTo     string // the leader, if a follower carries it
-	inReach       bool   // a spare has since been opened to that leader
-	members       []string
-	copyTo        []string
-	sparesAt      time.Duration
+	carriedTo string // the leader, if a follower carries it
+	inReach   bool   // a spare has since been opened to that leader
+	members   []string
+	copyTo    []string
+	sparesAt  time.Duration
 }
 
 // rumour is a run of refusals that have all named one leader, with no long silence between them.
@@ -57,7 +53,7 @@ func (r *route) fresh(now time.Duration) bool {
 // wantsCarrying reports whether the followers go on naming a leader that does not answer this host.
 func (r *route) wantsCarrying(now time.Duration) bool {
 	heard := r.rumour
-	return r.relay != "" || heard.missed && heard.leader != r.current && heard.last-heard.first >= r.carryAfter() && r.fresh(now)
+	return heard.missed && heard.leader != r.current && heard.last-heard.first >= r.carryAfter() && r.fresh(now)
 }
 
 // hearPaths takes each message from the store.
@@ -76,13 +72,6 @@ func (r *route) hearPaths(down *wire.Down, now time.Duration) {
 		r.sparesAt = now
 	}
 	r.copyTo = down.CopyTo
-	if len(r.copyTo) > 0 && r.carriedTo == "" && !r.chosen {
-		r.chosen = true
-		if turn := int(r.jitter(time.Duration(len(r.copyTo) + 1))); turn < len(r.copyTo) {
-			r.relay, r.inReach = r.copyTo[turn], true
-		}
-	}
-	r.inReach = r.inReach || r.spareToLeader && len(r.copyTo) == 0
 }
 
 func sparesPeriod(pace time.Duration) time.Duration { return sparesEvery + sparesPerPace*pace }
@@ -91,9 +80,6 @@ func sparesPeriod(pace time.Duration) time.Duration { return sparesEvery + spare
 func (r *route) endPaths(cause error, got reply, welcomed bool, now time.Duration) {
 	heard := r.rumour
 	switch {
-	case errors.Is(cause, errLeaderInReach) && r.carriedTo == "":
-		r.current, r.paths = r.relay, paths{relay: r.relay}
-		return
 	case errors.Is(cause, errLeaderInReach):
 		r.current, heard = r.carriedTo, rumour{}
 	case welcomed && r.carriedTo == "":
@@ -122,7 +108,7 @@ func (r *route) Spares(now clock.Now) (addrs []string, due bool) {
 }
 
 // SpareOpened takes the news that a replica has completed a handshake.
-func (r *route) SpareOpened(addr string) { r.spareToLeader = r.spareToLeader || addr == r.carriedTo }
+func (r *route) SpareOpened(addr string) { r.inReach = r.inReach || addr == r.carriedTo }
 
 // LeavesSpare reports whether a message that ends an attempt leaves its connection fit to be a spare.
 func (r *route) LeavesSpare(down *wire.Down) bool {
@@ -132,7 +118,7 @@ func (r *route) LeavesSpare(down *wire.Down) bool {
 // Copy offers a message's block to the spares that the leader has named, and notes in the message
 // which took it. Call it before the message is sent.
 func (r *route) Copy(up *wire.Up, offer func(addr string, block []byte) bool) {
-	if !up.GetBatch().GetBacklog() || r.chosen || r.carriedTo != "" { // the follower copies it
+	if !up.GetBatch().GetBacklog() {
 		return
 	}
 	for _, addr := range r.copyTo {
