@@ -363,8 +363,8 @@ var doubt = regexp.MustCompile(`events (\d+) to \d+ may have been billed.* --bil
 
 // answerDoubts does the runbook's steps for a recovery that has no bills, for as long as the run lasts.
 // Its operator knows how far each epoch had landed in the earlier life.
-// Only a host that was declared lost or has forked has cause to ask for more than whether it was cloned,
-// so any other that does is left to stall.
+// Only a host that was declared lost or has forked has cause to ask. With grants, any may ask whether it was cloned.
+// Any other that asks is left to stall.
 func (c *cell) answerDoubts(survivor string, earlier []hostState) {
 	for answered := map[string]bool{}; ; c.sleep(0.5) {
 		c.mu.Lock()
@@ -377,7 +377,7 @@ func (c *cell) answerDoubts(survivor string, earlier []hostState) {
 			}
 			asked := doubt.FindStringSubmatch(status.Detail)
 			if h.host != c.hosts[2].host && h.host != c.hosts[3].host {
-				if asked != nil && strings.Contains(status.Detail, "SEQ is 0 if no image") {
+				if asked != nil && c.Grants && strings.Contains(status.Detail, "SEQ is 0 if no image") {
 					c.operate("cell", "recover", "--replica", survivor, "--billed", asked[2]+"0")
 				}
 				continue
