@@ -157,13 +157,21 @@ func (b *Book) archive() error {
 	b.unnamed.retired = nil
 	for i := range b.shards {
 		lists = append(lists, b.shards[i].retired)
-		b.shards[i].retired = make([]byte, 0, len(b.shards[i].retired)) // the next run will be like it
+		b.shards[i].emptyRetired()
 	}
 	run, err := history.Write(b.Pages, b.newFile(), lists, func(tasks int, do func(int) error) error {
 		return b.spread(tasks, 5*int(size), func(_, task int) error { return do(task) })
 	})
 	b.Runs = append(slices.Clip(b.Runs), run)
 	return err
+}
+
+// emptyRetired leaves room for about as many records again, since the next run will be like the last.
+func (sh *shard) emptyRetired() {
+	if cap(sh.retired) > 2*len(sh.retired) {
+		sh.retired = make([]byte, 0, len(sh.retired))
+	}
+	sh.retired = sh.retired[:0]
 }
 
 func (b *Book) newFile() int64 {

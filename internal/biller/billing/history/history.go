@@ -5,11 +5,7 @@
 // locator come back in no particular order.
 package history
 
-import (
-	"cmp"
-	"math/bits"
-	"slices"
-)
+import "slices"
 
 // Store holds pages. Calls may overlap, and see what every earlier Put was given.
 type Store interface {
@@ -33,48 +29,6 @@ func (r *Run) put(store Store, pages []Page) error {
 		r.Bytes += int64(len(page.Data))
 	}
 	return store.Put(pages)
-}
-
-// Parallel calls do for each task, perhaps several at once, and returns the first error.
-type Parallel func(tasks int, do func(task int) error) error
-
-// Write makes a run of some lists of records.
-func Write(store Store, file int64, lists [][]byte, parallel Parallel) (Run, error) {
-	const bytesPerPart = 1 << 20
-	type entry struct {
-		locator int64
-		record  []byte
-	}
-	total := 0
-	for _, list := range lists {
-		total += len(list)
-	}
-	shift := 63 - bits.Len(uint(total/bytesPerPart))
-	parts := make([][]entry, 1<<(63-shift))
-	for _, list := range lists {
-		for len(list) > 0 {
-			locator, _, n := cutRecord(list)
-			if n == 0 {
-				return Run{}, errMalformed
-			}
-			parts[locator>>shift] = append(parts[locator>>shift], entry{locator, list[:n]})
-			list = list[n:]
-		}
-	}
-	pages := make([][]Page, len(parts))
-	_ = parallel(len(parts), func(i int) error {
-		slices.SortFunc(parts[i], func(a, b entry) int { return cmp.Compare(a.locator, b.locator) })
-		p := pager{file: file, first: int64(i) << shift}
-		for _, e := range parts[i] {
-			p.add(e.locator, e.record)
-		}
-		p.cut(int64(uint64(i+1)<<shift - 1))
-		pages[i], parts[i] = p.pages, nil
-		return nil
-	})
-	run := Run{File: file}
-	err := run.put(store, slices.Concat(pages...))
-	return run, err
 }
 
 // pagesAhead is how many pages a scan of a run asks for at once.
