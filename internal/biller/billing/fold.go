@@ -38,6 +38,7 @@ type Folder struct {
 	slicer    slicer
 	producers map[producerKey]*producer
 	all       []*producer
+	folded    []*producer // those of the last Fold
 	workers   []*folder
 	files     []*file
 	stuck     int64        // what the last Spill could not free, and so must not prompt the next
@@ -71,6 +72,7 @@ type producer struct {
 	oldest event.Time // no step that has yet to be filed has an earlier slice
 
 	queue  []*Batch // its part of the present Fold
+	spans  []Span   // of its part of the last
 	weight int
 }
 
@@ -109,7 +111,7 @@ func (f *Folder) Fold(batches []Batch, low event.Time) (latest []event.Time, err
 		p := f.producer(producerKey{batch.Cell, batch.Producer})
 		if len(p.queue) == 0 {
 			producers = append(producers, p)
-			p.weight = 0
+			p.weight, p.spans = 0, p.spans[:0]
 		}
 		weight := nanosPerEvent*batch.Len() + nanosPerShape*len(batch.Shapes)
 		p.queue = append(p.queue, batch)
@@ -131,7 +133,37 @@ func (f *Folder) Fold(batches []Batch, low event.Time) (latest []event.Time, err
 		p.queue = p.queue[:0]
 		latest[p.cell] = max(latest[p.cell], p.latest)
 	}
+	f.folded = producers
 	return latest, err
+}
+
+// Span is consecutive events of one producer, whose times are in one window.
+type Span struct {
+	Cell int
+	event.Producer
+	Window         event.Time // its start
+	After, Through event.Seq
+}
+
+// Spans gives all the events of the last Fold, each producer's in order. The workers have found
+// them in passing, which saves the caller from reading every time again on one core.
+func (f *Folder) Spans(yield func(Span) bool) {
+	for _, p := range f.folded {
+		for _, span := range p.spans {
+			if !yield(span) {
+				return
+			}
+		}
+	}
+}
+
+// addSpan notes the next events of the present Fold.
+func (p *producer) addSpan(window event.Time, after, through event.Seq) {
+	if n := len(p.spans) - 1; n >= 0 && p.spans[n].Window == window && p.spans[n].Through == after {
+		p.spans[n].Through = through
+		return
+	}
+	p.spans = append(p.spans, Span{p.cell, p.Producer, window, after, through})
 }
 
 func (f *Folder) producer(key producerKey) *producer {
@@ -158,6 +190,7 @@ func (w *folder) fold(p *producer, batch *Batch) error {
 	}
 	for grain, tally := range c.Tallies(p.digest, batch.FirstSeq, w.book.Grain()) {
 		to := from + int(tally.Events)
+		p.addSpan(grain.Window(w.book.Window), batch.FirstSeq+event.Seq(from)-1, batch.FirstSeq+event.Seq(to)-1)
 		var d *draft
 		if grain >= w.sealed {
 			d = w.draftFor(grain)

@@ -104,7 +104,6 @@ func (in *Intake) take(pages [][]*reader.Page) error {
 			for _, batch := range page.Batches {
 				if batch.Len() > 0 {
 					batches = append(batches, BatchOf(i, batch))
-					f.seqs.note(batch, in.next, in.config.Window)
 					in.now = max(in.now, batch.Times[batch.Len()-1])
 				}
 			}
@@ -114,6 +113,11 @@ func (in *Intake) take(pages [][]*reader.Page) error {
 	latest, err := in.Fold(batches, in.Low())
 	if late, ok := errors.AsType[*billing.LateError](err); ok {
 		return fmt.Errorf("cell %q broke its watermark: %w", in.config.Names[late.Cell], err)
+	}
+	for span := range in.Spans {
+		if span.Window.Add(in.config.Window) > in.next {
+			in.feeds[span.Cell].seqs.add(span.Window, span.Producer, span.After, span.Through)
+		}
 	}
 	for i, f := range in.feeds {
 		if f.opening != nil {

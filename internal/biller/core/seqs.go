@@ -4,12 +4,10 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
-	"github.com/larchpoint/plimsoll/reader"
 )
 
 // Seqs is which of a cell's events a window has. It travels with the window's tallies, and is what
@@ -61,21 +59,6 @@ func cloneSeqs(all []Seqs, cells int) []Seqs {
 
 // seqsByWindow is the events that a feed has read and no slice has taken yet.
 type seqsByWindow map[event.Time]Seqs
-
-// note takes a batch, and leaves out its events of windows before from.
-func (w seqsByWindow) note(b reader.Batch, from event.Time, window time.Duration) {
-	for first := 0; first < len(b.Times); {
-		start := b.Times[first].Window(window)
-		end, next := start.Add(window), first+1
-		for next < len(b.Times) && start <= b.Times[next] && b.Times[next] < end {
-			next++
-		}
-		if end > from {
-			w.add(start, b.Producer, b.FirstSeq+event.Seq(first)-1, b.FirstSeq+event.Seq(next)-1)
-		}
-		first = next
-	}
-}
 
 func (w seqsByWindow) add(start event.Time, p event.Producer, after, through event.Seq) {
 	seqs := w[start]
