@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"math"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/snappy"
 
 	"github.com/larchpoint/plimsoll/internal/format/varint"
@@ -47,7 +48,8 @@ func NewPage(file, first, last int64, content []byte) Page {
 	binary.BigEndian.PutUint64(data[1:], uint64(file))
 	binary.BigEndian.PutUint64(data[9:], uint64(first))
 	binary.BigEndian.PutUint64(data[17:], uint64(last))
-	data = data[:headerBytes+len(snappy.Encode(data[headerBytes:], content))]
+	// snappy.Encode takes about twice as long, to save 3%.
+	data = data[:headerBytes+len(s2.EncodeSnappy(data[headerBytes:], content))]
 	data = binary.BigEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
 	return Page{File: file, Last: last, Data: append([]byte(nil), data...)}
 }
