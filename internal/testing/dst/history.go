@@ -92,10 +92,12 @@ func (h *history) last() uint64 { return uint64(len(h.entries) - 1) }
 // inherit begins a recovered life. Every confirmed event that it lacks must land again.
 func (h *history) inherit(earlier *history, shared uint64) {
 	h.shared, shared = shared, min(shared, earlier.last()) // some may be committed and not yet applied
+	// No replica gives the frontier of these entries again. Each has been held to its own.
+	h.frontier = earlier.frontier
 	for i, e := range earlier.entries[1 : shared+1] {
 		h.applied("the survivor", uint64(i+1), e.term, e.data)
 	}
-	h.earlier = earlier
+	h.earlier, h.frontier = earlier, event.Unset
 	for _, f := range h.check.facts {
 		_, had := earlier.landed[f]
 		if _, has := h.landed[f]; !has && (had || f.saved.Seq != 0) {
