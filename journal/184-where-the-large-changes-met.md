@@ -23,9 +23,12 @@ the spell. The restart found the record, and shipped it 9 s wrong. A journal tha
 
 **A replica that dissented for ever** (seed 9,107,219). Agreement within 5 s is not transitive. A replica's kept time was 5.06 s from the others' and
 4.89 s from its own wall clock, so it counted as a steady clock against them and never took their time. The cell clock was never proven, even on an
-operator's word, and hosts that had stepped could not ship. A replica whose wall clock agrees with the others now takes their time.
+operator's word, and hosts that had stepped could not ship. A replica whose wall clock is within a second of the others' time now takes it.
+The first fix allowed the whole 5 s, and seed 10,013,867 broke it: a replica that had been paused for 9 s took a time halfway, from hellos that
+had been held up. Both camps agreed with that, so the slow cell clock was proven, and a host shifted sound events by it.
 
 **Five copies and four seats** (seed 9,105,745). A producer may have four sessions, and a fifth ended the oldest. Five copies then ended one another in
 turn, every 18 ms, and nothing landed. A higher limit would only move the fault. A silent or superseded session now goes first, and otherwise the newest copy.
 
 Billed seeds 74 and 268 were the checker's: a stop, and a renew, that were saved and never answered.
+Seed 10,102,520 was too: it read a recovery's entries again without their frontier.

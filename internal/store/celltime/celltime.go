@@ -20,6 +20,9 @@ import (
 const (
 	// Tolerance is how far two clocks may differ and still agree.
 	Tolerance = 5 * time.Second
+	// near is how close a replica's wall clock must be to the others' time to give up its own. With
+	// all of the tolerance, it could take a time that agrees with both sides of a dispute.
+	near = time.Second
 	// dissentLasts is how long a host's disagreement counts. Hosts report at least every second.
 	dissentLasts = 3 * time.Second
 )
@@ -82,7 +85,7 @@ func (k *Keeper) Judge(others []Reading, replicas int, now clock.Now) {
 	case s.best == nil:
 	case k.own != nil && agree(k.own.Offset, s.best.Offset):
 		k.own = &Kept{Offset: k.own.Offset, Proven: k.own.Proven || s.best.Proven}
-	case (!self.steady() || agree(self.Wall, s.best.Offset)) && s.backing(s.best.Offset) > alone:
+	case (!self.steady() || self.Wall.Within(near, s.best.Offset)) && s.backing(s.best.Offset) > alone:
 		k.own = s.best // a steady clock that differs keeps its own time, as evidence against the others
 	}
 	if k.own != nil && s.hasMajority() && agree(k.own.Offset, s.median) {

@@ -16,3 +16,20 @@ func TestAReplicaAtTheEdgeOfTheToleranceDoesNotDissentForEver(t *testing.T) {
 		t.Errorf("it is %v off, with doubt %d", off, v.Doubt)
 	}
 }
+
+// Hellos that were held up during a pause can show a time halfway between the paused replicas' and the
+// right one. Both sides would agree with it.
+func TestP5APausedReplicaDoesNotTakeATimeBetweenTwoCamps(t *testing.T) {
+	reading := func(ahead time.Duration) Reading {
+		offset := clock.OffsetOf(start.Add(ahead), 0)
+		return Reading{offset, &Kept{Offset: offset, Proven: true}}
+	}
+	paused, heldUp, right := reading(-100*time.Millisecond), reading(4950*time.Millisecond), reading(9*time.Second)
+	var k Keeper
+	k.Restore(*paused.Kept)
+	k.Judge([]Reading{paused, paused, heldUp, heldUp}, 5, clock.Now{Wall: start})
+	k.Judge([]Reading{paused, right, right}, 4, clock.Now{Wall: start})
+	if v := k.Verdict(); v.Doubt == clock.Proven {
+		t.Errorf("two of four are 9 s slow, and the verdict is %+v", v)
+	}
+}
