@@ -12,7 +12,7 @@ import (
 )
 
 // queuedPages is how many of a cell's pages may wait to be folded.
-const queuedPages = 64
+const queuedPages = 128
 
 // folding is the stage that takes in pages, and hands on each slice that all cells have sealed.
 type folding struct {

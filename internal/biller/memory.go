@@ -37,7 +37,7 @@ func (b *biller) decoders() int {
 
 // queuedEvents gives a sixteenth to the pages that wait for a fold, or are in one. It is for each cell.
 func (b *biller) queuedEvents() int64 {
-	const bytesPerEvent, fewest, most = 32, 1 << 12, 2 << 20
+	const bytesPerEvent, fewest, most = 32, 1 << 12, 4 << 20
 	return min(max(b.Memory/16/bytesPerEvent/int64(len(b.sources)), fewest), most)
 }
 
