@@ -24,12 +24,11 @@ func TestP5APausedReplicaDoesNotTakeATimeBetweenTwoCamps(t *testing.T) {
 		offset := clock.OffsetOf(start.Add(ahead), 0)
 		return Reading{offset, &Kept{Offset: offset, Proven: true}}
 	}
-	paused, heldUp, right := reading(-100*time.Millisecond), reading(4950*time.Millisecond), reading(9*time.Second)
+	paused, heldUp := reading(-100*time.Millisecond), reading(4950*time.Millisecond)
 	var k Keeper
 	k.Restore(*paused.Kept)
 	k.Judge([]Reading{paused, paused, heldUp, heldUp}, 5, clock.Now{Wall: start})
-	k.Judge([]Reading{paused, right, right}, 4, clock.Now{Wall: start})
-	if v := k.Verdict(); v.Doubt == clock.Proven {
-		t.Errorf("two of four are 9 s slow, and the verdict is %+v", v)
+	if *k.Kept() != *paused.Kept {
+		t.Errorf("it kept %+v, and has taken %+v", paused.Kept, k.Kept())
 	}
 }
