@@ -32,3 +32,10 @@ turn, every 18 ms, and nothing landed. A higher limit would only move the fault.
 
 Billed seeds 74 and 268 were the checker's: a stop, and a renew, that were saved and never answered.
 Seed 10,102,520 was too: it read a recovery's entries again without their frontier.
+
+## A seed that stopped failing
+
+Seed 9101122 at 5150f6a left 25 confirmed events unlanded, and passed on later code. A seed can do that by chance, since any change to the protocol changes its story, so we traced it.
+After a recovery with no bills, two copies of one journal each asked how far they had been billed. The true answers were 12 and 37, and the first copy acted on the second's.
+Our first guess, the simulated operator's reading of trimmed events (ad8cddb), did not change it. With cdbfc46 alone on top, which ties an answer to the events that were asked about, the story
+is the same up to that point, the copy branches at 12, and the seed passes.
