@@ -26,3 +26,20 @@ Nearly everything is slower, and we did not profile why. What is known:
 - Fewer bytes seem to be packed by the end of `failover`. A run this short says nothing of bytes at rest.
 
 The third round had no time left for the interfaces, so those have two runs, and none of the release.
+
+## The real hour
+
+Seconds from the hour's end to its commit. A star marks a run that failed because the biller was not level 20 s before the end; no run had a wrong bill.
+
+| Simulations at once on 32 cores | Database | New biller | Released biller |
+| --- | --- | --- | --- |
+| Six (e923cc1; medians, with the worst; all but one of 18 starred) | SQLite | 4.4 (8.5) | 15.4 (15.5) |
+| | PostgreSQL | 3.1 (3.5) | 13.8 (16.6) |
+| | PostgreSQL, 7 ms away | 2.0 (3.5) | 147 (150) |
+| Three (4d5f45f; seeds 26514, 24446, 13683) | SQLite | 10.5\*, 3.8, 2.7\* | |
+| | PostgreSQL, 7 ms away | 7.7\*, 6.6\*, 5.1\* | 55.6, 55.3, 53.7 |
+| One (ccc0c84; seeds 62001 to 62003) | PostgreSQL | 1.1, 2.1, 0.9 | |
+
+Twice we ran several at once to save time, and twice it spoiled the figure. We had taken a run to need eight cores, and that three would fit. They used 23 on average, and the new biller
+needed 92 to 131 s to bill the backlog, against 31 to 69 s alone and 60 to 96 s for the released one beside it. So the slower return is a cost to the hour as well, after any long stall.
+The slowest of the runs alone is the one in which the biller warned that it needed 2,424 MiB.
