@@ -14,7 +14,8 @@ const connections = 4
 type DB struct {
 	sql *sql.DB
 	*dialect
-	files *heldFiles // nil unless it writes to SQLite
+	files  *heldFiles // nil unless it writes to SQLite
+	header header     // of the SQLite file
 	// released says that it has format 2, which can only be read.
 	released bool
 }
@@ -84,7 +85,7 @@ func (db *DB) Close() error {
 	if db.sql == nil {
 		return nil
 	}
-	return errors.Join(db.files.release(), db.sql.Close(), db.files.closeHeader())
+	return errors.Join(db.files.release(), db.sql.Close(), db.header.close())
 }
 
 // snapshot makes a transaction's reads see one state of the database.

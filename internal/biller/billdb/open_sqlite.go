@@ -36,7 +36,10 @@ func (db *DB) openSQLite(ctx context.Context, path string, writer bool) error {
 		return err
 	}
 	db.use(pool, sqlite)
-	if _, err := commitCount(ctx, pool); err != nil {
+	if db.header.file, err = os.Open(path); err != nil {
+		return err
+	}
+	if err := db.refuseMixture(ctx); err != nil {
 		return err
 	}
 	if err := db.findTables(ctx, writer); err != nil || !writer {
@@ -83,7 +86,7 @@ var ErrReplaced = errors.New("was replaced or deleted under the running biller, 
 type heldFiles struct {
 	keeper *sql.Conn // SQLite deletes the log with its last connection, so this one stays open
 	opened map[string]os.FileInfo
-	header header
+	header *header
 }
 
 func (db *DB) holdFiles(ctx context.Context, path string) error {
@@ -92,11 +95,8 @@ func (db *DB) holdFiles(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	db.files = &heldFiles{keeper: keeper, opened: map[string]os.FileInfo{}}
+	db.files = &heldFiles{keeper: keeper, opened: map[string]os.FileInfo{}, header: &db.header}
 	if _, err := keeper.ExecContext(ctx, db.hasSchema); err != nil { // a read opens the log
-		return err
-	}
-	if db.files.header.file, err = os.Open(path); err != nil {
 		return err
 	}
 	target, err := filepath.EvalSymlinks(path) // the log lies beside a link's target
@@ -133,11 +133,4 @@ func (h *heldFiles) release() error {
 		return nil
 	}
 	return h.keeper.Close()
-}
-
-func (h *heldFiles) closeHeader() error {
-	if h == nil || h.header.file == nil {
-		return nil
-	}
-	return h.header.file.Close()
 }

@@ -12,38 +12,89 @@ import (
 	"sync"
 )
 
-// A backup that is copied over an open SQLite file keeps its inode, and the log then lays recent
-// pages over old ones. Whatever had left the log in between is gone, and SQLite sees nothing wrong.
+// A backup that is copied over a SQLite file leaves the log, which then lays recent pages over old
+// ones. Whatever had left the log in between is gone, and SQLite sees nothing wrong.
 //
 // So each commit counts itself in user_version, which reaches the file's header only through the
-// log. The count in the file itself therefore never falls. If it does, the database is marked as
-// spoiled, in the log, so that only a whole restore clears the mark.
+// log. The count in the file itself therefore never falls. Each commit also notes that count in
+// application_id, so the log of a biller that was killed says which file it belongs on. A database
+// that fails either test is marked as spoiled, in the log, so that only a whole restore clears the mark.
 const (
-	userVersionOffset = 60 // four bytes, big-endian
-	spoiled           = -1
+	// Fields of the header, each of four bytes and big-endian.
+	schemaVersionOffset, userVersionOffset = 40, 60
+
+	spoiled = -1
 )
 
-var errSpoiled = errors.New("a backup was copied over it while it was in use, which mixed the two: " +
+var errSpoiled = errors.New("a backup was copied over it while its log was there, which mixed the two: " +
 	"stop the biller, delete the -wal and -shm files, and copy the backup again")
 
 // header reads the SQLite file past its log.
 type header struct {
 	mu      sync.Mutex
 	file    *os.File // closing it ends this process's locks on the file, so it outlives the pool
-	highest int32
+	highest int32    // count that has been seen there
+	synced  int32    // count that is known to be on the disk
+}
+
+// field gives zero while a copy has emptied the file.
+func (h *header) field(offset int64) (int32, error) {
+	var field [4]byte
+	if _, err := h.file.ReadAt(field[:], offset); err != nil && !errors.Is(err, io.EOF) {
+		return 0, err
+	}
+	return int32(binary.BigEndian.Uint32(field[:])), nil
 }
 
 // fell reports whether the file's count of commits is lower than it has been.
 func (h *header) fell() (bool, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	var field [4]byte // zero while a copy has emptied the file
-	if _, err := h.file.ReadAt(field[:], userVersionOffset); err != nil && !errors.Is(err, io.EOF) {
+	count, err := h.field(userVersionOffset)
+	h.highest = max(h.highest, count)
+	return err == nil && count < h.highest, err
+}
+
+// floor returns a count that the file has reached, and that a power cut cannot take back.
+func (h *header) floor() (int32, error) {
+	if _, err := h.fell(); err != nil {
+		return 0, err
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.highest > h.synced {
+		if err := h.file.Sync(); err != nil {
+			return 0, err
+		}
+		h.synced = h.highest
+	}
+	return h.synced, nil
+}
+
+// fits reports whether the log was written for this file. The file may lag behind the log, as far
+// as the log's floor, and is never ahead of it. VACUUM INTO moves pages, and raises the schema's version.
+func (h *header) fits(ctx context.Context, q querier) (bool, error) {
+	// Others may be writing, so of two things that are compared, the lesser is read first.
+	var floor, logCount, logSchema int32
+	if err := q.QueryRowContext(ctx, "PRAGMA application_id").Scan(&floor); err != nil {
 		return false, err
 	}
-	count := int32(binary.BigEndian.Uint32(field[:]))
-	h.highest = max(h.highest, count)
-	return count < h.highest, nil
+	count, countErr := h.field(userVersionOffset)
+	schema, schemaErr := h.field(schemaVersionOffset)
+	err := errors.Join(countErr, schemaErr,
+		q.QueryRowContext(ctx, "PRAGMA user_version").Scan(&logCount),
+		q.QueryRowContext(ctx, "PRAGMA schema_version").Scan(&logSchema))
+	return logCount != spoiled && floor <= count && count <= logCount && schema <= logSchema, err
+}
+
+// refuseMixture returns errSpoiled if the database is not whole. Closing it then empties the log
+// into the file, so even a reader leaves the mark.
+func (db *DB) refuseMixture(ctx context.Context) error {
+	if fits, err := db.header.fits(ctx, db.sql); fits || err != nil {
+		return err
+	}
+	_, err := db.sql.ExecContext(ctx, fmt.Sprint("PRAGMA user_version = ", spoiled))
+	return errors.Join(errSpoiled, err)
 }
 
 // checkContent returns ErrReplaced, and spoils the database, if an older one has been copied over it.
@@ -61,21 +112,24 @@ func (h *heldFiles) countCommit(ctx context.Context, tx *sql.Tx) error {
 	if h == nil {
 		return nil
 	}
-	count, err := commitCount(ctx, tx)
+	var count int64
+	if err := tx.QueryRowContext(ctx, "PRAGMA user_version").Scan(&count); err != nil {
+		return err
+	}
+	if count == spoiled {
+		return errSpoiled
+	}
+	floor, err := h.header.floor()
 	if err != nil {
 		return err
 	}
-	_, err = tx.ExecContext(ctx, fmt.Sprint("PRAGMA user_version = ", min(count+1, math.MaxInt32)))
+	_, err = tx.ExecContext(ctx, fmt.Sprintf("PRAGMA user_version = %d; PRAGMA application_id = %d", min(count+1, math.MaxInt32), floor))
 	return err
 }
 
-// commitCount refuses a database that is spoiled.
-func commitCount(ctx context.Context, q querier) (count int64, err error) {
-	if err := q.QueryRowContext(ctx, "PRAGMA user_version").Scan(&count); err != nil {
-		return 0, err
+func (h *header) close() error {
+	if h.file == nil {
+		return nil
 	}
-	if count == spoiled {
-		return 0, errSpoiled
-	}
-	return count, nil
+	return h.file.Close()
 }

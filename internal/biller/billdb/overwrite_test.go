@@ -40,3 +40,48 @@ func TestABackupThatIsCopiedOverTheOpenFileIsRefusedUntilItIsRestoredWhole(t *te
 	testkit.Check(t, errors.Join(os.RemoveAll(path+"-wal"), os.RemoveAll(path+"-shm"), exec.Command("cp", backup, path).Run()))
 	testkit.Check(t, testkit.Must(Open(t.Context(), path)).Close())
 }
+
+func TestABackupThatIsCopiedOverTheFileOfAKilledBillerIsRefused(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, "bills.db")
+	db := testkit.Must(Open(t.Context(), path))
+	defer db.Close()
+	write := func(statement string) {
+		testkit.Check(t, db.transact(t.Context(), nil, func(tx *sql.Tx) error {
+			_, err := tx.ExecContext(t.Context(), statement)
+			return err
+		}))
+	}
+	emptyLog := func() { testkit.Must(db.sql.ExecContext(t.Context(), "PRAGMA wal_checkpoint(RESTART)")) }
+	keep := func(from, name string) { testkit.Check(t, exec.Command("cp", from, filepath.Join(dir, name)).Run()) }
+
+	write("CREATE TABLE later (n)")
+	emptyLog()
+	keep(path, "older")
+	write("INSERT INTO later VALUES (1)")
+	emptyLog()
+	write("UPDATE biller SET commit_number = commit_number + 1")
+	testkit.Must(db.sql.ExecContext(t.Context(), "VACUUM INTO $1", filepath.Join(dir, "vacuumed")))
+	keep(path, "its own") // these two are what a kill leaves
+	keep(path+"-wal", "log")
+	write("INSERT INTO later VALUES (2)")
+	emptyLog()
+	keep(path, "newer")
+
+	for file, want := range map[string]error{"its own": nil, "older": errSpoiled, "vacuumed": errSpoiled, "newer": errSpoiled} {
+		for _, writerFirst := range []bool{true, false} {
+			restored := filepath.Join(t.TempDir(), "bills.db")
+			testkit.Check(t, exec.Command("cp", filepath.Join(dir, file), restored).Run())
+			testkit.Check(t, exec.Command("cp", filepath.Join(dir, "log"), restored+"-wal").Run())
+			for _, writer := range []bool{writerFirst, !writerFirst} {
+				opened, err := open(t.Context(), restored, writer)
+				if !errors.Is(err, want) {
+					t.Fatalf("the log on the file %q gave %v, want %v", file, err, want)
+				}
+				if err == nil {
+					testkit.Check(t, opened.Close())
+				}
+			}
+		}
+	}
+}
