@@ -17,7 +17,10 @@ The mark keeps the boot id and the time, each second while something runs. A sta
 We first meant to call a sandbox dead if its last event is older than that time. But a machine that boots with its clock behind stamps new sandboxes before it,
 and their reaps would be dated in their future.
 
-One case is left. A host that was cut off, and boots with its clock behind its last sign of life, gives such a stop the ordinary stamp.
+That time is by the clock of the boot that ended, and the stop is saved in the next, so at first it was shifted with the wrong one or not at all. A sandbox that ran
+for 10 s was billed for 0 s, 73 s or an hour. Recognising such stops at the shift by their times fails when a dead battery gives every boot the same clock.
+So the stop gets a record of its own, which names the [spell](120-which-clock-to-believe.md) of the boot that ended, and the shift needs no new case.
+The mark keeps the boot-time clock, so that a step of the wall clock after the last event does not count.
 
 ## Retiring
 

@@ -24,6 +24,7 @@ type Commit struct {
 	full     []encoded // runs that filled a record, and take less memory encoded
 	run      *scratch  // the events after those
 	first    event.Seq // of run
+	runBy    moment    // if run's times were read before a reboot: the latest, and their spell
 	earliest event.Time
 	origin   origin
 	moved    uint64
@@ -41,15 +42,16 @@ func (c *Commit) Result() (done bool, err error) {
 	return c.done, c.err
 }
 
-// add closes the run first if it has reached limit bytes.
-func (c *Commit) add(e *event.Event, limit int) {
-	if c.run.full() || c.run.Bytes() >= limit {
+// add closes the run first if it has reached limit bytes, or is by another clock.
+func (c *Commit) add(e *event.Event, by moment, limit int) {
+	if c.run.full() || c.run.Bytes() >= limit || by != c.runBy && c.run.Len() > 0 {
 		last := c.encode()
 		last.data = slices.Clone(last.data)
 		c.full, c.first = append(c.full, last), last.last()+1
 		c.run.Reset()
 	}
 	c.run.Add(e)
+	c.runBy = by
 	c.earliest = min(c.earliest, e.Time)
 	if e.Moved() {
 		c.moved++
@@ -59,6 +61,7 @@ func (c *Commit) add(e *event.Event, limit int) {
 // encode returns the record of run, in run's memory.
 func (c *Commit) encode() encoded {
 	e := encodeRecord(c.run.data[:0], c.first, &c.run.Columns, c.origin)
+	e.savedAt, e.blindFrom = c.runBy.Time, c.runBy.Spell
 	c.run.data = e.data
 	return e
 }
@@ -195,10 +198,11 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 		if !saved[i].Duplicate {
 			placed = *e
 			j.place(&placed, at)
+			var by moment
 			if j.sandboxes.AnyEnded() {
-				j.dateStop(e, &placed, &saved[i])
+				by = j.dateStop(e, &placed, &saved[i], at)
 			}
-			c.add(&placed, limit)
+			c.add(&placed, by, limit)
 			if j.opt.Grants {
 				j.granting.table.Use(e.Tenant, saved[i].Seq, now.Boot)
 			}
@@ -299,6 +303,9 @@ func (w *write) run() error {
 	}
 	for i := range runs {
 		o := c.origin
+		if runs[i].blind() {
+			o.savedAt, o.blindFrom = runs[i].savedAt, runs[i].blindFrom
+		}
 		if i == 0 {
 			o.flags |= flagBegin
 		}

@@ -119,7 +119,7 @@ type Journal struct {
 	granting  granting
 	retries   retryWait
 	vitals    vitals
-	lastAlive event.Time
+	lastAlive moment
 	trimmedAt event.Time // the last time that Trim could believe
 	spells    spells
 	syncs     syncWatch
@@ -213,7 +213,7 @@ func (j *Journal) open(now clock.Now) (err error) {
 		return err
 	}
 	j.dropIndexes(0)
-	return j.loadSpells() // which also indexes the backlog before the store is waiting for it
+	return j.reserveSpellNames() // which also indexes the backlog before the store is waiting for it
 }
 
 // resume takes up what the previous process had in memory.
@@ -227,6 +227,9 @@ func (j *Journal) resume(now clock.Now) error {
 	j.floor = max(min(j.floor, j.oldestHold(now)), j.state.EnrolFloor)
 	j.retries = retryWait{began: j.mark.RetryWait, wanted: j.opt.Host != ""}
 	j.awaitingRetries(now)
+	if err := j.loadSpells(); err != nil {
+		return err
+	}
 	if j.loadVitals() {
 		if err := j.markReboot(now); err != nil {
 			return err

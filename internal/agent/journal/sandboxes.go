@@ -37,6 +37,8 @@ type sandboxes struct {
 	fileBytes int64
 	// Those that a reboot ended, and for which an event is waiting for its sync: that event's seq.
 	revived map[running.Name]event.Seq
+	// soundName stands in for a spell in the records whose times a sound clock gave before a reboot.
+	soundName event.Time
 }
 
 // sandboxList is the content of the file.
@@ -48,7 +50,11 @@ type sandboxList struct {
 
 // Running lists the sandboxes whose last saved event is not a stop.
 func (j *Journal) Running() Running {
-	return Running{Sandboxes: j.sandboxes.List(), LastAlive: j.lastAlive, Incomplete: j.sandboxes.Incomplete()}
+	list := j.sandboxes.List()
+	for i := range list {
+		list[i].EndedIn = event.Unset // which means nothing outside the journal
+	}
+	return Running{Sandboxes: list, LastAlive: j.LastAlive(), Incomplete: j.sandboxes.Incomplete()}
 }
 
 // Covered lists the running sandboxes that are still being billed.
@@ -71,28 +77,43 @@ func (j *Journal) noteSandboxes(c *Commit) {
 }
 
 // dateStop keeps a sandbox from outliving its machine. A stop with no time, for a sandbox that was
-// running when the machine went down, is dated then. It takes an event as it was given and as it
-// has been placed, and its result.
-func (j *Journal) dateStop(given, placed *event.Event, result *Saved) {
+// running when the machine went down, is dated then, and so is one that gives that very time. It takes
+// an event as it was given and as it has been placed, and its result. If the stop must not be shifted
+// with the other events of its commit, it returns the clock that it must be shifted with.
+func (j *Journal) dateStop(given, placed *event.Event, result *Saved, at reading) (by moment) {
 	name := running.Name{Tenant: given.Tenant, Sandbox: given.Sandbox}
 	ended := j.sandboxes.Ended(name)
-	if _, revived := j.sandboxes.revived[name]; revived || ended == event.Unset {
-		return
+	if _, revived := j.sandboxes.revived[name]; revived || ended.Time == event.Unset {
+		return moment{}
 	}
-	stamped, stops := given.Time == event.Unset && given.Hold == "", running.Stops(given.Type)
-	if stops || given.Time == event.Unset || given.Time > ended {
+	stops := running.Stops(given.Type)
+	if stops || given.Time == event.Unset || given.Time > ended.Time {
 		j.sandboxes.revived[name] = result.Seq
 	}
-	if !stops || !stamped || ended >= placed.Time {
-		return
+	unsure := ended.Spell != event.Unset
+	undated := given.Time == event.Unset || given.Time == ended.Time || unsure && j.lastAlive == moment{Time: given.Time, Spell: ended.Spell}
+	switch {
+	case !stops || !undated || given.Hold != "":
+		return moment{}
+	case unsure:
+		by = ended
+	case at.unchecked:
+		if j.sandboxes.soundName == event.Unset {
+			j.sandboxes.soundName = j.newName()
+		}
+		by = moment{Time: ended.Time, Spell: j.sandboxes.soundName}
+	case ended.Time >= placed.Time:
+		return moment{}
 	}
 	// The time was read before the reboot, so the present clock casts no doubt on it.
-	placed.Time, placed.ReportedTime, placed.ClockFault = ended, event.Unset, false
-	move(placed, max(ended, j.floorOf(given.Tenant)), false)
+	floor := j.floorOf(given.Tenant)
+	placed.Time, placed.ReportedTime, placed.ClockFault = ended.Time, event.Unset, false
+	move(placed, max(ended.Time, floor), unsure && floor > ended.Time.Add(j.opt.MaxSkew+ceilingLead))
 	result.Time, result.Moved = placed.Time, placed.Moved()
 	if given.ID != "" {
 		j.ids.Amend(retryid.Key(given.ID), result.Time, result.Moved)
 	}
+	return by
 }
 
 // redateSandboxes goes over the events after seq again once they have been shifted. By their first
@@ -106,6 +127,7 @@ func (j *Journal) redateSandboxes(seq event.Seq) error {
 	if err := j.replay(j.placeAt(seq), j.placeAt(j.Saved().Seq), func(record) bool { return true }, note); err != nil {
 		return err
 	}
+	j.redateDeaths()
 	j.sandboxes.Correct(&shifted, j.byShiftedClock)
 	j.sandboxes.filed = place{}
 	_ = j.saveSandboxes(j.placeAt(0)) // Trim tries again, and the events must land whether or not there is room
@@ -178,9 +200,10 @@ func (j *Journal) loadSandboxes() error {
 		if err := j.replaySandboxes(at, r.After); err != nil {
 			return err
 		}
-		j.sandboxes.Reboot(r.LastAlive)
+		j.sandboxes.Reboot(r.LastAlive, j.opt.MaxSkew)
 		at = r.After
 	}
+	j.redateDeaths()
 	return j.replaySandboxes(at, saved)
 }
 

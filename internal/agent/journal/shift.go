@@ -114,7 +114,7 @@ func (j *Journal) chooseShifts(seen map[event.Time]extent, least event.Time, now
 	for i := len(j.spells.List) - 1; i >= 0 && !j.spells.List[i].Done; i-- {
 		s := &j.spells.List[i]
 		if s.Shift == nil {
-			s.End = max(s.Start, int64(seen[s.From].savedAt))
+			s.End = max(s.Start, int64(seen[s.From].savedAt), int64(j.sandboxes.LastEnd(s.From)))
 			if s.BootID == j.opt.BootID && i == len(j.spells.List)-1 {
 				s.End = max(s.End, int64(s.Offset.At(now.Boot))) // for its holds
 			}
@@ -289,9 +289,11 @@ func (s *spell) shiftSaving(savedAt event.Time, skew time.Duration) event.Time {
 
 // finishSpells lets the events ship. It keeps the spells that live holds may have come from.
 func (j *Journal) finishSpells(now clock.Now) error {
+	j.redateDeaths()
 	before, present := j.spells.List, j.read(now)
+	listed := j.sandboxes.filed != place{} // or else the next start has to shift the ends in the file
 	j.spells.List = slices.DeleteFunc(slices.Clone(before), func(s spell) bool {
-		return *s.Shift == 0 || present.time.Sub(event.Time(s.End)+event.Time(*s.Shift)) > MaxHoldTTL
+		return *s.Shift == 0 || listed && present.time.Sub(event.Time(s.End)+event.Time(*s.Shift)) > MaxHoldTTL
 	})
 	shifts := false
 	for i := range j.spells.List {

@@ -49,6 +49,41 @@ type spells struct {
 
 func (s *spells) pending() bool { return len(s.List) > 0 && !s.List[len(s.List)-1].Done }
 
+// named returns the spell that has that From, or nil.
+func (s *spells) named(from event.Time) *spell {
+	if i := slices.IndexFunc(s.List, func(p spell) bool { return p.From == from }); i >= 0 {
+		return &s.List[i]
+	}
+	return nil
+}
+
+// lastOf returns the newest spell of a boot, or nil.
+func (s *spells) lastOf(bootID string) *spell {
+	for i := len(s.List) - 1; i >= 0 && bootID != ""; i-- {
+		if s.List[i].BootID == bootID {
+			return &s.List[i]
+		}
+	}
+	return nil
+}
+
+// resolve shifts a moment if its spell's shift has been chosen. A spell that is gone had none, or is lost.
+func (s *spells) resolve(m moment) moment {
+	switch p := s.named(m.Spell); {
+	case p == nil:
+		return moment{Time: m.Time}
+	case p.Shift != nil:
+		return moment{Time: max(m.Time+event.Time(*p.Shift), 1)}
+	}
+	return m
+}
+
+// newName returns a From that no record has.
+func (j *Journal) newName() event.Time {
+	j.spells.Last = max(j.floor, j.spells.Last) + 1
+	return j.spells.Last
+}
+
 // loadSpells goes on without a file that is damaged, as the events are worth more than their times.
 func (j *Journal) loadSpells() error {
 	path := filepath.Join(j.opt.Dir, spellsFile)
@@ -61,8 +96,13 @@ func (j *Journal) loadSpells() error {
 	} else if err != nil {
 		j.spells = spells{}
 	}
+	return nil
+}
+
+// reserveSpellNames keeps a new spell from taking the name of a lost one.
+func (j *Journal) reserveSpellNames() error {
 	seen, err := j.blindRecords(j.verified.Seq)
-	for from := range seen { // so that no new spell takes the name of a lost one
+	for from := range seen {
 		j.spells.Last = max(j.spells.Last, from)
 	}
 	return err
@@ -85,14 +125,14 @@ func (j *Journal) spellOf(at reading, now clock.Now) event.Time {
 	}
 	s, offset := &j.spells, clock.OffsetOf(at.time, now.Boot)
 	if !s.pending() || !s.List[len(s.List)-1].continues(j.opt.BootID, offset) {
-		s.Last, s.unsaved = max(j.floor, s.Last)+1, true
-		s.List = append(s.List, spell{From: s.Last, BootID: j.opt.BootID, Offset: offset, Start: int64(at.time)})
+		s.unsaved = true
+		s.List = append(s.List, spell{From: j.newName(), BootID: j.opt.BootID, Offset: offset, Start: int64(at.time)})
 		s.List = slices.Delete(s.List, 0, max(len(s.List)-maxSpells, 0))
 	}
 	if s.unsaved {
 		_ = j.saveSpells()
 	}
-	return s.Last
+	return s.List[len(s.List)-1].From
 }
 
 func (s *spell) continues(bootID string, offset clock.Offset) bool {

@@ -16,7 +16,7 @@ const (
 	// MaxBytes limits a table's memory. It holds about 16,000 sandboxes with short names, and then
 	// forgets those that have been silent for longest.
 	MaxBytes   = 3 << 20
-	entryBytes = 160 // beside the names
+	entryBytes = 168 // beside the names
 
 	// A renew this soon after a stop raced it, and starts nothing.
 	raceWindow = time.Second
@@ -50,6 +50,14 @@ type Sandbox struct {
 	LeaseMS   int64 `json:"lease_ms,omitzero"`
 	// Ended is set if the machine has rebooted since, to the last time at which it was known to be up.
 	Ended event.Time `json:"ended,omitzero"`
+	// EndedIn names the spell by whose clock Ended was read, until that clock's error is known.
+	EndedIn event.Time `json:"ended_in,omitzero"`
+}
+
+// Moment is a time, and the spell by whose unchecked clock it was read, if any.
+type Moment struct {
+	Time  event.Time `json:"time"`
+	Spell event.Time `json:"spell,omitzero"`
 }
 
 // Covered reports whether the sandbox is still being billed: it has no lease, or one that has not run out.
@@ -86,12 +94,32 @@ func (t *Table) Incomplete() bool { return t.forgot }
 // AnyEnded reports whether some sandbox has had no event since a reboot ended it.
 func (t *Table) AnyEnded() bool { return t.ended > 0 }
 
-// Ended returns when a reboot ended a sandbox that has had no event since, or Unset.
-func (t *Table) Ended(name Name) event.Time {
+// Ended returns when a reboot ended a sandbox that has had no event since, or the zero value.
+func (t *Table) Ended(name Name) Moment {
 	if e := t.entries[name.key()]; e != nil {
-		return e.Ended
+		return Moment{e.Ended, e.EndedIn}
 	}
-	return event.Unset
+	return Moment{}
+}
+
+// Redate replaces each end that was read from an unchecked clock.
+func (t *Table) Redate(correct func(Moment) Moment) {
+	for _, e := range t.entries {
+		if e.EndedIn != event.Unset {
+			ended := correct(Moment{e.Ended, e.EndedIn})
+			e.Ended, e.EndedIn = ended.Time, ended.Spell
+		}
+	}
+}
+
+// LastEnd is the latest end that was read by a spell's clock, or Unset.
+func (t *Table) LastEnd(spell event.Time) (last event.Time) {
+	for _, e := range t.entries {
+		if e.EndedIn == spell {
+			last = max(last, e.Ended)
+		}
+	}
+	return last
 }
 
 // List returns the running sandboxes by name.
@@ -201,7 +229,7 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, size
 	}
 	e.LastEvent, e.Time, e.live = kind.String(), at, !Stops(kind)
 	if !e.live || !moved || at > e.Ended { // or else it is news from before the reboot
-		e.Ended = event.Unset
+		e.Ended, e.EndedIn = event.Unset, event.Unset
 	}
 	for i := 0; e.live && i < len(sizes); i++ {
 		switch sizes[i].Name {
@@ -230,21 +258,26 @@ func (t *Table) Correct(right *Table, wrong func(event.Time) bool) {
 		e.MemoryMiB = cmp.Or(r.MemoryMiB, e.MemoryMiB)
 		e.LeaseMS = cmp.Or(r.LeaseMS, e.LeaseMS)
 		if !e.live {
-			e.Ended = event.Unset
-		} else if e.Ended != event.Unset {
+			e.Ended, e.EndedIn = event.Unset, event.Unset
+		} else if e.Ended != event.Unset && e.EndedIn == event.Unset {
 			e.Ended = max(e.Ended, e.Time)
 		}
 		t.count(e, 1)
 	}
 }
 
-// Reboot ends every running sandbox at the given time, or at its last event if that is later.
-func (t *Table) Reboot(lastAlive event.Time) {
+// Reboot ends every running sandbox at the given time, or at its last event if that is later. In a
+// spell, an event that is more than skew later has its time from the floor or from another clock.
+func (t *Table) Reboot(lastAlive Moment, skew time.Duration) {
 	for _, e := range t.entries {
-		if e.live && e.Ended == event.Unset {
-			e.Ended = max(lastAlive, e.Time)
-			t.ended++
+		if !e.live || e.Ended != event.Unset {
+			continue
 		}
+		e.Ended, e.EndedIn = lastAlive.Time, lastAlive.Spell
+		if lastAlive.Spell == event.Unset || e.Time <= lastAlive.Time.Add(skew) {
+			e.Ended = max(e.Ended, e.Time)
+		}
+		t.ended++
 	}
 }
 

@@ -14,7 +14,7 @@ var bugs = []bug{
 	{"late event keeps its time", "agent/journal/place.go", "case e.Time < floor:", "case false:"},
 	{"stamps of a wrong clock are not corrected", "agent/journal/shift.go", "if j.agree(wrongBy, 0) {", "if true {"},
 	{"floor starts above a restored hold", "agent/journal/journal.go", "min(j.floor, j.oldestHold(now))", "j.floor"},
-	{"reboot ends no sandbox", "agent/journal/sandboxes.go", "j.sandboxes.Reboot(r.LastAlive)", "_ = r"},
+	{"reboot ends no sandbox", "agent/journal/sandboxes.go", "j.sandboxes.Reboot(r.LastAlive, j.opt.MaxSkew)", "_ = r"},
 	{"segment goes before its ids are synced", "agent/journal/retryid/log.go", "if !l.unsynced {", "if true {"},
 	{"sealed journal takes appends", "agent/journal/append.go", "case j.state.Seal != nil || j.sealing:", "case false:"},
 	{"cell clock follows the wall clocks", "store/celltime/celltime.go", "case s.backing(s.best.Offset) != byWallClock:", "case false:"},
