@@ -3,7 +3,6 @@ package journal
 import (
 	"flag"
 	"fmt"
-	"hash/crc32"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 )
@@ -86,7 +86,7 @@ func TestAFileOfANewerVersionIsRefusedAndLeftAlone(t *testing.T) {
 				return
 			}
 			if data[3] = 3; strings.HasSuffix(name, ".seg") {
-				le.PutUint32(data[68:], crc32.Update(state.Salt, castagnoli, data[:68]))
+				le.PutUint32(data[68:], crc.Update(state.Salt, data[:68]))
 			} else {
 				le.PutUint32(data[8:], metaSum(data[:8], data[metaHead:][:le.Uint32(data[4:])]))
 			}

@@ -4,12 +4,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"path/filepath"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -122,7 +122,7 @@ type mark struct {
 }
 
 func metaSum(head, text []byte) uint32 {
-	return crc32.Update(crc32.Checksum(head, castagnoli), castagnoli, text)
+	return crc.Update(crc.Of(head), text)
 }
 
 func frame(content []byte) []byte { return frameAs(formatVersion, content) }

@@ -3,12 +3,12 @@ package journal
 import (
 	"bytes"
 	"encoding/binary"
-	"hash/crc32"
 	"slices"
 	"sync"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/format/crc"
 )
 
 const (
@@ -18,7 +18,6 @@ const (
 
 var (
 	recordMagic = []byte("PLJ")
-	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
 	le          = binary.LittleEndian
 
 	fingerprints = sync.Pool{New: func() any { return new([]event.Fingerprint) }}
@@ -123,14 +122,14 @@ func (e *encoded) frame(salt uint32, before event.Sum, o origin) record {
 	for _, field := range [...]uint64{uint64(r.first), uint64(r.before), uint64(r.sum), uint64(r.earliest), uint64(r.blindFrom), uint64(r.savedAt)} {
 		h = le.AppendUint64(h, field)
 	}
-	h = le.AppendUint32(h, crc32.Checksum(body, castagnoli))
-	le.PutUint32(dst[r.offset+headerBytes-4:], crc32.Update(salt, castagnoli, h))
+	h = le.AppendUint32(h, crc.Of(body))
+	le.PutUint32(dst[r.offset+headerBytes-4:], crc.Update(salt, h))
 	return r
 }
 
 // isHeader reports whether data starts with an intact header of any version.
 func isHeader(data []byte, salt uint32) bool {
-	return len(data) >= headerBytes && bytes.HasPrefix(data, recordMagic) && le.Uint32(data[68:]) == crc32.Update(salt, castagnoli, data[:68])
+	return len(data) >= headerBytes && bytes.HasPrefix(data, recordMagic) && le.Uint32(data[68:]) == crc.Update(salt, data[:68])
 }
 
 // parseRecord reads the record at the start of data, if it is whole and intact.
@@ -148,7 +147,7 @@ func parseRecord(data []byte, salt uint32) (r record, body []byte, ok bool) {
 		return r, nil, false
 	}
 	body = data[headerBytes : headerBytes+int(r.length)]
-	return r, body, le.Uint32(data[64:]) == crc32.Checksum(body, castagnoli)
+	return r, body, le.Uint32(data[64:]) == crc.Of(body)
 }
 
 // scan lists a segment's records, with a hole wherever intact ones leave events out.

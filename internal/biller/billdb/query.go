@@ -5,11 +5,11 @@ import (
 	"database/sql"
 	"encoding/json"
 	"fmt"
-	"hash/crc32"
 	"iter"
 	"strings"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/format/crc"
 )
 
 type querier interface {
@@ -92,7 +92,7 @@ func batches[T any](next func() ([]T, error)) iter.Seq2[T, error] {
 // sealedJSON is jsonText behind its CRC-32C, as eight hex digits and a space.
 func sealedJSON(v any) string {
 	text := jsonText(v)
-	return fmt.Sprintf("%08x %s", crc32.Checksum([]byte(text), crc32.MakeTable(crc32.Castagnoli)), text)
+	return fmt.Sprintf("%08x %s", crc.Of([]byte(text)), text)
 }
 
 // asSealedJSON scans what sealedJSON wrote.

@@ -4,12 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"slices"
 	"sync/atomic"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/crc"
 )
 
 // Scratch is an empty file that need not outlast its Folder.
@@ -18,8 +18,6 @@ type Scratch interface {
 	io.WriterAt
 	io.Closer
 }
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // file has the segments of one Spill.
 type file struct {
@@ -105,8 +103,8 @@ func (f *file) take(s *segment) error {
 	}
 	for i := range meterPart + 1 {
 		if part := s.data[s.parts[i]:s.parts[i+1]]; len(part) > 0 {
-			body := part[:len(part)-crc32.Size]
-			binary.BigEndian.PutUint32(part[len(body):], crc32.Checksum(body, castagnoli))
+			body := part[:len(part)-crc.Size]
+			binary.BigEndian.PutUint32(part[len(body):], crc.Of(body))
 		}
 	}
 	offset := f.end.Add(int64(len(s.data))) - int64(len(s.data))
@@ -144,8 +142,8 @@ func (s *segment) part(i int) (part []byte, err error) {
 		part = make([]byte, to-from)
 		err = s.read(part, from)
 	}
-	body := part[:len(part)-crc32.Size]
-	if err == nil && s.file != nil && binary.BigEndian.Uint32(part[len(body):]) != crc32.Checksum(body, castagnoli) {
+	body := part[:len(part)-crc.Size]
+	if err == nil && s.file != nil && binary.BigEndian.Uint32(part[len(body):]) != crc.Of(body) {
 		err = spillError(errors.New("its checksum is wrong"))
 	}
 	return body, err

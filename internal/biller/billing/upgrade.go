@@ -3,7 +3,6 @@ package billing
 import (
 	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 	"iter"
 	"math"
 	"slices"
@@ -11,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
@@ -75,11 +75,11 @@ func (b *Book) Upgrade(asOf, closedThrough event.Time, states, parcels iter.Seq2
 }
 
 func unseal(sealed []byte) ([]byte, error) {
-	end := len(sealed) - crc32.Size
-	if end < 1 || sealed[0] != releasedVersion || binary.BigEndian.Uint32(sealed[end:]) != crc32.Checksum(sealed[:end], castagnoli) {
+	body, intact := crc.Open(sealed)
+	if !intact || len(body) == 0 || body[0] != releasedVersion {
 		return nil, fmt.Errorf("%w: its checksum or version is wrong", ErrBadState)
 	}
-	return sealed[1:end], nil
+	return body[1:], nil
 }
 
 func (b *Book) upgradeShard(state []byte) error {

@@ -11,20 +11,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/format/varint"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
-
-// Landing is a wire.Landing whose slices point into the parsed bytes.
-type Landing struct {
-	Host     []byte
-	Epoch    event.Epoch
-	FirstSeq event.Seq
-	Count    uint32
-	Sum      event.Sum
-	Block    []byte
-	Bound    event.Time
-}
 
 // Entry is a parsed entry. The zero value is ready, and Parse reuses its memory.
 type Entry struct {
@@ -64,43 +52,6 @@ func (e *Entry) Parse(data []byte) error {
 		return fmt.Errorf("the log entry has format version %d, and this release reads version %d", e.Version, wire.EntryVersion)
 	}
 	return nil
-}
-
-// parse does without eachField, as a landing often has only a few events.
-func (l *Landing) parse(data []byte) error {
-	const number, fixed, sized = uint64(protowire.VarintType), uint64(protowire.Fixed64Type), uint64(protowire.BytesType)
-	r := varint.NewReader(data)
-	for r.Len() > 0 {
-		switch field := data[len(data)-r.Len():]; r.Uint() {
-		case 1<<3 | sized:
-			l.Host = r.Sized()
-		case 2<<3 | number:
-			l.Epoch = event.Epoch(r.Uint())
-		case 3<<3 | number:
-			l.FirstSeq = event.Seq(r.Uint())
-		case 4<<3 | number:
-			l.Count = uint32(r.Uint())
-		case 5<<3 | fixed:
-			l.Sum = event.Sum(fixed64(&r))
-		case 6<<3 | sized:
-			l.Block = r.Sized()
-		case 7<<3 | fixed:
-			l.Bound = event.Time(fixed64(&r))
-		default:
-			_, _, size := protowire.ConsumeField(field) // negative for a fault
-			r = varint.NewReader(field)
-			r.Take(size)
-		}
-	}
-	if r.Bad() {
-		return errors.New("a batch is not valid protobuf")
-	}
-	return nil
-}
-
-func fixed64(r *varint.Reader) uint64 {
-	v, _ := protowire.ConsumeFixed64(r.Take(8)) // if they are missing, r is bad
-	return v
 }
 
 // field is one protobuf field, whose value is in number or in bytes.

@@ -1,13 +1,12 @@
 package runs
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
 
@@ -15,8 +14,6 @@ import (
 //
 //	version (1) | wire.Bills with only its names | CRC-32C of the rest (4, big-endian)
 const storedVersion = 1
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Encode returns the stored form of the set.
 func (s Set) Encode() []byte { return encode(s.Wire()) }
@@ -26,7 +23,7 @@ func encode(names []*wire.RunRanges) []byte {
 	if err != nil {
 		panic("runs: " + err.Error())
 	}
-	return binary.BigEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
+	return crc.Seal(data)
 }
 
 // EncodeParts returns the set as one or more stored sets, each of at most so many ranges.
@@ -49,15 +46,15 @@ func (s Set) EncodeParts(ranges int) [][]byte {
 
 // Decode is the inverse of Encode.
 func Decode(data []byte) (Set, error) {
-	body := len(data) - crc32.Size
+	body, intact := crc.Open(data)
 	switch {
-	case body < 1 || binary.BigEndian.Uint32(data[body:]) != crc32.Checksum(data[:body], castagnoli):
+	case !intact || len(body) == 0:
 		return nil, errors.New("a set of events' names fails its checksum")
 	case data[0] != storedVersion:
 		return nil, fmt.Errorf("a set of events' names has format version %d, and this release reads version %d", data[0], storedVersion)
 	}
 	var stored wire.Bills
-	if err := proto.Unmarshal(data[1:body], &stored); err != nil {
+	if err := proto.Unmarshal(body[1:], &stored); err != nil {
 		return nil, fmt.Errorf("a set of events' names: %w", err)
 	}
 	return SetOf(stored.Names), nil

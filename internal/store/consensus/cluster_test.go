@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -17,6 +16,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -257,7 +257,7 @@ func (n *node) work() {
 			c.broken("%s acknowledged entry %d, and has synced %d", n.addr, r.GetIndex(), n.durable)
 		}
 		frame, to := slices.Concat(m.Encode()...), c.nodes[m.To[0]-'a']
-		c.trace = crc32.Update(c.trace, castagnoli, frame[:len(frame)-crc32.Size])
+		c.trace = crc.Update(c.trace, frame[:len(frame)-crc.Size])
 		if len(frame) > maxFrame || c.cut[[2]*node{n, to}] || c.rand.Float64() < c.loss {
 			continue
 		}
@@ -327,7 +327,7 @@ func (n *node) Restore(_ Identity, index uint64, data []byte) error {
 }
 
 func chain(sum uint32, term uint64, data []byte) uint32 {
-	return crc32.Update(sum+uint32(term), castagnoli, data)
+	return crc.Update(sum+uint32(term), data)
 }
 
 func (n *node) Apply(index, term uint64, data []byte, _ clock.Now) {

@@ -2,11 +2,11 @@ package consensus
 
 import (
 	"bytes"
-	"hash/crc32"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -97,7 +97,7 @@ func (c *Core) restore(m *Message) bool {
 		e := m.raft.Entries[at]
 		parts, ok := c.copying.cache.Rebuild(e.Data, o.Pieces)
 		whole := bytes.Join(parts, nil)
-		if !ok || crc32.Checksum(whole, castagnoli) != o.Sum {
+		if !ok || crc.Of(whole) != o.Sum {
 			c.copying.counts.Misses++
 			return false
 		}

@@ -2,14 +2,13 @@ package consensus
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"slices"
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 )
 
@@ -30,8 +29,8 @@ func samples() (frames [][]byte) {
 
 // resealed gives a record the right checksum, so that changes reach the parser behind it.
 func resealed(data []byte) []byte {
-	body := slices.Clone(data[:max(0, len(data)-crc32.Size)])
-	return binary.BigEndian.AppendUint32(body, crc32.Checksum(body, castagnoli))
+	body := slices.Clone(data[:max(0, len(data)-crc.Size)])
+	return crc.Seal(body)
 }
 
 func TestRecordsRefuseDamageAndOtherVersions(t *testing.T) {

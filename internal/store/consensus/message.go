@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
-	"hash/crc32"
 	"math"
 	"slices"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/store/celltime"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
@@ -143,7 +143,7 @@ func (m *Message) Encode() [][]byte {
 func (m *Message) appendOmissions(head []byte) []byte {
 	omit, first := slices.Clone(m.omit), m.raft.Entries[0].GetIndex()
 	for i, o := range omit {
-		omit[i].Sum = crc32.Checksum(m.raft.Entries[o.Index-first].Data, castagnoli)
+		omit[i].Sum = crc.Of(m.raft.Entries[o.Index-first].Data)
 	}
 	text := mustJSON(omit)
 	return append(binary.BigEndian.AppendUint32(head, uint32(len(text))), text...)

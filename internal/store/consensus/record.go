@@ -5,8 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"slices"
+
+	"github.com/larchpoint/plimsoll/internal/format/crc"
 )
 
 const (
@@ -34,7 +35,6 @@ const (
 var (
 	errDamaged = errors.New("the record is damaged")
 	errVersion = errors.New("unknown replica format")
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
 // record returns the parts of a record. The body is not copied.
@@ -47,7 +47,7 @@ func record(k kind, head []byte, body ...[]byte) [][]byte {
 	parts := append([][]byte{binary.BigEndian.AppendUint32(prefix, uint32(size)), head}, body...)
 	var sum uint32
 	for _, part := range parts {
-		sum = crc32.Update(sum, castagnoli, part)
+		sum = crc.Update(sum, part)
 	}
 	return append(parts, binary.BigEndian.AppendUint32(nil, sum))
 }
@@ -60,7 +60,7 @@ func parseRecord(data []byte) (k kind, head, body []byte, err error) {
 	}
 	middle := recordPrefix + uint64(binary.BigEndian.Uint32(data[2:]))
 	end := middle + uint64(binary.BigEndian.Uint32(data[6:]))
-	if end+crc32.Size > uint64(len(data)) || binary.BigEndian.Uint32(data[end:]) != crc32.Checksum(data[:end], castagnoli) {
+	if end+crc.Size > uint64(len(data)) || binary.BigEndian.Uint32(data[end:]) != crc.Of(data[:end]) {
 		return 0, nil, nil, errDamaged
 	}
 	if data[0] != formatVersion {

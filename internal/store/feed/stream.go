@@ -268,10 +268,7 @@ func selection(s span, host string) (*wire.Logged, error) {
 		}
 		// Only the first run can start late, and only the last can end early.
 		logged.Skip, logged.Beyond = logged.Skip+uint32(run.From), run.Count-uint32(run.To)
-		own.Batches = append(own.Batches, &wire.Landing{
-			Host: host, Epoch: uint32(run.Epoch), FirstSeq: uint64(run.FirstSeq), Count: run.Count,
-			Sum: uint64(run.Sum), Block: run.Block, Bound: int64(run.Bound),
-		})
+		own.Batches = append(own.Batches, run.Wire())
 	}
 	for _, n := range s.Notices {
 		if s.whole && n.Host == host {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
@@ -158,15 +159,16 @@ func (c *Core) take(d *draft, s *Session) {
 		d.liveBytes += b.size()
 	}
 	if b.Count > 0 || event.Time(b.Bound) > p.Bound {
-		landing := &wire.Landing{Host: p.Host, Epoch: uint32(p.Epoch), Bound: max(b.Bound, int64(p.Bound))}
+		landing := entry.Landing{Host: []byte(p.Host), Epoch: p.Epoch, Bound: max(event.Time(b.Bound), p.Bound)}
 		if b.Count > 0 {
-			landing.FirstSeq, landing.Count, landing.Sum, landing.Block = b.FirstSeq, b.Count, b.Sum, b.Block
+			landing.FirstSeq, landing.Count = event.Seq(b.FirstSeq), b.Count
+			landing.Sum, landing.Block = event.Sum(b.Sum), b.Block
 		}
-		must(d.head.Land(landing))
+		must(d.head.Land(&landing))
 		if b.Count > 0 && len(b.CopiedTo) > 0 {
 			d.copied = append(d.copied, copied{len(d.entry.Batches), b.digest})
 		}
-		d.entry.Batches = append(d.entry.Batches, landing)
+		d.entry.Batches = append(d.entry.Batches, landing.Wire())
 	}
 	for _, w := range b.windows {
 		d.added = ledger.Merge(d.added, w)

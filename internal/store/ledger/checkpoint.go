@@ -1,22 +1,19 @@
 package ledger
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
 
 // Version 1 has no runs, and reads as one run for each epoch.
 const checkpointVersion = 2
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Checkpoint encodes the ledger. Equal ledgers give equal bytes.
 func (l *Ledger) Checkpoint() []byte { return l.Snapshot().Checkpoint() }
@@ -31,20 +28,20 @@ func (s *Snapshot) Checkpoint() []byte {
 	if err != nil {
 		panic("ledger: encoding a checkpoint: " + err.Error())
 	}
-	return binary.BigEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
+	return crc.Seal(data)
 }
 
 // Restore decodes a checkpoint.
 func Restore(data []byte) (*Ledger, error) {
-	body := len(data) - crc32.Size
+	body, intact := crc.Open(data)
 	switch {
-	case body < 1 || binary.BigEndian.Uint32(data[body:]) != crc32.Checksum(data[:body], castagnoli):
+	case !intact || len(body) == 0:
 		return nil, errors.New("the ledger's checkpoint fails its checksum")
 	case data[0] < 1 || data[0] > checkpointVersion:
 		return nil, fmt.Errorf("the ledger's checkpoint has format version %d, and this release reads up to version %d", data[0], checkpointVersion)
 	}
 	var state wire.LedgerState
-	if err := proto.Unmarshal(data[1:body], &state); err != nil {
+	if err := proto.Unmarshal(body[1:], &state); err != nil {
 		return nil, fmt.Errorf("the ledger's checkpoint: %w", err)
 	}
 	return fromState(&state)

@@ -147,11 +147,8 @@ func (l *Ledger) Close(index uint64, e *wire.Entry, window time.Duration) error 
 // It keeps parts of e, but no block. After an error the ledger must not be used.
 func (l *Ledger) Apply(index uint64, e *entry.Entry, window time.Duration) error {
 	uncounted := uint64(e.Events)
-	for _, b := range e.Landings {
-		err := l.Land(&wire.Landing{
-			Host: string(b.Host), Epoch: uint32(b.Epoch), FirstSeq: uint64(b.FirstSeq), Count: b.Count, Sum: uint64(b.Sum), Bound: int64(b.Bound),
-		})
-		if err != nil {
+	for i := range e.Landings {
+		if err := l.Land(&e.Landings[i]); err != nil {
 			return err
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -14,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -37,8 +37,10 @@ func parse(t testing.TB, e *wire.Entry) *entry.Entry {
 // finish takes e's steps on a leader's ledger and fills in the results.
 func finish(t testing.TB, l *Ledger, index uint64, e *wire.Entry) *wire.Entry {
 	t.Helper()
-	for _, b := range e.Batches {
-		testkit.Check(t, l.Land(b))
+	var parsed entry.Entry
+	testkit.Check(t, parsed.Parse(testkit.Must(proto.Marshal(&wire.Entry{Version: wire.EntryVersion, Batches: e.Batches}))))
+	for _, b := range parsed.Landings {
+		testkit.Check(t, l.Land(&b))
 	}
 	for _, n := range e.Notices {
 		testkit.Check(t, l.Note(n))
@@ -103,7 +105,7 @@ func TestByBoundMatchesASort(t *testing.T) {
 			testkit.Check(t, l.Note(notice(wire.NoticeKind_NOTICE_FENCED, p.Host)))
 			testkit.Check(t, l.Note(notice(wire.NoticeKind_NOTICE_RETIRED, p.Host)))
 		} else {
-			testkit.Check(t, l.Land(&wire.Landing{Host: p.Host, Epoch: 1, Bound: int64(p.Bound) + rng.Int64N(4)}))
+			testkit.Check(t, l.Land(&entry.Landing{Host: []byte(p.Host), Epoch: 1, Bound: p.Bound + event.Time(rng.Int64N(4))}))
 		}
 		want := slices.DeleteFunc(slices.Collect(l.Snapshot().Producers(event.Producer{}, true)), (*Producer).Left)
 		slices.SortFunc(want, compareBounds)
@@ -147,7 +149,7 @@ func TestKeepRespectsAgeReadersAndOpenWindows(t *testing.T) {
 }
 
 func sealBytes(body []byte) []byte {
-	return binary.BigEndian.AppendUint32(slices.Clone(body), crc32.Checksum(body, castagnoli))
+	return binary.BigEndian.AppendUint32(slices.Clone(body), crc.Of(body))
 }
 
 func TestRestoreRefusesDamageAndOtherVersions(t *testing.T) {
@@ -166,7 +168,7 @@ func TestRestoreRefusesDamageAndOtherVersions(t *testing.T) {
 
 func FuzzRestore(f *testing.F) {
 	data := sample(f).Checkpoint()
-	f.Add(data[:len(data)-crc32.Size])
+	f.Add(data[:len(data)-crc.Size])
 	f.Fuzz(func(t *testing.T, body []byte) {
 		l, err := Restore(sealBytes(body))
 		if err != nil {

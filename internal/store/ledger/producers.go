@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
 
@@ -82,25 +83,25 @@ func (l *Ledger) ByBound() iter.Seq[*Producer] {
 }
 
 // Land adds a run of events to its producer and raises the producer's bound.
-func (l *Ledger) Land(b *wire.Landing) error {
-	p, err := l.member(event.Producer{Host: b.Host, Epoch: event.Epoch(b.Epoch)})
+func (l *Ledger) Land(b *entry.Landing) error {
+	p, err := l.member(event.Producer{Host: string(b.Host), Epoch: b.Epoch})
 	switch {
 	case err != nil:
 		return err
-	case b.Count > 0 && event.Seq(b.FirstSeq) != p.Seq+1:
+	case b.Count > 0 && b.FirstSeq != p.Seq+1:
 		return fmt.Errorf("a batch of %v starts at seq %d, and the next to land is %d", p.Producer, b.FirstSeq, p.Seq+1)
 	case b.Count > 0 && p.Seq+event.Seq(b.Count) > p.Limit:
 		return fmt.Errorf("event %d of %v has landed under another epoch", p.Limit+1, p.Producer)
-	case p.Closed && event.Time(b.Bound) != p.Bound:
+	case p.Closed && b.Bound != p.Bound:
 		return fmt.Errorf("%v is closed, so its bound stands", p.Producer)
-	case event.Time(b.Bound) < p.Bound || event.Time(b.Bound) > event.MaxTime:
+	case b.Bound < p.Bound || b.Bound > event.MaxTime:
 		return fmt.Errorf("the bound of %v cannot go from %d to %d", p.Producer, p.Bound, b.Bound)
 	}
 	if b.Count > 0 {
-		p.Seq, p.Sum = p.Seq+event.Seq(b.Count), event.Sum(b.Sum)
+		p.Seq, p.Sum = p.Seq+event.Seq(b.Count), b.Sum
 		l.limitRivals(p, p.Seq-event.Seq(b.Count))
 	}
-	p.Bound = event.Time(b.Bound)
+	p.Bound = b.Bound
 	heap.Fix(&l.minimum, p.slot)
 	return nil
 }

@@ -232,39 +232,30 @@ type writer struct {
 
 var writers = sync.Pool{New: func() any { return new(writer) }}
 
-// add appends a wire.Landing as the protobuf library encodes it, without the reflection.
-// Without the ids it leaves out the sum too, which covers them.
+// add appends a landing. Without the ids it leaves out the sum too, which covers them.
 func (w *writer) add(l *landing, withIDs bool) {
-	b := w.fields[:0]
-	number := func(field protowire.Number, v uint64) {
-		b = protowire.AppendVarint(protowire.AppendTag(b, field, protowire.VarintType), v)
-	}
-	fixed := func(field protowire.Number, v uint64) {
-		if v != 0 {
-			b = protowire.AppendFixed64(protowire.AppendTag(b, field, protowire.Fixed64Type), v)
-		}
-	}
-	b = varint.AppendSized(protowire.AppendTag(b, 1, protowire.BytesType), l.producer.host)
-	number(2, l.producer.epoch)
+	whole := entry.Landing{Host: l.producer.host, Epoch: event.Epoch(l.producer.epoch), Bound: l.bound}
 	if l.count > 0 {
-		number(3, uint64(l.first))
-		number(4, uint64(l.count))
-		if withIDs {
-			fixed(5, uint64(l.sum))
-		}
 		w.block = block.Append(w.block[:0], w.cut(l, withIDs))
-		b = varint.AppendSized(protowire.AppendTag(b, 6, protowire.BytesType), w.block)
+		whole.FirstSeq, whole.Count, whole.Block = l.first, l.count, w.block
+		if withIDs {
+			whole.Sum = l.sum
+		}
 	}
-	fixed(7, uint64(l.bound))
-	w.fields, w.landings = b, varint.AppendSized(protowire.AppendTag(w.landings, batchesField, protowire.BytesType), b)
+	w.append(&whole)
+}
+
+func (w *writer) append(l *entry.Landing) {
+	w.fields = l.Append(w.fields[:0])
+	w.landings = varint.AppendSized(protowire.AppendTag(w.landings, batchesField, protowire.BytesType), w.fields)
 }
 
 // skip appends landings that stand for so many events.
 func (w *writer) skip(events uint32) {
 	for events > 0 {
 		count := min(events, event.MaxColumnEvents)
-		w.fields = protowire.AppendVarint(protowire.AppendTag(w.fields[:0], 4, protowire.VarintType), uint64(count))
-		w.landings, events = varint.AppendSized(protowire.AppendTag(w.landings, batchesField, protowire.BytesType), w.fields), events-count
+		w.append(&entry.Landing{Count: count})
+		events -= count
 	}
 }
 

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 
+	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
@@ -31,12 +31,12 @@ func encodeFrame(kind string, numbers ...uint64) []byte {
 	return sealed(b)
 }
 
-func sealed(b []byte) []byte { return le.AppendUint32(b, crc32.Checksum(b, castagnoli)) }
+func sealed(b []byte) []byte { return le.AppendUint32(b, crc.Of(b)) }
 
 // frameBody returns what lies between a frame's version and its checksum.
 func frameBody(kind string, b []byte) ([]byte, error) {
-	end := len(b) - crc32.Size
-	if end <= len(kind) || string(b[:len(kind)]) != kind || le.Uint32(b[end:]) != crc32.Checksum(b[:end], castagnoli) {
+	end := len(b) - crc.Size
+	if end <= len(kind) || string(b[:len(kind)]) != kind || le.Uint32(b[end:]) != crc.Of(b[:end]) {
 		return nil, errBadFrame
 	}
 	if v := b[len(kind)]; v != formatVersion {

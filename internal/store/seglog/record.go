@@ -2,8 +2,9 @@ package seglog
 
 import (
 	"encoding/binary"
-	"hash/crc32"
 	"io"
+
+	"github.com/larchpoint/plimsoll/internal/format/crc"
 )
 
 const (
@@ -14,10 +15,7 @@ const (
 	readAhead = 2 * pointStride
 )
 
-var (
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-	le         = binary.LittleEndian
-)
+var le = binary.LittleEndian
 
 // header is the fixed part of a record.
 type header struct {
@@ -30,7 +28,7 @@ func (h header) recordBytes() int64 { return headerBytes + int64(h.length) }
 
 func headerCRC(id uint64, offset int64, head []byte) uint32 {
 	place := (id<<40 ^ uint64(offset)) * 0x9E3779B97F4A7C15
-	return crc32.Update(uint32(place>>32), castagnoli, head[versionAt:headerBytes])
+	return crc.Update(uint32(place>>32), head[versionAt:headerBytes])
 }
 
 // appendHeader appends the header of e for the given place.
@@ -39,7 +37,7 @@ func appendHeader(dst []byte, id uint64, offset int64, e *Entry, synced uint64) 
 	dst = append(dst, 0, 0, 0, 0, formatVersion, e.Type)
 	dst = le.AppendUint32(dst, uint32(len(e.Data)))
 	dst = le.AppendUint64(le.AppendUint64(le.AppendUint64(dst, e.Index), e.Term), synced)
-	dst = le.AppendUint32(dst, crc32.Checksum(e.Data, castagnoli))
+	dst = le.AppendUint32(dst, crc.Of(e.Data))
 	le.PutUint32(dst[start:], headerCRC(id, offset, dst[start:]))
 	return dst
 }
@@ -87,7 +85,7 @@ func (c *scanner) header() (header, bool) {
 // data returns the data of the record at the scanner, if it is intact.
 func (c *scanner) data(h header) ([]byte, bool) {
 	b := c.peek(int(h.recordBytes()))
-	if b == nil || crc32.Checksum(b[headerBytes:], castagnoli) != h.dataCRC {
+	if b == nil || crc.Of(b[headerBytes:]) != h.dataCRC {
 		return nil, false
 	}
 	if h.length == 0 {

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"net"
 	"slices"
@@ -13,6 +12,8 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/larchpoint/plimsoll/internal/format/crc"
 )
 
 // A stream carries frames each way. TCP's own checksum is too weak for money:
@@ -29,7 +30,6 @@ const (
 )
 
 var (
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 	// Buffers are shared, so that thousands of idle streams hold none.
 	buffers = sync.Pool{New: func() any { return new([]byte) }}
 )
@@ -84,7 +84,7 @@ func putHeader(header []byte, body ...[]byte) error {
 	var size int
 	var sum uint32
 	for _, part := range body {
-		size, sum = size+len(part), crc32.Update(sum, castagnoli, part)
+		size, sum = size+len(part), crc.Update(sum, part)
 	}
 	binary.BigEndian.PutUint32(header, uint32(size))
 	binary.BigEndian.PutUint32(header[4:], sum)
@@ -145,7 +145,7 @@ func (c *Conn) recvBytes(buf []byte, from io.Reader) ([]byte, error) {
 			return nil, fmt.Errorf("a frame was cut short: %w", err)
 		}
 	}
-	if crc32.Checksum(buf, castagnoli) != sum {
+	if crc.Of(buf) != sum {
 		return nil, fmt.Errorf("a frame from %s was damaged on the way", c.socket.RemoteAddr())
 	}
 	return buf, nil

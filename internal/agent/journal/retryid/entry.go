@@ -3,7 +3,6 @@ package retryid
 import (
 	"cmp"
 	"encoding/binary"
-	"hash/crc32"
 
 	"github.com/zeebo/xxh3"
 
@@ -12,10 +11,7 @@ import (
 
 const entryBytes = 34
 
-var (
-	le         = binary.LittleEndian
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-)
+var le = binary.LittleEndian
 
 // Position is a place in a journal: just after one event. Epochs only rise, so positions are ordered.
 type Position struct {

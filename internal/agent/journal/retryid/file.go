@@ -4,13 +4,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"slices"
 	"sort"
 	"syscall"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -45,13 +45,13 @@ func appendHeader(dst []byte, header any) []byte {
 	if err != nil {
 		panic("retryid: " + err.Error())
 	}
-	return le.AppendUint32(dst, crc32.Checksum(dst[start:], castagnoli))
+	return le.AppendUint32(dst, crc.Of(dst[start:]))
 }
 
 // parseHeader reads what appendHeader wrote. Intact data from another release never passes for damage.
 func parseHeader(data []byte, magic [3]byte, header any) error {
 	size := binary.Size(header)
-	if len(data) < size+4 || [3]byte(data) != magic || le.Uint32(data[size:]) != crc32.Checksum(data[:size], castagnoli) {
+	if len(data) < size+4 || [3]byte(data) != magic || le.Uint32(data[size:]) != crc.Of(data[:size]) {
 		return errDamaged
 	}
 	if data[3] != version {
@@ -127,7 +127,7 @@ func (f *file) readWords(dst []uint64, offset int64, n int, want uint32) error {
 		if _, err := f.ReadAt(buf, offset+8*int64(i)); err != nil {
 			return err
 		}
-		sum = crc32.Update(sum, castagnoli, buf)
+		sum = crc.Update(sum, buf)
 		fold := n / len(dst)
 		for word := range slices.Chunk(buf, 8) {
 			dst[i/fold] |= le.Uint64(word)
@@ -156,7 +156,7 @@ func (f *file) readIndex(words int) error {
 // pageEntries checks a page and returns its entries.
 func pageEntries(page []byte) ([]byte, error) {
 	count := le.Uint32(page[pageCountAt:])
-	if count == 0 || count > entriesPerPage || le.Uint32(page[pageCountAt+4:]) != crc32.Checksum(page[:pageCountAt+4], castagnoli) {
+	if count == 0 || count > entriesPerPage || le.Uint32(page[pageCountAt+4:]) != crc.Of(page[:pageCountAt+4]) {
 		return nil, errDamaged
 	}
 	return page[:count*entryBytes], nil

@@ -5,9 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"slices"
 
+	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -151,7 +151,7 @@ func appendFrame(dst []byte, covers span, c *chunk) []byte {
 		e := c.unpack(&c.entries[k])
 		dst = appendEntry(dst, &e)
 	}
-	sum := crc32.Checksum(dst[frameHeaderBytes:], castagnoli)
+	sum := crc.Of(dst[frameHeaderBytes:])
 	appendHeader(dst[:0], &frameHeader{kind{frameMagic, version}, covers, c.Age, uint32(len(c.entries)), sum})
 	return dst
 }
@@ -283,7 +283,7 @@ func nextFrame(data []byte, offset int) (f frame, found bool, err error) {
 			continue
 		}
 		f.entries = data[offset+frameHeaderBytes : f.end]
-		if crc32.Checksum(f.entries, castagnoli) == f.Sum {
+		if crc.Of(f.entries) == f.Sum {
 			return f, true, nil
 		}
 	}

@@ -1,9 +1,9 @@
 package retryid
 
 import (
-	"hash/crc32"
 	"path/filepath"
 
+	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -80,7 +80,7 @@ func (w *writer) endPage() {
 	used := len(w.pageBuf) % pageBytes
 	w.pageBuf = append(w.pageBuf, make([]byte, pageCountAt-used)...)
 	w.pageBuf = le.AppendUint32(w.pageBuf, uint32(used/entryBytes))
-	w.pageBuf = le.AppendUint32(w.pageBuf, crc32.Checksum(w.pageBuf[len(w.pageBuf)-pageCountAt-4:], castagnoli))
+	w.pageBuf = le.AppendUint32(w.pageBuf, crc.Of(w.pageBuf[len(w.pageBuf)-pageCountAt-4:]))
 }
 
 func (w *writer) flushPages() error {
@@ -94,7 +94,7 @@ func (w *writer) flushPages() error {
 func (w *writer) flushFilter() error {
 	window := w.filterBuf[:min(len(w.filterBuf), 8*(int(w.FilterWords)-w.filterDone))]
 	_, err := w.WriteAt(window, pageBytes+8*int64(w.filterDone))
-	w.FilterSum = crc32.Update(w.FilterSum, castagnoli, window)
+	w.FilterSum = crc.Update(w.FilterSum, window)
 	w.filterDone += len(window) / 8
 	clear(window)
 	return err
@@ -114,7 +114,7 @@ func (w *writer) finish() error {
 	if err := w.flushPages(); err != nil {
 		return err
 	}
-	w.FenceSum = crc32.Checksum(w.fenceBuf, castagnoli)
+	w.FenceSum = crc.Of(w.fenceBuf)
 	if _, err := w.WriteAt(appendHeader(nil, &w.fileHeader), 0); err != nil {
 		return err
 	}

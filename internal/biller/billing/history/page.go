@@ -4,12 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"math"
 
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/snappy"
 
+	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
@@ -39,25 +39,23 @@ type Page struct {
 	Data       []byte
 }
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
 // NewPage packs the content for the numbers from first to last.
 func NewPage(file, first, last int64, content []byte) Page {
-	data := make([]byte, headerBytes+snappy.MaxEncodedLen(len(content))+crc32.Size)
+	data := make([]byte, headerBytes+snappy.MaxEncodedLen(len(content))+crc.Size)
 	data[0] = formatVersion
 	binary.BigEndian.PutUint64(data[1:], uint64(file))
 	binary.BigEndian.PutUint64(data[9:], uint64(first))
 	binary.BigEndian.PutUint64(data[17:], uint64(last))
 	// snappy.Encode takes about twice as long, to save 3%.
 	data = data[:headerBytes+len(s2.EncodeSnappy(data[headerBytes:], content))]
-	data = binary.BigEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
+	data = crc.Seal(data)
 	return Page{File: file, Last: last, Data: append([]byte(nil), data...)}
 }
 
 // Open checks a page, and returns its first number and its content.
 func (p Page) Open() (first int64, content []byte, err error) {
-	end := len(p.Data) - crc32.Size
-	if end < headerBytes || binary.BigEndian.Uint32(p.Data[end:]) != crc32.Checksum(p.Data[:end], castagnoli) {
+	body, intact := crc.Open(p.Data)
+	if !intact || len(body) < headerBytes {
 		return 0, nil, p.fault("its checksum is wrong")
 	}
 	if p.Data[0] != formatVersion {
@@ -66,7 +64,7 @@ func (p Page) Open() (first int64, content []byte, err error) {
 	if binary.BigEndian.Uint64(p.Data[1:]) != uint64(p.File) || binary.BigEndian.Uint64(p.Data[17:]) != uint64(p.Last) {
 		return 0, nil, p.fault("it belongs elsewhere")
 	}
-	if content, err = snappy.Decode(nil, p.Data[headerBytes:end]); err != nil {
+	if content, err = snappy.Decode(nil, body[headerBytes:]); err != nil {
 		return 0, nil, p.fault(err.Error())
 	}
 	return int64(binary.BigEndian.Uint64(p.Data[9:])), content, nil
