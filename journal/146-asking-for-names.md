@@ -13,3 +13,15 @@ names, so those windows were both late and without them.
 | The next replica too, after 40 ms | 975, 1,044, 1,057 |
 
 A shorter silence limit was the other choice, and was not built: slow disks and long links need the long one. Asking again costs nothing when the first replica answers in time.
+
+## Not waiting at all
+
+With 333 hosts the slowest close still ended 0.3 to 0.7 s after the longest stall, and every close paid a round trip through a replica's loop. A second patch on one wait was the sign to remove the wait.
+
+| Option | Why not, or why |
+| --- | --- |
+| Names come with the pages | An entry has seqs and no runs, so each replica would need a ledger as of every cursor, or each landing more bytes. |
+| Commit the seqs, and name them later from the table | A second table, with tens of bytes for each host in every window. |
+| **Ask beside the commit, and write the answer with the next transaction** | A kill in between loses nothing, as a checkpoint waits for the names before it and a restart bills those windows again anyway. |
+
+A cell that dies for good just after sealing a window leaves the same gap as before. The hedged call (last in 989b7b2) is deleted.

@@ -11,7 +11,7 @@
 | **The names of exactly the events in the window** | The close asks the cell to name them. |
 
 With the last, the host's rule is a table of four cells, and needs no times but its own. The biller notes seqs as it reads, and they travel with the window's tallies, so
-checkpoints and rewinds treat them alike. Any replica names them, in requests of 48 KiB made eight at a time. A cell that does not answer in a second does not hold up the bill: the record has a gap, and a recovery that needs that window refuses it.
+checkpoints and rewinds treat them alike. Any replica names them, in requests of 48 KiB made eight at a time. A cell that does not answer [does not hold up the bill](146-asking-for-names.md): the record has a gap, and a recovery that needs that window refuses it.
 
 **Without the record**, the first version left events in doubt out, with a declared loss. That dropped unbilled events from an intact disk, which 0.1 had not. So they wait, and one
 question is left of the three, answered at the cell with no restart. An answer was at first for an epoch, and two seeds in 5,000 billed an event twice, as one copy took another's

@@ -12,5 +12,9 @@ latest row, so the next commit succeeds, and whatever left the log after the bac
 Exiting is not enough, since a supervisor would start the biller on the mixture. So it writes a mark into the
 log, which a whole restore removes and nothing else does.
 
-The biller remembers the highest count in memory. A copy over the file of one that has been killed, with its
-log left, is not noticed.
+At first only the running biller remembered the highest count, so a copy over the file of one that had been killed went unnoticed. Now each commit
+also puts the file's own count into the log, after a sync of the file, since a power cut could otherwise lower it and spoil a sound database. On opening,
+the file must lie between that floor and the log's count. A byte copy in that range is harmless: the log rewrites every page in which it differs.
+`VACUUM INTO` gives a count in range and other pages, and is caught by its higher schema version.
+
+Another SQLite client that opens and closes the mixture first empties the log into it, and so destroys the evidence.

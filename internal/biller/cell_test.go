@@ -22,6 +22,7 @@ type fakeCell struct {
 	shared   uint64        // so many pages are the same in earlier lives
 	dropped  uint64        // by retention
 	forgets  bool          // whether it retains nothing for a second reading
+	mute     bool          // whether it leaves requests for names unanswered
 	pace     time.Duration // the wait before each page
 
 	mu         sync.Mutex
@@ -49,7 +50,11 @@ func (c *fakeCell) Status(context.Context) (cell.Status, error) {
 }
 
 // Names takes each producer for one run.
-func (c *fakeCell) Names(_ context.Context, request cell.NamesRequest) (cell.Names, error) {
+func (c *fakeCell) Names(ctx context.Context, request cell.NamesRequest) (cell.Names, error) {
+	if c.mute {
+		<-ctx.Done()
+		return cell.Names{}, ctx.Err()
+	}
 	names := runs.Set{}
 	for _, e := range request.Events {
 		names.Add(runs.Derived([]byte(e.String()), ""), runs.RangesOf(e.Ends))

@@ -115,6 +115,9 @@ func (c *closing) take(j job) error {
 			return err
 		}
 	}
+	if commit.Repeated != nil {
+		return c.writer.repeat(commit.Repeated)
+	}
 	if commit.Window != nil {
 		return c.writer.commit(commit.Window)
 	}

@@ -3,82 +3,120 @@ package biller
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 )
 
+// No bill waits for the names of its events. Each cell is asked for them while the window is being
+// committed, and they go with the next transaction. A checkpoint does wait, so a biller that is killed
+// in between comes to those windows again, and asks again.
 const (
-	// namesPatience is the longest that a commit waits for a cell to name its events. Without the
-	// names the bill is the same, but `cell recover --bills` cannot speak for those windows.
-	namesPatience = time.Second
+	// namesPatience is how long a cell has to name some events. Without the names, `cell recover
+	// --bills` cannot speak for those windows.
+	namesPatience = 10 * time.Second
 	// A request has about this many bytes, and so many are made at once.
 	namesRequestBytes, namesRequests = 48 << 10, 8
 )
 
-// nameEvents asks each cell what the events of some windows are called.
-func (b *biller) nameEvents(ctx context.Context, windows []*core.Window) []billdb.Named {
-	windows = slices.DeleteFunc(slices.Clone(windows), func(w *core.Window) bool { return w.Seqs == nil })
-	if len(windows) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, namesPatience)
-	defer cancel()
-	named := make([]billdb.Named, len(b.sources))
-	var cells sync.WaitGroup
-	for slot := range b.sources {
-		cells.Go(func() {
-			named[slot] = billdb.Named{Slot: slot, From: windows[0].Start, To: windows[len(windows)-1].End}
-			names, err := b.askNames(ctx, slot, namesRequestsFor(windows, slot))
-			if err != nil {
-				b.Log.Warn("closing windows without their events' names, so `cell recover --bills` cannot use them",
-					"cell", b.pin.Cells[slot].Name, "from", named[slot].From, "to", named[slot].To, "error", err)
-				return
-			}
-			named[slot].Names = names
-		})
-	}
-	cells.Wait()
-	return slices.DeleteFunc(named, func(n billdb.Named) bool { return n.Names == nil })
+// unnamed is one cell's events in a window.
+type unnamed struct {
+	start, end event.Time
+	life       uint64
+	seqs       core.Seqs
 }
 
-// namesRequestsFor cuts one cell's events into requests that it will take.
-func namesRequestsFor(windows []*core.Window, slot int) []cell.NamesRequest {
-	const perProducer, perEnd, mostEnds = 48, 20, 1024
-	byLife := map[uint64]core.Seqs{}
-	for _, w := range windows {
-		life := w.Lives[slot]
-		if byLife[life] == nil {
-			byLife[life] = core.Seqs{}
+// wantNames queues a window's events with each cell, unless the database has their names. It is called under the lock.
+func (w *writer) wantNames(window *core.Window) {
+	for slot, seqs := range window.Seqs {
+		if window.Start >= w.session.NamedAtLoad(slot) {
+			w.unnamed[slot] = append(w.unnamed[slot], unnamed{window.Start, window.End, window.Lives[slot], seqs})
 		}
-		for p, seqs := range w.Seqs[slot] {
-			byLife[life][p] = byLife[life][p].With(seqs)
+	}
+}
+
+// repeat takes a window that the database has, perhaps without its names.
+func (w *writer) repeat(window *core.Window) error {
+	return w.update(w.ctx, nil, func() { w.wantNames(window) })
+}
+
+// awaitsNames reports whether a cell has yet to answer for a window that starts before t. It is called under the lock.
+func (w *writer) awaitsNames(t event.Time) bool {
+	return slices.ContainsFunc(w.unnamed, func(queue []unnamed) bool { return len(queue) > 0 && queue[0].start < t })
+}
+
+// nameEvents serves one cell's queue, until the writer ends.
+func (w *writer) nameEvents(slot int) {
+	for {
+		var windows []unnamed
+		hasWork := func() bool {
+			windows = consecutive(w.unnamed[slot])
+			return len(windows) > 0
+		}
+		if w.update(w.ctx, hasWork, nil) != nil {
+			return
+		}
+		from, to := windows[0].start, windows[len(windows)-1].end
+		names, err := w.askNames(w.ctx, slot, namesRequestsFor(windows))
+		if w.ctx.Err() != nil {
+			return
+		}
+		if err != nil {
+			w.Log.Warn("some closed windows lack their events' names, so `cell recover --bills` cannot use them",
+				"cell", w.pin.Cells[slot].Name, "from", from, "to", to, "error", err)
+		}
+		_ = w.update(w.ctx, nil, func() {
+			w.unnamed[slot] = slices.Delete(w.unnamed[slot], 0, len(windows))
+			if err == nil {
+				w.names = append(w.names, billdb.Named{Slot: slot, From: from, To: to, Names: names})
+			}
+		})
+	}
+}
+
+// consecutive returns the first of some windows, up to a gap or another life.
+func consecutive(windows []unnamed) []unnamed {
+	for i := 1; i < len(windows); i++ {
+		if windows[i].start != windows[i-1].end || windows[i].life != windows[0].life {
+			return windows[:i]
+		}
+	}
+	return windows
+}
+
+// namesRequestsFor cuts one life's events into requests that their cell will take.
+func namesRequestsFor(windows []unnamed) []cell.NamesRequest {
+	const perProducer, perEnd, mostEnds = 48, 20, 1024
+	all := core.Seqs{}
+	for _, w := range windows {
+		for p, seqs := range w.seqs {
+			all[p] = all[p].With(seqs)
 		}
 	}
 	var requests []cell.NamesRequest
-	for life, seqs := range byLife {
-		bytes := namesRequestBytes
-		for _, e := range seqs.List() {
-			for ends := range slices.Chunk(e.Ends, mostEnds) {
-				size := perProducer + len(e.Host) + perEnd*len(ends)
-				if bytes += size; bytes > namesRequestBytes {
-					requests, bytes = append(requests, cell.NamesRequest{Life: life}), size
-				}
-				last := &requests[len(requests)-1]
-				last.Events = append(last.Events, cell.Seqs{Producer: e.Producer, Ends: ends})
+	bytes := namesRequestBytes
+	for _, e := range all.List() {
+		for ends := range slices.Chunk(e.Ends, mostEnds) {
+			size := perProducer + len(e.Host) + perEnd*len(ends)
+			if bytes += size; bytes > namesRequestBytes {
+				requests, bytes = append(requests, cell.NamesRequest{Life: windows[0].life}), size
 			}
+			last := &requests[len(requests)-1]
+			last.Events = append(last.Events, cell.Seqs{Producer: e.Producer, Ends: ends})
 		}
 	}
 	return requests
 }
 
 func (b *biller) askNames(ctx context.Context, slot int, requests []cell.NamesRequest) (runs.Set, error) {
+	ctx, cancel := context.WithTimeout(ctx, namesPatience)
+	defer cancel()
 	parts := make([]runs.Set, len(requests))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(namesRequests)

@@ -106,6 +106,9 @@ func (b *biller) bill(ctx context.Context, session *billdb.Session) error {
 		stop(err)
 		abort(err)
 	})
+	for slot := range b.sources {
+		stages.Go(func() { w.nameEvents(slot) })
+	}
 	stages.Go(func() {
 		<-reading.Done()
 		select {

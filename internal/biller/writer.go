@@ -22,7 +22,7 @@ const (
 )
 
 // writer makes all of a pass's writes, one transaction at a time. Windows go first. Everything else
-// keeps its order, and so a checkpoint follows its pages and the windows before it.
+// keeps its order, and so a checkpoint follows its pages, and the windows before it with their names.
 type writer struct {
 	*biller
 	session   *billdb.Session
@@ -36,6 +36,8 @@ type writer struct {
 	changed   chan struct{}  // closed and replaced at each change of what follows
 	windows   []*core.Window // until they are committed
 	lines     int            // of those
+	unnamed   [][]unnamed    // by cell, until it has answered
+	names     []billdb.Named // until they are committed
 	staged    []stagedWrite  // until they are committed
 	bytes     int            // of their pages, but for those in the spool
 	spool     spool
@@ -53,6 +55,7 @@ type stagedWrite struct {
 
 func newWriter(ctx context.Context, b *biller, session *billdb.Session) *writer {
 	w := &writer{biller: b, session: session, ctx: ctx, committed: make(chan struct{}, 1), changed: make(chan struct{}), sweptAt: time.Now()}
+	w.unnamed = make([][]unnamed, len(b.sources))
 	w.merges, w.endMerges = context.WithCancel(ctx)
 	return w
 }
@@ -85,6 +88,7 @@ func (w *writer) commit(window *core.Window) error {
 	return w.update(w.ctx, func() bool { return len(w.windows) < 2*windowsPerCommit && w.lines < 2*linesPerCommit }, func() {
 		w.windows = append(w.windows, window)
 		w.lines += len(window.Lines)
+		w.wantNames(window)
 	})
 }
 
@@ -136,12 +140,12 @@ func (w *writer) run() error {
 		sweep := w.sweepDue()
 		err := w.update(w.ctx, func() bool {
 			write, staged = w.next()
-			drafts, hasDrafts, finishing = w.drafts, w.hasDrafts, w.finishing
-			return len(write.Windows)+len(staged) > 0 || hasDrafts || finishing || sweep
+			drafts, hasDrafts, finishing = w.drafts, w.hasDrafts, w.finishing && !w.awaitsNames(event.MaxTime)
+			return len(write.Windows)+len(write.Names)+len(staged) > 0 || hasDrafts || finishing || sweep
 		}, nil)
 		switch {
 		case err != nil:
-		case len(write.Windows)+len(staged) > 0:
+		case len(write.Windows)+len(write.Names)+len(staged) > 0:
 			err = w.write(&write, staged)
 		case finishing:
 			return nil
@@ -167,7 +171,8 @@ func (w *writer) sweepDue() bool {
 	return time.Since(w.sweptAt) > sweepAfter
 }
 
-// next returns the next transaction, which is some windows or else some of the staged writes.
+// next returns the next transaction, which is some windows or else some of the staged writes. Names go
+// with either, and never before their windows.
 func (w *writer) next() (write billdb.Write, staged []stagedWrite) {
 	for lines := 0; len(write.Windows) < min(len(w.windows), windowsPerCommit) && lines < linesPerCommit; {
 		window := w.windows[len(write.Windows)]
@@ -177,8 +182,17 @@ func (w *writer) next() (write billdb.Write, staged []stagedWrite) {
 		lines += len(window.Lines)
 		write.Windows = w.windows[:len(write.Windows)+1]
 	}
+	for _, named := range w.names {
+		if waiting := w.windows[len(write.Windows):]; len(waiting) > 0 && waiting[0].Start < named.To {
+			break
+		}
+		write.Names = append(write.Names, named)
+	}
 	for bytes := 0; len(write.Windows) == 0 && len(staged) < len(w.staged) && bytes < bytesPerWrite; {
 		part := &w.staged[len(staged)]
+		if part.Checkpoint != nil && w.awaitsNames(part.Checkpoint.AsOf) {
+			break
+		}
 		staged = w.staged[:len(staged)+1]
 		if len(part.Pages) == 0 {
 			break
@@ -212,7 +226,6 @@ func (w *writer) write(write *billdb.Write, staged []stagedWrite) error {
 		return err
 	}
 	base := w.session.Base()
-	write.Names = w.nameEvents(w.ctx, write.Windows)
 	err = w.ask(w.ctx, func(ctx context.Context) error {
 		write.ClosedAt = event.TimeOf(time.Now())
 		return w.session.Write(ctx, write)
@@ -231,6 +244,7 @@ func (w *writer) write(write *billdb.Write, staged []stagedWrite) error {
 	defer signal(w.committed)
 	return w.update(w.ctx, nil, func() {
 		w.windows, w.lines = slices.Delete(w.windows, 0, len(write.Windows)), w.lines-lines
+		w.names = slices.Delete(w.names, 0, len(write.Names))
 		clear(w.staged[:len(staged)])
 		w.staged, w.bytes = w.staged[len(staged):], w.bytes-bytes
 	})

@@ -16,7 +16,7 @@ import (
 type Write struct {
 	Windows  []*core.Window // the whole ones are consecutive, from where the last ended; no two have one start
 	ClosedAt event.Time
-	Names    []Named // of the whole windows' events
+	Names    []Named // of the events of these whole windows, or of earlier ones
 	// Tenants are those that windows will name. Adding them beforehand keeps a window's commit small.
 	Tenants    []string
 	Pages      []history.Page
@@ -52,7 +52,7 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 		bills.add(window, w.ClosedAt)
 	}
 	next.tenants = s.directory.count()
-	if len(w.Windows)+len(w.Pages) == 0 && w.Checkpoint == nil && next.tenants == s.tenants {
+	if len(w.Windows)+len(w.Names)+len(w.Pages) == 0 && w.Checkpoint == nil && next.tenants == s.tenants {
 		return nil
 	}
 	kept := s.checkpoints

@@ -29,6 +29,21 @@ func namesTable(all []Named) *table {
 	return t
 }
 
+func (s *Session) loadNamed(ctx context.Context, q querier) error {
+	s.named = map[int]event.Time{}
+	_, err := all(ctx, q, "SELECT slot, max(window_end) FROM names GROUP BY slot", nil, func(rows *sql.Rows) (end event.Time, err error) {
+		var slot int
+		err = rows.Scan(&slot, &end)
+		s.named[slot] = end
+		return end, err
+	})
+	return err
+}
+
+// NamedAtLoad returns the end of the last window that had a cell's names when the Session began. It
+// may overlap with the other methods.
+func (s *Session) NamedAtLoad(slot int) event.Time { return s.named[slot] }
+
 // readNames joins a cell's rows. From is where the last unbroken stretch of them begins.
 func readNames(ctx context.Context, q querier, slot int) (Named, error) {
 	joined := Named{Slot: slot, Names: runs.Set{}}

@@ -40,6 +40,7 @@ type Session struct {
 	checkpoints []*core.Checkpoint // oldest first
 	files       []int64            // that may have pages
 	early       core.SavedEarly    // when it was loaded
+	named       map[int]event.Time // likewise: the end of the last window with names, by slot
 	byTenant    bool               // as in Closed
 	drafts      map[event.Time]uint64
 }
@@ -64,6 +65,9 @@ func (db *DB) Load(ctx context.Context) (*Session, error) {
 			return err
 		}
 		if err := s.loadEarly(ctx, tx); err != nil {
+			return err
+		}
+		if err := s.loadNamed(ctx, tx); err != nil {
 			return err
 		}
 		return s.directory.load(ctx, tx, s.pin.Window())

@@ -49,11 +49,13 @@ func (c *Closer) load(from *Checkpoint) error {
 	return c.book.Load(from.State)
 }
 
-// Commit is what a slice leads to. Either part may be nil.
+// Commit is what a slice leads to. Any part may be nil.
 type Commit struct {
 	// First is a new database's first checkpoint, which must be committed before any window.
 	First  *Checkpoint
 	Window *Window
+	// Repeated is a window that the database has, and that was billed from these very events.
+	Repeated *Window
 }
 
 // Close bills a slice. If that ends a window which the database lacks, it returns that too.
@@ -84,7 +86,7 @@ func (c *Closer) Close(s *Sealed) (commit Commit, err error) {
 	}
 	c.note(s, func(c *sealedCell) cell.Cursor { return c.after })
 	if s.End == start.Add(c.Window) {
-		commit.Window = c.closeWindow(s, start)
+		commit.Window, commit.Repeated = c.closeWindow(s, start)
 	}
 	return commit, nil
 }
@@ -112,14 +114,16 @@ func (c *Closer) note(s *Sealed, cursor func(*sealedCell) cell.Cursor) {
 	}
 }
 
-func (c *Closer) closeWindow(s *Sealed, start event.Time) *Window {
+func (c *Closer) closeWindow(s *Sealed, start event.Time) (fresh, repeated *Window) {
 	w := &Window{Start: start, End: s.End, Tallies: c.tallies, Seqs: c.seqs, Lives: c.lives, Bill: c.book.Close()}
 	c.tallies, c.seqs = make([]event.Tally, c.Cells), make([]Seqs, c.Cells)
 	switch {
+	case start < c.saved.ClosedThrough && start >= c.From && slices.Equal(c.lives, c.saved.Checkpoint.Lives):
+		return nil, w
 	case start < c.saved.ClosedThrough:
-		return nil
+		return nil, nil
 	case start < c.From:
-		return &Window{Start: start, End: s.End, LeftOut: true}
+		return &Window{Start: start, End: s.End, LeftOut: true}, nil
 	}
 	for i := range s.cells {
 		for _, loss := range s.cells[i].manifest.Losses {
@@ -129,7 +133,7 @@ func (c *Closer) closeWindow(s *Sealed, start event.Time) *Window {
 	c.finishParts(w)
 	w.Unresolved = append(w.Unresolved, c.disputes...)
 	c.disputes = nil
-	return w
+	return w, nil
 }
 
 // Checkpoint saves the book as it is, and returns how many bytes that took. A slice must have been closed.
