@@ -398,6 +398,21 @@ func TestDigestVectors(t *testing.T) {
 	}
 }
 
+func TestNaiveBillerKeepsTheSizesOfTwoLivesApart(t *testing.T) {
+	at := func(host string, ms micros, kind string, vcpu integer) sited {
+		return site("c0", &usage{Host: host, Seq: uint64(ms), Time: ms * 1000, Type: kind, Values: map[string]integer{"vcpu_milli": vcpu}})
+	}
+	for _, next := range []string{"b", "d"} {
+		events := []sited{
+			at("a", 0, "claim", "4"), at("b", 5000, "adopt", ""), at("c", 5250, "adopt", ""), at("c", 5500, "reap", ""),
+			at(next, 5750, "claim", "2"), at(next, 7000, "reap", ""),
+		}
+		if got := usageByWindow(events, hour, hour)[0].VCPU; got != "24500000" {
+			t.Errorf("with the next claim on %s, got %s, want 5.5 s of 4 and 1.25 s of 2", next, got)
+		}
+	}
+}
+
 // TestNaiveBiller uses the examples in docs/billing.md.
 func TestNaiveBiller(t *testing.T) {
 	at := func(host string, ms micros, kind string, leaseMS integer) sited {

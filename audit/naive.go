@@ -126,20 +126,34 @@ func (h *history) repeats(open *stay, claim sited) bool {
 
 // findTerms is rule 3.
 func (h *history) findTerms() {
-	begins := func(s *stay) micros {
-		if s.fresh {
-			return s.events[0].at - slack
-		}
-		return s.events[0].at
-	}
 	var heard []sited
-	for _, s := range slices.SortedStableFunc(slices.Values(h.stays), func(a, b *stay) int { return cmp.Compare(begins(a), begins(b)) }) {
+	for _, s := range slices.SortedStableFunc(slices.Values(h.stays), func(a, b *stay) int { return cmp.Compare(h.begins(a), h.begins(b)) }) {
 		inForce := h.inherited(s, heard)
 		for _, e := range s.events {
 			inForce = inForce.after(e.usage)
 			h.terms[e.usage], heard = inForce, append(heard, e)
 		}
 	}
+}
+
+// begins gives the time at which a stay counts as beginning, for rule 3.
+func (h *history) begins(s *stay) micros {
+	first := s.events[0]
+	if !s.fresh {
+		return first.at
+	}
+	at := first.at - slack
+	for _, other := range h.stays {
+		if e := other.events[0]; e.machine() == first.machine() && placeOrder(e, first) < 0 {
+			at = max(at, e.at)
+		}
+	}
+	for _, e := range h.events {
+		if e.isStop() && placeOrder(e, first) < 0 {
+			at = max(at, cmp.Or(h.began[e.usage], e).at)
+		}
+	}
+	return at
 }
 
 // inherited gives the terms that a stay starts with, from the events of earlier stays.

@@ -69,6 +69,16 @@ var Cases = []Case{
 	// A stay hears nothing after its own stop.
 	{"a 0 claim size=4; a 1 hibernate; a 3.5 wake; a 4 reap; a 4.25 claim size=2; a 5.25 reap", 2.5, 8},
 
+	// Nor does it hear the claim of the name's next life, though its own host never stopped it.
+	{"a 0 claim size=4; b 5 adopt; c 5.25 adopt; c 5.5 reap; b 5.75 claim size=2; b 7 reap", 6.75, 24.5},
+	{"a 0 claim size=4; b 5 adopt; c 5.25 adopt; c 5.5 reap; d 5.75 claim size=2; d 7 reap", 6.75, 24.5},
+	{"a 0 claim size=4; a 1 hibernate; b 5 wake; 1/c 5.25 adopt; 1/c 5.5 reap; d 5.75 claim size=2; d 7 reap", 2.75, 8.5},
+	{"a 0 claim size=4; b 5 adopt; c 5.5 reap; d 5.75 claim size=2; d 7 reap", 6.75, 24.5},
+	{"a 0 claim size=4; b 5 adopt; a 5.25 reap; b 5.75 claim size=2; b 7 reap", 7, 25.5},
+	{"a 0 claim size=4; a 1 hibernate; a 3.5 wake; a 4 reap; a 4 claim size=2; a 5 reap", 2.5, 8},
+	// But skew may put both its own claim and the last life's reap after it.
+	{"a 0 claim size=4; b 5 adopt; a 5.125 reap; c 5.25 claim size=2; c 5.5 reap; b 7 reap", 7, 24},
+
 	// Between cells.
 	{"a 0 claim size=1; a 1 reap; 1/b 2 claim size=2; a 4 adopt; a 6 reap", 5, 9},
 	{"a 0 claim; a 1 hibernate; 1/b 4 wake; a 7 adopt; a 10 reap", 7, 0},

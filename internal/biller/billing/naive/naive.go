@@ -158,14 +158,8 @@ func (j *judge) repeats(open *stay, claim *Event) bool {
 
 // findTerms is rule 3, and the second half of rule 7.
 func (j *judge) findTerms() {
-	turn := func(s *stay) event.Time {
-		if s.fresh {
-			return s.events[0].Place() - second
-		}
-		return s.events[0].Place()
-	}
 	var heard []*Event
-	for _, s := range slices.SortedStableFunc(slices.Values(j.stays), func(a, b *stay) int { return cmp.Compare(turn(a), turn(b)) }) {
+	for _, s := range slices.SortedStableFunc(slices.Values(j.stays), func(a, b *stay) int { return cmp.Compare(j.turn(a), j.turn(b)) }) {
 		now := terms{}
 		if !s.fresh {
 			now = j.inherit(heard, s)
@@ -180,6 +174,26 @@ func (j *judge) findTerms() {
 			j.terms[e], heard = now, append(heard, e)
 		}
 	}
+}
+
+// turn is when a stay counts as beginning, for rule 3.
+func (j *judge) turn(s *stay) event.Time {
+	first := s.events[0]
+	if !s.fresh {
+		return first.Place()
+	}
+	turn := first.Place() - second
+	for _, e := range j.events[:slices.Index(j.events, first)] {
+		if e.isStop() {
+			turn = max(turn, cmp.Or(j.began[e], e).Place())
+		}
+	}
+	for _, earlier := range j.stays[:slices.Index(j.stays, s)] {
+		if earlier.events[0].sameHost(first) {
+			turn = max(turn, earlier.events[0].Place())
+		}
+	}
+	return turn
 }
 
 // inherit returns the terms last heard by a second after a stay begins, or by its stop if that is sooner.

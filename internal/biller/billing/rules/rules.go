@@ -60,6 +60,9 @@ type Stay struct {
 	From, To event.Time // To is the end of its last cover
 	End      Ending
 
+	// turn orders the stays for rule 3. A claim that skew has placed just after an adopt still comes
+	// first, unless it is known to begin a later life.
+	turn        event.Time
 	first, last int32 // points; last is a take or renew
 	fresh       bool  // begun by a claim that is no repeat
 	heard       int32 // the point that inherit has reached

@@ -29,6 +29,7 @@ type journalStop struct {
 // findStays is rule 2.
 func (j *Judge) findStays() {
 	j.stops = j.stops[:0]
+	stopped := event.Unset // the latest beginning of a stay that has been stopped
 	for i := range int32(len(j.points)) {
 		p := &j.points[i]
 		h := &j.hosts[p.host]
@@ -39,11 +40,14 @@ func (j *Judge) findStays() {
 				j.points[j.Stays[h.open].last].next = i
 			}
 			p.began = h.began
+			stopped = max(stopped, j.lastBeginning(h, p.place))
 			h.open, h.stop, h.strays = none, i, nil
-		case p.kind != event.Renew:
-			fresh := p.kind == event.Claim && !j.repeats(h, p)
+		case p.kind == event.Claim && !j.repeats(h, p):
+			turn := max(p.place-Slack, stopped, j.lastBeginning(h, event.Unset))
 			j.begin(h, i)
-			j.Stays[h.open].fresh = fresh
+			j.Stays[h.open].fresh, j.Stays[h.open].turn = true, turn
+		case p.kind != event.Renew:
+			j.begin(h, i)
 		case h.open != none:
 			j.extend(h.open, i)
 		case h.stop == none:
@@ -90,10 +94,18 @@ func (j *Judge) notePoint(h *hostState, i int32) {
 	}
 }
 
+// lastBeginning returns where a host's last stay began, or a given time if it has had none.
+func (j *Judge) lastBeginning(h *hostState, otherwise event.Time) event.Time {
+	if h.began == none {
+		return otherwise
+	}
+	return j.points[h.began].place
+}
+
 func (j *Judge) begin(h *hostState, i int32) {
 	p := &j.points[i]
 	p.stay = int32(len(j.Stays))
-	j.Stays = append(j.Stays, Stay{Host: h.number, Kind: p.kind, From: p.place, first: i, last: i, heard: i})
+	j.Stays = append(j.Stays, Stay{Host: h.number, Kind: p.kind, From: p.place, turn: p.place, first: i, last: i, heard: i})
 	h.open, h.began, h.strays = p.stay, i, nil
 }
 
@@ -157,7 +169,7 @@ func (j *Judge) findTerms() {
 	if len(j.order) > 1 {
 		slices.SortFunc(j.order, func(a, b int32) int {
 			s, t := &j.Stays[a], &j.Stays[b]
-			return cmp.Or(cmp.Compare(s.turn(), t.turn()), cmp.Compare(s.first, t.first))
+			return cmp.Or(cmp.Compare(s.turn, t.turn), cmp.Compare(s.first, t.first))
 		})
 	}
 	for _, number := range j.order {
@@ -169,14 +181,6 @@ func (j *Judge) findTerms() {
 		}
 		j.heard = append(j.heard, number)
 	}
-}
-
-// turn orders the stays for rule 3. A claim that skew has placed just after an adopt still comes first.
-func (s *Stay) turn() event.Time {
-	if s.fresh {
-		return s.From - Slack
-	}
-	return s.From
 }
 
 func (j *Judge) startingTerms(stay *Stay) Terms {
