@@ -70,10 +70,19 @@ func (t *Tally) Add(u Tally) {
 // Tallies yields a window's start and a tally for each run of consecutive events in one window.
 // Times need not rise, so a window can come more than once. The first event has seq first.
 func (c *Columns) Tallies(key DigestKey, first Seq, window time.Duration) iter.Seq2[Time, Tally] {
+	return c.TalliesBy(key, first, func(t Time) (start, end Time) {
+		start = t.Window(window)
+		return start, start.Add(window)
+	})
+}
+
+// TalliesBy is Tallies for stretches of any lengths. stretchAt returns the one that has a time.
+func (c *Columns) TalliesBy(key DigestKey, first Seq, stretchAt func(Time) (start, end Time)) iter.Seq2[Time, Tally] {
 	return func(yield func(Time, Tally) bool) {
-		length, times, moves := uint64(window.Microseconds()), c.Times, c.Moves
+		times, moves := c.Times, c.Moves
 		for i := 0; i < len(times); {
-			from, start := i, times[i].Window(window)
+			start, end := stretchAt(times[i])
+			from, length := i, uint64(end-start)
 			var tally Tally
 			for ; i < len(times) && uint64(times[i]-start) < length; i++ {
 				tally.Digest += key.Term(first+Seq(i), times[i])

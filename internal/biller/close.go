@@ -16,6 +16,9 @@ const (
 	// slice. A large one is saved at least as often as checkpointPeriod says.
 	checkpointRate = 100 << 10
 
+	// In the last seconds of a long window nothing else is begun, unless its end is this long in coming.
+	longestHush = 10 * time.Second
+
 	// Provisional bills come at most this often, take at most one part in previewShare of the biller's
 	// time, are written at about previewRate bytes a second, and cover at most so many windows.
 	previewInterval, previewShare, previewRate, previewWindows = time.Second, 20, 20 << 10, 64
@@ -93,9 +96,11 @@ func (c *closing) run(ctx, process context.Context) (err error) {
 func (c *closing) take(j job) error {
 	var commit core.Commit
 	var err error
+	began := time.Now()
 	switch {
 	case j.sealed != nil:
 		commit, err = c.closer.Close(j.sealed)
+		c.Log.Debug("billed a slice", "from", j.sealed.Start, "to", j.sealed.End, "took", time.Since(began))
 	case j.part != nil:
 		commit, err = c.closer.ClosePart(j.part)
 		c.hasPart.Store(false)
@@ -128,6 +133,9 @@ func (c *closing) take(j job) error {
 func (c *closing) keepUp() error {
 	book, now := c.closer.Book(), time.Now()
 	idle := len(c.jobs) == 0 && !c.writer.hasWindows()
+	if idle && book.NearsEnd(book.AsOf) && now.Sub(c.billedAt) < longestHush {
+		return nil
+	}
 	if c.unsaved && c.checkpointDue(now, idle) {
 		if err := c.checkpoint(); err != nil {
 			return err
@@ -163,10 +171,12 @@ func (c *closing) checkpointDue(now time.Time, idle bool) bool {
 }
 
 func (c *closing) checkpoint() error {
+	began := time.Now()
 	checkpoint, written, err := c.closer.Checkpoint()
 	if err != nil {
 		return err
 	}
+	c.Log.Debug("made a checkpoint", "as_of", checkpoint.AsOf, "bytes", written, "took", time.Since(began))
 	c.unsaved = false
 	c.checkpointAt = time.Now().Add(min(time.Duration(written)*time.Second/checkpointRate, checkpointPeriod(c.window)))
 	return c.writer.stage(billdb.Write{Checkpoint: checkpoint})

@@ -225,7 +225,7 @@ func (w *writer) write(write *billdb.Write, staged []stagedWrite) error {
 	if err != nil {
 		return err
 	}
-	base := w.session.Base()
+	base, began := w.session.Base(), time.Now()
 	err = w.ask(w.ctx, func(ctx context.Context) error {
 		write.ClosedAt = event.TimeOf(time.Now())
 		return w.session.Write(ctx, write)
@@ -233,6 +233,7 @@ func (w *writer) write(write *billdb.Write, staged []stagedWrite) error {
 	if err != nil {
 		return err
 	}
+	w.Log.Debug("committed", "windows", len(write.Windows), "pages", len(write.Pages), "checkpoint", write.Checkpoint != nil, "took", time.Since(began))
 	if now := w.session.Base(); now != base {
 		for i, cursor := range now.Cursors {
 			w.advertise(i, cursor)
@@ -255,6 +256,7 @@ func (w *writer) writeDrafts(drafts []billdb.Draft) error {
 	if err != nil {
 		return err
 	}
+	w.Log.Debug("stored provisional rows", "bytes", written)
 	return w.update(w.ctx, nil, func() {
 		w.drafts, w.hasDrafts = nil, false
 		w.draftsAt = time.Now().Add(time.Duration(written) * time.Second / previewRate)

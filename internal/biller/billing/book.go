@@ -9,7 +9,6 @@
 package billing
 
 import (
-	"cmp"
 	"hash/maphash"
 	"strings"
 	"sync"
@@ -30,6 +29,8 @@ type Options struct {
 	Window time.Duration
 	// LongestSlice is the most that a slice lasts while the cells keep up. The default is five minutes.
 	LongestSlice time.Duration
+	// ShortestSlice is the least that slices shrink to, at the end of a window. The default is a second.
+	ShortestSlice time.Duration
 
 	// MaxBytes is the memory for sandboxes and open slices. See Folder.Fullness.
 	MaxBytes int64
@@ -76,8 +77,7 @@ func (o *Options) spreadOver(workers, tasks int, do func(worker, task int) error
 type Book struct {
 	Options
 	State
-	length  event.Time // of a window
-	grain   event.Time // of the shortest slice; it divides length
+	grid
 	tenants names[string]
 	hosts   names[rules.Host]
 	shards  [shards]shard
@@ -93,23 +93,14 @@ type Book struct {
 
 // New returns an empty Book, whose files are numbered from firstFile on, which is above 0.
 func New(options Options, firstFile int64) *Book {
-	b := &Book{Options: options, length: event.Time(options.Window.Microseconds()), totals: newTotals(), nextFile: firstFile}
+	b := &Book{Options: options, grid: newGrid(&options), totals: newTotals(), nextFile: firstFile}
 	b.Workers = max(b.Workers, 1)
 	b.unnamed.unnamed = true
-	longest := event.Time(cmp.Or(options.LongestSlice, 5*time.Minute).Microseconds())
-	parts := (b.length + longest - 1) / longest
-	for b.length%parts != 0 {
-		parts++
-	}
-	b.grain = b.length / parts
 	for range b.Workers {
 		b.workers = append(b.workers, &worker{book: b, before: rules.Judge{Hosts: b.hosts.value}, after: rules.Judge{Hosts: b.hosts.value}})
 	}
 	return b
 }
-
-// Grain is the length of the shortest slice. Every slice begins at a multiple of it.
-func (b *Book) Grain() time.Duration { return b.grain.Sub(0) }
 
 // Bytes is the memory of the Book's sandboxes, most of which run and so cannot leave it.
 func (b *Book) Bytes() int64 { return b.bytes.Load() }

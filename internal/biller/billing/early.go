@@ -80,7 +80,7 @@ func (f *Folder) Copy(start event.Time) (copies []*Slice) {
 		f.workers[worker].flush(due[i], end)
 		return nil
 	})
-	for grain := start; grain < end; grain += f.book.grain {
+	for grain := start; grain < end; grain = f.book.next(grain) {
 		segments := f.segmentsOf(grain)
 		if len(segments) == 0 && grain > start {
 			continue

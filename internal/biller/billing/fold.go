@@ -48,7 +48,7 @@ type Folder struct {
 // Folder returns the Folder that fills the Book's slices. It passes over the events before AsOf.
 func (b *Book) Folder() *Folder {
 	f := &Folder{book: b, from: b.AsOf, sealed: b.AsOf, producers: map[producerKey]*producer{}}
-	f.slicer = slicer{length: b.length, grain: b.grain, low: b.AsOf, owners: map[event.Time]event.Time{}}
+	f.slicer = slicer{grid: &b.grid, low: b.AsOf, owners: map[event.Time]event.Time{}}
 	for range b.Workers {
 		f.workers = append(f.workers, &folder{Folder: f, drafts: map[event.Time]*draft{}})
 	}
@@ -188,7 +188,7 @@ func (w *folder) fold(p *producer, batch *Batch) error {
 	if len(c.Moves) > 0 {
 		places = w.places
 	}
-	for grain, tally := range c.Tallies(p.digest, batch.FirstSeq, w.book.Grain()) {
+	for grain, tally := range c.TalliesBy(p.digest, batch.FirstSeq, w.book.GrainAt) {
 		to := from + int(tally.Events)
 		p.addSpan(grain.Window(w.book.Window), batch.FirstSeq+event.Seq(from)-1, batch.FirstSeq+event.Seq(to)-1)
 		var d *draft

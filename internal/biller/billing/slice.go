@@ -14,15 +14,15 @@ import (
 // left to do when a window ends. Far ahead of it, as in a stall, a slice lasts until its window ends,
 // so that a running sandbox costs one step. It is safe for concurrent use.
 type slicer struct {
-	length, grain event.Time
-	low           event.Time // the lowest watermark; it changes only between folds
+	*grid
+	low event.Time // the lowest watermark; it changes only between folds
 
 	mu     sync.Mutex
 	owners map[event.Time]event.Time // the start of the slice, for each grain that has been decided
 }
 
 func (s *slicer) sliceOf(grain event.Time) event.Time {
-	if s.grain == s.length {
+	if s.grain == s.length && len(s.tail) == 0 {
 		return grain
 	}
 	s.mu.Lock()
@@ -35,7 +35,8 @@ func (s *slicer) decide(grain event.Time) event.Time {
 	if !decided {
 		owner = grain
 		if grain > s.low+2*s.grain && grain%s.length != 0 {
-			owner = s.decide(grain - s.grain)
+			before, _ := s.GrainAt(grain - 1)
+			owner = s.decide(before)
 		}
 		s.owners[grain] = owner
 	}
@@ -47,15 +48,15 @@ func (s *slicer) decide(grain event.Time) event.Time {
 func (s *slicer) take(start, low event.Time) (end event.Time, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for end = start + s.grain; end%s.length != 0; end += s.grain {
-		if owner, decided := s.owners[end]; decided && owner != start || !decided && end+s.grain > low {
+	for end = s.next(start); end%s.length != 0; end = s.next(end) {
+		if owner, decided := s.owners[end]; decided && owner != start || !decided && s.next(end) > low {
 			break
 		}
 	}
 	if end > low {
 		return end, false
 	}
-	for grain := start; grain < end; grain += s.grain {
+	for grain := start; grain < end; grain = s.next(grain) {
 		delete(s.owners, grain)
 	}
 	s.low = max(s.low, low)

@@ -215,6 +215,7 @@ func TestP9BillsAreThoseOfTheNaiveRules(t *testing.T) {
 					x := newTrial(t, generate(seed), seed)
 					x.faults = []float64{0, 0.02, 0.3}[x.r.IntN(3)]
 					x.config.LongestSlice = x.Window / time.Duration(1+x.r.IntN(5))
+					x.config.ShortestSlice = x.config.LongestSlice / []time.Duration{1, 12, 300}[seed%3]
 					x.config.MaxDormant *= x.r.IntN(2)
 					if x.r.IntN(8) == 0 {
 						x.config.MaxBytes, x.config.Spread, x.config.Workers = 1<<12, spread.Tasks, 3

@@ -18,7 +18,7 @@ type Intake struct {
 	*billing.Folder
 	config Config
 	saved  Saved
-	grain  time.Duration
+	book   *billing.Book // only for its grains
 	feeds  []*feed
 	next   event.Time // the start of the next slice to seal; Unset until a new database's is known
 	first  event.Time // the lowest watermark or manifest seen
@@ -79,7 +79,7 @@ type sealedCell struct {
 }
 
 func newIntake(config Config, saved Saved, book *billing.Book) *Intake {
-	in := &Intake{Folder: book.Folder(), config: config, saved: saved, grain: book.Grain(), next: book.AsOf, first: event.MaxTime}
+	in := &Intake{Folder: book.Folder(), config: config, saved: saved, book: book, next: book.AsOf, first: event.MaxTime}
 	in.early = newEarlyIntake(config.Cells, saved.Checkpoint)
 	for range config.Cells {
 		in.feeds = append(in.feeds, &feed{manifests: map[event.Time]cell.Manifest{}, seqs: seqsByWindow{}})
@@ -121,7 +121,7 @@ func (in *Intake) take(pages [][]*reader.Page) error {
 	}
 	for i, f := range in.feeds {
 		if f.opening != nil {
-			in.markPages(f, pages[i], mark{max(latest[i], f.watermark.Window(in.grain)), before[i]})
+			in.markPages(f, pages[i], mark{max(latest[i], in.grainOf(f.watermark)), before[i]})
 		}
 	}
 	return err
@@ -135,11 +135,16 @@ func (in *Intake) markPages(f *feed, pages []*reader.Page, all mark) {
 	if len(f.marks) == 0 || all.reach.Window(window) > f.marks[len(f.marks)-1].reach.Window(window) {
 		before := all.cursor
 		for _, page := range pages {
-			f.addMark(mark{latestIn(page).Window(in.grain), before})
+			f.addMark(mark{in.grainOf(latestIn(page)), before})
 			before = page.Cursor
 		}
 	}
 	f.addMark(all)
+}
+
+func (in *Intake) grainOf(t event.Time) event.Time {
+	start, _ := in.book.GrainAt(t)
+	return start
 }
 
 func (f *feed) addMark(m mark) {
