@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
@@ -12,12 +14,10 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 )
 
-const (
-	maxJournalIDBytes = 64
-	// Until a recovery is confirmed, a new journal skips this many epochs. The survivor may have
-	// forgotten journals that have those numbers and are still to be adopted.
-	forgottenEpochs = 100
-)
+const maxJournalIDBytes = 64
+
+// A recovered cell numbers new epochs by the seconds since epochOrigin. They fit 31 bits until 2088.
+var epochOrigin = event.TimeOf(time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC))
 
 func (c *Core) checkHello(h *wire.Hello) error {
 	switch {
@@ -142,10 +142,18 @@ func (a *admission) freeEpoch() event.Epoch {
 	for _, e := range a.hello.Epochs {
 		highest = max(highest, event.Epoch(e.Epoch))
 	}
-	if a.draft.head.Unconfirmed() {
-		highest += forgottenEpochs
+	if a.recovered() {
+		highest = max(highest, a.highestForgotten())
 	}
 	return highest + 1
+}
+
+// highestForgotten is at or above every epoch that the survivor of a recovery may have forgotten.
+// Readers have seen events under those numbers, and their journals may yet return. Nothing on the
+// survivor's disk can count them, as that disk may be recovered more than once, so the clock does.
+func (a *admission) highestForgotten() event.Epoch {
+	now := max(a.tenure.cellClock, a.draft.head.Watermark(), a.id.Published, epochOrigin)
+	return event.Epoch(min(now.Sub(epochOrigin)/time.Second, math.MaxInt32))
 }
 
 func (d *draft) enrol(n *wire.Notice) (*ledger.Producer, error) {

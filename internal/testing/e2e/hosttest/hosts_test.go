@@ -263,8 +263,8 @@ func (l *lab) recoverFromFirst() seen {
 	l.eventually("the recovery begin", func() bool {
 		return l.start("cell", "recover", "--store", l.addrs[0], "--replica", l.addrs[0], "--watermark", before.mark.String()).wait() == nil
 	})
-	l.startReplica(1)
-	l.startReplica(2)
+	l.replicas[1] = l.startReplica(1)
+	l.replicas[2] = l.startReplica(2)
 	return before
 }
 

@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // A disk returns after its epoch was declared lost in a recovered cell, which lacks events that the
@@ -38,8 +40,10 @@ func TestP7ALostDiskGivesARecoveredCellNothingThatWasBilled(t *testing.T) {
 			// The journal cannot know whether its last events were billed, and the cell was given no bills.
 			adopt := []string{"host", "adopt", "--from", h.dir, "--store", l.store}
 			l.answer(adopt, 111)
-			l.refused("declare-lost h --epoch 2", adopt...) // the billed events are missing from their resealed windows
-			l.declareLost("h", 2)
+			l.refused("declare-lost h --epoch ", adopt...) // the billed events are missing from their resealed windows
+			debt := int(testkit.Must(l.client.Hosts(l.ctx))[1].Epoch)
+			l.refused(fmt.Sprint("declare-lost h --epoch ", debt), adopt...)
+			l.declareLost("h", debt)
 			l.history.excuse(from, to)
 			l.finish()
 			l.wantNotLandedAgain(before, from, to)
