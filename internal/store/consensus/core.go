@@ -387,7 +387,7 @@ func (c *Core) drain() {
 				c.enqueue(m)
 			case m.GetTo() == raft.LocalApplyThread:
 				c.apply(m)
-			case waitsForSave(m):
+			case c.waitsForSave(m):
 				c.queued.replies = append(c.queued.replies, m)
 			default:
 				c.deliver(m)

@@ -29,10 +29,21 @@ func enterTerm(term uint64) *pb.Message {
 	return &pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(term)}
 }
 
-// waitsForSave reports whether a message that the library would send at once must wait until the
-// term is saved. A candidate can win without its own vote. Killed before the save, it could win
-// the same term again with another log.
-func waitsForSave(m *pb.Message) bool { return m.GetType() == pb.MsgVote }
+// waitsForSave reports whether a message that the library would send or take at once must wait for
+// the writes that are under way.
+//
+// A candidate can win without its own vote. Killed before its term is saved, it could win the same
+// term again with another log, so it counts no vote until then. It may ask meanwhile, so that it and
+// its voters save at the same time, unless a crash could shorten the log that they vote for.
+func (c *Core) waitsForSave(m *pb.Message) bool {
+	switch m.GetType() {
+	case pb.MsgVote:
+		return c.durable < c.last.Index
+	case pb.MsgVoteResp:
+		return m.GetTerm() == c.state.Term && c.savedTerm < c.state.Term
+	}
+	return false
+}
 
 // How far a leader's App may be ahead of its disk. Beyond that, the disk sets the pace.
 const maxAheadBytes, maxAheadEntries = 16 << 20, maxProposed

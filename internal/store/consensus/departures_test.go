@@ -165,7 +165,7 @@ func TestTheLibraryAsksForVotesAndWinsBeforeItsTermIsSaved(t *testing.T) {
 	b.preVote()
 	b.stalled = true
 	sent := b.step()
-	b.want("two requests to hold back", len(sent) == 2 && waitsForSave(sent[0]) && waitsForSave(sent[1]))
+	b.want("two requests for votes", len(sent) == 2 && sent[0].GetType() == pb.MsgVote && sent[1].GetType() == pb.MsgVote)
 	b.step(answer(pb.MsgVoteResp, 2, 0), answer(pb.MsgVoteResp, 3, 0))
 	b.want("a leader", b.node.BasicStatus().RaftState == raft.StateLeader)
 }

@@ -108,7 +108,12 @@ func (c *Core) onRaft(in *Message) {
 		if !c.leading { // see tendBarriers
 			return
 		}
-	case pb.MsgAppResp, pb.MsgVoteResp, pb.MsgPreVoteResp, pb.MsgHeartbeatResp, pb.MsgReadIndexResp:
+	case pb.MsgVoteResp:
+		if c.waitsForSave(m) {
+			c.queued.replies = append(c.queued.replies, m)
+			return
+		}
+	case pb.MsgAppResp, pb.MsgPreVoteResp, pb.MsgHeartbeatResp, pb.MsgReadIndexResp:
 	default:
 		return
 	}

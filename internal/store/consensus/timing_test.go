@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-func TestSlowDisksElectALeaderWithinElevenSyncs(t *testing.T) {
+func TestSlowDisksElectALeaderWithinEightSyncs(t *testing.T) {
 	const ms = time.Millisecond
 	for name, syncs := range map[string][]time.Duration{ // of the replicas that survive the leader
 		"one follower at 0.5 s": {500 * ms, 0},
@@ -37,9 +37,9 @@ func TestSlowDisksElectALeaderWithinElevenSyncs(t *testing.T) {
 				})
 				took = append(took, c.now-began)
 			}
-			// Two writes may be ahead. The candidate and then the voter save two copies of a vote.
-			// The first entry of a term takes five syncs, as it changes the log's manifest.
-			const syncsNeeded = 2 + 2 + 2 + 5
+			// Two writes may be ahead. The candidate and the voter save two copies of a vote, at the same time.
+			// The first entry of a term takes four syncs, as it changes the log's manifest.
+			const syncsNeeded = 2 + 2 + 4
 			limit := 1700*ms + syncsNeeded*syncs[0]
 			worstLimit := limit + 4*syncs[0] // a split vote is saved twice
 			slices.Sort(took)

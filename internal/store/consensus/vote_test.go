@@ -56,3 +56,28 @@ func TestACandidateKilledBeforeItsTermIsSavedLosesNothingCommitted(t *testing.T)
 		c.converge()
 	}
 }
+
+func TestACandidateAsksForVotesWhileItSavesItsTermAndLeadsOnlyAfter(t *testing.T) {
+	for seed := range uint64(10) {
+		c := newCluster(t, seed, 3)
+		old, candidate, other := c.roles()
+		c.idle = true
+		c.runFor(time.Second)
+		term := old.state.Term
+		candidate.diskDelay = 5 * time.Second
+		old.kill()
+		old.start()
+		c.until("both votes", func() bool {
+			old.campaignAt, other.campaignAt = c.now+time.Hour, c.now+time.Hour
+			return old.savedTerm > term && other.savedTerm > term
+		})
+		if c.runFor(100 * time.Millisecond); candidate.savedTerm > term {
+			c.broken("the votes were asked for only once the term was saved")
+		}
+		if candidate.isLeader {
+			c.broken("it leads a term that it has not saved")
+		}
+		candidate.diskDelay = 0
+		c.converge()
+	}
+}

@@ -2,7 +2,6 @@ package seglog
 
 import (
 	"fmt"
-	"path/filepath"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -82,12 +81,7 @@ func (l *Log) saveManifest(frame []byte) error {
 	if frame == nil {
 		return nil
 	}
-	for _, name := range manifestNames {
-		if err := disk.Replace(l.fs, filepath.Join(l.dir, name), frame); err != nil {
-			return err
-		}
-	}
-	return nil
+	return disk.ReplaceCopies(l.fs, l.dir, manifestNames, frame)
 }
 
 // endSync records that the job is durable, and tidies up after it.

@@ -67,6 +67,21 @@ func ReadFile(fs FS, path string) ([]byte, error) {
 
 // Replace makes data the content of path, durably: a crash leaves the old content or the new.
 func Replace(fs FS, path string, data []byte) error {
+	return ReplaceCopies(fs, filepath.Dir(path), []string{filepath.Base(path)}, data)
+}
+
+// ReplaceCopies is Replace for several files of one directory, which it syncs once. A crash may
+// leave the new content in any of them.
+func ReplaceCopies(fs FS, dir string, names []string, data []byte) error {
+	for _, name := range names {
+		if err := renameOver(fs, filepath.Join(dir, name), data); err != nil {
+			return err
+		}
+	}
+	return fs.SyncDir(dir)
+}
+
+func renameOver(fs FS, path string, data []byte) error {
 	temp := path + ".tmp"
 	f, err := fs.Create(temp)
 	if err != nil {
@@ -78,10 +93,7 @@ func Replace(fs FS, path string, data []byte) error {
 	if err = errors.Join(err, f.Close()); err != nil {
 		return err
 	}
-	if err := fs.Rename(temp, path); err != nil {
-		return err
-	}
-	return fs.SyncDir(filepath.Dir(path))
+	return fs.Rename(temp, path)
 }
 
 // Rewrite writes a part of a file over itself, so that the next Sync makes it durable. Recovery
