@@ -250,6 +250,9 @@ func (w *world) wantOneLoss() {
 	if len(damaged) != 1 {
 		w.t.Fatalf("events are gone, and the watermark is held by %+v", w.store.holders())
 	}
+	if w.run(3 * time.Second); w.store.watermark > damaged[0].Bound {
+		w.t.Fatalf("no loss was declared, and the watermark has passed %+v", damaged[0])
+	}
 	w.store.lose(damaged[0].Epoch)
 }
 
