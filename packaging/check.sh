@@ -57,6 +57,9 @@ for role in agent store tally rescue; do
 	read -ra words < <(sed -n 's|^ExecStart=||; T; s|/[ue]|root&|; s| /| root/|; p' "root/lib/systemd/system/$unit")
 	PLIMSOLL_HOST=host-0001 PLIMSOLL_RUN=root/usr/share/plimsoll/rescue.sh "${words[@]}" --check-config
 done
+agent_unit=root/lib/systemd/system/plimsoll-agent.service
+grep -q '^After=.*time-sync.target' "$agent_unit" || fail "the agent would start before the clock is set"
+grep -qx 'RuntimeDirectoryPreserve=yes' "$agent_unit" || fail "a restart would break bind mounts of the agent's socket directory"
 bill_an_event "$work/root/usr/bin/plimsoll"
 
 echo "== go install"

@@ -218,3 +218,15 @@ tests:
             exp_annotations:
               summary: The watermark of c1 is ahead of its clocks.
               action: Run `plimsoll status`. Windows may have closed early.
+  - interval: 1m
+    input_series: # a biller's certificate with two days left, and a replica's with a year
+      - {series: 'plimsoll_certificate_expiry_timestamp_seconds{instance="biller"}', values: 172800x5}
+      - {series: 'plimsoll_certificate_expiry_timestamp_seconds{instance="a"}', values: 31536000x5}
+    alert_rule_test:
+      - eval_time: 0m
+        alertname: PlimsollCertificateExpiring
+        exp_alerts:
+          - exp_labels: {instance: biller, severity: warning}
+            exp_annotations:
+              summary: The certificate of biller expires in 2d 0h 0m 0s.
+              action: Renew it with plimsoll certs issue, and replace the files.
