@@ -309,7 +309,8 @@ func (w *world) newHost() string {
 func (h *host) destroy() {
 	h.powerLoss()
 	h.off, h.id.irregular = true, true
-	if (h.id.cloned && h.hasTwin()) || (h.id.copied && h.wasRetiredByACopy()) {
+	imaged := h.id.cloned || len(h.id.replaced) > 0 // a file copy always knows that it is one
+	if (h.id.cloned && h.hasTwin()) || (imaged && h.wasRetiredByACopy()) {
 		h.excuse()
 	}
 	if j, err := journal.Inspect(h.disk.Clone(), journalDir); err == nil && j.State().Enrolment.Shared != nil {

@@ -31,6 +31,7 @@ func TestEventsOfARestoredBackupThatIsWipedAfterItsOriginalRetiredLeaveNoTrace(t
 	original.destroy()
 	restored := w.addHost(original.id, backup)
 	restored.saved, restored.witnesses = saved, original.witnesses
+	original.id.replaced[restored] = original
 	restored.isolateFor(5 * time.Second)
 	for range 20 {
 		w.runFor(100 * ms)
