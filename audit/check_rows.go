@@ -63,9 +63,6 @@ func (b *books) enter(tenant string, events []sited, windows []closedWindow) {
 	}
 }
 
-// inTwoCells is a limit of the upgrade: the previous release's database does not say which takes had crossed.
-const inTwoCells = "in two cells before the upgrade"
-
 // recount is the last listing of the bills, beside the naive biller's.
 type recount struct {
 	*verdict
@@ -105,7 +102,7 @@ func (v *verdict) checkBills(lines []line, windows []closedWindow, rows map[rowK
 		}
 	}
 	for _, l := range lines {
-		if l.Explanation != nil && r.unsettled[l.Explanation.Tenant] != inTwoCells {
+		if l.Explanation != nil {
 			r.checkExplanation(l.Explanation, listed)
 		}
 	}
@@ -117,16 +114,6 @@ func (r *recount) checkUnresolved(lines []line, cells []*cellCheck) {
 	for key, want := range r.want.rows {
 		if key.start < r.upgraded && !r.rows[key].equals(want.amounts) {
 			r.unsettled[key.tenant] = "billed otherwise by the previous release"
-		}
-	}
-	firstCell := map[[2]string]string{}
-	for _, c := range cells {
-		for _, e := range c.events {
-			if name := [2]string{e.Tenant, e.Sandbox}; e.Time < r.upgraded {
-				if firstCell[name] = cmp.Or(firstCell[name], c.name); firstCell[name] != c.name {
-					r.unsettled[e.Tenant] = inTwoCells
-				}
-			}
 		}
 	}
 	lostEvents := slices.ContainsFunc(cells, func(c *cellCheck) bool { return c.forgot })

@@ -45,8 +45,7 @@ type story struct {
 	Egress        int64    `json:"egress_bytes"`
 	LargestVCPU   int64    `json:"largest_vcpu_milli"`
 	LargestMemory int64    `json:"largest_memory_mib"`
-	Overlap       int64    `json:"overlap_us,omitempty"` // for how long copies ran in two cells
-	Excuse        string   `json:"excuse,omitempty"`     // why only the rules can judge it
+	Excuse        string   `json:"excuse,omitempty"` // why only the rules can judge it
 	Did           []string `json:"did"`
 	Left          []string `json:"left,omitempty"` // hosts that never said that it had stopped
 }
@@ -119,9 +118,9 @@ func (v *verdict) checkTruth(lines []line, rows map[rowKey]billRow, cells []*cel
 			continue
 		}
 		held++
-		v.shares[map[bool]string{true: "held to the truth exactly", false: "held to the truth, within its skew"}[doubt+s.Overlap == 0]]++
+		v.shares[map[bool]string{true: "held to the truth exactly", false: "held to the truth, within its skew"}[doubt == 0]]++
 		near := func(billed integer, truth, size int64) bool {
-			return billed.int().Cmp(big.NewInt(truth-doubt*size)) >= 0 && billed.int().Cmp(big.NewInt(truth+(doubt+s.Overlap)*size)) <= 0
+			return billed.int().Cmp(big.NewInt(truth-doubt*size)) >= 0 && billed.int().Cmp(big.NewInt(truth+doubt*size)) <= 0
 		}
 		v.expect("true bills", near(sum.Running, s.Running, 1) && near(sum.VCPU, s.VCPU, s.LargestVCPU) && near(sum.Memory, s.Memory, s.LargestMemory),
 			"%s ran %d µs and %d vCPU, give or take %d µs, and was billed %s and %s: %s (%s)",

@@ -322,12 +322,10 @@ func (s *sandbox) renew() {
 	s.heard = at
 }
 
-// overlap lets two copies run for a moment. Two cells may each charge for theirs.
-func (s *sandbox) overlap(a, b *daemon, from micros, stop func() micros) {
+// overlap lets two copies run for a moment, and then has one host reap its copy.
+func (s *sandbox) overlap(drops *daemon) {
 	rest(s.trying, s.pause(0.05, 0.3, 1.3))
-	if to := stop(); a.host.cell != b.host.cell {
-		s.story.Overlap += int64(to - from)
-	}
+	s.say(drops, saying{kind: "reap"})
 	if s.hostFailed() {
 		s.excuse("died while a copy ran")
 	}
@@ -349,16 +347,17 @@ func (s *sandbox) step() {
 	case "migration":
 		s.did(what)
 		s.runOn(other, s.take("adopt", other, here))
-		s.overlap(here, other, s.since, func() micros { return s.say(here, saying{kind: "reap"}) })
+		s.overlap(here)
 	case "aborted migration":
 		s.did(what)
 		s.runOn(other, s.take("adopt", other, here))
 		rest(s.trying, s.pause(0.05, 0.3, 1.3))
 		s.runOn(here, s.take("adopt", here, other))
-		s.overlap(other, here, s.since, func() micros { return s.say(other, saying{kind: "reap"}) })
+		s.overlap(other)
 	case "dropped copy": // the old host never stops, and only renews
 		s.did(what)
-		s.overlap(here, other, s.take("adopt", other, here), func() micros { return s.say(other, saying{kind: "reap"}) })
+		s.take("adopt", other, here)
+		s.overlap(other)
 		if !s.hostFailed() {
 			s.renew()
 		}

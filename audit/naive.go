@@ -49,23 +49,25 @@ func placeOrder(a, b sited) int {
 }
 
 type stay struct {
-	events []sited // a take or a renew, and then renews
-	stop   *sited
-	fresh  bool // begun by a claim that is no repeat
+	events   []sited // a take or a renew, and then renews
+	stop     *sited
+	follows  *stay // the one that its host had open
+	instance *instance
+	fresh    bool // begun by a claim that is no repeat
 }
 
 // history is one name's events.
 type history struct {
-	events  []sited // in the order of rule 1
-	stays   []*stay
-	began   map[*usage]sited // for each stop, the event that began its host's last stay
-	terms   map[*usage]terms
-	crosses map[*usage]bool
+	events    []sited // in the order of rule 1
+	stays     []*stay
+	began     map[*usage]sited // for each stop, the event that began its host's last stay
+	terms     map[*usage]terms
+	instances map[*usage]*instance
 }
 
-// bearsOn reports whether e is a take or a stop that counts in the cell.
-func (h *history) bearsOn(cell string, e sited) bool {
-	return e.Type != "renew" && (e.cell == cell || h.crosses[e.usage])
+// bearsOn reports whether e is a take or a stop that counts for a stay.
+func (h *history) bearsOn(s *stay, e sited) bool {
+	return e.Type != "renew" && h.related(e, s.events[0])
 }
 
 // terms has lease_ms, vcpu_milli and memory_mib, as far as they are known.
@@ -102,7 +104,7 @@ func (h *history) findStays(host machine) {
 			}
 			open, stop, strays = nil, &e, nil
 		case e.isTake():
-			open, first, strays = &stay{events: []sited{e}, fresh: e.Type == "claim" && !h.repeats(open, e)}, &e, nil
+			open, first, strays = &stay{events: []sited{e}, follows: open}, &e, nil
 			h.stays = append(h.stays, open)
 		case open != nil:
 			open.events = append(open.events, e)
@@ -120,7 +122,7 @@ func (h *history) findStays(host machine) {
 // repeats reports whether a claim only restates its host's open stay.
 func (h *history) repeats(open *stay, claim sited) bool {
 	return open != nil && !slices.ContainsFunc(h.events, func(e sited) bool {
-		return e.machine() != claim.machine() && h.bearsOn(claim.cell, e) && open.events[len(open.events)-1].at-slack < e.at && placeOrder(e, claim) < 0
+		return e.machine() != claim.machine() && h.bearsOn(open, e) && open.last().at-slack < e.at && placeOrder(e, claim) < 0
 	})
 }
 
@@ -161,7 +163,7 @@ func (h *history) inherited(s *stay, heard []sited) terms {
 	first := s.events[0]
 	var last *sited
 	for i, e := range heard {
-		inReach := (e.cell == first.cell || h.crosses[first.usage]) && e.at <= first.at+slack && (s.stop == nil || e.at <= s.stop.at)
+		inReach := h.related(e, first) && e.at <= first.at+slack && (s.stop == nil || e.at <= s.stop.at)
 		if inReach && (last == nil || e.at >= last.at) {
 			last = &heard[i]
 		}
@@ -191,7 +193,7 @@ func tookOver(next, old sited) bool {
 func (h *history) cuts(s *stay) (cuts []sited) {
 	for _, e := range h.events {
 		began, known := h.began[e.usage]
-		if clearsUp := known && e.machine() != s.events[0].machine() && tookOver(s.events[0], began); h.bearsOn(s.events[0].cell, e) && !clearsUp {
+		if clearsUp := known && e.machine() != s.events[0].machine() && tookOver(s.events[0], began); h.bearsOn(s, e) && !clearsUp {
 			cuts = append(cuts, e)
 		}
 	}
@@ -249,16 +251,14 @@ func nextAdopt(e sited, cuts []sited) (at micros, ok bool) {
 type piece struct {
 	from, to micros
 	terms    terms
+	of       sited
 }
 
 // pieces is rule 6.
-func (h *history) pieces(cell string) (pieces []piece) {
+func (h *history) pieces() (pieces []piece) {
 	var covers []piece
 	var edges []micros
 	for _, s := range h.stays {
-		if s.events[0].cell != cell {
-			continue
-		}
 		cuts := h.cuts(s)
 		for i, e := range s.events {
 			next := s.stop
@@ -266,53 +266,40 @@ func (h *history) pieces(cell string) (pieces []piece) {
 				next = &s.events[i+1]
 			}
 			if end := h.coverEnd(e, next, cuts); end > e.at {
-				covers, edges = append(covers, piece{e.at, end, h.terms[e.usage]}), append(edges, e.at, end)
+				covers, edges = append(covers, piece{e.at, end, h.terms[e.usage], e}), append(edges, e.at, end)
 			}
 		}
 	}
 	slices.Sort(edges)
 	edges = slices.Compact(edges)
 	for i := 1; i < len(edges); i++ {
-		for _, cover := range slices.Backward(covers) {
-			if cover.from <= edges[i-1] && edges[i] <= cover.to {
-				pieces = append(pieces, piece{edges[i-1], edges[i], cover.terms})
-				break
+		running := slices.DeleteFunc(slices.Clone(covers), func(c piece) bool { return c.from > edges[i-1] || c.to < edges[i] })
+		for k, cover := range running {
+			if !slices.ContainsFunc(running[k+1:], func(later piece) bool { return h.related(later.of, cover.of) }) {
+				pieces = append(pieces, piece{edges[i-1], edges[i], cover.terms, cover.of})
 			}
 		}
 	}
 	return pieces
 }
 
-// findCrossings is the first half of rule 7.
-func (h *history) findCrossings() {
-	asleep := map[string]bool{}
-	for _, e := range h.events {
-		if (e.Type == "adopt" || e.Type == "wake") && !asleep[e.cell] {
-			h.crosses[e.usage] = true
-			clear(asleep)
-		} else if e.Type != "renew" {
-			asleep[e.cell] = e.Type == "hibernate"
-		}
-	}
-}
-
 // charged gives the time that the rules charge for one name's events, in every cell.
-func charged(events []sited) (pieces []piece) {
-	h := &history{events: slices.SortedFunc(slices.Values(events), placeOrder), began: map[*usage]sited{}, terms: map[*usage]terms{}, crosses: map[*usage]bool{}}
-	h.findCrossings()
-	hosts, cells := map[machine]bool{}, map[string]bool{}
+func charged(events []sited) []piece {
+	h := &history{events: slices.SortedFunc(slices.Values(events), placeOrder), began: map[*usage]sited{}, terms: map[*usage]terms{}, instances: map[*usage]*instance{}}
+	hosts := map[machine]bool{}
 	for _, e := range h.events {
-		hosts[e.machine()], cells[e.cell] = true, true
+		hosts[e.machine()] = true
 	}
 	for host := range hosts {
 		h.findStays(host)
 	}
 	slices.SortFunc(h.stays, func(a, b *stay) int { return placeOrder(a.events[0], b.events[0]) })
-	h.findTerms()
-	for cell := range cells {
-		pieces = append(pieces, h.pieces(cell)...)
+	h.findInstances()
+	for _, s := range h.stays {
+		s.fresh = s.events[0].Type == "claim" && !h.repeats(s.follows, s.events[0])
 	}
-	return pieces
+	h.findTerms()
+	return h.pieces()
 }
 
 // usageByWindow gives what one name's events come to in each window up to end.

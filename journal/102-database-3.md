@@ -17,4 +17,4 @@ A return makes about 145 MiB of history for each hour of backlog. No bill needs 
 
 **Each tenant is on one sheet for good**, with 31 others. A month is then 745 small reads: 50 to 90 ms. We first let SQLite plan the view freely. For any query of all tenants it went through the tenants, and so parsed each sheet 32 times; a month had not finished after three minutes. `likelihood` and a unique index steer it, and a test reads the plans. PostgreSQL chose well, and reads the whole month in 16 s.
 
-**The upgrade** has only summaries, under hashes of cell and name. Each becomes one made-up step, which waits for an event to give its name. Our first made every take a claim, which lost who had taken over from whom, and an old owner's reap then cut the new owner. The audit found that. Which takes had crossed between cells cannot be rebuilt, and the manual says so.
+**The upgrade** has only summaries, under hashes of cell and name. Each becomes one made-up step, which waits for an event to give its name. Our first made every take a claim, which lost who had taken over from whom, and an old owner's reap then cut the new owner. The audit found that. Which takes had crossed between cells cannot be rebuilt from summaries, so it is [read from the cells](186-one-sandbox-in-two-cells.md).

@@ -27,7 +27,7 @@ The shares are the generator's, which draws these cases far more often than a fl
 
 ## Known faults
 
-- **A name that was in two cells before an upgrade** may be billed in both until a lease ends, and `--explain` may differ from its rows. Format 2 does not say which takes had crossed. The biller lists nothing as unresolved. The docs state the limit, and the audit excuses those tenants.
+- **A name that was in two cells before an upgrade** may be billed in both until a lease ends, and `--explain` may differ from its rows. Format 2 does not say which takes had crossed. The biller lists nothing as unresolved. The docs stated the limit, and the audit excused those tenants. It has [since been mended](186-one-sandbox-in-two-cells.md).
 - **An adopt that gives no size can take that of its own host's next claim**, if its host never stops it and the name is reused within a second. It was seen once in several thousand sandboxes, and needs a daemon that departs from docs/hosts.md. The audit does not excuse it, so `true bills` could rarely fail for it. It has [since been mended](208-the-next-lifes-claim.md).
 
 ## What one machine cannot show

@@ -75,6 +75,12 @@ func (b *Book) Advance(slice *Slice) error {
 }
 
 func (b *Book) billRound(r *round) error {
+	if b.Disjoint {
+		if err := b.rejoin(); err != nil {
+			return err
+		}
+		r.named = r.named[:len(b.unnamed.sandboxes)]
+	}
 	if err := r.sort(b); err != nil {
 		return err
 	}
@@ -104,6 +110,7 @@ func (b *Book) billRound(r *round) error {
 
 // Close returns the bill of the window that the last slice ended, and begins the next.
 func (b *Book) Close() Bill {
+	b.doubtUnjoined()
 	bill := b.totals.finish(&b.tenants, b.AsOf-b.length)
 	carry := b.takeCarry()
 	bill.add(carry.Counts)

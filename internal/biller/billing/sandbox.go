@@ -164,6 +164,9 @@ func (w *worker) settle(sb *sandbox, arrivals []arrival) bool {
 	}
 	sb.claimed = sb.claimed || slices.ContainsFunc(after.Stays, func(s rules.Stay) bool { return s.Kind == event.Claim })
 	w.chargeDifference(sb, arrivals, before.Charged, after.Charged)
+	if w.book.UpgradedCells > 1 {
+		w.doubtSummaries(sb, arrivals, after)
+	}
 	w.counts.Ignored += int64(after.Ignored - before.Ignored)
 	w.counts.Lapsed += countBefore(after.Lapses, w.End) - countBefore(before.Lapses, w.Start)
 	w.countUnsized(sb, arrivals, unsized(after.Covers, w.window, w.End)-unsized(before.Covers, w.window, w.Start))

@@ -40,6 +40,9 @@ type State struct {
 	Truncated bool `json:"truncated,omitzero"`
 	// UpgradedCells is how many cells a released biller left sandboxes for. See upgrade.go.
 	UpgradedCells int `json:"upgraded_cells,omitzero"`
+	// Disjoint says that those are still apart by cell, and Unjoined that some must stay so. See rejoin.go.
+	Disjoint bool `json:"disjoint,omitzero"`
+	Unjoined bool `json:"unjoined,omitzero"`
 
 	// Ahead has the tenants that are billed beyond AsOf, and Carried their counts by window. See early.go.
 	Ahead   Progress        `json:"ahead,omitzero"`

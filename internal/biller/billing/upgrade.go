@@ -57,6 +57,7 @@ func (b *Book) Upgrade(asOf, closedThrough event.Time, states, parcels iter.Seq2
 		return fmt.Errorf("%w: it has %d shards of %d", ErrBadState, count, shards)
 	}
 	b.joinUnnamed()
+	b.Disjoint = b.Cells > 1 && len(b.unnamed.sandboxes) > 0
 	for parcel, err := range parcels {
 		if err == nil {
 			parcel, err = unseal(parcel)
@@ -255,16 +256,24 @@ func (b *Book) readStraggler(r *varint.Reader) (k key, s rules.Step) {
 	return k, s
 }
 
+// findUnnamed returns the indices of the unnamed sandboxes that have a name's old keys.
+func (b *Book) findUnnamed(tenant, name string) (indices []int) {
+	for cell := range b.UpgradedCells {
+		old := releasedKey(cell, tenant, name)
+		i, found := slices.BinarySearchFunc(b.unnamed.sandboxes, &old, func(sb sandbox, k *key) int { return slices.Compare(sb.key[:], k[:]) })
+		if found {
+			indices = append(indices, i)
+		}
+	}
+	return indices
+}
+
 // takeUnnamed gives a sandbox that has just arrived the steps that were left under its old keys.
 func (w *worker) takeUnnamed(sb *sandbox) {
-	unnamed := w.book.unnamed.sandboxes
-	tenant, name := w.book.tenants.value(sb.tenant), nameOf(sb, w.arrivals)
-	for cell := range w.book.UpgradedCells {
-		old := releasedKey(cell, tenant, name)
-		i, found := slices.BinarySearchFunc(unnamed, &old, func(sb sandbox, k *key) int { return slices.Compare(sb.key[:], k[:]) })
-		if found && !w.named[i] {
+	for _, i := range w.book.findUnnamed(w.book.tenants.value(sb.tenant), nameOf(sb, w.arrivals)) {
+		if !w.named[i] {
 			w.named[i] = true
-			sb.setSteps(unnamed[i].appendSteps(sb.appendSteps(nil)))
+			sb.setSteps(w.book.unnamed.sandboxes[i].appendSteps(sb.appendSteps(nil)))
 			sb.claimed = true
 		}
 	}

@@ -31,8 +31,6 @@ type Story struct {
 	FailsOver bool
 	// Handovers counts the instants that are read from two hosts' clocks.
 	Handovers int
-	// Twice is the time for which two cells both had a copy, during migrations. Each cell bills its own.
-	Twice time.Duration
 }
 
 // Act is one append. Its times count from the start of the story.
@@ -179,9 +177,6 @@ func (t *teller) migrate() {
 	next := t.other()
 	t.say(next, event.Adopt, 0, false)
 	t.say(t.host, event.Reap, cleanUp, false)
-	if !t.sameCell(next) {
-		t.Twice += cleanUp
-	}
 	t.moveTo(next)
 }
 
@@ -193,9 +188,6 @@ func (t *teller) abortMigration() {
 	t.run(attempt)
 	t.say(other, event.Reap, 0, false)
 	t.say(t.host, event.Renew, 0, false)
-	if !t.sameCell(other) {
-		t.Twice += attempt
-	}
 	t.Handovers += 2
 }
 
@@ -270,10 +262,10 @@ func (s *Story) Charge(account *Account, history []Landed, until event.Time, ske
 	}
 	account.Charge(s.Tenant, owed)
 	doubt := time.Duration(s.Handovers) * skew
-	under, over := Largest.For(0, event.Time(doubt.Microseconds())), Largest.For(0, event.Time((doubt+s.Twice).Microseconds()))
+	allowed := Largest.For(0, event.Time(doubt.Microseconds()))
 	within := func(amount func(Usage) int64) bool {
 		excess := amount(owed) - amount(s.Ran)
-		return -amount(under) <= excess && excess <= amount(over)
+		return -amount(allowed) <= excess && excess <= amount(allowed)
 	}
 	if within(func(u Usage) int64 { return u.RunningUS }) && within(func(u Usage) int64 { return u.VCPUMilliUS }) &&
 		within(func(u Usage) int64 { return u.MemoryMiBUS }) && owed.Values == s.Ran.Values {

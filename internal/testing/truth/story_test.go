@@ -50,3 +50,34 @@ func TestP9TheRulesGiveWhatReallyRan(t *testing.T) {
 		}
 	}
 }
+
+// Two stories that share a name, each in its own cell, must be billed as if they did not.
+func TestP9TwoSandboxesOfOneNameAreBilledApart(t *testing.T) {
+	fleet, until := Fleet{4, 1}, origin.Add(2*time.Minute)
+	var wrong []string
+	for seed := range *stories {
+		random := rand.New(rand.NewPCG(seed, 1))
+		var both []Landed
+		var want Usage
+		provable := true
+		for cell := range 2 {
+			s := Tell(random, fleet, "t", "sb", time.Minute)
+			history, delay := land(s, fleet, random, MaxSkew), event.Time(random.Int64N(5e6))
+			for i := range history {
+				history[i].Cell = cell
+				history[i].Time += delay
+			}
+			// After a failover, a sandbox that was silent looks like one that died before the other was claimed.
+			provable = provable && !s.Unprovable && !s.FailsOver
+			both = append(both, history...)
+			want.Add(ByRules(history, until))
+		}
+		if got := ByRules(both, until); provable && got != want {
+			wrong = append(wrong, fmt.Sprintf("%v, want %v: %s", got, want, show(both)))
+		}
+	}
+	slices.SortFunc(wrong, func(a, b string) int { return len(a) - len(b) })
+	for _, text := range wrong[:min(len(wrong), 8)] {
+		t.Errorf("one of %d: %s", len(wrong), text)
+	}
+}

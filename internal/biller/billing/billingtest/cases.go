@@ -86,6 +86,20 @@ var Cases = []Case{
 	{"a 0 claim size=2; 1/b 5 claim size=4; a 10 reap; 1/b 20 reap", 25, 80},
 	{"a 0 claim lease=100 size=2; 1/b 1 claim size=4; 1/b 2 hibernate; 1/b 8 wake; 1/b 9 reap", 102, 208},
 	{"a 0 claim lease=2 size=2; a 1 hibernate; 1/b 5 wake", 3, 6},
+
+	// A sandbox that has a copy in two cells is charged once.
+	{"a 0 claim size=2; 1/b 10 adopt size=4; a 15 reap; 1/b 20 reap", 20, 60},
+	{"a 0 claim; 1/b 10 adopt; a 20 renew; 1/b 25 reap; a 30 reap", 30, 0},
+	{"a 0 claim; 1/b 10 adopt; 1/b 11 claim; a 15 reap; 1/b 20 reap", 20, 0},
+	{"a 0 claim; 1/b 10 adopt; a 12 adopt; 1/b 14 reap; a 20 reap", 20, 0},
+	{"a 0 claim lease=100; 1/b 10 adopt; a 15 renew; 1/b 20 reap", 20, 0},
+	{"1/b 0 adopt; a 0.1 claim size=2; a 0.7 reap; 1/b 10 reap", 10, 20},
+	{"a 0 claim lease=5; 1/b 10 claim lease=100; c 20 adopt; c 30 reap", 25, 0},
+
+	// Two sandboxes of one name are both charged, whatever either does in its own cell or leaves behind.
+	{"a 0 claim size=2; 1/b 5 claim size=4; 1/c 10 adopt; 1/b 11 reap; 1/c 20 reap; a 7200 reap", 7215, 14460},
+	{"1/b 0 claim size=4; a 5 claim size=2; 1/c 10 adopt; 1/b 11 reap; 1/c 20 reap; a 30 reap", 45, 130},
+	{"a 0 claim size=2; 1/b 10 adopt; a 11 reap; a 15 claim size=4; 1/b 20 reap; a 30 reap", 35, 100},
 }
 
 // Parse reads one sandbox's events, in journal order and with semicolons between them. Each is

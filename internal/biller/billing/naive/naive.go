@@ -62,57 +62,47 @@ type Verdict struct {
 }
 
 type stay struct {
-	events []*Event // a take or a renew, and then renews
-	stop   *Event
-	fresh  bool // begun by a claim that is no repeat
+	events  []*Event // a take or a renew, and then renews
+	stop    *Event
+	follows *stay // the one that its host had open
+	fresh   bool  // begun by a claim that is no repeat
 }
 
 type terms map[string]int64
 
 // judge holds a name's history in order of place, and what has been worked out about it.
 type judge struct {
-	events  []*Event
-	crosses map[*Event]bool // the takes that reach other cells
-	stays   []*stay
-	began   map[*Event]*Event // for a stop, the event that began its host's last stay
-	terms   map[*Event]terms
+	events   []*Event
+	instance map[*Event]*instance
+	stays    []*stay
+	began    map[*Event]*Event // for a stop, the event that began its host's last stay
+	terms    map[*Event]terms
 }
 
 // Rules bills the events of one tenant and sandbox name, from every cell and in any order.
 func Rules(history []Event) Verdict {
-	j := judge{crosses: map[*Event]bool{}, began: map[*Event]*Event{}, terms: map[*Event]terms{}}
+	j := judge{instance: map[*Event]*instance{}, began: map[*Event]*Event{}, terms: map[*Event]terms{}}
 	for i := range history {
 		j.events = append(j.events, &history[i])
 	}
 	slices.SortFunc(j.events, byPlace)
-	j.findCrossings()
 	for i, e := range j.events {
 		if !slices.ContainsFunc(j.events[:i], e.sameHost) {
 			j.findStays(e)
 		}
 	}
 	slices.SortFunc(j.stays, func(a, b *stay) int { return byPlace(a.events[0], b.events[0]) })
+	j.findInstances()
+	for _, s := range j.stays {
+		s.fresh = s.events[0].Type == event.Claim && !j.repeats(s.follows, s.events[0])
+	}
 	j.findTerms()
 	return j.verdict()
 }
 
-// findCrossings is the first half of rule 7.
-func (j *judge) findCrossings() {
-	last := map[int]event.Type{}
-	for _, e := range j.events {
-		j.crosses[e] = (e.Type == event.Adopt || e.Type == event.Wake) && last[e.Cell] != event.Hibernate
-		if j.crosses[e] {
-			clear(last) // it has left any cell that it slept in
-		}
-		if e.Type != event.Renew {
-			last[e.Cell] = e.Type
-		}
-	}
-}
-
-// marks reports whether mark is a take or a stop that counts in e's cell.
+// marks reports whether mark is a take or a stop that bears on e.
 func (j *judge) marks(mark, e *Event) bool {
-	return mark.Type != event.Renew && (mark.Cell == e.Cell || j.crosses[mark])
+	return mark.Type != event.Renew && j.related(mark, e)
 }
 
 // findStays is rule 2, for the host of an event.
@@ -130,7 +120,7 @@ func (j *judge) findStays(host *Event) {
 			j.began[e] = first
 			open, stop, strays = nil, e, nil
 		case e.isTake():
-			open = &stay{events: []*Event{e}, fresh: e.Type == event.Claim && !j.repeats(open, e)}
+			open = &stay{events: []*Event{e}, follows: open}
 			first, strays, j.stays = e, nil, append(j.stays, open)
 		case open != nil:
 			open.events = append(open.events, e)
@@ -150,13 +140,13 @@ func (j *judge) repeats(open *stay, claim *Event) bool {
 	if open == nil {
 		return false
 	}
-	heard := open.events[len(open.events)-1].Place()
+	heard := open.last().Place()
 	return !slices.ContainsFunc(j.events, func(e *Event) bool {
-		return !e.sameHost(claim) && j.marks(e, claim) && heard-second < e.Place() && e.Place() <= claim.Place()
+		return !e.sameHost(claim) && j.marks(e, open.last()) && heard-second < e.Place() && e.Place() <= claim.Place()
 	})
 }
 
-// findTerms is rule 3, and the second half of rule 7.
+// findTerms is rule 3.
 func (j *judge) findTerms() {
 	var heard []*Event
 	for _, s := range slices.SortedStableFunc(slices.Values(j.stays), func(a, b *stay) int { return cmp.Compare(j.turn(a), j.turn(b)) }) {
@@ -204,7 +194,7 @@ func (j *judge) inherit(heard []*Event, s *stay) terms {
 	}
 	var last *Event
 	for _, e := range heard {
-		if (e.Cell == first.Cell || j.crosses[first]) && e.Place() <= by && (last == nil || e.Place() >= last.Place()) {
+		if j.related(e, first) && e.Place() <= by && (last == nil || e.Place() >= last.Place()) {
 			last = e
 		}
 	}
@@ -292,7 +282,8 @@ func (j *judge) end(e, following *Event, cuts []*Event) (end event.Time, lapsed 
 }
 
 func (j *judge) verdict() (v Verdict) {
-	var covers []Cover // by the rank of their stays
+	var covers []Cover  // by the rank of their stays
+	var events []*Event // of the covers
 	for _, s := range j.stays {
 		var unsized []Cover
 		cuts, following := j.cuts(s), append(slices.Clone(s.events[1:]), s.stop)
@@ -303,6 +294,7 @@ func (j *judge) verdict() (v Verdict) {
 			}
 			vcpu, sized := j.terms[e][event.VCPUMilli]
 			covers = append(covers, Cover{e.Cell, e.Place(), end, vcpu, j.terms[e][event.MemoryMiB]})
+			events = append(events, e)
 			if !sized {
 				unsized = append(unsized, covers[len(covers)-1])
 			}
@@ -314,12 +306,12 @@ func (j *judge) verdict() (v Verdict) {
 			v.Ignored++
 		}
 	}
-	v.Covers = chargeOnce(covers)
+	v.Covers = j.chargeOnce(covers, events)
 	return v
 }
 
-// chargeOnce is rule 6: in each cell, an instant goes to the last cover that has it.
-func chargeOnce(covers []Cover) (charged []Cover) {
+// chargeOnce is rule 6: in each cell and in each instance, an instant goes to the last cover that has it.
+func (j *judge) chargeOnce(covers []Cover, events []*Event) (charged []Cover) {
 	var edges []event.Time
 	for _, c := range covers {
 		edges = append(edges, c.From, c.To)
@@ -327,12 +319,16 @@ func chargeOnce(covers []Cover) (charged []Cover) {
 	slices.Sort(edges)
 	edges = slices.Compact(edges)
 	for i := 1; i < len(edges); i++ {
-		var cells []int
-		for _, c := range slices.Backward(covers) {
-			if c.From <= edges[i-1] && edges[i] <= c.To && !slices.Contains(cells, c.Cell) {
-				c.From, c.To = edges[i-1], edges[i]
-				charged, cells = append(charged, c), append(cells, c.Cell)
+		var later []*Event
+		for k, c := range slices.Backward(covers) {
+			if c.From > edges[i-1] || c.To < edges[i] {
+				continue
 			}
+			if !slices.ContainsFunc(later, func(e *Event) bool { return j.related(e, events[k]) }) {
+				c.From, c.To = edges[i-1], edges[i]
+				charged = append(charged, c)
+			}
+			later = append(later, events[k])
 		}
 	}
 	return charged

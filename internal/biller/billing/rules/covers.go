@@ -136,7 +136,7 @@ func tookOver(next, old *point) bool {
 	}
 }
 
-// chargeOnce is rule 6: in each cell, an instant goes to the stay that began last.
+// chargeOnce is rule 6: in each cell and in each instance, an instant goes to the stay that began last.
 func (j *Judge) chargeOnce() {
 	apart := true
 	for i := 1; i < len(j.Covers); i++ {
@@ -147,15 +147,8 @@ func (j *Judge) chargeOnce() {
 		return
 	}
 	j.sorted = append(j.sorted[:0], j.Covers...)
-	slices.SortFunc(j.sorted, func(a, b Cover) int { return cmp.Or(cmp.Compare(a.Cell, b.Cell), cmp.Compare(a.From, b.From)) })
-	for rest := j.sorted; len(rest) > 0; {
-		n := 1
-		for n < len(rest) && rest[n].Cell == rest[0].Cell {
-			n++
-		}
-		j.chargeCell(rest[:n])
-		rest = rest[n:]
-	}
+	slices.SortFunc(j.sorted, CompareCovers)
+	j.sweep(j.sorted)
 	slices.SortFunc(j.Charged, CompareCovers)
 }
 
@@ -164,8 +157,8 @@ func CompareCovers(a, b Cover) int {
 	return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.Cell, b.Cell))
 }
 
-// chargeCell sweeps over one cell's covers, which are in order of From, and overwrites them.
-func (j *Judge) chargeCell(covers []Cover) {
+// sweep charges covers, which are in order of From, and overwrites them.
+func (j *Judge) sweep(covers []Cover) {
 	j.edges = j.edges[:0]
 	for _, c := range covers {
 		j.edges = append(j.edges, c.From, c.To)
@@ -178,10 +171,16 @@ func (j *Judge) chargeCell(covers []Cover) {
 			active = append(active, covers[0])
 			covers = covers[1:]
 		}
-		if len(active) > 0 {
-			c := slices.MaxFunc(active, func(a, b Cover) int { return cmp.Compare(j.Stays[a.Stay].first, j.Stays[b.Stay].first) })
-			c.From, c.To = from, edges[i+1]
-			j.Charged = appendCover(j.Charged, c)
+		for _, c := range active {
+			if !slices.ContainsFunc(active, func(other Cover) bool { return j.displaces(other.Stay, c.Stay) }) {
+				c.From, c.To = from, edges[i+1]
+				j.Charged = appendCover(j.Charged, c)
+			}
 		}
 	}
+}
+
+// displaces reports whether a stay is charged in place of another, at an instant that both cover.
+func (j *Judge) displaces(stay, other int32) bool {
+	return j.Stays[stay].first > j.Stays[other].first && j.firstOf(stay).reaches(j.firstOf(other))
 }

@@ -20,7 +20,7 @@ type Host struct {
 type Verdict struct {
 	Stays   []Stay
 	Covers  []Cover      // of each stay in turn; those of different stays may overlap
-	Charged []Cover      // each instant once in a cell, by From and then Cell
+	Charged []Cover      // each instant once in a cell and once in an instance, by From and then Cell
 	Lapses  []event.Time // when a lease ran out with no renew or stop
 	Ignored int          // renews that are in no stay
 
@@ -64,6 +64,7 @@ type Stay struct {
 	// first, unless it is known to begin a later life.
 	turn        event.Time
 	first, last int32 // points; last is a take or renew
+	follows     int32 // for a claim: the stay that its host had open
 	fresh       bool  // begun by a claim that is no repeat
 	heard       int32 // the point that inherit has reached
 }
@@ -93,20 +94,20 @@ type Cover struct {
 
 // point is an event that a step does not hide. Points refer to each other by their index.
 type point struct {
-	place event.Time
-	terms Terms // in force
-	step  *Step
-	index int32 // of the step
-	host  int32 // in Judge.hosts
-	cell  int32
-	stay  int32 // for a take or renew; none if it is ignored
-	next  int32 // its stay's next renew or stop
-	began int32 // for a stop: what began its host's last stay
-	part  uint8 // its order in the step
-	kind  event.Type
+	place    event.Time
+	terms    Terms // in force
+	step     *Step
+	index    int32 // of the step
+	host     int32 // in Judge.hosts
+	cell     int32
+	stay     int32 // for a take or renew; none if it is ignored
+	next     int32 // its stay's next renew or stop
+	began    int32 // for a stop: what began its host's last stay
+	instance int32 // in Judge.instances
+	part     uint8 // its order in the step
+	kind     event.Type
 
 	hides     bool // whether hidden renews follow it
-	crosses   bool // whether it cuts in other cells
 	overruled bool // whether its journal has a later stop that is placed before it
 }
 
@@ -127,6 +128,9 @@ type Judge struct {
 	heard  []int32
 	edges  []event.Time
 	sorted []Cover
+
+	instances []instance
+	residents []resident // in the order of their stays
 }
 
 // Bill judges all the steps of one tenant's sandbox name, from every cell and in any order.
@@ -140,6 +144,8 @@ func (j *Judge) Bill(steps []Step) *Verdict {
 	j.findPoints(steps)
 	j.findMarks()
 	j.findStays()
+	j.findInstances()
+	j.findRepeats()
 	j.findTerms()
 	j.findCovers()
 	j.chargeOnce()
@@ -226,32 +232,14 @@ func (j *Judge) roughOrder(steps []Step) []uint64 {
 	return j.words
 }
 
-// findMarks lists the takes and stops, and finds those that reach other cells (rule 7).
+// findMarks lists the takes and stops.
 func (j *Judge) findMarks() {
 	j.marks = j.marks[:0]
-	severalCells := slices.ContainsFunc(j.hosts[1:], func(h hostState) bool { return h.Cell != j.hosts[0].Cell })
 	for i := range j.points {
-		p := &j.points[i]
-		if p.kind == event.Renew {
-			continue
-		}
-		if severalCells && (p.kind == event.Adopt || p.kind == event.Wake) {
-			last := j.lastMarkIn(p.cell)
-			p.crosses = last == nil || last.kind != event.Hibernate
-			j.NeedsPast = j.NeedsPast || last == nil
-		}
-		j.marks = append(j.marks, int32(i))
-	}
-}
-
-// lastMarkIn returns the last take or stop so far that counts in a cell.
-func (j *Judge) lastMarkIn(cell int32) *point {
-	for _, i := range slices.Backward(j.marks) {
-		if j.points[i].cell == cell || j.points[i].crosses {
-			return &j.points[i]
+		if j.points[i].kind != event.Renew {
+			j.marks = append(j.marks, int32(i))
 		}
 	}
-	return nil
 }
 
 // marksAfter returns the takes and stops that are placed after a time.
@@ -259,9 +247,6 @@ func (j *Judge) marksAfter(t event.Time) []int32 {
 	first, _ := slices.BinarySearchFunc(j.marks, t+1, func(i int32, t event.Time) int { return cmp.Compare(j.points[i].place, t) })
 	return j.marks[first:]
 }
-
-// reaches reports whether a take or stop counts in another event's cell.
-func (p *point) reaches(other *point) bool { return p.cell == other.cell || p.crosses }
 
 // doubt records that the verdict depends on the renews that follow a point.
 func (j *Judge) doubt(p *point) {

@@ -42,10 +42,11 @@ func (j *Judge) findStays() {
 			p.began = h.began
 			stopped = max(stopped, j.lastBeginning(h, p.place))
 			h.open, h.stop, h.strays = none, i, nil
-		case p.kind == event.Claim && !j.repeats(h, p):
-			turn := max(p.place-Slack, stopped, j.lastBeginning(h, event.Unset))
+		case p.kind == event.Claim:
+			turn, open := max(p.place-Slack, stopped, j.lastBeginning(h, event.Unset)), h.open
 			j.begin(h, i)
-			j.Stays[h.open].fresh, j.Stays[h.open].turn = true, turn
+			stay := &j.Stays[h.open]
+			stay.fresh, stay.turn, stay.follows = true, turn, open
 		case p.kind != event.Renew:
 			j.begin(h, i)
 		case h.open != none:
@@ -138,13 +139,19 @@ func (j *Judge) stray(h *hostState, i int32) {
 	}
 }
 
-// repeats reports whether a claim only restates its host's open stay: no other host has taken or
-// stopped the sandbox since that was last heard from.
-func (j *Judge) repeats(h *hostState, claim *point) bool {
-	if h.open == none {
-		return false
+// findRepeats takes back that a claim is fresh, where it only restates its host's open stay.
+func (j *Judge) findRepeats() {
+	for i := range j.Stays {
+		if stay := &j.Stays[i]; stay.fresh && stay.follows != none && j.repeats(&j.Stays[stay.follows], &j.points[stay.first]) {
+			stay.fresh, stay.turn = false, stay.From
+		}
 	}
-	heard := &j.points[j.Stays[h.open].last]
+}
+
+// repeats reports whether no other host has taken or stopped the sandbox between when a stay was
+// last heard from and its host's next claim.
+func (j *Judge) repeats(open *Stay, claim *point) bool {
+	heard := &j.points[open.last]
 	if heard.step.Flags&Summary != 0 && claim.place > heard.place+heard.step.Reach() {
 		return false // or else every claim after an upgrade would have to ask the archive
 	}
@@ -153,14 +160,14 @@ func (j *Judge) repeats(h *hostState, claim *point) bool {
 		if mark.place > claim.place {
 			break
 		}
-		if mark.host != claim.host && mark.reaches(claim) {
+		if mark.host != claim.host && mark.reaches(heard) {
 			return false
 		}
 	}
 	return true
 }
 
-// findTerms is rule 3, and the second half of rule 7.
+// findTerms is rule 3.
 func (j *Judge) findTerms() {
 	j.order, j.heard = j.order[:0], j.heard[:0]
 	for i := range j.Stays {
@@ -192,7 +199,6 @@ func (j *Judge) startingTerms(stay *Stay) Terms {
 }
 
 // inherit returns the terms last heard by Slack after a stay begins, or by its stop if that is sooner.
-// Only a stay that crosses hears other cells.
 func (j *Judge) inherit(stay *Stay) Terms {
 	first := &j.points[stay.first]
 	limit := first.place + Slack
@@ -221,7 +227,8 @@ func (j *Judge) inherit(stay *Stay) Terms {
 			j.doubtHiders(p, best)
 		}
 		// A stay that was over before best will never be the last heard again.
-		return p.cell == best.cell && j.points[other.last].place < best.place && best.place <= first.place
+		outlived := p.cell == best.cell && (p.instance == best.instance || !j.mayBeginAgain(p, first.place))
+		return outlived && j.points[other.last].place < best.place && best.place <= first.place
 	})
 	terms := best.terms
 	if terms.Lease == 0 {
