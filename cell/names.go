@@ -26,7 +26,12 @@ type Bills struct {
 	Names []byte `json:"names"`
 	// From is the start of the first window from which the record is unbroken.
 	From event.Time `json:"from"`
-	// Before is the end of the last window that was closed. Only the last part has it.
+	// LandedBefore, if set, says that these events are of windows which are closed for only some
+	// tenants. Each was billed if its tenant is closed up to this time.
+	LandedBefore event.Time `json:"landed_before,omitzero"`
+	// Held is some of the tenants that are not closed up to Before, and how far each is.
+	Held map[string]event.Time `json:"held,omitzero"`
+	// Before is the end of the last window that was closed for any tenant. Only the last part has it.
 	Before event.Time `json:"before,omitzero"`
 	// Word stands in place of the rest, for a biller that keeps no record.
 	Word *Word `json:"word,omitzero"`

@@ -22,5 +22,5 @@ survivor never heard of landing in a closed window.
 watermark that readers had seen. I had restated the simulation's check in terms of the biller, and so lost the half about readers; it has both again. And without the bills, an event
 saved after its journal had met the recovered cell was doubted like the older ones. The journal now records that meeting.
 
-**Open.** A window that `--by-tenant` has closed for only some tenants is not in the record, so the record is refused while there is one. That is likeliest just when a host is absent.
+**Open.** [Windows that are closed for only some tenants](194-a-record-for-partly-closed-windows.md) came into the record later.
 The cost of naming at the close has not been measured with thousands of hosts.

@@ -27,8 +27,4 @@ It leaves the host to tell three kinds of unlanded event apart:
 
 Two more of the 10,000 were the checker's fault. One clone of a disk released a grant that another had used, and it had not expected a move within an epoch.
 
-## What is left
-
-A biller's record, as a recovery takes it, covers whole windows, so it cannot be used while some are closed for only some tenants. The
-recovery's watermark is then the frontier, and all that an absent host saved before it is in doubt. That lands in place after the
-confirmation, unless it [needs an operator's word](185-billed-for-some-tenants.md). Closing that needs the early rows' events in the record.
+A biller's record at first covered only whole windows. [It now has the partly closed ones](194-a-record-for-partly-closed-windows.md).

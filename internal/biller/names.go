@@ -27,16 +27,17 @@ const (
 
 // unnamed is one cell's events in a window.
 type unnamed struct {
-	start, end event.Time
-	life       uint64
-	seqs       core.Seqs
+	start, end  event.Time
+	life        uint64
+	seqs        core.Seqs
+	partsEvents uint64 // as in core.Window; zero for a whole window
 }
 
 // wantNames queues a window's events with each cell, unless the database has their names. It is called under the lock.
 func (w *writer) wantNames(window *core.Window) {
 	for slot, seqs := range window.Seqs {
 		if window.Start >= w.session.NamedAtLoad(slot) {
-			w.unnamed[slot] = append(w.unnamed[slot], unnamed{window.Start, window.End, window.Lives[slot], seqs})
+			w.unnamed[slot] = append(w.unnamed[slot], unnamed{window.Start, window.End, window.Lives[slot], seqs, window.PartsEvents})
 		}
 	}
 }
@@ -46,9 +47,11 @@ func (w *writer) repeat(window *core.Window) error {
 	return w.update(w.ctx, nil, func() { w.wantNames(window) })
 }
 
-// awaitsNames reports whether a cell has yet to answer for a window that starts before t. It is called under the lock.
+// awaitsNames reports whether a cell has yet to answer for a window that starts before t, or for any
+// part of one. It is called under the lock.
 func (w *writer) awaitsNames(t event.Time) bool {
-	return slices.ContainsFunc(w.unnamed, func(queue []unnamed) bool { return len(queue) > 0 && queue[0].start < t })
+	awaited := func(u unnamed) bool { return u.start < t || u.partsEvents > 0 }
+	return slices.ContainsFunc(w.unnamed, func(queue []unnamed) bool { return slices.ContainsFunc(queue, awaited) })
 }
 
 // nameEvents serves one cell's queue, until the writer ends.
@@ -71,19 +74,21 @@ func (w *writer) nameEvents(slot int) {
 			w.Log.Warn("some closed windows lack their events' names, so `cell recover --bills` cannot use them",
 				"cell", w.pin.Cells[slot].Name, "from", from, "to", to, "error", err)
 		}
+		named := billdb.Named{Slot: slot, From: from, To: to, Names: names, PartsEvents: windows[0].partsEvents}
 		_ = w.update(w.ctx, nil, func() {
 			w.unnamed[slot] = slices.Delete(w.unnamed[slot], 0, len(windows))
 			if err == nil {
-				w.names = append(w.names, billdb.Named{Slot: slot, From: from, To: to, Names: names})
+				w.names = append(w.names, named)
 			}
 		})
 	}
 }
 
-// consecutive returns the first of some windows, up to a gap or another life.
+// consecutive returns the first of some windows, up to a gap or another life. A part is named alone.
 func consecutive(windows []unnamed) []unnamed {
 	for i := 1; i < len(windows); i++ {
-		if windows[i].start != windows[i-1].end || windows[i].life != windows[0].life {
+		isPart := windows[0].partsEvents > 0 || windows[i].partsEvents > 0
+		if isPart || windows[i].start != windows[i-1].end || windows[i].life != windows[0].life {
 			return windows[:i]
 		}
 	}

@@ -29,8 +29,8 @@ func TestWindowsCloseWithoutTheirNamesAndARestartAsksAgain(t *testing.T) {
 			}
 		}
 		named := testkit.Must(db.BilledNames(t.Context(), c.id))
-		if named.From != billingtest.Start || named.To != h.End || named.Names.Count() != events {
-			t.Errorf("%d names from %v to %v, want %d for all the windows", named.Names.Count(), named.From, named.To, events)
+		if named.From != billingtest.Start || named.Closed.Through != h.End || named.Names.Count() != events {
+			t.Errorf("%d names from %v to %v, want %d for all the windows", named.Names.Count(), named.From, named.Closed.Through, events)
 		}
 	}
 }

@@ -4,17 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"regexp"
+	"slices"
 	"strconv"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 )
 
-// rangesPerRequest keeps a part of the bills within the 64 KiB that a request may have.
-const rangesPerRequest = 1200
+// These keep a part of the bills within the 64 KiB that a request may have.
+const rangesPerRequest, heldBytesPerRequest = 1200, 60 << 10
 
 // giveBills tells a recovered cell which events its biller has billed.
 func (cmd *cellRecoverCmd) giveBills(ctx context.Context, c *console) error {
@@ -31,18 +34,49 @@ func (cmd *cellRecoverCmd) giveBills(ctx context.Context, c *console) error {
 	if err != nil {
 		return fmt.Errorf("--bills cannot be used: %w", err)
 	}
-	parts := billed.Names.EncodeParts(rangesPerRequest)
-	for i, names := range parts {
-		part := cell.Bills{Names: names, From: billed.From}
-		if i == len(parts)-1 {
-			part.Before = billed.To
-		}
+	for _, part := range partsOf(billed) {
+		part.From = billed.From
 		if err := cmd.call(ctx, c, http.MethodPost, "/v1/cell/bills", part, nil); err != nil {
 			return err
 		}
 	}
-	_, err = fmt.Fprintf(c.Out, "The cell knows the %d events that were billed before %v. Hosts land the rest, and none twice.\n", billed.Names.Count(), billed.To)
+	known := fmt.Sprintf("the %d events that were billed before %v", billed.Names.Count(), billed.Closed.Through)
+	if held := len(billed.Closed.Held); held > 0 {
+		known = fmt.Sprintf("which events were billed before %v, and that %d tenants were held", billed.Closed.Through, held)
+	}
+	_, err = fmt.Fprintf(c.Out, "The cell knows %s. Hosts land the rest, and none twice.\n", known)
 	return err
+}
+
+// partsOf cuts a record into requests. Windows between which no tenant is held go together.
+func partsOf(record billdb.Record) []cell.Bills {
+	levels := append(slices.Sorted(maps.Values(record.Closed.Held)), record.Closed.Through)
+	names := map[event.Time]runs.Set{event.Unset: record.Names}
+	for end, landed := range record.Partly {
+		next, _ := slices.BinarySearch(levels, end)
+		if names[levels[next]] == nil {
+			names[levels[next]] = runs.Set{}
+		}
+		names[levels[next]].AddAll(landed)
+	}
+	var parts []cell.Bills
+	for _, level := range slices.Sorted(maps.Keys(names)) {
+		for _, encoded := range names[level].EncodeParts(rangesPerRequest) {
+			parts = append(parts, cell.Bills{Names: encoded, LandedBefore: level})
+		}
+	}
+	room := 0
+	for _, tenant := range slices.Sorted(maps.Keys(record.Closed.Held)) {
+		size := 6*len(tenant) + 40 // if JSON escapes every byte
+		if size > room {
+			parts = append(parts, cell.Bills{Names: runs.Set{}.Encode(), Held: map[string]event.Time{}})
+			room = heldBytesPerRequest
+		}
+		parts[len(parts)-1].Held[tenant] = record.Closed.Held[tenant]
+		room -= size
+	}
+	parts[len(parts)-1].Before = record.Closed.Through
+	return parts
 }
 
 var wordPattern = regexp.MustCompile(`^([^/]+)/([0-9]+)/([0-9]+)/([0-9]+)$`)

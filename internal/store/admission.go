@@ -13,7 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
-// A hello has at most mediumFrame bytes. A message over smallFrame waits, unread, for room in the budget of
+// A message over smallFrame waits, unread, for room in the budget of
 // its size, which it holds until the loop has it. So connections cannot add up to more, and slow
 // blocks of backlog keep no live batch waiting.
 const (

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"maps"
 	"net/http"
+	"slices"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
@@ -37,6 +39,9 @@ func (s *server) takeBills(w http.ResponseWriter, r *http.Request) (any, error) 
 	if err != nil {
 		return nil, cell.Errorf(cell.Invalid, "%v", err)
 	}
-	bills := &wire.Bills{Names: names.Wire(), Before: int64(part.Before)}
+	bills := &wire.Bills{Names: names.Wire(), Before: int64(part.Before), LandedBefore: int64(part.LandedBefore)}
+	for _, tenant := range slices.Sorted(maps.Keys(part.Held)) {
+		bills.Held = append(bills.Held, &wire.HeldTenant{Tenant: tenant, Before: int64(part.Held[tenant])})
+	}
 	return nil, s.change(r, func(done func(error), now clock.Now) { s.core.TakeBills(bills, part.From, done, now) })
 }

@@ -11,6 +11,10 @@ import (
 // the survivor of a recovery that has heard of no later one.
 const keptRuns = 64
 
+// keptEmptyRuns is how many of the runs that saved nothing are kept at each end of a table. The store
+// knows one of them as the owner: a late one, or an early one if the journal has been cut off since.
+const keptEmptyRuns = 4 * keptRuns
+
 func (j *Journal) newRun() (runs.ID, error) {
 	id, err := j.newID()
 	if err != nil {
@@ -29,12 +33,12 @@ func (j *Journal) beginRun() error {
 	state, saved := j.state, j.Saved().Seq
 	open := state.Epoch != 0 && state.Seal == nil
 	if open {
-		state.Enrolment.Runs = j.prune(state.Enrolment.Runs).Begin(run, saved)
+		state.Enrolment.Runs = j.prune(state.Enrolment.Runs).Thin(keptEmptyRuns, keptEmptyRuns).Begin(run, saved)
 	}
 	nextOpen := state.Next != nil && (open || state.Next.Branch == nil)
 	if nextOpen {
 		next := *state.Next
-		next.Runs = next.Runs.Begin(run, next.Carry.Through(saved).Count())
+		next.Runs = next.Runs.Thin(keptEmptyRuns, keptEmptyRuns).Begin(run, next.Carry.Through(saved).Count())
 		state.Next = &next
 	}
 	if !open && !nextOpen {
@@ -43,8 +47,20 @@ func (j *Journal) beginRun() error {
 	return j.withRoom(func() error { return j.setState(state) })
 }
 
-// prune forgets old runs, so that a crash loop does not grow the state for ever. It keeps those whose
-// events are still here, and every run since the last event that is known to have landed.
+// Own takes it that the store knows the present run as the owner. A long table then forgets its older
+// empty runs, which makes this one an early one. No commit job may be under way.
+func (j *Journal) Own() error {
+	state := j.state
+	thinned := state.Enrolment.Runs.Thin(0, keptRuns)
+	if len(state.Enrolment.Runs)-len(thinned) < 2*keptRuns {
+		return nil
+	}
+	state.Enrolment.Runs = thinned
+	return j.withRoom(func() error { return j.setState(state) })
+}
+
+// prune forgets old runs. It keeps those whose events are still here, and every run since the last
+// event that is known to have landed.
 func (j *Journal) prune(table runs.Table) runs.Table {
 	spare := max(len(table)-keptRuns, 0)
 	var kept runs.Table

@@ -9,23 +9,46 @@ import (
 
 // Earlier lists the readable events after seq whose time is before t.
 func (l *eventLog) Earlier(seq event.Seq, t event.Time) (runs.Ranges, error) {
-	return l.choose(seq, func(r *record) bool { return r.earliest < t }, func(time event.Time) bool { return time < t })
+	return l.choose(seq, func(r *record) bool { return r.earliest < t }, func(e chosen) bool { return e.time < t })
+}
+
+// ShippedBefore lists the readable events after seq that would land before their tenant's time, even
+// once they are moved up to their grants. No tenant's time is after latest.
+func (j *Journal) ShippedBefore(seq event.Seq, latest event.Time, timeOf func(tenant string) event.Time) (runs.Ranges, error) {
+	return j.choose(seq, func(r *record) bool { return r.earliest < latest }, func(e chosen) bool {
+		return max(e.time, j.grantFloor(e.seq, e.tenant, event.Unset)) < timeOf(e.tenant)
+	})
+}
+
+// OfTenants lists those of some events that are readable, come after seq, and have a wanted tenant.
+func (l *eventLog) OfTenants(seq event.Seq, among runs.Ranges, wanted func(tenant string) bool) (runs.Ranges, error) {
+	mayHave := func(r *record) bool { return among.Before(r.first-1) < r.last() }
+	found, err := l.choose(seq, mayHave, func(e chosen) bool { return wanted(e.tenant) })
+	return found.Within(among), err
 }
 
 // Unsure lists the events after seq that are at or after t here, and that another copy of the journal
 // may have shifted to before t, as nothing had checked the clock that stamped them.
 func (l *eventLog) Unsure(seq event.Seq, t event.Time) (runs.Ranges, error) {
-	return l.choose(seq, func(r *record) bool { return r.blind() && r.blindFrom < t }, func(time event.Time) bool { return time >= t })
+	return l.choose(seq, func(r *record) bool { return r.blind() && r.blindFrom < t }, func(e chosen) bool { return e.time >= t })
 }
 
-// choose lists the readable events after seq that have a wanted time, in the records that may have one.
-func (l *eventLog) choose(seq event.Seq, mayHave func(*record) bool, wanted func(event.Time) bool) (runs.Ranges, error) {
-	var chosen runs.Ranges
+// chosen is what choose shows of an event.
+type chosen struct {
+	seq    event.Seq
+	time   event.Time
+	tenant string
+}
+
+// choose lists the readable events after seq that are wanted, in the records that may have one.
+func (l *eventLog) choose(seq event.Seq, mayHave func(*record) bool, wanted func(chosen) bool) (runs.Ranges, error) {
+	var found runs.Ranges
 	visit := func(r *record, c *event.Columns) error {
-		before := max(r.first-1, seq)
+		first := max(r.first, seq+1)
 		for i := 0; c != nil && i < c.Len(); i++ {
-			if wanted(c.Times[i]) {
-				chosen.Add(before+event.Seq(i), before+event.Seq(i)+1)
+			e := chosen{first + event.Seq(i), c.Times[i], c.Shapes[c.Refs[i]].Tenant}
+			if wanted(e) {
+				found.Add(e.seq-1, e.seq)
 			}
 		}
 		return nil
@@ -41,7 +64,7 @@ func (l *eventLog) choose(seq event.Seq, mayHave func(*record) bool, wanted func
 			return nil, err
 		}
 	}
-	return chosen, nil
+	return found, nil
 }
 
 // Unreadable lists the events after seq that are damaged or gone.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
@@ -19,7 +18,8 @@ type findings struct {
 	landed, billed, untraceable runs.Ranges
 	words                       []*wire.Word
 	unconfirmed, forked         bool
-	granted                     grants.Stored // from a welcome only
+	held                        []*wire.HeldTenant
+	partlyBilled                []*wire.PartlyBilled
 }
 
 func findingsOf(f *wire.Findings) findings {
@@ -28,6 +28,7 @@ func findingsOf(f *wire.Findings) findings {
 		sealedBefore: event.Time(f.GetSealedBefore()), billedBefore: event.Time(f.GetBilledBefore()),
 		landed: runs.RangesOf(f.GetLanded()), billed: runs.RangesOf(f.GetBilled()), untraceable: runs.RangesOf(f.GetUntraceable()),
 		words: f.GetWords(), unconfirmed: f.GetUnconfirmed(), forked: f.GetForked(),
+		held: f.GetHeld(), partlyBilled: f.GetPartlyBilled(),
 	}
 }
 
@@ -54,19 +55,11 @@ func (s *Shipper) plan() (*journal.Enrolment, error) {
 		return nil, err
 	}
 	if len(carry.Within(v.wait)) > 0 {
-		return nil, s.whyWait(v.wait, v.asks)
-	}
-	// A billed event that the watermark has passed cannot land where it did.
-	passed, err := j.Earlier(after, f.watermark)
-	if err != nil {
-		return nil, err
-	}
-	if v, err = s.askBeforeLeavingOut(v, carry.Within(passed)); err != nil {
-		return nil, err
+		return nil, s.whyWait(v)
 	}
 	next := &journal.Enrolment{Plan: journal.Plan{Life: f.life, Least: f.published}}
-	next.Carry = carry.Without(v.never).Without(v.billed.Within(passed))
-	next.Keep = next.Carry.Within(v.billed.With(v.stay)).Without(passed)
+	next.Carry = carry.Without(v.never)
+	next.Keep = next.Carry.Within(v.stay)
 	next.KeepTimes = len(next.Keep) > 0
 	next.Branch = &journal.Branch{Epoch: j.State().Epoch, Seq: next.Carry[0].After}
 	next.KeepFrom, err = j.EarliestOf(next.Keep)

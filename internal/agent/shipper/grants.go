@@ -16,7 +16,6 @@ var errUngranted = errors.New("an event has no grant, and this journal cannot as
 // further than the list allows.
 func (s *Shipper) welcomeGrants(w *wire.Welcome, landed event.Seq) error {
 	stored := grants.StoredOf(w.Grants)
-	s.j.NoteBilled(s.findings.billed)
 	if s.owner {
 		s.own.GrantTable().Welcome(stored, event.Time(w.Published), s.own.Assigned())
 		return nil

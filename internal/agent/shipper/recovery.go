@@ -7,14 +7,13 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
-	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 // A recovered cell lacks events that an earlier life had sealed, and some of those were billed. None
 // may be billed again, and no event may appear in a window that was sealed without it.
 //
-// The biller's record settles the windows that it had closed:
+// The biller's record settles the windows that it had closed for an event's tenant:
 //
 //	                    billed               not billed
 //	in a closed window  stays there          is moved to an open one, by a new epoch
@@ -22,140 +21,140 @@ import (
 //
 // An event of any other sealed window stays there if the journal saw it land. The rest are in doubt,
 // and wait for the recovery to be confirmed. Then they stay if the host has never forked or been
-// declared lost. Otherwise they are moved, or if they may have been billed they wait for an operator's
-// word. With no record, an unchecked stamp that a copy may have shifted into a sealed window is in doubt too,
-// and it takes a word to leave any event out, or to land one in doubt after the sealed windows.
+// declared lost, and are otherwise moved.
+//
+// A biller may keep no record. An event that may have been billed can then still stay in its sealed
+// window. If it cannot, it waits for an operator's word, which stands in for the record.
 
 var (
 	errUnconfirmed = errors.New("may have been billed before the cell was recovered")
 	errUnjudged    = errors.New("an event that was saved since the welcome may belong to a window that has closed")
 )
 
-// question is what an operator is asked. Each has its own ticket, as the answer 0 to the second does not
-// say that the journal itself had nothing billed.
-type question uint32
-
-const (
-	howFarBilled   question = 0
-	billedByAClone question = 1 << 31
-)
-
-// whyWait says what the events in doubt wait for.
-func (s *Shipper) whyWait(doubt runs.Ranges, asks question) error {
-	if len(doubt) == 0 {
-		return nil
-	}
-	events := fmt.Sprintf("events %d to %d", doubt[0].After+1, doubt[len(doubt)-1].Through)
-	if s.findings.unconfirmed {
-		return fmt.Errorf("%s %w, and wait for `plimsoll cell recover --bills` or `--confirm`", events, errUnconfirmed)
-	}
-	hint := "the runbook says how to find SEQ"
-	if asks == billedByAClone {
-		hint = "SEQ is 0 if no image of this disk has run, and otherwise the runbook says how to find it"
-	}
-	return fmt.Errorf("%s %w, and wait for `plimsoll cell recover --billed %v/%d/SEQ`; %s",
-		events, errUnconfirmed, s.j.Producer(), s.ticket(doubt, asks), hint)
-}
-
-// ticket stands for the name of the last event in doubt. Copies that have the same one have the same
-// events before it, so one answer is right for them all.
-func (s *Shipper) ticket(doubt runs.Ranges, asks question) uint32 {
-	last := doubt[len(doubt)-1].Through
-	name := s.j.State().Enrolment.Runs.From(last - 1)[0]
-	return uint32(name.Run) + uint32(name.Skip) + uint32(asks)
-}
-
-// wordOn returns an operator's last word on the events in doubt, or nil.
-func (s *Shipper) wordOn(doubt runs.Ranges, asks question) *wire.Word {
-	for _, word := range slices.Backward(s.findings.words) {
-		if len(doubt) > 0 && word.Ticket == s.ticket(doubt, asks) {
-			return word
-		}
-	}
-	return nil
+// record is what is known of the bills, for some of a journal's events.
+type record struct {
+	billed  runs.Ranges
+	closed  runs.Ranges // they would land in windows that are closed for their tenants
+	unknown runs.Ranges // they may have been billed
 }
 
 // verdict sorts the events to which the usual rule does not apply.
 type verdict struct {
-	billed runs.Ranges // they land with their own times or not at all
-	stay   runs.Ranges // they keep their times if they can
-	move   runs.Ranges
-	never  runs.Ranges
-	wait   runs.Ranges
-	asks   question    // of those that wait
-	told   runs.Ranges // an operator has said that they were billed
+	stay    runs.Ranges // they keep their times under a new epoch
+	move    runs.Ranges
+	never   runs.Ranges
+	wait    runs.Ranges
+	unknown runs.Ranges // as in the record
 }
 
 // judge gives the verdict on the events after seq. branching says that the journal leaves its epoch.
-func (s *Shipper) judge(seq event.Seq, branching bool) (verdict, error) {
+func (s *Shipper) judge(seq event.Seq, branching bool) (v verdict, err error) {
 	f := s.findings
 	if f.sealedBefore == event.Unset {
-		return verdict{}, nil
+		return v, nil
 	}
+	s.j.NoteBilled(f.billed)
 	sealed, err := s.j.Earlier(seq, f.sealedBefore)
 	if err != nil {
-		return verdict{}, err
+		return v, err
 	}
-	if f.billedBefore == event.Unset {
-		return s.judgeWithoutBills(seq, sealed, branching)
+	inPlace, err := s.j.ShippedBefore(seq, f.sealedBefore, func(string) event.Time { return f.sealedBefore })
+	if err != nil {
+		return v, err
 	}
-	closed, err := s.j.Earlier(seq, f.billedBefore)
-	unbilled := sealed.Without(closed).Without(f.billed)
-	v := verdict{billed: closed.Within(f.billed), move: closed.Without(f.billed), never: f.billed.Without(closed)}
-	v.stay = unbilled.Within(s.seenToLand())
-	switch doubt := unbilled.Without(v.stay); {
-	case f.forked || branching:
+	var passed runs.Ranges // by the watermark, so no new epoch can land them where they are
+	if branching {
+		if passed, err = s.j.Earlier(seq, f.watermark); err != nil {
+			return v, err
+		}
+	}
+	seen, forked := s.seenToLand(), f.forked || branching
+	var r record
+	switch {
+	case f.billedBefore != event.Unset:
+		r, err = s.readRecord(seq)
+	case forked:
+		r, err = s.presumeRecord(seq, sealed, inPlace.Within(seen))
+	default:
+		r, err = s.presumeRecord(seq, sealed, inPlace)
+	}
+
+	open := sealed.Without(r.closed).Without(r.billed)
+	v.stay = r.billed.Within(r.closed).With(open.Within(seen)).Without(passed)
+	v.move = r.closed.Without(r.billed)
+	v.never = r.billed.Without(v.stay)
+	switch doubt := open.Without(seen); {
+	case forked:
 		v.move = v.move.With(doubt)
 	case f.unconfirmed:
 		v.wait = doubt
 	}
+	v.unknown = r.unknown
+	staying := inPlace.Without(v.move).Without(passed)
+	v.wait = v.wait.With(r.unknown.Without(staying))
 	return v, err
 }
 
-func (s *Shipper) judgeWithoutBills(seq event.Seq, sealed runs.Ranges, branching bool) (verdict, error) {
+// readRecord applies the biller's record to the events after seq.
+func (s *Shipper) readRecord(seq event.Seq) (r record, err error) {
 	f := s.findings
-	unsure, err := s.j.Unsure(seq, f.sealedBefore)
-	seen, fresh := s.seenToLand(), s.savedSinceRecovery()
-	v := verdict{billed: sealed.Within(seen).Without(fresh)}
-	doubt := sealed.With(unsure.Without(fresh)).Without(seen)
-	older := doubt.Without(fresh)
-	word, cloneWord := s.wordOn(older, howFarBilled), s.wordOn(older, billedByAClone)
-	if word == nil && len(older.Through(event.Seq(cloneWord.GetThrough()))) > 0 {
-		word = cloneWord
+	held := make(map[string]event.Time, len(f.held))
+	for _, h := range f.held {
+		held[h.Tenant] = event.Time(h.Before)
 	}
-	switch {
-	case word != nil:
-		v.told = runs.Between(0, event.Seq(word.Through))
-		v.never = older.Within(v.told)
-		v.move = doubt.Within(sealed).Without(v.never)
-	case f.unconfirmed:
-		v.wait = doubt
-	case f.forked || branching:
-		v.wait, v.move = older, doubt.Within(fresh)
-	case len(older) > 0 && cloneWord == nil && err == nil:
-		// A clone that nobody knows of may have had these billed. That does no harm to one that lands in
-		// its sealed window, but an unsure one lands later, and so does one that has no grant.
-		var granted event.Seq
-		granted, err = s.j.Ungranted(seq, f.granted)
-		harmless := runs.Between(0, min(granted, older.Within(unsure).Before(seq)))
-		v.wait, v.asks = older.Without(harmless), billedByAClone
+	closedFor := func(tenant string) event.Time {
+		if before, isHeld := held[tenant]; isHeld {
+			return before
+		}
+		return f.billedBefore
 	}
-	return v, err
+	r.billed = f.billed
+	for _, part := range f.partlyBilled {
+		events := runs.RangesOf(part.Events)
+		billed, err := s.j.OfTenants(seq, events, func(tenant string) bool { return closedFor(tenant) >= event.Time(part.LandedBefore) })
+		if err != nil {
+			return r, err
+		}
+		r.billed = r.billed.With(billed)
+	}
+	s.j.NoteBilled(r.billed)
+	r.closed, err = s.j.ShippedBefore(seq, f.billedBefore, closedFor)
+	return r, err
 }
 
-// askBeforeLeavingOut corrects the verdict on events that the watermark has passed. With no record, one
-// that was seen to land may be on no bill: its tenant may have been held, or the biller behind.
-func (s *Shipper) askBeforeLeavingOut(v verdict, passed runs.Ranges) (verdict, error) {
-	if s.findings.billedBefore != event.Unset || len(v.billed.Within(passed).Without(v.told)) == 0 {
-		return v, nil
+// presumeRecord stands in for a record that the recovery was not given. If one of the events that are
+// unmoved was billed, then that was in the window where it would land again.
+func (s *Shipper) presumeRecord(seq event.Seq, sealed, unmoved runs.Ranges) (record, error) {
+	unsure, err := s.j.Unsure(seq, s.findings.sealedBefore)
+	unknown := sealed.With(unsure.Without(s.seenToLand())).Without(s.savedSinceRecovery())
+	for _, word := range slices.Backward(s.findings.words) {
+		if len(unknown) > 0 && word.Ticket == s.ticket(unknown) {
+			billed := unknown.Through(event.Seq(word.Through))
+			return record{billed: billed, closed: billed.Within(unmoved)}, err
+		}
 	}
-	word := s.wordOn(v.billed, howFarBilled)
-	if word == nil {
-		return v, s.whyWait(v.billed, howFarBilled)
+	return record{unknown: unknown}, err
+}
+
+// ticket stands for the name of the last event that may have been billed. Copies that have the same one
+// have the same events before it, so one word is right for them all.
+func (s *Shipper) ticket(unknown runs.Ranges) uint32 {
+	last := unknown[len(unknown)-1].Through
+	name := s.j.State().Enrolment.Runs.From(last - 1)[0]
+	return uint32(name.Run) + uint32(name.Skip)
+}
+
+// whyWait says what a verdict's events wait for, if any do.
+func (s *Shipper) whyWait(v verdict) error {
+	if len(v.wait) == 0 {
+		return nil
 	}
-	billed := v.billed.Through(event.Seq(word.Through))
-	v.billed, v.stay = billed, v.billed.Without(billed)
-	return v, nil
+	events := fmt.Sprintf("events %d to %d", v.wait[0].After+1, v.wait[len(v.wait)-1].Through)
+	if s.findings.unconfirmed {
+		return fmt.Errorf("%s %w, and wait for `plimsoll cell recover --bills` or `--confirm`", events, errUnconfirmed)
+	}
+	return fmt.Errorf("%s %w, and wait for `plimsoll cell recover --billed %v/%d/SEQ`; the runbook says how to find SEQ",
+		events, errUnconfirmed, s.j.Producer(), s.ticket(v.unknown))
 }
 
 // meetRecovery notes which events are too new for an earlier life to have billed.
@@ -188,7 +187,7 @@ func (s *Shipper) limitByBills(landed event.Seq, now clock.Now) error {
 	if err != nil {
 		return err
 	}
-	s.limit.lower(v.wait.Before(landed), s.whyWait(v.wait, v.asks))
+	s.limit.lower(v.wait.Before(landed), s.whyWait(v))
 	s.limit.lower(v.move.Before(landed), errors.New("an event's window closed without it before the cell was recovered"))
 	s.limit.lower(v.never.Before(landed), errors.New("an event may have been billed before the cell was recovered"))
 	if !s.owner || s.j.State().Seal != nil || s.findings.sealedBefore == event.Unset {

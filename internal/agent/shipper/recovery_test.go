@@ -320,7 +320,7 @@ func (m *machine) goByGrants() {
 }
 
 // These events would land after the sealed windows. Nothing tells the survivor or the host of a clone
-// that had them billed, and there is no record, as while some windows are closed for only some tenants.
+// that had them billed, and there is no record.
 func TestP7AnUnknownCloneGetsNothingBilledTwice(t *testing.T) {
 	for name, save := range map[string]func(*machine) string{
 		"no grant":        func(m *machine) string { m.goAway(); return m.save(1)[0] },
@@ -350,7 +350,7 @@ func TestP7AnUnknownCloneGetsNothingBilledTwice(t *testing.T) {
 				w.elapsed += 2 * time.Minute
 				m.cut = false
 				w.settleRecovery(false)
-				m.wantProblem("SEQ is 0 if no image")
+				m.wantProblem("--billed h/1/")
 				if cloned {
 					w.store.giveWord(1, 1)
 					w.run(5 * time.Second)

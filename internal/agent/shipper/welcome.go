@@ -9,7 +9,6 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -38,7 +37,6 @@ func (s *Shipper) welcome(down *wire.Down, now clock.Now) error {
 	s.roster.Joined(w.CellId, w.Replicas)
 	s.state, s.problem = shipping, ""
 	s.owner, s.findings = w.Role == wire.Role_ROLE_OWNER, findingsOf(w.Findings)
-	s.findings.granted = grants.StoredOf(w.Grants)
 	s.stranded = nil
 	for _, epoch := range w.Stranded {
 		s.stranded = append(s.stranded, event.Epoch(epoch))
@@ -90,6 +88,11 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 	}
 	if s.opt.Adopt || s.mustSeal(st) {
 		if err := s.own.Seal(); err != nil {
+			return err
+		}
+	}
+	if s.owner {
+		if err := s.own.Own(); err != nil {
 			return err
 		}
 	}

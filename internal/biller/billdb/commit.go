@@ -16,7 +16,7 @@ import (
 type Write struct {
 	Windows  []*core.Window // the whole ones are consecutive, from where the last ended; no two have one start
 	ClosedAt event.Time
-	Names    []Named // of the events of these whole windows, or of earlier ones
+	Names    []Named // of the events of these windows, or of earlier ones
 	// Tenants are those that windows will name. Adding them beforehand keeps a window's commit small.
 	Tenants    []string
 	Pages      []history.Page
@@ -61,7 +61,10 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 		kept = core.Retain(append(older, w.Checkpoint), next.closedThrough)
 	}
 	err := s.commit(ctx, next, func(tx *sql.Tx) error {
-		err := s.db.insert(ctx, tx, &s.directory.rows, &bills.windows, &bills.sheets, &bills.adjustments, &bills.unresolved, pageTable(w.Pages), namesTable(w.Names))
+		err := s.db.insert(ctx, tx, &s.directory.rows, &bills.windows, &bills.sheets, &bills.adjustments, &bills.unresolved, pageTable(w.Pages))
+		if err == nil {
+			err = s.writeNames(ctx, tx, w.Names)
+		}
 		if err == nil {
 			err = s.writeParts(ctx, tx, w.Windows, next.closedThrough)
 		}

@@ -12,9 +12,12 @@ import (
 // Table closed_tenants says how far each tenant's windows are closed, where that is beyond
 // biller.closed_through. The row whose tenant is empty stands for all that have no row, and is there
 // from the first run that closes by tenant. Table parts counts the events of the rows closed early.
+// Table part_names has the names of what had been read of a window when so many of its events were in such rows.
 const earlyTables = `;
 CREATE TABLE closed_tenants (tenant TEXT NOT NULL, closed_through BIGINT NOT NULL);
 CREATE TABLE parts (window_start BIGINT NOT NULL, commit_number BIGINT NOT NULL, events BIGINT NOT NULL, PRIMARY KEY (window_start, commit_number));
+CREATE TABLE part_names (
+	slot INTEGER NOT NULL, window_start BIGINT NOT NULL, events BIGINT NOT NULL, names {bytes} NOT NULL, PRIMARY KEY (slot, window_start));
 CREATE INDEX sheets_by_commit ON sheets (commit_number)`
 
 // Closed is how far the bills reach at one commit.
@@ -63,14 +66,20 @@ func (s *Session) loadEarly(ctx context.Context, q querier) (err error) {
 	if s.early.Closed, s.byTenant, err = readProgress(ctx, q); err != nil {
 		return err
 	}
-	s.early.Events = map[event.Time]uint64{}
-	_, err = all(ctx, q, "SELECT window_start, events FROM parts", nil, func(rows *sql.Rows) (start event.Time, err error) {
+	s.early.Events, err = readParts(ctx, q)
+	return err
+}
+
+// readParts counts the events in the early rows of each open window.
+func readParts(ctx context.Context, q querier) (map[event.Time]uint64, error) {
+	billed := map[event.Time]uint64{}
+	_, err := all(ctx, q, "SELECT window_start, events FROM parts", nil, func(rows *sql.Rows) (start event.Time, err error) {
 		var events uint64
 		err = rows.Scan(&start, &events)
-		s.early.Events[start] += events
+		billed[start] += events
 		return start, err
 	})
-	return err
+	return billed, err
 }
 
 // checkEarly refuses rows of open windows that the other tables do not account for, and the reverse.

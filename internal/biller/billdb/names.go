@@ -5,9 +5,12 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 )
 
@@ -19,6 +22,8 @@ type Named struct {
 	Slot     int
 	From, To event.Time
 	Names    runs.Set
+	// PartsEvents is set for a window that is closed for only some tenants, as in core.Window.
+	PartsEvents uint64
 }
 
 func namesTable(all []Named) *table {
@@ -27,6 +32,55 @@ func namesTable(all []Named) *table {
 		t.add(int64(n.Slot), int64(n.From), int64(n.To), n.Names.Encode())
 	}
 	return t
+}
+
+// writeNames stores some names. Each takes in those of its windows' earlier parts, which may be of an
+// earlier life of the cell.
+func (s *Session) writeNames(ctx context.Context, tx *sql.Tx, all []Named) error {
+	if !s.byTenant {
+		return s.db.insert(ctx, tx, namesTable(all))
+	}
+	for _, n := range all {
+		from := event.Unset
+		if n.PartsEvents > 0 {
+			from = n.From
+		}
+		earlier, err := readPartNames(ctx, tx, n.Slot, from, n.To)
+		if err != nil {
+			return err
+		}
+		n.Names = maps.Clone(n.Names)
+		for _, part := range earlier {
+			n.Names.AddAll(part.Names)
+		}
+		const remove = "DELETE FROM part_names WHERE slot = $1 AND window_start >= $2 AND window_start < $3"
+		if _, err := tx.ExecContext(ctx, remove, int64(n.Slot), int64(from), int64(n.To)); err != nil {
+			return err
+		}
+		rows := namesTable([]Named{n})
+		if n.PartsEvents > 0 {
+			rows = &table{name: "part_names"}
+			rows.add(int64(n.Slot), int64(n.From), int64(n.PartsEvents), n.Names.Encode())
+		}
+		if err := s.db.insert(ctx, tx, rows); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readPartNames returns the rows of the windows that start in [from, to), in order and with no To.
+func readPartNames(ctx context.Context, q querier, slot int, from, to event.Time) ([]Named, error) {
+	const query = `SELECT window_start, events, names FROM part_names
+		WHERE slot = $1 AND window_start >= $2 AND window_start < $3 ORDER BY window_start`
+	return all(ctx, q, query, []any{int64(slot), int64(from), int64(to)}, func(rows *sql.Rows) (n Named, err error) {
+		var data []byte
+		if err := rows.Scan(&n.From, &n.PartsEvents, &data); err != nil {
+			return n, err
+		}
+		n.Names, err = runs.Decode(data)
+		return n, err
+	})
 }
 
 func (s *Session) loadNamed(ctx context.Context, q querier) error {
@@ -86,37 +140,69 @@ func (db *DB) joinNames(ctx context.Context, tx *sql.Tx) error {
 	return db.insert(ctx, tx, namesTable([]Named{joined}))
 }
 
-// BilledNames returns the names of all the events of a cell that have been billed. To is the end of
-// the last window that was closed, and the record is whole from From on.
-func (db *DB) BilledNames(ctx context.Context, cellID uint64) (Named, error) {
+// Record is what a biller has billed of one cell's events.
+type Record struct {
+	From   event.Time       // it is complete from this window on
+	Closed billing.Progress // how far each tenant's windows are closed
+	Names  runs.Set         // in the windows that are closed for every tenant
+	// Partly is the events of later windows, by the end of each. They were billed if their tenant is closed so far.
+	Partly map[event.Time]runs.Set
+}
+
+// BilledNames returns the record of a cell.
+func (db *DB) BilledNames(ctx context.Context, cellID uint64) (Record, error) {
 	if db.released {
-		return Named{}, errors.New("the database is from before billers kept the names of their events")
+		return Record{}, errors.New("the database is from before billers kept the names of their events")
 	}
 	pin, err := db.Pinned(ctx)
 	if err != nil {
-		return Named{}, err
+		return Record{}, err
 	}
 	slot := slices.IndexFunc(pin.Cells, func(c Cell) bool { return c.ID == cellID })
 	if slot < 0 {
-		return Named{}, fmt.Errorf("the database does not bill the cell with id %d", cellID)
+		return Record{}, fmt.Errorf("the database does not bill the cell with id %d", cellID)
 	}
 	closed, err := db.Closed(ctx)
-	switch {
-	case err != nil:
-		return Named{}, err
-	case closed.Whole == event.Unset:
-		return Named{}, errors.New("the biller has closed no window")
-	case closed.Tenants.Through > closed.Whole:
-		return Named{}, fmt.Errorf("the windows from %v to %v are closed for only some tenants, and the database names no events of those",
-			closed.Whole, closed.Tenants.Through)
+	if err != nil {
+		return Record{}, err
+	}
+	if closed.Tenants.Through == event.Unset {
+		return Record{}, errors.New("the biller has closed no window")
 	}
 	named, err := readNames(ctx, db.sql, slot)
-	switch {
-	case err != nil:
-	case named.To > closed.Whole:
-		err = errors.New("a biller is still closing windows: stop it first")
-	case named.To < closed.Whole:
-		named.From, named.To = closed.Whole, closed.Whole
+	if err != nil {
+		return Record{}, err
 	}
-	return named, err
+	record := Record{From: named.From, Closed: closed.Tenants, Names: named.Names}
+	if named.To < closed.Whole {
+		record.From = closed.Whole
+	}
+	if err := record.addParts(ctx, db.sql, slot, pin.Window()); err != nil {
+		return Record{}, err
+	}
+	again, err := db.Closed(ctx)
+	if err == nil && (again.Whole != closed.Whole || !again.Tenants.Equal(closed.Tenants)) {
+		err = errors.New("a biller is still closing windows: stop it first")
+	}
+	return record, err
+}
+
+// addParts reads Partly, and moves From past any window whose latest part has no names.
+func (r *Record) addParts(ctx context.Context, q querier, slot int, window time.Duration) error {
+	parts, err := readPartNames(ctx, q, slot, event.Unset, r.Closed.Through)
+	if err != nil {
+		return err
+	}
+	r.Partly = map[event.Time]runs.Set{}
+	named := map[event.Time]uint64{}
+	for _, part := range parts {
+		r.Partly[part.From.Add(window)], named[part.From] = part.Names, part.PartsEvents
+	}
+	billed, err := readParts(ctx, q)
+	for start, events := range billed {
+		if named[start] < events {
+			r.From = max(r.From, start.Add(window))
+		}
+	}
+	return err
 }

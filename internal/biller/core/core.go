@@ -90,9 +90,11 @@ type Window struct {
 	// Losses. It says how far each tenant's windows are closed with it.
 	Closed  *billing.Progress
 	Tallies []event.Tally // by cell
-	Seqs    []Seqs        // by cell, in those Lives
-	Lives   []uint64
-	Losses  []Loss
+	// PartsEvents, in a part that has Seqs, counts the events of all the window's parts so far. Seqs has at least those.
+	PartsEvents uint64
+	Seqs        []Seqs // by cell, in those Lives
+	Lives       []uint64
+	Losses      []Loss
 	billing.Bill
 }
 

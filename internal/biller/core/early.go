@@ -182,12 +182,13 @@ func (in *Intake) NextPart() *Part {
 	})
 	part := &Part{sealed: &Sealed{Slice: &billing.Slice{Start: in.next, End: in.next}}, copies: in.Copy(max(start, in.next)), next: in.early.handed}
 	for _, f := range in.feeds {
-		part.sealed.cells = append(part.sealed.cells, sealedCell{opening: f.opening, life: f.cursor.Life, before: f.resumeAt(in.next)})
+		c := sealedCell{opening: f.opening, life: f.cursor.Life, before: f.resumeAt(in.next), seqs: f.seqs.copy(start)}
+		part.sealed.cells = append(part.sealed.cells, c)
 	}
 	return part
 }
 
-// ClosePart bills a part. The Window that it returns has Closed set, and is nil if the database has all of it.
+// ClosePart bills a part. The Window that it returns has Closed set, and is Repeated if the database has all of it.
 func (c *Closer) ClosePart(p *Part) (commit Commit, err error) {
 	open := p.sealed.Start.Window(c.Window)
 	for i := range p.sealed.cells {
@@ -209,12 +210,36 @@ func (c *Closer) ClosePart(p *Part) (commit Commit, err error) {
 	c.dropCommitted(w)
 	closed := c.early.Closed.Max(c.book.Ahead).Max(billing.Progress{Through: open})
 	if closed.Equal(c.early.Closed.Max(billing.Progress{Through: open})) {
-		return commit, nil
+		commit.Repeated = w
+	} else {
+		c.early.Closed = closed
+		c.early.Events[start] += w.Events()
+		commit.Window = w
 	}
-	c.early.Closed, w.Closed = closed, &closed
-	c.early.Events[start] += w.Events()
-	commit.Window = w
+	w.Closed = &closed
+	c.noteSeqs(w, p)
 	return commit, nil
+}
+
+// noteSeqs gives a part all that has been read of its window, if that has the events of all its parts so
+// far. After a restart, the database may have a part that has yet to be read again.
+func (c *Closer) noteSeqs(w *Window, p *Part) {
+	unread := c.early.Closed.Combine(c.book.Ahead, func(closed, read event.Time) event.Time {
+		if read < w.End && w.End <= closed {
+			return w.End
+		}
+		return event.Unset
+	})
+	if !unread.Equal(billing.Progress{}) || c.early.Events[w.Start] == 0 {
+		return
+	}
+	w.PartsEvents = c.early.Events[w.Start]
+	for i, cell := range p.sealed.cells {
+		if w.Start == p.sealed.Start.Window(c.Window) {
+			cell.seqs = cell.seqs.with(c.seqs[i])
+		}
+		w.Seqs, w.Lives = append(w.Seqs, cell.seqs), append(w.Lives, cell.life)
+	}
 }
 
 // dropCommitted leaves out the tenants whose rows an earlier run has committed.

@@ -74,6 +74,15 @@ func (w seqsByWindow) add(start event.Time, p event.Producer, after, through eve
 	seqs[p] = append(ranges, runs.Range{After: after, Through: through})
 }
 
+// copy returns what has been read of the window at start.
+func (w seqsByWindow) copy(start event.Time) Seqs {
+	seqs := Seqs{}
+	for p, ranges := range w[start] {
+		seqs[p] = slices.Clone(ranges)
+	}
+	return seqs
+}
+
 // take removes what has been read of the window at start.
 func (w seqsByWindow) take(start event.Time) Seqs {
 	seqs := w[start]

@@ -92,6 +92,27 @@ func (t Table) Begin(run ID, seq event.Seq) Table {
 	return append(t, Span{Run: run, After: seq})
 }
 
+// Thin returns the table with only so many of its first and last empty spans.
+func (t Table) Thin(first, last int) Table {
+	var empty []int
+	for i := range t {
+		if seqs := t.Seqs(i); seqs.After == seqs.Through {
+			empty = append(empty, i)
+		}
+	}
+	if len(empty) <= first+last {
+		return t
+	}
+	dropped := empty[first : len(empty)-last]
+	var kept Table
+	for i, span := range t {
+		if _, drop := slices.BinarySearch(dropped, i); !drop {
+			kept = append(kept, span)
+		}
+	}
+	return kept
+}
+
 // pieces calls visit with each stretch of seqs that lies in one span.
 func (t Table) pieces(seqs Ranges, visit func(Span, Range)) {
 	for _, r := range seqs {

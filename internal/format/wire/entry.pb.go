@@ -1010,9 +1010,12 @@ func (*Control_Bills) isControl_Change() {}
 type Bills struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Names []*RunRanges           `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
-	// In the last part: the end of the last window that it had closed.
-	Before        int64 `protobuf:"fixed64,2,opt,name=before,proto3" json:"before,omitempty"`
-	Word          *Word `protobuf:"bytes,3,opt,name=word,proto3" json:"word,omitempty"` // in place of the other two
+	// In the last part: the end of the last window that it had closed for the tenants that are not held.
+	Before int64 `protobuf:"fixed64,2,opt,name=before,proto3" json:"before,omitempty"`
+	Word   *Word `protobuf:"bytes,3,opt,name=word,proto3" json:"word,omitempty"` // in place of all the rest
+	// If set, these names had landed by then, and were billed only for the tenants that are closed so far.
+	LandedBefore  int64         `protobuf:"fixed64,4,opt,name=landed_before,json=landedBefore,proto3" json:"landed_before,omitempty"`
+	Held          []*HeldTenant `protobuf:"bytes,5,rep,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1068,6 +1071,73 @@ func (x *Bills) GetWord() *Word {
 	return nil
 }
 
+func (x *Bills) GetLandedBefore() int64 {
+	if x != nil {
+		return x.LandedBefore
+	}
+	return 0
+}
+
+func (x *Bills) GetHeld() []*HeldTenant {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+// HeldTenant is the end of the last window that was closed for a tenant which is behind the others.
+type HeldTenant struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Before        int64                  `protobuf:"fixed64,2,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldTenant) Reset() {
+	*x = HeldTenant{}
+	mi := &file_entry_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldTenant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldTenant) ProtoMessage() {}
+
+func (x *HeldTenant) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldTenant.ProtoReflect.Descriptor instead.
+func (*HeldTenant) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *HeldTenant) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *HeldTenant) GetBefore() int64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
 // Word is an operator's, for a biller that keeps no record: none of an epoch's events after this seq was billed.
 type Word struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1082,7 +1152,7 @@ type Word struct {
 
 func (x *Word) Reset() {
 	*x = Word{}
-	mi := &file_entry_proto_msgTypes[11]
+	mi := &file_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1164,7 @@ func (x *Word) String() string {
 func (*Word) ProtoMessage() {}
 
 func (x *Word) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[11]
+	mi := &file_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1177,7 @@ func (x *Word) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Word.ProtoReflect.Descriptor instead.
 func (*Word) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{11}
+	return file_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Word) GetHost() string {
@@ -1149,7 +1219,7 @@ type ReaderPosition struct {
 
 func (x *ReaderPosition) Reset() {
 	*x = ReaderPosition{}
-	mi := &file_entry_proto_msgTypes[12]
+	mi := &file_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1231,7 @@ func (x *ReaderPosition) String() string {
 func (*ReaderPosition) ProtoMessage() {}
 
 func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[12]
+	mi := &file_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1244,7 @@ func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderPosition.ProtoReflect.Descriptor instead.
 func (*ReaderPosition) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{12}
+	return file_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReaderPosition) GetName() string {
@@ -1209,7 +1279,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_entry_proto_msgTypes[13]
+	mi := &file_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1291,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[13]
+	mi := &file_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1304,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{13}
+	return file_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Life) GetId() uint64 {
@@ -1338,11 +1408,17 @@ const file_entry_proto_rawDesc = "" +
 	"begin_life\x18\x03 \x01(\v2\x0e.plimsoll.LifeH\x00R\tbeginLife\x12+\n" +
 	"\x10confirm_recovery\x18\x04 \x01(\bH\x00R\x0fconfirmRecovery\x12'\n" +
 	"\x05bills\x18\x05 \x01(\v2\x0f.plimsoll.BillsH\x00R\x05billsB\b\n" +
-	"\x06change\"n\n" +
+	"\x06change\"\xbd\x01\n" +
 	"\x05Bills\x12)\n" +
 	"\x05names\x18\x01 \x03(\v2\x13.plimsoll.RunRangesR\x05names\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x10R\x06before\x12\"\n" +
-	"\x04word\x18\x03 \x01(\v2\x0e.plimsoll.WordR\x04word\"b\n" +
+	"\x04word\x18\x03 \x01(\v2\x0e.plimsoll.WordR\x04word\x12#\n" +
+	"\rlanded_before\x18\x04 \x01(\x10R\flandedBefore\x12(\n" +
+	"\x04held\x18\x05 \x03(\v2\x14.plimsoll.HeldTenantR\x04held\"<\n" +
+	"\n" +
+	"HeldTenant\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
+	"\x06before\x18\x02 \x01(\x10R\x06before\"b\n" +
 	"\x04Word\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x18\n" +
@@ -1376,7 +1452,7 @@ func file_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_entry_proto_goTypes = []any{
 	(NoticeKind)(0),        // 0: plimsoll.NoticeKind
 	(*Entry)(nil),          // 1: plimsoll.Entry
@@ -1390,10 +1466,11 @@ var file_entry_proto_goTypes = []any{
 	(*Window)(nil),         // 9: plimsoll.Window
 	(*Control)(nil),        // 10: plimsoll.Control
 	(*Bills)(nil),          // 11: plimsoll.Bills
-	(*Word)(nil),           // 12: plimsoll.Word
-	(*ReaderPosition)(nil), // 13: plimsoll.ReaderPosition
-	(*Life)(nil),           // 14: plimsoll.Life
-	(*GrantChange)(nil),    // 15: plimsoll.GrantChange
+	(*HeldTenant)(nil),     // 12: plimsoll.HeldTenant
+	(*Word)(nil),           // 13: plimsoll.Word
+	(*ReaderPosition)(nil), // 14: plimsoll.ReaderPosition
+	(*Life)(nil),           // 15: plimsoll.Life
+	(*GrantChange)(nil),    // 16: plimsoll.GrantChange
 }
 var file_entry_proto_depIdxs = []int32{
 	2,  // 0: plimsoll.Entry.batches:type_name -> plimsoll.Landing
@@ -1403,7 +1480,7 @@ var file_entry_proto_depIdxs = []int32{
 	9,  // 4: plimsoll.Entry.sealed:type_name -> plimsoll.Window
 	8,  // 5: plimsoll.Entry.losses:type_name -> plimsoll.Loss
 	7,  // 6: plimsoll.Entry.namings:type_name -> plimsoll.Naming
-	15, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
+	16, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
 	9,  // 8: plimsoll.Entry.left_out:type_name -> plimsoll.Window
 	0,  // 9: plimsoll.Notice.kind:type_name -> plimsoll.NoticeKind
 	4,  // 10: plimsoll.Notice.branch:type_name -> plimsoll.Branch
@@ -1411,16 +1488,17 @@ var file_entry_proto_depIdxs = []int32{
 	7,  // 12: plimsoll.Notice.naming:type_name -> plimsoll.Naming
 	5,  // 13: plimsoll.Naming.runs:type_name -> plimsoll.Span
 	6,  // 14: plimsoll.Naming.owes:type_name -> plimsoll.RunRanges
-	13, // 15: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
-	14, // 16: plimsoll.Control.begin_life:type_name -> plimsoll.Life
+	14, // 15: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
+	15, // 16: plimsoll.Control.begin_life:type_name -> plimsoll.Life
 	11, // 17: plimsoll.Control.bills:type_name -> plimsoll.Bills
 	6,  // 18: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
-	12, // 19: plimsoll.Bills.word:type_name -> plimsoll.Word
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	13, // 19: plimsoll.Bills.word:type_name -> plimsoll.Word
+	12, // 20: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }
@@ -1442,7 +1520,7 @@ func file_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_entry_proto_rawDesc), len(file_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

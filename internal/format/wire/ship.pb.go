@@ -1236,11 +1236,14 @@ type Findings struct {
 	Published    int64 `protobuf:"fixed64,10,opt,name=published,proto3" json:"published,omitempty"`
 	SealedBefore int64 `protobuf:"fixed64,5,opt,name=sealed_before,json=sealedBefore,proto3" json:"sealed_before,omitempty"`
 	// If the recovery was given the biller's record: the end of the windows that were billed, and their events.
-	BilledBefore  int64    `protobuf:"fixed64,6,opt,name=billed_before,json=billedBefore,proto3" json:"billed_before,omitempty"`
-	Billed        []uint64 `protobuf:"varint,7,rep,packed,name=billed,proto3" json:"billed,omitempty"`
-	Words         []*Word  `protobuf:"bytes,11,rep,name=words,proto3" json:"words,omitempty"`             // what operators have said of this epoch, oldest first
-	Unconfirmed   bool     `protobuf:"varint,8,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"` // an operator has yet to confirm the recovery
-	Forked        bool     `protobuf:"varint,9,opt,name=forked,proto3" json:"forked,omitempty"`           // some epoch of the host is a branch
+	BilledBefore int64    `protobuf:"fixed64,6,opt,name=billed_before,json=billedBefore,proto3" json:"billed_before,omitempty"`
+	Billed       []uint64 `protobuf:"varint,7,rep,packed,name=billed,proto3" json:"billed,omitempty"`
+	// If some of those windows were closed for only some tenants: the others, and those windows' events.
+	Held          []*HeldTenant   `protobuf:"bytes,12,rep,name=held,proto3" json:"held,omitempty"`
+	PartlyBilled  []*PartlyBilled `protobuf:"bytes,13,rep,name=partly_billed,json=partlyBilled,proto3" json:"partly_billed,omitempty"`
+	Words         []*Word         `protobuf:"bytes,11,rep,name=words,proto3" json:"words,omitempty"`             // what operators have said of this epoch, oldest first
+	Unconfirmed   bool            `protobuf:"varint,8,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"` // an operator has yet to confirm the recovery
+	Forked        bool            `protobuf:"varint,9,opt,name=forked,proto3" json:"forked,omitempty"`           // some epoch of the host is a branch
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1331,6 +1334,20 @@ func (x *Findings) GetBilled() []uint64 {
 	return nil
 }
 
+func (x *Findings) GetHeld() []*HeldTenant {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *Findings) GetPartlyBilled() []*PartlyBilled {
+	if x != nil {
+		return x.PartlyBilled
+	}
+	return nil
+}
+
 func (x *Findings) GetWords() []*Word {
 	if x != nil {
 		return x.Words
@@ -1352,6 +1369,59 @@ func (x *Findings) GetForked() bool {
 	return false
 }
 
+// PartlyBilled is events that were billed if their tenant's windows were closed up to a time.
+type PartlyBilled struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LandedBefore  int64                  `protobuf:"fixed64,1,opt,name=landed_before,json=landedBefore,proto3" json:"landed_before,omitempty"`
+	Events        []uint64               `protobuf:"varint,2,rep,packed,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartlyBilled) Reset() {
+	*x = PartlyBilled{}
+	mi := &file_ship_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartlyBilled) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartlyBilled) ProtoMessage() {}
+
+func (x *PartlyBilled) ProtoReflect() protoreflect.Message {
+	mi := &file_ship_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartlyBilled.ProtoReflect.Descriptor instead.
+func (*PartlyBilled) Descriptor() ([]byte, []int) {
+	return file_ship_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PartlyBilled) GetLandedBefore() int64 {
+	if x != nil {
+		return x.LandedBefore
+	}
+	return 0
+}
+
+func (x *PartlyBilled) GetEvents() []uint64 {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
 // Standing is what has landed for a producer.
 type Standing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1367,7 +1437,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_ship_proto_msgTypes[10]
+	mi := &file_ship_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1449,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[10]
+	mi := &file_ship_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1462,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{10}
+	return file_ship_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Standing) GetSeq() uint64 {
@@ -1444,7 +1514,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_ship_proto_msgTypes[11]
+	mi := &file_ship_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1526,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[11]
+	mi := &file_ship_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1539,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{11}
+	return file_ship_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Refusal) GetKind() RefusalKind {
@@ -1615,7 +1685,7 @@ const file_ship_proto_rawDesc = "" +
 	"\bfindings\x18\f \x01(\v2\x12.plimsoll.FindingsR\bfindings\x12\x1a\n" +
 	"\bstranded\x18\r \x03(\rR\bstranded\x12(\n" +
 	"\x06grants\x18\x1e \x01(\v2\x10.plimsoll.GrantsR\x06grants\x12\x1c\n" +
-	"\tpublished\x18\x1f \x01(\x10R\tpublishedJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10\"\xd6\x02\n" +
+	"\tpublished\x18\x1f \x01(\x10R\tpublishedJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10\"\xbd\x03\n" +
 	"\bFindings\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x10R\twatermark\x12\x16\n" +
@@ -1625,10 +1695,15 @@ const file_ship_proto_rawDesc = "" +
 	" \x01(\x10R\tpublished\x12#\n" +
 	"\rsealed_before\x18\x05 \x01(\x10R\fsealedBefore\x12#\n" +
 	"\rbilled_before\x18\x06 \x01(\x10R\fbilledBefore\x12\x16\n" +
-	"\x06billed\x18\a \x03(\x04R\x06billed\x12$\n" +
+	"\x06billed\x18\a \x03(\x04R\x06billed\x12(\n" +
+	"\x04held\x18\f \x03(\v2\x14.plimsoll.HeldTenantR\x04held\x12;\n" +
+	"\rpartly_billed\x18\r \x03(\v2\x16.plimsoll.PartlyBilledR\fpartlyBilled\x12$\n" +
 	"\x05words\x18\v \x03(\v2\x0e.plimsoll.WordR\x05words\x12 \n" +
 	"\vunconfirmed\x18\b \x01(\bR\vunconfirmed\x12\x16\n" +
-	"\x06forked\x18\t \x01(\bR\x06forked\"\x81\x01\n" +
+	"\x06forked\x18\t \x01(\bR\x06forked\"K\n" +
+	"\fPartlyBilled\x12#\n" +
+	"\rlanded_before\x18\x01 \x01(\x10R\flandedBefore\x12\x16\n" +
+	"\x06events\x18\x02 \x03(\x04R\x06events\"\x81\x01\n" +
 	"\bStanding\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\x12\x14\n" +
@@ -1687,7 +1762,7 @@ func file_ship_proto_rawDescGZIP() []byte {
 }
 
 var file_ship_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ship_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_ship_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_ship_proto_goTypes = []any{
 	(Trouble)(0),         // 0: plimsoll.Trouble
 	(Role)(0),            // 1: plimsoll.Role
@@ -1703,42 +1778,46 @@ var file_ship_proto_goTypes = []any{
 	(*Down)(nil),         // 11: plimsoll.Down
 	(*Welcome)(nil),      // 12: plimsoll.Welcome
 	(*Findings)(nil),     // 13: plimsoll.Findings
-	(*Standing)(nil),     // 14: plimsoll.Standing
-	(*Refusal)(nil),      // 15: plimsoll.Refusal
-	(*GrantChange)(nil),  // 16: plimsoll.GrantChange
-	(*Branch)(nil),       // 17: plimsoll.Branch
-	(*Span)(nil),         // 18: plimsoll.Span
-	(*GrantAnswer)(nil),  // 19: plimsoll.GrantAnswer
-	(*Grants)(nil),       // 20: plimsoll.Grants
-	(*Word)(nil),         // 21: plimsoll.Word
+	(*PartlyBilled)(nil), // 14: plimsoll.PartlyBilled
+	(*Standing)(nil),     // 15: plimsoll.Standing
+	(*Refusal)(nil),      // 16: plimsoll.Refusal
+	(*GrantChange)(nil),  // 17: plimsoll.GrantChange
+	(*Branch)(nil),       // 18: plimsoll.Branch
+	(*Span)(nil),         // 19: plimsoll.Span
+	(*GrantAnswer)(nil),  // 20: plimsoll.GrantAnswer
+	(*Grants)(nil),       // 21: plimsoll.Grants
+	(*HeldTenant)(nil),   // 22: plimsoll.HeldTenant
+	(*Word)(nil),         // 23: plimsoll.Word
 }
 var file_ship_proto_depIdxs = []int32{
 	6,  // 0: plimsoll.Up.hello:type_name -> plimsoll.Hello
 	9,  // 1: plimsoll.Up.batch:type_name -> plimsoll.Batch
 	10, // 2: plimsoll.Up.report:type_name -> plimsoll.Report
 	5,  // 3: plimsoll.Up.running:type_name -> plimsoll.Running
-	16, // 4: plimsoll.Up.grants:type_name -> plimsoll.GrantChange
+	17, // 4: plimsoll.Up.grants:type_name -> plimsoll.GrantChange
 	7,  // 5: plimsoll.Hello.epochs:type_name -> plimsoll.JournalEpoch
 	8,  // 6: plimsoll.Hello.plan:type_name -> plimsoll.Plan
-	17, // 7: plimsoll.JournalEpoch.branch:type_name -> plimsoll.Branch
-	18, // 8: plimsoll.JournalEpoch.runs:type_name -> plimsoll.Span
+	18, // 7: plimsoll.JournalEpoch.branch:type_name -> plimsoll.Branch
+	19, // 8: plimsoll.JournalEpoch.runs:type_name -> plimsoll.Span
 	0,  // 9: plimsoll.Report.trouble:type_name -> plimsoll.Trouble
 	12, // 10: plimsoll.Down.welcome:type_name -> plimsoll.Welcome
-	14, // 11: plimsoll.Down.standing:type_name -> plimsoll.Standing
-	15, // 12: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
-	19, // 13: plimsoll.Down.grants:type_name -> plimsoll.GrantAnswer
+	15, // 11: plimsoll.Down.standing:type_name -> plimsoll.Standing
+	16, // 12: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
+	20, // 13: plimsoll.Down.grants:type_name -> plimsoll.GrantAnswer
 	1,  // 14: plimsoll.Welcome.role:type_name -> plimsoll.Role
 	13, // 15: plimsoll.Welcome.findings:type_name -> plimsoll.Findings
-	20, // 16: plimsoll.Welcome.grants:type_name -> plimsoll.Grants
-	21, // 17: plimsoll.Findings.words:type_name -> plimsoll.Word
-	2,  // 18: plimsoll.Standing.state:type_name -> plimsoll.State
-	3,  // 19: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
-	13, // 20: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	21, // 16: plimsoll.Welcome.grants:type_name -> plimsoll.Grants
+	22, // 17: plimsoll.Findings.held:type_name -> plimsoll.HeldTenant
+	14, // 18: plimsoll.Findings.partly_billed:type_name -> plimsoll.PartlyBilled
+	23, // 19: plimsoll.Findings.words:type_name -> plimsoll.Word
+	2,  // 20: plimsoll.Standing.state:type_name -> plimsoll.State
+	3,  // 21: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
+	13, // 22: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_ship_proto_init() }
@@ -1754,7 +1833,7 @@ func file_ship_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ship_proto_rawDesc), len(file_ship_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,6 +3,7 @@ package intake
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -301,6 +302,14 @@ func (a *admission) findings(c *claim) *wire.Findings {
 	}
 	if bills.Before != event.Unset {
 		f.BilledBefore, f.Billed = int64(bills.Before), c.table.Find(bills.Names).Wire()
+	}
+	// The held tenants may be many, and mean nothing to a journal that has landed all those windows.
+	caughtUp := c.agrees() && c.producer.Seq == event.Seq(c.Saved) && c.producer.Bound >= bills.Before
+	if bills.Before != event.Unset && !caughtUp {
+		f.Held = bills.Held
+		for _, before := range slices.Sorted(maps.Keys(bills.Partly)) {
+			f.PartlyBilled = append(f.PartlyBilled, &wire.PartlyBilled{LandedBefore: int64(before), Events: c.table.Find(bills.Partly[before]).Wire()})
+		}
 	}
 	f.Words = head.Words(a.hello.Host, c.Epoch)
 	var searched runs.Ranges

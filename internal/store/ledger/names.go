@@ -91,9 +91,12 @@ func (l *Ledger) limitRivals(p *Producer, after event.Seq) {
 
 // Bills is what the biller of a recovered cell had billed when the earlier life ended.
 type Bills struct {
-	// Before is the end of the last window that it had closed. It is Unset until all of Names is here.
+	// Before is the end of the last window that it had closed for any tenant. It is Unset until all is here.
 	Before event.Time
-	Names  runs.Set
+	Names  runs.Set // in the windows that were closed for every tenant
+	Held   []*wire.HeldTenant
+	// Partly is the events of later windows, by how far their tenant must be closed for them to be billed.
+	Partly map[event.Time]runs.Set
 }
 
 // Bills returns what the present life has been told. The caller must not change it.
@@ -112,9 +115,17 @@ func (l *Ledger) Words(host string, epoch uint32) []*wire.Word {
 
 func (l *Ledger) takeBills(b *wire.Bills) {
 	if l.bills.Names == nil {
-		l.bills.Names = runs.Set{}
+		l.bills.Names, l.bills.Partly = runs.Set{}, map[event.Time]runs.Set{}
 	}
-	l.bills.Names.AddAll(runs.SetOf(b.Names))
+	names := l.bills.Names
+	if before := event.Time(b.LandedBefore); before != event.Unset {
+		if l.bills.Partly[before] == nil {
+			l.bills.Partly[before] = runs.Set{}
+		}
+		names = l.bills.Partly[before]
+	}
+	names.AddAll(runs.SetOf(b.Names))
+	l.bills.Held = append(l.bills.Held, b.Held...)
 	l.bills.Before = max(l.bills.Before, event.Time(b.Before))
 	l.billParts = append(slices.Clip(l.billParts), b)
 }

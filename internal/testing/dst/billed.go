@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -35,12 +36,9 @@ func (h *history) billedBefore() event.Time {
 	return max(h.closedFor("").Add(-h.check.bills.lag).Window(window), event.Unset)
 }
 
-// billedFor is billedBefore for one tenant. With grants, the biller that gives no record is `tally --by-tenant`.
+// billedFor is billedBefore for one tenant. With grants, the biller is `tally --by-tenant`.
 func (h *history) billedFor(tenant string) event.Time {
-	if h.check.bills.withheld {
-		return max(h.closedFor(tenant).Window(window), event.Unset)
-	}
-	return h.billedBefore()
+	return max(h.closedFor(tenant).Add(-h.check.bills.lag).Window(window), event.Unset)
 }
 
 // wasBilled reports whether an earlier life had the event in a window that the biller closed.
@@ -58,27 +56,70 @@ func (h *history) billedNames() runs.Set {
 	return names
 }
 
+// record returns the parts that `cell recover --bills` sends. The last has the time.
+func (h *history) record() []*wire.Bills {
+	last := &wire.Bills{Before: int64(h.billedBefore())}
+	for _, tenant := range tenants {
+		last.Before = max(last.Before, int64(h.billedFor(tenant)))
+	}
+	for _, tenant := range tenants {
+		if before := int64(h.billedFor(tenant)); before < last.Before {
+			last.Held = append(last.Held, &wire.HeldTenant{Tenant: tenant, Before: before})
+		}
+	}
+	byWindow := map[event.Time]runs.Set{}
+	for _, at := range h.earlier.landed {
+		end := at.time.Window(window).Add(window)
+		if end > event.Time(last.Before) {
+			continue
+		}
+		if end <= h.billedBefore() {
+			end = event.Unset
+		}
+		if byWindow[end] == nil {
+			byWindow[end] = runs.Set{}
+		}
+		byWindow[end].AddAll(h.earlier.find(at.Producer).runs.Names(runs.Between(at.seq-1, at.seq)))
+	}
+	var parts []*wire.Bills
+	for _, end := range slices.Sorted(maps.Keys(byWindow)) {
+		parts = append(parts, &wire.Bills{Names: byWindow[end].Wire(), LandedBefore: int64(end)})
+	}
+	return append(parts, last)
+}
+
 // giveBills runs `cell recover --bills`, and says what is lacking until that has succeeded.
 func (w *world) giveBills() string {
 	h := w.check.current
-	if w.bills.withheld || w.bills.given || h.earlier != nil && h.billedBefore() == event.Unset {
+	if w.bills.withheld || w.bills.given {
 		return ""
 	}
 	if h.earlier == nil {
 		return "the cell has not been recovered"
 	}
-	names := h.billedNames()
-	w.onLeader(func(r *replica) {
-		r.intake.TakeBills(&wire.Bills{Names: names.Wire(), Before: int64(h.billedBefore())}, event.Unset, func(err error) {
-			if err == nil {
-				w.bills.given = true
-				w.reached["bills given"]++
-			} else if cell.CodeOf(err) != cell.Unavailable && r.intake.Identity().Life == h.id.Life {
-				fail("P7", "the recovered cell refuses the bills: %v", err)
-			}
-		}, r.clock())
-	})
+	parts := h.record()
+	if parts[len(parts)-1].Before == 0 {
+		return ""
+	}
+	w.onLeader(func(r *replica) { w.giveParts(r, h, parts) })
 	return "the bills cannot be given"
+}
+
+// giveParts sends each part once the one before it has been taken.
+func (w *world) giveParts(r *replica, h *history, parts []*wire.Bills) {
+	process := r.process
+	r.intake.TakeBills(parts[0], event.Unset, func(err error) {
+		switch {
+		case err == nil && len(parts) > 1:
+			process.after(0, func() { w.giveParts(r, h, parts[1:]) })
+		case err == nil:
+			w.bills.given = true
+			w.reached["bills given"]++
+			w.reached["tenants held in the bills"] += len(parts[0].Held)
+		case cell.CodeOf(err) != cell.Unavailable && r.intake.Identity().Life == h.id.Life:
+			fail("P7", "the recovered cell refuses the bills: %v", err)
+		}
+	}, r.clock())
 }
 
 var asksForWord = regexp.MustCompile(`--billed [^/]+/([0-9]+)/([0-9]+)/SEQ`)
