@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
@@ -33,10 +34,12 @@ type closing struct {
 	closer *core.Closer
 	writer *writer
 
-	tenants      int       // how many of the book's the writer has been given
-	unsaved      bool      // whether a slice has been billed since the last checkpoint
-	billedAt     time.Time // the last slice
-	checkpointAt time.Time // when the next is due
+	tenants      int        // how many of the book's the writer has been given
+	unsaved      bool       // whether a slice has been billed since the last checkpoint
+	billedAt     time.Time  // the last slice
+	checkpointAt time.Time  // when the next is due
+	savedAsOf    event.Time // by the last
+	wasLevel     bool
 
 	merges sync.WaitGroup
 	merged chan mergeResult
@@ -53,7 +56,7 @@ type mergeResult struct {
 }
 
 func newClosing(p *pass, closer *core.Closer, w *writer) *closing {
-	return &closing{pass: p, closer: closer, writer: w, merged: make(chan mergeResult, 1), checkpointAt: time.Now()}
+	return &closing{pass: p, closer: closer, writer: w, merged: make(chan mergeResult, 1), checkpointAt: time.Now(), savedAsOf: closer.Book().AsOf}
 }
 
 // run works until ctx ends. If that is because the process's has, it leaves a last checkpoint.
@@ -144,6 +147,7 @@ func (c *closing) keepUp() error {
 	if !idle {
 		return nil
 	}
+	c.noteLevel(now)
 	if err := c.stageTenants(); err != nil {
 		return err
 	}
@@ -160,6 +164,16 @@ func (c *closing) keepUp() error {
 	return nil
 }
 
+// noteLevel has provisional rows made as soon as the biller has caught up, whatever the last ones cost.
+func (c *closing) noteLevel(now time.Time) {
+	level := c.level.Load()
+	if level && !c.wasLevel {
+		c.preview, c.previewAt = nil, now
+		c.writer.welcomeProvisional()
+	}
+	c.wasLevel = level
+}
+
 func (c *closing) checkpointDue(now time.Time, idle bool) bool {
 	const leastStall, longestCatchUp = 3 * time.Second, 30 * time.Second
 	if !idle {
@@ -167,7 +181,9 @@ func (c *closing) checkpointDue(now time.Time, idle bool) bool {
 	}
 	// A full store may be waiting to free the closed windows, and seal nothing until it has.
 	stalled := now.Sub(c.billedAt) > max(leastStall, 2*c.closer.Book().Grain())
-	return stalled || !now.Before(c.checkpointAt)
+	// Catching up may have passed hours since the last one, in little time.
+	stale := c.level.Load() && c.closer.Book().AsOf.Sub(c.savedAsOf) >= checkpointPeriod(c.window)
+	return stalled || stale || !now.Before(c.checkpointAt)
 }
 
 func (c *closing) checkpoint() error {
@@ -177,7 +193,7 @@ func (c *closing) checkpoint() error {
 		return err
 	}
 	c.Log.Debug("made a checkpoint", "as_of", checkpoint.AsOf, "bytes", written, "took", time.Since(began))
-	c.unsaved = false
+	c.unsaved, c.savedAsOf = false, checkpoint.AsOf
 	c.checkpointAt = time.Now().Add(min(time.Duration(written)*time.Second/checkpointRate, checkpointPeriod(c.window)))
 	return c.writer.stage(billdb.Write{Checkpoint: checkpoint})
 }

@@ -22,6 +22,9 @@ type folding struct {
 	since event.Time       // where the checkpoint that it began from ends
 	feeds []*feed
 	pacer pacer
+
+	sampled   event.Time // the lowest watermark, about a second ago
+	sampledAt time.Time
 }
 
 // feed is the pages that a cell's reader has queued.
@@ -64,6 +67,7 @@ func (s *folding) run(ctx context.Context) error {
 			return err
 		}
 		s.report()
+		s.judgeLevel()
 		s.handOver()
 		if err := s.makeRoom(ctx); err != nil {
 			return err
@@ -146,6 +150,17 @@ func (s *folding) report() {
 			}
 		}
 	}
+}
+
+// judgeLevel takes the biller to be level if the watermark is near the latest events, and does not race.
+func (s *folding) judgeLevel() {
+	const interval, near, racing = time.Second, time.Minute, 5
+	elapsed, low := time.Since(s.sampledAt), s.Low()
+	if elapsed < interval {
+		return
+	}
+	s.level.Store(s.Latest() < low.Add(near) && s.sampled != event.Unset && low.Sub(s.sampled) < racing*elapsed)
+	s.sampled, s.sampledAt = low, time.Now()
 }
 
 // handOver passes on the slices that all cells have sealed, and a part. It does not wait for the closing stage:

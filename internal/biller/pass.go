@@ -32,6 +32,8 @@ type pass struct {
 	freed    chan struct{}
 	// hasPart says that a part is queued or being billed. There is one at a time, so that the most urgent goes next.
 	hasPart atomic.Bool
+	// level says that the biller has caught up with the cells, and they with their hosts.
+	level atomic.Bool
 	// previewWanted is set by the closing stage, and cleared by the folding stage as it answers.
 	previewWanted atomic.Bool
 	wake          chan struct{} // the folding stage

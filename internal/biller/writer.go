@@ -123,6 +123,10 @@ func (w *writer) wantsProvisional(now time.Time) bool {
 	return !w.hasDrafts && now.After(w.draftsAt)
 }
 
+func (w *writer) welcomeProvisional() {
+	_ = w.update(w.ctx, nil, func() { w.draftsAt = time.Time{} })
+}
+
 func (w *writer) setProvisional(drafts []billdb.Draft) {
 	_ = w.update(w.ctx, nil, func() { w.drafts, w.hasDrafts = drafts, true })
 }

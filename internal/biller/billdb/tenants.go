@@ -4,8 +4,10 @@ import (
 	"context"
 	"database/sql"
 	"maps"
-	"slices"
+	"runtime"
 	"time"
+
+	"github.com/larchpoint/plimsoll/internal/biller/spread"
 )
 
 // directory knows the sheet of each tenant in the table named tenants.
@@ -55,19 +57,80 @@ func (d *directory) sheetOf(tenant string) int32 {
 	return sheet
 }
 
-// deal puts a window's lines on their tenants' sheets, and visits those that have any.
+// linesPerTask is how many lines are worth a core.
+const linesPerTask = 2048
+
+// deal puts a window's lines on their tenants' sheets, and visits those that have any, in order. It
+// calls tenant and appendLine on all cores at once.
 func (d *directory) deal(lines int, tenant func(line int) string, appendLine func(sheet []byte, line int) []byte, visit func(number int32, text string)) {
-	order := make([]uint64, lines) // sheet, then line
-	for i := range order {
-		order[i] = uint64(d.sheetOf(tenant(i)))<<32 | uint64(i)
-	}
-	slices.Sort(order)
-	var text []byte
-	for i, entry := range order {
-		text = appendLine(text, int(uint32(entry)))
-		if i+1 == len(order) || order[i+1]>>32 != entry>>32 {
-			visit(int32(entry>>32), endSheet(text))
-			text = text[:0]
+	sheets := d.sheetsOf(lines, tenant)
+	order, ends := groupBySheet(sheets, int(d.count())/d.perSheet+1)
+	texts := make([]string, len(ends))
+	inParts(len(ends), lines/linesPerTask, func(first, end int) {
+		var text []byte
+		for number := first; number < end; number++ {
+			from := int32(0)
+			if number > 0 {
+				from = ends[number-1]
+			}
+			for _, line := range order[from:ends[number]] {
+				text = appendLine(text, int(line))
+			}
+			if len(text) > 0 {
+				texts[number], text = endSheet(text), text[:0]
+			}
+		}
+	})
+	for number, text := range texts {
+		if text != "" {
+			visit(int32(number), text)
 		}
 	}
+}
+
+// sheetsOf returns the sheet of each line, and adds the tenants that are new.
+func (d *directory) sheetsOf(lines int, tenant func(line int) string) []int32 {
+	const unknown = -1
+	sheets := make([]int32, lines)
+	inParts(lines, lines/linesPerTask, func(first, end int) {
+		for i := first; i < end; i++ {
+			var known bool
+			if sheets[i], known = d.sheets[tenant(i)]; !known {
+				sheets[i] = unknown
+			}
+		}
+	})
+	for i := range sheets {
+		if sheets[i] == unknown {
+			sheets[i] = d.sheetOf(tenant(i))
+		}
+	}
+	return sheets
+}
+
+// groupBySheet is a counting sort. It returns the lines in order, and where each sheet's end in that.
+func groupBySheet(sheets []int32, count int) (order, ends []int32) {
+	order, ends = make([]int32, len(sheets)), make([]int32, count)
+	for _, sheet := range sheets {
+		ends[sheet]++
+	}
+	start := int32(0)
+	for sheet, lines := range ends {
+		ends[sheet] = start
+		start += lines
+	}
+	for line, sheet := range sheets {
+		order[ends[sheet]] = int32(line)
+		ends[sheet]++
+	}
+	return order, ends
+}
+
+// inParts cuts the numbers below count into about so many ranges, and does those on all cores.
+func inParts(count, parts int, do func(first, end int)) {
+	parts = max(min(parts, count), 1)
+	_ = spread.Tasks(runtime.GOMAXPROCS(0), parts, func(_, part int) error {
+		do(count*part/parts, count*(part+1)/parts)
+		return nil
+	})
 }

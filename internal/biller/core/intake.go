@@ -202,6 +202,9 @@ func (in *Intake) Low() event.Time {
 	return low
 }
 
+// Latest returns about the highest time that any cell has shown.
+func (in *Intake) Latest() event.Time { return in.now }
+
 // Next returns the next slice if all cells have passed it, and otherwise nil.
 func (in *Intake) Next() *Sealed {
 	low, window := in.Low(), in.config.Window
