@@ -111,7 +111,7 @@ func (v *verdict) checkTruth(lines []line, rows map[rowKey]billRow, cells []*cel
 			v.checkRunning(lists, s, landed)
 		}
 		if excuse != notLanded {
-			v.expect("true values", sum.Values["egress_bytes"].int().Cmp(big.NewInt(s.Egress)) == 0 || unsettled[s.Tenant] != "", "%s sent %d, and was billed %v", s.Tenant, s.Egress, sum.Values)
+			v.expect("true values", sum.Values["egress_bytes"].int().Cmp(big.NewInt(s.Egress)) == 0, "%s sent %d, and was billed %v", s.Tenant, s.Egress, sum.Values)
 		}
 		if excuse = cmp.Or(excuse, unsettled[s.Tenant]); excuse != "" {
 			v.shares["judged by the rules: "+excuse]++

@@ -345,7 +345,7 @@ func TestRestartResumesFromTheCursorThatItRegisters(t *testing.T) {
 	cells := cellsOf(h, 1)
 	testkit.Check(t, billUntil(t.Context(), config, cells, h.End))
 	for _, c := range cells {
-		if !slices.Contains(state.Cursors, c.starts[0]) || c.starts[0].IsZero() || len(c.registered) == 0 || c.registered[0].Compare(c.starts[0]) > 0 {
+		if !slices.Contains(state.Cursors, c.starts[0]) || c.starts[0].IsZero() || len(c.registered) == 0 || c.registered[0].Index == 0 || c.registered[0].Compare(c.starts[0]) > 0 {
 			t.Errorf("began at %+v and registered %+v; the database has %+v", c.starts[0], c.registered, state.Cursors)
 		}
 	}
@@ -365,6 +365,7 @@ func TestStalledBillerLetsRetentionPassEveryClosedWindow(t *testing.T) {
 	config, cells := tempDB(t), cellsOf(h, 1)
 	cells[0].pace = time.Second / time.Duration(len(cells[0].pages))
 	billUntilSaved(t, config, cells, h.End)
+	checkBills(t, config.DB, h, billingtest.Start)
 }
 
 func TestOtherCellsOrWindowsAreRefused(t *testing.T) {
@@ -485,7 +486,7 @@ func TestReadingGoesOnWhileManyWindowsWaitForACommit(t *testing.T) {
 }
 
 func TestFromLeavesOutEarlierWindows(t *testing.T) {
-	h, config := steady(), tempDB(t)
+	h, config := twoCells(), tempDB(t)
 	config.From, config.Memory = billingtest.Start.Add(h.Window+time.Millisecond), 1
 	testkit.Check(t, billUntil(t.Context(), config, cellsOf(h, 1), h.End))
 	checkBills(t, config.DB, h, billingtest.Start.Add(2*h.Window))

@@ -162,8 +162,8 @@ func (c *Counts) add(d Counts) {
 type Unresolved struct {
 	For             event.Time // the start of the first window that it may concern
 	Reason          Reason
-	Tenant, Sandbox string // empty for Resealed
-	Cell, Detail    string // only for Resealed, which has no cell if the window was closed by tenant
+	Tenant, Sandbox string // empty if any may be concerned
+	Cell, Detail    string // only with no tenant; Resealed has no cell if the window was closed by tenant
 }
 
 // Reason is why an adjustment is unresolved.

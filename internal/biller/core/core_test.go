@@ -36,16 +36,23 @@ type trial struct {
 	faults  float64 // the chance of a checkpoint, and of a kill, after each page
 	forgets bool    // whether the cells retain nothing for a second reading
 	rereads int
+	files   []*os.File // the scratch files that have been made
 }
 
 func newTrial(t *testing.T, h billingtest.History, seed uint64) *trial {
 	x := &trial{T: t, History: h, r: rand.New(rand.NewPCG(seed, 7))}
 	x.config = core.Config{Names: []string{"a", "b"}[:h.Cells], Options: billing.Options{
 		Window: h.Window, MaxBytes: 1 << 30, MaxDormant: 1 << 20, Reread: x.reread,
-		Scratch: func() (billing.Scratch, error) { return os.CreateTemp(t.TempDir(), "") },
+		Scratch: x.scratch,
 	}}
 	x.land()
 	return x
+}
+
+func (x *trial) scratch() (billing.Scratch, error) {
+	file, err := os.CreateTemp(x.TempDir(), "")
+	x.files = append(x.files, file)
+	return file, err
 }
 
 // land gives the cells a new life, in which the events are in another order.
@@ -152,6 +159,14 @@ func (x *trial) check(name string) {
 	}
 }
 
+func (x *trial) checkFilesClosed() {
+	for _, file := range x.files {
+		if file.Close() == nil {
+			x.Errorf("%s was left open", file.Name())
+		}
+	}
+}
+
 // checkExplained wants each tenant's stays to add up to its rows.
 func (x *trial) checkExplained(name string, b *memdb.Biller) {
 	x.Helper()
@@ -210,9 +225,11 @@ func TestP9BillsAreThoseOfTheNaiveRules(t *testing.T) {
 			if kind == "busy" {
 				count /= 15
 			}
+			var spills, runs, adjustments int
 			for seed := range uint64(count) {
 				t.Run(fmt.Sprint(seed), func(t *testing.T) {
 					x := newTrial(t, generate(seed), seed)
+					t.Cleanup(x.checkFilesClosed)
 					x.faults = []float64{0, 0.02, 0.3}[x.r.IntN(3)]
 					x.config.LongestSlice = x.Window / time.Duration(1+x.r.IntN(5))
 					x.config.ShortestSlice = x.config.LongestSlice / []time.Duration{1, 12, 300}[seed%3]
@@ -223,7 +240,14 @@ func TestP9BillsAreThoseOfTheNaiveRules(t *testing.T) {
 					b := x.finish()
 					x.check(t.Name())
 					x.checkExplained(t.Name(), b)
+					spills, runs = spills+len(x.files), runs+len(b.Book().Runs)
+					for _, w := range x.db.Windows {
+						adjustments += len(w.Adjustments)
+					}
 				})
+			}
+			if kind != "busy" && min(spills, runs, adjustments) == 0 {
+				t.Errorf("the histories are too easy: %d spills, %d runs and %d adjustments", spills, runs, adjustments)
 			}
 		})
 	}
