@@ -8,6 +8,12 @@ The hardening blocked nothing. The socket's group let one user in and kept anoth
 replica came back by its witness, and the cell came back from a reboot of all three. The watchdog
 restarted an agent that was sent `SIGSTOP`, and one whose file system was frozen.
 
+With the rescuer's unit and the journal's witnesses added, one such machine ran all four units from the
+package, on loopback with SQLite and windows of 5 s. Both witnesses were written. A bind mount of the
+socket's directory outlived a restart of the agent. The rescuer's program mounted a dead host's
+directory, and its unsent event was billed with no command. All four came back from `SIGKILL` and from
+a reboot, and each of six events was billed once.
+
 ## Files that root creates
 
 `sudo plimsoll journal landed` replaced the journal's state files with ones that only root could read,
