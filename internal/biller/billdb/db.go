@@ -99,7 +99,7 @@ var (
 			"{field ", "value ->> ", " of line}", ""),
 		lockSchema: "SELECT pg_advisory_xact_lock(hashtext('plimsoll schema'))",
 		// Compressing these would take most of a commit's time.
-		tuneSchema: `; ALTER TABLE sheets ALTER lines SET STORAGE EXTERNAL; ALTER TABLE adjustment_sheets ALTER lines SET STORAGE EXTERNAL;
+		tuneSchema: `; ALTER TABLE sheets ALTER lines SET STORAGE EXTERNAL, SET (toast_tuple_target = 8160); ALTER TABLE adjustment_sheets ALTER lines SET STORAGE EXTERNAL;
 			ALTER TABLE pages ALTER data SET STORAGE EXTERNAL; ALTER TABLE drafts ALTER lines SET STORAGE EXTERNAL`,
 		numbersIn: "SELECT CAST(value AS BIGINT) AS value FROM json_array_elements_text(CAST(CAST(%s AS TEXT) AS json))",
 		hasSchema: `SELECT count(*) > 0 FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
