@@ -2,7 +2,6 @@ package billdb
 
 import (
 	"context"
-	"database/sql"
 	"fmt"
 	"slices"
 	"time"
@@ -31,8 +30,8 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 		s.directory.sheetOf(tenant)
 	}
 	bills := billTables{
-		windows: table{name: "windows"}, sheets: table{name: "sheets"}, adjustments: table{name: "adjustment_sheets"}, unresolved: table{name: "unresolved"},
-		directory: &s.directory, commitNumber: s.commitNumber + 1,
+		windows: table{name: "windows"}, adjustments: table{name: "adjustment_sheets"}, unresolved: table{name: "unresolved"},
+		sheets: sheetTable(), directory: &s.directory, commitNumber: s.commitNumber + 1,
 	}
 	for _, window := range w.Windows {
 		if window.Closed != nil {
@@ -60,7 +59,7 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 		older := slices.DeleteFunc(slices.Clone(kept), func(c *core.Checkpoint) bool { return c.AsOf >= w.Checkpoint.AsOf })
 		kept = core.Retain(append(older, w.Checkpoint), next.closedThrough)
 	}
-	err := s.commit(ctx, next, func(tx *sql.Tx) error {
+	err := s.commit(ctx, next, func(tx *transaction) error {
 		err := s.db.insert(ctx, tx, &s.directory.rows, &bills.windows, &bills.sheets, &bills.adjustments, &bills.unresolved, pageTable(w.Pages))
 		if err == nil {
 			err = s.writeNames(ctx, tx, w.Names)
@@ -87,6 +86,10 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 		}
 	}
 	return nil
+}
+
+func sheetTable() table {
+	return table{name: "sheets", columns: []string{"window_start", "sheet", "commit_number", "window_end", "lines"}}
 }
 
 // billTables is the rows of some windows.
@@ -128,7 +131,7 @@ func (t *billTables) addRows(w *core.Window) {
 }
 
 // keepCheckpoints adds the last of some checkpoints, and deletes all but those.
-func (db *DB) keepCheckpoints(ctx context.Context, tx *sql.Tx, kept []*core.Checkpoint) error {
+func (db *DB) keepCheckpoints(ctx context.Context, tx *transaction, kept []*core.Checkpoint) error {
 	last := kept[len(kept)-1]
 	if _, err := tx.ExecContext(ctx, "DELETE FROM checkpoints WHERE as_of <> $1 OR as_of = $2", int64(kept[0].AsOf), int64(last.AsOf)); err != nil {
 		return err
@@ -160,7 +163,7 @@ func (s *Session) Sweep(ctx context.Context) error {
 	const pagesPerStatement, long = 32, 50 * time.Millisecond
 	const query = "DELETE FROM pages WHERE file = $1 AND last IN (SELECT last FROM pages WHERE file = $1 ORDER BY last LIMIT $2)"
 	garbage, gone := s.Garbage(), 0
-	err := s.commit(ctx, s.head, func(tx *sql.Tx) error {
+	err := s.commit(ctx, s.head, func(tx *transaction) error {
 		for began := time.Now(); gone < len(garbage) && time.Since(began) < long; {
 			result, err := tx.ExecContext(ctx, query, garbage[gone], pagesPerStatement)
 			if err != nil {

@@ -5,7 +5,6 @@ package billdb
 
 import (
 	"context"
-	"database/sql"
 	"fmt"
 	"strings"
 )
@@ -73,6 +72,7 @@ type dialect struct {
 	numbersIn    string // a query for the numbers in a parameter that is a JSON array
 	dropView     string // makes way for a new bills view, unless {replace} does
 	beginWrite   string
+	breakLock    string // ends the session of a biller that has stopped in the middle of a statement
 	insertInto   string
 	numbered     bool // whether parameters are $1, $2, … rather than ?
 	rowsPerQuery int
@@ -98,7 +98,7 @@ var (
 			"{replace}", "OR REPLACE", "{by name}", "INDEX tenants_by_name ON tenants USING hash", // a B-tree refuses long names
 			"{field ", "value ->> ", " of line}", ""),
 		lockSchema: "SELECT pg_advisory_xact_lock(hashtext('plimsoll schema'))",
-		// Compressing these would take most of a commit's time.
+		// Compressing these would take most of a commit's time. A sheet that fits a page stays in its row.
 		tuneSchema: `; ALTER TABLE sheets ALTER lines SET STORAGE EXTERNAL, SET (toast_tuple_target = 8160); ALTER TABLE adjustment_sheets ALTER lines SET STORAGE EXTERNAL;
 			ALTER TABLE pages ALTER data SET STORAGE EXTERNAL; ALTER TABLE drafts ALTER lines SET STORAGE EXTERNAL`,
 		numbersIn: "SELECT CAST(value AS BIGINT) AS value FROM json_array_elements_text(CAST(CAST(%s AS TEXT) AS json))",
@@ -108,6 +108,11 @@ var (
 		// server that is set to acknowledge commits early must not lose a closed window.
 		beginWrite: `SELECT set_config('idle_in_transaction_session_timeout', '30s', true),
 			set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'on'), true)`,
+		// None of the server's timeouts covers a statement that has been sent in part.
+		breakLock: `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+			WHERE datname = current_database() AND wait_event = 'ClientRead' AND query_start < now() - interval '30s'
+			AND pid IN (SELECT pid FROM pg_locks WHERE relation = to_regclass('biller') AND mode = 'RowExclusiveLock' AND granted)
+			AND state = 'active'`,
 		insertInto:   "INSERT INTO ",
 		numbered:     true,
 		rowsPerQuery: 4096,
@@ -115,7 +120,7 @@ var (
 )
 
 // createSchema makes the tables. A name that is already taken is an error: that table is someone else's.
-func (db *DB) createSchema(ctx context.Context, tx *sql.Tx) error {
+func (db *DB) createSchema(ctx context.Context, tx *transaction) error {
 	tables := strings.Replace(lastingTables+newColumns+newTables, "{replace}", "", 1)
 	_, err := tx.ExecContext(ctx, db.types.Replace(tables)+db.tuneSchema+
 		fmt.Sprintf("; INSERT INTO biller (id, version, pin, closed_through) VALUES (1, %d, '', 0)", schemaVersion))
@@ -131,7 +136,7 @@ func (db *DB) checkVersion(ctx context.Context, writer bool) error {
 	}
 	switch {
 	case version == releasedVersion && writer:
-		if err := db.transact(ctx, nil, func(tx *sql.Tx) error { return db.upgrade(ctx, tx) }); err != nil {
+		if err := db.transact(ctx, nil, func(tx *transaction) error { return db.upgrade(ctx, tx) }); err != nil {
 			return fmt.Errorf("upgrading it from format version %d, which it still has: %w", version, err)
 		}
 	case version == releasedVersion:

@@ -281,7 +281,7 @@ func testDurability(t *testing.T, dsn string) {
 		dsn, query, want = dsn+"&synchronous_commit=off", "SHOW synchronous_commit", "on"
 	}
 	var got string
-	testkit.Check(t, openNew(t, dsn).transact(t.Context(), nil, func(tx *sql.Tx) error { return tx.QueryRow(query).Scan(&got) }))
+	testkit.Check(t, openNew(t, dsn).transact(t.Context(), nil, func(tx *transaction) error { return tx.QueryRow(query).Scan(&got) }))
 	if got != want {
 		t.Fatalf("%s: got %q, want %q", query, got, want)
 	}
@@ -293,7 +293,7 @@ func testFrozenBiller(t *testing.T, standby *DB) {
 	frozen := &DB{sql: standby.sql, dialect: &hasty}
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	err := frozen.transact(ctx, nil, func(tx *sql.Tx) error {
+	err := frozen.transact(ctx, nil, func(tx *transaction) error {
 		_, err := tx.ExecContext(ctx, "UPDATE biller SET closed_through = 1")
 		testkit.Check(t, err)
 		testkit.Check(t, session.Write(ctx, hour(0)))

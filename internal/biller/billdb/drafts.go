@@ -60,7 +60,7 @@ func (s *Session) SetProvisional(ctx context.Context, drafts []Draft) (written i
 		return 0, s.Verify(ctx)
 	}
 	// This is no commit of the Session's, so that it does not make a standby load everything again.
-	err = s.db.transact(ctx, nil, func(tx *sql.Tx) error {
+	err = s.db.transact(ctx, nil, func(tx *transaction) error {
 		if err := s.verify(ctx, tx); err != nil {
 			return err
 		}

@@ -35,7 +35,7 @@ func (db *DB) Closed(ctx context.Context) (c Closed, err error) {
 		c.Tenants.Through = c.Whole
 		return c, err
 	}
-	err = db.transact(ctx, snapshot, func(tx *sql.Tx) error {
+	err = db.transact(ctx, snapshot, func(tx *transaction) error {
 		h, err := readHead(ctx, tx)
 		if err != nil {
 			return err
@@ -107,12 +107,12 @@ func (s *Session) CloseByTenant(ctx context.Context) error {
 	if s.byTenant {
 		return nil
 	}
-	err := s.commit(ctx, s.head, func(tx *sql.Tx) error { return s.db.writeProgress(ctx, tx, billing.Progress{}) })
+	err := s.commit(ctx, s.head, func(tx *transaction) error { return s.db.writeProgress(ctx, tx, billing.Progress{}) })
 	s.byTenant = err == nil
 	return err
 }
 
-func (db *DB) writeProgress(ctx context.Context, tx *sql.Tx, p billing.Progress) error {
+func (db *DB) writeProgress(ctx context.Context, tx *transaction, p billing.Progress) error {
 	if _, err := tx.ExecContext(ctx, "DELETE FROM closed_tenants"); err != nil {
 		return err
 	}
@@ -125,7 +125,7 @@ func (db *DB) writeProgress(ctx context.Context, tx *sql.Tx, p billing.Progress)
 }
 
 // writeParts records the parts among some windows, and forgets those of the windows that are now closed.
-func (s *Session) writeParts(ctx context.Context, tx *sql.Tx, windows []*core.Window, closedThrough event.Time) error {
+func (s *Session) writeParts(ctx context.Context, tx *transaction, windows []*core.Window, closedThrough event.Time) error {
 	if !s.byTenant || len(windows) == 0 {
 		return nil
 	}

@@ -2,7 +2,6 @@ package billdb
 
 import (
 	"context"
-	"database/sql"
 	"encoding/json"
 	"strconv"
 	"strings"
@@ -13,13 +12,21 @@ type table struct {
 	name       string
 	rows       [][]any
 	onConflict string
+	// columns are given for a table that can be large, so that PostgreSQL gets it as a stream.
+	columns []string
 }
 
 func (t *table) add(values ...any) { t.rows = append(t.rows, values) }
 
 // insert writes tables in few statements, since each costs a round trip.
-func (db *DB) insert(ctx context.Context, tx *sql.Tx, tables ...*table) error {
+func (db *DB) insert(ctx context.Context, tx *transaction, tables ...*table) error {
 	for _, t := range tables {
+		if db.dialect == postgres && t.columns != nil && len(t.rows) > 0 {
+			if err := copyIn(ctx, tx, t); err != nil {
+				return err
+			}
+			continue
+		}
 		var exec execution
 		var values []any
 		for rest, prepared := t.rows, 0; len(rest) > 0; {

@@ -36,7 +36,7 @@ func namesTable(all []Named) *table {
 
 // writeNames stores some names. Each takes in those of its windows' earlier parts, which may be of an
 // earlier life of the cell.
-func (s *Session) writeNames(ctx context.Context, tx *sql.Tx, all []Named) error {
+func (s *Session) writeNames(ctx context.Context, tx *transaction, all []Named) error {
 	if !s.byTenant {
 		return s.db.insert(ctx, tx, namesTable(all))
 	}
@@ -125,7 +125,7 @@ func scanNamed(rows *sql.Rows) (n Named, err error) {
 }
 
 // joinNames makes one row of a cell's many. A run's ranges join up, so that row grows only with the runs.
-func (db *DB) joinNames(ctx context.Context, tx *sql.Tx) error {
+func (db *DB) joinNames(ctx context.Context, tx *transaction) error {
 	slots, err := all(ctx, tx, "SELECT slot FROM names GROUP BY slot HAVING count(*) > $1", []any{int64(mostNamedRows)}, scanOne[int])
 	if err != nil || len(slots) == 0 {
 		return err

@@ -59,7 +59,7 @@ func (db *DB) findTables(ctx context.Context, writer bool) error {
 		return errors.New("it has no bills: `plimsoll tally` has not run on it")
 	}
 	if !exist {
-		if err := db.transact(ctx, nil, func(tx *sql.Tx) error { return db.createOnce(ctx, tx) }); err != nil {
+		if err := db.transact(ctx, nil, func(tx *transaction) error { return db.createOnce(ctx, tx) }); err != nil {
 			return fmt.Errorf("cannot create the biller's tables, which need a database or schema of their own: %w", err)
 		}
 	}
@@ -67,7 +67,7 @@ func (db *DB) findTables(ctx context.Context, writer bool) error {
 }
 
 // createOnce creates the tables, unless a biller that started at the same time has.
-func (db *DB) createOnce(ctx context.Context, tx *sql.Tx) error {
+func (db *DB) createOnce(ctx context.Context, tx *transaction) error {
 	if db.lockSchema != "" {
 		if _, err := tx.ExecContext(ctx, db.lockSchema); err != nil {
 			return err
@@ -91,14 +91,25 @@ func (db *DB) Close() error {
 // snapshot makes a transaction's reads see one state of the database.
 var snapshot = &sql.TxOptions{ReadOnly: true, Isolation: sql.LevelRepeatableRead}
 
+// transaction keeps its connection, for what only the driver can do.
+type transaction struct {
+	*sql.Tx
+	conn *sql.Conn
+}
+
 // transact does work in one transaction. When it returns nil, the writes are durable in the
 // database that was named to Open.
-func (db *DB) transact(ctx context.Context, options *sql.TxOptions, work func(*sql.Tx) error) error {
+func (db *DB) transact(ctx context.Context, options *sql.TxOptions, work func(*transaction) error) error {
 	if err := db.files.check(); err != nil {
 		return err
 	}
-	tx, err := db.sql.BeginTx(ctx, options)
+	conn, err := db.sql.Conn(ctx)
 	if err != nil {
+		return err
+	}
+	defer func() { _ = conn.Close() }()
+	tx := &transaction{conn: conn}
+	if tx.Tx, err = conn.BeginTx(ctx, options); err != nil {
 		return err
 	}
 	if options != snapshot && db.beginWrite != "" {
@@ -125,7 +136,7 @@ type execution func(ctx context.Context, args ...any) (sql.Result, error)
 
 // statement readies a query that tx will run many times. Use it in place of PrepareContext, whose
 // statements outlive the transaction in PostgreSQL, where a pooler then lends the session to others.
-func (db *DB) statement(ctx context.Context, tx *sql.Tx, query string) (execution, error) {
+func (db *DB) statement(ctx context.Context, tx *transaction, query string) (execution, error) {
 	if db.dialect != sqlite {
 		return func(ctx context.Context, args ...any) (sql.Result, error) { return tx.ExecContext(ctx, query, args...) }, nil
 	}

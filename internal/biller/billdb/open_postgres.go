@@ -47,6 +47,14 @@ func (db *DB) openPostgres(ctx context.Context, dsn string, writer bool) error {
 	return db.findTables(ctx, writer)
 }
 
+// copyIn adds a table's rows in one round trip. The server stores the first while the last are being sent.
+func copyIn(ctx context.Context, tx *transaction, t *table) error {
+	return tx.conn.Raw(func(conn any) error {
+		_, err := conn.(*stdlib.Conn).Conn().CopyFrom(ctx, pgx.Identifier{t.name}, t.columns, pgx.CopyFromRows(t.rows))
+		return err
+	})
+}
+
 func namesSeveralServers(config *pgx.ConnConfig) bool {
 	return slices.ContainsFunc(config.Fallbacks, func(other *pgconn.FallbackConfig) bool {
 		return other.Host != config.Host || other.Port != config.Port

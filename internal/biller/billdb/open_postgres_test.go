@@ -1,9 +1,13 @@
 package billdb
 
 import (
-	"database/sql"
+	"context"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/stdlib"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -15,7 +19,7 @@ func TestAReadOnlySessionIsNotKept(t *testing.T) {
 	db := testkit.Must(Open(t.Context(), url+"&application_name=tally"))
 	defer db.Close()
 	write := func() error {
-		return db.transact(t.Context(), nil, func(tx *sql.Tx) error {
+		return db.transact(t.Context(), nil, func(tx *transaction) error {
 			_, err := tx.ExecContext(t.Context(), "UPDATE biller SET version = version")
 			return err
 		})
@@ -28,4 +32,39 @@ func TestAReadOnlySessionIsNotKept(t *testing.T) {
 	})
 	testkit.Must(admin.Exec(t.Context(), "ALTER DATABASE postgres RESET default_transaction_read_only"))
 	testkit.Check(t, write())
+}
+
+func TestAStandbyEndsABillerThatFrozeInTheMiddleOfItsRows(t *testing.T) {
+	_, url := billingtest.Postgres(t)
+	frozen, standby, hasty := openNew(t, url), openNew(t, url), *postgres
+	hasty.breakLock = strings.Replace(hasty.breakLock, "30s", "0.2s", 1)
+	standby.dialect = &hasty
+	session := load(t, standby)
+	copying, thaw, failed := make(chan struct{}), make(chan struct{}), make(chan error)
+	go func() {
+		failed <- frozen.transact(t.Context(), nil, func(tx *transaction) error {
+			if _, err := tx.ExecContext(t.Context(), "UPDATE biller SET closed_through = 1"); err != nil {
+				return err
+			}
+			return tx.conn.Raw(func(conn any) error {
+				_, err := conn.(*stdlib.Conn).Conn().CopyFrom(t.Context(), pgx.Identifier{"sheets"}, sheetTable().columns, pgx.CopyFromFunc(func() ([]any, error) {
+					close(copying)
+					<-thaw
+					return nil, nil
+				}))
+				return err
+			})
+		})
+	}()
+	<-copying
+	try := func(patience time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		return session.Write(ctx, hour(0))
+	}
+	first, second := try(time.Second), try(20*time.Second)
+	close(thaw)
+	if thawed := <-failed; first == nil || second != nil || thawed == nil {
+		t.Fatalf("the standby's tries gave %v and %v, and the frozen biller's %v", first, second, thawed)
+	}
 }

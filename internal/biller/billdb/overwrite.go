@@ -2,7 +2,6 @@ package billdb
 
 import (
 	"context"
-	"database/sql"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -108,7 +107,7 @@ func (h *heldFiles) checkContent() error {
 }
 
 // countCommit adds tx to the count. It would take 68 years at a commit a second to run out.
-func (h *heldFiles) countCommit(ctx context.Context, tx *sql.Tx) error {
+func (h *heldFiles) countCommit(ctx context.Context, tx *transaction) error {
 	if h == nil {
 		return nil
 	}

@@ -1,7 +1,6 @@
 package billdb
 
 import (
-	"database/sql"
 	"errors"
 	"os"
 	"os/exec"
@@ -15,7 +14,7 @@ func TestABackupThatIsCopiedOverTheOpenFileIsRefusedUntilItIsRestoredWhole(t *te
 	path, backup := filepath.Join(t.TempDir(), "bills.db"), filepath.Join(t.TempDir(), "backup.db")
 	db := testkit.Must(Open(t.Context(), path))
 	write := func(statement string) error {
-		return db.transact(t.Context(), nil, func(tx *sql.Tx) error {
+		return db.transact(t.Context(), nil, func(tx *transaction) error {
 			_, err := tx.ExecContext(t.Context(), statement)
 			return err
 		})
@@ -47,7 +46,7 @@ func TestABackupThatIsCopiedOverTheFileOfAKilledBillerIsRefused(t *testing.T) {
 	db := testkit.Must(Open(t.Context(), path))
 	defer db.Close()
 	write := func(statement string) {
-		testkit.Check(t, db.transact(t.Context(), nil, func(tx *sql.Tx) error {
+		testkit.Check(t, db.transact(t.Context(), nil, func(tx *transaction) error {
 			_, err := tx.ExecContext(t.Context(), statement)
 			return err
 		}))

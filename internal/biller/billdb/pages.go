@@ -12,7 +12,7 @@ import (
 )
 
 func pageTable(pages []history.Page) *table {
-	t := &table{name: "pages"}
+	t := &table{name: "pages", columns: []string{"file", "last", "data"}}
 	for _, page := range pages {
 		t.add(page.File, page.Last, page.Data)
 	}
@@ -30,7 +30,7 @@ type pageStore struct {
 func (db *DB) Pages(ctx context.Context) history.Store { return pageStore{ctx, db, db.sql} }
 
 func (p pageStore) Put(pages []history.Page) error {
-	return p.db.insert(p.ctx, p.querier.(*sql.Tx), pageTable(pages))
+	return p.db.insert(p.ctx, p.querier.(*transaction), pageTable(pages))
 }
 
 func (p pageStore) Scan(file, from int64, limit int) ([]history.Page, error) {
@@ -66,7 +66,7 @@ func (db *DB) Explain(ctx context.Context, options billing.Options, tenant strin
 	if db.released {
 		return nil, fmt.Errorf("%w until `plimsoll tally` has upgraded it", ErrNoHistory)
 	}
-	err = db.transact(ctx, snapshot, func(tx *sql.Tx) error {
+	err = db.transact(ctx, snapshot, func(tx *transaction) error {
 		_, checkpoints, err := check(ctx, tx)
 		if err != nil {
 			return err

@@ -2,7 +2,6 @@ package billdb
 
 import (
 	"context"
-	"database/sql"
 	"fmt"
 	"slices"
 	"time"
@@ -28,7 +27,7 @@ func (p *Pin) Window() time.Duration { return time.Duration(p.WindowSeconds) * t
 // Pin records want if the database is new, and otherwise checks that it bills the same cells and
 // window. It returns the pin in force.
 func (db *DB) Pin(ctx context.Context, want Pin) (have Pin, err error) {
-	err = db.transact(ctx, nil, func(tx *sql.Tx) error {
+	err = db.transact(ctx, nil, func(tx *transaction) error {
 		if _, err := tx.ExecContext(ctx, "UPDATE biller SET pin = $1 WHERE pin = ''", jsonText(want)); err != nil {
 			return err
 		}

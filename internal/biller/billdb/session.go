@@ -42,6 +42,7 @@ type Session struct {
 	early       core.SavedEarly    // when it was loaded
 	named       map[int]event.Time // likewise: the end of the last window with names, by slot
 	byTenant    bool               // as in Closed
+	timedOut    bool               // whether the last commit did
 	drafts      map[event.Time]uint64
 }
 
@@ -51,7 +52,7 @@ var ErrOvertaken = errors.New("the database has changed under this biller, as wh
 // Load reads the state to resume from.
 func (db *DB) Load(ctx context.Context) (*Session, error) {
 	s := &Session{db: db, name: rand.Text()}
-	err := db.transact(ctx, snapshot, func(tx *sql.Tx) (err error) {
+	err := db.transact(ctx, snapshot, func(tx *transaction) (err error) {
 		if s.head, s.checkpoints, err = check(ctx, tx); err != nil {
 			return err
 		}
@@ -103,7 +104,7 @@ func (s *Session) Base() *core.Checkpoint {
 // Rewind drops the checkpoints after the base. See core.ErrRewind.
 func (s *Session) Rewind(ctx context.Context) error {
 	base := s.Base()
-	err := s.commit(ctx, s.head, func(tx *sql.Tx) error {
+	err := s.commit(ctx, s.head, func(tx *transaction) error {
 		_, err := tx.ExecContext(ctx, "DELETE FROM checkpoints WHERE as_of <> $1", int64(base.AsOf))
 		return err
 	})
@@ -116,11 +117,14 @@ func (s *Session) Rewind(ctx context.Context) error {
 var errCommitted = errors.New("an earlier try was committed")
 
 // commit does work in a transaction that replaces the head, unless someone else has.
-func (s *Session) commit(ctx context.Context, next head, work func(*sql.Tx) error) error {
+func (s *Session) commit(ctx context.Context, next head, work func(*transaction) error) error {
 	const swap = `UPDATE biller SET closed_through = $1, first_window = $2, tenants = $3, commit_number = $4, writer = $5
 		WHERE commit_number = $6 AND writer = $7 AND NOT EXISTS (SELECT 1 FROM windows WHERE window_start >= $8)`
 	next.commitNumber, next.writer = s.commitNumber+1, s.name
-	err := s.db.transact(ctx, nil, func(tx *sql.Tx) error {
+	if s.timedOut && s.db.breakLock != "" {
+		_, _ = s.db.sql.ExecContext(ctx, s.db.breakLock) // if it is not allowed, the commit can only wait
+	}
+	err := s.db.transact(ctx, nil, func(tx *transaction) error {
 		result, err := tx.ExecContext(ctx, swap, int64(next.closedThrough), int64(next.firstWindow), next.tenants, next.commitNumber, next.writer,
 			s.commitNumber, s.writer, int64(s.closedThrough))
 		if err != nil {
@@ -140,6 +144,7 @@ func (s *Session) commit(ctx context.Context, next head, work func(*sql.Tx) erro
 		}
 		return ErrOvertaken
 	})
+	s.timedOut = err != nil && ctx.Err() != nil
 	if err != nil && !errors.Is(err, errCommitted) {
 		return err
 	}
@@ -185,7 +190,7 @@ func contradiction(format string, args ...any) error {
 
 // Check refuses a database whose tables are not of one moment.
 func (db *DB) Check(ctx context.Context) error {
-	return db.transact(ctx, snapshot, func(tx *sql.Tx) (err error) {
+	return db.transact(ctx, snapshot, func(tx *transaction) (err error) {
 		if db.released {
 			return checkReleased(ctx, tx)
 		}

@@ -32,7 +32,9 @@ func (d *directory) load(ctx context.Context, q querier, window time.Duration) e
 }
 
 // begin forgets the additions of a transaction that failed.
-func (d *directory) begin() { d.added, d.rows = map[string]int32{}, table{name: "tenants"} }
+func (d *directory) begin() {
+	d.added, d.rows = map[string]int32{}, table{name: "tenants", columns: []string{"number", "sheet", "name"}}
+}
 
 // finish keeps those of one that was committed.
 func (d *directory) finish() {

@@ -20,7 +20,7 @@ import (
 const releasedVersion = 2
 
 // upgrade turns format 2 into the present one, unless a biller that started at the same time has.
-func (db *DB) upgrade(ctx context.Context, tx *sql.Tx) error {
+func (db *DB) upgrade(ctx context.Context, tx *transaction) error {
 	if db.lockSchema != "" { // before any table's lock, which a rival would hold while it waited
 		if _, err := tx.ExecContext(ctx, db.lockSchema); err != nil {
 			return err
@@ -72,7 +72,7 @@ func checkReleased(ctx context.Context, q querier) error {
 	return err
 }
 
-func (db *DB) upgradeState(ctx context.Context, tx *sql.Tx, pin Pin, closedThrough event.Time) error {
+func (db *DB) upgradeState(ctx context.Context, tx *transaction, pin Pin, closedThrough event.Time) error {
 	const memory = 256 << 20
 	resume, err := resumeBy(ctx, tx, event.MaxTime)
 	if err != nil {
@@ -109,7 +109,7 @@ func blobs(ctx context.Context, q querier, query string) iter.Seq2[[]byte, error
 }
 
 // upgradeSheets deals every row to its tenant's sheet.
-func (db *DB) upgradeSheets(ctx context.Context, tx *sql.Tx, pin Pin) error {
+func (db *DB) upgradeSheets(ctx context.Context, tx *transaction, pin Pin) error {
 	var d directory
 	if err := d.load(ctx, tx, pin.Window()); err != nil {
 		return err
@@ -122,7 +122,7 @@ func (db *DB) upgradeSheets(ctx context.Context, tx *sql.Tx, pin Pin) error {
 		if err != nil {
 			return err
 		}
-		sheets := table{name: "sheets"}
+		sheets := sheetTable()
 		d.deal(len(old.lines),
 			func(i int) string { return unescaper.Replace(old.lines[i][0]) },
 			func(sheet []byte, i int) []byte { return old.lines[i].append(beginLine(sheet)) },
