@@ -32,5 +32,5 @@ connected at once had shared an epoch, and one could be cut off and destroyed un
 needs a new epoch. And that the model would come first: the code was written while its neighbours were free, and `model/runs.pml` after it. The model found no fault in the design, and
 three in my own statement of what leaves no trace.
 
-**The price.** A clone of a running process, and a fork that 0.1 had not finished with, now lose events that the search could have saved, though never unseen. One narrow case
-could be unseen: two unfinished 0.1 forks that both carry their events under new epochs at the same moment.
+**The price.** A clone of a running process, and a fork that 0.1 had not finished with, lost events that the search could have saved. We thought that only one narrow case
+could be unseen, and were wrong. [A smaller comparison](196-when-two-events-have-one-name.md) has since come back for those.

@@ -50,6 +50,9 @@ runRules=(
   "MOVE_UNBILLED P7 -DRECOVER=1 -DFAULTS=1"
 )
 
+# For clones.pml.
+cloneRules=("COMPARE KEPT" "NAME_FROM_EVENT ONCE")
+
 # And for grants.pml.
 grantSizes=("-DEVENTS=2" "-DEVENTS=1 -DLAST=3")
 grantRules=(
@@ -111,17 +114,18 @@ breaks() {
 case "${1:-all} $#" in
 "size 4") holds "${@:2}" ;;
 "trace 2")
-  for rule in "${rules[@]}" "${runRules[@]}" "${grantRules[@]}"; do
+  for rule in "${rules[@]}" "${runRules[@]}" "${cloneRules[@]}" "${grantRules[@]}"; do
     read -r name promise size <<<"$rule"
     [ "$name" = "$2" ] || continue
     order=-DBFS
     [[ " ${rules[*]} " == *" $rule "* ]] || model=runs.pml
     [[ " ${grantRules[*]} " != *" $rule "* ]] || model=grants.pml
+    [[ " ${cloneRules[*]} " != *" $rule "* ]] || model=clones.pml
     breaks $rule
     spin -DNO_"$name" -DONLY="$promise" $size -t -T "$model" | sed '/assertion violated/q'
     exit
   done
-  echo "unknown rule $2; use one of: ${rules[*]%% *} ${runRules[*]%% *} ${grantRules[*]%% *}" >&2 && exit 2
+  echo "unknown rule $2; use one of: ${rules[*]%% *} ${runRules[*]%% *} ${cloneRules[*]%% *} ${grantRules[*]%% *}" >&2 && exit 2
   ;;
 "all 0")
   start() {
@@ -133,6 +137,9 @@ case "${1:-all} $#" in
   model=runs.pml
   for size in "${runSizes[@]}"; do start exhaust "runs $size" $size; done
   for rule in "${runRules[@]}"; do start breaks $rule; done
+  model=clones.pml
+  start exhaust clones
+  for rule in "${cloneRules[@]}"; do start breaks $rule; done
   model=grants.pml
   for size in "${grantSizes[@]}"; do start exhaust "grants $size" $size; done
   for rule in "${grantRules[@]}"; do start breaks $rule; done

@@ -20,6 +20,7 @@ type source struct {
 func (s source) Identity() (feed.Identity, error) {
 	// In this order, so that the verdict is no older than the identity.
 	id := s.server.identity()
+	id.LogCurrent = s.Serving() == nil
 	return id, s.server.serving()
 }
 

@@ -102,7 +102,8 @@ type Branch struct {
 // Verified is a position that the store has acknowledged and the journal has checked.
 type Verified struct {
 	Position
-	Life uint64 `json:"life,string"` // of the cell that did
+	Life  uint64 `json:"life,string"`    // of the cell that did
+	Index uint64 `json:"index,omitzero"` // the epoch's later events are in later entries of its log
 }
 
 // mark is what changes about once a second. An older mark is always safe to fall back on, except

@@ -98,29 +98,45 @@ func (j *Journal) Meet(life uint64) error {
 	if state.Enrolment.Met.Life == life {
 		return nil
 	}
-	state.Enrolment.Met = Verified{j.Saved(), life}
+	state.Enrolment.Met = Verified{Position: j.Saved(), Life: life}
 	return j.setState(state)
 }
 
-// Dispute takes it that another copy may have given some events' names to other events. These can
-// neither be trusted to have landed nor be sent under new names, as a third copy may have them under
-// the old. So they are never sent, and get names that the store will come to owe. The journal goes on
-// in a new run. No commit job may be under way.
+// Rename changes some events' names in every epoch that has them. The journal goes on in a new run,
+// as another copy may be in the present one. No commit job may be under way.
+func (j *Journal) Rename(renamings []runs.Renaming) error { return j.rename(j.state, renamings) }
+
+func (j *Journal) rename(state State, renamings []runs.Renaming) error {
+	run, err := j.newRun()
+	if err != nil {
+		return err
+	}
+	state.Enrolment.Runs = state.Enrolment.Runs.Begin(run, j.Saved().Seq)
+	state.Past = slices.Clone(state.Past)
+	for _, r := range renamings {
+		state.Enrolment.Runs = state.Enrolment.Runs.Rename(r)
+		for i := range state.Past {
+			past := &state.Past[i].Enrolment
+			past.Runs = past.Runs.Rename(r)
+		}
+	}
+	return j.setState(state)
+}
+
+// Dispute takes it that another copy may have given some events' names to other events, and that nothing
+// can show which. These can neither be trusted to have landed nor be sent under new names, as a third copy
+// may have them under the old. So they are never sent, and get names that the store will come to owe.
+// No commit job may be under way.
 func (j *Journal) Dispute(doubt runs.Range) error {
 	owed, err := j.newRun()
 	if err != nil {
 		return err
 	}
-	run, err := j.newRun()
-	if err != nil {
-		return err
-	}
 	state := j.state
 	e := &state.Enrolment
-	e.Runs = e.Runs.Rename(doubt, owed).Begin(run, j.Saved().Seq)
 	e.Disputed = e.Disputed.With(runs.Between(doubt.After, doubt.Through))
 	e.Shared = new(doubt.After)
-	return j.setState(state)
+	return j.rename(state, e.Runs.Renamings(doubt, owed, 0))
 }
 
 // named returns the state with a table for each epoch from before there were runs.

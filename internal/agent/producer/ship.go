@@ -17,6 +17,7 @@ import (
 
 const (
 	welcomeTimeout = 2 * time.Second // for each word before the welcome; a slow link gets more
+	frameTimeout   = 5 * time.Second // of a comparison, and for its connection
 	logAfter       = time.Second     // finding the leader takes a few tries
 	logEvery       = 30 * time.Second
 )
@@ -41,7 +42,12 @@ func (p *Producer) ship() {
 	for p.ctx.Err() == nil {
 		var attempt shipper.Attempt
 		p.locked(func() { attempt = p.shipper.Connect(p.cfg.Clock.Now()) })
-		err := p.converse(connections, dialer, attempt)
+		var err error
+		if attempt.Read != nil {
+			err = p.compare(connections, attempt)
+		} else {
+			err = p.converse(connections, dialer, attempt)
+		}
 		var wait time.Duration
 		var before shipper.Status
 		p.locked(func() {
@@ -67,6 +73,27 @@ func (p *Producer) ship() {
 		}
 		clock.Sleep(p.ctx, wait)
 	}
+}
+
+// compare streams the host's part of the log to the shipper, and returns why that ended.
+func (p *Producer) compare(connections context.Context, attempt shipper.Attempt) error {
+	ctx, cancel := context.WithCancel(connections)
+	defer cancel()
+	dialing, stop := context.WithTimeout(ctx, frameTimeout)
+	defer stop()
+	conn, err := p.cfg.Net.Dial(dialing, attempt.Addr, wire.ReadService)
+	if err != nil {
+		return err
+	}
+	closeWith(ctx, conn)
+	for err = conn.Send(attempt.Read); err == nil; {
+		var frame wire.ReadFrame
+		if err := errors.Join(conn.SetReadDeadline(time.Now().Add(frameTimeout)), conn.Recv(&frame)); err != nil {
+			return fmt.Errorf("comparing the journal with the cell's log: %w", err)
+		}
+		err = p.exclusively(ctx, func() error { return p.shipper.Compare(&frame) })
+	}
+	return err
 }
 
 // converse runs one connection, and returns why it ended.

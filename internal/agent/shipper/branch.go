@@ -12,21 +12,21 @@ import (
 
 // findings is a wire.Findings: what the cell knows of the welcomed epoch's events.
 type findings struct {
-	life                        uint64
-	watermark, published        event.Time
-	sealedBefore, billedBefore  event.Time
-	landed, billed, untraceable runs.Ranges
-	words                       []*wire.Word
-	unconfirmed, forked         bool
-	held                        []*wire.HeldTenant
-	partlyBilled                []*wire.PartlyBilled
+	life                       uint64
+	watermark, published       event.Time
+	sealedBefore, billedBefore event.Time
+	landed, billed             runs.Ranges
+	words                      []*wire.Word
+	unconfirmed, forked        bool
+	held                       []*wire.HeldTenant
+	partlyBilled               []*wire.PartlyBilled
 }
 
 func findingsOf(f *wire.Findings) findings {
 	return findings{
 		life: f.GetLife(), watermark: event.Time(f.GetWatermark()), published: event.Time(f.GetPublished()),
 		sealedBefore: event.Time(f.GetSealedBefore()), billedBefore: event.Time(f.GetBilledBefore()),
-		landed: runs.RangesOf(f.GetLanded()), billed: runs.RangesOf(f.GetBilled()), untraceable: runs.RangesOf(f.GetUntraceable()),
+		landed: runs.RangesOf(f.GetLanded()), billed: runs.RangesOf(f.GetBilled()),
 		words: f.GetWords(), unconfirmed: f.GetUnconfirmed(), forked: f.GetForked(),
 		held: f.GetHeld(), partlyBilled: f.GetPartlyBilled(),
 	}

@@ -2,7 +2,6 @@ package shipper
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -317,32 +316,5 @@ func TestP1ACloneThatIsCutOffAndDestroyedHoldsTheWatermark(t *testing.T) {
 		if w.run(10 * time.Second); w.store.watermark > unsent.Time {
 			t.Fatalf("copy %d: the watermark has passed a saved event, and no loss was declared", destroyed)
 		}
-	}
-}
-
-// A snapshot of a machine with its memory goes on in the same run, so two events can have one name.
-func TestP1ACloneOfARunningProcessLosesNothingUnseen(t *testing.T) {
-	for _, own := range []int{2, 3, 5} {
-		w, m := newWorld(t, 1)
-		m.goAway()
-		image := m.fs.Clone()
-		w.entropy = rand.NewChaCha8([32]byte{9})
-		m.reboot()
-		w.entropy = rand.NewChaCha8([32]byte{9}) // so it draws the same run
-		clone := w.add(image)
-		clone.cut = true
-		m.save(3)
-		m.cut = false
-		w.run(time.Second)
-		names := clone.save(own)
-		clone.cut = false
-		w.run(3 * time.Second)
-		clone.save(1)
-		m.save(4)
-		w.run(3 * time.Second)
-		w.wantAllLanded(names...)
-		w.wantOneLoss()
-		w.run(time.Second)
-		w.wantCurrentWatermark()
 	}
 }

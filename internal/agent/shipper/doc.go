@@ -13,13 +13,14 @@
 //	connecting  the hello has yet to be answered
 //	shipping    events go out in order, up to a limit that the welcome set
 //	stalled     nothing goes out but a report that says why, until the next handshake
+//	comparing   in place of a hello, the host reads what a copy has landed under its names (package compare)
 //	left        the journal is sealed, has landed, and is out of the minimum
 //
 // # Invariants
 //
 // Every event has one name for good (package runs), and the hello lists the journal's names. The
 // store answers with a role and with the events that have landed, and itself refuses a name twice.
-// So the shipper never compares events. It keeps these:
+// The shipper keeps these:
 //
 //  1. Only the owner of an epoch sends a bound or a seal.
 //  2. An event is sent under an epoch only if it can be read, and is not earlier than the landed bound.

@@ -23,12 +23,18 @@ var agentVersion = release.Version()
 type Attempt struct {
 	Addr  string
 	Hello *wire.Up
+	// Read stands in place of Hello while the journal is being compared. Its frames go to Compare.
+	Read *wire.ReadRequest
 	// Patience is how long to wait for the connection before another replica is tried.
 	Patience time.Duration
 }
 
 // Connect begins an attempt.
 func (s *Shipper) Connect(now clock.Now) Attempt {
+	if s.comparison != nil {
+		s.state = comparing
+		return Attempt{Addr: s.current, Read: s.comparison.Request, Patience: s.dialPatience()}
+	}
 	s.helloAt = now.Boot
 	state := s.own.State()
 	hello := &wire.Hello{
@@ -83,6 +89,9 @@ func (s *Shipper) refused(r *wire.Refusal) error {
 		return cmp.Or(s.withdrawPlan(), fmt.Errorf("%s: %w", r.Message, ErrReconnect))
 	case wire.RefusalKind_REFUSAL_RENUMBER:
 		s.own.Flush()
+		if err := s.checkNames(r.Findings, journal.Position{}); err != nil {
+			return err
+		}
 		s.findings = findingsOf(r.Findings)
 		return s.branch(errors.New(r.Message), false)
 	case wire.RefusalKind_REFUSAL_DENIED, wire.RefusalKind_REFUSAL_BAD_BATCH:
@@ -106,7 +115,10 @@ func (s *Shipper) Disconnected(cause error, now clock.Now) time.Duration {
 	if s.state == left {
 		return 0
 	}
-	welcomed := s.state != connecting
+	if s.state == comparing {
+		s.comparison = nil
+	}
+	welcomed := s.welcomed()
 	s.session = session{j: s.own}
 	s.problem = cause.Error()
 	if stray := s.roster.Stray(); stray != nil && !welcomed && !errors.Is(cause, roster.ErrForeign) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/compare"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -47,6 +48,7 @@ const (
 	connecting state = iota
 	shipping
 	stalled
+	comparing
 	left
 )
 
@@ -56,7 +58,9 @@ type Shipper struct {
 	opt Options
 	route
 	session
-	patience patience
+	patience   patience
+	compared   compare.Memory
+	comparison *compare.Comparison // the next attempt makes it
 
 	bound    event.Time // the landed one
 	stranded []event.Epoch
@@ -235,7 +239,7 @@ func (s *Shipper) landed(st *wire.Standing) {
 	if s.owner {
 		s.j.RaiseFloor(s.bound)
 	}
-	s.j.Landed(journal.Verified{Position: position(st), Life: s.life})
+	s.j.Landed(journal.Verified{Position: position(st), Life: s.life, Index: st.Index})
 }
 
 // Waiting reports whether saved events have not been sent, so that a message from the store may

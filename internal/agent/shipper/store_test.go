@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -34,6 +35,7 @@ type testStore struct {
 	landed    map[string]landing // by sandbox, which the tests make unique
 	billed    map[string]landing // in the earlier life
 	bills     runs.Set
+	log       []*wire.Logged // the entries with batches that have not expired
 }
 
 type landing struct {
@@ -47,6 +49,7 @@ type survivor struct {
 	checkpoint []byte
 	index      uint64
 	landed     map[string]landing
+	log        []*wire.Logged
 }
 
 func newStore(w *world) *testStore {
@@ -69,12 +72,13 @@ func (s *testStore) restore(from survivor) {
 	s.core = intake.New(intake.Config{Retain: 24 * time.Hour, Replicas: func() []string { return []string{"a"} }})
 	testkit.Check(s.t, s.core.Restore(s.id, from.index, from.checkpoint))
 	s.index, s.landed, s.watermark = from.index, maps.Clone(from.landed), s.ledger().Watermark()
+	s.log = slices.Clone(from.log)
 	s.core.Lead(s.id.Life, clock.Now{Wall: s.now()})
 	s.commit()
 }
 
 func (s *testStore) survivor() survivor {
-	return survivor{s.core.Checkpoint(), s.index, maps.Clone(s.landed)}
+	return survivor{s.core.Checkpoint(), s.index, maps.Clone(s.landed), slices.Clone(s.log)}
 }
 
 // recover begins a life from an old disk. The biller had closed every sealed window.
@@ -164,9 +168,19 @@ func (s *testStore) commit() {
 		s.check(e)
 		s.transcript.entry(e)
 		s.index++
+		if len(e.Batches) > 0 {
+			s.log = append(s.log, &wire.Logged{Index: s.index, Entry: data})
+		}
 		s.core.Apply(s.index, s.id.Life, data, s.clock())
 		s.watermark = event.Time(e.Watermark)
 	}
+}
+
+// read answers a request of the read service with one frame.
+func (s *testStore) read(request *wire.ReadRequest) *wire.ReadFrame {
+	from := testkit.Must(cell.ParseCursor(request.Cursor)).Index
+	entries := slices.DeleteFunc(slices.Clone(s.log), func(l *wire.Logged) bool { return l.Index < from })
+	return &wire.ReadFrame{Life: s.id.Life, Entries: entries, Done: true}
 }
 
 func (s *testStore) check(e *wire.Entry) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/compare"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
@@ -99,10 +100,16 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 	if err := s.meetRecovery(); err != nil {
 		return err
 	}
-	if err := s.checkNames(w, st); err != nil {
-		return err
-	}
 	at := position(st)
+	var agreed journal.Position
+	if w.Agrees {
+		agreed = at
+	}
+	if s.j == s.own {
+		if err := s.checkNames(w.Findings, agreed); err != nil {
+			return err
+		}
+	}
 	if s.finished(w, st) {
 		if w.Agrees {
 			s.landed(st)
@@ -143,44 +150,32 @@ func (s *Shipper) begin(w *wire.Welcome, now clock.Now) error {
 	return fmt.Errorf("epoch %d has begun: %w", w.Epoch, ErrReconnect)
 }
 
-// checkNames disputes the events whose names may also be those of others. That takes a journal from
-// before there were runs, or a clone of a running process.
-func (s *Shipper) checkNames(w *wire.Welcome, st *wire.Standing) error {
-	if s.j != s.own {
-		return nil
+// checkNames ends the connection unless the events that the findings take for landed are the journal's own.
+func (s *Shipper) checkNames(f *wire.Findings, agreed journal.Position) (err error) {
+	s.comparison, err = s.compared.Begin(s.own, f, agreed)
+	if s.comparison != nil {
+		return fmt.Errorf("another copy has landed events with this journal's names, and they must be compared: %w", ErrReconnect)
 	}
-	doubt, err := s.ambiguous(w, st)
-	doubt = doubt.With(s.findings.untraceable)
-	if err != nil || len(doubt) == 0 {
-		return err
+	if errors.Is(err, compare.ErrRenamed) {
+		return fmt.Errorf("%w: %w", err, ErrReconnect)
 	}
-	saved := s.j.Saved().Seq
-	runEnd := s.j.State().Enrolment.Runs.RunEnd(doubt[len(doubt)-1].Through) // the other copy may land more of it
-	disputed := runs.Range{After: min(doubt[0].After, saved), Through: min(runEnd, saved)}
-	why := fmt.Errorf("the events after %d cannot be told from those of another copy: %w", disputed.After, ErrReconnect)
-	return cmp.Or(s.j.Dispute(disputed), why)
+	return err
 }
 
-// ambiguous returns the events whose names have landed, though perhaps for other events.
-func (s *Shipper) ambiguous(w *wire.Welcome, st *wire.Standing) (runs.Ranges, error) {
-	at, verified, saved := position(st), s.j.Verified().Seq, s.j.Saved().Seq
-	unchecked := s.findings.landed.Within(runs.Between(verified, runs.End))
-	if s.findings.landed.Has(saved + 1) { // the present run goes on elsewhere too
-		return unchecked.With(runs.Between(saved, saved+1)), nil
+// Compare takes a frame of a comparing attempt. It returns an error once that is over, however it went.
+// No commit job may be under way.
+func (s *Shipper) Compare(frame *wire.ReadFrame) error {
+	s.own.Flush()
+	over, err := s.comparison.Take(frame)
+	switch {
+	case !over:
+		return nil
+	case err == nil:
+		return fmt.Errorf("the journal has been compared with the log: %w", ErrReconnect)
+	case errors.Is(err, compare.ErrRenamed):
+		return fmt.Errorf("%w: %w", err, ErrReconnect)
 	}
-	if w.Agrees {
-		probe, err := s.j.Probe(at.Seq)
-		if err != nil {
-			return nil, err
-		}
-		if probe.Known && probe.Sum != at.Sum {
-			return runs.Between(min(verified, at.Seq-1), at.Seq), nil
-		}
-		unchecked = unchecked.Without(runs.Between(0, at.Seq))
-	}
-	// One run stands for a whole epoch of version 1, however its copies differed.
-	e := s.j.State().Enrolment
-	return unchecked.Within(e.Runs.Of(runs.Derived(e.JournalID, ""))), nil
+	return err
 }
 
 // finished reports whether the journal is sealed, its epoch has left, and nothing of it is missing.

@@ -156,7 +156,12 @@ func (m *machine) hangUp() {
 }
 
 func (m *machine) connect() {
-	hello := m.s.Connect(m.now()).Hello.Hello
+	attempt := m.s.Connect(m.now())
+	if attempt.Read != nil {
+		m.check(m.s.Compare(m.store.read(attempt.Read)))
+		return
+	}
+	hello := attempt.Hello.Hello
 	m.transcript.hello(m, hello)
 	m.session = m.store.core.Open(hello, "h", func(down *wire.Down) { m.downs = append(m.downs, down) }, m.store.clock())
 	m.store.hurry(4 * time.Millisecond)

@@ -172,11 +172,6 @@ func (t Table) Splice(tail Table) Table {
 	return slices.Concat(kept, tail)
 }
 
-// Rename returns the table with some events named as the first of another run.
-func (t Table) Rename(seqs Range, run ID) Table {
-	return t.Splice(Table{{Run: run, After: seqs.After}}).Splice(t.From(seqs.Through))
-}
-
 // RunEnd is the last event of the span that holds the one at seq.
 func (t Table) RunEnd(seq event.Seq) event.Seq { return t.Seqs(max(t.spanAfter(seq-1), 0)).Through }
 

@@ -32,6 +32,9 @@ type ReadRequest struct {
 	Follow bool `protobuf:"varint,4,opt,name=follow,proto3" json:"follow,omitempty"`
 	// Only this host's batches and notices.
 	Host string `protobuf:"bytes,5,opt,name=host,proto3" json:"host,omitempty"`
+	// A host is comparing its journal with them. A recovered cell serves that even while it serves no
+	// readers, since its watermark may wait for this host. Watermarks in the answer mean nothing.
+	Compare bool `protobuf:"varint,6,opt,name=compare,proto3" json:"compare,omitempty"`
 	// If either is set, batches with no such event may give way to landings that have only a count.
 	Tenant  []byte `protobuf:"bytes,7,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Sandbox []byte `protobuf:"bytes,8,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
@@ -107,6 +110,13 @@ func (x *ReadRequest) GetHost() string {
 		return x.Host
 	}
 	return ""
+}
+
+func (x *ReadRequest) GetCompare() bool {
+	if x != nil {
+		return x.Compare
+	}
+	return false
 }
 
 func (x *ReadRequest) GetTenant() []byte {
@@ -445,17 +455,18 @@ var File_read_proto protoreflect.FileDescriptor
 const file_read_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"read.proto\x12\bplimsoll\x1a\ventry.proto\"\xe6\x01\n" +
+	"read.proto\x12\bplimsoll\x1a\ventry.proto\"\xfa\x01\n" +
 	"\vReadRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05until\x18\x03 \x01(\tR\x05until\x12\x16\n" +
 	"\x06follow\x18\x04 \x01(\bR\x06follow\x12\x12\n" +
-	"\x04host\x18\x05 \x01(\tR\x04host\x12\x16\n" +
+	"\x04host\x18\x05 \x01(\tR\x04host\x12\x18\n" +
+	"\acompare\x18\x06 \x01(\bR\acompare\x12\x16\n" +
 	"\x06tenant\x18\a \x01(\fR\x06tenant\x12\x18\n" +
 	"\asandbox\x18\b \x01(\fR\asandbox\x12\x15\n" +
 	"\x06no_ids\x18\t \x01(\bR\x05noIds\x12\x14\n" +
-	"\x05piece\x18\x14 \x01(\bR\x05pieceJ\x04\b\x06\x10\a\"\xa1\x03\n" +
+	"\x05piece\x18\x14 \x01(\bR\x05piece\"\xa1\x03\n" +
 	"\tReadFrame\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12*\n" +

@@ -1226,12 +1226,12 @@ func (x *Welcome) GetPublished() int64 {
 // Findings is what the cell knows of the events of one of a journal's epochs. Each set of seqs is
 // written as after, through, after, through, …
 type Findings struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Life      uint64                 `protobuf:"varint,1,opt,name=life,proto3" json:"life,omitempty"`
-	Watermark int64                  `protobuf:"fixed64,2,opt,name=watermark,proto3" json:"watermark,omitempty"`
-	Landed    []uint64               `protobuf:"varint,3,rep,packed,name=landed,proto3" json:"landed,omitempty"` // under any epoch
-	// A branch from before there were runs may have landed these, under other names.
-	Untraceable []uint64 `protobuf:"varint,4,rep,packed,name=untraceable,proto3" json:"untraceable,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Life        uint64                 `protobuf:"varint,1,opt,name=life,proto3" json:"life,omitempty"`
+	Watermark   int64                  `protobuf:"fixed64,2,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	Landed      []uint64               `protobuf:"varint,3,rep,packed,name=landed,proto3" json:"landed,omitempty"` // under any epoch
+	Stretches   []*Stretch             `protobuf:"bytes,14,rep,name=stretches,proto3" json:"stretches,omitempty"`  // where those are
+	OldBranches []*OldBranch           `protobuf:"bytes,15,rep,name=old_branches,json=oldBranches,proto3" json:"old_branches,omitempty"`
 	// The highest watermark of the cell's earlier lives, and the end of the windows that it sealed. Zero in its first.
 	Published    int64 `protobuf:"fixed64,10,opt,name=published,proto3" json:"published,omitempty"`
 	SealedBefore int64 `protobuf:"fixed64,5,opt,name=sealed_before,json=sealedBefore,proto3" json:"sealed_before,omitempty"`
@@ -1299,9 +1299,16 @@ func (x *Findings) GetLanded() []uint64 {
 	return nil
 }
 
-func (x *Findings) GetUntraceable() []uint64 {
+func (x *Findings) GetStretches() []*Stretch {
 	if x != nil {
-		return x.Untraceable
+		return x.Stretches
+	}
+	return nil
+}
+
+func (x *Findings) GetOldBranches() []*OldBranch {
+	if x != nil {
+		return x.OldBranches
 	}
 	return nil
 }
@@ -1369,6 +1376,145 @@ func (x *Findings) GetForked() bool {
 	return false
 }
 
+// Stretch says that the names of the journal's events after one seq and up to another have landed
+// under an epoch, following its seq landed_after.
+type Stretch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	Through       uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	LandedAfter   uint64                 `protobuf:"varint,4,opt,name=landed_after,json=landedAfter,proto3" json:"landed_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stretch) Reset() {
+	*x = Stretch{}
+	mi := &file_ship_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stretch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stretch) ProtoMessage() {}
+
+func (x *Stretch) ProtoReflect() protoreflect.Message {
+	mi := &file_ship_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
+func (*Stretch) Descriptor() ([]byte, []int) {
+	return file_ship_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Stretch) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Stretch) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Stretch) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Stretch) GetLandedAfter() uint64 {
+	if x != nil {
+		return x.LandedAfter
+	}
+	return 0
+}
+
+// OldBranch is an epoch from before there were runs. It may have the journal's events after a seq, under other names.
+type OldBranch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	Run           uint64                 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`      // of those names
+	Landed        uint64                 `protobuf:"varint,4,opt,name=landed,proto3" json:"landed,omitempty"` // how many of them
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OldBranch) Reset() {
+	*x = OldBranch{}
+	mi := &file_ship_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OldBranch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OldBranch) ProtoMessage() {}
+
+func (x *OldBranch) ProtoReflect() protoreflect.Message {
+	mi := &file_ship_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OldBranch.ProtoReflect.Descriptor instead.
+func (*OldBranch) Descriptor() ([]byte, []int) {
+	return file_ship_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *OldBranch) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *OldBranch) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *OldBranch) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *OldBranch) GetLanded() uint64 {
+	if x != nil {
+		return x.Landed
+	}
+	return 0
+}
+
 // PartlyBilled is events that were billed if their tenant's windows were closed up to a time.
 type PartlyBilled struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1380,7 +1526,7 @@ type PartlyBilled struct {
 
 func (x *PartlyBilled) Reset() {
 	*x = PartlyBilled{}
-	mi := &file_ship_proto_msgTypes[10]
+	mi := &file_ship_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1538,7 @@ func (x *PartlyBilled) String() string {
 func (*PartlyBilled) ProtoMessage() {}
 
 func (x *PartlyBilled) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[10]
+	mi := &file_ship_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1551,7 @@ func (x *PartlyBilled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartlyBilled.ProtoReflect.Descriptor instead.
 func (*PartlyBilled) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{10}
+	return file_ship_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PartlyBilled) GetLandedBefore() int64 {
@@ -1437,7 +1583,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_ship_proto_msgTypes[11]
+	mi := &file_ship_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1595,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[11]
+	mi := &file_ship_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1608,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{11}
+	return file_ship_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Standing) GetSeq() uint64 {
@@ -1514,7 +1660,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_ship_proto_msgTypes[12]
+	mi := &file_ship_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1672,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[12]
+	mi := &file_ship_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1685,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{12}
+	return file_ship_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Refusal) GetKind() RefusalKind {
@@ -1685,12 +1831,13 @@ const file_ship_proto_rawDesc = "" +
 	"\bfindings\x18\f \x01(\v2\x12.plimsoll.FindingsR\bfindings\x12\x1a\n" +
 	"\bstranded\x18\r \x03(\rR\bstranded\x12(\n" +
 	"\x06grants\x18\x1e \x01(\v2\x10.plimsoll.GrantsR\x06grants\x12\x1c\n" +
-	"\tpublished\x18\x1f \x01(\x10R\tpublishedJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10\"\xbd\x03\n" +
+	"\tpublished\x18\x1f \x01(\x10R\tpublishedJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10\"\x84\x04\n" +
 	"\bFindings\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x10R\twatermark\x12\x16\n" +
-	"\x06landed\x18\x03 \x03(\x04R\x06landed\x12 \n" +
-	"\vuntraceable\x18\x04 \x03(\x04R\vuntraceable\x12\x1c\n" +
+	"\x06landed\x18\x03 \x03(\x04R\x06landed\x12/\n" +
+	"\tstretches\x18\x0e \x03(\v2\x11.plimsoll.StretchR\tstretches\x126\n" +
+	"\fold_branches\x18\x0f \x03(\v2\x13.plimsoll.OldBranchR\voldBranches\x12\x1c\n" +
 	"\tpublished\x18\n" +
 	" \x01(\x10R\tpublished\x12#\n" +
 	"\rsealed_before\x18\x05 \x01(\x10R\fsealedBefore\x12#\n" +
@@ -1700,7 +1847,17 @@ const file_ship_proto_rawDesc = "" +
 	"\rpartly_billed\x18\r \x03(\v2\x16.plimsoll.PartlyBilledR\fpartlyBilled\x12$\n" +
 	"\x05words\x18\v \x03(\v2\x0e.plimsoll.WordR\x05words\x12 \n" +
 	"\vunconfirmed\x18\b \x01(\bR\vunconfirmed\x12\x16\n" +
-	"\x06forked\x18\t \x01(\bR\x06forked\"K\n" +
+	"\x06forked\x18\t \x01(\bR\x06forked\"r\n" +
+	"\aStretch\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\x12!\n" +
+	"\flanded_after\x18\x04 \x01(\x04R\vlandedAfter\"a\n" +
+	"\tOldBranch\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x10\n" +
+	"\x03run\x18\x03 \x01(\x06R\x03run\x12\x16\n" +
+	"\x06landed\x18\x04 \x01(\x04R\x06landed\"K\n" +
 	"\fPartlyBilled\x12#\n" +
 	"\rlanded_before\x18\x01 \x01(\x10R\flandedBefore\x12\x16\n" +
 	"\x06events\x18\x02 \x03(\x04R\x06events\"\x81\x01\n" +
@@ -1762,7 +1919,7 @@ func file_ship_proto_rawDescGZIP() []byte {
 }
 
 var file_ship_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ship_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_ship_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_ship_proto_goTypes = []any{
 	(Trouble)(0),         // 0: plimsoll.Trouble
 	(Role)(0),            // 1: plimsoll.Role
@@ -1778,46 +1935,50 @@ var file_ship_proto_goTypes = []any{
 	(*Down)(nil),         // 11: plimsoll.Down
 	(*Welcome)(nil),      // 12: plimsoll.Welcome
 	(*Findings)(nil),     // 13: plimsoll.Findings
-	(*PartlyBilled)(nil), // 14: plimsoll.PartlyBilled
-	(*Standing)(nil),     // 15: plimsoll.Standing
-	(*Refusal)(nil),      // 16: plimsoll.Refusal
-	(*GrantChange)(nil),  // 17: plimsoll.GrantChange
-	(*Branch)(nil),       // 18: plimsoll.Branch
-	(*Span)(nil),         // 19: plimsoll.Span
-	(*GrantAnswer)(nil),  // 20: plimsoll.GrantAnswer
-	(*Grants)(nil),       // 21: plimsoll.Grants
-	(*HeldTenant)(nil),   // 22: plimsoll.HeldTenant
-	(*Word)(nil),         // 23: plimsoll.Word
+	(*Stretch)(nil),      // 14: plimsoll.Stretch
+	(*OldBranch)(nil),    // 15: plimsoll.OldBranch
+	(*PartlyBilled)(nil), // 16: plimsoll.PartlyBilled
+	(*Standing)(nil),     // 17: plimsoll.Standing
+	(*Refusal)(nil),      // 18: plimsoll.Refusal
+	(*GrantChange)(nil),  // 19: plimsoll.GrantChange
+	(*Branch)(nil),       // 20: plimsoll.Branch
+	(*Span)(nil),         // 21: plimsoll.Span
+	(*GrantAnswer)(nil),  // 22: plimsoll.GrantAnswer
+	(*Grants)(nil),       // 23: plimsoll.Grants
+	(*HeldTenant)(nil),   // 24: plimsoll.HeldTenant
+	(*Word)(nil),         // 25: plimsoll.Word
 }
 var file_ship_proto_depIdxs = []int32{
 	6,  // 0: plimsoll.Up.hello:type_name -> plimsoll.Hello
 	9,  // 1: plimsoll.Up.batch:type_name -> plimsoll.Batch
 	10, // 2: plimsoll.Up.report:type_name -> plimsoll.Report
 	5,  // 3: plimsoll.Up.running:type_name -> plimsoll.Running
-	17, // 4: plimsoll.Up.grants:type_name -> plimsoll.GrantChange
+	19, // 4: plimsoll.Up.grants:type_name -> plimsoll.GrantChange
 	7,  // 5: plimsoll.Hello.epochs:type_name -> plimsoll.JournalEpoch
 	8,  // 6: plimsoll.Hello.plan:type_name -> plimsoll.Plan
-	18, // 7: plimsoll.JournalEpoch.branch:type_name -> plimsoll.Branch
-	19, // 8: plimsoll.JournalEpoch.runs:type_name -> plimsoll.Span
+	20, // 7: plimsoll.JournalEpoch.branch:type_name -> plimsoll.Branch
+	21, // 8: plimsoll.JournalEpoch.runs:type_name -> plimsoll.Span
 	0,  // 9: plimsoll.Report.trouble:type_name -> plimsoll.Trouble
 	12, // 10: plimsoll.Down.welcome:type_name -> plimsoll.Welcome
-	15, // 11: plimsoll.Down.standing:type_name -> plimsoll.Standing
-	16, // 12: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
-	20, // 13: plimsoll.Down.grants:type_name -> plimsoll.GrantAnswer
+	17, // 11: plimsoll.Down.standing:type_name -> plimsoll.Standing
+	18, // 12: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
+	22, // 13: plimsoll.Down.grants:type_name -> plimsoll.GrantAnswer
 	1,  // 14: plimsoll.Welcome.role:type_name -> plimsoll.Role
 	13, // 15: plimsoll.Welcome.findings:type_name -> plimsoll.Findings
-	21, // 16: plimsoll.Welcome.grants:type_name -> plimsoll.Grants
-	22, // 17: plimsoll.Findings.held:type_name -> plimsoll.HeldTenant
-	14, // 18: plimsoll.Findings.partly_billed:type_name -> plimsoll.PartlyBilled
-	23, // 19: plimsoll.Findings.words:type_name -> plimsoll.Word
-	2,  // 20: plimsoll.Standing.state:type_name -> plimsoll.State
-	3,  // 21: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
-	13, // 22: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	23, // 16: plimsoll.Welcome.grants:type_name -> plimsoll.Grants
+	14, // 17: plimsoll.Findings.stretches:type_name -> plimsoll.Stretch
+	15, // 18: plimsoll.Findings.old_branches:type_name -> plimsoll.OldBranch
+	24, // 19: plimsoll.Findings.held:type_name -> plimsoll.HeldTenant
+	16, // 20: plimsoll.Findings.partly_billed:type_name -> plimsoll.PartlyBilled
+	25, // 21: plimsoll.Findings.words:type_name -> plimsoll.Word
+	2,  // 22: plimsoll.Standing.state:type_name -> plimsoll.State
+	3,  // 23: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
+	13, // 24: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_ship_proto_init() }
@@ -1833,7 +1994,7 @@ func file_ship_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ship_proto_rawDesc), len(file_ship_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -46,6 +46,19 @@ type Identity struct {
 	Replicas   []string
 	// EarlierLives gives, for each earlier life, the last index that this life shares with it.
 	EarlierLives map[uint64]uint64
+	// LogCurrent says, even beside an error, that the log is current, if not its watermark.
+	LogCurrent bool
+}
+
+// compared is a Source as a host sees it when it compares its journal with the log.
+type compared struct{ Source }
+
+func (s compared) Identity() (Identity, error) {
+	id, err := s.Source.Identity()
+	if id.LogCurrent {
+		return id, nil
+	}
+	return id, err
 }
 
 // Cursor returns the cursor just before the entry at index.

@@ -196,6 +196,9 @@ type Stream struct {
 
 // Open returns a stream and its first frame, which has no entries.
 func Open(ctx context.Context, src Source, request *wire.ReadRequest) (*Stream, *wire.ReadFrame, error) {
+	if request.Compare && request.Host != "" {
+		src = compared{src}
+	}
 	w, err := newWalk(ctx, src, request.Cursor, request.Until)
 	if err != nil {
 		return nil, nil, err

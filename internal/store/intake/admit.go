@@ -312,26 +312,37 @@ func (a *admission) findings(c *claim) *wire.Findings {
 		}
 	}
 	f.Words = head.Words(a.hello.Host, c.Epoch)
-	var searched runs.Ranges
 	for _, p := range head.Epochs(a.hello.Host) {
 		f.Forked = f.Forked || p.Enrolled.Branch != nil
-		searched = searched.With(c.carriedUnnamed(p))
+		for _, s := range c.table.Match(p.Runs, p.Seq) {
+			f.Stretches = append(f.Stretches, &wire.Stretch{
+				Epoch: uint32(p.Epoch), After: uint64(s.After), Through: uint64(s.Through), LandedAfter: uint64(s.OtherAfter),
+			})
+		}
+		if b := a.oldBranch(c, p); b != nil {
+			f.OldBranches = append(f.OldBranches, b)
+		}
 	}
-	f.Untraceable = searched.Wire()
 	return f
 }
 
-// carriedUnnamed returns the journal's events that branch p may have landed before there were runs,
-// and so under other names. A copy that went on past the branch has found that p has none of them.
-func (c *claim) carriedUnnamed(p *ledger.Producer) runs.Ranges {
-	branch, own := p.Enrolled.Branch, c.producer
-	if p.Enrolled.Naming != nil || branch == nil || p.Seq == 0 || own == nil || event.Epoch(branch.Epoch) != own.Epoch {
+// oldBranch describes p if release 0.1 began it with an event whose name the journal has, and is otherwise nil.
+func (a *admission) oldBranch(c *claim, p *ledger.Producer) *wire.OldBranch {
+	branch := p.Enrolled.Branch
+	if branch == nil || p.Enrolled.Naming != nil || p == c.producer {
 		return nil
 	}
-	if own.Seq > event.Seq(branch.Seq) {
+	parent := a.draft.head.Producer(event.Producer{Host: p.Host, Epoch: event.Epoch(branch.Epoch)})
+	if parent == nil {
 		return nil
 	}
-	return c.table.Of(runs.Derived(c.JournalId, "")).Within(runs.Between(event.Seq(branch.Seq), event.Seq(c.Saved)))
+	firstName := runs.Between(event.Seq(branch.Seq), event.Seq(branch.Seq)+1)
+	first := c.table.Find(runs.Set{runs.Derived(parent.Enrolled.JournalId, ""): firstName})
+	if len(first) == 0 {
+		return nil
+	}
+	run := runs.Derived(p.Enrolled.JournalId, "")
+	return &wire.OldBranch{Epoch: uint32(p.Epoch), After: uint64(first[0].After), Run: uint64(run), Landed: uint64(p.Landed()[run].Count())}
 }
 
 // retireSettled retires the closed epochs of a host that owe nothing more.

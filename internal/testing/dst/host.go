@@ -210,7 +210,7 @@ func (h *host) connect() {
 	attempt := h.shipper.Connect(h.clock())
 	name, translated := strings.CutPrefix(attempt.Addr, throughNAT)
 	to := h.replicaAt(name)
-	if spare := h.spares[attempt.Addr]; spare != nil {
+	if spare := h.spares[attempt.Addr]; spare != nil && attempt.Read == nil {
 		delete(h.spares, attempt.Addr)
 		h.reached["hello on a spare connection"]++
 		h.greet(spare, to, attempt)
@@ -227,6 +227,11 @@ func (h *host) connect() {
 	}
 	if translated {
 		h.reached["connection through a NAT"]++
+	}
+	if attempt.Read != nil {
+		to.serveRead(far)
+		h.compare(near, attempt.Read)
+		return
 	}
 	to.serveShip(far)
 	h.greet(near, to, attempt)

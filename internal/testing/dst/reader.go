@@ -35,6 +35,7 @@ func (s source) Identity() (feed.Identity, error) {
 	for _, life := range id.Earlier {
 		out.EarlierLives[life.ID] = life.LastIndex
 	}
+	out.LogCurrent = s.core.View().Serving == nil
 	return out, s.serving()
 }
 

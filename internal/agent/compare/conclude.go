@@ -1,0 +1,80 @@
+package compare
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
+)
+
+// conclude makes the first change that the comparison calls for. It returns nil if the findings stand.
+func (c *Comparison) conclude() error {
+	var branches []*oldBranch
+	for _, b := range c.branches {
+		switch {
+		case c.equal.Has(b.after + 1):
+		case b.seen < b.landed:
+			return c.giveUp(runs.Range{After: b.after, Through: b.after + 1})
+		default:
+			branches = append(branches, b)
+		}
+	}
+	if renamings := c.followBranches(branches); len(renamings) > 0 {
+		return c.rename(renamings)
+	}
+	if len(c.differ) > 0 {
+		return c.fork(c.differ[0].After + 1)
+	}
+	if c.mismatch != (runs.Range{}) {
+		return c.giveUp(c.mismatch)
+	}
+	// With nothing to compare, a name is trusted. But those of release 0.1 are the same in every copy.
+	if unknown := c.unknown().Within(releasedEvents(c.j.State())); len(unknown) > 0 {
+		return c.giveUp(runs.Range{After: unknown[0].After, Through: unknown[len(unknown)-1].Through})
+	}
+	c.memory.settled, c.memory.thorough = c.memory.settled.With(c.doubt), false
+	for _, b := range c.branches {
+		c.memory.foreign = append(c.memory.foreign, b.epoch)
+	}
+	return nil
+}
+
+// fork renames the rest of a run, from its first event that differs from what has landed.
+func (c *Comparison) fork(first event.Seq) error {
+	table := c.j.State().Enrolment.Runs
+	name := table.From(first - 1)[0]
+	run := table.Of(name.Run)
+	if unknown := c.unknown().Within(run).Through(first); len(unknown) > 0 { // a copy may fork at one of those
+		return c.giveUp(runs.Range{After: unknown[0].After, Through: first})
+	}
+	seed := binary.BigEndian.AppendUint64(nil, uint64(name.Run))
+	seed = binary.BigEndian.AppendUint64(seed, uint64(name.Skip))
+	err := eachFingerprint(c.j, runs.Between(first-1, first), func(_ event.Seq, f event.Fingerprint) {
+		seed = binary.BigEndian.AppendUint64(seed, uint64(f))
+	})
+	if err != nil {
+		return err
+	}
+	rest := run.Without(runs.Between(0, first-1)).Without(c.equal)
+	var renamings []runs.Renaming
+	for _, numbers := range table.Names(rest.Through(c.j.Saved().Seq))[name.Run] {
+		renamings = append(renamings, runs.Renaming{From: name.Run, Numbers: numbers, To: runs.Derived(seed, "fork"), Skip: numbers.After - name.Skip})
+	}
+	return c.rename(renamings)
+}
+
+func (c *Comparison) rename(renamings []runs.Renaming) error {
+	*c.memory = Memory{}
+	return cmp.Or(c.j.Rename(renamings), ErrRenamed)
+}
+
+// giveUp disputes events that cannot be told from another copy's, and the rest of their run, of which
+// that copy may land more.
+func (c *Comparison) giveUp(doubt runs.Range) error {
+	*c.memory = Memory{}
+	doubt.Through = min(c.j.State().Enrolment.Runs.RunEnd(doubt.Through), c.j.Saved().Seq)
+	why := fmt.Errorf("the events after %d can no longer be compared with what has landed: %w", doubt.After, ErrRenamed)
+	return cmp.Or(c.j.Dispute(doubt), why)
+}

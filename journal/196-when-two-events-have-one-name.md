@@ -1,0 +1,32 @@
+# When two events have one name
+
+**The problem.** [Names](150-one-name-for-each-event.md) fail for a snapshot of a running machine, and for any copy that release 0.1 made. Such events were given up, with a
+declared loss, where the release had landed them. Worse, only the running checksum showed the fault, and that covers one epoch. If the other copy had landed its
+events under a *new* epoch, this one took its own for landed, and nobody was told. We had noted that for two unfinished 0.1 forks. Reading it again showed that it also held for
+any clone of a running process whose original had been declared lost.
+
+| Option | Against it |
+| --- | --- |
+| Give up every such event, and declare it | Nothing is unseen, but an ordinary restored image would owe a loss for its last second. |
+| Keep a checksum for each run in the ledger | It shows that two copies differ, and not where. The events before that point are shared. |
+| Fresh names for the events that differ | A copy of the clone draws others, and they land twice. The seeds had found that once already. |
+| The release's search | Copies had to wait for one another, and signal through the bound. That was most of its 1,100 lines. |
+| **Compare with the log, and make the new names from the first event that differs** | Hosts read the log again, and retention matters again for these cases. |
+
+What made the last one small is that nobody waits. The ledger already lets one copy land a name. Whoever loses compares, and every copy that holds the same
+event derives the same new run from it, so they race for that name in the same way. `model/clones.pml` breaks if the new id is random. Only this option was built.
+
+A branch of 0.1 has other names for events that a twin still holds. The twin finds them by content, takes the branch's names, and gives its later events the
+branch's next ones, in case it is still carrying. If that guess is wrong, it is only two events with one name again.
+
+The comparison is an attempt of its own, in place of a hello. So it needs no session, and also serves a journal whose epoch a recovered cell has given away.
+It starts at the entry where the journal last saw an event land, and stops once it has passed the events in doubt. A host with no copy never makes one.
+
+**Where no system could tell.** If the log no longer has the other copy's events, or the journal cannot read its own, nothing is left to compare. A checksum that differs, or a
+name from 0.1, then still ends in a declared loss. Any other name is trusted, since the state is exactly that of an ordinary image.
+
+**A wrong guess.** The random test failed one seed in 300, with two clones in one epoch. Its clones shared every later random number, and not only their run. That is also what a
+machine does if its kernel is not told of the snapshot, until the kernel reseeds.
+
+**Open.** A 0.1 branch that has skipped damage, and has yet to land what follows the gap, is guessed wrongly by an intact twin. If the twin lands those events first, they land twice.
+The upgrade's first step, to end any fork, excludes that.
