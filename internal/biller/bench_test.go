@@ -57,6 +57,7 @@ func BenchmarkWindow(b *testing.B) {
 		window, lifetime                    time.Duration
 	}{
 		{"backlog", 300, 200, 5000, 45_000, time.Hour, 17 * time.Minute},
+		{"backlog-90s", 300, 200, 5000, 45_000, time.Hour, 90 * time.Second},
 		{"short-lives", 100, 200, 1_000_000, 45_000, time.Hour, 9 * time.Second},
 		{"real-hour", 333, 3200, 20_000, 9000, time.Hour, 17 * time.Minute},
 		{"overdue", 300, 200, 5000, 1500, 10 * time.Second, 17 * time.Minute},

@@ -1,11 +1,13 @@
 package billing
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/warm"
 )
 
 const (
@@ -35,14 +37,16 @@ type worker struct {
 	waiting    []*visitor
 
 	// The shard that it is billing.
-	shard      *shard
-	parts      [][]byte // its arrivals
-	links      []link
-	groups     []group
-	index      keyIndex // one more than a key's place in groups
-	room, list []byte
+	shard              *shard
+	parts              [][]byte // its arrivals
+	links              []link
+	groups             []group
+	index              keyIndex // one more than a key's place in groups
+	added              []sandbox
+	room, list, framed []byte
 
 	// The sandbox that it is billing.
+	pending       []pendingRecord
 	arrivals      []arrival
 	old, steps    []rules.Step // without and with the arrivals
 	before, after rules.Judge
@@ -51,6 +55,7 @@ type worker struct {
 // group is the chain of links to one sandbox's arrivals.
 type group struct {
 	key         key
+	tenant      uint32
 	first, last int32
 	met         bool // in the shard
 }
@@ -58,6 +63,12 @@ type group struct {
 type link struct {
 	part, at int32
 	next     int32 // or 0
+}
+
+// pendingRecord is a record of arrivals, and where the first is placed.
+type pendingRecord struct {
+	record []byte
+	place  event.Time
 }
 
 // Advance bills a slice. Slices come in order, none left out.
@@ -168,6 +179,7 @@ func (b *Book) work(r *round, tasks, nanos int, do func(w *worker, task int) err
 func (w *worker) rest() {
 	w.flush()
 	clear(w.parts[:cap(w.parts)])
+	clear(w.pending[:cap(w.pending)])
 	clear(w.arrivals[:cap(w.arrivals)])
 	w.round, w.shard = nil, nil
 }
@@ -181,13 +193,14 @@ func (w *worker) gather(number int) error {
 		if err != nil {
 			return err
 		}
+		warm.Slice(part)
 		for at := 0; at < len(part); at += recordLength(part[at:]) {
 			if !w.billsRecord(part[at:]) {
 				continue
 			}
 			next := int32(len(w.links))
 			if g := w.groupOf(recordKey(part[at:]), true); g.first == none {
-				g.first, g.last = next, next
+				g.first, g.last, g.tenant = next, next, recordTenant(part[at:])
 			} else {
 				w.links[g.last].next = next
 				g.last = next
@@ -217,15 +230,27 @@ func (w *worker) groupOf(k *key, add bool) *group {
 
 // collect decodes a group's arrivals, and counts their events.
 func (w *worker) collect(g *group) {
-	w.arrivals = w.arrivals[:0]
+	w.pending = w.pending[:0]
 	for l := &w.links[g.first]; ; l = &w.links[l.next] {
-		w.arrivals = slices.Grow(w.arrivals, 1)[:len(w.arrivals)+1]
-		a := &w.arrivals[len(w.arrivals)-1]
-		a.read(w.parts[l.part][l.at:], w.Start)
-		w.line(a.tenant).Events += a.Events()
+		w.pending = append(w.pending, pendingRecord{record: w.parts[l.part][l.at:]})
 		if l.next == 0 {
-			return
+			break
 		}
+	}
+	if len(w.pending) > 1 { // workers filed them, and the rules are quicker on steps that are in order
+		for i := range w.pending {
+			w.arrivals = readArrivals(w.arrivals[:0], w.pending[i].record, w.Start, true)
+			w.pending[i].place = w.arrivals[0].Place
+		}
+		slices.SortFunc(w.pending, func(a, b pendingRecord) int { return cmp.Compare(a.place, b.place) })
+	}
+	w.arrivals = w.arrivals[:0]
+	for _, p := range w.pending {
+		w.arrivals = readArrivals(w.arrivals, p.record, w.Start, false)
+	}
+	line := w.line(g.tenant)
+	for i := range w.arrivals {
+		line.Events += w.arrivals[i].Events()
 	}
 }
 
@@ -243,14 +268,17 @@ func (w *worker) billShard(sh *shard) {
 		}
 		return w.bill(sb)
 	})
-	whole := !w.book.hasPast() && len(sh.retired) == 0
+	whole := !w.book.hasPast() && sh.retired.room == 0
 	for i := range w.groups {
-		if w.groups[i].met {
+		if i%warm.Together == 0 {
+			w.warmGroups(w.groups[i:])
+		}
+		g := &w.groups[i]
+		if g.met {
 			continue
 		}
-		w.collect(&w.groups[i])
-		a := &w.arrivals[0]
-		sb := sandbox{key: a.key, tenant: a.tenant, whole: whole, horizon: w.Start}
+		w.collect(g)
+		sb := sandbox{key: g.key, tenant: g.tenant, whole: whole, horizon: w.Start}
 		if w.book.UpgradedCells > 0 {
 			sb.horizon = max(w.Start, w.book.Since+margin) // summaries reach up to the upgrade
 		}
@@ -258,10 +286,24 @@ func (w *worker) billShard(sh *shard) {
 			w.takeUnnamed(&sb)
 		}
 		if w.bill(&sb) {
-			sh.add(&sb)
+			w.added = append(w.added, sb)
 		}
 	}
+	sh.add(w.added...)
+	clear(w.added)
+	w.added = w.added[:0]
 	w.retireDormant(w.book.MaxDormant / shards)
+}
+
+// warmGroups fetches the first record and the tenant's name for the first few of some groups.
+func (w *worker) warmGroups(groups []group) {
+	for i := range min(len(groups), warm.Together) {
+		if g := &groups[i]; !g.met {
+			l := &w.links[g.first]
+			warm.Start(w.parts[l.part][l.at:])
+			warm.Name(w.book.tenants.value(g.tenant))
+		}
+	}
 }
 
 // retireDormant archives the sandboxes that have rested longest, if the shard has too many.
@@ -285,6 +327,6 @@ func (w *worker) retireDormant(limit int) {
 		})
 	}
 	if cap(sh.sandboxes) > 2*len(sh.sandboxes)+16 {
-		sh.resize()
+		sh.resize(0)
 	}
 }

@@ -134,7 +134,8 @@ func (w *worker) archiveList(sb *sandbox, name string) {
 		locator = sb.key.locator("")
 	}
 	w.room = appendRecord(w.room[:0], &sb.key, tenant, name, w.list)
-	w.shard.retired = history.AppendRecord(w.shard.retired, locator, w.room)
+	w.framed = history.AppendRecord(w.framed[:0], locator, w.room)
+	w.shard.retired.add(w.framed)
 }
 
 // hasPast reports whether the archive, or a released biller, may know a name.
@@ -142,9 +143,9 @@ func (b *Book) hasPast() bool { return len(b.Runs) > 0 || b.UpgradedCells > 0 }
 
 func (b *Book) retiredBytes() (n int64) {
 	for i := range b.shards {
-		n += int64(len(b.shards[i].retired))
+		n += int64(b.shards[i].retired.room)
 	}
-	return n + int64(len(b.unnamed.retired))
+	return n + int64(b.unnamed.retired.room)
 }
 
 // archive writes the shards' records as a run.
@@ -153,25 +154,17 @@ func (b *Book) archive() error {
 	if size == 0 {
 		return nil
 	}
-	lists := [][]byte{b.unnamed.retired}
-	b.unnamed.retired = nil
-	for i := range b.shards {
-		lists = append(lists, b.shards[i].retired)
-		b.shards[i].emptyRetired()
+	var lists [][]byte
+	for part := range totalsPart {
+		retired := &b.shardAt(part).retired
+		lists = append(lists, retired.chunks()...)
+		defer retired.release()
 	}
 	run, err := history.Write(b.Pages, b.newFile(), lists, func(tasks int, do func(int) error) error {
 		return b.spread(tasks, 5*int(size), func(_, task int) error { return do(task) })
 	})
 	b.Runs = append(slices.Clip(b.Runs), run)
 	return err
-}
-
-// emptyRetired leaves room for about as many records again, since the next run will be like the last.
-func (sh *shard) emptyRetired() {
-	if cap(sh.retired) > 2*len(sh.retired) {
-		sh.retired = make([]byte, 0, len(sh.retired))
-	}
-	sh.retired = sh.retired[:0]
 }
 
 func (b *Book) newFile() int64 {

@@ -2,27 +2,37 @@ package billing
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
-// arrival is a step on its way from the Folder to the Book. Its record never outlasts the process.
+// arrival is a step on its way from the Folder to the Book. A record has one or more that came one
+// after another for a sandbox in its journal, and never outlasts the process.
 //
-//	record  length of all of it (4) | key (16) | tenant | host | seq − after | due | step | [name text | gaps]
+//	record  length of all of it (4) | key (16) | tenant | host | due | body
+//	body    name text | gaps | after | step | any number of: gaps | step
+//	gaps    any number of: gap + 1; and then 0
 type arrival struct {
 	rules.Step
-	key    key
-	tenant uint32
 	// after is the seq of the renew or take that came just before the step for this sandbox in its
 	// journal. It is 0 if that is unknown.
 	after event.Seq
-	// due, for a step with a stop, is the start of the latest slice that its journal had reached, if
+	// due, for a record with a stop, is the start of the latest slice that its journal had reached, if
 	// that is a later one. An event there may be overruled by the stop, which must not be put away first.
 	due  event.Time
-	name []byte // of the sandbox; empty if the Book is sure to have it
-	gaps []byte // between all its places, as varints; empty if the Folder knew the lease
+	name []byte // of the sandbox; empty if the Book is sure to have it, or another arrival has
+	gaps []byte // between all its places; empty if the Folder knew the lease
+}
+
+// base is what a track's step is encoded against.
+type base struct {
+	last      event.Time // the place of the last step's last event, or else the start of the slice
+	seq       event.Seq  // the last step's LastSeq, or else arrival.after
+	follows   bool       // whether the record has a step before
+	sameTerms bool       // as that step's
 }
 
 const lengthBytes = 4
@@ -31,48 +41,85 @@ func recordLength(records []byte) int { return int(binary.LittleEndian.Uint32(re
 
 func recordKey(records []byte) *key { return (*key)(records[lengthBytes:]) }
 
-// append adds the track's step as an arrival.
+func recordTenant(records []byte) uint32 {
+	tenant, _ := binary.Uvarint(records[lengthBytes+keyBytes:])
+	return uint32(tenant)
+}
+
+// seqBefore gives arrival.after for a step that begins at a place, and follows another in its journal.
+func seqBefore(before *rules.Step, place event.Time) event.Seq {
+	if endsRunning(before) && place >= before.Until {
+		return before.LastSeq
+	}
+	return 0
+}
+
+// append adds the track's steps as a record.
 func (t *track) append(dst []byte, p *producer) []byte {
 	at := len(dst)
 	dst = append(append(dst, 0, 0, 0, 0), t.key[:]...)
 	dst = binary.AppendUvarint(dst, uint64(t.tenant))
 	dst = binary.AppendUvarint(dst, uint64(p.host))
-	dst = binary.AppendUvarint(dst, uint64(t.Seq-t.after))
-	due := event.Unset
-	if !t.running() && p.latest > t.slice {
-		due = p.latest
-	}
-	dst = binary.AppendUvarint(dst, uint64(due))
-	dst = append(t.Append(dst, &rules.Step{Until: t.slice}), t.extra...)
+	dst = binary.AppendUvarint(dst, uint64(t.due))
+	dst = t.appendStep(t.openBody(append(dst, p.body(t)...)))
 	binary.LittleEndian.PutUint32(dst[at:], uint32(len(dst)-at))
 	return dst
 }
 
-// read decodes the first of some records of a slice. It keeps pointers into them.
-func (a *arrival) read(records []byte, slice event.Time) {
-	r := varint.NewReader(records[lengthBytes+keyBytes : recordLength(records)])
-	a.key = *recordKey(records)
-	a.tenant = uint32(r.Uint())
-	a.Step = rules.Step{Host: uint32(r.Uint()), Until: slice}
-	back := event.Seq(r.Uint())
-	a.due = event.Time(r.Uint())
-	a.Read(&r)
-	a.after = a.Seq - back
-	a.name, a.gaps = nil, nil
-	if r.Len() > 0 {
-		a.name = r.Sized()
-		a.gaps = r.Take(r.Len())
+// openBody adds an empty name to what ends with the track's body, if that has none.
+func (t *track) openBody(dst []byte) []byte {
+	if t.body.length == 0 {
+		return append(dst, 0)
 	}
-	if !r.Done() {
+	return dst
+}
+
+// appendStep ends the gaps of the track's last step, and adds that.
+func (t *track) appendStep(dst []byte) []byte {
+	dst = append(dst, 0)
+	if !t.base.follows {
+		dst = binary.AppendUvarint(dst, uint64(t.base.seq))
+	}
+	return t.AppendAfter(dst, t.base.last, t.base.seq, t.base.sameTerms)
+}
+
+// readArrivals decodes the first of some records of a slice, or only its first step. It keeps
+// pointers into them.
+func readArrivals(dst []arrival, records []byte, slice event.Time, onlyFirst bool) []arrival {
+	record := records[lengthBytes+keyBytes : recordLength(records)]
+	r := varint.NewReader(record)
+	r.Uint()
+	step := rules.Step{Host: uint32(r.Uint()), Until: slice}
+	due, name := event.Time(r.Uint()), r.Sized()
+	for first := true; first || r.Len() > 0 && !onlyFirst; first = false {
+		dst = slices.Grow(dst, 1)[:len(dst)+1]
+		a := &dst[len(dst)-1]
+		gaps := record[len(record)-r.Len():]
+		for r.Uint() != 0 {
+		}
+		a.due, a.name, a.gaps = due, name, gaps[:max(len(gaps)-r.Len()-1, 0)]
+		if first {
+			step.LastSeq = event.Seq(r.Uint())
+			a.Step, a.after, name = step, step.LastSeq, nil
+			a.Read(&r)
+			continue
+		}
+		before := &dst[len(dst)-2].Step
+		a.Step = *before
+		a.Read(&r)
+		a.after = seqBefore(before, a.Place)
+	}
+	if r.Bad() {
 		panic("billing: a step's record is malformed")
 	}
+	return dst
 }
 
 // places returns the place of each event but the stop, if the arrival has its gaps.
 func (a *arrival) places() []event.Time {
 	places := []event.Time{a.Place}
 	for r := varint.NewReader(a.gaps); r.Len() > 0; {
-		places = append(places, places[len(places)-1]+event.Time(r.Uint()))
+		places = append(places, places[len(places)-1]+event.Time(r.Uint()-1))
 	}
 	return places
 }

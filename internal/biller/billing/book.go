@@ -9,9 +9,7 @@
 package billing
 
 import (
-	"hash/maphash"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -113,58 +111,3 @@ func (b *Book) tenantNumber(name string) uint32 { return b.tenants.number(name, 
 func (b *Book) hostNumber(h rules.Host) uint32 {
 	return b.hosts.number(h, func(h rules.Host) rules.Host { return rules.Host{Cell: h.Cell, Name: strings.Clone(h.Name)} })
 }
-
-// names numbers values, so that what refers to them needs no pointer. It is safe for concurrent use.
-type names[T comparable] struct {
-	stripes [stripes]nameStripe[T]
-	adding  sync.Mutex
-	values  atomic.Pointer[[]T]
-}
-
-// nameStripe has some of the names, and a cache line to itself.
-type nameStripe[T comparable] struct {
-	mu      sync.RWMutex
-	numbers map[T]uint32
-	_       [32]byte
-}
-
-var nameSeed = maphash.MakeSeed() // it decides nothing but which lock is taken
-
-// number returns v's number. If v is new, it keeps own(v), which must not share a larger buffer.
-func (n *names[T]) number(v T, own func(T) T) uint32 {
-	s := &n.stripes[maphash.Comparable(nameSeed, v)%stripes]
-	s.mu.RLock()
-	number, ok := s.numbers[v]
-	s.mu.RUnlock()
-	if ok {
-		return number
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.numbers == nil {
-		s.numbers = map[T]uint32{}
-	}
-	if number, ok = s.numbers[v]; !ok {
-		kept := own(v)
-		number = n.add(kept)
-		s.numbers[kept] = number
-	}
-	return number
-}
-
-func (n *names[T]) add(v T) uint32 {
-	n.adding.Lock()
-	defer n.adding.Unlock()
-	values := append(n.all(), v)
-	n.values.Store(&values)
-	return uint32(len(values) - 1)
-}
-
-func (n *names[T]) all() []T {
-	if values := n.values.Load(); values != nil {
-		return *values
-	}
-	return nil
-}
-
-func (n *names[T]) value(number uint32) T { return (*n.values.Load())[number] }

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/warm"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
@@ -34,7 +35,7 @@ type draft struct {
 	segments []segment
 }
 
-// records are arrivals in the order that they were filed.
+// records are in the order that they were added. None is split between chunks.
 type records struct {
 	full [][]byte
 	last []byte
@@ -62,6 +63,11 @@ func (r *records) add(record []byte) (grown int) {
 }
 
 func (r *records) chunks() [][]byte { return append(slices.Clip(r.full), r.last) }
+
+// share returns records that can be added to without changing r. They last until r is released.
+func (r *records) share() records {
+	return records{full: slices.Clip(r.full), last: slices.Clip(r.last), room: r.room}
+}
 
 func (r *records) release() {
 	for _, chunk := range r.chunks() {
@@ -115,13 +121,13 @@ func (w *folder) draft(start event.Time) *draft {
 	return d
 }
 
-// file adds a track's finished step to its slice.
+// file adds a track's steps to its slice.
 func (w *folder) file(p *producer, t *track) {
 	d := w.draft(t.slice)
 	w.record = t.append(w.record[:0], p)
-	w.bytes += int64(d.add(w.record) - cap(t.extra))
+	w.bytes += int64(d.add(w.record))
 	t.filedIn = t.slice
-	t.slice, t.extra = noSlice, nil
+	t.slice, t.due, t.body = noSlice, event.Unset, extent{}
 	if d.room > segmentBytes {
 		sorted := newSegment(&draft{records: d.records}) // the meters stay, as Fold points to them
 		d.segments = append(d.segments, sorted)
@@ -144,6 +150,7 @@ func newSegment(drafts ...*draft) segment {
 	var at [meterPart + 1]uint32
 	at[meterPart] = uint32(len(sums))
 	for _, chunk := range all {
+		warm.Slice(chunk)
 		for len(chunk) > 0 {
 			n := recordLength(chunk)
 			at[chunk[lengthBytes]] += uint32(n)

@@ -1,7 +1,6 @@
 package billing
 
 import (
-	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -40,8 +39,7 @@ func (p *party) billsRecord(records []byte) bool {
 	if !p.onlyListed && p.listed == nil {
 		return true
 	}
-	tenant, _ := binary.Uvarint(records[lengthBytes+keyBytes:])
-	return p.bills(uint32(tenant))
+	return p.bills(recordTenant(records))
 }
 
 // partyOf returns the tenants whose times pass a test.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/warm"
 )
 
 // Batch is a run of one producer's events, from the cell with the given slot.
@@ -66,10 +67,10 @@ type producer struct {
 	digest event.DigestKey
 	latest event.Time // the start of the last grain that it has had an event in
 
-	tracks []track    // of the sandboxes that it has named lately
-	index  keyIndex   // one more than a key's place in tracks
-	kept   int        // so many were left by the last weeding
-	oldest event.Time // no step that has yet to be filed has an earlier slice
+	tracking
+	keptTracks, keptText int        // so much was left by the last weeding
+	counted              int64      // of its bytes, among the workers'
+	oldest               event.Time // no step that has yet to be filed has an earlier slice
 
 	queue  []*Batch // its part of the present Fold
 	spans  []Span   // of its part of the last
@@ -84,16 +85,20 @@ type folder struct {
 	lastGrain event.Time // a grain of that
 	bytes     int64      // its part of the memory in use; may be negative
 
-	shapes []shapeSlot
-	places []event.Time
-	meters []*Sum
-	record []byte
+	desk    tracking // what it lends to a producer, or holds for one meanwhile
+	kept    []*track
+	keys    []key
+	tenants []string
+	shapes  []shapeSlot
+	places  []event.Time
+	meters  []*Sum
+	record  []byte
 }
 
 // shapeSlot is what one shape of a batch resolves to.
 type shapeSlot struct {
 	terms  rules.Terms
-	track  int32  // one more than an index into the producer's tracks
+	track  *track
 	meters int32  // where the shape's sums start in folder.meters
 	draft  *draft // that meters is for
 }
@@ -181,8 +186,18 @@ func (f *Folder) producer(key producerKey) *producer {
 
 func (w *folder) fold(p *producer, batch *Batch) error {
 	c := batch.Columns
-	w.shapes, w.meters = slices.Grow(w.shapes[:0], len(c.Shapes))[:len(c.Shapes)], w.meters[:0]
-	clear(w.shapes)
+	defer w.count(p)
+	if p.needsWeeding(len(c.Shapes)) {
+		w.borrow(p)
+		defer w.giveBack(p, p.goesOn)
+		p.reindex(len(c.Shapes))
+	}
+	warm.Slice(c.SizePool)
+	w.resolve(p, c.Shapes)
+	warm.Slice(c.Times)
+	warm.Slice(c.Refs)
+	warm.Slice(c.Types)
+	w.meters = w.meters[:0]
 	w.places = placesOf(c, w.places)
 	places, amounts, from := c.Times, c.Amounts, 0
 	if len(c.Moves) > 0 {
@@ -199,14 +214,11 @@ func (w *folder) fold(p *producer, batch *Batch) error {
 			w.extend(p, d.start, batch.FirstSeq+event.Seq(from), c.Shapes, c.Refs[from:to], c.Types[from:to], places[from:to])
 		} else if grain >= w.from {
 			return &LateError{p.cell, p.Producer}
-		} else if len(p.tracks) > 0 {
-			w.interrupt(p, c.Shapes, c.Refs[from:to])
+		} else {
+			w.interrupt(p, c.Refs[from:to])
 		}
 		amounts = w.sumMeters(d, c.Shapes, c.Refs[from:to], places[from:to], amounts)
 		from = to
-	}
-	if len(p.tracks) > p.kept+p.kept/8+32 {
-		w.weed(p, p.runs)
 	}
 	return nil
 }

@@ -57,7 +57,7 @@ func (b *Book) rejoin() error {
 		sb := sandbox{key: k, tenant: b.tenantNumber(r.tenant), claimed: true, settled: event.MaxTime, horizon: b.Since + margin}
 		sb.setText(r.name, nil)
 		sb.setSteps(steps)
-		b.shards[k[0]].add(&sb)
+		b.shards[k[0]].add(sb)
 		for _, i := range r.summaries {
 			named[i] = true
 		}

@@ -12,7 +12,7 @@ import (
 // shard has the sandboxes whose keys start with its number, but for those that have been archived.
 type shard struct {
 	sandboxes []sandbox
-	retired   []byte // records that wait for the next run of the archive
+	retired   records // that wait for the next run of the archive
 	// abandoned is a Bloom filter of the sandboxes that were archived with a stay still open. Only
 	// for those can a claim be a repeat, so other claims need not ask the archive. Nil if empty.
 	abandoned *[abandonedBytes]byte
@@ -92,19 +92,20 @@ const (
 func (sb *sandbox) rests() event.Time { return max(sb.settled, sb.last+margin, sb.due+1) }
 
 func (sh *shard) bytes() int64 {
-	return int64(cap(sh.sandboxes))*sandboxBytes + int64(len(sh.sandboxes))*heldBytes + int64(cap(sh.retired))
+	return int64(cap(sh.sandboxes))*sandboxBytes + int64(len(sh.sandboxes))*heldBytes + int64(sh.retired.room)
 }
 
 // add leaves less room to grow than append would.
-func (sh *shard) add(sb *sandbox) {
-	if len(sh.sandboxes) == cap(sh.sandboxes) {
-		sh.resize()
+func (sh *shard) add(sandboxes ...sandbox) {
+	if len(sh.sandboxes)+len(sandboxes) > cap(sh.sandboxes) {
+		sh.resize(len(sandboxes))
 	}
-	sh.sandboxes = append(sh.sandboxes, *sb)
+	sh.sandboxes = append(sh.sandboxes, sandboxes...)
 }
 
-func (sh *shard) resize() {
-	room := len(sh.sandboxes) + len(sh.sandboxes)/8 + 4
+func (sh *shard) resize(more int) {
+	room := len(sh.sandboxes) + more
+	room += room/8 + 4
 	sh.sandboxes = append(make([]sandbox, 0, room), sh.sandboxes...)
 }
 
@@ -133,7 +134,7 @@ func (sh *shard) keep(stays func(sb *sandbox) bool) {
 
 // clone returns a shard that can be billed in place of sh.
 func (sh *shard) clone() *shard {
-	twin := &shard{sandboxes: slices.Clone(sh.sandboxes), retired: slices.Clip(sh.retired), unnamed: sh.unnamed}
+	twin := &shard{sandboxes: slices.Clone(sh.sandboxes), retired: sh.retired.share(), unnamed: sh.unnamed}
 	if sh.abandoned != nil {
 		twin.abandoned = new(*sh.abandoned)
 	}

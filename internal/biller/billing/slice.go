@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/warm"
 )
 
 // slicer decides where slices begin. Near the watermark each grain is a slice, so that little is
@@ -125,6 +126,8 @@ func (w *folder) flush(p *producer, end event.Time) {
 	if w.silent(p, end) {
 		w.weed(p, func(*track) bool { return false })
 	}
+	warm.Slice(p.tracks)
+	warm.Slice(p.text)
 	for i := range p.tracks {
 		switch t := &p.tracks[i]; {
 		case t.slice == noSlice:
@@ -134,6 +137,10 @@ func (w *folder) flush(p *producer, end event.Time) {
 			p.oldest = min(p.oldest, t.slice)
 		}
 	}
+	if p.oldest == event.MaxTime {
+		p.text, p.keptText = nil, 0
+	}
+	w.count(p)
 }
 
 // Earliest returns the start of the first open slice that has an event, if there is one.

@@ -53,11 +53,11 @@ func (f *Folder) Spill() error {
 	f.files = append(f.files, out)
 	unfiled := int64(0)
 	for _, p := range f.all {
-		unfiled += int64(cap(p.tracks)) * trackBytes
+		unfiled += p.counted
 	}
 	if unfiled > goal/2 {
 		_ = f.book.spread(len(f.all), int(unfiled), func(worker, i int) error {
-			f.workers[worker].weed(f.all[i], f.all[i].runs)
+			f.workers[worker].lighten(f.all[i])
 			return nil
 		})
 	}
@@ -90,6 +90,17 @@ func (f *Folder) Spill() error {
 		w.bytes += drafts[0].bytes() - draftBytes
 		return nil
 	})
+}
+
+// lighten leaves a producer only the tracks that run, with one step each.
+func (w *folder) lighten(p *producer) {
+	for i := range p.tracks {
+		if t := &p.tracks[i]; t.slice != noSlice && t.base.follows {
+			w.file(p, t)
+		}
+	}
+	w.weed(p, p.runs)
+	w.count(p)
 }
 
 func spillError(err error) error {

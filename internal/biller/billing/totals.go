@@ -46,8 +46,28 @@ func newTotals() *totals {
 
 // add is safe for concurrent use. It gives the tenant a line, even if the usage is zero.
 func (t *totals) add(tenant uint32, u *Usage) {
-	s, at := &t.stripes[tenant%stripes], int(tenant/stripes)
+	s := &t.stripes[tenant%stripes]
 	s.mu.Lock()
+	s.line(tenant).add(u)
+	s.mu.Unlock()
+}
+
+// addAll is add for some tenants of the stripe. It finds all their lines first, so that those are fetched together.
+func (s *stripe) addAll(usages []tenantUsage) {
+	s.mu.Lock()
+	for i := range usages {
+		s.line(usages[i].tenant).Events += usages[i].Events
+		usages[i].Events = 0
+	}
+	for i := range usages {
+		s.line(usages[i].tenant).add(&usages[i].Usage)
+	}
+	s.mu.Unlock()
+}
+
+// line returns a tenant's usage, which it adds if need be.
+func (s *stripe) line(tenant uint32) *Usage {
+	at := int(tenant / stripes)
 	if at >= len(s.index) {
 		s.index = append(s.index, make([]int32, at+1-len(s.index))...)
 	}
@@ -55,8 +75,7 @@ func (t *totals) add(tenant uint32, u *Usage) {
 		s.lines = append(s.lines, tenantUsage{tenant: tenant})
 		s.index[at] = int32(len(s.lines))
 	}
-	s.lines[s.index[at]-1].add(u)
-	s.mu.Unlock()
+	return &s.lines[s.index[at]-1].Usage
 }
 
 func lateUsage(late map[account]*Usage, a account) *Usage {
@@ -178,9 +197,10 @@ func compareUnresolved(a, b Unresolved) int {
 
 // cache gathers a worker's usage by tenant, so that a large tenant's lock is seldom taken.
 type cache struct {
-	totals *totals
-	slots  [2048]tenantUsage // a tenant is one more than its number, or 0
-	used   []uint32
+	totals  *totals
+	slots   [2048]tenantUsage // a tenant is one more than its number, or 0
+	used    []uint32
+	evicted [stripes][]tenantUsage
 }
 
 // line returns a tenant's usage, which is valid until the next call.
@@ -191,17 +211,36 @@ func (c *cache) line(tenant uint32) *Usage {
 		if slot.tenant == 0 {
 			c.used = append(c.used, at)
 		} else {
-			c.totals.add(slot.tenant-1, &slot.Usage)
+			c.evict(slot)
 		}
-		*slot = tenantUsage{tenant: tenant + 1}
+		slot.tenant, slot.Usage = tenant+1, Usage{}
 	}
 	return &slot.Usage
 }
 
+// evict sets a slot's usage aside, until its stripe has enough to be worth the lock.
+func (c *cache) evict(slot *tenantUsage) {
+	const enough = 32
+	tenant := slot.tenant - 1
+	evicted := append(c.evicted[tenant%stripes], *slot)
+	evicted[len(evicted)-1].tenant = tenant
+	if len(evicted) == enough {
+		c.totals.stripes[tenant%stripes].addAll(evicted)
+		evicted = evicted[:0]
+	}
+	c.evicted[tenant%stripes] = evicted
+}
+
 func (c *cache) flush() {
 	for _, at := range c.used {
-		c.totals.add(c.slots[at].tenant-1, &c.slots[at].Usage)
+		c.evict(&c.slots[at])
 		c.slots[at].tenant = 0
 	}
 	c.used = c.used[:0]
+	for i, evicted := range c.evicted {
+		if len(evicted) > 0 {
+			c.totals.stripes[i].addAll(evicted)
+			c.evicted[i] = evicted[:0]
+		}
+	}
 }

@@ -65,7 +65,7 @@ func (b *Book) Upgrade(asOf, closedThrough event.Time, states, parcels iter.Seq2
 		if err == nil {
 			err = b.upgradeRecords(parcel)
 		}
-		if err == nil && int64(len(b.unnamed.retired)) > b.MaxBytes/8 {
+		if err == nil && int64(b.unnamed.retired.room) > b.MaxBytes/8 {
 			err = b.archive()
 		}
 		if err != nil {
@@ -143,7 +143,7 @@ func (b *Book) upgradeRecords(records []byte) error {
 			return errMalformed
 		}
 		room = appendRecord(room[:0], &found.key, "", "", b.encodeSteps(nil, found.steps, 0))
-		b.unnamed.retired = history.AppendRecord(b.unnamed.retired, found.key.locator(""), room)
+		b.unnamed.retired.add(history.AppendRecord(nil, found.key.locator(""), room))
 	}
 	return nil
 }

@@ -78,7 +78,7 @@ func (b *Book) serveVisitors(r *round) error {
 				if v.need = w.rebill(&v.sandbox, v.steps, v.arrivals); v.need != nothing {
 					w.enlist(v)
 				} else if w.settle(&v.sandbox, v.arrivals) {
-					v.shard.add(&v.sandbox)
+					v.shard.add(v.sandbox)
 				}
 			}
 			return nil
@@ -116,7 +116,7 @@ func (b *Book) recall(byShard [][]*visitor) error {
 			v.whole = true
 		}
 		if len(locators) > before {
-			retired = append(retired, visitors[0].shard.retired)
+			retired = append(retired, visitors[0].shard.retired.chunks()...)
 		}
 	}
 	if len(locators) == 0 {
@@ -138,7 +138,7 @@ func (b *Book) recall(byShard [][]*visitor) error {
 		}
 		return err
 	}
-	for _, records := range append(retired, b.unnamed.retired) {
+	for _, records := range append(retired, b.unnamed.retired.chunks()...) {
 		if err := history.EachRecord(records, visit); err != nil {
 			return err
 		}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/snappy"
@@ -39,9 +41,15 @@ type Page struct {
 	Data       []byte
 }
 
+var packing = sync.Pool{New: func() any { return new([]byte) }}
+
 // NewPage packs the content for the numbers from first to last.
 func NewPage(file, first, last int64, content []byte) Page {
-	data := make([]byte, headerBytes+snappy.MaxEncodedLen(len(content))+crc.Size)
+	room := packing.Get().(*[]byte)
+	defer packing.Put(room)
+	most := headerBytes+snappy.MaxEncodedLen(len(content))+crc.Size
+	*room = slices.Grow((*room)[:0], most)
+	data := (*room)[:most]
 	data[0] = formatVersion
 	binary.BigEndian.PutUint64(data[1:], uint64(file))
 	binary.BigEndian.PutUint64(data[9:], uint64(first))

@@ -135,11 +135,24 @@ type Judge struct {
 
 // Bill judges all the steps of one tenant's sandbox name, from every cell and in any order.
 func (j *Judge) Bill(steps []Step) *Verdict {
-	v := &j.Verdict
-	*v = Verdict{Stays: v.Stays[:0], Covers: v.Covers[:0], Charged: v.Charged[:0], Lapses: v.Lapses[:0], Inexact: v.Inexact[:0]}
-	if len(steps) == 0 {
-		return v
+	j.reset()
+	if len(steps) > 0 && !j.billPlain(steps) {
+		j.billFully(steps)
 	}
+	return &j.Verdict
+}
+
+// reset empties the verdict, and keeps its memory.
+func (v *Verdict) reset() {
+	v.Stays, v.Covers, v.Charged = v.Stays[:0], v.Covers[:0], v.Charged[:0]
+	v.Lapses, v.Inexact = v.Lapses[:0], v.Inexact[:0]
+	v.Ignored, v.Open, v.Undecided = 0, 0, event.Unset
+	v.NeedsPast, v.MayRepeat, v.Last = false, false, Latest{}
+}
+
+// billFully applies each rule in turn.
+func (j *Judge) billFully(steps []Step) {
+	j.reset()
 	j.findHosts(steps)
 	j.findPoints(steps)
 	j.findMarks()
@@ -150,7 +163,6 @@ func (j *Judge) Bill(steps []Step) *Verdict {
 	j.findCovers()
 	j.chargeOnce()
 	j.describeLast(steps)
-	return v
 }
 
 // findHosts lists the hosts in the order that breaks ties between them.

@@ -144,7 +144,7 @@ func (s *Step) Last() event.Time {
 func (s *Step) Gap() event.Time { return event.Time(s.GapMS) * 1000 }
 
 // Widen makes GapMS allow for a gap of at most AssumedLease.
-func (s *Step) Widen(gap event.Time) { s.GapMS = max(s.GapMS, uint32((gap+999)/1000)) }
+func (s *Step) Widen(gap event.Time) { s.GapMS = max(s.GapMS, uint32(uint64(gap+999)/1000)) }
 
 // Join adds a step of renews that came next in the journal, and reports whether it could.
 func (s *Step) Join(next *Step) bool {
@@ -211,14 +211,19 @@ const sameTerms = 1 << 6
 //	kind + 8 × stop + 64 × same terms | [epoch | terms given + 8 × flags | [lease in ms] | 2 × [size]] |
 //	place − base's last | seq − base's last | renews | [until − place | until − before | last seq − seq | gap in ms] | [stop − until]
 func (s *Step) Append(dst []byte, base *Step) []byte {
+	return s.AppendAfter(dst, base.Last(), base.LastSeq, s.Epoch == base.Epoch && s.Flags == base.Flags && s.Equal(&base.Terms))
+}
+
+// AppendAfter is Append, given the base's Last and LastSeq, and whether it has the same epoch, flags and terms.
+func (s *Step) AppendAfter(dst []byte, last event.Time, lastSeq event.Seq, same bool) []byte {
 	kinds := byte(s.Kind) | byte(s.Stop)<<3
-	if s.Epoch == base.Epoch && s.Flags == base.Flags && s.Equal(&base.Terms) {
+	if same {
 		dst = append(dst, kinds|sameTerms)
 	} else {
 		dst = s.appendTerms(append(dst, kinds))
 	}
-	dst = binary.AppendVarint(dst, int64(s.Place-base.Last()))
-	dst = binary.AppendVarint(dst, int64(s.Seq-base.LastSeq))
+	dst = binary.AppendVarint(dst, int64(s.Place-last))
+	dst = binary.AppendVarint(dst, int64(s.Seq-lastSeq))
 	dst = binary.AppendUvarint(dst, uint64(s.Renews))
 	if s.Renews > 0 {
 		dst = binary.AppendUvarint(dst, uint64(s.Until-s.Place))
