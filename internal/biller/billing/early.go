@@ -150,7 +150,7 @@ func (b *Book) CloseEarly(copies []*Slice, next Progress) (Bill, error) {
 	carry.add(bill.Counts)
 	carry.Adjustments += int64(len(bill.Adjustments))
 	carry.Unresolved += int64(len(bill.Unresolved))
-	if carry != (Carry{}) {
+	if carry != b.Carried[int64(window)] {
 		carried := map[int64]Carry{} // a saved State shares the old one
 		maps.Copy(carried, b.Carried)
 		carried[int64(window)] = carry

@@ -35,7 +35,14 @@ func TestP10RowsClosedEarlyAreThoseOfTheWholeWindow(t *testing.T) {
 			if kind == "busy" {
 				count /= 15
 			}
+			chosen := []uint64{1886} // its parts' counts cancel, which was once taken for no change
+			if kind != "dense" {
+				chosen = nil
+			}
 			for seed := range uint64(count) {
+				chosen = append(chosen, seed)
+			}
+			for _, seed := range chosen {
 				t.Run(fmt.Sprint(seed), func(t *testing.T) {
 					x := newEarlyTrial(t, generate(seed).AmongTenants(1+seed%40), seed)
 					x.faults = []float64{0, 0.02, 0.3}[x.r.IntN(3)]
