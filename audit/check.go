@@ -58,10 +58,10 @@ type cellCheck struct {
 	// crashes gives when each host's agents were killed. It is nil if the faults came from outside, with no record.
 	crashes map[string][]micros
 
-	landed    []usage // the longest final reading
-	watermark micros  // and where it ended
-	events    []usage // the same, with what a recovery has lost
-	forgot    bool    // some of the events were read only before a recovery
+	landed    []usage  // the longest final reading
+	watermark micros   // and where it ended
+	events    []usage  // the same, with what a recovery has lost
+	forgot    []string // the tenant of each event that was read only before a recovery
 	passes    map[string][]*page
 	ends      map[string]int // how many events lie before each cursor
 	states    map[producer]hostState
@@ -221,7 +221,7 @@ func (c *cellCheck) remember(w *walk) {
 			}
 			if last < 0 || c.events[last].Seq < e.Seq {
 				c.events = slices.Insert(c.events, last+1, e)
-				c.forgot = true
+				c.forgot = append(c.forgot, e.Tenant)
 			}
 		}
 	}

@@ -71,7 +71,7 @@ type recount struct {
 	want    *books
 
 	upgraded  micros            // the windows that end by then were closed by the previous release
-	forgot    micros            // the first window that was closed after a recovery that lost billed events, or 0
+	forgot    map[string]micros // for a tenant whose billed events a recovery lost, the first window closed after that
 	unsettled map[string]string // tenants whose time need not add up, and why
 }
 
@@ -80,11 +80,13 @@ func (v *verdict) checkBills(lines []line, windows []closedWindow, rows map[rowK
 	if len(windows) == 0 {
 		return nil
 	}
-	r := &recount{verdict: v, windows: windows, rows: rows, want: keepBooks(windows, cells), unsettled: map[string]string{}}
+	r := &recount{verdict: v, windows: windows, rows: rows, want: keepBooks(windows, cells), forgot: map[string]micros{}, unsettled: map[string]string{}}
 	r.upgraded = cells[0].faults[fault{Kind: faultUpgraded}]
 	for _, c := range cells {
-		if i := slices.IndexFunc(windows, func(w closedWindow) bool { return w.ClosedAt > c.faults[fault{Kind: faultRecovered, Target: c.name}] }); c.forgot && i >= 0 {
-			r.forgot = windows[i].Start
+		if i := slices.IndexFunc(windows, func(w closedWindow) bool { return w.ClosedAt > c.faults[fault{Kind: faultRecovered, Target: c.name}] }); i >= 0 {
+			for _, tenant := range c.forgot {
+				r.forgot[tenant] = windows[i].Start
+			}
 		}
 	}
 	for key := range rows {
@@ -116,7 +118,7 @@ func (r *recount) checkUnresolved(lines []line, cells []*cellCheck) {
 			r.unsettled[key.tenant] = "billed otherwise by the previous release"
 		}
 	}
-	lostEvents := slices.ContainsFunc(cells, func(c *cellCheck) bool { return c.forgot })
+	lostEvents := slices.ContainsFunc(cells, func(c *cellCheck) bool { return len(c.forgot) > 0 })
 	for _, l := range lines {
 		for _, u := range l.Unresolved {
 			r.expect("nothing unresolved", u.Reason == "before_history" && u.For < r.upgraded || u.Reason == "resealed" && lostEvents, "%+v", u)
@@ -128,7 +130,8 @@ func (r *recount) checkUnresolved(lines []line, cells []*cellCheck) {
 // timeIsKnown reports whether the rules fix the time in a row. Whether the biller still knows a sandbox's
 // forgotten events depends on when it last saved that sandbox.
 func (r *recount) timeIsKnown(key rowKey) bool {
-	return r.unsettled[key.tenant] == "" && (r.forgot == 0 || key.start < r.forgot)
+	from, forgot := r.forgot[key.tenant]
+	return r.unsettled[key.tenant] == "" && (!forgot || key.start < from)
 }
 
 func (r *recount) checkRows() {

@@ -18,4 +18,6 @@ None of the restored tests failed. More seeds of another did: by tenant, a windo
 
 It allowed a migration between cells to be charged twice, and excused names that were in two cells before an upgrade. [Both are gone](186-one-sandbox-in-two-cells.md). It also excused the values of every tenant whose time it excused, though values need no history; it no longer does.
 
-Two excuses are still wider than their causes. A tenant that release 0.1 billed otherwise has none of its later time checked, except against its stays. After a recovery that lost billed events, no tenant's time is checked, where only those that lost events need be left out.
+After a recovery that lost billed events it checked no tenant's time; it now leaves out only the tenants that lost some.
+
+One excuse is still wider than its cause. A tenant that release 0.1 billed otherwise has none of its later time checked, except against its stays.
