@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 // carryStep is how many segments one call of Begin gains on the appends. They wait meanwhile, and
@@ -33,7 +32,7 @@ type carrying struct {
 }
 
 // carry writes a new epoch's first segments.
-func (j *Journal) carry(next State, now clock.Now) error {
+func (j *Journal) carry(next State) error {
 	c := j.carrying
 	if c == nil || c.epoch != next.Epoch || c.floor != next.EnrolFloor || !bytes.Equal(c.journalID, next.Enrolment.JournalID) {
 		// An attempt that failed may have left files, and this one may cut its segments elsewhere.
@@ -46,14 +45,14 @@ func (j *Journal) carry(next State, now clock.Now) error {
 		}
 		j.carrying = c
 	}
-	err := j.carryOn(c, next.Enrolment.Plan, j.read(now).good())
+	err := j.carryOn(c, next.Enrolment.Plan)
 	if err != nil && !errors.Is(err, ErrCarrying) {
 		return errors.Join(err, j.abandonCarry())
 	}
 	return err
 }
 
-func (j *Journal) carryOn(c *carrying, plan Plan, goodClock bool) error {
+func (j *Journal) carryOn(c *carrying, plan Plan) error {
 	p := j.newPacker(c.epoch, c.segments[len(c.segments)-1].start)
 	defer p.release()
 	pauseAt := len(c.segments) + carryStep + len(j.from(c.saved))
@@ -84,7 +83,7 @@ func (j *Journal) carryOn(c *carrying, plan Plan, goodClock bool) error {
 					floor = c.floor
 				}
 				if e.Time < floor {
-					move(e, floor, !goodClock)
+					lift(e, floor)
 					c.moved++
 				}
 				p.addEvent(r.origin, e)

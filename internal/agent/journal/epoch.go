@@ -84,7 +84,7 @@ func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now 
 			Epoch: old.Epoch, Enrolment: old.Enrolment, EnrolFloor: old.EnrolFloor, Saved: j.Saved(), Landed: Position{Seq: j.reached},
 		})
 	}
-	if err := j.withRoom(func() error { return j.carry(state, now) }); err != nil {
+	if err := j.withRoom(func() error { return j.carry(state) }); err != nil {
 		return err
 	}
 	segments, moved := j.carrying.segments, j.carrying.moved

@@ -20,12 +20,16 @@ func (j *Journal) place(e *event.Event, at reading) (asked event.Time) {
 	}
 	if t, known := j.trueTime(e.Time, at); known {
 		move(e, t, true)
+		wrong = false
 	} else if asked != event.Unset && j.byWrongWall(asked, at) {
 		move(e, asked+at.time-at.wall, true)
+		wrong = false
 	}
 	switch floor := j.floorOf(e.Tenant); {
+	case e.Time < floor && wrong:
+		move(e, floor, true)
 	case e.Time < floor:
-		move(e, floor, wrong)
+		lift(e, floor)
 	case e.Time > at.time.Add(j.opt.MaxSkew):
 		move(e, max(at.time, floor), wrong)
 	}
@@ -49,6 +53,15 @@ func move(e *event.Event, to event.Time, clockFault bool) {
 	if e.Time == e.ReportedTime {
 		e.ReportedTime, e.ClockFault = event.Unset, false
 	}
+}
+
+// lift moves an event whose time is right up to a floor, and keeps that time to bill it at. It drops what
+// a wrong clock had said, which the running checksum covers, so it is only for an event that is new to its epoch.
+func lift(e *event.Event, floor event.Time) {
+	if e.ClockFault {
+		e.ReportedTime, e.ClockFault = event.Unset, false
+	}
+	move(e, floor, false)
 }
 
 // lowerHolds makes the floor wait for the holds that were taken by a clock that was ahead. None is
