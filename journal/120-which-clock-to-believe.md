@@ -23,8 +23,9 @@ That asymmetry is the whole design.
 - It moves to the wall clocks when a host that has not stepped agrees with them, which shows that the
   replicas were paused, or on `cell accept-clocks`.
 - A host with an anchor needs one of its own two clocks to agree with the cell. Only one that has just
-  booted takes the cell's word alone, and only if that is *proven*: all replicas and a host once agreed on
-  it, and no steady clock differs now.
+  booted takes the cell's word alone, and only if that is *proven*: all replicas and hosts once agreed on
+  it, and no steady clock differs now. At first one host was enough, and a majority could go on after a blackout.
+  [Both were wrong](190-no-clock-is-outvoted.md).
 - Until then the host stamps by a boot-time offset, in a *spell*, and sends nothing. At the welcome it
   shifts each spell by the difference of the offsets.
 
@@ -36,7 +37,7 @@ That asymmetry is the whole design.
 | Take the lowest clock | One slow clock stalls the cell, and hosts that borrow it stamp early |
 | Believe a step of all wall clocks once it has lasted some minutes | A bad time server lasts. Waiting is not evidence |
 | Go on by the boot-time clocks when all wall clocks step | Closes nothing early, but if it was a pause, every event is early for good |
-| Require all replicas' wall clocks to agree after a blackout | One bad clock would stall the cell. A majority may go on, but lends its time to no host |
+| Require all replicas' wall clocks to agree after a blackout | One bad clock would stall the cell. We [took it after all](190-no-clock-is-outvoted.md) |
 | A boot id and boot time in every record | A new record format, for what one offset a spell says as well. Records already had a field that every rewrite keeps, the floor of an unchecked stamp, so that names the spell |
 | Keep stamps after a crash unmarked, by lowering the ceiling's lead | Each halving doubles the syncs of an idle host. Marking costs nothing, and the biller uses the true time |
 
@@ -65,6 +66,6 @@ corrected. It cannot be told from a step of every clock, except by waiting to se
 ## How it is checked
 
 The deterministic simulation steps most or all clocks, reboots hosts with wrong ones, and freezes hosts and
-replicas. By true time, no watermark may be early and no stamp misplaced, unless the run has met one of
-the cases that [nothing can detect](../docs/promises.md#what-is-not-promised). `internal/testing/e2e/clocktest`
+replicas. By true time, no watermark may be early and no stamp misplaced, beyond
+[what nothing can detect](191-excuses-by-the-event.md). `internal/testing/e2e/clocktest`
 runs each fault above on real processes.

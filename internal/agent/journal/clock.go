@@ -36,6 +36,8 @@ type anchor struct {
 	Time   event.Time    `json:"time"` // Unset if they have not since the boot
 	// WrongWall is the offset of a wall clock that is known to be wrong.
 	WrongWall *clock.Offset `json:"wrong_wall,omitzero"`
+	// Proven says that the cell had proven the time. Only then does it outweigh another machine's clock.
+	Proven bool `json:"proven,omitzero"`
 	// Borrowed marks a time that release 0.1 took from the cell clock with no evidence.
 	Borrowed bool `json:"borrowed,omitzero"`
 }
@@ -81,8 +83,6 @@ type reading struct {
 	stamp     event.Time // only in an append: when it was called, which is before any wait for a grant
 }
 
-func (r reading) good() bool { return !r.fault && !r.unchecked }
-
 // read decides what time it is. The anchor moves only with the cell clock, so a series of small
 // steps cannot walk a host that is cut off away from true time.
 func (k *timekeeper) read(now clock.Now) reading {
@@ -114,6 +114,7 @@ func (k *timekeeper) judge(c CellTime, now clock.Now) (anchor, bool) {
 	fits := func(o clock.Offset) bool { return c.Doubt != clock.Unknown && k.agree(o, nearest(o)) }
 	anchorAt := func(o clock.Offset) anchor {
 		a := anchor{BootID: k.bootID, Boot: now.Boot, Time: o.At(now.Boot)}
+		a.Proven = c.Doubt == clock.Proven && fits(o) || k.anchor.Proven && o == k.anchor.offset()
 		if !k.agree(wall, o) {
 			a.WrongWall = new(wall)
 		}
@@ -131,7 +132,7 @@ func (k *timekeeper) judge(c CellTime, now clock.Now) (anchor, bool) {
 		return anchorAt(nearest(wall)), true
 	}
 	// A carried time is never too high, so a cell clock that is behind it proves nothing.
-	return anchorAt(kept), state != wallStepped && (c.Doubt == clock.Unknown || kept > latest)
+	return anchorAt(kept), k.anchor.Proven && state != wallStepped && (c.Doubt == clock.Unknown || kept > latest)
 }
 
 // Observe takes a reading of the cell clock that came after the welcome, and so after an unknown
@@ -145,6 +146,7 @@ func (k *timekeeper) Observe(c CellTime, now clock.Now) {
 	case !known || next.offset() != a.offset():
 		k.contradicted = true
 	case c.Doubt <= clock.Agreed && k.agree(cell, a.offset()):
+		a.Proven = next.Proven
 		k.follow(cell, now)
 	}
 }
@@ -173,6 +175,9 @@ func (k *timekeeper) CanSettle(c CellTime, now clock.Now) bool {
 func (j *Journal) Settle(c CellTime, limits ShiftLimits, now clock.Now) error {
 	next, known := j.judge(c, now)
 	if j.contradicted = !known; !known {
+		if j.anchor.Time != event.Unset {
+			j.spellOf(j.read(now), now) // so that the doubt outlives the process
+		}
 		ahead := now.Wall.Sub(c.Time).Round(time.Second)
 		return fmt.Errorf("%w: the wall clock is %v from the cell clock, and nothing shows which is right", ErrTimeUnknown, ahead)
 	}
@@ -183,14 +188,14 @@ func (j *Journal) Settle(c CellTime, limits ShiftLimits, now clock.Now) error {
 // Unsettled reports whether Settle must come before anything more is sent.
 func (j *Journal) Unsettled(now clock.Now) bool { return j.spells.pending() || j.read(now).unchecked }
 
-// Testimony is the time by a clock that has not stepped, or Unset. steady says that it has agreed
-// with the cell clock during this boot.
-func (k *timekeeper) Testimony(now clock.Now) (t event.Time, steady bool) {
-	switch k.wallState(now) {
+// Testimony is the time by a clock that has not stepped, or Unset, and whether it is a proven time that
+// both of the host's clocks have kept.
+func (k *timekeeper) Testimony(now clock.Now) (t event.Time, proven bool) {
+	switch state := k.wallState(now); state {
 	case wallFresh:
 		return now.Wall, false
-	case wallSteady:
-		return k.anchor.offset().At(now.Boot), true
+	case wallSteady, wallWrong:
+		return k.anchor.offset().At(now.Boot), k.anchor.Proven && state == wallSteady
 	default:
 		return event.Unset, false
 	}

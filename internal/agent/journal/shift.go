@@ -61,8 +61,9 @@ func (j *Journal) landedThrough(landed Position) event.Seq {
 	return min(j.verified.Seq, landed.Seq)
 }
 
-// extent is the earliest time in a spell's records, and the latest at which one was saved.
-type extent struct{ earliest, savedAt event.Time }
+// extent is when the first and last of a spell's records were saved, by its clock. Their events' times
+// may be a caller's, or the floor.
+type extent struct{ first, savedAt event.Time }
 
 // blindRecords describes the records after seq, by their spells.
 func (j *Journal) blindRecords(seq event.Seq) (map[event.Time]extent, error) {
@@ -75,7 +76,7 @@ func (j *Journal) blindRecords(seq event.Seq) (map[event.Time]extent, error) {
 		for i := range records {
 			if r := &records[i]; r.blind() {
 				e := seen[r.blindFrom]
-				seen[r.blindFrom] = extent{min(cmp.Or(e.earliest, r.earliest), r.earliest), max(e.savedAt, r.savedAt)}
+				seen[r.blindFrom] = extent{min(cmp.Or(e.first, r.savedAt), r.savedAt), max(e.savedAt, r.savedAt)}
 			}
 		}
 	}
@@ -89,7 +90,7 @@ func (j *Journal) adoptStrays(seen map[event.Time]extent, now clock.Now) {
 	for from, e := range seen {
 		known := slices.ContainsFunc(s.List, func(p spell) bool { return p.From == from && !p.Done })
 		if !known && e.savedAt > j.Horizon(now) {
-			s.List = append(s.List, spell{From: from, Start: int64(e.earliest)})
+			s.List = append(s.List, spell{From: from, Start: int64(e.first)})
 		}
 	}
 	slices.SortStableFunc(s.List, func(a, b spell) int { return cmp.Or(compareDone(a, b), cmp.Compare(a.From, b.From)) })
@@ -111,10 +112,14 @@ func (j *Journal) chooseShifts(seen map[event.Time]extent, least event.Time, now
 	// The present is a spell with no error.
 	later := spell{BootID: j.opt.BootID, Offset: clock.OffsetOf(present, now.Boot), Start: int64(present), Shift: new(clock.Offset)}
 	newest := later // of the boot that later belongs to
+	for i := range j.spells.List {
+		if s := &j.spells.List[i]; s.Shift == nil {
+			s.End = max(s.Start, int64(seen[s.From].savedAt), int64(j.sandboxes.LastEnd(s.From)))
+		}
+	}
 	for i := len(j.spells.List) - 1; i >= 0 && !j.spells.List[i].Done; i-- {
 		s := &j.spells.List[i]
 		if s.Shift == nil {
-			s.End = max(s.Start, int64(seen[s.From].savedAt), int64(j.sandboxes.LastEnd(s.From)))
 			if s.BootID == j.opt.BootID && i == len(j.spells.List)-1 {
 				s.End = max(s.End, int64(s.Offset.At(now.Boot))) // for its holds
 			}
@@ -133,7 +138,6 @@ func (j *Journal) chooseShifts(seen map[event.Time]extent, least event.Time, now
 // alone. That is judged by the newest time of its boot, or else each small error would add to the next.
 func (j *Journal) shiftOf(s, later, newest *spell, earlier []spell, least event.Time) clock.Offset {
 	skew := clock.Offset(j.opt.MaxSkew.Microseconds())
-	toFloor := clock.Offset(int64(s.From) - s.Start)
 	toLater := clock.Offset(later.Start-s.End) + *later.Shift
 	fits := func(shift clock.Offset) bool {
 		return j.clearsFloor(s, shift) && shift <= toLater+skew
@@ -151,7 +155,7 @@ func (j *Journal) shiftOf(s, later, newest *spell, earlier []spell, least event.
 	case toLater < 0:
 		shift = toLater
 	default:
-		shift = toFloor
+		shift = min(j.leastShift(s, earlier, later.Start+int64(*later.Shift+skew)), toLater)
 	}
 	wrongBy := shift
 	if s.sharesBoot(later) {
@@ -169,6 +173,24 @@ func (j *Journal) shiftOf(s, later, newest *spell, earlier []spell, least event.
 	// Just after a crash the floor is ahead of the time. Starting there keeps the durations.
 	below := clock.Offset(int64(least)-s.Start) - shift
 	return shift + min(max(below, 0), skew)
+}
+
+// leastShift puts a spell as early as it can have been, and leaves room for the pending spells before it.
+// One of another boot stays where it is if its clock could have been right, which takes an end by limit.
+func (j *Journal) leastShift(s *spell, earlier []spell, limit int64) clock.Offset {
+	start, floor, room := s.Start, int64(s.From), int64(0)
+	for _, e := range slices.Backward(earlier) {
+		switch {
+		case e.Done:
+		case e.sharesBoot(s):
+			start = e.Start + int64(s.Offset-e.Offset)
+		case j.clearsFloor(&e, 0) && e.End <= limit:
+			return clock.Offset(max(floor, e.End) + room - start)
+		default:
+			room += e.End - e.Start
+		}
+	}
+	return clock.Offset(floor + room - start)
 }
 
 // clearsFloor reports whether a spell, so shifted, begins no further below its floor than a sound clock can.
@@ -269,7 +291,7 @@ func (j *Journal) shiftEvent(s *spell, e *event.Event, least event.Time) {
 	first, shift := cmp.Or(e.ReportedTime, e.Time), event.Time(*s.Shift)
 	switch {
 	case s.gave(first, j.opt.MaxSkew):
-		move(e, max(first+shift, least), true)
+		move(e, max(min(first, event.Time(s.End))+shift, least), true) // a caller's time may have been too far ahead
 		e.ClockFault = e.Moved() // even if the floor had already put it there
 	case s.gave(first-shift, j.opt.MaxSkew): // its caller had the right time from elsewhere
 		e.ClockFault = false

@@ -107,6 +107,37 @@ func TestP9UncheckedStampsAreShiftedToTheirTrueTimes(t *testing.T) {
 	}
 }
 
+// Nothing dates the second boot. The guess for it must not displace the first.
+func TestP9ABootWithASlowClockIsPlacedAfterTheOneBeforeIt(t *testing.T) {
+	a := newAway(t, 1)
+	a.reboot(0)
+	a.work()
+	right := len(a.happened)
+	a.reboot(-time.Hour)
+	a.work()
+	a.reboot(0)
+	a.must(a.settle())
+	events, _ := a.shipped(0)
+	for i, e := range events {
+		if i < right && e.Time != a.happened[i] || i >= right && (e.Time < a.happened[right-1] || e.Time > a.truth) {
+			t.Errorf("event %d happened at %v, and lands at %v", i, a.happened[i], e.Time)
+		}
+	}
+}
+
+func TestP9APauseThatTheCellHasShownIsRememberedAcrossARestart(t *testing.T) {
+	a := newAway(t, 1)
+	a.truth = a.truth.Add(10 * time.Minute) // which neither of its clocks counts
+	if err := a.settle(); !errors.Is(err, ErrTimeUnknown) {
+		t.Fatal(err)
+	}
+	a.disk.Kill()
+	a.reopen()
+	a.work()
+	a.now.Wall = a.truth
+	a.wantTrueTimes()
+}
+
 func TestP9AShiftThatIsInterruptedIsMadeOnce(t *testing.T) {
 	for n := 0; ; n++ {
 		a := newAway(t, uint64(n))

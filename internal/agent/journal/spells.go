@@ -96,6 +96,9 @@ func (j *Journal) loadSpells() error {
 	} else if err != nil {
 		j.spells = spells{}
 	}
+	// The host's two clocks agree with each other after a pause, so only the spell recalls that the cell did not.
+	last := j.spells.lastOf(j.opt.BootID)
+	j.contradicted = j.anchor.Time != event.Unset && last != nil && !last.Done
 	return nil
 }
 

@@ -56,6 +56,6 @@ func (s *Shipper) observeTime(down *wire.Down, now clock.Now) {
 
 // testify adds what the host's clocks say to a report.
 func (s *Shipper) testify(r *wire.Report, now clock.Now) {
-	t, steady := s.own.Testimony(now)
-	r.Clock, r.ClockSteady = int64(t), steady
+	t, proven := s.own.Testimony(now)
+	r.Clock, r.ClockSteady = int64(t), proven
 }

@@ -1,14 +1,16 @@
 // Package celltime decides the cell clock from the replicas' clocks and the hosts' testimony.
 //
-// Wall clocks can be wrong together, so a majority of them is not enough to move it. Once the clocks
-// have agreed, each replica keeps that time on its boot-time clock. The cell clock leaves the kept time
-// only when a host's clock shows that the wall clocks are right, or an operator says so.
+// Wall clocks can be wrong together, so no number of them outvotes another. A time is proven once every
+// replica and every host in the minimum has agreed on it, or an operator has said so. Each machine then
+// carries it on its boot-time clock, and only that outweighs a wall clock. With no proven time, any
+// replica that differs, or that has yet to be heard, leaves the time unknown.
 //
 // A Keeper holds no goroutine, clock or file.
 package celltime
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -48,11 +50,12 @@ func (r Reading) steady() bool { return r.Kept != nil && agree(r.Wall, r.Kept.Of
 type Verdict struct {
 	Offset clock.Offset
 	Doubt  clock.Doubt
-	// Unsettled says that the replicas may promise nothing by it, unless a host does.
-	Unsettled bool
 	// Walls is how far the median of the replicas' wall clocks is ahead of it.
 	Walls time.Duration
 }
+
+// Unsettled reports whether the replicas may promise nothing by the cell clock, unless a host does.
+func (v Verdict) Unsettled() bool { return v.Doubt > clock.Agreed }
 
 // Keeper is one replica's part in the cell clock.
 type Keeper struct {
@@ -61,7 +64,6 @@ type Keeper struct {
 	verdict      Verdict
 	judgedAt     time.Duration
 	dissentUntil time.Duration
-	borneOut     bool // a steady host has agreed with the kept time, even if that did not prove it
 }
 
 // Restore takes what Kept returned earlier in this boot.
@@ -79,7 +81,7 @@ func (k *Keeper) Judge(others []Reading, replicas int, now clock.Now) {
 	self := Reading{now.WallOffset(), k.own}
 	s := newSurvey(append(others, self), replicas)
 	switch {
-	case s.best == nil && s.wallsFor(s.median) == replicas:
+	case s.best == nil && s.unanimous() && s.complete:
 		s.best = &Kept{Offset: s.median}
 		k.own = s.best
 	case s.best == nil:
@@ -94,28 +96,46 @@ func (k *Keeper) Judge(others []Reading, replicas int, now clock.Now) {
 	k.survey, k.verdict, k.judgedAt = s, s.verdict(now.Boot < k.dissentUntil), now.Boot
 }
 
-// Testify takes a host's time. A steady host has carried it on its boot-time clock since the clocks
-// last agreed. Any other has just booted, and has only its wall clock.
-func (k *Keeper) Testify(t event.Time, steady bool, now clock.Now) {
-	s, host := &k.survey, clock.OffsetOf(t, now.Boot)
-	unanimous := s.hasMajority() && s.wallsFor(s.median) == len(s.readings)
-	switch {
+// Testify takes a proven time that a host has carried on its boot-time clock.
+func (k *Keeper) Testify(host clock.Offset, now clock.Now) {
+	switch s := &k.survey; {
 	case s.best != nil && agree(host, s.best.Offset):
-		k.borneOut = k.borneOut || steady
-		if steady && unanimous && k.own != nil && agree(k.own.Offset, s.median) {
-			k.own = &Kept{Offset: k.own.Offset, Proven: true}
-		}
-	case s.hasMajority() && agree(host, s.median) && (steady || s.best == nil || unanimous && !s.best.Proven && !k.borneOut):
-		k.own, k.borneOut = &Kept{Offset: s.median}, false
-	case steady:
+		k.prove()
+	case s.hasMajority() && agree(host, s.median):
+		k.own = &Kept{Offset: s.median, Proven: true}
+	default:
 		k.dissentUntil = now.Boot + dissentLasts
+	}
+}
+
+// Poll proves the replicas' time if there are hosts in the minimum, and every one agrees with it. hosts
+// gives the clock of each, and whether it has shown one.
+func (k *Keeper) Poll(hosts iter.Seq2[clock.Offset, bool]) {
+	if k.verdict.Unsettled() || k.survey.best == nil || k.survey.best.Proven {
+		return
+	}
+	polled := false
+	for host, shown := range hosts {
+		if !shown || !agree(host, k.verdict.Offset) {
+			return
+		}
+		polled = true
+	}
+	if polled {
+		k.prove()
+	}
+}
+
+func (k *Keeper) prove() {
+	if k.own != nil && !k.own.Proven && agree(k.own.Offset, k.survey.best.Offset) {
+		k.own = &Kept{Offset: k.own.Offset, Proven: true}
 	}
 }
 
 // Accept takes an operator's word that the replicas' wall clocks are right.
 func (k *Keeper) Accept() error {
 	s := &k.survey
-	if !s.hasMajority() || s.wallsFor(s.median) < len(s.readings) {
+	if !s.unanimous() {
 		return cell.Errorf(cell.Conflict, "the replicas' clocks differ from one another by more than %v: correct them first", Tolerance)
 	}
 	k.own = &Kept{Offset: s.median, Proven: true}
@@ -126,6 +146,7 @@ func (k *Keeper) Accept() error {
 type survey struct {
 	readings []Reading // by their wall clocks
 	quorum   int
+	complete bool         // every replica has been heard
 	median   clock.Offset // of two in the middle the earlier, since a slow clock only delays
 	best     *Kept        // nil if no replica has kept a time
 }
@@ -141,7 +162,7 @@ const (
 
 func newSurvey(readings []Reading, replicas int) survey {
 	slices.SortStableFunc(readings, func(a, b Reading) int { return cmp.Compare(a.Wall, b.Wall) })
-	s := survey{readings: readings, quorum: replicas/2 + 1, median: readings[(len(readings)-1)/2].Wall}
+	s := survey{readings: readings, quorum: replicas/2 + 1, complete: len(readings) == replicas, median: readings[(len(readings)-1)/2].Wall}
 	for _, r := range readings {
 		if r.Kept != nil && (s.best == nil || s.better(r.Kept, s.best)) {
 			s.best = r.Kept
@@ -180,6 +201,9 @@ func (s *survey) wallsFor(t clock.Offset) int {
 
 func (s *survey) hasMajority() bool { return s.quorum > 0 && s.wallsFor(s.median) >= s.quorum }
 
+// unanimous reports whether most replicas have been heard, and none of their wall clocks differs.
+func (s *survey) unanimous() bool { return s.hasMajority() && s.wallsFor(s.median) == len(s.readings) }
+
 func (s *survey) backing(t clock.Offset) backing {
 	switch {
 	case s.wallsFor(t) >= s.quorum:
@@ -191,18 +215,24 @@ func (s *survey) backing(t clock.Offset) backing {
 }
 
 func (s *survey) verdict(hostDissents bool) Verdict {
-	switch {
-	case s.best == nil && s.hasMajority():
-		return Verdict{Offset: s.median, Doubt: clock.Agreed, Unsettled: true}
-	case s.best == nil:
-		return Verdict{Offset: s.median, Doubt: clock.Unknown, Unsettled: true}
-	case s.backing(s.best.Offset) != byWallClock:
-		walls := event.Time(s.median).Sub(event.Time(s.best.Offset))
-		return Verdict{Offset: s.best.Offset, Doubt: clock.Contested, Unsettled: true, Walls: walls}
+	if s.best == nil {
+		return Verdict{Offset: s.median, Doubt: clock.Unknown}
 	}
-	replicaDissents := slices.ContainsFunc(s.readings, func(r Reading) bool { return r.steady() && !agree(r.Kept.Offset, s.best.Offset) })
-	if !s.best.Proven || replicaDissents || hostDissents {
+	walls := event.Time(s.median).Sub(event.Time(s.best.Offset))
+	switch {
+	case !s.best.Proven && (!s.unanimous() || !agree(s.median, s.best.Offset) || hostDissents):
+		return Verdict{Offset: s.best.Offset, Doubt: clock.Unknown, Walls: walls}
+	case !s.best.Proven:
+		return Verdict{Offset: s.median, Doubt: clock.Agreed}
+	case s.backing(s.best.Offset) != byWallClock:
+		return Verdict{Offset: s.best.Offset, Doubt: clock.Contested, Walls: walls}
+	case hostDissents || slices.ContainsFunc(s.readings, s.dissents):
 		return Verdict{Offset: s.median, Doubt: clock.Agreed}
 	}
 	return Verdict{Offset: s.median, Doubt: clock.Proven}
+}
+
+// dissents reports whether a replica's two clocks agree with each other, and neither with the best time.
+func (s *survey) dissents(r Reading) bool {
+	return r.steady() && !agree(r.Kept.Offset, s.best.Offset) && !agree(r.Wall, s.best.Offset)
 }

@@ -36,8 +36,23 @@ func (c *trio) run(d time.Duration) (time.Duration, Verdict) {
 	return v.Offset.At(0).Sub(start), v
 }
 
-func (c *trio) testify(wrong time.Duration, steady bool) {
-	c.keepers[0].Testify(start.Add(c.boot+wrong), steady, c.now(0))
+// testify is a host that carries a proven time.
+func (c *trio) testify(wrong time.Duration) {
+	c.keepers[0].Testify(clock.OffsetOf(start.Add(wrong), 0), c.now(0))
+}
+
+// away stands for the error of a host that shows no clock.
+const away = time.Duration(-1)
+
+// poll is the minimum's hosts, which have only their wall clocks.
+func (c *trio) poll(wrong ...time.Duration) {
+	c.keepers[0].Poll(func(yield func(clock.Offset, bool) bool) {
+		for _, by := range wrong {
+			if !yield(clock.OffsetOf(start.Add(by), 0), by != away) {
+				return
+			}
+		}
+	})
 }
 
 func (c *trio) stepAll(by time.Duration) {
@@ -49,7 +64,7 @@ func (c *trio) stepAll(by time.Duration) {
 func proven() *trio {
 	c := new(trio)
 	c.run(time.Second)
-	c.testify(0, true)
+	c.poll(0)
 	c.run(time.Second)
 	return c
 }
@@ -63,16 +78,23 @@ func TestP5TheCellClockNeedsEvidenceToMove(t *testing.T) {
 		want     time.Duration
 		doubt    clock.Doubt
 	}{
-		"one steps":                             {wrong: [3]time.Duration{h, 0, 0}},
-		"one reboots wrong":                     {wrong: [3]time.Duration{h, 0, 0}, rebooted: 1},
-		"two step":                              {wrong: [3]time.Duration{h, h, 0}, doubt: clock.Contested},
-		"two reboot wrong":                      {wrong: [3]time.Duration{h, h, 0}, rebooted: 2, doubt: clock.Contested},
-		"all step":                              {wrong: [3]time.Duration{-h, -h, -h}, doubt: clock.Contested},
-		"all step, and a host boots as wrong":   {wrong: [3]time.Duration{h, h, h}, host: func(c *trio) { c.testify(h, false) }, doubt: clock.Contested},
-		"all were paused, and a host was not":   {wrong: [3]time.Duration{h, h, h}, host: func(c *trio) { c.testify(h, true) }, want: h, doubt: clock.Agreed},
-		"a steady host differs":                 {host: func(c *trio) { c.testify(h, true) }, doubt: clock.Agreed},
-		"all reboot, and no two agree":          {wrong: [3]time.Duration{h, 0, -h}, rebooted: 3, doubt: clock.Unknown},
-		"all reboot wrong, and no host says so": {wrong: [3]time.Duration{h, h, h}, rebooted: 3, want: h, doubt: clock.Agreed},
+		"one steps":                                 {wrong: [3]time.Duration{h, 0, 0}},
+		"one reboots wrong":                         {wrong: [3]time.Duration{h, 0, 0}, rebooted: 1},
+		"two step":                                  {wrong: [3]time.Duration{h, h, 0}, doubt: clock.Contested},
+		"two reboot wrong":                          {wrong: [3]time.Duration{h, h, 0}, rebooted: 2, doubt: clock.Contested},
+		"all step":                                  {wrong: [3]time.Duration{-h, -h, -h}, doubt: clock.Contested},
+		"all step, and a host boots as wrong":       {wrong: [3]time.Duration{h, h, h}, host: func(c *trio) { c.poll(h) }, doubt: clock.Contested},
+		"all were paused, and a host was not":       {wrong: [3]time.Duration{h, h, h}, host: func(c *trio) { c.testify(h) }, want: h},
+		"a steady host differs":                     {host: func(c *trio) { c.testify(h) }, doubt: clock.Agreed},
+		"all reboot, and no two agree":              {wrong: [3]time.Duration{h, 0, -h}, rebooted: 3, doubt: clock.Unknown},
+		"all reboot, and a host joins two wrong":    {wrong: [3]time.Duration{h, h, 0}, rebooted: 3, host: func(c *trio) { c.poll(h) }, want: h, doubt: clock.Unknown},
+		"all reboot, and a host has the time":       {wrong: [3]time.Duration{0, 0, h}, rebooted: 3, host: func(c *trio) { c.testify(0) }},
+		"all reboot wrong, and a host has the time": {wrong: [3]time.Duration{h, h, h}, rebooted: 3, host: func(c *trio) { c.testify(0) }, want: h, doubt: clock.Unknown},
+		"all reboot, and every host agrees":         {rebooted: 3, host: func(c *trio) { c.poll(0, 0) }},
+		"all reboot, and one host differs":          {rebooted: 3, host: func(c *trio) { c.poll(0, h) }, doubt: clock.Agreed},
+		"all reboot, and one host is away":          {rebooted: 3, host: func(c *trio) { c.poll(0, away) }, doubt: clock.Agreed},
+		"all reboot, with no hosts":                 {rebooted: 3, host: func(c *trio) { c.poll() }, doubt: clock.Agreed},
+		"all reboot wrong, and no host says so":     {wrong: [3]time.Duration{h, h, h}, rebooted: 3, want: h, doubt: clock.Agreed},
 	} {
 		cell := proven()
 		cell.wrong = c.wrong
@@ -114,14 +136,30 @@ func TestAnOperatorCannotAcceptClocksThatDiffer(t *testing.T) {
 	}
 }
 
-func TestP5AHostThatHasJustBootedDoesNotOutweighASteadyOne(t *testing.T) {
-	c := new(trio)
-	c.run(time.Second)
-	c.stepAll(time.Hour)
-	c.run(time.Second)
-	c.testify(0, true)
-	c.testify(time.Hour, false)
-	if off, _ := c.run(time.Second); off != 0 {
-		t.Fatalf("it is %v off", off)
+func TestP5ATimeThatIsNotProvenOutweighsNoClock(t *testing.T) {
+	const h = time.Hour
+	for _, wrong := range [][3]time.Duration{{0, 0, h}, {h, h, h}} {
+		c := new(trio)
+		c.run(time.Second)
+		c.wrong = wrong
+		c.run(time.Second)
+		c.poll(wrong[0])
+		if off, v := c.run(time.Second); off != 0 || v.Doubt != clock.Unknown {
+			t.Errorf("after steps of %v it is %v off, with doubt %d", wrong, off, v.Doubt)
+		}
+	}
+}
+
+func TestP5AReplicaThatHasNotBeenHeardIsNotOutvoted(t *testing.T) {
+	var k Keeper
+	now := clock.Now{Wall: start}
+	if k.Judge([]Reading{{Wall: now.WallOffset()}}, 3, now); k.Verdict().Doubt != clock.Unknown {
+		t.Fatalf("the verdict is %+v", k.Verdict())
+	}
+	if err := k.Accept(); err != nil {
+		t.Fatal(err)
+	}
+	if k.Judge([]Reading{{Wall: now.WallOffset()}}, 3, now); k.Verdict().Doubt != clock.Proven {
+		t.Fatalf("after an operator's word it is %+v", k.Verdict())
 	}
 }

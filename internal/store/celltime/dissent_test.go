@@ -8,12 +8,14 @@ import (
 )
 
 // Its kept time agrees with its wall clock, and that with the others, but the kept time not with them.
-func TestAReplicaAtTheEdgeOfTheToleranceDoesNotDissentForEver(t *testing.T) {
-	c := proven()
-	c.wrong[2] = -time.Second
-	c.keepers[2].Restore(Kept{Offset: clock.OffsetOf(start.Add(-Tolerance-500*time.Millisecond), 0)})
-	if off, v := c.run(time.Second); off != 0 || v.Doubt != clock.Proven {
-		t.Errorf("it is %v off, with doubt %d", off, v.Doubt)
+func TestAReplicaAtTheEdgeOfTheToleranceDoesNotDissent(t *testing.T) {
+	for _, wrong := range []time.Duration{-time.Second, -3 * time.Second, -Tolerance} {
+		c := proven()
+		c.wrong[2] = wrong
+		c.keepers[2].Restore(Kept{Offset: clock.OffsetOf(start.Add(-Tolerance-500*time.Millisecond), 0)})
+		if off, v := c.run(time.Second); off != 0 || v.Doubt != clock.Proven {
+			t.Errorf("with a replica %v off it is %v off, with doubt %d", wrong, off, v.Doubt)
+		}
 	}
 }
 

@@ -2,7 +2,9 @@ package consensus
 
 import (
 	"errors"
+	"maps"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -40,9 +42,12 @@ type storedClock struct {
 
 func (c *Core) cellClock() event.Time { return c.clocks.keeper.Verdict().Offset.At(c.now.Boot) }
 
+// KeptTime is the time that this replica carries on its boot-time clock, or nil.
+func (c *Core) KeptTime() *celltime.Kept { return c.clocks.keeper.Kept() }
+
 // hearClocks leaves out a hello that was held up, as its clocks would look slow.
 func (c *Core) hearClocks(p *peer) {
-	if _, member := c.roster.byID(p.id); !member || !p.current || p.at-p.Echo > celltime.Tolerance*3/4 {
+	if _, member := c.roster.byID(p.id); !member && c.KeptTime() != nil || !p.current || p.at-p.Echo > celltime.Tolerance*3/4 {
 		return
 	}
 	r := celltime.Reading{Wall: clock.OffsetOf(p.Wall, p.at)}
@@ -53,19 +58,33 @@ func (c *Core) hearClocks(p *peer) {
 	c.judgeClocks()
 }
 
-func (c *Core) judgeClocks() {
-	others, replicas := make([]celltime.Reading, 0, maxVoters+1), 0
+// clockJury is the other replicas whose clocks count: the voters. Until a time is kept, one that is
+// copying or waiting to be admitted has a say too.
+func (c *Core) clockJury() (ids []uint64) {
+	founding := c.KeptTime() == nil
 	for _, m := range c.roster.Members {
-		if m.ID == c.state.ID || !c.roster.votes(m.ID) {
-			continue
+		if m.ID != c.state.ID && (founding || c.roster.votes(m.ID)) {
+			ids = append(ids, m.ID)
 		}
-		replicas++
-		if h, ok := c.clocks.heard[m.ID]; ok && c.now.Boot-h.at < readingLasts {
+	}
+	maps.DeleteFunc(c.clocks.heard, func(_ uint64, h heardClocks) bool { return c.now.Boot-h.at >= readingLasts })
+	if founding {
+		ids = slices.AppendSeq(ids, maps.Keys(c.clocks.heard))
+		slices.Sort(ids)
+	}
+	return slices.Compact(ids)
+}
+
+func (c *Core) judgeClocks() {
+	jury := c.clockJury()
+	others, replicas := make([]celltime.Reading, 0, len(jury)+1), 0
+	for _, id := range jury {
+		if h, ok := c.clocks.heard[id]; ok {
 			others = append(others, h.Reading)
 		}
 	}
 	if len(c.roster.Members) > 0 {
-		replicas++
+		replicas = len(jury) + 1
 	}
 	c.clocks.keeper.Judge(others, replicas, c.now)
 }

@@ -17,7 +17,7 @@ type explanation struct {
 
 const (
 	bringBack     = "bring the host's agent back, or land its journal with {adopt}; only if its disk is destroyed, run {lose}"
-	acceptClocks  = "if all are right, as after the replicas were paused or had all been wrong, run `plimsoll cell accept-clocks {store}`"
+	acceptClocks  = "if the replicas' are right and the stall goes on, run `plimsoll cell accept-clocks {store}`"
 	checkReplicas = "check the replicas' cores, disks and links"
 )
 

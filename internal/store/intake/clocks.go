@@ -7,16 +7,41 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/celltime"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 // AheadAfter is how far the watermark may be ahead of the cell clock before that is reported.
 const AheadAfter = 3 * time.Second
 
-// hearClock passes a host's testimony on.
-func (t *tenure) hearClock(r *wire.Report, now clock.Now) {
-	if at := event.Time(r.Clock); at.Valid() {
-		t.clocks.Testify(at, r.ClockSteady, now)
+// hostClock is the time that a session's host last reported.
+type hostClock struct {
+	offset clock.Offset
+	shown  bool
+}
+
+// hearClock notes a host's time, and passes it on at once if it is proven.
+func (t *tenure) hearClock(s *Session, r *wire.Report, now clock.Now) {
+	at := event.Time(r.Clock)
+	s.clock = hostClock{clock.OffsetOf(at, now.Boot), at.Valid()}
+	if s.clock.shown && r.ClockSteady {
+		t.clocks.Testify(s.clock.offset, now)
+	}
+}
+
+// hostClocks gives the clock of every session of the producers in the minimum, and none for one that is away.
+func (t *tenure) hostClocks(yield func(clock.Offset, bool) bool) {
+	for _, p := range t.head.Minimum() {
+		at := t.presence[p.Producer]
+		if at == nil || len(at.sessions) == 0 {
+			yield(0, false)
+			return
+		}
+		for _, s := range at.sessions {
+			if !yield(s.clock.offset, s.clock.shown) {
+				return
+			}
+		}
 	}
 }
 
@@ -40,10 +65,10 @@ func (c *Core) cellTroubles() (troubles []cell.Trouble) {
 		troubles = append(troubles, cell.Trouble{Cause: cause, Detail: detail, Remedy: c.remedy(cell.Holder{Cause: cause})})
 	}
 	switch v := c.tenure.clocks.Verdict(); {
-	case v.Doubt == clock.Contested:
+	case v.Walls.Abs() > celltime.Tolerance:
 		add(cell.CauseCellClock, fmt.Sprintf("the replicas' wall clocks are %v from the time that their boot-time clocks have kept", v.Walls.Round(time.Second)))
-	case v.Doubt == clock.Unknown, v.Unsettled && len(c.applied.Minimum()) == 0:
-		add(cell.CauseCellClock, "the replicas' clocks have not all agreed since they booted")
+	case v.Unsettled():
+		add(cell.CauseCellClock, "the clocks disagree, or a replica has not been heard since the others booted")
 	}
 	if ahead := c.ahead(); ahead > AheadAfter {
 		add(cell.CauseWatermarkAhead, fmt.Sprintf("the watermark is %v ahead of the clocks", ahead.Round(time.Second)))

@@ -108,7 +108,7 @@ func (c *Core) build(index uint64, now clock.Now) []byte {
 // cell with no producers follows it, and so does retention. A host's bound shows that a leap is
 // real, as after an outage of the whole cell. While the clocks disagree, only such bounds raise it.
 func (t *tenure) pacedClock(e *wire.Entry, idle time.Duration) event.Time {
-	if t.clocks.Verdict().Unsettled {
+	if t.clocks.Verdict().Unsettled() {
 		idle = 0
 	} else if t.head.Clock() == event.Unset {
 		return t.cellClock

@@ -38,6 +38,7 @@ type Session struct {
 	head, applied *ledger.Producer // its row in each ledger; applied is nil until the welcome
 	presence      *presence        // nil until it is admitted
 	report        *wire.Report
+	clock         hostClock
 	census        census
 	grants        grantChanges
 	since         event.Time // when the report last changed in kind
@@ -146,7 +147,7 @@ func (c *Core) Receive(s *Session, m Message, now clock.Now) {
 		if r.Trouble != s.report.Trouble || (r.BacklogBytes > 0) != (s.report.BacklogBytes > 0) {
 			s.since = c.tenure.cellClock
 		}
-		c.tenure.hearClock(r, now)
+		c.tenure.hearClock(s, r, now)
 		// A copy, so that a session keeps nothing else of a message, however large.
 		s.report = &wire.Report{SavedSeq: r.SavedSeq, BacklogBytes: r.BacklogBytes, Trouble: r.Trouble, Detail: clip(r.Detail)}
 	}
@@ -281,6 +282,7 @@ func (c *Core) tick(roundTrip time.Duration, now clock.Now) {
 		c.liftBound(s)
 		c.watchHoldUp(s, now)
 	}
+	t.clocks.Poll(t.hostClocks)
 	t.measureRate(now)
 	c.judgeFan(now)
 }

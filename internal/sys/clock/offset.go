@@ -40,13 +40,13 @@ type Doubt uint32
 
 // The doubts, from least to most.
 const (
-	// Proven: every replica and a host once agreed on the time, boot-time clocks have carried it
+	// Proven: every replica and every host once agreed on the time, boot-time clocks have carried it
 	// since, most wall clocks still agree, and no steady clock differs.
 	Proven Doubt = iota
-	// Agreed: most replicas' wall clocks agree with it.
+	// Agreed: the time is proven and a steady clock differs, or only the replicas have all agreed on it.
 	Agreed
-	// Contested: a boot-time clock has carried it, and most wall clocks differ.
+	// Contested: a boot-time clock has carried a proven time, and most wall clocks differ.
 	Contested
-	// Unknown: there is no majority, and no replica has carried a time.
+	// Unknown: no time is proven, and the clocks disagree or have not all been heard.
 	Unknown
 )

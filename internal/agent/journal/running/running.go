@@ -112,10 +112,11 @@ func (t *Table) Redate(correct func(Moment) Moment) {
 	}
 }
 
-// LastEnd is the latest end that was read by a spell's clock, or Unset.
+// LastEnd is the latest end that was read by a spell's clock, or Unset. One that was raised to its
+// sandbox's last event may have a caller's time, and does not count.
 func (t *Table) LastEnd(spell event.Time) (last event.Time) {
 	for _, e := range t.entries {
-		if e.EndedIn == spell {
+		if e.EndedIn == spell && e.Ended != e.Time {
 			last = max(last, e.Ended)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/cli"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // slack allows for a reading of the cell clock that was held up on a busy machine.
@@ -63,6 +64,56 @@ func TestP5TwoWrongReplicaClocksCloseNoWindowEarlyWhileEveryHostReboots(t *testi
 		h.save(fmt.Sprint("reap ", i))
 	}
 	l.wantTrueTimes(time.Millisecond)
+}
+
+// blackout reboots every machine, and gives the wrong clock to some.
+func (l *lab) blackout(hosts []*machine, wall time.Duration, wrong ...*machine) {
+	all := slices.Concat(l.replicas, hosts)
+	for _, m := range all {
+		m.kill()
+	}
+	for _, m := range all {
+		if slices.Contains(wrong, m) {
+			m.reboot(m.addr, wall)
+		} else {
+			m.reboot(m.addr, 0)
+		}
+	}
+}
+
+func TestP5AfterABlackoutOneReplicaIsNotOutvoted(t *testing.T) {
+	l := newLab(t)
+	h := l.newHost("h")
+	l.blackout([]*machine{h}, time.Hour, l.replicas[0], l.replicas[1], h)
+	h.save("claim")
+	l.wantTrouble("cell_clock")
+	l.watchFor(3 * time.Second)
+	l.wantCause("time_unknown")
+	h.save("reap")
+	setClocks(0, l.replicas[0], l.replicas[1], h)
+	l.wantTrueTimes(1500*time.Millisecond + slack) // the ceiling's lead
+}
+
+func TestP5AfterABlackoutOneHostIsNotOutvoted(t *testing.T) {
+	l := newLab(t)
+	right, wrong := l.newHost("right"), l.newHost("wrong")
+	l.blackout([]*machine{right, wrong}, time.Hour, append(l.replicas, wrong)...)
+	right.save("claim")
+	l.wantCause("time_unknown")
+	l.watchFor(3 * time.Second)
+	if held := testkit.Must(l.client.Watermark(l.ctx)).HeldBy[0]; held.Host != "right" {
+		t.Errorf("the watermark is held by %+v", held)
+	}
+}
+
+func TestAfterABlackoutAnOperatorOverrulesAHost(t *testing.T) {
+	l := newLab(t)
+	right, wrong := l.newHost("right"), l.newHost("wrong")
+	l.blackout([]*machine{right, wrong}, -time.Hour, wrong)
+	wrong.save("claim")
+	l.wantCause("time_unknown")
+	l.acceptClocks()
+	l.wantTrueTimes(1500*time.Millisecond + slack)
 }
 
 func TestP5WrongClocksCloseNoWindowEarlyInACellWithNoProducers(t *testing.T) {
