@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"os/user"
+	"slices"
 	"strings"
 	"time"
 
@@ -38,9 +39,16 @@ func (a hostAdmin) epochs(ctx context.Context) ([]cell.Host, error) {
 	return reply.Hosts, err
 }
 
-// find returns an epoch of the host. Zero means the newest that is connected, or else the newest.
+// running reports whether an agent ships the epoch.
+func running(h cell.Host) bool { return inMinimum(h) && h.Connected && !stuck(h) }
+
+// find returns an epoch of the host. Zero means the newest that is connected, or else the newest, and
+// is refused if two machines run under the host's name.
 func (a hostAdmin) find(ctx context.Context, epoch event.Epoch) (found cell.Host, err error) {
 	epochs, err := a.epochs(ctx)
+	if twins := slices.DeleteFunc(slices.Clone(epochs), func(h cell.Host) bool { return !running(h) }); epoch == 0 && len(twins) > 1 {
+		return found, fmt.Errorf("%v and %v are both running under one name: say which with --epoch, which each agent gives in its status", twins[0].Producer, twins[1].Producer)
+	}
 	for _, h := range epochs {
 		if h.Epoch == epoch || epoch == 0 && (h.Connected || !found.Connected) {
 			found = h
@@ -73,10 +81,9 @@ func (a hostAdmin) checkOthers(ctx context.Context, p event.Producer, spareRunni
 	}
 	var others string
 	for _, h := range epochs {
-		running := h.Connected && !stuck(h)
 		switch {
-		case h.Producer == p || !inMinimum(h) || running && spareRunning:
-		case running:
+		case h.Producer == p || !inMinimum(h) || running(h) && spareRunning:
+		case running(h):
 			others += fmt.Sprintf("\n  %v is connected: run `plimsoll host retire %s --epoch %d`", h.Producer, h.Host, h.Epoch)
 		default:
 			others += fmt.Sprintf("\n  %v is %s: %s", h.Producer, h.Reason, h.Remedy)

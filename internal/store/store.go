@@ -195,8 +195,21 @@ func (s *server) logNotice(n cell.Notice) {
 		s.Log.Warn("producer declared lost", "producer", n.String(), "landed_seq", n.Loss.LandedSeq, "by", n.Loss.By, "reason", n.Loss.Reason)
 	case cell.NoticeEnrolled: // thousands come at once
 		s.Log.Debug("producer enrolled", "producer", n.String())
+		if n.Epoch > 1 {
+			s.warnOfNamesake(n.Producer)
+		}
 	default:
 		s.Log.Info("producer "+string(n.Kind), "producer", n.String())
+	}
+}
+
+// warnOfNamesake looks for another machine that runs under the name of a producer that has just enrolled.
+func (s *server) warnOfNamesake(enrolled event.Producer) {
+	epochs, _ := s.core.Hosts(enrolled.Host, s.Clock.Now()) // only a leader is asked
+	for _, h := range epochs {
+		if h.Producer != enrolled && h.Connected && h.Reason != cell.Forked && h.Reason != cell.Damaged {
+			s.Log.Warn("two machines run under one name: give each its own --host", "enrolled", enrolled.String(), "running", h.String())
+		}
 	}
 }
 

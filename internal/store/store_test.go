@@ -72,7 +72,8 @@ func TestP6AHostIsNotDoneWhileAnotherEpochHasNotLeft(t *testing.T) {
 	}
 	c.host("a", "")
 	c.host("a", "")
-	c.command(1, "a/3 is connected: run `plimsoll host retire a --epoch 3`", "host", "retire", "a")
+	c.command(1, "a/3 and a/4 are both running", "host", "retire", "a")
+	c.command(0, "a/4 has retired", "host", "retire", "a", "--epoch", "4")
 	c.command(1, "a/1 is unreachable: bring the host's agent back", "host", "retire", "a")
 	c.command(1, "declare-lost a --epoch 2", "host", "retire", "a", "--json")
 	c.command(0, "a/3 has retired", "host", "retire", "a", "--epoch", "3")
