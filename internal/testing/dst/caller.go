@@ -60,6 +60,7 @@ func (h *host) hold() {
 		tenant = h.anyTenant()
 	}
 	h.withGrants(func(call *journal.Call) error {
+		h.stampNow()
 		hold, err := h.journal.HoldFor(call, tenant, ttl, h.clock())
 		if err == nil {
 			h.holds = append(h.holds, pendingHold{hold, h.now + ttl, tenant})
@@ -151,7 +152,8 @@ func (h *host) retryDated(f *fact, happened event.Time) {
 func (h *host) append(facts ...*fact) {
 	stamps := make([]stamp, len(facts)) // a wait for a grant does not change them
 	for i, f := range facts {
-		stamps[i] = h.stampOf(f)
+		stamps[i] = h.stampNow()
+		stamps[i].own = f.event.Time == event.Unset && f.event.Hold == ""
 	}
 	h.withGrants(func(call *journal.Call) error { return h.appendOnce(call, facts, stamps) })
 }
@@ -172,6 +174,7 @@ func (h *host) appendOnce(call *journal.Call, facts []*fact, stamps []stamp) err
 			h.check.appends++
 			f.order = h.check.appends
 			f.stamp = stamps[i]
+			f.stamp.doubt = cmp.Or(f.stamp.doubt, h.stampNow().doubt) // it may have waited for a grant
 			start := h.grantFor(f.event.Tenant)
 			f.ungranted, f.liftedByGrant = start == event.MaxTime, saved[i].Moved && saved[i].Time == start
 			h.checkUngranted(f, call)

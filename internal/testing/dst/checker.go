@@ -38,6 +38,9 @@ type identity struct {
 	trimmed   bool            // landed events may have been deleted
 	flipped   bool            // a bit of one of its disks
 	badClock  bool
+	// A sealed copy has been landed from another machine.
+	adoptedCopy bool
+	wrongStamps []stamp // made by a wrong clock while the time was not known
 }
 
 // fact is one event.

@@ -1,15 +1,13 @@
 package dst
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
-	"github.com/larchpoint/plimsoll/event"
 )
 
-// The faults of clocks, and the checks that judge them by true time.
+// The faults of clocks, and what an operator does about them.
 
 // longFreeze is more than any error that the checks allow a cell with sound clocks.
 const longFreeze = 9 * time.Second
@@ -17,6 +15,7 @@ const longFreeze = 9 * time.Second
 var clockFaults = []fault{
 	{"most replica clocks step", (*world).stepMostClocks},
 	{"every clock steps", (*world).stepEveryClock},
+	{"power loss everywhere, and most clocks come back wrong", (*world).blackoutWrong},
 	{"host reboots with a wrong clock", onHost((*host).rebootWrong)},
 	{"host freeze", onHost((*host).freezeCutOff)},
 	{"replica freeze", (*world).freezeReplicas},
@@ -25,14 +24,11 @@ var clockFaults = []fault{
 // clockHistory is what has befallen a machine's clocks. A freeze is a pause of a virtual machine,
 // which neither of them counts.
 type clockHistory struct {
-	wrongBoots  []string // in which it saved an event while its wall clock was wrong
-	wrongStamps []stamp
-
-	frozen   bool
-	masked   bool // its wall clock was already wrong, so setting it right may not show the freeze
-	frozenAt time.Duration
-	count    int           // in this boot
-	lostTime time.Duration // in all that have ended
+	frozen        bool
+	frozenAt      time.Duration
+	count         int           // in this boot
+	lostTime      time.Duration // in all that have ended
+	lostTimeShown time.Duration // what it was at the boot, or at the last hello that was welcomed
 }
 
 func (m *machine) frozenFor() time.Duration {
@@ -45,7 +41,6 @@ func (m *machine) frozenFor() time.Duration {
 func (m *machine) freeze(d time.Duration) {
 	m.frozen, m.frozenAt, m.pausedUntil = true, m.now, m.now+d
 	m.count++
-	m.masked = m.masked || m.wallIsWrong()
 	m.after(d, m.thaw)
 }
 
@@ -120,6 +115,25 @@ func (w *world) stepMostClocks() string {
 	return by.String()
 }
 
+// blackoutWrong leaves no machine that has carried the time, and spares one replica's wall clock.
+func (w *world) blackoutWrong() string {
+	by, lasting := pick(w, time.Hour, time.Hour, -time.Hour, 25*time.Second), 2*time.Second+w.while()+w.while()
+	w.blackout()
+	w.cellClockWrong = true
+	for _, r := range w.replicas {
+		if r != w.victim {
+			r.skew = by
+			r.setClockIn(lasting)
+		}
+	}
+	for _, h := range w.hosts {
+		h.id.badClock, h.skew = true, by
+		h.setClockIn(lasting)
+	}
+	w.weighClocks()
+	return by.String()
+}
+
 func (w *world) stepEveryClock() string {
 	by, lasting := pick(w, 25*time.Second, -25*time.Second, time.Hour), w.while()+w.while()
 	w.cellClockWrong = true
@@ -134,29 +148,6 @@ func (w *world) stepEveryClock() string {
 	return by.String()
 }
 
-// weighClocks reports whether the cell may ever have been misled with no way to tell. That takes
-// wrong wall clocks on most replicas, and too few that have counted the time since the clocks agreed.
-func (w *world) weighClocks() bool {
-	wrong, forgetful := 0, 0
-	for _, r := range w.replicas {
-		if r.wallIsWrong() {
-			wrong++
-		}
-		if r.rebooted || r.harmed || r.count > 0 {
-			forgetful++
-		}
-	}
-	most := len(w.replicas)/2 + 1
-	young := w.check.reached["event landed"] == 0 // no host may have borne out the replicas yet
-	if w.plan.has("replica add or remove") {      // the members may be any three, and those added have kept no time
-		most = min(most, 2)
-		forgetful += len(w.replicas) - w.plan.replicas
-	}
-	recovered := w.survivor != nil || w.check.current.earlier != nil // one replica is then the cell
-	w.misled = w.misled || wrong >= most && (forgetful >= most || young) || wrong > 0 && recovered
-	return w.misled
-}
-
 // acceptClocks does what the cell asks, but only if it may have had no way to know the time.
 func (w *world) acceptClocks(answer cell.Watermark) {
 	asks := slices.ContainsFunc(answer.Troubles, func(t cell.Trouble) bool { return t.Cause == cell.CauseCellClock })
@@ -164,7 +155,10 @@ func (w *world) acceptClocks(answer cell.Watermark) {
 	// If every host has been frozen, none can show that the wall clocks are right.
 	noWitness := !slices.ContainsFunc(w.present(), func(h *host) bool { return h.count == 0 && !h.adopt && h.process != nil && !h.shipper.Status().Left })
 	froze := slices.ContainsFunc(w.replicas, func(r *replica) bool { return r.lostTime > 0 })
-	if (asks || doubted) && (w.misled || noWitness || froze) {
+	// A clock that fails before any time is proven leaves nothing to say which was right.
+	unproven := !slices.ContainsFunc(w.replicas, func(r *replica) bool { return r.proven && r.carriesTime() }) &&
+		(w.cellClockWrong || slices.ContainsFunc(w.hosts, func(h *host) bool { return h.id.badClock }))
+	if (asks || doubted) && (w.misled != leeway{} || noWitness || froze || unproven) {
 		w.onLeader(func(r *replica) {
 			if r.intake.AcceptClocks() == nil {
 				w.reached["clocks accepted"]++
@@ -176,88 +170,11 @@ func (w *world) acceptClocks(answer cell.Watermark) {
 // leftAhead ends a run that is no failure, and that could go on only once the time had caught up.
 type leftAhead struct{}
 
-// endIfLeftAhead is for a cell that was misled beyond detection, and has closed windows far ahead.
+// endIfLeftAhead is for a cell that was misled beyond detection, and has closed windows or stamped events far ahead.
 func (w *world) endIfLeftAhead() {
-	if w.misled && w.check.current.watermark > w.trueTime() {
+	ahead := func(f *fact) bool { return f.saved.Time > w.trueTime() }
+	if w.misled.late > 0 && (w.check.current.watermark > w.trueTime() || slices.ContainsFunc(w.check.facts, ahead)) {
 		w.reached["misled, and left ahead of the time"]++
 		panic(leftAhead{})
-	}
-}
-
-// allowedError is the most that clocks which agree can be wrong by. A host may be up to maxSkew from
-// the cell clock, and that as far from the time that the replicas have kept.
-func (w *world) allowedError() time.Duration {
-	if w.cellClockWrong {
-		return 2*maxSkew + 2*time.Second
-	}
-	return maxSkew + 2*time.Second
-}
-
-func (h *history) checkNotEarly(watermark event.Time) {
-	if w := h.check.world; watermark > w.trueTime().Add(w.allowedError()) && !w.weighClocks() {
-		fail("P5", "the watermark is %s, so windows have closed early", show(watermark))
-	}
-}
-
-// stamp is the circumstances in which a journal gave an event its time.
-type stamp struct {
-	by      *machine
-	own     bool // the journal gave the time, and not the caller or a hold
-	at      event.Time
-	bootID  string
-	freezes int
-	wrong   bool // the wall clock
-	wall    event.Time
-}
-
-func (h *host) stampOf(f *fact) stamp {
-	if h.wallIsWrong() && !slices.Contains(h.wrongBoots, h.bootID) {
-		h.wrongBoots = append(h.wrongBoots, h.bootID)
-	}
-	s := stamp{
-		by: h.machine, own: f.event.Time == event.Unset && f.event.Hold == "", at: h.trueTime(),
-		bootID: h.bootID, freezes: h.count, wrong: h.wallIsWrong(), wall: h.clock().Wall,
-	}
-	if s.wrong {
-		h.wrongStamps = append(h.wrongStamps, s)
-	}
-	return s
-}
-
-// mayBeShifted reports whether the event's clock may yet turn out to have been slow.
-func (s stamp) mayBeShifted() bool {
-	return s.by != nil && (s.wrong || s.by.lostTime > 0 || s.by.frozen || s.by.weighClocks() || s.outvoted())
-}
-
-// outvoted reports whether the stamp's boot is gone, and went on to stamp by a wrong clock at times
-// that could have been right. Nothing then says which of its two clocks was.
-func (s stamp) outvoted() bool {
-	earliest, latest := beginning.Add(-2*maxSkew), s.by.trueTime().Add(2*maxSkew)
-	return s.by.bootID != s.bootID && slices.ContainsFunc(s.by.wrongStamps, func(w stamp) bool {
-		return w.bootID == s.bootID && w.at >= s.at && earliest <= w.wall && w.wall <= latest
-	})
-}
-
-// lifted reports whether an event was saved at the time of its hold, or was stamped no more than a
-// ceiling's lead below the floor, or below the watermark at which its host enrolled. Each is marked as
-// moved if the floor was ahead of the clock.
-func (f *fact) lifted() bool {
-	return f.saved.Time == f.heldAt || f.stamp.own && f.saved.Time <= max(f.stamp.at.Add(2*time.Second), f.stamp.by.check.current.watermark)
-}
-
-// checkTrueTime holds an event that the journal stamped to the time at which it really did.
-func (h *history) checkTrueTime(f *fact, at place) {
-	s, w := f.stamp, h.check.world
-	switch {
-	case !s.own || f.host.irregular || h.earlier != nil || w.weighClocks():
-	case s.by.bootID != s.bootID && (slices.Contains(s.by.wrongBoots, s.bootID) || s.freezes > 0): // the boot's clock is gone
-	case s.by.bootID != s.bootID && s.by.lostTime > 0, s.by.count != s.freezes: // nothing says when it froze
-	case (s.wrong || s.by.masked) && s.freezes > 0: // it had yet to learn of the freeze
-	case at.time.Sub(s.at).Abs() > w.allowedError():
-		fail("P5", "%v lands at %s, and happened at %s", f, show(at.time), show(s.at))
-	case !f.host.badClock && !w.cellClockWrong && cmp.Or(at.reported, at.time) != s.wall:
-		fail("P5", "%v lands at %s with no trace of its own time, %s", f, show(at.time), show(s.wall))
-	case s.wrong || s.freezes > 0:
-		w.reached["true time in spite of a clock"]++
 	}
 }

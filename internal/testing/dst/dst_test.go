@@ -73,7 +73,8 @@ func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, seeds uint64) {
 	}
 	if failed > 0 {
 		t.Logf("replay one with: go test ./internal/testing/dst -run %s -seeds 1 -story -first SEED", t.Name())
-	} else if !*story {
+	}
+	if !*story && (failed == 0 || testing.Verbose()) {
 		t.Log(table.String())
 	}
 	t.Logf("%d seeds, %d failed, %v simulated", ran, failed, elapsed.Round(time.Second))

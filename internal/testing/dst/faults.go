@@ -250,6 +250,7 @@ func (m *machine) failSync() {
 }
 
 func (r *replica) stepClock() {
+	r.weighClocks()
 	r.skew = pick(r.world, r.usualSkew(), time.Second, -time.Second, 10*time.Second, -10*time.Second)
 	if r == r.replicas[0] && r.oneIn(2) && r.survivor == nil {
 		r.skew = pick(r.world, forever, -forever)

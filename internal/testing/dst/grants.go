@@ -149,14 +149,9 @@ func (h *history) checkFinal(f *fact, at place) {
 	}
 }
 
-// beforeGrant returns where an event would be had it not been moved up to its grant, which is where it
-// is billed. That is not known if a wrong clock's stamp has taken its reported time.
-func (h *history) beforeGrant(f *fact, at place) (was place, known bool) {
-	if !f.ungranted && !f.liftedByGrant || at.reported == event.Unset || at.time > h.frontier {
-		return at, true
-	}
-	at.time = at.reported
-	return at, !at.clockFault
+// movedToGrant reports whether an event may lie at its grant's start, and not at its own time.
+func (h *history) movedToGrant(f *fact, at place) bool {
+	return h.check.granting != nil && (f.ungranted || f.liftedByGrant || f.host.copied) && at.time <= max(h.frontier, h.id.Published)
 }
 
 // mayLackGrant reports whether an event may have been moved up to a grant within its epoch: it was saved

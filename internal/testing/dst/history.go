@@ -202,15 +202,13 @@ func (h *history) land(index uint64, e *wire.Entry, rows []row) {
 			fail("P2", "%v lands as %v seq %d, and is append %d; the last was seq %d and append %d", f, r.Producer, r.seq, f.order, p.seq, p.order)
 		case r.time < h.watermark:
 			fail("P5", "%v lands at %s, after the watermark was %s", f, show(r.time), show(h.watermark))
-		case r.time > h.check.trueTime().Add(3*maxSkew) && !h.check.weighClocks():
+		case r.time > h.check.trueTime().Add(3*maxSkew) && r.time > h.check.trueTime().Add(3*maxSkew+h.check.cellLeeway().late):
 			fail("P5", "%v lands in the future, at %s", f, show(r.time))
 		}
 		h.checkPlace(f, r.place)
 		h.checkFinal(f, r.place)
 		h.checkBilledOnce(f, r.place)
-		if at, known := h.beforeGrant(f, r.place); known {
-			h.checkTrueTime(f, at)
-		}
+		h.checkTrueTime(f, r.place)
 		h.landed[f], p.seq, p.order = r.place, r.seq, f.order
 		start := r.time.Window(window)
 		t := h.windows[start]
@@ -237,9 +235,9 @@ func (h *history) checkPlace(f *fact, at place) {
 	case s.Seq == 0:
 	case at.Epoch == s.Epoch && at.seq != s.Seq, at.Epoch != s.Epoch && !f.host.irregular:
 		fail("P2", "%v lands as %v seq %d", f, at.Producer, at.seq)
-	case at.time != s.Time && (at.reported == event.Unset && !s.Moved || at.Epoch == s.Epoch && !at.clockFault && !s.Duplicate && !f.host.badClock && !f.stamp.mayBeShifted() && !h.mayLackGrant(f, at)):
+	case at.time != s.Time && (at.reported == event.Unset && !s.Moved || at.Epoch == s.Epoch && !at.clockFault && !s.Duplicate && !f.stamp.mayBeShifted() && !h.mayLackGrant(f, at)):
 		fail("P1", "%v lands at %s, and is not marked as moved for a reason", f, show(at.time))
-	case at.time > s.Time && s.Time >= h.passed(f) && !f.host.badClock && !f.stamp.mayBeShifted() && h.earlier == nil:
+	case at.time > s.Time && s.Time >= h.passed(f) && !f.stamp.mayBeShifted() && h.earlier == nil:
 		fail("P5", "%v is moved to %s, though the watermark had not passed it", f, show(at.time))
 	}
 	if h.earlier == nil || f.host.irregular {

@@ -33,6 +33,7 @@ type host struct {
 	welcomedIn    uint64      // the life of the cell that last took its journal
 	promised      event.Time  // the highest bound that it has sent
 	copied        bool        // the disk is a file-by-file copy
+	doubt         *doubt      // nil while its journal knows the time
 	localIDs      bool        // the present process keeps ids on the host
 }
 
@@ -104,6 +105,7 @@ func (h *host) open() error {
 
 // work answers the appends that have ended, starts the next commit, and sends what is due.
 func (h *host) work() {
+	h.noteDoubt()
 	h.repeatCalls()
 	h.answerAppends()
 	if job := h.nextCommit(); job != nil {
@@ -243,8 +245,12 @@ func (h *host) reaches(addr string, to *replica) bool {
 
 func (h *host) greet(near *conn, to *replica, attempt shipper.Attempt) {
 	h.ship, near.busy, near.heardAt = near, h.mustWait, h.now
+	lostTime := h.lostTime
 	near.receive = func(message any) {
 		down, _ := message.(*wire.Down)
+		if down.GetWelcome() != nil {
+			h.lostTimeShown = lostTime
+		}
 		near.credit = max(near.credit, down.GetCredit())
 		spare := h.shipper.LeavesSpare(down)
 		err := h.receive(to, message)

@@ -20,7 +20,7 @@ type operator struct {
 	changing       bool          // `cell add` or `cell remove` is running
 	cellClockWrong bool
 	bills          bills
-	misled         bool // see weighClocks
+	misled         leeway // see weighClocks
 }
 
 // onLeader runs a command on a replica that believes it leads, if there is one.
@@ -182,6 +182,7 @@ func (h *host) adoptDisk() {
 	}
 	if err == nil && len(h.present()) < maxDisks && !h.rejoin && h.journal.State().Seal != nil && j.State().Next == nil {
 		h.reached["sealed copy adopted"]++
+		h.id.adoptedCopy = true
 		peer := h.addHost(h.id, disk)
 		peer.adopt, peer.copied, peer.saved = true, true, slices.Clone(h.saved)
 	}

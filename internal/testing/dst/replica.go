@@ -33,6 +33,11 @@ type replica struct {
 	polling bool
 	harmed  bool // its disk has lost synced data, at some time
 	heard   map[event.Producer]time.Duration
+
+	// The boot and the disk on which it last kept the right time.
+	keptIn string
+	keptOn *memdisk.FS
+	proven bool
 }
 
 func (w *world) addReplica() *replica {
@@ -104,6 +109,7 @@ func (r *replica) work() {
 		}
 		r.post(r.machine, to.machine, func() { to.step(m) })
 	}
+	r.noteKeptTime()
 	if work.Soon && !r.polling {
 		r.polling = true
 		p.after(4*ms, func() { r.polling = false })

@@ -164,7 +164,6 @@ type machine struct {
 	bootedAt time.Duration
 	skew     time.Duration
 	clockHistory
-	rebooted    bool
 	pausedUntil time.Duration
 	diskDelay   time.Duration
 	diskFloor   time.Duration // the least that each half of a job takes
@@ -182,7 +181,7 @@ func (w *world) newDisk() *memdisk.FS     { return memdisk.New(w.rand.Uint64()) 
 func (w *world) usualSkew() time.Duration { return w.upTo(400*ms) - 200*ms }
 
 func (m *machine) boot() {
-	m.count, m.rebooted = 0, m.bootID != ""
+	m.count, m.lostTimeShown = 0, m.lostTime
 	m.bootID, m.bootedAt, m.tmpfs = fmt.Sprint(m.rand.Uint64()), m.now-10*time.Second, m.newDisk()
 }
 
