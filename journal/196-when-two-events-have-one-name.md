@@ -22,8 +22,8 @@ branch's next ones, in case it is still carrying. If that guess is wrong, it is 
 The comparison is an attempt of its own, in place of a hello. So it needs no session, and also serves a journal whose epoch a recovered cell has given away.
 It starts at the entry where the journal last saw an event land, and stops once it has passed the events in doubt. A host with no copy never makes one.
 
-**Where no system could tell.** If the log no longer has the other copy's events, or the journal cannot read its own, nothing is left to compare. A checksum that differs, or a
-name from 0.1, then still ends in a declared loss. Any other name is trusted, since the state is exactly that of an ordinary image.
+**Where no system could tell.** If the log no longer has the other copy's events, or the journal cannot read its own, nothing is left to compare. A checksum that differs, a
+name from 0.1, or a run that has gone further elsewhere, then still ends in a declared loss. Any other name is trusted, since the state is exactly that of an ordinary image.
 
 **A wrong guess.** The random test failed one seed in 300, with two clones in one epoch. Its clones shared every later random number, and not only their run. That is also what a
 machine does if its kernel is not told of the snapshot, until the kernel reseeds.

@@ -29,8 +29,14 @@ import (
 // ErrRenamed means that the journal's names have changed, so the findings are out of date.
 var ErrRenamed = errors.New("another copy of the journal has given the same names to other events")
 
-// Memory is what earlier comparisons have settled for one epoch, in one life of the cell.
+// Memory is what earlier comparisons have found.
 type Memory struct {
+	cloned []runs.ID // the journal's runs that are known to have gone on elsewhere
+	outcome
+}
+
+// outcome is what has been settled for one epoch, in one life of the cell, since its names last changed.
+type outcome struct {
 	epoch    event.Epoch
 	life     uint64
 	settled  runs.Ranges
@@ -62,11 +68,12 @@ type Comparison struct {
 func (m *Memory) Begin(j *journal.Journal, f *wire.Findings, agreed journal.Position) (*Comparison, error) {
 	state := j.State()
 	if m.epoch != state.Epoch || m.life != f.GetLife() {
-		*m = Memory{epoch: state.Epoch, life: f.GetLife()}
+		m.outcome = outcome{epoch: state.Epoch, life: f.GetLife()}
 	}
 	landed := runs.RangesOf(f.GetLanded())
 	c := &Comparison{j: j, memory: m, stretches: f.GetStretches(), saved: j.Saved().Seq}
 	if landed.Has(c.saved + 1) { // the present run goes on elsewhere too
+		m.cloned = append(m.cloned, state.Enrolment.Runs.Tip())
 		return nil, c.rename(nil)
 	}
 	checked, err := c.checkSum(agreed)
@@ -116,7 +123,8 @@ func (c *Comparison) prepare() (err error) {
 	for _, b := range c.branches {
 		from = min(from, b.after)
 	}
-	if c.unreadable, err = c.j.Unreadable(from); err != nil {
+	c.unreadable, err = c.j.Unreadable(from)
+	if err != nil {
 		return err
 	}
 	c.pending = c.doubt.Without(c.unreadable)

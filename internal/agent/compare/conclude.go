@@ -30,8 +30,12 @@ func (c *Comparison) conclude() error {
 	if c.mismatch != (runs.Range{}) {
 		return c.giveUp(c.mismatch)
 	}
-	// With nothing to compare, a name is trusted. But those of release 0.1 are the same in every copy.
-	if unknown := c.unknown().Within(releasedEvents(c.j.State())); len(unknown) > 0 {
+	// With nothing to compare, a name is trusted, unless other copies are known to have given it too.
+	suspect := releasedEvents(c.j.State())
+	for _, run := range c.memory.cloned {
+		suspect = suspect.With(c.j.State().Enrolment.Runs.Of(run))
+	}
+	if unknown := c.unknown().Within(suspect); len(unknown) > 0 {
 		return c.giveUp(runs.Range{After: unknown[0].After, Through: unknown[len(unknown)-1].Through})
 	}
 	c.memory.settled, c.memory.thorough = c.memory.settled.With(c.doubt), false
@@ -66,14 +70,14 @@ func (c *Comparison) fork(first event.Seq) error {
 }
 
 func (c *Comparison) rename(renamings []runs.Renaming) error {
-	*c.memory = Memory{}
+	c.memory.outcome = outcome{}
 	return cmp.Or(c.j.Rename(renamings), ErrRenamed)
 }
 
 // giveUp disputes events that cannot be told from another copy's, and the rest of their run, of which
 // that copy may land more.
 func (c *Comparison) giveUp(doubt runs.Range) error {
-	*c.memory = Memory{}
+	c.memory.outcome = outcome{}
 	doubt.Through = min(c.j.State().Enrolment.Runs.RunEnd(doubt.Through), c.j.Saved().Seq)
 	why := fmt.Errorf("the events after %d can no longer be compared with what has landed: %w", doubt.After, ErrRenamed)
 	return cmp.Or(c.j.Dispute(doubt), why)

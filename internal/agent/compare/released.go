@@ -55,7 +55,8 @@ func (b *oldBranch) last() event.Seq {
 // match looks for each of a landing's events. A branch kept their order, and may have left some out.
 func (b *oldBranch) match(first event.Seq, landed []event.Fingerprint) {
 	for i, f := range landed {
-		if b.reached = first + event.Seq(i); b.reached > b.landed {
+		b.reached = first + event.Seq(i)
+		if b.reached > b.landed {
 			return
 		}
 		b.seen++

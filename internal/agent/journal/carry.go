@@ -27,7 +27,8 @@ type carrying struct {
 	journalID []byte
 	segments  []*segment // the last is empty and has no file
 	moved     uint64
-	through   event.Seq // of the old epoch
+	source    int       // how many of the plan's sources are done
+	through   event.Seq // of the next, or zero
 	saved     event.Seq // at the last step
 }
 
@@ -53,6 +54,10 @@ func (j *Journal) carry(next State) error {
 }
 
 func (j *Journal) carryOn(c *carrying, plan Plan) error {
+	sources, err := j.sources(plan)
+	if err != nil {
+		return err
+	}
 	p := j.newPacker(c.epoch, c.segments[len(c.segments)-1].start)
 	defer p.release()
 	pauseAt := len(c.segments) + carryStep + len(j.from(c.saved))
@@ -66,20 +71,21 @@ func (j *Journal) carryOn(c *carrying, plan Plan) error {
 		c.segments = append(c.segments[:len(c.segments)-1], s, &segment{epoch: s.epoch, start: s.end, end: s.end})
 		return writeFile(j.fs, j.path(s), data)
 	}
-	for _, span := range plan.Carry {
+	for _, span := range sources[c.source:] {
 		after := max(span.After, c.through)
-		err := j.walkFrom(after, func(r *record, events *event.Columns) error {
+		err := span.from.walkFrom(after, func(r *record, events *event.Columns) error {
 			first := max(r.first, after+1)
 			if first > span.Through {
 				return errSpanEnd
 			}
-			if c.through = min(r.last(), span.Through); events == nil {
+			c.through = min(r.last(), span.Through)
+			if events == nil {
 				return ErrStalePlan
 			}
 			events.Truncate(int(c.through - first + 1))
 			for i, e := range events.All() {
 				floor := max(c.floor, plan.Least)
-				if plan.Keep.Has(first + event.Seq(i)) {
+				if span.keep.Has(first + event.Seq(i)) {
 					floor = c.floor
 				}
 				if e.Time < floor {
@@ -99,6 +105,7 @@ func (j *Journal) carryOn(c *carrying, plan Plan) error {
 		if err != nil && !errors.Is(err, errSpanEnd) {
 			return err
 		}
+		c.source, c.through = c.source+1, 0
 	}
 	return closeSegment()
 }

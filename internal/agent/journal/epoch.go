@@ -58,7 +58,7 @@ func (j *Journal) Prepare(next *Enrolment) (err error) {
 // nameNext returns the table of the epoch to come. A branch goes on in the present run.
 func (j *Journal) nameNext(plan Plan) (runs.Table, error) {
 	if plan.Branch != nil {
-		return j.state.Enrolment.Runs.Select(plan.Carry), nil
+		return j.nameCarried(plan)
 	}
 	run, err := j.newRun()
 	return runs.Table{{Run: run}}, err

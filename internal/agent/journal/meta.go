@@ -81,16 +81,33 @@ type Enrolment struct {
 
 // Plan is how a branch begins. It is zero in a first epoch and in a rejoin.
 type Plan struct {
-	Branch *Branch     `json:"branch,omitzero"`
-	Life   uint64      `json:"life,string,omitzero"` // of the cell that it was made for
-	Saved  Position    `json:"saved,omitzero"`       // the old epoch's end at the time, so no recovery may cut it
-	Carry  runs.Ranges `json:"carry,omitzero"`       // the old epoch's events that the new one begins with
+	Branch  *Branch     `json:"branch,omitzero"`
+	Life    uint64      `json:"life,string,omitzero"` // of the cell that it was made for
+	Saved   Position    `json:"saved,omitzero"`       // the old epoch's end at the time, so no recovery may cut it
+	Carry   runs.Ranges `json:"carry,omitzero"`       // the old epoch's events that the new one begins with
+	Earlier []Rescue    `json:"earlier,omitzero"`     // and before those, oldest first
 
 	// In a recovered cell, the carried events that were billed Keep their times, and the rest move up to Least.
 	Keep      runs.Ranges `json:"keep,omitzero"`
 	Least     event.Time  `json:"least,omitzero"`
 	KeepFrom  event.Time  `json:"keep_from,omitzero"`  // the earliest time in Keep
 	KeepTimes bool        `json:"keep_times,omitzero"` // the epoch starts at the watermark, however low
+}
+
+// Rescue is events of an earlier epoch that a recovered cell lacks, and cannot take under that epoch.
+type Rescue struct {
+	Epoch event.Epoch `json:"epoch"`
+	Carry runs.Ranges `json:"carry"`
+	Keep  runs.Ranges `json:"keep,omitzero"` // as in Plan
+}
+
+// Count is how many events the new epoch has, once the old one has saved so many.
+func (p Plan) Count(saved event.Seq) event.Seq {
+	count := p.Carry.Through(saved).Count()
+	for _, r := range p.Earlier {
+		count += r.Carry.Count()
+	}
+	return count
 }
 
 // Branch is the event that a new epoch's first one followed.

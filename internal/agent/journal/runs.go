@@ -38,7 +38,7 @@ func (j *Journal) beginRun() error {
 	nextOpen := state.Next != nil && (open || state.Next.Branch == nil)
 	if nextOpen {
 		next := *state.Next
-		next.Runs = next.Runs.Thin(keptEmptyRuns, keptEmptyRuns).Begin(run, next.Carry.Through(saved).Count())
+		next.Runs = next.Runs.Thin(keptEmptyRuns, keptEmptyRuns).Begin(run, next.Count(saved))
 		state.Next = &next
 	}
 	if !open && !nextOpen {
@@ -161,7 +161,7 @@ func (s State) named() State {
 		next := *s.Next
 		next.Runs = runs.Unnamed(next.JournalID)
 		if next.Branch != nil {
-			next.Runs = s.Enrolment.Runs.Select(next.Carry)
+			next.Runs = s.Enrolment.Runs.Select(next.Carry, 0)
 		}
 		s.Next = &next
 	}

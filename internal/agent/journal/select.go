@@ -79,10 +79,10 @@ func (l *eventLog) Unreadable(seq event.Seq) (runs.Ranges, error) {
 	return unreadable, err
 }
 
-// EarliestOf is the earliest time among some events, or Unset if there are none.
+// EarliestOf is the earliest time among some events, or MaxTime if there are none.
 func (l *eventLog) EarliestOf(events runs.Ranges) (event.Time, error) {
 	if len(events) == 0 {
-		return event.Unset, nil
+		return event.MaxTime, nil
 	}
 	earliest := event.MaxTime
 	err := l.Walk(events[0].After, func(first event.Seq, count int, c *event.Columns) error {

@@ -52,6 +52,6 @@ func (j *Journal) isSpare(s *segment) (bool, error) {
 			last = r.last()
 		}
 	}
-	carried := j.state.Next.Carry.Through(j.Saved().Seq).Count()
+	carried := j.state.Next.Count(j.Saved().Seq)
 	return last <= carried && j.mark.Epoch < s.epoch, err
 }

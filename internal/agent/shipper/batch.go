@@ -27,7 +27,8 @@ func (s *Shipper) Next(now clock.Now) (*wire.Up, time.Duration, error) {
 	if s.state == shipping {
 		var pause time.Duration
 		var err error
-		if up.Batch, pause, err = s.batch(beat, now); err == nil {
+		up.Batch, pause, err = s.batch(beat, now)
+		if err == nil {
 			backlog, err = s.backlog(now)
 		}
 		if journal.IsDamage(err) {
@@ -62,7 +63,8 @@ func (s *Shipper) Next(now clock.Now) (*wire.Up, time.Duration, error) {
 	if s.pace > 0 && now.Boot < s.pacedUntil && beat {
 		return up, 0, nil // out of turn, for a window's end; if that moved the turns, they would bunch
 	}
-	if s.pacedUntil = now.Boot; s.pace > 0 {
+	s.pacedUntil = now.Boot
+	if s.pace > 0 {
 		s.pacedUntil += s.pace - s.opt.Jitter(s.pace/8) // so that hosts which connected together drift apart
 	}
 	s.heartbeatAt = s.beatAfter(max(now.Boot+Heartbeat-LiveEvery, s.pacedUntil))
@@ -103,7 +105,8 @@ func (s *Shipper) batch(beat bool, now clock.Now) (b *wire.Batch, pause time.Dur
 		ready = ready && s.live < maxLiveBytes
 	}
 	if ready {
-		if next, err = s.read(through, now); err != nil {
+		next, err = s.read(through, now)
+		if err != nil {
 			return nil, pause, err
 		}
 		ready = next.End != s.sent

@@ -19,6 +19,7 @@ type findings struct {
 	words                      []*wire.Word
 	unconfirmed, forked        bool
 	held                       []*wire.HeldTenant
+	earlier                    []*wire.EarlierFindings
 	partlyBilled               []*wire.PartlyBilled
 }
 
@@ -28,7 +29,7 @@ func findingsOf(f *wire.Findings) findings {
 		sealedBefore: event.Time(f.GetSealedBefore()), billedBefore: event.Time(f.GetBilledBefore()),
 		landed: runs.RangesOf(f.GetLanded()), billed: runs.RangesOf(f.GetBilled()),
 		words: f.GetWords(), unconfirmed: f.GetUnconfirmed(), forked: f.GetForked(),
-		held: f.GetHeld(), partlyBilled: f.GetPartlyBilled(),
+		held: f.GetHeld(), partlyBilled: f.GetPartlyBilled(), earlier: f.GetEarlier(),
 	}
 }
 
@@ -44,24 +45,60 @@ func (s *Shipper) branch(why error, owesLoss bool) error {
 
 func (s *Shipper) plan() (*journal.Enrolment, error) {
 	j, f := s.own, s.findings
-	after := min(f.landed.Reach(0), j.Saved().Seq)
-	unreadable, err := j.Unreadable(after)
+	earlier, keepFrom, err := s.planEarlier()
 	if err != nil {
 		return nil, err
 	}
-	carry := runs.Between(after, runs.End).Without(f.landed).Without(unreadable).Without(j.State().Enrolment.Disputed)
-	v, err := s.judge(after, true)
+	after := min(f.landed.Reach(0), j.Saved().Seq)
+	own, ownFrom, err := trial{j, f}.choose(runs.Between(after, runs.End).Without(f.landed))
 	if err != nil {
 		return nil, err
+	}
+	plan := journal.Plan{Life: f.life, Least: f.published, Carry: own.Carry, Keep: own.Keep, Earlier: earlier}
+	plan.Branch = &journal.Branch{Epoch: own.Epoch, Seq: own.Carry[0].After}
+	if first := min(keepFrom, ownFrom); first != event.MaxTime {
+		plan.KeepTimes, plan.KeepFrom = true, first
+	}
+	return &journal.Enrolment{Plan: plan}, nil
+}
+
+// planEarlier lists what can still land of the earlier epochs, and the earliest time that must be kept.
+func (s *Shipper) planEarlier() (all []journal.Rescue, keepFrom event.Time, err error) {
+	keepFrom = event.MaxTime
+	for _, e := range s.findings.earlier {
+		view := s.own.ViewOf(event.Epoch(e.Epoch))
+		if view == nil {
+			continue
+		}
+		rescue, from, err := trial{view, findingsOf(e.Findings)}.choose(runs.RangesOf(e.Missing))
+		if err != nil {
+			return nil, 0, err
+		}
+		if len(rescue.Carry) > 0 {
+			all, keepFrom = append(all, rescue), min(keepFrom, from)
+		}
+	}
+	return all, keepFrom, nil
+}
+
+// choose returns those of some unlanded events that a new epoch can carry, and the earliest time that
+// it must keep, or MaxTime.
+func (t trial) choose(unlanded runs.Ranges) (r journal.Rescue, keepFrom event.Time, err error) {
+	after := min(unlanded.Before(0), t.j.Saved().Seq)
+	unreadable, err := t.j.Unreadable(after)
+	if err != nil {
+		return r, 0, err
+	}
+	carry := unlanded.Without(unreadable).Without(t.j.State().Enrolment.Disputed)
+	v, err := t.judge(after, true)
+	if err != nil {
+		return r, 0, err
 	}
 	if len(carry.Within(v.wait)) > 0 {
-		return nil, s.whyWait(v)
+		return r, 0, t.whyWait(v)
 	}
-	next := &journal.Enrolment{Plan: journal.Plan{Life: f.life, Least: f.published}}
-	next.Carry = carry.Without(v.never)
-	next.Keep = next.Carry.Within(v.stay)
-	next.KeepTimes = len(next.Keep) > 0
-	next.Branch = &journal.Branch{Epoch: j.State().Epoch, Seq: next.Carry[0].After}
-	next.KeepFrom, err = j.EarliestOf(next.Keep)
-	return next, err
+	r = journal.Rescue{Epoch: t.j.State().Epoch, Carry: carry.Without(v.never)}
+	r.Keep = r.Carry.Within(v.stay)
+	keepFrom, err = t.j.EarliestOf(r.Keep)
+	return r, keepFrom, err
 }

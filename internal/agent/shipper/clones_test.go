@@ -103,19 +103,21 @@ func TestP1CopiesOfACloneLandItsEventsOnce(t *testing.T) {
 }
 
 func TestP1ACloneThatTheLogCanNoLongerBeComparedWithOwesALoss(t *testing.T) {
-	w, m := newWorld(t, 1)
-	clone := m.snapshot(1, 2)[0]
-	m.save(3)
-	own := clone.save(5)
-	w.comeBack(m)
-	w.store.log = nil
-	w.comeBack(clone)
-	w.wantAllLanded(own...)
-	w.wantOneLoss()
-	clone.save(1)
-	w.run(3 * time.Second)
-	w.wantAllLanded(own...)
-	w.wantCurrentWatermark()
+	for _, count := range []int{1, 5} { // fewer events than the original, and more
+		w, m := newWorld(t, 1)
+		clone := m.snapshot(1, 2)[0]
+		m.save(3)
+		own := clone.save(count)
+		w.comeBack(m)
+		w.store.log = nil
+		w.comeBack(clone)
+		w.wantAllLanded(own...)
+		w.wantOneLoss()
+		clone.save(1)
+		w.run(3 * time.Second)
+		w.wantAllLanded(own...)
+		w.wantCurrentWatermark()
+	}
 }
 
 func TestP1ClonesOfRunningProcessesLandEachEventOnce(t *testing.T) {

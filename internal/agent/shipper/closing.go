@@ -51,7 +51,8 @@ func (s *Shipper) turn(now clock.Now) time.Duration {
 // sentBound notes a message that had the highest bound there was. Looking again after each spares an
 // idle host a wake of its own for that.
 func (c *closing) sentBound(bound event.Time) {
-	if c.reached, c.at = false, 0; c.window > 0 && bound >= c.end {
+	c.reached, c.at = false, 0
+	if c.window > 0 && bound >= c.end {
 		c.end = bound.Window(c.window).Add(c.window)
 	}
 }

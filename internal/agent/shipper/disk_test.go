@@ -256,12 +256,7 @@ func TestP1AReplayDoesNotRepeatWhatABranchHasLanded(t *testing.T) {
 		m.reboot()
 		m.save(1)
 		w.run(3 * time.Second)
-		if shared {
-			w.wantAllLanded()
-		} else { // the copy has closed the epoch that they were saved under
-			w.wantAllLanded("sb-1", "sb-2")
-			w.wantOneLoss()
-		}
+		w.wantAllLanded() // unless they are shared, the copy has closed the epoch that they were saved under
 	}
 }
 

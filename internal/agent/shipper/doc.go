@@ -26,8 +26,9 @@
 //  2. An event is sent under an epoch only if it can be read, and is not earlier than the landed bound.
 //  3. After `cell recover`, an event that was billed lands in a closed window or not at all, and one
 //     that was not lands in an open window.
-//  4. When the next event cannot be sent, a new epoch carries every event that can. The next hello
-//     names both epochs, so the store holds the watermark for whatever was left behind.
+//  4. When the next event cannot be sent, a new epoch carries every event that can, and after a
+//     recovery those of earlier epochs too. The next hello names them all, so the store holds the
+//     watermark for whatever was left behind.
 //
 // # Files
 //

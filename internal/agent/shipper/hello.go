@@ -64,7 +64,7 @@ func (s *Shipper) epochs() []*wire.JournalEpoch {
 		all = append(all, e)
 	}
 	if next := state.Next; next != nil {
-		all = append(all, describeEpoch(0, *next, event.Unset, next.Carry.Through(saved).Count()))
+		all = append(all, describeEpoch(0, *next, event.Unset, next.Count(saved)))
 	}
 	return all
 }

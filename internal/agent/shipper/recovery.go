@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -31,6 +32,12 @@ var (
 	errUnjudged    = errors.New("an event that was saved since the welcome may belong to a window that has closed")
 )
 
+// trial is one epoch of the journal, and what the cell knows of its events.
+type trial struct {
+	j        *journal.Journal
+	findings findings
+}
+
 // record is what is known of the bills, for some of a journal's events.
 type record struct {
 	billed  runs.Ranges
@@ -48,35 +55,36 @@ type verdict struct {
 }
 
 // judge gives the verdict on the events after seq. branching says that the journal leaves its epoch.
-func (s *Shipper) judge(seq event.Seq, branching bool) (v verdict, err error) {
-	f := s.findings
+func (t trial) judge(seq event.Seq, branching bool) (v verdict, err error) {
+	f := t.findings
 	if f.sealedBefore == event.Unset {
 		return v, nil
 	}
-	s.j.NoteBilled(f.billed)
-	sealed, err := s.j.Earlier(seq, f.sealedBefore)
+	t.j.NoteBilled(f.billed)
+	sealed, err := t.j.Earlier(seq, f.sealedBefore)
 	if err != nil {
 		return v, err
 	}
-	inPlace, err := s.j.ShippedBefore(seq, f.sealedBefore, func(string) event.Time { return f.sealedBefore })
+	inPlace, err := t.j.ShippedBefore(seq, f.sealedBefore, func(string) event.Time { return f.sealedBefore })
 	if err != nil {
 		return v, err
 	}
 	var passed runs.Ranges // by the watermark, so no new epoch can land them where they are
 	if branching {
-		if passed, err = s.j.Earlier(seq, f.watermark); err != nil {
+		passed, err = t.j.Earlier(seq, f.watermark)
+		if err != nil {
 			return v, err
 		}
 	}
-	seen, forked := s.seenToLand(), f.forked || branching
+	seen, forked := t.seenToLand(), f.forked || branching
 	var r record
 	switch {
 	case f.billedBefore != event.Unset:
-		r, err = s.readRecord(seq)
+		r, err = t.readRecord(seq)
 	case forked:
-		r, err = s.presumeRecord(seq, sealed, inPlace.Within(seen))
+		r, err = t.presumeRecord(seq, sealed, inPlace.Within(seen))
 	default:
-		r, err = s.presumeRecord(seq, sealed, inPlace)
+		r, err = t.presumeRecord(seq, sealed, inPlace)
 	}
 
 	open := sealed.Without(r.closed).Without(r.billed)
@@ -96,8 +104,8 @@ func (s *Shipper) judge(seq event.Seq, branching bool) (v verdict, err error) {
 }
 
 // readRecord applies the biller's record to the events after seq.
-func (s *Shipper) readRecord(seq event.Seq) (r record, err error) {
-	f := s.findings
+func (t trial) readRecord(seq event.Seq) (r record, err error) {
+	f := t.findings
 	held := make(map[string]event.Time, len(f.held))
 	for _, h := range f.held {
 		held[h.Tenant] = event.Time(h.Before)
@@ -111,24 +119,24 @@ func (s *Shipper) readRecord(seq event.Seq) (r record, err error) {
 	r.billed = f.billed
 	for _, part := range f.partlyBilled {
 		events := runs.RangesOf(part.Events)
-		billed, err := s.j.OfTenants(seq, events, func(tenant string) bool { return closedFor(tenant) >= event.Time(part.LandedBefore) })
+		billed, err := t.j.OfTenants(seq, events, func(tenant string) bool { return closedFor(tenant) >= event.Time(part.LandedBefore) })
 		if err != nil {
 			return r, err
 		}
 		r.billed = r.billed.With(billed)
 	}
-	s.j.NoteBilled(r.billed)
-	r.closed, err = s.j.ShippedBefore(seq, f.billedBefore, closedFor)
+	t.j.NoteBilled(r.billed)
+	r.closed, err = t.j.ShippedBefore(seq, f.billedBefore, closedFor)
 	return r, err
 }
 
 // presumeRecord stands in for a record that the recovery was not given. If one of the events that are
 // unmoved was billed, then that was in the window where it would land again.
-func (s *Shipper) presumeRecord(seq event.Seq, sealed, unmoved runs.Ranges) (record, error) {
-	unsure, err := s.j.Unsure(seq, s.findings.sealedBefore)
-	unknown := sealed.With(unsure.Without(s.seenToLand())).Without(s.savedSinceRecovery())
-	for _, word := range slices.Backward(s.findings.words) {
-		if len(unknown) > 0 && word.Ticket == s.ticket(unknown) {
+func (t trial) presumeRecord(seq event.Seq, sealed, unmoved runs.Ranges) (record, error) {
+	unsure, err := t.j.Unsure(seq, t.findings.sealedBefore)
+	unknown := sealed.With(unsure.Without(t.seenToLand())).Without(t.savedSinceRecovery())
+	for _, word := range slices.Backward(t.findings.words) {
+		if len(unknown) > 0 && word.Ticket == t.ticket(unknown) {
 			billed := unknown.Through(event.Seq(word.Through))
 			return record{billed: billed, closed: billed.Within(unmoved)}, err
 		}
@@ -138,23 +146,23 @@ func (s *Shipper) presumeRecord(seq event.Seq, sealed, unmoved runs.Ranges) (rec
 
 // ticket stands for the name of the last event that may have been billed. Copies that have the same one
 // have the same events before it, so one word is right for them all.
-func (s *Shipper) ticket(unknown runs.Ranges) uint32 {
+func (t trial) ticket(unknown runs.Ranges) uint32 {
 	last := unknown[len(unknown)-1].Through
-	name := s.j.State().Enrolment.Runs.From(last - 1)[0]
+	name := t.j.State().Enrolment.Runs.From(last - 1)[0]
 	return uint32(name.Run) + uint32(name.Skip)
 }
 
 // whyWait says what a verdict's events wait for, if any do.
-func (s *Shipper) whyWait(v verdict) error {
+func (t trial) whyWait(v verdict) error {
 	if len(v.wait) == 0 {
 		return nil
 	}
 	events := fmt.Sprintf("events %d to %d", v.wait[0].After+1, v.wait[len(v.wait)-1].Through)
-	if s.findings.unconfirmed {
+	if t.findings.unconfirmed {
 		return fmt.Errorf("%s %w, and wait for `plimsoll cell recover --bills` or `--confirm`", events, errUnconfirmed)
 	}
 	return fmt.Errorf("%s %w, and wait for `plimsoll cell recover --billed %v/%d/SEQ`; the runbook says how to find SEQ",
-		events, errUnconfirmed, s.j.Producer(), s.ticket(v.unknown))
+		events, errUnconfirmed, t.j.Producer(), t.ticket(v.unknown))
 }
 
 // meetRecovery notes which events are too new for an earlier life to have billed.
@@ -165,17 +173,17 @@ func (s *Shipper) meetRecovery() error {
 	return s.own.Meet(s.findings.life)
 }
 
-func (s *Shipper) savedSinceRecovery() runs.Ranges {
-	if met := s.j.State().Enrolment.Met; met.Life == s.findings.life {
+func (t trial) savedSinceRecovery() runs.Ranges {
+	if met := t.j.State().Enrolment.Met; met.Life == t.findings.life {
 		return runs.Between(met.Seq, runs.End)
 	}
 	return nil
 }
 
 // seenToLand is the events that the journal saw land, or that the plan for this epoch has judged.
-func (s *Shipper) seenToLand() runs.Ranges {
-	last := s.j.Reached()
-	if state := s.j.State(); state.Enrolment.Life == s.findings.life {
+func (t trial) seenToLand() runs.Ranges {
+	last := t.j.Reached()
+	if state := t.j.State(); state.Enrolment.Life == t.findings.life {
 		last = max(last, state.Carried)
 	}
 	return runs.Between(0, last)
@@ -183,11 +191,12 @@ func (s *Shipper) seenToLand() runs.Ranges {
 
 // limitByBills lowers the limit to before the first event that cannot land with its own time.
 func (s *Shipper) limitByBills(landed event.Seq, now clock.Now) error {
-	v, err := s.judge(landed, false)
+	t := trial{s.j, s.findings}
+	v, err := t.judge(landed, false)
 	if err != nil {
 		return err
 	}
-	s.limit.lower(v.wait.Before(landed), s.whyWait(v))
+	s.limit.lower(v.wait.Before(landed), t.whyWait(v))
 	s.limit.lower(v.move.Before(landed), errors.New("an event's window closed without it before the cell was recovered"))
 	s.limit.lower(v.never.Before(landed), errors.New("an event may have been billed before the cell was recovered"))
 	if !s.owner || s.j.State().Seal != nil || s.findings.sealedBefore == event.Unset {

@@ -237,7 +237,7 @@ func TestP1EventsThatCannotBeSentAgainOweALoss(t *testing.T) {
 				w.add(image).save(3)
 				w.settleRecovery(withBills)
 				m.cut = false
-				if !withBills && how == "stays" { // the others have gone on to a later epoch
+				if !withBills {
 					m.wantProblem("--billed h/1/")
 					w.store.giveWord(1, 2)
 				}

@@ -212,7 +212,9 @@ func (s *Shipper) acknowledge(st *wire.Standing, now clock.Now) error {
 	for len(s.inFlight) > 0 && s.inFlight[0].end.Seq <= at.Seq {
 		f := s.inFlight[0]
 		s.patience.acknowledged(f.bytes, now.Boot-f.sentAt)
-		if s.inFlight, s.live = s.inFlight[1:], s.live-f.live; f.end == at {
+		s.inFlight = s.inFlight[1:]
+		s.live -= f.live
+		if f.end == at {
 			s.j.Landed(journal.Verified{Position: at, Life: s.life})
 		}
 	}

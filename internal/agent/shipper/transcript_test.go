@@ -96,6 +96,8 @@ func (tr *transcript) doOnMachine(name, verb string, args []string, number func(
 	case "restarts":
 		m.opt.Rejoin = slices.Contains(args, "--rejoin")
 		m.reboot()
+	case "snapshot":
+		m.snapshot(1, number())[0].name = args[0]
 	case "image":
 		tr.images[args[0]] = m.fs.Clone()
 	case "file-copy":
@@ -187,7 +189,7 @@ func (tr *transcript) up(m *machine, up *wire.Up) {
 }
 
 func (tr *transcript) ended(m *machine, err error) {
-	if tr != nil && errors.Is(err, ErrReconnect) && strings.Contains(err.Error(), "new epoch") {
+	if tr != nil && errors.Is(err, ErrReconnect) && (strings.Contains(err.Error(), "new epoch") || strings.Contains(err.Error(), " names")) {
 		tr.say("%s : %s", m.name, strings.TrimSuffix(err.Error(), ": "+ErrReconnect.Error()))
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -67,11 +66,11 @@ func (s *Shipper) chooseEpoch(w *wire.Welcome) error {
 		s.life = w.Findings.GetLife()
 		clear(s.givenUp)
 	}
-	past := slices.IndexFunc(state.Past, func(p journal.Past) bool { return p.Epoch == epoch })
+	past := s.own.ViewOf(epoch)
 	switch {
 	case state.CellID != 0 && w.CellId != state.CellID:
-	case past >= 0:
-		s.j = s.own.View(state.Past[past])
+	case past != nil:
+		s.j = past
 		return nil
 	case state.Next != nil || epoch == state.Epoch:
 		return nil
@@ -109,6 +108,13 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 		if err := s.checkNames(w.Findings, agreed); err != nil {
 			return err
 		}
+	}
+	earlier, _, err := s.planEarlier()
+	if err != nil {
+		return err
+	}
+	if len(earlier) > 0 {
+		return s.branch(fmt.Errorf("the recovered cell lacks events of epoch %d", earlier[0].Epoch), s.witnessSawMore(w, st))
 	}
 	if s.finished(w, st) {
 		if w.Agrees {

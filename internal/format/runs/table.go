@@ -145,13 +145,12 @@ func (t Table) Find(names Set) Ranges {
 	return found
 }
 
-// Select returns the table of an epoch that holds only some of these events, numbered from 1.
-func (t Table) Select(seqs Ranges) Table {
+// Select returns the table of an epoch that holds only some of these events, numbered from after+1.
+func (t Table) Select(seqs Ranges, after event.Seq) Table {
 	var selected Table
-	var count event.Seq
 	t.pieces(seqs, func(s Span, r Range) {
-		selected = append(selected, Span{s.Run, count, s.number(r.After)})
-		count += r.Through - r.After
+		selected = append(selected, Span{s.Run, after, s.number(r.After)})
+		after += r.Through - r.After
 	})
 	return selected
 }

@@ -44,7 +44,7 @@ func TestTablesAgreeWithListsOfNames(t *testing.T) {
 				carried = append(carried, n)
 			}
 		}
-		names, branch := table.Names(chosen), table.Select(chosen.With(Between(length, End)))
+		names, branch := table.Names(chosen), table.Select(chosen.With(Between(length, End)), 0)
 		stored, err := Decode(names.Encode())
 		if err != nil || !slices.Equal(table.Find(stored), chosen) || !slices.Equal(list(branch)[:len(carried)], carried) {
 			t.Fatalf("of %v, %v become %v and %v: %v", table, chosen, stored, branch, err)

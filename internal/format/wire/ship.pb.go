@@ -1232,6 +1232,8 @@ type Findings struct {
 	Landed      []uint64               `protobuf:"varint,3,rep,packed,name=landed,proto3" json:"landed,omitempty"` // under any epoch
 	Stretches   []*Stretch             `protobuf:"bytes,14,rep,name=stretches,proto3" json:"stretches,omitempty"`  // where those are
 	OldBranches []*OldBranch           `protobuf:"bytes,15,rep,name=old_branches,json=oldBranches,proto3" json:"old_branches,omitempty"`
+	// In a recovered cell: the journal's earlier epochs that have events which no epoch has or carries.
+	Earlier []*EarlierFindings `protobuf:"bytes,16,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	// The highest watermark of the cell's earlier lives, and the end of the windows that it sealed. Zero in its first.
 	Published    int64 `protobuf:"fixed64,10,opt,name=published,proto3" json:"published,omitempty"`
 	SealedBefore int64 `protobuf:"fixed64,5,opt,name=sealed_before,json=sealedBefore,proto3" json:"sealed_before,omitempty"`
@@ -1313,6 +1315,13 @@ func (x *Findings) GetOldBranches() []*OldBranch {
 	return nil
 }
 
+func (x *Findings) GetEarlier() []*EarlierFindings {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
 func (x *Findings) GetPublished() int64 {
 	if x != nil {
 		return x.Published
@@ -1376,6 +1385,66 @@ func (x *Findings) GetForked() bool {
 	return false
 }
 
+type EarlierFindings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Missing       []uint64               `protobuf:"varint,2,rep,packed,name=missing,proto3" json:"missing,omitempty"`
+	Findings      *Findings              `protobuf:"bytes,3,opt,name=findings,proto3" json:"findings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlierFindings) Reset() {
+	*x = EarlierFindings{}
+	mi := &file_ship_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlierFindings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlierFindings) ProtoMessage() {}
+
+func (x *EarlierFindings) ProtoReflect() protoreflect.Message {
+	mi := &file_ship_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlierFindings.ProtoReflect.Descriptor instead.
+func (*EarlierFindings) Descriptor() ([]byte, []int) {
+	return file_ship_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *EarlierFindings) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *EarlierFindings) GetMissing() []uint64 {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
+func (x *EarlierFindings) GetFindings() *Findings {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
 // Stretch says that the names of the journal's events after one seq and up to another have landed
 // under an epoch, following its seq landed_after.
 type Stretch struct {
@@ -1390,7 +1459,7 @@ type Stretch struct {
 
 func (x *Stretch) Reset() {
 	*x = Stretch{}
-	mi := &file_ship_proto_msgTypes[10]
+	mi := &file_ship_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1471,7 @@ func (x *Stretch) String() string {
 func (*Stretch) ProtoMessage() {}
 
 func (x *Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[10]
+	mi := &file_ship_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1484,7 @@ func (x *Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
 func (*Stretch) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{10}
+	return file_ship_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Stretch) GetEpoch() uint32 {
@@ -1459,7 +1528,7 @@ type OldBranch struct {
 
 func (x *OldBranch) Reset() {
 	*x = OldBranch{}
-	mi := &file_ship_proto_msgTypes[11]
+	mi := &file_ship_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1540,7 @@ func (x *OldBranch) String() string {
 func (*OldBranch) ProtoMessage() {}
 
 func (x *OldBranch) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[11]
+	mi := &file_ship_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1553,7 @@ func (x *OldBranch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldBranch.ProtoReflect.Descriptor instead.
 func (*OldBranch) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{11}
+	return file_ship_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OldBranch) GetEpoch() uint32 {
@@ -1526,7 +1595,7 @@ type PartlyBilled struct {
 
 func (x *PartlyBilled) Reset() {
 	*x = PartlyBilled{}
-	mi := &file_ship_proto_msgTypes[12]
+	mi := &file_ship_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1607,7 @@ func (x *PartlyBilled) String() string {
 func (*PartlyBilled) ProtoMessage() {}
 
 func (x *PartlyBilled) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[12]
+	mi := &file_ship_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1620,7 @@ func (x *PartlyBilled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartlyBilled.ProtoReflect.Descriptor instead.
 func (*PartlyBilled) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{12}
+	return file_ship_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PartlyBilled) GetLandedBefore() int64 {
@@ -1583,7 +1652,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_ship_proto_msgTypes[13]
+	mi := &file_ship_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1664,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[13]
+	mi := &file_ship_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1677,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{13}
+	return file_ship_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Standing) GetSeq() uint64 {
@@ -1660,7 +1729,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_ship_proto_msgTypes[14]
+	mi := &file_ship_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1741,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[14]
+	mi := &file_ship_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1754,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{14}
+	return file_ship_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Refusal) GetKind() RefusalKind {
@@ -1831,13 +1900,14 @@ const file_ship_proto_rawDesc = "" +
 	"\bfindings\x18\f \x01(\v2\x12.plimsoll.FindingsR\bfindings\x12\x1a\n" +
 	"\bstranded\x18\r \x03(\rR\bstranded\x12(\n" +
 	"\x06grants\x18\x1e \x01(\v2\x10.plimsoll.GrantsR\x06grants\x12\x1c\n" +
-	"\tpublished\x18\x1f \x01(\x10R\tpublishedJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10\"\x84\x04\n" +
+	"\tpublished\x18\x1f \x01(\x10R\tpublishedJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10\"\xb9\x04\n" +
 	"\bFindings\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x10R\twatermark\x12\x16\n" +
 	"\x06landed\x18\x03 \x03(\x04R\x06landed\x12/\n" +
 	"\tstretches\x18\x0e \x03(\v2\x11.plimsoll.StretchR\tstretches\x126\n" +
-	"\fold_branches\x18\x0f \x03(\v2\x13.plimsoll.OldBranchR\voldBranches\x12\x1c\n" +
+	"\fold_branches\x18\x0f \x03(\v2\x13.plimsoll.OldBranchR\voldBranches\x123\n" +
+	"\aearlier\x18\x10 \x03(\v2\x19.plimsoll.EarlierFindingsR\aearlier\x12\x1c\n" +
 	"\tpublished\x18\n" +
 	" \x01(\x10R\tpublished\x12#\n" +
 	"\rsealed_before\x18\x05 \x01(\x10R\fsealedBefore\x12#\n" +
@@ -1847,7 +1917,11 @@ const file_ship_proto_rawDesc = "" +
 	"\rpartly_billed\x18\r \x03(\v2\x16.plimsoll.PartlyBilledR\fpartlyBilled\x12$\n" +
 	"\x05words\x18\v \x03(\v2\x0e.plimsoll.WordR\x05words\x12 \n" +
 	"\vunconfirmed\x18\b \x01(\bR\vunconfirmed\x12\x16\n" +
-	"\x06forked\x18\t \x01(\bR\x06forked\"r\n" +
+	"\x06forked\x18\t \x01(\bR\x06forked\"q\n" +
+	"\x0fEarlierFindings\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
+	"\amissing\x18\x02 \x03(\x04R\amissing\x12.\n" +
+	"\bfindings\x18\x03 \x01(\v2\x12.plimsoll.FindingsR\bfindings\"r\n" +
 	"\aStretch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
@@ -1919,66 +1993,69 @@ func file_ship_proto_rawDescGZIP() []byte {
 }
 
 var file_ship_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ship_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_ship_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_ship_proto_goTypes = []any{
-	(Trouble)(0),         // 0: plimsoll.Trouble
-	(Role)(0),            // 1: plimsoll.Role
-	(State)(0),           // 2: plimsoll.State
-	(RefusalKind)(0),     // 3: plimsoll.RefusalKind
-	(*Up)(nil),           // 4: plimsoll.Up
-	(*Running)(nil),      // 5: plimsoll.Running
-	(*Hello)(nil),        // 6: plimsoll.Hello
-	(*JournalEpoch)(nil), // 7: plimsoll.JournalEpoch
-	(*Plan)(nil),         // 8: plimsoll.Plan
-	(*Batch)(nil),        // 9: plimsoll.Batch
-	(*Report)(nil),       // 10: plimsoll.Report
-	(*Down)(nil),         // 11: plimsoll.Down
-	(*Welcome)(nil),      // 12: plimsoll.Welcome
-	(*Findings)(nil),     // 13: plimsoll.Findings
-	(*Stretch)(nil),      // 14: plimsoll.Stretch
-	(*OldBranch)(nil),    // 15: plimsoll.OldBranch
-	(*PartlyBilled)(nil), // 16: plimsoll.PartlyBilled
-	(*Standing)(nil),     // 17: plimsoll.Standing
-	(*Refusal)(nil),      // 18: plimsoll.Refusal
-	(*GrantChange)(nil),  // 19: plimsoll.GrantChange
-	(*Branch)(nil),       // 20: plimsoll.Branch
-	(*Span)(nil),         // 21: plimsoll.Span
-	(*GrantAnswer)(nil),  // 22: plimsoll.GrantAnswer
-	(*Grants)(nil),       // 23: plimsoll.Grants
-	(*HeldTenant)(nil),   // 24: plimsoll.HeldTenant
-	(*Word)(nil),         // 25: plimsoll.Word
+	(Trouble)(0),            // 0: plimsoll.Trouble
+	(Role)(0),               // 1: plimsoll.Role
+	(State)(0),              // 2: plimsoll.State
+	(RefusalKind)(0),        // 3: plimsoll.RefusalKind
+	(*Up)(nil),              // 4: plimsoll.Up
+	(*Running)(nil),         // 5: plimsoll.Running
+	(*Hello)(nil),           // 6: plimsoll.Hello
+	(*JournalEpoch)(nil),    // 7: plimsoll.JournalEpoch
+	(*Plan)(nil),            // 8: plimsoll.Plan
+	(*Batch)(nil),           // 9: plimsoll.Batch
+	(*Report)(nil),          // 10: plimsoll.Report
+	(*Down)(nil),            // 11: plimsoll.Down
+	(*Welcome)(nil),         // 12: plimsoll.Welcome
+	(*Findings)(nil),        // 13: plimsoll.Findings
+	(*EarlierFindings)(nil), // 14: plimsoll.EarlierFindings
+	(*Stretch)(nil),         // 15: plimsoll.Stretch
+	(*OldBranch)(nil),       // 16: plimsoll.OldBranch
+	(*PartlyBilled)(nil),    // 17: plimsoll.PartlyBilled
+	(*Standing)(nil),        // 18: plimsoll.Standing
+	(*Refusal)(nil),         // 19: plimsoll.Refusal
+	(*GrantChange)(nil),     // 20: plimsoll.GrantChange
+	(*Branch)(nil),          // 21: plimsoll.Branch
+	(*Span)(nil),            // 22: plimsoll.Span
+	(*GrantAnswer)(nil),     // 23: plimsoll.GrantAnswer
+	(*Grants)(nil),          // 24: plimsoll.Grants
+	(*HeldTenant)(nil),      // 25: plimsoll.HeldTenant
+	(*Word)(nil),            // 26: plimsoll.Word
 }
 var file_ship_proto_depIdxs = []int32{
 	6,  // 0: plimsoll.Up.hello:type_name -> plimsoll.Hello
 	9,  // 1: plimsoll.Up.batch:type_name -> plimsoll.Batch
 	10, // 2: plimsoll.Up.report:type_name -> plimsoll.Report
 	5,  // 3: plimsoll.Up.running:type_name -> plimsoll.Running
-	19, // 4: plimsoll.Up.grants:type_name -> plimsoll.GrantChange
+	20, // 4: plimsoll.Up.grants:type_name -> plimsoll.GrantChange
 	7,  // 5: plimsoll.Hello.epochs:type_name -> plimsoll.JournalEpoch
 	8,  // 6: plimsoll.Hello.plan:type_name -> plimsoll.Plan
-	20, // 7: plimsoll.JournalEpoch.branch:type_name -> plimsoll.Branch
-	21, // 8: plimsoll.JournalEpoch.runs:type_name -> plimsoll.Span
+	21, // 7: plimsoll.JournalEpoch.branch:type_name -> plimsoll.Branch
+	22, // 8: plimsoll.JournalEpoch.runs:type_name -> plimsoll.Span
 	0,  // 9: plimsoll.Report.trouble:type_name -> plimsoll.Trouble
 	12, // 10: plimsoll.Down.welcome:type_name -> plimsoll.Welcome
-	17, // 11: plimsoll.Down.standing:type_name -> plimsoll.Standing
-	18, // 12: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
-	22, // 13: plimsoll.Down.grants:type_name -> plimsoll.GrantAnswer
+	18, // 11: plimsoll.Down.standing:type_name -> plimsoll.Standing
+	19, // 12: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
+	23, // 13: plimsoll.Down.grants:type_name -> plimsoll.GrantAnswer
 	1,  // 14: plimsoll.Welcome.role:type_name -> plimsoll.Role
 	13, // 15: plimsoll.Welcome.findings:type_name -> plimsoll.Findings
-	23, // 16: plimsoll.Welcome.grants:type_name -> plimsoll.Grants
-	14, // 17: plimsoll.Findings.stretches:type_name -> plimsoll.Stretch
-	15, // 18: plimsoll.Findings.old_branches:type_name -> plimsoll.OldBranch
-	24, // 19: plimsoll.Findings.held:type_name -> plimsoll.HeldTenant
-	16, // 20: plimsoll.Findings.partly_billed:type_name -> plimsoll.PartlyBilled
-	25, // 21: plimsoll.Findings.words:type_name -> plimsoll.Word
-	2,  // 22: plimsoll.Standing.state:type_name -> plimsoll.State
-	3,  // 23: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
-	13, // 24: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	24, // 16: plimsoll.Welcome.grants:type_name -> plimsoll.Grants
+	15, // 17: plimsoll.Findings.stretches:type_name -> plimsoll.Stretch
+	16, // 18: plimsoll.Findings.old_branches:type_name -> plimsoll.OldBranch
+	14, // 19: plimsoll.Findings.earlier:type_name -> plimsoll.EarlierFindings
+	25, // 20: plimsoll.Findings.held:type_name -> plimsoll.HeldTenant
+	17, // 21: plimsoll.Findings.partly_billed:type_name -> plimsoll.PartlyBilled
+	26, // 22: plimsoll.Findings.words:type_name -> plimsoll.Word
+	13, // 23: plimsoll.EarlierFindings.findings:type_name -> plimsoll.Findings
+	2,  // 24: plimsoll.Standing.state:type_name -> plimsoll.State
+	3,  // 25: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
+	13, // 26: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_ship_proto_init() }
@@ -1994,7 +2071,7 @@ func file_ship_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ship_proto_rawDesc), len(file_ship_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

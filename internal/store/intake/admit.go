@@ -323,7 +323,21 @@ func (a *admission) findings(c *claim) *wire.Findings {
 			f.OldBranches = append(f.OldBranches, b)
 		}
 	}
+	if c == a.present && a.recovered() {
+		f.Earlier = a.earlierFindings()
+	}
 	return f
+}
+
+// earlierFindings describes the missing events of the journal's earlier epochs, which a new one may carry.
+func (a *admission) earlierFindings() []*wire.EarlierFindings {
+	var all []*wire.EarlierFindings
+	for _, c := range a.earlier {
+		if missing := c.table.Find(a.missing(c)); len(missing) > 0 {
+			all = append(all, &wire.EarlierFindings{Epoch: c.Epoch, Missing: missing.Wire(), Findings: a.findings(c)})
+		}
+	}
+	return all
 }
 
 // oldBranch describes p if release 0.1 began it with an event whose name the journal has, and is otherwise nil.

@@ -1,0 +1,56 @@
+package shipper
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// The journal had retired an epoch and rejoined. The recovered cell lacks that epoch's events, and can
+// no longer take them under its number.
+func TestP1AnEarlierEpochThatCannotBeSentAgainLandsUnderANewOne(t *testing.T) {
+	for _, billed := range []bool{false, true} {
+		for _, why := range []string{"declared lost", "damaged"} {
+			t.Run(fmt.Sprint(why, " billed=", billed), func(t *testing.T) {
+				w, m := newWorld(t, 1)
+				survivor := w.store.survivor()
+				w.run(time.Second)
+				gap, segment := m.save(1), m.lastSegment()
+				names := m.save(3)
+				w.store.fence(1)
+				w.run(time.Second)
+				m.opt.Rejoin = true
+				m.reboot()
+				w.run(3 * time.Second)
+				m.opt.Rejoin = false
+				m.save(2)
+				m.goAway()
+				w.store.recover(survivor)
+				if !billed {
+					clear(w.store.billed)
+					clear(w.store.bills)
+				}
+				if why == "damaged" {
+					m.fs.FlipBitAt(segment, 75)
+				} else {
+					w.store.lose(1)
+					gap = nil
+				}
+				m.cut = false
+				w.settleRecovery(true)
+				w.wantAllLanded(gap...)
+				for _, name := range names {
+					got, saved := w.store.landed[name], w.saved[name]
+					if billed && got.Time != saved.Time || !billed && got.Time < w.store.id.Published {
+						t.Fatalf("it was saved as %+v, and landed as %+v", saved, got)
+					}
+				}
+				if why == "damaged" {
+					w.wantOneLoss()
+				}
+				w.run(time.Second)
+				w.wantCurrentWatermark()
+			})
+		}
+	}
+}
