@@ -109,6 +109,9 @@ func (r *route) moveOn(cause error, welcomed bool, now time.Duration) time.Durat
 	if welcomed {
 		r.hinted = false
 	}
+	if errors.Is(cause, errBegun) {
+		return 0 // a new epoch with no connection looks absent, and could be declared lost
+	}
 	if errors.Is(cause, ErrReconnect) {
 		// A few in a row are normal. Two copies that keep displacing each other must not spin.
 		r.again = max(r.again, now-4*retryLast) + retryLast

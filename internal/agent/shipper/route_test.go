@@ -93,3 +93,14 @@ func TestAHostPassesOverAMachineThatJoinedAnotherCell(t *testing.T) {
 		}
 	}
 }
+
+// However many handshakes it has just made, or an operator could declare each new epoch lost in turn.
+func TestAHostConnectsAtOnceWhenItsEpochHasBegun(t *testing.T) {
+	r := newRoute(Options{Replicas: []string{"a"}}, 7)
+	for range 10 {
+		r.moveOn(ErrReconnect, true, time.Hour)
+	}
+	if paced, begun := r.moveOn(ErrReconnect, true, time.Hour), r.moveOn(errBegun, true, time.Hour); paced == 0 || begun != 0 {
+		t.Fatalf("it waits %v as a rule, and %v for a new epoch", paced, begun)
+	}
+}

@@ -17,6 +17,8 @@ import (
 // ErrLeft ends the last connection: the journal is sealed, landed and out of the minimum.
 var ErrLeft = errors.New("the journal has landed and left")
 
+var errBegun = fmt.Errorf("has begun: %w", ErrReconnect)
+
 // limit is the last event that may be sent on this connection.
 type limit struct {
 	seq event.Seq
@@ -153,7 +155,7 @@ func (s *Shipper) begin(w *wire.Welcome, now clock.Now) error {
 	case err != nil || first:
 		return err
 	}
-	return fmt.Errorf("epoch %d has begun: %w", w.Epoch, ErrReconnect)
+	return fmt.Errorf("epoch %d %w", w.Epoch, errBegun)
 }
 
 // checkNames ends the connection unless the events that the findings take for landed are the journal's own.
