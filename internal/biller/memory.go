@@ -29,10 +29,10 @@ func (b *biller) stagedBytes() int { return int(b.Memory / 32) }
 // spoolPerMemory is the most scratch space for more of those, as a multiple of the memory.
 const spoolPerMemory = 2
 
-// decoders gives a sixth to the pages that the streams read ahead.
+// decoders gives about a sixth to the pages that the streams read ahead.
 func (b *biller) decoders() int {
 	const bytesPerDecoder = 16 << 20
-	return max(1, int(b.Memory/6/bytesPerDecoder)/len(b.sources))
+	return 1 + int(b.Memory/6/bytesPerDecoder)/len(b.sources)
 }
 
 // queuedEvents gives a sixteenth to the pages that wait for a fold, or are in one. It is for each cell.

@@ -90,6 +90,7 @@ type folder struct {
 	keys    []key
 	tenants []string
 	shapes  []shapeSlot
+	strides []stride // by shape; all zero between calls of extend
 	places  []event.Time
 	meters  []*Sum
 	record  []byte

@@ -16,12 +16,14 @@ type track struct {
 	limit event.Time // the step takes in a renew only after a shorter gap than this
 	lease event.Time // what this journal has put in force, or unknown
 
-	key     key
-	tenant  uint32
-	base    base
-	filedIn event.Time // the slice of the last record
-	due     event.Time // see arrival
-	body    extent     // the record's, up to the last step's gaps; it may be empty if it has no name
+	key      key
+	tenant   uint32
+	stride   uint16 // the shape that has one, if striding
+	striding bool
+	base     base
+	filedIn  event.Time // the slice of the last record
+	due      event.Time // see arrival
+	body     extent     // the record's, up to the last step's gaps; it may be empty if it has no name
 }
 
 const (
@@ -35,47 +37,31 @@ const (
 // extend folds events of one slice, the first of which has seq.
 func (w *folder) extend(p *producer, slice event.Time, seq event.Seq, shapes []event.Shape, refs []uint16, kinds []event.Type, places []event.Time) {
 	for i := 0; ; i++ {
-		if i = takeRenews(w.shapes, slice, seq, refs, kinds, places, i); i == len(refs) {
-			return
+		if i = takeRenews(w.strides, refs, kinds, places, i); i == len(refs) {
+			break
 		}
 		shape, kind, place := &w.shapes[refs[i]], kinds[i], places[i]
-		switch t := shape.track; {
-		case kind == event.Renew && t.takes(slice, place, &shape.terms):
-			w.keepGap(p, t, place-t.Until)
-			t.renew(seq+event.Seq(i), place)
-		case rules.IsStop(kind) && t.slice == slice && t.running() && place >= t.Until:
+		t := shape.track
+		w.endStride(t, seq)
+		gap := place - t.Until
+		goesOn := t.slice == slice && gap >= 0 && t.running()
+		switch {
+		case goesOn && kind == event.Renew && gap < t.limit && t.Equal(&shape.terms):
+			if t.lease == unknown {
+				w.keepGap(p, t, gap)
+			}
+			t.Before, t.Until, t.LastSeq = t.Until, place, seq+event.Seq(i)
+			t.Widen(gap)
+			t.Renews++
+		case goesOn && rules.IsStop(kind):
 			t.Stop, t.StopAt = kind, place
 			w.stop(p, t, kind)
 		default:
 			w.begin(p, t, slice, seq+event.Seq(i), kind, place, &shape.terms, shapes[refs[i]].Sandbox)
 		}
+		w.beginStride(t, refs[i])
 	}
-}
-
-// takeRenews folds the events from i on that only move the end of a step, which most do. It returns
-// the index of the next other. It calls nothing, so that its variables stay in registers.
-func takeRenews(slots []shapeSlot, slice event.Time, seq event.Seq, refs []uint16, kinds []event.Type, places []event.Time, i int) int {
-	kinds, places = kinds[:len(refs)], places[:len(refs)]
-	for ; uint(i) < uint(len(refs)) && kinds[i] == event.Renew; i++ {
-		shape := &slots[refs[i]]
-		t := shape.track
-		if !t.takes(slice, places[i], &shape.terms) || t.lease == unknown {
-			break
-		}
-		t.renew(seq+event.Seq(i), places[i])
-	}
-	return i
-}
-
-// takes reports whether a renew can join the track's step.
-func (t *track) takes(slice, place event.Time, terms *rules.Terms) bool {
-	return t.slice == slice && uint64(place-t.Until) < uint64(t.limit) && t.Equal(terms)
-}
-
-func (t *track) renew(seq event.Seq, place event.Time) {
-	t.Widen(place - t.Until)
-	t.Before, t.Until, t.LastSeq = t.Until, place, seq
-	t.Renews++
+	w.endStrides(seq, refs)
 }
 
 // interrupt ends the steps of some events' sandboxes. The Book has those events already, but no
@@ -149,7 +135,7 @@ func (w *folder) beginRecord(p *producer, t *track, slice event.Time, kind event
 
 // stop follows a hibernate or reap.
 func (w *folder) stop(p *producer, t *track, kind event.Type) {
-	t.lease, t.limit = unknown, 0
+	t.lease = unknown
 	if p.latest > t.slice {
 		t.due = p.latest
 	}

@@ -115,6 +115,7 @@ func (w *folder) count(p *producer) {
 // look-ups wait for memory together.
 func (w *folder) resolve(p *producer, shapes []event.Shape) {
 	w.keys, w.shapes = w.keys[:0], slices.Grow(w.shapes[:0], len(shapes))[:len(shapes)]
+	w.strides = slices.Grow(w.strides[:0], len(shapes))[:len(shapes)]
 	warm.Slice(shapes)
 	for i := range shapes {
 		warm.Name(shapes[i].Sandbox)

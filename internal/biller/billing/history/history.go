@@ -7,7 +7,7 @@ package history
 
 import "slices"
 
-// Store holds pages. Calls may overlap, and see what every earlier Put was given.
+// Store holds pages. Calls may overlap, give a file's pages in any order, and see what every earlier Put was given.
 type Store interface {
 	Put(pages []Page) error
 	// Scan returns at most so many of a file's pages, from the first whose Last is from or more.

@@ -47,7 +47,7 @@ var packing = sync.Pool{New: func() any { return new([]byte) }}
 func NewPage(file, first, last int64, content []byte) Page {
 	room := packing.Get().(*[]byte)
 	defer packing.Put(room)
-	most := headerBytes+snappy.MaxEncodedLen(len(content))+crc.Size
+	most := headerBytes + snappy.MaxEncodedLen(len(content)) + crc.Size
 	*room = slices.Grow((*room)[:0], most)
 	data := (*room)[:most]
 	data[0] = formatVersion

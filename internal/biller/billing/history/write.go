@@ -39,17 +39,19 @@ func Write(store Store, file int64, lists [][]byte, parallel Parallel) (Run, err
 		return Run{}, err
 	}
 	lasts := cutParts(slices.Concat(samples...))
-	pages := make([][]Page, len(lasts))
-	_ = parallel(len(lasts), func(i int) error {
+	parts := make([]Run, len(lasts))
+	err = parallel(len(lasts), func(i int) error {
 		first := int64(0)
 		if i > 0 {
 			first = lasts[i-1] + 1
 		}
-		pages[i] = writePart(file, first, lasts[i], lists, sorted)
-		return nil
+		return parts[i].put(store, writePart(file, first, lasts[i], lists, sorted))
 	})
 	run := Run{File: file}
-	err = run.put(store, slices.Concat(pages...))
+	for _, part := range parts {
+		run.Pages += part.Pages
+		run.Bytes += part.Bytes
+	}
 	return run, err
 }
 

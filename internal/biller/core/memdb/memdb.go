@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
@@ -29,13 +30,19 @@ type DB struct {
 	files   map[int64][]history.Page
 }
 
+// putting lets calls of Put overlap. It is no field, so that a DB can be copied.
+var putting sync.Mutex
+
 // Put is that of history.Store.
 func (db *DB) Put(pages []history.Page) error {
+	putting.Lock()
+	defer putting.Unlock()
 	if db.files == nil {
 		db.files = map[int64][]history.Page{}
 	}
 	for _, page := range pages {
-		db.files[page.File] = append(db.files[page.File], page)
+		at, _ := slices.BinarySearchFunc(db.files[page.File], page, func(p, q history.Page) int { return cmp.Compare(p.Last, q.Last) })
+		db.files[page.File] = slices.Insert(db.files[page.File], at, page)
 	}
 	return nil
 }
