@@ -20,7 +20,8 @@ type operator struct {
 	changing       bool          // `cell add` or `cell remove` is running
 	cellClockWrong bool
 	bills          bills
-	misled         leeway // see weighClocks
+	misleading     leeway // see weighClocks
+	misled         leeway // as much of that as a replica has kept
 }
 
 // onLeader runs a command on a replica that believes it leads, if there is one.

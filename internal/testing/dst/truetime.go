@@ -43,8 +43,7 @@ func (w *world) weighClocks() {
 		}
 		// A survivor is the whole cell.
 		if alike >= members || r == w.survivor && r.wallIsWrong() && !r.carriesTime() {
-			w.misled = w.misled.covering(r.skew)
-			w.reached["excuse: every replica's clock is wrong alike"] = 1
+			w.misleading = w.misleading.covering(r.skew)
 		}
 	}
 }
@@ -59,8 +58,13 @@ func (r *replica) noteKeptTime() {
 		return
 	}
 	r.proven = kept.Proven
-	if kept.Offset.At(r.clock().Boot).Sub(r.trueTime()).Abs() > maxSkew {
+	if wrongBy := kept.Offset.At(r.clock().Boot).Sub(r.trueTime()); wrongBy.Abs() > maxSkew {
+		r.weighClocks()
 		r.keptIn = ""
+		if excused := min(max(wrongBy, -r.misleading.early), r.misleading.late); excused != 0 {
+			r.misled = r.misled.covering(excused)
+			r.reached["excuse: every replica's clock was wrong alike"] = 1
+		}
 	} else if r.process.jobs == 0 { // so its file has been written
 		r.keptIn, r.keptOn = r.bootID, r.disk
 	}
@@ -68,7 +72,6 @@ func (r *replica) noteKeptTime() {
 
 // cellLeeway is how wrong the cell clock can have been, while it seemed right.
 func (w *world) cellLeeway() leeway {
-	w.weighClocks()
 	l := w.misled
 	var lost []time.Duration
 	for _, r := range w.replicas {
