@@ -89,7 +89,7 @@ func (j *Journal) carryOn(c *carrying, plan Plan) error {
 					floor = c.floor
 				}
 				if e.Time < floor {
-					lift(e, floor)
+					move(e, floor, false)
 					c.moved++
 				}
 				p.addEvent(r.origin, e)

@@ -56,7 +56,7 @@ func move(e *event.Event, to event.Time, clockFault bool) {
 }
 
 // lift moves an event whose time is right up to a floor, and keeps that time to bill it at. It drops what
-// a wrong clock had said, which the running checksum covers, so it is only for an event that is new to its epoch.
+// a wrong clock had said, which its fingerprint covers, so it is only for an event that has yet to be saved.
 func lift(e *event.Event, floor event.Time) {
 	if e.ClockFault {
 		e.ReportedTime, e.ClockFault = event.Unset, false
