@@ -31,12 +31,16 @@ now covers only unchecked ones, by the size of that step.
 | A boot with a slow clock was put at its floor, and pushed the right stamps of the boot before it back there too: a minute early, in its test | Seeds |
 | A caller's time that was too far ahead came back when its spell was shifted, or made its boot seem longer | Seeds |
 | A spell whose file was lost began at its events' earliest time, which could be the floor. It seemed an hour long, and earlier boots collapsed onto the floor | Seeds |
-| A host with a wrong clock was declared lost. Its events were corrected and then moved up to the watermark, with the wrong clock's time as `reported_time`: 4 s was billed as 0 | Reading |
 | A paused host that the cell had contradicted forgot that when its agent restarted, and stamped early | Reading |
 
-The seeds missed the last two. A storm lasts 2 to 8 s and the check allows 7 to 12 s, so a collapse of seconds passes. Each has a
-package test.
+The seeds missed the last. A storm lasts 2 to 8 s and the check allows 7 to 12 s, so an error of seconds passes. It has a package test.
 
-One fault is left, and the simulation names it. An event that was corrected, and then [moved up to a grant](172-grants.md), is billed
-at the grant's start. The running checksum covers an event's first time, so within an epoch `reported_time` cannot take the corrected
-one. We tried, and the rewrite's own check refused it.
+## What is left
+
+An event that was corrected, and must then be moved up, is billed where it lands. That takes a wrong clock together with a
+declared loss, a fork or a missing [grant](172-grants.md): in a test, 4 s was billed as 0. The event has room for two times and needs
+three, since its fingerprint covers the first that it had.
+
+We put the corrected time in `reported_time` instead. Within an epoch, the rewrite's own check refused that. For a fork it passed
+(`abe66bd`, which has the test) until it met the comparison of copies: a second copy took the event for another, and five seeds in 2,000
+landed one twice. The fix needs a third time in the block's format. The simulation names the case of grants, and is too short to see the others.
