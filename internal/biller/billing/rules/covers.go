@@ -42,13 +42,13 @@ func appendCover(covers []Cover, c Cover) []Cover {
 // coverEnd returns where the cover of a take or renew ends, and why.
 func (j *Judge) coverEnd(i int32) (event.Time, Ending) {
 	p := &j.points[i]
-	if p.hides && p.step.Gap() > p.terms.Reach() {
+	if p.hides() && j.hiddenGap(p) > p.terms.Reach() {
 		j.doubt(p)
 	}
 	expiry := p.place + p.terms.Reach()
 	if p.next != none {
 		next := &j.points[p.next]
-		if next.place <= expiry || p.hides {
+		if next.place <= expiry || p.hides() {
 			return next.place, endingAt(next.kind)
 		}
 		if !p.terms.Leased() {

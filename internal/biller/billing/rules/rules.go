@@ -104,14 +104,20 @@ type point struct {
 	next     int32 // its stay's next renew or stop
 	began    int32 // for a stop: what began its host's last stay
 	instance int32 // in Judge.instances
+	hider    int32 // the first point of a step whose hidden renews may follow this one, or none
 	part     uint8 // its order in the step
 	kind     event.Type
 
-	hides     bool // whether hidden renews follow it
 	overruled bool // whether its journal has a later stop that is placed before it
 }
 
 const none = -1
+
+// hides reports whether hidden renews may follow the point.
+func (p *point) hides() bool { return p.hider != none }
+
+// hiddenGap is the longest that can pass with no renew, between a point that hides some and the next.
+func (j *Judge) hiddenGap(p *point) event.Time { return j.points[p.hider].step.Gap() }
 
 // Judge is the scratch space of Bill.
 type Judge struct {
@@ -124,6 +130,7 @@ type Judge struct {
 	marks  []int32 // the takes and stops
 	hosts  []hostState
 	stops  []journalStop
+	hiders []int32 // points whose steps' hidden renews may not all have passed
 	order  []int32
 	heard  []int32
 	edges  []event.Time
@@ -171,7 +178,7 @@ func (j *Judge) findHosts(steps []Step) {
 	for i := range steps {
 		if j.hostOf(&steps[i]) == none {
 			number := steps[i].Host
-			j.hosts = append(j.hosts, hostState{number: number, Host: j.Hosts(number), open: none, began: none, stop: none, hider: none})
+			j.hosts = append(j.hosts, hostState{number: number, Host: j.Hosts(number), open: none, began: none, stop: none})
 		}
 	}
 	if len(j.hosts) > 1 {
@@ -203,8 +210,7 @@ func (j *Judge) findPoints(steps []Step) {
 			p.place, p.kind, p.part = place, kind, part
 			p.step, p.index = s, int32(i)
 			p.host, p.cell = host, int32(j.hosts[host].Cell)
-			p.stay, p.next, p.began = none, none, none
-			p.hides = part == 0 && s.Renews > 2
+			p.stay, p.next, p.began, p.hider = none, none, none, none
 		}
 		add(0, s.Kind, s.Place)
 		if s.Renews > 1 {
@@ -262,6 +268,7 @@ func (j *Judge) marksAfter(t event.Time) []int32 {
 
 // doubt records that the verdict depends on the renews that follow a point.
 func (j *Judge) doubt(p *point) {
+	p = &j.points[p.hider]
 	if p.step.Flags&Vague == 0 && !slices.Contains(j.Inexact, int(p.index)) {
 		j.Inexact = append(j.Inexact, int(p.index))
 	}

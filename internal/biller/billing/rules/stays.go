@@ -15,7 +15,6 @@ type hostState struct {
 	open   int32   // its stay, if one is open
 	began  int32   // the point that began its last stay
 	stop   int32   // its last stop
-	hider  int32   // a point whose hidden renews may not all have passed
 	strays []int32 // renews since its stop, which count once a later one confirms them
 }
 
@@ -28,7 +27,7 @@ type journalStop struct {
 
 // findStays is rule 2.
 func (j *Judge) findStays() {
-	j.stops = j.stops[:0]
+	j.stops, j.hiders = j.stops[:0], j.hiders[:0]
 	stopped := event.Unset // the latest beginning of a stay that has been stopped
 	for i := range int32(len(j.points)) {
 		p := &j.points[i]
@@ -77,13 +76,7 @@ func (j *Judge) notePoint(h *hostState, i int32) {
 		j.NeedsPast = j.NeedsPast || !IsTake(p.kind)
 		j.MayRepeat = j.MayRepeat || p.kind == event.Claim
 	}
-	if h.hider != none && j.points[h.hider].step != p.step {
-		j.doubt(&j.points[h.hider])
-	}
-	h.hider = none
-	if p.hides {
-		h.hider = i
-	}
+	j.findHider(h, i)
 	at := slices.IndexFunc(j.stops, func(s journalStop) bool { return s.host == p.host && s.epoch == p.step.Epoch })
 	switch {
 	case !IsStop(p.kind):
@@ -92,6 +85,31 @@ func (j *Judge) notePoint(h *hostState, i int32) {
 		j.stops[at].seq = max(j.stops[at].seq, p.step.Seq)
 	default:
 		j.stops = append(j.stops, journalStop{p.host, p.step.Epoch, p.step.Seq})
+	}
+}
+
+// findHider works out whose hidden renews may follow a point. A renew among those of another step, with
+// the same terms and in the same stay, is only one more of them: events that are stamped before they
+// are appended overtake renews all the time. What any other event means depends on where they lie.
+func (j *Judge) findHider(h *hostState, i int32) {
+	p := &j.points[i]
+	j.hiders = slices.DeleteFunc(j.hiders, func(at int32) bool {
+		switch other := &j.points[at]; {
+		case other.host != p.host:
+			return false
+		case other.step == p.step:
+			return true
+		case p.kind == event.Renew && p.step.Equal(&other.step.Terms) && other.stay != none && other.stay == h.open:
+			p.hider = at
+			return false
+		default:
+			j.doubt(other)
+			return true
+		}
+	})
+	if p.part == 0 && p.step.Renews > 2 {
+		p.hider = i
+		j.hiders = append(j.hiders, i)
 	}
 }
 
@@ -126,7 +144,7 @@ func (j *Judge) stray(h *hostState, i int32) {
 		strays := append(h.strays, i)
 		h.strays = strays
 		confirmed := p.place > j.points[strays[0]].place+Slack
-		confirmedUnseen := p.hides && len(strays) == 1 && p.step.Before > p.place+Slack && p.step.Gap() <= AssumedLease-Slack
+		confirmedUnseen := p.hides() && len(strays) == 1 && p.step.Before > p.place+Slack && p.step.Gap() <= AssumedLease-Slack
 		if confirmed || confirmedUnseen {
 			j.begin(h, strays[0])
 			for _, later := range strays[1:] {
@@ -134,7 +152,7 @@ func (j *Judge) stray(h *hostState, i int32) {
 			}
 		}
 	}
-	if p.hides && p.stay == none {
+	if p.hides() && p.stay == none {
 		j.doubt(p)
 	}
 }
@@ -239,7 +257,7 @@ func (j *Judge) inherit(stay *Stay) Terms {
 
 func (j *Judge) doubtHiders(points ...*point) {
 	for _, p := range points {
-		if p.hides {
+		if p.hides() {
 			j.doubt(p)
 		}
 	}
@@ -258,8 +276,8 @@ func (j *Judge) lastHeard(stay *Stay, floor, limit event.Time) (p *point, earlie
 	switch p = &j.points[advance(stay.heard, limit)]; {
 	case p.place > limit:
 		return nil, 0, 0
-	case p.hides:
-		return p, max(p.place, limit-p.step.Gap()), limit
+	case p.hides():
+		return p, max(p.place, limit-j.hiddenGap(p)), limit
 	default:
 		return p, p.place, p.place
 	}
