@@ -69,8 +69,8 @@ type tenure struct {
 	ready       []*Session     // those with queued batches
 	wanting     []*Session     // those with a backlog
 	queuedBytes int
-	urgent      bool                  // something other than a bound is queued
-	urgentAt    time.Duration         // since when
+	urgent      bool // something other than a bound is queued
+	burst       burst
 	closedBy    map[string]event.Time // how far each reader says that it has closed windows
 	requests    []request
 

@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// Hosts send on a common beat. The first live batch of a beat waits this long for the rest.
-	gatherFor = 5 * time.Millisecond
+	// Hosts send on a common beat, and one entry should take the whole burst. That has ended once
+	// nothing has come for gatherLull. Its first batch waits gatherFor at most.
+	gatherLull, gatherFor = 2 * time.Millisecond, 10 * time.Millisecond
 	// The least time between entries that have requests, that have only bounds, that only move
 	// the watermark of a cell with no producers, and that only tell the time.
 	requestsEvery, boundsEvery, idleEvery, clockEvery = 4 * time.Millisecond, 25 * time.Millisecond, 200 * time.Millisecond, time.Second
@@ -62,7 +63,7 @@ func (c *Core) Propose(p consensus.Pipeline, now clock.Now) (data []byte, soon b
 		t.recent[0] += int64(len(data))
 	}
 	c.grant(now)
-	return data, t.room == ample && (t.urgent || len(t.wanting) > 0) || len(t.requests) > 0
+	return data, t.gathering(now) && t.boundsDue(now) || t.room == ample && (t.urgent || len(t.wanting) > 0) || len(t.requests) > 0
 }
 
 func (c *Core) build(index uint64, now clock.Now) []byte {
@@ -70,9 +71,8 @@ func (c *Core) build(index uint64, now clock.Now) []byte {
 	idle := now.Boot - t.proposedAt
 	newLife := t.head.Life() == nil || t.head.Life().Id != c.id.Life
 	overdue := idle >= clockEvery || idle >= idleEvery && len(t.head.Minimum()) == 0
-	due := idle >= t.boundsEvery() && len(t.ready) > 0 ||
+	due := !t.gathering(now) && (t.boundsDue(now) || t.urgent && t.room == ample) ||
 		idle >= requestsEvery && len(t.requests) > 0 ||
-		t.urgent && t.room == ample && now.Boot-t.urgentAt >= gatherFor ||
 		t.room == ample && t.throttle.open(now.Boot) && slices.ContainsFunc(t.wanting, func(s *Session) bool { return c.offersBacklog(s, now) })
 	if !newLife && !overdue && !due {
 		return nil
@@ -102,6 +102,27 @@ func (c *Core) build(index uint64, now clock.Now) []byte {
 	d.placeCopies(t.copies, data)
 	t.flights, t.proposedAt = append(t.flights, d.flight), now.Boot
 	return data
+}
+
+// boundsDue reports whether what is queued may have an entry, even if it is only bounds.
+func (t *tenure) boundsDue(now clock.Now) bool {
+	return len(t.ready) > 0 && now.Boot-t.proposedAt >= t.boundsEvery()
+}
+
+// burst is the batches that have come since the last entry took any, with no lull among them.
+type burst struct{ first, last time.Duration }
+
+// gathering reports whether more of a burst is likely to come soon.
+func (t *tenure) gathering(now clock.Now) bool {
+	return now.Boot-t.burst.last < gatherLull && now.Boot-t.burst.first < gatherFor
+}
+
+// noteArrival begins a burst or adds to it. Events that wait already are not made to wait again.
+func (t *tenure) noteArrival(now clock.Now) {
+	if !t.urgent && (len(t.ready) == 0 || now.Boot-t.burst.last >= gatherLull) {
+		t.burst.first = now.Boot
+	}
+	t.burst.last = now.Boot
 }
 
 // pacedClock is the cell clock, except that it neither falls nor leaps ahead. The watermark of a

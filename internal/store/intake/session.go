@@ -193,9 +193,8 @@ func (c *Core) enqueue(s *Session, b *batch, now clock.Now) {
 	b.queuedAt = now.Boot
 	s.queue = append(s.queue, b)
 	s.queuedBytes, t.queuedBytes = s.queuedBytes+b.size(), t.queuedBytes+b.size()
-	if !t.urgent && !b.bare() {
-		t.urgent, t.urgentAt = true, now.Boot
-	}
+	t.noteArrival(now)
+	t.urgent = t.urgent || !b.bare()
 	if b.Backlog {
 		s.queuedBacklog += int64(len(b.Block))
 	}
