@@ -13,6 +13,9 @@ const (
 	checkpointBytes = 512 << 20
 	// Checkpoints that are larger than this come less often in proportion, so that they cost no more.
 	usualCheckpoint = 2 << 20
+	// While the log grows by less than this many checkpoints, as when thousands of hosts are idle,
+	// replaying it is cheap too. So one of over smallCheckpoint waits, for up to idleCheckpoints turns.
+	replayedCheckpoints, smallCheckpoint, idleCheckpoints = 8, 64 << 10, 24
 
 	spaceEvery     = 100 * time.Millisecond
 	retentionEvery = time.Second
@@ -29,6 +32,7 @@ type upkeep struct {
 	checkpointed    uint64 // the index of the checkpoint on disk
 	checkpointSize  int
 	sinceCheckpoint int64
+	checkpointTurns int         // that have come since the last one
 	checkpointDue   bool        // and waits until the log has all that the App has, as a restart needs
 	arriving        *checkpoint // from a peer, so far
 	scrubFrom       uint64
@@ -67,8 +71,7 @@ func (c *Core) tickUpkeep() {
 	if c.raft == nil {
 		return
 	}
-	every := checkpointEvery * time.Duration(max(1, c.checkpointSize/usualCheckpoint))
-	if !c.checkpointing && c.applied.Index > c.checkpointed && (c.checkpointTimer.due(c.now, every) || c.sinceCheckpoint > checkpointBytes) {
+	if !c.checkpointing && c.applied.Index > c.checkpointed && c.timeForCheckpoint() {
 		c.checkpointDue = true
 	}
 	if !c.dropping && c.settled && c.retentionTimer.due(c.now, retentionEvery) {
@@ -82,12 +85,25 @@ func (c *Core) tickUpkeep() {
 	}
 }
 
+func (c *Core) timeForCheckpoint() bool {
+	if c.sinceCheckpoint > checkpointBytes {
+		return true
+	}
+	every := checkpointEvery * time.Duration(max(1, c.checkpointSize/usualCheckpoint))
+	if !c.checkpointTimer.due(c.now, every) {
+		return false
+	}
+	c.checkpointTurns++
+	idle := c.checkpointSize > smallCheckpoint && c.sinceCheckpoint < replayedCheckpoints*int64(c.checkpointSize)
+	return !idle || c.checkpointTurns >= idleCheckpoints || c.space < lowSpace
+}
+
 func (c *Core) startCheckpoint() {
 	if !c.checkpointDue || c.raft == nil || c.given() != c.applied {
 		return
 	}
 	encode := c.takeCheckpoint()
-	c.checkpointDue, c.sinceCheckpoint = false, 0
+	c.checkpointDue, c.sinceCheckpoint, c.checkpointTurns = false, 0, 0
 	var cp *checkpoint
 	save := func() error {
 		cp = encode()
