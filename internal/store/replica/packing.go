@@ -26,6 +26,8 @@ const (
 	maxSpared, sparedShare = 4 << 30, 8
 	// A reader that is behind counts for between one and two of these after its last read.
 	laggardsEvery = 5 * time.Second
+	// A reader within so many entries of the end is not behind. They are less than a segment.
+	liveLag = 32
 )
 
 // packSegments shrinks applied segments until the replica stops. Each replica does so by itself,

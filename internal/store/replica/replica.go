@@ -289,7 +289,7 @@ func (r *Replica) Sift(lo, hi uint64, maxBytes int, wanted entry.Wanted) ([]segl
 		entries, err := r.core.Read(lo, hi, maxBytes, pack.Sieve(wanted, r.Identity().Window))
 		damage, damaged := errors.AsType[*seglog.DamageError](err)
 		if !damaged {
-			if n := len(entries); n > 0 && entries[n-1].Index+1 < hi {
+			if n := len(entries); n > 0 && entries[n-1].Index+1 < hi && entries[n-1].Index+liveLag < r.Applied() {
 				r.laggards.want(entries[n-1].Index + 1)
 			}
 			for i := range entries {
