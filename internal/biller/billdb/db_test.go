@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -149,14 +150,17 @@ func testRows(t *testing.T, db *DB) {
 type written struct {
 	history.Store
 	*Session
+	mu *sync.Mutex // a Store's calls may overlap, and a Session's may not
 }
 
 func (w written) Put(pages []history.Page) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	return w.Write(context.Background(), &Write{Pages: pages})
 }
 
 func testRuns(t *testing.T, db *DB) {
-	store, r := written{db.Pages(t.Context()), load(t, db)}, rand.New(rand.NewPCG(1, 1))
+	store, r := written{db.Pages(t.Context()), load(t, db), new(sync.Mutex)}, rand.New(rand.NewPCG(1, 1))
 	locators, want := make([]int64, 5000), map[int64]int{}
 	for i := range locators {
 		locators[i] = r.Int64()
