@@ -20,6 +20,10 @@ time no welcome had shown. An excuse widens the check for that stamp, in one dir
 and recoveries excuse nothing, since the check now uses the time that is billed. A watermark may be early only by an error that every
 replica shared while none had carried the time.
 
+Of 1,500 seeds, which now also reboot everything with wrong clocks, all 671,996 stamps were checked. The check was widened for 101,696 (15%),
+in 660 seeds (44%). Only 17,503 (2.6%), in 115 seeds (8%), needed that. No watermark did. In 112 seeds the replicas kept a wrong time, and that
+excuse still lasts to the end of the run, for stamps that were unchecked or wrong.
+
 The excuse that a later wrong clock of a lost boot outvotes a right one stands. A step from right to wrong leaves the same readings as
 a correction, if both clocks fit between the floor and the next known time. It had covered any stamp of such a boot, and
 now covers only unchecked ones, by the size of that step.
@@ -43,4 +47,4 @@ three, since its fingerprint covers the first that it had.
 
 We put the corrected time in `reported_time` instead. Within an epoch, the rewrite's own check refused that. For a fork it passed
 (`abe66bd`, which has the test) until it met the comparison of copies: a second copy took the event for another, and five seeds in 2,000
-landed one twice. The fix needs a third time in the block's format. The simulation names the case of grants, and is too short to see the others.
+landed one twice. The fix needs a third time in the block's format. The simulation meets it, and counts it apart as a known fault.

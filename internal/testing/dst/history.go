@@ -65,8 +65,8 @@ type tally struct {
 type producer struct {
 	event.Producer
 	seq          event.Seq
-	order        int // of its last event
-	bound        event.Time
+	order        int        // of its last event
+	floor, bound event.Time // at its enrolment, and now
 	fenced, left bool
 	runs         runs.Table
 	branch       bool
@@ -261,7 +261,7 @@ func (h *history) notice(index uint64, n *wire.Notice) {
 				fail("P2", "%v branches, though its journal was never copied, damaged or declared lost", id)
 			}
 		}
-		h.producers = append(h.producers, &producer{Producer: id, bound: event.Time(n.Floor), branch: n.Branch != nil, runs: tableOf(n.Naming), closed: n.Naming.Closed})
+		h.producers = append(h.producers, &producer{Producer: id, floor: event.Time(n.Floor), bound: event.Time(n.Floor), branch: n.Branch != nil, runs: tableOf(n.Naming), closed: n.Naming.Closed})
 		return
 	}
 	p := h.member(n.Host, n.Epoch)

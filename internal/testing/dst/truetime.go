@@ -220,8 +220,10 @@ func (h *history) checkTrueTime(f *fact, at place) {
 	}
 	w.reached["stamp checked by true time"]++
 	off, excuses := at.billed().Sub(s.at), s.excuses()
-	if at.clockFault && h.movedToGrant(f, at) { // a known fault: the checksum leaves no room for the corrected time
-		excuses = append(excuses, excuse{"corrected, and then moved up to a grant", leeway{late: at.time.Sub(s.at)}})
+	// A known fault, which could be mended: the event has no room for its corrected time.
+	carried := at.Epoch != f.saved.Epoch && at.time <= h.find(at.Producer).floor
+	if late := at.time.Sub(s.at); at.clockFault && late > 0 && (carried || h.movedToGrant(f, at)) {
+		excuses = append(excuses, excuse{"known fault: corrected, and then moved up", leeway{late: late}})
 	}
 	allowed := leeway{w.allowedError(), w.allowedError()}
 	for _, e := range excuses {
