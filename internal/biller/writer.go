@@ -32,19 +32,20 @@ type writer struct {
 	endMerges context.CancelFunc
 	sweptAt   time.Time
 
-	mu        sync.Mutex
-	changed   chan struct{}  // closed and replaced at each change of what follows
-	windows   []*core.Window // until they are committed
-	lines     int            // of those
-	unnamed   [][]unnamed    // by cell, until it has answered
-	names     []billdb.Named // until they are committed
-	staged    []stagedWrite  // until they are committed
-	bytes     int            // of their pages, but for those in the spool
-	spool     spool
-	drafts    []billdb.Draft
-	hasDrafts bool
-	draftsAt  time.Time // when more are welcome
-	finishing bool
+	mu         sync.Mutex
+	changed    chan struct{}  // closed and replaced at each change of what follows
+	windows    []*core.Window // until they are committed
+	lines      int            // of those
+	unnamed    [][]unnamed    // by cell, until it has answered
+	names      []billdb.Named // until they are committed
+	staged     []stagedWrite  // until they are committed
+	bytes      int            // of their pages, but for those in the spool
+	spool      spool
+	drafts     []billdb.Draft
+	hasDrafts  bool
+	draftsAt   time.Time // when more are welcome
+	draftsOwed bool      // whether they are before that
+	finishing  bool
 }
 
 // stagedWrite has one page, or else tenants or a checkpoint.
@@ -120,15 +121,16 @@ func (w *writer) stageAndWait(write billdb.Write) error {
 func (w *writer) wantsProvisional(now time.Time) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return !w.hasDrafts && now.After(w.draftsAt)
+	return !w.hasDrafts && (w.draftsOwed || now.After(w.draftsAt))
 }
 
+// welcomeProvisional lets the next provisional rows come as soon as any that are waiting have been written.
 func (w *writer) welcomeProvisional() {
-	_ = w.update(w.ctx, nil, func() { w.draftsAt = time.Time{} })
+	_ = w.update(w.ctx, nil, func() { w.draftsOwed = true })
 }
 
 func (w *writer) setProvisional(drafts []billdb.Draft) {
-	_ = w.update(w.ctx, nil, func() { w.drafts, w.hasDrafts = drafts, true })
+	_ = w.update(w.ctx, nil, func() { w.drafts, w.hasDrafts, w.draftsOwed = drafts, true, false })
 }
 
 // finish has run return once the queues are empty.

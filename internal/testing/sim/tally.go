@@ -42,7 +42,7 @@ func (p *process) tallyArgs() ([]string, error) {
 func (b *bills) watchCloses(ctx context.Context) error {
 	driver, name := "pgx", b.directDB
 	if !b.Postgres {
-		driver, name = "sqlite", (&url.URL{Scheme: "file", Path: b.directDB, RawQuery: "mode=ro"}).String()
+		driver, name = "sqlite", (&url.URL{Scheme: "file", OmitHost: true, Path: b.directDB, RawQuery: "mode=ro"}).String() // --dir may be relative
 	}
 	db, err := sql.Open(driver, name)
 	if err != nil {
