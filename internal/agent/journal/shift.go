@@ -291,7 +291,8 @@ func (j *Journal) shiftEvent(s *spell, e *event.Event, least event.Time) {
 	first, shift := cmp.Or(e.ReportedTime, e.Time), event.Time(*s.Shift)
 	switch {
 	case s.gave(first, j.opt.MaxSkew):
-		move(e, max(min(first, event.Time(s.End))+shift, least), true) // a caller's time may have been too far ahead
+		first = min(first, event.Time(s.End)) // a caller's time may have been too far ahead
+		move(e, max(first+shift, least), true)
 		e.ClockFault = e.Moved() // even if the floor had already put it there
 	case s.gave(first-shift, j.opt.MaxSkew): // its caller had the right time from elsewhere
 		e.ClockFault = false
