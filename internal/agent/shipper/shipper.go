@@ -26,7 +26,7 @@ const (
 	stallRetry   = 2 * time.Second
 	silence      = 550 * time.Millisecond
 	maxPace      = time.Second // well below BacklogAge
-	maxRest      = time.Second
+	maxRest      = 3 * time.Second
 )
 
 // ErrReconnect ends a connection on purpose, to begin again from a fresh welcome.

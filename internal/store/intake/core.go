@@ -80,8 +80,9 @@ type tenure struct {
 	fan            fan
 	copies         *fanout.Board
 	space
-	pacer pacer
-	rest  time.Duration // for idle hosts, as of the last tick
+	pacer   pacer
+	rest    time.Duration // for idle hosts, as of the last tick
+	present int           // while hosts rest, at least so many producers were connected at the last tick, and still are
 
 	cellClock                    event.Time
 	clocks                       *celltime.Keeper

@@ -61,7 +61,7 @@ func (c *Core) join(s *Session) {
 func (at *presence) displacedBy(newcomer *Session) *Session {
 	displaced := at.sessions[0]
 	for _, s := range at.sessions {
-		if newcomer.heardAt-s.heardAt >= silentAfter || newcomer.owns() && s.owns() {
+		if newcomer.heardAt-s.heardAt >= silentAfter+s.excused || newcomer.owns() && s.owns() {
 			return s
 		}
 		if !s.owns() {
@@ -81,7 +81,7 @@ func (at *presence) leave(s *Session) {
 
 func (s *Session) owns() bool { return s.role == wire.Role_ROLE_OWNER }
 
-func (s *Session) silent(now clock.Now) bool { return now.Boot-s.heardAt >= silentAfter }
+func (s *Session) silent(now clock.Now) bool { return now.Boot-s.heardAt >= silentAfter+s.excused }
 
 // cannotLand reports whether the host says that its next events may never land.
 func (s *Session) cannotLand() bool { return s.report.Trouble == wire.Trouble_TROUBLE_DAMAGED }

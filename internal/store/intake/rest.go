@@ -16,13 +16,13 @@ import (
 // bounds of idle hosts only show that they are there, so a large cell takes fewer of them.
 const (
 	// Each idle host is heard once in restPerHost for every producer, and at least once in
-	// longestQuiet, which is well within silentAfter.
-	restPerHost, longestQuiet = 300 * time.Microsecond, 1200 * time.Millisecond
+	// longestQuiet. Its silence counts only after its rest.
+	restPerHost, longestQuiet = 750 * time.Microsecond, 3 * time.Second
 	// usualQuiet is about the gap between heartbeats with no rest.
 	usualQuiet = 200 * time.Millisecond
 	// Rest ends this long before a window does. That is enough for every host to be told, or to find
 	// that the leader has gone silent.
-	wakeLead = 5 * time.Second
+	wakeLead = 8 * time.Second
 	// While hosts rest, these take the place of boundsEvery and tickEvery.
 	restingBoundsEvery, restingTickEvery = 250 * time.Millisecond, 90 * time.Millisecond
 )
@@ -78,9 +78,17 @@ func (c *Core) heartbeat(s *Session, now clock.Now) {
 	}
 }
 
+// standsForProducer reports whether the session is connected, and the one to count its producer by.
+func (s *Session) standsForProducer(now clock.Now) bool {
+	return s.applied != nil && !s.applied.Left() && !s.silent(now) && s.presence.sessions[0] == s
+}
+
 // appendAbsent adds to the lowest holders the other producers that count and are not connected. Beside
-// the older bounds of resting hosts, one that has just gone would take a second to be among the lowest.
+// the older bounds of resting hosts, one that has just gone would take seconds to be among the lowest.
 func (c *Core) appendAbsent(holders []cell.Holder, counts func(*ledger.Producer) bool, now clock.Now) []cell.Holder {
+	if c.tenure.present == len(c.applied.Minimum()) {
+		return holders
+	}
 	listed := map[event.Producer]bool{}
 	for _, h := range holders {
 		listed[h.Producer] = true

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -40,6 +41,23 @@ func TestIdleHostsOfALargeCellRestUntilABillWaitsForThem(t *testing.T) {
 	wantRest(end.Add(-wakeLead+time.Second), false)
 	wantRest(end.Add(9*time.Second), false)
 	wantRest(end.Add(12*time.Second), true)
+
+	reasonOf := func(h *host) cell.Reason {
+		holders := r.watermark().HeldBy
+		if i := slices.IndexFunc(holders, func(held cell.Holder) bool { return held.Producer == h.id }); i >= 0 {
+			return holders[i].Reason
+		}
+		return cell.Healthy
+	}
+	frozen, rest := hosts[len(hosts)-1], time.Duration(idle.last.RestMs)*time.Millisecond
+	hosts = hosts[:len(hosts)-1]
+	heard := r.now.Wall.Add(-step)
+	if wantRest(heard.Add(silentAfter), true); reasonOf(frozen) != cell.Healthy {
+		t.Errorf("a host that may still be resting is %v", reasonOf(frozen))
+	}
+	if wantRest(heard.Add(silentAfter+rest+step), true); reasonOf(frozen) != cell.Unreachable {
+		t.Errorf("a host that is silent after its rest is %v", reasonOf(frozen))
+	}
 
 	idle.send(r.now.Wall, r.now.Wall)
 	r.run(2 * gatherFor)

@@ -47,6 +47,7 @@ type Session struct {
 	slowUntil     time.Duration // till then it counts as being on a slow link
 	toldAt        time.Duration
 	pace, resting time.Duration // as it was told
+	excused       time.Duration // the longest rest that it has been told of since it was last heard
 
 	queue       []*batch
 	queuedBytes int
@@ -140,7 +141,7 @@ func (c *Core) Receive(s *Session, m Message, now clock.Now) {
 		c.refuse(s, wire.RefusalKind_REFUSAL_BAD_BATCH, m.err)
 		return
 	}
-	s.seen = max(s.seen, m.seen)
+	s.seen, s.excused = max(s.seen, m.seen), s.resting
 	s.heardAt, s.heard = now.Boot, c.tenure.cellClock
 	s.census.take(m.running)
 	if r := m.report; r != nil {
@@ -219,6 +220,7 @@ func (c *Core) Close(s *Session) {
 	}
 	t := c.tenure
 	t.answered(s)
+	t.present = 0
 	last := t.sessions[len(t.sessions)-1]
 	t.sessions[s.slot], last.slot = last, s.slot
 	t.sessions = slices.Delete(t.sessions, len(t.sessions)-1, len(t.sessions))
@@ -253,6 +255,7 @@ func (c *Core) tell(s *Session, w *wire.Welcome, now clock.Now) { c.tellToRest(s
 func (c *Core) tellToRest(s *Session, w *wire.Welcome, rest time.Duration, now clock.Now) {
 	if s.send != nil {
 		s.toldAt, s.pace, s.resting = now.Boot, c.tenure.pacer.pace, rest
+		s.excused = max(s.excused, rest)
 		s.send(&wire.Down{
 			Welcome: w, Standing: s.applied.Standing(c.index), Credit: uint64(s.credit), AskRunning: int64(s.census.asked),
 			CellClock: int64(c.tenure.cellClock), ClockDoubt: uint32(c.tenure.clocks.Verdict().Doubt),
@@ -270,8 +273,11 @@ func (c *Core) tick(roundTrip time.Duration, now clock.Now) {
 	}
 	t.tickedAt = now.Boot
 	t.pacer.judge(len(c.applied.Minimum()), roundTrip, now)
-	t.rest = c.rest()
+	t.rest, t.present = c.rest(), 0
 	for _, s := range t.sessions {
+		if t.rest > 0 && s.standsForProducer(now) {
+			t.present++
+		}
 		if s.applied == nil {
 			c.reassure(s, now)
 		} else if now.Boot >= s.heartbeatDue() {

@@ -129,7 +129,8 @@ func (s *Session) watchBound(now clock.Now) {
 // stuck reports whether the landed bound is old and not rising. Reconnecting does not change that.
 func (t *tenure) stuck(s *Session, now clock.Now) bool {
 	at := s.presence
-	return s.applied.Bound == at.bound && t.cellClock.Sub(at.bound) > stuckAfter && (at.risenAt == 0 || now.Boot-at.risenAt > stuckAfter)
+	patience := stuckAfter + max(s.excused, t.rest)
+	return s.applied.Bound == at.bound && t.cellClock.Sub(at.bound) > patience && (at.risenAt == 0 || now.Boot-at.risenAt > patience)
 }
 
 // explain says why the bound of a producer in the minimum is where it is.
