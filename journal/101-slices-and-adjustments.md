@@ -23,6 +23,6 @@ The next thing to try is a path for one host's orderly sleeps and wakes that doe
 
 ## What is left at an hour's end
 
-The last slice is five minutes long, and every running sandbox has a step in it, so a close still bills a million sandboxes once. In one run of `real-hour` on a badly overloaded
+At first the last slice was five minutes long, and every running sandbox had a step in it, so a close still billed a million sandboxes once. In one run of `real-hour` on a badly overloaded
 machine (commit 3d9ee07, PostgreSQL 7 ms away) the close took 14 s. About 8 s went by before the log showed that the rules needed one host's renews from the last two minutes, and reading
-those again, with the commit, took the other 5.6 s. Two things follow, and neither is built: slices that shrink toward a window's end, and a way to fetch one step's events without scanning the log.
+those again, with the commit, took the other 5.6 s. [Slices now shrink](203-the-last-second.md) toward a window's end. A way to fetch one step's events without scanning the log is not built.

@@ -22,7 +22,7 @@ const (
 
 	// Provisional bills come at most this often, take at most one part in previewShare of the biller's
 	// time, are written at about previewRate bytes a second, and cover at most so many windows.
-	previewInterval, previewShare, previewRate, previewWindows = time.Second, 20, 20 << 10, 64
+	previewInterval, previewShare, previewRate, previewWindows = time.Second, 20, 12 << 10, 64
 )
 
 // checkpointPeriod is a little less than the most that a restart reads again, beside the open slices.
@@ -56,7 +56,16 @@ type mergeResult struct {
 }
 
 func newClosing(p *pass, closer *core.Closer, w *writer) *closing {
-	return &closing{pass: p, closer: closer, writer: w, merged: make(chan mergeResult, 1), checkpointAt: time.Now(), savedAsOf: closer.Book().AsOf}
+	const loadedPerSaved = 4 // about
+	c := &closing{pass: p, closer: closer, writer: w, merged: make(chan mergeResult, 1)}
+	c.noteSaved(closer.Book().Bytes() / loadedPerSaved) // so that a restart catches up before it saves a large state again
+	return c
+}
+
+// noteSaved times the next checkpoint, given the bytes of one that has the book as it is.
+func (c *closing) noteSaved(bytes int64) {
+	c.unsaved, c.savedAsOf = false, c.closer.Book().AsOf
+	c.checkpointAt = time.Now().Add(min(time.Duration(bytes)*time.Second/checkpointRate, checkpointPeriod(c.window)))
 }
 
 // run works until ctx ends. If that is because the process's has, it leaves a last checkpoint.
@@ -193,8 +202,7 @@ func (c *closing) checkpoint() error {
 		return err
 	}
 	c.Log.Debug("made a checkpoint", "as_of", checkpoint.AsOf, "bytes", written, "took", time.Since(began))
-	c.unsaved, c.savedAsOf = false, checkpoint.AsOf
-	c.checkpointAt = time.Now().Add(min(time.Duration(written)*time.Second/checkpointRate, checkpointPeriod(c.window)))
+	c.noteSaved(written)
 	return c.writer.stage(billdb.Write{Checkpoint: checkpoint})
 }
 

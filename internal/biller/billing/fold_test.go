@@ -42,3 +42,26 @@ func TestSpansGiveTheLastFoldsEventsByWindow(t *testing.T) {
 		}
 	}
 }
+
+func TestSlicesShrinkTowardTheEndOfALongWindow(t *testing.T) {
+	for window, want := range map[time.Duration][]time.Duration{
+		time.Hour:        append(slices.Repeat([]time.Duration{5 * time.Minute}, 11), 275*time.Second, 20*time.Second, 4*time.Second, time.Second),
+		time.Minute:      {55 * time.Second, 4 * time.Second, time.Second},
+		10 * time.Second: {10 * time.Second},
+	} {
+		start := billingtest.Start.Window(window)
+		folder := billing.New(billing.Options{Cells: 1, Window: window, MaxBytes: 1 << 20}, 1).Folder()
+		var got []time.Duration
+		for now, sealed, seq := start, start, event.Seq(1); sealed < start.Add(window); now, seq = now.Add(time.Second), seq+1 {
+			var builder event.Builder
+			builder.Add(&event.Event{Type: event.Renew, Tenant: "t", Sandbox: "s", Time: now})
+			testkit.Must(folder.Fold([]billing.Batch{{Producer: event.Producer{Host: "a", Epoch: 1}, FirstSeq: seq, Columns: &builder.Columns}}, now))
+			if slice := folder.Seal(sealed, now); slice != nil {
+				got, sealed = append(got, slice.End.Sub(slice.Start)), slice.End
+			}
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("a window of %v has slices of %v, want %v", window, got, want)
+		}
+	}
+}
