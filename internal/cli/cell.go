@@ -128,17 +128,21 @@ type cellRecoverCmd struct {
 	Bills     string      `help:"The second step: the database of the stopped biller, as for its --db, which says exactly what was billed." placeholder:"PATH|URL"`
 	Billed    string      `help:"Only if a host asks for it: the last event of its epoch that may have been billed. Later ones land." placeholder:"HOST/EPOCH/TICKET/SEQ"`
 	Confirm   bool        `help:"The last step: every host has reconnected or been adopted again, so the watermark may move."`
+	restoreFlags
 }
 
 func (cmd *cellRecoverCmd) checkFlags() error {
 	steps := 0
-	for _, given := range []bool{cmd.Watermark != nil, cmd.Bills != "", cmd.Billed != "", cmd.Confirm} {
+	for _, given := range []bool{cmd.From != "", cmd.Watermark != nil, cmd.Bills != "", cmd.Billed != "", cmd.Confirm} {
 		if given {
 			steps++
 		}
 	}
 	if steps != 1 {
-		return usagef("give --watermark to start a recovery, then --bills, and then --confirm to end it")
+		return usagef("give --watermark to start a recovery, then --bills, and then --confirm to end it; if no disk is left, begin with --from")
+	}
+	if cmd.From != "" {
+		return cmd.checkRestore(cmd.Insecure)
 	}
 	if cmd.Bills != "" {
 		db := dbFlags{DB: cmd.Bills}
@@ -150,7 +154,17 @@ func (cmd *cellRecoverCmd) checkFlags() error {
 	return cmd.replicaFlags.checkFlags()
 }
 
+func (cmd *cellRecoverCmd) checkConfig() error {
+	if cmd.From != "" {
+		return nil
+	}
+	return cmd.replicaFlags.checkConfig()
+}
+
 func (cmd *cellRecoverCmd) Run(ctx context.Context, c *console) error {
+	if cmd.From != "" {
+		return cmd.restore(ctx, c, cmd.Insecure)
+	}
 	if cmd.Billed != "" {
 		return cmd.giveWord(ctx, c)
 	}

@@ -39,7 +39,8 @@ func ignoreEmptyVariables(k *kong.Kong) error {
 }
 
 // configFile supplies flags from --config. A flag wins over a variable, and that over the file.
-// One file can serve several commands, but a key that no command has is refused.
+// One file can serve several commands, but a key that no command has is refused. A flag
+// with the tag `typed` is never taken from it, as another command's of that name means something else.
 type configFile struct {
 	values map[string]yaml.Node // nil until the file is read
 	err    error                // from reading it; the parser would blame whichever flag it was resolving
@@ -56,7 +57,7 @@ func (f *configFile) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (
 		}
 	}
 	node, ok := f.values[flag.Name]
-	if !ok || slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
+	if !ok || flag.Tag.Has("typed") || slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
 		return nil, nil
 	}
 	items := []string{node.Value} // values stay as typed, so that the host 007 is not the number 7

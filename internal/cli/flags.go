@@ -2,10 +2,12 @@ package cli
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math"
 	"net"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -38,6 +40,18 @@ func (f *netFlags) allow(addrs ...string) error {
 		err = network.Allow(addrs[i])
 	}
 	return err
+}
+
+// certifiedName is the only name under which a cell lets a reader register. It is empty without TLS.
+func (f *netFlags) certifiedName() (string, error) {
+	if f.TLSDir == "" {
+		return "", nil
+	}
+	pair, err := tls.LoadX509KeyPair(filepath.Join(f.TLSDir, link.CertFile), filepath.Join(f.TLSDir, link.KeyFile))
+	if err != nil {
+		return "", err
+	}
+	return pair.Leaf.Subject.CommonName, nil
 }
 
 // checkConfig is what --check-config does after checkFlags. A command with addresses overrides it.

@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"os"
-	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -96,13 +94,11 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 		defer func() { _ = client.Close() }()
 		config.Cells = append(config.Cells, client)
 	}
-	if cmd.TLSDir != "" { // a cell lets a reader register only under its certificate's name
-		pair, err := tls.LoadX509KeyPair(filepath.Join(cmd.TLSDir, link.CertFile), filepath.Join(cmd.TLSDir, link.KeyFile))
-		if err != nil {
-			return err
-		}
-		config.Name = pair.Leaf.Subject.CommonName
+	certified, err := cmd.certifiedName()
+	if err != nil {
+		return err
 	}
+	config.Name = cmp.Or(certified, config.Name)
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(biller.HeapLimit(config.Memory)))
 
 	progress, registry := new(monitor.Monitor), prometheus.NewRegistry()

@@ -36,6 +36,7 @@ func (s *server) mountAPI(mux *http.ServeMux) {
 	mux.HandleFunc("POST /v1/names", link.Require(s.names, link.Reader, link.Operator))
 	route("POST /v1/cell/bills", s.takeBills, link.Operator)
 	route("POST /v1/cell/confirm", s.confirmRecovery, link.Operator)
+	s.mountBackup(mux)
 }
 
 func (s *server) status(w http.ResponseWriter, _ *http.Request) {

@@ -149,8 +149,10 @@ func (c *Core) Close() error {
 // Log is the replica's log. Only applied entries are final, and it may lack the newest of those: see Read.
 func (c *Core) Log() *seglog.Log { return c.files.log }
 
+func (c *Core) newID() uint64 { return newID(c.cfg.Rand) }
+
 // newID stays clear of zero and of the ids that Raft reserves.
-func (c *Core) newID() uint64 { return c.cfg.Rand.Uint64()>>1 | 1 }
+func newID(random *rand.Rand) uint64 { return random.Uint64()>>1 | 1 }
 
 func (c *Core) blank() bool { return c.state.Charter.Cell == 0 }
 

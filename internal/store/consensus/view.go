@@ -69,6 +69,8 @@ func (c *Core) obstacle() string {
 		return "it is empty, and waits for `plimsoll cell init`, or for a running cell that has its address"
 	case c.supersededBy != "":
 		return fmt.Sprintf("the cell was recovered from another disk and runs at %s; to rejoin, empty %s and restart", c.supersededBy, c.cfg.Dir)
+	case c.state.Joined == neverJoined:
+		return "it was restored from an archive, and waits for `plimsoll cell recover --watermark`; if the cell runs elsewhere, empty " + c.cfg.Dir + " and restart"
 	case c.removed():
 		return "it was removed from the cell; stop it, or bring it back with `plimsoll cell add`"
 	case listed && me.Addr != c.cfg.Addr:

@@ -13,11 +13,12 @@ import (
 
 // mayImport gives, for each folder of internal/ that has a rule, the other folders there that it may import.
 var mayImport = map[string][]string{
-	"agent":  {"format", "sys"},
-	"store":  {"format", "sys"},
-	"biller": {"format", "sys"},
-	"format": {"sys"},
-	"sys":    {"format"},
+	"agent":   {"format", "sys"},
+	"store":   {"format", "sys"},
+	"biller":  {"format", "sys"},
+	"archive": {"format", "sys"},
+	"format":  {"sys"},
+	"sys":     {"format"},
 }
 
 // topFolder returns "agent" for "internal/agent/journal", and "" for a path outside internal/.

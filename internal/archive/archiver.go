@@ -1,0 +1,157 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/archive/bucket"
+	"github.com/larchpoint/plimsoll/internal/format/backup"
+	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/reader"
+)
+
+const (
+	// cellPatience is how long the cell has for one answer. After that the failure is logged, and tried again.
+	cellPatience = 30 * time.Second
+	// The pause after a failure doubles from the first of these to the second.
+	firstPause, longestPause = 100 * time.Millisecond, 10 * time.Second
+)
+
+// Config says what to archive, and where.
+type Config struct {
+	Bucket bucket.Bucket
+	Reader *reader.Client
+	Cell   *cellclient.Client // the same cell
+	Name   string             // as a registered reader
+	Every  time.Duration      // between checkpoints
+	Retain time.Duration      // of the log
+	Log    *slog.Logger
+}
+
+// Archiver has two tasks, so that a window which takes minutes delays no checkpoint. One saves the
+// log and then a checkpoint. The other saves the windows that a saved checkpoint has sealed, and only
+// then lets the cell's retention go on, as far as that checkpoint's unsealed windows allow.
+type Archiver struct {
+	Config
+	archive Archive
+	metrics *metrics
+	saved   chan *backup.Checkpoint // the newest that the windows' task has not taken
+	// Why each task last failed, or nil.
+	checkpointsErr, windowsErr atomic.Pointer[error]
+}
+
+// New returns an archiver, and registers its metrics.
+func New(config Config, registry prometheus.Registerer) *Archiver {
+	a := &Archiver{Config: config, metrics: newMetrics(registry), saved: make(chan *backup.Checkpoint, 1)}
+	a.checkpointsErr.Store(new(errors.New("no checkpoint has been archived yet")))
+	a.windowsErr.Store(new(error))
+	return a
+}
+
+// Ready returns what the archiver is failing at, or nil.
+func (a *Archiver) Ready() error { return errors.Join(*a.checkpointsErr.Load(), *a.windowsErr.Load()) }
+
+// Run archives until ctx ends. It fails only at the start, if the bucket or the cell refuses it.
+func (a *Archiver) Run(ctx context.Context) error {
+	err := a.begin(ctx)
+	for ; cell.CodeOf(err) == cell.Unavailable && ctx.Err() == nil; err = a.begin(ctx) {
+		a.Log.Warn("waiting for the cell", "error", err)
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	a.Log.Info("archiving", "cell", a.archive.Cell, "reader", a.Name)
+	checkpoints, windows := &checkpointTask{Archiver: a}, &windowTask{Archiver: a}
+	var tasks sync.WaitGroup
+	tasks.Go(func() { a.repeat(ctx, "checkpoints", &a.checkpointsErr, a.Every, checkpoints.step) })
+	tasks.Go(func() { a.repeat(ctx, "windows", &a.windowsErr, 0, windows.step) })
+	tasks.Wait()
+	return nil
+}
+
+func (a *Archiver) repeat(ctx context.Context, task string, failure *atomic.Pointer[error], every time.Duration, step func(context.Context) error) {
+	failures := a.metrics.failures.WithLabelValues(task)
+	for pause := firstPause; ; {
+		began := time.Now()
+		err := step(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		failure.Store(&err)
+		if err == nil {
+			pause = firstPause
+			clock.Sleep(ctx, every-time.Since(began))
+			continue
+		}
+		failures.Inc()
+		a.Log.Warn("cannot archive the "+task+"; trying again", "error", err)
+		clock.Sleep(ctx, pause)
+		pause = min(2*pause, longestPause)
+	}
+}
+
+// begin makes sure that the archive is this cell's, and the reader's name this archive's. The
+// identity is written before the name is registered, and so is read after the names are.
+func (a *Archiver) begin(ctx context.Context) error {
+	status, err := ask(ctx, a.Reader.Status)
+	if err != nil {
+		return err
+	}
+	registered, err := a.isRegistered(ctx)
+	if err != nil {
+		return err
+	}
+	a.archive = Archive{a.Bucket, status.Cell}
+	own := identity{status.Cell, status.CellID, status.WindowSeconds}
+	var found identity
+	err = a.archive.getJSON(ctx, a.archive.identityKey(), &found)
+	switch missing := errors.Is(err, fs.ErrNotExist); {
+	case missing && registered:
+		return fmt.Errorf("cell %q has a reader named %q, which has not written here: to keep a second archive, give another name; "+
+			"to move the archive, copy it here or first DELETE /v1/readers/%[2]s", status.Cell, a.Name)
+	case missing:
+		err = a.archive.putJSON(ctx, a.archive.identityKey(), own)
+	case err == nil && found != own:
+		return fmt.Errorf("the archive is of another cell named %q: give another place, or bring that cell back with `plimsoll cell recover --from`", status.Cell)
+	}
+	if err != nil {
+		return err
+	}
+	return a.register(ctx)
+}
+
+func (a *Archiver) isRegistered(ctx context.Context) (bool, error) {
+	readers, err := ask(ctx, a.Reader.Readers)
+	return slices.ContainsFunc(readers, func(r cell.Reader) bool { return r.Name == a.Name }), err
+}
+
+// register holds retention at the oldest entry, unless the name has a position.
+func (a *Archiver) register(ctx context.Context) error {
+	if registered, err := a.isRegistered(ctx); registered || err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, cellPatience)
+	defer cancel()
+	return a.Reader.Register(ctx, a.Name, cell.Cursor{})
+}
+
+// ask limits a call to the cell.
+func ask[T any](ctx context.Context, call func(context.Context) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, cellPatience)
+	defer cancel()
+	return call(ctx)
+}

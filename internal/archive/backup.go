@@ -1,0 +1,117 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/internal/format/backup"
+)
+
+// readsAhead is how many stretches are fetched at once.
+const readsAhead = 8
+
+// Backup is a checkpoint in an archive, and the log that leads to it.
+type Backup struct {
+	*backup.Checkpoint
+	archive Archive
+	pieces  []piece // with no gap
+	warn    func(error)
+}
+
+// Backup returns the newest checkpoint that is whole and has the log that it needs. warn hears of
+// each object that is passed over for being damaged or missing.
+func (a Archive) Backup(ctx context.Context, warn func(error)) (*Backup, error) {
+	c, err := a.readCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range slices.Backward(c.checkpoints) {
+		key := a.checkpointsDir() + name.String()
+		cp, err := load(ctx, a, key, backup.DecodeCheckpoint)
+		if isLost(err) {
+			warn(err)
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		if first, last, found := c.firstGap(cp, cp.Needed); found {
+			warn(fmt.Errorf("%s: the archive lacks entries %d to %d of its log", key, first, last))
+			continue
+		}
+		pieces := c.pieces(cp, cp.Retained)
+		start := len(pieces) - 1
+		for start > 0 && pieces[start-1].last+1 == pieces[start].first {
+			start--
+		}
+		return &Backup{cp, a, pieces[start:], warn}, nil
+	}
+	return nil, fmt.Errorf("the archive has no usable checkpoint of cell %q", a.Cell)
+}
+
+func isLost(err error) bool {
+	return errors.Is(err, backup.ErrDamaged) || errors.Is(err, fs.ErrNotExist)
+}
+
+func load[T any](ctx context.Context, a Archive, key string, decode func([]byte) (*T, error)) (*T, error) {
+	data, err := a.bucket.Get(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	decoded, err := decode(data)
+	return decoded, naming(key, err)
+}
+
+// Log yields the stretches in order, and ends at the first error. It leaves a gap for one that is
+// lost, if the checkpoint does not need that.
+func (b *Backup) Log(ctx context.Context) iter.Seq2[*backup.Stretch, error] {
+	return func(yield func(*backup.Stretch, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var coming []func() (*backup.Stretch, error)
+		for i, p := range b.pieces {
+			for len(coming) < readsAhead && i+len(coming) < len(b.pieces) {
+				coming = append(coming, b.startReading(ctx, b.pieces[i+len(coming)]))
+			}
+			s, err := coming[0]()
+			coming = slices.Delete(coming, 0, 1)
+			if isLost(err) && p.last < b.Needed {
+				b.warn(err)
+				continue
+			}
+			if errors.Is(err, backup.ErrDamaged) {
+				err = fmt.Errorf("%w; move it away, and an earlier checkpoint is used", err)
+			}
+			if !yield(s, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// startReading returns a function that waits for a piece.
+func (b *Backup) startReading(ctx context.Context, p piece) func() (*backup.Stretch, error) {
+	var s *backup.Stretch
+	var err error
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		key := b.archive.logDir() + p.of.String()
+		s, err = load(ctx, b.archive, key, backup.DecodeStretch)
+		switch {
+		case err != nil:
+		case s.Cell != b.Cell || p.of != stretchName{s.First, s.Last(), s.Life}:
+			err = fmt.Errorf("%s has other entries than its name says: %w", key, backup.ErrDamaged)
+		default:
+			s.Cut(p.first, p.last)
+		}
+	}()
+	return func() (*backup.Stretch, error) {
+		<-done
+		return s, err
+	}
+}

@@ -1,0 +1,137 @@
+// Package archive copies a cell to a bucket, checks the copy, and finds in it what brings a
+// destroyed cell back. For a cell named C, the bucket holds:
+//
+//	cell=C/date=YYYY-MM-DD/START-DIGEST.parquet   a sealed window's events, if it has any
+//	cell=C/date=YYYY-MM-DD/START-DIGEST.json      its manifest, which is written last
+//	resealed/cell=C/...                           the same, for a window that a recovery changed
+//	recovery/cells/C.json                         which cell of that name this is
+//	recovery/cell=C/checkpoint/...                checkpoints; see checkpointName
+//	recovery/cell=C/log/FIRST-LAST-LIFE           stretches of the log, written before their checkpoint
+//
+// A name says what its object holds, so archivers that race write the same thing, and need no lock.
+// A JSON object is {"version": 1, "crc32c": N, "content": ...}, where N covers the bytes of the
+// content. Package backup has the other formats.
+package archive
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/archive/bucket"
+	"github.com/larchpoint/plimsoll/internal/format/backup"
+	"github.com/larchpoint/plimsoll/internal/format/crc"
+)
+
+const (
+	resealedDir, recoveryDir = "resealed/", "recovery/"
+	eventsExt, manifestExt   = ".parquet", ".json"
+	startLayout              = "20060102T150405Z"
+	jsonVersion              = 1
+)
+
+// Archive is one cell's part of a bucket.
+type Archive struct {
+	bucket bucket.Bucket
+	Cell   string
+}
+
+// Find returns the archive of the named cell or, with no name, that of each cell in the bucket.
+func Find(ctx context.Context, b bucket.Bucket, name string) ([]Archive, error) {
+	objects, err := b.List(ctx, cellsDir)
+	if err != nil {
+		return nil, err
+	}
+	var all []Archive
+	for _, o := range objects {
+		found, err := url.PathUnescape(strings.TrimSuffix(path.Base(o.Key), manifestExt))
+		if err == nil && strings.HasSuffix(o.Key, manifestExt) && (name == "" || name == found) {
+			all = append(all, Archive{b, found})
+		}
+	}
+	return all, nil
+}
+
+const cellsDir = recoveryDir + "cells/"
+
+// escaped is the cell's name as DuckDB and Hive read it in a path.
+func (a Archive) escaped() string { return strings.ReplaceAll(url.QueryEscape(a.Cell), "+", "%20") }
+
+func (a Archive) identityKey() string    { return cellsDir + a.escaped() + manifestExt }
+func (a Archive) windowsDir() string     { return "cell=" + a.escaped() + "/" }
+func (a Archive) checkpointsDir() string { return recoveryDir + a.windowsDir() + "checkpoint/" }
+func (a Archive) logDir() string         { return recoveryDir + a.windowsDir() + "log/" }
+
+// windowPrefix starts the keys of every version of a window.
+func (a Archive) windowPrefix(start event.Time) string {
+	t := time.UnixMicro(int64(start)).UTC()
+	return a.windowsDir() + "date=" + t.Format(time.DateOnly) + "/" + t.Format(startLayout) + "-"
+}
+
+// windowStem is the key of a window's objects, less their extensions.
+func (a Archive) windowStem(m cell.Manifest) string {
+	return a.windowPrefix(m.Start) + m.Digest.String()
+}
+
+// startOf returns the start of the window that a key names.
+func startOf(key string) (event.Time, error) {
+	text, _, _ := strings.Cut(path.Base(key), "-")
+	t, err := time.Parse(startLayout, text)
+	return event.TimeOf(t), err
+}
+
+// identity tells a cell from another of the same name.
+type identity struct {
+	Cell          string `json:"cell"`
+	CellID        uint64 `json:"cell_id,string"`
+	WindowSeconds int64  `json:"window_seconds"`
+}
+
+// document is a JSON object in the bucket.
+type document struct {
+	Version int             `json:"version"`
+	CRC     uint32          `json:"crc32c"`
+	Content json.RawMessage `json:"content"`
+}
+
+func (a Archive) putJSON(ctx context.Context, key string, content any) error {
+	text, err := json.Marshal(content)
+	if err == nil {
+		text, err = json.Marshal(document{jsonVersion, crc.Of(text), text})
+	}
+	if err != nil {
+		return err
+	}
+	return bucket.PutBytes(ctx, a.bucket, key, append(text, '\n'))
+}
+
+func (a Archive) getJSON(ctx context.Context, key string, content any) error {
+	text, err := a.bucket.Get(ctx, key)
+	if err != nil {
+		return err
+	}
+	var d document
+	switch {
+	case json.Unmarshal(text, &d) != nil || d.CRC != crc.Of(d.Content):
+		err = backup.ErrDamaged
+	case d.Version != jsonVersion:
+		err = fmt.Errorf("it has format version %d, and this release reads version %d", d.Version, jsonVersion)
+	default:
+		err = json.Unmarshal(d.Content, content)
+	}
+	return naming(key, err)
+}
+
+// naming puts an object's key before an error about its content.
+func naming(key string, err error) error {
+	if err != nil {
+		return fmt.Errorf("%s: %w", key, err)
+	}
+	return nil
+}

@@ -1,0 +1,165 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/archive/bucket"
+	"github.com/larchpoint/plimsoll/internal/format/backup"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/format/export"
+	"github.com/larchpoint/plimsoll/reader"
+)
+
+// windowTask saves each sealed window, in order. It keeps no position but in memory: at a start, and
+// in each new life of the cell, it compares all the windows that the cell retains with the archive.
+type windowTask struct {
+	*Archiver
+	life uint64
+	next event.Time // the first window that is not known to be archived; Unset until it is found
+}
+
+func (t *windowTask) step(ctx context.Context) (err error) {
+	var cp *backup.Checkpoint
+	select {
+	case cp = <-t.saved:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if cp.Watermark < cp.Published || cp.Watermark == event.Unset {
+		return nil // the cell serves no readers yet
+	}
+	if cp.Life != t.life {
+		if err := t.register(ctx); err != nil { // the survivor may not have heard of this reader
+			return err
+		}
+		if t.next, err = t.oldestWindow(ctx, cp.Window); err != nil {
+			return err
+		}
+		t.life = cp.Life
+	}
+	for ; t.next.Add(cp.Window) <= cp.Watermark; t.next = t.next.Add(cp.Window) {
+		if err := t.save(ctx, t.next); err != nil {
+			return fmt.Errorf("the window at %s: %w", t.next, err)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, cellPatience)
+	defer cancel()
+	err = t.Reader.RegisterClosed(ctx, t.Name, cell.Cursor{Cell: cp.Cell, Life: cp.Life, Index: cp.Unsealed}, t.next)
+	if cell.CodeOf(err) == cell.CursorExpired {
+		return nil // another archiver is further on
+	}
+	return err
+}
+
+// oldestWindow returns the first window that the retained log seals.
+func (t *windowTask) oldestWindow(ctx context.Context, window time.Duration) (start event.Time, _ error) {
+	stream := t.Reader.Stream(ctx, reader.StreamOptions{Follow: true, Bare: true, MaxDecoders: 1, GiveUp: cellPatience})
+	defer stream.Close()
+	for {
+		page, err := stream.Next(ctx)
+		switch {
+		case err != nil:
+			return 0, err
+		case len(page.Sealed) > 0:
+			return page.Sealed[0].Start, nil
+		case page.Watermark != event.Unset:
+			return page.Watermark.Window(window), nil
+		}
+	}
+}
+
+// save archives a window, unless that is done. The first version to have a manifest stays where
+// queries find it. If a recovery has changed the window since, the new version goes elsewhere.
+func (t *windowTask) save(ctx context.Context, start event.Time) error {
+	found, err := t.Bucket.List(ctx, t.archive.windowPrefix(start))
+	if err != nil {
+		return err
+	}
+	m, err := ask(ctx, func(ctx context.Context) (cell.Manifest, error) { return t.Reader.ResealedWindow(ctx, start) })
+	if err == nil && !m.Sealed {
+		err = errors.New("it is no longer sealed, as the cell was recovered")
+	}
+	if err == nil {
+		err = t.saveVersion(ctx, m, found)
+	}
+	if cell.CodeOf(err) != cell.CursorExpired {
+		return err
+	}
+	if !slices.ContainsFunc(found, isManifest) {
+		t.Log.Warn("passing over a window that the cell no longer retains in full", "start", start)
+	}
+	return nil
+}
+
+func isManifest(o bucket.Object) bool { return strings.HasSuffix(o.Key, manifestExt) }
+
+func (t *windowTask) saveVersion(ctx context.Context, m cell.Manifest, found []bucket.Object) (err error) {
+	stem := t.archive.windowStem(m)
+	has := func(key string) bool {
+		return slices.ContainsFunc(found, func(o bucket.Object) bool { return o.Key == key })
+	}
+	if !has(stem+manifestExt) && slices.ContainsFunc(found, isManifest) {
+		stem = resealedDir + stem
+		t.Log.Warn("a window was sealed again with other events after a recovery; the archive keeps both", "start", m.Start, "second", stem)
+		if found, err = t.Bucket.List(ctx, stem); err != nil {
+			return err
+		}
+	}
+	if has(stem+manifestExt) && (m.Events == 0 || has(stem+eventsExt)) {
+		return nil
+	}
+	for _, o := range found {
+		// Events that an earlier life left with no manifest would count twice in queries.
+		if other, ok := strings.CutSuffix(o.Key, eventsExt); ok && other != stem && !has(other+manifestExt) {
+			if err := t.Bucket.Delete(ctx, o.Key); err != nil {
+				return err
+			}
+		}
+	}
+	if m.Events > 0 {
+		if err := t.Bucket.Put(ctx, stem+eventsExt, func(out io.Writer) error { return t.export(ctx, m, out) }); err != nil {
+			return err
+		}
+	}
+	if err := t.archive.putJSON(ctx, stem+manifestExt, m); err != nil {
+		return err
+	}
+	t.metrics.windows.Inc()
+	t.metrics.events.Add(float64(m.Events))
+	t.Log.Info("archived a window", "start", m.Start, "events", m.Events)
+	return nil
+}
+
+// export writes a window as Parquet, and fails unless it matches its manifest.
+func (t *windowTask) export(ctx context.Context, m cell.Manifest, out io.Writer) error {
+	writer, err := export.NewWriter(out, "parquet", t.archive.Cell, entry.Wanted{From: m.Start, To: m.End})
+	if err != nil {
+		return err
+	}
+	var tally event.Tally
+	var batches []export.Batch
+	options := reader.StreamOptions{From: m.FromCursor, Until: m.ToCursor, GiveUp: cellPatience}
+	err = t.Reader.Stream(ctx, options).Each(ctx, func(page *reader.Page) error {
+		tally.Add(page.Tally(&m))
+		batches = batches[:0]
+		for _, b := range page.Batches {
+			batches = append(batches, export.Batch(b))
+		}
+		return writer.Write(batches...)
+	})
+	if err != nil {
+		return err
+	}
+	if tally != m.Tally || writer.Written() != m.Events {
+		return fmt.Errorf("the cell gave %+v, and its manifest has %+v", tally, m.Tally)
+	}
+	return writer.Close()
+}

@@ -1,0 +1,95 @@
+package store
+
+import (
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/format/backup"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+)
+
+// A stretch of the log ends at about this many bytes, or at this many entries.
+const stretchBytes, stretchEntries = 8 << 20, 1 << 14
+
+// mountBackup adds what an archiver asks for. Any replica that has the committed log answers, even
+// while a recovered cell serves no readers.
+func (s *server) mountBackup(mux *http.ServeMux) {
+	route := func(pattern string, answer func(*http.Request) (any, error)) {
+		mux.HandleFunc(pattern, link.Require(func(w http.ResponseWriter, r *http.Request) {
+			var reply any
+			_, err := s.replica.Barrier(r.Context())
+			if err == nil {
+				reply, err = answer(r)
+			}
+			if err != nil {
+				httpapi.Fail(w, err)
+				return
+			}
+			httpapi.Reply(w, reply)
+		}, link.Reader, link.Operator))
+	}
+	route("GET /v1/backup/checkpoint", s.backupCheckpoint)
+	route("GET /v1/backup/log", s.backupLog)
+}
+
+func (s *server) backupCheckpoint(r *http.Request) (any, error) {
+	caller := r.URL.Query().Get("reader")
+	retain, err := time.ParseDuration(r.URL.Query().Get("retain"))
+	if err != nil || retain < 0 {
+		return nil, cell.Errorf(cell.Invalid, `"retain" must be a duration, such as 48h`)
+	}
+	b := new(backup.Checkpoint)
+	addState, err := onLoop(r.Context(), s, func(clock.Now) (func(*backup.Checkpoint), error) {
+		l, index := s.core.Ledger()
+		b.Clock, b.Watermark = l.Clock(), l.Watermark()
+		b.Retained, b.Unsealed = min(l.Keep(retain), index), min(l.KeepWithoutReaders(0), index)
+		b.Needed = b.Unsealed
+		for _, reader := range l.Readers() {
+			if reader.Name != caller {
+				b.Needed = min(b.Needed, reader.Index)
+			}
+		}
+		return s.replica.Backup()
+	})
+	if err != nil {
+		return nil, err
+	}
+	addState(b)
+	b.Oldest = min(s.replica.FirstIndex(), b.Index)
+	b.Needed = max(b.Needed, b.Oldest)
+	return b, nil
+}
+
+func (s *server) backupLog(r *http.Request) (any, error) {
+	first, firstErr := strconv.ParseUint(r.URL.Query().Get("first"), 10, 63)
+	last, lastErr := strconv.ParseUint(r.URL.Query().Get("last"), 10, 63)
+	if firstErr != nil || lastErr != nil || first == 0 || first > last {
+		return nil, cell.Errorf(cell.Invalid, `"first" and "last" must be indexes of the log, in order`)
+	}
+	id := s.replica.Identity()
+	termBefore, err := s.replica.Log().Term(first - 1)
+	if err != nil {
+		return nil, cell.Errorf(cell.Unavailable, "this replica lacks the log at entry %d: %v", first, err)
+	}
+	stretch := &backup.Stretch{Cell: id.Cell, Life: id.Life, First: first, TermBefore: termBefore}
+	last = min(last, first+stretchEntries-1)
+	for next, bytes := first, 0; next <= last && bytes < stretchBytes; {
+		entries, err := s.replica.Read(next, last+1, stretchBytes-bytes)
+		if err != nil || len(entries) == 0 {
+			return nil, cell.Errorf(cell.Unavailable, "this replica cannot read log entry %d: %v", next, err)
+		}
+		for _, e := range entries {
+			stretch.Entries = append(stretch.Entries, backup.Entry{Term: e.Term, Data: e.Data})
+			bytes += len(e.Data)
+		}
+		next += uint64(len(entries))
+	}
+	if s.replica.Identity().Life != id.Life {
+		return nil, cell.Errorf(cell.Unavailable, "the cell has just been recovered")
+	}
+	return stretch, nil
+}

@@ -1,0 +1,103 @@
+package consensus
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+
+	"github.com/larchpoint/plimsoll/internal/format/backup"
+	"github.com/larchpoint/plimsoll/internal/store/seglog"
+)
+
+// neverJoined is the state.Joined of a replica that was made from a backup. It has an id that no
+// membership has, so it never passes the gate, votes or counts, however many such replicas there
+// are. Only Recover makes it a member.
+const neverJoined = math.MaxUint64
+
+// Backup captures the applied state of a replica that serves. The function that it returns adds
+// that state to b, and may run off the loop.
+func (c *Core) Backup() func(b *backup.Checkpoint) {
+	encode, ch, replicas := c.takeCheckpoint(), c.state.Charter, c.members.addrs()
+	return func(b *backup.Checkpoint) {
+		cp := encode()
+		b.Cell, b.Name, b.Window, b.Life, b.Published = ch.Cell, ch.Name, ch.Window, ch.Life, ch.Published
+		b.Earlier = map[uint64]uint64{}
+		for _, life := range ch.Earlier {
+			b.Earlier[life.ID] = life.LastIndex
+		}
+		b.Index, b.Replicas = cp.At.Index, replicas
+		b.Charter, b.State = mustJSON(ch), encodeJSON(kindCheckpoint, cp, cp.data)
+	}
+}
+
+// Restore makes cfg.Dir the directory of a survivor, from which Recover can start a new life. The
+// stretches come in order and end at the checkpoint. The log begins after the last gap between them.
+// The state is saved last, so a directory that was left half made is an empty replica's.
+func Restore(cfg Config, b *backup.Checkpoint, stretches iter.Seq2[*backup.Stretch, error]) (err error) {
+	restored := state{ID: newID(cfg.Rand), Joined: neverJoined}
+	cp := new(checkpoint)
+	cp.data, err = decodeJSON(b.State, kindCheckpoint, cp)
+	if err = errors.Join(err, json.Unmarshal(b.Charter, &restored.Charter)); err != nil {
+		return fmt.Errorf("the checkpoint: %w", err)
+	}
+	restored.Term = cp.At.Term
+
+	f, err := openFiles(cfg)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, f.close()) }()
+	if err := f.makeBlank(restored.ID); err != nil {
+		return err
+	}
+	for s, err := range stretches {
+		if err == nil {
+			err = f.appendStretch(s)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if f.last() != cp.At {
+		return fmt.Errorf("the log ends at %+v, and the checkpoint is at %+v", f.last(), cp.At)
+	}
+	if err := f.saveCheckpoint(cp); err != nil {
+		return err
+	}
+	return f.saveState(restored)
+}
+
+// makeBlank erases what an earlier Restore left, and refuses a directory that has been a member's.
+func (f *files) makeBlank(id uint64) error {
+	old, _, err := load[state](f, stateName, kindState)
+	switch {
+	case err != nil:
+		return err
+	case old == nil && f.log.LastIndex() > 0, old != nil && old.Charter.Cell != 0 && old.Joined != neverJoined:
+		return fmt.Errorf("%s holds a replica's log: recover from that disk, or give an empty directory", f.dir)
+	}
+	if err := f.saveState(state{ID: id}); err != nil {
+		return err
+	}
+	return f.erase()
+}
+
+func (f *files) appendStretch(s *backup.Stretch) error {
+	if before := (position{s.TermBefore, s.First - 1}); before.Index != f.log.LastIndex() {
+		if err := f.log.Reset(before.Index, before.Term); err != nil {
+			return err
+		}
+	} else if before != f.last() {
+		return fmt.Errorf("the entries from %d on are of another log than those before them", s.First)
+	}
+	entries := make([]seglog.Entry, len(s.Entries))
+	for i, e := range s.Entries {
+		entries[i] = seglog.Entry{Index: s.First + uint64(i), Term: e.Term, Data: e.Data}
+	}
+	if err := f.log.Append(entries); err != nil {
+		return err
+	}
+	return f.log.Sync()
+}
