@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -362,7 +363,7 @@ var doubt = regexp.MustCompile(`events (\d+) to \d+ may have been billed.* --bil
 
 // answerDoubts does the runbook's steps for a recovery that has no bills, for as long as the run lasts.
 // Its operator knows how far each epoch had landed in the earlier life.
-// Only a host that was declared lost or has forked has cause to ask. With grants, so has any that saved an event with none.
+// Only a host that was declared lost or has forked has cause to ask. With grants, any may ask whether it was cloned.
 // Any other that asks is left to stall.
 func (c *cell) answerDoubts(survivor string, earlier []hostState) {
 	for answered := map[string]bool{}; ; c.sleep(0.5) {
@@ -375,8 +376,10 @@ func (c *cell) answerDoubts(survivor string, earlier []hostState) {
 				continue
 			}
 			asked := doubt.FindStringSubmatch(status.Detail)
-			forked := h.host == c.hosts[2].host || h.host == c.hosts[3].host
-			if !forked && !c.Grants {
+			if h.host != c.hosts[2].host && h.host != c.hosts[3].host {
+				if asked != nil && c.Grants && strings.Contains(status.Detail, "SEQ is 0 if no image") {
+					c.operate("cell", "recover", "--replica", survivor, "--billed", asked[2]+"0")
+				}
 				continue
 			}
 			if asked != nil {
@@ -384,11 +387,11 @@ func (c *cell) answerDoubts(survivor string, earlier []hostState) {
 				_, err := fmt.Sscan(asked[1]+" "+asked[3], &first, &epoch)
 				must(err)
 				was, _ := find(earlier, producer{h.host, epoch})
-				if forked && first <= was.LandedSeq { // they landed without its hearing so, and are given up
+				if first <= was.LandedSeq { // they landed without its hearing so, and are given up
 					c.note(faultForgotten, h.host)
 				}
 				c.operate("cell", "recover", "--replica", survivor, "--billed", fmt.Sprint(asked[2], was.LandedSeq))
-				answered[h.host] = forked
+				answered[h.host] = true
 			}
 			for _, epoch := range c.epochs("?host=" + h.host) {
 				if answered[h.host] && epoch.inMinimum() && epoch.Reason == "damaged" {

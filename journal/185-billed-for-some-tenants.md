@@ -21,7 +21,7 @@ The simulation had not found them. Its biller closed only whole windows, so an e
 
 That question has its own ticket. With one ticket for both, a 0 that meant "no clone" would have stood, after a later fork, for "nothing was billed".
 
-A word is one `seq`, so none was exact where a held tenant's events lay between billed ones. [The record now covers such windows](194-a-record-for-partly-closed-windows.md), and the second ticket is gone.
+A word is one `seq`, so none was exact where a held tenant's events lay between billed ones. [The record now covers such windows](194-a-record-for-partly-closed-windows.md).
 
 ## A second reading of the checks
 

@@ -29,5 +29,8 @@ A biller other than ours may keep no record. We meant to delete the operator's w
 | Lands in its sealed window | If that closed without it, it is never billed, and a final window has changed. |
 | Is moved to an open window | If it was billed, it is billed twice. |
 
-Only the biller's owner has the missing fact, so one question stays, for that recovery alone. It now has one meaning and one ticket, and its answer is turned
-into a record that the same table judges. The three cases became one rule: what may have been billed lands in its sealed window, or waits.
+Only the biller's owner has the missing fact, so one question stays, for that recovery alone. Its answer is turned into a record, which the same table
+judges. The three cases became one rule: what may have been billed lands in its sealed window, or waits.
+
+We also gave the question one meaning and one ticket (1ca95e7), and took that back. In one seed of 3,000 with a recovery, an unbilled event with an unchecked stamp lay
+before two billed ones. The true `seq` then gave it up, where the answer "no image has run" lands all three. That answer must not outlast a fork, so the ticket still says whether there was one.

@@ -12,4 +12,5 @@ A run that saved nothing matters for one reason: the store may know it as the ow
 | Sync the owner's run at each welcome | Two more syncs in every start, for a rare fault. |
 | **Keep the first and the last 256, and cut a long table down at a welcome** | If a run becomes the owner and dies before its welcome, amid 256 cut-off starts on either side, the host forks. That is safe. |
 
-Runs that saved events must stay, so a hello may now be as large as a batch: 8 MiB, or about 400,000 of them.
+Runs that saved events must stay. We first let a hello be as large as a batch, 8 MiB, which broke the test of a replica's memory: a hello is held for longer than a batch.
+It may now have 2 MiB, and at 16,384 such runs the first option is the last resort. [Comparing](196-when-two-events-have-one-name.md) has since made that one lose no event of a disk that survives.

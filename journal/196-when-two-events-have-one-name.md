@@ -28,5 +28,6 @@ name from 0.1, or a run that has gone further elsewhere, then still ends in a de
 **A wrong guess.** The random test failed one seed in 300, with two clones in one epoch. Its clones shared every later random number, and not only their run. That is also what a
 machine does if its kernel is not told of the snapshot, until the kernel reseeds.
 
-**Open.** A 0.1 branch that has skipped damage, and has yet to land what follows the gap, is guessed wrongly by an intact twin. If the twin lands those events first, they land twice.
-The upgrade's first step, to end any fork, excludes that.
+**A hole in the guess.** A 0.1 branch may have skipped damage, and then an intact twin numbers the events after the gap otherwise. As first written, both landed them. If the branch lands
+first, the twin now finds that event later in its own journal, and falls back in step. If the twin does, the branch cannot tell which of its events are shared, and gives up
+the rest of its run with a declared loss. The upgrade's first step, to end any fork, excludes both.

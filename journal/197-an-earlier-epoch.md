@@ -10,8 +10,10 @@ the rest were then given up, with a declared loss, though they were readable and
 | A new epoch for each earlier one, beside the present | A journal would have two epochs that ship, and each would need a bound. |
 | **Send under the old number as far as that goes, and carry the rest in front of the present epoch's events** | The present epoch forks too, though nothing was wrong with it. |
 
-A plan was already a list of ranges to copy, so it only gained their sources. The same table judges them, with the earlier epoch in the place of the present one. They go first, which
-keeps the journal's order. Only the last option was built.
+A plan was already a list of ranges to copy, so it only gained their sources. The same table judges them, with the earlier epoch in the place of the present one. Only the last option was built.
+
+We first put all the earlier epochs in front, and thought that this kept the journal's order. One seed in 3,000 with a recovery showed otherwise: a copy that has filled its twin's gap
+holds *older* events in its later epoch. So what an epoch began with lands first, and a plan takes one earlier epoch at a time.
 
 ## The shipper's size
 

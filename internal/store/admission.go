@@ -18,7 +18,9 @@ import (
 // blocks of backlog keep no live batch waiting.
 const (
 	smallFrame, mediumFrame, largeFrame = 8 << 10, 256 << 10, block.MaxBytes + smallFrame
-	mediumBudget, largeBudget           = 32 << 20, 96 << 20
+	// A hello outlives its share of the budget, so it is kept smaller.
+	helloFrame                = 2 << 20
+	mediumBudget, largeBudget = 32 << 20, 96 << 20
 	// A batch with this many events is checked on half the cores at most, so that the loop and
 	// live batches always find one free.
 	largeBatch = 4096

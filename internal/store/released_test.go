@@ -71,12 +71,11 @@ func TestP1TheJournalsOfTheFirstReleaseLandEachEventOnce(t *testing.T) {
 	for _, name := range []string{"waiting", "lost", "forked", "forked-copy", "rejoined", "diverged"} {
 		hosts = append(hosts, c.openReleased(name))
 	}
-	// Only the fork that had not been finished costs events, and an epoch stalls for them.
-	c.awaitHosts("diverged/1 live 3, diverged/2 live 0, diverged/3 live 0, forked/1 live 4, forked/2 live 2, " +
+	// The fork that had not been finished is compared with the log, and lands its own events.
+	c.awaitHosts("diverged/1 live 3, diverged/2 live 2, forked/1 live 4, forked/2 live 2, " +
 		"lost/1 lost 2, lost/2 live 2, rejoined/1 retired 2, rejoined/2 live 2, waiting/1 live 4")
-	for _, epoch := range []string{"1", "2"} {
-		c.check(c.operator.Call(testkit.Context(c), http.MethodPost, "/v1/hosts/diverged/"+epoch+"/lost", map[string]string{"reason": "forked"}, nil))
-	}
+	// The backup has replaced its original.
+	c.check(c.operator.Call(testkit.Context(c), http.MethodPost, "/v1/hosts/diverged/1/lost", map[string]string{"reason": "forked"}, nil))
 	var page struct{ Events []struct{ Sandbox string } }
 	c.get("/v1/events", &page)
 	var landed []string
@@ -84,7 +83,8 @@ func TestP1TheJournalsOfTheFirstReleaseLandEachEventOnce(t *testing.T) {
 		landed = append(landed, e.Sandbox)
 	}
 	slices.Sort(landed)
-	want := strings.Fields(`diverged-1 diverged-2 diverged-3 forked-1 forked-2 forked-3 forked-4 forked-copy-3 forked-copy-4
+	want := strings.Fields(`diverged-1 diverged-2 diverged-3 diverged-4 diverged-5
+		forked-1 forked-2 forked-3 forked-4 forked-copy-3 forked-copy-4
 		lost-1 lost-2 lost-3 lost-4 rejoined-1 rejoined-2 rejoined-3 rejoined-4 waiting-1 waiting-2 waiting-3 waiting-4`)
 	if !slices.Equal(landed, want) {
 		t.Errorf("%v have landed", landed)

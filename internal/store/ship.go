@@ -44,7 +44,7 @@ func (s *server) ship(ctx context.Context, conn *link.Conn, peer link.Peer) {
 
 // enter counts a host's connection until leave, and returns its first message, or nil to end it.
 func (s *server) enter(ctx context.Context, conn *link.Conn, peer link.Peer) (first *wire.Up, leave func()) {
-	first, release, err := s.admission.receive(ctx, conn, largeFrame, helloTimeout, func() {})
+	first, release, err := s.admission.receive(ctx, conn, helloFrame, helloTimeout, func() {})
 	if err != nil {
 		return nil, func() {}
 	}

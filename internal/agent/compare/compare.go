@@ -60,6 +60,7 @@ type Comparison struct {
 	unreadable    runs.Ranges
 	pending       runs.Ranges // the readable ones in doubt that the log has yet to reach
 	equal, differ runs.Ranges
+	usurper       event.Fingerprint // of what has landed in place of the first that differs
 }
 
 // Begin returns the comparison that must be made before the findings can be trusted, or nil. If the

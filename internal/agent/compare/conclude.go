@@ -47,24 +47,38 @@ func (c *Comparison) conclude() error {
 
 // fork renames the rest of a run, from its first event that differs from what has landed.
 func (c *Comparison) fork(first event.Seq) error {
-	table := c.j.State().Enrolment.Runs
+	state := c.j.State()
+	table := state.Enrolment.Runs
 	name := table.From(first - 1)[0]
 	run := table.Of(name.Run)
 	if unknown := c.unknown().Within(run).Through(first); len(unknown) > 0 { // a copy may fork at one of those
 		return c.giveUp(runs.Range{After: unknown[0].After, Through: first})
 	}
-	seed := binary.BigEndian.AppendUint64(nil, uint64(name.Run))
-	seed = binary.BigEndian.AppendUint64(seed, uint64(name.Skip))
-	err := eachFingerprint(c.j, runs.Between(first-1, first), func(_ event.Seq, f event.Fingerprint) {
-		seed = binary.BigEndian.AppendUint64(seed, uint64(f))
+	if followsAGap(state, first) {
+		return c.giveUp(runs.Range{After: first - 1, Through: first})
+	}
+	rest := run.Without(runs.Between(0, first-1)).Without(c.equal).Through(c.j.Saved().Seq)
+	own, rejoins := event.Fingerprint(0), runs.End
+	err := eachFingerprint(c.j, rest.Through(c.saved).Without(c.unreadable), func(seq event.Seq, f event.Fingerprint) {
+		if seq == first {
+			own = f
+		} else if f == c.usurper {
+			rejoins = min(rejoins, seq)
+		}
 	})
 	if err != nil {
 		return err
 	}
-	rest := run.Without(runs.Between(0, first-1)).Without(c.equal)
+	seed := binary.BigEndian.AppendUint64(nil, uint64(name.Run))
+	seed = binary.BigEndian.AppendUint64(seed, uint64(name.Skip))
+	seed = binary.BigEndian.AppendUint64(seed, uint64(own))
 	var renamings []runs.Renaming
-	for _, numbers := range table.Names(rest.Through(c.j.Saved().Seq))[name.Run] {
+	for _, numbers := range table.Names(rest.Through(rejoins - 1))[name.Run] {
 		renamings = append(renamings, runs.Renaming{From: name.Run, Numbers: numbers, To: runs.Derived(seed, "fork"), Skip: numbers.After - name.Skip})
+	}
+	// If the name has landed for a later event of this journal, the other copy has skipped those between.
+	if later := rest.Without(runs.Between(0, rejoins-1)); len(later) > 0 {
+		renamings = append(renamings, table.Renamings(later[0], name.Run, name.Skip)...)
 	}
 	return c.rename(renamings)
 }

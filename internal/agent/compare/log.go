@@ -56,10 +56,14 @@ func (c *Comparison) compareStretch(s *wire.Stretch, after event.Seq, landed []e
 	here := passed.Within(c.pending).Without(runs.Between(0, event.Seq(s.After)+max(after, from)-from))
 	c.pending = c.pending.Without(passed)
 	var equal runs.Ranges
+	firstDiffering := c.differ.Before(0)
 	err := eachFingerprint(c.j, here, func(seq event.Seq, own event.Fingerprint) {
 		landedSeq := seq - event.Seq(s.After) + from
-		if landed[landedSeq-after-1] == own {
+		switch other := landed[landedSeq-after-1]; {
+		case other == own:
 			equal.Add(seq-1, seq)
+		case seq <= firstDiffering:
+			firstDiffering, c.usurper = seq, other
 		}
 	})
 	c.equal, c.differ = c.equal.With(equal), c.differ.With(here.Without(equal))

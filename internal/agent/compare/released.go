@@ -89,7 +89,7 @@ func (c *Comparison) followBranches(branches []*oldBranch) []runs.Renaming {
 			renamings = append(renamings, table.Renamings(m.Range, b.run, m.landedAfter)...)
 		}
 		mayGoOn := len(b.matches) > 0 || b.landed == 0
-		if mayGoOn && (latest == nil || b.last() > latest.last()) {
+		if mayGoOn && (latest == nil || b.last() >= latest.last()) {
 			latest = b
 		}
 	}
@@ -112,4 +112,12 @@ func releasedEvents(state journal.State) runs.Ranges {
 		events = events.With(state.Enrolment.Runs.Of(runs.Derived(past.Enrolment.JournalID, "")))
 	}
 	return events
+}
+
+// followsAGap reports whether release 0.1 carried an event to this epoch from beyond some that it left
+// out. A twin that has those may have taken this epoch's names, and would call the event by a later one.
+func followsAGap(state journal.State, seq event.Seq) bool {
+	e := state.Enrolment
+	released := e.Runs.Of(runs.Derived(e.JournalID, ""))
+	return released.Has(seq) && seq <= state.Carried && len(e.Carry) > 1 && seq > e.Carry[0].Through-e.Carry[0].After
 }

@@ -85,7 +85,7 @@ type Plan struct {
 	Life    uint64      `json:"life,string,omitzero"` // of the cell that it was made for
 	Saved   Position    `json:"saved,omitzero"`       // the old epoch's end at the time, so no recovery may cut it
 	Carry   runs.Ranges `json:"carry,omitzero"`       // the old epoch's events that the new one begins with
-	Earlier []Rescue    `json:"earlier,omitzero"`     // and before those, oldest first
+	Earlier Rescue      `json:"earlier,omitzero"`     // and before those
 
 	// In a recovered cell, the carried events that were billed Keep their times, and the rest move up to Least.
 	Keep      runs.Ranges `json:"keep,omitzero"`
@@ -103,11 +103,7 @@ type Rescue struct {
 
 // Count is how many events the new epoch has, once the old one has saved so many.
 func (p Plan) Count(saved event.Seq) event.Seq {
-	count := p.Carry.Through(saved).Count()
-	for _, r := range p.Earlier {
-		count += r.Carry.Count()
-	}
-	return count
+	return p.Earlier.Carry.Count() + p.Carry.Through(saved).Count()
 }
 
 // Branch is the event that a new epoch's first one followed.

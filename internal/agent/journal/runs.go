@@ -15,6 +15,10 @@ const keptRuns = 64
 // knows one of them as the owner: a late one, or an early one if the journal has been cut off since.
 const keptEmptyRuns = 4 * keptRuns
 
+// maxRuns bounds a table, so that several fit in a hello. Beyond it a start goes on in the last run, and
+// its images are told apart only as clones of a running process are.
+const maxRuns = 16 << 10
+
 func (j *Journal) newRun() (runs.ID, error) {
 	id, err := j.newID()
 	if err != nil {
@@ -33,7 +37,11 @@ func (j *Journal) beginRun() error {
 	state, saved := j.state, j.Saved().Seq
 	open := state.Epoch != 0 && state.Seal == nil
 	if open {
-		state.Enrolment.Runs = j.prune(state.Enrolment.Runs).Thin(keptEmptyRuns, keptEmptyRuns).Begin(run, saved)
+		table := j.prune(state.Enrolment.Runs).Thin(keptEmptyRuns, keptEmptyRuns)
+		if len(table) >= maxRuns && table[len(table)-1].After <= saved {
+			return nil
+		}
+		state.Enrolment.Runs = table.Begin(run, saved)
 	}
 	nextOpen := state.Next != nil && (open || state.Next.Branch == nil)
 	if nextOpen {

@@ -63,3 +63,25 @@ func TestAWithdrawnPlanLeavesNoFilesAfterBeginHasFailed(t *testing.T) {
 	r.disk.Crash()
 	r.reopen()
 }
+
+// Each of the starts has saved an event, and none has landed.
+func TestP1AFullTableOfRunsGrowsNoMoreAndGivesNoNameTwice(t *testing.T) {
+	r := newRig(t, 1)
+	for range maxRuns / 1024 {
+		r.save(renews(1024)...)
+	}
+	state := r.State()
+	state.Enrolment.Runs = nil
+	for i := range maxRuns {
+		state.Enrolment.Runs = append(state.Enrolment.Runs, runs.Span{Run: runs.ID(i + 1), After: event.Seq(i)})
+	}
+	r.must(r.setState(state))
+	for range 3 {
+		r.disk.Crash()
+		r.reopen()
+		r.save(renews(1)...)
+	}
+	if table := r.State().Enrolment.Runs; len(table) != maxRuns || table.Names(runs.Between(0, r.Saved().Seq)).Count() != maxRuns+3 {
+		t.Fatalf("the table has %d runs for %d events", len(table), r.Saved().Seq)
+	}
+}

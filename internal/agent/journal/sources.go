@@ -26,14 +26,12 @@ type source struct {
 // sources lists all that a plan carries, in order.
 func (j *Journal) sources(plan Plan) ([]source, error) {
 	var all []source
-	for _, r := range plan.Earlier {
-		view := j.ViewOf(r.Epoch)
-		if view == nil {
+	earlier := j.ViewOf(plan.Earlier.Epoch)
+	for _, events := range plan.Earlier.Carry {
+		if earlier == nil {
 			return nil, ErrStalePlan
 		}
-		for _, events := range r.Carry {
-			all = append(all, source{view, events, r.Keep})
-		}
+		all = append(all, source{earlier, events, plan.Earlier.Keep})
 	}
 	for _, events := range plan.Carry {
 		all = append(all, source{j, events, plan.Keep})

@@ -45,40 +45,40 @@ func (s *Shipper) branch(why error, owesLoss bool) error {
 
 func (s *Shipper) plan() (*journal.Enrolment, error) {
 	j, f := s.own, s.findings
-	earlier, keepFrom, err := s.planEarlier()
-	if err != nil {
-		return nil, err
-	}
 	after := min(f.landed.Reach(0), j.Saved().Seq)
-	own, ownFrom, err := trial{j, f}.choose(runs.Between(after, runs.End).Without(f.landed))
+	own, keepFrom, err := trial{j, f}.choose(runs.Between(after, runs.End).Without(f.landed))
 	if err != nil {
 		return nil, err
 	}
-	plan := journal.Plan{Life: f.life, Least: f.published, Carry: own.Carry, Keep: own.Keep, Earlier: earlier}
+	plan := journal.Plan{Life: f.life, Least: f.published, Carry: own.Carry, Keep: own.Keep}
 	plan.Branch = &journal.Branch{Epoch: own.Epoch, Seq: own.Carry[0].After}
-	if first := min(keepFrom, ownFrom); first != event.MaxTime {
-		plan.KeepTimes, plan.KeepFrom = true, first
+	// What this epoch began with may be older than an earlier epoch's events, and so cannot follow them.
+	if len(own.Carry.Through(j.State().Carried)) == 0 {
+		earlier, from, err := s.planEarlier()
+		if err != nil {
+			return nil, err
+		}
+		plan.Earlier, keepFrom = earlier, min(keepFrom, from)
+	}
+	if keepFrom != event.MaxTime {
+		plan.KeepTimes, plan.KeepFrom = true, keepFrom
 	}
 	return &journal.Enrolment{Plan: plan}, nil
 }
 
-// planEarlier lists what can still land of the earlier epochs, and the earliest time that must be kept.
-func (s *Shipper) planEarlier() (all []journal.Rescue, keepFrom event.Time, err error) {
-	keepFrom = event.MaxTime
+// planEarlier is choose for the oldest of the earlier epochs that has events which can still land.
+func (s *Shipper) planEarlier() (journal.Rescue, event.Time, error) {
 	for _, e := range s.findings.earlier {
 		view := s.own.ViewOf(event.Epoch(e.Epoch))
 		if view == nil {
 			continue
 		}
-		rescue, from, err := trial{view, findingsOf(e.Findings)}.choose(runs.RangesOf(e.Missing))
-		if err != nil {
-			return nil, 0, err
-		}
-		if len(rescue.Carry) > 0 {
-			all, keepFrom = append(all, rescue), min(keepFrom, from)
+		rescue, keepFrom, err := trial{view, findingsOf(e.Findings)}.choose(runs.RangesOf(e.Missing))
+		if err != nil || len(rescue.Carry) > 0 {
+			return rescue, keepFrom, err
 		}
 	}
-	return all, keepFrom, nil
+	return journal.Rescue{}, event.MaxTime, nil
 }
 
 // choose returns those of some unlanded events that a new epoch can carry, and the earliest time that

@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
@@ -273,6 +275,42 @@ func TestP1ACopyLandsOnlyWhatABranchOfTheFirstReleaseLacks(t *testing.T) {
 			}
 			w.comeBack(other, m)
 			w.wantNoLoss()
+		})
+	}
+}
+
+// The branch has skipped damage and landed nothing yet, so its intact twin numbers their events otherwise.
+func TestP1ATwinThatMisjudgesABranchOfTheFirstReleaseLandsNothingTwice(t *testing.T) {
+	for _, first := range []string{"branch", "twin"} {
+		t.Run(first, func(t *testing.T) {
+			w, m := newWorld(t, 1)
+			m.goAway()
+			m.save(2)
+			_, flip := m.saveDamaged(2)
+			m.save(3)
+			twin := w.add(m.fs.Clone())
+			twin.cut = true
+			own := m.save(3)
+			twin.save(2)
+			flip()
+			w.store.lose(1)
+			m.stepUntilPlanned()
+			m.cut = false
+			m.step() // enrols, and begins the branch
+			w.upgrade()
+			if first == "branch" {
+				twin.cut = false
+				twin.step() // takes the branch's names
+				twin.goAway()
+				w.comeBack(m, twin)
+				w.wantAllLanded()
+				return
+			}
+			w.comeBack(twin, m)
+			w.wantAllLanded(own...)
+			if !slices.ContainsFunc(w.store.holders(), func(h cell.Holder) bool { return h.Epoch > 4 && h.Reason == cell.Damaged }) {
+				t.Fatalf("no epoch owes the branch's own events: %+v", w.store.holders())
+			}
 		})
 	}
 }

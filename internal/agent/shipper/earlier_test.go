@@ -54,3 +54,30 @@ func TestP1AnEarlierEpochThatCannotBeSentAgainLandsUnderANewOne(t *testing.T) {
 		}
 	}
 }
+
+// The copy's own epoch has only the events that its twin could not read, which came first.
+func TestP2AnEarlierEpochIsNotCarriedInFrontOfOlderEvents(t *testing.T) {
+	w, m := newWorld(t, 1)
+	survivor := w.store.survivor()
+	m.goAway()
+	_, flip := m.saveDamaged(2)
+	m.save(3)
+	intact := w.add(m.fs.Clone())
+	intact.cut = true
+	flip()
+	w.comeBack(m)
+	w.store.lose(1)
+	w.comeBack(intact)
+	m.goAway()
+	w.store.recover(survivor)
+	w.store.lose(1)
+	w.settleRecovery(true)
+	w.wantAllLanded()
+	for name, a := range w.store.landed {
+		for other, b := range w.store.landed {
+			if a.epoch == b.epoch && a.seq < b.seq && w.saved[name].Seq > w.saved[other].Seq {
+				t.Fatalf("%s landed as %+v, before %s", name, a, other)
+			}
+		}
+	}
+}

@@ -52,6 +52,7 @@ type verdict struct {
 	never   runs.Ranges
 	wait    runs.Ranges
 	unknown runs.Ranges // as in the record
+	forked  bool
 }
 
 // judge gives the verdict on the events after seq. branching says that the journal leaves its epoch.
@@ -78,13 +79,10 @@ func (t trial) judge(seq event.Seq, branching bool) (v verdict, err error) {
 	}
 	seen, forked := t.seenToLand(), f.forked || branching
 	var r record
-	switch {
-	case f.billedBefore != event.Unset:
+	if f.billedBefore != event.Unset {
 		r, err = t.readRecord(seq)
-	case forked:
-		r, err = t.presumeRecord(seq, sealed, inPlace.Within(seen))
-	default:
-		r, err = t.presumeRecord(seq, sealed, inPlace)
+	} else {
+		r, err = t.presumeRecord(seq, sealed, inPlace, forked)
 	}
 
 	open := sealed.Without(r.closed).Without(r.billed)
@@ -97,7 +95,7 @@ func (t trial) judge(seq event.Seq, branching bool) (v verdict, err error) {
 	case f.unconfirmed:
 		v.wait = doubt
 	}
-	v.unknown = r.unknown
+	v.unknown, v.forked = r.unknown, forked
 	staying := inPlace.Without(v.move).Without(passed)
 	v.wait = v.wait.With(r.unknown.Without(staying))
 	return v, err
@@ -130,15 +128,21 @@ func (t trial) readRecord(seq event.Seq) (r record, err error) {
 	return r, err
 }
 
-// presumeRecord stands in for a record that the recovery was not given. If one of the events that are
-// unmoved was billed, then that was in the window where it would land again.
-func (t trial) presumeRecord(seq event.Seq, sealed, unmoved runs.Ranges) (record, error) {
+// presumeRecord stands in for a record that the recovery was not given.
+func (t trial) presumeRecord(seq event.Seq, sealed, inPlace runs.Ranges, forked bool) (record, error) {
 	unsure, err := t.j.Unsure(seq, t.findings.sealedBefore)
 	unknown := sealed.With(unsure.Without(t.seenToLand())).Without(t.savedSinceRecovery())
+	if len(unknown) == 0 {
+		return record{}, err
+	}
+	if forked { // a copy may have had the others billed in later windows
+		inPlace = inPlace.Within(t.seenToLand())
+	}
 	for _, word := range slices.Backward(t.findings.words) {
-		if len(unknown) > 0 && word.Ticket == t.ticket(unknown) {
+		// Before a fork, 0 says only that no image has run, and so does not outlast one.
+		if word.Ticket == t.ticket(unknown, forked) || word.Ticket == t.ticket(unknown, false) && word.Through > 0 {
 			billed := unknown.Through(event.Seq(word.Through))
-			return record{billed: billed, closed: billed.Within(unmoved)}, err
+			return record{billed: billed, closed: billed.Within(inPlace)}, err
 		}
 	}
 	return record{unknown: unknown}, err
@@ -146,10 +150,14 @@ func (t trial) presumeRecord(seq event.Seq, sealed, unmoved runs.Ranges) (record
 
 // ticket stands for the name of the last event that may have been billed. Copies that have the same one
 // have the same events before it, so one word is right for them all.
-func (t trial) ticket(unknown runs.Ranges) uint32 {
+func (t trial) ticket(unknown runs.Ranges, forked bool) uint32 {
 	last := unknown[len(unknown)-1].Through
 	name := t.j.State().Enrolment.Runs.From(last - 1)[0]
-	return uint32(name.Run) + uint32(name.Skip)
+	ticket := uint32(name.Run) + uint32(name.Skip)
+	if !forked {
+		ticket += 1 << 31
+	}
+	return ticket
 }
 
 // whyWait says what a verdict's events wait for, if any do.
@@ -161,8 +169,12 @@ func (t trial) whyWait(v verdict) error {
 	if t.findings.unconfirmed {
 		return fmt.Errorf("%s %w, and wait for `plimsoll cell recover --bills` or `--confirm`", events, errUnconfirmed)
 	}
-	return fmt.Errorf("%s %w, and wait for `plimsoll cell recover --billed %v/%d/SEQ`; the runbook says how to find SEQ",
-		events, errUnconfirmed, t.j.Producer(), t.ticket(v.unknown))
+	hint := "the runbook says how to find SEQ"
+	if !v.forked {
+		hint = "SEQ is 0 if no image of this disk has run, and otherwise the runbook says how to find it"
+	}
+	return fmt.Errorf("%s %w, and wait for `plimsoll cell recover --billed %v/%d/SEQ`; %s",
+		events, errUnconfirmed, t.j.Producer(), t.ticket(v.unknown, v.forked), hint)
 }
 
 // meetRecovery notes which events are too new for an earlier life to have billed.

@@ -350,7 +350,7 @@ func TestP7AnUnknownCloneGetsNothingBilledTwice(t *testing.T) {
 				w.elapsed += 2 * time.Minute
 				m.cut = false
 				w.settleRecovery(false)
-				m.wantProblem("--billed h/1/")
+				m.wantProblem("SEQ is 0 if no image")
 				if cloned {
 					w.store.giveWord(1, 1)
 					w.run(5 * time.Second)

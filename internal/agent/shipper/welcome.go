@@ -115,16 +115,17 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 	if err != nil {
 		return err
 	}
-	if len(earlier) > 0 {
-		return s.branch(fmt.Errorf("the recovered cell lacks events of epoch %d", earlier[0].Epoch), s.witnessSawMore(w, st))
-	}
-	if s.finished(w, st) {
+	if len(earlier.Carry) == 0 && s.finished(w, st) {
 		if w.Agrees {
 			s.landed(st)
 		}
 		return s.leave()
 	}
-	if err := s.findLimit(w, st, now); err != nil {
+	s.limit = limit{event.Seq(w.Reach), s.whyNotFurther(st)}
+	if len(earlier.Carry) > 0 {
+		s.limit.lower(s.own.State().Carried, fmt.Errorf("the recovered cell lacks events of epoch %d", earlier.Epoch))
+	}
+	if err := s.findLimit(st, now); err != nil {
 		return err
 	}
 	if err := s.welcomeGrants(w, at.Seq); err != nil {
@@ -197,10 +198,9 @@ func (s *Shipper) witnessSawMore(w *wire.Welcome, st *wire.Standing) bool {
 	return w.Role == wire.Role_ROLE_GUEST && event.Seq(st.Seq) < s.j.State().Enrolment.Witnessed
 }
 
-// findLimit finds the first event that cannot be sent under the welcomed epoch.
-func (s *Shipper) findLimit(w *wire.Welcome, st *wire.Standing, now clock.Now) error {
+// findLimit lowers the limit to before the first event that cannot be sent under the welcomed epoch.
+func (s *Shipper) findLimit(st *wire.Standing, now clock.Now) error {
 	at, bound := position(st), event.Time(st.Bound)
-	s.limit = limit{event.Seq(w.Reach), s.whyNotFurther(st)}
 	if s.limit.seq <= at.Seq {
 		return nil
 	}

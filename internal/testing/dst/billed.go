@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -144,6 +145,9 @@ func (h *host) giveWord() {
 	var through event.Seq
 	for _, r := range j.State().Enrolment.Runs.Find(h.check.current.billedNames()) { // it may have trimmed them since it asked
 		through = r.Through
+	}
+	if !h.id.irregular && strings.Contains(h.shipper.Status().Problem, "SEQ is 0 if no image") {
+		through = 0
 	}
 	h.tell("%s: the cell is told that %v was billed through %d", h.name, id, through)
 	h.reached["word given"]++
