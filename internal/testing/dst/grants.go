@@ -151,13 +151,23 @@ func (h *history) checkFinal(f *fact, at place) {
 
 // movedToGrant reports whether an event may lie at its grant's start, and not at its own time.
 func (h *history) movedToGrant(f *fact, at place) bool {
-	return h.check.granting != nil && (f.ungranted || f.liftedByGrant || f.host.copied) && at.time <= max(h.frontier, h.id.Published)
+	return h.check.granting != nil && (f.ungranted || f.liftedByGrant || f.host.copied) && at.time <= h.latestGrant()
+}
+
+// latestGrant is the latest start that a grant can have had. An event that was moved up to one in an
+// earlier life stays there, though no reader may have seen that frontier.
+func (h *history) latestGrant() event.Time {
+	latest := max(h.frontier, h.id.Published)
+	if h.earlier != nil {
+		latest = max(latest, h.earlier.latestGrant())
+	}
+	return latest
 }
 
 // mayLackGrant reports whether an event may have been moved up to a grant within its epoch: it was saved
 // with none, or another copy of its journal may have released it.
 func (h *history) mayLackGrant(f *fact, at place) bool {
-	movedUp := f.saved.Time < at.time && at.time <= max(h.frontier, h.id.Published)
+	movedUp := f.saved.Time < at.time && at.time <= h.latestGrant()
 	return movedUp && (f.ungranted || h.check.granting != nil && f.host.copied)
 }
 
