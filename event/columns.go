@@ -51,6 +51,7 @@ func (c *Columns) Len() int { return len(c.Times) }
 
 // Reset empties c and keeps its memory. Strings taken from c stay valid; slices do not.
 func (c *Columns) Reset() {
+	clear(c.Shapes) // or those beyond the next length would keep the text of one block after another
 	c.Times, c.Types, c.Refs, c.Shapes, c.Amounts, c.Moves = c.Times[:0], c.Types[:0], c.Refs[:0], c.Shapes[:0], c.Amounts[:0], c.Moves[:0]
 	c.SizePool, c.MeterPool, c.LabelPool = c.SizePool[:0], c.MeterPool[:0], c.LabelPool[:0]
 	c.IDs.reset()

@@ -50,12 +50,13 @@ func (b *biller) weight(page *reader.Page) (events int64) {
 	return min(events, b.queuedEvents())
 }
 
-// checkMemory says so when the running sandboxes, which cannot leave memory, crowd out the rest.
+// checkMemory says so when the running sandboxes do not fit, and how much memory would hold them.
 func (b *biller) checkMemory(book *billing.Book) {
-	const interval = 10 * time.Minute
-	if running := book.Bytes(); running > b.bookBytes()/4*3 && time.Since(b.warnedAt) > interval {
+	const interval, bytesPerRunning = 10 * time.Minute, 1500 // with its share of all else
+	if stowed, held := book.Stowed(); stowed > 0 && time.Since(b.warnedAt) > interval {
 		b.warnedAt = time.Now()
-		b.Log.Warn("the running sandboxes have outgrown --memory, which slows billing; raise it", "needed_mib", 5*running>>20)
+		b.Log.Warn("the running sandboxes have outgrown --memory, so some wait in scratch files, which slows billing; raise it",
+			"needed_mib", (stowed+held)*bytesPerRunning>>20)
 	}
 }
 

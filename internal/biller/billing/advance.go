@@ -12,6 +12,7 @@ import (
 
 const (
 	nanosPerSandbox = 50
+	nanosPerStowed  = 1500
 	none            = -1
 )
 
@@ -134,22 +135,29 @@ func (b *Book) newRound(slice *Slice, to *totals, party party) *round {
 }
 
 func (b *Book) measure() {
-	total := b.unnamed.bytes()
+	held := b.unnamed.heldBytes()
 	for i := range b.shards {
-		total += b.shards[i].bytes()
+		held += b.shards[i].heldBytes()
 	}
-	b.bytes.Store(total)
+	stowed, _ := b.Stowed()
+	b.crowded.Store(stowed > 0)
+	b.held.Store(held)
+	b.bytes.Store(held + b.retiredBytes())
 }
 
 // billShards bills consecutive shards, or copies of them, the first of which has the given number.
 func (b *Book) billShards(r *round, first int, some []*shard) error {
-	nanos := (6*r.size() + int(b.Bytes()/sandboxBytes)*nanosPerSandbox) / shards * len(some)
+	stowed, held := b.Stowed()
+	nanos := (6*r.size() + held*nanosPerSandbox + stowed*nanosPerStowed) / shards * len(some)
 	err := b.work(r, len(some), nanos, func(w *worker, i int) error {
-		if err := w.gather(first + i); err != nil {
+		had := some[i].heldBytes()
+		if err := cmp.Or(b.fetch(some[i]), w.gather(first+i)); err != nil {
 			return err
 		}
-		w.billShard(some[i])
-		return nil
+		if w.billShard(some[i]); r.rehearsal {
+			return nil
+		}
+		return b.fit(some[i], had)
 	})
 	if err != nil {
 		return err

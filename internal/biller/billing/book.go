@@ -86,7 +86,9 @@ type Book struct {
 	nextFile int64
 	merging  int64        // the file that a Merge is writing, or 0
 	reached  atomic.Int64 // AsOf
-	bytes    atomic.Int64 // of the shards
+	crowded  atomic.Bool  // whether any sandbox is stowed
+	held     atomic.Int64 // the bytes of the sandboxes in memory
+	bytes    atomic.Int64 // those and the retired records, as of the last slice
 }
 
 // New returns an empty Book, whose files are numbered from firstFile on, which is above 0.
@@ -100,7 +102,7 @@ func New(options Options, firstFile int64) *Book {
 	return b
 }
 
-// Bytes is the memory of the Book's sandboxes, most of which run and so cannot leave it.
+// Bytes is the memory of the Book's sandboxes.
 func (b *Book) Bytes() int64 { return b.bytes.Load() }
 
 // Tenants returns the names that the Book has met, but for the first so many.

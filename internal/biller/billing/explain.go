@@ -71,10 +71,10 @@ func (b *Book) historyOf(tenant string) (map[key]*record, error) {
 		all.name = cmp.Or(all.name, r.name)
 		all.steps = append(all.steps, slices.DeleteFunc(r.steps, func(s rules.Step) bool { return s.Flags&skip != 0 })...)
 	}
-	err := b.eachPart(b.File, func(part int, r *varint.Reader) {
+	err := b.eachPart(b.File, func(part int, r *varint.Reader) error {
 		if part == totalsPart {
 			r.Take(r.Len())
-			return
+			return nil
 		}
 		b.readShard(r, func(int) {}, func(sb sandbox, owner string) {
 			if owner == tenant {
@@ -83,6 +83,7 @@ func (b *Book) historyOf(tenant string) (map[key]*record, error) {
 				add(record{key: sb.key, name: sb.name(), steps: steps}, archived)
 			}
 		})
+		return nil
 	})
 	visit := func(_ int64, body []byte) error {
 		if owner := varint.NewReader(body); borrow(owner.Sized()) != tenant {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
@@ -69,7 +70,7 @@ func (b *Book) Save() (state State, written int64, err error) {
 	var bounds []int // the last part of each page
 	count := 0
 	for part := range totalsPart {
-		if count += len(b.shardAt(part).sandboxes); count >= sandboxesPerPage {
+		if count += len(b.shardAt(part).sandboxes) + b.shardAt(part).stowed.count; count >= sandboxesPerPage {
 			bounds = append(bounds, part)
 			count = 0
 		}
@@ -78,14 +79,17 @@ func (b *Book) Save() (state State, written int64, err error) {
 	// A few pages at a time, so that they need little memory.
 	for at := 0; at < len(bounds); at += b.Workers {
 		pages := make([]history.Page, min(b.Workers, len(bounds)-at))
-		_ = b.spreadOver(b.Workers, len(pages), func(worker, i int) error {
+		err := b.spreadOver(b.Workers, len(pages), func(_, i int) (err error) {
 			first := 0
 			if at+i > 0 {
 				first = bounds[at+i-1] + 1
 			}
-			pages[i] = b.workers[worker].page(first, bounds[at+i])
-			return nil
+			pages[i], err = b.page(first, bounds[at+i])
+			return err
 		})
+		if err != nil {
+			return state, 0, err
+		}
 		for _, page := range pages {
 			written += int64(len(page.Data))
 		}
@@ -105,27 +109,35 @@ func (b *Book) shardAt(part int) *shard {
 }
 
 // page encodes some consecutive parts.
-func (w *worker) page(first, last int) history.Page {
-	b := w.book
-	var content []byte
+func (b *Book) page(first, last int) (history.Page, error) {
+	var content, room []byte
 	for part := first; part <= last; part++ {
 		if part == totalsPart {
-			w.room = b.appendTotals(w.room[:0])
-		} else if sh := b.shardAt(part); len(sh.sandboxes) > 0 || sh.abandoned != nil {
-			w.room = w.appendShard(w.room[:0], sh)
+			room = b.appendTotals(room[:0])
+		} else if sh := b.shardAt(part); sh.stowed.count > 0 {
+			twin := sh.clone()
+			if err := b.fetch(twin); err != nil {
+				return history.Page{}, err
+			}
+			room = b.appendShard(room[:0], twin)
+		} else if len(sh.sandboxes) > 0 || sh.abandoned != nil {
+			room = b.appendShard(room[:0], sh)
 		} else {
 			continue
 		}
-		content = varint.AppendSized(binary.AppendUvarint(content, uint64(part)), w.room)
+		content = varint.AppendSized(binary.AppendUvarint(content, uint64(part)), room)
 	}
-	w.room = nil // it may be large
 	if last == totalsPart {
-		return history.NewPage(b.File, int64(first), history.End, content)
+		return history.NewPage(b.File, int64(first), history.End, content), nil
 	}
-	return history.NewPage(b.File, int64(first), int64(last), content)
+	return history.NewPage(b.File, int64(first), int64(last), content), nil
 }
 
-func (w *worker) appendShard(dst []byte, sh *shard) []byte {
+func (b *Book) appendShard(dst []byte, sh *shard) []byte {
+	const typicalBytes = 160
+	var steps []rules.Step
+	var list []byte
+	dst = slices.Grow(dst, typicalBytes*len(sh.sandboxes))
 	if sh.abandoned == nil {
 		dst = append(dst, 0)
 	} else {
@@ -138,9 +150,9 @@ func (w *worker) appendShard(dst []byte, sh *shard) []byte {
 		dst = binary.AppendUvarint(dst, uint64(sb.horizon))
 		dst = binary.AppendUvarint(dst, uint64(sb.due))
 		dst = varint.AppendSized(dst, sb.older())
-		w.old = sb.appendSteps(w.old[:0])
-		w.list = w.book.encodeSteps(w.list[:0], w.old, 0)
-		dst = appendRecord(dst, &sb.key, w.book.tenants.value(sb.tenant), sb.name(), w.list)
+		steps = sb.appendSteps(steps[:0])
+		list = b.encodeSteps(list[:0], steps, 0)
+		dst = appendRecord(dst, &sb.key, b.tenants.value(sb.tenant), sb.name(), list)
 	}
 	return dst
 }
@@ -157,21 +169,29 @@ func (b *Book) Load(state State) error {
 	b.State = state
 	b.reached.Store(int64(b.AsOf))
 	defer b.measure()
-	return b.eachPart(state.File, func(part int, r *varint.Reader) {
+	return b.eachPart(state.File, func(part int, r *varint.Reader) error {
 		if part == totalsPart {
 			b.readTotals(r)
-			return
+			return nil
 		}
 		sh := b.shardAt(part)
-		sh.abandoned = b.readShard(r, func(count int) { sh.sandboxes = make([]sandbox, 0, count+count/8) }, func(sb sandbox, tenant string) {
-			sb.tenant = b.tenantNumber(tenant)
-			sh.sandboxes = append(sh.sandboxes, sb)
-		})
+		if sh.abandoned = b.fillShard(sh, r); sh.unnamed {
+			return nil
+		}
+		return b.fit(sh, 0)
+	})
+}
+
+// fillShard adds the sandboxes of an encoded shard to one in memory, and returns its filter.
+func (b *Book) fillShard(sh *shard, r *varint.Reader) (abandoned *[abandonedBytes]byte) {
+	return b.readShard(r, sh.resize, func(sb sandbox, tenant string) {
+		sb.tenant = b.tenantNumber(tenant)
+		sh.sandboxes = append(sh.sandboxes, sb)
 	})
 }
 
 // eachPart has a function read each part of a saved Book, several at once.
-func (b *Book) eachPart(file int64, read func(part int, r *varint.Reader)) error {
+func (b *Book) eachPart(file int64, read func(part int, r *varint.Reader) error) error {
 	scanner := history.Scanner{Store: b.Pages, File: file, Ahead: 16}
 	for more := true; more; {
 		var contents [][]byte
@@ -186,7 +206,10 @@ func (b *Book) eachPart(file int64, read func(part int, r *varint.Reader)) error
 			for page := varint.NewReader(contents[i]); page.Len() > 0; {
 				part := page.UpTo(parts - 1)
 				r := varint.NewReader(page.Sized())
-				if read(part, &r); page.Bad() || !r.Done() {
+				if err := read(part, &r); err != nil {
+					return err
+				}
+				if page.Bad() || !r.Done() {
 					return errMalformed
 				}
 			}

@@ -12,6 +12,7 @@ import (
 // shard has the sandboxes whose keys start with its number, but for those that have been archived.
 type shard struct {
 	sandboxes []sandbox
+	stowed    stowage
 	retired   records // that wait for the next run of the archive
 	// abandoned is a Bloom filter of the sandboxes that were archived with a stay still open. Only
 	// for those can a claim be a repeat, so other claims need not ask the archive. Nil if empty.
@@ -82,7 +83,7 @@ const (
 
 const (
 	sandboxBytes   = int64(unsafe.Sizeof(sandbox{}))
-	heldBytes      = 96 // a typical text
+	textBytes      = 96 // a typical text
 	abandonedBytes = 4 << 10
 	// margin is how long after an event another can still bear on it, with no lease between them.
 	margin = 2 * rules.Slack
@@ -91,8 +92,8 @@ const (
 // rests returns the time from which on the sandbox can be archived.
 func (sb *sandbox) rests() event.Time { return max(sb.settled, sb.last+margin, sb.due+1) }
 
-func (sh *shard) bytes() int64 {
-	return int64(cap(sh.sandboxes))*sandboxBytes + int64(len(sh.sandboxes))*heldBytes + int64(sh.retired.room)
+func (sh *shard) heldBytes() int64 {
+	return int64(cap(sh.sandboxes))*sandboxBytes + int64(len(sh.sandboxes))*textBytes
 }
 
 // add leaves less room to grow than append would.
@@ -134,7 +135,7 @@ func (sh *shard) keep(stays func(sb *sandbox) bool) {
 
 // clone returns a shard that can be billed in place of sh.
 func (sh *shard) clone() *shard {
-	twin := &shard{sandboxes: slices.Clone(sh.sandboxes), retired: sh.retired.share(), unnamed: sh.unnamed}
+	twin := &shard{sandboxes: slices.Clone(sh.sandboxes), retired: sh.retired.share(), unnamed: sh.unnamed, stowed: sh.stowed}
 	if sh.abandoned != nil {
 		twin.abandoned = new(*sh.abandoned)
 	}

@@ -43,7 +43,7 @@ func (f *Folder) Fullness() float64 {
 }
 
 // Spill moves open slices to a new scratch file, the latest first, until a quarter of their memory
-// is free. Running sandboxes stay, and so does an index of what has moved.
+// is free. The tracks of running sandboxes mostly stay, and so does an index of what has moved.
 func (f *Folder) Spill() error {
 	scratch, err := f.book.Scratch()
 	if err != nil {
@@ -51,16 +51,7 @@ func (f *Folder) Spill() error {
 	}
 	out, goal := &file{Scratch: scratch}, f.room()/4*3
 	f.files = append(f.files, out)
-	unfiled := int64(0)
-	for _, p := range f.all {
-		unfiled += p.counted
-	}
-	if unfiled > goal/2 {
-		_ = f.book.spread(len(f.all), int(unfiled), func(worker, i int) error {
-			f.workers[worker].lighten(f.all[i])
-			return nil
-		})
-	}
+	f.shedTracks(goal / 2)
 	var chosen [][]*draft
 	excess := f.bytes() - goal
 	for _, start := range slices.Backward(f.open()) {
@@ -90,6 +81,34 @@ func (f *Folder) Spill() error {
 		w.bytes += drafts[0].bytes() - draftBytes
 		return nil
 	})
+}
+
+// shedTracks lightens the producers, if their tracks take more than so many bytes. Those of running
+// sandboxes go only if they alone would crowd out the rest, since each then costs one step more.
+func (f *Folder) shedTracks(bytes int64) {
+	if f.trackBytes() <= bytes {
+		return
+	}
+	_ = f.book.spread(len(f.all), int(f.trackBytes()), func(worker, i int) error {
+		f.workers[worker].lighten(f.all[i])
+		return nil
+	})
+	excess, n := f.trackBytes()-f.book.share(4, 2), 0
+	for ; excess > 0 && n < len(f.all); n++ {
+		excess -= f.all[n].counted
+	}
+	_ = f.book.spreadOver(f.book.Workers, n, func(worker, i int) error {
+		f.workers[worker].weed(f.all[i], func(*track) bool { return false })
+		f.workers[worker].count(f.all[i])
+		return nil
+	})
+}
+
+func (f *Folder) trackBytes() (n int64) {
+	for _, p := range f.all {
+		n += p.counted
+	}
+	return n
 }
 
 // lighten leaves a producer only the tracks that run, with one step each.
@@ -170,5 +189,8 @@ func (f *Folder) dropFiles(from event.Time) {
 	})
 }
 
-// Discard closes the scratch files. Neither the Folder nor its slices can be used afterwards.
-func (f *Folder) Discard() { f.dropFiles(event.MaxTime) }
+// Discard closes the scratch files. Neither the Folder, its slices nor its Book can be used afterwards.
+func (f *Folder) Discard() {
+	f.dropFiles(event.MaxTime)
+	f.book.closeStowage()
+}

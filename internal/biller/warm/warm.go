@@ -1,10 +1,13 @@
 // Package warm brings memory into a core's cache ahead of its use. A processor fetches many lines at
 // once for a short loop, where a loop with work in it would wait for each in turn.
 //
-// The functions only read. They are not inlined and return a sum, or the reads would be dropped.
+// The functions only read. runtime.KeepAlive stops the compiler from dropping the reads.
 package warm
 
-import "unsafe"
+import (
+	"runtime"
+	"unsafe"
+)
 
 const lineBytes = 64
 
@@ -12,34 +15,26 @@ const lineBytes = 64
 const Together = 64
 
 // Slice fetches all of a slice.
-//
-//go:noinline
-func Slice[T any](values []T) (sum byte) {
+func Slice[T any](values []T) {
 	var value T
 	bytes := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), len(values)*int(unsafe.Sizeof(value)))
+	var sum byte
 	for i := 0; i < len(bytes); i += lineBytes {
 		sum += bytes[i]
 	}
-	return sum
+	runtime.KeepAlive(sum)
 }
 
 // Start fetches the first three lines of some bytes, or as many as they have.
-//
-//go:noinline
-func Start(bytes []byte) byte {
-	last := len(bytes) - 1
-	if last < 0 {
-		return 0
+func Start(bytes []byte) {
+	if last := len(bytes) - 1; last >= 0 {
+		runtime.KeepAlive(bytes[0] + bytes[min(lineBytes, last)] + bytes[min(2*lineBytes, last)])
 	}
-	return bytes[0] + bytes[min(lineBytes, last)] + bytes[min(2*lineBytes, last)]
 }
 
 // Name fetches a short string.
-//
-//go:noinline
-func Name(name string) byte {
-	if name == "" {
-		return 0
+func Name(name string) {
+	if name != "" {
+		runtime.KeepAlive(name[0] + name[len(name)-1])
 	}
-	return name[0] + name[len(name)-1]
 }
