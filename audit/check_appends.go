@@ -169,12 +169,13 @@ func (c *cellCheck) underCeiling(host string, floor micros) bool {
 }
 
 func (c *cellCheck) checkLanded(w *written, e *usage) {
-	if w.retry != nil && w.retry.Time == cmp.Or(e.Reported, e.Time) {
+	original, labels := e.asGiven()
+	if w.retry != nil && w.retry.Time == original {
 		w.usage = w.retry
 	}
 	c.expect("P1 same content", e.Host == w.call.Host && (e.ID == w.ID || e.ID == "" && c.had(faultLocalIDs, "")) && e.Type == w.Type && e.Tenant == w.Tenant && e.Sandbox == w.Sandbox &&
-		maps.Equal(e.Values, w.Values) && maps.Equal(e.Labels, w.Labels), "sent %+v, read %+v", w.usage, e)
-	original, r := cmp.Or(e.Reported, e.Time), w.receipt
+		maps.Equal(e.Values, w.Values) && maps.Equal(labels, w.Labels), "sent %+v, read %+v", w.usage, e)
+	r := w.receipt
 	// Just after a crash the floor is ahead of the clock. It lifts stamps and holds, and says so.
 	// A fork may have moved the event again since.
 	saved := e.Time

@@ -2,10 +2,12 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"strings"
 	"sync"
@@ -59,6 +61,20 @@ type usage struct {
 	Hold       string             `json:"hold,omitempty"`
 	Values     map[string]integer `json:"values,omitempty"`
 	Labels     map[string]string  `json:"labels,omitempty"`
+}
+
+// firstTimeLabel names the label in which the journal keeps the first time of an event that had three.
+const firstTimeLabel = "plimsoll.first_time"
+
+// asGiven returns the time that a landed event first had, and the labels that its caller gave.
+func (e *usage) asGiven() (micros, map[string]string) {
+	var first micros
+	if e.Reported == 0 || first.UnmarshalText([]byte(e.Labels[firstTimeLabel])) != nil {
+		return cmp.Or(e.Reported, e.Time), e.Labels
+	}
+	labels := maps.Clone(e.Labels)
+	delete(labels, firstTimeLabel)
+	return first, labels
 }
 
 // tokenLabel names the label that tells every written event apart, whether or not it has an id.

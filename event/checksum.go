@@ -7,7 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// Fingerprint is a hash of what an event says: its id, type, shape, meters and original time.
+// Fingerprint is a hash of what an event says: its id, type, shape, meters and first time.
 // Moving an event does not change it, and neither does its position or encoding.
 type Fingerprint uint64
 
@@ -41,7 +41,14 @@ func (c *Columns) Fingerprints(dst []Fingerprint) []Fingerprint {
 		prints[i] = shapes[ref] + stampPrint(times[i], types[i])
 	}
 	for _, m := range c.Moves {
-		prints[m.Index] += stampPrint(m.Reported, types[m.Index]) - stampPrint(times[m.Index], types[m.Index])
+		shape := c.Shapes[c.Refs[m.Index]]
+		hash, first := shapes[c.Refs[m.Index]], m.Reported
+		if given, labelled := CutFirstTime(shape.Labels); labelled != Unset {
+			shape.Labels = given
+			text = shape.appendCanonical(text[:0])
+			hash, first = Fingerprint(xxh3.Hash(text)), labelled
+		}
+		prints[m.Index] = hash + stampPrint(first, types[m.Index])
 	}
 	for i := range c.IDs.Ends {
 		if id := c.IDs.At(i); len(id) > 0 {

@@ -106,7 +106,7 @@ type Event struct {
 	Hold    string // the token of a hold whose time the event takes; not stored
 
 	// Set by the journal only.
-	ReportedTime Time // the original time if the event was moved, else Unset
+	ReportedTime Time // if the event was moved, the time that it could not keep; else Unset
 	ClockFault   bool // moved while the host had no good clock
 }
 
@@ -139,6 +139,8 @@ func (e *Event) Normalize() error {
 		return errors.New(`"time" must be after 1970-01-01T00:00:00Z and before the year 10000`)
 	case e.Moved() || e.ClockFault:
 		return errors.New(`"reported_time" and "clock_fault" are set by the journal`)
+	case slices.ContainsFunc(e.Labels, isFirstTime):
+		return fmt.Errorf("label %q is set by the journal", FirstTimeLabel)
 	case len(e.Values) > MaxValues:
 		return fmt.Errorf("event is %w: %d values, the limit is %d", ErrTooLarge, len(e.Values), MaxValues)
 	case len(e.Labels) > MaxLabels:

@@ -114,6 +114,7 @@ func TestNormalizeNamesTheCause(t *testing.T) {
 		"UTF-8":       func(e *event.Event) { e.Sandbox = "\xff" },
 		"given twice": func(e *event.Event) { e.Values = []event.Value{{Name: "a"}, {Name: "b"}, {Name: "a"}} },
 		"257 labels":  func(e *event.Event) { e.Labels = slices.Repeat([]event.Label{{}}, 257) },
+		"set by the":  func(e *event.Event) { e.Labels = []event.Label{{Name: event.FirstTimeLabel}} },
 		"65537 bytes": func(e *event.Event) { e.ID = strings.Repeat("x", event.MaxBytes-1) },
 	} {
 		e := event.Event{Type: event.Renew, Tenant: "t", Sandbox: "s"}

@@ -39,12 +39,26 @@ now covers only unchecked ones, by the size of that step.
 
 The seeds missed the last. A storm lasts 2 to 8 s and the check allows 7 to 12 s, so an error of seconds passes. It has a package test.
 
-## What is left
+## A third time
 
-An event that was corrected, and must then be moved up, is billed where it lands. That takes a wrong clock together with a
+An event that was corrected, and must then be moved up, was billed where it landed. That takes a wrong clock together with a
 declared loss, a fork or a missing [grant](172-grants.md): in a test, 4 s was billed as 0. The event has room for two times and needs
 three, since its fingerprint covers the first that it had.
 
 We put the corrected time in `reported_time` instead. Within an epoch, the rewrite's own check refused that. For a fork it passed
 (`abe66bd`, which has the test) until it met the comparison of copies: a second copy took the event for another, and five seeds in 2,000
-landed one twice. The fix needs a third time in the block's format. The simulation meets it, and counts it apart as a known fault.
+landed one twice.
+
+A shift that stopped at the floor after a crash was the same fault, by up to 1.5 s. So was a caller's future time that had been moved down, and was then moved up.
+
+We guessed that the fix needed a new block format. These were the options, of which only the last was built:
+
+| Where the third time goes | Against it |
+| --- | --- |
+| A new column, in block version 3 | Released Go readers refuse that version, so the store would parse and rewrite every block that it sends them. Every other biller would need a new rule. |
+| Nowhere: compare copies without times | Two clones' renews would be taken for one. Within an epoch, the running checksum still changes. |
+| A skippable zstd frame in the block | Released readers pass over it, but a column of one value has no frame, and it hides a field in a compressor. |
+| **A label that only the journal sets** | Readers see a label that the caller did not give. An event at the limit of labels or bytes has no room, and keeps the old fault. |
+
+The label holds the *first* time, and `reported_time` the corrected one. So the rule that every biller already follows gives the right bill, with no format changed.
+The fingerprint of a moved event takes its time from that label, and leaves the label out. The simulation's excuse is gone.

@@ -89,7 +89,7 @@ func (j *Journal) carryOn(c *carrying, plan Plan) error {
 					floor = c.floor
 				}
 				if e.Time < floor {
-					move(e, floor, false)
+					lift(e, floor)
 					c.moved++
 				}
 				p.addEvent(r.origin, e)

@@ -29,6 +29,9 @@ func (j *Journal) place(e *event.Event, at reading) (asked event.Time) {
 	case e.Time < floor && wrong:
 		move(e, floor, true)
 	case e.Time < floor:
+		if e.ClockFault { // no fingerprint covers what the wrong clock said yet, so it need not be kept
+			e.ReportedTime, e.ClockFault = event.Unset, false
+		}
 		lift(e, floor)
 	case e.Time > at.time.Add(j.opt.MaxSkew):
 		move(e, max(at.time, floor), wrong)
@@ -39,29 +42,6 @@ func (j *Journal) place(e *event.Event, at reading) (asked event.Time) {
 // byWrongWall reports whether a caller read t from a wall clock that the journal does not believe.
 func (j *Journal) byWrongWall(t event.Time, at reading) bool {
 	return at.fault && j.agree(clock.Offset(t), clock.Offset(at.wall)) && !j.agree(clock.Offset(t), clock.Offset(at.time))
-}
-
-// move gives an event another time, and keeps the first that it had.
-func move(e *event.Event, to event.Time, clockFault bool) {
-	if to == e.Time {
-		return
-	}
-	if !e.Moved() {
-		e.ReportedTime = e.Time
-	}
-	e.Time, e.ClockFault = to, e.ClockFault || clockFault
-	if e.Time == e.ReportedTime {
-		e.ReportedTime, e.ClockFault = event.Unset, false
-	}
-}
-
-// lift moves an event whose time is right up to a floor, and keeps that time to bill it at. It drops what
-// a wrong clock had said, which its fingerprint covers, so it is only for an event that has yet to be saved.
-func lift(e *event.Event, floor event.Time) {
-	if e.ClockFault {
-		e.ReportedTime, e.ClockFault = event.Unset, false
-	}
-	move(e, floor, false)
 }
 
 // lowerHolds makes the floor wait for the holds that were taken by a clock that was ahead. None is

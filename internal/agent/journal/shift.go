@@ -288,11 +288,12 @@ func (j *Journal) shiftSegment(s *segment, records []record, after event.Seq, le
 
 // shiftEvent places an event of the spell by the time that it first had.
 func (j *Journal) shiftEvent(s *spell, e *event.Event, least event.Time) {
-	first, shift := cmp.Or(e.ReportedTime, e.Time), event.Time(*s.Shift)
+	unlift(e)
+	first, shift := e.FirstTime(), event.Time(*s.Shift)
 	switch {
 	case s.gave(first, j.opt.MaxSkew):
 		first = min(first, event.Time(s.End)) // a caller's time may have been too far ahead
-		move(e, max(first+shift, least), true)
+		move(e, first+shift, true)
 		e.ClockFault = e.Moved() // even if the floor had already put it there
 	case s.gave(first-shift, j.opt.MaxSkew): // its caller had the right time from elsewhere
 		e.ClockFault = false
@@ -300,6 +301,7 @@ func (j *Journal) shiftEvent(s *spell, e *event.Event, least event.Time) {
 	default:
 		move(e, min(e.Time, max(event.Time(s.End)+shift, least)), true)
 	}
+	lift(e, least)
 }
 
 // shiftSaving shifts a record's time of saving, unless an earlier try has.

@@ -104,7 +104,7 @@ func (j *Journal) moveUpToGrants(after, through event.Seq, now clock.Now) (moved
 				if !e.Moved() {
 					count++
 				}
-				move(e, floor, false)
+				lift(e, floor)
 				moved = true
 			}
 			p.addEvent(r.origin, e)

@@ -364,7 +364,10 @@ func TestP1P2P5ThroughCrashesCutsAndClockSteps(t *testing.T) {
 				t.Fatalf("one journal took the epochs %s", w.store.states())
 			}
 			for name, saved := range w.saved {
-				if got := w.store.landed[name]; got.seq != saved.Seq || got.Time != saved.Time && !got.ClockFault {
+				got := w.store.landed[name]
+				_, first := event.CutFirstTime(got.Labels)
+				corrected := got.ClockFault || first == saved.Time || first != event.Unset && saved.Moved
+				if got.seq != saved.Seq || got.Time != saved.Time && !corrected {
 					t.Fatalf("%s was saved as %+v and landed as %+v", name, saved, got)
 				}
 			}

@@ -52,9 +52,9 @@ type row struct {
 
 type place struct {
 	event.Producer
-	seq            event.Seq
-	time, reported event.Time
-	clockFault     bool
+	seq                   event.Seq
+	time, reported, first event.Time
+	clockFault            bool
 }
 
 type tally struct {
@@ -65,8 +65,8 @@ type tally struct {
 type producer struct {
 	event.Producer
 	seq          event.Seq
-	order        int        // of its last event
-	floor, bound event.Time // at its enrolment, and now
+	order        int // of its last event
+	bound        event.Time
 	fenced, left bool
 	runs         runs.Table
 	branch       bool
@@ -165,7 +165,7 @@ func (h *history) rows(e *wire.Entry) (rows []row) {
 		}
 		must(block.Decode(b.Block, &h.columns))
 		for i, e := range h.columns.All() {
-			at := place{event.Producer{Host: b.Host, Epoch: event.Epoch(b.Epoch)}, event.Seq(b.FirstSeq) + event.Seq(i), e.Time, e.ReportedTime, e.ClockFault}
+			at := place{event.Producer{Host: b.Host, Epoch: event.Epoch(b.Epoch)}, event.Seq(b.FirstSeq) + event.Seq(i), e.Time, e.ReportedTime, e.FirstTime(), e.ClockFault}
 			f := h.check.factOf(e)
 			f.checkID(e.ID)
 			rows = append(rows, row{f, at})
@@ -261,7 +261,7 @@ func (h *history) notice(index uint64, n *wire.Notice) {
 				fail("P2", "%v branches, though its journal was never copied, damaged or declared lost", id)
 			}
 		}
-		h.producers = append(h.producers, &producer{Producer: id, floor: event.Time(n.Floor), bound: event.Time(n.Floor), branch: n.Branch != nil, runs: tableOf(n.Naming), closed: n.Naming.Closed})
+		h.producers = append(h.producers, &producer{Producer: id, bound: event.Time(n.Floor), branch: n.Branch != nil, runs: tableOf(n.Naming), closed: n.Naming.Closed})
 		return
 	}
 	p := h.member(n.Host, n.Epoch)

@@ -1,7 +1,6 @@
 package dst
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -220,11 +219,6 @@ func (h *history) checkTrueTime(f *fact, at place) {
 	}
 	w.reached["stamp checked by true time"]++
 	off, excuses := at.billed().Sub(s.at), s.excuses()
-	// A known fault, which could be mended: the event has no room for its corrected time.
-	carried := at.Epoch != f.saved.Epoch && at.time <= h.find(at.Producer).floor
-	if late := at.time.Sub(s.at); at.clockFault && late > 0 && (carried || h.movedToGrant(f, at)) {
-		excuses = append(excuses, excuse{"known fault: corrected, and then moved up", leeway{late: late}})
-	}
 	allowed := leeway{w.allowedError(), w.allowedError()}
 	for _, e := range excuses {
 		allowed = leeway{allowed.early + e.early, allowed.late + e.late}
@@ -238,7 +232,7 @@ func (h *history) checkTrueTime(f *fact, at place) {
 		fail("P9", "%v lands as %+v, is billed at %s, and happened at %s; its excuses are %v", f, at, show(at.billed()), show(s.at), excuses)
 	case off.Abs() > w.allowedError():
 		w.reached["excuse needed: a stamp"]++
-	case !f.host.badClock && !w.cellClockWrong && cmp.Or(at.reported, at.time) != s.wall:
+	case !f.host.badClock && !w.cellClockWrong && at.first != s.wall:
 		fail("P5", "%v lands at %s with no trace of its own time, %s", f, show(at.time), show(s.wall))
 	case s.wall.Sub(s.at).Abs() > maxSkew:
 		w.reached["true time in spite of a clock"]++

@@ -5,6 +5,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -143,7 +144,8 @@ func (u *unpacker) unpack(c *event.Columns) []Receipt {
 	u.shapes = u.shapes[:0]
 	for i := range c.Shapes {
 		s := &c.Shapes[i]
-		u.shapes = append(u.shapes, shapeTerm(s.Tenant, s.Sandbox, s.Sizes, s.Labels))
+		given, _ := event.CutFirstTime(s.Labels)
+		u.shapes = append(u.shapes, shapeTerm(s.Tenant, s.Sandbox, s.Sizes, given))
 	}
 	u.receipts = slices.Grow(u.receipts[:0], c.Len())[:c.Len()]
 	for i, ref := range c.Refs {
@@ -159,7 +161,8 @@ func (u *unpacker) unpack(c *event.Columns) []Receipt {
 		}
 	}
 	for _, m := range c.Moves {
-		u.receipts[m.Index].Time = m.Reported
+		_, labelled := event.CutFirstTime(c.Shapes[c.Refs[m.Index]].Labels)
+		u.receipts[m.Index].Time = cmp.Or(labelled, m.Reported)
 	}
 	return u.receipts
 }
