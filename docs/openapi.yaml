@@ -53,6 +53,12 @@ paths:
         - {name: until, in: query, description: A cursor to stop at., schema: {$ref: "#/components/schemas/Cursor"}}
         - {name: limit, in: query, description: "More than 100,000 counts as that.", schema: {type: integer, minimum: 1, default: 1000}}
         - {name: wait, in: query, description: "How long to wait for an event, a notice or a newer watermark.", schema: {$ref: "#/components/schemas/Duration"}}
+        - {name: host, in: query, description: Only this host's events and notices., schema: {type: string, minLength: 1}}
+        - {name: tenant, in: query, description: Only this tenant's events., schema: {type: string, minLength: 1}}
+        - {name: sandbox, in: query, description: Only this sandbox's events., schema: {type: string, minLength: 1}}
+        - {name: from, in: query, description: Only events at or after this time., schema: {$ref: "#/components/schemas/Time"}}
+        - {name: to, in: query, description: Only events before this time. The page whose watermark reaches it is done., schema: {$ref: "#/components/schemas/Time"}}
+        - {name: Accept-Encoding, in: header, description: "With `gzip`, the page is compressed.", schema: {type: string}}
       responses:
         "200":
           description: Every event before the watermark is on this page or an earlier one.
@@ -175,6 +181,28 @@ paths:
                   held_by: {$ref: "#/components/schemas/HeldBy"}
                   cell_clock: {$ref: "#/components/schemas/Time"}
                   frontier: {$ref: "#/components/schemas/Time"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/windows:
+    get:
+      tags: [store]
+      operationId: listWindows
+      summary: List the windows that have events or losses.
+      parameters:
+        - {name: from, in: query, description: "Only windows that end after this time. Without it, the oldest whose seal is retained.", schema: {$ref: "#/components/schemas/Time"}}
+        - {name: to, in: query, description: Only windows that start before this time., schema: {$ref: "#/components/schemas/Time"}}
+        - {name: limit, in: query, description: "More than 10,000 counts as that.", schema: {type: integer, minimum: 1, default: 1000}}
+      responses:
+        "200":
+          description: In order, so the sealed ones come first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [windows, watermark]
+                properties:
+                  windows: {type: array, items: {$ref: "#/components/schemas/Manifest"}}
+                  watermark: {$ref: "#/components/schemas/Time"}
+                  next: {type: string, format: date-time, description: "If present, the `from` with which to ask for the rest."}
         default: {$ref: "#/components/responses/Error"}
   /v1/windows/{start}:
     get:

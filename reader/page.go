@@ -40,7 +40,7 @@ type Page struct {
 }
 
 // Tally counts the page's events in the window of a manifest, including those that the replica left
-// out for Tenant or Sandbox. Over the pages from m.FromCursor to m.ToCursor, it adds up to m.Tally.
+// out for Tenant, Sandbox or a time. Over the pages from m.FromCursor to m.ToCursor, it adds up to m.Tally.
 func (p *Page) Tally(m *cell.Manifest) (total event.Tally) {
 	for _, b := range p.Batches {
 		for start, tally := range b.Tallies(b.DigestKey(), b.FirstSeq, m.End.Sub(m.Start)) {

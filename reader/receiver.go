@@ -91,7 +91,11 @@ func (r *receiver) run(ctx context.Context) error {
 	}
 }
 
-var errSilent = errors.New("the replica is silent")
+var (
+	errSilent = errors.New("the replica is silent")
+	// Replicas end their segments at different entries, so pieces would cut the blocks that a joined stream takes whole.
+	errPacked = errors.New("the stream has reached packed segments")
+)
 
 // follow reads from one replica until the end of the stream, or until the stream is far behind.
 // In that case it returns a plan for catching up.
@@ -140,7 +144,7 @@ func (r *receiver) planAfter(w *work) *plan {
 	switch {
 	case len(w.raw) < fullFrameBytes || entries == 0 || rest.until < rest.from+farFrames*entries:
 		return nil
-	case !r.options.wanted().All() || len(r.client.cell.Replicas()) == 1 || time.Now().Before(r.spreadAfter):
+	case w.frame.Packed || !r.options.wanted().All() || len(r.client.cell.Replicas()) == 1 || time.Now().Before(r.spreadAfter):
 		return nil
 	}
 	return newPlan(rest, entries, r.stream.window)
@@ -157,7 +161,14 @@ func (r *receiver) catchUp(ctx context.Context, p *plan) (ended bool) {
 	}
 	addrs := r.client.cell.Replicas()
 	patience := r.silence * time.Duration(len(addrs)) // the lanes may share one thin link
-	if !s.run(ctx, addrs, patience, func(w *work) error { return r.deliver(ctx, w) }) {
+	deliver := func(w *work) error {
+		packed := w.frame.Packed
+		if err := r.deliver(ctx, w); err != nil || !packed {
+			return err
+		}
+		return errPacked
+	}
+	if !s.run(ctx, addrs, patience, deliver) {
 		r.spreadAfter = time.Now().Add(restAfterSilence + patience)
 		return false
 	}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 )
 
@@ -25,9 +26,15 @@ type StreamOptions struct {
 	Follow bool
 	// Host, if set, leaves out other hosts' batches and notices, and all manifests.
 	Host string
-	// Tenant and Sandbox, if set, let the replica leave out batches that have no such event, which
-	// makes old live traffic many times quicker to search. The caller must still filter the rest.
+	// Tenant and Sandbox, if set, let the replica leave out batches that have no such event, and pass
+	// whole segments by their index. The caller must still filter the rest.
 	Tenant, Sandbox string
+	// Since and Before, if set, do the same for events with times from Since up to Before. The stream
+	// ends once its watermark reaches Before.
+	Since, Before event.Time
+	// Joined lets a page have its batches in any order that keeps each producer's. Old live traffic
+	// then comes in large batches, as it is stored, and several times faster. Such a page can have a million events.
+	Joined bool
 	// Bare leaves out ids and labels, which saves decoding them. The replica does not even send the
 	// ids of a backlog, which are most of its bytes. Manifests can be checked all the same.
 	Bare bool
@@ -39,7 +46,7 @@ type StreamOptions struct {
 }
 
 func (o StreamOptions) wanted() entry.Wanted {
-	return entry.Wanted{Host: o.Host, Tenant: o.Tenant, Sandbox: o.Sandbox, NoIDs: o.Bare}
+	return entry.Wanted{Host: o.Host, Tenant: o.Tenant, Sandbox: o.Sandbox, From: o.Since, To: o.Before, NoIDs: o.Bare, Joined: o.Joined}
 }
 
 const (
@@ -96,7 +103,7 @@ func (c *Client) Stream(ctx context.Context, o StreamOptions) *Stream {
 	for range decoders {
 		go func() {
 			for p := range s.decode {
-				if p.err = p.page.decode(!o.wanted().AllShapes(), o.Bare); len(p.page.work.raw) >= telling {
+				if p.err = p.page.decode(!o.wanted().All(), o.Bare); len(p.page.work.raw) >= telling {
 					s.growth.Store(p.page.bytes()/int64(len(p.page.work.raw)) + 1)
 				}
 				close(p.ready)

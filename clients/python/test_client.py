@@ -24,7 +24,11 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(refused.exception.code, "too_large")
         tracker.record(Change(NAME, "end", at))
         tracker.close()
-        window = Cell([os.path.join(os.path.dirname(__file__), "no.sock"), os.environ["STORE"]]).window(at)
+        cell = Cell([os.path.join(os.path.dirname(__file__), "no.sock"), os.environ["STORE"]])
+        window = cell.window(at)
+        self.assertEqual(list(cell.search(at, window.end, tenant="Zoë", sandbox="sb")), window.events)
+        self.assertEqual(list(cell.search(tenant="Zoe")), [])
+        self.assertEqual([(m["sealed"], m["events"]) for m in cell.windows(at, window.end)], [(True, 2)])
         self.assertEqual(
             [(event["type"], event["values"]) for event in window.events],
             [("claim", {"egress": 2**60, "lease_ms": 30_000, "memory_mib": 0, "vcpu_milli": 2000}), ("reap", {})],

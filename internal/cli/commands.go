@@ -11,9 +11,10 @@ type commands struct {
 	Tally  tallyCmd  `cmd:"" group:"Services" help:"Close windows and bill them: the reference biller."`
 	Rescue rescueCmd `cmd:"" group:"Services" help:"Have a program reboot each dead host or attach its disk, and adopt its journal."`
 
-	Append appendCmd `cmd:"" group:"Events and bills" help:"Save events from a file or standard input."`
-	Read   readCmd   `cmd:"" group:"Events and bills" help:"Print or export events."`
-	Bills  billsCmd  `cmd:"" group:"Events and bills" help:"Print each tenant's usage in the closed windows."`
+	Append  appendCmd  `cmd:"" group:"Events and bills" help:"Save events from a file or standard input."`
+	Read    readCmd    `cmd:"" group:"Events and bills" help:"Print or export events."`
+	Windows windowsCmd `cmd:"" group:"Events and bills" help:"List a cell's windows, with their manifests."`
+	Bills   billsCmd   `cmd:"" group:"Events and bills" help:"Print each tenant's usage in the closed windows."`
 
 	Status  statusCmd       `cmd:"" group:"Operations" help:"Show the replicas, the watermark, who holds it back and what to do about it."`
 	Certs   certsCommands   `cmd:"" group:"Operations" help:"Make a CA and certificates."`

@@ -27,6 +27,9 @@ type readCmd struct {
 	Follow   bool          `help:"Keep printing new events. With --window, wait until it is sealed."`
 	Window   string        `help:"Only the sealed window that starts at this RFC 3339 time. It is checked against its manifest." placeholder:"START"`
 	Resealed bool          `help:"Also read a --window that was sealed again after its cell was recovered. It may differ from what was billed."`
+	From     event.Time    `help:"Only events at or after this time." placeholder:"TIME"`
+	To       event.Time    `help:"Only events before this time. With --follow, stop once the watermark has reached it." placeholder:"TIME"`
+	Host     string        `help:"Only this host's events." placeholder:"H"`
 	Tenant   string        `help:"Only this tenant's events." placeholder:"T"`
 	Sandbox  string        `help:"Only this sandbox's events." placeholder:"S"`
 	Format   string        `help:"Write jsonl, csv, cloudevents or parquet." enum:"jsonl,csv,cloudevents,parquet" default:"jsonl"`
@@ -50,7 +53,7 @@ func (r *readCmd) Run(ctx context.Context, c *console) error {
 		return err
 	}
 	job := &readJob{client: client, options: options, console: c, progress: onTerminal(c.Err) && (r.Output != "" || !onTerminal(c.Out))}
-	filter := entry.Wanted{Tenant: r.Tenant, Sandbox: r.Sandbox}
+	filter := entry.Wanted{Host: r.Host, Tenant: r.Tenant, Sandbox: r.Sandbox, From: r.From, To: r.To}
 	if r.Window != "" {
 		m, err := r.sealedWindow(ctx, client, start)
 		if err != nil {
@@ -58,8 +61,12 @@ func (r *readCmd) Run(ctx context.Context, c *console) error {
 		}
 		job.window, filter.From, filter.To = &m, m.Start, m.End
 		job.options = reader.StreamOptions{From: m.FromCursor, Until: m.ToCursor, GiveUp: options.GiveUp}
+	} else if r.From != event.Unset && r.Cursor == "" {
+		if job.options.From, err = r.firstCursor(ctx, client); err != nil {
+			return err
+		}
 	}
-	job.options.Tenant, job.options.Sandbox = r.Tenant, r.Sandbox
+	job.options.Tenant, job.options.Sandbox, job.options.Since, job.options.Before = r.Tenant, r.Sandbox, filter.From, filter.To
 	err = toFileOr(c.Out, r.Output, func(out io.Writer) (err error) {
 		if job.writer, err = export.NewWriter(out, r.Format, status.Cell, filter); err != nil {
 			return err
@@ -82,6 +89,10 @@ func (r *readCmd) selection(c *console) (o reader.StreamOptions, start event.Tim
 	switch {
 	case r.Window != "" && r.Cursor+r.Until != "":
 		return o, 0, usagef("--window gives the range to read, so it cannot go with --cursor or --until")
+	case r.Window != "" && r.From+r.To != event.Unset:
+		return o, 0, usagef("--window gives the times to read, so it cannot go with --from or --to")
+	case checkRange(r.From, r.To) != nil:
+		return o, 0, checkRange(r.From, r.To)
 	case r.Format == "parquet" && r.Output == "" && onTerminal(c.Out):
 		return o, 0, usagef("Parquet is binary: give --output FILE or redirect the output")
 	case r.Resealed && r.Window == "":
@@ -102,7 +113,22 @@ func (r *readCmd) selection(c *console) (o reader.StreamOptions, start event.Tim
 	if o.Follow = r.Follow; !r.Follow {
 		o.GiveUp = r.Timeout
 	}
+	o.Host = r.Host // a window is read with every host's batches, which its check needs
 	return o, start, nil
+}
+
+// firstCursor returns a cursor that has no event of the wanted times before it. It is zero if they have no event yet.
+func (r *readCmd) firstCursor(ctx context.Context, client *reader.Client) (first cell.Cursor, err error) {
+	err = eachWindow(ctx, client, r.From, r.To, r.Timeout, func(m cell.Manifest) error {
+		if first.IsZero() || m.FromCursor.Compare(first) < 0 {
+			first = m.FromCursor
+		}
+		return nil
+	})
+	if cell.CodeOf(err) == cell.CursorExpired {
+		err = fmt.Errorf("%w; `plimsoll windows` lists what is", err)
+	}
+	return first, err
 }
 
 func (r *readCmd) sealedWindow(ctx context.Context, client *reader.Client, start event.Time) (cell.Manifest, error) {
@@ -190,6 +216,9 @@ func (j *readJob) take(p *reader.Page) error {
 
 func (j *readJob) summarize() {
 	out, m := j.console.Err, j.window
+	if m == nil && j.watermark < j.options.Before {
+		fmt.Fprintln(out, "The watermark has not reached --to, so more events before it may come.")
+	}
 	if m == nil {
 		fmt.Fprintf(out, "Wrote %d events, up to watermark %s. To go on: --cursor %s\n", j.writer.Written(), j.watermark, j.cursor)
 		return

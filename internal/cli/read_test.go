@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -54,6 +55,45 @@ func TestReadSelectsAndResumes(t *testing.T) {
 	askReplica(t, r, 2, "is not a cursor", "read", "--cursor", "junk")
 	askReplica(t, r, 2, "RFC 3339", "read", "--window", "noon")
 	askReplica(t, r, 2, "cannot go with", "read", "--window", start.String(), "--cursor", cursor)
+}
+
+func TestReadSelectsTimesAndHostsAndWindowsListsThem(t *testing.T) {
+	log := feedtest.NewLog(2, 200)
+	r := log.Serve(t, 1, link.Options{})[0]
+	from, to := feedtest.Origin.Add(9300*time.Millisecond), feedtest.Origin.Add(31500*time.Millisecond)
+	all, _ := askReplica(t, r, 0, "", "read")
+	var want strings.Builder
+	windows := map[event.Time]bool{}
+	for i, line := range slices.Collect(strings.Lines(all)) {
+		row := log.Rows[i]
+		if row.Host == "h1" && from <= row.Time && row.Time < to {
+			want.WriteString(line)
+		}
+		windows[row.Time.Window(feedtest.Window)] = true
+	}
+	for _, follow := range []string{"--follow=false", "--follow"} {
+		if got, _ := askReplica(t, r, 0, "", "read", follow, "--host", "h1", "--from", from.String(), "--to", to.String()); got != want.String() || got == "" {
+			t.Errorf("with %s, got\n%swant\n%s", follow, got, &want)
+		}
+	}
+	listed, _ := askReplica(t, r, 0, "", "windows", "--format", "jsonl")
+	var events uint64
+	for line := range strings.Lines(listed) {
+		var m cell.Manifest
+		if err := json.Unmarshal([]byte(line), &m); err != nil || windows[m.Start] != (m.Events > 0) {
+			t.Fatalf("%s: %v", line, err)
+		}
+		events += m.Events
+	}
+	if events != uint64(len(log.Rows)) {
+		t.Errorf("the windows have %d of %d events", events, len(log.Rows))
+	}
+
+	askReplica(t, r, 0, "has not reached --to", "read", "--to", "2100-01-01")
+	askReplica(t, r, 2, "before --from", "read", "--from", to.String(), "--to", from.String())
+	askReplica(t, r, 2, "cannot go with", "read", "--window", feedtest.Origin.String(), "--from", from.String())
+	r.Dropped.Store(100)
+	askReplica(t, r, 1, "no longer retained", "read", "--from", from.String())
 }
 
 func TestAResealedWindowIsReadOnlyOnRequest(t *testing.T) {

@@ -38,11 +38,17 @@ func (s *server) identity() feed.Identity {
 
 func (s source) Read(lo, hi uint64, maxBytes int, wanted entry.Wanted) ([]feed.Record, error) {
 	entries, err := s.Sift(lo, hi, maxBytes, wanted)
-	records := make([]feed.Record, len(entries))
-	for i, e := range entries {
-		records[i] = feed.Record{Index: e.Index, Term: e.Term, Data: e.Data}
-	}
-	return records, err
+	return feed.Records(entries), err
+}
+
+func (s source) History() feed.History { return feed.History{Log: s.Log(), Index: s.Index()} }
+
+func (s source) Unsealed(from, to event.Time, limit int) (feed.Unsealed, error) {
+	return onLoop(context.Background(), s.server, func(clock.Now) (feed.Unsealed, error) {
+		l, index := s.server.core.Ledger()
+		windows, losses := l.Unsealed(from, to, limit)
+		return feed.Unsealed{Index: index, Watermark: l.Watermark(), Windows: windows, Losses: losses}, nil
+	})
 }
 
 func (s source) OpenWindow(start event.Time) (*wire.Window, []*wire.Loss, bool) {

@@ -44,6 +44,14 @@ def _term(event: Event) -> int:
     return x ^ x >> 31
 
 
+def _given(**values: str | None) -> dict[str, str]:
+    return {name: value for name, value in values.items() if value is not None}
+
+
+def _times(start: datetime | None, end: datetime | None) -> dict[str, str]:
+    return {name: from_micros(micros(at)).isoformat() for name, at in (("from", start), ("to", end)) if at is not None}
+
+
 class Cell:
     """Tries each replica in turn for patience seconds, and keeps to the cell that answers first."""
 
@@ -53,9 +61,11 @@ class Cell:
         self._replicas = list(replicas)
         self._tls = tls
         self._patience = patience
-        self._headers: dict[str, str] = {}
+        self._headers = {"Accept-Encoding": "gzip"}
 
-    def _get(self, path: str) -> Any:
+    def _get(self, path: str, query: dict[str, str] | None = None) -> Any:
+        if query:
+            path += "?" + urllib.parse.urlencode(query)
         deadline = time.monotonic() + self._patience
         while True:
             try:
@@ -66,20 +76,46 @@ class Cell:
                 self._replicas = self._replicas[1:] + self._replicas[:1]
                 time.sleep(RETRY_PAUSE)
                 continue
-            self._headers = {"Plimsoll-Cell": headers["Plimsoll-Cell"]}
+            self._headers["Plimsoll-Cell"] = headers["Plimsoll-Cell"]
             return reply
 
-    def pages(self, cursor: str | None = None) -> Iterator[Page]:
-        """Follows the cell for ever, from a cursor or from the oldest retained event."""
-        while True:
-            query = {"limit": "10000", "wait": f"{_POLL_SECONDS}s"} | ({"cursor": cursor} if cursor else {})
-            reply = self._get("/v1/events?" + urllib.parse.urlencode(query))
+    def _pages(self, cursor: str | None, query: dict[str, str]) -> Iterator[Page]:
+        done = False
+        while not done:
+            reply = self._get("/v1/events", query | _given(limit="10000", cursor=cursor))
             for event in reply["events"]:  # large integers come as strings
                 event["seq"] = int(event["seq"])
                 event["values"] = {name: int(amount) for name, amount in event.get("values", {}).items()}
-            page = Page(reply["events"], reply["notices"], reply["cursor"], datetime.fromisoformat(reply["watermark"]))
-            cursor = page.cursor
-            yield page
+            cursor, done = reply["cursor"], reply.get("done", False)
+            yield Page(reply["events"], reply["notices"], reply["cursor"], datetime.fromisoformat(reply["watermark"]))
+
+    def pages(
+        self, cursor: str | None = None, *, host: str | None = None, tenant: str | None = None, sandbox: str | None = None,
+    ) -> Iterator[Page]:
+        """Follows the cell for ever, from a cursor or from the oldest retained event."""
+        return self._pages(cursor, _given(wait=f"{_POLL_SECONDS}s", host=host, tenant=tenant, sandbox=sandbox))
+
+    def search(
+        self, start: datetime | None = None, end: datetime | None = None, *,
+        host: str | None = None, tenant: str | None = None, sandbox: str | None = None,
+    ) -> Iterator[Event]:
+        """Yields the events that have landed, with times from start up to end, in commit order."""
+        until = self._get("/v1/watermark")["cursor"]
+        query = _given(until=until, host=host, tenant=tenant, sandbox=sandbox) | _times(start, end)
+        if start is not None:
+            self._get("/v1/windows", _times(start, end) | {"limit": "1"})  # fails if retention has passed start
+        for page in self._pages(None, query):
+            yield from page.events
+
+    def windows(self, start: datetime | None = None, end: datetime | None = None) -> Iterator[dict[str, Any]]:
+        """Yields the manifest of each window from start up to end that has events or losses. Unsealed ones come last."""
+        query = _times(start, end) | {"limit": "10000"}
+        while True:
+            reply = self._get("/v1/windows", query)
+            yield from reply["windows"]
+            if "next" not in reply or end is not None and micros(reply["next"]) >= micros(end):
+                return
+            query["from"] = reply["next"]
 
     def window(self, at: datetime) -> Window:
         """Waits until the window that holds a time is complete, and returns it whole, in memory."""
@@ -88,10 +124,8 @@ class Cell:
         end = from_micros(micros(start) + length)
         path = "/v1/windows/" + start.strftime("%Y-%m-%dT%H:%M:%SZ")
         events: list[Event] = []
-        for page in self.pages(self._get(path)["from_cursor"]):
-            events += [event for event in page.events if start <= datetime.fromisoformat(event["time"]) < end]
-            if page.watermark >= end:
-                break
+        for page in self._pages(self._get(path)["from_cursor"], _times(start, end) | {"wait": f"{_POLL_SECONDS}s"}):
+            events += page.events
         manifest = self._get(path)
         read = (True, len(events), f"{sum(map(_term, events)) % 2**64:016x}")
         if read != (manifest["sealed"], int(manifest["events"]), manifest["digest"]):

@@ -1,10 +1,12 @@
 """One JSON request, over a socket or a port."""
 
+import gzip
 import http.client
 import json
 import os
 import socket
 import ssl
+import zlib
 from typing import Any
 
 RETRY_PAUSE = 0.1  # seconds
@@ -54,7 +56,9 @@ def call(
         connection.request(method, path, None if body is None else json.dumps(body).encode(), headers or {})
         response = connection.getresponse()
         text = response.read()
-    except (OSError, http.client.HTTPException) as failure:
+        if response.getheader("Content-Encoding") == "gzip":
+            text = gzip.decompress(text)
+    except (OSError, EOFError, zlib.error, http.client.HTTPException) as failure:
         raise Error("unavailable", f"{address}: {failure}") from failure
     finally:
         connection.close()

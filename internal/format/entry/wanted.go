@@ -1,6 +1,9 @@
 package entry
 
 import (
+	"slices"
+	"time"
+
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -13,22 +16,48 @@ import (
 type Wanted struct {
 	Host            string     // if set, only this host's landings
 	Tenant, Sandbox string     // if set, only such events; a replica tallies those that it leaves out
-	From, To        event.Time // if To is set, only times in [From, To); a replica leaves this to the client
+	From, To        event.Time // only times in [From, To); an Unset To is no limit
 	NoIDs           bool       // the events' ids are not needed
+	Joined          bool       // only each producer's events need be in order within a frame
 }
+
+// NoEvents wants only notices, seals and watermarks.
+var NoEvents = Wanted{From: event.MaxTime + 1}
 
 // WantedBy returns what a request selects.
 func WantedBy(request *wire.ReadRequest) Wanted {
-	return Wanted{Host: request.Host, Tenant: string(request.Tenant), Sandbox: string(request.Sandbox), NoIDs: request.NoIds}
+	return Wanted{
+		Host: request.Host, Tenant: string(request.Tenant), Sandbox: string(request.Sandbox),
+		From: event.Time(request.From), To: event.Time(request.To), NoIDs: request.NoIds, Joined: request.Joined,
+	}
 }
 
 // Request returns a request that selects w, with no cursors.
 func (w Wanted) Request() *wire.ReadRequest {
-	return &wire.ReadRequest{Version: wire.ReadVersion, Host: w.Host, Tenant: []byte(w.Tenant), Sandbox: []byte(w.Sandbox), NoIds: w.NoIDs}
+	return &wire.ReadRequest{
+		Version: wire.ReadVersion, Host: w.Host, Tenant: []byte(w.Tenant), Sandbox: []byte(w.Sandbox),
+		From: int64(w.From), To: int64(w.To), NoIds: w.NoIDs, Joined: w.Joined,
+	}
 }
 
 // All reports whether no landing may be left out.
-func (w Wanted) All() bool { return w.Host == "" && w.AllShapes() }
+func (w Wanted) All() bool { return w.Host == "" && w.AllShapes() && w.AllTimes() }
+
+// AllTimes reports whether every time is wanted.
+func (w Wanted) AllTimes() bool { return w.From == event.Unset && w.To == event.Unset }
+
+// Time reports whether a time is wanted.
+func (w Wanted) Time(t event.Time) bool { return w.Overlaps(t, t+1) }
+
+// Overlaps reports whether any of the times in [from, to) is wanted.
+func (w Wanted) Overlaps(from, to event.Time) bool {
+	return w.From < to && (w.To == event.Unset || from < w.To)
+}
+
+// OverlapsAny reports whether any of the windows, of the given length, has a wanted time.
+func (w Wanted) OverlapsAny(windows []*wire.Window, length time.Duration) bool {
+	return slices.ContainsFunc(windows, func(x *wire.Window) bool { return w.Overlaps(event.Time(x.Start), event.Time(x.Start).Add(length)) })
+}
 
 // AllShapes reports whether every tenant and sandbox is wanted.
 func (w Wanted) AllShapes() bool { return w.Tenant == "" && w.Sandbox == "" }

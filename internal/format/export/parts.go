@@ -44,6 +44,15 @@ func (b *cursor) skip() {
 	b.next++
 }
 
+// SkipUnwanted passes over the next event if it lacks the wanted shape or time, and reports whether it did.
+func (b *cursor) SkipUnwanted(wanted *entry.Wanted) bool {
+	if wanted.Shape(b.shape()) && wanted.Time(b.c.Times[b.next]) {
+		return false
+	}
+	b.skip()
+	return true
+}
+
 func (b *cursor) seq() event.Seq { return b.first + event.Seq(b.next) }
 
 func (b *cursor) shape() *event.Shape { return &b.c.Shapes[b.c.Refs[b.next]] }
@@ -85,14 +94,14 @@ func (k *cutter) cut(batches []Batch) []part {
 	f, first, bytes := &k.filter, 0, 0
 	for i := range batches {
 		b := &batches[i]
-		if !k.weigh(b.Shapes) {
+		if f.Host != "" && f.Host != b.Host || !k.weigh(b.Shapes) {
 			continue
 		}
 		for at := startOf(b.FirstSeq, b.Columns); at.More(); {
 			from := at
 			for ; at.More() && bytes < partBytes; at.skip() {
 				size, t := k.sizes[b.Refs[at.next]], b.Times[at.next]
-				ok := size > 0 && (f.To == event.Unset || f.From <= t && t < f.To)
+				ok := size > 0 && f.Time(t)
 				if k.keep = append(k.keep, ok); ok {
 					k.kept, bytes = k.kept+1, bytes+size+len(b.IDs.At(at.next))
 				}

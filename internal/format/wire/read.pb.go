@@ -42,7 +42,13 @@ type ReadRequest struct {
 	NoIds bool `protobuf:"varint,9,opt,name=no_ids,json=noIds,proto3" json:"no_ids,omitempty"`
 	// Answer with one frame, from cursor to until or as far as a frame goes, and then take another such
 	// request. A reader that is far behind asks several replicas for pieces at once.
-	Piece         bool `protobuf:"varint,20,opt,name=piece,proto3" json:"piece,omitempty"`
+	Piece bool `protobuf:"varint,20,opt,name=piece,proto3" json:"piece,omitempty"`
+	// Batches with no time in [from, to) may be left out likewise. The stream ends once the watermark reaches to.
+	From int64 `protobuf:"fixed64,21,opt,name=from,proto3" json:"from,omitempty"`
+	To   int64 `protobuf:"fixed64,22,opt,name=to,proto3" json:"to,omitempty"`
+	// Within a frame, only each producer's events need be in order. Packed history then comes in large
+	// landings, which lack their sums and bounds.
+	Joined        bool `protobuf:"varint,23,opt,name=joined,proto3" json:"joined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,6 +153,27 @@ func (x *ReadRequest) GetPiece() bool {
 	return false
 }
 
+func (x *ReadRequest) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetTo() int64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetJoined() bool {
+	if x != nil {
+		return x.Joined
+	}
+	return false
+}
+
 // ReadFrame comes at least every 200 ms, with no entries if there are none. A replica that
 // has lost touch with its cell ends the stream with the error unavailable.
 type ReadFrame struct {
@@ -167,8 +194,10 @@ type ReadFrame struct {
 	WindowSeconds uint32   `protobuf:"varint,10,opt,name=window_seconds,json=windowSeconds,proto3" json:"window_seconds,omitempty"`
 	Replicas      []string `protobuf:"bytes,11,rep,name=replicas,proto3" json:"replicas,omitempty"` // in the first frame, and whenever they change
 	// The entries before this index could be sent now. A stream counts none beyond its own end.
-	EndIndex      uint64 `protobuf:"varint,20,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
-	Early         *Early `protobuf:"bytes,21,opt,name=early,proto3" json:"early,omitempty"` // as of next_index
+	EndIndex uint64 `protobuf:"varint,20,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
+	Early    *Early `protobuf:"bytes,21,opt,name=early,proto3" json:"early,omitempty"` // as of next_index
+	// For a joined request: what follows is packed, and is quickest to take from this replica alone.
+	Packed        bool `protobuf:"varint,22,opt,name=packed,proto3" json:"packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +323,13 @@ func (x *ReadFrame) GetEarly() *Early {
 	return nil
 }
 
+func (x *ReadFrame) GetPacked() bool {
+	if x != nil {
+		return x.Packed
+	}
+	return false
+}
+
 // Early says which tenants are final in windows that are not sealed, after the entry at index.
 type Early struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -375,7 +411,7 @@ func (x *Early) GetLosses() []*Loss {
 type Logged struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Entry []byte                 `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"` // an Entry that is not void
+	Entry []byte                 `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"` // an Entry that is not void, or a stand-in for the entries up to index that have nothing wanted
 	// Of the events in this copy of the entry, so many lie before the cursor and so many after until.
 	Skip   uint32 `protobuf:"varint,3,opt,name=skip,proto3" json:"skip,omitempty"`
 	Beyond uint32 `protobuf:"varint,4,opt,name=beyond,proto3" json:"beyond,omitempty"`
@@ -455,7 +491,7 @@ var File_read_proto protoreflect.FileDescriptor
 const file_read_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"read.proto\x12\bplimsoll\x1a\ventry.proto\"\xfa\x01\n" +
+	"read.proto\x12\bplimsoll\x1a\ventry.proto\"\xb6\x02\n" +
 	"\vReadRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
@@ -466,7 +502,10 @@ const file_read_proto_rawDesc = "" +
 	"\x06tenant\x18\a \x01(\fR\x06tenant\x12\x18\n" +
 	"\asandbox\x18\b \x01(\fR\asandbox\x12\x15\n" +
 	"\x06no_ids\x18\t \x01(\bR\x05noIds\x12\x14\n" +
-	"\x05piece\x18\x14 \x01(\bR\x05piece\"\xa1\x03\n" +
+	"\x05piece\x18\x14 \x01(\bR\x05piece\x12\x12\n" +
+	"\x04from\x18\x15 \x01(\x10R\x04from\x12\x0e\n" +
+	"\x02to\x18\x16 \x01(\x10R\x02to\x12\x16\n" +
+	"\x06joined\x18\x17 \x01(\bR\x06joined\"\xb9\x03\n" +
 	"\tReadFrame\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12*\n" +
@@ -484,7 +523,8 @@ const file_read_proto_rawDesc = "" +
 	" \x01(\rR\rwindowSeconds\x12\x1a\n" +
 	"\breplicas\x18\v \x03(\tR\breplicas\x12\x1b\n" +
 	"\tend_index\x18\x14 \x01(\x04R\bendIndex\x12%\n" +
-	"\x05early\x18\x15 \x01(\v2\x0f.plimsoll.EarlyR\x05early\"\x90\x02\n" +
+	"\x05early\x18\x15 \x01(\v2\x0f.plimsoll.EarlyR\x05early\x12\x16\n" +
+	"\x06packed\x18\x16 \x01(\bR\x06packed\"\x90\x02\n" +
 	"\x05Early\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bfrontier\x18\x02 \x01(\x10R\bfrontier\x12C\n" +

@@ -1,11 +1,13 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"net/http"
-	"net/url"
-	"strconv"
 	"time"
+
+	"github.com/klauspost/compress/gzhttp"
+	"github.com/klauspost/compress/gzip"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
@@ -30,20 +32,23 @@ const (
 
 type server struct {
 	src          Source
-	pages        slots
-	streams      chan struct{} // a slot for each stream of all hosts
-	searches     chan struct{} // for each stream of one host
+	pages, scans slots         // the busy slots of scans are the turns that their streams take too
+	streams      chan struct{} // a slot for each stream that is not a search
+	searches     chan struct{} // for each that selects events or begins in packed entries, unless it is a biller's
 	pieceReaders chan struct{}
 	pagers       pagers
 }
 
-// Mount adds GET /v1/events, GET /v1/windows/{start} and the read service.
+// Mount adds GET /v1/events, the windows and the read service.
 func Mount(mux *http.ServeMux, src Source) {
 	s := &server{
-		src: src, pages: newSlots(), streams: make(chan struct{}, maxStreams), searches: make(chan struct{}, maxSearches),
+		src: src, pages: newSlots(maxBusyPages, slotPatience), scans: newSlots(scanTurns, scanPatience),
+		streams: make(chan struct{}, maxStreams), searches: make(chan struct{}, maxSearches),
 		pieceReaders: make(chan struct{}, maxPieceReaders),
 	}
-	mux.HandleFunc("GET /v1/events", link.Require(s.events, link.Reader, link.Operator))
+	compress, _ := gzhttp.NewWrapper(gzhttp.CompressionLevel(gzip.BestSpeed), gzhttp.EnableZstd(false)) // fails only on bad options
+	mux.HandleFunc("GET /v1/events", compress(link.Require(s.events, link.Reader, link.Operator)))
+	mux.HandleFunc("GET /v1/windows", compress(link.Require(s.windows, link.Reader, link.Operator)))
 	mux.HandleFunc("GET /v1/windows/{start}", link.Require(s.window, link.Reader, link.Operator))
 	link.Handle(mux, wire.ReadService, s.stream, link.Reader, link.Operator, link.Host)
 }
@@ -70,21 +75,31 @@ func (s *server) events(w http.ResponseWriter, r *http.Request) {
 
 func (s *server) servePage(w http.ResponseWriter, r *http.Request) error {
 	ctx, query := r.Context(), r.URL.Query()
-	limit, wait, err := parseQuery(query)
-	if err != nil {
+	if err := checkNames(query, "cursor", "until", "limit", "wait", "host", "tenant", "sandbox", "from", "to"); err != nil {
+		return err
+	}
+	limit, badLimit := parseLimit(query)
+	wait, badWait := parseWait(query)
+	wanted, badFilter := parseFilter(query)
+	if err := cmp.Or(badLimit, badWait, badFilter); err != nil {
 		return err
 	}
 	walk, err := newWalk(ctx, s.src, query.Get("cursor"), query.Get("until"))
 	if err != nil {
 		return err
 	}
-	if err := awaitNews(ctx, walk, wait); err != nil {
-		return err
+	walk.wanted = wanted
+	slots := s.scans
+	if !walk.scanning() {
+		slots = s.pages
+		if err := awaitNews(ctx, walk, wait); err != nil {
+			return err
+		}
 	}
-	if s.pages.crowded() { // any number may wait, so they hold no entries meanwhile
+	if slots.crowded() { // any number may wait, so they hold no entries meanwhile
 		walk.ahead, walk.entry = nil, entry.Entry{}
 	}
-	turn, err := s.pages.take()
+	turn, err := slots.take(ctx)
 	if err != nil {
 		return err
 	}
@@ -92,27 +107,7 @@ func (s *server) servePage(w http.ResponseWriter, r *http.Request) error {
 	// A client that has stopped reading must not keep its slot.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(pageTimeout))
 	w.Header().Set("Content-Type", "application/json")
-	return s.pagers.serve(ctx, w, turn, walk, limit)
-}
-
-func parseQuery(query url.Values) (limit int, wait time.Duration, err error) {
-	for name := range query {
-		if name != "cursor" && name != "until" && name != "limit" && name != "wait" {
-			return 0, 0, cell.Errorf(cell.Invalid, "unknown parameter %.80q: use cursor, until, limit or wait", name)
-		}
-	}
-	limit = defaultLimit
-	if text := query.Get("limit"); text != "" {
-		if limit, err = strconv.Atoi(text); err != nil || limit < 1 {
-			return 0, 0, cell.Errorf(cell.Invalid, "limit %.80q must be a whole number from 1", text)
-		}
-	}
-	if text := query.Get("wait"); text != "" {
-		if wait, err = time.ParseDuration(text); err != nil || wait < 0 {
-			return 0, 0, cell.Errorf(cell.Invalid, "wait %.80q must be a duration such as 30s", text)
-		}
-	}
-	return min(limit, maxLimit), min(wait, maxWait), nil
+	return s.pagers.serve(ctx, w, turn, walk, min(limit, maxLimit))
 }
 
 // awaitNews passes entries that tell a reader nothing, until one does or the wait is over.

@@ -19,6 +19,7 @@ const (
 	// A long page goes out in chunks, so the client reads one while the next is made.
 	pageChunkBytes = 512 << 10
 	maxIdlePagers  = 4
+	maxPageTime    = time.Second
 )
 
 // pager writes replies to GET /v1/events. Between two it keeps its place, so a client that pages
@@ -42,6 +43,7 @@ type pager struct {
 	gone    bool // the client takes no more
 	notices []cell.Notice
 	askedAt time.Time // who is final
+	endBy   time.Time // if the page is of a scan, and others wait
 }
 
 // query is what decides the events of a page.
@@ -124,7 +126,7 @@ func (p *pager) forget() { p.json.Start(event.Producer{}, 0, new(event.Columns))
 // meets it.
 func (p *pager) send(ctx context.Context, out http.ResponseWriter, t *turn) error {
 	p.out.Reset(out)
-	p.turn = t
+	p.turn, p.endBy = t, time.Now().Add(heartbeat)
 	defer func() {
 		if t.yielded { // the turn finishes the write, while the pager serves others
 			t.out, p.out = p.out, new(export.Relay)
@@ -194,7 +196,7 @@ func (p *pager) fill(ctx context.Context) error {
 
 // fillApplied takes the entries that the walk can give now, and reports whether more are wanted.
 func (p *pager) fillApplied() (room bool, err error) {
-	for w := p.walk; err == nil && !p.full() && !w.done() && w.bytes < maxScanBytes; {
+	for w := p.walk; err == nil && !p.full() && !w.done() && w.bytes < maxScanBytes && !p.overdue(); {
 		var s span
 		var ok bool
 		if s, ok, err = w.peek(); !ok {
@@ -206,6 +208,17 @@ func (p *pager) fillApplied() (room bool, err error) {
 	return false, err
 }
 
+// overdue reports whether a scan that has got somewhere should give its turn to another. Any search
+// ends its page after a while, so that its client sees progress.
+func (p *pager) overdue() bool {
+	w := p.walk
+	if w.detached || len(w.ahead) > 0 || w.bytes == 0 || w.wanted.All() && p.events == 0 || !w.scanning() {
+		return false
+	}
+	late := time.Since(p.endBy)
+	return late > 0 && p.turn.crowded() || late > maxPageTime
+}
+
 func (p *pager) full() bool {
 	return p.events == p.limit || p.sent+len(p.chunk) >= maxPageBytes || len(p.notices) >= maxPageNotices || p.gone ||
 		p.walk.detached && len(p.chunk) >= pageChunkBytes
@@ -213,9 +226,14 @@ func (p *pager) full() bool {
 
 // take adds as much of s as fits and can be decoded, and shortens s to that.
 func (p *pager) take(s *span) (err error) {
-	reached := s.from
+	reached, filter := s.from, &p.walk.wanted
+	all := filter.All()
 	for run := range s.Runs(s.from, s.to) {
 		wanted := run.To - run.From
+		if !all && (len(run.Block) == 0 || filter.Host != "" && filter.Host != string(run.Host)) {
+			reached += uint32(wanted)
+			continue
+		}
 		if run.To = int(run.Count); !p.json.More() {
 			if err = run.Decode(&p.columns); err != nil {
 				p.forget()
@@ -225,6 +243,10 @@ func (p *pager) take(s *span) (err error) {
 			p.json.Start(run.Producer(), run.Seq(), &p.columns)
 		}
 		for ; wanted > 0 && !p.full(); wanted-- {
+			reached++
+			if !all && p.json.SkipUnwanted(filter) {
+				continue
+			}
 			if len(p.chunk) >= pageChunkBytes {
 				p.flush()
 			}
@@ -233,15 +255,14 @@ func (p *pager) take(s *span) (err error) {
 			}
 			p.chunk = p.json.Append(p.chunk)
 			p.events++
-			reached++
 		}
 		if p.full() {
 			break
 		}
 	}
 	s.to, s.whole = reached, s.whole && reached == s.to
-	if s.whole {
-		p.notices = s.AppendNotices(p.notices)
+	if s.whole && len(s.Notices) > 0 {
+		p.notices = slices.DeleteFunc(s.AppendNotices(p.notices), func(n cell.Notice) bool { return filter.Host != "" && n.Host != filter.Host })
 	}
 	return err
 }

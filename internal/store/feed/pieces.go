@@ -2,7 +2,6 @@ package feed
 
 import (
 	"context"
-	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
@@ -62,9 +61,7 @@ func (s *server) piece(ctx context.Context, request *wire.ReadRequest, peer link
 	}
 	w.wanted = entry.WantedBy(request)
 	w.readBytes = maxReadBytes
-	began := time.Now()
-	stream := Stream{walk: w}
-	frame, err := stream.Next(func() bool { return time.Since(began) > heartbeat })
+	frame, err := s.nextFrame(ctx, &Stream{walk: w}, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -29,8 +29,19 @@ type Source interface {
 	// OpenWindow returns what has landed so far in a window, which is nil if nothing has, and
 	// the declared losses that may overlap it. open is false if an applied entry has sealed it.
 	OpenWindow(start event.Time) (w *wire.Window, losses []*wire.Loss, open bool)
+	// Unsealed returns up to limit of the unsealed windows that start in [from, to) and have events.
+	Unsealed(from, to event.Time, limit int) (Unsealed, error)
+	History() History
 	// Early is ledger.Ledger.Early on the applied entries, which may be more than Applied has said.
 	Early(start event.Time) *wire.Early
+}
+
+// Unsealed is what the ledger has after the entry at Index, which may be more than Applied has said.
+type Unsealed struct {
+	Index     uint64
+	Watermark event.Time
+	Windows   []*wire.Window
+	Losses    []*wire.Loss
 }
 
 // Record is one Raft entry.

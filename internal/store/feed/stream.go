@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// Streams of one host have their own limit, so that hosts searching for forks cannot shut out billing.
-	maxStreams, maxSearches = 64, 16
+	// Searches have their own limit, so that they cannot shut out billing.
+	maxStreams, maxSearches = 64, 256
 	// A frame closes at any of these, or when it has taken a heartbeat to make. A decoded batch
 	// takes about 2 KiB however small it is, and a reader holds several frames of each cell.
 	frameBytes, frameEvents, frameBatches = 1 << 20, 1 << 18, 1 << 10
@@ -115,15 +115,20 @@ func enter(slots chan struct{}) (leave func(), err error) {
 	}
 }
 
+func (s *server) slotsFor(request *wire.ReadRequest) chan struct{} {
+	at, _ := cell.ParseCursor(request.Cursor) // Open refuses a bad one
+	wanted := entry.WantedBy(request)
+	if !wanted.NoIDs && (!wanted.All() || s.src.History().packed(max(at.Index, s.src.FirstIndex()))) {
+		return s.searches
+	}
+	return s.streams
+}
+
 func (s *server) produce(ctx context.Context, request *wire.ReadRequest, peer link.Peer, frames chan<- *wire.ReadFrame) error {
 	if err := permit(request, peer); err != nil {
 		return err
 	}
-	slots := s.streams
-	if request.Host != "" {
-		slots = s.searches
-	}
-	leave, err := enter(slots)
+	leave, err := enter(s.slotsFor(request))
 	if err != nil {
 		return err
 	}
@@ -149,8 +154,7 @@ func (s *server) produce(ctx context.Context, request *wire.ReadRequest, peer li
 				return err
 			}
 		}
-		began := time.Now()
-		frame, err := stream.Next(func() bool { return time.Since(began) > heartbeat })
+		frame, err := s.nextFrame(ctx, stream, func(standing *wire.ReadFrame) { frames <- standing })
 		if err != nil {
 			return err
 		}
@@ -220,7 +224,7 @@ func Open(ctx context.Context, src Source, request *wire.ReadRequest) (*Stream, 
 func (st *Stream) Next(overdue func() bool) (*wire.ReadFrame, error) {
 	w, frame := st.walk, new(wire.ReadFrame)
 	var toCut []*wire.Logged
-	for bytes, events, batches := 0, uint32(0), 0; bytes < frameBytes && events < frameEvents && batches < frameBatches; {
+	for bytes, events, batches := 0, uint32(0), 0; w.midJoin() || bytes < frameBytes && events < frameEvents && batches < frameBatches; {
 		s, ok, err := w.peek()
 		if err != nil {
 			return nil, err
@@ -252,13 +256,14 @@ func (st *Stream) Next(overdue func() bool) (*wire.ReadFrame, error) {
 		st.members, frame.Replicas = id.Replicas, id.Replicas
 	}
 	frame.Early = w.takeEarly()
+	frame.Packed = w.wanted.Joined && w.src.History().packed(w.at.Index)
 	return frame, stamp(frame, w)
 }
 
 // selection returns what a reader wants of s, which is nil if that is nothing.
 func selection(s span, host string) (*wire.Logged, error) {
 	if host == "" {
-		if s.from == s.to && (!s.whole || len(s.Notices)+len(s.Sealed)+len(s.Losses) == 0) {
+		if s.from == s.to && (!s.whole || len(s.Notices)+len(s.Sealed)+len(s.Losses)+len(s.LeftOut) == 0) {
 			return nil, nil
 		}
 		return &wire.Logged{Index: s.Index, Entry: s.Data, Skip: s.from, Beyond: s.Events - s.to, Partial: !s.whole}, nil

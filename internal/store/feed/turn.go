@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"context"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -13,15 +14,17 @@ const (
 	// where it is. It then needs only a draining slot, for the two chunks that it has made.
 	maxDrainingPages = 256
 	slowAfter        = 100 * time.Millisecond
+	slotPatience     = 2 * time.Second
 )
 
 // slots bound the memory that pages take.
 type slots struct {
 	busy, draining chan struct{}
+	patience       time.Duration // how long a request waits for its turn
 }
 
-func newSlots() slots {
-	return slots{make(chan struct{}, maxBusyPages), make(chan struct{}, maxDrainingPages)}
+func newSlots(busy int, patience time.Duration) slots {
+	return slots{make(chan struct{}, busy), make(chan struct{}, maxDrainingPages), patience}
 }
 
 func (s slots) crowded() bool { return len(s.busy) == cap(s.busy) }
@@ -34,16 +37,14 @@ type turn struct {
 	rest    []byte        // and what follows that
 }
 
-// slotPatience is how long a request waits for its turn.
-const slotPatience = 2 * time.Second
-
-func (s slots) take() (*turn, error) {
+func (s slots) take(ctx context.Context) (*turn, error) {
 	select {
 	case s.busy <- struct{}{}:
 		return &turn{slots: s}, nil
-	case <-time.After(slotPatience):
-		return nil, cell.Errorf(cell.Unavailable, "this replica is already sending %d pages", maxBusyPages)
+	case <-time.After(s.patience):
+	case <-ctx.Done():
 	}
+	return nil, cell.Errorf(cell.Unavailable, "this replica is already sending %d pages", cap(s.busy))
 }
 
 // await waits for the write under way. It returns false if the page must yield instead.

@@ -39,8 +39,10 @@ type walk struct {
 	frontierRose bool        // an entry has raised it since the walk last asked who is final
 	early        *wire.Early // the answer, until the walk has reached it
 
-	ahead     []Record // from at.Index
+	ahead     []Record // from at.Index; a stand-in has the index of the last entry that it stands for
 	detached  bool     // no request is under way, so the walk ends with those
+	readUntil uint64   // the History has no short cut before this entry
+	joined    bool     // ahead is a joined run
 	readBytes int
 	wanted    entry.Wanted
 	readers   int    // how many reads may overlap, if more than one
@@ -107,7 +109,9 @@ func barrier(ctx context.Context, src Source, timeout time.Duration) (uint64, er
 	return index, err
 }
 
-func (w *walk) done() bool { return !w.until.IsZero() && w.at.Compare(w.until) >= 0 }
+func (w *walk) done() bool {
+	return !w.until.IsZero() && w.at.Compare(w.until) >= 0 || w.wanted.To != event.Unset && w.watermark >= w.wanted.To
+}
 
 // peek returns the span at the cursor, or false at the end of the walk or of the applied log.
 // The span is valid until the next peek, and its Data for ever.
@@ -126,7 +130,7 @@ func (w *walk) peek() (span, bool, error) {
 		case w.at.Offset > 0 && (!live || w.at.Offset > w.entry.Events):
 			return span{}, false, cell.Errorf(cell.BadCursor, "the cursor is no position in the cell's log")
 		case !live:
-			w.ahead, w.at.Index = w.ahead[1:], w.at.Index+1
+			w.ahead, w.at.Index = w.ahead[1:], record.Index+1
 			continue
 		}
 		s := span{record.Index, record.Data, &w.entry, w.at.Offset, w.entry.Events, true}
@@ -163,10 +167,13 @@ func (w *walk) fill() (err error) {
 	if w.at.Index >= hi {
 		return nil
 	}
-	if w.ahead, err = w.readAhead(hi); err != nil {
-		return err
+	w.joined = false
+	if hi = w.shortCut(hi); len(w.ahead) == 0 {
+		if w.ahead, err = w.readAhead(hi); err != nil {
+			return err
+		}
+		w.readBytes = min(2*w.readBytes, maxReadBytes)
 	}
-	w.readBytes = min(2*w.readBytes, maxReadBytes)
 	// Asked after the read, so that no entry of a new life gets a cursor of the old one.
 	id, err := w.src.Identity()
 	if err == nil && (id.Cell != w.id.Cell || id.Life != w.id.Life) {
@@ -215,6 +222,10 @@ func (w *walk) position() (cell.Cursor, event.Time, error) {
 		return w.at, w.watermark, nil
 	}
 	var e entry.Entry
+	if s, ok := w.src.History().stride(w.at.Index); ok && s.First == w.at.Index && e.Parse(s.Data) == nil {
+		w.watermark, w.known = event.Time(e.WatermarkBefore), true
+		return w.at, w.watermark, nil
+	}
 	_, found, err := seek(w.src, w.at.Index, w.src.Applied()+1, &e)
 	w.watermark = event.Time(e.WatermarkBefore)
 	for i := w.at.Index; err == nil && !found && i > w.src.FirstIndex(); i-- {
@@ -266,10 +277,10 @@ func parse(r Record, e *entry.Entry) (live bool, err error) {
 	return e.Term == r.Term, nil
 }
 
-// seek parses into e the first live entry from lo up to hi, and returns its index.
+// seek parses into e the first live entry from lo up to hi, and returns its index. It may lack its events.
 func seek(src Source, lo, hi uint64, e *entry.Entry) (index uint64, found bool, err error) {
 	for ; lo < hi; lo++ {
-		records, err := read(src, lo, lo+1, 1, entry.Wanted{})
+		records, err := read(src, lo, lo+1, 1, entry.NoEvents)
 		if err != nil {
 			return 0, false, err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
@@ -44,42 +45,55 @@ func Window(ctx context.Context, src Source, start event.Time, allowResealed boo
 		return entry.Describe(w, id.Window, losses, id.Cursor(max(src.Applied(), w.FirstIndex)+1)), nil
 	}
 
-	m, err := sealed(ctx, src, id, start)
+	var e entry.Entry
+	_, index, err := sealing(ctx, src, start, id.Window, &e)
+	if err != nil {
+		return cell.Manifest{}, err
+	}
+	m := e.Manifest(start, id.Window, id.Cursor(index+1))
 	if m.Resealed && !allowResealed {
 		return cell.Manifest{}, cell.Errorf(cell.Resealed, "the window at %s was sealed again after a recovery of the cell, and its first manifest is gone: "+
 			"if you have closed the window, keep what you closed; if not, ask with resealed=true", start)
 	}
-	return m, err
+	return m, nil
 }
 
-// sealed finds the entry that sealed a window: the first whose watermark reaches its end.
-func sealed(ctx context.Context, src Source, id Identity, start event.Time) (cell.Manifest, error) {
+// sealing finds the entry that sealed a window, which is the first whose watermark reaches its end.
+// It leaves in e that entry, or a stand-in for the entries from first to it.
+func sealing(ctx context.Context, src Source, start event.Time, length time.Duration, e *entry.Entry) (first, index uint64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
-	var e entry.Entry
-	end, passed := start.Add(id.Window), false
+	end, passed := start.Add(length), false
 	for lo := src.FirstIndex(); ; {
 		top := src.Applied() + 1
 		for hi := top; lo < hi; {
-			mid := lo + (hi-lo)/2
-			index, found, err := seek(src, mid, hi, &e)
+			first, index, found, err := glance(src, lo+(hi-lo)/2, hi, e)
 			switch {
 			case err != nil:
-				return cell.Manifest{}, err
+				return 0, 0, err
 			case !found || event.Time(e.WatermarkBefore) >= end:
-				hi, passed = mid, passed || found
+				hi, passed = first, passed || found
 			case event.Time(e.Watermark) < end:
 				lo = index + 1
 			default:
-				return e.Manifest(start, id.Window, id.Cursor(index+1)), nil
+				return max(first, src.FirstIndex()), index, nil
 			}
 		}
 		if passed {
-			return cell.Manifest{}, cell.Errorf(cell.CursorExpired, "the window at %s is sealed and no longer retained", start)
+			return 0, 0, cell.Errorf(cell.CursorExpired, "the window at %s is sealed and no longer retained", start)
 		}
-		// OpenWindow can know of an entry a moment before Applied does.
+		// The ledger can know of an entry a moment before Applied does.
 		if err := src.WaitApplied(ctx, top); err != nil {
-			return cell.Manifest{}, cell.Errorf(cell.Unavailable, "this replica has not applied the entry that seals the window: %v", err)
+			return 0, 0, cell.Errorf(cell.Unavailable, "this replica has not applied the entry that seals the window: %v", err)
 		}
 	}
+}
+
+// glance is seek, except that it opens no segment that has a catalog. e then stands for the entries from first to index.
+func glance(src Source, lo, hi uint64, e *entry.Entry) (first, index uint64, found bool, err error) {
+	if s, ok := src.History().stride(lo); ok && e.Parse(s.Data) == nil {
+		return s.First, s.Last, true, nil
+	}
+	index, found, err = seek(src, lo, hi, e)
+	return lo, index, found, err
 }

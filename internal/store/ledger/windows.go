@@ -49,6 +49,15 @@ func (l *Ledger) Open(start, end event.Time) (Window, []*wire.Loss) {
 	return w, l.lossesIn(start, end)
 }
 
+// Unsealed returns up to limit of the unsealed windows with events that start in [from, to), and the losses that may overlap them.
+func (l *Ledger) Unsealed(from, to event.Time, limit int) (windows []*wire.Window, losses []*wire.Loss) {
+	at, _ := search(l.open, from)
+	for ; at < len(l.open) && l.open[at].Start < to && len(windows) < limit; at++ {
+		windows = append(windows, l.open[at].Wire())
+	}
+	return windows, l.lossesIn(from, event.MaxTime)
+}
+
 // OpenWindows is the number of unsealed windows that have events.
 func (l *Ledger) OpenWindows() int { return len(l.open) }
 

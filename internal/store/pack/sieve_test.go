@@ -30,7 +30,7 @@ func wantedLandings(data []byte, wanted func(*event.Shape) bool) (found map[uint
 	return found, events
 }
 
-const sieveWindow = 50 * time.Millisecond
+const sieveWindow = time.Second // as in liveTraffic
 
 // tallies counts an entry's events by window, with those that were left out.
 func tallies(data []byte) map[event.Time]event.Tally {

@@ -13,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/ledger"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/traffic"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
@@ -45,6 +46,7 @@ func liveTraffic(hosts int, rate float64, size int) (entries []seglog.Entry, eve
 	for turns := int(batchEvery / entryEvery); size > 0; {
 		now = now.Add(entryEvery)
 		m := &wire.Entry{Version: wire.EntryVersion, Term: 1, CellClock: int64(now), WatermarkBefore: int64(now) - 354e3, Watermark: int64(now) - 350e3}
+		var added []ledger.Window
 		for i := len(entries) % turns; i < hosts; i += turns {
 			h := &all[i]
 			for b.Reset(); h.due < now; h.due += event.Time(rng.ExpFloat64() * h.gap) {
@@ -53,10 +55,15 @@ func liveTraffic(hosts int, rate float64, size int) (entries []seglog.Entry, eve
 				b.Add(&e)
 			}
 			if events += b.Len(); b.Len() > 0 {
+				for start, t := range b.Tallies(event.Producer{Host: h.host, Epoch: 1}.DigestKey(), h.seq+1, time.Second) {
+					added = ledger.Merge(added, ledger.Window{Start: start, Tally: t})
+				}
 				m.Batches = append(m.Batches, h.land(&b.Columns, now-250e3-event.Time(rng.IntN(4000))))
 			}
 		}
-		m.Added = []*wire.Window{{Start: int64(now.Window(time.Second)), Events: uint64(len(m.Batches)), Digest: rng.Uint64()}}
+		for _, w := range added {
+			m.Added = append(m.Added, w.Wire())
+		}
 		entries = append(entries, seglog.Entry{Index: uint64(len(entries) + 1), Term: 1, Data: testkit.Must(proto.Marshal(m))})
 		size -= len(entries[len(entries)-1].Data)
 	}

@@ -5,23 +5,24 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
-	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 )
 
 // segment is an open packed segment. A producer's blocks are decoded when an entry first needs them.
 type segment struct {
-	entries  []outline
-	landings []landing
+	entries   []outline
+	landings  []landing
+	producers []*producer
+
+	mu       sync.Mutex
+	searches map[entry.Wanted][]bool // see candidates
 }
 
 // outline is an entry without its landings.
@@ -45,6 +46,7 @@ type landing struct {
 }
 
 type producer struct {
+	number   int
 	host     []byte
 	epoch    uint64
 	blocks   [][]byte
@@ -73,13 +75,13 @@ func Unpack(data []byte) (seglog.Unpacked, error) {
 	}
 	var producers []*producer
 	for n := in.Uint(); n > 0 && !in.Bad(); n-- {
-		p := &producer{host: in.Sized(), epoch: in.Uint()}
+		p := &producer{number: len(producers), host: in.Sized(), epoch: in.Uint()}
 		for blocks := in.Uint(); blocks > 0 && !in.Bad(); blocks-- {
 			p.blocks = append(p.blocks, in.Sized())
 		}
 		producers = append(producers, p)
 	}
-	s := &segment{landings: make([]landing, 0, min(len(bones.counts[0]), maxEvents))}
+	s := &segment{producers: producers, landings: make([]landing, 0, min(len(bones.counts[0]), maxEvents))}
 	if in.Bad() || !s.read(&bones, producers) {
 		return nil, errMalformed
 	}
@@ -168,64 +170,46 @@ func (s *segment) sum(p *producer) {
 	}
 }
 
-// Sieve spares the work of rebuilding the landings that are not wanted. In their place come
-// landings with nothing but a count, so every event keeps its offset. Those of other hosts are not even
-// decoded. The rest are tallied by window in the entry's left_out, so a reader can still check a manifest.
-func Sieve(wanted entry.Wanted, window time.Duration) seglog.Sieve {
-	return func(u seglog.Unpacked, i int) (uint8, []byte, error) { return u.(*segment).entry(i, wanted, window) }
+func (s *segment) decodeOnce(p *producer) error {
+	p.decoded.Do(func() { p.err = s.decode(p) })
+	return p.err
 }
 
 // Entry implements seglog.Unpacked.
-func (s *segment) Entry(i int) (kind uint8, data []byte, err error) {
-	return s.entry(i, entry.Wanted{}, 0)
-}
+func (s *segment) Entry(i int) (kind uint8, data []byte, err error) { return s.rebuild(i, true) }
 
-func (s *segment) entry(i int, wanted entry.Wanted, window time.Duration) (kind uint8, data []byte, err error) {
+func (s *segment) rebuild(i int, withIDs bool) (kind uint8, data []byte, err error) {
 	if i < 0 || i >= len(s.entries) {
 		return 0, nil, errMalformed
 	}
 	e, w := &s.entries[i], writers.Get().(*writer)
 	defer writers.Put(w)
-	w.landings, w.leftOut = w.landings[:0], nil
-	var skipped uint32
+	w.landings = w.landings[:0]
 	for j := e.from; j < e.to; j++ {
-		l := &s.landings[j]
-		p := l.producer
-		if wanted.Host != "" && wanted.Host != string(p.host) {
-			skipped += l.count
-			continue
+		if err := s.add(w, &s.landings[j], withIDs); err != nil {
+			return 0, nil, err
 		}
-		if l.count > 0 {
-			if p.decoded.Do(func() { p.err = s.decode(p) }); p.err != nil {
-				return 0, nil, p.err
-			}
-		}
-		if !wanted.AllShapes() && !l.has(wanted.Shape) {
-			w.tally(l, window)
-			skipped += l.count
-			continue
-		}
-		if l.count > 0 && !wanted.NoIDs {
-			p.summed.Do(func() { s.sum(p) })
-		}
-		w.skip(skipped)
-		w.add(l, !wanted.NoIDs)
-		skipped = 0
 	}
-	if w.skip(skipped); w.leftOut != nil {
-		w.landings, err = proto.MarshalOptions{}.MarshalAppend(w.landings, &wire.Entry{LeftOut: w.leftOut})
-	}
-	return e.kind, slices.Concat(e.before, w.landings, e.after), err
+	return e.kind, slices.Concat(e.before, w.landings, e.after), nil
 }
 
-func (l *landing) has(wanted func(*event.Shape) bool) bool {
-	return l.count > 0 && slices.ContainsFunc(l.columns.Refs[l.row:][:l.count], func(ref uint16) bool { return wanted(&l.columns.Shapes[ref]) })
+// add has w append a landing, once its producer is ready for that.
+func (s *segment) add(w *writer, l *landing, withIDs bool) error {
+	if p := l.producer; l.count > 0 {
+		if err := s.decodeOnce(p); err != nil {
+			return err
+		}
+		if withIDs {
+			p.summed.Do(func() { s.sum(p) })
+		}
+	}
+	w.add(l, withIDs)
+	return nil
 }
 
 // writer is the memory for rebuilding landings.
 type writer struct {
 	landings, fields, block []byte
-	leftOut                 []*wire.Window
 	small                   event.Columns
 	refs                    [event.MaxColumnEvents]uint16 // from a large block's shapes to small's, plus 1
 }
@@ -248,32 +232,6 @@ func (w *writer) add(l *landing, withIDs bool) {
 func (w *writer) append(l *entry.Landing) {
 	w.fields = l.Append(w.fields[:0])
 	w.landings = varint.AppendSized(protowire.AppendTag(w.landings, batchesField, protowire.BytesType), w.fields)
-}
-
-// skip appends landings that stand for so many events.
-func (w *writer) skip(events uint32) {
-	for events > 0 {
-		count := min(events, event.MaxColumnEvents)
-		w.append(&entry.Landing{Count: count})
-		events -= count
-	}
-}
-
-// tally adds a landing's events to those left out.
-func (w *writer) tally(l *landing, window time.Duration) {
-	if l.count == 0 {
-		return
-	}
-	w.small.Moves = l.appendMoves(w.small.Moves[:0])
-	events := event.Columns{Times: l.columns.Times[l.row:][:l.count], Moves: w.small.Moves}
-	for start, t := range events.Tallies(l.producer.key, l.first, window) {
-		at := slices.IndexFunc(w.leftOut, func(w *wire.Window) bool { return w.Start == int64(start) })
-		if at < 0 {
-			at, w.leftOut = len(w.leftOut), append(w.leftOut, &wire.Window{Start: int64(start)})
-		}
-		sum := w.leftOut[at]
-		sum.Events, sum.Moved, sum.Digest = sum.Events+t.Events, sum.Moved+t.Moved, sum.Digest+uint64(t.Digest)
-	}
 }
 
 // appendMoves appends a landing's moves, indexed from its first event.

@@ -34,24 +34,25 @@ const (
 // and off the loop, since it changes no entry.
 func (r *Replica) packSegments() {
 	var packer pack.Packer
+	var burstAt time.Time
 	size, caughtUp := r.Log().Bytes(), time.Now()
 	for pause, looks := packEvery, 1; ; {
 		for range looks {
-			select {
-			case <-r.stopped:
+			if r.sleep(pause/time.Duration(looks)) != nil {
 				return
-			case <-time.After(pause / time.Duration(looks)):
 			}
 			r.Log().Uncache()
 		}
 		before := size
 		if size, looks = r.Log().Bytes(), 1; size-before > burstBytes && time.Since(caughtUp) < packPatience {
-			pause, looks = packEvery, burstUncaches
+			pause, looks, burstAt = packEvery, burstUncaches, time.Now()
+			r.final.Store(0)
 			continue
 		}
 		v := r.current.Load()
 		had := min(v.Shared, r.laggards.had(time.Now()))
-		more, err := packer.Step(r.Log(), min(v.Stored, packable(r.Log().Segments(), had, min(maxSpared, v.Space/sparedShare))))
+		through := min(v.Stored, packable(r.Log().Segments(), had, min(maxSpared, v.Space/sparedShare)))
+		more, err := packer.Step(r.Log(), through)
 		if damage, ok := errors.AsType[*seglog.DamageError](err); ok {
 			r.Do(func(clock.Now) { r.core.Damaged(damage) })
 		} else if err != nil {
@@ -63,6 +64,9 @@ func (r *Replica) packSegments() {
 			pause = 0
 		} else {
 			caughtUp = time.Now()
+		}
+		if !more && time.Since(burstAt) > indexAfterBurst {
+			r.final.Store(through)
 		}
 	}
 }

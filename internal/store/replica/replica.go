@@ -16,6 +16,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/store/catalog"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
 	"github.com/larchpoint/plimsoll/internal/store/pack"
@@ -60,6 +61,8 @@ type Replica struct {
 	calls, inbox chan func(clock.Now)
 	stopped      chan struct{}
 	laggards     laggards
+	index        *catalog.Index
+	final        atomic.Uint64 // the segments up to this entry are packed or stay as they are; zero during a backlog
 	current      atomic.Pointer[moment]
 }
 
@@ -92,7 +95,7 @@ func Open(cfg Config, app consensus.App) (*Replica, error) {
 		return nil, err
 	}
 	r := &Replica{
-		cfg: cfg, core: core, stopped: make(chan struct{}),
+		cfg: cfg, core: core, index: catalog.New(core.Log()), stopped: make(chan struct{}),
 		calls: make(chan func(clock.Now), maxCalls), inbox: make(chan func(clock.Now), maxInbox),
 	}
 	r.current.Store(&moment{View: core.View(), boot: now.Boot, next: make(chan struct{})})
@@ -105,6 +108,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	var jobs sync.WaitGroup
 	peers := newTransport(r.cfg.Net, r.cfg.Log)
 	jobs.Go(r.packSegments)
+	jobs.Go(r.indexSegments)
 	err := r.loop(ctx, peers, &jobs)
 	close(r.stopped)
 	peers.close()

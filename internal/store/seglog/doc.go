@@ -37,6 +37,8 @@
 //
 //	"PLIX": id, (index, offset)...
 //
+// FIRST-ID.cat says what a closed segment holds. Package catalog defines it, and rebuilds it.
+//
 // mark is rewritten after every sync and is not itself synced, so it can be stale but never too
 // high. With the records' "synced" fields it tells a torn tail from damage to durable entries.
 //

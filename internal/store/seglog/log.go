@@ -63,7 +63,7 @@ type Segment struct {
 	First, Last uint64
 	Bytes       int64
 	Packed      bool // and not repaired since, or else shelved
-	id          uint64
+	ID          uint64
 }
 
 // Log is an open log. All methods may overlap, and those that only describe it never wait for

@@ -46,11 +46,9 @@ func (l *Log) Pack(old Segment, packed []byte) error {
 	l.installing.RLock()
 	defer l.installing.RUnlock()
 	s := &segment{id: l.newID(), first: old.First, form: formPacked}
-	frame := append(make([]byte, 0, len(packed)+32), packKind...)
-	frame = sealed(append(le.AppendUint64(append(frame, formatVersion), s.id), packed...))
-	err := l.install(s, packSuffix, frame, func() bool {
+	err := l.install(s, packSuffix, packFrame(s, packed), func() bool {
 		at := l.segmentAt(old.First)
-		if at < 0 || l.segments[at] == l.tail() || l.segments[at].isShelf() || l.segments[at].id != old.id || l.end(at) != old.Last+1 {
+		if at < 0 || l.segments[at] == l.tail() || l.segments[at].isShelf() || l.segments[at].id != old.ID || l.end(at) != old.Last+1 {
 			return false
 		}
 		l.drop(at, at+1)
@@ -61,6 +59,11 @@ func (l *Log) Pack(old Segment, packed []byte) error {
 		return err
 	}
 	return l.Sync()
+}
+
+func packFrame(s *segment, packed []byte) []byte {
+	frame := append(make([]byte, 0, len(packed)+32), packKind...)
+	return sealed(append(le.AppendUint64(append(frame, formatVersion), s.id), packed...))
 }
 
 // packedBytes returns what was given to Pack. If the file is bad, all from index to end is damaged.

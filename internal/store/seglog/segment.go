@@ -64,11 +64,11 @@ func (s *segment) name() string { return fmt.Sprintf(nameFormat, s.nameIndex(), 
 func (s *segment) suffixes() []string {
 	switch s.form {
 	case formPacked:
-		return []string{packSuffix}
+		return []string{packSuffix, catalogSuffix}
 	case formShelf:
 		return shelfSuffixes
 	}
-	return []string{segmentSuffix, indexSuffix}
+	return []string{segmentSuffix, indexSuffix, catalogSuffix}
 }
 
 func (l *Log) path(s *segment, suffix string) string { return filepath.Join(l.dir, s.name()+suffix) }

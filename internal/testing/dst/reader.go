@@ -6,8 +6,6 @@ import (
 	"context"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
@@ -61,13 +59,15 @@ func (s source) Read(lo, hi uint64, maxBytes int, wanted entry.Wanted) ([]feed.R
 	}
 	entries, err := read(lo, min(hi, s.Applied()+1), maxBytes, pack.Sieve(wanted, window))
 	s.noteDamage(err)
-	records := make([]feed.Record, len(entries))
-	for i, e := range entries {
-		if records[i] = (feed.Record{Index: e.Index, Term: e.Term}); raftpb.EntryType(e.Type) == raftpb.EntryNormal {
-			records[i].Data = e.Data
-		}
-	}
-	return records, err
+	return feed.Records(entries), err
+}
+
+func (s source) History() feed.History { return feed.History{Log: s.core.Log(), Index: s.index} }
+
+func (s source) Unsealed(from, to event.Time, limit int) (feed.Unsealed, error) {
+	l, index := s.intake.Ledger()
+	windows, losses := l.Unsealed(from, to, limit)
+	return feed.Unsealed{Index: index, Watermark: l.Watermark(), Windows: windows, Losses: losses}, nil
 }
 
 func (s source) OpenWindow(start event.Time) (*wire.Window, []*wire.Loss, bool) {

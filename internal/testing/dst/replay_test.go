@@ -111,6 +111,12 @@ func (r *replay) Read(lo, hi uint64, _ int, _ entry.Wanted) (records []feed.Reco
 	return records, nil
 }
 
+func (r *replay) History() feed.History { return feed.History{} }
+
+func (r *replay) Unsealed(event.Time, event.Time, int) (feed.Unsealed, error) {
+	return feed.Unsealed{Index: r.Applied(), Watermark: r.watermark()}, nil
+}
+
 // OpenWindow leaves out what has landed so far, since a bill rests only on sealed windows.
 func (r *replay) OpenWindow(start event.Time) (*wire.Window, []*wire.Loss, bool) {
 	return nil, nil, r.watermark() < start.Add(window)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/catalog"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/store/intake"
 	"github.com/larchpoint/plimsoll/internal/store/pack"
@@ -30,6 +31,7 @@ type replica struct {
 	*machine
 	core    *consensus.Core
 	intake  *intake.Core
+	index   *catalog.Index
 	polling bool
 	harmed  bool // its disk has lost synced data, at some time
 	heard   map[event.Producer]time.Duration
@@ -70,12 +72,17 @@ func (r *replica) open() (err error) {
 	p.settle, r.polling = r.work, false
 	p.every(consensus.TickEvery, func() { r.core.Tick(r.clock()) })
 	p.after(ms, r.checkWitness)
+	r.index = catalog.New(r.core.Log())
 	if r.plan.pack {
 		var packer pack.Packer
 		p.every(time.Second, func() {
 			packed, err := packer.Step(r.core.Log(), r.core.View().Stored)
 			if r.noteDamage(err); packed && err == nil {
 				r.reached["segment packed"]++
+			}
+			indexed, err := r.index.Step(r.core.View().Stored, window, func() error { return nil })
+			if r.noteDamage(err); indexed && err == nil {
+				r.reached["segment indexed"]++
 			}
 		})
 	}

@@ -43,12 +43,16 @@ type Log struct {
 	// Frontier and Held are what the replicas say of tenants. Set them before serving.
 	Frontier event.Time
 	Held     []string
+	// Drift, if set, gives tenants and sandboxes new names after each so many entries, and has void entries be rare.
+	Drift int
 
 	mu         sync.Mutex
 	rand       *rand.Rand
+	history    feed.History  // once it is stored
 	records    []feed.Record // from index 1
 	watermarks []event.Time  // after each number of records
 	seqs       map[string]event.Seq
+	sums       map[string]event.Sum
 	open       map[event.Time]*wire.Window
 	grown      chan struct{} // closed and replaced at each entry
 }
@@ -57,7 +61,7 @@ type Log struct {
 func NewLog(seed uint64, entries int) *Log {
 	l := &Log{
 		rand: rand.New(rand.NewPCG(seed, 0)), watermarks: []event.Time{event.Unset},
-		seqs: map[string]event.Seq{}, open: map[event.Time]*wire.Window{}, grown: make(chan struct{}),
+		seqs: map[string]event.Seq{}, sums: map[string]event.Sum{}, open: map[event.Time]*wire.Window{}, grown: make(chan struct{}),
 	}
 	l.Grow(entries)
 	return l
@@ -116,6 +120,9 @@ func (l *Log) Grow(entries int) {
 		case 0:
 			l.add(nil, before)
 		case 1:
+			if l.Drift > 0 && l.rand.IntN(10) > 0 {
+				continue
+			}
 			bait := &wire.Landing{Host: "void", Count: 1, Block: []byte("never decoded")}
 			l.add(&wire.Entry{Version: wire.EntryVersion, Term: 2, Watermark: int64(event.MaxTime), Batches: []*wire.Landing{bait}}, before)
 		default:
@@ -130,9 +137,11 @@ func (l *Log) randomEntry(before event.Time) *wire.Entry {
 	after := floor.Add(time.Duration(l.rand.IntN(3)*l.rand.IntN(3)) * Window / 2)
 	e := &wire.Entry{Version: wire.EntryVersion, Term: 1, WatermarkBefore: int64(before), Watermark: int64(after)}
 	at := Cursor(uint64(len(l.records) + 1))
+	earlier := len(l.Rows)
 	for range l.rand.IntN(4) {
 		e.Batches = append(e.Batches, l.randomLanding(floor, &at))
 	}
+	e.Added = added(l.Rows[earlier:])
 	if l.rand.IntN(20) == 0 {
 		gone := event.Producer{Host: fmt.Sprint("h", l.rand.IntN(3)), Epoch: 9}
 		loss := cell.Loss{Producer: gone, LandedSeq: 4, From: floor, To: floor.Add(3 * Window), By: "ops", Reason: "fire"}
@@ -152,6 +161,23 @@ func (l *Log) randomEntry(before event.Time) *wire.Entry {
 	return e
 }
 
+// added returns what some rows add to each window.
+func added(rows []Row) (windows []*wire.Window) {
+	for _, r := range rows {
+		start := int64(r.Time.Window(Window))
+		at, found := slices.BinarySearchFunc(windows, start, func(w *wire.Window, t int64) int { return int(w.Start - t) })
+		if !found {
+			windows = slices.Insert(windows, at, &wire.Window{Start: start})
+		}
+		w := windows[at]
+		w.Events, w.Digest = w.Events+1, w.Digest+uint64(r.DigestKey().Term(r.Seq, r.Time))
+		if r.ReportedTime != event.Unset {
+			w.Moved++
+		}
+	}
+	return windows
+}
+
 func (l *Log) randomLanding(floor event.Time, at *cell.Cursor) *wire.Landing {
 	p := event.Producer{Host: fmt.Sprint("h", l.rand.IntN(3)), Epoch: 1}
 	landing := &wire.Landing{Host: p.Host, Epoch: 1, Bound: int64(floor)}
@@ -162,6 +188,10 @@ func (l *Log) randomLanding(floor event.Time, at *cell.Cursor) *wire.Landing {
 		e := event.Event{
 			Type: event.Type(1 + n), Tenant: fmt.Sprint("t", n%2), Sandbox: fmt.Sprint("s", n),
 			Time: floor + event.Time(l.rand.IntN(2_000_000)), Values: []event.Value{{Name: "bytes", Amount: l.rand.Int64N(1000)}},
+		}
+		if l.Drift > 0 {
+			age := fmt.Sprint("-", len(l.records)/l.Drift)
+			e.Tenant, e.Sandbox = e.Tenant+age, e.Sandbox+age
 		}
 		start := e.Time.Window(Window)
 		if l.open[start] == nil {
@@ -179,6 +209,8 @@ func (l *Log) randomLanding(floor event.Time, at *cell.Cursor) *wire.Landing {
 	}
 	if b.Len() > 0 {
 		landing.FirstSeq, landing.Count = uint64(l.seqs[p.Host])-uint64(b.Len())+1, uint32(b.Len())
+		l.sums[p.Host] = l.sums[p.Host].After(event.Seq(landing.FirstSeq), b.Fingerprints(nil))
+		landing.Sum = uint64(l.sums[p.Host])
 		landing.Block = block.Append(nil, &b.Columns)
 	}
 	return landing

@@ -2,6 +2,7 @@ package feedtest
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/feed"
+	"github.com/larchpoint/plimsoll/internal/store/pack"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
@@ -46,6 +48,8 @@ type Replica struct {
 	Stray atomic.Bool
 	// Frozen is locked to make the replica stand still.
 	Frozen sync.RWMutex
+	// BeforeRead, if set before any request, is called at the start of each Read.
+	BeforeRead func(entry.Wanted)
 
 	log   *Log
 	peers []string
@@ -117,8 +121,15 @@ func (r *Replica) WaitApplied(ctx context.Context, index uint64) error {
 
 // Read implements feed.Source.
 func (r *Replica) Read(lo, hi uint64, maxBytes int, wanted entry.Wanted) ([]feed.Record, error) {
+	if r.BeforeRead != nil {
+		r.BeforeRead(wanted)
+	}
 	if lo < r.FirstIndex() {
 		return nil, cell.Errorf(cell.Internal, "entry %d is gone", lo)
+	}
+	if stored := r.log.history.Log; stored != nil {
+		entries, err := stored.Sift(lo, hi, maxBytes, pack.Sieve(wanted, Window))
+		return feed.Records(entries), err
 	}
 	r.log.mu.Lock()
 	defer r.log.mu.Unlock()
@@ -154,6 +165,23 @@ func sift(records []feed.Record, wanted func(*event.Shape) bool) (sifted []feed.
 		sifted = append(sifted, record)
 	}
 	return sifted, nil
+}
+
+// History implements feed.Source.
+func (r *Replica) History() feed.History { return r.log.history }
+
+// Unsealed implements feed.Source.
+func (r *Replica) Unsealed(from, to event.Time, limit int) (feed.Unsealed, error) {
+	l := r.log
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	open := feed.Unsealed{Index: uint64(len(l.records)), Watermark: l.watermarks[len(l.records)], Losses: l.Losses}
+	for _, start := range slices.Sorted(maps.Keys(l.open)) {
+		if from <= start && start < to && len(open.Windows) < limit {
+			open.Windows = append(open.Windows, proto.CloneOf(l.open[start]))
+		}
+	}
+	return open, nil
 }
 
 // OpenWindow implements feed.Source.

@@ -204,6 +204,12 @@ func TestBothServersKeepToTheOpenAPIFile(t *testing.T) {
 	if m := c.call(replica, "GET "+window, "", 200); len(m["losses"].([]any)) != 1 {
 		t.Errorf("the manifest does not have the loss: %v", m)
 	}
+	if list := c.call(replica, "GET /v1/windows?limit=5", "", 200); len(list["windows"].([]any)) == 0 {
+		t.Errorf("got the list %v", list)
+	}
+	if none := c.call(replica, "GET /v1/events?host=h1&tenant=nobody&sandbox=s&from=2020-01-01T00:00:00Z", "", 200); len(none["events"].([]any)) > 0 {
+		t.Errorf("got the page %v", none)
+	}
 	page := c.call(replica, "GET /v1/events?limit=10&wait=1s", "", 200)
 	if len(page["events"].([]any)) != 4 || len(page["notices"].([]any)) < 5 {
 		t.Errorf("got the page %v", page)

@@ -1,0 +1,139 @@
+package catalog
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/pack"
+	"github.com/larchpoint/plimsoll/internal/store/seglog"
+)
+
+const (
+	readBytes = 1 << 20
+	// Repeated hashes are removed once there are this many, and then each time that they have doubled.
+	fewHashes = 1 << 18
+)
+
+// builder takes a segment's entries in order.
+type builder struct {
+	head
+	window  time.Duration
+	hashes  []uint64
+	compact int // the number of hashes at which to remove repeats
+
+	standIn *wire.Entry // of the open stride; nil until it has a live entry
+	added   map[int64]event.Tally
+	entry   entry.Entry
+	columns event.Columns
+}
+
+// build returns the catalog of a segment whose entries are committed. It calls rest between reads.
+func build(log *seglog.Log, s seglog.Segment, window time.Duration, rest func() error) ([]byte, error) {
+	b := &builder{window: window, compact: fewHashes, added: map[int64]event.Tally{}}
+	b.head = head{id: s.ID, first: s.First, last: s.Last, earliest: event.MaxTime}
+	for next := s.First; next <= s.Last; {
+		entries, err := pack.Join(log, next, s.Last+1)
+		if entries == nil && err == nil {
+			entries, err = log.Read(next, s.Last+1, readBytes)
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range entries {
+			if err := b.add(e); err != nil {
+				return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
+			}
+		}
+		if err := rest(); err != nil {
+			return nil, err
+		}
+		next += uint64(len(entries))
+	}
+	b.removeRepeats()
+	return encode(b.head, b.hashes), nil
+}
+
+func (b *builder) add(logged seglog.Entry) error {
+	e, ends := &b.entry, logged.Index == b.last
+	if logged.Type == 0 && len(logged.Data) > 0 {
+		if err := e.Parse(logged.Data); err != nil {
+			return err
+		}
+		if e.Term == logged.Term {
+			if err := b.addEvents(e); err != nil {
+				return err
+			}
+			ends = b.extendStride(e) || ends
+		}
+	}
+	if ends {
+		return b.endStride(logged.Index)
+	}
+	return nil
+}
+
+func (b *builder) addEvents(e *entry.Entry) error {
+	for run := range e.Runs(0, e.Events) {
+		if err := run.DecodeBare(&b.columns); err != nil {
+			return err
+		}
+		b.earliest = min(b.earliest, slices.Min(b.columns.Times))
+		b.latest = max(b.latest, slices.Max(b.columns.Times))
+		b.hashes = append(b.hashes, hostName.hash(string(run.Host)))
+		for i := range b.columns.Shapes {
+			s := &b.columns.Shapes[i]
+			b.hashes = append(b.hashes, tenantName.hash(s.Tenant), sandboxName.hash(s.Sandbox))
+		}
+		if len(b.hashes) >= b.compact {
+			b.removeRepeats()
+		}
+	}
+	return nil
+}
+
+func (b *builder) removeRepeats() {
+	slices.Sort(b.hashes)
+	b.hashes = slices.Compact(b.hashes)
+	b.compact = max(fewHashes, 2*len(b.hashes))
+}
+
+// extendStride adds a live entry, and reports whether the stride must end with it.
+func (b *builder) extendStride(e *entry.Entry) bool {
+	if b.standIn == nil {
+		b.standIn = &wire.Entry{Version: wire.EntryVersion, WatermarkBefore: e.WatermarkBefore}
+	}
+	for _, w := range e.Added {
+		sum := b.added[w.Start]
+		sum.Add(entry.Tally(w))
+		b.added[w.Start] = sum
+	}
+	s := b.standIn
+	s.Watermark, s.SealedBefore = e.Watermark, e.SealedBefore
+	s.Notices, s.Sealed, s.Losses = e.Notices, e.Sealed, e.Losses
+	crosses := event.Time(e.Watermark).Window(b.window) != event.Time(e.WatermarkBefore).Window(b.window)
+	return crosses || len(e.Notices)+len(e.Sealed)+len(e.Losses) > 0
+}
+
+func (b *builder) endStride(last uint64) (err error) {
+	s := Stride{First: b.first, Last: last}
+	if n := len(b.strides); n > 0 {
+		s.First = b.strides[n-1].Last + 1
+	}
+	if b.standIn != nil {
+		for _, start := range slices.Sorted(maps.Keys(b.added)) {
+			t := b.added[start]
+			b.standIn.LeftOut = append(b.standIn.LeftOut, &wire.Window{Start: start, Events: t.Events, Moved: t.Moved, Digest: uint64(t.Digest)})
+		}
+		s.Data, err = proto.Marshal(b.standIn)
+	}
+	b.strides, b.standIn = append(b.strides, s), nil
+	clear(b.added)
+	return err
+}

@@ -1,0 +1,33 @@
+package feedtest
+
+import (
+	"testing"
+
+	"github.com/larchpoint/plimsoll/internal/store/catalog"
+	"github.com/larchpoint/plimsoll/internal/store/feed"
+	"github.com/larchpoint/plimsoll/internal/store/pack"
+	"github.com/larchpoint/plimsoll/internal/store/seglog"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+)
+
+// Store writes the log to segments in the directory "log", packs those up to an entry, and shelves
+// some. Replicas read from there from now on, so the log must not grow. No segment has a catalog yet.
+func (l *Log) Store(t testing.TB, files disk.FS, segmentBytes int64, packThrough uint64) feed.History {
+	stored, err := seglog.Open(files, "log", seglog.Options{SegmentBytes: segmentBytes, ShelfSegments: 5, Unpack: pack.Unpack})
+	for i := 0; i < len(l.records) && err == nil; i++ {
+		r := l.records[i]
+		err = stored.Append([]seglog.Entry{{Index: r.Index, Term: r.Term, Data: r.Data}})
+	}
+	if err == nil {
+		err = stored.Sync()
+	}
+	var packer pack.Packer
+	for more := true; more && err == nil; {
+		more, err = packer.Step(stored, packThrough)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	l.history = feed.History{Log: stored, Index: catalog.New(stored)}
+	return l.history
+}

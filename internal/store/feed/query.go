@@ -1,0 +1,83 @@
+package feed
+
+import (
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
+)
+
+func checkNames(query url.Values, known ...string) error {
+	for name := range query {
+		if !slices.Contains(known, name) {
+			last := len(known) - 1
+			return cell.Errorf(cell.Invalid, "unknown parameter %.80q: use %s or %s", name, strings.Join(known[:last], ", "), known[last])
+		}
+	}
+	return nil
+}
+
+func parseLimit(query url.Values) (int, error) {
+	text := query.Get("limit")
+	if text == "" {
+		return defaultLimit, nil
+	}
+	limit, err := strconv.Atoi(text)
+	if err != nil || limit < 1 {
+		return 0, cell.Errorf(cell.Invalid, "limit %.80q must be a whole number from 1", text)
+	}
+	return limit, nil
+}
+
+func parseWait(query url.Values) (time.Duration, error) {
+	text := query.Get("wait")
+	if text == "" {
+		return 0, nil
+	}
+	wait, err := time.ParseDuration(text)
+	if err != nil || wait < 0 {
+		return 0, cell.Errorf(cell.Invalid, "wait %.80q must be a duration such as 30s", text)
+	}
+	return min(wait, maxWait), nil
+}
+
+// parseFilter refuses a filter that is empty or repeated, which would otherwise select more or less than was meant.
+func parseFilter(query url.Values) (w entry.Wanted, err error) {
+	for _, name := range []string{"host", "tenant", "sandbox", "from", "to"} {
+		if values := query[name]; len(values) > 1 || len(values) == 1 && values[0] == "" {
+			return w, cell.Errorf(cell.Invalid, "%s must have one value, or be left out", name)
+		}
+	}
+	w = entry.Wanted{Host: query.Get("host"), Tenant: query.Get("tenant"), Sandbox: query.Get("sandbox")}
+	if w.From, err = parseTime(query, "from"); err != nil {
+		return w, err
+	}
+	if w.To, err = parseTime(query, "to"); err != nil {
+		return w, err
+	}
+	if w.To != event.Unset && w.To < w.From {
+		return w, cell.Errorf(cell.Invalid, "to is before from")
+	}
+	return w, nil
+}
+
+func parseTime(query url.Values, name string) (event.Time, error) {
+	if !query.Has(name) {
+		return event.Unset, nil
+	}
+	// In a query, the + of an offset that was not escaped reads as a space.
+	text := query.Get(name)
+	if at := len(text) - len("+00:00"); at > 0 && text[at] == ' ' {
+		text = text[:at] + "+" + text[at+1:]
+	}
+	t, err := event.ParseTime(text)
+	if err != nil {
+		return t, cell.Errorf(cell.Invalid, "%s: %v", name, err)
+	}
+	return t, nil
+}

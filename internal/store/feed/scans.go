@@ -1,0 +1,89 @@
+package feed
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+)
+
+// scanTurns is how many cores all scans together keep busy. The rest are for live traffic, billers and
+// queries, none of which waits for a turn. Scans get turns in order, each for about a heartbeat.
+var scanTurns = max(1, min(maxReaders, cores/2))
+
+// scanPatience is how long a page of a scan waits for its turn.
+const scanPatience = 30 * time.Second
+
+// nextFrame makes a stream's next frame, in its turn if it is a scan. While it waits for that it calls alive, if set.
+func (s *server) nextFrame(ctx context.Context, stream *Stream, alive func(*wire.ReadFrame)) (*wire.ReadFrame, error) {
+	w := stream.walk
+	if w.scanning() {
+		turns, err := s.takeTurns(ctx, w, alive)
+		if err != nil {
+			return nil, err
+		}
+		usual := w.readers
+		w.readers = turns
+		defer func() {
+			w.readers = usual
+			for range turns {
+				<-s.scans.busy
+			}
+		}()
+	}
+	began := time.Now()
+	return stream.Next(func() bool { return time.Since(began) > heartbeat })
+}
+
+// takeTurns waits for one turn, or takes as many as are free and the walk can use.
+func (s *server) takeTurns(ctx context.Context, w *walk, alive func(*wire.ReadFrame)) (turns int, err error) {
+	for free := true; free && turns < max(w.readers, 1); {
+		select {
+		case s.scans.busy <- struct{}{}:
+			turns++
+		default:
+			free = false
+		}
+	}
+	if turns > 0 {
+		return turns, nil
+	}
+	w.ahead = nil // many may wait, so they hold no entries meanwhile
+	if alive != nil && w.known {
+		standing := new(wire.ReadFrame)
+		if err := stamp(standing, w); err != nil {
+			return 0, err
+		}
+		defer every(heartbeat, func() { alive(proto.CloneOf(standing)) })()
+	}
+	select {
+	case s.scans.busy <- struct{}{}:
+		return 1, nil
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+}
+
+// every calls do at intervals, until stop has returned.
+func every(interval time.Duration, do func()) (stop func()) {
+	ticker, stopped := time.NewTicker(interval), make(chan struct{})
+	var calling sync.WaitGroup
+	calling.Go(func() {
+		for {
+			select {
+			case <-ticker.C:
+				do()
+			case <-stopped:
+				return
+			}
+		}
+	})
+	return func() {
+		ticker.Stop()
+		close(stopped)
+		calling.Wait()
+	}
+}

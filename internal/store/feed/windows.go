@@ -1,0 +1,113 @@
+package feed
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
+)
+
+const (
+	maxListedWindows = 10_000
+	// A list that has found something ends after this long, since a log with no index is slow to search.
+	listTime = time.Second
+)
+
+func (s *server) windows(w http.ResponseWriter, r *http.Request) {
+	list, err := s.listWindows(r)
+	if err != nil {
+		httpapi.Fail(w, err)
+		return
+	}
+	httpapi.Reply(w, list)
+}
+
+func (s *server) listWindows(r *http.Request) (cell.Windows, error) {
+	query := r.URL.Query()
+	if err := checkNames(query, "from", "to", "limit"); err != nil {
+		return cell.Windows{}, err
+	}
+	wanted, err := parseFilter(query)
+	if err != nil {
+		return cell.Windows{}, err
+	}
+	limit, err := parseLimit(query)
+	if err != nil {
+		return cell.Windows{}, err
+	}
+	return Windows(r.Context(), s.src, wanted.From, wanted.To, min(limit, maxListedWindows))
+}
+
+// Windows lists up to limit windows that have events or losses and overlap the times [from, to).
+// Either time may be Unset. It is linearizable.
+func Windows(ctx context.Context, src Source, from, to event.Time, limit int) (cell.Windows, error) {
+	id, err := src.Identity()
+	if err != nil {
+		return cell.Windows{}, err
+	}
+	if _, err := barrier(ctx, src, barrierTimeout); err != nil {
+		return cell.Windows{}, err
+	}
+	if from = from.Window(id.Window); to == event.Unset {
+		to = event.MaxTime
+	}
+	open, err := src.Unsealed(from, to, limit+1)
+	if err != nil {
+		return cell.Windows{}, err
+	}
+	list := cell.Windows{Windows: []cell.Manifest{}, Watermark: open.Watermark}
+	if sealedTo := min(to, open.Watermark.Window(id.Window)); from < sealedTo {
+		if err := listSealed(ctx, src, id, &list, from, sealedTo, limit); err != nil {
+			return cell.Windows{}, err
+		}
+	}
+	if list.Next == event.Unset {
+		for _, w := range open.Windows {
+			list.Windows = append(list.Windows, entry.Describe(w, id.Window, open.Losses, id.Cursor(open.Index+1)))
+		}
+	}
+	if len(list.Windows) > limit {
+		list.Windows, list.Next = list.Windows[:limit], list.Windows[limit].Start
+	}
+	return list, nil
+}
+
+// listSealed adds the windows that start in [from, to), all of which are sealed, until there are more than limit.
+func listSealed(ctx context.Context, src Source, id Identity, list *cell.Windows, from, to event.Time, limit int) (err error) {
+	w := &walk{src: src, id: id, at: id.Cursor(src.FirstIndex()), readBytes: minReadBytes, wanted: entry.NoEvents}
+	if from != event.Unset {
+		if w.at.Index, _, err = sealing(ctx, src, from, id.Window, &w.entry); err != nil {
+			return err
+		}
+	}
+	for began := time.Now(); w.watermark.Window(id.Window) < to && len(list.Windows) <= limit && ctx.Err() == nil; {
+		if n := len(list.Windows); n > 0 && time.Since(began) > listTime {
+			list.Next = list.Windows[n-1].End
+			return nil
+		}
+		s, ok, err := w.peek()
+		if err == nil && !ok {
+			err = w.await(ctx, pollPatience, barrierTimeout) // the ledger can be a moment ahead of Applied
+		}
+		if err != nil {
+			return err
+		}
+		if !ok {
+			if w.at.Index > src.Applied() { // no retained entry has a watermark
+				return nil
+			}
+			continue
+		}
+		for _, m := range s.AppendManifests(nil, id.Window, id.Cursor(s.Index+1)) {
+			if from <= m.Start && m.Start < to {
+				list.Windows = append(list.Windows, m)
+			}
+		}
+		w.pass(s)
+	}
+	return ctx.Err()
+}

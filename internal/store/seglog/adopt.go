@@ -1,0 +1,88 @@
+package seglog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Packed is a packed segment on its way to another replica's log.
+type Packed struct {
+	First, Last uint64
+	Terms       []Term // the first is from First
+	Data        []byte `json:"-"` // as it was given to Pack
+}
+
+// Term says that the entries from an index on, up to the next Term, have this one.
+type Term struct{ From, Term uint64 }
+
+// NewestPacked returns the entries of the last segment or shelf that is packed, or zeros. They are
+// committed, and so are all before them.
+func (l *Log) NewestPacked() (first, last uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i, s := range slices.Backward(l.segments) {
+		if s.form == formPacked || s.isShelf() {
+			return s.first, l.end(i) - 1
+		}
+	}
+	return 0, 0
+}
+
+// Export returns the packed segment that begins at index. If none does, or a repair has patched
+// it, Export returns nil and the index after the file that index is read from.
+func (l *Log) Export(index uint64) (p *Packed, end uint64, err error) {
+	s, end, err := l.locate(index)
+	if err != nil || s.form != formPacked || s.first != index {
+		return nil, end, err
+	}
+	p = &Packed{First: index, Last: end - 1}
+	l.mu.Lock()
+	retained, patched := index >= l.first(), len(s.patches) > 0
+	for _, r := range l.runs[max(l.runAt(index), 0) : l.runAt(p.Last)+1] {
+		p.Terms = append(p.Terms, Term{max(r.first, index), r.term})
+	}
+	l.mu.Unlock()
+	if patched {
+		return nil, end, nil
+	}
+	p.Data, err = l.packedBytes(s, index, end)
+	if !retained || err != nil && !l.stillHolds(s, index) {
+		return nil, end, ErrCompacted
+	}
+	return p, end, err
+}
+
+// Adopt durably adds a segment from Export to the end of the log. The caller has checked that the
+// log's last entry is the one before it. It must not overlap Append.
+func (l *Log) Adopt(p *Packed) error {
+	if len(p.Terms) == 0 || p.Terms[0].From != p.First || p.Terms[len(p.Terms)-1].From > p.Last {
+		return fmt.Errorf("the copy of log entries %d to %d lacks their terms", p.First, p.Last)
+	}
+	l.installing.RLock()
+	defer l.installing.RUnlock()
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	s := &segment{id: l.newID(), first: p.First, form: formPacked}
+	var refusal error
+	err := l.install(s, packSuffix, packFrame(s, p.Data), func() bool {
+		if refusal = l.failure; refusal == nil && p.First != l.last+1 {
+			refusal = fmt.Errorf("adopting entry %d after %d: %w", p.First, l.last, ErrUnavailable)
+		}
+		if refusal != nil {
+			return false
+		}
+		for _, t := range p.Terms {
+			if t.Term != l.runs[len(l.runs)-1].term {
+				l.runs = append(l.runs, termRun{t.From, t.Term})
+			}
+		}
+		l.startSegment(l.segmentAt(l.last)+1, p.Last+1) // which drops the last segment if it is empty
+		l.segments = slices.Insert(l.segments, len(l.segments)-1, s)
+		return true
+	})
+	if err = errors.Join(err, refusal); err != nil {
+		return err
+	}
+	return l.Sync()
+}
