@@ -42,6 +42,8 @@ type cluster struct {
 	history      []uint32
 	leaders      map[uint64]*node
 	earlyBytes   int
+	packs        bool // each replica packs what it has applied
+	parcels      int  // packed segments that were sent whole
 	segmentBytes int64
 	broken       func(format string, args ...any)
 	trace        uint32 // a checksum of every message
@@ -71,6 +73,7 @@ type node struct {
 	inCharge, wasBlank     bool
 	nextProposal           timer
 	padding                int // of its checkpoints
+	maxBytes               int64
 }
 
 // newCluster has tiny segments, so that they are closed and dropped often.
@@ -203,8 +206,8 @@ func (n *node) start() {
 		}}))
 	}
 	core, err := Open(Config{
-		Dir: "/data", Addr: n.addr, WitnessDir: "/run", BootID: fmt.Sprint(n.boots), Segments: seglog.Options{SegmentBytes: n.c.segmentBytes},
-		FS: machine{n.disk, n.run}, Rand: rand.New(rand.NewPCG(n.c.rand.Uint64(), 0)), Log: log, EarlyBytes: n.c.earlyBytes,
+		Dir: "/data", Addr: n.addr, WitnessDir: "/run", BootID: fmt.Sprint(n.boots), Segments: seglog.Options{SegmentBytes: n.c.segmentBytes, Unpack: unpackPlain},
+		FS: machine{n.disk, n.run}, Rand: rand.New(rand.NewPCG(n.c.rand.Uint64(), 0)), Log: log, EarlyBytes: n.c.earlyBytes, MaxBytes: n.maxBytes,
 	}, n, n.clock())
 	if diskFull(err) || errors.Is(err, memdisk.ErrDead) {
 		n.kill()
@@ -215,6 +218,9 @@ func (n *node) start() {
 	var tick func(clock.Now)
 	tick = func(now clock.Now) {
 		core.Tick(now)
+		if n.c.packs {
+			n.packOne()
+		}
 		n.input(TickEvery+n.c.upTo(time.Millisecond), tick)
 	}
 	n.input(n.c.upTo(TickEvery), tick)
@@ -255,6 +261,9 @@ func (n *node) work() {
 	for _, m := range work.Messages {
 		if r := m.raft; r.GetType() == pb.MsgAppResp && !r.GetReject() && r.GetTerm() == n.state.Term && r.GetIndex() > n.durable {
 			c.broken("%s acknowledged entry %d, and has synced %d", n.addr, r.GetIndex(), n.durable)
+		}
+		if m.kind == kindParcel && m.parcel.Packed != nil {
+			c.parcels++
 		}
 		frame, to := slices.Concat(m.Encode()...), c.nodes[m.To[0]-'a']
 		c.trace = crc.Update(c.trace, frame[:len(frame)-crc.Size])

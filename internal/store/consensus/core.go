@@ -80,7 +80,7 @@ type Core struct {
 	clocks  clocks
 	gate    *gate // nil once the disk is known to be current
 
-	// raft is nil while the replica is blank, lacks a checkpoint or is starting over.
+	// raft is nil while the replica is blank, lacks a checkpoint, fetches packed segments or is starting over.
 	raft    *raft.RawNode
 	storage *storage
 	// change is disk work that must be done, with no job running, before Raft starts over.
@@ -95,6 +95,10 @@ type Core struct {
 	barriers barriers
 	newest   recent
 	copying  copying
+
+	fetch       fetch
+	fetchTimer  timer // until which no fetch begins
+	outOfBudget bool  // the last append was refused, to keep to MaxBytes
 
 	space        int64 // that this replica can still store
 	helloTimer   timer
@@ -185,6 +189,10 @@ func (c *Core) Step(m *Message, now clock.Now) {
 		c.sendEntries(m.from, m.span)
 	case kindEntries:
 		c.repair(m.entries)
+	case kindWantParcel:
+		c.sendParcel(m.from, m.parcel)
+	case kindParcel:
+		c.receiveParcel(m.parcel)
 	}
 }
 
@@ -206,6 +214,7 @@ func (c *Core) Tick(now clock.Now) {
 		c.tendMembers()
 	}
 	c.drain()
+	c.tickFetch()
 	if c.helloTimer.due(now, helloEvery) {
 		c.greetAll()
 	}
@@ -256,7 +265,7 @@ func diskFull(err error) bool { return disk.IsFull(err) && !errors.Is(err, seglo
 func (c *Core) restart(change func() error) {
 	c.drain()
 	c.raft, c.change, c.queued = nil, change, write{}
-	c.settled = false
+	c.settled, c.fetch, c.outOfBudget = false, fetch{}, false
 	c.observe(&raft.SoftState{})
 }
 
@@ -300,6 +309,9 @@ func (c *Core) startRaft() error {
 		return nil
 	}
 	cp, data, err := load[checkpoint](c.files, checkpointName, kindCheckpoint)
+	if cp == nil || cp.At.Index < c.fetch.through {
+		c.fetch = fetch{}
+	}
 	switch {
 	case err != nil:
 		return err
@@ -323,9 +335,17 @@ func (c *Core) startRaft() error {
 	} else if c.holds(cp.Base) { // the peer that sent it has nothing earlier, so damage there could never be repaired
 		c.applied = later(base, cp.Base)
 	}
-	c.commit = max(c.applied.Index, c.provenCommit())
+	_, packed := c.files.log.NewestPacked()
+	if c.applied.Index < packed && packed < cp.At.Index {
+		c.applied = c.files.at(packed) // the App has no use for them, and they are slow to read
+	}
+	c.commit = max(c.applied.Index, c.provenCommit(), packed)
 	if c.holds(c.told) {
 		c.commit = max(c.commit, c.told.Index)
+	}
+	if c.fetch.stage == fetchingParcels {
+		c.fetch.heardAt = c.now.Boot
+		return nil
 	}
 	// A pass over a long log takes days, so starts that all began at its oldest entry might never finish one.
 	c.scrubFrom = base.Index + c.run%(c.last.Index-base.Index+1)

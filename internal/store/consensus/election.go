@@ -101,7 +101,7 @@ func (c *Core) onRaft(in *Message) {
 			return
 		}
 	case pb.MsgApp:
-		if c.congested() {
+		if c.congested() || len(m.Entries) > 0 && (c.awaitsFetch(in.from) || c.refusesForBudget(dataBytes(m.Entries))) {
 			return
 		}
 	case pb.MsgReadIndex:

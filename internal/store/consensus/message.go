@@ -23,7 +23,7 @@ import (
 //
 //	cell (8) | life (8) | sender's id (8) | run (8) | echo (8) | address length (2) | address | detail
 //
-// The detail is a Raft message without its entries, or JSON. The body is a checkpoint's, or entries:
+// The detail is a Raft message without its entries, or JSON. The body is a checkpoint's, a parcel's, or entries:
 //
 //	index (8) | term (8) | type (1) | length (4) | data
 //
@@ -41,6 +41,7 @@ type Message struct {
 	raft       *pb.Message
 	hello      *hello
 	checkpoint *checkpoint
+	parcel     *parcel
 	span       span
 	entries    []seglog.Entry
 	news       fanout.News
@@ -80,6 +81,7 @@ type hello struct {
 	// From a leader only.
 	Leader bool
 	Commit uint64
+	Packed span     // its newest packed segment
 	Match  position // what it believes the recipient holds
 }
 
@@ -90,7 +92,7 @@ const (
 
 // Bulk reports whether m belongs on the ordered path for large messages, which must not delay the others.
 func (m *Message) Bulk() bool {
-	return m.kind == kindEntries || m.kind == kindCheckpoint || m.raft.GetType() == pb.MsgApp
+	return m.kind == kindEntries || m.kind == kindCheckpoint || m.kind == kindParcel || m.raft.GetType() == pb.MsgApp
 }
 
 // Heartbeat reports whether m is a heartbeat or its answer. These need keep no order.
@@ -125,19 +127,25 @@ func (m *Message) Encode() [][]byte {
 		head = append(head, mustJSON(m.hello)...)
 	case kindCheckpoint:
 		head, body = append(head, mustJSON(m.checkpoint)...), [][]byte{m.checkpoint.data}
+	case kindWantParcel, kindParcel:
+		head, body = append(head, mustJSON(m.parcel)...), [][]byte{m.parcel.data}
 	case kindCopies:
 		head = append(head, mustJSON(m.news)...)
 	default:
 		head = append(head, mustJSON(m.span)...)
 	}
 	for _, e := range entries {
-		prefix := binary.BigEndian.AppendUint64(make([]byte, 0, entryHead), e.Index)
-		prefix = append(binary.BigEndian.AppendUint64(prefix, e.Term), e.Type)
 		parts, size := m.sentOf(e)
-		body = append(body, binary.BigEndian.AppendUint32(prefix, uint32(size)))
+		body = append(body, appendEntryHead(make([]byte, 0, entryHead), e, size))
 		body = append(body, parts...)
 	}
 	return record(k, head, body...)
+}
+
+func appendEntryHead(dst []byte, e seglog.Entry, size int) []byte {
+	dst = binary.BigEndian.AppendUint64(dst, e.Index)
+	dst = append(binary.BigEndian.AppendUint64(dst, e.Term), e.Type)
+	return binary.BigEndian.AppendUint32(dst, uint32(size))
 }
 
 func (m *Message) appendOmissions(head []byte) []byte {
@@ -187,9 +195,13 @@ func Decode(data []byte) (*Message, error) {
 }
 
 func (m *Message) decodeDetail(detail, body []byte) (err error) {
-	if m.kind == kindCheckpoint {
+	switch m.kind {
+	case kindCheckpoint:
 		m.checkpoint = &checkpoint{data: body}
 		return json.Unmarshal(detail, m.checkpoint)
+	case kindWantParcel, kindParcel:
+		m.parcel = &parcel{data: body}
+		return json.Unmarshal(detail, m.parcel)
 	}
 	if m.entries, err = decodeEntries(body); err != nil {
 		return err

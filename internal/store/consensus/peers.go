@@ -60,7 +60,7 @@ func (c *Core) greet(addr string, reply bool) {
 		Kept:    c.clocks.keeper.Kept(),
 		Charter: c.state.Charter, Roster: c.roster, Reply: reply, Wall: c.now.Wall, Space: c.space,
 		Term: c.state.Term, SavedTerm: c.savedTerm, Last: c.last, Base: c.files.base(), Changed: c.state.Changed,
-		Settled: c.settled, Old: c.knownOld(), Stuck: c.writeErr != nil, Fit: c.fit(),
+		Settled: c.settled, Old: c.knownOld(), Stuck: c.writeErr != nil || c.outOfBudget, Fit: c.fit(),
 		Saving: c.saving(), WriteTime: c.writeTime(),
 	}
 	if h.Sent = c.now.Boot; c.peers[addr] != nil {
@@ -71,6 +71,7 @@ func (c *Core) greet(addr string, reply bool) {
 	}
 	if c.isLeader {
 		h.Leader = true
+		h.Packed.From, h.Packed.To = c.files.log.NewestPacked()
 		if c.leading {
 			h.Commit = c.commit
 		}
@@ -137,6 +138,9 @@ func (c *Core) heed(addr string, p *peer) {
 	if _, ok := c.roster.byID(p.id); ok && c.leader == 0 {
 		c.raiseTerm(p.SavedTerm) // a fence drops requests for votes, so no refusal would tell of this term
 	}
+	if c.fetch.stage == fetchingParcels {
+		return
+	}
 	if c.raft == nil {
 		c.wantCheckpoint(addr)
 	} else if c.now.Boot-c.ledAt > leaderlessFor && c.unawareOf(p.Changed) {
@@ -154,6 +158,7 @@ func (c *Core) heedLeader(addr string, p *peer) {
 		c.settleAt = p.Commit
 		c.settle()
 	}
+	c.considerFetch(addr, p)
 	unrepairable := slices.ContainsFunc(c.damage, func(d span) bool { return d.To > c.applied.Index && d.From <= p.Base.Index })
 	switch {
 	case !c.holds(p.Base) && (c.last.Index < p.Base.Index || c.durable >= p.Base.Index), unrepairable:

@@ -31,7 +31,10 @@ func TestASeedReplays(t *testing.T) {
 }
 
 func randomFaults(t *testing.T, seed uint64) (trace uint32) {
-	c := newCluster(t, seed, []int{3, 3, 5}[seed%3])
+	return newCluster(t, seed, []int{3, 3, 5}[seed%3]).sufferFaults(seed)
+}
+
+func (c *cluster) sufferFaults(seed uint64) (trace uint32) {
 	c.retain = []uint64{0, 40}[seed%2]
 	for range 3 {
 		victim := c.nodes[c.rand.IntN(len(c.nodes))]

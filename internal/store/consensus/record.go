@@ -30,6 +30,8 @@ const (
 	kindClock
 	kindCopies
 	kindAbridged // a kindRaft message that leaves blocks out
+	kindWantParcel
+	kindParcel
 )
 
 var (

@@ -76,6 +76,8 @@ func (c *Core) tickUpkeep() {
 	}
 	if !c.dropping && c.settled && c.retentionTimer.due(c.now, retentionEvery) {
 		c.retain()
+	} else if !c.dropping && c.outOfBudget && c.retentionTimer.due(c.now, retentionEvery) {
+		c.dropAsLeaderHas()
 	}
 	if !c.scrubbing && c.scrubTimer.due(c.now, scrubEvery) {
 		c.scrub()
@@ -156,7 +158,17 @@ func (c *Core) retain() {
 	if keep > c.checkpointed+1 && c.space < lowSpace {
 		c.checkpointTimer = 0
 	}
-	keep = min(keep, c.checkpointed+1)
+	c.dropBefore(min(keep, c.checkpointed+1))
+}
+
+// dropAsLeaderHas lets a copy that has run out of room go on, once retention has moved on.
+func (c *Core) dropAsLeaderHas() {
+	if leader := c.peers[c.addrOf(c.leader)]; leader != nil {
+		c.dropBefore(min(leader.Base.Index, c.applied.Index, max(c.checkpointed, c.restored.Index)) + 1)
+	}
+}
+
+func (c *Core) dropBefore(keep uint64) {
 	if keep > c.files.log.FirstIndex() {
 		c.chore(&c.dropping, func() error { return c.files.log.DropBefore(keep) }, func(err error) { c.warnOn("cannot drop old segments", err) })
 	}
@@ -210,6 +222,7 @@ func (c *Core) receiveCheckpoint(part *checkpoint) {
 	default:
 		return
 	}
+	c.fetch.heardAt = c.now.Boot
 	if c.arriving = nil; len(cp.data) < cp.Bytes {
 		c.arriving, c.wantTimer = cp, timer(c.now.Boot+wantEvery)
 		return
@@ -221,7 +234,9 @@ func (c *Core) receiveCheckpoint(part *checkpoint) {
 // install starts over from a peer's checkpoint. The log stays if it reaches the peer's; otherwise
 // nothing in it can count towards a commit, and it is emptied to continue from there.
 func (c *Core) install(cp *checkpoint) {
-	if c.isLeader || c.raft != nil && c.holds(cp.Base) && !c.blockedByDamage() {
+	next := c.fetchAfter(cp)
+	needed := c.raft == nil || !c.holds(cp.Base) || c.blockedByDamage() || next.stage == fetchingParcels
+	if c.isLeader || !needed || c.fetch.stage == fetchingParcels {
 		return
 	}
 	if cp.At.Index < max(c.files.log.FirstIndex()-1, c.applied.Index) {
@@ -242,4 +257,5 @@ func (c *Core) install(cp *checkpoint) {
 		}
 		return err
 	})
+	c.fetch = next
 }

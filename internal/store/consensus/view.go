@@ -80,6 +80,10 @@ func (c *Core) obstacle() string {
 	case c.gate != nil:
 		return fmt.Sprintf("its disk may be old, so it waits to hear from the other replicas (%s); if they cannot return and this disk was never restored or rolled back, run `%s`",
 			c.awaited(), c.vouchCommand())
+	case c.fetch.stage == fetchingParcels:
+		return fmt.Sprintf("it is catching up with the log, at entry %d of at least %d", c.last.Index, c.restored.Index)
+	case c.outOfBudget:
+		return fmt.Sprintf("its copy of the log has reached its --max-bytes of %d at entry %d; raise that, or wait for retention", c.cfg.MaxBytes, c.last.Index)
 	case c.raft == nil:
 		return "its checkpoints are damaged, and it waits for one from another replica"
 	case leaderless && c.majorityUp() && c.commitTime() > minElection:

@@ -55,15 +55,20 @@ func (c *Core) enqueue(m *pb.Message) {
 		c.storage.forgetFetched()
 		c.damage = nil // whatever is still damaged will be found again
 	}
-	for _, e := range m.Entries {
-		if at := (position{e.GetTerm(), e.GetIndex()}); e.GetType() != pb.EntryNormal && !slices.Contains(c.state.Changing, at) {
-			c.state.Changing, c.dirty = append(slices.Clip(c.state.Changing), at), true
-		}
-	}
+	c.noteChanges(m.Entries)
 	c.last = position{last.GetTerm(), last.GetIndex()}
 	c.queued.entries = extend(c.queued.entries, m.Entries)
 	c.queued.logged = min(c.queued.logged, len(c.queued.entries)-len(m.Entries))
 	c.queued.bytes += dataBytes(m.Entries)
+}
+
+// noteChanges has the next write save where entries that are about to be written change the members.
+func (c *Core) noteChanges(entries []*pb.Entry) {
+	for _, e := range entries {
+		if at := (position{e.GetTerm(), e.GetIndex()}); e.GetType() != pb.EntryNormal && !slices.Contains(c.state.Changing, at) {
+			c.state.Changing, c.dirty = append(slices.Clip(c.state.Changing), at), true
+		}
+	}
 }
 
 // extend adds entries to a run, replacing those from their first index on.
