@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
 	"testing"
@@ -16,8 +17,11 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/biller/spread"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/database"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/traffic"
@@ -26,11 +30,11 @@ import (
 	"github.com/larchpoint/plimsoll/reader"
 )
 
-var closeProfile = flag.String("closeprofile", "", "write a CPU profile of just the close in BenchmarkHourEnd to this file")
+var closeProfile = flag.String("closeprofile", "", "write CPU profiles of just the close and the load in BenchmarkHourEnd to files with this prefix")
 
-func profileClose() {
+func profile(stage string) {
 	if *closeProfile != "" {
-		_ = pprof.StartCPUProfile(testkit.Must(os.Create(*closeProfile))) // it fails only beside -cpuprofile
+		_ = pprof.StartCPUProfile(testkit.Must(os.Create(*closeProfile + "." + stage))) // it fails only beside -cpuprofile
 	}
 }
 
@@ -65,7 +69,7 @@ func (c *liveCell) each(ctx context.Context, _ reader.StreamOptions, visit func(
 			page.Early = &cell.Early{Frontier: now.Window(time.Hour), HeldTenants: c.held}
 		}
 		if now == end {
-			profileClose()
+			profile("close")
 			c.endedAt <- time.Now()
 		}
 		if now == end && c.held != nil {
@@ -111,8 +115,23 @@ func distantPostgres(b *testing.B, delay time.Duration) string {
 	return database.URL(testkit.Must(database.NewRelay(b.Context(), server.Addr, delay)).Addr())
 }
 
+// timeLoad returns how long a restart takes to load a database's last checkpoint.
+func timeLoad(b *testing.B, dsn string) time.Duration {
+	debug.FreeOSMemory()
+	profile("load")
+	defer pprof.StopCPUProfile()
+	began := time.Now()
+	db := testkit.Must(billdb.Open(b.Context(), dsn))
+	defer db.Close()
+	_, _, err := core.New(core.Config{Names: []string{"a"}, Options: billing.Options{
+		Window: time.Hour, MaxBytes: DefaultMemory, Pages: db.Pages(b.Context()), Spread: spread.Tasks, Workers: runtime.GOMAXPROCS(0),
+	}}, testkit.Must(db.Load(b.Context())).Saved())
+	testkit.Check(b, err)
+	return time.Since(began)
+}
+
 // BenchmarkHourEnd gives the biller's share of a real hour's close: from the page that ends the hour
-// to the commit. Each case takes over a minute. With -v the biller logs each stage.
+// to the commit, and what a restart then takes to load the state. Each case takes over a minute. With -v the biller logs each stage.
 func BenchmarkHourEnd(b *testing.B) {
 	sqlite := func(b *testing.B) string { return filepath.Join(b.TempDir(), "bills.db") }
 	distant := func(b *testing.B) string { return distantPostgres(b, 7*time.Millisecond) }
@@ -157,6 +176,7 @@ func BenchmarkHourEnd(b *testing.B) {
 			if err := run(ctx, config, []source{live}); ctx.Err() == nil {
 				b.Fatal(err)
 			}
+			b.ReportMetric(timeLoad(b, config.DB).Seconds()*1e3, "load-ms")
 			b.ReportMetric(0, "ns/op")
 		})
 	}
