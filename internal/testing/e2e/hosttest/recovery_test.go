@@ -119,15 +119,15 @@ func (l *lab) answer(adopt []string, through int) {
 	l.Helper()
 	p := l.start(append(adopt, "--timeout", "5s")...)
 	_ = p.wait() // it cannot finish
-	l.giveWord(p, through)
+	l.giveWord(p, 1, through)
 }
 
-// giveWord waits for a process to ask how far its epoch was billed, and says.
-func (l *lab) giveWord(p *process, through int) {
+// giveWord waits for a process to ask how far an epoch was billed, and says.
+func (l *lab) giveWord(p *process, epoch, through int) {
 	l.Helper()
 	var asked []string
 	l.eventually("the question", func() bool {
-		asked = regexp.MustCompile(`--billed (\S+/)SEQ`).FindStringSubmatch(p.output.String())
+		asked = regexp.MustCompile(fmt.Sprintf(`--billed (h/%d/\d+/)SEQ`, epoch)).FindStringSubmatch(p.output.String())
 		return asked != nil
 	})
 	l.run("cell", "recover", "--store", l.store, "--replica", l.addrs[0], "--billed", fmt.Sprint(asked[1], through))
@@ -153,7 +153,9 @@ func TestP7AForgottenHostThatReturnsAfterTheConfirmationIsNotBilledAgain(t *test
 	l.follow()
 	l.waitPast(before.mark.Add(time.Second))
 	h.up(l.store)
-	l.giveWord(h.process, to-from) // they were seen to land, which does not show that they were billed
+	for epoch := 1; epoch <= 2; epoch++ { // they were seen to land, which does not show that they were billed
+		l.giveWord(h.process, epoch, to-from)
+	}
 	l.wantStates("h", "live, live, live")
 	l.declareLost("h", 1)
 	l.declareLost("h", 2)
