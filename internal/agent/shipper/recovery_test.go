@@ -384,3 +384,30 @@ func TestP1WhatWasSeenToLandIsNotTakenForBilled(t *testing.T) {
 	w.run(5 * time.Second)
 	w.wantAllLanded()
 }
+
+// Two tenants' events alternate in a window that is closed for one. The watermark has passed them all.
+func TestP7OnlyTheTenantsThatWereClosedCountAsBilled(t *testing.T) {
+	w, m := newWorld(t, 1)
+	survivor, heldAt := w.store.survivor(), w.store.watermark.Window(time.Second)
+	var billed, held []string
+	for range 3 {
+		billed = append(billed, m.save(1)...)
+		held = append(held, m.stamp(1, func(e *event.Event) { e.Tenant = "held" })()...)
+	}
+	w.run(3 * time.Second)
+	m.goAway()
+	w.store.recover(survivor)
+	for _, name := range held {
+		delete(w.store.billed, name)
+	}
+	closed := int64(w.store.closedBefore())
+	bills := &wire.Bills{
+		Names: w.store.bills.Wire(), LandedBefore: closed, Before: closed,
+		Held: []*wire.HeldTenant{{Tenant: "held", Before: int64(heldAt)}},
+	}
+	testkit.Check(t, w.store.ask(func(done func(error), now clock.Now) { w.store.core.TakeBills(bills, event.Unset, done, now) }))
+	w.store.lose(1)
+	w.settleRecovery(false)
+	w.comeBack(m)
+	w.wantAllLanded(billed...)
+}

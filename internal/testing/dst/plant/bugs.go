@@ -26,7 +26,7 @@ var bugs = []bug{
 	{"restart goes on in the last run", "agent/journal/runs.go", ".Begin(run, saved)", ""},
 	{"branch carries what has landed", "agent/shipper/branch.go", "runs.End).Without(f.landed)", "runs.End)"},
 	{"branch carries what was billed", "agent/shipper/branch.go", "carry.Without(v.never)", "carry"},
-	{"held tenant counts as billed", "agent/shipper/recovery.go", "before, isHeld := held[tenant]; isHeld", "before, isHeld := held[tenant]; isHeld && false"},
+	{"grants: held tenant counts as billed", "agent/shipper/recovery.go", "before, isHeld := held[tenant]; isHeld", "before, isHeld := held[tenant]; isHeld && false"},
 	{"billed event lands in an open window", "agent/shipper/recovery.go", "v.move = r.closed.Without(r.billed)", "v.move, v.stay, r.billed = r.closed, nil, nil"},
 	{"unbilled event lands in a closed window", "agent/shipper/recovery.go", "v.move = r.closed.Without(r.billed)", ""},
 	{"two epochs land one name", "store/ledger/names.go", "if len(members) == 1 {", "if len(members) > 0 {"},
@@ -102,6 +102,7 @@ var bugs = []bug{
 var byHand = map[string]test{
 	"grants: a hold does not keep its own":            {"agent/journal", "TestP10AGrantOutlastsItsEventsAndItsHolds"},
 	"earlier epoch is not sent again":                 {"agent/shipper", "TestARecoveredCellGetsARetiredEpochAgain"},
+	"grants: held tenant counts as billed":            {"agent/shipper", "TestP7OnlyTheTenantsThatWereClosedCountAsBilled"},
 	"billed event lands in an open window":            {"agent/shipper", "TestP7ALostDiskLandsWhatWasNotBilled"},
 	"unbilled event lands in a closed window":         {"agent/shipper", "TestP7AJournalDoesNotLandInWindowsThatClosedWithoutIt"},
 	"grants: an old connection changes them":          {"store/intake", "TestP10AChangeFromAnEarlierConnectionDoesNotUndoAWelcome"},
