@@ -81,3 +81,33 @@ func TestP2AnEarlierEpochIsNotCarriedInFrontOfOlderEvents(t *testing.T) {
 		}
 	}
 }
+
+// A twin corrected the stamp and landed it, and the journal then left that epoch. The recovered cell lacks it.
+func TestP5AnEarlierEpochDoesNotLandAFalseStamp(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		t.Run(fmt.Sprint("lost=", lost), func(t *testing.T) {
+			w, m := newWorld(t, 1)
+			survivor := w.store.survivor()
+			name := m.saveBlind(9000 * time.Hour)
+			twin := w.add(m.fs.Clone())
+			w.run(2 * time.Second)
+			w.comeBack(m)
+			m.goAway()
+			twin.goAway()
+			w.store.recover(survivor)
+			clear(w.store.billed)
+			clear(w.store.bills)
+			if lost {
+				w.store.lose(1)
+			}
+			m.cut = false
+			w.settleRecovery(true)
+			m.save(1)
+			w.run(3 * time.Second)
+			if got := w.store.landed[name]; got.Time > w.store.now() {
+				t.Fatalf("it landed as %+v", got)
+			}
+			w.wantAllLanded()
+		})
+	}
+}
