@@ -45,7 +45,7 @@ if dpkg-deb --contents plimsoll_*.deb | grep -Ev '^(drwxr-xr-x|-rwxr-xr-x|-rw-r-
 fi
 # Units depend on systemd's own targets.
 cp /lib/systemd/system/*.target root/lib/systemd/system/
-for role in agent store tally rescue; do
+for role in agent store tally rescue archive; do
 	unit=plimsoll-$role.service
 	# An unknown key is only a warning, so any output counts as a failure.
 	if ! said=$(systemd-analyze verify --root=root --man=no --recursive-errors=no "$unit" 2>&1) || [ -n "$said" ]; then
@@ -55,7 +55,7 @@ for role in agent store tally rescue; do
 		systemd-analyze security --root=root --offline=true --threshold=20 "$unit" | tail -n 1
 	fi
 	read -ra words < <(sed -n 's|^ExecStart=||; T; s|/[ue]|root&|; s| /| root/|; p' "root/lib/systemd/system/$unit")
-	PLIMSOLL_HOST=host-0001 PLIMSOLL_RUN=root/usr/share/plimsoll/rescue.sh "${words[@]}" --check-config
+	PLIMSOLL_HOST=host-0001 PLIMSOLL_TO=file:///var/lib/plimsoll/archive PLIMSOLL_RUN=root/usr/share/plimsoll/rescue.sh "${words[@]}" --check-config
 done
 agent_unit=root/lib/systemd/system/plimsoll-agent.service
 grep -q '^After=.*time-sync.target' "$agent_unit" || fail "the agent would start before the clock is set"

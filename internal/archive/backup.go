@@ -80,7 +80,9 @@ func (b *Backup) Log(ctx context.Context) iter.Seq2[*backup.Stretch, error] {
 			s, err := coming[0]()
 			coming = slices.Delete(coming, 0, 1)
 			if isLost(err) && p.last < b.Needed {
-				b.warn(err)
+				if errors.Is(err, backup.ErrDamaged) { // one that has gone since it was listed has only expired
+					b.warn(err)
+				}
 				continue
 			}
 			if errors.Is(err, backup.ErrDamaged) {

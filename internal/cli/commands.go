@@ -6,10 +6,11 @@ type commands struct {
 	Demo demoCmd `cmd:"" group:"Try it" help:"Show a host being cut off, the watermark waiting for it, and the windows closing with checked totals."`
 	Up   upCmd   `cmd:"" group:"Try it" help:"Run three replicas, an agent and the biller on this machine, until interrupted."`
 
-	Agent  agentCmd  `cmd:"" group:"Services" help:"Run a host's journal and shipper."`
-	Store  storeCmd  `cmd:"" group:"Services" help:"Run one replica of a cell."`
-	Tally  tallyCmd  `cmd:"" group:"Services" help:"Close windows and bill them: the reference biller."`
-	Rescue rescueCmd `cmd:"" group:"Services" help:"Have a program reboot each dead host or attach its disk, and adopt its journal."`
+	Agent   agentCmd        `cmd:"" group:"Services" help:"Run a host's journal and shipper."`
+	Store   storeCmd        `cmd:"" group:"Services" help:"Run one replica of a cell."`
+	Tally   tallyCmd        `cmd:"" group:"Services" help:"Close windows and bill them: the reference biller."`
+	Rescue  rescueCmd       `cmd:"" group:"Services" help:"Have a program reboot each dead host or attach its disk, and adopt its journal."`
+	Archive archiveCommands `cmd:"" group:"Services" help:"Copy a cell to a directory or to S3, to query and to restore it from."`
 
 	Append  appendCmd  `cmd:"" group:"Events and bills" help:"Save events from a file or standard input."`
 	Read    readCmd    `cmd:"" group:"Events and bills" help:"Print or export events."`
@@ -27,6 +28,11 @@ type commands struct {
 	SimActor simActorCmd `cmd:"" hidden:"" help:"One of sim's processes."` // named as sim.ActorCommand
 }
 
+type archiveCommands struct {
+	Run    archiveCmd       `cmd:"" default:"withargs" help:"Copy a cell to a directory or to S3, to query and to restore it from. The word 'run' may be left out."`
+	Verify archiveVerifyCmd `cmd:"" group:"Operations" help:"Check every window of an archive against its manifest, and find gaps."`
+}
+
 type certsCommands struct {
 	CA    certsCACmd    `cmd:"" name:"ca" help:"Make the CA that signs a fleet's certificates."`
 	Issue certsIssueCmd `cmd:"" help:"Make or renew a certificate, in a directory for --tls-dir."`
@@ -38,7 +44,7 @@ type cellCommands struct {
 	Remove       cellRemoveCmd       `cmd:"" help:"Remove a replica."`
 	Vouch        cellVouchCmd        `cmd:"" help:"Let a replica start without hearing from its peers. Only for a disk that was never rolled back."`
 	AcceptClocks cellAcceptClocksCmd `cmd:"" help:"Take the replicas' wall clocks to be right, after they have all stepped."`
-	Recover      cellRecoverCmd      `cmd:"" help:"Start again from one survivor after most of the disks were destroyed."`
+	Recover      cellRecoverCmd      `cmd:"" help:"Start again from one survivor, or from an archive, after most or all of the disks were destroyed."`
 }
 
 type hostCommands struct {

@@ -81,7 +81,10 @@ groups:
           summary: At its present rate, {{ $labels.cell }} will be into its reserve within 6 hours.
           action: Run `plimsoll status`, which names any reader that pins retention. Otherwise add disk or lower --retain.
       - alert: PlimsollReaderBehind
-        expr: min by (cell, reader) (plimsoll_store_reader_behind_seconds) > 20
+        # An archiver takes minutes over a busy hour.
+        expr: >-
+          min by (cell, reader) (plimsoll_store_reader_behind_seconds{reader!~"archive.*"}) > 20
+          or min by (cell, reader) (plimsoll_store_reader_behind_seconds) > 1800
         for: 30s
         labels: {severity: warning}
         annotations:
@@ -213,6 +216,28 @@ groups:
         annotations:
           summary: No rescuer is running, so a dead host will wait for a person.
           action: Start plimsoll-rescue.
+  - name: plimsoll-archive
+    rules:
+      - alert: PlimsollArchiveStale
+        expr: plimsoll_archive_checkpoint_age_seconds > 600
+        labels: {severity: page}
+        annotations:
+          summary: The archiver on {{ $labels.instance }} has written no checkpoint for {{ $value | humanizeDuration }}.
+          action: Its /readyz and its log say why. Meanwhile, wipe no host.
+      - alert: PlimsollArchiveFailing
+        expr: increase(plimsoll_archive_failures_total{task="windows"}[10m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The archiver on {{ $labels.instance }} keeps failing to write a window.
+          action: Its /readyz and its log say why.
+      - alert: PlimsollArchiverDown
+        expr: max_over_time(plimsoll_archive_checkpoint_age_seconds[1d]) unless plimsoll_archive_checkpoint_age_seconds
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: The archiver on {{ $labels.instance }} is not running, or cannot be scraped.
+          action: Start plimsoll-archive, and see its log.
   - name: plimsoll-process
     rules:
       - alert: PlimsollLogLinesDropped

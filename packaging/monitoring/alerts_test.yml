@@ -230,3 +230,41 @@ tests:
             exp_annotations:
               summary: The certificate of biller expires in 2d 0h 0m 0s.
               action: Renew it with plimsoll certs issue, and replace the files.
+  - interval: 1m
+    input_series: # an archiver that writes nothing from 00:10 and is gone at 00:40
+      - {series: 'plimsoll_archive_checkpoint_age_seconds{instance="a"}', values: 5x9 0+60x29 stale}
+      - {series: 'plimsoll_archive_failures_total{instance="a",task="windows"}', values: 0x9 0+1x29 stale}
+      - {series: 'plimsoll_store_reader_behind_seconds{cell="c1",reader="archive"}', values: 0x9 0+60x40}
+    alert_rule_test:
+      - {eval_time: 19m, alertname: PlimsollArchiveStale}
+      - {eval_time: 19m, alertname: PlimsollArchiveFailing}
+      - {eval_time: 39m, alertname: PlimsollArchiverDown}
+      - {eval_time: 39m, alertname: PlimsollReaderBehind}
+      - eval_time: 21m
+        alertname: PlimsollArchiveStale
+        exp_alerts:
+          - exp_labels: {instance: a, severity: page}
+            exp_annotations:
+              summary: The archiver on a has written no checkpoint for 11m 0s.
+              action: Its /readyz and its log say why. Meanwhile, wipe no host.
+      - eval_time: 30m
+        alertname: PlimsollArchiveFailing
+        exp_alerts:
+          - exp_labels: {instance: a, task: windows, severity: warning}
+            exp_annotations:
+              summary: The archiver on a keeps failing to write a window.
+              action: Its /readyz and its log say why.
+      - eval_time: 46m
+        alertname: PlimsollArchiverDown
+        exp_alerts:
+          - exp_labels: {instance: a, severity: page}
+            exp_annotations:
+              summary: The archiver on a is not running, or cannot be scraped.
+              action: Start plimsoll-archive, and see its log.
+      - eval_time: 45m
+        alertname: PlimsollReaderBehind
+        exp_alerts:
+          - exp_labels: {cell: c1, reader: archive, severity: warning}
+            exp_annotations:
+              summary: Reader archive of c1 is 35m 0s behind the sealed windows.
+              action: Restart it, or see its log. A biller also waits for its slowest cell.

@@ -16,9 +16,10 @@ func TestAlertsAndDocsNameOnlyMetricsThatTheOtherServicesHave(t *testing.T) {
 	agent, biller := l.freeAddr(), l.freeAddr()
 	l.machine("h").boot(l.store, "--metrics-listen", agent)
 	l.startBiller("--metrics-listen", biller)
-	servedAt := map[string]string{"agent": agent, "log": agent, "biller": biller, "rescue": l.rescuer("true").metrics}
-	name := regexp.MustCompile(`(plimsoll_(agent|log|biller|rescue)_\w+)`)
-	for _, path := range []string{"packaging/monitoring/alerts.yml", "packaging/monitoring/dashboard.json", "docs/monitoring.md", "docs/rescue.md"} {
+	servedAt := map[string]string{"agent": agent, "log": agent, "biller": biller, "rescue": l.rescuer("true").metrics, "archive": l.freeAddr()}
+	l.archiver(l.inDirectory(), "--metrics-listen", servedAt["archive"])
+	name := regexp.MustCompile(`(plimsoll_(agent|log|biller|rescue|archive)_\w+)`)
+	for _, path := range []string{"packaging/monitoring/alerts.yml", "packaging/monitoring/dashboard.json", "docs/monitoring.md", "docs/rescue.md", "docs/archive.md"} {
 		found := name.FindAllStringSubmatch(readFile("../../../../"+path), -1)
 		if len(found) == 0 {
 			t.Errorf("%s names none", path)
