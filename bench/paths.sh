@@ -6,8 +6,10 @@
 #   bench/paths.sh PLIMSOLL SCENARIO [SEED]
 #
 # Scenarios: plain, leader-killed, follower-dead, follower-slow, hosts-thin, disks-slow, five.
+# TIMES=5 multiplies the caps and the load, to those of the real machines, and needs about 24 cores.
+# WORKLOAD names a file to run in place of the scenario's, and LEAD_SECONDS is the time for writing its backlog.
 set -eu
-plimsoll=$(realpath "$1") scenario=$2 seed=${3:-$RANDOM}
+plimsoll=$(realpath "$1") scenario=$2 seed=${3:-$RANDOM} times=${TIMES:-1}
 net=plimsoll$$ dir=$(mktemp -d -p /dev/shm) nodes=$(seq 0 10) replicas=3 faults='[]'
 case $scenario in
 plain | follower-slow | hosts-thin) ;;
@@ -39,14 +41,14 @@ connect() {
 	ip -n "$own" addr add "$(address "$node")/24" dev wire
 	ip -n "$own" link set wire up
 	ip -n "$own" link set lo up
-	reads "$node" || cap_intake "$node" 480mbit
+	reads "$node" || cap_intake "$node" $((480 * times))mbit
 	if [ "$scenario" = hosts-thin ] && ((node == 10)); then # a sixth of the hosts share 5 MB/s
-		tc -n "$own" qdisc add dev wire root tbf rate 40mbit burst 256k latency 50ms
+		tc -n "$own" qdisc add dev wire root tbf rate $((40 * times))mbit burst 256k latency 50ms
 		return
 	fi
 	tc -n "$own" qdisc add dev wire root handle 1: htb
 	for to in $(seq 0 $((replicas - 1))); do
-		tc -n "$own" class add dev wire parent 1: classid "1:$((to + 1))" htb rate 160mbit burst 512k cburst 512k quantum 60000
+		tc -n "$own" class add dev wire parent 1: classid "1:$((to + 1))" htb rate $((160 * times))mbit burst 512k cburst 512k quantum 60000
 		tc -n "$own" filter add dev wire parent 1: protocol ip u32 match ip dst "$(address "$to")" flowid "1:$((to + 1))"
 	done
 }
@@ -56,7 +58,7 @@ slow_a_follower() {
 	for node in 0 1 2; do
 		if ip netns exec "$net-3" curl -s --cacert "$dir/operator/ca.pem" --cert "$dir/operator/cert.pem" --key "$dir/operator/key.pem" \
 			"https://$(address "$node"):$((7400 + node))/metrics" | grep -q '^plimsoll_store_leader 0'; then
-			cap_intake "$node" 60mbit
+			cap_intake "$node" $((60 * times))mbit
 			return
 		fi
 	done
@@ -70,16 +72,15 @@ for node in $nodes; do connect "$node"; done
 
 cat >"$dir/workload.yaml" <<END
 name: paths
-seed: $seed
 replicas: $replicas
 hosts: 160
 duration: 12s
 window: 1h
-rate: 5000
+rate: $((5000 * times))
 lifetime: 90s
 ids: uuid
 labels: 4
-backlog: {hosts: 100, span: 1h, rate_per_host: 70, return_at: 2s}
+backlog: {hosts: 100, span: 1h, rate_per_host: $((70 * times)), return_at: 2s}
 host_zipf: 0.6
 tenants: 5000
 tenant_zipf: 1.1
@@ -90,8 +91,8 @@ END
 lead=${LEAD_SECONDS:-20} # in which the hosts write their backlogs
 start=$(date -u -d "+$lead sec" +%FT%TZ)
 for node in $nodes; do
-	GOMAXPROCS=4 ip netns exec "$net-$node" timeout "${TIMEOUT_SECONDS:-300}" "$plimsoll" sim "$dir/workload.yaml" \
-		--machines "$(seq -s, -f 10.99.0.%g 1 11)" --index "$node" --start "$start" \
+	GOMAXPROCS=$((times > 1 ? 8 : 4)) ip netns exec "$net-$node" timeout "${TIMEOUT_SECONDS:-300}" "$plimsoll" sim "${WORKLOAD:-$dir/workload.yaml}" \
+		--machines "$(seq -s, -f 10.99.0.%g 1 11)" --index "$node" --start "$start" --seed "$seed" \
 		--tls --ca-dir "$dir/ca" --dir "$dir/$node" --record "$dir/$node.record" >/dev/null 2>&1 &
 done
 if [ "$scenario" = follower-slow ]; then
