@@ -15,7 +15,6 @@ const (
 	creditBudget = 24 << 20
 	topShare     = 4 << 20
 	leastShare   = 256 << 10
-	usualBlock   = 512 << 10 // is assumed until a host has sent one
 	// Credit cannot be taken back, but what lies unused this long stops counting against the
 	// budget, and its holder gets no more until it sends.
 	creditLease = 250 * time.Millisecond
@@ -46,7 +45,7 @@ func (s *Session) charge(now clock.Now) int64 {
 	if s.credit <= s.received || s.sitting(now) {
 		return s.queuedBacklog
 	}
-	return s.queuedBacklog + int64(min(uint64(max(s.credit-s.received, cmp.Or(s.lastBlock, usualBlock))), s.report.BacklogBytes))
+	return s.queuedBacklog + int64(min(uint64(max(s.credit-s.received, s.lastBlock)), s.report.BacklogBytes))
 }
 
 func (s *Session) hasBacklog() bool {

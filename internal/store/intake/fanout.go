@@ -29,7 +29,8 @@ const (
 type fanState int
 
 const (
-	direct fanState = iota // hosts send to the leader alone
+	direct   fanState = iota // hosts send to the leader alone
+	draining                 // copies are asked for, and what lands was still queued without them
 	copying
 )
 
@@ -48,7 +49,7 @@ type fan struct {
 
 // judge ends a trial if it is over. queued is the bytes that wait for the log.
 func (f *fan) judge(backlog bool, queued int, now time.Duration) {
-	elapsed, queues := now-f.trialAt, int64(queued) >= f.credit()/queuesAt
+	elapsed, queues := now-f.trialAt, queued >= creditBudget/queuesAt
 	rate := float64(f.landed) / elapsed.Seconds()
 	switch {
 	case !backlog:
@@ -56,9 +57,15 @@ func (f *fan) judge(backlog bool, queued int, now time.Duration) {
 	case f.state == direct && elapsed < directTrial, f.state == copying && elapsed < copiesTrial:
 		return
 	case f.state == direct && f.queued && queues && now >= f.restUntil:
-		f.state, f.since, f.directRate = copying, now, rate
+		// The trial goes on, as commits come in lumps and the longer one measures better.
+		f.state, f.rate, f.directRate = draining, rate, rate
+		return
 	case f.state == direct:
-		f.directRate = rate
+	case f.state == draining && int64(queued) > f.credit():
+		f.rate, f.directRate = rate, rate
+		return
+	case f.state == draining:
+		f.state, f.since = copying, now
 	case rate > f.directRate:
 		f.rest = 0
 	default:
@@ -69,7 +76,10 @@ func (f *fan) judge(backlog bool, queued int, now time.Duration) {
 }
 
 func (f *fan) credit() int64 {
-	credit := int64(max(min(f.directRate*copyPatience.Seconds(), creditBudget), f.rate*creditTurn.Seconds()))
+	if f.state == direct {
+		return creditBudget
+	}
+	credit := int64(max(f.directRate*copyPatience.Seconds(), f.rate*creditTurn.Seconds()))
 	return min(max(credit, leastCopyCredit), mostCopyCredit)
 }
 

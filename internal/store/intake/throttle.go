@@ -9,11 +9,10 @@ import (
 
 // Backlog in flight is all that a live entry can find in front of it, on a link or a disk. Between
 // its limits, the allowance is as much as commits within backlogQueueing of the quickest commit.
-// A busy machine alone causes such waits, so below usualInFlight only longQueueing counts.
-// An entry may also wait out the sync before its own, which on a slow disk takes longer than either.
+// An entry may also wait out the sync before its own, which on a slow disk takes longer than that.
 const (
-	leastInFlight, usualInFlight, mostInFlight = 1 << 20, 4 << 20, 16 << 20
-	backlogQueueing, longQueueing              = 7 * time.Millisecond, 40 * time.Millisecond
+	leastInFlight, mostInFlight = 4 << 20, 16 << 20
+	backlogQueueing             = 7 * time.Millisecond
 	// The pace is this much above an allowance a round trip, so that it is the allowance that limits.
 	paceGain = 1.25
 	// Time that went unused is made up for, up to this much, since polls are a little irregular.
@@ -54,11 +53,8 @@ func (t *throttle) committed(bytes int, took, now time.Duration) {
 		t.quickest = took
 	}
 	t.relearn(took, now)
-	step, tolerated := bytes/4, backlogQueueing
-	if t.size() < usualInFlight {
-		tolerated = longQueueing
-	}
-	if took > t.quickest+max(tolerated, t.quickest*5/4) {
+	step := bytes / 4
+	if took > t.quickest+max(backlogQueueing, t.quickest*5/4) {
 		step = -step
 	}
 	t.inFlight, t.extra = t.inFlight-bytes, min(max(t.extra+step, 0), mostInFlight-leastInFlight)
