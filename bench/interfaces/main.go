@@ -20,12 +20,14 @@ import (
 )
 
 type options struct {
-	Events   int      `default:"100000" help:"Events through each way in, at the smaller size."`
-	Data     []string `default:"plain,ids,odd" enum:"plain,ids,odd" help:"The kinds of data."`
-	Seed     uint64   `default:"1" help:"The seed of the events."`
-	Dir      string   `default:"${tmp}" type:"existingdir" help:"Where the journals and replicas go. It must be a real disk."`
-	Plimsoll string   `type:"existingfile" help:"A plimsoll binary to run in place of building this checkout."`
-	Backlog  bool     `default:"true" negatable:"" help:"Also time readers on a mass return's large blocks."`
+	Events     int      `default:"100000" help:"Events through each way in, at the smaller size."`
+	Data       []string `default:"plain,ids,odd" enum:"plain,ids,odd" help:"The kinds of data."`
+	Seed       uint64   `default:"1" help:"The seed of the events."`
+	Dir        string   `default:"${tmp}" type:"existingdir" help:"Where the journals and replicas go. It must be a real disk."`
+	Plimsoll   string   `type:"existingfile" help:"A plimsoll binary to run in place of building this checkout."`
+	Remembered int      `help:"At the larger size, first append this many events, so that their ids are remembered, and time only the ways in. A day has 13000000."`
+	Grants     bool     `help:"Run the hosts with grants."`
+	Backlog    bool     `default:"true" negatable:"" help:"Also time readers on a mass return's large blocks."`
 }
 
 // checkout is the main module, as seen from where `go -C bench run` starts a command.
@@ -70,6 +72,9 @@ func run(o *options) error {
 		return err
 	}
 	defer os.RemoveAll(root)
+	if err := os.Setenv("PLIMSOLL_GRANTS", fmt.Sprint(o.Grants)); err != nil { // for the agent that `up` starts
+		return err
+	}
 	binary := o.Plimsoll
 	if binary == "" {
 		if binary, err = uptest.Build(checkout, root); err != nil {
@@ -82,7 +87,7 @@ func run(o *options) error {
 		}
 		var sizes [2][]result
 		for i, events := range []int{o.Events, 10 * o.Events} {
-			t := trial{binary: binary, dir: root + "/run", kind: k, events: events, random: rand.New(rand.NewPCG(o.Seed, 0))}
+			t := trial{remembered: i * o.Remembered, waysInOnly: o.Remembered > 0, grants: o.Grants, binary: binary, dir: root + "/run", kind: k, events: events, random: rand.New(rand.NewPCG(o.Seed, 0))}
 			if err := cmp.Or(t.run(), os.RemoveAll(t.dir)); err != nil {
 				return fmt.Errorf("%s, %d events: %w", k.name, events, err)
 			}

@@ -36,10 +36,12 @@ var client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
 
 // trial sends events through each way in to a new cell, then reads all of them through each way out.
 type trial struct {
-	binary, dir string
-	kind        kind
-	events      int
-	random      *rand.Rand
+	binary, dir        string
+	kind               kind
+	events             int
+	random             *rand.Rand
+	remembered         int // events that each journal gets first
+	waysInOnly, grants bool
 
 	cell    *uptest.Cell
 	made    int
@@ -53,7 +55,7 @@ func (t *trial) run() (err error) {
 	if t.cell, err = uptest.Start(t.binary, t.dir, uptest.FreePorts()); err != nil {
 		return err
 	}
-	if err := errors.Join(t.useCell(ctx), t.cell.Stop()); err != nil {
+	if err := errors.Join(t.useCell(ctx), t.cell.Stop()); err != nil || t.waysInOnly {
 		return err
 	}
 	for _, step := range []func() error{
@@ -69,7 +71,7 @@ func (t *trial) run() (err error) {
 }
 
 func (t *trial) useCell(ctx context.Context) error {
-	journal, err := host.Open(host.Options{Host: "embedded", Dir: filepath.Join(t.dir, "embedded"), Replicas: []string{t.cell.Store}})
+	journal, err := host.Open(host.Options{Host: "embedded", Dir: filepath.Join(t.dir, "embedded"), Replicas: []string{t.cell.Store}, Grants: t.grants})
 	if err != nil {
 		return err
 	}
@@ -77,8 +79,9 @@ func (t *trial) useCell(ctx context.Context) error {
 	read := func(name string, lines int, flags ...string) error {
 		return t.command(ctx, name, t.made, lines, append([]string{"read", "--store", t.cell.Store}, flags...)...)
 	}
-	for _, step := range []func() error{
+	steps := []func() error{
 		func() error { return journal.WaitEnrolled(ctx) },
+		func() error { return t.prepare(ctx, journal) },
 		func() error { return t.appendInGo(ctx, journal) },
 		func() error { return t.post(ctx, native, 1, batchEvents, t.events) },
 		func() error { return t.post(ctx, native, 4, batchEvents, t.events) },
@@ -86,6 +89,8 @@ func (t *trial) useCell(ctx context.Context) error {
 		func() error { return t.post(ctx, cloudEvents, 1, batchEvents, t.events) },
 		func() error { return t.appendFile(ctx, native) },
 		func() error { return t.appendFile(ctx, cloudEvents) },
+	}
+	waysOut := []func() error{
 		func() error { return t.awaitBills(ctx) },
 		func() error { return t.readInGo(ctx) },
 		func() error { return t.readPages(ctx, 1000) },
@@ -98,7 +103,11 @@ func (t *trial) useCell(ctx context.Context) error {
 		func() error { return read("read --tenant", 1, "--tenant", t.sample.Tenant) },
 		func() error { return t.command(ctx, "bills", 0, 2, "bills", "--db", t.cell.DB) },
 		func() error { return t.command(ctx, "status", 0, 1, "status", "--store", t.cell.Store) },
-	} {
+	}
+	if !t.waysInOnly {
+		steps = append(steps, waysOut...)
+	}
+	for _, step := range steps {
 		if err := step(); err != nil {
 			return err
 		}
@@ -107,6 +116,33 @@ func (t *trial) useCell(ctx context.Context) error {
 		t.results = append(t.results, result{name: "peak of " + process, mib: uptest.PeakMiB(t.cell.PIDs(process)...)})
 	}
 	return nil
+}
+
+// prepare gives both journals the events that they are to remember, and waits until the cell is quiet again.
+func (t *trial) prepare(ctx context.Context, journal *host.Journal) error {
+	const atOnce = 20 * batchEvents
+	var group errgroup.Group
+	group.SetLimit(8)
+	for made := 0; made < t.remembered; made += atOnce {
+		events := t.batch(atOnce)
+		group.Go(func() error {
+			for some := range slices.Chunk(events, batchEvents) {
+				var body []byte
+				for i := range some {
+					body = native.appendLine(body, &some[i])
+				}
+				_, err := journal.Append(ctx, some)
+				if err := errors.Join(err, call(ctx, http.MethodPost, "http://"+t.cell.Agent+"/v1/events", native.contentType, body, io.Discard)); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil || t.remembered == 0 {
+		return err
+	}
+	return t.waitUntilBilled(ctx)
 }
 
 func (t *trial) batch(n int) []event.Event {
@@ -213,20 +249,22 @@ func (t *trial) restartAgent(ctx context.Context) error {
 
 // awaitBills returns once everything has landed and been billed, so that readers run alone.
 func (t *trial) awaitBills(ctx context.Context) error {
-	return t.measure("last save until billed", 0, 1, 1, func(int) error {
-		saved := event.TimeOf(time.Now())
-		db, err := billdb.OpenExisting(ctx, t.cell.DB)
-		if err != nil {
+	return t.measure("last save until billed", 0, 1, 1, func(int) error { return t.waitUntilBilled(ctx) })
+}
+
+func (t *trial) waitUntilBilled(ctx context.Context) error {
+	saved := event.TimeOf(time.Now())
+	db, err := billdb.OpenExisting(ctx, t.cell.DB)
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	for {
+		if closed, err := db.ClosedThrough(ctx); err != nil || closed > saved {
 			return err
 		}
-		defer db.Close()
-		for {
-			if closed, err := db.ClosedThrough(ctx); err != nil || closed > saved {
-				return err
-			}
-			time.Sleep(20 * time.Millisecond)
-		}
-	})
+		time.Sleep(20 * time.Millisecond)
+	}
 }
 
 func (t *trial) checkCount(events int, err error) error {
