@@ -156,7 +156,11 @@ func (j *Journal) removeIfThere(name string) error {
 	return nil
 }
 
-// tendSandboxes keeps the file within a segment of the end, and past the last reboot.
+// replayedPerSandbox is about how many events a start replays in the time that saving a sandbox takes.
+const replayedPerSandbox = 256
+
+// tendSandboxes keeps the file past the last reboot, and within a segment of the end. A long list may
+// trail further, since appends wait while it is saved.
 func (j *Journal) tendSandboxes(now event.Time) error {
 	j.sandboxes.Tidy(now)
 	if j.failed != nil {
@@ -166,10 +170,12 @@ func (j *Journal) tendSandboxes(now event.Time) error {
 		j.sandboxes.filed = place{}
 		return j.saveSandboxes(j.placeAt(0))
 	}
-	if start := j.active().start.Seq; start > 0 {
-		return j.saveSandboxes(j.placeAt(start))
+	start, filed := j.active().start.Seq, j.sandboxes.filed
+	recent := filed.Epoch == j.state.Epoch && start < filed.Seq+event.Seq(replayedPerSandbox*j.sandboxes.Len())
+	if start == 0 || recent {
+		return nil
 	}
-	return nil
+	return j.saveSandboxes(j.placeAt(start))
 }
 
 // loadSandboxes reads the file, and then the events and reboots that follow it. Without the file,
