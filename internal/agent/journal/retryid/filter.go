@@ -3,7 +3,7 @@ package retryid
 import "math/bits"
 
 // filterBytes limits the memory of all filters.
-const filterBytes = 16 << 20
+const filterBytes = 12 << 20
 
 // filter is a Bloom filter that sets four bits in one word. A key's high bits choose the word, so
 // a filter can be written in one pass over sorted keys, and halved without them.

@@ -2,6 +2,7 @@ package retryid
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -186,6 +187,9 @@ func (s *Store) nextMerge(room int64) *Job {
 func (s *Store) install(m *merge) error {
 	all := s.files
 	s.files = slices.DeleteFunc(slices.Clone(all), m.reads)
+	for _, r := range m.from { // so that both are never in memory; after a failure, the sources are only slower
+		r.file.filter = filter{math.MaxUint64}
+	}
 	if err := m.to.readIndex(s.fitFilter(int(m.to.FilterWords))); err != nil {
 		s.files = all
 		return err

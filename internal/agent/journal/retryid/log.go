@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -23,6 +24,7 @@ var (
 	frameMagic       = [3]byte{'P', 'L', 'R'}
 	frameHeaderBytes = binary.Size(frameHeader{}) + 4
 	zeros            [ioBytes]byte
+	frames           = sync.Pool{New: func() any { return new([]byte) }}
 
 	errLogBusy = errors.New("the log of ids is being written")
 )
@@ -129,17 +131,18 @@ func (w *LogWrite) Write() {
 		runs = []chunk{{}}
 	}
 	offset, after := w.log.used, w.span.After
-	var frame []byte
+	frame := frames.Get().(*[]byte)
+	defer frames.Put(frame)
 	for i := range runs {
 		through := w.span.Through
 		if i+1 < len(runs) {
 			through = runs[i].last()
 		}
-		frame = appendFrame(frame[:0], span{after, through}, &runs[i])
-		if _, w.err = w.file.WriteAt(frame, offset); w.err != nil {
+		*frame = appendFrame((*frame)[:0], span{after, through}, &runs[i])
+		if _, w.err = w.file.WriteAt(*frame, offset); w.err != nil {
 			return
 		}
-		offset += int64(len(frame))
+		offset += int64(len(*frame))
 		after = through
 	}
 	w.log.used, w.log.through, w.written = offset, after, true
