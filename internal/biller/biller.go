@@ -9,15 +9,15 @@ package biller
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
@@ -38,6 +38,9 @@ const patience = time.Minute
 type Config struct {
 	Cells []*reader.Client
 	DB    string // a SQLite file or a postgres:// URL
+	// AddCells names those of Cells that the database is to bill, if it does not yet. DropCells names those
+	// that it is to stop billing, once their hosts have left and all of them is billed.
+	AddCells, DropCells []string
 	// Name is the reader to register as. The default is made up once for each database.
 	Name string
 	// From, if set, makes a new database leave out the windows that start before it.
@@ -49,6 +52,8 @@ type Config struct {
 	Memory     int64
 	ScratchDir string
 	Log        *slog.Logger
+	// OnOpened is called with the database, which may be read until Run returns.
+	OnOpened func(*billdb.DB)
 	// OnClosed is called after each window's commit, and may overlap with OnWatermark.
 	OnClosed func(start, end event.Time)
 	// OnClosedEarly is called after a commit of some tenants' rows in a window that is not sealed, with
@@ -68,6 +73,9 @@ type Config struct {
 // source is a cell, as the biller uses it.
 type source interface {
 	Status(context.Context) (cell.Status, error)
+	Hosts(context.Context) ([]cell.Host, error)
+	Watermark(context.Context) (cell.Watermark, error)
+	Unregister(ctx context.Context, name string) error
 	RegisterClosed(ctx context.Context, name string, cursor cell.Cursor, closedThrough event.Time) error
 	Names(context.Context, cell.NamesRequest) (cell.Names, error)
 	// each calls visit with each page of a stream, until either fails. A stream that ends gives io.EOF.
@@ -94,6 +102,7 @@ func (c client) each(ctx context.Context, options reader.StreamOptions, visit fu
 type biller struct {
 	Config
 	db        *billdb.DB
+	roll      rollCall
 	pin       billdb.Pin
 	sources   []source           // in the order of pin.Cells
 	positions []chan cell.Cursor // the latest cursor to register with each
@@ -134,18 +143,54 @@ func run(ctx context.Context, config Config, sources []source) (err error) {
 		return err
 	}
 	defer func() { _ = b.db.Close() }()
-	if err := b.identify(ctx, sources); err != nil {
-		return err
+	if b.OnOpened != nil {
+		b.OnOpened(b.db)
+	}
+	if len(sources) == 0 {
+		return errors.New("there is no cell to bill")
 	}
 	ctx, stop := context.WithCancel(ctx)
-	var registrars sync.WaitGroup
-	defer registrars.Wait()
+	var asking sync.WaitGroup
+	defer asking.Wait()
 	defer stop()
-	for i := range b.sources {
-		positions := make(chan cell.Cursor, 1)
-		b.positions = append(b.positions, positions)
-		registrars.Go(func() { b.register(ctx, i, positions) })
+	b.roll = rollCall{answers: make(chan named, len(sources)), began: time.Now()}
+	for i, s := range sources {
+		asking.Go(func() { b.roll.answers <- b.awaitCell(ctx, s, i) })
 	}
+	for {
+		if err = b.identify(ctx); err == nil {
+			err = b.billCells(ctx)
+		}
+		if !errors.Is(err, errRepinned) {
+			return err
+		}
+	}
+}
+
+// billCells bills the cells of b.pin, until those change.
+func (b *biller) billCells(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	b.positions = make([]chan cell.Cursor, len(b.sources))
+	for slot, c := range b.pin.Cells {
+		b.positions[slot] = make(chan cell.Cursor, 1)
+		group.Go(func() error {
+			if !c.Dropped() {
+				b.register(ctx, slot, b.positions[slot])
+			} else if at := b.roll.find(c.ID); at >= 0 {
+				b.watchDropped(ctx, b.roll.heard[at])
+			}
+			return nil
+		})
+		if !c.Dropped() && slices.Contains(b.DropCells, c.Name) {
+			group.Go(func() error { return b.dropCell(ctx, slot) })
+		}
+	}
+	group.Go(func() error { return b.watchPin(ctx) })
+	group.Go(func() error { return b.makePasses(ctx) })
+	return group.Wait()
+}
+
+func (b *biller) makePasses(ctx context.Context) error {
 	for rewind := false; ; {
 		const standbyPause = time.Second
 		err := b.pass(ctx, rewind)
@@ -197,52 +242,6 @@ func query[T any](ctx context.Context, b *biller, request func(context.Context) 
 		return err
 	})
 	return result, err
-}
-
-// identify asks each cell who it is, and checks the answers against the database.
-func (b *biller) identify(ctx context.Context, sources []source) (err error) {
-	if len(sources) == 0 {
-		return errors.New("there is no cell to bill")
-	}
-	want := billdb.Pin{Reader: "tally-" + strings.ToLower(rand.Text()[:8])}
-	byID := map[uint64]source{}
-	for i, s := range sources {
-		status, err := b.awaitCell(ctx, s, i)
-		switch {
-		case err != nil:
-			return err
-		case byID[status.CellID] != nil:
-			return fmt.Errorf("cell %q is named twice: give one --store for each cell, with commas between its replicas", status.Cell)
-		case i > 0 && status.WindowSeconds != want.WindowSeconds:
-			return fmt.Errorf("cell %q has windows of %ds and cell %q of %ds; they must be the same",
-				status.Cell, status.WindowSeconds, want.Cells[0].Name, want.WindowSeconds)
-		}
-		byID[status.CellID], want.WindowSeconds, b.window = s, status.WindowSeconds, status.Window()
-		want.Cells = append(want.Cells, billdb.Cell{ID: status.CellID, Name: status.Cell})
-	}
-	slices.SortFunc(want.Cells, func(a, b billdb.Cell) int { return cmp.Compare(a.ID, b.ID) })
-	if b.pin, err = b.db.Pin(ctx, want); err != nil {
-		return err
-	}
-	for _, c := range b.pin.Cells {
-		b.sources = append(b.sources, byID[c.ID])
-	}
-	b.Name = cmp.Or(b.Name, b.pin.Reader)
-	return nil
-}
-
-// awaitCell returns a cell's status.
-func (b *biller) awaitCell(ctx context.Context, s source, i int) (cell.Status, error) {
-	const warnAfter = 5 * time.Second
-	for {
-		attempt, cancel := context.WithTimeout(ctx, warnAfter)
-		status, err := s.Status(attempt)
-		cancel()
-		if cell.CodeOf(err) != cell.Unavailable || ctx.Err() != nil {
-			return status, err
-		}
-		b.Log.Warn("waiting for a cell", "store", i+1, "error", err)
-	}
 }
 
 // advertise has retention keep what a restart would read of a cell.

@@ -26,6 +26,8 @@ type fakeCell struct {
 	pace     time.Duration // the wait before each page
 
 	mu         sync.Mutex
+	hosts      []cell.Host
+	clock      event.Time
 	starts     []cell.Cursor // where each stream began
 	registered []cell.Cursor
 }
@@ -48,6 +50,18 @@ func (c *fakeCell) sealing(t event.Time) uint64 {
 func (c *fakeCell) Status(context.Context) (cell.Status, error) {
 	return cell.Status{Cell: string(rune(c.id)), CellID: c.id, WindowSeconds: int64(c.window / time.Second)}, nil
 }
+
+func (c *fakeCell) Hosts(context.Context) ([]cell.Host, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.hosts, nil
+}
+
+func (c *fakeCell) Watermark(context.Context) (cell.Watermark, error) {
+	return cell.Watermark{CellClock: c.clock}, nil
+}
+
+func (c *fakeCell) Unregister(context.Context, string) error { return nil }
 
 // Names takes each producer for one run.
 func (c *fakeCell) Names(ctx context.Context, request cell.NamesRequest) (cell.Names, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,6 +71,9 @@ func (b *biller) pass(ctx context.Context, rewind bool) error {
 
 func (b *biller) load(ctx context.Context, rewind bool) (*billdb.Session, error) {
 	session, err := query(ctx, b, b.db.Load)
+	if err == nil && !slices.Equal(session.Pin().Cells, b.pin.Cells) {
+		return nil, errRepinned
+	}
 	if err == nil && rewind && session.Base() != nil {
 		err = b.ask(ctx, session.Rewind)
 	}
@@ -154,6 +158,7 @@ func (b *biller) coreConfig(ctx context.Context, w *writer) core.Config {
 	}
 	for _, c := range b.pin.Cells {
 		config.Names = append(config.Names, c.Name)
+		config.Tenures = append(config.Tenures, c.Tenure)
 	}
 	return config
 }

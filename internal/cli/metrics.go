@@ -13,8 +13,8 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
-// maxScrapers limits the connections to --metrics-listen.
-const maxScrapers = 16
+// maxScrapers limits the connections to --metrics-listen. A browser on the fleet page keeps several.
+const maxScrapers = 128
 
 // metricsFlags go with a service that has no other port.
 type metricsFlags struct {
@@ -31,8 +31,8 @@ func (f *metricsFlags) checkMetrics(security netFlags) error {
 	return cmp.Or(security.allow(f.MetricsListen), security.checkCertificate(link.Use{Serves: true}))
 }
 
-// serveBeside runs a service, and serves its metrics and health for as long as it runs.
-func (f *metricsFlags) serveBeside(ctx context.Context, security netFlags, registry *prometheus.Registry, ready func() error, service func(context.Context) error) error {
+// serveBeside runs a service, and serves its metrics, its health and any pages for as long as it runs.
+func (f *metricsFlags) serveBeside(ctx context.Context, security netFlags, registry *prometheus.Registry, ready func() error, service func(context.Context) error, pages ...func(*http.ServeMux)) error {
 	if f.MetricsListen == "" {
 		return service(ctx)
 	}
@@ -49,6 +49,9 @@ func (f *metricsFlags) serveBeside(ctx context.Context, security netFlags, regis
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux := http.NewServeMux()
 	httpapi.Health(mux, ready, registry)
+	for _, mount := range pages {
+		mount(mux)
+	}
 
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()

@@ -17,7 +17,7 @@ import (
 const maxRescuesAtOnce = 1000
 
 type rescueCmd struct {
-	Store       []cellAddrs   `required:"" sep:"none" help:"One cell's replicas, separated by commas. Repeat it for each cell, or separate cells by semicolons." placeholder:"ADDRS"`
+	fleetFlags
 	After       time.Duration `default:"2m" help:"How long a host must be seen disconnected."`
 	Program     string        `name:"run" required:"" help:"Reboots a machine or attaches its disk. It is run with no shell, and is given the cell, the host and the epoch." placeholder:"PROGRAM"`
 	Timeout     time.Duration `default:"10m" help:"Kill a program that has run this long."`
@@ -44,7 +44,7 @@ func (cmd *rescueCmd) checkConfig() error {
 		return fmt.Errorf("--run takes one program, with no arguments: %w", err)
 	}
 	return cmp.Or(
-		cmd.allow(slices.Concat(slices.Concat(cmd.Store...)...)...),
+		cmd.allow(slices.Concat(cmd.cells()...)...),
 		cmd.checkCertificate(link.Use{Roles: []link.Role{link.Operator}}),
 		cmd.checkMetrics(cmd.netFlags),
 	)
@@ -63,9 +63,7 @@ func (cmd *rescueCmd) Run(ctx context.Context, c *console) error {
 		After: cmd.After, Program: cmd.Program, Timeout: cmd.Timeout, AtOnce: cmd.AtOnce, MaxAway: cmd.MaxAway,
 		DeclareLost: cmd.DeclareLost, DryRun: cmd.DryRun, Net: network, Log: c.Log,
 	}
-	for _, replicas := range slices.Concat(cmd.Store...) {
-		config.Cells = append(config.Cells, replicas)
-	}
+	config.Cells = cmd.cells()
 	registry := prometheus.NewRegistry()
 	rescuer := rescue.New(config, registry)
 	return cmd.serveBeside(ctx, cmd.netFlags, registry, rescuer.Ready, func(ctx context.Context) error {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net/http"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -14,128 +13,51 @@ import (
 	"unicode"
 
 	"github.com/larchpoint/plimsoll/cell"
-	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
-	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/sys/survey"
 )
 
 type statusCmd struct {
-	storeFlags
+	fleetFlags
+	netFlags
 	reportFlags
-	Timeout time.Duration `help:"How long to wait for the cell." default:"5s"`
+	Timeout time.Duration `help:"How long to wait for each cell." default:"5s"`
 }
 
-// statusReport has no watermark, and an error instead, if the cell does not serve.
-type statusReport struct {
-	Cell          string        `json:"cell"`
-	Leader        string        `json:"leader"`
-	WindowSeconds int64         `json:"window_seconds"`
-	Replicas      []replicaView `json:"replicas"`
-	*cell.Watermark
-	// These two hide the watermark's, since a recovered cell gives them without it.
-	HeldBy    []cell.Holder       `json:"held_by,omitzero"`
-	CellClock event.Time          `json:"cell_clock,omitzero"`
-	Frontier  event.Time          `json:"frontier,omitzero"`
-	Hosts     *hostCounts         `json:"hosts,omitzero"`
-	Room      cell.Room           `json:"room,omitzero"`
-	Readers   []cell.ReaderStatus `json:"readers,omitzero"`
-	Error     string              `json:"error,omitzero"`
-}
-
-// replicaView is what a replica says of itself. The role of one that does not answer is unreachable.
-type replicaView struct {
-	Replica      string    `json:"replica"`
-	Role         cell.Role `json:"role"`
-	Term         uint64    `json:"term"`
-	AppliedIndex uint64    `json:"applied_index"`
-	Bytes        int64     `json:"bytes"`
-	Detail       string    `json:"detail,omitzero"`
-}
-
-// hostCounts counts producers. Connected is of the live and the fenced.
-type hostCounts struct {
-	Live      int `json:"live"`
-	Fenced    int `json:"fenced"`
-	Retired   int `json:"retired"`
-	Lost      int `json:"lost"`
-	Connected int `json:"connected"`
-}
+// statusReport prints what one cell says.
+type statusReport survey.Cell
 
 func (s *statusCmd) checkFlags() error { return checkPositive("--timeout", s.Timeout) }
+
+func (s *statusCmd) checkConfig() error { return s.allow(slices.Concat(s.cells()...)...) }
 
 func (s *statusCmd) Run(ctx context.Context, c *console) error {
 	network, err := s.net()
 	if err != nil {
 		return err
 	}
-	client := cellclient.New(network, s.Store)
-	var report statusReport
-	asking, done := c.patiently(ctx, s.Timeout, s.Store...)
-	failure := report.askCell(asking, client)
+	cells := joinReplicas(ctx, network, s.cells())
+	if len(cells) > 1 {
+		return s.reportFleet(ctx, c, network, cells)
+	}
+	client := cellclient.New(network, cells[0])
+	report := survey.Cell{Store: cells[0]}
+	asking, done := c.patiently(ctx, s.Timeout, cells[0]...)
+	failure := report.Ask(asking, client)
 	done()
 	if code := cell.CodeOf(failure); code == cell.Forbidden || code == cell.Conflict {
 		return failure
 	}
-	if failure != nil {
-		report.Error = failure.Error()
-	}
-	report.askReplicas(ctx, network, client.Cell(), slices.Sorted(slices.Values(client.Replicas())))
+	report.AskReplicas(ctx, network, client)
 	if s.JSON {
 		return cmp.Or(c.JSON(report), failure)
 	}
-	return cmp.Or(report.print(c.Out), failure)
+	return cmp.Or((*statusReport)(&report).print(c.Out), failure)
 }
 
-func (r *statusReport) askCell(ctx context.Context, client *cellclient.Client) error {
-	var holders cell.Holders
-	if err := client.Call(ctx, http.MethodGet, "/v1/holders", nil, &holders); err != nil {
-		return err
-	}
-	r.HeldBy, r.CellClock = holders.HeldBy, holders.CellClock
-	r.Frontier = holders.Frontier
-	reply := cell.HostPage{Counts: new(cell.HostCounts)}
-	if err := client.Call(ctx, http.MethodGet, "/v1/hosts?state=live,fenced", nil, &reply); err != nil {
-		return err
-	}
-	states, connected := map[cell.State]int{}, 0
-	for _, h := range reply.Hosts {
-		states[h.State]++
-		if h.Connected {
-			connected++
-		}
-	}
-	r.Hosts = &hostCounts{states[cell.StateLive], states[cell.StateFenced], reply.Counts.Retired, reply.Counts.Lost, connected}
-	var registered struct{ Readers []cell.ReaderStatus }
-	if err := client.Call(ctx, http.MethodGet, "/v1/readers", nil, &registered); err != nil {
-		return err
-	}
-	r.Readers = registered.Readers
-	if err := client.Call(ctx, http.MethodGet, "/v1/watermark", nil, &r.Watermark); err != nil {
-		r.Watermark = nil
-		return err
-	}
-	r.HeldBy, r.CellClock = r.Watermark.HeldBy, r.Watermark.CellClock
-	r.addTenants(holders.HeldBy)
-	return nil
-}
+func (r *statusReport) print(out io.Writer) error { return printTable(out, r.printParts) }
 
-func (r *statusReport) askReplicas(ctx context.Context, network *link.Net, id uint64, addrs []string) {
-	var term uint64
-	for _, a := range cellclient.Statuses(ctx, network, id, addrs) {
-		if a.Cell != "" && a.Term >= term {
-			r.Cell, r.WindowSeconds, r.Leader, term = a.Cell, a.WindowSeconds, cmp.Or(a.Leader, r.Leader), a.Term
-			r.Room = cmp.Or(a.Room, r.Room)
-		}
-		// One replica may have been reached by two names.
-		if !slices.ContainsFunc(r.Replicas, func(v replicaView) bool { return v.Replica == a.Replica }) {
-			r.Replicas = append(r.Replicas, replicaView{a.Replica, a.Role, a.Term, a.AppliedIndex, a.Bytes, a.Detail})
-		}
-	}
-}
-
-func (r *statusReport) print(out io.Writer) error {
-	var text bytes.Buffer
-	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+func (r *statusReport) printParts(table io.Writer) {
 	if r.Cell != "" {
 		fmt.Fprintf(table, "Cell\t%s, with windows of %s\n", r.Cell, time.Duration(r.WindowSeconds)*time.Second)
 	}
@@ -171,6 +93,13 @@ func (r *statusReport) print(out io.Writer) error {
 	if len(r.HeldBy) > 0 {
 		r.printHolders(table)
 	}
+}
+
+// printTable lines up the columns of what fill writes.
+func printTable(out io.Writer, fill func(table io.Writer)) error {
+	var text bytes.Buffer
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fill(table)
 	if err := table.Flush(); err != nil {
 		return err
 	}
@@ -199,31 +128,41 @@ func (r *statusReport) printReaders(table io.Writer) {
 	}
 }
 
-// printHolders gives a remedy for the first holder with each cause, as the others' are alike.
 func (r *statusReport) printHolders(table io.Writer) {
+	holders := (*survey.Cell)(r).Holders()
+	printHolders(table, holders, func(h survey.Holder) string { return h.Host })
+	r.printTenants(table)
+	printRemedies(table, holders, func(h survey.Holder) string { return h.String() })
+}
+
+func printHolders(table io.Writer, holders []survey.Holder, host func(survey.Holder) string) {
 	const maxRows = 10
-	var remedies []cell.Holder
 	fmt.Fprint(table, "\nHELD BY\tEPOCH\tBOUND\tBEHIND\tREASON\t\n")
-	for i, h := range r.HeldBy {
-		if h.Remedy != "" && !slices.ContainsFunc(remedies, func(o cell.Holder) bool { return o.Cause == h.Cause }) {
-			remedies = append(remedies, h)
-		}
+	for _, h := range holders[:min(len(holders), maxRows)] {
 		if h.BacklogEvents > 0 {
 			h.Detail = backlogLeft(h.BacklogEvents, h.SecondsLeft)
 		}
-		if i < maxRows {
-			// The detail comes from a host, and must not be able to drive the terminal.
-			detail := strings.Join(strings.FieldsFunc(h.Detail, unicode.IsControl), " ")
-			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\n", h.Host, h.Epoch, h.Bound, roughly(r.CellClock.Sub(h.Bound)), h.Reason, detail)
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\n", host(h), h.Epoch, h.Bound, roughly(h.Behind), h.Reason, harmless(h.Detail))
+	}
+	if len(holders) > maxRows {
+		fmt.Fprintf(table, "and %d more, which --json lists\n", len(holders)-maxRows)
+	}
+}
+
+// printRemedies gives one for the first holder with each cause, as the others' are alike.
+func printRemedies(table io.Writer, holders []survey.Holder, name func(survey.Holder) string) {
+	given := map[cell.Cause]bool{}
+	for _, h := range holders {
+		if h.Remedy != "" && !given[h.Cause] {
+			given[h.Cause] = true
+			fmt.Fprintf(table, "\n%s (%s): %s\n", name(h), h.Reason, h.Remedy)
 		}
 	}
-	if len(r.HeldBy) > maxRows {
-		fmt.Fprintf(table, "and %d more, which --json lists\n", len(r.HeldBy)-maxRows)
-	}
-	r.printTenants(table)
-	for _, h := range remedies {
-		fmt.Fprintf(table, "\n%s (%s): %s\n", h.Producer, h.Reason, h.Remedy)
-	}
+}
+
+// harmless keeps text that comes from elsewhere from driving the terminal.
+func harmless(text string) string {
+	return strings.Join(strings.FieldsFunc(text, unicode.IsControl), " ")
 }
 
 func backlogLeft(events uint64, seconds float64) string {

@@ -10,15 +10,6 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 )
 
-// addTenants gives the holders the tenants that an earlier answer had for them.
-func (r *statusReport) addTenants(earlier []cell.Holder) {
-	for i := range r.HeldBy {
-		if at := slices.IndexFunc(earlier, func(h cell.Holder) bool { return h.Producer == r.HeldBy[i].Producer }); at >= 0 {
-			r.HeldBy[i].Tenants = earlier[at].Tenants
-		}
-	}
-}
-
 // printTenants says who waits for each absent host, if any of those has grants.
 func (r *statusReport) printTenants(table io.Writer) {
 	const maxRows, maxNames = 10, 5

@@ -16,6 +16,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/fleetpage"
 	"github.com/larchpoint/plimsoll/internal/biller/monitor"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
@@ -51,11 +52,26 @@ func (c *cellAddrs) UnmarshalText(text []byte) error {
 	return nil
 }
 
-type tallyCmd struct {
+// fleetFlags name one or more cells.
+type fleetFlags struct {
 	Store []cellAddrs `required:"" sep:"none" help:"One cell's replicas, separated by commas. Repeat it for each cell, or separate cells by semicolons." placeholder:"ADDRS"`
+}
+
+// cells returns each cell's replicas.
+func (f *fleetFlags) cells() (cells [][]string) {
+	for _, replicas := range slices.Concat(f.Store...) {
+		cells = append(cells, replicas)
+	}
+	return cells
+}
+
+type tallyCmd struct {
+	fleetFlags
 	dbFlags
 	From       event.Time `help:"With a new database, leave out the windows that start before this time." placeholder:"TIME"`
 	ByTenant   bool       `help:"Close a tenant's window once it is final in every cell, even while an absent host holds others. It gains only if hosts run with --grants."`
+	AddCell    []string   `help:"Start to bill this cell, which a --store names. It must have no event in a window that has closed. Repeat it for several." placeholder:"NAME"`
+	DropCell   []string   `help:"Stop billing this cell, once its hosts have left and all of it is billed. Keep its --store until then. Repeat it for several." placeholder:"NAME"`
 	Memory     byteSize   `help:"The memory to stay within. Open windows that do not fit wait in --scratch-dir." default:"2GiB"`
 	ScratchDir string     `help:"A directory on a disk for temporary files. The default is TMPDIR, or else /var/tmp." placeholder:"DIR"`
 	metricsFlags
@@ -67,6 +83,11 @@ func (cmd *tallyCmd) checkFlags() error {
 	if cmd.Memory < leastMemory {
 		return usagef("--memory must be at least 64MiB")
 	}
+	for _, name := range cmd.AddCell {
+		if slices.Contains(cmd.DropCell, name) {
+			return usagef("cell %s is given to both --add-cell and --drop-cell", name)
+		}
+	}
 	return cmp.Or(cmd.checkDB(cmd.Insecure), cmd.metricsFlags.checkFlags())
 }
 
@@ -75,7 +96,7 @@ func (cmd *tallyCmd) checkConfig() error {
 		return fmt.Errorf("scratch directory: %w", err)
 	}
 	return cmp.Or(
-		cmd.allow(slices.Concat(slices.Concat(cmd.Store...)...)...),
+		cmd.allow(slices.Concat(cmd.cells()...)...),
 		cmd.checkCertificate(link.Use{Roles: []link.Role{link.Reader, link.Operator}}),
 		cmd.checkMetrics(cmd.netFlags),
 	)
@@ -86,7 +107,8 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 		return err
 	}
 	config := biller.Config{DB: cmd.DB, From: cmd.From, ByTenant: cmd.ByTenant, Memory: int64(cmd.Memory), ScratchDir: cmd.ScratchDir, Log: c.Log}
-	for _, replicas := range slices.Concat(cmd.Store...) {
+	config.AddCells, config.DropCells = cmd.AddCell, cmd.DropCell
+	for _, replicas := range cmd.cells() {
 		client, err := reader.Open(reader.Options{Replicas: replicas, TLSDir: cmd.TLSDir, Insecure: cmd.Insecure})
 		if err != nil {
 			return err
@@ -106,9 +128,15 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 	config.OnClosed, config.OnWatermark = progress.Closed, progress.Watermark
 	config.OnClosedEarly = progress.ClosedEarly
 	config.OnResumed, config.OnAdjusted = progress.Resumed, progress.Adjusted
+	network, err := cmd.net()
+	if err != nil {
+		return err
+	}
+	page := fleetpage.New(ctx, network, cmd.cells(), config.Name, progress)
+	config.OnOpened = page.Opened
 	return cmd.serveBeside(ctx, cmd.netFlags, registry, progress.Ready, func(ctx context.Context) error {
 		return billThroughRefusals(ctx, config, progress)
-	})
+	}, page.Mount)
 }
 
 // billThroughRefusals takes a refusal at the start for a mistake, and a later one for a certificate that has

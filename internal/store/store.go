@@ -21,11 +21,11 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/feed"
 	"github.com/larchpoint/plimsoll/internal/store/intake"
 	"github.com/larchpoint/plimsoll/internal/store/replica"
-	"github.com/larchpoint/plimsoll/internal/store/statuspage"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/sys/statuspage"
 )
 
 const (

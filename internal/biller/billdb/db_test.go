@@ -34,7 +34,7 @@ func openNew(t testing.TB, dsn string) *DB {
 
 // load pins one cell with hourly windows, and commits a first checkpoint.
 func load(t testing.TB, db *DB) *Session {
-	testkit.Must(db.Pin(t.Context(), Pin{Cells: []Cell{{1, "c"}}, WindowSeconds: 3600}))
+	testkit.Must(db.Pin(t.Context(), Pin{Cells: []Cell{{ID: 1, Name: "c"}}, WindowSeconds: 3600}))
 	s := testkit.Must(db.Load(t.Context()))
 	if s.Base() == nil {
 		first := &core.Checkpoint{State: billing.State{AsOf: billingtest.Start, File: 1}}

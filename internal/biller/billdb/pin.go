@@ -2,18 +2,24 @@ package billdb
 
 import (
 	"context"
-	"fmt"
+	"crypto/rand"
+	"errors"
 	"slices"
 	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
 )
 
 // Cell identifies a cell.
 type Cell struct {
 	ID   uint64 `json:"id,string"`
 	Name string `json:"name"`
+	core.Tenure
 }
 
-// Pin is what a database bills. It is fixed by the first biller.
+// Pin is what a database bills. The first biller sets it, and only its cells can change.
 type Pin struct {
 	Cells         []Cell `json:"cells"` // a cell's place here is its slot, for good
 	WindowSeconds int64  `json:"window_seconds"`
@@ -24,8 +30,18 @@ type Pin struct {
 // Window is the length of the windows.
 func (p *Pin) Window() time.Duration { return time.Duration(p.WindowSeconds) * time.Second }
 
-// Pin records want if the database is new, and otherwise checks that it bills the same cells and
-// window. It returns the pin in force.
+// Slot returns that of the cell with an id, or -1.
+func (p *Pin) Slot(id uint64) int {
+	return slices.IndexFunc(p.Cells, func(c Cell) bool { return c.ID == id })
+}
+
+// HasDropped reports whether the cell with an id was dropped.
+func (p *Pin) HasDropped(id uint64) bool {
+	slot := p.Slot(id)
+	return slot >= 0 && p.Cells[slot].Dropped()
+}
+
+// Pin records want if the database is new. It returns the pin in force.
 func (db *DB) Pin(ctx context.Context, want Pin) (have Pin, err error) {
 	err = db.transact(ctx, nil, func(tx *transaction) error {
 		if _, err := tx.ExecContext(ctx, "UPDATE biller SET pin = $1 WHERE pin = ''", jsonText(want)); err != nil {
@@ -33,21 +49,109 @@ func (db *DB) Pin(ctx context.Context, want Pin) (have Pin, err error) {
 		}
 		return tx.QueryRowContext(ctx, "SELECT pin FROM biller").Scan(asJSON{&have})
 	})
+	return have, err
+}
+
+// Pin returns what the database billed when the Session began.
+func (s *Session) Pin() Pin { return s.pin }
+
+// Reach is how far a database has got.
+type Reach struct {
+	// Settled is the time before which nothing can be billed again: the end of the last window that is
+	// closed for any tenant, or the base checkpoint if that is later.
+	Settled event.Time
+	// Base and Last are the times of the base checkpoint and of the latest. They are Unset if there is none.
+	Base, Last event.Time
+}
+
+// Reach reads how far the database has got.
+func (db *DB) Reach(ctx context.Context) (r Reach, err error) {
+	err = db.transact(ctx, snapshot, func(tx *transaction) (err error) {
+		r, _, err = readReach(ctx, tx)
+		return err
+	})
+	return r, err
+}
+
+func readReach(ctx context.Context, q querier) (r Reach, kept []*core.Checkpoint, err error) {
+	h, checkpoints, err := check(ctx, q)
 	if err != nil {
-		return have, err
+		return r, nil, err
 	}
-	for _, c := range have.Cells {
-		if !slices.Contains(want.Cells, c) {
-			return have, fmt.Errorf("the database bills cell %q (id %d), which no --store names", c.Name, c.ID)
+	early, _, err := readProgress(ctx, q)
+	if kept = core.Retain(checkpoints, h.closedThrough); len(kept) > 0 {
+		r.Base, r.Last = kept[0].AsOf, kept[len(kept)-1].AsOf
+	}
+	r.Settled = max(h.closedThrough, early.Through, r.Base)
+	return r, kept, err
+}
+
+// errMoved rolls back a change that was worked out from what the database no longer holds.
+var errMoved = errors.New("the database has moved on")
+
+// repin changes the pin, if its cells are still those of was, and reports whether it did. It overtakes
+// every Session, and so needs none: a biller that commits all the time cannot keep it out.
+func (db *DB) repin(ctx context.Context, was Pin, change func(*transaction, *Pin, Reach, []*core.Checkpoint) error) (bool, error) {
+	err := db.transact(ctx, nil, func(tx *transaction) error {
+		if _, err := tx.ExecContext(ctx, "UPDATE biller SET commit_number = commit_number + 1, writer = $1", rand.Text()); err != nil {
+			return err
 		}
-	}
-	for _, c := range want.Cells {
-		if !slices.Contains(have.Cells, c) {
-			return have, fmt.Errorf("the database does not bill cell %q (id %d); its cells are fixed, so use another --db", c.Name, c.ID)
+		var pin Pin
+		if err := tx.QueryRowContext(ctx, "SELECT pin FROM biller").Scan(asJSON{&pin}); err != nil {
+			return err
 		}
+		if !slices.Equal(pin.Cells, was.Cells) {
+			return errMoved
+		}
+		reach, kept, err := readReach(ctx, tx)
+		if err == nil {
+			err = change(tx, &pin, reach, kept)
+		}
+		if err == nil {
+			_, err = tx.ExecContext(ctx, "UPDATE biller SET pin = $1", jsonText(pin))
+		}
+		return err
+	})
+	if errors.Is(err, errMoved) {
+		return false, nil
 	}
-	if have.WindowSeconds != want.WindowSeconds {
-		return have, fmt.Errorf("the database has windows of %ds, and the cells of %ds", have.WindowSeconds, want.WindowSeconds)
-	}
-	return have, nil
+	return err == nil, err
+}
+
+// AddCell gives the next slot to a cell whose log begins at start, and which will never have an event
+// before empty. It reports false, and changes nothing, if the database has settled more than that or has other cells.
+func (db *DB) AddCell(ctx context.Context, was Pin, c Cell, start cell.Cursor, empty event.Time) (bool, error) {
+	return db.repin(ctx, was, func(tx *transaction, pin *Pin, reach Reach, kept []*core.Checkpoint) error {
+		if reach.Settled > empty {
+			return errMoved
+		}
+		c.From = reach.Settled
+		pin.Cells = append(pin.Cells, c)
+		if _, err := tx.ExecContext(ctx, "DELETE FROM checkpoints"); err != nil {
+			return err
+		}
+		var widened []*core.Checkpoint
+		for _, checkpoint := range kept {
+			if checkpoint.AsOf > empty { // it lacks the cell's first events, so billing resumes from the base
+				break
+			}
+			widened = append(widened, checkpoint.WithCell(start))
+			if err := db.keepCheckpoints(ctx, tx, widened); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// DropCell ends the tenure of a cell that has nothing to bill from until on. It reports false, and changes
+// nothing, if a restart could go back to before that or the database has other cells.
+func (db *DB) DropCell(ctx context.Context, was Pin, slot int, until event.Time) (bool, error) {
+	return db.repin(ctx, was, func(_ *transaction, pin *Pin, reach Reach, _ []*core.Checkpoint) error {
+		if reach.Base < until {
+			return errMoved
+		}
+		pin.Cells[slot].Until = until
+		return nil
+	})
 }

@@ -145,6 +145,9 @@ func (c *Closer) Checkpoint() (*Checkpoint, int64, error) {
 // check refuses a slice of the window at start, unless all that a cell has of it was read. An empty
 // window has no manifest in the stream, and neither has one that retention has dropped.
 func (c *Closer) check(s *Sealed, i int, start event.Time) (err error) {
+	if c.tenure(i).Dropped() {
+		return nil
+	}
 	from, name, resumed := &s.cells[i], c.Names[i], c.saved.Checkpoint
 	oldest, end := from.opening.Watermark, start.Add(c.Window)
 	// A window that is closed, and that the checkpoint has part of, may be another in a new life.

@@ -27,6 +27,7 @@ import (
 type Config struct {
 	billing.Options          // New sets Cells
 	Names           []string // of the cells, by slot
+	Tenures         []Tenure // likewise; nil if none has a limit
 	// From, if set, makes a database with no window leave out those that start before it.
 	From event.Time
 	// ByTenant has a tenant's window closed as soon as it is final in every cell. See early.go.

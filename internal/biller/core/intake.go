@@ -30,6 +30,7 @@ type Intake struct {
 type feed struct {
 	cursor    cell.Cursor
 	opening   *Opening // nil until the first page
+	ended     bool     // the cell was dropped, and gives no page
 	watermark event.Time
 	manifests map[event.Time]cell.Manifest
 	seqs      seqsByWindow
@@ -81,8 +82,12 @@ type sealedCell struct {
 func newIntake(config Config, saved Saved, book *billing.Book) *Intake {
 	in := &Intake{Folder: book.Folder(), config: config, saved: saved, book: book, next: book.AsOf, first: event.MaxTime}
 	in.early = newEarlyIntake(config.Cells, saved.Checkpoint)
-	for range config.Cells {
-		in.feeds = append(in.feeds, &feed{manifests: map[event.Time]cell.Manifest{}, seqs: seqsByWindow{}})
+	for slot := range config.Cells {
+		f := &feed{manifests: map[event.Time]cell.Manifest{}, seqs: seqsByWindow{}}
+		if config.tenure(slot).Dropped() {
+			f.end(saved.Checkpoint, slot)
+		}
+		in.feeds = append(in.feeds, f)
 	}
 	return in
 }
@@ -94,7 +99,7 @@ func (in *Intake) take(pages [][]*reader.Page) error {
 		if f.opening == nil && len(pages[i]) > 0 {
 			first := pages[i][0]
 			f.opening = &Opening{first.Cursor, first.Watermark}
-			f.cursor, f.compared = first.Cursor, first.Watermark.Window(in.config.Window)
+			f.cursor, f.compared = first.Cursor, max(first.Watermark, in.config.tenure(i).From).Window(in.config.Window)
 		}
 		before[i] = f.cursor
 		for _, page := range pages[i] {
@@ -120,7 +125,7 @@ func (in *Intake) take(pages [][]*reader.Page) error {
 		}
 	}
 	for i, f := range in.feeds {
-		if f.opening != nil {
+		if f.opening != nil && !f.ended {
 			in.markPages(f, pages[i], mark{max(latest[i], in.grainOf(f.watermark)), before[i]})
 		}
 	}

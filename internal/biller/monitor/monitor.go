@@ -114,6 +114,14 @@ func (m *Monitor) Ready() error {
 	return nil
 }
 
+// Reading returns the lowest of the cells' watermarks as far as the biller has read, which is Unset at
+// first, and how long it has had a sealed window and closed none.
+func (m *Monitor) Reading() (watermark event.Time, waiting time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.watermark, m.waiting()
+}
+
 // Describe declares nothing, since a series is left out until its value is known.
 func (*Monitor) Describe(chan<- *prometheus.Desc) {}
 

@@ -80,6 +80,13 @@ func (p *page) press(selector string) {
 	testkit.Check(p, chromedp.Do(p.tab, chromedp.KeyEvent(kb.Enter)))
 }
 
+func (p *page) checkNothingIsCutOff() {
+	p.Helper()
+	if cut := p.evaluate(`[document.documentElement, ...document.querySelectorAll("section")].filter(e => e.scrollWidth > e.clientWidth).map(e => e.id || "the page")`); cut != "" {
+		p.Errorf("on a phone, these are cut off: %s", cut)
+	}
+}
+
 // shoot saves a picture for a person to look at, if OPSTEST_PICTURES names a directory.
 func (p *page) shoot(name string) {
 	if dir := os.Getenv("OPSTEST_PICTURES"); dir != "" {
@@ -247,9 +254,7 @@ func TestEveryHostAndWindowOfAStallCanBeReachedByKeyboardAndOnAPhone(t *testing.
 
 	testkit.Check(t, chromedp.Do(p.tab, chromedp.EmulateViewport(360, 740)))
 	p.shoot("phone")
-	if cut := p.evaluate(`[document.documentElement, ...document.querySelectorAll("section")].filter(e => e.scrollWidth > e.clientWidth).map(e => e.id || "the page")`); cut != "" {
-		t.Errorf("on a phone, these are cut off: %s", cut)
-	}
+	p.checkNothingIsCutOff()
 	if label := p.evaluate(`getComputedStyle(document.querySelector("#holders td:nth-child(3)"), "::before").content`); !strings.Contains(label, "Behind") {
 		t.Errorf("on a phone, the third column's label is %s", label)
 	}

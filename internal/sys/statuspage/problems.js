@@ -6,7 +6,18 @@ import { clock, count, name, plural, secondsBetween, span } from "./draw.js";
 /** @typedef {import("./api.js").Host} Host */
 /** @typedef {import("./api.js").Reader} Reader */
 /** @typedef {import("./status.js").Parts} Parts */
-/** @typedef {{text: string, tone: "bad" | "warn" | "busy"}} Problem */
+/** @typedef {{text: string, tone: "bad" | "warn" | "busy", holds?: boolean}} Problem It holds if it names hosts that hold the watermark. */
+/** @template T @typedef {{fresh?: T, failure?: string}} Answer */
+/**
+ * What a cell has said, to its own page or to a biller.
+ * @typedef {object} Answers
+ * @property {Answer<{unconfirmed?: boolean}>} status
+ * @property {Answer<Pick<import("./api.js").Watermark, "watermark" | "cell_clock" | "troubles">>} watermark
+ * @property {Answer<import("./api.js").Holders>} holders
+ * @property {Answer<import("./api.js").Status[]>} replicas
+ * @property {Answer<Reader[]>} readers
+ * @property {Answer<{hosts: Host[]}>} hosts
+ */
 
 const STALL_SECONDS = 5;
 // A biller needs a moment to close a window and to say so.
@@ -40,7 +51,7 @@ export function byCause(holders, hosts) {
   }));
 }
 
-/** @type {(parts: Parts) => Generator<Problem>} */
+/** @type {(parts: Answers) => Generator<Problem>} */
 function* ofTheCell(parts) {
   const replicas = parts.replicas.fresh ?? [];
   if (parts.status.fresh?.unconfirmed) {
@@ -55,7 +66,7 @@ function* ofTheCell(parts) {
   if (room === "reserve") yield { text: "The store is nearly full, and is into its reserve", tone: "bad" };
 }
 
-/** @type {(parts: Parts) => Generator<Problem>} */
+/** @type {(parts: Answers) => Generator<Problem>} */
 function* ofTheHosts(parts) {
   const holders = parts.holders.fresh;
   if (!holders) return;
@@ -67,7 +78,7 @@ function* ofTheHosts(parts) {
     const why = !first.cause || first.cause === "absent" ? first.reason : first.cause.replaceAll("_", " ");
     yield store
       ? { text: `Held back ${lag} by ${store}, with ${plural(all, "host")} waiting`, tone: "warn" }
-      : { text: `Held back ${lag} by ${who}: ${why}`, tone: TONE_OF_REASON[first.reason] ?? "warn" };
+      : { text: `Held back ${lag} by ${who}: ${why}`, tone: TONE_OF_REASON[first.reason] ?? "warn", holds: true };
   }
   const w = parts.watermark.fresh;
   const lag = w ? secondsBetween(w.watermark, w.cell_clock) : 0;
@@ -75,7 +86,7 @@ function* ofTheHosts(parts) {
   if (-lag > STALL_SECONDS) yield { text: `The watermark is ${span(-lag)} ahead of the cell clock`, tone: "bad" };
 }
 
-/** @type {(parts: Parts) => Generator<Problem>} */
+/** @type {(parts: Answers) => Generator<Problem>} */
 function* ofTheReaders(parts) {
   const late = (parts.readers.fresh ?? []).filter((r) => isBehind(r) || r.pins_retention);
   const [worst] = late.toSorted((a, b) => b.behind_seconds - a.behind_seconds);
@@ -85,7 +96,7 @@ function* ofTheReaders(parts) {
   yield { text: `Reader ${worst.name} is ${span(worst.behind_seconds)} behind${pins}${others}`, tone: "bad" };
 }
 
-/** @type {(parts: Parts) => Generator<Problem>} */
+/** @type {(parts: Answers) => Generator<Problem>} */
 function* ofTheReplicas(parts) {
   const replicas = parts.replicas.fresh ?? [];
   /** @type {(r: import("./api.js").Status) => string} */
@@ -99,6 +110,12 @@ function* ofTheReplicas(parts) {
   }
 }
 
+/** @type {(found: Problem[]) => Problem[]} */
+export const worstFirst = (found) => found.toSorted((a, b) => TONES.indexOf(a.tone) - TONES.indexOf(b.tone));
+
+/** @type {(parts: Answers) => Problem[]} */
+export const problemsOfCell = (parts) => [...ofTheCell(parts), ...ofTheHosts(parts), ...ofTheReaders(parts), ...ofTheReplicas(parts)];
+
 /** @type {(parts: Parts) => Problem[]} */
 export function problems(parts) {
   const { status } = parts;
@@ -106,10 +123,10 @@ export function problems(parts) {
     const since = status.answeredAt ? ` since ${clock(status.answeredAt)}` : "";
     return [{ text: `No answer from ${location.host}${since}`, tone: "bad" }];
   }
-  const found = [...ofTheCell(parts), ...ofTheHosts(parts), ...ofTheReaders(parts), ...ofTheReplicas(parts)];
+  const found = problemsOfCell(parts);
   const failed = Object.entries(parts).filter(([, part]) => part.failure).map(([key]) => key);
   if (failed.length > 0 && !parts.watermark.failure) {
     found.push({ text: `Not up to date: ${failed.join(", ")}`, tone: "warn" });
   }
-  return found.toSorted((a, b) => TONES.indexOf(a.tone) - TONES.indexOf(b.tone));
+  return worstFirst(found);
 }

@@ -1,5 +1,6 @@
 // Words and elements. Text from the cell is only ever set as text.
 
+/** @typedef {import("./api.js").Explanation} Explanation */
 /** @typedef {import("./api.js").Producer} Producer */
 /** @typedef {string | {text: string, href?: string, finds?: string}} Cell Our own words, a user's text as it is, a link, or a button that searches the hosts. */
 
@@ -28,6 +29,15 @@ export const pageOf = (replica) => `${location.protocol}//${replica}/`;
 export function span(seconds) {
   if (seconds < 100) return `${seconds.toFixed(1)} s`;
   return seconds < 6000 ? `${(seconds / 60).toFixed(1)} min` : `${(seconds / 3600).toFixed(1)} h`;
+}
+
+/** @type {(events: number, seconds: number | undefined) => string} */
+export const toLand = (events, seconds) => `${count(events)} events to land${seconds ? `, about ${span(seconds)} left` : ""}`;
+
+/** @type {(h: Explanation) => string} */
+export function advice(h) {
+  const backlog = h.backlog_events ? toLand(h.backlog_events, h.seconds_left) : "";
+  return [h.detail, backlog, h.remedy].map(sentence).join(" ").trim();
 }
 
 /** Text in backquotes is a command, on a line of its own. @type {(cell: Cell) => (HTMLElement | string)[]} */
@@ -83,4 +93,26 @@ export function fill(id, rows) {
       cell.className = c === 1 ? String(rows[r][c]) : "";
     });
   });
+}
+
+/**
+ * Puts the worst problem in the headline and the tab's title, and the rest below.
+ * @type {(problems: {text: string, tone: string}[], waiting: boolean, subject: string) => void}
+ */
+export function showVerdict(problems, waiting, subject) {
+  const fine = waiting ? { text: "Connecting…", tone: "" } : { text: "Keeping up", tone: "healthy" };
+  const [worst = fine, ...others] = problems;
+  put(byId("verdict"), worst.text);
+  byId("verdict").className = worst.tone;
+  document.title = `${worst.text} · Plimsoll ${subject}`;
+  fillList("also", "li", others.map(({ text, tone }) => ({ content: text, tone })));
+}
+
+/** Greys a section that has a failure, and says since when. @type {(id: string, failure: string | undefined, answeredAt: number) => void} */
+export function showFailure(id, failure, answeredAt) {
+  const notice = /** @type {HTMLElement} */ (byId(id).querySelector(".failure"));
+  byId(id).classList.toggle("stale", Boolean(failure));
+  notice.hidden = !failure;
+  // What follows a semicolon is a remedy, which the replicas and the holders give.
+  if (failure) put(notice, `${answeredAt ? `Stale since ${clock(answeredAt)}` : "Not known"}: ${failure.split(";")[0]}.`);
 }

@@ -2,8 +2,8 @@
 // stale loses its colours and says since when.
 
 import { get, Part } from "./api.js";
-import { byId, clock, count, fill, fillList, name, pageOf, put, secondsBetween, sentence, span } from "./draw.js";
-import { advice, listenForSearches, search, showHosts, toLand } from "./hosts.js";
+import { advice, byId, clock, count, fill, fillList, name, pageOf, put, secondsBetween, sentence, showFailure, showVerdict, span, toLand } from "./draw.js";
+import { listenForSearches, search, showHosts } from "./hosts.js";
 import { byCause, isBehind, problems } from "./problems.js";
 import { showTenants } from "./tenants.js";
 import { askWindows, listenForPaging, showWindows } from "./windows.js";
@@ -49,25 +49,15 @@ const parts = {
 /** @type {(id: string, ...sources: Part<unknown>[]) => void} */
 function showStaleness(id, ...sources) {
   const failed = [...sources, status].find((part) => part.failure);
-  const notice = /** @type {HTMLElement} */ (byId(id).querySelector(".failure"));
-  byId(id).classList.toggle("stale", Boolean(failed));
-  notice.hidden = !failed;
-  const { answeredAt } = sources[0];
-  // What follows a semicolon is a remedy, which the replicas and the holders give.
-  if (failed) put(notice, `${answeredAt ? `Stale since ${clock(answeredAt)}` : "Not known"}: ${failed.failure?.split(";")[0]}.`);
+  showFailure(id, failed?.failure, sources[0].answeredAt);
 }
 
 /** @type {() => void} */
-function showVerdict() {
+function showHeadline() {
   const waiting = Object.values(parts).some((part) => !part.answeredAt);
-  const fine = waiting ? { text: "Connecting…", tone: "" } : { text: "Keeping up", tone: "healthy" };
-  const [worst = fine, ...others] = problems(parts);
   const cell = status.answer?.cell ?? "";
   put(byId("cell"), cell);
-  put(byId("verdict"), worst.text);
-  byId("verdict").className = worst.tone;
-  document.title = `${worst.text} · Plimsoll ${cell}`;
-  fillList("also", "li", others.map(({ text, tone }) => ({ content: text, tone })));
+  showVerdict(problems(parts), waiting, cell);
 
   const peers = (status.answer?.replicas ?? []).filter((addr) => addr !== status.answer?.replica);
   byId("elsewhere").hidden = peers.length === 0 || !(status.failure || watermark.failure);
@@ -138,7 +128,7 @@ function showHolders({ held_by, cell_clock }) {
 
 /** @type {() => void} */
 function render() {
-  showVerdict();
+  showHeadline();
   showChart();
   if (status.answer) showReplicas(status.answer, parts.replicas.answer ?? []);
   if (watermark.answer) showWatermark(watermark.answer);

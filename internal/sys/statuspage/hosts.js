@@ -1,9 +1,8 @@
 // The grid of hosts, and the search among them.
 
 import { get, Part } from "./api.js";
-import { byId, clock, count, fill, fillList, name, put, resize, sentence, span } from "./draw.js";
+import { advice, byId, clock, count, fill, fillList, name, put, resize } from "./draw.js";
 
-/** @typedef {import("./api.js").Explanation} Explanation */
 /** @typedef {import("./api.js").Holder} Holder */
 /** @typedef {import("./api.js").Host} Host */
 /** @typedef {import("./api.js").HostPage} HostPage */
@@ -20,15 +19,6 @@ let unexplained = [];
 
 /** @type {(h: Host) => string} */
 const condition = (h) => (h.cause === "recovery_unconfirmed" ? "unconfirmed" : (h.reason ?? h.state));
-
-/** @type {(events: number, seconds: number | undefined) => string} */
-export const toLand = (events, seconds) => `${count(events)} events to land${seconds ? `, about ${span(seconds)} left` : ""}`;
-
-/** @type {(h: Explanation) => string} */
-export function advice(h) {
-  const backlog = h.backlog_events ? toLand(h.backlog_events, h.seconds_left) : "";
-  return [h.detail, backlog, h.remedy].map(sentence).join(" ").trim();
-}
 
 /** Hosts that have left can be very many, so they are asked for only in a search, by state or by the start of a name. */
 export const search = new Part(async () => {

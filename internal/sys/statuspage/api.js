@@ -49,15 +49,19 @@ export class Part {
   #askAgain = false;
   #wake = () => {};
 
-  /** @param {() => Promise<T | undefined>} ask gives undefined while it waits for another part */
-  constructor(ask) {
+  /**
+   * @param {() => Promise<T | undefined>} ask gives undefined while it waits for another part
+   * @param {string} whom it asks
+   */
+  constructor(ask, whom = "the replica") {
     this.ask = ask;
+    this.silence = `${whom} is not answering`;
   }
 
   /** @returns {string | undefined} why the answer may be out of date, if it may */
   get failure() {
     const overdue = this.#askedAt !== undefined && performance.now() - this.#askedAt > OVERDUE_MS;
-    return this.#error ?? (overdue ? "the replica is not answering" : undefined);
+    return this.#error ?? (overdue ? this.silence : undefined);
   }
 
   /** @returns {T | undefined} the answer, unless it is stale */
@@ -75,7 +79,7 @@ export class Part {
         if (answer !== undefined) Object.assign(this, { answer, answeredAt: Date.now() });
         this.#error = undefined;
       } catch (error) {
-        this.#error = error instanceof Refusal ? error.message : "the replica is not answering";
+        this.#error = error instanceof Refusal ? error.message : this.silence;
       }
       this.#askedAt = undefined;
       changed();

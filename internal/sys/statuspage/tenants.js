@@ -14,7 +14,7 @@ function some(tenants) {
   return { text: names.join(", ") + (more > 0 ? `, and ${count(more)} more` : "") };
 }
 
-/** @type {(holders: Holders) => void} */
+/** @type {(holders: Omit<Holders, "cell_clock">) => void} */
 export function showTenants({ held_by, frontier }) {
   const absent = held_by.filter((h) => h.reason !== "healthy");
   byId("tenants-part").hidden = !absent.some((h) => h.tenants);

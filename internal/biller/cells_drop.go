@@ -1,0 +1,171 @@
+package biller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/reader"
+)
+
+// droppedCell stands in the slot of a cell that was dropped. Its source is nil unless it is still named.
+type droppedCell struct{ source }
+
+func (droppedCell) RegisterClosed(context.Context, string, cell.Cursor, event.Time) error { return nil }
+
+func (droppedCell) Names(context.Context, cell.NamesRequest) (cell.Names, error) {
+	return cell.Names{}, errors.New("the cell was dropped")
+}
+
+// each gives nothing new. What a late event needs read again is as if not retained, unless the cell is still there.
+func (c droppedCell) each(ctx context.Context, options reader.StreamOptions, visit func(*reader.Page) error) error {
+	if options.Follow {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	if c.source == nil {
+		return io.EOF
+	}
+	options.GiveUp = cellPatience
+	if err := c.source.each(ctx, options, visit); cell.CodeOf(err) != cell.Unavailable || ctx.Err() != nil {
+		return err
+	}
+	return io.EOF
+}
+
+// departure is the dropping of one cell, which goes on beside the billing.
+type departure struct {
+	*biller
+	slot int
+	// So many producers were all seen to have left. The cell has something to bill up to until, at least.
+	producers int
+	until     event.Time
+}
+
+// dropCell returns errRepinned once the cell's hosts have left, all of it is billed, and it has been dropped.
+func (b *biller) dropCell(ctx context.Context, slot int) error {
+	d, name := departure{biller: b, slot: slot}, b.pin.Cells[slot].Name
+	var said string
+	var saidAt time.Time
+	for {
+		err := d.try(ctx)
+		if err == nil {
+			b.Log.Info("dropped a cell, which may now be shut down", "cell", name, "until", d.until)
+			return errRepinned
+		}
+		if why := err.Error(); ctx.Err() == nil && (why != said && time.Since(saidAt) > cellPatience || time.Since(saidAt) > time.Minute) {
+			said, saidAt = why, time.Now()
+			b.Log.Warn("a cell cannot be dropped yet, and is still billed", "cell", name, "why", why)
+		}
+		if !clock.Sleep(ctx, pinInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+// try drops the cell, or says why not.
+func (d *departure) try(ctx context.Context) error {
+	if _, err := d.look(ctx); err != nil {
+		return err
+	}
+	reach, err := query(ctx, d.biller, d.db.Reach)
+	if err != nil {
+		return err
+	}
+	if err := d.checkBase(reach.Base); err != nil {
+		return err
+	}
+	if err := d.checkTail(ctx, reach.Base); err != nil {
+		return err
+	}
+	if again, err := d.look(ctx); again || err != nil {
+		return cmp.Or(err, errors.New("another host has come and gone"))
+	}
+	dropped, err := query(ctx, d.biller, func(ctx context.Context) (bool, error) { return d.db.DropCell(ctx, d.pin, d.slot, d.until) })
+	if err == nil && !dropped {
+		err = errors.New("the database has changed")
+	}
+	return err
+}
+
+// look fails while the cell has a host. It reports whether any has left since it last looked.
+func (d *departure) look(ctx context.Context) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, cellPatience)
+	defer cancel()
+	hosts, err := d.sources[d.slot].Hosts(ctx)
+	if err != nil {
+		return false, err
+	}
+	if err := checkLeft(hosts); err != nil || d.until != event.Unset && len(hosts) == d.producers {
+		return false, err
+	}
+	w, err := d.sources[d.slot].Watermark(ctx) // a recovered cell, whose hosts may be on their way back, gives none
+	if err != nil {
+		return true, err
+	}
+	d.producers, d.until = len(hosts), max(d.until, event.Unset+1)
+	if slices.ContainsFunc(hosts, func(h cell.Host) bool { return h.State == cell.StateLost }) {
+		d.until = max(d.until, w.CellClock+1, w.Watermark+1) // the windows up to then may have to record the loss
+	}
+	return true, nil
+}
+
+func checkLeft(hosts []cell.Host) error {
+	present := slices.DeleteFunc(slices.Clone(hosts), func(h cell.Host) bool { return h.State == cell.StateRetired || h.State == cell.StateLost })
+	if len(present) > 0 {
+		return fmt.Errorf("%d of its hosts have not left, such as %v; use `plimsoll host retire`", len(present), present[0].Producer)
+	}
+	return nil
+}
+
+// checkTail fails if the cell has an event that the base checkpoint lacks.
+func (d *departure) checkTail(ctx context.Context, base event.Time) error {
+	latest := event.Unset
+	err := d.readSince(ctx, d.slot, base, reader.StreamOptions{}, func(page *reader.Page) error {
+		defer page.Release()
+		for _, batch := range page.Batches {
+			if batch.Len() > 0 {
+				latest = max(latest, slices.Max(batch.Times))
+			}
+		}
+		return nil
+	})
+	if !errors.Is(err, io.EOF) {
+		return err
+	}
+	d.until = max(base, latest+1)
+	return d.checkBase(base)
+}
+
+func (d *departure) checkBase(base event.Time) error {
+	if base < d.until {
+		return fmt.Errorf("its hosts have left, and it waits for a window to close that has a checkpoint after %v", d.until)
+	}
+	return nil
+}
+
+// watchDropped lets go of a dropped cell that is still named, and complains for as long as a host uses it.
+func (b *biller) watchDropped(ctx context.Context, n named) {
+	for registered := true; ; {
+		asking, cancel := context.WithTimeout(ctx, cellPatience)
+		if registered {
+			err := n.Unregister(asking, b.Name)
+			registered = err != nil && cell.CodeOf(err) != cell.NotFound
+		}
+		hosts, _ := n.Hosts(asking) // it may have been shut down
+		cancel()
+		if err := checkLeft(hosts); err != nil {
+			b.Log.Error("a cell that was dropped has hosts again, whose events are not billed", "cell", n.status.Cell, "why", err)
+		}
+		if !clock.Sleep(ctx, time.Minute) {
+			return
+		}
+	}
+}

@@ -1,0 +1,182 @@
+// Package fleetpage serves a biller's view of all its cells and of its bills: the page, and /v1/fleet, which that reads.
+// It asks the cells and the database by itself, so it goes on telling the truth while billing is stuck.
+package fleetpage
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/monitor"
+	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
+	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/sys/statuspage"
+	"github.com/larchpoint/plimsoll/internal/sys/survey"
+)
+
+const (
+	// patience is how long a cell or the database has to answer. It is longer than an election.
+	patience = 2 * time.Second
+	// promptly is how long a reply waits for a slow one, before it goes with that one's last answer.
+	promptly = 500 * time.Millisecond
+	// shownWindows is how many closed windows a reply has.
+	shownWindows = 10
+)
+
+// Page is safe for concurrent use.
+type Page struct {
+	monitor *monitor.Monitor
+	reader  string
+	stores  [][]string
+	cells   []*latest[survey.Cell]
+	bills   latest[Bills]
+	db      atomic.Pointer[billdb.DB]
+}
+
+// Reply is that of /v1/fleet.
+type Reply struct {
+	survey.Fleet
+	Dropped []survey.Cell `json:"dropped_cells"` // those that are still named, and no longer count
+	Biller  Biller        `json:"biller"`
+	Bills   Bills         `json:"bills"`
+}
+
+// Biller is how this process is doing.
+type Biller struct {
+	ReadThrough    event.Time `json:"read_through,omitzero"`
+	WaitingSeconds float64    `json:"waiting_seconds"`
+	NotReady       string     `json:"not_ready,omitzero"`
+}
+
+// Bills is what the database holds, whichever biller wrote it. If it cannot be read, there is only an Error.
+type Bills struct {
+	billdb.Pin
+	ClosedThrough event.Time      `json:"closed_through,omitzero"`
+	Frontier      event.Time      `json:"frontier,omitzero"` // the same for the tenants that no host holds
+	HeldTenants   int             `json:"held_tenants"`
+	Windows       []billdb.Window `json:"windows"` // the last that were closed, newest first
+	Error         string          `json:"error,omitzero"`
+}
+
+// New returns the page of some cells, which it asks until ctx ends. The reader is biller.Config.Name.
+func New(ctx context.Context, network *link.Net, stores [][]string, reader string, m *monitor.Monitor) *Page {
+	p := &Page{monitor: m, reader: reader, stores: stores}
+	for _, store := range stores {
+		p.cells = append(p.cells, watchCell(ctx, network, store))
+	}
+	p.bills.ask = func(answer func(Bills)) { answer(p.askBills(ctx)) }
+	return p
+}
+
+// Opened takes the database, each time that the biller has opened it.
+func (p *Page) Opened(db *billdb.DB) { p.db.Store(db) }
+
+// Mount adds the page and its API.
+func (p *Page) Mount(mux *http.ServeMux) {
+	statuspage.MountFleet(mux)
+	mux.HandleFunc("GET /v1/fleet", link.Require(func(w http.ResponseWriter, r *http.Request) {
+		httpapi.Reply(w, p.reply(r.Context()))
+	}, link.Reader, link.Operator))
+}
+
+func watchCell(ctx context.Context, network *link.Net, store []string) *latest[survey.Cell] {
+	client := cellclient.New(network, store)
+	var last survey.Cell
+	return &latest[survey.Cell]{ask: func(answer func(survey.Cell)) {
+		report := survey.Cell{Cell: last.Cell, CellID: client.Cell(), Store: store}
+		asking, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		if report.Ask(asking, client) != nil && last.Serves() {
+			answer(report) // bad news does not wait for the replicas
+		}
+		report.AskReplicas(ctx, network, client)
+		last = report
+		answer(report)
+	}}
+}
+
+func (p *Page) askBills(ctx context.Context) Bills {
+	db := p.db.Load()
+	if db == nil {
+		return Bills{Error: "the biller has yet to open it"}
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	bills, err := readBills(ctx, db)
+	if err != nil {
+		return Bills{Error: err.Error()}
+	}
+	return bills
+}
+
+func readBills(ctx context.Context, db *billdb.DB) (bills Bills, err error) {
+	if bills.Pin, err = db.Pinned(ctx); err != nil {
+		return bills, err
+	}
+	closed, err := db.Closed(ctx)
+	if err != nil || closed.Tenants.Through == event.Unset {
+		return bills, err
+	}
+	bills.ClosedThrough, bills.Frontier, bills.HeldTenants = closed.Whole, closed.Tenants.Through, len(closed.Tenants.Held)
+	if closed.Whole == event.Unset {
+		return bills, nil
+	}
+	for w, err := range db.Windows(ctx, closed.Whole.Add(-shownWindows*bills.Window()), closed.Whole) {
+		if err != nil {
+			return bills, err
+		}
+		bills.Windows = append(bills.Windows, w)
+	}
+	slices.Reverse(bills.Windows)
+	return bills, nil
+}
+
+func (p *Page) reply(ctx context.Context) Reply {
+	ctx, cancel := context.WithTimeout(ctx, promptly)
+	defer cancel()
+	reply := Reply{Dropped: []survey.Cell{}}
+	cells := make([]survey.Cell, len(p.cells))
+	var asking sync.WaitGroup
+	for i := range cells {
+		asking.Go(func() {
+			report, recent := p.cells[i].get(ctx)
+			if !recent {
+				report = survey.Cell{Cell: report.Cell, CellID: report.CellID, Store: p.stores[i], Error: "it has yet to answer"}
+			}
+			cells[i] = report
+		})
+	}
+	bills, recent := p.bills.get(ctx)
+	if !recent {
+		bills = Bills{Error: "it has yet to answer"}
+	}
+	asking.Wait()
+
+	var billed []survey.Cell
+	for _, c := range cells {
+		// One stalled cell leaves the biller behind in all the others. That is no fault of theirs, and Bills shows it.
+		own := func(r cell.ReaderStatus) bool { return r.Name == cmp.Or(p.reader, bills.Reader) && !r.PinsRetention }
+		c.Readers = slices.DeleteFunc(slices.Clone(c.Readers), own)
+		if bills.HasDropped(c.CellID) {
+			reply.Dropped = append(reply.Dropped, c)
+		} else {
+			billed = append(billed, c)
+		}
+	}
+	slices.SortStableFunc(billed, func(a, b survey.Cell) int { return cmp.Compare(a.Name(), b.Name()) })
+	reply.Fleet, reply.Bills = survey.FleetOf(billed), bills
+	read, waiting := p.monitor.Reading()
+	reply.Biller = Biller{ReadThrough: read, WaitingSeconds: waiting.Seconds()}
+	if err := p.monitor.Ready(); err != nil {
+		reply.Biller.NotReady = err.Error()
+	}
+	return reply
+}

@@ -1,0 +1,138 @@
+// Draws the fleet's page from a biller's /v1/fleet. If that goes stale, the page loses its colours and says since when.
+
+import { get, Part } from "./api.js";
+import { advice, byId, clock, count, fill, fillList, name, pageOf, plural, put, secondsBetween, sentence, showFailure, showVerdict, span } from "./draw.js";
+import { cellName, lagOf, ofCell, ofDropped, problemsOfFleet } from "./fleet-problems.js";
+import { showTenants } from "./tenants.js";
+
+/** @typedef {import("./draw.js").Cell} Cell */
+/** @typedef {import("./fleet-problems.js").CellReport} CellReport */
+/** @typedef {import("./fleet-problems.js").Fleet} Fleet */
+/** @typedef {import("./fleet-problems.js").Window} Window */
+/** @typedef {import("./problems.js").Problem} Problem */
+
+const PAGE_ROWS = 5;
+const MOST_PROBLEMS = 5;
+const STATE_OF_TONE = { bad: "trouble", warn: "degraded", busy: "landing" };
+
+/** @type {Part<Fleet>} */
+const fleet = new Part(() => get("v1/fleet"), "the biller");
+let firstRow = 0;
+
+/** @type {() => void} */
+function showHeadline() {
+  const since = fleet.answeredAt ? ` since ${clock(fleet.answeredAt)}` : "";
+  /** @type {Problem[]} */
+  const found = fleet.failure ? [{ text: `No answer from ${location.host}${since}`, tone: "bad" }] : fleet.answer ? problemsOfFleet(fleet.answer) : [];
+  const more = found.splice(MOST_PROBLEMS);
+  if (more.length > 0) found.push({ text: `${count(more.length)} more, below`, tone: more[0].tone });
+  showVerdict(found, !fleet.answer, "fleet");
+}
+
+/** @type {(f: Fleet) => void} */
+function showWatermark(f) {
+  const lags = f.cells.map(lagOf);
+  const known = f.watermark && !fleet.failure;
+  put(byId("watermark"), f.watermark ? clock(f.watermark) : "unknown");
+  put(byId("lag"), known ? span(Math.max(...lags.map((lag) => lag ?? 0))) : "unknown");
+  const atMost = f.watermark_at_most ? ` The lowest of the others is ${clock(f.watermark_at_most)}, in ${f.furthest_cell}.` : "";
+  const silent = lags.filter((lag) => lag === undefined).length;
+  const note = silent > 0 ? `No watermark from ${silent} of ${plural(lags.length, "cell")}.${atMost}` : `The lowest of ${plural(lags.length, "cell")}, in ${f.furthest_cell}.`;
+  put(byId("watermark-note"), { text: note });
+}
+
+/** @type {(f: Fleet) => void} */
+function showBilling({ bills, biller }) {
+  put(byId("billed"), bills.closed_through ? clock(bills.closed_through) : bills.error ? "unknown" : "no window yet");
+  const notes = [];
+  if (bills.frontier && bills.frontier !== bills.closed_through) {
+    notes.push(`Billed before ${clock(bills.frontier)} for all but ${plural(bills.held_tenants, "held tenant")}.`);
+  }
+  if (biller.read_through) notes.push(`This biller has read every cell up to ${clock(biller.read_through)}.`);
+  if (biller.not_ready) notes.push(sentence(biller.not_ready.replaceAll("`", "")));
+  fillList("billing-notes", "p", notes.map((content) => ({ content })));
+}
+
+/** @type {(c: CellReport, found: Problem[], fine: string) => Cell[]} */
+function cellRow(c, found, fine) {
+  const replicas = c.replicas ?? [];
+  const up = replicas.filter((r) => r.role === "leader" || r.role === "follower");
+  const lag = lagOf(c);
+  const state = found.length === 0 ? fine : c.watermark ? STATE_OF_TONE[found[0].tone] : "down";
+  return [
+    { text: cellName(c), href: pageOf(up[0]?.replica ?? c.store[0]) },
+    fleet.failure ? "unknown" : state,
+    lag === undefined ? "unknown" : span(lag),
+    c.hosts ? `${count(c.hosts.connected)} of ${count(c.hosts.live + c.hosts.fenced)}` : "",
+    replicas.length > 0 ? `${up.length} of ${replicas.length}` : "",
+    { text: [...found.map((p) => p.text), fine === "healthy" ? c.error : ""].map(sentence).join(" ").trim() },
+  ];
+}
+
+/** @type {(f: Fleet) => void} */
+function showCells(f) {
+  fill("cells", [...f.cells.map((c) => cellRow(c, ofCell(c), "healthy")), ...f.dropped_cells.map((c) => cellRow(c, ofDropped(c), "dropped"))]);
+}
+
+/** @type {(f: Fleet) => void} */
+function showHolders({ held_by, cells }) {
+  if (firstRow >= held_by.length) firstRow = 0;
+  const rows = held_by.slice(firstRow, firstRow + PAGE_ROWS);
+  fill("holders", rows.map((h) => [
+    name(h),
+    h.cause === "recovery_unconfirmed" ? "unconfirmed" : h.reason,
+    { text: h.cell },
+    span(Math.max(0, secondsBetween(h.bound, cells.find((c) => c.cell === h.cell)?.cell_clock ?? h.bound))),
+    advice(h) || "No host needs attention.",
+  ]));
+  const range = held_by.length > PAGE_ROWS ? `${firstRow + 1} to ${firstRow + rows.length} of ${count(held_by.length)}. ` : "";
+  put(byId("holder-count"), range + (cells.every((c) => c.cell_clock) ? "" : "The hosts of a cell that does not answer are not known."));
+  showTenants({ held_by: held_by.map((h) => ({ ...h, host: `${h.cell}: ${h.host}` })) });
+  byId("previous").ariaDisabled = String(firstRow === 0);
+  byId("next").ariaDisabled = String(firstRow + PAGE_ROWS >= held_by.length);
+}
+
+/** @type {(w: Window) => Cell[]} */
+function billedRow(w) {
+  const notes = [`Billed ${span(Math.max(0, secondsBetween(w.window_end, w.closed_at)))} after its end`];
+  if (w.adjustments) notes.push(plural(w.adjustments, "adjustment"));
+  if (w.unresolved) notes.push(`${count(w.unresolved)} unresolved`);
+  if (w.losses.length) notes.push(`${count(w.losses.length)} declared lost`);
+  return [clock(w.window_start), "billed", count(w.events), notes.join(", ")];
+}
+
+/** The windows that are not billed share a row for each state, as a stall can leave very many. @type {(f: Fleet) => void} */
+function showWindows({ bills, cells, watermark }) {
+  const rows = (bills.windows ?? []).map(billedRow);
+  if (bills.closed_through) {
+    const length = bills.window_seconds * 1000;
+    const closed = Date.parse(bills.closed_through);
+    /** @type {(time: string | undefined) => number} */
+    const startOf = (time) => Math.max(closed, time ? Math.floor(Date.parse(time) / length) * length : 0);
+    const sealed = startOf(watermark);
+    const present = Math.max(sealed, ...cells.map((c) => startOf(c.cell_clock)));
+    const waiting = cells.filter((c) => startOf(c.watermark) < present).length;
+    if (sealed > closed) rows.unshift([clock(closed), "due", "", `${plural((sealed - closed) / length, "window")} from here, sealed in every cell`]);
+    const awaited = waiting > 0 ? `, waiting for ${plural(waiting, "cell")}` : "";
+    rows.unshift([clock(sealed), "open", "", `${plural((present - sealed) / length + 1, "window")} from here${awaited}`]);
+  }
+  fill("windows", rows);
+}
+
+/** @type {() => void} */
+function render() {
+  showHeadline();
+  for (const show of [showWatermark, showBilling, showCells, showHolders, showWindows]) if (fleet.answer) show(fleet.answer);
+  for (const id of ["watermark-part", "cells-part", "holders-part", "tenants-part"]) showFailure(id, fleet.failure, fleet.answeredAt);
+  const unread = fleet.answer?.bills.error && `the database cannot be read: ${fleet.answer.bills.error}`;
+  for (const id of ["billing-part", "windows-part"]) showFailure(id, fleet.failure ?? unread, fleet.failure ? fleet.answeredAt : 0);
+}
+
+for (const [id, direction] of /** @type {const} */ ([["previous", -1], ["next", 1]])) {
+  byId(id).addEventListener("click", () => {
+    if (byId(id).ariaDisabled !== "true") firstRow += direction * PAGE_ROWS;
+    render();
+  });
+}
+void fleet.poll(render);
+setInterval(render, 1000); // with no answer, the page becomes stale by itself
