@@ -44,7 +44,7 @@ func (p *pass) newFolding(intake *core.Intake, base *core.Checkpoint, since even
 
 // read queues a cell's pages until it fails.
 func (p *pass) read(ctx context.Context, i int, f *feed, since event.Time) error {
-	return p.readSince(ctx, i, since, reader.StreamOptions{Follow: true, Joined: true}, func(page *reader.Page) error {
+	return p.readSince(ctx, i, since, reader.StreamOptions{Follow: true}, func(page *reader.Page) error {
 		if err := f.room.Acquire(ctx, p.weight(page)); err != nil {
 			return err
 		}

@@ -166,7 +166,7 @@ type search struct {
 	places []event.Time
 }
 
-// reread finds the hidden renews that visitors need, with one reading of each cell that has any.
+// reread finds the hidden renews that visitors need, from each cell that has any.
 func (b *Book) reread(r *round, visitors []*visitor) error {
 	byCell := make([][]*search, b.Cells)
 	for _, v := range visitors {
@@ -176,11 +176,10 @@ func (b *Book) reread(r *round, visitors []*visitor) error {
 		}
 	}
 	for cell, searches := range byCell {
-		if len(searches) == 0 {
-			continue
-		}
-		if err := b.search(cell, searches); err != nil {
-			return err
+		for _, together := range b.readings(searches) {
+			if err := b.search(cell, together); err != nil {
+				return err
+			}
 		}
 		for _, s := range searches {
 			if !s.apply() && r.window >= b.Since {
@@ -189,6 +188,23 @@ func (b *Book) reread(r *round, visitors []*visitor) error {
 		}
 	}
 	return nil
+}
+
+// readings divides one cell's searches by host, if they are of few. A cell finds one host's events by
+// its index, and for several must send them all.
+func (b *Book) readings(searches []*search) [][]*search {
+	const fewHosts = 16
+	var byHost [][]*search
+	for _, s := range searches {
+		at := slices.IndexFunc(byHost, func(others []*search) bool { return others[0].step.Host == s.step.Host })
+		if at < 0 && len(byHost) == fewHosts {
+			return [][]*search{searches}
+		} else if at < 0 {
+			at, byHost = len(byHost), append(byHost, nil)
+		}
+		byHost[at] = append(byHost[at], s)
+	}
+	return byHost
 }
 
 // search fills in the places of some steps from one cell.

@@ -39,7 +39,7 @@ func build(log *seglog.Log, s seglog.Segment, window time.Duration, rest func() 
 	b := &builder{window: window, compact: fewHashes, added: map[int64]event.Tally{}}
 	b.head = head{id: s.ID, first: s.First, last: s.Last, earliest: event.MaxTime}
 	for next := s.First; next <= s.Last; {
-		entries, err := pack.Join(log, next, s.Last+1)
+		entries, err := pack.Join(log, next, s.Last+1, nil)
 		if entries == nil && err == nil {
 			entries, err = log.Read(next, s.Last+1, readBytes)
 		}

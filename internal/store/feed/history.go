@@ -48,7 +48,7 @@ func (h History) skip(lo, hi uint64, wanted entry.Wanted, window time.Duration) 
 }
 
 // join is pack.Join. If it gives nothing, the entries before readUntil must be read.
-func (h History) join(lo, hi uint64) (run []Record, readUntil uint64) {
+func (h History) join(lo, hi uint64, shrink func([]entry.Landing)) (run []Record, readUntil uint64) {
 	if h.Log == nil {
 		return nil, 0
 	}
@@ -59,7 +59,7 @@ func (h History) join(lo, hi uint64) (run []Record, readUntil uint64) {
 	case !s.Packed:
 		return nil, s.Last + 1
 	}
-	entries, _ := pack.Join(h.Log, lo, hi)
+	entries, _ := pack.Join(h.Log, lo, hi, shrink)
 	if entries == nil {
 		return nil, lo + 1
 	}
@@ -93,7 +93,7 @@ func (w *walk) shortCut(hi uint64) (readUntil uint64) {
 	case !w.wanted.All():
 		w.ahead, w.readUntil = w.src.History().skip(lo, whole, w.wanted, w.id.Window)
 	case w.wanted.Joined:
-		w.ahead, w.readUntil = w.src.History().join(lo, whole)
+		w.ahead, w.readUntil = w.src.History().join(lo, whole, w.cutJoinedIDs)
 		w.joined = len(w.ahead) > 0
 	}
 	if lo < w.readUntil {

@@ -224,6 +224,7 @@ func Open(ctx context.Context, src Source, request *wire.ReadRequest) (*Stream, 
 func (st *Stream) Next(overdue func() bool) (*wire.ReadFrame, error) {
 	w, frame := st.walk, new(wire.ReadFrame)
 	var toCut []*wire.Logged
+	found := false // by a search, whose reader may want no more than that
 	for bytes, events, batches := 0, uint32(0), 0; w.midJoin() || bytes < frameBytes && events < frameEvents && batches < frameBatches; {
 		s, ok, err := w.peek()
 		if err != nil {
@@ -238,6 +239,7 @@ func (st *Stream) Next(overdue func() bool) (*wire.ReadFrame, error) {
 		}
 		if logged != nil {
 			frame.Entries = append(frame.Entries, logged)
+			found = found || !w.wanted.All() && slices.ContainsFunc(s.Landings, hasBlock)
 			size := len(logged.Entry)
 			if w.wanted.NoIDs && slices.ContainsFunc(s.Landings, entry.Landing.WorthCutting) {
 				toCut, size = append(toCut, logged), size/cutShrinkage
@@ -245,7 +247,7 @@ func (st *Stream) Next(overdue func() bool) (*wire.ReadFrame, error) {
 			bytes, events, batches = bytes+size, events+s.to-s.from, batches+len(s.Landings)
 		}
 		w.pass(s)
-		if len(w.ahead) == 0 && overdue() {
+		if len(w.ahead) == 0 && (found || overdue()) {
 			break
 		}
 	}
@@ -259,6 +261,8 @@ func (st *Stream) Next(overdue func() bool) (*wire.ReadFrame, error) {
 	frame.Packed = w.wanted.Joined && w.src.History().packed(w.at.Index)
 	return frame, stamp(frame, w)
 }
+
+func hasBlock(l entry.Landing) bool { return len(l.Block) > 0 }
 
 // selection returns what a reader wants of s, which is nil if that is nothing.
 func selection(s span, host string) (*wire.Logged, error) {

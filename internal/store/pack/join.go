@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// A joined run has at most about so many events and bytes, which a usual segment is within.
-	maxJoinedEvents, maxJoinedBytes = 1 << 20, 16 << 20
-	// Its landings are dealt out over entries of about this size, which can be worked on at once.
+	// A joined run has at most about so many events and bytes, which a usual segment is within, and a frame can carry.
+	maxJoinedEvents, maxJoinedBytes = 1 << 20, 26 << 20
+	// Its landings are dealt out over entries of about this size, as Go cannot interrupt a larger copy.
 	joinedEntryBytes = 1 << 20
 )
 
@@ -20,13 +20,14 @@ const (
 // a few large landings. A whole segment's blocks go as they are stored. The events are in the run's
 // first entries, in each producer's order only, and all else is where it was. So the run means
 // nothing in part. Join returns nil if lo is not packed, or has events that packing left alone.
-func Join(log *seglog.Log, lo, hi uint64) (entries []seglog.Entry, err error) {
+// shrink, if set, may give the landings other blocks before they are copied.
+func Join(log *seglog.Log, lo, hi uint64, shrink func([]entry.Landing)) (entries []seglog.Entry, err error) {
 	err = log.WithPacked(lo, func(u seglog.Unpacked, first, end uint64) error {
 		s := u.(*segment)
 		if end-first > uint64(len(s.entries)) {
 			return errMalformed
 		}
-		entries, err = s.join(int(lo-first), int(min(hi, end)-first))
+		entries, err = s.join(int(lo-first), int(min(hi, end)-first), shrink)
 		return err
 	})
 	for i := 0; i < len(entries) && err == nil; i++ {
@@ -39,7 +40,7 @@ func Join(log *seglog.Log, lo, hi uint64) (entries []seglog.Entry, err error) {
 	return entries, nil
 }
 
-func (s *segment) join(from, to int) ([]seglog.Entry, error) {
+func (s *segment) join(from, to int, shrink func([]entry.Landing)) ([]seglog.Entry, error) {
 	outlines, byProducer := s.joinable(from, to)
 	landings, bytes := []entry.Landing(nil), 0
 	for _, e := range outlines {
@@ -52,11 +53,14 @@ func (s *segment) join(from, to int) ([]seglog.Entry, error) {
 		}
 		landings = append(landings, joined...)
 	}
+	if shrink != nil {
+		shrink(landings)
+	}
 	for _, l := range landings {
 		bytes += len(l.Block)
 	}
 	if bytes > maxJoinedBytes && len(outlines) > 1 {
-		return s.join(from, from+len(outlines)/2)
+		return s.join(from, from+len(outlines)/2, shrink)
 	}
 	return deal(outlines, landings), nil
 }
