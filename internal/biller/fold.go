@@ -2,6 +2,7 @@ package biller
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -23,8 +24,9 @@ type folding struct {
 	feeds []*feed
 	pacer pacer
 
-	sampled   event.Time // the lowest watermark, about a second ago
-	sampledAt time.Time
+	sampled    event.Time // the lowest watermark, about a second ago
+	sampledAt  time.Time
+	returnedAt time.Time // when a host's backlog was last seen
 }
 
 // feed is the pages that a cell's reader has queued.
@@ -113,6 +115,7 @@ func (s *folding) fold() (count int, backlogged bool, err error) {
 		}
 	}
 	err = s.Take(pages)
+	backlogged = s.returning(pages) || backlogged
 	for i, f := range s.feeds {
 		f.room.Release(weights[i])
 		count += len(pages[i])
@@ -121,6 +124,21 @@ func (s *folding) fold() (count int, backlogged bool, err error) {
 		}
 	}
 	return count, backlogged, err
+}
+
+// returning reports whether some host's backlog is landing. A biller that keeps up with that has
+// no pages waiting, but provisional rows would bill all of it twice.
+func (s *folding) returning(pages [][]*reader.Page) bool {
+	const largeBatch, old, lull = 4096, time.Minute, time.Second
+	for _, page := range slices.Concat(pages...) {
+		for _, batch := range page.Batches {
+			if batch.Len() >= largeBatch && batch.Times[batch.Len()-1].Add(old) < s.Latest() {
+				s.returnedAt = time.Now()
+				return true
+			}
+		}
+	}
+	return time.Since(s.returnedAt) < lull
 }
 
 // advertiseOpening has a cell retain what the pass reads, and all that follows the base.

@@ -80,10 +80,11 @@ type producer struct {
 // folder is one worker's scratch space, and its share of the open slices.
 type folder struct {
 	*Folder
-	drafts    map[event.Time]*draft
-	last      *draft     // the one last used
-	lastGrain event.Time // a grain of that
-	bytes     int64      // its part of the memory in use; may be negative
+	drafts       map[event.Time]*draft
+	last         *draft     // the one last used
+	lastGrain    event.Time // a grain of that
+	bytes        int64      // its part of the memory in use; may be negative
+	reaps, lived float64    // for slicer.note
 
 	desk    tracking // what it lends to a producer, or holds for one meanwhile
 	kept    []*track
@@ -138,6 +139,10 @@ func (f *Folder) Fold(batches []Batch, low event.Time) (latest []event.Time, err
 		clear(p.queue)
 		p.queue = p.queue[:0]
 		latest[p.cell] = max(latest[p.cell], p.latest)
+	}
+	for _, w := range f.workers {
+		f.slicer.note(w.reaps, w.lived)
+		w.reaps, w.lived = 0, 0
 	}
 	f.folded = producers
 	return latest, err
@@ -199,6 +204,7 @@ func (w *folder) fold(p *producer, batch *Batch) error {
 	warm.Slice(c.Refs)
 	warm.Slice(c.Types)
 	w.meters = w.meters[:0]
+	began := p.latest
 	w.places = placesOf(c, w.places)
 	places, amounts, from := c.Times, c.Amounts, 0
 	if len(c.Moves) > 0 {
@@ -220,6 +226,9 @@ func (w *folder) fold(p *producer, batch *Batch) error {
 		}
 		amounts = w.sumMeters(d, c.Shapes, c.Refs[from:to], places[from:to], amounts)
 		from = to
+	}
+	if began != event.Unset {
+		w.lived += float64(p.keptTracks) * p.latest.Sub(began).Seconds()
 	}
 	return nil
 }

@@ -13,10 +13,13 @@ import (
 
 // slicer decides where slices begin. Near the watermark each grain is a slice, so that little is
 // left to do when a window ends. Far ahead of it, as in a stall, a slice lasts until its window ends,
-// so that a running sandbox costs one step. It is safe for concurrent use.
+// so that a running sandbox costs one step, or else for several of the sandboxes' lives, so that a
+// backlog of short ones is billed as it is read. It is safe for concurrent use.
 type slicer struct {
 	*grid
 	low event.Time // the lowest watermark; it changes only between folds
+	// So many sandboxes have lately been reaped, while all ran for so many seconds. These too change only between folds.
+	reaps, lived float64
 
 	mu     sync.Mutex
 	owners map[event.Time]event.Time // the start of the slice, for each grain that has been decided
@@ -37,11 +40,29 @@ func (s *slicer) decide(grain event.Time) event.Time {
 		owner = grain
 		if grain > s.low+2*s.grain && grain%s.length != 0 {
 			before, _ := s.GrainAt(grain - 1)
-			owner = s.decide(before)
+			if start := s.decide(before); !s.outlives(grain - start) {
+				owner = start
+			}
 		}
 		s.owners[grain] = owner
 	}
 	return owner
+}
+
+// outlives reports whether so long a slice sees so many sandboxes end that those which go on hardly count.
+func (s *slicer) outlives(length event.Time) bool {
+	const lives = 8
+	return length >= s.grain && length.Sub(0).Seconds()*s.reaps > lives*s.lived
+}
+
+// note adds to the mean life, in which older reaps count for less and less.
+func (s *slicer) note(reaps, lived float64) {
+	const remembered = 1 << 20
+	s.reaps += reaps
+	s.lived += lived
+	if s.reaps > remembered {
+		s.reaps, s.lived = s.reaps/2, s.lived/2
+	}
 }
 
 // take returns the end of the slice that begins at start, and forgets its grains, if a watermark

@@ -140,6 +140,7 @@ func (w *folder) stop(p *producer, t *track, kind event.Type) {
 		t.due = p.latest
 	}
 	if kind == event.Reap {
+		w.reaps++
 		w.file(p, t)
 	}
 }
