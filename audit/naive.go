@@ -223,7 +223,7 @@ func (h *history) coverEnd(e sited, next *sited, cuts []sited) micros {
 		return adopted
 	}
 	if slices.ContainsFunc(h.events, func(stop sited) bool {
-		return stop.machine() == e.machine() && stop.Epoch == e.Epoch && stop.isStop() && stop.Seq > e.Seq && stop.at < e.at
+		return stop.machine() == e.machine() && stop.Epoch == e.Epoch && stop.isStop() && stop.Seq > e.Seq && stop.at < e.at && !h.spent(stop, e)
 	}) {
 		return e.at
 	}
@@ -234,6 +234,19 @@ func (h *history) coverEnd(e sited, next *sited, cuts []sited) micros {
 		}
 	}
 	return end
+}
+
+// spent reports whether a stop ended a stay, and its journal has ended another between that and e.
+func (h *history) spent(stop, e sited) bool {
+	ended, endedSince := false, false
+	for _, s := range h.stays {
+		if s.stop == nil || s.stop.machine() != stop.machine() || s.stop.Epoch != stop.Epoch {
+			continue
+		}
+		ended = ended || s.stop.usage == stop.usage
+		endedSince = endedSince || placeOrder(stop, *s.stop) < 0 && placeOrder(*s.stop, e) < 0
+	}
+	return ended && endedSince
 }
 
 // nextAdopt gives the place of the first cut after e, if that is an adopt.

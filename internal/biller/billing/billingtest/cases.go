@@ -66,6 +66,13 @@ var Cases = []Case{
 	{"a 0 claim lease=30; b 2 adopt; a 2.25 renew; b 2.5 reap; c 9 adopt; c 12 reap", 12, 0},
 	{"a 0 claim lease=30; a 4.5 wake; a 4 hibernate; b 7 adopt; b 8 reap", 7.5, 0},
 
+	// A stop that was retried late says nothing of a life after the next.
+	{"a 0 claim; a 3 claim; a 4 reap; a 7 claim; a 1 reap; a 9.5 claim; a 12 reap", 7, 0},
+	{"a 0 claim; a 3 claim; a 4 reap; a 7 claim; a 1 reap; b 12 reap", 7, 0},
+	// But one that leaves a stop with no stay is the last claim's own, by a clock that stepped back.
+	{"a 3 claim; a 4 reap; a 7 claim; a 1 reap", 1, 0},
+	{"a 0 claim; a 4 reap; a 7 claim; a 1 reap", 1, 0},
+
 	// A stay hears nothing after its own stop.
 	{"a 0 claim size=4; a 1 hibernate; a 3.5 wake; a 4 reap; a 4.25 claim size=2; a 5.25 reap", 2.5, 8},
 

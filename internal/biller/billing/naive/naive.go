@@ -274,11 +274,20 @@ func (j *judge) end(e, following *Event, cuts []*Event) (end event.Time, lapsed 
 		break
 	}
 	for _, stop := range j.events {
-		if stop.isStop() && stop.sameHost(e) && stop.Epoch == e.Epoch && stop.Seq > e.Seq && stop.Place() < e.Place() {
+		if stop.isStop() && stop.sameHost(e) && stop.Epoch == e.Epoch && stop.Seq > e.Seq && stop.Place() < e.Place() && !j.spent(stop, e) {
 			return e.Place(), false
 		}
 	}
 	return min(end, expiry), expiry < end
+}
+
+// spent reports whether a stop ended a stay, and its journal has ended another between that and e.
+func (j *judge) spent(stop, e *Event) bool {
+	ended := func(s *stay) bool { return s.stop == stop }
+	endedSince := func(s *stay) bool {
+		return s.stop != nil && s.stop.sameHost(stop) && s.stop.Epoch == stop.Epoch && byPlace(stop, s.stop) < 0 && byPlace(s.stop, e) < 0
+	}
+	return slices.ContainsFunc(j.stays, ended) && slices.ContainsFunc(j.stays, endedSince)
 }
 
 func (j *judge) verdict() (v Verdict) {

@@ -18,11 +18,12 @@ type hostState struct {
 	strays []int32 // renews since its stop, which count once a later one confirms them
 }
 
-// journalStop is the stop that comes last in a journal, among those placed so far.
+// journalStop has the seqs of a journal's stops that can overrule an event, among those placed so far.
 type journalStop struct {
-	host  int32
-	epoch event.Epoch
-	seq   event.Seq
+	host     int32
+	epoch    event.Epoch
+	ending   event.Seq // of the last that ended a stay
+	needless event.Seq // the highest of those that ended none
 }
 
 // findStays is rule 2.
@@ -78,13 +79,18 @@ func (j *Judge) notePoint(h *hostState, i int32) {
 	}
 	j.findHider(h, i)
 	at := slices.IndexFunc(j.stops, func(s journalStop) bool { return s.host == p.host && s.epoch == p.step.Epoch })
-	switch {
-	case !IsStop(p.kind):
-		p.overruled = at >= 0 && j.stops[at].seq > p.step.Seq
-	case at >= 0:
-		j.stops[at].seq = max(j.stops[at].seq, p.step.Seq)
-	default:
-		j.stops = append(j.stops, journalStop{p.host, p.step.Epoch, p.step.Seq})
+	if !IsStop(p.kind) {
+		p.overruled = at >= 0 && max(j.stops[at].ending, j.stops[at].needless) > p.step.Seq
+		return
+	}
+	if at < 0 {
+		at = len(j.stops)
+		j.stops = append(j.stops, journalStop{host: p.host, epoch: p.step.Epoch})
+	}
+	if stops := &j.stops[at]; h.open != none {
+		stops.ending = p.step.Seq
+	} else {
+		stops.needless = max(stops.needless, p.step.Seq)
 	}
 }
 
