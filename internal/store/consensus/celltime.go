@@ -86,6 +86,10 @@ func (c *Core) judgeClocks() {
 	if len(c.roster.Members) > 0 {
 		replicas = len(jury) + 1
 	}
+	// An invited replica has yet to be heard. Only the survivor of a recovery goes on without it.
+	if c.KeptTime() == nil && len(c.roster.Members) > 1 {
+		replicas = max(replicas, len(c.roster.Members)+len(c.roster.Invited))
+	}
 	c.clocks.keeper.Judge(others, replicas, c.now)
 }
 
