@@ -84,7 +84,7 @@ func (j *Journal) blindRecords(seq event.Seq) (map[event.Time]extent, error) {
 }
 
 // adoptStrays makes a spell for unchecked records that lie in the future and have none. Release 0.1
-// kept no spells, and the file can be lost.
+// kept no spells, the file can be lost, and a spell can have been shifted to a time that proves wrong.
 func (j *Journal) adoptStrays(seen map[event.Time]extent, now clock.Now) {
 	s := &j.spells
 	for from, e := range seen {
@@ -148,10 +148,10 @@ func (j *Journal) shiftOf(s, later, newest *spell, earlier []spell, least event.
 	case s.sharesBoot(later):
 		shift = later.Offset + *later.Shift - s.Offset
 	case fits(0):
-	case fits(*later.Shift): // a hardware clock is often as wrong at one boot as at the next
-		shift = *later.Shift
 	case anySound:
 		shift = toSound
+	case fits(*later.Shift): // a hardware clock is often as wrong at one boot as at the next
+		shift = *later.Shift
 	case toLater < 0:
 		shift = toLater
 	default:
@@ -211,6 +211,9 @@ func (j *Journal) shiftToEarlierClock(s *spell, earlier []spell, fits func(clock
 	}
 	return 0, false
 }
+
+// stray reports whether adoptStrays made the spell.
+func (s *spell) stray() bool { return s.Offset == 0 }
 
 func (s *spell) sharesBoot(other *spell) bool { return s.BootID == other.BootID && s.BootID != "" }
 
@@ -295,6 +298,10 @@ func (j *Journal) shiftEvent(s *spell, e *event.Event, least event.Time) {
 		first = min(first, event.Time(s.End)) // a caller's time may have been too far ahead
 		move(e, first+shift, true)
 		e.ClockFault = e.Moved() // even if the floor had already put it there
+	case s.stray() && e.ClockFault: // an earlier shift, to a time that proved wrong, put it in the future
+		if s.gave(e.Time, j.opt.MaxSkew) {
+			move(e, min(e.Time, event.Time(s.End))+shift, true)
+		}
 	case s.gave(first-shift, j.opt.MaxSkew): // its caller had the right time from elsewhere
 		e.ClockFault = false
 		move(e, max(first, least), false)

@@ -125,6 +125,49 @@ func TestP9ABootWithASlowClockIsPlacedAfterTheOneBeforeIt(t *testing.T) {
 	}
 }
 
+// The next boot's error fits too, and would take the right stamps half a minute from their time.
+func TestP9AnEarlierClockOfTheSameBootOutweighsTheErrorOfTheNext(t *testing.T) {
+	a := newAway(t, 1)
+	a.reboot(0)
+	a.work()
+	a.now.Wall = a.truth.Add(time.Hour + 30*time.Second)
+	a.work()
+	a.reboot(time.Hour)
+	a.work()
+	a.wantTrueTimes()
+}
+
+// Every clock in reach is an hour ahead, and is then set right before anything has landed.
+func TestP9StampsThatWereShiftedToAWrongTimeAreShiftedBack(t *testing.T) {
+	for n := 0; ; n++ {
+		a := newAway(t, uint64(n))
+		a.reboot(-25 * time.Second)
+		a.work()
+		a.now.Wall = a.truth.Add(time.Hour)
+		a.must(a.Settle(CellTime{Time: a.now.Wall, Doubt: clock.Agreed}, ShiftLimits{}, a.now))
+		a.Disconnected()
+		a.now.Wall = a.truth
+		a.disk.DieAfter(n)
+		whole := a.settle() == nil && !a.disk.Dead()
+		a.disk.Kill()
+		a.reopen()
+		a.must(a.settle())
+		events, _ := a.shipped(0)
+		for i, e := range events {
+			billed := e.Time
+			if e.Moved() && !e.ClockFault {
+				billed = min(e.Time, e.ReportedTime)
+			}
+			if off := billed.Sub(a.happened[i]); off.Abs() > time.Second {
+				t.Fatalf("after %d disk operations, event %d is billed %v from its true time: %+v", n, i, off, e)
+			}
+		}
+		if whole {
+			return
+		}
+	}
+}
+
 func TestP9APauseThatTheCellHasShownIsRememberedAcrossARestart(t *testing.T) {
 	a := newAway(t, 1)
 	a.truth = a.truth.Add(10 * time.Minute) // which neither of its clocks counts
