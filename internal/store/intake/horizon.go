@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -42,7 +43,8 @@ func (c *Core) tooFarAhead(s *Session) bool {
 		return false // its own epoch ships only afterwards
 	case c.holdsWindow(s.head.Bound):
 		awaited := slices.ContainsFunc(s.queue, func(b *batch) bool { return c.holdsWindow(b.earliest) })
-		return !awaited && !s.presence.holdUp.overdue
+		stuck := s.presence.holdUp.spentBy == s.head.Runs.Tip() && c.holdsWindow(s.impliedBound())
+		return !awaited && !stuck
 	}
 	return true
 }
@@ -52,9 +54,10 @@ const boundPatience = 5 * time.Second
 
 // holdUp is the wait of a producer that holds the oldest window, and has queued only later events.
 // Its bound usually follows them. If none does, an early event may be waiting for their credit.
+// A run waits only once in a backlog.
 type holdUp struct {
 	since   time.Duration // zero if it is not waiting
-	overdue bool
+	spentBy runs.ID       // the run that has waited for boundPatience, or zero
 }
 
 func (c *Core) watchHoldUp(s *Session, now clock.Now) {
@@ -62,10 +65,14 @@ func (c *Core) watchHoldUp(s *Session, now clock.Now) {
 		return
 	}
 	switch h := &s.presence.holdUp; {
+	case !c.holdsWindow(s.head.Bound) && s.hasBacklog():
+		h.since = 0
 	case !c.holdsWindow(s.head.Bound):
 		*h = holdUp{}
 	case h.since != 0:
-		h.overdue = now.Boot-h.since > boundPatience
+		if now.Boot-h.since > boundPatience {
+			h.spentBy = s.head.Runs.Tip()
+		}
 	case slices.ContainsFunc(s.queue, c.reachesPastHorizon):
 		h.since = now.Boot
 	}

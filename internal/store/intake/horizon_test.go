@@ -89,3 +89,22 @@ func TestTheHorizonNeverKeepsOutWhatTheWatermarkWaitsFor(t *testing.T) {
 	r.settle()
 	h.wantLanded(3)
 }
+
+// Such a host's bound is kept down by its own events, and would cost the wait again in every window.
+func TestAHostWaitsForItsBoundOnlyOnceInABacklog(t *testing.T) {
+	r := newShortRig(t)
+	h, other := r.enrol("a"), r.enrol("b")
+	h.send(at(10 * time.Second))
+	other.send(at(10 * time.Second))
+	r.run(20 * time.Second)
+	r.leader.Receive(h.session, NewChecker(h.id, time.Second).Check(&wire.Up{Report: &wire.Report{BacklogBytes: 1000}}), r.now)
+	h.send(0, at(20*time.Second))
+	r.run(boundPatience + time.Second)
+	h.wantLanded(1)
+	h.send(at(11*time.Second), at(10*time.Second))
+	r.run(time.Second)
+	other.send(at(30 * time.Second))
+	h.send(0, at(25*time.Second))
+	r.run(time.Second)
+	h.wantLanded(3)
+}
