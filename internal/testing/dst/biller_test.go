@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -176,15 +177,24 @@ func (b *billerRun) checkWindows() (histories map[string][]truth.Landed, until e
 					b.t.Errorf("P7: %v is billed in two lives", f)
 				}
 				billed[f] = true
-				e := f.event
-				e.Time, e.ReportedTime, e.ClockFault = at.time, at.reported, at.clockFault
-				histories[e.Sandbox] = append(histories[e.Sandbox], truth.NewLanded(0, at.Producer, at.seq, &e))
+				histories[f.event.Sandbox] = append(histories[f.event.Sandbox], b.asLanded(f, at))
 			} else if in == nil && at.time < until {
 				b.t.Fatalf("P7: %v is in no closed window", f)
 			}
 		}
 	}
 	return histories, until
+}
+
+// asLanded also checks that only a fault of a clock takes a story's event from the time that its daemon gave.
+func (b *billerRun) asLanded(f *fact, at place) truth.Landed {
+	e := f.event
+	if strings.HasPrefix(e.Sandbox, "story-") && at.billed() != e.Time && !f.host.badClock && !b.cellClockWrong {
+		b.t.Errorf("P9: %v was dated %s, and is billed at %s", f, show(e.Time), show(at.billed()))
+	}
+	e.Time, e.ReportedTime, e.ClockFault = at.time, at.reported, at.clockFault
+	e.Labels = []event.Label{{Name: event.FirstTimeLabel, Text: at.first.String()}}
+	return truth.NewLanded(0, at.Producer, at.seq, &e)
 }
 
 func (b *billerRun) checkBills(histories map[string][]truth.Landed, until event.Time) {

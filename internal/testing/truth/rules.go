@@ -10,10 +10,11 @@ import (
 // Landed is an event as a cell holds it.
 type Landed = naive.Event
 
-// NewLanded keeps what bills depend on.
+// NewLanded keeps what bills depend on, and the event's first time.
 func NewLanded(cell int, producer event.Producer, seq event.Seq, e *event.Event) Landed {
 	kept := e.Clone()
-	kept.ID, kept.Labels = "", nil
+	kept.ID = ""
+	kept.Labels = slices.DeleteFunc(kept.Labels, func(l event.Label) bool { return l.Name != event.FirstTimeLabel })
 	return Landed{Cell: cell, Producer: producer, Seq: seq, Event: kept}
 }
 

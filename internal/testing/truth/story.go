@@ -283,7 +283,7 @@ func (s *Story) whole(history []Landed, until event.Time) bool {
 		}
 	}
 	for _, e := range history {
-		if e.Time >= until || e.Moved() && e.Place() != e.ReportedTime {
+		if e.Time >= until || e.Place() != e.FirstTime() {
 			return false
 		}
 	}
