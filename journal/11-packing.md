@@ -43,4 +43,4 @@ few hundred bytes, which the block encoder now leaves alone. That raised the unp
 
 A first read in a packed segment takes 11 ms. Reading on goes at 1.0 M events a second on one core,
 since each small batch is encoded again, and that is also the pace at which an empty replica is fed
-from packed segments.
+from packed segments. [Copies](222-copying-packed-segments.md) and [billers](224-joined-pages.md) now take the blocks as they are.

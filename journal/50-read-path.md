@@ -49,8 +49,8 @@ failed in three ways, and each now has a test in `reader/stream_test.go`.
 `read --tenant` first filtered in the client. Once live traffic was packed, that meant rebuilding
 every small batch only to throw it away: 1.3 million events a second on one core, or over two minutes
 for a cell's hour. The replica now looks at the shapes in the packed blocks, and puts a bare count in
-place of each batch that has no match, so cursors hold. That gave 5 to 6 million. An index would be
-quicker, and was not built.
+place of each batch that has no match, so cursors hold. That gave 5 to 6 million. An index
+[came later](223-a-catalog-for-each-segment.md), and changed how the tally below is made.
 
 At first that left a filtered window unchecked, so the history behind a disputed bill was the one
 export that could be short without saying so. Sending the whole window would check it at the cost

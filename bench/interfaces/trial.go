@@ -200,6 +200,7 @@ func call(ctx context.Context, method, url, contentType string, body []byte, rep
 		return err
 	}
 	req.Header.Set("Content-Type", contentType)
+	req.Header.Set("Accept-Encoding", "identity") // on loopback, gzip only costs time
 	resp, err := client.Do(req)
 	if err != nil {
 		return err
