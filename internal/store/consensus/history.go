@@ -21,6 +21,8 @@ import (
 
 const (
 	parcelBytes = 4 * maxMessageBytes // of entries; a packed segment goes whole
+	// Parts are small and a request is repeated late, so that a thin link does not fill with repeats.
+	partBytes, askAgainAfter = 512 << 10, 2 * time.Second
 	// A fetch is given up after fetchPatience without a part. Raft then has fetchRest before another.
 	fetchPatience, fetchRest = 5 * time.Second, 10 * time.Second
 )
@@ -127,7 +129,7 @@ func (c *Core) endFetch() {
 }
 
 func (c *Core) askForParcel() {
-	if f := &c.fetch; f.after.Index < f.through && f.askTimer.due(c.now, wantEvery) {
+	if f := &c.fetch; f.after.Index < f.through && f.askTimer.due(c.now, askAgainAfter) {
 		c.send(f.from, &Message{kind: kindWantParcel, parcel: &parcel{After: f.after, Last: position{Index: f.through}}})
 	}
 }
@@ -143,9 +145,9 @@ func (c *Core) sendParcel(addr string, want *parcel) {
 		if c.readFailed(err); err != nil || c.raft == nil {
 			return
 		}
-		for at := 0; at < p.Bytes; at += maxMessageBytes {
+		for at := 0; at < p.Bytes; at += partBytes {
 			part := *p
-			part.Offset, part.data = at, p.data[at:min(at+maxMessageBytes, p.Bytes)]
+			part.Offset, part.data = at, p.data[at:min(at+partBytes, p.Bytes)]
 			c.send(addr, &Message{kind: kindParcel, parcel: &part})
 		}
 	})
@@ -173,9 +175,15 @@ func (f *files) readParcel(p *parcel, through uint64) error {
 // receiveParcel joins the parts of a parcel. If one is lost, the whole is asked for again.
 func (c *Core) receiveParcel(part *parcel) {
 	f := &c.fetch
-	p := f.arriving
-	switch {
-	case f.stage != fetchingParcels || part.After != f.after || part.Last.Index > f.through || p.whole():
+	if f.stage != fetchingParcels {
+		return
+	}
+	f.heardAt = c.now.Boot // even a repeat shows that the answer may be behind it
+	if f.askTimer != 0 {
+		f.askTimer = timer(c.now.Boot + askAgainAfter)
+	}
+	switch p := f.arriving; {
+	case part.After != f.after || part.Last.Index > f.through || p.whole():
 		return
 	case part.Offset == 0 && len(part.data) <= part.Bytes && part.Bytes <= 4*seglog.MaxEntryBytes:
 		f.arriving = new(*part)
@@ -185,7 +193,6 @@ func (c *Core) receiveParcel(part *parcel) {
 	default:
 		return
 	}
-	f.heardAt, f.askTimer = c.now.Boot, timer(c.now.Boot+wantEvery)
 	c.tickFetch()
 }
 
