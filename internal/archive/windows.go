@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,21 +60,29 @@ func (t *windowTask) step(ctx context.Context) (err error) {
 	return err
 }
 
-// oldestWindow returns the first window that the retained log seals.
-func (t *windowTask) oldestWindow(ctx context.Context, window time.Duration) (start event.Time, _ error) {
-	stream := t.Reader.Stream(ctx, reader.StreamOptions{Follow: true, Bare: true, MaxDecoders: 1, GiveUp: cellPatience})
-	defer stream.Close()
-	for {
-		page, err := stream.Next(ctx)
-		switch {
-		case err != nil:
-			return 0, err
-		case len(page.Sealed) > 0:
-			return page.Sealed[0].Start, nil
-		case page.Watermark != event.Unset:
-			return page.Watermark.Window(window), nil
-		}
+// oldestWindow returns the first window that the retained log seals. A cell's first entries have no
+// watermark. They are read one at a time, since a page of many would pass over empty windows.
+func (t *windowTask) oldestWindow(ctx context.Context, window time.Duration) (event.Time, error) {
+	options := reader.StreamOptions{Bare: true, MaxDecoders: 1, GiveUp: cellPatience}
+	stream := t.Reader.Stream(ctx, options)
+	page, err := stream.Next(ctx)
+	stream.Close()
+	if err != nil {
+		return 0, err
 	}
+	oldest := page.Watermark
+	for options.From = page.Cursor; oldest == event.Unset && err == nil; options.From = options.Until {
+		options.Until = options.From
+		options.Until.Index++
+		err = t.Reader.Stream(ctx, options).Each(ctx, func(page *reader.Page) error {
+			if len(page.Sealed) > 0 {
+				oldest = page.Sealed[0].Start
+			}
+			oldest = cmp.Or(oldest, page.Watermark)
+			return nil
+		})
+	}
+	return oldest.Window(window), err
 }
 
 // save archives a window, unless that is done. The first version to have a manifest stays where

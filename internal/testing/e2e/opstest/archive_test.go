@@ -276,3 +276,23 @@ func TestAnArchiveIsOfOneCellAndAReaderOfOneArchive(t *testing.T) {
 		t.Fatal("a refusal changed the replica")
 	}
 }
+
+func TestARestartLeavesNoGapAmongEmptyWindowsAndWritesAgainWhatIsMissing(t *testing.T) {
+	l := newLab(t)
+	to := l.inDirectory()
+	archiver := l.archiver(to)
+	l.awaitArchived(to, 0)
+	testkit.Check(t, archiver.end(syscall.SIGTERM))
+	l.awaitSealed()
+	l.awaitSealed()
+	saved := l.saveNoise(l.embed("h", 1)[0], 5, 1)
+	l.awaitSealed()
+	archiver = l.archiver(to)
+	l.awaitArchived(to, saved)
+
+	testkit.Check(t, archiver.end(syscall.SIGTERM))
+	testkit.Check(t, os.Remove(testkit.Must(filepath.Glob(l.path("archive/cell=test/*/*.parquet")))[0]))
+	l.refused("is missing, with 5 events", "archive", "verify", "--to", to.url)
+	l.archiver(to)
+	l.awaitArchived(to, saved)
+}

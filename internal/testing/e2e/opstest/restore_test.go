@@ -185,6 +185,7 @@ func (d *disaster) wantBilled(want, got map[row]int64) {
 
 // The biller has closed windows that the archive lacks, and the archive never heard of one host, nor that another left.
 func TestEveryDiskOfACellIsDestroyedAndNoBillDiffersFromWhatRan(t *testing.T) {
+	t.Parallel()
 	for name, to := range map[string]func(*lab) place{
 		"file": (*lab).inDirectory,
 		"s3":   func(l *lab) place { return inBucket(s3test.Start(l)) },
