@@ -4,6 +4,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log"
@@ -28,6 +29,7 @@ type options struct {
 	Remembered int      `help:"At the larger size, first append this many events, so that their ids are remembered, and time only the ways in. A day has 13000000."`
 	Grants     bool     `help:"Run the hosts with grants."`
 	Backlog    bool     `default:"true" negatable:"" help:"Also time readers on a mass return's large blocks."`
+	archiveOptions
 }
 
 // checkout is the main module, as seen from where `go -C bench run` starts a command.
@@ -85,6 +87,14 @@ func run(o *options) error {
 		if !slices.Contains(o.Data, k.name) {
 			continue
 		}
+		if o.Archive {
+			fmt.Printf("%s, %d events\n", k.name, o.Events)
+			t := archiveTrial{options: o, binary: binary, dir: root + "/run", kind: k}
+			if err := cmp.Or(t.run(context.Background()), os.RemoveAll(t.dir)); err != nil {
+				return err
+			}
+			continue
+		}
 		var sizes [2][]result
 		for i, events := range []int{o.Events, 10 * o.Events} {
 			t := trial{remembered: i * o.Remembered, waysInOnly: o.Remembered > 0, grants: o.Grants, binary: binary, dir: root + "/run", kind: k, events: events, random: rand.New(rand.NewPCG(o.Seed, 0))}
@@ -102,7 +112,7 @@ func run(o *options) error {
 			return err
 		}
 	}
-	if !o.Backlog {
+	if !o.Backlog || o.Archive {
 		return nil
 	}
 	readers := exec.Command("go", "test", "./reader", "-run", "^$", "-bench", ".")

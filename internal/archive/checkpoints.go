@@ -26,7 +26,7 @@ type checkpointTask struct {
 func (t *checkpointTask) step(ctx context.Context) error {
 	takenAt := time.Now()
 	query := url.Values{"reader": {t.Name}, "retain": {t.Retain.String()}}
-	cp, err := fetch[backup.Checkpoint](ctx, t.Archiver, "/v1/backup/checkpoint?"+query.Encode())
+	cp, data, err := fetch(ctx, t.Archiver, "/v1/backup/checkpoint?"+query.Encode(), backup.DecodeCheckpoint)
 	if err != nil {
 		return err
 	}
@@ -39,10 +39,6 @@ func (t *checkpointTask) step(ctx context.Context) error {
 	}
 	t.needed = cp.Needed
 	if err := t.saveLog(ctx, cp); err != nil {
-		return err
-	}
-	data, err := cp.Encode()
-	if err != nil {
 		return err
 	}
 	if err := bucket.PutBytes(ctx, t.Bucket, t.archive.checkpointsDir()+nameOf(cp).String(), data); err != nil {
@@ -69,7 +65,7 @@ func (t *checkpointTask) saveLog(ctx context.Context, cp *backup.Checkpoint) err
 		if !found {
 			return nil
 		}
-		s, err := fetch[backup.Stretch](ctx, t.Archiver, fmt.Sprintf("/v1/backup/log?first=%d&last=%d", first, last))
+		s, data, err := fetch(ctx, t.Archiver, fmt.Sprintf("/v1/backup/log?first=%d&last=%d", first, last), backup.DecodeStretch)
 		if err != nil {
 			return err
 		}
@@ -77,7 +73,7 @@ func (t *checkpointTask) saveLog(ctx context.Context, cp *backup.Checkpoint) err
 			return errors.New("the cell has just been recovered")
 		}
 		name := stretchName{s.First, s.Last(), s.Life}
-		if err := bucket.PutBytes(ctx, t.Bucket, t.archive.logDir()+name.String(), s.Encode()); err != nil {
+		if err := bucket.PutBytes(ctx, t.Bucket, t.archive.logDir()+name.String(), data); err != nil {
 			return err
 		}
 		t.catalog.addStretch(name)
@@ -102,9 +98,13 @@ func (t *checkpointTask) prune(ctx context.Context) error {
 	return nil
 }
 
-func fetch[T any](ctx context.Context, a *Archiver, path string) (*T, error) {
-	return ask(ctx, func(ctx context.Context) (*T, error) {
-		reply := new(T)
-		return reply, a.Cell.Call(ctx, http.MethodGet, path, nil, reply)
-	})
+// fetch returns a reply of the cell, decoded and as it came.
+func fetch[T any](ctx context.Context, a *Archiver, path string, decode func([]byte) (*T, error)) (_ *T, data []byte, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, cellPatience)
+	defer cancel()
+	if err := a.Cell.Call(ctx, http.MethodGet, path, nil, &data); err != nil {
+		return nil, nil, err
+	}
+	decoded, err := decode(data)
+	return decoded, data, naming(path, err)
 }

@@ -15,12 +15,12 @@ import (
 // A stretch of the log ends at about this many bytes, or at this many entries.
 const stretchBytes, stretchEntries = 8 << 20, 1 << 14
 
-// mountBackup adds what an archiver asks for. Any replica that has the committed log answers, even
-// while a recovered cell serves no readers.
+// mountBackup adds what an archiver asks for, in the form that it stores. Any replica that has the committed log
+// answers, even while a recovered cell serves no readers.
 func (s *server) mountBackup(mux *http.ServeMux) {
-	route := func(pattern string, answer func(*http.Request) (any, error)) {
+	route := func(pattern string, answer func(*http.Request) ([]byte, error)) {
 		mux.HandleFunc(pattern, link.Require(func(w http.ResponseWriter, r *http.Request) {
-			var reply any
+			var reply []byte
 			_, err := s.replica.Barrier(r.Context())
 			if err == nil {
 				reply, err = answer(r)
@@ -29,14 +29,15 @@ func (s *server) mountBackup(mux *http.ServeMux) {
 				httpapi.Fail(w, err)
 				return
 			}
-			httpapi.Reply(w, reply)
+			w.Header().Set("Content-Type", "application/octet-stream")
+			_, _ = w.Write(reply) // the caller notices
 		}, link.Reader, link.Operator))
 	}
 	route("GET /v1/backup/checkpoint", s.backupCheckpoint)
 	route("GET /v1/backup/log", s.backupLog)
 }
 
-func (s *server) backupCheckpoint(r *http.Request) (any, error) {
+func (s *server) backupCheckpoint(r *http.Request) ([]byte, error) {
 	caller := r.URL.Query().Get("reader")
 	retain, err := time.ParseDuration(r.URL.Query().Get("retain"))
 	if err != nil || retain < 0 {
@@ -61,10 +62,10 @@ func (s *server) backupCheckpoint(r *http.Request) (any, error) {
 	addState(b)
 	b.Oldest = min(s.replica.FirstIndex(), b.Index)
 	b.Needed = max(b.Needed, b.Oldest)
-	return b, nil
+	return b.Encode()
 }
 
-func (s *server) backupLog(r *http.Request) (any, error) {
+func (s *server) backupLog(r *http.Request) ([]byte, error) {
 	first, firstErr := strconv.ParseUint(r.URL.Query().Get("first"), 10, 63)
 	last, lastErr := strconv.ParseUint(r.URL.Query().Get("last"), 10, 63)
 	if firstErr != nil || lastErr != nil || first == 0 || first > last {
@@ -91,5 +92,5 @@ func (s *server) backupLog(r *http.Request) (any, error) {
 	if s.replica.Identity().Life != id.Life {
 		return nil, cell.Errorf(cell.Unavailable, "the cell has just been recovered")
 	}
-	return stretch, nil
+	return stretch.Encode(), nil
 }

@@ -34,7 +34,9 @@ func noise(n int) []byte {
 
 func TestADirectoryAndS3BehaveAlike(t *testing.T) {
 	t.Parallel()
-	t.Run("file", func(t *testing.T) { behaves(t, testkit.Must(Open(Options{URL: "file://" + t.TempDir() + "/new%20dir"}))) })
+	t.Run("file", func(t *testing.T) {
+		behaves(t, testkit.Must(Open(Options{URL: "file://" + t.TempDir() + "/new%20dir"})))
+	})
 	t.Run("s3", func(t *testing.T) { behaves(t, openServer(s3test.Start(t), "/a prefix/")) })
 }
 

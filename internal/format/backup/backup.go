@@ -1,5 +1,5 @@
 // Package backup is what an archive keeps to bring a cell back: a checkpoint, and stretches of the
-// log that lead up to it. Replicas send both as JSON. Each is stored as:
+// log that lead up to it. Each is sent and stored as:
 //
 //	version (1) | body, compressed with zstd | CRC-32C of the rest (4, big-endian)
 //
@@ -13,6 +13,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -55,17 +56,17 @@ type Checkpoint struct {
 
 // Stretch is one or more consecutive committed entries.
 type Stretch struct {
-	Cell       uint64  `json:"cell,string"`
-	Life       uint64  `json:"life,string"`
-	First      uint64  `json:"first"`
-	TermBefore uint64  `json:"term_before"` // of the entry before First
-	Entries    []Entry `json:"entries"`
+	Cell       uint64
+	Life       uint64
+	First      uint64
+	TermBefore uint64 // of the entry before First
+	Entries    []Entry
 }
 
 // Entry is one entry of the log. Raft's own have no data.
 type Entry struct {
-	Term uint64 `json:"term"`
-	Data []byte `json:"data"`
+	Term uint64
+	Data []byte
 }
 
 // Last is the index of the last entry.
@@ -125,13 +126,19 @@ func DecodeStretch(data []byte) (*Stretch, error) {
 	return s, nil
 }
 
-// These fail only on bad options.
+// These fail only on bad options. They are made on demand, since every command has this package.
 var (
-	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
-	decompressor, _ = zstd.NewReader(nil)
+	compressor = sync.OnceValue(func() *zstd.Encoder {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+		return encoder
+	})
+	decompressor = sync.OnceValue(func() *zstd.Decoder {
+		decoder, _ := zstd.NewReader(nil)
+		return decoder
+	})
 )
 
-func seal(body []byte) []byte { return crc.Seal(compressor.EncodeAll(body, []byte{version})) }
+func seal(body []byte) []byte { return crc.Seal(compressor().EncodeAll(body, []byte{version})) }
 
 func open(data []byte) ([]byte, error) {
 	sealed, intact := crc.Open(data)
@@ -141,5 +148,5 @@ func open(data []byte) ([]byte, error) {
 	case sealed[0] != version:
 		return nil, fmt.Errorf("it has format version %d, and this release reads version %d", sealed[0], version)
 	}
-	return decompressor.DecodeAll(sealed[1:], nil)
+	return decompressor().DecodeAll(sealed[1:], nil)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
@@ -26,7 +27,8 @@ func (n *Net) scheme() string {
 	return "http"
 }
 
-// Call sends in and reads the reply into out, both as JSON. Either may be nil.
+// Call sends in and reads the reply into out, both as JSON. Either may be nil. An out that is a
+// *[]byte gets the reply as it is.
 func (n *Net) Call(ctx context.Context, addr, method, path string, in, out any) error {
 	_, err := n.call(ctx, addr, method, path, http.Header{}, in, out)
 	return err
@@ -56,7 +58,12 @@ func (n *Net) call(ctx context.Context, addr, method, path string, header http.H
 	if out == nil || resp.StatusCode == http.StatusNoContent {
 		return resp.Header, nil
 	}
-	if err := json.NewDecoder(resp.Body).Decode(out); err != nil {
+	if raw, ok := out.(*[]byte); ok {
+		*raw, err = io.ReadAll(resp.Body)
+	} else {
+		err = json.NewDecoder(resp.Body).Decode(out)
+	}
+	if err != nil {
 		return resp.Header, unreachable(addr, err)
 	}
 	return resp.Header, nil
