@@ -15,7 +15,7 @@ type Fleet struct {
 	Watermark event.Time `json:"watermark,omitzero"`
 	AtMost    event.Time `json:"watermark_at_most,omitzero"`
 	Furthest  string     `json:"furthest_cell,omitzero"` // the one that gave it
-	// HeldBy has the producers that are not healthy, lowest bound first, or else the one that is furthest behind.
+	// HeldBy has the producers that are not healthy, lowest bound first, or else the lowest of that cell.
 	HeldBy []Holder `json:"held_by"`
 	Cells  []Cell   `json:"cells"`
 }
@@ -54,6 +54,7 @@ func FleetOf(cells []Cell) Fleet {
 	if stalled := slices.DeleteFunc(slices.Clone(f.HeldBy), Holder.Healthy); len(stalled) > 0 || f.Silent() > 0 {
 		f.HeldBy = stalled
 	} else {
+		f.HeldBy = slices.DeleteFunc(f.HeldBy, func(h Holder) bool { return h.Cell != f.Furthest }) // which may have no host
 		f.HeldBy = f.HeldBy[:min(len(f.HeldBy), 1)]
 	}
 	return f
