@@ -183,7 +183,8 @@ func (d *disaster) wantBilled(want, got map[row]int64) {
 	}
 }
 
-// The biller has closed windows that the archive lacks, and the archive never heard of one host, nor that another left.
+// The biller has closed windows that the archive lacks, or has yet to read some that only the archive
+// has. The archive never heard of one host, nor that another left.
 func TestEveryDiskOfACellIsDestroyedAndNoBillDiffersFromWhatRan(t *testing.T) {
 	t.Parallel()
 	for name, to := range map[string]func(*lab) place{
@@ -196,14 +197,19 @@ func TestEveryDiskOfACellIsDestroyedAndNoBillDiffersFromWhatRan(t *testing.T) {
 			_, stopA := d.daemon("a")
 			_, stopB := d.daemon("b", "--grants")
 			stops := []func(){stopA, stopB}
-			for round := range 2 { // the second time, the archive's log is of two lives
+			for round, billerBehind := range []bool{false, true, false} { // after the first, the archive's log is of several lives
+				goOn := func() { d.bills() }
 				leaver, stopLeaver := d.daemon(fmt.Sprint("leaver", round))
-				d.bills()
-				d.bills()
+				goOn()
+				if billerBehind {
+					_ = d.biller.end(syscall.SIGKILL)
+					goOn = func() { d.awaitSealed(); d.awaitSealed() }
+				}
+				goOn()
 				d.freezeArchive()
 				late, stopLate := d.daemon(fmt.Sprint("late", round))
 				stops = append(stops, stopLate)
-				d.bills()
+				goOn()
 				stopLeaver()
 				d.run("host", "retire", leaver.name, "--store", d.store)
 				_ = leaver.end(syscall.SIGTERM)
