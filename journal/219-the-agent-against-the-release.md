@@ -1,0 +1,16 @@
+# The agent against the release
+
+**Problem.** The agent seemed 15 to 30% slower than the release, and readers by a third. But the release's figures were from another machine. Taking turns on one, readers were level, and appends 10 to 25% slower.
+
+We had blamed `noteSandboxes` for decoding blocks under the lock. It decodes only the runs that filled a record, which did not show in any profile. What did:
+
+| Cause | Change |
+| --- | --- |
+| The live heap had grown to within about 4 MiB of the memory limit, so the collector took twice the release's CPU. No benchmark inside a test process can show this | 40 MiB in place of 32 (`3781f5b`) |
+| A list of 16,000 sandboxes was saved under the lock after every segment, for over 100 ms | It waits until replaying would cost as much (`5922faa`) |
+| Ids and contents were hashed under the lock | Go appends hash first (`73c42b3`) |
+
+The higher limit was a mistake at first: with a day of ids the agent peaked at 73 MiB. So the filters have 12 MiB in place of 16, and a merge drops its sources' filters before it reads the new one.
+
+What remains is mostly the price of safety. A commit made two writes and now makes six, and a `stat`: two for the [log of ids](116-ids-for-a-day.md), two for the [witnesses](125-a-witness-for-journals.md), and the check that
+the segment [still has its name](127-files-that-lose-their-names.md). One client waits for each of them in turn. [Performance](../docs/performance.md#one-agent-and-one-reader) has the figures.
