@@ -10,10 +10,10 @@ import (
 const (
 	// The runtime keeps caches and pooled buffers for each core that it uses.
 	maxCores = 4
-	// The binary's own pages add about 20 MiB to this.
-	softLimitBytes = 40 << 20
-	// What the runtime takes beside the heap, such as stacks.
-	runtimeBytes = 10 << 20
+	// The binary's own pages add about 23 MiB to this.
+	softLimitBytes = 30 << 20
+	// Some of what the runtime takes beside the heap. With all of it, the largest requests would pass 64 MiB.
+	runtimeBytes = 3 << 20
 )
 
 // TuneRuntime makes a process that runs only an agent a small guest on its host. GOMAXPROCS and
