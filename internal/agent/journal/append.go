@@ -184,10 +184,9 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 	if len(j.queue) > 0 {
 		c = j.queue[len(j.queue)-1]
 	}
-	limit := BatchBytes // its caller is short of memory
-	switch events.(type) {
-	case Slice, *identified:
-		limit = block.FullBytes
+	limit := block.FullBytes
+	if _, plain := events.(Slice); !plain { // its caller is short of memory
+		limit = BatchBytes
 	}
 	var placed event.Event
 	for i, e := range events.Take() {
@@ -223,7 +222,6 @@ func (j *Journal) number(events Events, saved []Saved, at reading, now clock.Now
 	defer w.release()
 	var e event.Event
 	w.queries, w.attempts = w.queries[:0], w.attempts[:0]
-	hashed, _ := events.(*identified)
 	for i, given := range events.All() {
 		if e = *given; e.Hold != "" {
 			if _, ok := tokenTime(e.Hold); !ok {
@@ -233,13 +231,9 @@ func (j *Journal) number(events Events, saved []Saved, at reading, now clock.Now
 		var q retryid.Query
 		try := attempt{asked: j.place(&e, at), hasID: e.ID != ""}
 		saved[i] = Saved{Epoch: j.state.Epoch, Time: e.Time, Moved: e.Moved()}
-		var id identity
-		if hashed != nil {
-			id = hashed.identities[i]
-		} else if try.hasID {
-			id = w.identify(&e)
+		if try.hasID {
+			q.Key, try.content = retryid.Key(e.ID), w.contentHash(&e)
 		}
-		q.Key, try.content = id.key, id.content
 		w.queries, w.attempts = append(w.queries, q), append(w.attempts, try)
 		if len(w.queries) < retryid.Group && i+1 < len(saved) {
 			continue

@@ -54,37 +54,6 @@ func (w *scratch) contentHash(e *event.Event) uint32 {
 	return uint32(xxh3.Hash(b))
 }
 
-// identity is what tells an event that has an id from others.
-type identity struct {
-	key     uint64
-	content uint32
-}
-
-func (w *scratch) identify(e *event.Event) identity {
-	return identity{retryid.Key(e.ID), w.contentHash(e)}
-}
-
-// identified is a Slice whose identities are known.
-type identified struct {
-	Slice
-	identities []identity
-}
-
-// Identify does an append's hashing beforehand. It needs no journal, so it can run outside the lock.
-// The events must have passed Check.
-func Identify(events []event.Event) Events {
-	if len(events) < retryid.Group || events[0].ID == "" {
-		return Slice(events) // which the append hashes as it goes
-	}
-	w := getScratch()
-	defer w.release()
-	identities := make([]identity, len(events))
-	for i := range events {
-		identities[i] = w.identify(&events[i])
-	}
-	return &identified{events, identities}
-}
-
 // admission judges the events of one append.
 type admission struct {
 	*Journal

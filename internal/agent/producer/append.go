@@ -23,7 +23,7 @@ func (p *Producer) Append(ctx context.Context, events []event.Event) ([]Saved, e
 	if err := journal.Check(events); err != nil {
 		return nil, err
 	}
-	return p.AppendAll(ctx, journal.Identify(events))
+	return p.AppendAll(ctx, journal.Slice(events))
 }
 
 // AppendUngranted is Append, except that no event waits for a grant.
@@ -31,7 +31,7 @@ func (p *Producer) AppendUngranted(ctx context.Context, events []event.Event) ([
 	if err := journal.Check(events); err != nil {
 		return nil, err
 	}
-	return p.AppendCall(ctx, &journal.Call{SaveUngranted: true}, journal.Identify(events))
+	return p.AppendCall(ctx, &journal.Call{SaveUngranted: true}, journal.Slice(events))
 }
 
 // AppendAll is Append for events that are normalized.
