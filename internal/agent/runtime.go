@@ -10,10 +10,10 @@ import (
 const (
 	// The runtime keeps caches and pooled buffers for each core that it uses.
 	maxCores = 4
-	// The binary's own pages add about 23 MiB to this.
-	softLimitBytes = 30 << 20
-	// Some of what the runtime takes beside the heap. With all of it, the largest requests would pass 64 MiB.
-	runtimeBytes = 3 << 20
+	// The binary's own pages add about 22 MiB to this.
+	softLimitBytes = 32 << 20
+	// What the runtime takes beside the heap, such as stacks.
+	runtimeBytes = 6 << 20
 )
 
 // TuneRuntime makes a process that runs only an agent a small guest on its host. GOMAXPROCS and
@@ -32,6 +32,6 @@ func TuneRuntime() {
 func followLiveHeap(struct{}) {
 	live := []gcmetrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	gcmetrics.Read(live)
-	debug.SetMemoryLimit(max(softLimitBytes, int64(live[0].Value.Uint64())*17/16+runtimeBytes))
+	debug.SetMemoryLimit(max(softLimitBytes, int64(live[0].Value.Uint64())*9/8+runtimeBytes))
 	runtime.AddCleanup(new(*byte), followLiveHeap, struct{}{})
 }
