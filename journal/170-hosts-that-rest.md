@@ -43,3 +43,5 @@ they rest, the list now ends with every host that is not connected.
 
 A profile of `peak` on the same machine had a fifth of the replicas' CPU in [cutting ids](112-reads-that-stall-or-skip-ids.md) out of live batches for the biller. The overload
 had made those batches large, but a busy host's pass 1 KiB anyway. The limit is now 8 KiB. The rest was as [before](06-steady-state.md), and 20 CPU-s a million is not reached.
+
+[Rests have since become longer](218-what-a-beat-costs.md#idle-hosts).

@@ -16,7 +16,7 @@
 | 1, 10 ms, and one processor | 26.1, 28.4, 23.2 | 48, 51, 47 |
 
 - **The lull stays** (`36bd6cb`). A replica synced 60 to 75 times a second for 40 beats, since a burst often outlasted 5 ms.
-- **Unannounced system calls gained nothing** (`QUICK`, reverted). Go's monitor thread was 14% of a profile on a busy machine, so we had expected most from this.
+- **Unannounced system calls gained nothing**, and never reached the main branch. Go's monitor thread was 14% of a profile on a busy machine, so we had expected most from this.
 - **A slower beat misses the other half of the goal.** Alone on the machine, for 18 s, 25 ms gave 31.6, 29.0 and 30.4 CPU-s with a p99 of 42 to 44 ms. 35 ms gave 23.8, 25.9 and 26.8 with 53 to 55, and one run of 30 ms gave 28.1 with 48.
 - **Late acknowledgements** save a fifth. But the simulator times a landing by its acknowledgement, so nothing would show that the p99 held, and `WaitLanded` would take up to 170 ms. It is the next thing to try, with a flag for batches that somebody waits for.
 
