@@ -172,6 +172,7 @@ type Status struct {
 	Detail        string   `json:"detail,omitzero"`      // why it does not serve, and the remedy
 	Room          Room     `json:"room,omitzero"`        // only the leader knows
 	Unconfirmed   bool     `json:"unconfirmed,omitzero"` // the cell was recovered, and waits for `cell recover --confirm`
+	Version       string   `json:"version,omitzero"`     // the release that the replica runs
 }
 
 // Window is the length of the cell's windows.

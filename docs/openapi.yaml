@@ -639,5 +639,6 @@ components:
         unconfirmed: {type: boolean, description: "The cell was recovered, and waits to be confirmed."}
         window_seconds: {type: integer}
         replicas: {type: array, nullable: true, items: {type: string}}
+        version: {type: string, description: The release that the replica runs.}
         silent: {type: array, items: {type: string}, description: The replicas that this one does not hear.}
         detail: {type: string, description: Why the replica does not serve.}

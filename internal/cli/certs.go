@@ -2,7 +2,9 @@ package cli
 
 import (
 	"cmp"
+	"crypto/x509"
 	"fmt"
+	"path/filepath"
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/sys/certs"
@@ -24,23 +26,92 @@ func (cmd *certsCACmd) Run(c *console) error {
 	return nil
 }
 
+// certificateFlags say whom a certificate is for.
+type certificateFlags struct {
+	Role link.Role `arg:"" enum:"replica,host,reader,operator" help:"replica, host, reader or operator."`
+	Name string    `arg:"" help:"A replica's DNS name or IP address, a host's --host, or who the reader or operator is."`
+	Out  string    `required:"" help:"The directory to fill." placeholder:"DIR"`
+	Addr []string  `help:"Other DNS names and IP addresses that it is reached by."`
+}
+
+func (f *certificateFlags) request() certs.Request {
+	return certs.Request{Role: f.Role, Name: f.Name, Addrs: f.Addr}
+}
+
+type certsRequestCmd struct{ certificateFlags }
+
+func (cmd *certsRequestCmd) checkFlags() error { return usage(cmd.request().Check()) }
+
+func (cmd *certsRequestCmd) Run(c *console) error {
+	if err := certs.WriteRequest(cmd.Out, cmd.request()); err != nil {
+		return err
+	}
+	fmt.Fprintf(c.Out, "Send %s to be signed. The key stays here.\n", filepath.Join(cmd.Out, certs.RequestFile))
+	return nil
+}
+
 type certsIssueCmd struct {
-	Role  link.Role     `arg:"" enum:"replica,host,reader,operator" help:"replica, host, reader or operator."`
-	Name  string        `arg:"" help:"A replica's DNS name or IP address, a host's --host, or who the reader or operator is."`
-	CADir string        `name:"ca-dir" required:"" help:"The CA's directory." placeholder:"DIR"`
-	Out   string        `required:"" help:"The directory to fill." placeholder:"DIR"`
-	Addr  []string      `help:"Other DNS names and IP addresses that it is reached by."`
-	Valid time.Duration `default:"8760h" help:"How long it is valid."`
+	certificateFlags
+	CADir   string        `name:"ca-dir" required:"" help:"The CA's directory." placeholder:"DIR"`
+	Request string        `help:"Sign this request, and make no key." placeholder:"FILE"`
+	Valid   time.Duration `default:"8760h" help:"How long it is valid."`
 }
 
 func (cmd *certsIssueCmd) checkFlags() error {
-	return cmp.Or(usage(certs.Request{Role: cmd.Role, Name: cmd.Name}.Check()), checkPositive("--valid", cmd.Valid))
+	return cmp.Or(usage(cmd.request().Check()), checkPositive("--valid", cmd.Valid))
 }
 
 func (cmd *certsIssueCmd) Run(c *console) error {
-	if err := certs.Issue(cmd.CADir, cmd.Out, certs.Request{Role: cmd.Role, Name: cmd.Name, Addrs: cmd.Addr, Valid: cmd.Valid}); err != nil {
+	req, peer := cmd.request(), link.Peer{Role: cmd.Role, Name: cmd.Name}
+	req.Valid = cmd.Valid
+	if cmd.Request != "" {
+		if err := certs.Sign(cmd.CADir, cmd.Out, cmd.Request, req); err != nil {
+			return err
+		}
+		fmt.Fprintf(c.Out, "Signed a certificate for %s. Put the files in %s beside its key.\n", peer, cmd.Out)
+		return nil
+	}
+	if err := certs.Issue(cmd.CADir, cmd.Out, req); err != nil {
 		return err
 	}
-	fmt.Fprintf(c.Out, "Made a certificate for %s. Use it with --tls-dir %s.\n", link.Peer{Role: cmd.Role, Name: cmd.Name}, cmd.Out)
+	fmt.Fprintf(c.Out, "Made a certificate for %s. Use it with --tls-dir %s.\n", peer, cmd.Out)
 	return nil
+}
+
+type certsRevokeCmd struct {
+	Role  link.Role `arg:"" enum:"replica,host,reader,operator" help:"replica, host, reader or operator."`
+	Name  string    `arg:"" help:"The name that it was issued to."`
+	CADir string    `name:"ca-dir" required:"" help:"The CA's directory." placeholder:"DIR"`
+	Cert  string    `help:"Revoke only the certificate in this file." placeholder:"FILE"`
+}
+
+func (cmd *certsRevokeCmd) Run(c *console) error {
+	peer := link.Peer{Role: cmd.Role, Name: cmd.Name}
+	revoked, err := cmd.certificates(peer)
+	if err != nil {
+		return err
+	}
+	if err := certs.Revoke(cmd.CADir, revoked); err != nil {
+		return err
+	}
+	for _, cert := range revoked {
+		fmt.Fprintf(c.Out, "Revoked the certificate %X of %s, which was valid until %s.\n", cert.SerialNumber, peer, cert.NotAfter.UTC().Format(time.DateOnly))
+	}
+	fmt.Fprintf(c.Out, "A process refuses that once %s is in its --tls-dir. Copy it to every replica now.\n", filepath.Join(cmd.CADir, link.RevokedFile))
+	return nil
+}
+
+func (cmd *certsRevokeCmd) certificates(peer link.Peer) ([]*x509.Certificate, error) {
+	if cmd.Cert == "" {
+		issued, err := certs.IssuedTo(cmd.CADir, peer)
+		if err == nil && len(issued) == 0 {
+			err = fmt.Errorf("%s has no record of a certificate for %s; for one that release 0.1 issued, give a copy with --cert", cmd.CADir, peer)
+		}
+		return issued, err
+	}
+	cert, err := certs.Read(cmd.Cert)
+	if err == nil && link.PeerOfCertificate(cert) != peer {
+		err = fmt.Errorf("%s is for %s, and not %s", cmd.Cert, link.PeerOfCertificate(cert), peer)
+	}
+	return []*x509.Certificate{cert}, err
 }

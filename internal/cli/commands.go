@@ -20,7 +20,7 @@ type commands struct {
 	Status  statusCmd       `cmd:"" group:"Operations" help:"Show the replicas, the watermark, who holds it back and what to do about it."`
 	Certs   certsCommands   `cmd:"" group:"Operations" help:"Make a CA and certificates."`
 	Cell    cellCommands    `cmd:"" group:"Operations" help:"Create a cell, change its replicas or recover it."`
-	Host    hostCommands    `cmd:"" group:"Operations" help:"Take a host out of the watermark."`
+	Host    hostCommands    `cmd:"" group:"Operations" help:"List hosts, or take them out of the watermark."`
 	Journal journalCommands `cmd:"" group:"Operations" help:"Seal, verify or print a journal that no agent has open."`
 
 	Sim      simCmd      `cmd:"" group:"Simulation" help:"Run a workload on real processes and check every promise."`
@@ -34,8 +34,10 @@ type archiveCommands struct {
 }
 
 type certsCommands struct {
-	CA    certsCACmd    `cmd:"" name:"ca" help:"Make the CA that signs a fleet's certificates."`
-	Issue certsIssueCmd `cmd:"" help:"Make or renew a certificate, in a directory for --tls-dir."`
+	CA      certsCACmd      `cmd:"" name:"ca" help:"Make the CA that signs a fleet's certificates."`
+	Request certsRequestCmd `cmd:"" help:"Make a key and a signing request, on the machine that will use them."`
+	Issue   certsIssueCmd   `cmd:"" help:"Make or renew a certificate, in a directory for --tls-dir."`
+	Revoke  certsRevokeCmd  `cmd:"" help:"Add certificates to the CA's revocation list."`
 }
 
 type cellCommands struct {
@@ -48,9 +50,10 @@ type cellCommands struct {
 }
 
 type hostCommands struct {
-	Retire      retireCmd      `cmd:"" help:"Have a host seal and land its journal, and wait until it has left the watermark."`
+	List        hostListCmd    `cmd:"" help:"List a cell's hosts."`
+	Retire      retireCmd      `cmd:"" help:"Have hosts seal and land their journals, and wait until they have left the watermark."`
 	Adopt       adoptCmd       `cmd:"" help:"Fence, seal and land another host's journal, and wait until it has left the watermark."`
-	DeclareLost declareLostCmd `cmd:"" help:"Give up a destroyed disk. Billing is told that events may be missing."`
+	DeclareLost declareLostCmd `cmd:"" help:"Give up destroyed disks. Billing is told that events may be missing."`
 }
 
 type journalCommands struct {

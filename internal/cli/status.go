@@ -76,16 +76,17 @@ func (r *statusReport) printParts(table io.Writer) {
 	if h := r.Hosts; h != nil {
 		fmt.Fprintf(table, "Hosts\t%d live and %d fenced, of which %d connected; %d retired, %d lost\n", h.Live, h.Fenced, h.Connected, h.Retired, h.Lost)
 	}
+	printVersions(table, survey.Cell(*r))
 	if words := shortOfRoom[r.Room]; words != "" {
 		fmt.Fprintf(table, "Store\t%s\n", words)
 	}
-	fmt.Fprint(table, "\nREPLICA\tROLE\tTERM\tAPPLIED\tSIZE\t\n")
+	fmt.Fprint(table, "\nREPLICA\tROLE\tTERM\tAPPLIED\tSIZE\tVERSION\t\n")
 	for _, v := range r.Replicas {
 		if v.Role == cell.NoAnswer {
-			fmt.Fprintf(table, "%s\t%s\t-\t-\t-\t%s\n", v.Replica, v.Role, v.Detail)
+			fmt.Fprintf(table, "%s\t%s\t-\t-\t-\t-\t%s\n", v.Replica, v.Role, v.Detail)
 			continue
 		}
-		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%.1f MiB\t%s\n", v.Replica, v.Role, v.Term, v.AppliedIndex, float64(v.Bytes)/(1<<20), v.Detail)
+		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%.1f MiB\t%s\t%s\n", v.Replica, v.Role, v.Term, v.AppliedIndex, float64(v.Bytes)/(1<<20), versionText(v.Version), v.Detail)
 	}
 	if len(r.Readers) > 0 {
 		r.printReaders(table)

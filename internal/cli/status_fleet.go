@@ -203,6 +203,7 @@ func troublesOf(r *survey.Cell) (troubles []string) {
 }
 
 func printFleet(table io.Writer, f survey.Fleet) {
+	printVersions(table, f.Cells...)
 	var silent []string
 	for _, r := range f.Cells {
 		if !r.Serves() {

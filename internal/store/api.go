@@ -16,6 +16,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/sys/release"
 )
 
 func (s *server) mountAPI(mux *http.ServeMux) {
@@ -41,6 +42,7 @@ func (s *server) mountAPI(mux *http.ServeMux) {
 
 func (s *server) status(w http.ResponseWriter, _ *http.Request) {
 	status, p := s.replica.Status(), s.progress.Load()
+	status.Version = release.Version()
 	switch {
 	case status.Detail != "":
 	case p.serving != nil:

@@ -2,13 +2,12 @@
 package certs
 
 import (
-	"crypto/ecdsa"
-	"crypto/elliptic"
+	"crypto"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -20,7 +19,6 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
@@ -37,9 +35,20 @@ func NewCA(dir string, valid time.Duration) error {
 	}
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: "Plimsoll CA " + rand.Text()[:8]},
-		IsCA:    true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
+		IsCA:    true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
 	}
-	return create(template, valid, nil, dir, link.CAFile, CAKeyFile)
+	key, err := newKey()
+	if err != nil {
+		return err
+	}
+	der, err := create(template, valid, key.Public(), tls.Certificate{Leaf: template, PrivateKey: key})
+	if err != nil {
+		return err
+	}
+	if err := writePEM(filepath.Join(dir, link.CAFile), "CERTIFICATE", der); err != nil {
+		return err
+	}
+	return writeKey(filepath.Join(dir, CAKeyFile), key)
 }
 
 // Request describes a certificate.
@@ -61,15 +70,8 @@ func (req Request) Check() error {
 	return nil
 }
 
-// Issue fills dir, which can then be given as --tls-dir. It replaces an earlier certificate.
-func Issue(caDir, dir string, req Request) error {
-	if err := req.Check(); err != nil {
-		return err
-	}
-	ca, err := tls.LoadX509KeyPair(filepath.Join(caDir, link.CAFile), filepath.Join(caDir, CAKeyFile))
-	if err != nil {
-		return fmt.Errorf("%s holds no CA, which `plimsoll certs ca` makes: %w", caDir, err)
-	}
+// template returns the fields of the certificate, but for its key and dates.
+func (req Request) template() *x509.Certificate {
 	template := &x509.Certificate{
 		Subject:  pkix.Name{CommonName: req.Name, OrganizationalUnit: []string{string(req.Role)}},
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
@@ -80,57 +82,62 @@ func Issue(caDir, dir string, req Request) error {
 	}
 	if len(addrs) > 0 {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
-		for _, addr := range addrs {
-			if host, _, err := net.SplitHostPort(addr); err == nil {
-				addr = host
-			}
-			if ip := net.ParseIP(strings.Trim(addr, "[]")); ip != nil {
-				template.IPAddresses = append(template.IPAddresses, ip)
-			} else {
-				template.DNSNames = append(template.DNSNames, addr)
-			}
+	}
+	for _, addr := range addrs {
+		if host, _, err := net.SplitHostPort(addr); err == nil {
+			addr = host
+		}
+		if ip := net.ParseIP(strings.Trim(addr, "[]")); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, addr)
 		}
 	}
-	if err := create(template, req.Valid, &ca, dir, link.CertFile, link.KeyFile); err != nil {
-		return err
-	}
-	// The whole file is copied, so that it can list an old and a new CA while one is replaced.
-	trusted, err := os.ReadFile(filepath.Join(caDir, link.CAFile))
-	if err != nil {
-		return err
-	}
-	return disk.Replace(disk.OS{}, filepath.Join(dir, link.CAFile), trusted)
+	return template
 }
 
-// create makes a key and its certificate, which signs itself if ca is nil.
-func create(template *x509.Certificate, valid time.Duration, ca *tls.Certificate, dir, certFile, keyFile string) error {
-	if valid <= 0 {
-		return fmt.Errorf("a certificate must be valid for some time, not %v", valid)
+// Issue fills dir, which can then be given as --tls-dir. It replaces an earlier certificate and key.
+func Issue(caDir, dir string, req Request) error {
+	if err := req.Check(); err != nil {
+		return err
 	}
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	key, err := newKey()
 	if err != nil {
 		return err
 	}
-	if ca == nil {
-		ca = &tls.Certificate{Leaf: template, PrivateKey: key}
+	if err := certify(caDir, dir, req, key.Public()); err != nil {
+		return err
+	}
+	return writeKey(filepath.Join(dir, link.KeyFile), key)
+}
+
+// certify gives dir all that it needs but the key.
+func certify(caDir, dir string, req Request, key crypto.PublicKey) error {
+	ca, err := loadCA(caDir)
+	if err != nil {
+		return err
+	}
+	der, err := create(req.template(), req.Valid, key, ca)
+	if err != nil {
+		return err
+	}
+	record := filepath.Join(caDir, issuedDir, fmt.Sprintf("%x.pem", sha256.Sum256(der)))
+	for _, path := range []string{record, filepath.Join(dir, link.CertFile)} {
+		if err := writePEM(path, "CERTIFICATE", der); err != nil {
+			return err
+		}
+	}
+	return copyTrust(caDir, dir)
+}
+
+// create dates a certificate and signs it.
+func create(template *x509.Certificate, valid time.Duration, key crypto.PublicKey, ca tls.Certificate) ([]byte, error) {
+	if valid <= 0 {
+		return nil, fmt.Errorf("a certificate must be valid for some time, not %v", valid)
 	}
 	template.NotBefore, template.NotAfter = time.Now().Add(-backdate), time.Now().Add(valid)
 	if template.NotAfter.After(ca.Leaf.NotAfter) { // so that its expiry, which is watched, is the one that counts
 		template.NotAfter = ca.Leaf.NotAfter
 	}
-	certDER, err := x509.CreateCertificate(rand.Reader, template, ca.Leaf, key.Public(), ca.PrivateKey)
-	if err != nil {
-		return err
-	}
-	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
-		return err
-	}
-	if err := (disk.OS{}).MkdirAll(dir); err != nil {
-		return err
-	}
-	if err := disk.Replace(disk.OS{}, filepath.Join(dir, certFile), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certDER})); err != nil {
-		return err
-	}
-	return disk.Replace(disk.OS{}, filepath.Join(dir, keyFile), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}))
+	return x509.CreateCertificate(rand.Reader, template, ca.Leaf, key, ca.PrivateKey)
 }

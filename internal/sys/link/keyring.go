@@ -17,6 +17,8 @@ const (
 	CAFile   = "ca.pem"
 	CertFile = "cert.pem"
 	KeyFile  = "key.pem"
+	// RevokedFile has certificate revocation lists, and need not exist.
+	RevokedFile = "crl.pem"
 )
 
 // reloadEvery is how long the files' content is trusted before they are read again.
@@ -68,9 +70,13 @@ func (k *keyring) load() (*tls.Config, error) {
 	if k.config != nil && roots.Equal(k.config.RootCAs) {
 		roots = k.config.RootCAs // so that open connections need no second look
 	}
+	revoked, err := loadRevoked(k.dir)
+	if err != nil {
+		return nil, err
+	}
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{pair},
-		RootCAs: roots, ClientCAs: roots, ClientAuth: tls.RequireAndVerifyClientCert,
+		RootCAs: roots, ClientCAs: roots, ClientAuth: tls.RequireAndVerifyClientCert, VerifyConnection: revoked.refuse,
 		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 	}, nil
 }
@@ -83,11 +89,12 @@ func (k *keyring) clientConfig(server string, role Role) (*tls.Config, error) {
 	}
 	config = config.Clone()
 	config.ServerName = server
+	refuseRevoked := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if peer := peerOfCertificate(state.PeerCertificates[0]); peer.Role != role {
+		if peer := PeerOfCertificate(state.PeerCertificates[0]); peer.Role != role {
 			return &tls.CertificateVerificationError{Err: fmt.Errorf("the server is %s, not a %s", peer, role)}
 		}
-		return nil
+		return refuseRevoked(state)
 	}
 	return config, nil
 }

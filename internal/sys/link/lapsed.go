@@ -36,7 +36,7 @@ func (l *lapses) noteHandshake(conn *tls.Conn, keys *keyring) {
 
 // note takes a chain that has just been refused.
 func (l *lapses) note(chain []*x509.Certificate, roots *x509.CertPool) {
-	peer, now := peerOfCertificate(chain[0]), time.Now()
+	peer, now := PeerOfCertificate(chain[0]), time.Now()
 	end, genuine := expiry(chain, roots)
 	if peer.Role != Host || !genuine || !now.After(end) {
 		return

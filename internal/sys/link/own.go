@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -26,7 +27,9 @@ func (n *Net) CheckCertificate(use Use) error {
 		return nil
 	}
 	config, _ := n.keys.current() // it has loaded before
-	if err := use.check(ownChain(config), config.RootCAs, time.Now()); err != nil {
+	chain := ownChain(config)
+	revoked := config.VerifyConnection(tls.ConnectionState{PeerCertificates: chain})
+	if err := cmp.Or(use.check(chain, config.RootCAs, time.Now()), revoked); err != nil {
 		return fmt.Errorf("%s: %w", filepath.Join(n.keys.dir, CertFile), err)
 	}
 	return nil
@@ -40,7 +43,7 @@ func (use Use) check(chain []*x509.Certificate, roots *x509.CertPool, now time.T
 	if _, err := verifyChain(chain, roots, now, x509.ExtKeyUsageClientAuth); err != nil {
 		return fmt.Errorf("it is not valid under %s: %w", CAFile, err)
 	}
-	own := peerOfCertificate(leaf)
+	own := PeerOfCertificate(leaf)
 	if len(use.Roles) > 0 && !own.Is(use.Roles...) {
 		return fmt.Errorf("it is for %v, and this command needs the role %s", own, use.Roles[0])
 	}

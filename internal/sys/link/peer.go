@@ -41,7 +41,8 @@ func (p Peer) String() string { return fmt.Sprintf("%s %q", p.Role, p.Name) }
 // Is reports whether the peer may act in one of the roles.
 func (p Peer) Is(roles ...Role) bool { return p.Role == Anyone || slices.Contains(roles, p.Role) }
 
-func peerOfCertificate(cert *x509.Certificate) Peer {
+// PeerOfCertificate returns whom a certificate is for.
+func PeerOfCertificate(cert *x509.Certificate) Peer {
 	peer := Peer{Role: "unknown role", Name: cert.Subject.CommonName}
 	if units := cert.Subject.OrganizationalUnit; len(units) == 1 && slices.Contains(Roles, Role(units[0])) {
 		peer.Role = Role(units[0])
@@ -54,7 +55,7 @@ func PeerOf(r *http.Request) Peer {
 	if r.TLS == nil {
 		return Peer{Anyone, hostOf(r.RemoteAddr)}
 	}
-	peer := peerOfCertificate(r.TLS.PeerCertificates[0])
+	peer := PeerOfCertificate(r.TLS.PeerCertificates[0])
 	if caller, err := url.ParseQuery(r.Header.Get(callerHeader)); err == nil && caller.Has("role") && peer.Role == Replica {
 		return Peer{Role(caller.Get("role")), caller.Get("name")}
 	}

@@ -128,7 +128,7 @@ func (s *serving) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	conn, isTLS := metered.Conn.(*tls.Conn)
 	if isTLS {
 		s.secured.add(conn, r.TLS)
-		s.net.lapses.forget(peerOfCertificate(r.TLS.PeerCertificates[0]))
+		s.net.lapses.forget(PeerOfCertificate(r.TLS.PeerCertificates[0]))
 	}
 	if r.Header.Get("Upgrade") != "" { // a stream is hijacked, so track never hears of its end
 		s.open.Add(1)

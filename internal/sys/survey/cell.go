@@ -31,6 +31,8 @@ type Cell struct {
 	Room      cell.Room           `json:"room,omitzero"`
 	Readers   []cell.ReaderStatus `json:"readers,omitzero"`
 	Error     string              `json:"error,omitzero"`
+	// AgentVersions counts the connected hosts by the release that they run.
+	AgentVersions map[string]int `json:"agent_versions,omitempty"`
 }
 
 // Replica is what a replica says of itself. The role of one that does not answer is unreachable.
@@ -41,6 +43,7 @@ type Replica struct {
 	AppliedIndex uint64    `json:"applied_index"`
 	Bytes        int64     `json:"bytes"`
 	Detail       string    `json:"detail,omitzero"`
+	Version      string    `json:"version,omitzero"`
 }
 
 // HostCounts counts producers. Connected is of the live and the fenced.
@@ -79,10 +82,12 @@ func (r *Cell) ask(ctx context.Context, client *cellclient.Client) error {
 		return err
 	}
 	states, connected := map[cell.State]int{}, 0
+	r.AgentVersions = map[string]int{}
 	for _, h := range reply.Hosts {
 		states[h.State]++
 		if h.Connected {
 			connected++
+			r.AgentVersions[h.AgentVersion]++
 		}
 	}
 	r.Hosts = &HostCounts{states[cell.StateLive], states[cell.StateFenced], reply.Counts.Retired, reply.Counts.Lost, connected}
@@ -111,7 +116,7 @@ func (r *Cell) AskReplicas(ctx context.Context, network *link.Net, client *cellc
 		}
 		// One replica may have been reached by two names.
 		if !slices.ContainsFunc(r.Replicas, func(v Replica) bool { return v.Replica == a.Replica }) {
-			r.Replicas = append(r.Replicas, Replica{a.Replica, a.Role, a.Term, a.AppliedIndex, a.Bytes, a.Detail})
+			r.Replicas = append(r.Replicas, Replica{a.Replica, a.Role, a.Term, a.AppliedIndex, a.Bytes, a.Detail, a.Version})
 		}
 	}
 }

@@ -36,8 +36,8 @@ func (a *admitted) review(ctx context.Context, keys *keyring, refused *lapses) {
 		config, _ := keys.current() // it has loaded before
 		now := time.Now()
 		a.conns.Range(func(conn, entry any) bool {
-			if err := entry.(*admission).verify(config.ClientCAs, now); err != nil {
-				slog.Warn("closing a connection whose certificate is no longer valid", "peer", peerOfCertificate(entry.(*admission).chain[0]).String(), "error", err)
+			if err := entry.(*admission).verify(config, now); err != nil {
+				slog.Warn("closing a connection whose certificate is no longer valid", "peer", PeerOfCertificate(entry.(*admission).chain[0]).String(), "error", err)
 				refused.note(entry.(*admission).chain, config.ClientCAs)
 				a.conns.Delete(conn)
 				_ = conn.(*tls.Conn).NetConn().Close() // it may have closed already
@@ -47,7 +47,11 @@ func (a *admitted) review(ctx context.Context, keys *keyring, refused *lapses) {
 	}
 }
 
-func (a *admission) verify(roots *x509.CertPool, now time.Time) error {
+func (a *admission) verify(config *tls.Config, now time.Time) error {
+	if err := config.VerifyConnection(tls.ConnectionState{PeerCertificates: a.chain}); err != nil {
+		return err
+	}
+	roots := config.ClientCAs
 	if roots == a.roots && !now.After(a.until) {
 		return nil
 	}

@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/store"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+const (
+	retireQuiet = 3 * time.Second // before a wait is explained
+	retirePoll  = 100 * time.Millisecond
+)
+
+type retireCmd struct {
+	hostSet
+	Timeout time.Duration `help:"Stop waiting after this long. The hosts stay fenced." placeholder:"DURATION"`
+	Force   bool          `help:"Retire a host even while sandboxes are running there. Each is then billed to the end of its lease."`
+	Yes     bool          `help:"With several hosts, go ahead. Without it, they are only listed."`
+}
+
+func (r *retireCmd) Run(ctx context.Context, c *console) error {
+	targets, err := r.targets(ctx, c, chooseEpoch)
+	if err == nil && r.many() {
+		err = showPlan(c, targets, r.Yes, "the journal will take no more events, land what it has, and leave the watermark for good")
+	}
+	if err != nil {
+		return err
+	}
+	forEach(targets, func(t *target) error {
+		return t.admin.change(ctx, t.Producer, "fence", store.HostChange{IfIdle: !r.Force})
+	})
+	if err := r.awaitLeaving(ctx, c, slices.DeleteFunc(slices.Clone(targets), failed)); err != nil {
+		return err
+	}
+	forEach(targets, func(t *target) error { return t.checkRetired(ctx) })
+	return r.report(c, targets, func(h cell.Host) string {
+		return fmt.Sprintf("%v has retired, and all %d of its events have landed.", h.Producer, h.LandedSeq)
+	})
+}
+
+func failed(t *target) bool { return t.err != nil }
+
+// awaitLeaving waits for fenced epochs, which are in order of their names. One that has not left in time gets an error.
+func (r *retireCmd) awaitLeaving(ctx context.Context, c *console, waiting []*target) error {
+	for _, t := range waiting {
+		if inMinimum(t.Host) && !t.Connected {
+			fmt.Fprintf(c.Err, "%v is fenced, but is not connected, so it was not asked about running sandboxes. Waiting for its agent to return, or for `plimsoll host adopt` to land its journal.\n", t.Producer)
+		}
+	}
+	told := map[event.Producer]bool{}
+	for start := time.Now(); len(waiting) > 0 && clock.Sleep(ctx, retirePoll); {
+		staying, err := r.fenced(ctx, c, sharedPrefix(waiting[0].admin.host, waiting[len(waiting)-1].admin.host))
+		if ctx.Err() != nil {
+			break
+		} else if err != nil {
+			return err
+		}
+		waiting = slices.DeleteFunc(waiting, func(t *target) bool { return staying[t.Producer].Epoch == 0 })
+		for _, t := range waiting {
+			if !told[t.Producer] && time.Since(start) > retireQuiet && stuck(staying[t.Producer]) {
+				told[t.Producer] = t.explainWait(ctx)
+			}
+		}
+		if r.Timeout > 0 && time.Since(start) > r.Timeout {
+			break
+		}
+	}
+	for _, t := range waiting {
+		t.err = errNotLeft(t.Producer)
+	}
+	return nil
+}
+
+// fenced returns the fenced epochs of the hosts with a prefix.
+func (r *retireCmd) fenced(ctx context.Context, c *console, prefix string) (map[event.Producer]cell.Host, error) {
+	hosts, err := r.listHosts(ctx, c, prefix, cell.StateFenced)
+	byName := map[event.Producer]cell.Host{}
+	for _, h := range hosts {
+		byName[h.Producer] = h
+	}
+	return byName, err
+}
+
+func errNotLeft(p event.Producer) error {
+	return fmt.Errorf("%v is fenced and has not left yet; it will once its sealed journal has landed", p)
+}
+
+func (t *target) explainWait(ctx context.Context) (told bool) {
+	h, err := t.admin.find(ctx, t.Epoch) // a list has no remedies
+	if err == nil {
+		fmt.Fprintf(t.admin.console.Err, "%v is %s: %s. To end the wait: %s.\n", h.Producer, h.Reason, h.Detail, h.Remedy)
+	}
+	return err == nil
+}
+
+// checkRetired fails unless the epoch has retired, and with it the whole host if that was named.
+func (t *target) checkRetired(ctx context.Context) error {
+	err := t.err
+	if err == nil {
+		err = t.refreshRetired(ctx)
+	}
+	if !t.whole || err != nil && ctx.Err() != nil {
+		return err
+	}
+	if others := t.admin.checkOthers(ctx, t.Producer, false); others != nil {
+		return errors.Join(cmp.Or(err, fmt.Errorf("only %v has retired", t.Producer)), others)
+	}
+	return err
+}
+
+func (t *target) refreshRetired(ctx context.Context) error {
+	h, err := t.admin.find(ctx, t.Epoch)
+	switch {
+	case err != nil:
+		return fmt.Errorf("whether %v has retired is not known: %w", t.Producer, err)
+	case inMinimum(h):
+		return errNotLeft(h.Producer)
+	case h.State == cell.StateLost:
+		return fmt.Errorf("%v was declared lost, so it cannot retire", h.Producer)
+	}
+	t.Host = h
+	return nil
+}

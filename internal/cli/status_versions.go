@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/sys/survey"
+)
+
+// printVersions counts the replicas that answer, and the connected hosts, by the release that they run.
+func printVersions(table io.Writer, cells ...survey.Cell) {
+	replicas, hosts := map[string]int{}, map[string]int{}
+	for _, c := range cells {
+		for _, r := range c.Replicas {
+			if r.Role != cell.NoAnswer {
+				replicas[r.Version]++
+			}
+		}
+		for version, count := range c.AgentVersions {
+			hosts[version] += count
+		}
+	}
+	if len(replicas) > 0 {
+		fmt.Fprintf(table, "Versions\treplicas: %s; connected hosts: %s\n", byVersion(replicas), byVersion(hosts))
+	}
+}
+
+func byVersion(counts map[string]int) string {
+	var parts []string
+	for _, version := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%d on %s", counts[version], versionText(version)))
+	}
+	return cmp.Or(strings.Join(parts, ", "), "none")
+}
+
+// versionText covers a replica of release 0.1, which gives no version.
+func versionText(version string) string { return cmp.Or(harmless(version), "unknown") }
