@@ -37,6 +37,8 @@ func TestStatusOfAFleetNamesItsHolderAndDoesNotWaitForASilentCell(t *testing.T) 
 	l := cells[0]
 	closeAll(cells[1].embed("first", 1))
 	l.await("Held by first-000/1 in c02 (unreachable", func() string { return words(l.run("status", "--store", store)) })
+	cells[0].awaitSealed() // a new host starts at its cell's watermark, which must have passed the first's bound
+	cells[2].awaitSealed()
 	closeAll(cells[0].embed("second", 1))
 	var fleet survey.Fleet
 	testkit.Eventually(t, "both holders", func() bool {
