@@ -35,7 +35,7 @@ func (s *server) nextFrame(ctx context.Context, stream *Stream, alive func(*wire
 		}()
 	}
 	began := time.Now()
-	return stream.Next(func() bool { return time.Since(began) > heartbeat })
+	return stream.Next(func() bool { return time.Since(began) > heartbeat || ctx.Err() != nil })
 }
 
 // takeTurns waits for one turn, or takes as many as are free and the walk can use.

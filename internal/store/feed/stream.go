@@ -48,6 +48,11 @@ func (s *server) stream(ctx context.Context, conn *link.Conn, peer link.Peer) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	go func() { // the reader sends nothing more, so this returns when it has gone
+		_ = conn.SetReadDeadline(time.Time{})
+		_, _ = conn.NextSize()
+		cancel()
+	}()
 	frames := make(chan *wire.ReadFrame, framesAhead)
 	go func() {
 		defer close(frames)
