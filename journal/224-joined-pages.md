@@ -21,5 +21,8 @@ Drawing on every replica, which speeds a backlog, is wrong here: each ends its s
   hosts, with no filter: a spread of rebuilt batches, cancelled as soon as it had found them.
 - Asking for one host at a time was at first no better, at 92 windows in 45 s. A search filled its frame for 150 ms, which by then was many
   segments. It now ends the frame when it has found something, and the same biller closed 362 windows in 30 s.
+- Ending each reread at its last renew's time gained nothing: during a stall it skips ahead to the returning host's backlog, and opens that.
+  Starting a search with small reads showed no gain either. Neither was kept.
+- A replica learnt that a reader had gone only when a send failed. Watching the connection took a reread from about 48 ms of its CPU to 29, in one run each on a saturated machine.
 
-Those rereads are still most of the replicas' work for such a biller, at about 25 ms each.
+Those rereads, three or four for each window and one after another, are still most of the time that such a biller takes to catch up.
