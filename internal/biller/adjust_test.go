@@ -1,6 +1,8 @@
 package biller
 
 import (
+	"database/sql"
+	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -112,4 +114,20 @@ func TestStaysExplainARow(t *testing.T) {
 			t.Errorf("got\n%swant\n%s", got, want)
 		}
 	})
+}
+
+func TestNoRowIsExplainedByACheckpointFromBeforeItsAdjustment(t *testing.T) {
+	before, earlier := billingtest.Parse("a 10 claim lease=70", time.Minute), tempDB(t)
+	before.End = minute(2)
+	billUntilSaved(t, earlier, cellsOf(before, 1), before.End)
+	h, config := script("a 10 claim lease=70; a 12.5 reap at=200"), tempDB(t)
+	testkit.Check(t, billUntil(t.Context(), config, cellsOf(h, 1), h.End))
+	tables := testkit.Must(sql.Open("sqlite", config.DB))
+	defer tables.Close()
+	testkit.Must(tables.Exec(`ATTACH $1 AS earlier; DELETE FROM checkpoints; DELETE FROM pages;
+		INSERT INTO checkpoints SELECT * FROM earlier.checkpoints; INSERT INTO pages SELECT * FROM earlier.pages`, earlier.DB))
+	stays, err := openDB(t, config.DB).Explain(t.Context(), billing.Options{Cells: 1, Window: h.Window}, "acme", minute(0), minute(1))
+	if _, lags := errors.AsType[*billdb.LagError](err); !lags {
+		t.Errorf("2.5 s are explained as %+v: %v", stays, err)
+	}
 }

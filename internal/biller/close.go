@@ -38,7 +38,7 @@ type closing struct {
 	unsaved      bool       // whether a slice has been billed since the last checkpoint
 	billedAt     time.Time  // the last slice
 	checkpointAt time.Time  // when the next is due
-	savedAsOf    event.Time // by the last
+	staleAt      event.Time // the same, by how far the book has come, which a restart does not put off
 	wasLevel     bool
 
 	merges sync.WaitGroup
@@ -64,8 +64,9 @@ func newClosing(p *pass, closer *core.Closer, w *writer) *closing {
 
 // noteSaved times the next checkpoint, given the bytes of one that has the book as it is.
 func (c *closing) noteSaved(bytes int64) {
-	c.unsaved, c.savedAsOf = false, c.closer.Book().AsOf
-	c.checkpointAt = time.Now().Add(min(time.Duration(bytes)*time.Second/checkpointRate, checkpointPeriod(c.window)))
+	interval := min(time.Duration(bytes)*time.Second/checkpointRate, checkpointPeriod(c.window))
+	c.unsaved = false
+	c.checkpointAt, c.staleAt = time.Now().Add(interval), c.closer.Book().AsOf.Add(interval)
 }
 
 // run works until ctx ends. If that is because the process's has, it leaves a last checkpoint.
@@ -190,8 +191,8 @@ func (c *closing) checkpointDue(now time.Time, idle bool) bool {
 	}
 	// A full store may be waiting to free the closed windows, and seal nothing until it has.
 	stalled := now.Sub(c.billedAt) > max(leastStall, 2*c.closer.Book().Grain())
-	// Catching up may have passed hours since the last one, in little time.
-	stale := c.level.Load() && c.closer.Book().AsOf.Sub(c.savedAsOf) >= checkpointPeriod(c.window)
+	// Catching up may have passed hours in little time, and two billers restart each other at every window.
+	stale := c.level.Load() && c.closer.Book().AsOf >= c.staleAt
 	return stalled || stale || !now.Before(c.checkpointAt)
 }
 

@@ -61,11 +61,13 @@ func (e *LagError) Error() string {
 	return fmt.Sprintf("the biller has saved stays only up to %v; it saves them every few minutes, and when it stops", e.AsOf)
 }
 
-// Explain is billing.Explain on the last checkpoint, which must have reached to.
+// Explain is billing.Explain on the last checkpoint. That must have reached to, and every
+// adjustment for that time.
 func (db *DB) Explain(ctx context.Context, options billing.Options, tenant string, from, to event.Time) (stays []billing.Stay, err error) {
 	if db.released {
 		return nil, fmt.Errorf("%w until `plimsoll tally` has upgraded it", ErrNoHistory)
 	}
+	var reached event.Time
 	err = db.transact(ctx, snapshot, func(tx *transaction) error {
 		_, checkpoints, err := check(ctx, tx)
 		if err != nil {
@@ -75,7 +77,7 @@ func (db *DB) Explain(ctx context.Context, options billing.Options, tenant strin
 			return &LagError{}
 		}
 		last := checkpoints[len(checkpoints)-1]
-		if reached := last.Reached(tenant); reached < to {
+		if reached = last.Reached(tenant); reached < to {
 			return &LagError{reached}
 		}
 		if from < last.Since && last.UpgradedCells > 0 {
@@ -85,5 +87,16 @@ func (db *DB) Explain(ctx context.Context, options billing.Options, tenant strin
 		stays, err = billing.Explain(options, last.State, tenant, max(from, last.Since), to)
 		return err
 	})
-	return stays, err
+	if err != nil {
+		return nil, err
+	}
+	for a, err := range db.Adjustments(ctx, tenant, reached.Window(options.Window), event.Unset) {
+		if err != nil {
+			return nil, err
+		}
+		if from <= a.For && a.For < to {
+			return nil, &LagError{reached}
+		}
+	}
+	return stays, nil
 }
