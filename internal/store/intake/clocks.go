@@ -29,6 +29,13 @@ func (t *tenure) hearClock(s *Session, r *wire.Report, now clock.Now) {
 	}
 }
 
+// watchDoubt notes a copy that does not know the time. It holds no watermark, so no holder shows it.
+func (t *tenure) watchDoubt(s *Session) {
+	if s.applied != nil && !s.owns() && s.report.Trouble == wire.Trouble_TROUBLE_TIME_UNKNOWN {
+		t.doubtingCopy = s.applied.Host
+	}
+}
+
 // hostClocks gives the clock of every session of the producers in the minimum, and none for one that is away.
 func (t *tenure) hostClocks(yield func(clock.Offset, bool) bool) {
 	for _, p := range t.head.Minimum() {
@@ -69,6 +76,9 @@ func (c *Core) cellTroubles() (troubles []cell.Trouble) {
 		add(cell.CauseCellClock, fmt.Sprintf("the replicas' wall clocks are %v from the time that their boot-time clocks have kept", v.Walls.Round(time.Second)))
 	case v.Unsettled():
 		add(cell.CauseCellClock, "the clocks disagree, or a replica has not been heard since the others booted")
+	}
+	if host := c.tenure.doubtingCopy; host != "" && len(troubles) == 0 {
+		add(cell.CauseCellClock, fmt.Sprintf("a copy of the journal of %s does not know the time, and lands nothing", host))
 	}
 	if ahead := c.ahead(); ahead > AheadAfter {
 		add(cell.CauseWatermarkAhead, fmt.Sprintf("the watermark is %v ahead of the clocks", ahead.Round(time.Second)))

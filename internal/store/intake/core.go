@@ -86,6 +86,7 @@ type tenure struct {
 
 	cellClock                    event.Time
 	clocks                       *celltime.Keeper
+	doubtingCopy                 string // its host, as of the last tick
 	proposedAt, tickedAt         time.Duration
 	grantedAt, ratedAt           time.Duration
 	backlogLanded, backlogPerSec float64 // events since ratedAt, and their smoothed rate

@@ -273,7 +273,7 @@ func (c *Core) tick(roundTrip time.Duration, now clock.Now) {
 	}
 	t.tickedAt = now.Boot
 	t.pacer.judge(len(c.applied.Minimum()), roundTrip, now)
-	t.rest, t.present = c.rest(), 0
+	t.rest, t.present, t.doubtingCopy = c.rest(), 0, ""
 	for _, s := range t.sessions {
 		if t.rest > 0 && s.standsForProducer(now) {
 			t.present++
@@ -284,6 +284,7 @@ func (c *Core) tick(roundTrip time.Duration, now clock.Now) {
 			c.heartbeat(s, now)
 		}
 		s.watchBound(now)
+		t.watchDoubt(s)
 		c.liftBound(s)
 		c.watchHoldUp(s, now)
 	}
