@@ -41,7 +41,7 @@ func (j *Journal) shiftSpells(limits ShiftLimits, now clock.Now) error {
 		if err := j.withRoom(j.saveSpells); err != nil {
 			return err
 		}
-		if err := j.shiftSegments(after, least); err != nil {
+		if err := j.shiftSegments(after, limits.Least); err != nil {
 			return err
 		}
 		if err := j.redateSandboxes(after); err != nil {
@@ -123,7 +123,7 @@ func (j *Journal) chooseShifts(seen map[event.Time]extent, least event.Time, now
 			if s.BootID == j.opt.BootID && i == len(j.spells.List)-1 {
 				s.End = max(s.End, int64(s.Offset.At(now.Boot))) // for its holds
 			}
-			s.Shift = new(j.shiftOf(s, &later, &newest, j.spells.List[:i], least))
+			s.Shift = new(j.shiftOf(s, &later, &newest, j.spells.List[:i], least, now))
 		}
 		if !s.sharesBoot(&later) {
 			newest = *s
@@ -136,9 +136,10 @@ func (j *Journal) chooseShifts(seen map[event.Time]extent, least event.Time, now
 // shiftOf is exact for a spell of the same boot as the one after it. Of an earlier boot, it is known
 // only that it lies between its floor and the later spell. A clock that was nearly right is left
 // alone. That is judged by the newest time of its boot, or else each small error would add to the next.
-func (j *Journal) shiftOf(s, later, newest *spell, earlier []spell, least event.Time) clock.Offset {
+func (j *Journal) shiftOf(s, later, newest *spell, earlier []spell, least event.Time, now clock.Now) clock.Offset {
 	skew := clock.Offset(j.opt.MaxSkew.Microseconds())
-	toLater := clock.Offset(later.Start-s.End) + *later.Shift
+	known := clock.Offset(j.anchor.offset().At(now.Boot)) // the wall clock may be a skew ahead of it
+	toLater := min(clock.Offset(later.Start)+*later.Shift, known) - clock.Offset(s.End)
 	fits := func(shift clock.Offset) bool {
 		return j.clearsFloor(s, shift) && shift <= toLater+skew
 	}
@@ -269,7 +270,7 @@ func (j *Journal) shiftSegment(s *segment, records []record, after event.Seq, le
 				p.flush() // what keeps a wrong stamp keeps its time of saving, by which it can be found
 			}
 			if spell != nil && seq > after {
-				j.shiftEvent(spell, e, least)
+				j.shiftEvent(spell, e, max(least, min(j.floor, e.Time))) // no bound has passed the event
 				o.savedAt = spell.shiftSaving(r.savedAt, j.opt.MaxSkew)
 			}
 			if e.Moved() && !was {

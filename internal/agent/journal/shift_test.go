@@ -168,6 +168,33 @@ func TestP9StampsThatWereShiftedToAWrongTimeAreShiftedBack(t *testing.T) {
 	}
 }
 
+// The present clock is nearly a skew ahead, and the earlier boot's nearly two.
+func TestP9AnEarlierBootIsJudgedByTheCellsTime(t *testing.T) {
+	a := newAway(t, 1)
+	a.reboot(time.Minute + 2*a.options.MaxSkew - time.Second)
+	a.work()
+	a.reboot(a.options.MaxSkew - time.Millisecond)
+	a.must(a.settle())
+	if events, _ := a.shipped(0); events[2].Time > a.truth.Add(a.options.MaxSkew) {
+		t.Errorf("at %v they are %+v", a.truth, events)
+	}
+}
+
+// Its own time has kept the bound down, so a floor that has risen since need not move it.
+func TestP5AShiftLeavesAnEventWithAnEarlierHoldWhereItIs(t *testing.T) {
+	a := newAway(t, 1)
+	hold, err := a.Hold(0, a.now)
+	a.must(err)
+	a.reboot(time.Hour)
+	events := renews(1)
+	events[0].Hold = hold.Token
+	a.save(events...)
+	a.happened = append(a.happened, hold.Time)
+	a.disk.Kill()
+	a.reopen()
+	a.wantTrueTimes()
+}
+
 func TestP9APauseThatTheCellHasShownIsRememberedAcrossARestart(t *testing.T) {
 	a := newAway(t, 1)
 	a.truth = a.truth.Add(10 * time.Minute) // which neither of its clocks counts

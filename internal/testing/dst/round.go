@@ -108,6 +108,12 @@ func (w *world) calm() {
 		if w.now-began > vouchAfter && w.leader() == nil && w.victimStruck && w.survivor == nil {
 			w.vouch()
 		}
+		// No window seals before a recovery is confirmed, so a copy then waits for retention in vain.
+		for _, r := range w.replicas {
+			if w.now-began > remedyAfter && w.survivor != nil && r.process.alive() {
+				w.raiseBudget(r.core.View().Status.Detail)
+			}
+		}
 		return w.lackOfReplicas()
 	})
 	if w.survivor != nil {
@@ -238,12 +244,17 @@ func (w *world) remedy(answer cell.Watermark, goal event.Time) {
 		if (held.Bound > w.trueTime().Add(w.allowedError()) || held.Bound < max(goal, w.trueTime().Add(-remedyAfter))) && w.check.identities[held.Host].irregular && strings.Contains(held.Remedy, "declare-lost") {
 			w.lose(held.Producer)
 		}
-		if budget := w.plan.storeBytes; budget > 0 && strings.Contains(held.Remedy, "--max-bytes") && w.check.current.pinnedBytes() > budget/2 {
-			w.reached["store budget raised"]++
-			w.plan.storeBytes = 0
-			for _, r := range w.replicas {
-				r.stop()
-			}
+		w.raiseBudget(held.Remedy)
+	}
+}
+
+// raiseBudget does so if the advice is to, and what retention cannot free takes much of the budget.
+func (w *world) raiseBudget(advice string) {
+	if budget := w.plan.storeBytes; budget > 0 && strings.Contains(advice, "--max-bytes") && w.check.current.pinnedBytes() > budget/2 {
+		w.reached["store budget raised"]++
+		w.plan.storeBytes = 0
+		for _, r := range w.replicas {
+			r.stop()
 		}
 	}
 }

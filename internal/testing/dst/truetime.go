@@ -194,7 +194,14 @@ func (s stamp) excuses() (all []excuse) {
 }
 
 // mayBeShifted reports whether the journal may yet find the event's clock wrong, and give it another time.
-func (s stamp) mayBeShifted() bool { return s.doubt != nil && (s.wrong() || len(s.excuses()) > 0) }
+// If its boot is gone and had a wrong clock later, any other clock of that boot may be the one believed.
+func (s stamp) mayBeShifted() bool {
+	if s.doubt == nil {
+		return false
+	}
+	laterInBoot := func(other stamp) bool { return other.doubt == s.doubt && other.bootID == s.bootID && other.at >= s.at }
+	return s.wrong() || len(s.excuses()) > 0 || s.doubt.orphaned(s) && slices.ContainsFunc(s.by.id.wrongStamps, laterInBoot)
+}
 
 // lifted reports whether an event was saved at the time of its hold, or was stamped no more than a
 // ceiling's lead below the floor, or below the watermark at which its host enrolled. Each is marked as
