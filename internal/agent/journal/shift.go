@@ -168,7 +168,8 @@ func (j *Journal) shiftOf(s, later, newest *spell, earlier []spell, least event.
 	if better {
 		return 0
 	}
-	if j.agree(wrongBy, 0) {
+	farFromCell := s.BootID == j.opt.BootID && errorOf(s.Offset) > skew
+	if j.agree(wrongBy, 0) && !farFromCell {
 		return 0
 	}
 	// Just after a crash the floor is ahead of the time. Starting there keeps the durations.

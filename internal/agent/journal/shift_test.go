@@ -180,6 +180,21 @@ func TestP9AnEarlierBootIsJudgedByTheCellsTime(t *testing.T) {
 	}
 }
 
+// The present clock is within a skew of the cell's, and the earlier one within a skew of that.
+func TestP9TwoSkewsOfOneBootDoNotAddUp(t *testing.T) {
+	for _, sign := range []time.Duration{1, -1} {
+		a := newAway(t, 1)
+		a.reboot(sign * 8 * time.Second)
+		a.work()
+		a.now.Wall = a.truth.Add(sign * 4 * time.Second)
+		a.must(a.settle())
+		events, _ := a.shipped(0)
+		if off := events[0].Time.Sub(a.happened[0]); off.Abs() > a.options.MaxSkew {
+			t.Errorf("it lands %v from its true time", off)
+		}
+	}
+}
+
 // Its own time has kept the bound down, so a floor that has risen since need not move it.
 func TestP5AShiftLeavesAnEventWithAnEarlierHoldWhereItIs(t *testing.T) {
 	a := newAway(t, 1)

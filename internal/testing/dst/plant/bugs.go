@@ -12,7 +12,7 @@ var bugs = []bug{
 	{"floor passes the synced ceiling", "agent/journal/floor.go", "min(j.target(now), j.mark.Ceiling)", "j.target(now)"},
 	{"floor forgotten at a restart", "agent/journal/journal.go", "max(j.mark.Ceiling, j.state.EnrolFloor)", "j.state.EnrolFloor"},
 	{"late event keeps its time", "agent/journal/place.go", "case e.Time < floor:", "case false:"},
-	{"stamps of a wrong clock are not corrected", "agent/journal/shift.go", "if j.agree(wrongBy, 0) {", "if true {"},
+	{"stamps of a wrong clock are not corrected", "agent/journal/shift.go", "if j.agree(wrongBy, 0) && !farFromCell {", "if true || farFromCell {"},
 	{"floor starts above a restored hold", "agent/journal/journal.go", "min(j.floor, j.oldestHold(now))", "j.floor"},
 	{"reboot ends no sandbox", "agent/journal/sandboxes.go", "j.sandboxes.Reboot(r.LastAlive, j.opt.MaxSkew)", "_ = r"},
 	{"segment goes before its ids are synced", "agent/journal/retryid/log.go", "if !l.unsynced {", "if true {"},
