@@ -10,7 +10,7 @@ import (
 const (
 	// The runtime keeps caches and pooled buffers for each core that it uses.
 	maxCores = 4
-	// The binary's own pages add about 22 MiB to this.
+	// The binary's own pages add about 16 MiB to this.
 	softLimitBytes = 32 << 20
 	// What the runtime takes beside the heap, such as stacks.
 	runtimeBytes = 6 << 20
@@ -19,6 +19,7 @@ const (
 // TuneRuntime makes a process that runs only an agent a small guest on its host. GOMAXPROCS and
 // GOMEMLIMIT, if they are set, win.
 func TuneRuntime() {
+	releaseProgramPages()
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxCores {
 		runtime.GOMAXPROCS(maxCores)
 	}
