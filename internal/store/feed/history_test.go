@@ -311,7 +311,8 @@ func TestPagesAreCompressedOnRequest(t *testing.T) {
 	for _, encoding := range []string{"identity", "gzip"} {
 		request := testkit.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+replica.Addr+"/v1/events", nil))
 		request.Header.Set("Accept-Encoding", encoding)
-		reply := testkit.Must(http.DefaultClient.Do(request))
+		reply, err := http.DefaultClient.Do(request)
+		testkit.Check(t, err)
 		sizes[reply.Header.Get("Content-Encoding")] = len(testkit.Must(io.ReadAll(reply.Body)))
 		testkit.OK(reply.Body.Close())
 	}
