@@ -18,7 +18,7 @@ type parquetRow struct {
 	ID           string            `parquet:"id,optional"`
 	Type         string            `parquet:"type,dict"`
 	Tenant       string            `parquet:"tenant,dict"`
-	Sandbox      string            `parquet:"sandbox,dict"`
+	Sandbox      string            `parquet:"sandbox"` // a fleet has too many for a dictionary to pay
 	Time         int64             `parquet:"time,timestamp(microsecond),delta"`
 	ReportedTime int64             `parquet:"reported_time,optional,timestamp(microsecond)"`
 	ClockFault   bool              `parquet:"clock_fault"`
