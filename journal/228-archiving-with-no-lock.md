@@ -24,5 +24,17 @@ An idle agent's resident size, with each linked into the one binary:
 | `minio-go` | 55.7 MB | 28.3 MiB |
 | The SDK's signer, for requests of our own | 52.2 MB | 26.6 MiB |
 
-A trial program had put the SDK at 2.3 MB. Here the linker keeps all 113 of the client's methods. The signer alone is nearly free, but we cannot test against Amazon, and would have had to guess at what the SDK knows, such as a
-failed upload that answers 200. We kept the SDK, and every agent pays 2 MiB of shared pages for it.
+A trial program had put the SDK at 2.3 MB. Here the linker keeps all 113 of the client's methods. We first took the SDK (4f91b69), as we cannot test against Amazon and it knows that service's habits.
+But the agent's worst requests took 62 to 63 of its 64 MiB before, and 63 to 65 with it, and a lower limit for the collector changed nothing. So the SDK now only signs, and the seven calls are ours, with
+nine modules fewer. One habit that we read in the SDK has a test: an upload can fail under a status of 200.
+
+## Speed
+
+CPU-s for a million events with a new sandbox on each, in three runs on overloaded cores:
+
+| Change | Before | After |
+| --- | --- | --- |
+| The replica sends the log as it is stored, and not as JSON (1 million events) | 3.8, 4.0, 5.0 | 3.3, 3.5, 4.2 |
+| No dictionary for `sandbox` (3 million) | 3.1, 3.2, 3.3, in 535 to 571 MiB | 2.6, 2.9, 3.1, in 309 to 343 MiB |
+
+A limit of 1 MiB on each dictionary gave 3.0 and 361 MiB in one run, and was dropped for the simpler change. Files with few sandboxes grow by 2%.

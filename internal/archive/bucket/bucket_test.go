@@ -142,3 +142,26 @@ func TestAPlaceThatCannotBeUsedIsRefusedByName(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUploadThatFailsUnderAStatusOf200IsAnError(t *testing.T) {
+	t.Parallel()
+	server := s3test.Start(t)
+	server.Inject(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		if r.Method == http.MethodPost && r.URL.Query().Has("uploadId") {
+			fmt.Fprint(w, `<?xml version="1.0" encoding="UTF-8"?>`+"\n  <Error><Code>InternalError</Code></Error>")
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+	if err := PutBytes(t.Context(), openServer(server, ""), "k", make([]byte, partBytes+1)); err == nil || !strings.Contains(err.Error(), "InternalError") {
+		t.Fatal(err)
+	}
+}
+
+func TestAMissingBucketIsNotAMissingObject(t *testing.T) {
+	t.Parallel()
+	_, err := openServer(s3test.Start(t), "-misspelt").Get(t.Context(), "k")
+	if err == nil || errors.Is(err, fs.ErrNotExist) || !strings.Contains(err.Error(), "NoSuchBucket") {
+		t.Fatal(err)
+	}
+}

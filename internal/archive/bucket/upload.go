@@ -1,15 +1,15 @@
 package bucket
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/md5"
-	"encoding/base64"
+	"encoding/xml"
+	"errors"
+	"net/http"
+	"net/url"
+	"strconv"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -27,8 +27,8 @@ type upload struct {
 	key    string
 	buffer []byte
 
-	id      *string // of the multipart upload, once there is one
-	parts   []*types.CompletedPart
+	id      string // of the multipart upload, once there is one
+	parts   []*part
 	sending *errgroup.Group
 	sendCtx context.Context // ends when a part fails
 }
@@ -55,25 +55,30 @@ func (u *upload) Write(p []byte) (written int, _ error) {
 	return written, nil
 }
 
+type part struct {
+	PartNumber int
+	ETag       string
+}
+
 // sendPart starts to send the buffer.
 func (u *upload) sendPart() error {
-	client, data := u.bucket.client, u.buffer
-	if u.id == nil {
-		created, err := client.CreateMultipartUpload(u.ctx, &s3.CreateMultipartUploadInput{Bucket: &u.bucket.name, Key: &u.key})
-		if err != nil {
+	if u.id == "" {
+		var created struct {
+			ID string `xml:"UploadId"`
+		}
+		if _, err := u.bucket.do(u.ctx, request{method: http.MethodPost, key: u.key, query: url.Values{"uploads": {""}}, result: &created}); err != nil {
 			return err
 		}
-		u.id = created.UploadId
-	}
-	part := &types.CompletedPart{PartNumber: new(int32(len(u.parts) + 1))}
-	u.parts = append(u.parts, part)
-	u.sending.Go(func() error {
-		sent, err := client.UploadPart(u.sendCtx, &s3.UploadPartInput{
-			Bucket: &u.bucket.name, Key: &u.key, UploadId: u.id, PartNumber: part.PartNumber, Body: bytes.NewReader(data), ContentMD5: md5Of(data),
-		})
-		if err == nil {
-			part.ETag = sent.ETag
+		if u.id = created.ID; u.id == "" {
+			return errors.New("the server began no multipart upload")
 		}
+	}
+	p := &part{PartNumber: len(u.parts) + 1}
+	u.parts = append(u.parts, p)
+	put := request{method: http.MethodPut, key: u.key, query: url.Values{"uploadId": {u.id}, "partNumber": {strconv.Itoa(p.PartNumber)}}, body: u.buffer}
+	u.sending.Go(func() error {
+		sent, err := u.bucket.do(u.sendCtx, put)
+		p.ETag = sent.etag
 		return err
 	})
 	return context.Cause(u.sendCtx)
@@ -81,32 +86,37 @@ func (u *upload) sendPart() error {
 
 // finish makes the object appear, unless writing it has failed.
 func (u *upload) finish(err error) error {
-	client := u.bucket.client
-	if err == nil && u.id != nil {
+	if err == nil && u.id != "" {
 		err = u.sendPart()
 	}
 	err = cmp.Or(err, u.sending.Wait())
 	switch {
 	case err != nil:
-	case u.id == nil:
-		_, err = client.PutObject(u.ctx, &s3.PutObjectInput{Bucket: &u.bucket.name, Key: &u.key, Body: bytes.NewReader(u.buffer), ContentMD5: md5Of(u.buffer)})
+	case u.id == "":
+		_, err = u.bucket.do(u.ctx, request{method: http.MethodPut, key: u.key, body: u.buffer})
 	default:
-		whole := new(types.CompletedMultipartUpload)
-		for _, part := range u.parts {
-			whole.Parts = append(whole.Parts, *part)
-		}
-		_, err = client.CompleteMultipartUpload(u.ctx, &s3.CompleteMultipartUploadInput{Bucket: &u.bucket.name, Key: &u.key, UploadId: u.id, MultipartUpload: whole})
+		err = u.complete()
 	}
-	if err != nil && u.id != nil {
+	if err != nil && u.id != "" {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(u.ctx), abortLimit)
 		defer cancel()
 		// This only frees space. The bucket's lifecycle rule takes what is left.
-		_, _ = client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &u.bucket.name, Key: &u.key, UploadId: u.id})
+		_, _ = u.bucket.do(ctx, request{method: http.MethodDelete, key: u.key, query: url.Values{"uploadId": {u.id}}})
 	}
 	return err
 }
 
-func md5Of(data []byte) *string {
-	sum := md5.Sum(data)
-	return new(base64.StdEncoding.EncodeToString(sum[:]))
+func (u *upload) complete() error {
+	body, err := xml.Marshal(struct {
+		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ CompleteMultipartUpload"`
+		Part    []*part
+	}{Part: u.parts})
+	if err != nil {
+		return err
+	}
+	var completed struct {
+		XMLName xml.Name `xml:"CompleteMultipartUploadResult"`
+	}
+	_, err = u.bucket.do(u.ctx, request{method: http.MethodPost, key: u.key, query: url.Values{"uploadId": {u.id}}, body: body, result: &completed})
+	return err
 }

@@ -123,7 +123,7 @@ func TestAnArchiverIsKilledBeforeAndAfterEachKindOfRequest(t *testing.T) {
 	stop := l.chatter(j)
 	var saved int64
 	steps := []string{
-		`PUT .*/cells/`, `PUT .*/log/`, `PUT .*/checkpoint/`, `PUT .*parquet\?x-id=PutObject`, `PUT .*date.*json`, `DELETE .*/checkpoint/`, `DELETE .*/log/`,
+		`PUT .*/cells/`, `PUT .*/log/`, `PUT .*/checkpoint/`, `PUT .*parquet$`, `PUT .*date.*json`, `DELETE .*/checkpoint/`, `DELETE .*/log/`,
 		`POST .*\?uploads`, `PUT .*partNumber=2`, `POST .*uploadId`,
 	}
 	for _, step := range steps {
