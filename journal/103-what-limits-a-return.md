@@ -26,7 +26,7 @@ A busy machine hides serial steps. To see them, we ran `BenchmarkWindow/backlog`
 | The quicker Snappy encoder | `snappy.Encode` is the library's slower, tighter one | An hour's billing, 5.5 to 5.0 CPU-s, for an archive of 125 MiB in place of 121 |
 | 4 million events and 128 pages may wait for a fold, not half that | Each of 730 folds waited for its slowest worker | Quicker than the three alone in nine rounds of ten |
 
-The first three show no gain in wall time on 12 busy cores. They are kept for the path, which a quiet machine has yet to confirm.
+The first three show no gain in wall time on 12 busy cores. They were kept for the path, and [timed again later](209-a-biller-that-keeps-up.md#each-change-taken-out).
 
 ## What remains
 
