@@ -16,9 +16,10 @@ const (
 	// MaxBytes limits a table's memory. It holds about 16,000 sandboxes with short names, and then
 	// forgets those that have been silent for longest.
 	MaxBytes   = 3 << 20
-	entryBytes = 168 // beside the names
+	entryBytes = 176 // beside the names
 
-	// A renew this soon after a stop raced it, and starts nothing.
+	// A renew this soon after a stop raced it. A later one may have too, so as in billing, it starts
+	// nothing until another follows by more than this.
 	raceWindow = time.Second
 	// An event that was not moved can be appended this long after a later one: the longest hold.
 	// A greater step back is the clock's.
@@ -82,7 +83,8 @@ type Table struct {
 
 type entry struct {
 	Sandbox
-	live bool // as Sandbox.running, which is slower
+	live  bool       // as Sandbox.running, which is slower
+	stray event.Time // of the first renew since a stop that is not known to have raced it
 }
 
 // Len is the number of running sandboxes.
@@ -224,6 +226,14 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, size
 	if reordered && !overtaken || raced {
 		return
 	}
+	if kind == event.Renew && !e.live && e.LastEvent != "" {
+		e.stray = cmp.Or(e.stray, at)
+		if at.Sub(e.stray).Abs() <= raceWindow {
+			e.resize(sizes)
+			return
+		}
+	}
+	e.stray = event.Unset
 	t.count(e, -1)
 	if kind == event.Claim && (!e.live || e.Ended != event.Unset) {
 		e.VCPUMilli, e.MemoryMiB, e.LeaseMS = 0, 0, 0
@@ -232,17 +242,23 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, size
 	if !e.live || !moved || at > e.Ended { // or else it is news from before the reboot
 		e.Ended, e.EndedIn = event.Unset, event.Unset
 	}
-	for i := 0; e.live && i < len(sizes); i++ {
-		switch sizes[i].Name {
-		case event.VCPUMilli:
-			e.VCPUMilli = sizes[i].Amount
-		case event.MemoryMiB:
-			e.MemoryMiB = sizes[i].Amount
-		case event.LeaseMS:
-			e.LeaseMS = sizes[i].Amount
-		}
+	if e.live {
+		e.resize(sizes)
 	}
 	t.count(e, 1)
+}
+
+func (s *Sandbox) resize(sizes []event.Value) {
+	for _, size := range sizes {
+		switch size.Name {
+		case event.VCPUMilli:
+			s.VCPUMilli = size.Amount
+		case event.MemoryMiB:
+			s.MemoryMiB = size.Amount
+		case event.LeaseMS:
+			s.LeaseMS = size.Amount
+		}
+	}
 }
 
 // Correct takes a table of the latest events, noted again at their true times. It replaces each entry
