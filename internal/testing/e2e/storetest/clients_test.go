@@ -127,7 +127,7 @@ func TestACommandForOneCellRefusesTwo(t *testing.T) {
 	a, b := strings.Join(east.addrs(), ","), east.neighbour(1).addrs()[0]
 	config := filepath.Join(t.TempDir(), "tally.yaml")
 	east.check(os.WriteFile(config, fmt.Appendf(nil, "db: bills.db\nstore:\n- %s\n- %s\n", a, b), 0o600))
-	for _, name := range []string{"status", "read"} {
+	for _, name := range []string{"host list", "read"} {
 		for flags, want := range map[string]string{
 			"--store " + a + " --store " + b:       "takes one cell",
 			"--config " + config:                   "lists 2 cells",
@@ -137,6 +137,9 @@ func TestACommandForOneCellRefusesTwo(t *testing.T) {
 				t.Errorf("%s %s: status %d: %s", name, flags, status, out)
 			}
 		}
+	}
+	if status, out := command(t, "status", "--store", east.addrs()[0]+","+b); status == 0 || !strings.Contains(out, "belong to several") {
+		t.Errorf("status of one list with two cells: status %d: %s", status, out)
 	}
 }
 
