@@ -25,7 +25,7 @@ func TestP1ToP9FromOutside(t *testing.T) {
 	if output, err := exec.Command("go", "build", "-o", binary, "../cmd/plimsoll").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
-	run := runCommand{Scenario: "return", Plimsoll: binary, Dir: filepath.Join(dir, "run"), Cells: 1, Replicas: 3, Hosts: 6, Rate: 15, Lives: 20, Seed: 1}
+	run := runCommand{Scenario: "return", Plimsoll: binary, Dir: filepath.Join(dir, "run"), Cells: 1, Replicas: 3, Hosts: 6, Rate: 15, Lives: 20, Archive: true, Seed: 1}
 	lines, err := run.record(t.Context())
 	if err != nil {
 		t.Fatal(err)
@@ -115,6 +115,23 @@ func (r record) counted() *appendCall {
 
 func (r record) selection() *selection {
 	return r.last(func(l *line) bool { return l.Selection != nil }).Selection
+}
+
+// found gives a search that ended, with events on its first page.
+func (r record) found() *search {
+	return r.last(func(l *line) bool {
+		s := l.Search
+		return s != nil && s.Pages != nil && len(s.Pages[0].Events) > 1 && s.Pages[len(s.Pages)-1].Promised != 0
+	}).Search
+}
+
+func (r record) archive() *[]archivedWindow {
+	return r.last(func(l *line) bool { return l.Archive != nil }).Archive
+}
+
+func (r record) archived() *archivedWindow {
+	all := *r.archive()
+	return &all[slices.IndexFunc(all, func(w archivedWindow) bool { return len(w.Events) > 0 })]
 }
 
 func (r record) query() *line {
@@ -208,6 +225,20 @@ var forgeries = map[string]func(r *record){
 	"P6 safe to wipe: not named":         func(r *record) { r.departing(func(d *departure) { d.Epochs[1].State = "fenced" }) },
 	"P6 safe to wipe: fails for nothing": func(r *record) { r.departing(func(d *departure) { d.Epochs[0].State = "lost" }) },
 
+	"searches":                    func(r *record) { slices.Reverse(r.found().Pages[0].Events) },
+	"searches: ends early":        func(r *record) { r.found().Pages = []page{{Promised: r.final().Watermark}} },
+	"searches: a page runs ahead": func(r *record) { r.found().Pages = []page{{Watermark: r.final().Watermark}} },
+	"searches: does not match":    func(r *record) { r.found().Host = "x" },
+	"searches: refused":           func(r *record) { r.found().Refused = "400" },
+
+	"archive":                    func(r *record) { r.archived().Events[0].Tenant += " " },
+	"archive: another digest":    func(r *record) { r.archived().Manifest.Digest = "" },
+	"archive: another loss":      func(r *record) { r.archived().Manifest.Losses = []loss{{}} },
+	"archive: a window twice":    func(r *record) { all := r.archive(); *all = append(*all, (*all)[len(*all)-1]) },
+	"archive: ends early":        func(r *record) { all := r.archive(); *all = (*all)[:1] },
+	"revocation":                 func(r *record) { r.add(line{Access: &access{Revoked: true, Served: true}}) },
+	"revocation: of another one": func(r *record) { r.add(line{Access: &access{}}) },
+
 	"P1 lands: counted as saved": func(r *record) {
 		r.add(line{Append: &appendCall{Events: []usage{{}}, Status: 200, Counts: &counts{Saved: 1}}})
 	},
@@ -230,7 +261,7 @@ var forgeries = map[string]func(r *record){
 	},
 	"P7 resealed: read unasked": func(r *record) {
 		r.reseal(func(m *manifest) { m.Resealed, m.Refused = true, true })
-		r.add(line{Selection: &selection{Start: (*r)[len(*r)-1].Window.Start}})
+		r.add(line{Selection: &selection{filter: filter{Start: (*r)[len(*r)-1].Window.Start}}})
 	},
 	"replies with counts: saved twice": func(r *record) { r.add(line{Append: r.counted()}) },
 	"stamps not moved: a hold between two copies": func(r *record) {

@@ -101,6 +101,9 @@ func check(lines []line) *verdict {
 			c.checkWindows()
 			c.checkResealed()
 			c.checkSelections()
+			c.checkSearches()
+			c.checkArchive()
+			c.checkAccess()
 			c.checkLeaving()
 			c.checkAppends()
 			c.checkQueries()
@@ -284,12 +287,7 @@ func (c *cellCheck) checkSelections() {
 		if s == nil {
 			continue
 		}
-		var want []usage
-		for _, e := range c.landed {
-			if s.Start <= e.Time && e.Time < s.End && cmp.Or(s.Tenant, e.Tenant) == e.Tenant && cmp.Or(s.Sandbox, e.Sandbox) == e.Sandbox {
-				want = append(want, e)
-			}
-		}
+		want := c.matching(s.filter)
 		if versions := c.sealed[s.Start]; versions != nil && versions[len(versions)-1].Resealed && !s.Resealed {
 			c.expect("P7 resealed", strings.Contains(s.Refused, "with --resealed"), "`read` gave the window at %v unasked. %s", s.Start, s.Refused)
 			continue

@@ -63,15 +63,25 @@ func (c *cellCheck) checkWindows() {
 			if last := versions[len(versions)-1]; !reflect.DeepEqual(last, &m) {
 				c.expect("P7 never changes", c.recovered() && len(versions) == 1 && c.survivesAs(last, m), "%+v became %+v at %v", last, m, l.Sent)
 				c.sealed[m.Start] = append(versions, &m)
+				c.checkManifest(&m)
 			} else {
 				c.expect("P7 never changes", true, "")
 			}
 			continue
 		}
 		c.sealed[m.Start] = []*manifest{&m}
-		counted := summarize(m.Start, m.End, c.events)
-		c.expect("P7 manifest", m.summary == counted, "%v: the manifest has %v, and the stream %v", m.Start, m.summary, counted)
+		c.checkManifest(&m)
 	}
+}
+
+// checkManifest counts a window in the life that sealed it. A resealed one lacks what the recovery lost.
+func (c *cellCheck) checkManifest(m *manifest) {
+	events := c.events
+	if m.Resealed {
+		events = c.landed
+	}
+	counted := summarize(m.Start, m.End, events)
+	c.expect("P7 manifest", m.summary == counted, "%v: the manifest has %v, and the stream %v", m.Start, m.summary, counted)
 }
 
 type rowKey struct {

@@ -52,7 +52,7 @@ func (c *cell) export(rng *rand.Rand) {
 	}
 	for i := 0; i < selections && len(events) > 0; i++ {
 		e := pick(rng, events...)
-		s := &selection{Start: e.Time - e.Time%window, Tenant: e.Tenant, Sandbox: e.Sandbox}
+		s := &selection{filter: filter{Start: e.Time - e.Time%window, Host: pick(rng, "", "", e.Host), Tenant: e.Tenant, Sandbox: e.Sandbox}}
 		s.End = s.Start + window
 		if i%4 < 2 {
 			s.Sandbox = ""
@@ -64,14 +64,32 @@ func (c *cell) export(rng *rand.Rand) {
 			s.Refused, s.Resealed = "", true
 			c.recordSelection(shuffled(rng, formats)[0], s)
 		}
+		c.recordRange(shuffled(rng, formats)[0], filterAround(rng, pick(rng, events...)), goal.Watermark)
 	}
+}
+
+// recordRange records `read --from --to` as a search with one page. The cell had reached that watermark before.
+func (c *cell) recordRange(format string, f filter, watermark micros) {
+	if strings.Contains(f.Tenant, "\x00") {
+		f.Tenant = ""
+	}
+	var args []string
+	for name, value := range f.parameters() {
+		args = append(args, "--"+name, value[0])
+	}
+	l := line{Client: "read " + format, Cell: c.name, Sent: now(), Search: &search{filter: f}}
+	events, err := c.read(format, args...)
+	if l.Search.Pages = []page{{Events: events, Promised: watermark}}; err != nil {
+		l.Search.Refused = err.Error()
+	}
+	c.rec.add(l)
 }
 
 func (c *cell) recordSelection(format string, s *selection) {
 	l := line{Cell: c.name, Sent: now(), Selection: s}
 	var err error
 	args := []string{"--window", s.Start.String(), fmt.Sprint("--resealed=", s.Resealed)}
-	for flag, value := range map[string]string{"--tenant": s.Tenant, "--sandbox": s.Sandbox} {
+	for flag, value := range map[string]string{"--host": s.Host, "--tenant": s.Tenant, "--sandbox": s.Sandbox} {
 		if value != "" {
 			args = append(args, flag, value)
 		}

@@ -30,21 +30,14 @@ func absence(c *cell, rng *rand.Rand) {
 	for _, h := range c.hosts[3:] {
 		c.note(faultSteady, h.host)
 	}
-	outlast := func() {
-		from := now()
-		c.await("a tenant to be billed without an absent host", func() bool {
-			listed, err := billWatcher{c.Plimsoll, c.DB}.read()
-			return err == nil && slices.ContainsFunc(listed.Rows, func(row billRow) bool { return row.Start > from+2*window })
-		})
-	}
 	cut := func(h *host) {
 		h.cut(true)
-		h.away(outlast)
+		h.away(c.outlast)
 		h.cut(false)
 	}
 	fail := func(h *host) {
 		h.daemon.fail(func() {
-			h.away(outlast)
+			h.away(c.outlast)
 			h.start()
 		})
 	}
@@ -54,11 +47,31 @@ func absence(c *cell, rng *rand.Rand) {
 		fail(c.hosts[1])
 		c.together(func() { cut(c.hosts[2]) }, func() { c.sleep(3); fail(c.hosts[0]) })
 		c.hosts[1].strand(3)
-		outlast()
+		c.outlast()
 		c.hosts[1].adopt(patience)
 		c.hosts[1].boot("--rejoin")
 	})
 	c.settle()
+}
+
+// outlast waits until some tenant has been billed for a later window, which an absent host keeps open.
+func (c *cell) outlast() {
+	from := now()
+	c.await("a tenant to be billed without an absent host", func() bool {
+		listed, err := billWatcher{c.Plimsoll, c.DB}.read()
+		return err == nil && slices.ContainsFunc(listed.Rows, func(row billRow) bool { return row.Start > from+2*window })
+	})
+}
+
+// recoverPartlyClosed has the replicas destroyed while a host is cut off, and windows are closed for only some tenants.
+func recoverPartlyClosed(c *cell, rng *rand.Rand) {
+	c.beforeDisaster = func() (after func()) {
+		h := c.hosts[5]
+		h.cut(true)
+		c.outlast()
+		return func() { h.cut(false) }
+	}
+	recoverCell(c, rng, missedNothing)
 }
 
 // hopByTenant reads up to the cursor of one tenant's watermark after another.

@@ -24,10 +24,10 @@ const patience = 90 * time.Second
 const window = 2 * second
 
 // withLives lists the scenarios that also run true lives. The others need a journal to stand still, or all of its callers to follow a copy.
-var withLives = []string{"daemons", "rescue", "autoscale", "absence", "upgrade", "storm", "return", "replicas", "minority", "rotate", "full", "recover", "recover-absent"}
+var withLives = []string{"daemons", "rescue", "autoscale", "absence", "upgrade", "storm", "return", "replicas", "minority", "rotate", "full", "recover", "recover-absent", "recover-part", "search", "fleet", "revoke"}
 
 type runCommand struct {
-	Scenario string        `arg:"" enum:"return,replicas,forks,recover,recover-fork,recover-loss,recover-return,recover-wait,recover-absent,retire,twins,tail,full,guards,minority,rot,retention,rotate,daemons,rescue,autoscale,absence,upgrade,storm" help:"One of ${enum}."`
+	Scenario string        `arg:"" enum:"return,replicas,forks,recover,recover-fork,recover-loss,recover-return,recover-wait,recover-absent,recover-part,search,fleet,bulk,revoke,retire,twins,tail,full,guards,minority,rot,retention,rotate,daemons,rescue,autoscale,absence,upgrade,storm" help:"One of ${enum}."`
 	Plimsoll string        `default:"plimsoll" help:"The binary."`
 	Released string        `help:"For upgrade: the binary of the previous release."`
 	Dir      string        `required:"" help:"A new directory for data, logs and record.jsonl. Keep its name short: sockets go in it."`
@@ -37,10 +37,11 @@ type runCommand struct {
 	Hosts    int           `default:"8" help:"Hosts in each cell; at least 6."`
 	Rate     int           `default:"100" help:"Events a second on each host, at most."`
 	Lives    int           `default:"60" help:"Sandboxes that live true lives at once, in the scenarios that have them."`
-	Grants   bool          `help:"Run the agents with --grants, and the billers with --by-tenant. The scenario absence always does."`
+	Grants   bool          `help:"Run the agents with --grants, and the billers with --by-tenant. The scenarios absence and recover-part always do."`
+	Archive  bool          `help:"Archive the first cell, and check the files. A recovery then has no survivor, and starts from the archive."`
 	LocalIDs bool          `name:"local-ids" help:"Run each agent with --local-ids at every other start."`
 	Seed     uint64        `default:"1" help:"Seeds the events and the faults."`
-	For      time.Duration `default:"1m" help:"The length of storm, daemons and autoscale."`
+	For      time.Duration `default:"1m" help:"The length of storm, daemons, search and autoscale."`
 }
 
 func (c *runCommand) Run() error {
@@ -67,6 +68,7 @@ type lab struct {
 
 	cells   []*cell
 	billers []*process
+	lives   *fleet
 
 	commands             string // the binary that the operator runs
 	upgraded             micros // the end of the last window that the previous release closed
@@ -79,6 +81,9 @@ type cell struct {
 	addrs    []string
 	replicas []*process
 	hosts    []*host
+
+	stopWatcher, stopArchivers func()
+	beforeDisaster             func() (after func()) // what else is going on when the replicas are destroyed
 
 	mu    sync.Mutex
 	disks []*host // the hosts, and their clones
@@ -124,7 +129,10 @@ func (c *runCommand) record(ctx context.Context) (_ []line, err error) {
 		return nil, errors.New("--released and the scenario upgrade go together")
 	}
 	l := &lab{runCommand: *c, net: &network{pids: map[string]int{}, cut: map[string]bool{}}}
-	l.Grants = l.Grants || l.Scenario == "absence"
+	l.Grants = l.Grants || l.Scenario == "absence" || l.Scenario == "recover-part"
+	if l.Scenario == "fleet" {
+		l.Cells = max(l.Cells, 2)
+	}
 	if err := os.Mkdir(l.Dir, 0o755); err != nil {
 		return nil, err
 	}
@@ -158,17 +166,17 @@ func (l *lab) play() {
 	if l.LocalIDs {
 		l.note(faultLocalIDs, "")
 	}
-	var stops []func()
 	for i := range l.Cells {
 		c := l.newCell(fmt.Sprint("c", i))
 		if l.retains() {
 			c.register("audit", "billing")
 		}
-		for range l.Hosts {
-			c.hosts = append(c.hosts, c.join())
+		if l.Archive && i == 0 {
+			l.certify("reader", "archive")
+			c.startArchivers()
 		}
-		l.cells, tally = append(l.cells, c), append(tally, "--store", strings.Join(c.addrs, ","))
-		stops = append(stops, l.background(watcher{c.addrs, l.path("tls/audit"), l.Grants, l.retains()}.record))
+		l.populate(c)
+		tally = append(tally, c.storeFlag()...)
 	}
 	// Two billers race for every window, one of them with the least memory allowed.
 	l.billers = []*process{{lab: l, name: "tally-a", args: tally}, {lab: l, name: "tally-b", args: slices.Concat(tally, []string{"--memory", "64MiB"})}}
@@ -196,16 +204,29 @@ func (l *lab) play() {
 	}
 	l.together(writers...)
 	end := now() + 2*second // past the events that were stamped ahead
-	l.await("the last window to close", func() bool {
-		listed, err := billWatcher{l.Plimsoll, l.DB}.read()
-		return err == nil && len(listed.Windows) > 0 && listed.Windows[len(listed.Windows)-1].End > end
-	})
+	l.awaitBills(end)
 	l.stopBills()
 	l.recordStatements(rng)
+	if l.Archive {
+		l.cells[0].recordArchive(end)
+	}
+	var stops []func()
+	for _, c := range l.cells {
+		stops = append(stops, c.stopWatcher)
+	}
 	l.together(stops...)
 	if !l.retains() {
 		l.cells[0].export(rng)
 	}
+}
+
+// populate gives a cell its hosts and its watcher.
+func (l *lab) populate(c *cell) {
+	for range l.Hosts {
+		c.hosts = append(c.hosts, c.join())
+	}
+	l.cells = append(l.cells, c)
+	c.stopWatcher = l.background(watcher{c.addrs, l.path("tls/audit"), l.Grants, l.retains(), l.upgrades()}.record)
 }
 
 // watchBills lists the bills with the billers' own binary.
@@ -245,6 +266,8 @@ func (l *lab) newReplica() (*process, string) {
 		"--tls-dir", l.certify("replica", p.name, "--addr", ip)}
 	if l.retains() {
 		p.args = append(p.args, "--retain", shortRetain.String(), "--max-bytes", "4MiB")
+	} else if l.Scenario == "search" {
+		p.args = append(p.args, "--max-bytes", "16MiB") // for small segments
 	}
 	p.start()
 	return p, addr
@@ -303,10 +326,12 @@ func (c *cell) operate(args ...string) {
 }
 
 // refuse runs a command that must exit with 1.
-func (c *cell) refuse(args ...string) {
-	err := c.attempt(patience, c.asOperator(args...)...)
+func (c *cell) refuse(args ...string) { c.expectRefusal(c.asOperator(args...)...) }
+
+func (l *lab) expectRefusal(args ...string) {
+	err := l.attempt(patience, args...)
 	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 1 {
-		c.broken("%v was not refused: %v", args, err)
+		l.broken("%v was not refused: %v", args, err)
 	}
 }
 

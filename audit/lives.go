@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -30,19 +31,27 @@ const (
 // fleet runs sandboxes on the daemons of every cell.
 type fleet struct {
 	lab     *lab
-	daemons []*daemon
-	living  context.Context // once it ends, each sandbox is stopped
-	trying  context.Context // once it ends, daemons give up
+	daemons atomic.Pointer[[]*daemon] // those that may take a sandbox
+	living  context.Context           // once it ends, each sandbox is stopped
+	trying  context.Context           // once it ends, daemons give up
+}
+
+// useCells places sandboxes only in these cells from now on.
+func (f *fleet) useCells(cells ...*cell) {
+	var daemons []*daemon
+	for _, c := range cells {
+		for _, h := range c.hosts {
+			daemons = append(daemons, h.daemon)
+		}
+	}
+	f.daemons.Store(&daemons)
 }
 
 // startLives keeps count sandboxes going, and gives the function that ends them and waits for their reports.
 func (l *lab) startLives(count int) (stop func()) {
 	f := &fleet{lab: l}
-	for _, c := range l.cells {
-		for _, h := range c.hosts {
-			f.daemons = append(f.daemons, h.daemon)
-		}
-	}
+	f.useCells(l.cells...)
+	l.lives = f
 	var stopLiving, stopTrying context.CancelFunc
 	f.living, stopLiving = context.WithCancel(l.ctx)
 	f.trying, stopTrying = context.WithCancel(l.ctx)
@@ -91,7 +100,7 @@ func (f *fleet) newSandbox(rng *rand.Rand, tenant string) *sandbox {
 	s := &sandbox{fleet: f, rng: rng, story: story{Tenant: tenant}, terse: rng.IntN(3) == 0, wordy: rng.IntN(4) == 0, skews: map[*daemon]micros{}, spoke: map[*daemon]micros{}}
 	s.dating = pick(rng, byClock, byClock, bySkewedClock, byStamp, byStamp, byHold)
 	if s.dating == bySkewedClock {
-		for _, d := range f.daemons {
+		for _, d := range *f.daemons.Load() {
 			s.skews[d] = micros(rng.Int64N(int64(2*maxSkew))) - maxSkew
 		}
 	}
@@ -204,7 +213,9 @@ func (s *sandbox) values(what saying) map[string]integer {
 func (s *sandbox) place(near, not *daemon) *daemon {
 	anywhere := near == nil || s.rng.IntN(4) == 0
 	for {
-		d := pick(s.rng, s.daemons...)
+		daemons := *s.daemons.Load()
+		anywhere = anywhere || !slices.Contains(daemons, near)
+		d := pick(s.rng, daemons...)
 		if _, up := d.state(); d != not && (up || s.trying.Err() != nil) && (anywhere || d.host.cell == near.host.cell) {
 			return d
 		}

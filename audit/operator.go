@@ -3,6 +3,7 @@ package main
 // What an operator is told before acting: who holds a recovered cell back, and whether a machine can be wiped.
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -25,10 +26,10 @@ func (c *cell) epochs(query string) []hostState {
 // recordHolders asks every replica, and `status` in both its forms, who keeps the watermark below goal.
 func (c *cell) recordHolders(goal micros, absent []*host) {
 	sources := map[string]func(*holders){
-		"status": func(h *holders) { h.Named, h.More = parseStatus(c.status()) },
+		"status": func(h *holders) { h.Named, h.More = parseStatus(c.answeredStatus("\nHosts ")) },
 		"status --json": func(h *holders) {
 			var reply watermarkReply
-			must(json.Unmarshal(c.status("--json"), &reply))
+			must(json.Unmarshal(c.answeredStatus(`"cell_clock"`, "--json"), &reply))
 			h.Named = reply.HeldBy
 		},
 	}
@@ -52,6 +53,15 @@ func (c *cell) recordHolders(goal micros, absent []*host) {
 		})
 	}
 	c.together(queries...)
+}
+
+// answeredStatus asks until the cell has answered within the command's timeout, which the sign shows.
+func (c *cell) answeredStatus(sign string, args ...string) (output []byte) {
+	c.await("an answer to status", func() bool {
+		output = c.status(args...)
+		return bytes.Contains(output, []byte(sign))
+	})
+	return output
 }
 
 // status gives what `plimsoll status` prints. It exits with 1 while the cell serves no reads.
@@ -123,9 +133,8 @@ func recoverWithout(c *cell, rng *rand.Rand) {
 	recoverCell(c, rng, missedNothing, slices.Concat(c.hosts[2:3], c.hosts[5:])...)
 }
 
-// depart runs a command that speaks for all of the host's epochs, and records where they stand once it has returned.
-func (h *host) depart(args ...string) {
-	c := h.cell
+// depart runs a command that speaks for all epochs of those hosts, and records where they stand once it has returned.
+func (c *cell) depart(hosts []*host, args ...string) {
 	l := line{Client: strings.Join(args, " "), Cell: c.name, Sent: now(), Departure: &departure{}}
 	if err := c.attempt(patience, c.asOperator(append(args, "--timeout", "20s")...)...); err != nil {
 		exit, ok := errors.AsType[*exec.ExitError](err)
@@ -134,7 +143,9 @@ func (h *host) depart(args ...string) {
 		}
 		l.Departure.Exit, l.Departure.Output = exit.ExitCode(), err.Error()
 	}
-	l.Departure.Epochs = c.epochs("?host=" + h.host)
+	for _, h := range hosts {
+		l.Departure.Epochs = append(l.Departure.Epochs, c.epochs("?host="+h.host)...)
+	}
 	c.rec.add(l)
 }
 
@@ -157,8 +168,8 @@ func (c *cellCheck) checkDepartures() {
 func retireHosts(c *cell, rng *rand.Rand) {
 	c.settle()
 	s, h := 1+rng.Float64(), c.hosts
-	retire := func(h *host) { h.depart("host", "retire", "--force", h.host) }
-	adopt := func(h *host) { h.depart("host", "adopt", "--from", h.dir()) }
+	retire := func(h *host) { c.depart([]*host{h}, "host", "retire", "--force", h.host) }
+	adopt := func(h *host) { c.depart([]*host{h}, "host", "adopt", "--from", h.dir()) }
 	// succeed leaves unlanded events in the host's journal, and starts the one that next gives in its place.
 	succeed := func(h *host, next func() *host) *host {
 		h.strand(s)

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -22,6 +23,7 @@ type process struct {
 	cmd    *exec.Cmd
 	exited chan struct{}
 
+	mayFail  atomic.Bool // the docs say that it exits with 1
 	upgraded bool
 	localIDs bool
 }
@@ -54,7 +56,7 @@ func (p *process) start(extra ...string) {
 		defer close(exited)
 		_ = cmd.Wait() // the status is in ProcessState
 		l.net.setPID(p.name, 0)
-		if status := cmd.ProcessState.ExitCode(); status > 0 && l.ctx.Err() == nil {
+		if status := cmd.ProcessState.ExitCode(); status > 0 && (status > 1 || !p.mayFail.Load()) && l.ctx.Err() == nil {
 			l.broken("%s exited with %d; see its log", p.name, status)
 		}
 	})

@@ -140,12 +140,9 @@ type page struct {
 	From       string      `json:"from,omitempty"`        // the cursor that a sample was asked for
 }
 
-// selection is what `plimsoll read --window` gave. An empty filter was not applied.
+// selection is what `plimsoll read --window` gave.
 type selection struct {
-	Start    micros  `json:"start"`
-	End      micros  `json:"end"`
-	Tenant   string  `json:"tenant,omitempty"`
-	Sandbox  string  `json:"sandbox,omitempty"`
+	filter
 	Events   []usage `json:"events,omitempty"`
 	Refused  string  `json:"refused,omitempty"`
 	Resealed bool    `json:"resealed,omitempty"` // it was asked for with --resealed
@@ -310,6 +307,10 @@ type line struct {
 	Fault     *fault          `json:"fault,omitempty"`
 	Story     *story          `json:"story,omitempty"`
 	Running   *runningList    `json:"running,omitempty"`
+
+	Search  *search           `json:"search,omitempty"`
+	Archive *[]archivedWindow `json:"archive,omitempty"`
+	Access  *access           `json:"access,omitempty"`
 
 	TenantMark  *tenantMark   `json:"tenant_mark,omitempty"`
 	Adjustments *[]adjustment `json:"adjustments,omitempty"`

@@ -17,6 +17,7 @@ var scenarios = map[string]func(*cell, *rand.Rand){
 	"return": massReturn, "replicas": breakReplicas, "forks": forks, "full": full, "guards": guards, "storm": storm,
 	"minority": minority, "rot": rot, "retention": retention, "rotate": rotate, "twins": twins, "tail": tail, "retire": retireHosts,
 	"daemons": daemons, "rescue": rescue, "autoscale": autoscale, "absence": absence, "upgrade": upgrade,
+	"search": spoilCatalogs, "fleet": changeFleet, "bulk": leaveAtOnce, "revoke": revoke, "recover-part": recoverPartlyClosed,
 	"recover":        func(c *cell, rng *rand.Rand) { recoverCell(c, rng, missedNothing) },
 	"recover-fork":   func(c *cell, rng *rand.Rand) { recoverCell(c, rng, missedFork) },
 	"recover-loss":   func(c *cell, rng *rand.Rand) { recoverCell(c, rng, missedLoss) },
@@ -253,6 +254,7 @@ func forks(c *cell, rng *rand.Rand) {
 
 // recoverCell destroys all replicas but one. The survivor has missed closed windows, a new host, a new epoch and an adoption.
 // It has also missed whatever missed does to a host; that returns what the operator must then repeat.
+// With --archive no replica is left, and what the survivor would have missed follows the archivers' death.
 // The absent hosts are down from the disaster until after the confirmation.
 func recoverCell(c *cell, rng *rand.Rand, missed func(*host) (again func()), absent ...*host) {
 	c.settle()
@@ -266,11 +268,7 @@ func recoverCell(c *cell, rng *rand.Rand, missed func(*host) (again func()), abs
 	before, err := c.read("jsonl", early...)
 	must(err)
 	c.sleep(1)
-	goal := now()
-	c.await("the survivor to keep up", func() bool {
-		return c.client.call(c.ctx, c.addrs[at], "/v1/watermark", nil, &kept) == nil && kept.Watermark > goal
-	})
-	survivor.kill()
+	c.fallBehind(at)
 	c.note(faultMissed, c.name)
 	var joined *host
 	var again func()
@@ -287,10 +285,14 @@ func recoverCell(c *cell, rng *rand.Rand, missed func(*host) (again func()), abs
 	c.settle()
 	saveHeld := pick(rng, c.hosts[3:5]...).takeHold()
 	c.sleep(2) // so that its event, still unsaved, is in a window that may have closed
+	afterDisaster := func() {}
+	if c.beforeDisaster != nil {
+		afterDisaster = c.beforeDisaster()
+	}
 	earlier := c.epochs("")
 	c.note(faultRecovered, c.name)
 	for _, p := range c.replicas {
-		if p != survivor {
+		if p != survivor || c.Archive {
 			p.kill()
 			must(os.RemoveAll(p.dir()))
 		}
@@ -310,6 +312,10 @@ func recoverCell(c *cell, rng *rand.Rand, missed func(*host) (again func()), abs
 	}
 	c.rec.add(line{Sent: highest, Fault: &fault{Kind: faultResumed, Target: c.name}})
 	joined.cut(true)
+	afterDisaster()
+	if c.Archive {
+		c.restore(survivor, time.Duration(rng.IntN(200))*time.Millisecond)
+	}
 	for _, p := range c.replicas {
 		p.start()
 	}
@@ -333,6 +339,9 @@ func recoverCell(c *cell, rng *rand.Rand, missed func(*host) (again func()), abs
 	}
 	c.operate("cell", "recover", "--replica", c.addrs[at], "--confirm")
 	c.note(faultConfirmed, c.name)
+	if c.Archive {
+		c.startArchivers()
+	}
 	if withBills {
 		for _, biller := range c.billers {
 			biller.start()
@@ -354,6 +363,21 @@ func recoverCell(c *cell, rng *rand.Rand, missed func(*host) (again func()), abs
 	if after, err := c.read("jsonl", early...); err != nil || !reflect.DeepEqual(before, after) {
 		c.broken("a cursor that the survivor had followed %d events, and now %d: %v", len(before), len(after), err)
 	}
+}
+
+// fallBehind lets what a recovery will start from catch up, and then stops it: the archive, or else the replica with that index.
+func (c *cell) fallBehind(survivor int) {
+	goal := now()
+	if c.Archive {
+		c.awaitArchive("a new checkpoint", func(r archiveReport) bool { return r.Checkpoint > goal })
+		c.stopArchivers()
+		return
+	}
+	c.await("the survivor to keep up", func() bool {
+		var reply watermarkReply
+		return c.client.call(c.ctx, c.addrs[survivor], "/v1/watermark", nil, &reply) == nil && reply.Watermark > goal
+	})
+	c.replicas[survivor].kill()
 }
 
 // recoversWithBills reports whether the operator gives a recovery the bills. The other one leaves the billers running.

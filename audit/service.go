@@ -26,11 +26,15 @@ func repeatFor(deadline time.Time, rng *rand.Rand, step func(*rand.Rand)) func()
 // harassBiller kills or pauses one of the billers.
 func (l *lab) harassBiller(rng *rand.Rand) {
 	l.sleep(3 * rng.Float64())
-	if biller := pick(rng, l.billers...); rng.IntN(3) == 0 {
-		biller.pause(2 * rng.Float64())
+	killOrPause(rng, l.billers)
+}
+
+func killOrPause(rng *rand.Rand, processes []*process) {
+	if p := pick(rng, processes...); rng.IntN(3) == 0 {
+		p.pause(2 * rng.Float64())
 	} else {
-		biller.kill()
-		biller.start()
+		p.kill()
+		p.start()
 	}
 }
 
@@ -166,7 +170,8 @@ func autoscale(c *cell, rng *rand.Rand) {
 // serveAndLeave stops a new host's agent while a sandbox runs there. The agent must wait for its reap.
 func (c *cell) serveAndLeave(rng *rand.Rand) {
 	h := c.enrol("--retire-on-exit", "--retire-timeout", "80s")
-	f := &fleet{lab: c.lab, daemons: []*daemon{h.daemon}, living: c.ctx}
+	f := &fleet{lab: c.lab, living: c.ctx}
+	f.daemons.Store(&[]*daemon{h.daemon})
 	var giveUp context.CancelFunc
 	f.trying, giveUp = context.WithTimeout(c.ctx, patience)
 	defer giveUp()

@@ -30,6 +30,7 @@ type watcher struct {
 	TLSDir  string   `name:"tls-dir" help:"A reader's certificate."`
 	Tenants bool     `help:"Hosts run with --grants. Also asks for tenants' watermarks."`
 	Retains bool     `help:"The cell's --retain is shorter than the run. Registers a reader named audit, and tries old cursors."`
+	Plain   bool     `help:"The cell may run release 0.1, whose pages have no filters."`
 }
 
 type watch struct {
@@ -39,6 +40,9 @@ type watch struct {
 	cell   string
 	window micros
 	passes atomic.Int64
+
+	mu    sync.Mutex
+	known []usage // some of the events that it has read
 }
 
 type replicaStatus struct {
@@ -67,6 +71,9 @@ func (config watcher) record(ctx context.Context, rec *recorder) (err error) {
 	} else {
 		group.Go(func() { w.follow(ctx) })
 		group.Go(func() { w.hop(ctx) })
+	}
+	if !w.Plain && !w.Retains {
+		group.Go(func() { w.searchAgain(ctx) })
 	}
 	if w.Tenants && !w.Retains {
 		group.Go(func() { w.hopByTenant(ctx) })
@@ -131,6 +138,7 @@ func (w *watch) next(ctx context.Context, p *pass, replica string, limit int, go
 		p.tenants = append(p.tenants[max(0, len(p.tenants)-latestTenants):], e.Tenant)
 	}
 	p.cursor = l.Page.Cursor
+	w.learn(l.Page.Events)
 	w.rec.add(l)
 	return l.Page.Done, nil
 }
