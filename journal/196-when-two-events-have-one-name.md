@@ -25,6 +25,14 @@ It starts at the entry where the journal last saw an event land, and stops once 
 **Where no system could tell.** If the log no longer has the other copy's events, or the journal cannot read its own, nothing is left to compare. A checksum that differs, a
 name from 0.1, or a run that has gone further elsewhere, then still ends in a declared loss. Any other name is trusted, since the state is exactly that of an ordinary image.
 
+We weighed that again, as it is a loss with no notice:
+
+| Option | Against it |
+| --- | --- |
+| Declare a loss whenever the log has expired | Nearly every image of a busy host has events that it did not see land. Each old one would stall its cell until an operator declared a loss that is false. |
+| Do so only if the journal has more of the run than has landed | It gives up the events that could still land, whenever an image's original died while carrying them. |
+| A checksum for each run | It can be checked only by a journal that has all of the run that landed, so it misses every clone that saved less. Replicas apply entries without decoding blocks, so entries would need a sum for each run. It would catch the rest, and is not built. |
+
 **A wrong guess.** The random test failed one seed in 300, with two clones in one epoch. Its clones shared every later random number, and not only their run. That is also what a
 machine does if its kernel is not told of the snapshot, until the kernel reseeds.
 

@@ -105,7 +105,7 @@ func TestP1CopiesOfACloneLandItsEventsOnce(t *testing.T) {
 }
 
 func TestP1ACloneThatTheLogCanNoLongerBeComparedWithOwesALoss(t *testing.T) {
-	for _, count := range []int{1, 5} { // fewer events than the original, and more
+	for _, count := range []int{1, 3, 5} { // fewer events than the original, as many, and more
 		w, m := newWorld(t, 1)
 		clone := m.snapshot(1, 2)[0]
 		m.save(3)

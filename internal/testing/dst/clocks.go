@@ -172,8 +172,9 @@ type leftAhead struct{}
 
 // endIfLeftAhead is for a cell that was misled beyond detection, and has closed windows or stamped events far ahead.
 func (w *world) endIfLeftAhead() {
-	ahead := func(f *fact) bool { return f.saved.Time > w.trueTime() }
-	if w.misled.late > 0 && (w.check.current.watermark > w.trueTime() || slices.ContainsFunc(w.check.facts, ahead)) {
+	soundLimit := w.trueTime().Add(w.allowedError()) // a caller's time is often a little ahead
+	ahead := func(f *fact) bool { return f.saved.Time > soundLimit }
+	if w.misled.late > 0 && (w.check.current.watermark > soundLimit || slices.ContainsFunc(w.check.facts, ahead)) {
 		w.reached["misled, and left ahead of the time"]++
 		panic(leftAhead{})
 	}

@@ -149,11 +149,6 @@ func (h *history) checkFinal(f *fact, at place) {
 	}
 }
 
-// movedToGrant reports whether an event may lie at its grant's start, and not at its own time.
-func (h *history) movedToGrant(f *fact, at place) bool {
-	return h.check.granting != nil && (f.ungranted || f.liftedByGrant || f.host.copied) && at.time <= h.latestGrant()
-}
-
 // latestGrant is the latest start that a grant can have had. An event that was moved up to one in an
 // earlier life stays there, though no reader may have seen that frontier.
 func (h *history) latestGrant() event.Time {
