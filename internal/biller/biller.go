@@ -111,6 +111,7 @@ type biller struct {
 	watermark event.Time   // the highest given to OnWatermark
 	quietFrom time.Time    // when it last rose, or a stall was last logged
 	warnedAt  time.Time    // of memory
+	hasRival  bool         // another biller has overtaken this one
 	closed    event.Time   // the highest that the database has been seen closed through
 	published atomic.Int64 // closed, for the registrars
 	timeouts  atomic.Int32 // of the database
@@ -202,6 +203,7 @@ func (b *biller) makePasses(ctx context.Context) error {
 			b.Log.Warn("resuming from a checkpoint", "why", err)
 		case errors.Is(err, billdb.ErrOvertaken):
 			b.Log.Info("resuming from the last checkpoint", "why", err)
+			b.hasRival = true
 			clock.Sleep(ctx, standbyPause)
 		default:
 			return err

@@ -191,8 +191,8 @@ func (c *closing) checkpointDue(now time.Time, idle bool) bool {
 	}
 	// A full store may be waiting to free the closed windows, and seal nothing until it has.
 	stalled := now.Sub(c.billedAt) > max(leastStall, 2*c.closer.Book().Grain())
-	// Catching up may have passed hours in little time, and two billers restart each other at every window.
-	stale := c.level.Load() && c.closer.Book().AsOf >= c.staleAt
+	// Catching up may have passed hours in little time. Two billers restart each other too often to find themselves level.
+	stale := (c.level.Load() || c.hasRival) && c.closer.Book().AsOf >= c.staleAt
 	return stalled || stale || !now.Before(c.checkpointAt)
 }
 
