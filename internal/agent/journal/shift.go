@@ -61,7 +61,7 @@ func (j *Journal) landedThrough(landed Position) event.Seq {
 	return min(j.verified.Seq, landed.Seq)
 }
 
-// extent is when the first and last of a spell's records were saved, by its clock. Their events' times
+// extent is when the first and the latest of a spell's records were saved, by its clock. Their events' times
 // may be a caller's, or the floor.
 type extent struct{ first, savedAt event.Time }
 
@@ -76,7 +76,7 @@ func (j *Journal) blindRecords(seq event.Seq) (map[event.Time]extent, error) {
 		for i := range records {
 			if r := &records[i]; r.blind() {
 				e := seen[r.blindFrom]
-				seen[r.blindFrom] = extent{min(cmp.Or(e.first, r.savedAt), r.savedAt), max(e.savedAt, r.savedAt)}
+				seen[r.blindFrom] = extent{cmp.Or(e.first, r.savedAt), max(e.savedAt, r.savedAt)}
 			}
 		}
 	}
@@ -222,7 +222,12 @@ func (s *spell) sharesBoot(other *spell) bool { return s.BootID == other.BootID 
 // shifting returns the pending spell of a record, if its events have to be shifted.
 func (j *Journal) shifting(r *record) *spell {
 	for i := range j.spells.List {
-		if s := &j.spells.List[i]; s.From == r.blindFrom && !s.Done && *s.Shift != 0 {
+		s := &j.spells.List[i]
+		if s.From != r.blindFrom || s.Done || *s.Shift == 0 {
+			continue
+		}
+		// An earlier shift may have left only some of a stray spell's records in the future.
+		if !s.stray() || s.gave(r.savedAt, j.opt.MaxSkew) {
 			return s
 		}
 	}

@@ -168,6 +168,26 @@ func TestP9StampsThatWereShiftedToAWrongTimeAreShiftedBack(t *testing.T) {
 	}
 }
 
+// The first events keep their stamps, as a copy has landed them. A recovered cell then lacks them.
+func TestP9StampsThatWereLeftInTheFutureTakeNoShiftedOnesWithThem(t *testing.T) {
+	a := newAway(t, 1)
+	a.reboot(time.Hour)
+	a.work()
+	landed, left := a.Saved(), len(a.happened)
+	a.work()
+	a.must(a.Settle(CellTime{Time: a.truth}, ShiftLimits{Landed: landed}, a.now))
+	for range 2 {
+		a.wait(time.Minute)
+		a.must(a.settle())
+	}
+	events, _ := a.shipped(0)
+	for i, e := range events {
+		if e.Time > a.truth || i >= left && (e.Time != a.happened[i] || !e.ClockFault) {
+			t.Errorf("event %d happened at %v, and lands as %+v", i, a.happened[i], e)
+		}
+	}
+}
+
 // The present clock is nearly a skew ahead, and the earlier boot's nearly two.
 func TestP9AnEarlierBootIsJudgedByTheCellsTime(t *testing.T) {
 	a := newAway(t, 1)

@@ -384,6 +384,9 @@ func (h *history) tellsOf(f *fact) bool {
 	if f.host.badClock {
 		to = min(to, f.savedAt)
 	}
+	if f.stamp.mayBeShifted() { // a slow clock's reading then belongs at its true time
+		from = max(from, f.stamp.at)
+	}
 	return slices.ContainsFunc(h.producers, func(p *producer) bool {
 		return p.Host == f.host.name && p.loss != nil && (to <= event.Time(p.loss.To) || h.check.cellClockWrong) &&
 			(event.Time(p.loss.From) <= from || f.host.copied || h.lostBefore(p))
