@@ -35,7 +35,7 @@ We also designed a path that charges a plain sandbox without the rules, and one 
 
 ## Each change taken out
 
-Lives of 90 s, three runs each, in turn. The machine grew busier through the series, and the first row ran first in two rounds, so small differences mean nothing.
+Lives of 90 s, three runs each, in turn. The first row's two good runs came one after the other, when the machine was quietest, so small differences mean nothing.
 
 | Without | Seconds | CPU-s |
 | --- | --- | --- |

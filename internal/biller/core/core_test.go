@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -37,6 +38,7 @@ type trial struct {
 	forgets bool    // whether the cells retain nothing for a second reading
 	rereads int
 	files   []*os.File // the scratch files that have been made
+	filing  sync.Mutex // workers ask for files at once
 }
 
 func newTrial(t *testing.T, h billingtest.History, seed uint64) *trial {
@@ -51,6 +53,8 @@ func newTrial(t *testing.T, h billingtest.History, seed uint64) *trial {
 
 func (x *trial) scratch() (billing.Scratch, error) {
 	file, err := os.CreateTemp(x.TempDir(), "")
+	x.filing.Lock()
+	defer x.filing.Unlock()
 	x.files = append(x.files, file)
 	return file, err
 }
