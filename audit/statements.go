@@ -52,7 +52,10 @@ func (l *lab) recordExplanation(rng *rand.Rand, listing *billing) {
 	e.To = min(row.End+micros(rng.IntN(5))*window, listing.Windows[len(listing.Windows)-1].End)
 	var err error
 	e.Stays, err = printed[amounts](l.Plimsoll, "bills", "--json", "--db", l.DB, "--explain", "--tenant", e.Tenant, "--from", e.From.String(), "--to", e.To.String())
-	must(err)
+	if err != nil {
+		l.broken("%v", err)
+		return
+	}
 	l.rec.add(line{Sent: now(), Explanation: e})
 }
 
