@@ -231,6 +231,11 @@ var forgeries = map[string]func(r *record){
 	"searches: does not match":    func(r *record) { r.found().Host = "x" },
 	"searches: refused":           func(r *record) { r.found().Refused = "400" },
 
+	"window list": func(r *record) { r.add(line{WindowList: &[]manifest{}}) },
+	"window list: another digest": func(r *record) {
+		(*r.last(func(l *line) bool { return l.WindowList != nil }).WindowList)[0].Digest = ""
+	},
+
 	"archive":                    func(r *record) { r.archived().Events[0].Tenant += " " },
 	"archive: another digest":    func(r *record) { r.archived().Manifest.Digest = "" },
 	"archive: another loss":      func(r *record) { r.archived().Manifest.Losses = []loss{{}} },

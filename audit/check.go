@@ -102,6 +102,7 @@ func check(lines []line) *verdict {
 			c.checkResealed()
 			c.checkSelections()
 			c.checkSearches()
+			c.checkWindowList()
 			c.checkArchive()
 			c.checkAccess()
 			c.checkLeaving()

@@ -50,6 +50,7 @@ func (c *cell) export(rng *rand.Rand) {
 		l.Page = &page{Events: events, Cursor: goal.Cursor, Watermark: goal.Watermark}
 		c.rec.add(l)
 	}
+	c.recordWindowList()
 	for i := 0; i < selections && len(events) > 0; i++ {
 		e := pick(rng, events...)
 		s := &selection{filter: filter{Start: e.Time - e.Time%window, Host: pick(rng, "", "", e.Host), Tenant: e.Tenant, Sandbox: e.Sandbox}}

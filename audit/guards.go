@@ -82,8 +82,21 @@ func guards(c *cell, _ *rand.Rand) {
 		return err == nil && len(listed.Windows) > 0
 	})
 	other.refuse("tally", "--db", c.DB) // the database is pinned to other cells
-	if c.attempt(patience, c.asOperator("status", "--store", other.addrs[0])...) == nil {
-		c.broken("status answered for one of two cells")
+	if c.attempt(patience, c.asOperator("host", "list", "--store", other.addrs[0])...) == nil {
+		c.broken("host list answered for one of two cells")
+	}
+	c.expectFleetHolder(stopped)
+}
+
+// expectFleetHolder asks `status` about this cell and that of a host which has died. That host must hold the fleet.
+func (c *cell) expectFleetHolder(dead *host) {
+	c.sleep(float64(reasonDelay / second))
+	c.settle()
+	replies, err := printed[watermarkReply](c.Plimsoll, c.asOperator(append([]string{"status", "--json"}, dead.cell.storeFlag()...)...)...)
+	must(err)
+	want, fleet := dead.cell.epochs("?host=" + dead.host)[0], replies[0]
+	if fleet.Watermark != want.Bound || len(fleet.HeldBy) == 0 || fleet.HeldBy[0].producer != want.producer {
+		c.broken("%+v holds the fleet, and status gave %+v", want, fleet)
 	}
 }
 

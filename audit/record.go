@@ -308,9 +308,10 @@ type line struct {
 	Story     *story          `json:"story,omitempty"`
 	Running   *runningList    `json:"running,omitempty"`
 
-	Search  *search           `json:"search,omitempty"`
-	Archive *[]archivedWindow `json:"archive,omitempty"`
-	Access  *access           `json:"access,omitempty"`
+	Search     *search           `json:"search,omitempty"`
+	WindowList *[]manifest       `json:"window_list,omitempty"`
+	Archive    *[]archivedWindow `json:"archive,omitempty"`
+	Access     *access           `json:"access,omitempty"`
 
 	TenantMark  *tenantMark   `json:"tenant_mark,omitempty"`
 	Adjustments *[]adjustment `json:"adjustments,omitempty"`

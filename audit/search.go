@@ -163,6 +163,30 @@ func (c *cellCheck) checkSearches() {
 	}
 }
 
+// recordWindowList records what `plimsoll windows` prints.
+func (c *cell) recordWindowList() {
+	listed, err := printed[manifest](c.Plimsoll, c.asOperator("windows", "--format", "jsonl")...)
+	must(err)
+	c.rec.add(line{Cell: c.name, Sent: now(), WindowList: new(append([]manifest{}, listed...))})
+}
+
+// checkWindowList checks that the list has every window with events, once and in order, as the stream has it.
+func (c *cellCheck) checkWindowList() {
+	for _, l := range c.lines {
+		if l.WindowList == nil {
+			continue
+		}
+		var last micros
+		listed := 0
+		for _, m := range *l.WindowList {
+			counted := summarize(m.Start, m.End, c.landed)
+			c.expect("window list", m.Start >= last && m.summary == counted, "after %v it has %+v, and the stream %v", last, m, counted)
+			last, listed = m.End, listed+m.Events
+		}
+		c.expect("window list", listed == len(c.landed), "it has %d events, and the stream %d", listed, len(c.landed))
+	}
+}
+
 // spoilCatalogs damages and deletes the catalogs of small segments, while replicas fail and every watcher searches.
 func spoilCatalogs(c *cell, rng *rand.Rand) {
 	catalogs := func(p *process) []string {
