@@ -19,7 +19,7 @@ type Packed struct {
 	count  int
 }
 
-const packedChunkBytes = 32 << 10
+const packedChunkBytes = 8 << 10
 
 // Len is the number of events.
 func (p *Packed) Len() int { return p.count }

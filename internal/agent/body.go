@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,10 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 )
 
+const unbufferedBytes, longBufferBytes = 2 << 10, 64 << 10
+
+var longBuffers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, longBufferBytes) }}
+
 // body is a request's decoded body, with the room that it holds.
 type body struct {
 	w      http.ResponseWriter
@@ -22,6 +27,7 @@ type body struct {
 	budget *budget
 	room   portion
 	source io.Reader
+	buffer *bufio.Reader // from longBuffers, or nil
 	read   int64
 
 	// The time spent waiting for the client since it last sent growthBytes. While a read is under way,
@@ -102,14 +108,25 @@ func (b *body) cutIfStalled() {
 
 // buffered spares a long body the many short reads that a decoder makes.
 func (b *body) buffered() io.Reader {
-	const least, most = 2 << 10, 64 << 10
-	if room := b.room.bytes(); room > least {
-		return bufio.NewReaderSize(b, int(min(room, most)))
+	switch room := b.room.bytes(); {
+	case room >= longBufferBytes:
+		b.buffer = longBuffers.Get().(*bufio.Reader)
+		b.buffer.Reset(b)
+		return b.buffer
+	case room > unbufferedBytes:
+		return bufio.NewReaderSize(b, int(room))
 	}
 	return b
 }
 
-func (b *body) release() { b.budget.release(b) }
+func (b *body) release() {
+	b.budget.release(b)
+	if b.buffer != nil {
+		b.buffer.Reset(nil)
+		longBuffers.Put(b.buffer)
+		b.buffer = nil
+	}
+}
 
 // refuse answers at once, and then reads the rest of the request, within reason. Many clients read
 // no reply until they have sent everything, and would see a broken pipe in place of the cause.

@@ -39,6 +39,8 @@ type Decoder struct {
 	count   int // events started
 	text    []byte
 	strings strings.Builder // the newest chunk of those that events point into
+	recent  [32]string      // the first strings of the last event, in the order that they were read
+	kept    int             // the strings of this event so far
 	values  []event.Value   // storage for the event's slices
 	labels  []event.Label
 }
@@ -73,7 +75,7 @@ func (d *Decoder) Next(e *event.Event) error {
 }
 
 func (d *Decoder) next(e *event.Event) error {
-	*e = event.Event{}
+	*e, d.kept = event.Event{}, 0
 	if err := d.advance(); errors.Is(err, io.EOF) {
 		return io.EOF
 	} else if err != nil {
@@ -150,12 +152,29 @@ func describe(kind jsontext.Kind) string {
 	}
 }
 
-// keep copies text, with one allocation for many.
+// chunkBytes is the size of the allocations that short strings share.
+const chunkBytes = 4 << 10
+
+// keep returns text as a string. Most of an event's strings are those of the last, in the same order.
 func (d *Decoder) keep(text []byte) string {
-	const chunkBytes = 4 << 10
+	n := d.kept
+	d.kept++
+	switch {
+	case len(text) > chunkBytes/4:
+		return string(text)
+	case n >= len(d.recent):
+		return d.copyShort(text)
+	case d.recent[n] != string(text):
+		d.recent[n] = d.copyShort(text)
+	}
+	return d.recent[n]
+}
+
+// copyShort copies text, with one allocation for many.
+func (d *Decoder) copyShort(text []byte) string {
 	if d.strings.Cap()-d.strings.Len() < len(text) {
 		d.strings.Reset()
-		d.strings.Grow(max(len(text), chunkBytes))
+		d.strings.Grow(chunkBytes)
 	}
 	d.strings.Write(text)
 	return d.strings.String()[d.strings.Len()-len(text):]

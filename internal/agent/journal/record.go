@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
-	"sync"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/crc"
+	"github.com/larchpoint/plimsoll/internal/format/reuse"
 )
 
 const (
@@ -20,7 +20,7 @@ var (
 	recordMagic = []byte("PLJ")
 	le          = binary.LittleEndian
 
-	fingerprints = sync.Pool{New: func() any { return new([]event.Fingerprint) }}
+	fingerprints reuse.Pool[[]event.Fingerprint]
 )
 
 type flags uint32
@@ -96,7 +96,7 @@ type encoded struct {
 }
 
 func encodeRecord(dst []byte, first event.Seq, c *event.Columns, o origin) encoded {
-	prints := fingerprints.Get().(*[]event.Fingerprint)
+	prints := fingerprints.Get()
 	defer fingerprints.Put(prints)
 	*prints = o.shipped(c).Fingerprints((*prints)[:0])
 	r := record{

@@ -1,11 +1,10 @@
 package journal
 
 import (
-	"sync"
-
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/format/reuse"
 )
 
 // scratch is working memory. It is pooled so that an idle journal holds none.
@@ -17,9 +16,9 @@ type scratch struct {
 	data     []byte
 }
 
-var scratches = sync.Pool{New: func() any { return new(scratch) }}
+var scratches reuse.Pool[scratch]
 
-func getScratch() *scratch { return scratches.Get().(*scratch) }
+func getScratch() *scratch { return scratches.Get() }
 
 func (s *scratch) release() {
 	s.Reset()

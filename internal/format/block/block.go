@@ -46,7 +46,7 @@ var ErrMalformed = errors.New("the block is malformed")
 
 // Append appends the encoding of c, whose events must be normalized and have times.
 func Append(dst []byte, c *event.Columns) []byte {
-	w := writers.Get().(*writer)
+	w := getWriter()
 	defer writers.Put(w)
 	w.out = append(dst, version)
 	w.number(c.Len())

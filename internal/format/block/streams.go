@@ -10,6 +10,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/larchpoint/plimsoll/internal/format/numbering"
+	"github.com/larchpoint/plimsoll/internal/format/reuse"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
@@ -23,12 +24,7 @@ const (
 // Each writer and reader has its own zstd state. One that is shared keeps a set of buffers for
 // every core, for good.
 var (
-	writers = sync.Pool{New: func() any {
-		// Columns hold few repeats, so the fastest search loses little, and entropy coding does the work.
-		compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true),
-			zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<17), zstd.WithLowerEncoderMem(true))
-		return &writer{compressor: compressor}
-	}}
+	writers reuse.Pool[writer]
 	readers = sync.Pool{New: func() any {
 		decompressor, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(MaxBytes), zstd.WithDecodeAllCapLimit(true))
 		return &reader{decompressor: decompressor}
@@ -42,6 +38,16 @@ type writer struct {
 	values                     []int64
 	plane, frame, fields, text []byte
 	seen                       numbering.Table // the strings so far
+}
+
+func getWriter() *writer {
+	w := writers.Get()
+	if w.compressor == nil {
+		// Columns hold few repeats, so the fastest search loses little, and entropy coding does the work.
+		w.compressor, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true),
+			zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<17), zstd.WithLowerEncoderMem(true))
+	}
+	return w
 }
 
 // reader is the input and the scratch space of one Decode.

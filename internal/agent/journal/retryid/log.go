@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/larchpoint/plimsoll/internal/format/crc"
+	"github.com/larchpoint/plimsoll/internal/format/reuse"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -24,7 +24,7 @@ var (
 	frameMagic       = [3]byte{'P', 'L', 'R'}
 	frameHeaderBytes = binary.Size(frameHeader{}) + 4
 	zeros            [ioBytes]byte
-	frames           = sync.Pool{New: func() any { return new([]byte) }}
+	frames           reuse.Pool[[]byte]
 
 	errLogBusy = errors.New("the log of ids is being written")
 )
@@ -131,7 +131,7 @@ func (w *LogWrite) Write() {
 		runs = []chunk{{}}
 	}
 	offset, after := w.log.used, w.span.After
-	frame := frames.Get().(*[]byte)
+	frame := frames.Get()
 	defer frames.Put(frame)
 	for i := range runs {
 		through := w.span.Through
