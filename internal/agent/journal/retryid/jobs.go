@@ -97,32 +97,46 @@ func (w *writer) fill(chunks []chunk, count int) error {
 	if err := w.create(); err != nil {
 		return err
 	}
+	refs, ends := bucketRefs(chunks, count)
 	var data []byte
-	var gathered [Group]packed // in a tight loop, so that the cache misses overlap
-	for refs := range slices.Chunk(sortRefs(chunks, count), len(gathered)) {
-		for i, r := range refs {
-			gathered[i] = chunks[r.at/chunkEntries].entries[r.at%chunkEntries]
+	var group []placed
+	start := int32(0)
+	for ends := range slices.Chunk(ends, groupBuckets) {
+		end := ends[len(ends)-1]
+		group = group[:0]
+		for _, r := range refs[start:end] { // in a tight loop, so that the cache misses overlap
+			c := &chunks[r/chunkEntries]
+			group = append(group, placed{c.entries[r%chunkEntries], c})
 		}
-		for i, r := range refs {
-			e := chunks[r.at/chunkEntries].unpack(&gathered[i])
+		sortBuckets(group, start, ends)
+		for i := range group {
+			e := group[i].chunk.unpack(&group[i].packed)
 			data = appendEntry(data[:0], &e)
 			if err := w.add(data); err != nil {
 				return err
 			}
 		}
+		start = end
 	}
 	return w.finish()
 }
 
-type ref struct {
-	key uint64
-	at  int // chunk * chunkEntries + entry
+// Keys are hashes, so buckets by their top bits do most of the sorting.
+const bucketBits, groupBuckets = 16, 256
+
+// ref is chunk * chunkEntries + entry.
+type ref uint32
+
+// placed is a copy of an entry, and its chunk.
+type placed struct {
+	packed
+	chunk *chunk
 }
 
-// sortRefs orders entries by key, the newest first. Keys are hashes, so buckets do most of it.
-func sortRefs(chunks []chunk, count int) []ref {
-	const shift = 64 - 16
-	refs, next := make([]ref, count), make([]int32, 1<<(64-shift)+1)
+// bucketRefs lists the entries by bucket, the newest first, and says where each bucket ends.
+func bucketRefs(chunks []chunk, count int) (refs []ref, ends []int32) {
+	const shift = 64 - bucketBits
+	refs, next := make([]ref, count), make([]int32, 1<<bucketBits+1)
 	for _, c := range chunks {
 		for k := range c.entries {
 			next[c.entries[k].key>>shift+1]++
@@ -133,16 +147,20 @@ func sortRefs(chunks []chunk, count int) []ref {
 	}
 	for n, c := range slices.Backward(chunks) {
 		for k, e := range slices.Backward(c.entries) {
-			refs[next[e.key>>shift]] = ref{e.key, n*chunkEntries + k}
+			refs[next[e.key>>shift]] = ref(n*chunkEntries + k)
 			next[e.key>>shift]++
 		}
 	}
-	begin := int32(0)
-	for _, end := range next {
-		slices.SortStableFunc(refs[begin:end], func(a, b ref) int { return cmp.Compare(a.key, b.key) })
+	return refs, next[:1<<bucketBits]
+}
+
+// sortBuckets orders each bucket of a group by key. The group begins at start among all entries.
+func sortBuckets(group []placed, start int32, ends []int32) {
+	begin := start
+	for _, end := range ends {
+		slices.SortStableFunc(group[begin-start:end-start], func(a, b placed) int { return cmp.Compare(a.key, b.key) })
 		begin = end
 	}
-	return refs
 }
 
 // merge is neighbouring files on their way into one.
