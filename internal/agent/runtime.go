@@ -14,6 +14,9 @@ const (
 	softLimitBytes = 32 << 20
 	// What the runtime takes beside the heap, such as stacks.
 	runtimeBytes = 6 << 20
+	// A day of ids keeps so much live that the soft limit would leave no room for garbage. Up to
+	// raisedLimitBytes, the limit rises to leave this much.
+	garbageBytes, raisedLimitBytes = 8 << 20, 39 << 20
 )
 
 // TuneRuntime makes a process that runs only an agent a small guest on its host. GOMAXPROCS and
@@ -33,6 +36,12 @@ func TuneRuntime() {
 func followLiveHeap(struct{}) {
 	live := []gcmetrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	gcmetrics.Read(live)
-	debug.SetMemoryLimit(max(softLimitBytes, int64(live[0].Value.Uint64())*9/8+runtimeBytes))
+	debug.SetMemoryLimit(memoryLimit(int64(live[0].Value.Uint64())))
 	runtime.AddCleanup(new(*byte), followLiveHeap, struct{}{})
+}
+
+func memoryLimit(live int64) int64 {
+	roomy := min(live+runtimeBytes+garbageBytes, raisedLimitBytes)
+	least := live*9/8 + runtimeBytes
+	return max(softLimitBytes, roomy, least)
 }
