@@ -26,7 +26,7 @@ func (j *Journal) Seal() error {
 		return err
 	}
 	j.sealing = false
-	j.endHolds(event.MaxTime)
+	j.holds.endBefore(event.MaxTime)
 	return nil
 }
 
@@ -116,7 +116,7 @@ func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now 
 	j.resetGrants()
 	floor = max(floor, state.Enrolment.Least)
 	j.floor = max(j.floor, floor)
-	j.endHolds(floor) // the watermark has passed them
+	j.holds.endBefore(floor) // the watermark has passed them
 	j.counts.Moved += moved
 	j.opt.Rejoin = j.opt.Rejoin && !rejoin
 	return nil

@@ -225,7 +225,7 @@ func (j *Journal) useNeededGrants(now clock.Now, until time.Duration) (known boo
 			t.Use(tenant, 0, until)
 		}
 	}
-	j.lapse(now)
+	j.holds.lapse(j.read(now), now)
 	known = true
 	for _, h := range j.holds.live {
 		known = known && !h.restored

@@ -11,7 +11,7 @@
 //	mark                    two 4 KiB slots, written in turn: ceiling, clock anchor, progress; then a receipt
 //	spells                  the unchecked clocks that events were stamped by, until they are shifted
 //	EPOCH-SEQ-SUM.seg       the records that follow that position
-//	holds                   the live holds; see holds.go
+//	holds                   the live holds; see holdtable.go
 //	grants                  the grants in use, if the epoch has had any; see grantfile.go
 //	running                 the sandboxes that were running at some position
 //	ids-*                   the ids that are remembered; see package retryid
@@ -125,6 +125,12 @@ type Journal struct {
 	syncs     syncWatch
 }
 
+// health is how a part learns that the journal has stopped writing, or makes it stop.
+type health interface {
+	Failed() error
+	stop(cause error)
+}
+
 // Job is disk work. Run may overlap the journal's methods and other jobs; Finish may not.
 type Job struct {
 	run    func() error
@@ -150,7 +156,7 @@ func (job *Job) do() bool {
 // Open locks a journal and recovers it from any crash.
 func Open(opt Options, now clock.Now) (*Journal, error) {
 	j := &Journal{opt: opt, timekeeper: newTimekeeper(opt), doubtful: event.MaxTime}
-	j.holds = holdTable{live: map[string]*hold{}, refused: map[string]error{}}
+	j.holds = newHoldTable(opt.FS, opt.Dir, j)
 	j.sandboxes.revived = map[running.Name]event.Seq{}
 	j.resetGrants()
 	if err := j.open(now); err != nil {
@@ -221,10 +227,14 @@ func (j *Journal) resume(now clock.Now) error {
 	if err := j.loadGrants(now); err != nil {
 		return err
 	}
-	if err := j.loadHolds(now); err != nil {
+	leastHold := j.state.EnrolFloor
+	if j.state.Seal != nil {
+		leastHold = event.MaxTime
+	}
+	if err := j.holds.load(j.read(now), now, leastHold); err != nil {
 		return err
 	}
-	j.floor = max(min(j.floor, j.oldestHold(now)), j.state.EnrolFloor)
+	j.floor = max(min(j.floor, j.holds.oldest(j.read(now), now)), j.state.EnrolFloor)
 	j.retries = retryWait{began: j.mark.RetryWait, wanted: j.opt.Host != ""}
 	j.awaitingRetries(now)
 	if err := j.loadSpells(); err != nil {

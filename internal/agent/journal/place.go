@@ -43,15 +43,3 @@ func (j *Journal) place(e *event.Event, at reading) (asked event.Time) {
 func (j *Journal) byWrongWall(t event.Time, at reading) bool {
 	return at.fault && j.agree(clock.Offset(t), clock.Offset(at.wall)) && !j.agree(clock.Offset(t), clock.Offset(at.time))
 }
-
-// lowerHolds makes the floor wait for the holds that were taken by a clock that was ahead. None is
-// raised, as a restart lets the floor begin at the time in its slot.
-func (j *Journal) lowerHolds(at reading) {
-	for token, h := range j.holds.live {
-		read, _ := tokenTime(token) // the journal made it
-		if t, known := j.trueTime(read, at); known {
-			h.end += t - read
-			h.time = min(h.time, max(t, j.floor))
-		}
-	}
-}

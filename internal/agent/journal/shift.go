@@ -343,6 +343,6 @@ func (j *Journal) finishSpells(now clock.Now) error {
 		j.spells.List = before
 		return err
 	}
-	j.lowerHolds(present)
+	j.holds.lower(j.floor, func(read event.Time) (event.Time, bool) { return j.trueTime(read, present) })
 	return nil
 }

@@ -52,7 +52,7 @@ func (j *Journal) room() int64 {
 	if j.opt.MaxBytes == 0 {
 		return math.MaxInt64
 	}
-	others := j.ids.Bytes() + j.sandboxes.fileBytes + int64(j.holds.slots)*holdSlotBytes
+	others := j.ids.Bytes() + j.sandboxes.fileBytes + j.holds.bytes()
 	return min(j.opt.MaxBytes, max(j.opt.MaxBytes, retryid.MinBudget)-others) - j.bytes
 }
 
