@@ -264,7 +264,7 @@ func (j *Journal) NextCommit() *Job {
 	c := j.queue[0]
 	c.closed, j.committing = true, true
 	err := j.makeRoom(int64(c.bytes()))
-	w := write{commit: c, file: j.file, marks: j.marks, witness: j.witness, epoch: j.state.Epoch, salt: j.salt, after: j.Saved(), offset: j.active().bytes, room: j.room()}
+	w := write{commit: c, file: j.file, marks: j.marks, witness: j.witness.files, epoch: j.state.Epoch, salt: j.salt, after: j.Saved(), offset: j.active().bytes, room: j.room()}
 	w.ids = j.ids.BeginLog(j.placeAt(c.first + event.Seq(c.run.Len()) - 1))
 	return &Job{
 		run: func() error {
@@ -282,7 +282,7 @@ type write struct {
 	commit  *Commit
 	file    disk.File
 	marks   disk.File
-	witness witness
+	witness witnessFiles
 	ids     *retryid.LogWrite
 	epoch   event.Epoch
 	salt    uint32

@@ -24,7 +24,7 @@ func CopyOut(from Options, to disk.FS, parent string) (dir string, who event.Pro
 	if err != nil {
 		return "", who, err
 	}
-	j.opt = from
+	j.opt, j.witness = from, newWitness(from)
 	state, err := j.stateToHandOver()
 	if err != nil {
 		return "", who, err
@@ -46,7 +46,7 @@ func (j *Journal) stateToHandOver() (State, error) {
 	if err := j.refuseStrays(j.state); err != nil {
 		return State{}, err
 	}
-	witnessed, err := j.witnessedState()
+	witnessed, err := j.witness.consult(j.state, &j.eventLog)
 	if witnessed != nil {
 		return *witnessed, err
 	}

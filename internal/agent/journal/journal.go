@@ -155,7 +155,7 @@ func (job *Job) do() bool {
 
 // Open locks a journal and recovers it from any crash.
 func Open(opt Options, now clock.Now) (*Journal, error) {
-	j := &Journal{opt: opt, timekeeper: newTimekeeper(opt), doubtful: event.MaxTime}
+	j := &Journal{opt: opt, timekeeper: newTimekeeper(opt), witness: newWitness(opt), doubtful: event.MaxTime}
 	j.holds = newHoldTable(opt.FS, opt.Dir, j)
 	j.sandboxes.revived = map[running.Name]event.Seq{}
 	j.resetGrants()
@@ -512,12 +512,12 @@ func (j *Journal) closeFiles() (err error) {
 	if j.ids != nil {
 		j.ids.Close()
 	}
-	for _, c := range []io.Closer{j.file, j.marks, j.holds.file, j.witness, j.lock} {
+	for _, c := range []io.Closer{j.file, j.marks, j.holds.file, j.witness.files, j.lock} {
 		if c != nil {
 			err = errors.Join(err, c.Close())
 		}
 	}
-	j.file, j.marks, j.holds.file, j.witness, j.lock = nil, nil, nil, nil, nil
+	j.file, j.marks, j.holds.file, j.witness.files, j.lock = nil, nil, nil, nil, nil
 	return err
 }
 

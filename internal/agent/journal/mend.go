@@ -14,7 +14,7 @@ func (j *Journal) Mend() (mended bool, err error) {
 	if j.failed != nil || j.unsettled != nil {
 		return false, nil
 	}
-	for _, file := range append([]*disk.Pinned{j.file, j.marks, j.holds.file}, j.witness...) {
+	for _, file := range append([]*disk.Pinned{j.file, j.marks, j.holds.file}, j.witness.files...) {
 		if file == nil {
 			continue
 		}
@@ -66,7 +66,7 @@ func (j *Journal) mendState() (lost bool, err error) {
 	}
 	j.state = state
 	if relocked {
-		err = j.openWitness() // its name follows the identity
+		err = j.witness.open(j.state, &j.eventLog) // its name follows the identity
 	}
 	return true, err
 }

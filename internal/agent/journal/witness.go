@@ -21,12 +21,21 @@ import (
 //
 // After that receipt come any earlier ones that the journal was found to lack. The state records
 // such a finding too, but the same backup may be restored again.
-type witness []*disk.Pinned
+type witness struct {
+	fs    disk.FS
+	dirs  []string
+	files witnessFiles
+}
 
-// witnessPaths tell this journal's witness from a file copy's, which may run on the same machine.
-func (j *Journal) witnessPaths() (paths []string) {
-	sum := sha256.Sum256(fmt.Append(nil, j.state.Host, " ", j.state.Salt, " ", j.state.Identity))
-	for _, dir := range j.opt.WitnessDirs {
+// witnessFiles are a witness's open files. A commit that is being written keeps the ones that it began with.
+type witnessFiles []*disk.Pinned
+
+func newWitness(opt Options) witness { return witness{fs: opt.FS, dirs: opt.WitnessDirs} }
+
+// paths tell this journal's witness from a file copy's, which may run on the same machine.
+func (w *witness) paths(state State) (paths []string) {
+	sum := sha256.Sum256(fmt.Append(nil, state.Host, " ", state.Salt, " ", state.Identity))
+	for _, dir := range w.dirs {
 		paths = append(paths, filepath.Join(dir, fmt.Sprintf("journal-%x", sum[:12])))
 	}
 	return paths
@@ -35,23 +44,23 @@ func (j *Journal) witnessPaths() (paths []string) {
 // consultWitness makes a journal that lacks events which it once confirmed go on as a copy, so that
 // its epoch stalls for them. It then begins the witness afresh.
 func (j *Journal) consultWitness() error {
-	state, err := j.witnessedState()
+	state, err := j.witness.consult(j.state, &j.eventLog)
 	if err == nil && state != nil {
 		err = j.setState(*state)
 	}
 	if err != nil {
 		return err
 	}
-	return j.openWitness()
+	return j.witness.open(j.state, &j.eventLog)
 }
 
-// witnessedState returns the state as a copy's if a witness saw more than the journal has, or else nil.
-func (j *Journal) witnessedState() (*State, error) {
-	lacked, err := j.lackedReceipts()
+// consult returns the state as a copy's if a witness saw more than the journal has, or else nil.
+func (w *witness) consult(state State, log *eventLog) (*State, error) {
+	lacked, err := w.lackedReceipts(state, log)
 	if err != nil || len(lacked) == 0 {
 		return nil, err
 	}
-	state := j.state.asCopy(j.Saved().Seq)
+	state = state.asCopy(log.Saved().Seq)
 	for _, receipt := range lacked {
 		if epoch, at := parseReceipt(receipt); epoch == state.Epoch {
 			state.Enrolment.Witnessed = max(state.Enrolment.Witnessed, at.Seq)
@@ -61,18 +70,18 @@ func (j *Journal) witnessedState() (*State, error) {
 }
 
 // lackedReceipts returns the witnesses' receipts for commits that the journal does not have.
-func (j *Journal) lackedReceipts() (lacked [][]byte, err error) {
-	for _, path := range j.witnessPaths() {
-		data, err := disk.ReadFile(j.opt.FS, path)
+func (w *witness) lackedReceipts(state State, log *eventLog) (lacked [][]byte, err error) {
+	for _, path := range w.paths(state) {
+		data, err := disk.ReadFile(w.fs, path)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		} else if err != nil {
 			return nil, fmt.Errorf("reading the journal's witness: %w", err)
 		}
 		for receipt := range slices.Chunk(data, metaHead+receiptBytes) {
-			if lacks, err := j.lacks(parseReceipt(receipt)); err != nil {
+			if missing, err := lacks(log, state.Epoch, receipt); err != nil {
 				return nil, err
-			} else if !lacks {
+			} else if !missing {
 				continue
 			}
 			lacked = append(lacked, receipt)
@@ -82,37 +91,39 @@ func (j *Journal) lackedReceipts() (lacked [][]byte, err error) {
 	return slices.CompactFunc(lacked, bytes.Equal), nil
 }
 
-// lacks reports whether the journal is known never to have reached a position.
-func (j *Journal) lacks(epoch event.Epoch, at Position) (bool, error) {
-	if epoch != j.state.Epoch || epoch == 0 {
-		return epoch > j.state.Epoch, nil
+// lacks reports whether a log in the present epoch is known never to have reached a receipt's position.
+func lacks(log *eventLog, present event.Epoch, receipt []byte) (bool, error) {
+	epoch, at := parseReceipt(receipt)
+	if epoch != present || epoch == 0 {
+		return epoch > present, nil
 	}
-	if at.Seq > j.Saved().Seq {
+	if at.Seq > log.Saved().Seq {
 		return true, nil
 	}
-	probe, err := j.Probe(at.Seq)
+	probe, err := log.Probe(at.Seq)
 	return probe.Known && probe.Damage == nil && probe.Sum != at.Sum, err
 }
 
-func (j *Journal) openWitness() error {
-	lacked, err := j.lackedReceipts()
+// open begins the witness afresh.
+func (w *witness) open(state State, log *eventLog) error {
+	lacked, err := w.lackedReceipts(state, log)
 	if err != nil {
 		return err
 	}
-	content := slices.Concat(encodeReceipt(j.state.Epoch, j.Saved()), slices.Concat(lacked...))
-	var opened witness
-	for _, path := range j.witnessPaths() {
-		file, err := createWithDir(j.opt.FS, path)
+	content := slices.Concat(encodeReceipt(state.Epoch, log.Saved()), slices.Concat(lacked...))
+	var opened witnessFiles
+	for _, path := range w.paths(state) {
+		file, err := createWithDir(w.fs, path)
 		if disk.IsFull(err) {
 			continue // appends matter more, and the other places still speak
 		} else if err != nil {
 			return errors.Join(fmt.Errorf("writing the journal's witness: %w", err), opened.Close())
 		}
 		_, _ = file.WriteAt(content, 0) // as in attest
-		opened = append(opened, disk.Pin(j.opt.FS, path, file))
+		opened = append(opened, disk.Pin(w.fs, path, file))
 	}
-	_ = j.witness.Close() // never synced, so closing tells nothing
-	j.witness = opened
+	_ = w.files.Close() // never synced, so closing tells nothing
+	w.files = opened
 	return nil
 }
 
@@ -127,13 +138,13 @@ func createWithDir(files disk.FS, path string) (disk.File, error) {
 	return files.Create(path)
 }
 
-func (w witness) attest(epoch event.Epoch, at Position) {
+func (w witnessFiles) attest(epoch event.Epoch, at Position) {
 	for _, file := range w {
 		_, _ = file.WriteAt(encodeReceipt(epoch, at), 0) // a witness that is behind does no harm
 	}
 }
 
-func (w witness) Close() (err error) {
+func (w witnessFiles) Close() (err error) {
 	for _, file := range w {
 		err = errors.Join(err, file.Close())
 	}
