@@ -171,7 +171,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 		}
 		return nil, err
 	}
-	spell := j.spellOf(at, now)
+	spell := j.spells.of(at, now, j.floor)
 	if n := len(j.queue); fresh > 0 && (n == 0 || j.queue[n-1].closed || j.queue[n-1].origin.blindFrom != spell) {
 		o := origin{savedAt: at.time, blindFrom: spell}
 		if j.opt.LocalIDs {

@@ -176,7 +176,7 @@ func (j *Journal) Settle(c CellTime, limits ShiftLimits, now clock.Now) error {
 	next, known := j.judge(c, now)
 	if j.contradicted = !known; !known {
 		if j.anchor.Time != event.Unset {
-			j.spellOf(j.read(now), now) // so that the doubt outlives the process
+			j.spells.of(j.read(now), now, j.floor) // so that the doubt outlives the process
 		}
 		ahead := now.Wall.Sub(c.Time).Round(time.Second)
 		return fmt.Errorf("%w: the wall clock is %v from the cell clock, and nothing shows which is right", ErrTimeUnknown, ahead)

@@ -155,7 +155,7 @@ func (job *Job) do() bool {
 
 // Open locks a journal and recovers it from any crash.
 func Open(opt Options, now clock.Now) (*Journal, error) {
-	j := &Journal{opt: opt, timekeeper: newTimekeeper(opt), witness: newWitness(opt), doubtful: event.MaxTime}
+	j := &Journal{opt: opt, timekeeper: newTimekeeper(opt), witness: newWitness(opt), spells: newSpells(opt), doubtful: event.MaxTime}
 	j.holds = newHoldTable(opt.FS, opt.Dir, j)
 	j.sandboxes.revived = map[running.Name]event.Seq{}
 	j.resetGrants()
@@ -219,7 +219,7 @@ func (j *Journal) open(now clock.Now) (err error) {
 		return err
 	}
 	j.dropIndexes(0)
-	return j.reserveSpellNames() // which also indexes the backlog before the store is waiting for it
+	return j.spells.reserveNames(&j.eventLog, j.verified.Seq) // which also indexes the backlog before the store is waiting for it
 }
 
 // resume takes up what the previous process had in memory.
@@ -237,9 +237,11 @@ func (j *Journal) resume(now clock.Now) error {
 	j.floor = max(min(j.floor, j.holds.oldest(j.read(now), now)), j.state.EnrolFloor)
 	j.retries = retryWait{began: j.mark.RetryWait, wanted: j.opt.Host != ""}
 	j.awaitingRetries(now)
-	if err := j.loadSpells(); err != nil {
+	if err := j.spells.load(); err != nil {
 		return err
 	}
+	// The host's two clocks agree with each other after a pause, so only the spell recalls that the cell did not.
+	j.contradicted = j.anchor.Time != event.Unset && j.spells.pendingThisBoot()
 	if j.loadVitals() {
 		if err := j.markReboot(now); err != nil {
 			return err

@@ -18,7 +18,7 @@ func (j *Journal) place(e *event.Event, at reading) (asked event.Time) {
 	default:
 		e.Time = at.stamp
 	}
-	if t, known := j.trueTime(e.Time, at); known {
+	if t, known := j.spells.trueTime(e.Time, at); known {
 		move(e, t, true)
 		wrong = false
 	} else if asked != event.Unset && j.byWrongWall(asked, at) {

@@ -99,7 +99,7 @@ func (j *Journal) dateStop(given, placed *event.Event, result *Saved, at reading
 		by = ended
 	case at.unchecked:
 		if j.sandboxes.soundName == event.Unset {
-			j.sandboxes.soundName = j.newName()
+			j.sandboxes.soundName = j.spells.newName(j.floor)
 		}
 		by = moment{Time: ended.Time, Spell: j.sandboxes.soundName}
 	case ended.Time >= placed.Time:
@@ -128,7 +128,7 @@ func (j *Journal) redateSandboxes(seq event.Seq) error {
 		return err
 	}
 	j.redateDeaths()
-	j.sandboxes.Correct(&shifted, j.byShiftedClock)
+	j.sandboxes.Correct(&shifted, j.spells.byShiftedClock)
 	j.sandboxes.filed = place{}
 	_ = j.saveSandboxes(j.placeAt(0)) // Trim tries again, and the events must land whether or not there is room
 	return nil

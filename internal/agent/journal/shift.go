@@ -30,7 +30,7 @@ func (j *Journal) shiftSpells(limits ShiftLimits, now clock.Now) error {
 	if err != nil {
 		return err
 	}
-	if j.adoptStrays(seen, now); !j.spells.pending() {
+	if j.spells.adoptStrays(seen, j.Horizon(now)); !j.spells.pending() {
 		return nil
 	}
 	least := max(limits.Least, j.floor)
@@ -38,7 +38,7 @@ func (j *Journal) shiftSpells(limits ShiftLimits, now clock.Now) error {
 		if j.failed != nil {
 			return j.failed // the next start may find records that this one cannot see, and needs their spell
 		}
-		if err := j.withRoom(j.saveSpells); err != nil {
+		if err := j.withRoom(j.spells.save); err != nil {
 			return err
 		}
 		if err := j.shiftSegments(after, limits.Least); err != nil {
@@ -66,10 +66,10 @@ func (j *Journal) landedThrough(landed Position) event.Seq {
 type extent struct{ first, savedAt event.Time }
 
 // blindRecords describes the records after seq, by their spells.
-func (j *Journal) blindRecords(seq event.Seq) (map[event.Time]extent, error) {
+func (l *eventLog) blindRecords(seq event.Seq) (map[event.Time]extent, error) {
 	seen := map[event.Time]extent{}
-	for _, s := range j.from(seq) {
-		records, err := j.records(s, seq)
+	for _, s := range l.from(seq) {
+		records, err := l.records(s, seq)
 		if err != nil {
 			return nil, err
 		}
@@ -81,29 +81,6 @@ func (j *Journal) blindRecords(seq event.Seq) (map[event.Time]extent, error) {
 		}
 	}
 	return seen, nil
-}
-
-// adoptStrays makes a spell for unchecked records that lie in the future and have none. Release 0.1
-// kept no spells, the file can be lost, and a spell can have been shifted to a time that proves wrong.
-func (j *Journal) adoptStrays(seen map[event.Time]extent, now clock.Now) {
-	s := &j.spells
-	for from, e := range seen {
-		known := slices.ContainsFunc(s.List, func(p spell) bool { return p.From == from && !p.Done })
-		if !known && e.savedAt > j.Horizon(now) {
-			s.List = append(s.List, spell{From: from, Start: int64(e.first)})
-		}
-	}
-	slices.SortStableFunc(s.List, func(a, b spell) int { return cmp.Or(compareDone(a, b), cmp.Compare(a.From, b.From)) })
-}
-
-func compareDone(a, b spell) int {
-	switch {
-	case a.Done == b.Done:
-		return 0
-	case a.Done:
-		return -1
-	}
-	return 1
 }
 
 // chooseShifts works from the newest spell back, and reports whether any has to be shifted.
@@ -219,33 +196,13 @@ func (s *spell) stray() bool { return s.Offset == 0 }
 
 func (s *spell) sharesBoot(other *spell) bool { return s.BootID == other.BootID && s.BootID != "" }
 
-// shifting returns the pending spell of a record, if its events have to be shifted.
-func (j *Journal) shifting(r *record) *spell {
-	for i := range j.spells.List {
-		s := &j.spells.List[i]
-		if s.From != r.blindFrom || s.Done || *s.Shift == 0 {
-			continue
-		}
-		// An earlier shift may have left only some of a stray spell's records in the future.
-		if !s.stray() || s.gave(r.savedAt, j.opt.MaxSkew) {
-			return s
-		}
-	}
-	return nil
-}
-
-// byShiftedClock reports whether a time was read from the clock of a spell that is being shifted.
-func (j *Journal) byShiftedClock(t event.Time) bool {
-	return slices.ContainsFunc(j.spells.List, func(s spell) bool { return !s.Done && *s.Shift != 0 && s.gave(t, j.opt.MaxSkew) })
-}
-
 func (j *Journal) shiftSegments(after event.Seq, least event.Time) error {
 	for _, s := range slices.Clone(j.from(after)) {
 		records, err := j.records(s, 0)
 		if err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(records, func(r record) bool { return r.blind() && j.shifting(&r) != nil }) {
+		if !slices.ContainsFunc(records, func(r record) bool { return r.blind() && j.spells.shifting(&r) != nil }) {
 			continue
 		}
 		if s == j.active() {
@@ -269,14 +226,14 @@ func (j *Journal) shiftSegment(s *segment, records []record, after event.Seq, le
 			p.skip(r)
 			return nil
 		}
-		spell := j.shifting(r)
+		spell := j.spells.shifting(r)
 		for i, e := range c.All() {
 			seq, was, o := r.first+event.Seq(i), e.Moved(), r.origin
 			if seq == after+1 {
 				p.flush() // what keeps a wrong stamp keeps its time of saving, by which it can be found
 			}
 			if spell != nil && seq > after {
-				j.shiftEvent(spell, e, max(least, min(j.floor, e.Time))) // no bound has passed the event
+				spell.shiftEvent(e, max(least, min(j.floor, e.Time)), j.opt.MaxSkew) // no bound has passed the event
 				o.savedAt = spell.shiftSaving(r.savedAt, j.opt.MaxSkew)
 			}
 			if e.Moved() && !was {
@@ -297,19 +254,19 @@ func (j *Journal) shiftSegment(s *segment, records []record, after event.Seq, le
 }
 
 // shiftEvent places an event of the spell by the time that it first had.
-func (j *Journal) shiftEvent(s *spell, e *event.Event, least event.Time) {
+func (s *spell) shiftEvent(e *event.Event, least event.Time, skew time.Duration) {
 	unlift(e)
 	first, shift := e.FirstTime(), event.Time(*s.Shift)
 	switch {
-	case s.gave(first, j.opt.MaxSkew):
+	case s.gave(first, skew):
 		first = min(first, event.Time(s.End)) // a caller's time may have been too far ahead
 		move(e, first+shift, true)
 		e.ClockFault = e.Moved() // even if the floor had already put it there
 	case s.stray() && e.ClockFault: // an earlier shift, to a time that proved wrong, put it in the future
-		if s.gave(e.Time, j.opt.MaxSkew) {
+		if s.gave(e.Time, skew) {
 			move(e, min(e.Time, event.Time(s.End))+shift, true)
 		}
-	case s.gave(first-shift, j.opt.MaxSkew): // its caller had the right time from elsewhere
+	case s.gave(first-shift, skew): // its caller had the right time from elsewhere
 		e.ClockFault = false
 		move(e, max(first, least), false)
 	default:
@@ -339,10 +296,10 @@ func (j *Journal) finishSpells(now clock.Now) error {
 		shifts, j.spells.List[i].Done = shifts || !j.spells.List[i].Done, true
 	}
 	// With no shift made, a full disk must not keep the events from landing, which is what frees it.
-	if err := j.withRoom(j.saveSpells); err != nil && (shifts || !disk.IsFull(err)) {
+	if err := j.withRoom(j.spells.save); err != nil && (shifts || !disk.IsFull(err)) {
 		j.spells.List = before
 		return err
 	}
-	j.holds.lower(j.floor, func(read event.Time) (event.Time, bool) { return j.trueTime(read, present) })
+	j.holds.lower(j.floor, func(read event.Time) (event.Time, bool) { return j.spells.trueTime(read, present) })
 	return nil
 }

@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -39,12 +40,20 @@ type spell struct {
 	Done  bool          `json:"done,omitzero"` // it is kept only for its holds
 }
 
-// spells is the content of the file.
+// spells keeps the spells, and their file, which has the exported fields.
 type spells struct {
 	List []spell    `json:"spells"` // oldest first
 	Last event.Time `json:"last"`   // the highest From there has been
 
+	fs      disk.FS
+	path    string
+	bootID  string
+	maxSkew time.Duration
 	unsaved bool
+}
+
+func newSpells(opt Options) spells {
+	return spells{fs: opt.FS, path: filepath.Join(opt.Dir, spellsFile), bootID: opt.BootID, maxSkew: opt.MaxSkew}
 }
 
 func (s *spells) pending() bool { return len(s.List) > 0 && !s.List[len(s.List)-1].Done }
@@ -79,61 +88,63 @@ func (s *spells) resolve(m moment) moment {
 }
 
 // newName returns a From that no record has.
-func (j *Journal) newName() event.Time {
-	j.spells.Last = max(j.floor, j.spells.Last) + 1
-	return j.spells.Last
+func (s *spells) newName(floor event.Time) event.Time {
+	s.Last = max(floor, s.Last) + 1
+	return s.Last
 }
 
-// loadSpells goes on without a file that is damaged, as the events are worth more than their times.
-func (j *Journal) loadSpells() error {
-	path := filepath.Join(j.opt.Dir, spellsFile)
-	data, _, err := salvageFile(j.opt.FS, path)
+// load goes on without a file that is damaged, as the events are worth more than their times.
+func (s *spells) load() error {
+	data, _, err := salvageFile(s.fs, s.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := decodeMeta(data, &j.spells); errors.Is(err, errVersion) {
-		return fmt.Errorf("%s: %w", path, err)
+	if err := decodeMeta(data, s); errors.Is(err, errVersion) {
+		return fmt.Errorf("%s: %w", s.path, err)
 	} else if err != nil {
-		j.spells = spells{}
+		s.List, s.Last = nil, event.Unset
 	}
-	// The host's two clocks agree with each other after a pause, so only the spell recalls that the cell did not.
-	last := j.spells.lastOf(j.opt.BootID)
-	j.contradicted = j.anchor.Time != event.Unset && last != nil && !last.Done
 	return nil
 }
 
-// reserveSpellNames keeps a new spell from taking the name of a lost one.
-func (j *Journal) reserveSpellNames() error {
-	seen, err := j.blindRecords(j.verified.Seq)
+// pendingThisBoot reports whether the newest spell of the present boot has yet to be shifted.
+func (s *spells) pendingThisBoot() bool {
+	last := s.lastOf(s.bootID)
+	return last != nil && !last.Done
+}
+
+// reserveNames keeps a new spell from taking the name of a lost one.
+func (s *spells) reserveNames(log *eventLog, landed event.Seq) error {
+	seen, err := log.blindRecords(landed)
 	for from := range seen {
-		j.spells.Last = max(j.spells.Last, from)
+		s.Last = max(s.Last, from)
 	}
 	return err
 }
 
-func (j *Journal) saveSpells() error {
-	text, err := json.Marshal(&j.spells)
+func (s *spells) save() error {
+	text, err := json.Marshal(s)
 	if err == nil {
-		err = disk.Replace(j.opt.FS, filepath.Join(j.opt.Dir, spellsFile), frame(text))
+		err = disk.Replace(s.fs, s.path, frame(text))
 	}
-	j.spells.unsaved = err != nil
+	s.unsaved = err != nil
 	return err
 }
 
-// spellOf returns the name of the spell that a reading belongs to, or Unset if the reading is checked.
+// of returns the name of the spell that a reading belongs to, or Unset if the reading is checked.
 // A spell that cannot be written is still known to this process, and the next call tries again.
-func (j *Journal) spellOf(at reading, now clock.Now) event.Time {
+func (s *spells) of(at reading, now clock.Now, floor event.Time) event.Time {
 	if !at.unchecked {
 		return event.Unset
 	}
-	s, offset := &j.spells, clock.OffsetOf(at.time, now.Boot)
-	if !s.pending() || !s.List[len(s.List)-1].continues(j.opt.BootID, offset) {
+	offset := clock.OffsetOf(at.time, now.Boot)
+	if !s.pending() || !s.List[len(s.List)-1].continues(s.bootID, offset) {
 		s.unsaved = true
-		s.List = append(s.List, spell{From: j.newName(), BootID: j.opt.BootID, Offset: offset, Start: int64(at.time)})
+		s.List = append(s.List, spell{From: s.newName(floor), BootID: s.bootID, Offset: offset, Start: int64(at.time)})
 		s.List = slices.Delete(s.List, 0, max(len(s.List)-maxSpells, 0))
 	}
 	if s.unsaved {
-		_ = j.saveSpells()
+		_ = s.save()
 	}
 	return s.List[len(s.List)-1].From
 }
@@ -150,14 +161,56 @@ func (s *spell) gave(t event.Time, skew time.Duration) bool {
 }
 
 // trueTime returns what the true time was when a spell's clock, since found wrong, read t.
-func (j *Journal) trueTime(t event.Time, at reading) (event.Time, bool) {
-	if clock.Offset(t).Within(j.opt.MaxSkew, clock.Offset(at.time)) {
+func (s *spells) trueTime(t event.Time, at reading) (event.Time, bool) {
+	if clock.Offset(t).Within(s.maxSkew, clock.Offset(at.time)) {
 		return t, false
 	}
-	for _, s := range slices.Backward(j.spells.List) {
-		if s.Done && s.gave(t, j.opt.MaxSkew) {
-			return min(t+event.Time(*s.Shift), at.time), true
+	for _, p := range slices.Backward(s.List) {
+		if p.Done && p.gave(t, s.maxSkew) {
+			return min(t+event.Time(*p.Shift), at.time), true
 		}
 	}
 	return t, false
+}
+
+// adoptStrays makes a spell for unchecked records that lie in the future and have none. Release 0.1
+// kept no spells, the file can be lost, and a spell can have been shifted to a time that proves wrong.
+func (s *spells) adoptStrays(seen map[event.Time]extent, horizon event.Time) {
+	for from, e := range seen {
+		known := slices.ContainsFunc(s.List, func(p spell) bool { return p.From == from && !p.Done })
+		if !known && e.savedAt > horizon {
+			s.List = append(s.List, spell{From: from, Start: int64(e.first)})
+		}
+	}
+	slices.SortStableFunc(s.List, func(a, b spell) int { return cmp.Or(compareDone(a, b), cmp.Compare(a.From, b.From)) })
+}
+
+func compareDone(a, b spell) int {
+	switch {
+	case a.Done == b.Done:
+		return 0
+	case a.Done:
+		return -1
+	}
+	return 1
+}
+
+// shifting returns the pending spell of a record, if its events have to be shifted.
+func (s *spells) shifting(r *record) *spell {
+	for i := range s.List {
+		p := &s.List[i]
+		if p.From != r.blindFrom || p.Done || *p.Shift == 0 {
+			continue
+		}
+		// An earlier shift may have left only some of a stray spell's records in the future.
+		if !p.stray() || p.gave(r.savedAt, s.maxSkew) {
+			return p
+		}
+	}
+	return nil
+}
+
+// byShiftedClock reports whether a time was read from the clock of a spell that is being shifted.
+func (s *spells) byShiftedClock(t event.Time) bool {
+	return slices.ContainsFunc(s.List, func(p spell) bool { return !p.Done && *p.Shift != 0 && p.gave(t, s.maxSkew) })
 }
