@@ -33,8 +33,12 @@ func (j *Journal) shiftSpells(limits ShiftLimits, now clock.Now) error {
 	if j.spells.adoptStrays(seen, j.Horizon(now)); !j.spells.pending() {
 		return nil
 	}
-	least := max(limits.Least, j.floor)
-	if j.chooseShifts(seen, least, now) {
+	chooser := shiftChooser{
+		bootID: j.opt.BootID, maxSkew: j.opt.MaxSkew, boot: now.Boot,
+		present: j.Time(now), anchor: j.anchor.offset(), least: max(limits.Least, j.floor),
+	}
+	lastUse := func(from event.Time) event.Time { return max(seen[from].savedAt, j.sandboxes.LastEnd(from)) }
+	if chooser.choose(j.spells.List, lastUse) {
 		if j.failed != nil {
 			return j.failed // the next start may find records that this one cannot see, and needs their spell
 		}
@@ -81,114 +85,6 @@ func (l *eventLog) blindRecords(seq event.Seq) (map[event.Time]extent, error) {
 		}
 	}
 	return seen, nil
-}
-
-// chooseShifts works from the newest spell back, and reports whether any has to be shifted.
-func (j *Journal) chooseShifts(seen map[event.Time]extent, least event.Time, now clock.Now) (needed bool) {
-	present := j.Time(now)
-	// The present is a spell with no error.
-	later := spell{BootID: j.opt.BootID, Offset: clock.OffsetOf(present, now.Boot), Start: int64(present), Shift: new(clock.Offset)}
-	newest := later // of the boot that later belongs to
-	for i := range j.spells.List {
-		if s := &j.spells.List[i]; s.Shift == nil {
-			s.End = max(s.Start, int64(seen[s.From].savedAt), int64(j.sandboxes.LastEnd(s.From)))
-		}
-	}
-	for i := len(j.spells.List) - 1; i >= 0 && !j.spells.List[i].Done; i-- {
-		s := &j.spells.List[i]
-		if s.Shift == nil {
-			if s.BootID == j.opt.BootID && i == len(j.spells.List)-1 {
-				s.End = max(s.End, int64(s.Offset.At(now.Boot))) // for its holds
-			}
-			s.Shift = new(j.shiftOf(s, &later, &newest, j.spells.List[:i], least, now))
-		}
-		if !s.sharesBoot(&later) {
-			newest = *s
-		}
-		needed, later = needed || *s.Shift != 0, *s
-	}
-	return needed
-}
-
-// shiftOf is exact for a spell of the same boot as the one after it. Of an earlier boot, it is known
-// only that it lies between its floor and the later spell. A clock that was nearly right is left
-// alone. That is judged by the newest time of its boot, or else each small error would add to the next.
-func (j *Journal) shiftOf(s, later, newest *spell, earlier []spell, least event.Time, now clock.Now) clock.Offset {
-	skew := clock.Offset(j.opt.MaxSkew.Microseconds())
-	known := clock.Offset(j.anchor.offset().At(now.Boot)) // the wall clock may be a skew ahead of it
-	toLater := min(clock.Offset(later.Start)+*later.Shift, known) - clock.Offset(s.End)
-	fits := func(shift clock.Offset) bool {
-		return j.clearsFloor(s, shift) && shift <= toLater+skew
-	}
-	toSound, anySound := j.shiftToEarlierClock(s, earlier, fits)
-	var shift clock.Offset
-	switch {
-	case s.sharesBoot(later):
-		shift = later.Offset + *later.Shift - s.Offset
-	case fits(0):
-	case anySound:
-		shift = toSound
-	case fits(*later.Shift): // a hardware clock is often as wrong at one boot as at the next
-		shift = *later.Shift
-	case toLater < 0:
-		shift = toLater
-	default:
-		shift = min(j.leastShift(s, earlier, later.Start+int64(*later.Shift+skew)), toLater)
-	}
-	wrongBy := shift
-	if s.sharesBoot(later) {
-		wrongBy = newest.Offset + *newest.Shift - s.Offset
-	}
-	// The present clock may itself be off by the skew. A spell that is nearer the anchor is the better one.
-	errorOf := func(o clock.Offset) clock.Offset { return max(o-j.anchor.offset(), j.anchor.offset()-o) }
-	better := s.BootID == j.opt.BootID && errorOf(s.Offset) < errorOf(s.Offset+wrongBy)
-	if better {
-		return 0
-	}
-	farFromCell := s.BootID == j.opt.BootID && errorOf(s.Offset) > skew
-	if j.agree(wrongBy, 0) && !farFromCell {
-		return 0
-	}
-	// Just after a crash the floor is ahead of the time. Starting there keeps the durations.
-	below := clock.Offset(int64(least)-s.Start) - shift
-	return shift + min(max(below, 0), skew)
-}
-
-// leastShift puts a spell as early as it can have been, and leaves room for the pending spells before it.
-// One of another boot stays where it is if its clock could have been right, which takes an end by limit.
-func (j *Journal) leastShift(s *spell, earlier []spell, limit int64) clock.Offset {
-	start, floor, room := s.Start, int64(s.From), int64(0)
-	for _, e := range slices.Backward(earlier) {
-		switch {
-		case e.Done:
-		case e.sharesBoot(s):
-			start = e.Start + int64(s.Offset-e.Offset)
-		case j.clearsFloor(&e, 0) && e.End <= limit:
-			return clock.Offset(max(floor, e.End) + room - start)
-		default:
-			room += e.End - e.Start
-		}
-	}
-	return clock.Offset(floor + room - start)
-}
-
-// clearsFloor reports whether a spell, so shifted, begins no further below its floor than a sound clock can.
-func (j *Journal) clearsFloor(s *spell, shift clock.Offset) bool {
-	return event.Time(s.Start+int64(shift)) >= s.From.Add(-j.opt.MaxSkew-ceilingLead)
-}
-
-// shiftToEarlierClock looks for the newest clock of the spell's boot that could have been right, and
-// returns the shift that puts the spell on that clock.
-func (j *Journal) shiftToEarlierClock(s *spell, earlier []spell, fits func(clock.Offset) bool) (clock.Offset, bool) {
-	for _, e := range slices.Backward(earlier) {
-		if e.Done || !e.sharesBoot(s) {
-			break
-		}
-		if shift := e.Offset - s.Offset; fits(shift) && j.clearsFloor(&e, 0) {
-			return shift, true
-		}
-	}
-	return 0, false
 }
 
 // stray reports whether adoptStrays made the spell.

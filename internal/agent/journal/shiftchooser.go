@@ -1,0 +1,127 @@
+package journal
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// shiftChooser works out how wrong each pending spell's clock was, once the time is known. It touches no file.
+type shiftChooser struct {
+	bootID  string
+	maxSkew time.Duration
+	boot    time.Duration // the boot-time clock, now
+	present event.Time    // the journal's time
+	anchor  clock.Offset
+	least   event.Time // the floor, or what the store has made final if that is higher
+}
+
+// choose works from the newest spell back, and reports whether any has to be shifted.
+// lastUse is the latest reading of a spell's clock that has been saved.
+func (c *shiftChooser) choose(spells []spell, lastUse func(from event.Time) event.Time) (needed bool) {
+	// The present is a spell with no error.
+	later := spell{BootID: c.bootID, Offset: clock.OffsetOf(c.present, c.boot), Start: int64(c.present), Shift: new(clock.Offset)}
+	newest := later // of the boot that later belongs to
+	for i := range spells {
+		if s := &spells[i]; s.Shift == nil {
+			s.End = max(s.Start, int64(lastUse(s.From)))
+		}
+	}
+	for i := len(spells) - 1; i >= 0 && !spells[i].Done; i-- {
+		s := &spells[i]
+		if s.Shift == nil {
+			if s.BootID == c.bootID && i == len(spells)-1 {
+				s.End = max(s.End, int64(s.Offset.At(c.boot))) // for its holds
+			}
+			s.Shift = new(c.shiftOf(s, &later, &newest, spells[:i]))
+		}
+		if !s.sharesBoot(&later) {
+			newest = *s
+		}
+		needed, later = needed || *s.Shift != 0, *s
+	}
+	return needed
+}
+
+// shiftOf is exact for a spell of the same boot as the one after it. Of an earlier boot, it is known
+// only that it lies between its floor and the later spell. A clock that was nearly right is left
+// alone. That is judged by the newest time of its boot, or else each small error would add to the next.
+func (c *shiftChooser) shiftOf(s, later, newest *spell, earlier []spell) clock.Offset {
+	skew := clock.Offset(c.maxSkew.Microseconds())
+	known := clock.Offset(c.anchor.At(c.boot)) // the wall clock may be a skew ahead of it
+	toLater := min(clock.Offset(later.Start)+*later.Shift, known) - clock.Offset(s.End)
+	fits := func(shift clock.Offset) bool {
+		return c.clearsFloor(s, shift) && shift <= toLater+skew
+	}
+	toSound, anySound := c.shiftToEarlierClock(s, earlier, fits)
+	var shift clock.Offset
+	switch {
+	case s.sharesBoot(later):
+		shift = later.Offset + *later.Shift - s.Offset
+	case fits(0):
+	case anySound:
+		shift = toSound
+	case fits(*later.Shift): // a hardware clock is often as wrong at one boot as at the next
+		shift = *later.Shift
+	case toLater < 0:
+		shift = toLater
+	default:
+		shift = min(c.leastShift(s, earlier, later.Start+int64(*later.Shift+skew)), toLater)
+	}
+	wrongBy := shift
+	if s.sharesBoot(later) {
+		wrongBy = newest.Offset + *newest.Shift - s.Offset
+	}
+	// The present clock may itself be off by the skew. A spell that is nearer the anchor is the better one.
+	errorOf := func(o clock.Offset) clock.Offset { return max(o-c.anchor, c.anchor-o) }
+	better := s.BootID == c.bootID && errorOf(s.Offset) < errorOf(s.Offset+wrongBy)
+	if better {
+		return 0
+	}
+	farFromCell := s.BootID == c.bootID && errorOf(s.Offset) > skew
+	if wrongBy.Within(c.maxSkew, 0) && !farFromCell {
+		return 0
+	}
+	// Just after a crash the floor is ahead of the time. Starting there keeps the durations.
+	below := clock.Offset(int64(c.least)-s.Start) - shift
+	return shift + min(max(below, 0), skew)
+}
+
+// leastShift puts a spell as early as it can have been, and leaves room for the pending spells before it.
+// One of another boot stays where it is if its clock could have been right, which takes an end by limit.
+func (c *shiftChooser) leastShift(s *spell, earlier []spell, limit int64) clock.Offset {
+	start, floor, room := s.Start, int64(s.From), int64(0)
+	for _, e := range slices.Backward(earlier) {
+		switch {
+		case e.Done:
+		case e.sharesBoot(s):
+			start = e.Start + int64(s.Offset-e.Offset)
+		case c.clearsFloor(&e, 0) && e.End <= limit:
+			return clock.Offset(max(floor, e.End) + room - start)
+		default:
+			room += e.End - e.Start
+		}
+	}
+	return clock.Offset(floor + room - start)
+}
+
+// clearsFloor reports whether a spell, so shifted, begins no further below its floor than a sound clock can.
+func (c *shiftChooser) clearsFloor(s *spell, shift clock.Offset) bool {
+	return event.Time(s.Start+int64(shift)) >= s.From.Add(-c.maxSkew-ceilingLead)
+}
+
+// shiftToEarlierClock looks for the newest clock of the spell's boot that could have been right, and
+// returns the shift that puts the spell on that clock.
+func (c *shiftChooser) shiftToEarlierClock(s *spell, earlier []spell, fits func(clock.Offset) bool) (clock.Offset, bool) {
+	for _, e := range slices.Backward(earlier) {
+		if e.Done || !e.sharesBoot(s) {
+			break
+		}
+		if shift := e.Offset - s.Offset; fits(shift) && c.clearsFloor(&e, 0) {
+			return shift, true
+		}
+	}
+	return 0, false
+}
