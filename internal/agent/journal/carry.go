@@ -22,6 +22,7 @@ var errSpanEnd = errors.New("the end of the range")
 
 // carrying is the progress of that copy. A restart begins it again.
 type carrying struct {
+	dir       segmentDir
 	epoch     event.Epoch
 	floor     event.Time
 	journalID []byte
@@ -41,27 +42,28 @@ func (j *Journal) carry(next State) error {
 			return err
 		}
 		c = &carrying{
-			epoch: next.Epoch, floor: next.EnrolFloor, journalID: next.Enrolment.JournalID,
+			dir: j.segmentDir, epoch: next.Epoch, floor: next.EnrolFloor, journalID: next.Enrolment.JournalID,
 			segments: []*segment{{epoch: next.Epoch}}, saved: j.Saved().Seq,
 		}
 		j.carrying = c
 	}
-	err := j.carryOn(c, next.Enrolment.Plan)
+	sources, err := j.sources(next.Enrolment.Plan)
+	if err == nil {
+		err = c.step(&j.eventLog, sources, next.Enrolment.Least)
+	}
 	if err != nil && !errors.Is(err, ErrCarrying) {
 		return errors.Join(err, j.abandonCarry())
 	}
 	return err
 }
 
-func (j *Journal) carryOn(c *carrying, plan Plan) error {
-	sources, err := j.sources(plan)
-	if err != nil {
-		return err
-	}
-	p := j.newPacker(c.epoch, c.segments[len(c.segments)-1].start)
+// step copies some more of the sources, gaining on what the present log has saved since the last step.
+// An event that is not kept at its time goes no earlier than least.
+func (c *carrying) step(present *eventLog, sources []source, least event.Time) error {
+	p := c.dir.newPacker(c.epoch, c.segments[len(c.segments)-1].start)
 	defer p.release()
-	pauseAt := len(c.segments) + carryStep + len(j.from(c.saved))
-	c.saved = j.Saved().Seq
+	pauseAt := len(c.segments) + carryStep + len(present.from(c.saved))
+	c.saved = present.Saved().Seq
 	closeSegment := func() error {
 		if p.flush(); p.segment.events() == 0 {
 			return nil
@@ -69,7 +71,7 @@ func (j *Journal) carryOn(c *carrying, plan Plan) error {
 		s, data := p.segment, p.out
 		p.segment, p.out = &segment{epoch: s.epoch, start: s.end, end: s.end}, p.out[:0]
 		c.segments = append(c.segments[:len(c.segments)-1], s, &segment{epoch: s.epoch, start: s.end, end: s.end})
-		return writeFile(j.fs, j.path(s), data)
+		return writeFile(c.dir.fs, c.dir.path(s), data)
 	}
 	for _, span := range sources[c.source:] {
 		after := max(span.After, c.through)
@@ -84,7 +86,7 @@ func (j *Journal) carryOn(c *carrying, plan Plan) error {
 			}
 			events.Truncate(int(c.through - first + 1))
 			for i, e := range events.All() {
-				floor := max(c.floor, plan.Least)
+				floor := max(c.floor, least)
 				if span.keep.Has(first + event.Seq(i)) {
 					floor = c.floor
 				}
