@@ -51,7 +51,7 @@ func (j *Journal) loadVitals() (rebooted bool) {
 	if j.opt.Host == "" || j.vitals.Time == event.Unset || j.vitals.BootID == j.opt.BootID {
 		return false
 	}
-	all := append(slices.Clone(j.vitals.Reboots), reboot{j.placeAt(j.Saved().Seq), j.lastAlive})
+	all := append(slices.Clone(j.vitals.Reboots), reboot{j.history.end(), j.lastAlive})
 	j.vitals.Reboots = all[max(len(all)-maxReboots, 0):]
 	return true
 }

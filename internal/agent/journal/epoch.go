@@ -126,6 +126,7 @@ func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now 
 // promises nothing.
 func (j *Journal) View(p Past) *Journal {
 	v := &Journal{opt: j.opt, timekeeper: j.timekeeper, progress: progress{reached: p.Landed.Seq}}
+	v.history = history{&v.eventLog, &v.progress}
 	v.eventLog = eventLog{segmentDir: j.segmentDir, segments: []*segment{{epoch: p.Epoch}}}
 	v.state = State{Host: j.state.Host, CellID: j.state.CellID, Epoch: p.Epoch, Enrolment: p.Enrolment, EnrolFloor: p.EnrolFloor}
 	for _, s := range j.segments[:j.current] {

@@ -31,6 +31,14 @@ func (l *eventLog) Bytes() int64 { return l.bytes }
 
 func (l *eventLog) active() *segment { return l.segments[len(l.segments)-1] }
 
+// epoch is the present one, or zero before the first.
+func (l *eventLog) epoch() event.Epoch {
+	if len(l.segments) == 0 {
+		return 0
+	}
+	return l.active().epoch
+}
+
 // from is this epoch's segments that hold an event after seq.
 func (l *eventLog) from(seq event.Seq) []*segment {
 	segments := l.segments[l.current:]
@@ -102,4 +110,18 @@ func (l *eventLog) remove(s *segment) error {
 		return err
 	}
 	return nil
+}
+
+// addSegment lists a file that a start has found. They must come in order.
+func (l *eventLog) addSegment(s *segment, present event.Epoch) error {
+	f, err := l.fs.Open(l.path(s))
+	if err != nil {
+		return err
+	}
+	s.bytes, err = f.Size()
+	l.segments, l.bytes = append(l.segments, s), l.bytes+s.bytes
+	if s.epoch < present {
+		l.current++
+	}
+	return errors.Join(err, f.Close())
 }

@@ -11,10 +11,25 @@ import (
 // The ids and the running sandboxes are both drawn from the events, and both outlive their segments.
 // Each has files that reach some place in the history, and takes the rest from the segments at a start.
 
+// history is the saved events, and how far they have landed.
+type history struct {
+	*eventLog
+	progress *progress
+}
+
+// end is the place after the last saved event.
+func (h history) end() place { return place{Epoch: h.epoch(), Seq: h.Saved().Seq} }
+
+// landed reports whether none of a segment's events is left to ship. An earlier epoch's have all
+// landed or been carried over.
+func (h history) landed(s *segment) bool {
+	return s.epoch != h.epoch() || s.end.Seq <= h.progress.verified.Seq
+}
+
 // replay visits the readable events after one place and up to another, a record at a time. It skips
 // the segments in which no record is wanted.
-func (j *Journal) replay(after, through place, wanted func(record) bool, visit func(first place, r *record, c *event.Columns) error) error {
-	for _, s := range j.segments {
+func (h history) replay(after, through place, wanted func(record) bool, visit func(first place, r *record, c *event.Columns) error) error {
+	for _, s := range h.segments {
 		if s.bytes == 0 || !after.Before(s.placeAt(s.end.Seq)) || !s.placeAt(s.start.Seq).Before(through) {
 			continue
 		}
@@ -22,9 +37,9 @@ func (j *Journal) replay(after, through place, wanted func(record) bool, visit f
 		if after.Epoch == s.epoch {
 			seq = max(seq, after.Seq)
 		}
-		records, err := j.records(s, seq)
+		records, err := h.records(s, seq)
 		if err == nil && slices.ContainsFunc(records, wanted) {
-			err = j.walk(s, records, seq, func(r *record, c *event.Columns) error {
+			err = h.walk(s, records, seq, func(r *record, c *event.Columns) error {
 				first := s.placeAt(max(r.first, seq+1))
 				if c == nil || through.Before(first) {
 					return nil
@@ -38,7 +53,7 @@ func (j *Journal) replay(after, through place, wanted func(record) bool, visit f
 		if err != nil {
 			return err
 		}
-		if j.landed(s) && s != j.active() {
+		if h.landed(s) && s != h.active() {
 			s.index = nil
 		}
 	}

@@ -211,7 +211,7 @@ func (j *Journal) loadIDs(now event.Time) (err error) {
 	if j.opt.MaxBytes > 0 {
 		opt.Budget = max(j.opt.MaxBytes/2, retryid.MinBudget)
 	}
-	from := retryid.Source{Saved: j.placeAt(j.Saved().Seq), Now: now, Replay: j.replayIDs}
+	from := retryid.Source{Saved: j.history.end(), Now: now, Replay: j.replayIDs}
 	if j.state.Epoch != 0 {
 		s := j.segments[j.oldest()]
 		if s.start.Seq > 0 || s.epoch == j.state.Epoch && j.state.Enrolment.Parent != 0 || s.epoch < j.state.Epoch {
@@ -238,7 +238,7 @@ func (j *Journal) replayIDs(after, through place, visit func(*retryid.Entry, ret
 	w := getScratch()
 	defer w.release()
 	hasIDs := func(r record) bool { return r.is(flagIDs) }
-	return j.replay(after, through, hasIDs, func(first place, r *record, c *event.Columns) error {
+	return j.history.replay(after, through, hasIDs, func(first place, r *record, c *event.Columns) error {
 		for i, e := range c.All() {
 			at := place{Epoch: first.Epoch, Seq: first.Seq + event.Seq(i)}
 			if e.ID == "" {

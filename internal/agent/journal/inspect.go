@@ -8,6 +8,7 @@ import (
 // Inspect reads a journal without locking or changing it. Only the methods that read may be used.
 func Inspect(files disk.FS, dir string) (*Journal, error) {
 	j := &Journal{opt: Options{FS: files, Dir: dir}}
+	j.history = history{&j.eventLog, &j.progress}
 	var err error
 	if j.state, _, err = readState(files, dir); err != nil {
 		return nil, describeMissing(dir, err)

@@ -88,6 +88,7 @@ type Journal struct {
 	eventLog
 	timekeeper
 	progress
+	history history // of eventLog and progress
 
 	opt     Options
 	lock    io.Closer
@@ -156,6 +157,7 @@ func (job *Job) do() bool {
 // Open locks a journal and recovers it from any crash.
 func Open(opt Options, now clock.Now) (*Journal, error) {
 	j := &Journal{opt: opt, timekeeper: newTimekeeper(opt), witness: newWitness(opt), spells: newSpells(opt), doubtful: event.MaxTime}
+	j.history = history{&j.eventLog, &j.progress}
 	j.holds = newHoldTable(opt.FS, opt.Dir, j)
 	j.sandboxes.revived = map[running.Name]event.Seq{}
 	j.resetGrants()
@@ -361,7 +363,7 @@ func (j *Journal) load() (leftovers []string, err error) {
 		} else if isKeptName(name) {
 			j.kept = append(j.kept, name)
 		} else if ok {
-			if err := j.addSegment(s); err != nil {
+			if err := j.addSegment(s, j.state.Epoch); err != nil {
 				return nil, err
 			}
 		}
@@ -381,19 +383,6 @@ func (j *Journal) load() (leftovers []string, err error) {
 		}
 	}
 	return leftovers, nil
-}
-
-func (j *Journal) addSegment(s *segment) error {
-	f, err := j.fs.Open(j.path(s))
-	if err != nil {
-		return err
-	}
-	s.bytes, err = f.Size()
-	j.segments, j.bytes = append(j.segments, s), j.bytes+s.bytes
-	if s.epoch < j.state.Epoch {
-		j.current++
-	}
-	return errors.Join(err, f.Close())
 }
 
 // findEnd indexes the last segment of an epoch, leaving out a torn tail.
@@ -474,7 +463,7 @@ func (j *Journal) rotate() error {
 	if j.failed != nil || j.active().events() == 0 {
 		return j.failed
 	}
-	if !j.landed(j.active()) {
+	if !j.history.landed(j.active()) {
 		if err := j.restoreActive(); err != nil {
 			return err
 		}

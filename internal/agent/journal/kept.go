@@ -82,7 +82,7 @@ func (j *Journal) dropKept() error {
 	if len(j.kept) == 0 || j.committing {
 		return nil
 	}
-	if err := j.secureIDs(j.placeAt(j.Saved().Seq)); err != nil {
+	if err := j.secureIDs(j.history.end()); err != nil {
 		return err
 	}
 	for ; len(j.kept) > 0; j.kept = j.kept[1:] {

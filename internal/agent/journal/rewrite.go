@@ -107,7 +107,7 @@ func (j *Journal) replaceSegment(s *segment, p *packer) error {
 
 // CloseSegment lets compaction reach the newest events. No commit job may be under way.
 func (j *Journal) CloseSegment() error {
-	if j.state.Epoch == 0 || j.landed(j.active()) {
+	if j.state.Epoch == 0 || j.history.landed(j.active()) {
 		return nil
 	}
 	return j.rotate()
@@ -155,7 +155,7 @@ func (j *Journal) compaction(s *segment) *Job {
 			switch {
 			case err != nil:
 				return err
-			case j.landed(s) || j.verified.Seq > s.start.Seq || len(s.index) == 0 || &s.index[0] != &old.index[0]:
+			case j.history.landed(s) || j.verified.Seq > s.start.Seq || len(s.index) == 0 || &s.index[0] != &old.index[0]:
 				return j.fs.Remove(temp) // shipping or a correction got there first
 			}
 			// The directory needs no sync: after a crash, either file will do.

@@ -124,7 +124,7 @@ func (j *Journal) redateSandboxes(seq event.Seq) error {
 		shifted.Note(c)
 		return nil
 	}
-	if err := j.replay(j.placeAt(seq), j.placeAt(j.Saved().Seq), func(record) bool { return true }, note); err != nil {
+	if err := j.history.replay(j.placeAt(seq), j.history.end(), func(record) bool { return true }, note); err != nil {
 		return err
 	}
 	j.redateDeaths()
@@ -139,7 +139,7 @@ func (j *Journal) saveSandboxes(needed place) error {
 	if !j.sandboxes.filed.Before(needed) {
 		return nil
 	}
-	list := sandboxList{j.placeAt(j.Saved().Seq), j.sandboxes.List(), j.sandboxes.Incomplete()}
+	list := sandboxList{j.history.end(), j.sandboxes.List(), j.sandboxes.Incomplete()}
 	data := encodeMeta(list)
 	if err := disk.Replace(j.fs, filepath.Join(j.dir, runningFile), data); err != nil {
 		return errors.Join(err, j.removeIfThere(runningFile+".tmp"))
@@ -190,7 +190,7 @@ func (j *Journal) loadSandboxes() error {
 	if err != nil && !isLoss(err) && !errors.Is(err, errUnreadable) {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	saved := j.placeAt(j.Saved().Seq)
+	saved := j.history.end()
 	j.sandboxes.Restore(list.Sandboxes, list.Incomplete)
 	j.sandboxes.fileBytes = int64(len(data))
 	at := list.Through
@@ -214,7 +214,7 @@ func (j *Journal) loadSandboxes() error {
 }
 
 func (j *Journal) replaySandboxes(after, through place) error {
-	return j.replay(after, through, func(record) bool { return true }, func(first place, r *record, c *event.Columns) error {
+	return j.history.replay(after, through, func(record) bool { return true }, func(first place, r *record, c *event.Columns) error {
 		// What this epoch carried over was noted in the one before.
 		if first.Epoch == j.state.Epoch && first.Seq <= j.state.Carried {
 			c.Drop(int(min(j.state.Carried, first.Seq+event.Seq(c.Len())-1) - first.Seq + 1))

@@ -30,18 +30,12 @@ func (j *Journal) Landed(v Verified) {
 // dropIndexes forgets the landed records of the segments from the given one on.
 func (j *Journal) dropIndexes(from int) {
 	for _, s := range j.segments[from:] {
-		if !j.landed(s) {
+		if !j.history.landed(s) {
 			s.index = s.after(j.verified.Seq)
 			return
 		}
 		s.index = nil
 	}
-}
-
-// landed reports whether none of a segment's events is left to ship. An earlier epoch's have all
-// landed or been carried over.
-func (j *Journal) landed(s *segment) bool {
-	return s.epoch != j.state.Epoch || s.end.Seq <= j.verified.Seq
 }
 
 // Full is the refusal that the last append got for want of room, while nothing has made more.
@@ -75,7 +69,7 @@ func (j *Journal) dropLanded(size int64) bool {
 	for j.state.Epoch != 0 && before-j.bytes < size {
 		i := j.oldest()
 		s := j.segments[i]
-		if !j.landed(s) || s == j.active() && (s.events() == 0 || j.rotate() != nil) || j.release(i) != nil {
+		if !j.history.landed(s) || s == j.active() && (s.events() == 0 || j.rotate() != nil) || j.release(i) != nil {
 			break
 		}
 	}
@@ -122,7 +116,7 @@ func (j *Journal) dropOld(now event.Time) error {
 	for {
 		i := j.oldest()
 		s := j.segments[i]
-		if s == j.active() || !j.landed(s) || !j.landings.before(s, now.Add(-j.opt.Keep)) {
+		if s == j.active() || !j.history.landed(s) || !j.landings.before(s, now.Add(-j.opt.Keep)) {
 			return nil
 		}
 		if err := j.release(i); err != nil {
