@@ -106,13 +106,14 @@ type Journal struct {
 	carrying    *carrying
 	sealing     bool
 
-	queue                        []*Commit
-	assigned                     event.Seq // the last seq given out
-	ids                          *retryid.Store
-	kept                         []string // the names of the first release's files of ids
-	sandboxes                    sandboxes
-	counts                       Counts
-	committing, marking, packing bool
+	queue               []*Commit
+	assigned            event.Seq // the last seq given out
+	ids                 *retryid.Store
+	kept                []string // the names of the first release's files of ids
+	sandboxes           sandboxes
+	counts              Counts
+	committing, marking bool
+	compactor           compactor
 
 	floor     event.Time
 	doubtful  event.Time // the earliest event whose sync failed
@@ -158,6 +159,7 @@ func (job *Job) do() bool {
 func Open(opt Options, now clock.Now) (*Journal, error) {
 	j := &Journal{opt: opt, timekeeper: newTimekeeper(opt), witness: newWitness(opt), spells: newSpells(opt), doubtful: event.MaxTime}
 	j.history = history{&j.eventLog, &j.progress}
+	j.compactor = compactor{history: j.history}
 	j.holds = newHoldTable(opt.FS, opt.Dir, j)
 	j.sandboxes.revived = map[running.Name]event.Seq{}
 	j.resetGrants()

@@ -2,7 +2,6 @@ package journal
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -76,14 +75,14 @@ func writeFile(files disk.FS, path string, data []byte) error {
 }
 
 // install puts a rewritten file in the place of a closed segment's.
-func (j *Journal) install(s, rewritten *segment, temp string) error {
+func (l *eventLog) install(s, rewritten *segment, temp string) error {
 	if rewritten.end != s.end {
 		panic("journal: a rewrite changed the events of " + s.name())
 	}
-	if err := j.fs.Rename(temp, j.path(s)); err != nil {
+	if err := l.fs.Rename(temp, l.path(s)); err != nil {
 		return err
 	}
-	j.bytes += rewritten.bytes - s.bytes
+	l.bytes += rewritten.bytes - s.bytes
 	*s = *rewritten
 	s.packed = true
 	return nil
@@ -111,55 +110,4 @@ func (j *Journal) CloseSegment() error {
 		return nil
 	}
 	return j.rotate()
-}
-
-// NextCompaction returns the job that merges the small records of one closed segment, none of
-// whose events is at or before seq, or nil if there is none to do.
-func (j *Journal) NextCompaction(seq event.Seq) *Job {
-	if j.packing || j.failed != nil {
-		return nil
-	}
-	for _, s := range j.from(seq) {
-		if s.packed || s == j.active() || s.start.Seq < seq || len(s.index) < 2 || s.index[0].first != s.start.Seq+1 {
-			continue
-		}
-		if slices.ContainsFunc(s.index[:len(s.index)-1], func(r record) bool { return !r.reaches(packedEvents) }) {
-			return j.compaction(s)
-		}
-	}
-	return nil
-}
-
-func (j *Journal) compaction(s *segment) *Job {
-	j.packing, s.packed = true, true
-	d, old, temp := j.segmentDir, *s, j.path(s)+".pack.tmp"
-	p := d.newPacker(s.epoch, s.start)
-	return &Job{
-		run: func() error {
-			err := d.blocks(&old, old.index, &p.data, func(r *record, body []byte) (bool, error) {
-				err := decode(r, body, 0, &p.decoded)
-				if err == nil {
-					p.addRecord(r)
-				}
-				return true, err
-			})
-			if err != nil {
-				return err
-			}
-			p.flush()
-			return writeFile(d.fs, temp, p.out)
-		},
-		finish: func(err error) error {
-			j.packing = false
-			p.release()
-			switch {
-			case err != nil:
-				return err
-			case j.history.landed(s) || j.verified.Seq > s.start.Seq || len(s.index) == 0 || &s.index[0] != &old.index[0]:
-				return j.fs.Remove(temp) // shipping or a correction got there first
-			}
-			// The directory needs no sync: after a crash, either file will do.
-			return j.install(s, p.segment, temp)
-		},
-	}
 }
