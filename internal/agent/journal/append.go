@@ -159,10 +159,10 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 		return nil, cell.Errorf(cell.Unavailable, "the disk is behind: %d MiB of events are waiting for it", MaxQueuedBytes>>20)
 	}
 	at := j.read(now)
-	at.stamp = j.stampOf(call, at, now)
+	at.stamp = call.stamp(at, now, j.opt.MaxSkew)
 	fresh, err := j.number(events, saved, at, now)
-	if err == nil {
-		err = j.checkGrants(call, events, saved, now)
+	if err == nil && j.opt.Grants {
+		err = j.granting.check(call, events, saved, instant{now.Boot, at.time, j.floor})
 	}
 	if err != nil {
 		j.ids.Undo(j.placeAt(j.assigned))

@@ -113,7 +113,7 @@ func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now 
 	}
 	j.setFile(file)
 	j.verified, j.reached, j.assigned = Verified{}, 0, last.end.Seq
-	j.resetGrants()
+	j.granting.reset(j.Saved().Seq)
 	floor = max(floor, state.Enrolment.Least)
 	j.floor = max(j.floor, floor)
 	j.holds.endBefore(floor) // the watermark has passed them

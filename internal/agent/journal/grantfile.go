@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"path/filepath"
 
 	"google.golang.org/protobuf/proto"
 
@@ -27,34 +26,34 @@ const (
 // grantFile is where the next record goes. With no room, the file is replaced.
 type grantFile struct{ offset, size int64 }
 
-// loadGrants takes a file that is lost or damaged for one with no grants, until the next welcome.
-func (j *Journal) loadGrants(now clock.Now) error {
-	path, saved := filepath.Join(j.dir, grantsFile), j.Saved().Seq
-	data, _, err := salvageFile(j.fs, path)
+// load takes a file that is lost or damaged for one with no grants, until the next welcome.
+// m is the last mark, which says whether there should be one.
+func (g *granting) load(end place, m mark, now clock.Now) error {
+	data, _, err := salvageFile(g.fs, g.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	records, intact, err := parseGrants(data)
 	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+		return fmt.Errorf("%s: %w", g.path, err)
 	}
-	if len(records) > 0 && event.Epoch(records[0].Epoch) != j.state.Epoch {
+	if len(records) > 0 && event.Epoch(records[0].Epoch) != end.Epoch {
 		records, data = nil, nil
 	}
-	if len(data) == 0 && (j.mark.Epoch != j.state.Epoch || !j.mark.HasGrants) {
-		j.resetGrants()
+	if len(data) == 0 && (m.Epoch != end.Epoch || !m.HasGrants) {
+		g.reset(end.Seq)
 		return nil
 	}
 	if !intact {
 		records = nil
 	}
-	j.granting.table = grants.Restore(j.opt.byTenant(), records, saved, now.Boot)
-	j.granting.filed = true
+	g.table = grants.Restore(g.byTenant, records, end.Seq, now.Boot)
+	g.filed = true
 	if len(records) == 0 {
 		return nil
 	}
 	// A crash of the process leaves a record that can be read and is not yet durable.
-	f, err := j.fs.Open(path)
+	f, err := g.fs.Open(g.path)
 	if err != nil {
 		return err
 	}
@@ -96,20 +95,28 @@ func (j *Journal) GrantsUnsynced() bool { return j.granting.table.HasUnsynced() 
 // NextGrantSync returns the job that syncs the starts and the releases, or nil if there are none or one
 // is under way. After a failure they are still unsynced.
 func (j *Journal) NextGrantSync() *Job {
-	g := &j.granting
 	if !j.GrantsUnsynced() {
 		return nil
 	}
-	table, file, path := g.table, g.file, filepath.Join(j.dir, grantsFile)
+	return j.granting.syncJob(j.state.Epoch, func(size int64) {
+		if !j.committing {
+			j.dropLanded(size)
+		}
+	})
+}
+
+// syncJob calls makeRoom if the disk is too full for the file.
+func (g *granting) syncJob(epoch event.Epoch, makeRoom func(size int64)) *Job {
+	table, file := g.table, g.file
 	changes := table.Unsynced()
-	data := j.frameGrants(changes)
-	write := func() error { return writeAt(j.fs, path, data, file.offset) }
+	data := frameGrants(epoch, changes)
+	write := func() error { return writeAt(g.fs, g.path, data, file.offset) }
 	next := grantFile{file.offset + int64(len(data)), file.size}
 	if next.offset > file.size {
-		whole := j.frameGrants(table.Whole())
+		whole := frameGrants(epoch, table.Whole())
 		next.offset = int64(len(whole))
 		next.size = next.offset + max(next.offset, leastGrantZeros)
-		write = func() error { return disk.Replace(j.fs, path, append(whole, make([]byte, next.size-next.offset)...)) }
+		write = func() error { return disk.Replace(g.fs, g.path, append(whole, make([]byte, next.size-next.offset)...)) }
 	}
 	g.syncing = true
 	return &Job{
@@ -120,16 +127,16 @@ func (j *Journal) NextGrantSync() *Job {
 			switch {
 			case err == nil && table == g.table:
 				g.file, g.filed = next, true
-			case disk.IsFull(err) && !j.committing:
-				j.dropLanded(next.size)
+			case disk.IsFull(err):
+				makeRoom(next.size)
 			}
 			return err
 		},
 	}
 }
 
-func (j *Journal) frameGrants(r *wire.GrantRecord) []byte {
-	r.Epoch = uint32(j.state.Epoch)
+func frameGrants(epoch event.Epoch, r *wire.GrantRecord) []byte {
+	r.Epoch = uint32(epoch)
 	content, err := proto.Marshal(r)
 	if err != nil {
 		panic("journal: encoding grants: " + err.Error())

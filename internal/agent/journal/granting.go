@@ -3,6 +3,7 @@ package journal
 import (
 	"cmp"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
 const (
@@ -38,6 +40,10 @@ type Grants struct {
 
 // granting is the journal's grants, and the calls that wait for some.
 type granting struct {
+	fs       disk.FS
+	path     string
+	byTenant bool
+
 	table   *grants.Table
 	file    grantFile
 	filed   bool // the epoch has had a file
@@ -56,30 +62,39 @@ type Call struct {
 	// SaveUngranted saves a take that has no grant at once, like a renew.
 	SaveUngranted bool
 
-	tenants     []string // that it waits for; nil until it has
-	since       time.Duration
-	read, floor event.Time // the clock and the floor at that time
+	tenants []string // that it waits for; nil until it has
+	since   instant
 }
 
-// stampOf is the time at which a call was first made. If the clock has since been found wrong, it is
+// instant is the two clocks and the floor when a call is made.
+type instant struct {
+	boot        time.Duration
+	read, floor event.Time
+}
+
+// stamp is the time at which a call was first made. If the clock has since been found wrong, it is
 // counted back from the new reading.
-func (j *Journal) stampOf(c *Call, at reading, now clock.Now) event.Time {
+func (c *Call) stamp(at reading, now clock.Now, maxSkew time.Duration) event.Time {
 	if c == nil || c.tenants == nil {
 		return at.time
 	}
-	then := at.time.Add(c.since - now.Boot)
-	if then.Sub(c.read).Abs() > j.opt.MaxSkew {
+	then := at.time.Add(c.since.boot - now.Boot)
+	if then.Sub(c.since.read).Abs() > maxSkew {
 		return then
 	}
-	return c.read
+	return c.since.read
 }
 
-// byTenant is true for an adopter too, which asks only for what its events need.
-func (o Options) byTenant() bool { return o.Grants || o.Host == "" }
+func newGranting(opt Options) granting {
+	byTenant := opt.Grants || opt.Host == "" // an adopter too asks only for what its events need
+	g := granting{fs: opt.FS, path: filepath.Join(opt.Dir, grantsFile), byTenant: byTenant}
+	g.reset(0)
+	return g
+}
 
-func (j *Journal) resetGrants() {
-	g := &j.granting
-	g.table, g.file, g.filed = grants.New(j.opt.byTenant(), j.Saved().Seq), grantFile{}, false
+// reset begins a table for an epoch that has saved the events up to a seq.
+func (g *granting) reset(saved event.Seq) {
+	g.table, g.file, g.filed = grants.New(g.byTenant, saved), grantFile{}, false
 }
 
 // GrantTable is for the shipper, which speaks to the store for it. A new epoch has a new one.
@@ -92,23 +107,23 @@ func (j *Journal) Grants() Grants {
 }
 
 // floorOf is the lowest time that an event of the tenant may be given.
-func (j *Journal) floorOf(tenant string) event.Time {
-	t := j.granting.table
-	if t.Latest() <= j.floor {
-		return j.floor
+func (g *granting) floorOf(tenant string, floor event.Time) event.Time {
+	t := g.table
+	if t.Latest() <= floor {
+		return floor
 	}
 	if from := t.From(tenant); from != grants.Never {
-		return max(j.floor, from)
+		return max(floor, from)
 	}
-	return j.floor
+	return floor
 }
 
 func takes(t event.Type) bool { return t == event.Claim || t == event.Wake || t == event.Adopt }
 
-// checkGrants refuses an append that has a new take with no grant.
-func (j *Journal) checkGrants(call *Call, events Events, saved []Saved, now clock.Now) error {
-	t := j.granting.table
-	if !j.opt.Grants || t.AllFrom() != grants.Never || call != nil && call.SaveUngranted {
+// check refuses an append that has a new take with no grant.
+func (g *granting) check(call *Call, events Events, saved []Saved, now instant) error {
+	t := g.table
+	if t.AllFrom() != grants.Never || call != nil && call.SaveUngranted {
 		return nil
 	}
 	var positions []int
@@ -121,7 +136,7 @@ func (j *Journal) checkGrants(call *Call, events Events, saved []Saved, now cloc
 	if len(positions) == 0 {
 		return nil
 	}
-	refusal := j.await(call, tenants, now)
+	refusal := g.await(call, tenants, now)
 	refusal.Events = positions[:min(len(positions), maxListed)]
 	refusal.Message = fmt.Sprintf("event %d: this host has no grant for tenant %.80q, and the store has not given one; nothing was saved. "+
 		"Start the sandbox on a host that has the grant, try again, or append with ?ungranted=save", positions[0], tenants[0])
@@ -132,15 +147,14 @@ func (j *Journal) checkGrants(call *Call, events Events, saved []Saved, now cloc
 }
 
 // await asks for the tenants' grants, and returns the refusal that stands until they come.
-func (j *Journal) await(call *Call, tenants []string, now clock.Now) *cell.Error {
-	g := &j.granting
+func (g *granting) await(call *Call, tenants []string, now instant) *cell.Error {
 	tenants = slices.Compact(slices.Sorted(slices.Values(tenants)))
 	for _, tenant := range tenants {
-		g.table.Use(tenant, 0, now.Boot)
+		g.table.Use(tenant, 0, now.boot)
 	}
 	if call != nil {
 		if call.tenants == nil {
-			call.since, call.read, call.floor = now.Boot, j.Time(now), j.floor
+			call.since = now
 			g.waiting = append(g.waiting, call)
 		}
 		call.tenants = tenants
@@ -164,10 +178,10 @@ func (j *Journal) EndCall(call *Call) {
 }
 
 // waitingFloor is the lowest floor that a waiting call found.
-func (j *Journal) waitingFloor() event.Time {
+func (g *granting) waitingFloor() event.Time {
 	floor := event.MaxTime
-	for _, call := range j.granting.waiting {
-		floor = min(floor, call.floor)
+	for _, call := range g.waiting {
+		floor = min(floor, call.since.floor)
 	}
 	return floor
 }
@@ -185,7 +199,7 @@ func (j *Journal) Grant(call *Call, tenant string, now clock.Now) (Grant, error)
 		t.Use(tenant, 0, now.Boot)
 		return Grant{Tenant: tenant, Start: from}, nil
 	}
-	refusal := j.await(call, []string{tenant}, now)
+	refusal := j.granting.await(call, []string{tenant}, instant{now.Boot, j.Time(now), j.floor})
 	refusal.Message = fmt.Sprintf("this host has no grant for tenant %.80q, and the store has not given one", tenant)
 	return Grant{}, refusal
 }

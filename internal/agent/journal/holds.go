@@ -34,7 +34,7 @@ func (j *Journal) HoldFor(call *Call, tenant string, ttl time.Duration, now cloc
 	ttl = cmp.Or(ttl, DefaultHoldTTL)
 	at := j.read(now)
 	j.spells.of(at, now, j.floor)
-	h := &hold{time: max(at.time, j.floorOf(tenant)), tenant: tenant, end: at.time.Add(ttl), expiry: now.Boot + ttl}
+	h := &hold{time: max(at.time, j.granting.floorOf(tenant, j.floor)), tenant: tenant, end: at.time.Add(ttl), expiry: now.Boot + ttl}
 	token, err := j.holds.take(h, at.time, j.opt.Rand)
 	if err != nil {
 		return Hold{}, err

@@ -162,7 +162,7 @@ func Open(opt Options, now clock.Now) (*Journal, error) {
 	j.compactor = compactor{history: j.history}
 	j.holds = newHoldTable(opt.FS, opt.Dir, j)
 	j.sandboxes.revived = map[running.Name]event.Seq{}
-	j.resetGrants()
+	j.granting = newGranting(opt)
 	if err := j.open(now); err != nil {
 		return nil, errors.Join(err, j.closeFiles())
 	}
@@ -228,7 +228,7 @@ func (j *Journal) open(now clock.Now) (err error) {
 
 // resume takes up what the previous process had in memory.
 func (j *Journal) resume(now clock.Now) error {
-	if err := j.loadGrants(now); err != nil {
+	if err := j.granting.load(j.history.end(), j.mark, now); err != nil {
 		return err
 	}
 	leastHold := j.state.EnrolFloor

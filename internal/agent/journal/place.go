@@ -25,7 +25,7 @@ func (j *Journal) place(e *event.Event, at reading) (asked event.Time) {
 		move(e, asked+at.time-at.wall, true)
 		wrong = false
 	}
-	switch floor := j.floorOf(e.Tenant); {
+	switch floor := j.granting.floorOf(e.Tenant, j.floor); {
 	case e.Time < floor && wrong:
 		move(e, floor, true)
 	case e.Time < floor:

@@ -106,7 +106,7 @@ func (j *Journal) dateStop(given, placed *event.Event, result *Saved, at reading
 		return moment{}
 	}
 	// The time was read before the reboot, so the present clock casts no doubt on it.
-	floor := j.floorOf(given.Tenant)
+	floor := j.granting.floorOf(given.Tenant, j.floor)
 	placed.Time, placed.ReportedTime, placed.ClockFault = ended.Time, event.Unset, false
 	move(placed, max(ended.Time, floor), unsure && floor > ended.Time.Add(j.opt.MaxSkew+ceilingLead))
 	result.Time, result.Moved = placed.Time, placed.Moved()
