@@ -31,58 +31,59 @@ type reboot struct {
 type moment = running.Moment
 
 // LastAlive is the last time at which the journal's previous process is known to have run, or Unset.
-func (j *Journal) LastAlive() event.Time { return j.lastAlive.Time }
+func (j *Journal) LastAlive() event.Time { return j.sandboxes.lastAlive.Time }
 
 // NoteAlive records for the next mark that the machine is up. A process that only adopts or seals
 // the journal says nothing about its host.
 func (j *Journal) NoteAlive(now clock.Now) {
 	if j.opt.Host != "" {
-		j.vitals.BootID, j.vitals.Time, j.vitals.Boot = j.opt.BootID, j.Time(now), now.Boot
+		j.sandboxes.vitals.BootID, j.sandboxes.vitals.Time, j.sandboxes.vitals.Boot = j.opt.BootID, j.Time(now), now.Boot
 	}
 }
 
 // loadVitals reads what the previous process left, and reports whether the machine has rebooted since.
-func (j *Journal) loadVitals() (rebooted bool) {
-	j.vitals = j.mark.Vitals
-	if j.vitals.Time == event.Unset { // the first release kept only the anchor
-		j.vitals.BootID, j.vitals.Time = j.mark.Anchor.BootID, j.mark.Anchor.Time
+// A process that is not the host's own finds no reboot.
+func (s *sandboxes) loadVitals(m mark, bootID string, owner bool) (rebooted bool) {
+	s.vitals = m.Vitals
+	if s.vitals.Time == event.Unset { // the first release kept only the anchor
+		s.vitals.BootID, s.vitals.Time = m.Anchor.BootID, m.Anchor.Time
 	}
-	j.lastAlive = j.lastSignOfLife()
-	if j.opt.Host == "" || j.vitals.Time == event.Unset || j.vitals.BootID == j.opt.BootID {
+	s.lastAlive = s.lastSignOfLife()
+	if !owner || s.vitals.Time == event.Unset || s.vitals.BootID == bootID {
 		return false
 	}
-	all := append(slices.Clone(j.vitals.Reboots), reboot{j.history.end(), j.lastAlive})
-	j.vitals.Reboots = all[max(len(all)-maxReboots, 0):]
+	all := append(slices.Clone(s.vitals.Reboots), reboot{s.history.end(), s.lastAlive})
+	s.vitals.Reboots = all[max(len(all)-maxReboots, 0):]
 	return true
 }
 
 // lastSignOfLife is the later of the mark and the last record. If their boot ended in a spell, it is
 // by that spell's clock, whatever the wall clock did after the spell's last event.
-func (j *Journal) lastSignOfLife() moment {
-	alive := moment{Time: j.vitals.Time}
-	if s := j.spells.lastOf(j.vitals.BootID); s != nil {
-		read := max(s.Offset.At(j.vitals.Boot), event.Time(s.Start))
-		if !s.Done || read <= event.Time(s.End) {
-			alive = moment{Time: read, Spell: s.From}
+func (s *sandboxes) lastSignOfLife() moment {
+	alive := moment{Time: s.vitals.Time}
+	if p := s.spells.lastOf(s.vitals.BootID); p != nil {
+		read := max(p.Offset.At(s.vitals.Boot), event.Time(p.Start))
+		if !p.Done || read <= event.Time(p.End) {
+			alive = moment{Time: read, Spell: p.From}
 		}
 	}
-	if index := j.active().index; len(index) > 0 && index[len(index)-1].blindFrom == alive.Spell {
-		if s := j.spells.named(alive.Spell); s == nil || s.Shift == nil { // or else the record may have been shifted
+	if index := s.history.active().index; len(index) > 0 && index[len(index)-1].blindFrom == alive.Spell {
+		if p := s.spells.named(alive.Spell); p == nil || p.Shift == nil { // or else the record may have been shifted
 			alive.Time = max(alive.Time, index[len(index)-1].savedAt)
 		}
 	}
-	return j.spells.resolve(alive)
+	return s.spells.resolve(alive)
 }
 
 // redateDeaths shifts every time at which the machine went down, if its spell's shift has been chosen.
-func (j *Journal) redateDeaths() {
-	j.lastAlive = j.spells.resolve(j.lastAlive)
-	j.vitals.Reboots = slices.Clone(j.vitals.Reboots) // a mark that is being written shares them
-	for i := range j.vitals.Reboots {
-		r := &j.vitals.Reboots[i]
-		r.LastAlive = j.spells.resolve(r.LastAlive)
+func (s *sandboxes) redateDeaths() {
+	s.lastAlive = s.spells.resolve(s.lastAlive)
+	s.vitals.Reboots = slices.Clone(s.vitals.Reboots) // a mark that is being written shares them
+	for i := range s.vitals.Reboots {
+		r := &s.vitals.Reboots[i]
+		r.LastAlive = s.spells.resolve(r.LastAlive)
 	}
-	j.sandboxes.Redate(j.spells.resolve)
+	s.Redate(s.spells.resolve)
 }
 
 // markReboot syncs a reboot before any event follows it, or the next start would put it after those.

@@ -165,7 +165,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 		err = j.granting.check(call, events, saved, instant{now.Boot, at.time, j.floor})
 	}
 	if err != nil {
-		j.ids.Undo(j.placeAt(j.assigned))
+		j.ids.Undo(j.history.at(j.assigned))
 		if cell.CodeOf(err) == cell.JournalFull {
 			j.refuseAsFull(err)
 		}
@@ -265,7 +265,7 @@ func (j *Journal) NextCommit() *Job {
 	c.closed, j.committing = true, true
 	err := j.makeRoom(int64(c.bytes()))
 	w := write{commit: c, file: j.file, marks: j.marks, witness: j.witness.files, epoch: j.state.Epoch, salt: j.salt, after: j.Saved(), offset: j.active().bytes, room: j.room()}
-	w.ids = j.ids.BeginLog(j.placeAt(c.first + event.Seq(c.run.Len()) - 1))
+	w.ids = j.ids.BeginLog(j.history.at(c.first + event.Seq(c.run.Len()) - 1))
 	return &Job{
 		run: func() error {
 			if err != nil {
@@ -355,7 +355,7 @@ func (j *Journal) finishCommit(w *write, err error) error {
 			j.bytes += headerBytes + int64(r.length)
 			j.counts.Events += uint64(r.count)
 		}
-		j.noteSandboxes(c)
+		j.sandboxes.noteCommit(c)
 		for _, token := range c.holds {
 			j.Release(token)
 		}
@@ -388,7 +388,7 @@ func (j *Journal) abandon(err error) {
 	j.queue, j.assigned = nil, j.Saved().Seq
 	clear(j.sandboxes.revived)
 	if j.ids != nil { // Open can fail before they are loaded
-		j.ids.Undo(j.placeAt(j.assigned))
+		j.ids.Undo(j.history.at(j.assigned))
 	}
 }
 

@@ -99,6 +99,6 @@ func (j *Journal) newMark() mark {
 	return mark{
 		Number: j.mark.Number + 1, Ceiling: max(j.mark.Ceiling, j.floor), Anchor: j.anchor,
 		Epoch: j.state.Epoch, Saved: j.Saved(), Verified: j.verified, Reached: j.reached, Landings: j.landings,
-		Vitals: j.vitals, RetryWait: j.retries.began, HasGrants: j.granting.filed,
+		Vitals: j.sandboxes.vitals, RetryWait: j.retries.began, HasGrants: j.granting.filed,
 	}
 }

@@ -17,8 +17,11 @@ type history struct {
 	progress *progress
 }
 
+// at is the place after an event of the present epoch.
+func (h history) at(seq event.Seq) place { return place{Epoch: h.epoch(), Seq: seq} }
+
 // end is the place after the last saved event.
-func (h history) end() place { return place{Epoch: h.epoch(), Seq: h.Saved().Seq} }
+func (h history) end() place { return h.at(h.Saved().Seq) }
 
 // landed reports whether none of a segment's events is left to ship. An earlier epoch's have all
 // landed or been carried over.
@@ -73,7 +76,7 @@ func (j *Journal) release(i int) error {
 		return err
 	}
 	// Appends matter more than the list of sandboxes, which can use the room that this makes.
-	err := j.saveSandboxes(end)
+	err := j.sandboxes.save(end)
 	if err != nil && !disk.IsFull(err) {
 		return err
 	}
@@ -81,7 +84,7 @@ func (j *Journal) release(i int) error {
 		return err
 	}
 	if err != nil {
-		_ = j.saveSandboxes(end) // Trim tries again
+		_ = j.sandboxes.save(end) // Trim tries again
 	}
 	return nil
 }

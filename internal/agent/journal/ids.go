@@ -28,8 +28,6 @@ const (
 // place is a position in the journal's whole history.
 type place = retryid.Position
 
-func (j *Journal) placeAt(seq event.Seq) place { return place{Epoch: j.state.Epoch, Seq: seq} }
-
 func (s *segment) placeAt(seq event.Seq) place { return place{Epoch: s.epoch, Seq: seq} }
 
 // attempt is what an event says that decides whether it is a retry, or too late.
@@ -99,7 +97,7 @@ func (a *admission) admit(try *attempt, q retryid.Query, result *Saved) error {
 		return err
 	}
 	a.ids.Add(&retryid.Entry{
-		Key: q.Key, Position: a.placeAt(result.Seq), Time: result.Time, Moved: result.Moved, Content: try.content, Asked: asked,
+		Key: q.Key, Position: a.history.at(result.Seq), Time: result.Time, Moved: result.Moved, Content: try.content, Asked: asked,
 	}, retryid.Age{Saved: a.savedAt, Dated: try.asked})
 	return nil
 }

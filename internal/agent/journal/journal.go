@@ -50,7 +50,6 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -120,8 +119,6 @@ type Journal struct {
 	holds     holdTable
 	granting  granting
 	retries   retryWait
-	vitals    vitals
-	lastAlive moment
 	trimmedAt event.Time // the last time that Trim could believe
 	spells    spells
 	syncs     syncWatch
@@ -161,7 +158,7 @@ func Open(opt Options, now clock.Now) (*Journal, error) {
 	j.history = history{&j.eventLog, &j.progress}
 	j.compactor = compactor{history: j.history}
 	j.holds = newHoldTable(opt.FS, opt.Dir, j)
-	j.sandboxes.revived = map[running.Name]event.Seq{}
+	j.sandboxes = newSandboxes(opt, j.history, &j.spells)
 	j.granting = newGranting(opt)
 	if err := j.open(now); err != nil {
 		return nil, errors.Join(err, j.closeFiles())
@@ -246,7 +243,7 @@ func (j *Journal) resume(now clock.Now) error {
 	}
 	// The host's two clocks agree with each other after a pause, so only the spell recalls that the cell did not.
 	j.contradicted = j.anchor.Time != event.Unset && j.spells.pendingThisBoot()
-	if j.loadVitals() {
+	if j.sandboxes.loadVitals(j.mark, j.opt.BootID, j.opt.Host != "") {
 		if err := j.markReboot(now); err != nil {
 			return err
 		}
@@ -254,7 +251,7 @@ func (j *Journal) resume(now clock.Now) error {
 	if err := j.loadIDs(j.Time(now)); err != nil {
 		return err
 	}
-	return j.loadSandboxes()
+	return j.sandboxes.load(j.state.Carried)
 }
 
 func (j *Journal) takeLock() (err error) {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
@@ -30,15 +31,26 @@ type Running struct {
 	Incomplete bool `json:"incomplete,omitzero"`
 }
 
-// sandboxes is the running sandboxes, and how much of them is on the disk.
+// sandboxes is the running sandboxes, the reboots that ended some, and how much of them is on the disk.
 type sandboxes struct {
 	running.Table
+	history history
+	spells  *spells
+	path    string
+	maxSkew time.Duration
+
+	vitals    vitals
+	lastAlive moment
 	filed     place
 	fileBytes int64
 	// Those that a reboot ended, and for which an event is waiting for its sync: that event's seq.
 	revived map[running.Name]event.Seq
 	// soundName stands in for a spell in the records whose times a sound clock gave before a reboot.
 	soundName event.Time
+}
+
+func newSandboxes(opt Options, h history, s *spells) sandboxes {
+	return sandboxes{history: h, spells: s, path: filepath.Join(opt.Dir, runningFile), maxSkew: opt.MaxSkew, revived: map[running.Name]event.Seq{}}
 }
 
 // sandboxList is the content of the file.
@@ -63,17 +75,17 @@ func (j *Journal) Covered(now clock.Now) []Sandbox {
 	return slices.DeleteFunc(j.sandboxes.List(), func(s Sandbox) bool { return !s.Covered(t) })
 }
 
-// noteSandboxes takes the events of a commit that has been synced.
-func (j *Journal) noteSandboxes(c *Commit) {
+// noteCommit takes the events of a commit that has been synced.
+func (s *sandboxes) noteCommit(c *Commit) {
 	for i := range c.full {
 		if err := block.DecodeBare(c.full[i].data[headerBytes:], &c.run.decoded); err != nil {
 			panic("journal: a block that was just encoded cannot be read: " + err.Error())
 		}
-		j.sandboxes.Note(&c.run.decoded)
+		s.Note(&c.run.decoded)
 	}
-	j.sandboxes.Note(&c.run.Columns)
-	saved := j.Saved().Seq
-	maps.DeleteFunc(j.sandboxes.revived, func(_ running.Name, seq event.Seq) bool { return seq <= saved })
+	s.Note(&c.run.Columns)
+	saved := s.history.Saved().Seq
+	maps.DeleteFunc(s.revived, func(_ running.Name, seq event.Seq) bool { return seq <= saved })
 }
 
 // dateStop keeps a sandbox from outliving its machine. A stop with no time, for a sandbox that was
@@ -91,7 +103,7 @@ func (j *Journal) dateStop(given, placed *event.Event, result *Saved, at reading
 		j.sandboxes.revived[name] = result.Seq
 	}
 	unsure := ended.Spell != event.Unset
-	undated := given.Time == event.Unset || given.Time == ended.Time || unsure && j.lastAlive == moment{Time: given.Time, Spell: ended.Spell}
+	undated := given.Time == event.Unset || given.Time == ended.Time || unsure && j.sandboxes.lastAlive == moment{Time: given.Time, Spell: ended.Spell}
 	switch {
 	case !stops || !undated || given.Hold != "":
 		return moment{}
@@ -116,41 +128,41 @@ func (j *Journal) dateStop(given, placed *event.Event, result *Saved, at reading
 	return by
 }
 
-// redateSandboxes goes over the events after seq again once they have been shifted. By their first
+// noteShifted goes over the events after seq again once they have been shifted. By their first
 // times, a stop could look older than the event before it.
-func (j *Journal) redateSandboxes(seq event.Seq) error {
+func (s *sandboxes) noteShifted(seq event.Seq) error {
 	var shifted running.Table
 	note := func(_ place, _ *record, c *event.Columns) error {
 		shifted.Note(c)
 		return nil
 	}
-	if err := j.history.replay(j.placeAt(seq), j.history.end(), func(record) bool { return true }, note); err != nil {
+	if err := s.history.replay(s.history.at(seq), s.history.end(), func(record) bool { return true }, note); err != nil {
 		return err
 	}
-	j.redateDeaths()
-	j.sandboxes.Correct(&shifted, j.spells.byShiftedClock)
-	j.sandboxes.filed = place{}
-	_ = j.saveSandboxes(j.placeAt(0)) // Trim tries again, and the events must land whether or not there is room
+	s.redateDeaths()
+	s.Correct(&shifted, s.spells.byShiftedClock)
+	s.filed = place{}
+	_ = s.save(s.history.at(0)) // Trim tries again, and the events must land whether or not there is room
 	return nil
 }
 
-// saveSandboxes brings the file up to date, unless it already reaches the given place.
-func (j *Journal) saveSandboxes(needed place) error {
-	if !j.sandboxes.filed.Before(needed) {
+// save brings the file up to date, unless it already reaches the given place.
+func (s *sandboxes) save(needed place) error {
+	if !s.filed.Before(needed) {
 		return nil
 	}
-	list := sandboxList{j.history.end(), j.sandboxes.List(), j.sandboxes.Incomplete()}
+	list := sandboxList{s.history.end(), s.List(), s.Incomplete()}
 	data := encodeMeta(list)
-	if err := disk.Replace(j.fs, filepath.Join(j.dir, runningFile), data); err != nil {
-		return errors.Join(err, j.removeIfThere(runningFile+".tmp"))
+	if err := disk.Replace(s.history.fs, s.path, data); err != nil {
+		return errors.Join(err, removeIfThere(s.history.fs, s.path+".tmp"))
 	}
-	j.sandboxes.filed, j.sandboxes.fileBytes = list.Through, int64(len(data))
-	j.vitals.Reboots = nil
+	s.filed, s.fileBytes = list.Through, int64(len(data))
+	s.vitals.Reboots = nil
 	return nil
 }
 
-func (j *Journal) removeIfThere(name string) error {
-	if err := j.fs.Remove(filepath.Join(j.dir, name)); !errors.Is(err, fs.ErrNotExist) {
+func removeIfThere(files disk.FS, path string) error {
+	if err := files.Remove(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
@@ -159,67 +171,66 @@ func (j *Journal) removeIfThere(name string) error {
 // replayedPerSandbox is about how many events a start replays in the time that saving a sandbox takes.
 const replayedPerSandbox = 256
 
-// tendSandboxes keeps the file past the last reboot, and within a segment of the end. A long list may
+// tend keeps the file past the last reboot, and within a segment of the end. A long list may
 // trail further, since appends wait while it is saved.
-func (j *Journal) tendSandboxes(now event.Time) error {
-	j.sandboxes.Tidy(now)
-	if j.failed != nil {
+func (s *sandboxes) tend(now event.Time, mayWrite bool) error {
+	s.Tidy(now)
+	if !mayWrite {
 		return nil
 	}
-	if len(j.vitals.Reboots) > 0 {
-		j.sandboxes.filed = place{}
-		return j.saveSandboxes(j.placeAt(0))
+	if len(s.vitals.Reboots) > 0 {
+		s.filed = place{}
+		return s.save(s.history.at(0))
 	}
-	start, filed := j.active().start.Seq, j.sandboxes.filed
-	recent := filed.Epoch == j.state.Epoch && start < filed.Seq+event.Seq(replayedPerSandbox*j.sandboxes.Len())
+	start, filed := s.history.active().start.Seq, s.filed
+	recent := filed.Epoch == s.history.epoch() && start < filed.Seq+event.Seq(replayedPerSandbox*s.Len())
 	if start == 0 || recent {
 		return nil
 	}
-	return j.saveSandboxes(j.placeAt(start))
+	return s.save(s.history.at(start))
 }
 
-// loadSandboxes reads the file, and then the events and reboots that follow it. Without the file,
-// the segments that are left must do.
-func (j *Journal) loadSandboxes() error {
+// load reads the file, and then the events and reboots that follow it. Without the file,
+// the segments that are left must do. The present epoch carried over the events up to carried.
+func (s *sandboxes) load(carried event.Seq) error {
 	var list sandboxList
-	path := filepath.Join(j.dir, runningFile)
-	data, _, err := salvageFile(j.fs, path)
+	data, _, err := salvageFile(s.history.fs, s.path)
 	if err == nil {
 		err = decodeMeta(data, &list)
 	}
 	if err != nil && !isLoss(err) && !errors.Is(err, errUnreadable) {
-		return fmt.Errorf("%s: %w", path, err)
+		return fmt.Errorf("%s: %w", s.path, err)
 	}
-	saved := j.history.end()
-	j.sandboxes.Restore(list.Sandboxes, list.Incomplete)
-	j.sandboxes.fileBytes = int64(len(data))
+	saved := s.history.end()
+	s.Restore(list.Sandboxes, list.Incomplete)
+	s.fileBytes = int64(len(data))
 	at := list.Through
 	if saved.Before(at) { // the file was copied later than the segments
 		at = saved
 	} else {
-		j.sandboxes.filed = at
+		s.filed = at
 	}
-	for _, r := range j.vitals.Reboots {
+	for _, r := range s.vitals.Reboots {
 		if r.After.Before(at) {
 			continue
 		}
-		if err := j.replaySandboxes(at, r.After); err != nil {
+		if err := s.replay(at, r.After, carried); err != nil {
 			return err
 		}
-		j.sandboxes.Reboot(r.LastAlive, j.opt.MaxSkew)
+		s.Reboot(r.LastAlive, s.maxSkew)
 		at = r.After
 	}
-	j.redateDeaths()
-	return j.replaySandboxes(at, saved)
+	s.redateDeaths()
+	return s.replay(at, saved, carried)
 }
 
-func (j *Journal) replaySandboxes(after, through place) error {
-	return j.history.replay(after, through, func(record) bool { return true }, func(first place, r *record, c *event.Columns) error {
+func (s *sandboxes) replay(after, through place, carried event.Seq) error {
+	return s.history.replay(after, through, func(record) bool { return true }, func(first place, r *record, c *event.Columns) error {
 		// What this epoch carried over was noted in the one before.
-		if first.Epoch == j.state.Epoch && first.Seq <= j.state.Carried {
-			c.Drop(int(min(j.state.Carried, first.Seq+event.Seq(c.Len())-1) - first.Seq + 1))
+		if first.Epoch == s.history.epoch() && first.Seq <= carried {
+			c.Drop(int(min(carried, first.Seq+event.Seq(c.Len())-1) - first.Seq + 1))
 		}
-		j.sandboxes.Note(c)
+		s.Note(c)
 		return nil
 	})
 }

@@ -48,7 +48,7 @@ func (j *Journal) shiftSpells(limits ShiftLimits, now clock.Now) error {
 		if err := j.shiftSegments(after, limits.Least); err != nil {
 			return err
 		}
-		if err := j.redateSandboxes(after); err != nil {
+		if err := j.sandboxes.noteShifted(after); err != nil {
 			return err
 		}
 	}
@@ -181,7 +181,7 @@ func (s *spell) shiftSaving(savedAt event.Time, skew time.Duration) event.Time {
 
 // finishSpells lets the events ship. It keeps the spells that live holds may have come from.
 func (j *Journal) finishSpells(now clock.Now) error {
-	j.redateDeaths()
+	j.sandboxes.redateDeaths()
 	before, present := j.spells.List, j.read(now)
 	listed := j.sandboxes.filed != place{} // or else the next start has to shift the ends in the file
 	j.spells.List = slices.DeleteFunc(slices.Clone(before), func(s spell) bool {
