@@ -239,7 +239,7 @@ func (j *Journal) number(events Events, saved []Saved, at reading, now clock.Now
 			continue
 		}
 		j.ids.Screen(w.queries)
-		a.refusal = j.idRefusal()
+		a.refusal = idRefusal(j.ids)
 		for k, q := range w.queries {
 			n := i + 1 - len(w.queries) + k
 			saved[n].Seq = j.assigned + event.Seq(fresh) + 1

@@ -54,7 +54,9 @@ func (w *scratch) contentHash(e *event.Event) uint32 {
 
 // admission judges the events of one append.
 type admission struct {
-	*Journal
+	ids     *retryid.Store
+	health  health
+	epoch   event.Epoch
 	savedAt event.Time
 	// An event is too late if its own time is this far behind the lower of the two clocks.
 	now                event.Time
@@ -63,11 +65,11 @@ type admission struct {
 }
 
 func (j *Journal) newAdmission(at reading, now clock.Now) admission {
-	a := admission{Journal: j, savedAt: at.time, now: min(at.time, now.Wall), maxLate: j.maxLate()}
+	a := admission{ids: j.ids, health: j, epoch: j.state.Epoch, savedAt: at.time, now: min(at.time, now.Wall), maxLate: j.opt.maxLate()}
 	if at.blind { // the wall clock may be years ahead, and the floor is the last time that was checked
 		a.savedAt, a.now = retryid.Unknown, min(a.now, j.floor)
 	} else {
-		j.fitIDs(at.time)
+		fitIDs(j.ids, at.time)
 	}
 	a.idHorizon = j.IDHorizon(now)
 	return a
@@ -84,8 +86,8 @@ func (a *admission) admit(try *attempt, q retryid.Query, result *Saved) error {
 	asked := retryid.AskedFor(try.asked)
 	switch {
 	case err != nil:
-		a.stop(err)
-		return a.failed
+		a.health.stop(err)
+		return a.health.Failed()
 	// A retry may come with a new hold, or with the true time that the first try left out.
 	case known && first.Content == try.content && !first.Asked.Contradicts(asked):
 		*result = Saved{Epoch: first.Epoch, Seq: first.Seq, Time: first.Time, Moved: first.Moved, Duplicate: true}
@@ -97,7 +99,7 @@ func (a *admission) admit(try *attempt, q retryid.Query, result *Saved) error {
 		return err
 	}
 	a.ids.Add(&retryid.Entry{
-		Key: q.Key, Position: a.history.at(result.Seq), Time: result.Time, Moved: result.Moved, Content: try.content, Asked: asked,
+		Key: q.Key, Position: place{Epoch: a.epoch, Seq: result.Seq}, Time: result.Time, Moved: result.Moved, Content: try.content, Asked: asked,
 	}, retryid.Age{Saved: a.savedAt, Dated: try.asked})
 	return nil
 }
@@ -139,8 +141,8 @@ func (a *admission) explain(err error, events Events, n int) error {
 }
 
 // idRefusal is why no further id can be remembered, or nil.
-func (j *Journal) idRefusal() error {
-	switch err := j.ids.Refusal(); {
+func idRefusal(ids *retryid.Store) error {
+	switch err := ids.Refusal(); {
 	case err == nil:
 		return nil
 	case disk.IsFull(err):
@@ -150,7 +152,7 @@ func (j *Journal) idRefusal() error {
 	}
 }
 
-func (j *Journal) maxLate() time.Duration { return cmp.Or(j.opt.MaxLate, DefaultMaxLate) }
+func (o Options) maxLate() time.Duration { return cmp.Or(o.MaxLate, DefaultMaxLate) }
 
 // IDHorizon is how far back every id is remembered. It is below MaxLate if their budget ran out.
 func (j *Journal) IDHorizon(now clock.Now) time.Duration {
@@ -161,8 +163,8 @@ func (j *Journal) IDHorizon(now clock.Now) time.Duration {
 }
 
 // fitIDs shortens the horizon for as long as the ids are near their budget.
-func (j *Journal) fitIDs(now event.Time) {
-	for j.ids.Crowded() && j.ids.Shorten(now) {
+func fitIDs(ids *retryid.Store, now event.Time) {
+	for ids.Crowded() && ids.Shorten(now) {
 	}
 }
 
@@ -205,11 +207,12 @@ func (j *Journal) secureIDs(through place) error {
 }
 
 func (j *Journal) loadIDs(now event.Time) (err error) {
-	opt := retryid.Options{FS: j.opt.FS, Dir: j.opt.Dir, MaxLate: j.maxLate(), Budget: defaultIDBudget}
+	opt := retryid.Options{FS: j.opt.FS, Dir: j.opt.Dir, MaxLate: j.opt.maxLate(), Budget: defaultIDBudget}
 	if j.opt.MaxBytes > 0 {
 		opt.Budget = max(j.opt.MaxBytes/2, retryid.MinBudget)
 	}
-	from := retryid.Source{Saved: j.history.end(), Now: now, Replay: j.replayIDs}
+	source := idSource{j.history, &j.kept, j.state.Carried}
+	from := retryid.Source{Saved: j.history.end(), Now: now, Replay: source.replay}
 	if j.state.Epoch != 0 {
 		s := j.segments[j.oldest()]
 		if s.start.Seq > 0 || s.epoch == j.state.Epoch && j.state.Enrolment.Parent != 0 || s.epoch < j.state.Epoch {
@@ -220,10 +223,17 @@ func (j *Journal) loadIDs(now event.Time) (err error) {
 	return err
 }
 
-// replayIDs implements retryid.Source. A record does not say whether a time was the caller's own, so
+// idSource is where a start finds the ids that their own files lack.
+type idSource struct {
+	history history
+	kept    *keptFiles
+	carried event.Seq // the last event that the present epoch carried over
+}
+
+// replay implements retryid.Source. A record does not say whether a time was the caller's own, so
 // a retry of its events may give any.
-func (j *Journal) replayIDs(after, through place, visit func(*retryid.Entry, retryid.Age, bool) error) error {
-	err := j.eachKeptID(func(e *retryid.Entry, savedAt event.Time) error {
+func (s idSource) replay(after, through place, visit func(*retryid.Entry, retryid.Age, bool) error) error {
+	err := s.kept.each(func(e *retryid.Entry, savedAt event.Time) error {
 		if !after.Before(e.Position) || through.Before(e.Position) {
 			return nil
 		}
@@ -236,7 +246,7 @@ func (j *Journal) replayIDs(after, through place, visit func(*retryid.Entry, ret
 	w := getScratch()
 	defer w.release()
 	hasIDs := func(r record) bool { return r.is(flagIDs) }
-	return j.history.replay(after, through, hasIDs, func(first place, r *record, c *event.Columns) error {
+	return s.history.replay(after, through, hasIDs, func(first place, r *record, c *event.Columns) error {
 		for i, e := range c.All() {
 			at := place{Epoch: first.Epoch, Seq: first.Seq + event.Seq(i)}
 			if e.ID == "" {
@@ -247,7 +257,7 @@ func (j *Journal) replayIDs(after, through place, visit func(*retryid.Entry, ret
 				age.Saved = retryid.Unknown
 			}
 			entry := retryid.Entry{Key: retryid.Key(e.ID), Position: at, Time: e.Time, Moved: e.Moved(), Content: w.contentHash(e)}
-			if err := visit(&entry, age, at.Epoch != j.state.Epoch || at.Seq <= j.state.Carried); err != nil {
+			if err := visit(&entry, age, at.Epoch != s.history.epoch() || at.Seq <= s.carried); err != nil {
 				return err
 			}
 		}

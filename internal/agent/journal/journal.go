@@ -108,7 +108,7 @@ type Journal struct {
 	queue               []*Commit
 	assigned            event.Seq // the last seq given out
 	ids                 *retryid.Store
-	kept                []string // the names of the first release's files of ids
+	kept                keptFiles // the first release's files of ids
 	sandboxes           sandboxes
 	counts              Counts
 	committing, marking bool
@@ -360,7 +360,7 @@ func (j *Journal) load() (leftovers []string, err error) {
 		if strings.HasSuffix(name, ".tmp") || ok && s.epoch > j.state.Epoch {
 			leftovers = append(leftovers, name)
 		} else if isKeptName(name) {
-			j.kept = append(j.kept, name)
+			j.kept = keptFiles{j.fs, append(j.kept.paths, filepath.Join(j.dir, name))}
 		} else if ok {
 			if err := j.addSegment(s, j.state.Epoch); err != nil {
 				return nil, err

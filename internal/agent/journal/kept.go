@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
 // The first release kept the ids of deleted segments in kept files. They are read until their ids
@@ -20,17 +20,22 @@ const (
 	keptEntryBytes = 40
 )
 
+// keptFiles is those that a directory still has.
+type keptFiles struct {
+	fs    disk.FS
+	paths []string
+}
+
 func isKeptName(name string) bool {
 	var number int
 	_, err := fmt.Sscanf(name, keptName, &number)
 	return err == nil && name == fmt.Sprintf(keptName, number)
 }
 
-// eachKeptID calls visit with the ids of the kept files, in order.
-func (j *Journal) eachKeptID(visit func(e *retryid.Entry, savedAt event.Time) error) error {
-	for _, name := range j.kept {
-		path := filepath.Join(j.dir, name)
-		data, _, err := salvageFile(j.fs, path)
+// each calls visit with the ids of the kept files, in order.
+func (k *keptFiles) each(visit func(e *retryid.Entry, savedAt event.Time) error) error {
+	for _, path := range k.paths {
+		data, _, err := salvageFile(k.fs, path)
 		if err != nil {
 			return err
 		}
@@ -79,14 +84,18 @@ func keptFrames(data []byte) (frames [][]byte, err error) {
 
 // dropKept deletes the kept files, once their ids are safe in the store.
 func (j *Journal) dropKept() error {
-	if len(j.kept) == 0 || j.committing {
+	if len(j.kept.paths) == 0 || j.committing {
 		return nil
 	}
 	if err := j.secureIDs(j.history.end()); err != nil {
 		return err
 	}
-	for ; len(j.kept) > 0; j.kept = j.kept[1:] {
-		if err := j.fs.Remove(filepath.Join(j.dir, j.kept[0])); err != nil && !isLoss(err) {
+	return j.kept.remove()
+}
+
+func (k *keptFiles) remove() error {
+	for ; len(k.paths) > 0; k.paths = k.paths[1:] {
+		if err := k.fs.Remove(k.paths[0]); err != nil && !isLoss(err) {
 			return err
 		}
 	}

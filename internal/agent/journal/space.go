@@ -107,7 +107,7 @@ func (j *Journal) Trim(now clock.Now) error {
 		return nil
 	}
 	j.trimmedAt = at.time
-	j.fitIDs(at.time)
+	fitIDs(j.ids, at.time)
 	j.landings = j.landings.with(j.state.Epoch, j.verified.Seq, at.time, j.opt.Keep)
 	return errors.Join(j.ids.Expire(at.time), j.sandboxes.tend(at.time, j.failed == nil), j.dropOld(at.time), j.dropKept())
 }
