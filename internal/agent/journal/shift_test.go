@@ -202,11 +202,11 @@ func TestP9AnEarlierBootIsJudgedByTheCellsTime(t *testing.T) {
 
 // The present clock is within a skew of the cell's, and the earlier one within a skew of that.
 func TestP9TwoSkewsOfOneBootDoNotAddUp(t *testing.T) {
-	for _, sign := range []time.Duration{1, -1} {
+	for _, step := range []time.Duration{4 * time.Second, -4 * time.Second} {
 		a := newAway(t, 1)
-		a.reboot(sign * 8 * time.Second)
+		a.reboot(2 * step)
 		a.work()
-		a.now.Wall = a.truth.Add(sign * 4 * time.Second)
+		a.now.Wall = a.truth.Add(step)
 		a.must(a.settle())
 		events, _ := a.shipped(0)
 		if off := events[0].Time.Sub(a.happened[0]); off.Abs() > a.options.MaxSkew {
