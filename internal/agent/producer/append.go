@@ -161,20 +161,24 @@ func (p *Producer) write(s *sharedCommit) {
 	}()
 	p.writer <- struct{}{}
 	defer p.writer.leave()
-	for {
-		// The commit's own result says more than the job's.
-		var done bool
-		ran, _ := p.do(func() *journal.Job {
-			if done, s.err = s.commit.Result(); done {
-				return nil
-			}
-			return p.journal.NextCommit()
-		})
-		if done {
-			return
-		} else if !ran { // a commit is under way with no writer
+	var done bool
+	var job *journal.Job
+	// The result is read under the same lock as the finish, so that the callers wait for no other holder of it.
+	advance := func() {
+		if job != nil {
+			_ = p.finish(job) // the commit's own result says more
+		}
+		if done, s.err = s.commit.Result(); !done {
+			job = p.journal.NextCommit()
+		}
+	}
+	p.locked(advance)
+	for !done {
+		if job == nil { // a commit is under way with no writer
 			panic("producer: an earlier commit panicked, and its caller carried on")
 		}
+		job.Run()
+		p.locked(advance)
 		p.sendNow.raise()
 	}
 }

@@ -151,13 +151,17 @@ func (p *Producer) do(next func() *journal.Job) (ran bool, err error) {
 		return false, nil
 	}
 	job.Run()
-	p.locked(func() {
-		err = job.Finish()
-		if err == nil {
-			p.wakeHolds()
-		}
-	})
+	p.locked(func() { err = p.finish(job) })
 	return true, err
+}
+
+// finish ends a job that has run. The lock must be held.
+func (p *Producer) finish(job *journal.Job) error {
+	err := job.Finish()
+	if err == nil {
+		p.wakeHolds()
+	}
+	return err
 }
 
 // Running lists the sandboxes that the saved events leave running.
