@@ -229,7 +229,7 @@ func TestP9BillsAreThoseOfTheNaiveRules(t *testing.T) {
 			if kind == "busy" {
 				count /= 15
 			}
-			var spills, runs, adjustments int
+			var spills, stows, runs, adjustments int
 			for seed := range uint64(count) {
 				t.Run(fmt.Sprint(seed), func(t *testing.T) {
 					x := newTrial(t, generate(seed), seed)
@@ -244,14 +244,15 @@ func TestP9BillsAreThoseOfTheNaiveRules(t *testing.T) {
 					b := x.finish()
 					x.check(t.Name())
 					x.checkExplained(t.Name(), b)
-					spills, runs = spills+len(x.files), runs+len(b.Book().Runs)
+					spills, runs = spills+x.db.Spills, runs+len(b.Book().Runs)
+					stows += len(x.files) - x.db.Spills
 					for _, w := range x.db.Windows {
 						adjustments += len(w.Adjustments)
 					}
 				})
 			}
-			if kind != "busy" && min(spills, runs, adjustments) == 0 {
-				t.Errorf("the histories are too easy: %d spills, %d runs and %d adjustments", spills, runs, adjustments)
+			if kind != "busy" && min(spills, stows, runs, adjustments) == 0 {
+				t.Errorf("the histories are too easy: %d spills, %d stows, %d runs and %d adjustments", spills, stows, runs, adjustments)
 			}
 		})
 	}

@@ -1,7 +1,10 @@
 package core_test
 
 import (
+	"errors"
 	"fmt"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -40,5 +43,47 @@ func TestRunningSandboxesThatDoNotFitWaitInScratchFiles(t *testing.T) {
 		if stowed, held := book.Stowed(); stowed+held != sandboxes || held == 0 || book.Bytes() > memory {
 			t.Errorf("%s: %d sandboxes are stowed, and %d take %d bytes of %d", name, stowed, held, book.Bytes(), memory)
 		}
+	}
+}
+
+// fillingFile is on a disk that has room for so many more writes, and half of the next.
+type fillingFile struct {
+	billing.Scratch
+	writes *atomic.Int64
+}
+
+func (f fillingFile) WriteAt(data []byte, at int64) (int, error) {
+	if f.writes.Add(-1) >= 0 {
+		return f.Scratch.WriteAt(data, at)
+	}
+	n, _ := f.Scratch.WriteAt(data[:len(data)/2], at)
+	return n, syscall.ENOSPC
+}
+
+func TestP7AFullScratchDiskStopsTheBillerAndChangesNoBill(t *testing.T) {
+	stops := 0
+	for seed := range uint64(12) {
+		x := newTrial(t, billingtest.GenerateLives(seed).AmongTenants(5), seed)
+		x.config.ByTenant, x.faults = seed%2 == 0, 0.1
+		x.config.MaxBytes, x.config.Spread, x.config.Workers = 1<<9, spread.Tasks, 3
+		x.land()
+		var writes atomic.Int64
+		x.config.Scratch = func() (billing.Scratch, error) {
+			file, err := x.scratch()
+			return fillingFile{file, &writes}, err
+		}
+		for room := int64(1); ; room *= 2 {
+			writes.Store(room)
+			_, err := x.run(0)
+			if !errors.Is(err, syscall.ENOSPC) {
+				testkit.Check(t, err)
+				break
+			}
+			stops++
+		}
+		x.check(fmt.Sprint("seed ", seed))
+	}
+	if stops < 12 {
+		t.Errorf("the disk filled only %d times", stops)
 	}
 }

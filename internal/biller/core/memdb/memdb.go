@@ -23,6 +23,7 @@ type DB struct {
 	Parts         []*core.Window   // of the windows that are still open
 	Closed        billing.Progress // by the last part
 	EarlyRows     int              // in all the parts that there have been
+	Spills        int              // of open slices, by all the billers that there have been
 	ClosedThrough event.Time
 	Checkpoints   []*core.Checkpoint // those that are retained; the base is the first
 
@@ -185,6 +186,7 @@ func (b *Biller) Read(slot int, page *reader.Page) error {
 		}
 	}
 	if b.Scratch != nil && b.Fullness() >= 1 {
+		b.db.Spills++
 		return b.Spill()
 	}
 	return nil
