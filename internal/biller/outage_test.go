@@ -1,7 +1,10 @@
 package biller
 
 import (
+	"context"
+	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/url"
 	"path/filepath"
@@ -12,7 +15,11 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -21,6 +28,7 @@ import (
 type flakyProxy struct {
 	armed  atomic.Pointer[outage]
 	struck atomic.Int32
+	spared atomic.Int32 // so many such replies pass first
 }
 
 type outage struct {
@@ -58,7 +66,7 @@ func (p *flakyProxy) relay(client net.Conn, socket string) {
 	requests.Go(func() { _, _ = io.Copy(server, client); _ = server.Close() })
 	for buffer := make([]byte, 1<<16); ; {
 		n, err := server.Read(buffer)
-		if o := p.armed.Load(); o != nil && strings.Contains(string(buffer[:n]), o.word) && p.armed.CompareAndSwap(o, nil) {
+		if o := p.armed.Load(); o != nil && strings.Contains(string(buffer[:n]), o.word) && p.spared.Add(-1) < 0 && p.armed.CompareAndSwap(o, nil) {
 			if p.struck.Add(1); o.silent {
 				requests.Wait()
 			}
@@ -97,4 +105,34 @@ func TestP7DatabaseOutagesLoseAndDoubleNothing(t *testing.T) {
 			t.Errorf("the biller dropped its state, and read a cell %d times", reads)
 		}
 	})
+}
+
+// Each window has a new tenant, a sheet and a page, so its transaction has three streams of rows.
+func TestP7AWindowIsStoredOnceWhicheverReplyIsLost(t *testing.T) {
+	admin, dsn := billingtest.Postgres(t)
+	ctx, proxy := t.Context(), &flakyProxy{}
+	db := testkit.Must(billdb.Open(ctx, proxy.start(t, dsn)))
+	defer func() { _ = db.Close() }()
+	testkit.Must(db.Pin(ctx, billdb.Pin{Cells: []billdb.Cell{{ID: 1, Name: "c"}}, WindowSeconds: 60}))
+	session := testkit.Must(db.Load(ctx))
+	b := &biller{Config: Config{Log: slog.New(slog.DiscardHandler), patience: time.Minute}}
+	windows := 0
+	for ; proxy.armed.Load() == nil; windows++ {
+		write := &billdb.Write{
+			Windows: []*core.Window{{Start: minute(windows), End: minute(windows + 1), Bill: billing.Bill{Lines: []billing.Line{{Tenant: fmt.Sprint("t", windows)}}}}},
+			Pages:   []history.Page{history.NewPage(int64(1+windows), 0, history.End, nil)},
+		}
+		proxy.spared.Store(int32(windows))
+		proxy.armed.Store(&outage{})
+		testkit.Check(t, b.ask(ctx, func(ctx context.Context) error { return session.Write(ctx, write) }))
+	}
+	for _, table := range []string{"windows", "tenants", "sheets", "pages", "bills"} {
+		var rows int
+		if testkit.Check(t, admin.QueryRow(ctx, "SELECT count(*) FROM "+table).Scan(&rows)); rows != windows {
+			t.Errorf("%s has %d rows for %d windows", table, rows, windows)
+		}
+	}
+	if struck := proxy.struck.Load(); struck < 8 {
+		t.Errorf("only %d replies were lost", struck)
+	}
 }

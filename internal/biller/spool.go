@@ -3,10 +3,10 @@ package biller
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"sync"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/format/crc"
 )
 
 // spool is a scratch file for bytes that are each taken back once. The file goes when all have
@@ -49,7 +49,7 @@ func (s *spool) add(create func() (billing.Scratch, error), data []byte) (at ext
 	if _, err := s.file.WriteAt(data, int64(s.end)); err != nil {
 		return at, spoolError(err)
 	}
-	at = extent{s.end, len(data), crc32.ChecksumIEEE(data)}
+	at = extent{s.end, len(data), crc.Of(data)}
 	s.end += len(data)
 	s.waiting++
 	return at, nil
@@ -62,7 +62,7 @@ func (s *spool) take(at extent) ([]byte, error) {
 	if n, err := s.file.ReadAt(data, int64(at.offset)); n < len(data) {
 		return nil, spoolError(err)
 	}
-	if crc32.ChecksumIEEE(data) != at.sum {
+	if crc.Of(data) != at.sum {
 		return nil, spoolError(errors.New("its checksum is wrong"))
 	}
 	s.waiting--

@@ -1,0 +1,70 @@
+package biller
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+	"github.com/larchpoint/plimsoll/reader"
+)
+
+func TestProvisionalRowsPauseOnlyWhileABacklogLands(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := &biller{Config: Config{Memory: DefaultMemory, Log: slog.New(slog.DiscardHandler)}, window: time.Hour, pin: billdb.Pin{Cells: make([]billdb.Cell, 1)}, sources: make([]source, 1)}
+		b.positions = []chan cell.Cursor{make(chan cell.Cursor, 1)}
+		p := &pass{biller: b, jobs: make(chan job, queuedSlices+1), wake: make(chan struct{}, 1)}
+		intake, _, err := core.New(core.Config{Names: []string{"c"}, Options: billing.Options{Window: b.window, MaxBytes: b.bookBytes()}}, core.Saved{})
+		testkit.Check(t, err)
+		s := p.newFolding(intake, nil, event.Unset)
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		go func() { _ = s.run(ctx) }()
+
+		var index uint64
+		seqs := map[string]event.Seq{}
+		land := func(host string, events int, at event.Time) {
+			var builder event.Builder
+			for range events {
+				builder.Add(&event.Event{Type: event.Renew, Tenant: "t", Sandbox: host, Time: at})
+			}
+			batch := reader.Batch{Producer: event.Producer{Host: host, Epoch: 1}, FirstSeq: seqs[host] + 1, Columns: &builder.Columns}
+			seqs[host] += event.Seq(events)
+			index++
+			page := &reader.Page{Batches: []reader.Batch{batch}, Watermark: minute(0), Cursor: cell.Cursor{Cell: 1, Life: 1, Index: index}}
+			testkit.Check(t, s.feeds[0].room.Acquire(ctx, b.weight(page)))
+			s.feeds[0].pages <- page
+			signal(p.wake)
+			synctest.Wait()
+		}
+		expect := func(when string, preview bool) {
+			t.Helper()
+			p.previewWanted.Store(true)
+			signal(p.wake)
+			synctest.Wait()
+			if got := len(p.jobs) > 0 && (<-p.jobs).preview != nil; got != preview {
+				t.Errorf("%s, a preview was begun: %v", when, got)
+			}
+		}
+		land("busy", 5000, minute(30))
+		expect("after a large batch that is new", true)
+		land("slow", 10, minute(5))
+		expect("after a small batch that is old", true)
+		for range 5 {
+			land("back", 5000, minute(5))
+			time.Sleep(600 * time.Millisecond)
+			expect("between a backlog's batches", false)
+		}
+		time.Sleep(2 * time.Second)
+		if len(p.jobs) != 1 {
+			t.Error("no preview followed the backlog")
+		}
+	})
+}
