@@ -59,6 +59,8 @@ type Config struct {
 	// OnClosedEarly is called after a commit of some tenants' rows in a window that is not sealed, with
 	// how far each tenant's windows are then closed.
 	OnClosedEarly func(billing.Progress)
+	// OnUnbilled is called each minute for each dropped cell among Cells, with how many hosts use it all the same.
+	OnUnbilled func(cell string, hosts int)
 	// OnWatermark is called when the lowest of the cells' watermarks rises.
 	OnWatermark func(event.Time)
 	// OnResumed is called each time that the database has been loaded. The time is Unset if no window is closed.

@@ -117,9 +117,12 @@ func (d *departure) look(ctx context.Context) (bool, error) {
 	return true, nil
 }
 
+func stillThere(hosts []cell.Host) []cell.Host {
+	return slices.DeleteFunc(slices.Clone(hosts), func(h cell.Host) bool { return h.State == cell.StateRetired || h.State == cell.StateLost })
+}
+
 func checkLeft(hosts []cell.Host) error {
-	present := slices.DeleteFunc(slices.Clone(hosts), func(h cell.Host) bool { return h.State == cell.StateRetired || h.State == cell.StateLost })
-	if len(present) > 0 {
+	if present := stillThere(hosts); len(present) > 0 {
 		return fmt.Errorf("%d of its hosts have not left, such as %v; use `plimsoll host retire`", len(present), present[0].Producer)
 	}
 	return nil
@@ -163,6 +166,9 @@ func (b *biller) watchDropped(ctx context.Context, n named) {
 		cancel()
 		if err := checkLeft(hosts); err != nil {
 			b.Log.Error("a cell that was dropped has hosts again, whose events are not billed", "cell", n.status.Cell, "why", err)
+		}
+		if b.OnUnbilled != nil && ctx.Err() == nil {
+			b.OnUnbilled(n.status.Cell, len(stillThere(hosts)))
 		}
 		if !clock.Sleep(ctx, time.Minute) {
 			return

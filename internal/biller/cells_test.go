@@ -250,6 +250,24 @@ func TestP7ACellIsNotDroppedWhileItHasAHostOrAnythingToBill(t *testing.T) {
 	}
 }
 
+func TestHostsInACellThatWasDroppedAreReported(t *testing.T) {
+	h := twoCellHistories(1)[0]
+	middle := middleOf(h)
+	h = withTenure(h, 0, middle.Add(-2*h.Window))
+	config, cells := tempDB(t), cellsOf(h, 1)
+	config.DropCells = []string{second}
+	stalledAt(cells[0], middle)
+	billWhile(t, config, cells, hasDropped)
+
+	var unbilled sync.Map
+	config.OnUnbilled = func(cell string, hosts int) { unbilled.Store(cell, hosts) }
+	cells[1].hosts = []cell.Host{{State: cell.StateRetired}, {State: cell.StateLive}}
+	billWhile(t, config, cells, func(*billdb.DB) bool {
+		hosts, _ := unbilled.Load(second)
+		return hosts == 1
+	})
+}
+
 // The standby has no flag, and makes no commit that could tell it: it is waiting for the cell.
 func TestP7AStandbyStopsWaitingForACellThatAnotherHasDropped(t *testing.T) {
 	h := twoCellHistories(1)[0]

@@ -126,7 +126,7 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 	progress, registry := new(monitor.Monitor), prometheus.NewRegistry()
 	registry.MustRegister(progress)
 	config.OnClosed, config.OnWatermark = progress.Closed, progress.Watermark
-	config.OnClosedEarly = progress.ClosedEarly
+	config.OnClosedEarly, config.OnUnbilled = progress.ClosedEarly, progress.Unbilled
 	config.OnResumed, config.OnAdjusted = progress.Resumed, progress.Adjusted
 	network, err := cmd.net()
 	if err != nil {

@@ -104,6 +104,14 @@ groups:
         annotations:
           summary: "{{ $labels.cell }} is growing, as it keeps entries past --retain for reader {{ $labels.reader }}."
           action: Restart it or, if it is gone for good, DELETE /v1/readers/{{ $labels.reader }}.
+      # This is the only sign of a cell that no biller names, as one that was dropped or never added.
+      - alert: PlimsollCellUnread
+        expr: sum by (cell) (plimsoll_store_producers) > 0 unless on (cell) plimsoll_store_reader_behind_seconds{reader!~"archive.*"}
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.cell }} has hosts and no registered reader, so nothing may be billing them."
+          action: Add the cell to a biller, or have its reader register. If the cell was dropped, move its hosts.
       - alert: PlimsollFrequentElections
         expr: max by (cell) (changes(plimsoll_store_term[15m])) > 3
         labels: {severity: warning}
@@ -186,6 +194,12 @@ groups:
         annotations:
           summary: The biller on {{ $labels.instance }} closed a window with an adjustment that it could not work out.
           action: Run `plimsoll bills --unresolved`, and correct those tenants' bills by hand.
+      - alert: PlimsollHostsUnbilled
+        expr: plimsoll_biller_unbilled_hosts > 0
+        labels: {severity: page}
+        annotations:
+          summary: The biller on {{ $labels.instance }} has dropped a cell that hosts use again, and does not bill them.
+          action: Its log names the cell. Move the hosts to another, and bill what they left with a database of its own.
       - alert: PlimsollBillerNotReady
         expr: plimsoll_biller_ready == 0
         for: 10m

@@ -168,6 +168,31 @@ tests:
               summary: The agent on back runs on a sealed journal, and would refuse every event.
               action: Stop it or, if the host is back in service, restart it with --rejoin.
   - interval: 1m
+    input_series: # a cell that is billed, one that is idle, and one that was dropped and gets a host after 5 minutes
+      - {series: 'plimsoll_store_producers{cell="billed",instance="a",reason="healthy"}', values: 3x30}
+      - {series: 'plimsoll_store_reader_behind_seconds{cell="billed",instance="a",reader="tally"}', values: 0x30}
+      - {series: 'plimsoll_store_producers{cell="idle",instance="b",reason="healthy"}', values: 0x30}
+      - {series: 'plimsoll_store_producers{cell="dropped",instance="c",reason="healthy"}', values: 0x4 1x25}
+      - {series: 'plimsoll_store_reader_behind_seconds{cell="dropped",instance="c",reader="archive"}', values: 0x30}
+      - {series: 'plimsoll_biller_unbilled_hosts{instance="billing"}', values: 0x4 1x25}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: PlimsollHostsUnbilled}
+      - eval_time: 6m
+        alertname: PlimsollHostsUnbilled
+        exp_alerts:
+          - exp_labels: {instance: billing, severity: page}
+            exp_annotations:
+              summary: The biller on billing has dropped a cell that hosts use again, and does not bill them.
+              action: Its log names the cell. Move the hosts to another, and bill what they left with a database of its own.
+      - {eval_time: 14m, alertname: PlimsollCellUnread}
+      - eval_time: 16m
+        alertname: PlimsollCellUnread
+        exp_alerts:
+          - exp_labels: {cell: dropped, severity: warning}
+            exp_annotations:
+              summary: dropped has hosts and no registered reader, so nothing may be billing them.
+              action: Add the cell to a biller, or have its reader register. If the cell was dropped, move its hosts.
+  - interval: 1m
     input_series: # a biller that is stopped, one whose database is gone, and one that is well
       - {series: 'plimsoll_biller_ready{instance="stopped"}', values: 1 stale}
       - {series: 'plimsoll_biller_ready{instance="stuck"}', values: 1 0x20}

@@ -31,6 +31,7 @@ type Monitor struct {
 	adjustments, unresolved uint64
 	closeDelay              time.Duration
 	early                   billing.Progress
+	unbilled                map[string]int // hosts, by dropped cell
 }
 
 // Watermark takes the lowest of the cells' watermarks, as far as the biller has read.
@@ -77,6 +78,16 @@ func (m *Monitor) ClosedEarly(p billing.Progress) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.early = p
+}
+
+// Unbilled takes how many hosts use a cell that was dropped.
+func (m *Monitor) Unbilled(cell string, hosts int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.unbilled == nil {
+		m.unbilled = map[string]int{}
+	}
+	m.unbilled[cell] = hosts
 }
 
 func (m *Monitor) noteDue() {
@@ -143,6 +154,11 @@ func (m *Monitor) Collect(out chan<- prometheus.Metric) {
 	emit(prometheus.CounterValue, "adjustments_total", "Adjustments made for earlier windows.", float64(m.adjustments))
 	emit(prometheus.CounterValue, "unresolved_total", "Adjustments that could not be worked out.", float64(m.unresolved))
 	gauge("waiting_seconds", "How long a window has been sealed in every cell with none being closed.", m.waiting().Seconds())
+	unbilled := 0
+	for _, hosts := range m.unbilled {
+		unbilled += hosts
+	}
+	gauge("unbilled_hosts", "Hosts in the cells that were dropped and are still named.", float64(unbilled))
 	if !m.risenAt.IsZero() {
 		gauge("watermark_timestamp_seconds", "The lowest of the cells' watermarks, as far as the biller has read.", float64(m.watermark)/1e6)
 	}
