@@ -45,7 +45,8 @@ func (w *scratch) contentHash(e *event.Event) uint32 {
 	for _, v := range e.Values {
 		b = le.AppendUint64(varint.AppendSized(b, v.Name), uint64(v.Amount))
 	}
-	for _, l := range e.Labels {
+	given, _ := event.CutFirstTime(e.Labels)
+	for _, l := range given {
 		b = varint.AppendSized(varint.AppendSized(b, l.Name), l.Text)
 	}
 	w.data = b

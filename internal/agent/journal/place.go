@@ -18,7 +18,8 @@ func (j *Journal) place(e *event.Event, at reading) (asked event.Time) {
 	default:
 		e.Time = at.stamp
 	}
-	if t, known := j.spells.trueTime(e.Time, at); known {
+	// A caller's time that has passed is more likely a little late than from a clock that was ahead, and later still.
+	if t, known := j.spells.trueTime(e.Time, at); known && (asked == event.Unset || asked > at.time || t > asked) {
 		move(e, t, true)
 		wrong = false
 	} else if asked != event.Unset && j.byWrongWall(asked, at) {

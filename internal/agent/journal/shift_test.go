@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -165,6 +166,43 @@ func TestP9StampsThatWereShiftedToAWrongTimeAreShiftedBack(t *testing.T) {
 		if whole {
 			return
 		}
+	}
+}
+
+// The caller's clock is right, and has reached the times that the journal's once gave.
+func TestP9ALateEventIsNotTakenForAReadingOfAClockThatWasAhead(t *testing.T) {
+	a := newAway(t, 1)
+	a.reboot(25 * time.Second)
+	a.work()
+	a.now.Wall = a.truth
+	a.must(a.settle())
+	a.wait(23 * time.Second)
+	late := renews(1)
+	late[0].Time = a.truth
+	a.happened = append(a.happened, a.truth)
+	a.wait(2 * a.options.MaxSkew)
+	a.save(late...)
+	a.wantTrueTimes()
+}
+
+func TestP1AnEventThatWasShiftedAndLiftedIsKnownAtItsRetry(t *testing.T) {
+	a := newAway(t, 1)
+	a.reboot(time.Hour)
+	try := func() []event.Event {
+		return []event.Event{{ID: "once", Type: event.Renew, Tenant: "acme", Sandbox: "sb"}}
+	}
+	a.save(try()...)
+	a.must(a.Settle(CellTime{Time: a.truth}, ShiftLimits{Least: a.truth.Add(time.Minute)}, a.now))
+	a.disk.Kill()
+	for _, path := range a.disk.Paths() {
+		if strings.HasPrefix(path, "/j/ids-") { // their log is not synced
+			a.must(a.disk.Remove(path))
+		}
+	}
+	a.reopen()
+	a.save(try()...)
+	if events, _ := a.shipped(0); len(events) != 1 || len(events[0].Labels) != 1 {
+		t.Errorf("they land as %+v", events)
 	}
 }
 
