@@ -117,6 +117,12 @@ func (h *host) useLater(hold pendingHold) {
 	})
 }
 
+// keepsIDs reports whether a retry is sure to be known. Damage may take both an id's record and its log,
+// and a copy or a backup may hold an unconfirmed first try that this disk has lost.
+func (id *identity) keepsIDs(f *fact) bool {
+	return !id.flipped && !id.copied && (!id.backedUp || f.saved.Seq != 0)
+}
+
 // retry appends an event with an id, and again later, whatever has become of the first call.
 func (h *host) retry() {
 	f := h.newFact()
@@ -124,10 +130,9 @@ func (h *host) retry() {
 	h.append(f)
 	happened := h.clock().Wall
 	h.after(h.while(), func() {
-		// Damage may take both an id's record and its log, and a copy may hold a first try that this disk has lost.
 		if p := h.process; p != nil && !h.adopt {
 			p.after(0, func() {
-				if !h.id.flipped && !h.id.copied {
+				if h.id.keepsIDs(f) {
 					if f.saved.Seq != 0 && h.oneIn(2) { // as a daemon does that has lost the answer
 						h.retryDated(f, happened)
 					}

@@ -32,6 +32,7 @@ type identity struct {
 	// left behind the watermark, and land later under a new epoch.
 	irregular bool
 	copied    bool            // another copy may have let the watermark pass its events
+	backedUp  bool            // a backup may yet be restored in place
 	cloned    bool            // a block-level image has been taken
 	images    []*memdisk.FS   // those that have yet to start
 	replaced  map[*host]*host // the journal that each was restored over, in place

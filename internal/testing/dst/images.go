@@ -33,6 +33,7 @@ func (m hostMounts) Identity(path string) (string, error)  { return m.of(path).I
 // restoreInPlace puts a backup of the journal's directory back, on a machine that keeps its witness.
 func (h *host) restoreInPlace() {
 	backup, saved := h.disk.Clone(), slices.Clone(h.saved)
+	h.id.backedUp = true
 	backup.Crash()
 	backup.SetCapacity(memdisk.DefaultCapacity)
 	if h.oneIn(2) { // so that only the witness can tell

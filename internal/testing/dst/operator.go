@@ -135,6 +135,10 @@ func (w *world) recoverCell() {
 		if w.check.current.earlier == nil {
 			w.after(100*ms, ask)
 			s.call(func() {
+				if _, restored := s.intake.Ledger(); w.check.current.earlier == nil && s.core.Log().LastIndex() < restored {
+					w.reached["survivor had just begun to copy, so the cell is gone"]++
+					panic(leftAhead{})
+				}
 				if w.check.current.earlier == nil {
 					_ = s.core.Recover(w.highestPublished()) // refused until it has noticed that it is alone
 				}
