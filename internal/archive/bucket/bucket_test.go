@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -162,6 +163,35 @@ func TestAMissingBucketIsNotAMissingObject(t *testing.T) {
 	t.Parallel()
 	_, err := openServer(s3test.Start(t), "-misspelt").Get(t.Context(), "k")
 	if err == nil || errors.Is(err, fs.ErrNotExist) || !strings.Contains(err.Error(), "NoSuchBucket") {
+		t.Fatal(err)
+	}
+}
+
+// answering returns a bucket whose server gives every request to answer.
+func answering(t *testing.T, answer func(http.ResponseWriter)) Bucket {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { answer(w) }))
+	t.Cleanup(server.Close)
+	return testkit.Must(Open(Options{URL: "s3://b", Endpoint: server.URL, Timeout: time.Minute, Getenv: getenv}))
+}
+
+// A server that has only the first version of the call gives its first page again and again.
+func TestAListThatCannotGoOnIsAnError(t *testing.T) {
+	var requests atomic.Int32
+	b := answering(t, func(w http.ResponseWriter) {
+		fmt.Fprintf(w, "<ListBucketResult><IsTruncated>%t</IsTruncated><Contents><Key>k</Key></Contents></ListBucketResult>", requests.Add(1) < 100)
+	})
+	if found, err := b.List(t.Context(), ""); err == nil {
+		t.Fatalf("it listed one object %d times", len(found))
+	}
+}
+
+func TestABucketInAnotherRegionIsRefusedWithItsRegion(t *testing.T) {
+	b := answering(t, func(w http.ResponseWriter) {
+		w.Header().Set("X-Amz-Bucket-Region", "eu-west-1")
+		w.WriteHeader(http.StatusMovedPermanently)
+		fmt.Fprint(w, "<Error><Code>PermanentRedirect</Code></Error>")
+	})
+	if _, err := b.Get(t.Context(), "k"); err == nil || !strings.Contains(err.Error(), "AWS_REGION=eu-west-1") {
 		t.Fatal(err)
 	}
 }

@@ -94,6 +94,9 @@ func (b *s3Bucket) try(ctx context.Context, r request) (reply, error) {
 	// The end of a multipart upload can fail after its status of 200 has been sent.
 	refused, failed := &refusal{status: response.StatusCode}, response.StatusCode >= http.StatusMultipleChoices
 	if (failed || r.result != nil) && xml.Unmarshal(body, refused) == nil || failed {
+		if region := response.Header.Get("X-Amz-Bucket-Region"); region != "" && region != b.region {
+			refused.Message += " (the bucket needs AWS_REGION=" + region + ")"
+		}
 		return reply{}, refused
 	}
 	if r.result != nil {

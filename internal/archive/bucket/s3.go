@@ -94,6 +94,9 @@ func (b *s3Bucket) List(ctx context.Context, prefix string) (objects []Object, _
 		if !page.IsTruncated {
 			return objects, nil
 		}
+		if page.NextContinuationToken == "" {
+			return nil, errors.New("the server cut a list short and gave no way to go on: it must have ListObjectsV2")
+		}
 		query.Set("continuation-token", page.NextContinuationToken)
 	}
 }
