@@ -168,7 +168,11 @@ func TestAnArchiverIsKilledBeforeAndAfterEachKindOfRequest(t *testing.T) {
 // wantRetainedFrom checks that the archiver holds retention before the events of a window, and of those that follow.
 func (l *lab) wantRetainedFrom(start event.Time) {
 	l.Helper()
-	for _, r := range testkit.Must(l.client.Readers(l.ctx)) {
+	readers := testkit.Must(l.client.Readers(l.ctx))
+	if len(readers) == 0 && start != event.Unset {
+		l.Fatal("no reader holds retention")
+	}
+	for _, r := range readers {
 		for at := start; start != event.Unset && at < event.TimeOf(time.Now()); at = at.Add(time.Second) {
 			if m := testkit.Must(l.client.Window(l.ctx, at)); m.Events > 0 && r.Cursor.Compare(m.FromCursor) > 0 {
 				l.Fatalf("retention may pass the window at %v, which is not archived", at)

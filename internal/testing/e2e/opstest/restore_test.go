@@ -284,9 +284,12 @@ func TestEventsThatNeitherArchiveNorHostHasStallTheCellUntilDeclaredLost(t *test
 	}
 	d.bills()
 	stopKeeper()
-	d.wantBilled(d.ran, d.bills()) // those events had been billed
-	if r := d.awaitArchived(d.to, d.events); !strings.Contains(fmt.Sprint(r.Notes), "sealed again with other events") {
-		t.Errorf("the archive keeps the first version of each window, and should tell of the second: %q", r.Notes)
+	d.wantBilled(d.ran, d.bills())                             // those events had been billed
+	notes := fmt.Sprint(d.awaitArchived(d.to, d.events).Notes) // it keeps the first version of each window
+	for _, want := range []string{"sealed again with other events", "may lack events of forgetter/1", "may lack events of wiped/1"} {
+		if !strings.Contains(notes, want) {
+			t.Errorf("the archive does not say %q: %s", want, notes)
+		}
 	}
 }
 
