@@ -34,6 +34,12 @@ less what is sent. A missing or repeated entry, or an event changed on the way, 
 rebuilt a sent event wrongly would no longer fail it; packing compares every entry byte for byte, and the file has a checksum.
 A read with no filter still checks everything.
 
+That last sentence was at first untrue. `read --window` had begun to send its window as a filter of times, so the reader
+took the replica's word for that window too. With a replica made to hide events, it printed "Wrote 0 events. The window matches
+its manifest: 4 events". Now the reader believes no tally of what was left out of a window that it asked for whole. For a tenant
+or sandbox, the old check would need every producer of the entry decoded, which is the cost that the catalog removed. It also
+never noticed a wanted event that was left out, nor a wrong amount, as the digest covers neither.
+
 ## Scans take turns
 
 Limiting how many scans are admitted had not limited their work. Now they share turns on half the cores, at most four, and a waiting stream sends

@@ -82,10 +82,10 @@ const maxHosts = 1 << 13
 
 var workPool = sync.Pool{New: func() any { return &work{hosts: map[string]string{}} }}
 
-// decode fills the page from its frame. If that was sifted, it may lack some blocks.
-func (p *Page) decode(sifted, bare bool) error {
-	decode := entry.Run.Decode
-	if bare {
+// decode fills the page from its frame, which may lack the blocks that are not wanted.
+func (p *Page) decode(wanted entry.Wanted) error {
+	decode, sifted := entry.Run.Decode, !wanted.All()
+	if wanted.NoIDs {
 		decode = entry.Run.DecodeBare
 	}
 	w, e := p.work, &p.work.entry
@@ -106,7 +106,12 @@ func (p *Page) decode(sifted, bare bool) error {
 			w.batches = append(w.batches, Batch{event.Producer{Host: w.host(run.Host), Epoch: run.Epoch}, run.Seq(), columns})
 		}
 		if !logged.Partial {
-			p.leftOut = append(p.leftOut, e.LeftOut...)
+			for _, left := range e.LeftOut {
+				// Nothing may be left out of a window that is wanted whole, so that must fail its manifest.
+				if !wanted.Whole(event.Time(left.Start), window) {
+					p.leftOut = append(p.leftOut, left)
+				}
+			}
 			p.Notices = e.AppendNotices(p.Notices)
 			p.Sealed = e.AppendManifests(p.Sealed, window, cell.Cursor{Cell: p.Cursor.Cell, Life: p.Cursor.Life, Index: logged.Index + 1})
 		}

@@ -155,7 +155,7 @@ func (t *windowTask) export(ctx context.Context, m cell.Manifest, out io.Writer)
 	}
 	var tally event.Tally
 	var batches []export.Batch
-	options := reader.StreamOptions{From: m.FromCursor, Until: m.ToCursor, Since: m.Start, Before: m.End, Joined: true, GiveUp: cellPatience}
+	options := reader.StreamOptions{From: m.FromCursor, Until: m.ToCursor, Since: m.Start, Before: m.End, GiveUp: cellPatience}
 	err = t.Reader.Stream(ctx, options).Each(ctx, func(page *reader.Page) error {
 		tally.Add(page.Tally(&m))
 		batches = batches[:0]

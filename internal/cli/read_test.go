@@ -57,6 +57,13 @@ func TestReadSelectsAndResumes(t *testing.T) {
 	askReplica(t, r, 2, "cannot go with", "read", "--window", start.String(), "--cursor", cursor)
 }
 
+func TestAWindowDoesNotMatchItsManifestIfEventsThatWereAskedForAreLeftOut(t *testing.T) {
+	r, start := feedtest.NewLog(1, 100).Serve(t, 1, link.Options{})[0], feedtest.Origin.Add(5*feedtest.Window)
+	r.OnlyTenant = "nobody"
+	askReplica(t, r, 1, "does not match its manifest", "read", "--window", start.String())
+	askReplica(t, r, 1, "does not match its manifest", "read", "--window", start.String(), "--host", "h1")
+}
+
 func TestReadSelectsTimesAndHostsAndWindowsListsThem(t *testing.T) {
 	log := feedtest.NewLog(2, 200)
 	r := log.Serve(t, 1, link.Options{})[0]

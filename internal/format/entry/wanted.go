@@ -59,6 +59,11 @@ func (w Wanted) OverlapsAny(windows []*wire.Window, length time.Duration) bool {
 	return slices.ContainsFunc(windows, func(x *wire.Window) bool { return w.Overlaps(event.Time(x.Start), event.Time(x.Start).Add(length)) })
 }
 
+// Whole reports whether every event of a window is wanted.
+func (w Wanted) Whole(start event.Time, length time.Duration) bool {
+	return w.Host == "" && w.AllShapes() && w.Time(start) && w.Time(start.Add(length)-1)
+}
+
 // AllShapes reports whether every tenant and sandbox is wanted.
 func (w Wanted) AllShapes() bool { return w.Tenant == "" && w.Sandbox == "" }
 

@@ -1,6 +1,7 @@
 package feedtest
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/http"
@@ -48,6 +49,8 @@ type Replica struct {
 	Stray atomic.Bool
 	// Frozen is locked to make the replica stand still.
 	Frozen sync.RWMutex
+	// OnlyTenant, if set before any request, makes each Read leave out the others, as a faulty index might.
+	OnlyTenant string
 	// BeforeRead, if set before any request, is called at the start of each Read.
 	BeforeRead func(entry.Wanted)
 
@@ -124,6 +127,7 @@ func (r *Replica) Read(lo, hi uint64, maxBytes int, wanted entry.Wanted) ([]feed
 	if r.BeforeRead != nil {
 		r.BeforeRead(wanted)
 	}
+	wanted.Tenant = cmp.Or(r.OnlyTenant, wanted.Tenant)
 	if lo < r.FirstIndex() {
 		return nil, cell.Errorf(cell.Internal, "entry %d is gone", lo)
 	}
