@@ -192,8 +192,12 @@ func (b *billerRun) asLanded(f *fact, at place) truth.Landed {
 	if strings.HasPrefix(e.Sandbox, "story-") && at.billed() != e.Time && !f.host.badClock && !b.cellClockWrong {
 		b.t.Errorf("P9: %v was dated %s, and is billed at %s", f, show(e.Time), show(at.billed()))
 	}
+	first := at.first
+	if b.misled != (leeway{}) { // the journal then takes the daemon's time for the wrong one, and may keep no trace of it
+		first = e.Time
+	}
 	e.Time, e.ReportedTime, e.ClockFault = at.time, at.reported, at.clockFault
-	e.Labels = []event.Label{{Name: event.FirstTimeLabel, Text: at.first.String()}}
+	e.Labels = []event.Label{{Name: event.FirstTimeLabel, Text: first.String()}}
 	return truth.NewLanded(0, at.Producer, at.seq, &e)
 }
 
