@@ -383,6 +383,18 @@ var forgeries = map[string]func(r *record){
 		r.add(line{Fault: &fault{Kind: faultDestroyed, Target: r.retired().Host}})
 		*r = slices.Insert(*r, 0, line{Cell: "c0", Hosts: []hostState{{producer: r.retired(), State: "lost"}}})
 	},
+	"losses are told: in the earlier life": func(r *record) {
+		start := r.recounted().Window.Start - 3*window
+		closed := r.bills().Windows[slices.IndexFunc(r.bills().Windows, func(w closedWindow) bool { return w.Start == start })]
+		for _, l := range *r {
+			if m := l.Window; m != nil && m.Start == closed.Start {
+				m.Resealed = true
+			}
+		}
+		r.add(line{Window: &manifest{Start: 0, End: window, Sealed: true, Losses: []loss{{From: closed.Start, To: closed.End}}}})
+		r.add(line{Fault: &fault{Kind: faultRecovered, Target: "c0"}})
+		r.add(line{Got: now(), Fault: &fault{Kind: faultConfirmed, Target: "c0"}})
+	},
 	"moves keep the time": func(r *record) { r.landed(func(e *usage) { e.Reported = 0 }) },
 	"stamps are true":     func(r *record) { r.landed(func(e *usage) { e.Time += 2 * stampError }) },
 	"stamps not moved": func(r *record) {

@@ -115,6 +115,23 @@ func (v *verdict) checkListings(lines []line) (windows []closedWindow, rows map[
 	return windows, rows
 }
 
+// lossesWhenClosed gives the losses that w must have been closed with, if m is its only known manifest.
+// A resealed one says nothing of a close in the earlier life, as a loss that is declared again begins at the survivor's lower bound.
+// The earlier life's other manifests then say what its losses covered.
+func (c *cellCheck) lossesWhenClosed(w closedWindow, m *manifest) (losses []loss) {
+	if !m.Resealed || w.ClosedAt > c.faults[fault{Kind: faultConfirmed, Target: c.name}] {
+		return m.Losses
+	}
+	for _, versions := range c.sealed {
+		for _, l := range versions[0].Losses {
+			if !versions[0].Resealed && l.From < w.End && w.Start < l.To {
+				losses = append(losses, l)
+			}
+		}
+	}
+	return losses
+}
+
 // checkClosing compares the closed windows with the stream.
 func (v *verdict) checkClosing(windows []closedWindow, cells []*cellCheck) {
 	if !v.expect("complete", len(windows) > 0, "the record has no closed window") {
@@ -136,7 +153,7 @@ func (v *verdict) checkClosing(windows []closedWindow, cells []*cellCheck) {
 			if versions := c.sealed[w.Start]; versions != nil {
 				told := slices.ContainsFunc(versions, func(m *manifest) bool { return !slices.ContainsFunc(m.Losses, untold) })
 				if len(versions) == 1 && c.recovered() { // it may have been closed from a manifest that the recorder never saw
-					told = !slices.ContainsFunc(versions[0].Losses, func(l loss) bool { return !(&manifest{Losses: w.Losses}).tellsOf(l.producer) })
+					told = !slices.ContainsFunc(c.lossesWhenClosed(w, versions[0]), func(l loss) bool { return !(&manifest{Losses: w.Losses}).tellsOf(l.producer) })
 				}
 				v.expect("losses are told", told, "%v was closed with %+v, and its manifest has %+v", w.Start, w.Losses, versions[0].Losses)
 			}
