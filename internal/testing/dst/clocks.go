@@ -156,7 +156,8 @@ func (w *world) acceptClocks(answer cell.Watermark) {
 	noWitness := !slices.ContainsFunc(w.present(), func(h *host) bool { return h.count == 0 && !h.adopt && h.process != nil && !h.shipper.Status().Left })
 	froze := slices.ContainsFunc(w.replicas, func(r *replica) bool { return r.lostTime > 0 })
 	// A clock that fails before any time is proven leaves nothing to say which was right.
-	unproven := !slices.ContainsFunc(w.replicas, func(r *replica) bool { return r.proven && r.carriesTime() }) &&
+	carriesProof := func(r *replica) bool { return r.proven && r.carriesTime() && w.isMember(r) }
+	unproven := !slices.ContainsFunc(w.replicas, carriesProof) &&
 		(w.cellClockWrong || slices.ContainsFunc(w.hosts, func(h *host) bool { return h.id.badClock }))
 	if (asks || doubted) && (w.misled != leeway{} || noWitness || froze || unproven) {
 		w.onLeader(func(r *replica) {
@@ -167,7 +168,13 @@ func (w *world) acceptClocks(answer cell.Watermark) {
 	}
 }
 
-// leftAhead ends a run that is no failure, and that could go on only once the time had caught up.
+// isMember takes every replica for one while there is no leader.
+func (w *world) isMember(r *replica) bool {
+	leader := w.leader()
+	return leader == nil || slices.Contains(leader.core.View().Status.Replicas, r.name)
+}
+
+// leftAhead ends a run that is no failure and cannot go on, as when the time has yet to catch up.
 type leftAhead struct{}
 
 // endIfLeftAhead is for a cell that was misled beyond detection, and has closed windows or stamped events far ahead.
