@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"sync/atomic"
 )
 
 // connections is the size of the pool. Each SQLite connection has its own cache.
@@ -18,6 +19,7 @@ type DB struct {
 	header header     // of the SQLite file
 	// released says that it has format 2, which can only be read.
 	released bool
+	timedOut atomic.Bool // whether moveHead last did
 }
 
 // Open opens a SQLite file or a PostgreSQL database, and creates the tables if they are missing.

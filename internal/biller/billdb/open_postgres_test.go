@@ -9,6 +9,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/stdlib"
 
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -35,6 +37,18 @@ func TestAReadOnlySessionIsNotKept(t *testing.T) {
 }
 
 func TestAStandbyEndsABillerThatFrozeInTheMiddleOfItsRows(t *testing.T) {
+	t.Run("to commit a window", func(t *testing.T) {
+		testFrozenInItsRows(t, func(ctx context.Context, s *Session) error { return s.Write(ctx, hour(0)) })
+	})
+	t.Run("to add a cell", func(t *testing.T) {
+		testFrozenInItsRows(t, func(ctx context.Context, s *Session) error {
+			_, err := s.db.AddCell(ctx, s.Pin(), Cell{ID: 2, Name: "new"}, cell.Cursor{}, event.MaxTime)
+			return err
+		})
+	})
+}
+
+func testFrozenInItsRows(t *testing.T, write func(context.Context, *Session) error) {
 	_, url := billingtest.Postgres(t)
 	frozen, standby, hasty := openNew(t, url), openNew(t, url), *postgres
 	hasty.breakLock = strings.Replace(hasty.breakLock, "30s", "0.2s", 1)
@@ -60,7 +74,7 @@ func TestAStandbyEndsABillerThatFrozeInTheMiddleOfItsRows(t *testing.T) {
 	try := func(patience time.Duration) error {
 		ctx, cancel := context.WithTimeout(t.Context(), patience)
 		defer cancel()
-		return session.Write(ctx, hour(0))
+		return write(ctx, session)
 	}
 	first, second := try(time.Second), try(20*time.Second)
 	close(thaw)

@@ -42,7 +42,6 @@ type Session struct {
 	early       core.SavedEarly    // when it was loaded
 	named       map[int]event.Time // likewise: the end of the last window with names, by slot
 	byTenant    bool               // as in Closed
-	timedOut    bool               // whether the last commit did
 	drafts      map[event.Time]uint64
 }
 
@@ -116,15 +115,24 @@ func (s *Session) Rewind(ctx context.Context) error {
 
 var errCommitted = errors.New("an earlier try was committed")
 
+// moveHead is transact for work that changes the row of table biller, which a frozen biller may have locked.
+func (db *DB) moveHead(ctx context.Context, work func(*transaction) error) error {
+	if db.timedOut.Swap(false) && db.breakLock != "" {
+		_, _ = db.sql.ExecContext(ctx, db.breakLock) // if it is not allowed, the work can only wait
+	}
+	err := db.transact(ctx, nil, work)
+	if err != nil && ctx.Err() != nil {
+		db.timedOut.Store(true)
+	}
+	return err
+}
+
 // commit does work in a transaction that replaces the head, unless someone else has.
 func (s *Session) commit(ctx context.Context, next head, work func(*transaction) error) error {
 	const swap = `UPDATE biller SET closed_through = $1, first_window = $2, tenants = $3, commit_number = $4, writer = $5
 		WHERE commit_number = $6 AND writer = $7 AND NOT EXISTS (SELECT 1 FROM windows WHERE window_start >= $8)`
 	next.commitNumber, next.writer = s.commitNumber+1, s.name
-	if s.timedOut && s.db.breakLock != "" {
-		_, _ = s.db.sql.ExecContext(ctx, s.db.breakLock) // if it is not allowed, the commit can only wait
-	}
-	err := s.db.transact(ctx, nil, func(tx *transaction) error {
+	err := s.db.moveHead(ctx, func(tx *transaction) error {
 		result, err := tx.ExecContext(ctx, swap, int64(next.closedThrough), int64(next.firstWindow), next.tenants, next.commitNumber, next.writer,
 			s.commitNumber, s.writer, int64(s.closedThrough))
 		if err != nil {
@@ -144,7 +152,6 @@ func (s *Session) commit(ctx context.Context, next head, work func(*transaction)
 		}
 		return ErrOvertaken
 	})
-	s.timedOut = err != nil && ctx.Err() != nil
 	if err != nil && !errors.Is(err, errCommitted) {
 		return err
 	}
