@@ -393,6 +393,7 @@ var forgeries = map[string]func(r *record){
 		}
 		r.add(line{Window: &manifest{Start: 0, End: window, Sealed: true, Losses: []loss{{From: closed.Start, To: closed.End}}}})
 		r.add(line{Fault: &fault{Kind: faultRecovered, Target: "c0"}})
+		r.add(line{Sent: now(), Fault: &fault{Kind: faultResumed, Target: "c0"}})
 		r.add(line{Got: now(), Fault: &fault{Kind: faultConfirmed, Target: "c0"}})
 	},
 	"moves keep the time": func(r *record) { r.landed(func(e *usage) { e.Reported = 0 }) },

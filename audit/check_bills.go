@@ -123,8 +123,10 @@ func (c *cellCheck) lossesWhenClosed(w closedWindow, m *manifest) (losses []loss
 		return m.Losses
 	}
 	for _, versions := range c.sealed {
-		for _, l := range versions[0].Losses {
-			if !versions[0].Resealed && l.From < w.End && w.Start < l.To {
+		first := versions[0]
+		earlierLife := !first.Resealed && first.End <= c.faults[fault{Kind: faultResumed, Target: c.name}]
+		for _, l := range first.Losses {
+			if earlierLife && l.From < w.End && w.Start < l.To {
 				losses = append(losses, l)
 			}
 		}
