@@ -281,6 +281,11 @@ func TestP7AStandbyStopsWaitingForACellThatAnotherHasDropped(t *testing.T) {
 			t.Error(err)
 		}
 	})
+	testkit.Eventually(t, "the standby to wait for the cell", func() bool {
+		stuck[1].mu.Lock()
+		defer stuck[1].mu.Unlock()
+		return len(stuck[1].starts) > 0
+	})
 	cells := cellsOf(h, 1)
 	stalledAt(cells[0], middle)
 	billWhile(t, Config{DB: config.DB, DropCells: []string{second}}, cells, hasDropped)
