@@ -4,7 +4,6 @@ package running
 import (
 	"cmp"
 	"hash/maphash"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -16,7 +15,7 @@ const (
 	// MaxBytes limits a table's memory. It holds about 16,000 sandboxes with short names, and then
 	// forgets those that have been silent for longest.
 	MaxBytes   = 3 << 20
-	entryBytes = 176 // beside the names
+	entryBytes = 176 // counted beside the names, with room for the slice and the map to grow
 
 	// A renew this soon after a stop raced it. A later one may have too, so as in billing, it starts
 	// nothing until another follows by more than this.
@@ -69,22 +68,51 @@ func (s *Sandbox) Covered(now event.Time) bool {
 // Stops reports whether an event of that type ends a sandbox's time on its host.
 func Stops(t event.Type) bool { return t == event.Hibernate || t == event.Reap }
 
-func (s *Sandbox) running() bool {
-	return s.LastEvent != "" && s.LastEvent != event.Hibernate.String() && s.LastEvent != event.Reap.String()
-}
-
 // Table is the running sandboxes, and for a while the stopped ones. The zero value is empty.
 type Table struct {
-	entries        map[uint64]*entry // by key
+	entries        []entry
+	numbers        map[uint64]int32 // by key: an entry's index, plus one
 	bytes          int
 	running, ended int
 	forgot         bool
 }
 
+// entry is a Sandbox with a single pointer. A full table is otherwise most of what the collector has
+// to mark in an agent, and it runs often there.
 type entry struct {
-	Sandbox
-	live  bool       // as Sandbox.running, which is slower
-	stray event.Time // of the first renew since a stop that is not known to have raced it
+	names       string // the tenant, then the sandbox
+	tenantBytes int32
+	last        event.Type // zero before the first event
+	live        bool
+	stray       event.Time // of the first renew since a stop that is not known to have raced it
+
+	Time, Ended, EndedIn          event.Time
+	VCPUMilli, MemoryMiB, LeaseMS int64
+}
+
+func (e *entry) name() Name { return Name{e.names[:e.tenantBytes], e.names[e.tenantBytes:]} }
+
+func (e *entry) bytes() int { return entryBytes + len(e.names) }
+
+func (e *entry) sandbox() Sandbox {
+	return Sandbox{
+		Name: e.name(), LastEvent: e.last.String(), Time: e.Time, Ended: e.Ended, EndedIn: e.EndedIn,
+		VCPUMilli: e.VCPUMilli, MemoryMiB: e.MemoryMiB, LeaseMS: e.LeaseMS,
+	}
+}
+
+// all yields the entries, which must not be added to or removed meanwhile.
+func (t *Table) all(yield func(*entry) bool) {
+	for i := 0; i < len(t.entries) && yield(&t.entries[i]); i++ {
+	}
+}
+
+// find returns nil if the table lacks the name. The result lasts until an entry is added or removed.
+func (t *Table) find(name Name) *entry {
+	if number := t.numbers[name.key()]; number != 0 {
+		return &t.entries[number-1]
+	}
+	return nil
 }
 
 // Len is the number of running sandboxes.
@@ -98,7 +126,7 @@ func (t *Table) AnyEnded() bool { return t.ended > 0 }
 
 // Ended returns when a reboot ended a sandbox that has had no event since, or the zero value.
 func (t *Table) Ended(name Name) Moment {
-	if e := t.entries[name.key()]; e != nil {
+	if e := t.find(name); e != nil {
 		return Moment{e.Ended, e.EndedIn}
 	}
 	return Moment{}
@@ -106,7 +134,7 @@ func (t *Table) Ended(name Name) Moment {
 
 // Redate replaces each end that was read from an unchecked clock.
 func (t *Table) Redate(correct func(Moment) Moment) {
-	for _, e := range t.entries {
+	for e := range t.all {
 		if e.EndedIn != event.Unset {
 			ended := correct(Moment{e.Ended, e.EndedIn})
 			e.Ended, e.EndedIn = ended.Time, ended.Spell
@@ -117,7 +145,7 @@ func (t *Table) Redate(correct func(Moment) Moment) {
 // LastEnd is the latest end that was read by a spell's clock, or Unset. One that was raised to its
 // sandbox's last event may have a caller's time, and does not count.
 func (t *Table) LastEnd(spell event.Time) (last event.Time) {
-	for _, e := range t.entries {
+	for e := range t.all {
 		if e.EndedIn == spell && e.Ended != e.Time {
 			last = max(last, e.Ended)
 		}
@@ -128,9 +156,9 @@ func (t *Table) LastEnd(spell event.Time) (last event.Time) {
 // List returns the running sandboxes by name.
 func (t *Table) List() []Sandbox {
 	list := make([]Sandbox, 0, t.running)
-	for _, e := range t.entries {
+	for e := range t.all {
 		if e.live {
-			list = append(list, e.Sandbox)
+			list = append(list, e.sandbox())
 		}
 	}
 	slices.SortFunc(list, func(a, b Sandbox) int { return a.compare(b.Name) })
@@ -145,9 +173,13 @@ func (n Name) compare(m Name) int {
 func (t *Table) Restore(list []Sandbox, incomplete bool) {
 	t.forgot = incomplete
 	for _, s := range list {
-		e := t.entry(s.Name)
+		number := t.number(s.Name)
+		e := &t.entries[number-1]
 		t.count(e, -1)
-		e.Sandbox, e.live = s, s.running()
+		e.last, _ = event.ParseType(s.LastEvent) // List gave it
+		e.live = e.last.Valid() && !Stops(e.last)
+		e.Time, e.Ended, e.EndedIn = s.Time, s.Ended, s.EndedIn
+		e.VCPUMilli, e.MemoryMiB, e.LeaseMS = s.VCPUMilli, s.MemoryMiB, s.LeaseMS
 		t.count(e, 1)
 	}
 }
@@ -161,21 +193,21 @@ func (t *Table) count(e *entry, sign int) {
 	}
 }
 
-func (t *Table) entry(name Name) *entry {
+// number returns that of a name's entry, which it adds if need be.
+func (t *Table) number(name Name) int32 {
 	key := name.key()
-	e := t.entries[key]
-	if e != nil {
-		return e
+	if number := t.numbers[key]; number != 0 {
+		return number
 	}
-	if t.entries == nil {
-		t.entries = map[uint64]*entry{}
+	if t.numbers == nil {
+		t.numbers = map[uint64]int32{}
 	}
-	both := name.Tenant + name.Sandbox // a copy, as the names may be slices of a whole request
-	name = Name{both[:len(name.Tenant)], both[len(name.Tenant):]}
-	e = &entry{Sandbox: Sandbox{Name: name}}
-	t.entries[key] = e
-	t.bytes += entryBytes + len(both)
-	return e
+	// Joining the names copies them, as they may be slices of a whole request.
+	e := entry{names: name.Tenant + name.Sandbox, tenantBytes: int32(len(name.Tenant))}
+	t.entries = append(t.entries, e)
+	t.numbers[key] = int32(len(t.entries))
+	t.bytes += e.bytes()
+	return int32(len(t.entries))
 }
 
 // Note takes saved events, in the journal's order.
@@ -191,20 +223,20 @@ func (t *Table) Note(c *event.Columns) {
 			moves = moves[1:]
 		}
 		shape := &c.Shapes[ref]
-		if byShape[ref] == nil {
+		if byShape[ref] == 0 {
 			if t.bytes > MaxBytes {
 				t.shed()
 				clear(byShape)
 			}
-			byShape[ref] = t.entry(Name{shape.Tenant, shape.Sandbox})
+			byShape[ref] = t.number(Name{shape.Tenant, shape.Sandbox})
 		}
-		t.apply(byShape[ref], c.Types[i], at, moved, shape.Sizes)
+		t.apply(&t.entries[byShape[ref]-1], c.Types[i], at, moved, shape.Sizes)
 	}
 }
 
-// lookUp finds the entries that exist. Doing so in tight loops lets their cache misses overlap.
-func (t *Table) lookUp(shapes []event.Shape) []*entry {
-	found := make([]*entry, len(shapes))
+// lookUp finds the numbers of the entries that exist. Doing so in tight loops lets their cache misses overlap.
+func (t *Table) lookUp(shapes []event.Shape) []int32 {
+	found := make([]int32, len(shapes))
 	var keys [256]uint64
 	for start := 0; start < len(shapes); start += len(keys) {
 		group := shapes[start:min(start+len(keys), len(shapes))]
@@ -212,7 +244,7 @@ func (t *Table) lookUp(shapes []event.Shape) []*entry {
 			keys[i] = Name{group[i].Tenant, group[i].Sandbox}.key()
 		}
 		for i := range group {
-			found[start+i] = t.entries[keys[i]]
+			found[start+i] = t.numbers[keys[i]]
 		}
 	}
 	return found
@@ -222,11 +254,11 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, size
 	reordered := at < e.Time && (moved || e.Ended == event.Unset && at >= e.Time.Add(-reorderWindow))
 	raced := kind == event.Renew && !e.live && e.Time <= at && at <= e.Time.Add(raceWindow)
 	// A stop that was held or retried ends the renews that overtook it.
-	overtaken := Stops(kind) && e.LastEvent == event.Renew.String()
+	overtaken := Stops(kind) && e.last == event.Renew
 	if reordered && !overtaken || raced {
 		return
 	}
-	if kind == event.Renew && !e.live && e.LastEvent != "" {
+	if kind == event.Renew && !e.live && e.last.Valid() {
 		e.stray = cmp.Or(e.stray, at)
 		if at.Sub(e.stray).Abs() <= raceWindow {
 			e.resize(sizes)
@@ -238,7 +270,7 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, size
 	if kind == event.Claim && (!e.live || e.Ended != event.Unset) {
 		e.VCPUMilli, e.MemoryMiB, e.LeaseMS = 0, 0, 0
 	}
-	e.LastEvent, e.Time, e.live = kind.String(), at, !Stops(kind)
+	e.last, e.Time, e.live = kind, at, !Stops(kind)
 	if !e.live || !moved || at > e.Ended { // or else it is news from before the reboot
 		e.Ended, e.EndedIn = event.Unset, event.Unset
 	}
@@ -248,15 +280,15 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, size
 	t.count(e, 1)
 }
 
-func (s *Sandbox) resize(sizes []event.Value) {
+func (e *entry) resize(sizes []event.Value) {
 	for _, size := range sizes {
 		switch size.Name {
 		case event.VCPUMilli:
-			s.VCPUMilli = size.Amount
+			e.VCPUMilli = size.Amount
 		case event.MemoryMiB:
-			s.MemoryMiB = size.Amount
+			e.MemoryMiB = size.Amount
 		case event.LeaseMS:
-			s.LeaseMS = size.Amount
+			e.LeaseMS = size.Amount
 		}
 	}
 }
@@ -264,13 +296,13 @@ func (s *Sandbox) resize(sizes []event.Value) {
 // Correct takes a table of the latest events, noted again at their true times. It replaces each entry
 // that is older than those, or whose time was read from a wrong clock.
 func (t *Table) Correct(right *Table, wrong func(event.Time) bool) {
-	for key, r := range right.entries {
-		e := t.entries[key]
+	for r := range right.all {
+		e := t.find(r.name())
 		if e == nil || r.Time <= e.Time && !wrong(e.Time) {
 			continue
 		}
 		t.count(e, -1)
-		e.LastEvent, e.Time, e.live = r.LastEvent, r.Time, r.live
+		e.last, e.Time, e.live = r.last, r.Time, r.live
 		e.VCPUMilli = cmp.Or(r.VCPUMilli, e.VCPUMilli)
 		e.MemoryMiB = cmp.Or(r.MemoryMiB, e.MemoryMiB)
 		e.LeaseMS = cmp.Or(r.LeaseMS, e.LeaseMS)
@@ -286,7 +318,7 @@ func (t *Table) Correct(right *Table, wrong func(event.Time) bool) {
 // Reboot ends every running sandbox at the given time, or at its last event if that is later. In a
 // spell, an event that is more than skew later has its time from the floor or from another clock.
 func (t *Table) Reboot(lastAlive Moment, skew time.Duration) {
-	for _, e := range t.entries {
+	for e := range t.all {
 		if !e.live || e.Ended != event.Unset {
 			continue
 		}
@@ -300,24 +332,38 @@ func (t *Table) Reboot(lastAlive Moment, skew time.Duration) {
 
 // Tidy forgets the sandboxes that stopped too long ago for an earlier event to follow unmoved.
 func (t *Table) Tidy(now event.Time) {
-	for _, e := range t.entries {
-		if !e.live && e.Time < now.Add(-reorderWindow) {
-			t.remove(e)
+	t.removeIf(func(e *entry) bool { return !e.live && e.Time < now.Add(-reorderWindow) })
+}
+
+// removeIf asks about the entries in order, and gives those that stay new numbers.
+func (t *Table) removeIf(goes func(*entry) bool) {
+	kept := 0
+	for e := range t.all {
+		if !goes(e) {
+			t.entries[kept] = *e
+			kept++
+			continue
 		}
+		t.count(e, -1)
+		t.bytes -= e.bytes()
+		t.forgot = t.forgot || e.live
+	}
+	if kept < len(t.entries) {
+		t.entries = slices.Delete(t.entries, kept, len(t.entries))
+		t.renumber()
 	}
 }
 
-func (t *Table) remove(e *entry) {
-	t.count(e, -1)
-	t.bytes -= entryBytes + len(e.Tenant) + len(e.Name.Sandbox)
-	t.forgot = t.forgot || e.live
-	delete(t.entries, e.key())
+func (t *Table) renumber() {
+	clear(t.numbers)
+	for i := range t.entries {
+		t.numbers[t.entries[i].name().key()] = int32(i + 1)
+	}
 }
 
-// shed frees a quarter of the table. The stopped go first, and then those silent for longest.
+// shed frees a quarter of a table that is over its limit. The stopped go first, and then those silent for longest.
 func (t *Table) shed() {
-	entries := slices.AppendSeq(make([]*entry, 0, len(t.entries)), maps.Values(t.entries))
-	slices.SortFunc(entries, func(a, b *entry) int {
+	slices.SortFunc(t.entries, func(a, b entry) int {
 		switch {
 		case a.live != b.live && b.live:
 			return -1
@@ -326,12 +372,7 @@ func (t *Table) shed() {
 		case a.Time != b.Time:
 			return cmp.Compare(a.Time, b.Time)
 		}
-		return a.compare(b.Name)
+		return a.name().compare(b.name())
 	})
-	for _, e := range entries {
-		if t.bytes <= MaxBytes*3/4 {
-			return
-		}
-		t.remove(e)
-	}
+	t.removeIf(func(*entry) bool { return t.bytes > MaxBytes*3/4 })
 }
