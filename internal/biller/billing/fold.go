@@ -72,10 +72,15 @@ type producer struct {
 	counted              int64      // of its bytes, among the workers'
 	oldest               event.Time // no step that has yet to be filed has an earlier slice
 
+	numbered uint32 // tracks so far
+	trail    trail
+
 	queue  []*Batch // its part of the present Fold
 	spans  []Span   // of its part of the last
 	weight int
 }
+
+func (p *producer) bytes() int64 { return p.tracking.bytes() + p.trail.bytes() }
 
 // folder is one worker's scratch space, and its share of the open slices.
 type folder struct {
@@ -86,6 +91,7 @@ type folder struct {
 	bytes        int64      // its part of the memory in use; may be negative
 	reaps, lived float64    // for slicer.note
 
+	batch   placed   // the one that it is folding
 	desk    tracking // what it lends to a producer, or holds for one meanwhile
 	kept    []*track
 	keys    []key
@@ -95,6 +101,13 @@ type folder struct {
 	places  []event.Time
 	meters  []*Sum
 	record  []byte
+}
+
+// placed is a batch's events, with their places.
+type placed struct {
+	firstSeq event.Seq
+	refs     []uint16
+	places   []event.Time
 }
 
 // shapeSlot is what one shape of a batch resolves to.
@@ -210,6 +223,7 @@ func (w *folder) fold(p *producer, batch *Batch) error {
 	if len(c.Moves) > 0 {
 		places = w.places
 	}
+	w.batch = placed{batch.FirstSeq, c.Refs, places}
 	for grain, tally := range c.TalliesBy(p.digest, batch.FirstSeq, w.book.GrainAt) {
 		to := from + int(tally.Events)
 		p.addSpan(grain.Window(w.book.Window), batch.FirstSeq+event.Seq(from)-1, batch.FirstSeq+event.Seq(to)-1)
@@ -227,6 +241,10 @@ func (w *folder) fold(p *producer, batch *Batch) error {
 		amounts = w.sumMeters(d, c.Shapes, c.Refs[from:to], places[from:to], amounts)
 		from = to
 	}
+	if p.trail.wanted {
+		w.extendTrail(p)
+	}
+	w.batch = placed{}
 	if began != event.Unset {
 		w.lived += float64(p.keptTracks) * p.latest.Sub(began).Seconds()
 	}

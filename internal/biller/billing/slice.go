@@ -146,6 +146,7 @@ func (w *folder) flush(p *producer, end event.Time) {
 	p.oldest = event.MaxTime
 	if w.silent(p, end) {
 		w.weed(p, func(*track) bool { return false })
+		p.trail = trail{}
 	}
 	warm.Slice(p.tracks)
 	warm.Slice(p.text)

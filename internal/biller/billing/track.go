@@ -12,18 +12,22 @@ import (
 // They are all of one slice, and are filed as one record.
 type track struct {
 	rules.Step
-	slice event.Time // the start of the slice that holds the steps' times; noSlice once they are filed
-	limit event.Time // the step takes in a renew only after a shorter gap than this
-	lease event.Time // what this journal has put in force, or unknown
+	slice   event.Time // the start of the slice that holds the steps' times; noSlice once they are filed
+	limit   event.Time // the step takes in a renew only after a shorter gap than this
+	lease   event.Time // what this journal has put in force, or unknown
+	reached event.Time // the highest place in the steps before this one
+	calm    event.Time // a step that begins shortly before this takes in no renew; see overtake
 
 	key      key
 	tenant   uint32
 	stride   uint16 // the shape that has one, if striding
 	striding bool
+	mayStray bool // whether the first renew after calm may still need a later one to confirm it
 	base     base
 	filedIn  event.Time // the slice of the last record
 	due      event.Time // see arrival
 	body     extent     // the record's, up to the last step's gaps; it may be empty if it has no name
+	number   uint32     // among its producer's; see trail
 }
 
 const (
@@ -43,6 +47,9 @@ func (w *folder) extend(p *producer, slice event.Time, seq event.Seq, shapes []e
 		shape, kind, place := &w.shapes[refs[i]], kinds[i], places[i]
 		t := shape.track
 		w.endStride(t, seq)
+		if t.isAhead(place) {
+			w.overtake(p, t, seq+event.Seq(i), place, kind == event.Renew && t.Equal(&shape.terms))
+		}
 		gap := place - t.Until
 		goesOn := t.slice == slice && gap >= 0 && t.running()
 		switch {
@@ -62,6 +69,26 @@ func (w *folder) extend(p *producer, slice event.Time, seq event.Seq, shapes []e
 		w.beginStride(t, refs[i])
 	}
 	w.endStrides(seq, refs)
+}
+
+// isAhead reports whether the track has an event after a place, and by no more than a trail reaches.
+func (t *track) isAhead(place event.Time) bool {
+	by := max(t.reached, t.Last()) - place
+	return by > 0 && by <= trailSpan
+}
+
+// overtake readies a track for an event that is placed before some that it has had. Until the journal
+// is past those, no step hides a renew, as a stop may lie among them. Unless the event is just one more
+// renew, it may also leave the next ones with no stay, until they confirm each other.
+func (w *folder) overtake(p *producer, t *track, seq event.Seq, place event.Time, justRenews bool) {
+	p.trail.wanted = true
+	calm := max(t.reached, t.Last())
+	if !justRenews {
+		w.noteOvertaken(p, t, seq, place)
+		calm += rules.Slack + 1
+		t.mayStray = true
+	}
+	t.calm = max(t.calm, calm)
 }
 
 // interrupt ends the steps of some events' sandboxes. The Book has those events already, but no
@@ -96,6 +123,7 @@ func (w *folder) begin(p *producer, t *track, slice event.Time, seq event.Seq, k
 	} else {
 		w.beginRecord(p, t, slice, kind, place, name)
 	}
+	t.reached = max(t.reached, t.Last())
 	t.Step = rules.Step{} // a literal would be made elsewhere, and copied
 	t.Place, t.Before, t.Until = place, place, place
 	t.Seq, t.LastSeq = seq, seq
@@ -109,8 +137,11 @@ func (w *folder) begin(p *producer, t *track, slice event.Time, seq event.Seq, k
 	} else if kind != event.Renew {
 		t.lease = unknown
 	}
+	if t.mayStray && place >= t.calm {
+		t.calm, t.mayStray = place+rules.Slack+1, false
+	}
 	switch {
-	case racesStop:
+	case racesStop || place < t.calm && t.calm-place <= 2*trailSpan:
 		t.limit = 0
 	case t.lease == unknown:
 		t.limit = rules.AssumedLease + 1

@@ -140,6 +140,8 @@ func (w *folder) resolve(p *producer, shapes []event.Shape) {
 		p.tracks = append(p.tracks, track{})
 		t := &p.tracks[len(p.tracks)-1]
 		t.key, t.slice, t.filedIn, t.lease = *k, noSlice, noSlice, unknown
+		p.numbered++
+		t.number = p.numbered
 		w.shapes[i].track = t
 		w.tenants = append(w.tenants, shapes[i].Tenant)
 	}

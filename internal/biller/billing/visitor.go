@@ -3,7 +3,6 @@ package billing
 import (
 	"slices"
 
-	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 )
@@ -158,146 +157,33 @@ func (v *visitor) takeOlder(b *Book) {
 	v.text = v.text[:v.nameBytes]
 }
 
-// search is a step whose events are being read again.
-type search struct {
-	*visitor
-	step   rules.Step
-	seqs   []event.Seq
-	places []event.Time
+// unjoin keeps the visitor's arrivals from being joined to its steps, and reports whether any may have been.
+func (v *visitor) unjoin() (joined bool) {
+	for i := range v.arrivals {
+		joined = joined || v.arrivals[i].after != 0 && len(v.steps) >= crowdedSteps
+		v.arrivals[i].after = 0
+	}
+	return joined
 }
 
-// reread finds the hidden renews that visitors need, from each cell that has any.
-func (b *Book) reread(r *round, visitors []*visitor) error {
-	byCell := make([][]*search, b.Cells)
-	for _, v := range visitors {
-		for _, s := range v.inexact {
-			cell := b.hosts.value(s.Host).Cell
-			byCell[cell] = append(byCell[cell], &search{visitor: v, step: s})
+// takeApart replaces each of the visitor's steps and arrivals for which split returns parts, and
+// reports whether it replaced any.
+func (v *visitor) takeApart(split func(*rules.Step) []rules.Step) (took bool) {
+	for i := range len(v.steps) {
+		if parts := split(&v.steps[i]); parts != nil {
+			v.steps, took = replace(v.steps, i, parts), true
 		}
 	}
-	for cell, searches := range byCell {
-		for _, together := range b.readings(searches) {
-			if err := b.search(cell, together); err != nil {
-				return err
-			}
-		}
-		for _, s := range searches {
-			if !s.apply() && r.window >= b.Since {
-				r.totals.unresolved[Unresolved{For: s.step.Place.Window(b.Window), Reason: NotRetained, Tenant: b.tenants.value(s.tenant), Sandbox: s.name()}] = true
-			}
-		}
-	}
-	return nil
-}
-
-// readings divides one cell's searches by host, if they are of few. A cell finds one host's events by
-// its index, and for several must send them all.
-func (b *Book) readings(searches []*search) [][]*search {
-	const fewHosts = 16
-	var byHost [][]*search
-	for _, s := range searches {
-		at := slices.IndexFunc(byHost, func(others []*search) bool { return others[0].step.Host == s.step.Host })
-		if at < 0 && len(byHost) == fewHosts {
-			return [][]*search{searches}
-		} else if at < 0 {
-			at, byHost = len(byHost), append(byHost, nil)
-		}
-		byHost[at] = append(byHost[at], s)
-	}
-	return byHost
-}
-
-// search fills in the places of some steps from one cell.
-func (b *Book) search(cell int, searches []*search) error {
-	type journalName struct {
-		event.Producer
-		tenant, sandbox string
-	}
-	byName, ends := map[journalName][]*search{}, map[event.Producer]event.Seq{}
-	var filter Filter
-	since := event.MaxTime
-	for i, s := range searches {
-		name := journalName{event.Producer{Host: b.hosts.value(s.step.Host).Name, Epoch: s.step.Epoch}, b.tenants.value(s.tenant), s.name()}
-		byName[name] = append(byName[name], s)
-		ends[name.Producer] = max(ends[name.Producer], s.step.LastSeq)
-		since = min(since, s.step.Place)
-		filter = filter.widen(Filter{name.Host, name.tenant, name.sandbox}, i == 0)
-	}
-	return b.Reread(cell, since, filter, func(batch Batch) bool {
-		end, wanted := ends[batch.Producer]
-		if !wanted {
-			return true
-		}
-		places := batch.Times
-		if len(batch.Moves) > 0 {
-			places = placesOf(batch.Columns, nil)
-		}
-		byShape := make([][]*search, len(batch.Shapes))
-		for i := range batch.Shapes {
-			byShape[i] = byName[journalName{batch.Producer, batch.Shapes[i].Tenant, batch.Shapes[i].Sandbox}]
-		}
-		for i, ref := range batch.Refs {
-			for _, s := range byShape[ref] {
-				if seq := batch.FirstSeq + event.Seq(i); s.step.Seq <= seq && seq <= s.step.LastSeq {
-					s.seqs = append(s.seqs, seq)
-					s.places = append(s.places, places[i])
-				}
-			}
-		}
-		if batch.FirstSeq+event.Seq(batch.Len()) > end {
-			delete(ends, batch.Producer)
-		}
-		return len(ends) > 0
-	})
-}
-
-// widen returns the narrowest filter that lets through what both do, or else the second alone.
-func (f Filter) widen(other Filter, alone bool) Filter {
-	if alone {
-		return other
-	}
-	common := func(a, b string) string {
-		if a != b {
-			return ""
-		}
-		return a
-	}
-	return Filter{common(f.Host, other.Host), common(f.Tenant, other.Tenant), common(f.Sandbox, other.Sandbox)}
-}
-
-// apply takes apart the visitor's steps and arrivals that the search was for. If it did not find
-// just the events that were folded, it marks them as vague instead, and reports false.
-func (s *search) apply() (found bool) {
-	n := len(s.places)
-	found = n == int(s.step.Renews)+1 && s.places[0] == s.step.Place && s.places[n-1] == s.step.Until && slices.IsSorted(s.places)
-	// A crowded sandbox's step may have been searched for as it is with an arrival joined to it.
-	within := func(part *rules.Step) bool {
-		return part.Host == s.step.Host && part.Epoch == s.step.Epoch && s.step.Seq <= part.Seq && part.LastSeq <= s.step.LastSeq
-	}
-	split := func(part *rules.Step) []rules.Step {
-		at, _ := slices.BinarySearch(s.seqs, part.Seq)
-		if end := at + 1 + int(part.Renews); found && end <= n {
-			return part.Split(s.places[at:end])
-		}
-		part.Flags |= rules.Vague
-		return []rules.Step{*part}
-	}
-	for i := range len(s.steps) {
-		if s.steps[i].Renews > 0 && within(&s.steps[i]) {
-			s.steps = replace(s.steps, i, split(&s.steps[i]))
-		}
-	}
-	for i := range len(s.arrivals) {
-		if a := s.arrivals[i]; within(&a.Step) {
-			a.after, a.gaps = 0, nil
-			for j, part := range split(&a.Step) {
-				if a.Step = part; j == 0 {
-					s.arrivals[i] = a
-				} else {
-					s.arrivals = append(s.arrivals, a)
-				}
+	for i := range len(v.arrivals) {
+		a := v.arrivals[i]
+		a.gaps = nil
+		for j, part := range split(&v.arrivals[i].Step) {
+			if a.Step, took = part, true; j == 0 {
+				v.arrivals[i] = a
+			} else {
+				v.arrivals = append(v.arrivals, a)
 			}
 		}
 	}
-	return found
+	return took
 }

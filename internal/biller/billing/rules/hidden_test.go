@@ -56,13 +56,24 @@ func outcome(v *Verdict) string {
 
 func hostInTwoCells(number uint32) Host { return Host{Cell: int(number / 2), Name: fmt.Sprint(number)} }
 
+func sightings(s *Step, places []event.Time) (all []Sighting) {
+	for i, place := range places {
+		all = append(all, Sighting{s.Seq + event.Seq(i), place})
+	}
+	return all
+}
+
 func TestP9HiddenRenewsChangeNoVerdictThatIsCalledExact(t *testing.T) {
 	for seed := range *histories {
-		single, steps, places := overtaking(rand.New(rand.NewPCG(seed, 0)))
+		r := rand.New(rand.NewPCG(seed, 0))
+		single, steps, places := overtaking(r)
 		each, together := Judge{Hosts: hostInTwoCells}, Judge{Hosts: hostInTwoCells}
 		for len(together.Bill(steps).Inexact) > 0 {
 			i := together.Inexact[0]
 			parts := steps[i].Split(places[i])
+			if some := steps[i].Peel(sightings(&steps[i], places[i])[r.IntN(len(places[i])):]); some != nil {
+				parts, places[i] = some, places[i][:some[0].Renews+1]
+			}
 			steps[i] = parts[0]
 			steps = append(steps, parts[1:]...)
 			places = append(places, make([][]event.Time, len(parts)-1)...)

@@ -149,8 +149,9 @@ func (j *Judge) stray(h *hostState, i int32) {
 		}
 		strays := append(h.strays, i)
 		h.strays = strays
-		confirmed := p.place > j.points[strays[0]].place+Slack
-		confirmedUnseen := p.hides() && len(strays) == 1 && p.step.Before > p.place+Slack && p.step.Gap() <= AssumedLease-Slack
+		tooSoon := j.points[strays[0]].place + Slack
+		confirmed := p.place > tooSoon
+		confirmedUnseen := p.hides() && p.step.Before > tooSoon && p.step.Gap() <= AssumedLease-Slack
 		if confirmed || confirmedUnseen {
 			j.begin(h, strays[0])
 			for _, later := range strays[1:] {

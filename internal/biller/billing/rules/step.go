@@ -183,7 +183,40 @@ func (s *Step) Split(places []event.Time) []Step {
 	return steps
 }
 
-// DropSplit removes from a name's steps those that are also there in the parts that Split made.
+// Sighting is where one event is, in its journal and in time.
+type Sighting struct {
+	Seq   event.Seq
+	Place event.Time
+}
+
+// Peel is Split for the end of a step, given consecutive events of its sandbox in its journal. The
+// first part may still hide renews. It returns nil unless the events show one that the step hides.
+func (s *Step) Peel(known []Sighting) []Step {
+	const shown = 2
+	end := 1 + slices.IndexFunc(known, func(k Sighting) bool { return k.Seq == s.LastSeq })
+	known = known[max(end-1-int(s.Renews), 0):end]
+	if s.Renews <= shown || len(known) <= shown || s.Flags&^Archived != 0 {
+		return nil
+	}
+	places := make([]event.Time, len(known))
+	for i := range known {
+		places[i] = known[i].Place
+	}
+	if places[0] < s.Place || places[len(places)-1] != s.Until || !slices.IsSorted(places) {
+		return nil // they are of another life of the cell
+	}
+	parts := s.Split(places)[shown-1:]
+	for i := range parts {
+		seq := known[shown-1+i].Seq
+		parts[i].Seq, parts[i].LastSeq = seq, seq
+	}
+	head := &parts[0]
+	head.Kind, head.Place, head.Before, head.Seq = s.Kind, s.Place, places[0], s.Seq
+	head.Renews, head.GapMS = s.Renews-uint32(len(parts)-1), s.GapMS
+	return parts
+}
+
+// DropSplit removes from a name's steps those that are also there in the parts that Split or Peel made.
 func DropSplit(steps []Step) []Step {
 	type first struct {
 		host  uint32
@@ -193,13 +226,14 @@ func DropSplit(steps []Step) []Step {
 	if len(steps) < 3 {
 		return steps
 	}
-	single := map[first]bool{}
+	fewest := map[first]uint32{} // renews
 	for i := range steps {
-		if s := &steps[i]; s.Renews == 0 && s.Seq > 0 {
-			single[first{s.Host, s.Epoch, s.Seq}] = true
+		s := &steps[i]
+		if n, ok := fewest[first{s.Host, s.Epoch, s.Seq}]; s.Seq > 0 && (!ok || s.Renews < n) {
+			fewest[first{s.Host, s.Epoch, s.Seq}] = s.Renews
 		}
 	}
-	return slices.DeleteFunc(steps, func(s Step) bool { return s.Renews > 0 && single[first{s.Host, s.Epoch, s.Seq}] })
+	return slices.DeleteFunc(steps, func(s Step) bool { return s.Seq > 0 && s.Renews > fewest[first{s.Host, s.Epoch, s.Seq}] })
 }
 
 // sameTerms is the bit of an encoded step that says that it has the epoch and terms of its base.

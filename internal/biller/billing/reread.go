@@ -1,0 +1,136 @@
+package billing
+
+import (
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+)
+
+// fewHosts is the most hosts of a cell that are read apart, and the most readings at once.
+const fewHosts = 16
+
+// search is a step whose events are being read again.
+type search struct {
+	*visitor
+	step   rules.Step
+	places []event.Time
+}
+
+// reread finds the hidden renews that visitors need. Those that the Folder has not noted come from the cells.
+func (b *Book) reread(r *round, visitors []*visitor) error {
+	byCell := make([][]*search, b.Cells)
+	for _, v := range visitors {
+		if len(v.inexact) == 0 || v.unjoin() || b.uncover(v) {
+			continue
+		}
+		for _, s := range v.inexact {
+			cell := b.hosts.value(s.Host).Cell
+			byCell[cell] = append(byCell[cell], &search{visitor: v, step: s})
+		}
+	}
+	var readings [][]*search
+	for _, searches := range byCell {
+		readings = append(readings, divide(searches)...)
+	}
+	if err := b.spreadOver(min(fewHosts, len(readings)), len(readings), func(_, i int) error { return b.search(readings[i]) }); err != nil {
+		return err
+	}
+	for _, s := range slices.Concat(byCell...) {
+		if !s.apply() && r.window >= b.Since {
+			r.totals.unresolved[Unresolved{For: s.step.Place.Window(b.Window), Reason: NotRetained, Tenant: b.tenants.value(s.tenant), Sandbox: s.name()}] = true
+		}
+	}
+	return nil
+}
+
+// divide parts one cell's searches by host, if they are of few. A cell finds one host's events by
+// its index, and for several must send them all.
+func divide(searches []*search) [][]*search {
+	var byHost [][]*search
+	for _, s := range searches {
+		at := slices.IndexFunc(byHost, func(others []*search) bool { return others[0].step.Host == s.step.Host })
+		if at < 0 && len(byHost) == fewHosts {
+			return [][]*search{searches}
+		} else if at < 0 {
+			at, byHost = len(byHost), append(byHost, nil)
+		}
+		byHost[at] = append(byHost[at], s)
+	}
+	return byHost
+}
+
+// search fills in the places of some steps from one cell.
+func (b *Book) search(searches []*search) error {
+	type journalName struct {
+		event.Producer
+		tenant, sandbox string
+	}
+	byName, ends := map[journalName][]*search{}, map[event.Producer]event.Seq{}
+	var filter Filter
+	since := event.MaxTime
+	for i, s := range searches {
+		name := journalName{event.Producer{Host: b.hosts.value(s.step.Host).Name, Epoch: s.step.Epoch}, b.tenants.value(s.tenant), s.name()}
+		byName[name] = append(byName[name], s)
+		ends[name.Producer] = max(ends[name.Producer], s.step.LastSeq)
+		since = min(since, s.step.Place)
+		filter = filter.widen(Filter{name.Host, name.tenant, name.sandbox}, i == 0)
+	}
+	return b.Reread(b.hosts.value(searches[0].step.Host).Cell, since, filter, func(batch Batch) bool {
+		end, wanted := ends[batch.Producer]
+		if !wanted {
+			return true
+		}
+		places := batch.Times
+		if len(batch.Moves) > 0 {
+			places = placesOf(batch.Columns, nil)
+		}
+		byShape := make([][]*search, len(batch.Shapes))
+		for i := range batch.Shapes {
+			byShape[i] = byName[journalName{batch.Producer, batch.Shapes[i].Tenant, batch.Shapes[i].Sandbox}]
+		}
+		for i, ref := range batch.Refs {
+			for _, s := range byShape[ref] {
+				if seq := batch.FirstSeq + event.Seq(i); s.step.Seq <= seq && seq <= s.step.LastSeq {
+					s.places = append(s.places, places[i])
+				}
+			}
+		}
+		if batch.FirstSeq+event.Seq(batch.Len()) > end {
+			delete(ends, batch.Producer)
+		}
+		return len(ends) > 0
+	})
+}
+
+// widen returns the narrowest filter that lets through what both do, or else the second alone.
+func (f Filter) widen(other Filter, alone bool) Filter {
+	if alone {
+		return other
+	}
+	common := func(a, b string) string {
+		if a != b {
+			return ""
+		}
+		return a
+	}
+	return Filter{common(f.Host, other.Host), common(f.Tenant, other.Tenant), common(f.Sandbox, other.Sandbox)}
+}
+
+// apply takes apart the visitor's step or arrival that the search was for. If it did not find
+// just the events that were folded, it marks that as vague instead, and reports false.
+func (s *search) apply() (found bool) {
+	n := len(s.places)
+	found = n == int(s.step.Renews)+1 && s.places[0] == s.step.Place && s.places[n-1] == s.step.Until && slices.IsSorted(s.places)
+	s.takeApart(func(part *rules.Step) []rules.Step {
+		if *part != s.step {
+			return nil
+		}
+		if found {
+			return part.Split(s.places)
+		}
+		part.Flags |= rules.Vague
+		return []rules.Step{*part}
+	})
+	return found
+}
