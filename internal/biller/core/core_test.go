@@ -36,7 +36,6 @@ type trial struct {
 	cells   [][]reader.Page
 	faults  float64 // the chance of a checkpoint, and of a kill, after each page
 	forgets bool    // whether the cells retain nothing for a second reading
-	rereads int
 	files   []*os.File // the scratch files that have been made
 	filing  sync.Mutex // workers ask for files at once
 }
@@ -77,7 +76,6 @@ func (x *trial) position(slot int, since event.Time) uint64 {
 }
 
 func (x *trial) reread(slot int, since event.Time, _ billing.Filter, visit func(billing.Batch) bool) error {
-	x.rereads++
 	for _, page := range x.cells[slot][x.position(slot, since):] {
 		if x.forgets || !visit(core.BatchOf(slot, page.Batches[0])) {
 			break
