@@ -34,8 +34,8 @@ type trial struct {
 	r       *rand.Rand
 	life    uint64
 	cells   [][]reader.Page
-	faults  float64 // the chance of a checkpoint, and of a kill, after each page
-	forgets bool    // whether the cells retain nothing for a second reading
+	faults  float64    // the chance of a checkpoint, and of a kill, after each page
+	forgets bool       // whether the cells retain nothing for a second reading
 	files   []*os.File // the scratch files that have been made
 	filing  sync.Mutex // workers ask for files at once
 }

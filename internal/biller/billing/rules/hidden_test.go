@@ -97,3 +97,20 @@ func TestARenewThatOvertakesOthersNeedsNoHiddenOnes(t *testing.T) {
 		t.Errorf("the verdict is %+v", *v)
 	}
 }
+
+// The archive keeps a step, and later also its parts.
+func TestP9AStepThatWasTakenApartCountsOnce(t *testing.T) {
+	whole := Step{Kind: event.Claim, Place: 10, Before: 50, Until: 60, Seq: 1, LastSeq: 6, Renews: 5, GapMS: 1, Flags: Archived}
+	places := []event.Time{10, 20, 30, 40, 50, 60}
+	peeled := whole.Peel(sightings(&whole, places)[2:])
+	if len(peeled) != 3 || peeled[0].Renews != 3 || peeled[0].Before != 30 || peeled[0].Until != 40 {
+		t.Fatalf("peeled into %+v", peeled)
+	}
+	if got := DropSplit(append([]Step{whole}, peeled...)); !slices.Equal(got, peeled) {
+		t.Errorf("after peeling: %+v", got)
+	}
+	singles := slices.Concat(peeled[0].Split(places[:4]), peeled[1:])
+	if got := DropSplit(append([]Step{whole, peeled[0]}, singles...)); !slices.Equal(got, singles) {
+		t.Errorf("after splitting the rest: %+v", got)
+	}
+}
