@@ -1,7 +1,6 @@
 package biller
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +19,7 @@ import (
 // and earlier ones. Each producer's order is the same in the new life, and the core skips what it has.
 func (b *biller) readSince(ctx context.Context, i int, since event.Time, options reader.StreamOptions, visit func(*reader.Page) error) error {
 	name := b.pin.Cells[i].Name
-	options.Bare, options.Joined, options.MaxDecoders = true, true, cmp.Or(options.MaxDecoders, b.decoders())
+	options.Bare, options.Joined, options.MaxDecoders = true, true, b.decoders()
 	for back := b.window; ; back *= 2 {
 		resume, err := query(ctx, b, func(ctx context.Context) (billdb.Resume, error) { return b.db.ResumeBy(ctx, since) })
 		if err != nil {
@@ -55,8 +54,7 @@ func (b *biller) reread(ctx context.Context, i int, since event.Time, filter bil
 	b.Log.Info("reading some renews again, for an event that came late", "cell", b.pin.Cells[i].Name, "since", since, "host", filter.Host)
 	options := reader.StreamOptions{Host: filter.Host, Tenant: filter.Tenant, Sandbox: filter.Sandbox}
 	if filter != (billing.Filter{}) {
-		options.Since = since   // it would keep a whole read from being joined
-		options.MaxDecoders = 1 // as several hosts are read at once
+		options.Since = since // it would keep a whole read from being joined
 	}
 	err := b.readSince(ctx, i, since, options, func(page *reader.Page) error {
 		defer page.Release()

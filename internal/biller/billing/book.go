@@ -40,7 +40,7 @@ type Options struct {
 	Pages history.Store
 	// Reread visits a cell's batches again, from the first that may have a time of since or later,
 	// until visit returns false or there are no more. It may leave out what the cell no longer
-	// retains, and what does not match those parts of the filter that are set. With Spread, calls overlap.
+	// retains, and what does not match those parts of the filter that are set.
 	Reread func(cell int, since event.Time, filter Filter, visit func(Batch) bool) error
 
 	// Spread calls do for each task, on at most so many workers, and returns the first error. Without

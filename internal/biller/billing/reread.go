@@ -7,9 +7,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 )
 
-// fewHosts is the most hosts of a cell that are read apart, and the most readings at once.
-const fewHosts = 16
-
 // search is a step whose events are being read again.
 type search struct {
 	*visitor
@@ -29,12 +26,12 @@ func (b *Book) reread(r *round, visitors []*visitor) error {
 			byCell[cell] = append(byCell[cell], &search{visitor: v, step: s})
 		}
 	}
-	var readings [][]*search
-	for _, searches := range byCell {
-		readings = append(readings, divide(searches)...)
-	}
-	if err := b.spreadOver(min(fewHosts, len(readings)), len(readings), func(_, i int) error { return b.search(readings[i]) }); err != nil {
-		return err
+	for cell, searches := range byCell {
+		for _, together := range readings(searches) {
+			if err := b.search(cell, together); err != nil {
+				return err
+			}
+		}
 	}
 	for _, s := range slices.Concat(byCell...) {
 		if !s.apply() && r.window >= b.Since {
@@ -44,9 +41,10 @@ func (b *Book) reread(r *round, visitors []*visitor) error {
 	return nil
 }
 
-// divide parts one cell's searches by host, if they are of few. A cell finds one host's events by
+// readings divides one cell's searches by host, if they are of few. A cell finds one host's events by
 // its index, and for several must send them all.
-func divide(searches []*search) [][]*search {
+func readings(searches []*search) [][]*search {
+	const fewHosts = 16
 	var byHost [][]*search
 	for _, s := range searches {
 		at := slices.IndexFunc(byHost, func(others []*search) bool { return others[0].step.Host == s.step.Host })
@@ -61,7 +59,7 @@ func divide(searches []*search) [][]*search {
 }
 
 // search fills in the places of some steps from one cell.
-func (b *Book) search(searches []*search) error {
+func (b *Book) search(cell int, searches []*search) error {
 	type journalName struct {
 		event.Producer
 		tenant, sandbox string
@@ -76,7 +74,7 @@ func (b *Book) search(searches []*search) error {
 		since = min(since, s.step.Place)
 		filter = filter.widen(Filter{name.Host, name.tenant, name.sandbox}, i == 0)
 	}
-	return b.Reread(b.hosts.value(searches[0].step.Host).Cell, since, filter, func(batch Batch) bool {
+	return b.Reread(cell, since, filter, func(batch Batch) bool {
 		end, wanted := ends[batch.Producer]
 		if !wanted {
 			return true
