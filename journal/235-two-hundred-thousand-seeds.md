@@ -1,7 +1,7 @@
 # Two hundred thousand seeds
 
 We ran the [simulation](85-deterministic-simulation.md) in batches of 12,000 seeds, and 1,500 with grants, each on the newest commit. About one seed in 9,000 failed.
-Most were in the clock faults that had just been added. A change of the protocol changes what a seed does, so a seed that passes later proves nothing. Each was traced on its own commit, or run there with only the fix.
+Most were in the clock faults that had just been added. A change of the protocol changes what a seed does, so a seed that passes later proves nothing. Each was made to fail again and then to pass with only the fix, but for 15,112,351 and 15,224,368, which were matched by their messages.
 
 ## Faults of the product
 
@@ -11,7 +11,7 @@ Most were in the clock faults that had just been added. A change of the protocol
 | 15,016,128, 15,033,691, and four that passed with these fixes | A lost boot took the next boot's error, which was itself a guess, though one of its own clocks fitted. | Its own clock comes first, as the manual said. |
 | 15,024,239 | A misled cell shifted stamps an hour ahead. Shifting them back took the first, wrong stamp for a caller's right time. | They are shifted from where they lie. |
 | 2,286 | Stamps that a copy had landed stayed in the future, and at each welcome took the shifted ones of their spell back by another hour. The fix above had made that worse. | Such a spell has only the records that were saved in its span. |
-| 15,087,295, 15,109,682, 15,112,351, 15,121,206 | A stamp was judged by the host's present clock, which may itself be a skew off. Errors of 7 to 10 s stood. | It is judged by the cell's time too. |
+| 15,087,295, 15,109,682, 15,112,351, 15,121,206, and 6,885 with grants | A stamp was judged by the host's present clock, which may itself be a skew off. Errors of 7 to 10 s stood. | It is judged by the cell's time too. |
 | 15,086,466 | A shift lifted an event to a floor that had risen since, though no bound had passed it. Its loss then left out its window. | It stays. |
 | 15,195,432, 15,224,368 | When ids were rebuilt, the label of a corrected event counted as its content, so its retry was refused as a conflict. | The label is left out. |
 | 15,900,056 and 15,900,224, with the biller | A daemon's right time, retried over 5 s late, lay in the span of a clock that had been 7 or 25 s ahead. It was shifted back. | Of two readings, the one with less delay wins. A hold is still read the old way. |
@@ -22,7 +22,7 @@ Most were in the clock faults that had just been added. A change of the protocol
 
 | Seed | It was wrong to |
 | --- | --- |
-| 15,055,980 | Leave a budget as it was when a copying replica asked for more, in a recovery that was not yet confirmed |
+| 15,055,980, 15,261,656 | Leave a budget as it was when a copying replica asked for more, before a recovery was confirmed or a loss declared |
 | 15,081,101 | Forbid a shift of 2 s to a right stamp, in a lost boot that had three clocks |
 | 15,153,909 | Look for a loss at a slow clock's stamp, and not at the true time |
 | 15,192,042 | Retry an unconfirmed event that a backup held, and then restore the backup |
@@ -31,6 +31,14 @@ Most were in the clock faults that had just been added. A change of the protocol
 | 15,200,946 | Recover from a replica that had just begun to copy packed segments |
 
 The last shows a price of copying packed segments as files. A follower installs the leader's checkpoint first, so until it has caught up it cannot be the survivor of a recovery, though its log is whole as far as it goes. That is not mended.
+
+## Still failing
+
+| Seed | What happens |
+| --- | --- |
+| 15,263,279 | A host with a proven time is paused for 9 s. A recovered cell, which has no proof, contradicts it, and then doubts its own clock because of that host. The host takes the doubt as leave to go on, and its stamps land 9 s early. Stalling there would be right, and would also stall a sound host in a cell whose clocks are all ahead. |
+| 15,910,078, `TestP10Bills` | After a pause of 9 s, a daemon with a clock of its own retries an event from the span that the host's clock has just read. It is shifted forward by the pause. |
+| 15,910,081, `TestP10Bills` | After a recovery, a journal that was never copied branches, as a window had closed without one of its events. Not traced. |
 
 ## What the audit found beside them
 

@@ -253,6 +253,21 @@ func TestP9TwoSkewsOfOneBootDoNotAddUp(t *testing.T) {
 	}
 }
 
+// The boot's last clock could have been right, and the one before it is within a skew of that.
+func TestP9TwoSkewsOfALostBootDoNotAddUp(t *testing.T) {
+	a := newAway(t, 1)
+	a.reboot(time.Minute + 12*time.Second)
+	a.work()
+	a.now.Wall = a.now.Wall.Add(-a.options.MaxSkew + 100*time.Millisecond)
+	a.save(renews(1)...)
+	a.wait(4 * time.Second)
+	a.reboot(0)
+	a.must(a.settle())
+	if events, _ := a.shipped(0); events[2].Time > a.truth.Add(a.options.MaxSkew) {
+		t.Errorf("at %v they are %+v", a.truth, events)
+	}
+}
+
 // Its own time has kept the bound down, so a floor that has risen since need not move it.
 func TestP5AShiftLeavesAnEventWithAnEarlierHoldWhereItIs(t *testing.T) {
 	a := newAway(t, 1)

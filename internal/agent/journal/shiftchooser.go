@@ -80,7 +80,7 @@ func (c *shiftChooser) shiftOf(s, later, newest *spell, earlier []spell) clock.O
 	if better {
 		return 0
 	}
-	farFromCell := s.BootID == c.bootID && errorOf(s.Offset) > skew
+	farFromCell := s.BootID == c.bootID && errorOf(s.Offset) > skew || clock.Offset(s.End) > known+skew
 	if wrongBy.Within(c.maxSkew, 0) && !farFromCell {
 		return 0
 	}

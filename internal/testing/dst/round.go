@@ -108,9 +108,9 @@ func (w *world) calm() {
 		if w.now-began > vouchAfter && w.leader() == nil && w.victimStruck && w.survivor == nil {
 			w.vouch()
 		}
-		// No window seals before a recovery is confirmed, so a copy then waits for retention in vain.
+		// No window seals before a recovery is confirmed or a loss declared, so a copy may wait for retention in vain.
 		for _, r := range w.replicas {
-			if w.now-began > remedyAfter && w.survivor != nil && r.process.alive() {
+			if w.now-began > remedyAfter && r.process.alive() {
 				w.raiseBudget(r.core.View().Status.Detail)
 			}
 		}
