@@ -38,3 +38,25 @@ Short slices do nothing while a host is away, since no part of the hour is then 
 | --- | --- |
 | Bill ahead of the watermark, and take the absent host's events as late ones | A checkpoint is a time, with every earlier event in it. It would need a position in each journal, as in a large fleet some host is always away. |
 | A frontier that stops at every slice | The better one: nothing is guessed. It changes the store's grants, their model and the readers' `Early`, and checkpoints would hold totals for several windows. |
+
+So that close still grows with the absence. At 1acf608, on eight cores, a million sandboxes took 1.2 s after 20 minutes of it (`BenchmarkHourEnd/by-tenant`, one run), and three quarters of that was billing their steps.
+
+## Every run
+
+Milliseconds from the hour's end to its commit. A star marks a run that failed because the biller was not level 20 s before. [Performance](../docs/performance.md#a-real-hour) has the commits and seeds.
+
+| | Now | The release |
+| --- | --- | --- |
+| PostgreSQL 7 ms away, idle machine | 520, 606, 514 | 54,526, 53,740, 54,002 |
+| PostgreSQL, eight busy cores | 651, 545, 473 | 10,355\*, 7,799, 6,095 |
+| SQLite, eight busy cores | 420, 459, 442 | 3,949, 3,605\*, 4,686 |
+| A dropped connection, eight busy cores | 889, 590, 660 | |
+| On the way, idle machine (ad260c8): 7 ms away; SQLite; a million tenants | 533; 469; 1,311\* | |
+| On the way, eight busy cores, 7 ms away: only the short slices (46317ac); with a drop (ad260c8) | 1,311\*; 889 | |
+
+The starred run with a million tenants was level, but a stale draft that had waited for the database put the next one off by five minutes.
+
+A restart is `faults: [{at: 118s, for: 1s, do: kill, target: biller}]`. It goes on from the checkpoint of 25 s before the end, and loading that takes 1.8 s on eight cores, most of it fetching pages one batch after another.
+
+For a standby we started a second `tally` beside the simulator's, and killed the first for good. The close was on time, but the survivor happened to have made the last commit, so this was the easy case; the other should cost about a restart.
+And the two had overtaken each other 44 times in three minutes, each time loading the state again. A standby competes for every checkpoint and merge, where it should write only when the other is late. That is not built.
