@@ -195,7 +195,8 @@ func (m *mailbox) take(ctx context.Context) (down *wire.Down) {
 	for {
 		m.mu.Lock()
 		if len(m.waiting) > 0 {
-			down, m.waiting = m.waiting[0], append(m.waiting[:0], m.waiting[1:]...)
+			down = m.waiting[0]
+			m.waiting = slices.Delete(m.waiting, 0, 1)
 		}
 		m.mu.Unlock()
 		if down != nil {
