@@ -9,6 +9,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -92,6 +93,9 @@ var (
 
 // FreePorts returns the first of n consecutive ports that are free on ip.
 func FreePorts(ip string, n int) int {
+	// A child that another test started meanwhile would keep a trial listener open until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 search:
 	for range portCount / n {
 		first := lowestPort + (portStart+int(portsTried.Add(int64(n))))%(portCount-n)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -115,20 +116,41 @@ func TestP6AFrozenAgentThatWakesFencedLandsItsOwnSeal(t *testing.T) {
 }
 
 func TestP1AJournalClonedOntoTwoHostsLandsEachEventOnce(t *testing.T) {
-	l := newLab(t)
-	h := l.newHost("h")
-	h.goAway(500) // which both have, and neither has landed
-	twin := h.copy()
-	twin.up(l.store)
-	h.up(l.store)
-	stop := l.load(h, twin)
-	l.wantStates("h", "live, live")
-	l.waitPast(event.TimeOf(time.Now()))
-	stop()
-	for _, epoch := range []string{"1", "2"} { // whichever of them has kept the first
-		l.run("host", "retire", "--force", "h", "--epoch", epoch, "--store", l.store)
+	const originalKeepsItsEpoch, bothTakeNewOnes = "live, live", "retired, live, live"
+	for first, outcomes := range map[string][]string{
+		"the original": {originalKeepsItsEpoch},
+		"the copy":     {bothTakeNewOnes},
+		"either":       {originalKeepsItsEpoch, bothTakeNewOnes},
+	} {
+		t.Run(first+" lands first", func(t *testing.T) {
+			l := newLab(t)
+			h := l.newHost("h")
+			h.goAway(500) // which both have, and neither has landed
+			twin := h.copy()
+			early, late := twin, h
+			if first == "the original" {
+				early, late = h, twin
+			}
+			early.up(l.store)
+			if first != "either" {
+				l.eventually("the shared events", func() bool {
+					hosts, _ := l.client.Hosts(l.ctx) // an error shows as no epochs
+					return slices.ContainsFunc(hosts, func(e cell.Host) bool { return e.Host == "h" && e.LandedSeq >= 500 })
+				})
+			}
+			late.up(l.store)
+			stop := l.load(h, twin)
+			l.eventually(fmt.Sprint("h as one of ", outcomes), func() bool { return slices.Contains(outcomes, l.states("h")) })
+			l.waitPast(event.TimeOf(time.Now()))
+			stop()
+			for i, state := range strings.Split(l.states("h"), ", ") {
+				if state == "live" {
+					l.run("host", "retire", "--force", "h", "--epoch", fmt.Sprint(i+1), "--store", l.store)
+				}
+			}
+			l.finish()
+		})
 	}
-	l.finish()
 }
 
 func TestP6ACopyCannotRetireItsOriginal(t *testing.T) {
