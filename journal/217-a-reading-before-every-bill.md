@@ -24,4 +24,4 @@ A test bills random overlapping histories both joined and event by event. It fai
 
 ## What is left
 
-A late stop or take among hidden renews still costs a reading. A healthy run of 20 s had none. On four overloaded cores, where appends took seconds, 439 windows of 600 had one, and the biller fell two minutes behind.
+A late stop or take among hidden renews still costs a reading. A healthy run of 20 s had none. On four overloaded cores, where appends took seconds, 439 windows of 600 had one, and the biller fell two minutes behind. [A trail of each journal](247-what-a-late-event-overtakes.md) later ended most of those.

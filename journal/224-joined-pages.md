@@ -25,4 +25,4 @@ Drawing on every replica, which speeds a backlog, is wrong here: each ends its s
   Starting a search with small reads showed no gain either. Neither was kept.
 - A replica learnt that a reader had gone only when a send failed. Watching the connection took a reread from about 48 ms of its CPU to 29, in one run each on a saturated machine.
 
-Those rereads, three or four for each window and one after another, are still most of the time that such a biller takes to catch up.
+Those rereads, three or four for each window and one after another, were most of the time that such a biller took to catch up, until it [kept the overtaken renews](247-what-a-late-event-overtakes.md).
