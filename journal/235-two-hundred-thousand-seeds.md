@@ -1,7 +1,7 @@
 # Two hundred thousand seeds
 
-We ran the [simulation](85-deterministic-simulation.md) in batches of 12,000 seeds, and 1,500 with grants, each on the newest commit. About one seed in 9,000 failed.
-Most were in the clock faults that had just been added. A change of the protocol changes what a seed does, so a seed that passes later proves nothing. Each was made to fail again and then to pass with only the fix, but for 15,112,351 and 15,224,368, which were matched by their messages.
+We ran the [simulation](85-deterministic-simulation.md) in batches of 12,000 seeds, and 1,500 with grants, each on the newest commit. Of 324,000 seeds, 28 failed.
+Most were in the clock faults that had just been added. A change of the protocol changes what a seed does, so a seed that passes later proves nothing. Each that is mended was made to fail again and then to pass with only the fix, but for 15,112,351 and 15,224,368, which were matched by their messages.
 
 ## Faults of the product
 
@@ -36,7 +36,7 @@ The last shows a price of copying packed segments as files. A follower installs 
 
 | Seed | What happens |
 | --- | --- |
-| 15,263,279 | A host with a proven time is paused for 9 s. A recovered cell, which has no proof, contradicts it, and then doubts its own clock because of that host. The host takes the doubt as leave to go on, and its stamps land 9 s early. Stalling there would be right, and would also stall a sound host in a cell whose clocks are all ahead. |
+| 15,263,279, and 15,296,798 with grants | A host with a proven time is paused for 9 s. A recovered cell, which has no proof, contradicts it, and then doubts its own clock because of that host. The host takes the doubt as leave to go on, and its stamps land 9 s early. Stalling there would be right, and would also stall a sound host in a cell whose clocks are all ahead. |
 | 15,910,078, `TestP10Bills` | After a pause of 9 s, a daemon with a clock of its own retries an event from the span that the host's clock has just read. It is shifted forward by the pause. |
 | 15,910,081, `TestP10Bills` | After a recovery, a journal that was never copied branches, as a window had closed without one of its events. Not traced. |
 
@@ -44,3 +44,29 @@ The last shows a price of copying packed segments as files. A follower installs 
 
 Two billers restart each other at every window. Each restart had begun to put off the next checkpoint, so none was saved, and `bills --explain` failed or left out later adjustments. Our first fix
 timed the checkpoint by the book and not by the process. It still waited for the biller to find itself level, which takes two seconds that neither had. A biller that has been overtaken no longer waits for that.
+
+## The batches
+
+| Commit | First seed | Seeds | With grants | Failed |
+| --- | --- | --- | --- | --- |
+| `613bf0d` | 15,000,001 | 12,000 | 1,500 | 0 |
+| `73c42b3` | 15,013,501 | 36,000 | 4,500 | 7 |
+| `22648f3` | 15,054,001 | 12,000 | 1,500 | 6 |
+| `d4861ce` | 15,067,501 | 12,000 | 1,500 | 0 |
+| `e0fa8be` | 15,081,001 | 12,000 | 1,500 | 3 |
+| `62bf325` | 15,094,501 | 24,000 | 3,000 | 3 |
+| `0d14483` | 15,121,501 | 12,000 | 1,500 | 0 |
+| `f6543b9` | 15,135,001 | 12,000 | 1,500 | 0 |
+| `3095b3b` | 15,148,501 | 12,000 | 1,500 | 1 |
+| `6c2d827` | 15,162,001 | 12,000 | 1,500 | 0 |
+| `e5a2eee` | 15,175,501 | 12,000 | 1,500 | 0 |
+| `ca72c35` | 15,189,001 | 24,000 | 3,000 | 3 |
+| `a3a3347` | 15,216,001 | 12,000 | 1,500 | 1 |
+| `c92f6f5` | 15,229,501 | 12,000 | 1,500 | 1 |
+| `1a4ba5c` | 15,243,001 | 12,000 | 1,500 | 0 |
+| `cf2238d` | 15,256,501 | 12,000 | 1,500 | 2 |
+| `b3ab8d4` | 15,270,001 | 24,000 | 3,000 | 1 |
+| `69aeffa` | 15,297,001 | 12,000 | 1,500 | 0 |
+| `ed5f411` | 15,310,501 | 12,000 | 1,500 | 0 |
+
+Of the 82 planted bugs, 80 were caught again. The searches for "ceiling trusts pages of a failed sync" and "grants: taken up from before the recovery" were stopped before they had ended.
