@@ -1,11 +1,13 @@
 package actor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
@@ -48,7 +50,9 @@ func (a *actor) hosts(ctx context.Context) error {
 		return err
 	}
 	if a.Life == 0 {
-		if err := each(ctx, hosts, runtime.GOMAXPROCS(0), (*host).writeBacklog); err != nil {
+		// One core writes each backlog, so the largest begin first.
+		bySize := slices.SortedFunc(slices.Values(hosts), func(a, b *host) int { return cmp.Compare(b.BacklogRate, a.BacklogRate) })
+		if err := each(ctx, bySize, runtime.GOMAXPROCS(0), (*host).writeBacklog); err != nil {
 			return err
 		}
 	}
