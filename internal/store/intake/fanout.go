@@ -86,6 +86,10 @@ func (f *fan) credit() int64 {
 func (c *Core) judgeFan(now clock.Now) {
 	t := c.tenure
 	t.fan.judge(len(t.wanting) > 0 && t.room == ample, t.queuedBytes, now.Boot)
+	t.throttle.forCopies = 0
+	if t.fan.state == copying {
+		t.throttle.forCopies = copiedInFlight
+	}
 }
 
 func (c *Core) fansOut() bool {

@@ -13,6 +13,8 @@ import (
 const (
 	leastInFlight, mostInFlight = 4 << 20, 16 << 20
 	backlogQueueing             = 7 * time.Millisecond
+	// Blocks that the followers have from hosts queue on none of the leader's links, so more may be in flight.
+	copiedInFlight = 4 << 20
 	// The pace is this much above an allowance a round trip, so that it is the allowance that limits.
 	paceGain = 1.25
 	// Time that went unused is made up for, up to this much, since polls are a little irregular.
@@ -28,6 +30,7 @@ const (
 type throttle struct {
 	inFlight  int
 	extra     int           // how much may be in flight beyond the least
+	forCopies int           // and beyond that, during fan-out
 	roundTrip time.Duration // smoothed; zero until a commit has shown it
 	quickest  time.Duration
 	nextAt    time.Duration
@@ -35,7 +38,7 @@ type throttle struct {
 	leastSince, quickestSince time.Duration // of the present run of commits with the least allowance
 }
 
-func (t *throttle) size() int { return leastInFlight + t.extra }
+func (t *throttle) size() int { return leastInFlight + t.extra + t.forCopies }
 
 func (t *throttle) open(now time.Duration) bool { return t.inFlight < t.size() && now >= t.nextAt }
 
