@@ -19,6 +19,6 @@ The first row is not really worse. The virtual machine waited for its cores in t
 
 - **`surge` and `takeLogged` are gone.** Nothing tells them from noise. `takeLogged` also cost two counters on every queued write, and two planted bugs that can no longer be written.
 - **`quickBeat` is gone.** It does take 8 ms off the median. But the goal is the p99, which it does not move, and it doubles the leader's messages when the leader is busiest. Commit 81cd1ec has all three.
-- **`applyAhead` stays for now.** With all replicas on one disk the leader's is never the slow one, so this run cannot judge it.
+- **`applyAhead` stays for now.** With all replicas on one disk the leader's is never the slow one, so this run cannot judge it. [A later one did](214-what-the-store-costs-a-return.md#applying-ahead-of-the-leaders-disk-stays).
 
 The wrong guess was ours again: we expected the p99 within a return to be near the 65 ms that was measured without TLS. Under TLS it is three times that with or without any of these.

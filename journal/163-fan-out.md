@@ -4,7 +4,7 @@
 192 to 227 when each host sent to any replica, which relayed, and 260 to 315 when each host sent to every replica. [An earlier entry](73-backlog-between-machines.md) had rejected both, while the biller was the limit.
 
 **We could get no separate machines for this work.** Every figure below is from `bench/paths.sh`: network namespaces on one machine, with 20 MB/s between each pair and 60 into each replica. That same program gets 19, 55 and 58 MB/s there.
-The constants have never run at five times the rate, or over links that cost CPU.
+[Real machines](212-a-return-on-separate-machines.md) came later.
 
 ## The design
 

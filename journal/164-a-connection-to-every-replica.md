@@ -19,6 +19,18 @@ machine, taking turns:
 The election itself is 0.4 to 1.0 s of that, and 32 cores make light of 1,600 handshakes. The kill also came 8 s into the run, when some hosts may not have dialled their spares. We did not find the cause of the second election.
 Other commits lie between the two rows, so the CPU shows only that spares cost little. Larger cells, and replicas with few cores, are where spares should matter, and were not measured.
 
+### With 4,000 hosts
+
+Later we pinned each replica to four cores of a quiet 32-core machine, and killed the leader once, long enough after the start for all spares to be open. A build that dials no spares took turns with it, with seeds 911 to 913.
+
+| | Slowest close, s | Longest stall, s | Cores that the new leader used |
+| --- | --- | --- | --- |
+| With spares | 2.9, 3.7, 3.8 | 0.9, 1.0, 1.4 | Up to 1.7 |
+| Without | 4.9, 6.9, 6.4 | 3.1, 2.2, 2.2 | Up to 3.6 |
+
+Each run had one election and passed the checker. So spares stay. The goal of 1.5 s is still missed while the leader has cores to spare, and the slowest close is far longer than the longest stall.
+We suspect the pace, which a new leader doubles and by which hosts delay their return, and did not test that. This was not run on separate machines.
+
 ## Carrying
 
 A follower passes the host's bytes to the leader as they come, so the leader still sees a slow block arrive, and the follower holds none. It vouches for the host's certificate, as it does for a forwarded request.
