@@ -32,13 +32,20 @@ Most were in the clock faults that had just been added. A change of the protocol
 
 The last shows a price of copying packed segments as files. A follower installs the leader's checkpoint first, so until it has caught up it cannot be the survivor of a recovery, though its log is whole as far as it goes. That is not mended.
 
+## Late, and not wrong
+
+In seed 15,263,279, and 15,296,798 with grants, a host with a proven time was paused for 9 s. A recovered cell, which has no proof, contradicted it, and then doubted its own clock because of that host.
+The host took the doubt as leave to go on, and its stamps landed 9 s early.
+
+We first left that, since the cure also stalls a sound host in a cell whose clocks have all come back ahead. But that host sees the same readings in both cases. So it now stalls by name in both, until a clock is corrected.
+A cell clock that is behind it still stops nothing.
+
 ## Still failing
 
 | Seed | What happens |
 | --- | --- |
-| 15,263,279, and 15,296,798 with grants | A host with a proven time is paused for 9 s. A recovered cell, which has no proof, contradicts it, and then doubts its own clock because of that host. The host takes the doubt as leave to go on, and its stamps land 9 s early. Stalling there would be right, and would also stall a sound host in a cell whose clocks are all ahead. |
 | 15,910,078, `TestP10Bills` | After a pause of 9 s, a daemon with a clock of its own retries an event from the span that the host's clock has just read. It is shifted forward by the pause. |
-| 15,910,081, `TestP10Bills` | After a recovery, a journal that was never copied branches, as a window had closed without one of its events. Not traced. |
+| 15,910,081, `TestP10Bills` | After a recovery, a journal that was never copied branches, as a window had closed without one of its events. The host had been cut off, with grants, while windows closed for other tenants. The recovery moves such an event under a new epoch, which the checker does not expect. With that branch allowed by hand, every other check and the bills passed. The checker is unchanged. |
 
 ## What the audit found beside them
 

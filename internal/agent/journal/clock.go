@@ -131,8 +131,10 @@ func (k *timekeeper) judge(c CellTime, now clock.Now) (anchor, bool) {
 	case fits(wall) && (state == wallSteady || c.Doubt == clock.Proven):
 		return anchorAt(nearest(wall)), true
 	}
-	// A carried time is never too high, so a cell clock that is behind it proves nothing.
-	return anchorAt(kept), k.anchor.Proven && state != wallStepped && (c.Doubt == clock.Unknown || kept > latest)
+	// A carried time is never too high, so a cell clock that is behind it proves nothing. One that is
+	// ahead may show a pause of this machine, even if the cell doubts it.
+	unopposed := kept > latest || c.Doubt == clock.Unknown && k.agree(kept, nearest(kept))
+	return anchorAt(kept), k.anchor.Proven && state != wallStepped && unopposed
 }
 
 // Observe takes a reading of the cell clock that came after the welcome, and so after an unknown

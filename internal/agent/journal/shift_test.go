@@ -283,6 +283,19 @@ func TestP5AShiftLeavesAnEventWithAnEarlierHoldWhereItIs(t *testing.T) {
 	a.wantTrueTimes()
 }
 
+func TestP9ACellThatDoubtsItsClockDoesNotExcuseAPause(t *testing.T) {
+	a := newAway(t, 1)
+	a.must(a.settle())
+	a.must(a.Settle(CellTime{Time: a.truth.Add(-time.Hour), Doubt: clock.Unknown}, ShiftLimits{}, a.now)) // no pause looks like that
+	a.truth = a.truth.Add(9 * time.Second)
+	if err := a.Settle(CellTime{Time: a.truth, Doubt: clock.Unknown}, ShiftLimits{}, a.now); !errors.Is(err, ErrTimeUnknown) {
+		t.Fatal(err)
+	}
+	a.work()
+	a.now.Wall = a.truth
+	a.wantTrueTimes()
+}
+
 func TestP9APauseThatTheCellHasShownIsRememberedAcrossARestart(t *testing.T) {
 	a := newAway(t, 1)
 	a.truth = a.truth.Add(10 * time.Minute) // which neither of its clocks counts
