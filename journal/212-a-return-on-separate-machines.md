@@ -8,7 +8,7 @@ We had the machines for 35 minutes: three replicas and a biller with 8 cores, a 
 
 ## Every run that passed the checker
 
-Replica A was slower than the others, and used about half as much CPU again for the same live load. Who leads is chance.
+Replica A was slower than the others, and used about half as much CPU again for the same live load. It had been as quick as they in the first ten minutes, when the ceiling was measured. Who leads is chance.
 
 | Build | Workload | Seed | Machines for hosts | Leader | MB/s while copying | Billed, s | First hour, s | Live p99, ms |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -40,9 +40,18 @@ The floor was chosen for bytes that cross the leader's links, which copied block
 A then landed 230 MB/s, and live p99 in those seconds rose from about 110 ms to 140. **That rests on one run**, with other machines for the hosts. Under B it made no difference that we could see.
 Tolerating 30 ms or always allowing 16 MiB [cost more latency](213-live-events-over-capped-paths.md#the-wrong-guess) in namespaces.
 
+On one machine, where fan-out also turns itself on, it may cost a little. `mass-return-ids` cut to 10 s, in turn, with seeds 921 to 924:
+
+| | Billed, s | Live p99, ms | The virtual machine waited for its cores, s |
+| --- | --- | --- | --- |
+| With the 4 MiB | 11.0, 9.0, 8.2, 7.2 | 175, 98, 92, 75 | 29, 4, 5, 0 |
+| Without | 8.1, 8.2, 7.2, 7.9 | 73, 81, 65, 79 | 4, 1, 1, 1 |
+
+The times follow the last column, and the one quiet pair shows no loss. We kept it for the real machines.
+
 ## What remains
 
 - **The first two or three seconds** run at half the rate or less, and have the slowest live events, while 300 hosts connect and the first blocks go without copies. They decide the p99 of a 20 s return.
-- **With local ids under a quick leader, the biller is the limit.** The log was complete 4 to 6 s before the bill, and the biller used 4 to 5 of its 8 cores. Its profile is flat: system calls 13%, copying 7%, and nothing else over 5%.
+- **With local ids under a quick leader, the biller is the limit.** The log was complete about 6 s before the bill, and the biller used 4 to 5 of its 8 cores. Its profile is flat: system calls 13%, copying 7%, and nothing else over 5%.
 - **The leader** spends 45% of its CPU checking blocks, 15% receiving them and 10% on its loop.
 - We expected misses and late copies at five times the namespaces' rate. The traces that we read had no miss, and followers used 97% of what they were sent.
