@@ -62,6 +62,15 @@ rate for each host, in two cells on 6 contended cores. The same nine absences ho
 Whole windows took 79 s at the median in the third. The second had an election that no fault called for, which points to starved processes, but its
 logs were not kept, so that is a guess.
 
+## On separate machines
+
+On 27 machines, `never-whole` ran whole at the first try (`c2e0159`): 99.66% of rows and 72.7% of running time closed within 5 s, and a new grant took 15 ms at p99. The machines were nine tenths idle,
+so the scaled runs' misses had come from their smaller fleets and their crowding.
+
+We then expected `fleet` to do as well, having fewer absences. It closed 15.1% of rows and 10.5% of running time within 5 s (`33132d7`), with a steady close of 8.3 s at the median. Appends took 2.3 s at p99, and
+a hold keeps its host's bound down, so starved hosts would explain much of it. But the biller had 800,000 running sandboxes in 10 s windows by tenant, which had never been run either. We took no profile.
+The next run needs hosts on machines of their own, and a run without grants beside it.
+
 ## What the seeds showed
 
 With the shipped biller behind the deterministic simulation, one seed in 200 gave other totals than the recovered cell's events. The oracle was wrong: it
