@@ -83,18 +83,17 @@ func (w *folder) eventsBefore(p *producer, t *track, seq event.Seq) iter.Seq[rul
 
 // noteOvertaken tells the Book which of a track's events a late one has overtaken, if a step may hide any.
 func (w *folder) noteOvertaken(p *producer, t *track, seq event.Seq, place event.Time) {
-	const shown = 2 // of the renews at a step's end
 	var seen []rules.Sighting
 	earlier := 0 // of those last seen, in a row
 	for s := range w.eventsBefore(p, t, seq) {
 		seen = append(seen, s)
 		if earlier++; s.Place > place {
 			earlier = 0
-		} else if earlier == shown {
+		} else if earlier == rules.ShownRenews {
 			break
 		}
 	}
-	if len(seen)-earlier >= shown {
+	if len(seen)-earlier >= rules.ShownRenews {
 		slices.Reverse(seen)
 		w.book.noteOvertaken(&t.key, overtaken{host: p.host, epoch: p.Epoch, grain: p.latest, events: seen})
 	}

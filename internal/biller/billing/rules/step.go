@@ -183,6 +183,9 @@ func (s *Step) Split(places []event.Time) []Step {
 	return steps
 }
 
+// ShownRenews is how many renews at a step's end it keeps the places of.
+const ShownRenews = 2
+
 // Sighting is where one event is, in its journal and in time.
 type Sighting struct {
 	Seq   event.Seq
@@ -192,10 +195,9 @@ type Sighting struct {
 // Peel is Split for the end of a step, given consecutive events of its sandbox in its journal. The
 // first part may still hide renews. It returns nil unless the events show one that the step hides.
 func (s *Step) Peel(known []Sighting) []Step {
-	const shown = 2
 	end := 1 + slices.IndexFunc(known, func(k Sighting) bool { return k.Seq == s.LastSeq })
 	known = known[max(end-1-int(s.Renews), 0):end]
-	if s.Renews <= shown || len(known) <= shown || s.Flags&^Archived != 0 {
+	if s.Renews <= ShownRenews || len(known) <= ShownRenews || s.Flags&^Archived != 0 {
 		return nil
 	}
 	places := make([]event.Time, len(known))
@@ -205,9 +207,9 @@ func (s *Step) Peel(known []Sighting) []Step {
 	if places[0] < s.Place || places[len(places)-1] != s.Until || !slices.IsSorted(places) {
 		return nil // they are of another life of the cell
 	}
-	parts := s.Split(places)[shown-1:]
+	parts := s.Split(places)[ShownRenews-1:]
 	for i := range parts {
-		seq := known[shown-1+i].Seq
+		seq := known[ShownRenews-1+i].Seq
 		parts[i].Seq, parts[i].LastSeq = seq, seq
 	}
 	head := &parts[0]
