@@ -25,3 +25,7 @@ With 333 hosts the slowest close still ended 0.3 to 0.7 s after the longest stal
 | **Ask beside the commit, and write the answer with the next transaction** | A kill in between loses nothing, as a checkpoint waits for the names before it and a restart bills those windows again anyway. |
 
 A cell that dies for good just after sealing a window leaves the same gap as before. The hedged call (last in 989b7b2) is deleted.
+
+## A map that two goroutines shared
+
+Asking beside the commit gave the seqs a second reader. A part with no seqs of its own took the closer's map itself, which the closer went on adding to, and Go can end a process for that. The race detector found it in one run of three. Adding to an empty set now copies.

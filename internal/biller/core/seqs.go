@@ -17,7 +17,7 @@ type Seqs map[event.Producer]runs.Ranges
 // with adds the others, and returns the result, as s may be nil. Reading events twice does no harm.
 func (s Seqs) with(others Seqs) Seqs {
 	if len(s) == 0 {
-		return others
+		return maps.Clone(others) // whose owner may go on changing them
 	}
 	for p, seqs := range others {
 		s[p] = s[p].With(seqs)
