@@ -58,14 +58,25 @@ func TestAFrozenReplicaGivesTheSameAnswers(t *testing.T) {
 		writeFrozen(loneCell(t, ""))
 	}
 	t.Parallel()
+	checkAnswers(t, frozenDir, frozenAnswers, frozenAddr)
+}
+
+// Its make.sh says what release 0.2.0 left there.
+func TestAFrozenReplicaWithGrantsAndCatalogsGivesTheSameAnswers(t *testing.T) {
+	t.Parallel()
+	checkAnswers(t, "testdata/v2/replica", "testdata/v2/answers.json", "127.0.0.1:14900")
+}
+
+func checkAnswers(t *testing.T, image, answersFile, addr string) {
 	for _, replay := range []bool{false, true} {
-		c := loneCell(t, frozenDir)
+		c := loneCell(t, image)
+		c.addrs[0], c.configs[0].Advertise = addr, addr
 		if replay { // every entry must still apply, and give the state that the checkpoint has
 			c.check(os.Remove(c.configs[0].Dir + "/checkpoint.a"))
 			c.check(os.Remove(c.configs[0].Dir + "/checkpoint.b"))
 		}
 		c.start(0)
-		text, err := os.ReadFile(frozenAnswers)
+		text, err := os.ReadFile(answersFile)
 		c.check(err)
 		var answers map[string]any
 		c.check(json.Unmarshal(text, &answers))
