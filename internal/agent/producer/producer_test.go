@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -293,25 +294,55 @@ func TestASlowLinkConnects(t *testing.T) {
 	c.wantStates("live 1")
 }
 
-func TestPingNoticesAHungDisk(t *testing.T) {
-	t.Parallel()
-	c, fs := startCell(t), memdisk.New(1)
-	p := c.open(c.config(fs, false))
-	hung, release := make(signal, 1), make(chan struct{})
-	fs.SetHook(func(op memdisk.Op, _ string) error {
-		if op == memdisk.OpSync {
+// hangAtSync stops the whole disk at the next sync of a file that matches, until release is called.
+func hangAtSync(fs *memdisk.FS, matches func(path string) bool) (release func()) {
+	hung, released := make(signal, 1), make(chan struct{})
+	fs.SetHook(func(op memdisk.Op, path string) error {
+		if op == memdisk.OpSync && matches(path) {
 			hung.raise()
-			<-release
+			<-released
 		}
 		return nil
 	})
 	<-hung
-	ctx, cancel := context.WithTimeout(c.ctx, 100*time.Millisecond)
+	return sync.OnceFunc(func() { close(released) })
+}
+
+func pingBriefly(ctx context.Context, p *Producer) error {
+	ctx, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
 	defer cancel()
-	err := p.Ping(ctx)
-	if close(release); err == nil {
+	return p.Ping(ctx)
+}
+
+func TestPingNoticesAHungDisk(t *testing.T) {
+	t.Parallel()
+	c, fs := startCell(t), memdisk.New(1)
+	p := c.open(c.config(fs, false))
+	// The list of replicas is not the journal's, and no append waits for it.
+	release := hangAtSync(fs, func(path string) bool { return !strings.HasPrefix(filepath.Base(path), "replicas") })
+	err := pingBriefly(c.ctx, p)
+	if release(); err == nil {
 		t.Fatal("Ping passed a sync that never returns")
 	}
+	c.check(p.Ping(c.ctx))
+}
+
+func TestPingNoticesADiskThatHangsOutsideTheJournal(t *testing.T) {
+	t.Parallel()
+	c, fs := startCell(t), memdisk.New(1)
+	p := c.open(c.config(fs, false))
+	other, err := fs.Create("/other")
+	c.check(err)
+	go func() {
+		for other.Sync() == nil {
+			time.Sleep(time.Millisecond)
+		}
+	}()
+	release := hangAtSync(fs, func(path string) bool { return path == "/other" })
+	defer release()
+	testkit.Eventually(t, "Ping to wait", func() bool { return pingBriefly(c.ctx, p) != nil })
+	release()
+	c.check(other.Close())
 	c.check(p.Ping(c.ctx))
 }
 
