@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,7 +20,13 @@ type vitals struct {
 	Time    event.Time    `json:"time"`
 	Boot    time.Duration `json:"boot,omitzero"`    // the boot-time clock at Time
 	Reboots []reboot      `json:"reboots,omitzero"` // that the file of sandboxes may not show, oldest first
+	// The boot-time clock when this boot first opened the journal, and the least offset of a checked time since.
+	Opened time.Duration `json:"opened,omitzero"`
+	Least  clock.Offset  `json:"least,omitzero,string"`
 }
+
+// noteOffset takes that of a time of this boot which is known to be right.
+func (v *vitals) noteOffset(o clock.Offset) { v.Least = min(cmp.Or(v.Least, o), o) }
 
 // reboot is the place in the journal at which its machine went down.
 type reboot struct {
@@ -36,9 +43,37 @@ func (j *Journal) LastAlive() event.Time { return j.sandboxes.lastAlive.Time }
 // NoteAlive records for the next mark that the machine is up. A process that only adopts or seals
 // the journal says nothing about its host.
 func (j *Journal) NoteAlive(now clock.Now) {
-	if j.opt.Host != "" {
-		j.sandboxes.vitals.BootID, j.sandboxes.vitals.Time, j.sandboxes.vitals.Boot = j.opt.BootID, j.Time(now), now.Boot
+	if j.opt.Host == "" {
+		return
 	}
+	v, at := &j.sandboxes.vitals, j.read(now)
+	if v.BootID != j.opt.BootID {
+		v.Opened, v.Least = now.Boot, 0
+	}
+	if v.BootID, v.Time, v.Boot = j.opt.BootID, at.time, now.Boot; !at.unchecked {
+		v.noteOffset(clock.OffsetOf(at.time, now.Boot))
+	}
+}
+
+// source says which of the times in a record of that spell, if any, are from before the last reboot:
+// those before the boot began, and those up to the last sign of life that this boot cannot have stamped.
+func (s *sandboxes) source(name event.Time) running.Source {
+	var from running.Source
+	down, offset := s.Down().Time, s.vitals.Least
+	if down == event.Unset {
+		return from
+	}
+	if p := s.spells.named(name); p != nil && p.Shift == nil {
+		if from.Spell, offset = name, p.Offset; p.BootID != s.vitals.BootID {
+			from.Until = event.MaxTime
+			return from
+		}
+	}
+	from.Until = down
+	if offset != 0 {
+		from.Until = max(offset.At(-s.maxSkew), min(down, offset.At(s.vitals.Opened)-1))
+	}
+	return from
 }
 
 // loadVitals reads what the previous process left, and reports whether the machine has rebooted since.

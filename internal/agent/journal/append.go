@@ -171,6 +171,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 		}
 		return nil, err
 	}
+	j.NoteAlive(now)
 	spell := j.spells.of(at, now, j.floor)
 	if n := len(j.queue); fresh > 0 && (n == 0 || j.queue[n-1].closed || j.queue[n-1].origin.blindFrom != spell) {
 		o := origin{savedAt: at.time, blindFrom: spell}
@@ -189,6 +190,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 		limit = BatchBytes
 	}
 	var placed event.Event
+	source := j.sandboxes.source(spell)
 	for i, e := range events.Take() {
 		if e.Hold != "" && c != nil {
 			c.holds = append(c.holds, strings.Clone(e.Hold))
@@ -198,11 +200,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 		if !saved[i].Duplicate {
 			placed = *e
 			j.place(&placed, at)
-			var by moment
-			if j.sandboxes.AnyEnded() {
-				by = j.dateStop(e, &placed, &saved[i], at)
-			}
-			c.add(&placed, by, limit)
+			c.add(&placed, j.dateStop(e, &placed, &saved[i], at, source), limit)
 			if j.opt.Grants {
 				j.granting.table.Use(e.Tenant, saved[i].Seq, now.Boot)
 			}
@@ -386,7 +384,7 @@ func (j *Journal) abandon(err error) {
 		c.end(err)
 	}
 	j.queue, j.assigned = nil, j.Saved().Seq
-	clear(j.sandboxes.revived)
+	clear(j.sandboxes.waiting)
 	if j.ids != nil { // Open can fail before they are loaded
 		j.ids.Undo(j.history.at(j.assigned))
 	}

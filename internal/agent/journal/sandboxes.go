@@ -1,12 +1,14 @@
 package journal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -43,14 +45,20 @@ type sandboxes struct {
 	lastAlive moment
 	filed     place
 	fileBytes int64
-	// Those that a reboot ended, and for which an event is waiting for its sync: that event's seq.
-	revived map[running.Name]event.Seq
+	// Those whose end at a reboot is changed by an event that is waiting for its sync.
+	waiting map[running.Name]newEnd
 	// soundName stands in for a spell in the records whose times a sound clock gave before a reboot.
 	soundName event.Time
 }
 
+// newEnd is what the event at seq makes of a sandbox's end.
+type newEnd struct {
+	seq   event.Seq
+	ended moment
+}
+
 func newSandboxes(opt Options, h history, s *spells) sandboxes {
-	return sandboxes{history: h, spells: s, path: filepath.Join(opt.Dir, runningFile), maxSkew: opt.MaxSkew, revived: map[running.Name]event.Seq{}}
+	return sandboxes{history: h, spells: s, path: filepath.Join(opt.Dir, runningFile), maxSkew: opt.MaxSkew, waiting: map[running.Name]newEnd{}}
 }
 
 // sandboxList is the content of the file.
@@ -58,6 +66,7 @@ type sandboxList struct {
 	Through    place     `json:"through"`
 	Sandboxes  []Sandbox `json:"sandboxes"`
 	Incomplete bool      `json:"incomplete,omitzero"`
+	Down       moment    `json:"down,omitzero"`
 }
 
 // Running lists the sandboxes whose last saved event is not a stop.
@@ -81,31 +90,51 @@ func (s *sandboxes) noteCommit(c *Commit) {
 		if err := block.DecodeBare(c.full[i].data[headerBytes:], &c.run.decoded); err != nil {
 			panic("journal: a block that was just encoded cannot be read: " + err.Error())
 		}
-		s.Note(&c.run.decoded)
+		s.Note(&c.run.decoded, s.source(cmp.Or(c.full[i].blindFrom, c.origin.blindFrom)))
 	}
-	s.Note(&c.run.Columns)
+	s.Note(&c.run.Columns, s.source(cmp.Or(c.runBy.Spell, c.origin.blindFrom)))
 	saved := s.history.Saved().Seq
-	maps.DeleteFunc(s.revived, func(_ running.Name, seq event.Seq) bool { return seq <= saved })
+	maps.DeleteFunc(s.waiting, func(_ running.Name, e newEnd) bool { return e.seq <= saved })
+}
+
+// endOf returns when a reboot ended the sandbox of an event that has been placed, or the zero value.
+// It notes what the event makes of that, for those that follow it before its sync.
+func (s *sandboxes) endOf(placed *event.Event, seq event.Seq, from running.Source) moment {
+	at := placed.Time
+	if placed.Moved() && !placed.ClockFault {
+		at = min(at, placed.ReportedTime)
+	}
+	if !s.AnyEnded() && len(s.waiting) == 0 && at > from.Until {
+		return moment{}
+	}
+	name := running.Name{Tenant: placed.Tenant, Sandbox: placed.Sandbox}
+	change, waits := s.waiting[name]
+	if !waits {
+		change.ended = s.Ended(name)
+	}
+	var next moment
+	if at <= from.Until && !running.Stops(placed.Type) && (change.ended != moment{} || !waits && !s.HasLater(name, at)) {
+		next = cmp.Or(change.ended, s.Down()).Including(moment{Time: at, Spell: from.Spell})
+	}
+	if next != change.ended {
+		s.waiting[running.Name{Tenant: strings.Clone(name.Tenant), Sandbox: strings.Clone(name.Sandbox)}] = newEnd{seq, next}
+	}
+	return change.ended
 }
 
 // dateStop keeps a sandbox from outliving its machine. A stop with no time, for a sandbox that was
 // running when the machine went down, is dated then, and so is one that gives that very time. It takes
 // an event as it was given and as it has been placed, and its result. If the stop must not be shifted
 // with the other events of its commit, it returns the clock that it must be shifted with.
-func (j *Journal) dateStop(given, placed *event.Event, result *Saved, at reading) (by moment) {
-	name := running.Name{Tenant: given.Tenant, Sandbox: given.Sandbox}
-	ended := j.sandboxes.Ended(name)
-	if _, revived := j.sandboxes.revived[name]; revived || ended.Time == event.Unset {
+func (j *Journal) dateStop(given, placed *event.Event, result *Saved, at reading, from running.Source) (by moment) {
+	ended := j.sandboxes.endOf(placed, result.Seq, from)
+	if ended.Time == event.Unset {
 		return moment{}
-	}
-	stops := running.Stops(given.Type)
-	if stops || given.Time == event.Unset || given.Time > ended.Time {
-		j.sandboxes.revived[name] = result.Seq
 	}
 	unsure := ended.Spell != event.Unset
 	undated := given.Time == event.Unset || given.Time == ended.Time || unsure && j.sandboxes.lastAlive == moment{Time: given.Time, Spell: ended.Spell}
 	switch {
-	case !stops || !undated || given.Hold != "":
+	case !running.Stops(given.Type) || !undated || given.Hold != "":
 		return moment{}
 	case unsure:
 		by = ended
@@ -133,7 +162,7 @@ func (j *Journal) dateStop(given, placed *event.Event, result *Saved, at reading
 func (s *sandboxes) noteShifted(seq event.Seq) error {
 	var shifted running.Table
 	note := func(_ place, _ *record, c *event.Columns) error {
-		shifted.Note(c)
+		shifted.Note(c, running.Source{})
 		return nil
 	}
 	if err := s.history.replay(s.history.at(seq), s.history.end(), func(record) bool { return true }, note); err != nil {
@@ -151,7 +180,7 @@ func (s *sandboxes) save(needed place) error {
 	if !s.filed.Before(needed) {
 		return nil
 	}
-	list := sandboxList{s.history.end(), s.List(), s.Incomplete()}
+	list := sandboxList{s.history.end(), s.List(), s.Incomplete(), s.Down()}
 	data := encodeMeta(list)
 	if err := disk.Replace(s.history.fs, s.path, data); err != nil {
 		return errors.Join(err, removeIfThere(s.history.fs, s.path+".tmp"))
@@ -202,7 +231,7 @@ func (s *sandboxes) load(carried event.Seq) error {
 		return fmt.Errorf("%s: %w", s.path, err)
 	}
 	saved := s.history.end()
-	s.Restore(list.Sandboxes, list.Incomplete)
+	s.Restore(list.Sandboxes, list.Incomplete, list.Down)
 	s.fileBytes = int64(len(data))
 	at := list.Through
 	if saved.Before(at) { // the file was copied later than the segments
@@ -214,23 +243,24 @@ func (s *sandboxes) load(carried event.Seq) error {
 		if r.After.Before(at) {
 			continue
 		}
-		if err := s.replay(at, r.After, carried); err != nil {
+		earlier := func(event.Time) running.Source { return running.Source{} } // this reboot ends them all
+		if err := s.replay(at, r.After, carried, earlier); err != nil {
 			return err
 		}
 		s.Reboot(r.LastAlive, s.maxSkew)
 		at = r.After
 	}
 	s.redateDeaths()
-	return s.replay(at, saved, carried)
+	return s.replay(at, saved, carried, s.source)
 }
 
-func (s *sandboxes) replay(after, through place, carried event.Seq) error {
+func (s *sandboxes) replay(after, through place, carried event.Seq, source func(spell event.Time) running.Source) error {
 	return s.history.replay(after, through, func(record) bool { return true }, func(first place, r *record, c *event.Columns) error {
 		// What this epoch carried over was noted in the one before.
 		if first.Epoch == s.history.epoch() && first.Seq <= carried {
 			c.Drop(int(min(carried, first.Seq+event.Seq(c.Len())-1) - first.Seq + 1))
 		}
-		s.Note(c)
+		s.Note(c, source(r.blindFrom))
 		return nil
 	})
 }

@@ -182,6 +182,11 @@ func (s *spell) shiftSaving(savedAt event.Time, skew time.Duration) event.Time {
 // finishSpells lets the events ship. It keeps the spells that live holds may have come from.
 func (j *Journal) finishSpells(now clock.Now) error {
 	j.sandboxes.redateDeaths()
+	for _, s := range j.spells.List {
+		if s.BootID == j.opt.BootID {
+			j.sandboxes.vitals.noteOffset(s.Offset + *s.Shift)
+		}
+	}
 	before, present := j.spells.List, j.read(now)
 	listed := j.sandboxes.filed != place{} // or else the next start has to shift the ends in the file
 	j.spells.List = slices.DeleteFunc(slices.Clone(before), func(s spell) bool {

@@ -60,6 +60,15 @@ type Moment struct {
 	Spell event.Time `json:"spell,omitzero"`
 }
 
+// Including returns the end of a sandbox that was still running at another moment of the same boot.
+// A time by another clock cannot be compared yet.
+func (m Moment) Including(alive Moment) Moment {
+	if m.Spell == event.Unset || m.Spell == alive.Spell {
+		m.Time = max(m.Time, alive.Time)
+	}
+	return m
+}
+
 // Covered reports whether the sandbox is still being billed: it has no lease, or one that has not run out.
 func (s *Sandbox) Covered(now event.Time) bool {
 	return s.LeaseMS <= 0 || now.Sub(s.Time).Milliseconds() < s.LeaseMS
@@ -75,6 +84,13 @@ type Table struct {
 	bytes          int
 	running, ended int
 	forgot         bool
+	down           Moment // the last reboot's
+}
+
+// Source says how some events stand to the last reboot.
+type Source struct {
+	Spell event.Time // by whose unchecked clock they are dated, if any
+	Until event.Time // those up to this time happened before the reboot
 }
 
 // entry is a Sandbox with a single pointer. A full table is otherwise most of what the collector has
@@ -132,8 +148,18 @@ func (t *Table) Ended(name Name) Moment {
 	return Moment{}
 }
 
+// HasLater reports whether a sandbox has had an event after that time.
+func (t *Table) HasLater(name Name, at event.Time) bool {
+	e := t.find(name)
+	return e != nil && e.Time > at
+}
+
+// Down returns when the machine was last known to be up before it last rebooted, or the zero value.
+func (t *Table) Down() Moment { return t.down }
+
 // Redate replaces each end that was read from an unchecked clock.
 func (t *Table) Redate(correct func(Moment) Moment) {
+	t.down = correct(t.down)
 	for e := range t.all {
 		if e.EndedIn != event.Unset {
 			ended := correct(Moment{e.Ended, e.EndedIn})
@@ -169,10 +195,13 @@ func (n Name) compare(m Name) int {
 	return cmp.Or(strings.Compare(n.Tenant, m.Tenant), strings.Compare(n.Sandbox, m.Sandbox))
 }
 
-// Restore fills an empty table with what List and Incomplete returned.
-func (t *Table) Restore(list []Sandbox, incomplete bool) {
-	t.forgot = incomplete
+// Restore fills an empty table with what List, Incomplete and Down returned. With no down, the latest end stands in.
+func (t *Table) Restore(list []Sandbox, incomplete bool, down Moment) {
+	t.forgot, t.down = incomplete, down
 	for _, s := range list {
+		if down == (Moment{}) && s.Ended > t.down.Time {
+			t.down = Moment{s.Ended, s.EndedIn}
+		}
 		number := t.number(s.Name)
 		e := &t.entries[number-1]
 		t.count(e, -1)
@@ -211,7 +240,7 @@ func (t *Table) number(name Name) int32 {
 }
 
 // Note takes saved events, in the journal's order.
-func (t *Table) Note(c *event.Columns) {
+func (t *Table) Note(c *event.Columns, from Source) {
 	byShape := t.lookUp(c.Shapes)
 	moves := c.Moves
 	for i, ref := range c.Refs {
@@ -230,7 +259,7 @@ func (t *Table) Note(c *event.Columns) {
 			}
 			byShape[ref] = t.number(Name{shape.Tenant, shape.Sandbox})
 		}
-		t.apply(&t.entries[byShape[ref]-1], c.Types[i], at, moved, shape.Sizes)
+		t.apply(&t.entries[byShape[ref]-1], c.Types[i], at, moved, from, shape.Sizes)
 	}
 }
 
@@ -250,8 +279,9 @@ func (t *Table) lookUp(shapes []event.Shape) []int32 {
 	return found
 }
 
-func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, sizes []event.Value) {
-	reordered := at < e.Time && (moved || e.Ended == event.Unset && at >= e.Time.Add(-reorderWindow))
+func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from Source, sizes []event.Value) {
+	old := at <= from.Until
+	reordered := at < e.Time && (moved || old || e.Ended == event.Unset && at >= e.Time.Add(-reorderWindow))
 	raced := kind == event.Renew && !e.live && e.Time <= at && at <= e.Time.Add(raceWindow)
 	// A stop that was held or retried ends the renews that overtook it.
 	overtaken := Stops(kind) && e.last == event.Renew
@@ -267,13 +297,15 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, size
 	}
 	e.stray = event.Unset
 	t.count(e, -1)
-	if kind == event.Claim && (!e.live || e.Ended != event.Unset) {
+	if kind == event.Claim && (!e.live || e.Ended != event.Unset && !old) {
 		e.VCPUMilli, e.MemoryMiB, e.LeaseMS = 0, 0, 0
 	}
 	e.last, e.Time, e.live = kind, at, !Stops(kind)
-	if !e.live || !moved || at > e.Ended { // or else it is news from before the reboot
-		e.Ended, e.EndedIn = event.Unset, event.Unset
+	var ended Moment
+	if e.live && old {
+		ended = cmp.Or(Moment{e.Ended, e.EndedIn}, t.down).Including(Moment{at, from.Spell})
 	}
+	e.Ended, e.EndedIn = ended.Time, ended.Spell
 	if e.live {
 		e.resize(sizes)
 	}
@@ -318,6 +350,7 @@ func (t *Table) Correct(right *Table, wrong func(event.Time) bool) {
 // Reboot ends every running sandbox at the given time, or at its last event if that is later. In a
 // spell, an event that is more than skew later has its time from the floor or from another clock.
 func (t *Table) Reboot(lastAlive Moment, skew time.Duration) {
+	t.down = lastAlive
 	for e := range t.all {
 		if !e.live || e.Ended != event.Unset {
 			continue

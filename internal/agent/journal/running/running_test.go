@@ -22,7 +22,7 @@ func TestOneLateRenewDoesNotBringAStoppedSandboxBack(t *testing.T) {
 		var b event.Builder
 		at := event.Time(1e15).Add(time.Duration(step.second * float64(time.Second)))
 		b.Add(&event.Event{Type: step.kind, Tenant: "t", Sandbox: "s", Time: at})
-		if table.Note(&b.Columns); len(table.List()) != step.listed || table.Len() != step.listed {
+		if table.Note(&b.Columns, Source{}); len(table.List()) != step.listed || table.Len() != step.listed {
 			t.Fatalf("after the %v at %v s, it lists %+v", step.kind, step.second, table.List())
 		}
 	}

@@ -1,0 +1,80 @@
+package journal
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// The daemon sends again what the power cut left unconfirmed, and then stops what the journal lists.
+func TestP9ARetryFromBeforeARebootRevivesNothing(t *testing.T) {
+	for _, c := range []struct {
+		name   string
+		saved  []event.Type
+		unsent event.Type
+		dated  time.Duration // from the last sign of life
+	}{
+		{"a renew", []event.Type{event.Claim}, event.Renew, -2 * time.Second},
+		{"a renew while the agent was down", []event.Type{event.Claim}, event.Renew, 20 * time.Second},
+		{"a claim", nil, event.Claim, -2 * time.Second},
+		{"a wake", []event.Type{event.Claim, event.Hibernate}, event.Wake, -2 * time.Second},
+	} {
+		for _, then := range []string{"cut off", "connected", "restarted", "listed and restarted", "in one append"} {
+			t.Run(fmt.Sprint(c.name, ", ", then), func(t *testing.T) {
+				a := newAway(t, 1)
+				a.save(about(event.Claim, "other"))
+				for _, kind := range c.saved {
+					a.save(about(kind, "s"))
+				}
+				a.wait(10 * time.Second)
+				a.do(a.NextMark(a.now))
+				unsent := dated(about(c.unsent, "s"), a.truth.Add(c.dated))
+				died := max(a.truth, unsent.Time)
+				a.reboot(0)
+				if then == "connected" {
+					a.must(a.settle())
+				}
+				if then == "listed and restarted" {
+					a.must(a.Trim(a.now))
+					a.disk.Kill()
+					a.reopen()
+				}
+				last := []event.Event{unsent, about(event.Reap, "s")}
+				if then != "in one append" {
+					a.save(unsent)
+					last = last[1:]
+					if then == "restarted" {
+						a.disk.Kill()
+						a.reopen()
+					}
+					if list := a.Running().Sandboxes; len(list) != 2 || list[1].Ended != died {
+						t.Errorf("it died at %v, and the list is %+v", died, list)
+					}
+				}
+				a.save(last...)
+				a.must(a.settle())
+				if events, _ := a.shipped(a.Saved().Seq - 1); billedAt(&events[0]) != died {
+					t.Errorf("it died at %v, and is reaped as %+v", died, events[0])
+				}
+			})
+		}
+	}
+}
+
+// The new boot's clock shows times that the old one also did.
+func TestP9ASandboxThatStartsOnASlowClockIsNotEndedByTheRebootBeforeIt(t *testing.T) {
+	a := newAway(t, 1)
+	a.save(about(event.Claim, "woken"))
+	a.wait(10 * time.Second)
+	a.do(a.NextMark(a.now))
+	a.reboot(-65 * time.Second)
+	a.save(about(event.Wake, "woken"), about(event.Claim, "new"))
+	for _, change := range []func(){func() {}, func() { a.disk.Kill(); a.reopen() }, func() { a.must(a.settle()) }} {
+		change()
+		if list := a.Running().Sandboxes; len(list) != 2 || list[0].Ended != event.Unset || list[1].Ended != event.Unset {
+			t.Fatalf("the list is %+v", list)
+		}
+	}
+}
