@@ -81,3 +81,34 @@ func TestP7FrozenDatabaseOfFormat3Resumes(t *testing.T) {
 	testkit.Check(t, billUntil(t.Context(), config, cellsOf(h, 2), h.End))
 	checkBills(t, config.DB, h, billingtest.Start)
 }
+
+// Release 0.2 closed three windows of this one for every tenant but one.
+func TestP10FrozenDatabaseOfFormat3WithPartsResumes(t *testing.T) {
+	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
+		for _, byTenant := range []bool{true, false} {
+			h, config := upgradedHistory(), Config{DB: fresh(), ByTenant: byTenant}
+			billingtest.Thaw(t, "testdata/bills-v3-parts", config.DB)
+			closed := testkit.Must(openDB(t, config.DB).Closed(t.Context()))
+			if whole := upgradedAt.Add(-3 * h.Window); closed.Whole != whole || closed.Tenants.Through != upgradedAt || closed.Tenants.Of("t\x00\\3") != whole {
+				t.Fatalf("%+v", closed)
+			}
+			testkit.Check(t, billUntil(t.Context(), config, cellsOf(h, 2), h.End))
+			checkBills(t, config.DB, h, billingtest.Start)
+		}
+	})
+}
+
+// Release 0.2 upgraded this one from bills-v2-two-cells, and closed four more windows.
+func TestP7FrozenDatabaseThatWasUpgradedToFormat3Resumes(t *testing.T) {
+	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
+		h, config := upgradedHistory(), Config{DB: fresh()}
+		billingtest.Thaw(t, "testdata/bills-v3-from-v2", config.DB)
+		early := h
+		early.End = upgradedAt.Add(4 * h.Window)
+		checkBills(t, config.DB, early, billingtest.Start) // as it is
+		cells := cellsOf(h, 2)
+		cells[1].id = 99 // as when the database was made
+		testkit.Check(t, billUntil(t.Context(), config, cells, h.End))
+		checkBills(t, config.DB, h, billingtest.Start)
+	})
+}

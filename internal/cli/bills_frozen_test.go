@@ -1,0 +1,31 @@
+package cli
+
+import (
+	"os"
+	"testing"
+
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+const frozenBills = "../biller/testdata/"
+
+// The binary of release 0.2 wrote these with --by-tenant while a host was away, and printed the .jsonl beside each.
+func TestFrozenDatabaseOfFormat3IsPrintedAlikeBeforeAndAfterItsUpgrade(t *testing.T) {
+	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
+		dsn := fresh()
+		want := string(testkit.Must(os.ReadFile(billingtest.Thaw(t, frozenBills+"bills-v3-binary", dsn) + ".jsonl")))
+		for _, when := range []string{"before", "after"} {
+			got := printBills(t, 0, "--db", dsn, "--json")
+			for _, what := range []string{"--windows", "--adjustments", "--unresolved"} {
+				got += printBills(t, 0, "--db", dsn, "--json", what)
+			}
+			if got != want {
+				t.Errorf("%s:\ngot\n%swant\n%s", when, got, want)
+			}
+			printBills(t, 0, "--db", dsn, "--explain", "--tenant", "away")
+			testkit.Check(t, testkit.Must(billdb.Open(t.Context(), dsn)).Close())
+		}
+	})
+}
