@@ -9,7 +9,7 @@ import (
 	"strings"
 )
 
-const schemaVersion = 3
+const schemaVersion = 4
 
 // Times are microseconds since 1970. See sheets.go for the lines.
 const (
@@ -70,7 +70,8 @@ type dialect struct {
 	tuneSchema   string
 	hasSchema    string
 	numbersIn    string // a query for the numbers in a parameter that is a JSON array
-	dropView     string // makes way for a new bills view, unless {replace} does
+	setAside     string // renames the sheets of format 2, and makes way for a new bills view unless {replace} does
+	replicable   string // lets a table with no key be published
 	beginWrite   string
 	breakLock    string // ends the session of a biller that has stopped in the middle of a statement
 	insertInto   string
@@ -85,9 +86,10 @@ var (
 			// Without the hint, a query of all tenants reads each sheet once for every tenant on it.
 			"{same sheet}", "likelihood(tenants.sheet = sheets.sheet, 0.01)",
 			"{field ", "json_extract(value, '$[", " of line}", "]')"), // ->> would keep clients before 3.38 from the whole file
-		hasSchema:    "SELECT count(*) > 0 FROM sqlite_schema WHERE name = 'biller'",
-		numbersIn:    "SELECT value FROM json_each(%s)",
-		dropView:     "DROP VIEW bills;",
+		hasSchema: "SELECT count(*) > 0 FROM sqlite_schema WHERE name = 'biller'",
+		numbersIn: "SELECT value FROM json_each(%s)",
+		// Otherwise a rename checks every view, and a user's own on bills is broken for the moment.
+		setAside:     "DROP VIEW bills; PRAGMA legacy_alter_table = on; ALTER TABLE sheets RENAME TO released_sheets; PRAGMA legacy_alter_table = off;",
 		insertInto:   "INSERT OR FAIL INTO ", // needs no journal for each statement; a failure ends the transaction anyway
 		rowsPerQuery: 32,
 	}
@@ -113,6 +115,8 @@ var (
 			WHERE datname = current_database() AND wait_event = 'ClientRead' AND query_start < now() - interval '30s'
 			AND pid IN (SELECT pid FROM pg_locks WHERE relation = to_regclass('biller') AND mode = 'RowExclusiveLock' AND granted)
 			AND state = 'active'`,
+		setAside:     "ALTER TABLE sheets RENAME TO released_sheets;",
+		replicable:   "; ALTER TABLE closed_tenants REPLICA IDENTITY FULL", // a B-tree refuses long names
 		insertInto:   "INSERT INTO ",
 		numbered:     true,
 		rowsPerQuery: 4096,
@@ -122,27 +126,33 @@ var (
 // createSchema makes the tables. A name that is already taken is an error: that table is someone else's.
 func (db *DB) createSchema(ctx context.Context, tx *transaction) error {
 	tables := strings.Replace(lastingTables+newColumns+newTables, "{replace}", "", 1)
-	_, err := tx.ExecContext(ctx, db.types.Replace(tables)+db.tuneSchema+
+	_, err := tx.ExecContext(ctx, db.types.Replace(tables)+db.tuneSchema+db.since3()+
 		fmt.Sprintf("; INSERT INTO biller (id, version, pin, closed_through) VALUES (1, %d, '', 0)", schemaVersion))
 	return err
 }
 
-// checkVersion refuses tables that this release cannot use. A writer upgrades those of format 2, and
+// checkVersion refuses tables that this release cannot use. A writer upgrades those of earlier formats, and
 // a reader takes them as they are.
 func (db *DB) checkVersion(ctx context.Context, writer bool) error {
-	var version int
-	if err := db.sql.QueryRowContext(ctx, "SELECT version FROM biller").Scan(&version); err != nil {
-		return fmt.Errorf("reading the format version from its table `biller`: %w", err)
-	}
+	version, err := readVersion(ctx, db.sql)
 	switch {
-	case version == releasedVersion && writer:
-		if err := db.transact(ctx, nil, func(tx *transaction) error { return db.upgrade(ctx, tx) }); err != nil {
+	case err != nil:
+		return err
+	case version < releasedVersion || version > schemaVersion:
+		return fmt.Errorf("it has format version %d, and this release reads versions %d to %d", version, releasedVersion, schemaVersion)
+	case !writer:
+		db.released = version == releasedVersion
+	case version < schemaVersion:
+		if err := db.transact(ctx, nil, func(tx *transaction) error { return db.migrate(ctx, tx) }); err != nil {
 			return fmt.Errorf("upgrading it from format version %d, which it still has: %w", version, err)
 		}
-	case version == releasedVersion:
-		db.released = true
-	case version != schemaVersion:
-		return fmt.Errorf("it has format version %d, and this release reads versions %d and %d", version, releasedVersion, schemaVersion)
 	}
 	return nil
+}
+
+func readVersion(ctx context.Context, q querier) (version int, err error) {
+	if err := q.QueryRowContext(ctx, "SELECT version FROM biller").Scan(&version); err != nil {
+		return 0, fmt.Errorf("reading the format version from its table `biller`: %w", err)
+	}
+	return version, nil
 }

@@ -2,7 +2,6 @@ package billdb
 
 import (
 	"context"
-	"crypto/rand"
 	"database/sql"
 	"errors"
 	"fmt"
@@ -50,7 +49,7 @@ var ErrOvertaken = errors.New("the database has changed under this biller, as wh
 
 // Load reads the state to resume from.
 func (db *DB) Load(ctx context.Context) (*Session, error) {
-	s := &Session{db: db, name: rand.Text()}
+	s := &Session{db: db, name: newWriter()}
 	err := db.transact(ctx, snapshot, func(tx *transaction) (err error) {
 		if s.head, s.checkpoints, err = check(ctx, tx); err != nil {
 			return err

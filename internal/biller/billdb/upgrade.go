@@ -19,24 +19,15 @@ import (
 // the state in `shards` and `archive`. Its last row of `resumes` says where that state goes on from.
 const releasedVersion = 2
 
-// upgrade turns format 2 into the present one, unless a biller that started at the same time has.
-func (db *DB) upgrade(ctx context.Context, tx *transaction) error {
-	if db.lockSchema != "" { // before any table's lock, which a rival would hold while it waited
-		if _, err := tx.ExecContext(ctx, db.lockSchema); err != nil {
-			return err
-		}
-	}
-	result, err := tx.ExecContext(ctx, "UPDATE biller SET version = $1 WHERE version = $2", schemaVersion, releasedVersion)
-	if err != nil {
-		return err
-	}
-	if changed, err := result.RowsAffected(); err != nil || changed == 0 {
-		return err
-	}
+// releasedCommit is the commit_number of the rows that were closed in format 2.
+const releasedCommit = 1
+
+// upgradeFrom2 turns format 2 into format 3.
+func (db *DB) upgradeFrom2(ctx context.Context, tx *transaction) error {
 	if err := checkReleased(ctx, tx); err != nil {
 		return err
 	}
-	alter := db.dropView + "ALTER TABLE sheets RENAME TO released_sheets;" + db.types.Replace(newColumns+newTables) + db.tuneSchema
+	alter := db.setAside + db.types.Replace(newColumns+newTables) + db.tuneSchema
 	if _, err := tx.ExecContext(ctx, alter); err != nil {
 		return err
 	}
@@ -58,7 +49,7 @@ func (db *DB) upgrade(ctx context.Context, tx *transaction) error {
 	if len(pin.Cells) == 1 { // the sum of the manifests is then that cell's
 		finish += `; UPDATE windows SET cells = '[{"events":' || events || ',"moved":' || moved || ',"digest":"' || digest || '"}]'`
 	}
-	_, err = tx.ExecContext(ctx, finish)
+	_, err := tx.ExecContext(ctx, finish)
 	return err
 }
 
@@ -127,7 +118,7 @@ func (db *DB) upgradeSheets(ctx context.Context, tx *transaction, pin Pin) error
 			func(i int) string { return unescaper.Replace(old.lines[i][0]) },
 			func(sheet []byte, i int) []byte { return old.lines[i].append(beginLine(sheet)) },
 			func(number int32, text string) {
-				sheets.add(int64(old.start), int64(number), int64(0), int64(old.other), text)
+				sheets.add(int64(old.start), int64(number), int64(releasedCommit), int64(old.other), text)
 			})
 		if err := db.insert(ctx, tx, &d.rows, &sheets); err != nil {
 			return err

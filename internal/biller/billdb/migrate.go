@@ -1,0 +1,52 @@
+package billdb
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+)
+
+// since3 is the statements that give the tables of format 3 the present form. A writer's name begins with
+// its format, so that a biller of an earlier release, which may be a standby during the upgrade, cannot commit.
+func (d *dialect) since3() string {
+	return `; ALTER TABLE biller ADD guard INTEGER NOT NULL DEFAULT 0
+		CONSTRAINT a_later_release_has_upgraded_the_database CHECK (writer = '' OR writer LIKE (version || ' %'))` + d.replicable
+}
+
+// newWriter returns a name for column `writer` that nobody else has.
+func newWriter() string { return fmt.Sprint(schemaVersion, " ", rand.Text()) }
+
+// migrate brings an earlier format to the present one, unless a biller that started at the same time has.
+func (db *DB) migrate(ctx context.Context, tx *transaction) error {
+	if db.lockSchema != "" { // before any table's lock, which a rival would hold while it waited
+		if _, err := tx.ExecContext(ctx, db.lockSchema); err != nil {
+			return err
+		}
+	}
+	if _, err := tx.ExecContext(ctx, "UPDATE biller SET version = version"); err != nil { // waits for a commit, and keeps out the next
+		return err
+	}
+	version, err := readVersion(ctx, tx)
+	if err != nil || version >= schemaVersion {
+		return err
+	}
+	if version == releasedVersion {
+		if err := db.upgradeFrom2(ctx, tx); err != nil {
+			return err
+		}
+	}
+	return db.upgradeFrom3(ctx, tx)
+}
+
+// upgradeFrom3 turns format 3 into format 4.
+func (db *DB) upgradeFrom3(ctx context.Context, tx *transaction) error {
+	if _, _, err := check(ctx, tx); err != nil {
+		return err
+	}
+	if _, err := tx.ExecContext(ctx, "UPDATE biller SET version = $1, writer = $2", schemaVersion, newWriter()); err != nil {
+		return err
+	}
+	// Release 0.2 gave 0 to the rows that it upgraded, and no follower asks for that.
+	_, err := tx.ExecContext(ctx, fmt.Sprint("UPDATE sheets SET commit_number = ", releasedCommit, " WHERE commit_number = 0", db.since3()))
+	return err
+}
