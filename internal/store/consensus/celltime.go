@@ -10,7 +10,6 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/store/celltime"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
-	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
 const (
@@ -93,15 +92,15 @@ func (c *Core) judgeClocks() {
 	c.clocks.keeper.Judge(others, replicas, c.now)
 }
 
-// loadClock goes on without a file that cannot be read, as after a reboot.
-func (c *Core) loadClock() {
+// loadClock goes on without a file that is damaged or missing, as after a reboot.
+func (c *Core) loadClock() error {
 	c.clocks.heard = map[uint64]heardClocks{}
-	var stored storedClock
-	data, _ := disk.ReadFile(c.cfg.FS, filepath.Join(c.cfg.Dir, clockFile))
-	if _, err := decodeJSON(data, kindClock, &stored); err == nil && stored.BootID == c.cfg.BootID {
+	stored, err := readUnsynced[*storedClock](c.files, filepath.Join(c.cfg.Dir, clockFile), kindClock)
+	if stored != nil && stored.BootID == c.cfg.BootID {
 		c.clocks.keeper.Restore(stored.Kept)
 		c.clocks.stored = &stored.Kept
 	}
+	return err
 }
 
 // storeClock ignores a failure: the peers hold the time too.

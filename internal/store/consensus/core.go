@@ -126,19 +126,34 @@ func Open(cfg Config, app App, now clock.Now) (*Core, error) {
 	c := &Core{cfg: cfg, app: app, files: f, now: now, peers: map[string]*peer{}, change: func() error { return nil }}
 	c.run, c.cfg.EarlyBytes = c.newID(), cmp.Or(cfg.EarlyBytes, defaultEarlyBytes)
 	c.copying.cache.MaxBytes = cmp.Or(cfg.CopyBytes, fanout.DefaultCacheBytes)
-	c.loadClock()
-	c.judgeClocks()
-	saved, _, err := load[state](f, stateName, kindState)
-	if err != nil {
+	if err := c.recall(); err != nil {
 		return nil, errors.Join(err, f.close())
 	}
-	if saved == nil {
-		c.becomeBlank()
-	} else {
-		c.state = *saved
-		c.consultWitness()
-	}
 	return c, nil
+}
+
+// recall reads what the replica remembers besides its log. It fails if a read does: the next write
+// would destroy what the file still holds.
+func (c *Core) recall() error {
+	if err := c.loadClock(); err != nil {
+		return err
+	}
+	c.judgeClocks()
+	w, err := c.files.readWitness()
+	if err != nil {
+		return err
+	}
+	saved, _, err := load[state](c.files, stateName, kindState)
+	switch {
+	case err != nil:
+		return err
+	case saved == nil:
+		c.becomeBlank()
+	default:
+		c.state = *saved
+		c.consultWitness(w)
+	}
+	return nil
 }
 
 // Close releases the directory. No job may be running. It first saves a checkpoint, which is how a

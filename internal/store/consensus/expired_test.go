@@ -1,10 +1,13 @@
 package consensus
 
 import (
+	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
 func TestDamagePastRetentionThatNoPeerMendsHasExpired(t *testing.T) {
@@ -14,6 +17,12 @@ func TestDamagePastRetentionThatNoPeerMendsHasExpired(t *testing.T) {
 	leader.kill()
 	other.kill()
 	first := n.Log().FirstIndex()
+	entries, err := n.Log().Read(first+1, first+2, 1)
+	c.must(err)
+	path := fmt.Sprintf("/data/log/%016x-%08x.seg", first, n.Log().Segments()[0].ID)
+	segment, err := disk.ReadFile(n.disk, path)
+	c.must(err)
+	n.disk.FlipBitAt(path, int64(bytes.Index(segment, entries[0].Data)))
 	n.Damaged(&seglog.DamageError{From: first + 1, To: first + 1})
 	c.runFor(2 * repairPatience)
 	if from := n.View().ReadableFrom; from != 0 {

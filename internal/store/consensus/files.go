@@ -172,16 +172,20 @@ func (f *files) overwrite(name string, data []byte) error {
 	return errors.Join(err, file.Close())
 }
 
-// load decodes the first whole copy, or returns nil. The second is as good as the first, since
-// nothing is acted on until both are synced. load writes what it found over the other copy, to
-// mend it, and then over its own, which a killed process or a failed sync may have left unsynced.
+// load decodes the first whole copy, or returns nil if both are known to be damaged or missing. The
+// second is as good as the first, since nothing is acted on until both are synced. load writes what
+// it found over the other copy, to mend it, and then over its own, which a killed process or a
+// failed sync may have left unsynced.
 func load[T any](f *files, name string, k kind) (head *T, body []byte, err error) {
+	var unread error
 	for i, suffix := range copies {
 		path := filepath.Join(f.dir, name+suffix)
 		data, err := disk.ReadFile(f.fs, path)
 		if err == nil {
 			head = new(T)
 			body, err = decodeJSON(data, k, head)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			unread = err
 		}
 		switch {
 		case err == nil:
@@ -196,7 +200,7 @@ func load[T any](f *files, name string, k kind) (head *T, body []byte, err error
 			return nil, nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
-	return nil, nil, nil
+	return nil, nil, unread
 }
 
 // saveState pads the file, so that a vote can be saved on a full disk.
@@ -231,18 +235,25 @@ func (f *files) at(index uint64) position {
 func (f *files) base() position { return f.at(f.log.FirstIndex() - 1) }
 func (f *files) last() position { return f.at(f.log.LastIndex()) }
 
-func (f *files) readWitness() (w witness) {
+// readUnsynced decodes a file that a crash may have left in any state. It returns zero if that is damaged
+// or missing, and an error if it cannot tell.
+func readUnsynced[T any](f *files, path string, k kind) (head T, err error) {
+	data, err := disk.ReadFile(f.fs, path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return head, err
+	}
+	var found T
+	if _, bad := decodeJSON(data, k, &found); bad == nil {
+		head = found
+	}
+	return head, nil
+}
+
+func (f *files) readWitness() (witness, error) {
 	if f.witnessFile == nil {
-		return w
+		return witness{}, nil
 	}
-	data, err := disk.ReadFile(f.fs, f.witnessPath)
-	if err == nil {
-		_, err = decodeJSON(data, kindWitness, &w)
-	}
-	if err != nil {
-		return witness{}
-	}
-	return w
+	return readUnsynced[witness](f, f.witnessPath, kindWitness)
 }
 
 // attest updates the witness. One that fell behind would vouch for an old disk, so a witness

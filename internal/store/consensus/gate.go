@@ -29,8 +29,7 @@ func (f fence) admits(term uint64, last position) bool {
 	return term > f.Term && !last.before(f.Reported) && !last.before(f.Witnessed)
 }
 
-func (c *Core) consultWitness() {
-	w := c.files.readWitness()
+func (c *Core) consultWitness(w witness) {
 	c.gate = &gate{since: c.now.Boot}
 	switch {
 	case w.ID != c.state.ID || w.Boot != c.cfg.BootID || w.Boot == "":

@@ -14,7 +14,7 @@ func (c *Core) Damaged(d *seglog.DamageError) {
 	}
 	c.cfg.Log.Error("the log is damaged: asking the other replicas", "error", d)
 	if len(c.damage) == 0 {
-		c.damagedAt = c.now.Boot
+		c.damagedAt, c.rereadTimer = c.now.Boot, timer(c.now.Boot+rereadEvery)
 	}
 	c.damage, c.repairTimer = append(c.damage, span{d.From, d.To}), 0
 }
@@ -95,12 +95,35 @@ func (c *Core) repair(entries []seglog.Entry) {
 			return
 		}
 		c.cfg.Log.Info("repaired the log", "from", from, "to", to)
-		for i := range c.damage {
-			if d := &c.damage[i]; d.From <= to && from <= d.To {
-				d.From = to + 1
-			}
-		}
-		c.damage = slices.DeleteFunc(c.damage, func(d span) bool { return d.From > d.To })
-		c.repairTimer, c.damagedAt = 0, c.now.Boot
+		c.mended(from, to)
 	})
+}
+
+// reread tries the next damaged span again. Its read may have failed only for a moment, and no peer
+// need have the entries.
+func (c *Core) reread() {
+	c.rereads++
+	d := c.damage[c.rereads%len(c.damage)]
+	var read uint64
+	c.chore(&c.rereading, func() error {
+		entries, err := c.files.log.Read(d.From, d.To+1, maxMessageBytes)
+		read = uint64(len(entries))
+		return err
+	}, func(error) {
+		if read > 0 {
+			c.cfg.Log.Info("the log can be read again", "from", d.From, "to", d.From+read-1)
+			c.mended(d.From, d.From+read-1)
+			c.rereadTimer = 0
+		}
+	})
+}
+
+func (c *Core) mended(from, to uint64) {
+	for i := range c.damage {
+		if d := &c.damage[i]; d.From <= to && from <= d.To {
+			d.From = to + 1
+		}
+	}
+	c.damage = slices.DeleteFunc(c.damage, func(d span) bool { return d.From > d.To })
+	c.repairTimer, c.damagedAt = 0, c.now.Boot
 }

@@ -20,6 +20,7 @@ const (
 	spaceEvery     = 100 * time.Millisecond
 	retentionEvery = time.Second
 	wantEvery      = time.Second // between requests for a checkpoint
+	rereadEvery    = time.Second // between tries of entries that could not be read
 	scrubEvery     = 500 * time.Millisecond
 	scrubBytes     = 4 << 20
 	scrubRest      = time.Minute // between passes
@@ -41,6 +42,10 @@ type upkeep struct {
 	damage    []span
 	damagedAt time.Duration
 	asked     int // counts requests for repair, so that peers take turns
+
+	rereads     int // counts tries of them here, so that spans take turns
+	rereading   bool
+	rereadTimer timer
 
 	checkpointing, sharing, measuring, dropping, scrubbing, repairing               bool
 	checkpointTimer, spaceTimer, retentionTimer, scrubTimer, repairTimer, wantTimer timer
@@ -84,6 +89,9 @@ func (c *Core) tickUpkeep() {
 	}
 	if len(c.damage) > 0 && c.repairTimer.due(c.now, retryEvery) {
 		c.askForRepair()
+	}
+	if len(c.damage) > 0 && !c.rereading && c.rereadTimer.due(c.now, rereadEvery) {
+		c.reread()
 	}
 }
 

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"syscall"
 
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -17,6 +17,7 @@ const markBytes = 32
 // Open opens the log in dir, or creates one whose first entry will be 1. The directory is the
 // log's alone, and the caller keeps other processes out. A torn tail is cut. Durable entries that
 // are damaged stay in the log, where Read and Scrub report them. All that Open keeps is durable.
+// If a read fails where it could hide a part of the log, Open fails and has cut nothing.
 func Open(files disk.FS, dir string, options Options) (*Log, error) {
 	l := &Log{fs: files, dir: dir, segmentBytes: cmp.Or(options.SegmentBytes, DefaultSegmentBytes)}
 	l.shelfSegments, l.unpacker.unpack = cmp.Or(options.ShelfSegments, defaultShelfSegments), options.Unpack
@@ -101,13 +102,15 @@ func (l *Log) openOrCreate(path string) (*disk.Pinned, error) {
 	return disk.Pin(l.fs, path, f), nil
 }
 
-// loadManifest takes the newer intact copy.
+// loadManifest takes the newer intact copy. Either will do, as nothing is acted on until both are saved.
 func (l *Log) loadManifest() error {
 	var copies []*manifest
+	var unread error
 	for _, name := range manifestNames {
 		b, err := disk.ReadFile(l.fs, filepath.Join(l.dir, name))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
-			return err
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			unread = err
+			continue
 		}
 		if m, err := decodeManifest(b); err == nil {
 			copies = append(copies, m)
@@ -116,7 +119,7 @@ func (l *Log) loadManifest() error {
 		}
 	}
 	if len(copies) == 0 {
-		return ErrUnusable
+		return cmp.Or(unread, ErrUnusable)
 	}
 	l.manifest = *slices.MaxFunc(copies, func(a, b *manifest) int { return cmp.Compare(a.generation, b.generation) })
 	l.reshaped = len(copies) == 1 || copies[0].generation != copies[1].generation
@@ -124,15 +127,17 @@ func (l *Log) loadManifest() error {
 }
 
 // markedIndex returns the last index that the mark file shows to be durable in s, or 0.
-func (l *Log) markedIndex(s *segment) uint64 {
+func (l *Log) markedIndex(s *segment) (uint64, error) {
 	var slot [markBytes]byte
-	if _, err := l.mark.ReadAt(slot[:], 0); err != nil || slot[0] >= markBytes {
-		return 0
+	if _, err := l.mark.ReadAt(slot[:], 0); errors.Is(err, io.EOF) || slot[0] >= markBytes {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
 	}
 	if n, err := decodeFrame(markKind, slot[1:1+slot[0]]); err == nil && len(n) == 2 && n[0] == s.id {
-		return n[1]
+		return n[1], nil
 	}
-	return 0
+	return 0, nil
 }
 
 // stretch is a run of intact records.
@@ -146,10 +151,14 @@ type stretch struct {
 // know was never synced.
 func (l *Log) recoverTail() error {
 	s := l.tail()
-	durable := max(l.last, l.markedIndex(s))
+	marked, err := l.markedIndex(s)
+	if err != nil {
+		return err
+	}
+	durable := max(l.last, marked)
 	intact := []stretch{{s.first, s.first - 1, 0}}
 	var unproven points // of the records that were not known to be durable when they were met
-	p, err := l.scan(s, func(c *scanner, h header) {
+	p, unread, err := l.scan(s, func(c *scanner, h header) {
 		if durable = max(durable, h.synced); h.index > durable {
 			unproven = append(unproven, point{h.index, c.offset})
 		}
@@ -170,6 +179,9 @@ func (l *Log) recoverTail() error {
 		if run.first <= durable+1 {
 			l.last, s.bytes = max(l.last, run.last), max(s.bytes, run.end)
 		}
+	}
+	if unread.upTo > l.last { // the mark is not synced, so what was missed may have been acknowledged
+		return unread.cause
 	}
 	s.points = p[:max(p.at(l.last), 0)+1]
 	if s.file, err = l.openOrCreate(l.path(s, segmentSuffix)); err != nil {

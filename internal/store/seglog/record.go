@@ -2,6 +2,7 @@ package seglog
 
 import (
 	"encoding/binary"
+	"errors"
 	"io"
 
 	"github.com/larchpoint/plimsoll/internal/format/crc"
@@ -42,13 +43,14 @@ func appendHeader(dst []byte, id uint64, offset int64, e *Entry, synced uint64) 
 	return dst
 }
 
-// scanner walks the records of one segment. Bytes that cannot be read count as damaged. Buffers
+// scanner walks the records of one segment. It passes over bytes that cannot be read. Buffers
 // are never reused, so the data it returns belongs to the caller.
 type scanner struct {
 	file   io.ReaderAt
 	id     uint64
 	offset int64
 	buf    []byte // what has been read from offset on
+	unread error  // why bytes that were asked for could not be read, until the caller clears it
 }
 
 // peek returns the next n bytes, or nil if the file does not have them.
@@ -56,8 +58,11 @@ func (c *scanner) peek(n int) []byte {
 	if len(c.buf) < n {
 		buf := make([]byte, max(n+headerBytes, readAhead))
 		have := copy(buf, c.buf)
-		got, _ := c.file.ReadAt(buf[have:], c.offset+int64(have))
+		got, err := c.file.ReadAt(buf[have:], c.offset+int64(have))
 		if c.buf = buf[:have+got]; len(c.buf) < n {
+			if err != nil && !errors.Is(err, io.EOF) {
+				c.unread = err
+			}
 			return nil
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"slices"
 	"sort"
@@ -120,15 +121,21 @@ func decodeIndex(s *segment, b []byte) (points, error) {
 	return p, nil
 }
 
+// doubt says that a read failed, and so entries up to an index may be intact though a scan missed them.
+type doubt struct {
+	upTo  uint64
+	cause error // nil if every read succeeded
+}
+
 // scan visits each intact header of s, in order of index, and returns an index of them.
 // A missing file has none.
-func (l *Log) scan(s *segment, visit func(*scanner, header)) (points, error) {
-	p := points{{s.first, 0}}
+func (l *Log) scan(s *segment, visit func(*scanner, header)) (p points, d doubt, err error) {
+	p = points{{s.first, 0}}
 	f, err := l.fs.Open(l.path(s, segmentSuffix))
 	if errors.Is(err, fs.ErrNotExist) {
-		return p, nil
+		return p, d, nil
 	} else if err != nil {
-		return nil, err
+		return nil, d, err
 	}
 	size, err := f.Size()
 	c, next := &scanner{file: f, id: s.id}, s.first
@@ -142,9 +149,14 @@ func (l *Log) scan(s *segment, visit func(*scanner, header)) (points, error) {
 			p = p.with(q)
 		}
 		next = h.index + 1
-		visit(c, h)
+		if visit(c, h); c.unread != nil {
+			d, c.unread = doubt{h.index, c.unread}, nil
+		}
 	})
-	return p, errors.Join(err, f.Close())
+	if c.unread != nil {
+		d = doubt{math.MaxUint64, c.unread}
+	}
+	return p, d, errors.Join(err, f.Close())
 }
 
 // loadIndex reads a closed segment's index, or rebuilds it.
@@ -154,8 +166,8 @@ func (l *Log) loadIndex(s *segment) (points, error) {
 			return p, nil
 		}
 	}
-	p, err := l.scan(s, func(*scanner, header) {})
-	if err == nil && len(p) > 1 {
+	p, d, err := l.scan(s, func(*scanner, header) {})
+	if err == nil && d.cause == nil && len(p) > 1 {
 		l.saveIndex(s, encodeIndex(s, p))
 	}
 	return p, err

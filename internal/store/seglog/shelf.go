@@ -121,7 +121,8 @@ func (l *Log) shelved(shelf *segment) (segments []*segment, err error) {
 	return nil, nil
 }
 
-// mendShelf rewrites a bad copy of the shelf that starts at index, if one does.
+// mendShelf rewrites a bad copy of the shelf that starts at index, if one does. It does not write
+// in place, since a copy that could not be read may be the only good one.
 func (l *Log) mendShelf(index uint64) error {
 	l.mu.Lock()
 	shelf := l.segments[max(l.segmentAt(index), 0)]
@@ -133,7 +134,7 @@ func (l *Log) mendShelf(index uint64) error {
 	for _, suffix := range shelfSuffixes {
 		if good, _ := l.readShelf(shelf, suffix); good == nil && segments != nil {
 			frame := encodeFrame(shelfKind, listSegments([]uint64{shelf.id}, segments)...)
-			err = errors.Join(err, l.writeFile(l.path(shelf, suffix), frame), l.fs.SyncDir(l.dir))
+			err = errors.Join(err, disk.Replace(l.fs, l.path(shelf, suffix), frame))
 		}
 	}
 	return err
