@@ -317,7 +317,7 @@ paths:
             schema:
               type: object
               properties:
-                if_idle: {type: boolean, description: "Refuse with `conflict` while the host, if it is connected, has sandboxes running."}
+                if_idle: {type: boolean, description: "Refuse with `conflict` while the host, if it is connected, has sandboxes running. Otherwise its journal seals only once it is idle, unless a later fence leaves this out."}
       responses: *done
   /v1/hosts/{host}/{epoch}/lost:
     parameters: *producer

@@ -145,12 +145,16 @@ func (j *Journal) Status() Status { return j.p.Status() }
 // journal is sealed and will not rejoin, it returns a *cell.Error with the code Sealed.
 func (j *Journal) WaitEnrolled(ctx context.Context) error { return j.p.WaitEnrolled(ctx) }
 
-// WaitLanded returns once every event saved before the call has landed.
+// WaitLanded returns once every event saved before the call has landed. If the journal cannot land
+// some, as when they are damaged, it returns an error that names the epoch which waits for them, until a copy
+// has landed them or an operator has declared their loss. A journal that has had several epochs needs a
+// connection to know.
 func (j *Journal) WaitLanded(ctx context.Context) error { return j.p.WaitLanded(ctx) }
 
 // Retire takes the host out of the watermark for good, before its machine is shut down. It waits
 // until no sandbox is running and no hold is open, seals the journal, and returns nil once all of it has
-// landed: the disk can then be wiped. The host's own certificate is enough.
+// landed: the disk can then be wiped. The host's own certificate is enough. It fails if another epoch of the
+// host is still in the watermark, since that journal may be on this machine too.
 //
 // If ctx ends while sandboxes are running, the error has the code Conflict and names them, and nothing
 // has changed. After any other error the journal may be sealed: open it with Rejoin to go on using it.

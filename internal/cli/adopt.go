@@ -9,7 +9,6 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/producer"
-	"github.com/larchpoint/plimsoll/internal/store"
 	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -69,10 +68,7 @@ func (a *adoptCmd) land(ctx context.Context, c *console) (status producer.Status
 		}
 	}()
 	if a.OutOfUse {
-		fence := func(ctx context.Context, who event.Producer, reason string) error {
-			return hostAdmin{&a.storeFlags, c, who.Host}.change(ctx, who, "fence", store.HostChange{Reason: reason})
-		}
-		status, err = producer.OutOfUse{CopyTo: a.CopyTo, Fence: fence}.Adopt(ctx, cfg)
+		status, err = producer.OutOfUse{CopyTo: a.CopyTo}.Adopt(ctx, cfg)
 	} else {
 		status, err = producer.Adopt(ctx, cfg)
 		err = adviseUnwritable(err)

@@ -50,9 +50,13 @@ func failed(t *target) bool { return t.err != nil }
 
 // awaitLeaving waits for fenced epochs, which are in order of their names. One that has not left in time gets an error.
 func (r *retireCmd) awaitLeaving(ctx context.Context, c *console, waiting []*target) error {
+	unasked := "it was not asked about running sandboxes"
+	if !r.Force {
+		unasked += ", and will seal only once it has none"
+	}
 	for _, t := range waiting {
 		if inMinimum(t.Host) && !t.Connected {
-			fmt.Fprintf(c.Err, "%v is fenced, but is not connected, so it was not asked about running sandboxes. Waiting for its agent to return, or for `plimsoll host adopt` to land its journal.\n", t.Producer)
+			fmt.Fprintf(c.Err, "%v is fenced, but is not connected, so %s. Waiting for its agent to return, or for `plimsoll host adopt` to land its journal.\n", t.Producer, unasked)
 		}
 	}
 	told := map[event.Producer]bool{}
@@ -65,8 +69,12 @@ func (r *retireCmd) awaitLeaving(ctx context.Context, c *console, waiting []*tar
 		}
 		waiting = slices.DeleteFunc(waiting, func(t *target) bool { return staying[t.Producer].Epoch == 0 })
 		for _, t := range waiting {
-			if !told[t.Producer] && time.Since(start) > retireQuiet && stuck(staying[t.Producer]) {
+			switch h := staying[t.Producer]; {
+			case told[t.Producer] || time.Since(start) <= retireQuiet:
+			case stuck(h):
 				told[t.Producer] = t.explainWait(ctx)
+			case h.Connected && h.Reason == cell.Healthy:
+				told[t.Producer] = t.explainBusy(ctx)
 			}
 		}
 		if r.Timeout > 0 && time.Since(start) > r.Timeout {
@@ -99,6 +107,14 @@ func (t *target) explainWait(ctx context.Context) (told bool) {
 		fmt.Fprintf(t.admin.console.Err, "%v is %s: %s. To end the wait: %s.\n", h.Producer, h.Reason, h.Detail, h.Remedy)
 	}
 	return err == nil
+}
+
+func (t *target) explainBusy(ctx context.Context) (told bool) {
+	h, err := t.admin.find(ctx, t.Epoch) // a list has no details
+	if told = err == nil && h.Detail != ""; told {
+		fmt.Fprintf(t.admin.console.Err, "%v will seal once it is idle: %s. To end the wait: stop them, or run this again with --force.\n", h.Producer, h.Detail)
+	}
+	return told
 }
 
 // checkRetired fails unless the epoch has retired, and with it the whole host if that was named.

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/agent/producer"
 	"github.com/larchpoint/plimsoll/internal/store"
@@ -121,7 +120,7 @@ func (r *Rescuer) adopt(ctx context.Context, t target, dir string) (outcome, err
 	cfg := producer.Config{Dir: dir, Replicas: t.cell.client.Replicas(), Net: r.cfg.Net, Clock: r.cfg.Clock}
 	_, err := producer.Adopt(ctx, cfg)
 	if disk.CannotWrite(err) { // the program has said that the machine is stopped
-		_, err = producer.OutOfUse{Fence: t.fence}.Adopt(ctx, cfg)
+		_, err = producer.OutOfUse{}.Adopt(ctx, cfg)
 	}
 	if err != nil {
 		return actionFailed, err
@@ -134,11 +133,6 @@ func (r *Rescuer) adopt(ctx context.Context, t target, dir string) (outcome, err
 		return wrongDisk, fmt.Errorf("the journal in %s has landed, and %v is still in the watermark", dir, t.Producer)
 	}
 	return adopted, nil
-}
-
-func (t target) fence(ctx context.Context, who event.Producer, reason string) error {
-	change := store.HostChange{By: declarer, Reason: reason}
-	return t.cell.client.Call(ctx, http.MethodPost, store.HostPath(who, "fence"), change, nil)
 }
 
 // checkJournal changes nothing in dir, since adopting would seal the journal of some other host.

@@ -170,7 +170,8 @@ func HostPath(p event.Producer, action string) string {
 type HostChange struct {
 	By     string `json:"by,omitzero"` // counts only without TLS; with it, the certificate's name does
 	Reason string `json:"reason,omitzero"`
-	// IfIdle refuses a fence while the host, if it can be asked, has sandboxes running.
+	// IfIdle refuses a fence while the host, if it can be asked, has sandboxes running. Otherwise
+	// the journal is sealed only once the host is idle.
 	IfIdle bool `json:"if_idle,omitzero"`
 }
 
@@ -193,15 +194,17 @@ func (s *server) fence(w http.ResponseWriter, r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	fence := s.core.Fence
 	if change.IfIdle {
 		if err := s.checkIdle(r.Context(), p); err != nil {
 			return nil, err
 		}
+		fence = s.core.FenceIfIdle
 	}
 	if change.Reason != "" {
 		change.By += ": " + change.Reason
 	}
-	return nil, s.change(r, func(done func(error), now clock.Now) { s.core.Fence(p, change.By, done, now) })
+	return nil, s.change(r, func(done func(error), now clock.Now) { fence(p, change.By, done, now) })
 }
 
 // checkIdle waits until the leader has asked a host what is running on it.

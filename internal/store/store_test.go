@@ -53,7 +53,8 @@ func TestP6RetireWaitsForTheSeal(t *testing.T) {
 		t.Fatalf("held by %+v", h)
 	}
 	c.host("a", dir)
-	c.command(0, "all 3 of its events have landed", "host", "retire", "a")
+	c.command(1, "will seal once it is idle: sandboxes are still running", "host", "retire", "a", "--timeout", "6s")
+	c.command(0, "all 3 of its events have landed", "host", "retire", "a", "--force")
 	c.command(0, `"state": "retired"`, "host", "retire", "a", "--json")
 	c.command(1, "has retired", "host", "declare-lost", "a", "--epoch", "1", "--reason", "fire", "--yes")
 	c.command(1, `no host "b"`, "host", "retire", "b")

@@ -7,31 +7,30 @@ import (
 	"io/fs"
 	"path/filepath"
 
-	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
 // CopyOut makes a copy that takes the place of a journal which can be read but not written, and so
 // cannot be sealed. The caller vouches that nothing will save to the original again. The copy is a
 // directory under parent, and a second call finds it as it was left.
-func CopyOut(from Options, to disk.FS, parent string) (dir string, who event.Producer, err error) {
+func CopyOut(from Options, to disk.FS, parent string) (dir string, err error) {
 	lock, err := from.FS.Lock(filepath.Join(from.Dir, lockFile))
 	if err != nil {
-		return "", who, describeMissing(from.Dir, err)
+		return "", describeMissing(from.Dir, err)
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
 	j, err := Inspect(from.FS, from.Dir)
 	if err != nil {
-		return "", who, err
+		return "", err
 	}
 	j.opt, j.witness = from, newWitness(from)
 	state, err := j.stateToHandOver()
 	if err != nil {
-		return "", who, err
+		return "", err
 	}
 	sum := sha256.Sum256(fmt.Append(nil, state.Identity, state.Salt, j.Producer(), j.Saved()))
 	dir = filepath.Join(parent, fmt.Sprintf("adopted-%x", sum[:8]))
-	return dir, j.Producer(), j.copyTo(&Journal{opt: Options{FS: to, Dir: dir}}, state)
+	return dir, j.copyTo(&Journal{opt: Options{FS: to, Dir: dir}}, state)
 }
 
 // stateToHandOver refuses what Open would refuse to an adopter, and heeds the witness.

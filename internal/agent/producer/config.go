@@ -44,6 +44,8 @@ type Config struct {
 	Log   *slog.Logger
 	// OnLanded is called, one call at a time, when more events have landed. It must not block.
 	OnLanded func(event.Epoch, event.Seq)
+
+	fenceReason string // an adopter's
 }
 
 func (c *Config) complete() error {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -18,8 +17,6 @@ const outOfUse = "its disk cannot be written, and is out of use"
 // OutOfUse is an operator's word that no agent will run again on a disk that can only be read.
 type OutOfUse struct {
 	CopyTo string // where a copy is kept until it has landed; empty for disk.LastingDir
-	// Fence has the cell fence a producer, and record the reason.
-	Fence func(ctx context.Context, who event.Producer, reason string) error
 }
 
 // Adopt is Adopt for such a disk. It lands a copy, which it finds again after any failure.
@@ -32,14 +29,13 @@ func (o OutOfUse) Adopt(ctx context.Context, cfg Config) (Status, error) {
 		cfg.WitnessDirs = disk.WitnessDirs(cfg.Dir, "")
 	}
 	original := journal.Options{FS: disk.ReadOnly{}, Dir: cfg.Dir, WitnessDirs: cfg.WitnessDirs}
-	dir, who, err := journal.CopyOut(original, disk.OS{}, parent)
-	if err == nil && who.Epoch != 0 {
-		err = o.Fence(ctx, who, outOfUse)
-	}
+	dir, err := journal.CopyOut(original, disk.OS{}, parent)
 	if err != nil {
 		return Status{}, err
 	}
 	cfg.Dir, cfg.WitnessDirs = dir, []string{} // the original's have been heard
+	// Only the hello shows which producer is this journal's, and makes a recovered cell recall it.
+	cfg.fenceReason = outOfUse
 	status, err := Adopt(ctx, cfg)
 	if err != nil {
 		return status, fmt.Errorf("%w\nthe journal's copy stays in %s, and another try resumes with it", err, dir)

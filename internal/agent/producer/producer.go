@@ -47,9 +47,9 @@ type Producer struct {
 	newest  *sharedCommit
 	fatal   error // what ends an adoption
 
-	sendNow, tendNow, holdsNow, grantsNow signal
-	holdsSynced                           chan struct{} // closed after the next sync of the holds
-	pings                                 chan struct{}
+	sendNow, tendNow, holdsNow, grantsNow, askNow signal
+	holdsSynced                                   chan struct{} // closed after the next sync of the holds
+	pings                                         chan struct{}
 }
 
 type gate chan struct{}
@@ -101,8 +101,8 @@ func open(cfg Config, adopter bool) (*Producer, error) {
 	p := &Producer{
 		cfg: cfg, adopter: adopter, journal: j, tender: make(gate, 1), writer: make(gate, 1),
 		sendNow: make(signal, 1), tendNow: make(signal, 1), holdsNow: make(signal, 1), holdsSynced: make(chan struct{}),
-		pings: make(chan struct{}), grantsNow: make(signal, 1),
-		shipper: shipper.New(j, shipper.Options{Replicas: cfg.Replicas, Adopt: adopter, Rejoin: cfg.Rejoin, Jitter: rand.N[time.Duration]}),
+		pings: make(chan struct{}), grantsNow: make(signal, 1), askNow: make(signal, 1),
+		shipper: shipper.New(j, shipper.Options{Replicas: cfg.Replicas, Adopt: adopter, FenceReason: cfg.fenceReason, Rejoin: cfg.Rejoin, Jitter: rand.N[time.Duration]}),
 	}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.close = sync.OnceValue(p.shutDown)
@@ -245,16 +245,21 @@ func (p *Producer) WaitEnrolled(ctx context.Context) error {
 	return cmp.Or(err, sealed)
 }
 
-// WaitLanded returns once every event saved before the call has landed.
+// WaitLanded returns once every event saved before the call has landed. It fails if some are owed,
+// until a copy has landed them or their loss has been declared.
 func (p *Producer) WaitLanded(ctx context.Context) error {
 	var epoch event.Epoch
 	var seq event.Seq
-	return p.until(ctx, func() bool {
+	var owed error
+	p.askAgain()
+	err := p.until(ctx, func() (settled bool) {
 		if now := p.journal.State().Epoch; now != epoch { // a new epoch numbers them afresh
 			epoch, seq = now, p.journal.Saved().Seq
 		}
-		return p.journal.Verified().Seq >= seq
+		settled, owed = p.shipper.Landed(seq)
+		return settled || owed != nil
 	})
+	return cmp.Or(err, owed)
 }
 
 // tend does the journal's chores.
@@ -290,7 +295,7 @@ func (p *Producer) chores(trim bool) error {
 	if marked {
 		p.sendNow.raise()
 	}
-	if trim {
+	if trim && !p.adopter { // which does not know how long the agent was told to keep events and ids
 		p.locked(func() { trimErr = p.journal.Trim(p.cfg.Clock.Now()) })
 	}
 	packed, packErr := p.do(p.shipper.NextCompaction)

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -15,7 +15,8 @@ import (
 const idlePoll = 100 * time.Millisecond
 
 // Retire waits until no sandbox is running and no hold is open, seals the journal, and returns once
-// it has landed and left the minimum. The seal is the proof, so it needs nobody's leave.
+// it has landed and left the minimum. The seal is the proof, so it needs nobody's leave. It fails if
+// another epoch of the host is in the minimum, whose journal may be on this machine.
 func (p *Producer) Retire(ctx context.Context) error {
 	if err := p.WaitEnrolled(ctx); err != nil && cell.CodeOf(err) != cell.Sealed {
 		return fmt.Errorf("the host has not retired, as it has not finished enrolling: %w", err)
@@ -23,9 +24,16 @@ func (p *Producer) Retire(ctx context.Context) error {
 	if err := p.sealOnceIdle(ctx); err != nil {
 		return fmt.Errorf("the host has not retired: %w", err)
 	}
+	p.askAgain()
 	p.sendNow.raise()
 	if err := p.awaitLeft(ctx); err != nil {
 		return fmt.Errorf("the journal is sealed, but the host has not left the watermark, so keep its disk: %w", err)
+	}
+	var others []event.Epoch
+	var who event.Producer
+	if p.locked(func() { others, who = p.shipper.Status().Others, p.journal.Producer() }); len(others) > 0 {
+		return fmt.Errorf("only %v has retired, so do not wipe this machine: epochs %v of the host are still in the watermark, and may have events that have not landed; "+
+			"`plimsoll host retire %s` gives the remedy for each", who, others, who.Host)
 	}
 	return nil
 }
@@ -51,7 +59,6 @@ func (p *Producer) sealOnceIdle(ctx context.Context) error {
 
 // sealIfIdle gives a Conflict while an event is still to come that a sealed journal would refuse.
 func (p *Producer) sealIfIdle() error {
-	const mostNamed = 10
 	j, now := p.journal, p.cfg.Clock.Now()
 	if p.ctx.Err() != nil {
 		return errClosed
@@ -60,15 +67,18 @@ func (p *Producer) sealIfIdle() error {
 		return nil
 	}
 	j.Flush() // a claim may be waiting for its sync
-	if running := j.Covered(now); len(running) > 0 {
-		var names []string
-		for _, s := range running[:min(len(running), mostNamed)] {
-			names = append(names, fmt.Sprintf("%q of %q", s.Sandbox, s.Tenant))
-		}
-		return cell.Errorf(cell.Conflict, "sandboxes are still running (%d), and would be billed to the end of their leases: %s", len(running), strings.Join(names, ", "))
-	}
-	if holds := j.Holds(now); holds > 0 {
-		return cell.Errorf(cell.Conflict, "holds are still open (%d)", holds)
+	if err := j.Busy(now); err != nil {
+		return err
 	}
 	return j.Seal()
+}
+
+// askAgain renews what a journal that has left knows of its host's other epochs, if any were in the minimum.
+func (p *Producer) askAgain() {
+	p.locked(func() {
+		if status := p.shipper.Status(); status.Left && len(status.Stranded)+len(status.Others) > 0 {
+			p.shipper.AskAgain()
+			p.askNow.raise()
+		}
+	})
 }

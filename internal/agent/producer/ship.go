@@ -22,8 +22,19 @@ const (
 	logEvery       = 30 * time.Second
 )
 
-// ship keeps a connection to the leader until the journal has left or is closed.
+// ship runs until the journal is closed. Once that has left, it connects only when asked to.
 func (p *Producer) ship() {
+	for p.ctx.Err() == nil {
+		p.shipUntilLeft()
+		select {
+		case <-p.askNow:
+		case <-p.ctx.Done():
+		}
+	}
+}
+
+// shipUntilLeft keeps a connection to the leader until the journal has left or is closed.
+func (p *Producer) shipUntilLeft() {
 	quietUntil := time.Now().Add(logAfter)
 	dialer := &dialer{net: p.cfg.Net, to: map[string]*target{}}
 	dialer.handshake = func(addr string, took time.Duration, failed bool) {
@@ -41,7 +52,15 @@ func (p *Producer) ship() {
 	}
 	for p.ctx.Err() == nil {
 		var attempt shipper.Attempt
-		p.locked(func() { attempt = p.shipper.Connect(p.cfg.Clock.Now()) })
+		var left bool
+		p.locked(func() {
+			if left = p.shipper.Status().Left; !left {
+				attempt = p.shipper.Connect(p.cfg.Clock.Now())
+			}
+		})
+		if left {
+			return
+		}
 		var err error
 		if attempt.Read != nil {
 			err = p.compare(connections, attempt)

@@ -36,7 +36,9 @@ var ErrReconnect = errors.New("a new handshake is needed")
 type Options struct {
 	Replicas []string
 	Adopt    bool // fence and seal the journal
-	Rejoin   bool // enrol again once a journal that is already sealed has left
+	// FenceReason goes into the notice of an adopter's fence.
+	FenceReason string
+	Rejoin      bool // enrol again once a journal that is already sealed has left
 	// Jitter returns a random duration below its argument.
 	Jitter func(time.Duration) time.Duration
 }
@@ -62,12 +64,12 @@ type Shipper struct {
 	compared   compare.Memory
 	comparison *compare.Comparison // the next attempt makes it
 
-	bound    event.Time // the landed one
-	stranded []event.Epoch
-	life     uint64               // of the cell, at the last welcome
-	givenUp  map[event.Epoch]bool // the earlier epochs of which that life can have no more
-	problem  string
-	helloAt  time.Duration // when the present attempt began
+	bound   event.Time // the landed one
+	kin     kin
+	life    uint64               // of the cell, at the last welcome
+	givenUp map[event.Epoch]bool // the earlier epochs of which that life can have no more
+	problem string
+	helloAt time.Duration // when the present attempt began
 }
 
 // session is what is forgotten with the connection.
@@ -87,6 +89,7 @@ type session struct {
 	spent    uint64
 	more     bool // the last batch left saved events behind
 	sealSent bool
+	busy     error // why a journal that is fenced has not sealed
 	promised event.Time
 	report   report
 
@@ -133,12 +136,13 @@ type Status struct {
 	Left      bool       // sealed and landed, so there is nothing more to do
 	// Stranded is the epochs in the minimum that this journal has left behind, or that owe its events.
 	Stranded []event.Epoch
-	Problem  string // why shipping is held up
+	Others   []event.Epoch // the rest of the host's that were there at the last welcome
+	Problem  string        // why shipping is held up
 }
 
 // Status reports on the shipper.
 func (s *Shipper) Status() Status {
-	return Status{Connected: s.welcomed(), Bound: s.bound, Left: s.state == left, Stranded: s.stranded, Problem: s.problem}
+	return Status{Connected: s.welcomed(), Bound: s.bound, Left: s.state == left, Stranded: s.kin.stranded, Others: s.kin.others, Problem: s.problem}
 }
 
 func (s *Shipper) welcomed() bool { return s.state == shipping || s.state == stalled }
@@ -179,6 +183,7 @@ func (s *Shipper) Receive(down *wire.Down, now clock.Now) error {
 	if down.Welcome != nil {
 		s.census.answered = 0
 	}
+	s.kin.hear(down)
 	switch {
 	case down.Welcome != nil:
 		s.patience.welcomed()
@@ -226,7 +231,7 @@ func (s *Shipper) acknowledge(st *wire.Standing, now clock.Now) error {
 	}
 	s.landed(st)
 	switch {
-	case hasLeft(st), s.mustSeal(st):
+	case hasLeft(st), s.mustSeal(st, now):
 		return fmt.Errorf("%v is %s: %w", s.j.Producer(), stateName(st), ErrReconnect)
 	case at.Seq == s.limit.seq && !s.mayIdle(at.Seq):
 		return fmt.Errorf("after event %d: %w: %w", at.Seq, s.limit.why, ErrReconnect)

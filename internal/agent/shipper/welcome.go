@@ -39,10 +39,6 @@ func (s *Shipper) welcome(down *wire.Down, now clock.Now) error {
 	s.roster.Joined(w.CellId, w.Replicas)
 	s.state, s.problem = shipping, ""
 	s.owner, s.findings = w.Role == wire.Role_ROLE_OWNER, findingsOf(w.Findings)
-	s.stranded = nil
-	for _, epoch := range w.Stranded {
-		s.stranded = append(s.stranded, event.Epoch(epoch))
-	}
 	s.closing.window = time.Duration(w.WindowSeconds) * time.Second
 	s.heartbeatAt, s.reportAt = now.Boot, now.Boot-Heartbeat
 	if w.Role == wire.Role_ROLE_COPY {
@@ -88,7 +84,7 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 			return err
 		}
 	}
-	if s.opt.Adopt || s.mustSeal(st) {
+	if s.opt.Adopt || s.mustSeal(st, now) {
 		if err := s.own.Seal(); err != nil {
 			return err
 		}
@@ -139,9 +135,13 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 	return nil
 }
 
-// mustSeal reports whether the journal has been told to seal, and has not.
-func (s *Shipper) mustSeal(st *wire.Standing) bool {
-	return s.j == s.own && st.State == wire.State_STATE_FENCED && s.own.State().Seal == nil
+// mustSeal reports whether the journal has been told to seal, and has not. A fence may be for when it is idle.
+func (s *Shipper) mustSeal(st *wire.Standing, now clock.Now) bool {
+	fenced := s.j == s.own && st.State == wire.State_STATE_FENCED && s.own.State().Seal == nil
+	if s.busy = nil; fenced && st.IfIdle {
+		s.busy = s.own.Busy(now)
+	}
+	return fenced && s.busy == nil
 }
 
 // begin starts the epoch that was asked for. Unless it is the first, the store has more to say of it.

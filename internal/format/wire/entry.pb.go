@@ -105,6 +105,8 @@ type Entry struct {
 	// Only in an entry that raises the frontier above the watermark.
 	Frontier int64          `protobuf:"fixed64,16,opt,name=frontier,proto3" json:"frontier,omitempty"`
 	Grants   []*GrantChange `protobuf:"bytes,17,rep,name=grants,proto3" json:"grants,omitempty"`
+	// Fences that take the condition from earlier ones. They apply after the notices, and readers do not see them.
+	Forced []*Notice `protobuf:"bytes,18,rep,name=forced,proto3" json:"forced,omitempty"`
 	// Never stored. For a reader that wants few events, what the batches left out add to each window.
 	LeftOut       []*Window `protobuf:"bytes,20,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -253,6 +255,13 @@ func (x *Entry) GetGrants() []*GrantChange {
 	return nil
 }
 
+func (x *Entry) GetForced() []*Notice {
+	if x != nil {
+		return x.Forced
+	}
+	return nil
+}
+
 func (x *Entry) GetLeftOut() []*Window {
 	if x != nil {
 		return x.LeftOut
@@ -365,6 +374,7 @@ type Notice struct {
 	Loss          *Loss                  `protobuf:"bytes,7,opt,name=loss,proto3" json:"loss,omitempty"`                            // lost
 	By            string                 `protobuf:"bytes,8,opt,name=by,proto3" json:"by,omitempty"`                                // fenced: who asked
 	Naming        *Naming                `protobuf:"bytes,10,opt,name=naming,proto3" json:"naming,omitempty"`                       // enrolled; absent from before there were runs
+	IfIdle        bool                   `protobuf:"varint,11,opt,name=if_idle,json=ifIdle,proto3" json:"if_idle,omitempty"`        // fenced: the journal is to seal only once no sandbox is running and no hold is open
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -460,6 +470,13 @@ func (x *Notice) GetNaming() *Naming {
 		return x.Naming
 	}
 	return nil
+}
+
+func (x *Notice) GetIfIdle() bool {
+	if x != nil {
+		return x.IfIdle
+	}
+	return false
 }
 
 // Branch says which epoch a new one parted from, and after which of its events.
@@ -1325,7 +1342,7 @@ var File_entry_proto protoreflect.FileDescriptor
 
 const file_entry_proto_rawDesc = "" +
 	"\n" +
-	"\ventry.proto\x12\bplimsoll\x1a\fgrants.proto\"\x87\x05\n" +
+	"\ventry.proto\x12\bplimsoll\x1a\fgrants.proto\"\xb1\x05\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
@@ -1345,7 +1362,8 @@ const file_entry_proto_rawDesc = "" +
 	"commit_lag\x18\x0e \x01(\rR\tcommitLag\x12#\n" +
 	"\rsealed_before\x18\x0f \x01(\x10R\fsealedBefore\x12\x1a\n" +
 	"\bfrontier\x18\x10 \x01(\x10R\bfrontier\x12-\n" +
-	"\x06grants\x18\x11 \x03(\v2\x15.plimsoll.GrantChangeR\x06grants\x12+\n" +
+	"\x06grants\x18\x11 \x03(\v2\x15.plimsoll.GrantChangeR\x06grants\x12(\n" +
+	"\x06forced\x18\x12 \x03(\v2\x10.plimsoll.NoticeR\x06forced\x12+\n" +
 	"\bleft_out\x18\x14 \x03(\v2\x10.plimsoll.WindowR\aleftOut\"\xa4\x01\n" +
 	"\aLanding\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
@@ -1354,7 +1372,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12\x10\n" +
 	"\x03sum\x18\x05 \x01(\x06R\x03sum\x12\x14\n" +
 	"\x05block\x18\x06 \x01(\fR\x05block\x12\x14\n" +
-	"\x05bound\x18\a \x01(\x10R\x05bound\"\x9f\x02\n" +
+	"\x05bound\x18\a \x01(\x10R\x05bound\"\xb8\x02\n" +
 	"\x06Notice\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.plimsoll.NoticeKindR\x04kind\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x14\n" +
@@ -1366,7 +1384,8 @@ const file_entry_proto_rawDesc = "" +
 	"\x04loss\x18\a \x01(\v2\x0e.plimsoll.LossR\x04loss\x12\x0e\n" +
 	"\x02by\x18\b \x01(\tR\x02by\x12(\n" +
 	"\x06naming\x18\n" +
-	" \x01(\v2\x10.plimsoll.NamingR\x06namingJ\x04\b\t\x10\n" +
+	" \x01(\v2\x10.plimsoll.NamingR\x06naming\x12\x17\n" +
+	"\aif_idle\x18\v \x01(\bR\x06ifIdleJ\x04\b\t\x10\n" +
 	"\"<\n" +
 	"\x06Branch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x10\n" +
@@ -1481,24 +1500,25 @@ var file_entry_proto_depIdxs = []int32{
 	8,  // 5: plimsoll.Entry.losses:type_name -> plimsoll.Loss
 	7,  // 6: plimsoll.Entry.namings:type_name -> plimsoll.Naming
 	16, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
-	9,  // 8: plimsoll.Entry.left_out:type_name -> plimsoll.Window
-	0,  // 9: plimsoll.Notice.kind:type_name -> plimsoll.NoticeKind
-	4,  // 10: plimsoll.Notice.branch:type_name -> plimsoll.Branch
-	8,  // 11: plimsoll.Notice.loss:type_name -> plimsoll.Loss
-	7,  // 12: plimsoll.Notice.naming:type_name -> plimsoll.Naming
-	5,  // 13: plimsoll.Naming.runs:type_name -> plimsoll.Span
-	6,  // 14: plimsoll.Naming.owes:type_name -> plimsoll.RunRanges
-	14, // 15: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
-	15, // 16: plimsoll.Control.begin_life:type_name -> plimsoll.Life
-	11, // 17: plimsoll.Control.bills:type_name -> plimsoll.Bills
-	6,  // 18: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
-	13, // 19: plimsoll.Bills.word:type_name -> plimsoll.Word
-	12, // 20: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	3,  // 8: plimsoll.Entry.forced:type_name -> plimsoll.Notice
+	9,  // 9: plimsoll.Entry.left_out:type_name -> plimsoll.Window
+	0,  // 10: plimsoll.Notice.kind:type_name -> plimsoll.NoticeKind
+	4,  // 11: plimsoll.Notice.branch:type_name -> plimsoll.Branch
+	8,  // 12: plimsoll.Notice.loss:type_name -> plimsoll.Loss
+	7,  // 13: plimsoll.Notice.naming:type_name -> plimsoll.Naming
+	5,  // 14: plimsoll.Naming.runs:type_name -> plimsoll.Span
+	6,  // 15: plimsoll.Naming.owes:type_name -> plimsoll.RunRanges
+	14, // 16: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
+	15, // 17: plimsoll.Control.begin_life:type_name -> plimsoll.Life
+	11, // 18: plimsoll.Control.bills:type_name -> plimsoll.Bills
+	6,  // 19: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
+	13, // 20: plimsoll.Bills.word:type_name -> plimsoll.Word
+	12, // 21: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }

@@ -430,7 +430,8 @@ type Hello struct {
 	CellId  uint64                 `protobuf:"fixed64,2,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"` // zero until the host knows its cell
 	Host    string                 `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
 	// Fence the epoch before the welcome. An adopter sets it.
-	Fence bool `protobuf:"varint,8,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence       bool   `protobuf:"varint,8,opt,name=fence,proto3" json:"fence,omitempty"`
+	FenceReason string `protobuf:"bytes,40,opt,name=fence_reason,json=fenceReason,proto3" json:"fence_reason,omitempty"` // for the notice
 	// The epochs whose events the journal still has, oldest first. The last is the present one.
 	Epochs []*JournalEpoch `protobuf:"bytes,16,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	// At or above every bound that the journal has given.
@@ -501,6 +502,13 @@ func (x *Hello) GetFence() bool {
 		return x.Fence
 	}
 	return false
+}
+
+func (x *Hello) GetFenceReason() string {
+	if x != nil {
+		return x.FenceReason
+	}
+	return ""
 }
 
 func (x *Hello) GetEpochs() []*JournalEpoch {
@@ -948,11 +956,13 @@ type Down struct {
 	// so many milliseconds later still, both ways. Events and troubles do not wait for it.
 	RestMs uint32 `protobuf:"varint,7,opt,name=rest_ms,json=restMs,proto3" json:"rest_ms,omitempty"`
 	// Each new value asks the host which sandboxes are running on it.
-	AskRunning    int64        `protobuf:"varint,10,opt,name=ask_running,json=askRunning,proto3" json:"ask_running,omitempty"`
-	Replicas      []string     `protobuf:"bytes,20,rep,name=replicas,proto3" json:"replicas,omitempty"` // after the welcome, whenever they change
-	Grants        *GrantAnswer `protobuf:"bytes,30,opt,name=grants,proto3" json:"grants,omitempty"`
-	CopyTo        []string     `protobuf:"bytes,21,rep,name=copy_to,json=copyTo,proto3" json:"copy_to,omitempty"`          // the followers that should have a copy of each block of backlog
-	CarriedTo     string       `protobuf:"bytes,22,opt,name=carried_to,json=carriedTo,proto3" json:"carried_to,omitempty"` // the leader, from a follower that has begun to carry the connection
+	AskRunning int64        `protobuf:"varint,10,opt,name=ask_running,json=askRunning,proto3" json:"ask_running,omitempty"`
+	Replicas   []string     `protobuf:"bytes,20,rep,name=replicas,proto3" json:"replicas,omitempty"` // after the welcome, whenever they change
+	Grants     *GrantAnswer `protobuf:"bytes,30,opt,name=grants,proto3" json:"grants,omitempty"`
+	CopyTo     []string     `protobuf:"bytes,21,rep,name=copy_to,json=copyTo,proto3" json:"copy_to,omitempty"`          // the followers that should have a copy of each block of backlog
+	CarriedTo  string       `protobuf:"bytes,22,opt,name=carried_to,json=carriedTo,proto3" json:"carried_to,omitempty"` // the leader, from a follower that has begun to carry the connection
+	// With each standing: the epochs in the minimum that owe events which this journal has saved.
+	Owing         []uint32 `protobuf:"varint,40,rep,packed,name=owing,proto3" json:"owing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1078,6 +1088,13 @@ func (x *Down) GetCarriedTo() string {
 	return ""
 }
 
+func (x *Down) GetOwing() []uint32 {
+	if x != nil {
+		return x.Owing
+	}
+	return nil
+}
+
 // Welcome comes with a standing that covers every batch which the leader had accepted.
 type Welcome struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1096,6 +1113,7 @@ type Welcome struct {
 	Findings *Findings `protobuf:"bytes,12,opt,name=findings,proto3" json:"findings,omitempty"`
 	// The epochs in the minimum that this journal has left behind, or that owe its events.
 	Stranded      []uint32 `protobuf:"varint,13,rep,packed,name=stranded,proto3" json:"stranded,omitempty"`
+	Others        []uint32 `protobuf:"varint,40,rep,packed,name=others,proto3" json:"others,omitempty"` // the host's epochs in the minimum beside those and its own
 	Grants        *Grants  `protobuf:"bytes,30,opt,name=grants,proto3" json:"grants,omitempty"`         // absent for the grant that every epoch begins with
 	Published     int64    `protobuf:"fixed64,31,opt,name=published,proto3" json:"published,omitempty"` // as in Life
 	unknownFields protoimpl.UnknownFields
@@ -1205,6 +1223,13 @@ func (x *Welcome) GetFindings() *Findings {
 func (x *Welcome) GetStranded() []uint32 {
 	if x != nil {
 		return x.Stranded
+	}
+	return nil
+}
+
+func (x *Welcome) GetOthers() []uint32 {
+	if x != nil {
+		return x.Others
 	}
 	return nil
 }
@@ -1646,6 +1671,7 @@ type Standing struct {
 	State State                  `protobuf:"varint,4,opt,name=state,proto3,enum=plimsoll.State" json:"state,omitempty"`
 	// The entry that it stands at.
 	Index         uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	IfIdle        bool   `protobuf:"varint,6,opt,name=if_idle,json=ifIdle,proto3" json:"if_idle,omitempty"` // as in the notice that fenced it, unless that has been forced since
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1713,6 +1739,13 @@ func (x *Standing) GetIndex() uint64 {
 		return x.Index
 	}
 	return 0
+}
+
+func (x *Standing) GetIfIdle() bool {
+	if x != nil {
+		return x.IfIdle
+	}
+	return false
 }
 
 type Refusal struct {
@@ -1818,12 +1851,13 @@ const file_ship_proto_rawDesc = "" +
 	"\aRunning\x12\x1a\n" +
 	"\bquestion\x18\x01 \x01(\x03R\bquestion\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +
-	"\x05names\x18\x03 \x03(\tR\x05names\"\xb1\x02\n" +
+	"\x05names\x18\x03 \x03(\tR\x05names\"\xd4\x02\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12\x14\n" +
-	"\x05fence\x18\b \x01(\bR\x05fence\x12.\n" +
+	"\x05fence\x18\b \x01(\bR\x05fence\x12!\n" +
+	"\ffence_reason\x18( \x01(\tR\vfenceReason\x12.\n" +
 	"\x06epochs\x18\x10 \x03(\v2\x16.plimsoll.JournalEpochR\x06epochs\x12\x18\n" +
 	"\aceiling\x18\x11 \x01(\x10R\aceiling\x12\"\n" +
 	"\x04plan\x18\x12 \x01(\v2\x0e.plimsoll.PlanR\x04plan\x12\x10\n" +
@@ -1865,7 +1899,7 @@ const file_ship_proto_rawDesc = "" +
 	"\atrouble\x18\x03 \x01(\x0e2\x11.plimsoll.TroubleR\atrouble\x12\x16\n" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x14\n" +
 	"\x05clock\x18\r \x01(\x10R\x05clock\x12!\n" +
-	"\fclock_steady\x18\x0e \x01(\bR\vclockSteadyJ\x04\b\x0f\x10\x10\"\xbe\x03\n" +
+	"\fclock_steady\x18\x0e \x01(\bR\vclockSteadyJ\x04\b\x0f\x10\x10\"\xd4\x03\n" +
 	"\x04Down\x12+\n" +
 	"\awelcome\x18\x01 \x01(\v2\x11.plimsoll.WelcomeR\awelcome\x12.\n" +
 	"\bstanding\x18\x02 \x01(\v2\x12.plimsoll.StandingR\bstanding\x12\x16\n" +
@@ -1884,7 +1918,8 @@ const file_ship_proto_rawDesc = "" +
 	"\x06grants\x18\x1e \x01(\v2\x15.plimsoll.GrantAnswerR\x06grants\x12\x17\n" +
 	"\acopy_to\x18\x15 \x03(\tR\x06copyTo\x12\x1d\n" +
 	"\n" +
-	"carried_to\x18\x16 \x01(\tR\tcarriedTo\"\xa8\x03\n" +
+	"carried_to\x18\x16 \x01(\tR\tcarriedTo\x12\x14\n" +
+	"\x05owing\x18( \x03(\rR\x05owing\"\xc0\x03\n" +
 	"\aWelcome\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12\x14\n" +
@@ -1898,7 +1933,8 @@ const file_ship_proto_rawDesc = "" +
 	" \x01(\bR\x06agrees\x12\x14\n" +
 	"\x05reach\x18\v \x01(\x04R\x05reach\x12.\n" +
 	"\bfindings\x18\f \x01(\v2\x12.plimsoll.FindingsR\bfindings\x12\x1a\n" +
-	"\bstranded\x18\r \x03(\rR\bstranded\x12(\n" +
+	"\bstranded\x18\r \x03(\rR\bstranded\x12\x16\n" +
+	"\x06others\x18( \x03(\rR\x06others\x12(\n" +
 	"\x06grants\x18\x1e \x01(\v2\x10.plimsoll.GrantsR\x06grants\x12\x1c\n" +
 	"\tpublished\x18\x1f \x01(\x10R\tpublishedJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10\"\xb9\x04\n" +
 	"\bFindings\x12\x12\n" +
@@ -1934,13 +1970,14 @@ const file_ship_proto_rawDesc = "" +
 	"\x06landed\x18\x04 \x01(\x04R\x06landed\"K\n" +
 	"\fPartlyBilled\x12#\n" +
 	"\rlanded_before\x18\x01 \x01(\x10R\flandedBefore\x12\x16\n" +
-	"\x06events\x18\x02 \x03(\x04R\x06events\"\x81\x01\n" +
+	"\x06events\x18\x02 \x03(\x04R\x06events\"\x9a\x01\n" +
 	"\bStanding\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\x12\x14\n" +
 	"\x05bound\x18\x03 \x01(\x10R\x05bound\x12%\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x0f.plimsoll.StateR\x05state\x12\x14\n" +
-	"\x05index\x18\x05 \x01(\x04R\x05index\"\xd1\x01\n" +
+	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x17\n" +
+	"\aif_idle\x18\x06 \x01(\bR\x06ifIdle\"\xd1\x01\n" +
 	"\aRefusal\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.plimsoll.RefusalKindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +

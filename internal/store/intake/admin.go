@@ -61,10 +61,19 @@ func (c *Core) change(run func(*draft) error, done func(error), now clock.Now) {
 
 // Fence asks a producer to seal and land its journal. It stays in the minimum until then.
 func (c *Core) Fence(id event.Producer, by string, done func(error), now clock.Now) {
+	c.fence(id, by, (*draft).force, done, now)
+}
+
+// FenceIfIdle is Fence, but the journal goes on taking events until its host is idle.
+func (c *Core) FenceIfIdle(id event.Producer, by string, done func(error), now clock.Now) {
+	c.fence(id, by, (*draft).fenceIfIdle, done, now)
+}
+
+func (c *Core) fence(id event.Producer, by string, step func(*draft, *ledger.Producer, string), done func(error), now clock.Now) {
 	c.change(func(d *draft) error {
 		p, err := d.producer(id)
 		if err == nil {
-			d.fence(p, by)
+			step(d, p, by)
 		}
 		return err
 	}, done, now)

@@ -89,7 +89,10 @@ func (a *admission) decide(by string) error {
 		a.rename(a.present, &wire.Naming{})
 	}
 	if a.hello.Fence && role != wire.Role_ROLE_GUEST {
-		a.draft.fence(p, by)
+		if reason := a.hello.FenceReason; reason != "" {
+			by += ": " + reason
+		}
+		a.draft.force(p, by)
 	}
 	a.seat(a.present, role)
 	return nil
@@ -136,7 +139,7 @@ func (a *admission) accountForEarlier() (unfinished *claim) {
 	}
 	for _, c := range append(slices.Clone(a.earlier), a.present) {
 		if c.OwesLoss {
-			a.owe(c, runs.Set{runs.Derived(c.JournalId, "loss"): runs.Between(0, 1)})
+			a.owe(c, runs.Set{lossOf(c): runs.Between(0, 1)})
 		}
 	}
 	return unfinished
@@ -267,30 +270,8 @@ func (a *admission) seat(c *claim, role wire.Role) {
 	if role != wire.Role_ROLE_OWNER {
 		s.reach = a.reach(c)
 	}
-	s.agrees, s.stranded = c.agrees(), a.stranded()
+	s.agrees, s.kin = c.agrees(), a.kin()
 	a.join(s)
-}
-
-// stranded lists the epochs in the minimum that the present one descends from, or that owe their events.
-func (a *admission) stranded() []uint32 {
-	head, present := a.draft.head, a.present.producer
-	lineage := map[uint32]bool{uint32(present.Epoch): true}
-	for _, c := range a.earlier {
-		lineage[c.Epoch] = c.producer != nil
-	}
-	for _, p := range slices.Backward(head.Epochs(a.hello.Host)) {
-		if lineage[uint32(p.Epoch)] && p.Enrolled.Branch != nil {
-			lineage[p.Enrolled.Branch.Epoch] = true
-		}
-	}
-	var epochs []uint32
-	for _, p := range head.Members(a.hello.Host) {
-		owesTheirs := isDebt(p) && lineage[p.Enrolled.Branch.GetEpoch()]
-		if p != present && (lineage[uint32(p.Epoch)] || owesTheirs) {
-			epochs = append(epochs, uint32(p.Epoch))
-		}
-	}
-	return epochs
 }
 
 // findings tells the journal, by its own seqs, what the cell knows of one epoch's events.

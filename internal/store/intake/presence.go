@@ -29,7 +29,7 @@ type seat struct {
 	reach    event.Seq // the last event that it may land
 	agrees   bool
 	findings *wire.Findings // until the welcome
-	stranded []uint32
+	kin
 
 	seen       uint64             // the last entry that its host is known to have heard of
 	challenges map[runs.ID]uint64 // the entry in which each other run first asked for its epoch

@@ -230,6 +230,22 @@ func (d *draft) fence(p *ledger.Producer, by string) {
 	}
 }
 
+// fenceIfIdle leaves it to the journal to say when, since only that knows what is running at its seal.
+func (d *draft) fenceIfIdle(p *ledger.Producer, by string) {
+	if p.State == wire.State_STATE_LIVE {
+		d.note(p, &wire.Notice{Kind: wire.NoticeKind_NOTICE_FENCED, By: clip(by), IfIdle: true})
+	}
+}
+
+// force fences p whatever is running there, even if it has been fenced with a condition.
+func (d *draft) force(p *ledger.Producer, by string) {
+	if d.fence(p, by); p.IfIdle {
+		n := &wire.Notice{Kind: wire.NoticeKind_NOTICE_FENCED, Host: p.Host, Epoch: uint32(p.Epoch), By: clip(by)}
+		d.head.Force(n)
+		d.entry.Forced = append(d.entry.Forced, n)
+	}
+}
+
 func (d *draft) retire(p *ledger.Producer) {
 	d.fence(p, p.Host)
 	d.note(p, &wire.Notice{Kind: wire.NoticeKind_NOTICE_RETIRED})

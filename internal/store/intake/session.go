@@ -122,7 +122,7 @@ func (c *Core) welcome(s *Session, now clock.Now) {
 	w := &wire.Welcome{
 		CellId: c.id.Cell, Life: c.id.Life, Epoch: uint32(p.Epoch), EnrolFloor: p.Enrolled.Floor, Replicas: c.cfg.Replicas(),
 		WindowSeconds: uint32(c.id.Window / time.Second),
-		Role:          s.role, Agrees: s.agrees, Reach: uint64(s.reach), Findings: s.findings, Stranded: s.stranded,
+		Role:          s.role, Agrees: s.agrees, Reach: uint64(s.reach), Findings: s.findings, Stranded: s.stranded, Others: s.others,
 		Grants: p.Grants.Wire(), Published: int64(c.id.Published),
 	}
 	s.findings = nil
@@ -260,7 +260,7 @@ func (c *Core) tellToRest(s *Session, w *wire.Welcome, rest time.Duration, now c
 			Welcome: w, Standing: s.applied.Standing(c.index), Credit: uint64(s.credit), AskRunning: int64(s.census.asked),
 			CellClock: int64(c.tenure.cellClock), ClockDoubt: uint32(c.tenure.clocks.Verdict().Doubt),
 			PaceMs: uint32(s.pace.Milliseconds()), RestMs: uint32(rest.Milliseconds()), Grants: s.grants.answer,
-			CopyTo: c.copyTo(s, now),
+			CopyTo: c.copyTo(s, now), Owing: c.stillOwing(s),
 		})
 	}
 }

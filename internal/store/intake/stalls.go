@@ -171,7 +171,7 @@ func (c *Core) causeOf(s *Session, now clock.Now) cell.Cause {
 		return cell.CauseSlowLink
 	case s.hasBacklog():
 		return cell.CauseBacklog
-	case s.applied.State == wire.State_STATE_FENCED:
+	case s.applied.State == wire.State_STATE_FENCED && !s.applied.IfIdle: // which ships as ever until it is idle
 		return cell.CauseFenced
 	case reported.cause != "":
 		return reported.cause

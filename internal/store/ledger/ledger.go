@@ -1,8 +1,8 @@
 // Package ledger is a cell's replicated state: the producer table, the watermark, the frontier, the open
 // windows, declared losses and registered readers. It does not grow with the log.
 //
-// The leader builds an entry by calling Land, Name, ChangeGrants, Note and Control on a copy that runs ahead of the
-// log, and then Close, which writes the results into the entry. Every replica later calls Apply,
+// The leader builds an entry by calling Land, Name, ChangeGrants, Note, Force and Control on a copy that runs
+// ahead of the log, and then Close, which writes the results into the entry. Every replica later calls Apply,
 // which takes the same steps and must reach the same results.
 //
 // Invariants:
@@ -172,6 +172,9 @@ func (l *Ledger) Apply(index uint64, e *entry.Entry, window time.Duration) error
 		if err := l.Note(n); err != nil {
 			return err
 		}
+	}
+	for _, n := range e.Forced {
+		l.Force(n)
 	}
 	for _, c := range e.Controls {
 		if err := l.Control(c); err != nil {

@@ -18,6 +18,7 @@ type Producer struct {
 	event.Producer
 	Enrolled *wire.Notice // has its journal id, first floor and branch
 	State    wire.State
+	IfIdle   bool      // it is fenced, and may finish its sandboxes before it seals
 	Seq      event.Seq // the last that has landed
 	Sum      event.Sum
 	Bound    event.Time
@@ -33,7 +34,7 @@ func (p *Producer) Left() bool {
 
 // Standing describes p as of the entry at index.
 func (p *Producer) Standing(index uint64) *wire.Standing {
-	return &wire.Standing{Seq: uint64(p.Seq), Sum: uint64(p.Sum), Bound: int64(p.Bound), State: p.State, Index: index}
+	return &wire.Standing{Seq: uint64(p.Seq), Sum: uint64(p.Sum), Bound: int64(p.Bound), State: p.State, IfIdle: p.IfIdle, Index: index}
 }
 
 // Epochs returns a host's producers in order. After a recovery, some may be missing.
@@ -119,7 +120,7 @@ func (l *Ledger) Note(n *wire.Notice) error {
 	fenced := p.State == wire.State_STATE_FENCED
 	switch {
 	case n.Kind == wire.NoticeKind_NOTICE_FENCED && !fenced:
-		p.State = wire.State_STATE_FENCED
+		p.State, p.IfIdle = wire.State_STATE_FENCED, n.IfIdle
 		return nil
 	case n.Kind == wire.NoticeKind_NOTICE_RETIRED && fenced:
 		p.State = wire.State_STATE_RETIRED
@@ -131,6 +132,13 @@ func (l *Ledger) Note(n *wire.Notice) error {
 	}
 	l.leave(p)
 	return nil
+}
+
+// Force takes the condition from a producer's fence, if it has one.
+func (l *Ledger) Force(n *wire.Notice) {
+	if p := l.Producer(event.Producer{Host: n.Host, Epoch: event.Epoch(n.Epoch)}); p != nil && p.IfIdle {
+		p.IfIdle = false
+	}
 }
 
 func (l *Ledger) enrol(id event.Producer, n *wire.Notice) error {
@@ -154,7 +162,7 @@ func (l *Ledger) leave(p *Producer) {
 	if len(l.hosts[p.Host]) == 0 {
 		delete(l.hosts, p.Host)
 	}
-	p.Grants = Grants{}
+	p.Grants, p.IfIdle = Grants{}, false
 	l.departed.add(p)
 }
 

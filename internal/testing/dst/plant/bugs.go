@@ -38,7 +38,7 @@ var bugs = []bug{
 
 	// The store.
 	{"watermark is the highest bound", "store/ledger/ledger.go", "l.watermark = l.minimum[0].Bound", "l.watermark = max(before, l.minimum[len(l.minimum)-1].Bound)"},
-	{"fence removes a producer", "store/intake/admin.go", "d.fence(p, by)\n\t\t}", "d.fence(p, by)\n_ = d.head.Note(&wire.Notice{Kind: wire.NoticeKind_NOTICE_RETIRED, Host: p.Host, Epoch: uint32(p.Epoch)})\n" +
+	{"fence removes a producer", "store/intake/admin.go", "step(d, p, by)\n\t\t}", "step(d, p, by)\n_ = d.head.Note(&wire.Notice{Kind: wire.NoticeKind_NOTICE_RETIRED, Host: p.Host, Epoch: uint32(p.Epoch)})\n" +
 		"d.entry.Notices = append(d.entry.Notices, &wire.Notice{Kind: wire.NoticeKind_NOTICE_RETIRED, Host: p.Host, Epoch: uint32(p.Epoch)})\n}"},
 	{"window leaves out its losses", "store/ledger/windows.go", "l.open[n:], l.lossesIn(start, end)", "l.open[n:], nil"},
 	{"checkpoint leaves out open windows", "store/ledger/checkpoint.go", "s.Open = append(s.Open, w.Wire())", "_ = w"},
