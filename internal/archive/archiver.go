@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,8 +66,12 @@ func (a *Archiver) Ready() error { return errors.Join(*a.checkpointsErr.Load(), 
 // Run archives until ctx ends. It fails only at the start, if the bucket or the cell refuses it.
 func (a *Archiver) Run(ctx context.Context) error {
 	err := a.begin(ctx)
-	for ; cell.CodeOf(err) == cell.Unavailable && ctx.Err() == nil; err = a.begin(ctx) {
-		a.Log.Warn("waiting for the cell", "error", err)
+	for pause := firstPause; ctx.Err() == nil && (cell.CodeOf(err) == cell.Unavailable || errors.Is(err, bucket.ErrUnavailable)); {
+		a.checkpointsErr.Store(new(err))
+		a.metrics.failures.WithLabelValues("checkpoints").Inc()
+		a.Log.Warn("waiting for the cell or the bucket", "error", err)
+		clock.Sleep(ctx, pause)
+		pause, err = min(2*pause, longestPause), a.begin(ctx)
 	}
 	if ctx.Err() != nil {
 		return nil
@@ -115,21 +120,28 @@ func (a *Archiver) begin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	a.archive = Archive{a.Bucket, status.Cell}
-	own := identity{status.Cell, status.CellID, status.WindowSeconds}
-	var found identity
-	err = a.archive.getJSON(ctx, a.archive.identityKey(), &found)
+	plain, own := Archive{a.Bucket, status.Cell}, guarded{a.Bucket, identity{status.Cell, status.CellID, status.WindowSeconds}}
+	_, err = a.Bucket.Get(ctx, plain.identityKey())
 	switch missing := errors.Is(err, fs.ErrNotExist); {
 	case missing && registered:
-		return fmt.Errorf("cell %q has a reader named %q, which has not written here: to keep a second archive, give another name; "+
-			"to move the archive, copy it here or first DELETE /v1/readers/%[2]s", status.Cell, a.Name)
+		return fmt.Errorf("cell %q has a reader named %q, which has not written here: if the archive is on a volume, mount that; to keep a second archive, "+
+			"give another name; to move the archive, copy it here or first DELETE /v1/readers/%[2]s", status.Cell, a.Name)
 	case missing:
-		err = a.archive.putJSON(ctx, a.archive.identityKey(), own)
-	case err == nil && found != own:
-		return fmt.Errorf("the archive is of another cell named %q: give another place, or bring that cell back with `plimsoll cell recover --from`", status.Cell)
+		err = plain.putJSON(ctx, plain.identityKey(), own.cell)
+	case err == nil:
+		err = own.check(ctx)
 	}
 	if err != nil {
 		return err
+	}
+	a.archive = Archive{own, status.Cell}
+	names, err := a.archive.listCheckpoints(ctx)
+	if err != nil {
+		return err
+	}
+	if len(names) > 0 {
+		newest := slices.MaxFunc(names, func(a, b checkpointName) int { return cmp.Compare(a.clock, b.clock) })
+		a.metrics.takenAt.Store(new(time.UnixMicro(int64(newest.clock))))
 	}
 	return a.register(ctx)
 }

@@ -20,6 +20,9 @@ type Backup struct {
 	archive Archive
 	pieces  []piece // with no gap
 	warn    func(error)
+	// What else was listed.
+	older     []checkpointName
+	stretches []stretchName
 }
 
 // Backup returns the newest checkpoint that is whole and has the log that it needs. warn hears of
@@ -29,7 +32,14 @@ func (a Archive) Backup(ctx context.Context, warn func(error)) (*Backup, error) 
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range slices.Backward(c.checkpoints) {
+	should, err := a.readContents(ctx) // after the listing, as it is written before anything is deleted
+	if errors.Is(err, backup.ErrDamaged) {
+		warn(err)
+	} else if err != nil {
+		return nil, err
+	}
+	c.abandon(should.Abandoned)
+	for i, name := range slices.Backward(c.checkpoints) {
 		key := a.checkpointsDir() + name.String()
 		cp, err := load(ctx, a, key, backup.DecodeCheckpoint)
 		if isLost(err) {
@@ -43,12 +53,17 @@ func (a Archive) Backup(ctx context.Context, warn func(error)) (*Backup, error) 
 			warn(fmt.Errorf("%s: the archive lacks entries %d to %d of its log", key, first, last))
 			continue
 		}
-		pieces := c.pieces(cp, cp.Retained)
-		start := len(pieces) - 1
-		for start > 0 && pieces[start-1].last+1 == pieces[start].first {
-			start--
+		if slices.Contains(should.Abandoned, cp.Life) {
+			warn(fmt.Errorf("%s is of a life that the cell has abandoned, and none of a later one is usable", key))
 		}
-		return &Backup{cp, a, pieces[start:], warn}, nil
+		from := c.pieces(cp, cp.Retained)[0].first
+		if should.Life == cp.Life {
+			from = max(should.LogFrom, cp.Retained)
+		}
+		if first, last, found := c.firstGap(cp, from); found {
+			warn(fmt.Errorf("the archive lacks entries %d to %d of the log, so a restored cell has none before them", first, last))
+		}
+		return &Backup{cp, a, c.unbroken(cp, cp.Retained), warn, c.checkpoints[:i], c.stretches}, nil
 	}
 	return nil, fmt.Errorf("the archive has no usable checkpoint of cell %q", a.Cell)
 }

@@ -14,6 +14,7 @@ import (
 
 // checkpointName has what it takes to order and to prune checkpoints without reading them. Its first
 // fields say which is the newer with no help from a clock: a recovery adds a life, and never lowers published.
+// That cannot order two recoveries from one disk, so the archive's contents name the life that was abandoned.
 type checkpointName struct {
 	published   event.Time
 	lives       int
@@ -43,26 +44,33 @@ func (n stretchName) String() string { return fmt.Sprintf(stretchFormat, n.first
 type catalog struct {
 	checkpoints []checkpointName
 	stretches   []stretchName
+	abandoned   []uint64 // lives whose checkpoints count as the oldest
+}
+
+func (a Archive) listCheckpoints(ctx context.Context) (names []checkpointName, err error) {
+	objects, err := a.bucket.List(ctx, a.checkpointsDir())
+	for _, o := range objects {
+		var n checkpointName
+		_, _ = fmt.Sscanf(path.Base(o.Key), checkpointFormat, &n.published, &n.lives, &n.life, &n.index, &n.retained, &n.clock)
+		if o.Key == a.checkpointsDir()+n.String() {
+			names = append(names, n)
+		}
+	}
+	return names, err
 }
 
 // readCatalog lists the checkpoints first, so that it sees all the stretches that they stand on. It
 // passes over objects with other names.
 func (a Archive) readCatalog(ctx context.Context) (*catalog, error) {
-	c := new(catalog)
-	objects, err := a.bucket.List(ctx, a.checkpointsDir())
+	checkpoints, err := a.listCheckpoints(ctx)
 	if err != nil {
 		return nil, err
 	}
-	for _, o := range objects {
-		var n checkpointName
-		_, _ = fmt.Sscanf(path.Base(o.Key), checkpointFormat, &n.published, &n.lives, &n.life, &n.index, &n.retained, &n.clock)
-		if o.Key == a.checkpointsDir()+n.String() {
-			c.checkpoints = append(c.checkpoints, n)
-		}
-	}
-	if objects, err = a.bucket.List(ctx, a.logDir()); err != nil {
+	objects, err := a.bucket.List(ctx, a.logDir())
+	if err != nil {
 		return nil, err
 	}
+	c := &catalog{checkpoints: checkpoints}
 	for _, o := range objects {
 		var n stretchName
 		_, _ = fmt.Sscanf(path.Base(o.Key), stretchFormat, &n.first, &n.last, &n.life)
@@ -73,8 +81,23 @@ func (a Archive) readCatalog(ctx context.Context) (*catalog, error) {
 	return c, nil
 }
 
+func (c *catalog) abandon(lives []uint64) {
+	c.abandoned = lives
+	slices.SortFunc(c.checkpoints, c.compare)
+}
+
+func (c *catalog) compare(a, b checkpointName) int {
+	switch abandoned := slices.Contains(c.abandoned, a.life); {
+	case abandoned == slices.Contains(c.abandoned, b.life):
+		return cmp.Compare(a.String(), b.String())
+	case abandoned:
+		return -1
+	}
+	return 1
+}
+
 func (c *catalog) addCheckpoint(n checkpointName) {
-	at, found := slices.BinarySearchFunc(c.checkpoints, n, func(a, b checkpointName) int { return cmp.Compare(a.String(), b.String()) })
+	at, found := slices.BinarySearchFunc(c.checkpoints, n, c.compare)
 	if !found {
 		c.checkpoints = slices.Insert(c.checkpoints, at, n)
 	}
@@ -106,6 +129,16 @@ func (c *catalog) pieces(cp *backup.Checkpoint, from uint64) (all []piece) {
 	return all
 }
 
+// unbroken is pieces, after their last gap.
+func (c *catalog) unbroken(cp *backup.Checkpoint, from uint64) []piece {
+	pieces := c.pieces(cp, from)
+	start := max(len(pieces)-1, 0)
+	for start > 0 && pieces[start-1].last+1 == pieces[start].first {
+		start--
+	}
+	return pieces[start:]
+}
+
 // firstGap returns the first entries of a checkpoint's log, from an index on, that no stretch has.
 func (c *catalog) firstGap(cp *backup.Checkpoint, from uint64) (first, last uint64, found bool) {
 	for _, p := range c.pieces(cp, from) {
@@ -124,14 +157,19 @@ const (
 	olderKeptEvery = time.Hour
 )
 
+// floor is the first entry that is kept.
+func (c *catalog) floor() uint64 {
+	newest := c.checkpoints[max(len(c.checkpoints)-newestKept, 0):]
+	return slices.MinFunc(newest, func(a, b checkpointName) int { return cmp.Compare(a.retained, b.retained) }).retained
+}
+
 // expire takes out and returns what is no longer kept.
 func (c *catalog) expire() (expired catalog) {
-	older := max(len(c.checkpoints)-newestKept, 0)
-	floor := slices.MinFunc(c.checkpoints[older:], func(a, b checkpointName) int { return cmp.Compare(a.retained, b.retained) }).retained
+	older, floor := max(len(c.checkpoints)-newestKept, 0), c.floor()
 	var kept []checkpointName
 	for i, n := range c.checkpoints {
 		spaced := len(kept) == 0 || kept[len(kept)-1].clock.Window(olderKeptEvery) != n.clock.Window(olderKeptEvery)
-		if i >= older || spaced && n.index >= floor {
+		if i >= older || spaced && n.index >= floor && !slices.Contains(c.abandoned, n.life) {
 			kept = append(kept, n)
 		} else {
 			expired.checkpoints = append(expired.checkpoints, n)

@@ -20,10 +20,16 @@ type checkpointTask struct {
 	*Archiver
 	catalog  *catalog // it may lack what another archiver has written, and have what that has deleted
 	listedAt time.Time
-	needed   uint64 // by the last checkpoint
+	life     uint64 // of the last checkpoint
+	needed   uint64 // by it
 }
 
-func (t *checkpointTask) step(ctx context.Context) error {
+func (t *checkpointTask) step(ctx context.Context) (err error) {
+	defer func() {
+		if err != nil { // it may have been listed while the archive was away
+			t.catalog = nil
+		}
+	}()
 	takenAt := time.Now()
 	query := url.Values{"reader": {t.Name}, "retain": {t.Retain.String()}}
 	cp, data, err := fetch(ctx, t.Archiver, "/v1/backup/checkpoint?"+query.Encode(), backup.DecodeCheckpoint)
@@ -31,21 +37,33 @@ func (t *checkpointTask) step(ctx context.Context) error {
 		return err
 	}
 	// Another archiver may have deleted what was not needed before.
-	if t.catalog == nil || cp.Needed < t.needed || time.Since(t.listedAt) > listEvery {
+	if t.catalog == nil || cp.Life != t.life || cp.Needed < t.needed || time.Since(t.listedAt) > listEvery {
 		if t.catalog, err = t.archive.readCatalog(ctx); err != nil {
 			return err
 		}
 		t.listedAt = time.Now()
 	}
-	t.needed = cp.Needed
-	if err := t.saveLog(ctx, cp); err != nil {
+	t.life, t.needed = cp.Life, cp.Needed
+	had, err := t.archive.readContents(ctx)
+	if err != nil && !errors.Is(err, backup.ErrDamaged) {
 		return err
 	}
-	if err := bucket.PutBytes(ctx, t.Bucket, t.archive.checkpointsDir()+nameOf(cp).String(), data); err != nil {
+	next := contents{Life: cp.Life, LogFrom: t.logFrom(cp, had), Abandoned: had.abandonedBy(cp, t.catalog.checkpoints)}
+	if err := t.saveLog(ctx, cp, min(cp.Needed, max(next.LogFrom, cp.Oldest, cp.Retained))); err != nil {
 		return err
 	}
+	if err := bucket.PutBytes(ctx, t.archive.bucket, t.archive.checkpointsDir()+nameOf(cp).String(), data); err != nil {
+		return err
+	}
+	t.catalog.abandon(next.Abandoned)
 	t.catalog.addCheckpoint(nameOf(cp))
+	if next.LogFrom = max(next.LogFrom, t.catalog.floor()); !next.equal(had) {
+		if err := t.archive.putJSON(ctx, t.archive.contentsKey(), next); err != nil {
+			return err
+		}
+	}
 	t.metrics.takenAt.Store(&takenAt)
+	t.metrics.checkpoints.Inc()
 	select {
 	case <-t.saved:
 	default:
@@ -54,12 +72,24 @@ func (t *checkpointTask) step(ctx context.Context) error {
 	return t.prune(ctx)
 }
 
-// saveLog fills the gaps in what a checkpoint needs, and between that and the archive's earlier log.
-func (t *checkpointTask) saveLog(ctx context.Context, cp *backup.Checkpoint) error {
-	from := cp.Needed
-	if had := t.catalog.pieces(cp, 1); len(had) > 0 {
-		from = min(from, max(had[len(had)-1].last+1, cp.Oldest, cp.Retained))
+// logFrom is the entry from which the archive's log should have no gap, once cp is in it.
+func (t *checkpointTask) logFrom(cp *backup.Checkpoint, had contents) uint64 {
+	unbroken := t.catalog.unbroken(cp, 1)
+	if len(unbroken) == 0 {
+		return cp.Needed
 	}
+	// What lies between the archive's end and the cell's oldest entry cannot be had, or has expired.
+	if from := min(cp.Needed, max(cp.Oldest, cp.Retained)); unbroken[len(unbroken)-1].last+1 < from {
+		return from
+	}
+	if had.Life == cp.Life {
+		return had.LogFrom
+	}
+	return unbroken[0].first
+}
+
+// saveLog fills the gaps in a checkpoint's log, from an entry on.
+func (t *checkpointTask) saveLog(ctx context.Context, cp *backup.Checkpoint, from uint64) error {
 	for {
 		first, last, found := t.catalog.firstGap(cp, from)
 		if !found {
@@ -73,7 +103,7 @@ func (t *checkpointTask) saveLog(ctx context.Context, cp *backup.Checkpoint) err
 			return errors.New("the cell has just been recovered")
 		}
 		name := stretchName{s.First, s.Last(), s.Life}
-		if err := bucket.PutBytes(ctx, t.Bucket, t.archive.logDir()+name.String(), data); err != nil {
+		if err := bucket.PutBytes(ctx, t.archive.bucket, t.archive.logDir()+name.String(), data); err != nil {
 			return err
 		}
 		t.catalog.addStretch(name)

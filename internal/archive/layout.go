@@ -5,15 +5,17 @@
 //	cell=C/date=YYYY-MM-DD/START-DIGEST.json      its manifest, which is written last
 //	resealed/cell=C/...                           the same, for a window that a recovery changed
 //	recovery/cells/C.json                         which cell of that name this is
+//	recovery/cell=C/contents.json                 what the next two should have; see contents
 //	recovery/cell=C/checkpoint/...                checkpoints; see checkpointName
 //	recovery/cell=C/log/FIRST-LAST-LIFE           stretches of the log, written before their checkpoint
 //
-// A name says what its object holds, so archivers that race write the same thing, and need no lock.
+// But for contents.json, a name says what its object holds, so archivers that race write the same thing, and need no lock.
 // A JSON object is {"version": 1, "crc32c": N, "content": ...}, where N covers the bytes of the
 // content. Package backup has the other formats.
 package archive
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -65,6 +67,7 @@ func (a Archive) escaped() string { return strings.ReplaceAll(url.QueryEscape(a.
 
 func (a Archive) identityKey() string    { return cellsDir + a.escaped() + manifestExt }
 func (a Archive) windowsDir() string     { return "cell=" + a.escaped() + "/" }
+func (a Archive) contentsKey() string    { return recoveryDir + a.windowsDir() + "contents.json" }
 func (a Archive) checkpointsDir() string { return recoveryDir + a.windowsDir() + "checkpoint/" }
 func (a Archive) logDir() string         { return recoveryDir + a.windowsDir() + "log/" }
 
@@ -93,6 +96,12 @@ type identity struct {
 	WindowSeconds int64  `json:"window_seconds"`
 }
 
+// storedManifest is a window's manifest, and what the archiver says of its file.
+type storedManifest struct {
+	cell.Manifest
+	Summed bool `json:"file_has_checksum,omitzero"` // those of release 0.2 have none
+}
+
 // document is a JSON object in the bucket.
 type document struct {
 	Version int             `json:"version"`
@@ -100,15 +109,16 @@ type document struct {
 	Content json.RawMessage `json:"content"`
 }
 
+func encodeDocument(version int, content []byte) []byte {
+	return fmt.Appendf(nil, `{"version":%d,"crc32c":%d,"content":%s}`+"\n", version, crc.Of(content), content)
+}
+
 func (a Archive) putJSON(ctx context.Context, key string, content any) error {
 	text, err := json.Marshal(content)
-	if err == nil {
-		text, err = json.Marshal(document{jsonVersion, crc.Of(text), text})
-	}
 	if err != nil {
 		return err
 	}
-	return bucket.PutBytes(ctx, a.bucket, key, append(text, '\n'))
+	return bucket.PutBytes(ctx, a.bucket, key, encodeDocument(jsonVersion, text))
 }
 
 func (a Archive) getJSON(ctx context.Context, key string, content any) error {
@@ -122,6 +132,8 @@ func (a Archive) getJSON(ctx context.Context, key string, content any) error {
 		err = backup.ErrDamaged
 	case d.Version != jsonVersion:
 		err = fmt.Errorf("it has format version %d, and this release reads version %d", d.Version, jsonVersion)
+	case !bytes.Equal(text, encodeDocument(d.Version, d.Content)): // the decoder ignores the case of names
+		err = backup.ErrDamaged
 	default:
 		err = json.Unmarshal(d.Content, content)
 	}

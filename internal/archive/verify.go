@@ -2,8 +2,10 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"path"
 	"slices"
@@ -12,9 +14,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/archive/bucket"
+	"github.com/larchpoint/plimsoll/internal/format/backup"
 	"github.com/larchpoint/plimsoll/internal/format/export"
 )
 
@@ -46,11 +48,11 @@ type version struct {
 	hasManifest bool
 	events      *bucket.Object
 
-	manifest cell.Manifest
+	manifest storedManifest
 	err      error
 }
 
-// Verify reads all that a recovery would, and every window that starts at since or later.
+// Verify reads all the checkpoints and the log, and every window that starts at since or later.
 func (a Archive) Verify(ctx context.Context, since event.Time) (*Report, error) {
 	r := &Report{Cell: a.Cell, Notes: []string{}, Problems: []string{}}
 	var id identity
@@ -89,7 +91,31 @@ func (a Archive) verifyBackup(ctx context.Context, problem func(error)) event.Ti
 			return event.Unset
 		}
 	}
+	b.readTheRest(ctx, problem)
 	return b.Clock
+}
+
+// readTheRest reads what a restore falls back on. An object that has gone since it was listed has only expired.
+func (b *Backup) readTheRest(ctx context.Context, problem func(error)) {
+	report := func(err error) {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			problem(err)
+		}
+	}
+	for _, name := range b.older {
+		_, err := load(ctx, b.archive, b.archive.checkpointsDir()+name.String(), backup.DecodeCheckpoint)
+		report(err)
+	}
+	used := map[stretchName]bool{}
+	for _, p := range b.pieces {
+		used[p.of] = true
+	}
+	for _, name := range b.stretches {
+		if !used[name] {
+			_, err := load(ctx, b.archive, b.archive.logDir()+name.String(), backup.DecodeStretch)
+			report(err)
+		}
+	}
 }
 
 func (r *Report) addWindows(versions []*version, window time.Duration) {
@@ -171,14 +197,20 @@ func (a Archive) check(ctx context.Context, v *version) error {
 		return err
 	}
 	switch {
-	case strings.TrimPrefix(v.stem, resealedDir) != a.windowStem(*m):
+	case strings.TrimPrefix(v.stem, resealedDir) != a.windowStem(m.Manifest):
 		return fmt.Errorf("%s is the manifest of another window", v.stem+manifestExt)
 	case v.events == nil && m.Events > 0:
 		return fmt.Errorf("%s is missing, with %d events", v.stem+eventsExt, m.Events)
 	case v.events == nil:
 		return nil
 	}
-	tally, err := export.TallyParquet(objectReader{ctx, a.bucket, *v.events}, v.events.Size)
+	file := objectReader{ctx, a.bucket, *v.events}
+	if m.Summed {
+		if err := export.CheckParquet(file, file.Size); err != nil {
+			return naming(file.Key, err)
+		}
+	}
+	tally, err := export.TallyParquet(file, file.Size)
 	if err == nil && tally != m.Tally {
 		err = fmt.Errorf("it has %+v, and its manifest %+v", tally, m.Tally)
 	}

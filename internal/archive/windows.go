@@ -134,11 +134,11 @@ func (t *windowTask) saveVersion(ctx context.Context, m cell.Manifest, found []b
 		}
 	}
 	if m.Events > 0 {
-		if err := t.Bucket.Put(ctx, stem+eventsExt, func(out io.Writer) error { return t.export(ctx, m, out) }); err != nil {
+		if err := t.archive.bucket.Put(ctx, stem+eventsExt, func(out io.Writer) error { return t.export(ctx, m, out) }); err != nil {
 			return err
 		}
 	}
-	if err := t.archive.putJSON(ctx, stem+manifestExt, m); err != nil {
+	if err := t.archive.putJSON(ctx, stem+manifestExt, storedManifest{m, m.Events > 0}); err != nil {
 		return err
 	}
 	t.metrics.windows.Inc()

@@ -238,6 +238,14 @@ groups:
         annotations:
           summary: The archiver on {{ $labels.instance }} has written no checkpoint for {{ $value | humanizeDuration }}.
           action: Its /readyz and its log say why. Meanwhile, wipe no host.
+      - alert: PlimsollArchiverNotStarting
+        # One that restarts while its bucket is out of reach cannot know its checkpoint's age.
+        expr: max_over_time(plimsoll_archive_checkpoints_total[5m]) == 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: The archiver on {{ $labels.instance }} has written no checkpoint in any start for 10 minutes.
+          action: Its /readyz and its log say why. Meanwhile, wipe no host.
       - alert: PlimsollArchiveFailing
         expr: increase(plimsoll_archive_failures_total{task="windows"}[10m]) > 0
         for: 15m

@@ -256,6 +256,19 @@ tests:
               summary: The certificate of biller expires in 2d 0h 0m 0s.
               action: Renew it with plimsoll certs issue, and replace the files.
   - interval: 1m
+    input_series: # a restarts every four minutes from 00:10 and writes nothing; b restarts once
+      - {series: 'plimsoll_archive_checkpoints_total{instance="a"}', values: 1+6x9 0 0 0 stale 0 0 0 stale 0 0 0 stale 0 0 0 stale 0 0 0}
+      - {series: 'plimsoll_archive_checkpoints_total{instance="b"}', values: 1+6x9 0+6x20}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: PlimsollArchiverNotStarting}
+      - eval_time: 26m
+        alertname: PlimsollArchiverNotStarting
+        exp_alerts:
+          - exp_labels: {instance: a, severity: page}
+            exp_annotations:
+              summary: The archiver on a has written no checkpoint in any start for 10 minutes.
+              action: Its /readyz and its log say why. Meanwhile, wipe no host.
+  - interval: 1m
     input_series: # an archiver that writes nothing from 00:10 and is gone at 00:40
       - {series: 'plimsoll_archive_checkpoint_age_seconds{instance="a"}', values: 5x9 0+60x29 stale}
       - {series: 'plimsoll_archive_failures_total{instance="a",task="windows"}', values: 0x9 0+1x29 stale}

@@ -3,6 +3,7 @@ package bucket
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/url"
@@ -24,6 +25,9 @@ type Bucket interface {
 	// Delete succeeds if there is no such object.
 	Delete(ctx context.Context, key string) error
 }
+
+// ErrUnavailable says that a server gave no answer, or one that may be different later.
+var ErrUnavailable = errors.New("the bucket is unavailable")
 
 // Object is an entry of a list.
 type Object struct {

@@ -64,14 +64,22 @@ func (d directory) Put(_ context.Context, key string, write func(io.Writer) erro
 	if err = write(file); err == nil {
 		err = file.Sync()
 	}
+	_, statErr := os.Stat(final)
 	if err = errors.Join(err, file.Close()); err == nil {
 		err = os.Rename(partial, final)
 	}
 	if err != nil {
 		return errors.Join(err, ignoreMissing(os.Remove(partial)))
 	}
-	return disk.OS{}.SyncDir(filepath.Dir(final))
+	if err = syncDir(filepath.Dir(final)); err != nil && errors.Is(statErr, fs.ErrNotExist) {
+		// A listing would show it, and nobody would write it again, though a power cut can still take it.
+		err = errors.Join(err, ignoreMissing(os.Remove(final)))
+	}
+	return err
 }
+
+// syncDir is a variable so that a test can fail it.
+var syncDir = disk.OS{}.SyncDir
 
 // removeAbandoned only frees space, so it has no error. A writer whose file it takes fails at the rename.
 func (d directory) removeAbandoned() {
@@ -101,7 +109,7 @@ func (d directory) Delete(_ context.Context, key string) error {
 	if err := os.Remove(d.path(key)); err != nil {
 		return ignoreMissing(err)
 	}
-	return disk.OS{}.SyncDir(filepath.Dir(d.path(key)))
+	return syncDir(filepath.Dir(d.path(key)))
 }
 
 func ignoreMissing(err error) error {

@@ -70,6 +70,7 @@ func (b *s3Bucket) do(ctx context.Context, r request) (answer reply, err error) 
 		if refused, ok := errors.AsType[*refusal](err); err == nil || ok && refused.isFinal() {
 			break
 		}
+		err = fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	if err != nil {
 		return answer, fmt.Errorf("%s s3://%s/%s: %w", r.method, b.name, r.key, err)

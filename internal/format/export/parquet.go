@@ -117,12 +117,15 @@ const rowGroupBytes = 128 << 20
 // parquetFile fills, encodes and compresses all of its columns at once.
 type parquetFile struct {
 	out     *parquet.GenericWriter[parquetRow]
+	summer  *summer
 	columns [len(leaves)]*column
 	bytes   int // in the open row group
 }
 
 func newParquet(out io.Writer) *parquetFile {
-	f := &parquetFile{out: parquet.NewGenericWriter[parquetRow](out, parquet.Compression(&zstd.Codec{Level: zstd.SpeedFastest}), parquet.WriteBufferSize(bufferBytes))}
+	f := &parquetFile{summer: &summer{out: out}}
+	f.out = parquet.NewGenericWriter[parquetRow](f.summer, parquet.Compression(&zstd.Codec{Level: zstd.SpeedFastest}),
+		parquet.WriteBufferSize(bufferBytes), parquet.KeyValueMetadata(sumKey, sumMark+blankSum))
 	for i := range f.columns {
 		f.columns[i] = &column{number: i}
 	}
@@ -146,4 +149,9 @@ func (f *parquetFile) write(parts []part) (err error) {
 
 func (*parquetFile) flush() error { return nil }
 
-func (f *parquetFile) close() error { return f.out.Close() }
+func (f *parquetFile) close() error {
+	if err := f.out.Close(); err != nil {
+		return err
+	}
+	return f.summer.close()
+}
