@@ -53,6 +53,7 @@ func TestP6RetireWaitsForTheSeal(t *testing.T) {
 		t.Fatalf("held by %+v", h)
 	}
 	c.host("a", dir)
+	testkit.Eventually(c, "a to be back", func() bool { return c.watermark().HeldBy[0].Reason == cell.Healthy })
 	c.command(1, "will seal once it is idle: sandboxes are still running", "host", "retire", "a", "--timeout", "6s")
 	c.command(0, "all 3 of its events have landed", "host", "retire", "a", "--force")
 	c.command(0, `"state": "retired"`, "host", "retire", "a", "--json")

@@ -3,7 +3,8 @@
 // A name stands for one event, with two exceptions. A snapshot of a machine with its memory goes on in
 // the same run, and release 0.1 kept no runs, so all its copies of an epoch have one. The running
 // checksum shows a journal that its own epoch has its events. Any others that the cell takes for
-// landed are compared, by fingerprint, with the cell's log.
+// landed are compared, by fingerprint, with the cell's log, or if that has expired with the checksums at
+// the ends of runs. What neither can show is owed.
 //
 // Where they differ, the journal's events get other names. Every copy that has those events must come
 // to the same names, or they would land twice. So the names follow from the events alone:

@@ -11,6 +11,9 @@ import (
 
 // conclude makes the first change that the comparison calls for. It returns nil if the findings stand.
 func (c *Comparison) conclude() error {
+	if err := c.compareSums(); err != nil {
+		return err
+	}
 	var branches []*oldBranch
 	for _, b := range c.branches {
 		switch {
@@ -30,8 +33,9 @@ func (c *Comparison) conclude() error {
 	if c.mismatch != (runs.Range{}) {
 		return c.giveUp(c.mismatch)
 	}
-	// With nothing to compare, a name is trusted, unless other copies are known to have given it too.
-	suspect := releasedEvents(c.j.State())
+	// A readable event may be a clone's own, and nothing says so once the log has lost the other. The name
+	// of a damaged one is trusted, unless other copies are known to have given it too.
+	suspect := releasedEvents(c.j.State()).With(c.doubt.Without(c.unreadable))
 	for _, run := range c.memory.cloned {
 		suspect = suspect.With(c.j.State().Enrolment.Runs.Of(run))
 	}

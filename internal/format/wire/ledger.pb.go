@@ -203,9 +203,10 @@ func (x *LedgerMark) GetTime() int64 {
 type LedgerProducer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Enrolled      *Notice                `protobuf:"bytes,1,opt,name=enrolled,proto3" json:"enrolled,omitempty"`
-	Standing      *Standing              `protobuf:"bytes,2,opt,name=standing,proto3" json:"standing,omitempty"` // without an index
-	Naming        *Naming                `protobuf:"bytes,3,opt,name=naming,proto3" json:"naming,omitempty"`     // absent from version 1
-	Grants        *Grants                `protobuf:"bytes,30,opt,name=grants,proto3" json:"grants,omitempty"`    // absent for the grant that every epoch begins with
+	Standing      *Standing              `protobuf:"bytes,2,opt,name=standing,proto3" json:"standing,omitempty"`              // without an index
+	Naming        *Naming                `protobuf:"bytes,3,opt,name=naming,proto3" json:"naming,omitempty"`                  // absent from version 1
+	RunEnds       []*Checksum            `protobuf:"bytes,4,rep,name=run_ends,json=runEnds,proto3" json:"run_ends,omitempty"` // by seq; absent for the runs that ended before release 0.3
+	Grants        *Grants                `protobuf:"bytes,30,opt,name=grants,proto3" json:"grants,omitempty"`                 // absent for the grant that every epoch begins with
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +262,13 @@ func (x *LedgerProducer) GetNaming() *Naming {
 	return nil
 }
 
+func (x *LedgerProducer) GetRunEnds() []*Checksum {
+	if x != nil {
+		return x.RunEnds
+	}
+	return nil
+}
+
 func (x *LedgerProducer) GetGrants() *Grants {
 	if x != nil {
 		return x.Grants
@@ -291,11 +299,12 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"LedgerMark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04time\x18\x02 \x01(\x10R\x04time\"\xc2\x01\n" +
+	"\x04time\x18\x02 \x01(\x10R\x04time\"\xf1\x01\n" +
 	"\x0eLedgerProducer\x12,\n" +
 	"\benrolled\x18\x01 \x01(\v2\x10.plimsoll.NoticeR\benrolled\x12.\n" +
 	"\bstanding\x18\x02 \x01(\v2\x12.plimsoll.StandingR\bstanding\x12(\n" +
-	"\x06naming\x18\x03 \x01(\v2\x10.plimsoll.NamingR\x06naming\x12(\n" +
+	"\x06naming\x18\x03 \x01(\v2\x10.plimsoll.NamingR\x06naming\x12-\n" +
+	"\brun_ends\x18\x04 \x03(\v2\x12.plimsoll.ChecksumR\arunEnds\x12(\n" +
 	"\x06grants\x18\x1e \x01(\v2\x10.plimsoll.GrantsR\x06grantsB5Z3github.com/larchpoint/plimsoll/internal/format/wireb\x06proto3"
 
 var (
@@ -323,7 +332,8 @@ var file_ledger_proto_goTypes = []any{
 	(*Notice)(nil),         // 8: plimsoll.Notice
 	(*Standing)(nil),       // 9: plimsoll.Standing
 	(*Naming)(nil),         // 10: plimsoll.Naming
-	(*Grants)(nil),         // 11: plimsoll.Grants
+	(*Checksum)(nil),       // 11: plimsoll.Checksum
+	(*Grants)(nil),         // 12: plimsoll.Grants
 }
 var file_ledger_proto_depIdxs = []int32{
 	3,  // 0: plimsoll.LedgerState.life:type_name -> plimsoll.Life
@@ -336,12 +346,13 @@ var file_ledger_proto_depIdxs = []int32{
 	8,  // 7: plimsoll.LedgerProducer.enrolled:type_name -> plimsoll.Notice
 	9,  // 8: plimsoll.LedgerProducer.standing:type_name -> plimsoll.Standing
 	10, // 9: plimsoll.LedgerProducer.naming:type_name -> plimsoll.Naming
-	11, // 10: plimsoll.LedgerProducer.grants:type_name -> plimsoll.Grants
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 10: plimsoll.LedgerProducer.run_ends:type_name -> plimsoll.Checksum
+	12, // 11: plimsoll.LedgerProducer.grants:type_name -> plimsoll.Grants
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }

@@ -1473,11 +1473,14 @@ func (x *EarlierFindings) GetFindings() *Findings {
 // Stretch says that the names of the journal's events after one seq and up to another have landed
 // under an epoch, following its seq landed_after.
 type Stretch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
-	Through       uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
-	LandedAfter   uint64                 `protobuf:"varint,4,opt,name=landed_after,json=landedAfter,proto3" json:"landed_after,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Epoch       uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	After       uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	Through     uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	LandedAfter uint64                 `protobuf:"varint,4,opt,name=landed_after,json=landedAfter,proto3" json:"landed_after,omitempty"`
+	// The epoch's checksum at the first and the last place in the stretch where it is known, if there are any.
+	First         *Checksum `protobuf:"bytes,5,opt,name=first,proto3" json:"first,omitempty"`
+	Last          *Checksum `protobuf:"bytes,6,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1540,6 +1543,73 @@ func (x *Stretch) GetLandedAfter() uint64 {
 	return 0
 }
 
+func (x *Stretch) GetFirst() *Checksum {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+func (x *Stretch) GetLast() *Checksum {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+// Checksum is an epoch's running checksum after an event.
+type Checksum struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	Sum           uint64                 `protobuf:"fixed64,2,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Checksum) Reset() {
+	*x = Checksum{}
+	mi := &file_ship_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Checksum) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Checksum) ProtoMessage() {}
+
+func (x *Checksum) ProtoReflect() protoreflect.Message {
+	mi := &file_ship_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
+func (*Checksum) Descriptor() ([]byte, []int) {
+	return file_ship_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Checksum) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *Checksum) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
 // OldBranch is an epoch from before there were runs. It may have the journal's events after a seq, under other names.
 type OldBranch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1553,7 +1623,7 @@ type OldBranch struct {
 
 func (x *OldBranch) Reset() {
 	*x = OldBranch{}
-	mi := &file_ship_proto_msgTypes[12]
+	mi := &file_ship_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1635,7 @@ func (x *OldBranch) String() string {
 func (*OldBranch) ProtoMessage() {}
 
 func (x *OldBranch) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[12]
+	mi := &file_ship_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1648,7 @@ func (x *OldBranch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldBranch.ProtoReflect.Descriptor instead.
 func (*OldBranch) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{12}
+	return file_ship_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OldBranch) GetEpoch() uint32 {
@@ -1620,7 +1690,7 @@ type PartlyBilled struct {
 
 func (x *PartlyBilled) Reset() {
 	*x = PartlyBilled{}
-	mi := &file_ship_proto_msgTypes[13]
+	mi := &file_ship_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1702,7 @@ func (x *PartlyBilled) String() string {
 func (*PartlyBilled) ProtoMessage() {}
 
 func (x *PartlyBilled) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[13]
+	mi := &file_ship_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1715,7 @@ func (x *PartlyBilled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartlyBilled.ProtoReflect.Descriptor instead.
 func (*PartlyBilled) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{13}
+	return file_ship_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PartlyBilled) GetLandedBefore() int64 {
@@ -1678,7 +1748,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_ship_proto_msgTypes[14]
+	mi := &file_ship_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1760,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[14]
+	mi := &file_ship_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1773,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{14}
+	return file_ship_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Standing) GetSeq() uint64 {
@@ -1762,7 +1832,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_ship_proto_msgTypes[15]
+	mi := &file_ship_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1844,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[15]
+	mi := &file_ship_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +1857,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{15}
+	return file_ship_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Refusal) GetKind() RefusalKind {
@@ -1957,12 +2027,17 @@ const file_ship_proto_rawDesc = "" +
 	"\x0fEarlierFindings\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
 	"\amissing\x18\x02 \x03(\x04R\amissing\x12.\n" +
-	"\bfindings\x18\x03 \x01(\v2\x12.plimsoll.FindingsR\bfindings\"r\n" +
+	"\bfindings\x18\x03 \x01(\v2\x12.plimsoll.FindingsR\bfindings\"\xc4\x01\n" +
 	"\aStretch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12!\n" +
-	"\flanded_after\x18\x04 \x01(\x04R\vlandedAfter\"a\n" +
+	"\flanded_after\x18\x04 \x01(\x04R\vlandedAfter\x12(\n" +
+	"\x05first\x18\x05 \x01(\v2\x12.plimsoll.ChecksumR\x05first\x12&\n" +
+	"\x04last\x18\x06 \x01(\v2\x12.plimsoll.ChecksumR\x04last\".\n" +
+	"\bChecksum\x12\x10\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x10\n" +
+	"\x03sum\x18\x02 \x01(\x06R\x03sum\"a\n" +
 	"\tOldBranch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x10\n" +
@@ -2030,7 +2105,7 @@ func file_ship_proto_rawDescGZIP() []byte {
 }
 
 var file_ship_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ship_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_ship_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_ship_proto_goTypes = []any{
 	(Trouble)(0),            // 0: plimsoll.Trouble
 	(Role)(0),               // 1: plimsoll.Role
@@ -2048,51 +2123,54 @@ var file_ship_proto_goTypes = []any{
 	(*Findings)(nil),        // 13: plimsoll.Findings
 	(*EarlierFindings)(nil), // 14: plimsoll.EarlierFindings
 	(*Stretch)(nil),         // 15: plimsoll.Stretch
-	(*OldBranch)(nil),       // 16: plimsoll.OldBranch
-	(*PartlyBilled)(nil),    // 17: plimsoll.PartlyBilled
-	(*Standing)(nil),        // 18: plimsoll.Standing
-	(*Refusal)(nil),         // 19: plimsoll.Refusal
-	(*GrantChange)(nil),     // 20: plimsoll.GrantChange
-	(*Branch)(nil),          // 21: plimsoll.Branch
-	(*Span)(nil),            // 22: plimsoll.Span
-	(*GrantAnswer)(nil),     // 23: plimsoll.GrantAnswer
-	(*Grants)(nil),          // 24: plimsoll.Grants
-	(*HeldTenant)(nil),      // 25: plimsoll.HeldTenant
-	(*Word)(nil),            // 26: plimsoll.Word
+	(*Checksum)(nil),        // 16: plimsoll.Checksum
+	(*OldBranch)(nil),       // 17: plimsoll.OldBranch
+	(*PartlyBilled)(nil),    // 18: plimsoll.PartlyBilled
+	(*Standing)(nil),        // 19: plimsoll.Standing
+	(*Refusal)(nil),         // 20: plimsoll.Refusal
+	(*GrantChange)(nil),     // 21: plimsoll.GrantChange
+	(*Branch)(nil),          // 22: plimsoll.Branch
+	(*Span)(nil),            // 23: plimsoll.Span
+	(*GrantAnswer)(nil),     // 24: plimsoll.GrantAnswer
+	(*Grants)(nil),          // 25: plimsoll.Grants
+	(*HeldTenant)(nil),      // 26: plimsoll.HeldTenant
+	(*Word)(nil),            // 27: plimsoll.Word
 }
 var file_ship_proto_depIdxs = []int32{
 	6,  // 0: plimsoll.Up.hello:type_name -> plimsoll.Hello
 	9,  // 1: plimsoll.Up.batch:type_name -> plimsoll.Batch
 	10, // 2: plimsoll.Up.report:type_name -> plimsoll.Report
 	5,  // 3: plimsoll.Up.running:type_name -> plimsoll.Running
-	20, // 4: plimsoll.Up.grants:type_name -> plimsoll.GrantChange
+	21, // 4: plimsoll.Up.grants:type_name -> plimsoll.GrantChange
 	7,  // 5: plimsoll.Hello.epochs:type_name -> plimsoll.JournalEpoch
 	8,  // 6: plimsoll.Hello.plan:type_name -> plimsoll.Plan
-	21, // 7: plimsoll.JournalEpoch.branch:type_name -> plimsoll.Branch
-	22, // 8: plimsoll.JournalEpoch.runs:type_name -> plimsoll.Span
+	22, // 7: plimsoll.JournalEpoch.branch:type_name -> plimsoll.Branch
+	23, // 8: plimsoll.JournalEpoch.runs:type_name -> plimsoll.Span
 	0,  // 9: plimsoll.Report.trouble:type_name -> plimsoll.Trouble
 	12, // 10: plimsoll.Down.welcome:type_name -> plimsoll.Welcome
-	18, // 11: plimsoll.Down.standing:type_name -> plimsoll.Standing
-	19, // 12: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
-	23, // 13: plimsoll.Down.grants:type_name -> plimsoll.GrantAnswer
+	19, // 11: plimsoll.Down.standing:type_name -> plimsoll.Standing
+	20, // 12: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
+	24, // 13: plimsoll.Down.grants:type_name -> plimsoll.GrantAnswer
 	1,  // 14: plimsoll.Welcome.role:type_name -> plimsoll.Role
 	13, // 15: plimsoll.Welcome.findings:type_name -> plimsoll.Findings
-	24, // 16: plimsoll.Welcome.grants:type_name -> plimsoll.Grants
+	25, // 16: plimsoll.Welcome.grants:type_name -> plimsoll.Grants
 	15, // 17: plimsoll.Findings.stretches:type_name -> plimsoll.Stretch
-	16, // 18: plimsoll.Findings.old_branches:type_name -> plimsoll.OldBranch
+	17, // 18: plimsoll.Findings.old_branches:type_name -> plimsoll.OldBranch
 	14, // 19: plimsoll.Findings.earlier:type_name -> plimsoll.EarlierFindings
-	25, // 20: plimsoll.Findings.held:type_name -> plimsoll.HeldTenant
-	17, // 21: plimsoll.Findings.partly_billed:type_name -> plimsoll.PartlyBilled
-	26, // 22: plimsoll.Findings.words:type_name -> plimsoll.Word
+	26, // 20: plimsoll.Findings.held:type_name -> plimsoll.HeldTenant
+	18, // 21: plimsoll.Findings.partly_billed:type_name -> plimsoll.PartlyBilled
+	27, // 22: plimsoll.Findings.words:type_name -> plimsoll.Word
 	13, // 23: plimsoll.EarlierFindings.findings:type_name -> plimsoll.Findings
-	2,  // 24: plimsoll.Standing.state:type_name -> plimsoll.State
-	3,  // 25: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
-	13, // 26: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	16, // 24: plimsoll.Stretch.first:type_name -> plimsoll.Checksum
+	16, // 25: plimsoll.Stretch.last:type_name -> plimsoll.Checksum
+	2,  // 26: plimsoll.Standing.state:type_name -> plimsoll.State
+	3,  // 27: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
+	13, // 28: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_ship_proto_init() }
@@ -2108,7 +2186,7 @@ func file_ship_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ship_proto_rawDesc), len(file_ship_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -296,8 +296,10 @@ func (a *admission) findings(c *claim) *wire.Findings {
 	for _, p := range head.Epochs(a.hello.Host) {
 		f.Forked = f.Forked || p.Enrolled.Branch != nil
 		for _, s := range c.table.Match(p.Runs, p.Seq) {
+			first, last := p.Checksums(s.OtherAfter, s.OtherAfter+(s.Through-s.After))
 			f.Stretches = append(f.Stretches, &wire.Stretch{
 				Epoch: uint32(p.Epoch), After: uint64(s.After), Through: uint64(s.Through), LandedAfter: uint64(s.OtherAfter),
+				First: first, Last: last,
 			})
 		}
 		if b := a.oldBranch(c, p); b != nil {

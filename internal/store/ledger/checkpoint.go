@@ -21,7 +21,9 @@ func (l *Ledger) Checkpoint() []byte { return l.Snapshot().Checkpoint() }
 // Checkpoint encodes the snapshot.
 func (s *Snapshot) Checkpoint() []byte {
 	for p := range s.Producers(event.Producer{}, true) {
-		s.rest.Producers = append(s.rest.Producers, &wire.LedgerProducer{Enrolled: p.Enrolled, Standing: p.Standing(0), Naming: p.wire(), Grants: p.Grants.Wire()})
+		s.rest.Producers = append(s.rest.Producers, &wire.LedgerProducer{
+			Enrolled: p.Enrolled, Standing: p.Standing(0), Naming: p.wire(), Grants: p.Grants.Wire(), RunEnds: p.runEnds,
+		})
 	}
 	data, err := proto.MarshalOptions{}.MarshalAppend([]byte{checkpointVersion}, s.rest)
 	s.rest.Producers = nil
@@ -88,7 +90,7 @@ func fromState(s *wire.LedgerState) (*Ledger, error) {
 		err = l.insert(&Producer{
 			Producer: event.Producer{Host: p.Enrolled.GetHost(), Epoch: event.Epoch(p.Enrolled.GetEpoch())},
 			Enrolled: p.Enrolled, State: p.Standing.GetState(), IfIdle: p.Standing.GetIfIdle(), naming: names, Grants: grantsOf(p.Grants),
-			Seq: event.Seq(p.Standing.GetSeq()), Sum: event.Sum(p.Standing.GetSum()), Bound: event.Time(p.Standing.GetBound()),
+			Seq: event.Seq(p.Standing.GetSeq()), Sum: event.Sum(p.Standing.GetSum()), Bound: event.Time(p.Standing.GetBound()), runEnds: p.RunEnds,
 		})
 		if err != nil {
 			return nil, fmt.Errorf("the ledger's checkpoint: %w", err)

@@ -24,7 +24,8 @@ type Producer struct {
 	Bound    event.Time
 	Grants   Grants
 	naming
-	slot int // its place in the heap, until it leaves
+	runEnds []*wire.Checksum // replaced and never changed
+	slot    int              // its place in the heap, until it leaves
 }
 
 // Left reports whether p has left the minimum.
@@ -99,6 +100,7 @@ func (l *Ledger) Land(b *entry.Landing) error {
 		return fmt.Errorf("the bound of %v cannot go from %d to %d", p.Producer, p.Bound, b.Bound)
 	}
 	if b.Count > 0 {
+		p.noteRunEnds(b)
 		p.Seq, p.Sum = p.Seq+event.Seq(b.Count), b.Sum
 		l.limitRivals(p, p.Seq-event.Seq(b.Count))
 	}

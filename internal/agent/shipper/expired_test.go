@@ -1,0 +1,68 @@
+package shipper
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+)
+
+// The clone has restarted, so nothing shows that its run went on elsewhere.
+func TestP1ACloneThatHasRestartedOwesWhatTheExpiredLogCannotShow(t *testing.T) {
+	for _, lost := range []bool{false, true} { // the original then lands its events under another epoch
+		for _, count := range []int{1, 3, 5} { // fewer events than the original, as many, and more
+			t.Run(fmt.Sprint(lost, count), func(t *testing.T) {
+				w, m := newWorld(t, 1)
+				clone := m.snapshot(1, 2)[0]
+				m.save(3)
+				own := clone.save(count)
+				clone.reboot()
+				clone.save(1)
+				m.reboot()
+				m.save(4)
+				if lost {
+					w.store.lose(1)
+				}
+				w.comeBack(m)
+				w.store.log = nil
+				w.comeBack(clone)
+				w.wantAllLanded(own...)
+				if !slices.ContainsFunc(w.store.holders(), func(h cell.Holder) bool { return h.Reason == cell.Damaged }) {
+					t.Fatalf("%v have not landed, and the epochs are %s", own, w.store.states())
+				}
+			})
+		}
+	}
+}
+
+// The image has landed a part of the original's run, and the epoch's checksum has since moved on.
+func TestP1AnOriginalThatReturnsAfterTheLogHasExpiredOwesNothing(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		for _, together := range []bool{false, true} { // the image's own events are in the same batch
+			t.Run(fmt.Sprint(lost, together), func(t *testing.T) {
+				w, m := newWorld(t, 1)
+				m.save(2)
+				w.run(time.Second)
+				m.goAway()
+				if lost {
+					m.reboot() // so that the new epoch has the whole of a run, under other seqs
+					w.store.lose(1)
+				}
+				m.save(3)
+				image := w.add(m.fs.Clone())
+				m.save(2)
+				if !together {
+					w.comeBack(image)
+				}
+				image.save(4)
+				w.comeBack(image)
+				w.store.restart()
+				w.store.log = nil
+				w.comeBack(image, m)
+				w.wantNoLoss()
+			})
+		}
+	}
+}
