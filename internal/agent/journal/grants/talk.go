@@ -19,6 +19,7 @@ type talk struct {
 	releases  []string
 	sent      [][]string // the asks of each change that has not been answered
 	answered  uint64
+	bytes     int // of the tenants' grants that the store will have once it has taken every change
 }
 
 // Stored is the store's list of a producer's grants.
@@ -53,6 +54,7 @@ func (s Stored) From(tenant string) event.Time { return min(s.start(tenant), s.s
 func (t *Table) Welcome(stored Stored, published event.Time, saved event.Seq) {
 	t.talk = talk{connected: true, published: published}
 	for tenant := range stored {
+		t.talk.bytes += tenantBytes(tenant)
 		if t.entries[tenant] == nil {
 			t.add(tenant).lastSeq = saved
 		}
@@ -86,17 +88,30 @@ func (t *Table) StoredFrom(tenant string) event.Time {
 	return t.all.stored
 }
 
+// ask falls back on the grant for all tenants once the store's list is full. That can be before the table
+// is, as the store may have grants that the host had forgotten when it came to want others.
 func (t *Table) ask(tenant string, e *entry) {
-	if t.talk.connected && !e.asked {
-		e.asked, t.talk.asks = true, append(t.talk.asks, tenant)
+	switch k := &t.talk; {
+	case !k.connected || e.asked:
+	case e == t.all || k.bytes < wire.MaxGrantBytes:
+		e.asked, k.asks, k.bytes = true, append(k.asks, tenant), k.bytes+tenantBytes(tenant)
+	case t.all.filed == Never:
+		t.obtain(All, t.all)
 	}
+}
+
+func tenantBytes(tenant string) int {
+	if tenant == All {
+		return 0
+	}
+	return wire.GrantBytes(tenant)
 }
 
 // release follows the sync that took a grant out of the file. If the host is cut off by then, the next
 // welcome hands the grant back.
 func (t *Table) release(tenant string, e *entry) {
 	if t.talk.connected && e.stored != Never {
-		t.talk.releases = append(t.talk.releases, tenant)
+		t.talk.releases, t.talk.bytes = append(t.talk.releases, tenant), t.talk.bytes-tenantBytes(tenant)
 	}
 	e.stored, e.retiring = Never, false
 	t.remove(tenant)
@@ -114,8 +129,15 @@ func (t *Table) NextChange() *wire.GrantChange {
 	}
 	k := &t.talk
 	slices.Sort(k.asks) // so that a simulation repeats
-	c := &wire.GrantChange{Releases: k.releases, Asks: k.asks}
-	k.sent, k.asks, k.releases = append(k.sent, k.asks), nil, nil
+	room := wire.MaxGrantBytes // the store takes twice that in a change
+	take := func(from *[]string) (taken []string) {
+		for ; len(*from) > 0 && room > 0; *from = (*from)[1:] {
+			taken, room = append(taken, (*from)[0]), room-wire.GrantBytes((*from)[0])
+		}
+		return taken
+	}
+	c := &wire.GrantChange{Releases: take(&k.releases), Asks: take(&k.asks)}
+	k.sent = append(k.sent, c.Asks)
 	return c
 }
 
