@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,8 +16,9 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
-// The grants file is a run of frames, each of a wire.GrantRecord, and then zeros for more. So a change
-// takes one sync and no room on the disk. When the zeros are used up, it is replaced by one record.
+// The grants file is a run of frames, each of a wire.GrantRecord, and then zeros for more. So a new grant
+// takes one sync and no room on the disk. When the zeros are used up, it is replaced by one record. It is
+// also replaced to release or change a grant, so that losing its last records cannot bring one back.
 // An epoch that has only ever had the grant for all tenants has no file.
 const (
 	grantsFile      = "grants"
@@ -24,16 +26,31 @@ const (
 )
 
 // grantFile is where the next record goes. With no room, the file is replaced.
-type grantFile struct{ offset, size int64 }
+type grantFile struct {
+	offset, size int64
+	named        map[string]bool // the tenants whose grants it has
+}
+
+func (f *grantFile) name(r *wire.GrantRecord) {
+	for _, g := range r.Grants {
+		f.named[g.Tenant] = true
+	}
+}
+
+// overrides reports whether a record says something else of a grant that the file has.
+func (f *grantFile) overrides(r *wire.GrantRecord) bool {
+	return slices.ContainsFunc(r.Releases, func(tenant string) bool { return f.named[tenant] }) ||
+		slices.ContainsFunc(r.Grants, func(g *wire.Grant) bool { return f.named[g.Tenant] })
+}
 
 // load takes a file that is lost or damaged for one with no grants, until the next welcome.
 // m is the last mark, which says whether there should be one.
 func (g *granting) load(end place, m mark, now clock.Now) error {
-	data, _, err := salvageFile(g.fs, g.path)
+	data, err := disk.ReadFile(g.fs, g.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	records, intact, err := parseGrants(data)
+	records, used, err := parseGrants(data)
 	if err != nil {
 		return fmt.Errorf("%s: %w", g.path, err)
 	}
@@ -44,7 +61,8 @@ func (g *granting) load(end place, m mark, now clock.Now) error {
 		g.reset(end.Seq)
 		return nil
 	}
-	if !intact {
+	tail := bytes.TrimRight(data[min(used, len(data)):], "\x00")
+	if len(tail) > 0 && !tornGrants(data, used) {
 		records = nil
 	}
 	g.table = grants.Restore(g.byTenant, records, end.Seq, now.Boot)
@@ -52,28 +70,54 @@ func (g *granting) load(end place, m mark, now clock.Now) error {
 	if len(records) == 0 {
 		return nil
 	}
+	if len(tail) == 0 {
+		g.file = grantFile{int64(used), int64(len(data)), map[string]bool{}}
+		for _, r := range records {
+			g.file.name(r)
+		}
+	}
 	// A crash of the process leaves a record that can be read and is not yet durable.
 	f, err := g.fs.Open(g.path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(disk.Rewrite(&salvager{File: f}, 0, int64(len(data))), f.Sync(), f.Close())
+	return errors.Join(disk.Rewrite(f, 0, int64(len(data))), f.Sync(), f.Close())
 }
 
-// parseGrants returns the records up to the first that cannot be read. They are intact if that one is
-// no more than a torn tail.
-func parseGrants(data []byte) (records []*wire.GrantRecord, intact bool, err error) {
+// parseGrants returns the records up to the first that cannot be read, and the bytes that they take.
+func parseGrants(data []byte) (records []*wire.GrantRecord, used int, err error) {
 	for {
-		content, err := unframe(data)
+		content, err := unframe(data[used:])
 		if errors.Is(err, errVersion) {
-			return nil, false, err
+			return nil, 0, err
 		}
 		r := new(wire.GrantRecord)
 		if err != nil || proto.Unmarshal(content, r) != nil {
-			return records, !hasFrame(data), nil
+			return records, used, nil
 		}
-		records, data = append(records, r), data[metaHead+len(content):]
+		records, used = append(records, r), used+metaHead+len(content)
 	}
+}
+
+// tornGrants reports whether what follows the intact records has the shape of a write that a crash cut
+// short: it is the last, and one of its sectors was never written.
+func tornGrants(data []byte, used int) bool {
+	rest := data[used:]
+	size := min(metaHead, len(rest))
+	if hasFrame(rest) || blanks(rest[:size], int64(used)) > 0 {
+		return !hasFrame(rest)
+	}
+	if size < metaHead {
+		return false
+	}
+	// If only its length is damaged, the checksum fits the bytes that are there.
+	written := slices.Clone(rest[:max(len(bytes.TrimRight(rest, "\x00")), metaHead)])
+	le.PutUint32(written[4:], uint32(len(written)-metaHead))
+	if _, err := unframe(written); err == nil {
+		return false
+	}
+	size += int(min(le.Uint32(rest[4:]), uint32(len(rest)-size)))
+	return blanks(rest[:size], int64(used)) > 0
 }
 
 func hasFrame(data []byte) bool {
@@ -110,13 +154,25 @@ func (g *granting) syncJob(epoch event.Epoch, makeRoom func(size int64)) *Job {
 	table, file := g.table, g.file
 	changes := table.Unsynced()
 	data := frameGrants(epoch, changes)
-	write := func() error { return writeAt(g.fs, g.path, data, file.offset) }
-	next := grantFile{file.offset + int64(len(data)), file.size}
-	if next.offset > file.size {
-		whole := frameGrants(epoch, table.Whole())
-		next.offset = int64(len(whole))
-		next.size = next.offset + max(next.offset, leastGrantZeros)
-		write = func() error { return disk.Replace(g.fs, g.path, append(whole, make([]byte, next.size-next.offset)...)) }
+	fits, next := file.offset+int64(len(data)) <= file.size, file
+	add := func() error {
+		next = file
+		next.offset += int64(len(data))
+		return writeAt(g.fs, g.path, data, file.offset)
+	}
+	write := add
+	if !fits || file.overrides(changes) {
+		record := table.Whole()
+		whole := frameGrants(epoch, record)
+		next = grantFile{int64(len(whole)), int64(len(whole) + max(len(whole), leastGrantZeros)), map[string]bool{}}
+		next.name(record)
+		write = func() error {
+			err := disk.Replace(g.fs, g.path, append(whole, make([]byte, next.size-next.offset)...))
+			if disk.IsFull(err) && fits {
+				return add()
+			}
+			return err
+		}
 	}
 	g.syncing = true
 	return &Job{
@@ -126,6 +182,7 @@ func (g *granting) syncJob(epoch event.Epoch, makeRoom func(size int64)) *Job {
 			table.Synced(changes, err == nil)
 			switch {
 			case err == nil && table == g.table:
+				next.name(changes)
 				g.file, g.filed = next, true
 			case disk.IsFull(err):
 				makeRoom(next.size)

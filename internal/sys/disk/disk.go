@@ -91,6 +91,7 @@ func renameOver(fs FS, path string, data []byte) error {
 		err = f.Sync()
 	}
 	if err = errors.Join(err, f.Close()); err != nil {
+		_ = fs.Remove(temp) // it would take what room is left; the next try replaces it otherwise
 		return err
 	}
 	return fs.Rename(temp, path)
