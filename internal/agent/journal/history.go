@@ -36,10 +36,7 @@ func (h history) replay(after, through place, wanted func(record) bool, visit fu
 		if s.bytes == 0 || !after.Before(s.placeAt(s.end.Seq)) || !s.placeAt(s.start.Seq).Before(through) {
 			continue
 		}
-		seq := s.start.Seq
-		if after.Epoch == s.epoch {
-			seq = max(seq, after.Seq)
-		}
+		seq := s.seqAt(after)
 		records, err := h.records(s, seq)
 		if err == nil && slices.ContainsFunc(records, wanted) {
 			err = h.walk(s, records, seq, func(r *record, c *event.Columns) error {

@@ -30,6 +30,14 @@ type place = retryid.Position
 
 func (s *segment) placeAt(seq event.Seq) place { return place{Epoch: s.epoch, Seq: seq} }
 
+// seqAt is the seq after which the segment's events follow a place that is before its end.
+func (s *segment) seqAt(p place) event.Seq {
+	if p.Epoch == s.epoch {
+		return max(s.start.Seq, p.Seq)
+	}
+	return s.start.Seq
+}
+
 // attempt is what an event says that decides whether it is a retry, or too late.
 type attempt struct {
 	asked   event.Time // the caller's own time, if any
@@ -57,22 +65,22 @@ func (w *scratch) contentHash(e *event.Event) uint32 {
 type admission struct {
 	ids     *retryid.Store
 	health  health
+	reads   *patience
+	boot    time.Duration
 	epoch   event.Epoch
 	savedAt event.Time
-	// An event is too late if its own time is this far behind the lower of the two clocks.
-	now                event.Time
-	idHorizon, maxLate time.Duration
-	refusal            error // why no further id can be remembered
+	age     ageCheck
+	refusal error // why no further id can be remembered
 }
 
 func (j *Journal) newAdmission(at reading, now clock.Now) admission {
-	a := admission{ids: j.ids, health: j, epoch: j.state.Epoch, savedAt: at.time, now: min(at.time, now.Wall), maxLate: j.opt.maxLate()}
-	if at.blind { // the wall clock may be years ahead, and the floor is the last time that was checked
-		a.savedAt, a.now = retryid.Unknown, min(a.now, j.floor)
+	a := admission{ids: j.ids, health: j, reads: &j.idReads, boot: now.Boot, epoch: j.state.Epoch, savedAt: at.time}
+	if at.blind {
+		a.savedAt = retryid.Unknown
 	} else {
 		fitIDs(j.ids, at.time)
 	}
-	a.idHorizon = j.IDHorizon(now)
+	a.age = j.newAgeCheck(at, now)
 	return a
 }
 
@@ -81,11 +89,16 @@ var errIDConflict = errors.New("already used for an event with other content")
 // admit remembers a new event's id, or replaces the result of a retry by the first.
 func (a *admission) admit(try *attempt, q retryid.Query, result *Saved) error {
 	if !try.hasID {
-		return a.checkAge(try.asked, a.maxLate)
+		return a.age.late(try.asked)
 	}
 	first, known, err := a.ids.Find(q)
 	asked := retryid.AskedFor(try.asked)
 	switch {
+	case isRefusal(err) && !a.reads.spent(a.boot):
+		return cell.Errorf(cell.Unavailable, "nothing was saved, as the ids that are remembered cannot be read: %v", err)
+	case isRefusal(err):
+		a.health.stop(a.ids.GiveUp(err))
+		return a.health.Failed()
 	case err != nil:
 		a.health.stop(err)
 		return a.health.Failed()
@@ -96,7 +109,7 @@ func (a *admission) admit(try *attempt, q retryid.Query, result *Saved) error {
 	case known:
 		return errIDConflict
 	}
-	if err := cmp.Or(a.checkAge(try.asked, a.idHorizon), a.refusal); err != nil {
+	if err := cmp.Or(a.age.late(try.asked), a.age.forgotten(try.asked), a.refusal); err != nil {
 		return err
 	}
 	a.ids.Add(&retryid.Entry{
@@ -105,30 +118,10 @@ func (a *admission) admit(try *attempt, q retryid.Query, result *Saved) error {
 	return nil
 }
 
-// tooLate is an own time from before the ids that are remembered.
-type tooLate struct {
-	time    event.Time
-	horizon time.Duration
-}
-
-func (*tooLate) Error() string { return "the event is too late" }
-
-func (a *admission) checkAge(asked event.Time, horizon time.Duration) error {
-	if asked == event.Unset || asked >= a.now.Add(-horizon) {
-		return nil
-	}
-	return &tooLate{asked, horizon}
-}
-
 // explain names the n-th event in a refusal that is its fault.
 func (a *admission) explain(err error, events Events, n int) error {
 	if late, ok := errors.AsType[*tooLate](err); ok {
-		limit := "--max-late"
-		if late.horizon < a.maxLate {
-			limit = "all that the ids' share of the disk allows"
-		}
-		return cell.Errorf(cell.Invalid, `event %d: "time" %v is more than %v ago (%s), so it is wrong, or too old to tell from a retry`,
-			n+1, late.time, late.horizon.Round(time.Second), limit)
+		return cell.Errorf(cell.Invalid, `event %d: %v`, n+1, late)
 	}
 	if !errors.Is(err, errIDConflict) {
 		return err
@@ -155,7 +148,8 @@ func idRefusal(ids *retryid.Store) error {
 
 func (o Options) maxLate() time.Duration { return cmp.Or(o.MaxLate, DefaultMaxLate) }
 
-// IDHorizon is how far back every id is remembered. It is below MaxLate if their budget ran out.
+// IDHorizon is how far back every id is remembered. It is below MaxLate if their budget ran out, or
+// their files were damaged.
 func (j *Journal) IDHorizon(now clock.Now) time.Duration {
 	if at := j.read(now); !at.blind {
 		return j.ids.Horizon(at.time)
@@ -207,61 +201,25 @@ func (j *Journal) secureIDs(through place) error {
 	return err
 }
 
-func (j *Journal) loadIDs(now event.Time) (err error) {
+func (j *Journal) loadIDs(now clock.Now) (err error) {
 	opt := retryid.Options{FS: j.opt.FS, Dir: j.opt.Dir, MaxLate: j.opt.maxLate(), Budget: defaultIDBudget}
 	if j.opt.MaxBytes > 0 {
 		opt.Budget = max(j.opt.MaxBytes/2, retryid.MinBudget)
 	}
-	source := idSource{j.history, &j.kept, j.state.Carried}
-	from := retryid.Source{Saved: j.history.end(), Now: now, Replay: source.replay}
-	if j.state.Epoch != 0 {
-		s := j.segments[j.oldest()]
-		if s.start.Seq > 0 || s.epoch == j.state.Epoch && j.state.Enrolment.Parent != 0 || s.epoch < j.state.Epoch {
-			from.Oldest = s.placeAt(s.start.Seq)
-		}
-	}
-	j.ids, err = retryid.Open(opt, from)
+	source := idSource{j.history, &j.kept, &j.state, j.savedBy(now)}
+	j.wall = newWallWatch(now)
+	j.ids, err = retryid.Open(opt, retryid.Source{Saved: j.history.end(), Replay: source.replay, Lacks: source.lacks, SavedBy: source.savedBy})
 	return err
 }
 
-// idSource is where a start finds the ids that their own files lack.
-type idSource struct {
-	history history
-	kept    *keptFiles
-	carried event.Seq // the last event that the present epoch carried over
-}
-
-// replay implements retryid.Source. A record does not say whether a time was the caller's own, so
-// a retry of its events may give any.
-func (s idSource) replay(after, through place, visit func(*retryid.Entry, retryid.Age, bool) error) error {
-	err := s.kept.each(func(e *retryid.Entry, savedAt event.Time) error {
-		if !after.Before(e.Position) || through.Before(e.Position) {
-			return nil
-		}
-		after = e.Position
-		return visit(e, retryid.Age{Saved: savedAt}, true)
-	})
-	if err != nil {
-		return err
+// savedBy is a time by which the journal's earlier processes had saved all their events, or Unknown.
+func (j *Journal) savedBy(now clock.Now) event.Time {
+	by := retryid.Unknown
+	if at := j.read(now); !at.unchecked {
+		by = at.time
 	}
-	w := getScratch()
-	defer w.release()
-	hasIDs := func(r record) bool { return r.is(flagIDs) }
-	return s.history.replay(after, through, hasIDs, func(first place, r *record, c *event.Columns) error {
-		for i, e := range c.All() {
-			at := place{Epoch: first.Epoch, Seq: first.Seq + event.Seq(i)}
-			if e.ID == "" {
-				continue
-			}
-			age := retryid.Age{Saved: r.savedAt, Dated: e.ReportedTime}
-			if r.blind() {
-				age.Saved = retryid.Unknown
-			}
-			entry := retryid.Entry{Key: retryid.Key(e.ID), Position: at, Time: e.Time, Moved: e.Moved(), Content: w.contentHash(e)}
-			if err := visit(&entry, age, at.Epoch != s.history.epoch() || at.Seq <= s.carried); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	if m := j.mark; m.Anchor.Time != event.Unset && m.Vitals.Time != event.Unset {
+		by = min(by, m.Vitals.Time.Add(retryid.MaxAhead))
+	}
+	return by
 }

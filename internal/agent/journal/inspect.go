@@ -7,6 +7,10 @@ import (
 
 // Inspect reads a journal without locking or changing it. Only the methods that read may be used.
 func Inspect(files disk.FS, dir string) (*Journal, error) {
+	return inspect(salvaging{files}, dir)
+}
+
+func inspect(files disk.FS, dir string) (*Journal, error) {
 	j := &Journal{opt: Options{FS: files, Dir: dir}}
 	j.history = history{&j.eventLog, &j.progress}
 	var err error

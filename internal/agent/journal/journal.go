@@ -14,6 +14,7 @@
 //	holds                   the live holds; see holdtable.go
 //	grants                  the grants in use, if the epoch has had any; see grantfile.go
 //	running                 the sandboxes that were running at some position
+//	unreadable-*            empty; since when starts have failed for a read; see patience.go
 //	ids-*                   the ids that are remembered; see package retryid
 //
 // Outside the directory, each witness, journal-HASH, holds a second copy of the receipt.
@@ -108,6 +109,8 @@ type Journal struct {
 	queue               []*Commit
 	assigned            event.Seq // the last seq given out
 	ids                 *retryid.Store
+	wall                wallWatch
+	idReads             patience
 	kept                keptFiles // the first release's files of ids
 	sandboxes           sandboxes
 	counts              Counts
@@ -153,7 +156,16 @@ func (job *Job) do() bool {
 }
 
 // Open locks a journal and recovers it from any crash.
-func Open(opt Options, now clock.Now) (*Journal, error) {
+func Open(opt Options, now clock.Now) (j *Journal, err error) {
+	err = patiently(opt.FS, newRefusalNotes(opt.FS, opt.Dir, opt.BootID, now), func(files disk.FS) (err error) {
+		opt.FS = files
+		j, err = openOnce(opt, now)
+		return err
+	})
+	return j, err
+}
+
+func openOnce(opt Options, now clock.Now) (*Journal, error) {
 	j := &Journal{opt: opt, timekeeper: newTimekeeper(opt), witness: newWitness(opt), spells: newSpells(opt), doubtful: event.MaxTime}
 	j.history = history{&j.eventLog, &j.progress}
 	j.compactor = compactor{history: j.history}
@@ -180,7 +192,7 @@ func (j *Journal) open(now clock.Now) (err error) {
 	j.marks = disk.Pin(j.opt.FS, filepath.Join(j.opt.Dir, markFile), marks)
 	// A crash of the process leaves writes that can be read and are not yet durable.
 	size, err := j.marks.Size()
-	if err := errors.Join(err, disk.Rewrite(&salvager{File: j.marks}, 0, size), j.marks.Sync(), j.opt.FS.SyncDir(j.opt.Dir)); err != nil {
+	if err := errors.Join(err, disk.Rewrite(j.marks, 0, size), j.marks.Sync(), j.opt.FS.SyncDir(j.opt.Dir)); err != nil {
 		return err
 	}
 	leftovers, err := j.load()
@@ -193,7 +205,10 @@ func (j *Journal) open(now clock.Now) (err error) {
 		}
 	}
 	if j.state.Epoch == 0 {
-		return cmp.Or(j.consultWitness(), j.loadIDs(j.Time(now)), j.beginRun(), j.markReboot(now))
+		return cmp.Or(j.consultWitness(), j.loadIDs(now), j.beginRun(), j.markReboot(now))
+	}
+	if err := j.checkDevice(j.active()); err != nil {
+		return err
 	}
 	if err := j.openActive(); err != nil {
 		return err
@@ -248,7 +263,7 @@ func (j *Journal) resume(now clock.Now) error {
 			return err
 		}
 	}
-	if err := j.loadIDs(j.Time(now)); err != nil {
+	if err := j.loadIDs(now); err != nil {
 		return err
 	}
 	return j.sandboxes.load(j.state.Carried)

@@ -43,6 +43,11 @@ func parseSegmentName(name string) (*segment, bool) {
 func (s *segment) name() string { return fmt.Sprintf(segmentName, s.epoch, s.start.Seq, s.start.Sum) }
 func (s *segment) events() int  { return int(s.end.Seq - s.start.Seq) }
 
+// hasHole reports whether the index has events that could not be read.
+func (s *segment) hasHole() bool {
+	return slices.ContainsFunc(s.index, func(r record) bool { return r.is(flagHole) })
+}
+
 // setIndex takes scanned records, and accounts for every event of the segment.
 func (s *segment) setIndex(records []record) {
 	records = slices.DeleteFunc(records, func(r record) bool { return r.last() > s.end.Seq })

@@ -46,7 +46,7 @@ func (j *Journal) room() int64 {
 	if j.opt.MaxBytes == 0 {
 		return math.MaxInt64
 	}
-	others := j.ids.Bytes() + j.sandboxes.fileBytes + j.holds.bytes()
+	others := j.ids.Charge() + j.sandboxes.fileBytes + j.holds.bytes()
 	return min(j.opt.MaxBytes, max(j.opt.MaxBytes, retryid.MinBudget)-others) - j.bytes
 }
 
@@ -102,6 +102,7 @@ func (j *Journal) Trim(now clock.Now) error {
 			j.full = nil
 		}
 	}
+	j.wall.look(now)
 	at := j.read(now)
 	if j.state.Epoch == 0 || at.blind {
 		return nil

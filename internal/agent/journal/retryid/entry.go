@@ -27,6 +27,13 @@ func (p Position) Compare(q Position) int {
 // Before reports whether p is the earlier position.
 func (p Position) Before(q Position) bool { return p.Compare(q) < 0 }
 
+func later(p, q Position) Position {
+	if p.Before(q) {
+		return q
+	}
+	return p
+}
+
 // Entry is what an id got the first time. It stands for the id and its event by 64 and 32 bits of
 // hash. A collision of ids is refused as a conflict; passing as a duplicate takes a collision of all 96.
 type Entry struct {
@@ -105,7 +112,10 @@ func (a *Age) include(later Age) {
 	a.Dated = max(a.Dated, later.Dated)
 }
 
+// ahead reports whether a caller's clock was so fast that reach leaves out a retry.
+func (a Age) ahead() bool { return a.Dated > a.reach() }
+
 // reach is the latest own time that a retry of these events can have, if their clock was sound.
 func (a Age) reach() event.Time {
-	return max(a.Saved, min(a.Dated, a.Saved.Add(maxAhead)))
+	return max(a.Saved, min(a.Dated, a.Saved.Add(MaxAhead)))
 }

@@ -7,7 +7,6 @@ import (
 	"io"
 	"slices"
 	"sort"
-	"syscall"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/crc"
@@ -29,7 +28,7 @@ var (
 
 // isDamage reports whether a read failed because the data is gone, and not for a passing reason.
 func isDamage(err error) bool {
-	return errors.Is(err, errDamaged) || errors.Is(err, syscall.EIO) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+	return errors.Is(err, errDamaged) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }
 
 // kind begins each header.
@@ -95,6 +94,8 @@ type file struct {
 	path   string
 	fences []uint64 // each page's first key
 	filter filter
+
+	unmergeable bool // a merge could not read it
 }
 
 func (h *fileHeader) pages() int { return (int(h.Count) + entriesPerPage - 1) / entriesPerPage }

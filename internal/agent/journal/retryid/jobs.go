@@ -13,6 +13,7 @@ const (
 	mergeStep  = 1 << 17 // entries in one job, so that other chores are not kept waiting
 	// A file is forgotten whole, so a merge may take only these shares of the horizon and the budget.
 	mergeSpanShare, mergeBudgetShare = 4, 8
+	logBudgetShare                   = 4
 )
 
 // Job is disk work. Run may overlap the store's methods; Finish, which takes Run's result, may not.
@@ -52,13 +53,15 @@ func (s *Store) NextJob(room int64) *Job {
 // nextSpill writes out the chunks that can no longer change.
 func (s *Store) nextSpill() *Job {
 	chunks, n, count := s.table.chunks, 0, 0
-	if s.table.count < InMemory {
+	// Small commits take far more of the logs than their ids will take of a file.
+	wasteful := s.logBytes() > max(s.opt.Budget/logBudgetShare, 2*logBytes+int64(s.table.count)*entryBytes)
+	if s.table.count < InMemory && !wasteful {
 		return nil
 	}
 	for ; n < len(chunks)-1 && !s.saved.Before(chunks[n].last()) && count < 2*InMemory; n++ {
 		count += len(chunks[n].entries)
 	}
-	if count < InMemory/2 {
+	if count < InMemory/2 && (count == 0 || !wasteful) {
 		return nil
 	}
 	return s.spill(n, chunks[n-1].last())
@@ -195,6 +198,7 @@ func (s *Store) nextMerge(room int64) *Job {
 			s.merge = nil
 		}
 		if m.damaged != nil {
+			m.damaged.unmergeable = true
 			return s.condemn(m.damaged, err)
 		}
 		return err
@@ -227,7 +231,7 @@ func (s *Store) chooseMerge(room int64) *merge {
 		h := fileHeader{Span: span{oldest.Span.After, oldest.Span.After}, First: oldest.First, Earlier: oldest.Earlier, Level: oldest.Level + 1}
 		m, count := new(merge), 0
 		for _, f := range files[:mergeFiles] {
-			if f.Level != oldest.Level || f.Span.After != h.Span.Through {
+			if f.unmergeable || f.Level != oldest.Level || f.Span.After != h.Span.Through {
 				break
 			}
 			h.Span.Through = f.Span.Through

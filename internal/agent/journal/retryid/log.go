@@ -25,8 +25,6 @@ var (
 	frameHeaderBytes = binary.Size(frameHeader{}) + 4
 	zeros            [ioBytes]byte
 	frames           reuse.Pool[[]byte]
-
-	errLogBusy = errors.New("the log of ids is being written")
 )
 
 type frameHeader struct {
@@ -45,6 +43,7 @@ type logFile struct {
 	size     int64
 	through  Position // of its last frame
 	unsynced bool
+	dropped  bool // a sync has failed, so the kernel may call pages clean that it never wrote
 }
 
 // LogWrite is the ids of one commit on their way to the log. Reserve comes before the commit is
@@ -170,6 +169,7 @@ func (s *Store) EndLog(w *LogWrite, saved bool) {
 	}
 	w.log.unsynced = true
 	if n := len(s.logs); n > 0 && s.logs[n-1].number == w.log.number {
+		w.log.dropped = s.logs[n-1].dropped // Secure may have run meanwhile
 		s.logs[n-1] = w.log
 	} else {
 		s.logs = append(s.logs, w.log)
@@ -180,57 +180,7 @@ func (s *Store) EndLog(w *LogWrite, saved bool) {
 	}
 }
 
-// ErrSync marks a failed sync, after which the log cannot be trusted until a restart.
-var ErrSync = errors.New("the log of ids cannot be synced")
-
-// Secure makes the ids up to a position durable without their segments.
-func (s *Store) Secure(through Position) error {
-	if !s.secured.Before(through) || len(s.table.between(s.secured, through)) == 0 {
-		return nil
-	}
-	err := s.secure(through)
-	if !isMissing(err) || s.logging {
-		return err
-	}
-	// Something has deleted a log. A new one takes all that is in memory, and the others go.
-	stale := s.logs
-	s.closeLog()
-	s.logs, s.logged, s.secured = nil, s.spilled, s.spilled
-	if err := s.secure(s.saved); err != nil {
-		return err
-	}
-	for _, l := range stale {
-		_ = s.opt.FS.Remove(l.path) // one has gone already
-	}
-	return nil
-}
-
-func (s *Store) secure(through Position) error {
-	if len(s.table.between(s.logged, through)) > 0 {
-		if s.logging {
-			return errLogBusy
-		}
-		w := s.BeginLog(through)
-		err := w.Reserve()
-		w.Write()
-		s.EndLog(w, false)
-		if err := errors.Join(err, w.err); err != nil {
-			return err
-		}
-	}
-	for i := range s.logs {
-		if err := s.syncLog(&s.logs[i]); err != nil {
-			return err
-		}
-	}
-	if err := s.opt.FS.SyncDir(s.opt.Dir); err != nil {
-		return fmt.Errorf("%w: %w", ErrSync, err)
-	}
-	s.secured = s.logged
-	return nil
-}
-
-func (s *Store) syncLog(l *logFile) error {
+func (s *Store) syncLog(l *logFile) (err error) {
 	if !l.unsynced {
 		return nil
 	}
@@ -238,11 +188,36 @@ func (s *Store) syncLog(l *logFile) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(f.Sync(), f.Close()); err != nil {
+	if l.dropped {
+		if err := writeAgain(f, l.used); err != nil {
+			return errors.Join(err, f.Close())
+		}
+	}
+	err = errors.Join(f.Sync(), f.Close())
+	if l.unsynced, l.dropped = err != nil, err != nil; err != nil {
 		return fmt.Errorf("%w: %w", ErrSync, err)
 	}
-	l.unsynced = false
 	return nil
+}
+
+// writeAgain writes a log's frames over themselves, unless the kernel has let go of some. That needs no
+// room, which a new log would.
+func writeAgain(f disk.File, used int64) error {
+	data := make([]byte, used)
+	if _, err := f.ReadAt(data, 0); isDamage(err) {
+		return errLogLost
+	} else if err != nil {
+		return err
+	}
+	for offset := 0; offset < len(data); {
+		frame, found, err := nextFrame(data, offset)
+		if err != nil || !found || frame.end-len(frame.entries)-frameHeaderBytes != offset {
+			return errLogLost
+		}
+		offset = frame.end
+	}
+	_, err := f.WriteAt(data, 0)
+	return err
 }
 
 func (s *Store) closeLog() {

@@ -1,11 +1,11 @@
 package retryid
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -14,11 +14,20 @@ import (
 
 // Source is the journal that the ids belong to.
 type Source struct {
-	Oldest, Saved Position // its segments hold the events between these
-	Now           event.Time
+	Saved Position
 	// Replay calls visit, in order, with the ids that it can read after one position and up to another.
 	// An id is carried if its event may have been copied from an earlier epoch.
 	Replay func(after, through Position, visit func(e *Entry, age Age, carried bool) error) error
+	// Lacks describes the events after one position and up to another that Replay cannot read.
+	Lacks func(after, through Position) (Gap, error)
+	// SavedBy is a time by which the events up to a position had been saved, or Unknown.
+	SavedBy func(Position) (event.Time, error)
+}
+
+// Gap is events that cannot be read. It is zero if there are none.
+type Gap struct {
+	Last    Position
+	Damaged bool // or else their segments were deleted, after Secure
 }
 
 // Open loads the ids in a directory, and takes those that it lacks from the source.
@@ -47,8 +56,9 @@ type loader struct {
 	*Store
 	from Source
 	at   Position // how far it has come
-	// Some ids in memory are in no log, though later ones are.
+	// The logs have a gap, which a file must close.
 	patched bool
+	torn    bool // the last log ends in something that is not a frame
 }
 
 // listed is a sorted file's name.
@@ -62,6 +72,9 @@ func isMissing(err error) bool { return errors.Is(err, fs.ErrNotExist) }
 func (l *loader) load() error {
 	names, err := l.opt.FS.List(l.opt.Dir)
 	if err != nil {
+		return err
+	}
+	if err := l.loadLimits(names); err != nil {
 		return err
 	}
 	var files []listed
@@ -91,7 +104,7 @@ func (l *loader) load() error {
 			return fmt.Errorf("%s: %w", log.path, err)
 		}
 	}
-	if err := l.replay(Position{math.MaxUint32, math.MaxInt64}); err != nil {
+	if err := l.fill(l.saved, l.torn, Unknown); err != nil {
 		return err
 	}
 	if l.patched && !l.spillAll(l.saved) {
@@ -145,10 +158,18 @@ func (l *loader) rebuild(name listed) error {
 		}
 	}
 	through := slices.MinFunc([]Position{name.Through, l.saved}, Position.Compare)
-	after := slices.MaxFunc([]Position{l.at, name.After, l.from.Oldest}, Position.Compare)
-	after = slices.MinFunc([]Position{after, through}, Position.Compare)
-	if after != l.at {
-		l.earlier = l.from.Now // until an id says how old the gap is
+	after := slices.MinFunc([]Position{later(l.at, name.After), through}, Position.Compare)
+	gap, err := l.from.Lacks(after, through)
+	if err != nil {
+		return err
+	}
+	if after != l.at { // earlier files were forgotten, and this one's header said how recent they were
+		gap.Last = later(gap.Last, after)
+	}
+	if gap.Last != (Position{}) {
+		if err := l.lose(gap.Last, Unknown); err != nil {
+			return err
+		}
 	}
 	l.passTo(after)
 	l.at = after
@@ -159,6 +180,42 @@ func (l *loader) rebuild(name listed) error {
 		return nil // the ids stay in memory, and the next start tries again
 	}
 	return l.opt.FS.Remove(path)
+}
+
+// fill takes from the source the ids that the logs lack, up to a position. Deleted segments had ids if
+// the limits say so. An earlier release kept none, and then only the logs' damage shows it.
+func (l *loader) fill(through Position, damaged bool, savedBy event.Time) error {
+	if !l.at.Before(through) {
+		return nil
+	}
+	gap, err := l.from.Lacks(l.at, through)
+	if err != nil {
+		return err
+	}
+	hadIDs := l.at.Before(l.limits.last) || damaged && l.limits.last == Position{}
+	if gap.Damaged || gap.Last != (Position{}) && hadIDs {
+		l.patched = true // so that the next start does not find the same gap
+		if err := l.lose(gap.Last, savedBy); err != nil {
+			return err
+		}
+	}
+	return l.replay(through)
+}
+
+// lose moves the horizon past the events up to a position, which may be known to have been saved by a time.
+func (l *loader) lose(through Position, savedBy event.Time) error {
+	upTo, err := l.from.SavedBy(through)
+	if err != nil {
+		return err
+	}
+	if savedBy != event.Unset {
+		upTo = min(upTo, savedBy.Add(MaxAhead))
+	}
+	l.earlier = max(l.earlier, upTo)
+	if err := l.Forget(upTo); !disk.IsFull(err) {
+		return err
+	}
+	return nil
 }
 
 // spillAll reports whether it could empty the memory into a file.
@@ -181,9 +238,6 @@ func (l *loader) replay(through Position) error {
 				return err
 			}
 		}
-		if l.table.count == 0 {
-			l.earlier = min(l.earlier, age.Saved)
-		}
 		l.Add(e, age)
 		// If the files cannot be written, the ids stay in memory and the journal still ships.
 		if due, _ := l.Pressure(); due {
@@ -203,9 +257,7 @@ func (l *loader) loadLog(log logFile) (err error) {
 	}
 	defer func() { err = errors.Join(err, f.Close()) }()
 	data, err := disk.ReadFile(l.opt.FS, log.path)
-	if isDamage(err) {
-		return l.opt.FS.Remove(log.path)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	log.size = int64(len(data))
@@ -231,16 +283,16 @@ func (l *loader) loadLog(log logFile) (err error) {
 		log.used, log.through = int64(frame.end), frame.Span.Through
 	}
 	l.logs = append(l.logs, log)
+	l.torn = len(bytes.TrimRight(data[log.used:log.size], "\x00")) > 0
 	return disk.Rewrite(f, 0, log.used)
 }
 
 func (l *loader) loadFrame(f *frame) error {
 	if l.at.Before(f.Span.After) {
-		before := l.Count()
-		if err := l.replay(f.Span.After); err != nil {
+		l.patched = true
+		if err := l.fill(f.Span.After, true, f.Age.Saved); err != nil {
 			return err
 		}
-		l.patched = l.patched || l.Count() > before
 	}
 	if !l.at.Before(f.Span.Through) {
 		return nil

@@ -11,6 +11,7 @@
 //	ids-N.log                      frames, each of the ids in a span, and then zeros
 //	ids-EPOCH-SEQ-EPOCH-SEQ.idx    the ids after the first position, up to the second
 //	ids-EPOCH-SEQ-EPOCH-SEQ.bad    one that was found damaged, until the next start rebuilds it
+//	ids-EPOCH-SEQ-TIME.limits      empty: the last id that may have no segment, and the time up to which ids may have gone
 //
 // Numbers are little-endian, and every sum is a CRC-32C.
 //
@@ -24,7 +25,7 @@
 //
 // The files' spans join. A gap before a file is ids that have been forgotten, and that file's
 // "earlier" says how recent they were. So deleting a file is what moves the horizon, and the newest
-// file is never deleted.
+// file is never deleted. Any other gap is damage, and moves the horizon unless the segments fill it.
 package retryid
 
 import (
@@ -49,8 +50,8 @@ const (
 	// Group is how many queries are best screened together.
 	Group = 512
 
-	// An own time further ahead of its save than this does not pull the horizon up with it.
-	maxAhead = time.Minute
+	// MaxAhead is how far ahead of its save an own time can pull the horizon up with it.
+	MaxAhead = time.Minute
 
 	fileSuffix, damagedSuffix = ".idx", ".bad"
 )
@@ -68,22 +69,27 @@ type Options struct {
 
 // Store is a journal's ids.
 type Store struct {
-	opt   Options
-	table table
-	files []*file // oldest first
-	page  []byte
+	opt    Options
+	table  table
+	files  []*file // oldest first
+	page   []byte
+	unread *file // the last that Find could not read
 
 	// spilled ≤ secured ≤ logged ≤ saved. Up to these, the ids are in files, are durable without
 	// their segments, are in the logs, and belong to saved events.
 	spilled, secured, logged, saved Position
 
 	logs      []logFile // oldest first
+	stale     []logFile // they go once the others have all of their ids
 	logHandle disk.File // of the last, or nil
 	lastLog   int
 	logging   bool
 
 	start   event.Time // ids of events up to this time may have been forgotten
 	earlier event.Time // the reach of the ids up to spilled
+
+	limits     limits // as they are durable
+	limitsFile string // their name, if they have one
 
 	merge   *merge
 	working bool
@@ -125,6 +131,7 @@ func (s *Store) Find(q Query) (Entry, bool, error) {
 		}
 		e, found, err := f.find(q.Key, s.page)
 		if err != nil {
+			s.unread = f
 			return e, false, s.condemn(f, err)
 		}
 		if found {
@@ -132,6 +139,11 @@ func (s *Store) Find(q Query) (Entry, bool, error) {
 		}
 	}
 	return Entry{}, false, nil
+}
+
+// GiveUp takes the read that the last Find failed at for damage.
+func (s *Store) GiveUp(cause error) error {
+	return s.condemn(s.unread, fmt.Errorf("%w: %w", errDamaged, cause))
 }
 
 // condemn leaves a file that is damaged for the next start to rebuild.
@@ -164,18 +176,31 @@ func (s *Store) Refusal() error {
 	switch {
 	case s.table.count >= 2*InMemory && s.problem != nil:
 		return s.problem
-	case s.Bytes() > s.opt.Budget:
+	case s.Charge() > s.opt.Budget:
 		return errBudget
 	}
 	return nil
 }
 
-// Bytes is what the ids can come to take on the disk.
-func (s *Store) Bytes() int64 {
-	var bytes int64
+// Charge is what the ids count for in a budget. Those that no wait would let go, such as a large file
+// from a time of a larger budget, must leave room for the new ids that will.
+func (s *Store) Charge() int64 {
+	if s.spared(0) {
+		return s.Bytes()
+	}
+	return min(s.Bytes(), s.roomyBudget())
+}
+
+func (s *Store) logBytes() (bytes int64) {
 	for i := range s.logs {
 		bytes += s.logs[i].size
 	}
+	return bytes
+}
+
+// Bytes is what the ids can come to take on the disk.
+func (s *Store) Bytes() int64 {
+	bytes := s.logBytes()
 	if s.table.count > 0 {
 		bytes = max(bytes, int64(s.table.count)*entryBytes) + fileBytes(s.table.count)
 	}

@@ -54,8 +54,18 @@ func (r *rig) open() (err error) {
 		}
 		return nil
 	}
-	r.Store, err = Open(Options{r.disk, "/j", 24 * time.Hour, 1 << 30}, Source{Saved: Position{1, r.saved}, Now: start, Replay: replay})
+	r.Store, err = Open(Options{r.disk, "/j", 24 * time.Hour, 1 << 30}, r.source(Position{1, r.saved}, replay))
 	return err
+}
+
+func (r *rig) source(saved Position, replay func(after, through Position, visit func(*Entry, Age, bool) error) error) Source {
+	lacks := func(after, through Position) (Gap, error) {
+		if after.Seq < r.trimmed {
+			return Gap{Last: Position{1, min(r.trimmed, through.Seq)}}, nil
+		}
+		return Gap{}, nil
+	}
+	return Source{Saved: saved, Replay: replay, Lacks: lacks, SavedBy: func(Position) (event.Time, error) { return start, nil }}
 }
 
 func (r *rig) commit(n event.Seq) {
@@ -157,7 +167,7 @@ func TestP1DamageThatAStartMeetsIsMendedByThatStart(t *testing.T) {
 		return visit(&carried, Age{Saved: start}, true)
 	}
 	var err error
-	r.Store, err = Open(r.opt, Source{Saved: Position{2, 1}, Now: start, Replay: replay})
+	r.Store, err = Open(r.opt, r.source(Position{2, 1}, replay))
 	r.must(err)
 	r.wantAll()
 }

@@ -1,0 +1,93 @@
+package journal
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// An id that is not remembered is new only if its event is later than all that may have been forgotten.
+// That goes by the ids' own record and by no clock, since a slow one would make them look recent. The
+// exception is a time that the wall clock has just shown, or a slow clock would have every event refused.
+
+// justShown is how long a caller may take to append a time that it has read.
+const justShown = MaxHoldTTL
+
+// wallWatch knows for how long the wall clock may have run without a step.
+type wallWatch struct {
+	offset clock.Offset
+	// On the boot-time clock: when the journal was opened, last saw another offset, and last looked.
+	opened, since, seen time.Duration
+}
+
+func newWallWatch(now clock.Now) wallWatch {
+	return wallWatch{offset: now.WallOffset(), opened: now.Boot, seen: now.Boot}
+}
+
+func (w *wallWatch) look(now clock.Now) {
+	if !w.offset.Within(time.Second, now.WallOffset()) {
+		w.since = w.seen
+	}
+	w.offset, w.seen = now.WallOffset(), now.Boot
+}
+
+// ageCheck judges callers' times at one moment.
+type ageCheck struct {
+	now       event.Time // the lowest of the clocks
+	maxLate   time.Duration
+	upTo      event.Time // ids of events up to here may have gone
+	from, to  event.Time // what the wall clock has just shown
+	fastAfter event.Time // any later time is from a wall clock that is fast by fastBy
+	fastBy    time.Duration
+}
+
+func (j *Journal) newAgeCheck(at reading, now clock.Now) ageCheck {
+	j.wall.look(now)
+	c := ageCheck{now: min(at.time, now.Wall), maxLate: j.opt.maxLate(), upTo: j.ids.Forgotten(), to: now.Wall, fastAfter: event.MaxTime}
+	if at.blind { // the wall clock may be years ahead, and the floor is the last time that was checked
+		c.now = min(c.now, j.floor)
+	} else if now.Wall > at.time {
+		c.fastAfter, c.fastBy = at.time.Add(j.opt.MaxSkew), now.Wall.Sub(at.time)
+	}
+	since := max(j.wall.since, now.Boot-justShown)
+	if c.upTo != retryid.Unknown && now.Wall.Add(retryid.MaxAhead) < c.upTo {
+		c.to = now.Wall.Add(j.opt.MaxSkew)
+	} else { // it is not known to be slow, so it may have shown the times of the ids that this start found gone
+		since = max(since, j.wall.opened)
+	}
+	c.from = now.Wall.Add(since - now.Boot)
+	return c
+}
+
+// tooLate is an own time from before the ids that are remembered.
+type tooLate struct {
+	time   event.Time
+	reason string
+}
+
+func (e *tooLate) Error() string {
+	return fmt.Sprintf(`"time" %v is %s, so it is wrong, or too old to tell from a retry`, e.time, e.reason)
+}
+
+// late refuses a time that is further back than MaxLate.
+func (c *ageCheck) late(asked event.Time) error {
+	if asked == event.Unset || asked >= c.now.Add(-c.maxLate) {
+		return nil
+	}
+	return &tooLate{asked, fmt.Sprintf("more than %v ago (--max-late)", c.maxLate.Round(time.Second))}
+}
+
+// forgotten refuses a time whose id may have been remembered once.
+func (c *ageCheck) forgotten(asked event.Time) error {
+	right := asked
+	if asked > c.fastAfter {
+		right = asked.Add(-c.fastBy)
+	}
+	if asked == event.Unset || right > c.upTo || c.from <= asked && asked <= c.to {
+		return nil
+	}
+	return &tooLate{asked, "from before the ids that are remembered (older ones have expired, made way on the disk, or been lost)"}
+}

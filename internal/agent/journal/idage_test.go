@@ -1,0 +1,183 @@
+package journal
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+)
+
+// neverAgain fails unless a retry is a duplicate, or is refused as too old.
+func (r *rig) neverAgain(e event.Event) {
+	r.t.Helper()
+	if saved, err := r.try(e); err == nil && !saved[0].Duplicate || err != nil && cell.CodeOf(err) != cell.Invalid {
+		r.t.Fatalf("the retry got %+v and %v", saved[0], err)
+	}
+}
+
+func identified(id string, t event.Time) event.Event {
+	e := renews(1)[0]
+	e.ID, e.Time = id, t
+	return e
+}
+
+// fillIDFile saves enough ids for a file, and has it written.
+func (r *rig) fillIDFile(name string) {
+	r.save(withIDs(name, renews(retryid.InMemory+5000))...)
+	for r.NextIDJob().do() {
+	}
+}
+
+func TestP1ASlowClockLetsNoForgottenIDThrough(t *testing.T) {
+	t.Parallel()
+	a := newAway(t, 1)
+	a.wait(time.Minute)
+	e := identified("meter", a.truth)
+	a.save(e)
+	for i := range 2 {
+		a.fillIDFile(fmt.Sprint(i, "-"))
+		a.wait(13 * time.Hour)
+	}
+	a.must(a.Trim(a.now))
+	for i, happen := range []func(){
+		func() { a.now.Wall = a.now.Wall.Add(-3 * time.Hour) },
+		func() { a.now.Wall = e.Time.Add(time.Minute) }, // it has not shown the retry's time since the step
+		func() { a.reboot(0) },
+		func() { a.reboot(-48 * time.Hour) },
+		func() { a.reboot(-8 * time.Hour) },
+	} {
+		happen()
+		read := a.now.Wall
+		a.wait(time.Second)
+		a.save(identified(fmt.Sprint("fresh", i), read))
+		a.refuses(cell.Invalid, e)
+	}
+}
+
+func TestP1IDsThatDamageTakesLetNoRetryThrough(t *testing.T) {
+	const log = "/j/ids-0000000001.log"
+	for name, spoil := range map[string]func(r *rig){
+		"first frame": func(r *rig) { r.disk.FlipBitAt(log, 60) },
+		"last frame":  func(r *rig) { r.disk.FlipBitAt(log, 160) },
+		"zeroed":      func(r *rig) { r.must(writeAt(r.disk, log, make([]byte, pageBytes), 0)) },
+		"deleted":     func(r *rig) { r.must(r.disk.Remove(log)) },
+		"last frame, and no limits, as 0.2.0 left it": func(r *rig) {
+			r.disk.FlipBitAt(log, 160)
+			r.must(r.disk.Remove(r.disk.Paths()[slices.IndexFunc(r.disk.Paths(), func(p string) bool { return strings.HasSuffix(p, ".limits") })]))
+		},
+	} {
+		for _, down := range []time.Duration{time.Second, 3 * time.Hour} {
+			t.Run(fmt.Sprint(name, " ", down), func(t *testing.T) {
+				r := newRig(t, 1)
+				events := []event.Event{identified("a", start), identified("b", start+1)}
+				r.save(events[0])
+				r.save(events[1])
+				r.land()
+				r.dropLanded(1)
+				r.pass(time.Second)
+				r.must(r.Close())
+				spoil(r)
+				r.elapse(down)
+				for i := range 3 {
+					r.reopen()
+					r.neverAgain(events[0])
+					r.neverAgain(events[1])
+					r.save(identified(fmt.Sprint("fresh", i), r.now.Wall))
+					if down > time.Hour { // it happened while the agent was down, and so was never saved
+						r.save(identified(fmt.Sprint("missed", i), start.Add(time.Hour)))
+					}
+					r.pass(time.Second)
+					r.disk.Crash()
+				}
+			})
+		}
+	}
+}
+
+func TestP1AnIDWhoseRecordAndLogAreBothLostLetsNoRetryThrough(t *testing.T) {
+	r := newRig(t, 1)
+	e := identified("a", start)
+	r.save(e)
+	r.land()
+	r.pass(time.Second)
+	r.disk.FlipBitAt(r.path(r.active()), headerBytes+5)
+	r.disk.CrashKeeping(0)
+	r.reopen()
+	r.refuses(cell.Invalid, e)
+}
+
+func TestAPowerCutAfterEventsWithNoIDsShortensNoHorizon(t *testing.T) {
+	for seed := range uint64(8) {
+		r := newRig(t, seed)
+		r.save(identified("a", start))
+		for range 3 {
+			r.save(renews(segmentEvents)...)
+			r.land()
+			r.dropLanded(1 << 40)
+		}
+		for range 2 {
+			r.pass(time.Minute)
+			r.disk.Crash()
+			if r.reopen(); r.IDHorizon(r.now) != DefaultMaxLate {
+				t.Fatalf("seed %d: the horizon is %v", seed, r.IDHorizon(r.now))
+			}
+		}
+	}
+}
+
+func TestP1IDsFromAFastClockAreTheLastToMakeWay(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	e := identified("ahead", start.Add(10*time.Hour))
+	r.save(e)
+	for i := range 3 {
+		r.fillIDFile(fmt.Sprint(i, "-"))
+	}
+	r.pass(time.Hour)
+	if !r.ids.Shorten(r.now.Wall) {
+		t.Fatal("no file made way")
+	}
+	r.neverAgain(e)
+}
+
+// Each commit takes 90 bytes of the log of ids, where a file takes 36 for an id.
+func TestSingleAppendsWithIDsNeverFillASmallJournal(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, func(o *Options) { o.MaxBytes = 16 << 20 })
+	for n := range 700_000 {
+		if _, err := r.try(identified(fmt.Sprint(n), event.Unset)); err != nil {
+			t.Fatalf("after %d events, all landed: %v", n, err)
+		}
+		if n%500 == 0 {
+			r.land()
+			r.pass(25 * time.Second)
+			r.must(r.Trim(r.now))
+			for r.NextIDJob().do() {
+			}
+			if r.ids.Bytes() > retryid.MinBudget {
+				t.Fatalf("after %d events the ids take %d bytes", n, r.ids.Bytes())
+			}
+		}
+	}
+}
+
+func TestIDsFromALargerBudgetDoNotFillASmallerOneForGood(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	for i := range 4 { // which are merged into a file that must stay until more follow it
+		r.save(withIDs(fmt.Sprint(i, "-"), renews(260_000))...)
+		for r.NextIDJob().do() {
+		}
+	}
+	r.land()
+	r.must(r.Close())
+	r.options.MaxBytes = 16 << 20
+	r.reopen()
+	r.pass(time.Hour)
+	r.save(identified("new", event.Unset))
+}

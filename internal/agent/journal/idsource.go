@@ -1,0 +1,119 @@
+package journal
+
+import (
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+)
+
+// idSource is where a start finds the ids that their own files lack.
+type idSource struct {
+	history history
+	kept    *keptFiles
+	state   *State
+	ended   event.Time // every event had been saved by then
+}
+
+// replay implements retryid.Source. A record does not say whether a time was the caller's own, so
+// a retry of its events may give any.
+func (s idSource) replay(after, through place, visit func(*retryid.Entry, retryid.Age, bool) error) error {
+	err := s.kept.each(func(e *retryid.Entry, savedAt event.Time) error {
+		if !after.Before(e.Position) || through.Before(e.Position) {
+			return nil
+		}
+		after = e.Position
+		return visit(e, retryid.Age{Saved: savedAt}, true)
+	})
+	if err != nil {
+		return err
+	}
+	w := getScratch()
+	defer w.release()
+	hasIDs := func(r record) bool { return r.is(flagIDs) }
+	return s.history.replay(after, through, hasIDs, func(first place, r *record, c *event.Columns) error {
+		for i, e := range c.All() {
+			at := place{Epoch: first.Epoch, Seq: first.Seq + event.Seq(i)}
+			if e.ID == "" {
+				continue
+			}
+			age := retryid.Age{Saved: r.savedAt, Dated: e.ReportedTime}
+			if r.blind() {
+				age.Saved = retryid.Unknown
+			}
+			entry := retryid.Entry{Key: retryid.Key(e.ID), Position: at, Time: e.Time, Moved: e.Moved(), Content: w.contentHash(e)}
+			if err := visit(&entry, age, at.Epoch != s.history.epoch() || at.Seq <= s.state.Carried); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// lacks implements retryid.Source.
+func (s idSource) lacks(after, through place) (gap retryid.Gap, err error) {
+	reached := after
+	for _, seg := range s.history.segments {
+		start, end := seg.placeAt(seg.start.Seq), seg.placeAt(seg.end.Seq)
+		if !after.Before(end) || !reached.Before(through) {
+			continue
+		}
+		if reached.Before(start) && !s.joins(reached, start) {
+			gap.Last = start
+		}
+		if reached = end; seg.bytes == 0 {
+			if seg.events() > 0 {
+				gap.Last = end
+			}
+			continue
+		}
+		records, err := s.history.records(seg, seg.seqAt(after))
+		if err != nil {
+			return gap, err
+		}
+		for _, r := range records {
+			if r.is(flagHole) && !through.Before(seg.placeAt(r.first)) {
+				gap = retryid.Gap{Last: seg.placeAt(r.last()), Damaged: true}
+			}
+		}
+	}
+	if through.Before(gap.Last) {
+		gap.Last = through
+	}
+	return gap, nil
+}
+
+// joins reports whether one place is the end of an epoch, and another the start of the next.
+func (s idSource) joins(end, start place) bool {
+	next, saved := s.state.Enrolment, event.Seq(0)
+	for _, p := range s.state.Past {
+		if p.Epoch == start.Epoch {
+			next = p.Enrolment
+		}
+	}
+	if end.Epoch != 0 {
+		i := slices.IndexFunc(s.state.Past, func(p Past) bool { return p.Epoch == end.Epoch })
+		if i < 0 {
+			return false
+		}
+		saved = s.state.Past[i].Saved.Seq
+	}
+	return start.Seq == 0 && next.Parent == end.Epoch && saved <= end.Seq
+}
+
+// savedBy implements retryid.Source, by the next record that a checked clock has dated.
+func (s idSource) savedBy(through place) (event.Time, error) {
+	for _, seg := range s.history.segments {
+		if seg.bytes == 0 || !through.Before(seg.placeAt(seg.end.Seq)) {
+			continue
+		}
+		records, err := s.history.records(seg, seg.seqAt(through))
+		if err != nil {
+			return 0, err
+		}
+		if i := slices.IndexFunc(records, func(r record) bool { return !r.is(flagHole) && !r.blind() }); i >= 0 {
+			return min(records[i].savedAt.Add(retryid.MaxAhead), s.ended), nil
+		}
+	}
+	return s.ended, nil
+}
