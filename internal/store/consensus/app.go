@@ -33,6 +33,8 @@ type App interface {
 	Snapshot() func() []byte
 	// Keep returns the first index that retention must keep. It is asked about once a second.
 	Keep(now clock.Now) uint64
+	// Reserve is the Pipeline.Space below which the App, as leader, begins to turn events away.
+	Reserve() int64
 }
 
 // Pipeline is what a leader needs to know to shape its next entry.

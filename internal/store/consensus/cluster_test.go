@@ -34,6 +34,7 @@ type cluster struct {
 	nodes  []*node
 
 	cut          map[[2]*node]bool
+	loses        func(from *node, m *Message) bool // may be nil
 	loss         float64
 	jitter       time.Duration
 	delay        time.Duration // of every message
@@ -67,13 +68,15 @@ type node struct {
 	skew  time.Duration
 
 	pausedUntil, diskDelay time.Duration
+	hangs                  func() bool   // picks the jobs that never end, as each is handed out; may be nil
 	syncTime               time.Duration // that each sync adds to its job
 	index                  uint64
 	sum                    uint32
 	inCharge, wasBlank     bool
 	nextProposal           timer
 	padding                int // of its checkpoints
-	maxBytes               int64
+	maxBytes, reserve      int64
+	keeps                  *uint64 // if set, what Keep answers
 }
 
 // newCluster has tiny segments, so that they are closed and dropped often.
@@ -253,6 +256,9 @@ func (n *node) work() {
 		return
 	}
 	for _, job := range work.Jobs {
+		if n.hangs != nil && n.hangs() {
+			continue
+		}
 		n.input(c.upTo(2*time.Millisecond)+n.diskDelay, func(clock.Now) {
 			syncing := n.runJob(job)
 			n.input(syncing+c.upTo(time.Millisecond), func(now clock.Now) { n.Finish(job, now) })
@@ -267,7 +273,7 @@ func (n *node) work() {
 		}
 		frame, to := slices.Concat(m.Encode()...), c.nodes[m.To[0]-'a']
 		c.trace = crc.Update(c.trace, frame[:len(frame)-crc.Size])
-		if len(frame) > maxFrame || c.cut[[2]*node{n, to}] || c.rand.Float64() < c.loss {
+		if len(frame) > maxFrame || c.cut[[2]*node{n, to}] || c.loses != nil && c.loses(n, m) || c.rand.Float64() < c.loss {
 			continue
 		}
 		m, err := Decode(frame)
@@ -378,12 +384,17 @@ func (n *node) Propose(p Pipeline, now clock.Now) ([]byte, bool) {
 
 func (n *node) Proves(_ uint64, data []byte) uint64 { return binary.BigEndian.Uint64(data[16:]) }
 
+func (n *node) Reserve() int64 { return n.reserve }
+
 func (n *node) Snapshot() func() []byte {
 	data := append(binary.BigEndian.AppendUint32(nil, n.sum), make([]byte, n.padding)...)
 	return func() []byte { return data }
 }
 
 func (n *node) Keep(clock.Now) uint64 {
+	if n.keeps != nil {
+		return *n.keeps
+	}
 	if n.c.retain == 0 {
 		return 0
 	}

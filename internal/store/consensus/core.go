@@ -92,6 +92,7 @@ type Core struct {
 	progress
 	election
 	upkeep
+	headway
 	barriers barriers
 	newest   recent
 	copying  copying

@@ -13,11 +13,7 @@ const (
 	// that the first to campaign is not refused.
 	leaderLease = minElection - 2*TickEvery
 	// A gap this long between ticks was our own pause, so silence during it proves nothing.
-	ownPause      = 150 * time.Millisecond
-	slowWrite     = time.Second
-	handOverEvery = 5 * time.Second
-	lowSpace      = 64 << 20
-	stuckLeader   = 2 * time.Second
+	ownPause = 150 * time.Millisecond
 )
 
 // election is who leads. The Core times campaigns itself and ticks Raft only as leader: so the
@@ -149,6 +145,10 @@ func (c *Core) mayCampaign() bool { return c.fit() && c.applied.Index >= c.commi
 func (c *Core) tickElection() {
 	paused := c.now.Boot-c.lastTick > ownPause
 	c.lastTick = c.now.Boot
+	// A pause on either side makes peers seem far away for a moment. No timer outlasts that.
+	c.campaignAt = min(c.campaignAt, c.now.Boot+3*c.stretch(minElection))
+	c.raftTickAt = min(c.raftTickAt, c.now.Boot+c.stretch(TickEvery))
+	c.considerResigning(paused)
 	if c.isLeader {
 		c.tickLeader()
 		c.considerHandOver()
@@ -164,7 +164,7 @@ func (c *Core) tickElection() {
 	if c.leader == raft.None && c.electionAwaitsDisks() {
 		c.putOffCampaign()
 	}
-	if c.now.Boot >= c.campaignAt && c.mayCampaign() {
+	if c.now.Boot >= c.campaignAt && c.mayCampaign() && !c.benched() {
 		c.resetElection()
 		_ = c.raft.Campaign() // never fails
 	}
@@ -191,56 +191,6 @@ func (c *Core) acceptHandOver() {
 	}
 }
 
-// considerHandOver gives up the lead when another replica would serve better.
-func (c *Core) considerHandOver() {
-	if !c.isLeader {
-		return
-	}
-	if c.blockedByDamage() && c.now.Boot-c.damagedAt > stuckLeader {
-		c.raiseTerm(c.state.Term + 1)
-		return
-	}
-	slow := c.writing != nil && c.now.Boot-c.writing.began > slowWrite
-	if !c.stopping && !slow && c.writeErr == nil && c.space >= lowSpace {
-		return
-	}
-	to, p := c.successor()
-	if p == nil {
-		return
-	}
-	slow = slow && c.slowerThan(p)
-	var why string
-	switch {
-	case c.stopping:
-		c.handOver(to, "stopping")
-		return
-	case c.writeErr != nil, c.space < lowSpace && p.Space > c.space+lowSpace:
-		why = "the disk is full"
-	case slow && c.progressOf(to.ID).Match == c.last.Index:
-		why = "the disk is slow"
-	case slow && c.commit > c.durable:
-		why = "the disk is slower than the followers'"
-	}
-	if why != "" && c.handOverWait.due(c.now, handOverEvery) {
-		c.handOver(to, why)
-	}
-}
-
-// successor returns the fit follower that has the most of the log, if there is one.
-func (c *Core) successor() (best member, report *peer) {
-	var most uint64
-	for _, m := range c.members.Members {
-		p := c.heard(m)
-		if p == nil || !p.Fit || !p.Settled {
-			continue
-		}
-		if match := c.progressOf(m.ID).Match; report == nil || match > most || match == most && p.Space > report.Space {
-			best, report, most = m, p, match
-		}
-	}
-	return best, report
-}
-
 func (c *Core) handOver(to member, why string) {
 	if c.raft.BasicStatus().LeadTransferee == raft.None {
 		c.cfg.Log.Info("handing over the lead", "to", to.Addr, "because", why)
@@ -256,7 +206,7 @@ func (c *Core) Stop() (ready bool) {
 		c.considerHandOver()
 	}
 	if c.isLeader {
-		_, p := c.successor()
+		_, p := c.successor(anyPeer)
 		return p == nil
 	}
 	return !c.owesVote || c.leader != raft.None

@@ -75,6 +75,9 @@ type witness struct {
 	ID, Serial, Term uint64
 	Last             position
 	Line             uint64 `json:",omitempty"`
+	// Committed is the last entry that was known to be, in one Life of the cell.
+	Committed position `json:",omitzero"`
+	Life      uint64   `json:",omitempty"`
 }
 
 // files is a replica's directory and witness. The state and the witness belong to the one write

@@ -12,7 +12,7 @@ import (
 // The rule is in decide.
 type gate struct {
 	since    time.Duration
-	known    fence  // what the witness says the disk once held
+	term     uint64 // that the witness says the disk once held
 	wantTerm uint64 // if set, only peers that have saved this term count
 	vouched  bool
 }
@@ -22,20 +22,29 @@ type fence struct {
 	Term      uint64   // counts as voted in
 	Reported  position // the most current log of the peers
 	Witnessed position // the end of this log, if the witness saw more than the disk has
+	// Committed is an entry that a witness saw committed, here or at a peer whose disk is old. If no
+	// log has it, two disks are old. Unlike the rest, only a recovery gives it up.
+	Committed position `json:",omitzero"`
 }
 
 // admits reports whether a candidate, which may be this replica, can have its vote.
 func (f fence) admits(term uint64, last position) bool {
-	return term > f.Term && !last.before(f.Reported) && !last.before(f.Witnessed)
+	return term > f.Term && !last.before(f.Reported) && !last.before(f.Witnessed) && !last.before(f.Committed)
 }
 
 func (c *Core) consultWitness(w witness) {
 	c.gate = &gate{since: c.now.Boot}
+	if w.ID != c.state.ID || w.Boot != c.cfg.BootID || w.Boot == "" {
+		return
+	}
+	f := &c.state.Fence
+	if w.Life == c.state.Charter.Life {
+		f.Committed = later(f.Committed, w.Committed)
+	}
 	switch {
-	case w.ID != c.state.ID || w.Boot != c.cfg.BootID || w.Boot == "":
 	case w.Serial > c.state.Serial || w.Term > c.state.Term || c.files.last().before(w.Last):
 		c.cfg.Log.Error("the disk is older than what this replica has acknowledged", "has", c.files.last().Index, "had", w.Last.Index)
-		c.gate.known = fence{Term: w.Term, Witnessed: w.Last}
+		c.gate.term, f.Witnessed, c.dirty = w.Term, later(f.Witnessed, w.Last), true // saved, to outlive a reboot
 		c.state.Serial = max(c.state.Serial, w.Serial)
 	case !c.state.InDoubt && w.Line == c.state.Line:
 		c.gate = nil
@@ -86,13 +95,13 @@ func (c *Core) gatherEvidence() evidence {
 		self: c.state.ID, roster: c.roster, reports: map[uint64]report{}, newcomers: len(c.newcomers()),
 		wantTerm: g.wantTerm, waited: c.now.Boot - g.since, vouched: g.vouched,
 	}
-	e.known.Term = max(c.state.Term, g.known.Term)
-	e.known.Witnessed = later(c.state.Fence.Witnessed, g.known.Witnessed)
+	e.known = c.state.Fence
+	e.known.Term, e.known.Reported = max(c.state.Term, g.term), position{}
 	for _, id := range c.roster.otherVoters(c.state.ID) {
 		if p := c.reporter(id); p != nil {
 			e.reports[id] = report{
 				term: p.Term, savedTerm: p.SavedTerm, last: p.Last,
-				up: c.now.Boot-p.at < peerSilence, miscounts: p.Leader && !c.holds(p.Match),
+				up: c.now.Boot-p.at < peerSilence && !p.Stuck, miscounts: p.Leader && !c.holds(p.Match),
 			}
 		}
 	}
@@ -143,7 +152,7 @@ func (c *Core) awaited() string {
 
 // lowerFence gives up on entries that the peers no longer have. They cannot have been committed,
 // and waiting for them could leave the cell with no leader. If a peer is known to have lost
-// entries too, that no longer follows.
+// entries too, or they are known to have been committed, that no longer follows.
 func (c *Core) lowerFence() {
 	f := &c.state.Fence
 	if f.admits(f.Term+1, c.last) || c.roster.Index < c.state.Joined {
@@ -160,14 +169,21 @@ func (c *Core) lowerFence() {
 	if best.before(f.Reported) {
 		f.Reported, c.dirty = best, true
 	}
-	if best.before(f.Witnessed) {
+	if best.before(f.Witnessed) && !best.before(f.Committed) {
 		f.Witnessed, c.dirty = best, true
 	}
 }
 
 // knownOld reports whether the log lacks entries that the witness saw it acknowledge.
-func (c *Core) knownOld() bool {
-	return c.last.before(c.state.Fence.Witnessed) || c.gate != nil && c.last.before(c.gate.known.Witnessed)
+func (c *Core) knownOld() bool { return c.last.before(c.state.Fence.Witnessed) }
+
+// lacksCommitted reports whether an entry is known to have been committed that no replica that is up has.
+func (c *Core) lacksCommitted() bool {
+	committed := c.state.Fence.Committed
+	return c.last.before(committed) && !slices.ContainsFunc(c.roster.Members, func(m member) bool {
+		p := c.heard(m)
+		return p != nil && !p.Last.before(committed)
+	})
 }
 
 // Vouch takes an operator's word that the disk is current, in place of the missing reports.

@@ -66,11 +66,11 @@ func (c *Core) shouldFetch(leader *peer) bool {
 		c.writeErr == nil && len(c.damage) == 0 && c.now.Boot >= time.Duration(c.fetchTimer) && c.majorityWithout()
 }
 
-// majorityWithout reports whether most voters are up and could lead, not counting this replica.
+// majorityWithout reports whether most voters are up, could lead and can write, not counting this replica.
 func (c *Core) majorityWithout() bool {
 	up := 0
 	for _, id := range c.roster.otherVoters(c.state.ID) {
-		if m, _ := c.roster.byID(id); c.heard(m) != nil && c.heard(m).Fit {
+		if m, _ := c.roster.byID(id); c.heard(m).able() {
 			up++
 		}
 	}

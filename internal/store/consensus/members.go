@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -32,6 +33,7 @@ type membership struct {
 	Outgoing []uint64 `json:",omitempty"` // the voters before a joint change that is under way
 	Learners []uint64 `json:",omitempty"`
 	Invited  []string `json:",omitempty"` // addresses where an empty replica is to be taken in
+	Removed  []string `json:",omitempty"` // the last addresses that an operator took out, so that a removal can be repeated
 }
 
 // note is the context of a Raft configuration change.
@@ -128,6 +130,9 @@ func (c *Core) applyChange(e *pb.Entry) {
 		_, taken := next.find(func(m member) bool { return m.Addr == addr })
 		return addr == "" || addr == n.Dismiss || taken
 	})
+	if next.Removed = c.members.Removed; n.Dismiss != "" {
+		next.Removed = append([]string{n.Dismiss}, next.Removed[:min(len(next.Removed), maxVoters)]...)
+	}
 	c.members, c.checkpointTimer = next, 0
 	c.learnRoster(next)
 	c.cfg.Log.Info("members changed", "index", next.Index, "replicas", next.addrs(), "voters", len(next.Voters), "copying", len(next.Learners))
@@ -209,8 +214,12 @@ func (c *Core) Remove(addr string, force bool) error {
 	if !c.leading {
 		return c.notLeader()
 	}
-	if !slices.Contains(c.members.addrs(), addr) {
+	switch all := c.members.addrs(); {
+	case slices.Contains(all, addr):
+	case slices.Contains(c.members.Removed, addr):
 		return nil
+	default:
+		return cell.Errorf(cell.NotFound, "the cell has no replica %.300q: name it as it is advertised, which is one of %s", addr, strings.Join(all, ", "))
 	}
 	var changes []*pb.ConfChangeSingle
 	voters, up := 0, 0
@@ -219,7 +228,7 @@ func (c *Core) Remove(addr string, force bool) error {
 			changes = append(changes, single(pb.ConfChangeRemoveNode, m.ID))
 		} else if c.members.votes(m.ID) {
 			voters++
-			if p := c.heard(m); m.ID == c.state.ID || p != nil && p.Fit {
+			if m.ID == c.state.ID || c.heard(m).able() {
 				up++
 			}
 		}
@@ -232,7 +241,7 @@ func (c *Core) Remove(addr string, force bool) error {
 	}
 	if addr != c.cfg.Addr {
 		c.changeMembers(note{Dismiss: addr}, changes...)
-	} else if to, p := c.successor(); p != nil {
+	} else if to, p := c.successor(anyPeer); p != nil {
 		c.handOver(to, "being removed")
 	}
 	return cell.Errorf(cell.Unavailable, "%s is being removed", addr)

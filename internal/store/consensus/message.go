@@ -61,6 +61,7 @@ type hello struct {
 	Wall    event.Time
 	Kept    *celltime.Kept // by the boot time in Sent
 	Space   int64
+	Reserve int64 // the App's
 	// Sent is the sender's boot time. Echo is the last that it had from the recipient, plus the
 	// time since, so the recipient can measure the round trip.
 	Sent, Echo time.Duration
@@ -77,6 +78,7 @@ type hello struct {
 	Fit       bool     // could lead
 	Saving    bool     // answers no request for a vote until a write has ended
 	WriteTime time.Duration
+	Committed position `json:",omitzero"` // from one that is Old: an entry that every leader must have
 
 	// From a leader only.
 	Leader bool

@@ -60,8 +60,11 @@ func (c *Core) greet(addr string, reply bool) {
 		Kept:    c.clocks.keeper.Kept(),
 		Charter: c.state.Charter, Roster: c.roster, Reply: reply, Wall: c.now.Wall, Space: c.space,
 		Term: c.state.Term, SavedTerm: c.savedTerm, Last: c.last, Base: c.files.base(), Changed: c.state.Changed,
-		Settled: c.settled, Old: c.knownOld(), Stuck: c.writeErr != nil || c.outOfBudget, Fit: c.fit(),
-		Saving: c.saving(), WriteTime: c.writeTime(),
+		Settled: c.settled, Old: c.knownOld(), Stuck: c.stuck(), Fit: c.fit(),
+		Saving: c.saving(), WriteTime: c.writeTime(), Reserve: c.app.Reserve(),
+	}
+	if h.Old {
+		h.Committed = c.state.Fence.Committed
 	}
 	if h.Sent = c.now.Boot; c.peers[addr] != nil {
 		h.Echo = c.peers[addr].Sent + c.now.Boot - c.peers[addr].at
@@ -120,6 +123,9 @@ func (c *Core) heed(addr string, p *peer) {
 		return
 	}
 	c.learnRoster(p.Roster)
+	if c.state.Fence.Committed.before(p.Committed) {
+		c.state.Fence.Committed, c.dirty = p.Committed, true
+	}
 	if c.removed() {
 		if slices.Contains(c.roster.addrs(), c.cfg.Addr) {
 			c.cfg.Log.Warn("the cell has dropped this disk's id and wants the address: joining as an empty replica")
@@ -188,21 +194,6 @@ func (c *Core) shared() uint64 {
 		}
 	}
 	return index
-}
-
-// cellSpace is what a majority that includes this replica can still store.
-func (c *Core) cellSpace() int64 {
-	others := make([]int64, 0, maxVoters+1)
-	for _, m := range c.members.Members {
-		if p := c.heard(m); p != nil && c.members.votes(m.ID) {
-			others = append(others, p.Space)
-		}
-	}
-	slices.Sort(others)
-	if need := len(c.members.Voters) / 2; need > 0 && len(others) >= need {
-		return min(c.space, others[len(others)-need])
-	}
-	return c.space
 }
 
 // majorityUp reports whether most voters are up and could lead.

@@ -68,12 +68,7 @@ func (c *Core) stretch(limit time.Duration) time.Duration {
 func (w *writer) noteWrite(took time.Duration) { w.slowest = max(took, w.slowest*3/4) }
 
 // writeTime is how long a write to this disk takes, judging by the recent ones and the one under way.
-func (c *Core) writeTime() time.Duration {
-	if c.running {
-		return max(c.slowest, c.now.Boot-c.writing.began)
-	}
-	return c.slowest
-}
+func (c *Core) writeTime() time.Duration { return max(c.slowest, c.waited()) }
 
 func muchSlower(write, than time.Duration) bool { return write > max(slowerTimes*than, than+slowerBy) }
 

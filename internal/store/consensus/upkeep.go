@@ -79,10 +79,8 @@ func (c *Core) tickUpkeep() {
 	if !c.checkpointing && c.applied.Index > c.checkpointed && c.timeForCheckpoint() {
 		c.checkpointDue = true
 	}
-	if !c.dropping && c.settled && c.retentionTimer.due(c.now, retentionEvery) {
+	if !c.dropping && (c.settled || c.stuck()) && c.retentionTimer.due(c.now, retentionEvery) {
 		c.retain()
-	} else if !c.dropping && c.outOfBudget && c.retentionTimer.due(c.now, retentionEvery) {
-		c.dropAsLeaderHas()
 	}
 	if !c.scrubbing && c.scrubTimer.due(c.now, scrubEvery) {
 		c.scrub()
@@ -153,9 +151,33 @@ func (c *Core) takeCheckpoint() func() *checkpoint {
 	}
 }
 
-// retain drops the segments that the App, a restart and the replicas that are up can all do without.
+// retain drops the segments that a restart can do without, and that the cell no longer needs.
 func (c *Core) retain() {
-	keep := min(c.app.Keep(c.now), c.applied.Index+1)
+	var keep uint64
+	if c.settled {
+		keep = c.needed()
+	}
+	// A replica that can store no entries never learns from them that retention has moved on.
+	if leader := c.peers[c.addrOf(c.leader)]; leader != nil && c.stuck() {
+		keep = max(keep, leader.Base.Index+1)
+	}
+	keep = min(keep, c.applied.Index+1)
+	saved := max(c.checkpointed, c.restored.Index)
+	if keep > saved+1 && (c.space < lowSpace || c.short(c.space)) {
+		c.checkpointTimer = 0
+	}
+	if keep = min(keep, saved+1); keep > c.files.log.FirstIndex() {
+		c.chore(&c.dropping, func() error { return c.files.log.DropBefore(keep) }, func(err error) { c.warnOn("cannot drop old segments", err) })
+	}
+}
+
+// needed is the first entry that the App or a replica that is up still needs. Whatever keeps a replica
+// behind, it holds nothing back once space is short: it can start from a checkpoint.
+func (c *Core) needed() uint64 {
+	keep := c.app.Keep(c.now)
+	if c.short(c.space) {
+		return keep
+	}
 	for _, m := range c.roster.Members {
 		// Followers hold back too, since any of them may have to finish a copy as leader. But a
 		// copy that waits for a damaged entry may never go on until that is dropped.
@@ -163,23 +185,7 @@ func (c *Core) retain() {
 			keep = min(keep, p.Last.Index+1)
 		}
 	}
-	if keep > c.checkpointed+1 && c.space < lowSpace {
-		c.checkpointTimer = 0
-	}
-	c.dropBefore(min(keep, c.checkpointed+1))
-}
-
-// dropAsLeaderHas lets a copy that has run out of room go on, once retention has moved on.
-func (c *Core) dropAsLeaderHas() {
-	if leader := c.peers[c.addrOf(c.leader)]; leader != nil {
-		c.dropBefore(min(leader.Base.Index, c.applied.Index, max(c.checkpointed, c.restored.Index)) + 1)
-	}
-}
-
-func (c *Core) dropBefore(keep uint64) {
-	if keep > c.files.log.FirstIndex() {
-		c.chore(&c.dropping, func() error { return c.files.log.DropBefore(keep) }, func(err error) { c.warnOn("cannot drop old segments", err) })
-	}
+	return keep
 }
 
 func (c *Core) wantCheckpoint(addr string) {

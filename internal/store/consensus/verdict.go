@@ -26,7 +26,7 @@ type evidence struct {
 type report struct {
 	term, savedTerm uint64
 	last            position
-	up              bool // it spoke a moment ago
+	up              bool // it spoke a moment ago, and can write
 	miscounts       bool // it leads, and counts on entries that this disk lacks
 }
 

@@ -63,6 +63,8 @@ func (c *Core) obstacle() string {
 	switch {
 	case c.writeErr != nil && !c.leading:
 		return fmt.Sprintf("it cannot write to %s (%v); free some space", c.cfg.Dir, c.writeErr)
+	case c.hung() && !c.leading:
+		return fmt.Sprintf("a write to %s has not returned for %v; check the disk, or replace it", c.cfg.Dir, c.waited().Round(time.Second))
 	case c.change != nil:
 		return "it is starting"
 	case c.blank():
@@ -77,6 +79,8 @@ func (c *Core) obstacle() string {
 		return fmt.Sprintf("its disk belongs to the replica at %s; advertise that address, or empty %s and run `plimsoll cell add`", me.Addr, c.cfg.Dir)
 	case c.knownOld() && c.leader == 0:
 		return "its disk lacks entries that it once acknowledged, so it waits for the replicas that have them; if their disks are destroyed, see `plimsoll cell recover --help`"
+	case c.leader == 0 && c.lacksCommitted():
+		return fmt.Sprintf("entry %d was committed and no replica that is up has it, so it waits for one that does; if their disks are destroyed or were restored, see `plimsoll cell recover --help`", c.state.Fence.Committed.Index)
 	case c.gate != nil:
 		return fmt.Sprintf("its disk may be old, so it waits to hear from the other replicas (%s); if they cannot return and this disk was never restored or rolled back, run `%s`",
 			c.awaited(), c.vouchCommand())

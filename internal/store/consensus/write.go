@@ -23,6 +23,7 @@ type writer struct {
 	writing   *write // running, or waiting for space
 	running   bool
 	early     bool // a job is appending queued entries
+	earlyAt   time.Duration
 	writeErr  error
 	writeWait timer
 
@@ -39,6 +40,7 @@ type write struct {
 	bytes    int
 	logged   int      // how many of the entries are in the log already
 	witness  *witness // nil while the disk is in doubt
+	lost     position // the least that the witness may say
 	replies  []*pb.Message
 	began    time.Duration
 	appended *atomic.Bool // set by its job, once only the sync is left
@@ -100,7 +102,16 @@ func (c *Core) takeWrite() *write {
 		last = position{} // its id has acknowledged nothing, and joining a cell erases the log
 	}
 	if c.gate == nil {
-		w.witness = &witness{Boot: c.cfg.BootID, ID: c.state.ID, Serial: c.state.Serial, Term: c.state.Term, Last: last, Line: c.state.Line}
+		// What an old disk has lost stays in the witness, in case the disk is rolled back again.
+		f := c.state.Fence
+		w.lost = f.Witnessed
+		w.witness = &witness{
+			Boot: c.cfg.BootID, ID: c.state.ID, Serial: c.state.Serial, Term: c.state.Term, Last: later(last, w.lost), Line: c.state.Line,
+			Committed: f.Committed, Life: c.state.Charter.Life,
+		}
+		if c.raft != nil {
+			w.witness.Committed = later(f.Committed, c.given())
+		}
 	}
 	return &w
 }
@@ -148,7 +159,7 @@ func (c *Core) appendEarly() {
 	if entries[0].Index != c.files.log.LastIndex()+1 { // to replace entries, the witness must be told first
 		return
 	}
-	c.early = true
+	c.early, c.earlyAt = true, c.now.Boot
 	c.start(func() error { return c.files.log.Append(entries) }, func(err error) {
 		// After a failure the write itself appends them again, and meets the cause.
 		c.early = false
@@ -188,7 +199,7 @@ func (w *write) save(f *files) error {
 		if len(fresh) > 0 && fresh[0].GetIndex() <= f.log.LastIndex() && w.witness != nil {
 			// A crash may leave the log cut here, and that is not an old disk.
 			cut := *w.witness
-			cut.Last = f.at(fresh[0].GetIndex() - 1)
+			cut.Last = later(f.at(fresh[0].GetIndex()-1), w.lost)
 			if err := f.attest(cut); err != nil {
 				return err
 			}

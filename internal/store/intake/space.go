@@ -24,6 +24,9 @@ const spaceAge = 250 * time.Millisecond
 // lastPart is the part of the reserve in which a store counts as full.
 func lastPart(reserve int64) int64 { return reserve / 8 }
 
+// Reserve implements consensus.App.
+func (c *Core) Reserve() int64 { return c.cfg.Reserve }
+
 // space tracks the room that is left.
 type space struct {
 	room          room

@@ -171,8 +171,9 @@ func (l *Log) Reset(index, term uint64) error {
 		l.runs = []termRun{{index, term}}
 		l.startSegment(0, index+1)
 	}
+	old := slices.Clone(l.dropped)
 	l.mu.Unlock()
-	return l.Sync()
+	return l.syncWithout(old)
 }
 
 // DropBefore durably removes the closed segments whose entries are all before index.
@@ -193,12 +194,25 @@ func (l *Log) DropBefore(index uint64) error {
 	if failure != nil || len(old) == 0 {
 		return failure
 	}
+	return l.syncWithout(old)
+}
+
+// syncWithout is Sync after segments were dropped that nobody needs. On a full disk their files go
+// first, as the manifest needs the space. A crash in between leaves segments that look missing
+// until they are dropped again.
+func (l *Log) syncWithout(old []*segment) error {
 	err := l.Sync()
-	if outOfSpace(err) {
-		// The manifest needs the space that it frees. A crash in between leaves segments that
-		// look missing until they are dropped again.
-		l.removeFiles(old)
-		err = l.Sync()
+	if !outOfSpace(err) {
+		return err
 	}
-	return err
+	for _, s := range old {
+		l.mu.Lock()
+		file := s.file
+		l.mu.Unlock()
+		if file != nil {
+			_ = file.Truncate(0) // removing an open file frees nothing
+		}
+	}
+	l.removeFiles(old)
+	return l.Sync()
 }

@@ -1,0 +1,167 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+)
+
+// This file judges disks, so that one that is full or hung keeps neither the lead nor old segments
+// from the rest. A leader hands over when it can name a replica that would serve better. Whatever it
+// cannot name, it steps down if it gets nowhere while a majority could go on without it.
+
+const (
+	slowWrite     = time.Second
+	hungWrite     = 10 * time.Second
+	handOverEvery = 5 * time.Second
+	lowSpace      = 64 << 20
+	// Space that differs by less than this part of a reserve is alike, as replicas free it at different moments.
+	reserveParts = 4
+	stuckLeader  = 2 * time.Second // with damage in its way
+	// A leader that gets nowhere for this long, beyond what its followers' disks and links explain, steps down.
+	leastPatience = 5 * time.Second
+)
+
+// headway is how a leader has been getting on. It outlives Raft's restarts.
+type headway struct {
+	reached     uint64 // a sum that rises with every entry that a follower stores or the App gets
+	reachedAt   time.Duration
+	resigned    int           // how often it has stepped down, since another replica last led for long
+	benchedTill time.Duration // it leaves elections to the others
+}
+
+// waited is how long the disk has had a write that it has not finished.
+func (c *Core) waited() (longest time.Duration) {
+	if c.running {
+		longest = c.now.Boot - c.writing.began
+	}
+	if c.early {
+		longest = max(longest, c.now.Boot-c.earlyAt)
+	}
+	return longest
+}
+
+// hung reports whether a write has taken far longer than even this disk's do.
+func (c *Core) hung() bool { return c.waited() > max(hungWrite, slowerTimes*c.slowest) }
+
+// stuck reports whether this replica can store no more entries for now.
+func (c *Core) stuck() bool { return c.writeErr != nil || c.outOfBudget || c.hung() }
+
+// able reports whether a peer is up, could lead, and can write.
+func (p *peer) able() bool { return p != nil && p.Fit && !p.Stuck }
+
+// short reports whether so much space is near the reserve, where the App begins to turn events away.
+func (c *Core) short(space int64) bool {
+	reserve := c.app.Reserve()
+	return space < reserve+reserve/reserveParts
+}
+
+// cellSpace is what a majority that includes this replica can still store.
+func (c *Core) cellSpace() int64 { return c.spaceUnder(c.state.ID, c.space) }
+
+// spaceUnder is what a majority can still store if it includes the replica with this id and space.
+func (c *Core) spaceUnder(id uint64, space int64) int64 {
+	others := make([]int64, 0, maxVoters+1)
+	for _, m := range c.members.Members {
+		switch p := c.heard(m); {
+		case m.ID == id || !c.members.votes(m.ID):
+		case m.ID == c.state.ID:
+			others = append(others, c.space)
+		case p != nil:
+			others = append(others, p.Space)
+		}
+	}
+	slices.Sort(others)
+	if need := len(c.members.Voters) / 2; need > 0 && len(others) >= need {
+		return min(space, others[len(others)-need])
+	}
+	return space
+}
+
+// roomier reports whether a peer would take events that this leader is about to turn away. Each
+// replica has a reserve of its own, so space is counted in those.
+func (c *Core) roomier(p *peer) bool {
+	ours, theirs := c.cellSpace(), c.spaceUnder(p.id, p.Space)
+	if c.space < lowSpace && p.Space > c.space+lowSpace {
+		return true
+	}
+	return c.short(ours) && float64(theirs)/float64(p.Reserve) > float64(ours)/float64(c.app.Reserve())+1.0/reserveParts
+}
+
+// considerHandOver gives up the lead when another replica would serve better.
+func (c *Core) considerHandOver() {
+	if !c.isLeader {
+		return
+	}
+	if c.blockedByDamage() && c.now.Boot-c.damagedAt > stuckLeader {
+		c.raiseTerm(c.state.Term + 1)
+		return
+	}
+	suits, why := anyPeer, "the disk is full"
+	switch {
+	case c.stopping:
+		why = "stopping"
+	case c.writeErr != nil:
+	case c.waited() > slowWrite:
+		why = "the disk is slow"
+		suits = func(p *peer) bool {
+			return c.slowerThan(p) && (c.progressOf(p.id).Match == c.last.Index || c.commit > c.durable)
+		}
+	case c.space < lowSpace || c.short(c.cellSpace()):
+		suits = c.roomier
+	default:
+		return
+	}
+	if to, p := c.successor(suits); p != nil && (c.stopping || c.handOverWait.due(c.now, handOverEvery)) {
+		c.handOver(to, why)
+	}
+}
+
+func anyPeer(*peer) bool { return true }
+
+// successor returns the follower that has the most of the log, of those that are able and suit. None
+// can have caught up with a leader that has yet to commit an entry.
+func (c *Core) successor(suits func(*peer) bool) (best member, report *peer) {
+	var most uint64
+	for _, m := range c.members.Members {
+		p := c.heard(m)
+		if !p.able() || c.leading && !p.Settled || !suits(p) {
+			continue
+		}
+		if match := c.progressOf(m.ID).Match; report == nil || match > most || match == most && p.Space > report.Space {
+			best, report, most = m, p, match
+		}
+	}
+	return best, report
+}
+
+// patience doubles each time, so that a cell whose links are all thin still ends with a leader that waits.
+func (c *Core) patience() time.Duration {
+	others := c.distance() + c.ofMajority(func(p *peer) time.Duration { return p.WriteTime })
+	return leastPatience<<min(c.resigned, 10) + 4*others
+}
+
+// considerResigning steps down if entries wait and get nowhere though heartbeats pass, as when large
+// packets are lost or the disk's reads hang. Time in which this replica was paused does not count.
+func (c *Core) considerResigning(paused bool) {
+	if !c.isLeader {
+		if c.leader != 0 && c.now.Boot-c.ledAt > 10*c.patience() {
+			c.resigned = 0
+		}
+		return
+	}
+	reached := c.given().Index
+	for _, id := range c.members.otherVoters(c.state.ID) {
+		reached += c.progressOf(id).Match
+	}
+	if paused || reached != c.reached || c.given().Index >= c.last.Index || !c.majorityWithout() {
+		c.reached, c.reachedAt = reached, c.now.Boot
+	}
+	if waited := c.now.Boot - max(c.reachedAt, c.ledAt); waited > c.patience() {
+		c.cfg.Log.Warn("stepping down: no entry has got any further, though the other replicas are up; check this one's disk and network", "for", waited)
+		c.resigned, c.benchedTill = c.resigned+1, c.now.Boot+waited
+		c.raiseTerm(c.state.Term + 1)
+	}
+}
+
+// benched keeps a replica that has stepped down from winning again with its longer log.
+func (c *Core) benched() bool { return c.now.Boot < c.benchedTill && c.majorityWithout() }
