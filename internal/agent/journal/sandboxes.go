@@ -31,6 +31,11 @@ type Running struct {
 	LastAlive event.Time `json:"last_alive,omitzero"`
 	// Incomplete says that there were once too many, and those silent for longest were left out.
 	Incomplete bool `json:"incomplete,omitzero"`
+	// Time is the time by the journal, by which the others here compare. Only RunningAt gives it, and the next two.
+	Time event.Time `json:"time,omitzero"`
+	// Down and Up bound the last reboot: the machine was up until Down, and has been since Up.
+	Down event.Time `json:"down,omitzero"`
+	Up   event.Time `json:"up,omitzero"`
 }
 
 // sandboxes is the running sandboxes, the reboots that ended some, and how much of them is on the disk.
