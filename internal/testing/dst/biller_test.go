@@ -54,12 +54,6 @@ func TestP7AndP9(t *testing.T) {
 	}
 }
 
-func (p *plan) addFault(name string) {
-	if !p.has(name) {
-		p.faults = append(p.faults, faults[slices.IndexFunc(faults, func(f fault) bool { return f.name == name })])
-	}
-}
-
 // billerRun is one database, and the billers that use it in turn.
 type billerRun struct {
 	*world

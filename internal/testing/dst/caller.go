@@ -25,12 +25,14 @@ func (h *host) use() {
 		h.hold()
 	case n < 4:
 		h.retry()
+	case n < 8 && h.lateCallers:
+		h.appendLate()
 	default:
 		facts := make([]*fact, 1+h.rand.IntN(pick(h.world, 3, 3, 3, h.plan.burst)))
 		for i := range facts {
 			facts[i] = h.newFact()
 			if h.oneIn(3) { // the caller's own time, which may be late or absurd
-				facts[i].event.Time = h.clock().Wall.Add(h.upTo(pick(h.world, 10*ms, time.Second, 2*maxSkew)) - h.upTo(pick(h.world, 10*ms, 2*time.Second)))
+				h.readWall(facts[i], h.upTo(pick(h.world, 10*ms, time.Second, 2*maxSkew))-h.upTo(pick(h.world, 10*ms, 2*time.Second)))
 			}
 		}
 		h.append(facts...)
@@ -50,6 +52,7 @@ type pendingHold struct {
 	journal.Hold
 	expiry time.Duration
 	tenant string // if it named one
+	taken  stamp
 }
 
 // hold stamps first and appends later, sometimes too late.
@@ -60,10 +63,10 @@ func (h *host) hold() {
 		tenant = h.anyTenant()
 	}
 	h.withGrants(func(call *journal.Call) error {
-		h.stampNow()
+		taken := h.stampNow()
 		hold, err := h.journal.HoldFor(call, tenant, ttl, h.clock())
 		if err == nil {
-			h.holds = append(h.holds, pendingHold{hold, h.now + ttl, tenant})
+			h.holds = append(h.holds, pendingHold{hold, h.now + ttl, tenant, taken})
 		}
 		return err
 	})
@@ -98,7 +101,7 @@ func (h *host) useLater(hold pendingHold) {
 		p.after(0, func() {
 			f := h.newFact()
 			f.event.Hold, f.event.Tenant = hold.Token, cmp.Or(hold.tenant, f.event.Tenant)
-			f.heldFor = hold.tenant != ""
+			f.heldFor, f.dated = hold.tenant != "", &dating{stamp: hold.taken, happened: hold.taken.at}
 			live := h.now < hold.expiry && taker.fences == fences
 			if h.agent != taker {
 				// The hold's end is now read on the clock, which may have been set. A disk that was
@@ -180,6 +183,7 @@ func (h *host) appendOnce(call *journal.Call, facts []*fact, stamps []stamp) err
 			f.order = h.check.appends
 			f.stamp = stamps[i]
 			f.stamp.doubt = cmp.Or(f.stamp.doubt, h.stampNow().doubt) // it may have waited for a grant
+			f.rivals = append(f.rivals, h.rivals(f)...)
 			start := h.grantFor(f.event.Tenant)
 			f.ungranted, f.liftedByGrant = start == event.MaxTime, saved[i].Moved && saved[i].Time == start
 			h.checkUngranted(f, call)

@@ -42,6 +42,7 @@ type identity struct {
 	// A sealed copy has been landed from another machine.
 	adoptedCopy bool
 	wrongStamps []stamp // made by a wrong clock while the time was not known
+	showings    []*showing
 }
 
 // fact is one event.
@@ -54,6 +55,8 @@ type fact struct {
 	saved   journal.Saved // as confirmed; zero if it never was
 	savedAt event.Time    // by the true clock
 	stamp   stamp
+	dated   *dating // nil if the journal stamped it
+	rivals  []stamp
 	// Its hold named its tenant; it was saved with no grant; it was saved at its grant's start, after its own time.
 	heldFor, ungranted, liftedByGrant bool
 	idStays, idShips                  bool // it was saved with local ids; without. Two copies may each have saved it.

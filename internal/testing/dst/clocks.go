@@ -29,6 +29,7 @@ type clockHistory struct {
 	count         int           // in this boot
 	lostTime      time.Duration // in all that have ended
 	lostTimeShown time.Duration // what it was at the boot, or at the last hello that was welcomed
+	showing       *showing      // the last that its journal saw
 }
 
 func (m *machine) frozenFor() time.Duration {

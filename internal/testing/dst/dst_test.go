@@ -29,6 +29,9 @@ func TestP1ToP8(t *testing.T) { runSeeds(t, Run, *seeds) }
 // TestP10 does the same with grants. Its runs are longer, so it takes half as many.
 func TestP10(t *testing.T) { runSeeds(t, RunWithGrants, (*seeds+1)/2) }
 
+// TestP9 does the same with late callers on wrong clocks.
+func TestP9(t *testing.T) { runSeeds(t, RunWithLateCallers, (*seeds+1)/2) }
+
 func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, seeds uint64) {
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	var out io.Writer

@@ -26,14 +26,15 @@ type history struct {
 	entries []committed
 	leaders map[uint64]string
 
-	watermark event.Time
-	frontier  event.Time            // these two as a replica gives them
-	final     map[string]event.Time // each tenant's watermark
-	producers []*producer
-	landed    map[*fact]place
-	awaited   []*fact // confirmed, and not landed
-	windows   map[event.Time]tally
-	columns   event.Columns
+	watermark   event.Time
+	frontier    event.Time            // these two as a replica gives them
+	final       map[string]event.Time // each tenant's watermark
+	producers   []*producer
+	landed      map[*fact]place
+	awaited     []*fact // confirmed, and not landed
+	windows     map[event.Time]tally
+	columns     event.Columns
+	lastStamped map[*host]*fact
 }
 
 // committed is one entry.
@@ -78,7 +79,7 @@ type producer struct {
 func newHistory(c *checker, id consensus.Identity) *history {
 	return &history{
 		check: c, id: id, entries: make([]committed, 1), leaders: map[uint64]string{},
-		landed: map[*fact]place{}, windows: map[event.Time]tally{}, final: map[string]event.Time{},
+		landed: map[*fact]place{}, windows: map[event.Time]tally{}, final: map[string]event.Time{}, lastStamped: map[*host]*fact{},
 	}
 }
 
@@ -209,6 +210,8 @@ func (h *history) land(index uint64, e *wire.Entry, rows []row) {
 		h.checkFinal(f, r.place)
 		h.checkBilledOnce(f, r.place)
 		h.checkTrueTime(f, r.place)
+		h.checkDated(f, r.place)
+		h.checkDuration(f, r.place)
 		h.landed[f], p.seq, p.order = r.place, r.seq, f.order
 		start := r.time.Window(window)
 		t := h.windows[start]
@@ -235,9 +238,9 @@ func (h *history) checkPlace(f *fact, at place) {
 	case s.Seq == 0:
 	case at.Epoch == s.Epoch && at.seq != s.Seq, at.Epoch != s.Epoch && !f.host.irregular:
 		fail("P2", "%v lands as %v seq %d", f, at.Producer, at.seq)
-	case at.time != s.Time && (at.reported == event.Unset && !s.Moved || at.Epoch == s.Epoch && !at.clockFault && !s.Duplicate && !f.stamp.mayBeShifted() && !h.mayLackGrant(f, at)):
+	case at.time != s.Time && (at.reported == event.Unset && !s.Moved || at.Epoch == s.Epoch && !at.clockFault && !s.Duplicate && !f.mayBeShifted() && !h.mayLackGrant(f, at)):
 		fail("P1", "%v lands at %s, and is not marked as moved for a reason", f, show(at.time))
-	case at.time > s.Time && s.Time >= h.passed(f) && !f.stamp.mayBeShifted() && h.earlier == nil:
+	case at.time > s.Time && s.Time >= h.passed(f) && !f.mayBeShifted() && h.earlier == nil:
 		fail("P5", "%v is moved to %s, though the watermark had not passed it", f, show(at.time))
 	}
 	if h.earlier == nil || f.host.irregular {
@@ -348,7 +351,7 @@ func (h *history) checkAwaited() {
 		switch {
 		case p != nil && p.left:
 			fail("P6", "%v has retired, and %v has not landed", p.Producer, f)
-		case f.stamp.mayBeShifted(), f.ungranted: // its landing is checked all the same
+		case f.mayBeShifted(), f.ungranted: // its landing is checked all the same
 		case p != nil && f.saved.Time < p.bound, f.saved.Time < h.watermark:
 			fail("P5", "%v has not landed, and its bound or the watermark, %s, has passed it", f, show(h.watermark))
 		}
@@ -384,7 +387,7 @@ func (h *history) tellsOf(f *fact) bool {
 	if f.host.badClock {
 		to = min(to, f.savedAt)
 	}
-	if f.stamp.mayBeShifted() { // a slow clock's reading then belongs at its true time
+	if f.mayBeShifted() { // a slow clock's reading then belongs at its true time
 		from = max(from, f.stamp.at)
 	}
 	return slices.ContainsFunc(h.producers, func(p *producer) bool {

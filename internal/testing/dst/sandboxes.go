@@ -42,7 +42,7 @@ func (h *host) checkSandboxes() {
 		case was.Ended != event.Unset && is.Ended == event.Unset, rebooted && is.Ended == event.Unset:
 			fail("P9", "sandbox %s has outlived a reboot of %s", was.Sandbox, h.name)
 		case !rebooted && was.Ended == event.Unset && is.Ended != event.Unset:
-			fail("P9", "sandbox %s was ended, though %s has not rebooted", was.Sandbox, h.name)
+			fail("P9", "sandbox %s was ended, though %s has not rebooted: it was %+v, and is %+v", was.Sandbox, h.name, was, is)
 		case rebooted:
 			h.reached["sandbox ended by a reboot"]++
 		}

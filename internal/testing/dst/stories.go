@@ -59,6 +59,7 @@ func (w *world) actStories() {
 				f.event = act.Event
 				f.event.ID, f.event.Time = strconv.Itoa(f.number), start.Add(act.At+skews[act.Host])
 				f.event.Labels = []event.Label{{Name: "fact", Text: f.event.ID}} // the id may stay on the host
+				f.dated = &dating{stamp: stamp{by: h}, happened: f.event.Time}
 				facts[act.Event.ID] = f
 			}
 			w.after(act.Due, func() { h.report(facts[act.Event.ID]) })

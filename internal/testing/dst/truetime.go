@@ -117,15 +117,19 @@ type stamp struct {
 
 // stampNow notes that the journal is about to read its clock, for an event or a hold.
 func (h *host) stampNow() stamp {
-	s := stamp{
-		by: h, at: h.trueTime(), wall: h.clock().Wall, floor: h.promised,
-		wrongBy: h.journal.Time(h.clock()).Sub(h.trueTime()), bootID: h.bootID, lostTime: h.lostTime, unheard: h.lostTime - h.lostTimeShown,
-	}
 	h.noteDoubt()
-	if s.doubt = h.doubt; s.doubt != nil && s.wrong() {
+	s := h.circumstances()
+	if s.doubt != nil && s.wrong() {
 		h.id.wrongStamps = append(h.id.wrongStamps, s)
 	}
 	return s
+}
+
+func (h *host) circumstances() stamp {
+	return stamp{
+		doubt: h.doubt, by: h, at: h.trueTime(), wall: h.clock().Wall, floor: h.promised,
+		wrongBy: h.journal.Time(h.clock()).Sub(h.trueTime()), bootID: h.bootID, lostTime: h.lostTime, unheard: h.lostTime - h.lostTimeShown,
+	}
 }
 
 // noteDoubt follows each of the host's steps.
@@ -136,6 +140,7 @@ func (h *host) noteDoubt() {
 	case !unsettled && h.doubt != nil:
 		h.doubt.settledIn, h.doubt.lostTime, h.doubt = h.bootID, h.lostTime, nil
 	}
+	h.noteWall()
 }
 
 func (s stamp) wrong() bool { return s.wrongBy.Abs() > maxSkew/2 }

@@ -31,14 +31,15 @@ type world struct {
 
 	network
 	operator
-	machines   []*machine
-	replicas   []*replica
-	hosts      []*host // one for each disk that has a journal, so copies share a name
-	check      *checker
-	readerBack time.Duration // the end of its stall
-	billing    *billing      // nil unless daemons act out stories
-	granting   *granting     // nil unless hosts go by grants
-	stormy     bool
+	machines    []*machine
+	replicas    []*replica
+	hosts       []*host // one for each disk that has a journal, so copies share a name
+	check       *checker
+	readerBack  time.Duration // the end of its stall
+	billing     *billing      // nil unless daemons act out stories
+	granting    *granting     // nil unless hosts go by grants
+	stormy      bool
+	lateCallers bool
 
 	story   io.Writer
 	trace   uint64

@@ -1,0 +1,182 @@
+package dst
+
+import (
+	"io"
+	"slices"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+)
+
+// The checks by true time of holds, of callers' own times, and of durations.
+
+// RunWithLateCallers is Run with faults of the hosts' clocks, and with daemons that append some time after they read one.
+func RunWithLateCallers(seed uint64, story io.Writer) Result {
+	w := newWorld(seed, story)
+	w.lateCallers = true
+	w.plan.addFault(pick(w, "host clock step", "host reboots with a wrong clock", "host freeze"))
+	return w.play()
+}
+
+// dating is how an event got its time before its append: from a hold, or from its caller.
+type dating struct {
+	stamp                  // when the host's clock was read
+	happened event.Time    // by the true clock
+	ahead    time.Duration // what the caller added to its reading, which the journal may take off
+	fromWall bool          // or else from a hold, or from a right clock elsewhere
+}
+
+// readWall dates an event by the host's wall clock.
+func (h *host) readWall(f *fact, plus time.Duration) {
+	f.event.Time = h.clock().Wall.Add(plus)
+	f.dated = &dating{h.stampNow(), h.trueTime().Add(min(plus, 0)), max(plus, 0), true}
+}
+
+func (h *host) appendLate() {
+	if h.journal.State().Epoch == 0 { // a daemon starts nothing before that
+		return
+	}
+	f := h.newFact()
+	h.readWall(f, 0)
+	h.after(h.while()+pick(h.world, 0, 0, h.upTo(3*maxSkew)), func() {
+		if p := h.process; p != nil && !h.adopt {
+			p.after(0, func() { h.append(f) })
+		}
+	})
+}
+
+// unnoticed is how long a journal can take to see a step of the wall clock, and to record it.
+const unnoticed = 2 * time.Second
+
+// showing is the readings of a wall clock between two steps, as far as a journal can tell when those were.
+type showing struct {
+	stamp       // at the first that the journal saw
+	first, last event.Time
+	seenBoot    time.Duration
+}
+
+func (s *showing) wallError() time.Duration { return s.wall.Sub(s.at) }
+
+// noteWall follows each of the host's steps.
+func (h *host) noteWall() {
+	now, was := h.clock(), h.showing
+	wallError := now.Wall.Sub(h.trueTime())
+	if was == nil || was.bootID != h.bootID || was.wallError() != wallError || was.doubt != h.doubt {
+		h.showing = &showing{stamp: h.circumstances(), first: now.Wall.Add(-now.Boot)}
+		h.id.showings = append(h.id.showings, h.showing)
+		if was != nil && was.bootID == h.bootID {
+			h.showing.first, was.last = now.Wall.Add(was.seenBoot-now.Boot-unnoticed), was.last.Add(now.Boot-was.seenBoot+unnoticed)
+		}
+	}
+	h.showing.last, h.showing.seenBoot = now.Wall, now.Boot
+}
+
+// rivals returns the other readings of the wall clock that a caller's time could be. A daemon that
+// took one of those would have sent the very same event.
+func (h *host) rivals(f *fact) (rivals []stamp) {
+	t, d := f.event.Time, f.dated
+	if t == event.Unset {
+		return nil
+	}
+	h.noteWall()
+	for _, s := range h.id.showings {
+		rival := s.stamp
+		rival.at = t.Add(-s.wallError())
+		earlier := d.fromWall && d.ahead <= maxSkew && s.bootID == d.bootID && rival.at < d.happened.Add(-maxSkew)
+		last := s.last
+		if s.bootID != h.bootID && s.wallError().Abs() > maxSkew/2 { // nothing says when that boot ended
+			last = last.Add(journal.MaxHoldTTL)
+		}
+		if s.first.Add(-maxSkew) <= t && t <= last.Add(maxSkew) && !earlier {
+			rivals = append(rivals, rival)
+		}
+	}
+	// So would one with a right clock, if the time is the present or is none that the wall clock has shown.
+	if fresh := t.Sub(h.journal.Time(h.clock())).Abs() <= time.Second; fresh || d.ahead > maxSkew {
+		rival := h.circumstances()
+		rival.at = min(t, h.trueTime())
+		rivals = append(rivals, rival)
+	}
+	return rivals
+}
+
+// mayBeShifted reports whether a clock that the event's time can have come from may yet be found wrong.
+func (f *fact) mayBeShifted() bool {
+	may := f.stamp.mayBeShifted() || f.dated != nil && f.dated.mayBeShifted()
+	for _, rival := range f.rivals {
+		may = may || rival.mayBeShifted()
+	}
+	return may
+}
+
+// checkDated holds an event with a hold or a caller's time to when it really happened.
+func (h *history) checkDated(f *fact, at place) {
+	d, w := f.dated, h.check.world
+	if d == nil {
+		return
+	}
+	w.reached["hold or caller's time checked by true time"]++
+	fits := func(happened event.Time, s stamp) bool {
+		allowed := leeway{w.allowedError(), w.allowedError() + d.ahead}
+		excuses := s.excuses()
+		// A time that seems to be in the future goes by the clock of its append.
+		if happened.Add(d.ahead) > f.stamp.at.Add(f.stamp.wrongBy) {
+			excuses = append(excuses, f.stamp.excuses()...)
+		}
+		for _, e := range excuses {
+			allowed = leeway{allowed.early + e.early, allowed.late + e.late}
+		}
+		off := at.billed().Sub(happened)
+		return -allowed.early <= off && off <= allowed.late
+	}
+	if fits(d.happened, d.stamp) {
+		return
+	}
+	for _, rival := range f.rivals {
+		if fits(rival.at, rival) {
+			w.reached["excuse needed: two clocks showed a caller's time"]++
+			return
+		}
+	}
+	if forgot := f.host.flipped || d.by.wasFull; forgot && (d.wrong() || d.wall.Sub(d.at).Abs() > maxSkew/2) {
+		w.reached["excuse needed: the disk has no record of a wrong clock"]++
+		return
+	}
+	fail("P9", "%v lands as %+v, is billed at %s, and happened at %s. It was dated %s (hold %q) at %s, when the wall clock was off by %v and the journal by %v, and appended at %s; its excuses are %v",
+		f, at, show(at.billed()), show(d.happened), show(f.event.Time), f.event.Hold, show(d.at), d.wall.Sub(d.at), d.wrongBy, show(f.stamp.at), d.excuses())
+}
+
+// checkDuration holds two stamps of one clock to the time between them.
+func (h *history) checkDuration(f *fact, at place) {
+	s := f.stamp
+	if !s.own {
+		return
+	}
+	before := h.lastStamped[s.by]
+	if h.lastStamped[s.by] = f; before == nil || f.host.flipped {
+		return
+	}
+	q, was := before.stamp, h.landed[before]
+	if q.bootID != s.bootID || q.lostTime != s.lostTime || (q.wrongBy-s.wrongBy).Abs() > 50*ms || q.doubt != s.doubt {
+		return
+	}
+	// Nothing says which of them came before a freeze, or which a cell that was misled had dated.
+	if s.unheard > 0 || s.doubt != nil && (s.by.lostTime > s.lostTime || h.check.misled != leeway{}) {
+		return
+	}
+	// Each copy of a journal dates a lost boot by its own next one, and the cell does not say how another has.
+	if s.doubt != nil && (f.host.copied || f.host.adoptedCopy) && s.mayBeShifted() {
+		return
+	}
+	h.check.reached["duration checked"]++
+	if off := at.billed().Sub(was.billed()) - s.at.Sub(q.at); off.Abs() > 500*ms {
+		fail("P9", "%v lands as %+v, and %v as %+v, so the time between them is billed with an error of %v", before, was, f, at, off)
+	}
+}
+
+func (p *plan) addFault(name string) {
+	if !p.has(name) {
+		p.faults = append(p.faults, faults[slices.IndexFunc(faults, func(f fault) bool { return f.name == name })])
+	}
+}
