@@ -43,6 +43,11 @@ func (j *Journal) LastAlive() event.Time { return j.sandboxes.lastAlive.Time }
 // NoteAlive records for the next mark that the machine is up. A process that only adopts or seals
 // the journal says nothing about its host.
 func (j *Journal) NoteAlive(now clock.Now) {
+	j.noteVitals(now)
+	j.noteWall(now)
+}
+
+func (j *Journal) noteVitals(now clock.Now) {
 	if j.opt.Host == "" {
 		return
 	}
@@ -55,6 +60,26 @@ func (j *Journal) NoteAlive(now clock.Now) {
 	}
 }
 
+// noteWall records what the wall clock shows. Once the time is known, so is the error of all that it has shown.
+func (j *Journal) noteWall(now clock.Now) {
+	if j.opt.Host == "" {
+		return
+	}
+	s, at := &j.spells, j.read(now)
+	changed := s.Walls.note(j.opt.BootID, at, j.opt.MaxSkew)
+	if !at.unchecked && !slices.ContainsFunc(s.List, func(p spell) bool { return p.Shift == nil }) {
+		changed = s.checkWalls(clock.OffsetOf(at.time, now.Boot)) || changed
+	}
+	if !changed || len(s.Walls) == 1 || j.state.Epoch == 0 || j.failed != nil { // the mark has the first
+		return
+	}
+	if s.unsaved = true; at.blind && s.lastOf(j.opt.BootID) == nil {
+		s.of(at, now, j.floor) // a boot with no spell would never be dated
+	} else {
+		_ = s.save() // this process knows it all the same
+	}
+}
+
 // source says which of the times in a record of that spell, if any, are from before the last reboot:
 // those before the boot began, and those up to the last sign of life that this boot cannot have stamped.
 func (s *sandboxes) source(name event.Time) running.Source {
@@ -63,14 +88,20 @@ func (s *sandboxes) source(name event.Time) running.Source {
 	if down == event.Unset {
 		return from
 	}
-	if p := s.spells.named(name); p != nil && p.Shift == nil {
-		if from.Spell, offset = name, p.Offset; p.BootID != s.vitals.BootID {
-			from.Until = event.MaxTime
-			return from
-		}
+	p, _ := s.spells.clockOf(name)
+	switch {
+	case p == nil || p.stray():
+	case p.Shift == nil:
+		from.Spell, offset = p.From, p.Offset
+	default: // the record may have been shifted
+		offset = min(p.Offset, p.Offset+*p.Shift)
 	}
-	from.Until = down
-	if offset != 0 {
+	switch {
+	case p != nil && !p.stray() && p.BootID != s.vitals.BootID, offset == 0 && name != event.Unset:
+		from.Until = event.MaxTime
+	case offset == 0:
+		from.Until = down
+	default:
 		from.Until = max(offset.At(-s.maxSkew), min(down, offset.At(s.vitals.Opened)-1))
 	}
 	return from
@@ -84,6 +115,7 @@ func (s *sandboxes) loadVitals(m mark, bootID string, owner bool) (rebooted bool
 		s.vitals.BootID, s.vitals.Time = m.Anchor.BootID, m.Anchor.Time
 	}
 	s.lastAlive = s.lastSignOfLife()
+	s.spells.Walls.resume(m.Anchor, s.vitals)
 	if !owner || s.vitals.Time == event.Unset || s.vitals.BootID == bootID {
 		return false
 	}
@@ -123,7 +155,7 @@ func (s *sandboxes) redateDeaths() {
 
 // markReboot syncs a reboot before any event follows it, or the next start would put it after those.
 func (j *Journal) markReboot(now clock.Now) error {
-	j.NoteAlive(now)
+	j.noteVitals(now)
 	m := j.newMark()
 	err := writeMark(j.marks, m)
 	if err == nil {

@@ -24,7 +24,7 @@ type Commit struct {
 	full     []encoded // runs that filled a record, and take less memory encoded
 	run      *scratch  // the events after those
 	first    event.Seq // of run
-	runBy    moment    // if run's times were read before a reboot: the latest, and their spell
+	runBy    moment    // if run's times are not by the commit's clock: the latest, and their clock's name
 	earliest event.Time
 	origin   origin
 	moved    uint64
@@ -44,14 +44,16 @@ func (c *Commit) Result() (done bool, err error) {
 
 // add closes the run first if it has reached limit bytes, or is by another clock.
 func (c *Commit) add(e *event.Event, by moment, limit int) {
-	if c.run.full() || c.run.Bytes() >= limit || by != c.runBy && c.run.Len() > 0 {
+	if c.run.full() || c.run.Bytes() >= limit || by.Spell != c.runBy.Spell && c.run.Len() > 0 {
 		last := c.encode()
 		last.data = slices.Clone(last.data)
 		c.full, c.first = append(c.full, last), last.last()+1
 		c.run.Reset()
 	}
+	if c.run.Len() == 0 || by.Time > c.runBy.Time {
+		c.runBy = by
+	}
 	c.run.Add(e)
-	c.runBy = by
 	c.earliest = min(c.earliest, e.Time)
 	if e.Moved() {
 		c.moved++
@@ -158,10 +160,11 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 	if n := len(j.queue); n > 0 && !j.queue[n-1].closed && j.queue[n-1].bytes() >= MaxQueuedBytes {
 		return nil, cell.Errorf(cell.Unavailable, "the disk is behind: %d MiB of events are waiting for it", MaxQueuedBytes>>20)
 	}
+	j.NoteAlive(now)
 	at := j.read(now)
 	at.stamp = call.stamp(at, now, j.opt.MaxSkew)
 	fresh, err := j.number(events, saved, at, now)
-	if err == nil && j.opt.Grants {
+	if err == nil {
 		err = j.granting.check(call, events, saved, instant{now.Boot, at.time, j.floor})
 	}
 	if err != nil {
@@ -171,7 +174,6 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 		}
 		return nil, err
 	}
-	j.NoteAlive(now)
 	spell := j.spells.of(at, now, j.floor)
 	if n := len(j.queue); fresh > 0 && (n == 0 || j.queue[n-1].closed || j.queue[n-1].origin.blindFrom != spell) {
 		o := origin{savedAt: at.time, blindFrom: spell}
@@ -199,8 +201,13 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 		}
 		if !saved[i].Duplicate {
 			placed = *e
-			j.place(&placed, at)
-			c.add(&placed, j.dateStop(e, &placed, &saved[i], at, source), limit)
+			d := j.date(e, at)
+			j.placeBy(&placed, d, at)
+			by, from := j.recordOf(d, spell, at), source
+			if by.Spell != event.Unset {
+				from = j.sandboxes.source(by.Spell)
+			}
+			c.add(&placed, j.dateStop(e, &placed, &saved[i], at, by, from), limit)
 			if j.opt.Grants {
 				j.granting.table.Use(e.Tenant, saved[i].Seq, now.Boot)
 			}

@@ -91,7 +91,7 @@ func (c *carrying) step(present *eventLog, sources []source, least event.Time) e
 					floor = c.floor
 				}
 				if e.Time < floor {
-					lift(e, floor)
+					liftAnew(e, floor)
 					c.moved++
 				}
 				p.addEvent(r.origin, e)

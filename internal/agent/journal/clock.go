@@ -77,6 +77,7 @@ func (k *timekeeper) wallState(now clock.Now) wallState {
 type reading struct {
 	time      event.Time
 	wall      event.Time
+	boot      time.Duration
 	fault     bool       // the wall clock is not believed, and time comes from the anchor
 	blind     bool       // there is no anchor
 	unchecked bool       // time may have to be shifted, so nothing may be promised by it
@@ -86,7 +87,7 @@ type reading struct {
 // read decides what time it is. The anchor moves only with the cell clock, so a series of small
 // steps cannot walk a host that is cut off away from true time.
 func (k *timekeeper) read(now clock.Now) reading {
-	r := reading{time: min(max(now.Wall, 1), event.MaxTime), wall: now.Wall, unchecked: k.contradicted}
+	r := reading{time: min(max(now.Wall, 1), event.MaxTime), wall: min(max(now.Wall, 1), event.MaxTime), boot: now.Boot, unchecked: k.contradicted}
 	switch state := k.wallState(now); state {
 	case wallFresh:
 		r.blind, r.unchecked = true, true
@@ -173,8 +174,10 @@ func (k *timekeeper) CanSettle(c CellTime, now clock.Now) bool {
 
 // Settle decides the time by a reading of the cell clock, and shifts the events that were saved while
 // it was not known, as far as the limits allow. It must come before they are first sent or carried.
-// No commit job may be under way.
+// No commit job may be under way. After ErrShifting it must be called again.
 func (j *Journal) Settle(c CellTime, limits ShiftLimits, now clock.Now) error {
+	j.noteWall(now)
+	defer j.noteWall(now)
 	next, known := j.judge(c, now)
 	if j.contradicted = !known; !known {
 		if j.anchor.Time != event.Unset {

@@ -53,6 +53,7 @@ type granting struct {
 	sweptAt time.Duration
 	// closeActive asks the next commit to begin a segment, so that Place can rewrite the last.
 	closeActive bool
+	unliftable  place // the last event that met ErrUnliftable
 }
 
 // Call is a request that may have to wait for grants. After the refusal cell.NoGrant, it is made again

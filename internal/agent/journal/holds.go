@@ -1,13 +1,35 @@
 package journal
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/hex"
+	"io"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
+
+// holdTag follows the time in a token, and names the clock that gave it.
+type holdTag [3]byte
+
+// soundTag names a checked clock.
+var soundTag holdTag
+
+func tagOf(spell event.Time) holdTag {
+	if spell == event.Unset {
+		return soundTag
+	}
+	return holdTag(le.AppendUint32(nil, uint32(spell%(1<<24-1)+1)))
+}
+
+// tokenTag takes a token that tokenTime accepts.
+func tokenTag(token string) holdTag {
+	raw, _ := hex.DecodeString(token)
+	return holdTag(raw[8:])
+}
 
 // Hold takes a time, and keeps the floor at or below it for ttl. The caller may be given it once
 // HoldSynced says so.
@@ -26,20 +48,32 @@ func (j *Journal) HoldFor(call *Call, tenant string, ttl time.Duration, now cloc
 	if len(j.holds.live) >= MaxHolds && j.Holds(now) >= MaxHolds {
 		return Hold{}, cell.Errorf(cell.Unavailable, "there are already %d holds: use or release some", MaxHolds)
 	}
-	if tenant != "" && j.opt.Grants {
+	if tenant != "" {
 		if _, err := j.Grant(call, tenant, now); err != nil {
 			return Hold{}, err
 		}
 	}
 	ttl = cmp.Or(ttl, DefaultHoldTTL)
 	at := j.read(now)
-	j.spells.of(at, now, j.floor)
+	tag := tagOf(j.spells.of(at, now, j.floor))
 	h := &hold{time: max(at.time, j.granting.floorOf(tenant, j.floor)), tenant: tenant, end: at.time.Add(ttl), expiry: now.Boot + ttl}
-	token, err := j.holds.take(h, at.time, j.opt.Rand)
+	token, err := j.holds.take(h, at.time, io.MultiReader(bytes.NewReader(tag[:]), j.opt.Rand))
 	if err != nil {
 		return Hold{}, err
 	}
 	return Hold{token, h.time, h.end}, nil
+}
+
+// shiftHolds makes the floor wait for the holds that were taken by a clock that was ahead. None is
+// raised, as a restart lets the floor begin at the time in its slot.
+func (j *Journal) shiftHolds(present event.Time) {
+	for token, h := range j.holds.live {
+		if p := j.spells.ofHold(token, present); p != nil && !h.shifted {
+			read, _ := tokenTime(token) // the journal made it
+			h.end, h.shifted = h.end+event.Time(*p.Shift), true
+			h.time = min(h.time, max(read+event.Time(*p.Shift), j.floor))
+		}
+	}
 }
 
 // HoldSynced reports whether a hold may be given to its caller: it is durable, or has already lapsed.

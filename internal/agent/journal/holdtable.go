@@ -27,7 +27,7 @@ import (
 const (
 	holdsFile     = "holds"
 	holdSlotBytes = 64
-	tokenBytes    = 16 // what the clock read, and eight random bytes
+	tokenBytes    = 16 // what the clock read, a holdTag, and five random bytes
 )
 
 type hold struct {
@@ -37,6 +37,7 @@ type hold struct {
 	tenant   string        // whose grant it keeps, if it named one; not in the file
 	slot     int
 	restored bool // so expiry rests on a reading of the clock that may have been wrong
+	shifted  bool // its times are true, though its token's is not
 	synced   bool
 }
 
@@ -276,18 +277,6 @@ func (t *holdTable) oldest(at reading, now clock.Now) event.Time {
 		oldest = min(oldest, h.time)
 	}
 	return oldest
-}
-
-// lower makes the floor wait for the holds that were taken by a clock that was ahead. None is
-// raised, as a restart lets the floor begin at the time in its slot.
-func (t *holdTable) lower(floor event.Time, trueTime func(event.Time) (event.Time, bool)) {
-	for token, h := range t.live {
-		read, _ := tokenTime(token) // the journal made it
-		if right, known := trueTime(read); known {
-			h.end += right - read
-			h.time = min(h.time, max(right, floor))
-		}
-	}
 }
 
 // list returns the live holds that are synced, the oldest first.

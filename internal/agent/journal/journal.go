@@ -235,7 +235,12 @@ func (j *Journal) open(now clock.Now) (err error) {
 		return err
 	}
 	j.dropIndexes(0)
-	return j.spells.reserveNames(&j.eventLog, j.verified.Seq) // which also indexes the backlog before the store is waiting for it
+	// This also indexes the backlog before the store is waiting for it.
+	if err := j.spells.reserveNames(&j.eventLog, j.verified.Seq); err != nil {
+		return err
+	}
+	j.noteWall(now)
+	return nil
 }
 
 // resume takes up what the previous process had in memory.

@@ -10,6 +10,9 @@ import (
 // An event can need three times: the one at which it lands, the one at which it is billed, and the
 // first that it had, which its fingerprint covers. Two of them are nearly always equal.
 
+// firstTimeBytes is the size of the label that holds the third.
+var firstTimeBytes = len(event.FirstTimeLabel) + len(event.MaxTime.String())
+
 // move gives an event another time, and keeps the first that it had.
 func move(e *event.Event, to event.Time, clockFault bool) {
 	if to == e.Time {
@@ -24,27 +27,51 @@ func move(e *event.Event, to event.Time, clockFault bool) {
 	}
 }
 
-// lift moves an event up to a floor, if it is below, and leaves it to be billed where it was.
+// lift moves an event up to a floor, if it is below, and keeps its fingerprint. If it is liftable, it is
+// still billed where it was.
 func lift(e *event.Event, floor event.Time) {
 	if e.Time >= floor {
 		return
 	}
-	billedAtTime := e.ClockFault || e.ReportedTime > e.Time
-	if billedAtTime && labelFirstTime(e) {
+	if billedAtTime(e) && labelFirstTime(e) {
 		e.ReportedTime, e.ClockFault = event.Unset, false
 	}
 	move(e, floor, false)
 }
 
+// liftAnew is lift for an event that no sum covers yet. With no room for its first time, it does without that.
+func liftAnew(e *event.Event, floor event.Time) {
+	if e.Time < floor && !liftable(e) {
+		e.ReportedTime, e.ClockFault = event.Unset, false
+	}
+	lift(e, floor)
+}
+
+// tryLift leaves an event that is not liftable below the floor. If the store has passed it, a new epoch carries it.
+func tryLift(e *event.Event, floor event.Time) {
+	if liftable(e) {
+		lift(e, floor)
+	}
+}
+
+func liftable(e *event.Event) bool { return !billedAtTime(e) || hasRoomForFirstTime(e) }
+
+// billedAtTime reports whether an event has been moved, and is billed where it is now.
+func billedAtTime(e *event.Event) bool { return e.ClockFault || e.ReportedTime > e.Time }
+
 // labelFirstTime copies a moved event's first time to a label. It reports whether the event had room.
 func labelFirstTime(e *event.Event) bool {
 	label := event.Label{Name: event.FirstTimeLabel, Text: e.ReportedTime.String()}
 	at, taken := slices.BinarySearchFunc(e.Labels, label, func(a, b event.Label) int { return cmp.Compare(a.Name, b.Name) })
-	if taken || len(e.Labels) == event.MaxLabels || e.Size()+len(label.Name)+len(label.Text) > event.MaxBytes {
+	if taken || !hasRoomForFirstTime(e) {
 		return false
 	}
 	e.Labels = slices.Insert(slices.Clone(e.Labels), at, label)
 	return true
+}
+
+func hasRoomForFirstTime(e *event.Event) bool {
+	return len(e.Labels) < event.MaxLabels && e.Size()+firstTimeBytes <= event.MaxBytes
 }
 
 // unlift takes back what lift did to an event that it labelled.

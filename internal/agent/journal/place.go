@@ -1,46 +1,155 @@
 package journal
 
 import (
+	"time"
+
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
+// freshWithin is how near the journal's own time a caller's must be to be taken as true, whatever the wall clock has shown.
+const freshWithin = time.Second
+
+// dating says which clock gave an event's time. That is decided once, here, and its record keeps the decision.
+type dating struct {
+	callerClock      // with neither Via nor present, the time plus Delta is true
+	present     bool // Via is the spell of the append, which may have no name yet
+	given       event.Time
+	// read is the given time plus Delta, but no later than the journal has seen that clock go. It is
+	// set only for a clock that is not the present one.
+	read event.Time
+}
+
 // place gives an event a time that the floor and the clock allow. It returns the time that the
 // caller gave, unless a hold overrides it.
 func (j *Journal) place(e *event.Event, at reading) (asked event.Time) {
-	// No sound clock is this far below a floor that it has itself given.
-	wrong := at.unchecked && j.floor > at.time.Add(j.opt.MaxSkew+ceilingLead)
-	switch {
-	case e.Hold != "":
-		e.Time, _ = tokenTime(e.Hold) // the append has checked the token
-	case e.Time != event.Unset:
-		asked, wrong = e.Time, wrong || at.fault
-	default:
-		e.Time = at.stamp
+	if e.Hold == "" {
+		asked = e.Time
 	}
-	// A caller's time that has passed is more likely a little late than from a clock that was ahead, and later still.
-	if t, known := j.spells.trueTime(e.Time, at); known && (asked == event.Unset || asked > at.time || t > asked) {
-		move(e, t, true)
-		wrong = false
-	} else if asked != event.Unset && j.byWrongWall(asked, at) {
-		move(e, asked+at.time-at.wall, true)
-		wrong = false
-	}
-	switch floor := j.granting.floorOf(e.Tenant, j.floor); {
-	case e.Time < floor && wrong:
-		move(e, floor, true)
-	case e.Time < floor:
-		if e.ClockFault { // no fingerprint covers what the wrong clock said yet, so it need not be kept
-			e.ReportedTime, e.ClockFault = event.Unset, false
-		}
-		lift(e, floor)
-	case e.Time > at.time.Add(j.opt.MaxSkew):
-		move(e, max(at.time, floor), wrong)
-	}
+	j.placeBy(e, j.date(e, at), at)
 	return asked
 }
 
-// byWrongWall reports whether a caller read t from a wall clock that the journal does not believe.
-func (j *Journal) byWrongWall(t event.Time, at reading) bool {
-	return at.fault && j.agree(clock.Offset(t), clock.Offset(at.wall)) && !j.agree(clock.Offset(t), clock.Offset(at.time))
+func (j *Journal) date(e *event.Event, at reading) dating {
+	switch {
+	case e.Hold != "":
+		return j.dateHold(e.Hold, at)
+	case e.Time == event.Unset:
+		return dating{present: at.unchecked, given: at.stamp}
+	}
+	d := j.dateOwnTime(e.Time, at)
+	if d.unchecked() && d.Delta != 0 && d.Doubt == readThere && !hasRoomForFirstTime(e) { // it may be shifted and lifted yet
+		d.given, d.Delta = d.given+event.Time(d.Delta), 0
+	}
+	return d
+}
+
+func (d *dating) unchecked() bool { return d.present || d.Via != event.Unset }
+
+// dateOwnTime takes a caller's time for the latest reading of the wall clock that it can be, and else for a true time.
+func (j *Journal) dateOwnTime(t event.Time, at reading) dating {
+	skew := j.opt.MaxSkew
+	if !at.unchecked && !at.fault && len(j.spells.Walls) <= 1 {
+		return dating{given: t}
+	}
+	w, ago := j.spells.Walls.showed(t, at, skew)
+	lateness := at.time.Sub(t) // if it is true
+	if w != nil && !w.right() && !at.blind && ago > skew && lateness >= -skew && (lateness.Abs() <= freshWithin || ago > max(lateness, lateWithin)) {
+		w = nil
+	}
+	if w != nil {
+		return j.dateByWall(t, w, at)
+	}
+	d := dating{present: at.unchecked, given: t, callerClock: callerClock{Doubt: readElsewhere}}
+	nearWall := t <= at.wall.Add(lateWithin) && t >= at.wall.Add(-lateWithin) || at.blind && t <= at.wall && t >= at.wall.Add(-at.boot-lateWithin)
+	switch {
+	case !nearWall:
+	case at.blind:
+		d.Doubt = readNear
+	case lateness.Abs() > lateWithin:
+		d.Doubt, d.Delta = readNear, clock.Offset(at.time-at.wall)
+	}
+	return d
+}
+
+// dateByWall puts a reading of the wall clock on the true clock or, until that is known, on the nearest spell's.
+func (j *Journal) dateByWall(t event.Time, w *wall, at reading) (d dating) {
+	by := w.Kept
+	if w.Unchecked {
+		present, p := clock.OffsetOf(at.time, at.boot), j.spells.nearest(w)
+		switch {
+		case w.BootID == j.opt.BootID && (p == nil || !at.unchecked || apart(present, w.Kept) <= apart(p.Offset, w.Kept)+clock.Offset(sameClock.Microseconds())):
+			by, d.present = present, at.unchecked
+		case p == nil:
+		case p.Shift != nil:
+			by = p.Offset + *p.Shift
+		default:
+			by, d.Via = p.Offset, p.From
+		}
+	}
+	if d.given = t; !by.Within(sameClock, w.Offset) {
+		d.Delta = by - w.Offset
+	}
+	if !d.present {
+		d.read = min(t, w.Offset.At(w.To)) + event.Time(d.Delta)
+	}
+	return d
+}
+
+func apart(a, b clock.Offset) clock.Offset { return max(a-b, b-a) }
+
+// dateHold goes by the clock that the token names.
+func (j *Journal) dateHold(token string, at reading) dating {
+	var d dating
+	d.given, _ = tokenTime(token) // the append has checked the token
+	switch p := j.spells.ofHold(token, at.time); {
+	case p == nil && j.holds.live[token] == nil && d.given > at.time.Add(j.opt.MaxSkew), p == nil && tokenTag(token) != soundTag:
+		d.present, d.Doubt = at.unchecked, readElsewhere
+		return d
+	case p == nil:
+	case p.Shift != nil:
+		d.Delta = *p.Shift
+	default:
+		d.Via = p.From
+	}
+	d.read = d.given + event.Time(d.Delta)
+	return d
+}
+
+func (j *Journal) placeBy(e *event.Event, d dating, at reading) {
+	skew := j.opt.MaxSkew
+	// No sound clock is this far below a floor that it has itself given.
+	wrong := d.present && j.floor > at.time.Add(skew+ceilingLead)
+	latest := at.time
+	if d.unchecked() || at.unchecked { // the present clock says nothing of another's time
+		latest = max(latest, d.read)
+	}
+	e.Time = d.given
+	move(e, max(e.Time+event.Time(d.Delta), 1), true)
+	switch floor := j.granting.floorOf(e.Tenant, j.floor); {
+	case e.Time > latest.Add(skew) && e.Time >= floor:
+		move(e, max(latest, floor), wrong || at.fault)
+	case e.Time < floor && wrong && d.Doubt == readThere:
+		move(e, floor, true)
+	case e.Time < floor:
+		if e.ClockFault && !d.unchecked() { // no fingerprint covers what the wrong clock said yet, so it need not be kept
+			e.ReportedTime, e.ClockFault = event.Unset, false
+		}
+		liftAnew(e, floor)
+	}
+}
+
+// recordOf returns the name of the clock that an event's record must have, and its reading. That is the
+// zero value if the record of the append will do, which has the name present.
+func (j *Journal) recordOf(d dating, present event.Time, at reading) moment {
+	if d.present {
+		d.Via, d.read = present, at.time
+	}
+	switch {
+	case d.Via == present && (present == event.Unset || d.callerClock == callerClock{Via: present}):
+		return moment{}
+	case d.Via == event.Unset:
+		return moment{Time: max(d.read, 1), Spell: j.spells.soundName(j.floor)}
+	}
+	return moment{Time: max(d.read, 1), Spell: j.spells.nameOf(d.callerClock, j.floor)}
 }

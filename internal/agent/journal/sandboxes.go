@@ -52,8 +52,6 @@ type sandboxes struct {
 	fileBytes int64
 	// Those whose end at a reboot is changed by an event that is waiting for its sync.
 	waiting map[running.Name]newEnd
-	// soundName stands in for a spell in the records whose times a sound clock gave before a reboot.
-	soundName event.Time
 }
 
 // newEnd is what the event at seq makes of a sandbox's end.
@@ -129,27 +127,26 @@ func (s *sandboxes) endOf(placed *event.Event, seq event.Seq, from running.Sourc
 
 // dateStop keeps a sandbox from outliving its machine. A stop with no time, for a sandbox that was
 // running when the machine went down, is dated then, and so is one that gives that very time. It takes
-// an event as it was given and as it has been placed, and its result. If the stop must not be shifted
-// with the other events of its commit, it returns the clock that it must be shifted with.
-func (j *Journal) dateStop(given, placed *event.Event, result *Saved, at reading, from running.Source) (by moment) {
+// an event as it was given and as it has been placed, its result, and what recordOf made of it.
+// It returns what takes the place of that.
+func (j *Journal) dateStop(given, placed *event.Event, result *Saved, at reading, by moment, from running.Source) moment {
 	ended := j.sandboxes.endOf(placed, result.Seq, from)
 	if ended.Time == event.Unset {
-		return moment{}
+		return by
 	}
 	unsure := ended.Spell != event.Unset
 	undated := given.Time == event.Unset || given.Time == ended.Time || unsure && j.sandboxes.lastAlive == moment{Time: given.Time, Spell: ended.Spell}
 	switch {
 	case !running.Stops(given.Type) || !undated || given.Hold != "":
-		return moment{}
+		return by
 	case unsure:
 		by = ended
 	case at.unchecked:
-		if j.sandboxes.soundName == event.Unset {
-			j.sandboxes.soundName = j.spells.newName(j.floor)
-		}
-		by = moment{Time: ended.Time, Spell: j.sandboxes.soundName}
-	case ended.Time >= placed.Time:
-		return moment{}
+		by = moment{Time: ended.Time, Spell: j.spells.soundName(j.floor)}
+	case ended.Time >= placed.Time && given.Time == event.Unset:
+		return by
+	default:
+		by = moment{}
 	}
 	// The time was read before the reboot, so the present clock casts no doubt on it.
 	floor := j.granting.floorOf(given.Tenant, j.floor)
@@ -162,22 +159,13 @@ func (j *Journal) dateStop(given, placed *event.Event, result *Saved, at reading
 	return by
 }
 
-// noteShifted goes over the events after seq again once they have been shifted. By their first
-// times, a stop could look older than the event before it.
-func (s *sandboxes) noteShifted(seq event.Seq) error {
-	var shifted running.Table
-	note := func(_ place, _ *record, c *event.Columns) error {
-		shifted.Note(c, running.Source{})
-		return nil
-	}
-	if err := s.history.replay(s.history.at(seq), s.history.end(), func(record) bool { return true }, note); err != nil {
-		return err
-	}
+// noteShifted takes a table of the events that have been shifted, and of those among and after them. By
+// their first times, a stop could look older than the event before it.
+func (s *sandboxes) noteShifted(shifted *running.Table, horizon event.Time) {
 	s.redateDeaths()
-	s.Correct(&shifted, s.spells.byShiftedClock)
+	s.Correct(shifted, func(t event.Time) bool { return t > horizon || s.spells.byShiftedClock(t) })
 	s.filed = place{}
 	_ = s.save(s.history.at(0)) // Trim tries again, and the events must land whether or not there is room
-	return nil
 }
 
 // save brings the file up to date, unless it already reaches the given place.

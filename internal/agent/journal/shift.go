@@ -2,13 +2,29 @@ package journal
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
+
+// shiftStep is how many full segments one call of Settle gains on the appends, which wait meanwhile, as does a watchdog.
+const shiftStep = 4
+
+// ErrShifting means that Settle has shifted a part of the events.
+var ErrShifting = errors.New("events are being shifted to their true times")
+
+// shifting is the progress of a shift. A restart begins it again.
+type shifting struct {
+	epoch          event.Epoch
+	after, through event.Seq // the events between these have their true times
+	saved          event.Seq // at the last step
+	sandboxes      running.Table
+}
 
 // ShiftLimits are what the store has made final.
 type ShiftLimits struct {
@@ -30,15 +46,25 @@ func (j *Journal) shiftSpells(limits ShiftLimits, now clock.Now) error {
 	if err != nil {
 		return err
 	}
-	if j.spells.adoptStrays(seen, j.Horizon(now)); !j.spells.pending() {
+	if j.spells.adoptStrays(seen, j.Horizon(now)) {
+		j.spells.progress = nil
+	}
+	if !j.spells.pending() {
 		return nil
+	}
+	for _, a := range j.spells.Aliases {
+		seen[a.Via] = extent{savedAt: max(seen[a.Via].savedAt, seen[a.Name].savedAt)}
 	}
 	chooser := shiftChooser{
 		bootID: j.opt.BootID, maxSkew: j.opt.MaxSkew, boot: now.Boot,
 		present: j.Time(now), anchor: j.anchor.offset(), least: max(limits.Least, j.floor),
 	}
 	lastUse := func(from event.Time) event.Time { return max(seen[from].savedAt, j.sandboxes.LastEnd(from)) }
-	if chooser.choose(j.spells.List, lastUse) {
+	chooser.choose(j.spells.List, lastUse)
+	needed := slices.ContainsFunc(j.spells.List, func(s spell) bool { return !s.Done && *s.Shift != 0 && lastUse(s.From) != event.Unset })
+	j.spells.checkWalls(clock.OffsetOf(chooser.present, now.Boot))
+	j.shiftHolds(chooser.present)
+	if needed {
 		if j.failed != nil {
 			return j.failed // the next start may find records that this one cannot see, and needs their spell
 		}
@@ -48,11 +74,9 @@ func (j *Journal) shiftSpells(limits ShiftLimits, now clock.Now) error {
 		if err := j.shiftSegments(after, limits.Least); err != nil {
 			return err
 		}
-		if err := j.sandboxes.noteShifted(after); err != nil {
-			return err
-		}
+		j.sandboxes.noteShifted(&j.spells.progress.sandboxes, j.Horizon(now))
 	}
-	return j.finishSpells(now)
+	return j.finishSpells(needed, now)
 }
 
 // landedThrough is the last event that will not be sent. A recovered cell has fewer than were verified.
@@ -92,45 +116,67 @@ func (s *spell) stray() bool { return s.Offset == 0 }
 
 func (s *spell) sharesBoot(other *spell) bool { return s.BootID == other.BootID && s.BootID != "" }
 
+// shiftSegments takes one step through the events after seq, oldest first.
 func (j *Journal) shiftSegments(after event.Seq, least event.Time) error {
-	for _, s := range slices.Clone(j.from(after)) {
-		records, err := j.records(s, 0)
-		if err != nil {
+	g := j.spells.progress
+	if g == nil || g.epoch != j.state.Epoch || after < g.after {
+		g = &shifting{epoch: j.state.Epoch, after: after, through: after, saved: j.Saved().Seq}
+		j.spells.progress = g
+	}
+	left := int64(shiftStep+len(j.from(g.saved))) * segmentBytes
+	g.saved = j.Saved().Seq
+	note := func(_ place, _ *record, c *event.Columns) error {
+		g.sandboxes.Note(c, running.Source{})
+		return nil
+	}
+	for _, s := range slices.Clone(j.from(max(after, g.through))) {
+		if left <= 0 {
+			return ErrShifting
+		}
+		left -= max(s.bytes, int64(s.events())*segmentBytes/segmentEvents)
+		if err := j.shiftSegment(s, after, least); err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(records, func(r record) bool { return r.blind() && j.spells.shifting(&r) != nil }) {
-			continue
-		}
-		if s == j.active() {
-			if err := j.rotate(); err != nil {
-				return err
-			}
-		}
-		if err := j.shiftSegment(s, records, after, least); err != nil {
+		if err := j.history.replay(j.history.at(max(after, g.through)), j.history.at(s.end.Seq), func(record) bool { return true }, note); err != nil {
 			return err
 		}
+		g.through = s.end.Seq
 	}
 	return nil
 }
 
-func (j *Journal) shiftSegment(s *segment, records []record, after event.Seq, least event.Time) error {
+func (j *Journal) shiftSegment(s *segment, after event.Seq, least event.Time) error {
+	records, err := j.records(s, 0)
+	if err != nil || !slices.ContainsFunc(records, func(r record) bool { p, _ := j.spells.shifting(&r); return p != nil }) {
+		return err
+	}
+	if s == j.active() {
+		if err := j.rotate(); err != nil {
+			return err
+		}
+	}
 	p := j.newPacker(s.epoch, s.start)
 	defer p.release()
 	moved := uint64(0)
-	err := j.walk(s, records, 0, func(r *record, c *event.Columns) error {
+	err = j.walk(s, records, 0, func(r *record, c *event.Columns) error {
 		if c == nil {
 			p.skip(r)
 			return nil
 		}
-		spell := j.spells.shifting(r)
+		spell, by := j.spells.shifting(r)
 		for i, e := range c.All() {
 			seq, was, o := r.first+event.Seq(i), e.Moved(), r.origin
 			if seq == after+1 {
 				p.flush() // what keeps a wrong stamp keeps its time of saving, by which it can be found
 			}
 			if spell != nil && seq > after {
-				spell.shiftEvent(e, max(least, min(j.floor, e.Time)), j.opt.MaxSkew) // no bound has passed the event
-				o.savedAt = spell.shiftSaving(r.savedAt, j.opt.MaxSkew)
+				least := max(least, min(j.floor, e.Time)) // no bound has passed the event
+				if spell.Exact || by.Via != r.blindFrom {
+					o.savedAt = spell.shiftEvent(e, by, least, j.opt.MaxSkew)
+				} else {
+					spell.shiftByGuess(e, least, j.opt.MaxSkew)
+					o.savedAt = spell.shiftSaving(r.savedAt, j.opt.MaxSkew)
+				}
 			}
 			if e.Moved() && !was {
 				moved++
@@ -149,8 +195,33 @@ func (j *Journal) shiftSegment(s *segment, records []record, after event.Seq, le
 	return nil
 }
 
-// shiftEvent places an event of the spell by the time that it first had.
-func (s *spell) shiftEvent(e *event.Event, least event.Time, skew time.Duration) {
+// shiftEvent places an event by the time that it first had, and the clock that gave that. It returns
+// the true time of the spell that is nearest to it.
+func (s *spell) shiftEvent(e *event.Event, by callerClock, least event.Time, skew time.Duration) event.Time {
+	unlift(e)
+	first, start, end := e.FirstTime(), event.Time(s.Start)+event.Time(*s.Shift), event.Time(s.End)+event.Time(*s.Shift)
+	to := first + event.Time(by.Delta+*s.Shift)
+	switch {
+	case clock.Offset(to).Within(sameClock, clock.Offset(first)),
+		by.Doubt == readElsewhere && first <= end.Add(skew),
+		by.Doubt == readNear && first <= end.Add(skew) && first >= start.Add(-lateWithin):
+		to, e.ClockFault = first, false
+		move(e, max(first, least), false)
+	default:
+		if by.Doubt == readElsewhere || to > end { // a caller's time was too far ahead
+			to = end
+		}
+		to = max(to, 1)
+		move(e, to, true)
+		e.ClockFault = e.Moved() // even if the floor had already put it there
+		tryLift(e, least)
+	}
+	return max(min(to, end), start, 1)
+}
+
+// shiftByGuess is shiftEvent for a record that does not say which clock gave its times: one of an
+// earlier release, or whose spell is lost.
+func (s *spell) shiftByGuess(e *event.Event, least event.Time, skew time.Duration) {
 	unlift(e)
 	first, shift := e.FirstTime(), event.Time(*s.Shift)
 	switch {
@@ -168,7 +239,7 @@ func (s *spell) shiftEvent(e *event.Event, least event.Time, skew time.Duration)
 	default:
 		move(e, min(e.Time, max(event.Time(s.End)+shift, least)), true)
 	}
-	lift(e, least)
+	tryLift(e, least)
 }
 
 // shiftSaving shifts a record's time of saving, unless an earlier try has.
@@ -179,28 +250,31 @@ func (s *spell) shiftSaving(savedAt event.Time, skew time.Duration) event.Time {
 	return savedAt
 }
 
-// finishSpells lets the events ship. It keeps the spells that live holds may have come from.
-func (j *Journal) finishSpells(now clock.Now) error {
+// finishSpells lets the events ship. It keeps the spells that a hold's token may yet name.
+func (j *Journal) finishSpells(shifts bool, now clock.Now) error {
 	j.sandboxes.redateDeaths()
 	for _, s := range j.spells.List {
 		if s.BootID == j.opt.BootID {
 			j.sandboxes.vitals.noteOffset(s.Offset + *s.Shift)
 		}
 	}
-	before, present := j.spells.List, j.read(now)
+	if j.sandboxes.Down() != (moment{}) { // without the spells, a start could not tell all that is from before the reboot
+		_ = j.sandboxes.save(j.history.end()) // Trim tries again
+	}
+	before, aliases, present := j.spells.List, j.spells.Aliases, j.read(now)
 	listed := j.sandboxes.filed != place{} // or else the next start has to shift the ends in the file
 	j.spells.List = slices.DeleteFunc(slices.Clone(before), func(s spell) bool {
-		return *s.Shift == 0 || listed && present.time.Sub(event.Time(s.End)+event.Time(*s.Shift)) > MaxHoldTTL
+		return *s.Shift == 0 || listed && !s.endedWithin(j.opt.maxLate(), present.time)
 	})
-	shifts := false
+	j.spells.Aliases = nil
 	for i := range j.spells.List {
-		shifts, j.spells.List[i].Done = shifts || !j.spells.List[i].Done, true
+		j.spells.List[i].Done = true
 	}
 	// With no shift made, a full disk must not keep the events from landing, which is what frees it.
 	if err := j.withRoom(j.spells.save); err != nil && (shifts || !disk.IsFull(err)) {
-		j.spells.List = before
+		j.spells.List, j.spells.Aliases = before, aliases
 		return err
 	}
-	j.holds.lower(j.floor, func(read event.Time) (event.Time, bool) { return j.spells.trueTime(read, present) })
+	j.spells.progress = nil
 	return nil
 }

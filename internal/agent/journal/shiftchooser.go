@@ -18,9 +18,9 @@ type shiftChooser struct {
 	least   event.Time // the floor, or what the store has made final if that is higher
 }
 
-// choose works from the newest spell back, and reports whether any has to be shifted.
+// choose works from the newest spell back.
 // lastUse is the latest reading of a spell's clock that has been saved.
-func (c *shiftChooser) choose(spells []spell, lastUse func(from event.Time) event.Time) (needed bool) {
+func (c *shiftChooser) choose(spells []spell, lastUse func(from event.Time) event.Time) {
 	// The present is a spell with no error.
 	later := spell{BootID: c.bootID, Offset: clock.OffsetOf(c.present, c.boot), Start: int64(c.present), Shift: new(clock.Offset)}
 	newest := later // of the boot that later belongs to
@@ -37,12 +37,14 @@ func (c *shiftChooser) choose(spells []spell, lastUse func(from event.Time) even
 			}
 			s.Shift = new(c.shiftOf(s, &later, &newest, spells[:i]))
 		}
+		if s.BootID != c.bootID && lastUse(s.From) == event.Unset && (i == 0 || !s.sharesBoot(&spells[i-1])) {
+			continue // a lost boot's first clock that dated nothing is no evidence against those that did
+		}
 		if !s.sharesBoot(&later) {
 			newest = *s
 		}
-		needed, later = needed || *s.Shift != 0, *s
+		later = *s
 	}
-	return needed
 }
 
 // shiftOf is exact for a spell of the same boot as the one after it. Of an earlier boot, it is known

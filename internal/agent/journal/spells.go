@@ -38,18 +38,47 @@ type spell struct {
 	// a restart shifts the rest alike.
 	Shift *clock.Offset `json:"shift,omitzero"`
 	Done  bool          `json:"done,omitzero"` // it is kept only for its holds
+	// Exact says that its clock gave every time in its records, and that its holds name it. Release 0.2 did not see to that.
+	Exact bool `json:"exact,omitzero"`
+}
+
+// callerClock is how a time that a spell's clock did not give stands to that clock.
+type callerClock struct {
+	Via   event.Time   `json:"via"`                   // the spell
+	Delta clock.Offset `json:"delta,omitzero,string"` // the spell's clock less the one that gave the time
+	Doubt origination  `json:"doubt,omitzero"`
+}
+
+// origination is how sure it is that a clock of the host gave a caller's time.
+type origination int
+
+const (
+	readThere     origination = iota
+	readNear                  // none had shown it, and the wall clock was near it, so it is true only if it proves to be recent
+	readElsewhere             // none had shown it, so it is true unless it proves to be in the future
+)
+
+// alias is the name that the records of a callerClock have as blindFrom.
+type alias struct {
+	Name event.Time `json:"name"`
+	callerClock
 }
 
 // spells keeps the spells, and their file, which has the exported fields.
 type spells struct {
 	List []spell    `json:"spells"` // oldest first
 	Last event.Time `json:"last"`   // the highest From there has been
+	// Those of the pending spells.
+	Aliases []alias `json:"aliases,omitzero"`
+	Walls   walls   `json:"walls,omitzero"`
 
-	fs      disk.FS
-	path    string
-	bootID  string
-	maxSkew time.Duration
-	unsaved bool
+	fs       disk.FS
+	path     string
+	bootID   string
+	maxSkew  time.Duration
+	unsaved  bool
+	progress *shifting
+	sound    event.Time // see soundName
 }
 
 func newSpells(opt Options) spells {
@@ -64,6 +93,67 @@ func (s *spells) named(from event.Time) *spell {
 		return &s.List[i]
 	}
 	return nil
+}
+
+// clockOf returns the spell that a record's name stands for, or nil, and how the record's times stand to it.
+func (s *spells) clockOf(name event.Time) (*spell, callerClock) {
+	by := callerClock{Via: name}
+	if i := slices.IndexFunc(s.Aliases, func(a alias) bool { return a.Name == name }); i >= 0 {
+		by = s.Aliases[i].callerClock
+	}
+	if i := slices.IndexFunc(s.List, func(p spell) bool { return p.From == by.Via && !p.Done }); i >= 0 {
+		return &s.List[i], by
+	}
+	return nil, by
+}
+
+// nameOf returns the name for the records of a clock. Like a spell, one that cannot be written is tried again.
+func (s *spells) nameOf(by callerClock, floor event.Time) event.Time {
+	if by == (callerClock{Via: by.Via}) {
+		return by.Via
+	}
+	for _, a := range s.Aliases {
+		if a.Via == by.Via && a.Doubt == by.Doubt && a.Delta.Within(sameClock, by.Delta) {
+			return a.Name
+		}
+	}
+	s.Aliases = append(s.Aliases, alias{s.newName(floor), by})
+	_ = s.save()
+	return s.Last
+}
+
+// soundName stands in for a spell in the records whose times are true, though the present one is not known.
+func (s *spells) soundName(floor event.Time) event.Time {
+	if s.sound == event.Unset {
+		s.sound = s.newName(floor)
+	}
+	return s.sound
+}
+
+// nearest returns the spell of an unchecked wall's boot whose clock is most like the journal's was then, or nil.
+// A pending one comes first.
+func (s *spells) nearest(w *wall) (best *spell) {
+	for i, p := range slices.Backward(s.List) {
+		if p.BootID == w.BootID && (best == nil || p.Done == best.Done && apart(p.Offset, w.Kept) < apart(best.Offset, w.Kept)) {
+			best = &s.List[i]
+		}
+	}
+	return best
+}
+
+// checkWalls is for when every spell has its shift, and the journal's time has that offset. A wall goes
+// by its spell, so that a caller's time and a stamp keep their distance.
+func (s *spells) checkWalls(present clock.Offset) bool {
+	return s.Walls.check(s.maxSkew, func(w *wall) clock.Offset {
+		p, thisBoot := s.nearest(w), w.BootID == s.bootID
+		switch {
+		case p != nil && (!p.Done || !thisBoot):
+			return p.Offset + *p.Shift
+		case thisBoot && !w.Kept.Within(s.maxSkew, present):
+			return present
+		}
+		return w.Kept
+	})
 }
 
 // lastOf returns the newest spell of a boot, or nil.
@@ -102,7 +192,7 @@ func (s *spells) load() error {
 	if err := decodeMeta(data, s); errors.Is(err, errVersion) {
 		return fmt.Errorf("%s: %w", s.path, err)
 	} else if err != nil {
-		s.List, s.Last = nil, event.Unset
+		s.List, s.Last, s.Aliases, s.Walls = nil, event.Unset, nil, nil
 	}
 	return nil
 }
@@ -140,7 +230,7 @@ func (s *spells) of(at reading, now clock.Now, floor event.Time) event.Time {
 	offset := clock.OffsetOf(at.time, now.Boot)
 	if !s.pending() || !s.List[len(s.List)-1].continues(s.bootID, offset) {
 		s.unsaved = true
-		s.List = append(s.List, spell{From: s.newName(floor), BootID: s.bootID, Offset: offset, Start: int64(at.time)})
+		s.List = append(s.List, spell{From: s.newName(floor), BootID: s.bootID, Offset: offset, Start: int64(at.time), Exact: true})
 		s.List = slices.Delete(s.List, 0, max(len(s.List)-maxSpells, 0))
 	}
 	if s.unsaved {
@@ -150,7 +240,7 @@ func (s *spells) of(at reading, now clock.Now, floor event.Time) event.Time {
 }
 
 func (s *spell) continues(bootID string, offset clock.Offset) bool {
-	return s.Shift == nil && s.BootID == bootID && s.Offset.Within(sameClock, offset)
+	return s.Shift == nil && s.Exact && s.BootID == bootID && s.Offset.Within(sameClock, offset)
 }
 
 // gave reports whether a time was read from the spell's clock. A caller may have read it a while
@@ -160,29 +250,35 @@ func (s *spell) gave(t event.Time, skew time.Duration) bool {
 	return event.Time(s.Start).Add(-lead) <= t && t <= event.Time(s.End).Add(skew)
 }
 
-// trueTime returns what the true time was when a spell's clock, since found wrong, read t.
-func (s *spells) trueTime(t event.Time, at reading) (event.Time, bool) {
-	if clock.Offset(t).Within(s.maxSkew, clock.Offset(at.time)) {
-		return t, false
-	}
-	for _, p := range slices.Backward(s.List) {
-		if p.Done && p.gave(t, s.maxSkew) {
-			return min(t+event.Time(*p.Shift), at.time), true
+// ofHold returns the spell whose clock gave a token its time, or nil if the time is true or its spell is gone.
+// A token of release 0.2 names none, and goes by the times that a recent spell showed.
+func (s *spells) ofHold(token string, present event.Time) *spell {
+	t, _ := tokenTime(token)
+	tag := tokenTag(token)
+	for i, p := range slices.Backward(s.List) {
+		showed := t >= event.Time(p.Start) && (p.Shift == nil || t <= event.Time(p.End) && p.endedWithin(lateWithin, present))
+		if p.Exact && tagOf(p.From) == tag || !p.Exact && tag != soundTag && showed {
+			return &s.List[i]
 		}
 	}
-	return t, false
+	return nil
+}
+
+// endedWithin is for a spell whose shift is known.
+func (s *spell) endedWithin(d time.Duration, present event.Time) bool {
+	return present.Sub(event.Time(s.End)+event.Time(*s.Shift)) <= d
 }
 
 // adoptStrays makes a spell for unchecked records that lie in the future and have none. Release 0.1
 // kept no spells, the file can be lost, and a spell can have been shifted to a time that proves wrong.
-func (s *spells) adoptStrays(seen map[event.Time]extent, horizon event.Time) {
+func (s *spells) adoptStrays(seen map[event.Time]extent, horizon event.Time) (adopted bool) {
 	for from, e := range seen {
-		known := slices.ContainsFunc(s.List, func(p spell) bool { return p.From == from && !p.Done })
-		if !known && e.savedAt > horizon {
-			s.List = append(s.List, spell{From: from, Start: int64(e.first)})
+		if p, _ := s.clockOf(from); p == nil && e.savedAt > horizon {
+			s.List, adopted = append(s.List, spell{From: from, Start: int64(e.first)}), true
 		}
 	}
 	slices.SortStableFunc(s.List, func(a, b spell) int { return cmp.Or(compareDone(a, b), cmp.Compare(a.From, b.From)) })
+	return adopted
 }
 
 func compareDone(a, b spell) int {
@@ -196,18 +292,13 @@ func compareDone(a, b spell) int {
 }
 
 // shifting returns the pending spell of a record, if its events have to be shifted.
-func (s *spells) shifting(r *record) *spell {
-	for i := range s.List {
-		p := &s.List[i]
-		if p.From != r.blindFrom || p.Done || *p.Shift == 0 {
-			continue
-		}
-		// An earlier shift may have left only some of a stray spell's records in the future.
-		if !p.stray() || p.gave(r.savedAt, s.maxSkew) {
-			return p
-		}
+func (s *spells) shifting(r *record) (*spell, callerClock) {
+	p, by := s.clockOf(r.blindFrom)
+	// An earlier shift may have left only some of a stray spell's records in the future.
+	if p == nil || *p.Shift == 0 || p.stray() && !p.gave(r.savedAt, s.maxSkew) {
+		return nil, by
 	}
-	return nil
+	return p, by
 }
 
 // byShiftedClock reports whether a time was read from the clock of a spell that is being shifted.

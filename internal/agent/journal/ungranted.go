@@ -1,6 +1,8 @@
 package journal
 
 import (
+	"errors"
+
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
 	"github.com/larchpoint/plimsoll/internal/format/block"
@@ -12,6 +14,17 @@ import (
 // If the grant starts later, the event is moved up to it on the disk, and only then shipped. So it
 // lands at the same time however often it is sent. No record marks such an event: it is one that
 // the table does not cover, as a grant is released only after its events have landed.
+
+// ErrUnliftable means that an event has to be moved up to its grant, and can keep its true time only in a new epoch.
+var ErrUnliftable = errors.New("an event has no room for the time that it first had, and must be carried to a new epoch")
+
+// Liftable is the last event before one after seq that has met ErrUnliftable, or runs.End.
+func (j *Journal) Liftable(seq event.Seq) event.Seq {
+	if at := j.granting.unliftable; at.Epoch == j.state.Epoch && at.Seq > seq {
+		return seq // a rewrite of its segment is all or nothing
+	}
+	return runs.End
+}
 
 // grantFloor is the earliest time at which the event at seq may ship, or Never. stored is the
 // earliest that the store takes for its tenant.
@@ -100,6 +113,9 @@ func (j *Journal) moveUpToGrants(after, through event.Seq, now clock.Now) (moved
 			case floor == grants.Never:
 				granted = false
 				t.Use(e.Tenant, j.assigned, now.Boot)
+			case !liftable(e):
+				j.granting.unliftable = place{Epoch: s.epoch, Seq: seq}
+				return ErrUnliftable
 			default:
 				if !e.Moved() {
 					count++

@@ -1,6 +1,7 @@
 package shipper
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -31,7 +32,7 @@ func (s *Shipper) Next(now clock.Now) (*wire.Up, time.Duration, error) {
 		if err == nil {
 			backlog, err = s.backlog(now)
 		}
-		if journal.IsDamage(err) {
+		if journal.IsDamage(err) || errors.Is(err, journal.ErrUnliftable) {
 			return nil, 0, fmt.Errorf("%w: %w", err, ErrReconnect)
 		} else if err != nil {
 			s.stallFor(err, now)

@@ -28,6 +28,10 @@ func (s *Shipper) settleTime(down *wire.Down, now clock.Now) bool {
 	w, reading := down.Welcome, cellTime(down)
 	reading.Delay = now.Boot - s.helloAt
 	err := s.own.Settle(reading, journal.ShiftLimits{Least: s.findings.sealedBefore, Landed: position(down.Standing)}, now)
+	if errors.Is(err, journal.ErrShifting) { // no trouble: the next step comes with the next welcome
+		s.state, s.stall = stalled, stall{detail: err.Error(), until: now.Boot}
+		return false
+	}
 	unknown := errors.Is(err, journal.ErrTimeUnknown)
 	// A new epoch that carries nothing begins all the same, so that events can be saved.
 	if next := s.own.State().Next; unknown && s.j == s.own && next != nil && next.Branch == nil {

@@ -18,6 +18,7 @@ func (s *Shipper) welcomeGrants(w *wire.Welcome, landed event.Seq) error {
 	stored := grants.StoredOf(w.Grants)
 	if s.owner {
 		s.own.GrantTable().Welcome(stored, event.Time(w.Published), s.own.Assigned())
+		s.limit.lower(s.own.Liftable(landed), journal.ErrUnliftable)
 		return nil
 	}
 	last, err := s.j.Ungranted(landed, stored)

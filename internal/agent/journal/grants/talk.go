@@ -128,7 +128,7 @@ func (t *Table) NextChange() *wire.GrantChange {
 		return nil
 	}
 	k := &t.talk
-	slices.Sort(k.asks) // so that a simulation repeats
+	slices.Sort(k.asks)        // so that a simulation repeats
 	room := wire.MaxGrantBytes // the store takes twice that in a change
 	take := func(from *[]string) (taken []string) {
 		for ; len(*from) > 0 && room > 0; *from = (*from)[1:] {

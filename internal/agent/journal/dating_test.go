@@ -1,0 +1,266 @@
+package journal
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// wantBilledAt checks the last saved event.
+func (a *away) wantBilledAt(want event.Time) {
+	a.t.Helper()
+	events, _ := a.shipped(a.Saved().Seq - 1)
+	e := events[0]
+	if off := billedAt(&e).Sub(want); off.Abs() > a.options.MaxSkew {
+		a.t.Errorf("it is billed %v from its true time: time %v, reported %v, clock_fault %v", off, e.Time, e.ReportedTime, e.ClockFault)
+	}
+}
+
+// stayConnected lets time pass with a right clock, and does the chores.
+func (a *away) stayConnected(d time.Duration) {
+	for end := a.truth.Add(d); a.truth < end; {
+		a.wait(min(time.Minute, end.Sub(a.truth)))
+		a.pass(0)
+		a.land()
+		a.must(a.Trim(a.now))
+	}
+}
+
+// The right clock has reached the times that the wrong one showed.
+func TestAHoldHoursAfterACorrectionKeepsItsTime(t *testing.T) {
+	a := newAway(t, 1)
+	a.reboot(8 * time.Hour) // a hardware clock in local time
+	a.work()
+	a.now.Wall = a.truth
+	a.must(a.settle())
+	a.stayConnected(8*time.Hour - time.Minute)
+	a.must(a.Close())
+	a.reopen()
+	a.stayConnected(10 * time.Second)
+	hold, err := a.Hold(0, a.now)
+	a.must(err)
+	a.stayConnected(6 * time.Second)
+	a.save(event.Event{Type: event.Claim, Tenant: "acme", Sandbox: "new", Hold: hold.Token})
+	a.wantBilledAt(hold.Time)
+}
+
+func TestALateEventHoursAfterACorrectionKeepsItsTime(t *testing.T) {
+	a := newAway(t, 1)
+	a.stayConnected(2 * time.Hour)
+	a.Disconnected()
+	a.reboot(-time.Hour)
+	happened := a.now.Wall // by a right clock, an hour ago
+	a.work()
+	a.now.Wall = a.truth
+	a.must(a.settle())
+	a.stayConnected(3 * time.Hour)
+	a.save(event.Event{Type: event.Reap, Tenant: "acme", Sandbox: "old", Time: happened})
+	a.wantBilledAt(happened)
+}
+
+func TestAHoldTakenJustAfterACorrectionKeepsItsTime(t *testing.T) {
+	a := newAway(t, 1)
+	a.reboot(time.Minute)
+	a.work()
+	a.now.Wall = a.truth
+	a.must(a.settle())
+	a.stayConnected(50 * time.Second)
+	hold, err := a.Hold(0, a.now)
+	a.must(err)
+	a.stayConnected(6 * time.Second)
+	a.save(event.Event{Type: event.Claim, Tenant: "acme", Sandbox: "new", Hold: hold.Token})
+	a.wantBilledAt(hold.Time)
+}
+
+// The host is cut off, crashes, and is down for ten minutes. It boots with a slow clock, and its daemon sends again
+// a reap from before the crash, with the right time.
+func TestAnEventFromBeforeASlowBootKeepsItsTime(t *testing.T) {
+	a := newAway(t, 1)
+	a.wait(2 * time.Hour)
+	happened := a.truth
+	a.wait(10 * time.Minute)
+	a.reboot(-time.Hour)
+	a.save(event.Event{Type: event.Reap, Tenant: "acme", Sandbox: "old", Time: happened})
+	a.must(a.settle())
+	a.wantBilledAt(happened)
+}
+
+// The journal knows that the wall clock is an hour fast, and the caller's time is two minutes old.
+func TestALateEventByAWallClockKnownToBeWrongKeepsItsTime(t *testing.T) {
+	for _, wrong := range []time.Duration{time.Hour, -time.Hour} {
+		t.Run(fmt.Sprint(wrong), func(t *testing.T) {
+			a := newAway(t, 1)
+			a.now.Wall = a.truth.Add(wrong)
+			a.must(a.settle())
+			happened, read := a.truth, a.now.Wall
+			a.wait(2 * time.Minute) // the agent is down
+			a.must(a.settle())
+			a.do(a.NextMark(a.now))
+			a.Advance(a.now)
+			a.save(event.Event{Type: event.Reap, Tenant: "acme", Sandbox: "sb", Time: read})
+			a.wantBilledAt(happened)
+		})
+	}
+}
+
+// Shifted, and then moved up to a new epoch's start.
+func TestAnEventWithNoRoomForItsFirstTimeIsBilledAtItsTrueTime(t *testing.T) {
+	for _, labels := range []int{event.MaxLabels - 1, event.MaxLabels} {
+		t.Run(fmt.Sprint(labels, " labels"), func(t *testing.T) {
+			a := newAway(t, 1)
+			a.reboot(time.Hour)
+			e := event.Event{Type: event.Reap, Tenant: "acme", Sandbox: "sb"}
+			for i := range labels {
+				e.Labels = append(e.Labels, event.Label{Name: fmt.Sprintf("l%03d", i)})
+			}
+			a.save(e)
+			happened := a.truth
+			a.wait(20 * time.Minute)
+			a.must(a.Settle(CellTime{Time: a.truth}, ShiftLimits{Least: a.truth.Add(-time.Minute)}, a.now))
+			a.wantBilledAt(happened)
+		})
+	}
+}
+
+// A cut-off machine is paused for a minute, and its wall clock is set right as it resumes.
+func TestARightTimeAfterAPauseKeepsItsTime(t *testing.T) {
+	a := newAway(t, 1)
+	a.truth = a.truth.Add(time.Minute)
+	a.now.Wall = a.truth
+	happened := a.truth
+	a.save(event.Event{Type: event.Reap, Tenant: "acme", Sandbox: "sb", Time: a.now.Wall})
+	a.wait(10 * time.Minute)
+	a.must(a.settle())
+	a.wantBilledAt(happened)
+}
+
+// NTP sets the clock of a host that has booted cut off, between a hold or a reading and its event.
+func TestATimeFromAnEarlierSpellIsShiftedWithIt(t *testing.T) {
+	for _, how := range []string{"hold", "time"} {
+		t.Run(how, func(t *testing.T) {
+			a := newAway(t, 1)
+			a.reboot(-time.Hour)
+			a.work()
+			e, happened := event.Event{Type: event.Claim, Tenant: "acme", Sandbox: "sb", Time: a.now.Wall}, a.truth
+			if how == "hold" {
+				hold, err := a.Hold(0, a.now)
+				a.must(err)
+				e.Time, e.Hold = event.Unset, hold.Token
+			}
+			a.wait(time.Second)
+			a.now.Wall = a.truth
+			a.save(e)
+			a.wait(time.Second)
+			a.must(a.settle())
+			a.wantBilledAt(happened)
+		})
+	}
+}
+
+// The same on a host that stays connected: its wall clock was known to be an hour slow, and is set right just before the append.
+func TestATimeReadJustBeforeTheWallClockIsSetRightKeepsItsTime(t *testing.T) {
+	a := newAway(t, 1)
+	a.now.Wall = a.truth.Add(-time.Hour)
+	a.must(a.settle())
+	read, happened := a.now.Wall, a.truth
+	a.now.Wall = a.truth
+	a.save(event.Event{Type: event.Claim, Tenant: "acme", Sandbox: "sb", Time: read})
+	a.wantBilledAt(happened)
+}
+
+// Both were read a second before the machine was paused, and are appended once the pause is known.
+func TestP9ATimeFromBeforeAPauseIsNotShiftedByIt(t *testing.T) {
+	for _, settled := range []bool{false, true} {
+		a := newAway(t, 1)
+		a.stayConnected(time.Minute)
+		happened, hold := a.truth, a.hold(MaxHoldTTL)
+		a.stayConnected(time.Second)
+		a.truth = a.truth.Add(10 * time.Minute)
+		a.now.Wall = a.truth
+		a.save(renews(1)...)
+		if settled {
+			a.must(a.settle())
+		}
+		for _, e := range []event.Event{dated(about(event.Reap, "a"), happened), held(about(event.Reap, "b"), hold)} {
+			a.save(e)
+			a.must(a.settle())
+			a.wantBilledAt(happened)
+		}
+	}
+}
+
+// A time is read from a wrong clock, and the agent or its machine restarts before the event is appended.
+func TestP9ATimeKeepsItsClockAcrossARestart(t *testing.T) {
+	restarts := map[string]func(a *away, wrong time.Duration){
+		"the agent":                 func(a *away, _ time.Duration) { a.disk.Kill(); a.now.Wall = a.truth; a.reopen() },
+		"the machine, and as wrong": (*away).reboot,
+	}
+	for name, restart := range restarts {
+		for _, wrong := range []time.Duration{time.Hour, -time.Hour} {
+			for _, known := range []bool{false, true} {
+				for _, settled := range []bool{false, true} {
+					t.Run(fmt.Sprint(name, wrong, known, settled), func(t *testing.T) {
+						a := newAway(t, 1)
+						if a.reboot(wrong); known {
+							a.must(a.settle())
+						}
+						a.work()
+						happened, read, hold := a.truth, a.now.Wall, a.hold(MaxHoldTTL)
+						a.do(a.NextMark(a.now))
+						a.wait(2 * time.Second)
+						if restart(a, wrong); settled {
+							a.must(a.settle())
+						}
+						a.save(dated(about(event.Reap, "a"), read), held(about(event.Reap, "b"), hold))
+						a.must(a.settle())
+						events, _ := a.shipped(a.Saved().Seq - 2)
+						for _, e := range events {
+							if billedAt(&e) != happened {
+								t.Errorf("it happened at %v, and lands as %+v", happened, e)
+							}
+						}
+					})
+				}
+			}
+		}
+	}
+}
+
+func TestP1ALongBacklogIsShiftedInStepsWhileAppendsGoOn(t *testing.T) {
+	a := newAway(t, 1)
+	a.reboot(-time.Hour)
+	began := a.truth
+	for range shiftStep + 3 {
+		a.save(renews(segmentEvents)...)
+	}
+	a.save(about(event.Claim, "listed"))
+	steps := 1
+	for ; errors.Is(a.settle(), ErrShifting); steps++ {
+		if !a.Unsettled(a.now) || steps > 3*shiftStep {
+			t.Fatalf("after step %d, it is unsettled: %t", steps, a.Unsettled(a.now))
+		}
+		a.save(renews(segmentEvents)...)
+		if steps == 1 {
+			a.disk.Kill()
+			a.reopen()
+		}
+	}
+	if steps < 3 || a.Unsettled(a.now) {
+		t.Fatalf("it took %d steps, and is unsettled: %t", steps, a.Unsettled(a.now))
+	}
+	a.must(a.Walk(0, func(first event.Seq, _ int, c *event.Columns) error {
+		if slices.Min(c.Times) != began || slices.Max(c.Times) != began {
+			t.Fatalf("the events from %d happened at %v, and have times from %v to %v", first, began, slices.Min(c.Times), slices.Max(c.Times))
+		}
+		return nil
+	}))
+	for _, s := range a.Running().Sandboxes {
+		if s.Time != began || s.Ended != event.Unset {
+			t.Fatalf("at %v, the list has %+v", began, s)
+		}
+	}
+}

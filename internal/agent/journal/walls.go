@@ -1,0 +1,127 @@
+package journal
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+const (
+	// maxWalls bounds the file under a clock that steps all the time. The oldest are forgotten.
+	maxWalls = 64
+	// lateWithin is how long after a wrong clock has been corrected its times are still expected.
+	lateWithin = MaxHoldTTL
+)
+
+// wall is a stretch of one boot in which the wall clock did not step, and the journal's view of it did not change.
+type wall struct {
+	BootID string       `json:"boot_id"`
+	Offset clock.Offset `json:"offset,string"`
+	// Kept is the offset of the journal's time. It is the true one, unless Unchecked.
+	Kept      clock.Offset `json:"kept,string"`
+	Unchecked bool         `json:"unchecked,omitzero"`
+	// On the boot-time clock: the earliest that it can have begun, when it was first seen, and the latest
+	// that it can have ended. The last of a boot ends when it was last seen.
+	From time.Duration `json:"from"`
+	Seen time.Duration `json:"seen"`
+	To   time.Duration `json:"to"`
+}
+
+// right reports whether the wall clock is known to have had the true time.
+func (w *wall) right() bool { return !w.Unchecked && w.Offset == w.Kept }
+
+// continuedBy reports whether next says nothing new. A clock that is right may step within the skew.
+func (w *wall) continuedBy(next *wall, skew time.Duration) bool {
+	if w.right() && next.right() {
+		return w.BootID == next.BootID && w.Offset.Within(skew, next.Offset)
+	}
+	return w.BootID == next.BootID && w.Unchecked == next.Unchecked && w.Offset.Within(sameClock, next.Offset) && w.Kept.Within(sameClock, next.Kept)
+}
+
+// walls is what the host's wall clock has shown, oldest first. It is what callers date their events by.
+type walls []wall
+
+// resume adds what the mark says: how long the last stretch went on, or the first, which is not saved by itself.
+func (ws *walls) resume(a anchor, v vitals) {
+	if n := len(*ws); n > 0 && (*ws)[n-1].BootID == v.BootID {
+		(*ws)[n-1].To = max((*ws)[n-1].To, v.Boot)
+	} else if n == 0 && a.Time != event.Unset && !a.Borrowed {
+		*ws = walls{{BootID: a.BootID, Offset: *cmp.Or(a.WrongWall, new(a.offset())), Kept: a.offset(), Seen: v.Opened, To: max(a.Boot, v.Boot)}}
+	}
+}
+
+// note takes a reading, and reports whether it begins a new stretch.
+func (ws *walls) note(bootID string, at reading, skew time.Duration) bool {
+	next := wall{
+		BootID: bootID, Offset: clock.OffsetOf(at.wall, at.boot), Kept: clock.OffsetOf(at.time, at.boot), Unchecked: at.unchecked,
+		Seen: at.boot, To: at.boot,
+	}
+	if n := len(*ws); n > 0 && (*ws)[n-1].BootID == bootID {
+		last := &(*ws)[n-1]
+		if next.From = at.boot; !last.Offset.Within(sameClock, next.Offset) { // nothing says when it stepped
+			next.From = min(last.To, at.boot)
+		}
+		if last.To = at.boot; last.continuedBy(&next, skew) {
+			if last.right() {
+				last.Offset, last.Kept = next.Offset, next.Kept
+			}
+			return false
+		}
+	}
+	*ws = append((*ws)[max(len(*ws)+1-maxWalls, 0):], next)
+	return true
+}
+
+// check gives every unchecked stretch its true offset, and reports whether there was one.
+func (ws *walls) check(skew time.Duration, trueOffset func(*wall) clock.Offset) bool {
+	if !slices.ContainsFunc(*ws, func(w wall) bool { return w.Unchecked }) {
+		return false
+	}
+	var checked walls
+	for _, w := range *ws {
+		n := len(checked)
+		if w.Unchecked {
+			if w.Kept, w.Unchecked = trueOffset(&w), false; w.Kept.Within(sameClock, w.Offset) {
+				w.Kept = w.Offset
+			}
+		}
+		if n > 0 && checked[n-1].continuedBy(&w, skew) {
+			checked[n-1].To = w.To
+		} else {
+			checked = append(checked, w)
+		}
+	}
+	*ws = checked
+	return true
+}
+
+// showed returns the stretch in which the wall clock last showed t, give or take the skew, or nil. It also
+// returns how long ago that was, leaving out the time while the machine was down. A clock that is long gone
+// counts only if it was right, or if no right one can have shown t by the present.
+func (ws walls) showed(t event.Time, at reading, skew time.Duration) (found *wall, ago time.Duration) {
+	var now time.Duration // on the boot-time clock of the stretch at hand
+	for i := len(ws) - 1; i >= 0; i-- {
+		w, to := &ws[i], ws[i].To
+		switch {
+		case i == len(ws)-1:
+			now = w.To
+		case w.BootID != ws[i+1].BootID:
+			if now += w.To - ws[i+1].Seen; !w.right() && !at.unchecked { // the machine can have outlived the journal's process
+				to += lateWithin
+			}
+		}
+		first := w.Offset.At(w.From)
+		gone := now-w.To > lateWithin && !w.right() && !w.Unchecked && t <= at.time.Add(skew)
+		if gone || t < first.Add(-skew) || t > w.Offset.At(to).Add(skew) {
+			continue
+		}
+		outside := max(first.Sub(t), t.Sub(w.Offset.At(w.To)), 0)
+		if age := max(w.Offset.At(now).Sub(t), 0) + 2*outside; found == nil || age < ago {
+			found, ago = w, age
+		}
+	}
+	return found, ago
+}
