@@ -50,6 +50,8 @@ func (r Reading) steady() bool { return r.Kept != nil && agree(r.Wall, r.Kept.Of
 type Verdict struct {
 	Offset clock.Offset
 	Doubt  clock.Doubt
+	// Unproven says that some host has yet to agree, and so may be the only one with the right time.
+	Unproven bool
 	// Walls is how far the median of the replicas' wall clocks is ahead of it.
 	Walls time.Duration
 }
@@ -216,14 +218,14 @@ func (s *survey) backing(t clock.Offset) backing {
 
 func (s *survey) verdict(hostDissents bool) Verdict {
 	if s.best == nil {
-		return Verdict{Offset: s.median, Doubt: clock.Unknown}
+		return Verdict{Offset: s.median, Doubt: clock.Unknown, Unproven: true}
 	}
 	walls := event.Time(s.median).Sub(event.Time(s.best.Offset))
 	switch {
 	case !s.best.Proven && (!s.unanimous() || !agree(s.median, s.best.Offset) || hostDissents):
-		return Verdict{Offset: s.best.Offset, Doubt: clock.Unknown, Walls: walls}
+		return Verdict{Offset: s.best.Offset, Doubt: clock.Unknown, Unproven: true, Walls: walls}
 	case !s.best.Proven:
-		return Verdict{Offset: s.median, Doubt: clock.Agreed}
+		return Verdict{Offset: s.median, Doubt: clock.Agreed, Unproven: true}
 	case s.backing(s.best.Offset) != byWallClock:
 		return Verdict{Offset: s.best.Offset, Doubt: clock.Contested, Walls: walls}
 	case hostDissents || slices.ContainsFunc(s.readings, s.dissents):

@@ -67,7 +67,7 @@ func (c *Core) ahead() time.Duration {
 }
 
 // cellTroubles lists what is wrong with the cell's time. With no producers, no holder could show it.
-func (c *Core) cellTroubles() (troubles []cell.Trouble) {
+func (c *Core) cellTroubles(now clock.Now) (troubles []cell.Trouble) {
 	add := func(cause cell.Cause, detail string) {
 		troubles = append(troubles, cell.Trouble{Cause: cause, Detail: detail, Remedy: c.remedy(cell.Holder{Cause: cause})})
 	}
@@ -79,6 +79,9 @@ func (c *Core) cellTroubles() (troubles []cell.Trouble) {
 	}
 	if host := c.tenure.doubtingCopy; host != "" && len(troubles) == 0 {
 		add(cell.CauseCellClock, fmt.Sprintf("a copy of the journal of %s does not know the time, and lands nothing", host))
+	}
+	if p := c.awaitsProof(now); p != nil && len(troubles) == 0 {
+		add(cell.CauseCellClock, fmt.Sprintf("no machine has carried the time through a reboot, so every tenant waits for %s to agree with it", p.Host))
 	}
 	if ahead := c.ahead(); ahead > AheadAfter {
 		add(cell.CauseWatermarkAhead, fmt.Sprintf("the watermark is %v ahead of the clocks", ahead.Round(time.Second)))

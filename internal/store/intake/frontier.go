@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/store/celltime"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -13,7 +14,7 @@ import (
 const connectWithin = 2 * time.Second
 
 // nextFrontier returns the frontier for an entry with the given clock, or Unset if it has nothing to
-// add to the watermark. Passing a host is always safe. Waiting for one spares its events a move.
+// add to the watermark. Passing a host breaks no promise. Waiting for one spares its events a move.
 func (c *Core) nextFrontier(entryClock event.Time, now clock.Now) event.Time {
 	t, window := c.tenure, c.id.Window
 	from, to := t.head.Frontier(window), min(entryClock, t.cellClock).Window(window)
@@ -39,6 +40,23 @@ func (c *Core) nextFrontier(entryClock event.Time, now clock.Now) event.Time {
 
 // mayPass reports whether the frontier goes on without a producer.
 func (c *Core) mayPass(p *ledger.Producer, frontier event.Time, now clock.Now) bool {
+	// Until the time is proven, all who vouch for it may be wrong alike, and the host that is away right.
+	return !c.tenure.clocks.Verdict().Unproven && c.mayPassByProvenTime(p, frontier, now)
+}
+
+// awaitsProof returns a producer that the frontier would pass if the time were proven, or nil.
+func (c *Core) awaitsProof(now clock.Now) *ledger.Producer {
+	if t := c.tenure; t.clocks.Verdict().Unproven && now.Boot-t.began >= connectWithin {
+		for p := range t.head.Behind(t.cellClock.Add(-celltime.Tolerance)) {
+			if c.mayPassByProvenTime(p, event.Unset, now) {
+				return p
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Core) mayPassByProvenTime(p *ledger.Producer, frontier event.Time, now clock.Now) bool {
 	if p.Grants.HasAll() {
 		return false
 	}

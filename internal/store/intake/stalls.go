@@ -44,7 +44,7 @@ func (c *Core) watermarkHeldBy(counts func(*ledger.Producer) bool, now clock.Now
 	}
 	w := cell.Watermark{
 		Watermark: c.applied.Watermark(), Cursor: cell.Cursor{Cell: c.id.Cell, Life: c.id.Life, Index: c.index + 1},
-		HeldBy: []cell.Holder{}, CellClock: t.cellClock, BacklogEvents: t.backlogEvents(now), Troubles: c.cellTroubles(),
+		HeldBy: []cell.Holder{}, CellClock: t.cellClock, BacklogEvents: t.backlogEvents(now), Troubles: c.cellTroubles(now),
 	}
 	if t.backlogPerSec >= 1 {
 		w.SecondsLeft = float64(w.BacklogEvents) / t.backlogPerSec
@@ -94,7 +94,7 @@ func (c *Core) Load(now clock.Now) Load {
 	load := Load{
 		Readers: c.Readers(), Room: rooms[t.room], RoomBytes: max(t.free-t.reserve, 0),
 		Sessions: len(t.sessions), Pace: t.pacer.pace, QueuedBytes: t.queuedBytes, PushingBack: t.room != ample,
-		BacklogEvents: t.backlogEvents(now), Reasons: map[cell.Reason]int{}, Troubles: c.cellTroubles(), Ahead: max(c.ahead(), 0),
+		BacklogEvents: t.backlogEvents(now), Reasons: map[cell.Reason]int{}, Troubles: c.cellTroubles(now), Ahead: max(c.ahead(), 0),
 	}
 	for i, p := range c.applied.Minimum() {
 		h := c.explain(p, now)
