@@ -68,7 +68,7 @@ def main() -> None:
 
     history = runtime.history()
     tracker = Tracker(Agent(args.agent), history, lease=timedelta(seconds=args.lease), alive=alive)
-    for change in history:
+    for change in {change.name: change for change in history}.values():  # the last of each
         runtime.forget_if_ended(change)
     print("ready", flush=True)
 
@@ -77,6 +77,7 @@ def main() -> None:
             try:
                 order = json.loads(line) | {"at": datetime.now(UTC).isoformat()}
                 change = parse(order)
+                change.check()
                 runtime.do(change.name, order)
                 tracker.record(change)  # anything but a refusal is retried
             except (KeyError, ValueError, Error) as mistake:

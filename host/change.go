@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -44,8 +43,8 @@ func (s Step) takes() bool { return s == Start || s == Adopt || s == Wake }
 func (s Step) stops() bool { return s == Hibernate || s == End }
 func (s Step) sizes() bool { return s.takes() || s == Resize }
 
-// Change is something that has happened to a sandbox. Its Name, Step and At identify it, so it is
-// saved once however often it is given. A daemon can keep it as JSON.
+// Change is something that has happened to a sandbox. Its Name, Step, At and amounts identify it, so it
+// is saved once however often it is given. A daemon can keep it as JSON.
 type Change struct {
 	Name
 	Step Step      `json:"step"`
@@ -70,16 +69,18 @@ func (c *Change) Check() error {
 			return cell.Errorf(cell.Invalid, "sandbox %q: %s is not a meter", c.Sandbox, name)
 		}
 	}
-	e := c.event(terms(c.Size, time.Second))
+	e := c.event(c.Size, time.Second)
 	if err := e.Normalize(); err != nil {
 		return cell.Errorf(cell.Invalid, "sandbox %q: %v", c.Sandbox, err)
 	}
 	return nil
 }
 
-func (c *Change) event(terms []event.Value) event.Event {
+func (c *Change) event(size Size, lease time.Duration) event.Event {
 	e := newEvent(c.Name, eventTypes[c.Step], event.TimeOf(c.At), string(c.Step))
-	e.Values = slices.Clone(terms)
+	if !c.Step.stops() {
+		e.Values = terms(size, lease)
+	}
 	for name, amount := range c.Meters {
 		e.Values = append(e.Values, event.Value{Name: name, Amount: amount})
 	}
@@ -97,11 +98,14 @@ func terms(size Size, lease time.Duration) []event.Value {
 	}
 }
 
-// newEvent gives an event an id that any later process works out again. It has the form of a UUID,
-// which is stored in 16 bytes. The Python client makes the same ids.
 func newEvent(name Name, kind event.Type, at event.Time, reason string) event.Event {
+	return event.Event{ID: eventID(name, at, reason), Type: kind, Tenant: name.Tenant, Sandbox: name.Sandbox, Time: at}
+}
+
+// eventID is one that any later process works out again. It has the form of a UUID, which is stored
+// in 16 bytes. The Python client makes the same ids.
+func eventID(name Name, at event.Time, reason string) string {
 	sum := sha256.Sum256(fmt.Appendf(nil, "%d %s %d %s%s", at, reason, len(name.Tenant), name.Tenant, name.Sandbox))
 	h := hex.EncodeToString(sum[:16])
-	id := h[:8] + "-" + h[8:12] + "-" + h[12:16] + "-" + h[16:20] + "-" + h[20:]
-	return event.Event{ID: id, Type: kind, Tenant: name.Tenant, Sandbox: name.Sandbox, Time: at}
+	return h[:8] + "-" + h[8:12] + "-" + h[12:16] + "-" + h[16:20] + "-" + h[20:]
 }

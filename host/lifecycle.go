@@ -1,149 +1,401 @@
 package host
 
 import (
-	"fmt"
-	"slices"
+	"cmp"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 )
 
-// maxBackfill is how far back missed renews go. By default, a journal refuses older events.
-const maxBackfill = 24 * time.Hour
-
-// lifecycles turns changes and the passing of time into events. Renews fall at fixed steps after a
-// sandbox's last change, so the same history gives the same events, with the same ids.
+// lifecycles turns changes and the passing of time into events. It reads no clock and does no I/O, and
+// clients/python/plimsoll/lifecycle.py is its twin. Two rules keep its bills right:
+//
+//   - Time is counted by the steady clock. Every time here is by that one, unless it is an event's.
+//   - A sandbox's state moves only with the journal's answers. So a change that the journal already has,
+//     or refuses, begins nothing, and an event that was not saved can be planned again.
 type lifecycles struct {
-	lease   time.Duration
-	running map[Name]*run
-	events  []event.Event // made, and not yet taken
+	lease     time.Duration
+	clock     timeline
+	given     repeats
+	sandboxes map[Name]*tracked
+	ready     []*tracked // those that may have something to save, in turn
+	unsure    []*tracked // those that wait for the journal's list
+	past      past
 }
 
-// run is a sandbox that is running.
+func newLifecycles(lease time.Duration, now reading) *lifecycles {
+	l := &lifecycles{lease: lease, sandboxes: map[Name]*tracked{}}
+	l.clock.observe(now)
+	return l
+}
+
+// task is a change that waits to be saved.
+type task struct {
+	Change
+	at       event.Time // as it was given
+	earliest event.Time // the least of that and the times of the later changes in the history
+	id       string
+	exact    bool          // the id covers its amounts
+	repeat   bool          // this tracker was given it before
+	replayed bool          // it is from the history
+	unheeded bool          // its caller has stopped waiting, and will not hear of a refusal
+	tried    bool          // an append that failed may have saved it
+	lease    time.Duration // to try in place of the tracker's
+	done     func(error)
+}
+
+// tracked is a sandbox that runs, or has something to save.
+type tracked struct {
+	Name
+	tasks         []*task
+	size          Size
+	run           *run
+	takeUp        *takeUp // until its history has been saved
+	sized         strides // the times of its latest events that gave a size
+	stale         event.Time // those after this give a wrong one
+	ready, unsure bool
+}
+
+// run is a stay that the journal knows of.
 type run struct {
-	size     Size
-	last     event.Time // the latest time of any of its events
-	lastSize Size       // what the event at that time says
+	last    event.Time    // of its latest event
+	step    time.Duration // a third of that event's lease
+	changed event.Time    // its latest change
+	shift   event.Time    // by how much the journal corrected that
+	began   event.Time    // when the tracker learnt of it
+	seen    event.Time    // Alive said yes
+	dead    event.Time    // it has said no since then
+	back    event.Time    // and then yes again
+	lapse   event.Time    // the last evidence before the no
+
+	doubtful bool // its take may be an old one, given again
 }
 
-func (l *lifecycles) interval() time.Duration { return l.lease / 3 }
-
-func (l *lifecycles) take() (events []event.Event) {
-	events, l.events = l.events, nil
-	return events
+// step is an event, and what follows from the journal's answer: a result, or a refusal.
+type step struct {
+	event event.Event
+	task  *task
+	done  func(Saved, error)
 }
 
-// apply makes the event for a change, after the renews that lead up to it.
-func (l *lifecycles) apply(c *Change, now event.Time) {
-	at, r := event.TimeOf(c.At), l.running[c.Name]
-	if r != nil && at > r.last {
-		l.renew(c.Name, min(at, now), now)
-	}
-	if r == nil && c.Step.takes() {
-		r = &run{}
-		l.running[c.Name] = r
-	}
-	if r == nil && !c.Step.stops() { // a renew would begin a stay
-		return
-	}
-	if c.Step.stops() {
-		delete(l.running, c.Name)
-		l.events = append(l.events, c.event(nil))
-		return
-	}
-	if c.Step.sizes() {
-		r.size = c.Size
-	}
-	if at >= r.last {
-		r.last, r.lastSize = at, r.size
-	}
-	l.events = append(l.events, c.event(terms(r.size, l.lease)))
+func (l *lifecycles) interval() time.Duration { return (l.lease / 3).Truncate(time.Microsecond) }
+
+func (l *lifecycles) newRun(last event.Time) *run {
+	return &run{last: last, changed: last, step: l.interval(), began: l.clock.now}
 }
 
-// due lists the sandboxes for which renew has something to do.
-func (l *lifecycles) due(now event.Time) (names []Name) {
-	for name, r := range l.running {
-		if now.Sub(r.last).Abs() >= l.interval() || r.size != r.lastSize {
+// turn gives a sandbox a turn to save what it has.
+func (l *lifecycles) turn(name Name) *tracked {
+	s := l.sandboxes[name]
+	if s == nil {
+		s = &tracked{Name: name}
+		l.sandboxes[name] = s
+	}
+	if !s.ready {
+		s.ready, l.ready = true, append(l.ready, s)
+	}
+	return s
+}
+
+// record queues a change that has passed Check. Unless it returns an error, done gets the result.
+func (l *lifecycles) record(c Change, done func(error)) (*task, error) {
+	t := &task{Change: c, at: event.TimeOf(c.At), earliest: event.TimeOf(c.At), done: done}
+	if err := l.given.identify(t); err != nil {
+		return nil, err
+	}
+	if s := l.sandboxes[c.Name]; (s == nil || s.run == nil && len(s.tasks) == 0) && t.needsRun() {
+		l.given.forget(t.id)
+		return nil, errNotRunning(t)
+	}
+	s := l.turn(c.Name)
+	s.tasks = append(s.tasks, t)
+	return t, nil
+}
+
+// needsRun reports whether the change would begin a stay that it must not, were its sandbox stopped.
+func (t *task) needsRun() bool { return !t.Step.takes() && !t.Step.stops() && !t.repeat }
+
+func errNotRunning(t *task) error {
+	return cell.Errorf(cell.Invalid, "sandbox %q is not running, so it cannot have a %s", t.Sandbox, t.Step)
+}
+
+// due lists the sandboxes that are to be renewed if they are alive.
+func (l *lifecycles) due() (names []Name) {
+	for name, s := range l.sandboxes {
+		r := s.run
+		if r == nil || len(s.tasks) > 0 || s.takeUp != nil || s.unsure || r.dead != 0 && r.back != 0 {
+			continue
+		}
+		next := r.last.Add(r.step)
+		if r.seen >= next { // that renew waits for the journal
+			next = r.seen.Add(r.step)
+		}
+		if l.clock.now >= next {
 			names = append(names, name)
 		}
 	}
 	return names
 }
 
-// renew makes a running sandbox's renews up to a time at which it is known to have run.
-func (l *lifecycles) renew(name Name, through, now event.Time) {
-	r := l.running[name]
-	if r == nil {
+// heard takes an answer of Alive, which was asked after that time.
+func (l *lifecycles) heard(name Name, asked event.Time, alive bool) {
+	s := l.sandboxes[name]
+	if s == nil || s.run == nil || asked < s.run.began {
 		return
 	}
-	add := func(reason string) {
-		e := newEvent(name, event.Renew, r.last, reason)
-		e.Values = terms(r.size, l.lease)
-		l.events = append(l.events, e)
-		r.lastSize = r.size
-	}
-	if r.size != r.lastSize { // a renew overtook a resize, and would undo it
-		add(fmt.Sprint("resized ", int64(now)))
-	}
-	if r.last.Sub(now) >= l.interval() { // the clock was set back
-		r.last = now
-		add("renew")
-	}
-	r.last = max(r.last, now.Add(-maxBackfill))
-	for r.last.Add(l.interval()) <= through {
-		r.last = r.last.Add(l.interval())
-		add("renew")
+	switch r := s.run; {
+	case !alive && r.dead == 0:
+		r.dead, r.back, r.lapse = asked, 0, max(r.seen, r.last)
+	case alive && r.dead != 0:
+		r.back = asked
+		l.turn(name)
+	case alive:
+		r.seen = asked
+		l.turn(name)
 	}
 }
 
-// reconcile makes the events that bring the journal's list into line with what really happened.
-func (l *lifecycles) reconcile(listed []Sandbox, history []Change, now event.Time) {
-	changes := map[Name][]Change{}
-	for _, c := range slices.SortedStableFunc(slices.Values(history), func(a, b Change) int { return a.At.Compare(b.At) }) {
-		changes[c.Name] = append(changes[c.Name], c)
+// plan returns up to limit events to save next. Nothing comes of them until their done is called, in order.
+func (l *lifecycles) plan(limit int) (steps []step) {
+	var kept []*tracked
+	n := 0
+	for ; n < len(l.ready) && len(steps) < limit; n++ {
+		s := l.ready[n]
+		if next := l.next(s, limit-len(steps)); len(next) > 0 {
+			steps, kept = append(steps, next...), append(kept, s)
+		} else if s.ready = false; s.run == nil && !s.unsure {
+			delete(l.sandboxes, s.Name)
+		}
 	}
-	for _, s := range listed {
-		changes[s.Name] = l.resume(&s, changes[s.Name], now)
+	l.ready = l.ready[n-len(kept):]
+	copy(l.ready, kept)
+	return steps
+}
+
+func eventsOf(steps []step) []event.Event {
+	events := make([]event.Event, len(steps))
+	for i := range steps {
+		events[i] = steps[i].event
 	}
-	for _, rest := range changes {
-		for i := range rest {
-			l.apply(&rest[i], now)
+	return events
+}
+
+// answer takes the results of steps that were saved, or the refusal of one.
+func answer(steps []step, saved []Saved, refusal error) {
+	for i, s := range steps {
+		var result Saved
+		if i < len(saved) {
+			result = saved[i]
+		}
+		s.done(result, refusal)
+	}
+}
+
+// failed takes steps that may or may not have been saved.
+func failed(steps []step) {
+	for _, s := range steps {
+		if s.task != nil {
+			s.task.tried = true
 		}
 	}
 }
 
-// resume takes up or ends a run that the journal lists, and returns the changes that are left to apply.
-func (l *lifecycles) resume(s *Sandbox, changes []Change, now event.Time) []Change {
-	saved := Size{s.VCPUMilli, s.MemoryMiB}
-	r := &run{size: saved, last: s.Time, lastSize: saved}
-	l.running[s.Name] = r
-	known := len(changes) > 0 && (event.TimeOf(changes[0].At) <= s.Time || !changes[0].Step.takes())
-	if known && changes[0].Step.takes() { // the list shows that this was saved
-		r.size, changes = changes[0].Size, changes[1:]
+// next returns the first thing that a sandbox has to save.
+func (l *lifecycles) next(s *tracked, limit int) []step {
+	if s.unsure {
+		return nil
 	}
-	// Nothing that is dated after a reboot can belong to this run, unless it says when the run stopped.
-	for len(changes) > 0 && known && event.TimeOf(changes[0].At) <= max(s.Time, s.Ended) {
-		l.apply(&changes[0], now)
-		changes = changes[1:]
+	if steps := l.repairs(s, limit); len(steps) > 0 {
+		return steps
 	}
-	r = l.running[s.Name]
-	if r == nil || known && (s.Ended == event.Unset || len(changes) > 0 && changes[0].Step.stops()) {
-		return changes
+	for len(s.tasks) > 0 && s.tasks[0].needsRun() && s.run == nil && (s.takeUp == nil || !s.takeUp.runs) {
+		l.finish(s, errNotRunning(s.tasks[0]))
 	}
-
-	// The run stopped, and nobody knows when: it is charged up to its last evidence.
-	stop := newEvent(s.Name, event.Reap, r.last, "gone")
-	if s.Ended != event.Unset {
-		stop.Time = event.Unset // the journal dates it at the reboot
-	}
-	l.events = append(l.events, stop)
-	delete(l.running, s.Name)
-	if known && (len(changes) == 0 || !changes[0].Step.takes()) { // it is said to run, so it was restored
-		wake := Change{Name: s.Name, Step: Wake, At: now.Std(), Size: r.size}
-		if len(changes) > 0 {
-			wake.At = changes[0].At
+	switch {
+	case len(s.tasks) > 0:
+		if steps := l.leadUp(s, s.tasks[0], limit); len(steps) > 0 {
+			return steps
 		}
-		return slices.Insert(changes, 0, wake)
+		return l.changes(s, limit)
+	case s.takeUp != nil:
+		return l.endTakeUp(s, limit)
+	case s.run == nil:
+		return nil
 	}
-	return changes
+	r := s.run
+	if steps := l.renews(s, r.seen, limit); len(steps) > 0 || r.dead == 0 || r.back == 0 {
+		return steps
+	}
+	return []step{l.renew(s, r.back)} // with none for the time in which it was not alive
+}
+
+// locate finds a time that a change of the sandbox was given.
+func (l *lifecycles) locate(s *tracked, at event.Time) (t, dated event.Time) {
+	r := s.run
+	if r == nil {
+		return l.clock.locate(at, 0)
+	}
+	t, dated = l.clock.locate(at, r.changed)
+	if (t < r.changed || t > l.clock.now) && r.changed <= t+r.shift && t+r.shift <= l.clock.now {
+		t += r.shift
+	}
+	return t, dated
+}
+
+// leadUp returns what must be saved before a change.
+func (l *lifecycles) leadUp(s *tracked, t *task, limit int) []step {
+	if t.repeat {
+		return nil
+	}
+	at, _ := l.locate(s, t.earliest)
+	at = min(at, l.clock.now)
+	if s.takeUp != nil {
+		if steps := l.closeGap(s, t, at, limit); len(steps) > 0 {
+			return steps
+		}
+	}
+	r := s.run
+	if r == nil {
+		return nil
+	}
+	again := t.Step.takes() && r.lapse != 0 && at > r.lapse && (r.dead != 0 || at <= r.back.Add(l.lease))
+	if again || t.Step == Start && !t.replayed { // the name is used again, and nobody said when it stopped
+		at = min(at, r.seen)
+	} else if t.needsRun() { // an append that failed may have saved those, and they may need repair
+		at = max(at, r.seen)
+	}
+	if steps := l.renews(s, min(at, cmp.Or(r.dead, at)), limit); len(steps) > 0 || !again {
+		return steps
+	}
+	return []step{l.gone(s, r.lapse)}
+}
+
+// changes returns a sandbox's first change, and any meters after it that do not depend on the answer.
+func (l *lifecycles) changes(s *tracked, limit int) (steps []step) {
+	n := 0
+	for n < min(limit, len(s.tasks)) && l.isKnownPast(s, s.tasks[n]) {
+		n++
+	}
+	for _, t := range s.tasks[:max(n, 1)] {
+		at, dated := l.locate(s, t.at)
+		size := s.size
+		if t.Step.sizes() {
+			size = t.Size
+		} else if t.replayed {
+			size = s.takeUp.size
+		}
+		e := t.event(size, cmp.Or(t.lease, l.lease))
+		e.ID, e.Time = t.id, dated
+		steps = append(steps, step{e, t, func(saved Saved, err error) { l.answered(s, t, at, dated != t.at, saved, err) }})
+	}
+	return steps
+}
+
+// answered takes the journal's answer to a sandbox's first change, which happened at that time.
+func (l *lifecycles) answered(s *tracked, t *task, at event.Time, redated bool, saved Saved, err error) {
+	if cell.CodeOf(err) == cell.IDConflict { // the same change under another lease, or another change
+		switch {
+		case t.repeat || t.replayed || t.exact || len(t.Meters) == 0 || redated:
+			saved, err, t.tried = Saved{Duplicate: true}, nil, t.tried && redated
+		case t.lease == 0 && l.past.lease != 0 && l.past.lease != l.lease:
+			t.lease = l.past.lease
+			return
+		default:
+			l.finish(s, errOtherAmounts(&t.Change))
+			return
+		}
+	}
+	maybe := saved.Duplicate && l.mayBeOwn(s, t, at, saved)
+	switch {
+	case err == nil && !saved.Duplicate || maybe || t.unheeded && err != nil:
+		l.apply(s, t, at)
+		late := saved.Moved && l.clock.now.Sub(at).Abs() > maxPrompt
+		doubtful := maybe && (t.Step.takes() || t.replayed)
+		if s.run != nil && !s.unsure && (late || doubtful) {
+			s.unsure, s.run.doubtful, l.unsure = true, doubtful, append(l.unsure, s)
+		}
+	case t.replayed && !t.repeat:
+		l.recall(s, t, at, saved, err)
+	}
+	l.finish(s, err)
+}
+
+// mayBeOwn reports whether a duplicate may have been saved by this tracker, in an append that failed.
+func (l *lifecycles) mayBeOwn(s *tracked, t *task, at event.Time, saved Saved) bool {
+	switch {
+	case !t.tried || t.repeat:
+		return false
+	case s.run == nil:
+		return true
+	case t.replayed && s.takeUp.listed:
+		return min(at, saved.Time-l.clock.spans[0].shown) > s.run.changed
+	}
+	return at >= s.run.changed
+}
+
+// finish takes a sandbox's first change off its queue.
+func (l *lifecycles) finish(s *tracked, err error) {
+	t := s.tasks[0]
+	s.tasks[0], s.tasks = nil, s.tasks[1:]
+	if err != nil && !t.repeat {
+		l.given.forget(t.id)
+	}
+	if t.done != nil {
+		t.done(err)
+	}
+}
+
+// apply takes a change that is news to the journal.
+func (l *lifecycles) apply(s *tracked, t *task, at event.Time) {
+	if at > l.clock.now.Add(maxPrompt) { // the journal does not let it keep such a time
+		at = l.clock.now
+	}
+	if t.Step.sizes() && t.Size != s.size {
+		s.size, s.stale = t.Size, at
+	}
+	if s.takeUp != nil && !s.takeUp.apply(s, t, at) {
+		return
+	}
+	if t.Step.stops() {
+		s.run = nil
+		return
+	}
+	if s.run == nil {
+		s.run = l.newRun(at)
+	}
+	r := s.run
+	r.changed, r.shift = at, 0
+	l.extend(s, at)
+	if r.dead == 0 || t.Step.takes() && at >= r.lapse {
+		r.dead, r.lapse = 0, 0
+	} else {
+		r.lapse = max(r.lapse, at)
+	}
+}
+
+// maxPrompt is how far from the present a change may be dated, and be taken at its word though it was moved.
+const maxPrompt = 5 * time.Second
+
+// relist takes the journal's list, which was asked for after that time. It has the true time of a
+// change that the journal corrected, and shows whether a take that it had already is still in force.
+func (l *lifecycles) relist(list Running, asked event.Time) {
+	offset, listed := l.clock.journalOffset(list.Time, asked), map[Name]event.Time{}
+	for _, s := range list.Sandboxes {
+		listed[s.Name] = s.Time - offset
+	}
+	for _, s := range l.unsure {
+		s.unsure = false
+		l.turn(s.Name)
+		last, found := listed[s.Name]
+		switch r := s.run; {
+		case r == nil:
+		case found && last.Sub(r.last).Abs() > clockSlack:
+			r.shift, r.last, r.changed = last-r.last, last, last
+			s.sized, s.stale = strides{{first: last, last: last}}, 0
+		case !found && r.doubtful && !list.Incomplete:
+			s.run = nil
+		}
+	}
+	l.unsure = nil
 }

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
+	"maps"
 	"sync"
 	"time"
 
@@ -20,22 +20,30 @@ const (
 	minLease     = 300 * time.Millisecond
 	renewTick    = 50 * time.Millisecond // well within the journal's grace, so that renews are not moved
 	retryPause   = 100 * time.Millisecond
-	maxSend      = 1000 // events in one append
+	maxSend      = 1000             // events in one append
+	grantPause   = 10 * time.Second // for which no grant is waited for, after a wait that failed
 )
 
 var errTrackerClosed = cell.Errorf(cell.Unavailable, "the tracker is closed")
 
 // Recorder is what a Tracker needs of a journal. Package memjournal has one for tests.
+// One that wraps a Journal with Options.Grants must also have its AppendUngranted.
 type Recorder interface {
 	Append(ctx context.Context, events []event.Event) ([]Saved, error)
 	Running() Running
+}
+
+// ungrantedRecorder is a Recorder that uses grants.
+type ungrantedRecorder interface {
+	AppendUngranted(ctx context.Context, events []event.Event) ([]Saved, error)
 }
 
 // TrackOptions may all be left out, on a host that has no sandboxes.
 type TrackOptions struct {
 	// History is what really happened, by the daemon's own record or its runtime's. It has the changes
 	// of every sandbox that is running, from the Start, Adopt or Wake of its present run or earlier,
-	// and of every one whose stop Record has not confirmed. Those that were saved are not saved again.
+	// and of every one whose stop Record has not confirmed, each sandbox's in the order in which they
+	// happened. Those that were saved are not saved again.
 	//
 	// Leave out a sandbox that stopped at an unknown time. It is charged up to its last renew, or
 	// until its machine went down.
@@ -55,21 +63,17 @@ type Tracker struct {
 	journal Recorder
 	alive   func(Name) bool
 	log     *slog.Logger
+	now     func() reading
 	stop    context.CancelFunc
 	sending sync.WaitGroup
 	queued  chan struct{}
 	closed  <-chan struct{}
 
-	mu      sync.Mutex
-	cycles  lifecycles
-	queue   []pending
-	problem error // why the head of the queue is not saved
-}
-
-// pending is an event that waits to be saved.
-type pending struct {
-	event event.Event
-	done  []chan<- error // each has room for the result
+	mu       sync.Mutex
+	cycles   *lifecycles
+	flushes  []chan<- error // wait until nothing is left to save; each has room for the result
+	problem  error          // why nothing is being saved
+	draining bool           // no more renews fall due
 }
 
 // Track reconciles the journal with the history, and returns once that is saved. Any sandbox that
@@ -86,11 +90,13 @@ func Track(ctx context.Context, journal Recorder, o TrackOptions) (*Tracker, err
 	}
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	t := &Tracker{
-		journal: journal, alive: o.Alive, log: cmp.Or(o.Log, slog.Default()), stop: stop, closed: life.Done(),
-		queued: make(chan struct{}, 1), cycles: lifecycles{lease: lease, running: map[Name]*run{}},
+		journal: journal, alive: o.Alive, log: cmp.Or(o.Log, slog.Default()), now: newClock(), stop: stop, closed: life.Done(),
+		queued: make(chan struct{}, 1),
 	}
-	t.cycles.reconcile(journal.Running().Sandboxes, o.History, now())
-	t.enqueue()
+	asked := t.now()
+	t.cycles = newLifecycles(lease, asked)
+	list := journal.Running()
+	t.locked(func(l *lifecycles) { l.reconcile(list, asked.steady, o.History) })
 	t.sending.Go(func() { t.send(life) })
 	if err := t.flush(ctx); err != nil {
 		stop()
@@ -101,26 +107,41 @@ func Track(ctx context.Context, journal Recorder, o TrackOptions) (*Tracker, err
 	return t, nil
 }
 
-func now() event.Time { return event.TimeOf(time.Now()) }
+// locked calls f under the lock, with the time up to date.
+func (t *Tracker) locked(f func(*lifecycles)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.cycles.clock.observe(t.now())
+	f(t.cycles)
+}
+
+func (t *Tracker) wakeSender() {
+	select {
+	case t.queued <- struct{}{}:
+	default:
+	}
+}
 
 // Record saves a change. Give each sandbox's changes in order, as soon as they have happened.
 //
-// An error with the code Invalid or TooLarge is a refusal. If ctx ends first, the change stays in
-// the queue and is saved when the journal can, so there is no need to give it again.
-func (t *Tracker) Record(ctx context.Context, c Change) error {
+// An error with the code Invalid, TooLarge or IDConflict is a refusal, and changes nothing. If ctx ends
+// first, the change stays in the queue and is saved when the journal can, so there is no need to give it again.
+func (t *Tracker) Record(ctx context.Context, c Change) (err error) {
 	if err := c.Check(); err != nil {
 		return err
 	}
-	t.mu.Lock()
-	if t.cycles.running[c.Name] == nil && !c.Step.takes() && !c.Step.stops() {
-		t.mu.Unlock()
-		return cell.Errorf(cell.Invalid, "sandbox %q is not running, so it cannot have a %s", c.Sandbox, c.Step)
+	c.Meters, c.Labels = maps.Clone(c.Meters), maps.Clone(c.Labels) // it may outlast the call
+	var queued *task
+	done := make(chan error, 1)
+	t.locked(func(l *lifecycles) { queued, err = l.record(c, func(err error) { done <- err }) })
+	if err != nil {
+		return err
 	}
-	t.cycles.apply(&c, now())
-	t.enqueue()
-	done := t.watchLast()
-	t.mu.Unlock()
-	return t.await(ctx, done)
+	t.wakeSender()
+	if err = t.await(ctx, done); err != nil {
+		t.locked(func(*lifecycles) { queued.unheeded = true })
+	}
+	return err
 }
 
 // Close saves what is queued, unless ctx ends first, and stops renewing. Sandboxes are left
@@ -128,41 +149,29 @@ func (t *Tracker) Record(ctx context.Context, c Change) error {
 func (t *Tracker) Close(ctx context.Context) error {
 	defer t.sending.Wait()
 	defer t.stop()
+	t.locked(func(*lifecycles) { t.draining = true })
 	return t.flush(ctx)
 }
 
-// enqueue hands the new events to the sender. The lock must be held.
-func (t *Tracker) enqueue() {
-	for _, e := range t.cycles.take() {
-		t.queue = append(t.queue, pending{event: e})
-	}
+// flush waits until nothing is left to save. What is refused is only logged.
+func (t *Tracker) flush(ctx context.Context) error {
 	select {
-	case t.queued <- struct{}{}:
+	case <-t.closed:
+		return nil
 	default:
 	}
-}
-
-// watchLast gives the result of the last event in the queue. The lock must be held.
-func (t *Tracker) watchLast() <-chan error {
 	done := make(chan error, 1)
-	if len(t.queue) == 0 {
-		done <- nil
-		return done
+	idle := false
+	t.locked(func(l *lifecycles) {
+		if idle = len(l.unsure) == 0 && len(l.ready) == 0; !idle {
+			t.flushes = append(t.flushes, done)
+		}
+	})
+	if idle {
+		return nil
 	}
-	last := &t.queue[len(t.queue)-1]
-	last.done = append(last.done, done)
-	return done
-}
-
-// flush waits for the events that are queued now. Those that are refused are only logged.
-func (t *Tracker) flush(ctx context.Context) error {
-	t.mu.Lock()
-	done := t.watchLast()
-	t.mu.Unlock()
-	if err := t.await(ctx, done); ctx.Err() != nil || !isRefusal(err) {
-		return err
-	}
-	return nil
+	t.wakeSender()
+	return t.await(ctx, done)
 }
 
 func (t *Tracker) await(ctx context.Context, done <-chan error) error {
@@ -178,24 +187,30 @@ func (t *Tracker) await(ctx context.Context, done <-chan error) error {
 	}
 }
 
-// renew makes none while the journal fails, so that the queue does not grow. They follow later,
-// with the times at which they were due.
+// renew only notes which sandboxes are alive, so nothing grows while the journal fails. The renews
+// follow when it is back, with the times at which they were due.
 func (t *Tracker) renew(ctx context.Context) {
 	for clock.Sleep(ctx, renewTick) {
-		asked := now() // before Alive answers, so no renew is dated after a death
+		var asked event.Time // before Alive answers, so no renew is dated after a death
 		var due []Name
-		t.mu.Lock()
-		if t.problem == nil {
-			due = t.cycles.due(asked)
+		t.locked(func(l *lifecycles) {
+			if asked = l.clock.now; !t.draining {
+				due = l.due()
+			}
+		})
+		if len(due) == 0 {
+			continue
 		}
-		t.mu.Unlock()
-		due = slices.DeleteFunc(due, func(name Name) bool { return t.alive != nil && !t.alive(name) })
-		t.mu.Lock()
-		for _, name := range due {
-			t.cycles.renew(name, asked, now())
+		alive := make([]bool, len(due))
+		for i, name := range due {
+			alive[i] = t.alive == nil || t.alive(name)
 		}
-		t.enqueue()
-		t.mu.Unlock()
+		t.locked(func(l *lifecycles) {
+			for i, name := range due {
+				l.heard(name, asked, alive[i])
+			}
+		})
+		t.wakeSender()
 	}
 }
 
@@ -205,62 +220,86 @@ func isRefusal(err error) bool {
 	return code == cell.Invalid || code == cell.TooLarge || code == cell.IDConflict
 }
 
-// send saves the queue from its head. It halves an append that is refused, to find the event at fault.
+// send saves what the sandboxes have to save. It halves an append that is refused, to find the event at fault.
 func (t *Tracker) send(ctx context.Context) {
+	var noGrants time.Time // until then
 	for limit := maxSend; ctx.Err() == nil; {
-		events := t.head(limit)
-		if len(events) == 0 {
+		steps := t.plan(limit)
+		if len(steps) == 0 {
 			select {
 			case <-t.queued:
 			case <-ctx.Done():
 			}
 			continue
 		}
-		_, err := t.journal.Append(ctx, events)
+		events := eventsOf(steps)
+		saved, err := t.save(ctx, events, &noGrants)
 		switch {
 		case err != nil && !isRefusal(err):
-			t.noteProblem(ctx, err)
+			t.noteProblem(ctx, steps, err)
 			clock.Sleep(ctx, retryPause)
-		case err != nil && len(events) > 1:
-			limit = len(events) / 2
-		case err != nil && cell.CodeOf(err) != cell.IDConflict:
-			t.log.Warn("the journal refused an event", "tenant", events[0].Tenant, "sandbox", events[0].Sandbox, "error", err)
-			t.finish(1, err)
-		default: // an id that conflicts was saved before, under another lease
-			t.finish(len(events), nil)
-			limit = min(2*limit, maxSend)
+		case err != nil && len(steps) > 1:
+			limit = len(steps) / 2
+		default:
+			if err != nil && cell.CodeOf(err) != cell.IDConflict {
+				t.log.Warn("the journal refused an event", "tenant", events[0].Tenant, "sandbox", events[0].Sandbox, "error", err)
+			} else {
+				limit = min(2*limit, maxSend)
+			}
+			t.locked(func(*lifecycles) {
+				t.problem = nil
+				answer(steps, saved, err)
+			})
 		}
 	}
 }
 
-func (t *Tracker) head(limit int) (events []event.Event) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, p := range t.queue[:min(limit, len(t.queue))] {
-		events = append(events, p.event)
+// plan returns the next events to save. If there are none, it tells those who wait for that.
+func (t *Tracker) plan(limit int) (steps []step) {
+	var asked event.Time
+	t.locked(func(l *lifecycles) {
+		if len(l.unsure) > 0 {
+			asked = l.clock.now
+		}
+	})
+	var list Running
+	if asked != 0 {
+		list = t.journal.Running()
 	}
-	return events
+	t.locked(func(l *lifecycles) {
+		if asked != 0 {
+			l.relist(list, asked)
+		}
+		if steps = l.plan(limit); len(steps) == 0 {
+			for _, done := range t.flushes {
+				done <- nil
+			}
+			t.flushes = nil
+		}
+	})
+	return steps
 }
 
-func (t *Tracker) noteProblem(ctx context.Context, err error) {
+// save does without a grant that cannot be had, since a change has already happened.
+func (t *Tracker) save(ctx context.Context, events []event.Event, noGrants *time.Time) ([]Saved, error) {
+	ungranted, can := t.journal.(ungrantedRecorder)
+	if !can || time.Now().After(*noGrants) {
+		saved, err := t.journal.Append(ctx, events)
+		if !can || cell.CodeOf(err) != cell.NoGrant {
+			return saved, err
+		}
+		*noGrants = time.Now().Add(grantPause)
+	}
+	return ungranted.AppendUngranted(ctx, events)
+}
+
+func (t *Tracker) noteProblem(ctx context.Context, steps []step, err error) {
 	t.mu.Lock()
 	first := t.problem == nil
 	t.problem = err
+	failed(steps)
 	t.mu.Unlock()
 	if first && ctx.Err() == nil {
 		t.log.Warn("usage events cannot be saved, and will be retried", "error", err)
 	}
-}
-
-// finish takes events off the head of the queue, and tells those who wait for them.
-func (t *Tracker) finish(n int, result error) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, p := range t.queue[:n] {
-		for _, done := range p.done {
-			done <- result
-		}
-	}
-	clear(t.queue[:n])
-	t.queue, t.problem = t.queue[n:], nil
 }

@@ -60,7 +60,11 @@ func serve(ctx context.Context, options host.Options, sandboxes runtime, lease t
 		return err
 	}
 	defer func() { err = errors.Join(err, tracker.Close(ctx)) }()
+	last := map[host.Name]host.Change{}
 	for _, c := range history {
+		last[c.Name] = c
+	}
+	for _, c := range last {
 		if err := forgetIfEnded(sandboxes, c); err != nil {
 			return err
 		}

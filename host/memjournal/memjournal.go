@@ -103,7 +103,7 @@ func (j *Journal) Append(ctx context.Context, events []event.Event) ([]host.Save
 func (j *Journal) Running() host.Running {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	return j.journal.Running()
+	return j.journal.RunningAt(j.now())
 }
 
 // Events returns what has been saved, in order, with the times that the journal gave.
@@ -121,11 +121,15 @@ func (j *Journal) Fail(err error) {
 }
 
 // Reboot takes the machine down now and brings it back, so that its sandboxes are listed as Ended.
-func (j *Journal) Reboot() {
+func (j *Journal) Reboot() { j.RebootFor(0) }
+
+// RebootFor is Reboot with an outage, through which it sleeps. Close any tracker first.
+func (j *Journal) RebootFor(outage time.Duration) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.journal.NoteAlive(j.now())
 	must(j.journal.Close())
+	time.Sleep(outage)
 	j.boot()
 	j.checkClock()
 }

@@ -2,8 +2,8 @@
 
 from .agent import Agent
 from .cell import Cell, Page, Window
+from .change import Change, Size, Step
 from .events import Event, Name, Sandbox
-from .lifecycle import Change, Size, Step
 from .tracker import Tracker
 from .transport import Error, tls_context
 

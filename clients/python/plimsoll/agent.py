@@ -3,7 +3,7 @@
 import ssl
 from collections.abc import Sequence
 
-from .events import Event, Sandbox
+from .events import Event, Listing, Sandbox, Saved, micros
 from .transport import call
 
 
@@ -14,12 +14,19 @@ class Agent:
         self._address = address
         self._tls = tls
 
-    def append(self, events: Sequence[Event]) -> None:
-        """Saves all of the events or none. After "unavailable" or "internal", they may have been saved."""
-        call(self._address, self._tls, "POST", "/v1/events", list(events), {"Prefer": "return=minimal"})
+    def append(self, events: Sequence[Event], *, ungranted: bool = False) -> list[Saved]:
+        """Saves all of the events or none. After "unavailable" or "internal", they may have been saved.
+
+        With ungranted, a claim, wake or adopt does not wait for its tenant's grant.
+        """
+        reply, _ = call(self._address, self._tls, "POST", "/v1/events" + "?ungranted=save" * ungranted, list(events))
+        return [Saved(micros(saved["time"]), saved["moved"], saved["duplicate"]) for saved in reply["saved"]]
 
     def running(self) -> list[Sandbox]:
         """The sandboxes whose last saved event is not a hibernate or a reap."""
-        reply, _ = call(self._address, self._tls, "GET", "/v1/sandboxes")
-        sandboxes: list[Sandbox] = reply["sandboxes"]
-        return sandboxes
+        return self.listing()["sandboxes"]
+
+    def listing(self) -> Listing:
+        """Those, with the journal's time and what it knows of the last reboot."""
+        listing: Listing = call(self._address, self._tls, "GET", "/v1/sandboxes")[0]
+        return listing

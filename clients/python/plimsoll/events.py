@@ -44,6 +44,25 @@ class Sandbox(TypedDict):
     ended: NotRequired[str]
 
 
+class Listing(TypedDict):
+    """The reply of GET /v1/sandboxes."""
+
+    sandboxes: list[Sandbox]
+    incomplete: NotRequired[bool]
+    last_alive: NotRequired[str]
+    time: NotRequired[str]
+    down: NotRequired[str]
+    up: NotRequired[str]
+
+
+class Saved(NamedTuple):
+    """What an append made of one event. The time is in microseconds."""
+
+    time: int = 0
+    moved: bool = False
+    duplicate: bool = False
+
+
 def micros(time: datetime | str) -> int:
     """Microseconds since 1970."""
     parsed = datetime.fromisoformat(time) if isinstance(time, str) else time

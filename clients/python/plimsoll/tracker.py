@@ -1,48 +1,51 @@
 """Owns the events of all of an agent's sandboxes."""
 
-import collections
-import itertools
+import dataclasses
 import logging
 import math
 import threading
 import time
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
 from datetime import timedelta
 
 from .agent import Agent
-from .events import MICROSECOND, Event, Name, Sandbox
-from .lifecycle import Change, Lifecycles
+from .change import Change
+from .events import MICROSECOND, Event, Listing, Name, Saved
+from .lifecycle import Lifecycles, answer, failed
+from .state import Planned
+from .takeup import MIN_LEASE
+from .timeline import Clock, Timeline
 from .transport import RETRY_PAUSE, Error
 
 _log = logging.getLogger("plimsoll")
 
-_MIN_LEASE = timedelta(milliseconds=300)
 _RENEW_TICK = 0.05  # seconds; well within the journal's grace, so that renews are not moved
+_GRANT_PAUSE = 10  # seconds for which no grant is waited for, after a wait that failed
 _MAX_SEND = 200  # events in one request; 200 of the largest fit its limit
 _REFUSALS = ("invalid", "too_large", "id_conflict")  # the journal will never take the event
 
 
-def _now() -> int:
-    return time.time_ns() // 1000
-
-
-def _list_running(agent: Agent, timeout: float | None) -> list[Sandbox]:
+def _list_running(agent: Agent, clock: Clock, timeout: float | None) -> tuple[Timeline, Listing]:
+    """The timeline begins just before the list was asked for."""
     deadline = time.monotonic() + (math.inf if timeout is None else timeout)
     while True:
         try:
-            return agent.running()
+            return Timeline(clock.read()), agent.listing()
         except Error as failure:
             if failure.code not in ("unavailable", "not_enrolled") or time.monotonic() > deadline:
                 raise
         time.sleep(RETRY_PAUSE)
 
 
-@dataclass
-class _Pending:
-    event: Event
-    finished: bool = False
-    refusal: Error | None = None
+def _checked(history: Iterable[Change]) -> Iterable[Change]:
+    """Leaves out what was refused when it was recorded, since a daemon keeps a change before that."""
+    for change in history:
+        try:
+            change.check()
+        except Error as refusal:
+            _log.warning("a change of %r in the history is left out: %s", change.name, refusal)
+        else:
+            yield change
 
 
 class Tracker:
@@ -54,8 +57,9 @@ class Tracker:
     have only one Tracker.
 
     history is what really happened: the changes of every sandbox that is running, from the start, adopt or wake
-    of its present run or earlier, and of every one whose stop record has not confirmed. Leave out a sandbox that
-    stopped at an unknown time. It is charged up to its last renew, or until its machine went down.
+    of its present run or earlier, and of every one whose stop record has not confirmed, each sandbox's in the
+    order in which they happened. Leave out a sandbox that stopped at an unknown time. It is charged up to its last
+    renew, or until its machine went down.
 
     lease is the most that a customer overpays if the host is destroyed. alive is asked before each renew, so
     that a sandbox is not renewed between its death and the report of it. It may wait for a lock that callers
@@ -66,17 +70,22 @@ class Tracker:
         self, agent: Agent, history: Iterable[Change] = (), *, lease: timedelta = timedelta(seconds=30),
         alive: Callable[[Name], bool] = lambda name: True, timeout: float | None = 60,
     ) -> None:
-        if lease < _MIN_LEASE:
-            raise ValueError(f"the lease must be at least {_MIN_LEASE}, not {lease}")
+        if lease // MICROSECOND < MIN_LEASE:
+            raise ValueError(f"the lease must be at least {MIN_LEASE * MICROSECOND}, not {lease}")
         self._agent = agent
         self._alive = alive
+        self._clock = Clock()
+        self._no_grants = -math.inf  # until then; only the sender uses it
         self._closed = threading.Event()
-        self._changed = threading.Condition()  # guards the three below
-        self._cycles = Lifecycles(lease // MICROSECOND)
-        self._queue: collections.deque[_Pending] = collections.deque()
-        self._problem: Error | None = None  # why the head of the queue is not saved
+        timeline, listing = _list_running(agent, self._clock, timeout)
+        asked = timeline.now
+        timeline.observe(self._clock.read())
 
-        self._cycles.reconcile(_list_running(agent, timeout), history, _now())
+        self._changed = threading.Condition()  # guards the three below
+        self._cycles = Lifecycles(lease // MICROSECOND, timeline, listing, asked, _checked(history))
+        self._problem: Error | None = None  # why nothing is being saved
+        self._draining = False  # no more renews fall due
+
         threading.Thread(target=self._send, name="plimsoll-send", daemon=True).start()
         try:
             self._flush(timeout)
@@ -88,20 +97,30 @@ class Tracker:
     def record(self, change: Change, timeout: float | None = None) -> None:
         """Saves a change. Give each sandbox's changes in order, as soon as they have happened.
 
-        Error is a refusal. After TimeoutError the change stays in the queue, and is saved when the agent can.
+        Error is a refusal, and changes nothing. After TimeoutError the change stays in the queue, and is saved
+        when the agent can.
         """
+        try:
+            change.check()
+        except Error as refusal:
+            _log.warning("a change of %r is refused: %s", change.name, refusal)
+            raise
+        change = dataclasses.replace(change, meters=dict(change.meters), labels=dict(change.labels))  # it may outlast the call
         with self._changed:
-            if change.name not in self._cycles.running and not change.takes and not change.stops:
-                raise Error("invalid", f"sandbox {change.name.sandbox!r} is not running, so it cannot have a {change.step}")
-            self._cycles.apply(change, _now())
-            self._enqueue()
-            pending = self._queue[-1]
-            self._await(pending, timeout)
-        if pending.refusal:
-            raise pending.refusal
+            self._read_clock()
+            task = self._cycles.record(change)
+            self._changed.notify_all()
+            try:
+                self._await(lambda: task.finished, timeout)
+            finally:
+                task.unheeded = True
+        if task.refusal:
+            raise task.refusal
 
     def close(self, timeout: float | None = 10) -> None:
         """Saves what is queued, and stops renewing. Sandboxes are left running, for the next Tracker to take up."""
+        with self._changed:
+            self._draining = True
         try:
             self._flush(timeout)
         finally:
@@ -112,83 +131,98 @@ class Tracker:
             self._closed.set()
             self._changed.notify_all()
 
-    def _enqueue(self) -> None:
-        self._queue.extend(map(_Pending, self._cycles.events))
-        self._cycles.events.clear()
-        self._changed.notify_all()
+    def _read_clock(self) -> int:
+        """The lock must be held."""
+        self._cycles.clock.observe(self._clock.read())
+        return self._cycles.clock.now
 
     def _flush(self, timeout: float | None) -> None:
         with self._changed:
-            self._enqueue()
-            if self._queue:
-                self._await(self._queue[-1], timeout)
+            self._await(lambda: self._cycles.idle, timeout)
 
-    def _await(self, pending: _Pending, timeout: float | None) -> None:
-        if not self._changed.wait_for(lambda: pending.finished or self._closed.is_set(), timeout):
+    def _await(self, done: Callable[[], bool], timeout: float | None) -> None:
+        if not self._changed.wait_for(lambda: done() or self._closed.is_set(), timeout):
             raise TimeoutError(f"not saved yet: {self._problem or 'the agent has not answered'}")
-        if not pending.finished:
+        if not done():
             raise Error("unavailable", "the tracker is closed")
 
-    def _is_alive(self, name: Name) -> bool:
+    def _is_alive(self, name: Name) -> bool | None:
         try:
-            return self._alive(name)
+            return bool(self._alive(name))
         except Exception:  # or no sandbox would be renewed again
             _log.exception("cannot tell whether %s is alive", name)
-            return False
+            return None
 
     def _renew(self) -> None:
-        """Makes none while the agent fails. They follow later, with the times at which they were due."""
+        """Only notes which sandboxes are alive, so nothing grows while the agent fails. The renews follow when it
+        is back, with the times at which they were due."""
         while not self._closed.wait(_RENEW_TICK):
-            asked = _now()  # before alive answers, so no renew is dated after a death
             with self._changed:
-                due = [] if self._problem else self._cycles.due(asked)
-            due = list(filter(self._is_alive, due))
-            with self._changed:
-                for name in due:
-                    self._cycles.renew(name, asked, _now())
-                self._enqueue()
+                asked = self._read_clock()  # before alive answers, so no renew is dated after a death
+                due = [] if self._draining else self._cycles.due()
+            if answers := [(name, alive) for name in due if (alive := self._is_alive(name)) is not None]:
+                with self._changed:
+                    for name, alive in answers:
+                        self._cycles.heard(name, asked, alive)
+                    self._changed.notify_all()
 
     def _send(self) -> None:
-        """Saves the queue from its head. It halves a request that is refused, to find the event at fault."""
+        """Saves what the sandboxes have to save. It halves a request that is refused, to find the event at fault."""
         limit = _MAX_SEND
-        while True:
-            with self._changed:
-                self._changed.wait_for(lambda: self._queue or self._closed.is_set())
-                if self._closed.is_set():
-                    return
-                events = [pending.event for pending in itertools.islice(self._queue, limit)]
-            failure = self._try(events)
-            if failure and failure.code not in _REFUSALS:
-                self._note_problem(failure)
+        while not self._closed.is_set():
+            steps: list[Planned] = []
+            results: list[Saved] | Error
+            try:
+                if not (steps := self._plan(limit)):
+                    continue
+                results = self._save([step.event for step in steps])
+            except Error as failure:
+                results = failure
+            if isinstance(results, Error) and (results.code not in _REFUSALS or not steps):
+                self._note_problem(steps, results)
                 self._closed.wait(RETRY_PAUSE)
-            elif failure and len(events) > 1:
-                limit = len(events) // 2
-            elif failure and failure.code != "id_conflict":
-                _log.warning("the agent refused an event of %s: %s", events[0]["sandbox"], failure)
-                self._finish(1, failure)
-            else:  # an id that conflicts was saved before, under another lease
-                self._finish(len(events), None)
+                continue
+            if isinstance(results, Error) and len(steps) > 1:
+                limit = len(steps) // 2
+                continue
+            if isinstance(results, Error) and results.code != "id_conflict":
+                _log.warning("the agent refused an event of %s: %s", steps[0].event["sandbox"], results)
+            else:
                 limit = min(2 * limit, _MAX_SEND)
+            with self._changed:
+                self._read_clock()
+                answer(steps, results)
+                self._problem = None
+                self._changed.notify_all()
 
-    def _try(self, events: list[Event]) -> Error | None:
-        try:
-            self._agent.append(events)
-        except Error as failure:
-            return failure
-        except TypeError as failure:  # a meter or a label that JSON cannot hold
-            return Error("invalid", str(failure))
-        return None
+    def _plan(self, limit: int) -> list[Planned]:
+        """Waits until a sandbox may have something to save."""
+        with self._changed:
+            self._changed.wait_for(lambda: not self._cycles.idle or self._closed.is_set())
+            asked, unsure = self._read_clock(), bool(self._cycles.unsure)
+        listing = self._agent.listing() if unsure else None
+        with self._changed:
+            self._read_clock()
+            if listing:
+                self._cycles.relist(listing, asked)
+            steps = [] if self._closed.is_set() else self._cycles.plan(limit)
+            self._changed.notify_all()
+            return steps
 
-    def _note_problem(self, problem: Error) -> None:
+    def _save(self, events: list[Event]) -> list[Saved]:
+        """Does without a grant that cannot be had, since a change has already happened."""
+        if time.monotonic() > self._no_grants:
+            try:
+                return self._agent.append(events)
+            except Error as failure:
+                if failure.code != "no_grant":
+                    raise
+            self._no_grants = time.monotonic() + _GRANT_PAUSE
+        return self._agent.append(events, ungranted=True)
+
+    def _note_problem(self, steps: list[Planned], problem: Error) -> None:
         with self._changed:
             first, self._problem = not self._problem, problem
+            failed(steps)
         if first:
             _log.warning("usage events cannot be saved, and will be retried: %s", problem)
-
-    def _finish(self, count: int, refusal: Error | None) -> None:
-        with self._changed:
-            for _ in range(count):
-                pending = self._queue.popleft()
-                pending.finished, pending.refusal = True, refusal
-            self._problem = None
-            self._changed.notify_all()

@@ -166,7 +166,7 @@ func (p *Producer) finish(job *journal.Job) error {
 
 // Running lists the sandboxes that the saved events leave running.
 func (p *Producer) Running() (r Running) {
-	p.locked(func() { r = p.journal.Running() })
+	p.locked(func() { r = p.journal.RunningAt(p.cfg.Clock.Now()) })
 	return r
 }
 

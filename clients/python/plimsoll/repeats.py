@@ -1,0 +1,88 @@
+"""Tells a change that is given again from another with the same sandbox, step and time, as host/repeats.go does."""
+
+import hashlib
+from dataclasses import dataclass
+
+from .change import Change, event_id
+from .events import micros
+from .transport import Error
+
+_MAX_REMEMBERED = 1 << 15  # the fewest recent changes that a tracker knows again by itself; the journal knows the rest
+
+
+@dataclass(eq=False)
+class Task:
+    """A change that waits to be saved."""
+
+    change: Change
+    replayed: bool = False  # it is from the history
+    id: str = ""
+    exact: bool = False  # the id covers its amounts
+    repeat: bool = False  # this tracker was given it before
+    unheeded: bool = False  # its caller has stopped waiting, and will not hear of a refusal
+    tried: bool = False  # an append that failed may have saved it
+    lease: int = 0  # to try in place of the tracker's
+    finished: bool = False
+    refusal: Error | None = None
+
+    def __post_init__(self) -> None:
+        self.at = micros(self.change.at)
+        self.earliest = self.at  # the least of that and the times of the later changes in the history
+
+    @property
+    def needs_run(self) -> bool:
+        """Whether it would begin a stay that it must not, were its sandbox stopped."""
+        return not (self.change.takes or self.change.stops or self.repeat)
+
+
+def other_amounts(change: Change) -> Error:
+    return Error(
+        "id_conflict",
+        f"sandbox {change.name.sandbox!r} already has a {change.step} at that time, with other amounts: give this one a time of its own",
+    )
+
+
+def _amounts(change: Change) -> str:
+    """Stands for all that a change says which is billed."""
+    text = f"{change.size[0]} {change.size[1]}" if change.sizes else ""
+    text += "".join(f" {len(name.encode())} {name} {change.meters[name]}" for name in sorted(change.meters))
+    return hashlib.sha256(text.encode()).hexdigest()[:16]
+
+
+class Repeats:
+    def __init__(self) -> None:
+        self._recent: dict[str, str] = {}  # by id: what the first change with it said
+        self._older: dict[str, str] = {}
+
+    def identify(self, task: Task) -> Error | None:
+        """Gives a task its id. The first change with a sandbox, step and time has the id of those three, and a later
+        meter or resize with other amounts has one that covers them too. A sandbox cannot start or stop twice at one
+        time, so that is a repeat, with an error if it has amounts that will not be billed."""
+        change, amounts = task.change, _amounts(task.change)
+        task.id = event_id(change.name, task.at, change.step)
+        first = self._note(task.id, amounts)
+        if first is None:
+            return None
+        if first == amounts or change.stops and not change.meters:
+            task.repeat = True
+        elif change.takes or change.stops:
+            task.repeat = True
+            return other_amounts(change)
+        else:
+            task.id, task.exact = event_id(change.name, task.at, f"{change.step} {amounts}"), True
+            task.repeat = self._note(task.id, amounts) is not None
+        return None
+
+    def _note(self, key: str, amounts: str) -> str | None:
+        if key in self._recent:
+            return self._recent[key]
+        first = self._older.get(key)
+        if len(self._recent) == _MAX_REMEMBERED:
+            self._recent, self._older = {}, self._recent
+        self._recent[key] = first or amounts
+        return first
+
+    def forget(self, key: str) -> None:
+        """Takes back a change that was refused."""
+        self._recent.pop(key, None)
+        self._older.pop(key, None)

@@ -1,0 +1,109 @@
+"""What a tracker keeps of a sandbox. Times are microseconds of the steady clock, and 0 is none."""
+
+import collections
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from .change import Size
+from .events import Event, Name, Saved
+from .repeats import Task
+from .transport import Error
+
+_MAX_STRIDES = 64
+
+
+@dataclass
+class Run:
+    """A stay that the journal knows of."""
+
+    last: int  # of its latest event
+    step: int  # a third of that event's lease
+    changed: int  # its latest change
+    began: int  # when the tracker learnt of it
+    shift: int = 0  # by how much the journal corrected its latest change
+    seen: int = 0  # alive said yes
+    dead: int = 0  # it has said no since then
+    back: int = 0  # and then yes again
+    lapse: int = 0  # the last evidence before the no
+    doubtful: bool = False  # its take may be an old one, given again
+
+
+class Outage(NamedTuple):
+    """A time in which nothing ran. With no up, the journal does not say when it ended."""
+
+    down: int = 0
+    up: int = 0
+
+    def covers(self, at: int) -> bool:
+        """Whether a time is from before the machine came back."""
+        return bool(self.down) and (at <= self.down or at < self.up)
+
+
+@dataclass
+class TakeUp:
+    """A sandbox whose history is being given to the journal."""
+
+    # What the history says so far.
+    runs: bool = False
+    size: Size = Size()
+    since: int = 0  # its last change
+    resized: int = 0  # its last that gave a size
+    recalled: bool = False  # the journal had that last change already
+
+    listed: bool = False  # the run is the one that the journal listed, or goes on with it
+    outage: Outage = Outage()  # the one that ended the run, or that a run in the history may have met
+    stamps: bool = False  # the journal dates the run's stop at that outage
+    restored: bool = False  # the run was ended at that outage, and no other has begun
+    reaped: int = 0  # the listed run was ended then, for a take that may prove to be its own
+
+    def note(self, task: Task, at: int, recalled: bool) -> None:
+        self.runs, self.since, self.recalled = not task.change.stops, at, recalled
+        if task.change.sizes:
+            self.size, self.resized = Size(*task.change.size), at
+
+
+@dataclass
+class Stride:
+    """Times at equal steps."""
+
+    first: int
+    last: int
+    step: int = 0
+
+
+@dataclass(eq=False)
+class Tracked:
+    """A sandbox that runs, or has something to save."""
+
+    name: Name
+    tasks: collections.deque[Task] = field(default_factory=collections.deque)
+    size: Size = Size()
+    run: Run | None = None
+    take_up: TakeUp | None = None  # until its history has been saved
+    sized: list[Stride] = field(default_factory=list)  # the times of its latest events that gave a size
+    stale: int = 0  # those after this give a wrong one
+    ready: bool = False
+    unsure: bool = False
+
+    def add_sized(self, at: int) -> None:
+        if self.sized and at > (stride := self.sized[-1]).last and stride.step in (0, at - stride.last):
+            stride.step, stride.last = at - stride.last, at
+        else:
+            self.sized = [*self.sized, Stride(at, at)][-_MAX_STRIDES:]
+
+    def stale_times(self, limit: int) -> list[int]:
+        times: set[int] = set()
+        for stride in self.sized:
+            step = max(stride.step, 1)
+            first = stride.first + max((self.stale - stride.first) // step + 1, 0) * step
+            times.update(range(first, stride.last + 1, step)[:limit])
+        return sorted(times)[:limit]
+
+
+class Planned(NamedTuple):
+    """An event, and what follows from the journal's answer: a result, or a refusal."""
+
+    event: Event
+    done: Callable[[Saved | Error], None]
+    task: Task | None = None

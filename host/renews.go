@@ -1,0 +1,102 @@
+package host
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+const (
+	// maxBackfill is how far back missed renews go. By default, a journal refuses older events.
+	maxBackfill = 24 * time.Hour
+	maxStrides  = 64
+)
+
+// renews returns those that a running sandbox lacks, up to a time at which it is known to have run.
+// They fall at fixed steps after its last event, so a later process makes the same ones.
+func (l *lifecycles) renews(s *tracked, through event.Time, limit int) (steps []step) {
+	at := max(s.run.last, l.clock.now.Add(-maxBackfill)).Add(s.run.step)
+	for ; at <= through && len(steps) < limit; at = at.Add(l.interval()) {
+		steps = append(steps, l.renew(s, at))
+	}
+	return steps
+}
+
+func (l *lifecycles) renew(s *tracked, at event.Time) step {
+	e := newEvent(s.Name, event.Renew, l.clock.date(at), "renew")
+	e.Values = terms(s.size, l.lease)
+	return step{event: e, done: func(Saved, error) { l.extend(s, at) }}
+}
+
+// extend takes an event of a run, with its size and lease.
+func (l *lifecycles) extend(s *tracked, at event.Time) {
+	r := s.run
+	if at >= r.last {
+		r.last, r.step = at, l.interval()
+	}
+	if r.dead != 0 && at >= r.dead {
+		r.dead = 0
+	}
+	s.sized.add(at)
+}
+
+// repairs says again, with the right size, each event that overtook a resize and would undo it.
+// Those are the ones after stale.
+func (l *lifecycles) repairs(s *tracked, limit int) (steps []step) {
+	if s.stale == 0 {
+		return nil
+	}
+	for _, at := range s.sized.after(s.stale, limit) {
+		e := newEvent(s.Name, event.Renew, l.clock.date(at), fmt.Sprint("resized ", s.size.VCPUMilli, " ", s.size.MemoryMiB, " ", int64(l.clock.now)))
+		e.Values = terms(s.size, l.lease)
+		steps = append(steps, step{event: e, done: func(Saved, error) { s.stale = at }})
+	}
+	if len(steps) == 0 {
+		s.stale = 0
+	}
+	return steps
+}
+
+// gone ends a run whose stop was never reported.
+func (l *lifecycles) gone(s *tracked, at event.Time) step {
+	e := newEvent(s.Name, event.Reap, l.clock.date(at), "gone")
+	if at < l.clock.now.Add(-maxBackfill) { // it would be refused, and the lease has long run out
+		e.Time = event.Unset
+	}
+	return step{event: e, done: func(Saved, error) { s.run = nil }}
+}
+
+// stride is times at equal steps.
+type stride struct{ first, last, step event.Time }
+
+// strides is the latest of a series of times.
+type strides []stride
+
+func (all *strides) add(at event.Time) {
+	if n := len(*all); n > 0 {
+		if s := &(*all)[n-1]; at > s.last && (s.step == 0 || at-s.last == s.step) {
+			s.step, s.last = at-s.last, at
+			return
+		}
+	}
+	*all = append((*all)[max(len(*all)+1-maxStrides, 0):], stride{first: at, last: at})
+}
+
+// after returns the first few that are later than t, in order.
+func (all *strides) after(t event.Time, limit int) (times []event.Time) {
+	for _, s := range *all {
+		step := max(s.step, 1)
+		at := s.first
+		if at <= t {
+			at += ((t-at)/step + 1) * step
+		}
+		for n := 0; at <= s.last && n < limit; at, n = at+step, n+1 {
+			times = append(times, at)
+		}
+	}
+	slices.Sort(times)
+	times = slices.Compact(times)
+	return times[:min(limit, len(times))]
+}

@@ -1,0 +1,76 @@
+package host
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/cell"
+)
+
+// maxRemembered is the fewest recent changes that a tracker knows again by itself. The journal knows the rest.
+const maxRemembered = 1 << 15
+
+// repeats tells a change that is given again from another with the same sandbox, step and time.
+type repeats struct {
+	recent, older map[string]string // by id: what the first change with it said
+}
+
+// amounts stands for all that a change says which is billed.
+func (c *Change) amounts() string {
+	var text []byte
+	if c.Step.sizes() {
+		text = fmt.Appendf(text, "%d %d", c.VCPUMilli, c.MemoryMiB)
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.Meters)) {
+		text = fmt.Appendf(text, " %d %s %d", len(name), name, c.Meters[name])
+	}
+	sum := sha256.Sum256(text)
+	return fmt.Sprintf("%x", sum[:8])
+}
+
+// identify gives a task its id. The first change with a sandbox, step and time has the id of those three,
+// and a later meter or resize with other amounts has one that covers them too. A sandbox cannot start or
+// stop twice at one time, so that is a repeat, with an error if it has amounts that will not be billed.
+func (r *repeats) identify(t *task) error {
+	amounts := t.amounts()
+	t.id = eventID(t.Name, t.at, string(t.Step))
+	first, known := r.note(t.id, amounts)
+	switch {
+	case !known:
+	case first == amounts || t.Step.stops() && len(t.Meters) == 0:
+		t.repeat = true
+	case t.Step.takes() || t.Step.stops():
+		t.repeat = true
+		return errOtherAmounts(&t.Change)
+	default:
+		t.id, t.exact = eventID(t.Name, t.at, string(t.Step)+" "+amounts), true
+		_, t.repeat = r.note(t.id, amounts)
+	}
+	return nil
+}
+
+func errOtherAmounts(c *Change) error {
+	return cell.Errorf(cell.IDConflict, "sandbox %q already has a %s at that time, with other amounts: give this one a time of its own", c.Sandbox, c.Step)
+}
+
+func (r *repeats) note(id, amounts string) (first string, known bool) {
+	if first, known = r.recent[id]; known {
+		return first, true
+	}
+	if first, known = r.older[id]; !known {
+		first = amounts
+	}
+	if r.recent == nil || len(r.recent) == maxRemembered {
+		r.recent, r.older = map[string]string{}, r.recent
+	}
+	r.recent[id] = first
+	return first, known
+}
+
+// forget takes back a change that was refused.
+func (r *repeats) forget(id string) {
+	delete(r.recent, id)
+	delete(r.older, id)
+}

@@ -1,0 +1,250 @@
+package host_test
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/host"
+	"github.com/larchpoint/plimsoll/host/memjournal"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+func (b *bench) meter(second int, name string, amount int64) host.Change {
+	c := b.change(host.Meter, second, 0)
+	c.Meters = map[string]int64{name: amount}
+	return c
+}
+
+func (b *bench) give(changes ...host.Change) {
+	for _, c := range changes {
+		testkit.Check(b, b.tracker.Record(b.Context(), c))
+	}
+}
+
+func (b *bench) wantRefused(c host.Change, code cell.Code) {
+	if err := b.tracker.Record(b.Context(), c); cell.CodeOf(err) != code {
+		b.Errorf("%+v gave %v", c, err)
+	}
+}
+
+func (b *bench) wantMetered(name string, want int64) {
+	for _, e := range b.journal.Events() {
+		if i := slices.IndexFunc(e.Values, func(v event.Value) bool { return v.Name == name }); i >= 0 {
+			want -= e.Values[i].Amount
+		}
+	}
+	if want != 0 {
+		b.Errorf("%s is short by %d", name, want)
+	}
+}
+
+// trackThrough starts a tracker on something that stands between it and the journal.
+func (b *bench) trackThrough(r host.Recorder, history ...host.Change) {
+	ctx, cancel := context.WithTimeout(b.Context(), time.Minute)
+	defer cancel()
+	tracker, err := host.Track(ctx, r, host.TrackOptions{History: history, Log: slog.New(slog.DiscardHandler)})
+	testkit.Check(b, err)
+	b.tracker = tracker
+}
+
+// cutOff is a journal that has no grants, and can get none.
+type cutOff struct{ *memjournal.Journal }
+
+func (j cutOff) Append(ctx context.Context, events []event.Event) ([]host.Saved, error) {
+	if slices.ContainsFunc(events, func(e event.Event) bool { return e.Type == event.Wake }) {
+		time.Sleep(2 * time.Second)
+		return nil, cell.Errorf(cell.NoGrant, "no grant")
+	}
+	return j.Journal.Append(ctx, events)
+}
+
+func (j cutOff) AppendUngranted(ctx context.Context, events []event.Event) ([]host.Saved, error) {
+	return j.Journal.Append(ctx, events)
+}
+
+// crowded is a journal whose list has dropped the sandbox, and has one that was last renewed at the same time.
+type crowded struct{ *memjournal.Journal }
+
+func (j crowded) Running() host.Running {
+	r := j.Journal.Running()
+	for i := range r.Sandboxes {
+		r.Sandboxes[i].Sandbox, r.Incomplete = "another", true
+	}
+	return r
+}
+
+func (j crowded) Append(ctx context.Context, events []event.Event) ([]host.Saved, error) {
+	saved := make([]host.Saved, len(events))
+	for i, e := range events {
+		if e.Sandbox == sandbox.Sandbox {
+			one, err := j.Journal.Append(ctx, events[i:i+1])
+			if err != nil {
+				return nil, err
+			}
+			saved[i] = one[0]
+		}
+	}
+	return saved, nil
+}
+
+func TestATrackerSavesOnlyWhatRan(t *testing.T) {
+	for name, script := range map[string]func(*bench) (want string){
+		"a restart after a reboot, with a hibernate in the history": func(b *bench) string {
+			history := []host.Change{b.change(host.Start, 0, 1), b.record(host.Hibernate, 2, 0), b.record(host.Wake, 4, 1)}
+			b.stopAt(5)
+			b.journal.Reboot()
+			b.until(100)
+			b.track(0, history...)
+			b.stopAt(101)
+			b.track(0, history...)
+			b.until(102)
+			return "hibernate 2, wake 4 x1, reap 5, wake 100 x1"
+		},
+		"a meter that the reboot kept from being saved": func(b *bench) string {
+			b.stopAt(5)
+			b.journal.RebootFor(90 * time.Second)
+			b.until(100)
+			b.track(0, b.change(host.Start, 0, 1), b.meter(6, "egress", 1))
+			b.until(101)
+			return "renew 6 x1, reap 6, wake 100 x1"
+		},
+		"a stop that is dated after the outage": func(b *bench) string {
+			b.stopAt(5)
+			b.journal.RebootFor(90 * time.Second)
+			b.until(100)
+			b.track(0, b.change(host.Start, 0, 1), b.change(host.End, 99, 0))
+			return "reap 5, reap 99"
+		},
+		"a daemon that was down before the reboot": func(b *bench) string {
+			b.stopAt(1)
+			b.until(35)
+			b.journal.Reboot()
+			b.until(100)
+			b.track(0, b.change(host.Start, 0, 1))
+			return "renew 10 x1, renew 20 x1, renew 30 x1, reap 35, wake 100 x1"
+		},
+		"a reboot, with the sandbox dropped from the list": func(b *bench) string {
+			b.stopAt(25)
+			b.journal.Reboot()
+			b.until(100)
+			b.trackThrough(crowded{b.journal}, b.change(host.Start, 0, 1))
+			b.until(101)
+			return "renew 10 x1, renew 20 x1, reap 25, wake 100 x1"
+		},
+		"a much longer lease": func(b *bench) string {
+			b.stopAt(1)
+			b.track(5*time.Minute, b.change(host.Start, 0, 1))
+			b.until(111)
+			return "renew 10 x1, renew 110 x1"
+		},
+		"a take with no grant": func(b *bench) string {
+			hibernate := b.record(host.Hibernate, 1, 0)
+			b.stopAt(5)
+			b.trackThrough(cutOff{b.journal}, hibernate, b.change(host.Wake, 2, 1), b.change(host.End, 4, 0))
+			return "hibernate 1, wake 2 x1, reap 4"
+		},
+		"two meters of one time, given again under another lease": func(b *bench) string {
+			b.until(5)
+			meters := []host.Change{b.meter(5, "egress", 100), b.meter(5, "ingress", 7)}
+			b.give(slices.Concat(meters, meters)...)
+			b.stopAt(6)
+			b.track(time.Minute, append([]host.Change{b.change(host.Start, 0, 1)}, meters...)...)
+			b.give(meters...)
+			b.wantMetered("egress", 100)
+			b.wantMetered("ingress", 7)
+			return "renew 5 x1, renew 5 x1"
+		},
+		"a meter that the history left out": func(b *bench) string {
+			b.until(5)
+			b.give(b.meter(5, "egress", 100))
+			b.stopAt(6)
+			b.track(time.Minute, b.change(host.Start, 0, 1))
+			b.wantRefused(b.meter(5, "ingress", 7), cell.IDConflict)
+			b.give(b.meter(5, "egress", 100))
+			return "renew 5 x1"
+		},
+		"a second end, with other meters": func(b *bench) string {
+			end := b.record(host.End, 5, 0)
+			end.Meters = map[string]int64{"egress": 1}
+			b.wantRefused(end, cell.IDConflict)
+			return "reap 5"
+		},
+		"a start that is given again after its end, and after a restart": func(b *bench) string {
+			b.record(host.End, 5, 0)
+			b.give(b.change(host.Start, 0, 1))
+			b.stopAt(30)
+			b.track(time.Minute)
+			b.give(b.change(host.Start, 0, 1))
+			b.until(100)
+			return "reap 5"
+		},
+		"an end that is given again in a later run": func(b *bench) string {
+			end := b.record(host.End, 5, 0)
+			b.record(host.Start, 7, 2)
+			b.give(end)
+			b.until(18)
+			return "reap 5, claim 7 x2, renew 17 x2"
+		},
+		"a name that is started again after a death that was not reported": func(b *bench) string {
+			b.until(15)
+			b.dead.Store(true)
+			b.record(host.Start, 60, 2)
+			return "renew 10 x1, reap 10, claim 60 x2"
+		},
+		"a start that the journal refuses": func(b *bench) string {
+			b.record(host.End, 1, 0)
+			b.wantRefused(b.change(host.Start, -100_000, 1), cell.Invalid)
+			b.until(100)
+			return "reap 1"
+		},
+		"a resize that several renews overtake": func(b *bench) string {
+			b.until(35)
+			b.give(b.change(host.Resize, 9, 2))
+			b.until(36)
+			return "renew 10 x1, renew 20 x1, renew 30 x1, renew 9 x2, renew 10 x2, renew 20 x2, renew 30 x2"
+		},
+		"the same, and a crash before it is recorded": func(b *bench) string {
+			b.stopAt(25)
+			b.track(0, b.change(host.Start, 0, 1), b.change(host.Resize, 9, 2))
+			return "renew 10 x1, renew 20 x1, renew 9 x2, renew 10 x2, renew 20 x2"
+		},
+		"a history that is out of order": func(b *bench) string {
+			start := b.change(host.Start, 0, 1)
+			b.stopAt(1)
+			b.until(9)
+			b.track(0, b.change(host.Wake, 4, 2), b.change(host.Hibernate, 2, 0), start)
+			b.stopAt(15)
+			b.track(0, b.change(host.End, 15, 0), b.change(host.Wake, 4, 2))
+			return "hibernate 2, wake 4 x2, renew 14 x2, reap 15"
+		},
+		"a history that a fast clock dated": func(b *bench) string {
+			b.record(host.End, 1, 0)
+			history := []host.Change{b.change(host.Wake, 3, 1), b.change(host.Hibernate, 2, 0)}
+			b.until(2)
+			b.give(history...)
+			b.stopAt(5)
+			b.track(0, history...)
+			b.until(100)
+			return "reap 1, wake 3 x1, hibernate 2, reap 3"
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b := &bench{T: t, journal: memjournal.New(), zero: time.Now()}
+				b.track(0)
+				b.record(host.Start, 0, 1)
+				want := "claim 0 x1, " + script(b)
+				testkit.Check(t, b.tracker.Close(t.Context()))
+				if got := b.saved(); got != want {
+					t.Errorf("saved %s\n want %s", got, want)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,23 @@
+package journal
+
+import (
+	"cmp"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// RunningAt is Running, with what a daemon needs to count the time since: the journal's own time, and
+// the bounds of the last reboot.
+func (j *Journal) RunningAt(now clock.Now) Running {
+	r, v := j.Running(), &j.sandboxes.vitals
+	r.Time, r.Down = j.Time(now), j.sandboxes.Down().Time
+	if r.Down == event.Unset {
+		return r
+	}
+	offset := cmp.Or(v.Least, clock.OffsetOf(r.Time, now.Boot))
+	if r.Up = offset.At(0); r.Up <= r.Down { // as in a container, whose boot-time clock is its host's
+		r.Up = max(offset.At(v.Opened), r.Down)
+	}
+	return r
+}
