@@ -15,26 +15,44 @@ import (
 // A stretch of the log ends at about this many bytes, or at this many entries.
 const stretchBytes, stretchEntries = 8 << 20, 1 << 14
 
+// So many replies are made or sent at once. Other requests wait for backupPatience.
+const maxBackupReplies, backupPatience = 8, 2 * time.Second
+
 // mountBackup adds what an archiver asks for, in the form that it stores. Any replica that has the committed log
 // answers, even while a recovered cell serves no readers.
 func (s *server) mountBackup(mux *http.ServeMux) {
+	slots := make(chan struct{}, maxBackupReplies)
 	route := func(pattern string, answer func(*http.Request) ([]byte, error)) {
-		mux.HandleFunc(pattern, link.Require(func(w http.ResponseWriter, r *http.Request) {
-			var reply []byte
-			_, err := s.replica.Barrier(r.Context())
-			if err == nil {
-				reply, err = answer(r)
+		mux.HandleFunc(pattern, link.Require(sendPart(slots, func(r *http.Request) ([]byte, error) {
+			if _, err := s.replica.Barrier(r.Context()); err != nil {
+				return nil, err
 			}
-			if err != nil {
-				httpapi.Fail(w, err)
-				return
-			}
-			w.Header().Set("Content-Type", "application/octet-stream")
-			_, _ = w.Write(reply) // the caller notices
-		}, link.Reader, link.Operator))
+			return answer(r)
+		}), link.Reader, link.Operator))
 	}
 	route("GET /v1/backup/checkpoint", s.backupCheckpoint)
 	route("GET /v1/backup/log", s.backupLog)
+}
+
+// sendPart holds a slot while it makes a reply, and until that is taken or its time is up.
+func sendPart(slots chan struct{}, answer func(*http.Request) ([]byte, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case slots <- struct{}{}:
+			defer func() { <-slots }()
+		case <-time.After(backupPatience):
+			httpapi.Fail(w, cell.Errorf(cell.Unavailable, "this replica is already sending %d parts of a backup", cap(slots)))
+			return
+		}
+		reply, err := answer(r)
+		if err != nil {
+			httpapi.Fail(w, err)
+			return
+		}
+		httpapi.LimitReply(w)
+		w.Header().Set("Content-Type", "application/octet-stream")
+		_, _ = w.Write(reply) // the caller notices
+	}
 }
 
 func (s *server) backupCheckpoint(r *http.Request) ([]byte, error) {

@@ -35,11 +35,16 @@ func MayMention(data []byte, strings ...string) bool {
 	return true
 }
 
-func (r *reader) skipSized() {
+// skipSized returns the stream's length when decompressed.
+func (r *reader) skipSized() int {
 	n := r.UpTo(MaxBytes)
-	if n == 0 {
-		return
+	if n > 0 {
+		r.skipStream(n)
 	}
+	return n
+}
+
+func (r *reader) skipStream(n int) {
 	if kind := r.UpTo(MaxBytes); kind != streamRaw {
 		n = kind // the one byte of a constant stream, or a frame's length
 	}

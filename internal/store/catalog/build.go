@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -19,6 +20,8 @@ const (
 	readBytes = 1 << 20
 	// Repeated hashes are removed once there are this many, and then each time that they have doubled.
 	fewHashes = 1 << 18
+	// A segment with more names than this gets a filter that passes them all, so searches read it.
+	maxHashes = 1 << 22
 )
 
 // builder takes a segment's entries in order.
@@ -26,7 +29,8 @@ type builder struct {
 	head
 	window  time.Duration
 	hashes  []uint64
-	compact int // the number of hashes at which to remove repeats
+	crowded bool // it has had over maxHashes
+	compact int  // the number of hashes at which to remove repeats
 
 	standIn *wire.Entry // of the open stride; nil until it has a live entry
 	added   map[int64]event.Tally
@@ -56,8 +60,14 @@ func build(log *seglog.Log, s seglog.Segment, window time.Duration, rest func() 
 		}
 		next += uint64(len(entries))
 	}
-	b.removeRepeats()
-	return encode(b.head, b.hashes), nil
+	return b.finish(), nil
+}
+
+func (b *builder) finish() []byte {
+	if b.removeRepeats(); b.crowded {
+		return encodeFilter(b.head, bytes.Repeat([]byte{0xFF}, blockBytes))
+	}
+	return encode(b.head, b.hashes)
 }
 
 func (b *builder) add(logged seglog.Entry) error {
@@ -101,6 +111,9 @@ func (b *builder) addEvents(e *entry.Entry) error {
 func (b *builder) removeRepeats() {
 	slices.Sort(b.hashes)
 	b.hashes = slices.Compact(b.hashes)
+	if b.crowded = b.crowded || len(b.hashes) > maxHashes; b.crowded {
+		b.hashes = nil
+	}
 	b.compact = max(fewHashes, 2*len(b.hashes))
 }
 

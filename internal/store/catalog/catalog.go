@@ -94,7 +94,20 @@ type head struct {
 
 // encode returns a catalog. hashes has each name once.
 func encode(h head, hashes []uint64) []byte {
-	h.blocks = uint64(len(hashes)/namesPerBlock + 1)
+	blocks := uint64(len(hashes)/namesPerBlock + 1)
+	filter := make([]byte, blocks*blockBytes)
+	for _, hash := range hashes {
+		block := filter[blockOf(hash, blocks)*blockBytes:]
+		for bit := range bitsOf(hash) {
+			block[bit/8] |= 1 << (bit % 8)
+		}
+	}
+	return encodeFilter(h, filter)
+}
+
+// encodeFilter takes whole blocks, and fills in their checksums.
+func encodeFilter(h head, filter []byte) []byte {
+	h.blocks = uint64(len(filter) / blockBytes)
 	out := le.AppendUint32([]byte(magic), 0)
 	for _, n := range []uint64{h.id, h.first, h.last, uint64(h.earliest), uint64(h.latest), h.blocks} {
 		out = binary.AppendUvarint(out, n)
@@ -104,13 +117,6 @@ func encode(h head, hashes []uint64) []byte {
 	}
 	le.PutUint32(out[len(magic):], uint32(len(out)-prefixBytes))
 	h.sum = crc.Of(out)
-	filter := make([]byte, h.blocks*blockBytes)
-	for _, hash := range hashes {
-		block := filter[blockOf(hash, h.blocks)*blockBytes:]
-		for bit := range bitsOf(hash) {
-			block[bit/8] |= 1 << (bit % 8)
-		}
-	}
 	for i := range h.blocks {
 		block := filter[i*blockBytes:][:blockBytes]
 		le.PutUint32(block[filterBytes:], h.blockSum(i, block))

@@ -92,7 +92,7 @@ func (w *walk) shortCut(hi uint64) (readUntil uint64) {
 	case w.at.Offset > 0 || lo >= whole || lo < w.readUntil:
 	case !w.wanted.All():
 		w.ahead, w.readUntil = w.src.History().skip(lo, whole, w.wanted, w.id.Window)
-	case w.wanted.Joined:
+	case w.wanted.Joined && !w.sparing:
 		w.ahead, w.readUntil = w.src.History().join(lo, whole, w.cutJoinedIDs)
 		w.joined = len(w.ahead) > 0
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
@@ -37,6 +38,7 @@ type server struct {
 	searches     chan struct{} // for each that selects events or begins in packed entries, unless it is a biller's
 	pieceReaders chan struct{}
 	pagers       pagers
+	unsent       atomic.Int64 // bytes of the frames that streams have made and not yet sent
 }
 
 // Mount adds GET /v1/events, the windows and the read service.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/export"
 )
@@ -20,6 +21,8 @@ const (
 	pageChunkBytes = 512 << 10
 	maxIdlePagers  = 4
 	maxPageTime    = time.Second
+	// A search ends its page once it has decoded this much, by block.Weight.
+	maxScanWeight = 1 << 30
 )
 
 // pager writes replies to GET /v1/events. Between two it keeps its place, so a client that pages
@@ -38,6 +41,7 @@ type pager struct {
 	chunk   []byte
 	sent    int // bytes
 	events  int
+	weight  int // of the batches that a search has decoded
 	limit   int
 	filled  bool // the last page ended at a limit
 	gone    bool // the client takes no more
@@ -107,7 +111,7 @@ func (ps *pagers) keep(p *pager) {
 // begin starts a page at the walk's cursor.
 func (p *pager) begin() {
 	p.chunk, p.notices = append(p.chunk[:0], `{"events":[`...), []cell.Notice{}
-	p.sent, p.events, p.gone, p.walk.bytes = 0, 0, false, 0
+	p.sent, p.events, p.weight, p.gone, p.walk.bytes = 0, 0, 0, false, 0
 }
 
 // fillDraft takes up to a chunk of events from the entries that have been read, and leaves any trouble for the
@@ -196,7 +200,7 @@ func (p *pager) fill(ctx context.Context) error {
 
 // fillApplied takes the entries that the walk can give now, and reports whether more are wanted.
 func (p *pager) fillApplied() (room bool, err error) {
-	for w := p.walk; err == nil && !p.full() && !w.done() && w.bytes < maxScanBytes && !p.overdue(); {
+	for w := p.walk; err == nil && !p.full() && !w.done() && w.bytes < maxScanBytes && p.weight < maxScanWeight && !p.overdue(); {
 		var s span
 		var ok bool
 		if s, ok, err = w.peek(); !ok {
@@ -241,6 +245,9 @@ func (p *pager) take(s *span) (err error) {
 				break
 			}
 			p.json.Start(run.Producer(), run.Seq(), &p.columns)
+			if !all {
+				p.weight += block.Weight(run.Block)
+			}
 		}
 		for ; wanted > 0 && !p.full(); wanted-- {
 			reached++

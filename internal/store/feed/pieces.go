@@ -29,7 +29,7 @@ func (s *server) servePieces(ctx context.Context, conn *link.Conn, peer link.Pee
 			answer := make(chan *wire.ReadFrame, 1)
 			answers <- answer
 			go s.answerPiece(ctx, request, peer, answer)
-			request = nextRequest(conn, sendTimeout)
+			request, _ = nextRequest(conn, sendTimeout) // none ends the connection
 		}
 	}()
 	for answer := range answers {

@@ -2,12 +2,12 @@ package feed
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 // scanTurns is how many cores all scans together keep busy. The rest are for live traffic, billers and
@@ -52,38 +52,49 @@ func (s *server) takeTurns(ctx context.Context, w *walk, alive func(*wire.ReadFr
 		return turns, nil
 	}
 	w.ahead = nil // many may wait, so they hold no entries meanwhile
+	beat := func() {}
 	if alive != nil && w.known {
 		standing := new(wire.ReadFrame)
 		if err := stamp(standing, w); err != nil {
 			return 0, err
 		}
-		defer every(heartbeat, func() { alive(proto.CloneOf(standing)) })()
+		beat = func() { alive(proto.CloneOf(standing)) }
 	}
-	select {
-	case s.scans.busy <- struct{}{}:
-		return 1, nil
-	case <-ctx.Done():
-		return 0, ctx.Err()
+	return 1, s.awaitTurn(ctx, beat)
+}
+
+// awaitTurn calls beat at each heartbeat meanwhile. If that blocks, the reader has paused: it
+// gives the turn back, and waits for another once it reads again.
+func (s *server) awaitTurn(ctx context.Context, beat func()) error {
+	for {
+		stop, stopped := every(heartbeat, beat)
+		select {
+		case s.scans.busy <- struct{}{}:
+			stop()
+		case <-ctx.Done():
+			stop()
+			<-stopped
+			return ctx.Err()
+		}
+		select {
+		case <-stopped:
+			return nil
+		case <-time.After(slowAfter):
+			<-s.scans.busy
+			<-stopped
+		}
 	}
 }
 
-// every calls do at intervals, until stop has returned.
-func every(interval time.Duration, do func()) (stop func()) {
-	ticker, stopped := time.NewTicker(interval), make(chan struct{})
-	var calling sync.WaitGroup
-	calling.Go(func() {
-		for {
-			select {
-			case <-ticker.C:
-				do()
-			case <-stopped:
-				return
-			}
+// every calls do at intervals until stop is called. stopped is closed once the last call has returned.
+func every(interval time.Duration, do func()) (stop func(), stopped <-chan struct{}) {
+	ctx, stop := context.WithCancel(context.Background())
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for clock.Sleep(ctx, interval) {
+			do()
 		}
-	})
-	return func() {
-		ticker.Stop()
-		close(stopped)
-		calling.Wait()
-	}
+	}()
+	return stop, done
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -23,6 +24,10 @@ const (
 	// A frame closes at any of these, or when it has taken a heartbeat to make. A decoded batch
 	// takes about 2 KiB however small it is, and a reader holds several frames of each cell.
 	frameBytes, frameEvents, frameBatches = 1 << 20, 1 << 18, 1 << 10
+	// It also closes at this block.Weight, as wide events can decode to thousands of times their size.
+	frameWeight = 16 << 20
+	// While so many bytes of frames wait for their readers, streams get small frames in place of joined segments.
+	maxUnsentBytes = 128 << 20
 	// Frames that wait to be sent, so that reading the disk overlaps writing the socket.
 	framesAhead = 1
 	// An idle stream waits a heartbeat for an entry, then gives a majority idleBarrier to
@@ -31,15 +36,19 @@ const (
 	// A replica that needs longer than this to catch up with its cell sends waiting readers elsewhere.
 	maxLag = time.Second
 
-	maxRequestBytes = 64 << 10
+	// A request can name a tenant and a sandbox, each nearly as long as an event.
+	maxRequestBytes = 256 << 10
 	requestTimeout  = 10 * time.Second
 	// A reader that takes no frame for this long is dropped, and resumes from its cursor.
 	sendTimeout = time.Minute
 )
 
 func (s *server) stream(ctx context.Context, conn *link.Conn, peer link.Peer) {
-	request := nextRequest(conn, requestTimeout)
-	if request == nil {
+	request, err := nextRequest(conn, requestTimeout)
+	if cell.CodeOf(err) == cell.Invalid && send(conn, s.refusal(err)) == nil {
+		clock.Sleep(ctx, time.Second) // closing with the request unread would reset the connection, refusal and all
+	}
+	if err != nil {
 		return
 	}
 	if request.Piece {
@@ -61,22 +70,38 @@ func (s *server) stream(ctx context.Context, conn *link.Conn, peer link.Peer) {
 		}
 	}()
 	for frame := range frames {
+		bytes := entryBytes(frame)
 		if ctx.Err() == nil && send(conn, frame) != nil {
 			cancel()
 		}
+		s.unsent.Add(-bytes)
 	}
 }
 
-// nextRequest returns nil if no request comes in time.
-func nextRequest(conn *link.Conn, timeout time.Duration) *wire.ReadRequest {
-	if conn.SetReadDeadline(time.Now().Add(timeout)) != nil {
-		return nil
+func entryBytes(frame *wire.ReadFrame) (bytes int64) {
+	for _, logged := range frame.Entries {
+		bytes += int64(len(logged.Entry))
+	}
+	return bytes
+}
+
+// nextRequest fails if no request comes in time, and with cell.Invalid if it is too large.
+func nextRequest(conn *link.Conn, timeout time.Duration) (*wire.ReadRequest, error) {
+	if err := conn.SetReadDeadline(time.Now().Add(timeout)); err != nil {
+		return nil, err
+	}
+	size, err := conn.NextSize()
+	if err != nil {
+		return nil, err
+	}
+	if size > maxRequestBytes {
+		return nil, cell.Errorf(cell.Invalid, "the request has %d bytes, and may have %d: no event has so long a host, tenant or sandbox", size, maxRequestBytes)
 	}
 	request := new(wire.ReadRequest)
-	if size, err := conn.NextSize(); err != nil || size > maxRequestBytes || conn.Recv(request) != nil {
-		return nil
+	if err := conn.Recv(request); err != nil {
+		return nil, err
 	}
-	return request
+	return request, nil
 }
 
 func (s *server) refusal(err error) *wire.ReadFrame {
@@ -159,10 +184,12 @@ func (s *server) produce(ctx context.Context, request *wire.ReadRequest, peer li
 				return err
 			}
 		}
+		w.sparing = s.unsent.Load() > maxUnsentBytes
 		frame, err := s.nextFrame(ctx, stream, func(standing *wire.ReadFrame) { frames <- standing })
 		if err != nil {
 			return err
 		}
+		s.unsent.Add(entryBytes(frame))
 		frames <- frame
 	}
 	return ctx.Err()
@@ -230,7 +257,7 @@ func (st *Stream) Next(overdue func() bool) (*wire.ReadFrame, error) {
 	w, frame := st.walk, new(wire.ReadFrame)
 	var toCut []*wire.Logged
 	found := false // by a search, whose reader may want no more than that
-	for bytes, events, batches := 0, uint32(0), 0; w.midJoin() || bytes < frameBytes && events < frameEvents && batches < frameBatches; {
+	for bytes, events, batches, weight := 0, uint32(0), 0, 0; w.midJoin() || bytes < frameBytes && events < frameEvents && batches < frameBatches && weight < frameWeight; {
 		s, ok, err := w.peek()
 		if err != nil {
 			return nil, err
@@ -245,6 +272,7 @@ func (st *Stream) Next(overdue func() bool) (*wire.ReadFrame, error) {
 		if logged != nil {
 			frame.Entries = append(frame.Entries, logged)
 			found = found || !w.wanted.All() && slices.ContainsFunc(s.Landings, hasBlock)
+			weight += s.weight(w.wanted.Host)
 			size := len(logged.Entry)
 			if w.wanted.NoIDs && slices.ContainsFunc(s.Landings, entry.Landing.WorthCutting) {
 				toCut, size = append(toCut, logged), size/cutShrinkage
@@ -265,6 +293,16 @@ func (st *Stream) Next(overdue func() bool) (*wire.ReadFrame, error) {
 	frame.Early = w.takeEarly()
 	frame.Packed = w.wanted.Joined && w.src.History().packed(w.at.Index)
 	return frame, stamp(frame, w)
+}
+
+// weight is about the memory of the span's batches when decoded: of one host's, or of all if that is empty.
+func (s span) weight(host string) (total int) {
+	for run := range s.Runs(s.from, s.to) {
+		if host == "" || host == string(run.Host) {
+			total += block.Weight(run.Block)
+		}
+	}
+	return total
 }
 
 func hasBlock(l entry.Landing) bool { return len(l.Block) > 0 }

@@ -43,6 +43,7 @@ type walk struct {
 	detached  bool     // no request is under way, so the walk ends with those
 	readUntil uint64   // the History has no short cut before this entry
 	joined    bool     // ahead is a joined run
+	sparing   bool     // it takes no new joined run, as memory is short
 	readBytes int
 	wanted    entry.Wanted
 	readers   int    // how many reads may overlap, if more than one

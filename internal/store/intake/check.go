@@ -1,11 +1,14 @@
 package intake
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
@@ -54,6 +57,7 @@ type batch struct {
 	tenants  map[string]event.Time // the earliest event of each, if ByGrant
 	partial  bool                  // the host sent it together with the next
 	digest   fanout.Digest         // of the block, if it has copies
+	weight   int                   // of the block
 	queuedAt time.Duration
 }
 
@@ -64,6 +68,12 @@ type scratch struct {
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
+// decoding limits the weight of the blocks that are being checked. Thousands of hosts can each send a
+// few bytes that decode to megabytes. Blocks up to lightWeight, as live ones are, do not wait.
+var decoding = semaphore.NewWeighted(maxDecodingWeight)
+
+const maxDecodingWeight, lightWeight = 128 << 20, 32 << 10
+
 // Check decodes a message that follows the welcome, and takes it over.
 func (c Checker) Check(up *wire.Up) Message {
 	m := Message{report: up.Report, running: up.Running, grants: up.Grants, seen: up.Seen}
@@ -71,6 +81,11 @@ func (c Checker) Check(up *wire.Up) Message {
 		m.err = errors.New("a second hello")
 	} else if m.err = checkGrantChange(up.Grants); m.err == nil && up.Batch != nil {
 		m.batch = &batch{Batch: up.Batch, earliest: event.MaxTime}
+		if m.batch.weight = block.Weight(up.Batch.Block); m.batch.weight > lightWeight {
+			weight := min(int64(m.batch.weight), maxDecodingWeight)
+			_ = decoding.Acquire(context.Background(), weight) // cannot fail
+			defer decoding.Release(weight)
+		}
 		if err := c.check(m.batch); err != nil {
 			m.err = fmt.Errorf("the batch at seq %d: %w", up.Batch.FirstSeq, err)
 		} else if events, span := c.partLimits(m.batch); events < int(m.batch.Count) || span < m.batch.span() {
@@ -161,6 +176,7 @@ func (c Checker) split(whole *wire.Batch, events int, span time.Duration) (parts
 		if err := c.check(b); err != nil {
 			return nil, err
 		}
+		b.weight = block.Weight(b.Block)
 		b.Bound, bound = bound, min(bound, int64(b.earliest))
 	}
 	last := parts[len(parts)-1]

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
@@ -87,7 +88,7 @@ func earliestByTenant(c *event.Columns) map[string]event.Time {
 	earliest := map[string]event.Time{}
 	for i, t := range byShape {
 		if known, ok := earliest[c.Shapes[i].Tenant]; !ok || t < known {
-			earliest[c.Shapes[i].Tenant] = t
+			earliest[strings.Clone(c.Shapes[i].Tenant)] = t // or a waiting batch would keep all of its text
 		}
 	}
 	return earliest

@@ -27,8 +27,10 @@ const (
 	// Each entry has room for both kinds of traffic, so neither starves. A batch is never split,
 	// so each kind may run over by one.
 	entryLiveBytes, entryBacklogBytes = 1 << 20, 512 << 10
-	maxInFlightBytes                  = 24 << 20
-	maxInFlightEntries                = 64
+	// The same for each kind's block.Weight, since a reader decodes whole entries.
+	entryWeight        = 8 << 20
+	maxInFlightBytes   = 24 << 20
+	maxInFlightEntries = 64
 
 	// The clock in entries rises at most this many times faster than real time.
 	maxClockSpeed = 4
@@ -41,12 +43,13 @@ const (
 // leaving, a naming never follows its enrolment in one entry, and a fence affects neither.
 type draft struct {
 	flight
-	head      *ledger.Ledger
-	entry     *wire.Entry
-	added     []ledger.Window
-	copied    []copied
-	liveBytes int
-	now       clock.Now
+	head                      *ledger.Ledger
+	entry                     *wire.Entry
+	added                     []ledger.Window
+	copied                    []copied
+	liveBytes                 int
+	liveWeight, backlogWeight int
+	now                       clock.Now
 }
 
 // Propose implements consensus.App.
@@ -145,10 +148,10 @@ func (t *tenure) pacedClock(e *wire.Entry, idle time.Duration) event.Time {
 func (c *Core) takeBatches(d *draft) {
 	t := c.tenure
 	for i, s := range t.ready {
-		for d.liveBytes < entryLiveBytes && c.mayLand(s) && !s.queue[0].Backlog {
+		for !d.fullOfLive() && c.mayLand(s) && !s.queue[0].Backlog {
 			c.take(d, s)
 		}
-		if d.liveBytes >= entryLiveBytes { // those that had their turn go to the back
+		if d.fullOfLive() { // those that had their turn go to the back
 			t.ready = append(t.ready[i+1:], t.ready[:i+1]...)
 			break
 		}
@@ -160,6 +163,14 @@ func (c *Core) takeBatches(d *draft) {
 		t.urgent = t.urgent || s.ready && !s.queue[0].Backlog && !c.tooFarAhead(s)
 		return !s.ready
 	})
+}
+
+func (d *draft) fullOfLive() bool {
+	return d.liveBytes >= entryLiveBytes || d.liveWeight >= entryWeight
+}
+
+func (d *draft) fullOfBacklog() bool {
+	return d.backlogBytes >= entryBacklogBytes || d.backlogWeight >= entryWeight
 }
 
 // take moves the first batch of s into the draft, or refuses the session.
@@ -176,8 +187,9 @@ func (c *Core) take(d *draft, s *Session) {
 	if b.Backlog {
 		s.queuedBacklog -= int64(len(b.Block))
 		d.backlogBytes, d.backlogEvents = d.backlogBytes+b.size(), d.backlogEvents+int(b.Count)
+		d.backlogWeight += b.weight
 	} else {
-		d.liveBytes += b.size()
+		d.liveBytes, d.liveWeight = d.liveBytes+b.size(), d.liveWeight+b.weight
 	}
 	if b.Count > 0 || event.Time(b.Bound) > p.Bound {
 		landing := entry.Landing{Host: []byte(p.Host), Epoch: p.Epoch, Bound: max(event.Time(b.Bound), p.Bound)}

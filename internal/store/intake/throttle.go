@@ -92,7 +92,7 @@ func (c *Core) takeBacklog(d *draft) {
 			offers = append(offers, s)
 		}
 	}
-	for heap.Init(&offers); len(offers) > 0 && d.backlogBytes < entryBacklogBytes; {
+	for heap.Init(&offers); len(offers) > 0 && !d.fullOfBacklog(); {
 		if s := offers[0]; c.offersBacklog(s, d.now) {
 			c.take(d, s)
 			heap.Fix(&offers, 0)

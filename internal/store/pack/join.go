@@ -12,6 +12,8 @@ import (
 const (
 	// A joined run has at most about so many events and bytes, which a usual segment is within, and a frame can carry.
 	maxJoinedEvents, maxJoinedBytes = 1 << 20, 26 << 20
+	// One of a heavy segment also ends at this block.Weight, since its reader decodes all of it at once.
+	maxJoinedWeight = 16 << 20
 	// Its landings are dealt out over entries of about this size, as Go cannot interrupt a larger copy.
 	joinedEntryBytes = 1 << 20
 )
@@ -41,7 +43,10 @@ func Join(log *seglog.Log, lo, hi uint64, shrink func([]entry.Landing)) (entries
 }
 
 func (s *segment) join(from, to int, shrink func([]entry.Landing)) ([]seglog.Entry, error) {
-	outlines, byProducer := s.joinable(from, to)
+	outlines, byProducer, err := s.joinable(from, to)
+	if err != nil {
+		return nil, err
+	}
 	landings, bytes := []entry.Landing(nil), 0
 	for _, e := range outlines {
 		bytes += len(e.before) + len(e.after)
@@ -66,23 +71,30 @@ func (s *segment) join(from, to int, shrink func([]entry.Landing)) ([]seglog.Ent
 }
 
 // joinable returns the entries that a run can have, and each producer's landings with events in them.
-func (s *segment) joinable(from, to int) (outlines []outline, byProducer [][]int32) {
+func (s *segment) joinable(from, to int) (outlines []outline, byProducer [][]int32, err error) {
 	byProducer = make([][]int32, len(s.producers))
 	var literal entry.Entry
-	for i, events := from, 0; i < to && events < maxJoinedEvents; i++ {
+	for i, events, weight := from, 0, 0; i < to && events < maxJoinedEvents && weight < maxJoinedWeight; i++ {
 		e := s.entries[i]
 		if e.from == e.to && literal.Parse(e.before) == nil && literal.Events > 0 {
 			break
 		}
 		for j := e.from; j < e.to; j++ {
-			if l := &s.landings[j]; l.count > 0 {
-				byProducer[l.producer.number] = append(byProducer[l.producer.number], int32(j))
-				events += int(l.count)
+			l := &s.landings[j]
+			if l.count == 0 {
+				continue
+			}
+			byProducer[l.producer.number] = append(byProducer[l.producer.number], int32(j))
+			if events += int(l.count); s.heavy() {
+				if err := s.decodeOnce(l.producer); err != nil {
+					return nil, nil, err
+				}
+				weight += block.Weight(l.producer.cuts[l.row])
 			}
 		}
 		outlines = s.entries[from : i+1]
 	}
-	return outlines, byProducer
+	return outlines, byProducer, nil
 }
 
 // joinLandings returns as few landings as hold the events of some consecutive ones of a producer.
@@ -104,6 +116,12 @@ func (s *segment) joinLandings(p *producer, positions []int32) (joined []entry.L
 	}
 	if err := s.decodeOnce(p); err != nil {
 		return nil, err
+	}
+	if s.heavy() {
+		for _, j := range positions {
+			add(s.landings[j].first, p.cuts[s.landings[j].row])
+		}
+		return joined, nil
 	}
 	w := writers.Get().(*writer)
 	defer writers.Put(w)

@@ -19,8 +19,11 @@ const (
 	// A block this large gains too little from joining others, so its entry is left as it is.
 	largeBlockEvents = 4096
 	largeBlockBytes  = 128 << 10
-	// maxEvents limits the events that are joined, and so the memory of an open packed segment.
+	// maxEvents limits the events that are joined, and so the landings of an open packed segment.
 	maxEvents = 1 << 22
+	// A segment whose joined blocks would take more than this to decode stays as it is. The first
+	// read of any of its entries would take seconds.
+	maxWeight = 4 * maxKeptWeight
 
 	batchesField = 6
 )
@@ -160,8 +163,9 @@ func (p *packing) finish() ([]byte, error) {
 
 // joiner is the memory for joining blocks.
 type joiner struct {
-	small event.Columns
-	large event.Builder
+	small  event.Columns
+	large  event.Builder
+	weight int // of all that it has joined
 }
 
 // join returns as few blocks as hold the same events. None of the given blocks is split.
@@ -169,11 +173,12 @@ func (j *joiner) join(blocks [][]byte) (joined [][]byte, err error) {
 	flush := func() {
 		if j.large.Len() > 0 {
 			joined = append(joined, block.Append(nil, &j.large.Columns))
+			j.weight += block.Weight(joined[len(joined)-1])
 		}
 		j.large.Reset()
 	}
 	for _, b := range blocks {
-		if block.Decode(b, &j.small) != nil {
+		if j.weight > maxWeight || block.Decode(b, &j.small) != nil {
 			return nil, errUnfit
 		}
 		if j.large.Len()+j.small.Len() > event.MaxColumnEvents || j.large.Bytes() >= block.FullBytes {

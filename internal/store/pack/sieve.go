@@ -51,7 +51,7 @@ func (s *segment) sift(i int, wanted entry.Wanted, window time.Duration) (kind u
 		if err := s.decodeOnce(l.producer); err != nil {
 			return 0, nil, err
 		}
-		if !l.has(wanted) {
+		if !w.open(l).has(wanted) {
 			skipped += l.count
 			continue
 		}
@@ -60,7 +60,7 @@ func (s *segment) sift(i int, wanted entry.Wanted, window time.Duration) (kind u
 		if err := s.add(w, l, !wanted.NoIDs); err != nil {
 			return 0, nil, err
 		}
-		w.subtract(l, rest.Added, window)
+		w.subtract(w.open(l), rest.Added, window)
 	}
 	w.skip(skipped)
 	leftOut := slices.DeleteFunc(rest.Added, func(w *wire.Window) bool { return w.Events == 0 })

@@ -15,11 +15,17 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 )
 
+// maxKeptWeight limits the decoded blocks that an open segment keeps, by block.Weight.
+const maxKeptWeight = 128 << 20
+
 // segment is an open packed segment. A producer's blocks are decoded when an entry first needs them.
+// If they are too heavy to keep, they are cut into their landings' blocks at once, which together are
+// no larger than the segment was before it was packed.
 type segment struct {
 	entries   []outline
 	landings  []landing
 	producers []*producer
+	heavy     func() bool
 
 	mu       sync.Mutex
 	searches map[entry.Wanted][]bool // see candidates
@@ -42,7 +48,7 @@ type landing struct {
 	first        event.Seq
 	sum          event.Sum
 	columns      *event.Columns
-	row, amounts int32 // where its events and their meters start in columns
+	row, amounts int32 // where its events and their meters start in columns; in a heavy segment, row is its place in cuts
 }
 
 type producer struct {
@@ -51,7 +57,8 @@ type producer struct {
 	epoch    uint64
 	blocks   [][]byte
 	bound    event.Time
-	landings []int32 // those with events
+	landings []int32  // those with events
+	cuts     [][]byte // in a heavy segment, once decoded: the block of each of those
 	key      event.DigestKey
 
 	decoded, summed sync.Once
@@ -82,6 +89,7 @@ func Unpack(data []byte) (seglog.Unpacked, error) {
 		producers = append(producers, p)
 	}
 	s := &segment{producers: producers, landings: make([]landing, 0, min(len(bones.counts[0]), maxEvents))}
+	s.heavy = sync.OnceValue(func() bool { return s.weight() > maxKeptWeight })
 	if in.Bad() || !s.read(&bones, producers) {
 		return nil, errMalformed
 	}
@@ -123,12 +131,26 @@ func (s *segment) read(bones *skeleton, producers []*producer) bool {
 	return !in.Bad()
 }
 
+func (s *segment) weight() (total int) {
+	for _, p := range s.producers {
+		for _, b := range p.blocks {
+			total += block.Weight(b)
+		}
+	}
+	return total
+}
+
 // decode finds the events and the seq of each of a producer's landings.
 func (s *segment) decode(p *producer) error {
 	p.key = event.Producer{Host: string(p.host), Epoch: event.Epoch(p.epoch)}.DigestKey()
 	landings, next := p.landings, event.Seq(0)
+	w := writers.Get().(*writer)
+	defer writers.Put(w)
 	for _, b := range p.blocks {
-		c := new(event.Columns)
+		c := &w.opened
+		if !s.heavy() {
+			c = new(event.Columns)
+		}
 		if err := block.Decode(b, c); err != nil {
 			return err
 		}
@@ -146,6 +168,11 @@ func (s *segment) decode(p *producer) error {
 			for ; row < end; row++ {
 				amounts += len(c.Shapes[c.Refs[row]].Meters)
 			}
+			if s.heavy() {
+				w.block = block.Append(w.block[:0], w.cut(l, true))
+				l.columns, l.row, l.amounts = nil, int32(len(p.cuts)), 0
+				p.cuts = append(p.cuts, slices.Clone(w.block))
+			}
 		}
 	}
 	if len(landings) > 0 {
@@ -155,16 +182,17 @@ func (s *segment) decode(p *producer) error {
 }
 
 // sum finds the checksum of each landing of a decoded producer.
-func (s *segment) sum(p *producer) {
+func (s *segment) sum(p *producer, w *writer) {
 	var sum event.Sum
 	var prints []event.Fingerprint
 	for _, i := range p.landings {
 		l := &s.landings[i]
-		if l.row == 0 {
-			prints = l.columns.Fingerprints(prints[:0])
+		in := w.open(l)
+		if in.row == 0 {
+			prints = in.columns.Fingerprints(prints[:0])
 		}
 		if !l.restart {
-			l.sum = sum.After(l.first, prints[l.row:][:l.count])
+			l.sum = sum.After(l.first, prints[in.row:][:l.count])
 		}
 		sum = l.sum
 	}
@@ -200,7 +228,7 @@ func (s *segment) add(w *writer, l *landing, withIDs bool) error {
 			return err
 		}
 		if withIDs {
-			p.summed.Do(func() { s.sum(p) })
+			p.summed.Do(func() { s.sum(p, w) })
 		}
 	}
 	w.add(l, withIDs)
@@ -210,17 +238,34 @@ func (s *segment) add(w *writer, l *landing, withIDs bool) error {
 // writer is the memory for rebuilding landings.
 type writer struct {
 	landings, fields, block []byte
-	small                   event.Columns
+	small, opened           event.Columns
+	view                    landing                       // of opened
 	refs                    [event.MaxColumnEvents]uint16 // from a large block's shapes to small's, plus 1
 }
 
 var writers = sync.Pool{New: func() any { return new(writer) }}
 
+// open returns a decoded producer's landing with its columns. In a heavy segment they last until the next call.
+func (w *writer) open(l *landing) *landing {
+	if l.columns != nil {
+		return l
+	}
+	if err := block.Decode(l.producer.cuts[l.row], &w.opened); err != nil {
+		panic("pack: a block that was just encoded cannot be decoded: " + err.Error())
+	}
+	w.view = landing{producer: l.producer, count: l.count, first: l.first, columns: &w.opened}
+	return &w.view
+}
+
 // add appends a landing. Without the ids it leaves out the sum too, which covers them.
 func (w *writer) add(l *landing, withIDs bool) {
 	whole := entry.Landing{Host: l.producer.host, Epoch: event.Epoch(l.producer.epoch), Bound: l.bound}
 	if l.count > 0 {
-		w.block = block.Append(w.block[:0], w.cut(l, withIDs))
+		if l.columns == nil && withIDs {
+			w.block = append(w.block[:0], l.producer.cuts[l.row]...)
+		} else {
+			w.block = block.Append(w.block[:0], w.cut(w.open(l), withIDs))
+		}
 		whole.FirstSeq, whole.Count, whole.Block = l.first, l.count, w.block
 		if withIDs {
 			whole.Sum = l.sum

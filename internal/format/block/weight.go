@@ -1,0 +1,72 @@
+package block
+
+import (
+	"math/bits"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/varint"
+)
+
+// The memory that each part of an event.Columns takes. Text can double, as a UUID does when it is unpacked.
+const eventWeight, shapeWeight, valueWeight, meterWeight, labelWeight, amountWeight, moveWeight, textGrowth = 16, 104, 24, 16, 32, 8, 24, 2
+
+// Weight is about the memory that Decode takes for a block, which can be ten thousand times its
+// size. So whatever holds many blocks decoded must be limited by this. It reads only the shapes'
+// fields and, if there are meters, the keys. For a malformed block the result means nothing.
+func Weight(data []byte) int {
+	r := readers.Get().(*reader)
+	defer readers.Put(r)
+	r.Reader = varint.NewReader(data)
+	r.Check(r.Uint() == version)
+	n := r.UpTo(event.MaxColumnEvents)
+	weight, meters := r.weighShapes()
+	amounts := 0
+	if meters == nil {
+		r.skipInts(n)
+	} else {
+		mask := int64(1)<<bits.Len16(uint16(len(meters)-1)) - 1
+		for _, key := range r.ints(&r.values, n) {
+			amounts += meters[min(int(key&mask), len(meters)-1)]
+		}
+	}
+	r.Uint() // the first time
+	r.Uint() // the unit
+	r.skipInts(n - 1)
+	r.skipInts(amounts)
+	moves := r.UpTo(n)
+	r.skipInts(moves)
+	r.skipInts(moves)
+	return weight + eventWeight*n + amountWeight*amounts + moveWeight*moves + r.UpTo(MaxBytes)
+}
+
+// weighShapes also returns how many meters each shape has, or nil if none has any.
+func (r *reader) weighShapes() (weight int, meters []int) {
+	n := r.UpTo(event.MaxColumnEvents)
+	f := varint.NewReader(r.sized(&r.fields))
+	skip := func(numbers int) int {
+		for range numbers {
+			f.Uint()
+		}
+		return numbers
+	}
+	meters, metered := r.ends[:0], false
+	for len(meters) < n && !f.Bad() {
+		skip(2) // the tenant and the sandbox
+		sizes, count := skip(bits.OnesCount64(f.Uint())), skip(f.UpTo(event.MaxValues))
+		labels := skip(2*f.UpTo(event.MaxLabels)) / 2
+		weight += shapeWeight + valueWeight*sizes + meterWeight*count + labelWeight*labels
+		meters, metered = append(meters, count), metered || count > 0
+	}
+	if r.ends = meters; !metered {
+		meters = nil
+	}
+	return weight + textGrowth*r.skipSized(), meters
+}
+
+func (r *reader) skipInts(n int) {
+	if n > 0 {
+		for range r.UpTo(len(r.found)) {
+			r.skipStream(n)
+		}
+	}
+}
