@@ -51,8 +51,8 @@ type tracked struct {
 	tasks         []*task
 	size          Size
 	run           *run
-	takeUp        *takeUp // until its history has been saved
-	sized         strides // the times of its latest events that gave a size
+	takeUp        *takeUp    // until its history has been saved
+	sized         strides    // the times of its latest events that gave a size
 	stale         event.Time // those after this give a wrong one
 	ready, unsure bool
 }
