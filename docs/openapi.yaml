@@ -249,6 +249,19 @@ paths:
       operationId: unregisterReader
       summary: Stop retention from waiting for a reader.
       responses: *done
+  /v1/readers/{name}/dropped:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    put:
+      tags: [store]
+      operationId: markDropped
+      summary: Have a cell whose hosts have all left refuse new ones, as this biller will bill it no more.
+      responses: *done
+  /v1/cell/dropped:
+    delete:
+      tags: [store]
+      operationId: reopenCell
+      summary: Let hosts enrol in a cell that a biller has dropped.
+      responses: *done
   /v1/names:
     post:
       tags: [store]

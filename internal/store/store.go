@@ -166,6 +166,7 @@ func (s *server) routes() http.Handler {
 	link.Handle(mux, wire.ShipService, s.ship, link.Host, link.Operator)
 	link.Handle(mux, carriedService, s.shipCarried, link.Replica)
 	s.mountAPI(mux)
+	s.mountDropped(mux)
 	statuspage.Mount(mux)
 	httpapi.Health(mux, s.ready, s.metrics.registry)
 	return link.ForCell(s.replica.Status, mux)

@@ -902,6 +902,7 @@ type Control struct {
 	//	*Control_BeginLife
 	//	*Control_ConfirmRecovery
 	//	*Control_Bills
+	//	*Control_DroppedBy
 	Change        isControl_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -989,6 +990,15 @@ func (x *Control) GetBills() *Bills {
 	return nil
 }
 
+func (x *Control) GetDroppedBy() string {
+	if x != nil {
+		if x, ok := x.Change.(*Control_DroppedBy); ok {
+			return x.DroppedBy
+		}
+	}
+	return ""
+}
+
 type isControl_Change interface {
 	isControl_Change()
 }
@@ -1013,6 +1023,10 @@ type Control_Bills struct {
 	Bills *Bills `protobuf:"bytes,5,opt,name=bills,proto3,oneof"`
 }
 
+type Control_DroppedBy struct {
+	DroppedBy string `protobuf:"bytes,15,opt,name=dropped_by,json=droppedBy,proto3,oneof"` // the biller that bills the cell no more, or empty if hosts may enrol again
+}
+
 func (*Control_SetReader) isControl_Change() {}
 
 func (*Control_DeleteReader) isControl_Change() {}
@@ -1022,6 +1036,8 @@ func (*Control_BeginLife) isControl_Change() {}
 func (*Control_ConfirmRecovery) isControl_Change() {}
 
 func (*Control_Bills) isControl_Change() {}
+
+func (*Control_DroppedBy) isControl_Change() {}
 
 // Bills is a part of what a biller had billed when the cell's earlier life ended.
 type Bills struct {
@@ -1418,7 +1434,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x05moved\x18\x03 \x01(\x04R\x05moved\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\x06R\x06digest\x12\x1f\n" +
 	"\vfirst_index\x18\x05 \x01(\x04R\n" +
-	"firstIndex\"\xfc\x01\n" +
+	"firstIndex\"\x9d\x02\n" +
 	"\aControl\x129\n" +
 	"\n" +
 	"set_reader\x18\x01 \x01(\v2\x18.plimsoll.ReaderPositionH\x00R\tsetReader\x12%\n" +
@@ -1426,7 +1442,9 @@ const file_entry_proto_rawDesc = "" +
 	"\n" +
 	"begin_life\x18\x03 \x01(\v2\x0e.plimsoll.LifeH\x00R\tbeginLife\x12+\n" +
 	"\x10confirm_recovery\x18\x04 \x01(\bH\x00R\x0fconfirmRecovery\x12'\n" +
-	"\x05bills\x18\x05 \x01(\v2\x0f.plimsoll.BillsH\x00R\x05billsB\b\n" +
+	"\x05bills\x18\x05 \x01(\v2\x0f.plimsoll.BillsH\x00R\x05bills\x12\x1f\n" +
+	"\n" +
+	"dropped_by\x18\x0f \x01(\tH\x00R\tdroppedByB\b\n" +
 	"\x06change\"\xbd\x01\n" +
 	"\x05Bills\x12)\n" +
 	"\x05names\x18\x01 \x03(\v2\x13.plimsoll.RunRangesR\x05names\x12\x16\n" +
@@ -1533,6 +1551,7 @@ func file_entry_proto_init() {
 		(*Control_BeginLife)(nil),
 		(*Control_ConfirmRecovery)(nil),
 		(*Control_Bills)(nil),
+		(*Control_DroppedBy)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -35,6 +35,7 @@ type LedgerState struct {
 	Readers       []*ReaderPosition      `protobuf:"bytes,8,rep,name=readers,proto3" json:"readers,omitempty"`     // by name
 	Marks         []*LedgerMark          `protobuf:"bytes,9,rep,name=marks,proto3" json:"marks,omitempty"`         // by index
 	Bills         []*Bills               `protobuf:"bytes,10,rep,name=bills,proto3" json:"bills,omitempty"`
+	DroppedBy     string                 `protobuf:"bytes,15,opt,name=dropped_by,json=droppedBy,proto3" json:"dropped_by,omitempty"`
 	Frontier      int64                  `protobuf:"fixed64,30,opt,name=frontier,proto3" json:"frontier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -138,6 +139,13 @@ func (x *LedgerState) GetBills() []*Bills {
 		return x.Bills
 	}
 	return nil
+}
+
+func (x *LedgerState) GetDroppedBy() string {
+	if x != nil {
+		return x.DroppedBy
+	}
+	return ""
 }
 
 func (x *LedgerState) GetFrontier() int64 {
@@ -281,7 +289,7 @@ var File_ledger_proto protoreflect.FileDescriptor
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\fledger.proto\x12\bplimsoll\x1a\ventry.proto\x1a\fgrants.proto\x1a\n" +
-	"ship.proto\"\xb9\x03\n" +
+	"ship.proto\"\xd8\x03\n" +
 	"\vLedgerState\x12\x1c\n" +
 	"\twatermark\x18\x01 \x01(\x10R\twatermark\x12\x1d\n" +
 	"\n" +
@@ -294,7 +302,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\areaders\x18\b \x03(\v2\x18.plimsoll.ReaderPositionR\areaders\x12*\n" +
 	"\x05marks\x18\t \x03(\v2\x14.plimsoll.LedgerMarkR\x05marks\x12%\n" +
 	"\x05bills\x18\n" +
-	" \x03(\v2\x0f.plimsoll.BillsR\x05bills\x12\x1a\n" +
+	" \x03(\v2\x0f.plimsoll.BillsR\x05bills\x12\x1d\n" +
+	"\n" +
+	"dropped_by\x18\x0f \x01(\tR\tdroppedBy\x12\x1a\n" +
 	"\bfrontier\x18\x1e \x01(\x10R\bfrontier\"6\n" +
 	"\n" +
 	"LedgerMark\x12\x14\n" +

@@ -59,6 +59,9 @@ func (a *admission) decide(by string) error {
 	if err := a.readClaims(); err != nil {
 		return err
 	}
+	if err := a.checkDropped(); err != nil {
+		return err
+	}
 	if err := a.checkPlan(); err != nil {
 		return err
 	}

@@ -68,7 +68,7 @@ func (l *Ledger) Clone() *Ledger {
 // state leaves out the producers. It shares the messages that the ledger holds, none of which is ever changed.
 func (l *Ledger) state() *wire.LedgerState {
 	s := &wire.LedgerState{
-		Watermark: int64(l.watermark), CellClock: int64(l.clock), Life: l.life, Unconfirmed: l.unconfirmed,
+		Watermark: int64(l.watermark), CellClock: int64(l.clock), Life: l.life, Unconfirmed: l.unconfirmed, DroppedBy: l.droppedBy,
 		Losses: slices.Clone(l.losses), Readers: l.Readers(), Marks: slices.Clone(l.marks), Bills: l.billParts, Frontier: int64(l.frontier),
 	}
 	for _, w := range l.open {
@@ -80,7 +80,7 @@ func (l *Ledger) state() *wire.LedgerState {
 func fromState(s *wire.LedgerState) (*Ledger, error) {
 	l := New()
 	l.watermark, l.clock, l.life, l.unconfirmed = event.Time(s.Watermark), event.Time(s.CellClock), s.Life, s.Unconfirmed
-	l.frontier = event.Time(s.Frontier)
+	l.frontier, l.droppedBy = event.Time(s.Frontier), s.DroppedBy
 	l.losses, l.marks = slices.Clone(s.Losses), slices.Clone(s.Marks)
 	for _, p := range s.Producers {
 		names, err := namingOf(p.Naming, p.Enrolled.GetJournalId())

@@ -56,6 +56,7 @@ type Ledger struct {
 	open        []Window // by start
 	losses      []*wire.Loss
 	readers     map[string]*wire.ReaderPosition
+	droppedBy   string
 	marks       []*wire.LedgerMark
 	bills       Bills
 	billParts   []*wire.Bills // as they came
@@ -88,6 +89,9 @@ func (l *Ledger) Readers() []*wire.ReaderPosition {
 	return slices.SortedFunc(maps.Values(l.readers), func(a, b *wire.ReaderPosition) int { return cmp.Compare(a.Name, b.Name) })
 }
 
+// DroppedBy names the biller that has dropped the cell, which then enrols nobody. It is empty if none has.
+func (l *Ledger) DroppedBy() string { return l.droppedBy }
+
 // Control makes a change that readers do not see.
 func (l *Ledger) Control(c *wire.Control) error {
 	switch change := c.Change.(type) {
@@ -98,6 +102,8 @@ func (l *Ledger) Control(c *wire.Control) error {
 		l.readers[change.SetReader.Name] = change.SetReader
 	case *wire.Control_DeleteReader:
 		delete(l.readers, change.DeleteReader)
+	case *wire.Control_DroppedBy:
+		l.droppedBy = change.DroppedBy
 	case *wire.Control_BeginLife:
 		l.unconfirmed = l.life != nil || change.BeginLife.Published != 0
 		l.life = &wire.Life{Id: change.BeginLife.Id, Published: max(change.BeginLife.Published, l.life.GetPublished())}

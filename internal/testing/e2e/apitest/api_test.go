@@ -220,6 +220,8 @@ func TestBothServersKeepToTheOpenAPIFile(t *testing.T) {
 	life := testkit.Must(cell.ParseCursor(page["cursor"].(string))).Life
 	c.call(replica, "POST /v1/names", fmt.Sprintf(`{"life":"%d","events":[]}`, life), 200)
 	c.call(replica, "GET /v1/replicas", "", 200)
+	c.call(replica, "PUT /v1/readers/billing/dropped", "", 204)
+	c.call(replica, "DELETE /v1/cell/dropped", "", 204)
 	c.call(replica, "DELETE /v1/readers/billing", "", 204)
 	if len(c.unused) > 0 {
 		t.Errorf("never tried: %v", c.unused)

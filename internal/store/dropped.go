@@ -1,0 +1,26 @@
+package store
+
+import (
+	"net/http"
+
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+)
+
+func (s *server) mountDropped(mux *http.ServeMux) {
+	mux.HandleFunc("PUT /v1/readers/{name}/dropped", link.Require(s.onLeader(s.markDropped), link.Reader, link.Operator))
+	mux.HandleFunc("DELETE /v1/cell/dropped", link.Require(s.onLeader(s.reopen), link.Operator))
+}
+
+// markDropped is a biller's word that it bills the cell no more.
+func (s *server) markDropped(_ http.ResponseWriter, r *http.Request) (any, error) {
+	name, err := readerName(r)
+	if err != nil {
+		return nil, err
+	}
+	return nil, s.change(r, func(done func(error), now clock.Now) { s.core.SetDropped(name, done, now) })
+}
+
+func (s *server) reopen(_ http.ResponseWriter, r *http.Request) (any, error) {
+	return nil, s.change(r, func(done func(error), now clock.Now) { s.core.SetDropped("", done, now) })
+}

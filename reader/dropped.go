@@ -1,0 +1,13 @@
+package reader
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+)
+
+// MarkDropped tells a cell that the biller of that name is about to stop reading it for good. The cell then
+// refuses new hosts. It fails with cell.Conflict while any host has not left.
+func (c *Client) MarkDropped(ctx context.Context, name string) error {
+	return c.cell.Call(ctx, http.MethodPut, "/v1/readers/"+url.PathEscape(name)+"/dropped", nil, nil)
+}
