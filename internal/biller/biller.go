@@ -31,9 +31,6 @@ import (
 // DefaultMemory is Config.Memory when it is zero.
 const DefaultMemory = 2 << 30
 
-// patience is how long the database has for a request, at first. It doubles when that is too short.
-const patience = time.Minute
-
 // Config says what to bill, and where to keep the bills.
 type Config struct {
 	Cells []*reader.Client
@@ -69,7 +66,7 @@ type Config struct {
 	// many it has left unresolved.
 	OnAdjusted func(made, unresolved int)
 
-	patience time.Duration // for tests
+	patience, deference time.Duration // for tests
 }
 
 // source is a cell, as the biller uses it.
@@ -78,6 +75,7 @@ type source interface {
 	Hosts(context.Context) ([]cell.Host, error)
 	Watermark(context.Context) (cell.Watermark, error)
 	Unregister(ctx context.Context, name string) error
+	MarkDropped(ctx context.Context, name string) error
 	RegisterClosed(ctx context.Context, name string, cursor cell.Cursor, closedThrough event.Time) error
 	Names(context.Context, cell.NamesRequest) (cell.Names, error)
 	// each calls visit with each page of a stream, until either fails. A stream that ends gives io.EOF.
@@ -110,13 +108,13 @@ type biller struct {
 	positions []chan cell.Cursor // the latest cursor to register with each
 	window    time.Duration
 
-	watermark event.Time   // the highest given to OnWatermark
-	quietFrom time.Time    // when it last rose, or a stall was last logged
-	warnedAt  time.Time    // of memory
-	hasRival  bool         // another biller has overtaken this one
-	closed    event.Time   // the highest that the database has been seen closed through
-	published atomic.Int64 // closed, for the registrars
-	timeouts  atomic.Int32 // of the database
+	rivalry
+	watermark  event.Time    // the highest given to OnWatermark
+	quietFrom  time.Time     // when it last rose, or a stall was last logged
+	warnedAt   time.Time     // of memory
+	closed     billdb.Closed // as the database was last seen
+	lastCommit int64         // the highest number that it has been seen with
+	published  atomic.Int64  // closed.Whole, for the registrars and the closing stage
 }
 
 // Run bills until ctx ends, and then returns nil. It outlasts outages of the cells and of the
@@ -134,7 +132,7 @@ func Run(ctx context.Context, config Config) error {
 
 func run(ctx context.Context, config Config, sources []source) (err error) {
 	config.Memory = cmp.Or(config.Memory, DefaultMemory)
-	config.patience = cmp.Or(config.patience, patience)
+	config.patience, config.deference = cmp.Or(config.patience, patience), cmp.Or(config.deference, deference)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	b := &biller{Config: config, quietFrom: time.Now()}
 	probe, err := b.scratch() // so that a bad directory shows now, and not in the first long stall
@@ -142,7 +140,7 @@ func run(ctx context.Context, config Config, sources []source) (err error) {
 		return fmt.Errorf("scratch directory: %w", err)
 	}
 	_ = probe.Close()
-	if b.db, err = billdb.Open(ctx, config.DB); err != nil {
+	if err := b.open(ctx); err != nil {
 		return err
 	}
 	defer func() { _ = b.db.Close() }()
@@ -197,13 +195,13 @@ func (b *biller) makePasses(ctx context.Context) error {
 	for rewind := false; ; {
 		const standbyPause = time.Second
 		err := b.pass(ctx, rewind)
-		rewind = errors.Is(err, core.ErrRewind)
+		rewind, b.overtaken = errors.Is(err, core.ErrRewind) || errors.Is(err, errMakeRoom), errors.Is(err, billdb.ErrOvertaken)
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()
 		case rewind || errors.Is(err, errReread):
 			b.Log.Warn("resuming from a checkpoint", "why", err)
-		case errors.Is(err, billdb.ErrOvertaken):
+		case b.overtaken:
 			b.Log.Info("resuming from the last checkpoint", "why", err)
 			b.hasRival = true
 			clock.Sleep(ctx, standbyPause)
@@ -216,36 +214,11 @@ func (b *biller) makePasses(ctx context.Context) error {
 // errReread says that a cell can no longer be read from where the biller was.
 var errReread = errors.New("lost the position in a cell")
 
-// ask makes a request of the database until it gets an answer, or ctx ends. Each try has a limit: a
-// connection that has died without closing would otherwise hold up billing until the kernel gave up
-// on it, or for ever behind a proxy.
-func (b *biller) ask(ctx context.Context, request func(context.Context) error) error {
-	const maxDoublings, firstPause, longestPause = 6, 20 * time.Millisecond, time.Second
-	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		try, cancel := context.WithTimeout(ctx, b.patience<<min(b.timeouts.Load(), maxDoublings))
-		err := request(try)
-		if err != nil && errors.Is(try.Err(), context.DeadlineExceeded) {
-			b.timeouts.Add(1)
-		}
-		cancel()
-		final := errors.Is(err, billing.ErrBadState) || errors.Is(err, billdb.ErrReplaced) || errors.Is(err, billdb.ErrOvertaken)
-		if err == nil || final || ctx.Err() != nil {
-			return err
-		}
-		if pause == firstPause || pause == longestPause {
-			b.Log.Warn("the billing database has failed; trying again", "error", err)
-		}
-		clock.Sleep(ctx, pause)
-	}
-}
-
-// query is ask for a request with a result.
-func query[T any](ctx context.Context, b *biller, request func(context.Context) (T, error)) (result T, err error) {
-	err = b.ask(ctx, func(ctx context.Context) (err error) {
-		result, err = request(ctx)
-		return err
-	})
-	return result, err
+// noteClosed takes in how far a session has come.
+func (b *biller) noteClosed(session *billdb.Session) {
+	b.closed = session.Closed()
+	b.lastCommit = max(b.lastCommit, b.closed.Commit)
+	b.published.Store(int64(b.closed.Whole))
 }
 
 // advertise has retention keep what a restart would read of a cell.

@@ -28,6 +28,8 @@ type fakeCell struct {
 	mu         sync.Mutex
 	hosts      []cell.Host
 	clock      event.Time
+	heldBy     []cell.Holder
+	marked     bool          // as dropped
 	starts     []cell.Cursor // where each stream began
 	registered []cell.Cursor
 }
@@ -58,10 +60,20 @@ func (c *fakeCell) Hosts(context.Context) ([]cell.Host, error) {
 }
 
 func (c *fakeCell) Watermark(context.Context) (cell.Watermark, error) {
-	return cell.Watermark{CellClock: c.clock}, nil
+	return cell.Watermark{CellClock: c.clock, HeldBy: c.heldBy}, nil
 }
 
 func (c *fakeCell) Unregister(context.Context, string) error { return nil }
+
+func (c *fakeCell) MarkDropped(context.Context, string) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err := checkLeft(c.hosts); err != nil {
+		return err
+	}
+	c.marked = true
+	return nil
+}
 
 // Names takes each producer for one run.
 func (c *fakeCell) Names(ctx context.Context, request cell.NamesRequest) (cell.Names, error) {

@@ -113,7 +113,7 @@ func (b *biller) hear(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		awaited := slices.ContainsFunc(b.AddCells, func(name string) bool { return !b.roll.hasName(name) })
+		awaited := slices.ContainsFunc(b.AddCells, func(name string) bool { return !b.roll.hasName(name) && !droppedByName(pin, name) })
 		if !awaited && b.roll.lacksOnlyDropped(pin) {
 			break
 		}
@@ -123,6 +123,10 @@ func (b *biller) hear(ctx context.Context) error {
 
 func (r *rollCall) hasName(name string) bool {
 	return slices.ContainsFunc(r.heard, func(n named) bool { return n.status.Cell == name })
+}
+
+func droppedByName(pin billdb.Pin, name string) bool {
+	return slices.ContainsFunc(pin.Cells, func(c billdb.Cell) bool { return c.Name == name && c.Dropped() })
 }
 
 // identify matches the sources with the database's cells, and adds those that it is told to.
@@ -135,9 +139,11 @@ func (b *biller) identify(ctx context.Context) (err error) {
 	for _, n := range b.roll.heard {
 		want.Cells = append(want.Cells, n.cell())
 	}
-	if b.pin, err = b.db.Pin(ctx, want); err != nil {
+	was := b.pin
+	if b.pin, err = query(ctx, b, func(ctx context.Context) (billdb.Pin, error) { return b.db.Pin(ctx, want) }); err != nil {
 		return err
 	}
+	b.announceDropped(was)
 	b.window, b.Name = b.pin.Window(), cmp.Or(b.Name, b.pin.Reader)
 	if err := cmp.Or(b.checkBilled(), b.checkAdded(), b.checkDropped()); err != nil {
 		return err
@@ -178,7 +184,7 @@ func (b *biller) checkBilled() error {
 // checkAdded refuses a cell that the database does not bill, unless it is to be added under a name of its own.
 func (b *biller) checkAdded() error {
 	for _, name := range b.AddCells {
-		if !b.roll.hasName(name) {
+		if !b.roll.hasName(name) && !droppedByName(b.pin, name) {
 			return fmt.Errorf("--add-cell %s: no --store names a cell of that name", name)
 		}
 	}
@@ -188,7 +194,7 @@ func (b *biller) checkAdded() error {
 		wanted, billed := slices.Contains(b.AddCells, c.Name), b.pin.Slot(c.ID) >= 0
 		switch {
 		case wanted && b.pin.HasDropped(c.ID):
-			return fmt.Errorf("--add-cell %s: that cell was dropped, which is for good; make a new cell", c.Name)
+			b.Log.Warn("--add-cell names a cell that was dropped, which is for good; it is not billed", "cell", c.Name)
 		case billed:
 		case slices.ContainsFunc(taken, func(other billdb.Cell) bool { return other.Name == c.Name }):
 			return fmt.Errorf("the database does not bill cell %q (id %d), and has another cell of that name; check its --store, or give a new cell a name of its own", c.Name, c.ID)

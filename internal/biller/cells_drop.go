@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/reader"
 )
@@ -40,6 +41,16 @@ func (c droppedCell) each(ctx context.Context, options reader.StreamOptions, vis
 	return io.EOF
 }
 
+// announceDropped logs each cell that was billed under an earlier pin, and is dropped now. That may be another
+// biller's doing, or that of a commit whose reply was lost.
+func (b *biller) announceDropped(was billdb.Pin) {
+	for slot, c := range was.Cells[:min(len(was.Cells), len(b.pin.Cells))] {
+		if now := b.pin.Cells[slot]; now.Dropped() && !c.Dropped() {
+			b.Log.Info("dropped a cell, which may now be shut down", "cell", now.Name, "until", now.Until)
+		}
+	}
+}
+
 // departure is the dropping of one cell, which goes on beside the billing.
 type departure struct {
 	*biller
@@ -57,7 +68,6 @@ func (b *biller) dropCell(ctx context.Context, slot int) error {
 	for {
 		err := d.try(ctx)
 		if err == nil {
-			b.Log.Info("dropped a cell, which may now be shut down", "cell", name, "until", d.until)
 			return errRepinned
 		}
 		if why := err.Error(); ctx.Err() == nil && (why != said && time.Since(saidAt) > cellPatience || time.Since(saidAt) > time.Minute) {
@@ -85,6 +95,9 @@ func (d *departure) try(ctx context.Context) error {
 	if err := d.checkTail(ctx, reach.Base); err != nil {
 		return err
 	}
+	if err := d.markDropped(ctx, d.sources[d.slot]); err != nil {
+		return err
+	}
 	if again, err := d.look(ctx); again || err != nil {
 		return cmp.Or(err, errors.New("another host has come and gone"))
 	}
@@ -93,6 +106,16 @@ func (d *departure) try(ctx context.Context) error {
 		err = errors.New("the database has changed")
 	}
 	return err
+}
+
+// markDropped has a cell refuse new hosts.
+func (b *biller) markDropped(ctx context.Context, s source) error {
+	ctx, cancel := context.WithTimeout(ctx, cellPatience)
+	defer cancel()
+	if err := s.MarkDropped(ctx, b.Name); err != nil {
+		return fmt.Errorf("telling it to refuse new hosts: %w", err)
+	}
+	return nil
 }
 
 // look fails while the cell has a host. It reports whether any has left since it last looked.
@@ -156,7 +179,8 @@ func (d *departure) checkBase(base event.Time) error {
 
 // watchDropped lets go of a dropped cell that is still named, and complains for as long as a host uses it.
 func (b *biller) watchDropped(ctx context.Context, n named) {
-	for registered := true; ; {
+	for registered, open := true, true; ; {
+		open = open && b.markDropped(ctx, n) != nil // release 0.2 did not tell it
 		asking, cancel := context.WithTimeout(ctx, cellPatience)
 		if registered {
 			err := n.Unregister(asking, b.Name)

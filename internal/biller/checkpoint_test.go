@@ -38,19 +38,13 @@ func TestADatabaseThatLosesCommitsIsReported(t *testing.T) {
 	t.Parallel()
 	_, dsn := billingtest.Postgres(t)
 	conn := testkit.Must(pgx.Connect(t.Context(), dsn))
-	tables := strings.Fields("biller resumes windows tenants sheets adjustment_sheets unresolved names checkpoints pages")
-	forEach := func(statement string) {
-		all := ""
-		for _, table := range tables {
-			all += strings.ReplaceAll(statement, "TABLE_NAME", table)
-		}
-		testkit.Must(conn.Exec(t.Context(), all))
-	}
 	h, log, closes := steady(), &strings.Builder{}, 0
 	config := Config{DB: dsn, Log: slog.New(slog.NewTextHandler(log, nil))}
 	billEachWindow(t, h, config, minute(120))
-	forEach("CREATE TABLE standby_TABLE_NAME AS TABLE TABLE_NAME;")
-	failover := sync.OnceFunc(func() { forEach("DELETE FROM TABLE_NAME; INSERT INTO TABLE_NAME TABLE standby_TABLE_NAME;") })
+	forEachTable(t, conn, "CREATE TABLE standby_TABLE_NAME AS TABLE TABLE_NAME;")
+	failover := sync.OnceFunc(func() {
+		forEachTable(t, conn, "DELETE FROM TABLE_NAME; INSERT INTO TABLE_NAME TABLE standby_TABLE_NAME;")
+	})
 	config.OnClosed = func(_, end event.Time) {
 		if closes++; end >= minute(300) {
 			failover()

@@ -39,6 +39,7 @@ type closing struct {
 	billedAt     time.Time  // the last slice
 	checkpointAt time.Time  // when the next is due
 	staleAt      event.Time // the same, by how far the book has come, which a restart does not put off
+	saveAt       event.Time // one is made as the book reaches this, whatever else waits
 	wasLevel     bool
 
 	merges sync.WaitGroup
@@ -134,18 +135,27 @@ func (c *closing) take(j job) error {
 		}
 	}
 	if commit.Repeated != nil {
-		return c.writer.repeat(commit.Repeated)
+		err = c.writer.repeat(commit.Repeated)
+	} else if commit.Window != nil {
+		err = c.writer.commit(commit.Window)
 	}
-	if commit.Window != nil {
-		return c.writer.commit(commit.Window)
+	if err == nil && j.sealed != nil && j.sealed.End == c.saveAt {
+		return c.checkpoint()
 	}
-	return nil
+	return err
 }
 
 // keepUp starts whatever is due, beside the slices. None of it may delay a window.
 func (c *closing) keepUp() error {
 	book, now := c.closer.Book(), time.Now()
 	idle := len(c.jobs) == 0 && !c.writer.hasWindows()
+	if idle && c.needsRoom.Load() && !c.writer.hasStaged() && c.writer.baseLags.Load() {
+		if closed := event.Time(c.published.Load()); book.AsOf > closed {
+			return errMakeRoom
+		} else if book.AsOf == closed {
+			return c.checkpoint()
+		}
+	}
 	if idle && book.NearsEnd(book.AsOf) && now.Sub(c.billedAt) < longestHush {
 		return nil
 	}
@@ -161,7 +171,7 @@ func (c *closing) keepUp() error {
 	if err := c.stageTenants(); err != nil {
 		return err
 	}
-	if !c.writer.hasStaged() {
+	if !c.writer.hasStaged() && c.writer.leads.Load() {
 		if merge := book.PlanMerge(c.writer.forMerges()); merge != nil {
 			c.merges.Go(func() { c.merged <- mergeResult{merge, merge.Run()} })
 		}

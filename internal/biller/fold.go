@@ -154,6 +154,7 @@ func (s *folding) advertiseOpening(i int, first *reader.Page) {
 func (s *folding) report() {
 	const stallLogInterval = time.Minute
 	low, now := s.Low(), time.Now()
+	s.low.Store(int64(low))
 	if low > s.watermark {
 		s.watermark, s.quietFrom = low, now
 		if s.OnWatermark != nil {

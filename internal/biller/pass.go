@@ -35,6 +35,9 @@ type pass struct {
 	hasPart atomic.Bool
 	// level says that the biller has caught up with the cells, and they with their hosts.
 	level atomic.Bool
+	// low is the lowest of the cells' watermarks. See room.go for needsRoom.
+	low       atomic.Int64
+	needsRoom atomic.Bool
 	// previewWanted is set by the closing stage, and cleared by the folding stage as it answers.
 	previewWanted atomic.Bool
 	wake          chan struct{} // the folding stage
@@ -54,13 +57,13 @@ func signal(c chan<- struct{}) {
 	}
 }
 
-// pass runs until an error. If rewind is set, it begins by answering core.ErrRewind.
+// pass runs until an error. If rewind is set, it begins at the base checkpoint.
 func (b *biller) pass(ctx context.Context, rewind bool) error {
 	session, err := b.load(ctx, rewind)
 	if err != nil {
 		return err
 	}
-	err = b.bill(ctx, session)
+	err = b.bill(ctx, session, rewind)
 	// Retention follows the biller that commits, and so do the database's pages. So what one that has
 	// been overtaken fails to find is no fault.
 	if ctx.Err() == nil && !errors.Is(err, billdb.ErrOvertaken) && errors.Is(b.ask(ctx, session.Verify), billdb.ErrOvertaken) {
@@ -83,13 +86,13 @@ func (b *biller) load(ctx context.Context, rewind bool) (*billdb.Session, error)
 	if err != nil {
 		return nil, err
 	}
-	closed := session.Saved().ClosedThrough
-	if closed < b.closed {
-		b.Log.Error("the database's closed_through has gone back, as after a failover that lost commits; "+
-			"the windows between will be closed again, and whoever has read them must not charge them twice", "was", b.closed, "closed_through", closed)
+	if now := session.Closed(); !now.Includes(b.closed) {
+		b.Log.Error("the database's closed_through has gone back, for all tenants or for some, as after a failover that lost commits; "+
+			"the windows between will be closed again, and whoever has read them must not charge them twice",
+			"was", b.closed.Whole, "closed_through", now.Whole, "was_for_some", b.closed.Tenants.Through, "for_some", now.Tenants.Through)
 	}
-	b.closed = closed
-	b.published.Store(int64(closed))
+	b.noteClosed(session)
+	closed := b.closed.Whole
 	b.Log.Info("billing", "cells", len(b.sources), "window", b.window, "closed_through", closed, "reader", b.Name)
 	if b.OnResumed != nil {
 		b.OnResumed(closed, b.window)
@@ -98,7 +101,7 @@ func (b *biller) load(ctx context.Context, rewind bool) (*billdb.Session, error)
 }
 
 // bill runs the stages. Reading stops first, and the writer last.
-func (b *biller) bill(ctx context.Context, session *billdb.Session) error {
+func (b *biller) bill(ctx context.Context, session *billdb.Session, rewound bool) error {
 	reading, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	writing, abort := context.WithCancelCause(context.WithoutCancel(ctx))
@@ -131,7 +134,12 @@ func (b *biller) bill(ctx context.Context, session *billdb.Session) error {
 			stages.Go(func() { stop(p.read(reading, i, f, folder.since)) })
 		}
 		stages.Go(func() { stop(folder.run(reading)) })
-		err = newClosing(p, closer, w).run(reading, ctx)
+		stages.Go(func() { p.watchRoom(reading, w) })
+		closing := newClosing(p, closer, w)
+		if rewound || b.hasRival { // which may have rewound
+			closing.saveAt = saved.ClosedThrough
+		}
+		err = closing.run(reading, ctx)
 	}
 	stop(err)
 	w.finish()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -31,6 +32,9 @@ type writer struct {
 	merges    context.Context
 	endMerges context.CancelFunc
 	sweptAt   time.Time
+	numbered  bool        // whether the session has been told where its numbers begin
+	leads     atomic.Bool // it has not been overtaken, or has taken over since; see rival.go
+	baseLags  atomic.Bool // the base checkpoint is before the end of the last closed window
 
 	mu         sync.Mutex
 	changed    chan struct{}  // closed and replaced at each change of what follows
@@ -45,6 +49,7 @@ type writer struct {
 	hasDrafts  bool
 	draftsAt   time.Time // when more are welcome
 	draftsOwed bool      // whether they are before that
+	deferring  bool      // only windows and parts may be committed yet
 	finishing  bool
 }
 
@@ -58,7 +63,18 @@ func newWriter(ctx context.Context, b *biller, session *billdb.Session) *writer 
 	w := &writer{biller: b, session: session, ctx: ctx, committed: make(chan struct{}, 1), changed: make(chan struct{}), sweptAt: time.Now()}
 	w.unnamed = make([][]unnamed, len(b.sources))
 	w.merges, w.endMerges = context.WithCancel(ctx)
+	w.noteBase()
+	wait := b.deferenceFor(session, b.deference)
+	w.deferring = wait > 0
+	w.leads.Store(!w.deferring)
+	timer := time.AfterFunc(wait, func() { _ = w.update(ctx, nil, func() { w.deferring = false }) })
+	context.AfterFunc(ctx, func() { timer.Stop() })
 	return w
+}
+
+func (w *writer) noteBase() {
+	base := w.session.Base()
+	w.baseLags.Store(base != nil && base.AsOf < w.closed.Whole)
 }
 
 // update waits until ready is true, and then makes a change. Both are called under the lock.
@@ -143,7 +159,7 @@ func (w *writer) run() error {
 		var staged []stagedWrite
 		var drafts []billdb.Draft
 		var hasDrafts, finishing bool
-		sweep := w.sweepDue()
+		sweep := w.sweepDue() && w.leads.Load()
 		err := w.update(w.ctx, func() bool {
 			write, staged = w.next()
 			drafts, hasDrafts, finishing = w.drafts, w.hasDrafts, w.finishing && !w.awaitsNames(event.MaxTime)
@@ -188,6 +204,9 @@ func (w *writer) next() (write billdb.Write, staged []stagedWrite) {
 		lines += len(window.Lines)
 		write.Windows = w.windows[:len(write.Windows)+1]
 	}
+	if w.deferring && len(write.Windows) == 0 {
+		return write, nil
+	}
 	for _, named := range w.names {
 		if waiting := w.windows[len(write.Windows):]; len(waiting) > 0 && waiting[0].Start < named.To {
 			break
@@ -231,6 +250,10 @@ func (w *writer) write(write *billdb.Write, staged []stagedWrite) error {
 	if err != nil {
 		return err
 	}
+	if !w.numbered && len(write.Windows) > 0 {
+		w.session.NumberFrom(w.leastCommit(w.ctx))
+		w.numbered = true
+	}
 	base, began := w.session.Base(), time.Now()
 	err = w.ask(w.ctx, func(ctx context.Context) error {
 		write.ClosedAt = event.TimeOf(time.Now())
@@ -245,13 +268,15 @@ func (w *writer) write(write *billdb.Write, staged []stagedWrite) error {
 			w.advertise(i, cursor)
 		}
 	}
-	w.closed = w.session.Saved().ClosedThrough
-	w.published.Store(int64(w.closed))
+	w.noteClosed(w.session)
+	w.noteBase()
+	w.wrote = true
+	w.leads.Store(true)
 	lines := w.announce(write.Windows)
 	defer signal(w.committed)
 	return w.update(w.ctx, nil, func() {
 		w.windows, w.lines = slices.Delete(w.windows, 0, len(write.Windows)), w.lines-lines
-		w.names = slices.Delete(w.names, 0, len(write.Names))
+		w.names, w.deferring = slices.Delete(w.names, 0, len(write.Names)), false
 		clear(w.staged[:len(staged)])
 		w.staged, w.bytes = w.staged[len(staged):], w.bytes-bytes
 	})

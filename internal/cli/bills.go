@@ -90,7 +90,7 @@ func (l *listing) begin(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if l.closed, err = l.db.Closed(ctx); err != nil {
+	if l.closed, err = l.db.BeginListing(ctx); err != nil {
 		return err
 	}
 	if l.pin, err = l.db.Pinned(ctx); err != nil {
@@ -104,7 +104,7 @@ func (l *listing) begin(ctx context.Context) (err error) {
 	if l.To == event.Unset || l.Provisional {
 		return nil
 	}
-	return l.checkRange()
+	return l.checkRange(ctx)
 }
 
 // closedThrough is the end of the last window that has all the rows asked for.
@@ -118,7 +118,7 @@ func (l *listing) closedThrough() event.Time {
 func (l *listing) isClosed(r *billing.Row) bool { return r.Start < l.closed.Tenants.Of(r.Tenant) }
 
 // checkRange refuses a range whose rows would not add up to its usage.
-func (l *listing) checkRange() error {
+func (l *listing) checkRange(ctx context.Context) error {
 	const instead = "leave out --to for what is closed, or add --provisional"
 	closed := l.closedThrough()
 	if closed == event.Unset {
@@ -133,7 +133,12 @@ func (l *listing) checkRange() error {
 			return fmt.Errorf("%s %v is inside a window, which cannot be divided; the nearest ends of windows are %v and %v", edge.flag, edge.at, start, start.Add(window))
 		}
 	}
+	first, err := l.db.LeftOutBefore(ctx)
 	switch {
+	case err != nil:
+		return err
+	case l.To <= first || l.From != event.Unset && l.From < first:
+		return fmt.Errorf("`plimsoll tally --from` left out the windows before %v, so the database lacks their usage; give that time or a later one as --from", first)
 	case closed >= l.To:
 		return nil
 	case l.closed.Tenants.Through < l.To || l.Windows:
@@ -177,17 +182,16 @@ func (l *listing) printBills(ctx context.Context) error {
 		}
 		return l.out.write(append(fields, r.Commit)[:len(names)]...)
 	}
-	from, after := l.From, int64(-1)
+	var after int64
 	if l.AfterCommit != nil {
 		after = *l.AfterCommit
-		first, err := l.db.FirstWindowAfter(ctx, after)
-		if err != nil {
-			return err
-		}
-		from = max(from, first)
 	}
-	for row, err := range l.db.TenantRows(ctx, l.Tenant, from, l.end) {
-		if err == nil && l.isClosed(&row) && row.Commit > after {
+	for row, err := range l.db.RowsAfter(ctx, after, l.Tenant, l.From, l.end) {
+		switch {
+		case err != nil || !l.isClosed(&row):
+		case l.AfterCommit != nil && row.Commit > l.closed.Commit: // closed again, and a follower would skip the commits between
+			err = billdb.ErrWentBack
+		default:
 			err = write(&row)
 		}
 		if err != nil {
@@ -223,7 +227,7 @@ func (l *listing) printAdjustments(ctx context.Context) error {
 func (l *listing) printUnresolved(ctx context.Context) error {
 	l.out.header("window_start", "for_window_start", "reason", "tenant", "sandbox", "cell", "detail")
 	for u, err := range l.db.Unresolved(ctx, l.From, l.end) {
-		if err == nil && (l.wants(u.Tenant) || u.Reason == billing.Resealed) { // that may concern any tenant
+		if err == nil && (l.wants(u.Tenant) || u.Tenant == "") { // one with none may concern any
 			err = l.out.write(u.Start, u.For, string(u.Reason), u.Tenant, u.Sandbox, u.Cell, u.Detail)
 		}
 		if err != nil {

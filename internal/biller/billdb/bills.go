@@ -3,7 +3,7 @@ package billdb
 import (
 	"context"
 	"database/sql"
-	"errors"
+	"fmt"
 	"iter"
 	"maps"
 	"slices"
@@ -54,7 +54,7 @@ func (db *DB) Windows(ctx context.Context, from, to event.Time) iter.Seq2[Window
 	query := "SELECT window_start, window_end, events, moved, digest, losses, closed_at, " + added +
 		" FROM windows WHERE window_start >= $1 AND window_start < $2 ORDER BY window_start LIMIT 4096"
 	return batches(func() ([]Window, error) {
-		return all(ctx, db.sql, query, between(from, to), func(rows *sql.Rows) (w Window, err error) {
+		return readAll(ctx, db, query, between(from, to), func(rows *sql.Rows) (w Window, err error) {
 			var digest []byte
 			err = rows.Scan(&w.Start, &w.End, &w.Events, &w.Moved, &digest, asJSON{&w.Losses}, &w.ClosedAt,
 				&w.Lapsed, &w.Ignored, &w.Unsized, &w.Unresolved, &w.Adjustments, asJSON{&w.cells})
@@ -112,28 +112,31 @@ type sheetQuery struct {
 }
 
 // sheets yields whole windows' lines, by window, then by other and then by tenant.
-func (s sheetQuery) sheets(ctx context.Context, q querier, from, to event.Time) iter.Seq2[sheet, error] {
+func (s sheetQuery) sheets(ctx context.Context, read reading, from, to event.Time) iter.Seq2[sheet, error] {
 	where := " FROM " + s.table + " WHERE window_start >= $1 AND window_start < $2 " + s.condition
 	commit := "0"
 	if s.numbered {
-		commit = "commit_number"
+		commit = fmt.Sprintf("CASE commit_number WHEN 0 THEN %d ELSE commit_number END", releasedCommit) // as format 3 may have it
 	}
 	query := "SELECT window_start, " + s.other + ", " + commit + ", lines" + where + " AND window_start <= coalesce((SELECT window_start" + where +
 		" ORDER BY window_start LIMIT 1 OFFSET 63), $2) ORDER BY window_start, " + s.other
 	return batches(func() (joined []sheet, err error) {
-		for part, err := range each(ctx, q, query, between(from, to), s.scan) {
-			if err != nil {
-				return nil, err
+		err = read(func(q querier) error {
+			for part, err := range each(ctx, q, query, between(from, to), s.scan) {
+				if err != nil {
+					return err
+				}
+				if n := len(joined) - 1; n >= 0 && joined[n].start == part.start && joined[n].other == part.other {
+					joined[n].lines = append(joined[n].lines, part.lines...)
+					maps.Copy(joined[n].commits, part.commits)
+				} else {
+					joined = append(joined, part)
+				}
+				from = part.start + 1
 			}
-			if n := len(joined) - 1; n >= 0 && joined[n].start == part.start && joined[n].other == part.other {
-				joined[n].lines = append(joined[n].lines, part.lines...)
-				maps.Copy(joined[n].commits, part.commits)
-			} else {
-				joined = append(joined, part)
-			}
-			from = part.start + 1
-		}
-		return joined, nil
+			return nil
+		})
+		return joined, err
 	})
 }
 
@@ -180,17 +183,13 @@ func (db *DB) Rows(ctx context.Context, from, to event.Time) iter.Seq2[billing.R
 func (db *DB) TenantRows(ctx context.Context, tenant string, from, to event.Time) iter.Seq2[billing.Row, error] {
 	query := sheetQuery{table: "sheets", other: "window_end", numbered: !db.released, tenant: escaper.Replace(tenant)}
 	if tenant != "" && !db.released {
-		var number string
-		err := db.sql.QueryRowContext(ctx, "SELECT sheet FROM tenants WHERE name = $1", query.tenant).Scan(&number)
-		if errors.Is(err, sql.ErrNoRows) {
-			err = nil
-		}
-		if number == "" {
+		numbers, err := readAll(ctx, db, "SELECT sheet FROM tenants WHERE name = $1", []any{query.tenant}, scanOne[string])
+		if len(numbers) == 0 {
 			return batches(func() ([]billing.Row, error) { return nil, err })
 		}
-		query.condition = "AND sheet = " + number
+		query.condition = "AND sheet = " + numbers[0]
 	}
-	return db.rows(query.sheets(ctx, db.sql, from, to))
+	return db.rows(query.sheets(ctx, db.reading(ctx), from, to))
 }
 
 // Adjustment is what the window at Start has added to its tenant's row, for an earlier window.
@@ -206,7 +205,7 @@ func (db *DB) Adjustments(ctx context.Context, tenant string, from, to event.Tim
 		if db.released {
 			return
 		}
-		for row, err := range db.rows(query.sheets(ctx, db.sql, from, to)) {
+		for row, err := range db.rows(query.sheets(ctx, db.reading(ctx), from, to)) {
 			adjusted := row.End
 			row.End = event.Unset
 			if !yield(Adjustment{adjusted, row}, err) {
@@ -231,7 +230,7 @@ func (db *DB) Unresolved(ctx context.Context, from, to event.Time) iter.Seq2[Unr
 		if db.released {
 			return nil, nil
 		}
-		return all(ctx, db.sql, query, append(between(from, to), next), func(rows *sql.Rows) (u Unresolved, err error) {
+		return readAll(ctx, db, query, append(between(from, to), next), func(rows *sql.Rows) (u Unresolved, err error) {
 			var number int64
 			err = rows.Scan(&u.Start, &number, &u.For, &u.Reason, &u.Tenant, &u.Sandbox, &u.Cell, &u.Detail)
 			u.Tenant, u.Sandbox = unescaper.Replace(u.Tenant), unescaper.Replace(u.Sandbox)

@@ -30,8 +30,8 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 		s.directory.sheetOf(tenant)
 	}
 	bills := billTables{
-		windows: table{name: "windows"}, adjustments: table{name: "adjustment_sheets"}, unresolved: table{name: "unresolved"},
-		sheets: sheetTable(), directory: &s.directory, commitNumber: s.commitNumber + 1,
+		windows: table{name: "windows"}, adjustments: table{name: "adjustment_sheets"},
+		sheets: sheetTable(), directory: &s.directory, commitNumber: s.nextCommit(),
 	}
 	for _, window := range w.Windows {
 		if window.Closed != nil {
@@ -60,7 +60,10 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 		kept = core.Retain(append(older, w.Checkpoint), next.closedThrough)
 	}
 	err := s.commit(ctx, next, func(tx *transaction) error {
-		err := s.db.insert(ctx, tx, &s.directory.rows, &bills.windows, &bills.sheets, &bills.adjustments, &bills.unresolved, pageTable(w.Pages))
+		err := s.db.insert(ctx, tx, &s.directory.rows, &bills.windows, &bills.sheets, &bills.adjustments, pageTable(w.Pages))
+		if err == nil {
+			err = s.db.writeUnresolved(ctx, tx, w.Windows)
+		}
 		if err == nil {
 			err = s.writeNames(ctx, tx, w.Names)
 		}
@@ -80,6 +83,11 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 	}
 	s.directory.finish()
 	s.checkpoints = kept
+	for _, window := range w.Windows {
+		if window.Closed != nil {
+			s.progress = *window.Closed
+		}
+	}
 	for _, page := range w.Pages {
 		if !slices.Contains(s.files, page.File) {
 			s.files = append(s.files, page.File)
@@ -94,7 +102,7 @@ func sheetTable() table {
 
 // billTables is the rows of some windows.
 type billTables struct {
-	windows, sheets, adjustments, unresolved table
+	windows, sheets, adjustments table
 
 	directory    *directory
 	commitNumber int64
@@ -125,9 +133,24 @@ func (t *billTables) addRows(w *core.Window) {
 			text = text[:0]
 		}
 	}
-	for i, u := range w.Unresolved {
-		t.unresolved.add(start, t.commitNumber<<32+int64(i), int64(u.For), string(u.Reason), escaper.Replace(u.Tenant), escaper.Replace(u.Sandbox), u.Cell, u.Detail)
+}
+
+// writeUnresolved numbers each window's entries on from those of its earlier parts.
+func (db *DB) writeUnresolved(ctx context.Context, tx *transaction, windows []*core.Window) error {
+	rows := table{name: "unresolved"}
+	for _, w := range windows {
+		if len(w.Unresolved) == 0 || w.LeftOut {
+			continue
+		}
+		var next int64
+		if err := tx.QueryRowContext(ctx, "SELECT coalesce(max(number) + 1, 0) FROM unresolved WHERE window_start = $1", int64(w.Start)).Scan(&next); err != nil {
+			return err
+		}
+		for i, u := range w.Unresolved {
+			rows.add(int64(w.Start), next+int64(i), int64(u.For), string(u.Reason), escaper.Replace(u.Tenant), escaper.Replace(u.Sandbox), u.Cell, u.Detail)
+		}
 	}
+	return db.insert(ctx, tx, &rows)
 }
 
 // keepCheckpoints adds the last of some checkpoints, and deletes all but those.

@@ -7,6 +7,8 @@ import (
 	"context"
 	"fmt"
 	"strings"
+
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
 )
 
 const schemaVersion = 4
@@ -139,7 +141,7 @@ func (db *DB) checkVersion(ctx context.Context, writer bool) error {
 	case err != nil:
 		return err
 	case version < releasedVersion || version > schemaVersion:
-		return fmt.Errorf("it has format version %d, and this release reads versions %d to %d", version, releasedVersion, schemaVersion)
+		return unknownVersion(version)
 	case !writer:
 		db.released = version == releasedVersion
 	case version < schemaVersion:
@@ -149,6 +151,15 @@ func (db *DB) checkVersion(ctx context.Context, writer bool) error {
 	}
 	return nil
 }
+
+// unknownVersion is the error for a format that this release cannot use. Trying again does not help.
+type unknownVersion int
+
+func (v unknownVersion) Error() string {
+	return fmt.Sprintf("it has format version %d, and this release reads versions %d to %d", int(v), releasedVersion, schemaVersion)
+}
+
+func (unknownVersion) Unwrap() error { return billing.ErrBadState }
 
 func readVersion(ctx context.Context, q querier) (version int, err error) {
 	if err := q.QueryRowContext(ctx, "SELECT version FROM biller").Scan(&version); err != nil {

@@ -77,7 +77,7 @@ func (s *Session) SetProvisional(ctx context.Context, drafts []Draft) (written i
 
 // Provisional returns the rows that SetProvisional last got. Some windows may have closed since.
 func (db *DB) Provisional(ctx context.Context) (rows []billing.Row, err error) {
-	sheets := sheetQuery{table: "provisional", other: "window_end"}.sheets(ctx, db.sql, event.Unset, event.Unset)
+	sheets := sheetQuery{table: "provisional", other: "window_end"}.sheets(ctx, db.reading(ctx), event.Unset, event.Unset)
 	if !db.released {
 		sheets = each(ctx, db.sql, "SELECT window_start, window_end, lines FROM drafts ORDER BY window_start", nil, scanDraft)
 	}

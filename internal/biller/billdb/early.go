@@ -3,6 +3,8 @@ package billdb
 import (
 	"context"
 	"database/sql"
+	"errors"
+	"iter"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
@@ -26,27 +28,46 @@ type Closed struct {
 	Tenants  billing.Progress // at least Whole for each
 	ByTenant bool             // whether a biller has ever been told to close by tenant
 	Commit   int64
+
+	writer string // of that commit
+}
+
+// Includes reports whether every row that was closed at an earlier time is closed now.
+func (c Closed) Includes(earlier Closed) bool {
+	return c.Whole >= earlier.Whole && c.Tenants.Max(earlier.Tenants).Equal(c.Tenants.Max(billing.Progress{}))
 }
 
 // Closed reads how far the bills reach.
 func (db *DB) Closed(ctx context.Context) (c Closed, err error) {
+	err = db.transact(ctx, snapshot, func(tx *transaction) (err error) {
+		c, err = db.readClosed(ctx, tx)
+		return err
+	})
+	return c, err
+}
+
+func (db *DB) readClosed(ctx context.Context, q querier) (c Closed, err error) {
 	if db.released {
-		c.Whole, err = db.ClosedThrough(ctx)
+		err = q.QueryRowContext(ctx, "SELECT closed_through FROM biller").Scan(&c.Whole)
 		c.Tenants.Through = c.Whole
 		return c, err
 	}
-	err = db.transact(ctx, snapshot, func(tx *transaction) error {
-		h, err := readHead(ctx, tx)
-		if err != nil {
-			return err
-		}
-		c.Whole, c.Commit = h.closedThrough, h.commitNumber
-		c.Tenants, c.ByTenant, err = readProgress(ctx, tx)
-		return err
-	})
-	c.Tenants = c.Tenants.Max(billing.Progress{Through: c.Whole})
-	return c, err
+	h, err := readHead(ctx, q)
+	if err != nil {
+		return c, err
+	}
+	early, byTenant, err := readProgress(ctx, q)
+	return h.closed(early, byTenant), err
 }
+
+func (h head) closed(early billing.Progress, byTenant bool) Closed {
+	return Closed{
+		Whole: h.closedThrough, Tenants: early.Max(billing.Progress{Through: h.closedThrough}), ByTenant: byTenant, Commit: h.commitNumber, writer: h.writer,
+	}
+}
+
+// Closed returns how far the bills reach, with the Session's own commits.
+func (s *Session) Closed() Closed { return s.closed(s.progress, s.byTenant) }
 
 func readProgress(ctx context.Context, q querier) (p billing.Progress, found bool, err error) {
 	p.Held = map[string]event.Time{}
@@ -66,6 +87,7 @@ func (s *Session) loadEarly(ctx context.Context, q querier) (err error) {
 	if s.early.Closed, s.byTenant, err = readProgress(ctx, q); err != nil {
 		return err
 	}
+	s.progress = s.early.Closed
 	s.early.Events, err = readParts(ctx, q)
 	return err
 }
@@ -136,7 +158,7 @@ func (s *Session) writeParts(ctx context.Context, tx *transaction, windows []*co
 			closed = w.Closed
 		}
 		if w.Closed != nil && len(w.Lines) > 0 {
-			parts.add(int64(w.Start), s.commitNumber+1, int64(w.Events()))
+			parts.add(int64(w.Start), s.nextCommit(), int64(w.Events()))
 		}
 	}
 	if err := s.db.insert(ctx, tx, &parts); err != nil {
@@ -148,14 +170,28 @@ func (s *Session) writeParts(ctx context.Context, tx *transaction, windows []*co
 	return s.db.writeProgress(ctx, tx, *closed)
 }
 
-// FirstWindowAfter returns the start of the first window that has a row from a later commit than
-// the one given, or MaxTime.
-func (db *DB) FirstWindowAfter(ctx context.Context, commit int64) (start event.Time, err error) {
-	if db.released {
-		return event.MaxTime, nil
-	}
+// RowsAfter is TenantRows for the rows of later commits than the one given. Format 2 has no commits, so
+// its rows come after 0.
+func (db *DB) RowsAfter(ctx context.Context, commit int64, tenant string, from, to event.Time) iter.Seq2[billing.Row, error] {
 	// The addition keeps the database from walking the windows in order, instead of the commits.
 	const query = "SELECT coalesce(min(window_start + 0), $2) FROM sheets WHERE commit_number > $1"
-	err = db.sql.QueryRowContext(ctx, query, commit, int64(event.MaxTime)).Scan(&start)
-	return start, err
+	if commit <= 0 {
+		return db.TenantRows(ctx, tenant, from, to)
+	}
+	return func(yield func(billing.Row, error) bool) {
+		if db.released {
+			yield(billing.Row{}, errors.New("the database has format 2, whose rows have no commit_number until `plimsoll tally` has upgraded it"))
+			return
+		}
+		first, err := readAll(ctx, db, query, []any{commit, int64(event.MaxTime)}, scanOne[event.Time])
+		if err != nil {
+			yield(billing.Row{}, err)
+			return
+		}
+		for row, err := range db.TenantRows(ctx, tenant, max(from, first[0]), to) {
+			if (err != nil || row.Commit > commit) && !yield(row, err) {
+				return
+			}
+		}
+	}
 }

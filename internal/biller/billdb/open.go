@@ -19,6 +19,8 @@ type DB struct {
 	header header     // of the SQLite file
 	// released says that it has format 2, which can only be read.
 	released bool
+	writes   bool
+	listed   *Closed     // see BeginListing
 	timedOut atomic.Bool // whether moveHead last did
 }
 
@@ -32,7 +34,7 @@ func open(ctx context.Context, dsn string, writer bool) (*DB, error) {
 	if err := CheckDSN(dsn); err != nil {
 		return nil, err
 	}
-	db := &DB{}
+	db := &DB{writes: writer}
 	connect, name := db.openSQLite, dsn
 	if isPostgres(dsn) {
 		connect, name = db.openPostgres, "in PostgreSQL" // dsn may hold a password

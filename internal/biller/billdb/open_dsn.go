@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -23,9 +24,11 @@ var (
 	postgresKeywords = regexp.MustCompile(`(^|\s)(host|hostaddr|port|dbname|user|password|service)\s*=`)
 	// otherDSN is a mistyped URL or another driver's settings, which must not become a file's name.
 	otherDSN = regexp.MustCompile(`(?i)://|^\s*postgres(ql)?:|^[^/]*:.*@|(^|[\s;?&])(host|server|password|pwd)\s*=`)
-	// spiltPassword is a URL whose password has a bare delimiter, so that the rest passes for a host or a name.
-	spiltPassword = regexp.MustCompile(`^\w+://[^/?#]*[/?#@][^=]*@`)
-	namesSSLMode  = regexp.MustCompile(`(^|[\s?&])sslmode\s*=`)
+	// urlParts are a URL's authority, path, query and fragment.
+	urlParts = regexp.MustCompile(`(?s)^\w+://([^/?#]*)([^?#]*)\??([^#]*)(.*)`)
+	// mayHoldAt is a parameter whose value can have an @ of its own.
+	mayHoldAt    = regexp.MustCompile(`^(user|password|dbname|host|application_name|options|role|search_path|passfile|service\w*|ssl\w+|krb\w+)=`)
+	namesSSLMode = regexp.MustCompile(`(^|[\s?&])sslmode\s*=`)
 	// otherSeparators is keywords with something other than spaces between them.
 	otherSeparators = regexp.MustCompile(`(?i)[;,&]\s*(password|pwd)\s*=`)
 )
@@ -49,8 +52,21 @@ func CheckDSN(dsn string) error {
 	return nil
 }
 
+// spillsPassword reports whether a URL's password has a bare delimiter, so that the rest of it would pass
+// for a host, a name or a setting. The @ that should end it is then somewhere else.
+func spillsPassword(dsn string) bool {
+	parts := urlParts.FindStringSubmatch(dsn)
+	if parts == nil {
+		return false
+	}
+	stray := func(parameter string) bool {
+		return strings.Contains(parameter, "@") && !mayHoldAt.MatchString(parameter)
+	}
+	return strings.Count(parts[1], "@") > 1 || strings.Contains(parts[2]+parts[4], "@") || slices.ContainsFunc(strings.Split(parts[3], "&"), stray)
+}
+
 func parsePostgres(dsn string) (*pgx.ConnConfig, error) {
-	if spiltPassword.MatchString(dsn) || (!postgresURL.MatchString(dsn) && otherSeparators.MatchString(dsn)) {
+	if spillsPassword(dsn) || (!postgresURL.MatchString(dsn) && otherSeparators.MatchString(dsn)) {
 		return nil, errUnparsable
 	}
 	config, err := pgx.ParseConfig(dsn)

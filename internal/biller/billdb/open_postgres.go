@@ -1,10 +1,12 @@
 package billdb
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -14,11 +16,17 @@ import (
 // readOnlySession is the SQLSTATE of a write to a standby, or to a primary that is stepping down.
 const readOnlySession = "25006"
 
+// connectTimeout is for each server, so that one which is silent does not hide the next.
+const connectTimeout = 15 * time.Second
+
 func (db *DB) openPostgres(ctx context.Context, dsn string, writer bool) error {
 	config, err := parsePostgres(dsn)
 	if err != nil {
 		return err
 	}
+	// The driver sends UTF-8, whatever the role, the database or the server says that clients send.
+	config.RuntimeParams["client_encoding"] = "UTF8"
+	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, connectTimeout)
 	// Named statements stay in the server's session, which a pooler shares among its clients.
 	if config.DefaultQueryExecMode == pgx.QueryExecModeCacheStatement {
 		config.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe

@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -80,5 +81,19 @@ func testFrozenInItsRows(t *testing.T, write func(context.Context, *Session) err
 	close(thaw)
 	if thawed := <-failed; first == nil || second != nil || thawed == nil {
 		t.Fatalf("the standby's tries gave %v and %v, and the frozen biller's %v", first, second, thawed)
+	}
+}
+
+func TestNamesAreSentAsUTF8WhateverTheRoleSays(t *testing.T) {
+	t.Parallel()
+	admin, url := billingtest.Postgres(t)
+	testkit.Must(admin.Exec(t.Context(), "ALTER ROLE test SET client_encoding = 'WIN1252'")) // for later sessions
+	s := load(t, openNew(t, url))
+	for i, tenant := range []string{"café", "Ábaco"} {
+		testkit.Check(t, s.Write(t.Context(), hour(i, billing.Line{Tenant: tenant})))
+		var stored string
+		if testkit.Check(t, admin.QueryRow(t.Context(), "SELECT tenant FROM bills ORDER BY window_start DESC").Scan(&stored)); stored != tenant {
+			t.Errorf("%q is stored as %q", tenant, stored)
+		}
 	}
 }

@@ -48,7 +48,38 @@ func (db *DB) openSQLite(ctx context.Context, path string, writer bool) error {
 	if err := db.useLog(ctx); err != nil { // only now, when the file is known to be the biller's
 		return err
 	}
-	return db.holdFiles(ctx, path)
+	if err := db.holdFiles(ctx, path); err != nil {
+		return err
+	}
+	return db.settleLog(ctx)
+}
+
+// settleLog makes the log durable as it reads now. It may end in a commit whose sync failed, which the
+// kernel serves and will never write. A power cut would then take every later commit too. Emptying the
+// log would do as well, but must wait for everyone who is reading.
+func (db *DB) settleLog(ctx context.Context) error {
+	tx, err := db.sql.BeginTx(ctx, nil) // keeps other writers out
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(rewrite(db.files.log), tx.Rollback()); err != nil {
+		return fmt.Errorf("syncing its log: %w", err)
+	}
+	_, err = db.sql.ExecContext(ctx, "PRAGMA wal_checkpoint(PASSIVE)") // the last may have failed its sync too
+	return err
+}
+
+// rewrite writes a file over itself and syncs it. SQLite has no lock on its log, which closing it would end.
+func rewrite(path string) error {
+	file, err := disk.OS{}.Open(path)
+	if err != nil {
+		return err
+	}
+	size, err := file.Size()
+	if err == nil {
+		err = disk.Rewrite(file, 0, size)
+	}
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // createPrivate makes an empty file, unless there is one. SQLite would let every user read the
@@ -85,6 +116,7 @@ var ErrReplaced = errors.New("was replaced or deleted under the running biller, 
 // heldFiles are the files that a writer opened.
 type heldFiles struct {
 	keeper *sql.Conn // SQLite deletes the log with its last connection, so this one stays open
+	log    string
 	opened map[string]os.FileInfo
 	header *header
 }
@@ -103,7 +135,8 @@ func (db *DB) holdFiles(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	for _, name := range []string{path, target + "-wal", target + "-shm"} {
+	db.files.log = target + "-wal"
+	for _, name := range []string{path, db.files.log, target + "-shm"} {
 		if db.files.opened[name], err = os.Stat(name); err != nil {
 			return err
 		}

@@ -34,6 +34,7 @@ type header struct {
 	file    *os.File // closing it ends this process's locks on the file, so it outlives the pool
 	highest int32    // count that has been seen there
 	synced  int32    // count that is known to be on the disk
+	failed  int32    // count whose sync failed, and that no later sync writes
 }
 
 // field gives zero while a copy has emptied the file.
@@ -61,8 +62,9 @@ func (h *header) floor() (int32, error) {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.highest > h.synced {
+	if h.highest > max(h.synced, h.failed) {
 		if err := h.file.Sync(); err != nil {
+			h.failed = h.highest
 			return 0, err
 		}
 		h.synced = h.highest

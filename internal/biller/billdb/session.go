@@ -40,6 +40,8 @@ type Session struct {
 	files       []int64            // that may have pages
 	early       core.SavedEarly    // when it was loaded
 	named       map[int]event.Time // likewise: the end of the last window with names, by slot
+	progress    billing.Progress   // table closed_tenants
+	least       int64              // number for a commit
 	byTenant    bool               // as in Closed
 	drafts      map[event.Time]uint64
 }
@@ -49,6 +51,11 @@ var ErrOvertaken = errors.New("the database has changed under this biller, as wh
 
 // Load reads the state to resume from.
 func (db *DB) Load(ctx context.Context) (*Session, error) {
+	if db.writes { // it may have been restored from before an upgrade, or upgraded by a later release
+		if err := db.checkVersion(ctx, true); err != nil {
+			return nil, err
+		}
+	}
 	s := &Session{db: db, name: newWriter()}
 	err := db.transact(ctx, snapshot, func(tx *transaction) (err error) {
 		if s.head, s.checkpoints, err = check(ctx, tx); err != nil {
@@ -112,6 +119,12 @@ func (s *Session) Rewind(ctx context.Context) error {
 	return err
 }
 
+// NumberFrom has the Session's commits numbered from least, unless they are past that. A database that has
+// lost commits cannot know which numbers it has given out, so least must come from outside it.
+func (s *Session) NumberFrom(least int64) { s.least = least }
+
+func (s *Session) nextCommit() int64 { return max(s.commitNumber+1, s.least) }
+
 var errCommitted = errors.New("an earlier try was committed")
 
 // moveHead is transact for work that changes the row of table biller, which a frozen biller may have locked.
@@ -130,7 +143,7 @@ func (db *DB) moveHead(ctx context.Context, work func(*transaction) error) error
 func (s *Session) commit(ctx context.Context, next head, work func(*transaction) error) error {
 	const swap = `UPDATE biller SET closed_through = $1, first_window = $2, tenants = $3, commit_number = $4, writer = $5
 		WHERE commit_number = $6 AND writer = $7 AND NOT EXISTS (SELECT 1 FROM windows WHERE window_start >= $8)`
-	next.commitNumber, next.writer = s.commitNumber+1, s.name
+	next.commitNumber, next.writer = s.nextCommit(), s.name
 	err := s.db.moveHead(ctx, func(tx *transaction) error {
 		result, err := tx.ExecContext(ctx, swap, int64(next.closedThrough), int64(next.firstWindow), next.tenants, next.commitNumber, next.writer,
 			s.commitNumber, s.writer, int64(s.closedThrough))

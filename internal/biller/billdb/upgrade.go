@@ -106,7 +106,8 @@ func (db *DB) upgradeSheets(ctx context.Context, tx *transaction, pin Pin) error
 		return err
 	}
 	d.begin()
-	for old, err := range (sheetQuery{table: "released_sheets", other: "window_end"}).sheets(ctx, tx, event.Unset, event.Unset) {
+	read := func(work func(querier) error) error { return work(tx) }
+	for old, err := range (sheetQuery{table: "released_sheets", other: "window_end"}).sheets(ctx, read, event.Unset, event.Unset) {
 		for i := 0; i < len(old.lines) && err == nil; i++ {
 			err = old.lines[i].escapeMeters()
 		}

@@ -118,7 +118,7 @@ func (c *Closer) closeWindow(s *Sealed, start event.Time) (fresh, repeated *Wind
 	w := &Window{Start: start, End: s.End, Tallies: c.tallies, Seqs: c.seqs, Lives: c.lives, Bill: c.book.Close()}
 	c.tallies, c.seqs = make([]event.Tally, c.Cells), make([]Seqs, c.Cells)
 	switch {
-	case start < c.saved.ClosedThrough && start >= c.From && slices.Equal(c.lives, c.saved.Checkpoint.Lives):
+	case start < c.saved.ClosedThrough && start >= c.From && slices.Equal(c.lives, c.saved.Checkpoint.Lives) && s.matches(w.Tallies):
 		return nil, w
 	case start < c.saved.ClosedThrough:
 		return nil, nil
@@ -136,6 +136,11 @@ func (c *Closer) closeWindow(s *Sealed, start event.Time) (fresh, repeated *Wind
 	return w, nil
 }
 
+// matches reports whether the manifests of the window that a slice ends have these tallies.
+func (s *Sealed) matches(tallies []event.Tally) bool {
+	return slices.EqualFunc(s.cells, tallies, func(c sealedCell, t event.Tally) bool { return c.manifest.Tally == t })
+}
+
 // Checkpoint saves the book as it is, and returns how many bytes that took. A slice must have been closed.
 func (c *Closer) Checkpoint() (*Checkpoint, int64, error) {
 	state, written, err := c.book.Save()
@@ -151,7 +156,7 @@ func (c *Closer) check(s *Sealed, i int, start event.Time) (err error) {
 	from, name, resumed := &s.cells[i], c.Names[i], c.saved.Checkpoint
 	oldest, end := from.opening.Watermark, start.Add(c.Window)
 	// A window that is closed, and that the checkpoint has part of, may be another in a new life.
-	mixed := resumed != nil && start < resumed.AsOf && start < c.saved.ClosedThrough && from.life != resumed.Lives[i]
+	mixed := c.resumesClosed(start) && from.life != resumed.Lives[i]
 	if start < c.From || mixed {
 		if resumed != nil && oldest != event.Unset && from.opening.Cursor.Index > resumed.Cursors[i].Index {
 			return fmt.Errorf("cell %q no longer retains the events from %v on, which the saved state needs; use a new --db", name, resumed.AsOf)
@@ -159,6 +164,9 @@ func (c *Closer) check(s *Sealed, i int, start event.Time) (err error) {
 		return nil
 	}
 	read, manifest := c.tallies[i], from.manifest.Tally
+	if c.resumesClosed(start) {
+		read = manifest // the checkpoint may have been saved in this life, with events that only an earlier one had
+	}
 	switch {
 	case end <= oldest:
 		err = fmt.Errorf("cell %q no longer retains it", name)
@@ -172,6 +180,11 @@ func (c *Closer) check(s *Sealed, i int, start event.Time) (err error) {
 		return fmt.Errorf("%w; to leave out what retention has dropped, start with --from %v", err, max(end, oldest.Window(c.Window)))
 	}
 	return err
+}
+
+// resumesClosed reports whether the window at start is closed, and the checkpoint has part of it.
+func (c *Closer) resumesClosed(start event.Time) bool {
+	return c.saved.Checkpoint != nil && start < c.saved.Checkpoint.AsOf && start < c.saved.ClosedThrough
 }
 
 // compare finds the closed windows that a cell has sealed again, with other events than were billed.

@@ -145,6 +145,7 @@ func TestTheFleetPageShowsHeldTenantsAsTextAndADroppedCellThatIsUsedAgain(t *tes
 	l.stallWithGrants()
 	p.expect("#tenants", "test: away/1 unreachable 15 <b>`x`</b>")
 	p.expect("#billing-notes", "for all but 15 held tenants")
+	old.reopen()
 	old.embed("stray", 1)
 	p.expect("header", "old was dropped: It has 1 host, and is not billed")
 	p.shoot("fleet-tenants")

@@ -1,0 +1,101 @@
+package biller
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// patience is how long the database has for a request, at first. It doubles when that is too short.
+const patience = time.Minute
+
+// ask makes a request of the database until it gets an answer, or ctx ends.
+func (b *biller) ask(ctx context.Context, request func(context.Context) error) error {
+	return b.askWhile(ctx, request, func(err error) bool {
+		return !errors.Is(err, billing.ErrBadState) && !errors.Is(err, billdb.ErrReplaced) && !errors.Is(err, billdb.ErrOvertaken)
+	})
+}
+
+// askWhile makes a request again for as long as its error may pass. Each try has a limit: a connection
+// that has died without closing would otherwise hold up billing until the kernel gave up on it, or for
+// ever behind a proxy.
+func (b *biller) askWhile(ctx context.Context, request func(context.Context) error, mayPass func(error) bool) error {
+	const firstPause, longestPause, mostPatience = 20 * time.Millisecond, time.Second, 64
+	for pause, limit := firstPause, b.patience; ; pause = min(2*pause, longestPause) {
+		try, cancel := context.WithTimeout(ctx, limit)
+		err := request(try)
+		late := try.Err() != nil
+		cancel()
+		if err == nil || ctx.Err() != nil || !late && !mayPass(err) {
+			return err
+		}
+		if late {
+			limit = min(2*limit, mostPatience*b.patience)
+		}
+		if pause == firstPause || pause == longestPause {
+			b.Log.Warn("the billing database has failed; trying again", "error", err)
+		}
+		clock.Sleep(ctx, pause)
+	}
+}
+
+// query is ask for a request with a result.
+func query[T any](ctx context.Context, b *biller, request func(context.Context) (T, error)) (result T, err error) {
+	err = b.ask(ctx, func(ctx context.Context) (err error) {
+		result, err = request(ctx)
+		return err
+	})
+	return result, err
+}
+
+// open opens the database. What may be a mistake in its settings is not tried again.
+func (b *biller) open(ctx context.Context) error {
+	return b.askWhile(ctx, func(ctx context.Context) (err error) {
+		b.db, err = billdb.Open(ctx, b.DB)
+		return err
+	}, billdb.Interrupted)
+}
+
+// watermarks returns those of the cells that answer soon.
+func (b *biller) watermarks(ctx context.Context) (all []cell.Watermark) {
+	const soon = 2 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, soon)
+	defer cancel()
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for slot, s := range b.sources {
+		if b.pin.Cells[slot].Dropped() {
+			continue
+		}
+		asking.Go(func() {
+			if w, err := s.Watermark(ctx); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				all = append(all, w)
+			}
+		})
+	}
+	asking.Wait()
+	return all
+}
+
+// leastCommit returns a number above all that the database has given out, even those that it has since lost:
+// the time in microseconds, which passes faster than commits are made. That is the earliest of the cells'
+// times, since one clock that was far ahead would keep the numbers ahead of all later times.
+func (b *biller) leastCommit(ctx context.Context) int64 {
+	now := event.MaxTime
+	for _, w := range b.watermarks(ctx) {
+		now = min(now, w.CellClock)
+	}
+	if now == event.MaxTime {
+		now = event.TimeOf(time.Now())
+	}
+	return max(int64(now), b.lastCommit+1)
+}
