@@ -45,6 +45,8 @@ func (s *Shipper) Connect(now clock.Now) Attempt {
 	if next := state.Next; next != nil && next.Branch != nil {
 		hello.Plan = &wire.Plan{Life: next.Life, KeepTimes: next.KeepTimes, KeepFrom: int64(next.KeepFrom)}
 	}
+	shown, _ := s.own.Testimony(now)
+	hello.Clock = int64(shown)
 	hello.Carry = s.wantsCarrying(now.Boot)
 	return Attempt{Addr: s.current, Hello: &wire.Up{Hello: hello}, Patience: s.dialPatience()}
 }

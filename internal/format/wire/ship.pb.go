@@ -440,8 +440,10 @@ type Hello struct {
 	// Only ask which cell this is, and who leads it. Any replica answers with REFUSAL_NOT_LEADER.
 	Ask bool `protobuf:"varint,20,opt,name=ask,proto3" json:"ask,omitempty"`
 	// The host cannot reach the leader. A follower that can passes the whole connection on.
-	Carry         bool   `protobuf:"varint,21,opt,name=carry,proto3" json:"carry,omitempty"`
-	AgentVersion  string `protobuf:"bytes,14,opt,name=agent_version,json=agentVersion,proto3" json:"agent_version,omitempty"` // the release, for operators
+	Carry        bool   `protobuf:"varint,21,opt,name=carry,proto3" json:"carry,omitempty"`
+	AgentVersion string `protobuf:"bytes,14,opt,name=agent_version,json=agentVersion,proto3" json:"agent_version,omitempty"` // the release, for operators
+	// As in a report. The welcome calls the cell clock proven only if it may outvote this one.
+	Clock         int64 `protobuf:"fixed64,45,opt,name=clock,proto3" json:"clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,6 +553,13 @@ func (x *Hello) GetAgentVersion() string {
 		return x.AgentVersion
 	}
 	return ""
+}
+
+func (x *Hello) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
 }
 
 type JournalEpoch struct {
@@ -1921,7 +1930,7 @@ const file_ship_proto_rawDesc = "" +
 	"\aRunning\x12\x1a\n" +
 	"\bquestion\x18\x01 \x01(\x03R\bquestion\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +
-	"\x05names\x18\x03 \x03(\tR\x05names\"\xd4\x02\n" +
+	"\x05names\x18\x03 \x03(\tR\x05names\"\xea\x02\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\x06R\x06cellId\x12\x12\n" +
@@ -1933,7 +1942,8 @@ const file_ship_proto_rawDesc = "" +
 	"\x04plan\x18\x12 \x01(\v2\x0e.plimsoll.PlanR\x04plan\x12\x10\n" +
 	"\x03ask\x18\x14 \x01(\bR\x03ask\x12\x14\n" +
 	"\x05carry\x18\x15 \x01(\bR\x05carry\x12#\n" +
-	"\ragent_version\x18\x0e \x01(\tR\fagentVersionJ\x04\b\x04\x10\bJ\x04\b\t\x10\x0eJ\x04\b\x0f\x10\x10\"\x94\x02\n" +
+	"\ragent_version\x18\x0e \x01(\tR\fagentVersion\x12\x14\n" +
+	"\x05clock\x18- \x01(\x10R\x05clockJ\x04\b\x04\x10\bJ\x04\b\t\x10\x0eJ\x04\b\x0f\x10\x10\"\x94\x02\n" +
 	"\fJournalEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1d\n" +
 	"\n" +

@@ -66,6 +66,7 @@ type Keeper struct {
 	verdict      Verdict
 	judgedAt     time.Duration
 	dissentUntil time.Duration
+	challenges   challenges
 }
 
 // Restore takes what Kept returned earlier in this boot.
@@ -103,6 +104,7 @@ func (k *Keeper) Testify(host clock.Offset, now clock.Now) {
 	switch s := &k.survey; {
 	case s.best != nil && agree(host, s.best.Offset):
 		k.prove()
+		k.challenges.witnessedAt = now.Boot
 	case s.hasMajority() && agree(host, s.median):
 		k.own = &Kept{Offset: s.median, Proven: true}
 	default:
@@ -140,7 +142,7 @@ func (k *Keeper) Accept() error {
 	if !s.unanimous() {
 		return cell.Errorf(cell.Conflict, "the replicas' clocks differ from one another by more than %v: correct them first", Tolerance)
 	}
-	k.own = &Kept{Offset: s.median, Proven: true}
+	k.own, k.challenges.acceptedAt = &Kept{Offset: s.median, Proven: true}, k.judgedAt
 	return nil
 }
 

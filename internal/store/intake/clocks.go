@@ -1,13 +1,16 @@
 package intake
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/celltime"
+	"github.com/larchpoint/plimsoll/internal/store/ledger"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -18,15 +21,44 @@ const AheadAfter = 3 * time.Second
 type hostClock struct {
 	offset clock.Offset
 	shown  bool
+	at     time.Duration
+}
+
+func newHostClock(reported int64, now clock.Now) hostClock {
+	t := event.Time(reported)
+	return hostClock{clock.OffsetOf(t, now.Boot), t.Valid(), now.Boot}
 }
 
 // hearClock notes a host's time, and passes it on at once if it is proven.
 func (t *tenure) hearClock(s *Session, r *wire.Report, now clock.Now) {
-	at := event.Time(r.Clock)
-	s.clock = hostClock{clock.OffsetOf(at, now.Boot), at.Valid()}
+	s.clock = newHostClock(r.Clock, now)
 	if s.clock.shown && r.ClockSteady {
 		t.clocks.Testify(s.clock.offset, now)
 	}
+}
+
+// doubtFor is what a welcomed session is told of the cell clock. With no other host, there is nobody to ask.
+func (t *tenure) doubtFor(s *Session, now clock.Now) clock.Doubt {
+	host, last := s.applied.Host, cmp.Or(s.clock, s.helloClock)
+	if !last.shown || !slices.ContainsFunc(t.head.Minimum(), func(p *ledger.Producer) bool { return p.Host != host }) {
+		return t.clocks.Verdict().Doubt
+	}
+	return t.clocks.DoubtFor(host, last.offset, now)
+}
+
+// allHeardAt is the time since which every host in the minimum has reported, for any of its epochs.
+func (t *tenure) allHeardAt() time.Duration {
+	heard := map[string]time.Duration{}
+	for _, s := range t.sessions {
+		if s.applied != nil {
+			heard[s.applied.Host] = max(heard[s.applied.Host], s.clock.at)
+		}
+	}
+	since := t.tickedAt
+	for _, p := range t.head.Minimum() {
+		since = min(since, heard[p.Host])
+	}
+	return since
 }
 
 // watchDoubt notes a copy that does not know the time. It holds no watermark, so no holder shows it.

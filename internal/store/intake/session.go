@@ -38,7 +38,8 @@ type Session struct {
 	head, applied *ledger.Producer // its row in each ledger; applied is nil until the welcome
 	presence      *presence        // nil until it is admitted
 	report        *wire.Report
-	clock         hostClock
+	clock         hostClock // in its last report
+	helloClock    hostClock
 	census        census
 	grants        grantChanges
 	since         event.Time // when the report last changed in kind
@@ -80,7 +81,7 @@ func (c *Core) Open(hello *wire.Hello, by string, send func(*wire.Down), now clo
 		return s
 	}
 	s.slot, t.sessions = len(t.sessions), append(t.sessions, s)
-	s.toldAt = now.Boot
+	s.toldAt, s.helloClock = now.Boot, newHostClock(hello.Clock, now)
 	t.awaitsWelcome(s, hello.Host)
 	// The welcome waits for an entry to commit, even an empty one. That shows that this replica
 	// still leads, and lands whatever the producer's earlier sessions had in flight.
@@ -258,7 +259,7 @@ func (c *Core) tellToRest(s *Session, w *wire.Welcome, rest time.Duration, now c
 		s.excused = max(s.excused, rest)
 		s.send(&wire.Down{
 			Welcome: w, Standing: s.applied.Standing(c.index), Credit: uint64(s.credit), AskRunning: int64(s.census.asked),
-			CellClock: int64(c.tenure.cellClock), ClockDoubt: uint32(c.tenure.clocks.Verdict().Doubt),
+			CellClock: int64(c.tenure.cellClock), ClockDoubt: uint32(c.tenure.doubtFor(s, now)),
 			PaceMs: uint32(s.pace.Milliseconds()), RestMs: uint32(rest.Milliseconds()), Grants: s.grants.answer,
 			CopyTo: c.copyTo(s, now), Owing: c.stillOwing(s),
 		})
@@ -289,6 +290,7 @@ func (c *Core) tick(roundTrip time.Duration, now clock.Now) {
 		c.watchHoldUp(s, now)
 	}
 	t.clocks.Poll(t.hostClocks)
+	t.clocks.RollCall(t.allHeardAt, now)
 	t.measureRate(now)
 	c.judgeFan(now)
 }
