@@ -2,6 +2,7 @@ package intake
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"testing"
 	"time"
@@ -37,6 +38,7 @@ type rig struct {
 	commitDelay      time.Duration
 	flying           []proposal
 	log              []*wire.Entry
+	clocks           *celltime.Keeper // nil for a time that is proven
 }
 
 type proposal struct {
@@ -91,7 +93,7 @@ func (r *rig) run(d time.Duration) {
 }
 
 func (r *rig) poll() bool {
-	p := consensus.Pipeline{NextIndex: r.index + 1 + uint64(len(r.flying)), InFlightEntries: len(r.flying), CellClock: r.now.Wall, Clocks: new(celltime.Keeper), Space: r.space, RoundTrip: r.roundTrip}
+	p := consensus.Pipeline{NextIndex: r.index + 1 + uint64(len(r.flying)), InFlightEntries: len(r.flying), CellClock: r.now.Wall, Clocks: cmp.Or(r.clocks, new(celltime.Keeper)), Space: r.space, RoundTrip: r.roundTrip}
 	for _, f := range r.flying {
 		p.InFlightBytes += int64(len(f.data))
 	}
