@@ -70,10 +70,10 @@ func (j *Journal) noteWall(now clock.Now) {
 	if !at.unchecked && !slices.ContainsFunc(s.List, func(p spell) bool { return p.Shift == nil }) {
 		changed = s.checkWalls(clock.OffsetOf(at.time, now.Boot)) || changed
 	}
-	if !changed || len(s.Walls) == 1 || j.state.Epoch == 0 || j.failed != nil { // the mark has the first
+	if s.newWalls = s.newWalls || changed; !s.newWalls || len(s.Walls) == 1 || j.state.Epoch == 0 || j.failed != nil { // the mark has the first
 		return
 	}
-	if s.unsaved = true; at.blind && s.lastOf(j.opt.BootID) == nil {
+	if s.newWalls, s.unsaved = false, true; at.blind && s.lastOf(j.opt.BootID) == nil {
 		s.of(at, now, j.floor) // a boot with no spell would never be dated
 	} else {
 		_ = s.save() // this process knows it all the same
@@ -155,7 +155,9 @@ func (s *sandboxes) redateDeaths() {
 
 // markReboot syncs a reboot before any event follows it, or the next start would put it after those.
 func (j *Journal) markReboot(now clock.Now) error {
-	j.noteVitals(now)
+	if j.noteVitals(now); j.state.Epoch == 0 { // or else Open does that, once it may name a spell
+		j.noteWall(now)
+	}
 	m := j.newMark()
 	err := writeMark(j.marks, m)
 	if err == nil {

@@ -77,6 +77,7 @@ type spells struct {
 	bootID   string
 	maxSkew  time.Duration
 	unsaved  bool
+	newWalls bool // since the last try to save them
 	progress *shifting
 	sound    event.Time // see soundName
 }
