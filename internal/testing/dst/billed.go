@@ -63,7 +63,13 @@ func (h *history) record() []*wire.Bills {
 	for _, tenant := range tenants {
 		last.Before = max(last.Before, int64(h.billedFor(tenant)))
 	}
-	for _, tenant := range tenants {
+	all := slices.Clone(tenants)
+	if b := h.check.billing; b != nil && h.check.granting != nil {
+		for _, s := range b.stories {
+			all = append(all, s.Tenant)
+		}
+	}
+	for _, tenant := range all {
 		if before := int64(h.billedFor(tenant)); before < last.Before {
 			last.Held = append(last.Held, &wire.HeldTenant{Tenant: tenant, Before: before})
 		}

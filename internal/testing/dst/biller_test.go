@@ -181,18 +181,27 @@ func (b *billerRun) checkWindows() (histories map[string][]truth.Landed, until e
 }
 
 // asLanded also checks that only a fault of a clock takes a story's event from the time that its daemon gave.
+// checkDated has held it to that time under every fault. The journal may keep no trace of a time that it corrected.
 func (b *billerRun) asLanded(f *fact, at place) truth.Landed {
 	e := f.event
 	if strings.HasPrefix(e.Sandbox, "story-") && at.billed() != e.Time && !f.host.badClock && !b.cellClockWrong {
 		b.t.Errorf("P9: %v was dated %s, and is billed at %s", f, show(e.Time), show(at.billed()))
 	}
 	first := at.first
-	if b.misled != (leeway{}) { // the journal then takes the daemon's time for the wrong one, and may keep no trace of it
+	if strings.HasPrefix(e.Sandbox, "story-") {
 		first = e.Time
 	}
 	e.Time, e.ReportedTime, e.ClockFault = at.time, at.reported, at.clockFault
 	e.Labels = []event.Label{{Name: event.FirstTimeLabel, Text: first.String()}}
 	return truth.NewLanded(0, at.Producer, at.seq, &e)
+}
+
+// closedFor is the end of a tenant's rows, which may have closed ahead of the whole windows.
+func (b *billerRun) closedFor(tenant string, whole event.Time) event.Time {
+	for _, part := range b.early {
+		whole = max(whole, part.Of(tenant))
+	}
+	return whole
 }
 
 func (b *billerRun) checkBills(histories map[string][]truth.Landed, until event.Time) {
@@ -202,13 +211,13 @@ func (b *billerRun) checkBills(histories map[string][]truth.Landed, until event.
 		events += uint64(len(history))
 	}
 	for _, s := range b.billing.stories {
-		if err := s.Charge(&owed, histories[s.Sandbox], until, truth.MaxSkew); err != nil {
+		if err := s.Charge(&owed, histories[s.Sandbox], b.closedFor(s.Tenant, until), truth.MaxSkew); err != nil {
 			b.t.Errorf("P9: %v", err)
 		}
 		delete(histories, s.Sandbox)
 	}
 	for _, history := range histories {
-		owed.ChargeByRules(history[0].Tenant, truth.ByRules(history, until))
+		owed.ChargeByRules(history[0].Tenant, truth.ByRules(history, b.closedFor(history[0].Tenant, until)))
 	}
 	db := testkit.Must(billdb.OpenExisting(b.t.Context(), b.db))
 	defer db.Close()

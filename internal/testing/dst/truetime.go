@@ -76,9 +76,9 @@ func (w *world) cellLeeway() leeway {
 	for _, r := range w.replicas {
 		lost = append(lost, r.lostTime+r.frozenFor())
 	}
-	// A frozen minority is outweighed, unless it is left as the whole cell or the members change.
+	// One replica that was not frozen shows up the rest, unless they are left as the whole cell or the members change.
 	slices.Sort(lost)
-	if w.survivor != nil || w.check.current.earlier != nil || w.plan.has("replica add or remove") || lost[len(lost)/2] > 0 {
+	if w.survivor != nil || w.check.current.earlier != nil || w.plan.has("replica add or remove") || lost[0] > 0 {
 		l.early += lost[len(lost)-1]
 	}
 	return l
