@@ -76,6 +76,9 @@ type Enrolment struct {
 	Witnessed event.Seq `json:"witnessed,omitzero"`
 	// Met is how far it had saved when it first reached a recovered cell. No earlier life has had the rest.
 	Met Verified `json:"met,omitzero"`
+	// Outrun says that an earlier life of the cell got past all that this journal had promised, so a copy
+	// may have landed other events under its seqs.
+	Outrun bool `json:"outrun,omitzero"`
 	Plan
 }
 

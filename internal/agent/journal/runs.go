@@ -110,6 +110,16 @@ func (j *Journal) Meet(life uint64) error {
 	return j.setState(state)
 }
 
+// NoteOutrun records that the journal was outrun, before the ceiling rises and hides it. No commit job may be under way.
+func (j *Journal) NoteOutrun() error {
+	state := j.state
+	if state.Enrolment.Outrun {
+		return nil
+	}
+	state.Enrolment.Outrun = true
+	return j.withRoom(func() error { return j.setState(state) })
+}
+
 // Rename changes some events' names in every epoch that has them. The journal goes on in a new run,
 // as another copy may be in the present one. No commit job may be under way.
 func (j *Journal) Rename(renamings []runs.Renaming) error { return j.rename(j.state, renamings) }

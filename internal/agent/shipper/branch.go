@@ -50,6 +50,9 @@ func (s *Shipper) plan() (*journal.Enrolment, error) {
 	if err != nil {
 		return nil, err
 	}
+	if keepFrom, err = s.keepIfOutrun(&own, keepFrom); err != nil {
+		return nil, err
+	}
 	plan := journal.Plan{Life: f.life, Least: f.published, Carry: own.Carry, Keep: own.Keep}
 	plan.Branch = &journal.Branch{Epoch: own.Epoch, Seq: own.Carry[0].After}
 	// What this epoch began with may be older than an earlier epoch's events, and so cannot follow them.

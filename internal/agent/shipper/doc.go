@@ -37,6 +37,8 @@
 //	welcome.go   from a welcome to a state
 //	branch.go    the plan for a new epoch
 //	recovery.go  invariant 3
+//	outrun.go    the seqs that a forgotten copy may have used
+//	kin.go       the host's other epochs, and whether all has landed
 //	grants.go    asks and releases, and the events that wait for one
 //	batch.go     what to send, and when
 package shipper

@@ -46,6 +46,9 @@ func (s *Shipper) welcome(down *wire.Down, now clock.Now) error {
 			return err
 		}
 	}
+	if err := s.noteOutrun(w); err != nil {
+		return err
+	}
 	if !s.settleTime(down, now) {
 		return nil
 	}
@@ -222,7 +225,10 @@ func (s *Shipper) findLimit(st *wire.Standing, now clock.Now) error {
 	}
 	s.limit.lower(early.Before(at.Seq), fmt.Errorf("an event is earlier than the landed bound, %v", bound))
 	s.limit.lower(s.j.State().Enrolment.Disputed.Before(at.Seq), errors.New("an event may have landed under another name"))
-	return s.limitByBills(at.Seq, now)
+	if err := s.limitByBills(at.Seq, now); err != nil {
+		return err
+	}
+	return s.limitByCopies(at.Seq, now)
 }
 
 func (s *Shipper) whyNotFurther(st *wire.Standing) error {
@@ -238,7 +244,7 @@ func (s *Shipper) whyNotFurther(st *wire.Standing) error {
 // mayIdle reports whether an owner whose limit is reached can go on sending bounds: it has no event
 // yet, and the next that it saves only calls for another handshake.
 func (s *Shipper) mayIdle(landed event.Seq) bool {
-	return s.owner && landed == s.j.Saved().Seq && errors.Is(s.limit.why, errUnjudged)
+	return s.owner && landed == s.j.Saved().Seq && (errors.Is(s.limit.why, errUnjudged) || errors.Is(s.limit.why, errSeqMayBeUsed))
 }
 
 // cannotGoOn deals with an epoch under which the next event cannot be sent.

@@ -1,0 +1,80 @@
+package shipper
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// One disk lands events that the survivor forgets, and the other then returns with events of its own.
+func TestAnEpochAndSeqNameOneEventThoughACopyIsForgotten(t *testing.T) {
+	for _, returns := range []string{"image", "original"} {
+		for _, saves := range []string{"before", "after"} { // the recovery
+			t.Run(fmt.Sprint(returns, " ", saves), func(t *testing.T) {
+				w, m := newWorld(t, 1)
+				survivor := w.store.survivor()
+				m.save(2)
+				w.run(2 * time.Second)
+				m.goAway()
+				gone, back := m, w.add(m.fs.Clone())
+				if back.cut = true; returns == "original" {
+					gone, back = back, gone
+				}
+				gone.save(2)
+				w.comeBack(gone)
+				var own []string
+				if saves == "before" {
+					w.run(1500 * time.Millisecond) // to the middle of a window
+					own = back.save(2)
+					w.run(300 * time.Millisecond)
+				}
+				gone.goAway()
+				before := maps.Clone(w.store.landed)
+				w.store.recover(survivor)
+				w.comeBack(back)
+				back.reboot()
+				own = append(own, back.save(3)...)
+				w.settleRecovery(true)
+				for name, is := range w.store.landed {
+					for other, was := range before {
+						if (is.epoch == was.epoch && is.seq == was.seq) != (name == other) {
+							t.Errorf("%s was %d/%d, and %s is %d/%d", other, was.epoch, was.seq, name, is.epoch, is.seq)
+						}
+					}
+				}
+				for _, name := range own {
+					if is, landed := w.store.landed[name]; !landed || is.Time != w.saved[name].Time {
+						t.Errorf("%s was saved as %+v, and has landed as %+v", name, w.saved[name], is)
+					}
+				}
+				w.wantCurrentWatermark()
+			})
+		}
+	}
+}
+
+// Another host holds the watermark, so the image has no sign that its original went on.
+func TestAnEpochAndSeqNameOneEventThoughTheWatermarkStood(t *testing.T) {
+	w, m := newWorld(t, 1)
+	survivor, stood := w.store.survivor(), w.store.watermark
+	image := w.add(m.fs.Clone())
+	image.cut = true
+	first := m.save(1)[0]
+	w.run(3 * time.Second)
+	was := w.store.landed[first]
+	m.goAway()
+	w.store.watermark = stood
+	w.store.recover(survivor)
+	second := image.save(1)[0]
+	w.comeBack(image)
+	w.settleRecovery(true)
+	w.wantAllLanded(first)
+	var wrong error
+	if is := w.store.landed[second]; is.epoch == was.epoch && is.seq == was.seq {
+		wrong = fmt.Errorf("%d/%d was %s, and is now %s", was.epoch, was.seq, first, second)
+	}
+	testkit.KnownBug(t, 23, wrong)
+}
