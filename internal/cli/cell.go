@@ -124,7 +124,7 @@ func (cmd *cellVouchCmd) Run(ctx context.Context, c *console) error {
 
 type cellRecoverCmd struct {
 	replicaFlags
-	Watermark *event.Time `help:"The highest watermark that any reader has seen, of the cell or of any tenant, in RFC 3339. Too high delays reads, and the future is refused; too low can change a billed window." placeholder:"TIME"`
+	Watermark *event.Time `help:"The highest watermark that any reader has seen, of the cell or of any tenant, in RFC 3339. Too high delays reads, and the future is refused; too low can change a billed window. Until --confirm, give it again to raise it." placeholder:"TIME"`
 	Bills     string      `help:"The second step: the database of the stopped biller, as for its --db, which says exactly what was billed." placeholder:"PATH|URL"`
 	Billed    string      `help:"Only if a host asks for it: the last event of its epoch that may have been billed. Later ones land." placeholder:"HOST/EPOCH/TICKET/SEQ"`
 	Confirm   bool        `help:"The last step: every host has reconnected or been adopted again, so the watermark may move."`
@@ -178,9 +178,15 @@ func (cmd *cellRecoverCmd) Run(ctx context.Context, c *console) error {
 		_, err := fmt.Fprintln(c.Out, "The recovery is confirmed, and the watermark may move.")
 		return err
 	}
-	m, err := cmd.ask(ctx, c, http.MethodPost, "/v1/cell/recover", replica.Recovery{Published: *cmd.Watermark})
+	recovery := replica.Recovery{Published: *cmd.Watermark}
+	m, err := cmd.ask(ctx, c, http.MethodPost, "/v1/cell/recover", recovery)
 	if err != nil {
 		return err
+	}
+	if len(m.Identity.Earlier) > 0 && m.Identity.Published < *cmd.Watermark { // the recovery had begun, with a lower one
+		if err := cmd.call(ctx, c, http.MethodPost, "/v1/cell/correct", recovery, nil); err != nil {
+			return err
+		}
 	}
 	_, err = fmt.Fprintf(c.Out, "Cell %s starts again from %s. Empty replicas at its other addresses join by themselves.\n"+
 		"Now stop the billers, and run:\n  plimsoll cell recover --store %[2]s --replica %[2]s --bills DB\n"+

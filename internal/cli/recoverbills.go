@@ -13,10 +13,13 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/internal/store/intake"
+	"github.com/larchpoint/plimsoll/internal/store/replica"
 )
 
-// These keep a part of the bills within the 64 KiB that a request may have.
+// These keep a part of the bills within the size that a request may have.
 const rangesPerRequest, heldBytesPerRequest = 1200, 60 << 10
 
 // giveBills tells a recovered cell which events its biller has billed.
@@ -30,9 +33,14 @@ func (cmd *cellRecoverCmd) giveBills(ctx context.Context, c *console) error {
 		return err
 	}
 	defer func() { _ = db.Close() }()
-	billed, err := db.BilledNames(ctx, m.Identity.Cell)
-	if err != nil {
-		return fmt.Errorf("--bills cannot be used: %w", err)
+	billed, unusable := db.BilledNames(ctx, m.Identity.Cell)
+	if billed.Closed.Through != event.Unset {
+		if err := cmd.expectBills(ctx, c, billed.Closed); err != nil {
+			return err
+		}
+	}
+	if unusable != nil {
+		return fmt.Errorf("--bills cannot be used: %w", unusable)
 	}
 	for _, part := range partsOf(billed) {
 		part.From = billed.From
@@ -45,6 +53,21 @@ func (cmd *cellRecoverCmd) giveBills(ctx context.Context, c *console) error {
 		known = fmt.Sprintf("which events were billed before %v, and that %d tenants were held", billed.Closed.Through, held)
 	}
 	_, err = fmt.Fprintf(c.Out, "The cell knows %s. Hosts land the rest, and none twice.\n", known)
+	return err
+}
+
+// expectBills corrects the recovery by how far the biller has closed windows.
+func (cmd *cellRecoverCmd) expectBills(ctx context.Context, c *console, closed billing.Progress) error {
+	reach := intake.Reach{Before: closed.Through}
+	for _, before := range closed.Held {
+		reach.Hold(before)
+	}
+	var had replica.Recovery
+	if err := cmd.call(ctx, c, http.MethodPost, "/v1/cell/expect-bills", reach, &had); err != nil || had.Published >= reach.Before {
+		return err
+	}
+	_, err := fmt.Fprintf(c.Out, "The --watermark %v was too low, and is now %v, up to which the biller has closed windows.\n"+
+		"If any reader has seen a later one, give --watermark again before --confirm.\n", had.Published, reach.Before)
 	return err
 }
 

@@ -55,6 +55,7 @@ func (f *restoreFlags) restore(ctx context.Context, c *console, insecure bool) e
 		return err
 	}
 	_, err = fmt.Fprintf(c.Out, "%s holds cell %s as of %s, with the watermark %s. Its replicas were at %s.\n"+
+		"Readers have seen later watermarks, so that is not TIME: take the time at which the cell stopped.\n"+
 		"Hosts have the events that landed later. The cell knows no host that first started later.\n"+
 		"Start `plimsoll store` on this directory, and run:\n  plimsoll cell recover --store ADDR --replica ADDR --watermark TIME\n",
 		f.Dir, b.Name, b.Clock, b.Watermark, strings.Join(b.Replicas, ", "))

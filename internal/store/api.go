@@ -35,6 +35,8 @@ func (s *server) mountAPI(mux *http.ServeMux) {
 	route("POST /v1/hosts/{host}/{epoch}/lost", s.declareLost, link.Operator)
 	route("POST /v1/cell/accept-clocks", s.acceptClocks, link.Operator)
 	mux.HandleFunc("POST /v1/names", link.Require(s.names, link.Reader, link.Operator))
+	route("POST /v1/cell/correct", s.correctRecovery, link.Operator)
+	route("POST /v1/cell/expect-bills", s.expectBills, link.Operator)
 	route("POST /v1/cell/bills", s.takeBills, link.Operator)
 	route("POST /v1/cell/confirm", s.confirmRecovery, link.Operator)
 	s.mountBackup(mux)
@@ -234,13 +236,6 @@ func (s *server) declareLost(w http.ResponseWriter, r *http.Request) (any, error
 		return nil, cell.Errorf(cell.Invalid, "a loss needs a reason of 1 to %d bytes, which billing will see", intake.MaxTextBytes)
 	}
 	return nil, s.change(r, func(done func(error), now clock.Now) { s.core.DeclareLost(p, change.By, change.Reason, done, now) })
-}
-
-func (s *server) confirmRecovery(_ http.ResponseWriter, r *http.Request) (any, error) {
-	if id := s.replica.Identity(); len(id.Earlier) == 0 {
-		return nil, cell.Errorf(cell.Conflict, "cell %s has never been recovered, so there is nothing to confirm: a recovery starts with `plimsoll cell recover --watermark`", id.Name)
-	}
-	return nil, s.change(r, s.core.ConfirmRecovery)
 }
 
 // change starts a change on the loop, and waits until it has been applied or refused.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -28,8 +29,10 @@ func (s *server) names(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *server) takeBills(w http.ResponseWriter, r *http.Request) (any, error) {
+	// JSON can take six bytes for each of a tenant's name.
+	const partBytes = httpapi.MaxControlBytes + 6*event.MaxBytes
 	var part cell.Bills
-	if err := httpapi.Decode(w, r, &part); err != nil {
+	if err := httpapi.DecodeUpTo(w, r, partBytes, &part); err != nil {
 		return nil, err
 	}
 	if word := part.Word; word != nil {

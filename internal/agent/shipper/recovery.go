@@ -26,6 +26,9 @@ import (
 //
 // A biller may keep no record. An event that may have been billed can then still stay in its sealed
 // window. If it cannot, it waits for an operator's word, which stands in for the record.
+//
+// Until the recovery is confirmed, its watermark may yet be raised and its record replaced by a later
+// one. So past the record's end, nothing is done that either would show to be wrong.
 
 var (
 	errUnconfirmed = errors.New("may have been billed before the cell was recovered")
@@ -79,10 +82,14 @@ func (t trial) judge(seq event.Seq, branching bool) (v verdict, err error) {
 	}
 	seen, forked := t.seenToLand(), f.forked || branching
 	var r record
-	if f.billedBefore != event.Unset {
+	if f.billedBefore == event.Unset || f.unconfirmed {
+		if r, err = t.presumeRecord(seq, sealed, inPlace, forked); err != nil {
+			return v, err
+		}
+	}
+	if unknown := r.unknown; f.billedBefore != event.Unset {
 		r, err = t.readRecord(seq)
-	} else {
-		r, err = t.presumeRecord(seq, sealed, inPlace, forked)
+		r.unknown = unknown.Without(r.closed).Without(r.billed)
 	}
 
 	open := sealed.Without(r.closed).Without(r.billed)
@@ -98,6 +105,10 @@ func (t trial) judge(seq event.Seq, branching bool) (v verdict, err error) {
 	v.unknown, v.forked = r.unknown, forked
 	staying := inPlace.Without(v.move).Without(passed)
 	v.wait = v.wait.With(r.unknown.Without(staying))
+	// A copy or a loss may have let later windows close, and nothing has yet shown the watermark to be high enough.
+	if f.forked && f.unconfirmed && f.billedBefore == event.Unset {
+		v.wait = v.wait.With(runs.Between(seq, t.j.Saved().Seq).Without(seen).Without(t.savedSinceRecovery()))
+	}
 	return v, err
 }
 

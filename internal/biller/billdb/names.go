@@ -149,11 +149,8 @@ type Record struct {
 	Partly map[event.Time]runs.Set
 }
 
-// BilledNames returns the record of a cell.
+// BilledNames returns the record of a cell. If it knows how far that is closed, it says so even with an error.
 func (db *DB) BilledNames(ctx context.Context, cellID uint64) (Record, error) {
-	if db.released {
-		return Record{}, errors.New("the database is from before billers kept the names of their events")
-	}
 	pin, err := db.Pinned(ctx)
 	if err != nil {
 		return Record{}, err
@@ -169,16 +166,19 @@ func (db *DB) BilledNames(ctx context.Context, cellID uint64) (Record, error) {
 	if closed.Tenants.Through == event.Unset {
 		return Record{}, errors.New("the biller has closed no window")
 	}
+	if db.released {
+		return Record{Closed: closed.Tenants}, errors.New("the database is from before billers kept the names of their events")
+	}
 	named, err := readNames(ctx, db.sql, slot)
 	if err != nil {
-		return Record{}, err
+		return Record{Closed: closed.Tenants}, err
 	}
 	record := Record{From: named.From, Closed: closed.Tenants, Names: named.Names}
 	if named.To < closed.Whole {
 		record.From = closed.Whole
 	}
 	if err := record.addParts(ctx, db.sql, slot, pin.Window()); err != nil {
-		return Record{}, err
+		return record, err
 	}
 	again, err := db.Closed(ctx)
 	if err == nil && (again.Whole != closed.Whole || !again.Tenants.Equal(closed.Tenants)) {

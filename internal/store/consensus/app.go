@@ -31,6 +31,8 @@ type App interface {
 	// Snapshot captures the applied state, quickly. The function that it returns encodes that
 	// state as a checkpoint, and is called once, off the loop.
 	Snapshot() func() []byte
+	// Confirmed reports whether the applied state has begun the present life, and any recovery is confirmed.
+	Confirmed() bool
 	// Keep returns the first index that retention must keep. It is asked about once a second.
 	Keep(now clock.Now) uint64
 	// Reserve is the Pipeline.Space below which the App, as leader, begins to turn events away.

@@ -4,11 +4,16 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"iter"
 	"math"
+	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/larchpoint/plimsoll/internal/format/backup"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
 // neverJoined is the state.Joined of a replica that was made from a backup. It has an id that no
@@ -44,12 +49,18 @@ func Restore(cfg Config, b *backup.Checkpoint, stretches iter.Seq2[*backup.Stret
 	}
 	restored.Term = cp.At.Term
 
+	if err := checkUnused(cfg); err != nil {
+		return err
+	}
 	f, err := openFiles(cfg)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, f.close()) }()
-	if err := f.makeBlank(restored.ID); err != nil {
+	if err := f.saveState(state{ID: restored.ID, Joined: neverJoined}); err != nil {
+		return err
+	}
+	if err := f.erase(); err != nil {
 		return err
 	}
 	for s, err := range stretches {
@@ -69,19 +80,45 @@ func Restore(cfg Config, b *backup.Checkpoint, stretches iter.Seq2[*backup.Stret
 	return f.saveState(restored)
 }
 
-// makeBlank erases what an earlier Restore left, and refuses a directory that has been a member's.
-func (f *files) makeBlank(id uint64) error {
-	old, _, err := load[state](f, stateName, kindState)
-	switch {
-	case err != nil:
-		return err
-	case old == nil && f.log.LastIndex() > 0, old != nil && old.Charter.Cell != 0 && old.Joined != neverJoined:
-		return fmt.Errorf("%s holds a replica's log: recover from that disk, or give an empty directory", f.dir)
-	}
-	if err := f.saveState(state{ID: id}); err != nil {
+// checkUnused refuses a directory with anything in it but what an empty replica or an earlier Restore
+// leaves. It changes nothing, which opening the log might.
+func checkUnused(cfg Config) error {
+	names, err := cfg.FS.List(cfg.Dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	return f.erase()
+	own := []string{"lost+found", "lock", "log", clockFile}
+	for _, suffix := range copies {
+		own = append(own, stateName+suffix, checkpointName+suffix, fallbackName+suffix)
+	}
+	for _, name := range names {
+		if !slices.Contains(own, strings.TrimSuffix(name, ".tmp")) {
+			return fmt.Errorf("%s is not empty, as it has %s: give an empty directory", cfg.Dir, name)
+		}
+	}
+	if slices.Contains(names, "lock") {
+		lock, err := cfg.FS.Lock(filepath.Join(cfg.Dir, "lock"))
+		if err != nil {
+			return fmt.Errorf("%s: %w", cfg.Dir, err)
+		}
+		defer lock.Close()
+	}
+	var old state
+	for _, suffix := range copies {
+		if data, err := disk.ReadFile(cfg.FS, filepath.Join(cfg.Dir, stateName+suffix)); err == nil && old.ID == 0 {
+			_, _ = decodeJSON(data, kindState, &old) // with no state, only an empty log passes
+		}
+	}
+	if old.Joined == neverJoined {
+		return nil
+	}
+	held, err := seglog.HasEntries(cfg.FS, filepath.Join(cfg.Dir, "log"))
+	if err == nil && (held || old.Charter.Cell != 0) {
+		err = fmt.Errorf("%s holds a replica's log: recover from that disk, or give an empty directory", cfg.Dir)
+	}
+	return err
 }
 
 func (f *files) appendStretch(s *backup.Stretch) error {

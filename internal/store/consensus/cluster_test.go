@@ -72,6 +72,8 @@ type node struct {
 	syncTime               time.Duration // that each sync adds to its job
 	index                  uint64
 	sum                    uint32
+	unconfirmedLife        bool
+	apart                  bool // it has begun a life beside the one whose history is kept
 	inCharge, wasBlank     bool
 	nextProposal           timer
 	padding                int // of its checkpoints
@@ -354,6 +356,9 @@ func (n *node) Apply(index, term uint64, data []byte, _ clock.Now) {
 }
 
 func (n *node) agree() {
+	if n.apart {
+		return
+	}
 	if n.index > n.c.committed() {
 		n.c.history = append(n.c.history, n.sum)
 	} else if n.c.history[n.index] != n.sum {
@@ -362,6 +367,10 @@ func (n *node) agree() {
 }
 
 func (n *node) Lead(term uint64, _ clock.Now) {
+	if n.apart {
+		n.inCharge = true
+		return
+	}
 	if n.inCharge || n.c.leaders[term] != nil {
 		n.c.broken("%s is the second to lead in term %d", n.addr, term)
 	}

@@ -101,9 +101,11 @@ type Core struct {
 	fetchTimer  timer // until which no fetch begins
 	outOfBudget bool  // the last append was refused, to keep to MaxBytes
 
-	space        int64 // that this replica can still store
-	helloTimer   timer
-	supersededBy string // a replica of a later life of the cell
+	space          int64 // that this replica can still store
+	helloTimer     timer
+	listeningSince time.Duration // hellos are dropped while the replica starts over
+	fallback       position      // of the checkpoint that was kept for a copy; zero if there is none
+	otherLives
 }
 
 // timer is the boot time at which something is next due. The zero timer is due at once.
@@ -318,11 +320,14 @@ func (c *Core) startOver() {
 func (c *Core) startRaft() error {
 	founders, base := c.state.Charter.Founders, c.files.base()
 	c.progress, c.election, c.upkeep = progress{}, election{stopping: c.stopping}, upkeep{}
-	c.members, c.helloTimer = founders, 0
+	c.members, c.helloTimer, c.listeningSince = founders, 0, c.now.Boot
 	c.newest.clear()
 	c.learnRoster(founders)
 	if c.blank() {
 		return nil
+	}
+	if err := c.loadFallback(); err != nil {
+		return err
 	}
 	cp, data, err := load[checkpoint](c.files, checkpointName, kindCheckpoint)
 	if cp == nil || cp.At.Index < c.fetch.through {

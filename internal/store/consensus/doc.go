@@ -12,6 +12,7 @@
 //	log/                          the entries; see package seglog
 //	state.a, state.b              Raft id, cell, term, vote and fence
 //	checkpoint.a, checkpoint.b    the App's state and the members at one index
+//	fallback.a, fallback.b        the checkpoint that a peer's replaced, until the log has caught up
 //	clock                         the kept time, for this boot; never synced
 //
 // The two copies of a file are overwritten and synced one after the other, so a crash or a flipped

@@ -218,12 +218,7 @@ func (f *files) saveCheckpoint(cp *checkpoint) error {
 
 // erase forgets the log and the checkpoint.
 func (f *files) erase() error {
-	for _, suffix := range copies {
-		if err := f.fs.Remove(filepath.Join(f.dir, checkpointName+suffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	if err := f.fs.SyncDir(f.dir); err != nil {
+	if err := errors.Join(f.remove(fallbackName), f.remove(checkpointName)); err != nil {
 		return err
 	}
 	return f.log.Reset(0, 0)

@@ -6,17 +6,10 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/larchpoint/plimsoll/cell"
-	"github.com/larchpoint/plimsoll/event"
 )
 
-const (
-	maxNameBytes = 128
-	// A true watermark can be a little ahead of the clock, and a recovery waits for that.
-	watermarkLead = 10 * time.Second
-)
+const maxNameBytes = 128
 
 // Member is what a replica says about itself, for `cell init` and `cell add`.
 type Member struct {
@@ -99,83 +92,4 @@ func (c *Core) Init(f Founding) error {
 	}
 	c.join(charter{Identity{Cell: c.newID(), Name: f.Name, Window: f.Window, Life: c.newID()}, founders}, founders)
 	return nil
-}
-
-// Recover starts a new life of the cell, with this replica as its only voter and its log
-// committed. The other addresses are invited, so empty replicas there are taken in. published is
-// the highest watermark that any reader has seen.
-func (c *Core) Recover(published event.Time) error {
-	id := c.state.Charter.Identity
-	switch {
-	case c.change != nil:
-		return c.busy()
-	case c.blank():
-		return cell.Errorf(cell.Conflict, "%s is empty: name the replica whose disk survived", c.cfg.Addr)
-	case len(id.Earlier) > 0 && id.Published == published && c.alone() && !c.knownOld():
-		return nil // a repeat
-	case c.raft == nil || c.applied.Index < c.restored.Index || c.blockedByDamage():
-		return cell.Errorf(cell.Conflict, "%s has a damaged or partly copied log, so the cell cannot start from it", c.cfg.Addr)
-	case c.supersededBy != "":
-		return cell.Errorf(cell.Conflict, "the cell has already been recovered: see %s", c.supersededBy)
-	case published > c.now.Wall.Add(watermarkLead):
-		// New hosts start at it, and it can never be lowered.
-		return cell.Errorf(cell.Invalid, "the watermark %v is in the future: the clock of %s says %v", published, c.cfg.Addr, c.now.Wall)
-	case published > c.now.Wall:
-		return cell.Errorf(cell.Unavailable, "waiting for the clock of %s to reach %v", c.cfg.Addr, published)
-	}
-	up, best, most := 0, c.cfg.Addr, c.last
-	for _, m := range c.roster.Members {
-		p := c.heard(m)
-		if p != nil && most.before(p.Last) {
-			best, most = m.Addr, p.Last
-		}
-		if c.roster.votes(m.ID) && (p != nil && !p.Old || m.ID == c.state.ID && !c.knownOld()) {
-			up++
-		}
-	}
-	if c.leader != 0 || up > len(c.roster.Voters)/2 {
-		return cell.Errorf(cell.Conflict, "a majority of the replicas is up with its disks, so the cell needs no recovery: see `plimsoll status`")
-	}
-	if best != c.cfg.Addr {
-		return cell.Errorf(cell.Conflict, "%s has more of the log than %s: recover from that one", best, c.cfg.Addr)
-	}
-	// The end of the log may be a deposed leader's, with a watermark past hosts that it never heard
-	// of. So what is not known to be committed is dropped, and the hosts send it again.
-	shared := c.knownCommitted()
-	id.Earlier = append(slices.Clone(id.Earlier), Life{id.Life, shared})
-	for i := range id.Earlier {
-		id.Earlier[i].LastIndex = min(id.Earlier[i].LastIndex, shared)
-	}
-	id.Life, id.Published = c.newID(), max(published, id.Published)
-	founders := membership{
-		Members: []member{{c.state.ID, c.cfg.Addr}}, Voters: []uint64{c.state.ID},
-		Invited: slices.DeleteFunc(c.roster.addrs(), func(addr string) bool { return addr == c.cfg.Addr }),
-	}
-	c.cfg.Log.Warn("recovering the cell from this replica", "published", id.Published, "committed", shared)
-	c.restart(func() error {
-		if err := c.files.log.Truncate(min(shared, c.files.log.LastIndex())); err != nil {
-			return err
-		}
-		founders.Index = c.files.log.LastIndex()
-		c.state.Charter, c.state.Joined, c.state.Fence, c.dirty = charter{id, founders}, founders.Index, fence{}, true
-		c.gate, c.roster, c.peers = nil, founders, map[string]*peer{}
-		return nil
-	})
-	return nil
-}
-
-// knownCommitted is the last synced entry that is certain to have been committed. A restart forgets
-// the commit index, but the newest entries tell what had been committed before them.
-func (c *Core) knownCommitted() uint64 {
-	if c.alone() {
-		return c.durable
-	}
-	known := max(min(c.commit, c.durable), c.durable-min(c.durable, maxUncommitted))
-	for index := c.durable; index > known; index-- {
-		entries, err := c.files.log.Read(index, index+1, maxMessageBytes)
-		if err == nil && len(entries) > 0 && pb.EntryType(entries[0].Type) == pb.EntryNormal && len(entries[0].Data) > 0 {
-			known = max(known, c.app.Proves(index, entries[0].Data))
-		}
-	}
-	return known
 }

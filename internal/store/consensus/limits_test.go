@@ -111,23 +111,6 @@ func TestP1RecoveryAfterARestartKeepsWhatTheLogProvesCommitted(t *testing.T) {
 	}
 }
 
-// Its checkpoint says that events have landed which its log lacks, so no host would send them again.
-func TestRecoveryRefusesAReplicaThatIsStillCopying(t *testing.T) {
-	c := newCluster(t, 1, 3)
-	c.retain = 50
-	leader, survivor, b := c.roles()
-	survivor.kill()
-	c.runFor(15 * time.Second)
-	survivor.start()
-	c.until("a peer's checkpoint", func() bool { return survivor.restored.Index > survivor.last.Index })
-	leader.kill()
-	b.kill()
-	c.runFor(3 * time.Second)
-	if err := survivor.Recover(survivor.now.Wall); cell.CodeOf(err) != cell.Conflict || !strings.Contains(err.Error(), "partly copied") {
-		t.Fatalf("with entries up to %d of %d: %v", survivor.last.Index, survivor.restored.Index, err)
-	}
-}
-
 // New hosts start at the given watermark, so one in the future would move their events there for good.
 func TestRecoveryRefusesAWatermarkInTheFuture(t *testing.T) {
 	c := newCluster(t, 1, 3)

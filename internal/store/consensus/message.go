@@ -80,6 +80,9 @@ type hello struct {
 	WriteTime time.Duration
 	Committed position `json:",omitzero"` // from one that is Old: an entry that every leader must have
 
+	Unconfirmed bool      `json:",omitempty"` // its life is a recovery that may yet be abandoned
+	Recoverable *position `json:",omitempty"` // the last entry that a recovery from it could keep, if that is not Last
+
 	// From a leader only.
 	Leader bool
 	Commit uint64

@@ -66,6 +66,9 @@ func (c *Core) greet(addr string, reply bool) {
 	if h.Old {
 		h.Committed = c.state.Fence.Committed
 	}
+	if h.Unconfirmed = c.unconfirmed(); c.recoverable() != c.last {
+		h.Recoverable = new(c.recoverable())
+	}
 	if h.Sent = c.now.Boot; c.peers[addr] != nil {
 		h.Echo = c.peers[addr].Sent + c.now.Boot - c.peers[addr].at
 	}
@@ -89,9 +92,7 @@ func (c *Core) onHello(m *Message) {
 	h, old := m.hello, c.peers[m.from]
 	known := slices.Contains(c.roster.addrs(), m.from)
 	if m.cell != 0 && !c.blank() && !c.sameLife(m) {
-		if slices.ContainsFunc(h.Charter.Earlier, func(l Life) bool { return l.ID == c.state.Charter.Life }) {
-			c.supersededBy = m.from
-		}
+		c.hearOtherLife(m)
 		return
 	}
 	if m.from == c.cfg.Addr || old == nil && !known && len(c.peers) >= maxStrangers {

@@ -113,14 +113,21 @@ func (c *Core) startCheckpoint() {
 	encode := c.takeCheckpoint()
 	c.checkpointDue, c.sinceCheckpoint, c.checkpointTurns = false, 0, 0
 	var cp *checkpoint
+	caughtUp := c.fallback.Index > 0 && c.holds(c.restored)
 	save := func() error {
 		cp = encode()
-		return c.files.saveCheckpoint(cp)
+		if err := c.files.saveCheckpoint(cp); err != nil || !caughtUp {
+			return err
+		}
+		return c.files.remove(fallbackName)
 	}
 	c.chore(&c.checkpointing, save, func(err error) {
 		c.warnOn("cannot save a checkpoint", err)
 		if err == nil {
 			c.checkpointed, c.checkpointSize = cp.At.Index, len(cp.data)
+		}
+		if err == nil && caughtUp {
+			c.fallback = position{}
 		}
 	})
 }
@@ -259,6 +266,9 @@ func (c *Core) install(cp *checkpoint) {
 	c.cfg.Log.Info("starting from a peer's checkpoint", "index", cp.At.Index, "log_from", cp.Base.Index+1)
 	c.raiseTerm(cp.At.Term)
 	c.restart(func() error {
+		if err := c.files.keepFallback(); err != nil {
+			return err
+		}
 		// The checkpoint goes first, as it suits the old log too. On a full disk it needs that log's space.
 		err := c.files.saveCheckpoint(cp)
 		if err != nil && !diskFull(err) {

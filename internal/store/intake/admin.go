@@ -126,32 +126,6 @@ func (c *Core) DeleteReader(name string, done func(error), now clock.Now) {
 	c.control(&wire.Control{Change: &wire.Control_DeleteReader{DeleteReader: clip(name)}}, done, now)
 }
 
-// ConfirmRecovery lets the watermark of a recovered cell move again.
-func (c *Core) ConfirmRecovery(done func(error), now clock.Now) {
-	c.control(&wire.Control{Change: &wire.Control_ConfirmRecovery{ConfirmRecovery: true}}, done, now)
-}
-
-// TakeBills tells a recovered cell a part of what its biller had billed. The biller's record begins at from.
-func (c *Core) TakeBills(part *wire.Bills, from event.Time, done func(error), now clock.Now) {
-	c.change(func(d *draft) error {
-		known, watermark := d.head.Bills().Before, d.head.Watermark()
-		switch {
-		case known != event.Unset && (part.Before == 0 || event.Time(part.Before) == known):
-			return nil // a repeat
-		case known != event.Unset:
-			return cell.Errorf(cell.Conflict, "the cell has already been given the bills up to %v", known)
-		case !d.head.Unconfirmed():
-			return cell.Errorf(cell.Conflict, "the cell takes bills only between `cell recover --watermark` and `--confirm`")
-		case event.Time(part.Before) > c.id.Published:
-			return cell.Errorf(cell.Conflict, "the biller has closed windows up to %v, and the recovery was given the lower watermark %v: recover again",
-				event.Time(part.Before), c.id.Published)
-		case from > watermark.Window(c.id.Window):
-			return cell.Errorf(cell.Conflict, "the biller's record of events begins at %v, after the survivor's watermark, %v: go on without it", from, watermark)
-		}
-		return d.control(&wire.Control{Change: &wire.Control_Bills{Bills: part}})
-	}, done, now)
-}
-
 func (c *Core) control(change *wire.Control, done func(error), now clock.Now) {
 	c.change(func(d *draft) error {
 		if err := d.control(change); err != nil {

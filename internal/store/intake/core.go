@@ -113,7 +113,7 @@ func (c *Core) SetReserve(bytes int64) { c.cfg.Reserve = bytes }
 // Ledger is the applied state, which the caller must not change, and the index it has reached.
 func (c *Core) Ledger() (*ledger.Ledger, uint64) { return c.applied, c.index }
 
-// Identity is the cell's, as Restore gave it.
+// Identity is the cell's, as Restore gave it, with any correction to a recovery.
 func (c *Core) Identity() consensus.Identity { return c.id }
 
 // Leader reports whether this replica leads and, if not, which one does. That may be unknown.
@@ -129,6 +129,7 @@ func (c *Core) Restore(id consensus.Identity, index uint64, data []byte) (err er
 	}
 	c.Follow("", clock.Now{})
 	c.id, c.applied, c.index = id, state, index
+	c.takeCorrections()
 	if c.cfg.Applied != nil {
 		c.cfg.Applied(index, nil)
 	}
@@ -194,6 +195,7 @@ func (c *Core) apply(term uint64, data []byte) error {
 	if err := c.applied.Apply(c.index, e, c.id.Window); err != nil {
 		return err
 	}
+	c.takeCorrections()
 	if c.cfg.Applied != nil {
 		c.cfg.Applied(c.index, e)
 	}
@@ -218,9 +220,7 @@ func (c *Core) Follow(leader string, now clock.Now) {
 	if t == nil {
 		return
 	}
-	for len(t.sessions) > 0 {
-		c.refuse(t.sessions[len(t.sessions)-1], wire.RefusalKind_REFUSAL_NOT_LEADER, errNotLeader)
-	}
+	c.refuseAll(wire.RefusalKind_REFUSAL_NOT_LEADER, errNotLeader)
 	c.tenure = nil
 	for _, f := range t.flights {
 		for _, done := range f.done {
@@ -229,6 +229,12 @@ func (c *Core) Follow(leader string, now clock.Now) {
 	}
 	for _, r := range t.requests {
 		r.done(errNotLeader, now)
+	}
+}
+
+func (c *Core) refuseAll(kind wire.RefusalKind, why error) {
+	for t := c.tenure; len(t.sessions) > 0; {
+		c.refuse(t.sessions[len(t.sessions)-1], kind, why)
 	}
 }
 

@@ -102,6 +102,9 @@ type Bills struct {
 // Bills returns what the present life has been told. The caller must not change it.
 func (l *Ledger) Bills() Bills { return l.bills }
 
+// BillParts returns the same, as it came. The caller must not change it.
+func (l *Ledger) BillParts() []*wire.Bills { return l.billParts }
+
 // Words returns what operators have said in this life about what an epoch had billed, oldest first.
 func (l *Ledger) Words(host string, epoch uint32) []*wire.Word {
 	var words []*wire.Word

@@ -4,10 +4,12 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"slices"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
+	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
@@ -35,7 +37,7 @@ func (r *Replica) Mount(mux *http.ServeMux) {
 		"POST /v1/cell/add":     r.onLeader(operation(r, r.add)),
 		"POST /v1/cell/remove":  r.onLeader(operation(r, func(c Change) error { return r.core.Remove(c.Replica, c.Force) })),
 		"POST /v1/cell/vouch":   operation(r, func(struct{}) error { return r.core.Vouch() }),
-		"POST /v1/cell/recover": operation(r, r.recover),
+		"POST /v1/cell/recover": r.unlessServed(operation(r, r.recover)),
 	} {
 		mux.HandleFunc(pattern, link.Require(handler, link.Operator))
 	}
@@ -54,6 +56,48 @@ func (r *Replica) recover(in Recovery) error {
 	}
 	return r.core.Recover(in.Published)
 }
+
+// servingElsewhere asks the cell's addresses, and returns a replica that serves under another leader than this
+// one's. Hellos cannot show that, if that replica cannot dial this one.
+func (r *Replica) servingElsewhere(ctx context.Context, own cell.Status, counts func(cell.Status) bool) (addr string) {
+	others := slices.DeleteFunc(slices.Clone(own.Replicas), func(addr string) bool { return addr == own.Replica })
+	for i, s := range cellclient.Statuses(ctx, r.cfg.Net, own.CellID, others) {
+		if (s.Role == cell.Leader || s.Role == cell.Follower) && s.Leader != own.Leader && counts(s) {
+			return others[i]
+		}
+	}
+	return ""
+}
+
+// unlessServed refuses a recovery while the cell serves without this replica.
+func (r *Replica) unlessServed(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, req *http.Request) {
+		own := r.Status()
+		if own.Leader != "" || own.CellID == 0 { // the Core knows enough
+			next(w, req)
+			return
+		}
+		switch addr := r.servingElsewhere(req.Context(), own, func(cell.Status) bool { return true }); {
+		case addr != "":
+			httpapi.Fail(w, cell.Errorf(cell.Conflict, "%s is serving, so the cell needs no recovery: see `plimsoll status`", addr))
+		case !slices.Equal(own.Replicas, r.Status().Replicas):
+			httpapi.Fail(w, cell.Errorf(cell.Unavailable, "replica %s is starting", own.Replica))
+		default:
+			next(w, req)
+		}
+	}
+}
+
+// CheckNoRival refuses to confirm a recovery while an earlier life serves, as that life would then stop.
+func (r *Replica) CheckNoRival(ctx context.Context) error {
+	if addr := r.servingElsewhere(ctx, r.Status(), func(s cell.Status) bool { return !s.Unconfirmed }); addr != "" {
+		return cell.Errorf(cell.Conflict, "the cell still serves at %s, as it did before this recovery: stop the recovered replicas, and empty their directories", addr)
+	}
+	return nil
+}
+
+// Outlived is consensus.Core.Outlived. Call it only on the loop.
+func (r *Replica) Outlived() consensus.Outlived { return r.core.Outlived() }
 
 const maxAddrBytes = 300
 

@@ -35,6 +35,7 @@ func (f *filler) Lead(uint64, clock.Now)                           {}
 func (f *filler) Follow(string, clock.Now)                         { f.finish(errors.New("lost the lead")) }
 func (f *filler) Snapshot() func() []byte                          { return func() []byte { return nil } }
 func (f *filler) Reserve() int64                                   { return 0 }
+func (f *filler) Confirmed() bool                                  { return true }
 func (f *filler) Proves(uint64, []byte) uint64                     { return 0 }
 func (f *filler) Keep(clock.Now) uint64                            { return 0 }
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"regexp"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -38,10 +39,47 @@ func Destroy(files disk.FS, dir string) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	for _, name := range names {
+	for _, name := range slices.DeleteFunc(names, isForeign) {
 		err = errors.Join(err, files.Remove(filepath.Join(dir, name)))
 	}
 	return errors.Join(err, files.SyncDir(dir))
+}
+
+var ownNames = regexp.MustCompile(`^(mark|manifest\.[ab]|[0-9a-f]{16}-[0-9a-f]{8,}\.[a-z-]+)(\.tmp)?$`)
+
+func isForeign(name string) bool { return !ownNames.MatchString(name) }
+
+// listOwn returns the lasting files of a log, and fails if dir has any that is someone else's.
+func listOwn(files disk.FS, dir string) ([]string, error) {
+	names, err := files.List(dir)
+	// A volume that is mounted there has lost+found.
+	names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" || filepath.Ext(name) == ".tmp" })
+	if i := slices.IndexFunc(names, isForeign); i >= 0 {
+		return nil, fmt.Errorf("%s is no part of a log: give the replica an empty directory", filepath.Join(dir, names[i]))
+	}
+	return names, err
+}
+
+// HasEntries reports whether dir, which need not exist, has a file with entries. It changes nothing.
+func HasEntries(files disk.FS, dir string) (bool, error) {
+	names, err := listOwn(files, dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	for _, name := range names {
+		if name == markName || slices.Contains(manifestNames, name) {
+			continue
+		}
+		file, err := files.Open(filepath.Join(dir, name))
+		if err != nil {
+			return false, err
+		}
+		size, err := file.Size()
+		if err = errors.Join(err, file.Close()); err != nil || size > 0 {
+			return true, err
+		}
+	}
+	return false, err
 }
 
 func (l *Log) open() error {
@@ -76,11 +114,11 @@ func (l *Log) open() error {
 
 // create starts a new log, if the directory has never had one.
 func (l *Log) create() error {
-	names, err := l.fs.List(l.dir)
+	names, err := listOwn(l.fs, l.dir)
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(names, func(name string) bool { return filepath.Ext(name) != ".tmp" }) {
+	if len(names) > 0 {
 		return ErrUnusable
 	}
 	l.runs = []termRun{{0, 0}}

@@ -104,7 +104,12 @@ func Refusal(resp *http.Response) error {
 
 // Decode reads a small JSON body into v. An empty body leaves v as it is.
 func Decode(w http.ResponseWriter, r *http.Request, v any) error {
-	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, MaxControlBytes))
+	return DecodeUpTo(w, r, MaxControlBytes, v)
+}
+
+// DecodeUpTo is Decode with another limit.
+func DecodeUpTo(w http.ResponseWriter, r *http.Request, maxBytes int64, v any) error {
+	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBytes))
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(v)
 	if err == nil {
@@ -113,7 +118,7 @@ func Decode(w http.ResponseWriter, r *http.Request, v any) error {
 		}
 	}
 	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
-		return cell.Errorf(cell.TooLarge, "the body is over %d bytes", MaxControlBytes)
+		return cell.Errorf(cell.TooLarge, "the body is over %d bytes", maxBytes)
 	}
 	switch {
 	case err == nil || errors.Is(err, io.EOF):

@@ -71,7 +71,7 @@ var bugs = []bug{
 	// These were real, and the simulation found them.
 	{"log trusts pages of a failed sync", "store/seglog/open.go", "disk.Rewrite(s.file, unproven[i].offset, s.bytes)", "error(nil)"},
 	{"ceiling trusts pages of a failed sync", "agent/journal/journal.go", "0, size), j.marks.Sync()", "size, size), j.marks.Sync()"},
-	{"recovery commits a deposed leader's entries", "store/consensus/life.go", "shared := c.knownCommitted()", "shared := c.durable"},
+	{"recovery commits a deposed leader's entries", "store/consensus/recovery.go", "kept, whole := c.knownCommitted()", "kept, whole := c.durable, true"},
 	{"damage to the last commit is cut as a tear", "agent/journal/journal.go", "s.end = whole", "_ = whole"},
 
 	// Seeds seldom or never reach these, so each has a test in byHand.

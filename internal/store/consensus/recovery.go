@@ -1,0 +1,221 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+)
+
+const (
+	// A true watermark can be a little ahead of the clock, and a recovery waits for that.
+	watermarkLead = 10 * time.Second
+	// A replica that has listened this long has heard the peers that are up.
+	listenFor = 2 * peerSilence
+	// Entries that stay unreadable this long are damaged.
+	damageSettles = 3 * rereadEvery
+)
+
+// otherLives is what a replica has heard of the cell's other lives since it started.
+type otherLives struct {
+	supersededBy string // a replica of a later life, to which this one has yielded
+	recoveringAt string // one of a later life that is not confirmed
+	recoveryAt   time.Duration
+	earlierLed   Outlived
+}
+
+// Outlived says that a replica of an earlier life was leading it at some time.
+type Outlived struct {
+	Addr string
+	At   event.Time
+}
+
+// Outlived returns the last that this replica has heard of a leader of an earlier life.
+func (c *Core) Outlived() Outlived { return c.earlierLed }
+
+// unconfirmed reports whether this life is a recovery that is not known to be confirmed.
+func (c *Core) unconfirmed() bool { return len(c.state.Charter.Earlier) > 0 && !c.app.Confirmed() }
+
+func (id Identity) comesFrom(life uint64) bool {
+	return slices.ContainsFunc(id.Earlier, func(l Life) bool { return l.ID == life })
+}
+
+// hearOtherLife takes a hello from another life or cell. A recovery may be a mistake until it is
+// confirmed. So a life yields to it before that only if it had stalled, with the survivor in reach.
+func (c *Core) hearOtherLife(m *Message) {
+	h, before := m.hello, c.peers[m.from]
+	if c.state.Charter.comesFrom(m.life) && h.Leader {
+		c.earlierLed = Outlived{m.from, max(h.Wall, c.earlierLed.At)}
+	}
+	if !h.Charter.comesFrom(c.state.Charter.Life) {
+		return
+	}
+	stalled := c.leader == 0 && c.now.Boot-max(c.ledAt, c.listeningSince) > leaderlessFor
+	inReach := before != nil && before.run == m.run && before.current && c.now.Boot-before.at < 2*listenFor
+	if !h.Unconfirmed || stalled && inReach {
+		c.supersededBy = m.from
+	} else {
+		c.recoveringAt, c.recoveryAt = m.from, c.now.Boot
+	}
+}
+
+// recoveringElsewhere reports whether a recovery that is not confirmed is running.
+func (c *Core) recoveringElsewhere() bool {
+	return c.recoveringAt != "" && c.now.Boot-c.recoveryAt < listenFor
+}
+
+// CheckPublished refuses a recovery's watermark that is in the future. New hosts start at it, and it
+// can never be lowered.
+func CheckPublished(published, now event.Time) error {
+	switch {
+	case published > now.Add(watermarkLead):
+		return cell.Errorf(cell.Invalid, "the watermark %v is in the future: the replica's clock says %v", published, now)
+	case published > now:
+		return cell.Errorf(cell.Unavailable, "waiting for the replica's clock to reach %v", published)
+	}
+	return nil
+}
+
+// Recover starts a new life of the cell, with this replica as its only voter and its log
+// committed. The other addresses are invited, so empty replicas there are taken in. published is
+// the highest watermark that any reader has seen. A recovery that is under way is left as it is:
+// only the App can correct its watermark.
+func (c *Core) Recover(published event.Time) error {
+	id := c.state.Charter.Identity
+	canLeadAlone := c.alone() && !c.knownOld() && !c.blockedByDamage()
+	switch {
+	case c.change != nil, c.fetch.stage == fetchingParcels:
+		return c.busy()
+	case c.blank():
+		return cell.Errorf(cell.Conflict, "%s is empty: name the replica whose disk survived", c.cfg.Addr)
+	case len(id.Earlier) > 0 && id.Published == published && canLeadAlone:
+		return nil // a repeat
+	case c.raft == nil:
+		return cell.Errorf(cell.Conflict, "the checkpoints of %s are damaged, so the cell cannot start from it", c.cfg.Addr)
+	case c.supersededBy != "":
+		return cell.Errorf(cell.Conflict, "the cell has already been recovered: see %s", c.supersededBy)
+	case c.unconfirmed() && (c.leader != 0 || canLeadAlone):
+		return CheckPublished(published, c.now.Wall)
+	}
+	if err := CheckPublished(published, c.now.Wall); err != nil {
+		return err
+	}
+	if err := c.checkSurvivor(); err != nil {
+		return err
+	}
+	// The end of the log may be a deposed leader's, with a watermark past hosts that it never heard
+	// of. So what is not known to be committed is dropped, and the hosts send it again.
+	shared, err := c.keptEntries()
+	if err != nil {
+		return err
+	}
+	id.Earlier = append(slices.Clone(id.Earlier), Life{id.Life, shared})
+	for i := range id.Earlier {
+		id.Earlier[i].LastIndex = min(id.Earlier[i].LastIndex, shared)
+	}
+	id.Life, id.Published = c.newID(), max(published, id.Published)
+	c.beginLife(id, shared)
+	return nil
+}
+
+// checkSurvivor refuses a recovery that the cell does not need, or that another replica would make better.
+func (c *Core) checkSurvivor() error {
+	up, heard, best, most := 0, 0, c.cfg.Addr, c.recoverable()
+	for _, m := range c.roster.Members {
+		p, self := c.heard(m), m.ID == c.state.ID
+		if p != nil && most.before(p.recoverable()) {
+			best, most = m.Addr, p.recoverable()
+		}
+		if c.roster.votes(m.ID) && (p != nil && !p.Old || self && !c.knownOld()) {
+			up++
+		}
+		if p != nil || self {
+			heard++
+		}
+	}
+	switch {
+	case c.leader != 0 || up > len(c.roster.Voters)/2 && !c.lacksCommitted():
+		return cell.Errorf(cell.Conflict, "a majority of the replicas is up with its disks, so the cell needs no recovery: see `plimsoll status`")
+	case c.recoveringElsewhere():
+		return cell.Errorf(cell.Conflict, "the cell has already been recovered: see %s", c.recoveringAt)
+	case best != c.cfg.Addr:
+		return cell.Errorf(cell.Conflict, "%s has more of the log than %s: recover from that one", best, c.cfg.Addr)
+	case heard < len(c.roster.Members) && c.now.Boot-c.listeningSince < listenFor:
+		return cell.Errorf(cell.Unavailable, "%s has just started, and has yet to hear which replicas are up", c.cfg.Addr)
+	}
+	return nil
+}
+
+func (h *hello) recoverable() position {
+	if h.Recoverable != nil {
+		return *h.Recoverable
+	}
+	return h.Last
+}
+
+func (c *Core) beginLife(id Identity, shared uint64) {
+	founders := membership{
+		Members: []member{{c.state.ID, c.cfg.Addr}}, Voters: []uint64{c.state.ID},
+		Invited: slices.DeleteFunc(c.roster.addrs(), func(addr string) bool { return addr == c.cfg.Addr }),
+	}
+	copying, origin := !c.holds(c.restored), c.origin()
+	c.cfg.Log.Warn("recovering the cell from this replica", "published", id.Published, "committed", shared, "was_copying", copying)
+	c.restart(func() error {
+		if copying {
+			if err := c.files.fallBack(origin); err != nil {
+				return err
+			}
+		}
+		if err := c.files.log.Truncate(min(shared, c.files.log.LastIndex())); err != nil {
+			return err
+		}
+		founders.Index = c.files.log.LastIndex()
+		s := &c.state
+		s.Charter, s.Joined, s.Fence, c.dirty = charter{id, founders}, founders.Index, fence{}, true
+		if s.Changed.Index > founders.Index {
+			s.Changed, s.Changing = position{}, nil
+		}
+		c.gate, c.roster, c.peers, c.told = nil, founders, map[string]*peer{}, position{}
+		return nil
+	})
+}
+
+// keptEntries returns the last entry that a recovery keeps. No peer can repair one that has yet to be applied.
+func (c *Core) keptEntries() (uint64, error) {
+	origin := c.origin()
+	if c.recoverable() == origin {
+		return origin.Index, nil
+	}
+	kept, whole := c.knownCommitted()
+	if (!whole || c.blockedByDamage()) && (len(c.damage) == 0 || c.now.Boot-c.damagedAt < damageSettles) {
+		return 0, cell.Errorf(cell.Unavailable, "%s cannot read the end of its log, and is trying again", c.cfg.Addr)
+	}
+	for _, d := range c.damage {
+		if d.To > origin.Index {
+			kept = min(kept, d.From-1)
+		}
+	}
+	return max(kept, origin.Index), nil
+}
+
+// knownCommitted is the last synced entry that is certain to have been committed. A restart forgets
+// the commit index, but the newest entries tell what had been committed before them, if they can be read.
+func (c *Core) knownCommitted() (known uint64, whole bool) {
+	if c.alone() {
+		return c.durable, true
+	}
+	known, whole = max(min(c.commit, c.durable), c.durable-min(c.durable, maxUncommitted)), true
+	for index := c.durable; index > known; index-- {
+		entries, err := c.files.log.Read(index, index+1, maxMessageBytes)
+		if err != nil {
+			c.readFailed(err)
+			whole = false
+		} else if len(entries) > 0 && pb.EntryType(entries[0].Type) == pb.EntryNormal && len(entries[0].Data) > 0 {
+			known = max(known, c.app.Proves(index, entries[0].Data))
+		}
+	}
+	return known, whole
+}

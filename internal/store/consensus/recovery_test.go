@@ -1,0 +1,169 @@
+package consensus
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+)
+
+func (n *node) Confirmed() bool { return !n.unconfirmedLife }
+
+// startsLife recovers from a replica, and returns how many entries it keeps. All that it then applies
+// is checked against those.
+func (n *node) startsLife() uint64 {
+	n.c.Helper()
+	n.c.until("a recovery", func() bool {
+		err := n.Recover(n.now.Wall)
+		if cell.CodeOf(err) != cell.Unavailable {
+			n.c.must(err)
+		}
+		return err == nil
+	})
+	n.c.until("a new life", func() bool { return n.change == nil })
+	kept := n.state.Joined
+	n.c.history, n.c.leaders = n.c.history[:kept+1], map[uint64]*node{}
+	n.c.converge()
+	if !n.intact() {
+		n.c.Fatal("the new life's log cannot be read")
+	}
+	return kept
+}
+
+// A peer's checkpoint says that events have landed which the log lacks, so a recovery must not start from it.
+func TestP1ASurvivorThatWasCopyingRecoversFromWhatItHadBefore(t *testing.T) {
+	for name, s := range map[string]struct {
+		packs, wiped bool
+		retain       uint64
+		away         time.Duration
+	}{
+		"packed segments":                 {packs: true, away: 5 * time.Second},
+		"packed segments, with retention": {packs: true, retain: 600, away: 10 * time.Second},
+		"behind the leader's log":         {retain: 50, away: 15 * time.Second},
+		"an empty disk":                   {wiped: true, retain: 50, away: 15 * time.Second},
+	} {
+		for _, reboots := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				c := newCluster(t, 1, 3)
+				c.packs, c.retain = s.packs, s.retain
+				c.runFor(20 * time.Second)
+				leader, survivor, b := c.roles()
+				c.idle = true // it takes packed segments only if it knows all its log to be committed
+				c.runFor(6 * time.Second)
+				c.idle = false
+				least := survivor.checkpointed
+				if s.packs {
+					least = survivor.applied.Index
+				}
+				if survivor.reboot(); s.wiped {
+					survivor.wipe()
+					least = 0
+				}
+				c.runFor(s.away)
+				survivor.start()
+				survivor.diskDelay = 10 * time.Millisecond // so that the copy takes a while
+				c.until("a peer's checkpoint", func() bool { return survivor.restored.Index > survivor.last.Index })
+				leader.kill()
+				b.kill()
+				if c.runFor(time.Second); reboots {
+					survivor.reboot()
+					survivor.start()
+				}
+				c.runFor(3 * time.Second)
+				ahead := survivor.restored.Index
+				if (survivor.Log().FirstIndex() > 1) != (s.retain > 0) {
+					t.Fatalf("its log begins at %d", survivor.Log().FirstIndex())
+				}
+				if kept := survivor.startsLife(); kept < least || kept >= ahead {
+					t.Fatalf("it keeps %d entries, having had %d, with a peer's checkpoint at %d", kept, least, ahead)
+				}
+			})
+		}
+	}
+}
+
+func TestTheFallbackGoesOnceTheCopyHasEnded(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.retain = 50
+	c.runFor(10 * time.Second)
+	_, n, _ := c.roles()
+	n.kill()
+	c.runFor(15 * time.Second)
+	n.start()
+	c.until("a fallback", func() bool { return n.fallback.Index > 0 })
+	c.runFor(15 * time.Second)
+	if names, _ := n.disk.List("/data"); strings.Contains(strings.Join(names, " "), fallbackName) {
+		t.Fatal(names)
+	}
+}
+
+func TestRecoveryWaitsToHearWhichReplicasAreUp(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	_, n, _ := c.roles()
+	n.kill()
+	n.start()
+	for range 600 {
+		if n.Recover(n.now.Wall) == nil {
+			t.Fatal("a healthy cell was recovered")
+		}
+		c.runFor(5 * time.Millisecond)
+	}
+}
+
+func TestALifeThatServesYieldsOnlyToAConfirmedRecovery(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	leader, stray, b := c.roles()
+	c.isolate(stray)
+	c.runFor(3 * time.Second)
+	stray.unconfirmedLife, stray.apart = true, true
+	published := stray.now.Wall
+	c.must(stray.Recover(published))
+	c.runFor(time.Second)
+	clear(c.cut)
+	for _, n := range []*node{leader, b} { // each has no leader for a while
+		n.kill()
+		c.runFor(3 * time.Second)
+		n.start()
+		goal := c.committed() + 10
+		c.until("the old life going on", func() bool { return n.applied.Index > goal && n.View().Serving == nil })
+	}
+	if led := stray.Outlived(); led.At <= published {
+		t.Fatalf("the recovery has heard only %+v", led)
+	}
+	stray.unconfirmedLife = false
+	c.runFor(time.Second)
+	leader.says("to rejoin, empty")
+	b.says("to rejoin, empty")
+}
+
+// A witness knows of committed entries that no log has, so three replicas are up and none serves.
+func TestACellThatStallsWithAllItsReplicasUpCanBeRecovered(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	leader, a, b := c.roles()
+	a.kill()
+	first, second := leader.disk.Clone(), b.disk.Clone()
+	c.runFor(8 * time.Second)
+	leader.rollBack(first)
+	b.rollBack(second)
+	b.reboot()
+	for _, n := range c.nodes {
+		n.start()
+	}
+	c.staysLeaderless(10 * time.Second)
+	survivor := leader
+	for _, n := range c.nodes {
+		if n.unconfirmedLife = true; survivor.last.before(n.last) {
+			survivor = n
+		}
+	}
+	survivor.apart = true
+	c.must(survivor.Recover(survivor.now.Wall))
+	c.runFor(3 * time.Second)
+	for _, n := range c.nodes {
+		if n != survivor {
+			n.says("to rejoin, empty")
+		}
+	}
+	c.must(survivor.View().Serving)
+}

@@ -1,0 +1,137 @@
+package intake
+
+import (
+	"errors"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/consensus"
+	"github.com/larchpoint/plimsoll/internal/store/ledger"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// Until a recovery is confirmed, what it was told can be corrected. A correction begins the same life
+// again in the log, which can raise the published watermark, and forgets the bills.
+
+// Confirmed implements consensus.App.
+func (c *Core) Confirmed() bool {
+	return c.applied.Life().GetId() == c.id.Life && !c.applied.Unconfirmed()
+}
+
+// takeCorrections follows each change to the applied ledger.
+func (c *Core) takeCorrections() {
+	c.id.Published = max(c.id.Published, event.Time(c.applied.Life().GetPublished()))
+}
+
+var errCorrected = errors.New("the recovery has been corrected")
+
+// correct is change for a request that may begin the life again. Every host must then judge its events anew.
+func (c *Core) correct(run func(*draft) error, done func(error), now clock.Now) {
+	var corrected bool
+	c.change(func(d *draft) error {
+		before := len(d.entry.Controls)
+		err := run(d)
+		corrected = len(d.entry.Controls) > before
+		return err
+	}, func(err error) {
+		if err == nil && corrected {
+			c.refuseAll(wire.RefusalKind_REFUSAL_RESYNC, errCorrected)
+		}
+		done(err)
+	}, now)
+}
+
+func (d *draft) published() event.Time { return event.Time(d.head.Life().GetPublished()) }
+
+func (d *draft) beginAgain(published event.Time) {
+	life := &wire.Life{Id: d.head.Life().Id, Published: int64(published)}
+	must(d.control(&wire.Control{Change: &wire.Control_BeginLife{BeginLife: life}}))
+}
+
+// RaisePublished corrects the watermark that a recovery was given. It keeps the bills.
+func (c *Core) RaisePublished(published event.Time, done func(error), now clock.Now) {
+	c.correct(func(d *draft) error {
+		switch {
+		case published <= d.published():
+			return nil
+		case !d.head.Unconfirmed():
+			return cell.Errorf(cell.Conflict, "a recovery can be corrected only before `cell recover --confirm`")
+		}
+		if err := consensus.CheckPublished(published, c.tenure.cellClock); err != nil {
+			return err
+		}
+		parts := d.head.BillParts()
+		d.beginAgain(published)
+		for _, part := range parts {
+			must(d.control(&wire.Control{Change: &wire.Control_Bills{Bills: part}}))
+		}
+		return nil
+	}, done, now)
+}
+
+// Reach says how far a biller has closed windows.
+type Reach struct {
+	Before event.Time `json:"before"`
+	// HeldSeconds adds up how far each held tenant is behind that.
+	HeldSeconds int64 `json:"held_seconds"`
+}
+
+// Hold counts a tenant that is closed only up to a time.
+func (r *Reach) Hold(before event.Time) { r.HeldSeconds += int64(r.Before.Sub(before) / time.Second) }
+
+func reachOf(bills ledger.Bills) Reach {
+	r := Reach{Before: bills.Before}
+	for _, h := range bills.Held {
+		r.Hold(event.Time(h.Before))
+	}
+	return r
+}
+
+// ExpectBills comes before the parts of a record, and also if that cannot be given. The biller has
+// seen a watermark at the end of its windows, so the recovery's is raised to there. Any record that
+// reaches less far is stale, and is forgotten.
+func (c *Core) ExpectBills(next Reach, done func(error), now clock.Now) {
+	c.correct(func(d *draft) error {
+		switch known := reachOf(d.head.Bills()); {
+		case next == known:
+			return nil
+		case !d.head.Unconfirmed():
+			return errTakesNoBills
+		case next.Before < known.Before || next.Before == known.Before && next.HeldSeconds > known.HeldSeconds:
+			return cell.Errorf(cell.Conflict, "the cell already has bills that have closed more, up to %v, and keeps them", known.Before)
+		case next.Before > d.published() || len(d.head.BillParts()) > 0:
+			d.beginAgain(next.Before)
+		}
+		return nil
+	}, done, now)
+}
+
+var errTakesNoBills = cell.Errorf(cell.Conflict, "the cell takes bills only between `cell recover --watermark` and `--confirm`")
+
+// TakeBills tells a recovered cell a part of what its biller had billed. The biller's record begins at from.
+func (c *Core) TakeBills(part *wire.Bills, from event.Time, done func(error), now clock.Now) {
+	c.change(func(d *draft) error {
+		known, watermark := d.head.Bills().Before, d.head.Watermark()
+		switch {
+		case known != event.Unset && (part.Before == 0 || event.Time(part.Before) == known):
+			return nil // a repeat
+		case known != event.Unset:
+			return cell.Errorf(cell.Conflict, "the cell has already been given the bills up to %v", known)
+		case !d.head.Unconfirmed():
+			return errTakesNoBills
+		case event.Time(part.Before) > d.published():
+			return cell.Errorf(cell.Conflict, "the biller has closed windows up to %v, and the recovery was given the lower watermark %v: correct that first",
+				event.Time(part.Before), d.published())
+		case from > watermark.Window(c.id.Window):
+			return cell.Errorf(cell.Conflict, "the biller's record of events begins at %v, after the survivor's watermark, %v: go on without it", from, watermark)
+		}
+		return d.control(&wire.Control{Change: &wire.Control_Bills{Bills: part}})
+	}, done, now)
+}
+
+// ConfirmRecovery lets the watermark of a recovered cell move again.
+func (c *Core) ConfirmRecovery(done func(error), now clock.Now) {
+	c.control(&wire.Control{Change: &wire.Control_ConfirmRecovery{ConfirmRecovery: true}}, done, now)
+}

@@ -1,0 +1,178 @@
+package opstest
+
+import (
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+func rightNow() string { return event.TimeOf(time.Now()).String() }
+
+// meter adds n to a tenant's meter, one event at a time.
+func (m *machine) meter(tenant string, n int) {
+	line := fmt.Sprintf(`{"type":"reap","tenant":%q,"sandbox":"s","values":{"n":1}}`+"\n", tenant)
+	testkit.Must(m.agent.Append(m.lab.ctx, []byte(strings.Repeat(line, n)), 0))
+}
+
+func (d *disaster) metered() (n int64) {
+	d.bills()
+	for line := range strings.Lines(d.run("bills", "--db", d.db, "--json")) {
+		var r struct{ Values map[string]int64 }
+		testkit.Check(d, json.Unmarshal([]byte(line), &r))
+		n += r.Values["n"]
+	}
+	return n
+}
+
+func (d *disaster) lose(name string) {
+	testkit.Retry(d, func() error {
+		return d.start("host", "declare-lost", name, "--epoch", "1", "--reason", "presumed dead", "--yes", "--store", d.store).wait()
+	})
+}
+
+// A host's events are billed after the archive's end, and it is declared lost. Its disk turns up after the recovery.
+func TestP7ASlipInARecoveryIsCorrectedAndNothingIsBilledTwice(t *testing.T) {
+	t.Parallel()
+	for name, slip := range map[string]func(d *disaster, low, died, stale string){
+		"a low watermark, which the bills show": func(d *disaster, low, _, _ string) {
+			d.run(d.recoverArgs("--watermark", low)...)
+			if said := d.run(d.recoverArgs("--bills", d.db)...); !strings.Contains(said, "was too low") {
+				d.Error(said)
+			}
+		},
+		"a low watermark, given again": func(d *disaster, low, died, _ string) {
+			d.run(d.recoverArgs("--watermark", low)...)
+			d.run(d.recoverArgs("--watermark", died)...)
+			if said := d.run(d.recoverArgs("--bills", d.db)...); strings.Contains(said, "was too low") {
+				d.Error(said)
+			}
+		},
+		"stale bills": func(d *disaster, _, died, stale string) {
+			d.run(d.recoverArgs("--watermark", died)...)
+			d.run(d.recoverArgs("--bills", stale)...)
+			d.run(d.recoverArgs("--bills", d.db)...)
+			d.refused("have closed more", d.recoverArgs("--bills", stale)...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := newDisaster(t, (*lab).inDirectory)
+			d.machine("steady").boot(d.store)
+			h := d.machine("h").boot(d.store)
+			d.bills()
+			d.freezeArchive()
+			low := rightNow()
+			d.bills()
+			testkit.Check(t, d.biller.end(syscall.SIGTERM))
+			stale := d.path("stale.db")
+			testkit.Check(t, os.WriteFile(stale, []byte(readFile(d.db)), 0o600))
+			d.biller = d.start("tally", "--store", d.store, "--db", d.db)
+			h.meter("t", 100)
+			d.bills()
+			_ = h.end(syscall.SIGTERM)
+			d.lose("h")
+			d.bills()
+			d.destroy(0, 1, 2)
+			_ = d.biller.end(syscall.SIGTERM)
+
+			d.restore(0)
+			for i := range d.replicas {
+				d.replicas[i] = d.startReplica(i)
+			}
+			slip(d, low, rightNow(), stale)
+			d.lose("h")
+			d.run(d.recoverArgs("--confirm")...)
+			d.startReaders()
+			d.bills()
+			h.boot(d.store).meter("t", 1)
+			testkit.Eventually(t, "its new event billed", func() bool { return d.metered() > 100 })
+			if n := d.metered(); n != 101 {
+				t.Errorf("101 events were saved, and %d billed", n)
+			}
+		})
+	}
+}
+
+func TestBillsCanHoldATenantWithTheLongestName(t *testing.T) {
+	t.Parallel()
+	l := startLab(t, labOptions{replicas: 1, name: "test"})
+	d := &disaster{lab: l, to: l.inDirectory(), db: l.path("bills.db")}
+	d.biller, d.archiver = d.start("tally", "--store", d.store, "--db", d.db, "--by-tenant"), l.archiver(d.to)
+	d.machine("steady").boot(d.store, "--grants")
+	away := d.machine("away").boot(d.store, "--grants")
+	d.bills()
+	d.freezeArchive()
+	tenant := strings.Repeat("<", 60<<10) // JSON takes six bytes for each
+	testkit.Retry(t, func() error {
+		_, err := away.agent.Append(l.ctx, fmt.Appendf(nil, `{"type":"claim","tenant":%q,"sandbox":"s"}`, tenant), 0)
+		return err
+	})
+	d.bills()
+	_ = away.end(syscall.SIGKILL)
+	later := event.TimeOf(time.Now()).Window(time.Second).Add(3 * time.Second).String()
+	testkit.Retry(t, func() error { return d.start("bills", "--db", d.db, "--tenant", "other", "--to", later).wait() })
+	d.destroy(0)
+	d.bringBack()
+}
+
+// The live replicas cannot dial the trial's, so it never hears them.
+func TestADrillCannotRecoverACellThatServes(t *testing.T) {
+	t.Parallel()
+	d := newDisaster(t, (*lab).inDirectory)
+	d.freezeArchive()
+	trial, dir := d.freeAddr(), d.path("trial")
+	d.run("cell", "recover", "--from", d.to.url, "--dir", dir)
+	d.start("store", "--dir", dir, "--listen", trial, "--advertise", d.freeAddr(), "--witness-dir", dir+".witness")
+	d.refused("needs no recovery", "cell", "recover", "--store", trial, "--replica", trial, "--watermark", rightNow())
+	d.awaitSealed()
+}
+
+func TestNeitherARestoreNorAReplicaChangesADirectoryThatIsInUse(t *testing.T) {
+	t.Parallel()
+	l := startLab(t, labOptions{replicas: 1, name: "test"})
+	d := &disaster{lab: l, to: l.inDirectory()}
+	d.archiver = l.archiver(d.to)
+	_ = l.machine("journal").boot(l.store).end(syscall.SIGTERM)
+	d.freezeArchive()
+	testkit.Check(t, l.replicas[0].end(syscall.SIGTERM))
+	testkit.Check(t, os.MkdirAll(l.path("home/log"), 0o700))
+	testkit.Check(t, os.WriteFile(l.path("home/log/syslog"), []byte("someone else's"), 0o600))
+	for name, lost := range map[string]string{"no-manifest": "log/manifest.*", "no-state": "state.*"} {
+		testkit.Check(t, os.CopyFS(l.path(name), os.DirFS(l.path("replica0"))))
+		for _, file := range testkit.Must(filepath.Glob(l.path(name + "/" + lost))) {
+			testkit.Check(t, os.Remove(file))
+		}
+	}
+	contents := func(dir string) map[string]string {
+		all := map[string]string{}
+		testkit.Check(t, filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+			all[path] = readFile(path)
+			return err
+		}))
+		return all
+	}
+	for _, name := range []string{"home", "journal", "replica0", "no-manifest", "no-state"} {
+		before := contents(l.path(name))
+		l.refused("an empty directory", "cell", "recover", "--from", d.to.url, "--dir", l.path(name))
+		if !maps.Equal(before, contents(l.path(name))) {
+			t.Errorf("%s was changed", name)
+		}
+	}
+	l.refused("syslog is no part of a log", "store", "--dir", l.path("home"), "--listen", l.freeAddr(), "--witness-dir", l.path("witness"))
+
+	// An empty replica has only just been set up.
+	empty := l.start("store", "--dir", l.path("new"), "--listen", l.addrs[0], "--witness-dir", l.path("witness"))
+	l.await("it is empty", func() string { return get(l.addrs[0], "/readyz") })
+	testkit.Check(t, empty.end(syscall.SIGTERM))
+	l.run("cell", "recover", "--from", d.to.url, "--dir", l.path("new"))
+}
