@@ -112,11 +112,8 @@ func (h *host) forkWithin(d time.Duration) {
 
 func (w *world) recoverCell() {
 	s := w.survivor
-	// A calm can end its isolation early. If it has begun to copy the log afresh, it is no survivor.
 	if _, restored := s.intake.Ledger(); s.core != nil && s.core.View().Status.AppliedIndex < restored {
-		w.survivor = nil
-		w.reached["survivor was copying, so the rest were spared"]++
-		return
+		w.reached["survivor was copying"]++ // a calm can end its isolation early
 	}
 	s.harmed = true // the recovery cuts its log
 	for _, r := range w.replicas {
@@ -135,10 +132,6 @@ func (w *world) recoverCell() {
 		if w.check.current.earlier == nil {
 			w.after(100*ms, ask)
 			s.call(func() {
-				if _, restored := s.intake.Ledger(); w.check.current.earlier == nil && s.core.Log().LastIndex() < restored {
-					w.reached["survivor had just begun to copy, so the cell is gone"]++
-					panic(leftAhead{})
-				}
 				if w.check.current.earlier == nil {
 					_ = s.core.Recover(w.highestPublished()) // refused until it has noticed that it is alone
 				}
