@@ -28,7 +28,7 @@ func (cmd *cellRecoverCmd) giveBills(ctx context.Context, c *console) error {
 	if err != nil {
 		return err
 	}
-	db, err := billdb.OpenExisting(ctx, cmd.Bills)
+	db, err := billdb.OpenCurrent(ctx, cmd.Bills)
 	if err != nil {
 		return err
 	}

@@ -20,6 +20,7 @@ type DB struct {
 	// released says that it has format 2, which can only be read.
 	released bool
 	writes   bool
+	current  bool        // it must not be a standby, which may lag
 	listed   *Closed     // see BeginListing
 	timedOut atomic.Bool // whether moveHead last did
 }
@@ -30,16 +31,24 @@ func Open(ctx context.Context, dsn string) (*DB, error) { return open(ctx, dsn, 
 // OpenExisting is Open for those who only read: it creates nothing.
 func OpenExisting(ctx context.Context, dsn string) (*DB, error) { return open(ctx, dsn, false) }
 
+// OpenCurrent is OpenExisting for those who must see every commit. Of PostgreSQL's servers it takes only a primary.
+func OpenCurrent(ctx context.Context, dsn string) (*DB, error) {
+	return (&DB{current: true}).connect(ctx, dsn)
+}
+
 func open(ctx context.Context, dsn string, writer bool) (*DB, error) {
+	return (&DB{writes: writer}).connect(ctx, dsn)
+}
+
+func (db *DB) connect(ctx context.Context, dsn string) (*DB, error) {
 	if err := CheckDSN(dsn); err != nil {
 		return nil, err
 	}
-	db := &DB{writes: writer}
 	connect, name := db.openSQLite, dsn
 	if isPostgres(dsn) {
 		connect, name = db.openPostgres, "in PostgreSQL" // dsn may hold a password
 	}
-	if err := connect(ctx, dsn, writer); err != nil {
+	if err := connect(ctx, dsn, db.writes); err != nil {
 		_ = db.Close()
 		return nil, fmt.Errorf("billing database %s: %w", name, err)
 	}

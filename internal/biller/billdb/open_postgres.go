@@ -39,6 +39,9 @@ func (db *DB) openPostgres(ctx context.Context, dsn string, writer bool) error {
 	if writer && config.ValidateConnect == nil && namesSeveralServers(config) {
 		config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
 	}
+	if db.current {
+		config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
+	}
 	db.use(stdlib.OpenDB(*config), postgres)
 
 	var encoding string

@@ -36,6 +36,17 @@ func Databases(t *testing.T, test func(t *testing.T, fresh func() string)) {
 
 // Postgres starts a server for the test, and returns a session and a URL. It skips the test if there is none to start.
 func Postgres(t testing.TB) (*pgx.Conn, string) {
+	return startPostgres(t, "initdb", "--no-sync", "-A", "trust", "-U", "test", "-E", "UTF8", "--no-locale")
+}
+
+// Standby starts a read-only copy of a server, which follows nothing and so lags. It returns its host.
+func Standby(t testing.TB, of *pgx.Conn) string {
+	conn, _ := startPostgres(t, "pg_basebackup", "--no-sync", "-c", "fast", "-U", "test", "-p", "5432", "-h", of.Config().Host)
+	return conn.Config().Host
+}
+
+// startPostgres serves the data that a program makes.
+func startPostgres(t testing.TB, maker string, args ...string) (*pgx.Conn, string) {
 	program, err := exec.LookPath("postgres")
 	if err != nil {
 		t.Skip("postgres is not on PATH")
@@ -48,8 +59,11 @@ func Postgres(t testing.TB) (*pgx.Conn, string) {
 		cmd.Dir, cmd.SysProcAttr = dir, attributes
 		return cmd
 	}
-	if output, err := command("initdb", "--no-sync", "-A", "trust", "-U", "test", "-E", "UTF8", "--no-locale").CombinedOutput(); err != nil {
-		t.Fatalf("initdb: %v\n%s", err, output)
+	if output, err := command(maker, args...).CombinedOutput(); err != nil {
+		t.Fatalf("%s: %v\n%s", maker, err, output)
+	}
+	if maker != "initdb" {
+		must(t, os.WriteFile(filepath.Join(dir, "data", "standby.signal"), nil, 0o644))
 	}
 	url := "postgres:///postgres?user=test&port=5432&host=" + dir
 	return serve(t, command("postgres", "-k", dir, "-p", "5432", "-c", "listen_addresses=", "-c", "fsync=off"), url), url
