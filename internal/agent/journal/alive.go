@@ -70,14 +70,31 @@ func (j *Journal) noteWall(now clock.Now) {
 	if !at.unchecked && !slices.ContainsFunc(s.List, func(p spell) bool { return p.Shift == nil }) {
 		changed = s.checkWalls(clock.OffsetOf(at.time, now.Boot)) || changed
 	}
-	if s.newWalls = s.newWalls || changed; !s.newWalls || len(s.Walls) == 1 || j.state.Epoch == 0 || j.failed != nil { // the mark has the first
-		return
-	}
-	if s.newWalls, s.unsaved = false, true; at.blind && s.lastOf(j.opt.BootID) == nil {
+	switch s.newWalls = s.newWalls || changed; {
+	case !s.newWalls || len(s.Walls) == 1 || j.failed != nil: // the mark has the first
+	case j.state.Epoch == 0: // there is no floor to name a spell by, so they stay new
+		if changed {
+			_ = s.save()
+		}
+	case at.blind && s.lastOf(j.opt.BootID) == nil:
+		s.newWalls, s.unsaved = false, true
 		s.of(at, now, j.floor) // a boot with no spell would never be dated
-	} else {
+	default:
+		s.newWalls = false
 		_ = s.save() // this process knows it all the same
 	}
+}
+
+// resumeUnenrolled takes up what the wall clock has shown in this boot, which is all that a journal with no epoch can have recorded.
+func (j *Journal) resumeUnenrolled(now clock.Now) error {
+	filed := newSpells(j.opt)
+	if err := filed.load(); err != nil {
+		return err
+	}
+	j.spells.Walls = slices.DeleteFunc(filed.Walls, func(w wall) bool { return w.BootID != j.opt.BootID })
+	j.spells.Walls.resume(anchor{}, j.mark.Vitals, j.opt.BootID)
+	j.noteWall(now)
+	return j.markReboot(now)
 }
 
 // source says which of the times in a record of that spell, if any, are from before the last reboot:
@@ -115,7 +132,7 @@ func (s *sandboxes) loadVitals(m mark, bootID string, owner bool) (rebooted bool
 		s.vitals.BootID, s.vitals.Time = m.Anchor.BootID, m.Anchor.Time
 	}
 	s.lastAlive = s.lastSignOfLife()
-	s.spells.Walls.resume(m.Anchor, s.vitals)
+	s.spells.Walls.resume(m.Anchor, s.vitals, bootID)
 	if !owner || s.vitals.Time == event.Unset || s.vitals.BootID == bootID {
 		return false
 	}
@@ -155,9 +172,7 @@ func (s *sandboxes) redateDeaths() {
 
 // markReboot syncs a reboot before any event follows it, or the next start would put it after those.
 func (j *Journal) markReboot(now clock.Now) error {
-	if j.noteVitals(now); j.state.Epoch == 0 { // or else Open does that, once it may name a spell
-		j.noteWall(now)
-	}
+	j.noteVitals(now)
 	m := j.newMark()
 	err := writeMark(j.marks, m)
 	if err == nil {

@@ -264,3 +264,42 @@ func TestP1ALongBacklogIsShiftedInStepsWhileAppendsGoOn(t *testing.T) {
 		}
 	}
 }
+
+// The hold's spell cannot be saved, and a spell of the next boot gets its name.
+func TestP9AHoldOfALostSpellIsNotTakenForAnothers(t *testing.T) {
+	a := newAway(t, 1)
+	a.Release(a.hold(0).Token)
+	a.do(a.NextHoldSync())
+	a.disk.SetCapacity(a.disk.Used())
+	a.reboot(time.Hour)
+	hold := a.hold(MaxHoldTTL)
+	a.disk.SetCapacity(1 << 30)
+	a.reboot(-time.Minute)
+	a.now.Wall = a.truth
+	a.save(held(about(event.Claim, "sb"), hold))
+	a.must(a.settle())
+	if events, _ := a.shipped(0); events[0].Time > a.truth {
+		t.Errorf("at %v, it lands at %v", a.truth, events[0].Time)
+	}
+}
+
+// A new host's first clock is slow. It is set right while the agent is down, before the journal has learned the time.
+func TestP9ATimeFromBeforeEnrolmentKeepsItsClock(t *testing.T) {
+	for _, restarts := range []int{1, 2} {
+		a := newAway(t, 1)
+		a.must(a.Close())
+		a.options.Dir, a.now.Wall = "/new", a.truth.Add(-time.Hour)
+		a.reopen()
+		happened, read := a.truth, a.now.Wall
+		for range restarts {
+			a.disk.Kill()
+			a.wait(10 * time.Second)
+			a.now.Wall = a.truth
+			a.reopen()
+		}
+		a.must(a.Begin(7, 1, a.truth.Add(-2*time.Hour), a.now))
+		a.must(a.settle())
+		a.save(dated(about(event.Claim, "sb"), read))
+		a.wantBilledAt(happened)
+	}
+}

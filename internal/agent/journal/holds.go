@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/hex"
+	"hash/crc32"
 	"io"
 	"time"
 
@@ -18,11 +19,14 @@ type holdTag [3]byte
 // soundTag names a checked clock.
 var soundTag holdTag
 
-func tagOf(spell event.Time) holdTag {
-	if spell == event.Unset {
+// tagOf takes nil for a checked clock. The name alone would not do: a spell that a full disk kept
+// from being saved leaves its name to another.
+func tagOf(s *spell) holdTag {
+	if s == nil {
 		return soundTag
 	}
-	return holdTag(le.AppendUint32(nil, uint32(spell%(1<<24-1)+1)))
+	sum := crc32.ChecksumIEEE(le.AppendUint64(le.AppendUint64(nil, uint64(s.From)), uint64(s.Offset)))
+	return holdTag(le.AppendUint32(nil, sum%(1<<24-1)+1))
 }
 
 // tokenTag takes a token that tokenTime accepts.
@@ -55,7 +59,7 @@ func (j *Journal) HoldFor(call *Call, tenant string, ttl time.Duration, now cloc
 	}
 	ttl = cmp.Or(ttl, DefaultHoldTTL)
 	at := j.read(now)
-	tag := tagOf(j.spells.of(at, now, j.floor))
+	tag := tagOf(j.spells.named(j.spells.of(at, now, j.floor)))
 	h := &hold{time: max(at.time, j.granting.floorOf(tenant, j.floor)), tenant: tenant, end: at.time.Add(ttl), expiry: now.Boot + ttl}
 	token, err := j.holds.take(h, at.time, io.MultiReader(bytes.NewReader(tag[:]), j.opt.Rand))
 	if err != nil {

@@ -205,7 +205,7 @@ func (j *Journal) open(now clock.Now) (err error) {
 		}
 	}
 	if j.state.Epoch == 0 {
-		return cmp.Or(j.consultWitness(), j.loadIDs(now), j.beginRun(), j.markReboot(now))
+		return cmp.Or(j.consultWitness(), j.loadIDs(now), j.beginRun(), j.resumeUnenrolled(now))
 	}
 	if err := j.checkDevice(j.active()); err != nil {
 		return err

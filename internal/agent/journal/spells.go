@@ -258,7 +258,7 @@ func (s *spells) ofHold(token string, present event.Time) *spell {
 	tag := tokenTag(token)
 	for i, p := range slices.Backward(s.List) {
 		showed := t >= event.Time(p.Start) && (p.Shift == nil || t <= event.Time(p.End) && p.endedWithin(lateWithin, present))
-		if p.Exact && tagOf(p.From) == tag || !p.Exact && tag != soundTag && showed {
+		if p.Exact && tagOf(&p) == tag || !p.Exact && tag != soundTag && showed {
 			return &s.List[i]
 		}
 	}
