@@ -104,6 +104,9 @@ func (b *billerRun) onClosed(start, end event.Time) {
 
 // follow reveals the log to the biller as it was revealed to the reader.
 func (b *billerRun) follow() {
+	if len(b.billing.sightings) == 0 { // endStories adds one
+		b.t.Skip("the cell was left ahead of the time before its reader had been given anything")
+	}
 	began := time.Now()
 	for _, s := range b.billing.sightings {
 		time.Sleep(s.at - time.Since(began))
