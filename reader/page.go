@@ -37,6 +37,7 @@ type Page struct {
 
 	work    *work
 	leftOut []*wire.Window
+	bytes   int64 // once it is decoded
 }
 
 // Tally counts the page's events in the window of a manifest, including those that the replica left
@@ -117,17 +118,25 @@ func (p *Page) decode(wanted entry.Wanted) error {
 		}
 	}
 	p.Batches = w.batches
+	p.bytes = p.Bytes() + int64(len(w.raw))
 	return nil
 }
 
-// bytes estimates the memory of a decoded page.
-func (p *Page) bytes() (total int64) {
+// Bytes estimates the page's memory, for a caller that limits the pages that it holds. Events with many
+// meters or long names take thousands of times more than others.
+func (p *Page) Bytes() (total int64) {
+	if p.bytes > 0 {
+		return p.bytes
+	}
 	const perBatch, perEvent, perShape = 512, 11, 160
 	for _, b := range p.Batches {
 		total += int64(perBatch + perEvent*b.Len() + perShape*len(b.Shapes) + len(b.IDs.Packed) + 4*len(b.IDs.Ends) + 8*len(b.Amounts) +
 			24*(len(b.SizePool)+len(b.Moves)) + 16*len(b.MeterPool) + 48*len(b.LabelPool))
+		for i := range b.Shapes {
+			total += int64(len(b.Shapes[i].Tenant) + len(b.Shapes[i].Sandbox))
+		}
 	}
-	return total + int64(len(p.work.raw))
+	return total
 }
 
 // host returns the name as a string, allocating only for one it has not seen lately.

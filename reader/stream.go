@@ -103,8 +103,8 @@ func (c *Client) Stream(ctx context.Context, o StreamOptions) *Stream {
 	for range decoders {
 		go func() {
 			for p := range s.decode {
-				if p.err = p.page.decode(o.wanted()); len(p.page.work.raw) >= telling {
-					s.growth.Store(p.page.bytes()/int64(len(p.page.work.raw)) + 1)
+				if p.err = p.page.decode(o.wanted()); len(p.page.work.raw) >= telling || p.page.bytes >= firstGrowth*telling {
+					s.growth.Store(p.page.bytes/int64(len(p.page.work.raw)) + 1)
 				}
 				close(p.ready)
 			}

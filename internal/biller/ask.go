@@ -27,7 +27,7 @@ func (b *biller) ask(ctx context.Context, request func(context.Context) error) e
 // that has died without closing would otherwise hold up billing until the kernel gave up on it, or for
 // ever behind a proxy.
 func (b *biller) askWhile(ctx context.Context, request func(context.Context) error, mayPass func(error) bool) error {
-	const firstPause, longestPause, mostPatience = 20 * time.Millisecond, time.Second, 64
+	const firstPause, longestPause = 20 * time.Millisecond, time.Second
 	for pause, limit := firstPause, b.patience; ; pause = min(2*pause, longestPause) {
 		try, cancel := context.WithTimeout(ctx, limit)
 		err := request(try)
@@ -37,7 +37,7 @@ func (b *biller) askWhile(ctx context.Context, request func(context.Context) err
 			return err
 		}
 		if late {
-			limit = min(2*limit, mostPatience*b.patience)
+			limit *= 2 // with no end, as an upgrade is one request
 		}
 		if pause == firstPause || pause == longestPause {
 			b.Log.Warn("the billing database has failed; trying again", "error", err)

@@ -65,6 +65,9 @@ type Config struct {
 	// OnAdjusted is called before OnClosed or OnClosedEarly, with how many adjustments the window has made and how
 	// many it has left unresolved.
 	OnAdjusted func(made, unresolved int)
+	// OnUnresolved is called each time that the database has been loaded, with when it last left something
+	// unresolved, or Unset.
+	OnUnresolved func(event.Time)
 
 	patience, deference time.Duration // for tests
 }
@@ -107,6 +110,8 @@ type biller struct {
 	sources   []source           // in the order of pin.Cells
 	positions []chan cell.Cursor // the latest cursor to register with each
 	window    time.Duration
+
+	loggedDrops sync.Map // by slot
 
 	rivalry
 	watermark  event.Time    // the highest given to OnWatermark

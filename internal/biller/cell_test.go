@@ -29,7 +29,8 @@ type fakeCell struct {
 	hosts      []cell.Host
 	clock      event.Time
 	heldBy     []cell.Holder
-	marked     bool          // as dropped
+	marked     bool // as dropped
+	onMarked   func()
 	starts     []cell.Cursor // where each stream began
 	registered []cell.Cursor
 }
@@ -71,7 +72,9 @@ func (c *fakeCell) MarkDropped(context.Context, string) error {
 	if err := checkLeft(c.hosts); err != nil {
 		return err
 	}
-	c.marked = true
+	if c.marked = true; c.onMarked != nil {
+		c.onMarked()
+	}
 	return nil
 }
 

@@ -42,12 +42,24 @@ func (c droppedCell) each(ctx context.Context, options reader.StreamOptions, vis
 }
 
 // announceDropped logs each cell that was billed under an earlier pin, and is dropped now. That may be another
-// biller's doing, or that of a commit whose reply was lost.
+// biller's doing, or that of a commit whose reply was lost. At the start it logs those that it was told
+// to drop, since the biller that did so may have been killed before it could.
 func (b *biller) announceDropped(was billdb.Pin) {
-	for slot, c := range was.Cells[:min(len(was.Cells), len(b.pin.Cells))] {
-		if now := b.pin.Cells[slot]; now.Dropped() && !c.Dropped() {
-			b.Log.Info("dropped a cell, which may now be shut down", "cell", now.Name, "until", now.Until)
+	for slot, c := range b.pin.Cells {
+		awaited := slices.Contains(b.DropCells, c.Name)
+		if slot < len(was.Cells) {
+			awaited = !was.Cells[slot].Dropped()
 		}
+		if awaited && c.Dropped() {
+			b.logDropped(slot, c.Until)
+		}
+	}
+}
+
+// logDropped does so once for each cell.
+func (b *biller) logDropped(slot int, until event.Time) {
+	if _, logged := b.loggedDrops.LoadOrStore(slot, true); !logged {
+		b.Log.Info("dropped a cell, which may now be shut down", "cell", b.pin.Cells[slot].Name, "until", until)
 	}
 }
 
@@ -68,6 +80,7 @@ func (b *biller) dropCell(ctx context.Context, slot int) error {
 	for {
 		err := d.try(ctx)
 		if err == nil {
+			b.logDropped(slot, d.until)
 			return errRepinned
 		}
 		if why := err.Error(); ctx.Err() == nil && (why != said && time.Since(saidAt) > cellPatience || time.Since(saidAt) > time.Minute) {

@@ -35,9 +35,12 @@ func (b *biller) decoders() int {
 	return 1 + int(b.Memory/6/bytesPerDecoder)/len(b.sources)
 }
 
+// bytesPerEvent is about what an ordinary event takes in a page.
+const bytesPerEvent = 32
+
 // queuedEvents gives a sixteenth to the pages that wait for a fold, or are in one. It is for each cell.
 func (b *biller) queuedEvents() int64 {
-	const bytesPerEvent, fewest, most = 32, 1 << 12, 4 << 20
+	const fewest, most = 1 << 12, 4 << 20
 	return min(max(b.Memory/16/bytesPerEvent/int64(len(b.sources)), fewest), most)
 }
 
@@ -47,7 +50,7 @@ func (b *biller) weight(page *reader.Page) (events int64) {
 	for _, batch := range page.Batches {
 		events += int64(batch.Len() + eventsPerBatch + eventsPerShape*len(batch.Shapes))
 	}
-	return min(events, b.queuedEvents())
+	return min(max(events, page.Bytes()/bytesPerEvent), b.queuedEvents())
 }
 
 // checkMemory says so when the running sandboxes do not fit, and how much memory would hold them.

@@ -97,7 +97,21 @@ func (b *biller) load(ctx context.Context, rewind bool) (*billdb.Session, error)
 	if b.OnResumed != nil {
 		b.OnResumed(closed, b.window)
 	}
-	return session, nil
+	return session, b.recallUnresolved(ctx)
+}
+
+// recallUnresolved tells of what an earlier biller left unresolved, and may not have lived to report.
+func (b *biller) recallUnresolved(ctx context.Context) error {
+	if b.OnUnresolved == nil {
+		return nil
+	}
+	return b.ask(ctx, func(ctx context.Context) error {
+		at, err := b.db.LastUnresolved(ctx, event.TimeOf(time.Now()))
+		if err == nil {
+			b.OnUnresolved(at)
+		}
+		return err
+	})
 }
 
 // bill runs the stages. Reading stops first, and the writer last.

@@ -127,7 +127,7 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 	registry.MustRegister(progress)
 	config.OnClosed, config.OnWatermark = progress.Closed, progress.Watermark
 	config.OnClosedEarly, config.OnUnbilled = progress.ClosedEarly, progress.Unbilled
-	config.OnResumed, config.OnAdjusted = progress.Resumed, progress.Adjusted
+	config.OnResumed, config.OnAdjusted, config.OnUnresolved = progress.Resumed, progress.Adjusted, progress.Unresolved
 	network, err := cmd.net()
 	if err != nil {
 		return err

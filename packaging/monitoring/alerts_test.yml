@@ -306,3 +306,17 @@ tests:
             exp_annotations:
               summary: Reader archive of c1 is 35m 0s behind the sealed windows.
               action: Restart it, or see its log. A biller also waits for its slowest cell.
+
+  - interval: 1m
+    input_series: # a window closed before the first scrape
+      - {series: 'plimsoll_biller_unresolved_total{instance="quick"}', values: 1x130}
+      - {series: 'plimsoll_biller_unresolved_timestamp_seconds{instance="quick"}', values: 0x130}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: PlimsollBillUnresolved
+        exp_alerts:
+          - exp_labels: {instance: quick, severity: warning}
+            exp_annotations:
+              summary: The biller on quick closed a window with an adjustment that it could not work out.
+              action: Run `plimsoll bills --unresolved`, and correct those tenants' bills by hand.
+      - {eval_time: 125m, alertname: PlimsollBillUnresolved}

@@ -221,6 +221,15 @@ type Unresolved struct {
 	billing.Unresolved
 }
 
+// LastUnresolved returns when the latest window with an unresolved entry was closed, or Unset if none has
+// one. A window that is closed only for some tenants has no such time, and gives now.
+func (db *DB) LastUnresolved(ctx context.Context, now event.Time) (at event.Time, err error) {
+	const query = `SELECT CASE WHEN latest IS NULL THEN 0 ELSE coalesce(closed_at, $1) END
+		FROM (SELECT max(window_start) AS latest FROM unresolved) AS u LEFT JOIN windows ON window_start = latest`
+	err = db.sql.QueryRowContext(ctx, query, int64(now)).Scan(&at)
+	return at, err
+}
+
 // Unresolved yields those of the same windows as Windows.
 func (db *DB) Unresolved(ctx context.Context, from, to event.Time) iter.Seq2[Unresolved, error] {
 	const query = `SELECT window_start, number, for_window_start, reason, tenant, sandbox, cell, detail FROM unresolved

@@ -73,7 +73,7 @@ type dialect struct {
 	hasSchema    string
 	numbersIn    string // a query for the numbers in a parameter that is a JSON array
 	setAside     string // renames the sheets of format 2, and makes way for a new bills view unless {replace} does
-	replicable   string // lets a table with no key be published
+	replicable   string // lets a table with no key be published, or makes the table of trace.go
 	beginWrite   string
 	breakLock    string // ends the session of a biller that has stopped in the middle of a statement
 	insertInto   string
@@ -94,6 +94,7 @@ var (
 		setAside:     "DROP VIEW bills; PRAGMA legacy_alter_table = on; ALTER TABLE sheets RENAME TO released_sheets; PRAGMA legacy_alter_table = off;",
 		insertInto:   "INSERT OR FAIL INTO ", // needs no journal for each statement; a failure ends the transaction anyway
 		rowsPerQuery: 32,
+		replicable:   traceTable,
 	}
 	postgres = &dialect{
 		types: strings.NewReplacer("{number}", "NUMERIC", "{bytes}", "BYTEA",

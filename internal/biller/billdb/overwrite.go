@@ -91,10 +91,14 @@ func (h *header) fits(ctx context.Context, q querier) (bool, error) {
 // refuseMixture returns errSpoiled if the database is not whole. Closing it then empties the log
 // into the file, so even a reader leaves the mark.
 func (db *DB) refuseMixture(ctx context.Context) error {
-	if fits, err := db.header.fits(ctx, db.sql); fits || err != nil {
+	whole, err := db.header.fits(ctx, db.sql)
+	if whole && err == nil {
+		whole, err = traceIsWhole(ctx, db.sql)
+	}
+	if whole || err != nil {
 		return err
 	}
-	_, err := db.sql.ExecContext(ctx, fmt.Sprint("PRAGMA user_version = ", spoiled))
+	_, err = db.sql.ExecContext(ctx, fmt.Sprint("PRAGMA user_version = ", spoiled))
 	return errors.Join(errSpoiled, err)
 }
 
@@ -122,6 +126,9 @@ func (h *heldFiles) countCommit(ctx context.Context, tx *transaction) error {
 	}
 	floor, err := h.header.floor()
 	if err != nil {
+		return err
+	}
+	if err := leaveTrace(ctx, tx, int64(floor) == count); err != nil {
 		return err
 	}
 	_, err = tx.ExecContext(ctx, fmt.Sprintf("PRAGMA user_version = %d; PRAGMA application_id = %d", min(count+1, math.MaxInt32), floor))

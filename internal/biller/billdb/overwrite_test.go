@@ -1,12 +1,16 @@
 package billdb
 
 import (
+	"database/sql"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
 
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -80,6 +84,43 @@ func TestABackupThatIsCopiedOverTheFileOfAKilledBillerIsRefused(t *testing.T) {
 				if err == nil {
 					testkit.Check(t, opened.Close())
 				}
+			}
+		}
+	}
+}
+
+// Any SQLite client that opens and closes the mixture empties the log into it.
+func TestAMixtureIsRefusedAfterAnotherClientHasEmptiedItsLog(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, "bills.db")
+	db := openNew(t, path)
+	s, windows := load(t, db), 0
+	var backups []string
+	for round := range 2 * traceRows {
+		testkit.Must(db.sql.ExecContext(t.Context(), "PRAGMA wal_checkpoint(RESTART)"))
+		backups = append(backups, filepath.Join(dir, fmt.Sprint(round)))
+		testkit.Check(t, exec.Command("cp", path, backups[round]).Run())
+		for range 1 + round%3 {
+			testkit.Check(t, s.Write(t.Context(), hour(windows, billing.Line{Tenant: "t"})))
+			windows++
+		}
+	}
+	testkit.Must(db.sql.ExecContext(t.Context(), "PRAGMA wal_checkpoint(RESTART)"))
+	testkit.Check(t, s.Write(t.Context(), &Write{Pages: []history.Page{history.NewPage(2, 0, history.End, nil)}}))
+
+	for _, file := range append(backups, path) {
+		restored := filepath.Join(t.TempDir(), "bills.db")
+		testkit.Check(t, errors.Join(exec.Command("cp", file, restored).Run(), exec.Command("cp", path+"-wal", restored+"-wal").Run()))
+		client := testkit.Must(sql.Open("sqlite", restored))
+		testkit.Must(client.Exec("SELECT * FROM biller"))
+		testkit.Check(t, client.Close())
+		for _, writer := range []bool{false, true} {
+			opened, err := open(t.Context(), restored, writer)
+			if err == nil {
+				testkit.Check(t, opened.Close())
+			}
+			if errors.Is(err, errSpoiled) == (file == path) {
+				t.Errorf("the log on the file %q gave %v", filepath.Base(file), err)
 			}
 		}
 	}

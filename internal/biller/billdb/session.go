@@ -219,9 +219,12 @@ func (db *DB) Check(ctx context.Context) error {
 }
 
 func check(ctx context.Context, q querier) (h head, checkpoints []*core.Checkpoint, err error) {
+	// A window that was closed in parts and then resealed may have events and no row.
 	const query = `SELECT coalesce((SELECT min(window_start) FROM windows), 0),
 		coalesce((SELECT window_end FROM windows ORDER BY window_start DESC LIMIT 1), 0),
-		coalesce((SELECT window_start FROM windows WHERE events > 0 ORDER BY window_start DESC LIMIT 1), 0),
+		coalesce((SELECT window_start FROM windows WHERE events > 0 AND NOT EXISTS (
+			SELECT 1 FROM unresolved AS u WHERE reason = 'resealed' AND for_window_start = windows.window_start AND u.window_start = for_window_start)
+			ORDER BY window_start DESC LIMIT 1), 0),
 		coalesce((SELECT max(window_start) FROM sheets), 0), coalesce((SELECT max(number) + 1 FROM tenants), 0)`
 	var first, end, lastUsed, lastSheet event.Time
 	var tenants int64

@@ -14,7 +14,7 @@ import (
 
 // The last checkpoint is inside an hour that has closed, and a recovery loses one of that hour's earlier events.
 // The biller saves again inside that hour, and restarts. The difference must be unresolved, and billing go on.
-func TestARestartInsideAResealedWindowGoesOn(t *testing.T) {
+func TestBillingGoesOnAfterARestartInsideAResealedWindow(t *testing.T) {
 	h := billingtest.History{Cells: 1, Window: time.Hour, End: minute(120)}
 	kept := billingtest.Journal{Producer: event.Producer{Host: "kept", Epoch: 1}}
 	for n := range 120 {

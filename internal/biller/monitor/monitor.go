@@ -29,6 +29,7 @@ type Monitor struct {
 	dueSince                time.Time     // when a sealed window began to wait; zero if none does
 	closed                  uint64
 	adjustments, unresolved uint64
+	unresolvedAt            event.Time
 	closeDelay              time.Duration
 	early                   billing.Progress
 	unbilled                map[string]int // hosts, by dropped cell
@@ -61,6 +62,16 @@ func (m *Monitor) Adjusted(made, unresolved int) {
 	defer m.mu.Unlock()
 	m.adjustments += uint64(made)
 	m.unresolved += uint64(unresolved)
+	if unresolved > 0 {
+		m.unresolvedAt = event.TimeOf(time.Now())
+	}
+}
+
+// Unresolved takes when the database last left something unresolved.
+func (m *Monitor) Unresolved(at event.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.unresolvedAt = max(m.unresolvedAt, at)
 }
 
 // Closed takes a window whose bill has been committed.
@@ -168,6 +179,9 @@ func (m *Monitor) Collect(out chan<- prometheus.Metric) {
 	if closed := m.early.Max(billing.Progress{Through: m.closedThrough}); closed.Through != event.Unset {
 		gauge("frontier_timestamp_seconds", "The end of the last window that is closed for the tenants that no host holds.", float64(closed.Through)/1e6)
 		gauge("held_tenants", "Tenants whose windows are not closed that far.", float64(len(closed.Held)))
+	}
+	if m.unresolvedAt != event.Unset {
+		gauge("unresolved_timestamp_seconds", "When a window last closed with an unresolved adjustment, also before this start.", float64(m.unresolvedAt)/1e6)
 	}
 	if m.closed > 0 {
 		gauge("close_delay_seconds", "From the end of the last closed window to its commit.", m.closeDelay.Seconds())

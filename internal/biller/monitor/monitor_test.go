@@ -7,7 +7,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestABillerIsReadyOnlyWhileItReadsAndCloses(t *testing.T) {
@@ -38,4 +41,22 @@ func TestABillerIsReadyOnlyWhileItReadsAndCloses(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		expect("has read no further")
 	})
+}
+
+func TestWhatWasLeftUnresolvedShowsAtTheFirstScrape(t *testing.T) {
+	var closed, restarted Monitor
+	shows := func(m *Monitor) bool {
+		registry := prometheus.NewRegistry()
+		registry.MustRegister(m)
+		return strings.Contains(fmt.Sprint(testkit.Must(registry.Gather())), "unresolved_timestamp_seconds")
+	}
+	closed.Unresolved(event.Unset)
+	if closed.Adjusted(1, 0); shows(&closed) {
+		t.Error("nothing is unresolved yet")
+	}
+	closed.Adjusted(0, 1)
+	restarted.Unresolved(event.TimeOf(time.Now()))
+	if !shows(&closed) || !shows(&restarted) {
+		t.Errorf("after a close: %v; after a restart: %v", shows(&closed), shows(&restarted))
+	}
 }

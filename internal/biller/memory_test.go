@@ -1,0 +1,47 @@
+package biller
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+	"github.com/larchpoint/plimsoll/reader"
+)
+
+func TestPagesOfWideEventsWaitWithinTheirShareOfMemory(t *testing.T) {
+	meters := make([]event.Value, 250)
+	for i := range meters {
+		meters[i] = event.Value{Name: fmt.Sprintf("k%03d", i), Amount: 1}
+	}
+	for kind, nth := range map[string]func(int) event.Event{
+		"many meters": func(int) event.Event { return event.Event{Sandbox: "s", Values: meters} },
+		"long names":  func(n int) event.Event { return event.Event{Sandbox: fmt.Sprint(n, strings.Repeat("s", 8<<10))} },
+	} {
+		b := &biller{Config: Config{Memory: 64 << 20}, sources: make([]source, 1)}
+		room, before := semaphore.NewWeighted(b.queuedEvents()), testkit.LiveHeap()
+		var queue []*reader.Page
+		for len(queue) < queuedPages {
+			var builder event.Builder
+			for n := range 100 {
+				e := nth(n)
+				e.Type, e.Tenant, e.Time = event.Renew, "t", minute(0)
+				builder.Add(&e)
+			}
+			columns := builder.Columns
+			page := &reader.Page{Batches: []reader.Batch{{Columns: &columns}}}
+			if !room.TryAcquire(b.weight(page)) {
+				break
+			}
+			queue = append(queue, page)
+		}
+		if held := int64(testkit.LiveHeap() - before); held > b.Memory/8 {
+			t.Errorf("%d pages with %s hold %d bytes", len(queue), kind, held)
+		}
+		runtime.KeepAlive(queue)
+	}
+}
