@@ -233,12 +233,8 @@ func (j *Journal) number(events Events, saved []Saved, at reading, now clock.Now
 				return 0, cell.Errorf(cell.Invalid, `event %d: "hold" %.80q is not a token that a journal gave`, i+1, e.Hold)
 			}
 		}
-		var q retryid.Query
-		try := attempt{asked: j.place(&e, at), hasID: e.ID != ""}
+		try, q := a.describe(&e, j.place(&e, at), w)
 		saved[i] = Saved{Epoch: j.state.Epoch, Time: e.Time, Moved: e.Moved()}
-		if try.hasID {
-			q.Key, try.content = retryid.Key(e.ID), w.contentHash(&e)
-		}
 		w.queries, w.attempts = append(w.queries, q), append(w.attempts, try)
 		if len(w.queries) < retryid.Group && i+1 < len(saved) {
 			continue
@@ -341,7 +337,7 @@ func (w *write) run() error {
 	}
 	if err == nil && fatal == nil {
 		end := w.records[len(w.records)-1].end()
-		writeReceipt(w.marks, w.epoch, end)
+		writeReceipt(w.marks, w.epoch, end, offset)
 		w.witness.attest(w.epoch, end)
 		w.ids.Write()
 	}

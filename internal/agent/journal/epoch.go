@@ -112,6 +112,7 @@ func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now 
 		j.bytes += s.bytes
 	}
 	j.setFile(file)
+	j.owed = j.state.leftBehind()
 	j.verified, j.reached, j.assigned = Verified{}, 0, last.end.Seq
 	j.granting.reset(j.Saved().Seq)
 	floor = max(floor, state.Enrolment.Least)

@@ -16,6 +16,7 @@ type eventLog struct {
 	segments []*segment // earlier epochs', then from current on this epoch's, which cover every seq
 	current  int
 	bytes    int64
+	owed     owed
 }
 
 // Saved is the position after the last synced event.
@@ -81,15 +82,19 @@ func (l *eventLog) earliestIn(s *segment, one []record, seq event.Seq) event.Tim
 	return earliest
 }
 
-// oldest is the index of the first segment that can have a file.
+// oldest is the index of the first segment that can have a file, and has no event that is owed.
 func (l *eventLog) oldest() int {
-	if l.current == 0 && len(l.segments) > 1 && l.segments[0].bytes == 0 {
-		return 1
+	i := 0
+	for i < l.current && l.owed.within(l.segments[i]) {
+		i++
 	}
-	return 0
+	if i == l.current && i+1 < len(l.segments) && l.segments[i].bytes == 0 {
+		return i + 1
+	}
+	return i
 }
 
-// drop deletes the oldest segment. In this epoch, one segment without a file stands for all that
+// drop deletes that segment. In this epoch, one segment without a file stands for all that
 // have gone.
 func (l *eventLog) drop(i int) error {
 	s := l.segments[i]
@@ -97,10 +102,10 @@ func (l *eventLog) drop(i int) error {
 		return err
 	}
 	l.bytes -= s.bytes
-	if l.current > 0 {
-		l.segments, l.current = slices.Delete(l.segments, 0, 1), l.current-1
+	if i < l.current {
+		l.segments, l.current = slices.Delete(l.segments, i, i+1), l.current-1
 	} else {
-		l.segments = slices.Replace(l.segments, 0, i+1, &segment{epoch: s.epoch, end: s.end})
+		l.segments = slices.Replace(l.segments, l.current, i+1, &segment{epoch: s.epoch, end: s.end})
 	}
 	return nil
 }

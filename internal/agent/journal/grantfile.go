@@ -17,7 +17,7 @@ import (
 )
 
 // The grants file is a run of frames, each of a wire.GrantRecord, and then zeros for more. So a new grant
-// takes one sync and no room on the disk. When the zeros are used up, it is replaced by one record. It is
+// takes one sync and no room on the disk. When the zeros run low, it is replaced by one record. It is
 // also replaced to release or change a grant, so that losing its last records cannot bring one back.
 // An epoch that has only ever had the grant for all tenants has no file.
 const (
@@ -161,7 +161,7 @@ func (g *granting) syncJob(epoch event.Epoch, makeRoom func(size int64)) *Job {
 		return writeAt(g.fs, g.path, data, file.offset)
 	}
 	write := add
-	if !fits || file.overrides(changes) {
+	if !fits || file.size-file.offset < leastGrantZeros/2 || file.overrides(changes) { // early, so that a full disk finds some
 		record := table.Whole()
 		whole := frameGrants(epoch, record)
 		next = grantFile{int64(len(whole)), int64(len(whole) + max(len(whole), leastGrantZeros)), map[string]bool{}}

@@ -24,7 +24,7 @@ func (h history) at(seq event.Seq) place { return place{Epoch: h.epoch(), Seq: s
 func (h history) end() place { return h.at(h.Saved().Seq) }
 
 // landed reports whether none of a segment's events is left to ship. An earlier epoch's have all
-// landed or been carried over.
+// landed, been carried over or are owed.
 func (h history) landed(s *segment) bool {
 	return s.epoch != h.epoch() || s.end.Seq <= h.progress.verified.Seq
 }

@@ -41,8 +41,28 @@ func (s *segment) seqAt(p place) event.Seq {
 // attempt is what an event says that decides whether it is a retry, or too late.
 type attempt struct {
 	asked   event.Time // the caller's own time, if any
+	dated   event.Time // that, or its hold's
+	twin    uint64     // its key among the events that were recalled with no id, if it may be one
 	content uint32
 	hasID   bool
+}
+
+// describe takes an event that has been placed, and the time that its caller gave.
+func (a *admission) describe(e *event.Event, asked event.Time, w *scratch) (try attempt, q retryid.Query) {
+	try = attempt{asked: asked, dated: asked, hasID: e.ID != ""}
+	if !try.hasID {
+		return try, q
+	}
+	if e.Hold != "" {
+		if try.dated = e.Time; e.Moved() && !e.ClockFault {
+			try.dated = e.ReportedTime
+		}
+	}
+	if try.dated != event.Unset && try.dated <= a.recalledUpTo {
+		try.twin = w.twinKey(e, try.dated)
+	}
+	q.Key, try.content = retryid.Key(e.ID), w.contentHash(e)
+	return try, q
 }
 
 // contentHash covers all that an event says but its id and time.
@@ -63,59 +83,87 @@ func (w *scratch) contentHash(e *event.Event) uint32 {
 
 // admission judges the events of one append.
 type admission struct {
-	ids     *retryid.Store
-	health  health
-	reads   *patience
-	boot    time.Duration
-	epoch   event.Epoch
-	savedAt event.Time
-	age     ageCheck
-	refusal error // why no further id can be remembered
+	j            *Journal
+	boot         time.Duration
+	savedAt      event.Time
+	age          ageCheck
+	recalledUpTo event.Time
+	lackedUpTo   event.Time // an unknown id that is dated up to here may yet be recalled
+	refusal      error      // why no further id can be remembered
 }
 
 func (j *Journal) newAdmission(at reading, now clock.Now) admission {
-	a := admission{ids: j.ids, health: j, reads: &j.idReads, boot: now.Boot, epoch: j.state.Epoch, savedAt: at.time}
+	a := admission{j: j, boot: now.Boot, savedAt: at.time}
 	if at.blind {
 		a.savedAt = retryid.Unknown
 	} else {
 		fitIDs(j.ids, at.time)
 	}
-	a.age = j.newAgeCheck(at, now)
+	a.age, a.recalledUpTo = j.newAgeCheck(at, now), j.ids.RecalledUpTo()
+	if j.LacksIDs() {
+		a.lackedUpTo = max(at.time, now.Wall).Add(j.wall.opened - now.Boot)
+	}
 	return a
 }
 
-var errIDConflict = errors.New("already used for an event with other content")
+var (
+	errIDConflict = errors.New("already used for an event with other content")
+	// ErrIDsLacking refuses an append for as long as LacksIDs.
+	ErrIDsLacking = cell.Errorf(cell.Unavailable, "nothing was saved: this journal has been replaced, restored or copied, so its ids are incomplete "+
+		"until it has read its host's from the cell, and it cannot tell whether an event from before its start is a retry")
+)
 
 // admit remembers a new event's id, or replaces the result of a retry by the first.
 func (a *admission) admit(try *attempt, q retryid.Query, result *Saved) error {
 	if !try.hasID {
 		return a.age.late(try.asked)
 	}
-	first, known, err := a.ids.Find(q)
+	first, known, err := a.find(try, q)
 	asked := retryid.AskedFor(try.asked)
 	switch {
-	case isRefusal(err) && !a.reads.spent(a.boot):
-		return cell.Errorf(cell.Unavailable, "nothing was saved, as the ids that are remembered cannot be read: %v", err)
-	case isRefusal(err):
-		a.health.stop(a.ids.GiveUp(err))
-		return a.health.Failed()
 	case err != nil:
-		a.health.stop(err)
-		return a.health.Failed()
+		return a.j.idReadFailed(err, a.boot)
 	// A retry may come with a new hold, or with the true time that the first try left out.
 	case known && first.Content == try.content && !first.Asked.Contradicts(asked):
 		*result = Saved{Epoch: first.Epoch, Seq: first.Seq, Time: first.Time, Moved: first.Moved, Duplicate: true}
 		return nil
 	case known:
 		return errIDConflict
+	case try.dated != event.Unset && try.dated < a.lackedUpTo:
+		return ErrIDsLacking
 	}
-	if err := cmp.Or(a.age.late(try.asked), a.age.forgotten(try.asked), a.refusal); err != nil {
+	if err := cmp.Or(a.age.late(try.asked), a.age.forgotten(try.dated), a.refusal); err != nil {
 		return err
 	}
-	a.ids.Add(&retryid.Entry{
-		Key: q.Key, Position: place{Epoch: a.epoch, Seq: result.Seq}, Time: result.Time, Moved: result.Moved, Content: try.content, Asked: asked,
+	a.j.ids.Add(&retryid.Entry{
+		Key: q.Key, Position: a.j.history.at(result.Seq), Time: result.Time, Moved: result.Moved, Content: try.content, Asked: asked,
 	}, retryid.Age{Saved: a.savedAt, Dated: try.asked})
 	return nil
+}
+
+// find looks among the journal's own ids, and then among those that it has recalled.
+func (a *admission) find(try *attempt, q retryid.Query) (first retryid.Entry, known bool, err error) {
+	ids := a.j.ids
+	if first, known, err = ids.Find(q); known || err != nil || a.recalledUpTo == event.Unset {
+		return first, known, err
+	}
+	if first, known, err = ids.FindRecalled(q.Key); known || err != nil || try.twin == 0 {
+		return first, known, err
+	}
+	first, known, err = a.j.recalled.twins.claim(ids, try.twin, q.Key)
+	first.Content = try.content
+	return first, known, err
+}
+
+// idReadFailed returns the refusal for a file of ids that cannot be read. Damage stops the journal.
+func (j *Journal) idReadFailed(err error, boot time.Duration) error {
+	if isRefusal(err) && !j.idReads.spent(boot) {
+		return cell.Errorf(cell.Unavailable, "nothing was saved, as the ids that are remembered cannot be read: %v", err)
+	} else if isRefusal(err) {
+		err = j.ids.GiveUp(err)
+	}
+	j.stop(err)
+	return j.failed
 }
 
 // explain names the n-th event in a refusal that is its fault.
@@ -208,6 +256,9 @@ func (j *Journal) loadIDs(now clock.Now) (err error) {
 	}
 	source := idSource{j.history, &j.kept, &j.state, j.savedBy(now)}
 	j.wall = newWallWatch(now)
+	if err := j.recalled.load(j.opt.FS, j.opt.Dir); err != nil {
+		return err
+	}
 	j.ids, err = retryid.Open(opt, retryid.Source{Saved: j.history.end(), Replay: source.replay, Lacks: source.lacks, SavedBy: source.savedBy})
 	return err
 }

@@ -14,6 +14,7 @@
 //	holds                   the live holds; see holdtable.go
 //	grants                  the grants in use, if the epoch has had any; see grantfile.go
 //	running                 the sandboxes that were running at some position
+//	recalled                how much of what other journals of the host have landed is among them; see recall.go
 //	unreadable-*            empty; since when starts have failed for a read; see patience.go
 //	ids-*                   the ids that are remembered; see package retryid
 //
@@ -21,7 +22,7 @@
 //
 // The state, the running sandboxes and each mark slot are a frame of JSON, with zeros to a multiple
 // of 4 KiB. The receipt is a frame of the epoch (4), seq (8) and sum (8) of the last
-// commit. A frame is, with little-endian numbers:
+// commit. In the mark, a frame of that seq (8) and of its segment's size (8) follows. A frame is, with little-endian numbers:
 //
 //	"PLM" | version (1) | length (4) | CRC-32C of the rest (4) | content
 //
@@ -109,7 +110,9 @@ type Journal struct {
 	queue               []*Commit
 	assigned            event.Seq // the last seq given out
 	ids                 *retryid.Store
+	rewriteReads        patience
 	wall                wallWatch
+	recalled            recalled
 	idReads             patience
 	kept                keptFiles // the first release's files of ids
 	sandboxes           sandboxes
@@ -216,7 +219,7 @@ func (j *Journal) open(now clock.Now) (err error) {
 	if err := j.consultWitness(); err != nil {
 		return err
 	}
-	j.landings = j.mark.Landings
+	j.landings, j.owed = j.mark.Landings, j.state.leftBehind()
 	j.opt.Rejoin = j.opt.Rejoin && j.state.Seal != nil
 	if state := j.state; state.Enrolment.Shared != nil && *state.Enrolment.Shared > j.Saved().Seq {
 		state.Enrolment.Shared = new(j.Saved().Seq)
@@ -427,7 +430,7 @@ func (j *Journal) findEnd(s *segment, receipt Position) error {
 	if err != nil {
 		return err
 	}
-	if whole.Seq > s.end.Seq && s.epoch == j.state.Epoch && j.state.Seal == nil {
+	if whole.Seq > s.end.Seq && s.epoch == j.state.Epoch && j.state.Seal == nil && !j.endsAt(s, receipt) {
 		s.end = whole
 	}
 	if records = cutTorn(records, s.end.Seq); len(records) > 0 && records[len(records)-1].last() > s.end.Seq {

@@ -216,12 +216,16 @@ func readState(files disk.FS, dir string) (state State, whole bool, err error) {
 
 // setState makes s the state, durably. A failure may leave either state on the disk, so the
 // journal takes no appends until a later call succeeds.
-func (j *Journal) setState(s State) error {
+func (j *Journal) setState(s State) error { return j.writeState(s, true) }
+
+// writeState gives each file a spare page, for a state that has to grow on a full disk.
+func (j *Journal) writeState(s State, mayUseSpare bool) error {
 	data := encodeState(s)
+	mayOverwrite := mayUseSpare || len(data) <= len(encodeState(j.state))
 	for _, name := range stateFiles {
 		path := filepath.Join(j.opt.Dir, name)
-		err := disk.Replace(j.opt.FS, path, data)
-		if disk.IsFull(err) {
+		err := disk.Replace(j.opt.FS, path, slices.Concat(data, make([]byte, pageBytes)))
+		if disk.IsFull(err) && mayOverwrite {
 			// A full disk must still be sealed. The other copy covers a crash during this write.
 			err = j.withRoom(func() error { return overwrite(j.opt.FS, path, data) })
 		}
@@ -248,6 +252,14 @@ func overwrite(files disk.FS, path string, data []byte) error {
 		return disk.Replace(files, path, data)
 	} else if err != nil {
 		return err
+	}
+	// It grows first, so that a disk with no room for that leaves the content as it was.
+	size, err := f.Size()
+	if err == nil && size < int64(len(data)) {
+		_, err = f.WriteAt(data[size:], size)
+	}
+	if err != nil {
+		return errors.Join(err, f.Close())
 	}
 	return writeSynced(f, data, 0)
 }

@@ -95,7 +95,7 @@ func (p *patience) spent(now time.Duration) bool {
 // checkDevice fails if the device refuses every page of a segment that has several. That is no bad sector,
 // and a start would work out the running sandboxes and the journal's end without all of its events.
 func (j *Journal) checkDevice(s *segment) error {
-	if _, spent := j.fs.(salvaging); spent || s.bytes <= pageBytes || !s.hasHole() {
+	if _, spent := j.fs.(salvaging); spent || s.bytes <= pageBytes || s.refusal == nil {
 		return nil
 	}
 	data, read, err := salvageWhole(j.fs, j.path(s))

@@ -2,8 +2,11 @@ package journal
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -14,6 +17,7 @@ type packer struct {
 	segment *segment
 	out     []byte
 	origin  origin
+	missed  bool // a record that had just been scanned could not be read
 }
 
 func (d segmentDir) newPacker(epoch event.Epoch, start Position) *packer {
@@ -57,6 +61,7 @@ func (p *packer) flush() {
 
 // skip leaves out a record that cannot be read.
 func (p *packer) skip(r *record) {
+	p.missed = p.missed || !r.is(flagHole)
 	p.flush()
 	p.segment.index = append(p.segment.index, hole(p.segment.end, r.end()))
 	p.segment.end, p.segment.earliest = r.end(), event.Unset
@@ -88,20 +93,70 @@ func (l *eventLog) install(s, rewritten *segment, temp string) error {
 	return nil
 }
 
-// replaceSegment durably gives a closed segment the packer's content, in which events have other times.
+// recordsToRewrite reads a segment afresh. A rewrite leaves out what cannot be read, so it waits for
+// pages that the device refuses.
+func (j *Journal) recordsToRewrite(s *segment, now clock.Now) ([]record, error) {
+	records, _, err := j.scan(s)
+	if err != nil {
+		return nil, err
+	}
+	if s.setIndex(records); s.refusal != nil && !j.rewriteReads.spent(now.Boot) {
+		return nil, s.refusal
+	}
+	return s.index, nil
+}
+
+// replaceSegment gives a closed segment the packer's content, in which events have other times. That is
+// durable unless the disk is full. Only landing makes room then, so the content is kept in memory and
+// ships from there, and no later segment can follow it until it has. A restart rewrites it again.
 func (j *Journal) replaceSegment(s *segment, p *packer) error {
-	p.flush()
-	temp := j.path(s) + ".tmp"
-	if err := j.withRoom(func() error { return writeFile(j.fs, temp, p.out) }); err != nil {
+	if p.flush(); p.missed {
+		return fmt.Errorf("%s: some events could not be read for a moment", j.path(s))
+	}
+	err := j.writeSegment(s, p.segment, p.out)
+	if first := j.firstUnwritten(); !disk.IsFull(err) || j.uncorrected != nil || first != nil && first.start.Seq < s.start.Seq {
 		return err
 	}
-	if err := j.install(s, p.segment, temp); err != nil {
+	bytes := s.bytes
+	*s = *p.segment
+	s.bytes, s.packed, s.unwritten = bytes, true, p.out
+	return nil
+}
+
+func (j *Journal) writeSegment(s, rewritten *segment, data []byte) error {
+	temp := j.path(s) + ".tmp"
+	if err := j.withRoom(func() error { return writeFile(j.fs, temp, data) }); err != nil {
+		return err
+	}
+	if !slices.Contains(j.segments, s) { // it had landed, and has made way
+		return j.fs.Remove(temp)
+	}
+	if err := j.install(s, rewritten, temp); err != nil {
 		return err
 	}
 	if j.uncorrected = j.fs.SyncDir(j.dir); j.uncorrected != nil {
 		j.stop(j.uncorrected)
 	}
 	return j.uncorrected
+}
+
+func (l *eventLog) firstUnwritten() *segment {
+	if i := slices.IndexFunc(l.segments, func(s *segment) bool { return s.unwritten != nil }); i >= 0 {
+		return l.segments[i]
+	}
+	return nil
+}
+
+// writeUnwritten puts on the disk the rewrites that are only in memory, if there is room by now.
+func (j *Journal) writeUnwritten() error {
+	for s := j.firstUnwritten(); s != nil; s = j.firstUnwritten() {
+		rewritten := *s
+		rewritten.bytes, rewritten.unwritten = int64(len(s.unwritten)), nil
+		if err := j.writeSegment(s, &rewritten, s.unwritten); err != nil && slices.Contains(j.segments, s) {
+			return err
+		}
+	}
+	return nil
 }
 
 // CloseSegment lets compaction reach the newest events. No commit job may be under way.

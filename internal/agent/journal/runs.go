@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
 // keptRuns is how many of an epoch's runs are remembered even when their events are long gone, for
@@ -28,7 +29,8 @@ func (j *Journal) newRun() (runs.ID, error) {
 }
 
 // beginRun syncs a new run for the events that this process will save, before the store hears of it.
-// A sealed epoch gets none, so that all of its copies can land it.
+// A sealed epoch gets none, so that all of its copies can land it. Nor does a disk that has no room
+// for one, as only landing can make any.
 func (j *Journal) beginRun() error {
 	run, err := j.newRun()
 	if err != nil {
@@ -36,9 +38,10 @@ func (j *Journal) beginRun() error {
 	}
 	state, saved := j.state, j.Saved().Seq
 	open := state.Epoch != 0 && state.Seal == nil
+	mayGoOn := true // in the last run
 	if open {
 		table := j.prune(state.Enrolment.Runs).Thin(keptEmptyRuns, keptEmptyRuns)
-		if len(table) >= maxRuns && table[len(table)-1].After <= saved {
+		if mayGoOn = table[len(table)-1].After <= saved; mayGoOn && len(table) >= maxRuns {
 			return nil
 		}
 		state.Enrolment.Runs = table.Begin(run, saved)
@@ -46,13 +49,18 @@ func (j *Journal) beginRun() error {
 	nextOpen := state.Next != nil && (open || state.Next.Branch == nil)
 	if nextOpen {
 		next := *state.Next
+		mayGoOn = mayGoOn && len(next.Runs) > 0 && next.Runs[len(next.Runs)-1].After <= next.Count(saved)
 		next.Runs = next.Runs.Thin(keptEmptyRuns, keptEmptyRuns).Begin(run, next.Count(saved))
 		state.Next = &next
 	}
 	if !open && !nextOpen {
 		return nil
 	}
-	return j.withRoom(func() error { return j.setState(state) })
+	err = j.withRoom(func() error { return j.writeState(state, !mayGoOn) })
+	if disk.IsFull(err) && mayGoOn {
+		return j.setState(j.state)
+	}
+	return err
 }
 
 // Own takes it that the store knows the present run as the owner. A long table then forgets its older

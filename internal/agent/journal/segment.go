@@ -31,6 +31,9 @@ type segment struct {
 	index    []record
 	earliest event.Time // at most that of any event in index
 	packed   bool       // compaction has been tried
+	refusal  error      // of a page, when it was last scanned
+	// unwritten stands in for the file's content after a rewrite that the disk had no room for.
+	unwritten []byte
 }
 
 func parseSegmentName(name string) (*segment, bool) {
@@ -42,11 +45,6 @@ func parseSegmentName(name string) (*segment, bool) {
 
 func (s *segment) name() string { return fmt.Sprintf(segmentName, s.epoch, s.start.Seq, s.start.Sum) }
 func (s *segment) events() int  { return int(s.end.Seq - s.start.Seq) }
-
-// hasHole reports whether the index has events that could not be read.
-func (s *segment) hasHole() bool {
-	return slices.ContainsFunc(s.index, func(r record) bool { return r.is(flagHole) })
-}
 
 // setIndex takes scanned records, and accounts for every event of the segment.
 func (s *segment) setIndex(records []record) {
@@ -106,8 +104,11 @@ func isLoss(err error) bool {
 // scan reads a segment's file. A missing one has no records.
 // whole is the end of the last commit that was written whole, even if it has been damaged since.
 func (d segmentDir) scan(s *segment) (records []record, whole Position, err error) {
-	data, lostTo, err := salvageFile(d.fs, d.path(s))
-	if err != nil && !isLoss(err) {
+	data, read := s.unwritten, salvager{}
+	if data == nil {
+		data, read, err = salvageWhole(d.fs, d.path(s))
+	}
+	if s.refusal = read.cause; err != nil && !isLoss(err) {
 		return nil, whole, err
 	}
 	if records, err = scan(data, d.salt, s.start); err != nil {
@@ -120,7 +121,7 @@ func (d segmentDir) scan(s *segment) (records []record, whole Position, err erro
 			whole, offset, kind = r.end(), r.endOffset(), r.origin
 		}
 	}
-	return records, damagedTail(data, d.salt, offset, lostTo, whole, kind), nil
+	return records, damagedTail(data, d.salt, offset, read.lostTo, whole, kind), nil
 }
 
 // records returns those of a segment that hold an event after seq, indexing it if need be.
@@ -141,6 +142,9 @@ func (d segmentDir) records(s *segment, seq event.Seq) ([]record, error) {
 func (d segmentDir) read(s *segment, records []record, buf []byte) ([]byte, error) {
 	size := int(records[len(records)-1].endOffset() - records[0].offset)
 	buf = slices.Grow(buf[:0], size)[:size]
+	if s.unwritten != nil {
+		return append(buf[:0], s.unwritten[records[0].offset:][:size]...), nil
+	}
 	n := 0
 	f, err := d.fs.Open(d.path(s))
 	if err == nil {

@@ -61,22 +61,36 @@ func (j *Journal) shiftSpells(limits ShiftLimits, now clock.Now) error {
 	}
 	lastUse := func(from event.Time) event.Time { return max(seen[from].savedAt, j.sandboxes.LastEnd(from)) }
 	chooser.choose(j.spells.List, lastUse)
-	needed := slices.ContainsFunc(j.spells.List, func(s spell) bool { return !s.Done && *s.Shift != 0 && lastUse(s.From) != event.Unset })
+	unread := slices.ContainsFunc(j.from(after), func(s *segment) bool { return s.refusal != nil }) // it may hide any spell's events
+	needed := slices.ContainsFunc(j.spells.List, func(s spell) bool { return !s.Done && *s.Shift != 0 && (unread || lastUse(s.From) != event.Unset) })
 	j.spells.checkWalls(clock.OffsetOf(chooser.present, now.Boot))
 	j.shiftHolds(chooser.present)
 	if needed {
 		if j.failed != nil {
 			return j.failed // the next start may find records that this one cannot see, and needs their spell
 		}
-		if err := j.withRoom(j.spells.save); err != nil {
+		// With no room, a restart chooses the shifts again for what has not landed.
+		if err := j.withRoom(j.spells.save); err != nil && !disk.IsFull(err) {
 			return err
 		}
-		if err := j.shiftSegments(after, limits.Least); err != nil {
+		if err := j.shiftSegments(after, limits.Least, now); err != nil {
+			return err
+		}
+		if err := j.writeUnwritten(); err != nil {
 			return err
 		}
 		j.sandboxes.noteShifted(&j.spells.progress.sandboxes, j.Horizon(now))
 	}
 	return j.finishSpells(needed, now)
+}
+
+// Shifted is the last event that has its true time, after Settle has found the disk too full for the rest.
+// Landing those makes room.
+func (j *Journal) Shifted(now clock.Now) event.Seq {
+	if g := j.spells.progress; g != nil && g.epoch == j.state.Epoch && j.uncorrected == nil && !j.read(now).unchecked {
+		return g.through
+	}
+	return 0
 }
 
 // landedThrough is the last event that will not be sent. A recovered cell has fewer than were verified.
@@ -117,7 +131,7 @@ func (s *spell) stray() bool { return s.Offset == 0 }
 func (s *spell) sharesBoot(other *spell) bool { return s.BootID == other.BootID && s.BootID != "" }
 
 // shiftSegments takes one step through the events after seq, oldest first.
-func (j *Journal) shiftSegments(after event.Seq, least event.Time) error {
+func (j *Journal) shiftSegments(after event.Seq, least event.Time, now clock.Now) error {
 	g := j.spells.progress
 	if g == nil || g.epoch != j.state.Epoch || after < g.after {
 		g = &shifting{epoch: j.state.Epoch, after: after, through: after, saved: j.Saved().Seq}
@@ -134,7 +148,7 @@ func (j *Journal) shiftSegments(after event.Seq, least event.Time) error {
 			return ErrShifting
 		}
 		left -= max(s.bytes, int64(s.events())*segmentBytes/segmentEvents)
-		if err := j.shiftSegment(s, after, least); err != nil {
+		if err := j.shiftSegment(s, after, least, now); err != nil {
 			return err
 		}
 		if err := j.history.replay(j.history.at(max(after, g.through)), j.history.at(s.end.Seq), func(record) bool { return true }, note); err != nil {
@@ -145,8 +159,8 @@ func (j *Journal) shiftSegments(after event.Seq, least event.Time) error {
 	return nil
 }
 
-func (j *Journal) shiftSegment(s *segment, after event.Seq, least event.Time) error {
-	records, err := j.records(s, 0)
+func (j *Journal) shiftSegment(s *segment, after event.Seq, least event.Time, now clock.Now) error {
+	records, err := j.recordsToRewrite(s, now)
 	if err != nil || !slices.ContainsFunc(records, func(r record) bool { p, _ := j.spells.shifting(&r); return p != nil }) {
 		return err
 	}

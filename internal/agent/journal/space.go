@@ -110,7 +110,7 @@ func (j *Journal) Trim(now clock.Now) error {
 	j.trimmedAt = at.time
 	fitIDs(j.ids, at.time)
 	j.landings = j.landings.with(j.state.Epoch, j.verified.Seq, at.time, j.opt.Keep)
-	return errors.Join(j.ids.Expire(at.time), j.sandboxes.tend(at.time, j.failed == nil), j.dropOld(at.time), j.dropKept())
+	return errors.Join(j.ids.Expire(at.time), j.sandboxes.tend(at.time, j.failed == nil), j.dropOld(at.time), j.dropKept(), j.writeUnwritten())
 }
 
 func (j *Journal) dropOld(now event.Time) error {

@@ -2,6 +2,7 @@ package journal
 
 import (
 	"bytes"
+	"path/filepath"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
@@ -37,8 +38,23 @@ func parseReceipt(data []byte) (event.Epoch, Position) {
 	return event.Epoch(le.Uint32(content)), Position{event.Seq(le.Uint64(content[4:])), event.Sum(le.Uint64(content[12:]))}
 }
 
-func writeReceipt(marks disk.File, epoch event.Epoch, at Position) {
-	_, _ = marks.WriteAt(encodeReceipt(epoch, at), receiptOffset) // the events are saved all the same, and the next mark meets the cause
+// writeReceipt adds the size of the segment. If it still has that, no commit can follow the receipt's.
+func writeReceipt(marks disk.File, epoch event.Epoch, at Position, segmentSize int64) {
+	data := append(encodeReceipt(epoch, at), encodeSize(at, segmentSize)...)
+	_, _ = marks.WriteAt(data, receiptOffset) // the events are saved all the same, and the next mark meets the cause
+}
+
+// endsAt reports whether the last segment is known to have had nothing written after the receipt's commit.
+func (j *Journal) endsAt(s *segment, receipt Position) bool {
+	marks, err := disk.ReadFile(j.fs, filepath.Join(j.dir, markFile))
+	if err != nil || receipt.Seq <= s.start.Seq {
+		return false
+	}
+	return bytes.HasPrefix(marks[min(receiptOffset+metaHead+receiptBytes, len(marks)):], encodeSize(receipt, s.bytes))
+}
+
+func encodeSize(at Position, size int64) []byte {
+	return frame(le.AppendUint64(le.AppendUint64(nil, uint64(at.Seq)), uint64(size)))
 }
 
 // readReceipt returns the position that the mark file's receipt gives for an epoch, if any.

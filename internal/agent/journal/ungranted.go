@@ -94,7 +94,7 @@ func (j *Journal) moveUpToGrants(after, through event.Seq, now clock.Now) (moved
 			return false, err
 		}
 	}
-	records, err := j.records(s, 0)
+	records, err := j.recordsToRewrite(s, now)
 	if err != nil {
 		return false, err
 	}

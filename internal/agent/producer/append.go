@@ -2,6 +2,7 @@ package producer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime/debug"
 
@@ -43,9 +44,19 @@ func (p *Producer) AppendAll(ctx context.Context, events journal.Events) ([]Save
 func (p *Producer) AppendCall(ctx context.Context, call *journal.Call, events journal.Events) (saved []Saved, err error) {
 	err = p.withGrants(ctx, call, func() (err error) {
 		saved, err = p.appendOnce(ctx, call, events)
+		if errors.Is(err, journal.ErrIDsLacking) && p.awaitRecall(ctx) {
+			saved, err = p.appendOnce(ctx, call, events)
+		}
 		return err
 	})
 	return saved, err
+}
+
+// awaitRecall gives the journal as long to read its host's ids as to get a grant, and reports whether it has.
+func (p *Producer) awaitRecall(ctx context.Context) bool {
+	wait, cancel := context.WithTimeout(ctx, journal.GrantWait)
+	defer cancel()
+	return p.until(wait, func() bool { return !p.journal.LacksIDs() }) == nil
 }
 
 func (p *Producer) appendOnce(ctx context.Context, call *journal.Call, events journal.Events) ([]Saved, error) {

@@ -20,7 +20,7 @@ func (s *Shipper) Next(now clock.Now) (*wire.Up, time.Duration, error) {
 	if s.state == stalled && s.mayRetry(now) {
 		return nil, 0, fmt.Errorf("%s: %w", s.stall.detail, ErrReconnect)
 	}
-	if s.state == shipping && s.own.Unsettled(now) {
+	if s.state == shipping && s.timeInDoubt(now) {
 		return nil, 0, errTimeInDoubt
 	}
 	up, wait := &wire.Up{Seen: s.seen}, min(s.heartbeatAt+s.resting-now.Boot, s.untilClosing(now))

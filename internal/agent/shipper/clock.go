@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
 // The time is decided only at a welcome. The delay of its reading is known, and the journal may be
@@ -32,6 +33,12 @@ func (s *Shipper) settleTime(down *wire.Down, now clock.Now) bool {
 		s.state, s.stall = stalled, stall{detail: err.Error(), until: now.Boot}
 		return false
 	}
+	if disk.IsFull(err) && s.j == s.own && s.own.State().Next == nil {
+		if shifted := s.own.Shifted(now); shifted > position(down.Standing).Seq {
+			s.cramped = limit{shifted, err} // landing those makes room for the rest
+			return true
+		}
+	}
 	unknown := errors.Is(err, journal.ErrTimeUnknown)
 	// A new epoch that carries nothing begins all the same, so that events can be saved.
 	if next := s.own.State().Next; unknown && s.j == s.own && next != nil && next.Branch == nil {
@@ -46,6 +53,14 @@ func (s *Shipper) settleTime(down *wire.Down, now clock.Now) bool {
 		s.stall.until = now.Boot + timeRetry
 	}
 	return err == nil
+}
+
+// timeInDoubt reports whether nothing more may be sent before another welcome.
+func (s *Shipper) timeInDoubt(now clock.Now) bool {
+	if s.cramped.why != nil {
+		return s.own.Shifted(now) < s.cramped.seq
+	}
+	return s.own.Unsettled(now)
 }
 
 // observeTime takes the reading in any later message.

@@ -38,6 +38,8 @@
 //	branch.go    the plan for a new epoch
 //	recovery.go  invariant 3
 //	outrun.go    the seqs that a forgotten copy may have used
+//	recall.go    the ids that the host's other journals have landed
+//	owed.go      the events that an earlier epoch could not read
 //	kin.go       the host's other epochs, and whether all has landed
 //	grants.go    asks and releases, and the events that wait for one
 //	batch.go     what to send, and when

@@ -35,6 +35,10 @@ func (s *Shipper) Connect(now clock.Now) Attempt {
 		s.state = comparing
 		return Attempt{Addr: s.current, Read: s.comparison.Request, Patience: s.dialPatience()}
 	}
+	if s.recalling.Recall != nil {
+		s.state = comparing
+		return Attempt{Addr: s.current, Read: s.recalling.request, Patience: s.dialPatience()}
+	}
 	s.helloAt = now.Boot
 	state := s.own.State()
 	hello := &wire.Hello{
@@ -119,6 +123,7 @@ func (s *Shipper) Disconnected(cause error, now clock.Now) time.Duration {
 	}
 	if s.state == comparing {
 		s.comparison = nil
+		s.recalling.end()
 	}
 	welcomed := s.welcomed()
 	s.session = session{j: s.own}

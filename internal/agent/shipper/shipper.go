@@ -63,6 +63,8 @@ type Shipper struct {
 	patience   patience
 	compared   compare.Memory
 	comparison *compare.Comparison // the next attempt makes it
+	recalling  recalling
+	rereading  rereading
 
 	bound   event.Time // the landed one
 	kin     kin
@@ -80,6 +82,7 @@ type session struct {
 	owner    bool             // of that epoch
 	findings findings
 	limit    limit
+	cramped  limit  // set if the disk is too full for the later events to be shifted
 	seen     uint64 // the index of the last standing
 
 	sent     journal.Position
@@ -192,6 +195,9 @@ func (s *Shipper) Receive(down *wire.Down, now clock.Now) error {
 		return nil
 	}
 	s.own.GrantTable().Answer(down.Grants)
+	if err := s.reread(now); err != nil {
+		return err
+	}
 	return s.acknowledge(down.Standing, now)
 }
 

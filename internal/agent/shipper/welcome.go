@@ -109,6 +109,10 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 		if err := s.checkNames(w.Findings, agreed); err != nil {
 			return err
 		}
+		if err := s.checkIDs(w, st, now); err != nil {
+			return err
+		}
+		s.keepOwed(now)
 	}
 	earlier, _, err := s.planEarlier()
 	if err != nil {
@@ -121,8 +125,11 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 		return s.leave()
 	}
 	s.limit = limit{event.Seq(w.Reach), s.whyNotFurther(st)}
+	if s.cramped.why != nil {
+		s.limit.lower(s.cramped.seq, s.cramped.why)
+	}
 	if len(earlier.Carry) > 0 {
-		s.limit.lower(s.own.State().Carried, fmt.Errorf("the recovered cell lacks events of epoch %d", earlier.Epoch))
+		s.limit.lower(s.own.State().Carried, fmt.Errorf("the cell lacks events of epoch %d", earlier.Epoch))
 	}
 	if err := s.findLimit(st, now); err != nil {
 		return err
@@ -133,7 +140,7 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 	if s.limit.seq <= at.Seq && !s.mayIdle(at.Seq) {
 		return s.cannotGoOn(w, st)
 	}
-	s.sent, s.promised = at, event.Time(st.Bound)
+	s.sent, s.promised, s.recalling.done = at, event.Time(st.Bound), false
 	s.landed(st)
 	return nil
 }
@@ -177,7 +184,9 @@ func (s *Shipper) checkNames(f *wire.Findings, agreed journal.Position) (err err
 // Compare takes a frame of a comparing attempt. It returns an error once that is over, however it went.
 // No commit job may be under way.
 func (s *Shipper) Compare(frame *wire.ReadFrame) error {
-	s.own.Flush()
+	if s.own.Flush(); s.comparison == nil {
+		return s.recall(frame)
+	}
 	over, err := s.comparison.Take(frame)
 	switch {
 	case !over:
@@ -252,6 +261,8 @@ func (s *Shipper) cannotGoOn(w *wire.Welcome, st *wire.Standing) error {
 	switch {
 	case errors.Is(s.limit.why, errUnconfirmed):
 		return s.limit.why
+	case s.cramped.why != nil: // a new epoch would carry events that have not been shifted
+		return s.cramped.why
 	case s.j != s.own:
 		s.givenUp[s.j.State().Epoch] = true
 		return fmt.Errorf("epoch %d cannot be sent again: %w: %w", s.j.State().Epoch, s.limit.why, ErrReconnect)

@@ -1121,10 +1121,13 @@ type Welcome struct {
 	Reach    uint64    `protobuf:"varint,11,opt,name=reach,proto3" json:"reach,omitempty"`
 	Findings *Findings `protobuf:"bytes,12,opt,name=findings,proto3" json:"findings,omitempty"`
 	// The epochs in the minimum that this journal has left behind, or that owe its events.
-	Stranded      []uint32 `protobuf:"varint,13,rep,packed,name=stranded,proto3" json:"stranded,omitempty"`
-	Others        []uint32 `protobuf:"varint,40,rep,packed,name=others,proto3" json:"others,omitempty"` // the host's epochs in the minimum beside those and its own
-	Grants        *Grants  `protobuf:"bytes,30,opt,name=grants,proto3" json:"grants,omitempty"`         // absent for the grant that every epoch begins with
-	Published     int64    `protobuf:"fixed64,31,opt,name=published,proto3" json:"published,omitempty"` // as in Life
+	Stranded  []uint32 `protobuf:"varint,13,rep,packed,name=stranded,proto3" json:"stranded,omitempty"`
+	Others    []uint32 `protobuf:"varint,40,rep,packed,name=others,proto3" json:"others,omitempty"` // the host's epochs in the minimum beside those and its own
+	Grants    *Grants  `protobuf:"bytes,30,opt,name=grants,proto3" json:"grants,omitempty"`         // absent for the grant that every epoch begins with
+	Published int64    `protobuf:"fixed64,31,opt,name=published,proto3" json:"published,omitempty"` // as in Life
+	// The host's epochs that have events, as of the standing, and for how long the log keeps them at least.
+	Landed        []*EpochLanded `protobuf:"bytes,50,rep,name=landed,proto3" json:"landed,omitempty"`
+	RetainSeconds uint64         `protobuf:"varint,51,opt,name=retain_seconds,json=retainSeconds,proto3" json:"retain_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1257,6 +1260,72 @@ func (x *Welcome) GetPublished() int64 {
 	return 0
 }
 
+func (x *Welcome) GetLanded() []*EpochLanded {
+	if x != nil {
+		return x.Landed
+	}
+	return nil
+}
+
+func (x *Welcome) GetRetainSeconds() uint64 {
+	if x != nil {
+		return x.RetainSeconds
+	}
+	return 0
+}
+
+type EpochLanded struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochLanded) Reset() {
+	*x = EpochLanded{}
+	mi := &file_ship_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochLanded) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochLanded) ProtoMessage() {}
+
+func (x *EpochLanded) ProtoReflect() protoreflect.Message {
+	mi := &file_ship_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochLanded.ProtoReflect.Descriptor instead.
+func (*EpochLanded) Descriptor() ([]byte, []int) {
+	return file_ship_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *EpochLanded) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *EpochLanded) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
 // Findings is what the cell knows of the events of one of a journal's epochs. Each set of seqs is
 // written as after, through, after, through, …
 type Findings struct {
@@ -1266,7 +1335,7 @@ type Findings struct {
 	Landed      []uint64               `protobuf:"varint,3,rep,packed,name=landed,proto3" json:"landed,omitempty"` // under any epoch
 	Stretches   []*Stretch             `protobuf:"bytes,14,rep,name=stretches,proto3" json:"stretches,omitempty"`  // where those are
 	OldBranches []*OldBranch           `protobuf:"bytes,15,rep,name=old_branches,json=oldBranches,proto3" json:"old_branches,omitempty"`
-	// In a recovered cell: the journal's earlier epochs that have events which no epoch has or carries.
+	// The journal's earlier epochs that have events which no epoch has or carries.
 	Earlier []*EarlierFindings `protobuf:"bytes,16,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	// The highest watermark of the cell's earlier lives, and the end of the windows that it sealed. Zero in its first.
 	Published    int64 `protobuf:"fixed64,10,opt,name=published,proto3" json:"published,omitempty"`
@@ -1286,7 +1355,7 @@ type Findings struct {
 
 func (x *Findings) Reset() {
 	*x = Findings{}
-	mi := &file_ship_proto_msgTypes[9]
+	mi := &file_ship_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1367,7 @@ func (x *Findings) String() string {
 func (*Findings) ProtoMessage() {}
 
 func (x *Findings) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[9]
+	mi := &file_ship_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1380,7 @@ func (x *Findings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Findings.ProtoReflect.Descriptor instead.
 func (*Findings) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{9}
+	return file_ship_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Findings) GetLife() uint64 {
@@ -1430,7 +1499,7 @@ type EarlierFindings struct {
 
 func (x *EarlierFindings) Reset() {
 	*x = EarlierFindings{}
-	mi := &file_ship_proto_msgTypes[10]
+	mi := &file_ship_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1511,7 @@ func (x *EarlierFindings) String() string {
 func (*EarlierFindings) ProtoMessage() {}
 
 func (x *EarlierFindings) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[10]
+	mi := &file_ship_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1524,7 @@ func (x *EarlierFindings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierFindings.ProtoReflect.Descriptor instead.
 func (*EarlierFindings) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{10}
+	return file_ship_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EarlierFindings) GetEpoch() uint32 {
@@ -1496,7 +1565,7 @@ type Stretch struct {
 
 func (x *Stretch) Reset() {
 	*x = Stretch{}
-	mi := &file_ship_proto_msgTypes[11]
+	mi := &file_ship_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1577,7 @@ func (x *Stretch) String() string {
 func (*Stretch) ProtoMessage() {}
 
 func (x *Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[11]
+	mi := &file_ship_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1590,7 @@ func (x *Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
 func (*Stretch) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{11}
+	return file_ship_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Stretch) GetEpoch() uint32 {
@@ -1577,7 +1646,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_ship_proto_msgTypes[12]
+	mi := &file_ship_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1658,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[12]
+	mi := &file_ship_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1671,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{12}
+	return file_ship_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Checksum) GetSeq() uint64 {
@@ -1632,7 +1701,7 @@ type OldBranch struct {
 
 func (x *OldBranch) Reset() {
 	*x = OldBranch{}
-	mi := &file_ship_proto_msgTypes[13]
+	mi := &file_ship_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1713,7 @@ func (x *OldBranch) String() string {
 func (*OldBranch) ProtoMessage() {}
 
 func (x *OldBranch) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[13]
+	mi := &file_ship_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1726,7 @@ func (x *OldBranch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldBranch.ProtoReflect.Descriptor instead.
 func (*OldBranch) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{13}
+	return file_ship_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OldBranch) GetEpoch() uint32 {
@@ -1699,7 +1768,7 @@ type PartlyBilled struct {
 
 func (x *PartlyBilled) Reset() {
 	*x = PartlyBilled{}
-	mi := &file_ship_proto_msgTypes[14]
+	mi := &file_ship_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1780,7 @@ func (x *PartlyBilled) String() string {
 func (*PartlyBilled) ProtoMessage() {}
 
 func (x *PartlyBilled) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[14]
+	mi := &file_ship_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1793,7 @@ func (x *PartlyBilled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartlyBilled.ProtoReflect.Descriptor instead.
 func (*PartlyBilled) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{14}
+	return file_ship_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PartlyBilled) GetLandedBefore() int64 {
@@ -1757,7 +1826,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_ship_proto_msgTypes[15]
+	mi := &file_ship_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1838,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[15]
+	mi := &file_ship_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1851,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{15}
+	return file_ship_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Standing) GetSeq() uint64 {
@@ -1841,7 +1910,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_ship_proto_msgTypes[16]
+	mi := &file_ship_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +1922,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[16]
+	mi := &file_ship_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +1935,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{16}
+	return file_ship_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Refusal) GetKind() RefusalKind {
@@ -1999,7 +2068,7 @@ const file_ship_proto_rawDesc = "" +
 	"\acopy_to\x18\x15 \x03(\tR\x06copyTo\x12\x1d\n" +
 	"\n" +
 	"carried_to\x18\x16 \x01(\tR\tcarriedTo\x12\x14\n" +
-	"\x05owing\x18( \x03(\rR\x05owing\"\xc0\x03\n" +
+	"\x05owing\x18( \x03(\rR\x05owing\"\x96\x04\n" +
 	"\aWelcome\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12\x14\n" +
@@ -2016,7 +2085,12 @@ const file_ship_proto_rawDesc = "" +
 	"\bstranded\x18\r \x03(\rR\bstranded\x12\x16\n" +
 	"\x06others\x18( \x03(\rR\x06others\x12(\n" +
 	"\x06grants\x18\x1e \x01(\v2\x10.plimsoll.GrantsR\x06grants\x12\x1c\n" +
-	"\tpublished\x18\x1f \x01(\x10R\tpublishedJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10\"\xb9\x04\n" +
+	"\tpublished\x18\x1f \x01(\x10R\tpublished\x12-\n" +
+	"\x06landed\x182 \x03(\v2\x15.plimsoll.EpochLandedR\x06landed\x12%\n" +
+	"\x0eretain_seconds\x183 \x01(\x04R\rretainSecondsJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10\"5\n" +
+	"\vEpochLanded\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x10\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xb9\x04\n" +
 	"\bFindings\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x10R\twatermark\x12\x16\n" +
@@ -2115,7 +2189,7 @@ func file_ship_proto_rawDescGZIP() []byte {
 }
 
 var file_ship_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ship_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_ship_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_ship_proto_goTypes = []any{
 	(Trouble)(0),            // 0: plimsoll.Trouble
 	(Role)(0),               // 1: plimsoll.Role
@@ -2130,57 +2204,59 @@ var file_ship_proto_goTypes = []any{
 	(*Report)(nil),          // 10: plimsoll.Report
 	(*Down)(nil),            // 11: plimsoll.Down
 	(*Welcome)(nil),         // 12: plimsoll.Welcome
-	(*Findings)(nil),        // 13: plimsoll.Findings
-	(*EarlierFindings)(nil), // 14: plimsoll.EarlierFindings
-	(*Stretch)(nil),         // 15: plimsoll.Stretch
-	(*Checksum)(nil),        // 16: plimsoll.Checksum
-	(*OldBranch)(nil),       // 17: plimsoll.OldBranch
-	(*PartlyBilled)(nil),    // 18: plimsoll.PartlyBilled
-	(*Standing)(nil),        // 19: plimsoll.Standing
-	(*Refusal)(nil),         // 20: plimsoll.Refusal
-	(*GrantChange)(nil),     // 21: plimsoll.GrantChange
-	(*Branch)(nil),          // 22: plimsoll.Branch
-	(*Span)(nil),            // 23: plimsoll.Span
-	(*GrantAnswer)(nil),     // 24: plimsoll.GrantAnswer
-	(*Grants)(nil),          // 25: plimsoll.Grants
-	(*HeldTenant)(nil),      // 26: plimsoll.HeldTenant
-	(*Word)(nil),            // 27: plimsoll.Word
+	(*EpochLanded)(nil),     // 13: plimsoll.EpochLanded
+	(*Findings)(nil),        // 14: plimsoll.Findings
+	(*EarlierFindings)(nil), // 15: plimsoll.EarlierFindings
+	(*Stretch)(nil),         // 16: plimsoll.Stretch
+	(*Checksum)(nil),        // 17: plimsoll.Checksum
+	(*OldBranch)(nil),       // 18: plimsoll.OldBranch
+	(*PartlyBilled)(nil),    // 19: plimsoll.PartlyBilled
+	(*Standing)(nil),        // 20: plimsoll.Standing
+	(*Refusal)(nil),         // 21: plimsoll.Refusal
+	(*GrantChange)(nil),     // 22: plimsoll.GrantChange
+	(*Branch)(nil),          // 23: plimsoll.Branch
+	(*Span)(nil),            // 24: plimsoll.Span
+	(*GrantAnswer)(nil),     // 25: plimsoll.GrantAnswer
+	(*Grants)(nil),          // 26: plimsoll.Grants
+	(*HeldTenant)(nil),      // 27: plimsoll.HeldTenant
+	(*Word)(nil),            // 28: plimsoll.Word
 }
 var file_ship_proto_depIdxs = []int32{
 	6,  // 0: plimsoll.Up.hello:type_name -> plimsoll.Hello
 	9,  // 1: plimsoll.Up.batch:type_name -> plimsoll.Batch
 	10, // 2: plimsoll.Up.report:type_name -> plimsoll.Report
 	5,  // 3: plimsoll.Up.running:type_name -> plimsoll.Running
-	21, // 4: plimsoll.Up.grants:type_name -> plimsoll.GrantChange
+	22, // 4: plimsoll.Up.grants:type_name -> plimsoll.GrantChange
 	7,  // 5: plimsoll.Hello.epochs:type_name -> plimsoll.JournalEpoch
 	8,  // 6: plimsoll.Hello.plan:type_name -> plimsoll.Plan
-	22, // 7: plimsoll.JournalEpoch.branch:type_name -> plimsoll.Branch
-	23, // 8: plimsoll.JournalEpoch.runs:type_name -> plimsoll.Span
+	23, // 7: plimsoll.JournalEpoch.branch:type_name -> plimsoll.Branch
+	24, // 8: plimsoll.JournalEpoch.runs:type_name -> plimsoll.Span
 	0,  // 9: plimsoll.Report.trouble:type_name -> plimsoll.Trouble
 	12, // 10: plimsoll.Down.welcome:type_name -> plimsoll.Welcome
-	19, // 11: plimsoll.Down.standing:type_name -> plimsoll.Standing
-	20, // 12: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
-	24, // 13: plimsoll.Down.grants:type_name -> plimsoll.GrantAnswer
+	20, // 11: plimsoll.Down.standing:type_name -> plimsoll.Standing
+	21, // 12: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
+	25, // 13: plimsoll.Down.grants:type_name -> plimsoll.GrantAnswer
 	1,  // 14: plimsoll.Welcome.role:type_name -> plimsoll.Role
-	13, // 15: plimsoll.Welcome.findings:type_name -> plimsoll.Findings
-	25, // 16: plimsoll.Welcome.grants:type_name -> plimsoll.Grants
-	15, // 17: plimsoll.Findings.stretches:type_name -> plimsoll.Stretch
-	17, // 18: plimsoll.Findings.old_branches:type_name -> plimsoll.OldBranch
-	14, // 19: plimsoll.Findings.earlier:type_name -> plimsoll.EarlierFindings
-	26, // 20: plimsoll.Findings.held:type_name -> plimsoll.HeldTenant
-	18, // 21: plimsoll.Findings.partly_billed:type_name -> plimsoll.PartlyBilled
-	27, // 22: plimsoll.Findings.words:type_name -> plimsoll.Word
-	13, // 23: plimsoll.EarlierFindings.findings:type_name -> plimsoll.Findings
-	16, // 24: plimsoll.Stretch.first:type_name -> plimsoll.Checksum
-	16, // 25: plimsoll.Stretch.last:type_name -> plimsoll.Checksum
-	2,  // 26: plimsoll.Standing.state:type_name -> plimsoll.State
-	3,  // 27: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
-	13, // 28: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	14, // 15: plimsoll.Welcome.findings:type_name -> plimsoll.Findings
+	26, // 16: plimsoll.Welcome.grants:type_name -> plimsoll.Grants
+	13, // 17: plimsoll.Welcome.landed:type_name -> plimsoll.EpochLanded
+	16, // 18: plimsoll.Findings.stretches:type_name -> plimsoll.Stretch
+	18, // 19: plimsoll.Findings.old_branches:type_name -> plimsoll.OldBranch
+	15, // 20: plimsoll.Findings.earlier:type_name -> plimsoll.EarlierFindings
+	27, // 21: plimsoll.Findings.held:type_name -> plimsoll.HeldTenant
+	19, // 22: plimsoll.Findings.partly_billed:type_name -> plimsoll.PartlyBilled
+	28, // 23: plimsoll.Findings.words:type_name -> plimsoll.Word
+	14, // 24: plimsoll.EarlierFindings.findings:type_name -> plimsoll.Findings
+	17, // 25: plimsoll.Stretch.first:type_name -> plimsoll.Checksum
+	17, // 26: plimsoll.Stretch.last:type_name -> plimsoll.Checksum
+	2,  // 27: plimsoll.Standing.state:type_name -> plimsoll.State
+	3,  // 28: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
+	14, // 29: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_ship_proto_init() }
@@ -2196,7 +2272,7 @@ func file_ship_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ship_proto_rawDesc), len(file_ship_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -148,9 +148,10 @@ func (a *admission) accountForEarlier() (unfinished *claim) {
 	return unfinished
 }
 
-// missing is the events of an earlier epoch that have not landed, and that no later one carries.
+// missing is the events of an earlier epoch that have not landed, even as a retry, and that no later one carries.
 func (a *admission) missing(c *claim) runs.Set {
 	missing := c.table.Names(c.saved()).Without(a.landed)
+	delete(missing, runs.Repeats)
 	for _, later := range a.earlier[slices.Index(a.earlier, c)+1:] {
 		if len(missing) > 0 {
 			missing = missing.Without(later.table.Names(later.saved()))
@@ -309,7 +310,7 @@ func (a *admission) findings(c *claim) *wire.Findings {
 			f.OldBranches = append(f.OldBranches, b)
 		}
 	}
-	if c == a.present && a.recovered() {
+	if c == a.present {
 		f.Earlier = a.earlierFindings()
 	}
 	return f

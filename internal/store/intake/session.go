@@ -124,7 +124,12 @@ func (c *Core) welcome(s *Session, now clock.Now) {
 		CellId: c.id.Cell, Life: c.id.Life, Epoch: uint32(p.Epoch), EnrolFloor: p.Enrolled.Floor, Replicas: c.cfg.Replicas(),
 		WindowSeconds: uint32(c.id.Window / time.Second),
 		Role:          s.role, Agrees: s.agrees, Reach: uint64(s.reach), Findings: s.findings, Stranded: s.stranded, Others: s.others,
-		Grants: p.Grants.Wire(), Published: int64(c.id.Published),
+		Grants: p.Grants.Wire(), Published: int64(c.id.Published), RetainSeconds: uint64(c.cfg.Retain / time.Second),
+	}
+	for _, e := range c.applied.Epochs(p.Host) {
+		if e.Seq > 0 {
+			w.Landed = append(w.Landed, &wire.EpochLanded{Epoch: uint32(e.Epoch), Seq: uint64(e.Seq)})
+		}
 	}
 	s.findings = nil
 	c.tell(s, w, now)

@@ -49,7 +49,7 @@ func (s *Store) fitFilter(words int) int {
 	for {
 		total := words
 		var largest *file
-		for _, f := range s.files {
+		for f := range s.allFiles {
 			total += len(f.filter)
 			if len(f.filter)%2 == 0 && (largest == nil || len(f.filter) > len(largest.filter)) {
 				largest = f

@@ -1,6 +1,7 @@
 package retryid
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -28,7 +29,11 @@ func (s *Store) Expire(now event.Time) error {
 			return err
 		}
 	}
-	return s.Forget(s.start)
+	for {
+		if forgot, err := s.forgetRecalled(cutoff); !forgot {
+			return errors.Join(err, s.Forget(s.start))
+		}
+	}
 }
 
 // Crowded reports whether the ids are so near their budget that Shorten should make room.
@@ -40,6 +45,9 @@ func (s *Store) roomyBudget() int64 { return s.opt.Budget - s.opt.Budget/8 }
 // times from a fast clock goes last, as no horizon covers those. The time must be believed.
 func (s *Store) Shorten(now event.Time) bool {
 	s.date(now)
+	if forgot, _ := s.forgetRecalled(now.Add(-MinLate)); forgot {
+		return true
+	}
 	chosen := -1
 	for i := 0; s.spared(i) && s.files[i].Age.reach() < now.Add(-MinLate) && !s.merge.reads(s.files[i]); i++ {
 		if chosen = 0; !s.files[i].Age.ahead() {

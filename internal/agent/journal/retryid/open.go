@@ -77,6 +77,9 @@ func (l *loader) load() error {
 	if err := l.loadLimits(names); err != nil {
 		return err
 	}
+	if err := l.loadRecalled(names); err != nil {
+		return err
+	}
 	var files []listed
 	var logs []logFile
 	for _, name := range names {
@@ -121,17 +124,22 @@ func (l *loader) loadFile(name listed) error {
 	}
 	// A file that is ahead of the segments was copied later than they were.
 	if name.suffix == fileSuffix && !l.saved.Before(name.Through) {
-		if err := l.openFile(path, name.span); !isDamage(err) {
+		f, err := l.openFile(path, name.span)
+		if err == nil {
+			l.addFile(f)
+			l.at = name.Through
+		}
+		if !isDamage(err) {
 			return err
 		}
 	}
 	return l.rebuild(name)
 }
 
-func (l *loader) openFile(path string, covers span) error {
+func (l *loader) openFile(path string, covers span) (*file, error) {
 	handle, err := l.opt.FS.Open(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	f := &file{File: handle, path: path}
 	err = f.readHeader()
@@ -142,11 +150,9 @@ func (l *loader) openFile(path string, covers span) error {
 		err = f.readIndex(l.fitFilter(int(f.FilterWords)))
 	}
 	if err != nil {
-		return errors.Join(err, handle.Close())
+		return nil, errors.Join(err, handle.Close())
 	}
-	l.addFile(f)
-	l.at = covers.Through
-	return nil
+	return f, nil
 }
 
 // rebuild takes a damaged file's ids from the segments. Where those have gone, the horizon moves up.
@@ -233,7 +239,7 @@ func (l *loader) replay(through Position) error {
 	l.at = through
 	return l.from.Replay(after, through, func(e *Entry, age Age, carried bool) error {
 		if carried {
-			first, known, err := l.Find(Query{e.Key, true})
+			first, known, err := l.FindOwn(e.Key)
 			if err != nil || known && first.Content == e.Content {
 				return err
 			}

@@ -11,6 +11,7 @@
 //	ids-N.log                      frames, each of the ids in a span, and then zeros
 //	ids-EPOCH-SEQ-EPOCH-SEQ.idx    the ids after the first position, up to the second
 //	ids-EPOCH-SEQ-EPOCH-SEQ.bad    one that was found damaged, until the next start rebuilds it
+//	ids-recalled-N.idx             ids that another journal of the host has landed
 //	ids-EPOCH-SEQ-TIME.limits      empty: the last id that may have no segment, and the time up to which ids may have gone
 //
 // Numbers are little-endian, and every sum is a CRC-32C.
@@ -75,6 +76,10 @@ type Store struct {
 	page   []byte
 	unread *file // the last that Find could not read
 
+	recalled     []*file
+	recalling    table // the recalled ids that are in no file
+	lastRecalled int
+
 	// spilled ≤ secured ≤ logged ≤ saved. Up to these, the ids are in files, are durable without
 	// their segments, are in the logs, and belong to saved events.
 	spilled, secured, logged, saved Position
@@ -118,18 +123,25 @@ func (s *Store) Screen(queries []Query) {
 }
 
 // Find returns what a screened id got, if it is remembered.
-func (s *Store) Find(q Query) (Entry, bool, error) {
+func (s *Store) Find(q Query) (e Entry, found bool, err error) {
 	if c, p := s.table.find(q.Key); p != nil {
 		return c.unpack(p), true, nil
 	}
-	if !q.onDisk {
-		return Entry{}, false, nil
+	if q.onDisk {
+		e, found, err = s.findIn(s.files, q.Key)
 	}
-	for _, f := range slices.Backward(s.files) {
-		if !f.filter.mayHave(q.Key) {
+	return e, found, err
+}
+
+// FindOwn is Find with no Screen.
+func (s *Store) FindOwn(key uint64) (Entry, bool, error) { return s.Find(Query{key, true}) }
+
+func (s *Store) findIn(files []*file, key uint64) (Entry, bool, error) {
+	for _, f := range slices.Backward(files) {
+		if !f.filter.mayHave(key) {
 			continue
 		}
-		e, found, err := f.find(q.Key, s.page)
+		e, found, err := f.find(key, s.page)
 		if err != nil {
 			s.unread = f
 			return e, false, s.condemn(f, err)
@@ -151,7 +163,11 @@ func (s *Store) condemn(f *file, cause error) error {
 	if !isDamage(cause) {
 		return fmt.Errorf("%s: %w", f.path, cause)
 	}
-	_ = s.opt.FS.Rename(f.path, s.path(f.Span.name(damagedSuffix))) // or else the damage is found again
+	condemned := s.path(f.Span.name(damagedSuffix))
+	if slices.Contains(s.recalled, f) {
+		condemned = f.path + damagedSuffix
+	}
+	_ = s.opt.FS.Rename(f.path, condemned) // or else the damage is found again
 	return fmt.Errorf("%s: %w; %w", f.path, cause, ErrRestart)
 }
 
@@ -185,7 +201,7 @@ func (s *Store) Refusal() error {
 // Charge is what the ids count for in a budget. Those that no wait would let go, such as a large file
 // from a time of a larger budget, must leave room for the new ids that will.
 func (s *Store) Charge() int64 {
-	if s.spared(0) {
+	if s.spared(0) || len(s.recalled) > 0 {
 		return s.Bytes()
 	}
 	return min(s.Bytes(), s.roomyBudget())
@@ -204,7 +220,7 @@ func (s *Store) Bytes() int64 {
 	if s.table.count > 0 {
 		bytes = max(bytes, int64(s.table.count)*entryBytes) + fileBytes(s.table.count)
 	}
-	for _, f := range s.files {
+	for f := range s.allFiles {
 		bytes += f.bytes()
 	}
 	if s.merge != nil {
@@ -220,6 +236,16 @@ func (s *Store) Count() int {
 		count += int(f.Count)
 	}
 	return count
+}
+
+func (s *Store) allFiles(yield func(*file) bool) {
+	for _, files := range [...][]*file{s.files, s.recalled} {
+		for _, f := range files {
+			if !yield(f) {
+				return
+			}
+		}
+	}
 }
 
 func (s *Store) addFile(f *file) {
@@ -253,9 +279,9 @@ func (s *Store) Close() {
 	if s.merge != nil {
 		s.merge.to.discard()
 	}
-	for _, f := range s.files {
+	for f := range s.allFiles {
 		_ = f.Close() // it was synced when it was made
 	}
 	s.closeLog()
-	s.files, s.merge = nil, nil
+	s.files, s.recalled, s.merge = nil, nil, nil
 }

@@ -1,0 +1,52 @@
+package journal
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
+)
+
+// A new epoch leaves behind the events that could not be read, and the store owes them. The device may
+// yet give them, so their segments stay for as long as the store waits.
+
+// owed is those events, by epoch.
+type owed map[event.Epoch]runs.Ranges
+
+func (o owed) within(s *segment) bool {
+	return s.bytes > 0 && len(o[s.epoch].Within(runs.Between(s.start.Seq, s.end.Seq))) > 0
+}
+
+// KeepOwed takes the store's word on which events of earlier epochs it waits for.
+func (j *Journal) KeepOwed(events map[event.Epoch]runs.Ranges) { j.owed = events }
+
+// leftBehind stands in for that until the store has spoken: the events that were neither seen to land nor carried.
+func (s State) leftBehind() owed {
+	left := owed{}
+	for i, p := range s.Past {
+		next := s.Enrolment
+		if i+1 < len(s.Past) {
+			next = s.Past[i+1].Enrolment
+		}
+		left[p.Epoch] = runs.Between(min(p.Landed.Seq, p.Saved.Seq), p.Saved.Seq).Without(next.Carry).Without(p.Enrolment.Disputed)
+	}
+	return left
+}
+
+var errReadable = errors.New("an event can be read")
+
+// CanReadAny reports whether any of some events can be read, or trying gives an error. It reads no others.
+func (j *Journal) CanReadAny(events runs.Ranges) bool {
+	return slices.ContainsFunc(events.Without(j.state.Enrolment.Disputed), func(wanted runs.Range) bool {
+		err := j.walkFrom(wanted.After, func(r *record, c *event.Columns) error {
+			if c != nil {
+				return errReadable
+			} else if r.last() >= wanted.Through {
+				return errSpanEnd
+			}
+			return nil
+		})
+		return err != nil && !errors.Is(err, errSpanEnd)
+	})
+}

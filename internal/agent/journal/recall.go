@@ -1,0 +1,338 @@
+package journal
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math/big"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+)
+
+// A journal that has been replaced, restored or away lacks the ids of events that its host has landed from
+// another. It recalls them from the cell's log before it ships. A retry that it saved before that is a
+// repeat, and is never sent.
+
+const recalledFile = "recalled"
+
+// maxRepeatRanges bounds the table of runs, in which each takes two spans.
+const maxRepeatRanges = maxRuns / 4
+
+// recalled is how much of the host's landed events the journal's ids cover. Its file has the exported fields.
+type recalled struct {
+	Epochs map[event.Epoch]event.Seq `json:"epochs"`
+	// The entries of the cell's log up to this one have no others.
+	Life  uint64 `json:"life,string"`
+	Index uint64 `json:"index"`
+
+	heard  bool // the store has said what has landed
+	active bool // a Recall is under way
+	twins  twinClaims
+}
+
+// load takes a file that is lost or damaged for one that covers nothing.
+func (r *recalled) load(files disk.FS, dir string) error {
+	path := filepath.Join(dir, recalledFile)
+	data, err := disk.ReadFile(files, path)
+	if err == nil {
+		err = decodeMeta(data, r)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errUnreadable) {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// noteRecalled stores how far the ids reach. If that fails, the next start only recalls some again.
+func (j *Journal) noteRecalled(epochs map[event.Epoch]event.Seq) {
+	j.recalled.Epochs = epochs
+	_ = disk.Replace(j.fs, filepath.Join(j.dir, recalledFile), encodeMeta(&j.recalled))
+}
+
+// HostLandings is what a welcome says of the host's events in the cell.
+type HostLandings struct {
+	Epochs      map[event.Epoch]event.Seq   // how far each has landed
+	Life, Index uint64                      // as of which entry
+	Retain      time.Duration               // the log has at least the entries of so long
+	Own         runs.Ranges                 // the events of the present epoch whose names have landed
+	Known       map[event.Epoch]runs.Ranges // where those have, by the seqs that they have there
+}
+
+// Recall is one reading of the host's part of the cell's log. Done or Abandon must end it.
+type Recall struct {
+	// The entries after this one are wanted, or all if it is zero, and in them the events from this time on.
+	After uint64
+	From  event.Time
+
+	j      *Journal
+	landed HostLandings
+	began  event.Time
+	boot   time.Duration
+	wanted map[event.Epoch]runs.Ranges
+	unseen event.Seq
+	lost   bool // some ids could not be stored
+	twins  bool // some events had none
+	// Bit n stands for the event that is n after base. Weighty repeats would change a bill.
+	base             event.Seq
+	repeats, weighty big.Int
+}
+
+// BeginRecall returns the reading that must be made before the journal ships, or nil.
+func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, error) {
+	r := &Recall{j: j, landed: landed, began: j.Time(now), boot: now.Boot, wanted: map[event.Epoch]runs.Ranges{}, base: landed.Own.Reach(0)}
+	covered := map[event.Epoch]event.Seq{}
+	for _, epoch := range slices.Sorted(maps.Keys(landed.Epochs)) {
+		end := landed.Epochs[epoch]
+		after := max(j.recalled.Epochs[epoch], j.reachedIn(epoch))
+		if lacked := runs.Between(min(after, end), end).Without(landed.Known[epoch]); len(lacked) > 0 {
+			r.wanted[epoch], r.unseen = lacked, r.unseen+lacked.Count()
+		} else if epoch != j.state.Epoch {
+			covered[epoch] = end // the journal will forget that the epoch was its own
+		}
+	}
+	j.recalled.heard = true
+	if len(r.wanted) == 0 {
+		j.cover(covered)
+		return nil, nil
+	}
+	earliest, err := j.earliest(r.base)
+	if err != nil {
+		return nil, err
+	}
+	if r.From = r.began; earliest != event.Unset {
+		r.From = min(r.From, earliest)
+	}
+	r.From = max(r.From.Add(-j.opt.maxLate()), 0)
+	if j.recalled.Life == landed.Life {
+		r.After = j.recalled.Index
+	}
+	j.recalled.active = true
+	return r, nil
+}
+
+// reachedIn is how far the journal has seen an epoch land as its own.
+func (j *Journal) reachedIn(epoch event.Epoch) event.Seq {
+	if epoch == j.state.Epoch {
+		return j.reached
+	}
+	if view := j.ViewOf(epoch); view != nil {
+		return view.reached
+	}
+	return 0
+}
+
+// cover records that the ids reach so far in some epochs, if that is news.
+func (j *Journal) cover(reached map[event.Epoch]event.Seq) {
+	epochs := map[event.Epoch]event.Seq{}
+	maps.Copy(epochs, j.recalled.Epochs)
+	if maps.Copy(epochs, reached); !maps.Equal(epochs, j.recalled.Epochs) {
+		j.noteRecalled(epochs)
+	}
+}
+
+// LacksIDs reports whether an unknown id of an event from before this start must wait. While the host is
+// cut off it is saved, since the recall will find a repeat, unless the cell has no ids to find it by.
+func (j *Journal) LacksIDs() bool {
+	e := &j.state.Enrolment
+	replacement := e.Parent == 0 && j.state.Epoch > 1 && len(j.recalled.Epochs) == 0
+	return j.recalled.active || j.opt.LocalIDs && !j.recalled.heard && (e.Shared != nil || replacement)
+}
+
+// Wants reports whether any of a landing's events are needed.
+func (r *Recall) Wants(epoch event.Epoch, first event.Seq, count int) bool {
+	return len(r.wanted[epoch].Within(runs.Between(first-1, first-1+event.Seq(count)))) > 0
+}
+
+// Complete reports whether the rest of the log has nothing to add.
+func (r *Recall) Complete() bool { return r.unseen == 0 }
+
+// Take takes landed events. No commit job may be under way.
+func (r *Recall) Take(epoch event.Epoch, first event.Seq, c *event.Columns) error {
+	w := getScratch()
+	defer w.release()
+	for i, e := range c.All() {
+		if at := (place{Epoch: epoch, Seq: first + event.Seq(i)}); r.wanted[epoch].Has(at.Seq) {
+			r.unseen--
+			if err := r.take(at, e, w); err != nil {
+				return r.j.idReadFailed(err, r.boot)
+			}
+		}
+	}
+	return nil
+}
+
+func (r *Recall) take(at place, e *event.Event, w *scratch) error {
+	ids := r.j.ids
+	entry := retryid.Entry{Position: at, Time: e.Time, Moved: e.Moved(), Content: w.contentHash(e)}
+	if e.ID == "" {
+		r.twins = true
+		for entry.Key = w.twinKey(e, e.FirstTime()); ; entry.Key++ {
+			if other, known, err := ids.FindRecalled(entry.Key); err != nil || known && other.Position == at {
+				return err
+			} else if !known {
+				r.remember(&entry, e)
+				return nil
+			}
+		}
+	}
+	entry.Key = retryid.Key(e.ID)
+	own, known, err := ids.FindOwn(entry.Key)
+	switch {
+	case err != nil:
+		return err
+	case !known:
+		r.remember(&entry, e)
+	case own.Content == entry.Content && !own.Asked.Contradicts(retryid.AskedFor(e.FirstTime())):
+		r.noteRepeat(r.j.state.presentSeq(own.Position), e)
+	}
+	return nil
+}
+
+// presentSeq is the seq that the present epoch has for an event, which it may have carried, or zero.
+func (s State) presentSeq(at place) event.Seq {
+	for _, p := range append(slices.Clone(s.Past), Past{Epoch: s.Epoch, Enrolment: s.Enrolment}) {
+		switch e := &p.Enrolment; {
+		case e.Parent == at.Epoch && e.Carry.Has(at.Seq):
+			at = place{Epoch: p.Epoch, Seq: e.Count(at.Seq)}
+		case e.Earlier.Epoch == at.Epoch && e.Earlier.Carry.Has(at.Seq):
+			at = place{Epoch: p.Epoch, Seq: e.Earlier.Carry.Through(at.Seq).Count()}
+		}
+	}
+	if at.Epoch != s.Epoch {
+		return 0
+	}
+	return at.Seq
+}
+
+func (r *Recall) noteRepeat(seq event.Seq, e *event.Event) {
+	if seq <= r.base {
+		return
+	}
+	bit := int(seq - r.base)
+	if r.repeats.SetBit(&r.repeats, bit, 1); e.Type != event.Renew || slices.ContainsFunc(e.Values, isMeter) {
+		r.weighty.SetBit(&r.weighty, bit, 1)
+	}
+}
+
+// findTwins looks for the repeats of the events that landed with no id.
+func (r *Recall) findTwins() error {
+	if !r.twins {
+		return nil
+	}
+	j, upTo, w := r.j, r.j.ids.RecalledUpTo(), getScratch()
+	defer w.release()
+	return j.Walk(r.base, func(first event.Seq, _ int, c *event.Columns) error {
+		if c == nil {
+			return nil
+		}
+		for i, e := range c.All() {
+			seq := first + event.Seq(i)
+			if e.ID == "" || e.FirstTime() > upTo || r.landed.Own.Has(seq) {
+				continue
+			}
+			if _, repeat, err := j.recalled.twins.claim(j.ids, w.twinKey(e, e.FirstTime()), retryid.Key(e.ID)); err != nil {
+				return j.idReadFailed(err, r.boot)
+			} else if repeat {
+				r.noteRepeat(seq, e)
+			}
+		}
+		return nil
+	})
+}
+
+func isMeter(v event.Value) bool {
+	return v.Name != event.LeaseMS && v.Name != event.VCPUMilli && v.Name != event.MemoryMiB
+}
+
+// remember stores an id. If the disk has no room for it, shipping matters more.
+func (r *Recall) remember(entry *retryid.Entry, e *event.Event) {
+	j := r.j
+	if j.opt.Host == "" && e.ID != "" || r.lost { // an adopter takes no appends
+		return
+	}
+	r.lost = j.ids.Recall(entry, e.FirstTime()) != nil
+	j.sandboxes.noteForeignStop(e)
+}
+
+// noteForeignStop takes a stop that another journal has landed, of a sandbox that this one still lists.
+// Its retry is a duplicate now, and so would leave it listed for good.
+func (s *sandboxes) noteForeignStop(e *event.Event) {
+	name := running.Name{Tenant: e.Tenant, Sandbox: e.Sandbox}
+	if !running.Stops(e.Type) || !s.HasLater(name, event.Unset) || s.HasLater(name, e.Time) {
+		return
+	}
+	w := getScratch()
+	defer w.release()
+	w.Add(e)
+	s.Note(&w.Columns, running.Source{})
+	s.filed = place{}
+}
+
+// Abandon ends a reading that failed. The next welcome begins another.
+func (r *Recall) Abandon() { r.j.recalled.active = false }
+
+// Done ends a reading that has reached the end of the log. No commit job may be under way.
+func (r *Recall) Done() error {
+	j := r.j
+	defer r.Abandon()
+	if err := r.findTwins(); err != nil {
+		return err
+	}
+	if err := j.dropRepeats(r.ranges()); err != nil || j.opt.Host == "" {
+		return err
+	}
+	forgotten := event.Unset
+	if !r.Complete() { // the rest were too old to be sent, or have expired
+		forgotten = r.began.Add(j.opt.MaxSkew - r.landed.Retain)
+	}
+	if r.lost || j.withRoom(j.ids.SaveRecalled) != nil {
+		forgotten = r.began.Add(j.opt.MaxSkew)
+	}
+	_ = j.sandboxes.save(j.history.at(0)) // Trim tries again
+	if j.ids.Forget(forgotten) != nil {
+		return nil // it holds in this process, and the next recalls again
+	}
+	j.recalled.Life, j.recalled.Index = r.landed.Life, r.landed.Index
+	j.noteRecalled(r.landed.Epochs)
+	return nil
+}
+
+// ranges lists the repeats. If they are too scattered, it leaves in the renews, whose repeats bill nothing.
+func (r *Recall) ranges() (repeats runs.Ranges) {
+	for _, bits := range []*big.Int{&r.repeats, &r.weighty} {
+		repeats = nil
+		for n := range bits.BitLen() {
+			if seq := r.base + event.Seq(n); bits.Bit(n) == 1 {
+				repeats.Add(seq-1, seq)
+			}
+		}
+		if repeats = repeats.Without(r.landed.Own).Without(r.j.state.Enrolment.Disputed); len(repeats) <= maxRepeatRanges {
+			return repeats
+		}
+	}
+	return repeats[:maxRepeatRanges]
+}
+
+// dropRepeats has some events never sent, under names that the store does not wait for.
+func (j *Journal) dropRepeats(repeats runs.Ranges) error {
+	if len(repeats) == 0 {
+		return nil
+	}
+	state := j.state
+	e := &state.Enrolment
+	e.Disputed = e.Disputed.With(repeats)
+	var renamings []runs.Renaming
+	for _, r := range repeats {
+		renamings = append(renamings, e.Runs.Renamings(r, runs.Repeats, r.After)...)
+	}
+	return j.rename(state, renamings)
+}

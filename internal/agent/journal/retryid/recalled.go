@@ -1,0 +1,120 @@
+package retryid
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// Recalled ids are those of events that another journal of the host has landed. They have no place in
+// this one's history, so they are in files of their own, which have no span and are never merged.
+const (
+	recalledName = "ids-recalled-%010d.idx"
+	recallStep   = InMemory / 4 // ids in memory
+)
+
+// Recall remembers such an id. It is durable after SaveRecalled.
+func (s *Store) Recall(e *Entry, dated event.Time) error {
+	age := Age{Saved: e.Time, Dated: dated}
+	if n := len(s.recalling.chunks); n > 0 { // they come in no order of time
+		age.Saved = max(age.Saved, s.recalling.chunks[n-1].Saved)
+	}
+	if s.recalling.add(e, age); s.recalling.count < recallStep {
+		return nil
+	}
+	return s.SaveRecalled()
+}
+
+// SaveRecalled writes out the recalled ids that are in memory. After a failure they stay there.
+func (s *Store) SaveRecalled() error {
+	if s.recalling.count == 0 {
+		return nil
+	}
+	var h fileHeader
+	chunks := make([]chunk, len(s.recalling.chunks))
+	for i, c := range s.recalling.chunks {
+		chunks[i] = *c
+		h.Age.include(c.Age)
+	}
+	w := s.newWriter(h, s.recalling.count)
+	s.lastRecalled++
+	w.path = s.path(fmt.Sprintf(recalledName, s.lastRecalled))
+	err := w.fill(chunks, s.recalling.count)
+	if err == nil {
+		err = w.readIndex(s.fitFilter(int(w.FilterWords)))
+	}
+	if err != nil {
+		w.discard()
+		return err
+	}
+	s.recalled, s.recalling = append(s.recalled, w.file), table{}
+	return nil
+}
+
+// RecalledUpTo is the latest time of an event whose id was recalled, or Unset.
+func (s *Store) RecalledUpTo() (upTo event.Time) {
+	for _, f := range s.recalled {
+		upTo = max(upTo, f.Age.Saved, f.Age.Dated)
+	}
+	for _, c := range s.recalling.chunks {
+		upTo = max(upTo, c.Saved, c.Dated)
+	}
+	return upTo
+}
+
+// FindRecalled is Find among the recalled ids, and needs no Screen.
+func (s *Store) FindRecalled(key uint64) (Entry, bool, error) {
+	if c, p := s.recalling.find(key); p != nil {
+		return c.unpack(p), true, nil
+	}
+	return s.findIn(s.recalled, key)
+}
+
+// forgetRecalled deletes the oldest such file if its events are all before a time, and reports whether it did.
+func (s *Store) forgetRecalled(before event.Time) (bool, error) {
+	if len(s.recalled) == 0 {
+		return false, nil
+	}
+	f := slices.MinFunc(s.recalled, func(a, b *file) int { return cmp.Compare(a.Age.reach(), b.Age.reach()) })
+	if f.Age.reach() >= before {
+		return false, nil
+	}
+	if err := s.Forget(f.Age.reach()); err != nil {
+		return false, err
+	}
+	if err := s.opt.FS.Remove(f.path); err != nil && !isMissing(err) {
+		return false, err
+	}
+	_ = f.Close() // nothing is left to write
+	s.recalled = slices.DeleteFunc(s.recalled, func(other *file) bool { return other == f })
+	return true, nil
+}
+
+// loadRecalled opens such files. One that is damaged cannot be rebuilt, and moves the horizon.
+func (l *loader) loadRecalled(names []string) error {
+	for _, name := range names {
+		var number int
+		if _, err := fmt.Sscanf(name, recalledName, &number); err != nil {
+			continue
+		}
+		l.lastRecalled = max(l.lastRecalled, number)
+		err := errDamaged // as condemn found it
+		if name == fmt.Sprintf(recalledName, number) {
+			var f *file
+			if f, err = l.openFile(l.path(name), span{}); err == nil {
+				l.recalled = append(l.recalled, f)
+			}
+		}
+		if isDamage(err) {
+			if err = l.lose(l.saved, Unknown); err == nil {
+				err = l.opt.FS.Remove(l.path(name))
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", l.path(name), err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,108 @@
+package shipper
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// recalling is the reading of the ids that the host has landed from other journals.
+type recalling struct {
+	*journal.Recall // the next attempt makes it
+	request         *wire.ReadRequest
+	// done holds until the journal ships. Another that is running would otherwise keep it reading.
+	done     bool
+	thorough bool // a cursor was refused
+}
+
+// checkIDs ends the connection unless the journal has the ids of all that its host has landed.
+func (s *Shipper) checkIDs(w *wire.Welcome, st *wire.Standing, now clock.Now) (err error) {
+	r := &s.recalling
+	if r.done {
+		return nil
+	}
+	landed := journal.HostLandings{
+		Epochs: map[event.Epoch]event.Seq{}, Known: map[event.Epoch]runs.Ranges{}, Own: s.findings.landed,
+		Life: s.life, Index: st.Index, Retain: time.Duration(w.RetainSeconds) * time.Second,
+	}
+	for _, e := range w.Landed {
+		landed.Epochs[event.Epoch(e.Epoch)] = event.Seq(e.Seq)
+	}
+	for _, own := range w.Findings.GetStretches() { // checkNames has found them to be the journal's
+		epoch, after := event.Epoch(own.Epoch), event.Seq(own.LandedAfter)
+		landed.Known[epoch] = landed.Known[epoch].With(runs.Between(after, after+event.Seq(own.Through-own.After)))
+	}
+	if r.Recall, err = s.own.BeginRecall(landed, now); r.Recall == nil {
+		return err
+	}
+	r.request = &wire.ReadRequest{Version: wire.ReadVersion, Host: s.own.State().Host, Compare: true, From: int64(r.From)}
+	if r.After > 0 && !r.thorough {
+		r.request.Cursor = cell.Cursor{Cell: w.CellId, Life: s.life, Index: r.After + 1}.String()
+	}
+	return fmt.Errorf("another journal of this host has landed events, and their ids must be read: %w", ErrReconnect)
+}
+
+// recall is Compare for that reading.
+func (s *Shipper) recall(frame *wire.ReadFrame) error {
+	r := &s.recalling
+	var err error
+	switch code := cell.Code(frame.ErrorCode); {
+	case code != "":
+		r.thorough = r.thorough || code != cell.Unavailable
+		err = errors.New(frame.ErrorMessage)
+	case frame.Life != s.life:
+		err = errors.New("the cell has been recovered")
+	default:
+		err = r.read(frame)
+	}
+	if err == nil && !frame.Done && !r.Complete() {
+		return nil
+	}
+	if err == nil {
+		err = r.Done()
+	}
+	if err != nil {
+		return fmt.Errorf("reading the host's ids from the cell's log: %w", err)
+	}
+	r.done, r.thorough = true, false
+	return fmt.Errorf("the host's ids have been read from the log: %w", ErrReconnect)
+}
+
+func (r *recalling) read(frame *wire.ReadFrame) error {
+	var e entry.Entry
+	var events event.Columns
+	for _, logged := range frame.Entries {
+		if err := e.Parse(logged.Entry); err != nil {
+			return err
+		}
+		for _, l := range e.Landings {
+			if len(l.Block) == 0 || string(l.Host) != r.request.Host || !r.Wants(l.Epoch, l.FirstSeq, int(l.Count)) {
+				continue
+			}
+			if err := block.Decode(l.Block, &events); err != nil {
+				return err
+			}
+			if err := r.Take(l.Epoch, l.FirstSeq, &events); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// end follows the attempt, however that went.
+func (r *recalling) end() {
+	if r.Recall != nil {
+		r.Abandon()
+	}
+	r.Recall = nil
+}

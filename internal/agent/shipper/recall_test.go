@@ -1,0 +1,177 @@
+package shipper
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+)
+
+// meter is an event that a daemon can send again. The store fails the test if it lands twice.
+func (m *machine) meter(name string) event.Event {
+	m.elapsed += time.Millisecond
+	return event.Event{Type: event.Renew, Tenant: "t", Sandbox: name, ID: name, Time: m.now().Wall, Values: []event.Value{{Name: "egress", Amount: 100}}}
+}
+
+func (m *machine) try(e event.Event) (journal.Saved, error) {
+	saved := make([]journal.Saved, 1)
+	commit, err := m.j.Append([]event.Event{e}, saved, m.now())
+	if m.j.Flush(); err == nil {
+		_, err = commit.Result()
+	}
+	return saved[0], err
+}
+
+func (m *machine) give(events ...event.Event) (duplicates int) {
+	m.t.Helper()
+	for _, e := range events {
+		saved, err := m.try(e)
+		if err != nil {
+			m.t.Fatalf("%s: %v", e.Sandbox, err)
+		}
+		if m.saved[e.Sandbox] = saved; saved.Duplicate {
+			duplicates++
+		}
+	}
+	return duplicates
+}
+
+// successor starts another journal of the host on a disk.
+func (m *machine) successor(fs *memdisk.FS) *machine {
+	next := m.add(fs)
+	next.localIDs = m.localIDs
+	next.reboot()
+	return next
+}
+
+func withAndWithoutLocalIDs(t *testing.T, name string, test func(*testing.T, *world, *machine)) {
+	for _, local := range []bool{false, true} {
+		t.Run(fmt.Sprintf("%s, local ids %t", name, local), func(t *testing.T) {
+			w, m := newWorld(t, 1)
+			m.localIDs = local
+			m.reboot()
+			w.run(3 * time.Second)
+			test(t, w, m)
+		})
+	}
+}
+
+func TestP1ARetryIsADuplicateOnAJournalThatLacksItsFirstTry(t *testing.T) {
+	disks := map[string]func(*memdisk.FS) *memdisk.FS{
+		"backup": (*memdisk.FS).Copy, "image": (*memdisk.FS).Clone, "new": func(*memdisk.FS) *memdisk.FS { return memdisk.New(2) },
+	}
+	for name, other := range disks {
+		withAndWithoutLocalIDs(t, name, func(t *testing.T, w *world, m *machine) {
+			disk, landed, unsaved := other(m.fs), m.meter("landed"), m.meter("unsaved")
+			m.give(landed)
+			w.run(3 * time.Second)
+			m.goAway()
+			next := m.successor(disk)
+			w.run(3 * time.Second)
+			if next.give(landed) != 1 || next.give(unsaved) != 0 {
+				t.Fatalf("the answers are %+v", w.saved)
+			}
+			next.cut, w.store.log = true, nil
+			if next.reboot(); next.give(landed, unsaved) != 2 {
+				t.Fatalf("after a restart, the answers are %+v", w.saved)
+			}
+			next.cut = false
+			w.run(3 * time.Second)
+			w.wantAllLanded()
+		})
+	}
+}
+
+// Nothing tells the image that it is one until it connects.
+func TestP1ARetryThatWasSavedWhileCutOffIsNeverSent(t *testing.T) {
+	withAndWithoutLocalIDs(t, "image", func(t *testing.T, w *world, m *machine) {
+		image, first, second := m.fs.Clone(), m.meter("first"), m.meter("second")
+		m.give(first, second)
+		w.run(3 * time.Second)
+		m.goAway()
+		next := m.successor(image)
+		next.give(next.meter("before"), first, next.meter("between"), second, next.meter("after"))
+		w.run(3 * time.Second)
+		w.wantAllLanded()
+		w.wantStates("live 2, live 3")
+		w.store.lose(1)
+		w.run(3 * time.Second)
+		w.wantCurrentWatermark()
+	})
+}
+
+func TestP1TheOldDiskDoesNotLandWhatItsReplacementHas(t *testing.T) {
+	for _, carried := range []bool{false, true} {
+		withAndWithoutLocalIDs(t, fmt.Sprint("carried ", carried), func(t *testing.T, w *world, m *machine) {
+			m.save(2)
+			w.run(time.Second)
+			m.goAway()
+			retried := m.meter("retried")
+			m.give(m.meter("before"), retried, m.meter("after"))
+			if carried {
+				w.store.lose(1)
+				for m.cut = false; m.j.State().Epoch == 1; {
+					m.step()
+				}
+				m.goAway()
+			}
+			next := m.successor(memdisk.New(2))
+			w.run(3 * time.Second)
+			next.give(retried)
+			w.run(time.Second)
+			m.cut, m.opt.Adopt = false, true
+			m.fs.Kill()
+			options := m.options()
+			options.Host = ""
+			adopted, err := journal.Open(options, m.now())
+			if err != nil {
+				t.Fatal(err)
+			}
+			m.j, m.s = adopted, New(adopted, m.opt)
+			w.run(5 * time.Second)
+			w.wantAllLanded()
+			if w.wantCurrentWatermark(); !m.s.Status().Left {
+				t.Fatalf("the adopter has not finished: %+v", m.s.Status())
+			}
+		})
+	}
+}
+
+func TestP1ABackupWithLocalIDsSaysThatTheyAreIncomplete(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.localIDs = true
+	m.reboot()
+	backup, landed := m.fs.Copy(), m.meter("landed")
+	m.give(landed)
+	w.run(3 * time.Second)
+	m.goAway()
+	next := m.successor(backup)
+	if _, err := next.try(landed); !errors.Is(err, journal.ErrIDsLacking) {
+		t.Fatalf("a retry gets %v", err)
+	}
+	next.give(next.meter("fresh"))
+	w.run(3 * time.Second)
+	w.wantAllLanded()
+}
+
+func TestP1ARetryIsRefusedIfItsFirstTryMayHaveLeftTheLog(t *testing.T) {
+	w, m := newWorld(t, 1)
+	landed := m.meter("landed")
+	m.give(landed)
+	w.run(time.Second)
+	m.goAway()
+	w.elapsed, w.store.log = w.elapsed+25*time.Hour, nil
+	next := w.add(memdisk.New(2))
+	next.maxLate = 48 * time.Hour
+	next.reboot()
+	w.run(3 * time.Second)
+	if _, err := next.try(landed); cell.CodeOf(err) != cell.Invalid {
+		t.Fatalf("a retry gets %v", err)
+	}
+	next.give(next.meter("fresh"))
+}
