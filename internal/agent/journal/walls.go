@@ -116,9 +116,12 @@ func (ws walls) showed(t event.Time, at reading, skew time.Duration) (found *wal
 				to += lateWithin
 			}
 		}
-		first := w.Offset.At(w.From)
+		first, last := w.Offset.At(w.From), w.Offset.At(to)
+		if i == len(ws)-1 { // its offset may have drifted since it was noted
+			last = max(last, at.wall)
+		}
 		gone := now-w.To > lateWithin && !w.right() && !w.Unchecked && t <= at.time.Add(skew)
-		if gone || t < first.Add(-skew) || t > w.Offset.At(to).Add(skew) {
+		if gone || t < first.Add(-skew) || t > last.Add(skew) {
 			continue
 		}
 		outside := max(first.Sub(t), t.Sub(w.Offset.At(w.To)), 0)
