@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
-	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -84,18 +83,4 @@ func (b *biller) watermarks(ctx context.Context) (all []cell.Watermark) {
 	}
 	asking.Wait()
 	return all
-}
-
-// leastCommit returns a number above all that the database has given out, even those that it has since lost:
-// the time in microseconds, which passes faster than commits are made. That is the earliest of the cells'
-// times, since one clock that was far ahead would keep the numbers ahead of all later times.
-func (b *biller) leastCommit(ctx context.Context) int64 {
-	now := event.MaxTime
-	for _, w := range b.watermarks(ctx) {
-		now = min(now, w.CellClock)
-	}
-	if now == event.MaxTime {
-		now = event.TimeOf(time.Now())
-	}
-	return max(int64(now), b.lastCommit+1)
 }

@@ -61,6 +61,8 @@ func (c *fakeCell) Hosts(context.Context) ([]cell.Host, error) {
 }
 
 func (c *fakeCell) Watermark(context.Context) (cell.Watermark, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	return cell.Watermark{CellClock: c.clock, HeldBy: c.heldBy}, nil
 }
 

@@ -73,6 +73,39 @@ func TestP7AFollowerOfCommitsMissesNoRowAfterARestore(t *testing.T) {
 	checkBills(t, config.DB, h, billingtest.Start)
 }
 
+// One biller is frozen while its standby takes over, and a failover then loses all that the standby did.
+// The first finds the database as it left it.
+func TestP7AFollowerOfCommitsMissesNoRowOfABillerThatNeverSawItsRival(t *testing.T) {
+	t.Parallel()
+	conn, dsn := billingtest.Postgres(t)
+	h, f := steady(), follower{}
+	setClocks := func(cells []*fakeCell, now event.Time) []*fakeCell {
+		for _, c := range cells {
+			c.mu.Lock()
+			c.clock = now
+			c.mu.Unlock()
+		}
+		return cells
+	}
+	first := setClocks(slowCells(h), h.End)
+	frozen := sync.OnceFunc(func() {
+		forEachTable(t, conn, "CREATE TABLE standby_TABLE_NAME AS TABLE TABLE_NAME;")
+		next := testkit.Must(openDB(t, dsn).ClosedThrough(t.Context())).Add(h.Window)
+		standby := setClocks(cellsOf(h, 1), h.End.Add(time.Second))
+		for _, c := range standby {
+			c.pages = c.pages[:c.sealing(next)]
+		}
+		testkit.Check(t, billUntil(t.Context(), Config{DB: dsn}, standby, next))
+		f.catchUp(t, dsn)
+		forEachTable(t, conn, "DELETE FROM TABLE_NAME; INSERT INTO TABLE_NAME TABLE standby_TABLE_NAME;")
+		setClocks(first, h.End.Add(2*time.Second))
+		time.Sleep(renumberAfter)
+	})
+	testkit.Check(t, billUntil(t.Context(), Config{DB: dsn, OnClosed: func(_, _ event.Time) { frozen() }}, first, h.End))
+	f.catchUp(t, dsn)
+	checkBills(t, dsn, h, billingtest.Start)
+}
+
 // A host is away, so all that the failover loses is parts.
 func TestP10ADatabaseThatLosesOnlyPartsIsReportedAndFollowed(t *testing.T) {
 	t.Parallel()

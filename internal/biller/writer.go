@@ -26,15 +26,15 @@ const (
 // keeps its order, and so a checkpoint follows its pages, and the windows before it with their names.
 type writer struct {
 	*biller
-	session   *billdb.Session
-	ctx       context.Context // ends with the writer
-	committed chan struct{}   // tells that windows have been committed
-	merges    context.Context
-	endMerges context.CancelFunc
-	sweptAt   time.Time
-	numbered  bool        // whether the session has been told where its numbers begin
-	leads     atomic.Bool // it has not been overtaken, or has taken over since; see rival.go
-	baseLags  atomic.Bool // the base checkpoint is before the end of the last closed window
+	session    *billdb.Session
+	ctx        context.Context // ends with the writer
+	committed  chan struct{}   // tells that windows have been committed
+	merges     context.Context
+	endMerges  context.CancelFunc
+	sweptAt    time.Time
+	numberedAt time.Time   // see numbers.go
+	leads      atomic.Bool // it has not been overtaken, or has taken over since; see rival.go
+	baseLags   atomic.Bool // the base checkpoint is before the end of the last closed window
 
 	mu         sync.Mutex
 	changed    chan struct{}  // closed and replaced at each change of what follows
@@ -250,12 +250,11 @@ func (w *writer) write(write *billdb.Write, staged []stagedWrite) error {
 	if err != nil {
 		return err
 	}
-	if !w.numbered && len(write.Windows) > 0 {
-		w.session.NumberFrom(w.leastCommit(w.ctx))
-		w.numbered = true
-	}
 	base, began := w.session.Base(), time.Now()
 	err = w.ask(w.ctx, func(ctx context.Context) error {
+		if len(write.Windows) > 0 {
+			w.renumber(ctx)
+		}
 		write.ClosedAt = event.TimeOf(time.Now())
 		return w.session.Write(ctx, write)
 	})

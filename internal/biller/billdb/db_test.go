@@ -209,6 +209,11 @@ func testLostAnswer(t *testing.T, db *DB) {
 	s, rival := load(t, db), load(t, db)
 	unaware := *s
 	testkit.Check(t, s.Write(t.Context(), hour(0)))
+	renumbered := unaware
+	renumbered.NumberFrom(1 << 50)
+	if testkit.Check(t, renumbered.Write(t.Context(), hour(0))); renumbered.head != s.head {
+		t.Errorf("a try with another number left %+v, want %+v", renumbered.head, s.head)
+	}
 	testkit.Check(t, unaware.Write(t.Context(), hour(0)))
 	testkit.Check(t, unaware.Write(t.Context(), hour(1)))
 	if err := rival.Write(t.Context(), hour(0)); !errors.Is(err, ErrOvertaken) {

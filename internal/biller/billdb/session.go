@@ -159,7 +159,8 @@ func (s *Session) commit(ctx context.Context, next head, work func(*transaction)
 		if err != nil {
 			return err
 		}
-		if found == next {
+		next.commitNumber = found.commitNumber // an earlier try may have had another
+		if found == next && found.commitNumber > s.commitNumber {
 			return errCommitted
 		}
 		return ErrOvertaken

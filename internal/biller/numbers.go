@@ -1,0 +1,37 @@
+package biller
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+)
+
+// A commit of rows needs a number above all that the database has given out, even those that it has since
+// lost. So it gets the time in microseconds, which passes faster than commits are made. Once for a session
+// is not enough: a failover can lose all that a rival did, and leave the database as this biller last saw it.
+
+// renumberAfter is less than any failover takes.
+const renumberAfter = time.Second
+
+// renumber raises the session's numbers to the earliest of the cells' times, since one clock that was far
+// ahead would keep them ahead of all later times. Only the first time does it make do with fewer clocks.
+func (w *writer) renumber(ctx context.Context) {
+	first := w.numberedAt.IsZero()
+	if !first && time.Since(w.numberedAt).Abs() < renumberAfter {
+		return
+	}
+	now, answers := event.MaxTime, w.watermarks(ctx)
+	for _, answer := range answers {
+		now = min(now, answer.CellClock)
+	}
+	if len(answers) == 0 {
+		now = event.TimeOf(time.Now())
+	}
+	if first || len(answers) == len(slices.DeleteFunc(slices.Clone(w.pin.Cells), func(c billdb.Cell) bool { return c.Dropped() })) {
+		w.session.NumberFrom(max(int64(now), w.lastCommit+1))
+	}
+	w.numberedAt = time.Now().Round(0) // by the wall clock, which counts a pause of the machine
+}
