@@ -303,3 +303,19 @@ func TestP9ATimeFromBeforeEnrolmentKeepsItsClock(t *testing.T) {
 		a.wantBilledAt(happened)
 	}
 }
+
+// NTP steps the clock of a rebooted host by half a second, and nothing is saved by the new one until the time is known.
+func TestP9ASmallStepOfAnUncheckedClockCorrectsNoLaterTime(t *testing.T) {
+	a := newAway(t, 1)
+	a.reboot(-time.Second / 2)
+	a.work()
+	a.now.Wall = a.truth
+	a.NoteAlive(a.now)
+	a.wait(10 * time.Second)
+	happened := a.truth
+	a.wait(2 * time.Second)
+	a.must(a.settle())
+	if saved := a.save(dated(about(event.Reap, "sb"), happened))[0]; saved.Moved || saved.Time != happened {
+		t.Errorf("it happened at %v, and is saved as %+v", happened, saved)
+	}
+}

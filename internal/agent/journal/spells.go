@@ -143,17 +143,23 @@ func (s *spells) nearest(w *wall) (best *spell) {
 }
 
 // checkWalls is for when every spell has its shift, and the journal's time has that offset. A wall goes
-// by its spell, so that a caller's time and a stamp keep their distance.
+// by its spell, so that a caller's time and a stamp keep their distance. One with none stands if it was nearly right.
 func (s *spells) checkWalls(present clock.Offset) bool {
 	return s.Walls.check(s.maxSkew, func(w *wall) clock.Offset {
 		p, thisBoot := s.nearest(w), w.BootID == s.bootID
+		right := w.Kept
 		switch {
-		case p != nil && (!p.Done || !thisBoot):
+		case p != nil && (!p.Done || !thisBoot) && p.Offset.Within(sameClock, w.Kept):
 			return p.Offset + *p.Shift
-		case thisBoot && !w.Kept.Within(s.maxSkew, present):
-			return present
+		case thisBoot:
+			right = present
+		case p != nil:
+			right = p.Offset + *p.Shift
 		}
-		return w.Kept
+		if w.Kept.Within(s.maxSkew, right) {
+			return w.Kept
+		}
+		return right
 	})
 }
 
