@@ -319,3 +319,16 @@ func TestP9ASmallStepOfAnUncheckedClockCorrectsNoLaterTime(t *testing.T) {
 		t.Errorf("it happened at %v, and is saved as %+v", happened, saved)
 	}
 }
+
+// The last boot but one saves nothing. Its clock steps to a wrong time that could be right.
+func TestP9ABootThatDatedNothingMovesNoEarlierOne(t *testing.T) {
+	a := newAway(t, 1)
+	a.reboot(0)
+	a.wait(time.Minute)
+	a.work()
+	a.reboot(time.Hour)
+	a.now.Wall = a.happened[0].Add(-30 * time.Second)
+	a.hold(0)
+	a.reboot(0)
+	a.wantTrueTimes()
+}

@@ -24,6 +24,7 @@ func (c *shiftChooser) choose(spells []spell, lastUse func(from event.Time) even
 	// The present is a spell with no error.
 	later := spell{BootID: c.bootID, Offset: clock.OffsetOf(c.present, c.boot), Start: int64(c.present), Shift: new(clock.Offset)}
 	newest := later // of the boot that later belongs to
+	used := later
 	for i := range spells {
 		if s := &spells[i]; s.Shift == nil {
 			s.End = max(s.Start, int64(lastUse(s.From)))
@@ -37,13 +38,14 @@ func (c *shiftChooser) choose(spells []spell, lastUse func(from event.Time) even
 			}
 			s.Shift = new(c.shiftOf(s, &later, &newest, spells[:i]))
 		}
-		if s.BootID != c.bootID && lastUse(s.From) == event.Unset && (i == 0 || !s.sharesBoot(&spells[i-1])) {
-			continue // a lost boot's first clock that dated nothing is no evidence against those that did
-		}
 		if !s.sharesBoot(&later) {
 			newest = *s
 		}
-		later = *s
+		if later = *s; s.BootID == c.bootID || lastUse(s.From) != event.Unset {
+			used = later
+		} else if i == 0 || !s.sharesBoot(&spells[i-1]) {
+			later = used // a lost boot's clocks that dated nothing are no evidence against another's that did
+		}
 	}
 }
 
