@@ -84,6 +84,8 @@ func (h *host) rivals(f *fact) (rivals []stamp) {
 		rival := s.stamp
 		rival.at = t.Add(-s.wallError())
 		earlier := d.fromWall && d.ahead <= maxSkew && s.bootID == d.bootID && rival.at < d.happened.Add(-maxSkew)
+		// A time that is ahead is no reading of the present clock, and to a paused daemon the other was more recent.
+		earlier = earlier && (d.ahead <= time.Second || s.lostTime == d.lostTime)
 		last := s.last
 		if s.bootID != h.bootID && s.wallError().Abs() > maxSkew/2 { // nothing says when that boot ended
 			last = last.Add(journal.MaxHoldTTL)
