@@ -332,3 +332,19 @@ func TestP9ABootThatDatedNothingMovesNoEarlierOne(t *testing.T) {
 	a.reboot(0)
 	a.wantTrueTimes()
 }
+
+// The host is back within a second of a crash, so its first stamps are truly below the floor.
+func TestP9StampsBelowTheFloorAreShiftedNoFurtherThanTheirTrueTimes(t *testing.T) {
+	a := newAway(t, 1)
+	a.disk.Crash()
+	a.options.BootID, a.now.Wall = "next", a.truth.Add(-time.Hour)
+	a.reopen()
+	a.work()
+	a.must(a.settle())
+	events, _ := a.shipped(0)
+	for i, e := range events {
+		if billedAt(&e) != a.happened[i] || e.Time < a.floor {
+			t.Errorf("it happened at %v, and lands as %+v; the floor is %v", a.happened[i], e, a.floor)
+		}
+	}
+}

@@ -88,7 +88,10 @@ func (c *shiftChooser) shiftOf(s, later, newest *spell, earlier []spell) clock.O
 	if wrongBy.Within(c.maxSkew, 0) && !farFromCell {
 		return 0
 	}
-	// Just after a crash the floor is ahead of the time. Starting there keeps the durations.
+	if s.BootID == c.bootID { // it is exact, and what lies below the floor is lifted
+		return shift
+	}
+	// A guess may as well start at the floor.
 	below := clock.Offset(int64(c.least)-s.Start) - shift
 	return shift + min(max(below, 0), skew)
 }
