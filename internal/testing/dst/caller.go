@@ -172,6 +172,7 @@ func (h *host) appendOnce(call *journal.Call, facts []*fact, stamps []stamp) err
 		events[i] = f.event
 	}
 	must(journal.Check(events))
+	h.noteLook()
 	commit, err := h.journal.AppendCall(call, journal.Slice(events), saved, h.clock())
 	if err != nil {
 		h.reached["append refused"]++

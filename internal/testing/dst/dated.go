@@ -25,12 +25,14 @@ type dating struct {
 	happened event.Time    // by the true clock
 	ahead    time.Duration // what the caller added to its reading, which the journal may take off
 	fromWall bool          // or else from a hold, or from a right clock elsewhere
+	shown    *showing      // if fromWall
 }
 
 // readWall dates an event by the host's wall clock.
 func (h *host) readWall(f *fact, plus time.Duration) {
 	f.event.Time = h.clock().Wall.Add(plus)
-	f.dated = &dating{h.stampNow(), h.trueTime().Add(min(plus, 0)), max(plus, 0), true}
+	read := h.stampNow()
+	f.dated = &dating{read, h.trueTime().Add(min(plus, 0)), max(plus, 0), true, h.showing}
 }
 
 func (h *host) appendLate() {
@@ -54,22 +56,39 @@ type showing struct {
 	stamp       // at the first that the journal saw
 	first, last event.Time
 	seenBoot    time.Duration
+	looked      bool // the journal has read this clock, as it does at each append and twice a second
 }
 
 func (s *showing) wallError() time.Duration { return s.wall.Sub(s.at) }
 
 // noteWall follows each of the host's steps.
-func (h *host) noteWall() {
+func (h *host) noteWall() { h.noteWallIn(h.circumstances) }
+
+func (h *host) noteWallIn(circumstances func() stamp) {
 	now, was := h.clock(), h.showing
 	wallError := now.Wall.Sub(h.trueTime())
 	if was == nil || was.bootID != h.bootID || was.wallError() != wallError || was.doubt != h.doubt {
-		h.showing = &showing{stamp: h.circumstances(), first: now.Wall.Add(-now.Boot)}
+		h.showing = &showing{stamp: circumstances(), first: now.Wall.Add(-now.Boot)}
+		h.showing.looked = was == nil || was.bootID != h.bootID || was.wallError() == wallError
 		h.id.showings = append(h.id.showings, h.showing)
 		if was != nil && was.bootID == h.bootID {
 			h.showing.first, was.last = now.Wall.Add(was.seenBoot-now.Boot-unnoticed), was.last.Add(now.Boot-was.seenBoot+unnoticed)
 		}
 	}
 	h.showing.last, h.showing.seenBoot = now.Wall, now.Boot
+}
+
+// noteLook follows a call in which the journal reads the wall clock.
+func (h *host) noteLook() {
+	h.noteWall()
+	h.showing.looked = true
+}
+
+// noteFailedStart is noteWall for a journal that may have recorded the wall clock, and then did not open.
+func (h *host) noteFailedStart() {
+	h.noteWallIn(func() stamp {
+		return stamp{by: h, doubt: h.doubt, at: h.trueTime(), wall: h.clock().Wall, bootID: h.bootID, lostTime: h.lostTime}
+	})
 }
 
 // rivals returns the other readings of the wall clock that a caller's time could be. A daemon that
@@ -83,9 +102,8 @@ func (h *host) rivals(f *fact) (rivals []stamp) {
 	for _, s := range h.id.showings {
 		rival := s.stamp
 		rival.at = t.Add(-s.wallError())
-		earlier := d.fromWall && d.ahead <= maxSkew && s.bootID == d.bootID && rival.at < d.happened.Add(-maxSkew)
-		// A time that is ahead is no reading of the present clock, and to a paused daemon the other was more recent.
-		earlier = earlier && (d.ahead <= time.Second || s.lostTime == d.lostTime)
+		// Of two readings the later must be taken. A time that is well ahead is no reading of the present clock.
+		earlier := d.fromWall && d.ahead <= time.Second && s.bootID == d.bootID && rival.at < d.happened.Add(-maxSkew)
 		last := s.last
 		if s.bootID != h.bootID && s.wallError().Abs() > maxSkew/2 { // nothing says when that boot ended
 			last = last.Add(journal.MaxHoldTTL)
@@ -140,6 +158,10 @@ func (h *history) checkDated(f *fact, at place) {
 			w.reached["excuse needed: two clocks showed a caller's time"]++
 			return
 		}
+	}
+	if d.fromWall && !d.shown.looked && d.shown != d.by.showing && d.shown.wallError().Abs() > maxSkew/2 {
+		w.reached["excuse needed: a wrong clock came and went between two looks"]++
+		return
 	}
 	if forgot := f.host.flipped || d.by.wasFull; forgot && (d.wrong() || d.wall.Sub(d.at).Abs() > maxSkew/2) {
 		w.reached["excuse needed: the disk has no record of a wrong clock"]++

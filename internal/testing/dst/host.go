@@ -85,6 +85,7 @@ func (h *host) open() error {
 	h.localIDs = opt.LocalIDs
 	j, err := journal.Open(opt, h.clock())
 	if err != nil {
+		h.noteFailedStart()
 		return err
 	}
 	var addrs []string
@@ -163,6 +164,7 @@ func (h *host) tend() {
 		h.kill()
 		return
 	}
+	h.noteLook()
 	h.chore(h.journal.NextMark(h.clock()), func() {
 		if h.oneIn(8) {
 			_ = h.journal.Trim(h.clock()) // like all chores, it is tried again
