@@ -2,6 +2,7 @@ package biller
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -12,15 +13,16 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 // No bill waits for the names of its events. Each cell is asked for them while the window is being
 // committed, and they go with the next transaction. A checkpoint does wait, so a biller that is killed
 // in between comes to those windows again, and asks again.
 const (
-	// namesPatience is how long a cell has to name some events. Without the names, `cell recover
+	// A cell is asked again after this long, for as long as it is away. Without the names, `cell recover
 	// --bills` cannot speak for those windows.
-	namesPatience = 10 * time.Second
+	namesPatience, namesPause = 10 * time.Second, 100 * time.Millisecond
 	// A request has about this many bytes, and so many are made at once.
 	namesRequestBytes, namesRequests = 48 << 10, 8
 )
@@ -69,6 +71,10 @@ func (w *writer) nameEvents(slot int) {
 		names, err := w.askNames(w.ctx, slot, namesRequestsFor(windows))
 		if w.ctx.Err() != nil {
 			return
+		}
+		if cell.CodeOf(err) == cell.Unavailable || errors.Is(err, context.DeadlineExceeded) {
+			clock.Sleep(w.ctx, namesPause)
+			continue
 		}
 		if err != nil {
 			w.Log.Warn("some closed windows lack their events' names, so `cell recover --bills` cannot use them",

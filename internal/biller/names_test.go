@@ -1,8 +1,14 @@
 package biller
 
 import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
 	"testing"
 
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -33,4 +39,44 @@ func TestWindowsCloseWithoutTheirNamesAndARestartAsksAgain(t *testing.T) {
 			t.Errorf("%d names from %v to %v, want %d for all the windows", named.Names.Count(), named.From, named.Closed.Through, events)
 		}
 	}
+}
+
+// awayCell leaves its first request for names unanswered, and says that it is unavailable to the second.
+type awayCell struct {
+	*fakeCell
+	asked atomic.Int32
+}
+
+func (c *awayCell) Names(ctx context.Context, request cell.NamesRequest) (cell.Names, error) {
+	if len(request.Events) > 0 {
+		switch c.asked.Add(1) {
+		case 1:
+			<-ctx.Done()
+			return cell.Names{}, ctx.Err()
+		case 2:
+			return cell.Names{}, cell.Errorf(cell.Unavailable, "no replica answers")
+		}
+	}
+	return c.fakeCell.Names(ctx, request)
+}
+
+func TestACellThatWasAwayAfterACloseIsAskedForTheNamesAgain(t *testing.T) {
+	t.Parallel()
+	h, config := steady(), tempDB(t)
+	c := &awayCell{fakeCell: cellsOf(h, 1)[0]}
+	db := testkit.Must(billdb.Open(t.Context(), config.DB))
+	defer db.Close()
+	ctx, stop := context.WithCancel(t.Context())
+	var biller sync.WaitGroup
+	defer biller.Wait()
+	defer stop()
+	biller.Go(func() {
+		if err := run(ctx, config, []source{c}); err != nil && !errors.Is(err, context.Canceled) {
+			t.Error(err)
+		}
+	})
+	testkit.Eventually(t, "names for every window", func() bool {
+		named, err := db.BilledNames(ctx, c.id)
+		return err == nil && named.Closed.Through == h.End && named.From == billingtest.Start
+	})
 }
