@@ -47,7 +47,7 @@ func (t *windowTask) step(ctx context.Context) (err error) {
 		t.life = cp.Life
 	}
 	for ; t.next.Add(cp.Window) <= cp.Watermark; t.next = t.next.Add(cp.Window) {
-		if err := t.save(ctx, t.next); err != nil {
+		if err := t.save(ctx, t.next, cp.Billed != event.Unset && t.next >= cp.Billed); err != nil {
 			return fmt.Errorf("the window at %s: %w", t.next, err)
 		}
 	}
@@ -85,9 +85,9 @@ func (t *windowTask) oldestWindow(ctx context.Context, window time.Duration) (ev
 	return oldest.Window(window), err
 }
 
-// save archives a window, unless that is done. The first version to have a manifest stays where
-// queries find it. If a recovery has changed the window since, the new version goes elsewhere.
-func (t *windowTask) save(ctx context.Context, start event.Time) error {
+// save archives a window, unless that is done. If a recovery has changed it, the version that is
+// billed belongs where queries find it. That is the first, unless no earlier life billed the window.
+func (t *windowTask) save(ctx context.Context, start event.Time, billedNow bool) error {
 	found, err := t.Bucket.List(ctx, t.archive.windowPrefix(start))
 	if err != nil {
 		return err
@@ -95,6 +95,9 @@ func (t *windowTask) save(ctx context.Context, start event.Time) error {
 	m, err := ask(ctx, func(ctx context.Context) (cell.Manifest, error) { return t.Reader.ResealedWindow(ctx, start) })
 	if err == nil && !m.Sealed {
 		err = errors.New("it is no longer sealed, as the cell was recovered")
+	}
+	if err == nil && billedNow {
+		found, err = t.setAsideOthers(ctx, t.archive.windowStem(m), found)
 	}
 	if err == nil {
 		err = t.saveVersion(ctx, m, found)
@@ -109,6 +112,47 @@ func (t *windowTask) save(ctx context.Context, start event.Time) error {
 }
 
 func isManifest(o bucket.Object) bool { return strings.HasSuffix(o.Key, manifestExt) }
+
+// setAsideOthers moves each version of a window but one to resealedDir, and returns what is left.
+func (t *windowTask) setAsideOthers(ctx context.Context, stem string, found []bucket.Object) ([]bucket.Object, error) {
+	for _, manifest := range slices.Clone(found) {
+		other, ok := strings.CutSuffix(manifest.Key, manifestExt)
+		if !ok || other == stem {
+			continue
+		}
+		t.Log.Warn("a window that was not billed was sealed again with other events after a recovery; the archive keeps both", "first", resealedDir+other)
+		objects := slices.DeleteFunc(slices.Clone(found), func(o bucket.Object) bool { return !strings.HasPrefix(o.Key, other) })
+		if err := t.archive.setAside(ctx, objects); err != nil {
+			return nil, err
+		}
+		found = slices.DeleteFunc(found, func(o bucket.Object) bool { return slices.Contains(objects, o) })
+	}
+	return found, nil
+}
+
+// setAside takes a manifest and any events after it. They are whole in resealedDir before the manifest
+// goes. If it then fails, the events are strays, which saveVersion deletes.
+func (a Archive) setAside(ctx context.Context, objects []bucket.Object) error {
+	for _, o := range slices.Backward(objects) {
+		if err := a.copyTo(ctx, resealedDir+o.Key, o); err != nil {
+			return err
+		}
+	}
+	for _, o := range objects {
+		if err := a.bucket.Delete(ctx, o.Key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a Archive) copyTo(ctx context.Context, key string, o bucket.Object) error {
+	const bytesPerRead = 8 << 20
+	return a.bucket.Put(ctx, key, func(out io.Writer) error {
+		_, err := io.CopyBuffer(out, io.NewSectionReader(objectReader{ctx, a.bucket, o}, 0, o.Size), make([]byte, min(o.Size+1, bytesPerRead)))
+		return err
+	})
+}
 
 func (t *windowTask) saveVersion(ctx context.Context, m cell.Manifest, found []bucket.Object) (err error) {
 	stem := t.archive.windowStem(m)

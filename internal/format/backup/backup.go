@@ -37,6 +37,8 @@ type Checkpoint struct {
 	// Earlier gives, for each earlier life, the last index that this life shares with it.
 	Earlier   map[uint64]uint64 `json:"earlier,omitempty"`
 	Published event.Time        `json:"published"` // the highest watermark of those lives
+	// Billed is the end of the windows that the biller had closed when this life began, if the recovery was told.
+	Billed event.Time `json:"billed,omitzero"`
 
 	Index     uint64     `json:"index"`
 	Clock     event.Time `json:"clock"`
