@@ -1,18 +1,23 @@
 package consensus
 
 import (
+	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/store/seglog"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func (n *node) Confirmed() bool { return !n.unconfirmedLife }
 
-// startsLife recovers from a replica, and returns how many entries it keeps. All that it then applies
+// recovers recovers from a replica, and returns how many entries it keeps. All that it then applies
 // is checked against those.
-func (n *node) startsLife() uint64 {
+func (n *node) recovers() uint64 {
 	n.c.Helper()
 	n.c.until("a recovery", func() bool {
 		err := n.Recover(n.now.Wall)
@@ -24,6 +29,13 @@ func (n *node) startsLife() uint64 {
 	n.c.until("a new life", func() bool { return n.change == nil })
 	kept := n.state.Joined
 	n.c.history, n.c.leaders = n.c.history[:kept+1], map[uint64]*node{}
+	return kept
+}
+
+// startsLife is recovers, and the new life must then serve a whole log.
+func (n *node) startsLife() uint64 {
+	n.c.Helper()
+	kept := n.recovers()
 	n.c.converge()
 	if !n.intact() {
 		n.c.Fatal("the new life's log cannot be read")
@@ -166,4 +178,50 @@ func TestACellThatStallsWithAllItsReplicasUpCanBeRecovered(t *testing.T) {
 		}
 	}
 	c.must(survivor.View().Serving)
+}
+
+// rots flips a bit in an entry.
+func (n *node) rots(index uint64) {
+	entries := testkit.Must(n.Log().Read(index, index+1, 1))
+	for _, path := range n.disk.Paths() {
+		if at := bytes.Index(testkit.Must(disk.ReadFile(n.disk, path)), entries[0].Data); at >= 0 && strings.HasSuffix(path, ".seg") {
+			n.disk.FlipBitAt(path, int64(at))
+			return
+		}
+	}
+	n.c.Fatalf("no segment has entry %d", index)
+}
+
+func TestP1ARecoveryEndsTheLogBeforeDamageThatNoCheckpointCovers(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	leader, n, other := c.roles()
+	c.until("entries after a checkpoint", func() bool { return n.checkpointed > 0 && n.applied.Index > n.checkpointed+20 })
+	leader.kill()
+	other.kill()
+	bad := n.checkpointed + 5
+	n.rots(bad)
+	n.kill()
+	n.start()
+	if kept := n.startsLife(); kept != bad-1 {
+		t.Fatalf("it keeps %d entries, with damage at %d", kept, bad)
+	}
+}
+
+func TestASurvivorWithDamageBeforeItsCheckpoint(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	leader, n, other := c.roles()
+	c.until("a checkpoint", func() bool { return n.checkpointed > 20 })
+	leader.kill()
+	other.kill()
+	bad := n.checkpointed - 5
+	n.rots(bad)
+	n.Damaged(&seglog.DamageError{From: bad, To: bad})
+	c.runFor(2 * damageSettles)
+	n.recovers()
+	c.runFor(2 * repairPatience)
+	var wrong error
+	if !n.intact() {
+		wrong = fmt.Errorf("no reader can pass entry %d", bad)
+	}
+	testkit.KnownBug(t, 124, wrong)
 }

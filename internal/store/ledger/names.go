@@ -105,6 +105,24 @@ func (l *Ledger) Bills() Bills { return l.bills }
 // BillParts returns the same, as it came. The caller must not change it.
 func (l *Ledger) BillParts() []*wire.Bills { return l.billParts }
 
+// BilledStrangers returns the billed events whose runs no epoch has.
+func (l *Ledger) BilledStrangers() runs.Set {
+	strangers := runs.Set{}
+	strangers.AddAll(l.bills.Names)
+	for _, names := range l.bills.Partly {
+		strangers.AddAll(names)
+	}
+	for _, p := range slices.AppendSeq(slices.Clone(l.minimum), l.departed.from(event.Producer{})) {
+		for _, span := range p.Runs {
+			delete(strangers, span.Run)
+		}
+		for run := range p.Owes {
+			delete(strangers, run)
+		}
+	}
+	return strangers
+}
+
 // Words returns what operators have said in this life about what an epoch had billed, oldest first.
 func (l *Ledger) Words(host string, epoch uint32) []*wire.Word {
 	var words []*wire.Word

@@ -176,3 +176,60 @@ func TestNeitherARestoreNorAReplicaChangesADirectoryThatIsInUse(t *testing.T) {
 	testkit.Check(t, empty.end(syscall.SIGTERM))
 	l.run("cell", "recover", "--from", d.to.url, "--dir", l.path("new"))
 }
+
+// The host first started after the archive's end, and is down with an event that has not landed.
+func TestP6ARecoveryIsNotConfirmedWhileTheBillsNameAHostThatItForgot(t *testing.T) {
+	t.Parallel()
+	d := newDisaster(t, (*lab).inDirectory)
+	d.machine("steady").boot(d.store)
+	d.bills()
+	d.freezeArchive()
+	late := d.machine("late").boot(d.store)
+	late.meter("t", 10)
+	d.bills()
+	d.bills()
+	d.destroy(0, 1, 2)
+	late.meter("t", 1)
+	_ = late.end(syscall.SIGTERM)
+	d.bringBack()
+	d.awaitConnected("steady")
+	d.refused("a journal that the cell does not know", d.recoverArgs("--confirm")...)
+	d.run("host", "adopt", "--from", late.dir, "--store", d.store)
+	d.run(d.recoverArgs("--confirm")...)
+	d.startReaders()
+	if n := d.metered(); n != 11 {
+		t.Errorf("11 events were saved, and %d billed", n)
+	}
+}
+
+// The archive has windows that the biller had not closed, and the events in them are lost with their host.
+func TestQueriesOfTheArchiveFindTheVersionOfAWindowThatWasBilled(t *testing.T) {
+	t.Parallel()
+	d := newDisaster(t, (*lab).inDirectory)
+	d.machine("steady").boot(d.store)
+	h := d.machine("h").boot(d.store)
+	d.bills()
+	d.freezeArchive()
+	_ = d.biller.end(syscall.SIGTERM)
+	// The archive's windows go on, as they do past a survivor that lags.
+	checkpoints, frozen := d.path("archive/recovery"), d.path("frozen")
+	testkit.Check(t, os.CopyFS(frozen, os.DirFS(checkpoints)))
+	d.archiver = d.lab.archiver(d.to)
+	d.awaitSealed()
+	h.meter("t", 100)
+	d.awaitArchived(d.to, 102) // each boot saves one
+	_ = d.archiver.end(syscall.SIGKILL)
+	_ = h.end(syscall.SIGKILL)
+	d.destroy(0, 1, 2)
+	testkit.Check(t, os.RemoveAll(checkpoints))
+	testkit.Check(t, os.Rename(frozen, checkpoints))
+
+	d.bringBack()
+	d.lose("h")
+	d.run(d.recoverArgs("--confirm")...)
+	d.startReaders()
+	billed := d.metered()
+	if notes := fmt.Sprint(d.awaitArchived(d.to, 2+billed).Notes); billed != 0 || !strings.Contains(notes, "resealed/") {
+		t.Errorf("%d were billed, and the archive says %s", billed, notes)
+	}
+}
