@@ -348,3 +348,22 @@ func TestP9StampsBelowTheFloorAreShiftedNoFurtherThanTheirTrueTimes(t *testing.T
 		}
 	}
 }
+
+// A time from before the reboot is right. Then the host and the cell agree on a wrong one, and are both corrected.
+func TestP9ARightTimeIsNotShiftedWithThoseOfAMisledCell(t *testing.T) {
+	a := newAway(t, 1)
+	a.stayConnected(time.Minute)
+	happened := a.truth
+	a.reboot(time.Hour)
+	a.save(dated(about(event.Reap, "right"), happened))
+	a.must(a.Settle(CellTime{Time: a.now.Wall}, ShiftLimits{}, a.now))
+	a.wait(10 * time.Second)
+	a.NoteAlive(a.now)
+	read := a.now.Wall
+	a.now.Wall = a.truth
+	a.save(dated(about(event.Reap, "misled"), read))
+	a.must(a.settle())
+	if events, _ := a.shipped(0); billedAt(&events[0]) != happened || events[1].Time > a.truth {
+		t.Errorf("the first happened at %v, and they land as %+v", happened, events)
+	}
+}

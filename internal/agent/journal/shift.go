@@ -290,5 +290,6 @@ func (j *Journal) finishSpells(shifts bool, now clock.Now) error {
 		return err
 	}
 	j.spells.progress = nil
+	j.spells.sound = event.Unset // if this time proves wrong, its records must not take older ones with them
 	return nil
 }
