@@ -86,8 +86,12 @@ func (h *host) noteLook() {
 
 // noteFailedStart is noteWall for a journal that may have recorded the wall clock, and then did not open.
 func (h *host) noteFailedStart() {
+	if h.doubt == nil && (h.showing == nil || h.showing.bootID != h.bootID) { // no boot begins with the time
+		h.doubt = new(doubt)
+	}
 	h.noteWallIn(func() stamp {
-		return stamp{by: h, doubt: h.doubt, at: h.trueTime(), wall: h.clock().Wall, bootID: h.bootID, lostTime: h.lostTime}
+		at, wall := h.trueTime(), h.clock().Wall
+		return stamp{by: h, doubt: h.doubt, at: at, wall: wall, wrongBy: wall.Sub(at), bootID: h.bootID, lostTime: h.lostTime}
 	})
 }
 
