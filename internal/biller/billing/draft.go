@@ -204,7 +204,7 @@ func (r *round) addMeters(b *Book) error {
 			tenant, name := b.tenantNumber(string(in.Sized())), in.Sized()
 			window, sum := event.Time(in.Int()), readSum(&in)
 			if r.bills(tenant) {
-				r.totals.addMeter(account{window, tenant}, name, sum)
+				r.totals.addMeter(account{window, tenant}, borrow(name), sum)
 			}
 		}
 	}

@@ -272,7 +272,8 @@ func (b *Book) appendTotals(dst []byte) []byte {
 		dst = u.append(dst)
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(t.meters)))
-	for a, meters := range t.meters {
+	for a := range t.meters {
+		meters := t.metersOf(a)
 		appendAccount(a)
 		dst = binary.AppendUvarint(dst, uint64(len(meters)))
 		for _, m := range meters {
@@ -305,7 +306,7 @@ func (b *Book) readTotals(r *varint.Reader) {
 		a := readAccount()
 		for range r.UpTo(r.Len()) {
 			name := r.Sized()
-			t.addMeter(a, name, readSum(r))
+			t.addMeter(a, borrow(name), readSum(r))
 		}
 	}
 	for range r.UpTo(r.Len()) {

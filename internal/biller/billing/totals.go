@@ -23,7 +23,7 @@ type account struct {
 type totals struct {
 	stripes    [stripes]stripe // usage in the window itself
 	late       map[account]*Usage
-	meters     map[account][]Meter
+	meters     map[account]meters
 	unresolved map[Unresolved]bool
 	Counts
 }
@@ -41,7 +41,7 @@ type tenantUsage struct {
 }
 
 func newTotals() *totals {
-	return &totals{late: map[account]*Usage{}, meters: map[account][]Meter{}, unresolved: map[Unresolved]bool{}}
+	return &totals{late: map[account]*Usage{}, meters: map[account]meters{}, unresolved: map[Unresolved]bool{}}
 }
 
 // add is safe for concurrent use. It gives the tenant a line, even if the usage is zero.
@@ -87,17 +87,48 @@ func lateUsage(late map[account]*Usage, a account) *Usage {
 	return u
 }
 
-func (t *totals) addMeter(a account, name []byte, sum Sum) {
-	t.meters[a] = addMeter(t.meters[a], name, sum)
+// meters are an account's sums. Most accounts have a few, and one may have millions.
+type meters struct {
+	list   []Meter
+	sorted int // so many of the list are in order of name, each once; those after are as they came
 }
 
-func addMeter[T string | []byte](meters []Meter, name T, sum Sum) []Meter {
-	at, found := slices.BinarySearchFunc(meters, name, func(m Meter, name T) int { return strings.Compare(m.Name, string(name)) })
-	if !found {
-		meters = slices.Insert(meters, at, Meter{Name: string(name)})
+func (t *totals) addMeter(a account, name string, sum Sum) {
+	m := t.meters[a]
+	if at, found := slices.BinarySearchFunc(m.list[:m.sorted], Meter{Name: name}, compareMeters); found {
+		m.list[at].Sum.add(sum)
+		return
 	}
-	meters[at].Sum.add(sum)
-	return meters
+	if m.list = append(m.list, Meter{strings.Clone(name), sum}); len(m.list) > 2*m.sorted {
+		m.sort()
+	}
+	t.meters[a] = m
+}
+
+func compareMeters(a, b Meter) int { return strings.Compare(a.Name, b.Name) }
+
+// sort puts the whole list in order, and adds up the sums of each name.
+func (m *meters) sort() {
+	slices.SortFunc(m.list, compareMeters)
+	joined := m.list[:0]
+	for _, meter := range m.list {
+		if last := len(joined) - 1; last >= 0 && joined[last].Name == meter.Name {
+			joined[last].Sum.add(meter.Sum)
+		} else {
+			joined = append(joined, meter)
+		}
+	}
+	m.list, m.sorted = joined, len(joined)
+}
+
+// metersOf returns an account's meters by name.
+func (t *totals) metersOf(a account) []Meter {
+	m := t.meters[a]
+	if m.sorted < len(m.list) {
+		m.sort()
+		t.meters[a] = m
+	}
+	return m.list
 }
 
 // take moves what a worker has gathered into the totals, but for its cache.
@@ -121,8 +152,8 @@ func (t *totals) clone() *totals {
 	for a, u := range t.late {
 		twin.late[a] = new(*u)
 	}
-	for a, meters := range t.meters {
-		twin.meters[a] = slices.Clone(meters)
+	for a, m := range t.meters {
+		twin.meters[a] = meters{slices.Clone(m.list), m.sorted}
 	}
 	return twin
 }
@@ -141,11 +172,11 @@ func (t *totals) finish(tenants *names[string], window event.Time) Bill {
 		for j := range s.lines {
 			u := &s.lines[j]
 			s.index[u.tenant/stripes] = 0
-			bill.Lines = append(bill.Lines, Line{Tenant: tenants.value(u.tenant), Usage: u.Usage, Meters: t.meters[account{window, u.tenant}]})
+			bill.Lines = append(bill.Lines, Line{Tenant: tenants.value(u.tenant), Usage: u.Usage, Meters: t.metersOf(account{window, u.tenant})})
 		}
 		s.lines = s.lines[:0]
 	}
-	t.late, t.meters, t.unresolved, t.Counts = map[account]*Usage{}, map[account][]Meter{}, map[Unresolved]bool{}, Counts{}
+	t.late, t.meters, t.unresolved, t.Counts = map[account]*Usage{}, map[account]meters{}, map[Unresolved]bool{}, Counts{}
 	return bill
 }
 
@@ -158,15 +189,14 @@ func (t *totals) adjust(tenants *names[string], window event.Time) (adjustments 
 		}
 	}
 	for a, u := range t.late {
-		meters := t.meters[a]
+		meters := t.metersOf(a)
 		if *u == (Usage{}) && len(meters) == 0 {
 			continue
 		}
 		adjustments = append(adjustments, Adjustment{a.window, Line{tenants.value(a.tenant), *u, meters}})
 		t.add(a.tenant, u)
 		for _, m := range meters {
-			own := account{window, a.tenant}
-			t.meters[own] = addMeter(t.meters[own], m.Name, m.Sum)
+			t.addMeter(account{window, a.tenant}, m.Name, m.Sum)
 		}
 	}
 	slices.SortFunc(adjustments, func(a, b Adjustment) int { return cmp.Or(cmp.Compare(a.For, b.For), cmp.Compare(a.Tenant, b.Tenant)) })
