@@ -110,7 +110,7 @@ func (w *worker) rebill(sb *sandbox, old []rules.Step, arrivals []arrival) need 
 	}
 	after := w.after.Bill(w.steps)
 	hasPast := !sb.whole || len(sb.older()) > 0
-	if hasPast && (early || after.NeedsPast || after.MayRepeat && w.shard.mayBeAbandoned(&sb.key)) {
+	if hasPast && (early || after.NeedsPast || w.mayLackBeginning(old, after) || after.MayRepeat && w.shard.mayBeAbandoned(&sb.key)) {
 		return past
 	}
 	for len(after.Inexact) > 0 && w.splitArrivals(arrivals, after.Inexact) {
@@ -163,6 +163,9 @@ func (w *worker) settle(sb *sandbox, arrivals []arrival) bool {
 		}
 	}
 	sb.claimed = sb.claimed || slices.ContainsFunc(after.Stays, func(s rules.Stay) bool { return s.Kind == event.Claim })
+	if w.book.Truncated {
+		w.doubtBeginning(sb, arrivals)
+	}
 	w.chargeDifference(sb, arrivals, before.Charged, after.Charged)
 	if w.book.UpgradedCells > 1 {
 		w.doubtSummaries(sb, arrivals, after)
@@ -207,17 +210,34 @@ func (w *worker) keepSteps(sb *sandbox, verdict *rules.Verdict) {
 		sb.setSteps(steps)
 		return
 	}
+	stay := lastStayOf(verdict, tail.Host)
+	if tail.Kind == event.Renew && stay.To <= tail.Place { // a stand-in would hide that its stay has been counted
+		sb.setSteps(steps)
+		return
+	}
 	if verdict.Open > 1 || verdict.Open == 1 && tail.Stop != 0 { // a stay other than the tail's
 		w.shard.abandon(&sb.key)
 	}
 	w.putAway(sb, steps[:end])
-	sb.others, sb.tail, sb.horizon = nil, *tail, tail.Place+margin
+	sb.others, sb.tail, sb.horizon = nil, *tail, max(sb.horizon, tail.Place+margin)
+	if stay.Kind == event.Renew { // its renews may have confirmed each other, and a stop among them would undo that
+		sb.horizon = max(sb.horizon, tail.Until+margin)
+	}
 	if tail.Kind == event.Renew || !tail.Complete() {
 		sb.others = []rules.Step{{
 			Place: tail.Place, Before: tail.Place, Until: tail.Place, Seq: tail.Seq - 1, LastSeq: tail.Seq - 1,
 			Terms: last.Terms, Host: tail.Host, Epoch: tail.Epoch, Kind: event.Adopt, Flags: rules.StandIn,
 		}}
 	}
+}
+
+// lastStayOf returns the last stay of a host that has one.
+func lastStayOf(verdict *rules.Verdict, host uint32) *rules.Stay {
+	i := len(verdict.Stays) - 1
+	for verdict.Stays[i].Host != host {
+		i--
+	}
+	return &verdict.Stays[i]
 }
 
 // nameOf returns a sandbox's name, or "" if it is unknown. It may point into the arrivals.
