@@ -51,9 +51,13 @@ func (b *biller) readSince(ctx context.Context, i int, since event.Time, options
 
 // reread is billing.Options.Reread.
 func (b *biller) reread(ctx context.Context, i int, since event.Time, filter billing.Filter, visit func(billing.Batch) bool) error {
-	b.Log.Info("reading some renews again, for an event that came late", "cell", b.pin.Cells[i].Name, "since", since, "host", filter.Host)
+	if filter.Before != event.Unset {
+		b.Log.Info("reading a cell again, for what release 0.1 did not keep; the next window waits", "cell", b.pin.Cells[i].Name, "before", filter.Before)
+	} else {
+		b.Log.Info("reading some renews again, for an event that came late", "cell", b.pin.Cells[i].Name, "since", since, "host", filter.Host)
+	}
 	options := reader.StreamOptions{Host: filter.Host, Tenant: filter.Tenant, Sandbox: filter.Sandbox}
-	if filter != (billing.Filter{}) {
+	if filter != (billing.Filter{Before: filter.Before}) {
 		options.Since = since // it would keep a whole read from being joined
 	}
 	err := b.readSince(ctx, i, since, options, func(page *reader.Page) error {
@@ -62,6 +66,9 @@ func (b *biller) reread(ctx context.Context, i int, since event.Time, filter bil
 			if !visit(core.BatchOf(i, batch)) {
 				return io.EOF
 			}
+		}
+		if filter.Before != event.Unset && page.Watermark >= filter.Before {
+			return io.EOF
 		}
 		return nil
 	})

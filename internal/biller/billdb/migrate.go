@@ -31,11 +31,30 @@ func (db *DB) migrate(ctx context.Context, tx *transaction) error {
 		return err
 	}
 	if version == releasedVersion {
-		if err := db.upgradeFrom2(ctx, tx); err != nil {
-			return err
-		}
+		err = db.upgradeFrom2(ctx, tx)
+	} else {
+		err = changeRules(ctx, tx)
+	}
+	if err != nil {
+		return err
 	}
 	return db.upgradeFrom3(ctx, tx)
+}
+
+// changeRules tells each checkpoint of format 3 how far the former rules have closed windows. The
+// biller replays those by the same rules, and then posts the difference as adjustments.
+func changeRules(ctx context.Context, tx *transaction) error {
+	h, checkpoints, err := check(ctx, tx)
+	if err != nil {
+		return err
+	}
+	early, _, err := readProgress(ctx, tx)
+	for i := 0; i < len(checkpoints) && err == nil; i++ {
+		c := checkpoints[i]
+		c.ChangeRules(h.closedThrough, early.Through)
+		_, err = tx.ExecContext(ctx, "UPDATE checkpoints SET state = $1 WHERE as_of = $2", sealedJSON(c), int64(c.AsOf))
+	}
+	return err
 }
 
 // upgradeFrom3 turns format 3 into format 4.

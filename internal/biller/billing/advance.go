@@ -25,6 +25,9 @@ type round struct {
 	// rehearsal says that the round is a preview: it works on copies, and reads no cell again.
 	rehearsal bool
 	named     []bool // which of Book.unnamed have been given their names; see upgrade.go
+	// former says that the former rules have charged the time before the round. They also charge
+	// the round's own, unless it is revising. See revise.go.
+	former, revising bool
 }
 
 // worker is one core's scratch space, and what it has yet to add to the totals.
@@ -87,8 +90,8 @@ func (b *Book) Advance(slice *Slice) error {
 }
 
 func (b *Book) billRound(r *round) error {
-	if b.Disjoint {
-		if err := b.rejoin(); err != nil {
+	if r.Start == b.FormerUntil && b.former(r.Start) {
+		if err := b.revise(r); err != nil {
 			return err
 		}
 		r.named = r.named[:len(b.unnamed.sandboxes)]
@@ -131,7 +134,10 @@ func (b *Book) Close() Bill {
 }
 
 func (b *Book) newRound(slice *Slice, to *totals, party party) *round {
-	return &round{Slice: slice, window: slice.Start.Window(b.Window), totals: to, party: party, named: make([]bool, len(b.unnamed.sandboxes))}
+	return &round{
+		Slice: slice, window: slice.Start.Window(b.Window), totals: to, party: party,
+		named: make([]bool, len(b.unnamed.sandboxes)), former: slice.Start < b.FormerUntil,
+	}
 }
 
 func (b *Book) measure() {
@@ -169,6 +175,7 @@ func (b *Book) billShards(r *round, first int, some []*shard) error {
 func (b *Book) work(r *round, tasks, nanos int, do func(w *worker, task int) error) error {
 	for _, w := range b.workers {
 		w.round, w.cache.totals = r, r.totals
+		w.before.Former, w.after.Former = r.former, r.former && !r.revising
 	}
 	err := b.spread(tasks, nanos, func(worker, task int) error { return do(b.workers[worker], task) })
 	cached := 0

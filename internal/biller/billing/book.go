@@ -50,7 +50,11 @@ type Options struct {
 }
 
 // Filter selects events of a cell.
-type Filter struct{ Host, Tenant, Sandbox string }
+type Filter struct {
+	Host, Tenant, Sandbox string
+	// Before, if set, leaves out nothing, but lets the reading end once the watermark has reached it.
+	Before event.Time
+}
 
 // spread does tasks on as many workers as that many nanoseconds of work deserve.
 func (o *Options) spread(tasks, nanos int, do func(worker, task int) error) error {
@@ -95,7 +99,7 @@ type Book struct {
 
 // New returns an empty Book, whose files are numbered from firstFile on, which is above 0.
 func New(options Options, firstFile int64) *Book {
-	b := &Book{Options: options, grid: newGrid(&options), totals: newTotals(), nextFile: firstFile}
+	b := &Book{Options: options, State: State{Edition: edition}, grid: newGrid(&options), totals: newTotals(), nextFile: firstFile}
 	b.Workers = max(b.Workers, 1)
 	b.unnamed.unnamed = true
 	for range b.Workers {

@@ -35,9 +35,9 @@ func Explain(options Options, state State, tenant string, from, to event.Time) (
 	var stays []Stay
 	judge := rules.Judge{Hosts: b.hosts.value}
 	reached := state.Reached(tenant)
-	to = min(to, reached)
+	to, judge.Former = min(to, reached), state.former(reached)
 	for k, r := range found {
-		verdict := judge.Bill(rules.DropSplit(r.steps))
+		verdict := judge.Bill(b.history(r.steps, judge.Former))
 		usage := make([]Usage, len(verdict.Stays))
 		for _, c := range verdict.Charged {
 			usage[c.Stay].charge(&c.Size, max(min(c.To, to)-max(c.From, from), 0))

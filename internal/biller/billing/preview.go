@@ -111,7 +111,7 @@ func (p *Preview) begin() {
 			to = newTotals()
 		}
 		r := p.book.newRound(slice, to, p.book.partyFor(slice))
-		r.rehearsal = true
+		r.rehearsal, r.former = true, p.book.former(p.book.AsOf)
 		if i > 0 {
 			r.named = p.rounds[0].named
 		}

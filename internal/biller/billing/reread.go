@@ -34,7 +34,7 @@ func (b *Book) reread(r *round, visitors []*visitor) error {
 		}
 	}
 	for _, s := range slices.Concat(byCell...) {
-		if !s.apply() && r.window >= b.Since {
+		if !s.apply() && r.window >= b.Since && (!r.revising || s.step.Last()+s.step.Reach() > b.Since) {
 			r.totals.unresolved[Unresolved{For: s.step.Place.Window(b.Window), Reason: NotRetained, Tenant: b.tenants.value(s.tenant), Sandbox: s.name()}] = true
 		}
 	}
@@ -72,7 +72,7 @@ func (b *Book) search(cell int, searches []*search) error {
 		byName[name] = append(byName[name], s)
 		ends[name.Producer] = max(ends[name.Producer], s.step.LastSeq)
 		since = min(since, s.step.Place)
-		filter = filter.widen(Filter{name.Host, name.tenant, name.sandbox}, i == 0)
+		filter = filter.widen(Filter{Host: name.Host, Tenant: name.tenant, Sandbox: name.sandbox}, i == 0)
 	}
 	return b.Reread(cell, since, filter, func(batch Batch) bool {
 		end, wanted := ends[batch.Producer]
@@ -112,7 +112,7 @@ func (f Filter) widen(other Filter, alone bool) Filter {
 		}
 		return a
 	}
-	return Filter{common(f.Host, other.Host), common(f.Tenant, other.Tenant), common(f.Sandbox, other.Sandbox)}
+	return Filter{Host: common(f.Host, other.Host), Tenant: common(f.Tenant, other.Tenant), Sandbox: common(f.Sandbox, other.Sandbox)}
 }
 
 // apply takes apart the visitor's step or arrival that the search was for. If it did not find

@@ -167,11 +167,13 @@ func (w *worker) settle(sb *sandbox, arrivals []arrival) bool {
 		w.doubtBeginning(sb, arrivals)
 	}
 	w.chargeDifference(sb, arrivals, before.Charged, after.Charged)
-	if w.book.UpgradedCells > 1 {
+	if w.book.UpgradedCells > 0 {
 		w.doubtSummaries(sb, arrivals, after)
 	}
-	w.counts.Ignored += int64(after.Ignored - before.Ignored)
-	w.counts.Lapsed += countBefore(after.Lapses, w.End) - countBefore(before.Lapses, w.Start)
+	if !w.revising {
+		w.counts.Ignored += int64(after.Ignored - before.Ignored)
+		w.counts.Lapsed += countBefore(after.Lapses, w.End) - countBefore(before.Lapses, w.Start)
+	}
 	w.countUnsized(sb, arrivals, unsized(after.Covers, w.window, w.End)-unsized(before.Covers, w.window, w.Start))
 
 	last := &after.Last
@@ -285,7 +287,9 @@ func (w *worker) charge(sb *sandbox, arrivals []arrival, size *[rules.Dimensions
 		from, to, sign = to, from, -1
 	}
 	if from < to && from < w.book.Since {
-		w.unresolve(sb, arrivals, from, BeforeHistory)
+		if !w.revising {
+			w.unresolve(sb, arrivals, from, BeforeHistory)
+		}
 		from = w.book.Since
 	}
 	for from < min(to, w.window) {

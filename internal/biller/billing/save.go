@@ -41,9 +41,15 @@ type State struct {
 	Truncated bool `json:"truncated,omitzero"`
 	// UpgradedCells is how many cells a released biller left sandboxes for. See upgrade.go.
 	UpgradedCells int `json:"upgraded_cells,omitzero"`
-	// Disjoint says that those are still apart by cell, and Unjoined that some must stay so. See rejoin.go.
-	Disjoint bool `json:"disjoint,omitzero"`
+	// Rebuilt says that the cells' logs have been read again for those, and Unjoined that a window has yet
+	// to record that some were not in them. See rebuild.go.
+	Rebuilt  bool `json:"rebuilt,omitzero"`
 	Unjoined bool `json:"unjoined,omitzero"`
+	// Disjoint says that release 0.2 had yet to save what it made of those sandboxes.
+	Disjoint bool `json:"disjoint,omitzero"`
+	// Edition is that of the rules, and FormerUntil the time up to which those before it hold, if they do. See revise.go.
+	Edition     int        `json:"edition,omitzero"`
+	FormerUntil event.Time `json:"former_until,omitzero"`
 
 	// Ahead has the tenants that are billed beyond AsOf, and Carried their counts by window. See early.go.
 	Ahead   Progress        `json:"ahead,omitzero"`

@@ -42,7 +42,7 @@ func releasedKey(cell int, tenant, sandbox string) key {
 // Upgrade fills a new Book from the shards and archived parcels of a database of format 2, whose
 // oldest shard is as of one time and whose windows are closed through another.
 func (b *Book) Upgrade(asOf, closedThrough event.Time, states, parcels iter.Seq2[[]byte, error]) error {
-	b.State = State{AsOf: asOf, Since: closedThrough, UpgradedCells: b.Cells}
+	b.State = State{AsOf: asOf, Since: closedThrough, Edition: edition, FormerUntil: closedThrough, UpgradedCells: b.Cells}
 	count := 0
 	for state, err := range states {
 		if err == nil {
@@ -57,7 +57,6 @@ func (b *Book) Upgrade(asOf, closedThrough event.Time, states, parcels iter.Seq2
 		return fmt.Errorf("%w: it has %d shards of %d", ErrBadState, count, shards)
 	}
 	b.joinUnnamed()
-	b.Disjoint = b.Cells > 1 && len(b.unnamed.sandboxes) > 0
 	for parcel, err := range parcels {
 		if err == nil {
 			parcel, err = unseal(parcel)
@@ -163,6 +162,7 @@ func (b *Book) readSummaries(r *varint.Reader) []rules.Step {
 	steps := make([]rules.Step, r.UpTo(r.Len()))
 	var sizes rules.Terms
 	var setAt [rules.Dimensions]event.Time
+	taken := event.Unset // the last take of any host
 	for i := range steps {
 		host, flags := b.readReleasedHost(r), r.Uint()
 		lease := event.Time(r.UpTo(math.MaxInt/1000)) * 1000
@@ -192,12 +192,18 @@ func (b *Book) readSummaries(r *varint.Reader) []rules.Step {
 		s.Host, s.Epoch = host, last.epoch
 		if leased != (rank{}) {
 			s.Lease, s.Given = lease, rules.LeaseBit
+			if leased.place < tookOver {
+				s.Flags |= rules.Borrowed
+			}
 		}
-		steps[i] = s
+		steps[i], taken = s, max(taken, tookOver)
 	}
 	for i := range steps {
 		s := &steps[i]
 		s.Update(&sizes)
+		if slices.ContainsFunc(setAt[:], func(at event.Time) bool { return at != event.Unset && at < taken }) {
+			s.Flags |= rules.Borrowed
+		}
 		if s.Kind == event.Claim && slices.ContainsFunc(steps, func(other rules.Step) bool { return other.Place < s.Place }) {
 			s.Kind = event.Adopt // it took over from that host
 		}

@@ -13,6 +13,7 @@ type visitor struct {
 	sandbox
 	shard    *shard
 	steps    []rules.Step // in place of the sandbox's
+	charged  []rules.Step // in a round that revises: those by which it has been charged
 	arrivals []arrival
 	need     need
 	inexact  []rules.Step
@@ -33,8 +34,12 @@ func (w *worker) wait(sb *sandbox, need need) {
 func (w *worker) enlist(v *visitor) {
 	v.inexact = nil
 	if v.need == hiddenRenews {
+		before := v.steps
+		if w.revising {
+			before = v.charged
+		}
 		for _, i := range w.before.Inexact {
-			v.inexact = append(v.inexact, v.steps[i])
+			v.inexact = append(v.inexact, before[i])
 		}
 		for _, i := range w.after.Inexact {
 			if !slices.Contains(v.inexact, w.steps[i]) {
@@ -65,7 +70,7 @@ func (b *Book) serveVisitors(r *round) error {
 			}
 			byShard[len(byShard)-1] = append(byShard[len(byShard)-1], v)
 		}
-		if err := b.recall(byShard); err != nil {
+		if err := b.recall(r, byShard); err != nil {
 			return err
 		}
 		if err := b.reread(r, visitors); err != nil {
@@ -74,7 +79,12 @@ func (b *Book) serveVisitors(r *round) error {
 		_ = b.work(r, len(byShard), len(visitors)*nanosPerVisitor, func(w *worker, i int) error {
 			for _, v := range byShard[i] {
 				w.shard = v.shard
-				if v.need = w.rebill(&v.sandbox, v.steps, v.arrivals); v.need != nothing {
+				if r.revising {
+					v.need = w.reviseVisitor(v)
+				} else {
+					v.need = w.rebill(&v.sandbox, v.steps, v.arrivals)
+				}
+				if v.need != nothing {
 					w.enlist(v)
 				} else if w.settle(&v.sandbox, v.arrivals) {
 					v.shard.add(v.sandbox)
@@ -86,7 +96,7 @@ func (b *Book) serveVisitors(r *round) error {
 }
 
 // recall gives their archived steps to the visitors that need them.
-func (b *Book) recall(byShard [][]*visitor) error {
+func (b *Book) recall(r *round, byShard [][]*visitor) error {
 	byKey := map[key]*visitor{}
 	wanted := map[int64]bool{}
 	var locators []int64
@@ -104,6 +114,9 @@ func (b *Book) recall(byShard [][]*visitor) error {
 			}
 			v.takeOlder(b)
 			if v.whole {
+				if r.revising {
+					v.charged = slices.Clone(v.steps)
+				}
 				continue
 			}
 			tenant := b.tenants.value(v.tenant)
@@ -144,8 +157,14 @@ func (b *Book) recall(byShard [][]*visitor) error {
 	}
 	slices.Sort(locators)
 	err := history.Lookup(b.Pages, b.Runs, slices.Compact(locators), visit)
-	for _, v := range byKey {
-		v.steps = rules.DropSplit(v.steps)
+	for k, v := range byKey {
+		if k != v.key {
+			continue
+		}
+		if r.revising {
+			v.charged = b.history(slices.Clone(v.steps), true)
+		}
+		v.steps = b.history(v.steps, r.former && !r.revising)
 	}
 	return err
 }
@@ -169,9 +188,11 @@ func (v *visitor) unjoin() (joined bool) {
 // takeApart replaces each of the visitor's steps and arrivals for which split returns parts, and
 // reports whether it replaced any.
 func (v *visitor) takeApart(split func(*rules.Step) []rules.Step) (took bool) {
-	for i := range len(v.steps) {
-		if parts := split(&v.steps[i]); parts != nil {
-			v.steps, took = replace(v.steps, i, parts), true
+	for _, steps := range []*[]rules.Step{&v.steps, &v.charged} {
+		for i := range len(*steps) {
+			if parts := split(&(*steps)[i]); parts != nil {
+				*steps, took = replace(*steps, i, parts), true
+			}
 		}
 	}
 	for i := range len(v.arrivals) {

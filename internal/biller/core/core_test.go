@@ -34,10 +34,12 @@ type trial struct {
 	r       *rand.Rand
 	life    uint64
 	cells   [][]reader.Page
-	faults  float64    // the chance of a checkpoint, and of a kill, after each page
-	forgets bool       // whether the cells retain nothing for a second reading
-	files   []*os.File // the scratch files that have been made
-	filing  sync.Mutex // workers ask for files at once
+	faults  float64             // the chance of a checkpoint, and of a kill, after each page
+	forgets bool                // whether the cells retain nothing for a second reading
+	files   []*os.File          // the scratch files that have been made
+	filing  sync.Mutex          // workers ask for files at once
+	oldest  event.Time          // if set, retention has dropped what is before it
+	started func(*billing.Book) // if set, is given each biller's
 }
 
 func newTrial(t *testing.T, h billingtest.History, seed uint64) *trial {
@@ -91,12 +93,15 @@ func (x *trial) run(kill float64) (*memdb.Biller, error) {
 		return nil, err
 	}
 	x.Cleanup(b.Discard)
+	if x.started != nil {
+		x.started(b.Book())
+	}
 	var left [][]reader.Page
 	for slot, pages := range x.cells {
 		at := x.position(slot, b.Book().AsOf)
-		opening := reader.Page{Cursor: cell.Cursor{Cell: uint64(1 + slot), Life: x.life, Index: at}}
+		opening := reader.Page{Cursor: cell.Cursor{Cell: uint64(1 + slot), Life: x.life, Index: at}, Watermark: x.oldest}
 		if at > 0 {
-			opening.Watermark = pages[at-1].Watermark
+			opening.Watermark = max(x.oldest, pages[at-1].Watermark)
 		}
 		left = append(left, append([]reader.Page{opening}, pages[at:]...))
 	}
@@ -219,7 +224,7 @@ func TestP9WorkedExamples(t *testing.T) {
 // The order of arrival, the slices, the memory, restarts and recoveries must all make no difference.
 func TestP9BillsAreThoseOfTheNaiveRules(t *testing.T) {
 	for kind, generate := range map[string]func(uint64) billingtest.History{
-		"dense": billingtest.Generate, "lives": billingtest.GenerateLives, "busy": billingtest.GenerateBusy,
+		"dense": billingtest.Generate, "lives": billingtest.GenerateLives, "moves": billingtest.GenerateMoves, "busy": billingtest.GenerateBusy,
 	} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()

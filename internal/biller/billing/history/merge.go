@@ -46,16 +46,18 @@ func (c *cursor) advance() error {
 	return nil
 }
 
-// Merge writes the records of some runs as one, in little memory.
-func Merge(store Store, file int64, runs []Run) (Run, error) {
+// inOrder visits the records of some runs whose locators are from first to last, in order and in little memory.
+func inOrder(store Store, runs []Run, first, last int64, visit func(locator int64, record []byte) error) error {
 	cursors := make([]cursor, len(runs))
 	for i, run := range runs {
-		cursors[i].Scanner = Scanner{Store: store, File: run.File, Ahead: pagesAhead / 4}
+		cursors[i].Scanner = Scanner{Store: store, File: run.File, From: first, Ahead: pagesAhead / 4}
+		if last != End {
+			cursors[i].Ahead = 2
+		}
 		if err := cursors[i].advance(); err != nil {
-			return Run{}, err
+			return err
 		}
 	}
-	merged, out := Run{File: file}, pager{file: file}
 	for {
 		var least *cursor
 		for i := range cursors {
@@ -63,20 +65,51 @@ func Merge(store Store, file int64, runs []Run) (Run, error) {
 				least = c
 			}
 		}
-		if least == nil {
-			out.cut(End)
-			err := merged.put(store, out.pages)
-			return merged, err
+		if least == nil || least.locator > last {
+			return nil
 		}
-		out.add(least.locator, least.record)
-		if err := least.advance(); err != nil {
-			return Run{}, err
-		}
-		if len(out.pages) >= pagesAhead {
-			if err := merged.put(store, out.pages); err != nil {
-				return Run{}, err
+		if least.locator >= first {
+			if err := visit(least.locator, least.record); err != nil {
+				return err
 			}
-			out.pages = nil
+		}
+		if err := least.advance(); err != nil {
+			return err
 		}
 	}
+}
+
+// EachLocator visits the bodies of each locator's records together, from one locator to another.
+func EachLocator(store Store, runs []Run, first, last int64, visit func(bodies [][]byte) error) error {
+	var bodies [][]byte
+	at := first
+	err := inOrder(store, runs, first, last, func(locator int64, record []byte) (err error) {
+		if locator != at && len(bodies) > 0 {
+			err, bodies = visit(bodies), bodies[:0]
+		}
+		_, body, _ := cutRecord(record)
+		at, bodies = locator, append(bodies, body)
+		return err
+	})
+	if err != nil || len(bodies) == 0 {
+		return err
+	}
+	return visit(bodies)
+}
+
+// Merge writes the records of some runs as one.
+func Merge(store Store, file int64, runs []Run) (Run, error) {
+	merged, out := Run{File: file}, pager{file: file}
+	err := inOrder(store, runs, 0, End, func(locator int64, record []byte) (err error) {
+		if out.add(locator, record); len(out.pages) >= pagesAhead {
+			err, out.pages = merged.put(store, out.pages), nil
+		}
+		return err
+	})
+	if err != nil {
+		return Run{}, err
+	}
+	out.cut(End)
+	err = merged.put(store, out.pages)
+	return merged, err
 }

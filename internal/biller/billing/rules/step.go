@@ -127,6 +127,10 @@ const (
 	Vague
 	// Summary marks a step that an upgrade made up from what an older biller had kept.
 	Summary
+	// Borrowed marks a summary whose terms may be those of an earlier life of the name.
+	Borrowed
+	// Reread marks a step that an upgrade read again from a cell, and that no earlier release has billed by.
+	Reread
 )
 
 // Events counts the step's events.
@@ -173,7 +177,7 @@ func (s *Step) Split(places []event.Time) []Step {
 		seq := s.Seq + event.Seq(i) // no other event of the sandbox lies between, so the order is right
 		steps[i] = Step{
 			Place: place, Before: place, Until: place, Seq: seq, LastSeq: seq,
-			Terms: s.Terms, Host: s.Host, Epoch: s.Epoch, Kind: event.Renew,
+			Terms: s.Terms, Host: s.Host, Epoch: s.Epoch, Kind: event.Renew, Flags: s.Flags & Reread,
 		}
 	}
 	last := &steps[len(steps)-1]
@@ -274,7 +278,7 @@ func (s *Step) AppendAfter(dst []byte, last event.Time, lastSeq event.Seq, same 
 }
 
 func (s *Step) appendTerms(dst []byte) []byte {
-	dst = append(binary.AppendUvarint(dst, uint64(s.Epoch)), s.Given|byte(s.Flags)<<3)
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(s.Epoch)), uint64(s.Given)|uint64(s.Flags)<<3)
 	if s.Leased() {
 		dst = binary.AppendUvarint(dst, uint64(s.Lease)/1000)
 	}

@@ -1,0 +1,109 @@
+package naive
+
+import (
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// What follows is rule 8: where the time ends of a stay that has lost the sandbox to another host.
+
+func (s *stay) endsWith(kind event.Type) bool { return s.stop != nil && s.stop.Type == kind }
+
+// nextTake returns the first take by another host that bears on a stay and is ordered after an event, or nil.
+func (j *judge) nextTake(s *stay, after *Event) *Event {
+	for _, e := range j.events {
+		if e.isTake() && !e.sameHost(s.events[0]) && j.related(e, s.events[0]) && byPlace(after, e) < 0 {
+			return e
+		}
+	}
+	return nil
+}
+
+// swapped reports whether a stay's adopt took the sandbox from one that skew has placed just after it.
+func (j *judge) swapped(s, from *stay) bool {
+	adopt, take := s.events[0], from.events[0]
+	switch {
+	case adopt.Type != event.Adopt || take != j.nextTake(s, adopt) || take.Place() >= adopt.Place()+second:
+		return false
+	case take.Type == event.Wake:
+		return !s.endsWith(event.Hibernate) || s.stop.Place() >= take.Place()+second
+	case take.Type != event.Adopt:
+		return false
+	case s.follows != nil && take == j.nextTake(s, s.follows.events[0]):
+		return true
+	default:
+		return from.follows == nil && (s.endsWith(event.Hibernate) || s.last().Place() > take.Place()+second)
+	}
+}
+
+// leftAt returns the time that the cover of a stay's last event cannot pass.
+func (j *judge) leftAt(s *stay, cuts []*Event) event.Time {
+	first, heard := s.events[0], s.last().Place()
+	for _, next := range j.stays {
+		switch adopt := next.events[0]; {
+		case adopt.Type != event.Adopt || adopt.sameHost(first) || !j.related(adopt, first) || adopt.Place() <= heard-second:
+		case j.swapped(next, s) && !s.endsWith(event.Hibernate):
+			return heard
+		case s.endsWith(event.Reap) && tookOver(adopt, first) && !j.swapped(s, next) && adopt.Place() <= s.stop.Place():
+			if j.mayPrecede(next, first) {
+				cuts = slices.DeleteFunc(slices.Clone(cuts), func(cut *Event) bool { return cut.Place() <= first.Place()+second })
+				return max(j.stoppedAfter(adopt, first, cuts), heard)
+			}
+			left := j.stoppedAfter(adopt, first, cuts)
+			if expiry, _ := j.expiry(next.last()); next.stop == nil {
+				left = min(left, expiry)
+			}
+			return max(left, heard)
+		}
+	}
+	return never
+}
+
+// mayPrecede reports whether an adopt is ordered before a claim, and had an earlier life of the name to take.
+func (j *judge) mayPrecede(s *stay, claim *Event) bool {
+	adopt := s.events[0]
+	for _, earlier := range slices.Backward(j.stays[:slices.Index(j.stays, s)]) {
+		if j.related(earlier.events[0], adopt) {
+			return byPlace(adopt, claim) < 0 && j.leftFor(adopt, earlier.events[0])
+		}
+	}
+	return false
+}
+
+// stoppedAfter returns the place of the first stop after an adopt, among the cuts of the stay that an event begins.
+// It passes over a reap if the next cut shows that the sandbox ran on.
+func (j *judge) stoppedAfter(adopt, first *Event, cuts []*Event) event.Time {
+	for i, cut := range cuts {
+		ranOn := cut.Type == event.Reap && i+1 < len(cuts) && j.adopts(cuts[i+1], first)
+		if cut.isStop() && byPlace(adopt, cut) < 0 && !ranOn {
+			return cut.Place()
+		}
+	}
+	return never
+}
+
+// adopts reports whether a cut is an adopt, and does not bring from another cell a sandbox other than e's.
+func (j *judge) adopts(cut, e *Event) bool {
+	return cut.Type == event.Adopt && (!j.arrives[cut] || j.instance[cut] == j.instance[e])
+}
+
+// nextLife returns the first claim with no terms that another host makes after a stay begins and by some
+// time, if the stay has nothing to show a second after it. Otherwise it returns nil.
+func (j *judge) nextLife(s *stay, by event.Time) *Event {
+	first := s.events[0]
+	i := slices.IndexFunc(j.stays, func(other *stay) bool {
+		claim := other.events[0]
+		return other.fresh && !claim.sameHost(first) && j.related(claim, first) && first.Place() < claim.Place() && claim.Place() <= by
+	})
+	if i < 0 || s.final().Place() >= j.stays[i].events[0].Place()+second {
+		return nil
+	}
+	return j.stays[i].events[0]
+}
+
+// leftFor reports whether the stay of an event has left a sandbox for a take to go on with.
+func (j *judge) leftFor(take, e *Event) bool {
+	s := j.stays[slices.IndexFunc(j.stays, func(s *stay) bool { return slices.Contains(s.events, e) })]
+	return s.stop == nil || s.stop.Place() > take.Place()-second || take.Type == event.Wake && s.endsWith(event.Hibernate)
+}

@@ -1,0 +1,192 @@
+package billing
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+)
+
+// A Book takes its own verdict on a name's steps for what has been charged. So one that an earlier
+// release saved goes on by the former rules, up to State.FormerUntil. There it is revised, in a round
+// of no length: each name is judged as it was charged and as it is now, and the difference becomes
+// adjustments. A tenant is revised when its own billing reaches that time.
+
+// edition is that of the present rules. A state of format 3 has none.
+const edition = 1
+
+// ChangeRules marks the state as an earlier release's. Its database has closed every tenant's windows
+// through one time, and no tenant's beyond another.
+func (s *State) ChangeRules(closedThrough, latest event.Time) {
+	s.Edition, s.FormerUntil, s.Unjoined = edition, max(closedThrough, latest, s.AsOf), false
+	if s.Disjoint { // what release 0.2 then charged cannot be worked out again
+		s.Since, s.Disjoint = max(s.Since, closedThrough), false
+	}
+}
+
+// former reports whether the former rules hold for a tenant that has been billed up to a time.
+func (s *State) former(reached event.Time) bool {
+	return s.Edition < edition || s.FormerUntil != event.Unset && reached <= s.FormerUntil
+}
+
+// revise does that for the tenants of a round that begins at FormerUntil.
+func (b *Book) revise(next *round) error {
+	if b.UpgradedCells > 0 && !b.Rebuilt {
+		if err := b.rebuild(); err != nil {
+			return err
+		}
+	}
+	if err := b.archive(); err != nil {
+		return err
+	}
+	r := b.newRound(&Slice{Start: next.Start, End: next.Start}, next.totals, next.party)
+	r.revising, r.former = true, true
+	runs, inMemory := b.Runs, map[key]bool{}
+	for i := range b.shards {
+		if err := b.reviseShard(r, &b.shards[i], inMemory); err != nil {
+			return err
+		}
+	}
+	if err := b.reviseArchive(r, runs, inMemory); err != nil {
+		return err
+	}
+	return b.reviseUnnamed(r)
+}
+
+// reviseShard revises a shard's sandboxes, and notes their keys.
+func (b *Book) reviseShard(r *round, sh *shard, revised map[key]bool) error {
+	had := sh.heldBytes()
+	if err := b.fetch(sh); err != nil {
+		return err
+	}
+	w := b.workers[0]
+	sh.keep(func(sb *sandbox) bool {
+		if r.bills(sb.tenant) {
+			revised[sb.key] = true
+			w.waitForRevision(sh, *sb)
+		}
+		return !r.bills(sb.tenant)
+	})
+	return cmp.Or(b.serveVisitors(r), b.fit(sh, had))
+}
+
+func (w *worker) waitForRevision(sh *shard, sb sandbox) {
+	sb.whole = sb.whole && !w.book.Rebuilt
+	w.waiting = append(w.waiting, &visitor{sandbox: sb, shard: sh, steps: sb.appendSteps(nil), need: past})
+}
+
+// reviseArchive revises the names that only some runs have, in batches.
+func (b *Book) reviseArchive(r *round, runs []history.Run, inMemory map[key]bool) error {
+	const batch = 32 << 10
+	var found []record
+	err := b.eachName(runs, r.party, func(name record) error {
+		if !inMemory[name.key] && b.needsRevision(name.steps, r.Start) {
+			found = append(found, record{key: name.key, tenant: name.tenant, name: name.name})
+		}
+		if len(found) < batch {
+			return nil
+		}
+		defer func() { found = found[:0] }()
+		return b.reviseNames(r, found)
+	})
+	return cmp.Or(err, b.reviseNames(r, found))
+}
+
+// needsRevision reports whether an archived name may be charged otherwise now, or has to wait in memory.
+func (b *Book) needsRevision(steps []rules.Step, now event.Time) bool {
+	if slices.ContainsFunc(steps, func(s rules.Step) bool { return s.Flags&(rules.Reread|rules.Summary) != 0 }) {
+		return true
+	}
+	w := b.workers[0]
+	w.before.Former, w.after.Former = true, false
+	steps = rules.DropSplit(steps)
+	before, after := w.before.Bill(steps), w.after.Bill(steps)
+	hasSummaries := b.UpgradedCells > 0 && (after.NeedsPast || after.MayRepeat && after.Stays[0].From < b.Since+margin)
+	return hasSummaries || len(after.Inexact) > 0 || after.Undecided >= now || !slices.Equal(before.Covers, after.Covers) || !slices.Equal(before.Charged, after.Charged)
+}
+
+// reviseNames fetches some names from the archive, and revises them.
+func (b *Book) reviseNames(r *round, names []record) error {
+	var had [shards]int64
+	for i := range b.shards {
+		had[i] = b.shards[i].heldBytes()
+	}
+	w := b.workers[0]
+	for _, found := range names {
+		sb := sandbox{key: found.key, tenant: b.tenantNumber(found.tenant), horizon: max(r.Start, b.Since+margin)}
+		sb.setText(found.name, nil)
+		w.round, w.arrivals = r, w.arrivals[:0]
+		w.takeUnnamed(&sb)
+		w.waitForRevision(&b.shards[sb.key[0]], sb)
+	}
+	if err := b.serveVisitors(r); err != nil || len(names) == 0 {
+		return err
+	}
+	err := b.work(r, shards, 0, func(w *worker, i int) error {
+		w.shard = &b.shards[i]
+		err := b.fetch(w.shard)
+		w.retireDormant(b.MaxDormant / shards)
+		return cmp.Or(err, b.fit(w.shard, had[i]))
+	})
+	if err == nil && b.retiredBytes() > b.MaxBytes/16 {
+		err = b.archive()
+	}
+	return err
+}
+
+// eachName visits each name of a party that some runs have, with all their steps for it.
+func (b *Book) eachName(runs []history.Run, p party, visit func(record) error) error {
+	var names []record
+	for _, span := range b.locatorsOf(p) {
+		err := history.EachLocator(b.Pages, runs, span[0], span[1], func(bodies [][]byte) error {
+			names = names[:0]
+			for _, body := range bodies {
+				found, err := b.readRecord(body)
+				if err != nil {
+					return err
+				}
+				if at := slices.IndexFunc(names, func(r record) bool { return r.key == found.key }); at >= 0 {
+					names[at].steps = append(names[at].steps, found.steps...)
+				} else if found.name != "" && p.bills(b.tenantNumber(found.tenant)) {
+					names = append(names, found)
+				}
+			}
+			for _, name := range names {
+				if err := visit(name); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// locatorsOf returns the first and last locators of ranges that have a party's names, and do not overlap.
+func (b *Book) locatorsOf(p party) (spans [][2]int64) {
+	if !p.onlyListed {
+		return [][2]int64{{0, history.End}}
+	}
+	for tenant, listed := range p.listed {
+		if listed {
+			first, last := tenantLocators(b.tenants.value(uint32(tenant)))
+			spans = append(spans, [2]int64{first, last})
+		}
+	}
+	slices.SortFunc(spans, func(x, y [2]int64) int { return cmp.Compare(x[0], y[0]) })
+	return slices.Compact(spans)
+}
+
+// reviseVisitor is rebill for a round that revises.
+func (w *worker) reviseVisitor(v *visitor) need {
+	w.steps = append(w.steps[:0], v.steps...)
+	if len(w.before.Bill(v.charged).Inexact)+len(w.after.Bill(w.steps).Inexact) > 0 {
+		return hiddenRenews
+	}
+	return nothing
+}

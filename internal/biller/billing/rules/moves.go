@@ -1,0 +1,134 @@
+package rules
+
+import "github.com/larchpoint/plimsoll/event"
+
+// stopOf returns the stop that ended a stay, or nil.
+func (j *Judge) stopOf(stay *Stay) *point {
+	if at := j.points[stay.last].next; at != none {
+		return &j.points[at]
+	}
+	return nil
+}
+
+func (j *Judge) endsWith(stay *Stay, kind event.Type) bool {
+	stop := j.stopOf(stay)
+	return stop != nil && stop.kind == kind
+}
+
+// takesNext reports whether a take is the first after a point, among other hosts' that bear on a stay.
+func (j *Judge) takesNext(take int32, stay *Stay, after int32) bool {
+	first := &j.points[stay.first]
+	for _, at := range j.marksAfter(j.points[after].place - 1) {
+		if p := &j.points[at]; at > after && IsTake(p.kind) && p.host != first.host && p.reaches(first) {
+			return at == take
+		}
+	}
+	return false
+}
+
+// swapped reports whether a stay's adopt took the sandbox from one that skew has placed just after it.
+func (j *Judge) swapped(stay, from *Stay) bool {
+	switch {
+	case stay.Kind != event.Adopt || from.first < stay.first || from.From >= stay.From+Slack || !j.takesNext(from.first, stay, stay.first):
+		return false
+	case from.Kind == event.Wake: // only what sleeps is woken
+		return !j.endsWith(stay, event.Hibernate) || j.stopOf(stay).place >= from.From+Slack
+	case from.Kind != event.Adopt:
+		return false
+	}
+	j.NeedsPast = true // either host may have left a stay open
+	if stay.follows != none && j.takesNext(from.first, stay, j.Stays[stay.follows].first) {
+		return true // no host takes a sandbox from itself
+	}
+	return from.follows == none && (j.endsWith(stay, event.Hibernate) || j.points[stay.last].place > from.From+Slack)
+}
+
+// leftAt is rule 8. It returns the time that the cover of a stay's last event cannot pass.
+func (j *Judge) leftAt(stay *Stay) event.Time {
+	if j.Former || j.endsWith(stay, event.Hibernate) {
+		return never
+	}
+	first, heard, reap := &j.points[stay.first], j.points[stay.last].place, j.stopOf(stay)
+	until := stay.From
+	if reap != nil {
+		until = reap.place
+	}
+	for _, at := range j.marksAfter(heard - Slack) {
+		switch adopt := &j.points[at]; {
+		case adopt.place > until:
+			return never
+		case adopt.kind != event.Adopt || adopt.host == first.host || !adopt.reaches(first):
+		case j.swapped(&j.Stays[adopt.stay], stay):
+			return heard
+		case reap != nil && tookOver(adopt, first) && !j.swapped(stay, &j.Stays[adopt.stay]):
+			if at < stay.first && j.hadEarlierLife(adopt) {
+				return max(j.stoppedAfter(at, stay, stay.From+Slack, until), heard)
+			}
+			left := j.stoppedAfter(at, stay, event.Unset, until)
+			if last := &j.points[j.Stays[adopt.stay].last]; last.next == none {
+				left = min(left, last.place+last.terms.Reach())
+			}
+			return max(left, heard)
+		}
+	}
+	return never
+}
+
+// hadEarlierLife reports whether the stay that began last before an adopt left it a sandbox to take.
+func (j *Judge) hadEarlierLife(adopt *point) bool {
+	for at := j.Stays[adopt.stay].first - 1; at >= 0; at-- {
+		if earlier := &j.points[at]; earlier.stay != none && j.Stays[earlier.stay].first == at && earlier.reaches(adopt) {
+			return j.leftFor(adopt, earlier)
+		}
+	}
+	j.NeedsPast = true
+	return false
+}
+
+// stoppedAfter returns the place of the first stop after an adopt and in (from, limit], among a stay's
+// cuts. It passes over a reap if the next cut shows that the sandbox ran on.
+func (j *Judge) stoppedAfter(adopt int32, stay *Stay, from, limit event.Time) event.Time {
+	var stop *point
+	j.firstCut(stay.last, limit, func(at int32, cut *point) bool {
+		switch {
+		case at <= adopt || cut.place <= from:
+		case stop == nil && IsStop(cut.kind):
+			stop = cut
+		case stop != nil && stop.kind == event.Reap && cut.adopts(&j.points[stay.first]):
+			stop = nil
+		default:
+			return stop != nil
+		}
+		return false
+	})
+	return placeOf(stop)
+}
+
+// adopts reports whether a cut is an adopt, and does not bring from another cell a sandbox other than a point's.
+func (p *point) adopts(other *point) bool {
+	return p.kind == event.Adopt && (!p.arrives || p.instance == other.instance)
+}
+
+// nextLife returns the first claim with no terms that another host makes after a stay begins and up to
+// a limit, if the stay has nothing to show Slack after it. Otherwise it returns nil.
+func (j *Judge) nextLife(stay *Stay, limit event.Time) *point {
+	first := &j.points[stay.first]
+	for _, at := range j.marksAfter(first.place) {
+		switch claim := &j.points[at]; {
+		case j.Former || claim.place > limit:
+			return nil
+		case claim.kind != event.Claim || !j.Stays[claim.stay].fresh || claim.host == first.host || !claim.reaches(first):
+		case j.finalOf(first.stay).place < claim.place+Slack:
+			return claim
+		default:
+			return nil
+		}
+	}
+	return nil
+}
+
+// leftFor reports whether the stay of a point has left a sandbox for a take to go on with.
+func (j *Judge) leftFor(take, p *point) bool {
+	stop := j.stopOf(&j.Stays[p.stay])
+	return stop == nil || stop.place > take.place-Slack || take.kind == event.Wake && stop.kind == event.Hibernate
+}
