@@ -63,6 +63,8 @@ type history struct {
 	began     map[*usage]sited // for each stop, the event that began its host's last stay
 	terms     map[*usage]terms
 	instances map[*usage]*instance
+	imports   map[*usage]bool // the takes whose instance had its stay before in another cell
+	collected []sited         // the reaps by hosts that had already reaped
 }
 
 // bearsOn reports whether e is a take or a stop that counts for a stay.
@@ -102,6 +104,9 @@ func (h *history) findStays(host machine) {
 			if first != nil {
 				h.began[e.usage] = *first
 			}
+			if e.Type == "reap" && open == nil && stop != nil && stop.Type == "reap" {
+				h.collected = append(h.collected, e)
+			}
 			open, stop, strays = nil, &e, nil
 		case e.isTake():
 			open, first, strays = &stay{events: []sited{e}, follows: open}, &e, nil
@@ -122,23 +127,28 @@ func (h *history) findStays(host machine) {
 // repeats reports whether a claim only restates its host's open stay.
 func (h *history) repeats(open *stay, claim sited) bool {
 	return open != nil && !slices.ContainsFunc(h.events, func(e sited) bool {
-		return e.machine() != claim.machine() && h.bearsOn(open, e) && open.last().at-slack < e.at && placeOrder(e, claim) < 0
+		return e.machine() != claim.machine() && h.bearsOn(open, e) && open.last().at-slack < e.at && e.at <= claim.at
 	})
+}
+
+// byBeginning orders the stays for rules 3 and 6.
+func (h *history) byBeginning() []*stay {
+	return slices.SortedStableFunc(slices.Values(h.stays), func(a, b *stay) int { return cmp.Compare(h.begins(a), h.begins(b)) })
 }
 
 // findTerms is rule 3.
 func (h *history) findTerms() {
-	var heard []sited
-	for _, s := range slices.SortedStableFunc(slices.Values(h.stays), func(a, b *stay) int { return cmp.Compare(h.begins(a), h.begins(b)) }) {
-		inForce := h.inherited(s, heard)
+	stays := h.byBeginning()
+	for i, s := range stays {
+		inForce := h.inherited(s, stays[:i])
 		for _, e := range s.events {
 			inForce = inForce.after(e.usage)
-			h.terms[e.usage], heard = inForce, append(heard, e)
+			h.terms[e.usage] = inForce
 		}
 	}
 }
 
-// begins gives the time at which a stay counts as beginning, for rule 3.
+// begins gives the time at which a stay counts as beginning.
 func (h *history) begins(s *stay) micros {
 	first := s.events[0]
 	if !s.fresh {
@@ -158,14 +168,32 @@ func (h *history) begins(s *stay) micros {
 	return at
 }
 
+// lastBy gives the last take or renew of some stays that bears on first and is placed by a time, and its stay.
+func (h *history) lastBy(stays []*stay, first sited, by micros) (last *sited, of *stay) {
+	for _, s := range stays {
+		for i, e := range s.events {
+			if h.related(e, first) && e.at <= by && (last == nil || e.at >= last.at) {
+				last, of = &s.events[i], s
+			}
+		}
+	}
+	return last, of
+}
+
 // inherited gives the terms that a stay starts with, from the events of earlier stays.
-func (h *history) inherited(s *stay, heard []sited) terms {
-	first := s.events[0]
-	var last *sited
-	for i, e := range heard {
-		inReach := h.related(e, first) && e.at <= first.at+slack && (s.stop == nil || e.at <= s.stop.at)
-		if inReach && (last == nil || e.at >= last.at) {
-			last = &heard[i]
+func (h *history) inherited(s *stay, earlier []*stay) terms {
+	first, final, by := s.events[0], s.last(), s.events[0].at+slack
+	if s.stop != nil {
+		final, by = *s.stop, min(by, s.stop.at)
+	}
+	last, _ := h.lastBy(earlier, first, by)
+	next := slices.IndexFunc(h.stays, func(other *stay) bool {
+		claim := other.events[0]
+		return other.fresh && claim.machine() != first.machine() && h.bearsOn(s, claim) && first.at < claim.at && claim.at <= by
+	})
+	if next >= 0 && final.at < h.stays[next].events[0].at+slack {
+		if own, of := h.lastBy(earlier, first, h.stays[next].events[0].at-1); own != nil && of.leaves(first) {
+			last = own
 		}
 	}
 	if last == nil || s.fresh {
@@ -200,13 +228,17 @@ func (h *history) cuts(s *stay) (cuts []sited) {
 	return cuts
 }
 
+// leaseEnd gives where e's lease ends, and whether it has one.
+func (h *history) leaseEnd(e sited) (end micros, leased bool) {
+	if lease, leased := h.terms[e.usage]["lease_ms"]; leased {
+		return e.at + micros(min(max(lease, 0), longestLeaseMS))*1000, true
+	}
+	return e.at + hour, false
+}
+
 // coverEnd is rules 4 and 5: where the time that e covers ends. next is its stay's next renew or stop.
 func (h *history) coverEnd(e sited, next *sited, cuts []sited) micros {
-	lease, leased := h.terms[e.usage]["lease_ms"]
-	end := e.at + hour
-	if leased {
-		end = e.at + micros(min(lease, longestLeaseMS))*1000
-	}
+	end, leased := h.leaseEnd(e)
 	if next != nil && next.at <= end {
 		return next.at
 	}
@@ -219,13 +251,18 @@ func (h *history) coverEnd(e sited, next *sited, cuts []sited) micros {
 		}
 		return end
 	}
-	if adopted, ok := nextAdopt(e, cuts); ok && adopted <= end {
+	if adopted, ok := h.nextAdopt(e, cuts); ok && adopted <= end {
 		return adopted
 	}
 	if slices.ContainsFunc(h.events, func(stop sited) bool {
 		return stop.machine() == e.machine() && stop.Epoch == e.Epoch && stop.isStop() && stop.Seq > e.Seq && stop.at < e.at && !h.spent(stop, e)
 	}) {
 		return e.at
+	}
+	for _, reap := range h.collected {
+		if reap.machine() != e.machine() && h.related(reap, e) && reap.at > e.at-slack {
+			end = min(end, reap.at)
+		}
 	}
 	for _, cut := range cuts {
 		own := cut.machine() == e.machine()
@@ -249,12 +286,12 @@ func (h *history) spent(stop, e sited) bool {
 	return ended && endedSince
 }
 
-// nextAdopt gives the place of the first cut after e, if that is an adopt.
-func nextAdopt(e sited, cuts []sited) (at micros, ok bool) {
+// nextAdopt gives the place of the first cut after e, if that is an adopt of its sandbox.
+func (h *history) nextAdopt(e sited, cuts []sited) (at micros, ok bool) {
 	for _, cut := range cuts {
 		passedOver := cut.isStop() && cut.machine() != e.machine() && cut.at < e.at+slack
 		if placeOrder(cut, e) > 0 && !passedOver {
-			return cut.at, cut.Type == "adopt"
+			return cut.at, h.handsOn(cut, e)
 		}
 	}
 	return 0, false
@@ -271,14 +308,16 @@ type piece struct {
 func (h *history) pieces() (pieces []piece) {
 	var covers []piece
 	var edges []micros
-	for _, s := range h.stays {
+	for _, s := range h.byBeginning() {
 		cuts := h.cuts(s)
 		for i, e := range s.events {
-			next := s.stop
+			var end micros
 			if i+1 < len(s.events) {
-				next = &s.events[i+1]
+				end = h.coverEnd(e, &s.events[i+1], cuts)
+			} else {
+				end = min(h.coverEnd(e, s.stop, cuts), h.limit(s, cuts))
 			}
-			if end := h.coverEnd(e, next, cuts); end > e.at {
+			if end > e.at {
 				covers, edges = append(covers, piece{e.at, end, h.terms[e.usage], e}), append(edges, e.at, end)
 			}
 		}
@@ -298,7 +337,10 @@ func (h *history) pieces() (pieces []piece) {
 
 // charged gives the time that the rules charge for one name's events, in every cell.
 func charged(events []sited) []piece {
-	h := &history{events: slices.SortedFunc(slices.Values(events), placeOrder), began: map[*usage]sited{}, terms: map[*usage]terms{}, instances: map[*usage]*instance{}}
+	h := &history{
+		events: slices.SortedFunc(slices.Values(events), placeOrder),
+		began:  map[*usage]sited{}, terms: map[*usage]terms{}, instances: map[*usage]*instance{}, imports: map[*usage]bool{},
+	}
 	hosts := map[machine]bool{}
 	for _, e := range h.events {
 		hosts[e.machine()] = true

@@ -71,6 +71,26 @@ func (r residents) source(take sited) (source *instance, crosses bool) {
 	return append(slices.Concat(sleepers, runners, all), nil)[0], true
 }
 
+// living leaves out the sleepers that have been reaped before a wake, if another sleeps.
+func (h *history) living(r residents, take sited) residents {
+	asleep := func(s *stay) bool {
+		is, _ := r.finds(s.instance, take)
+		return is
+	}
+	living := slices.DeleteFunc(slices.Clone(r), func(s *stay) bool {
+		sleep := s.instance.lastWord()
+		return asleep(s) && slices.ContainsFunc(h.events, func(e sited) bool {
+			_, hasRunIt := h.began[e.usage]
+			reaper := e.machine() == sleep.machine() || e.cell == sleep.cell && !hasRunIt
+			return e.Type == "reap" && reaper && placeOrder(sleep, e) < 0 && placeOrder(e, take) < 0
+		})
+	})
+	if slices.ContainsFunc(living, asleep) {
+		return living
+	}
+	return r
+}
+
 func (h *history) findInstances() {
 	var r residents
 	var crossed sited
@@ -86,9 +106,10 @@ func (h *history) findInstances() {
 		case e.Type == "renew":
 		case e.Type != "claim":
 			var crosses bool
-			if in, crosses = r.source(e); crosses {
+			if in, crosses = h.living(r, e).source(e); crosses {
 				crossed = e
 			}
+			h.imports[e.usage] = in != nil && !in.isIn(e.cell)
 		case crossed.usage != nil && e.at < crossed.at+slack:
 			in = h.instances[crossed.usage]
 		case !in.isIn(e.cell) || in.stays[len(in.stays)-1].stoppedBy(e.at):

@@ -1,0 +1,77 @@
+package main
+
+// Rule 8 of docs/billing.md: how far the last event of a stay covers, once the sandbox has moved on.
+
+import (
+	"math"
+	"slices"
+)
+
+const unlimited = micros(math.MaxInt64)
+
+func (s *stay) endsIn(kind string) bool { return s.stop != nil && s.stop.Type == kind }
+
+// leaves reports whether a stay leaves a sandbox for a take.
+func (s *stay) leaves(take sited) bool {
+	return !s.stoppedBy(take.at-slack) || take.Type == "wake" && s.endsIn("hibernate")
+}
+
+// isNextTake reports whether take is the first after an event, among other hosts' that bear on a stay.
+func (h *history) isNextTake(take, after sited, s *stay) bool {
+	i := slices.IndexFunc(h.events, func(e sited) bool {
+		return e.isTake() && placeOrder(e, after) > 0 && e.machine() != s.events[0].machine() && h.bearsOn(s, e)
+	})
+	return i >= 0 && h.events[i].usage == take.usage
+}
+
+// early reports whether skew has placed the adopt of one stay just before the take of the stay that it took the sandbox from.
+func (h *history) early(s, giver *stay) bool {
+	adopt, take := s.events[0], giver.events[0]
+	if adopt.Type != "adopt" || take.at >= adopt.at+slack || !h.isNextTake(take, adopt, s) {
+		return false
+	}
+	if take.Type == "wake" {
+		return !s.endsIn("hibernate") || s.stop.at >= take.at+slack
+	}
+	tookBack := s.follows != nil && h.isNextTake(take, s.follows.events[0], s)
+	keptIt := giver.follows == nil && (s.endsIn("hibernate") || s.last().at > take.at+slack)
+	return take.Type == "adopt" && (tookBack || keptIt)
+}
+
+// handsOn reports whether a cut is an adopt that can be of e's sandbox.
+func (h *history) handsOn(cut, e sited) bool {
+	return cut.Type == "adopt" && (!h.imports[cut.usage] || h.instances[cut.usage] == h.instances[e.usage])
+}
+
+// limit gives the time that a stay's last event cannot cover beyond.
+func (h *history) limit(s *stay, cuts []sited) micros {
+	first := s.events[0]
+	for i, taker := range h.stays {
+		adopt := taker.events[0]
+		if adopt.Type != "adopt" || adopt.machine() == first.machine() || !h.bearsOn(s, adopt) || adopt.at <= s.last().at-slack {
+			continue
+		}
+		if h.early(taker, s) && !s.endsIn("hibernate") {
+			return s.last().at
+		}
+		if !s.endsIn("reap") || s.stop.at < adopt.at || !tookOver(adopt, first) || h.early(s, taker) {
+			continue
+		}
+		before := slices.DeleteFunc(slices.Clone(h.stays[:i]), func(other *stay) bool { return !h.bearsOn(other, adopt) })
+		doubtful := placeOrder(adopt, first) < 0 && len(before) > 0 && before[len(before)-1].leaves(adopt)
+		cuts = slices.DeleteFunc(slices.Clone(cuts), func(cut sited) bool {
+			return placeOrder(cut, adopt) <= 0 || doubtful && cut.at <= first.at+slack
+		})
+		limit := unlimited
+		if taker.stop == nil && !doubtful {
+			limit, _ = h.leaseEnd(taker.last())
+		}
+		for k, cut := range cuts {
+			if ranOn := cut.Type == "reap" && k+1 < len(cuts) && h.handsOn(cuts[k+1], first); cut.isStop() && !ranOn {
+				return min(limit, cut.at)
+			}
+		}
+		return limit
+	}
+	return unlimited
+}
