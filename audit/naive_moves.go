@@ -11,6 +11,9 @@ const unlimited = micros(math.MaxInt64)
 
 func (s *stay) endsIn(kind string) bool { return s.stop != nil && s.stop.Type == kind }
 
+// pastAt reports whether a stay began 250 ms or more before an event, and stopped before it.
+func (s *stay) pastAt(e sited) bool { return s.events[0].at <= e.at-second/4 && s.stoppedBy(e.at-1) }
+
 // leaves reports whether a stay leaves a sandbox for a take.
 func (s *stay) leaves(take sited) bool {
 	return !s.stoppedBy(take.at-slack) || take.Type == "wake" && s.endsIn("hibernate")
@@ -27,7 +30,7 @@ func (h *history) isNextTake(take, after sited, s *stay) bool {
 // early reports whether skew has placed the adopt of one stay just before the take of the stay that it took the sandbox from.
 func (h *history) early(s, giver *stay) bool {
 	adopt, take := s.events[0], giver.events[0]
-	if adopt.Type != "adopt" || take.at >= adopt.at+slack || !h.isNextTake(take, adopt, s) {
+	if adopt.Type != "adopt" || take.at >= adopt.at+slack || s.pastAt(take) || !h.isNextTake(take, adopt, s) {
 		return false
 	}
 	if take.Type == "wake" {
@@ -54,7 +57,8 @@ func (h *history) limit(s *stay, cuts []sited) micros {
 		if h.early(taker, s) && !s.endsIn("hibernate") {
 			return s.last().at
 		}
-		if !s.endsIn("reap") || s.stop.at < adopt.at || !tookOver(adopt, first) || h.early(s, taker) {
+		dropped := s.last().Type == "renew" && s.last().at > adopt.at && taker.endsIn("reap") && taker.stop.at < s.last().at+second/4
+		if dropped || taker.pastAt(first) || !s.endsIn("reap") || s.stop.at < adopt.at || !tookOver(adopt, first) || h.early(s, taker) {
 			continue
 		}
 		before := slices.DeleteFunc(slices.Clone(h.stays[:i]), func(other *stay) bool { return !h.bearsOn(other, adopt) })

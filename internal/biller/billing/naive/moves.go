@@ -8,7 +8,19 @@ import (
 
 // What follows is rule 8: where the time ends of a stay that has lost the sandbox to another host.
 
+const skew = second / 4
+
 func (s *stay) endsWith(kind event.Type) bool { return s.stop != nil && s.stop.Type == kind }
+
+// droppedBy reports whether an old host's event shows that a stay was only a copy: it still renewed at the reap, to within the skew.
+func (s *stay) droppedBy(e *Event) bool {
+	return e.Type == event.Renew && e.Place() > s.events[0].Place() && s.endsWith(event.Reap) && s.stop.Place() < e.Place()+skew
+}
+
+// overBefore reports whether a stay has stopped before an event, and began too long before for skew to be the cause.
+func (s *stay) overBefore(e *Event) bool {
+	return s.events[0].Place() <= e.Place()-skew && s.stop != nil && s.stop.Place() < e.Place()
+}
 
 // nextTake returns the first take by another host that bears on a stay and is ordered after an event, or nil.
 func (j *judge) nextTake(s *stay, after *Event) *Event {
@@ -25,6 +37,8 @@ func (j *judge) swapped(s, from *stay) bool {
 	adopt, take := s.events[0], from.events[0]
 	switch {
 	case adopt.Type != event.Adopt || take != j.nextTake(s, adopt) || take.Place() >= adopt.Place()+second:
+		return false
+	case s.overBefore(take):
 		return false
 	case take.Type == event.Wake:
 		return !s.endsWith(event.Hibernate) || s.stop.Place() >= take.Place()+second
@@ -45,6 +59,7 @@ func (j *judge) leftAt(s *stay, cuts []*Event) event.Time {
 		case adopt.Type != event.Adopt || adopt.sameHost(first) || !j.related(adopt, first) || adopt.Place() <= heard-second:
 		case j.swapped(next, s) && !s.endsWith(event.Hibernate):
 			return heard
+		case next.droppedBy(s.last()) || next.overBefore(first):
 		case s.endsWith(event.Reap) && tookOver(adopt, first) && !j.swapped(s, next) && adopt.Place() <= s.stop.Place():
 			if j.mayPrecede(next, first) {
 				cuts = slices.DeleteFunc(slices.Clone(cuts), func(cut *Event) bool { return cut.Place() <= first.Place()+second })

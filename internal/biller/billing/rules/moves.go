@@ -2,6 +2,9 @@ package rules
 
 import "github.com/larchpoint/plimsoll/event"
 
+// skew is the most by which two hosts' clocks are taken to differ, where Slack would be too coarse.
+const skew = Slack / 4
+
 // stopOf returns the stop that ended a stay, or nil.
 func (j *Judge) stopOf(stay *Stay) *point {
 	if at := j.points[stay.last].next; at != none {
@@ -26,10 +29,17 @@ func (j *Judge) takesNext(take int32, stay *Stay, after int32) bool {
 	return false
 }
 
+// overBefore reports whether a stay has stopped before another begins, and began too long before for skew to be the cause.
+func (j *Judge) overBefore(stay, other *Stay) bool {
+	return stay.From <= other.From-skew && placeOf(j.stopOf(stay)) < other.From
+}
+
 // swapped reports whether a stay's adopt took the sandbox from one that skew has placed just after it.
 func (j *Judge) swapped(stay, from *Stay) bool {
 	switch {
 	case stay.Kind != event.Adopt || from.first < stay.first || from.From >= stay.From+Slack || !j.takesNext(from.first, stay, stay.first):
+		return false
+	case j.overBefore(stay, from):
 		return false
 	case from.Kind == event.Wake: // only what sleeps is woken
 		return !j.endsWith(stay, event.Hibernate) || j.stopOf(stay).place >= from.From+Slack
@@ -41,6 +51,12 @@ func (j *Judge) swapped(stay, from *Stay) bool {
 		return true // no host takes a sandbox from itself
 	}
 	return from.follows == none && (j.endsWith(stay, event.Hibernate) || j.points[stay.last].place > from.From+Slack)
+}
+
+// dropped reports whether a stay was only a copy: the old host still renewed when it was reaped, to within the skew.
+func (j *Judge) dropped(stay, old *Stay) bool {
+	last := &j.points[old.last]
+	return last.kind == event.Renew && last.place > stay.From && j.endsWith(stay, event.Reap) && j.stopOf(stay).place < last.place+skew
 }
 
 // leftAt is rule 8. It returns the time that the cover of a stay's last event cannot pass.
@@ -60,6 +76,7 @@ func (j *Judge) leftAt(stay *Stay) event.Time {
 		case adopt.kind != event.Adopt || adopt.host == first.host || !adopt.reaches(first):
 		case j.swapped(&j.Stays[adopt.stay], stay):
 			return heard
+		case j.dropped(&j.Stays[adopt.stay], stay) || j.overBefore(&j.Stays[adopt.stay], stay):
 		case reap != nil && tookOver(adopt, first) && !j.swapped(stay, &j.Stays[adopt.stay]):
 			if at < stay.first && j.hadEarlierLife(adopt) {
 				return max(j.stoppedAfter(at, stay, stay.From+Slack, until), heard)
