@@ -12,9 +12,9 @@ The biller takes its own verdict on stored steps for what was billed, so new rul
 
 | Lives | 0.2.0 | Now |
 | --- | --- | --- |
-| Overcharged | 23,371 | 963 |
+| Overcharged | 23,371 | 982 |
 | At a wrong size | 457 | 136 |
-| Undercharged | 5,189 | 5,941 |
+| Undercharged | 5,189 | 5,932 |
 | Overcharged or at a wrong size, of the 167,525 whose steps are over 1.2 s apart | 7,944 | 0 |
 
 The review's simulated fleets, with 30,000 names each:
