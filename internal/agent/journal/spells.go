@@ -17,6 +17,8 @@ import (
 
 const (
 	spellsFile = "spells"
+	// spellsVersion 1 had no walls, no aliases and no exact spell.
+	spellsVersion = 2
 	// maxSpells bounds the file under a clock that steps all the time. The events of a spell that
 	// is forgotten are corrected only if they lie in the future.
 	maxSpells = 256
@@ -196,7 +198,7 @@ func (s *spells) load() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := decodeMeta(data, s); errors.Is(err, errVersion) {
+	if err := decodeUpTo(spellsVersion, data, s); errors.Is(err, errVersion) {
 		return fmt.Errorf("%s: %w", s.path, err)
 	} else if err != nil {
 		s.List, s.Last, s.Aliases, s.Walls = nil, event.Unset, nil, nil
@@ -222,7 +224,7 @@ func (s *spells) reserveNames(log *eventLog, landed event.Seq) error {
 func (s *spells) save() error {
 	text, err := json.Marshal(s)
 	if err == nil {
-		err = disk.Replace(s.fs, s.path, frame(text))
+		err = disk.Replace(s.fs, s.path, frameAs(spellsVersion, text))
 	}
 	s.unsaved = err != nil
 	return err
