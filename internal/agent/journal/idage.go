@@ -80,11 +80,11 @@ func (c *ageCheck) late(asked event.Time) error {
 	return &tooLate{asked, fmt.Sprintf("more than %v ago (--max-late)", c.maxLate.Round(time.Second))}
 }
 
-// forgotten refuses a time whose id may have been remembered once.
-func (c *ageCheck) forgotten(asked event.Time) error {
-	right := asked
+// forgotten refuses a time whose id may have been remembered once, by what it says or by what it truly is.
+func (c *ageCheck) forgotten(asked, truly event.Time) error {
+	right := min(asked, truly)
 	if asked > c.fastAfter {
-		right = asked.Add(-c.fastBy)
+		right = min(right, asked.Add(-c.fastBy))
 	}
 	if asked == event.Unset || right > c.upTo || c.from <= asked && asked <= c.to {
 		return nil

@@ -111,6 +111,22 @@ func TestP1AnIDWhoseRecordAndLogAreBothLostLetsNoRetryThrough(t *testing.T) {
 	r.refuses(cell.Invalid, e)
 }
 
+// The journal keeps the right time, and its caller reads the wall clock.
+func TestP1ARetryThatAFastClockHasDatedIsJudgedByItsTrueTime(t *testing.T) {
+	r := newRig(t, 1)
+	r.now.Wall = r.now.Wall.Add(time.Hour)
+	e := identified("a", r.now.Wall)
+	r.save(e)
+	r.elapse(time.Second)
+	r.now.Wall = r.now.Wall.Add(-time.Hour)
+	r.pass(time.Second)
+	r.disk.FlipBitAt(r.path(r.active()), headerBytes+5)
+	r.disk.CrashKeeping(0)
+	r.reopen()
+	r.neverAgain(e)
+	r.save(identified("fresh", r.now.Wall))
+}
+
 func TestAPowerCutAfterEventsWithNoIDsShortensNoHorizon(t *testing.T) {
 	for seed := range uint64(8) {
 		r := newRig(t, seed)

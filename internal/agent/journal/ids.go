@@ -42,6 +42,7 @@ func (s *segment) seqAt(p place) event.Seq {
 type attempt struct {
 	asked   event.Time // the caller's own time, if any
 	dated   event.Time // that, or its hold's
+	truly   event.Time // that, less the error of the clock that it is taken to be from
 	twin    uint64     // its key among the events that were recalled with no id, if it may be one
 	content uint32
 	hasID   bool
@@ -53,10 +54,11 @@ func (a *admission) describe(e *event.Event, asked event.Time, w *scratch) (try 
 	if !try.hasID {
 		return try, q
 	}
+	if try.truly = e.Time; e.Moved() && !e.ClockFault {
+		try.truly = e.ReportedTime
+	}
 	if e.Hold != "" {
-		if try.dated = e.Time; e.Moved() && !e.ClockFault {
-			try.dated = e.ReportedTime
-		}
+		try.dated = try.truly
 	}
 	if try.dated != event.Unset && try.dated <= a.recalledUpTo {
 		try.twin = w.twinKey(e, try.dated)
@@ -132,7 +134,7 @@ func (a *admission) admit(try *attempt, q retryid.Query, result *Saved) error {
 	case try.dated != event.Unset && try.dated < a.lackedUpTo:
 		return ErrIDsLacking
 	}
-	if err := cmp.Or(a.age.late(try.asked), a.age.forgotten(try.dated), a.refusal); err != nil {
+	if err := cmp.Or(a.age.late(try.asked), a.age.forgotten(try.dated, try.truly), a.refusal); err != nil {
 		return err
 	}
 	a.j.ids.Add(&retryid.Entry{
