@@ -32,4 +32,4 @@ The overcharges that remain in the lives have two steps within 1.2 s. Some of th
 
 **Tried by the review, and rejected.** Ending the old host's time at the adopt itself made three to four times as many bills worse. Never waking a reaped sleeper made 307 new overcharges in 100,000.
 
-**Tests.** `TestP9TheRulesChargeNoMoreThanRan`, the worked examples, `TestP9BillsAreThoseOfTheNaiveRules/moves` and `TestP9AChangeOfRulesIsPostedAsAdjustments`.
+**Tests.** `TestP9TheRulesChargeNoMoreThanRan`, the worked examples, `TestP9BillsAreThoseOfTheNaiveRules/moves`, `TestP9AChangeOfRulesIsPostedAsAdjustments` and `TestP9WhatRelease02OverchargedIsTakenBack`.

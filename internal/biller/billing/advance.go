@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
@@ -28,6 +29,7 @@ type round struct {
 	// former says that the former rules have charged the time before the round. They also charge
 	// the round's own, unless it is revising. See revise.go.
 	former, revising bool
+	lacksLog         atomic.Bool // set by a round that revises; see State.Unjoined
 }
 
 // worker is one core's scratch space, and what it has yet to add to the totals.

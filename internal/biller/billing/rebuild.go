@@ -121,16 +121,32 @@ func (b *Book) history(steps []rules.Step, former bool) []rules.Step {
 	return rules.DropSplit(steps)
 }
 
-// dropFolded removes the steps that were read again, and that begin with an event that was also folded.
-// That is so of those between the last save of format 2 and the upgrade.
+// dropFolded leaves each event once. Those between the last save of format 2 and the upgrade were both
+// read again and folded, and format 2 may also have kept one as a straggler.
 func (b *Book) dropFolded(steps []rules.Step) []rules.Step {
-	folded := slices.DeleteFunc(slices.Clone(steps), func(s rules.Step) bool { return s.Flags&(rules.Reread|rules.Summary) != 0 || s.Place >= b.Since })
-	return slices.DeleteFunc(steps, func(s rules.Step) bool {
-		return isReread(s) && slices.ContainsFunc(folded, func(f rules.Step) bool {
-			has := f.Seq <= s.Seq && s.Seq <= f.LastSeq || f.Stop == s.Kind && f.StopAt == s.Place
-			return has && f.Host == s.Host && f.Epoch == s.Epoch
-		})
+	isFolded := func(s *rules.Step) bool { return s.Flags&(rules.Reread|rules.Summary) == 0 && s.Place < b.Since }
+	var folded []rules.Step
+	steps = slices.DeleteFunc(steps, func(s rules.Step) bool {
+		if isFolded(&s) {
+			folded = append(folded, s)
+		}
+		return isFolded(&s)
 	})
+	has := func(s *rules.Step, kind event.Type, place event.Time) bool {
+		return slices.ContainsFunc(folded, func(f rules.Step) bool {
+			spans := !rules.IsStop(kind) && f.Seq <= s.Seq && s.Seq <= f.LastSeq
+			isFirst := f.Kind == kind && f.Place == place && (f.Seq == s.Seq || kind == s.Stop)
+			return f.Host == s.Host && f.Epoch == s.Epoch && (spans || isFirst || f.Stop == kind && f.StopAt == place)
+		})
+	}
+	for range len(folded) {
+		s := folded[0]
+		if folded = folded[1:]; s.Renews > 0 || !has(&s, s.Kind, s.Place) || s.Stop != 0 && !has(&s, s.Stop, s.StopAt) {
+			folded = append(folded, s)
+		}
+	}
+	steps = slices.DeleteFunc(steps, func(s rules.Step) bool { return isReread(s) && has(&s, s.Kind, s.Place) })
+	return append(steps, folded...)
 }
 
 // trimSummaries leaves of a name's summaries what the steps that were read again do not say. Doing
@@ -188,17 +204,16 @@ func (b *Book) reviseUnnamed(r *round) error {
 			}
 			steps := sb.appendSteps(nil)
 			w.reviseVisitor(&visitor{steps: steps, charged: steps})
-			b.Unjoined = b.Unjoined || slices.ContainsFunc(w.after.Charged, func(c rules.Cover) bool { return c.To > b.Since })
 			return w.settle(sb, nil)
 		})
 		return nil
 	})
 }
 
-// doubtUnjoined has the first whole window after a revision say so, if the logs lacked a sandbox that may still run.
+// doubtUnjoined has the first whole window after a revision say so, if the logs lacked events whose leases may outlast the upgrade.
 func (b *Book) doubtUnjoined() {
 	if b.Unjoined && b.AsOf > b.FormerUntil {
-		const detail = "a cell had dropped events whose leases outlast the upgrade; such a sandbox is charged as release 0.1 last knew it, " +
+		const detail = "a cell had dropped events whose leases may outlast the upgrade; such a sandbox is charged as release 0.1 last knew it, " +
 			"and in both cells if it had moved between them"
 		b.totals.unresolved[Unresolved{For: b.Since, Reason: BeforeHistory, Detail: detail}] = true
 		b.Unjoined = false
@@ -209,6 +224,12 @@ func (b *Book) doubtUnjoined() {
 func (w *worker) doubtSummaries(sb *sandbox, arrivals []arrival, verdict *rules.Verdict) {
 	if !slices.ContainsFunc(w.steps, func(s rules.Step) bool { return s.Place < w.book.Since }) {
 		return
+	}
+	recent := func(s rules.Step) bool {
+		return s.Flags&rules.Summary != 0 && s.Last()+max(s.Reach(), rules.AssumedLease) > w.book.Since
+	}
+	if w.revising && slices.ContainsFunc(w.steps, recent) {
+		w.lacksLog.Store(true)
 	}
 	var covers []rules.Cover
 	for _, c := range verdict.Covers {

@@ -52,7 +52,9 @@ func (b *Book) revise(next *round) error {
 	if err := b.reviseArchive(r, runs, inMemory); err != nil {
 		return err
 	}
-	return b.reviseUnnamed(r)
+	err := b.reviseUnnamed(r)
+	b.Unjoined = b.Unjoined || r.lacksLog.Load()
+	return err
 }
 
 // reviseShard revises a shard's sandboxes, and notes their keys.
