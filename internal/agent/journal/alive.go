@@ -54,6 +54,8 @@ func (j *Journal) noteVitals(now clock.Now) {
 	v, at := &j.sandboxes.vitals, j.read(now)
 	if v.BootID != j.opt.BootID {
 		v.Opened, v.Least = now.Boot, 0
+	} else if v.Boot > 0 {
+		j.noteStepBack(*v, at)
 	}
 	if v.BootID, v.Time, v.Boot = j.opt.BootID, at.time, now.Boot; !at.unchecked {
 		v.noteOffset(clock.OffsetOf(at.time, now.Boot))

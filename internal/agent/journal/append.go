@@ -203,6 +203,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 			placed = *e
 			d := j.date(e, at)
 			j.placeBy(&placed, d, at)
+			j.keepOrder(e, &placed, &saved[i], d, at)
 			by, from := j.recordOf(d, spell, at), source
 			if by.Spell != event.Unset {
 				from = j.sandboxes.source(by.Spell)

@@ -58,6 +58,7 @@ func (j *Journal) HoldFor(call *Call, tenant string, ttl time.Duration, now cloc
 		}
 	}
 	ttl = cmp.Or(ttl, DefaultHoldTTL)
+	j.NoteAlive(now)
 	at := j.read(now)
 	tag := tagOf(j.spells.named(j.spells.of(at, now, j.floor)))
 	h := &hold{time: max(at.time, j.granting.floorOf(tenant, j.floor)), tenant: tenant, end: at.time.Add(ttl), expiry: now.Boot + ttl}

@@ -127,6 +127,7 @@ type Journal struct {
 	retries   retryWait
 	trimmedAt event.Time // the last time that Trim could believe
 	spells    spells
+	stepBack  stepBack
 	syncs     syncWatch
 }
 

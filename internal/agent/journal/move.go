@@ -56,6 +56,14 @@ func tryLift(e *event.Event, floor event.Time) {
 
 func liftable(e *event.Event) bool { return !billedAtTime(e) || hasRoomForFirstTime(e) }
 
+// trueTime is where an event is billed.
+func trueTime(e *event.Event) event.Time {
+	if e.Moved() && !billedAtTime(e) {
+		return e.ReportedTime
+	}
+	return e.Time
+}
+
 // billedAtTime reports whether an event has been moved, and is billed where it is now.
 func billedAtTime(e *event.Event) bool { return e.ClockFault || e.ReportedTime > e.Time }
 

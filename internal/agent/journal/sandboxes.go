@@ -103,10 +103,7 @@ func (s *sandboxes) noteCommit(c *Commit) {
 // endOf returns when a reboot ended the sandbox of an event that has been placed, or the zero value.
 // It notes what the event makes of that, for those that follow it before its sync.
 func (s *sandboxes) endOf(placed *event.Event, seq event.Seq, from running.Source) moment {
-	at := placed.Time
-	if placed.Moved() && !placed.ClockFault {
-		at = min(at, placed.ReportedTime)
-	}
+	at := trueTime(placed)
 	if !s.AnyEnded() && len(s.waiting) == 0 && at > from.Until {
 		return moment{}
 	}
@@ -152,11 +149,16 @@ func (j *Journal) dateStop(given, placed *event.Event, result *Saved, at reading
 	floor := j.granting.floorOf(given.Tenant, j.floor)
 	placed.Time, placed.ReportedTime, placed.ClockFault = ended.Time, event.Unset, false
 	move(placed, max(ended.Time, floor), unsure && floor > ended.Time.Add(j.opt.MaxSkew+ceilingLead))
+	j.amend(given, placed, result)
+	return by
+}
+
+// amend follows a change of place after an event has been numbered.
+func (j *Journal) amend(given, placed *event.Event, result *Saved) {
 	result.Time, result.Moved = placed.Time, placed.Moved()
 	if given.ID != "" {
 		j.ids.Amend(retryid.Key(given.ID), result.Time, result.Moved)
 	}
-	return by
 }
 
 // noteShifted takes a table of the events that have been shifted, and of those among and after them. By

@@ -154,6 +154,14 @@ func (t *Table) HasLater(name Name, at event.Time) bool {
 	return e != nil && e.Time > at
 }
 
+// LastTime is the true time of a sandbox's latest event, or Unset.
+func (t *Table) LastTime(name Name) event.Time {
+	if e := t.find(name); e != nil {
+		return e.Time
+	}
+	return event.Unset
+}
+
 // Down returns when the machine was last known to be up before it last rebooted, or the zero value.
 func (t *Table) Down() Moment { return t.down }
 

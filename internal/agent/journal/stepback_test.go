@@ -1,0 +1,72 @@
+package journal
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+func TestP9ASmallStepBackPutsNoEventBeforeItsSandboxsPrevious(t *testing.T) {
+	for _, how := range []string{"stamp", "hold", "time", "time, in one append", "time, after a restart", "stamp, after a reboot"} {
+		for _, step := range []time.Duration{50 * time.Millisecond, time.Second, 4 * time.Second} {
+			if how == "stamp, after a reboot" {
+				step = min(step, 2*time.Second)
+			}
+			t.Run(fmt.Sprint(how, ", ", step), func(t *testing.T) {
+				a := newAway(t, 1)
+				if a.stayConnected(time.Minute); how == "stamp, after a reboot" {
+					a.reboot(0)
+				}
+				a.save(about(event.Claim, "sb"))
+				a.wait(3 * time.Second)
+				first, events := a.Saved().Seq, []event.Event{dated(about(event.Hibernate, "sb"), a.now.Wall)}
+				if a.NoteAlive(a.now); how != "time, in one append" {
+					a.save(events...)
+					events = nil
+				}
+				if how == "time, after a restart" {
+					a.must(a.Close())
+				}
+				a.wait(step / 2)
+				if a.now.Wall = a.now.Wall.Add(-step); how == "time, after a restart" {
+					a.reopen()
+				}
+				wake := about(event.Wake, "sb")
+				if how == "hold" {
+					wake = held(wake, a.hold(0))
+				} else if how[:4] == "time" {
+					wake = dated(wake, a.now.Wall)
+				}
+				wake.ID = "wake"
+				events = append(events, wake, about(event.Claim, "other"))
+				saved := a.save(events...)[len(events)-2]
+				if again := a.save(wake)[0]; !again.Duplicate || again.Time != saved.Time {
+					t.Errorf("it is saved as %+v, and its retry gets %+v", saved, again)
+				}
+				a.must(a.settle())
+				landed, _ := a.shipped(first)
+				if billedAt(&landed[1]) != billedAt(&landed[0]) || landed[1].Time != saved.Time || billedAt(&landed[2]) != a.now.Wall {
+					t.Errorf("at %v, the wake is saved as %+v, and they land as %+v", a.now.Wall, saved, landed)
+				}
+				if list := a.Running().Sandboxes; len(list) != 2 {
+					t.Errorf("the list has %+v", list)
+				}
+			})
+		}
+	}
+}
+
+// The hibernate really came first, and is appended after the wake.
+func TestP9AHoldFromBeforeASmallStepBackKeepsItsTime(t *testing.T) {
+	a := newAway(t, 1)
+	a.stayConnected(time.Minute)
+	hold := a.hold(0)
+	a.wait(100 * time.Millisecond)
+	a.save(about(event.Wake, "sb"))
+	a.now.Wall = a.now.Wall.Add(-time.Second)
+	if saved := a.save(held(about(event.Hibernate, "sb"), hold))[0]; saved.Moved || saved.Time != hold.Time {
+		t.Errorf("the hold is %+v, and its event is saved as %+v", hold, saved)
+	}
+}
