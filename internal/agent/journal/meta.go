@@ -79,6 +79,8 @@ type Enrolment struct {
 	// Outrun says that an earlier life of the cell got past all that this journal had promised, so a copy
 	// may have landed other events under its seqs.
 	Outrun bool `json:"outrun,omitzero"`
+	// Unshifted is the events that a copy had landed when their clock was found wrong. They have other times here.
+	Unshifted runs.Ranges `json:"unshifted,omitzero"`
 	Plan
 }
 

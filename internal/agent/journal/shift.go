@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -69,6 +70,9 @@ func (j *Journal) shiftSpells(limits ShiftLimits, now clock.Now) error {
 		if j.failed != nil {
 			return j.failed // the next start may find records that this one cannot see, and needs their spell
 		}
+		if err := j.noteUnshifted(runs.Between(min(j.verified.Seq, after), after)); err != nil {
+			return err
+		}
 		// With no room, a restart chooses the shifts again for what has not landed.
 		if err := j.withRoom(j.spells.save); err != nil && !disk.IsFull(err) {
 			return err
@@ -82,6 +86,15 @@ func (j *Journal) shiftSpells(limits ShiftLimits, now clock.Now) error {
 		j.sandboxes.noteShifted(&j.spells.progress.sandboxes, j.Horizon(now))
 	}
 	return j.finishSpells(needed, now)
+}
+
+func (j *Journal) noteUnshifted(landed runs.Ranges) error {
+	state := j.state
+	if len(landed.Without(state.Enrolment.Unshifted)) == 0 {
+		return nil
+	}
+	state.Enrolment.Unshifted = state.Enrolment.Unshifted.With(landed)
+	return j.setState(state)
 }
 
 // Shifted is the last event that has its true time, after Settle has found the disk too full for the rest.

@@ -203,13 +203,13 @@ func (t trial) savedSinceRecovery() runs.Ranges {
 	return nil
 }
 
-// seenToLand is the events that the journal saw land, or that the plan for this epoch has judged.
+// seenToLand is the events that the journal saw land with the times that it has, or that the plan for this epoch has judged.
 func (t trial) seenToLand() runs.Ranges {
 	last := t.j.Reached()
 	if state := t.j.State(); state.Enrolment.Life == t.findings.life {
 		last = max(last, state.Carried)
 	}
-	return runs.Between(0, last)
+	return runs.Between(0, last).Without(t.j.State().Enrolment.Unshifted)
 }
 
 // limitByBills lowers the limit to before the first event that cannot land with its own time.
