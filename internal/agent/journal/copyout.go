@@ -6,31 +6,74 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
+	"github.com/zeebo/xxh3"
+
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
+// unreadFile is in a copy that lacks pages of the original. It has how many bytes, by segment.
+const unreadFile = "unread"
+
 // CopyOut makes a copy that takes the place of a journal which can be read but not written, and so
 // cannot be sealed. The caller vouches that nothing will save to the original again. The copy is a
-// directory under parent, and a second call finds it as it was left.
-func CopyOut(from Options, to disk.FS, parent string) (dir string, err error) {
+// directory under parent, and a second call finds it as it was left. If the original has come to give
+// more than it did then, another copy follows. Each must be landed, in their order.
+func CopyOut(from Options, to disk.FS, parent string, now clock.Now) (dirs []string, err error) {
 	lock, err := from.FS.Lock(filepath.Join(from.Dir, lockFile))
 	if err != nil {
-		return "", describeMissing(from.Dir, err)
+		return nil, describeMissing(from.Dir, err)
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
-	j, err := Inspect(from.FS, from.Dir)
+	notes := filepath.Join(parent, fmt.Sprintf("refused-%x", xxh3.HashString(from.Dir)))
+	err = patiently(from.FS, newRefusalNotes(to, notes, from.BootID, now), func(files disk.FS) (err error) {
+		dirs, err = copyOut(files, from, to, parent)
+		return err
+	})
+	return dirs, err
+}
+
+func copyOut(files disk.FS, from Options, to disk.FS, parent string) (dirs []string, err error) {
+	j, err := inspect(files, from.Dir)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	j.opt, j.witness = from, newWitness(from)
 	state, err := j.stateToHandOver()
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	sum := sha256.Sum256(fmt.Append(nil, state.Identity, state.Salt, j.Producer(), j.Saved()))
-	dir = filepath.Join(parent, fmt.Sprintf("adopted-%x", sum[:8]))
-	return dir, j.copyTo(&Journal{opt: Options{FS: to, Dir: dir}}, state)
+	first := filepath.Join(parent, fmt.Sprintf("adopted-%x", sum[:8]))
+	for dir := first; ; dir = fmt.Sprint(first, "-", len(dirs)+1) {
+		dirs = append(dirs, dir)
+		_, _, missing := readState(to, dir)
+		if err := j.copyTo(&Journal{opt: Options{FS: to, Dir: dir}}, state); err != nil || missing != nil {
+			return dirs, err
+		}
+		_, _, missing = readState(to, fmt.Sprint(first, "-", len(dirs)+1))
+		if missing != nil && !j.readsMoreThan(to, dir) {
+			return dirs, nil
+		}
+	}
+}
+
+// readsMoreThan reports whether the device now gives pages that it refused when a copy was made.
+func (j *Journal) readsMoreThan(files disk.FS, dir string) bool {
+	var unread map[string]int
+	data, err := disk.ReadFile(files, filepath.Join(dir, unreadFile))
+	if err != nil || decodeMeta(data, &unread) != nil {
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	return slices.ContainsFunc(j.segments, func(s *segment) bool {
+		if unread[s.name()] == 0 {
+			return false
+		}
+		_, read, err := salvageWhole(j.fs, j.path(s))
+		return err == nil && read.lost < unread[s.name()]
+	})
 }
 
 // stateToHandOver refuses what Open would refuse to an adopter, and heeds the witness.
@@ -66,18 +109,8 @@ func (j *Journal) copyTo(twin *Journal, state State) (err error) {
 	if _, _, err := readState(files, dir); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	names := []string{markFile, spellsFile, grantsFile}
-	for _, s := range j.segments {
-		names = append(names, s.name())
-	}
-	for _, name := range names {
-		data, _, err := salvageFile(j.fs, filepath.Join(j.dir, name))
-		if err == nil {
-			err = writeFile(files, filepath.Join(dir, name), data)
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+	if err := j.copyFiles(files, dir); err != nil {
+		return err
 	}
 	if state.Identity, err = files.Identity(filepath.Join(dir, lockFile)); err != nil {
 		return err
@@ -94,4 +127,24 @@ func (j *Journal) copyTo(twin *Journal, state State) (err error) {
 		return err
 	}
 	return twin.setState(state)
+}
+
+func (j *Journal) copyFiles(files disk.FS, dir string) error {
+	names, unread := []string{markFile, spellsFile, grantsFile}, map[string]int{}
+	for _, s := range j.segments {
+		names = append(names, s.name())
+	}
+	for _, name := range names {
+		data, read, err := salvageWhole(j.fs, filepath.Join(j.dir, name))
+		if unread[name] = read.lost; err == nil && !isSegmentPath(name) {
+			err = read.cause
+		}
+		if err == nil {
+			err = writeFile(files, filepath.Join(dir, name), data)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return writeFile(files, filepath.Join(dir, unreadFile), encodeMeta(unread))
 }

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -28,17 +30,29 @@ func (o OutOfUse) Adopt(ctx context.Context, cfg Config) (Status, error) {
 	if cfg.WitnessDirs == nil {
 		cfg.WitnessDirs = disk.WitnessDirs(cfg.Dir, "")
 	}
-	original := journal.Options{FS: disk.ReadOnly{}, Dir: cfg.Dir, WitnessDirs: cfg.WitnessDirs}
-	dir, err := journal.CopyOut(original, disk.OS{}, parent)
+	clocks := cmp.Or[clock.Clock](cfg.Clock, clock.System{})
+	original := journal.Options{FS: disk.ReadOnly{}, Dir: cfg.Dir, BootID: clocks.BootID(), WitnessDirs: cfg.WitnessDirs}
+	dirs, err := journal.CopyOut(original, disk.OS{}, parent, clocks.Now())
 	if err != nil {
 		return Status{}, err
 	}
-	cfg.Dir, cfg.WitnessDirs = dir, []string{} // the original's have been heard
+	cfg.WitnessDirs = []string{} // the original's have been heard
 	// Only the hello shows which producer is this journal's, and makes a recovered cell recall it.
 	cfg.fenceReason = outOfUse
-	status, err := Adopt(ctx, cfg)
-	if err != nil {
-		return status, fmt.Errorf("%w\nthe journal's copy stays in %s, and another try resumes with it", err, dir)
+	var status Status
+	for _, cfg.Dir = range dirs { // an earlier one fails for the events that only a later one has
+		if status, err = Adopt(ctx, cfg); ctx.Err() != nil {
+			break
+		}
 	}
-	return status, os.RemoveAll(dir)
+	if err != nil {
+		return status, fmt.Errorf("%w\nthe journal's copy stays in %s, and another try resumes with it", err, cfg.Dir)
+	}
+	if cfg.Dir != dirs[len(dirs)-1] {
+		return status, ctx.Err()
+	}
+	for _, dir := range slices.Backward(dirs) {
+		err = errors.Join(err, os.RemoveAll(dir))
+	}
+	return status, err
 }
