@@ -50,6 +50,10 @@ func (s *server) confirmRecovery(_ http.ResponseWriter, r *http.Request) (any, e
 				"stop its replicas and the billers, and give --watermark and --bills again", led.Addr, led.At))
 			return
 		}
+		if err := s.core.CheckNoneForgotten(now); err != nil {
+			done(err)
+			return
+		}
 		s.core.ConfirmRecovery(done, now)
 	})
 }

@@ -133,26 +133,24 @@ func (c *Core) TakeBills(part *wire.Bills, from event.Time, done func(error), no
 
 // ConfirmRecovery lets the watermark of a recovered cell move again.
 func (c *Core) ConfirmRecovery(done func(error), now clock.Now) {
-	c.change(func(d *draft) error {
-		if err := c.checkNoneForgotten(d); err != nil {
-			return err
-		}
-		return d.control(&wire.Control{Change: &wire.Control_ConfirmRecovery{ConfirmRecovery: true}})
-	}, done, now)
+	c.control(&wire.Control{Change: &wire.Control_ConfirmRecovery{ConfirmRecovery: true}}, done, now)
 }
 
-// checkNoneForgotten fails if the bills prove that there is a journal which the cell does not know, and so
+// CheckNoneForgotten fails if the bills prove that there is a journal which the cell does not know, and so
 // would not wait for. A run does not name its host, so any that is away or lost may be the one that saved it.
-func (c *Core) checkNoneForgotten(d *draft) error {
-	if _, losses := d.head.Open(d.head.Watermark(), event.MaxTime); !d.head.Unconfirmed() || len(losses) > 0 {
+func (c *Core) CheckNoneForgotten(now clock.Now) error {
+	if c.tenure == nil {
+		return errNotLeader
+	}
+	if _, losses := c.applied.Open(c.applied.Watermark(), event.MaxTime); !c.applied.Unconfirmed() || len(losses) > 0 {
 		return nil
 	}
-	for _, p := range d.head.Minimum() {
-		if s := c.tenure.connection(p.Producer, d.now); s == nil || !s.owns() || s.cannotLand() {
+	for _, p := range c.applied.Minimum() {
+		if s := c.tenure.connection(p.Producer, now); s == nil || !s.owns() || s.cannotLand() {
 			return nil
 		}
 	}
-	if n := d.head.BilledStrangers().Count(); n > 0 {
+	if n := c.applied.BilledStrangers().Count(); n > 0 {
 		return cell.Errorf(cell.Unavailable, "%d billed events are from a journal that the cell does not know: compare `plimsoll host list` with your inventory, "+
 			"and start, adopt or declare lost each host or copy of a disk that is missing", n)
 	}
