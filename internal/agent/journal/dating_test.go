@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // wantBilledAt checks the last saved event.
@@ -366,4 +367,62 @@ func TestP9ARightTimeIsNotShiftedWithThoseOfAMisledCell(t *testing.T) {
 	if events, _ := a.shipped(0); billedAt(&events[0]) != happened || events[1].Time > a.truth {
 		t.Errorf("the first happened at %v, and they land as %+v", happened, events)
 	}
+}
+
+// The clock is slow by more than --max-late, and is set right between a reading and its append.
+func TestP9ATimeOfAVerySlowClockIsNotTooLate(t *testing.T) {
+	const slow = -72 * time.Hour
+	for _, how := range []string{"connected", "rebooted", "rebooted and settled"} {
+		for _, id := range []string{"", "id"} {
+			t.Run(how+id, func(t *testing.T) {
+				a := newAway(t, 1)
+				a.save(event.Event{ID: "forgotten", Type: event.Renew, Tenant: "acme", Sandbox: "old"})
+				a.stayConnected(50 * time.Hour)
+				if a.now.Wall = a.truth.Add(slow); how == "connected" {
+					a.must(a.settle())
+				} else {
+					a.reboot(slow)
+				}
+				a.wait(2 * time.Second)
+				happened, e := a.truth, dated(about(event.Reap, "sb"), a.now.Wall)
+				a.wait(2 * time.Second)
+				a.now.Wall = a.truth
+				if a.wait(time.Second); how != "rebooted" {
+					a.must(a.settle())
+				}
+				e.ID = id
+				a.save(e)
+				a.must(a.settle())
+				a.wantBilledAt(happened)
+				if _, err := a.try(dated(about(event.Reap, "b"), e.Time.Add(-time.Hour))); err == nil {
+					t.Error("a time that the slow clock never showed is taken")
+				}
+			})
+		}
+	}
+}
+
+// Each copy puts the lost boot just before its own next one. The first lands half of it, and the second the rest.
+func TestP9TwoCopiesDateALostBootAlike(t *testing.T) {
+	a := newAway(t, 1)
+	a.reboot(time.Hour)
+	a.work()
+	copied := *a.rig
+	copied.disk = a.disk.Clone()
+	copied.options.FS = copied.disk
+	b := &away{rig: &copied, truth: a.truth}
+	a.reboot(0)
+	a.must(a.settle())
+	b.wait(10 * time.Minute)
+	b.reboot(0)
+	first, _ := a.shipped(0)
+	probe, err := a.Probe(1)
+	a.must(err)
+	b.must(b.Settle(CellTime{Time: b.truth}, ShiftLimits{Landed: Position{Seq: 1, Sum: probe.Sum}}, b.now))
+	rest, _ := b.shipped(1)
+	var wrong error
+	if got := billedAt(&rest[0]).Sub(billedAt(&first[0])); got != time.Second {
+		wrong = fmt.Errorf("two events that were a second apart are billed %v apart", got)
+	}
+	testkit.KnownBug(t, 154, wrong)
 }

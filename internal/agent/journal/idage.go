@@ -42,11 +42,13 @@ type ageCheck struct {
 	from, to  event.Time // what the wall clock has just shown
 	fastAfter event.Time // any later time is from a wall clock that is fast by fastBy
 	fastBy    time.Duration
+	j         *Journal
+	at        reading
 }
 
 func (j *Journal) newAgeCheck(at reading, now clock.Now) ageCheck {
 	j.wall.look(now)
-	c := ageCheck{now: min(at.time, now.Wall), maxLate: j.opt.maxLate(), upTo: j.ids.Forgotten(), to: now.Wall, fastAfter: event.MaxTime}
+	c := ageCheck{j: j, at: at, now: min(at.time, now.Wall), maxLate: j.opt.maxLate(), upTo: j.ids.Forgotten(), to: now.Wall, fastAfter: event.MaxTime}
 	if at.blind { // the wall clock may be years ahead, and the floor is the last time that was checked
 		c.now = min(c.now, j.floor)
 	} else if now.Wall > at.time {
@@ -62,6 +64,19 @@ func (j *Journal) newAgeCheck(at reading, now clock.Now) ageCheck {
 	return c
 }
 
+// bySlowClock reports whether a time was read no longer ago than that, from a slow clock that may since have been set.
+func (c *ageCheck) bySlowClock(t event.Time, within time.Duration) bool {
+	skew := c.j.opt.MaxSkew
+	w, ago := c.j.spells.Walls.showed(t, c.at, skew)
+	switch {
+	case w == nil:
+		return false
+	case w.Unchecked && w.Offset == w.Kept: // it was read after the last time that was known
+		return ago <= within && w.Offset.At(w.To) < c.j.floor.Add(-skew-ceilingLead)
+	}
+	return w.Offset < w.Kept && t+event.Time(w.Kept-w.Offset) >= max(c.at.time, c.j.floor).Add(-within)
+}
+
 // tooLate is an own time from before the ids that are remembered.
 type tooLate struct {
 	time   event.Time
@@ -74,7 +89,7 @@ func (e *tooLate) Error() string {
 
 // late refuses a time that is further back than MaxLate.
 func (c *ageCheck) late(asked event.Time) error {
-	if asked == event.Unset || asked >= c.now.Add(-c.maxLate) {
+	if asked == event.Unset || asked >= c.now.Add(-c.maxLate) || c.bySlowClock(asked, c.maxLate) {
 		return nil
 	}
 	return &tooLate{asked, fmt.Sprintf("more than %v ago (--max-late)", c.maxLate.Round(time.Second))}
@@ -87,6 +102,9 @@ func (c *ageCheck) forgotten(asked, truly event.Time) error {
 		right = min(right, asked.Add(-c.fastBy))
 	}
 	if asked == event.Unset || right > c.upTo || c.from <= asked && asked <= c.to {
+		return nil
+	}
+	if c.upTo != retryid.Unknown && asked.Add(retryid.MaxAhead) < c.upTo && c.bySlowClock(asked, justShown) {
 		return nil
 	}
 	return &tooLate{asked, "from before the ids that are remembered (older ones have expired, made way on the disk, or been lost)"}

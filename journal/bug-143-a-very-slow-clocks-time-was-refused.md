@@ -1,0 +1,9 @@
+# Bug 143: a time from a very slow clock was refused
+
+**How it showed.** A clock was three days slow for 6 s. A time that was read from it, and appended just after its correction, got a 400. A tracker then dropped a meter, and billed 5 s as 86,392. Found by a tester.
+
+**Cause.** The checks of age went by the time as it was given, though the journal knew which clock had shown it.
+
+**Fix.** A time of a clock that is known to have been slow is aged by when it was read. One with an id must have been read in the last five minutes if it lies before the ids that are remembered, as it must while the clock is still slow. The tracker is unchanged.
+
+**Tests.** `TestP9ATimeOfAVerySlowClockIsNotTooLate`.
