@@ -427,6 +427,11 @@ func (j *Journal) findEnd(s *segment, receipt Position) error {
 			s.end = *j.state.Seal
 		}
 	}
+	for _, past := range j.state.Past {
+		if past.Epoch == s.epoch && past.Saved.Seq > s.end.Seq {
+			s.end = past.Saved
+		}
+	}
 	records, whole, err := j.scan(s)
 	if err != nil {
 		return err
