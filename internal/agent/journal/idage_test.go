@@ -59,6 +59,22 @@ func TestP1ASlowClockLetsNoForgottenIDThrough(t *testing.T) {
 	}
 }
 
+func TestP1AHoldsTokenLetsNoForgottenIDThrough(t *testing.T) {
+	t.Parallel()
+	a := newAway(t, 1)
+	hold, err := a.Hold(0, a.now)
+	a.must(err)
+	e := identified("meter", event.Unset)
+	e.Hold = hold.Token
+	a.save(e)
+	for i := range 2 {
+		a.fillIDFile(fmt.Sprint(i, "-"))
+		a.wait(13 * time.Hour)
+	}
+	a.must(a.Trim(a.now))
+	a.refuses(cell.Invalid, e)
+}
+
 func TestP1IDsThatDamageTakesLetNoRetryThrough(t *testing.T) {
 	const log = "/j/ids-0000000001.log"
 	for name, spoil := range map[string]func(r *rig){

@@ -155,3 +155,27 @@ func TestP1ASyncOfTheIDsThatFailedIsNotDoneByTheNext(t *testing.T) {
 		}
 	}
 }
+
+// As on a thin volume, where a sync is the first to find the disk full.
+func TestP1IDsThatCannotBeSyncedKeepNoLandedSegmentForGood(t *testing.T) {
+	for _, roomAgain := range []bool{false, true} {
+		r := newRig(t, 1)
+		e := identified("meter", r.now.Wall)
+		r.save(e)
+		r.land()
+		r.refuse(memdisk.OpSync, ".log", syscall.ENOSPC)
+		if !r.dropLanded(1) && !r.dropLanded(1) && !r.dropLanded(1) {
+			t.Fatal("nothing can make room")
+		}
+		r.disk.SetHook(nil)
+		if r.elapse(time.Second); roomAgain {
+			r.must(r.Trim(r.now))
+		}
+		r.must(r.disk.SyncDir("/j"))
+		r.disk.CrashKeeping(0)
+		r.reopen()
+		if r.neverAgain(e); roomAgain && !r.save(e)[0].Duplicate {
+			t.Fatal("the id was not synced once there was room")
+		}
+	}
+}

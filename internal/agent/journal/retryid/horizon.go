@@ -21,6 +21,7 @@ func (s *Store) Forgotten() event.Time { return s.start }
 // Expire forgets the files that are older than MaxLate. The time must be believed.
 func (s *Store) Expire(now event.Time) error {
 	s.date(now)
+	s.secureLate()
 	cutoff := now.Add(-s.opt.MaxLate)
 	for i := 0; s.spared(i); {
 		if f := s.files[i]; max(f.Age.Saved, f.Age.Dated) >= cutoff || s.merge.reads(f) {

@@ -15,22 +15,40 @@ var (
 	errLogLost = errors.New("the log of ids lacks what was written to it")
 )
 
-// Secure makes the ids up to a position durable without their segments.
+// fullTries is how often in a row the logs may fail for lack of room before a segment goes all the same.
+const fullTries = 3
+
+// Secure makes the ids up to a position durable without their segments. If the disk stays too full for
+// that, only deleting segments can help. It is then enough that a start would know which ids it lacks.
 func (s *Store) Secure(through Position) error {
 	last := s.lastFiled()
 	if runs := s.table.between(s.spilled, through); len(runs) > 0 {
 		last = runs[len(runs)-1].last()
 	}
 	if s.secured.Before(last) {
-		if err := s.secure(through); err != nil {
+		err := s.secure(through)
+		if disk.IsFull(err) {
+			s.refused++
+		}
+		if disk.IsFull(err) && s.refused >= fullTries {
+			return s.setLimits(limits{later(s.limits.last, last), s.start})
+		} else if err != nil {
 			return err
 		}
+		s.refused = 0
 	}
 	// Without this a start could not tell the loss of these ids from events that had none.
 	if err := s.setLimits(limits{later(s.limits.last, last), s.start}); !disk.IsFull(err) {
 		return err
 	}
 	return nil
+}
+
+// secureLate tries again for the ids whose segments have gone.
+func (s *Store) secureLate() {
+	if s.refused >= fullTries && s.secure(s.saved) == nil {
+		s.refused = 0
+	}
 }
 
 func (s *Store) secure(through Position) error {

@@ -76,6 +76,8 @@ type Store struct {
 	page   []byte
 	unread *file // the last that Find could not read
 
+	refused int // times in a row that the logs could not be secured for lack of room
+
 	recalled     []*file
 	recalling    table // the recalled ids that are in no file
 	lastRecalled int
