@@ -6,7 +6,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 )
@@ -118,43 +117,6 @@ func (h *host) useLater(hold pendingHold) {
 			h.append(f)
 		})
 	})
-}
-
-// keepsIDs reports whether a retry is sure to be known. Damage may take both an id's record and its log,
-// and a copy or a backup may hold an unconfirmed first try that this disk has lost.
-func (id *identity) keepsIDs(f *fact) bool {
-	return !id.flipped && !id.copied && (!id.backedUp || f.saved.Seq != 0)
-}
-
-// retry appends an event with an id, and again later, whatever has become of the first call.
-func (h *host) retry() {
-	f := h.newFact()
-	f.event.ID = f.event.Sandbox
-	h.append(f)
-	happened := h.clock().Wall
-	h.after(h.while(), func() {
-		if p := h.process; p != nil && !h.adopt {
-			p.after(0, func() {
-				if h.id.keepsIDs(f) {
-					if f.saved.Seq != 0 && h.oneIn(2) { // as a daemon does that has lost the answer
-						h.retryDated(f, happened)
-					}
-					h.append(f)
-				}
-			})
-		}
-	})
-}
-
-// retryDated sends a confirmed event again, with the time that its first try left out.
-func (h *host) retryDated(f *fact, happened event.Time) {
-	events, saved := []event.Event{f.event}, make([]journal.Saved, 1)
-	events[0].Time = happened
-	_, err := h.journal.Append(events, saved, h.clock())
-	if cell.CodeOf(err) == cell.IDConflict || err == nil && !saved[0].Duplicate {
-		fail("P1", "a retry of %v with its true time got %+v and %v", f, saved[0], err)
-	}
-	h.reached["retry with its true time"]++
 }
 
 func (h *host) append(facts ...*fact) {

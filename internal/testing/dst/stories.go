@@ -71,7 +71,7 @@ func (w *world) actStories() {
 func (h *host) report(f *fact) {
 	if p := h.process; p != nil && !h.adopt {
 		p.after(0, func() {
-			if f.order == 0 || h.id.keepsIDs(f) {
+			if f.order == 0 || h.keepsID(f) {
 				h.append(f)
 			}
 		})

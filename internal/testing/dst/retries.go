@@ -1,0 +1,85 @@
+package dst
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+)
+
+// keepsID reports whether a retry with no time is sure to be known. Damage may take both an id's record and its
+// log, and a copy or a backup may hold an unconfirmed first try that this disk has lost.
+func (h *host) keepsID(f *fact) bool {
+	return !h.id.flipped && (!h.id.copied && !h.id.backedUp || slices.Contains(h.saved, f))
+}
+
+// retry appends an event with an id, and again later, whatever has become of the first call.
+func (h *host) retry() {
+	f := h.newFact()
+	f.event.ID = f.event.Sandbox
+	h.append(f)
+	happened := h.clock().Wall
+	h.after(h.while(), func() {
+		if p := h.process; p != nil && !h.adopt {
+			p.after(0, func() {
+				if h.keepsID(f) {
+					if f.saved.Seq != 0 && h.oneIn(2) { // as a daemon does that has lost the answer
+						h.retryDated(f, happened)
+					}
+					h.append(f)
+				}
+			})
+		}
+	})
+	h.retryOnEveryDisk(f, happened, nil, 6)
+}
+
+// retryOnEveryDisk sends a confirmed event, with its time, to each journal of its host that must not save it again. That
+// is one that has saved it, however damaged, and one that has been welcomed since it landed. earlier is the
+// agents that were running when it was seen to have.
+func (w *world) retryOnEveryDisk(f *fact, happened event.Time, earlier map[*agent]bool, rounds int) {
+	w.after(1500*time.Millisecond, func() {
+		at, landed := w.check.current.landed[f]
+		if !landed || w.check.current.earlier != nil {
+			earlier = nil
+		} else if earlier == nil {
+			earlier = map[*agent]bool{}
+			for _, h := range w.hosts {
+				earlier[h.agent] = true
+			}
+		}
+		for _, h := range w.hosts {
+			if h.id != f.host || h.process == nil || h.adopt || f.saved.Seq == 0 || !h.id.irregular && !h.id.copied {
+				continue
+			}
+			h.process.after(0, func() {
+				switch status := h.shipper.Status(); {
+				case slices.Contains(h.saved, f):
+					h.retryDated(f, happened)
+				case earlier == nil || earlier[h.agent] || !status.Connected || status.Problem != "":
+				case !f.idStays:
+					w.reached["retry on a journal that lacks its first try"]++
+					h.retryDated(f, happened)
+				case at.reported == event.Unset && !f.host.badClock: // with no id, it is known only by its content and exact time
+					h.retryDated(f, at.time)
+				}
+			})
+		}
+		if rounds > 1 {
+			w.retryOnEveryDisk(f, happened, earlier, rounds-1)
+		}
+	})
+}
+
+// retryDated sends a confirmed event again, with the time that its first try left out. It may be refused as too old.
+func (h *host) retryDated(f *fact, happened event.Time) {
+	events, saved := []event.Event{f.event}, make([]journal.Saved, 1)
+	events[0].Time = happened
+	_, err := h.journal.Append(events, saved, h.clock())
+	if cell.CodeOf(err) == cell.IDConflict || err == nil && !saved[0].Duplicate {
+		fail("P1", "a retry of %v with its true time got %+v and %v on %s", f, saved[0], err, h.name)
+	}
+	h.reached["retry with its true time"]++
+}
