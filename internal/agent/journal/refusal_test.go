@@ -164,8 +164,10 @@ func TestP1IDsThatCannotBeSyncedKeepNoLandedSegmentForGood(t *testing.T) {
 		r.save(e)
 		r.land()
 		r.refuse(memdisk.OpSync, ".log", syscall.ENOSPC)
-		if !r.dropLanded(1) && !r.dropLanded(1) && !r.dropLanded(1) {
-			t.Fatal("nothing can make room")
+		for tries := 1; !r.dropLanded(1); tries++ {
+			if tries == 3 {
+				t.Fatal("nothing can make room")
+			}
 		}
 		r.disk.SetHook(nil)
 		if r.elapse(time.Second); roomAgain {

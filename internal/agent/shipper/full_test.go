@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // fill saves until the disk has no room, and returns when each event really happened. Only landing can then free any.
@@ -86,4 +87,21 @@ func TestP1AJournalOnAFullDiskCanAlwaysBeOpenedAndSealed(t *testing.T) {
 	m.cut = false
 	w.run(3 * time.Second)
 	w.wantAllLanded()
+}
+
+func TestP1ABacklogThatFillsTheDiskLandsUnderANewEpoch(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.goAway()
+	m.fill(1)
+	w.store.lose(1)
+	m.cut = false
+	w.run(10 * time.Second)
+	var wrong error
+	if len(w.store.landed) < len(w.saved) {
+		wrong = fmt.Errorf("%d of %d have landed: %s", len(w.store.landed), len(w.saved), m.s.Status().Problem)
+	}
+	m.fs.SetCapacity(1 << 30)
+	w.run(5 * time.Second)
+	w.wantAllLanded()
+	testkit.KnownBug(t, 165, wrong)
 }
