@@ -13,6 +13,8 @@ const (
 	mostOlderBytes = 256
 	// crowdedSteps is how many it has before it joins steps even though that may hide a renew that matters.
 	crowdedSteps = 16
+	// manySteps is how many it has before it looks for whole lives to put away.
+	manySteps = 6
 )
 
 // bill charges a sandbox for the slice, with the worker's arrivals. It reports whether the sandbox
@@ -205,6 +207,9 @@ func (w *worker) settle(sb *sandbox, arrivals []arrival) bool {
 // keepSteps gives a sandbox w.steps. If it can, it puts away all but the latest.
 func (w *worker) keepSteps(sb *sandbox, verdict *rules.Verdict) {
 	steps, end, last := w.steps, len(w.steps)-1, &verdict.Last
+	if end >= manySteps && !w.shard.unnamed && sb.due < w.End && w.putAwayBygones(sb) {
+		return
+	}
 	steps[last.Step], steps[end] = steps[end], steps[last.Step]
 	tail := &steps[end]
 	standsIn := end == 1 && steps[0].Flags&rules.StandIn != 0
@@ -231,6 +236,29 @@ func (w *worker) keepSteps(sb *sandbox, verdict *rules.Verdict) {
 			Terms: last.Terms, Host: tail.Host, Epoch: tail.Epoch, Kind: event.Adopt, Flags: rules.StandIn,
 		}}
 	}
+}
+
+// putAwayBygones gives a sandbox the steps of its last lives, and reports false if it cannot part those from the rest.
+func (w *worker) putAwayBygones(sb *sandbox) bool {
+	bygones, found := w.after.FindBygones(len(w.steps), w.End)
+	if !found {
+		return false
+	}
+	var older, kept []rules.Step
+	for i, s := range w.steps {
+		if bygones.Steps[i] {
+			older = append(older, s)
+		} else if i != w.after.Last.Step {
+			kept = append(kept, s)
+		}
+	}
+	if bygones.Open {
+		w.shard.abandon(&sb.key)
+	}
+	w.putAway(sb, older)
+	sb.setSteps(append(kept, w.steps[w.after.Last.Step]))
+	sb.horizon = max(sb.horizon, bygones.Horizon, sb.due+1)
+	return true
 }
 
 // lastStayOf returns the last stay of a host that has one.

@@ -44,7 +44,7 @@ type trial struct {
 
 func newTrial(t *testing.T, h billingtest.History, seed uint64) *trial {
 	x := &trial{T: t, History: h, r: rand.New(rand.NewPCG(seed, 7))}
-	x.config = core.Config{Names: []string{"a", "b"}[:h.Cells], Options: billing.Options{
+	x.config = core.Config{Names: []string{"a", "b", "c"}[:h.Cells], Options: billing.Options{
 		Window: h.Window, MaxBytes: 1 << 30, MaxDormant: 1 << 20, Reread: x.reread,
 		Scratch: x.scratch,
 	}}
@@ -224,7 +224,8 @@ func TestP9WorkedExamples(t *testing.T) {
 // The order of arrival, the slices, the memory, restarts and recoveries must all make no difference.
 func TestP9BillsAreThoseOfTheNaiveRules(t *testing.T) {
 	for kind, generate := range map[string]func(uint64) billingtest.History{
-		"dense": billingtest.Generate, "lives": billingtest.GenerateLives, "moves": billingtest.GenerateMoves, "busy": billingtest.GenerateBusy,
+		"dense": billingtest.Generate, "lives": billingtest.GenerateLives, "moves": billingtest.GenerateMoves,
+		"reuses": billingtest.GenerateReuses, "busy": billingtest.GenerateBusy,
 	} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()

@@ -84,7 +84,7 @@ func TestP9AChangeOfRulesIsPostedAsAdjustments(t *testing.T) {
 	var differed int
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			generate := []func(uint64) billingtest.History{billingtest.Generate, billingtest.GenerateLives, billingtest.GenerateMoves}[seed%3]
+			generate := []func(uint64) billingtest.History{billingtest.Generate, billingtest.GenerateLives, billingtest.GenerateMoves, billingtest.GenerateReuses}[seed%4]
 			x := newTrial(t, generate(seed), seed)
 			x.faults = []float64{0, 0.02, 0.3}[x.r.IntN(3)]
 			x.config.LongestSlice = x.Window / time.Duration(1+x.r.IntN(5))

@@ -1,0 +1,17 @@
+# Bug 67: a name that is used again and again cost more as it aged
+
+**Partly fixed.**
+
+**Showed.** One name, reused each minute in 12 cells, cost 4 s an hour after two weeks. Found by the review of release 0.2.0.
+
+**Cause.** Three. Older steps were put away only behind a pause of two seconds in every cell, so lives that overlap, or follow at once, stayed in memory and were judged again for each slice. One stay that was never stopped made every later claim of the name fetch its whole past, in case it repeated that stay. And the rules searched a list of hosts for each step.
+
+**Fix.** Where a name's last stays all begin with fresh claims, the lives before them are put away (`rules/bygone.go`). A stay that another host of its cell has followed cannot be repeated, so it no longer counts as open. Hosts are indexed. An hour of the 12-cell name now takes 4 ms after two weeks.
+
+**What failed.** The first cut passed 1,500 histories against `naive`, and was wrong: a wake could find a sleeper of another cell among the steps that were put away, and take its terms. A test of the cut alone found that in its 85,208th history. A million pass now.
+
+**What remains.** An event that needs the past still fetches and judges all of it: an adopt or wake of a name that is in several cells or that gives no terms, a collector's reap, or a moved event. So does each claim, once the name has been archived with a stay open. And nothing is put away behind a namesake that keeps running in another cell. That cost is linear in the name's history, and `--memory` does not count those steps. To bound it, a stand-in would have to carry each cell's resident and each host's last stay, which was not attempted.
+
+**Cost.** A moved event of such a name now reads the archive, where its steps used to be in memory. No format changes.
+
+**Tests.** `TestAnHourOfAReusedNameCostsTheSameAtAnyAge`, `TestP9BygonesChangeNoLaterCharge` and `TestP9BillsAreThoseOfTheNaiveRules/reuses`. `TestAReusedNameThatMovesCostsMoreWithAge` shows what remains.
