@@ -60,6 +60,8 @@ type Options struct {
 type (
 	// Saved is where Append put one event.
 	Saved = producer.Saved
+	// Found is what Lookup says of one event.
+	Found = producer.Found
 	// Hold is a time taken ahead of the event that will carry it.
 	Hold = producer.Hold
 	// Running is what the saved events say is running on this host.

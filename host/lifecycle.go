@@ -34,11 +34,10 @@ func newLifecycles(lease time.Duration, now reading) *lifecycles {
 type task struct {
 	Change
 	at       event.Time // as it was given
-	earliest event.Time // the least of that and the times of the later changes in the history
 	id       string
 	exact    bool          // the id covers its amounts
 	repeat   bool          // this tracker was given it before
-	replayed bool          // it is from the history
+	replay   *replay       // if it is from the history
 	unheeded bool          // its caller has stopped waiting, and will not hear of a refusal
 	tried    bool          // an append that failed may have saved it
 	lease    time.Duration // to try in place of the tracker's
@@ -74,9 +73,10 @@ type run struct {
 
 // step is an event, and what follows from the journal's answer: a result, or a refusal.
 type step struct {
-	event event.Event
-	task  *task
-	done  func(Saved, error)
+	event     event.Event
+	byJournal bool // its time is by the journal's clock
+	task      *task
+	done      func(Saved, error)
 }
 
 func (l *lifecycles) interval() time.Duration { return (l.lease / 3).Truncate(time.Microsecond) }
@@ -100,7 +100,7 @@ func (l *lifecycles) turn(name Name) *tracked {
 
 // record queues a change that has passed Check. Unless it returns an error, done gets the result.
 func (l *lifecycles) record(c Change, done func(error)) (*task, error) {
-	t := &task{Change: c, at: event.TimeOf(c.At), earliest: event.TimeOf(c.At), done: done}
+	t := &task{Change: c, at: event.TimeOf(c.At), done: done}
 	if err := l.given.identify(t); err != nil {
 		return nil, err
 	}
@@ -156,14 +156,16 @@ func (l *lifecycles) heard(name Name, asked event.Time, alive bool) {
 	}
 }
 
-// plan returns up to limit events to save next. Nothing comes of them until their done is called, in order.
+// plan returns up to limit events to save next, all dated by one clock. Nothing comes of them until their done is called, in order.
 func (l *lifecycles) plan(limit int) (steps []step) {
 	var kept []*tracked
 	n := 0
 	for ; n < len(l.ready) && len(steps) < limit; n++ {
 		s := l.ready[n]
 		if next := l.next(s, limit-len(steps)); len(next) > 0 {
-			steps, kept = append(steps, next...), append(kept, s)
+			for kept = append(kept, s); len(next) > 0 && (len(steps) == 0 || next[0].byJournal == steps[0].byJournal); {
+				steps, next = append(steps, next[0]), next[1:]
+			}
 		} else if s.ready = false; s.run == nil && !s.unsure {
 			delete(l.sandboxes, s.Name)
 		}
@@ -209,18 +211,21 @@ func (l *lifecycles) next(s *tracked, limit int) []step {
 	if steps := l.repairs(s, limit); len(steps) > 0 {
 		return steps
 	}
-	for len(s.tasks) > 0 && s.tasks[0].needsRun() && s.run == nil && (s.takeUp == nil || !s.takeUp.runs) {
+	if s.takeUp != nil {
+		if steps := l.takeUp(s, limit); len(steps) > 0 {
+			return steps
+		}
+	}
+	for len(s.tasks) > 0 && s.tasks[0].needsRun() && s.run == nil {
 		l.finish(s, errNotRunning(s.tasks[0]))
 	}
-	switch {
-	case len(s.tasks) > 0:
+	if len(s.tasks) > 0 {
 		if steps := l.leadUp(s, s.tasks[0], limit); len(steps) > 0 {
 			return steps
 		}
-		return l.changes(s, limit)
-	case s.takeUp != nil:
-		return l.endTakeUp(s, limit)
-	case s.run == nil:
+		return []step{l.change(s, s.tasks[0])}
+	}
+	if s.run == nil {
 		return nil
 	}
 	r := s.run
@@ -245,22 +250,14 @@ func (l *lifecycles) locate(s *tracked, at event.Time) (t, dated event.Time) {
 
 // leadUp returns what must be saved before a change.
 func (l *lifecycles) leadUp(s *tracked, t *task, limit int) []step {
-	if t.repeat {
-		return nil
-	}
-	at, _ := l.locate(s, t.earliest)
-	at = min(at, l.clock.now)
-	if s.takeUp != nil {
-		if steps := l.closeGap(s, t, at, limit); len(steps) > 0 {
-			return steps
-		}
-	}
 	r := s.run
-	if r == nil {
+	if t.repeat || r == nil {
 		return nil
 	}
+	at, _ := l.locate(s, t.at)
+	at = min(at, l.clock.now)
 	again := t.Step.takes() && r.lapse != 0 && at > r.lapse && (r.dead != 0 || at <= r.back.Add(l.lease))
-	if again || t.Step == Start && !t.replayed { // the name is used again, and nobody said when it stopped
+	if again || t.Step == Start { // the name is used again, and nobody said when it stopped
 		at = min(at, r.seen)
 	} else if t.needsRun() { // an append that failed may have saved those, and they may need repair
 		at = max(at, r.seen)
@@ -271,32 +268,29 @@ func (l *lifecycles) leadUp(s *tracked, t *task, limit int) []step {
 	return []step{l.gone(s, r.lapse)}
 }
 
-// changes returns a sandbox's first change, and any meters after it that do not depend on the answer.
-func (l *lifecycles) changes(s *tracked, limit int) (steps []step) {
-	n := 0
-	for n < min(limit, len(s.tasks)) && l.isKnownPast(s, s.tasks[n]) {
-		n++
+// change returns the event of a sandbox's first change.
+func (l *lifecycles) change(s *tracked, t *task) step {
+	at, dated := l.locate(s, t.at)
+	e := t.eventOf(s.size, cmp.Or(t.lease, l.lease))
+	e.Time = dated
+	return step{event: e, task: t, done: func(saved Saved, err error) { l.answered(s, t, at, dated != t.at, saved, err) }}
+}
+
+// eventOf takes the size that the sandbox had before the change.
+func (t *task) eventOf(size Size, lease time.Duration) event.Event {
+	if t.Step.sizes() {
+		size = t.Size
 	}
-	for _, t := range s.tasks[:max(n, 1)] {
-		at, dated := l.locate(s, t.at)
-		size := s.size
-		if t.Step.sizes() {
-			size = t.Size
-		} else if t.replayed {
-			size = s.takeUp.size
-		}
-		e := t.event(size, cmp.Or(t.lease, l.lease))
-		e.ID, e.Time = t.id, dated
-		steps = append(steps, step{e, t, func(saved Saved, err error) { l.answered(s, t, at, dated != t.at, saved, err) }})
-	}
-	return steps
+	e := t.event(size, lease)
+	e.ID = t.id
+	return e
 }
 
 // answered takes the journal's answer to a sandbox's first change, which happened at that time.
 func (l *lifecycles) answered(s *tracked, t *task, at event.Time, redated bool, saved Saved, err error) {
 	if cell.CodeOf(err) == cell.IDConflict { // the same change under another lease, or another change
 		switch {
-		case t.repeat || t.replayed || t.exact || len(t.Meters) == 0 || redated:
+		case t.repeat || t.exact || len(t.Meters) == 0 || redated:
 			saved, err, t.tried = Saved{Duplicate: true}, nil, t.tried && redated
 		case t.lease == 0 && l.past.lease != 0 && l.past.lease != l.lease:
 			t.lease = l.past.lease
@@ -306,32 +300,16 @@ func (l *lifecycles) answered(s *tracked, t *task, at event.Time, redated bool, 
 			return
 		}
 	}
-	maybe := saved.Duplicate && l.mayBeOwn(s, t, at, saved)
-	switch {
-	case err == nil && !saved.Duplicate || maybe || t.unheeded && err != nil:
+	// A duplicate may have been saved by this tracker, in an append that failed.
+	maybe := saved.Duplicate && t.tried && !t.repeat && (s.run == nil || at >= s.run.changed)
+	if err == nil && !saved.Duplicate || maybe || t.unheeded && err != nil {
 		l.apply(s, t, at)
-		late := saved.Moved && l.clock.now.Sub(at).Abs() > maxPrompt
-		doubtful := maybe && (t.Step.takes() || t.replayed)
+		late, doubtful := saved.Moved && l.clock.now.Sub(at).Abs() > maxPrompt, maybe && t.Step.takes()
 		if s.run != nil && !s.unsure && (late || doubtful) {
 			s.unsure, s.run.doubtful, l.unsure = true, doubtful, append(l.unsure, s)
 		}
-	case t.replayed && !t.repeat:
-		l.recall(s, t, at, saved, err)
 	}
 	l.finish(s, err)
-}
-
-// mayBeOwn reports whether a duplicate may have been saved by this tracker, in an append that failed.
-func (l *lifecycles) mayBeOwn(s *tracked, t *task, at event.Time, saved Saved) bool {
-	switch {
-	case !t.tried || t.repeat:
-		return false
-	case s.run == nil:
-		return true
-	case t.replayed && s.takeUp.listed:
-		return min(at, saved.Time-l.clock.spans[0].shown) > s.run.changed
-	}
-	return at >= s.run.changed
 }
 
 // finish takes a sandbox's first change off its queue.
@@ -353,9 +331,6 @@ func (l *lifecycles) apply(s *tracked, t *task, at event.Time) {
 	}
 	if t.Step.sizes() && t.Size != s.size {
 		s.size, s.stale = t.Size, at
-	}
-	if s.takeUp != nil && !s.takeUp.apply(s, t, at) {
-		return
 	}
 	if t.Step.stops() {
 		s.run = nil

@@ -8,15 +8,29 @@ import (
 // inOrder returns a sandbox's history in the order in which it happened. That is the order given, since
 // a clock can step back, unless the times tell a likelier life or it is plainly newest first.
 func inOrder(given []*task) []*task {
-	sorted := slices.SortedStableFunc(slices.Values(given), func(a, b *task) int { return cmp.Compare(a.at, b.at) })
+	sorted := slices.SortedStableFunc(slices.Values(given), func(a, b *task) int { return cmp.Compare(a.replay.when, b.replay.when) })
 	newestFirst := len(given) > 2
 	for i := 1; i < len(given); i++ {
-		newestFirst = newestFirst && given[i].at < given[i-1].at
+		newestFirst = newestFirst && given[i].replay.when < given[i-1].replay.when
 	}
-	if gain := oddities(given) - oddities(sorted); gain > 0 || gain == 0 && newestFirst {
+	gain := oddities(given) - oddities(sorted)
+	// A meter after a stop may have been refused, and a wrong clock may have dated it within a run.
+	if was, is := takesAndStops(given), takesAndStops(sorted); !slices.Equal(was, is) || slices.ContainsFunc(given, misdated) {
+		gain = oddities(was) - oddities(is)
+	}
+	if gain > 0 || gain == 0 && newestFirst {
 		return sorted
 	}
 	return given
+}
+
+// misdated reports whether the journal puts a change far from the time that it was given.
+func misdated(t *task) bool {
+	return t.at.Sub(cmp.Or(t.replay.Time, t.at)).Abs() > maxPrompt || t.at.Sub(cmp.Or(t.replay.MovedTo, t.at)).Abs() > maxPrompt
+}
+
+func takesAndStops(history []*task) []*task {
+	return slices.DeleteFunc(slices.Clone(history), (*task).needsRun)
 }
 
 // oddities counts the takes of a sandbox that runs, and the other changes of one that does not.

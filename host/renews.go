@@ -3,21 +3,16 @@ package host
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 )
 
-const (
-	// maxBackfill is how far back missed renews go. By default, a journal refuses older events.
-	maxBackfill = 24 * time.Hour
-	maxStrides  = 64
-)
+const maxStrides = 64
 
 // renews returns those that a running sandbox lacks, up to a time at which it is known to have run.
 // They fall at fixed steps after its last event, so a later process makes the same ones.
 func (l *lifecycles) renews(s *tracked, through event.Time, limit int) (steps []step) {
-	at := max(s.run.last, l.clock.now.Add(-maxBackfill)).Add(s.run.step)
+	at := max(s.run.last, l.clock.now.Add(-l.past.reach)).Add(s.run.step)
 	for ; at <= through && len(steps) < limit; at = at.Add(l.interval()) {
 		steps = append(steps, l.renew(s, at))
 	}
@@ -25,9 +20,17 @@ func (l *lifecycles) renews(s *tracked, through event.Time, limit int) (steps []
 }
 
 func (l *lifecycles) renew(s *tracked, at event.Time) step {
-	e := newEvent(s.Name, event.Renew, l.clock.date(at), "renew")
-	e.Values = terms(s.size, l.lease)
-	return step{event: e, done: func(Saved, error) { l.extend(s, at) }}
+	return l.own(s, event.Renew, at, "renew", s.size, func() { l.extend(s, at) })
+}
+
+// own makes an event for which no change was given.
+func (l *lifecycles) own(s *tracked, kind event.Type, at event.Time, reason string, size Size, then func()) step {
+	dated, byJournal := l.clock.date(at)
+	e := newEvent(s.Name, kind, dated, reason)
+	if kind != event.Reap {
+		e.Values = terms(size, l.lease)
+	}
+	return step{event: e, byJournal: byJournal, done: func(Saved, error) { then() }}
 }
 
 // extend takes an event of a run, with its size and lease.
@@ -49,9 +52,8 @@ func (l *lifecycles) repairs(s *tracked, limit int) (steps []step) {
 		return nil
 	}
 	for _, at := range s.sized.after(s.stale, limit) {
-		e := newEvent(s.Name, event.Renew, l.clock.date(at), fmt.Sprint("resized ", s.size.VCPUMilli, " ", s.size.MemoryMiB, " ", int64(l.clock.now)))
-		e.Values = terms(s.size, l.lease)
-		steps = append(steps, step{event: e, done: func(Saved, error) { s.stale = at }})
+		reason := fmt.Sprint("resized ", s.size.VCPUMilli, " ", s.size.MemoryMiB, " ", int64(l.clock.now))
+		steps = append(steps, l.own(s, event.Renew, at, reason, s.size, func() { s.stale = at }))
 	}
 	if len(steps) == 0 {
 		s.stale = 0
@@ -61,11 +63,11 @@ func (l *lifecycles) repairs(s *tracked, limit int) (steps []step) {
 
 // gone ends a run whose stop was never reported.
 func (l *lifecycles) gone(s *tracked, at event.Time) step {
-	e := newEvent(s.Name, event.Reap, l.clock.date(at), "gone")
-	if at < l.clock.now.Add(-maxBackfill) { // it would be refused, and the lease has long run out
-		e.Time = event.Unset
+	stop := l.own(s, event.Reap, at, "gone", Size{}, func() { s.run = nil })
+	if at < l.clock.now.Add(-l.past.reach) { // it would be refused, and the lease has long run out
+		stop.event.Time = event.Unset
 	}
-	return step{event: e, done: func(Saved, error) { s.run = nil }}
+	return stop
 }
 
 // stride is times at equal steps.

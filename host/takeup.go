@@ -1,22 +1,9 @@
 package host
 
 import (
-	"slices"
-	"time"
-
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 )
-
-// maxOvertaken is how far back a listed sandbox is taken to have been renewed, unless a saved change is in step
-// with those renews. An unsaved resize that is older than that is more likely dated by a slow clock.
-const maxOvertaken = 5 * time.Minute
-
-// past is what the journal's list said of the host when the tracker started.
-type past struct {
-	outage  outage        // the last, if any
-	lease   time.Duration // that of the last tracker
-	dropped *run          // if the list is incomplete, how far those that it lacks had got at least
-}
 
 // outage is a time in which nothing ran. With no up, the journal does not say when it ended.
 type outage struct{ down, up event.Time }
@@ -26,105 +13,142 @@ func (o outage) covers(at event.Time) bool { return o.down != 0 && (at <= o.down
 
 // takeUp is the state of a sandbox while its history is given to the journal. That has most of it
 // already, so no time is made up from the history's times alone: renews go on from the listed event, or
-// from a change that proves to be new.
+// from a change that is new.
 type takeUp struct {
 	// What the history says so far.
-	runs     bool
-	size     Size
-	since    event.Time // its last change
-	resized  event.Time // its last that gave a size
-	recalled bool       // the journal had that last change already
+	runs    bool
+	size    Size
+	since   event.Time // its last change
+	resized event.Time // its last that gave a size
 
-	listed   bool       // the run is the one that the journal listed, or goes on with it
-	outage   outage     // the one that ended the run, or that a run in the history may have met
-	stamps   bool       // the journal dates the run's stop at that outage
-	restored bool       // the run was ended at that outage, and no other has begun
-	reaped   event.Time // the listed run was ended then, for a take that may prove to be its own
+	listed   bool   // the run is the one that the journal listed
+	outage   outage // the one that the run has yet to meet
+	stamps   bool   // the journal dates the run's stop at that outage
+	restored bool   // the run was ended at an outage, and no other has begun
 }
 
-// reconcile queues what brings the journal's list into line with the history. The list was asked for after that time.
-func (l *lifecycles) reconcile(list Running, asked event.Time, history []Change) {
-	offset := l.clock.journalOffset(list.Time, asked)
-	l.clock.setPast(offset, asked)
-	steady := func(t event.Time) event.Time {
-		if t == event.Unset {
-			return 0
-		}
-		return t - offset
-	}
-	l.past.outage = outage{steady(list.Down), steady(list.Up)}
-	for _, listed := range list.Sandboxes {
-		s, lease := l.turn(listed.Name), time.Duration(listed.LeaseMS)*time.Millisecond
-		s.size, s.run = Size{listed.VCPUMilli, listed.MemoryMiB}, l.newRun(steady(listed.Time))
-		s.takeUp = &takeUp{size: s.size, listed: true}
-		s.sized.add(s.run.last)
-		if step := (lease / 3).Truncate(time.Microsecond); lease >= minLease {
-			l.past.lease, s.run.step = lease, min(s.run.step, step)
-			s.sized[0].first, s.sized[0].step = s.run.last.Add(-maxOvertaken.Truncate(step)), event.Time(step.Microseconds())
-		}
-		if ended := steady(listed.Ended); ended != 0 {
-			s.takeUp.outage, s.takeUp.stamps = outage{ended, l.past.outage.up}, true
-			if ended < l.past.outage.down { // there has been more than one reboot since
-				s.takeUp.outage.up = ended
+// takeUp returns what is to be saved next of a sandbox's history. With nothing, it has ended.
+func (l *lifecycles) takeUp(s *tracked, limit int) []step {
+	u := s.takeUp
+	for len(s.tasks) > 0 {
+		t := s.tasks[0]
+		switch p := t.replay; {
+		case t.needsRun() && !u.runs: // it was refused when it was recorded
+			l.finish(s, errNotRunning(t))
+			continue
+		case p.Known || p.TooOld:
+			l.recall(s, t)
+			l.finish(s, nil)
+			continue
+		case !p.passed:
+			if steps := l.closeGap(s, t, limit); len(steps) > 0 {
+				return steps
 			}
 		}
-		if list.Incomplete && (l.past.dropped == nil || s.run.last.Add(-s.run.step) > l.past.dropped.last) {
-			l.past.dropped = &run{last: s.run.last.Add(-s.run.step), step: s.run.step}
-		}
+		return []step{{event: t.eventOf(u.size, l.lease), task: t, done: func(saved Saved, err error) { l.replayed(s, t, saved, err) }}}
 	}
-	for _, c := range history {
-		s, t := l.turn(c.Name), &task{Change: c, at: event.TimeOf(c.At), replayed: true}
-		if s.takeUp == nil {
-			s.takeUp = &takeUp{outage: l.past.outage}
-		}
-		s.tasks = append(s.tasks, t)
+	return l.endTakeUp(s, limit)
+}
+
+// replayed takes the journal's answer to a change of the history.
+func (l *lifecycles) replayed(s *tracked, t *task, saved Saved, err error) {
+	u, at := s.takeUp, min(t.replay.when, l.clock.now)
+	otherLease := cell.CodeOf(err) == cell.IDConflict
+	if otherLease {
+		saved, err = Saved{Duplicate: true}, nil
 	}
-	for _, s := range l.ready { // by sandbox, so that each still remembers its own changes
-		s.tasks = inOrder(s.tasks)
-		s.takeUp.runs = s.run != nil && len(s.tasks) > 0 && !s.tasks[0].Step.takes() // the history begins within the listed run
-		for _, t := range s.tasks {
-			_ = l.given.identify(t) // it is sent as a repeat
-		}
-		earliest := event.MaxTime
-		for _, t := range slices.Backward(s.tasks) {
-			if t.earliest = min(earliest, t.at); !t.repeat {
-				earliest = t.earliest
-			}
-		}
+	defer l.finish(s, err)
+	// After a lookup, a duplicate is from an append that failed, or that was under way when the last daemon died.
+	if err != nil || t.replay.passed || saved.Duplicate && !l.past.lookedUp {
+		l.recall(s, t)
+		return
+	}
+	if u.note(t, at); u.restored && !t.Step.takes() {
+		return
+	}
+	if s.run == nil {
+		l.beginAt(u, at)
+	}
+	u.listed = u.listed && !t.Step.stops()
+	if l.apply(s, t, at); otherLease && s.run != nil {
+		s.run.step = minLease / 3
 	}
 }
 
-// isKnownPast reports whether a meter of the history needs nothing saved before it, as things stand.
-func (l *lifecycles) isKnownPast(s *tracked, t *task) bool {
-	if t.Step != Meter || t.repeat || !t.replayed || s.takeUp.restored {
-		return false
+// beginAt notes that a run begins which is not the listed one.
+func (l *lifecycles) beginAt(u *takeUp, at event.Time) {
+	u.listed, u.stamps, u.restored = false, false, false
+	if !u.outage.covers(at) {
+		u.outage = l.past.outage
 	}
-	at, _ := l.locate(s, t.earliest)
-	return s.run != nil && at <= s.run.last || s.run == nil && s.takeUp.recalled
+	if !u.outage.covers(at) {
+		u.outage = outage{}
+	}
 }
 
-// closeGap returns what must be saved before a change of the history, if the run did not last until then.
-func (l *lifecycles) closeGap(s *tracked, t *task, at event.Time, limit int) []step {
-	u, r := s.takeUp, s.run
+// note takes a change of the history.
+func (u *takeUp) note(t *task, at event.Time) {
+	u.runs, u.since = !t.Step.stops(), max(u.since, at)
+	if t.Step.sizes() {
+		u.size, u.resized = t.Size, at
+	}
+}
+
+// recall takes a change of the history that has no say in what the journal takes to be running.
+func (l *lifecycles) recall(s *tracked, t *task) {
+	u, at := s.takeUp, t.replay.when
+	u.note(t, at)
+	if u.since = min(max(u.since, t.replay.savedBy), l.clock.now); !u.listed || t.Step.stops() {
+		return
+	}
+	if grid := &s.sized[0]; grid.step != 0 && at <= grid.last && (at > grid.first || (grid.last-at)%grid.step == 0) {
+		grid.first = grid.last - (grid.last-at)/grid.step*grid.step // its renews have followed this change
+	}
+}
+
+// catchUp brings a sandbox into line with the changes that were recalled, and returns any repairs.
+func (l *lifecycles) catchUp(s *tracked, limit int) []step {
+	u := s.takeUp
 	switch {
-	case r == nil && u.reaped != 0 && u.recalled:
-		return l.resume(s)
-	case r == nil && u.restored && u.outage.up != 0 && u.runs && t.needsRun():
+	case !u.runs || u.restored:
+	case s.run != nil && s.size != u.size: // as when a crash came between a late resize and its repairs
+		s.size, s.stale = u.size, min(u.resized, s.run.last-1)
+		return l.repairs(s, limit)
+	case s.run != nil:
+	case l.past.dropped != nil:
+		s.run, s.size = l.newRun(max(u.since, l.past.dropped.last)), u.size
+		s.run.step = l.past.dropped.step
+		l.beginAt(u, s.run.last)
+	case u.outage.covers(u.since): // an earlier tracker got as far as to end it
+		u.restored = true
+	default: // the journal is a new one, or has lost its list
+		s.run, s.size = l.newRun(u.since), u.size
+		l.beginAt(u, u.since)
+	}
+	return nil
+}
+
+// closeGap returns what must be saved before a new change of the history.
+func (l *lifecycles) closeGap(s *tracked, t *task, limit int) []step {
+	if !l.past.lookedUp && s.run == nil && !s.takeUp.restored { // the journal may have this change too
+		return nil
+	}
+	if steps := l.catchUp(s, limit); len(steps) > 0 {
+		return steps
+	}
+	u, r, at := s.takeUp, s.run, t.replay.earliest
+	switch {
+	case u.restored && u.outage.up != 0 && !u.outage.covers(at) && t.needsRun():
 		return l.restore(s, at)
 	case r == nil || at <= r.last:
 		return nil
 	case u.outage.down != 0 && !u.outage.covers(at) && (u.outage.up != 0 || !t.Step.stops()):
 		return l.endAtOutage(s, limit)
 	case t.Step == Start || t.Step.takes() && !u.runs:
-		stop := l.gone(s, r.last)
-		stop.done = func(Saved, error) {
-			if s.run, u.recalled, u.stamps = nil, false, false; u.listed {
-				u.listed, u.reaped = false, r.last
-			}
-		}
-		return []step{stop}
+		u.runs = false
+		return []step{l.gone(s, r.last)}
 	}
-	return nil
+	return l.renews(s, at, limit)
 }
 
 // endAtOutage ends a run when its machine went down.
@@ -137,103 +161,32 @@ func (l *lifecycles) endAtOutage(s *tracked, limit int) []step {
 	if u.stamps && s.run.last <= u.outage.down {
 		stop.event.Time = event.Unset // the journal may yet correct that time
 	}
-	stop.done = func(Saved, error) { s.run, u.listed, u.stamps, u.restored = nil, false, false, true }
+	stop.done = func(Saved, error) { s.run, u.listed, u.restored = nil, false, true }
 	return []step{stop}
 }
 
 // restore begins a run that has come through an outage.
 func (l *lifecycles) restore(s *tracked, at event.Time) []step {
 	u := s.takeUp
-	return l.wake(s, at, u.size, func() { u.outage, u.restored, u.listed = outage{}, false, true })
-}
-
-// resume takes back the end of the listed run. The take that seemed to follow it was its own, by a fast clock.
-func (l *lifecycles) resume(s *tracked) []step {
-	u := s.takeUp
-	return l.wake(s, u.reaped, s.size, func() { u.listed, u.reaped = true, 0 })
-}
-
-func (l *lifecycles) wake(s *tracked, at event.Time, size Size, then func()) []step {
-	c := Change{Name: s.Name, Step: Wake, At: l.clock.date(at).Std()}
-	return []step{{event: c.event(size, l.lease), done: func(Saved, error) {
-		s.run, s.size = l.newRun(at), size
+	return []step{l.own(s, event.Wake, at, string(Wake), u.size, func() {
+		s.run, s.size = l.newRun(at), u.size
 		s.sized.add(at)
-		then()
-	}}}
-}
-
-// note takes a change of the history.
-func (u *takeUp) note(t *task, at event.Time, recalled bool) {
-	u.runs, u.since, u.recalled = !t.Step.stops(), at, recalled
-	if t.Step.sizes() {
-		u.size, u.resized = t.Size, at
-	}
-}
-
-// apply takes a change of the history that is news, and reports whether the sandbox's run follows it.
-func (u *takeUp) apply(s *tracked, t *task, at event.Time) bool {
-	if u.note(t, at, false); u.restored && !t.Step.takes() {
-		return false
-	}
-	if s.size != u.size && s.run != nil {
-		u.mendSize(s)
-	}
-	s.size = u.size
-	if s.run == nil || t.Step.stops() {
-		u.listed, u.stamps, u.reaped = false, false, 0
-	}
-	if s.run == nil && (u.restored || !u.outage.covers(at)) {
-		u.outage, u.restored = outage{}, false
-	}
-	return true
-}
-
-// mendSize has a run's events repaired, as when a crash came between a late resize and its repairs.
-func (u *takeUp) mendSize(s *tracked) { s.size, s.stale = u.size, min(u.resized, s.run.last-1) }
-
-// recall takes a change of the history that the journal had already, or that it refuses for its age.
-func (l *lifecycles) recall(s *tracked, t *task, at event.Time, saved Saved, refusal error) {
-	u, r := s.takeUp, s.run
-	if saved.Moved && r == nil {
-		at = max(at, min(saved.Time-l.clock.spans[0].shown, l.clock.now))
-	}
-	u.note(t, at, true)
-	switch {
-	case t.Step.stops() && !u.listed && refusal == nil:
-		s.run = nil
-	case t.Step.stops():
-	case u.listed:
-		if grid := &s.sized[0]; grid.step != 0 && at <= grid.last && (at > grid.first || (grid.last-at)%grid.step == 0) {
-			grid.first = grid.last - (grid.last-at)/grid.step*grid.step // its renews have followed this change
-		}
-	case r != nil:
-		r.last, s.size = max(r.last, min(at, l.clock.now)), u.size
-	case l.past.dropped != nil && !u.restored && u.reaped == 0:
-		s.run, s.size = l.newRun(max(min(at, l.clock.now), l.past.dropped.last)), u.size
-		if s.run.step = l.past.dropped.step; !u.outage.covers(s.run.last) {
-			u.outage = outage{}
-		}
-	}
+		l.beginAt(u, at)
+	})}
 }
 
 // endTakeUp returns what is left to save once the journal has a sandbox's whole history.
 func (l *lifecycles) endTakeUp(s *tracked, limit int) []step {
-	u, r := s.takeUp, s.run
-	switch {
-	case r != nil && u.runs && s.size != u.size:
-		u.mendSize(s)
-		return l.next(s, limit)
+	if steps := l.catchUp(s, limit); len(steps) > 0 {
+		return steps
+	}
+	switch u, r := s.takeUp, s.run; {
 	case r != nil && u.outage.down != 0:
 		return l.endAtOutage(s, limit)
 	case r != nil && !u.runs:
 		return []step{l.gone(s, r.last)}
-	case r != nil || !u.runs:
-	case u.reaped != 0:
-		return l.resume(s)
-	case u.restored || u.outage.covers(u.since):
+	case r == nil && u.runs:
 		return l.restore(s, l.clock.now)
-	default: // the journal is a new one, or has lost its list
-		s.run, s.size = l.newRun(min(u.since, l.clock.now)), u.size
 	}
 	s.takeUp = nil
 	return nil

@@ -41,8 +41,12 @@ type span struct {
 // time is counted. It does not know which wall clock was right: the journal corrects one that was not.
 type timeline struct {
 	spans []span // oldest first; the first reaches back for ever
+	eras  []era  // oldest first
 	now   event.Time
 }
+
+// era is steady time from before the tracker, whose events are dated by the journal's clock.
+type era struct{ until, offset event.Time }
 
 func (l *timeline) observe(now reading) {
 	offset, n := now.wall-now.steady, len(l.spans)
@@ -83,13 +87,18 @@ func (l *timeline) setPast(offset, began event.Time) {
 	}
 }
 
-// date gives an event's time for a steady one.
-func (l *timeline) date(t event.Time) event.Time {
+// date gives an event's time for a steady one, and whether that is by the journal's clock.
+func (l *timeline) date(t event.Time) (dated event.Time, byJournal bool) {
+	for _, e := range l.eras {
+		if t <= e.until {
+			return t + e.offset, true
+		}
+	}
 	i := len(l.spans) - 1
 	for i > 0 && l.spans[i].from >= t {
 		i--
 	}
-	return t + l.spans[i].offset
+	return t + l.spans[i].offset, false
 }
 
 // locate returns the steady time at which the wall clock showed at, and the time that an event of then

@@ -20,22 +20,17 @@ const (
 	minLease     = 300 * time.Millisecond
 	renewTick    = 50 * time.Millisecond // well within the journal's grace, so that renews are not moved
 	retryPause   = 100 * time.Millisecond
-	maxSend      = 1000             // events in one append
-	grantPause   = 10 * time.Second // for which no grant is waited for, after a wait that failed
+	maxSend      = 1000 // events in one append
 )
 
 var errTrackerClosed = cell.Errorf(cell.Unavailable, "the tracker is closed")
 
 // Recorder is what a Tracker needs of a journal. Package memjournal has one for tests.
-// One that wraps a Journal with Options.Grants must also have its AppendUngranted.
+// One that wraps a Journal should also have its Lookup and Backfill, without which a history that a wrong
+// clock dated can be billed wrongly. With Options.Grants, it must have AppendUngranted.
 type Recorder interface {
 	Append(ctx context.Context, events []event.Event) ([]Saved, error)
 	Running() Running
-}
-
-// ungrantedRecorder is a Recorder that uses grants.
-type ungrantedRecorder interface {
-	AppendUngranted(ctx context.Context, events []event.Event) ([]Saved, error)
 }
 
 // TrackOptions may all be left out, on a host that has no sandboxes.
@@ -93,10 +88,20 @@ func Track(ctx context.Context, journal Recorder, o TrackOptions) (*Tracker, err
 		journal: journal, alive: o.Alive, log: cmp.Or(o.Log, slog.Default()), now: newClock(), stop: stop, closed: life.Done(),
 		queued: make(chan struct{}, 1),
 	}
-	asked := t.now()
-	t.cycles = newLifecycles(lease, asked)
-	list := journal.Running()
-	t.locked(func(l *lifecycles) { l.reconcile(list, asked.steady, o.History) })
+	t.cycles = newLifecycles(lease, t.now())
+	t.cycles.queueHistory(o.History)
+	for warned := false; ; warned = true {
+		err := t.cycles.survey(ctx, journal, t.now)
+		if err == nil {
+			break
+		} else if !warned && ctx.Err() == nil {
+			t.log.Warn("the history cannot be compared with the journal, and will be retried", "error", err)
+		}
+		if !clock.Sleep(ctx, retryPause) {
+			stop()
+			return nil, fmt.Errorf("not saved yet: %w", errors.Join(ctx.Err(), err))
+		}
+	}
 	t.sending.Go(func() { t.send(life) })
 	if err := t.flush(ctx); err != nil {
 		stop()
@@ -222,7 +227,7 @@ func isRefusal(err error) bool {
 
 // send saves what the sandboxes have to save. It halves an append that is refused, to find the event at fault.
 func (t *Tracker) send(ctx context.Context) {
-	var noGrants time.Time // until then
+	out := saver{journal: t.journal, now: t.now}
 	for limit := maxSend; ctx.Err() == nil; {
 		steps := t.plan(limit)
 		if len(steps) == 0 {
@@ -232,8 +237,7 @@ func (t *Tracker) send(ctx context.Context) {
 			}
 			continue
 		}
-		events := eventsOf(steps)
-		saved, err := t.save(ctx, events, &noGrants)
+		saved, err := out.save(ctx, steps)
 		switch {
 		case err != nil && !isRefusal(err):
 			t.noteProblem(ctx, steps, err)
@@ -242,7 +246,7 @@ func (t *Tracker) send(ctx context.Context) {
 			limit = len(steps) / 2
 		default:
 			if err != nil && cell.CodeOf(err) != cell.IDConflict {
-				t.log.Warn("the journal refused an event", "tenant", events[0].Tenant, "sandbox", events[0].Sandbox, "error", err)
+				t.log.Warn("the journal refused an event", "tenant", steps[0].event.Tenant, "sandbox", steps[0].event.Sandbox, "error", err)
 			} else {
 				limit = min(2*limit, maxSend)
 			}
@@ -278,19 +282,6 @@ func (t *Tracker) plan(limit int) (steps []step) {
 		}
 	})
 	return steps
-}
-
-// save does without a grant that cannot be had, since a change has already happened.
-func (t *Tracker) save(ctx context.Context, events []event.Event, noGrants *time.Time) ([]Saved, error) {
-	ungranted, can := t.journal.(ungrantedRecorder)
-	if !can || time.Now().After(*noGrants) {
-		saved, err := t.journal.Append(ctx, events)
-		if !can || cell.CodeOf(err) != cell.NoGrant {
-			return saved, err
-		}
-		*noGrants = time.Now().Add(grantPause)
-	}
-	return ungranted.AppendUngranted(ctx, events)
 }
 
 func (t *Tracker) noteProblem(ctx context.Context, steps []step, err error) {

@@ -79,6 +79,10 @@ func (j crowded) Running() host.Running {
 	return r
 }
 
+func (j crowded) Backfill(ctx context.Context, events []event.Event) ([]host.Saved, error) {
+	return j.Append(ctx, events)
+}
+
 func (j crowded) Append(ctx context.Context, events []event.Event) ([]host.Saved, error) {
 	saved := make([]host.Saved, len(events))
 	for i, e := range events {

@@ -6,6 +6,7 @@
 package memjournal
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"slices"
@@ -69,19 +70,32 @@ func (j *Journal) checkClock() {
 
 // Append is host.Journal's.
 func (j *Journal) Append(ctx context.Context, events []event.Event) ([]host.Saved, error) {
+	return j.append(ctx, nil, events)
+}
+
+// Backfill is host.Journal's.
+func (j *Journal) Backfill(ctx context.Context, events []event.Event) ([]host.Saved, error) {
+	return j.append(ctx, &journal.Call{ByJournal: true}, events)
+}
+
+// Lookup is host.Journal's.
+func (j *Journal) Lookup(ctx context.Context, events []event.Event) ([]host.Found, error) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if err := ctx.Err(); err != nil {
+	if err := cmp.Or(ctx.Err(), j.failure, journal.Check(events)); err != nil {
 		return nil, err
 	}
-	if j.failure != nil {
-		return nil, j.failure
-	}
-	if err := journal.Check(events); err != nil {
+	return j.journal.Lookup(journal.Slice(events), j.now())
+}
+
+func (j *Journal) append(ctx context.Context, call *journal.Call, events []event.Event) ([]host.Saved, error) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if err := cmp.Or(ctx.Err(), j.failure, journal.Check(events)); err != nil {
 		return nil, err
 	}
 	results := make([]host.Saved, len(events))
-	if _, err := j.journal.Append(events, results, j.now()); err != nil {
+	if _, err := j.journal.AppendCall(call, journal.Slice(events), results, j.now()); err != nil {
 		return nil, err
 	}
 	j.journal.Flush()

@@ -72,6 +72,8 @@ func (s *server) watchRoutes() *http.ServeMux {
 func (s *server) routes() *http.ServeMux {
 	mux := s.watchRoutes()
 	mux.HandleFunc("POST /v1/events", s.writer(s.appendEvents))
+	mux.HandleFunc("POST /v1/events/lookup", s.writer(s.lookUpEvents))
+	mux.HandleFunc("POST /v1/events/backfill", s.writer(s.backfillEvents))
 	mux.HandleFunc("POST /v1/holds", s.writer(s.hold))
 	mux.HandleFunc("GET /v1/holds", s.writer(s.listHolds))
 	mux.HandleFunc("POST /v1/grants", s.writer(s.grant))
@@ -115,12 +117,21 @@ func crashOnPanic() {
 }
 
 func (s *server) appendEvents(w http.ResponseWriter, r *http.Request) error {
-	start, save := time.Now(), s.journal.AppendPacked
+	save := s.journal.AppendPacked
 	if ungranted, err := savesUngranted(r); err != nil {
 		return err
 	} else if ungranted {
 		save = s.journal.AppendPackedUngranted
 	}
+	return s.saveEvents(w, r, save)
+}
+
+func (s *server) backfillEvents(w http.ResponseWriter, r *http.Request) error {
+	return s.saveEvents(w, r, s.journal.BackfillPacked)
+}
+
+func (s *server) saveEvents(w http.ResponseWriter, r *http.Request, save func(context.Context, *event.Packed) ([]host.Saved, error)) error {
+	start := time.Now()
 	body, err := openBody(w, r, s.budget)
 	defer body.release()
 	if err != nil {
@@ -157,6 +168,30 @@ func (s *server) appendEvents(w http.ResponseWriter, r *http.Request) error {
 	httpapi.LimitReply(w)
 	*reply = replySaved(w, *reply, chunkBytes, saved)
 	return nil
+}
+
+// maxLookup bounds a reply, and the time for which appends wait.
+const maxLookup = 1000
+
+func (s *server) lookUpEvents(w http.ResponseWriter, r *http.Request) error {
+	body, err := openBody(w, r, s.budget)
+	defer body.release()
+	if err != nil {
+		return err
+	}
+	var events event.Packed
+	if err := new(decode.Decoder).Request(&events, r.Header, body.buffered(), nil); err != nil {
+		return err
+	} else if events.Len() > maxLookup {
+		return cell.Errorf(cell.TooLarge, "a lookup can have %d events, not %d", maxLookup, events.Len())
+	}
+	found, err := s.journal.LookupPacked(s.appends, &events)
+	if err != nil && cell.CodeOf(err) == "" {
+		return cell.Errorf(cell.Internal, "the agent is stopping: %v", err)
+	} else if err == nil {
+		httpapi.Reply(w, map[string][]host.Found{"found": found})
+	}
+	return err
 }
 
 // preferCounts is the Prefer header (RFC 7240) that asks for Counts in place of each event's result.

@@ -82,6 +82,7 @@ type reading struct {
 	blind     bool       // there is no anchor
 	unchecked bool       // time may have to be shifted, so nothing may be promised by it
 	stamp     event.Time // only in an append: when it was called, which is before any wait for a grant
+	byJournal bool       // only in an append: its events' times are by the journal's clock
 }
 
 // read decides what time it is. The anchor moves only with the cell clock, so a series of small

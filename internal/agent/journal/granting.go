@@ -62,6 +62,8 @@ type granting struct {
 type Call struct {
 	// SaveUngranted saves a take that has no grant at once, like a renew.
 	SaveUngranted bool
+	// ByJournal says that the events' times are by the journal's clock, and are no readings of the wall clock.
+	ByJournal bool
 
 	tenants []string // that it waits for; nil until it has
 	since   instant

@@ -120,27 +120,37 @@ func (a *admission) admit(try *attempt, q retryid.Query, result *Saved) error {
 	if !try.hasID {
 		return a.age.late(try.asked)
 	}
-	first, known, err := a.find(try, q)
+	first, known, err := a.judge(try, q)
 	asked := retryid.AskedFor(try.asked)
 	switch {
 	case err != nil:
-		return a.j.idReadFailed(err, a.boot)
+		return err
 	// A retry may come with a new hold, or with the true time that the first try left out.
 	case known && first.Content == try.content && !first.Asked.Contradicts(asked):
 		*result = Saved{Epoch: first.Epoch, Seq: first.Seq, Time: first.Time, Moved: first.Moved, Duplicate: true}
 		return nil
 	case known:
 		return errIDConflict
-	case try.dated != event.Unset && try.dated < a.lackedUpTo:
-		return ErrIDsLacking
-	}
-	if err := cmp.Or(a.age.late(try.asked), a.age.forgotten(try.dated, try.truly), a.refusal); err != nil {
-		return err
+	case a.refusal != nil:
+		return a.refusal
 	}
 	a.j.ids.Add(&retryid.Entry{
 		Key: q.Key, Position: a.j.history.at(result.Seq), Time: result.Time, Moved: result.Moved, Content: try.content, Asked: asked,
 	}, retryid.Age{Saved: a.savedAt, Dated: try.asked})
 	return nil
+}
+
+// judge finds an id, or else refuses an event that may be a retry all the same.
+func (a *admission) judge(try *attempt, q retryid.Query) (first retryid.Entry, known bool, err error) {
+	switch first, known, err = a.find(try, q); {
+	case err != nil:
+		return first, false, a.j.idReadFailed(err, a.boot)
+	case known:
+		return first, true, nil
+	case try.dated != event.Unset && try.dated < a.lackedUpTo:
+		return first, false, ErrIDsLacking
+	}
+	return first, false, cmp.Or(a.age.late(try.asked), a.age.forgotten(try.dated, try.truly))
 }
 
 // find looks among the journal's own ids, and then among those that it has recalled.

@@ -11,13 +11,16 @@ import (
 // the bounds of the last reboot.
 func (j *Journal) RunningAt(now clock.Now) Running {
 	r, v := j.Running(), &j.sandboxes.vitals
-	r.Time, r.Down = j.Time(now), j.sandboxes.Down().Time
+	at := j.read(now)
+	r.Time, r.Down, r.Unchecked, r.MaxLateMS = at.time, j.sandboxes.Down().Time, at.blind, j.opt.maxLate().Milliseconds()
 	if r.Down == event.Unset {
 		return r
 	}
 	offset := cmp.Or(v.Least, clock.OffsetOf(r.Time, now.Boot))
 	if r.Up = offset.At(0); r.Up <= r.Down { // as in a container, whose boot-time clock is its host's
-		r.Up = max(offset.At(v.Opened), r.Down)
+		if r.Up = offset.At(v.Opened); !at.blind {
+			r.Up = max(r.Up, r.Down)
+		}
 	}
 	return r
 }

@@ -36,6 +36,8 @@ func (j *Journal) date(e *event.Event, at reading) dating {
 		return j.dateHold(e.Hold, at)
 	case e.Time == event.Unset:
 		return dating{present: at.unchecked, given: at.stamp}
+	case at.byJournal:
+		return j.dateByJournal(e.Time, at)
 	}
 	d := j.dateOwnTime(e.Time, at)
 	if d.unchecked() && d.Delta != 0 && d.Doubt == readThere && !hasRoomForFirstTime(e) { // it may be shifted and lifted yet

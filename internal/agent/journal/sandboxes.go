@@ -31,11 +31,16 @@ type Running struct {
 	LastAlive event.Time `json:"last_alive,omitzero"`
 	// Incomplete says that there were once too many, and those silent for longest were left out.
 	Incomplete bool `json:"incomplete,omitzero"`
-	// Time is the time by the journal, by which the others here compare. Only RunningAt gives it, and the next two.
+	// Time is the time by the journal, by which the others here compare. Only RunningAt gives it, and those that follow.
 	Time event.Time `json:"time,omitzero"`
 	// Down and Up bound the last reboot: the machine was up until Down, and has been since Up.
 	Down event.Time `json:"down,omitzero"`
 	Up   event.Time `json:"up,omitzero"`
+	// Unchecked says that the clock has not been checked since the boot. Time is then the wall clock's, and does not
+	// compare with Down, or with the times of a sandbox that has Ended.
+	Unchecked bool `json:"unchecked,omitzero"`
+	// MaxLateMS is how old an event's own time may be.
+	MaxLateMS int64 `json:"max_late_ms,omitzero"`
 }
 
 // sandboxes is the running sandboxes, the reboots that ended some, and how much of them is on the disk.

@@ -82,6 +82,8 @@ func (c *Config) complete() error {
 type (
 	// Saved is a result of Append.
 	Saved = journal.Saved
+	// Found is a result of Lookup.
+	Found = journal.Found
 	// Hold is the result of Producer.Hold.
 	Hold = journal.Hold
 	// Running is the result of Producer.Running.

@@ -1,0 +1,205 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+const (
+	// maxOvertaken is how far back a listed sandbox is taken to have been renewed, unless a saved change is in step
+	// with those renews. An unsaved resize that is older than that is more likely dated by a slow clock.
+	maxOvertaken = 5 * time.Minute
+	// maxBackfill is how far back missed renews go, unless the journal refuses them sooner.
+	maxBackfill = 24 * time.Hour
+)
+
+// replay is what the journal has said of a change in the history.
+type replay struct {
+	Found
+	size     Size       // the sandbox's before it
+	when     event.Time // it happened
+	savedBy  event.Time // if it is known, it had happened by then
+	earliest event.Time // the least of that and the times of the later changes
+	passed   bool       // a later change is saved, so this one has no say in what runs
+}
+
+// past is what the journal said of the host when the tracker started.
+type past struct {
+	lookedUp bool          // it has said which changes it has; or else only an append shows that
+	outage   outage        // the last, if any
+	lease    time.Duration // that of the last tracker
+	reach    time.Duration // how far back an event can be dated
+	dropped  *run          // if the list is incomplete, how far those that it lacks had got at least
+}
+
+// queueHistory queues each sandbox's changes, and leaves out those that it has twice.
+func (l *lifecycles) queueHistory(history []Change) {
+	for _, c := range history {
+		s := l.turn(c.Name)
+		s.tasks = append(s.tasks, &task{Change: c, at: event.TimeOf(c.At), replay: &replay{}})
+	}
+	for _, s := range l.ready { // by sandbox, so that each still remembers its own changes
+		s.tasks = slices.DeleteFunc(s.tasks, func(t *task) bool { return l.given.identify(t) != nil || t.repeat })
+		var size Size
+		for _, t := range s.tasks {
+			if t.replay.size = size; t.Step.sizes() {
+				size = t.Size
+			}
+		}
+	}
+}
+
+// questions returns the history's events, for a lookup.
+func (l *lifecycles) questions() (events []event.Event) {
+	for _, s := range l.ready {
+		for _, t := range s.tasks {
+			events = append(events, t.eventOf(t.replay.size, l.lease))
+		}
+	}
+	return events
+}
+
+// maxSurveys is how often a history is looked up while something else changes the list.
+const maxSurveys = 3
+
+// survey asks the journal about the history. It does so again if the list changes meanwhile, as when the
+// clock is corrected, or an append was under way when the last daemon died.
+func (l *lifecycles) survey(ctx context.Context, journal Recorder, now func() reading) error {
+	var asked, offset event.Time
+	ask := func() Running {
+		l.clock.observe(now())
+		asked = l.clock.now
+		list := journal.Running()
+		l.clock.observe(now())
+		offset = l.clock.journalOffset(list.Time, asked)
+		return list
+	}
+	list := ask()
+	var found []Found
+	r, can := journal.(recoverer)
+	for n, again := 0, can; again && n < maxSurveys; n++ {
+		found = []Found{}
+		for events := range slices.Chunk(l.questions(), maxSend) {
+			some, err := r.Lookup(ctx, events)
+			if err != nil {
+				return err
+			}
+			found = append(found, some...)
+		}
+		before, was := list, offset
+		list = ask()
+		again = offset.Sub(was).Abs() > clockSlack || list.Unchecked != before.Unchecked || !slices.Equal(list.Sandboxes, before.Sandboxes)
+	}
+	l.reconcile(list, asked, found)
+	return nil
+}
+
+// reconcile takes the journal's list, which was asked for after that time, and its answers to the questions, if it can give them.
+func (l *lifecycles) reconcile(list Running, asked event.Time, found []Found) {
+	present := l.clock.journalOffset(list.Time, asked)
+	l.clock.setPast(present, asked)
+	l.past = past{lookedUp: found != nil, reach: min(maxBackfill, cmp.Or(time.Duration(list.MaxLateMS)*time.Millisecond, maxBackfill))}
+	earlier, up := present, steady(list.Up, present)
+	if list.Unchecked && up != 0 {
+		earlier, up = joinBoots(list, found, present)
+	}
+	switch {
+	case found == nil:
+	case !list.Unchecked:
+		l.clock.eras = []era{{asked, present}}
+	case up != 0:
+		l.clock.eras = []era{{up - 1, earlier}}
+	}
+	l.past.outage = outage{steady(list.Down, earlier), up}
+	for _, s := range l.ready {
+		for _, t := range s.tasks {
+			if found == nil {
+				t.replay.when, _ = l.clock.locate(t.at, 0)
+				continue
+			}
+			p, offset := t.replay, present
+			if p.Found, found = found[0], found[1:]; p.BeforeBoot {
+				offset = earlier
+			}
+			p.when, p.savedBy = p.Time-offset, steady(p.MovedTo, offset)
+			if p.savedBy != 0 && p.when > p.savedBy.Add(maxPrompt) { // by a fast clock that the journal has forgotten
+				p.when = p.savedBy
+			}
+		}
+		s.tasks, s.takeUp = inOrder(s.tasks), &takeUp{outage: l.past.outage}
+	}
+	for _, listed := range list.Sandboxes {
+		if listed.Ended != event.Unset {
+			l.takeListed(listed, earlier, list.Incomplete)
+		} else {
+			l.takeListed(listed, present, list.Incomplete)
+		}
+	}
+	for _, s := range l.ready {
+		l.lookAhead(s)
+	}
+}
+
+// steady takes a time that may be unset.
+func steady(t, offset event.Time) event.Time {
+	if t == event.Unset {
+		return 0
+	}
+	return t - offset
+}
+
+// joinBoots is for a clock that has not been checked since the boot, so that nothing says how long the machine was down.
+// It returns an offset for the times from before the boot which puts them all just before it, and the boot's steady time.
+func joinBoots(list Running, found []Found, present event.Time) (earlier, up event.Time) {
+	last, first := list.Down, list.Up
+	for _, s := range list.Sandboxes {
+		last = max(last, s.Ended)
+	}
+	for _, f := range found {
+		if f.BeforeBoot && !f.Known && !f.TooOld {
+			last = max(last, f.Time)
+		} else if !f.BeforeBoot {
+			first = min(first, f.Time)
+		}
+	}
+	up = first - present
+	return last - up.Add(-time.Second), up
+}
+
+func (l *lifecycles) takeListed(listed Sandbox, offset event.Time, incomplete bool) {
+	s, lease := l.turn(listed.Name), time.Duration(listed.LeaseMS)*time.Millisecond
+	s.size, s.run = Size{listed.VCPUMilli, listed.MemoryMiB}, l.newRun(listed.Time-offset)
+	s.takeUp = &takeUp{size: s.size, listed: true}
+	s.sized.add(s.run.last)
+	if step := (lease / 3).Truncate(time.Microsecond); lease >= minLease {
+		l.past.lease, s.run.step = lease, min(s.run.step, step)
+		s.sized[0].first, s.sized[0].step = s.run.last.Add(-maxOvertaken.Truncate(step)), event.Time(step.Microseconds())
+	}
+	if ended := steady(listed.Ended, offset); ended != 0 {
+		s.takeUp.outage, s.takeUp.stamps = outage{ended, l.past.outage.up}, true
+		if ended < l.past.outage.down { // there has been more than one reboot since
+			s.takeUp.outage.up = ended
+		}
+	}
+	if incomplete && (l.past.dropped == nil || s.run.last.Add(-s.run.step) > l.past.dropped.last) {
+		l.past.dropped = &run{last: s.run.last.Add(-s.run.step), step: s.run.step}
+	}
+}
+
+// lookAhead notes for each change what the later ones say of it, and whether the history begins within the listed run.
+func (l *lifecycles) lookAhead(s *tracked) {
+	earliest, passed, within := l.clock.now, false, true
+	for _, t := range slices.Backward(s.tasks) {
+		p := t.replay
+		earliest = min(earliest, p.when)
+		p.earliest, p.passed, passed = earliest, passed, passed || p.Known
+		if t.Step.takes() || t.Step.stops() {
+			within = t.Step.stops()
+		}
+	}
+	s.takeUp.runs = s.run != nil && len(s.tasks) > 0 && within
+}

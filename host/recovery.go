@@ -1,0 +1,36 @@
+package host
+
+import (
+	"context"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+)
+
+// Lookup says of each event whether its id is saved, and when it happened by the journal's clock. It saves nothing.
+// Each needs an ID and a Time.
+func (j *Journal) Lookup(ctx context.Context, events []event.Event) ([]Found, error) {
+	if err := journal.Check(events); err != nil {
+		return nil, err
+	}
+	return j.p.Lookup(ctx, journal.Slice(events))
+}
+
+// LookupPacked is Lookup for the input of AppendPacked.
+func (j *Journal) LookupPacked(ctx context.Context, events *event.Packed) ([]Found, error) {
+	return j.p.Lookup(ctx, events)
+}
+
+// Backfill is AppendUngranted for events whose times are by the journal's clock, as those of Running and Lookup
+// are. Append could take such a time for a reading of a wrong wall clock, and correct it.
+func (j *Journal) Backfill(ctx context.Context, events []event.Event) ([]Saved, error) {
+	if err := journal.Check(events); err != nil {
+		return nil, err
+	}
+	return j.p.AppendCall(ctx, &journal.Call{SaveUngranted: true, ByJournal: true}, journal.Slice(events))
+}
+
+// BackfillPacked is Backfill for the input of AppendPacked.
+func (j *Journal) BackfillPacked(ctx context.Context, events *event.Packed) ([]Saved, error) {
+	return j.appendPacked(ctx, &journal.Call{SaveUngranted: true, ByJournal: true}, events)
+}

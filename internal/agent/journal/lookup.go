@@ -1,0 +1,86 @@
+package journal
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// Found is what the journal makes of an event, without saving it.
+type Found struct {
+	// Known says that an event with its id is saved. TooOld says that none is, and that it would be refused for its age.
+	Known  bool `json:"known"`
+	TooOld bool `json:"too_old"`
+	// Time is the event's own time, put on the journal's clock.
+	Time event.Time `json:"time"`
+	// MovedTo is the time that a known event was saved with, if it was moved.
+	MovedTo event.Time `json:"moved_to,omitzero"`
+	// BeforeBoot is set only while the clock is Unchecked, and says that Time is by a clock from before the boot.
+	BeforeBoot bool `json:"before_boot,omitzero"`
+}
+
+// Lookup takes normalized events that each have an id and a time, and changes nothing. A known one may be waiting for its sync.
+func (j *Journal) Lookup(events Events, now clock.Now) ([]Found, error) {
+	if err := j.Refusal(); err != nil {
+		return nil, err
+	}
+	j.NoteAlive(now)
+	at, w, found := j.read(now), getScratch(), make([]Found, events.Len())
+	defer w.release()
+	a := j.newAdmission(at, now)
+	for i, given := range events.All() {
+		if given.ID == "" || given.Time == event.Unset || given.Hold != "" {
+			return nil, cell.Errorf(cell.Invalid, `event %d: a lookup needs an "id" and a "time", and takes no "hold"`, i+1)
+		}
+		e, d := *given, j.dateOwnTime(given.Time, at)
+		try, q := a.describe(&e, j.place(&e, at), w)
+		queries := []retryid.Query{q}
+		j.ids.Screen(queries)
+		first, known, err := a.judge(&try, queries[0])
+		_, old := errors.AsType[*tooLate](err)
+		if err != nil && !old {
+			return nil, err
+		}
+		found[i] = Found{Known: known, TooOld: old, Time: max(d.given+event.Time(d.Delta), 1)}
+		found[i].BeforeBoot = at.blind && j.sandboxes.Down().Time != event.Unset && !j.spells.ofThisBoot(d, j.opt.BootID)
+		if first.Moved {
+			found[i].MovedTo = first.Time
+		}
+	}
+	return found, nil
+}
+
+// ofThisBoot reports whether a time is by a clock that has not been checked since the boot.
+func (s *spells) ofThisBoot(d dating, bootID string) bool {
+	if d.Via != event.Unset {
+		p, _ := s.clockOf(d.Via)
+		return p != nil && p.BootID == bootID
+	}
+	return d.present && d.Doubt != readElsewhere
+}
+
+// dateByJournal takes a time for one that the journal gave, whatever the wall clock has shown. That is a true time,
+// unless the journal's own clock is yet to be checked. Until a boot's is, the wall clock's is the only time that it has, so
+// such a time is from before the boot.
+func (j *Journal) dateByJournal(t event.Time, at reading) dating {
+	if slices.ContainsFunc(j.spells.Walls, func(w wall) bool { return w.Unchecked }) {
+		var kept walls
+		for _, w := range j.spells.Walls {
+			if w.Offset = w.Kept; !at.blind || w.BootID != j.opt.BootID {
+				kept = append(kept, w)
+			}
+		}
+		by := at
+		if by.wall = at.time; at.blind {
+			by.wall = 0
+		}
+		if w, _ := kept.showed(t, by, j.opt.MaxSkew); w != nil && w.Unchecked {
+			return j.dateByWall(t, w, at)
+		}
+	}
+	return dating{given: t, read: t}
+}
