@@ -6,8 +6,8 @@
 
 **Cause.** The journal corrected the time to place the event, but compared the uncorrected one with what had been forgotten.
 
-**Fix.** The earlier of the two is compared.
+**Fix.** The earlier of the two is compared. Seed 54 of `TestP9` then showed the same of a slow clock's time, which the fix for bug 143 had exempted. That is now exempt only if its true time is later than what was forgotten, or is not known yet.
 
 **Cost.** None.
 
-**Tests.** `TestP1ARetryThatAFastClockHasDatedIsJudgedByItsTrueTime`.
+**Tests.** `TestP1ARetryThatAWrongClockHasDatedIsJudgedByItsTrueTime`.

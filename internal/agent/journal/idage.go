@@ -104,7 +104,8 @@ func (c *ageCheck) forgotten(asked, truly event.Time) error {
 	if asked == event.Unset || right > c.upTo || c.from <= asked && asked <= c.to {
 		return nil
 	}
-	if c.upTo != retryid.Unknown && asked.Add(retryid.MaxAhead) < c.upTo && c.bySlowClock(asked, justShown) {
+	mayBeLater := truly > c.upTo || c.at.unchecked
+	if mayBeLater && c.upTo != retryid.Unknown && asked.Add(retryid.MaxAhead) < c.upTo && c.bySlowClock(asked, justShown) {
 		return nil
 	}
 	return &tooLate{asked, "from before the ids that are remembered (older ones have expired, made way on the disk, or been lost)"}

@@ -128,19 +128,21 @@ func TestP1AnIDWhoseRecordAndLogAreBothLostLetsNoRetryThrough(t *testing.T) {
 }
 
 // The journal keeps the right time, and its caller reads the wall clock.
-func TestP1ARetryThatAFastClockHasDatedIsJudgedByItsTrueTime(t *testing.T) {
-	r := newRig(t, 1)
-	r.now.Wall = r.now.Wall.Add(time.Hour)
-	e := identified("a", r.now.Wall)
-	r.save(e)
-	r.elapse(time.Second)
-	r.now.Wall = r.now.Wall.Add(-time.Hour)
-	r.pass(time.Second)
-	r.disk.FlipBitAt(r.path(r.active()), headerBytes+5)
-	r.disk.CrashKeeping(0)
-	r.reopen()
-	r.neverAgain(e)
-	r.save(identified("fresh", r.now.Wall))
+func TestP1ARetryThatAWrongClockHasDatedIsJudgedByItsTrueTime(t *testing.T) {
+	for _, off := range []time.Duration{time.Hour, -time.Hour} {
+		r := newRig(t, 1)
+		r.now.Wall = r.now.Wall.Add(off)
+		e := identified("a", r.now.Wall)
+		r.save(e)
+		r.elapse(time.Second)
+		r.now.Wall = r.now.Wall.Add(-off)
+		r.pass(time.Second)
+		r.disk.FlipBitAt(r.path(r.active()), headerBytes+5)
+		r.disk.CrashKeeping(0)
+		r.reopen()
+		r.neverAgain(e)
+		r.save(identified("fresh", r.now.Wall))
+	}
 }
 
 func TestAPowerCutAfterEventsWithNoIDsShortensNoHorizon(t *testing.T) {
