@@ -46,6 +46,7 @@ type Config struct {
 type Archiver struct {
 	Config
 	archive Archive
+	empty   bool // it has no checkpoint
 	metrics *metrics
 	saved   chan *backup.Checkpoint // the newest that the windows' task has not taken
 	// Why each task last failed, or nil.
@@ -139,7 +140,7 @@ func (a *Archiver) begin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if len(names) > 0 {
+	if a.empty = len(names) == 0; !a.empty {
 		newest := slices.MaxFunc(names, func(a, b checkpointName) int { return cmp.Compare(a.clock, b.clock) })
 		a.metrics.takenAt.Store(new(time.UnixMicro(int64(newest.clock))))
 	}

@@ -24,52 +24,69 @@ type checkpointTask struct {
 	needed   uint64 // by it
 }
 
+// step saves a checkpoint whose log has every window that is yet to be archived, so that a restored cell
+// can fill in the rest. That may be all that the cell retains, so an empty archive first gets one without.
 func (t *checkpointTask) step(ctx context.Context) (err error) {
 	defer func() {
 		if err != nil { // it may have been listed while the archive was away
 			t.catalog = nil
 		}
 	}()
-	takenAt := time.Now()
-	query := url.Values{"reader": {t.Name}, "retain": {t.Retain.String()}}
-	cp, data, err := fetch(ctx, t.Archiver, "/v1/backup/checkpoint?"+query.Encode(), backup.DecodeCheckpoint)
+	if t.empty {
+		if _, err := t.save(ctx, t.Name); err != nil {
+			return err
+		}
+		t.empty = false
+	}
+	cp, err := t.save(ctx, "")
 	if err != nil {
 		return err
 	}
-	// Another archiver may have deleted what was not needed before.
-	if t.catalog == nil || cp.Life != t.life || cp.Needed < t.needed || time.Since(t.listedAt) > listEvery {
-		if t.catalog, err = t.archive.readCatalog(ctx); err != nil {
-			return err
-		}
-		t.listedAt = time.Now()
-	}
-	t.life, t.needed = cp.Life, cp.Needed
-	had, err := t.archive.readContents(ctx)
-	if err != nil && !errors.Is(err, backup.ErrDamaged) {
-		return err
-	}
-	next := contents{Life: cp.Life, LogFrom: t.logFrom(cp, had), Abandoned: had.abandonedBy(cp, t.catalog.checkpoints)}
-	if err := t.saveLog(ctx, cp, min(cp.Needed, max(next.LogFrom, cp.Oldest, cp.Retained))); err != nil {
-		return err
-	}
-	if err := bucket.PutBytes(ctx, t.archive.bucket, t.archive.checkpointsDir()+nameOf(cp).String(), data); err != nil {
-		return err
-	}
-	t.catalog.abandon(next.Abandoned)
-	t.catalog.addCheckpoint(nameOf(cp))
-	if next.LogFrom = max(next.LogFrom, t.catalog.floor()); !next.equal(had) {
-		if err := t.archive.putJSON(ctx, t.archive.contentsKey(), next); err != nil {
-			return err
-		}
-	}
-	t.metrics.takenAt.Store(&takenAt)
-	t.metrics.checkpoints.Inc()
 	select {
 	case <-t.saved:
 	default:
 	}
 	t.saved <- cp
 	return t.prune(ctx)
+}
+
+// save archives a checkpoint, and the log that all readers but one need.
+func (t *checkpointTask) save(ctx context.Context, ignored string) (*backup.Checkpoint, error) {
+	takenAt := time.Now()
+	query := url.Values{"reader": {ignored}, "retain": {t.Retain.String()}}
+	cp, data, err := fetch(ctx, t.Archiver, "/v1/backup/checkpoint?"+query.Encode(), backup.DecodeCheckpoint)
+	if err != nil {
+		return nil, err
+	}
+	// Another archiver may have deleted what was not needed before.
+	if t.catalog == nil || cp.Life != t.life || cp.Needed < t.needed || time.Since(t.listedAt) > listEvery {
+		if t.catalog, err = t.archive.readCatalog(ctx); err != nil {
+			return nil, err
+		}
+		t.listedAt = time.Now()
+	}
+	t.life, t.needed = cp.Life, cp.Needed
+	had, err := t.archive.readContents(ctx)
+	if err != nil && !errors.Is(err, backup.ErrDamaged) {
+		return nil, err
+	}
+	next := contents{Life: cp.Life, LogFrom: t.logFrom(cp, had), Abandoned: had.abandonedBy(cp, t.catalog.checkpoints)}
+	if err := t.saveLog(ctx, cp, min(cp.Needed, max(next.LogFrom, cp.Oldest, cp.Retained))); err != nil {
+		return nil, err
+	}
+	if err := bucket.PutBytes(ctx, t.archive.bucket, t.archive.checkpointsDir()+nameOf(cp).String(), data); err != nil {
+		return nil, err
+	}
+	t.catalog.abandon(next.Abandoned)
+	t.catalog.addCheckpoint(nameOf(cp))
+	if next.LogFrom = max(next.LogFrom, t.catalog.floor()); !next.equal(had) {
+		if err := t.archive.putJSON(ctx, t.archive.contentsKey(), next); err != nil {
+			return nil, err
+		}
+	}
+	t.metrics.takenAt.Store(&takenAt)
+	t.metrics.checkpoints.Inc()
+	return cp, nil
 }
 
 // logFrom is the entry from which the archive's log should have no gap, once cp is in it.

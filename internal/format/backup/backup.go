@@ -48,7 +48,7 @@ type Checkpoint struct {
 	// These are indexes, none of them above Index.
 	Oldest   uint64 `json:"oldest"`   // the first that the replica still had
 	Retained uint64 `json:"retained"` // the first that the archive should keep
-	Needed   uint64 `json:"needed"`   // the first that an unsealed window or another reader needs
+	Needed   uint64 `json:"needed"`   // the first that an unsealed window or a reader needs
 	Unsealed uint64 `json:"unsealed"` // no earlier entry has an event of an unsealed window
 
 	// Charter and State are in the formats of package consensus.

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -143,4 +145,37 @@ func TestP6TheExampleProgramGivesUpOnlyTheEpochWhoseDiskIsDestroyed(t *testing.T
 	r.awaitOutcome("declared_lost", 1)
 	r.awaitOutcome("no_answer", 1)
 	l.awaitState("h", "live 1, lost 1")
+}
+
+// The archiver's first checkpoints have sealed a window that it has yet to write when the cell is destroyed.
+func TestARestoredCellHasTheWindowsThatTheArchiveStillLacks(t *testing.T) {
+	t.Parallel()
+	server := s3test.Start(t)
+	l := startLab(t, labOptions{replicas: 1, name: "test"})
+	d := &disaster{lab: l, to: inBucket(server)}
+	h := l.machine("h").boot(l.store)
+	l.awaitSealed()
+	h.meter("t", 100)
+	l.awaitSealed()
+	l.awaitSealed()
+	var manifests atomic.Int32
+	server.Inject(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/date=") && strings.HasSuffix(r.URL.Path, ".json") && manifests.Add(1) > 1 {
+			s3test.Refuse(w, r, next)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+	archiver := l.archiver(d.to)
+	testkit.Eventually(t, "a second window", func() bool { return manifests.Load() > 1 })
+	_ = archiver.end(syscall.SIGKILL)
+	server.Inject(nil)
+	d.destroy(0)
+
+	d.restore(0)
+	d.replicas[0] = d.startReplica(0)
+	d.run(d.recoverArgs("--watermark", rightNow())...)
+	d.run(d.recoverArgs("--confirm")...)
+	l.archiver(d.to)
+	l.awaitArchived(d.to, 101) // with the one from its boot
 }
