@@ -189,7 +189,7 @@ func (c *Core) Step(m *Message, now clock.Now) {
 		return
 	}
 	p := c.peers[m.from]
-	if c.blank() || c.supersededBy != "" || !c.sameLife(m) || p == nil || m.run != p.run || m.id != p.id || m.echo != c.run {
+	if c.blank() || c.superseded() != "" || !c.sameLife(m) || p == nil || m.run != p.run || m.id != p.id || m.echo != c.run {
 		return
 	}
 	switch m.kind {

@@ -164,7 +164,7 @@ func (c *Core) tickElection() {
 	if c.leader == raft.None && c.electionAwaitsDisks() {
 		c.putOffCampaign()
 	}
-	if c.now.Boot >= c.campaignAt && c.mayCampaign() && !c.benched() {
+	if c.now.Boot >= c.campaignAt && c.mayCampaign() && !c.benched() && !c.givesWay() {
 		c.resetElection()
 		_ = c.raft.Campaign() // never fails
 	}

@@ -55,6 +55,8 @@ type state struct {
 	// each later one before it is written: a change in the log proves the one before it committed.
 	Changed  position
 	Changing []position `json:",omitempty"`
+
+	SupersededBy string `json:",omitempty"` // a replica of a later life that was confirmed
 }
 
 // checkpoint is the committed state after one entry. It can be ahead of the log beside it, when

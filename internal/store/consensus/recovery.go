@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -50,8 +51,14 @@ func (c *Core) hearOtherLife(m *Message) {
 	if c.state.Charter.comesFrom(m.life) && h.Leader {
 		c.earlierLed = Outlived{m.from, max(h.Wall, c.earlierLed.At)}
 	}
+	if c.state.Charter.comesFrom(m.life) && !h.Reply { // its address may have left the roster
+		c.greet(m.from, true)
+	}
 	if !h.Charter.comesFrom(c.state.Charter.Life) {
 		return
+	}
+	if !h.Unconfirmed && c.state.SupersededBy == "" {
+		c.state.SupersededBy, c.dirty = m.from, true
 	}
 	stalled := c.leader == 0 && c.now.Boot-max(c.ledAt, c.listeningSince) > leaderlessFor
 	inReach := before != nil && before.run == m.run && before.current && c.now.Boot-before.at < 2*listenFor
@@ -60,6 +67,15 @@ func (c *Core) hearOtherLife(m *Message) {
 	} else {
 		c.recoveringAt, c.recoveryAt = m.from, c.now.Boot
 	}
+}
+
+// superseded returns a replica of a later life to which this one has yielded, in this run or for good.
+func (c *Core) superseded() string { return cmp.Or(c.supersededBy, c.state.SupersededBy) }
+
+// givesWay reports whether this replica must start no election. One that returns during a recovery
+// follows a leader if its life still has one, but does not bring that life back.
+func (c *Core) givesWay() bool {
+	return c.superseded() != "" || c.ledAt == 0 && c.recoveringElsewhere()
 }
 
 // recoveringElsewhere reports whether a recovery that is not confirmed is running.
@@ -95,7 +111,7 @@ func (c *Core) Recover(published event.Time) error {
 		return nil // a repeat
 	case c.raft == nil:
 		return cell.Errorf(cell.Conflict, "the checkpoints of %s are damaged, so the cell cannot start from it", c.cfg.Addr)
-	case c.supersededBy != "":
+	case c.supersededBy != "": // a later life that has not been heard since the start may be destroyed too
 		return cell.Errorf(cell.Conflict, "the cell has already been recovered: see %s", c.supersededBy)
 	case c.unconfirmed() && (c.leader != 0 || canLeadAlone):
 		return CheckPublished(published, c.now.Wall)
@@ -137,7 +153,7 @@ func (c *Core) checkSurvivor() error {
 		}
 	}
 	switch {
-	case c.leader != 0 || up > len(c.roster.Voters)/2 && !c.lacksCommitted():
+	case c.leader != 0 || up > len(c.roster.Voters)/2 && !c.lacksCommitted() && c.superseded() == "":
 		return cell.Errorf(cell.Conflict, "a majority of the replicas is up with its disks, so the cell needs no recovery: see `plimsoll status`")
 	case c.recoveringElsewhere():
 		return cell.Errorf(cell.Conflict, "the cell has already been recovered: see %s", c.recoveringAt)
@@ -175,6 +191,7 @@ func (c *Core) beginLife(id Identity, shared uint64) {
 		founders.Index = c.files.log.LastIndex()
 		s := &c.state
 		s.Charter, s.Joined, s.Fence, c.dirty = charter{id, founders}, founders.Index, fence{}, true
+		s.SupersededBy = ""
 		if s.Changed.Index > founders.Index {
 			s.Changed, s.Changing = position{}, nil
 		}

@@ -3,6 +3,7 @@ package consensus
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -224,4 +225,65 @@ func TestASurvivorWithDamageBeforeItsCheckpoint(t *testing.T) {
 		wrong = fmt.Errorf("no reader can pass entry %d", bad)
 	}
 	testkit.KnownBug(t, 124, wrong)
+}
+
+// outlive recovers a cell from one replica while the others are down, and returns them all.
+func outlive(t *testing.T) (c *cluster, survivor *node, old []*node) {
+	c = newCluster(t, 1, 3)
+	a, survivor, b := c.roles()
+	a.kill()
+	b.kill()
+	c.runFor(3 * time.Second)
+	survivor.unconfirmedLife, survivor.apart = true, true
+	c.must(survivor.Recover(survivor.now.Wall))
+	c.runFor(time.Second)
+	return c, survivor, []*node{a, b}
+}
+
+func (c *cluster) electsNoneOf(old []*node) {
+	c.Helper()
+	if c.reaches(10*time.Second, func() bool { return slices.ContainsFunc(old, func(n *node) bool { return n.inCharge }) }) {
+		c.Fatal("the earlier life has a leader again")
+	}
+}
+
+func TestP4AnAbandonedLifeNeverServesAgain(t *testing.T) {
+	c, survivor, old := outlive(t)
+	survivor.unconfirmedLife = false
+	for _, n := range old {
+		c.until("its removal", func() bool {
+			return survivor.Remove(n.addr, true) == nil && !slices.Contains(survivor.roster.addrs(), n.addr)
+		})
+	}
+	for range 2 { // the second time, no replica of the later life is there to tell them
+		for _, n := range old {
+			n.start()
+		}
+		c.electsNoneOf(old)
+		for _, n := range old {
+			n.says("to rejoin, empty")
+		}
+		for _, n := range c.nodes {
+			n.kill()
+		}
+	}
+	// If the later life is destroyed in its turn, such a disk can still be a survivor.
+	old[0].start()
+	c.runFor(3 * time.Second)
+	old[0].apart = true
+	c.must(old[0].Recover(old[0].now.Wall))
+	c.runFor(3 * time.Second)
+	c.must(old[0].View().Serving)
+}
+
+// Hosts may have taken epochs in the recovery, or retired, so it must be the one that goes on.
+func TestP1ReplicasThatReturnDuringARecoveryWaitForIt(t *testing.T) {
+	c, survivor, old := outlive(t)
+	for _, n := range old {
+		n.start()
+	}
+	c.electsNoneOf(old)
+	old[0].says("keep this disk")
+	survivor.kill()
+	c.until("the earlier life going on", func() bool { return old[0].View().Serving == nil })
 }

@@ -69,8 +69,8 @@ func (c *Core) obstacle() string {
 		return "it is starting"
 	case c.blank():
 		return "it is empty, and waits for `plimsoll cell init`, or for a running cell that has its address"
-	case c.supersededBy != "":
-		return fmt.Sprintf("the cell was recovered from another disk and runs at %s; to rejoin, empty %s and restart", c.supersededBy, c.cfg.Dir)
+	case c.superseded() != "":
+		return fmt.Sprintf("the cell was recovered from another disk and runs at %s; to rejoin, empty %s and restart", c.superseded(), c.cfg.Dir)
 	case leaderless && c.recoveringElsewhere():
 		return fmt.Sprintf("the cell was recovered from another disk and runs at %s; keep this disk until that is confirmed", c.recoveringAt)
 	case c.state.Joined == neverJoined:

@@ -78,12 +78,16 @@ func (a *admission) recreateForgotten() error {
 		switch {
 		case c.producer != nil || c.Epoch == 0:
 			continue
-		case !a.recovered():
+		case !a.recovered() && id.Epoch < leastRecoveredEpoch:
 			return fmt.Errorf("cell %q never enrolled this journal as %v", a.id.Name, id)
 		case head.Producer(id) != nil:
 			continue // another journal has the number
 		}
-		n := a.notice(c, id.Epoch, max(event.Time(c.EnrolFloor), head.Watermark()))
+		floor := head.Watermark()
+		if !a.recovered() { // it is from a recovery that was given up, so no window has waited for it
+			floor = head.Floor()
+		}
+		n := a.notice(c, id.Epoch, max(event.Time(c.EnrolFloor), floor))
 		if c != a.present && !c.Copy {
 			n.Naming.Closed, n.Naming.Owes = true, a.missing(c).Wire()
 		}
@@ -147,6 +151,9 @@ func (a *admission) freeEpoch() event.Epoch {
 	}
 	return highest + 1
 }
+
+// leastRecoveredEpoch is below every number that a recovered cell gives out.
+const leastRecoveredEpoch = 100_000_000
 
 // highestForgotten is at or above every epoch that the survivor of a recovery may have forgotten.
 // Readers have seen events under those numbers, and their journals may yet return. Nothing on the

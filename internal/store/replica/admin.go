@@ -91,7 +91,8 @@ func (r *Replica) unlessServed(next http.HandlerFunc) http.HandlerFunc {
 // CheckNoRival refuses to confirm a recovery while an earlier life serves, as that life would then stop.
 func (r *Replica) CheckNoRival(ctx context.Context) error {
 	if addr := r.servingElsewhere(ctx, r.Status(), func(s cell.Status) bool { return !s.Unconfirmed }); addr != "" {
-		return cell.Errorf(cell.Conflict, "the cell still serves at %s, as it did before this recovery: stop the recovered replicas, and empty their directories", addr)
+		return cell.Errorf(cell.Conflict, "the cell still serves at %s, as it did before this recovery. If no host has reached the recovered replicas, as in a drill, "+
+			"stop those and empty their directories. Otherwise stop the earlier replicas and the billers, and give --watermark and --bills again", addr)
 	}
 	return nil
 }

@@ -233,3 +233,30 @@ func TestQueriesOfTheArchiveFindTheVersionOfAWindowThatWasBilled(t *testing.T) {
 		t.Errorf("%d were billed, and the archive says %s", billed, notes)
 	}
 }
+
+func TestP1AHostThatEnrolledInARecoveryLandsAfterThatIsGivenUp(t *testing.T) {
+	t.Parallel()
+	d := newDisaster(t, (*lab).inDirectory)
+	steady := d.machine("steady").boot(d.store)
+	d.bills()
+	_ = d.replicas[1].end(syscall.SIGKILL)
+	_ = d.replicas[2].end(syscall.SIGKILL)
+	_ = d.biller.end(syscall.SIGTERM)
+	_ = d.archiver.end(syscall.SIGTERM)
+	stopped := rightNow()
+	testkit.Retry(t, func() error { return d.start(d.recoverArgs("--watermark", stopped)...).wait() })
+	d.run(d.recoverArgs("--bills", d.db)...)
+	late := d.machine("late").boot(d.store)
+	late.meter("t", 100)
+	steady.meter("t", 10)
+	d.destroy(0)
+	for i := range d.replicas {
+		d.replicas[i] = d.startReplica(i)
+	}
+	late.meter("t", 1)
+	d.startReaders()
+	testkit.Eventually(t, "every event billed", func() bool { return d.metered() >= 111 })
+	if n := d.metered(); n != 111 {
+		t.Errorf("111 events were saved, and %d billed", n)
+	}
+}
