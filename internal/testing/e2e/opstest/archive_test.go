@@ -216,6 +216,7 @@ func TestTwoArchiversOutlastAServerThatFailsAndStalls(t *testing.T) {
 	server.Inject(nil)
 	l.awaitArchived(to, saved)
 	l.awaitMetric(metrics, `plimsoll_archive_failures_total{task="checkpoints"}`, 2)
+	l.chatter(j) // retention drops only whole segments, and a busy machine may not have filled one
 	testkit.Eventually(t, "retention go on", func() bool {
 		_, err := l.client.Window(l.ctx, first.Start)
 		return cell.CodeOf(err) == cell.CursorExpired
