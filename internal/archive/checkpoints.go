@@ -70,7 +70,7 @@ func (t *checkpointTask) save(ctx context.Context, ignored string) (*backup.Chec
 	if err != nil && !errors.Is(err, backup.ErrDamaged) {
 		return nil, err
 	}
-	next := contents{Life: cp.Life, LogFrom: t.logFrom(cp, had), Abandoned: had.abandonedBy(cp, t.catalog.checkpoints)}
+	next := contents{Life: cp.Life, LogFrom: min(t.logFrom(cp, had), cp.Needed), Abandoned: had.abandonedBy(cp, t.catalog.checkpoints)}
 	if err := t.saveLog(ctx, cp, min(cp.Needed, max(next.LogFrom, cp.Oldest, cp.Retained))); err != nil {
 		return nil, err
 	}
