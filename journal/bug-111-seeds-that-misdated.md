@@ -4,6 +4,6 @@
 
 **Cause.** Most misdated a right time around a pause, which is [bug 11](bug-011-a-right-time-was-shifted.md). The checker had faults too: it compared bills only up to the last whole window though some tenants had closed further, left the stories' tenants out of the biller's record, and took a corrected time for the first that a story's event had.
 
-**Fix.** Both are mended. Every seed that the review names passes. That proves little, as a change of protocol changes what a seed does, so fresh seeds were run as well. They found bugs 132, 133, 141, 150, 151 and 153.
+**Fix.** Both are mended. Every seed that the review names passes. That proves little, as a change of protocol changes what a seed does, so fresh seeds were run as well. They found bugs 132, 133, 141, 150, 151, 153, 171, 172 and 173.
 
 **Tests.** The simulation's `TestP9`, `TestP7AndP9` and `TestP10Bills`, and the tests of those bugs.

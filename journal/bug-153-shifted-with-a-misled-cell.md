@@ -4,6 +4,6 @@
 
 **Cause.** All of one process's records of true times had one name. Those dated by the misled cell proved to lie in the future, and everything of that name was shifted.
 
-**Fix.** Each stretch of doubt takes a new name.
+**Fix.** They have a reserved name, and are never shifted, like any other event of a checked clock. A new name for each stretch of doubt was tried first, and left right times to be shifted for a cell that was misled to be slow.
 
-**Tests.** `TestP9ARightTimeIsNotShiftedWithThoseOfAMisledCell`.
+**Tests.** `TestP9ARightTimeIsNotShiftedWithThoseOfAMisledCell`, `TestP9ACheckedTimeIsNotShiftedForASlowCell`.

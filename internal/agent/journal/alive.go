@@ -32,7 +32,17 @@ func (v *vitals) noteOffset(o clock.Offset) { v.Least = min(cmp.Or(v.Least, o), 
 type reboot struct {
 	After     place  `json:"after"`
 	LastAlive moment `json:"alive"`
+	Ended     boot   `json:"ended,omitzero"` // so that its events are replayed as they were first noted
 }
+
+// boot is what tells the times of one boot from those before it. Its fields are those of the vitals.
+type boot struct {
+	ID     string        `json:"id"`
+	Opened time.Duration `json:"opened,omitzero"`
+	Least  clock.Offset  `json:"least,omitzero,string"`
+}
+
+func (v *vitals) boot() boot { return boot{v.BootID, v.Opened, v.Least} }
 
 // moment is a time that may still have to be shifted with a spell.
 type moment = running.Moment
@@ -101,10 +111,13 @@ func (j *Journal) resumeUnenrolled(now clock.Now) error {
 
 // source says which of the times in a record of that spell, if any, are from before the last reboot:
 // those before the boot began, and those up to the last sign of life that this boot cannot have stamped.
-func (s *sandboxes) source(name event.Time) running.Source {
+func (s *sandboxes) source(name event.Time) running.Source { return s.sourceIn(s.vitals.boot(), name) }
+
+// sourceIn is source for a record that was saved in the given boot, if that is known.
+func (s *sandboxes) sourceIn(b boot, name event.Time) running.Source {
 	var from running.Source
-	down, offset := s.Down().Time, s.vitals.Least
-	if down == event.Unset {
+	down, offset := s.Down().Time, b.Least
+	if down == event.Unset || b.ID == "" {
 		return from
 	}
 	p, _ := s.spells.clockOf(name)
@@ -116,12 +129,12 @@ func (s *sandboxes) source(name event.Time) running.Source {
 		offset = min(p.Offset, p.Offset+*p.Shift)
 	}
 	switch {
-	case p != nil && !p.stray() && p.BootID != s.vitals.BootID, offset == 0 && name != event.Unset:
+	case p != nil && !p.stray() && p.BootID != b.ID, offset == 0 && name != event.Unset:
 		from.Until = event.MaxTime
 	case offset == 0:
 		from.Until = down
 	default:
-		from.Until = max(offset.At(-s.maxSkew), min(down, offset.At(s.vitals.Opened)-1))
+		from.Until = max(offset.At(-s.maxSkew), min(down, offset.At(b.Opened)-1))
 	}
 	return from
 }
@@ -138,7 +151,7 @@ func (s *sandboxes) loadVitals(m mark, bootID string, owner bool) (rebooted bool
 	if !owner || s.vitals.Time == event.Unset || s.vitals.BootID == bootID {
 		return false
 	}
-	all := append(slices.Clone(s.vitals.Reboots), reboot{s.history.end(), s.lastAlive})
+	all := append(slices.Clone(s.vitals.Reboots), reboot{s.history.end(), s.lastAlive, s.vitals.boot()})
 	s.vitals.Reboots = all[max(len(all)-maxReboots, 0):]
 	return true
 }

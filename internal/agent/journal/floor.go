@@ -65,10 +65,9 @@ func (j *Journal) Bound(seq event.Seq) (event.Time, error) {
 
 // NextMark returns the job that raises the ceiling and records progress, or nil if none is due.
 func (j *Journal) NextMark(now clock.Now) *Job {
-	if j.failed != nil || j.marking || j.state.Epoch == 0 {
+	if j.NoteAlive(now); j.failed != nil || j.marking || j.state.Epoch == 0 {
 		return nil
 	}
-	j.NoteAlive(now)
 	target := j.target(now)
 	m := j.newMark()
 	if target.Add(ceilingLow) > m.Ceiling {

@@ -151,7 +151,7 @@ func (j *Journal) recordOf(d dating, present event.Time, at reading) moment {
 	case d.Via == present && (present == event.Unset || d.callerClock == callerClock{Via: present}):
 		return moment{}
 	case d.Via == event.Unset:
-		return moment{Time: max(d.read, 1), Spell: j.spells.soundName(j.floor)}
+		return moment{Time: max(d.read, 1), Spell: soundName}
 	}
 	return moment{Time: max(d.read, 1), Spell: j.spells.nameOf(d.callerClock, j.floor)}
 }

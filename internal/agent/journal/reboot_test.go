@@ -78,3 +78,40 @@ func TestP9ASandboxThatStartsOnASlowClockIsNotEndedByTheRebootBeforeIt(t *testin
 		}
 	}
 }
+
+// The host is cut off throughout, so each start replays the boots before it.
+func TestP9AStopFromBeforeARebootEndsNoLaterRunWhenItIsReplayed(t *testing.T) {
+	a := newAway(t, 1)
+	a.save(about(event.Claim, "s"))
+	a.wait(10 * time.Second)
+	late := dated(about(event.Hibernate, "s"), a.truth)
+	a.wait(time.Second)
+	a.save(about(event.Wake, "s"))
+	a.reboot(0)
+	a.save(late)
+	for range 2 {
+		if list := a.Running().Sandboxes; len(list) != 1 {
+			t.Fatalf("the list is %+v", list)
+		}
+		a.reboot(0)
+	}
+}
+
+// The claim is found only by the next start, which needs its spell to know of which boot it is.
+func TestP9AClaimWhoseSyncFailedIsNotEndedByTheRebootBeforeIt(t *testing.T) {
+	a := newAway(t, 1)
+	a.save(about(event.Claim, "old"))
+	a.reboot(0)
+	a.save(about(event.Reap, "old"))
+	a.disk.FailSyncs()
+	if _, err := a.try(about(event.Claim, "new")); err == nil {
+		t.Fatal("the sync did not fail")
+	}
+	a.disk.SetHook(nil)
+	a.must(a.settle())
+	a.disk.Kill()
+	a.reopen()
+	if list := a.Running().Sandboxes; len(list) != 1 || list[0].Ended != event.Unset {
+		t.Fatalf("the list is %+v", list)
+	}
+}

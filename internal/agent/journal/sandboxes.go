@@ -144,7 +144,7 @@ func (j *Journal) dateStop(given, placed *event.Event, result *Saved, at reading
 	case unsure:
 		by = ended
 	case at.unchecked:
-		by = moment{Time: ended.Time, Spell: j.spells.soundName(j.floor)}
+		by = moment{Time: ended.Time, Spell: soundName}
 	case ended.Time >= placed.Time && given.Time == event.Unset:
 		return by
 	default:
@@ -243,7 +243,7 @@ func (s *sandboxes) load(carried event.Seq) error {
 		if r.After.Before(at) {
 			continue
 		}
-		earlier := func(event.Time) running.Source { return running.Source{} } // this reboot ends them all
+		earlier := func(name event.Time) running.Source { return s.sourceIn(r.Ended, name) }
 		if err := s.replay(at, r.After, carried, earlier); err != nil {
 			return err
 		}

@@ -129,7 +129,7 @@ func (l *eventLog) blindRecords(seq event.Seq) (map[event.Time]extent, error) {
 			return nil, err
 		}
 		for i := range records {
-			if r := &records[i]; r.blind() {
+			if r := &records[i]; r.blind() && r.blindFrom != soundName {
 				e := seen[r.blindFrom]
 				seen[r.blindFrom] = extent{cmp.Or(e.first, r.savedAt), max(e.savedAt, r.savedAt)}
 			}
@@ -298,11 +298,12 @@ func (j *Journal) finishSpells(shifts bool, now clock.Now) error {
 		j.spells.List[i].Done = true
 	}
 	// With no shift made, a full disk must not keep the events from landing, which is what frees it.
-	if err := j.withRoom(j.spells.save); err != nil && (shifts || !disk.IsFull(err)) {
+	if j.failed != nil {
+		j.spells.unsaved = false // the next start may find records that this one cannot see, and needs their spell
+	} else if err := j.withRoom(j.spells.save); err != nil && (shifts || !disk.IsFull(err)) {
 		j.spells.List, j.spells.Aliases = before, aliases
 		return err
 	}
 	j.spells.progress = nil
-	j.spells.sound = event.Unset // if this time proves wrong, its records must not take older ones with them
 	return nil
 }

@@ -23,8 +23,8 @@ type shiftChooser struct {
 func (c *shiftChooser) choose(spells []spell, lastUse func(from event.Time) event.Time) {
 	// The present is a spell with no error.
 	later := spell{BootID: c.bootID, Offset: clock.OffsetOf(c.present, c.boot), Start: int64(c.present), Shift: new(clock.Offset)}
-	newest := later // of the boot that later belongs to
-	used := later
+	newest := later            // of the boot that later belongs to
+	used, next := later, later // of the later ones: the first that dated anything, and the first of any kind
 	for i := range spells {
 		if s := &spells[i]; s.Shift == nil {
 			s.End = max(s.Start, int64(lastUse(s.From)))
@@ -32,6 +32,13 @@ func (c *shiftChooser) choose(spells []spell, lastUse func(from event.Time) even
 	}
 	for i := len(spells) - 1; i >= 0 && !spells[i].Done; i-- {
 		s := &spells[i]
+		if s.stray() { // its shift is a guess, and no evidence against a spell that is known
+			if s.Shift == nil {
+				s.Shift = new(c.shiftOf(s, &next, &next, spells[:i]))
+			}
+			next = *s
+			continue
+		}
 		if s.Shift == nil {
 			if s.BootID == c.bootID && i == len(spells)-1 {
 				s.End = max(s.End, int64(s.Offset.At(c.boot))) // for its holds
@@ -46,6 +53,7 @@ func (c *shiftChooser) choose(spells []spell, lastUse func(from event.Time) even
 		} else if i == 0 || !s.sharesBoot(&spells[i-1]) {
 			later = used // a lost boot's clocks that dated nothing are no evidence against another's that did
 		}
+		next = later
 	}
 }
 

@@ -81,7 +81,6 @@ type spells struct {
 	unsaved  bool
 	newWalls bool // since the last try to save them
 	progress *shifting
-	sound    event.Time // see soundName
 }
 
 func newSpells(opt Options) spells {
@@ -126,12 +125,8 @@ func (s *spells) nameOf(by callerClock, floor event.Time) event.Time {
 }
 
 // soundName stands in for a spell in the records whose times are true, though the present one is not known.
-func (s *spells) soundName(floor event.Time) event.Time {
-	if s.sound == event.Unset {
-		s.sound = s.newName(floor)
-	}
-	return s.sound
-}
+// They are never shifted.
+const soundName = event.MaxTime
 
 // nearest returns the spell of an unchecked wall's boot whose clock is most like the journal's was then, or nil.
 // A pending one comes first.

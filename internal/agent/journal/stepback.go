@@ -12,14 +12,14 @@ import (
 
 // A step back that is within the skew is believed, so the clock shows some times twice. A wake could then be
 // placed before the hibernate that it followed, and its whole run go unbilled. Such an event goes up to
-// its sandbox's previous one, which costs no more than the step.
+// its sandbox's last take or stop, if it would follow from that. That costs no more than the step.
 
 // stepBack is the last small step back of the journal's time. The zero value is none.
 type stepBack struct {
 	by       time.Duration
-	from, to event.Time                  // the times that can have been shown both before and after it
-	holds    map[string]*hold            // taken before it, so they are in order as they are
-	placed   map[running.Name]event.Time // since it, as the list of sandboxes has only what is synced
+	from, to event.Time                    // the times that can have been shown both before and after it
+	holds    map[string]*hold              // taken before it, so they are in order as they are
+	placed   map[running.Name]running.Turn // since it, as the list of sandboxes has only what is synced
 }
 
 // noteStepBack takes the previous reading of this boot, and the present one.
@@ -39,22 +39,27 @@ func (j *Journal) noteStepBack(was vitals, at reading) {
 	if from := after.At(was.Boot); s.by > 0 && from <= s.to {
 		s.by, s.from, s.to = s.by+by, min(s.from, from), max(s.to, before.At(at.boot))
 	} else {
-		*s = stepBack{by, from, before.At(at.boot), maps.Clone(j.holds.live), map[running.Name]event.Time{}}
+		*s = stepBack{by, from, before.At(at.boot), maps.Clone(j.holds.live), map[running.Name]running.Turn{}}
 	}
 }
 
-// keepOrder places an event again if a step back has put it before its sandbox's previous one.
+// keepOrder places an event again if a step back has put it before the take or stop that it follows.
 // Its record does not say so, and a shift goes by its first time.
 func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d dating, at reading) {
 	s, t := &j.stepBack, trueTime(placed)
 	if s.by == 0 || t < s.from || t > s.to || s.holds[given.Hold] != nil {
+		delete(s.placed, running.Name{Tenant: given.Tenant, Sandbox: given.Sandbox})
 		return
 	}
 	name := running.Name{Tenant: strings.Clone(given.Tenant), Sandbox: strings.Clone(given.Sandbox)}
-	if previous := max(j.sandboxes.LastTime(name), s.placed[name]); t < previous && previous <= min(s.to, t.Add(s.by)) {
-		*placed, d.Delta = *given, d.Delta+clock.Offset(previous-t)
+	last, known := s.placed[name]
+	if !known {
+		last = j.sandboxes.LastTurn(name)
+	}
+	if t < last.At && last.At <= min(s.to, t.Add(s.by)) && last.Precedes(given.Type) {
+		*placed, d.Delta = *given, d.Delta+clock.Offset(last.At-t)
 		j.placeBy(placed, d, at)
 		j.amend(given, placed, result)
 	}
-	s.placed[name] = max(s.placed[name], trueTime(placed))
+	s.placed[name] = last.Then(given.Type, trueTime(placed))
 }

@@ -70,3 +70,19 @@ func TestP9AHoldFromBeforeASmallStepBackKeepsItsTime(t *testing.T) {
 		t.Errorf("the hold is %+v, and its event is saved as %+v", hold, saved)
 	}
 }
+
+// Each last event really came before the one that was saved ahead of it.
+func TestP9ALateEventKeepsItsTimeThroughASmallStepBack(t *testing.T) {
+	for _, kinds := range [][]event.Type{{event.Reap, event.Adopt}, {event.Claim, event.Wake, event.Hibernate}, {event.Claim, event.Renew, event.Reap}} {
+		a := newAway(t, 1)
+		for _, kind := range kinds[:len(kinds)-1] {
+			a.stayConnected(time.Minute)
+			a.save(about(kind, "sb"))
+		}
+		late := dated(about(kinds[len(kinds)-1], "sb"), a.now.Wall.Add(-100*time.Millisecond))
+		a.now.Wall = a.now.Wall.Add(-time.Second)
+		if saved := a.save(late)[0]; saved.Moved {
+			t.Errorf("of %v, the last is saved as %+v", kinds, saved)
+		}
+	}
+}

@@ -100,6 +100,7 @@ type entry struct {
 	tenantBytes int32
 	last        event.Type // zero before the first event
 	live        bool
+	turned      event.Time // see Turn
 	stray       event.Time // of the first renew since a stop that is not known to have raced it
 
 	Time, Ended, EndedIn          event.Time
@@ -154,12 +155,32 @@ func (t *Table) HasLater(name Name, at event.Time) bool {
 	return e != nil && e.Time > at
 }
 
-// LastTime is the true time of a sandbox's latest event, or Unset.
-func (t *Table) LastTime(name Name) event.Time {
-	if e := t.find(name); e != nil {
-		return e.Time
+// Turn is a sandbox's last change between running and stopped.
+type Turn struct {
+	At   event.Time // Unset after two takes or two stops in a row, as one between them may yet come
+	Live bool
+}
+
+// Precedes reports whether an event of that type can be expected to follow it.
+func (u Turn) Precedes(kind event.Type) bool { return u.Live == (Stops(kind) || kind == event.Renew) }
+
+// Then returns the turn after a further event.
+func (u Turn) Then(kind event.Type, at event.Time) Turn {
+	switch {
+	case kind == event.Renew:
+		return u
+	case u.Precedes(kind):
+		return Turn{at, !u.Live}
 	}
-	return event.Unset
+	return Turn{Live: u.Live}
+}
+
+// LastTurn returns the zero value for a sandbox that it does not know.
+func (t *Table) LastTurn(name Name) Turn {
+	if e := t.find(name); e != nil {
+		return Turn{e.turned, e.live}
+	}
+	return Turn{}
 }
 
 // Down returns when the machine was last known to be up before it last rebooted, or the zero value.
@@ -308,6 +329,7 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 	if kind == event.Claim && (!e.live || e.Ended != event.Unset && !old) {
 		e.VCPUMilli, e.MemoryMiB, e.LeaseMS = 0, 0, 0
 	}
+	e.turned = Turn{e.turned, e.live}.Then(kind, at).At
 	e.last, e.Time, e.live = kind, at, !Stops(kind)
 	var ended Moment
 	if e.live && old {
@@ -342,7 +364,7 @@ func (t *Table) Correct(right *Table, wrong func(event.Time) bool) {
 			continue
 		}
 		t.count(e, -1)
-		e.last, e.Time, e.live = r.last, r.Time, r.live
+		e.last, e.Time, e.live, e.turned = r.last, r.Time, r.live, r.turned
 		e.VCPUMilli = cmp.Or(r.VCPUMilli, e.VCPUMilli)
 		e.MemoryMiB = cmp.Or(r.MemoryMiB, e.MemoryMiB)
 		e.LeaseMS = cmp.Or(r.LeaseMS, e.LeaseMS)
