@@ -17,9 +17,16 @@ import (
 // stepBack is the last small step back of the journal's time. The zero value is none.
 type stepBack struct {
 	by       time.Duration
-	from, to event.Time                    // the times that can have been shown both before and after it
-	holds    map[string]*hold              // taken before it, so they are in order as they are
-	placed   map[running.Name]running.Turn // since it, as the list of sandboxes has only what is synced
+	from, to event.Time                  // the times that can have been shown both before and after it
+	holds    map[string]*hold            // taken before it, so they are in order as they are
+	placed   map[running.Name]placedTurn // since it, as the list of sandboxes has only what is synced
+}
+
+// placedTurn is what an append since the step has made of a sandbox.
+type placedTurn struct {
+	running.Turn
+	after event.Seq // the append's first event follows it
+	moved bool
 }
 
 // noteStepBack takes the previous reading of this boot, and the present one.
@@ -39,7 +46,7 @@ func (j *Journal) noteStepBack(was vitals, at reading) {
 	if from := after.At(was.Boot); s.by > 0 && from <= s.to {
 		s.by, s.from, s.to = s.by+by, min(s.from, from), max(s.to, before.At(at.boot))
 	} else {
-		*s = stepBack{by, from, before.At(at.boot), maps.Clone(j.holds.live), map[running.Name]running.Turn{}}
+		*s = stepBack{by, from, before.At(at.boot), maps.Clone(j.holds.live), map[running.Name]placedTurn{}}
 	}
 }
 
@@ -54,12 +61,16 @@ func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d dating,
 	name := running.Name{Tenant: strings.Clone(given.Tenant), Sandbox: strings.Clone(given.Sandbox)}
 	last, known := s.placed[name]
 	if !known {
-		last = j.sandboxes.LastTurn(name)
+		last.Turn = j.sandboxes.LastTurn(name)
 	}
-	if t < last.At && last.At <= min(s.to, t.Add(s.by)) && last.Precedes(given.Type) {
+	// An append is in order. Across appends, a caller's time that is not fresh may be a retry's, and really earlier.
+	fresh := given.Time == event.Unset || at.time.Sub(t) <= freshWithin
+	follows := known && last.after == j.assigned || fresh && (!known || last.moved)
+	moves := follows && t < last.At && last.At <= min(s.to, t.Add(s.by)) && last.Precedes(given.Type)
+	if moves {
 		*placed, d.Delta = *given, d.Delta+clock.Offset(last.At-t)
 		j.placeBy(placed, d, at)
 		j.amend(given, placed, result)
 	}
-	s.placed[name] = last.Then(given.Type, trueTime(placed))
+	s.placed[name] = placedTurn{last.Then(given.Type, trueTime(placed)), j.assigned, moves}
 }

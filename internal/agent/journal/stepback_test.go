@@ -86,3 +86,24 @@ func TestP9ALateEventKeepsItsTimeThroughASmallStepBack(t *testing.T) {
 		}
 	}
 }
+
+// The daemon has a clock of its own, and sends an adopt again after its reap has been saved.
+func TestP9ARetryKeepsItsTimeThroughASmallStepBack(t *testing.T) {
+	for _, reapFirst := range []bool{false, true} {
+		a := newAway(t, 1)
+		a.save(about(event.Claim, "sb"))
+		a.stayConnected(time.Minute)
+		reap, adopt := dated(about(event.Reap, "sb"), a.truth), dated(about(event.Adopt, "sb"), a.truth.Add(-250*time.Millisecond))
+		if reapFirst {
+			a.save(reap)
+			a.wait(3 * time.Second)
+		}
+		if a.now.Wall = a.now.Wall.Add(-400 * time.Millisecond); !reapFirst {
+			a.save(reap)
+		}
+		a.save(adopt)
+		if events, _ := a.shipped(a.Saved().Seq - 1); billedAt(&events[0]) != adopt.Time {
+			t.Errorf("it was dated %v, and lands as %+v", adopt.Time, events[0])
+		}
+	}
+}
