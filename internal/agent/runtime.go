@@ -27,17 +27,19 @@ func TuneRuntime() {
 		runtime.GOMAXPROCS(maxCores)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		followLiveHeap(struct{}{})
+		followLiveHeap(0)
 	}
 }
 
 // followLiveHeap sets the memory limit now and after each collection. It stays above what is live,
-// since a limit that cannot be met makes the collector run without pause.
-func followLiveHeap(struct{}) {
-	live := []gcmetrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	gcmetrics.Read(live)
-	debug.SetMemoryLimit(memoryLimit(int64(live[0].Value.Uint64())))
-	runtime.AddCleanup(new(*byte), followLiveHeap, struct{}{})
+// since a limit that cannot be met makes the collector run without pause. All that is allocated during a
+// slow collection counts as live, so the limit rises only once two in a row agree.
+func followLiveHeap(before int64) {
+	sample := []gcmetrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	gcmetrics.Read(sample)
+	live := int64(sample[0].Value.Uint64())
+	debug.SetMemoryLimit(memoryLimit(min(live, before)))
+	runtime.AddCleanup(new(*byte), followLiveHeap, live)
 }
 
 func memoryLimit(live int64) int64 {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
@@ -59,7 +60,22 @@ func (p *Producer) awaitRecall(ctx context.Context) bool {
 	return p.until(wait, func() bool { return !p.journal.LacksIDs() }) == nil
 }
 
+// bulkyEvents is the size from which an append and a compaction take turns.
+const bulkyEvents = 1 << 16
+
+// replyTime is how long its caller is given to be done with the results.
+const replyTime = 2 * time.Second
+
 func (p *Producer) appendOnce(ctx context.Context, call *journal.Call, events journal.Events) ([]Saved, error) {
+	if events.Len() >= bulkyEvents {
+		if err := p.bulky.enter(ctx); err != nil {
+			return nil, err
+		}
+		defer func() {
+			p.compactFrom = p.cfg.Clock.Now().Boot + replyTime
+			p.bulky.leave()
+		}()
+	}
 	if err := p.lockBy(ctx); err != nil {
 		return nil, err
 	}

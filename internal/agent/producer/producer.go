@@ -38,7 +38,10 @@ type Producer struct {
 	// Locks are taken in this order. The first two are held across disk writes, and are channels
 	// so that a caller can give up waiting.
 	tender gate // for marks, compactions and id files
-	writer gate // for commits, and for whatever must not overlap one
+	bulky  gate // for a compaction or a very large append, as the two together take too much memory
+	// compactFrom is behind bulky. Until this boot time, such an append's results may still be in use.
+	compactFrom time.Duration
+	writer      gate // for commits, and for whatever must not overlap one
 
 	mu      sync.Mutex
 	journal *journal.Journal
@@ -99,7 +102,7 @@ func open(cfg Config, adopter bool) (*Producer, error) {
 		return nil, err
 	}
 	p := &Producer{
-		cfg: cfg, adopter: adopter, journal: j, tender: make(gate, 1), writer: make(gate, 1),
+		cfg: cfg, adopter: adopter, journal: j, tender: make(gate, 1), writer: make(gate, 1), bulky: make(gate, 1),
 		sendNow: make(signal, 1), tendNow: make(signal, 1), holdsNow: make(signal, 1), holdsSynced: make(chan struct{}),
 		pings: make(chan struct{}), grantsNow: make(signal, 1), askNow: make(signal, 1),
 		shipper: shipper.New(j, shipper.Options{Replicas: cfg.Replicas, Adopt: adopter, FenceReason: cfg.fenceReason, Rejoin: cfg.Rejoin, Jitter: rand.N[time.Duration]}),
@@ -298,12 +301,25 @@ func (p *Producer) chores(trim bool) error {
 	if trim && !p.adopter { // which does not know how long the agent was told to keep events and ids
 		p.locked(func() { trimErr = p.journal.Trim(p.cfg.Clock.Now()) })
 	}
-	packed, packErr := p.do(p.shipper.NextCompaction)
+	packed, packErr := p.compactOne()
 	indexed, idErr := p.do(p.journal.NextIDJob)
 	if packed || indexed && idErr == nil {
 		p.tendNow.raise()
 	}
 	return errors.Join(mendErr, markErr, trimErr, packErr, idErr)
+}
+
+// compactOne leaves the work for a later round if a very large append is under way, or has just ended.
+func (p *Producer) compactOne() (ran bool, err error) {
+	select {
+	case p.bulky <- struct{}{}:
+		defer p.bulky.leave()
+		if p.cfg.Clock.Now().Boot >= p.compactFrom {
+			return p.do(p.shipper.NextCompaction)
+		}
+	default:
+	}
+	return false, nil
 }
 
 func (p *Producer) mend() (err error) {

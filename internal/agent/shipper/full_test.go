@@ -9,8 +9,8 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-// fill saves until the disk has no room, and returns when each event really happened. Only landing can then free any.
-func (m *machine) fill(segments int) map[string]event.Time {
+// saveUntilFull returns when each event really happened. Only landing can then make room.
+func (m *machine) saveUntilFull(segments int) map[string]event.Time {
 	happened := map[string]event.Time{}
 	for i := 1; i <= segments; i++ {
 		m.fs.SetCapacity(m.fs.Used() + 32<<10)
@@ -42,7 +42,7 @@ func TestP1ABacklogThatFillsTheDiskLandsThoughItMustBeRewritten(t *testing.T) {
 					w.run(5 * time.Second)
 					m.skew = need.skew
 					m.reboot()
-					happened := m.fill(segments)
+					happened := m.saveUntilFull(segments)
 					w.run(10 * time.Second)
 					m.skew, m.cut = 0, false
 					for step := range 60 {
@@ -76,7 +76,7 @@ func TestP1ABacklogThatFillsTheDiskLandsThoughItMustBeRewritten(t *testing.T) {
 func TestP1AJournalOnAFullDiskCanAlwaysBeOpenedAndSealed(t *testing.T) {
 	w, m := newWorld(t, 1)
 	m.goAway()
-	m.fill(1)
+	m.saveUntilFull(1)
 	for range 300 {
 		m.reboot()
 		m.fs.SetCapacity(m.fs.Used())
@@ -92,7 +92,7 @@ func TestP1AJournalOnAFullDiskCanAlwaysBeOpenedAndSealed(t *testing.T) {
 func TestP1ABacklogThatFillsTheDiskLandsUnderANewEpoch(t *testing.T) {
 	w, m := newWorld(t, 1)
 	m.goAway()
-	m.fill(1)
+	m.saveUntilFull(1)
 	w.store.lose(1)
 	m.cut = false
 	w.run(10 * time.Second)
