@@ -17,6 +17,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/feed"
 	"github.com/larchpoint/plimsoll/internal/store/feed/feedtest"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
@@ -211,10 +212,11 @@ func (h *history) checkWindow(m cell.Manifest, sandbox string) {
 func (h *history) checkList(s search, sealed []cell.Manifest) {
 	want := slices.Clone(sealed)
 	for start := h.WatermarkAt(feedtest.Cursor(h.Head() + 1)).Window(feedtest.Window); len(want) < len(sealed)+1000; start = start.Add(feedtest.Window) {
-		if !slices.ContainsFunc(h.Rows, func(r feedtest.Row) bool { return r.Time >= start }) {
+		if !slices.ContainsFunc(h.Rows, func(r feedtest.Row) bool { return r.Time >= start }) &&
+			!slices.ContainsFunc(h.Losses, func(l *wire.Loss) bool { return event.Time(l.To) >= start }) {
 			break
 		}
-		if m := testkit.Must(h.client.Window(h.Context(), start)); m.Events > 0 {
+		if m := testkit.Must(h.client.Window(h.Context(), start)); m.Events > 0 || len(m.Losses) > 0 {
 			want = append(want, m)
 		}
 	}
