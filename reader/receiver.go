@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/internal/sys/roster"
@@ -32,6 +34,7 @@ type receiver struct {
 	stream  *Stream
 	options StreamOptions
 
+	needed    cell.Cursor // if set, a replica whose log begins later lacks events of the wanted times
 	at        cell.Cursor // after the last page
 	watermark event.Time
 	pages     int
@@ -43,8 +46,12 @@ type receiver struct {
 
 // run returns io.EOF at the end of the stream.
 func (r *receiver) run(ctx context.Context) error {
+	if err := r.findNeeded(ctx); err != nil {
+		return err
+	}
 	r.silence, r.served = minSilence, time.Now()
 	started, turns, forbidders := time.Now(), roster.Turns{}, map[string]bool{}
+	var expiry cellclient.Expiry
 	for {
 		if err := r.client.cell.Find(ctx); err != nil {
 			return err
@@ -54,7 +61,7 @@ func (r *receiver) run(ctx context.Context) error {
 		if !clock.Sleep(ctx, min(turns[addr]-time.Since(started), restAfterRefusal)) {
 			return r.stream.explain(ctx)
 		}
-		began, pages := time.Now(), r.pages
+		began, pages, from := time.Now(), r.pages, r.at
 		behind, err := r.follow(ctx, addr)
 		if err == nil && behind != nil && !r.catchUp(ctx, behind) {
 			continue
@@ -65,6 +72,12 @@ func (r *receiver) run(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return r.stream.explain(ctx)
 		}
+		if r.at != from {
+			expiry = cellclient.Expiry{}
+		}
+		if expiry.Settled(addrs, addr, err) {
+			return expiry.Err
+		}
 		rest := restAfterRefusal
 		delete(forbidders, addr)
 		switch code := cell.CodeOf(err); {
@@ -73,7 +86,7 @@ func (r *receiver) run(ctx context.Context) error {
 			if r.client.cell.Most(len(forbidders)) {
 				return err
 			}
-		case code != "" && code != cell.Unavailable:
+		case code != "" && code != cell.Unavailable && code != cell.CursorExpired:
 			return err
 		case errors.Is(err, roster.ErrForeign):
 			rest = roster.RestForeign
@@ -86,9 +99,21 @@ func (r *receiver) run(ctx context.Context) error {
 		turns[addr] = time.Since(started) + rest
 		r.stream.trouble.Store(new(fmt.Errorf("%s: %w", addr, err)))
 		if limit := r.options.GiveUp; limit > 0 && time.Since(r.served) > limit {
-			return cell.Errorf(cell.Unavailable, "no replica has served for %s; the last tried was %s: %v", limit, addr, err)
+			return cmp.Or[error](expiry.Err, cell.Errorf(cell.Unavailable, "no replica has served for %s; the last tried was %s: %v", limit, addr, err))
 		}
 	}
+}
+
+// findNeeded keeps a range of times that starts at the oldest retained event from being read in part.
+func (r *receiver) findNeeded(ctx context.Context) (err error) {
+	o := r.options
+	if !o.From.IsZero() || o.Since == event.Unset || o.Before != event.Unset && o.Before <= o.Since {
+		return nil
+	}
+	if r.needed, err = r.client.FirstCursor(ctx, o.Since, o.Before, o.GiveUp); err != nil && ctx.Err() != nil {
+		return r.stream.explain(ctx)
+	}
+	return err
 }
 
 var (
@@ -125,6 +150,9 @@ func (r *receiver) follow(ctx context.Context, addr string) (behind *plan, err e
 		at := cursorOf(&w.frame)
 		if at.Compare(r.at) < 0 {
 			return nil, errors.New("the replica sent a frame that does not continue the stream")
+		}
+		if r.at.IsZero() && !r.needed.IsZero() && at.Compare(r.needed) > 0 {
+			return nil, cell.Errorf(cell.CursorExpired, "some events of the windows from %s on are no longer retained", r.options.Since)
 		}
 		if at != r.at {
 			r.silence = min(max(2*time.Since(began), minSilence), maxSilence)

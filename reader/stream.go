@@ -30,7 +30,8 @@ type StreamOptions struct {
 	// whole segments by their index. The caller must still filter the rest.
 	Tenant, Sandbox string
 	// Since and Before, if set, do the same for events with times from Since up to Before. The stream
-	// ends once its watermark reaches Before.
+	// ends once its watermark reaches Before. With Since and no From, it fails with cell.CursorExpired
+	// if retention has deleted any part of those times' windows.
 	Since, Before event.Time
 	// Joined lets a page have its batches in any order that keeps each producer's. Old live traffic
 	// then comes in large batches, as it is stored, and several times faster. Such a page can have a million events.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"net/url"
+	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
@@ -27,7 +28,7 @@ func (c *Client) Windows(ctx context.Context, from, to event.Time) iter.Seq2[cel
 					return
 				}
 			}
-			next, more = page.Next, page.Next != event.Unset && (to == event.Unset || page.Next < to)
+			next, more = page.Next, page.More(to)
 		}
 	}
 }
@@ -42,4 +43,24 @@ func (c *Client) WindowsPage(ctx context.Context, from, to event.Time) (cell.Win
 		query.Set("to", to.String())
 	}
 	return get[cell.Windows](ctx, c, "/v1/windows?"+query.Encode())
+}
+
+// FirstCursor returns a cursor that has no event with a time from from up to to before it. It is
+// zero if their windows are all empty so far. It fails as Windows does and, if giveUp is set, when
+// no replica has answered for so long.
+func (c *Client) FirstCursor(ctx context.Context, from, to event.Time, giveUp time.Duration) (first cell.Cursor, err error) {
+	for {
+		asking, cancel := ctx, func() {}
+		if giveUp > 0 {
+			asking, cancel = context.WithTimeout(ctx, giveUp)
+		}
+		page, err := c.WindowsPage(asking, from, to)
+		if cancel(); err != nil {
+			return cell.Cursor{}, err
+		}
+		first = page.FirstCursor(first)
+		if from = page.Next; !page.More(to) {
+			return first, nil
+		}
+	}
 }

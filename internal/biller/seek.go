@@ -29,6 +29,9 @@ func (b *biller) readSince(ctx context.Context, i int, since event.Time, options
 		if i < len(resume.Cursors) {
 			options.From = resume.Cursors[i]
 		}
+		if options.From.IsZero() {
+			options.Since = event.Unset // it takes what is retained, where a range would be refused
+		}
 		opened := false
 		err = b.sources[i].each(ctx, options, func(page *reader.Page) error {
 			opened = true

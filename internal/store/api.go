@@ -67,6 +67,9 @@ func (s *server) replicas(w http.ResponseWriter, r *http.Request) {
 
 func (s *server) watermark(_ http.ResponseWriter, r *http.Request) (any, error) {
 	watermark, query := s.core.Watermark, r.URL.Query()
+	if err := httpapi.CheckParams(query, "tenant"); err != nil {
+		return nil, err
+	}
 	if tenant := query.Get("tenant"); tenant != "" {
 		watermark = func(now clock.Now) (cell.Watermark, error) { return s.core.TenantWatermark(tenant, now) }
 	} else if query.Has("tenant") {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/store/intake"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 )
 
 const maxHostsPerPage = 10_000
@@ -39,6 +41,14 @@ func (s *server) hosts(_ http.ResponseWriter, r *http.Request) (any, error) {
 
 func parseHostQuery(params url.Values) (intake.HostQuery, error) {
 	q := intake.HostQuery{Host: params.Get("host"), Prefix: params.Get("prefix")}
+	single := maps.Clone(params)
+	single.Del("state") // which may be repeated
+	if err := httpapi.CheckParams(single, "host", "prefix", "state", "limit", "after"); err != nil {
+		return q, err
+	}
+	if params.Has("host") && q.Host == "" {
+		return q, cell.Errorf(cell.Invalid, `"host" is empty: leave it out for every host`)
+	}
 	if text := params.Get("limit"); text != "" {
 		limit, err := strconv.Atoi(text)
 		if err != nil || limit < 1 || limit > maxHostsPerPage {

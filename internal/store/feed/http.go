@@ -61,6 +61,10 @@ func (s *server) window(w http.ResponseWriter, r *http.Request) {
 		httpapi.Fail(w, cell.Errorf(cell.Invalid, "%v", err))
 		return
 	}
+	if err := httpapi.CheckParams(r.URL.Query(), "resealed"); err != nil {
+		httpapi.Fail(w, err)
+		return
+	}
 	m, err := Window(r.Context(), s.src, start, r.URL.Query().Get("resealed") == "true")
 	if err != nil {
 		httpapi.Fail(w, err)
@@ -77,7 +81,7 @@ func (s *server) events(w http.ResponseWriter, r *http.Request) {
 
 func (s *server) servePage(w http.ResponseWriter, r *http.Request) error {
 	ctx, query := r.Context(), r.URL.Query()
-	if err := checkNames(query, "cursor", "until", "limit", "wait", "host", "tenant", "sandbox", "from", "to"); err != nil {
+	if err := httpapi.CheckParams(query, "cursor", "until", "limit", "wait", "host", "tenant", "sandbox", "from", "to"); err != nil {
 		return err
 	}
 	limit, badLimit := parseLimit(query)
@@ -86,11 +90,10 @@ func (s *server) servePage(w http.ResponseWriter, r *http.Request) error {
 	if err := cmp.Or(badLimit, badWait, badFilter); err != nil {
 		return err
 	}
-	walk, err := newWalk(ctx, s.src, query.Get("cursor"), query.Get("until"))
+	walk, err := s.openPage(ctx, query.Get("cursor"), query.Get("until"), wanted)
 	if err != nil {
 		return err
 	}
-	walk.wanted = wanted
 	slots := s.scans
 	if !walk.scanning() {
 		slots = s.pages
@@ -110,6 +113,28 @@ func (s *server) servePage(w http.ResponseWriter, r *http.Request) error {
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(pageTimeout))
 	w.Header().Set("Content-Type", "application/json")
 	return s.pagers.serve(ctx, w, turn, walk, min(limit, maxLimit))
+}
+
+// openPage returns the walk of a page. A range of times that starts at the oldest retained event is
+// refused unless all of its windows' events are there.
+func (s *server) openPage(ctx context.Context, cursor, until string, wanted entry.Wanted) (*walk, error) {
+	var needed cell.Cursor
+	for from, more := wanted.From, cursor == "" && wanted.From != event.Unset; more; {
+		list, err := Windows(ctx, s.src, from, wanted.To, maxListedWindows)
+		if err != nil {
+			return nil, err
+		}
+		needed, from, more = list.FirstCursor(needed), list.Next, list.More(wanted.To)
+	}
+	w, err := newWalk(ctx, s.src, cursor, until)
+	if err != nil {
+		return nil, err
+	}
+	if !needed.IsZero() && w.at.Compare(needed) > 0 {
+		return nil, cell.Errorf(cell.CursorExpired, "some events of the windows from %s on are no longer retained", wanted.From)
+	}
+	w.wanted = wanted
+	return w, nil
 }
 
 // awaitNews passes entries that tell a reader nothing, until one does or the wait is over.

@@ -2,25 +2,13 @@ package feed
 
 import (
 	"net/url"
-	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 )
-
-func checkNames(query url.Values, known ...string) error {
-	for name := range query {
-		if !slices.Contains(known, name) {
-			last := len(known) - 1
-			return cell.Errorf(cell.Invalid, "unknown parameter %.80q: use %s or %s", name, strings.Join(known[:last], ", "), known[last])
-		}
-	}
-	return nil
-}
 
 func parseLimit(query url.Values) (int, error) {
 	text := query.Get("limit")
@@ -46,10 +34,10 @@ func parseWait(query url.Values) (time.Duration, error) {
 	return min(wait, maxWait), nil
 }
 
-// parseFilter refuses a filter that is empty or repeated, which would otherwise select more or less than was meant.
+// parseFilter refuses a filter that is empty, which would otherwise select more than was meant.
 func parseFilter(query url.Values) (w entry.Wanted, err error) {
 	for _, name := range []string{"host", "tenant", "sandbox", "from", "to"} {
-		if values := query[name]; len(values) > 1 || len(values) == 1 && values[0] == "" {
+		if query.Has(name) && query.Get(name) == "" {
 			return w, cell.Errorf(cell.Invalid, "%s must have one value, or be left out", name)
 		}
 	}

@@ -1,13 +1,16 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 )
 
@@ -28,7 +31,7 @@ func (s *server) windows(w http.ResponseWriter, r *http.Request) {
 
 func (s *server) listWindows(r *http.Request) (cell.Windows, error) {
 	query := r.URL.Query()
-	if err := checkNames(query, "from", "to", "limit"); err != nil {
+	if err := httpapi.CheckParams(query, "from", "to", "limit"); err != nil {
 		return cell.Windows{}, err
 	}
 	wanted, err := parseFilter(query)
@@ -66,7 +69,7 @@ func Windows(ctx context.Context, src Source, from, to event.Time, limit int) (c
 		}
 	}
 	if list.Next == event.Unset {
-		for _, w := range open.Windows {
+		for _, w := range open.withLosses(from, to, id.Window, limit+1) {
 			list.Windows = append(list.Windows, entry.Describe(w, id.Window, open.Losses, id.Cursor(open.Index+1)))
 		}
 	}
@@ -74,6 +77,21 @@ func Windows(ctx context.Context, src Source, from, to event.Time, limit int) (c
 		list.Windows, list.Next = list.Windows[:limit], list.Windows[limit].Start
 	}
 	return list, nil
+}
+
+// withLosses returns u.Windows, in order, with the first limit of those in [from, to) that have losses.
+func (u Unsealed) withLosses(from, to event.Time, length time.Duration, limit int) []*wire.Window {
+	var lossy []*wire.Window
+	next := max(from, u.Watermark.Window(length))
+	for _, loss := range slices.SortedFunc(slices.Values(u.Losses), func(a, b *wire.Loss) int { return cmp.Compare(a.From, b.From) }) {
+		next = max(next, event.Time(loss.From).Window(length))
+		for ; next <= event.Time(loss.To) && next < to && len(lossy) < limit; next = next.Add(length) {
+			lossy = append(lossy, &wire.Window{Start: int64(next)})
+		}
+	}
+	all := slices.Concat(u.Windows, lossy) // of two with one start, the first is kept
+	slices.SortStableFunc(all, func(a, b *wire.Window) int { return cmp.Compare(a.Start, b.Start) })
+	return slices.CompactFunc(all, func(a, b *wire.Window) bool { return a.Start == b.Start })
 }
 
 // listSealed adds the windows that start in [from, to), all of which are sealed, until there are more than limit.

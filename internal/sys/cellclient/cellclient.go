@@ -39,21 +39,25 @@ func New(net *link.Net, replicas []string) *Client {
 
 // Call is link.Net.Call on any replica. It tries them in turn while they are unavailable, until
 // ctx ends, so the request must be safe to repeat. Forbidden is final once a majority has said it,
-// since one replica's certificate may be at fault.
+// since one replica's certificate may be at fault. CursorExpired is final as Expiry says.
 func (c *Client) Call(ctx context.Context, method, path string, in, out any) error {
 	causes := map[string]string{}
+	var expiry Expiry
 	for {
 		if err := c.Find(ctx); err != nil {
 			return err
 		}
-		refusals := 0
-		for _, addr := range c.Replicas() {
+		refusals, addrs := 0, c.Replicas()
+		for _, addr := range addrs {
 			err := c.try(ctx, addr, method, path, in, out)
+			if err != nil && expiry.Settled(addrs, addr, err) {
+				return expiry.Err
+			}
 			if code := cell.CodeOf(err); code == cell.Forbidden {
 				if refusals++; c.Most(refusals) {
 					return err
 				}
-			} else if code != cell.Unavailable {
+			} else if code != cell.Unavailable && code != cell.CursorExpired {
 				c.prefer(addr)
 				return err
 			}
@@ -65,6 +69,9 @@ func (c *Client) Call(ctx context.Context, method, path string, in, out any) err
 			}
 		}
 		if !clock.Sleep(ctx, retryPause) {
+			if expiry.Err != nil {
+				return expiry.Err
+			}
 			distinct := slices.Compact(slices.Sorted(maps.Values(causes)))
 			return cell.Errorf(cell.Unavailable, "no replica could answer: %s", strings.Join(distinct, "; "))
 		}

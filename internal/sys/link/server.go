@@ -141,7 +141,7 @@ func (s *serving) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	defer httpapi.LimitReply(w) // for the part that is still buffered
 	w.Header().Set("X-Content-Type-Options", "nosniff")
-	if err := refuseWebPages(r, s.loopback); err != nil {
+	if err := cmp.Or(refuseWebPages(r, s.loopback), httpapi.CheckQuery(r)); err != nil {
 		httpapi.Fail(w, err)
 		return
 	}
