@@ -13,6 +13,7 @@ from .events import Event, from_micros, micros
 from .transport import RETRY_PAUSE, Error, call
 
 _POLL_SECONDS = 5
+_EXPIRY_PATIENCE = 3  # seconds for which a replica that cannot answer may be the one that still has the events
 
 
 @dataclass(frozen=True)
@@ -67,17 +68,34 @@ class Cell:
         if query:
             path += "?" + urllib.parse.urlencode(query)
         deadline = time.monotonic() + self._patience
+        expiry: Error | None = None
+        expired: set[str] = set()
+        untried = set(self._replicas)  # since one gave cursor_expired
         while True:
+            replica = self._replicas[0]
             try:
-                reply, headers = call(self._replicas[0], self._tls, "GET", path, None, self._headers, 3 * _POLL_SECONDS)
+                return self._ask(replica, path)
             except Error as failure:
-                if failure.code not in ("unavailable", "internal") or time.monotonic() > deadline:
+                if failure.code == "cursor_expired":  # replicas delete at different entries, so another may have it
+                    if not expiry:
+                        expiry, deadline = failure, min(deadline, time.monotonic() + _EXPIRY_PATIENCE)
+                    expired.add(replica)
+                elif failure.code not in ("unavailable", "internal") or not expiry and time.monotonic() > deadline:
                     raise
-                self._replicas = self._replicas[1:] + self._replicas[:1]
-                time.sleep(RETRY_PAUSE)
-                continue
-            self._headers["Plimsoll-Cell"] = headers["Plimsoll-Cell"]
-            return reply
+                if expiry:
+                    untried.discard(replica)
+                    if not untried and (expired == set(self._replicas) or time.monotonic() > deadline):
+                        raise expiry from None
+            self._replicas = self._replicas[1:] + self._replicas[:1]
+            time.sleep(RETRY_PAUSE)
+
+    def _ask(self, replica: str, path: str) -> Any:
+        reply, headers = call(replica, self._tls, "GET", path, None, self._headers, 3 * _POLL_SECONDS)
+        cell = headers.get("Plimsoll-Cell", "0")
+        if cell == "0":  # an empty replica answers for its status
+            raise Error("unavailable", f"{replica} belongs to no cell")
+        self._headers["Plimsoll-Cell"] = cell
+        return reply
 
     def _pages(self, cursor: str | None, query: dict[str, str]) -> Iterator[Page]:
         done = False
@@ -99,7 +117,10 @@ class Cell:
         self, start: datetime | None = None, end: datetime | None = None, *,
         host: str | None = None, tenant: str | None = None, sandbox: str | None = None,
     ) -> Iterator[Event]:
-        """Yields the events that have landed, with times from start up to end, in commit order."""
+        """Yields the events that have landed, with times from start up to end, in commit order.
+
+        It fails with cursor_expired if retention has deleted any part of the windows from start on.
+        """
         until = self._get("/v1/watermark")["cursor"]
         query = _given(until=until, host=host, tenant=tenant, sandbox=sandbox) | _times(start, end)
         if start is not None:

@@ -1,0 +1,8 @@
+package kittest
+
+import "testing"
+
+func TestThePythonCellPassesOverReplicasThatCannotServeIt(t *testing.T) {
+	needPython(t)
+	output(t, python(module+"/clients/python/test_cell.py"))
+}
