@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"syscall"
 	"time"
 
 	"github.com/mattn/go-isatty"
@@ -17,6 +16,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/export"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/reader"
 )
 
@@ -62,18 +62,21 @@ func (r *readCmd) Run(ctx context.Context, c *console) error {
 		job.window, filter.From, filter.To = &m, m.Start, m.End
 		job.options = reader.StreamOptions{From: m.FromCursor, Until: m.ToCursor, GiveUp: options.GiveUp}
 	} else if r.From != event.Unset && r.Cursor == "" {
-		if job.options.From, err = r.firstCursor(ctx, client); err != nil {
+		job.options.From, err = client.FirstCursor(ctx, r.From, r.To, r.Timeout)
+		if cell.CodeOf(err) == cell.CursorExpired {
+			return fmt.Errorf("%w; `plimsoll windows` lists what is", err)
+		} else if err != nil {
 			return err
 		}
 	}
 	job.options.Tenant, job.options.Sandbox, job.options.Since, job.options.Before = r.Tenant, r.Sandbox, filter.From, filter.To
-	err = toFileOr(c.Out, r.Output, func(out io.Writer) (err error) {
+	err = toFileOr(c.Out, r.Output, disk.OS{}.SyncDir, func(out io.Writer) (err error) {
 		if job.writer, err = export.NewWriter(out, r.Format, status.Cell, filter); err != nil {
 			return err
 		}
 		return job.run(ctx)
 	})
-	if err == nil {
+	if err == nil || errors.Is(err, errStoppedEarly) && r.Output == "" {
 		job.summarize()
 	}
 	return err
@@ -117,20 +120,6 @@ func (r *readCmd) selection(c *console) (o reader.StreamOptions, start event.Tim
 	return o, start, nil
 }
 
-// firstCursor returns a cursor that has no event of the wanted times before it. It is zero if they have no event yet.
-func (r *readCmd) firstCursor(ctx context.Context, client *reader.Client) (first cell.Cursor, err error) {
-	err = eachWindow(ctx, client, r.From, r.To, r.Timeout, func(m cell.Manifest) error {
-		if first.IsZero() || m.FromCursor.Compare(first) < 0 {
-			first = m.FromCursor
-		}
-		return nil
-	})
-	if cell.CodeOf(err) == cell.CursorExpired {
-		err = fmt.Errorf("%w; `plimsoll windows` lists what is", err)
-	}
-	return first, err
-}
-
 func (r *readCmd) sealedWindow(ctx context.Context, client *reader.Client, start event.Time) (cell.Manifest, error) {
 	const pollEvery = 250 * time.Millisecond
 	manifest := client.Window
@@ -154,6 +143,8 @@ func (r *readCmd) sealedWindow(ctx context.Context, client *reader.Client, start
 		}
 	}
 }
+
+var errStoppedEarly = errors.New("stopped before the end that --to or --until gives")
 
 // readJob copies a stream to a writer.
 type readJob struct {
@@ -184,9 +175,13 @@ func (j *readJob) run(ctx context.Context) error {
 	if j.progress {
 		fmt.Fprint(j.console.Err, "\r\x1b[K")
 	}
-	err = cmp.Or(err, j.writer.Flush())
-	interrupted := ctx.Err() != nil && errors.Is(err, context.Cause(ctx))
-	if err != nil && (!interrupted || !j.options.Follow) {
+	if o := j.options; o.Follow && ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
+		err = nil // a read with no end can end in no other way
+		if o.Before != event.Unset || !o.Until.IsZero() {
+			err = errStoppedEarly
+		}
+	}
+	if err = cmp.Or(j.writer.Flush(), err); err != nil {
 		return err
 	}
 	if m := j.window; m != nil && j.tally != m.Tally {
@@ -220,7 +215,7 @@ func (j *readJob) summarize() {
 		fmt.Fprintln(out, "The watermark has not reached --to, so more events before it may come.")
 	}
 	if m == nil {
-		fmt.Fprintf(out, "Wrote %d events, up to watermark %s. To go on: --cursor %s\n", j.writer.Written(), j.watermark, j.cursor)
+		fmt.Fprintf(out, "Wrote %d events, up to watermark %s. To go on: %s\n", j.writer.Written(), j.watermark, j.sequel())
 		return
 	}
 	fmt.Fprintf(out, "Wrote %d events. The window at %s matches its manifest: %d events, %d moved, digest %s.\n",
@@ -233,49 +228,19 @@ func (j *readJob) summarize() {
 	}
 }
 
-// toFileOr has write fill the file at path, all or nothing, or fill out if there is no path.
-func toFileOr(out io.Writer, path string, write func(io.Writer) error) error {
-	if path == "" {
-		return write(out)
+// sequel returns the flags of the next read. The cursor is past the events from --to on that had
+// landed, and those were left out. So it serves only for the rest of the same range.
+func (j *readJob) sequel() string {
+	to := j.options.Before
+	switch {
+	case to != event.Unset && j.watermark >= to:
+		return fmt.Sprintf("--from %s", to)
+	case j.cursor.IsZero():
+		return "run the same command again"
+	case to != event.Unset:
+		return fmt.Sprintf("--cursor %s --to %s", j.cursor, to)
 	}
-	partial := fmt.Sprintf("%s.%d.partial", path, os.Getpid())
-	mode := os.FileMode(0o666)
-	old, err := os.Lstat(path)
-	replaces := err == nil && old.Mode().IsRegular()
-	if replaces {
-		mode = 0o600 // until it has the old file's owners
-	} else if err == nil {
-		partial = path // a device, pipe or link is written to, never replaced
-	}
-	file, err := os.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
-	if err != nil {
-		return err
-	}
-	if replaces {
-		if err := inheritAccess(file, old); err != nil {
-			return errors.Join(err, file.Close(), os.Remove(partial))
-		}
-	}
-	if err = write(file); partial == path {
-		return cmp.Or(err, file.Close())
-	}
-	if err = cmp.Or(err, file.Sync(), file.Close()); err == nil {
-		err = os.Rename(partial, path)
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(partial))
-	}
-	return nil
-}
-
-// inheritAccess opens file to those who could use the old one, and to nobody else.
-func inheritAccess(file *os.File, old os.FileInfo) error {
-	mode, owners := old.Mode().Perm(), old.Sys().(*syscall.Stat_t)
-	_ = file.Chown(int(owners.Uid), -1) // only root may give a file away
-	if file.Chown(-1, int(owners.Gid)) != nil {
-		mode &^= 0o070 // the group is another one
-	}
-	return file.Chmod(mode)
+	return fmt.Sprintf("--cursor %s", j.cursor)
 }
 
 func onTerminal(w io.Writer) bool {
