@@ -60,5 +60,4 @@ type journalCommands struct {
 	Verify journalVerifyCmd `cmd:"" help:"Check every record of a journal. Exits 1 if any is damaged."`
 	Dump   journalDumpCmd   `cmd:"" help:"Print a journal's events."`
 	Seal   journalSealCmd   `cmd:"" help:"Close a journal to appends for good, so that a copy of it can be adopted."`
-	Landed journalLandedCmd `cmd:"" help:"Tell a journal how far it had landed, when the cell's log cannot and its agent asks."`
 }

@@ -1,9 +1,13 @@
 package cli
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -64,6 +68,9 @@ func (f *configFile) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (
 	if node.Kind != yaml.ScalarNode && node.Decode(&items) != nil || len(items) == 0 || slices.Contains(items, "") {
 		return nil, fmt.Errorf("line %d of the config file needs a value or a list of values", node.Line)
 	}
+	if len(items) > 1 && flag.Target.Kind() != reflect.Slice {
+		return nil, fmt.Errorf("line %d of the config file lists %d values, and this flag takes one", node.Line, len(items))
+	}
 	if flag.IsSlice() && flag.Tag.Sep == -1 {
 		list := make([]any, len(items))
 		for i, item := range items {
@@ -88,8 +95,8 @@ func (f *configFile) load(ctx *kong.Context) error {
 	if err != nil {
 		return err
 	}
-	var values map[string]yaml.Node
-	if err := yaml.Unmarshal(text, &values); err != nil {
+	values, err := onlyDocument(text)
+	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	known := map[string]bool{}
@@ -104,7 +111,27 @@ func (f *configFile) load(ctx *kong.Context) error {
 		if !known[name] {
 			return fmt.Errorf("%s, line %d: no command has a flag --%s", path, values[key].Line, name)
 		}
+		if _, twice := f.values[name]; twice {
+			return fmt.Errorf("%s, line %d: %s is given twice, once as %s", path, values[key].Line, name, key)
+		}
 		f.values[name] = values[key]
 	}
 	return err
+}
+
+// onlyDocument returns the keys of the one YAML document in text that has any.
+func onlyDocument(text []byte) (values map[string]yaml.Node, err error) {
+	for decoder := yaml.NewDecoder(bytes.NewReader(text)); ; {
+		var next map[string]yaml.Node
+		switch err := decoder.Decode(&next); {
+		case errors.Is(err, io.EOF):
+			return values, nil
+		case err != nil:
+			return nil, err
+		case len(next) > 0 && values != nil:
+			return nil, errors.New("it has a second YAML document: remove the --- between them")
+		case len(next) > 0:
+			values = next
+		}
+	}
 }

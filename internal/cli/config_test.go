@@ -42,6 +42,13 @@ func TestFlagsComeFromLineVariableAndFile(t *testing.T) {
 		{file: "host: f\ntls-dir:", status: 2, want: "--tls-dir:line2oftheconfigfileneedsavalue"},
 		{file: "host: [", status: 2, want: "plimsoll:--config:"},
 		{file: "host: f", args: "--config nope.yaml", status: 2, want: "plimsoll:--config:opennope.yaml"},
+		{file: "---\nhost: one\n---\n# nothing\n", want: `"Host":"one"`},
+		{file: "host: f\n---\nmax-bytes: 1KiB", status: 2, want: "secondYAMLdocument"},
+		{file: "host: f\nmax-bytes: 1,0MiB", status: 2, want: "hasacomma"},
+		{file: "host: f\nmax-bytes: 0.5", status: 2, want: "isnotasize"},
+		{file: "host: f\nmax-bytes: 1.5KiB", want: `"Budget":1536`},
+		{file: "host: f\nmax-bytes: 1KiB\nmax_bytes: 2KiB", status: 2, want: "giventwice"},
+		{file: "host: [f, g]", status: 2, want: "thisflagtakesone"},
 		{file: "", status: 2, want: "--host"},
 	} {
 		t.Run(c.want, func(t *testing.T) {
@@ -148,4 +155,8 @@ func TestAWaitForADeadReplicaIsExplained(t *testing.T) {
 	if !strings.HasPrefix(out.String(), "Waiting up to 15s for "+dead) {
 		t.Error(&out)
 	}
+}
+
+func TestJournalLandedIsNoCommand(t *testing.T) {
+	expect(t, 2, "landed", "journal landed --dir nowhere --through 7")
 }

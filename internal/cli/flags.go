@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -150,7 +151,10 @@ type byteSize int64
 // UnmarshalText reads a number with an optional unit, such as 500MB or 10GiB.
 func (s *byteSize) UnmarshalText(text []byte) error {
 	n, err := humanize.ParseBytes(string(text))
-	if err != nil || n > math.MaxInt64 {
+	switch {
+	case bytes.ContainsRune(text, ','): // ParseBytes drops it, though it may be a decimal comma
+		return fmt.Errorf("%q has a comma: write a size as 1.5GiB or 1500MB", text)
+	case err != nil || n > math.MaxInt64 || n == 0 && bytes.ContainsAny(text, "123456789"):
 		return fmt.Errorf("%q is not a size, such as 500MB or 10GiB", text)
 	}
 	*s = byteSize(n)

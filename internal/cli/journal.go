@@ -33,18 +33,6 @@ func (f witnessFlags) open(dir, host string) (*journal.Journal, error) {
 	return j, adviseUnwritable(err)
 }
 
-type journalLandedCmd struct {
-	journalFlags
-	witnessFlags
-	Through uint64 `help:"Not used." placeholder:"SEQ"`
-	Epoch   uint32 `help:"Not used." placeholder:"N"`
-}
-
-func (l *journalLandedCmd) Run(_ context.Context, c *console) error {
-	_, err := fmt.Fprintln(c.Out, "Nothing was asked, and nothing has changed: the store knows each event by name. Start the agent, or adopt its journal.")
-	return err
-}
-
 type journalSealCmd struct {
 	journalFlags
 	witnessFlags
