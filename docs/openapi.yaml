@@ -56,7 +56,7 @@ paths:
         - {name: host, in: query, description: Only this host's events and notices., schema: {type: string, minLength: 1}}
         - {name: tenant, in: query, description: Only this tenant's events., schema: {type: string, minLength: 1}}
         - {name: sandbox, in: query, description: Only this sandbox's events., schema: {type: string, minLength: 1}}
-        - {name: from, in: query, description: Only events at or after this time., schema: {$ref: "#/components/schemas/Time"}}
+        - {name: from, in: query, description: "Only events at or after this time. With no cursor, it is refused if retention has cut into the range.", schema: {$ref: "#/components/schemas/Time"}}
         - {name: to, in: query, description: Only events before this time. The page whose watermark reaches it is done., schema: {$ref: "#/components/schemas/Time"}}
         - {name: Accept-Encoding, in: header, description: "With `gzip`, the page is compressed.", schema: {type: string}}
       responses:
