@@ -13,3 +13,5 @@
 **Tried.** At first a segment stayed until its ids were synced. On a full thin volume nothing could then make room. After three such failures it now goes, once the limits record that its ids are needed.
 
 **Tests.** `TestP1ASyncOfTheIDsThatFailedIsNotDoneByTheNext`, `TestP1IDsThatCannotBeSyncedKeepNoLandedSegmentForGood` and `TestP1AnIDFileThatCannotBeReadForAMomentIsKept`.
+
+The review's case for the sync gave no verdict on our machine, with 0.2.0 too: after its power cut, the image came back with every read failing. A copy of the case that mounts a copy of the image fails with 0.2.0, and now gets a 400.
