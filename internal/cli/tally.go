@@ -135,17 +135,19 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 	page := fleetpage.New(ctx, network, cmd.cells(), config.Name, progress)
 	config.OnOpened = page.Opened
 	return cmd.serveBeside(ctx, cmd.netFlags, registry, progress.Ready, func(ctx context.Context) error {
-		return billThroughRefusals(ctx, config, progress)
+		return billThroughRefusals(ctx, config, progress, network.Expiry())
 	}, page.Mount)
 }
 
 // billThroughRefusals takes a refusal at the start for a mistake, and a later one for a certificate that has
-// expired or is being replaced. New files are picked up by themselves, so it waits for them.
-func billThroughRefusals(ctx context.Context, config biller.Config, progress *monitor.Monitor) error {
-	const pause = 2 * time.Second
+// expired or is being replaced. New files are picked up by themselves, so it waits for them. It also does
+// that if the certificate that it started with has reached its expiry, however little was read by then.
+func billThroughRefusals(ctx context.Context, config biller.Config, progress *monitor.Monitor, expiry time.Time) error {
+	const pause, clocksDiffer = 2 * time.Second, time.Minute
 	for {
 		err := biller.Run(ctx, config)
-		if cell.CodeOf(err) != cell.Forbidden || !progress.HasRead() {
+		expired := !expiry.IsZero() && time.Until(expiry) < clocksDiffer
+		if cell.CodeOf(err) != cell.Forbidden || !progress.HasRead() && !expired {
 			return err
 		}
 		config.Log.Error("a cell refuses the biller, which waits for its certificate to be renewed", "error", err)

@@ -180,9 +180,7 @@ func (m *Monitor) Collect(out chan<- prometheus.Metric) {
 		gauge("frontier_timestamp_seconds", "The end of the last window that is closed for the tenants that no host holds.", float64(closed.Through)/1e6)
 		gauge("held_tenants", "Tenants whose windows are not closed that far.", float64(len(closed.Held)))
 	}
-	if m.unresolvedAt != event.Unset {
-		gauge("unresolved_timestamp_seconds", "When a window last closed with an unresolved adjustment, also before this start.", float64(m.unresolvedAt)/1e6)
-	}
+	gauge("unresolved_timestamp_seconds", "When a window last closed with an unresolved adjustment, also before this start, or 0.", float64(m.unresolvedAt)/1e6)
 	if m.closed > 0 {
 		gauge("close_delay_seconds", "From the end of the last closed window to its commit.", m.closeDelay.Seconds())
 	}

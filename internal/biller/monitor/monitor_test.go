@@ -48,7 +48,13 @@ func TestWhatWasLeftUnresolvedShowsAtTheFirstScrape(t *testing.T) {
 	shows := func(m *Monitor) bool {
 		registry := prometheus.NewRegistry()
 		registry.MustRegister(m)
-		return strings.Contains(fmt.Sprint(testkit.Must(registry.Gather())), "unresolved_timestamp_seconds")
+		for _, family := range testkit.Must(registry.Gather()) {
+			if strings.HasSuffix(family.GetName(), "unresolved_timestamp_seconds") {
+				return family.GetMetric()[0].GetGauge().GetValue() != 0
+			}
+		}
+		t.Fatal("there is no such metric")
+		return false
 	}
 	closed.Unresolved(event.Unset)
 	if closed.Adjusted(1, 0); shows(&closed) {

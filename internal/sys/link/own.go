@@ -106,6 +106,16 @@ func firstEnd(chain []*x509.Certificate) time.Time {
 	return slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
 }
 
+// Expiry returns when this process's certificate stops being valid. It is zero without one.
+func (n *Net) Expiry() time.Time {
+	if n.keys == nil {
+		return time.Time{}
+	}
+	config, _ := n.keys.current() // it has loaded before
+	end, _ := expiry(ownChain(config), config.RootCAs)
+	return end
+}
+
 // Register adds the time at which this process's certificate stops being valid, if it has one.
 func (n *Net) Register(metrics prometheus.Registerer) {
 	if n.keys == nil {
@@ -113,9 +123,5 @@ func (n *Net) Register(metrics prometheus.Registerer) {
 	}
 	metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "plimsoll_certificate_expiry_timestamp_seconds", Help: "When the certificate in --tls-dir, or one that signed it, expires.",
-	}, func() float64 {
-		config, _ := n.keys.current() // it has loaded before
-		end, _ := expiry(ownChain(config), config.RootCAs)
-		return float64(end.Unix())
-	}))
+	}, func() float64 { return float64(n.Expiry().Unix()) }))
 }

@@ -12,8 +12,10 @@ import (
 // reopen lets hosts enrol in a cell that was dropped.
 func (l *lab) reopen() {
 	request := testkit.Must(http.NewRequestWithContext(l.ctx, http.MethodDelete, "http://"+l.addrs[0]+"/v1/cell/dropped", nil))
-	reply := testkit.Must(http.DefaultClient.Do(request))
-	if _ = reply.Body.Close(); reply.StatusCode != http.StatusNoContent {
+	reply, err := http.DefaultClient.Do(request)
+	testkit.Check(l, err)
+	defer reply.Body.Close()
+	if reply.StatusCode != http.StatusNoContent {
 		l.Fatal(reply.Status)
 	}
 }
