@@ -6,6 +6,4 @@
 
 **Fix.** Which clock gave a time is decided once, when its event is placed (`place.go`). The journal keeps the last 64 stretches of its wall clock (`walls.go`), a hold's token names its clock, and a record names the clock of its times. `spells` is version 2, and is written at each step of the wall clock. Records of 0.2 are still shifted by its guess.
 
-**Tests.** `TestATimeFromAnEarlierSpellIsShiftedWithIt`, `TestATimeReadJustBeforeTheWallClockIsSetRightKeepsItsTime`, `TestP9ATimeKeepsItsClockAcrossARestart`, and the simulation's `TestP9`.
-
-The review's Go case no longer compiles beside the project's tests, because `dating_test.go` has adopted its tests under the same names. It passes when laid over that file.
+**Tests.** `TestP9ATimeFromAnEarlierSpellIsShiftedWithIt`, `TestP9ATimeReadJustBeforeTheWallClockIsSetRightKeepsItsTime`, `TestP9ATimeKeepsItsClockAcrossARestart`, and the simulation's `TestP9`.

@@ -6,4 +6,4 @@
 
 **Fix.** A token names its clock, so a hold needs no guess. Three of its eight random bytes now do that. A wrong clock that ended more than five minutes ago claims a caller's time only if that time is still in the future. See [bug 9](bug-009-a-slow-clocks-time.md).
 
-**Tests.** `TestAHoldHoursAfterACorrectionKeepsItsTime`, `TestALateEventHoursAfterACorrectionKeepsItsTime`, `TestAHoldTakenJustAfterACorrectionKeepsItsTime`.
+**Tests.** `TestP9AHoldHoursAfterACorrectionKeepsItsTime`, `TestP9ALateEventHoursAfterACorrectionKeepsItsTime`, `TestP9AHoldTakenJustAfterACorrectionKeepsItsTime`.

@@ -6,4 +6,4 @@
 
 **Fix.** Only a time that the wrong clock can have shown goes by it. The others are saved in records that say so. See [bug 9](bug-009-a-slow-clocks-time.md).
 
-**Tests.** `TestP9ATimeFromBeforeAPauseIsNotShiftedByIt`, `TestARightTimeAfterAPauseKeepsItsTime`, `TestAnEventFromBeforeASlowBootKeepsItsTime`.
+**Tests.** `TestP9ATimeFromBeforeAPauseIsNotShiftedByIt`, `TestP9ARightTimeAfterAPauseKeepsItsTime`, `TestP9AnEventFromBeforeASlowBootKeepsItsTime`.

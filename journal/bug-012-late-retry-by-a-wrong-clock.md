@@ -6,4 +6,4 @@
 
 **Fix.** Any time that the wrong clock has shown is corrected first, and then moved up to the floor if it must be. See [bug 9](bug-009-a-slow-clocks-time.md).
 
-**Tests.** `TestALateEventByAWallClockKnownToBeWrongKeepsItsTime`.
+**Tests.** `TestP9ALateEventByAWallClockKnownToBeWrongKeepsItsTime`.

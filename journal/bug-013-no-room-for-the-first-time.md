@@ -6,4 +6,4 @@
 
 **Fix.** It does without the first time wherever no checksum covers it yet: at its append, and when it is carried to a new epoch. Elsewhere it is left below the floor, and if the store will not take it there, the journal takes a new epoch for it. That epoch is the cost. The limits are unchanged.
 
-**Tests.** `TestAnEventWithNoRoomForItsFirstTimeIsBilledAtItsTrueTime`, `TestP9AFullEventThatIsShiftedAndMovedKeepsItsTrueTime`.
+**Tests.** `TestP9AnEventWithNoRoomForItsFirstTimeIsBilledAtItsTrueTime`, `TestP9AFullEventThatIsShiftedAndMovedKeepsItsTrueTime`.

@@ -12,8 +12,8 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-// wantBilledAt checks the last saved event.
-func (a *away) wantBilledAt(want event.Time) {
+// wantLastBilledAt checks the last saved event.
+func (a *away) wantLastBilledAt(want event.Time) {
 	a.t.Helper()
 	events, _ := a.shipped(a.Saved().Seq - 1)
 	e := events[0]
@@ -22,8 +22,8 @@ func (a *away) wantBilledAt(want event.Time) {
 	}
 }
 
-// stayConnected lets time pass with a right clock, and does the chores.
-func (a *away) stayConnected(d time.Duration) {
+// keepUp lets time pass with a right clock, and does the chores.
+func (a *away) keepUp(d time.Duration) {
 	for end := a.truth.Add(d); a.truth < end; {
 		a.wait(min(time.Minute, end.Sub(a.truth)))
 		a.pass(0)
@@ -33,54 +33,54 @@ func (a *away) stayConnected(d time.Duration) {
 }
 
 // The right clock has reached the times that the wrong one showed.
-func TestAHoldHoursAfterACorrectionKeepsItsTime(t *testing.T) {
+func TestP9AHoldHoursAfterACorrectionKeepsItsTime(t *testing.T) {
 	a := newAway(t, 1)
 	a.reboot(8 * time.Hour) // a hardware clock in local time
 	a.work()
 	a.now.Wall = a.truth
 	a.must(a.settle())
-	a.stayConnected(8*time.Hour - time.Minute)
+	a.keepUp(8*time.Hour - time.Minute)
 	a.must(a.Close())
 	a.reopen()
-	a.stayConnected(10 * time.Second)
+	a.keepUp(10 * time.Second)
 	hold, err := a.Hold(0, a.now)
 	a.must(err)
-	a.stayConnected(6 * time.Second)
+	a.keepUp(6 * time.Second)
 	a.save(event.Event{Type: event.Claim, Tenant: "acme", Sandbox: "new", Hold: hold.Token})
-	a.wantBilledAt(hold.Time)
+	a.wantLastBilledAt(hold.Time)
 }
 
-func TestALateEventHoursAfterACorrectionKeepsItsTime(t *testing.T) {
+func TestP9ALateEventHoursAfterACorrectionKeepsItsTime(t *testing.T) {
 	a := newAway(t, 1)
-	a.stayConnected(2 * time.Hour)
+	a.keepUp(2 * time.Hour)
 	a.Disconnected()
 	a.reboot(-time.Hour)
 	happened := a.now.Wall // by a right clock, an hour ago
 	a.work()
 	a.now.Wall = a.truth
 	a.must(a.settle())
-	a.stayConnected(3 * time.Hour)
+	a.keepUp(3 * time.Hour)
 	a.save(event.Event{Type: event.Reap, Tenant: "acme", Sandbox: "old", Time: happened})
-	a.wantBilledAt(happened)
+	a.wantLastBilledAt(happened)
 }
 
-func TestAHoldTakenJustAfterACorrectionKeepsItsTime(t *testing.T) {
+func TestP9AHoldTakenJustAfterACorrectionKeepsItsTime(t *testing.T) {
 	a := newAway(t, 1)
 	a.reboot(time.Minute)
 	a.work()
 	a.now.Wall = a.truth
 	a.must(a.settle())
-	a.stayConnected(50 * time.Second)
+	a.keepUp(50 * time.Second)
 	hold, err := a.Hold(0, a.now)
 	a.must(err)
-	a.stayConnected(6 * time.Second)
+	a.keepUp(6 * time.Second)
 	a.save(event.Event{Type: event.Claim, Tenant: "acme", Sandbox: "new", Hold: hold.Token})
-	a.wantBilledAt(hold.Time)
+	a.wantLastBilledAt(hold.Time)
 }
 
 // The host is cut off, crashes, and is down for ten minutes. It boots with a slow clock, and its daemon sends again
 // a reap from before the crash, with the right time.
-func TestAnEventFromBeforeASlowBootKeepsItsTime(t *testing.T) {
+func TestP9AnEventFromBeforeASlowBootKeepsItsTime(t *testing.T) {
 	a := newAway(t, 1)
 	a.wait(2 * time.Hour)
 	happened := a.truth
@@ -88,11 +88,11 @@ func TestAnEventFromBeforeASlowBootKeepsItsTime(t *testing.T) {
 	a.reboot(-time.Hour)
 	a.save(event.Event{Type: event.Reap, Tenant: "acme", Sandbox: "old", Time: happened})
 	a.must(a.settle())
-	a.wantBilledAt(happened)
+	a.wantLastBilledAt(happened)
 }
 
 // The journal knows that the wall clock is an hour fast, and the caller's time is two minutes old.
-func TestALateEventByAWallClockKnownToBeWrongKeepsItsTime(t *testing.T) {
+func TestP9ALateEventByAWallClockKnownToBeWrongKeepsItsTime(t *testing.T) {
 	for _, wrong := range []time.Duration{time.Hour, -time.Hour} {
 		t.Run(fmt.Sprint(wrong), func(t *testing.T) {
 			a := newAway(t, 1)
@@ -104,13 +104,13 @@ func TestALateEventByAWallClockKnownToBeWrongKeepsItsTime(t *testing.T) {
 			a.do(a.NextMark(a.now))
 			a.Advance(a.now)
 			a.save(event.Event{Type: event.Reap, Tenant: "acme", Sandbox: "sb", Time: read})
-			a.wantBilledAt(happened)
+			a.wantLastBilledAt(happened)
 		})
 	}
 }
 
 // Shifted, and then moved up to a new epoch's start.
-func TestAnEventWithNoRoomForItsFirstTimeIsBilledAtItsTrueTime(t *testing.T) {
+func TestP9AnEventWithNoRoomForItsFirstTimeIsBilledAtItsTrueTime(t *testing.T) {
 	for _, labels := range []int{event.MaxLabels - 1, event.MaxLabels} {
 		t.Run(fmt.Sprint(labels, " labels"), func(t *testing.T) {
 			a := newAway(t, 1)
@@ -123,13 +123,13 @@ func TestAnEventWithNoRoomForItsFirstTimeIsBilledAtItsTrueTime(t *testing.T) {
 			happened := a.truth
 			a.wait(20 * time.Minute)
 			a.must(a.Settle(CellTime{Time: a.truth}, ShiftLimits{Least: a.truth.Add(-time.Minute)}, a.now))
-			a.wantBilledAt(happened)
+			a.wantLastBilledAt(happened)
 		})
 	}
 }
 
 // A cut-off machine is paused for a minute, and its wall clock is set right as it resumes.
-func TestARightTimeAfterAPauseKeepsItsTime(t *testing.T) {
+func TestP9ARightTimeAfterAPauseKeepsItsTime(t *testing.T) {
 	a := newAway(t, 1)
 	a.truth = a.truth.Add(time.Minute)
 	a.now.Wall = a.truth
@@ -137,11 +137,11 @@ func TestARightTimeAfterAPauseKeepsItsTime(t *testing.T) {
 	a.save(event.Event{Type: event.Reap, Tenant: "acme", Sandbox: "sb", Time: a.now.Wall})
 	a.wait(10 * time.Minute)
 	a.must(a.settle())
-	a.wantBilledAt(happened)
+	a.wantLastBilledAt(happened)
 }
 
 // NTP sets the clock of a host that has booted cut off, between a hold or a reading and its event.
-func TestATimeFromAnEarlierSpellIsShiftedWithIt(t *testing.T) {
+func TestP9ATimeFromAnEarlierSpellIsShiftedWithIt(t *testing.T) {
 	for _, how := range []string{"hold", "time"} {
 		t.Run(how, func(t *testing.T) {
 			a := newAway(t, 1)
@@ -158,29 +158,29 @@ func TestATimeFromAnEarlierSpellIsShiftedWithIt(t *testing.T) {
 			a.save(e)
 			a.wait(time.Second)
 			a.must(a.settle())
-			a.wantBilledAt(happened)
+			a.wantLastBilledAt(happened)
 		})
 	}
 }
 
 // The same on a host that stays connected: its wall clock was known to be an hour slow, and is set right just before the append.
-func TestATimeReadJustBeforeTheWallClockIsSetRightKeepsItsTime(t *testing.T) {
+func TestP9ATimeReadJustBeforeTheWallClockIsSetRightKeepsItsTime(t *testing.T) {
 	a := newAway(t, 1)
 	a.now.Wall = a.truth.Add(-time.Hour)
 	a.must(a.settle())
 	read, happened := a.now.Wall, a.truth
 	a.now.Wall = a.truth
 	a.save(event.Event{Type: event.Claim, Tenant: "acme", Sandbox: "sb", Time: read})
-	a.wantBilledAt(happened)
+	a.wantLastBilledAt(happened)
 }
 
 // Both were read a second before the machine was paused, and are appended once the pause is known.
 func TestP9ATimeFromBeforeAPauseIsNotShiftedByIt(t *testing.T) {
 	for _, settled := range []bool{false, true} {
 		a := newAway(t, 1)
-		a.stayConnected(time.Minute)
+		a.keepUp(time.Minute)
 		happened, hold := a.truth, a.hold(MaxHoldTTL)
-		a.stayConnected(time.Second)
+		a.keepUp(time.Second)
 		a.truth = a.truth.Add(10 * time.Minute)
 		a.now.Wall = a.truth
 		a.save(renews(1)...)
@@ -190,7 +190,7 @@ func TestP9ATimeFromBeforeAPauseIsNotShiftedByIt(t *testing.T) {
 		for _, e := range []event.Event{dated(about(event.Reap, "a"), happened), held(about(event.Reap, "b"), hold)} {
 			a.save(e)
 			a.must(a.settle())
-			a.wantBilledAt(happened)
+			a.wantLastBilledAt(happened)
 		}
 	}
 }
@@ -302,7 +302,7 @@ func TestP9ATimeFromBeforeEnrolmentKeepsItsClock(t *testing.T) {
 		a.must(a.Begin(7, 1, a.truth.Add(-2*time.Hour), a.now))
 		a.must(a.settle())
 		a.save(dated(about(event.Claim, "sb"), read))
-		a.wantBilledAt(happened)
+		a.wantLastBilledAt(happened)
 	}
 }
 
@@ -354,7 +354,7 @@ func TestP9StampsBelowTheFloorAreShiftedNoFurtherThanTheirTrueTimes(t *testing.T
 // A time from before the reboot is right. Then the host and the cell agree on a wrong one, and are both corrected.
 func TestP9ARightTimeIsNotShiftedWithThoseOfAMisledCell(t *testing.T) {
 	a := newAway(t, 1)
-	a.stayConnected(time.Minute)
+	a.keepUp(time.Minute)
 	happened := a.truth
 	a.reboot(time.Hour)
 	a.save(dated(about(event.Reap, "right"), happened))
@@ -378,7 +378,7 @@ func TestP9ATimeOfAVerySlowClockIsNotTooLate(t *testing.T) {
 			t.Run(how+id, func(t *testing.T) {
 				a := newAway(t, 1)
 				a.save(event.Event{ID: "forgotten", Type: event.Renew, Tenant: "acme", Sandbox: "old"})
-				a.stayConnected(50 * time.Hour)
+				a.keepUp(50 * time.Hour)
 				if a.now.Wall = a.truth.Add(slow); how == "connected" {
 					a.must(a.settle())
 				} else {
@@ -394,7 +394,7 @@ func TestP9ATimeOfAVerySlowClockIsNotTooLate(t *testing.T) {
 				e.ID = id
 				a.save(e)
 				a.must(a.settle())
-				a.wantBilledAt(happened)
+				a.wantLastBilledAt(happened)
 				if _, err := a.try(dated(about(event.Reap, "b"), e.Time.Add(-time.Hour))); err == nil {
 					t.Error("a time that the slow clock never showed is taken")
 				}
@@ -442,19 +442,19 @@ func TestP9AJournalWithNoEpochWatchesItsWallClock(t *testing.T) {
 	a.must(a.Begin(7, 1, a.truth, a.now))
 	a.must(a.settle())
 	a.save(dated(about(event.Claim, "sb"), happened))
-	a.wantBilledAt(happened)
+	a.wantLastBilledAt(happened)
 }
 
 // The host's time was checked, and after a reboot it agrees with a cell that is an hour slow.
 func TestP9ACheckedTimeIsNotShiftedForASlowCell(t *testing.T) {
 	a := newAway(t, 1)
-	a.stayConnected(time.Minute)
+	a.keepUp(time.Minute)
 	a.wait(10 * time.Second)
 	happened, hold := a.truth, a.hold(MaxHoldTTL)
 	a.reboot(-time.Hour)
 	a.save(held(about(event.Reap, "sb"), hold))
 	a.must(a.Settle(CellTime{Time: a.now.Wall}, ShiftLimits{}, a.now))
-	a.wantBilledAt(happened)
+	a.wantLastBilledAt(happened)
 }
 
 func TestP9AStraySpellMovesNoSpellOfThisBoot(t *testing.T) {

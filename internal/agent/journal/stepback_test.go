@@ -16,7 +16,7 @@ func TestP9ASmallStepBackPutsNoEventBeforeItsSandboxsPrevious(t *testing.T) {
 			}
 			t.Run(fmt.Sprint(how, ", ", step), func(t *testing.T) {
 				a := newAway(t, 1)
-				if a.stayConnected(time.Minute); how == "stamp, after a reboot" {
+				if a.keepUp(time.Minute); how == "stamp, after a reboot" {
 					a.reboot(0)
 				}
 				a.save(about(event.Claim, "sb"))
@@ -61,7 +61,7 @@ func TestP9ASmallStepBackPutsNoEventBeforeItsSandboxsPrevious(t *testing.T) {
 // The hibernate really came first, and is appended after the wake.
 func TestP9AHoldFromBeforeASmallStepBackKeepsItsTime(t *testing.T) {
 	a := newAway(t, 1)
-	a.stayConnected(time.Minute)
+	a.keepUp(time.Minute)
 	hold := a.hold(0)
 	a.wait(100 * time.Millisecond)
 	a.save(about(event.Wake, "sb"))
@@ -76,7 +76,7 @@ func TestP9ALateEventKeepsItsTimeThroughASmallStepBack(t *testing.T) {
 	for _, kinds := range [][]event.Type{{event.Reap, event.Adopt}, {event.Claim, event.Wake, event.Hibernate}, {event.Claim, event.Renew, event.Reap}} {
 		a := newAway(t, 1)
 		for _, kind := range kinds[:len(kinds)-1] {
-			a.stayConnected(time.Minute)
+			a.keepUp(time.Minute)
 			a.save(about(kind, "sb"))
 		}
 		late := dated(about(kinds[len(kinds)-1], "sb"), a.now.Wall.Add(-100*time.Millisecond))
@@ -92,7 +92,7 @@ func TestP9ARetryKeepsItsTimeThroughASmallStepBack(t *testing.T) {
 	for _, reapFirst := range []bool{false, true} {
 		a := newAway(t, 1)
 		a.save(about(event.Claim, "sb"))
-		a.stayConnected(time.Minute)
+		a.keepUp(time.Minute)
 		reap, adopt := dated(about(event.Reap, "sb"), a.truth), dated(about(event.Adopt, "sb"), a.truth.Add(-250*time.Millisecond))
 		if reapFirst {
 			a.save(reap)
