@@ -34,8 +34,10 @@ func (b *billerRun) checkNames(db *billdb.DB, billedIn map[event.Time]*history) 
 	record := testkit.Must(db.BilledNames(b.t.Context(), b.check.current.id.Cell))
 	billed, vouched := runs.Set{}, runs.Set{}
 	for _, r := range b.replays {
-		for _, at := range r.life.landed {
-			if billedIn[at.time.Window(window)] != r.life {
+		for f, at := range r.life.landed {
+			// A tenant's rows can have closed in one life, and the rest of their window in the next.
+			whole := billedIn[at.time.Window(window)]
+			if whole != r.life && (whole == nil || b.billedEarlyIn(f.event.Tenant, at.time) != r.life) {
 				continue
 			}
 			name := r.life.find(at.Producer).runs.Names(runs.Between(at.seq-1, at.seq))
