@@ -12,6 +12,7 @@ const (
 	// Unreachable
 	CauseAbsent             Cause = "absent"
 	CauseCertificateExpired Cause = "certificate_expired"
+	CauseRefused            Cause = "refused"
 	CauseNotArriving        Cause = "not_arriving"
 
 	// Backlog

@@ -7,8 +7,10 @@ type ReaderStatus struct {
 	Reader
 	// CursorTime is about when the events at the cursor landed.
 	CursorTime event.Time `json:"cursor_time"`
-	// ClosedThrough is the end of its last closed window, if it has told this leader.
+	// ClosedThrough is the end of its last closed window, if it has told the cell.
 	ClosedThrough event.Time `json:"closed_through,omitzero"`
+	// Running says that it has registered in the last 10 s. If it is behind, it waits for something else.
+	Running bool `json:"running,omitzero"`
 	// BehindSeconds is how far the watermark has gone past the end of the first window that it has not
 	// closed. It is zero for a biller that has closed every sealed window, however long windows are.
 	BehindSeconds float64 `json:"behind_seconds"`

@@ -124,6 +124,9 @@ type Host struct {
 	Cause     Cause      `json:"cause,omitzero"`
 	Detail    string     `json:"detail,omitzero"` // as in Holder, when one host is asked for
 	Remedy    string     `json:"remedy,omitzero"`
+	// HostUp says that an agent of this host is in touch with the leader: under any epoch, welcomed or
+	// turned away. An adopter does not count. It is given while the producer is in the minimum.
+	HostUp bool `json:"host_up,omitzero"`
 	// AgentVersion is the release that a connected host runs.
 	AgentVersion string `json:"agent_version,omitzero"`
 }

@@ -576,6 +576,7 @@ components:
         closed_through: {$ref: "#/components/schemas/Time"}
         cursor_time: {$ref: "#/components/schemas/Time"}
         behind_seconds: {type: number, description: "In the list: how far the watermark is past the end of the window that the cursor is in."}
+        running: {type: boolean, description: "In the list: it has registered in the last 10 s."}
         pins_retention: {type: boolean, description: "In the list: entries are kept only because it is behind."}
     Host:
       type: object
@@ -589,6 +590,7 @@ components:
         connected: {type: boolean}
         reason: {$ref: "#/components/schemas/Reason"}
         cause: {$ref: "#/components/schemas/Cause"}
+        host_up: {type: boolean, description: "An agent of the host is in touch, under any epoch, even if it is turned away."}
         agent_version: {type: string, description: The release that a connected host runs.}
         detail: {type: string, description: Only when one host is asked for.}
         remedy: {type: string, description: Only when one host is asked for.}

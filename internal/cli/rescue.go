@@ -22,7 +22,7 @@ type rescueCmd struct {
 	Program     string        `name:"run" required:"" help:"Reboots a machine or attaches its disk. It is run with no shell, and is given the cell, the host and the epoch." placeholder:"PROGRAM"`
 	Timeout     time.Duration `default:"10m" help:"Kill a program that has run this long."`
 	AtOnce      int           `default:"8" help:"The most programs that run at once."`
-	MaxAway     int           `default:"100" help:"Run no program while more hosts than this are away, in all the cells."`
+	MaxAway     int           `default:"100" help:"Run no program while more hosts than this are away, in all the cells. Those that were rescued in the last day and have not come back count too."`
 	DeclareLost bool          `help:"Declare a disk lost when the program says that it is destroyed. That cannot be undone."`
 	DryRun      bool          `help:"Log each run of the program instead of making it."`
 	metricsFlags

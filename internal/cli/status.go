@@ -121,7 +121,9 @@ func (r *statusReport) printReaders(table io.Writer) {
 	fmt.Fprint(table, "\nREADER\tAT\tBEHIND\t\n")
 	for _, reader := range r.Readers {
 		note := ""
-		if reader.PinsRetention {
+		if reader.PinsRetention && reader.Running {
+			note = "pins retention: it is running, and may be waiting for another cell or its database; see its log"
+		} else if reader.PinsRetention {
 			note = "pins retention: restart it, or remove it with DELETE /v1/readers/" + reader.Name
 		}
 		behind := roughly(time.Duration(reader.BehindSeconds * float64(time.Second)))

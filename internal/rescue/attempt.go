@@ -43,7 +43,7 @@ var messages = map[outcome]string{
 	notNeeded:      "the producer has come back or left meanwhile, so nothing was done",
 	dryRun:         "would run the program, but for --dry-run",
 	programFailed:  "the program failed",
-	timedOut:       "the program took too long",
+	timedOut:       "the program or the disk took too long",
 	badAnswer:      "the program's answer is not understood",
 	wrongDisk:      "the program gave the wrong disk",
 	lossNotAllowed: "the program says that the disk is destroyed, and --declare-lost was not given",
@@ -71,27 +71,36 @@ func (r *Rescuer) try(ctx context.Context, t target, log *slog.Logger) (outcome,
 	if r.cfg.DryRun {
 		return dryRun, nil
 	}
+	e := r.steps.within(ctx, t, r.cfg.Timeout, func(ctx context.Context) ending { return r.ask(ctx, t, log) })
+	if a := e.answer; e.outcome == "" {
+		e = r.steps.within(ctx, t, r.cfg.Timeout, func(ctx context.Context) ending {
+			result, err := r.act(ctx, t, a)
+			return ending{outcome: result, err: err}
+		})
+	}
+	return e.outcome, e.err
+}
+
+func (r *Rescuer) ask(ctx context.Context, t target, log *slog.Logger) ending {
 	log.Info("running the program", "program", r.cfg.Program)
 	printed, said, err := runProgram(ctx, r.cfg.Program, r.cfg.Timeout, t.cell.name, t.Host, fmt.Sprint(t.Epoch))
 	if said != "" {
 		log.Info("the program wrote to its standard error", "text", said)
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
-		return timedOut, err
+		return ending{outcome: timedOut, err: err}
 	}
 	if err != nil {
-		return programFailed, err
+		return ending{outcome: programFailed, err: err}
 	}
 	a, err := parseAnswer(printed)
 	if err != nil {
-		return badAnswer, err
+		return ending{outcome: badAnswer, err: err}
 	}
 	if a == (answer{}) {
-		return noAnswer, nil
+		return ending{outcome: noAnswer}
 	}
-	ctx, cancel := context.WithTimeout(ctx, r.cfg.Timeout)
-	defer cancel()
-	return r.act(ctx, t, a)
+	return ending{answer: a}
 }
 
 func (r *Rescuer) act(ctx context.Context, t target, a answer) (outcome, error) {
@@ -116,6 +125,9 @@ func (r *Rescuer) act(ctx context.Context, t target, a answer) (outcome, error) 
 func (r *Rescuer) adopt(ctx context.Context, t target, dir string) (outcome, error) {
 	if err := t.checkJournal(dir); err != nil {
 		return wrongDisk, err
+	}
+	if err := ctx.Err(); err != nil { // a disk that hung has answered, and the program's word is old
+		return timedOut, err
 	}
 	cfg := producer.Config{Dir: dir, Replicas: t.cell.client.Replicas(), Net: r.cfg.Net, Clock: r.cfg.Clock}
 	_, err := producer.Adopt(ctx, cfg)

@@ -9,6 +9,8 @@
 //	absences.go  decides whose turn it is; it has no clock or socket
 //	program.go   runs the program, and reads its answer
 //	attempt.go   acts on that answer
+//	hung.go      leaves behind a step that hangs
+//	toll.go      counts the hosts that were rescued and have not come back
 package rescue
 
 import (
@@ -38,7 +40,7 @@ type Config struct {
 	Program     string        // is given the cell, the host and the epoch
 	Timeout     time.Duration // of the program, and then of the adoption
 	AtOnce      int
-	MaxAway     int  // with more hosts away in all the cells, no program is started
+	MaxAway     int  // with more hosts away or lately rescued, in all the cells, no program is started
 	DeclareLost bool // believe a program that says a disk is destroyed
 	DryRun      bool // log each run of the program instead
 
@@ -52,6 +54,7 @@ type Rescuer struct {
 	cfg      Config
 	cells    []*watchedCell
 	metrics  *metrics
+	steps    steps
 	standing atomic.Pointer[standing]
 }
 
@@ -74,7 +77,7 @@ const (
 // New returns a rescuer whose metrics are in the registry.
 func New(cfg Config, registry prometheus.Registerer) *Rescuer {
 	cfg.Clock = cmp.Or[clock.Clock](cfg.Clock, clock.System{})
-	r := &Rescuer{cfg: cfg, metrics: newMetrics(registry)}
+	r := &Rescuer{cfg: cfg, metrics: newMetrics(registry), steps: steps{running: map[target]int{}}}
 	for _, replicas := range cfg.Cells {
 		r.cells = append(r.cells, &watchedCell{client: cellclient.New(cfg.Net, replicas)})
 	}
@@ -96,18 +99,19 @@ func (r *Rescuer) Run(ctx context.Context) {
 	ended := make(chan target, r.cfg.AtOnce)
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
-	began := time.Now()
+	began, rescued := time.Now(), toll{}
 	for running := 0; ; {
 		view, err := r.survey(ctx)
 		if ctx.Err() != nil {
 			return
 		}
-		s := r.judge(view, err)
+		s := r.judge(view, rescued.see(view, time.Since(began)), err)
 		r.report(s, view)
 		if s.cause == unrestrained {
 			away.see(view.absent, time.Since(began))
 			for _, t := range away.take(r.cfg.AtOnce - running) {
 				running++
+				rescued[t.machine()] = time.Since(began)
 				attempts.Go(func() {
 					r.attempt(ctx, t)
 					ended <- t
@@ -130,14 +134,17 @@ func (r *Rescuer) Run(ctx context.Context) {
 }
 
 // judge decides whether what a survey shows is dead hosts, or more likely a fault of the network.
-func (r *Rescuer) judge(v view, err error) standing {
+func (r *Rescuer) judge(v view, gone int, err error) standing {
 	switch {
 	case errors.Is(err, errSameName):
 		return standing{sameName, err}
 	case err != nil:
 		return standing{noLeader, fmt.Errorf("a cell has no leader, or cannot be asked: %w", err)}
-	case v.hostsAway > r.cfg.MaxAway:
-		return standing{tooManyAway, fmt.Errorf("%d hosts are away, which is over --max-away (%d), so the likely cause is the network", v.hostsAway, r.cfg.MaxAway)}
+	case len(v.away) > r.cfg.MaxAway:
+		return standing{tooManyAway, fmt.Errorf("%d hosts are away, which is over --max-away (%d), so the likely cause is the network", len(v.away), r.cfg.MaxAway)}
+	case len(v.away) > 0 && len(v.away)+gone > r.cfg.MaxAway:
+		return standing{tooManyAway, fmt.Errorf("%d hosts are away, and %d more were rescued in the last day and have not come back, which is over --max-away (%d), "+
+			"so an outage may be spreading; if they are all dead, restart the rescuer", len(v.away), gone, r.cfg.MaxAway)}
 	}
 	return standing{}
 }
@@ -146,13 +153,13 @@ func (r *Rescuer) judge(v view, err error) standing {
 func (r *Rescuer) report(s standing, v view) {
 	r.metrics.setRestraint(s.cause)
 	if s.cause == unrestrained || s.cause == tooManyAway {
-		r.metrics.hostsAway.Set(float64(v.hostsAway))
+		r.metrics.hostsAway.Set(float64(len(v.away)))
 	}
 	before := r.standing.Swap(&s)
 	switch {
 	case before != nil && before.cause == s.cause:
 	case s.cause == unrestrained:
-		r.cfg.Log.Info("watching for dead hosts", "cells", len(r.cells), "hosts_away", v.hostsAway)
+		r.cfg.Log.Info("watching for dead hosts", "cells", len(r.cells), "hosts_away", len(v.away))
 	default:
 		r.cfg.Log.Warn("running no program", "why", s.why)
 	}

@@ -43,14 +43,14 @@ func TestAHostWithAConnectedEpochIsNotAway(t *testing.T) {
 	epoch := func(host string, epoch event.Epoch, state cell.State, connected bool) cell.Host {
 		return cell.Host{Producer: event.Producer{Host: host, Epoch: epoch}, State: state, Connected: connected}
 	}
-	v := view{absent: map[target]event.Time{}}
+	v := newView()
 	v.add(nil, []cell.Host{
 		epoch("replaced", 1, cell.StateLive, false), epoch("replaced", 2, cell.StateLive, true),
 		epoch("twice", 1, cell.StateFenced, false), epoch("twice", 2, cell.StateLive, false),
 		epoch("gone", 1, cell.StateRetired, false),
 		{Producer: event.Producer{Host: "kept-waiting", Epoch: 1}, State: cell.StateLive, Cause: cell.CauseStoreSlow},
 	})
-	if len(v.absent) != 2 || v.hostsAway != 1 {
+	if len(v.absent) != 2 || len(v.away) != 1 {
 		t.Errorf("the view is %+v", v)
 	}
 }

@@ -33,11 +33,24 @@ type target struct {
 	event.Producer
 }
 
+// machine is a host of one cell.
+type machine struct {
+	cell *watchedCell
+	host string
+}
+
+func (t target) machine() machine { return machine{t.cell, t.Host} }
+
 // view is what one survey of every cell found.
 type view struct {
-	// absent has each producer in the minimum whose host has no connected epoch, with its bound.
-	absent    map[target]event.Time
-	hostsAway int
+	// absent has each producer in the minimum whose host is away, with its bound.
+	absent map[target]event.Time
+	// A host that is being adopted is neither away nor up.
+	away, up map[machine]bool
+}
+
+func newView() view {
+	return view{absent: map[target]event.Time{}, away: map[machine]bool{}, up: map[machine]bool{}}
 }
 
 // survey asks all the cells at once, and fails if any does not answer.
@@ -58,7 +71,7 @@ func (r *Rescuer) survey(ctx context.Context) (view, error) {
 	if err := asking.Wait(); err != nil {
 		return view{}, err
 	}
-	v := view{absent: map[target]event.Time{}}
+	v := newView()
 	named := map[string]bool{}
 	for i, c := range r.cells {
 		if named[c.name] {
@@ -71,24 +84,27 @@ func (r *Rescuer) survey(ctx context.Context) (view, error) {
 }
 
 func (v *view) add(c *watchedCell, producers []cell.Host) {
-	connected := map[string]bool{}
+	inTouch := map[string]bool{}
 	for _, p := range producers {
-		if isThere(p) {
-			connected[p.Host] = true
+		if p.HostUp || isThere(p) {
+			inTouch[p.Host] = true
+		}
+		if p.HostUp || p.Connected && p.State == cell.StateLive { // a replica before 0.3 does not give HostUp
+			v.up[machine{c, p.Host}] = true
 		}
 	}
-	away := map[string]bool{}
 	for _, p := range producers {
-		if inMinimum(p) && !connected[p.Host] {
+		if inMinimum(p) && !inTouch[p.Host] {
 			v.absent[target{c, p.Producer}] = p.Bound
-			away[p.Host] = true
+			v.away[machine{c, p.Host}] = true
 		}
 	}
-	v.hostsAway += len(away)
 }
 
-// isThere includes a host whose welcome waits for a slow store.
-func isThere(p cell.Host) bool { return p.Connected || p.Cause == cell.CauseStoreSlow }
+// isThere includes a producer whose welcome waits for a slow store, and one that is turned away.
+func isThere(p cell.Host) bool {
+	return p.Connected || p.Cause == cell.CauseStoreSlow || p.Cause == cell.CauseRefused || p.Cause == cell.CauseCertificateExpired
+}
 
 func inMinimum(p cell.Host) bool { return p.State == cell.StateLive || p.State == cell.StateFenced }
 

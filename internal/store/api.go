@@ -50,7 +50,7 @@ func (s *server) status(w http.ResponseWriter, _ *http.Request) {
 	case p.serving != nil:
 		status.Detail = p.serving.Error()
 	case p.unconfirmed:
-		status.Detail = "the cell was recovered, and its watermark stands still; " + intake.ConfirmAdvice
+		status.Detail = "the cell was recovered, and its watermark stands still; " + intake.ConfirmAdvice(status.Replicas)
 	}
 	status.Unconfirmed = p.unconfirmed
 	if load := s.load.Load(); load != nil {

@@ -51,7 +51,7 @@ func (s *server) enter(ctx context.Context, conn *link.Conn, peer link.Peer) (fi
 	release()
 	if s.hostsConnected.Add(1) > s.maxHosts {
 		why := fmt.Sprintf("the replica takes %d hosts, and has that many: split the cell, or raise its limit on open files", s.maxHosts)
-		s.refused(peer, conn, &wire.Down{Refusal: &wire.Refusal{Kind: wire.RefusalKind_REFUSAL_BUSY, Message: why}})
+		s.turnAway(peer, conn, first.GetHello(), &wire.Refusal{Kind: wire.RefusalKind_REFUSAL_BUSY, Message: why})
 		first = nil
 	}
 	return first, func() { s.hostsConnected.Add(-1) }
@@ -61,7 +61,7 @@ func (s *server) enter(ctx context.Context, conn *link.Conn, peer link.Peer) (fi
 func (s *server) permits(conn *link.Conn, peer link.Peer, hello *wire.Hello) bool {
 	err := mayShip(peer, hello)
 	if err != nil {
-		s.refused(peer, conn, &wire.Down{Refusal: &wire.Refusal{Kind: wire.RefusalKind_REFUSAL_DENIED, Message: err.Error()}})
+		s.turnAway(peer, conn, hello, &wire.Refusal{Kind: wire.RefusalKind_REFUSAL_DENIED, Message: err.Error()})
 	}
 	return err == nil
 }
@@ -146,6 +146,12 @@ func (s *server) readBatches(ctx context.Context, conn *link.Conn, checker intak
 			return
 		}
 	}
+}
+
+// turnAway refuses a hello that the core has not seen, and tells the core that its host is up.
+func (s *server) turnAway(peer link.Peer, conn *link.Conn, hello *wire.Hello, refusal *wire.Refusal) {
+	s.refused(peer, conn, &wire.Down{Refusal: refusal})
+	s.replica.Do(func(now clock.Now) { s.core.TurnedAway(hello, refusal, now) })
 }
 
 // refused records a refusal, and reports whether it was sent.

@@ -10,11 +10,11 @@ import (
 // mostNamedTenants is how many of each holder's tenants are named.
 const mostNamedTenants = 100
 
-// nameTenants says whom each holder keeps waiting, if it has promised to serve only some tenants. It
+// nameTenants says whom each holder keeps waiting, unless that is every tenant. It
 // runs on the loop.
 func (s *server) nameTenants(holders *cell.Holders) {
 	l, _ := s.core.Ledger()
-	window := s.core.Identity().Window
+	window, now := s.core.Identity().Window, s.Clock.Now()
 	if frontier := l.Frontier(window); frontier > l.Watermark() {
 		holders.Frontier = frontier
 	}
@@ -30,7 +30,7 @@ func (s *server) nameTenants(holders *cell.Holders) {
 		}
 		h := waiting[p.Producer]
 		delete(waiting, p.Producer)
-		if h != nil && !p.Grants.HasAll() {
+		if h != nil && s.core.HoldsOnlyItsTenants(p, now) {
 			names := slices.AppendSeq([]string{}, p.Holding(event.MaxTime))
 			h.Tenants = &cell.HeldTenants{Count: len(names), Names: names[:min(len(names), mostNamedTenants)]}
 		}

@@ -1242,10 +1242,13 @@ func (x *Word) GetTicket() uint32 {
 }
 
 type ReaderPosition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Offset        uint32                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Index  uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Offset uint32                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	// How far it has closed windows, if it says, and the cell clock when it registered this.
+	ClosedThrough int64 `protobuf:"fixed64,4,opt,name=closed_through,json=closedThrough,proto3" json:"closed_through,omitempty"`
+	SaidAt        int64 `protobuf:"fixed64,5,opt,name=said_at,json=saidAt,proto3" json:"said_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1297,6 +1300,20 @@ func (x *ReaderPosition) GetIndex() uint64 {
 func (x *ReaderPosition) GetOffset() uint32 {
 	if x != nil {
 		return x.Offset
+	}
+	return 0
+}
+
+func (x *ReaderPosition) GetClosedThrough() int64 {
+	if x != nil {
+		return x.ClosedThrough
+	}
+	return 0
+}
+
+func (x *ReaderPosition) GetSaidAt() int64 {
+	if x != nil {
+		return x.SaidAt
 	}
 	return 0
 }
@@ -1460,11 +1477,13 @@ const file_entry_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x16\n" +
-	"\x06ticket\x18\x04 \x01(\aR\x06ticket\"R\n" +
+	"\x06ticket\x18\x04 \x01(\aR\x06ticket\"\x92\x01\n" +
 	"\x0eReaderPosition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\rR\x06offset\"4\n" +
+	"\x06offset\x18\x03 \x01(\rR\x06offset\x12%\n" +
+	"\x0eclosed_through\x18\x04 \x01(\x10R\rclosedThrough\x12\x17\n" +
+	"\asaid_at\x18\x05 \x01(\x10R\x06saidAt\"4\n" +
 	"\x04Life\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\tpublished\x18\x02 \x01(\x10R\tpublished*m\n" +

@@ -12,11 +12,12 @@ import (
 type explanation struct {
 	reason cell.Reason
 	detail string // if empty, the host's own words stand
-	remedy string // in which {adopt}, {lose} and {store} stand for commands and the flag, and {readers} for those that pin retention
+	remedy string // in which {adopt}, {lose}, {confirm} and {store} stand for commands and the flag, and {readers} for those that pin retention
 }
 
 const (
 	bringBack     = "bring the host's agent back, or land its journal with {adopt}; only if its disk is destroyed, run {lose}"
+	landOldDisk   = "the host has gone on with another journal, which does not land this one: land this epoch's with {adopt}; only if its disk is destroyed, run {lose}"
 	acceptClocks  = "if the replicas' are right and the stall goes on, run `plimsoll cell accept-clocks {store}`"
 	checkReplicas = "check the replicas' cores, disks and links"
 )
@@ -25,12 +26,16 @@ var explanations = map[cell.Cause]explanation{
 	"": {reason: cell.Healthy},
 	cell.CauseRecoveryUnconfirmed: {
 		reason: cell.Healthy,
-		remedy: "the cell was recovered; once every host has reconnected or been adopted, run `plimsoll cell recover --confirm {store}`",
+		remedy: "the cell was recovered; once every host has reconnected or been adopted, run {confirm}",
 	},
 	cell.CauseAbsent: {reason: cell.Unreachable, remedy: bringBack},
 	cell.CauseCertificateExpired: {
 		reason: cell.Unreachable,
 		remedy: "its agent is running: renew its certificate with `plimsoll certs issue`, and replace the files in its --tls-dir",
+	},
+	cell.CauseRefused: {
+		reason: cell.Unreachable,
+		remedy: "its agent is running: mend what the refusal names, and it reconnects by itself",
 	},
 	cell.CauseNotArriving: {
 		reason: cell.Unreachable,
@@ -40,8 +45,9 @@ var explanations = map[cell.Cause]explanation{
 	cell.CauseBacklog: {reason: cell.Backlog, remedy: "wait for the backlog to land"},
 	cell.CauseAwaitsConfirmation: {
 		reason: cell.Backlog,
-		remedy: "run `plimsoll cell recover --bills DB`; without that record, declare the host lost if it had been before the recovery, " +
-			"or if a copy of its journal had shipped in its place; " + ConfirmAdvice + "; if it still waits, run the command that it gives",
+		remedy: "run `plimsoll cell recover --bills DB {store} --replica SURVIVOR`; without that record, declare the host lost if it had been before the recovery, " +
+			"or if a copy of its journal had shipped in its place; once every host has reconnected or been adopted again, run {confirm}; " +
+			"if it still waits, run the command that it gives",
 	},
 	cell.CauseSlowLink: {
 		reason: cell.Backlog,
@@ -114,6 +120,9 @@ func blame(h *cell.Holder, cause cell.Cause) {
 // remedy says what ends the holder's stall, with the commands spelled out.
 func (c *Core) remedy(h cell.Holder) string {
 	remedy := explanations[h.Cause].remedy
+	if remedy == bringBack && c.superseded(c.applied.Producer(h.Producer)) {
+		remedy = landOldDisk
+	}
 	if !strings.Contains(remedy, "{") {
 		return remedy
 	}
@@ -123,7 +132,15 @@ func (c *Core) remedy(h cell.Holder) string {
 	store := "--store " + strings.Join(c.cfg.Replicas(), ",")
 	return strings.NewReplacer(
 		"{store}", store,
+		"{confirm}", confirmCommand(c.cfg.Replicas()),
 		"{adopt}", fmt.Sprintf("`plimsoll host adopt --from DIR %s`", store),
-		"{lose}", fmt.Sprintf("`plimsoll host declare-lost %s --epoch %d %s`", h.Host, h.Epoch, store),
+		"{lose}", fmt.Sprintf("`plimsoll host declare-lost %s --epoch %d %s --reason TEXT`", h.Host, h.Epoch, store),
 	).Replace(remedy)
+}
+
+// confirmCommand names any replica, as the command requires one and asks the leader.
+func confirmCommand(replicas []string) string {
+	store := strings.Join(replicas, ",")
+	first, _, _ := strings.Cut(store, ",")
+	return fmt.Sprintf("`plimsoll cell recover --confirm --store %s --replica %s`", store, first)
 }

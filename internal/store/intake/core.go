@@ -65,13 +65,13 @@ type tenure struct {
 
 	sessions    []*Session // those that are open, in no particular but a repeatable order
 	presence    map[event.Producer]*presence
-	greetings   map[string]int // counts the sessions of each host that wait for a welcome
-	ready       []*Session     // those with queued batches
-	wanting     []*Session     // those with a backlog
+	greetings   map[string]int        // counts the sessions of each host that wait for a welcome
+	turnedAway  map[string]turnedAway // by host, until it is welcomed; only hosts that the ledger has
+	ready       []*Session            // those with queued batches
+	wanting     []*Session            // those with a backlog
 	queuedBytes int
 	urgent      bool // something other than a bound is queued
 	burst       burst
-	closedBy    map[string]event.Time // how far each reader says that it has closed windows
 	requests    []request
 
 	flights        []flight // proposed and not yet applied, in order
@@ -207,7 +207,8 @@ func (c *Core) Lead(term uint64, now clock.Now) {
 	c.Follow("", now)
 	c.tenure = &tenure{
 		number: term, began: now.Boot, head: c.applied.Clone(), presence: map[event.Producer]*presence{}, greetings: map[string]int{},
-		cellClock: now.Wall, clocks: new(celltime.Keeper), proposedAt: now.Boot, ratedAt: now.Boot, pacer: newPacer(len(c.applied.Minimum()), now),
+		turnedAway: map[string]turnedAway{},
+		cellClock:  now.Wall, clocks: new(celltime.Keeper), proposedAt: now.Boot, ratedAt: now.Boot, pacer: newPacer(len(c.applied.Minimum()), now),
 	}
 }
 
@@ -239,7 +240,9 @@ func (c *Core) refuseAll(kind wire.RefusalKind, why error) {
 }
 
 // ConfirmAdvice tells an operator how to end a recovery.
-const ConfirmAdvice = "once every host has reconnected or been adopted again, run `plimsoll cell recover --confirm`"
+func ConfirmAdvice(replicas []string) string {
+	return "once every host has reconnected or been adopted again, run " + confirmCommand(replicas)
+}
 
 // Serving returns nil if the applied state may be shown to readers, or else why not.
 func (c *Core) Serving() error {
@@ -250,7 +253,7 @@ func (c *Core) Serving() error {
 	case l.Watermark() >= published:
 		return nil
 	case l.Unconfirmed():
-		return cell.Errorf(cell.Unavailable, "the cell was recovered, and serves no reads until its watermark is back at %v; %s", published, ConfirmAdvice)
+		return cell.Errorf(cell.Unavailable, "the cell was recovered, and serves no reads until its watermark is back at %v; %s", published, ConfirmAdvice(c.cfg.Replicas()))
 	}
 	return cell.Errorf(cell.Unavailable, "the cell was recovered, and serves no reads until its watermark, now %v, is back at %v", l.Watermark(), published)
 }

@@ -44,6 +44,11 @@ func (c *Core) mayPass(p *ledger.Producer, frontier event.Time, now clock.Now) b
 	return !c.tenure.clocks.Verdict().Unproven && c.mayPassByProvenTime(p, frontier, now)
 }
 
+// HoldsOnlyItsTenants reports whether the tenants for which a producer has no grant go on without it.
+func (c *Core) HoldsOnlyItsTenants(p *ledger.Producer, now clock.Now) bool {
+	return c.applied.FrontierMayRise() && c.mayPass(p, c.applied.Frontier(c.id.Window), now)
+}
+
 // awaitsProof returns a producer that the frontier would pass if the time were proven, or nil.
 func (c *Core) awaitsProof(now clock.Now) *ledger.Producer {
 	if t := c.tenure; t.clocks.Verdict().Unproven && now.Boot-t.began >= connectWithin {

@@ -101,7 +101,7 @@ func rowOf(p *ledger.Producer) cell.Host {
 // most of the reply.
 func (c *Core) describe(p *ledger.Producer, withWords bool, now clock.Now) cell.Host {
 	h, why := rowOf(p), c.explain(p, now)
-	h.Reason, h.Cause = why.Reason, why.Cause
+	h.Reason, h.Cause, h.HostUp = why.Reason, why.Cause, c.hostIsUp(p.Host, now)
 	if s := c.tenure.connection(p.Producer, now); s != nil {
 		h.Connected, h.AgentVersion = true, s.agentVersion
 	}

@@ -33,6 +33,7 @@ type Session struct {
 	slot int              // in tenure.sessions
 
 	agentVersion string
+	agentOf      string // the host that its hello names, unless it is an adopter
 	greeting     string // the host that its hello names, until the hello is answered
 
 	head, applied *ledger.Producer // its row in each ledger; applied is nil until the welcome
@@ -63,6 +64,7 @@ type Session struct {
 // the last. A message that is neither may be dropped in favour of a later one.
 func (c *Core) Open(hello *wire.Hello, by string, send func(*wire.Down), now clock.Now) *Session {
 	s := &Session{send: send, slot: -1, heardAt: now.Boot, report: new(wire.Report), agentVersion: clipVersion(hello.AgentVersion)}
+	s.agentOf = agentOf(hello)
 	if hello.Ask {
 		c.refuse(s, wire.RefusalKind_REFUSAL_NOT_LEADER, errors.New("it was only asked for its cell"))
 		return s
@@ -119,6 +121,7 @@ func (c *Core) welcome(s *Session, now clock.Now) {
 	}
 	t, p := c.tenure, c.applied.Producer(s.head.Producer)
 	t.answered(s)
+	delete(t.turnedAway, s.agentOf)
 	s.applied, s.heardAt, s.heard, s.since = p, now.Boot, t.cellClock, t.cellClock
 	w := &wire.Welcome{
 		CellId: c.id.Cell, Life: c.id.Life, Epoch: uint32(p.Epoch), EnrolFloor: p.Enrolled.Floor, Replicas: c.cfg.Replicas(),
@@ -247,6 +250,7 @@ type refusal struct {
 func (c *Core) refuse(s *Session, kind wire.RefusalKind, why error) {
 	if s.send != nil {
 		r := &wire.Refusal{Kind: kind, Message: why.Error(), Leader: c.leader, Replicas: c.cfg.Replicas(), CellId: c.id.Cell}
+		c.noteRefusal(s.agentOf, r, s.heardAt)
 		if kind == wire.RefusalKind_REFUSAL_RENUMBER {
 			r.Findings = s.findings
 		}

@@ -137,8 +137,8 @@ func (t *tenure) stuck(s *Session, now clock.Now) bool {
 func (c *Core) explain(p *ledger.Producer, now clock.Now) cell.Holder {
 	s := c.tenure.connection(p.Producer, now)
 	if s == nil {
-		h := c.explainAbsence(p)
-		if h.Cause == cell.CauseAbsent && c.keptWaiting(p, now) {
+		h := c.explainAbsence(p, now)
+		if (h.Cause == cell.CauseAbsent || h.Cause == cell.CauseRefused) && c.keptWaiting(p, now) {
 			blame(&h, cell.CauseStoreSlow)
 		}
 		return h
@@ -190,7 +190,7 @@ func (c *Core) causeOf(s *Session, now clock.Now) cell.Cause {
 }
 
 // explainAbsence reads the reason from the host's later epochs, so that a new leader gives it too.
-func (c *Core) explainAbsence(p *ledger.Producer) cell.Holder {
+func (c *Core) explainAbsence(p *ledger.Producer, now clock.Now) cell.Holder {
 	h := cell.Holder{Producer: p.Producer, Bound: p.Bound, Since: p.Bound}
 	blame(&h, cell.CauseAbsent)
 	if at := c.tenure.presence[p.Producer]; at != nil {
@@ -204,9 +204,13 @@ func (c *Core) explainAbsence(p *ledger.Producer) cell.Holder {
 		blame(&h, cell.CauseFenced)
 		h.Detail = "not connected"
 	}
-	if expired, ok := c.lapsed(p); ok {
+	if why, ok := c.tenure.refusalOf(p.Host, now); ok && !c.superseded(p) {
+		blame(&h, cell.CauseRefused)
+		h.Detail = "it is turned away: " + why
+	}
+	if expired, ok := c.lapseOf(p.Host); ok && !c.superseded(p) {
 		blame(&h, cell.CauseCertificateExpired)
-		h.Detail = fmt.Sprintf("it is turned away, as its certificate expired at %v", expired)
+		h.Detail = fmt.Sprintf("it is turned away, as its certificate expired at %v", event.TimeOf(expired))
 	}
 	if p.Closed {
 		blame(&h, cell.CauseDamaged)
@@ -239,17 +243,6 @@ func (c *Core) describeDebt(p *ledger.Producer) string {
 			seqs[0].After+1, seqs[len(seqs)-1].Through, seqs.Count())
 	}
 	return fmt.Sprintf("it stands for saved events, at least %d, that a journal of this host has lost or could not land", owed.Count())
-}
-
-// lapsed returns when the certificate of a producer's host expired, if that is why it is away. An
-// older epoch is not the one that the agent runs.
-func (c *Core) lapsed(p *ledger.Producer) (event.Time, bool) {
-	if c.cfg.Lapsed == nil {
-		return event.Unset, false
-	}
-	expired, ok := c.cfg.Lapsed(p.Host)
-	epochs := c.applied.Epochs(p.Host)
-	return event.TimeOf(expired), ok && epochs[len(epochs)-1].Epoch == p.Epoch
 }
 
 // waiting is the age of the oldest entry that has not committed, or zero.

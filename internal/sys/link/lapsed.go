@@ -17,7 +17,7 @@ const lapseMemory = 30 * time.Second
 // say so itself, and would pass for dead.
 //
 // A certificate is refused before its holder has proved that it has the key. So a lapse may explain a
-// stall, and must decide nothing.
+// stall or keep the rescuer off, and must never move the watermark.
 type lapses struct {
 	mu     sync.Mutex
 	byHost map[string]lapse // only names that the CA has signed, so it is bounded
