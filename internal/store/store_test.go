@@ -76,7 +76,7 @@ func TestP6AHostIsNotDoneWhileAnotherEpochHasNotLeft(t *testing.T) {
 	c.host("a", "")
 	c.command(1, "a/3 and a/4 are both running", "host", "retire", "a")
 	c.command(0, "a/4 has retired", "host", "retire", "a", "--epoch", "4")
-	c.command(1, "a/1 is unreachable: bring the host's agent back", "host", "retire", "a")
+	c.command(1, "a/1 is unreachable: the host has gone on with another journal, which does not land this one: land this epoch's with `plimsoll host adopt", "host", "retire", "a")
 	c.command(1, "declare-lost a --epoch 2", "host", "retire", "a", "--json")
 	c.command(0, "a/3 has retired", "host", "retire", "a", "--epoch", "3")
 	c.host("a", "") // a replacement that runs is no reason to keep the old disk

@@ -16,7 +16,7 @@ import (
 func TestAHostWithAHoldIsNotSaidToKeepOnlyItsOwnTenantsWaiting(t *testing.T) {
 	l := newLab(t)
 	addr := l.freeAddr()
-	m := l.machine("h").boot(l.store, "--grants", "--listen", addr)
+	agent := l.start(l.machine("h").args(l.store, "--grants", "--listen", addr)...)
 	l.await(`"all_tenants":false`, func() string { return get(addr, "/v1/grants") })
 	hold := map[string]string{"tenant": "acme", "ttl": "5m"}
 	testkit.Check(t, testkit.Must(link.New(link.Options{})).Call(l.ctx, addr, http.MethodPost, "/v1/holds", hold, nil))
@@ -31,7 +31,7 @@ func TestAHostWithAHoldIsNotSaidToKeepOnlyItsOwnTenantsWaiting(t *testing.T) {
 	if h := holder(cell.Hold); h.Tenants != nil {
 		t.Errorf("the frontier waits for it, and it is said to hold only %+v", h.Tenants)
 	}
-	_ = m.end(syscall.SIGKILL)
+	_ = agent.end(syscall.SIGKILL)
 	testkit.Eventually(t, "its tenants, once it is passed", func() bool { return holder(cell.Unreachable).Tenants != nil })
 }
 
