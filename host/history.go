@@ -30,6 +30,7 @@ type replay struct {
 // past is what the journal said of the host when the tracker started.
 type past struct {
 	lookedUp bool          // it has said which changes it has; or else only an append shows that
+	behind   bool          // it is a copy, and its list may lack what the original has landed
 	outage   outage        // the last, if any
 	lease    time.Duration // that of the last tracker
 	reach    time.Duration // how far back an event can be dated
@@ -92,7 +93,8 @@ func (l *lifecycles) survey(ctx context.Context, journal Recorder, now func() re
 		}
 		before, was := list, offset
 		list = ask()
-		again = offset.Sub(was).Abs() > clockSlack || list.Unchecked != before.Unchecked || !slices.Equal(list.Sandboxes, before.Sandboxes)
+		again = offset.Sub(was).Abs() > clockSlack || list.Unchecked != before.Unchecked || list.Behind != before.Behind ||
+			!slices.Equal(list.Sandboxes, before.Sandboxes)
 	}
 	l.reconcile(list, asked, found)
 	return nil
@@ -102,19 +104,21 @@ func (l *lifecycles) survey(ctx context.Context, journal Recorder, now func() re
 func (l *lifecycles) reconcile(list Running, asked event.Time, found []Found) {
 	present := l.clock.journalOffset(list.Time, asked)
 	l.clock.setPast(present, asked)
-	l.past = past{lookedUp: found != nil, reach: min(maxBackfill, cmp.Or(time.Duration(list.MaxLateMS)*time.Millisecond, maxBackfill))}
+	l.past = past{lookedUp: found != nil, behind: list.Behind, reach: min(maxBackfill, cmp.Or(time.Duration(list.MaxLateMS)*time.Millisecond, maxBackfill))}
 	earlier, up := present, steady(list.Up, present)
-	if list.Unchecked && up != 0 {
+	if list.Unchecked && list.Down != event.Unset {
 		earlier, up = joinBoots(list, found, present)
 	}
 	switch {
 	case found == nil:
 	case !list.Unchecked:
 		l.clock.eras = []era{{asked, present}}
-	case up != 0:
+	case list.Down != event.Unset:
 		l.clock.eras = []era{{up - 1, earlier}}
 	}
-	l.past.outage = outage{steady(list.Down, earlier), up}
+	if l.past.outage = (outage{steady(list.Down, earlier), up}); list.Down == event.Unset && up != 0 {
+		l.past.outage.down = 1 // the journal is newer than the boot, and does not know when the machine went down
+	}
 	for _, s := range l.ready {
 		for _, t := range s.tasks {
 			if found == nil {
@@ -130,7 +134,7 @@ func (l *lifecycles) reconcile(list Running, asked event.Time, found []Found) {
 				p.when = p.savedBy
 			}
 		}
-		s.tasks, s.takeUp = inOrder(s.tasks), &takeUp{outage: l.past.outage}
+		s.tasks, s.takeUp = inOrder(s.tasks, list.Up < list.Down), &takeUp{outage: l.past.outage}
 	}
 	for _, listed := range list.Sandboxes {
 		if listed.Ended != event.Unset {
@@ -174,6 +178,7 @@ func (l *lifecycles) takeListed(listed Sandbox, offset event.Time, incomplete bo
 	s, lease := l.turn(listed.Name), time.Duration(listed.LeaseMS)*time.Millisecond
 	s.size, s.run = Size{listed.VCPUMilli, listed.MemoryMiB}, l.newRun(listed.Time-offset)
 	s.takeUp = &takeUp{size: s.size, listed: true}
+	s.listed = s.run.last
 	s.sized.add(s.run.last)
 	if step := (lease / 3).Truncate(time.Microsecond); lease >= minLease {
 		l.past.lease, s.run.step = lease, min(s.run.step, step)

@@ -53,6 +53,8 @@ type tracked struct {
 	takeUp        *takeUp    // until its history has been saved
 	sized         strides    // the times of its latest events that gave a size
 	stale         event.Time // those after this give a wrong one
+	listed        event.Time // the time that the journal's list gave it
+	kept          event.Time // until then, though it has stopped, as a take may come that its renews overtook too
 	ready, unsure bool
 }
 
@@ -120,10 +122,13 @@ func errNotRunning(t *task) error {
 	return cell.Errorf(cell.Invalid, "sandbox %q is not running, so it cannot have a %s", t.Sandbox, t.Step)
 }
 
-// due lists the sandboxes that are to be renewed if they are alive.
+// due lists the sandboxes that are to be renewed if they are alive, and forgets those that are no longer kept.
 func (l *lifecycles) due() (names []Name) {
 	for name, s := range l.sandboxes {
 		r := s.run
+		if r == nil && !s.ready && !s.unsure && s.kept <= l.clock.now {
+			delete(l.sandboxes, name)
+		}
 		if r == nil || len(s.tasks) > 0 || s.takeUp != nil || s.unsure || r.dead != 0 && r.back != 0 {
 			continue
 		}
@@ -166,7 +171,7 @@ func (l *lifecycles) plan(limit int) (steps []step) {
 			for kept = append(kept, s); len(next) > 0 && (len(steps) == 0 || next[0].byJournal == steps[0].byJournal); {
 				steps, next = append(steps, next[0]), next[1:]
 			}
-		} else if s.ready = false; s.run == nil && !s.unsure {
+		} else if s.ready = false; s.run == nil && !s.unsure && s.kept <= l.clock.now {
 			delete(l.sandboxes, s.Name)
 		}
 	}
@@ -333,6 +338,9 @@ func (l *lifecycles) apply(s *tracked, t *task, at event.Time) {
 		s.size, s.stale = t.Size, at
 	}
 	if t.Step.stops() {
+		if s.run != nil && s.run.last > at {
+			s.kept = l.clock.now.Add(maxOvertaken)
+		}
 		s.run = nil
 		return
 	}

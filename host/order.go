@@ -7,7 +7,8 @@ import (
 
 // inOrder returns a sandbox's history in the order in which it happened. That is the order given, since
 // a clock can step back, unless the times tell a likelier life or it is plainly newest first.
-func inOrder(given []*task) []*task {
+// slow says that the clock is known to be showing some times again.
+func inOrder(given []*task, slow bool) []*task {
 	sorted := slices.SortedStableFunc(slices.Values(given), func(a, b *task) int { return cmp.Compare(a.replay.when, b.replay.when) })
 	newestFirst := len(given) > 2
 	for i := 1; i < len(given); i++ {
@@ -15,7 +16,7 @@ func inOrder(given []*task) []*task {
 	}
 	gain := oddities(given) - oddities(sorted)
 	// A meter after a stop may have been refused, and a wrong clock may have dated it within a run.
-	if was, is := takesAndStops(given), takesAndStops(sorted); !slices.Equal(was, is) || slices.ContainsFunc(given, misdated) {
+	if was, is := takesAndStops(given), takesAndStops(sorted); !slices.Equal(was, is) || slow || slices.ContainsFunc(given, misdated) {
 		gain = oddities(was) - oddities(is)
 	}
 	if gain > 0 || gain == 0 && newestFirst {

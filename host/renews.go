@@ -3,6 +3,7 @@ package host
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 )
@@ -28,9 +29,17 @@ func (l *lifecycles) own(s *tracked, kind event.Type, at event.Time, reason stri
 	dated, byJournal := l.clock.date(at)
 	e := newEvent(s.Name, kind, dated, reason)
 	if kind != event.Reap {
-		e.Values = terms(size, l.lease)
+		e.Values = terms(size, l.leaseAt(s, at))
 	}
 	return step{event: e, byJournal: byJournal, done: func(Saved, error) { then() }}
+}
+
+// leaseAt is the lease of an event. One that goes among the last tracker's renews must reach the next of those.
+func (l *lifecycles) leaseAt(s *tracked, at event.Time) time.Duration {
+	if at < s.listed {
+		return max(l.lease, l.past.lease)
+	}
+	return l.lease
 }
 
 // extend takes an event of a run, with its size and lease.
@@ -64,7 +73,7 @@ func (l *lifecycles) repairs(s *tracked, limit int) (steps []step) {
 // gone ends a run whose stop was never reported.
 func (l *lifecycles) gone(s *tracked, at event.Time) step {
 	stop := l.own(s, event.Reap, at, "gone", Size{}, func() { s.run = nil })
-	if at < l.clock.now.Add(-l.past.reach) { // it would be refused, and the lease has long run out
+	if at < l.clock.now.Add(-l.past.reach) && !stop.byJournal { // it would be refused, and the lease has long run out
 		stop.event.Time = event.Unset
 	}
 	return stop

@@ -29,6 +29,16 @@ type takeUp struct {
 
 // takeUp returns what is to be saved next of a sandbox's history. With nothing, it has ended.
 func (l *lifecycles) takeUp(s *tracked, limit int) []step {
+	for {
+		steps := l.replay(s, limit)
+		if !l.past.behind || len(steps) == 0 || steps[0].task != nil || steps[0].event.Type != event.Reap {
+			return steps
+		}
+		steps[0].done(Saved{}, nil) // the run may have gone on after the copy was made, and this reap would take that back
+	}
+}
+
+func (l *lifecycles) replay(s *tracked, limit int) []step {
 	u := s.takeUp
 	for len(s.tasks) > 0 {
 		t := s.tasks[0]
@@ -36,6 +46,8 @@ func (l *lifecycles) takeUp(s *tracked, limit int) []step {
 		case t.needsRun() && !u.runs: // it was refused when it was recorded
 			l.finish(s, errNotRunning(t))
 			continue
+		case p.TooOld && t.Step.stops() && !p.passed && s.run != nil && p.when > s.run.last && (u.outage.down == 0 || u.outage.covers(p.when)):
+			return []step{l.gone(s, p.when)} // that is never too old
 		case p.Known || p.TooOld:
 			l.recall(s, t)
 			l.finish(s, nil)
@@ -45,7 +57,11 @@ func (l *lifecycles) takeUp(s *tracked, limit int) []step {
 				return steps
 			}
 		}
-		return []step{{event: t.eventOf(u.size, l.lease), task: t, done: func(saved Saved, err error) { l.replayed(s, t, saved, err) }}}
+		next := step{event: t.eventOf(u.size, l.leaseAt(s, t.replay.when)), task: t, done: func(saved Saved, err error) { l.replayed(s, t, saved, err) }}
+		if dated, byJournal := l.clock.date(t.replay.when); byJournal && t.replay.Time != t.at {
+			next.event.Time, next.byJournal = dated, true // an append might read its time another way
+		}
+		return []step{next}
 	}
 	return l.endTakeUp(s, limit)
 }
@@ -106,8 +122,8 @@ func (l *lifecycles) recall(s *tracked, t *task) {
 	}
 }
 
-// catchUp brings a sandbox into line with the changes that were recalled, and returns any repairs.
-func (l *lifecycles) catchUp(s *tracked, limit int) []step {
+// catchUp brings a sandbox into line with the changes that were recalled, for what happened next. It returns any repairs.
+func (l *lifecycles) catchUp(s *tracked, next event.Time, limit int) []step {
 	u := s.takeUp
 	switch {
 	case !u.runs || u.restored:
@@ -119,7 +135,7 @@ func (l *lifecycles) catchUp(s *tracked, limit int) []step {
 		s.run, s.size = l.newRun(max(u.since, l.past.dropped.last)), u.size
 		s.run.step = l.past.dropped.step
 		l.beginAt(u, s.run.last)
-	case u.outage.covers(u.since): // an earlier tracker got as far as to end it
+	case u.outage.covers(u.since) && !u.outage.covers(next): // an earlier tracker ended it, or its lease has
 		u.restored = true
 	default: // the journal is a new one, or has lost its list
 		s.run, s.size = l.newRun(u.since), u.size
@@ -133,7 +149,7 @@ func (l *lifecycles) closeGap(s *tracked, t *task, limit int) []step {
 	if !l.past.lookedUp && s.run == nil && !s.takeUp.restored { // the journal may have this change too
 		return nil
 	}
-	if steps := l.catchUp(s, limit); len(steps) > 0 {
+	if steps := l.catchUp(s, t.replay.earliest, limit); len(steps) > 0 {
 		return steps
 	}
 	u, r, at := s.takeUp, s.run, t.replay.earliest
@@ -177,7 +193,7 @@ func (l *lifecycles) restore(s *tracked, at event.Time) []step {
 
 // endTakeUp returns what is left to save once the journal has a sandbox's whole history.
 func (l *lifecycles) endTakeUp(s *tracked, limit int) []step {
-	if steps := l.catchUp(s, limit); len(steps) > 0 {
+	if steps := l.catchUp(s, l.clock.now, limit); len(steps) > 0 {
 		return steps
 	}
 	switch u, r := s.takeUp, s.run; {

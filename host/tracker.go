@@ -20,7 +20,8 @@ const (
 	minLease     = 300 * time.Millisecond
 	renewTick    = 50 * time.Millisecond // well within the journal's grace, so that renews are not moved
 	retryPause   = 100 * time.Millisecond
-	maxSend      = 1000 // events in one append
+	recallWait   = 2 * time.Second // for a journal that is a copy to bring its list up to date
+	maxSend      = 1000            // events in one append
 )
 
 var errTrackerClosed = cell.Errorf(cell.Unavailable, "the tracker is closed")
@@ -87,6 +88,8 @@ func Track(ctx context.Context, journal Recorder, o TrackOptions) (*Tracker, err
 	t := &Tracker{
 		journal: journal, alive: o.Alive, log: cmp.Or(o.Log, slog.Default()), now: newClock(), stop: stop, closed: life.Done(),
 		queued: make(chan struct{}, 1),
+	}
+	for deadline := time.Now().Add(recallWait); journal.Running().Behind && time.Now().Before(deadline) && clock.Sleep(ctx, retryPause); {
 	}
 	t.cycles = newLifecycles(lease, t.now())
 	t.cycles.queueHistory(o.History)

@@ -33,7 +33,8 @@ class CutOffAgent(Agent):
 
 def first_events(listed: list[Sandbox], history: list[Change], now: int) -> list[Event]:
     """What a tracker saves as it starts, in a journal that has the history up to the listed time."""
-    cycles = Lifecycles(30 * SECOND, Timeline(Reading(now, now)), {"sandboxes": listed}, now, history)
+    cycles = Lifecycles(30 * SECOND, Timeline(Reading(now, now)), history)
+    cycles.reconcile({"sandboxes": listed}, now, None)
     events = []
     while steps := cycles.plan(1):
         known = bool(listed) and steps[0].task is not None and steps[0].task.at <= micros(listed[0]["time"])

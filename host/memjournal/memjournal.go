@@ -31,10 +31,13 @@ type Journal struct {
 	saved   []event.Event
 }
 
+// firstUptime lets a test's sandboxes have run since before the journal was made.
+const firstUptime = 30 * 24 * time.Hour
+
 // New returns an empty journal that is enrolled.
 func New() *Journal {
 	j := &Journal{disk: memdisk.New(0)}
-	j.boot()
+	j.boot(firstUptime)
 	now := j.now()
 	must(j.journal.Begin(1, 1, now.Wall.Add(-journal.DefaultMaxLate), now))
 	j.checkClock()
@@ -52,8 +55,8 @@ func (j *Journal) now() clock.Now {
 	return clock.Now{Wall: event.TimeOf(time.Now()), Boot: time.Since(j.booted)}
 }
 
-func (j *Journal) boot() {
-	j.booted = time.Now()
+func (j *Journal) boot(uptime time.Duration) {
+	j.booted = time.Now().Add(-uptime)
 	opened, err := journal.Open(journal.Options{
 		FS: j.disk, Dir: "/journal", Host: "test", BootID: rand.Text(), Rand: rand.Reader,
 		Grace: journal.DefaultMaxLate, MaxSkew: producer.DefaultMaxSkew, MaxLate: journal.DefaultMaxLate,
@@ -144,6 +147,6 @@ func (j *Journal) RebootFor(outage time.Duration) {
 	j.journal.NoteAlive(j.now())
 	must(j.journal.Close())
 	time.Sleep(outage)
-	j.boot()
+	j.boot(0)
 	j.checkClock()
 }

@@ -3,7 +3,7 @@
 import ssl
 from collections.abc import Sequence
 
-from .events import Event, Listing, Sandbox, Saved, micros
+from .events import Event, Found, Listing, Sandbox, Saved, micros
 from .transport import call
 
 
@@ -19,7 +19,19 @@ class Agent:
 
         With ungranted, a claim, wake or adopt does not wait for its tenant's grant.
         """
-        reply, _ = call(self._address, self._tls, "POST", "/v1/events" + "?ungranted=save" * ungranted, list(events))
+        return self._save("/v1/events" + "?ungranted=save" * ungranted, events)
+
+    def backfill(self, events: Sequence[Event]) -> list[Saved]:
+        """Is an ungranted append of events whose times are by the journal's clock, as those of a listing or lookup are."""
+        return self._save("/v1/events/backfill", events)
+
+    def lookup(self, events: Sequence[Event]) -> list[Found]:
+        """Says of up to 1,000 events whether each id is saved, and when it happened by the journal's clock. It saves nothing."""
+        reply, _ = call(self._address, self._tls, "POST", "/v1/events/lookup", list(events))
+        return [Found.of(found) for found in reply["found"]]
+
+    def _save(self, path: str, events: Sequence[Event]) -> list[Saved]:
+        reply, _ = call(self._address, self._tls, "POST", path, list(events))
         return [Saved(micros(saved["time"]), saved["moved"], saved["duplicate"]) for saved in reply["saved"]]
 
     def running(self) -> list[Sandbox]:

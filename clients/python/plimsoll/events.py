@@ -1,7 +1,7 @@
 """The API's objects and times."""
 
 from datetime import UTC, datetime, timedelta
-from typing import NamedTuple, NotRequired, TypedDict
+from typing import Any, NamedTuple, NotRequired, TypedDict
 
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 MICROSECOND = timedelta(microseconds=1)
@@ -53,6 +53,24 @@ class Listing(TypedDict):
     time: NotRequired[str]
     down: NotRequired[str]
     up: NotRequired[str]
+    unchecked: NotRequired[bool]
+    behind: NotRequired[bool]
+    max_late_ms: NotRequired[int]
+
+
+class Found(NamedTuple):
+    """What a lookup says of one event. Times are microseconds, and 0 is none."""
+
+    known: bool = False
+    too_old: bool = False
+    time: int = 0
+    moved_to: int = 0
+    before_boot: bool = False
+
+    @classmethod
+    def of(cls, reply: dict[str, Any]) -> "Found":
+        moved_to = micros(reply["moved_to"]) if "moved_to" in reply else 0
+        return cls(reply["known"], reply["too_old"], micros(reply["time"]), moved_to, reply.get("before_boot", False))
 
 
 class Saved(NamedTuple):

@@ -10,56 +10,47 @@ Two rules keep its bills right:
 import collections
 import functools
 import itertools
-import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator, Sequence
 
 from .change import Change, Size
-from .events import Listing, Name, Saved, from_micros, micros
-from .order import in_order
+from .events import Event, Found, Listing, Name, Saved, from_micros, micros
+from .history import reconcile, steady
 from .renews import Renewer
-from .repeats import Repeats, Task, other_amounts
-from .state import Planned, Stride, TakeUp, Tracked
-from .takeup import Past
-from .timeline import CLOCK_SLACK, SECOND, Timeline
+from .repeats import Repeats, Task, not_running, other_amounts
+from .state import Planned, Stride, Tracked
+from .takeup import Replay
+from .timeline import CLOCK_SLACK, MAX_PROMPT, Timeline
 from .transport import Error
-
-_MAX_PROMPT = 5 * SECOND  # how far from the present a change may be dated, and be taken at its word though it was moved
-
-
-def _not_running(change: Change) -> Error:
-    return Error("invalid", f"sandbox {change.name.sandbox!r} is not running, so it cannot have a {change.step}")
 
 
 class Lifecycles:
-    """It starts by queueing what brings the journal's list, which was asked for after that time, into line with the history."""
+    """It starts by queueing the history. reconcile must come next."""
 
-    def __init__(self, lease: int, clock: Timeline, listing: Listing, asked: int, history: Iterable[Change]) -> None:
+    def __init__(self, lease: int, clock: Timeline, history: Iterable[Change]) -> None:
         self.clock = clock
         self.unsure: list[Tracked] = []  # those that wait for the journal's list
         self._lease = lease
         self._renewer = Renewer(lease, clock)
-        self._past = Past(self._renewer, listing, asked)
         self._given = Repeats()
         self._sandboxes: dict[Name, Tracked] = {}
         self._ready: collections.deque[Tracked] = collections.deque()  # those that may have something to save, in turn
 
-        for listed in listing["sandboxes"]:
-            self._past.take_listed(self._turn(Name(listed["tenant"], listed["sandbox"])), listed)
         for change in history:
-            sandbox = self._turn(change.name)
-            if not sandbox.take_up:
-                sandbox.take_up = TakeUp(outage=self._past.outage)
-            sandbox.tasks.append(Task(change, replayed=True))
+            self._turn(change.name).tasks.append(Task(change))
         for sandbox in self._ready:  # by sandbox, so that each still remembers its own changes
-            sandbox.tasks = collections.deque(in_order(sandbox.tasks))
-            if sandbox.run and sandbox.take_up and sandbox.tasks:  # the history may begin within the listed run
-                sandbox.take_up.runs = not sandbox.tasks[0].change.takes
+            sandbox.tasks = collections.deque(task for task in sandbox.tasks if not self._given.identify(task) and not task.repeat)
+
+    def questions(self) -> Iterator[Event]:
+        """The history's events, for a lookup."""
+        for sandbox in self._ready:
+            size = Size()
             for task in sandbox.tasks:
-                self._given.identify(task)  # one that it objects to is sent as a repeat
-            earliest = math.inf
-            for task in reversed(sandbox.tasks):
-                task.earliest = int(min(earliest, task.at))
-                earliest = earliest if task.repeat else task.earliest
+                size = task.change.size if task.change.sizes else size
+                yield task.event(size, self._lease)
+
+    def reconcile(self, listing: Listing, asked: int, found: Sequence[Found] | None) -> None:
+        """Takes the journal's list, which was asked for after that time, and its answers to the questions, if it can give them."""
+        reconcile(self._renewer, self._ready, self._turn, listing, asked, found)
 
     @property
     def idle(self) -> bool:
@@ -80,13 +71,15 @@ class Lifecycles:
             raise conflict
         if task.needs_run and not (sandbox and (sandbox.run or sandbox.tasks)):
             self._given.forget(task.id)
-            raise _not_running(change)
+            raise not_running(change)
         self._turn(change.name).tasks.append(task)
         return task
 
     def due(self) -> list[Name]:
-        """The sandboxes that are to be renewed if they are alive."""
+        """The sandboxes that are to be renewed if they are alive. It forgets those that are no longer kept."""
         now, names = self.clock.now, []
+        for name in [name for name, sandbox in self._sandboxes.items() if not sandbox.busy and sandbox.kept <= now]:
+            del self._sandboxes[name]
         for name, sandbox in self._sandboxes.items():
             run = sandbox.run
             if not run or now < run.last + run.step or sandbox.tasks or sandbox.take_up or sandbox.unsure or run.dead and run.back:
@@ -111,17 +104,18 @@ class Lifecycles:
         self._turn(name)
 
     def plan(self, limit: int) -> list[Planned]:
-        """Up to limit events to save next. Nothing comes of them until their done is called, in order."""
+        """Up to limit events to save next, all dated by one clock. Nothing comes of them until their done is called, in order."""
         steps: list[Planned] = []
         kept = []
         while self._ready and len(steps) < limit:
             sandbox = self._ready.popleft()
             if planned := self._next(sandbox, limit - len(steps)):
-                steps += planned
+                by_journal = (steps or planned)[0].by_journal
+                steps += itertools.takewhile(lambda step: step.by_journal == by_journal, planned)
                 kept.append(sandbox)
                 continue
             sandbox.ready = False
-            if not sandbox.run and not sandbox.unsure:
+            if not sandbox.busy and sandbox.kept <= self.clock.now:
                 del self._sandboxes[sandbox.name]
         self._ready.extendleft(reversed(kept))
         return steps
@@ -132,13 +126,13 @@ class Lifecycles:
             return []
         if repairs := self._renewer.repairs(sandbox, limit):
             return repairs
-        run, up = sandbox.run, sandbox.take_up
-        while sandbox.tasks and sandbox.tasks[0].needs_run and not run and not (up and up.runs):
-            self._finish(sandbox, _not_running(sandbox.tasks[0].change))
+        if sandbox.take_up and (steps := Replay(self._renewer, sandbox, sandbox.take_up, self._finish).plan(limit)):
+            return steps
+        run = sandbox.run
+        while sandbox.tasks and sandbox.tasks[0].needs_run and not run:
+            self._finish(sandbox, not_running(sandbox.tasks[0].change))
         if sandbox.tasks:
-            return self._lead_up(sandbox, sandbox.tasks[0], limit) or self._changes(sandbox, limit)
-        if up:
-            return self._past.end(sandbox, up, limit)
+            return self._lead_up(sandbox, sandbox.tasks[0], limit) or [self._change(sandbox, sandbox.tasks[0])]
         if not run:
             return []
         renews = self._renewer.renews(sandbox, run, run.seen, limit)
@@ -155,73 +149,44 @@ class Lifecycles:
 
     def _lead_up(self, sandbox: Tracked, task: Task, limit: int) -> list[Planned]:
         """What must be saved before a change."""
-        if task.repeat:
+        if task.repeat or not (run := sandbox.run):
             return []
-        at = min(self._locate(sandbox, task.earliest)[0], self.clock.now)
-        if sandbox.take_up and (steps := self._past.close_gap(sandbox, sandbox.take_up, task, at, limit)):
-            return steps
-        if not (run := sandbox.run):
-            return []
+        at = min(self._locate(sandbox, task.at)[0], self.clock.now)
         again = task.change.takes and 0 < run.lapse < at and (run.dead or at <= run.back + self._lease)
-        if again or task.change.step == "start" and not task.replayed:  # the name is used again, and nobody said when it stopped
+        if again or task.change.step == "start":  # the name is used again, and nobody said when it stopped
             at = min(at, run.seen)
         elif task.needs_run:  # an append that failed may have saved those, and they may need repair
             at = max(at, run.seen)
         renews = self._renewer.renews(sandbox, run, min(at, run.dead or at), limit)
         return renews if renews or not again else [self._renewer.gone(sandbox, run.lapse)]
 
-    def _is_known_past(self, sandbox: Tracked, task: Task) -> bool:
-        """Whether a meter of the history needs nothing saved before it, as things stand."""
-        up = sandbox.take_up
-        if task.change.step != "meter" or task.repeat or not task.replayed or not up or up.restored:
-            return False
-        return self._locate(sandbox, task.earliest)[0] <= sandbox.run.last if sandbox.run else up.recalled
-
-    def _changes(self, sandbox: Tracked, limit: int) -> list[Planned]:
-        """A sandbox's first change, and any meters after it that do not depend on the answer."""
-        meters = itertools.takewhile(functools.partial(self._is_known_past, sandbox), itertools.islice(sandbox.tasks, limit))
-        return [self._change(sandbox, task) for task in list(meters) or [sandbox.tasks[0]]]
-
     def _change(self, sandbox: Tracked, task: Task) -> Planned:
         at, dated = self._locate(sandbox, task.at)
-        size = task.change.size if task.change.sizes else sandbox.take_up.size if sandbox.take_up and task.replayed else sandbox.size
-        event = task.change.event(size, task.lease or self._lease)
-        event["id"], event["time"] = task.id, from_micros(dated).isoformat()
+        event = task.event(sandbox.size, task.lease or self._lease)
+        event["time"] = from_micros(dated).isoformat()
         return Planned(event, functools.partial(self._answered, sandbox, task, at, dated != task.at), task)
 
     def _answered(self, sandbox: Tracked, task: Task, at: int, redated: bool, answer: Saved | Error) -> None:
         """Takes the journal's answer to a sandbox's first change, which happened at that time."""
         if isinstance(answer, Error) and answer.code == "id_conflict":  # the same change under another lease, or another change
-            if task.repeat or task.replayed or task.exact or not task.change.meters or redated:
+            if task.repeat or task.exact or not task.change.meters or redated:
                 answer, task.tried = Saved(duplicate=True), task.tried and redated
-            elif not task.lease and self._past.lease not in (0, self._lease):
-                task.lease = self._past.lease
+            elif not task.lease and self._renewer.past.lease not in (0, self._lease):
+                task.lease = self._renewer.past.lease
                 return
             else:
                 self._finish(sandbox, other_amounts(task.change))
                 return
         saved, refusal = (Saved(), answer) if isinstance(answer, Error) else (answer, None)
-        maybe = saved.duplicate and self._may_be_own(sandbox, task, at, saved)
+        # A duplicate may have been saved by this tracker, in an append that failed.
+        maybe = saved.duplicate and task.tried and not task.repeat and (not sandbox.run or at >= sandbox.run.changed)
         if maybe or (task.unheeded if refusal else not saved.duplicate):
-            self._apply(sandbox, task, at)
-            late = saved.moved and abs(self.clock.now - at) > _MAX_PROMPT
-            doubtful = maybe and (task.change.takes or task.replayed)
+            self._renewer.apply(sandbox, task, at)
+            late, doubtful = saved.moved and abs(self.clock.now - at) > MAX_PROMPT, maybe and task.change.takes
             if sandbox.run and not sandbox.unsure and (late or doubtful):
                 sandbox.unsure, sandbox.run.doubtful = True, doubtful
                 self.unsure.append(sandbox)
-        elif sandbox.take_up and task.replayed and not task.repeat:
-            self._past.recall(sandbox, sandbox.take_up, task, at, answer)
         self._finish(sandbox, refusal)
-
-    def _may_be_own(self, sandbox: Tracked, task: Task, at: int, saved: Saved) -> bool:
-        """Whether a duplicate may have been saved by this tracker, in an append that failed."""
-        if not task.tried or task.repeat:
-            return False
-        if not sandbox.run:
-            return True
-        if task.replayed and sandbox.take_up and sandbox.take_up.listed:
-            return min(at, saved.time - self.clock.spans[0].shown) > sandbox.run.changed
-        return at >= sandbox.run.changed
 
     def _finish(self, sandbox: Tracked, refusal: Error | None) -> None:
         task = sandbox.tasks.popleft()
@@ -229,30 +194,10 @@ class Lifecycles:
             self._given.forget(task.id)
         task.finished, task.refusal = True, refusal
 
-    def _apply(self, sandbox: Tracked, task: Task, at: int) -> None:
-        """Takes a change that is news to the journal."""
-        change = task.change
-        if at > self.clock.now + _MAX_PROMPT:  # the journal does not let it keep such a time
-            at = self.clock.now
-        if change.sizes and change.size != sandbox.size:
-            sandbox.size, sandbox.stale = Size(*change.size), at
-        if sandbox.take_up and not self._past.apply(sandbox, sandbox.take_up, task, at):
-            return
-        if change.stops:
-            sandbox.run = None
-            return
-        run = sandbox.run = sandbox.run or self._renewer.new_run(at)
-        run.changed, run.shift = at, 0
-        self._renewer.extend(sandbox, run, at)
-        if not run.dead or change.takes and at >= run.lapse:
-            run.dead = run.lapse = 0
-        else:
-            run.lapse = max(run.lapse, at)
-
     def relist(self, listing: Listing, asked: int) -> None:
         """Takes the journal's list, which was asked for after that time. It has the true time of a change that the
         journal corrected, and shows whether a take that it had already is still in force."""
-        offset = self.clock.journal_offset(micros(listing["time"]) if "time" in listing else 0, asked)
+        offset = self.clock.journal_offset(steady(listing.get("time")), asked)
         times = {Name(listed["tenant"], listed["sandbox"]): listed["time"] for listed in listing["sandboxes"]}
         for sandbox in self.unsure:
             sandbox.unsure = False

@@ -4,14 +4,24 @@ import itertools
 from collections.abc import Sequence
 
 from .repeats import Task
+from .timeline import MAX_PROMPT
 
 
-def in_order(given: Sequence[Task]) -> Sequence[Task]:
-    """The order given, since a clock can step back, unless the times tell a likelier life or it is plainly newest first."""
-    by_time = sorted(given, key=lambda task: task.at)
-    newest_first = len(given) > 2 and all(b.at < a.at for a, b in itertools.pairwise(given))
-    gain = _oddities(given) - _oddities(by_time)
+def in_order(given: Sequence[Task], slow: bool) -> Sequence[Task]:
+    """The order given, since a clock can step back, unless the times tell a likelier life or it is plainly newest first.
+    slow says that the clock is known to be showing some times again."""
+    by_time = sorted(given, key=lambda task: task.when)
+    newest_first = len(given) > 2 and all(b.when < a.when for a, b in itertools.pairwise(given))
+    was, now = ([task for task in tasks if not task.needs_run] for tasks in (given, by_time))
+    # A meter after a stop may have been refused, and a wrong clock may have dated it within a run.
+    doubted = was != now or slow or any(map(_misdated, given))
+    gain = _oddities(was) - _oddities(now) if doubted else _oddities(given) - _oddities(by_time)
     return by_time if gain > 0 or gain == 0 and newest_first else given
+
+
+def _misdated(task: Task) -> bool:
+    """Whether the journal puts a change far from the time that it was given."""
+    return any(time and abs(task.at - time) > MAX_PROMPT for time in (task.found.time, task.found.moved_to))
 
 
 def _oddities(history: Sequence[Task]) -> int:

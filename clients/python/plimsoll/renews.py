@@ -1,18 +1,23 @@
-"""The events that a tracker makes by itself, as in host/renews.go. Times are microseconds of the steady clock."""
+"""The events that a tracker makes by itself, and what a saved one does to a run, as in host/renews.go.
+Times are microseconds of the steady clock."""
 
-from .change import new_event, terms
-from .events import Saved
-from .state import Planned, Run, Tracked
-from .timeline import SECOND, Timeline
-from .transport import Error
+from collections.abc import Callable
 
-_MAX_BACKFILL = 24 * 3600 * SECOND  # by default, a journal refuses older events
+from .change import Size, new_event, terms
+from .repeats import Task
+from .state import Past, Planned, Run, Tracked
+from .timeline import MAX_PROMPT, SECOND, Timeline
+
+# How far back a listed sandbox is taken to have been renewed, unless a saved change is in step with those renews.
+# An unsaved resize that is older than that is more likely dated by a slow clock.
+MAX_OVERTAKEN = 300 * SECOND
 
 
 class Renewer:
     def __init__(self, lease: int, clock: Timeline) -> None:
         self.lease = lease
         self.clock = clock
+        self.past = Past()
         self._interval = lease // 3
 
     def new_run(self, last: int) -> Run:
@@ -21,21 +26,51 @@ class Renewer:
     def renews(self, sandbox: Tracked, run: Run, through: int, limit: int) -> list[Planned]:
         """Those that a run lacks, up to a time at which it is known to have run. They fall at fixed steps after its
         last event, so a later process makes the same ones."""
-        first = max(run.last, self.clock.now - _MAX_BACKFILL) + run.step
+        first = max(run.last, self.clock.now - self.past.reach) + run.step
         return [self.renew(sandbox, run, at) for at in range(first, through + 1, self._interval)[:limit]]
 
     def renew(self, sandbox: Tracked, run: Run, at: int) -> Planned:
-        event = new_event(sandbox.name, "renew", self.clock.date(at), "renew")
-        event["values"] = terms(sandbox.size, self.lease)
-        return Planned(event, lambda _: self.extend(sandbox, run, at))
+        return self.own(sandbox, "renew", at, "renew", sandbox.size, lambda: self._extend(sandbox, run, at))
 
-    def extend(self, sandbox: Tracked, run: Run, at: int) -> None:
+    def own(self, sandbox: Tracked, kind: str, at: int, reason: str, size: Size, then: Callable[[], None]) -> Planned:
+        """An event for which no change was given."""
+        dated, by_journal = self.clock.date(at)
+        event = new_event(sandbox.name, kind, dated, reason)
+        if kind != "reap":
+            event["values"] = terms(size, self.lease_at(sandbox, at))
+        return Planned(event, lambda _: then(), by_journal=by_journal)
+
+    def lease_at(self, sandbox: Tracked, at: int) -> int:
+        """An event that goes among the last tracker's renews must reach the next of those."""
+        return max(self.lease, self.past.lease) if at < sandbox.listed else self.lease
+
+    def _extend(self, sandbox: Tracked, run: Run, at: int) -> None:
         """Takes an event of a run, with its size and lease."""
         if at >= run.last:
             run.last, run.step = at, self._interval
         if at >= run.dead:
             run.dead = 0
         sandbox.add_sized(at)
+
+    def apply(self, sandbox: Tracked, task: Task, at: int) -> None:
+        """Takes a change that is news to the journal."""
+        change = task.change
+        if at > self.clock.now + MAX_PROMPT:  # the journal does not let it keep such a time
+            at = self.clock.now
+        if change.sizes and change.size != sandbox.size:
+            sandbox.size, sandbox.stale = Size(*change.size), at
+        if change.stops:
+            if sandbox.run and sandbox.run.last > at:
+                sandbox.kept = self.clock.now + MAX_OVERTAKEN
+            sandbox.run = None
+            return
+        run = sandbox.run = sandbox.run or self.new_run(at)
+        run.changed, run.shift = at, 0
+        self._extend(sandbox, run, at)
+        if not run.dead or change.takes and at >= run.lapse:
+            run.dead = run.lapse = 0
+        else:
+            run.lapse = max(run.lapse, at)
 
     def repairs(self, sandbox: Tracked, limit: int) -> list[Planned]:
         """Says again, with the right size, each event that overtook a resize and would undo it."""
@@ -45,19 +80,17 @@ class Renewer:
         return [self._repair(sandbox, at) for at in times]
 
     def _repair(self, sandbox: Tracked, at: int) -> Planned:
-        def done(_: Saved | Error) -> None:
+        def then() -> None:
             sandbox.stale = at
 
-        event = new_event(sandbox.name, "renew", self.clock.date(at), f"resized {sandbox.size[0]} {sandbox.size[1]} {self.clock.now}")
-        event["values"] = terms(sandbox.size, self.lease)
-        return Planned(event, done)
+        return self.own(sandbox, "renew", at, f"resized {sandbox.size[0]} {sandbox.size[1]} {self.clock.now}", sandbox.size, then)
 
     def gone(self, sandbox: Tracked, at: int) -> Planned:
         """Ends a run whose stop was never reported."""
-        def done(_: Saved | Error) -> None:
+        def then() -> None:
             sandbox.run = None
 
-        event = new_event(sandbox.name, "reap", self.clock.date(at), "gone")
-        if at < self.clock.now - _MAX_BACKFILL:  # it would be refused, and the lease has long run out
-            del event["time"]
-        return Planned(event, done)
+        stop = self.own(sandbox, "reap", at, "gone", Size(), then)
+        if at < self.clock.now - self.past.reach and not stop.by_journal:  # it would be refused, and the lease has long run out
+            del stop.event["time"]
+        return stop

@@ -3,8 +3,8 @@
 import hashlib
 from dataclasses import dataclass
 
-from .change import Change, event_id
-from .events import micros
+from .change import Change, Size, event_id
+from .events import Event, Found, micros
 from .transport import Error
 
 _MAX_REMEMBERED = 1 << 15  # the fewest recent changes that a tracker knows again by itself; the journal knows the rest
@@ -15,7 +15,6 @@ class Task:
     """A change that waits to be saved."""
 
     change: Change
-    replayed: bool = False  # it is from the history
     id: str = ""
     exact: bool = False  # the id covers its amounts
     repeat: bool = False  # this tracker was given it before
@@ -25,14 +24,30 @@ class Task:
     finished: bool = False
     refusal: Error | None = None
 
+    # For a change in the history, what the journal has said of it. Times are by the steady clock.
+    found: Found = Found()
+    when: int = 0  # it happened
+    saved_by: int = 0  # if it is known, it had happened by then
+    earliest: int = 0  # the least of when and the times of the later changes
+    passed: bool = False  # a later change is saved, so this one has no say in what runs
+
     def __post_init__(self) -> None:
         self.at = micros(self.change.at)
-        self.earliest = self.at  # the least of that and the times of the later changes in the history
+
+    def event(self, size: Size, lease: int) -> Event:
+        """Takes the size that the sandbox had before the change."""
+        event = self.change.event(self.change.size if self.change.sizes else size, lease)
+        event["id"] = self.id
+        return event
 
     @property
     def needs_run(self) -> bool:
         """Whether it would begin a stay that it must not, were its sandbox stopped."""
         return not (self.change.takes or self.change.stops or self.repeat)
+
+
+def not_running(change: Change) -> Error:
+    return Error("invalid", f"sandbox {change.name.sandbox!r} is not running, so it cannot have a {change.step}")
 
 
 def other_amounts(change: Change) -> Error:

@@ -41,6 +41,18 @@ class Outage(NamedTuple):
 
 
 @dataclass
+class Past:
+    """What the journal said of the host when the tracker started."""
+
+    looked_up: bool = False  # it has said which changes it has; or else only an append shows that
+    behind: bool = False  # it is a copy, and its list may lack what the original has landed
+    outage: Outage = Outage()  # the last, if any
+    lease: int = 0  # that of the last tracker
+    reach: int = 0  # how far back an event can be dated
+    dropped: Run | None = None  # if the list is incomplete, how far those that it lacks had got at least
+
+
+@dataclass
 class TakeUp:
     """A sandbox whose history is being given to the journal."""
 
@@ -49,16 +61,14 @@ class TakeUp:
     size: Size = Size()
     since: int = 0  # its last change
     resized: int = 0  # its last that gave a size
-    recalled: bool = False  # the journal had that last change already
 
-    listed: bool = False  # the run is the one that the journal listed, or goes on with it
-    outage: Outage = Outage()  # the one that ended the run, or that a run in the history may have met
+    listed: bool = False  # the run is the one that the journal listed
+    outage: Outage = Outage()  # the one that the run has yet to meet
     stamps: bool = False  # the journal dates the run's stop at that outage
-    restored: bool = False  # the run was ended at that outage, and no other has begun
-    reaped: int = 0  # the listed run was ended then, for a take that may prove to be its own
+    restored: bool = False  # the run was ended at an outage, and no other has begun
 
-    def note(self, task: Task, at: int, recalled: bool) -> None:
-        self.runs, self.since, self.recalled = not task.change.stops, at, recalled
+    def note(self, task: Task, at: int) -> None:
+        self.runs, self.since = not task.change.stops, max(self.since, at)
         if task.change.sizes:
             self.size, self.resized = Size(*task.change.size), at
 
@@ -83,8 +93,14 @@ class Tracked:
     take_up: TakeUp | None = None  # until its history has been saved
     sized: list[Stride] = field(default_factory=list)  # the times of its latest events that gave a size
     stale: int = 0  # those after this give a wrong one
+    listed: int = 0  # the time that the journal's list gave it
+    kept: int = 0  # until then, though it has stopped, as a take may come that its renews overtook too
     ready: bool = False
     unsure: bool = False
+
+    @property
+    def busy(self) -> bool:
+        return bool(self.run or self.ready or self.unsure)
 
     def add_sized(self, at: int) -> None:
         if self.sized and at > (stride := self.sized[-1]).last and stride.step in (0, at - stride.last):
@@ -107,3 +123,4 @@ class Planned(NamedTuple):
     event: Event
     done: Callable[[Saved | Error], None]
     task: Task | None = None
+    by_journal: bool = False  # its time is by the journal's clock

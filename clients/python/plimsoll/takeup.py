@@ -1,168 +1,163 @@
 """Brings the journal into line with a history, as host/takeup.go does. Times are microseconds of the steady clock.
 
 The journal has most of a history already, so no time is made up from the history's times alone: renews go on
-from the listed event, or from a change that proves to be new.
+from the listed event, or from a change that is new.
 """
 
+import functools
 from collections.abc import Callable
 
-from .change import Change, Size
-from .events import Listing, Sandbox, Saved, from_micros, micros
+from .events import Saved, from_micros
+from .history import MIN_LEASE
 from .renews import Renewer
-from .repeats import Task
-from .state import Outage, Planned, Run, Stride, TakeUp, Tracked
-from .timeline import SECOND
+from .repeats import Task, not_running
+from .state import Outage, Planned, Run, TakeUp, Tracked
 from .transport import Error
 
-MIN_LEASE = 300_000
-# How far back a listed sandbox is taken to have been renewed, unless a saved change is in step with those renews.
-# An unsaved resize that is older than that is more likely dated by a slow clock.
-_MAX_OVERTAKEN = 300 * SECOND
 
+class Replay:
+    """Gives one sandbox's history to the journal. finish takes its first change off the queue."""
 
-class Past:
-    """What the journal's list, which was asked for after that time, said of the host when the tracker started."""
+    def __init__(self, renewer: Renewer, sandbox: Tracked, up: TakeUp, finish: Callable[[Tracked, Error | None], None]) -> None:
+        self._renewer, self._clock, self._past = renewer, renewer.clock, renewer.past
+        self._sandbox, self._up, self._finish = sandbox, up, finish
 
-    def __init__(self, renewer: Renewer, listing: Listing, asked: int) -> None:
-        self._renewer, self._clock = renewer, renewer.clock
-        self._offset = self._clock.journal_offset(micros(listing["time"]) if "time" in listing else 0, asked)
-        self._clock.set_past(self._offset, asked)
-        self._incomplete = listing.get("incomplete", False)
-        self._dropped: Run | None = None  # if the list is incomplete, how far those that it lacks had got at least
-        self.outage = Outage(self._steady(listing.get("down")), self._steady(listing.get("up")))
-        self.lease = 0  # that of the last tracker
+    def plan(self, limit: int) -> list[Planned]:
+        """What is to be saved next. With nothing, the history has ended."""
+        while (steps := self._next(limit)) and self._past.behind and not steps[0].task and steps[0].event["type"] == "reap":
+            steps[0].done(Saved())  # the run may have gone on after the copy was made, and this reap would take that back
+        return steps
 
-    def _steady(self, time: str | None) -> int:
-        return micros(time) - self._offset if time else 0
+    def _next(self, limit: int) -> list[Planned]:
+        sandbox, up = self._sandbox, self._up
+        while sandbox.tasks:
+            task, run = sandbox.tasks[0], sandbox.run
+            if task.needs_run and not up.runs:  # it was refused when it was recorded
+                self._finish(sandbox, not_running(task.change))
+            elif (task.found.too_old and task.change.stops and not task.passed and run and task.when > run.last
+                  and (not up.outage.down or up.outage.covers(task.when))):
+                return [self._renewer.gone(sandbox, task.when)]  # that is never too old
+            elif task.found.known or task.found.too_old:
+                self._recall(task)
+                self._finish(sandbox, None)
+            else:
+                return ([] if task.passed else self._close_gap(task, limit)) or [self._change(task)]
+        return self._end(limit)
 
-    def take_listed(self, sandbox: Tracked, listed: Sandbox) -> None:
-        sandbox.size = Size(int(listed.get("vcpu_milli", 0)), int(listed.get("memory_mib", 0)))
-        run = sandbox.run = self._renewer.new_run(self._steady(listed["time"]))
-        up = sandbox.take_up = TakeUp(size=sandbox.size, listed=True)
-        sandbox.add_sized(run.last)
-        if (lease := int(listed.get("lease_ms", 0)) * 1000) >= MIN_LEASE:
-            step = lease // 3
-            self.lease, run.step = lease, min(run.step, step)
-            sandbox.sized = [Stride(run.last - _MAX_OVERTAKEN // step * step, run.last, step)]
-        if ended := self._steady(listed.get("ended")):
-            several = ended < self.outage.down  # there has been more than one reboot since
-            up.outage, up.stamps = Outage(ended, ended if several else self.outage.up), True
-        if self._incomplete and (not self._dropped or run.last - run.step > self._dropped.last):
-            self._dropped = Run(run.last - run.step, run.step, 0, 0)
+    def _change(self, task: Task) -> Planned:
+        event = task.event(self._up.size, self._renewer.lease_at(self._sandbox, task.when))
+        dated, by_journal = self._clock.date(task.when)
+        if by_journal := by_journal and task.found.time != task.at:  # an append might read its time another way
+            event["time"] = from_micros(dated).isoformat()
+        return Planned(event, functools.partial(self._answered, task), task, by_journal)
 
-    def close_gap(self, sandbox: Tracked, up: TakeUp, task: Task, at: int, limit: int) -> list[Planned]:
-        """What must be saved before a change of the history, if the run did not last until then."""
-        run, change = sandbox.run, task.change
-        if not run:
-            if up.reaped and up.recalled:
-                return self._resume(sandbox, up)
-            return self._restore(sandbox, up, at) if up.restored and up.outage.up and up.runs and task.needs_run else []
-        if at <= run.last:
+    def _answered(self, task: Task, answer: Saved | Error) -> None:
+        if other_lease := isinstance(answer, Error) and answer.code == "id_conflict":
+            answer = Saved(duplicate=True)
+        # After a lookup, a duplicate is from an append that failed, or that was under way when the last daemon died.
+        if isinstance(answer, Error) or task.passed or answer.duplicate and not self._past.looked_up:
+            self._recall(task)
+        else:
+            self._apply(task, min(task.when, self._clock.now), other_lease)
+        self._finish(self._sandbox, answer if isinstance(answer, Error) else None)
+
+    def _apply(self, task: Task, at: int, other_lease: bool) -> None:
+        sandbox, up = self._sandbox, self._up
+        up.note(task, at)
+        if up.restored and not task.change.takes:
+            return
+        if not sandbox.run:
+            self._begin_at(at)
+        up.listed = up.listed and not task.change.stops
+        self._renewer.apply(sandbox, task, at)
+        if other_lease and sandbox.run:
+            sandbox.run.step = MIN_LEASE // 3
+
+    def _begin_at(self, at: int) -> None:
+        """Notes that a run begins which is not the listed one."""
+        up = self._up
+        up.listed = up.stamps = up.restored = False
+        up.outage = next((outage for outage in (up.outage, self._past.outage) if outage.covers(at)), Outage())
+
+    def _recall(self, task: Task) -> None:
+        """Takes a change that has no say in what the journal takes to be running."""
+        up, at = self._up, task.when
+        up.note(task, at)
+        up.since = min(max(up.since, task.saved_by), self._clock.now)
+        if up.listed and not task.change.stops:
+            grid = self._sandbox.sized[0]
+            if grid.step and at <= grid.last and (at > grid.first or (grid.last - at) % grid.step == 0):
+                grid.first = grid.last - (grid.last - at) // grid.step * grid.step  # its renews have followed this change
+
+    def _catch_up(self, following: int, limit: int) -> list[Planned]:
+        """Brings the sandbox into line with the changes that were recalled, for what happened next. Returns any repairs."""
+        sandbox, up, dropped = self._sandbox, self._up, self._past.dropped
+        if not up.runs or up.restored:
+            return []
+        if sandbox.run:
+            if sandbox.size != up.size:  # as when a crash came between a late resize and its repairs
+                sandbox.size, sandbox.stale = up.size, min(up.resized, sandbox.run.last - 1)
+                return self._renewer.repairs(sandbox, limit)
+        elif not dropped and up.outage.covers(up.since) and not up.outage.covers(following):
+            up.restored = True  # an earlier tracker ended it, or its lease has
+        else:  # the list has dropped it, or the journal is a new one
+            run = sandbox.run = self._renewer.new_run(max(up.since, dropped.last if dropped else 0))
+            run.step, sandbox.size = (dropped or run).step, up.size
+            self._begin_at(run.last)
+        return []
+
+    def _close_gap(self, task: Task, limit: int) -> list[Planned]:
+        """What must be saved before a new change."""
+        sandbox, up, change, at = self._sandbox, self._up, task.change, task.earliest
+        if not (self._past.looked_up or sandbox.run or up.restored):  # the journal may have this change too
+            return []
+        if repairs := self._catch_up(at, limit):
+            return repairs
+        if up.restored and up.outage.up and not up.outage.covers(at) and task.needs_run:
+            return self._restore(at)
+        if not (run := sandbox.run) or at <= run.last:
             return []
         if up.outage.down and not up.outage.covers(at) and (up.outage.up or not change.stops):
-            return self._end_at_outage(sandbox, up, run, limit)
-        if not (change.step == "start" or change.takes and not up.runs):
-            return []
-        last = run.last
+            return self._end_at_outage(run, limit)
+        if change.step == "start" or change.takes and not up.runs:
+            up.runs = False
+            return [self._renewer.gone(sandbox, run.last)]
+        return self._renewer.renews(sandbox, run, at, limit)
+
+    def _end_at_outage(self, run: Run, limit: int) -> list[Planned]:
+        sandbox, up = self._sandbox, self._up
 
         def done(_: Saved | Error) -> None:
-            sandbox.run, up.recalled, up.stamps = None, False, False
-            if up.listed:
-                up.listed, up.reaped = False, last
-
-        return [self._renewer.gone(sandbox, last)._replace(done=done)]
-
-    def _end_at_outage(self, sandbox: Tracked, up: TakeUp, run: Run, limit: int) -> list[Planned]:
-        def done(_: Saved | Error) -> None:
-            sandbox.run, up.listed, up.stamps, up.restored = None, False, False, True
+            sandbox.run, up.listed, up.restored = None, False, True
 
         if up.runs and (renews := self._renewer.renews(sandbox, run, up.outage.down, limit)):
             return renews
-        stop = self._renewer.gone(sandbox, max(run.last, up.outage.down)).event
+        stop = self._renewer.gone(sandbox, max(run.last, up.outage.down))
         if up.stamps and run.last <= up.outage.down:
-            stop.pop("time", None)  # the journal may yet correct that time
-        return [Planned(stop, done)]
+            stop.event.pop("time", None)  # the journal may yet correct that time
+        return [stop._replace(done=done)]
 
-    def _restore(self, sandbox: Tracked, up: TakeUp, at: int) -> list[Planned]:
+    def _restore(self, at: int) -> list[Planned]:
         """Begins a run that has come through an outage."""
+        sandbox, up = self._sandbox, self._up
+
         def then() -> None:
-            up.outage, up.restored, up.listed = Outage(), False, True
-
-        return self._wake(sandbox, at, up.size, then)
-
-    def _resume(self, sandbox: Tracked, up: TakeUp) -> list[Planned]:
-        """Takes back the end of the listed run. The take that seemed to follow it was its own, by a fast clock."""
-        def then() -> None:
-            up.listed, up.reaped = True, 0
-
-        return self._wake(sandbox, up.reaped, sandbox.size, then)
-
-    def _wake(self, sandbox: Tracked, at: int, size: Size, then: Callable[[], None]) -> list[Planned]:
-        def done(_: Saved | Error) -> None:
-            sandbox.run, sandbox.size = self._renewer.new_run(at), size
+            sandbox.run, sandbox.size = self._renewer.new_run(at), up.size
             sandbox.add_sized(at)
-            then()
+            self._begin_at(at)
 
-        wake = Change(sandbox.name, "wake", from_micros(self._clock.date(at)), Size(1))  # the event has the size, which may be none
-        return [Planned(wake.event(size, self._renewer.lease), done)]
+        return [self._renewer.own(sandbox, "wake", at, "wake", up.size, then)]
 
-    def apply(self, sandbox: Tracked, up: TakeUp, task: Task, at: int) -> bool:
-        """Takes a change of the history that is news, and says whether the sandbox's run follows it."""
-        up.note(task, at, recalled=False)
-        if up.restored and not task.change.takes:
-            return False
-        if sandbox.run and sandbox.size != up.size:
-            _mend_size(sandbox, up, sandbox.run)
-        sandbox.size = up.size
-        if not sandbox.run or task.change.stops:
-            up.listed, up.stamps, up.reaped = False, False, 0
-        if not sandbox.run and (up.restored or not up.outage.covers(at)):
-            up.outage, up.restored = Outage(), False
-        return True
-
-    def recall(self, sandbox: Tracked, up: TakeUp, task: Task, at: int, answer: Saved | Error) -> None:
-        """Takes a change of the history that the journal had already, or that it refuses for its age."""
-        run, now = sandbox.run, self._clock.now
-        if not isinstance(answer, Error) and answer.moved and not run:
-            at = max(at, min(answer.time - self._clock.spans[0].shown, now))
-        up.note(task, at, recalled=True)
-        if task.change.stops:
-            if not up.listed and not isinstance(answer, Error):
-                sandbox.run = None
-        elif up.listed:
-            grid = sandbox.sized[0]
-            if grid.step and at <= grid.last and (at > grid.first or (grid.last - at) % grid.step == 0):
-                grid.first = grid.last - (grid.last - at) // grid.step * grid.step  # its renews have followed this change
-        elif run:
-            run.last, sandbox.size = max(run.last, min(at, now)), up.size
-        elif self._dropped and not up.restored and not up.reaped:
-            run = sandbox.run = self._renewer.new_run(max(min(at, now), self._dropped.last))
-            run.step, sandbox.size = self._dropped.step, up.size
-            if not up.outage.covers(run.last):
-                up.outage = Outage()
-
-    def end(self, sandbox: Tracked, up: TakeUp, limit: int) -> list[Planned]:
-        """What is left to save once the journal has a sandbox's whole history."""
-        if run := sandbox.run:
-            if up.runs and sandbox.size != up.size:
-                _mend_size(sandbox, up, run)
-                if repairs := self._renewer.repairs(sandbox, limit):
-                    return repairs
-            if up.outage.down:
-                return self._end_at_outage(sandbox, up, run, limit)
-            if not up.runs:
-                return [self._renewer.gone(sandbox, run.last)]
-        elif up.runs:
-            if up.reaped:
-                return self._resume(sandbox, up)
-            if up.restored or up.outage.covers(up.since):
-                return self._restore(sandbox, up, self._clock.now)
-            # The journal is a new one, or has lost its list.
-            sandbox.run, sandbox.size = self._renewer.new_run(min(up.since, self._clock.now)), up.size
-        sandbox.take_up = None
+    def _end(self, limit: int) -> list[Planned]:
+        """What is left to save once the journal has the whole history."""
+        if repairs := self._catch_up(self._clock.now, limit):
+            return repairs
+        run, up = self._sandbox.run, self._up
+        if run and up.outage.down:
+            return self._end_at_outage(run, limit)
+        if run and not up.runs:
+            return [self._renewer.gone(self._sandbox, run.last)]
+        if not run and up.runs:
+            return self._restore(self._clock.now)
+        self._sandbox.take_up = None
         return []
-
-
-def _mend_size(sandbox: Tracked, up: TakeUp, run: Run) -> None:
-    """Has a run's events repaired, as when a crash came between a late resize and its repairs."""
-    sandbox.size, sandbox.stale = up.size, min(up.resized, run.last - 1)

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 SECOND = 1_000_000
 CLOCK_SLACK = SECOND  # two clocks that are this close are the same one
+MAX_PROMPT = 5 * SECOND  # how far from the present a change may be dated, and be taken at its word though it was moved
 _LEAST_STEP = 100_000  # a smaller jump of the wall clock is ignored
 _MAX_SPANS = 64
 
@@ -42,6 +43,13 @@ class Span:
     offset: int  # the same, or what it was before and after, if the wall clock came back to that
 
 
+class Era(NamedTuple):
+    """Steady time from before the tracker, whose events are dated by the journal's clock."""
+
+    until: int
+    offset: int
+
+
 class Timeline:
     """Events are dated by the wall clock, and time is counted by the steady one. It does not know which wall
     clock was right: the journal corrects one that was not."""
@@ -49,6 +57,7 @@ class Timeline:
     def __init__(self, now: Reading) -> None:
         offset = now.wall - now.steady
         self.spans = [Span(0, 0, offset, offset)]  # oldest first; the first reaches back for ever
+        self.eras: list[Era] = []  # oldest first
         self.now = 0
         self.observe(now)
 
@@ -77,8 +86,12 @@ class Timeline:
             self.spans[0].start = began
             self.spans.insert(0, Span(0, began, offset, offset))
 
-    def date(self, steady: int) -> int:
-        return steady + next((span for span in reversed(self.spans) if span.start < steady), self.spans[0]).offset
+    def date(self, steady: int) -> tuple[int, bool]:
+        """An event's time for a steady one, and whether that is by the journal's clock."""
+        for era in self.eras:
+            if steady <= era.until:
+                return steady + era.offset, True
+        return steady + next((span for span in reversed(self.spans) if span.start < steady), self.spans[0]).offset, False
 
     def locate(self, at: int, least: int = 0) -> tuple[int, int]:
         """The steady time at which the wall clock showed at, and the time that an event of then is given.

@@ -10,10 +10,11 @@ from datetime import timedelta
 
 from .agent import Agent
 from .change import Change
-from .events import MICROSECOND, Event, Listing, Name, Saved
+from .events import MICROSECOND, Name, Saved
+from .history import MIN_LEASE
 from .lifecycle import Lifecycles, answer, failed
 from .state import Planned
-from .takeup import MIN_LEASE
+from .survey import MAX_SEND, survey
 from .timeline import Clock, Timeline
 from .transport import RETRY_PAUSE, Error
 
@@ -21,20 +22,7 @@ _log = logging.getLogger("plimsoll")
 
 _RENEW_TICK = 0.05  # seconds; well within the journal's grace, so that renews are not moved
 _GRANT_PAUSE = 10  # seconds for which no grant is waited for, after a wait that failed
-_MAX_SEND = 200  # events in one request; 200 of the largest fit its limit
 _REFUSALS = ("invalid", "too_large", "id_conflict")  # the journal will never take the event
-
-
-def _list_running(agent: Agent, clock: Clock, timeout: float | None) -> tuple[Timeline, Listing]:
-    """The timeline begins just before the list was asked for."""
-    deadline = time.monotonic() + (math.inf if timeout is None else timeout)
-    while True:
-        try:
-            return Timeline(clock.read()), agent.listing()
-        except Error as failure:
-            if failure.code not in ("unavailable", "not_enrolled") or time.monotonic() > deadline:
-                raise
-        time.sleep(RETRY_PAUSE)
 
 
 def _checked(history: Iterable[Change]) -> Iterable[Change]:
@@ -77,15 +65,13 @@ class Tracker:
         self._clock = Clock()
         self._no_grants = -math.inf  # until then; only the sender uses it
         self._closed = threading.Event()
-        timeline, listing = _list_running(agent, self._clock, timeout)
-        asked = timeline.now
-        timeline.observe(self._clock.read())
 
         self._changed = threading.Condition()  # guards the three below
-        self._cycles = Lifecycles(lease // MICROSECOND, timeline, listing, asked, _checked(history))
+        self._cycles = Lifecycles(lease // MICROSECOND, Timeline(self._clock.read()), _checked(history))
         self._problem: Error | None = None  # why nothing is being saved
         self._draining = False  # no more renews fall due
 
+        survey(self._cycles, agent, self._clock, timeout)
         threading.Thread(target=self._send, name="plimsoll-send", daemon=True).start()
         try:
             self._flush(timeout)
@@ -168,14 +154,14 @@ class Tracker:
 
     def _send(self) -> None:
         """Saves what the sandboxes have to save. It halves a request that is refused, to find the event at fault."""
-        limit = _MAX_SEND
+        limit = MAX_SEND
         while not self._closed.is_set():
             steps: list[Planned] = []
             results: list[Saved] | Error
             try:
                 if not (steps := self._plan(limit)):
                     continue
-                results = self._save([step.event for step in steps])
+                results = self._save(steps)
             except Error as failure:
                 results = failure
             if isinstance(results, Error) and (results.code not in _REFUSALS or not steps):
@@ -188,7 +174,7 @@ class Tracker:
             if isinstance(results, Error) and results.code != "id_conflict":
                 _log.warning("the agent refused an event of %s: %s", steps[0].event["sandbox"], results)
             else:
-                limit = min(2 * limit, _MAX_SEND)
+                limit = min(2 * limit, MAX_SEND)
             with self._changed:
                 self._read_clock()
                 answer(steps, results)
@@ -209,8 +195,11 @@ class Tracker:
             self._changed.notify_all()
             return steps
 
-    def _save(self, events: list[Event]) -> list[Saved]:
+    def _save(self, steps: list[Planned]) -> list[Saved]:
         """Does without a grant that cannot be had, since a change has already happened."""
+        events = [step.event for step in steps]
+        if steps[0].by_journal:
+            return self._agent.backfill(events)
         if time.monotonic() > self._no_grants:
             try:
                 return self._agent.append(events)

@@ -125,6 +125,7 @@ func (s *sandboxes) sourceIn(b boot, name event.Time) running.Source {
 	case p == nil || p.stray():
 	case p.Shift == nil:
 		from.Spell, offset = p.From, p.Offset
+		from.Slow = event.Time(p.Start) < max(p.From.Add(-s.maxSkew), down)
 	default: // the record may have been shifted
 		offset = min(p.Offset, p.Offset+*p.Shift)
 	}

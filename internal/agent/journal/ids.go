@@ -11,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -46,11 +47,12 @@ type attempt struct {
 	twin    uint64     // its key among the events that were recalled with no id, if it may be one
 	content uint32
 	hasID   bool
+	ageless bool // it may be of any age, as a repeat would change no bill
 }
 
 // describe takes an event that has been placed, and the time that its caller gave.
 func (a *admission) describe(e *event.Event, asked event.Time, w *scratch) (try attempt, q retryid.Query) {
-	try = attempt{asked: asked, dated: asked, hasID: e.ID != ""}
+	try = attempt{asked: asked, dated: asked, hasID: e.ID != "", ageless: a.byJournal && running.Stops(e.Type) && len(e.Values) == 0}
 	if !try.hasID {
 		return try, q
 	}
@@ -88,6 +90,7 @@ type admission struct {
 	j            *Journal
 	boot         time.Duration
 	savedAt      event.Time
+	byJournal    bool
 	age          ageCheck
 	recalledUpTo event.Time
 	lackedUpTo   event.Time // an unknown id that is dated up to here may yet be recalled
@@ -95,7 +98,7 @@ type admission struct {
 }
 
 func (j *Journal) newAdmission(at reading, now clock.Now) admission {
-	a := admission{j: j, boot: now.Boot, savedAt: at.time}
+	a := admission{j: j, boot: now.Boot, savedAt: at.time, byJournal: at.byJournal}
 	if at.blind {
 		a.savedAt = retryid.Unknown
 	} else {
@@ -149,6 +152,8 @@ func (a *admission) judge(try *attempt, q retryid.Query) (first retryid.Entry, k
 		return first, true, nil
 	case try.dated != event.Unset && try.dated < a.lackedUpTo:
 		return first, false, ErrIDsLacking
+	case try.ageless:
+		return first, false, nil
 	}
 	return first, false, cmp.Or(a.age.late(try.asked), a.age.forgotten(try.dated, try.truly))
 }

@@ -31,6 +31,7 @@ func (j *Journal) Lookup(events Events, now clock.Now) ([]Found, error) {
 	j.NoteAlive(now)
 	at, w, found := j.read(now), getScratch(), make([]Found, events.Len())
 	defer w.release()
+	at.byWall = true
 	a := j.newAdmission(at, now)
 	for i, given := range events.All() {
 		if given.ID == "" || given.Time == event.Unset || given.Hold != "" {
@@ -45,13 +46,22 @@ func (j *Journal) Lookup(events Events, now clock.Now) ([]Found, error) {
 		if err != nil && !old {
 			return nil, err
 		}
-		found[i] = Found{Known: known, TooOld: old, Time: max(d.given+event.Time(d.Delta), 1)}
+		found[i] = Found{Known: known, TooOld: old, Time: j.byPresentClock(d, at)}
 		found[i].BeforeBoot = at.blind && j.sandboxes.Down().Time != event.Unset && !j.spells.ofThisBoot(d, j.opt.BootID)
 		if first.Moved {
 			found[i].MovedTo = first.Time
 		}
 	}
 	return found, nil
+}
+
+// byPresentClock puts a time on the clock that the journal has now, unless it is by that of an earlier boot.
+func (j *Journal) byPresentClock(d dating, at reading) event.Time {
+	by := d.Delta
+	if p, _ := j.spells.clockOf(d.Via); d.Via != event.Unset && p != nil && p.BootID == j.opt.BootID {
+		by += clock.OffsetOf(at.time, at.boot) - p.Offset
+	}
+	return max(d.given+event.Time(by), 1)
 }
 
 // ofThisBoot reports whether a time is by a clock that has not been checked since the boot.

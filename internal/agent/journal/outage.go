@@ -13,11 +13,18 @@ func (j *Journal) RunningAt(now clock.Now) Running {
 	r, v := j.Running(), &j.sandboxes.vitals
 	at := j.read(now)
 	r.Time, r.Down, r.Unchecked, r.MaxLateMS = at.time, j.sandboxes.Down().Time, at.blind, j.opt.maxLate().Milliseconds()
-	if r.Down == event.Unset {
-		return r
+	r.Behind = j.mayBeBehind()
+	for i, s := range r.Sandboxes {
+		if at.blind && s.Ended == event.Unset { // the clock may have stepped since
+			d := dating{callerClock: callerClock{Via: j.sandboxes.SpellOf(s.Name)}, given: s.Time}
+			if d.Via == event.Unset {
+				d = j.dateOwnTime(s.Time, at)
+			}
+			r.Sandboxes[i].Time = min(j.byPresentClock(d, at), at.time)
+		}
 	}
 	offset := cmp.Or(v.Least, clock.OffsetOf(r.Time, now.Boot))
-	if r.Up = offset.At(0); r.Up <= r.Down { // as in a container, whose boot-time clock is its host's
+	if r.Up = max(offset.At(0), 1); r.Down != event.Unset && r.Up <= r.Down { // as in a container, whose boot-time clock is its host's
 		if r.Up = offset.At(v.Opened); !at.blind {
 			r.Up = max(r.Up, r.Down)
 		}

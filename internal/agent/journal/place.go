@@ -56,7 +56,7 @@ func (j *Journal) dateOwnTime(t event.Time, at reading) dating {
 	}
 	w, ago := j.spells.Walls.showed(t, at, skew)
 	lateness := at.time.Sub(t) // if it is true
-	if w != nil && !w.right() && !at.blind && ago > skew && lateness >= -skew && (lateness.Abs() <= freshWithin || ago > max(lateness, lateWithin)) {
+	if w != nil && !w.right() && !at.blind && ago > skew && lateness >= -skew && (lateness.Abs() <= freshWithin && !at.byWall || ago > max(lateness, lateWithin)) {
 		w = nil
 	}
 	if w != nil {

@@ -147,6 +147,11 @@ func (j *Journal) LacksIDs() bool {
 	return j.recalled.active || j.opt.LocalIDs && !j.recalled.heard && (e.Shared != nil || replacement)
 }
 
+// mayBeBehind reports whether the original of this copy may have landed events that the list does not show yet.
+func (j *Journal) mayBeBehind() bool {
+	return j.recalled.active || !j.recalled.heard && j.state.Enrolment.Shared != nil
+}
+
 // Wants reports whether any of a landing's events are needed.
 func (r *Recall) Wants(epoch event.Epoch, first event.Seq, count int) bool {
 	return len(r.wanted[epoch].Within(runs.Between(first-1, first-1+event.Seq(count)))) > 0
@@ -260,20 +265,20 @@ func (r *Recall) remember(entry *retryid.Entry, e *event.Event) {
 		return
 	}
 	r.lost = j.ids.Recall(entry, e.FirstTime()) != nil
-	j.sandboxes.noteForeignStop(e)
+	j.sandboxes.noteForeign(e)
 }
 
-// noteForeignStop takes a stop that another journal has landed, of a sandbox that this one still lists.
-// Its retry is a duplicate now, and so would leave it listed for good.
-func (s *sandboxes) noteForeignStop(e *event.Event) {
+// noteForeign takes an event that another journal has landed, of a sandbox that this one has an older event of.
+// Its retry is a duplicate now, and so would leave the list behind for good.
+func (s *sandboxes) noteForeign(e *event.Event) {
 	name := running.Name{Tenant: e.Tenant, Sandbox: e.Sandbox}
-	if !running.Stops(e.Type) || !s.HasLater(name, event.Unset) || s.HasLater(name, e.Time) {
+	if !s.HasLater(name, event.Unset) || s.HasLater(name, e.Time) {
 		return
 	}
 	w := getScratch()
 	defer w.release()
 	w.Add(e)
-	s.Note(&w.Columns, running.Source{})
+	s.Note(&w.Columns, s.source(event.Unset))
 	s.filed = place{}
 }
 

@@ -33,12 +33,14 @@ type Running struct {
 	Incomplete bool `json:"incomplete,omitzero"`
 	// Time is the time by the journal, by which the others here compare. Only RunningAt gives it, and those that follow.
 	Time event.Time `json:"time,omitzero"`
-	// Down and Up bound the last reboot: the machine was up until Down, and has been since Up.
+	// Down and Up bound the last reboot: the machine was up until Down, and has been since Up. A journal that is newer than the boot has only Up.
 	Down event.Time `json:"down,omitzero"`
 	Up   event.Time `json:"up,omitzero"`
 	// Unchecked says that the clock has not been checked since the boot. Time is then the wall clock's, and does not
 	// compare with Down, or with the times of a sandbox that has Ended.
 	Unchecked bool `json:"unchecked,omitzero"`
+	// Behind says that the journal is a copy, and has yet to learn from the cell what its original went on to save.
+	Behind bool `json:"behind,omitzero"`
 	// MaxLateMS is how old an event's own time may be.
 	MaxLateMS int64 `json:"max_late_ms,omitzero"`
 }

@@ -91,6 +91,8 @@ type Table struct {
 type Source struct {
 	Spell event.Time // by whose unchecked clock they are dated, if any
 	Until event.Time // those up to this time happened before the reboot
+	// Slow says that the spell's clock began behind the times before it, so an event's reported time says when it happened.
+	Slow bool
 }
 
 // entry is a Sandbox with a single pointer. A full table is otherwise most of what the collector has
@@ -100,7 +102,9 @@ type entry struct {
 	tenantBytes int32
 	last        event.Type // zero before the first event
 	live        bool
+	slow        bool       // Time is by a Slow clock, and says nothing of other clocks' times
 	turned      event.Time // see Turn
+	spell       event.Time // by whose clock Time was read, if that is known
 	stray       event.Time // of the first renew since a stop that is not known to have raced it
 
 	Time, Ended, EndedIn          event.Time
@@ -181,6 +185,14 @@ func (t *Table) LastTurn(name Name) Turn {
 		return Turn{e.turned, e.live}
 	}
 	return Turn{}
+}
+
+// SpellOf names the spell by whose clock a sandbox's time was read, or is Unset. Restore does not bring it back.
+func (t *Table) SpellOf(name Name) event.Time {
+	if e := t.find(name); e != nil {
+		return e.spell
+	}
+	return event.Unset
 }
 
 // Down returns when the machine was last known to be up before it last rebooted, or the zero value.
@@ -277,6 +289,8 @@ func (t *Table) Note(c *event.Columns, from Source) {
 		if len(moves) > 0 && moves[0].Index == i {
 			if !moves[0].ClockFault && moves[0].Reported < at {
 				at, moved = moves[0].Reported, true
+			} else if from.Slow {
+				at = min(at, moves[0].Reported)
 			}
 			moves = moves[1:]
 		}
@@ -310,7 +324,7 @@ func (t *Table) lookUp(shapes []event.Shape) []int32 {
 
 func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from Source, sizes []event.Value) {
 	old := at <= from.Until
-	reordered := at < e.Time && (moved || old || e.Ended == event.Unset && at >= e.Time.Add(-reorderWindow))
+	reordered := at < e.Time && (e.slow || !from.Slow) && (moved || old || e.Ended == event.Unset && at >= e.Time.Add(-reorderWindow))
 	raced := kind == event.Renew && !e.live && e.Time <= at && at <= e.Time.Add(raceWindow)
 	// A stop that was held or retried ends the renews that overtook it.
 	overtaken := Stops(kind) && e.last == event.Renew
@@ -324,7 +338,7 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 			return
 		}
 	}
-	e.stray = event.Unset
+	e.stray, e.spell, e.slow = event.Unset, from.Spell, from.Slow
 	t.count(e, -1)
 	if kind == event.Claim && (!e.live || e.Ended != event.Unset && !old) {
 		e.VCPUMilli, e.MemoryMiB, e.LeaseMS = 0, 0, 0

@@ -1,0 +1,98 @@
+"""Takes what the journal says of a history and of its sandboxes, as host/history.go does. Times are microseconds."""
+
+import collections
+from collections.abc import Callable, Iterable, Sequence
+
+from .change import Size
+from .events import Found, Listing, Name, Sandbox, micros
+from .order import in_order
+from .renews import MAX_OVERTAKEN, Renewer
+from .repeats import Task
+from .state import Outage, Past, Run, Stride, TakeUp, Tracked
+from .timeline import MAX_PROMPT, SECOND, Era, Timeline
+
+MIN_LEASE = 300_000
+_MAX_BACKFILL = 24 * 3600 * SECOND  # how far back missed renews go, unless the journal refuses them sooner
+
+
+def steady(time: str | None, offset: int = 0) -> int:
+    """Takes a time that may be missing."""
+    return micros(time) - offset if time else 0
+
+
+def reconcile(
+    renewer: Renewer, sandboxes: Iterable[Tracked], turn: Callable[[Name], Tracked], listing: Listing, asked: int, found: Sequence[Found] | None,
+) -> None:
+    """Takes the journal's list, which was asked for after that time, and its answers to the questions, if it can give them.
+    turn adds a sandbox to the others."""
+    clock, unchecked = renewer.clock, listing.get("unchecked", False)
+    earlier = present = clock.journal_offset(steady(listing.get("time")), asked)
+    clock.set_past(present, asked)
+    up = steady(listing.get("up"), present)
+    if unchecked and "down" in listing:
+        earlier, up = _join_boots(listing, found or [], present)
+    if found is not None:
+        clock.eras = [Era(asked, present)] if not unchecked else [Era(up - 1, earlier)] if "down" in listing else []
+    # A journal that is newer than the boot does not know when the machine went down.
+    outage = Outage(steady(listing.get("down"), earlier) or int(bool(up)), up)
+    reach = min(_MAX_BACKFILL, int(listing.get("max_late_ms", 0)) * 1000 or _MAX_BACKFILL)
+    renewer.past = Past(found is not None, listing.get("behind", False), outage, reach=reach)
+    answers, slow = iter(found or []), steady(listing.get("up")) < steady(listing.get("down"))
+    for sandbox in sandboxes:
+        for task in sandbox.tasks:
+            if found is None:
+                task.when = clock.locate(task.at)[0]
+            else:
+                task.found = next(answers)
+                _date(task, earlier if task.found.before_boot else present)
+        sandbox.tasks, sandbox.take_up = collections.deque(in_order(sandbox.tasks, slow)), TakeUp(outage=outage)
+    for listed in listing["sandboxes"]:
+        sandbox = turn(Name(listed["tenant"], listed["sandbox"]))
+        _take_listed(renewer, sandbox, listed, earlier if "ended" in listed else present, listing.get("incomplete", False))
+    for sandbox in sandboxes:
+        _look_ahead(sandbox, clock)
+
+
+def _date(task: Task, offset: int) -> None:
+    task.when, task.saved_by = task.found.time - offset, task.found.moved_to and task.found.moved_to - offset
+    if task.saved_by and task.when > task.saved_by + MAX_PROMPT:  # by a fast clock that the journal has forgotten
+        task.when = task.saved_by
+
+
+def _join_boots(listing: Listing, found: Sequence[Found], present: int) -> tuple[int, int]:
+    """For a clock that has not been checked since the boot, so that nothing says how long the machine was down. Returns an
+    offset for the times from before the boot which puts them all just before it, and the boot's steady time."""
+    before = [steady(listing["down"]), *(steady(listed.get("ended")) for listed in listing["sandboxes"])]
+    before += (f.time for f in found if f.before_boot and not f.known and not f.too_old)
+    up = min([steady(listing.get("up")), *(f.time for f in found if not f.before_boot)]) - present
+    return max(before) - (up - SECOND), up
+
+
+def _take_listed(renewer: Renewer, sandbox: Tracked, listed: Sandbox, offset: int, incomplete: bool) -> None:
+    past = renewer.past
+    sandbox.size = Size(int(listed.get("vcpu_milli", 0)), int(listed.get("memory_mib", 0)))
+    run = sandbox.run = renewer.new_run(steady(listed["time"], offset))
+    up = sandbox.take_up = TakeUp(size=sandbox.size, listed=True)
+    sandbox.listed = run.last
+    sandbox.add_sized(run.last)
+    if (lease := int(listed.get("lease_ms", 0)) * 1000) >= MIN_LEASE:
+        step = lease // 3
+        past.lease, run.step = lease, min(run.step, step)
+        sandbox.sized = [Stride(run.last - MAX_OVERTAKEN // step * step, run.last, step)]
+    if ended := steady(listed.get("ended"), offset):
+        several = ended < past.outage.down  # there has been more than one reboot since
+        up.outage, up.stamps = Outage(ended, ended if several else past.outage.up), True
+    if incomplete and (not past.dropped or run.last - run.step > past.dropped.last):
+        past.dropped = Run(run.last - run.step, run.step, 0, 0)
+
+
+def _look_ahead(sandbox: Tracked, clock: Timeline) -> None:
+    """Notes for each change what the later ones say of it, and whether the history begins within the listed run."""
+    earliest, passed, within = clock.now, False, True
+    for task in reversed(sandbox.tasks):
+        task.earliest = earliest = min(earliest, task.when)
+        task.passed, passed = passed, passed or task.found.known
+        if not task.needs_run:
+            within = task.change.stops
+    if sandbox.take_up:
+        sandbox.take_up.runs = bool(sandbox.run and sandbox.tasks) and within

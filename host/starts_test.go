@@ -1,0 +1,128 @@
+package host
+
+import (
+	"testing"
+	"time"
+)
+
+// setClock steps the wall clock once all is saved, since a change that either clock can have dated gets the later reading.
+func (w *world) setClock(wrong time.Duration) {
+	w.settle()
+	w.tell("the clock is off by", wrong)
+	w.wrong = wrong
+	w.advance(0)
+}
+
+func (w *world) anyWrongClock() time.Duration {
+	if w.one(2) {
+		return w.wrongClock()
+	}
+	return []time.Duration{-72 * time.Hour, -time.Minute, -25 * time.Second, 20 * time.Second, time.Minute, 72 * time.Hour}[w.random.IntN(6)] + w.upTo(5*time.Second)
+}
+
+// absence has the daemon down for a while.
+func (w *world) absence(meanwhile func()) {
+	w.tell("the daemon dies")
+	w.tracker = nil
+	w.pass(w.upTo(30 * time.Second))
+	meanwhile()
+	w.startDaemon()
+}
+
+// dieInFlight has a change saved between the next tracker's lookup and its list, or just after those.
+func (w *world) dieInFlight(l *life) {
+	w.settle()
+	w.change(l, false)
+	for _, c := range l.unsent {
+		w.record(c)
+	}
+	steps, out := w.tracker.plan(maxSend), w.out
+	w.script.plan(maxSend, steps)
+	w.tell("the daemon dies with", len(steps), "events in flight")
+	if w.early = w.one(2); len(steps) > 0 {
+		w.inFlight = func() { _, _ = out.save(w.t.Context(), steps) } // nobody hears the answer
+	}
+	w.startDaemon()
+}
+
+// latePause has a sandbox stopped and taken again, and renewed before the daemon hears of either.
+func (w *world) latePause(l *life) {
+	if w.settle(); l.size == 0 {
+		return
+	}
+	w.quiet = true
+	w.change(l, true)
+	w.advance(200 * time.Millisecond)
+	w.change(l, false)
+	l.sendAt = w.now.Add(w.upTo(5 * time.Second))
+	w.settle()
+}
+
+// refusal has a meter or resize of a stopped sandbox refused, once the daemon has kept it.
+func (w *world) refusal(l *life) {
+	if w.settle(); l.size == 0 {
+		c := Change{Name: l.Name, Step: []Step{Meter, Resize}[w.random.IntN(2)], At: w.wall().Std(), Size: Size{VCPUMilli: 50}, Meters: map[string]int64{"egress": 512}}
+		w.tell(l.Sandbox, "has a", c.Step, "refused")
+		l.history = append(l.history, c)
+		w.record(c)
+	}
+}
+
+// hardStarts starts trackers under wrong clocks and after them, and on histories that they dated.
+func (w *world) hardStarts() {
+	for range 5 {
+		w.refusal(w.lives[w.random.IntN(len(w.lives))])
+		w.pass(w.upTo(6 * time.Second))
+		switch w.random.IntN(7) {
+		case 0:
+			w.setClock(w.anyWrongClock())
+			w.pass(w.upTo(40 * time.Second))
+			w.absence(func() {})
+		case 1:
+			w.setClock(w.anyWrongClock())
+			w.pass(w.upTo(40 * time.Second))
+			w.setClock(0)
+			w.absence(func() {})
+		case 2:
+			w.setClock(w.wrongClock())
+			w.absence(func() {
+				w.tell("the clock is right")
+				w.wrong = 0
+				w.pass(w.upTo(10 * time.Second))
+			})
+		case 3:
+			w.setClock(w.wrongClock())
+			w.pass(w.upTo(15 * time.Second))
+			w.cutOff = w.one(2)
+			w.tell("cut off:", w.cutOff)
+			w.reboot()
+		case 4:
+			w.settle()
+			w.cutOff, w.bootsWrong = w.one(2), w.anyWrongClock()
+			w.tell("the next boot is off by", w.bootsWrong, "and cut off:", w.cutOff)
+			// Nothing tells an unsaved change from before the boot from one that a slightly slow clock has dated since.
+			w.quiet = w.bootsWrong < 0 && w.bootsWrong > -2*time.Minute
+			w.reboot()
+			w.quiet = false
+			if w.pass(w.upTo(10 * time.Second)); w.one(2) {
+				w.setClock(0)
+			}
+			w.absence(func() {})
+		case 5:
+			w.dieInFlight(w.lives[w.random.IntN(len(w.lives))])
+		case 6:
+			w.latePause(w.lives[w.random.IntN(len(w.lives))])
+		}
+		w.pass(w.upTo(5 * time.Second))
+		w.cutOff, w.bootsWrong = false, 0
+		w.setClock(0)
+		if w.one(2) {
+			w.absence(func() {})
+		}
+		w.quiet = true // until no clock can show a time again that one has shown
+		w.pass(70 * time.Second)
+		w.quiet = false
+	}
+}
+
+func TestATrackerBillsWhatRanThroughHardStarts(t *testing.T) { runSeeds(t, (*world).hardStarts) }

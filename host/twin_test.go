@@ -1,0 +1,63 @@
+package host
+
+import (
+	"bytes"
+	"encoding/json"
+	"os/exec"
+	"testing"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// transcript is all that a tracker's core was told and what it planned, a line of JSON each. A nil one keeps nothing.
+type transcript struct{ bytes.Buffer }
+
+func (s *transcript) add(line ...any) {
+	if s != nil {
+		testkit.OK(json.NewEncoder(s).Encode(line))
+	}
+}
+
+func (s *transcript) plan(limit int, steps []step) {
+	if s != nil {
+		s.add("plan", limit, describeAll(eventsOf(steps)), len(steps) > 0 && steps[0].byJournal)
+	}
+}
+
+func describeAll(events []event.Event) []any {
+	planned := []any{}
+	for _, e := range events {
+		values := map[string]int64{}
+		for _, v := range e.Values {
+			values[v.Name] = v.Amount
+		}
+		planned = append(planned, []any{e.ID, e.Type.String(), e.Sandbox, int64(e.Time), values})
+	}
+	return planned
+}
+
+func (s *transcript) answer(saved []Saved, refusal error) {
+	if refusal != nil {
+		s.add("refused", cell.CodeOf(refusal))
+	} else {
+		s.add("saved", saved)
+	}
+}
+
+func TestPythonMakesTheSameEvents(t *testing.T) {
+	if exec.Command("python3", "-c", "import sys; sys.exit(sys.version_info < (3, 11))").Run() != nil {
+		t.Skip("needs Python 3.11")
+	}
+	var script transcript
+	for seed := range uint64(60) {
+		runWorld(t, seed, &script, (*world).mixedTrouble)
+		runWorld(t, seed, &script, (*world).hardStarts)
+	}
+	replay := exec.Command("python3", "-B", "../clients/python/replay_transcript.py")
+	replay.Stdin = &script
+	if out, err := replay.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+}

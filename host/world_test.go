@@ -1,0 +1,357 @@
+package host
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
+)
+
+const worldTick = 100 * time.Millisecond
+
+// usage is microseconds, those times the size, and meters.
+type usage struct{ running, vcpu, egress int64 }
+
+// life is what really happens to one name.
+type life struct {
+	Name
+	history  []Change
+	unsent   []Change // that the daemon hears of at sendAt
+	sendAt   event.Time
+	size     int64 // zero while it is stopped
+	since    event.Time
+	idle     event.Time // nothing happens to it until then
+	ran      usage
+	marks    []mark
+	unproven int64 // microseconds before deaths that were never reported
+	// A death that no event records leaves the same journal at a power cut as a sandbox that ran until then,
+	// with its daemon down. So it may be charged for its last lease.
+	unreaped time.Duration
+	overpaid int64
+}
+
+// mark is what had run by a time, in microseconds times the size.
+type mark struct {
+	at   event.Time
+	vcpu int64
+}
+
+// world is a host on which things happen at random.
+type world struct {
+	*machine
+	random *rand.Rand
+	lives  []*life
+	story  []string
+}
+
+func (w *world) tell(what ...any) {
+	w.story = append(w.story, fmt.Sprintln(append([]any{w.now.Sub(worldStart).Seconds()}, what...)...))
+}
+
+func (w *world) one(in int) bool { return w.random.IntN(in) == 0 }
+
+func (w *world) upTo(d time.Duration) time.Duration {
+	return time.Duration(w.random.Int64N(d.Microseconds())) * time.Microsecond
+}
+
+func (l *life) account(now event.Time) {
+	if l.size != 0 {
+		l.ran.running += int64(now - l.since)
+		l.ran.vcpu += int64(now-l.since) * l.size
+	}
+	l.since, l.marks = now, append(l.marks, mark{now, l.ran.vcpu})
+}
+
+// change makes something happen to a sandbox.
+func (w *world) change(l *life, stop bool) {
+	c := Change{Name: l.Name, At: w.wall().Std(), Size: Size{VCPUMilli: 1 + w.random.Int64N(9)}}
+	steps := []Step{Resize, Resize, Meter, Meter, Hibernate, End}
+	if stop {
+		steps = []Step{End}
+	} else if l.size == 0 {
+		steps = []Step{Start, Wake, Adopt}
+	}
+	c.Step = steps[w.random.IntN(len(steps))]
+	l.account(w.now)
+	if c.Step.sizes() {
+		l.size = c.VCPUMilli
+	} else if c.Step.stops() {
+		l.size = 0
+	}
+	for n := range int64(2) {
+		if !c.Step.takes() {
+			c.Meters = map[string]int64{"egress": 1 + n*100 + w.random.Int64N(100)}
+			l.ran.egress += c.Meters["egress"]
+		}
+		w.tell(l.Sandbox, c.Step, c.VCPUMilli)
+		l.history, l.unsent = append(l.history, c), append(l.unsent, c)
+		if c.Step != Meter || !w.one(3) { // or else its sample has a second meter
+			break
+		}
+	}
+	l.sendAt = w.now
+	if w.wrong == 0 && !c.Step.takes() && w.one(4) {
+		l.sendAt = w.now.Add(w.upTo(5 * time.Second))
+	}
+	l.idle = l.sendAt.Add(1100 * time.Millisecond) // billing takes what is closer for a race
+}
+
+// pass lets time go by, with the daemon at work if it is up.
+func (w *world) pass(d time.Duration) {
+	for ; d > 0; d -= worldTick {
+		w.advance(worldTick + w.upTo(time.Millisecond))
+		for _, l := range w.lives {
+			if w.now >= l.idle && !w.quiet && w.one(40) {
+				w.change(l, false)
+			}
+			if w.tracker != nil && w.now >= l.sendAt {
+				for _, c := range l.unsent {
+					w.record(c)
+				}
+				l.unsent = nil
+			}
+		}
+		if w.tracker != nil {
+			w.renew(func(name Name) bool {
+				return slices.ContainsFunc(w.lives, func(l *life) bool { return l.Name == name && l.size != 0 })
+			})
+			w.send(w.random)
+		}
+	}
+}
+
+// settle lets the daemon save all that has happened.
+func (w *world) settle() {
+	w.quiet, w.failing = true, false
+	w.pass(5200 * time.Millisecond)
+	w.quiet = false
+}
+
+func (w *world) startDaemon() {
+	var history []Change
+	for _, l := range w.lives {
+		history, l.unsent = append(history, l.history...), nil
+	}
+	lease := []time.Duration{3 * time.Second, 3 * time.Second, 4 * time.Second, 12 * time.Second}[w.random.IntN(4)]
+	w.tell("the daemon starts, with a lease of", lease)
+	w.track(lease, history)
+	for w.failing = w.one(3); !w.send(w.random); {
+		w.failing = false
+	}
+	w.failing = false
+}
+
+func (w *world) wrongClock() time.Duration {
+	return []time.Duration{-time.Hour, -10 * time.Minute, 10 * time.Minute, time.Hour}[w.random.IntN(4)] + w.upTo(time.Minute)
+}
+
+// trouble does one thing to the host.
+func (w *world) trouble() {
+	l := w.lives[w.random.IntN(len(w.lives))]
+	switch w.random.IntN(8) {
+	case 0:
+		w.tell("the daemon dies")
+		w.tracker = nil
+		w.pass(w.upTo(15 * time.Second))
+		w.startDaemon()
+	case 1:
+		w.tell("the journal fails")
+		w.failing = true
+		w.pass(w.upTo(15 * time.Second))
+		if w.failing = false; w.one(2) {
+			w.startDaemon()
+		}
+	case 2:
+		w.settle()
+		w.wrong = w.wrongClock()
+		w.tell("the clock is off by", w.wrong)
+		w.pass(w.upTo(15 * time.Second))
+		if w.one(2) {
+			w.startDaemon()
+			w.pass(w.upTo(5 * time.Second))
+		}
+		w.tell("the clock is right")
+		w.wrong = 0
+	case 3:
+		w.reboot()
+	case 4:
+		if saved := l.history[:len(l.history)-len(l.unsent)]; len(saved) > 0 {
+			c := saved[w.random.IntN(len(saved))]
+			w.tell("given again:", c.Sandbox, c.Step, c.At.Sub(worldStart.Std()))
+			w.record(c)
+		}
+	case 5:
+		if w.settle(); l.size != 0 {
+			w.tell(l.Sandbox, "dies unreported")
+			l.account(w.now)
+			l.unproven += (w.tracker.interval() + 2*worldTick).Microseconds()
+			l.unreaped = w.tracker.lease
+			l.size, l.history, l.idle = 0, nil, w.now.Add(4*time.Second+3*worldTick)
+			w.settle()
+		}
+	case 6:
+		if w.settle(); l.size == 0 && len(l.history) > 0 {
+			take := l.history[0]
+			w.tell(l.Sandbox, "is forgotten, and its first change is given again")
+			l.history = nil
+			w.startDaemon()
+			w.record(take)
+		}
+	case 7:
+		w.settle()
+		w.wrong = w.wrongClock()
+		w.tell("the journal fails for all the time that the clock is off by", w.wrong)
+		w.failing, w.refusing = true, true
+		w.pass(w.upTo(15 * time.Second))
+		w.failing, w.refusing, w.wrong = false, false, 0
+		w.settle()
+	}
+}
+
+// reboot cuts the power, perhaps with the daemon down. What ran is restored when the daemon starts.
+func (w *world) reboot() {
+	if w.one(2) {
+		w.tell("the daemon dies")
+		w.tracker = nil
+		w.pass(w.upTo(10 * time.Second))
+	}
+	w.tell("the power is cut")
+	listed := w.Running().Sandboxes
+	for _, l := range w.lives {
+		l.account(w.now)
+		if slices.ContainsFunc(listed, func(s Sandbox) bool { return s.Name == l.Name }) && len(l.history) == len(l.unsent) {
+			l.overpaid += l.unreaped.Microseconds()
+		}
+	}
+	w.tracker = nil
+	w.powerCycle(15*time.Second + w.upTo(time.Minute))
+	for _, l := range w.lives {
+		l.since, l.idle = w.now, w.now.Add(1100*time.Millisecond)
+	}
+	w.startDaemon()
+}
+
+// isolation cuts the host off while other things happen, or boots it with a wrong clock.
+func (w *world) isolation() {
+	w.settle()
+	w.tell("the host is cut off")
+	w.cutOff = true
+	switch w.pass(w.upTo(5 * time.Second)); w.random.IntN(3) {
+	case 0:
+		w.trouble()
+	case 1:
+		w.tell("the agent restarts")
+		w.restartJournal()
+	case 2:
+		w.settle()
+		w.cutOff, w.quiet = w.one(2), true
+		w.bootsWrong = w.wrongClock()
+		w.tell("the next boot is off by", w.bootsWrong, "and cut off:", w.cutOff)
+		w.reboot()
+		w.quiet = false
+		w.pass(w.upTo(10 * time.Second))
+		w.tell("the clock is right")
+		w.wrong, w.bootsWrong = 0, 0
+	}
+	w.pass(w.upTo(5 * time.Second))
+	w.tell("the host is back")
+	w.cutOff = false
+}
+
+// mixedTrouble has troubles one after another.
+func (w *world) mixedTrouble() {
+	for range 8 {
+		w.pass(w.upTo(6 * time.Second))
+		w.trouble()
+	}
+	for range 2 {
+		w.isolation()
+	}
+}
+
+func runWorld(t *testing.T, seed uint64, script *transcript, plot func(*world)) {
+	w := &world{machine: newMachine(t, script), random: rand.New(rand.NewPCG(seed, 1))}
+	for _, name := range []string{"a", "b", "c"} {
+		w.lives = append(w.lives, &life{Name: Name{Tenant: "Zoë", Sandbox: name}})
+	}
+	w.startDaemon()
+	plot(w)
+	w.settle()
+	for _, l := range w.lives {
+		if l.size != 0 {
+			w.change(l, true)
+		}
+	}
+	w.settle()
+	w.startDaemon()
+	saved := w.journal.Saved().Seq
+	if w.startDaemon(); w.journal.Saved().Seq != saved || len(w.journal.Running().Sandboxes) > 0 {
+		t.Errorf("seed %d: a restart saved more, or left %v running", seed, w.journal.Running().Sandboxes)
+	}
+	for _, l := range w.lives {
+		events := w.events(l.Name)
+		got := billOf(events)
+		less := usage{l.ran.running - got.running, l.ran.vcpu - got.vcpu, l.ran.egress - got.egress}
+		if less.running < -l.overpaid || less.running > l.unproven || less.vcpu < -9*l.overpaid || less.vcpu > 9*l.unproven || less.egress != 0 {
+			t.Fatalf("seed %d: %s is billed %+v, and ran %+v; they part %s\n%s%s", seed, l.Sandbox, got, l.ran, l.parting(events), strings.Join(w.story, ""), describe(events))
+		}
+	}
+}
+
+func billOf(events []naive.Event) (u usage) {
+	for _, c := range naive.Rules(events).Covers {
+		u.running += int64(c.To - c.From)
+		u.vcpu += int64(c.To-c.From) * c.VCPUMilli
+	}
+	for _, e := range events {
+		u.egress += valueOf(&e.Event, "egress")
+	}
+	return u
+}
+
+// parting says where a bill first differs from what ran.
+func (l *life) parting(events []naive.Event) string {
+	covers, from := naive.Rules(events).Covers, worldStart
+	for _, m := range l.marks {
+		for _, c := range covers {
+			m.vcpu -= int64(max(min(c.To, m.at)-c.From, 0)) * c.VCPUMilli
+		}
+		if m.vcpu != 0 {
+			return fmt.Sprint("between ", from.Sub(worldStart).Seconds(), " and ", m.at.Sub(worldStart).Seconds())
+		}
+		from = m.at
+	}
+	return "at the end"
+}
+
+func valueOf(e *event.Event, name string) int64 {
+	if i := slices.IndexFunc(e.Values, func(v event.Value) bool { return v.Name == name }); i >= 0 {
+		return e.Values[i].Amount
+	}
+	return 0
+}
+
+func describe(events []naive.Event) (text string) {
+	for _, e := range events {
+		text += fmt.Sprintf("%v %v x%d, ", e.Type, e.Place().Sub(worldStart).Seconds(), valueOf(&e.Event, event.VCPUMilli))
+	}
+	return text
+}
+
+// The bills are exact to the microsecond. TRACKER_SEEDS=N tries more seeds.
+func TestATrackerBillsWhatRanThroughAnyTrouble(t *testing.T) { runSeeds(t, (*world).mixedTrouble) }
+
+func runSeeds(t *testing.T, plot func(*world)) {
+	seeds, _ := strconv.Atoi(os.Getenv("TRACKER_SEEDS"))
+	for seed := range uint64(cmp.Or(seeds, 200)) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runWorld(t, seed, nil, plot) })
+	}
+}
