@@ -36,7 +36,8 @@ type challenges struct {
 	acceptedAt  time.Duration // an operator vouched for the time
 }
 
-// DoubtFor is the doubt to tell a host that has shown this clock, in a cell that has other hosts.
+// DoubtFor is the doubt to tell a host that has shown this clock. Even a cell's only host waits a
+// moment, in which a replica that was not paused can dissent.
 func (k *Keeper) DoubtFor(host string, shown clock.Offset, now clock.Now) clock.Doubt {
 	if shown <= k.verdict.Offset || agree(shown, k.verdict.Offset) {
 		return k.verdict.Doubt

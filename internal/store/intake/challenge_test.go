@@ -22,7 +22,7 @@ func TestP9AClockThatIsAheadIsOutvotedOnlyOnceOthersCouldDissent(t *testing.T) {
 		accept      bool
 		first, last clock.Doubt
 	}{
-		"no other host":           {ahead, nil, false, clock.Proven, clock.Proven},
+		"no other host":           {ahead, nil, false, clock.Agreed, clock.Proven},
 		"it is behind":            {-ahead, []other{{away: true}}, false, clock.Proven, clock.Proven},
 		"a witness":               {ahead, []other{{steady: true}, {away: true}}, false, clock.Agreed, clock.Proven},
 		"all have rebooted":       {ahead, []other{{ahead: ahead}}, false, clock.Agreed, clock.Proven},

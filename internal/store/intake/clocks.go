@@ -3,14 +3,12 @@ package intake
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/celltime"
-	"github.com/larchpoint/plimsoll/internal/store/ledger"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -37,13 +35,13 @@ func (t *tenure) hearClock(s *Session, r *wire.Report, now clock.Now) {
 	}
 }
 
-// doubtFor is what a welcomed session is told of the cell clock. With no other host, there is nobody to ask.
+// doubtFor is what a welcomed session is told of the cell clock.
 func (t *tenure) doubtFor(s *Session, now clock.Now) clock.Doubt {
-	host, last := s.applied.Host, cmp.Or(s.clock, s.helloClock)
-	if !last.shown || !slices.ContainsFunc(t.head.Minimum(), func(p *ledger.Producer) bool { return p.Host != host }) {
+	last := cmp.Or(s.clock, s.helloClock)
+	if !last.shown {
 		return t.clocks.Verdict().Doubt
 	}
-	return t.clocks.DoubtFor(host, last.offset, now)
+	return t.clocks.DoubtFor(s.applied.Host, last.offset, now)
 }
 
 // allHeardAt is the time since which every host in the minimum has reported, for any of its epochs.
