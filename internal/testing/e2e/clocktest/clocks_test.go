@@ -157,7 +157,7 @@ func TestP9ARebootWithAWrongClockWhileCutOffKeepsDurations(t *testing.T) {
 			h.restart(l.store)
 			events := l.wantTrueTimes(1500*time.Millisecond + slack) // the ceiling's lead
 			claim, reap := events["claim"], events["reap"]
-			if ran := billedAt(reap).Sub(billedAt(claim)); ran < 4*time.Second || ran != reap.ReportedTime.Sub(claim.ReportedTime) {
+			if ran := billedAt(reap).Sub(billedAt(claim)); ran < 4*time.Second || ran != reap.FirstTime().Sub(claim.FirstTime()) {
 				t.Errorf("4 s is billed as %v", ran)
 			}
 		})
