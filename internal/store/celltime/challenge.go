@@ -39,7 +39,7 @@ type challenges struct {
 // DoubtFor is the doubt to tell a host that has shown this clock. Even a cell's only host waits a
 // moment, in which a replica that was not paused can dissent.
 func (k *Keeper) DoubtFor(host string, shown clock.Offset, now clock.Now) clock.Doubt {
-	if shown <= k.verdict.Offset || agree(shown, k.verdict.Offset) {
+	if judged := k.survey.readings != nil; !judged || shown <= k.verdict.Offset || agree(shown, k.verdict.Offset) {
 		return k.verdict.Doubt
 	}
 	c := &k.challenges
