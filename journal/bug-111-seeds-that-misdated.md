@@ -7,3 +7,5 @@
 **Fix.** Both are mended. Every seed that the review names passes. That proves little, as a change of protocol changes what a seed does, so fresh seeds were run as well. They found bugs 132, 133, 141, 150, 151, 153, 171, 172 and 173.
 
 **Tests.** The simulation's `TestP9`, `TestP7AndP9` and `TestP10Bills`, and the tests of those bugs.
+
+**Still failing.** About one fresh seed in 1,500 fails. Those that were looked at last: a dated retry is saved twice after damage or a copy under a wrong clock; a restart on a full disk chooses a lost boot's shift again after part of it has landed; the biller's names take in held tenants' events from an earlier life; and an epoch is left holding the watermark after damage to `state` and a recovery.

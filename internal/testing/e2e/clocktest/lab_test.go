@@ -270,7 +270,8 @@ func (l *lab) landed() map[string]event.Event {
 	err := stream.Each(l.ctx, func(page *reader.Page) error {
 		for _, b := range page.Batches {
 			for _, e := range b.All() {
-				events[strings.Clone(e.Sandbox)] = event.Event{Time: e.Time, ReportedTime: e.ReportedTime, ClockFault: e.ClockFault}
+				first := []event.Label{{Name: event.FirstTimeLabel, Text: e.FirstTime().String()}}
+				events[strings.Clone(e.Sandbox)] = event.Event{Time: e.Time, ReportedTime: e.ReportedTime, ClockFault: e.ClockFault, Labels: first}
 			}
 		}
 		return nil
