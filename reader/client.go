@@ -26,6 +26,9 @@ type Options struct {
 	// TLSDir holds the CA and a reader's certificate. Loopback addresses need none.
 	TLSDir string
 	// Insecure allows other addresses without TLS.
+	// That saves issuing certificates; a reader's gain in speed was not measured. It is off because anyone on the path
+	// could then read or forge usage. Turn it on only where the network itself is private and authenticated. Runs with
+	// and without TLS are in journal/182-the-figures-of-the-first-release.md.
 	Insecure bool
 	// Dial, if set, opens the connections.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)

@@ -35,9 +35,13 @@ type StreamOptions struct {
 	Since, Before event.Time
 	// Joined lets a page have its batches in any order that keeps each producer's. Old live traffic
 	// then comes in large batches, as it is stored, and several times faster. Such a page can have a million events.
+	// It is off because it gives up commit order. Turn it on when each producer's order is enough, as for a biller.
+	// See journal/224-joined-pages.md.
 	Joined bool
 	// Bare leaves out ids and labels, which saves decoding them. The replica does not even send the
 	// ids of a backlog, which are most of its bytes. Manifests can be checked all the same.
+	// A backlog then comes at 117 to 166 million events a second on loopback, against 74 to 88. It is off because the
+	// events are incomplete. Turn it on when neither is used. See journal/112-reads-that-stall-or-skip-ids.md.
 	Bare bool
 	// GiveUp, if set, ends the stream with cell.Unavailable when no replica has served it for so long.
 	GiveUp time.Duration

@@ -27,10 +27,23 @@ type agentCmd struct {
 	MaxBytes      byteSize      `help:"The most that the journal may take, such as 10GiB (default: the disk)." placeholder:"SIZE"`
 	Keep          time.Duration `default:"24h" help:"How long landed events stay while there is room."`
 	MaxLate       time.Duration `default:"24h" help:"How long ids are remembered, and so how old an event's own time may be."`
-	LocalIDs      bool          `name:"local-ids" help:"Keep events' ids on this host: they stop duplicates, and are not shipped."`
-	Grants        bool          `help:"Start sandboxes only for tenants that the store has granted, so that this host holds up no others while it is away. A claim may then be refused with no_grant."`
-	GrantIdle     time.Duration `default:"10m" help:"With --grants, how long a grant outlasts its tenant's last sandbox here."`
-	Rejoin        bool          `help:"If the journal is sealed, enrol a new epoch once it has landed."`
+	// LocalIDs shrinks the log: 8.6 bytes an event on a replica against 30.1, and a return of 972 million events lands
+	// in 44 s against 101. It is off because readers then get no ids, and those of 0.1.0 did. Turn it on when ids
+	// serve only retries. See journal/169-local-ids.md and docs/performance.md.
+	LocalIDs bool `name:"local-ids" help:"Keep events' ids on this host: they stop duplicates, and are not shipped."`
+	// Grants keeps an absent host from holding up other tenants: in a simulated fleet 99.85% of tenants closed on
+	// time, against 14%. It is off because a claim may then be refused, and one that needs a new grant takes 7.8 ms
+	// against 2.9. Turn it on, with tally --by-tenant, when some host is nearly always away and the daemon handles
+	// no_grant. See journal/172-grants.md.
+	Grants    bool          `help:"Start sandboxes only for tenants that the store has granted, so that this host holds up no others while it is away. A claim may then be refused with no_grant."`
+	GrantIdle time.Duration `default:"10m" help:"With --grants, how long a grant outlasts its tenant's last sandbox here."`
+	// Rejoin puts a host whose journal was sealed back in service with no operator; the gain was not measured. It is
+	// off because a seal usually means that the host was retired, and a new epoch holds the watermark again. Turn it
+	// on for a machine that is meant to come back. See journal/40-decide-at-the-welcome.md.
+	Rejoin bool `help:"If the journal is sealed, enrol a new epoch once it has landed."`
+	// RetireOnExit keeps a host that is stopped for good from stalling its cell; the gain was not measured. It is off
+	// because every restart then retires the host, which takes no events until it has reached the store again. Turn it
+	// on under an autoscaler. See journal/142-leaving-without-an-operator.md.
 	RetireOnExit  bool          `help:"On SIGTERM or SIGINT, wait for the sandboxes to stop, land the journal and leave the watermark. Implies --rejoin."`
 	RetireTimeout time.Duration `default:"25s" help:"How long --retire-on-exit may take. The agent then exits 1."`
 	witnessFlags

@@ -20,9 +20,12 @@ import (
 const appendRequestBytes = 1 << 20
 
 type appendCmd struct {
-	File   string        `arg:"" optional:"" help:"One event, an array or JSON Lines (default: standard input)."`
-	Agent  string        `default:"/var/lib/plimsoll/agent/agent.sock" help:"The agent's socket, directory or host:port." placeholder:"ADDR"`
-	Input  string        `enum:"events,cloudevents" default:"events" help:"What the objects are: events or cloudevents."`
+	File  string `arg:"" optional:"" help:"One event, an array or JSON Lines (default: standard input)."`
+	Agent string `default:"/var/lib/plimsoll/agent/agent.sock" help:"The agent's socket, directory or host:port." placeholder:"ADDR"`
+	Input string `enum:"events,cloudevents" default:"events" help:"What the objects are: events or cloudevents."`
+	// Stream saves input that never ends, and makes no temporary copy; the gain was not measured, and no journal entry
+	// covers it. It is off because a mistake then leaves the input half saved. Turn it on for a pipe from a running
+	// program.
 	Stream bool          `help:"Save events as they arrive, without checking the whole input first."`
 	Wait   time.Duration `default:"10s" help:"How long to keep trying an agent that is busy or not yet enrolled."`
 	netFlags

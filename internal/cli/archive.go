@@ -97,6 +97,9 @@ func (cmd *archiveCmd) Run(ctx context.Context, c *console) error {
 type archiveVerifyCmd struct {
 	To string `required:"" help:"The archive: file:///DIR or s3://BUCKET/PREFIX." placeholder:"URL"`
 	s3Flags
+	// Insecure reaches an S3 server that has no TLS; no gain in speed was measured. It is off because the archive
+	// would cross the network in the clear. Turn it on only on a private network. The archive's design is in
+	// journal/65-the-archive.md.
 	Insecure bool        `help:"Allow an --endpoint other than loopback without TLS."`
 	Cell     string      `help:"Only this cell." placeholder:"NAME"`
 	Since    *event.Time `help:"Only the windows from this RFC 3339 time on." placeholder:"TIME"`

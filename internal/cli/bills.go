@@ -31,7 +31,10 @@ type billsCmd struct {
 	To          event.Time `help:"Only windows before this time, which must be the end of a window that is closed, for --tenant if that is given." placeholder:"TIME"`
 	Tenant      string     `help:"Only this tenant."`
 	AfterCommit *int64     `help:"Only rows with a higher commit_number, which is added to each. Give 0 at first, and then the highest seen." placeholder:"N" xor:"what"`
-	Insecure    bool       `help:"Allow a PostgreSQL server other than loopback without verified TLS."`
+	// Insecure reaches a PostgreSQL server that has no certificate to verify; no gain in speed was measured. It is off
+	// because the password and the bills could go to an impostor. Turn it on only on a private network. See
+	// journal/110-opening-the-billing-database.md.
+	Insecure bool `help:"Allow a PostgreSQL server other than loopback without verified TLS."`
 }
 
 func (cmd *billsCmd) checkFlags() error {

@@ -22,10 +22,12 @@ import (
 
 type readCmd struct {
 	storeFlags
-	Cursor   string        `help:"Start here, and not at the oldest retained event." placeholder:"C"`
-	Until    string        `help:"Stop at this cursor." placeholder:"C"`
-	Follow   bool          `help:"Keep printing new events. With --window, wait until it is sealed."`
-	Window   string        `help:"Only the sealed window that starts at this RFC 3339 time. It is checked against its manifest." placeholder:"START"`
+	Cursor string `help:"Start here, and not at the oldest retained event." placeholder:"C"`
+	Until  string `help:"Stop at this cursor." placeholder:"C"`
+	Follow bool   `help:"Keep printing new events. With --window, wait until it is sealed."`
+	Window string `help:"Only the sealed window that starts at this RFC 3339 time. It is checked against its manifest." placeholder:"START"`
+	// Resealed lets the hours of a recovery be exported, and has no gain to measure. It is off so that nobody bills
+	// such a window twice or differently. Turn it on to inspect one. See journal/89-what-the-audit-excuses.md.
 	Resealed bool          `help:"Also read a --window that was sealed again after its cell was recovered. It may differ from what was billed."`
 	From     event.Time    `help:"Only events at or after this time." placeholder:"TIME"`
 	To       event.Time    `help:"Only events before this time. With --follow, stop once the watermark has reached it." placeholder:"TIME"`

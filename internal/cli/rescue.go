@@ -18,13 +18,18 @@ const maxRescuesAtOnce = 1000
 
 type rescueCmd struct {
 	fleetFlags
-	After       time.Duration `default:"2m" help:"How long a host must be seen disconnected."`
-	Program     string        `name:"run" required:"" help:"Reboots a machine or attaches its disk. It is run with no shell, and is given the cell, the host and the epoch." placeholder:"PROGRAM"`
-	Timeout     time.Duration `default:"10m" help:"Kill a program that has run this long."`
-	AtOnce      int           `default:"8" help:"The most programs that run at once."`
-	MaxAway     int           `default:"100" help:"Run no program while more hosts than this are away, in all the cells. Those that were rescued in the last day and have not come back count too."`
-	DeclareLost bool          `help:"Declare a disk lost when the program says that it is destroyed. That cannot be undone."`
-	DryRun      bool          `help:"Log each run of the program instead of making it."`
+	After   time.Duration `default:"2m" help:"How long a host must be seen disconnected."`
+	Program string        `name:"run" required:"" help:"Reboots a machine or attaches its disk. It is run with no shell, and is given the cell, the host and the epoch." placeholder:"PROGRAM"`
+	Timeout time.Duration `default:"10m" help:"Kill a program that has run this long."`
+	AtOnce  int           `default:"8" help:"The most programs that run at once."`
+	MaxAway int           `default:"100" help:"Run no program while more hosts than this are away, in all the cells. Those that were rescued in the last day and have not come back count too."`
+	// DeclareLost ends the stall of a destroyed disk with nobody paged; that gain was not measured. It is off because
+	// a program that is wrong gives up events for good. Turn it on when its inventory is certain of each epoch's disk.
+	// See journal/140-rescue.md and journal/bug-091-rescue-example-loses-intact-disk.md.
+	DeclareLost bool `help:"Declare a disk lost when the program says that it is destroyed. That cannot be undone."`
+	// DryRun shows which machines would be acted on, and has no gain to measure. It is off because it rescues nobody.
+	// Turn it on while choosing --after and --max-away. See journal/140-rescue.md.
+	DryRun bool `help:"Log each run of the program instead of making it."`
 	metricsFlags
 	netFlags
 }
