@@ -84,6 +84,7 @@ func Open(o Options) (*Journal, error) {
 	if err != nil {
 		return nil, err
 	}
+	net.KeepRevocations(o.Dir)
 	witnessDirs := disk.WitnessDirs(o.Dir, o.WitnessDir)
 	if len(witnessDirs) == 0 {
 		return nil, errors.New("no directory can be written for the journal's witness: give one with --witness-dir, or Options.WitnessDir")

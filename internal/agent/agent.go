@@ -45,6 +45,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	if err != nil {
 		return err
 	}
+	network.KeepRevocations(cfg.Dir)
 	// A refused address must not leave behind an enrolled host that holds the watermark.
 	addr := cmp.Or(cfg.Listen, filepath.Join(cfg.Dir, SocketName))
 	listener, err := listen(network, addr, cfg.Dir, cfg.SocketGroup)
@@ -58,6 +59,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		if err != nil {
 			return err
 		}
+		network.KeepRevocations(cfg.Dir)
 		l, err := network.Listen(cfg.MetricsListen)
 		if err != nil {
 			return err

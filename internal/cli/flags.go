@@ -3,12 +3,10 @@ package cli
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"math"
 	"net"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -48,7 +46,7 @@ func (f *netFlags) certifiedName() (string, error) {
 	if f.TLSDir == "" {
 		return "", nil
 	}
-	pair, err := tls.LoadX509KeyPair(filepath.Join(f.TLSDir, link.CertFile), filepath.Join(f.TLSDir, link.KeyFile))
+	pair, err := link.LoadPair(f.TLSDir)
 	if err != nil {
 		return "", err
 	}

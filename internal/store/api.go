@@ -21,7 +21,7 @@ import (
 
 func (s *server) mountAPI(mux *http.ServeMux) {
 	route := func(pattern string, h handler, roles ...link.Role) {
-		mux.HandleFunc(pattern, link.Require(s.onLeader(h), roles...))
+		mux.HandleFunc(pattern, s.leaderRoute(h, roles...))
 	}
 	mux.HandleFunc("GET /v1/status", link.Require(s.status, link.Roles...))
 	mux.HandleFunc("GET /v1/replicas", link.Require(s.replicas, link.Reader, link.Operator))

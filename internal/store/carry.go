@@ -38,13 +38,13 @@ func (s *server) carry(ctx context.Context, conn *link.Conn, peer link.Peer, fir
 }
 
 // shipCarried serves a host whose connection a follower carries. It is never carried further.
-func (s *server) shipCarried(ctx context.Context, conn *link.Conn, _ link.Peer) {
+func (s *server) shipCarried(ctx context.Context, conn *link.Conn, carrier link.Peer) {
 	if conn.SetReadDeadline(time.Now().Add(helloTimeout)) != nil {
 		return
 	}
 	var peer link.Peer
 	caller, err := conn.RecvBytes(nil)
-	if err != nil || json.Unmarshal(caller, &peer) != nil {
+	if err != nil || json.Unmarshal(caller, &peer) != nil || !carrier.MayName(peer) {
 		return
 	}
 	first, leave := s.enter(ctx, conn, peer)

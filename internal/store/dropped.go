@@ -8,8 +8,8 @@ import (
 )
 
 func (s *server) mountDropped(mux *http.ServeMux) {
-	mux.HandleFunc("PUT /v1/readers/{name}/dropped", link.Require(s.onLeader(s.markDropped), link.Reader, link.Operator))
-	mux.HandleFunc("DELETE /v1/cell/dropped", link.Require(s.onLeader(s.reopen), link.Operator))
+	mux.HandleFunc("PUT /v1/readers/{name}/dropped", s.leaderRoute(s.markDropped, link.Reader, link.Operator))
+	mux.HandleFunc("DELETE /v1/cell/dropped", s.leaderRoute(s.reopen, link.Operator))
 }
 
 // markDropped is a biller's word that it bills the cell no more.

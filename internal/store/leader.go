@@ -10,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
 // leaderTimeout is how long a request waits for the leader, beyond what its commits are known to take.
@@ -20,10 +21,10 @@ var errLeaderChanged = cell.Errorf(cell.Unavailable, "the leader changed before 
 // handler answers a request on the leader. A nil reply is 204.
 type handler func(http.ResponseWriter, *http.Request) (any, error)
 
-// onLeader runs h if this replica leads, once it has applied all that was committed before the
-// request came. Otherwise it passes the request on. A query outlives a change of leader.
-func (s *server) onLeader(h handler) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
+// leaderRoute runs h for a caller with one of the roles if this replica leads, once it has applied all that
+// was committed before the request came. Otherwise it passes the request on. A query outlives a change of leader.
+func (s *server) leaderRoute(h handler, roles ...link.Role) http.HandlerFunc {
+	return s.replica.Members().Forwardable(func(w http.ResponseWriter, r *http.Request) {
 		// A round trip to the leader, its confirmation, and a commit.
 		ctx, cancel := context.WithTimeout(r.Context(), leaderTimeout+3*s.replica.CommitTime())
 		defer cancel()
@@ -35,7 +36,7 @@ func (s *server) onLeader(h handler) http.HandlerFunc {
 		if err != nil {
 			httpapi.Fail(w, err)
 		}
-	}
+	}, roles...)
 }
 
 // awaitsLeader reports whether err may end in a moment. A replica that has known no leader for

@@ -86,6 +86,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer listener.Close()
 	cfg.Advertise = advertised(cfg, listener.Addr())
 	cfg.FS = patientFS(ctx, cfg)
+	cfg.Net.KeepRevocations(cfg.Dir)
 	s, err := open(cfg)
 	if err != nil {
 		return err
@@ -164,7 +165,7 @@ func (s *server) routes() http.Handler {
 	s.replica.Mount(mux)
 	feed.Mount(mux, source{s.replica, s})
 	link.Handle(mux, wire.ShipService, s.ship, link.Host, link.Operator)
-	link.Handle(mux, carriedService, s.shipCarried, link.Replica)
+	s.replica.Members().Handle(mux, carriedService, s.shipCarried)
 	s.mountAPI(mux)
 	s.mountDropped(mux)
 	statuspage.Mount(mux)

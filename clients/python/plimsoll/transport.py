@@ -6,10 +6,16 @@ import json
 import os
 import socket
 import ssl
+import sys
 import zlib
 from typing import Any
+from weakref import WeakKeyDictionary
+
+from .revoked import Revocations
 
 RETRY_PAUSE = 0.1  # seconds
+
+_revocations: WeakKeyDictionary[ssl.SSLContext, Revocations] = WeakKeyDictionary()
 
 
 class Error(Exception):
@@ -21,10 +27,26 @@ class Error(Exception):
 
 
 def tls_context(tls_dir: str) -> ssl.SSLContext:
-    """Mutual TLS, from a directory that `plimsoll certs issue` wrote."""
+    """Mutual TLS, from a directory that `plimsoll certs issue` wrote. Agent and Cell then follow its crl.pem."""
     context = ssl.create_default_context(cafile=os.path.join(tls_dir, "ca.pem"))
-    context.load_cert_chain(os.path.join(tls_dir, "cert.pem"), os.path.join(tls_dir, "key.pem"))
+    certificate, previous = os.path.join(tls_dir, "cert.pem"), os.path.join(tls_dir, "key-previous.pem")
+    try:
+        context.load_cert_chain(certificate, os.path.join(tls_dir, "key.pem"))
+    except ssl.SSLError:
+        if not os.path.exists(previous):  # which a renewal leaves if it is cut short
+            raise
+        context.load_cert_chain(certificate, previous)
+    _revocations[context] = Revocations(os.path.join(tls_dir, "crl.pem"))
     return context
+
+
+def _peer_chain(sock: socket.socket) -> list[bytes]:
+    """Returns the certificates that a server sent, in DER."""
+    if not isinstance(sock, ssl.SSLSocket):
+        return []
+    if sys.version_info >= (3, 13):
+        return sock.get_unverified_chain()
+    return [ssl.PEM_cert_to_DER_cert(cert.public_bytes()) for cert in vars(sock)["_sslobj"].get_unverified_chain()]
 
 
 class _UnixConnection(http.client.HTTPConnection):
@@ -52,10 +74,17 @@ def call(
 ) -> tuple[Any, http.client.HTTPMessage]:
     """Returns the reply and its headers, or raises Error."""
     connection = _connection(address, tls, timeout)
+    revocations = _revocations.get(tls) if tls else None
     try:
+        connection.connect()
+        chain = _peer_chain(connection.sock) if revocations else []
+        if revocations:
+            revocations.check(chain)
         connection.request(method, path, None if body is None else json.dumps(body).encode(), headers or {})
         response = connection.getresponse()
         text = response.read()
+        if revocations:  # a poll can outlast a revocation
+            revocations.check(chain)
         if response.getheader("Content-Encoding") == "gzip":
             text = gzip.decompress(text)
     except (OSError, EOFError, zlib.error, http.client.HTTPException) as failure:

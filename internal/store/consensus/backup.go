@@ -89,7 +89,7 @@ func checkUnused(cfg Config) error {
 	} else if err != nil {
 		return err
 	}
-	own := []string{"lost+found", "lock", "log", clockFile}
+	own := []string{"lost+found", "lock", "log", clockFile, disk.KeptRevocations}
 	for _, suffix := range copies {
 		own = append(own, stateName+suffix, checkpointName+suffix, fallbackName+suffix)
 	}

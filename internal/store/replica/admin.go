@@ -34,13 +34,18 @@ func (r *Replica) Mount(mux *http.ServeMux) {
 	for pattern, handler := range map[string]http.HandlerFunc{
 		"GET /v1/cell/member":   operation(r, func(struct{}) error { return nil }),
 		"POST /v1/cell/init":    operation(r, r.core.Init),
-		"POST /v1/cell/add":     r.onLeader(operation(r, r.add)),
-		"POST /v1/cell/remove":  r.onLeader(operation(r, func(c Change) error { return r.core.Remove(c.Replica, c.Force) })),
 		"POST /v1/cell/vouch":   operation(r, func(struct{}) error { return r.core.Vouch() }),
 		"POST /v1/cell/recover": r.unlessServed(operation(r, r.recover)),
 	} {
 		mux.HandleFunc(pattern, link.Require(handler, link.Operator))
 	}
+	mux.HandleFunc("POST /v1/cell/add", r.onLeader(operation(r, r.add)))
+	mux.HandleFunc("POST /v1/cell/remove", r.onLeader(operation(r, func(c Change) error { return r.core.Remove(c.Replica, c.Force) })))
+}
+
+// Members follows the cell's replicas, as this one knows them.
+func (r *Replica) Members() link.Members {
+	return r.cfg.Net.Members(func() []string { return r.Status().Replicas })
 }
 
 func (r *Replica) add(c Change) error {
@@ -123,12 +128,13 @@ func operation[T any](r *Replica, do func(T) error) http.HandlerFunc {
 	}
 }
 
+// onLeader passes an operator's request on, unless this replica leads or knows no leader.
 func (r *Replica) onLeader(next http.HandlerFunc) http.HandlerFunc {
-	return func(w http.ResponseWriter, req *http.Request) {
+	return r.Members().Forwardable(func(w http.ResponseWriter, req *http.Request) {
 		if s := r.Status(); s.Leader != "" && s.Leader != s.Replica {
 			r.cfg.Net.Forward(w, req, s.Leader)
 			return
 		}
 		next(w, req)
-	}
+	}, link.Operator)
 }

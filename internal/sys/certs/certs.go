@@ -4,7 +4,6 @@ package certs
 import (
 	"crypto"
 	"crypto/rand"
-	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
@@ -105,29 +104,30 @@ func Issue(caDir, dir string, req Request) error {
 	if err != nil {
 		return err
 	}
-	if err := certify(caDir, dir, req, key.Public()); err != nil {
-		return err
-	}
-	return writeKey(filepath.Join(dir, link.KeyFile), key)
-}
-
-// certify gives dir all that it needs but the key.
-func certify(caDir, dir string, req Request, key crypto.PublicKey) error {
-	ca, err := loadCA(caDir)
+	der, err := certify(caDir, dir, req, key.Public())
 	if err != nil {
 		return err
+	}
+	return replacePair(dir, der, key)
+}
+
+// certify returns a certificate, and gives dir all that it needs but that and the key.
+func certify(caDir, dir string, req Request, key crypto.PublicKey) ([]byte, error) {
+	ca, err := loadCA(caDir)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := link.ReadRevocations(caDir); err != nil { // no process would start with a copy
+		return nil, fmt.Errorf("the CA in %s: %w", caDir, err)
 	}
 	der, err := create(req.template(), req.Valid, key, ca)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	record := filepath.Join(caDir, issuedDir, fmt.Sprintf("%x.pem", sha256.Sum256(der)))
-	for _, path := range []string{record, filepath.Join(dir, link.CertFile)} {
-		if err := writePEM(path, "CERTIFICATE", der); err != nil {
-			return err
-		}
+	if err := record(caDir, issuedDir, der); err != nil {
+		return nil, err
 	}
-	return copyTrust(caDir, dir)
+	return der, copyTrust(caDir, dir)
 }
 
 // create dates a certificate and signs it.

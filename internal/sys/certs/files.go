@@ -1,6 +1,7 @@
 package certs
 
 import (
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -19,7 +20,7 @@ import (
 
 func newKey() (*ecdsa.PrivateKey, error) { return ecdsa.GenerateKey(elliptic.P256(), rand.Reader) }
 
-func writeKey(path string, key *ecdsa.PrivateKey) error {
+func writeKey(path string, key crypto.PrivateKey) error {
 	der, err := x509.MarshalPKCS8PrivateKey(key)
 	if err != nil {
 		return err
@@ -28,7 +29,7 @@ func writeKey(path string, key *ecdsa.PrivateKey) error {
 }
 
 func loadCA(dir string) (tls.Certificate, error) {
-	ca, err := tls.LoadX509KeyPair(filepath.Join(dir, link.CAFile), filepath.Join(dir, CAKeyFile))
+	ca, err := link.LoadPairFrom(dir, link.CAFile, CAKeyFile)
 	if err != nil {
 		return ca, fmt.Errorf("%s holds no CA, which `plimsoll certs ca` makes: %w", dir, err)
 	}
@@ -48,7 +49,7 @@ func writePEM(path, kind string, blocks ...[]byte) error {
 
 // readPEM parses a file's first block.
 func readPEM[T any](path string, parse func(der []byte) (T, error)) (parsed T, err error) {
-	text, err := os.ReadFile(path)
+	text, err := link.ReadPEM(path)
 	if err != nil {
 		return parsed, err
 	}
@@ -65,6 +66,9 @@ func readPEM[T any](path string, parse func(der []byte) (T, error)) (parsed T, e
 // copyTrust gives dir the CA's certificate and revocations. Whole files are copied, so that they can
 // list an old and a new CA while one is replaced.
 func copyTrust(caDir, dir string) error {
+	if err := (disk.OS{}).MkdirAll(dir); err != nil {
+		return err
+	}
 	for _, name := range []string{link.CAFile, link.RevokedFile} {
 		text, err := os.ReadFile(filepath.Join(caDir, name))
 		if errors.Is(err, fs.ErrNotExist) {

@@ -37,6 +37,9 @@ func WriteRequest(dir string, req Request) error {
 }
 
 func keyOf(dir string) (any, error) {
+	if err := settlePair(dir); err != nil {
+		return nil, err
+	}
 	path := filepath.Join(dir, link.KeyFile)
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		key, err := newKey()
@@ -61,7 +64,14 @@ func Sign(caDir, dir, requestFile string, req Request) error {
 	if err := checkAsked(asked, req.template()); err != nil {
 		return fmt.Errorf("%s: %w", requestFile, err)
 	}
-	return certify(caDir, dir, req, asked.PublicKey)
+	if err := refuseRevokedKey(caDir, asked.PublicKey); err != nil {
+		return fmt.Errorf("%s: %w", requestFile, err)
+	}
+	der, err := certify(caDir, dir, req, asked.PublicKey)
+	if err != nil {
+		return err
+	}
+	return writePEM(filepath.Join(dir, link.CertFile), "CERTIFICATE", der)
 }
 
 func checkAsked(asked *x509.CertificateRequest, given *x509.Certificate) error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -18,12 +19,24 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
-// issuedDir, in the CA's directory, has a copy of each certificate. A stolen machine does not give its own back.
-const issuedDir = "issued"
+// Directories in the CA's.
+const (
+	// issuedDir has a copy of each certificate. A stolen machine does not give its own back.
+	issuedDir = "issued"
+	// revokedDir has a copy of each that was revoked, since a list does not give the key, and may be lost.
+	revokedDir = "revoked"
+)
 
-// IssuedTo returns the certificates of a peer that the CA has on record. Release 0.1 kept none.
-func IssuedTo(caDir string, peer link.Peer) (issued []*x509.Certificate, err error) {
-	files, err := os.ReadDir(filepath.Join(caDir, issuedDir))
+func record(caDir, kind string, der []byte) error {
+	path := filepath.Join(caDir, kind, fmt.Sprintf("%x.pem", sha256.Sum256(der)))
+	if _, err := Read(path); err == nil {
+		return nil
+	}
+	return writePEM(path, "CERTIFICATE", der)
+}
+
+func records(caDir, kind string) (certs []*x509.Certificate, err error) {
+	files, err := os.ReadDir(filepath.Join(caDir, kind))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -31,15 +44,53 @@ func IssuedTo(caDir string, peer link.Peer) (issued []*x509.Certificate, err err
 		if filepath.Ext(file.Name()) != ".pem" {
 			continue
 		}
-		cert, err := Read(filepath.Join(caDir, issuedDir, file.Name()))
+		cert, err := Read(filepath.Join(caDir, kind, file.Name()))
 		if err != nil {
 			return nil, err
 		}
-		if link.PeerOfCertificate(cert) == peer {
-			issued = append(issued, cert)
+		certs = append(certs, cert)
+	}
+	return certs, nil
+}
+
+// IssuedTo returns the certificates of a peer that the CA has on record. Release 0.1 kept none.
+func IssuedTo(caDir string, peer link.Peer) ([]*x509.Certificate, error) {
+	issued, err := records(caDir, issuedDir)
+	return slices.DeleteFunc(issued, func(cert *x509.Certificate) bool { return link.PeerOfCertificate(cert) != peer }), err
+}
+
+// revokedSoFar returns the CA's lists, and the revoked certificates that it has a copy of. It first
+// completes revokedDir, which release 0.2 did not keep.
+func revokedSoFar(caDir string) (lists []*x509.RevocationList, revoked []*x509.Certificate, err error) {
+	if lists, err = link.ReadRevocations(caDir); err != nil {
+		return nil, nil, fmt.Errorf("the CA in %s: %w", caDir, err)
+	}
+	if revoked, err = records(caDir, revokedDir); err != nil {
+		return nil, nil, err
+	}
+	listed := link.RevokedBy(lists...)
+	recorded := slices.DeleteFunc(slices.Clone(revoked), func(cert *x509.Certificate) bool { return !listed.Has(cert) })
+	if len(recorded) >= len(listed) {
+		return lists, revoked, nil
+	}
+	issued, err := records(caDir, issuedDir)
+	for _, cert := range issued {
+		if err == nil && listed.Has(cert) && !slices.ContainsFunc(recorded, cert.Equal) {
+			revoked, err = append(revoked, cert), record(caDir, revokedDir, cert.Raw)
 		}
 	}
-	return issued, nil
+	return lists, revoked, err
+}
+
+// refuseRevokedKey fails for the key of a revoked certificate, under whatever name.
+func refuseRevokedKey(caDir string, key crypto.PublicKey) error {
+	_, revoked, err := revokedSoFar(caDir)
+	for _, cert := range revoked {
+		if its, ok := cert.PublicKey.(interface{ Equal(crypto.PublicKey) bool }); ok && its.Equal(key) {
+			return fmt.Errorf("its key is that of the revoked certificate %X of %s: make a new one with `plimsoll certs request` in an empty directory", cert.SerialNumber, link.PeerOfCertificate(cert))
+		}
+	}
+	return err
 }
 
 // Read returns a file's first certificate.
@@ -56,7 +107,7 @@ func Revoke(caDir string, revoked []*x509.Certificate) error {
 		return fmt.Errorf("the CA in %s: %w", caDir, err)
 	}
 	defer lock.Close()
-	lists, err := link.ReadRevocations(caDir)
+	lists, earlier, err := revokedSoFar(caDir)
 	if err != nil {
 		return err
 	}
@@ -74,8 +125,15 @@ func Revoke(caDir string, revoked []*x509.Certificate) error {
 		if err := cert.CheckSignatureFrom(ca.Leaf); err != nil || cert.IsCA {
 			return fmt.Errorf("the CA in %s did not issue the certificate %X of %q", caDir, cert.SerialNumber, cert.Subject.CommonName)
 		}
+	}
+	for _, cert := range revoked {
+		if err := record(caDir, revokedDir, cert.Raw); err != nil {
+			return err
+		}
+	}
+	for _, cert := range slices.Concat(earlier, revoked) {
 		listed := func(e x509.RevocationListEntry) bool { return e.SerialNumber.Cmp(cert.SerialNumber) == 0 }
-		if !slices.ContainsFunc(next.RevokedCertificateEntries, listed) {
+		if bytes.Equal(cert.RawIssuer, ca.Leaf.RawSubject) && !slices.ContainsFunc(next.RevokedCertificateEntries, listed) {
 			entry := x509.RevocationListEntry{SerialNumber: cert.SerialNumber, RevocationTime: now}
 			next.RevokedCertificateEntries = append(next.RevokedCertificateEntries, entry)
 		}
@@ -85,5 +143,5 @@ func Revoke(caDir string, revoked []*x509.Certificate) error {
 	if err != nil {
 		return err
 	}
-	return writePEM(filepath.Join(caDir, link.RevokedFile), "X509 CRL", append(blocks, der)...)
+	return writePEM(filepath.Join(caDir, link.RevokedFile), link.RevocationBlock, append(blocks, der)...)
 }

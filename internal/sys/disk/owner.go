@@ -25,3 +25,6 @@ func CheckOwner(files FS, dir string, want Owner) error {
 	}
 	return nil
 }
+
+// KeptRevocations may be in a directory of either owner. It has the revocation lists that its processes have seen.
+const KeptRevocations = "crl-kept.pem"

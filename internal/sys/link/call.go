@@ -69,8 +69,8 @@ func (n *Net) call(ctx context.Context, addr, method, path string, header http.H
 	return resp.Header, nil
 }
 
-// Forward has the replica at addr answer r for the same caller. A request is forwarded only
-// once, so replicas that disagree about the leader cannot pass it around.
+// Forward has the replica at addr answer r for the same caller, if its route is Forwardable. A request
+// is forwarded only once, so replicas that disagree about the leader cannot pass it around.
 func (n *Net) Forward(w http.ResponseWriter, r *http.Request, addr string) {
 	if err := n.TryForward(w, r, addr); err != nil {
 		httpapi.Fail(w, err)
@@ -93,6 +93,9 @@ func (n *Net) TryForward(w http.ResponseWriter, r *http.Request, addr string) (f
 		ModifyResponse: func(resp *http.Response) error { // this replica has set its own
 			resp.Header.Del(cellHeader)
 			resp.Header.Del(membersHeader)
+			if resp.Header.Get(callerHeader) == callerRefused { // no fault of the caller, who can ask another
+				return errors.New("it does not count this replica as a member")
+			}
 			return nil
 		},
 		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, err error) {

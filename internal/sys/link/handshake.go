@@ -19,14 +19,17 @@ const handshakeWait = 300 * time.Millisecond
 var errCrowded = errors.New("too many handshakes are waiting")
 
 // gatedListener accepts gatedConns.
-type gatedListener struct{ net.Listener }
+type gatedListener struct {
+	net.Listener
+	reviewer *reviewer
+}
 
 func (l gatedListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return &gatedConn{Conn: conn}, nil
+	return &gatedConn{Conn: &reviewedConn{Conn: conn, by: l.reviewer}}, nil
 }
 
 // gatedConn holds a slot from its client's hello until it next uses the network, so a slow or

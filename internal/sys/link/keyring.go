@@ -1,6 +1,9 @@
 package link
 
 import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -19,66 +22,118 @@ const (
 	KeyFile  = "key.pem"
 	// RevokedFile has certificate revocation lists, and need not exist.
 	RevokedFile = "crl.pem"
+	// PreviousKeyFile has the key of CertFile while KeyFile is being replaced, and after a crash in that.
+	PreviousKeyFile = "key-previous.pem"
 )
 
 // reloadEvery is how long the files' content is trusted before they are read again.
 const reloadEvery = time.Second
 
+// ReadPEM returns a file without the byte-order marks that editors write, each of which would hide a block.
+func ReadPEM(path string) ([]byte, error) {
+	text, err := os.ReadFile(path)
+	return bytes.ReplaceAll(text, []byte("\uFEFF"), nil), err
+}
+
+// LoadPair returns a directory's certificate and its key.
+func LoadPair(dir string) (tls.Certificate, error) {
+	pair, err := LoadPairFrom(dir, CertFile, KeyFile)
+	if err != nil {
+		if previous, err := LoadPairFrom(dir, CertFile, PreviousKeyFile); err == nil {
+			return previous, nil
+		}
+	}
+	return pair, err
+}
+
+// LoadPairFrom is tls.LoadX509KeyPair through ReadPEM.
+func LoadPairFrom(dir, certFile, keyFile string) (tls.Certificate, error) {
+	cert, certErr := ReadPEM(filepath.Join(dir, certFile))
+	key, keyErr := ReadPEM(filepath.Join(dir, keyFile))
+	if err := cmp.Or(certErr, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(cert, key)
+}
+
 // keyring follows a TLS directory as its files are replaced.
 type keyring struct {
-	dir string
+	dir     string
+	revoked revocations
 
 	mu     sync.Mutex
-	config *tls.Config // the last that loaded
+	config *tls.Config // of each part, the last that loaded
 	readAt time.Time
+	files  string // a digest of those that config was loaded from, if all loaded
 	fault  string // the last that was logged
 }
 
-func (k *keyring) current() (*tls.Config, error) {
+func (k *keyring) current() (*tls.Config, error) { return k.loadedWithin(reloadEvery) }
+
+// loadedWithin fails only if the directory has never loaded.
+func (k *keyring) loadedWithin(age time.Duration) (*tls.Config, error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.config != nil && time.Since(k.readAt) < reloadEvery {
+	if k.config != nil && time.Since(k.readAt) < age {
 		return k.config, nil
 	}
 	k.readAt = time.Now()
+	files := k.digest()
+	if files == k.files {
+		return k.config, nil
+	}
 	config, err := k.load()
-	switch {
+	switch k.files = ""; {
 	case err == nil:
-		k.config, k.fault = config, ""
+		if k.fault = ""; files == k.digest() {
+			k.files = files
+		}
 	case k.config == nil:
 		return nil, fmt.Errorf("TLS directory %s: %w", k.dir, err)
 	case err.Error() != k.fault: // perhaps the certificate has been replaced and the key not yet
 		k.fault = err.Error()
 		slog.Warn("keeping the previous certificates", "dir", k.dir, "error", err)
 	}
-	return k.config, nil
+	k.config = config
+	return config, nil
 }
 
+// digest spares parsing files that have not changed.
+func (k *keyring) digest() string {
+	sum := sha256.New()
+	for _, name := range []string{CAFile, CertFile, KeyFile, RevokedFile} {
+		text, err := os.ReadFile(filepath.Join(k.dir, name))
+		fmt.Fprintf(sum, "%v %d %s", err, len(text), text)
+	}
+	return string(sum.Sum(nil))
+}
+
+// load keeps the last of each part that fails, so that a half-made renewal holds up no revocation.
 func (k *keyring) load() (*tls.Config, error) {
-	pair, err := tls.LoadX509KeyPair(filepath.Join(k.dir, CertFile), filepath.Join(k.dir, KeyFile))
-	if err != nil {
-		return nil, err
+	pair, pairErr := LoadPair(k.dir)
+	roots, rootsErr := loadRoots(k.dir)
+	lists, listsErr := ReadRevocations(k.dir)
+	if k.config != nil && pairErr != nil {
+		pair = k.config.Certificates[0]
 	}
-	ca, err := os.ReadFile(filepath.Join(k.dir, CAFile))
-	if err != nil {
-		return nil, err
+	if k.config != nil && (rootsErr != nil || roots.Equal(k.config.RootCAs)) {
+		roots = k.config.RootCAs // the same pool, so that open connections need no second look
 	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(ca) {
-		return nil, errors.New(CAFile + " holds no certificate")
-	}
-	if k.config != nil && roots.Equal(k.config.RootCAs) {
-		roots = k.config.RootCAs // so that open connections need no second look
-	}
-	revoked, err := loadRevoked(k.dir)
-	if err != nil {
-		return nil, err
-	}
+	k.revoked.add(lists)
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{pair},
-		RootCAs: roots, ClientCAs: roots, ClientAuth: tls.RequireAndVerifyClientCert, VerifyConnection: revoked.refuse,
+		RootCAs: roots, ClientCAs: roots, ClientAuth: tls.RequireAndVerifyClientCert, VerifyConnection: k.revoked.refuse,
 		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
-	}, nil
+	}, cmp.Or(pairErr, rootsErr, listsErr)
+}
+
+func loadRoots(dir string) (*x509.CertPool, error) {
+	ca, err := ReadPEM(filepath.Join(dir, CAFile))
+	roots := x509.NewCertPool()
+	if err == nil && !roots.AppendCertsFromPEM(ca) {
+		err = errors.New(CAFile + " holds no certificate")
+	}
+	return roots, err
 }
 
 // clientConfig trusts only a server of that name and role, so a host cannot pose as the store.

@@ -32,15 +32,17 @@ type Options struct {
 
 // Net is one process's way onto the network.
 type Net struct {
-	options Options
-	keys    *keyring // nil without TLS
-	client  *http.Client
-	lapses  *lapses
+	options  Options
+	keys     *keyring // nil without TLS
+	client   *http.Client
+	lapses   *lapses
+	reviewer *reviewer // nil without TLS
+	servers  *serverKeys
 }
 
 // New loads the certificates, if there are any.
 func New(options Options) (*Net, error) {
-	n := &Net{options: options, lapses: new(lapses)}
+	n := &Net{options: options, lapses: new(lapses), servers: &serverKeys{byAddr: map[string][2]string{}}}
 	if options.Dial == nil {
 		n.options.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
 			return (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", addr)
@@ -48,6 +50,7 @@ func New(options Options) (*Net, error) {
 	}
 	if options.TLSDir != "" {
 		n.keys = &keyring{dir: options.TLSDir}
+		n.reviewer = &reviewer{keys: n.keys, lapses: n.lapses, open: map[*reviewedConn]*admission{}}
 		if _, err := n.keys.current(); err != nil {
 			return nil, err
 		}
@@ -93,11 +96,13 @@ func (n *Net) connect(ctx context.Context, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	secured := tls.Client(conn, config)
+	reviewed := &reviewedConn{Conn: conn, by: n.reviewer}
+	secured := tls.Client(reviewed, reviewed.secure(config, false))
 	if err := secured.HandshakeContext(ctx); err != nil {
-		_ = conn.Close() // the handshake's error says more
+		_ = reviewed.Close() // the handshake's error says more
 		return nil, err
 	}
+	n.servers.note(addr, secured.ConnectionState().PeerCertificates[0])
 	return secured, nil
 }
 

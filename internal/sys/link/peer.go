@@ -4,7 +4,6 @@ import (
 	"crypto/x509"
 	"fmt"
 	"net/http"
-	"net/url"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -26,9 +25,6 @@ const (
 
 // Roles are those that a certificate can give.
 var Roles = []Role{Replica, Host, Reader, Operator}
-
-// A replica that forwards a request names its caller in this header.
-const callerHeader = "Plimsoll-Caller"
 
 // Peer is the other end of a connection.
 type Peer struct {
@@ -55,11 +51,10 @@ func PeerOf(r *http.Request) Peer {
 	if r.TLS == nil {
 		return Peer{Anyone, hostOf(r.RemoteAddr)}
 	}
-	peer := PeerOfCertificate(r.TLS.PeerCertificates[0])
-	if caller, err := url.ParseQuery(r.Header.Get(callerHeader)); err == nil && caller.Has("role") && peer.Role == Replica {
-		return Peer{Role(caller.Get("role")), caller.Get("name")}
+	if caller, ok := r.Context().Value(callerKey{}).(Peer); ok {
+		return caller
 	}
-	return peer
+	return PeerOfCertificate(r.TLS.PeerCertificates[0])
 }
 
 // Require refuses callers that have none of the roles.

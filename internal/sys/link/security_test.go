@@ -32,9 +32,11 @@ func issue(t *testing.T, ca, dir string, role link.Role, name string) *link.Net 
 	return testkit.Must(link.New(link.Options{TLSDir: dir}))
 }
 
+func replyWho(w http.ResponseWriter, r *http.Request) { httpapi.Reply(w, link.PeerOf(r)) }
+
 func whoMux() *http.ServeMux {
 	mux := echoMux(link.Host)
-	mux.HandleFunc("/who", link.Require(func(w http.ResponseWriter, r *http.Request) { httpapi.Reply(w, link.PeerOf(r)) }, link.Operator))
+	mux.HandleFunc("/who", link.Require(replyWho, link.Operator))
 	return mux
 }
 
@@ -74,23 +76,6 @@ func TestCertificatesDecide(t *testing.T) {
 		if cell.CodeOf(err) != cell.Forbidden {
 			t.Errorf("%s: got %v", name, err)
 		}
-	}
-}
-
-func TestForwardKeepsTheCallerAndOnlyAReplicaMayNameOne(t *testing.T) {
-	ca := newCA(t)
-	leader := serve(t, issue(t, ca, t.TempDir(), link.Replica, "a"), whoMux())
-	via := func(role link.Role) string {
-		forwarder := issue(t, ca, t.TempDir(), role, "b")
-		return serve(t, issue(t, ca, t.TempDir(), link.Replica, "b"), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { forwarder.Forward(w, r, leader) }))
-	}
-	operator := issue(t, ca, t.TempDir(), link.Operator, "ops")
-	var who link.Peer
-	if err := operator.Call(t.Context(), via(link.Replica), "GET", "/who", nil, &who); err != nil || who.Name != "ops" {
-		t.Fatal(who, err)
-	}
-	if err := operator.Call(t.Context(), via(link.Host), "GET", "/who", nil, &who); cell.CodeOf(err) != cell.Forbidden {
-		t.Fatal(err)
 	}
 }
 

@@ -53,15 +53,15 @@ func (n *Net) Listen(addr string) (net.Listener, error) {
 	if n.keys == nil {
 		return l, nil
 	}
-	return tls.NewListener(gatedListener{l}, &tls.Config{
+	return tls.NewListener(gatedListener{l, n.reviewer}, &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			if conn, ok := hello.Conn.(*gatedConn); ok {
-				if err := conn.takeSlot(); err != nil {
-					return nil, err
-				}
+			conn := hello.Conn.(*gatedConn)
+			if err := conn.takeSlot(); err != nil {
+				return nil, err
 			}
-			return n.keys.current()
+			config, _ := n.keys.current() // it has loaded before
+			return conn.Conn.(*reviewedConn).secure(config, true), nil
 		},
 	}), nil
 }
@@ -73,7 +73,7 @@ func (n *Net) Serve(ctx context.Context, l net.Listener, handler http.Handler) e
 	defer cancel()
 	s := &serving{net: n, handler: handler, limit: n.MaxConnections(), loopback: IsLoopback(l.Addr().String())}
 	if n.keys != nil && l.Addr().Network() != "unix" {
-		go s.secured.review(ctx, n.keys, n.lapses)
+		defer n.reviewer.listen()()
 	}
 	server := &http.Server{
 		Handler: s, ConnState: s.track,
@@ -112,7 +112,6 @@ type serving struct {
 	loopback bool
 	limit    int64
 	open     atomic.Int64 // connections and streams
-	secured  admitted
 	running  sync.RWMutex // each running handler holds it for reading
 }
 
@@ -125,15 +124,12 @@ func (s *serving) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer s.running.RUnlock()
-	conn, isTLS := metered.Conn.(*tls.Conn)
-	if isTLS {
-		s.secured.add(conn, r.TLS)
+	if r.TLS != nil {
 		s.net.lapses.forget(PeerOfCertificate(r.TLS.PeerCertificates[0]))
 	}
 	if r.Header.Get("Upgrade") != "" { // a stream is hijacked, so track never hears of its end
 		s.open.Add(1)
 		defer s.open.Add(-1)
-		defer s.secured.conns.Delete(conn)
 	}
 	defer logPanic(r)
 	if r.ContentLength != 0 { // net/http lifts this at the body's end, so a handler may take longer
@@ -160,7 +156,6 @@ func (s *serving) track(conn net.Conn, state http.ConnState) {
 		metered.phase.Store(inHeaders)
 	case http.StateClosed:
 		metered.release()
-		s.secured.conns.Delete(metered.Conn)
 		if secured, ok := metered.Conn.(*tls.Conn); ok {
 			s.net.lapses.noteHandshake(secured, s.net.keys)
 		}

@@ -89,8 +89,12 @@ func (c *Conn) upgrade(ctx context.Context, url, stripe string) error {
 // Handle serves a stream to peers that have one of the roles. The Conn is closed when serve
 // returns or the server stops.
 func Handle(mux *http.ServeMux, service string, serve func(context.Context, *Conn, Peer), roles ...Role) {
+	mux.HandleFunc("GET "+streamPath+service, Require(upgradeTo(serve), roles...))
+}
+
+func upgradeTo(serve func(context.Context, *Conn, Peer)) http.HandlerFunc {
 	wide := &gatherer{waiting: map[wideKey]*gathering{}}
-	mux.HandleFunc("GET "+streamPath+service, Require(func(w http.ResponseWriter, r *http.Request) {
+	return func(w http.ResponseWriter, r *http.Request) {
 		if asked := r.Header.Get("Upgrade"); asked != protocol {
 			httpapi.Fail(w, cell.Errorf(cell.Invalid, "this release speaks the stream protocol %s, not %.40q", protocol, asked))
 			return
@@ -111,5 +115,5 @@ func Handle(mux *http.ServeMux, service string, serve func(context.Context, *Con
 		if _, err := io.WriteString(socket, switching); errors.Join(err, socket.SetDeadline(time.Time{})) == nil {
 			wide.serve(r.Context(), stripe, conn, func(conn *Conn) { serve(r.Context(), conn, PeerOf(r)) })
 		}
-	}, roles...))
+	}
 }

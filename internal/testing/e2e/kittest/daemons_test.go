@@ -78,6 +78,13 @@ func TestExampleDaemons(t *testing.T) {
 		tests.Env = append(tests.Env, "AGENT="+cell.Agent, "STORE="+cell.Store)
 		output(t, tests)
 	})
+
+	t.Run("the Python client keeps away from a revoked replica", func(t *testing.T) {
+		needPython(t)
+		tests := python(module + "/clients/python/test_revoked.py")
+		tests.Env = append(tests.Env, "PLIMSOLL="+binary)
+		output(t, tests)
+	})
 }
 
 func needPython(t *testing.T) {

@@ -1,0 +1,121 @@
+package link
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"log/slog"
+	"maps"
+	"net"
+	"sync"
+	"time"
+)
+
+// reviewer looks again at a Net's connections, of both directions, every reloadEvery. A stream lasts
+// for months, so it would otherwise outlive its peer's certificate and the CA that signed it.
+type reviewer struct {
+	keys   *keyring
+	lapses *lapses
+
+	mu        sync.Mutex
+	open      map[*reviewedConn]*admission
+	listeners int
+	ticking   bool // while there is a connection or a listener, so a Net needs no closing
+}
+
+// reviewedConn is a socket under TLS. It is reviewed from its handshake until it is closed.
+type reviewedConn struct {
+	net.Conn
+	by     *reviewer
+	closed bool // under by.mu
+}
+
+func (c *reviewedConn) Close() error {
+	c.by.mu.Lock()
+	c.closed = true
+	delete(c.by.open, c)
+	c.by.mu.Unlock()
+	return c.Conn.Close()
+}
+
+// secure returns config for this connection's handshake.
+func (c *reviewedConn) secure(config *tls.Config, inbound bool) *tls.Config {
+	verify, config := config.VerifyConnection, config.Clone()
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := verify(state); err != nil {
+			return err
+		}
+		admitted := &admission{chain: state.PeerCertificates, inbound: inbound, roots: config.RootCAs, until: lastingEnd(state.VerifiedChains)}
+		c.by.change(func() {
+			if !c.closed {
+				c.by.open[c] = admitted
+			}
+		})
+		return nil
+	}
+	return config
+}
+
+// listen keeps the directory followed until stop, so that a server with no connection misses no revocation.
+func (r *reviewer) listen() (stop func()) {
+	r.change(func() { r.listeners++ })
+	return func() { r.change(func() { r.listeners-- }) }
+}
+
+func (r *reviewer) change(do func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if do(); !r.ticking && len(r.open)+r.listeners > 0 {
+		r.ticking = true
+		time.AfterFunc(reloadEvery, r.review)
+	}
+}
+
+// review closes the connections whose peers are no longer trusted.
+func (r *reviewer) review() {
+	config, _ := r.keys.loadedWithin(0) // it has loaded before
+	r.mu.Lock()
+	open := maps.Clone(r.open)
+	r.mu.Unlock()
+	now := time.Now()
+	for conn, admitted := range open {
+		if err := admitted.verify(config, now); err != nil {
+			_ = conn.Close() // it may have closed already
+			slog.Warn("closing a connection whose certificate is no longer valid", "peer", PeerOfCertificate(admitted.chain[0]).String(), "error", err)
+			if admitted.inbound {
+				r.lapses.note(admitted.chain, config.ClientCAs)
+			}
+		}
+	}
+	r.change(func() { r.ticking = false })
+	r.keys.revoked.save() // last, so that a slow disk delays no review
+}
+
+type admission struct {
+	chain   []*x509.Certificate
+	inbound bool
+	roots   *x509.CertPool // that it was last verified against
+	until   time.Time      // the end of what was verified then
+}
+
+// verify leaves the expiry of a server's certificate aside, so that a host's wrong clock does not cut it off.
+func (a *admission) verify(config *tls.Config, now time.Time) error {
+	if err := config.VerifyConnection(tls.ConnectionState{PeerCertificates: a.chain}); err != nil {
+		return err
+	}
+	switch roots := config.RootCAs; {
+	case roots == a.roots && (!a.inbound || !now.After(a.until)):
+	case a.inbound:
+		paths, err := verifyChain(a.chain, roots, now, x509.ExtKeyUsageClientAuth)
+		if err != nil {
+			return err
+		}
+		a.roots, a.until = roots, lastingEnd(paths)
+	default:
+		if _, genuine := expiry(a.chain, roots); !genuine {
+			return errors.New("its authority is no longer in " + CAFile)
+		}
+		a.roots = roots
+	}
+	return nil
+}
