@@ -1,6 +1,6 @@
 # The tracker counted time by the wall clock
 
-**How it showed.** The clock was an hour slow for a second, and 4 s was billed as 3,593. After a fast clock, a restart renewed a sleeping sandbox.
+**How it showed.** The clock was an hour slow for a second, and 4 s was billed as 3,593. After a fast clock, a restart renewed a sleeping sandbox. Found by the review of release 0.2.0.
 
 **Cause.** A step forward looked like missed renews. And a start sorted the history by time, which put a hibernate before its start.
 

@@ -1,6 +1,6 @@
 # A missing grant blocked a tracker
 
-**How it showed.** With `--grants`, a host that was cut off started a new tenant. Nothing more was saved, and the daemon could not restart. After adoption, 15 s was billed as 3.
+**How it showed.** With `--grants`, a host that was cut off started a new tenant. Nothing more was saved, and the daemon could not restart. After adoption, 15 s was billed as 3. Found by the review of release 0.2.0.
 
 **Cause.** `no_grant` was retried for ever, at the head of the queue.
 

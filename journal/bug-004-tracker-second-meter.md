@@ -1,6 +1,6 @@
 # A second meter with the same time was confirmed and dropped
 
-**How it showed.** Two meters of one sample were both confirmed, and the second was billed 0.
+**How it showed.** Two meters of one sample were both confirmed, and the second was billed 0. Found by the review of release 0.2.0.
 
 **Cause.** They had one id. The tracker took `id_conflict` for "saved under another lease".
 

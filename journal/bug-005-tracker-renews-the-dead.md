@@ -1,6 +1,6 @@
 # A tracker renewed sandboxes that had stopped
 
-**How it showed.** A start was given again after its end, and 1 s was billed as 15 and rising. A name that was started again after `Alive` said no was billed for the time between.
+**How it showed.** A start was given again after its end, and 1 s was billed as 15 and rising. A name that was started again after `Alive` said no was billed for the time between. Found by the review of release 0.2.0.
 
 **Cause.** Any take began a run before the journal had answered. And any change made the renews up to its time.
 

@@ -1,6 +1,6 @@
 # A change that Python refused took effect
 
-**How it showed.** A start with a label that was no text was refused, and then renewed and billed. A name that was not UTF-8 ended the thread that renews.
+**How it showed.** A start with a label that was no text was refused, and then renewed and billed. A name that was not UTF-8 ended the thread that renews. Found by the review of release 0.2.0.
 
 **Cause.** The tracker changed its state before anything was checked. Go checked first, but also renewed a start that the journal refused for its age.
 

@@ -1,6 +1,6 @@
 # A tracker's restart left time unbilled
 
-**How it showed.** A restart with a much longer lease billed 6 s of 13. A daemon that was down before a reboot billed 4 of 13.
+**How it showed.** A restart with a much longer lease billed 6 s of 13. A daemon that was down before a reboot billed 4 of 13. Found by the review of release 0.2.0.
 
 **Cause.** The first renew was timed by the new lease, though the listed event gave the old one. And a run that a reboot had ended got its reap with no renews before it.
 

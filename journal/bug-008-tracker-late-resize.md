@@ -1,6 +1,6 @@
 # A late resize was charged at the old size
 
-**How it showed.** A resize was recorded several renews late, and 31.5 vCPU-s was billed as 15.5.
+**How it showed.** A resize was recorded several renews late, and 31.5 vCPU-s was billed as 15.5. Found by the review of release 0.2.0.
 
 **Cause.** Every renew gives the size, and only the last that had overtaken the resize was repeated.
 
@@ -8,6 +8,8 @@
 worked out back from the listed event: to a saved change that is in step with it, or else for five minutes.
 
 **Cost.** One more event for each renew that was overtaken.
+
+The seeded test later showed that after a restart with a shorter lease, the resize and its repairs did not reach the next of the old renews. They now have the longer lease ("a late resize, and a shorter lease" in `TestATrackerTakesUpAHistory`).
 
 **Tests.** "a resize that several renews overtake" and "the same, and a crash" in `TestATrackerSavesOnlyWhatRan`; `TestATrackerBillsWhatRanThroughAnyTrouble`.
 

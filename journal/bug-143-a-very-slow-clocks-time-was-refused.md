@@ -4,6 +4,6 @@
 
 **Cause.** The checks of age went by the time as it was given, though the journal knew which clock had shown it.
 
-**Fix.** A time of a clock that is known to have been slow is aged by when it was read. One with an id must have been read in the last five minutes if it lies before the ids that are remembered, as it must while the clock is still slow. The tracker is unchanged.
+**Fix.** A time of a clock that is known to have been slow is aged by when it was read. One with an id must have been read in the last five minutes if it lies before the ids that are remembered, as it must while the clock is still slow. A tracker's lookup makes the same check, so it no longer takes such a start for an old one.
 
 **Tests.** `TestP9ATimeOfAVerySlowClockIsNotTooLate`.
