@@ -125,6 +125,48 @@ paths:
                   all_tenants: {type: boolean, description: "It takes any tenant, and holds them all while it is away."}
                   grants: {type: array, items: {$ref: "#/components/schemas/Grant"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/events/backfill:
+    post:
+      tags: [agent]
+      operationId: backfillEvents
+      summary: Save events whose times are by the journal's clock, with no wait for a grant.
+      requestBody: &someEvents
+        required: true
+        content:
+          application/json: {schema: {type: array, items: {$ref: "#/components/schemas/NewEvent"}}}
+      responses:
+        "200":
+          description: The events are synced to the host's disk.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Saved"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/events/lookup:
+    post:
+      tags: [agent]
+      operationId: lookUpEvents
+      summary: Ask about up to 1,000 events that each have an id and a time. Nothing is saved.
+      requestBody: *someEvents
+      responses:
+        "200":
+          description: In the order given.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [found]
+                properties:
+                  found:
+                    type: array
+                    items:
+                      type: object
+                      required: [known, too_old, time]
+                      properties:
+                        known: {type: boolean, description: An event with its id is saved.}
+                        too_old: {type: boolean, description: "None is, and it would be refused for its age."}
+                        time: {$ref: "#/components/schemas/Time"}
+                        moved_to: {$ref: "#/components/schemas/Time"}
+                        before_boot: {type: boolean, description: "Only while the clock is unchecked: `time` is by a clock from before the boot."}
+        default: {$ref: "#/components/responses/Error"}
   /v1/sandboxes:
     get:
       tags: [agent]
@@ -141,6 +183,12 @@ paths:
                 properties:
                   sandboxes: {type: array, items: {$ref: "#/components/schemas/Sandbox"}}
                   last_alive: {$ref: "#/components/schemas/Time"}
+                  time: {$ref: "#/components/schemas/Time"}
+                  down: {$ref: "#/components/schemas/Time"}
+                  up: {$ref: "#/components/schemas/Time"}
+                  max_late_ms: {type: integer, format: int64}
+                  unchecked: {type: boolean, description: "The clock has not been checked since the boot."}
+                  behind: {type: boolean, description: "The journal is a copy, and has yet to learn what its original went on to save."}
                   incomplete: {type: boolean, description: "There were once too many, and those silent for longest were left out."}
         default: {$ref: "#/components/responses/Error"}
   /v1/holds/{hold}:

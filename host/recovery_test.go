@@ -12,7 +12,7 @@ import (
 func TestALookupSavesNothing(t *testing.T) {
 	m := newMachine(t, nil)
 	claim := func(id string, at event.Time) event.Event {
-		return event.Event{ID: id, Type: event.Claim, Tenant: "t", Sandbox: id, Time: at}
+		return event.Event{ID: id, Type: event.Claim, Tenant: "t", Sandbox: "sb", Time: at}
 	}
 	m.wrong = time.Hour
 	m.advance(time.Second)

@@ -278,7 +278,11 @@ func (s *sandboxes) noteForeign(e *event.Event) {
 	w := getScratch()
 	defer w.release()
 	w.Add(e)
-	s.Note(&w.Columns, s.source(event.Unset))
+	from := s.source(event.Unset)
+	if from.Until != event.Unset { // there has been a reboot, and a landed time needs no allowance for skew
+		from.Until = max(from.Until, s.vitals.Least.At(0))
+	}
+	s.Note(&w.Columns, from)
 	s.filed = place{}
 }
 

@@ -13,6 +13,7 @@ func TestABackupsListIsBehindUntilItHasRecalledItsOriginal(t *testing.T) {
 	m.give(m.meter("sb"))
 	backup := m.fs.Copy()
 	w.run(10 * time.Second)
+	delete(w.store.landed, "sb") // which takes a second event of a sandbox for a repeat
 	later := m.meter("sb")
 	later.ID = "later"
 	if _, err := m.try(later); err != nil {

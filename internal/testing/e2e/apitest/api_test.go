@@ -185,6 +185,11 @@ func TestBothServersKeepToTheOpenAPIFile(t *testing.T) {
 		t.Errorf("the counts are %v", counts)
 	}
 	c.call(agent, "GET /v1/sandboxes", "", 200)
+	oldStop := `[{"id":"old-stop","type":"reap","tenant":"acme","sandbox":"old","time":"2020-01-01T00:00:00Z"}]`
+	if found := c.call(agent, "POST /v1/events/lookup", oldStop, 200)["found"].([]any); found[0].(map[string]any)["too_old"] != true {
+		t.Errorf("a stop of 2020 is found as %v", found)
+	}
+	c.call(agent, "POST /v1/events/backfill", `[{"id":"/d 7","type":"renew","tenant":"acme","sandbox":"sb-1"}]`, 200) // a duplicate
 	c.call(replica, "POST /v1/hosts/h1/1/fence", `{"if_idle":true}`, 409)
 
 	destroy()
