@@ -1,4 +1,5 @@
 # Prometheus rules. Give every target a `cell` label in the scrape configuration.
+# What a cell has agreed is taken from its leader alone, as a replica that is cut off goes on giving what it last knew.
 groups:
   - name: plimsoll-store
     rules:
@@ -60,7 +61,7 @@ groups:
           summary: Replica {{ $labels.instance }} is down or not ready.
           action: Restart it, or replace it with an empty one.
       - alert: PlimsollTooFewVoters
-        expr: max by (cell) (plimsoll_store_voters) < 3
+        expr: min by (cell) (plimsoll_store_voters unless on (cell, instance) plimsoll_store_leader == 0) < 3
         for: 30m
         labels: {severity: warning}
         annotations:
@@ -83,30 +84,32 @@ groups:
       - alert: PlimsollReaderBehind
         # An archiver takes minutes over a busy hour.
         expr: >-
-          min by (cell, reader) (plimsoll_store_reader_behind_seconds{reader!~"archive.*"}) > 20
-          or min by (cell, reader) (plimsoll_store_reader_behind_seconds) > 1800
+          max by (cell, reader) (plimsoll_store_reader_behind_seconds{reader!~"archive.*"} unless on (cell, instance) plimsoll_store_leader == 0) > 20
+          or max by (cell, reader) (plimsoll_store_reader_behind_seconds unless on (cell, instance) plimsoll_store_leader == 0) > 1800
         for: 30s
         labels: {severity: warning}
         annotations:
           summary: Reader {{ $labels.reader }} of {{ $labels.cell }} is {{ $value | humanizeDuration }} behind the sealed windows.
           action: Restart it, or see its log. A biller also waits for its slowest cell.
       - alert: PlimsollReaderDeadlineNear
-        expr: min by (cell, reader) (plimsoll_store_reader_behind_seconds) > 4 * 3600
+        expr: max by (cell, reader) (plimsoll_store_reader_behind_seconds unless on (cell, instance) plimsoll_store_leader == 0) > 4 * 3600
         for: 5m
         labels: {severity: page}
         annotations:
           summary: A window of {{ $labels.cell }} ended more than 4 hours ago and is sealed, and {{ $labels.reader }} has not closed it.
           action: Restart it, or see its log.
       - alert: PlimsollReaderPinsRetention
-        expr: min by (cell, reader) (plimsoll_store_reader_pins_retention) == 1
+        expr: max by (cell, reader) (plimsoll_store_reader_pins_retention unless on (cell, instance) plimsoll_store_leader == 0) == 1
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.cell }} is growing, as it keeps entries past --retain for reader {{ $labels.reader }}."
-          action: Restart it or, if it is gone for good, DELETE /v1/readers/{{ $labels.reader }}.
+          action: Run `plimsoll status`. If the reader has stopped, restart it or, if it is gone for good, DELETE /v1/readers/{{ $labels.reader }}.
       # This is the only sign of a cell that no biller names, as one that was dropped or never added.
       - alert: PlimsollCellUnread
-        expr: sum by (cell) (plimsoll_store_producers) > 0 unless on (cell) plimsoll_store_reader_behind_seconds{reader!~"archive.*"}
+        expr: >-
+          sum by (cell) (plimsoll_store_producers) > 0
+          unless on (cell) (plimsoll_store_reader_behind_seconds{reader!~"archive.*"} unless on (cell, instance) plimsoll_store_leader == 0)
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -97,6 +97,10 @@ tests:
       - {series: 'plimsoll_store_reader_behind_seconds{cell="c1",instance="a",reader="stopped"}', values: 0 5+15x1100}
       - {series: 'plimsoll_store_reader_behind_seconds{cell="c1",instance="a",reader="busy"}', values: 0x4 20000 0x1100}
       - {series: 'plimsoll_store_reader_behind_seconds{cell="c1",instance="b",reader="busy"}', values: 0x4 20000x1100}
+      - {series: 'plimsoll_store_reader_behind_seconds{cell="c1",instance="b",reader="stopped"}', values: 0x1100}
+      - {series: 'plimsoll_store_reader_pins_retention{cell="c1",instance="b",reader="stopped"}', values: 0x80}
+      - {series: 'plimsoll_store_leader{cell="c1",instance="a"}', values: 1x1100}
+      - {series: 'plimsoll_store_leader{cell="c1",instance="b"}', values: 0x1100}
       - {series: 'plimsoll_store_reader_pins_retention{cell="c1",instance="a",reader="stopped"}', values: 0x40 1x40}
       - {series: 'plimsoll_store_reader_pins_retention{cell="c1",instance="a",reader="busy"}', values: 0x80}
     alert_rule_test:
@@ -114,7 +118,7 @@ tests:
           - exp_labels: {cell: c1, reader: stopped, severity: page}
             exp_annotations:
               summary: c1 is growing, as it keeps entries past --retain for reader stopped.
-              action: Restart it or, if it is gone for good, DELETE /v1/readers/stopped.
+              action: Run `plimsoll status`. If the reader has stopped, restart it or, if it is gone for good, DELETE /v1/readers/stopped.
       - {eval_time: 4h, alertname: PlimsollReaderDeadlineNear}
       - eval_time: 4h10m
         alertname: PlimsollReaderDeadlineNear
@@ -128,6 +132,8 @@ tests:
       - {series: 'plimsoll_store_room_bytes{cell="c1",instance="a"}', values: 300000-1000x60}
       - {series: 'plimsoll_store_room_bytes{cell="c2",instance="b"}', values: 7200000-1000x60}
       - {series: 'plimsoll_store_voters{cell="c1",instance="a"}', values: 2x60}
+      - {series: 'plimsoll_store_voters{cell="c1",instance="removed"}', values: 3x60}
+      - {series: 'plimsoll_store_leader{cell="c1",instance="removed"}', values: 0x60}
       - {series: 'plimsoll_store_voters{cell="c2",instance="b"}', values: 3x60}
     alert_rule_test:
       - eval_time: 40m
@@ -174,6 +180,8 @@ tests:
       - {series: 'plimsoll_store_producers{cell="idle",instance="b",reason="healthy"}', values: 0x30}
       - {series: 'plimsoll_store_producers{cell="dropped",instance="c",reason="healthy"}', values: 0x4 1x25}
       - {series: 'plimsoll_store_reader_behind_seconds{cell="dropped",instance="c",reader="archive"}', values: 0x30}
+      - {series: 'plimsoll_store_reader_behind_seconds{cell="dropped",instance="cut-off",reader="tally"}', values: 0x30}
+      - {series: 'plimsoll_store_leader{cell="dropped",instance="cut-off"}', values: 0x30}
       - {series: 'plimsoll_biller_unbilled_hosts{instance="billing"}', values: 0x4 1x25}
     alert_rule_test:
       - {eval_time: 4m, alertname: PlimsollHostsUnbilled}

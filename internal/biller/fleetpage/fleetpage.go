@@ -90,17 +90,22 @@ func (p *Page) Mount(mux *http.ServeMux) {
 func watchCell(ctx context.Context, network *link.Net, store []string) *latest[survey.Cell] {
 	client := cellclient.New(network, store)
 	var last survey.Cell
-	return &latest[survey.Cell]{ask: func(answer func(survey.Cell)) {
+	watched := new(latest[survey.Cell])
+	watched.ask = func(answer func(survey.Cell)) {
 		report := survey.Cell{Cell: last.Cell, CellID: client.Cell(), Store: store}
 		asking, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		if report.Ask(asking, client) != nil && last.Serves() {
-			answer(report) // bad news does not wait for the replicas
+		failed := report.Ask(asking, client) != nil
+		report.CellID = client.Cell()
+		// Bad news does not wait for the replicas, nor does a reply that has no other answer to give.
+		if _, recent := watched.last(); failed && last.Serves() || !recent {
+			answer(report)
 		}
 		report.AskReplicas(ctx, network, client)
 		last = report
 		answer(report)
-	}}
+	}
+	return watched
 }
 
 func (p *Page) askBills(ctx context.Context) Bills {
@@ -140,8 +145,6 @@ func readBills(ctx context.Context, db *billdb.DB) (bills Bills, err error) {
 }
 
 func (p *Page) reply(ctx context.Context) Reply {
-	ctx, cancel := context.WithTimeout(ctx, promptly)
-	defer cancel()
 	reply := Reply{Dropped: []survey.Cell{}}
 	cells := make([]survey.Cell, len(p.cells))
 	var asking sync.WaitGroup
@@ -160,12 +163,17 @@ func (p *Page) reply(ctx context.Context) Reply {
 	}
 	asking.Wait()
 
+	// A biller reads only once it has heard every cell that it bills. Any other that is named was dropped.
+	restDropped := p.monitor.HasRead() && hasEveryBilled(cells, bills.Pin)
 	var billed []survey.Cell
 	for _, c := range cells {
 		// One stalled cell leaves the biller behind in all the others. That is no fault of theirs, and Bills shows it.
 		own := func(r cell.ReaderStatus) bool { return r.Name == cmp.Or(p.reader, bills.Reader) && !r.PinsRetention }
 		c.Readers = slices.DeleteFunc(slices.Clone(c.Readers), own)
-		if bills.HasDropped(c.CellID) {
+		if slot := bills.Slot(c.CellID); c.Cell == "" && slot >= 0 {
+			c.Cell = bills.Cells[slot].Name
+		}
+		if bills.HasDropped(c.CellID) || c.CellID == 0 && restDropped {
 			reply.Dropped = append(reply.Dropped, c)
 		} else {
 			billed = append(billed, c)
@@ -179,4 +187,17 @@ func (p *Page) reply(ctx context.Context) Reply {
 		reply.Biller.NotReady = err.Error()
 	}
 	return reply
+}
+
+// hasEveryBilled reports whether a database has dropped some cell, and all its others have said who they are.
+func hasEveryBilled(cells []survey.Cell, pin billdb.Pin) bool {
+	dropped := false
+	for _, c := range pin.Cells {
+		if c.Dropped() {
+			dropped = true
+		} else if !slices.ContainsFunc(cells, func(heard survey.Cell) bool { return heard.CellID == c.ID }) {
+			return false
+		}
+	}
+	return dropped
 }

@@ -21,36 +21,52 @@ type latest[T any] struct {
 	mu      sync.Mutex
 	value   T
 	at      time.Time     // when it came
+	came    chan struct{} // closed at the first answer to the question under way
 	pending chan struct{} // closed when the question under way ends; nil if there is none
 }
 
-// get asks again if that is due, and waits for the answer until ctx ends. It reports whether the one that it returns is recent.
+// get asks again if that is due, and waits for the answer promptly. With no recent one to fall back on,
+// it waits as long as a first answer may take. It reports whether the one that it returns is recent.
 func (l *latest[T]) get(ctx context.Context) (value T, recent bool) {
-	if pending := l.refresh(); pending != nil {
-		select {
-		case <-pending:
-		case <-ctx.Done():
+	if pending, came := l.refresh(); pending != nil {
+		await(ctx, pending, promptly)
+		if _, recent := l.last(); !recent {
+			await(ctx, came, patience)
 		}
 	}
+	return l.last()
+}
+
+func await(ctx context.Context, done <-chan struct{}, longest time.Duration) {
+	select {
+	case <-done:
+	case <-ctx.Done():
+	case <-time.After(longest):
+	}
+}
+
+func (l *latest[T]) last() (value T, recent bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.value, time.Since(l.at) < usableFor
 }
 
-func (l *latest[T]) refresh() <-chan struct{} {
+func (l *latest[T]) refresh() (pending, came <-chan struct{}) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.pending == nil && time.Since(l.at) > askEvery {
-		l.pending = make(chan struct{})
+		answered := make(chan struct{})
+		l.pending, l.came = make(chan struct{}), answered
+		tell := sync.OnceFunc(func() { close(answered) })
 		go func() {
-			l.ask(l.set)
+			l.ask(func(value T) { l.set(value); tell() })
 			l.mu.Lock()
 			defer l.mu.Unlock()
 			close(l.pending)
 			l.pending = nil
 		}()
 	}
-	return l.pending
+	return l.pending, l.came
 }
 
 func (l *latest[T]) set(value T) {

@@ -26,6 +26,7 @@ type Monitor struct {
 	risenAt                 time.Time
 	closedThrough           event.Time
 	window                  time.Duration // zero while closedThrough is not known
+	firstStart, firstEnd    event.Time    // of the window that a new database closes first
 	dueSince                time.Time     // when a sealed window began to wait; zero if none does
 	closed                  uint64
 	adjustments, unresolved uint64
@@ -53,6 +54,14 @@ func (m *Monitor) Resumed(closedThrough event.Time, window time.Duration) {
 		return
 	}
 	m.closedThrough, m.window, m.dueSince = closedThrough, window, time.Time{}
+	m.noteDue()
+}
+
+// FirstWindow takes the window that a new database is to close first.
+func (m *Monitor) FirstWindow(start, end event.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.firstStart, m.firstEnd = start, end
 	m.noteDue()
 }
 
@@ -101,8 +110,16 @@ func (m *Monitor) Unbilled(cell string, hosts int) {
 	m.unbilled[cell] = hosts
 }
 
+// next returns the window that is to close next, if that is known.
+func (m *Monitor) next() (start, end event.Time) {
+	if m.window == 0 {
+		return m.firstStart, m.firstEnd
+	}
+	return m.closedThrough, m.closedThrough.Add(m.window)
+}
+
 func (m *Monitor) noteDue() {
-	if m.window > 0 && m.dueSince.IsZero() && m.watermark >= m.closedThrough.Add(m.window) {
+	if _, end := m.next(); end != event.Unset && m.dueSince.IsZero() && m.watermark >= end {
 		m.dueSince = time.Now()
 	}
 }
@@ -129,7 +146,8 @@ func (m *Monitor) Ready() error {
 	case m.risenAt.IsZero():
 		return errors.New("the biller has yet to open its database and read from every cell")
 	case m.waiting() > readyWithin:
-		return fmt.Errorf("the window at %v has been sealed for %v, and is not closed: see the biller's log", m.closedThrough, m.waiting().Round(time.Second))
+		start, _ := m.next()
+		return fmt.Errorf("the window at %v has been sealed for %v, and is not closed: see the biller's log", start, m.waiting().Round(time.Second))
 	case time.Since(m.risenAt) > readyWithin:
 		return fmt.Errorf("the biller has read no further than %v for %v: see its log, and `plimsoll status` on each cell", m.watermark, time.Since(m.risenAt).Round(time.Second))
 	}

@@ -8,7 +8,7 @@
 /** @typedef {{cell_clock: string, held_by: Holder[], frontier?: string}} Holders */
 /** @typedef {Holders & {watermark: string, troubles?: {cause: string, detail: string, remedy: string}[], backlog_events: number, seconds_left?: number}} Watermark */
 /** @typedef {{cell: string, replica: string, role: string, replicas: string[] | null, window_seconds: number, term: number, bytes: number, detail?: string, room?: string, unconfirmed?: boolean}} Status */
-/** @typedef {{name: string, cursor_time: string, behind_seconds: number, pins_retention: boolean}} Reader */
+/** @typedef {{name: string, cursor_time: string, behind_seconds: number, pins_retention: boolean, running?: boolean}} Reader */
 /** @typedef {{start: string, sealed: boolean, events: number, moved: number, losses: unknown[]}} Manifest */
 
 const POLL_MS = 1000;

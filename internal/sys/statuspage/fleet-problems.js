@@ -11,7 +11,7 @@ import { problemsOfCell, worstFirst } from "./problems.js";
 /** @typedef {{window_start: string, window_end: string, closed_at: string, events: number, losses: unknown[], adjustments: number, unresolved: number}} Window */
 /** @typedef {{window_seconds: number, closed_through?: string, frontier?: string, held_tenants: number, windows: Window[] | null, error?: string}} Bills */
 /** @typedef {{watermark?: string, watermark_at_most?: string, furthest_cell?: string, held_by: (Holder & {cell: string})[]}} Summary */
-/** @typedef {Summary & {cells: CellReport[], dropped_cells: CellReport[], bills: Bills, biller: {read_through?: string, not_ready?: string}}} Fleet */
+/** @typedef {Summary & {cells: CellReport[], dropped_cells: CellReport[], bills: Bills, biller: {read_through?: string, waiting_seconds: number, not_ready?: string}}} Fleet */
 
 // A biller needs a moment to close a window.
 const BILLING_BEHIND_SECONDS = 10;
@@ -46,7 +46,7 @@ export function ofDropped({ hosts }) {
 function billingBehind({ watermark, bills, biller }) {
   if (!watermark) return 0;
   if (bills.closed_through) return secondsBetween(bills.closed_through, watermark) - bills.window_seconds;
-  return biller.read_through ? secondsBetween(biller.read_through, watermark) : 0;
+  return Math.max(biller.waiting_seconds, biller.read_through ? secondsBetween(biller.read_through, watermark) : 0);
 }
 
 /** @type {(f: Fleet) => Generator<Problem>} */

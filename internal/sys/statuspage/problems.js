@@ -11,7 +11,7 @@ import { clock, count, name, plural, secondsBetween, span } from "./draw.js";
 /**
  * What a cell has said, to its own page or to a biller.
  * @typedef {object} Answers
- * @property {Answer<{unconfirmed?: boolean}>} status
+ * @property {Answer<{unconfirmed?: boolean, role?: string, detail?: string}>} status
  * @property {Answer<Pick<import("./api.js").Watermark, "watermark" | "cell_clock" | "troubles">>} watermark
  * @property {Answer<import("./api.js").Holders>} holders
  * @property {Answer<import("./api.js").Status[]>} replicas
@@ -58,7 +58,10 @@ function* ofTheCell(parts) {
     yield { text: "The cell was recovered, and its watermark stands until that is confirmed", tone: "bad" };
   } else if (parts.watermark.failure) {
     const leaderless = replicas.length > 0 && !replicas.some((r) => r.role === "leader");
-    yield { text: leaderless ? "The cell has no leader" : "The cell gives no watermark", tone: "bad" };
+    const own = parts.status.fresh;
+    if (leaderless) yield { text: "The cell has no leader", tone: "bad" };
+    else if (own?.role === "recovering") yield { text: `This replica does not serve: ${own.detail?.replaceAll("`", "")}`, tone: "bad" };
+    else yield { text: "The cell gives no watermark", tone: "bad" };
   }
   for (const t of parts.watermark.fresh?.troubles ?? []) yield { text: `Clocks: ${t.detail}; ${t.remedy}`, tone: "bad" };
   const room = replicas.find((r) => r.room)?.room;

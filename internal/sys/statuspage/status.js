@@ -82,7 +82,10 @@ function showReaders(readers) {
   fill("readers", readers.map((r) => [r.name, isBehind(r) || r.pins_retention ? "behind" : "current", span(r.behind_seconds)]));
   const notes = readers.filter((r) => isBehind(r) || r.pins_retention).map((r) => {
     const pins = r.pins_retention ? " Retention waits for it." : "";
-    return `${r.name} has got to the events of ${clock(r.cursor_time)}.${pins} Restart it or, if it is gone for good, remove it: \`DELETE /v1/readers/${r.name}\``;
+    const remedy = r.running
+      ? "It is running, and may be waiting for another cell or its database: see its log, or its fleet page."
+      : `Restart it or, if it is gone for good, remove it: \`DELETE /v1/readers/${r.name}\``;
+    return `${r.name} has got to the events of ${clock(r.cursor_time)}.${pins} ${remedy}`;
   });
   if (readers.length === 0) notes.push("No reader is registered, so the cell cannot tell whether its windows are billed.");
   fillList("reader-notes", "p", notes.map((content) => ({ content })));
