@@ -33,6 +33,7 @@ type past struct {
 	behind   bool          // it is a copy, and its list may lack what the original has landed
 	outage   outage        // the last, if any
 	lease    time.Duration // that of the last tracker
+	renewed  event.Time    // the latest that is listed: the last tracker had saved all before it
 	reach    time.Duration // how far back an event can be dated
 	dropped  *run          // if the list is incomplete, how far those that it lacks had got at least
 }
@@ -178,7 +179,7 @@ func (l *lifecycles) takeListed(listed Sandbox, offset event.Time, incomplete bo
 	s, lease := l.turn(listed.Name), time.Duration(listed.LeaseMS)*time.Millisecond
 	s.size, s.run = Size{listed.VCPUMilli, listed.MemoryMiB}, l.newRun(listed.Time-offset)
 	s.takeUp = &takeUp{size: s.size, listed: true}
-	s.listed = s.run.last
+	s.listed, l.past.renewed = s.run.last, max(l.past.renewed, s.run.last)
 	s.sized.add(s.run.last)
 	if step := (lease / 3).Truncate(time.Microsecond); lease >= minLease {
 		l.past.lease, s.run.step = lease, min(s.run.step, step)

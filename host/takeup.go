@@ -20,6 +20,7 @@ type takeUp struct {
 	size    Size
 	since   event.Time // its last change
 	resized event.Time // its last that gave a size
+	tooOld  bool       // the journal refuses its last for its age
 
 	listed   bool   // the run is the one that the journal listed
 	outage   outage // the one that the run has yet to meet
@@ -104,7 +105,7 @@ func (l *lifecycles) beginAt(u *takeUp, at event.Time) {
 
 // note takes a change of the history.
 func (u *takeUp) note(t *task, at event.Time) {
-	u.runs, u.since = !t.Step.stops(), max(u.since, at)
+	u.runs, u.since, u.tooOld = !t.Step.stops(), max(u.since, at), t.replay.TooOld
 	if t.Step.sizes() {
 		u.size, u.resized = t.Size, at
 	}
@@ -138,6 +139,9 @@ func (l *lifecycles) catchUp(s *tracked, next event.Time, limit int) []step {
 	case u.outage.covers(u.since) && !u.outage.covers(next): // an earlier tracker ended it, or its lease has
 		u.restored = true
 	default: // the journal is a new one, or has lost its list
+		if u.tooOld { // or a slow clock dated it, as the last tracker would have saved one that was so old
+			u.since = max(u.since, l.past.renewed)
+		}
 		s.run, s.size = l.newRun(u.since), u.size
 		l.beginAt(u, u.since)
 	}

@@ -125,6 +125,15 @@ func TestATrackerTakesUpAHistory(t *testing.T) {
 			b.track(0, b.change(host.Start, 0, 1), b.change(host.End, 14, 0))
 			return "renew 10 x1, reap 14"
 		},
+		"a start that a very slow clock dated, which the journal never saw": func(b *bench) string {
+			b.stopAt(15)
+			b.until(25)
+			slow := b.change(host.Start, 20-3*day, 2)
+			slow.Sandbox = "slow"
+			b.track(0, slow)
+			b.until(26)
+			return "renew 10 x1, reap 10, renew 20 x2"
+		},
 		"a wake that a renew overtakes": func(b *bench) string {
 			b.until(11)
 			b.give(b.change(host.Hibernate, 8, 0), b.change(host.Wake, 9, 2))

@@ -73,7 +73,7 @@ def _take_listed(renewer: Renewer, sandbox: Tracked, listed: Sandbox, offset: in
     sandbox.size = Size(int(listed.get("vcpu_milli", 0)), int(listed.get("memory_mib", 0)))
     run = sandbox.run = renewer.new_run(steady(listed["time"], offset))
     up = sandbox.take_up = TakeUp(size=sandbox.size, listed=True)
-    sandbox.listed = run.last
+    sandbox.listed, past.renewed = run.last, max(past.renewed, run.last)
     sandbox.add_sized(run.last)
     if (lease := int(listed.get("lease_ms", 0)) * 1000) >= MIN_LEASE:
         step = lease // 3

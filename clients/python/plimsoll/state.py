@@ -48,6 +48,7 @@ class Past:
     behind: bool = False  # it is a copy, and its list may lack what the original has landed
     outage: Outage = Outage()  # the last, if any
     lease: int = 0  # that of the last tracker
+    renewed: int = 0  # the latest that is listed: the last tracker had saved all before it
     reach: int = 0  # how far back an event can be dated
     dropped: Run | None = None  # if the list is incomplete, how far those that it lacks had got at least
 
@@ -61,6 +62,7 @@ class TakeUp:
     size: Size = Size()
     since: int = 0  # its last change
     resized: int = 0  # its last that gave a size
+    too_old: bool = False  # the journal refuses its last for its age
 
     listed: bool = False  # the run is the one that the journal listed
     outage: Outage = Outage()  # the one that the run has yet to meet
@@ -68,7 +70,7 @@ class TakeUp:
     restored: bool = False  # the run was ended at an outage, and no other has begun
 
     def note(self, task: Task, at: int) -> None:
-        self.runs, self.since = not task.change.stops, max(self.since, at)
+        self.runs, self.since, self.too_old = not task.change.stops, max(self.since, at), task.found.too_old
         if task.change.sizes:
             self.size, self.resized = Size(*task.change.size), at
 

@@ -101,6 +101,8 @@ class Replay:
         elif not dropped and up.outage.covers(up.since) and not up.outage.covers(following):
             up.restored = True  # an earlier tracker ended it, or its lease has
         else:  # the list has dropped it, or the journal is a new one
+            if up.too_old and not dropped:  # or a slow clock dated it, as the last tracker would have saved one that was so old
+                up.since = max(up.since, self._past.renewed)
             run = sandbox.run = self._renewer.new_run(max(up.since, dropped.last if dropped else 0))
             run.step, sandbox.size = (dropped or run).step, up.size
             self._begin_at(run.last)
