@@ -2,6 +2,7 @@ package shipper
 
 import (
 	"errors"
+	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
@@ -16,12 +17,24 @@ import (
 
 var errSeqMayBeUsed = errors.New("a copy of the journal may have used the next seq before the cell was recovered")
 
+// takeover is how long a store waits for a silent owner before it lets a copy speak for the epoch.
+const takeover = 2 * time.Second
+
+// noteOwning takes a message that the store has sent to the owner of the epoch.
+func (s *Shipper) noteOwning(down *wire.Down) {
+	if s.owner && s.j == s.own && down.CellClock != 0 {
+		s.ownedUntil = event.Time(down.CellClock).Add(s.resting + takeover)
+	}
+}
+
 // noteOutrun looks for the sign of a copy that the survivor forgot: the watermark has passed all that this
-// journal promised. That means nothing if it lacks the grant for all tenants, as the frontier then passes it anyway.
+// journal promised, and the time for which this process is known to have owned the epoch. A hold keeps the
+// first far below the second. The sign means nothing if the journal lacks the grant for all tenants, as the
+// frontier then passes it anyway.
 func (s *Shipper) noteOutrun(w *wire.Welcome) error {
 	state, published := s.own.State(), event.Time(w.Published)
 	begunBefore := state.Epoch != 0 && state.EnrolFloor < published && state.Enrolment.Life != w.Findings.GetLife()
-	if promised := s.own.Promised(); !begunBefore || promised >= published || s.own.GrantTable().AllFrom() > promised {
+	if promised := s.own.Promised(); !begunBefore || max(promised, s.ownedUntil) >= published || s.own.GrantTable().AllFrom() > promised {
 		return nil
 	}
 	return s.own.NoteOutrun()

@@ -78,3 +78,21 @@ func TestAnEpochAndSeqNameOneEventThoughTheWatermarkStood(t *testing.T) {
 	}
 	testkit.KnownBug(t, 23, wrong)
 }
+
+// A hold keeps the ceiling far below the moment at which the cell stopped, which is the operator's --watermark.
+func TestP1AJournalThatHeldItsBoundAndWasConnectedToTheEndKeepsItsEpoch(t *testing.T) {
+	w, m := newWorld(t, 1)
+	survivor := w.store.survivor()
+	testkit.Must(m.j.Hold(15*time.Second, m.now()))
+	w.run(10 * time.Second)
+	w.store.watermark = w.store.now()
+	w.store.recover(survivor)
+	w.settleRecovery(true)
+	w.run(10 * time.Second)
+	m.save(2)
+	w.run(3 * time.Second)
+	w.wantAllLanded()
+	if epoch := m.j.State().Epoch; epoch != 1 {
+		t.Errorf("it has gone on under epoch %d", epoch)
+	}
+}
