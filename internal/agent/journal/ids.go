@@ -276,7 +276,9 @@ func (j *Journal) loadIDs(now clock.Now) (err error) {
 	if err := j.recalled.load(j.opt.FS, j.opt.Dir); err != nil {
 		return err
 	}
-	j.ids, err = retryid.Open(opt, retryid.Source{Saved: j.history.end(), Replay: source.replay, Lacks: source.lacks, SavedBy: source.savedBy})
+	j.ids, err = retryid.Open(opt, retryid.Source{
+		Saved: j.history.end(), Replay: source.replay, Lacks: source.lacks, SavedBy: source.savedBy, Losing: j.noteLostIDs,
+	})
 	return err
 }
 

@@ -20,7 +20,7 @@ import (
 
 // A journal that has been replaced, restored or away lacks the ids of events that its host has landed from
 // another. It recalls them from the cell's log before it ships. A retry that it saved before that is a
-// repeat, and is never sent.
+// repeat, and is never sent. Ids of its own that damage has taken are recalled in the same way.
 
 const recalledFile = "recalled"
 
@@ -33,6 +33,9 @@ type recalled struct {
 	// The entries of the cell's log up to this one have no others.
 	Life  uint64 `json:"life,string"`
 	Index uint64 `json:"index"`
+	// The journal's own ids after one place and up to another have been lost since.
+	LostAfter   place `json:"lost_after,omitzero"`
+	LostThrough place `json:"lost_through,omitzero"`
 
 	heard  bool // the store has said what has landed
 	active bool // a Recall is under way
@@ -56,6 +59,36 @@ func (r *recalled) load(files disk.FS, dir string) error {
 func (j *Journal) noteRecalled(epochs map[event.Epoch]event.Seq) {
 	j.recalled.Epochs = epochs
 	_ = disk.Replace(j.fs, filepath.Join(j.dir, recalledFile), encodeMeta(&j.recalled))
+}
+
+// noteLostIDs implements retryid.Source.
+func (j *Journal) noteLostIDs(after, through place) {
+	r := &j.recalled
+	switch r.Index = 0; {
+	case through == place{}:
+		r.Epochs = nil
+	case r.LostThrough == place{}:
+		r.LostAfter, r.LostThrough = after, through
+	default:
+		r.LostAfter = slices.MinFunc([]place{r.LostAfter, after}, place.Compare)
+		r.LostThrough = slices.MaxFunc([]place{r.LostThrough, through}, place.Compare)
+	}
+	j.noteRecalled(r.Epochs)
+}
+
+// lostIn is the events of an epoch whose ids have been lost.
+func (r *recalled) lostIn(epoch event.Epoch) runs.Ranges {
+	if epoch < r.LostAfter.Epoch || epoch > r.LostThrough.Epoch {
+		return nil
+	}
+	after, through := event.Seq(0), runs.End
+	if epoch == r.LostAfter.Epoch {
+		after = r.LostAfter.Seq
+	}
+	if epoch == r.LostThrough.Epoch {
+		through = r.LostThrough.Seq
+	}
+	return runs.Between(after, through)
 }
 
 // HostLandings is what a welcome says of the host's events in the cell.
@@ -93,7 +126,8 @@ func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, erro
 	for _, epoch := range slices.Sorted(maps.Keys(landed.Epochs)) {
 		end := landed.Epochs[epoch]
 		after := max(j.recalled.Epochs[epoch], j.reachedIn(epoch))
-		if lacked := runs.Between(min(after, end), end).Without(landed.Known[epoch]); len(lacked) > 0 {
+		lacked := runs.Between(min(after, end), end).Without(landed.Known[epoch])
+		if lacked = lacked.With(j.recalled.lostIn(epoch).Through(end)); len(lacked) > 0 {
 			r.wanted[epoch], r.unseen = lacked, r.unseen+lacked.Count()
 		} else if epoch != j.state.Epoch {
 			covered[epoch] = end // the journal will forget that the epoch was its own
@@ -311,6 +345,7 @@ func (r *Recall) Done() error {
 		return nil // it holds in this process, and the next recalls again
 	}
 	j.recalled.Life, j.recalled.Index = r.landed.Life, r.landed.Index
+	j.recalled.LostAfter, j.recalled.LostThrough = place{}, place{}
 	j.noteRecalled(r.landed.Epochs)
 	return nil
 }

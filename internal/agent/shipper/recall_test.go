@@ -3,6 +3,7 @@ package shipper
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -174,4 +175,34 @@ func TestP1ARetryIsRefusedIfItsFirstTryMayHaveLeftTheLog(t *testing.T) {
 		t.Fatalf("a retry gets %v", err)
 	}
 	next.give(next.meter("fresh"))
+}
+
+// The clock is behind after the reboot, so the retry's time is also that of a fresh event.
+func TestP1ARetryIsKnownThoughDamageTookItsIDAndTheClockShowsItsTimeAgain(t *testing.T) {
+	for _, cut := range []bool{false, true} {
+		withAndWithoutLocalIDs(t, fmt.Sprint("cut off ", cut), func(t *testing.T, w *world, m *machine) {
+			first := m.meter("first")
+			m.give(first)
+			w.run(time.Second)
+			m.goAway()
+			m.close()
+			for _, path := range m.fs.Paths() {
+				if strings.HasSuffix(path, ".seg") {
+					m.fs.FlipBitAt(path, 80)
+				} else if strings.HasSuffix(path, ".log") {
+					m.check(m.fs.Remove(path))
+				}
+			}
+			m.skew, m.cut = -2*time.Second, cut
+			m.reboot()
+			w.run(3 * time.Second)
+			if duplicates := m.give(first, m.meter("fresh")); !cut && duplicates != 1 {
+				t.Fatalf("the answers are %+v", w.saved)
+			}
+			m.reboot()
+			m.cut = false
+			w.run(10 * time.Second)
+			w.wantAllLanded()
+		})
+	}
 }

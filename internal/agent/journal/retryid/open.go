@@ -22,6 +22,9 @@ type Source struct {
 	Lacks func(after, through Position) (Gap, error)
 	// SavedBy is a time by which the events up to a position had been saved, or Unknown.
 	SavedBy func(Position) (event.Time, error)
+	// Losing, if set, hears that the ids after one position and up to another are lost, while a restart would
+	// still find so. Both are zero for recalled ids.
+	Losing func(after, through Position)
 }
 
 // Gap is events that cannot be read. It is zero if there are none.
@@ -173,6 +176,7 @@ func (l *loader) rebuild(name listed) error {
 		gap.Last = later(gap.Last, after)
 	}
 	if gap.Last != (Position{}) {
+		l.losing(l.at, gap.Last)
 		if err := l.lose(gap.Last, Unknown); err != nil {
 			return err
 		}
@@ -201,11 +205,18 @@ func (l *loader) fill(through Position, damaged bool, savedBy event.Time) error 
 	hadIDs := l.at.Before(l.limits.last) || damaged && l.limits.last == Position{}
 	if gap.Damaged || gap.Last != (Position{}) && hadIDs {
 		l.patched = true // so that the next start does not find the same gap
+		l.losing(l.at, gap.Last)
 		if err := l.lose(gap.Last, savedBy); err != nil {
 			return err
 		}
 	}
 	return l.replay(through)
+}
+
+func (l *loader) losing(after, through Position) {
+	if l.from.Losing != nil {
+		l.from.Losing(after, through)
+	}
 }
 
 // lose moves the horizon past the events up to a position, which may be known to have been saved by a time.
