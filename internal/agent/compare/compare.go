@@ -59,6 +59,7 @@ type Comparison struct {
 
 	doubt         runs.Ranges // their names have landed
 	unreadable    runs.Ranges
+	unsummed      runs.Ranges // a checksum would cover these, if all of them could be read
 	pending       runs.Ranges // the readable ones in doubt that the log has yet to reach
 	equal, differ runs.Ranges
 	usurper       event.Fingerprint // of what has landed in place of the first that differs

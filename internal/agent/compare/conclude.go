@@ -35,12 +35,16 @@ func (c *Comparison) conclude() error {
 	}
 	// A readable event may be a clone's own, and nothing says so once the log has lost the other. The name
 	// of a damaged one is trusted, unless other copies are known to have given it too.
-	suspect := releasedEvents(c.j.State()).With(c.doubt.Without(c.unreadable))
+	shared := releasedEvents(c.j.State())
 	for _, run := range c.memory.cloned {
-		suspect = suspect.With(c.j.State().Enrolment.Runs.Of(run))
+		shared = shared.With(c.j.State().Enrolment.Runs.Of(run))
 	}
-	if unknown := c.unknown().Within(suspect); len(unknown) > 0 {
-		return c.giveUp(runs.Range{After: unknown[0].After, Through: unknown[len(unknown)-1].Through})
+	if unknown := c.unknown().Within(shared.With(c.doubt.Without(c.unreadable))); len(unknown) > 0 {
+		doubt := runs.Range{After: unknown[0].After, Through: unknown[len(unknown)-1].Through}
+		if len(unknown.Without(c.unsummed.Without(shared))) == 0 { // damage is no sign of a clone, so the rest of the run stands
+			return c.dispute(doubt)
+		}
+		return c.giveUp(doubt)
 	}
 	c.memory.settled, c.memory.thorough = c.memory.settled.With(c.doubt), false
 	for _, b := range c.branches {
@@ -95,8 +99,12 @@ func (c *Comparison) rename(renamings []runs.Renaming) error {
 // giveUp disputes events that cannot be told from another copy's, and the rest of their run, of which
 // that copy may land more.
 func (c *Comparison) giveUp(doubt runs.Range) error {
-	c.memory.outcome = outcome{}
 	doubt.Through = min(c.j.State().Enrolment.Runs.RunEnd(doubt.Through), c.j.Saved().Seq)
+	return c.dispute(doubt)
+}
+
+func (c *Comparison) dispute(doubt runs.Range) error {
+	c.memory.outcome = outcome{}
 	why := fmt.Errorf("the events after %d can no longer be compared with what has landed: %w", doubt.After, ErrRenamed)
 	return cmp.Or(c.j.Dispute(doubt), why)
 }

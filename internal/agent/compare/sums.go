@@ -34,6 +34,7 @@ func (c *Comparison) vouchedBy(s *wire.Stretch) (runs.Ranges, error) {
 	}
 	events := runs.Between(after, through)
 	if unreadable, err := c.j.Unreadable(after); err != nil || len(unreadable.Within(events)) > 0 {
+		c.unsummed = c.unsummed.With(events)
 		return nil, err
 	}
 	sum := event.Sum(s.First.Sum)

@@ -3,10 +3,13 @@ package shipper
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // The clone has restarted, so nothing shows that its run went on elsewhere.
@@ -65,4 +68,27 @@ func TestP1AnOriginalThatReturnsAfterTheLogHasExpiredOwesNothing(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The image has landed a part of the run under other seqs. Damage keeps the original from working out that checksum.
+func TestP1ADamagedOriginalThatReturnsAfterTheLogHasExpiredLandsTheRestOfItsRun(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.save(2)
+	w.run(time.Second)
+	m.goAway()
+	m.reboot()
+	w.store.lose(1)
+	m.save(3)
+	segments := slices.DeleteFunc(m.fs.Paths(), func(path string) bool { return !strings.HasSuffix(path, ".seg") })
+	last := segments[len(segments)-1]
+	m.save(1)
+	end := len(testkit.Must(disk.ReadFile(m.fs, last)))
+	image := w.add(m.fs.Clone())
+	m.save(5)
+	m.fs.FlipBitAt(last, int64(end-1))
+	m.reboot()
+	w.comeBack(image)
+	w.store.log = nil
+	w.comeBack(m)
+	w.wantAllLanded()
 }
