@@ -65,6 +65,9 @@ func (a *admission) decide(by string) error {
 	if err := a.checkPlan(); err != nil {
 		return err
 	}
+	if err := a.closeAbandoned(); err != nil {
+		return err
+	}
 	if err := a.recreateForgotten(); err != nil {
 		return err
 	}
@@ -116,13 +119,20 @@ func (a *admission) readClaims() error {
 			return errors.New("an earlier epoch has no number")
 		}
 		c := &claim{JournalEpoch: e, table: table, producer: a.find(e)}
-		if c.producer != nil && a.applied.Producer(c.producer.Producer) == nil {
-			// Replicas apply an entry's namings before its enrolments.
-			return refusal{kind: wire.RefusalKind_REFUSAL_BUSY, error: fmt.Errorf("%v is still being enrolled", c.producer.Producer)}
+		if err := a.checkEnrolled(c.producer); err != nil {
+			return err
 		}
 		claims = append(claims, c)
 	}
 	a.earlier, a.present = claims[:len(claims)-1], claims[len(claims)-1]
+	return nil
+}
+
+// checkEnrolled refuses a producer that cannot be named yet, since replicas apply an entry's namings before its enrolments.
+func (a *admission) checkEnrolled(p *ledger.Producer) error {
+	if p != nil && a.applied.Producer(p.Producer) == nil {
+		return refusal{kind: wire.RefusalKind_REFUSAL_BUSY, error: fmt.Errorf("%v is still being enrolled", p.Producer)}
+	}
 	return nil
 }
 

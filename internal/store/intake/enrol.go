@@ -69,6 +69,29 @@ func (a *admission) checkPlan() error {
 	return refusal{kind: wire.RefusalKind_REFUSAL_RESYNC, error: why}
 }
 
+// closeAbandoned closes an epoch that the journal was given for a request which it turns out to have had
+// answered before a recovery. That takes a write of its state that failed, and reached the disk all the same.
+func (a *admission) closeAbandoned() error {
+	var abandoned []*claim
+	for _, c := range append(slices.Clone(a.earlier), a.present) {
+		for _, p := range a.draft.head.Members(a.hello.Host) {
+			twice := c.Epoch != 0 && uint32(p.Epoch) > c.Epoch && bytes.Equal(p.Enrolled.JournalId, c.JournalId)
+			unused := p.Seq == 0 && p.Bound <= event.Time(p.Enrolled.Floor) && !p.Closed
+			if !twice || !unused || c.Copy || !c.table.Has(p.Runs.Tip()) {
+				continue
+			}
+			if err := a.checkEnrolled(p); err != nil {
+				return err
+			}
+			abandoned = append(abandoned, &claim{c.JournalEpoch, c.table, p})
+		}
+	}
+	for _, c := range abandoned {
+		a.rename(c, &wire.Naming{Closed: true})
+	}
+	return nil
+}
+
 // recreateForgotten enrols again the epochs that the survivor of a recovery never heard of. Their
 // events keep their times, so that the windows come out as they did before.
 func (a *admission) recreateForgotten() error {

@@ -139,3 +139,20 @@ func TestP7BillsThatCannotSpeakForTheLostWindowsAreRefused(t *testing.T) {
 		r.failOver()
 	}
 }
+
+// The journal took its write of the first epoch for failed and asked again, and its restart finds that write whole.
+func TestP8AnEpochThatAJournalAskedForTwiceHoldsNothingBack(t *testing.T) {
+	r := newRig(t)
+	r.id.Life, r.id.Published = 2, at(time.Second)
+	r.failOver()
+	second := r.enrol("a")
+	hello := second.restarted(2)
+	hello.Epochs[0].Epoch, hello.Epochs[0].Saved = 1, 0
+	if first := r.connect(hello); first.welcome.GetEpoch() != 1 {
+		t.Fatalf("it gets %v and %v", first.welcome, first.refusal)
+	}
+	r.settle()
+	if members := r.leader.applied.Members("a"); len(members) != 1 || members[0].Epoch != 1 {
+		t.Fatalf("%d epochs are in the minimum", len(members))
+	}
+}
