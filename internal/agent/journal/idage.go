@@ -39,6 +39,7 @@ type ageCheck struct {
 	now       event.Time // the lowest of the clocks
 	maxLate   time.Duration
 	upTo      event.Time // ids of events up to here may have gone
+	recent    bool       // some that have gone were saved minutes ago, so whatever clock was wrong then may have dated them
 	from, to  event.Time // what the wall clock has just shown
 	fastAfter event.Time // any later time is from a wall clock that is fast by fastBy
 	fastBy    time.Duration
@@ -55,9 +56,12 @@ func (j *Journal) newAgeCheck(at reading, now clock.Now) ageCheck {
 		c.fastAfter, c.fastBy = at.time.Add(j.opt.MaxSkew), now.Wall.Sub(at.time)
 	}
 	since := max(j.wall.since, now.Boot-justShown)
-	if c.upTo != retryid.Unknown && now.Wall.Add(retryid.MaxAhead) < c.upTo {
+	c.recent = c.upTo != event.Unset && c.upTo >= j.floor.Add(-justShown)
+	slow := c.upTo != retryid.Unknown && now.Wall.Add(retryid.MaxAhead) < c.upTo
+	if slow {
 		c.to = now.Wall.Add(j.opt.MaxSkew)
-	} else { // it is not known to be slow, so it may have shown the times of the ids that this start found gone
+	}
+	if !slow || c.recent { // it may have shown the times of the ids that this start found gone
 		since = max(since, j.wall.opened)
 	}
 	c.from = now.Wall.Add(since - now.Boot)
@@ -101,10 +105,11 @@ func (c *ageCheck) forgotten(asked, truly event.Time) error {
 	if asked > c.fastAfter {
 		right = min(right, asked.Add(-c.fastBy))
 	}
-	if asked == event.Unset || right > c.upTo || c.from <= asked && asked <= c.to {
+	unplaced := c.recent && !c.at.unchecked && right > c.at.time.Add(c.j.opt.MaxSkew) // by a fast clock of which nothing is known
+	if asked == event.Unset || right > c.upTo && !unplaced || c.from <= asked && asked <= c.to {
 		return nil
 	}
-	mayBeLater := truly > c.upTo || c.at.unchecked
+	mayBeLater := truly > c.upTo || c.at.unchecked && !c.recent
 	if mayBeLater && c.upTo != retryid.Unknown && asked.Add(retryid.MaxAhead) < c.upTo && c.bySlowClock(asked, justShown) {
 		return nil
 	}

@@ -215,3 +215,28 @@ func TestIDsFromALargerBudgetDoNotFillASmallerOneForGood(t *testing.T) {
 	r.pass(time.Hour)
 	r.save(identified("new", event.Unset))
 }
+
+// The lost id was itself dated by a wrong clock, so its time says nothing of how old it is.
+func TestP1AnIDThatAWrongClockDatedAndDamageTookLetsNoRetryThrough(t *testing.T) {
+	for _, off := range []time.Duration{-time.Hour, time.Hour} {
+		t.Run(off.String(), func(t *testing.T) {
+			a := newAway(t, 1)
+			a.reboot(off)
+			e := identified("a", a.now.Wall)
+			a.save(e)
+			a.wait(time.Second)
+			a.must(a.Close())
+			a.disk.FlipBitAt(a.path(a.active()), headerBytes+5)
+			a.must(a.disk.Remove("/j/ids-0000000001.log"))
+			if off > 0 { // nothing is left of that clock
+				a.must(a.disk.Remove("/j/" + spellsFile))
+				a.now.Wall = a.truth
+			}
+			if a.reopen(); off > 0 {
+				a.must(a.settle())
+			}
+			a.neverAgain(e)
+			a.save(identified("fresh", a.now.Wall))
+		})
+	}
+}
