@@ -48,6 +48,7 @@ type Archiver struct {
 	archive Archive
 	empty   bool // it has no checkpoint
 	metrics *metrics
+	watched *watched                // is Bucket
 	saved   chan *backup.Checkpoint // the newest that the windows' task has not taken
 	// Why each task last failed, or nil.
 	checkpointsErr, windowsErr atomic.Pointer[error]
@@ -56,13 +57,17 @@ type Archiver struct {
 // New returns an archiver, and registers its metrics.
 func New(config Config, registry prometheus.Registerer) *Archiver {
 	a := &Archiver{Config: config, metrics: newMetrics(registry), saved: make(chan *backup.Checkpoint, 1)}
+	a.watched = &watched{Bucket: config.Bucket, log: config.Log}
+	a.Bucket = a.watched
 	a.checkpointsErr.Store(new(errors.New("no checkpoint has been archived yet")))
 	a.windowsErr.Store(new(error))
 	return a
 }
 
 // Ready returns what the archiver is failing at, or nil.
-func (a *Archiver) Ready() error { return errors.Join(*a.checkpointsErr.Load(), *a.windowsErr.Load()) }
+func (a *Archiver) Ready() error {
+	return errors.Join(*a.checkpointsErr.Load(), *a.windowsErr.Load(), a.watched.err())
+}
 
 // Run archives until ctx ends. It fails only at the start, if the bucket or the cell refuses it.
 func (a *Archiver) Run(ctx context.Context) error {
