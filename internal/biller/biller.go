@@ -38,6 +38,8 @@ type Config struct {
 	// AddCells names those of Cells that the database is to bill, if it does not yet. DropCells names those
 	// that it is to stop billing, once their hosts have left and all of them is billed.
 	AddCells, DropCells []string
+	// LostCells names those that are destroyed, with no archive. They are dropped at once, as declared losses.
+	LostCells []string
 	// Name is the reader to register as. The default is made up once for each database.
 	Name string
 	// From, if set, makes a new database leave out the windows that start before it.
@@ -237,23 +239,29 @@ func (b *biller) advertise(i int, cursor cell.Cursor) {
 	}
 }
 
-// register runs beside the passes, so that a slow cell never delays a close. It repeats itself, since
-// windows close between checkpoints, and a new leader has yet to hear of them.
+// register runs beside the passes, so that a slow cell never delays a close. It tells of each close at once, and
+// repeats itself, since a new leader has yet to hear of them.
 func (b *biller) register(ctx context.Context, i int, positions <-chan cell.Cursor) {
-	const interval = 5 * time.Second
+	const interval, leastInterval = 5 * time.Second, 50 * time.Millisecond
 	var cursor cell.Cursor
-	var again <-chan time.Time
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case cursor = <-positions:
-		case <-again:
-		}
-		again = time.After(interval)
-		if err := b.sources[i].RegisterClosed(ctx, b.Name, cursor, event.Time(b.published.Load())); err != nil && ctx.Err() == nil {
+	select {
+	case <-ctx.Done():
+	case cursor = <-positions:
+	}
+	for ctx.Err() == nil {
+		closed := b.published.Load()
+		err := b.sources[i].RegisterClosed(ctx, b.Name, cursor, event.Time(closed))
+		if err != nil && ctx.Err() == nil {
 			b.Log.Warn("cannot register as a reader, so retention may not wait", "cell", b.pin.Cells[i].Name, "error", err)
 		}
-		clock.Sleep(ctx, interval)
+		for began := time.Now(); clock.Sleep(ctx, leastInterval) && time.Since(began) < interval; {
+			if err == nil && b.published.Load() != closed {
+				break
+			}
+		}
+		select {
+		case cursor = <-positions:
+		default:
+		}
 	}
 }

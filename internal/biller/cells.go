@@ -63,19 +63,19 @@ func (r *rollCall) take(n named) error {
 	return nil
 }
 
-// lacksOnlyDropped reports whether the sources that have been silent for a while can all be cells that were dropped.
-func (r *rollCall) lacksOnlyDropped(pin billdb.Pin) bool {
+// lacksOnlyDropped reports whether the sources that have been silent for a while can all be cells that were dropped, or are lost.
+func (r *rollCall) lacksOnlyDropped(pin billdb.Pin, lost []string) bool {
 	dropped := 0
 	for _, c := range pin.Cells {
 		if r.find(c.ID) >= 0 {
 			continue
 		}
-		if !c.Dropped() {
+		if !c.Dropped() && !slices.Contains(lost, c.Name) {
 			return false
 		}
 		dropped++
 	}
-	return r.silent() <= dropped && time.Since(r.began) > cellPatience
+	return len(r.heard) > 0 && r.silent() <= dropped && time.Since(r.began) > cellPatience
 }
 
 // awaitCell returns the answer of the source with that number, from 0.
@@ -114,7 +114,7 @@ func (b *biller) hear(ctx context.Context) error {
 			return err
 		}
 		awaited := slices.ContainsFunc(b.AddCells, func(name string) bool { return !b.roll.hasName(name) && !droppedByName(pin, name) })
-		if !awaited && b.roll.lacksOnlyDropped(pin) {
+		if !awaited && b.roll.lacksOnlyDropped(pin, b.LostCells) {
 			break
 		}
 	}
@@ -145,11 +145,14 @@ func (b *biller) identify(ctx context.Context) (err error) {
 	}
 	b.announceDropped(was)
 	b.window, b.Name = b.pin.Window(), cmp.Or(b.Name, b.pin.Reader)
-	if err := cmp.Or(b.checkBilled(), b.checkAdded(), b.checkDropped()); err != nil {
+	if err := cmp.Or(b.checkBilled(), b.checkAdded(), b.checkDropped(), b.checkLost()); err != nil {
 		return err
 	}
 	if b.pin.WindowSeconds != want.WindowSeconds {
 		return fmt.Errorf("the database has windows of %ds, and the cells of %ds", b.pin.WindowSeconds, want.WindowSeconds)
+	}
+	if slot := slices.IndexFunc(b.pin.Cells, b.isToBeLost); slot >= 0 {
+		return cmp.Or(b.loseCell(ctx, slot), errRepinned)
 	}
 	for _, n := range b.roll.heard {
 		if b.pin.Slot(n.status.CellID) < 0 {
@@ -173,10 +176,10 @@ func (b *biller) identify(ctx context.Context) (err error) {
 // checkBilled refuses to leave out a cell that the database bills.
 func (b *biller) checkBilled() error {
 	for _, c := range b.pin.Cells {
-		if c.Dropped() || b.roll.find(c.ID) >= 0 {
+		if c.Dropped() || b.isToBeLost(c) || b.roll.find(c.ID) >= 0 {
 			continue
 		}
-		return fmt.Errorf("the database bills cell %q (id %d), which no --store names; a cell needs its --store until --drop-cell has dropped it", c.Name, c.ID)
+		return fmt.Errorf("the database bills cell %q (id %d), which no --store names; a cell needs its --store until --drop-cell has dropped it, or --lost-cell if it is destroyed", c.Name, c.ID)
 	}
 	return nil
 }
@@ -209,9 +212,8 @@ func (b *biller) checkAdded() error {
 // checkDropped refuses to drop what is not one cell of the database, or to leave it none.
 func (b *biller) checkDropped() error {
 	for _, name := range b.DropCells {
-		others := slices.DeleteFunc(slices.Clone(b.pin.Cells), func(c billdb.Cell) bool { return c.Name == name })
-		if found := len(b.pin.Cells) - len(others); found != 1 {
-			return fmt.Errorf("--drop-cell %s: the database has %d cells of that name", name, found)
+		if _, err := b.pinnedAs("--drop-cell", name); err != nil {
+			return err
 		}
 	}
 	stays := func(n named) bool {

@@ -72,6 +72,7 @@ type tallyCmd struct {
 	ByTenant   bool       `help:"Close a tenant's window once it is final in every cell, even while an absent host holds others. It gains only if hosts run with --grants."`
 	AddCell    []string   `help:"Start to bill this cell, which a --store names. It must have no event in a window that has closed. Repeat it for several." placeholder:"NAME"`
 	DropCell   []string   `help:"Stop billing this cell, once its hosts have left and all of it is billed. Keep its --store until then. Repeat it for several." placeholder:"NAME"`
+	LostCell   []string   `help:"Give up this cell, which is destroyed and has no archive. The windows that lack its events record the loss. Repeat it for several." placeholder:"NAME"`
 	Memory     byteSize   `help:"The memory to stay within. Open windows that do not fit wait in --scratch-dir." default:"2GiB"`
 	ScratchDir string     `help:"A directory on a disk for temporary files. The default is TMPDIR, or else /var/tmp." placeholder:"DIR"`
 	metricsFlags
@@ -107,7 +108,7 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 		return err
 	}
 	config := biller.Config{DB: cmd.DB, From: cmd.From, ByTenant: cmd.ByTenant, Memory: int64(cmd.Memory), ScratchDir: cmd.ScratchDir, Log: c.Log}
-	config.AddCells, config.DropCells = cmd.AddCell, cmd.DropCell
+	config.AddCells, config.DropCells, config.LostCells = cmd.AddCell, cmd.DropCell, cmd.LostCell
 	for _, replicas := range cmd.cells() {
 		client, err := reader.Open(reader.Options{Replicas: replicas, TLSDir: cmd.TLSDir, Insecure: cmd.Insecure})
 		if err != nil {

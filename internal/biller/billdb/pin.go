@@ -59,6 +59,8 @@ type Reach struct {
 	// Settled is the time before which nothing can be billed again: the end of the last window that is
 	// closed for any tenant, or the base checkpoint if that is later.
 	Settled event.Time
+	// Closed is the end of the last window that is closed for all tenants.
+	Closed event.Time
 	// Base and Last are the times of the base checkpoint and of the latest. They are Unset if there is none.
 	Base, Last event.Time
 }
@@ -81,7 +83,7 @@ func readReach(ctx context.Context, q querier) (r Reach, kept []*core.Checkpoint
 	if kept = core.Retain(checkpoints, h.closedThrough); len(kept) > 0 {
 		r.Base, r.Last = kept[0].AsOf, kept[len(kept)-1].AsOf
 	}
-	r.Settled = max(h.closedThrough, early.Through, r.Base)
+	r.Settled, r.Closed = max(h.closedThrough, early.Through, r.Base), h.closedThrough
 	return r, kept, err
 }
 
@@ -151,6 +153,16 @@ func (db *DB) DropCell(ctx context.Context, was Pin, slot int, until event.Time)
 			return errMoved
 		}
 		pin.Cells[slot].Until = until
+		return nil
+	})
+}
+
+// LoseCell ends the tenure of a cell that was destroyed before now. It reports false, and changes
+// nothing, if the database has other cells.
+func (db *DB) LoseCell(ctx context.Context, was Pin, slot int, now event.Time) (bool, error) {
+	return db.repin(ctx, was, func(_ *transaction, pin *Pin, reach Reach, _ []*core.Checkpoint) error {
+		c := &pin.Cells[slot]
+		c.Lost, c.Whole, c.Until = true, reach.Closed, max(now, reach.Last+1, reach.Settled+1)
 		return nil
 	})
 }

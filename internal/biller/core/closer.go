@@ -86,6 +86,9 @@ func (c *Closer) Close(s *Sealed) (commit Commit, err error) {
 	}
 	c.note(s, func(c *sealedCell) cell.Cursor { return c.after })
 	if s.End == start.Add(c.Window) {
+		if err := c.disputeLost(start, c.tallies); err != nil {
+			return commit, err
+		}
 		commit.Window, commit.Repeated = c.closeWindow(s, start)
 	}
 	return commit, nil
@@ -128,6 +131,9 @@ func (c *Closer) closeWindow(s *Sealed, start event.Time) (fresh, repeated *Wind
 	for i := range s.cells {
 		for _, loss := range s.cells[i].manifest.Losses {
 			w.Losses = append(w.Losses, Loss{Cell: c.Names[i], Loss: loss})
+		}
+		if t := c.tenure(i); t.lacks(start) {
+			w.Losses = append(w.Losses, Loss{Cell: c.Names[i], Loss: t.loss()})
 		}
 	}
 	c.finishParts(w)
@@ -199,17 +205,22 @@ func (c *Closer) compare(s *Sealed) error {
 			return err
 		}
 		for _, w := range windows {
-			if i >= len(w.Tallies) || w.Tallies[i] == from.again[w.Start] || slices.Contains(w.Disputed, c.Names[i]) {
-				continue
-			}
-			billed, now := w.Tallies[i], from.again[w.Start]
-			c.dispute(billing.Unresolved{
-				For: w.Start, Reason: billing.Resealed, Cell: c.Names[i],
-				Detail: fmt.Sprintf("billed %d events (digest %v); the cell now has %d (digest %v)", billed.Events, billed.Digest, now.Events, now.Digest),
-			})
+			c.compareWindow(w, i, from.again[w.Start])
 		}
 	}
 	return nil
+}
+
+// compareWindow disputes a closed window, once, unless the cell in slot i still has what was billed.
+func (c *Closer) compareWindow(w Billed, i int, now event.Tally) {
+	if i >= len(w.Tallies) || w.Tallies[i] == now || slices.Contains(w.Disputed, c.Names[i]) {
+		return
+	}
+	billed := w.Tallies[i]
+	c.dispute(billing.Unresolved{
+		For: w.Start, Reason: billing.Resealed, Cell: c.Names[i],
+		Detail: fmt.Sprintf("billed %d events (digest %v); the cell now has %d (digest %v)", billed.Events, billed.Digest, now.Events, now.Digest),
+	})
 }
 
 func (c *Closer) dispute(u billing.Unresolved) {

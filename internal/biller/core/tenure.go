@@ -14,10 +14,21 @@ type Tenure struct {
 	From event.Time `json:"from,omitzero"`
 	// Until is set for one that was dropped. No checkpoint is earlier, so the cell is never read again.
 	Until event.Time `json:"until,omitzero"`
+	// Lost says that it was destroyed instead, and that checkpoints may be earlier. Only the windows
+	// before Whole were closed with all its events.
+	Lost  bool       `json:"lost,omitzero"`
+	Whole event.Time `json:"whole,omitzero"`
 }
 
 // Dropped reports whether the cell has left.
 func (t Tenure) Dropped() bool { return t.Until != event.Unset }
+
+// lacks reports whether events may be missing from the window at start, if that is billed now.
+func (t Tenure) lacks(start event.Time) bool { return t.Lost && start < t.Until }
+
+func (t Tenure) loss() cell.Loss {
+	return cell.Loss{From: t.Whole, To: t.Until, By: "--lost-cell", Reason: "the whole cell was destroyed"}
+}
 
 func (c *Config) tenure(slot int) Tenure {
 	if c.Tenures == nil {
@@ -36,10 +47,30 @@ func (c Checkpoint) WithCell(start cell.Cursor) *Checkpoint {
 
 // end makes the feed that of a dropped cell, which stays where a checkpoint has it and holds nothing back.
 func (f *feed) end(from *Checkpoint, slot int) {
-	f.cursor = from.Cursors[slot]
-	f.marks = []mark{{event.MaxTime, f.cursor}}
-	f.cursor.Life = from.Lives[slot]
+	f.marks = []mark{{reach: event.MaxTime}}
+	if from != nil { // a cell can be lost before the first
+		f.cursor, f.marks[0].cursor = from.Cursors[slot], from.Cursors[slot]
+		f.cursor.Life = from.Lives[slot]
+	}
 	f.opening, f.ended = &Opening{Cursor: f.cursor}, true
 	f.watermark, f.compared = event.MaxTime, event.MaxTime
 	f.final.Through, f.floor = event.MaxTime, event.MaxTime
+}
+
+// disputeLost records the closed windows that are billed again without a lost cell's events. Their bills
+// stand, but what those events began or ended is forgotten, as when a recovered cell lacks them.
+func (c *Closer) disputeLost(start event.Time, tallies []event.Tally) error {
+	for i, t := range c.Tenures {
+		if !t.Lost || start >= t.Whole {
+			continue
+		}
+		windows, err := c.Billed(start, start+1)
+		if err != nil {
+			return err
+		}
+		for _, w := range windows {
+			c.compareWindow(w, i, tallies[i])
+		}
+	}
+	return nil
 }
