@@ -9,7 +9,7 @@ const (
 	// EntryVersion is that of a stored Entry. Raising it needs a way to read the logs of earlier releases.
 	EntryVersion = 1
 	// ShipVersion is that of the ship service, which hosts and replicas of one release speak.
-	ShipVersion = 2
+	ShipVersion = 3
 	// ReadVersion is that of the read service, which released readers also speak.
 	ReadVersion = 1
 )

@@ -12,8 +12,9 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
 
-// Version 1 has no runs, and reads as one run for each epoch.
-const checkpointVersion = 2
+// Version 1 has no runs, and reads as one run for each epoch. Version 2 has no conditional fence, drop
+// or checksums of runs, which a release that reads no later one would lose.
+const checkpointVersion = 3
 
 // Checkpoint encodes the ledger. Equal ledgers give equal bytes.
 func (l *Ledger) Checkpoint() []byte { return l.Snapshot().Checkpoint() }

@@ -29,7 +29,7 @@ import (
 // and each later one is a consensus.Message. The receiver sends only empty frames, as a sign of life.
 const (
 	peerService      = "raft"
-	transportVersion = 2
+	transportVersion = 3
 	greetingBytes    = 11
 
 	controlLanes = 3

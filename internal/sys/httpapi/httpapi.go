@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -85,6 +86,9 @@ func Fail(w http.ResponseWriter, err error) {
 	_, _ = body.WriteTo(w) // the client has gone
 }
 
+// noRoute begins every release's answer to a path that it does not know.
+const noRoute = "this server has no "
+
 // Refusal returns the error in a reply that is not a success.
 func Refusal(resp *http.Response) error {
 	body, _ := io.ReadAll(io.LimitReader(resp.Body, MaxControlBytes)) // a part is still worth showing
@@ -98,6 +102,9 @@ func Refusal(resp *http.Response) error {
 			code = cell.Unavailable
 		}
 		return cell.Errorf(code, "%s answered %s: %.200q", resp.Request.URL.Host, resp.Status, body)
+	}
+	if f.Error.Code == cell.NotFound && strings.HasPrefix(f.Error.Message, noRoute) {
+		f.Error.Message += ": if it runs an earlier release than this program, upgrade it first, or use the program of that release"
 	}
 	return &f.Error
 }
@@ -150,6 +157,6 @@ func Health(mux *http.ServeMux, ready func() error, metrics *prometheus.Registry
 		scrape.ServeHTTP(w, r)
 	})
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		Fail(w, cell.Errorf(cell.NotFound, "this server has no %s %.200s", r.Method, r.URL.Path))
+		Fail(w, cell.Errorf(cell.NotFound, noRoute+"%s %.200s", r.Method, r.URL.Path))
 	})
 }
