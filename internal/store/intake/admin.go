@@ -4,6 +4,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
@@ -12,8 +14,9 @@ import (
 )
 
 const (
-	maxRequests   = MaxSessions + 1024
-	entryRequests = 1024
+	maxRequests = MaxSessions + 1024
+	// An entry takes requests until it has so many, or they have added so many bytes. It must fit in a frame.
+	entryRequests, entryRequestBytes = 1024, 1 << 20
 	// MaxTextBytes limits the free text that the leader keeps: reasons, names and details.
 	MaxTextBytes = 1024
 	// A loss reaches this far past its declaration. By default a host's clock may be 5 s ahead of
@@ -41,13 +44,16 @@ func (c *Core) submit(r request, now clock.Now) {
 
 func (c *Core) takeRequests(d *draft) {
 	t := c.tenure
-	n := min(len(t.requests), entryRequests)
-	for _, r := range t.requests[:n] {
+	n := 0
+	for bytes := 0; n < min(len(t.requests), entryRequests) && bytes < entryRequestBytes; n++ {
+		r, e := t.requests[n], d.entry
+		notices, namings, grants, controls := len(e.Notices), len(e.Namings), len(e.Grants), len(e.Controls)
 		if err := r.run(d); err != nil {
 			r.done(err, d.now)
 		} else {
 			d.done = append(d.done, r.done)
 		}
+		bytes += proto.Size(&wire.Entry{Notices: e.Notices[notices:], Namings: e.Namings[namings:], Grants: e.Grants[grants:], Controls: e.Controls[controls:]})
 	}
 	clear(t.requests[:n])
 	t.requests = t.requests[n:]
