@@ -34,7 +34,12 @@ type App interface {
 	// Confirmed reports whether the applied state has begun the present life, and any recovery is confirmed.
 	Confirmed() bool
 	// Keep returns the first index that retention must keep. It is asked about once a second.
+	// Entries tell the time, so now is zero unless a full disk keeps them out.
 	Keep(now clock.Now) uint64
+	// Awaited returns the first index that is yet to be read by whoever must read it, however young the earlier ones are.
+	Awaited() uint64
+	// AppliedWatermark is the watermark of the applied state.
+	AppliedWatermark() event.Time
 	// Reserve is the Pipeline.Space below which the App, as leader, begins to turn events away.
 	Reserve() int64
 }

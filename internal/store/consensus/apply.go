@@ -74,6 +74,9 @@ func (c *Core) give(at position, data []byte) {
 
 func (c *Core) settle() {
 	c.settled = c.settled || c.settleAt > 0 && c.applied.Index >= max(c.settleAt, c.restored.Index)
+	if c.settled && c.state.Fence.Emptied {
+		c.state.Fence.Emptied, c.dirty = false, true
+	}
 }
 
 // mayPropose reports whether Raft would take a proposal at the end of the log as the Core knows it.

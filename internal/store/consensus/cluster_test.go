@@ -78,7 +78,8 @@ type node struct {
 	nextProposal           timer
 	padding                int // of its checkpoints
 	maxBytes, reserve      int64
-	keeps                  *uint64 // if set, what Keep answers
+	keeps, awaits          *uint64   // if set, what Keep and Awaited answer
+	keptAt                 clock.Now // as Keep was last told
 }
 
 // newCluster has tiny segments, so that they are closed and dropped often.
@@ -400,7 +401,17 @@ func (n *node) Snapshot() func() []byte {
 	return func() []byte { return data }
 }
 
-func (n *node) Keep(clock.Now) uint64 {
+func (n *node) AppliedWatermark() event.Time { return event.Time(1e15) + event.Time(n.index) }
+
+func (n *node) Awaited() uint64 {
+	if n.awaits != nil {
+		return *n.awaits
+	}
+	return n.Keep(n.keptAt)
+}
+
+func (n *node) Keep(now clock.Now) uint64 {
+	n.keptAt = now
 	if n.keeps != nil {
 		return *n.keeps
 	}

@@ -105,6 +105,8 @@ type Core struct {
 	helloTimer     timer
 	listeningSince time.Duration // hellos are dropped while the replica starts over
 	fallback       position      // of the checkpoint that was kept for a copy; zero if there is none
+	anchors        anchors
+	misnamed       misnamed
 	otherLives
 }
 
@@ -155,6 +157,9 @@ func (c *Core) recall() error {
 	default:
 		c.state = *saved
 		c.consultWitness(w)
+		if c.gate != nil && c.state.Term > 0 && c.files.log.LastIndex() == 0 {
+			c.state.Fence.Emptied, c.dirty = true, true
+		}
 	}
 	return nil
 }
@@ -326,6 +331,7 @@ func (c *Core) startRaft() error {
 	if c.blank() {
 		return nil
 	}
+	c.loadAnchors()
 	if err := c.loadFallback(); err != nil {
 		return err
 	}
@@ -383,7 +389,7 @@ func (c *Core) startRaft() error {
 
 // holds reports whether the synced log has a committed entry, or has had it.
 func (c *Core) holds(p position) bool {
-	return p.Index < c.files.log.FirstIndex() || p.Index <= c.durable && c.files.at(p.Index) == p
+	return p.Index <= c.durable && c.files.at(p.Index) == p || p.Index < c.files.log.FirstIndex() // last, as retention may run meanwhile
 }
 
 // unawareOf reports whether the log has an entry that a peer knows to be committed, with no leader to say so.

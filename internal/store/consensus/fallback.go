@@ -50,7 +50,9 @@ func (c *Core) loadFallback() error {
 
 // origin returns the newest state that a recovery could start from. The zero position is the empty state.
 func (c *Core) origin() position {
-	switch {
+	switch anchor, rewinds := c.rewindTo(); {
+	case rewinds:
+		return anchor
 	case c.holds(c.restored):
 		return later(c.applied, c.restored)
 	case !c.files.joins(c.fallback) && c.files.joins(position{}):
@@ -68,7 +70,7 @@ func (c *Core) recoverable() position {
 	return c.last
 }
 
-// fallBack gives up a copy, for the state at origin. It can be repeated.
+// fallBack gives up the checkpoint, for the earlier state at origin. It can be repeated.
 func (f *files) fallBack(origin position) error {
 	if !f.joins(origin) {
 		if err := f.log.Reset(origin.Index, origin.Term); err != nil {
@@ -78,9 +80,14 @@ func (f *files) fallBack(origin position) error {
 	if origin.Index == 0 {
 		return f.remove(checkpointName)
 	}
+	for slot := range len(anchors{}) {
+		if cp, err := f.readAnchor(slot); err == nil && cp.At == origin {
+			return f.saveCheckpoint(cp)
+		}
+	}
 	cp, data, err := load[checkpoint](f, fallbackName, kindCheckpoint)
-	if cp == nil {
-		return errors.Join(err, errors.New("the checkpoint from before the copy cannot be read"))
+	if cp == nil || cp.At != origin {
+		return errors.Join(err, errors.New("the earlier checkpoint, from which the recovery starts, cannot be read"))
 	}
 	cp.data = data
 	return errors.Join(err, f.saveCheckpoint(cp))

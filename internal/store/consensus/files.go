@@ -220,7 +220,7 @@ func (f *files) saveCheckpoint(cp *checkpoint) error {
 
 // erase forgets the log and the checkpoint.
 func (f *files) erase() error {
-	if err := errors.Join(f.remove(fallbackName), f.remove(checkpointName)); err != nil {
+	if err := errors.Join(f.remove(fallbackName), f.remove(anchorName), f.remove(checkpointName)); err != nil {
 		return err
 	}
 	return f.log.Reset(0, 0)
@@ -232,7 +232,11 @@ func (f *files) at(index uint64) position {
 	return position{term, index}
 }
 
-func (f *files) base() position { return f.at(f.log.FirstIndex() - 1) }
+func (f *files) base() position {
+	index, term := f.log.Base()
+	return position{term, index}
+}
+
 func (f *files) last() position { return f.at(f.log.LastIndex()) }
 
 // readUnsynced decodes a file that a crash may have left in any state. It returns zero if that is damaged

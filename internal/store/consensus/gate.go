@@ -25,6 +25,8 @@ type fence struct {
 	// Committed is an entry that a witness saw committed, here or at a peer whose disk is old. If no
 	// log has it, two disks are old. Unlike the rest, only a recovery gives it up.
 	Committed position `json:",omitzero"`
+	// Emptied says that the log was found gone, with nothing to tell how far it went. It lasts until the replica has caught up.
+	Emptied bool `json:",omitempty"`
 }
 
 // admits reports whether a candidate, which may be this replica, can have its vote.
@@ -174,8 +176,10 @@ func (c *Core) lowerFence() {
 	}
 }
 
-// knownOld reports whether the log lacks entries that the witness saw it acknowledge.
-func (c *Core) knownOld() bool { return c.last.before(c.state.Fence.Witnessed) }
+// knownOld reports whether the log lacks entries that the witness saw it acknowledge, or was lost whole.
+func (c *Core) knownOld() bool {
+	return c.state.Fence.Emptied || c.last.before(c.state.Fence.Witnessed)
+}
 
 // lacksCommitted reports whether an entry is known to have been committed that no replica that is up has.
 func (c *Core) lacksCommitted() bool {

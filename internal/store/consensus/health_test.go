@@ -2,12 +2,14 @@ package consensus
 
 import (
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 )
 
 func eachSeed(t *testing.T, size int, test func(c *cluster)) {
@@ -219,4 +221,26 @@ func TestAPauseDelaysNoLaterCampaign(t *testing.T) {
 			c.broken("the election took %v", took)
 		}
 	})
+}
+
+func TestRetentionGoesByTheReplicasClockOnlyWhileItsDiskIsFull(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.runFor(3 * time.Second)
+	for _, n := range c.nodes {
+		if n.keptAt.Boot != 0 {
+			t.Fatalf("%s has room, and was asked what to keep at %v", n.addr, n.keptAt.Boot)
+		}
+		n.disk.SetHook(func(op memdisk.Op, _ string) error {
+			if op == memdisk.OpWrite {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+	}
+	c.runFor(10 * time.Second)
+	for _, n := range c.nodes {
+		if c.now-n.keptAt.Boot > 2*retentionEvery {
+			t.Errorf("%s was last asked what to keep at %v, and it is %v", n.addr, n.keptAt.Boot, c.now)
+		}
+	}
 }

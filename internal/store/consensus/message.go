@@ -55,6 +55,7 @@ type span struct{ From, To uint64 }
 // hello is what replicas tell each other several times a second. It is also the restart gate's
 // probe and its answer, and a blank replica's invitation.
 type hello struct {
+	To      string // the address at which the sender looks for the recipient
 	Charter charter
 	Roster  membership
 	Reply   bool

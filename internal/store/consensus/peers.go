@@ -57,9 +57,9 @@ func (c *Core) greetAll() {
 
 func (c *Core) greet(addr string, reply bool) {
 	h := &hello{
-		Kept:    c.clocks.keeper.Kept(),
+		To: addr, Kept: c.clocks.keeper.Kept(),
 		Charter: c.state.Charter, Roster: c.roster, Reply: reply, Wall: c.now.Wall, Space: c.space,
-		Term: c.state.Term, SavedTerm: c.savedTerm, Last: c.last, Base: c.files.base(), Changed: c.state.Changed,
+		Term: c.state.Term, SavedTerm: c.savedTerm, Last: c.last, Base: c.base(), Changed: c.state.Changed,
 		Settled: c.settled, Old: c.knownOld(), Stuck: c.stuck(), Fit: c.fit(),
 		Saving: c.saving(), WriteTime: c.writeTime(), Reserve: c.app.Reserve(),
 	}
@@ -90,6 +90,10 @@ func (c *Core) greet(addr string, reply bool) {
 
 func (c *Core) onHello(m *Message) {
 	h, old := m.hello, c.peers[m.from]
+	if h.To != c.cfg.Addr {
+		c.hearMisnamed(h.To)
+		return
+	}
 	known := slices.Contains(c.roster.addrs(), m.from)
 	if m.cell != 0 && !c.blank() && !c.sameLife(m) {
 		c.hearOtherLife(m)
@@ -99,6 +103,9 @@ func (c *Core) onHello(m *Message) {
 		return
 	}
 	p := &peer{hello: *h, id: m.id, run: m.run, blank: m.cell == 0, current: m.echo == c.run, at: c.now.Boot}
+	if !p.current && old != nil && old.id != p.id && c.heard(member{old.id, m.from}) != nil {
+		return // another disk claims the address of one that is up, and has heard nothing that was sent there
+	}
 	c.hearClocks(p)
 	fresh := old == nil || old.run != m.run
 	if !fresh && p.current {
@@ -113,6 +120,25 @@ func (c *Core) onHello(m *Message) {
 	if c.change == nil && (fresh || !h.Reply && (!known || !p.current || c.removed())) {
 		c.greet(m.from, true)
 	}
+}
+
+// misnamed is the last address, other than its own, at which this replica was greeted.
+type misnamed struct {
+	addr string
+	at   time.Duration
+}
+
+// hearMisnamed takes a hello that was meant for another address. It gets no answer, which would be
+// taken for that of whoever really has the advertised one.
+func (c *Core) hearMisnamed(addr string) {
+	if !c.isMisnamed() {
+		c.cfg.Log.Error("another replica reaches this one at an address that it does not advertise; check --advertise", "reached_at", addr, "advertised", c.cfg.Addr)
+	}
+	c.misnamed = misnamed{addr, c.now.Boot}
+}
+
+func (c *Core) isMisnamed() bool {
+	return c.misnamed.addr != "" && c.now.Boot-c.misnamed.at < strangerSilence
 }
 
 // heed acts on a report from a replica of the cell.

@@ -101,7 +101,9 @@ func CheckPublished(published, now event.Time) error {
 // only the App can correct its watermark.
 func (c *Core) Recover(published event.Time) error {
 	id := c.state.Charter.Identity
-	canLeadAlone := c.alone() && !c.knownOld() && !c.blockedByDamage()
+	_, rewinds := c.rewindTo()
+	stranded := rewinds && c.alone() // it leads, and no reader or copy can get past its damage
+	canLeadAlone := c.alone() && !c.knownOld() && !c.blockedByDamage() && !stranded
 	switch {
 	case c.change != nil, c.fetch.stage == fetchingParcels:
 		return c.busy()
@@ -113,13 +115,13 @@ func (c *Core) Recover(published event.Time) error {
 		return cell.Errorf(cell.Conflict, "the checkpoints of %s are damaged, so the cell cannot start from it", c.cfg.Addr)
 	case c.supersededBy != "": // a later life that has not been heard since the start may be destroyed too
 		return cell.Errorf(cell.Conflict, "the cell has already been recovered: see %s", c.supersededBy)
-	case c.unconfirmed() && (c.leader != 0 || canLeadAlone):
+	case c.unconfirmed() && (c.leader != 0 && !stranded || canLeadAlone):
 		return CheckPublished(published, c.now.Wall)
 	}
 	if err := CheckPublished(published, c.now.Wall); err != nil {
 		return err
 	}
-	if err := c.checkSurvivor(); err != nil {
+	if err := c.checkSurvivor(); err != nil && !stranded {
 		return err
 	}
 	// The end of the log may be a deposed leader's, with a watermark past hosts that it never heard
@@ -133,6 +135,9 @@ func (c *Core) Recover(published event.Time) error {
 		id.Earlier[i].LastIndex = min(id.Earlier[i].LastIndex, shared)
 	}
 	id.Life, id.Published = c.newID(), max(published, id.Published)
+	if rewinds { // the state goes back to before what this replica has shown to readers
+		id.Published = max(id.Published, c.app.AppliedWatermark())
+	}
 	c.beginLife(id, shared)
 	return nil
 }
@@ -178,9 +183,19 @@ func (c *Core) beginLife(id Identity, shared uint64) {
 		Invited: slices.DeleteFunc(c.roster.addrs(), func(addr string) bool { return addr == c.cfg.Addr }),
 	}
 	copying, origin := !c.holds(c.restored), c.origin()
+	_, rewinds := c.rewindTo()
 	c.cfg.Log.Warn("recovering the cell from this replica", "published", id.Published, "committed", shared, "was_copying", copying)
+	cut := c.alone() && shared < c.last.Index
+	if cut {
+		c.state.Fence.Witnessed = later(c.state.Fence.Witnessed, c.last)
+	}
 	c.restart(func() error {
-		if copying {
+		if cut { // or after a crash it would lead the earlier life, with a log that lacks what that committed
+			if err := c.files.saveState(c.state); err != nil {
+				return err
+			}
+		}
+		if copying || rewinds {
 			if err := c.files.fallBack(origin); err != nil {
 				return err
 			}
@@ -200,14 +215,15 @@ func (c *Core) beginLife(id Identity, shared uint64) {
 	})
 }
 
-// keptEntries returns the last entry that a recovery keeps. No peer can repair one that has yet to be applied.
+// keptEntries returns the last entry that a recovery keeps. No peer can repair one that is yet to be applied from its origin.
 func (c *Core) keptEntries() (uint64, error) {
 	origin := c.origin()
 	if c.recoverable() == origin {
 		return origin.Index, nil
 	}
 	kept, whole := c.knownCommitted()
-	if (!whole || c.blockedByDamage()) && (len(c.damage) == 0 || c.now.Boot-c.damagedAt < damageSettles) {
+	_, rewinds := c.rewindTo()
+	if (!whole || rewinds || c.blockedByDamage()) && (len(c.damage) == 0 || c.now.Boot-c.damagedAt < damageSettles) {
 		return 0, cell.Errorf(cell.Unavailable, "%s cannot read the end of its log, and is trying again", c.cfg.Addr)
 	}
 	for _, d := range c.damage {

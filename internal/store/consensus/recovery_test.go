@@ -2,14 +2,12 @@ package consensus
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
-	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -206,25 +204,6 @@ func TestP1ARecoveryEndsTheLogBeforeDamageThatNoCheckpointCovers(t *testing.T) {
 	if kept := n.startsLife(); kept != bad-1 {
 		t.Fatalf("it keeps %d entries, with damage at %d", kept, bad)
 	}
-}
-
-func TestASurvivorWithDamageBeforeItsCheckpoint(t *testing.T) {
-	c := newCluster(t, 1, 3)
-	leader, n, other := c.roles()
-	c.until("a checkpoint", func() bool { return n.checkpointed > 20 })
-	leader.kill()
-	other.kill()
-	bad := n.checkpointed - 5
-	n.rots(bad)
-	n.Damaged(&seglog.DamageError{From: bad, To: bad})
-	c.runFor(2 * damageSettles)
-	n.recovers()
-	c.runFor(2 * repairPatience)
-	var wrong error
-	if !n.intact() {
-		wrong = fmt.Errorf("no reader can pass entry %d", bad)
-	}
-	testkit.KnownBug(t, 124, wrong)
 }
 
 // outlive recovers a cell from one replica while the others are down, and returns them all.

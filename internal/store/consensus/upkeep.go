@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 const (
@@ -114,17 +115,22 @@ func (c *Core) startCheckpoint() {
 	c.checkpointDue, c.sinceCheckpoint, c.checkpointTurns = false, 0, 0
 	var cp *checkpoint
 	caughtUp := c.fallback.Index > 0 && c.holds(c.restored)
+	anchors, slot := c.anchors, c.spareAnchor()
 	save := func() error {
 		cp = encode()
-		if err := c.files.saveCheckpoint(cp); err != nil || !caughtUp {
-			return err
+		err := c.files.saveCheckpoint(cp)
+		if err == nil && caughtUp {
+			err = c.files.remove(fallbackName)
 		}
-		return c.files.remove(fallbackName)
+		if err == nil && slot >= 0 {
+			anchors[slot] = c.files.saveAnchor(slot, cp)
+		}
+		return err
 	}
 	c.chore(&c.checkpointing, save, func(err error) {
 		c.warnOn("cannot save a checkpoint", err)
 		if err == nil {
-			c.checkpointed, c.checkpointSize = cp.At.Index, len(cp.data)
+			c.checkpointed, c.checkpointSize, c.anchors = cp.At.Index, len(cp.data), anchors
 		}
 		if err == nil && caughtUp {
 			c.fallback = position{}
@@ -178,10 +184,18 @@ func (c *Core) retain() {
 	}
 }
 
+// keep is the first entry that the App needs.
+func (c *Core) keep() uint64 {
+	if c.writeErr != nil {
+		return c.app.Keep(c.now)
+	}
+	return c.app.Keep(clock.Now{})
+}
+
 // needed is the first entry that the App or a replica that is up still needs. Whatever keeps a replica
 // behind, it holds nothing back once space is short: it can start from a checkpoint.
 func (c *Core) needed() uint64 {
-	keep := c.app.Keep(c.now)
+	keep := c.keep()
 	if c.short(c.space) {
 		return keep
 	}
@@ -214,7 +228,7 @@ func (c *Core) sendCheckpoint(addr string) {
 }
 
 func (c *Core) shareCheckpoint(addr string) {
-	encode, base := c.takeCheckpoint(), c.files.base()
+	encode, base := c.takeCheckpoint(), c.base()
 	var cp *checkpoint
 	c.chore(&c.sharing, func() error {
 		cp = encode()

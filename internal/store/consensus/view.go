@@ -51,6 +51,9 @@ func (c *Core) View() View {
 	}
 	if v.Serving == nil && len(c.damage) > 0 {
 		v.Status.Detail = fmt.Sprintf("entries %d to %d are damaged, and are being fetched from the other replicas", c.damage[0].From, c.damage[0].To)
+		if _, ok := c.rewindTo(); ok && c.alone() {
+			v.Status.Detail += "; if none has them, run `plimsoll cell recover --watermark` again, and hosts will send what follows"
+		}
 	}
 	return v
 }
@@ -67,6 +70,8 @@ func (c *Core) obstacle() string {
 		return fmt.Sprintf("a write to %s has not returned for %v; check the disk, or replace it", c.cfg.Dir, c.waited().Round(time.Second))
 	case c.change != nil:
 		return "it is starting"
+	case c.leader == 0 && c.isMisnamed() && c.now.Boot-c.misnamed.at < listenFor:
+		return fmt.Sprintf("it advertises %s, and the cell reaches it at %.300s; restart it with that as --advertise", c.cfg.Addr, c.misnamed.addr)
 	case c.blank():
 		return "it is empty, and waits for `plimsoll cell init`, or for a running cell that has its address"
 	case c.superseded() != "":

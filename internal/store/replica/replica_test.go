@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -37,6 +38,8 @@ func (f *filler) Snapshot() func() []byte                          { return func
 func (f *filler) Reserve() int64                                   { return 0 }
 func (f *filler) Confirmed() bool                                  { return true }
 func (f *filler) Proves(uint64, []byte) uint64                     { return 0 }
+func (f *filler) Awaited() uint64                                  { return 0 }
+func (f *filler) AppliedWatermark() event.Time                     { return 0 }
 func (f *filler) Keep(clock.Now) uint64                            { return 0 }
 
 func (f *filler) finish(err error) {

@@ -107,6 +107,13 @@ func (l *Log) FirstIndex() uint64 {
 	return l.first()
 }
 
+// Base returns the entry before the oldest. Asking FirstIndex and then Term would race with DropBefore.
+func (l *Log) Base() (index, term uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.first() - 1, l.term(l.first() - 1)
+}
+
 // LastIndex is the index of the newest entry, synced or not, damaged or not.
 func (l *Log) LastIndex() uint64 {
 	l.mu.Lock()

@@ -1,0 +1,91 @@
+package consensus
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+)
+
+// A checkpoint says that the events before it have landed, so no host would send those of a damaged
+// entry there again. A survivor has no peer to ask either. So each replica keeps an anchor: a checkpoint
+// from before all that is still awaited. A recovery goes back to it, and ends the log before the damage.
+//
+// There are two, with one copy each. The older is replaced once the newer is old enough to serve.
+
+const anchorName = "anchor"
+
+// anchors has the position of each, or zero.
+type anchors [2]position
+
+// saveAnchor returns the position of what the slot then holds. A replica can do without, so a failure is no fault.
+func (f *files) saveAnchor(slot int, cp *checkpoint) position {
+	if f.overwrite(anchorName+copies[slot], encodeJSON(kindCheckpoint, cp, cp.data)) != nil {
+		return position{}
+	}
+	return cp.At
+}
+
+// readAnchor returns an empty checkpoint for one that is damaged or missing.
+func (f *files) readAnchor(slot int) (*checkpoint, error) {
+	data, err := disk.ReadFile(f.fs, filepath.Join(f.dir, anchorName+copies[slot]))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	cp := new(checkpoint)
+	if cp.data, err = decodeJSON(data, kindCheckpoint, cp); err != nil {
+		cp = new(checkpoint)
+	}
+	return cp, nil
+}
+
+// loadAnchors takes one that cannot be read for none, rather than keep the replica from starting.
+func (c *Core) loadAnchors() {
+	c.anchors = anchors{}
+	for slot := range c.anchors {
+		cp, err := c.files.readAnchor(slot)
+		if c.warnOn("cannot read an earlier checkpoint", err); err == nil {
+			c.anchors[slot] = cp.At
+		}
+	}
+}
+
+// spareAnchor returns the slot that the next checkpoint should also go to, or -1.
+func (c *Core) spareAnchor() int {
+	if c.short(c.space) || !c.holds(c.restored) {
+		return -1
+	}
+	older := 0
+	if c.anchors[1].Index < c.anchors[0].Index {
+		older = 1
+	}
+	switch newer := c.anchors[1-older]; {
+	case !c.files.joins(newer):
+		return 1 - older
+	case newer.Index < max(c.app.Awaited(), 1), !c.files.joins(c.anchors[older]):
+		return older
+	}
+	return -1
+}
+
+// rewindTo returns the state that a recovery must start from, if an entry is damaged that has been applied
+// and is still awaited. The zero position is the empty state.
+func (c *Core) rewindTo() (origin position, ok bool) {
+	if len(c.damage) == 0 || c.raft == nil || !c.holds(c.restored) {
+		return origin, false
+	}
+	applied, awaited := max(c.applied.Index, c.restored.Index), c.app.Awaited()
+	first := applied + 1
+	for _, d := range c.damage {
+		if d.To >= awaited {
+			first = min(first, d.From)
+		}
+	}
+	for _, at := range append(c.anchors[:], position{}) {
+		if first <= applied && at.Index < first && origin.Index <= at.Index && c.files.joins(at) {
+			origin, ok = at, true
+		}
+	}
+	return origin, ok
+}
