@@ -40,6 +40,9 @@ type proposal struct {
 func (p *progress) given() position { return later(p.applied, p.ahead) }
 
 func (c *Core) apply(m *pb.Message) {
+	if !c.state.Logged && c.durable > 0 {
+		c.state.Logged, c.dirty = true, true
+	}
 	for _, e := range m.Entries {
 		c.applied = position{e.GetTerm(), e.GetIndex()}
 		data := e.Data

@@ -157,7 +157,7 @@ func (c *Core) recall() error {
 	default:
 		c.state = *saved
 		c.consultWitness(w)
-		if c.gate != nil && c.state.Term > 0 && c.files.log.LastIndex() == 0 {
+		if c.state.Logged && c.files.log.LastIndex() == 0 {
 			c.state.Fence.Emptied, c.dirty = true, true
 		}
 	}

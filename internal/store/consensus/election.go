@@ -97,6 +97,7 @@ func (c *Core) onRaft(in *Message) {
 			return
 		}
 	case pb.MsgApp:
+		c.trimForFetch(m, in.from)
 		if c.congested() || len(m.Entries) > 0 && (c.awaitsFetch(in.from) || c.refusesForBudget(dataBytes(m.Entries))) {
 			return
 		}

@@ -49,6 +49,7 @@ type state struct {
 	// saw, so they compare only within one line.
 	Line    uint64 `json:",omitempty"`
 	InDoubt bool   // saved behind the restart gate, so no witness can speak for it
+	Logged  bool   `json:",omitempty"` // the log has had a committed entry, so it cannot be empty
 
 	// The commit index is not saved with each write, yet Raft is safe only if a replica's members
 	// are at most one change behind its log. So the last change that was applied is saved, and

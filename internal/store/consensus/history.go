@@ -4,6 +4,8 @@ import (
 	"errors"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 )
 
@@ -59,10 +61,22 @@ type parcel struct {
 
 func (p *parcel) whole() bool { return p != nil && len(p.data) == p.Bytes }
 
-// shouldFetch reports whether the leader has a whole packed segment that this replica lacks, and
-// the cell can do without this replica meanwhile.
+// shouldFetch also needs all of the log to be known as committed.
 func (c *Core) shouldFetch(leader *peer) bool {
-	return c.last.Index < leader.Packed.From && c.commit >= c.last.Index && c.holds(leader.Base) &&
+	return c.commit >= c.last.Index && c.wouldFetch(leader)
+}
+
+// trimForFetch leaves an append only what shows the log to be committed, if a fetch waits for that.
+func (c *Core) trimForFetch(m *pb.Message, leader string) {
+	if c.commit < c.last.Index && m.GetCommit() >= c.last.Index && c.wouldFetch(c.peers[leader]) {
+		m.Entries = m.Entries[:min(uint64(len(m.Entries)), c.last.Index-min(c.last.Index, m.GetIndex()))]
+	}
+}
+
+// wouldFetch reports whether the leader has a whole packed segment that this replica lacks, and
+// the cell can do without this replica meanwhile.
+func (c *Core) wouldFetch(leader *peer) bool {
+	return c.last.Index < leader.Packed.From && c.holds(leader.Base) &&
 		c.writeErr == nil && len(c.damage) == 0 && c.now.Boot >= time.Duration(c.fetchTimer) && c.majorityWithout()
 }
 

@@ -206,7 +206,7 @@ func (c *Core) beginLife(id Identity, shared uint64) {
 		founders.Index = c.files.log.LastIndex()
 		s := &c.state
 		s.Charter, s.Joined, s.Fence, c.dirty = charter{id, founders}, founders.Index, fence{}, true
-		s.SupersededBy = ""
+		s.SupersededBy, s.Logged = "", founders.Index > 0
 		if s.Changed.Index > founders.Index {
 			s.Changed, s.Changing = position{}, nil
 		}
@@ -220,6 +220,9 @@ func (c *Core) keptEntries() (uint64, error) {
 	origin := c.origin()
 	if c.recoverable() == origin {
 		return origin.Index, nil
+	}
+	if c.checkingTail {
+		return 0, cell.Errorf(cell.Unavailable, "%s is checking the end of its log", c.cfg.Addr)
 	}
 	kept, whole := c.knownCommitted()
 	_, rewinds := c.rewindTo()

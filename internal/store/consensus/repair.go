@@ -52,6 +52,18 @@ func (c *Core) scrub() {
 	})
 }
 
+// checkTail reads, once, the entries that a replica with no leader has yet to apply. A recovery must know of damage there.
+func (c *Core) checkTail() {
+	from, to := c.applied.Index+1, c.durable
+	c.tailChecked = true
+	c.chore(&c.checkingTail, func() (err error) {
+		for from != 0 && from <= to && err == nil {
+			from, err = c.files.log.Scrub(from, scrubBytes)
+		}
+		return err
+	}, c.readFailed)
+}
+
 // askForRepair asks the next peer for the next span.
 func (c *Core) askForRepair() {
 	first := c.files.log.FirstIndex()

@@ -31,14 +31,15 @@ const (
 
 // upkeep is the background work. Each chore has one job at a time.
 type upkeep struct {
-	checkpointed    uint64 // the index of the checkpoint on disk
-	checkpointSize  int
-	sinceCheckpoint int64
-	checkpointTurns int         // that have come since the last one
-	checkpointDue   bool        // and waits until the log has all that the App has, as a restart needs
-	arriving        *checkpoint // from a peer, so far
-	scrubFrom       uint64
-	scrubbedFirst   bool // this pass began at the oldest entry
+	checkpointed              uint64 // the index of the checkpoint on disk
+	checkpointSize            int
+	sinceCheckpoint           int64
+	checkpointTurns           int         // that have come since the last one
+	checkpointDue             bool        // and waits until the log has all that the App has, as a restart needs
+	arriving                  *checkpoint // from a peer, so far
+	scrubFrom                 uint64
+	tailChecked, checkingTail bool
+	scrubbedFirst             bool // this pass began at the oldest entry
 
 	damage    []span
 	damagedAt time.Duration
@@ -85,6 +86,9 @@ func (c *Core) tickUpkeep() {
 	}
 	if !c.scrubbing && c.scrubTimer.due(c.now, scrubEvery) {
 		c.scrub()
+	}
+	if !c.tailChecked && c.leader == 0 && c.applied.Index < c.durable && c.now.Boot-max(c.ledAt, c.listeningSince) > peerSilence {
+		c.checkTail()
 	}
 	if len(c.damage) > 0 && c.repairTimer.due(c.now, retryEvery) {
 		c.askForRepair()

@@ -48,19 +48,21 @@ type Config struct {
 
 // Core implements consensus.App.
 type Core struct {
-	cfg     Config
-	id      consensus.Identity
-	applied *ledger.Ledger
-	index   uint64
-	parsed  entry.Entry // reused
-	leader  string      // as last told by Follow
-	tenure  *tenure     // nil unless this replica leads
+	cfg       Config
+	id        consensus.Identity
+	applied   *ledger.Ledger
+	index     uint64
+	appliedAt time.Duration // zero until this process has applied an entry
+	parsed    entry.Entry   // reused
+	leader    string        // as last told by Follow
+	tenure    *tenure       // nil unless this replica leads
 }
 
 // tenure is what a leader keeps in memory. It all ends with the term.
 type tenure struct {
 	number uint64
 	began  time.Duration
+	woke   time.Duration  // when it last went on after a pause
 	head   *ledger.Ledger // has taken every proposed entry
 
 	sessions    []*Session // those that are open, in no particular but a repeatable order
@@ -151,12 +153,9 @@ func (c *Core) Proves(index uint64, data []byte) uint64 {
 	return index - min(index, uint64(e.CommitLag))
 }
 
-// Keep implements consensus.App.
-func (c *Core) Keep(clock.Now) uint64 { return c.applied.Keep(c.cfg.Retain) }
-
 // Apply implements consensus.App. It panics rather than go on from an entry that the ledger refuses.
 func (c *Core) Apply(index, term uint64, data []byte, now clock.Now) {
-	c.index = index
+	c.index, c.appliedAt = index, now.Boot
 	if len(data) > 0 {
 		if err := c.apply(term, data); err != nil {
 			panic(fmt.Sprintf("intake: committed entry %d cannot be applied: %v", index, err))

@@ -59,7 +59,7 @@ func (c *census) describe(host string) string {
 	return fmt.Sprintf("%s is running %d sandboxes, such as %s", host, c.count, c.names)
 }
 
-// young reports whether the leader is so new that a producer may be about to reconnect.
+// young reports whether the leader is so new, or so lately paused, that a producer may be about to reconnect.
 func (t *tenure) young(producers int, now clock.Now) bool {
-	return now.Boot-t.began < 2*silentAfter+reconnectPaces*paceOf(producers, maxStretch)
+	return now.Boot-max(t.began, t.woke) < 2*silentAfter+reconnectPaces*paceOf(producers, maxStretch)
 }

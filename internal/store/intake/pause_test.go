@@ -1,0 +1,29 @@
+package intake
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+func TestALeadersOwnPauseMakesNoHostLost(t *testing.T) {
+	for _, hungUp := range []bool{false, true} { // a host gives up on a silent leader, and dials again
+		r := newRig(t)
+		h := r.enrol("h")
+		r.run(3 * silentAfter)
+		h.send(r.now.Wall)
+		r.settle()
+		const pause = silentAfter + time.Second
+		r.now = clock.Now{Wall: r.now.Wall.Add(pause), Boot: r.now.Boot + pause}
+		if hungUp {
+			r.leader.Close(h.session)
+		}
+		if err := r.declareLost(h); cell.CodeOf(err) != cell.Unavailable {
+			t.Fatalf("after the pause, declaring the host lost gives %v", err)
+		}
+		r.run(3 * silentAfter)
+		r.check(r.declareLost(h))
+	}
+}

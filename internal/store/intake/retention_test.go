@@ -1,0 +1,27 @@
+package intake
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+func TestEntriesAgeWhileFullDisksKeepNewOnesOut(t *testing.T) {
+	r := newRig(t)
+	r.run(5 * time.Second)
+	after := func(d time.Duration) uint64 {
+		return r.follower.Keep(clock.Now{Wall: r.now.Wall.Add(100 * d), Boot: r.now.Boot + d})
+	}
+	if none, young, old := r.follower.Keep(clock.Now{}), after(time.Hour/2), after(2*time.Hour); none > 1 || young > 1 || old < r.index/2 {
+		t.Fatalf("of %d entries it keeps those from %d, then %d, then %d", r.index, none, young, old)
+	}
+	if awaited := r.follower.Awaited(); awaited > 1 {
+		t.Fatalf("with no reader, only the entries from %d are awaited", awaited)
+	}
+	r.check(r.ask(func(done func(error), now clock.Now) { r.leader.SetReader("biller", cell.Cursor{Index: 3}, done, now) }))
+	if keep, awaited := after(2*time.Hour), r.follower.Awaited(); keep != 3 || awaited != 3 {
+		t.Fatalf("with a reader at 3 it keeps the entries from %d, and awaits those from %d", keep, awaited)
+	}
+}
