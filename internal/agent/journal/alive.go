@@ -121,7 +121,9 @@ func (s *sandboxes) sourceIn(b boot, name event.Time) running.Source {
 		return from
 	}
 	p, _ := s.spells.clockOf(name)
-	switch {
+	switch last := s.spells.lastOf(b.ID); {
+	case name == event.Unset && offset == 0 && last != nil && last.Shift != nil: // the mark is from before the boot's first checked time
+		offset = last.Offset + *last.Shift
 	case p == nil || p.stray():
 	case p.Shift == nil:
 		from.Spell, offset = p.From, p.Offset
