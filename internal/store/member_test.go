@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -29,5 +30,22 @@ func TestAReplicasCertificateForAnotherAddressSpeaksForNobody(t *testing.T) {
 	}
 	if _, err := stranger.Dial(t.Context(), c.addrs[0], "carried"); cell.CodeOf(err) != cell.Forbidden {
 		t.Errorf("carrying a host: %v", err)
+	}
+
+	// Nor is it heard when it gives a member's address as its own.
+	operator := c.net(link.Operator, "ops")
+	silent := func() bool {
+		var status cell.Status
+		c.check(operator.Call(t.Context(), c.addrs[0], http.MethodGet, "/v1/status", nil, &status))
+		return slices.Contains(status.Silent, c.addrs[2])
+	}
+	c.stops[2]()
+	testkit.Eventually(t, "the stopped replica to be missed", silent)
+	c.configs[2].Net = stranger
+	c.start(2)
+	for range 20 {
+		if time.Sleep(100 * time.Millisecond); !silent() {
+			t.Fatal("it was taken for the member")
+		}
 	}
 }

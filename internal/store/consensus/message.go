@@ -49,6 +49,9 @@ type Message struct {
 	omit, omitted []omission
 }
 
+// From is the address that the sender gives as its own.
+func (m *Message) From() string { return m.from }
+
 // span is the entries From to To, both included.
 type span struct{ From, To uint64 }
 

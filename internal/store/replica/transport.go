@@ -220,6 +220,7 @@ func (r *Replica) receive(ctx context.Context, a *arrivals, conn *link.Conn, pee
 	defer pulsing.Wait()
 	defer a.leave(id, b)
 	pulsing.Go(func() { pulse(b, conn) })
+	var sender *string // the address that the certificate was found good for
 	for len(b.turns) == stripes {
 		_ = conn.SetReadDeadline(time.Now().Add(2 * idleAfter))
 		frame, err := conn.RecvBytes(nil)
@@ -230,6 +231,13 @@ func (r *Replica) receive(ctx context.Context, a *arrivals, conn *link.Conn, pee
 		if err != nil {
 			r.cfg.Log.Warn("bad message from a replica", "peer", peer, "error", err)
 			return
+		}
+		if from := m.From(); sender == nil || *sender != from {
+			if !conn.MayBeFrom(from) {
+				r.cfg.Log.Warn("a replica's certificate is not for the address that it gives as its own", "peer", peer, "address", from)
+				return
+			}
+			sender = new(from)
 		}
 		select {
 		case <-b.turns[stripe]:
