@@ -64,6 +64,8 @@ type Config struct {
 	OnWatermark func(event.Time)
 	// OnResumed is called each time that the database has been loaded. The time is Unset if no window is closed.
 	OnResumed func(closedThrough event.Time, window time.Duration)
+	// OnFirstWindow is called, while no window is closed, with the one that is to close first.
+	OnFirstWindow func(start, end event.Time)
 	// OnAdjusted is called before OnClosed or OnClosedEarly, with how many adjustments the window has made and how
 	// many it has left unresolved.
 	OnAdjusted func(made, unresolved int)

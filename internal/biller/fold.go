@@ -24,6 +24,8 @@ type folding struct {
 	feeds []*feed
 	pacer pacer
 
+	announced bool // the first window
+
 	sampled    event.Time // the lowest watermark, about a second ago
 	sampledAt  time.Time
 	returnedAt time.Time // when a host's backlog was last seen
@@ -190,6 +192,7 @@ func (s *folding) handOver() {
 		if sealed == nil {
 			break
 		}
+		s.announceFirst(sealed)
 		s.unclosed.Add(1)
 		s.jobs <- job{sealed: sealed}
 	}
@@ -201,6 +204,16 @@ func (s *folding) handOver() {
 		s.unclosed.Add(1)
 		s.jobs <- job{part: part}
 	}
+}
+
+// announceFirst tells which window a new database is to close first, so that a wait for it shows.
+func (s *folding) announceFirst(sealed *core.Sealed) {
+	if s.announced || s.OnFirstWindow == nil || event.Time(s.published.Load()) != event.Unset {
+		return
+	}
+	s.announced = true
+	start := max(sealed.Start.Window(s.window), core.Ceiling(s.From, s.window))
+	s.OnFirstWindow(start, start.Add(s.window))
 }
 
 // makeRoom waits for sealed slices to be billed while memory is full, and spills if it still is.

@@ -128,6 +128,7 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 	registry.MustRegister(progress)
 	config.OnClosed, config.OnWatermark = progress.Closed, progress.Watermark
 	config.OnClosedEarly, config.OnUnbilled = progress.ClosedEarly, progress.Unbilled
+	config.OnFirstWindow = progress.FirstWindow
 	config.OnResumed, config.OnAdjusted, config.OnUnresolved = progress.Resumed, progress.Adjusted, progress.Unresolved
 	network, err := cmd.net()
 	if err != nil {

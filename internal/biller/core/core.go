@@ -124,7 +124,7 @@ type Billed struct {
 // one, or with no checkpoint from its oldest event. The Intake's methods may overlap with the Closer's.
 func New(config Config, saved Saved) (*Intake, *Closer, error) {
 	config.Cells = len(config.Names)
-	config.From = ceiling(config.From, config.Window)
+	config.From = Ceiling(config.From, config.Window)
 	if saved.FirstWindow != event.Unset {
 		config.From = saved.FirstWindow
 	} else if config.From < saved.ClosedThrough {
@@ -144,8 +144,8 @@ func New(config Config, saved Saved) (*Intake, *Closer, error) {
 	return newIntake(config, saved, c.book), c, nil
 }
 
-// ceiling returns the start of the first window that does not start before t.
-func ceiling(t event.Time, window time.Duration) event.Time {
+// Ceiling returns the start of the first window that does not start before t.
+func Ceiling(t event.Time, window time.Duration) event.Time {
 	if start := t.Window(window); start < t {
 		return start.Add(window)
 	}

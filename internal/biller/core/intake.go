@@ -178,7 +178,7 @@ func BatchOf(cell int, b reader.Batch) billing.Batch {
 func (in *Intake) mustRewind(i int, cursor cell.Cursor) bool {
 	c := in.saved.Checkpoint
 	holdsOpenEvents := c != nil && c.AsOf > in.saved.ClosedThrough && c.AsOf != c.AsOf.Window(in.config.Window)
-	return holdsOpenEvents && in.next < ceiling(c.AsOf, in.config.Window) && cursor.Life != c.Lives[i]
+	return holdsOpenEvents && in.next < Ceiling(c.AsOf, in.config.Window) && cursor.Life != c.Lives[i]
 }
 
 // note takes in all of a page but its events.

@@ -123,8 +123,7 @@ func (c *Core) lose(d *draft, p *ledger.Producer, by, reason string) {
 
 // SetReader registers a reader, or moves it. Retention keeps everything from its position on.
 func (c *Core) SetReader(name string, at cell.Cursor, done func(error), now clock.Now) {
-	position := &wire.ReaderPosition{Name: clip(name), Index: at.Index, Offset: at.Offset}
-	c.control(&wire.Control{Change: &wire.Control_SetReader{SetReader: position}}, done, now)
+	c.SetClosingReader(name, at, event.Unset, done, now)
 }
 
 // DeleteReader forgets a reader, if it is registered.
