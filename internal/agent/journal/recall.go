@@ -106,14 +106,15 @@ type Recall struct {
 	After uint64
 	From  event.Time
 
-	j      *Journal
-	landed HostLandings
-	began  event.Time
-	boot   time.Duration
-	wanted map[event.Epoch]runs.Ranges
-	unseen event.Seq
-	lost   bool // some ids could not be stored
-	twins  bool // some events had none
+	j        *Journal
+	landed   HostLandings
+	began    event.Time
+	rebooted event.Time // when the machine came back from its last outage, if it has had one
+	boot     time.Duration
+	wanted   map[event.Epoch]runs.Ranges
+	unseen   event.Seq
+	lost     bool // some ids could not be stored
+	twins    bool // some events had none
 	// Bit n stands for the event that is n after base. Weighty repeats would change a bill.
 	base             event.Seq
 	repeats, weighty big.Int
@@ -148,6 +149,9 @@ func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, erro
 	r.From = max(r.From.Add(-j.opt.maxLate()), 0)
 	if j.recalled.Life == landed.Life {
 		r.After = j.recalled.Index
+	}
+	if list := j.RunningAt(now); list.Down != event.Unset {
+		r.rebooted = list.Up
 	}
 	j.recalled.active = true
 	return r, nil
@@ -299,12 +303,12 @@ func (r *Recall) remember(entry *retryid.Entry, e *event.Event) {
 		return
 	}
 	r.lost = j.ids.Recall(entry, e.FirstTime()) != nil
-	j.sandboxes.noteForeign(e)
+	j.sandboxes.noteForeign(e, r.rebooted)
 }
 
 // noteForeign takes an event that another journal has landed, of a sandbox that this one has an older event of.
 // Its retry is a duplicate now, and so would leave the list behind for good.
-func (s *sandboxes) noteForeign(e *event.Event) {
+func (s *sandboxes) noteForeign(e *event.Event, rebooted event.Time) {
 	name := running.Name{Tenant: e.Tenant, Sandbox: e.Sandbox}
 	if !s.HasLater(name, event.Unset) || s.HasLater(name, e.Time) {
 		return
@@ -312,11 +316,7 @@ func (s *sandboxes) noteForeign(e *event.Event) {
 	w := getScratch()
 	defer w.release()
 	w.Add(e)
-	from := s.source(event.Unset)
-	if from.Until != event.Unset { // there has been a reboot, and a landed time needs no allowance for skew
-		from.Until = max(from.Until, s.vitals.Least.At(0))
-	}
-	s.Note(&w.Columns, from)
+	s.Note(&w.Columns, running.Source{Until: rebooted})
 	s.filed = place{}
 }
 
