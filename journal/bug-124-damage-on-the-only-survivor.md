@@ -1,11 +1,17 @@
-# Damage on the only survivor blocks reads
+# Damage on the only survivor blocked reads
 
-**How it shows.** The survivor has a damaged entry. No peer can repair it, so reads and the copy to the other replicas stop there. Dropping it by retention records no loss.
+**How it showed.** No peer could repair the entry, so reads and the copy to the other replicas stopped there.
 
-**Found by** the review of release 0.2.0, by a model, as a suspicion.
+**Found by.** The review of release 0.2.0, by a model, as a suspicion.
 
-**What is fixed.** Damage after the state that the survivor has applied ends the log there, and hosts send the rest again: `TestP1ARecoveryEndsTheLogBeforeDamageThatNoCheckpointCovers`.
+**Cause.** The checkpoint said that the entry's events had landed, so no host sent them. A replica had no older checkpoint, and the ledger cannot be run backwards.
 
-**What is open.** Before that, the checkpoint says that the entry's events have landed, so no host sends them. A replica has no older checkpoint, and the ledger cannot be run backwards. Replaying from the first entry would work only until retention first drops a segment, and would give up all that hosts no longer keep, so it was not built. The archive has its own copy of the log, and is the way out.
+**Fix and cost.** There are three cases.
 
-**Test.** `TestASurvivorWithDamageBeforeItsCheckpoint` shows it.
+- After the applied state, a recovery ends the log before the damage, and hosts send the rest again. A replica with no leader now reads that part first: the recovery used to know of the damage only if the scrub had happened on it.
+- Before it, and awaited by a registered reader or an open window, a recovery goes back to an *anchor*, a checkpoint from before all that is awaited, and does the same. If the damage is found after the recovery, the command can be given again. The watermark is raised to what the survivor had shown.
+- If every registered reader has passed it, the log expires up to there, for readers and for copies. Going back could give up weeks that no host keeps, to save what nobody awaits. Nothing is deleted from the survivor.
+
+Each replica keeps two more checkpoints, and writes one about as often as its slowest reader passes the last. Anchors hold no retention back, as a small store could then never free itself. So there may be none if that reader is further behind than `--retain`, or space is short, and there is none that serves just after the upgrade. The archive is then the way out, as before.
+
+**Tests.** `TestP1ASurvivorGoesBackToBeforeDamageThatIsAwaited`, `TestASurvivorsDamageThatNobodyAwaitsStopsNoReaderOrCopy` and `TestP4ALoneReplicaThatDiesAsItGoesBackNeverLeadsItsEarlierLife` replace the test that showed the bug. `TestP1HostsLandAgainWhatTheOnlySurvivorCannotRead` has real processes and the biller. Also `TestP1ARecoveryEndsTheLogBeforeDamageThatNoCheckpointCovers`.

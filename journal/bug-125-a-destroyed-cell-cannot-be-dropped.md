@@ -1,11 +1,11 @@
-# A cell that is destroyed with no archive cannot be dropped
+# A cell that was destroyed with no archive could not be dropped
 
-**How it shows.** `tally --drop-cell` waits for the cell if a `--store` names it, and exits if none does. That database then bills no cell.
+**How it showed.** `tally --drop-cell` waited for the cell if a `--store` named it, and exited if none did. That database then billed no cell.
 
-**Found by** the review of release 0.2.0, by a model, as a suspicion.
+**Found by.** The review of release 0.2.0, by a model, as a suspicion.
 
 **Cause.** A drop needs the cell to show that its hosts have left, and that a checkpoint has all its events.
 
-**Why it is open.** No fix was tried. The base checkpoint can be behind the closed windows, and the biller would read the cell again to pass them. It would also need a record of a whole cell's loss, which the database does not have. A new database with `--from` bills the other cells.
+**Fix and cost.** `tally --lost-cell` is the operator's word that it is destroyed, and is refused if it answers. It is a flag of its own, since `--drop-cell` with a `--store` that was removed too early must go on failing. Billing resumes from the last checkpoint without the cell. Each window from the last closed one up to that moment records the loss. Closed windows after the checkpoint keep their bills, and are listed as `resealed`, since the biller has forgotten their events. As with a lost host, its sandboxes are charged to the end of the last lease that is known. The pin gains two fields.
 
-**Test.** `TestDroppingACellThatWasDestroyed` shows it.
+**Tests.** `TestDroppingACellThatWasDestroyed`, which showed the bug, now gives the new flag and checks the bills. Also `TestP7ALostCellChangesNoClosedWindowAndNoOtherCellsBills`, `TestACellIsLostBeforeTheFirstCheckpointWithItsStoreStillNamed` and `TestOnlyASilentCellOfTheDatabaseCanBeLost`.

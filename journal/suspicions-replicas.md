@@ -1,0 +1,10 @@
+# Suspicions about replicas
+
+| Suspicion | Outcome |
+| --- | --- |
+| If every disk is full, retention's clock stops. | [Bug 185](bug-185-retention-stopped-on-full-disks.md) |
+| `cell vouch` does nothing while a full or hung peer answers. | [Bug 188](bug-188-a-vouch-waited-for-a-full-peer.md) |
+| It accepts a replica that has just discarded its log. | [Bug 186](bug-186-vouching-for-a-lost-log.md) |
+| `files.base()` races with retention. | [Bug 187](bug-187-the-base-lost-its-term.md) |
+| 4,000 hosts under TLS did not enrol in 60 s, when every process shared three busy cores. | Neither shown nor ruled out. |
+| A full store once stood for 40 s after its readers returned. | Neither shown nor ruled out. |
