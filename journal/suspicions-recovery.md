@@ -7,7 +7,7 @@
 | Queries find a resealed window's unbilled version. | [Bug 122](bug-122-archive-shows-the-unbilled-version.md) |
 | `--bills` gets 413. | [Bug 123](bug-123-bills-with-a-long-tenant.md) |
 | A survivor has a damaged entry. | [Bug 124](bug-124-damage-on-the-only-survivor.md), open in part |
-| A destroyed cell cannot be dropped. | [Bug 125](bug-125-a-destroyed-cell-cannot-be-dropped.md), open |
+| A destroyed cell cannot be dropped. | [Bug 125](bug-125-a-destroyed-cell-cannot-be-dropped.md) |
 | A file whose directory failed to sync counts as archived. | Fixed with [bug 49](bug-049-archive-unmounted.md) |
 
 ## Without the bills, an original's events can land in closed windows

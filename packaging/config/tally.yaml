@@ -4,6 +4,7 @@ store:
   - 127.0.0.1:7401
 # add-cell: [NAME]
 # drop-cell: [NAME]
+# lost-cell: [NAME]
 # metrics-listen: 127.0.0.1:7402
 # db: postgres://plimsoll:PASSWORD@db.example/billing
 # tls-dir: /etc/plimsoll/tls/reader

@@ -13,6 +13,7 @@
 //	state.a, state.b              Raft id, cell, term, vote and fence
 //	checkpoint.a, checkpoint.b    the App's state and the members at one index
 //	fallback.a, fallback.b        the checkpoint that a peer's replaced, until the log has caught up
+//	anchor.a, anchor.b            two earlier checkpoints, with one copy each, for a recovery that must go back
 //	clock                         the kept time, for this boot; never synced
 //
 // The two copies of a file are overwritten and synced one after the other, so a crash or a flipped
