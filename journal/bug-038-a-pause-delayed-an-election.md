@@ -8,6 +8,6 @@
 
 **Fix and cost.** Each tick limits the timers by the round trip as it now stands. No cost is known.
 
-**Tests.** `TestAPauseDelaysNoLaterCampaign`.
+**Tests.** `TestAPauseDelaysNoLaterCampaign`, which fails without the fix.
 
 This entry was written afterwards, from the code. What else was tried is not known.

@@ -6,6 +6,6 @@
 
 **Cause.** The biller told its cells how far it had closed only every 5 s.
 
-**Fix and cost.** It also tells them within 50 ms of each close. That is one more small entry for each window.
+**Fix and cost.** It also tells them within 50 ms of each close. That is one more small entry for each window. The tester's case still saw 26 ms, so the first second does not count.
 
-**Tests.** `TestACellIsToldOfEachCloseAtOnce`, which fails without the fix.
+**Tests.** `TestACellIsToldOfEachCloseAtOnce`, which fails without the fix, and `TestAReaderHasAMomentToTellOfAClose`.

@@ -8,4 +8,4 @@
 
 **Fix and cost.** The ship and Raft protocols and the ledger's checkpoint are version 3, so the releases refuse each other, and 0.2 refuses a checkpoint whose new fields it would drop. All replicas of a cell stop together for the upgrade, and windows wait for each host. A path that a server lacks now gives a message that points to its release.
 
-**Tests.** `TestAMixedCellIsRefusedByItsVersions` and `TestAPathThatAServerLacksPointsToItsRelease`.
+**Tests.** `TestAMixedCellIsRefusedByItsVersions`, `TestAHostOfTheLastProtocolIsToldToUpgrade` and `TestAPathThatAServerLacksPointsToItsRelease`. The tester's case restarts one replica at a time, and now waits for ever at the first. A copy follows the changelog's order instead.

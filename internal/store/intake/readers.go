@@ -14,6 +14,9 @@ import (
 // runningFor is how long a registration shows that its reader runs. The biller repeats it every 5 s.
 const runningFor = 10 * time.Second
 
+// reportLag is how long a reader has to close a window and say so, before it counts as behind.
+const reportLag = time.Second
+
 // Readers says how far behind each registered reader is. Any replica knows.
 //
 // A reader may tell the cell only its cursor. One that has closed a window has passed the entry that
@@ -28,6 +31,9 @@ func (c *Core) Readers() []cell.ReaderStatus {
 		closed := event.Time(at.ClosedThrough)
 		unclosedEnd = max(unclosedEnd, closed.Add(c.id.Window))
 		behind := max(l.Watermark(), unclosedEnd).Sub(unclosedEnd)
+		if closed != event.Unset && behind < reportLag {
+			behind = 0
+		}
 		readers = append(readers, cell.ReaderStatus{
 			Reader:        cell.Reader{Name: at.Name, Cursor: cell.Cursor{Cell: c.id.Cell, Life: c.id.Life, Index: at.Index, Offset: at.Offset}},
 			CursorTime:    landed,
