@@ -155,8 +155,12 @@ func TestTheBillerOutlastsItsCertificate(t *testing.T) {
 	l.refused("issue it again with --addr", tally(l.issue("reader", "billing"), "--metrics-listen", metrics)...)
 	l.refused("needs the role reader", tally(l.issue("host", "h"), "--check-config")...)
 
-	biller := l.start(tally(l.issue("reader", "billing", "--valid", "3s", "--addr", l.ip), "--metrics-listen", metrics)...)
-	l.await("expired", biller.output)
+	// No port is served with a certificate that has already expired, and a busy machine can start the biller that late.
+	var biller *process
+	for valid := 3 * time.Second; biller == nil || strings.Contains(biller.output(), "cert.pem: it, or a certificate that signed it, expired"); valid *= 2 {
+		biller = l.start(tally(l.issue("reader", "billing", "--valid", valid.String(), "--addr", l.ip), "--metrics-listen", metrics)...)
+		l.await("expired", biller.output)
+	}
 	m.save("claim")
 	l.issue("reader", "billing", "--addr", l.ip)
 	renewed := time.Now()
