@@ -293,6 +293,7 @@ func (t *task) eventOf(size Size, lease time.Duration) event.Event {
 
 // answered takes the journal's answer to a sandbox's first change, which happened at that time.
 func (l *lifecycles) answered(s *tracked, t *task, at event.Time, redated bool, saved Saved, err error) {
+	l.clock.answered()
 	if cell.CodeOf(err) == cell.IDConflict { // the same change under another lease, or another change
 		switch {
 		case t.repeat || t.exact || len(t.Meters) == 0 || redated:

@@ -31,7 +31,7 @@ func (l *lifecycles) own(s *tracked, kind event.Type, at event.Time, reason stri
 	if kind != event.Reap {
 		e.Values = terms(size, l.leaseAt(s, at))
 	}
-	return step{event: e, byJournal: byJournal, done: func(Saved, error) { then() }}
+	return step{event: e, byJournal: byJournal, done: func(Saved, error) { l.clock.answered(); then() }}
 }
 
 // leaseAt is the lease of an event. One that goes among the last tracker's renews must reach the next of those.

@@ -35,6 +35,7 @@ type span struct {
 	from, to event.Time
 	shown    event.Time // the wall clock less the steady one
 	offset   event.Time // the same, or what it was before and after, if the wall clock came back to that
+	known    bool       // the journal has answered in it, and so can correct its times
 }
 
 // timeline converts between the wall clock, by which events are dated, and the steady one, by which
@@ -55,12 +56,12 @@ func (l *timeline) observe(now reading) {
 		l.spans = []span{{shown: offset, offset: offset}}
 	case offset.Sub(l.spans[n-1].shown).Abs() > leastStep:
 		l.spans[n-1].to = now.steady
-		for i := n - 2; i >= 0; i-- { // the journal may have been down for all that came between
-			if offset.Sub(l.spans[i].offset).Abs() <= clockSlack {
-				for k := i + 1; k < n; k++ {
-					l.spans[k].offset = offset
-				}
-				break
+		again := false // the journal may have been down ever since this clock was first shown
+		for i := range l.spans {
+			if s := &l.spans[i]; offset.Sub(s.shown).Abs() <= clockSlack {
+				s.offset, again = s.shown, true
+			} else if again && !s.known {
+				s.offset = offset
 			}
 		}
 		l.spans = append(l.spans[max(n+1-maxSpans, 0):], span{from: l.now, shown: offset, offset: offset})
@@ -69,6 +70,9 @@ func (l *timeline) observe(now reading) {
 	l.now = now.steady
 	l.spans[len(l.spans)-1].to = l.now.Add(clockSlack)
 }
+
+// answered notes that the journal has seen the present wall clock.
+func (l *timeline) answered() { l.spans[len(l.spans)-1].known = true }
 
 // journalOffset returns the journal's clock less the steady one, from a time that it gave after asked.
 func (l *timeline) journalOffset(given, asked event.Time) event.Time {

@@ -47,16 +47,20 @@ func (s *transcript) answer(saved []Saved, refusal error) {
 }
 
 func TestPythonMakesTheSameEvents(t *testing.T) {
-	if exec.Command("python3", "-c", "import sys; sys.exit(sys.version_info < (3, 11))").Run() != nil {
-		t.Skip("needs Python 3.11")
-	}
 	var script transcript
 	for seed := range uint64(60) {
 		runWorld(t, seed, &script, (*world).mixedTrouble)
 		runWorld(t, seed, &script, (*world).hardStarts)
 	}
+	script.replayInPython(t)
+}
+
+func (s *transcript) replayInPython(t *testing.T) {
+	if exec.Command("python3", "-c", "import sys; sys.exit(sys.version_info < (3, 11))").Run() != nil {
+		t.Skip("needs Python 3.11")
+	}
 	replay := exec.Command("python3", "-B", "../clients/python/replay_transcript.py")
-	replay.Stdin = &script
+	replay.Stdin = s
 	if out, err := replay.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}

@@ -168,6 +168,7 @@ class Lifecycles:
 
     def _answered(self, sandbox: Tracked, task: Task, at: int, redated: bool, answer: Saved | Error) -> None:
         """Takes the journal's answer to a sandbox's first change, which happened at that time."""
+        self.clock.answered()
         if isinstance(answer, Error) and answer.code == "id_conflict":  # the same change under another lease, or another change
             if task.repeat or task.exact or not task.change.meters or redated:
                 answer, task.tried = Saved(duplicate=True), task.tried and redated

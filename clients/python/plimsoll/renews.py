@@ -38,7 +38,12 @@ class Renewer:
         event = new_event(sandbox.name, kind, dated, reason)
         if kind != "reap":
             event["values"] = terms(size, self.lease_at(sandbox, at))
-        return Planned(event, lambda _: then(), by_journal=by_journal)
+
+        def done(_: object) -> None:
+            self.clock.answered()
+            then()
+
+        return Planned(event, done, by_journal=by_journal)
 
     def lease_at(self, sandbox: Tracked, at: int) -> int:
         """An event that goes among the last tracker's renews must reach the next of those."""

@@ -41,6 +41,7 @@ class Span:
     end: int
     shown: int  # the wall clock less the steady one
     offset: int  # the same, or what it was before and after, if the wall clock came back to that
+    known: bool = False  # the journal has answered in it, and so can correct its times
 
 
 class Era(NamedTuple):
@@ -65,15 +66,20 @@ class Timeline:
         offset = now.wall - now.steady
         if abs(offset - self.spans[-1].shown) > _LEAST_STEP:
             self.spans[-1].end = now.steady
-            for i in reversed(range(len(self.spans) - 1)):  # the journal may have been down for all that came between
-                if abs(offset - self.spans[i].offset) <= CLOCK_SLACK:
-                    for span in self.spans[i + 1:]:
-                        span.offset = offset
-                    break
+            again = False  # the journal may have been down ever since this clock was first shown
+            for span in self.spans:
+                if abs(offset - span.shown) <= CLOCK_SLACK:
+                    span.offset, again = span.shown, True
+                elif again and not span.known:
+                    span.offset = offset
             self.spans = [*self.spans, Span(self.now, 0, offset, offset)][-_MAX_SPANS:]
             self.spans[0].start = 0
         self.now = now.steady
         self.spans[-1].end = self.now + CLOCK_SLACK
+
+    def answered(self) -> None:
+        """Notes that the journal has seen the present wall clock."""
+        self.spans[-1].known = True
 
     def journal_offset(self, given: int, asked: int) -> int:
         """The journal's clock less the steady one, from a time that it gave after asked."""
