@@ -29,6 +29,20 @@ func (h history) landed(s *segment) bool {
 	return s.epoch != h.epoch() || s.end.Seq <= h.progress.verified.Seq
 }
 
+// deleted is the place up to which the oldest segments are known to have gone.
+func (h history) deleted(past []Past) (through place) {
+	for _, p := range append(slices.Clip(past), Past{Epoch: h.epoch(), Saved: h.Saved()}) {
+		kept := p.Saved.Seq
+		if i := slices.IndexFunc(h.segments, func(s *segment) bool { return s.epoch == p.Epoch && s.bytes > 0 }); i >= 0 {
+			kept = h.segments[i].start.Seq
+		}
+		if kept > 0 {
+			through = place{Epoch: p.Epoch, Seq: kept}
+		}
+	}
+	return through
+}
+
 // replay visits the readable events after one place and up to another, a record at a time. It skips
 // the segments in which no record is wanted.
 func (h history) replay(after, through place, wanted func(record) bool, visit func(first place, r *record, c *event.Columns) error) error {
@@ -73,7 +87,7 @@ func (j *Journal) release(i int) error {
 		return err
 	}
 	// Appends matter more than the list of sandboxes, which can use the room that this makes.
-	err := j.sandboxes.save(end)
+	err := j.sandboxes.secure(end)
 	if err != nil && !disk.IsFull(err) {
 		return err
 	}
@@ -81,7 +95,7 @@ func (j *Journal) release(i int) error {
 		return err
 	}
 	if err != nil {
-		_ = j.sandboxes.save(end) // Trim tries again
+		_ = j.sandboxes.secure(end) // Trim tries again
 	}
 	return nil
 }

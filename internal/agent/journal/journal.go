@@ -267,6 +267,7 @@ func (j *Journal) resume(now clock.Now) error {
 	}
 	// The host's two clocks agree with each other after a pause, so only the spell recalls that the cell did not.
 	j.contradicted = j.anchor.Time != event.Unset && j.spells.pendingThisBoot()
+	firstRelease := j.mark.Vitals.Time == event.Unset
 	if j.sandboxes.loadVitals(j.mark, j.opt.BootID, j.opt.Host != "") {
 		if err := j.markReboot(now); err != nil {
 			return err
@@ -275,7 +276,7 @@ func (j *Journal) resume(now clock.Now) error {
 	if err := j.loadIDs(now); err != nil {
 		return err
 	}
-	return j.sandboxes.load(j.state.Carried)
+	return j.sandboxes.load(&j.state, firstRelease)
 }
 
 func (j *Journal) takeLock() (err error) {
@@ -519,6 +520,7 @@ func (j *Journal) Close() error {
 	j.NextHoldSync().do()
 	_, err := j.Mend()
 	if j.failed == nil && j.state.Epoch != 0 {
+		_ = j.sandboxes.catchUp() // the next start finds out what it lacks
 		m := j.newMark()
 		m.Ceiling = j.floor
 		err = errors.Join(err, writeMark(j.marks, m))

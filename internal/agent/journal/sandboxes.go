@@ -29,7 +29,8 @@ type Running struct {
 	Sandboxes []Sandbox `json:"sandboxes"` // by tenant, then name
 	// LastAlive is the last time at which the journal's previous process is known to have run, or Unset.
 	LastAlive event.Time `json:"last_alive,omitzero"`
-	// Incomplete says that there were once too many, and those silent for longest were left out.
+	// Incomplete says that some were once left out: those silent for longest if there were too many, or all
+	// whose events had been deleted when their file was lost or out of date.
 	Incomplete bool `json:"incomplete,omitzero"`
 	// Time is the time by the journal, by which the others here compare. Only RunningAt gives it, and those that follow.
 	Time event.Time `json:"time,omitzero"`
@@ -57,6 +58,7 @@ type sandboxes struct {
 	lastAlive moment
 	filed     place
 	fileBytes int64
+	overdue   bool // the last try to save them failed, or the file was of no use
 	// Those whose end at a reboot is changed by an event that is waiting for its sync.
 	waiting map[running.Name]newEnd
 }
@@ -178,14 +180,34 @@ func (s *sandboxes) noteShifted(shifted *running.Table, horizon event.Time) {
 }
 
 // save brings the file up to date, unless it already reaches the given place.
-func (s *sandboxes) save(needed place) error {
-	if !s.filed.Before(needed) {
+func (s *sandboxes) save(needed place) error { return s.write(needed, false) }
+
+// secure is save for events that are about to be deleted. The old file is worthless then, so on a full disk it is overwritten.
+func (s *sandboxes) secure(needed place) error { return s.write(needed, true) }
+
+// catchUp tries again after a failure.
+func (s *sandboxes) catchUp() error {
+	if !s.overdue {
+		return nil
+	}
+	return s.save(s.history.at(0))
+}
+
+func (s *sandboxes) write(needed place, lastChance bool) error {
+	if !s.filed.Before(needed) && (!s.overdue || lastChance) {
 		return nil
 	}
 	list := sandboxList{s.history.end(), s.List(), s.Incomplete(), s.Down()}
 	data := encodeMeta(list)
-	if err := disk.Replace(s.history.fs, s.path, data); err != nil {
-		return errors.Join(err, removeIfThere(s.history.fs, s.path+".tmp"))
+	err := disk.Replace(s.history.fs, s.path, data)
+	if err != nil {
+		err = errors.Join(err, removeIfThere(s.history.fs, s.path+".tmp"))
+	}
+	if disk.IsFull(err) && lastChance {
+		err = overwrite(s.history.fs, s.path, data)
+	}
+	if s.overdue = err != nil; s.overdue {
+		return err
 	}
 	s.filed, s.fileBytes = list.Through, int64(len(data))
 	s.vitals.Reboots = nil
@@ -209,9 +231,8 @@ func (s *sandboxes) tend(now event.Time, mayWrite bool) error {
 	if !mayWrite {
 		return nil
 	}
-	if len(s.vitals.Reboots) > 0 {
-		s.filed = place{}
-		return s.save(s.history.at(0))
+	if s.overdue = s.overdue || len(s.vitals.Reboots) > 0; s.overdue {
+		return s.catchUp()
 	}
 	start, filed := s.history.active().start.Seq, s.filed
 	recent := filed.Epoch == s.history.epoch() && start < filed.Seq+event.Seq(replayedPerSandbox*s.Len())
@@ -221,9 +242,10 @@ func (s *sandboxes) tend(now event.Time, mayWrite bool) error {
 	return s.save(s.history.at(start))
 }
 
-// load reads the file, and then the events and reboots that follow it. Without the file,
-// the segments that are left must do. The present epoch carried over the events up to carried.
-func (s *sandboxes) load(carried event.Seq) error {
+// load reads the file, and then the events and reboots that follow it. Without the file, or if some of those
+// events have been deleted, the segments that are left must do: any sandbox in the file may have stopped.
+// Release 0.1 kept no list, so its journals have lost none.
+func (s *sandboxes) load(state *State, firstRelease bool) error {
 	var list sandboxList
 	data, _, err := salvageFile(s.history.fs, s.path)
 	if err == nil {
@@ -232,7 +254,10 @@ func (s *sandboxes) load(carried event.Seq) error {
 	if err != nil && !isLoss(err) && !errors.Is(err, errUnreadable) {
 		return fmt.Errorf("%s: %w", s.path, err)
 	}
-	saved := s.history.end()
+	saved, carried, deleted := s.history.end(), state.Carried, s.history.deleted(state.Past)
+	if s.overdue = list.Through.Before(deleted); s.overdue {
+		list.Sandboxes, list.Incomplete = nil, len(data) > 0 || !firstRelease
+	}
 	s.Restore(list.Sandboxes, list.Incomplete, list.Down)
 	s.fileBytes = int64(len(data))
 	at := list.Through
@@ -241,19 +266,25 @@ func (s *sandboxes) load(carried event.Seq) error {
 	} else {
 		s.filed = at
 	}
+	replay := func(through place, source func(event.Time) running.Source) error {
+		if at.Before(deleted) { // a segment that is owed can be left from before those
+			return s.replay(deleted, through, carried, source)
+		}
+		return s.replay(at, through, carried, source)
+	}
 	for _, r := range s.vitals.Reboots {
 		if r.After.Before(at) {
 			continue
 		}
 		earlier := func(name event.Time) running.Source { return s.sourceIn(r.Ended, name) }
-		if err := s.replay(at, r.After, carried, earlier); err != nil {
+		if err := replay(r.After, earlier); err != nil {
 			return err
 		}
 		s.Reboot(r.LastAlive, s.maxSkew)
 		at = r.After
 	}
 	s.redateDeaths()
-	return s.replay(at, saved, carried, s.source)
+	return replay(saved, s.source)
 }
 
 func (s *sandboxes) replay(after, through place, carried event.Seq, source func(spell event.Time) running.Source) error {
