@@ -124,6 +124,10 @@ func (j *Journal) replaceSegment(s *segment, p *packer) error {
 }
 
 func (j *Journal) writeSegment(s, rewritten *segment, data []byte) error {
+	// A start would take a retry's result from the new times. Landing matters more, if the ids cannot be synced.
+	if j.failed == nil {
+		_ = j.secureIDs(s.placeAt(s.end.Seq))
+	}
 	temp := j.path(s) + ".tmp"
 	if err := j.withRoom(func() error { return writeFile(j.fs, temp, data) }); err != nil {
 		return err
