@@ -20,7 +20,7 @@ type vitals struct {
 	Time    event.Time    `json:"time"`
 	Boot    time.Duration `json:"boot,omitzero"`    // the boot-time clock at Time
 	Reboots []reboot      `json:"reboots,omitzero"` // that the file of sandboxes may not show, oldest first
-	// The boot-time clock when this boot first opened the journal, and the least offset of a checked time since.
+	// The boot-time clock when this boot first opened the journal, and the least offset of a checked time since, to within the skew.
 	Opened time.Duration `json:"opened,omitzero"`
 	Least  clock.Offset  `json:"least,omitzero,string"`
 }
@@ -67,7 +67,10 @@ func (j *Journal) noteVitals(now clock.Now) {
 	} else if v.Boot > 0 {
 		j.noteStepBack(*v, at)
 	}
-	if v.BootID, v.Time, v.Boot = j.opt.BootID, at.time, now.Boot; !at.unchecked {
+	v.BootID, v.Time, v.Boot = j.opt.BootID, at.time, now.Boot
+	// A start replays events by the last Least, so a step back lowers it only if it must, and has the list saved.
+	if !at.unchecked && (v.Least == 0 || at.time < max(v.Least.At(v.Opened), v.Least.At(now.Boot-j.opt.MaxSkew))) {
+		j.sandboxes.overdue = j.sandboxes.overdue || v.Least != 0
 		v.noteOffset(clock.OffsetOf(at.time, now.Boot))
 	}
 }

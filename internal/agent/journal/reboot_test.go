@@ -115,3 +115,23 @@ func TestP9AClaimWhoseSyncFailedIsNotEndedByTheRebootBeforeIt(t *testing.T) {
 		t.Fatalf("the list is %+v", list)
 	}
 }
+
+// The claim is from just before the reboot. The clock then steps back to less than it showed at that distance from the boot.
+func TestP9ASmallStepBackRevivesNothingAtARestart(t *testing.T) {
+	a := newAway(t, 1)
+	a.keepUp(time.Minute)
+	died := a.truth
+	a.disk.Crash()
+	a.wait(2 * time.Second)
+	a.options.BootID, a.now.Boot = "next", time.Second
+	a.reopen()
+	a.keepUp(10 * time.Second)
+	a.save(dated(about(event.Claim, "s"), died))
+	a.now.Wall = a.now.Wall.Add(-3 * time.Second)
+	a.NoteAlive(a.now)
+	a.must(a.Close())
+	a.reopen()
+	if list := a.Running().Sandboxes; len(list) != 1 || list[0].Ended != died {
+		t.Errorf("it died at %v, and the list is %+v", died, list)
+	}
+}
