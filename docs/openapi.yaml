@@ -189,7 +189,7 @@ paths:
                   max_late_ms: {type: integer, format: int64}
                   unchecked: {type: boolean, description: "The clock has not been checked since the boot."}
                   behind: {type: boolean, description: "The journal is a copy, and has yet to learn what its original went on to save."}
-                  incomplete: {type: boolean, description: "There were once too many, and those silent for longest were left out."}
+                  incomplete: {type: boolean, description: "Some were once left out: there were too many, or the file that lists them was lost or out of date."}
         default: {$ref: "#/components/responses/Error"}
   /v1/holds/{hold}:
     delete:
