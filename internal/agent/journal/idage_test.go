@@ -222,9 +222,11 @@ func TestP1AnIDThatAWrongClockDatedAndDamageTookLetsNoRetryThrough(t *testing.T)
 		t.Run(off.String(), func(t *testing.T) {
 			a := newAway(t, 1)
 			a.reboot(off)
+			a.must(a.settle())
 			e := identified("a", a.now.Wall)
 			a.save(e)
 			a.wait(time.Second)
+			a.NoteAlive(a.now)
 			a.must(a.Close())
 			a.disk.FlipBitAt(a.path(a.active()), headerBytes+5)
 			a.must(a.disk.Remove("/j/ids-0000000001.log"))
@@ -232,11 +234,28 @@ func TestP1AnIDThatAWrongClockDatedAndDamageTookLetsNoRetryThrough(t *testing.T)
 				a.must(a.disk.Remove("/j/" + spellsFile))
 				a.now.Wall = a.truth
 			}
-			if a.reopen(); off > 0 {
-				a.must(a.settle())
-			}
+			a.reopen()
 			a.neverAgain(e)
 			a.save(identified("fresh", a.now.Wall))
 		})
+	}
+}
+
+// The first start finds the damaged record's ids only in their log, which no commit syncs.
+func TestAPowerCutLongAfterDamageShortensNoHorizon(t *testing.T) {
+	r := newRig(t, 1)
+	old := identified("old", start)
+	r.save(old)
+	r.save(identified("sound", start))
+	r.must(r.closeFiles())
+	r.disk.FlipBitAt(r.path(r.active()), headerBytes+5)
+	r.reopen()
+	r.pass(15 * time.Second)
+	last := identified("last", r.now.Wall)
+	r.disk.CrashKeeping(0)
+	r.elapse(3 * time.Second)
+	r.reopen()
+	if saved := r.save(last, old); saved[0].Duplicate || !saved[1].Duplicate {
+		t.Fatalf("the answers are %+v", saved)
 	}
 }

@@ -279,6 +279,10 @@ func (j *Journal) loadIDs(now clock.Now) (err error) {
 	j.ids, err = retryid.Open(opt, retryid.Source{
 		Saved: j.history.end(), Replay: source.replay, Lacks: source.lacks, SavedBy: source.savedBy, Losing: j.noteLostIDs,
 	})
+	if err == nil {
+		// Their log may be all that is left of a damaged record. If this fails, deleting a segment tries again.
+		_ = j.secureIDs(j.history.end())
+	}
 	return err
 }
 
