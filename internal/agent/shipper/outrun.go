@@ -20,6 +20,9 @@ var errSeqMayBeUsed = errors.New("a copy of the journal may have used the next s
 // takeover is how long a store waits for a silent owner before it lets a copy speak for the epoch.
 const takeover = 2 * time.Second
 
+// floorRetry is how often awaitFloor looks again.
+const floorRetry = 500 * time.Millisecond
+
 // noteOwning takes a message that the store has sent to the owner of the epoch.
 func (s *Shipper) noteOwning(down *wire.Down) {
 	if s.owner && s.j == s.own && down.CellClock != 0 {
@@ -73,6 +76,23 @@ func (s *Shipper) lastInDoubt(landed event.Seq, now clock.Now) (event.Seq, error
 		last = r.Through
 	}
 	return last, errors.Join(sealedErr, unsureErr, earlyErr)
+}
+
+// awaitFloor stalls an outrun journal for as long as a hold or a retry can be dated before the recovery's watermark.
+// The new epoch would move such an event there. It reports whether it did.
+func (s *Shipper) awaitFloor(now clock.Now) bool {
+	if !s.owner || s.j != s.own || !errors.Is(s.limit.why, errSeqMayBeUsed) || s.own.State().Seal != nil || s.own.Failed() != nil {
+		return false
+	}
+	s.own.Advance(now)
+	if floor, err := s.own.Bound(s.own.Saved().Seq); err != nil || floor >= s.findings.published {
+		return false
+	}
+	s.state, s.stall = stalled, stall{detail: "it waits for holds and retries from before the recovery", until: now.Boot + floorRetry}
+	if _, held := s.own.HeldAt(now); held {
+		s.stall.trouble = wire.Trouble_TROUBLE_HOLD
+	}
+	return true
 }
 
 // keepIfOutrun lets the events that leave an epoch only for their seqs keep their times, as they would have there.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -94,5 +95,31 @@ func TestP1AJournalThatHeldItsBoundAndWasConnectedToTheEndKeepsItsEpoch(t *testi
 	w.wantAllLanded()
 	if epoch := m.j.State().Epoch; epoch != 1 {
 		t.Errorf("it has gone on under epoch %d", epoch)
+	}
+}
+
+// A new epoch starts at the recovery's watermark, which is past a hold that was taken before the cell stopped.
+func TestP5ANewEpochForTheSeqsSakeMovesNoHeldEvent(t *testing.T) {
+	w, m := newWorld(t, 1)
+	survivor := w.store.survivor()
+	m.goAway()
+	w.run(5100*time.Millisecond - w.store.now().Sub(w.store.now().Window(time.Second)))
+	hold := testkit.Must(m.j.Hold(time.Minute, m.now()))
+	w.run(500 * time.Millisecond)
+	w.store.watermark = w.store.now()
+	w.store.recover(survivor)
+	m.cut = false
+	w.settleRecovery(true)
+	m.save(1)
+	w.run(3 * time.Second)
+	m.save(1)
+	w.run(3 * time.Second)
+	held := m.stamp(1, func(e *event.Event) { e.Hold = hold.Token })()[0]
+	w.run(5 * time.Second)
+	m.save(1)
+	w.run(5 * time.Second)
+	w.wantAllLanded()
+	if got := w.store.landed[held]; got.Time != hold.Time || m.j.State().Epoch == 1 {
+		t.Errorf("it was held at %v, and has landed as %+v; the epoch is %d", hold.Time, got, m.j.State().Epoch)
 	}
 }

@@ -138,6 +138,9 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 		return err
 	}
 	if s.limit.seq <= at.Seq && !s.mayIdle(at.Seq) {
+		if s.awaitFloor(now) {
+			return nil
+		}
 		return s.cannotGoOn(w, st)
 	}
 	s.sent, s.promised, s.recalling.done = at, event.Time(st.Bound), false
