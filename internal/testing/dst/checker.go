@@ -61,6 +61,8 @@ type fact struct {
 	heldFor, ungranted, liftedByGrant bool
 	idStays, idShips                  bool // it was saved with local ids; without. Two copies may each have saved it.
 	damaged                           bool // a flipped bit has made a copy of it unreadable
+	// Its id was lost and a retry was saved. Either try may land, but only one.
+	savedAgain bool
 	// The highest bound that its disk had sent, if a flipped bit may have made the journal forget that.
 	// The event could land no earlier.
 	promised event.Time

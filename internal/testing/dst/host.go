@@ -45,6 +45,7 @@ type agent struct {
 	shipper          *shipper.Shipper
 	ship             *conn
 	spares           map[string]*conn
+	openedAt         time.Duration // on the boot-time clock
 	writing, tending bool
 	syncingHolds     bool
 	syncingGrants    bool
@@ -97,6 +98,7 @@ func (h *host) open() error {
 		addrs = append(addrs, prefix+h.replicas[i].name)
 	}
 	h.agent = &agent{spares: map[string]*conn{}, given: addrs, journal: j, shipper: shipper.New(j, shipper.Options{Replicas: addrs, Adopt: h.adopt, Rejoin: h.rejoin, Jitter: h.upTo})}
+	h.openedAt = h.clock().Boot
 	h.checkSandboxes()
 	p.settle = h.work
 	p.after(0, h.connect)

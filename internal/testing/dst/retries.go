@@ -78,8 +78,20 @@ func (h *host) retryDated(f *fact, happened event.Time) {
 	events, saved := []event.Event{f.event}, make([]journal.Saved, 1)
 	events[0].Time = happened
 	_, err := h.journal.Append(events, saved, h.clock())
+	if err == nil && !saved[0].Duplicate && h.mustTakeForNew(f, happened) {
+		f.savedAgain, f.idStays, f.idShips = true, f.idStays || h.localIDs, f.idShips || !h.localIDs
+		h.reached["retry saved again after damage"]++
+		return
+	}
 	if cell.CodeOf(err) == cell.IDConflict || err == nil && !saved[0].Duplicate {
 		fail("P1", "a retry of %v with its true time got %+v and %v on %s", f, saved[0], err, h.name)
 	}
 	h.reached["retry with its true time"]++
+}
+
+// mustTakeForNew reports whether a retry is just like a fresh event: damage has taken its record, and the wall clock
+// has shown its time again since the journal was opened. It must still land only once.
+func (h *host) mustTakeForNew(f *fact, happened event.Time) bool {
+	now := h.clock()
+	return f.damaged && now.Wall.Add(h.openedAt-now.Boot) <= happened && happened <= now.Wall.Add(maxSkew)
 }
