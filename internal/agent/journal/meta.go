@@ -76,12 +76,19 @@ type Enrolment struct {
 	Witnessed event.Seq `json:"witnessed,omitzero"`
 	// Met is how far it had saved when it first reached a recovered cell. No earlier life has had the rest.
 	Met Verified `json:"met,omitzero"`
-	// Outrun says that an earlier life of the cell got past all that this journal had promised, so a copy
-	// may have landed other events under its seqs.
+	// Passed is set if a recovery's watermark was past all that this journal had promised.
+	Passed Passed `json:"passed,omitzero"`
+	// Outrun says that the bills were past that too, so a copy may have landed other events under its seqs.
 	Outrun bool `json:"outrun,omitzero"`
 	// Unshifted is the events that a copy had landed when their clock was found wrong. They have other times here.
 	Unshifted runs.Ranges `json:"unshifted,omitzero"`
 	Plan
+}
+
+// Passed is the highest bound that a journal can have promised before it met a life of a recovered cell.
+type Passed struct {
+	Life     uint64     `json:"life,string"`
+	Promised event.Time `json:"promised"`
 }
 
 // Plan is how a branch begins. It is zero in a first epoch and in a rejoin.

@@ -118,13 +118,13 @@ func (j *Journal) Meet(life uint64) error {
 	return j.setState(state)
 }
 
-// NoteOutrun records that the journal was outrun, before the ceiling rises and hides it. No commit job may be under way.
-func (j *Journal) NoteOutrun() error {
+// NoteOutrun records those fields of the enrolment, before the ceiling rises and hides them. No commit job may be under way.
+func (j *Journal) NoteOutrun(passed Passed, outrun bool) error {
 	state := j.state
-	if state.Enrolment.Outrun {
+	if state.Enrolment.Passed == passed && state.Enrolment.Outrun == outrun {
 		return nil
 	}
-	state.Enrolment.Outrun = true
+	state.Enrolment.Passed, state.Enrolment.Outrun = passed, outrun
 	return j.withRoom(func() error { return j.setState(state) })
 }
 

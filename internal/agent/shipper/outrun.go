@@ -12,35 +12,32 @@ import (
 )
 
 // Readers know an event by its host, epoch and seq. A recovered cell has forgotten which events had its
-// last seqs, and those may have been a copy's. So a journal that may have a copy sends again what it saw
+// last seqs, and those may have been a copy's. So a journal that is shown to have one sends again what it saw
 // land, and takes a new epoch for the rest.
 
 var errSeqMayBeUsed = errors.New("a copy of the journal may have used the next seq before the cell was recovered")
 
-// takeover is how long a store waits for a silent owner before it lets a copy speak for the epoch.
-const takeover = 2 * time.Second
+// errMayBeOutrun holds events back until the bills have had their say.
+var errMayBeOutrun = errors.New("a copy of the journal may have used the next seq, so its events wait for `plimsoll cell recover --bills` or `--confirm`")
 
 // floorRetry is how often awaitFloor looks again.
 const floorRetry = 500 * time.Millisecond
 
-// noteOwning takes a message that the store has sent to the owner of the epoch.
-func (s *Shipper) noteOwning(down *wire.Down) {
-	if s.owner && s.j == s.own && down.CellClock != 0 {
-		s.ownedUntil = event.Time(down.CellClock).Add(s.resting + takeover)
+// noteOutrun looks for proof of a copy that the survivor forgot: the biller has closed windows past all that this
+// journal promised. The recovery's watermark proves nothing, as it may be too high, but it says that the bills might.
+// Neither means anything if the journal lacks the grant for all tenants, as the frontier then passes it anyway.
+func (s *Shipper) noteOutrun() error {
+	state, f := s.own.State(), s.findings
+	passed, outrun := state.Enrolment.Passed, state.Enrolment.Outrun
+	begunBefore := state.Epoch != 0 && state.EnrolFloor < f.published && state.Enrolment.Life != f.life
+	if promised := s.own.Promised(); passed.Life != f.life && begunBefore && promised < f.published && s.own.GrantTable().AllFrom() <= promised {
+		passed = journal.Passed{Life: f.life, Promised: promised}
 	}
+	return s.own.NoteOutrun(passed, outrun || s.wasPassed(passed) && passed.Promised < f.billedBefore)
 }
 
-// noteOutrun looks for the sign of a copy that the survivor forgot: the watermark has passed all that this
-// journal promised, and the time for which this process is known to have owned the epoch. A hold keeps the
-// first far below the second. The sign means nothing if the journal lacks the grant for all tenants, as the
-// frontier then passes it anyway.
-func (s *Shipper) noteOutrun(w *wire.Welcome) error {
-	state, published := s.own.State(), event.Time(w.Published)
-	begunBefore := state.Epoch != 0 && state.EnrolFloor < published && state.Enrolment.Life != w.Findings.GetLife()
-	if promised := s.own.Promised(); !begunBefore || max(promised, s.ownedUntil) >= published || s.own.GrantTable().AllFrom() > promised {
-		return nil
-	}
-	return s.own.NoteOutrun()
+func (s *Shipper) wasPassed(p journal.Passed) bool {
+	return p != journal.Passed{} && p.Life == s.findings.life
 }
 
 // limitByCopies lowers the limit to before the first event whose seq a forgotten copy may have used.
@@ -49,17 +46,21 @@ func (s *Shipper) limitByCopies(landed event.Seq, now clock.Now) error {
 	if shared := state.Enrolment.Shared; shared != nil && s.findings.published != event.Unset {
 		s.limit.lower(max(own, *shared, state.Carried), errSeqMayBeUsed)
 	}
-	if !state.Enrolment.Outrun {
+	why := errSeqMayBeUsed
+	switch {
+	case state.Enrolment.Outrun:
+	case s.findings.unconfirmed && s.wasPassed(state.Enrolment.Passed):
+		why = errMayBeOutrun
+	default:
 		return nil
 	}
 	doubtful, err := s.lastInDoubt(landed, now)
-	s.limit.lower(max(own, doubtful), errSeqMayBeUsed)
+	s.limit.lower(max(own, doubtful), why)
 	return err
 }
 
 // lastInDoubt is the last event that may belong to a window of the earlier life. The bills or an operator
-// decide those first: the sign of a copy also follows from a --watermark that is too high, and a new epoch
-// would then move them or make them wait for nothing.
+// decide those first, since a new epoch would move them or make them wait.
 func (s *Shipper) lastInDoubt(landed event.Seq, now clock.Now) (event.Seq, error) {
 	f := s.findings
 	if heldAt, _ := s.j.HeldAt(now); heldAt < f.sealedBefore {

@@ -80,21 +80,28 @@ func TestAnEpochAndSeqNameOneEventThoughTheWatermarkStood(t *testing.T) {
 	testkit.KnownBug(t, 23, wrong)
 }
 
-// A hold keeps the ceiling far below the moment at which the cell stopped, which is the operator's --watermark.
-func TestP1AJournalThatHeldItsBoundAndWasConnectedToTheEndKeepsItsEpoch(t *testing.T) {
-	w, m := newWorld(t, 1)
-	survivor := w.store.survivor()
-	testkit.Must(m.j.Hold(15*time.Second, m.now()))
-	w.run(10 * time.Second)
-	w.store.watermark = w.store.now()
-	w.store.recover(survivor)
-	w.settleRecovery(true)
-	w.run(10 * time.Second)
-	m.save(2)
-	w.run(3 * time.Second)
-	w.wantAllLanded()
-	if epoch := m.j.State().Epoch; epoch != 1 {
-		t.Errorf("it has gone on under epoch %d", epoch)
+// The operator's --watermark is long after the cell stopped, and no bill shows that the cell went on.
+func TestP1AWatermarkThatIsTooHighChangesNoEpochOrSeq(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		w, m := newWorld(t, 1)
+		survivor := w.store.survivor()
+		m.save(2)
+		w.run(2 * time.Second)
+		m.goAway()
+		w.run(10 * time.Second)
+		w.store.id.Published = w.store.now()
+		w.store.recover(survivor)
+		if m.cut = false; restarts {
+			m.reboot()
+		}
+		w.run(3 * time.Second)
+		m.save(2)
+		w.run(3 * time.Second)
+		w.settleRecovery(false)
+		m.save(2)
+		w.run(3 * time.Second)
+		w.wantAllLanded()
+		w.wantStates("live 6")
 	}
 }
 
@@ -122,4 +129,26 @@ func TestP5ANewEpochForTheSeqsSakeMovesNoHeldEvent(t *testing.T) {
 	if got := w.store.landed[held]; got.Time != hold.Time || m.j.State().Epoch == 1 {
 		t.Errorf("it was held at %v, and has landed as %+v; the epoch is %d", hold.Time, got, m.j.State().Epoch)
 	}
+}
+
+// The image cannot tell the recovery's watermark from one that is too high, and nothing else speaks of its original.
+func TestAnEpochAndSeqNameOneEventThoughARecoveryHasNoBills(t *testing.T) {
+	w, m := newWorld(t, 1)
+	survivor := w.store.survivor()
+	image := w.add(m.fs.Clone())
+	image.cut = true
+	first := m.save(1)[0]
+	w.run(3 * time.Second)
+	was := w.store.landed[first]
+	m.goAway()
+	w.store.recover(survivor)
+	w.comeBack(image)
+	second := image.save(1)[0]
+	w.settleRecovery(false)
+	w.wantAllLanded(first)
+	var wrong error
+	if is := w.store.landed[second]; is.epoch == was.epoch && is.seq == was.seq {
+		wrong = fmt.Errorf("%d/%d was %s, and is now %s", was.epoch, was.seq, first, second)
+	}
+	testkit.KnownBug(t, 23, wrong)
 }

@@ -72,8 +72,6 @@ type Shipper struct {
 	givenUp map[event.Epoch]bool // the earlier epochs of which that life can have no more
 	problem string
 	helloAt time.Duration // when the present attempt began
-
-	ownedUntil event.Time // by the cell's clock, no copy has spoken for the epoch before this
 }
 
 // session is what is forgotten with the connection.
@@ -189,7 +187,6 @@ func (s *Shipper) Receive(down *wire.Down, now clock.Now) error {
 		s.census.answered = 0
 	}
 	s.kin.hear(down)
-	s.noteOwning(down)
 	switch {
 	case down.Welcome != nil:
 		s.patience.welcomed()

@@ -50,7 +50,7 @@ func (s *Shipper) mayRetry(now clock.Now) bool {
 
 func troubleOf(cause error) wire.Trouble {
 	switch {
-	case errors.Is(cause, errUnconfirmed):
+	case errors.Is(cause, errUnconfirmed), errors.Is(cause, errMayBeOutrun):
 		return wire.Trouble_TROUBLE_UNCONFIRMED
 	case disk.NoDescriptor(cause):
 		return wire.Trouble_TROUBLE_DESCRIPTORS

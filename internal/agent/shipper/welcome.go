@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -46,7 +47,7 @@ func (s *Shipper) welcome(down *wire.Down, now clock.Now) error {
 			return err
 		}
 	}
-	if err := s.noteOutrun(w); err != nil {
+	if err := s.noteOutrun(); err != nil {
 		return err
 	}
 	if !s.settleTime(down, now) {
@@ -256,13 +257,13 @@ func (s *Shipper) whyNotFurther(st *wire.Standing) error {
 // mayIdle reports whether an owner whose limit is reached can go on sending bounds: it has no event
 // yet, and the next that it saves only calls for another handshake.
 func (s *Shipper) mayIdle(landed event.Seq) bool {
-	return s.owner && landed == s.j.Saved().Seq && (errors.Is(s.limit.why, errUnjudged) || errors.Is(s.limit.why, errSeqMayBeUsed))
+	return s.owner && landed == s.j.Saved().Seq && slices.Contains([]error{errUnjudged, errSeqMayBeUsed, errMayBeOutrun}, s.limit.why)
 }
 
 // cannotGoOn deals with an epoch under which the next event cannot be sent.
 func (s *Shipper) cannotGoOn(w *wire.Welcome, st *wire.Standing) error {
 	switch {
-	case errors.Is(s.limit.why, errUnconfirmed):
+	case troubleOf(s.limit.why) == wire.Trouble_TROUBLE_UNCONFIRMED:
 		return s.limit.why
 	case s.cramped.why != nil: // a new epoch would carry events that have not been shifted
 		return s.cramped.why

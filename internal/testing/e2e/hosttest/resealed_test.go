@@ -84,7 +84,7 @@ func TestP7TheBillerReportsAWindowThatLostEventsToAnImage(t *testing.T) {
 	l.remove(h.dir, "*.seg")
 	h.restore(image)
 	b.wantDisputed(at, func() { h.up(l.store, "--witness-dir", t.TempDir()) })
-	l.wantStates("h", "retired, live") // the original's events had the old epoch's next seqs
+	l.wantStates("h", "live")
 }
 
 // A recovered cell may need a backlog again, however old it was when it landed.
