@@ -53,6 +53,7 @@ type Pipeline struct {
 	Clocks          *celltime.Keeper // what stands behind CellClock; it may be kept, and used on the loop
 	Space           int64            // bytes that a majority, this replica among them, can still store
 	RoundTrip       time.Duration    // to the nearest follower, with no disk in it; zero if unknown
+	Woke            time.Duration    // the boot time at which this replica last went on after a pause; messages may be queued from before
 	Copies          *fanout.Board    // says which blocks the followers hold, and is told where the entry has them
 }
 

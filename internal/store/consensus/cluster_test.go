@@ -68,6 +68,7 @@ type node struct {
 	skew  time.Duration
 
 	pausedUntil, diskDelay time.Duration
+	toldWoke               time.Duration // by the last poll
 	hangs                  func() bool   // picks the jobs that never end, as each is handed out; may be nil
 	syncTime               time.Duration // that each sync adds to its job
 	index                  uint64
@@ -384,6 +385,7 @@ func (n *node) Propose(p Pipeline, now clock.Now) ([]byte, bool) {
 	if !n.inCharge {
 		n.c.broken("%s was polled though it does not lead", n.addr)
 	}
+	n.toldWoke = p.Woke
 	if n.c.idle || p.InFlightEntries >= 8 || !n.nextProposal.due(now, 15*time.Millisecond) {
 		return nil, false
 	}

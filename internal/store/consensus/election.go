@@ -26,6 +26,7 @@ type election struct {
 
 	lastTick, heardLeader, campaignAt time.Duration
 	raftTickAt                        time.Duration // when a leader's Raft is next ticked
+	wokeAt                            time.Duration // see woke
 	handOverWait                      timer
 	handedOver                        *pb.Message // a leader's request to take over
 	stopping                          bool
@@ -143,9 +144,17 @@ func (c *Core) fit() bool {
 // mayCampaign also waits for committed entries to be applied, as Raft would read them to look for changes of members.
 func (c *Core) mayCampaign() bool { return c.fit() && c.applied.Index >= c.commit }
 
+// woke is when the last pause ended that was long enough to pass for another's silence. Input may come before the first tick.
+func (c *Core) woke() time.Duration {
+	if c.now.Boot-c.lastTick > peerSilence {
+		return c.now.Boot
+	}
+	return c.wokeAt
+}
+
 func (c *Core) tickElection() {
 	paused := c.now.Boot-c.lastTick > ownPause
-	c.lastTick = c.now.Boot
+	c.wokeAt, c.lastTick = c.woke(), c.now.Boot
 	// A pause on either side makes peers seem far away for a moment. No timer outlasts that.
 	c.campaignAt = min(c.campaignAt, c.now.Boot+3*c.stretch(minElection))
 	c.raftTickAt = min(c.raftTickAt, c.now.Boot+c.stretch(TickEvery))

@@ -17,6 +17,7 @@ func TestALeadersOwnPauseMakesNoHostLost(t *testing.T) {
 		r.settle()
 		const pause = silentAfter + time.Second
 		r.now = clock.Now{Wall: r.now.Wall.Add(pause), Boot: r.now.Boot + pause}
+		r.woke = r.now.Boot
 		if hungUp {
 			r.leader.Close(h.session)
 		}

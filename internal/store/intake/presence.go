@@ -83,16 +83,6 @@ func (s *Session) owns() bool { return s.role == wire.Role_ROLE_OWNER }
 
 func (s *Session) silent(now clock.Now) bool { return now.Boot-s.heardAt >= silentAfter+s.excused }
 
-// ownPause is how late a tick must be to show that the leader was not listening.
-const ownPause = silentAfter / 4
-
-// notePause comes before each tick. After its own pause, a leader may have its hosts' messages still queued.
-func (t *tenure) notePause(now clock.Now) {
-	if now.Boot-max(t.tickedAt, t.began) >= t.tickEvery()+ownPause {
-		t.woke = now.Boot
-	}
-}
-
 // cannotLand reports whether the host says that its next events may never land.
 func (s *Session) cannotLand() bool { return s.report.Trouble == wire.Trouble_TROUBLE_DAMAGED }
 

@@ -58,7 +58,7 @@ func (c *Core) Propose(p consensus.Pipeline, now clock.Now) (data []byte, soon b
 	if t == nil || !p.CellClock.Valid() {
 		return nil, false
 	}
-	t.cellClock, t.clocks, t.copies = p.CellClock, p.Clocks, p.Copies
+	t.cellClock, t.clocks, t.copies, t.woke = p.CellClock, p.Clocks, p.Copies, p.Woke
 	t.gauge(p.Space-p.InFlightBytes, c.cfg.Reserve, now)
 	c.tick(p.RoundTrip, now)
 	if p.InFlightEntries < maxInFlightEntries && p.InFlightBytes < maxInFlightBytes {

@@ -34,6 +34,7 @@ type rig struct {
 	now              clock.Now
 	term, index      uint64 // index is the last applied
 	space            int64
+	woke             time.Duration
 	roundTrip        time.Duration
 	commitDelay      time.Duration
 	flying           []proposal
@@ -93,7 +94,7 @@ func (r *rig) run(d time.Duration) {
 }
 
 func (r *rig) poll() bool {
-	p := consensus.Pipeline{NextIndex: r.index + 1 + uint64(len(r.flying)), InFlightEntries: len(r.flying), CellClock: r.now.Wall, Clocks: cmp.Or(r.clocks, new(celltime.Keeper)), Space: r.space, RoundTrip: r.roundTrip}
+	p := consensus.Pipeline{NextIndex: r.index + 1 + uint64(len(r.flying)), InFlightEntries: len(r.flying), CellClock: r.now.Wall, Clocks: cmp.Or(r.clocks, new(celltime.Keeper)), Space: r.space, RoundTrip: r.roundTrip, Woke: r.woke}
 	for _, f := range r.flying {
 		p.InFlightBytes += int64(len(f.data))
 	}

@@ -281,7 +281,6 @@ func (c *Core) tick(roundTrip time.Duration, now clock.Now) {
 	if now.Boot-t.tickedAt < t.tickEvery() {
 		return
 	}
-	t.notePause(now)
 	t.tickedAt = now.Boot
 	t.pacer.judge(len(c.applied.Minimum()), roundTrip, now)
 	t.rest, t.present, t.doubtingCopy = c.rest(), 0, ""
