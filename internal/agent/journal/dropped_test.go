@@ -6,25 +6,61 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-func TestP9AStopWithNoTimeIsDatedAtTheRebootThoughTheListHasDroppedItsSandbox(t *testing.T) {
-	a := newAway(t, 1)
-	a.save(about(event.Claim, "oldest"))
+func (a *away) claimMany(prefix string, n int) {
 	a.wait(time.Second)
-	var others []event.Event
-	for i := range 20_000 {
-		others = append(others, about(event.Claim, fmt.Sprint("sb-", i)))
+	claims := make([]event.Event, n)
+	for i := range claims {
+		claims[i] = about(event.Claim, fmt.Sprint(prefix, i))
 	}
-	a.save(others...)
+	a.save(claims...)
+}
+
+// reapUndated returns how far from a time the sandbox's bill then ends.
+func (a *away) reapUndated(sandbox string, want event.Time) time.Duration {
+	a.save(about(event.Reap, sandbox))
+	events, _ := a.shipped(a.Saved().Seq - 1)
+	return billedAt(&events[0]).Sub(want).Abs()
+}
+
+func TestP9AStopWithNoTimeIsDatedAtTheRebootThoughTheListHasDroppedItsSandbox(t *testing.T) {
+	for _, filed := range []bool{false, true} { // or else a start replays the events
+		a := newAway(t, 1)
+		a.save(about(event.Claim, "oldest"), about(event.Claim, "reused"), about(event.Claim, "moved"))
+		a.claimMany("sb-", 20_000)
+		a.save(about(event.Hibernate, "moved"))
+		a.claimMany("more-", 5000)
+		if filed {
+			a.must(a.sandboxes.save(a.history.end()))
+		}
+		died := a.truth
+		a.reboot(0)
+		a.must(a.settle())
+		a.save(about(event.Claim, "reused"), about(event.Claim, "later"))
+		a.claimMany("new-", 20_000)
+		for sandbox, want := range map[string]event.Time{
+			"oldest": died, "more-4999": died, "reused": a.truth, "later": a.truth, "moved": a.truth, "another host's": a.truth,
+		} {
+			if off := a.reapUndated(sandbox, want); off > a.options.MaxSkew {
+				t.Errorf("filed %t: the end of %q is off by %v", filed, sandbox, off)
+			}
+		}
+	}
+}
+
+func TestP9AStopWithNoTimeIsDatedAtTheRebootHoweverManyWereDropped(t *testing.T) {
+	a := newAway(t, 1)
+	a.claimMany("sb-", running.MaxDropped)
+	a.claimMany("next-", 1)
+	a.claimMany("more-", 20_000)
 	died := a.truth
 	a.reboot(0)
 	a.must(a.settle())
-	a.save(about(event.Reap, "oldest"))
-	events, _ := a.shipped(a.Saved().Seq - 1)
 	var wrong error
-	if late := billedAt(&events[0]).Sub(died); late > a.options.MaxSkew {
+	if late := a.reapUndated("next-0", died); late > a.options.MaxSkew {
 		wrong = fmt.Errorf("it is billed until %v after the machine went down", late)
 	}
 	testkit.KnownBug(t, 166, wrong)

@@ -79,6 +79,8 @@ type sandboxList struct {
 	Sandboxes  []Sandbox `json:"sandboxes"`
 	Incomplete bool      `json:"incomplete,omitzero"`
 	Down       moment    `json:"down,omitzero"`
+
+	Dropped []running.Dropped `json:"dropped,omitzero"`
 }
 
 // Running lists the sandboxes whose last saved event is not a stop.
@@ -197,7 +199,7 @@ func (s *sandboxes) write(needed place, lastChance bool) error {
 	if !s.filed.Before(needed) && (!s.overdue || lastChance) {
 		return nil
 	}
-	list := sandboxList{s.history.end(), s.List(), s.Incomplete(), s.Down()}
+	list := sandboxList{s.history.end(), s.List(), s.Incomplete(), s.Down(), s.Dropped()}
 	data := encodeMeta(list)
 	err := disk.Replace(s.history.fs, s.path, data)
 	if err != nil {
@@ -259,6 +261,7 @@ func (s *sandboxes) load(state *State, firstRelease bool) error {
 		list.Sandboxes, list.Incomplete = nil, len(data) > 0 || !firstRelease
 	}
 	s.Restore(list.Sandboxes, list.Incomplete, list.Down)
+	s.RestoreDropped(list.Dropped)
 	s.fileBytes = int64(len(data))
 	at := list.Through
 	if saved.Before(at) { // the file was copied later than the segments

@@ -13,7 +13,7 @@ import (
 
 const (
 	// MaxBytes limits a table's memory. It holds about 16,000 sandboxes with short names, and then
-	// forgets those that have been silent for longest.
+	// drops those that have been silent for longest.
 	MaxBytes   = 3 << 20
 	entryBytes = 176 // counted beside the names, with room for the slice and the map to grow
 
@@ -84,6 +84,7 @@ type Table struct {
 	bytes          int
 	running, ended int
 	forgot         bool
+	dropped        dropped
 	down           Moment // the last reboot's
 }
 
@@ -143,14 +144,14 @@ func (t *Table) Len() int { return t.running }
 func (t *Table) Incomplete() bool { return t.forgot }
 
 // AnyEnded reports whether some sandbox has had no event since a reboot ended it.
-func (t *Table) AnyEnded() bool { return t.ended > 0 }
+func (t *Table) AnyEnded() bool { return t.ended > 0 || t.dropped.anyEnded() }
 
 // Ended returns when a reboot ended a sandbox that has had no event since, or the zero value.
 func (t *Table) Ended(name Name) Moment {
 	if e := t.find(name); e != nil {
 		return Moment{e.Ended, e.EndedIn}
 	}
-	return Moment{}
+	return t.dropped.endOf(name)
 }
 
 // HasLater reports whether a sandbox has had an event after that time.
@@ -201,6 +202,12 @@ func (t *Table) Down() Moment { return t.down }
 // Redate replaces each end that was read from an unchecked clock.
 func (t *Table) Redate(correct func(Moment) Moment) {
 	t.down = correct(t.down)
+	t.dropped.redate(func(ended Moment) Moment {
+		if ended.Spell == event.Unset {
+			return ended
+		}
+		return correct(ended)
+	})
 	for e := range t.all {
 		if e.EndedIn != event.Unset {
 			ended := correct(Moment{e.Ended, e.EndedIn})
@@ -272,6 +279,7 @@ func (t *Table) number(name Name) int32 {
 	if t.numbers == nil {
 		t.numbers = map[uint64]int32{}
 	}
+	t.dropped.remove(name)
 	// Joining the names copies them, as they may be slices of a whole request.
 	e := entry{names: name.Tenant + name.Sandbox, tenantBytes: int32(len(name.Tenant))}
 	t.entries = append(t.entries, e)
@@ -395,6 +403,7 @@ func (t *Table) Correct(right *Table, wrong func(event.Time) bool) {
 // spell, an event that is more than skew later has its time from the floor or from another clock.
 func (t *Table) Reboot(lastAlive Moment, skew time.Duration) {
 	t.down = lastAlive
+	t.dropped.redate(func(ended Moment) Moment { return cmp.Or(ended, lastAlive) })
 	for e := range t.all {
 		if !e.live || e.Ended != event.Unset {
 			continue
@@ -423,7 +432,10 @@ func (t *Table) removeIf(goes func(*entry) bool) {
 		}
 		t.count(e, -1)
 		t.bytes -= e.bytes()
-		t.forgot = t.forgot || e.live
+		if e.live {
+			t.forgot = true
+			t.dropped.add(e.name().hash(), Moment{e.Ended, e.EndedIn})
+		}
 	}
 	if kept < len(t.entries) {
 		t.entries = slices.Delete(t.entries, kept, len(t.entries))

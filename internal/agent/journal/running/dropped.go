@@ -1,0 +1,94 @@
+package running
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
+
+// MaxDropped is how many running sandboxes a table remembers after it has dropped them. Each takes about 20 bytes.
+const MaxDropped = 100_000
+
+// Dropped is some running sandboxes of which only the hashes of their names are left, and the end that they share.
+type Dropped struct {
+	Ended  Moment `json:"ended,omitzero"` // zero until a reboot
+	Hashes []byte `json:"hashes"`         // 8 bytes each, little-endian
+}
+
+// droppedSet is a Dropped in memory.
+type droppedSet struct {
+	ended  Moment
+	hashes map[uint64]struct{}
+}
+
+// hash is the same in every process, unlike key.
+func (n Name) hash() uint64 { return xxh3.HashStringSeed(n.Sandbox, xxh3.HashString(n.Tenant)) }
+
+// dropped is all that a table has dropped. No name is in two sets, or in one and in the table.
+type dropped []droppedSet
+
+func (d *dropped) add(hash uint64, ended Moment) {
+	count := 0
+	for _, set := range *d {
+		count += len(set.hashes)
+	}
+	if count >= MaxDropped {
+		return
+	}
+	i := slices.IndexFunc(*d, func(set droppedSet) bool { return set.ended == ended })
+	if i < 0 {
+		i, *d = len(*d), append(*d, droppedSet{ended, map[uint64]struct{}{}})
+	}
+	(*d)[i].hashes[hash] = struct{}{}
+}
+
+func (d dropped) endOf(name Name) Moment {
+	for _, set := range d {
+		if _, has := set.hashes[name.hash()]; has {
+			return set.ended
+		}
+	}
+	return Moment{}
+}
+
+func (d dropped) anyEnded() bool {
+	return slices.ContainsFunc(d, func(set droppedSet) bool { return set.ended != Moment{} })
+}
+
+func (d *dropped) remove(name Name) {
+	*d = slices.DeleteFunc(*d, func(set droppedSet) bool {
+		delete(set.hashes, name.hash())
+		return len(set.hashes) == 0
+	})
+}
+
+// redate replaces each set's end.
+func (d dropped) redate(next func(Moment) Moment) {
+	for i := range d {
+		d[i].ended = next(d[i].ended)
+	}
+}
+
+// Dropped returns what is left of the running sandboxes that made way.
+func (t *Table) Dropped() []Dropped {
+	var all []Dropped
+	for _, set := range t.dropped {
+		hashes := make([]byte, 0, 8*len(set.hashes))
+		for _, hash := range slices.Sorted(maps.Keys(set.hashes)) {
+			hashes = binary.LittleEndian.AppendUint64(hashes, hash)
+		}
+		all = append(all, Dropped{set.ended, hashes})
+	}
+	return all
+}
+
+// RestoreDropped takes what Dropped returned.
+func (t *Table) RestoreDropped(all []Dropped) {
+	for _, set := range all {
+		for hashes := set.Hashes; len(hashes) >= 8; hashes = hashes[8:] {
+			t.dropped.add(binary.LittleEndian.Uint64(hashes), set.Ended)
+		}
+	}
+}
