@@ -11,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // meter is an event that a daemon can send again. The store fails the test if it lands twice.
@@ -205,4 +206,21 @@ func TestP1ARetryIsKnownThoughDamageTookItsIDAndTheClockShowsItsTimeAgain(t *tes
 			w.wantAllLanded()
 		})
 	}
+}
+
+// A journal reads the host's other ids only at a welcome, and the store compares none.
+func TestP1ARetryThatGoesToAnotherConnectedCopyIsADuplicate(t *testing.T) {
+	w, m := newWorld(t, 1)
+	twin := m.successor(m.fs.Copy())
+	w.run(5 * time.Second)
+	e := m.meter("meter")
+	m.give(e)
+	w.run(3 * time.Second)
+	w.wantAllLanded()
+	var wrong error
+	if saved, err := twin.try(e); err == nil && !saved.Duplicate {
+		twin.goAway() // the store would fail the test
+		wrong = fmt.Errorf("it is saved again, as %+v", saved)
+	}
+	testkit.KnownBug(t, 207, wrong)
 }
