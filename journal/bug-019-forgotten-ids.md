@@ -10,6 +10,6 @@
 
 **Cost.** A new kind of file, `ids-*.limits`. After damage, a late event that was never saved can be refused too.
 
-**What remains.** That exemption lets a retry through if its id was lost and the clock has since shown its time again. Seed 700605 of `TestP1ToP8` fails so: a power cut and damage take the id, and the next boot's clock is a little behind. A fresh event with that time leaves the same readings.
+That exemption let retries through: bugs [203](bug-203-lost-id-and-repeated-time.md) and [204](bug-204-lost-id-dated-by-a-wrong-clock.md).
 
 **Tests.** `TestP1ASlowClockLetsNoForgottenIDThrough`, `TestP1IDsThatDamageTakesLetNoRetryThrough` and `TestP1AnIDWhoseRecordAndLogAreBothLostLetsNoRetryThrough`. Bugs 156 and 164 are of the same kind.

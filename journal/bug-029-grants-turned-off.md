@@ -10,4 +10,4 @@
 
 **Cost.** Until it has been connected for a moment, such a host refuses a take for a new tenant with `no_grant`, and `?ungranted=save` overrides that. Nothing else can keep the reply true, as the event's window may be final.
 
-**Test.** `TestP10AHostThatTurnsGrantsOffKeepsToThemUntilItHasAllTenants`.
+**Test.** `TestP10AHostThatTurnsGrantsOffKeepsToThemUntilItHasAllTenants`. It fails if either the takes' check or the holds' goes by the flag again.

@@ -1,4 +1,4 @@
-# Bug 166: an undated stop of a dropped sandbox is billed across a reboot (open)
+# Bug 166: an undated stop of a dropped sandbox is billed across a reboot (partly fixed)
 
 **Showed.** With 20,000 sandboxes running, the list dropped the oldest. After a reboot its reap, with no time, was stamped on arrival, a minute after the machine had gone down.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The journal dates such a stop from its list, which is bounded to keep the agent in 64 MiB.
 
-**What remains.** All of it, for a daemon that does not use a tracker; [the trackers](suspicions-tracker.md) give the time. No fix was tried. Dating every unlisted stop at the reboot would cut short a sandbox that started later and was dropped too, or that a collector reaps for another host. A set of the dropped names would only raise the limit.
+**Fix.** The list keeps a hash of each running sandbox that it drops, with the reboot that ended it, in memory and in `running`.
 
-**Tests.** `TestP9AStopWithNoTimeIsDatedAtTheRebootThoughTheListHasDroppedItsSandbox` shows it.
+**Cost.** Up to about 2 MiB of memory, and 1 MiB in that file.
+
+**What remains.** It keeps 100,000, so the bug begins at about 115,000 sandboxes on one host, for a daemon that does not use [a tracker](suspicions-tracker.md). More would have to be looked up on the disk. Dating every unlisted stop at the reboot would cut short a sandbox that a collector reaps for another host.
+
+**Tests.** `TestP9AStopWithNoTimeIsDatedAtTheRebootThoughTheListHasDroppedItsSandbox`. `TestP9AStopWithNoTimeIsDatedAtTheRebootHoweverManyWereDropped` shows what remains.
