@@ -6,5 +6,5 @@
 | `cell vouch` does nothing while a full or hung peer answers. | [Bug 188](bug-188-a-vouch-waited-for-a-full-peer.md) |
 | It accepts a replica that has just discarded its log. | [Bug 186](bug-186-vouching-for-a-lost-log.md) |
 | `files.base()` races with retention. | [Bug 187](bug-187-the-base-lost-its-term.md) |
-| 4,000 hosts under TLS did not enrol in 60 s, when every process shared three busy cores. | Neither shown nor ruled out. |
+| 4,000 hosts under TLS did not enrol in 60 s, when every process shared three busy cores. | Seen again, and not fixed: `workloads/idle-cell.yaml` with `--tls`, under `taskset` on three cores of a shared machine. The load average reached 1,589, there were five terms in the minute, and followers kept losing the leader. Hosts that timed out dialled again. It was not established whether replicas with cores of their own would stall, nor how long enrolment would have taken. No test shows it. |
 | A full store once stood for 40 s after its readers returned. | Neither shown nor ruled out. |
