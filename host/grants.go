@@ -32,7 +32,8 @@ func (j *Journal) HoldFor(ctx context.Context, tenant string, ttl time.Duration)
 }
 
 // AppendUngranted is Append, except that a claim, wake or adopt with no grant is saved at once. It
-// may then land later than the time that is returned, with that in its reported time.
+// may then land later than the time that is returned, with that in its reported time. That is why
+// Append does not do so. Use it for a change that has already happened. See journal/172-grants.md.
 func (j *Journal) AppendUngranted(ctx context.Context, events []event.Event) ([]Saved, error) {
 	return j.p.AppendUngranted(ctx, events)
 }

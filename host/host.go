@@ -39,11 +39,17 @@ type Options struct {
 	MaxLate time.Duration
 	// LocalIDs keeps events' ids on this host. They stop duplicates as ever, and readers do not get
 	// them, which makes a backlog about a fifth of the size. It applies to events saved from now on.
+	// It is off because readers of 0.1.0 got ids. Turn it on when they serve only retries. See
+	// journal/169-local-ids.md.
 	LocalIDs bool
 	// Rejoin enrols a new epoch once a journal that was already sealed at Open has landed.
+	// That saves an operator's step; the gain was not measured. It is off because a seal usually means that the host
+	// was retired. Turn it on for a machine that is meant to come back. See journal/40-decide-at-the-welcome.md.
 	Rejoin bool
 	// Grants promises the cell that this host starts sandboxes only for tenants that it has been granted,
 	// so that it holds up no others while it is away. A claim, wake or adopt may then be refused with NoGrant.
+	// It is off for that reason, and because a new grant costs a round trip. Turn it on when some host is nearly
+	// always away: in a simulated fleet 99.85% of tenants then closed on time, against 14%. See journal/172-grants.md.
 	Grants bool
 	// GrantIdle is how long a grant outlasts its tenant's last sandbox here. Zero is 10 min.
 	GrantIdle time.Duration
@@ -52,8 +58,11 @@ type Options struct {
 	// those when it restarts, give a volume of its own.
 	WitnessDir string
 
-	TLSDir   string       // certificates for mutual TLS
-	Insecure bool         // allow plain connections beyond loopback
+	TLSDir string // certificates for mutual TLS
+	// Insecure allows plain connections beyond loopback, which saves issuing certificates and the cost of TLS. It is
+	// off because anyone on the path could then read or forge usage. Turn it on only where the network itself is
+	// private and authenticated. Runs with and without TLS are in journal/182-the-figures-of-the-first-release.md.
+	Insecure bool
 	Log      *slog.Logger // is called from a goroutine of its own; if it blocks, lines are dropped
 }
 

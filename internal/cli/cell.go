@@ -100,6 +100,9 @@ func (cmd *cellAddCmd) Run(ctx context.Context, c *console) error {
 
 type cellRemoveCmd struct {
 	replicaFlags
+	// Force shrinks a cell below three voters, and has no gain to measure. It is off because the loss of one more
+	// replica then stops the cell. Turn it on only to take a cell apart, or where no replacement can be added first.
+	// No journal entry covers the choice; removal itself is in journal/136-a-replaced-disk-leaves-at-once.md.
 	Force bool `help:"Go on even if fewer than three voting replicas are left, so that the loss of any one stops the cell."`
 }
 

@@ -68,13 +68,17 @@ func (f *fleetFlags) cells() (cells [][]string) {
 type tallyCmd struct {
 	fleetFlags
 	dbFlags
-	From       event.Time `help:"With a new database, leave out the windows that start before this time." placeholder:"TIME"`
-	ByTenant   bool       `help:"Close a tenant's window once it is final in every cell, even while an absent host holds others. It gains only if hosts run with --grants."`
-	AddCell    []string   `help:"Start to bill this cell, which a --store names. It must have no event in a window that has closed. Repeat it for several." placeholder:"NAME"`
-	DropCell   []string   `help:"Stop billing this cell, once its hosts have left and all of it is billed. Keep its --store until then. Repeat it for several." placeholder:"NAME"`
-	LostCell   []string   `help:"Give up this cell, which is destroyed and has no archive. The windows that lack its events record the loss. Repeat it for several." placeholder:"NAME"`
-	Memory     byteSize   `help:"The memory to stay within. Open windows that do not fit wait in --scratch-dir." default:"2GiB"`
-	ScratchDir string     `help:"A directory on a disk for temporary files. The default is TMPDIR, or else /var/tmp." placeholder:"DIR"`
+	From event.Time `help:"With a new database, leave out the windows that start before this time." placeholder:"TIME"`
+	// ByTenant bills most tenants on time while a host is away: 99.66% of rows and 72.7% of usage within 5 s in one
+	// run of 4,000 hosts, but 15.1% and 10.5% in an overloaded one. It is off because it gains nothing without grants,
+	// and a window's rows then come in several commits. Turn it on when hosts run with --grants. See
+	// journal/176-a-window-for-each-tenant.md.
+	ByTenant   bool     `help:"Close a tenant's window once it is final in every cell, even while an absent host holds others. It gains only if hosts run with --grants."`
+	AddCell    []string `help:"Start to bill this cell, which a --store names. It must have no event in a window that has closed. Repeat it for several." placeholder:"NAME"`
+	DropCell   []string `help:"Stop billing this cell, once its hosts have left and all of it is billed. Keep its --store until then. Repeat it for several." placeholder:"NAME"`
+	LostCell   []string `help:"Give up this cell, which is destroyed and has no archive. The windows that lack its events record the loss. Repeat it for several." placeholder:"NAME"`
+	Memory     byteSize `help:"The memory to stay within. Open windows that do not fit wait in --scratch-dir." default:"2GiB"`
+	ScratchDir string   `help:"A directory on a disk for temporary files. The default is TMPDIR, or else /var/tmp." placeholder:"DIR"`
 	metricsFlags
 	netFlags
 }

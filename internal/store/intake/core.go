@@ -35,7 +35,9 @@ type Config struct {
 	Reserve int64
 	// Credit, if set, replaces the bytes of backlog that may be on their way or queued. AlwaysFanOut
 	// asks for copies of any backlog. With these, a few events take the paths of a mass return.
-	Credit       int64
+	Credit int64
+	// AlwaysFanOut gains only coverage, and its speed was not measured. It is off because copies multiply a host's
+	// upload. Only the simulation should turn it on. See journal/163-fan-out.md.
 	AlwaysFanOut bool
 	// Replicas returns the addresses that hosts are told of.
 	Replicas func() []string
