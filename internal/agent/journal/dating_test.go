@@ -403,8 +403,8 @@ func TestP9ATimeOfAVerySlowClockIsNotTooLate(t *testing.T) {
 	}
 }
 
-// Each copy puts the lost boot just before its own next one. The first lands half of it, and the second the rest.
-func TestP9TwoCopiesDateALostBootAlike(t *testing.T) {
+// Each copy puts the lost boot just before its own next one, before either has landed any. Then each lands a part.
+func TestP9TwoCopiesThatSettleAtOnceDateALostBootAlike(t *testing.T) {
 	a := newAway(t, 1)
 	a.reboot(time.Hour)
 	a.work()
@@ -417,9 +417,7 @@ func TestP9TwoCopiesDateALostBootAlike(t *testing.T) {
 	b.wait(10 * time.Minute)
 	b.reboot(0)
 	first, _ := a.shipped(0)
-	probe, err := a.Probe(1)
-	a.must(err)
-	b.must(b.Settle(CellTime{Time: b.truth}, ShiftLimits{Landed: Position{Seq: 1, Sum: probe.Sum}}, b.now))
+	b.must(b.settle())
 	rest, _ := b.shipped(1)
 	var wrong error
 	if got := billedAt(&rest[0]).Sub(billedAt(&first[0])); got != time.Second {

@@ -23,8 +23,9 @@ type shiftChooser struct {
 func (c *shiftChooser) choose(spells []spell, lastUse func(from event.Time) event.Time) {
 	// The present is a spell with no error.
 	later := spell{BootID: c.bootID, Offset: clock.OffsetOf(c.present, c.boot), Start: int64(c.present), Shift: new(clock.Offset)}
-	newest := later            // of the boot that later belongs to
-	used, next := later, later // of the later ones: the first that dated anything, and the first of any kind
+	newest := later                  // of the boot that later belongs to
+	used, next := later, later       // of the later ones: the first that dated anything, and the first of any kind
+	dated := clock.Offset(c.present) // when the first of them began that dated anything, in any boot
 	for i := range spells {
 		if s := &spells[i]; s.Shift == nil {
 			s.End = max(s.Start, int64(lastUse(s.From)))
@@ -43,7 +44,12 @@ func (c *shiftChooser) choose(spells []spell, lastUse func(from event.Time) even
 			if s.BootID == c.bootID && i == len(spells)-1 {
 				s.End = max(s.End, int64(s.Offset.At(c.boot))) // for its holds
 			}
-			s.Shift = new(c.shiftOf(s, &later, &newest, spells[:i]))
+			if s.Shift = c.follow(s, &later, spells[:i], dated); s.Shift == nil {
+				s.Shift = new(c.shiftOf(s, &later, &newest, spells[:i]))
+			}
+		}
+		if lastUse(s.From) != event.Unset {
+			dated = clock.Offset(s.Start) + *s.Shift
 		}
 		if !s.sharesBoot(&later) {
 			newest = *s
@@ -55,6 +61,21 @@ func (c *shiftChooser) choose(spells []spell, lastUse func(from event.Time) even
 		}
 		next = later
 	}
+}
+
+// follow returns the shift by which a copy has landed some of a lost boot, or nil if there is none, or it would
+// put the spell's end after limit. The boot's other spells go by that one.
+func (c *shiftChooser) follow(s, later *spell, earlier []spell, limit clock.Offset) *clock.Offset {
+	shift := s.followed
+	for i := len(earlier) - 1; shift == nil && i >= 0 && earlier[i].sharesBoot(s) && !s.sharesBoot(later); i-- {
+		if e := &earlier[i]; e.followed != nil {
+			shift = new(e.Offset + *e.followed - s.Offset)
+		}
+	}
+	if shift == nil || event.Time(s.End)+event.Time(*shift) > min(event.Time(limit), c.anchor.At(c.boot)).Add(c.maxSkew) {
+		return nil
+	}
+	return shift
 }
 
 // shiftOf is exact for a spell of the same boot as the one after it. Of an earlier boot, it is known

@@ -42,6 +42,8 @@ type spell struct {
 	Done  bool          `json:"done,omitzero"` // it is kept only for its holds
 	// Exact says that its clock gave every time in its records, and that its holds name it. Release 0.2 did not see to that.
 	Exact bool `json:"exact,omitzero"`
+
+	followed *clock.Offset // the shift that a copy has given it
 }
 
 // callerClock is how a time that a spell's clock did not give stands to that clock.

@@ -28,8 +28,11 @@ func cellTime(down *wire.Down) journal.CellTime {
 func (s *Shipper) settleTime(down *wire.Down, now clock.Now) bool {
 	w, reading := down.Welcome, cellTime(down)
 	reading.Delay = now.Boot - s.helloAt
-	err := s.own.Settle(reading, journal.ShiftLimits{Least: s.findings.sealedBefore, Landed: position(down.Standing)}, now)
-	if errors.Is(err, journal.ErrShifting) { // no trouble: the next step comes with the next welcome
+	err := s.checkPrecedents(w)
+	if err == nil {
+		err = s.own.Settle(reading, journal.ShiftLimits{Least: s.findings.sealedBefore, Landed: position(down.Standing)}, now)
+	}
+	if errors.Is(err, journal.ErrShifting) || errors.Is(err, errPrecedents) { // no trouble: the next step comes with the next welcome
 		s.state, s.stall = stalled, stall{detail: err.Error(), until: now.Boot}
 		return false
 	}

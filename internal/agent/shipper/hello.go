@@ -35,7 +35,7 @@ func (s *Shipper) Connect(now clock.Now) Attempt {
 		s.state = comparing
 		return Attempt{Addr: s.current, Read: s.comparison.Request, Patience: s.dialPatience()}
 	}
-	if s.recalling.Recall != nil {
+	if s.recalling.Recall != nil || s.recalling.precedents != nil {
 		s.state = comparing
 		return Attempt{Addr: s.current, Read: s.recalling.request, Patience: s.dialPatience()}
 	}

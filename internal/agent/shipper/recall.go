@@ -22,6 +22,15 @@ type recalling struct {
 	// done holds until the journal ships. Another that is running would otherwise keep it reading.
 	done     bool
 	thorough bool // a cursor was refused
+
+	precedents     *journal.Precedents // if set, the next attempt reads these instead
+	precedentsRead bool                // until the next welcome
+}
+
+// landingsReader takes some of the host's landed events.
+type landingsReader interface {
+	Wants(epoch event.Epoch, first event.Seq, count int) bool
+	Take(epoch event.Epoch, first event.Seq, c *event.Columns) error
 }
 
 // checkIDs ends the connection unless the journal has the ids of all that its host has landed.
@@ -54,6 +63,9 @@ func (s *Shipper) checkIDs(w *wire.Welcome, st *wire.Standing, now clock.Now) (e
 // recall is Compare for that reading.
 func (s *Shipper) recall(frame *wire.ReadFrame) error {
 	r := &s.recalling
+	if r.precedents != nil {
+		return s.readPrecedents(frame)
+	}
 	var err error
 	switch code := cell.Code(frame.ErrorCode); {
 	case code != "":
@@ -62,7 +74,7 @@ func (s *Shipper) recall(frame *wire.ReadFrame) error {
 	case frame.Life != s.life:
 		err = errors.New("the cell has been recovered")
 	default:
-		err = r.read(frame)
+		err = r.read(frame, r.Recall)
 	}
 	if err == nil && !frame.Done && !r.Complete() {
 		return nil
@@ -77,7 +89,7 @@ func (s *Shipper) recall(frame *wire.ReadFrame) error {
 	return fmt.Errorf("the host's ids have been read from the log: %w", ErrReconnect)
 }
 
-func (r *recalling) read(frame *wire.ReadFrame) error {
+func (r *recalling) read(frame *wire.ReadFrame, to landingsReader) error {
 	var e entry.Entry
 	var events event.Columns
 	for _, logged := range frame.Entries {
@@ -85,13 +97,13 @@ func (r *recalling) read(frame *wire.ReadFrame) error {
 			return err
 		}
 		for _, l := range e.Landings {
-			if len(l.Block) == 0 || string(l.Host) != r.request.Host || !r.Wants(l.Epoch, l.FirstSeq, int(l.Count)) {
+			if len(l.Block) == 0 || string(l.Host) != r.request.Host || !to.Wants(l.Epoch, l.FirstSeq, int(l.Count)) {
 				continue
 			}
 			if err := block.Decode(l.Block, &events); err != nil {
 				return err
 			}
-			if err := r.Take(l.Epoch, l.FirstSeq, &events); err != nil {
+			if err := to.Take(l.Epoch, l.FirstSeq, &events); err != nil {
 				return err
 			}
 		}
@@ -104,5 +116,5 @@ func (r *recalling) end() {
 	if r.Recall != nil {
 		r.Abandon()
 	}
-	r.Recall = nil
+	r.Recall, r.precedents = nil, nil
 }

@@ -1,0 +1,114 @@
+package journal
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// The error of a lost boot's clock is a guess, and each copy of a journal would make its own. So one that
+// finds some of the boot's events landed reads one of them from the cell's log, and shifts the rest as far.
+
+// Stretch says that the events after one seq and up to another have landed under an epoch, following its seq LandedAfter.
+type Stretch struct {
+	Epoch                       event.Epoch
+	After, Through, LandedAfter event.Seq
+}
+
+// Precedents is one reading of the host's part of the cell's log, for the shifts that a copy has made.
+type Precedents struct {
+	From event.Time // the events are no earlier
+
+	spells *spells
+	wanted map[place]precedent // by where they have landed
+}
+
+// precedent is an event that a spell's clock dated.
+type precedent struct{ spell, first event.Time }
+
+// SeekPrecedents returns the reading that should come before Settle, or nil.
+func (j *Journal) SeekPrecedents(landed []Stretch) (*Precedents, error) {
+	p := &Precedents{From: event.MaxTime, spells: &j.spells, wanted: map[place]precedent{}}
+	for _, s := range j.spells.List {
+		if s.Shift != nil || s.followed != nil || !s.Exact || s.BootID == j.opt.BootID {
+			continue
+		}
+		for _, stretch := range slices.Backward(landed) {
+			seq, first, err := j.lastDatedBy(s.From, max(stretch.After, j.verified.Seq), stretch.Through)
+			if err != nil {
+				return nil, err
+			}
+			if seq != 0 {
+				p.wanted[place{Epoch: stretch.Epoch, Seq: seq - stretch.After + stretch.LandedAfter}] = precedent{s.From, first}
+				p.From = min(p.From, max(s.From.Add(-time.Minute), 0))
+				break
+			}
+		}
+	}
+	if p.Complete() {
+		return nil, nil
+	}
+	return p, nil
+}
+
+// lastDatedBy finds the last event in a range that a shift of the spell moves by just that much, and its first time.
+func (l *eventLog) lastDatedBy(spell event.Time, after, through event.Seq) (seq event.Seq, first event.Time, err error) {
+	for _, s := range slices.Backward(l.from(after)) {
+		if after >= through || s.start.Seq >= through {
+			continue
+		}
+		records, err := l.records(s, after)
+		if err != nil {
+			return 0, 0, err
+		}
+		for i, r := range slices.Backward(records) {
+			if r.blindFrom != spell || r.first > through || r.is(flagHole) {
+				continue
+			}
+			err := l.walk(s, records[i:i+1], after, func(r *record, c *event.Columns) error {
+				if c == nil {
+					return nil
+				}
+				for k, e := range c.All() {
+					if at := max(r.first, after+1) + event.Seq(k); at <= through && e.FirstTime() <= r.savedAt {
+						seq, first = at, e.FirstTime()
+					}
+				}
+				return nil
+			})
+			if seq != 0 || err != nil {
+				return seq, first, err
+			}
+		}
+	}
+	return 0, 0, nil
+}
+
+// Wants reports whether any of a landing's events are needed.
+func (p *Precedents) Wants(epoch event.Epoch, first event.Seq, count int) bool {
+	for at := range p.wanted {
+		if at.Epoch == epoch && first <= at.Seq && at.Seq < first+event.Seq(count) {
+			return true
+		}
+	}
+	return false
+}
+
+// Complete reports whether the rest of the log has nothing to add.
+func (p *Precedents) Complete() bool { return len(p.wanted) == 0 }
+
+// Take takes landed events.
+func (p *Precedents) Take(epoch event.Epoch, first event.Seq, c *event.Columns) error {
+	for i, e := range c.All() {
+		at := place{Epoch: epoch, Seq: first + event.Seq(i)}
+		own, wanted := p.wanted[at]
+		delete(p.wanted, at)
+		// A clone can have given the name to another event.
+		if s := p.spells.named(own.spell); wanted && s != nil && e.FirstTime() == own.first {
+			s.followed = new(clock.Offset(trueTime(e) - own.first))
+		}
+	}
+	return nil
+}
