@@ -2,6 +2,7 @@ package journal
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -106,7 +107,13 @@ func (j *Journal) resumeUnenrolled(now clock.Now) error {
 	if err := filed.load(); err != nil {
 		return err
 	}
+	all := len(filed.Walls)
 	j.spells.Walls = slices.DeleteFunc(filed.Walls, func(w wall) bool { return w.BootID != j.opt.BootID })
+	if len(j.spells.Walls) < all { // those will never be dated, and a later start would take them for right
+		if err := errors.Join(removeIfThere(j.opt.FS, filed.path), j.opt.FS.SyncDir(j.opt.Dir)); err != nil {
+			return err
+		}
+	}
 	j.spells.Walls.resume(anchor{}, j.mark.Vitals, j.opt.BootID)
 	j.noteWall(now)
 	return j.markReboot(now)

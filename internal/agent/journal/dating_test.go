@@ -468,3 +468,45 @@ func TestP9AStraySpellMovesNoSpellOfThisBoot(t *testing.T) {
 		t.Errorf("a clock that was an hour fast is shifted by %v", got.At(0).Sub(0))
 	}
 }
+
+// A new host's clock is slow from the middle of its first boot. It enrols in its second, and its agent restarts.
+func TestP9AClockFromABootBeforeEnrolmentIsNotTakenForRight(t *testing.T) {
+	a := newAway(t, 1)
+	a.must(a.Close())
+	a.options.Dir = "/new"
+	a.reopen()
+	a.wait(time.Second)
+	a.now.Wall = a.truth.Add(-time.Hour)
+	a.NoteAlive(a.now)
+	happened, read := a.truth, a.now.Wall
+	a.disk.Crash()
+	a.wait(time.Second)
+	a.options.BootID, a.now.Boot = "second", 10*time.Second
+	a.reopen()
+	a.must(a.Begin(7, 1, a.truth, a.now))
+	a.must(a.settle())
+	a.must(a.Close())
+	a.reopen()
+	a.save(dated(about(event.Claim, "sb"), read))
+	a.wantLastBilledAt(happened)
+}
+
+// The boot's first stamps are truly below the floor. Its clock is fast, then right, and then fast again.
+func TestP9TwoSpellsOfALostBootKeepTheirDistanceAtTheFloor(t *testing.T) {
+	a := newAway(t, 1)
+	a.disk.Crash()
+	a.options.BootID, a.now.Wall = "lost", a.truth.Add(time.Hour)
+	a.reopen()
+	for _, wrong := range []time.Duration{time.Hour, 0, time.Hour, 0} {
+		a.now.Wall = a.truth.Add(wrong)
+		a.work()
+	}
+	a.reboot(0)
+	a.must(a.settle())
+	events, _ := a.shipped(0)
+	for i, e := range events {
+		if billedAt(&e) != a.happened[i] {
+			t.Errorf("it happened at %v, and lands as %+v", a.happened[i], e)
+		}
+	}
+}

@@ -117,7 +117,7 @@ func (c *shiftChooser) shiftOf(s, later, newest *spell, earlier []spell) clock.O
 	if wrongBy.Within(c.maxSkew, 0) && !farFromCell {
 		return 0
 	}
-	if s.BootID == c.bootID { // it is exact, and what lies below the floor is lifted
+	if s.BootID == c.bootID || s.sharesBoot(later) { // it is exact, or as good as the later one, and what lies below the floor is lifted
 		return shift
 	}
 	// A guess may as well start at the floor.
