@@ -279,7 +279,7 @@ func (w *worker) misleads(s *rules.Step, covers []rules.Cover) bool {
 		}
 	}
 	runs := s.Stop == 0 && !rules.IsStop(s.Kind) && s.Until+s.Reach() > w.book.Since
-	lacksItsSize := func(c rules.Cover) bool { return !c.Sized && s.Sized() && int(c.Cell) != w.book.cellOf(s) }
+	lacksItsSize := func(c rules.Cover) bool { return !c.Sized() && s.Sized() && int(c.Cell) != w.book.cellOf(s) }
 	return s.Flags&rules.Borrowed != 0 && s.Given&^given != 0 || slices.ContainsFunc(covers, lacksItsSize) ||
 		w.revising && runs && !heard && !w.shard.unnamed // its last event may have raced a stop
 }

@@ -1,7 +1,6 @@
 package billing
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -81,12 +80,15 @@ func (w *worker) chargeRunning(sb *sandbox) {
 	if expiry < w.End {
 		w.counts.Lapsed++
 	}
+	if w.book.Truncated && !sb.claimed {
+		w.doubtCover(sb, nil, sb.terms.Given, expiry > w.Start, expiry < w.End)
+	}
 	if expiry == w.Start {
 		return
 	}
 	w.line(sb.tenant).charge(&sb.terms.Size, min(expiry, w.End)-w.Start)
 	if !sb.terms.Sized() && w.Start == w.window {
-		w.countUnsized(sb, nil, 1)
+		w.counts.Unsized++
 	}
 }
 
@@ -112,7 +114,7 @@ func (w *worker) rebill(sb *sandbox, old []rules.Step, arrivals []arrival) need 
 	}
 	after := w.after.Bill(w.steps)
 	hasPast := !sb.whole || len(sb.older()) > 0
-	if hasPast && (early || after.NeedsPast || w.mayLackBeginning(old, after) || after.MayRepeat && w.shard.mayBeAbandoned(&sb.key)) {
+	if hasPast && (early || after.NeedsPast || w.lacksBeginning(arrivals, after) || after.MayRepeat && w.shard.mayBeAbandoned(&sb.key)) {
 		return past
 	}
 	for len(after.Inexact) > 0 && w.splitArrivals(arrivals, after.Inexact) {
@@ -164,10 +166,10 @@ func (w *worker) settle(sb *sandbox, arrivals []arrival) bool {
 			w.unresolve(sb, arrivals, arrivals[i].Place, BeforeHistory)
 		}
 	}
-	sb.claimed = sb.claimed || slices.ContainsFunc(after.Stays, func(s rules.Stay) bool { return s.Kind == event.Claim })
-	if w.book.Truncated {
-		w.doubtBeginning(sb, arrivals)
+	if w.lacksBeginning(arrivals, after) {
+		w.unresolve(sb, arrivals, w.book.Since, BeforeHistory)
 	}
+	w.doubtTerms(sb, arrivals, after)
 	w.chargeDifference(sb, arrivals, before.Charged, after.Charged)
 	if w.book.UpgradedCells > 0 {
 		w.doubtSummaries(sb, arrivals, after)
@@ -176,7 +178,7 @@ func (w *worker) settle(sb *sandbox, arrivals []arrival) bool {
 		w.counts.Ignored += int64(after.Ignored - before.Ignored)
 		w.counts.Lapsed += countBefore(after.Lapses, w.End) - countBefore(before.Lapses, w.Start)
 	}
-	w.countUnsized(sb, arrivals, unsized(after.Covers, w.window, w.End)-unsized(before.Covers, w.window, w.Start))
+	w.counts.Unsized += unsized(after.Covers, w.window, w.End) - unsized(before.Covers, w.window, w.Start)
 
 	last := &after.Last
 	sb.open, sb.last, sb.terms, sb.settled = after.Open > 0, last.Place, last.Terms, 0
@@ -346,13 +348,6 @@ func (w *worker) unresolve(sb *sandbox, arrivals []arrival, at event.Time, reaso
 	w.unresolved = append(w.unresolved, u)
 }
 
-func (w *worker) countUnsized(sb *sandbox, arrivals []arrival, stays int64) {
-	w.counts.Unsized += stays
-	if stays > 0 && w.book.Truncated && !sb.claimed {
-		w.unresolve(sb, arrivals, w.window, UnknownSize)
-	}
-}
-
 func countBefore(times []event.Time, end event.Time) (n int64) {
 	for _, t := range times {
 		if t < end {
@@ -366,7 +361,7 @@ func countBefore(times []event.Time, end event.Time) (n int64) {
 func unsized(covers []rules.Cover, from, to event.Time) (n int64) {
 	counted := int32(-1)
 	for i := range covers {
-		if c := &covers[i]; !c.Sized && c.Stay != counted && max(c.From, from) < min(c.To, to) {
+		if c := &covers[i]; !c.Sized() && c.Stay != counted && max(c.From, from) < min(c.To, to) {
 			counted = c.Stay
 			n++
 		}

@@ -8,30 +8,76 @@ import (
 )
 
 // A Book that is Truncated lacks the beginnings of the sandboxes that ran when its cells' logs begin.
-// If the first event that it has of one comes after Since, the time up to that may be owed.
+// If the first event that it has of one comes after Since, the time up to that may be owed. Any term
+// that such a sandbox has not given since may have been in its claim.
 
-// mayLackBeginning reports whether only the archive can tell if a new sandbox's adopt is its first event.
-func (w *worker) mayLackBeginning(old []rules.Step, verdict *rules.Verdict) bool {
-	return w.book.Truncated && len(old) == 0 && len(verdict.Stays) > 0 && verdict.Stays[0].Kind == event.Adopt
-}
-
-// doubtBeginning records a sandbox as unresolved if an arrival shows that it ran, and no step says since when.
-func (w *worker) doubtBeginning(sb *sandbox, arrivals []arrival) {
-	for i := range arrivals {
+// lacksBeginning reports whether an arrival shows that a sandbox ran, and none of w.steps says since when.
+func (w *worker) lacksBeginning(arrivals []arrival, verdict *rules.Verdict) bool {
+	for i := 0; i < len(arrivals) && w.book.Truncated; i++ {
 		a := &arrivals[i].Step
 		switch {
 		case a.Place <= w.book.Since || a.Kind == event.Claim || a.Kind == event.Wake:
-		case !slices.ContainsFunc(w.steps, func(s rules.Step) bool { return w.book.accountsFor(&s, a) }):
-			w.unresolve(sb, arrivals, w.book.Since, BeforeHistory)
+		case slices.ContainsFunc(w.steps, func(s rules.Step) bool { return accountsForItsHost(&s, a) }):
+		case !slices.ContainsFunc(verdict.Stays, func(s rules.Stay) bool { return w.book.accountsFor(&s, a) }):
+			return true
 		}
+	}
+	return false
+}
+
+// accountsForItsHost reports whether one step says what a later one's host was doing. That tells nothing
+// of where an adopt took its sandbox from.
+func accountsForItsHost(s, later *rules.Step) bool {
+	return s.Host == later.Host && later.Kind != event.Adopt && (s.Place < later.Place || s.Place == later.Place && s.Seq < later.Seq)
+}
+
+// accountsFor reports whether a stay may be of the sandbox that a later step is about. One that begins with
+// a renew may be an old host's, which ran on after an adopt that has been dropped.
+func (b *Book) accountsFor(s *rules.Stay, later *rules.Step) bool {
+	switch {
+	case later.Kind != event.Adopt && b.hosts.value(s.Host).Cell != b.cellOf(later):
+		return false
+	case s.Kind == event.Claim || s.Kind == event.Wake:
+		return s.From < later.Place+rules.Slack
+	}
+	return s.From < later.Place && (s.Kind == event.Adopt || later.Place <= s.To+rules.Slack)
+}
+
+// doubtTerms records a sandbox as unresolved if the slice charges it by terms that a dropped claim may have given.
+func (w *worker) doubtTerms(sb *sandbox, arrivals []arrival, verdict *rules.Verdict) {
+	from := w.Start
+	for i := range arrivals {
+		from = min(from, arrivals[i].Place)
+	}
+	from = max(from, w.book.Since)
+	claimed := slices.ContainsFunc(verdict.Stays, func(s rules.Stay) bool { return s.Kind == event.Claim })
+	for i := 0; i < len(verdict.Covers) && w.book.Truncated && !sb.claimed; i++ {
+		c := &verdict.Covers[i]
+		if w.book.followsClaim(&verdict.Stays[c.Stay], verdict) {
+			continue
+		}
+		claimed = claimed && c.To < w.End
+		if max(c.From, from) < min(c.To, w.End) || c.To == w.Start {
+			w.doubtCover(sb, arrivals, c.Given, c.To > from, c.To < w.End && slices.Contains(verdict.Lapses, c.To))
+		}
+	}
+	sb.claimed = sb.claimed || claimed
+}
+
+// doubtCover does that for one cover of a sandbox whose claim is gone.
+func (w *worker) doubtCover(sb *sandbox, arrivals []arrival, given uint8, charged, lapses bool) {
+	if charged && given&rules.SizeBits != rules.SizeBits {
+		w.unresolve(sb, arrivals, w.window, UnknownSize)
+	}
+	if lapses && given&rules.LeaseBit == 0 {
+		w.unresolve(sb, arrivals, w.book.Since, BeforeHistory)
 	}
 }
 
-// accountsFor reports whether one step may be the beginning of the sandbox that another is about.
-func (b *Book) accountsFor(s, later *rules.Step) bool {
-	if later.Kind != event.Adopt && b.cellOf(s) != b.cellOf(later) {
-		return false
-	}
-	begins := s.Kind == event.Claim || s.Kind == event.Wake
-	return s.Place < later.Place || begins && s.Place < later.Place+rules.Slack || s.Flags&rules.StandIn != 0
+// followsClaim reports whether a stay's terms go back to a claim that the Book has.
+func (b *Book) followsClaim(stay *rules.Stay, verdict *rules.Verdict) bool {
+	cell := b.hosts.value(stay.Host).Cell
+	return slices.ContainsFunc(verdict.Stays, func(s rules.Stay) bool {
+		return s.Kind == event.Claim && s.From < stay.From+rules.Slack && (stay.Kind != event.Renew || b.hosts.value(s.Host).Cell == cell)
+	})
 }

@@ -9,35 +9,61 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 )
 
-// Retention has dropped all before second 0, and the database begins with the window at 60.
+// unresolvedWithFrom bills some events. Retention has dropped all before second 0, and the database begins with the window at 60.
+func unresolvedWithFrom(t *testing.T, events string) (got []billing.Unresolved) {
+	x := newTrial(t, billingtest.Parse(events, time.Minute), 1)
+	x.oldest, x.config.From, x.config.MaxDormant = billingtest.Start, billingtest.Start.Add(time.Minute), 0
+	x.finish()
+	for _, w := range x.db.Windows {
+		got = append(got, w.Unresolved...)
+	}
+	return got
+}
+
 func TestP9ASandboxWhoseBeginningWasDroppedIsUnresolved(t *testing.T) {
 	for events, want := range map[string]bool{
 		"a 90 reap":      true,
 		"a 90 hibernate": true,
-		"a 200 renew lease=30 size=1; a 210 reap":       true,
-		"a 90 hibernate; a 100 wake size=1; a 110 reap": true,
-		"b 90 adopt lease=30 size=1; b 100 reap":        true,
-		"a 70 renew lease=300 size=1; a 100 reap":       true,
-		"1/b 70 claim size=1; a 90 reap; 1/b 100 reap":  true,
-		"a 30 reap":                                false,
-		"a 30 renew lease=300 size=1; a 90 reap":   false,
-		"a 70 claim size=1; a 90 reap; c 400 reap": false,
-		"a 70 wake size=1; a 90 reap":              false,
-		"a 70 claim size=1; a 71 reap; b 400 adopt lease=9 size=1; b 401 reap": false,
-		"a 70.125 claim size=1; b 70 adopt size=1; b 90 reap":                  false,
+		"a 200 renew lease=30 size=1; a 210 reap":                                     true,
+		"a 90 hibernate; a 100 wake size=1; a 110 reap":                               true,
+		"b 90 adopt lease=30 size=1; b 100 reap":                                      true,
+		"a 70 renew lease=300 size=1; a 100 reap":                                     true,
+		"1/b 70 claim size=1; a 90 reap; 1/b 100 reap":                                true,
+		"a 30 reap; b 90 reap":                                                        true,
+		"a 30 reap; a 90 adopt lease=30 size=1; a 100 reap":                           true,
+		"a 20 renew; a 30 reap; b 90 reap":                                            true,
+		"a 30 renew lease=300 size=1 memory_mib=1; b 90 adopt; a 95 reap; b 200 reap": false,
+		"a 30 renew size=1 memory_mib=1":                                              true, // its lease is a guess
+		"a 30 reap":                                                                   false,
+		"a 30 renew lease=300 size=1 memory_mib=1; a 90 reap":                         false,
+		"a 70 claim size=1; a 90 reap; c 400 reap":                                    false,
+		"a 70 wake size=1 memory_mib=1; a 90 reap":                                    false,
+		"a 70 claim size=1; a 71 reap; b 400 adopt lease=9 size=1; b 401 reap":        false,
+		"a 70.125 claim size=1; b 70 adopt size=1; b 90 reap":                         false,
 	} {
-		x := newTrial(t, billingtest.Parse(events, time.Minute), 1)
-		x.oldest, x.config.From, x.config.MaxDormant = billingtest.Start, billingtest.Start.Add(time.Minute), 0
-		x.finish()
-		var got []billing.Unresolved
-		for _, w := range x.db.Windows {
-			got = append(got, w.Unresolved...)
-		}
+		got := unresolvedWithFrom(t, events)
 		listed := func(u billing.Unresolved) bool {
-			return u.Reason == billing.BeforeHistory && u.Sandbox == "sb" && u.For == x.config.From
+			return u.Reason == billing.BeforeHistory && u.Sandbox == "sb" && u.For == billingtest.Start.Add(time.Minute)
 		}
 		if slices.ContainsFunc(got, listed) != want || !want && len(got) > 0 {
 			t.Errorf("%s: %+v are unresolved", events, got)
+		}
+	}
+}
+
+func TestP9EachWindowOfASandboxWhoseSizeWasDroppedIsUnresolved(t *testing.T) {
+	for events, want := range map[string]int{
+		"a 30 renew lease=300 size=2; a 200 reap":                                      3,
+		"a 30 renew lease=300 memory_mib=2; a 90 reap":                                 1,
+		"a 70 wake size=2; a 90 reap":                                                  1,
+		"a 30 renew lease=300; a 80 reap; a 90 claim size=1; a 200 reap":               1,
+		"1/b 20 claim size=1; 1/b 25 reap; a 30 renew lease=300; a 130 reap":           2,
+		"a 30 renew lease=300 size=2 memory_mib=0; a 200 reap":                         0,
+		"a 30 claim size=2; a 80 hibernate; 1/b 150 wake; 1/b 160 renew; 1/b 400 reap": 0,
+	} {
+		got := unresolvedWithFrom(t, events)
+		if len(got) != want || slices.ContainsFunc(got, func(u billing.Unresolved) bool { return u.Reason != billing.UnknownSize }) {
+			t.Errorf("%s: %+v are unresolved, want %d windows", events, got, want)
 		}
 	}
 }

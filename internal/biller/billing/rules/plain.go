@@ -46,7 +46,7 @@ func (j *Judge) billPlain(steps []Step) bool {
 			j.Lapses = append(j.Lapses, stay.To)
 		}
 		if stay.To > s.Place {
-			cover.From, cover.To, cover.Size, cover.Sized = s.Place, stay.To, terms.Size, terms.Sized()
+			cover.From, cover.To, cover.Size, cover.Given = s.Place, stay.To, terms.Size, terms.Given
 			j.Covers = appendCover(j.Covers, cover)
 		}
 	}

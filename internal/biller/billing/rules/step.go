@@ -33,6 +33,7 @@ type Terms struct {
 // The bits of Terms.Given.
 const (
 	LeaseBit = 1 << Dimensions
+	SizeBits = LeaseBit - 1
 	allTerms = 2*LeaseBit - 1
 )
 
