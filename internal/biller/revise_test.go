@@ -95,3 +95,28 @@ func TestP9WhatRunsAcrossAnUpgradeFromRelease01IsBilledFromTheLog(t *testing.T) 
 		}
 	}
 }
+
+// A cell that gives no names holds back every checkpoint after the first new window, as a kill would.
+func TestP9WhatAnUpgradeHasReadOutlastsAKillAndRetention(t *testing.T) {
+	t.Parallel()
+	h, config := revisedHistory(), tempDB(t)
+	thaw(t, "testdata/bills-v2-stories.db.gz", config.DB)
+	for i, end := range []event.Time{revisedAt.Add(2 * h.Window), h.End} {
+		cells := cellsOf(upTo(h, end), uint64(3+i))
+		cells[1].id = 99
+		for _, c := range cells {
+			c.mute, c.forgets = i == 0, i == 1
+		}
+		testkit.Check(t, billUntil(t.Context(), config, cells, end))
+	}
+	billed := map[string]int64{}
+	for row, err := range openDB(t, config.DB).Rows(t.Context(), revisedAt, h.End) {
+		testkit.Check(t, err)
+		billed[row.Tenant] += row.VCPUMilliUS.Int64()
+	}
+	for tenant, story := range revisedStories {
+		if billed[tenant] != story.after*1e6 {
+			t.Errorf("%s is billed %d for %d", tenant, billed[tenant], story.after*1e6)
+		}
+	}
+}

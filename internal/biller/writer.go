@@ -109,6 +109,18 @@ func (w *writer) commit(window *core.Window) error {
 	})
 }
 
+// posted is billing.Options.Posted.
+func (w *writer) posted(tenant string, from, to event.Time, visit func(billing.Row, event.Time)) error {
+	if err := w.update(w.ctx, func() bool { return len(w.windows) == 0 }, nil); err != nil {
+		return err
+	}
+	posted, err := query(w.ctx, w.biller, func(ctx context.Context) ([]billdb.Adjustment, error) { return w.db.Posted(ctx, tenant, from, to) })
+	for _, p := range posted {
+		visit(p.Row, p.For)
+	}
+	return err
+}
+
 func (w *writer) hasWindows() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -215,10 +215,35 @@ func (db *DB) Adjustments(ctx context.Context, tenant string, from, to event.Tim
 	}
 }
 
+// Posted returns a tenant's rows, with no For, and then the adjustments in them.
+func (db *DB) Posted(ctx context.Context, tenant string, from, to event.Time) (posted []Adjustment, err error) {
+	for row, err := range db.TenantRows(ctx, tenant, from, to) {
+		if err != nil {
+			return nil, err
+		}
+		posted = append(posted, Adjustment{Row: row})
+	}
+	for a, err := range db.Adjustments(ctx, tenant, from, to) {
+		if err != nil {
+			return nil, err
+		}
+		posted = append(posted, a)
+	}
+	return posted, nil
+}
+
 // Unresolved is one that the window at Start has recorded.
 type Unresolved struct {
 	Start event.Time
 	billing.Unresolved
+}
+
+const selectUnresolved = "SELECT window_start, number, for_window_start, reason, tenant, sandbox, cell, detail FROM unresolved"
+
+func scanUnresolved(rows *sql.Rows) (u Unresolved, number int64, err error) {
+	err = rows.Scan(&u.Start, &number, &u.For, &u.Reason, &u.Tenant, &u.Sandbox, &u.Cell, &u.Detail)
+	u.Tenant, u.Sandbox = unescaper.Replace(u.Tenant), unescaper.Replace(u.Sandbox)
+	return u, number, err
 }
 
 // LastUnresolved returns when the latest window with an unresolved entry was closed, or Unset if none has
@@ -232,17 +257,14 @@ func (db *DB) LastUnresolved(ctx context.Context, now event.Time) (at event.Time
 
 // Unresolved yields those of the same windows as Windows.
 func (db *DB) Unresolved(ctx context.Context, from, to event.Time) iter.Seq2[Unresolved, error] {
-	const query = `SELECT window_start, number, for_window_start, reason, tenant, sandbox, cell, detail FROM unresolved
-		WHERE (window_start, number) >= ($1, $3) AND window_start < $2 ORDER BY window_start, number LIMIT 4096`
+	const query = selectUnresolved + ` WHERE (window_start, number) >= ($1, $3) AND window_start < $2 ORDER BY window_start, number LIMIT 4096`
 	next := int64(0)
 	return batches(func() ([]Unresolved, error) {
 		if db.released {
 			return nil, nil
 		}
-		return readAll(ctx, db, query, append(between(from, to), next), func(rows *sql.Rows) (u Unresolved, err error) {
-			var number int64
-			err = rows.Scan(&u.Start, &number, &u.For, &u.Reason, &u.Tenant, &u.Sandbox, &u.Cell, &u.Detail)
-			u.Tenant, u.Sandbox = unescaper.Replace(u.Tenant), unescaper.Replace(u.Sandbox)
+		return readAll(ctx, db, query, append(between(from, to), next), func(rows *sql.Rows) (Unresolved, error) {
+			u, number, err := scanUnresolved(rows)
 			from, next = u.Start, number+1
 			return u, err
 		})

@@ -36,13 +36,14 @@ type Session struct {
 	name        string
 	pin         Pin
 	directory   directory
-	checkpoints []*core.Checkpoint // oldest first
-	files       []int64            // that may have pages
-	early       core.SavedEarly    // when it was loaded
-	named       map[int]event.Time // likewise: the end of the last window with names, by slot
-	progress    billing.Progress   // table closed_tenants
-	least       int64              // number for a commit
-	byTenant    bool               // as in Closed
+	checkpoints []*core.Checkpoint   // oldest first
+	files       []int64              // that may have pages
+	early       core.SavedEarly      // when it was loaded
+	named       map[int]event.Time   // likewise: the end of the last window with names, by slot
+	unresolved  []billing.Unresolved // likewise, as in core.Saved
+	progress    billing.Progress     // table closed_tenants
+	least       int64                // number for a commit
+	byTenant    bool                 // as in Closed
 	drafts      map[event.Time]uint64
 }
 
@@ -76,6 +77,9 @@ func (db *DB) Load(ctx context.Context) (*Session, error) {
 		if err := s.loadNamed(ctx, tx); err != nil {
 			return err
 		}
+		if err := s.loadUnresolved(ctx, tx); err != nil {
+			return err
+		}
 		return s.directory.load(ctx, tx, s.pin.Window())
 	})
 	if err != nil {
@@ -89,9 +93,23 @@ func (db *DB) Load(ctx context.Context) (*Session, error) {
 	return s, nil
 }
 
+// loadUnresolved reads the entries of the windows that may be billed again.
+func (s *Session) loadUnresolved(ctx context.Context, q querier) (err error) {
+	if len(s.checkpoints) == 0 {
+		return nil
+	}
+	from := s.checkpoints[0].AsOf.Window(s.pin.Window())
+	s.unresolved, err = all(ctx, q, selectUnresolved+" WHERE window_start >= $1", []any{int64(from)}, func(rows *sql.Rows) (billing.Unresolved, error) {
+		u, _, err := scanUnresolved(rows)
+		return u.Unresolved, err
+	})
+	return err
+}
+
 // Saved returns what core.New needs.
 func (s *Session) Saved() core.Saved {
-	saved := core.Saved{ClosedThrough: s.closedThrough, FirstWindow: s.firstWindow, Early: s.early, LastFile: slices.Max(append(s.files, 0))}
+	saved := core.Saved{ClosedThrough: s.closedThrough, FirstWindow: s.firstWindow, Early: s.early, Unresolved: s.unresolved}
+	saved.LastFile = slices.Max(append(s.files, 0))
 	if n := len(s.checkpoints); n > 0 {
 		saved.Checkpoint = s.checkpoints[n-1]
 	}

@@ -41,6 +41,7 @@ type worker struct {
 	unresolved []Unresolved
 	counts     Counts
 	waiting    []*visitor
+	strays     []strays
 
 	// The shard that it is billing.
 	shard              *shard
@@ -92,7 +93,7 @@ func (b *Book) Advance(slice *Slice) error {
 }
 
 func (b *Book) billRound(r *round) error {
-	if r.Start == b.FormerUntil && b.former(r.Start) {
+	if b.revisesAt(r.Start) {
 		if err := b.revise(r); err != nil {
 			return err
 		}

@@ -42,6 +42,9 @@ type Options struct {
 	// until visit returns false or there are no more. It may leave out what the cell no longer
 	// retains, and what does not match those parts of the filter that are set.
 	Reread func(cell int, since event.Time, filter Filter, visit func(Batch) bool) error
+	// Posted visits a tenant's rows in the windows that start in [from, to), once all that have been closed
+	// are committed, and the adjustments in them, each with the window that it is for.
+	Posted func(tenant string, from, to event.Time, visit func(row Row, adjusted event.Time)) error
 
 	// Spread calls do for each task, on at most so many workers, and returns the first error. Without
 	// it, and Workers, everything happens in the caller's goroutine.

@@ -17,8 +17,13 @@ import (
 // renew. The cells' logs do. So when such a Book is revised, all that they retain from before
 // State.Since goes to the archive as steps. A summary then counts only for what the logs have dropped.
 
-// rebuild archives the cells' events from before the upgrade.
-func (b *Book) rebuild() error {
+// Rebuild archives the cells' events from before the upgrade, if a round that begins at a time needs them.
+// It must come before that round. If it reports true, the Book should be saved first: the cells may drop
+// those events, and the round could then not be billed again in the same way.
+func (b *Book) Rebuild(start event.Time) (rebuilt bool, err error) {
+	if b.UpgradedCells == 0 || b.Rebuilt || !b.revisesAt(start) {
+		return false, nil
+	}
 	for cell := range b.UpgradedCells {
 		var failed error
 		r := rereading{book: b, names: map[rereadName]*[]rules.Step{}}
@@ -32,11 +37,11 @@ func (b *Book) rebuild() error {
 			failed = r.archive()
 		}
 		if err != nil || failed != nil {
-			return errors.Join(err, failed)
+			return false, errors.Join(err, failed)
 		}
 	}
 	b.Rebuilt = true
-	return nil
+	return true, nil
 }
 
 // rereading has the steps of one cell that have been read again, and are not yet archived.
@@ -208,6 +213,22 @@ func (b *Book) reviseUnnamed(r *round) error {
 		})
 		return nil
 	})
+}
+
+// wasJoined reports whether release 0.2 may have charged a name that is being revised by steps that it never
+// saved. It made those for the names that may still run and had been in several cells.
+func (w *worker) wasJoined() bool {
+	if !w.book.Disjoint {
+		return false
+	}
+	cells := map[int]bool{}
+	for i := range w.steps {
+		if s := &w.steps[i]; s.Place < w.book.Since {
+			cells[w.book.cellOf(s)] = true
+		}
+	}
+	runsOn := func(c rules.Cover) bool { return c.To > w.book.Since }
+	return len(cells) > 1 && (slices.ContainsFunc(w.before.Covers, runsOn) || slices.ContainsFunc(w.after.Covers, runsOn))
 }
 
 // doubtUnjoined has the first whole window after a revision say so, if the logs lacked events whose leases may outlast the upgrade.

@@ -21,9 +21,7 @@ const edition = 1
 // through one time, and no tenant's beyond another.
 func (s *State) ChangeRules(closedThrough, latest event.Time) {
 	s.Edition, s.FormerUntil, s.Unjoined = edition, max(closedThrough, latest, s.AsOf), false
-	if s.Disjoint { // what release 0.2 then charged cannot be worked out again
-		s.Since, s.Disjoint = max(s.Since, closedThrough), false
-	}
+	s.Disjoint = s.Disjoint && s.FormerUntil > s.Since
 }
 
 // former reports whether the former rules hold for a tenant that has been billed up to a time.
@@ -31,13 +29,11 @@ func (s *State) former(reached event.Time) bool {
 	return s.Edition < edition || s.FormerUntil != event.Unset && reached <= s.FormerUntil
 }
 
+// revisesAt reports whether the tenants that have been billed up to a time are revised there.
+func (s *State) revisesAt(t event.Time) bool { return t == s.FormerUntil && s.former(t) }
+
 // revise does that for the tenants of a round that begins at FormerUntil.
 func (b *Book) revise(next *round) error {
-	if b.UpgradedCells > 0 && !b.Rebuilt {
-		if err := b.rebuild(); err != nil {
-			return err
-		}
-	}
 	if err := b.archive(); err != nil {
 		return err
 	}
@@ -52,9 +48,11 @@ func (b *Book) revise(next *round) error {
 	if err := b.reviseArchive(r, runs, inMemory); err != nil {
 		return err
 	}
-	err := b.reviseUnnamed(r)
+	if err := b.reviseUnnamed(r); err != nil {
+		return err
+	}
 	b.Unjoined = b.Unjoined || r.lacksLog.Load()
-	return err
+	return b.refund(r)
 }
 
 // reviseShard revises a shard's sandboxes, and notes their keys.
@@ -106,7 +104,7 @@ func (b *Book) needsRevision(steps []rules.Step, now event.Time) bool {
 	steps = rules.DropSplit(steps)
 	before, after := w.before.Bill(steps), w.after.Bill(steps)
 	hasSummaries := b.UpgradedCells > 0 && (after.NeedsPast || after.MayRepeat && after.Stays[0].From < b.Since+margin)
-	return hasSummaries || len(after.Inexact) > 0 || after.Undecided >= now || !slices.Equal(before.Covers, after.Covers) || !slices.Equal(before.Charged, after.Charged)
+	return hasSummaries || len(after.Inexact)+len(w.before.Unconfirmed()) > 0 || after.Undecided >= now || !slices.Equal(before.Covers, after.Covers) || !slices.Equal(before.Charged, after.Charged)
 }
 
 // reviseNames fetches some names from the archive, and revises them.

@@ -170,7 +170,14 @@ func (w *worker) settle(sb *sandbox, arrivals []arrival) bool {
 		w.unresolve(sb, arrivals, w.book.Since, BeforeHistory)
 	}
 	w.doubtTerms(sb, arrivals, after)
-	w.chargeDifference(sb, arrivals, before.Charged, after.Charged)
+	if w.revising {
+		w.noteStrays(sb)
+	}
+	if w.revising && w.wasJoined() {
+		w.unresolve(sb, arrivals, w.book.Since, BeforeHistory)
+	} else {
+		w.chargeDifference(sb, arrivals, before.Charged, after.Charged)
+	}
 	if w.book.UpgradedCells > 0 {
 		w.doubtSummaries(sb, arrivals, after)
 	}

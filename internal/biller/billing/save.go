@@ -45,7 +45,7 @@ type State struct {
 	// to record that some were not in them. See rebuild.go.
 	Rebuilt  bool `json:"rebuilt,omitzero"`
 	Unjoined bool `json:"unjoined,omitzero"`
-	// Disjoint says that release 0.2 had yet to save what it made of those sandboxes.
+	// Disjoint says that release 0.2 has closed windows without saving what it made of those sandboxes.
 	Disjoint bool `json:"disjoint,omitzero"`
 	// Edition is that of the rules, and FormerUntil the time up to which those before it hold, if they do. See revise.go.
 	Edition     int        `json:"edition,omitzero"`

@@ -26,6 +26,8 @@ type Closer struct {
 	tallies  []event.Tally
 	seqs     []Seqs
 	disputes []billing.Unresolved
+
+	recorded map[billing.Unresolved]bool // those of Saved, and those that carry has taken
 }
 
 // Book returns the Closer's book, whose slices only the Closer may advance.
@@ -38,6 +40,10 @@ func (c *Closer) load(from *Checkpoint) error {
 	c.cursors, c.lives, c.tallies = from.Cursors, from.Lives, slices.Clone(from.Tallies)
 	c.seqs = cloneSeqs(from.Seqs, c.Cells)
 	for _, dispute := range from.Disputes {
+		if dispute.Reason != billing.Resealed {
+			c.carry(dispute)
+			continue
+		}
 		billed, err := c.Billed(dispute.For, dispute.For+1)
 		if err != nil {
 			return err
@@ -51,7 +57,8 @@ func (c *Closer) load(from *Checkpoint) error {
 
 // Commit is what a slice leads to. Any part may be nil.
 type Commit struct {
-	// First is a new database's first checkpoint, which must be committed before any window.
+	// First is a checkpoint that must be committed before any window: a new database's first, or one that
+	// has what an upgrade read from the cells.
 	First  *Checkpoint
 	Window *Window
 	// Repeated is a window that the database has, and that was billed from these very events.
@@ -61,6 +68,9 @@ type Commit struct {
 // Close bills a slice. If that ends a window which the database lacks, it returns that too.
 func (c *Closer) Close(s *Sealed) (commit Commit, err error) {
 	start := s.Start.Window(c.Window)
+	if commit.First, err = c.rebuild(s.Start); err != nil {
+		return commit, err
+	}
 	if err := c.compare(s); err != nil {
 		return commit, err
 	}
@@ -110,6 +120,25 @@ func (c *Closer) begin(s *Sealed) (*Checkpoint, error) {
 	return first, err
 }
 
+// rebuild returns a checkpoint if billing from a time on needed the cells to be read again, or else nil.
+func (c *Closer) rebuild(start event.Time) (*Checkpoint, error) {
+	if rebuilt, err := c.book.Rebuild(start); !rebuilt {
+		return nil, err
+	}
+	checkpoint, _, err := c.Checkpoint()
+	return checkpoint, err
+}
+
+// carry leaves for the next window those entries of a closed one that the database lacks. A restart bills
+// closed windows again, and the cells may by then have dropped what the first run read.
+func (c *Closer) carry(entries ...billing.Unresolved) {
+	for _, u := range entries {
+		if !c.recorded[u] {
+			c.recorded[u], c.disputes = true, append(c.disputes, u)
+		}
+	}
+}
+
 func (c *Closer) note(s *Sealed, cursor func(*sealedCell) cell.Cursor) {
 	c.cursors, c.lives = make([]cell.Cursor, c.Cells), make([]uint64, c.Cells)
 	for i := range s.cells {
@@ -120,6 +149,9 @@ func (c *Closer) note(s *Sealed, cursor func(*sealedCell) cell.Cursor) {
 func (c *Closer) closeWindow(s *Sealed, start event.Time) (fresh, repeated *Window) {
 	w := &Window{Start: start, End: s.End, Tallies: c.tallies, Seqs: c.seqs, Lives: c.lives, Bill: c.book.Close()}
 	c.tallies, c.seqs = make([]event.Tally, c.Cells), make([]Seqs, c.Cells)
+	if start < c.saved.ClosedThrough {
+		c.carry(w.Unresolved...)
+	}
 	switch {
 	case start < c.saved.ClosedThrough && start >= c.From && slices.Equal(c.lives, c.saved.Checkpoint.Lives) && s.matches(w.Tallies):
 		return nil, w

@@ -44,7 +44,9 @@ type Saved struct {
 	FirstWindow   event.Time // the start of the first that was not left out
 	Checkpoint    *Checkpoint
 	Early         SavedEarly
-	LastFile      int64 // no page has a higher file
+	// Unresolved has the entries of the closed windows and parts, from the checkpoint's window on.
+	Unresolved []billing.Unresolved
+	LastFile   int64 // no page has a higher file
 }
 
 // Checkpoint is a state to resume from.
@@ -131,7 +133,10 @@ func New(config Config, saved Saved) (*Intake, *Closer, error) {
 		return nil, nil, fmt.Errorf("the database has left out the windows before %v; give --from that time or a later one, or use a new --db", saved.ClosedThrough)
 	}
 	c := &Closer{Config: config, saved: saved, book: billing.New(config.Options, saved.LastFile+1), tallies: make([]event.Tally, config.Cells)}
-	c.seqs = make([]Seqs, config.Cells)
+	c.seqs, c.recorded = make([]Seqs, config.Cells), map[billing.Unresolved]bool{}
+	for _, u := range saved.Unresolved {
+		c.recorded[u] = true
+	}
 	c.early = SavedEarly{Closed: saved.Early.Closed, Events: map[event.Time]uint64{}}
 	maps.Copy(c.early.Events, saved.Early.Events)
 	if saved.Checkpoint != nil {

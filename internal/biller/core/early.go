@@ -197,9 +197,12 @@ func (c *Closer) ClosePart(p *Part) (commit Commit, err error) {
 		}
 	}
 	if c.cursors == nil {
-		if commit.First, err = c.begin(p.sealed); err != nil {
-			return commit, err
-		}
+		commit.First, err = c.begin(p.sealed)
+	} else {
+		commit.First, err = c.rebuild(p.copies[0].Start)
+	}
+	if err != nil {
+		return commit, err
 	}
 	bill, err := c.book.CloseEarly(p.copies, p.next)
 	if err != nil {
@@ -250,15 +253,21 @@ func (c *Closer) dropCommitted(w *Window) {
 	}
 	w.Lines = slices.DeleteFunc(w.Lines, func(l billing.Line) bool { return closed.Of(l.Tenant) >= w.End })
 	w.Adjustments = slices.DeleteFunc(w.Adjustments, func(a billing.Adjustment) bool { return closed.Of(a.Tenant) >= w.End })
-	w.Unresolved = slices.DeleteFunc(w.Unresolved, func(u billing.Unresolved) bool { return closed.Of(u.Tenant) >= w.End })
+	w.Unresolved = slices.DeleteFunc(w.Unresolved, func(u billing.Unresolved) bool {
+		committed := closed.Of(u.Tenant) >= w.End
+		if committed {
+			c.carry(u)
+		}
+		return committed
+	})
 }
 
 // finishParts makes a whole window the last of its parts, and checks that the parts have all its events.
 func (c *Closer) finishParts(w *Window) {
-	adjustments, unresolved := len(w.Adjustments), len(w.Unresolved)
+	adjustments, unresolved := len(w.Adjustments), len(w.Unresolved)+len(c.disputes)
 	c.dropCommitted(w)
 	w.Early.Adjustments += int64(adjustments - len(w.Adjustments))
-	w.Early.Unresolved += int64(unresolved - len(w.Unresolved))
+	w.Early.Unresolved += int64(unresolved - len(w.Unresolved) - len(c.disputes))
 	billed, sealed := c.early.Events[w.Start]+w.Events(), w.Tally().Events
 	delete(c.early.Events, w.Start)
 	if c.early.Closed.Through >= w.End && billed != sealed {

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"errors"
 	"fmt"
 	"math/big"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+	"github.com/larchpoint/plimsoll/reader"
 )
 
 // charges is what is charged for each tenant's time in each window, once the adjustments are in.
@@ -109,4 +111,97 @@ func TestP9AChangeOfRulesIsPostedAsAdjustments(t *testing.T) {
 	if differed < *seeds/10 {
 		t.Errorf("the rules differed on only %d histories", differed)
 	}
+}
+
+// upgradeAt bills some events by the former rules up to a minute, with one checkpoint at minute 1, and upgrades.
+func upgradeAt(t *testing.T, events string, closed int, amend func(*billing.State)) *trial {
+	h := billingtest.Parse(events, time.Minute)
+	for slot := range h.Cells {
+		j := billingtest.Journal{Cell: slot, Producer: event.Producer{Host: "ticker", Epoch: 1}}
+		for n := range 200 {
+			j.Events = append(j.Events, event.Event{Type: event.Reap, Tenant: "ticks", Sandbox: "tick", Time: minute(0).Add(time.Duration(n) * 3 * time.Second)})
+		}
+		h.Journals = append(h.Journals, j)
+	}
+	x := newTrial(t, h, 1)
+	whole := x.cells
+	x.started = func(b *billing.Book) { b.FormerUntil = event.MaxTime }
+	for _, until := range []int{1, closed} {
+		x.cells = nil
+		for _, pages := range whole {
+			x.cells = append(x.cells, pages[:1+slices.IndexFunc(pages, func(p reader.Page) bool { return p.Watermark >= minute(until) })])
+		}
+		if b := testkit.Must(x.run(0)); until == 1 {
+			testkit.Check(t, b.Save())
+		}
+	}
+	x.cells, x.started = whole, nil
+	for _, c := range x.db.Checkpoints {
+		amend(&c.State)
+		c.ChangeRules(x.db.ClosedThrough, event.Unset)
+	}
+	return x
+}
+
+// outcome returns the seconds that are billed to the tenant of billingtest.Parse, and what is unresolved.
+func (x *trial) outcome() (seconds int64, unresolved []billing.Unresolved) {
+	for _, w := range x.db.Windows {
+		for _, line := range w.Lines {
+			seconds += line.Running.Big().Int64() / 1e6
+		}
+		unresolved = append(unresolved, w.Unresolved...)
+	}
+	return seconds, unresolved
+}
+
+const clearedUpLate = "a 130 claim lease=500 size=1; b 132 adopt; b 134 hibernate; a 150 reap"
+
+// Release 0.2 has upgraded a database of 0.1 at minute 1, and closed windows with no checkpoint.
+func TestP9WindowsThatRelease02ClosedBeforeItsFirstCheckpointAreRevised(t *testing.T) {
+	disjoint := func(s *billing.State) { s.Since, s.UpgradedCells, s.Disjoint = minute(1), 2, true }
+	x := upgradeAt(t, clearedUpLate+"; 1/c 1 reap", 4, disjoint)
+	x.finish()
+	if seconds, unresolved := x.outcome(); seconds != 4 || len(unresolved) > 0 {
+		t.Errorf("4 s are billed as %d, with %+v unresolved", seconds, unresolved)
+	}
+
+	x = upgradeAt(t, "a 1 claim lease=500 size=1; 1/c 20 adopt; 1/c 100 reap", 4, disjoint)
+	x.finish()
+	if _, unresolved := x.outcome(); len(unresolved) != 1 || unresolved[0].Sandbox != "sb" {
+		t.Errorf("of a sandbox that release 0.2 had joined, %+v are unresolved", unresolved)
+	}
+}
+
+func TestP9RowsThatStraysCannotExplainAreLeftUnresolved(t *testing.T) {
+	x := upgradeAt(t, "a 130 reap; a 140 renew; a 160 renew; a 150 reap at=190", 5, func(*billing.State) {})
+	for _, w := range x.db.Windows {
+		if w.Start == minute(4) {
+			w.Lines = append(w.Lines, billing.Line{Tenant: "acme", Usage: billing.Usage{Running: billing.Sum{7e6}}})
+		}
+	}
+	x.finish()
+	if seconds, unresolved := x.outcome(); seconds != 7 || len(unresolved) != 1 || unresolved[0].Sandbox != "sb" {
+		t.Errorf("7 s are billed as %d, with %+v unresolved", seconds, unresolved)
+	}
+}
+
+// One database is a backup that was taken while release 0.2 ran, and the other is as that release left it.
+func TestP9ARestoreFromBeforeAnUpgradeClosesTheSameRows(t *testing.T) {
+	var rows []string
+	for _, closed := range []int{4, 7} {
+		x := upgradeAt(t, clearedUpLate, closed, func(*billing.State) {})
+		x.finish()
+		var text string
+		for _, w := range x.db.Windows {
+			text += billingtest.Text(billingtest.RowsOf(w.Lines, w.Start, w.End))
+		}
+		if rows = append(rows, text); x.db.ClosedThrough != x.End {
+			t.Fatalf("closed through %v", x.db.ClosedThrough)
+		}
+	}
+	var wrong error
+	if rows[0] != rows[1] {
+		wrong = errors.New("the upgrade's adjustments are in another window's row")
+	}
+	testkit.KnownBug(t, 182, wrong)
 }

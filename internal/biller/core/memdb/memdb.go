@@ -80,6 +80,25 @@ func (db *DB) billed(from, to event.Time) (billed []core.Billed, err error) {
 	return billed, nil
 }
 
+func (db *DB) posted(tenant string, from, to event.Time, visit func(billing.Row, event.Time)) error {
+	for _, w := range slices.Concat(db.Windows, db.Parts) {
+		if w.Start < from || w.Start >= to {
+			continue
+		}
+		for _, line := range w.Lines {
+			if line.Tenant == tenant {
+				visit(line.Row(w.Start, w.End), event.Unset)
+			}
+		}
+		for _, a := range w.Adjustments {
+			if a.Tenant == tenant {
+				visit(a.Row(w.Start, w.End), a.For)
+			}
+		}
+	}
+	return nil
+}
+
 // Cursors lists where a cell may be read from to get every event with a time of since or later, the
 // best first. The last is the zero cursor.
 func (db *DB) Cursors(slot int, since event.Time) (cursors []cell.Cursor) {
@@ -146,10 +165,10 @@ type Biller struct {
 	db *DB
 }
 
-// Start loads the last checkpoint. It sets the Pages and Billed of config. Each cell must then be
+// Start loads the last checkpoint. It sets the Pages, Billed and Posted of config. Each cell must then be
 // read from the first of Cursors, for Biller.Book().AsOf, that it accepts.
 func (db *DB) Start(config core.Config) (*Biller, error) {
-	config.Pages, config.Billed = db, db.billed
+	config.Pages, config.Billed, config.Posted = db, db.billed, db.posted
 	saved := core.Saved{ClosedThrough: db.ClosedThrough}
 	saved.Early = core.SavedEarly{Closed: db.Closed, Events: map[event.Time]uint64{}}
 	for _, part := range db.Parts {
@@ -160,6 +179,11 @@ func (db *DB) Start(config core.Config) (*Biller, error) {
 	}
 	if len(db.Checkpoints) > 0 {
 		saved.Checkpoint = db.Checkpoints[len(db.Checkpoints)-1]
+		for _, w := range slices.Concat(db.Windows, db.Parts) {
+			if w.End > saved.Checkpoint.AsOf {
+				saved.Unresolved = append(saved.Unresolved, w.Unresolved...)
+			}
+		}
 	}
 	for file := range db.files {
 		saved.LastFile = max(saved.LastFile, file)
