@@ -100,6 +100,7 @@ func TestP9WhatRunsAcrossAnUpgradeFromRelease01IsBilledFromTheLog(t *testing.T) 
 func TestP9WhatAnUpgradeHasReadOutlastsAKillAndRetention(t *testing.T) {
 	t.Parallel()
 	h, config := revisedHistory(), tempDB(t)
+	h.Journals = append(h.Journals, billingtest.Parse("x 81 reap", h.Window).Journals...) // an event to name
 	thaw(t, "testdata/bills-v2-stories.db.gz", config.DB)
 	for i, end := range []event.Time{revisedAt.Add(2 * h.Window), h.End} {
 		cells := cellsOf(upTo(h, end), uint64(3+i))
