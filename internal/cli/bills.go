@@ -140,7 +140,7 @@ func (l *listing) checkRange(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return err
-	case l.To <= first || l.From != event.Unset && l.From < first:
+	case l.From < first:
 		return fmt.Errorf("`plimsoll tally --from` left out the windows before %v, so the database lacks their usage; give that time or a later one as --from", first)
 	case closed >= l.To:
 		return nil

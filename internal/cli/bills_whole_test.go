@@ -90,6 +90,16 @@ func TestBillsRefusesARangeWithWindowsThatWereLeftOut(t *testing.T) {
 	})
 }
 
+func TestBillsWithNoFromRefusesWindowsThatWereLeftOut(t *testing.T) {
+	for leftOut, status := range []int{0, 1} {
+		path := filepath.Join(t.TempDir(), "bills.db")
+		closeHours(t, path, billing.State{}, leftOut, 4)
+		if got := printBills(t, status, "--db", path, "--to", nthHour(4).String()); strings.Contains(got, "left out") != (status == 1) {
+			t.Errorf("with %d left out: %s", leftOut, got)
+		}
+	}
+}
+
 func TestAnUnresolvedEntryWithNoTenantIsPrintedForEveryTenant(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "bills.db")
 	closeHours(t, path, billing.State{}, 0, 1)
