@@ -22,6 +22,7 @@ type fakeCell struct {
 	shared   uint64        // so many pages are the same in earlier lives
 	dropped  uint64        // by retention
 	forgets  bool          // whether it retains nothing for a second reading
+	refuses  bool          // whether it then refuses a cursor or a range, as one that retention has cut into
 	mute     bool          // whether it leaves requests for names unanswered
 	pace     time.Duration // the wait before each page
 
@@ -106,6 +107,8 @@ func (c *fakeCell) each(ctx context.Context, options reader.StreamOptions, visit
 	c.starts = append(c.starts, from)
 	c.mu.Unlock()
 	switch {
+	case c.refuses && !options.Follow && (!from.IsZero() || options.Since != event.Unset):
+		return cell.Errorf(cell.CursorExpired, "dropped")
 	case c.forgets && !options.Follow:
 		from.Index = uint64(len(c.pages))
 	case from.IsZero():

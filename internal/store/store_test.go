@@ -240,6 +240,7 @@ func TestEachRoleDoesOnlyItsOwnJob(t *testing.T) {
 		"DELETE /v1/readers/other":      {link.Operator},
 		"POST /v1/hosts/b/1/fence":      {link.Operator},
 		"POST /v1/hosts/b/1/lost":       {link.Operator},
+		"PUT /v1/readers/me/dropped":    {link.Reader, link.Operator},
 		"PUT /v1/readers/other/dropped": {link.Operator},
 		"DELETE /v1/cell/dropped":       {link.Operator},
 		"POST /v1/cell/confirm":         {link.Operator},
