@@ -31,6 +31,10 @@ type Bills struct {
 	LandedBefore event.Time `json:"landed_before,omitzero"`
 	// Held is some of the tenants that are not closed up to Before, and how far each is.
 	Held map[string]event.Time `json:"held,omitzero"`
+	// Earlier, if set, numbers a group of parts whose events are of a life before the last. Each was
+	// billed unless one of those parts has its tenant in Except.
+	Earlier uint32   `json:"earlier,omitzero"`
+	Except  []string `json:"except,omitzero"`
 	// Before is the end of the last window that was closed for any tenant. Only the last part has it.
 	Before event.Time `json:"before,omitzero"`
 	// Word stands in place of the rest, for a biller that keeps no record.

@@ -80,7 +80,7 @@ func (w *writer) nameEvents(slot int) {
 			w.Log.Warn("some closed windows lack their events' names, so `cell recover --bills` cannot use them",
 				"cell", w.pin.Cells[slot].Name, "from", from, "to", to, "error", err)
 		}
-		named := billdb.Named{Slot: slot, From: from, To: to, Names: names, PartsEvents: windows[0].partsEvents}
+		named := billdb.Named{Slot: slot, Life: windows[0].life, From: from, To: to, Names: names, PartsEvents: windows[0].partsEvents}
 		_ = w.update(w.ctx, nil, func() {
 			w.unnamed[slot] = slices.Delete(w.unnamed[slot], 0, len(windows))
 			if err == nil {

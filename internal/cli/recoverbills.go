@@ -88,18 +88,37 @@ func partsOf(record billdb.Record) []cell.Bills {
 			parts = append(parts, cell.Bills{Names: encoded, LandedBefore: level})
 		}
 	}
-	room := 0
-	for _, tenant := range slices.Sorted(maps.Keys(record.Closed.Held)) {
-		size := 6*len(tenant) + 40 // if JSON escapes every byte
-		if size > room {
-			parts = append(parts, cell.Bills{Names: runs.Set{}.Encode(), Held: map[string]event.Time{}})
-			room = heldBytesPerRequest
+	for i, earlier := range record.Earlier {
+		for _, tenants := range cutTenants(earlier.Held) {
+			parts = append(parts, cell.Bills{Names: runs.Set{}.Encode(), Earlier: uint32(i + 1), Except: tenants})
 		}
-		parts[len(parts)-1].Held[tenant] = record.Closed.Held[tenant]
-		room -= size
+		for _, encoded := range earlier.Names.EncodeParts(rangesPerRequest) {
+			parts = append(parts, cell.Bills{Names: encoded, Earlier: uint32(i + 1)})
+		}
+	}
+	for _, tenants := range cutTenants(slices.Sorted(maps.Keys(record.Closed.Held))) {
+		held := map[string]event.Time{}
+		for _, tenant := range tenants {
+			held[tenant] = record.Closed.Held[tenant]
+		}
+		parts = append(parts, cell.Bills{Names: runs.Set{}.Encode(), Held: held})
 	}
 	parts[len(parts)-1].Before = record.Closed.Through
 	return parts
+}
+
+// cutTenants divides some tenants among requests.
+func cutTenants(tenants []string) (cuts [][]string) {
+	room := 0
+	for _, tenant := range tenants {
+		size := 6*len(tenant) + 40 // if JSON escapes every byte
+		if size > room {
+			cuts, room = append(cuts, nil), heldBytesPerRequest
+		}
+		cuts[len(cuts)-1] = append(cuts[len(cuts)-1], tenant)
+		room -= size
+	}
+	return cuts
 }
 
 var wordPattern = regexp.MustCompile(`^([^/]+)/([0-9]+)/([0-9]+)/([0-9]+)$`)

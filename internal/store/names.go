@@ -42,7 +42,7 @@ func (s *server) takeBills(w http.ResponseWriter, r *http.Request) (any, error) 
 	if err != nil {
 		return nil, cell.Errorf(cell.Invalid, "%v", err)
 	}
-	bills := &wire.Bills{Names: names.Wire(), Before: int64(part.Before), LandedBefore: int64(part.LandedBefore)}
+	bills := &wire.Bills{Names: names.Wire(), Before: int64(part.Before), LandedBefore: int64(part.LandedBefore), Earlier: part.Earlier, Except: part.Except}
 	for _, tenant := range slices.Sorted(maps.Keys(part.Held)) {
 		bills.Held = append(bills.Held, &wire.HeldTenant{Tenant: tenant, Before: int64(part.Held[tenant])})
 	}

@@ -128,7 +128,11 @@ func (t trial) readRecord(seq event.Seq) (r record, err error) {
 	r.billed = f.billed
 	for _, part := range f.partlyBilled {
 		events := runs.RangesOf(part.Events)
-		billed, err := t.j.OfTenants(seq, events, func(tenant string) bool { return closedFor(tenant) >= event.Time(part.LandedBefore) })
+		except := slices.Sorted(slices.Values(part.Except))
+		billed, err := t.j.OfTenants(seq, events, func(tenant string) bool {
+			_, excepted := slices.BinarySearch(except, tenant)
+			return !excepted && closedFor(tenant) >= event.Time(part.LandedBefore)
+		})
 		if err != nil {
 			return r, err
 		}

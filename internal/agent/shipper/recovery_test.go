@@ -411,3 +411,29 @@ func TestP7OnlyTheTenantsThatWereClosedCountAsBilled(t *testing.T) {
 	w.comeBack(m)
 	w.wantAllLanded(billed...)
 }
+
+// The same, where that window was sealed in a later life, which never had the events.
+func TestP7TenantsThatWereHeldInAnEarlierLifeDoNotCountAsBilled(t *testing.T) {
+	w, m := newWorld(t, 1)
+	survivor := w.store.survivor()
+	var billed, held []string
+	for range 3 {
+		billed = append(billed, m.save(1)...)
+		held = append(held, m.stamp(1, func(e *event.Event) { e.Tenant = "held" })()...)
+	}
+	w.run(3 * time.Second)
+	m.goAway()
+	w.store.recover(survivor)
+	for _, name := range held {
+		delete(w.store.billed, name)
+	}
+	for _, bills := range []*wire.Bills{
+		{Earlier: 1, Except: []string{"held"}}, {Earlier: 1, Names: w.store.bills.Wire()}, {Before: int64(w.store.closedBefore())},
+	} {
+		testkit.Check(t, w.store.ask(func(done func(error), now clock.Now) { w.store.core.TakeBills(bills, event.Unset, done, now) }))
+	}
+	w.store.lose(1)
+	w.settleRecovery(false)
+	w.comeBack(m)
+	w.wantAllLanded(billed...)
+}

@@ -3,6 +3,7 @@ package billdb
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -59,7 +60,13 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 		older := slices.DeleteFunc(slices.Clone(kept), func(c *core.Checkpoint) bool { return c.AsOf >= w.Checkpoint.AsOf })
 		kept = core.Retain(append(older, w.Checkpoint), next.closedThrough)
 	}
+	lives := s.newLives(w)
 	err := s.commit(ctx, next, func(tx *transaction) error {
+		for slot, life := range lives {
+			if err := s.setEarlierAside(ctx, tx, slot, life); err != nil {
+				return err
+			}
+		}
 		err := s.db.insert(ctx, tx, &s.directory.rows, &bills.windows, &bills.sheets, &bills.adjustments, pageTable(w.Pages))
 		if err == nil {
 			err = s.db.writeUnresolved(ctx, tx, w.Windows)
@@ -83,6 +90,7 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 	}
 	s.directory.finish()
 	s.checkpoints = kept
+	maps.Copy(s.lives, lives)
 	for _, window := range w.Windows {
 		if window.Closed != nil {
 			s.progress = *window.Closed

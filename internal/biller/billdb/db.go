@@ -73,7 +73,7 @@ type dialect struct {
 	hasSchema    string
 	numbersIn    string // a query for the numbers in a parameter that is a JSON array
 	setAside     string // renames the sheets of format 2, and makes way for a new bills view unless {replace} does
-	replicable   string // lets a table with no key be published, or makes the table of trace.go
+	ownSince3    string // what format 4 adds in this database alone
 	beginWrite   string
 	breakLock    string // ends the session of a biller that has stopped in the middle of a statement
 	insertInto   string
@@ -94,7 +94,7 @@ var (
 		setAside:     "DROP VIEW bills; PRAGMA legacy_alter_table = on; ALTER TABLE sheets RENAME TO released_sheets; PRAGMA legacy_alter_table = off;",
 		insertInto:   "INSERT OR FAIL INTO ", // needs no journal for each statement; a failure ends the transaction anyway
 		rowsPerQuery: 32,
-		replicable:   traceTable,
+		ownSince3:    traceTable,
 	}
 	postgres = &dialect{
 		types: strings.NewReplacer("{number}", "NUMERIC", "{bytes}", "BYTEA",
@@ -119,7 +119,7 @@ var (
 			AND pid IN (SELECT pid FROM pg_locks WHERE relation = to_regclass('biller') AND mode = 'RowExclusiveLock' AND granted)
 			AND state = 'active'`,
 		setAside:     "ALTER TABLE sheets RENAME TO released_sheets;",
-		replicable:   "; ALTER TABLE closed_tenants REPLICA IDENTITY FULL", // a B-tree refuses long names
+		ownSince3:    "; ALTER TABLE closed_tenants REPLICA IDENTITY FULL", // to publish it with no key: a B-tree refuses long names
 		insertInto:   "INSERT INTO ",
 		numbered:     true,
 		rowsPerQuery: 4096,

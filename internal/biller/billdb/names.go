@@ -20,6 +20,7 @@ const mostNamedRows = 32
 // Named is what one cell's events are called, in the windows from From up to To.
 type Named struct {
 	Slot     int
+	Life     uint64
 	From, To event.Time
 	Names    runs.Set
 	// PartsEvents is set for a window that is closed for only some tenants, as in core.Window.
@@ -34,8 +35,7 @@ func namesTable(all []Named) *table {
 	return t
 }
 
-// writeNames stores some names. Each takes in those of its windows' earlier parts, which may be of an
-// earlier life of the cell.
+// writeNames stores some names. Each takes in those of its windows' earlier parts.
 func (s *Session) writeNames(ctx context.Context, tx *transaction, all []Named) error {
 	if !s.byTenant {
 		return s.db.insert(ctx, tx, namesTable(all))
@@ -60,7 +60,7 @@ func (s *Session) writeNames(ctx context.Context, tx *transaction, all []Named) 
 		rows := namesTable([]Named{n})
 		if n.PartsEvents > 0 {
 			rows = &table{name: "part_names"}
-			rows.add(int64(n.Slot), int64(n.From), int64(n.PartsEvents), n.Names.Encode())
+			rows.add(int64(n.Slot), int64(n.From), int64(n.PartsEvents), n.Names.Encode(), int64(n.Life))
 		}
 		if err := s.db.insert(ctx, tx, rows); err != nil {
 			return err
@@ -147,6 +147,8 @@ type Record struct {
 	Names  runs.Set         // in the windows that are closed for every tenant
 	// Partly is the events of later windows, by the end of each. They were billed if their tenant is closed so far.
 	Partly map[event.Time]runs.Set
+	// Earlier is those of the windows that were closed for only some tenants when a life ended.
+	Earlier []Earlier
 }
 
 // BilledNames returns the record of a cell. If it knows how far that is closed, it says so even with an error.
@@ -178,6 +180,9 @@ func (db *DB) BilledNames(ctx context.Context, cellID uint64) (Record, error) {
 		record.From = closed.Whole
 	}
 	if err := record.addParts(ctx, db.sql, slot, pin.Window()); err != nil {
+		return record, err
+	}
+	if record.Earlier, err = readEarlier(ctx, db.sql, slot); err != nil {
 		return record, err
 	}
 	again, err := db.Closed(ctx)

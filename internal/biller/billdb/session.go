@@ -42,6 +42,7 @@ type Session struct {
 	named       map[int]event.Time   // likewise: the end of the last window with names, by slot
 	unresolved  []billing.Unresolved // likewise, as in core.Saved
 	progress    billing.Progress     // table closed_tenants
+	lives       map[int]uint64       // that it has committed from, by slot
 	least       int64                // number for a commit
 	byTenant    bool                 // as in Closed
 	drafts      map[event.Time]uint64
@@ -57,7 +58,7 @@ func (db *DB) Load(ctx context.Context) (*Session, error) {
 			return nil, err
 		}
 	}
-	s := &Session{db: db, name: newWriter()}
+	s := &Session{db: db, name: newWriter(), lives: map[int]uint64{}}
 	err := db.transact(ctx, snapshot, func(tx *transaction) (err error) {
 		if s.head, s.checkpoints, err = check(ctx, tx); err != nil {
 			return err

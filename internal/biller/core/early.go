@@ -220,6 +220,9 @@ func (c *Closer) ClosePart(p *Part) (commit Commit, err error) {
 		commit.Window = w
 	}
 	w.Closed = &closed
+	for _, cell := range p.sealed.cells {
+		w.Lives = append(w.Lives, cell.life)
+	}
 	c.noteSeqs(w, p)
 	return commit, nil
 }
@@ -241,7 +244,7 @@ func (c *Closer) noteSeqs(w *Window, p *Part) {
 		if w.Start == p.sealed.Start.Window(c.Window) {
 			cell.seqs = cell.seqs.with(c.seqs[i])
 		}
-		w.Seqs, w.Lives = append(w.Seqs, cell.seqs), append(w.Lives, cell.life)
+		w.Seqs = append(w.Seqs, cell.seqs)
 	}
 }
 

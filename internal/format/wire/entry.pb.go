@@ -1047,8 +1047,11 @@ type Bills struct {
 	Before int64 `protobuf:"fixed64,2,opt,name=before,proto3" json:"before,omitempty"`
 	Word   *Word `protobuf:"bytes,3,opt,name=word,proto3" json:"word,omitempty"` // in place of all the rest
 	// If set, these names had landed by then, and were billed only for the tenants that are closed so far.
-	LandedBefore  int64         `protobuf:"fixed64,4,opt,name=landed_before,json=landedBefore,proto3" json:"landed_before,omitempty"`
-	Held          []*HeldTenant `protobuf:"bytes,5,rep,name=held,proto3" json:"held,omitempty"`
+	LandedBefore int64         `protobuf:"fixed64,4,opt,name=landed_before,json=landedBefore,proto3" json:"landed_before,omitempty"`
+	Held         []*HeldTenant `protobuf:"bytes,5,rep,name=held,proto3" json:"held,omitempty"`
+	// If set, the parts with this number have names from a life before the last, which were billed except for some tenants.
+	Earlier       uint32   `protobuf:"varint,6,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	Except        []string `protobuf:"bytes,7,rep,name=except,proto3" json:"except,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1114,6 +1117,20 @@ func (x *Bills) GetLandedBefore() int64 {
 func (x *Bills) GetHeld() []*HeldTenant {
 	if x != nil {
 		return x.Held
+	}
+	return nil
+}
+
+func (x *Bills) GetEarlier() uint32 {
+	if x != nil {
+		return x.Earlier
+	}
+	return 0
+}
+
+func (x *Bills) GetExcept() []string {
+	if x != nil {
+		return x.Except
 	}
 	return nil
 }
@@ -1462,13 +1479,15 @@ const file_entry_proto_rawDesc = "" +
 	"\x05bills\x18\x05 \x01(\v2\x0f.plimsoll.BillsH\x00R\x05bills\x12\x1f\n" +
 	"\n" +
 	"dropped_by\x18\x0f \x01(\tH\x00R\tdroppedByB\b\n" +
-	"\x06change\"\xbd\x01\n" +
+	"\x06change\"\xef\x01\n" +
 	"\x05Bills\x12)\n" +
 	"\x05names\x18\x01 \x03(\v2\x13.plimsoll.RunRangesR\x05names\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x10R\x06before\x12\"\n" +
 	"\x04word\x18\x03 \x01(\v2\x0e.plimsoll.WordR\x04word\x12#\n" +
 	"\rlanded_before\x18\x04 \x01(\x10R\flandedBefore\x12(\n" +
-	"\x04held\x18\x05 \x03(\v2\x14.plimsoll.HeldTenantR\x04held\"<\n" +
+	"\x04held\x18\x05 \x03(\v2\x14.plimsoll.HeldTenantR\x04held\x12\x18\n" +
+	"\aearlier\x18\x06 \x01(\rR\aearlier\x12\x16\n" +
+	"\x06except\x18\a \x03(\tR\x06except\"<\n" +
 	"\n" +
 	"HeldTenant\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +

@@ -1762,6 +1762,7 @@ type PartlyBilled struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LandedBefore  int64                  `protobuf:"fixed64,1,opt,name=landed_before,json=landedBefore,proto3" json:"landed_before,omitempty"`
 	Events        []uint64               `protobuf:"varint,2,rep,packed,name=events,proto3" json:"events,omitempty"`
+	Except        []string               `protobuf:"bytes,3,rep,name=except,proto3" json:"except,omitempty"` // tenants for which they were not
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1806,6 +1807,13 @@ func (x *PartlyBilled) GetLandedBefore() int64 {
 func (x *PartlyBilled) GetEvents() []uint64 {
 	if x != nil {
 		return x.Events
+	}
+	return nil
+}
+
+func (x *PartlyBilled) GetExcept() []string {
+	if x != nil {
+		return x.Except
 	}
 	return nil
 }
@@ -2126,10 +2134,11 @@ const file_ship_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x06R\x03run\x12\x16\n" +
-	"\x06landed\x18\x04 \x01(\x04R\x06landed\"K\n" +
+	"\x06landed\x18\x04 \x01(\x04R\x06landed\"c\n" +
 	"\fPartlyBilled\x12#\n" +
 	"\rlanded_before\x18\x01 \x01(\x10R\flandedBefore\x12\x16\n" +
-	"\x06events\x18\x02 \x03(\x04R\x06events\"\x9a\x01\n" +
+	"\x06events\x18\x02 \x03(\x04R\x06events\x12\x16\n" +
+	"\x06except\x18\x03 \x03(\tR\x06except\"\x9a\x01\n" +
 	"\bStanding\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\x12\x14\n" +

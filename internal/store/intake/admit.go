@@ -305,6 +305,12 @@ func (a *admission) findings(c *claim) *wire.Findings {
 		for _, before := range slices.Sorted(maps.Keys(bills.Partly)) {
 			f.PartlyBilled = append(f.PartlyBilled, &wire.PartlyBilled{LandedBefore: int64(before), Events: c.table.Find(bills.Partly[before]).Wire()})
 		}
+		for _, number := range slices.Sorted(maps.Keys(bills.Earlier)) {
+			group := bills.Earlier[number]
+			if events := c.table.Find(group.Names); len(events) > 0 {
+				f.PartlyBilled = append(f.PartlyBilled, &wire.PartlyBilled{Events: events.Wire(), Except: group.Except})
+			}
+		}
 	}
 	f.Words = head.Words(a.hello.Host, c.Epoch)
 	for _, p := range head.Epochs(a.hello.Host) {

@@ -97,6 +97,14 @@ type Bills struct {
 	Held   []*wire.HeldTenant
 	// Partly is the events of later windows, by how far their tenant must be closed for them to be billed.
 	Partly map[event.Time]runs.Set
+	// Earlier is those of the lives before that one, where windows were closed for only some tenants.
+	Earlier map[uint32]EarlierBills
+}
+
+// EarlierBills is events that were billed, except for some tenants.
+type EarlierBills struct {
+	Names  runs.Set
+	Except []string
 }
 
 // Bills returns what the present life has been told. The caller must not change it.
@@ -111,6 +119,9 @@ func (l *Ledger) BilledStrangers() runs.Set {
 	strangers.AddAll(l.bills.Names)
 	for _, names := range l.bills.Partly {
 		strangers.AddAll(names)
+	}
+	for _, earlier := range l.bills.Earlier {
+		strangers.AddAll(earlier.Names)
 	}
 	for _, p := range slices.AppendSeq(slices.Clone(l.minimum), l.departed.from(event.Producer{})) {
 		for _, span := range p.Runs {
@@ -137,6 +148,7 @@ func (l *Ledger) Words(host string, epoch uint32) []*wire.Word {
 func (l *Ledger) takeBills(b *wire.Bills) {
 	if l.bills.Names == nil {
 		l.bills.Names, l.bills.Partly = runs.Set{}, map[event.Time]runs.Set{}
+		l.bills.Earlier = map[uint32]EarlierBills{}
 	}
 	names := l.bills.Names
 	if before := event.Time(b.LandedBefore); before != event.Unset {
@@ -144,6 +156,14 @@ func (l *Ledger) takeBills(b *wire.Bills) {
 			l.bills.Partly[before] = runs.Set{}
 		}
 		names = l.bills.Partly[before]
+	}
+	if b.Earlier != 0 {
+		group := l.bills.Earlier[b.Earlier]
+		if group.Names == nil {
+			group.Names = runs.Set{}
+		}
+		names, group.Except = group.Names, append(group.Except, b.Except...)
+		l.bills.Earlier[b.Earlier] = group
 	}
 	names.AddAll(runs.SetOf(b.Names))
 	l.bills.Held = append(l.bills.Held, b.Held...)

@@ -1,0 +1,45 @@
+package billdb
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// A part has named ten events while one tenant was held. The cell is recovered, and seals the window with four.
+func TestP7AnEarlierLifesNamesAreKeptWithTheTenantsThatWereHeld(t *testing.T) {
+	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
+		db := testkit.Must(Open(t.Context(), fresh()))
+		defer func() { _ = db.Close() }()
+		testkit.Must(db.Pin(t.Context(), Pin{WindowSeconds: 3600, Cells: []Cell{{Name: "a", ID: 7}}}))
+		start, end := billingtest.Start, billingtest.Start.Add(time.Hour)
+		read, sealed := runs.Set{1: runs.Between(0, 10)}, runs.Set{1: runs.Between(0, 4)}
+		closed := billing.Progress{Through: end, Held: map[string]event.Time{"held\x00": start}}
+		for _, write := range []*Write{
+			{Checkpoint: &core.Checkpoint{State: billing.State{AsOf: start, File: 1}}, Pages: []history.Page{history.NewPage(1, 0, history.End, nil)}},
+			{
+				Windows: []*core.Window{{Start: start, End: end, Closed: &closed, Lives: []uint64{1}}},
+				Names:   []Named{{Life: 1, From: start, To: end, Names: read, PartsEvents: 3}},
+			},
+			{Windows: []*core.Window{{Start: start, End: end, Lives: []uint64{1 << 63}}}},
+			{Names: []Named{{Life: 1 << 63, From: start, To: end, Names: sealed}}},
+		} {
+			session := testkit.Must(db.Load(t.Context()))
+			testkit.Check(t, session.CloseByTenant(t.Context()))
+			testkit.Check(t, session.Write(t.Context(), write))
+		}
+		record := testkit.Must(db.BilledNames(t.Context(), 7))
+		if record.Names.Count() != 4 || len(record.Earlier) != 1 ||
+			record.Earlier[0].Names.Count() != 10 || !slices.Equal(record.Earlier[0].Held, []string{"held\x00"}) {
+			t.Errorf("%+v", record)
+		}
+	})
+}
