@@ -2,6 +2,7 @@ package dst
 
 import (
 	"net/http"
+	"slices"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
@@ -32,22 +33,28 @@ func (b *billerRun) checkNames(db *billdb.DB, billedIn map[event.Time]*history) 
 		return
 	}
 	record := testkit.Must(db.BilledNames(b.t.Context(), b.check.current.id.Cell))
-	billed, vouched := runs.Set{}, runs.Set{}
+	billed, vouched, claimed := runs.Set{}, runs.Set{}, runs.Set{}
+	claimed.AddAll(record.Names)
 	for _, r := range b.replays {
 		for f, at := range r.life.landed {
 			// A tenant's rows can have closed in one life, and the rest of their window in the next.
 			whole := billedIn[at.time.Window(window)]
+			name := r.life.find(at.Producer).runs.Names(runs.Between(at.seq-1, at.seq))
+			for _, earlier := range record.Earlier {
+				if whole != nil && !slices.Contains(earlier.Held, f.event.Tenant) && len(name.Without(earlier.Names)) == 0 {
+					claimed.AddAll(name)
+				}
+			}
 			if whole != r.life && (whole == nil || b.billedEarlyIn(f.event.Tenant, at.time) != r.life) {
 				continue
 			}
-			name := r.life.find(at.Producer).runs.Names(runs.Between(at.seq-1, at.seq))
 			billed.AddAll(name)
 			if at.time >= record.From || len(b.replays) == 1 {
 				vouched.AddAll(name)
 			}
 		}
 	}
-	if lacking, extra := vouched.Without(record.Names), record.Names.Without(billed); len(lacking)+len(extra) > 0 {
+	if lacking, extra := vouched.Without(claimed), claimed.Without(billed); len(lacking)+len(extra) > 0 {
 		b.t.Errorf("P7: the biller's record from %s lacks %v, and has %v that it never billed", show(record.From), lacking, extra)
 	}
 }
