@@ -6,6 +6,6 @@
 
 **Cause.** `closed_through` also counts the windows that were left out, and the range was checked only against that.
 
-**Fix and cost.** A range that begins before the first billed window is refused if windows before that were left out, or dropped by retention. If the cells had nothing before it, the range is still printed.
+**Fix and cost.** A range that begins before the first billed window is refused if windows before that were left out, or dropped by retention. If the cells had nothing before it, the range is still printed. At first a range with no `--from` was let through, which a tester noticed.
 
-**Tests.** `TestBillsRefusesARangeWithWindowsThatWereLeftOut`.
+**Tests.** `TestBillsRefusesARangeWithWindowsThatWereLeftOut` and `TestBillsWithNoFromRefusesWindowsThatWereLeftOut`.
