@@ -18,9 +18,11 @@ import (
 const earlyTables = `;
 CREATE TABLE closed_tenants (tenant TEXT NOT NULL, closed_through BIGINT NOT NULL);
 CREATE TABLE parts (window_start BIGINT NOT NULL, commit_number BIGINT NOT NULL, events BIGINT NOT NULL, PRIMARY KEY (window_start, commit_number));
-CREATE TABLE part_names (
-	slot INTEGER NOT NULL, window_start BIGINT NOT NULL, events BIGINT NOT NULL, names {bytes} NOT NULL, PRIMARY KEY (slot, window_start));
+CREATE TABLE ` + partNamesTable + `;
 CREATE INDEX sheets_by_commit ON sheets (commit_number)`
+
+const partNamesTable = `part_names (
+	slot INTEGER NOT NULL, window_start BIGINT NOT NULL, events BIGINT NOT NULL, names {bytes} NOT NULL, PRIMARY KEY (slot, window_start))`
 
 // Closed is how far the bills reach at one commit.
 type Closed struct {
