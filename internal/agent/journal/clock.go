@@ -23,6 +23,7 @@ type timekeeper struct {
 	anchor       anchor
 	cellClock    event.Time // Unset while cut off
 	contradicted bool       // the cell clock disagrees, and nothing shows which is right
+	cellBehind   bool       // its last reading was over a second behind the host's clocks
 }
 
 func newTimekeeper(opt Options) timekeeper {
@@ -164,7 +165,12 @@ func (k *timekeeper) follow(cell clock.Offset, now clock.Now) {
 	if k.wallState(now) == wallSteady {
 		own, a.WrongWall = now.WallOffset(), nil
 	}
-	target := min(max(own, cell), cell+clock.Offset(time.Second.Microseconds()))
+	most := cell + clock.Offset(time.Second.Microseconds())
+	target := min(max(own, cell), most)
+	if own > most && !k.cellBehind { // one such reading may only have been held up
+		target = min(own, a.offset())
+	}
+	k.cellBehind = own > most
 	a.Time, a.Boot = a.offset().Follow(target, min(now.Boot-a.Boot, time.Second)).At(now.Boot), now.Boot
 }
 

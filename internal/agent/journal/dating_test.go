@@ -510,3 +510,24 @@ func TestP9TwoSpellsOfALostBootKeepTheirDistanceAtTheFloor(t *testing.T) {
 		}
 	}
 }
+
+// The wall clock is wrong, and the cell's messages are held up for two seconds. Later its clock really falls behind.
+func TestP9ALateReadingOfTheCellClockMovesNoKeptTime(t *testing.T) {
+	a := newAway(t, 1)
+	a.now.Wall = a.truth.Add(time.Hour)
+	a.must(a.settle())
+	a.wait(2 * time.Second)
+	for late := 2 * time.Second; late >= 0; late -= 200 * time.Millisecond {
+		a.Observe(CellTime{Time: a.truth.Add(-late)}, a.now)
+		if off := a.Time(a.now).Sub(a.truth); off != 0 {
+			t.Fatalf("a reading that is %v late leaves it %v off", late, off)
+		}
+	}
+	for range 200 {
+		a.wait(time.Second)
+		a.Observe(CellTime{Time: a.truth.Add(-2 * time.Second)}, a.now)
+	}
+	if off := a.Time(a.now).Sub(a.truth); off != -time.Second {
+		t.Errorf("it has followed a cell clock that is 2 s behind by %v", off)
+	}
+}
