@@ -12,6 +12,7 @@ import (
 type agentStatus struct {
 	Epoch           uint64
 	Connected       bool
+	ClockFault      bool `json:"clock_fault"`
 	Refusal, Detail string
 	Saved           uint64 `json:"saved_seq"`
 	Landed          uint64 `json:"landed_seq"`

@@ -14,4 +14,4 @@ A caller's time is excused in these cases, in each of which another true history
 - A wrong clock came and went between two of the journal's looks, which are half a second apart.
 - The disk was full or damaged, and has no record of the wrong clock.
 
-**Not done.** Durations are not checked in a lost boot of a copied journal, where [bug 154](bug-154-two-copies-date-a-lost-boot.md) makes them wrong. The audit still sets no wrong clock on one machine; `e2e/clocktest` does that to real processes, and `host/tracker_faults_test.go` to a tracker.
+**Not done.** Durations are not checked in a lost boot of a copied journal, where [bug 154](bug-154-two-copies-date-a-lost-boot.md) makes them wrong. The audit's scenario `clocks` steps the agents' wall clocks, and found [bug 222](bug-222-a-late-reading-pulled-the-kept-time.md). It reboots no host and leaves the daemons' and replicas' clocks right; `e2e/clocktest` reboots real hosts and replicas with wrong ones, and the tests of `host` give one to a tracker.
