@@ -47,7 +47,7 @@ func (j *Journal) Lookup(events Events, now clock.Now) ([]Found, error) {
 			return nil, err
 		}
 		found[i] = Found{Known: known, TooOld: old, Time: j.byPresentClock(d, at)}
-		found[i].BeforeBoot = at.blind && j.sandboxes.Down().Time != event.Unset && !j.spells.ofThisBoot(d, j.opt.BootID)
+		found[i].BeforeBoot = at.blind && j.sandboxes.Down().Time != event.Unset && !j.spells.ofThisBoot(d, at)
 		if first.Moved {
 			found[i].MovedTo = first.Time
 		}
@@ -65,12 +65,13 @@ func (j *Journal) byPresentClock(d dating, at reading) event.Time {
 }
 
 // ofThisBoot reports whether a time is by a clock that has not been checked since the boot.
-func (s *spells) ofThisBoot(d dating, bootID string) bool {
+func (s *spells) ofThisBoot(d dating, at reading) bool {
 	if d.Via != event.Unset {
 		p, _ := s.clockOf(d.Via)
-		return p != nil && p.BootID == bootID
+		return p != nil && p.BootID == s.bootID
 	}
-	return d.present && d.Doubt != readElsewhere
+	// A past time that this boot's clock has not shown is from before it began.
+	return d.present && (d.Doubt == readThere || d.Doubt == readNear && d.given > at.wall)
 }
 
 // dateByJournal takes a time for one that the journal gave, whatever the wall clock has shown. That is a true time,

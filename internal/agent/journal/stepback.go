@@ -12,7 +12,8 @@ import (
 
 // A step back that is within the skew is believed, so the clock shows some times twice. A wake could then be
 // placed before the hibernate that it followed, and its whole run go unbilled. Such an event goes up to
-// its sandbox's last take or stop, if it would follow from that. That costs no more than the step.
+// its sandbox's last take or stop, if it would follow from that. It also goes up to the last renew, whose size
+// would otherwise outlast its own. That costs no more than the step.
 
 // stepBack is the last small step back of the journal's time. The zero value is none.
 type stepBack struct {
@@ -25,8 +26,9 @@ type stepBack struct {
 // placedTurn is what an append since the step has made of a sandbox.
 type placedTurn struct {
 	running.Turn
-	after event.Seq // the append's first event follows it
-	moved bool
+	renewed event.Time // in the present run
+	after   event.Seq  // the append's first event follows it
+	moved   bool
 }
 
 // noteStepBack takes the previous reading of this boot, and the present one.
@@ -50,7 +52,7 @@ func (j *Journal) noteStepBack(was vitals, at reading) {
 	}
 }
 
-// keepOrder places an event again if a step back has put it before the take or stop that it follows.
+// keepOrder places an event again if a step back has put it before the one that it follows.
 // Its record does not say so, and a shift goes by its first time.
 func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d dating, at reading) {
 	s, t := &j.stepBack, trueTime(placed)
@@ -61,16 +63,24 @@ func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d dating,
 	name := running.Name{Tenant: strings.Clone(given.Tenant), Sandbox: strings.Clone(given.Sandbox)}
 	last, known := s.placed[name]
 	if !known {
-		last.Turn = j.sandboxes.LastTurn(name)
+		last.Turn, last.renewed = j.sandboxes.LastTurn(name), j.sandboxes.LastRenew(name)
 	}
 	// An append is in order. Across appends, a caller's time that is not fresh may be a retry's, and really earlier.
 	fresh := given.Time == event.Unset || at.time.Sub(t) <= freshWithin
 	follows := known && last.after == j.assigned || fresh && (!known || last.moved)
-	moves := follows && t < last.At && last.At <= min(s.to, t.Add(s.by)) && last.Precedes(given.Type)
+	to, limit := last.At, min(s.to, t.Add(s.by))
+	if t <= at.time && last.renewed <= limit { // a time that is ahead was read before the step, and a renew may have overtaken it
+		to = max(to, last.renewed)
+	}
+	moves := follows && t < to && to <= limit && last.Precedes(given.Type)
 	if moves {
-		*placed, d.Delta = *given, d.Delta+clock.Offset(last.At-t)
+		*placed, d.Delta = *given, d.Delta+clock.Offset(to-t)
 		j.placeBy(placed, d, at)
 		j.amend(given, placed, result)
 	}
-	s.placed[name] = placedTurn{last.Then(given.Type, trueTime(placed)), j.assigned, moves}
+	next := placedTurn{Turn: last.Then(given.Type, trueTime(placed)), after: j.assigned, moved: moves}
+	if given.Type == event.Renew && next.Live {
+		next.renewed = max(last.renewed, trueTime(placed))
+	}
+	s.placed[name] = next
 }

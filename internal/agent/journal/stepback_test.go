@@ -107,3 +107,31 @@ func TestP9ARetryKeepsItsTimeThroughASmallStepBack(t *testing.T) {
 		}
 	}
 }
+
+// A renew has given a size just before the step. What follows it gives another.
+func TestP9ASmallStepBackPutsNoSizeBeforeTheLast(t *testing.T) {
+	for _, kinds := range [][]event.Type{{event.Renew}, {event.Hibernate, event.Wake}, {event.Renew, event.Renew}} {
+		for _, own := range []bool{false, true} {
+			a := newAway(t, 1)
+			a.save(about(event.Claim, "sb"))
+			a.keepUp(time.Minute)
+			a.save(about(event.Renew, "sb", event.Value{Name: event.VCPUMilli, Amount: 64000}))
+			resized := a.now.Wall
+			a.now.Wall = a.now.Wall.Add(-time.Second)
+			for i, kind := range kinds {
+				a.wait(100 * time.Millisecond)
+				e := about(kind, "sb", event.Value{Name: event.VCPUMilli, Amount: int64(i + 1)})
+				if own {
+					e.Time = a.now.Wall
+				}
+				a.save(e)
+				if events, _ := a.shipped(a.Saved().Seq - 1); billedAt(&events[0]) != resized {
+					t.Errorf("of %v after a resize at %v, one lands as %+v", kinds, resized, events[0])
+				}
+			}
+			if list := a.Running().Sandboxes; len(list) != 1 || list[0].VCPUMilli != int64(len(kinds)) {
+				t.Errorf("after %v, the list has %+v", kinds, list)
+			}
+		}
+	}
+}

@@ -188,6 +188,14 @@ func (t *Table) LastTurn(name Name) Turn {
 	return Turn{}
 }
 
+// LastRenew is the time of a running sandbox's last event if that is a renew, or else Unset.
+func (t *Table) LastRenew(name Name) event.Time {
+	if e := t.find(name); e != nil && e.live && e.last == event.Renew {
+		return e.Time
+	}
+	return event.Unset
+}
+
 // SpellOf names the spell by whose clock a sandbox's time was read, or is Unset. Restore does not bring it back.
 func (t *Table) SpellOf(name Name) event.Time {
 	if e := t.find(name); e != nil {
