@@ -24,18 +24,22 @@ type replay struct {
 	when     event.Time // it happened
 	savedBy  event.Time // if it is known, it had happened by then
 	earliest event.Time // the least of that and the times of the later changes
+	redated  bool       // a later change shows that another clock gave its time than the journal took
 	passed   bool       // a later change is saved, so this one has no say in what runs
 }
 
 // past is what the journal said of the host when the tracker started.
 type past struct {
-	lookedUp bool          // it has said which changes it has; or else only an append shows that
-	behind   bool          // it is a copy, and its list may lack what the original has landed
-	outage   outage        // the last, if any
-	lease    time.Duration // that of the last tracker
-	renewed  event.Time    // the latest that is listed: the last tracker had saved all before it
-	reach    time.Duration // how far back an event can be dated
-	dropped  *run          // if the list is incomplete, how far those that it lacks had got at least
+	lookedUp   bool          // it has said which changes it has; or else only an append shows that
+	behind     bool          // it is a copy, and its list may lack what the original has landed
+	incomplete bool          // its list has dropped some sandboxes
+	offset     event.Time    // its clock less the steady one
+	outage     outage        // the last, if any
+	lease      time.Duration // that of the last tracker
+	renewed    event.Time    // the latest that is listed: the last tracker had saved all before it
+	waking     bool          // that one is a wake
+	reach      time.Duration // how far back an event can be dated
+	dropped    *run          // if the list is incomplete, how far those that it lacks had got at least
 }
 
 // queueHistory queues each sandbox's changes, and leaves out those that it has twice.
@@ -105,10 +109,21 @@ func (l *lifecycles) survey(ctx context.Context, journal Recorder, now func() re
 func (l *lifecycles) reconcile(list Running, asked event.Time, found []Found) {
 	present := l.clock.journalOffset(list.Time, asked)
 	l.clock.setPast(present, asked)
-	l.past = past{lookedUp: found != nil, behind: list.Behind, reach: min(maxBackfill, cmp.Or(time.Duration(list.MaxLateMS)*time.Millisecond, maxBackfill))}
+	l.past = past{lookedUp: found != nil, behind: list.Behind, incomplete: list.Incomplete, offset: present}
+	l.past.reach = min(maxBackfill, cmp.Or(time.Duration(list.MaxLateMS)*time.Millisecond, maxBackfill))
+	var history []*task
+	for _, s := range l.ready {
+		history = append(history, s.tasks...)
+	}
+	for i := range found {
+		history[i].replay.Found = found[i]
+	}
+	for i := len(found) - 1; i > 0; i-- {
+		dateByNext(history[i-1], history[i], &list)
+	}
 	earlier, up := present, steady(list.Up, present)
 	if list.Unchecked && list.Down != event.Unset {
-		earlier, up = joinBoots(list, found, present)
+		earlier, up = joinBoots(list, history[:len(found)], present)
 	}
 	switch {
 	case found == nil:
@@ -118,7 +133,7 @@ func (l *lifecycles) reconcile(list Running, asked event.Time, found []Found) {
 		l.clock.eras = []era{{up - 1, earlier}}
 	}
 	if l.past.outage = (outage{steady(list.Down, earlier), up}); list.Down == event.Unset && up != 0 {
-		l.past.outage.down = 1 // the journal is newer than the boot, and does not know when the machine went down
+		l.past.outage.down = unknownDown // the journal is newer than the boot, and does not know when the machine went down
 	}
 	for _, s := range l.ready {
 		for _, t := range s.tasks {
@@ -127,7 +142,7 @@ func (l *lifecycles) reconcile(list Running, asked event.Time, found []Found) {
 				continue
 			}
 			p, offset := t.replay, present
-			if p.Found, found = found[0], found[1:]; p.BeforeBoot {
+			if p.BeforeBoot {
 				offset = earlier
 			}
 			p.when, p.savedBy = p.Time-offset, steady(p.MovedTo, offset)
@@ -139,10 +154,13 @@ func (l *lifecycles) reconcile(list Running, asked event.Time, found []Found) {
 	}
 	for _, listed := range list.Sandboxes {
 		if listed.Ended != event.Unset {
-			l.takeListed(listed, earlier, list.Incomplete)
+			l.takeListed(listed, earlier, list.Unchecked)
 		} else {
-			l.takeListed(listed, present, list.Incomplete)
+			l.takeListed(listed, present, list.Unchecked)
 		}
+	}
+	if list.Incomplete && l.past.dropped == nil && list.Down != event.Unset { // the last tracker was ending them at the outage
+		l.past.dropped = &run{last: l.past.outage.down, step: l.interval()}
 	}
 	for _, s := range l.ready {
 		l.lookAhead(s)
@@ -159,13 +177,13 @@ func steady(t, offset event.Time) event.Time {
 
 // joinBoots is for a clock that has not been checked since the boot, so that nothing says how long the machine was down.
 // It returns an offset for the times from before the boot which puts them all just before it, and the boot's steady time.
-func joinBoots(list Running, found []Found, present event.Time) (earlier, up event.Time) {
+func joinBoots(list Running, history []*task, present event.Time) (earlier, up event.Time) {
 	last, first := list.Down, list.Up
 	for _, s := range list.Sandboxes {
 		last = max(last, s.Ended)
 	}
-	for _, f := range found {
-		if f.BeforeBoot && !f.Known && !f.TooOld {
+	for _, t := range history {
+		if f := t.replay; f.BeforeBoot && !f.Known && !f.TooOld {
 			last = max(last, f.Time)
 		} else if !f.BeforeBoot {
 			first = min(first, f.Time)
@@ -175,23 +193,28 @@ func joinBoots(list Running, found []Found, present event.Time) (earlier, up eve
 	return last - up.Add(-time.Second), up
 }
 
-func (l *lifecycles) takeListed(listed Sandbox, offset event.Time, incomplete bool) {
+func (l *lifecycles) takeListed(listed Sandbox, offset event.Time, unchecked bool) {
 	s, lease := l.turn(listed.Name), time.Duration(listed.LeaseMS)*time.Millisecond
 	s.size, s.run = Size{listed.VCPUMilli, listed.MemoryMiB}, l.newRun(listed.Time-offset)
 	s.takeUp = &takeUp{size: s.size, listed: true}
 	s.listed, l.past.renewed = s.run.last, max(l.past.renewed, s.run.last)
+	if s.run.last == l.past.renewed {
+		l.past.waking = listed.LastEvent == event.Wake.String()
+	}
 	s.sized.add(s.run.last)
 	if step := (lease / 3).Truncate(time.Microsecond); lease >= minLease {
 		l.past.lease, s.run.step = lease, min(s.run.step, step)
 		s.sized[0].first, s.sized[0].step = s.run.last.Add(-maxOvertaken.Truncate(step)), event.Time(step.Microseconds())
 	}
 	if ended := steady(listed.Ended, offset); ended != 0 {
-		s.takeUp.outage, s.takeUp.stamps = outage{ended, l.past.outage.up}, true
+		s.takeUp.outage = outage{ended, l.past.outage.up}
+		// A full list may drop the sandbox before its stop comes.
+		s.takeUp.stamps = !l.past.incomplete && (unchecked || listed.EndedIn != event.Unset || !l.past.lookedUp)
 		if ended < l.past.outage.down { // there has been more than one reboot since
 			s.takeUp.outage.up = ended
 		}
 	}
-	if incomplete && (l.past.dropped == nil || s.run.last.Add(-s.run.step) > l.past.dropped.last) {
+	if l.past.incomplete && (l.past.dropped == nil || s.run.last.Add(-s.run.step) > l.past.dropped.last) {
 		l.past.dropped = &run{last: s.run.last.Add(-s.run.step), step: s.run.step}
 	}
 }

@@ -16,6 +16,7 @@ import (
 //     or refuses, begins nothing, and an event that was not saved can be planned again.
 type lifecycles struct {
 	lease     time.Duration
+	began     event.Time // the history is true of then
 	clock     timeline
 	given     repeats
 	sandboxes map[Name]*tracked
@@ -25,7 +26,7 @@ type lifecycles struct {
 }
 
 func newLifecycles(lease time.Duration, now reading) *lifecycles {
-	l := &lifecycles{lease: lease, sandboxes: map[Name]*tracked{}}
+	l := &lifecycles{lease: lease, began: now.steady, sandboxes: map[Name]*tracked{}}
 	l.clock.observe(now)
 	return l
 }
@@ -34,12 +35,14 @@ func newLifecycles(lease time.Duration, now reading) *lifecycles {
 type task struct {
 	Change
 	at       event.Time // as it was given
+	queued   event.Time // when it was recorded
 	id       string
 	exact    bool          // the id covers its amounts
 	repeat   bool          // this tracker was given it before
 	replay   *replay       // if it is from the history
 	unheeded bool          // its caller has stopped waiting, and will not hear of a refusal
 	tried    bool          // an append that failed may have saved it
+	aged     error         // the refusal of a stop that grew too old in the queue
 	lease    time.Duration // to try in place of the tracker's
 	done     func(error)
 }
@@ -55,6 +58,7 @@ type tracked struct {
 	stale         event.Time // those after this give a wrong one
 	listed        event.Time // the time that the journal's list gave it
 	kept          event.Time // until then, though it has stopped, as a take may come that its renews overtook too
+	waits         event.Time // in a crowd, the time of the next thing that it has to save, if that is known
 	ready, unsure bool
 }
 
@@ -65,7 +69,7 @@ type run struct {
 	changed event.Time    // its latest change
 	shift   event.Time    // by how much the journal corrected that
 	began   event.Time    // when the tracker learnt of it
-	seen    event.Time    // Alive said yes
+	seen    event.Time    // Alive said yes, or the history did
 	dead    event.Time    // it has said no since then
 	back    event.Time    // and then yes again
 	lapse   event.Time    // the last evidence before the no
@@ -76,6 +80,7 @@ type run struct {
 // step is an event, and what follows from the journal's answer: a result, or a refusal.
 type step struct {
 	event     event.Event
+	at        event.Time
 	byJournal bool // its time is by the journal's clock
 	task      *task
 	done      func(Saved, error)
@@ -102,7 +107,7 @@ func (l *lifecycles) turn(name Name) *tracked {
 
 // record queues a change that has passed Check. Unless it returns an error, done gets the result.
 func (l *lifecycles) record(c Change, done func(error)) (*task, error) {
-	t := &task{Change: c, at: event.TimeOf(c.At), done: done}
+	t := &task{Change: c, at: event.TimeOf(c.At), queued: l.clock.now, done: done}
 	if err := l.given.identify(t); err != nil {
 		return nil, err
 	}
@@ -159,25 +164,6 @@ func (l *lifecycles) heard(name Name, asked event.Time, alive bool) {
 		r.seen = asked
 		l.turn(name)
 	}
-}
-
-// plan returns up to limit events to save next, all dated by one clock. Nothing comes of them until their done is called, in order.
-func (l *lifecycles) plan(limit int) (steps []step) {
-	var kept []*tracked
-	n := 0
-	for ; n < len(l.ready) && len(steps) < limit; n++ {
-		s := l.ready[n]
-		if next := l.next(s, limit-len(steps)); len(next) > 0 {
-			for kept = append(kept, s); len(next) > 0 && (len(steps) == 0 || next[0].byJournal == steps[0].byJournal); {
-				steps, next = append(steps, next[0]), next[1:]
-			}
-		} else if s.ready = false; s.run == nil && !s.unsure && s.kept <= l.clock.now {
-			delete(l.sandboxes, s.Name)
-		}
-	}
-	l.ready = l.ready[n-len(kept):]
-	copy(l.ready, kept)
-	return steps
 }
 
 func eventsOf(steps []step) []event.Event {
@@ -276,9 +262,14 @@ func (l *lifecycles) leadUp(s *tracked, t *task, limit int) []step {
 // change returns the event of a sandbox's first change.
 func (l *lifecycles) change(s *tracked, t *task) step {
 	at, dated := l.locate(s, t.at)
+	if t.aged != nil {
+		stop := l.oldStop(s, at)
+		stop.done = func(Saved, error) { l.apply(s, t, at); l.finish(s, t.lost(t.aged)) }
+		return stop
+	}
 	e := t.eventOf(s.size, cmp.Or(t.lease, l.lease))
 	e.Time = dated
-	return step{event: e, task: t, done: func(saved Saved, err error) { l.answered(s, t, at, dated != t.at, saved, err) }}
+	return step{event: e, at: at, task: t, done: func(saved Saved, err error) { l.answered(s, t, at, dated != t.at, saved, err) }}
 }
 
 // eventOf takes the size that the sandbox had before the change.
@@ -306,6 +297,16 @@ func (l *lifecycles) answered(s *tracked, t *task, at event.Time, redated bool, 
 			return
 		}
 	}
+	// It was in time when it was recorded, so it has happened, though the journal can no longer take it.
+	if cell.CodeOf(err) == cell.Invalid && !t.repeat && (t.tried || l.clock.now.Sub(t.queued) > maxPrompt) && at >= t.queued.Add(-l.past.reach) {
+		if t.Step.stops() && s.run != nil && at >= s.run.changed {
+			t.aged = err
+			return
+		}
+		l.apply(s, t, at)
+		l.finish(s, t.lost(err))
+		return
+	}
 	// A duplicate may have been saved by this tracker, in an append that failed.
 	maybe := saved.Duplicate && t.tried && !t.repeat && (s.run == nil || at >= s.run.changed)
 	if err == nil && !saved.Duplicate || maybe || t.unheeded && err != nil {
@@ -316,6 +317,14 @@ func (l *lifecycles) answered(s *tracked, t *task, at event.Time, redated bool, 
 		}
 	}
 	l.finish(s, err)
+}
+
+// lost is what to tell the caller of a change that grew too old in the queue. All of it takes effect but its meters.
+func (t *task) lost(refusal error) error {
+	if len(t.Meters) == 0 {
+		return nil
+	}
+	return refusal
 }
 
 // finish takes a sandbox's first change off its queue.

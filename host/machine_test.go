@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	crand "crypto/rand"
 	"fmt"
@@ -21,6 +22,9 @@ import (
 
 var worldStart = event.TimeOf(time.Date(2027, 1, 4, 10, 0, 0, 0, time.UTC))
 
+// bootTime is from a boot to the opening of the journal.
+const bootTime = 6 * time.Second
+
 // machine is a real journal and a tracker's core, on simulated clocks.
 type machine struct {
 	t           *testing.T
@@ -34,6 +38,7 @@ type machine struct {
 	out         saver
 	found       []Found // at the tracker's start
 	script      *transcript
+	maxLate     time.Duration
 
 	inFlight func() // an append of a daemon that has died
 	early    bool   // it is saved before the next one's list
@@ -42,6 +47,8 @@ type machine struct {
 	refusing bool // none are, and the journal does not see the clock
 	cutOff   bool // from the cell
 	quiet    bool // nothing happens to sandboxes
+	crowded  bool // the list has room for only one sandbox
+	appends  int  // if it is set, the daemon dies after one fewer
 }
 
 func newMachine(t *testing.T, script *transcript) *machine {
@@ -59,7 +66,7 @@ func (m *machine) clocks() clock.Now { return clock.Now{Wall: m.wall(), Boot: m.
 func (m *machine) open() {
 	m.journal = testkit.Must(journal.Open(journal.Options{
 		FS: m.disk, Dir: "/journal", Host: "h", BootID: fmt.Sprint(m.booted), Rand: crand.Reader,
-		Grace: 250 * time.Millisecond, MaxSkew: producer.DefaultMaxSkew,
+		Grace: 250 * time.Millisecond, MaxSkew: producer.DefaultMaxSkew, MaxLate: m.maxLate,
 	}, m.clocks()))
 }
 
@@ -87,7 +94,7 @@ func (m *machine) powerCycle(outage time.Duration) {
 	m.journal.NoteAlive(m.clocks())
 	testkit.Check(m.t, m.journal.Close())
 	m.now = m.now.Add(outage)
-	m.booted, m.wrong = m.now.Add(-6*time.Second), m.bootsWrong
+	m.booted, m.wrong = m.now.Add(-bootTime), m.bootsWrong
 	m.open()
 	m.advance(0)
 }
@@ -99,7 +106,13 @@ func (m *machine) restartJournal() {
 	m.advance(0)
 }
 
-func (m *machine) Running() Running { return m.journal.RunningAt(m.clocks()) }
+func (m *machine) Running() Running {
+	list := m.journal.RunningAt(m.clocks())
+	if list.Incomplete = m.crowded; m.crowded && len(list.Sandboxes) > 0 {
+		list.Sandboxes = []Sandbox{slices.MaxFunc(list.Sandboxes, func(a, b Sandbox) int { return cmp.Compare(a.Time, b.Time) })}
+	}
+	return list
+}
 
 // Append has no grant for a take while the host is cut off.
 func (m *machine) Append(ctx context.Context, events []event.Event) ([]Saved, error) {
@@ -186,6 +199,9 @@ func (m *machine) renew(alive func(Name) bool) {
 // send does what a Tracker's sender does until an append fails, and reports whether all is saved.
 func (m *machine) send(random *rand.Rand) bool {
 	for limit := 1 + random.IntN(20); ; {
+		if m.appends--; m.appends == 0 {
+			return true
+		}
 		if len(m.tracker.unsure) > 0 {
 			list := m.Running()
 			m.script.add("relist", list)

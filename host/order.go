@@ -45,3 +45,20 @@ func oddities(history []*task) (n int) {
 	}
 	return n
 }
+
+// dateByNext is for a time that two clocks showed, where the journal has taken the later reading. That cannot be after the
+// sandbox's next change.
+func dateByNext(t, next *task, list *Running) {
+	p, n := t.replay, next.replay
+	if t.Name != next.Name || p.TooOld || n.TooOld || p.BeforeBoot && !n.BeforeBoot || p.BeforeBoot == n.BeforeBoot && p.Time <= n.Time.Add(clockSlack) {
+		return
+	}
+	switch {
+	case t.at <= next.at: // one clock gave both
+		p.Time, p.BeforeBoot, p.redated = t.at+n.Time-next.at, n.BeforeBoot, true
+	case list.Unchecked && !p.BeforeBoot && list.Up < list.Down && t.at <= list.Down:
+		p.Time, p.BeforeBoot, p.redated = t.at, true, true
+	case !list.Unchecked && t.at <= n.Time: // it was right then, and has gone back since
+		p.Time, p.redated = t.at, true
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 )
 
@@ -31,7 +32,12 @@ func (l *lifecycles) own(s *tracked, kind event.Type, at event.Time, reason stri
 	if kind != event.Reap {
 		e.Values = terms(size, l.leaseAt(s, at))
 	}
-	return step{event: e, byJournal: byJournal, done: func(Saved, error) { l.clock.answered(); then() }}
+	return step{event: e, at: at, byJournal: byJournal, done: func(_ Saved, err error) {
+		l.clock.answered()
+		if then(); cell.CodeOf(err) == cell.IDConflict && s.run != nil { // an earlier tracker saved it, under another lease
+			s.run.step = minLease / 3
+		}
+	}}
 }
 
 // leaseAt is the lease of an event. One that goes among the last tracker's renews must reach the next of those.
@@ -72,8 +78,24 @@ func (l *lifecycles) repairs(s *tracked, limit int) (steps []step) {
 
 // gone ends a run whose stop was never reported.
 func (l *lifecycles) gone(s *tracked, at event.Time) step {
-	stop := l.own(s, event.Reap, at, "gone", Size{}, func() { s.run = nil })
-	if at < l.clock.now.Add(-l.past.reach) && !stop.byJournal { // it would be refused, and the lease has long run out
+	if at < l.clock.now.Add(-l.past.reach) {
+		return l.oldStop(s, at)
+	}
+	return l.reap(s, at)
+}
+
+func (l *lifecycles) reap(s *tracked, at event.Time) step {
+	return l.own(s, event.Reap, at, "gone", Size{}, func() { s.run = nil })
+}
+
+// oldStop ends a run at a time that an append would refuse.
+func (l *lifecycles) oldStop(s *tracked, at event.Time) step {
+	stop := l.reap(s, at)
+	switch {
+	case stop.byJournal:
+	case l.past.lookedUp: // if the two clocks differ, an early stop would cost more than a late one, which the lease bounds
+		stop.event.Time, stop.byJournal = max(stop.event.Time, at+l.past.offset), true
+	default: // the lease has long run out
 		stop.event.Time = event.Unset
 	}
 	return stop

@@ -100,10 +100,7 @@ func (w *world) hardStarts() {
 			w.settle()
 			w.cutOff, w.bootsWrong = w.one(2), w.anyWrongClock()
 			w.tell("the next boot is off by", w.bootsWrong, "and cut off:", w.cutOff)
-			// Nothing tells an unsaved change from before the boot from one that a slightly slow clock has dated since.
-			w.quiet = w.bootsWrong < 0 && w.bootsWrong > -2*time.Minute
 			w.reboot()
-			w.quiet = false
 			if w.pass(w.upTo(10 * time.Second)); w.one(2) {
 				w.setClock(0)
 			}

@@ -8,6 +8,9 @@ import (
 // outage is a time in which nothing ran. With no up, the journal does not say when it ended.
 type outage struct{ down, up event.Time }
 
+// unknownDown begins an outage from before the journal.
+const unknownDown event.Time = 1
+
 // covers reports whether a time is from before the machine came back.
 func (o outage) covers(at event.Time) bool { return o.down != 0 && (at <= o.down || at < o.up) }
 
@@ -19,6 +22,7 @@ type takeUp struct {
 	runs    bool
 	size    Size
 	since   event.Time // its last change
+	savedBy event.Time // the latest time to which one was moved
 	resized event.Time // its last that gave a size
 	tooOld  bool       // the journal refuses its last for its age
 
@@ -58,8 +62,8 @@ func (l *lifecycles) replay(s *tracked, limit int) []step {
 				return steps
 			}
 		}
-		next := step{event: t.eventOf(u.size, l.leaseAt(s, t.replay.when)), task: t, done: func(saved Saved, err error) { l.replayed(s, t, saved, err) }}
-		if dated, byJournal := l.clock.date(t.replay.when); byJournal && t.replay.Time != t.at {
+		next := step{event: t.eventOf(u.size, l.leaseAt(s, t.replay.when)), at: t.replay.earliest, task: t, done: func(saved Saved, err error) { l.replayed(s, t, saved, err) }}
+		if dated, byJournal := l.clock.date(t.replay.when); byJournal && (t.replay.Time != t.at || t.replay.redated) {
 			next.event.Time, next.byJournal = dated, true // an append might read its time another way
 		}
 		return []step{next}
@@ -115,7 +119,7 @@ func (u *takeUp) note(t *task, at event.Time) {
 func (l *lifecycles) recall(s *tracked, t *task) {
 	u, at := s.takeUp, t.replay.when
 	u.note(t, at)
-	if u.since = min(max(u.since, t.replay.savedBy), l.clock.now); !u.listed || t.Step.stops() {
+	if u.since, u.savedBy = min(u.since, l.clock.now), min(max(u.savedBy, t.replay.savedBy), l.clock.now); !u.listed || t.Step.stops() {
 		return
 	}
 	if grid := &s.sized[0]; grid.step != 0 && at <= grid.last && (at > grid.first || (grid.last-at)%grid.step == 0) {
@@ -132,14 +136,16 @@ func (l *lifecycles) catchUp(s *tracked, next event.Time, limit int) []step {
 		s.size, s.stale = u.size, min(u.resized, s.run.last-1)
 		return l.repairs(s, limit)
 	case s.run != nil:
+	case l.past.dropped != nil && l.past.waking && u.outage.covers(u.since) && !u.outage.covers(l.past.renewed) && l.past.renewed <= next:
+		return l.restore(s, l.past.renewed) // the last tracker may have died before it came to this one
 	case l.past.dropped != nil:
 		s.run, s.size = l.newRun(max(u.since, l.past.dropped.last)), u.size
 		s.run.step = l.past.dropped.step
-		l.beginAt(u, s.run.last)
-	case u.outage.covers(u.since) && !u.outage.covers(next): // an earlier tracker ended it, or its lease has
+		l.beginAt(u, max(u.since, l.past.renewed))
+	case u.outage.covers(u.since) && !u.outage.covers(next) && (u.outage.down != unknownDown || u.outage.covers(u.savedBy)): // an earlier tracker ended it, or its lease has
 		u.restored = true
 	default: // the journal is a new one, or has lost its list
-		if u.tooOld { // or a slow clock dated it, as the last tracker would have saved one that was so old
+		if u.since = max(u.since, u.savedBy); u.tooOld { // or a slow clock dated it, as the last tracker would have saved one that was so old
 			u.since = max(u.since, l.past.renewed)
 		}
 		s.run, s.size = l.newRun(u.since), u.size
@@ -206,7 +212,9 @@ func (l *lifecycles) endTakeUp(s *tracked, limit int) []step {
 	case r != nil && !u.runs:
 		return []step{l.gone(s, r.last)}
 	case r == nil && u.runs:
-		return l.restore(s, l.clock.now)
+		return l.restore(s, min(max(l.began, u.outage.up, u.since), l.clock.now))
+	case r != nil:
+		r.seen = l.began
 	}
 	s.takeUp = nil
 	return nil

@@ -89,9 +89,9 @@ func Track(ctx context.Context, journal Recorder, o TrackOptions) (*Tracker, err
 		journal: journal, alive: o.Alive, log: cmp.Or(o.Log, slog.Default()), now: newClock(), stop: stop, closed: life.Done(),
 		queued: make(chan struct{}, 1),
 	}
+	t.cycles = newLifecycles(lease, t.now())
 	for deadline := time.Now().Add(recallWait); journal.Running().Behind && time.Now().Before(deadline) && clock.Sleep(ctx, retryPause); {
 	}
-	t.cycles = newLifecycles(lease, t.now())
 	t.cycles.queueHistory(o.History)
 	for warned := false; ; warned = true {
 		err := t.cycles.survey(ctx, journal, t.now)
@@ -134,6 +134,7 @@ func (t *Tracker) wakeSender() {
 //
 // An error with the code Invalid, TooLarge or IDConflict is a refusal, and changes nothing. If ctx ends
 // first, the change stays in the queue and is saved when the journal can, so there is no need to give it again.
+// One that grows too old for the journal in the queue still takes effect, and is an error only if it has meters, which are lost.
 func (t *Tracker) Record(ctx context.Context, c Change) (err error) {
 	if err := c.Check(); err != nil {
 		return err

@@ -132,7 +132,7 @@ func TestATrackerTakesUpAHistory(t *testing.T) {
 			slow.Sandbox = "slow"
 			b.track(0, slow)
 			b.until(26)
-			return "renew 10 x1, reap 10, renew 20 x2"
+			return "renew 10 x1, renew 20 x2, reap 10"
 		},
 		"a wake that a renew overtakes": func(b *bench) string {
 			b.until(11)
@@ -145,7 +145,7 @@ func TestATrackerTakesUpAHistory(t *testing.T) {
 			if lease := b.journal.Events()[2].Values[0]; lease != (event.Value{Name: event.LeaseMS, Amount: 30_000}) {
 				b.Errorf("the resize has %v, which does not reach the next renew", lease)
 			}
-			return "renew 10 x1, renew 2 x2, renew 10 x2"
+			return "renew 10 x1, renew 2 x2, renew 10 x2, renew 11 x2"
 		},
 		"a Recorder with no Lookup": func(b *bench) string {
 			history := []host.Change{b.change(host.Start, 0, 1), b.record(host.Hibernate, 2, 0), b.record(host.Wake, 4, 1), b.change(host.Resize, 20, 2)}

@@ -51,6 +51,10 @@ func TestPythonMakesTheSameEvents(t *testing.T) {
 	for seed := range uint64(60) {
 		runWorld(t, seed, &script, (*world).mixedTrouble)
 		runWorld(t, seed, &script, (*world).hardStarts)
+		runWorld(t, seed, &script, (*world).absences)
+	}
+	for seed := range uint64(10) {
+		runWorld(t, seed, &script, (*world).longOutage)
 	}
 	script.replayInPython(t)
 }

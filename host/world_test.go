@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/producer"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
 )
 
@@ -136,11 +137,14 @@ func (w *world) settle() {
 }
 
 func (w *world) startDaemon() {
+	w.startWith([]time.Duration{3 * time.Second, 3 * time.Second, 4 * time.Second, 12 * time.Second}[w.random.IntN(4)])
+}
+
+func (w *world) startWith(lease time.Duration) {
 	var history []Change
 	for _, l := range w.lives {
 		history, l.unsent = append(history, l.history...), nil
 	}
-	lease := []time.Duration{3 * time.Second, 3 * time.Second, 4 * time.Second, 12 * time.Second}[w.random.IntN(4)]
 	w.tell("the daemon starts, with a lease of", lease)
 	w.track(lease, history)
 	for w.failing = w.one(3); !w.send(w.random); {
@@ -232,11 +236,25 @@ func (w *world) reboot() {
 		}
 	}
 	w.tracker = nil
-	w.powerCycle(15*time.Second + w.upTo(time.Minute))
+	outage := 15*time.Second + w.upTo(time.Minute)
+	for slices.ContainsFunc(w.lives, func(l *life) bool { return l.twoReadings(w.now.Add(outage + w.bootsWrong)) }) {
+		outage += time.Second
+	}
+	w.powerCycle(outage)
 	for _, l := range w.lives {
 		l.since, l.idle = w.now, w.now.Add(1100*time.Millisecond)
 	}
 	w.startDaemon()
+}
+
+// twoReadings reports whether a sandbox's last change is unsaved, and has a time that a new boot's clock has shown again by
+// the time that it shows wall. Nothing then says on which side of the outage it happened.
+func (l *life) twoReadings(wall event.Time) bool {
+	if len(l.unsent) == 0 {
+		return false
+	}
+	ago := wall.Sub(event.TimeOf(l.unsent[len(l.unsent)-1].At))
+	return -producer.DefaultMaxSkew <= ago && ago <= bootTime+producer.DefaultMaxSkew
 }
 
 // isolation cuts the host off while other things happen, or boots it with a wrong clock.

@@ -1,17 +1,17 @@
 """Takes what the journal says of a history and of its sandboxes, as host/history.go does. Times are microseconds."""
 
 import collections
+import itertools
 from collections.abc import Callable, Iterable, Sequence
 
 from .change import Size
 from .events import Found, Listing, Name, Sandbox, micros
-from .order import in_order
-from .renews import MAX_OVERTAKEN, Renewer
+from .order import date_by_next, in_order
+from .renews import MAX_OVERTAKEN, MIN_LEASE, Renewer
 from .repeats import Task
-from .state import Outage, Past, Run, Stride, TakeUp, Tracked
+from .state import UNKNOWN_DOWN, Outage, Past, Run, Stride, TakeUp, Tracked
 from .timeline import MAX_PROMPT, SECOND, Era, Timeline
 
-MIN_LEASE = 300_000
 _MAX_BACKFILL = 24 * 3600 * SECOND  # how far back missed renews go, unless the journal refuses them sooner
 
 
@@ -29,26 +29,34 @@ def reconcile(
     earlier = present = clock.journal_offset(steady(listing.get("time")), asked)
     clock.set_past(present, asked)
     up = steady(listing.get("up"), present)
+    history = [task for sandbox in sandboxes for task in sandbox.tasks] if found else []
+    for task, answer in zip(history, found or []):
+        task.found = answer
+    for following, task in itertools.pairwise(reversed(history)):
+        date_by_next(task, following, unchecked, steady(listing.get("up")), steady(listing.get("down")))
     if unchecked and "down" in listing:
-        earlier, up = _join_boots(listing, found or [], present)
+        earlier, up = _join_boots(listing, [task.found for task in history], present)
     if found is not None:
         clock.eras = [Era(asked, present)] if not unchecked else [Era(up - 1, earlier)] if "down" in listing else []
     # A journal that is newer than the boot does not know when the machine went down.
-    outage = Outage(steady(listing.get("down"), earlier) or int(bool(up)), up)
+    outage = Outage(steady(listing.get("down"), earlier) or (UNKNOWN_DOWN if up else 0), up)
     reach = min(_MAX_BACKFILL, int(listing.get("max_late_ms", 0)) * 1000 or _MAX_BACKFILL)
-    renewer.past = Past(found is not None, listing.get("behind", False), outage, reach=reach)
-    answers, slow = iter(found or []), steady(listing.get("up")) < steady(listing.get("down"))
+    past = renewer.past = Past(
+        found is not None, listing.get("behind", False), outage, incomplete=listing.get("incomplete", False), offset=present, reach=reach,
+    )
+    slow = steady(listing.get("up")) < steady(listing.get("down"))
     for sandbox in sandboxes:
         for task in sandbox.tasks:
             if found is None:
                 task.when = clock.locate(task.at)[0]
             else:
-                task.found = next(answers)
                 _date(task, earlier if task.found.before_boot else present)
         sandbox.tasks, sandbox.take_up = collections.deque(in_order(sandbox.tasks, slow)), TakeUp(outage=outage)
     for listed in listing["sandboxes"]:
         sandbox = turn(Name(listed["tenant"], listed["sandbox"]))
-        _take_listed(renewer, sandbox, listed, earlier if "ended" in listed else present, listing.get("incomplete", False))
+        _take_listed(renewer, sandbox, listed, earlier if "ended" in listed else present, unchecked)
+    if past.incomplete and not past.dropped and "down" in listing:  # the last tracker was ending them at the outage
+        past.dropped = renewer.new_run(outage.down)
     for sandbox in sandboxes:
         _look_ahead(sandbox, clock)
 
@@ -68,12 +76,14 @@ def _join_boots(listing: Listing, found: Sequence[Found], present: int) -> tuple
     return max(before) - (up - SECOND), up
 
 
-def _take_listed(renewer: Renewer, sandbox: Tracked, listed: Sandbox, offset: int, incomplete: bool) -> None:
+def _take_listed(renewer: Renewer, sandbox: Tracked, listed: Sandbox, offset: int, unchecked: bool) -> None:
     past = renewer.past
     sandbox.size = Size(int(listed.get("vcpu_milli", 0)), int(listed.get("memory_mib", 0)))
     run = sandbox.run = renewer.new_run(steady(listed["time"], offset))
     up = sandbox.take_up = TakeUp(size=sandbox.size, listed=True)
     sandbox.listed, past.renewed = run.last, max(past.renewed, run.last)
+    if run.last == past.renewed:
+        past.waking = listed["last_event"] == "wake"
     sandbox.add_sized(run.last)
     if (lease := int(listed.get("lease_ms", 0)) * 1000) >= MIN_LEASE:
         step = lease // 3
@@ -81,8 +91,10 @@ def _take_listed(renewer: Renewer, sandbox: Tracked, listed: Sandbox, offset: in
         sandbox.sized = [Stride(run.last - MAX_OVERTAKEN // step * step, run.last, step)]
     if ended := steady(listed.get("ended"), offset):
         several = ended < past.outage.down  # there has been more than one reboot since
-        up.outage, up.stamps = Outage(ended, ended if several else past.outage.up), True
-    if incomplete and (not past.dropped or run.last - run.step > past.dropped.last):
+        up.outage = Outage(ended, ended if several else past.outage.up)
+        # A full list may drop the sandbox before its stop comes.
+        up.stamps = not past.incomplete and (unchecked or "ended_in" in listed or not past.looked_up)
+    if past.incomplete and (not past.dropped or run.last - run.step > past.dropped.last):
         past.dropped = Run(run.last - run.step, run.step, 0, 0)
 
 

@@ -10,6 +10,8 @@ Two rules keep its bills right:
 import collections
 import functools
 import itertools
+import math
+import operator
 from collections.abc import Iterable, Iterator, Sequence
 
 from .change import Change, Size
@@ -21,6 +23,8 @@ from .state import Planned, Stride, Tracked
 from .takeup import Replay
 from .timeline import CLOCK_SLACK, MAX_PROMPT, Timeline
 from .transport import Error
+
+_CROWD = 1000  # fewer sandboxes than the journal's list can hold, however long their names
 
 
 class Lifecycles:
@@ -66,7 +70,7 @@ class Lifecycles:
 
     def record(self, change: Change) -> Task:
         """Queues a change that has passed its check, or raises Error."""
-        task, sandbox = Task(change), self._sandboxes.get(change.name)
+        task, sandbox = Task(change, queued=self.clock.now), self._sandboxes.get(change.name)
         if conflict := self._given.identify(task):
             raise conflict
         if task.needs_run and not (sandbox and (sandbox.run or sandbox.tasks)):
@@ -106,12 +110,13 @@ class Lifecycles:
     def plan(self, limit: int) -> list[Planned]:
         """Up to limit events to save next, all dated by one clock. Nothing comes of them until their done is called, in order."""
         steps: list[Planned] = []
-        kept = []
-        while self._ready and len(steps) < limit:
+        kept, until = [], self._abreast()
+        while self._ready and len(steps) < limit and (not steps or self._ready[0].waits <= until):
             sandbox = self._ready.popleft()
+            sandbox.waits = 0
             if planned := self._next(sandbox, limit - len(steps)):
                 by_journal = (steps or planned)[0].by_journal
-                steps += itertools.takewhile(lambda step: step.by_journal == by_journal, planned)
+                steps += itertools.takewhile(lambda step: step.by_journal == by_journal and (step is planned[0] or step.at <= until), planned)
                 kept.append(sandbox)
                 continue
             sandbox.ready = False
@@ -119,6 +124,20 @@ class Lifecycles:
                 del self._sandboxes[sandbox.name]
         self._ready.extendleft(reversed(kept))
         return steps
+
+    def _abreast(self) -> float:
+        """Has a crowd's events saved in the order of their times, to within a step. The next tracker can then tell from those
+        that are listed how far the others had got. It sorts those that are ready, and returns how far they may now go."""
+        past = self._renewer.past
+        if not past.incomplete and len(self._sandboxes) <= _CROWD:
+            return math.inf
+        for sandbox in self._ready:
+            if not sandbox.waits and (planned := self._next(sandbox, 1)):
+                sandbox.waits = planned[0].at
+        self._ready = collections.deque(sorted(self._ready, key=operator.attrgetter("waits")))
+        first = list(itertools.islice((sandbox.waits for sandbox in self._ready if sandbox.waits), 2))
+        step = min(self._lease, past.lease or self._lease) // 3
+        return max(first[0] + step, first[1]) - 1 if len(first) == 2 else math.inf
 
     def _next(self, sandbox: Tracked, limit: int) -> list[Planned]:
         """The first thing that a sandbox has to save."""
@@ -162,9 +181,11 @@ class Lifecycles:
 
     def _change(self, sandbox: Tracked, task: Task) -> Planned:
         at, dated = self._locate(sandbox, task.at)
+        if task.aged:
+            return self._renewer.old_stop(sandbox, at)._replace(done=lambda _: self._take_effect(sandbox, task, at, task.aged))
         event = task.event(sandbox.size, task.lease or self._lease)
         event["time"] = from_micros(dated).isoformat()
-        return Planned(event, functools.partial(self._answered, sandbox, task, at, dated != task.at), task)
+        return Planned(event, at, functools.partial(self._answered, sandbox, task, at, dated != task.at), task)
 
     def _answered(self, sandbox: Tracked, task: Task, at: int, redated: bool, answer: Saved | Error) -> None:
         """Takes the journal's answer to a sandbox's first change, which happened at that time."""
@@ -179,6 +200,14 @@ class Lifecycles:
                 self._finish(sandbox, other_amounts(task.change))
                 return
         saved, refusal = (Saved(), answer) if isinstance(answer, Error) else (answer, None)
+        # It was in time when it was recorded, so it has happened, though the journal can no longer take it.
+        waited = task.tried or self.clock.now - task.queued > MAX_PROMPT
+        if refusal and refusal.code == "invalid" and not task.repeat and waited and at >= task.queued - self._renewer.past.reach:
+            if task.change.stops and sandbox.run and at >= sandbox.run.changed:
+                task.aged = refusal
+            else:
+                self._take_effect(sandbox, task, at, refusal)
+            return
         # A duplicate may have been saved by this tracker, in an append that failed.
         maybe = saved.duplicate and task.tried and not task.repeat and (not sandbox.run or at >= sandbox.run.changed)
         if maybe or (task.unheeded if refusal else not saved.duplicate):
@@ -188,6 +217,11 @@ class Lifecycles:
                 sandbox.unsure, sandbox.run.doubtful = True, doubtful
                 self.unsure.append(sandbox)
         self._finish(sandbox, refusal)
+
+    def _take_effect(self, sandbox: Tracked, task: Task, at: int, refusal: Error | None) -> None:
+        """For a change that grew too old in the queue. All of it takes effect but its meters."""
+        self._renewer.apply(sandbox, task, at)
+        self._finish(sandbox, refusal if task.change.meters else None)
 
     def _finish(self, sandbox: Tracked, refusal: Error | None) -> None:
         task = sandbox.tasks.popleft()

@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Sequence
 
 from .repeats import Task
-from .timeline import MAX_PROMPT
+from .timeline import CLOCK_SLACK, MAX_PROMPT
 
 
 def in_order(given: Sequence[Task], slow: bool) -> Sequence[Task]:
@@ -31,3 +31,18 @@ def _oddities(history: Sequence[Task]) -> int:
         count += change.takes == runs and not (asleep and change.step == "end")
         runs, asleep = change.takes or runs and not change.stops, change.step == "hibernate"
     return count
+
+
+def date_by_next(task: Task, following: Task, unchecked: bool, up: int, down: int) -> None:
+    """For a time that two clocks showed, where the journal has taken the later reading. That cannot be after the sandbox's
+    next change. The rest is from the journal's list."""
+    this, then = task.found, following.found
+    ordered = this.time <= then.time + CLOCK_SLACK if this.before_boot == then.before_boot else this.before_boot
+    if task.change.name != following.change.name or this.too_old or then.too_old or ordered:
+        return
+    if task.at <= following.at:  # one clock gave both
+        task.found, task.redated = this._replace(time=task.at + then.time - following.at, before_boot=then.before_boot), True
+    elif unchecked and not this.before_boot and up < down and task.at <= down:
+        task.found, task.redated = this._replace(time=task.at, before_boot=True), True
+    elif not unchecked and task.at <= then.time:  # it was right then, and has gone back since
+        task.found, task.redated = this._replace(time=task.at), True

@@ -4,10 +4,13 @@ Times are microseconds of the steady clock."""
 from collections.abc import Callable
 
 from .change import Size, new_event, terms
+from .events import Saved, from_micros
 from .repeats import Task
 from .state import Past, Planned, Run, Tracked
 from .timeline import MAX_PROMPT, SECOND, Timeline
+from .transport import Error
 
+MIN_LEASE = 300_000
 # How far back a listed sandbox is taken to have been renewed, unless a saved change is in step with those renews.
 # An unsaved resize that is older than that is more likely dated by a slow clock.
 MAX_OVERTAKEN = 300 * SECOND
@@ -17,6 +20,7 @@ class Renewer:
     def __init__(self, lease: int, clock: Timeline) -> None:
         self.lease = lease
         self.clock = clock
+        self.began = clock.now  # the history is true of then
         self.past = Past()
         self._interval = lease // 3
 
@@ -39,11 +43,13 @@ class Renewer:
         if kind != "reap":
             event["values"] = terms(size, self.lease_at(sandbox, at))
 
-        def done(_: object) -> None:
+        def done(answer: Saved | Error) -> None:
             self.clock.answered()
             then()
+            if isinstance(answer, Error) and answer.code == "id_conflict" and sandbox.run:  # an earlier tracker saved it, under another lease
+                sandbox.run.step = MIN_LEASE // 3
 
-        return Planned(event, done, by_journal=by_journal)
+        return Planned(event, at, done, by_journal=by_journal)
 
     def lease_at(self, sandbox: Tracked, at: int) -> int:
         """An event that goes among the last tracker's renews must reach the next of those."""
@@ -92,10 +98,22 @@ class Renewer:
 
     def gone(self, sandbox: Tracked, at: int) -> Planned:
         """Ends a run whose stop was never reported."""
+        return self.old_stop(sandbox, at) if at < self.clock.now - self.past.reach else self._reap(sandbox, at)
+
+    def _reap(self, sandbox: Tracked, at: int) -> Planned:
         def then() -> None:
             sandbox.run = None
 
-        stop = self.own(sandbox, "reap", at, "gone", Size(), then)
-        if at < self.clock.now - self.past.reach and not stop.by_journal:  # it would be refused, and the lease has long run out
+        return self.own(sandbox, "reap", at, "gone", Size(), then)
+
+    def old_stop(self, sandbox: Tracked, at: int) -> Planned:
+        """Ends a run at a time that an append would refuse."""
+        stop = self._reap(sandbox, at)
+        if stop.by_journal:
+            return stop
+        if not self.past.looked_up:  # the lease has long run out
             del stop.event["time"]
-        return stop
+            return stop
+        # If the two clocks differ, an early stop would cost more than a late one, which the lease bounds.
+        stop.event["time"] = from_micros(max(self.clock.date(at)[0], at + self.past.offset)).isoformat()
+        return stop._replace(by_journal=True)

@@ -16,10 +16,12 @@ class Task:
 
     change: Change
     id: str = ""
+    queued: int = 0  # when it was recorded
     exact: bool = False  # the id covers its amounts
     repeat: bool = False  # this tracker was given it before
     unheeded: bool = False  # its caller has stopped waiting, and will not hear of a refusal
     tried: bool = False  # an append that failed may have saved it
+    aged: Error | None = None  # the refusal of a stop that grew too old in the queue
     lease: int = 0  # to try in place of the tracker's
     finished: bool = False
     refusal: Error | None = None
@@ -29,6 +31,7 @@ class Task:
     when: int = 0  # it happened
     saved_by: int = 0  # if it is known, it had happened by then
     earliest: int = 0  # the least of when and the times of the later changes
+    redated: bool = False  # a later change shows that another clock gave its time than the journal took
     passed: bool = False  # a later change is saved, so this one has no say in what runs
 
     def __post_init__(self) -> None:

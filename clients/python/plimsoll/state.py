@@ -11,6 +11,7 @@ from .repeats import Task
 from .transport import Error
 
 _MAX_STRIDES = 64
+UNKNOWN_DOWN = 1  # begins an outage from before the journal
 
 
 @dataclass
@@ -22,7 +23,7 @@ class Run:
     changed: int  # its latest change
     began: int  # when the tracker learnt of it
     shift: int = 0  # by how much the journal corrected its latest change
-    seen: int = 0  # alive said yes
+    seen: int = 0  # alive said yes, or the history did
     dead: int = 0  # it has said no since then
     back: int = 0  # and then yes again
     lapse: int = 0  # the last evidence before the no
@@ -49,6 +50,9 @@ class Past:
     outage: Outage = Outage()  # the last, if any
     lease: int = 0  # that of the last tracker
     renewed: int = 0  # the latest that is listed: the last tracker had saved all before it
+    waking: bool = False  # that one is a wake
+    incomplete: bool = False  # its list has dropped some sandboxes
+    offset: int = 0  # its clock less the steady one
     reach: int = 0  # how far back an event can be dated
     dropped: Run | None = None  # if the list is incomplete, how far those that it lacks had got at least
 
@@ -61,6 +65,7 @@ class TakeUp:
     runs: bool = False
     size: Size = Size()
     since: int = 0  # its last change
+    saved_by: int = 0  # the latest time to which one was moved
     resized: int = 0  # its last that gave a size
     too_old: bool = False  # the journal refuses its last for its age
 
@@ -97,6 +102,7 @@ class Tracked:
     stale: int = 0  # those after this give a wrong one
     listed: int = 0  # the time that the journal's list gave it
     kept: int = 0  # until then, though it has stopped, as a take may come that its renews overtook too
+    waits: int = 0  # in a crowd, the time of the next thing that it has to save, if that is known
     ready: bool = False
     unsure: bool = False
 
@@ -123,6 +129,7 @@ class Planned(NamedTuple):
     """An event, and what follows from the journal's answer: a result, or a refusal."""
 
     event: Event
+    at: int
     done: Callable[[Saved | Error], None]
     task: Task | None = None
     by_journal: bool = False  # its time is by the journal's clock

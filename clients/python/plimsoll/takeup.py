@@ -8,10 +8,9 @@ import functools
 from collections.abc import Callable
 
 from .events import Saved, from_micros
-from .history import MIN_LEASE
-from .renews import Renewer
+from .renews import MIN_LEASE, Renewer
 from .repeats import Task, not_running
-from .state import Outage, Planned, Run, TakeUp, Tracked
+from .state import UNKNOWN_DOWN, Outage, Planned, Run, TakeUp, Tracked
 from .transport import Error
 
 
@@ -47,9 +46,9 @@ class Replay:
     def _change(self, task: Task) -> Planned:
         event = task.event(self._up.size, self._renewer.lease_at(self._sandbox, task.when))
         dated, by_journal = self._clock.date(task.when)
-        if by_journal := by_journal and task.found.time != task.at:  # an append might read its time another way
+        if by_journal := by_journal and (task.found.time != task.at or task.redated):  # an append might read its time another way
             event["time"] = from_micros(dated).isoformat()
-        return Planned(event, functools.partial(self._answered, task), task, by_journal)
+        return Planned(event, task.earliest, functools.partial(self._answered, task), task, by_journal)
 
     def _answered(self, task: Task, answer: Saved | Error) -> None:
         if other_lease := isinstance(answer, Error) and answer.code == "id_conflict":
@@ -83,7 +82,7 @@ class Replay:
         """Takes a change that has no say in what the journal takes to be running."""
         up, at = self._up, task.when
         up.note(task, at)
-        up.since = min(max(up.since, task.saved_by), self._clock.now)
+        up.since, up.saved_by = min(up.since, self._clock.now), min(max(up.saved_by, task.saved_by), self._clock.now)
         if up.listed and not task.change.stops:
             grid = self._sandbox.sized[0]
             if grid.step and at <= grid.last and (at > grid.first or (grid.last - at) % grid.step == 0):
@@ -91,21 +90,27 @@ class Replay:
 
     def _catch_up(self, following: int, limit: int) -> list[Planned]:
         """Brings the sandbox into line with the changes that were recalled, for what happened next. Returns any repairs."""
-        sandbox, up, dropped = self._sandbox, self._up, self._past.dropped
+        sandbox, up, dropped, renewed = self._sandbox, self._up, self._past.dropped, self._past.renewed
         if not up.runs or up.restored:
             return []
         if sandbox.run:
             if sandbox.size != up.size:  # as when a crash came between a late resize and its repairs
                 sandbox.size, sandbox.stale = up.size, min(up.resized, sandbox.run.last - 1)
                 return self._renewer.repairs(sandbox, limit)
-        elif not dropped and up.outage.covers(up.since) and not up.outage.covers(following):
+        elif dropped and self._past.waking and up.outage.covers(up.since) and not up.outage.covers(renewed) and renewed <= following:
+            return self._restore(renewed)  # the last tracker may have died before it came to this one
+        elif dropped:
+            run = sandbox.run = self._renewer.new_run(max(up.since, dropped.last))
+            run.step, sandbox.size = dropped.step, up.size
+            self._begin_at(max(up.since, renewed))
+        elif up.outage.covers(up.since) and not up.outage.covers(following) and (up.outage.down != UNKNOWN_DOWN or up.outage.covers(up.saved_by)):
             up.restored = True  # an earlier tracker ended it, or its lease has
-        else:  # the list has dropped it, or the journal is a new one
-            if up.too_old and not dropped:  # or a slow clock dated it, as the last tracker would have saved one that was so old
-                up.since = max(up.since, self._past.renewed)
-            run = sandbox.run = self._renewer.new_run(max(up.since, dropped.last if dropped else 0))
-            run.step, sandbox.size = (dropped or run).step, up.size
-            self._begin_at(run.last)
+        else:  # the journal is a new one, or has lost its list
+            up.since = max(up.since, up.saved_by)
+            if up.too_old:  # or a slow clock dated it, as the last tracker would have saved one that was so old
+                up.since = max(up.since, renewed)
+            sandbox.run, sandbox.size = self._renewer.new_run(up.since), up.size
+            self._begin_at(up.since)
         return []
 
     def _close_gap(self, task: Task, limit: int) -> list[Planned]:
@@ -160,6 +165,8 @@ class Replay:
         if run and not up.runs:
             return [self._renewer.gone(self._sandbox, run.last)]
         if not run and up.runs:
-            return self._restore(self._clock.now)
+            return self._restore(min(max(self._renewer.began, up.outage.up, up.since), self._clock.now))
+        if run:
+            run.seen = self._renewer.began
         self._sandbox.take_up = None
         return []

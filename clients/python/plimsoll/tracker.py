@@ -11,8 +11,8 @@ from datetime import timedelta
 from .agent import Agent
 from .change import Change
 from .events import MICROSECOND, Name, Saved
-from .history import MIN_LEASE
 from .lifecycle import Lifecycles, answer, failed
+from .renews import MIN_LEASE
 from .state import Planned
 from .survey import MAX_SEND, survey
 from .timeline import Clock, Timeline
@@ -84,7 +84,8 @@ class Tracker:
         """Saves a change. Give each sandbox's changes in order, as soon as they have happened.
 
         Error is a refusal, and changes nothing. After TimeoutError the change stays in the queue, and is saved
-        when the agent can.
+        when the agent can. One that grows too old for the journal in the queue still takes effect, and is an Error
+        only if it has meters, which are lost.
         """
         try:
             change.check()
