@@ -69,6 +69,11 @@ func (l *lifecycles) questions() (events []event.Event) {
 	return events
 }
 
+// mayChange reports whether the cell may be about to correct a list. An image of a disk looks like a reboot until then.
+func mayChange(list Running) bool {
+	return list.Behind || list.Unchecked && slices.ContainsFunc(list.Sandboxes, func(s Sandbox) bool { return s.Ended != event.Unset })
+}
+
 // maxSurveys is how often a history is looked up while something else changes the list.
 const maxSurveys = 3
 
@@ -209,7 +214,7 @@ func (l *lifecycles) takeListed(listed Sandbox, offset event.Time, unchecked boo
 	if ended := steady(listed.Ended, offset); ended != 0 {
 		s.takeUp.outage = outage{ended, l.past.outage.up}
 		// A full list may drop the sandbox before its stop comes.
-		s.takeUp.stamps = !l.past.incomplete && (unchecked || listed.EndedIn != event.Unset || !l.past.lookedUp)
+		s.takeUp.stamps = !l.past.incomplete && (unchecked || !l.past.lookedUp)
 		if ended < l.past.outage.down { // there has been more than one reboot since
 			s.takeUp.outage.up = ended
 		}

@@ -20,7 +20,7 @@ const (
 	minLease     = 300 * time.Millisecond
 	renewTick    = 50 * time.Millisecond // well within the journal's grace, so that renews are not moved
 	retryPause   = 100 * time.Millisecond
-	recallWait   = 2 * time.Second // for a journal that is a copy to bring its list up to date
+	recallWait   = 2 * time.Second // for a journal that may be a copy to bring its list up to date
 	maxSend      = 1000            // events in one append
 )
 
@@ -90,7 +90,7 @@ func Track(ctx context.Context, journal Recorder, o TrackOptions) (*Tracker, err
 		queued: make(chan struct{}, 1),
 	}
 	t.cycles = newLifecycles(lease, t.now())
-	for deadline := time.Now().Add(recallWait); journal.Running().Behind && time.Now().Before(deadline) && clock.Sleep(ctx, retryPause); {
+	for deadline := time.Now().Add(recallWait); mayChange(journal.Running()) && time.Now().Before(deadline) && clock.Sleep(ctx, retryPause); {
 	}
 	t.cycles.queueHistory(o.History)
 	for warned := false; ; warned = true {

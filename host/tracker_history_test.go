@@ -1,6 +1,7 @@
 package host_test
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"testing"
@@ -58,6 +59,16 @@ func (j *overtaken) Running() host.Running {
 	return r
 }
 
+// forgetful is a journal that has dropped a sandbox by the time that its stop comes, and so stamps that on arrival.
+type forgetful struct{ *memjournal.Journal }
+
+func (j forgetful) Backfill(ctx context.Context, events []event.Event) ([]host.Saved, error) {
+	for i := range events {
+		events[i].Time = cmp.Or(events[i].Time, event.TimeOf(time.Now()))
+	}
+	return j.Journal.Backfill(ctx, events)
+}
+
 // plain is a Recorder with no Lookup.
 type plain struct{ host.Recorder }
 
@@ -112,6 +123,37 @@ func TestATrackerTakesUpAHistory(t *testing.T) {
 			b.until(50)
 			b.trackThrough(relisted{b.journal, func(r *host.Running) { r.Behind = true }}, b.change(host.Wake, 45, 2))
 			return "wake 45 x2"
+		},
+		"an image that learns from the cell that it is a copy": func(b *bench) string {
+			b.stopAt(1)
+			b.journal.RebootFor(40 * time.Second)
+			b.until(50)
+			b.trackThrough(relisted{b.journal, func(r *host.Running) {
+				r.Behind = time.Since(b.zero) > 50500*time.Millisecond
+				r.Unchecked = !r.Behind
+			}})
+			return ""
+		},
+		"a cut-off boot, whose sandbox does not wait for the cell": func(b *bench) string {
+			b.stopAt(1)
+			b.journal.RebootFor(40 * time.Second)
+			b.until(50)
+			b.trackThrough(relisted{b.journal, func(r *host.Running) { r.Unchecked = true }}, b.change(host.Start, 0, 1))
+			return "reap 1, wake 50 x1"
+		},
+		"a list that fills before a reboot's stop is saved": func(b *bench) string {
+			b.stopAt(5)
+			b.journal.RebootFor(90 * time.Second)
+			b.until(100)
+			b.trackThrough(forgetful{b.journal}, b.change(host.Start, 0, 1))
+			return "reap 5, wake 100 x1"
+		},
+		"a name that is started again as soon as the daemon is back": func(b *bench) string {
+			b.stopAt(1)
+			b.until(35)
+			b.track(0, b.change(host.Start, 0, 1))
+			b.record(host.Start, 35, 2)
+			return "renew 10 x1, renew 20 x1, renew 30 x1, claim 35 x2"
 		},
 		"a death that is past the horizon": func(b *bench) string {
 			b.stopAt(15)

@@ -93,7 +93,7 @@ def _take_listed(renewer: Renewer, sandbox: Tracked, listed: Sandbox, offset: in
         several = ended < past.outage.down  # there has been more than one reboot since
         up.outage = Outage(ended, ended if several else past.outage.up)
         # A full list may drop the sandbox before its stop comes.
-        up.stamps = not past.incomplete and (unchecked or "ended_in" in listed or not past.looked_up)
+        up.stamps = not past.incomplete and (unchecked or not past.looked_up)
     if past.incomplete and (not past.dropped or run.last - run.step > past.dropped.last):
         past.dropped = Run(run.last - run.step, run.step, 0, 0)
 

@@ -13,7 +13,7 @@ from .transport import RETRY_PAUSE, Error
 
 MAX_SEND = 200  # events in one request; 200 of the largest fit its limit
 _MAX_SURVEYS = 3  # how often a history is looked up while something else changes the list
-_RECALL_WAIT = 2  # seconds for a journal that is a copy to bring its list up to date
+_RECALL_WAIT = 2  # seconds for a journal that may be a copy to bring its list up to date
 _LASTING = ("forbidden", "not_found", "invalid", "too_large")  # trying again is no use
 
 
@@ -22,13 +22,18 @@ def survey(cycles: Lifecycles, agent: Agent, clock: Clock, timeout: float | None
     began = time.monotonic()
     while True:
         try:
-            while agent.listing().get("behind") and time.monotonic() < began + _RECALL_WAIT:
+            while _may_change(agent.listing()) and time.monotonic() < began + _RECALL_WAIT:
                 time.sleep(RETRY_PAUSE)
             return _survey(cycles, agent, clock)
         except Error as failure:
             if failure.code in _LASTING or time.monotonic() > began + (math.inf if timeout is None else timeout):
                 raise
         time.sleep(RETRY_PAUSE)
+
+
+def _may_change(listing: Listing) -> bool:
+    """Whether the cell may be about to correct a list. An image of a disk looks like a reboot until then."""
+    return listing.get("behind", False) or listing.get("unchecked", False) and any("ended" in listed for listed in listing["sandboxes"])
 
 
 def _survey(cycles: Lifecycles, agent: Agent, clock: Clock) -> None:
