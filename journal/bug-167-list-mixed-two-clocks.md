@@ -9,3 +9,5 @@
 **Cost.** If the clock steps back by less than the uptime while the daemon is down and the host has yet to learn the time, a missed renew from before the step can be dated early by that much.
 
 **Tests.** `TestATrackerBillsWhatRanThroughHardStarts`.
+
+**Still open.** That cost can leave time unbilled: 70 s as 66 in `TestAnAbsenceIsBilledThoughAnUncheckedClockStepsBackInIt`. Before the check, an append's time goes by the clock that showed it, and a backfill's is taken to be from before the boot. So no request can say "by the present clock". Taking a backfill's time that way if it lies in this boot would misdate the events from before a slow boot.
