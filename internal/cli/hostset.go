@@ -117,19 +117,18 @@ func (s *hostSet) targets(ctx context.Context, c *console, choose chooser) ([]*t
 	if err != nil {
 		return nil, err
 	}
-	listed, err := s.listHosts(ctx, c, sharedPrefix(named[0].Host, named[len(named)-1].Host))
+	epochs, err := s.watchEpochs(ctx, c, named)
 	if err != nil {
 		return nil, err
-	}
-	epochs := map[string][]cell.Host{}
-	for _, h := range listed {
-		epochs[h.Host] = append(epochs[h.Host], h)
 	}
 	var targets []*target
 	var failures []error
 	seen := map[event.Producer]bool{}
 	for _, p := range named {
 		h, err := choose(epochs[p.Host], p)
+		if err == nil && p.Epoch == 0 {
+			err = checkNoneNewer(epochs[p.Host], h)
+		}
 		if err != nil {
 			failures = append(failures, err)
 		} else if !seen[h.Producer] {
