@@ -177,28 +177,46 @@ func TestNeitherARestoreNorAReplicaChangesADirectoryThatIsInUse(t *testing.T) {
 	l.run("cell", "recover", "--from", d.to.url, "--dir", l.path("new"))
 }
 
-// The host first started after the archive's end, and is down with an event that has not landed.
+// The host first started after the archive's end, and is down. An event that it has not landed may wait for
+// the confirmation, and its adoption with it.
 func TestP6ARecoveryIsNotConfirmedWhileTheBillsNameAHostThatItForgot(t *testing.T) {
 	t.Parallel()
-	d := newDisaster(t, (*lab).inDirectory)
-	d.machine("steady").boot(d.store)
-	d.bills()
-	d.freezeArchive()
-	late := d.machine("late").boot(d.store)
-	late.meter("t", 10)
-	d.bills()
-	d.bills()
-	d.destroy(0, 1, 2)
-	late.meter("t", 1)
-	_ = late.end(syscall.SIGTERM)
-	d.bringBack()
-	d.awaitConnected("steady")
-	d.refused("a journal that the cell does not know", d.recoverArgs("--confirm")...)
-	d.run("host", "adopt", "--from", late.dir, "--store", d.store)
-	d.run(d.recoverArgs("--confirm")...)
-	d.startReaders()
-	if n := d.metered(); n != 11 {
-		t.Errorf("11 events were saved, and %d billed", n)
+	for name, unlanded := range map[string]int{"all had landed": 0, "one had not": 1, "one had not, in a sealed window": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := newDisaster(t, (*lab).inDirectory)
+			d.machine("steady").boot(d.store)
+			d.bills()
+			d.freezeArchive()
+			late := d.machine("late").boot(d.store)
+			late.meter("t", 10)
+			d.bills()
+			d.bills()
+			d.destroy(0, 1, 2)
+			if unlanded > 0 {
+				late.meter("t", unlanded)
+			}
+			_ = late.end(syscall.SIGTERM)
+			if strings.HasSuffix(name, "sealed window") {
+				time.Sleep(time.Second) // so the recovery's watermark is in a later one
+			}
+			d.bringBack()
+			d.awaitConnected("steady")
+			d.refused("a journal that the cell does not know", d.recoverArgs("--confirm")...)
+			adoption := d.start("host", "adopt", "--from", late.dir, "--store", d.store)
+			if unlanded == 0 {
+				testkit.Check(t, adoption.wait())
+			}
+			testkit.Eventually(t, "the adoption to end, or to say what it waits for", func() bool {
+				return strings.Contains(adoption.output(), "has left the watermark") || strings.Contains(adoption.output(), "`--confirm`")
+			})
+			d.run(d.recoverArgs("--confirm")...)
+			testkit.Check(t, adoption.wait())
+			d.startReaders()
+			if n := d.metered(); n != int64(10+unlanded) {
+				t.Errorf("%d events were saved, and %d billed", 10+unlanded, n)
+			}
+		})
 	}
 }
 
