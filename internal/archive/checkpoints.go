@@ -71,6 +71,10 @@ func (t *checkpointTask) save(ctx context.Context, ignored string) (*backup.Chec
 		return nil, err
 	}
 	next := contents{Life: cp.Life, LogFrom: min(t.logFrom(cp, had), cp.Needed), Abandoned: had.abandonedBy(cp, t.catalog.checkpoints)}
+	if next.Confirmed, err = had.Confirmed.after(cp); err != nil {
+		t.Cell.PassOver()
+		return nil, err
+	}
 	if err := t.saveLog(ctx, cp, min(cp.Needed, max(next.LogFrom, cp.Oldest, cp.Retained))); err != nil {
 		return nil, err
 	}

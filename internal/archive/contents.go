@@ -3,9 +3,11 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/backup"
 )
 
@@ -17,6 +19,30 @@ type contents struct {
 	LogFrom uint64 `json:"log_from"`
 	// Abandoned is the other lives that have had checkpoints here, but for those that Life came from.
 	Abandoned []uint64 `json:"abandoned,omitempty"`
+	// Confirmed is the last life to be archived that was the cell's first, or a confirmed recovery.
+	Confirmed confirmedLife `json:"confirmed,omitzero"`
+}
+
+type confirmedLife struct {
+	Life  uint64     `json:"life,string"`
+	Began event.Time `json:"began,omitzero"`
+}
+
+// errOtherLife is from a replica that has not heard that its life was given up, or of a recovery that may yet be.
+var errOtherLife = errors.New("a replica offers a life of the cell that cannot replace the archived one")
+
+// after returns the confirmed life once cp is archived. Only a later confirmed life can abandon it.
+func (l confirmedLife) after(cp *backup.Checkpoint) (confirmedLife, error) {
+	_, continues := cp.Earlier[l.Life]
+	switch continues = continues || l.Life == 0 || l.Life == cp.Life; {
+	case continues && cp.Unconfirmed:
+		return l, nil
+	case continues, !cp.Unconfirmed && cp.Began > l.Began:
+		return confirmedLife{cp.Life, cp.Began}, nil
+	case cp.Began > l.Began:
+		return l, fmt.Errorf("%w until its recovery is confirmed", errOtherLife)
+	}
+	return l, fmt.Errorf("%w, which is later: empty the replicas of the earlier life, or if that is the true one, delete the archive's contents.json", errOtherLife)
 }
 
 func (a Archive) readContents(ctx context.Context) (c contents, err error) {
@@ -27,7 +53,7 @@ func (a Archive) readContents(ctx context.Context) (c contents, err error) {
 }
 
 func (c contents) equal(other contents) bool {
-	return c.Life == other.Life && c.LogFrom == other.LogFrom && slices.Equal(c.Abandoned, other.Abandoned)
+	return c.Life == other.Life && c.LogFrom == other.LogFrom && c.Confirmed == other.Confirmed && slices.Equal(c.Abandoned, other.Abandoned)
 }
 
 // abandonedBy returns the lives that are abandoned, given that the cell now has cp.

@@ -39,6 +39,9 @@ type Checkpoint struct {
 	Published event.Time        `json:"published"` // the highest watermark of those lives
 	// Billed is the end of the windows that the biller had closed when this life began, if the recovery was told.
 	Billed event.Time `json:"billed,omitzero"`
+	// Began is when the recovery that began this life was made, which is Unconfirmed if it may yet be given up.
+	Began       event.Time `json:"began,omitzero"`
+	Unconfirmed bool       `json:"unconfirmed,omitzero"`
 
 	Index     uint64     `json:"index"`
 	Clock     event.Time `json:"clock"`

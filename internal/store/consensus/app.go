@@ -66,6 +66,8 @@ type Identity struct {
 	Life      uint64     `json:"life,string"`
 	Published event.Time `json:"published"`
 	Earlier   []Life     `json:"earlier,omitempty"`
+	// Began orders recoveries of which neither comes from the other. It is Unset in a cell's first life.
+	Began event.Time `json:"began,omitzero"`
 }
 
 // Life is a life of the cell that a recovery ended.

@@ -25,9 +25,11 @@ const neverJoined = math.MaxUint64
 // that state to b, and may run off the loop.
 func (c *Core) Backup() func(b *backup.Checkpoint) {
 	encode, ch, replicas := c.takeCheckpoint(), c.state.Charter, c.members.addrs()
+	unconfirmed := c.unconfirmed()
 	return func(b *backup.Checkpoint) {
 		cp := encode()
 		b.Cell, b.Name, b.Window, b.Life, b.Published = ch.Cell, ch.Name, ch.Window, ch.Life, ch.Published
+		b.Began, b.Unconfirmed = ch.Began, unconfirmed
 		b.Earlier = map[uint64]uint64{}
 		for _, life := range ch.Earlier {
 			b.Earlier[life.ID] = life.LastIndex

@@ -26,6 +26,7 @@ type otherLives struct {
 	recoveringAt string // one of a later life that is not confirmed
 	recoveryAt   time.Duration
 	earlierLed   Outlived
+	recovered    bool // this run began the present life
 }
 
 // Outlived says that a replica of an earlier life was leading it at some time.
@@ -44,17 +45,24 @@ func (id Identity) comesFrom(life uint64) bool {
 	return slices.ContainsFunc(id.Earlier, func(l Life) bool { return l.ID == life })
 }
 
+// follows reports whether id is a later life of the same cell. If a recovery is done again from another
+// disk, neither life comes from the other, and the operator's last word stands.
+func (id Identity) follows(other Identity) bool {
+	return id.comesFrom(other.Life) || id.Cell == other.Cell && !other.comesFrom(id.Life) && id.Began > other.Began
+}
+
 // hearOtherLife takes a hello from another life or cell. A recovery may be a mistake until it is
 // confirmed. So a life yields to it before that only if it had stalled, with the survivor in reach.
 func (c *Core) hearOtherLife(m *Message) {
 	h, before := m.hello, c.peers[m.from]
-	if c.state.Charter.comesFrom(m.life) && h.Leader {
+	earlier := c.state.Charter.follows(h.Charter.Identity)
+	if earlier && h.Leader && (!h.Unconfirmed || c.state.Charter.comesFrom(m.life)) {
 		c.earlierLed = Outlived{m.from, max(h.Wall, c.earlierLed.At)}
 	}
-	if c.state.Charter.comesFrom(m.life) && !h.Reply { // its address may have left the roster
+	if earlier && !h.Reply { // its address may have left the roster
 		c.greet(m.from, true)
 	}
-	if !h.Charter.comesFrom(c.state.Charter.Life) {
+	if !h.Charter.follows(c.state.Charter.Identity) {
 		return
 	}
 	if !h.Unconfirmed && c.state.SupersededBy == "" {
@@ -67,15 +75,25 @@ func (c *Core) hearOtherLife(m *Message) {
 	} else {
 		c.recoveringAt, c.recoveryAt = m.from, c.now.Boot
 	}
+	if c.isLeader && c.yields() { // a lone voter would never miss its followers
+		c.raiseTerm(c.state.Term + 1)
+	}
 }
 
 // superseded returns a replica of a later life to which this one has yielded, in this run or for good.
 func (c *Core) superseded() string { return cmp.Or(c.supersededBy, c.state.SupersededBy) }
 
+// yields reports whether this replica must not lead. Of two recoveries that are under way, only the later takes events.
+func (c *Core) yields() bool {
+	return c.superseded() != "" || c.unconfirmed() && c.recoveringElsewhere()
+}
+
 // givesWay reports whether this replica must start no election. One that returns during a recovery
-// follows a leader if its life still has one, but does not bring that life back.
+// follows a leader if its life still has one, but does not bring that life back. A survivor that
+// needs no vote first listens for a recovery that was made while it was down.
 func (c *Core) givesWay() bool {
-	return c.superseded() != "" || c.ledAt == 0 && c.recoveringElsewhere()
+	listening := len(c.state.Charter.Earlier) > 0 && !c.recovered && len(c.newcomers()) > 0 && c.now.Boot-c.listeningSince < listenFor
+	return c.yields() || c.ledAt == 0 && (listening || c.recoveringElsewhere())
 }
 
 // recoveringElsewhere reports whether a recovery that is not confirmed is running.
@@ -103,7 +121,7 @@ func (c *Core) Recover(published event.Time) error {
 	id := c.state.Charter.Identity
 	_, rewinds := c.rewindTo()
 	stranded := rewinds && c.alone() // it leads, and no reader or copy can get past its damage
-	canLeadAlone := c.alone() && !c.knownOld() && !c.blockedByDamage() && !stranded
+	canLeadAlone := c.alone() && !c.knownOld() && !c.blockedByDamage() && !stranded && !c.yields()
 	switch {
 	case c.change != nil, c.fetch.stage == fetchingParcels:
 		return c.busy()
@@ -134,7 +152,7 @@ func (c *Core) Recover(published event.Time) error {
 	for i := range id.Earlier {
 		id.Earlier[i].LastIndex = min(id.Earlier[i].LastIndex, shared)
 	}
-	id.Life, id.Published = c.newID(), max(published, id.Published)
+	id.Life, id.Published, id.Began = c.newID(), max(published, id.Published), max(c.now.Wall, id.Began+1)
 	if rewinds { // the state goes back to before what this replica has shown to readers
 		id.Published = max(id.Published, c.app.AppliedWatermark())
 	}
@@ -158,7 +176,7 @@ func (c *Core) checkSurvivor() error {
 		}
 	}
 	switch {
-	case c.leader != 0 || up > len(c.roster.Voters)/2 && !c.lacksCommitted() && c.superseded() == "":
+	case c.leader != 0 || up > len(c.roster.Voters)/2 && !c.lacksCommitted() && !c.yields():
 		return cell.Errorf(cell.Conflict, "a majority of the replicas is up with its disks, so the cell needs no recovery: see `plimsoll status`")
 	case c.recoveringElsewhere():
 		return cell.Errorf(cell.Conflict, "the cell has already been recovered: see %s", c.recoveringAt)
@@ -185,6 +203,7 @@ func (c *Core) beginLife(id Identity, shared uint64) {
 	copying, origin := !c.holds(c.restored), c.origin()
 	_, rewinds := c.rewindTo()
 	c.cfg.Log.Warn("recovering the cell from this replica", "published", id.Published, "committed", shared, "was_copying", copying)
+	c.recovered = true
 	cut := c.alone() && shared < c.last.Index
 	if cut {
 		c.state.Fence.Witnessed = later(c.state.Fence.Witnessed, c.last)

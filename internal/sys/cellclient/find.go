@@ -49,6 +49,15 @@ func (c *Client) prefer(addr string) {
 	c.preferred = addr
 }
 
+// PassOver has the next call begin with the replica after the one that last answered.
+func (c *Client) PassOver() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if addrs := c.roster.Addrs(); len(addrs) > 0 {
+		c.preferred = addrs[(slices.Index(addrs, c.preferred)+1)%len(addrs)]
+	}
+}
+
 func (c *Client) settle() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
