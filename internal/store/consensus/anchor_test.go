@@ -61,7 +61,7 @@ func TestP1ASurvivorGoesBackToBeforeDamageThatIsAwaited(t *testing.T) {
 					n.recovers()
 					c.converge()
 				}
-				bad, shown := awaited+5, n.AppliedWatermark()
+				bad, shown, applied := awaited+5, n.AppliedWatermark(), n.index
 				n.findsRot(bad)
 				if detail := n.View().Status.Detail; late && !strings.Contains(detail, "cell recover --watermark") {
 					t.Errorf("the status says %q", detail)
@@ -70,6 +70,9 @@ func TestP1ASurvivorGoesBackToBeforeDamageThatIsAwaited(t *testing.T) {
 				c.until("a new life", func() bool { return n.change == nil })
 				if kept := n.state.Joined; kept != bad-1 || n.state.Charter.Published < shown {
 					t.Fatalf("it keeps %d entries, with damage at %d, and has published %v of %v", kept, bad, n.state.Charter.Published, shown)
+				}
+				if _, through := n.noted(); through < applied {
+					t.Fatalf("the App has a note of the entries up to %d, and had applied %d", through, applied)
 				}
 				c.history, c.leaders = c.history[:bad], map[uint64]*node{}
 				c.refill(n)

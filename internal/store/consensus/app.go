@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"iter"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -40,6 +41,9 @@ type App interface {
 	Awaited() uint64
 	// AppliedWatermark is the watermark of the applied state.
 	AppliedWatermark() event.Time
+	// GiveUp comes before a recovery cuts off committed entries. It returns a note of what the new life must not
+	// forget: from the applied state, the terms and data of the readable entries after it, and any earlier note.
+	GiveUp(earlier []byte, unapplied iter.Seq2[uint64, []byte]) []byte
 	// Reserve is the Pipeline.Space below which the App, as leader, begins to turn events away.
 	Reserve() int64
 }
@@ -55,6 +59,7 @@ type Pipeline struct {
 	RoundTrip       time.Duration    // to the nearest follower, with no disk in it; zero if unknown
 	Woke            time.Duration    // the boot time at which this replica last went on after a pause; messages may be queued from before
 	Copies          *fanout.Board    // says which blocks the followers hold, and is told where the entry has them
+	GivenUp         []byte           // the last note from GiveUp, if this replica has one
 }
 
 // Identity is what all replicas of a cell agree on outside the log.

@@ -99,7 +99,7 @@ func (c *Core) propose() {
 		data, soon := c.app.Propose(Pipeline{
 			NextIndex: c.last.Index + 1, InFlightEntries: len(c.proposed), InFlightBytes: c.proposedBytes,
 			CellClock: c.cellClock(), Clocks: &c.clocks.keeper, Space: c.cellSpace(), RoundTrip: c.roundTrip(),
-			Woke: c.woke(), Copies: c.copying.board,
+			Woke: c.woke(), Copies: c.copying.board, GivenUp: c.givenUp,
 		}, c.now)
 		c.work.Soon = soon
 		if len(data) == 0 {

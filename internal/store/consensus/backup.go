@@ -93,7 +93,7 @@ func checkUnused(cfg Config) error {
 	}
 	own := []string{"lost+found", "lock", "log", clockFile, disk.KeptRevocations}
 	for _, suffix := range copies {
-		own = append(own, stateName+suffix, checkpointName+suffix, fallbackName+suffix, anchorName+suffix)
+		own = append(own, stateName+suffix, checkpointName+suffix, fallbackName+suffix, anchorName+suffix, givenUpName+suffix)
 	}
 	for _, name := range names {
 		if !slices.Contains(own, strings.TrimSuffix(name, ".tmp")) {

@@ -106,6 +106,7 @@ type Core struct {
 	listeningSince time.Duration // hellos are dropped while the replica starts over
 	fallback       position      // of the checkpoint that was kept for a copy; zero if there is none
 	anchors        anchors
+	givenUp        []byte
 	misnamed       misnamed
 	otherLives
 }
@@ -332,7 +333,7 @@ func (c *Core) startRaft() error {
 		return nil
 	}
 	c.loadAnchors()
-	if err := c.loadFallback(); err != nil {
+	if err := errors.Join(c.loadFallback(), c.loadGivenUp()); err != nil {
 		return err
 	}
 	cp, data, err := load[checkpoint](c.files, checkpointName, kindCheckpoint)

@@ -32,6 +32,7 @@ const (
 	kindAbridged // a kindRaft message that leaves blocks out
 	kindWantParcel
 	kindParcel
+	kindGivenUp
 )
 
 var (

@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/store/seglog"
 )
 
 const (
@@ -208,7 +209,13 @@ func (c *Core) beginLife(id Identity, shared uint64) {
 	if cut {
 		c.state.Fence.Witnessed = later(c.state.Fence.Witnessed, c.last)
 	}
+	givenUp := c.noteGivenUp(shared)
 	c.restart(func() error {
+		if givenUp != nil {
+			if err := c.files.save(givenUpName, givenUp); err != nil {
+				return err
+			}
+		}
 		if cut { // or after a crash it would lead the earlier life, with a log that lacks what that committed
 			if err := c.files.saveState(c.state); err != nil {
 				return err
@@ -268,9 +275,12 @@ func (c *Core) knownCommitted() (known uint64, whole bool) {
 		if err != nil {
 			c.readFailed(err)
 			whole = false
-		} else if len(entries) > 0 && pb.EntryType(entries[0].Type) == pb.EntryNormal && len(entries[0].Data) > 0 {
+		} else if len(entries) > 0 && isApps(entries[0]) {
 			known = max(known, c.app.Proves(index, entries[0].Data))
 		}
 	}
 	return known, whole
 }
+
+// isApps reports whether an entry is the App's, and not Raft's own.
+func isApps(e seglog.Entry) bool { return pb.EntryType(e.Type) == pb.EntryNormal && len(e.Data) > 0 }

@@ -2,6 +2,8 @@ package consensus
 
 import (
 	"bytes"
+	"fmt"
+	"iter"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +15,20 @@ import (
 )
 
 func (n *node) Confirmed() bool { return !n.unconfirmedLife }
+
+func (n *node) GiveUp(_ []byte, unapplied iter.Seq2[uint64, []byte]) []byte {
+	count := 0
+	for range unapplied {
+		count++
+	}
+	return fmt.Append(nil, count, n.index)
+}
+
+// noted reads the note that the replica keeps from GiveUp.
+func (n *node) noted() (unapplied, applied uint64) {
+	_, _ = fmt.Sscan(string(n.givenUp), &unapplied, &applied)
+	return unapplied, applied
+}
 
 // recovers recovers from a replica, and returns how many entries it keeps. All that it then applies
 // is checked against those.
@@ -203,6 +219,12 @@ func TestP1ARecoveryEndsTheLogBeforeDamageThatNoCheckpointCovers(t *testing.T) {
 	n.start()
 	if kept := n.startsLife(); kept != bad-1 {
 		t.Fatalf("it keeps %d entries, with damage at %d", kept, bad)
+	}
+	n.reboot()
+	n.start()
+	c.until("a start", func() bool { return n.change == nil })
+	if unapplied, _ := n.noted(); unapplied < 10 {
+		t.Fatalf("the App has a note of %d entries after the damage", unapplied)
 	}
 }
 

@@ -62,14 +62,14 @@ func (c *Core) Propose(p consensus.Pipeline, now clock.Now) (data []byte, soon b
 	t.gauge(p.Space-p.InFlightBytes, c.cfg.Reserve, now)
 	c.tick(p.RoundTrip, now)
 	if p.InFlightEntries < maxInFlightEntries && p.InFlightBytes < maxInFlightBytes {
-		data = c.build(p.NextIndex, now)
+		data = c.build(p.NextIndex, p.GivenUp, now)
 		t.recent[0] += int64(len(data))
 	}
 	c.grant(now)
 	return data, t.gathering(now) && t.boundsDue(now) || t.room == ample && (t.urgent || len(t.wanting) > 0) || len(t.requests) > 0
 }
 
-func (c *Core) build(index uint64, now clock.Now) []byte {
+func (c *Core) build(index uint64, givenUp []byte, now clock.Now) []byte {
 	t := c.tenure
 	idle := now.Boot - t.proposedAt
 	newLife := t.head.Life() == nil || t.head.Life().Id != c.id.Life
@@ -82,6 +82,7 @@ func (c *Core) build(index uint64, now clock.Now) []byte {
 	}
 	d := &draft{flight: flight{index: index, proposedAt: now.Boot}, head: t.head, now: now, entry: &wire.Entry{Version: wire.EntryVersion, Term: t.number}}
 	if newLife { // alone, since it decides the floor of whoever enrols next
+		c.enrolGivenUp(d, givenUp)
 		life := &wire.Life{Id: c.id.Life, Published: int64(c.id.Published)}
 		if c.recovered() { // the ledger must know that, even if the survivor's log has no earlier life
 			life.Published = max(life.Published, 1)

@@ -39,6 +39,7 @@ type rig struct {
 	commitDelay      time.Duration
 	flying           []proposal
 	log              []*wire.Entry
+	givenUp          []byte
 	clocks           *celltime.Keeper // nil for a time that is proven
 }
 
@@ -94,7 +95,7 @@ func (r *rig) run(d time.Duration) {
 }
 
 func (r *rig) poll() bool {
-	p := consensus.Pipeline{NextIndex: r.index + 1 + uint64(len(r.flying)), InFlightEntries: len(r.flying), CellClock: r.now.Wall, Clocks: cmp.Or(r.clocks, new(celltime.Keeper)), Space: r.space, RoundTrip: r.roundTrip, Woke: r.woke}
+	p := consensus.Pipeline{NextIndex: r.index + 1 + uint64(len(r.flying)), InFlightEntries: len(r.flying), CellClock: r.now.Wall, Clocks: cmp.Or(r.clocks, new(celltime.Keeper)), Space: r.space, RoundTrip: r.roundTrip, Woke: r.woke, GivenUp: r.givenUp}
 	for _, f := range r.flying {
 		p.InFlightBytes += int64(len(f.data))
 	}
