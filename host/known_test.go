@@ -11,9 +11,9 @@ import (
 )
 
 // quietWorld has one sandbox, to which nothing happens unless the test says so.
-func quietWorld(t *testing.T) (*world, *life) {
+func quietWorld(t *testing.T, script *transcript) (*world, *life) {
 	l := &life{Name: Name{Tenant: "t", Sandbox: "a"}}
-	w := &world{machine: newMachine(t, nil), random: rand.New(rand.NewPCG(0, 1)), lives: []*life{l}}
+	w := &world{machine: newMachine(t, script), random: rand.New(rand.NewPCG(0, 1)), lives: []*life{l}}
 	w.quiet = true
 	w.startWith(3 * time.Second)
 	return w, l
@@ -27,7 +27,7 @@ func (l *life) misbilled(events []naive.Event) error {
 }
 
 func TestAStartByAVerySlowClockThatTheJournalNeverSawIsBilledFromWhenItRan(t *testing.T) {
-	w, l := quietWorld(t)
+	w, l := quietWorld(t, nil)
 	w.advance(4 * 24 * time.Hour)
 	other := Name{Tenant: "t", Sandbox: "other"} // whose events show that the daemon was up a moment ago
 	w.record(Change{Name: other, Step: Start, At: w.wall().Std(), Size: Size{VCPUMilli: 1}})
@@ -50,7 +50,7 @@ func TestAStartByAVerySlowClockThatTheJournalNeverSawIsBilledFromWhenItRan(t *te
 
 func TestAnImageThatIsCutOffTakesBackNothingThatItsOriginalLanded(t *testing.T) {
 	untilTheImage := func() (*world, *life) {
-		w, l := quietWorld(t)
+		w, l := quietWorld(t, nil)
 		w.change(l, false)
 		w.pass(2500 * time.Millisecond)
 		return w, l
@@ -78,7 +78,7 @@ func TestAnImageThatIsCutOffTakesBackNothingThatItsOriginalLanded(t *testing.T) 
 
 func TestAnAbsenceIsBilledThoughAnUncheckedClockStepsBackInIt(t *testing.T) {
 	run := func(step time.Duration) error {
-		w, l := quietWorld(t)
+		w, l := quietWorld(t, nil)
 		w.cutOff = true
 		w.powerCycle(10 * time.Minute)
 		w.startWith(3 * time.Second)

@@ -123,3 +123,62 @@ func (w *world) hardStarts() {
 }
 
 func TestATrackerBillsWhatRanThroughHardStarts(t *testing.T) { runSeeds(t, (*world).hardStarts) }
+
+// slowBoots has a boot's clock show again some of the time in which changes were left unsaved.
+func (w *world) slowBoots() {
+	for range 3 {
+		w.pass(w.upTo(6 * time.Second))
+		w.settle()
+		w.tell("the daemon dies")
+		w.tracker = nil
+		w.pass(30 * time.Second)
+		outage := 15*time.Second + w.upTo(time.Minute)
+		w.cutOff, w.bootsWrong = w.one(2), -outage-w.upTo(25*time.Second)
+		w.tell("the next boot is off by", w.bootsWrong, "and cut off:", w.cutOff)
+		w.cutPower(outage)
+		w.quiet = true // until no clock can show a time again that one has shown
+		w.pass(w.upTo(5 * time.Second))
+		w.cutOff, w.bootsWrong = false, 0
+		w.setClock(0)
+		w.quiet = true
+		w.pass(2 * time.Minute)
+		w.quiet = false
+	}
+}
+
+func TestATrackerKeepsItsHistoryInOrderThroughASlowBoot(t *testing.T) {
+	runSeeds(t, (*world).slowBoots)
+}
+
+// A slow boot's clock shows the time of an unsaved resize again only after it has dated the next.
+func TestAChangeStaysBeforeALaterOneThatASlowClockDatedEarlier(t *testing.T) {
+	var script transcript
+	for _, cutOff := range []bool{false, true} {
+		w, l := quietWorld(t, &script)
+		resize := func(size int64) {
+			l.account(w.now)
+			l.size, l.history = size, append(l.history, Change{Name: l.Name, Step: Resize, At: w.wall().Std(), Size: Size{VCPUMilli: size}})
+		}
+		w.change(l, false)
+		w.pass(2 * time.Second)
+		w.tracker = nil
+		w.pass(30 * time.Second)
+		resize(20)
+		w.pass(2 * time.Second)
+		l.account(w.now)
+		w.cutOff, w.bootsWrong = cutOff, -45*time.Second
+		w.powerCycle(30 * time.Second)
+		l.since = w.now
+		resize(30)
+		w.pass(20 * time.Second)
+		w.startWith(3 * time.Second)
+		w.change(l, true)
+		w.pass(6 * time.Second)
+		w.cutOff = false
+		w.pass(time.Second)
+		if events := w.events(l.Name); billOf(events) != l.ran {
+			t.Errorf("cut off: %v; %+v is billed as %+v: %s", cutOff, l.ran, billOf(events), describe(events))
+		}
+	}
+	script.replayInPython(t)
+}

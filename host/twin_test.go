@@ -55,6 +55,7 @@ func TestPythonMakesTheSameEvents(t *testing.T) {
 	}
 	for seed := range uint64(10) {
 		runWorld(t, seed, &script, (*world).longOutage)
+		runWorld(t, seed, &script, (*world).slowBoots)
 	}
 	script.replayInPython(t)
 }

@@ -227,6 +227,10 @@ func (w *world) reboot() {
 		w.tracker = nil
 		w.pass(w.upTo(10 * time.Second))
 	}
+	w.cutPower(15*time.Second + w.upTo(time.Minute))
+}
+
+func (w *world) cutPower(outage time.Duration) {
 	w.tell("the power is cut")
 	listed := w.Running().Sandboxes
 	for _, l := range w.lives {
@@ -236,7 +240,6 @@ func (w *world) reboot() {
 		}
 	}
 	w.tracker = nil
-	outage := 15*time.Second + w.upTo(time.Minute)
 	for slices.ContainsFunc(w.lives, func(l *life) bool { return l.twoReadings(w.now.Add(outage + w.bootsWrong)) }) {
 		outage += time.Second
 	}
