@@ -24,6 +24,9 @@ import (
 // CAKeyFile is the CA's private key, which stays in the CA's directory.
 const CAKeyFile = "ca-key.pem"
 
+// caName begins the name of each CA that NewCA makes.
+const caName = "Plimsoll CA "
+
 // backdate lets a machine whose clock is behind accept a new certificate.
 const backdate = 24 * time.Hour
 
@@ -33,7 +36,7 @@ func NewCA(dir string, valid time.Duration) error {
 		return fmt.Errorf("%s already holds a CA; replacing it would void every certificate", dir)
 	}
 	template := &x509.Certificate{
-		Subject: pkix.Name{CommonName: "Plimsoll CA " + rand.Text()[:8]},
+		Subject: pkix.Name{CommonName: caName + rand.Text()[:8]},
 		IsCA:    true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
 	}
 	key, err := newKey()
@@ -104,30 +107,28 @@ func Issue(caDir, dir string, req Request) error {
 	if err != nil {
 		return err
 	}
-	der, err := certify(caDir, dir, req, key.Public())
-	if err != nil {
-		return err
-	}
-	return replacePair(dir, der, key)
+	return withAuthority(caDir, func(a *authority) error {
+		der, err := a.certify(dir, req, key.Public())
+		if err != nil {
+			return err
+		}
+		return replacePair(dir, der, key)
+	})
 }
 
 // certify returns a certificate, and gives dir all that it needs but that and the key.
-func certify(caDir, dir string, req Request, key crypto.PublicKey) ([]byte, error) {
-	ca, err := loadCA(caDir)
+func (a *authority) certify(dir string, req Request, key crypto.PublicKey) ([]byte, error) {
+	if err := a.publish(); err != nil {
+		return nil, err
+	}
+	der, err := create(req.template(), req.Valid, key, a.signers[0])
 	if err != nil {
 		return nil, err
 	}
-	if _, err := link.ReadRevocations(caDir); err != nil { // no process would start with a copy
-		return nil, fmt.Errorf("the CA in %s: %w", caDir, err)
-	}
-	der, err := create(req.template(), req.Valid, key, ca)
-	if err != nil {
+	if err := record(a.dir, issuedDir, der); err != nil {
 		return nil, err
 	}
-	if err := record(caDir, issuedDir, der); err != nil {
-		return nil, err
-	}
-	return der, copyTrust(caDir, dir)
+	return der, copyTrust(a.dir, dir)
 }
 
 // create dates a certificate and signs it.

@@ -64,14 +64,16 @@ func Sign(caDir, dir, requestFile string, req Request) error {
 	if err := checkAsked(asked, req.template()); err != nil {
 		return fmt.Errorf("%s: %w", requestFile, err)
 	}
-	if err := refuseRevokedKey(caDir, asked.PublicKey); err != nil {
-		return fmt.Errorf("%s: %w", requestFile, err)
-	}
-	der, err := certify(caDir, dir, req, asked.PublicKey)
-	if err != nil {
-		return err
-	}
-	return writePEM(filepath.Join(dir, link.CertFile), "CERTIFICATE", der)
+	return withAuthority(caDir, func(a *authority) error {
+		if err := a.refuseRevokedKey(asked.PublicKey); err != nil {
+			return fmt.Errorf("%s: %w", requestFile, err)
+		}
+		der, err := a.certify(dir, req, asked.PublicKey)
+		if err != nil {
+			return err
+		}
+		return writePEM(filepath.Join(dir, link.CertFile), "CERTIFICATE", der)
+	})
 }
 
 func checkAsked(asked *x509.CertificateRequest, given *x509.Certificate) error {

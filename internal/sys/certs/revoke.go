@@ -4,144 +4,164 @@ import (
 	"bytes"
 	"crypto"
 	"crypto/rand"
-	"crypto/sha256"
+	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
-	"io/fs"
 	"math/big"
-	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
-	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
-// Directories in the CA's.
-const (
-	// issuedDir has a copy of each certificate. A stolen machine does not give its own back.
-	issuedDir = "issued"
-	// revokedDir has a copy of each that was revoked, since a list does not give the key, and may be lost.
-	revokedDir = "revoked"
-)
+// Revoke adds certificates to the CA's list. Other CAs' lists in that file stay.
+func Revoke(caDir string, revoked []*x509.Certificate) error {
+	return withAuthority(caDir, func(a *authority) error {
+		for _, cert := range revoked {
+			if err := a.checkIssued(cert); err != nil {
+				return err
+			}
+		}
+		for _, cert := range revoked {
+			if err := a.noteRevoked(cert); err != nil {
+				return err
+			}
+		}
+		return a.publish()
+	})
+}
 
-func record(caDir, kind string, der []byte) error {
-	path := filepath.Join(caDir, kind, fmt.Sprintf("%x.pem", sha256.Sum256(der)))
-	if _, err := Read(path); err == nil {
+func (a *authority) checkIssued(cert *x509.Certificate) error {
+	if !cert.IsCA && slices.ContainsFunc(a.signers, func(ca tls.Certificate) bool { return cert.CheckSignatureFrom(ca.Leaf) == nil }) {
 		return nil
 	}
-	return writePEM(path, "CERTIFICATE", der)
+	issued, err := records(a.lineage, issuedDir) // by an earlier CA, whose key is gone
+	if err == nil && !slices.ContainsFunc(issued, cert.Equal) {
+		err = fmt.Errorf("the CA in %s did not issue the certificate %X of %q", a.dir, cert.SerialNumber, cert.Subject.CommonName)
+	}
+	return err
 }
 
-func records(caDir, kind string) (certs []*x509.Certificate, err error) {
-	files, err := os.ReadDir(filepath.Join(caDir, kind))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	for _, file := range files {
-		if filepath.Ext(file.Name()) != ".pem" {
-			continue
-		}
-		cert, err := Read(filepath.Join(caDir, kind, file.Name()))
-		if err != nil {
-			return nil, err
-		}
-		certs = append(certs, cert)
-	}
-	return certs, nil
+func (a *authority) noteRevoked(cert *x509.Certificate) error {
+	a.revoked = append(a.revoked, cert)
+	return record(a.dir, revokedDir, cert.Raw)
 }
 
-// IssuedTo returns the certificates of a peer that the CA has on record. Release 0.1 kept none.
-func IssuedTo(caDir string, peer link.Peer) ([]*x509.Certificate, error) {
-	issued, err := records(caDir, issuedDir)
-	return slices.DeleteFunc(issued, func(cert *x509.Certificate) bool { return link.PeerOfCertificate(cert) != peer }), err
-}
-
-// revokedSoFar returns the CA's lists, and the revoked certificates that it has a copy of. It first
-// completes revokedDir, which release 0.2 did not keep.
-func revokedSoFar(caDir string) (lists []*x509.RevocationList, revoked []*x509.Certificate, err error) {
-	if lists, err = link.ReadRevocations(caDir); err != nil {
-		return nil, nil, fmt.Errorf("the CA in %s: %w", caDir, err)
-	}
-	if revoked, err = records(caDir, revokedDir); err != nil {
-		return nil, nil, err
-	}
+// uncopied returns what the lists name, and revokedDir lacks.
+func (a *authority) uncopied(lists ...*x509.RevocationList) link.Revoked {
 	listed := link.RevokedBy(lists...)
-	recorded := slices.DeleteFunc(slices.Clone(revoked), func(cert *x509.Certificate) bool { return !listed.Has(cert) })
-	if len(recorded) >= len(listed) {
-		return lists, revoked, nil
+	for _, cert := range a.revoked {
+		listed.Remove(cert)
 	}
-	issued, err := records(caDir, issuedDir)
-	for _, cert := range issued {
-		if err == nil && listed.Has(cert) && !slices.ContainsFunc(recorded, cert.Equal) {
-			revoked, err = append(revoked, cert), record(caDir, revokedDir, cert.Raw)
-		}
-	}
-	return lists, revoked, err
+	return listed
 }
 
-// refuseRevokedKey fails for the key of a revoked certificate, under whatever name.
-func refuseRevokedKey(caDir string, key crypto.PublicKey) error {
-	_, revoked, err := revokedSoFar(caDir)
-	for _, cert := range revoked {
-		if its, ok := cert.PublicKey.(interface{ Equal(crypto.PublicKey) bool }); ok && its.Equal(key) {
-			return fmt.Errorf("its key is that of the revoked certificate %X of %s: make a new one with `plimsoll certs request` in an empty directory", cert.SerialNumber, link.PeerOfCertificate(cert))
+// completeRevoked fills revokedDir, which release 0.2 did not keep.
+func (a *authority) completeRevoked() error {
+	lacking := a.uncopied(a.lists...)
+	if len(lacking) == 0 {
+		return nil
+	}
+	issued, err := records(a.lineage, issuedDir)
+	for _, cert := range issued {
+		if err == nil && lacking.Has(cert) {
+			err = a.noteRevoked(cert)
 		}
 	}
 	return err
 }
 
-// Read returns a file's first certificate.
-func Read(path string) (*x509.Certificate, error) { return readPEM(path, x509.ParseCertificate) }
+// refuseRevokedKey fails for the key of a revoked certificate, under whatever name. It fails for any key
+// if an earlier CA has revoked some, and its directory, which says which, has been left behind.
+func (a *authority) refuseRevokedKey(key crypto.PublicKey) error {
+	for _, cert := range a.revoked {
+		if its, ok := cert.PublicKey.(interface{ Equal(crypto.PublicKey) bool }); ok && its.Equal(key) {
+			return fmt.Errorf("its key is that of the revoked certificate %X of %s: make a new one with `plimsoll certs request` in an empty directory", cert.SerialNumber, link.PeerOfCertificate(cert))
+		}
+	}
+	for _, list := range a.lists {
+		earlier := strings.HasPrefix(list.Issuer.CommonName, caName) && !bytes.Equal(list.RawIssuer, a.signers[0].Leaf.RawSubject)
+		if earlier && len(a.lineage) == 1 && len(a.uncopied(list)) > 0 {
+			return fmt.Errorf("its key may be one that %q revoked: move that CA's directory to %s; if it is lost, make an empty one there, and sign only requests with new keys",
+				list.Issuer.CommonName, filepath.Join(a.dir, previousDir))
+		}
+	}
+	return nil
+}
 
-// Revoke adds certificates to the CA's list. Other CAs' lists in that file stay.
-func Revoke(caDir string, revoked []*x509.Certificate) error {
-	ca, err := loadCA(caDir)
-	if err != nil {
-		return err
+// publish makes the CA's list name all that is known to be revoked, even if the file was lost or is an old one.
+func (a *authority) publish() error {
+	lists, changed := slices.Clone(a.own), false
+	for _, list := range a.lists[len(a.own):] {
+		if !link.RevokedBy(lists...).Covers(list) {
+			lists, changed = append(lists, list), true
+		}
 	}
-	lock, err := disk.OS{}.Lock(filepath.Join(caDir, "lock")) // two at once would each drop the other's
-	if err != nil {
-		return fmt.Errorf("the CA in %s: %w", caDir, err)
+	listed := link.RevokedBy(lists...)
+	unlisted := slices.DeleteFunc(slices.Clone(a.revoked), listed.Has)
+	for _, ca := range a.signers {
+		its := func(cert *x509.Certificate) bool { return bytes.Equal(cert.RawIssuer, ca.Leaf.RawSubject) }
+		if !slices.ContainsFunc(unlisted, its) {
+			continue
+		}
+		next, err := relist(ca, lists, unlisted)
+		if err != nil {
+			return err
+		}
+		lists = slices.DeleteFunc(lists, func(list *x509.RevocationList) bool { return bytes.Equal(list.RawIssuer, next.RawIssuer) })
+		lists, unlisted, changed = append(lists, next), slices.DeleteFunc(unlisted, its), true
 	}
-	defer lock.Close()
-	lists, earlier, err := revokedSoFar(caDir)
-	if err != nil {
-		return err
-	}
-	now := time.Now()
-	next := &x509.RevocationList{Number: big.NewInt(now.UnixNano()), ThisUpdate: now, NextUpdate: ca.Leaf.NotAfter}
-	var blocks [][]byte
-	for _, list := range lists {
-		if bytes.Equal(list.RawIssuer, ca.Leaf.RawSubject) {
-			next.RevokedCertificateEntries = append(next.RevokedCertificateEntries, list.RevokedCertificateEntries...)
-		} else {
+	if changed {
+		var blocks [][]byte
+		for _, list := range lists {
 			blocks = append(blocks, list.Raw)
 		}
-	}
-	for _, cert := range revoked {
-		if err := cert.CheckSignatureFrom(ca.Leaf); err != nil || cert.IsCA {
-			return fmt.Errorf("the CA in %s did not issue the certificate %X of %q", caDir, cert.SerialNumber, cert.Subject.CommonName)
-		}
-	}
-	for _, cert := range revoked {
-		if err := record(caDir, revokedDir, cert.Raw); err != nil {
+		if err := writePEM(filepath.Join(a.dir, link.RevokedFile), link.RevocationBlock, blocks...); err != nil {
 			return err
 		}
 	}
-	for _, cert := range slices.Concat(earlier, revoked) {
-		listed := func(e x509.RevocationListEntry) bool { return e.SerialNumber.Cmp(cert.SerialNumber) == 0 }
-		if bytes.Equal(cert.RawIssuer, ca.Leaf.RawSubject) && !slices.ContainsFunc(next.RevokedCertificateEntries, listed) {
-			entry := x509.RevocationListEntry{SerialNumber: cert.SerialNumber, RevocationTime: now}
-			next.RevokedCertificateEntries = append(next.RevokedCertificateEntries, entry)
+	return a.refuseTrusted(unlisted)
+}
+
+// refuseTrusted fails if processes would accept one of these certificates, which no key at hand can list.
+func (a *authority) refuseTrusted(unlisted []*x509.Certificate) error {
+	trusted := link.Authorities(a.dir)
+	for _, cert := range unlisted {
+		if time.Now().Before(cert.NotAfter) && slices.ContainsFunc(trusted, func(ca *x509.Certificate) bool { return cert.CheckSignatureFrom(ca) == nil }) {
+			return fmt.Errorf("the CA in %s: %s lacks the revoked certificate %X of %s, which only %q can list: move that CA's directory to %s, or take it out of %s",
+				a.dir, link.RevokedFile, cert.SerialNumber, link.PeerOfCertificate(cert), cert.Issuer.CommonName, filepath.Join(a.dir, previousDir), link.CAFile)
 		}
+	}
+	return nil
+}
+
+// relist signs one list of all that ca issued among the lists and the certificates.
+func relist(ca tls.Certificate, lists []*x509.RevocationList, certs []*x509.Certificate) (*x509.RevocationList, error) {
+	now := time.Now()
+	next := &x509.RevocationList{Number: big.NewInt(now.UnixNano()), ThisUpdate: now, NextUpdate: ca.Leaf.NotAfter}
+	if next.NextUpdate.Before(now) { // an earlier CA may have expired
+		next.NextUpdate = now
+	}
+	seen := map[string]bool{}
+	add := func(issuer []byte, entry x509.RevocationListEntry) {
+		if serial := entry.SerialNumber.String(); bytes.Equal(issuer, ca.Leaf.RawSubject) && !seen[serial] {
+			seen[serial], next.RevokedCertificateEntries = true, append(next.RevokedCertificateEntries, entry)
+		}
+	}
+	for _, list := range lists {
+		for _, entry := range list.RevokedCertificateEntries {
+			add(list.RawIssuer, entry)
+		}
+	}
+	for _, cert := range certs {
+		add(cert.RawIssuer, x509.RevocationListEntry{SerialNumber: cert.SerialNumber, RevocationTime: now})
 	}
 	ca.Leaf.KeyUsage |= x509.KeyUsageCRLSign // which a CA of release 0.1 lacks
 	der, err := x509.CreateRevocationList(rand.Reader, next, ca.Leaf, ca.PrivateKey.(crypto.Signer))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return writePEM(filepath.Join(caDir, link.RevokedFile), link.RevocationBlock, append(blocks, der)...)
+	return x509.ParseRevocationList(der)
 }

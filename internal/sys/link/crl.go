@@ -23,11 +23,11 @@ func ReadRevocations(dir string) ([]*x509.RevocationList, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return parseRevocations(text, authorities(dir))
+	return parseRevocations(text, Authorities(dir))
 }
 
-// authorities returns the certificates in a directory that may have signed a list.
-func authorities(dir string) (signers []*x509.Certificate) {
+// Authorities returns the certificates in a directory that may have signed a list.
+func Authorities(dir string) (signers []*x509.Certificate) {
 	for _, name := range []string{CAFile, CertFile} {
 		text, _ := ReadPEM(filepath.Join(dir, name)) // whoever needs that file reports its faults
 		for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {

@@ -49,6 +49,21 @@ func (set Revoked) Has(cert *x509.Certificate) bool {
 	return len(set) > 0 && set[certificateID{string(cert.RawIssuer), cert.SerialNumber.String()}]
 }
 
+// Remove takes the certificate out of the set.
+func (set Revoked) Remove(cert *x509.Certificate) {
+	delete(set, certificateID{string(cert.RawIssuer), cert.SerialNumber.String()})
+}
+
+// Covers reports whether all that the list names is in the set.
+func (set Revoked) Covers(list *x509.RevocationList) bool {
+	for id := range RevokedBy(list) {
+		if !set[id] {
+			return false
+		}
+	}
+	return true
+}
+
 // revocations is all that a process has seen revoked. It never shrinks, whatever becomes of the file.
 type revocations struct {
 	mu      sync.Mutex
