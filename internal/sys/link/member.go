@@ -8,7 +8,6 @@ import (
 	"net/url"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
@@ -35,17 +34,25 @@ func (m Members) include(ctx context.Context, cert *x509.Certificate) bool {
 	if slices.ContainsFunc(addrs, func(addr string) bool { return m.net.servers.had(addr, cert) }) {
 		return true
 	}
-	return slices.ContainsFunc(addrs, func(addr string) bool { // it may have a new key
-		ctx, cancel := context.WithTimeout(ctx, lookTimeout)
-		defer cancel()
-		if conn, err := m.net.connect(ctx, addr); err == nil {
-			_ = (&Conn{socket: conn}).Close() // the handshake was all that was needed
+	// It may have a new key. The look has as long as any dial, and an address that hangs delays no other.
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	found := make(chan bool, len(addrs))
+	for _, addr := range addrs {
+		go func() {
+			if conn, err := m.net.connect(ctx, addr); err == nil {
+				_ = (&Conn{socket: conn}).Close() // the handshake was all that was needed
+			}
+			found <- m.net.servers.had(addr, cert)
+		}()
+	}
+	for range addrs {
+		if <-found {
+			return true
 		}
-		return m.net.servers.had(addr, cert)
-	})
+	}
+	return false
 }
-
-const lookTimeout = time.Second
 
 // serverKeys has the keys that this process found at the addresses that it dialled. It keeps the last
 // two of each, as connections from before a renewal stay open.

@@ -2,6 +2,7 @@ package link_test
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -53,12 +54,15 @@ func TestForwardKeepsTheCallerAndOnlyAMemberMayNameOne(t *testing.T) {
 		}
 		return err
 	}
-	served := func() bool { return ask(member.Load().(string)) == nil } // the leader's look at the member has a time limit
-	testkit.Eventually(t, "a member's request", served)
+	if err := ask(member.Load().(string)); err != nil {
+		t.Fatalf("a member's first request: %v", err)
+	}
 	issue(t, ca, dir, link.Replica, "b")
 	time.Sleep(1100 * time.Millisecond)
 	b.Client().CloseIdleConnections()
-	testkit.Eventually(t, "a request with a member's new key", served)
+	if err := ask(member.Load().(string)); err != nil {
+		t.Fatalf("the first request with a member's new key: %v", err)
+	}
 
 	for _, role := range []link.Role{link.Host, link.Replica} { // the caller is not at fault, and may ask another
 		err := ask(via(b, issue(t, ca, t.TempDir(), role, "b")))
@@ -68,15 +72,32 @@ func TestForwardKeepsTheCallerAndOnlyAMemberMayNameOne(t *testing.T) {
 	}
 }
 
+func TestAMemberThatIsSlowToReachIsServedAtItsFirstRequest(t *testing.T) {
+	ca, dir := newCA(t), t.TempDir()
+	member := issue(t, ca, t.TempDir(), link.Replica, "b")
+	const hung = "127.0.0.1:1" // which is never dialled
+	others := []string{hung, serve(t, member, whoMux())}
+	issue(t, ca, dir, link.Replica, "a")
+	leader := testkit.Must(link.New(link.Options{TLSDir: dir, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		if addr == hung {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		time.Sleep(1100 * time.Millisecond) // as when one SYN is lost
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}}))
+	addr := serve(t, leader, leader.Members(func() []string { return others }).Forwardable(replyWho, link.Operator))
+	if got := statusOf(t, member, addr, "/who", http.Header{"Plimsoll-Caller": {"name=ops&role=operator"}}); got != http.StatusOK {
+		t.Errorf("status %d", got)
+	}
+}
+
 func TestOnlyAMemberNamesACallerAndOnlyOnAForwardedRoute(t *testing.T) {
 	ca := newCA(t)
 	member, stranger, host := issue(t, ca, t.TempDir(), link.Replica, "b"), issue(t, ca, t.TempDir(), link.Replica, "b"), issue(t, ca, t.TempDir(), link.Host, "b")
 	others := []string{serve(t, member, whoMux())}
 	addr := serveLeader(t, ca, func() []string { return others })
-	testkit.Eventually(t, "a member to carry a host", func() bool {
-		conn, err := member.Dial(t.Context(), addr, "carried")
-		return err == nil && conn.Close() == nil
-	})
+	testkit.Check(t, testkit.Must(member.Dial(t.Context(), addr, "carried")).Close())
 	for name, c := range map[string]struct {
 		from       *link.Net
 		path, role string
