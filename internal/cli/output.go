@@ -10,6 +10,10 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
 // toFileOr has write fill the file at path, all or nothing and durably, or fill out if there is no
@@ -50,6 +54,19 @@ func toFileOr(out io.Writer, path string, syncDir func(string) error, write func
 		return fmt.Errorf("%s is complete, but may not survive a power cut: %w", path, err)
 	}
 	return nil
+}
+
+// syncNames syncs a directory, or else its whole file system: some network and FUSE ones sync no directory.
+func syncNames(dir string) error {
+	err := disk.OS{}.SyncDir(dir)
+	if !errors.Is(err, errors.ErrUnsupported) && !errors.Is(err, syscall.EINVAL) {
+		return err
+	}
+	file, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.NewSyscallError("syncfs", unix.Syncfs(int(file.Fd()))), file.Close())
 }
 
 // followLinks returns the name that path leads to, and what is there, which is nil if nothing is.

@@ -16,7 +16,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/export"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
-	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/reader"
 )
 
@@ -72,7 +71,7 @@ func (r *readCmd) Run(ctx context.Context, c *console) error {
 		}
 	}
 	job.options.Tenant, job.options.Sandbox, job.options.Since, job.options.Before = r.Tenant, r.Sandbox, filter.From, filter.To
-	err = toFileOr(c.Out, r.Output, disk.OS{}.SyncDir, func(out io.Writer) (err error) {
+	err = toFileOr(c.Out, r.Output, syncNames, func(out io.Writer) (err error) {
 		if job.writer, err = export.NewWriter(out, r.Format, status.Cell, filter); err != nil {
 			return err
 		}
@@ -232,17 +231,23 @@ func (j *readJob) summarize() {
 
 // sequel returns the flags of the next read. The cursor is past the events from --to on that had
 // landed, and those were left out. So it serves only for the rest of the same range.
+// Events from before --from can land after the cursor, so that flag stays too.
 func (j *readJob) sequel() string {
-	to := j.options.Before
+	from, to := j.options.Since, j.options.Before
 	switch {
 	case to != event.Unset && j.watermark >= to:
 		return fmt.Sprintf("--from %s", to)
 	case j.cursor.IsZero():
 		return "run the same command again"
-	case to != event.Unset:
-		return fmt.Sprintf("--cursor %s --to %s", j.cursor, to)
 	}
-	return fmt.Sprintf("--cursor %s", j.cursor)
+	flags := fmt.Sprintf("--cursor %s", j.cursor)
+	if from != event.Unset {
+		flags += fmt.Sprintf(" --from %s", from)
+	}
+	if to != event.Unset {
+		flags += fmt.Sprintf(" --to %s", to)
+	}
+	return flags
 }
 
 func onTerminal(w io.Writer) bool {

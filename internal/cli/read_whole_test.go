@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -39,6 +40,25 @@ func TestGoingOnAsAReadAdvisesGivesEachEventOnce(t *testing.T) {
 			if !slices.Equal(slices.Sorted(strings.Lines(got)), slices.Sorted(strings.Lines(all))) {
 				t.Errorf("seed %d, %v ahead: the reads gave %d events of %d", seed, ahead, strings.Count(got, "\n"), len(log.Rows))
 			}
+		}
+	}
+}
+
+func TestGoingOnAsAReadAdvisesGivesNothingFromBeforeItsRange(t *testing.T) {
+	for _, bounded := range []bool{false, true} {
+		log := feedtest.NewLog(1, 100)
+		r := log.Serve(t, 1, link.Options{})[0]
+		from := log.WatermarkAt(feedtest.Cursor(log.Head() + 1)).Add(time.Second)
+		flags := []string{"read", "--from", from.String()}
+		if bounded {
+			flags = append(flags, "--to", from.Add(time.Hour).String())
+		}
+		first, errs := askReplica(t, r, 0, "To go on: --cursor", flags...)
+		_, advice, _ := strings.Cut(errs, "To go on: ")
+		log.Grow(100)
+		rest, _ := askReplica(t, r, 0, "", append([]string{"read"}, strings.Fields(advice)...)...)
+		if all, _ := askReplica(t, r, 0, "", flags...); first+rest != all || rest == "" {
+			t.Errorf("%v and then %s gave %d events, and the range has %d", flags, advice, strings.Count(first+rest, "\n"), strings.Count(all, "\n"))
 		}
 	}
 }
@@ -128,4 +148,12 @@ func TestAnExportSucceedsOnlyOnceItsNameIsSynced(t *testing.T) {
 	if !errors.Is(err, fs.ErrInvalid) {
 		t.Errorf("with a failed sync, the export gave %v", err)
 	}
+}
+
+func TestAnExportSucceedsOnAFileSystemThatSyncsNoDirectory(t *testing.T) {
+	const dir = "/proc"
+	if err := (disk.OS{}).SyncDir(dir); !errors.Is(err, syscall.EINVAL) {
+		t.Skipf("the sync of %s gives %v", dir, err)
+	}
+	testkit.Check(t, syncNames(dir))
 }
