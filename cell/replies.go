@@ -172,10 +172,11 @@ type Status struct {
 	Term          uint64   `json:"term"`
 	AppliedIndex  uint64   `json:"applied_index"`
 	Bytes         int64    `json:"bytes"`
-	Detail        string   `json:"detail,omitzero"`      // why it does not serve, and the remedy
-	Room          Room     `json:"room,omitzero"`        // only the leader knows
-	Unconfirmed   bool     `json:"unconfirmed,omitzero"` // the cell was recovered, and waits for `cell recover --confirm`
-	Version       string   `json:"version,omitzero"`     // the release that the replica runs
+	Detail        string   `json:"detail,omitzero"`       // why it does not serve, and the remedy
+	Room          Room     `json:"room,omitzero"`         // only the leader knows
+	Unconfirmed   bool     `json:"unconfirmed,omitzero"`  // the cell was recovered, and waits for `cell recover --confirm`
+	Version       string   `json:"version,omitzero"`      // the release that the replica runs
+	ShipVersion   int      `json:"ship_version,omitzero"` // of the protocol that it speaks with hosts; releases before 0.3 give none
 }
 
 // Window is the length of the cell's windows.

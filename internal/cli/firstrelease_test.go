@@ -64,3 +64,11 @@ func TestAdoptLeavesAJournalAsItIsForACellOfTheFirstRelease(t *testing.T) {
 		t.Error("the journal has changed")
 	}
 }
+
+func TestRetireLeavesAHostThatIsAwayUnfencedInACellThatWouldNotWaitForItsSandboxes(t *testing.T) {
+	r := firstReleaseCell(t)
+	askReplica(t, r, 1, "runs a release before 0.3", "host", "retire", "rack7-a", "--timeout", "30s")
+	if out, _ := askReplica(t, r, 0, "", "host", "list", "--prefix", "rack7-", "--names"); out != "rack7-a/1\n" {
+		t.Errorf("it was fenced all the same: the list is %q", out)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -31,6 +32,9 @@ type retireCmd struct {
 
 func (r *retireCmd) Run(ctx context.Context, c *console) error {
 	targets, err := r.targets(ctx, c, chooseEpoch)
+	if err == nil && !r.Force {
+		err = r.checkCellWaits(ctx, c, targets)
+	}
 	if err == nil && r.many() {
 		err = showPlan(c, targets, r.Yes, "the journal will take no more events, land what it has, and leave the watermark for good")
 	}
@@ -49,15 +53,30 @@ func (r *retireCmd) Run(ctx context.Context, c *console) error {
 	})
 }
 
+// checkCellWaits refuses to fence a host that cannot be asked what it runs, in a cell that would not
+// have it wait for that. Before release 0.3 a replica took the condition, and left it out of the fence.
+func (r *retireCmd) checkCellWaits(ctx context.Context, c *console, targets []*target) error {
+	away := slices.IndexFunc(targets, func(t *target) bool { return t.State == cell.StateLive && !t.Connected })
+	if away < 0 {
+		return nil
+	}
+	var status cell.Status
+	if err := r.call(ctx, c, http.MethodGet, "/v1/status", nil, &status); err != nil || status.ShipVersion > 0 {
+		return err
+	}
+	return fmt.Errorf("nothing has changed: %v is not connected, and replica %s runs a release before 0.3, so it would seal on its return even with sandboxes running; "+
+		"wait for it, upgrade the replicas first, or give --force", targets[away].Producer, status.Replica)
+}
+
 func failed(t *target) bool { return t.err != nil }
 
 // awaitLeaving waits for fenced epochs, which are in order of their names. One that has not left in time gets an error.
 func (r *retireCmd) awaitLeaving(ctx context.Context, c *console, waiting []*target) error {
-	unasked := "it was not asked about running sandboxes"
-	if !r.Force {
-		unasked += ", and will seal only once it has none"
-	}
 	for _, t := range waiting {
+		unasked := "it was not asked about running sandboxes"
+		if !r.Force && t.State == cell.StateLive { // an earlier fence may have had no condition, and none can be added
+			unasked += ", and will seal only once it has none"
+		}
 		if inMinimum(t.Host) && !t.Connected {
 			fmt.Fprintf(c.Err, "%v is fenced, but is not connected, so %s. Waiting for its agent to return, or for `plimsoll host adopt` to land its journal.\n", t.Producer, unasked)
 		}

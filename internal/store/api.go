@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/intake"
 	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -44,7 +45,7 @@ func (s *server) mountAPI(mux *http.ServeMux) {
 
 func (s *server) status(w http.ResponseWriter, _ *http.Request) {
 	status, p := s.replica.Status(), s.progress.Load()
-	status.Version = release.Version()
+	status.Version, status.ShipVersion = release.Version(), wire.ShipVersion
 	switch {
 	case status.Detail != "":
 	case p.serving != nil:
