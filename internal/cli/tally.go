@@ -138,7 +138,7 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 	if err != nil {
 		return err
 	}
-	page := fleetpage.New(ctx, network, cmd.cells(), config.Name, progress)
+	page := fleetpage.New(ctx, network, cmd.cells(), config.Name, cmd.AddCell, progress)
 	config.OnOpened = page.Opened
 	return cmd.serveBeside(ctx, cmd.netFlags, registry, progress.Ready, func(ctx context.Context) error {
 		return billThroughRefusals(ctx, config, progress, network.Expiry())

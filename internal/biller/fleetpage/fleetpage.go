@@ -36,6 +36,7 @@ type Page struct {
 	monitor *monitor.Monitor
 	reader  string
 	stores  [][]string
+	added   []string
 	cells   []*latest[survey.Cell]
 	bills   latest[Bills]
 	db      atomic.Pointer[billdb.DB]
@@ -66,9 +67,10 @@ type Bills struct {
 	Error         string          `json:"error,omitzero"`
 }
 
-// New returns the page of some cells, which it asks until ctx ends. The reader is biller.Config.Name.
-func New(ctx context.Context, network *link.Net, stores [][]string, reader string, m *monitor.Monitor) *Page {
-	p := &Page{monitor: m, reader: reader, stores: stores}
+// New returns the page of some cells, which it asks until ctx ends. The reader is biller.Config.Name,
+// and added is its AddCells.
+func New(ctx context.Context, network *link.Net, stores [][]string, reader string, added []string, m *monitor.Monitor) *Page {
+	p := &Page{monitor: m, reader: reader, stores: stores, added: added}
 	for _, store := range stores {
 		p.cells = append(p.cells, watchCell(ctx, network, store))
 	}
@@ -164,7 +166,7 @@ func (p *Page) reply(ctx context.Context) Reply {
 	asking.Wait()
 
 	// A biller reads only once it has heard every cell that it bills. Any other that is named was dropped.
-	restDropped := p.monitor.HasRead() && hasEveryBilled(cells, bills.Pin)
+	restDropped := p.monitor.HasRead() && onlyDroppedAreSilent(cells, bills.Pin, p.added)
 	var billed []survey.Cell
 	for _, c := range cells {
 		// One stalled cell leaves the biller behind in all the others. That is no fault of theirs, and Bills shows it.
@@ -189,15 +191,23 @@ func (p *Page) reply(ctx context.Context) Reply {
 	return reply
 }
 
-// hasEveryBilled reports whether a database has dropped some cell, and all its others have said who they are.
-func hasEveryBilled(cells []survey.Cell, pin billdb.Pin) bool {
-	dropped := false
-	for _, c := range pin.Cells {
-		if c.Dropped() {
-			dropped = true
-		} else if !slices.ContainsFunc(cells, func(heard survey.Cell) bool { return heard.CellID == c.ID }) {
+// onlyDroppedAreSilent reports whether the cells that have not said who they are can only be dropped ones.
+// The pin may be from before a cell was added.
+func onlyDroppedAreSilent(cells []survey.Cell, pin billdb.Pin, added []string) bool {
+	for _, name := range added {
+		if !slices.ContainsFunc(pin.Cells, func(c billdb.Cell) bool { return c.Name == name }) {
 			return false
 		}
 	}
-	return dropped
+	silent := len(slices.DeleteFunc(slices.Clone(cells), func(c survey.Cell) bool { return c.CellID != 0 }))
+	for _, c := range pin.Cells {
+		if slices.ContainsFunc(cells, func(heard survey.Cell) bool { return heard.CellID == c.ID }) {
+			continue
+		}
+		if !c.Dropped() {
+			return false
+		}
+		silent--
+	}
+	return silent <= 0
 }
