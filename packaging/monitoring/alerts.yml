@@ -192,7 +192,7 @@ groups:
           summary: The biller on {{ $labels.instance }} has had a sealed window for {{ $value | humanizeDuration }}, and has not closed it.
           action: See its log, and its database.
       - alert: PlimsollBillUnresolved
-        expr: increase(plimsoll_biller_unresolved_total[2h]) > 0 or time() - plimsoll_biller_unresolved_timestamp_seconds < 7200
+        expr: increase(plimsoll_biller_unresolved_total[2h]) > 0 or time() - (plimsoll_biller_unresolved_timestamp_seconds > 0) < 7200
         labels: {severity: warning}
         annotations:
           summary: The biller on {{ $labels.instance }} closed a window with an adjustment that it could not work out.

@@ -316,15 +316,19 @@ tests:
               action: Restart it, or see its log. A biller also waits for its slowest cell.
 
   - interval: 1m
-    input_series: # a window closed before the first scrape
-      - {series: 'plimsoll_biller_unresolved_total{instance="quick"}', values: 1x130}
-      - {series: 'plimsoll_biller_unresolved_timestamp_seconds{instance="quick"}', values: 0x130}
+    input_series: # a window closed at 150m, just before the first scrape, and a biller that has had none
+      - {series: 'plimsoll_biller_unresolved_total{instance="quick"}', values: _x151 1x130}
+      - {series: 'plimsoll_biller_unresolved_timestamp_seconds{instance="quick"}', values: _x151 9000x130}
+      - {series: 'plimsoll_biller_unresolved_total{instance="none"}', values: 0x281}
+      - {series: 'plimsoll_biller_unresolved_timestamp_seconds{instance="none"}', values: 0x281}
     alert_rule_test:
-      - eval_time: 2m
+      - {eval_time: 2m, alertname: PlimsollBillUnresolved}
+      - eval_time: 152m
         alertname: PlimsollBillUnresolved
-        exp_alerts:
+        exp_alerts: &unresolved
           - exp_labels: {instance: quick, severity: warning}
             exp_annotations:
               summary: The biller on quick closed a window with an adjustment that it could not work out.
               action: Run `plimsoll bills --unresolved`, and correct those tenants' bills by hand.
-      - {eval_time: 125m, alertname: PlimsollBillUnresolved}
+      - {eval_time: 269m, alertname: PlimsollBillUnresolved, exp_alerts: *unresolved}
+      - {eval_time: 271m, alertname: PlimsollBillUnresolved}
