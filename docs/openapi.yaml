@@ -703,5 +703,6 @@ components:
         window_seconds: {type: integer}
         replicas: {type: array, nullable: true, items: {type: string}}
         version: {type: string, description: The release that the replica runs.}
+        ship_version: {type: integer, description: The version of the protocol that it speaks with hosts. Releases before 0.3 give none.}
         silent: {type: array, items: {type: string}, description: The replicas that this one does not hear.}
         detail: {type: string, description: Why the replica does not serve.}
