@@ -7,3 +7,5 @@
 **Fix.** An event is from before the reboot if it is dated before this boot began, or up to the last sign of life and before this boot first opened the journal. Such an event keeps `ended`, raises it to its own time, or gives one to the sandbox that it starts. That holds within one append, and when a start replays the events. The mark and the file `running` each gain optional fields.
 
 **Tests.** `TestP9ARetryFromBeforeARebootRevivesNothing`. `TestP9ASandboxThatStartsOnASlowClockIsNotEndedByTheRebootBeforeIt` guards the other side, and passed before.
+
+**Who found it.** The review of release 0.2.0, by a model.

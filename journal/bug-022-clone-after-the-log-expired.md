@@ -9,3 +9,5 @@
 **Cost.** About 15 bytes in the checkpoint for each start that saves events, and one more decoding of a batch in which a run ends. An image from the middle of a run, restored after the log has expired, owes the events that had not landed when it was taken. Its disk is exactly that of a clone that saved fewer events, so the loss is declared although there may be none.
 
 **Tests.** `TestP1ACloneThatHasRestartedOwesWhatTheExpiredLogCannotShow` fails without the first half, and `TestP1AnOriginalThatReturnsAfterTheLogHasExpiredOwesNothing` with only that half.
+
+**Who found it.** The review of release 0.2.0, by a model.

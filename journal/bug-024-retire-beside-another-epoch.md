@@ -9,3 +9,5 @@
 **Cost.** Of two machines that run under one name, the first to stop exits 1. An older replica sends no list, so the replicas must be upgraded first.
 
 **Test.** `TestP6RetireFailsWhileAnotherJournalOfTheHostHasNotLeft`.
+
+**Who found it.** The review of release 0.2.0, by a model.

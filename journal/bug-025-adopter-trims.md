@@ -7,3 +7,5 @@
 **Fix.** An adopter never trims by age, since it cannot know what the agent was told. It still deletes landed segments if the disk is too full to seal. The rescuer adopts through the same code.
 
 **Test.** `TestAnAdopterKeepsWhatTheAgentWasToldToKeep`. Its first draft passed without the fix, as it had only the open segment, which is never trimmed.
+
+**Who found it.** The review of release 0.2.0, by a model.

@@ -9,3 +9,5 @@
 **Cost.** Without TLS the notice names the caller's address, and no longer the user.
 
 **Test.** `TestP1ADiskThatIsOutOfUseLandsInARecoveredCellThatForgotItsHost`.
+
+**Who found it.** The review of release 0.2.0, by a model.

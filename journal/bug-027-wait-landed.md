@@ -9,3 +9,5 @@
 **Cost.** A journal that has had several epochs needs one welcome after a start before it can answer.
 
 **Tests.** `TestP1WaitLandedFailsWhileDamagedEventsAreOwed`. `TestWaitLandedVouchesForACopyWhoseOriginalIsAway` guards against failing too often, and passed before.
+
+**Who found it.** The review of release 0.2.0, by a model.

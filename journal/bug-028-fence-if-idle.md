@@ -9,3 +9,5 @@
 **Cost.** Three protobuf fields, which an older release ignores: it then seals at once, as before. `host retire` can wait for as long as a sandbox runs, and says so.
 
 **Tests.** `TestP6AFenceIfIdleWaitsForTheSandboxesOfAHostThatWasAway`, `TestP6TheConditionOfAFenceAndItsForcingOutlastTheLeader` and `TestP6AFenceIfIdleWaitsForAHold`. `TestP6RetireWaitsForTheSeal` expected the bug: its host had three claims and no stop. It now sees the wait, and then forces it.
+
+**Who found it.** The review of release 0.2.0, by a model.

@@ -7,3 +7,5 @@
 **Fix.** A connection counts what the store's list will hold. Once that is full, a tenant falls back on the grant for all, which is kept until that tenant has its own or is idle. A change is also cut at the size of one table, since releasing a list that an earlier release had let grow could pass the limit on a message.
 
 **Test.** `TestAHostThatLosesAFullTableOfGrantsShipsForOtherTenants`.
+
+**Who found it.** The review of release 0.2.0, by a model.

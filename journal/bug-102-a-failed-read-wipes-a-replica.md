@@ -19,3 +19,5 @@ The operator now decides that, by emptying the directory.
 **Tests.** `TestP3ReadsThatFailAtAStartLoseNoEntry` fails each read of a start in turn. Also `TestAShelfThatCannotBeReadOutlivesAFailedMend`,
 `TestP3AReplicaThatCannotReadAFileExitsAndLosesNothing` and `TestEntriesThatCouldNotBeReadAreTriedAgain`. `TestDamagePastRetentionThatNoPeerMendsHasExpired` only reported damage
 in an intact log, which a second read now clears. It flips a bit as well, and checks the same.
+
+**Who found it.** The review of release 0.2.0, by a model.

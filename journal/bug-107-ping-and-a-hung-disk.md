@@ -8,3 +8,5 @@ the first ping passed 12 times of 12. It was right to: no append waited yet.
 
 **Fix.** The test hangs the first sync of any file but that list, and still demands that the very next ping waits. A second test hangs the
 disk in a file that is not the journal's, and demands that pings come to wait, as the watchdog needs. The product is unchanged.
+
+**Who found it.** The review of release 0.2.0, by a model.

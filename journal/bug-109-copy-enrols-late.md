@@ -7,3 +7,5 @@
 With the copy kept away, the old check failed in the same words. Once the copy was let in, the same event landed, moved, with its own time in `reported_time`. So the test was wrong, and the system was not.
 
 **Fix.** The test first waits for the copy's epoch, and then makes every check that it made before. A second variant keeps the copy away until the watermark has passed its events, so the order that failed is now tried in every run.
+
+**Who found it.** The review of release 0.2.0, by a model.
