@@ -270,6 +270,26 @@ func TestP7AnOldEventThatIsSavedAfterTheWelcomeWaitsToo(t *testing.T) {
 	w.wantStates("live 1")
 }
 
+// The recovery's watermark is past the hold's window but not the journal's ceiling, so nothing speaks of a copy.
+func TestP7AnOldEventThatIsSavedAfterTheWelcomeWaitsWithNoSignOfACopy(t *testing.T) {
+	w, m := newWorld(t, 1)
+	w.run(2900*time.Millisecond - w.store.now().Sub(w.store.now().Window(time.Second)))
+	hold := testkit.Must(m.j.Hold(time.Minute, m.now()))
+	w.run(time.Second)
+	m.goAway()
+	w.store.watermark = hold.Time.Window(time.Second).Add(time.Second)
+	if promised := m.j.Promised(); promised < w.store.watermark {
+		t.Fatalf("the ceiling is %v, below the watermark, %v", promised, w.store.watermark)
+	}
+	w.store.recover(w.store.survivor())
+	m.cut = false
+	m.save(1)
+	w.run(time.Second)
+	m.stamp(1, func(e *event.Event) { e.Hold = hold.Token })()
+	m.wantProblem("may have been billed before the cell was recovered")
+	w.wantStates("live 1")
+}
+
 // It has a time in a sealed window, but was saved when no earlier life could have it.
 func TestP1AnEventSavedAfterMeetingTheRecoveredCellIsInNoDoubt(t *testing.T) {
 	w, m := newWorld(t, 1)

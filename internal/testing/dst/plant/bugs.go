@@ -115,6 +115,6 @@ var byHand = map[string]test{
 	"unconfirmed cell takes unbilled events":          {"agent/shipper", "TestP7EventsThatMayHaveMissedTheirWindowWaitForTheConfirmation"},
 	"stamp that a copy may have corrected is trusted": {"agent/shipper", "TestP7AStampThatACopyCorrectedIsBilledOnce"},
 	"file copy takes over an epoch":                   {"agent/shipper", "TestP1ARestoredBackupDoesNotHideWhatItsOriginalNeverSent"},
-	"old events are looked for only at the welcome":   {"agent/shipper", "TestP7AnOldEventThatIsSavedAfterTheWelcomeWaitsToo"},
+	"old events are looked for only at the welcome":   {"agent/shipper", "TestP7AnOldEventThatIsSavedAfterTheWelcomeWaitsWithNoSignOfACopy"},
 	"commit has no receipt":                           {"agent/journal", "TestP1AKillLeavesAReceiptForEveryConfirmedCommit"},
 }
