@@ -10,7 +10,8 @@ import (
 
 // handshakeSlots limits the TLS handshakes that compute at once. When thousands of hosts connect
 // together, theirs would otherwise fill the scheduler's queue ahead of the replicas' heartbeats.
-var handshakeSlots = make(chan struct{}, max(1, runtime.NumCPU()/2))
+// It goes by the processors that the program starts with, which under a CPU limit are fewer than the machine's.
+var handshakeSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 
 // A handshake that has waited this long for a slot is dropped. A longer queue would end up
 // holding only clients that have given up, and nobody would get in.

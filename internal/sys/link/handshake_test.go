@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
+	"os/exec"
 	"testing"
 )
 
@@ -30,5 +32,17 @@ func TestAHandshakeKeepsItsSlotOnlyWhileItComputes(t *testing.T) {
 	go func() { _, _ = first.Read(make([]byte, 1)) }() // its client stays silent
 	if next, _ := open(); next.takeSlot() != nil {
 		t.Error("a handshake that waits for its client kept its slot")
+	}
+}
+
+func TestHandshakesLeaveProcessorsFreeUnderACPULimit(t *testing.T) {
+	if os.Getenv("GOMAXPROCS") != "2" {
+		limited := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		limited.Env = append(os.Environ(), "GOMAXPROCS=2")
+		if output, err := limited.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+	} else if slots := cap(handshakeSlots); slots != 1 {
+		t.Fatalf("%d handshakes compute at once on two processors", slots)
 	}
 }
