@@ -1,7 +1,9 @@
 package seglog
 
 import (
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"runtime"
 	"slices"
@@ -108,5 +110,46 @@ func BenchmarkLongLog(b *testing.B) {
 			b.ReportMetric(heap/(1<<20), "heap-MiB")
 			b.ReportMetric(float64(testkit.Must(os.Stat(dir+"/manifest.a")).Size()), "manifest-B")
 		})
+	}
+}
+
+// A recovery that goes back before damage cuts entries that were committed, and so may be packed and shelved.
+func TestALogThatIsCutInsideAShelfGoesOnFromThere(t *testing.T) {
+	for cut := uint64(1); cut < 600; cut += 23 {
+		files, rng := memdisk.New(cut), rand.New(rand.NewPCG(cut, 1))
+		l := filled(files)
+		for range cut % 4 {
+			testkit.OK(packOne(l, rng))
+		}
+		for before := 0; before != len(l.segments); testkit.OK(l.Shelve(600)) {
+			before = len(l.segments)
+		}
+		if !l.segments[0].isShelf() {
+			t.Fatalf("nothing is shelved: %v", l.Segments())
+		}
+		want := func(last uint64) {
+			t.Helper()
+			terms := termsOf(t, l)
+			if l.LastIndex() != last || last > cut && terms[cut+1] != 9 || heal(l, nil) != 0 {
+				t.Fatalf("cut after %d, the log has %v", cut, l.Segments())
+			}
+		}
+		testkit.OK(errors.Join(l.Truncate(cut), l.Sync()))
+		want(cut)
+		files.CrashKeeping(0)
+		l = open(files)
+		want(cut)
+		testkit.OK(errors.Join(l.Append(entriesAt(cut+1, 700, 9)), l.Sync(), l.Shelve(cut+700)))
+		want(cut + 700)
+		files.CrashKeeping(0)
+		l = open(files)
+		want(cut + 700)
+		for _, keep := range []uint64{cut, cut + 1, cut + 700} {
+			testkit.OK(l.DropBefore(keep))
+			termsOf(t, l)
+		}
+		if heal(l, nil); files.Used() > l.Bytes()+1000 {
+			t.Fatalf("cut after %d, the log has %v, and the disk %v", cut, l.Segments(), files.Paths())
+		}
 	}
 }
