@@ -1340,6 +1340,7 @@ type Life struct {
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The highest watermark published in earlier lives; zero in a cell's first.
 	Published     int64 `protobuf:"fixed64,2,opt,name=published,proto3" json:"published,omitempty"`
+	KeepsBills    bool  `protobuf:"varint,3,opt,name=keeps_bills,json=keepsBills,proto3" json:"keeps_bills,omitempty"` // in a control: it corrects only the watermark of a recovery
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1386,6 +1387,13 @@ func (x *Life) GetPublished() int64 {
 		return x.Published
 	}
 	return 0
+}
+
+func (x *Life) GetKeepsBills() bool {
+	if x != nil {
+		return x.KeepsBills
+	}
+	return false
 }
 
 var File_entry_proto protoreflect.FileDescriptor
@@ -1502,10 +1510,12 @@ const file_entry_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12%\n" +
 	"\x0eclosed_through\x18\x04 \x01(\x10R\rclosedThrough\x12\x17\n" +
-	"\asaid_at\x18\x05 \x01(\x10R\x06saidAt\"4\n" +
+	"\asaid_at\x18\x05 \x01(\x10R\x06saidAt\"U\n" +
 	"\x04Life\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
-	"\tpublished\x18\x02 \x01(\x10R\tpublished*m\n" +
+	"\tpublished\x18\x02 \x01(\x10R\tpublished\x12\x1f\n" +
+	"\vkeeps_bills\x18\x03 \x01(\bR\n" +
+	"keepsBills*m\n" +
 	"\n" +
 	"NoticeKind\x12\x12\n" +
 	"\x0eNOTICE_UNKNOWN\x10\x00\x12\x13\n" +

@@ -1,13 +1,17 @@
 package intake
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestP7ARecoveryTakesCorrectionsUntilItIsConfirmed(t *testing.T) {
@@ -63,4 +67,62 @@ func TestP7ARecoveryTakesCorrectionsUntilItIsConfirmed(t *testing.T) {
 	r.check(give(4 * time.Second))
 	refused(give(5*time.Second), cell.Conflict)
 	refused(raise(7*time.Second), cell.Conflict)
+}
+
+// recovered begins a second life, whose watermark was one second.
+func (r *rig) recovered() {
+	r.run(10 * time.Second)
+	r.id.Life, r.id.Published = 2, at(time.Second)
+	r.restart(r.follower.Checkpoint())
+}
+
+func (r *rig) giveBills(part *wire.Bills) {
+	r.Helper()
+	r.check(r.ask(func(done func(error), now clock.Now) { r.leader.TakeBills(part, event.Unset, done, now) }))
+}
+
+// An entry must fit in a frame, and the bills need not.
+func TestRaisingARecoverysWatermarkTakesASmallEntryWhateverTheBills(t *testing.T) {
+	r := newRig(t)
+	r.recovered()
+	const tenants = 200
+	for i := range tenants {
+		r.giveBills(&wire.Bills{Held: []*wire.HeldTenant{{Tenant: fmt.Sprintf("%0100d", i), Before: int64(t0)}}})
+	}
+	r.giveBills(&wire.Bills{Before: int64(at(time.Second))})
+	given := len(r.log)
+	r.check(r.ask(func(done func(error), now clock.Now) { r.leader.RaisePublished(at(2*time.Second), done, now) }))
+	for _, e := range r.log[given:] {
+		if size := proto.Size(e); size > 1000 {
+			t.Errorf("an entry has %d bytes", size)
+		}
+	}
+	r.failOver()
+	if l, _ := r.follower.Ledger(); len(l.Bills().Held) != tenants || l.Bills().Before != at(time.Second) || r.follower.Identity().Published != at(2*time.Second) {
+		t.Fatalf("the bills have %d tenants up to %v, and the watermark is %v", len(l.Bills().Held), l.Bills().Before, r.follower.Identity().Published)
+	}
+}
+
+func TestP6TheBillsShowAForgottenHostWhileAnotherIsAwayOrLost(t *testing.T) {
+	r := newRig(t)
+	known := r.enrol("known")
+	r.recovered()
+	const forgottenRun = 0xf0
+	r.giveBills(&wire.Bills{Names: []*wire.RunRanges{{Run: forgottenRun, Ends: []uint64{0, 10}}}, Before: int64(at(time.Second))})
+	away := r.leader.CheckNoneForgotten(r.now)
+
+	known = r.connect(known.again())
+	if r.leader.CheckNoneForgotten(r.now) == nil {
+		t.Fatal("the bills show nothing with every known host connected")
+	}
+	r.failOver()
+	r.run(10 * time.Second)
+	r.check(r.declareLost(known))
+	for when, err := range map[string]error{"away": away, "lost": r.leader.CheckNoneForgotten(r.now)} {
+		var wrong error
+		if err == nil {
+			wrong = fmt.Errorf("with another host %s, the recovery can be confirmed without the forgotten one", when)
+		}
+		testkit.KnownBug(t, 236, wrong)
+	}
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // Until a recovery is confirmed, what it was told can be corrected. A correction begins the same life
-// again in the log, which can raise the published watermark, and forgets the bills.
+// again in the log, which can raise the published watermark, and forget the bills.
 
 // Confirmed implements consensus.App.
 func (c *Core) Confirmed() bool {
@@ -45,8 +45,8 @@ func (c *Core) correct(run func(*draft) error, done func(error), now clock.Now) 
 
 func (d *draft) published() event.Time { return event.Time(d.head.Life().GetPublished()) }
 
-func (d *draft) beginAgain(published event.Time) {
-	life := &wire.Life{Id: d.head.Life().Id, Published: int64(published)}
+func (d *draft) beginAgain(published event.Time, keepsBills bool) {
+	life := &wire.Life{Id: d.head.Life().Id, Published: int64(published), KeepsBills: keepsBills}
 	must(d.control(&wire.Control{Change: &wire.Control_BeginLife{BeginLife: life}}))
 }
 
@@ -62,11 +62,7 @@ func (c *Core) RaisePublished(published event.Time, done func(error), now clock.
 		if err := consensus.CheckPublished(published, c.tenure.cellClock); err != nil {
 			return err
 		}
-		parts := d.head.BillParts()
-		d.beginAgain(published)
-		for _, part := range parts {
-			must(d.control(&wire.Control{Change: &wire.Control_Bills{Bills: part}}))
-		}
+		d.beginAgain(published, true)
 		return nil
 	}, done, now)
 }
@@ -102,7 +98,7 @@ func (c *Core) ExpectBills(next Reach, done func(error), now clock.Now) {
 		case next.Before < known.Before || next.Before == known.Before && next.HeldSeconds > known.HeldSeconds:
 			return cell.Errorf(cell.Conflict, "the cell already has bills that have closed more, up to %v, and keeps them", known.Before)
 		case next.Before > d.published() || len(d.head.BillParts()) > 0:
-			d.beginAgain(next.Before)
+			d.beginAgain(next.Before, false)
 		}
 		return nil
 	}, done, now)

@@ -107,7 +107,9 @@ func (l *Ledger) Control(c *wire.Control) error {
 	case *wire.Control_BeginLife:
 		l.unconfirmed = l.life != nil || change.BeginLife.Published != 0
 		l.life = &wire.Life{Id: change.BeginLife.Id, Published: max(change.BeginLife.Published, l.life.GetPublished())}
-		l.bills, l.billParts = Bills{}, nil
+		if !change.BeginLife.KeepsBills {
+			l.bills, l.billParts = Bills{}, nil
+		}
 		l.forgetGrants()
 	case *wire.Control_Bills:
 		l.takeBills(change.Bills)
