@@ -6,6 +6,6 @@
 
 **Cause.** Age was judged by the clock in the last entry, and no entry could be written.
 
-**Fix and cost.** While its writes fail, a replica adds the time since its last entry, by the boot clock. That frees only what is sealed and that every registered reader had passed. A cell that restarts with every disk full still frees nothing, as no replica then knows whether its list of readers is current. The reserve keeps a cell from getting there unless other files fill the disks.
+**Fix and cost.** While its writes fail, a replica adds the time since its last entry, by the boot clock. That frees only what is sealed and that every registered reader had passed. A cell that restarted with every disk full still freed nothing, which is [bug 234](bug-234-a-full-cell-restarted.md). The reserve keeps a cell from getting there unless other files fill the disks.
 
 **Tests.** `TestRetentionGoesByTheReplicasClockOnlyWhileItsDiskIsFull` and `TestEntriesAgeWhileFullDisksKeepNewOnesOut`. Both fail without the fix.

@@ -10,7 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
-// App is the replicated state machine and its leader. Its methods are called on the loop only.
+// App is the replicated state machine and its leader. Its methods are called on the loop only, but for Pins.
 type App interface {
 	// Restore replaces all state by a checkpoint taken after entry index; data is empty in a new
 	// cell. It is the first call, and comes again whenever the replica starts over.
@@ -37,6 +37,8 @@ type App interface {
 	// Keep returns the first index that retention must keep. It is asked about once a second.
 	// Entries tell the time, so now is zero unless a full disk keeps them out.
 	Keep(now clock.Now) uint64
+	// Pins returns the first index that an entry would make retention keep, or math.MaxUint64. It may be called off the loop.
+	Pins(data []byte) uint64
 	// Awaited returns the first index that is yet to be read by whoever must read it, however young the earlier ones are.
 	Awaited() uint64
 	// AppliedWatermark is the watermark of the applied state.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -43,8 +44,9 @@ type cluster struct {
 	history      []uint32
 	leaders      map[uint64]*node
 	earlyBytes   int
-	packs        bool // each replica packs what it has applied
-	parcels      int  // packed segments that were sent whole
+	packs        bool   // each replica packs what it has applied
+	pinned       uint64 // by every entry, if it is not zero
+	parcels      int    // packed segments that were sent whole
 	segmentBytes int64
 	broken       func(format string, args ...any)
 	trace        uint32 // a checksum of every message
@@ -422,6 +424,8 @@ func (n *node) Keep(now clock.Now) uint64 {
 	}
 	return n.index - min(n.index, n.c.retain)
 }
+
+func (n *node) Pins([]byte) uint64 { return cmp.Or(n.c.pinned, math.MaxUint64) }
 
 // intact reads all that the replica has applied and retained, and reports any damage to it as a
 // reader would. What it does read must be what was committed.

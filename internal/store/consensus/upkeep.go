@@ -171,8 +171,13 @@ func (c *Core) takeCheckpoint() func() *checkpoint {
 // retain drops the segments that a restart can do without, and that the cell no longer needs.
 func (c *Core) retain() {
 	var keep uint64
-	if c.settled {
+	var unapplied span
+	switch {
+	case c.settled:
 		keep = c.needed()
+	case c.isLeader && c.applied.Index >= c.restored.Index:
+		// It was elected with a full disk, and can commit nothing. But all that is committed is in its log.
+		keep, unapplied = c.needed(), span{c.applied.Index + 1, c.durable}
 	}
 	// A replica that can store no entries never learns from them that retention has moved on.
 	if leader := c.peers[c.addrOf(c.leader)]; leader != nil && c.stuck() {
@@ -184,8 +189,24 @@ func (c *Core) retain() {
 		c.checkpointTimer = 0
 	}
 	if keep = min(keep, saved+1); keep > c.files.log.FirstIndex() {
-		c.chore(&c.dropping, func() error { return c.files.log.DropBefore(keep) }, func(err error) { c.warnOn("cannot drop old segments", err) })
+		c.chore(&c.dropping, func() error { return c.dropBefore(keep, unapplied) }, func(err error) { c.warnOn("cannot drop old segments", err) })
 	}
+}
+
+// dropBefore also keeps what some entries would pin, if they turned out to be committed. It runs off the loop.
+func (c *Core) dropBefore(keep uint64, unapplied span) error {
+	for index := max(unapplied.From, 1); index <= unapplied.To; {
+		entries, err := c.files.log.Read(index, unapplied.To+1, maxMessageBytes)
+		if len(entries) == 0 || err != nil {
+			return err
+		}
+		for _, e := range entries {
+			if index++; isApps(e) {
+				keep = min(keep, c.app.Pins(e.Data))
+			}
+		}
+	}
+	return c.files.log.DropBefore(keep)
 }
 
 // keep is the first entry that the App needs.

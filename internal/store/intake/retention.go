@@ -1,16 +1,35 @@
 package intake
 
 import (
+	"math"
+
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 // Keep implements consensus.App. The time since the last entry is by the boot clock, which no wrong date can advance.
+// A process that has applied none counts from when it is first asked.
 func (c *Core) Keep(now clock.Now) uint64 {
 	if c.appliedAt == 0 {
-		return c.applied.Keep(c.cfg.Retain)
+		c.appliedAt = now.Boot
 	}
 	return c.applied.Keep(c.cfg.Retain - max(0, now.Boot-c.appliedAt))
+}
+
+// Pins implements consensus.App.
+func (*Core) Pins(data []byte) uint64 {
+	var e entry.Entry
+	if e.Parse(data) != nil {
+		return 0
+	}
+	first := uint64(math.MaxUint64)
+	for _, c := range e.Controls {
+		if r := c.GetSetReader(); r != nil {
+			first = min(first, r.Index)
+		}
+	}
+	return first
 }
 
 // Awaited implements consensus.App. With no registered reader, nothing shows what has been read.

@@ -4,8 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestEntriesAgeWhileFullDisksKeepNewOnesOut(t *testing.T) {
@@ -23,5 +26,23 @@ func TestEntriesAgeWhileFullDisksKeepNewOnesOut(t *testing.T) {
 	r.check(r.ask(func(done func(error), now clock.Now) { r.leader.SetReader("biller", cell.Cursor{Index: 3}, done, now) }))
 	if keep, awaited := after(2*time.Hour), r.follower.Awaited(); keep != 3 || awaited != 3 {
 		t.Fatalf("with a reader at 3 it keeps the entries from %d, and awaits those from %d", keep, awaited)
+	}
+}
+
+func TestARestartedReplicaAgesItsEntriesAndSeesTheReadersInThoseItHasNotApplied(t *testing.T) {
+	r := newRig(t)
+	r.run(5 * time.Second)
+	restarted := New(Config{Retain: time.Hour})
+	r.check(restarted.Restore(r.id, r.index, r.follower.Checkpoint()))
+	if young, old := restarted.Keep(clock.Now{Boot: 9 * time.Hour}), restarted.Keep(clock.Now{Boot: 11 * time.Hour}); young > 1 || old < r.index/2 {
+		t.Fatalf("of %d entries it keeps those from %d, then %d", r.index, young, old)
+	}
+	r.check(r.ask(func(done func(error), now clock.Now) { r.leader.SetReader("biller", cell.Cursor{Index: 3}, done, now) }))
+	first := r.index
+	for _, e := range r.log {
+		first = min(first, restarted.Pins(testkit.Must(proto.Marshal(e))))
+	}
+	if first != 3 {
+		t.Fatalf("a reader at 3 pins the entries from %d", first)
 	}
 }
