@@ -8,4 +8,4 @@
 
 **Cost.** Without `--metrics-listen`, a biller that is started with an expired certificate now logs an error every 2 s and waits, as an agent does. `--check-config` still refuses it.
 
-**Test.** `TestABillerWhoseCertificateExpiresBeforeItsFirstReadWaitsForTheRenewal`.
+**Test.** `TestABillerWhoseCertificateExpiresBeforeItsFirstReadWaitsForTheRenewal`. With the fix taken out it fails, as the biller exits with "expired certificate".
