@@ -3,8 +3,10 @@ package journal
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 )
 
 // carryStep is how many segments one call of Begin gains on the appends. They wait meanwhile, and
@@ -73,21 +75,19 @@ func (c *carrying) step(present *eventLog, sources []source, least event.Time) e
 		c.segments = append(c.segments[:len(c.segments)-1], s, &segment{epoch: s.epoch, start: s.end, end: s.end})
 		return writeFile(c.dir.fs, c.dir.path(s), data)
 	}
-	for _, span := range sources[c.source:] {
-		after := max(span.After, c.through)
-		err := span.from.walkFrom(after, func(r *record, events *event.Columns) error {
-			first := max(r.first, after+1)
-			if first > span.Through {
-				return errSpanEnd
-			}
-			c.through = min(r.last(), span.Through)
+	for _, s := range sources[c.source:] {
+		left := s.events.Without(runs.Between(0, c.through))
+		err := s.from.walkAmong(left, func(r *record, events *event.Columns) error {
 			if events == nil {
 				return ErrStalePlan
 			}
-			events.Truncate(int(c.through - first + 1))
+			c.through = r.last()
 			for i, e := range events.All() {
-				floor := max(c.floor, least)
-				if span.keep.Has(first + event.Seq(i)) {
+				seq, floor := r.first+event.Seq(i), max(c.floor, least)
+				if !left.Has(seq) {
+					continue
+				}
+				if s.keep.Has(seq) {
 					floor = c.floor
 				}
 				if e.Time < floor {
@@ -104,12 +104,35 @@ func (c *carrying) step(present *eventLog, sources []source, least event.Time) e
 			}
 			return ErrCarrying
 		})
-		if err != nil && !errors.Is(err, errSpanEnd) {
+		if err != nil {
 			return err
 		}
 		c.source, c.through = c.source+1, 0
 	}
 	return closeSegment()
+}
+
+// walkAmong is walkFrom for the records that have any of some events. It reads each once, and no others.
+func (l *eventLog) walkAmong(events runs.Ranges, visit func(*record, *event.Columns) error) error {
+	after := events.Before(0)
+	wanted := func(r record) bool { return events.Before(r.first-1) < r.last() }
+	for _, s := range l.from(after) {
+		if events.Before(s.start.Seq) >= s.end.Seq {
+			continue
+		}
+		records, err := l.records(s, after)
+		for err == nil && len(records) > 0 {
+			n := slices.IndexFunc(records, func(r record) bool { return !wanted(r) })
+			if n < 0 {
+				n = len(records)
+			}
+			err, records = l.walk(s, records[:n], 0, visit), records[min(n+1, len(records)):]
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // abandonCarry deletes the files of every later epoch. A Begin that failed at its last step leaves them too.

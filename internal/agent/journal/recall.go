@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"math/big"
 	"path/filepath"
 	"slices"
 	"time"
@@ -24,8 +23,8 @@ import (
 
 const recalledFile = "recalled"
 
-// maxRepeatRanges bounds the table of runs, in which each takes two spans.
-const maxRepeatRanges = maxRuns / 4
+// maxSpans bounds what repeats may make of a journal's tables of runs, so that they fit in a hello.
+const maxSpans = 400_000
 
 // recalled is how much of the host's landed events the journal's ids cover. Its file has the exported fields.
 type recalled struct {
@@ -113,16 +112,17 @@ type Recall struct {
 	boot     time.Duration
 	wanted   map[event.Epoch]runs.Ranges
 	unseen   event.Seq
-	lost     bool // some ids could not be stored
-	twins    bool // some events had none
-	// Bit n stands for the event that is n after base. Weighty repeats would change a bill.
-	base             event.Seq
-	repeats, weighty big.Int
+	lost     bool      // some ids could not be stored
+	twins    bool      // some events had none
+	base     event.Seq // the present epoch has landed up to here
+	// By the epoch that saved them, and in no order. Weighty repeats would change a bill.
+	repeats, weighty map[event.Epoch][]runs.Range
 }
 
 // BeginRecall returns the reading that must be made before the journal ships, or nil.
 func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, error) {
 	r := &Recall{j: j, landed: landed, began: j.Time(now), boot: now.Boot, wanted: map[event.Epoch]runs.Ranges{}, base: landed.Own.Reach(0)}
+	r.repeats, r.weighty = map[event.Epoch][]runs.Range{}, map[event.Epoch][]runs.Range{}
 	covered := map[event.Epoch]event.Seq{}
 	for _, epoch := range slices.Sorted(maps.Keys(landed.Epochs)) {
 		end := landed.Epochs[epoch]
@@ -192,7 +192,7 @@ func (j *Journal) mayBeBehind() bool {
 
 // Wants reports whether any of a landing's events are needed.
 func (r *Recall) Wants(epoch event.Epoch, first event.Seq, count int) bool {
-	return len(r.wanted[epoch].Within(runs.Between(first-1, first-1+event.Seq(count)))) > 0
+	return r.wanted[epoch].Before(first-1) < first-1+event.Seq(count)
 }
 
 // Complete reports whether the rest of the log has nothing to add.
@@ -235,34 +235,28 @@ func (r *Recall) take(at place, e *event.Event, w *scratch) error {
 	case !known:
 		r.remember(&entry, e)
 	case own.Content == entry.Content && !own.Asked.Contradicts(retryid.AskedFor(e.FirstTime())):
-		r.noteRepeat(r.j.state.presentSeq(own.Position), e)
+		r.noteRepeat(own.Position, e)
 	}
 	return nil
 }
 
-// presentSeq is the seq that the present epoch has for an event, which it may have carried, or zero.
-func (s State) presentSeq(at place) event.Seq {
+// presentSeqs is the seqs that the present epoch has for some events, which it may have carried.
+func (s State) presentSeqs(events map[event.Epoch][]runs.Range) runs.Ranges {
+	in := map[event.Epoch]runs.Ranges{}
+	for epoch, some := range events {
+		in[epoch] = runs.Union(some)
+	}
 	for _, p := range append(slices.Clone(s.Past), Past{Epoch: s.Epoch, Enrolment: s.Enrolment}) {
-		switch e := &p.Enrolment; {
-		case e.Parent == at.Epoch && e.Carry.Has(at.Seq):
-			at = place{Epoch: p.Epoch, Seq: e.Count(at.Seq)}
-		case e.Earlier.Epoch == at.Epoch && e.Earlier.Carry.Has(at.Seq):
-			at = place{Epoch: p.Epoch, Seq: e.Earlier.Carry.Through(at.Seq).Count()}
-		}
+		e := &p.Enrolment
+		in[p.Epoch] = in[p.Epoch].With(e.Earlier.Carry.Renumber(in[e.Earlier.Epoch], 0)).With(e.Carry.Renumber(in[e.Parent], e.Earlier.Carry.Count()))
 	}
-	if at.Epoch != s.Epoch {
-		return 0
-	}
-	return at.Seq
+	return in[s.Epoch]
 }
 
-func (r *Recall) noteRepeat(seq event.Seq, e *event.Event) {
-	if seq <= r.base {
-		return
-	}
-	bit := int(seq - r.base)
-	if r.repeats.SetBit(&r.repeats, bit, 1); e.Type != event.Renew || slices.ContainsFunc(e.Values, isMeter) {
-		r.weighty.SetBit(&r.weighty, bit, 1)
+func (r *Recall) noteRepeat(at place, e *event.Event) {
+	repeat := runs.Range{After: at.Seq - 1, Through: at.Seq}
+	if r.repeats[at.Epoch] = append(r.repeats[at.Epoch], repeat); e.Type != event.Renew || slices.ContainsFunc(e.Values, isMeter) {
+		r.weighty[at.Epoch] = append(r.weighty[at.Epoch], repeat)
 	}
 }
 
@@ -285,7 +279,7 @@ func (r *Recall) findTwins() error {
 			if _, repeat, err := j.recalled.twins.claim(j.ids, w.twinKey(e, e.FirstTime()), retryid.Key(e.ID)); err != nil {
 				return j.idReadFailed(err, r.boot)
 			} else if repeat {
-				r.noteRepeat(seq, e)
+				r.noteRepeat(j.history.at(seq), e)
 			}
 		}
 		return nil
@@ -352,24 +346,35 @@ func (r *Recall) Done() error {
 
 // ranges lists the repeats. If they are too scattered, it leaves in the renews, whose repeats bill nothing.
 func (r *Recall) ranges() (repeats runs.Ranges) {
-	for _, bits := range []*big.Int{&r.repeats, &r.weighty} {
-		repeats = nil
-		for n := range bits.BitLen() {
-			if seq := r.base + event.Seq(n); bits.Bit(n) == 1 {
-				repeats.Add(seq-1, seq)
-			}
-		}
-		if repeats = repeats.Without(r.landed.Own).Without(r.j.state.Enrolment.Disputed); len(repeats) <= maxRepeatRanges {
-			return repeats
+	state := r.j.state
+	for _, events := range []map[event.Epoch][]runs.Range{r.repeats, r.weighty} {
+		if repeats = state.presentSeqs(events).Without(r.landed.Own).Without(state.Enrolment.Disputed); len(repeats) <= state.roomForRepeats() {
+			break
 		}
 	}
-	return repeats[:maxRepeatRanges]
+	return repeats
 }
 
-// dropRepeats has some events never sent, under names that the store does not wait for.
+// roomForRepeats is how many more stretches of them can be left out. Each takes two spans, and one in the next epoch.
+func (s State) roomForRepeats() int {
+	spans := len(s.Enrolment.Runs)
+	for _, p := range s.Past {
+		spans += len(p.Enrolment.Runs)
+	}
+	return max((maxSpans-spans)/3, keptRuns)
+}
+
+// dropRepeats has some events never sent, under names that the store does not wait for. Those for which
+// the tables have no room are disputed, with all that lies between them: a stall is better than a double bill.
 func (j *Journal) dropRepeats(repeats runs.Ranges) error {
 	if len(repeats) == 0 {
 		return nil
+	}
+	if n, room := len(repeats), j.state.roomForRepeats(); n > room {
+		if err := j.Dispute(runs.Range{After: repeats[room].After, Through: repeats[n-1].Through}); err != nil {
+			return err
+		}
+		repeats = repeats[:room]
 	}
 	state := j.state
 	e := &state.Enrolment

@@ -16,7 +16,7 @@ const keptRuns = 64
 // knows one of them as the owner: a late one, or an early one if the journal has been cut off since.
 const keptEmptyRuns = 4 * keptRuns
 
-// maxRuns bounds a table, so that several fit in a hello. Beyond it a start goes on in the last run, and
+// maxRuns bounds a table's runs, so that several fit in a hello. Beyond it a start goes on in the last run, and
 // its images are told apart only as clones of a running process are.
 const maxRuns = 16 << 10
 
@@ -41,7 +41,7 @@ func (j *Journal) beginRun() error {
 	mayGoOn := true // in the last run
 	if open {
 		table := j.prune(state.Enrolment.Runs).Thin(keptEmptyRuns, keptEmptyRuns)
-		if mayGoOn = table[len(table)-1].After <= saved; mayGoOn && len(table) >= maxRuns {
+		if mayGoOn = table[len(table)-1].After <= saved; mayGoOn && table.Runs() >= maxRuns {
 			return nil
 		}
 		state.Enrolment.Runs = table.Begin(run, saved)
@@ -130,20 +130,22 @@ func (j *Journal) NoteOutrun(passed Passed, outrun bool) error {
 
 // Rename changes some events' names in every epoch that has them. The journal goes on in a new run,
 // as another copy may be in the present one. No commit job may be under way.
-func (j *Journal) Rename(renamings []runs.Renaming) error { return j.rename(j.state, renamings) }
+func (j *Journal) Rename(renamings []runs.Renaming) error {
+	return j.rename(j.state, slices.Collect(slices.Chunk(renamings, 1))...) // in turn, as they may overlap
+}
 
-func (j *Journal) rename(state State, renamings []runs.Renaming) error {
+func (j *Journal) rename(state State, steps ...[]runs.Renaming) error {
 	run, err := j.newRun()
 	if err != nil {
 		return err
 	}
 	state.Enrolment.Runs = state.Enrolment.Runs.Begin(run, j.Saved().Seq)
 	state.Past = slices.Clone(state.Past)
-	for _, r := range renamings {
-		state.Enrolment.Runs = state.Enrolment.Runs.Rename(r)
+	for _, renamings := range steps {
+		state.Enrolment.Runs = state.Enrolment.Runs.Rename(renamings)
 		for i := range state.Past {
 			past := &state.Past[i].Enrolment
-			past.Runs = past.Runs.Rename(r)
+			past.Runs = past.Runs.Rename(renamings)
 		}
 	}
 	return j.setState(state)

@@ -16,27 +16,23 @@ func (j *Journal) ViewOf(epoch event.Epoch) *Journal {
 	return j.View(j.state.Past[i])
 }
 
-// source is some consecutive events that a branch carries.
+// source is the events of one epoch that a branch carries.
 type source struct {
-	from *Journal
-	runs.Range
-	keep runs.Ranges
+	from         *Journal
+	events, keep runs.Ranges
 }
 
 // sources lists all that a plan carries, in order.
 func (j *Journal) sources(plan Plan) ([]source, error) {
 	var all []source
-	earlier := j.ViewOf(plan.Earlier.Epoch)
-	for _, events := range plan.Earlier.Carry {
+	if len(plan.Earlier.Carry) > 0 {
+		earlier := j.ViewOf(plan.Earlier.Epoch)
 		if earlier == nil {
 			return nil, ErrStalePlan
 		}
-		all = append(all, source{earlier, events, plan.Earlier.Keep})
+		all = append(all, source{earlier, plan.Earlier.Carry, plan.Earlier.Keep})
 	}
-	for _, events := range plan.Carry {
-		all = append(all, source{j, events, plan.Keep})
-	}
-	return all, nil
+	return append(all, source{j, plan.Carry, plan.Keep}), nil
 }
 
 // nameCarried returns the table of a branch.
@@ -45,8 +41,8 @@ func (j *Journal) nameCarried(plan Plan) (runs.Table, error) {
 	var table runs.Table
 	var count event.Seq
 	for _, s := range sources {
-		table = append(table, s.from.state.Enrolment.Runs.Select(runs.Ranges{s.Range}, count)...)
-		count += s.Through - s.After
+		table = append(table, s.from.state.Enrolment.Runs.Select(s.events, count)...)
+		count += s.events.Count()
 	}
 	return table, err
 }

@@ -48,7 +48,10 @@ func (s *Shipper) checkIDs(w *wire.Welcome, st *wire.Standing, now clock.Now) (e
 	}
 	for _, own := range w.Findings.GetStretches() { // checkNames has found them to be the journal's
 		epoch, after := event.Epoch(own.Epoch), event.Seq(own.LandedAfter)
-		landed.Known[epoch] = landed.Known[epoch].With(runs.Between(after, after+event.Seq(own.Through-own.After)))
+		landed.Known[epoch] = append(landed.Known[epoch], runs.Range{After: after, Through: after + event.Seq(own.Through-own.After)})
+	}
+	for epoch, stretches := range landed.Known {
+		landed.Known[epoch] = runs.Union(stretches)
 	}
 	if r.Recall, err = s.own.BeginRecall(landed, now); r.Recall == nil {
 		return err

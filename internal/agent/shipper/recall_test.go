@@ -3,6 +3,7 @@ package shipper
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -223,4 +224,64 @@ func TestP1ARetryThatGoesToAnotherConnectedCopyIsADuplicate(t *testing.T) {
 		wrong = fmt.Errorf("it is saved again, as %+v", saved)
 	}
 	testkit.KnownBug(t, 207, wrong)
+}
+
+// resendBetweenRenews has an image save again so many landed meters while it is cut off, each before a new event.
+func resendBetweenRenews(t *testing.T, n int) (*world, *machine) {
+	w, m := newWorld(t, 1)
+	image, first := m.fs.Clone(), m.meter("")
+	var meters, mixed []event.Event
+	for i := range n {
+		meter := first
+		meter.ID = fmt.Sprint("meter-", i)
+		meter.Sandbox = meter.ID
+		renew := meter
+		renew.ID, renew.Sandbox = "", fmt.Sprint("renew-", i)
+		meters, mixed = append(meters, meter), append(mixed, meter, renew)
+	}
+	m.giveAll(meters)
+	w.run(3 * time.Second)
+	m.goAway()
+	next := m.successor(image)
+	next.giveAll(mixed)
+	return w, next
+}
+
+func (m *machine) giveAll(events []event.Event) {
+	saved := make([]journal.Saved, len(events))
+	_, err := m.j.Append(events, saved, m.now())
+	m.check(err)
+	m.j.Flush()
+	for i, e := range events {
+		m.saved[e.Sandbox] = saved[i]
+	}
+}
+
+// Each repeat splits the table of runs. Allocations stand for the work, as they do not depend on the machine.
+func TestP8ScatteredRepeatsTakeNoQuadraticWork(t *testing.T) {
+	w, _ := resendBetweenRenews(t, 4000)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	w.run(5 * time.Second)
+	runtime.ReadMemStats(&after)
+	w.wantAllLanded()
+	if mib := (after.TotalAlloc - before.TotalAlloc) >> 20; mib > 1000 {
+		t.Errorf("landing them allocates %d MiB", mib)
+	}
+}
+
+func TestP1RepeatsThatAreTooScatteredToLeaveOutAreOwedAndNotSent(t *testing.T) {
+	w, _ := resendBetweenRenews(t, 134_000)
+	w.run(3 * time.Second)
+	if _, landed := w.store.landed["renew-130000"]; !landed {
+		t.Fatal("the events for which there is room have not landed")
+	}
+	w.wantOneLoss()
+}
+
+func TestP1NoneOfManyScatteredRepeatsLandsTwice(t *testing.T) {
+	w, _ := resendBetweenRenews(t, 20_000)
+	w.run(5 * time.Second)
+	w.wantAllLanded()
+	w.wantStates("live 20000, live 20000")
 }

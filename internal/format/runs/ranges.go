@@ -1,6 +1,7 @@
 package runs
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -38,10 +39,28 @@ func (rs *Ranges) Add(after, through event.Seq) {
 	}
 }
 
-// Without returns the events that are not among others.
+// Union is the events of some ranges, which may overlap and be in any order. It sorts them.
+func Union(some []Range) Ranges {
+	slices.SortFunc(some, func(a, b Range) int { return cmp.Compare(a.After, b.After) })
+	var all Ranges
+	var end event.Seq
+	for _, r := range some {
+		all.Add(max(r.After, end), r.Through)
+		end = max(end, r.Through)
+	}
+	return all
+}
+
+// from returns the ranges that have an event after seq.
+func (rs Ranges) from(seq event.Seq) Ranges {
+	return rs[sort.Search(len(rs), func(i int) bool { return rs[i].Through > seq }):]
+}
+
+// Without returns the events that are not among others. It passes over few of those if rs is narrow.
 func (rs Ranges) Without(others Ranges) Ranges {
 	var rest Ranges
 	for _, r := range rs {
+		others = others.from(r.After)
 		for len(others) > 0 && others[0].Through <= r.Through {
 			rest.Add(r.After, others[0].After)
 			r.After = max(r.After, others[0].Through)
@@ -81,18 +100,28 @@ func (rs Ranges) Has(seq event.Seq) bool { return seq > 0 && rs.Reach(seq-1) >= 
 
 // Reach is the last event of the unbroken stretch that follows seq. It is seq if the next is not in the set.
 func (rs Ranges) Reach(seq event.Seq) event.Seq {
-	i := sort.Search(len(rs), func(i int) bool { return rs[i].Through > seq })
-	if i == len(rs) || rs[i].After > seq {
-		return seq
+	if rs = rs.from(seq); len(rs) > 0 && rs[0].After <= seq {
+		return rs[0].Through
 	}
-	return rs[i].Through
+	return seq
 }
 
 // Before is the seq before the set's first event after seq, or End if it has none.
 func (rs Ranges) Before(seq event.Seq) event.Seq {
-	i := slices.IndexFunc(rs, func(r Range) bool { return r.Through > seq })
-	if i < 0 {
-		return End
+	if rs = rs.from(seq); len(rs) > 0 {
+		return max(rs[0].After, seq)
 	}
-	return max(rs[i].After, seq)
+	return End
+}
+
+// Renumber returns the seqs that some events have if those of rs are numbered from after+1.
+func (rs Ranges) Renumber(events Ranges, after event.Seq) Ranges {
+	var seqs Ranges
+	for _, r := range rs {
+		for _, e := range Between(r.After, r.Through).Within(events) {
+			seqs.Add(after+(e.After-r.After), after+(e.Through-r.After))
+		}
+		after += r.Through - r.After
+	}
+	return seqs
 }

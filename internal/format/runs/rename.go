@@ -1,6 +1,13 @@
 package runs
 
-import "github.com/larchpoint/plimsoll/event"
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"sort"
+
+	"github.com/larchpoint/plimsoll/event"
+)
 
 // Renaming says that some events of one run are those of another that follow its first Skip.
 type Renaming struct {
@@ -14,28 +21,55 @@ type Renaming struct {
 func (t Table) Renamings(seqs Range, run ID, skip event.Seq) []Renaming {
 	var all []Renaming
 	t.pieces(Between(seqs.After, seqs.Through), func(s Span, r Range) {
-		numbers := Range{s.number(r.After), s.number(r.Through)}
-		all = append(all, Renaming{s.Run, numbers, run, skip + (r.After - seqs.After)})
+		all = append(all, Renaming{s.Run, s.numbers(r), run, skip + (r.After - seqs.After)})
 	})
 	return all
 }
 
-// Rename returns the table with those names changed. It still Has every run that it had.
-func (t Table) Rename(r Renaming) Table {
+// Rename returns the table with those names changed, all at once. No two renamings may have a name in
+// common. It still Has every run that it had.
+func (t Table) Rename(renamings []Renaming) Table {
+	index := indexOf(renamings)
 	var renamed Table
 	for i, s := range t {
 		renamed = append(renamed, s)
-		end := s.number(t.Seqs(i).Through)
-		after, through := max(s.Skip, r.Numbers.After), min(end, r.Numbers.Through)
-		if s.Run != r.From || after >= through {
-			continue
-		}
-		renamed = append(renamed, Span{r.To, s.seq(after), r.Skip + (after - r.Numbers.After)})
-		if through < end {
-			renamed = append(renamed, s.at(s.seq(through)))
+		own := s.numbers(t.Seqs(i))
+		for numbers, r := range index.among(s.Run, own) {
+			renamed = append(renamed, Span{r.To, s.seq(numbers.After), r.Skip + (numbers.After - r.Numbers.After)})
+			if numbers.Through < own.Through {
+				renamed = append(renamed, s.at(s.seq(numbers.Through)))
+			}
 		}
 	}
 	return renamed
+}
+
+// index has each run's renamings in order.
+type index map[ID][]Renaming
+
+func indexOf(renamings []Renaming) index {
+	x := index{}
+	for _, r := range renamings {
+		x[r.From] = append(x[r.From], r)
+	}
+	for _, ofRun := range x {
+		slices.SortFunc(ofRun, func(a, b Renaming) int { return cmp.Compare(a.Numbers.After, b.Numbers.After) })
+	}
+	return x
+}
+
+// among yields the renamings that have some of a run's numbers, after those that they have.
+func (x index) among(run ID, numbers Range) iter.Seq2[Range, Renaming] {
+	return func(yield func(Range, Renaming) bool) {
+		all := x[run]
+		first := sort.Search(len(all), func(i int) bool { return all[i].Numbers.Through > numbers.After })
+		for _, r := range all[first:] {
+			common := Range{max(numbers.After, r.Numbers.After), min(numbers.Through, r.Numbers.Through)}
+			if r.Numbers.After >= numbers.Through || common.After < common.Through && !yield(common, r) {
+				return
+			}
+		}
+	}
 }
 
 // Stretch says that some events of one epoch have the names of those of another that follow OtherAfter.
@@ -46,20 +80,11 @@ type Stretch struct {
 
 // Match finds the events that have the names of another table's, up to a seq of that table.
 func (t Table) Match(other Table, through event.Seq) []Stretch {
-	type piece struct {
-		span Span
-		seqs Range
-	}
-	byRun := map[ID][]piece{}
-	other.pieces(Between(0, through), func(s Span, r Range) { byRun[s.Run] = append(byRun[s.Run], piece{s, r}) })
+	index := indexOf(other.Renamings(Range{0, through}, 0, 0)) // of its names to its seqs
 	var all []Stretch
-	t.pieces(Between(0, End), func(own Span, r Range) {
-		for _, p := range byRun[own.Run] {
-			after := max(own.number(r.After), p.span.number(p.seqs.After))
-			through := min(own.number(r.Through), p.span.number(p.seqs.Through))
-			if after < through {
-				all = appendStretch(all, Stretch{Range{own.seq(after), own.seq(through)}, p.span.seq(after)})
-			}
+	t.pieces(Between(0, End), func(own Span, seqs Range) {
+		for numbers, r := range index.among(own.Run, own.numbers(seqs)) {
+			all = appendStretch(all, Stretch{Range{own.seq(numbers.After), own.seq(numbers.Through)}, r.Skip + (numbers.After - r.Numbers.After)})
 		}
 	})
 	return all

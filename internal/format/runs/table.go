@@ -48,6 +48,15 @@ func (t Table) Has(run ID) bool {
 	return slices.ContainsFunc(t, func(s Span) bool { return s.Run == run })
 }
 
+// Runs is how many different runs it has.
+func (t Table) Runs() int {
+	seen := map[ID]bool{}
+	for _, s := range t {
+		seen[s.Run] = true
+	}
+	return len(seen)
+}
+
 // Seqs is the events of span i.
 func (t Table) Seqs(i int) Range {
 	if i+1 == len(t) {
@@ -74,6 +83,9 @@ func (s Span) number(seq event.Seq) event.Seq {
 	}
 	return min(seq-s.After+s.Skip, End)
 }
+
+// numbers is number for some events.
+func (s Span) numbers(seqs Range) Range { return Range{s.number(seqs.After), s.number(seqs.Through)} }
 
 // seq is the inverse of number.
 func (s Span) seq(number event.Seq) event.Seq {
@@ -129,7 +141,14 @@ func (t Table) pieces(seqs Ranges, visit func(Span, Range)) {
 // Names returns the names of some events.
 func (t Table) Names(seqs Ranges) Set {
 	names := Set{}
-	t.pieces(seqs, func(s Span, r Range) { names.Add(s.Run, Between(s.number(r.After), s.number(r.Through))) })
+	t.pieces(seqs, func(s Span, r Range) {
+		if numbers := s.numbers(r); numbers.After < numbers.Through {
+			names[s.Run] = append(names[s.Run], numbers)
+		}
+	})
+	for run, numbers := range names {
+		names[run] = Union(numbers)
+	}
 	return names
 }
 

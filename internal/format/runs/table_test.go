@@ -49,6 +49,24 @@ func TestTablesAgreeWithListsOfNames(t *testing.T) {
 		if err != nil || !slices.Equal(table.Find(stored), chosen) || !slices.Equal(list(branch)[:len(carried)], carried) {
 			t.Fatalf("of %v, %v become %v and %v: %v", table, chosen, stored, branch, err)
 		}
+		var renamings []Renaming
+		var matched Ranges
+		for _, r := range slices.Backward(chosen) {
+			renamings = append(renamings, table.Renamings(r, 98, r.After)...)
+		}
+		for i, got := range list(table.Rename(renamings)) {
+			if seq := event.Seq(i + 1); chosen.Has(seq) && got != (name{98, seq}) || !chosen.Has(seq) && got != want[i] {
+				t.Fatalf("once %v of %v are renamed, event %d is %v", chosen, table, seq, got)
+			}
+		}
+		for _, s := range table.Match(branch, chosen.Count()) {
+			if matched.Add(s.After, s.Through); s.OtherAfter != chosen.Through(s.After).Count() {
+				t.Fatalf("%v matches %v at %v", table, branch, s)
+			}
+		}
+		if !slices.Equal(matched, chosen) {
+			t.Fatalf("%v matches %v at %v, want %v", table, branch, matched, chosen)
+		}
 		parts := Set{}
 		for _, part := range names.EncodeParts(1 + rng.IntN(3)) {
 			some, _ := Decode(part)

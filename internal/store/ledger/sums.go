@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
@@ -16,6 +17,7 @@ import (
 func (p *Producer) noteRunEnds(b *entry.Landing) {
 	var prints []event.Fingerprint
 	seq, sum := p.Seq, p.Sum
+	p.runEnds = slices.Clip(p.runEnds) // copies of the row share them
 	for end := p.Runs.RunEnd(max(seq, 1)); end < p.Seq+event.Seq(b.Count); end = p.Runs.RunEnd(end + 1) {
 		if end > seq && prints == nil {
 			var columns event.Columns
@@ -27,13 +29,15 @@ func (p *Producer) noteRunEnds(b *entry.Landing) {
 		if end > seq {
 			seq, sum = end, sum.After(seq+1, prints[seq-p.Seq:end-p.Seq])
 		}
-		p.runEnds = append(slices.Clip(p.runEnds), &wire.Checksum{Seq: uint64(seq), Sum: uint64(sum)})
+		p.runEnds = append(p.runEnds, &wire.Checksum{Seq: uint64(seq), Sum: uint64(sum)})
 	}
 }
 
 // Checksums returns the first and the last that are known from one seq to another, or nil.
 func (p *Producer) Checksums(from, to event.Seq) (first, last *wire.Checksum) {
-	for _, c := range slices.Concat([]*wire.Checksum{{}}, p.runEnds, []*wire.Checksum{{Seq: uint64(p.Seq), Sum: uint64(p.Sum)}}) {
+	ends := p.runEnds[sort.Search(len(p.runEnds), func(i int) bool { return event.Seq(p.runEnds[i].Seq) >= from }):]
+	ends = ends[:sort.Search(len(ends), func(i int) bool { return event.Seq(ends[i].Seq) > to })]
+	for _, c := range slices.Concat([]*wire.Checksum{{}}, ends, []*wire.Checksum{{Seq: uint64(p.Seq), Sum: uint64(p.Sum)}}) {
 		if seq := event.Seq(c.Seq); seq < from || seq > to {
 			continue
 		}
