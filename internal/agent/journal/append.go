@@ -25,6 +25,7 @@ type Commit struct {
 	run      *scratch  // the events after those
 	first    event.Seq // of run
 	runBy    moment    // if run's times are not by the commit's clock: the latest, and their clock's name
+	runIDs   flags     // flagLocalIDs, if run's are
 	earliest event.Time
 	origin   origin
 	moved    uint64
@@ -42,9 +43,9 @@ func (c *Commit) Result() (done bool, err error) {
 	return c.done, c.err
 }
 
-// add closes the run first if it has reached limit bytes, or is by another clock.
-func (c *Commit) add(e *event.Event, by moment, limit int) {
-	if c.run.full() || c.run.Bytes() >= limit || by.Spell != c.runBy.Spell && c.run.Len() > 0 {
+// add closes the run first if it has reached limit bytes, is by another clock, or treats its ids otherwise.
+func (c *Commit) add(e *event.Event, by moment, ids flags, limit int) {
+	if c.run.full() || c.run.Bytes() >= limit || (by.Spell != c.runBy.Spell || ids != c.runIDs) && c.run.Len() > 0 {
 		last := c.encode()
 		last.data = slices.Clone(last.data)
 		c.full, c.first = append(c.full, last), last.last()+1
@@ -53,6 +54,7 @@ func (c *Commit) add(e *event.Event, by moment, limit int) {
 	if c.run.Len() == 0 || by.Time > c.runBy.Time {
 		c.runBy = by
 	}
+	c.runIDs = ids
 	c.run.Add(e)
 	c.earliest = min(c.earliest, e.Time)
 	if e.Moved() {
@@ -62,7 +64,8 @@ func (c *Commit) add(e *event.Event, by moment, limit int) {
 
 // encode returns the record of run, in run's memory.
 func (c *Commit) encode() encoded {
-	e := encodeRecord(c.run.data[:0], c.first, &c.run.Columns, c.origin)
+	e := encodeRecord(c.run.data[:0], c.first, &c.run.Columns, origin{flags: c.runIDs})
+	e.flags |= c.runIDs
 	e.savedAt, e.blindFrom = c.runBy.Time, c.runBy.Spell
 	c.run.data = e.data
 	return e
@@ -177,9 +180,6 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 	spell := j.spells.of(at, now, j.floor)
 	if n := len(j.queue); fresh > 0 && (n == 0 || j.queue[n-1].closed || j.queue[n-1].origin.blindFrom != spell) {
 		o := origin{savedAt: at.time, blindFrom: spell}
-		if j.opt.LocalIDs {
-			o.flags = flagLocalIDs
-		}
 		j.queue = append(j.queue, &Commit{run: getScratch(), first: j.assigned + 1, earliest: event.MaxTime, origin: o})
 	}
 	// A duplicate waits for the last commit too, as its first copy may be in it.
@@ -192,7 +192,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 		limit = BatchBytes
 	}
 	var placed event.Event
-	source := j.sandboxes.source(spell)
+	source, recalledUpTo := j.sandboxes.source(spell), j.ids.RecalledUpTo()
 	for i, e := range events.Take() {
 		if e.Hold != "" && c != nil {
 			c.holds = append(c.holds, strings.Clone(e.Hold))
@@ -208,10 +208,12 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 			if by.Spell != event.Unset {
 				from = j.sandboxes.source(by.Spell)
 			}
-			c.add(&placed, j.dateStop(e, &placed, &saved[i], at, by, from), limit)
+			c.add(&placed, j.dateStop(e, &placed, &saved[i], at, by, from), j.idFlags(e), limit)
 			if j.opt.Grants {
 				j.granting.table.Use(e.Tenant, saved[i].Seq, now.Boot)
 			}
+		} else if recalledUpTo != event.Unset {
+			j.noteDuplicate(e, saved[i], recalledUpTo)
 		}
 	}
 	if fresh > 0 && at.unchecked {

@@ -106,6 +106,7 @@ type Journal struct {
 	uncorrected error // a correction may not be durable, so nothing may ship
 	carrying    *carrying
 	sealing     bool
+	coarse      bool // the last meter with an id and its own time had whole milliseconds
 
 	queue               []*Commit
 	assigned            event.Seq // the last seq given out

@@ -131,3 +131,23 @@ func TestAFrozenRecordWithLocalIDsKeepsItsSums(t *testing.T) {
 		t.Errorf("%+v holds %+v", r, eventtest.Events(&stored))
 	}
 }
+
+func TestP1IDsAreShippedWhileMetersHaveCoarseTimes(t *testing.T) {
+	r := newRig(t, 1)
+	r.disk.Crash()
+	r.options.LocalIDs = true
+	r.reopen()
+	r.pass(time.Second)
+	events := withIDs("id", renews(5))
+	for i, at := range map[int]event.Time{1: start + 1000, 3: start + 1001} {
+		events[i].Time, events[i].Values = at, []event.Value{{Name: "egress", Amount: 1}}
+	}
+	r.save(events...)
+	want := []string{"", events[1].ID, events[2].ID, "", ""}
+	r.wantShipped(0, want, rand.New(rand.NewPCG(1, 0)))
+	r.must(r.CloseSegment())
+	r.do(r.NextCompaction(0))
+	r.disk.Crash()
+	r.reopen()
+	r.wantShipped(0, want, rand.New(rand.NewPCG(1, 0)))
+}

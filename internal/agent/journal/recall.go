@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -94,7 +95,6 @@ func (r *recalled) lostIn(epoch event.Epoch) runs.Ranges {
 type HostLandings struct {
 	Epochs      map[event.Epoch]event.Seq   // how far each has landed
 	Life, Index uint64                      // as of which entry
-	Retain      time.Duration               // the log has at least the entries of so long
 	Own         runs.Ranges                 // the events of the present epoch whose names have landed
 	Known       map[event.Epoch]runs.Ranges // where those have, by the seqs that they have there
 }
@@ -104,6 +104,8 @@ type Recall struct {
 	// The entries after this one are wanted, or all if it is zero, and in them the events from this time on.
 	After uint64
 	From  event.Time
+	// LogBegan is when the oldest entry was made that the replica has, once it has said.
+	LogBegan event.Time
 
 	j        *Journal
 	landed   HostLandings
@@ -234,7 +236,7 @@ func (r *Recall) take(at place, e *event.Event, w *scratch) error {
 		return err
 	case !known:
 		r.remember(&entry, e)
-	case own.Content == entry.Content && !own.Asked.Contradicts(retryid.AskedFor(e.FirstTime())):
+	case own.Content == entry.Content: // the log does not say whether a time was the caller's own
 		r.noteRepeat(own.Position, e)
 	}
 	return nil
@@ -297,21 +299,37 @@ func (r *Recall) remember(entry *retryid.Entry, e *event.Event) {
 		return
 	}
 	r.lost = j.ids.Recall(entry, e.FirstTime()) != nil
-	j.sandboxes.noteForeign(e, r.rebooted)
+	if j.sandboxes.HasLater(nameOf(e), event.Unset) { // any other may be on another machine
+		j.sandboxes.noteForeign(e, running.Source{Until: r.rebooted})
+	}
 }
 
-// noteForeign takes an event that another journal has landed, of a sandbox that this one has an older event of.
-// Its retry is a duplicate now, and so would leave the list behind for good.
-func (s *sandboxes) noteForeign(e *event.Event, rebooted event.Time) {
-	name := running.Name{Tenant: e.Tenant, Sandbox: e.Sandbox}
-	if !s.HasLater(name, event.Unset) || s.HasLater(name, e.Time) {
+func nameOf(e *event.Event) running.Name { return running.Name{Tenant: e.Tenant, Sandbox: e.Sandbox} }
+
+// noteForeign takes an event that this journal will not save, as its retry is a duplicate. The list would
+// otherwise be behind for good.
+func (s *sandboxes) noteForeign(e *event.Event, from running.Source) {
+	if s.HasLater(nameOf(e), e.Time) {
 		return
 	}
 	w := getScratch()
 	defer w.release()
 	w.Add(e)
-	s.Note(&w.Columns, running.Source{Until: rebooted})
-	s.filed = place{}
+	s.Note(&w.Columns, from)
+	s.filed, s.overdue = place{}, true
+}
+
+// noteDuplicate lists a sandbox whose daemon has sent an event again that another journal has landed. That
+// journal's events may be followed by this one's, whose stop must then end the sandbox again.
+func (j *Journal) noteDuplicate(given *event.Event, first Saved, recalledUpTo event.Time) {
+	e := *given
+	e.Time = min(cmp.Or(given.Time, first.Time), first.Time)
+	name := nameOf(&e)
+	_, own, err := j.ids.FindOwn(retryid.Key(e.ID))
+	behind := j.sandboxes.LastTurn(name).Live && !j.sandboxes.HasLater(name, min(recalledUpTo, e.Time-1))
+	if err == nil && !own || behind && running.Stops(e.Type) {
+		j.sandboxes.noteForeign(&e, j.sandboxes.source(event.Unset))
+	}
 }
 
 // Abandon ends a reading that failed. The next welcome begins another.
@@ -329,7 +347,7 @@ func (r *Recall) Done() error {
 	}
 	forgotten := event.Unset
 	if !r.Complete() { // the rest were too old to be sent, or have expired
-		forgotten = r.began.Add(j.opt.MaxSkew - r.landed.Retain)
+		forgotten = cmp.Or(r.LogBegan, r.began).Add(j.opt.MaxSkew)
 	}
 	if r.lost || j.withRoom(j.ids.SaveRecalled) != nil {
 		forgotten = r.began.Add(j.opt.MaxSkew)

@@ -2,6 +2,7 @@ package journal
 
 import (
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -15,6 +16,21 @@ import (
 
 // maxTwinClaims bounds memory. Events that are alike have one time, and so are retried together.
 const maxTwinClaims = 1 << 14
+
+// idFlags says whether a new event's id stays local. It does not while the caller dates meters by a coarse
+// clock, since two of those can be alike in content and time. Its other events follow suit, to share their records.
+func (j *Journal) idFlags(e *event.Event) flags {
+	if !j.opt.LocalIDs {
+		return 0
+	}
+	if e.ID != "" && e.Time != event.Unset && slices.ContainsFunc(e.Values, isMeter) {
+		j.coarse = e.Time == e.Time.Window(time.Millisecond)
+	}
+	if j.coarse {
+		return 0
+	}
+	return flagLocalIDs
+}
 
 // twinKey leaves out the lease, which a daemon may have changed before its retry.
 func (w *scratch) twinKey(e *event.Event, t event.Time) uint64 {

@@ -3,7 +3,6 @@ package shipper
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
@@ -41,7 +40,7 @@ func (s *Shipper) checkIDs(w *wire.Welcome, st *wire.Standing, now clock.Now) (e
 	}
 	landed := journal.HostLandings{
 		Epochs: map[event.Epoch]event.Seq{}, Known: map[event.Epoch]runs.Ranges{}, Own: s.findings.landed,
-		Life: s.life, Index: st.Index, Retain: time.Duration(w.RetainSeconds) * time.Second,
+		Life: s.life, Index: st.Index,
 	}
 	for _, e := range w.Landed {
 		landed.Epochs[event.Epoch(e.Epoch)] = event.Seq(e.Seq)
@@ -77,6 +76,7 @@ func (s *Shipper) recall(frame *wire.ReadFrame) error {
 	case frame.Life != s.life:
 		err = errors.New("the cell has been recovered")
 	default:
+		r.LogBegan = max(r.LogBegan, event.Time(frame.LogBegan))
 		err = r.read(frame, r.Recall)
 	}
 	if err == nil && !frame.Done && !r.Complete() {

@@ -16,9 +16,10 @@ import (
 )
 
 // meter is an event that a daemon can send again. The store fails the test if it lands twice.
+// Its time is finer than a millisecond, so its id can stay local.
 func (m *machine) meter(name string) event.Event {
 	m.elapsed += time.Millisecond
-	return event.Event{Type: event.Renew, Tenant: "t", Sandbox: name, ID: name, Time: m.now().Wall, Values: []event.Value{{Name: "egress", Amount: 100}}}
+	return event.Event{Type: event.Renew, Tenant: "t", Sandbox: name, ID: name, Time: m.now().Wall - 1, Values: []event.Value{{Name: "egress", Amount: 100}}}
 }
 
 func (m *machine) try(e event.Event) (journal.Saved, error) {
@@ -168,7 +169,9 @@ func TestP1ARetryIsRefusedIfItsFirstTryMayHaveLeftTheLog(t *testing.T) {
 	m.give(landed)
 	w.run(time.Second)
 	m.goAway()
-	w.elapsed, w.store.log = w.elapsed+25*time.Hour, nil
+	w.elapsed += time.Hour
+	w.store.expire()
+	w.elapsed += 24 * time.Hour
 	next := w.add(memdisk.New(2))
 	next.maxLate = 48 * time.Hour
 	next.reboot()
@@ -284,4 +287,124 @@ func TestP1NoneOfManyScatteredRepeatsLandsTwice(t *testing.T) {
 	w.run(5 * time.Second)
 	w.wantAllLanded()
 	w.wantStates("live 20000, live 20000")
+}
+
+func TestP1AConnectedJournalLearnsTheIDsOfADiskThatIsAdopted(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.goAway()
+	meter := m.meter("meter")
+	m.give(meter)
+	next := m.successor(memdisk.New(2))
+	w.run(3 * time.Second)
+	m.check(m.j.Seal())
+	w.comeBack(m)
+	w.run(3 * time.Second)
+	if next.give(meter) != 1 {
+		t.Fatalf("the retry is saved as %+v", w.saved["meter"])
+	}
+}
+
+func TestP9AClaimThatIsADuplicateOfARecalledOneIsListed(t *testing.T) {
+	w, m := newWorld(t, 1)
+	runs, ended := m.meter("runs"), m.meter("not sent again")
+	runs.Type, ended.Type = event.Claim, event.Claim
+	m.give(runs, ended)
+	w.run(3 * time.Second)
+	m.goAway()
+	next := m.successor(memdisk.New(2))
+	w.run(3 * time.Second)
+	if next.give(runs) != 1 {
+		t.Fatalf("the retry is saved as %+v", w.saved["runs"])
+	}
+	for range 2 {
+		if list := next.j.Running().Sandboxes; len(list) != 1 || list[0].Sandbox != "runs" {
+			t.Fatalf("it lists %+v", list)
+		}
+		next.check(next.j.Trim(next.now()))
+		next.reboot()
+	}
+}
+
+func TestP9AHistoryThatIsSentAgainListsNoSandboxThatHasStopped(t *testing.T) {
+	w, m := newWorld(t, 1)
+	claim := m.meter("sandbox")
+	claim.Type = event.Claim
+	m.give(claim)
+	w.run(3 * time.Second)
+	m.goAway()
+	next := m.successor(memdisk.New(2))
+	w.run(3 * time.Second)
+	reap := next.meter("sandbox")
+	reap.Type, reap.ID = event.Reap, "reap"
+	next.goAway() // the store takes a sandbox's second event for a double
+	next.give(reap)
+	w.elapsed += 10 * time.Minute
+	next.check(next.j.Trim(next.now()))
+	if next.give(claim, reap) != 2 || len(next.j.Running().Sandboxes) > 0 {
+		t.Fatalf("it lists %+v", next.j.Running())
+	}
+}
+
+func TestP1ARetrySavedWhileCutOffMayGiveATimeThatItsFirstTryLacked(t *testing.T) {
+	w, m := newWorld(t, 1)
+	image, retry := m.fs.Clone(), m.meter("meter")
+	first := retry
+	first.Time = event.Unset
+	m.give(first)
+	w.run(3 * time.Second)
+	m.goAway()
+	next := m.successor(image)
+	next.give(retry, next.meter("fresh"))
+	w.run(3 * time.Second)
+	w.wantAllLanded()
+}
+
+// The cell now keeps a day, and did not when the first try landed.
+func TestP1ARetryIsRefusedIfTheLogBeginsAfterItsFirstTry(t *testing.T) {
+	w, m := newWorld(t, 1)
+	landed := m.meter("landed")
+	m.give(landed)
+	w.run(time.Second)
+	m.goAway()
+	w.store.expire()
+	w.elapsed += time.Minute
+	unsaved := m.meter("unsaved")
+	w.elapsed += time.Minute
+	next := m.successor(memdisk.New(2))
+	w.run(3 * time.Second)
+	if _, err := next.try(landed); cell.CodeOf(err) != cell.Invalid {
+		t.Fatalf("a retry gets %v", err)
+	}
+	next.give(unsaved)
+}
+
+func TestP1WithLocalIDsMetersThatAreAlikeOnACoarseClockAreToldApart(t *testing.T) {
+	for _, tick := range []time.Duration{time.Millisecond, time.Second} {
+		for _, cut := range []bool{false, true} {
+			w, m := newWorld(t, 1)
+			m.localIDs = true
+			m.reboot()
+			w.run(3 * time.Second)
+			image, first := m.fs.Clone(), m.meter("meter")
+			first.Time = first.Time.Window(tick)
+			second := first
+			second.ID = "second"
+			m.give(first)
+			w.run(3 * time.Second)
+			m.goAway()
+			delete(w.store.landed, "meter") // they have one sandbox
+			next := m.successor(image)
+			if !cut {
+				w.run(3 * time.Second)
+			}
+			if next.give(second) != 0 {
+				t.Fatalf("with a tick of %v, the second is a duplicate", tick)
+			}
+			next.give(first)
+			w.run(3 * time.Second)
+			if got := w.store.landed["meter"]; got.ID != "second" {
+				t.Fatalf("with a tick of %v and cut off %t, the second lands as %+v", tick, cut, got)
+			}
+		}
+	}
 }

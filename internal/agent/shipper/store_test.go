@@ -36,6 +36,7 @@ type testStore struct {
 	billed    map[string]landing // in the earlier life
 	bills     runs.Set
 	log       []*wire.Logged // the entries with batches that have not expired
+	began     event.Time     // when the last of the others did
 }
 
 type landing struct {
@@ -53,7 +54,7 @@ type survivor struct {
 }
 
 func newStore(w *world) *testStore {
-	s := &testStore{world: w, id: consensus.Identity{Cell: 7, Name: "c", Window: time.Second, Life: 1}}
+	s := &testStore{world: w, began: start, id: consensus.Identity{Cell: 7, Name: "c", Window: time.Second, Life: 1}}
 	s.restore(survivor{landed: map[string]landing{}})
 	return s
 }
@@ -176,11 +177,13 @@ func (s *testStore) commit() {
 	}
 }
 
+func (s *testStore) expire() { s.log, s.began = nil, s.now() }
+
 // read answers a request of the read service with one frame.
 func (s *testStore) read(request *wire.ReadRequest) *wire.ReadFrame {
 	from := testkit.Must(cell.ParseCursor(request.Cursor)).Index
 	entries := slices.DeleteFunc(slices.Clone(s.log), func(l *wire.Logged) bool { return l.Index < from })
-	return &wire.ReadFrame{Life: s.id.Life, Entries: entries, Done: true}
+	return &wire.ReadFrame{Life: s.id.Life, Entries: entries, Done: true, LogBegan: int64(s.began)}
 }
 
 func (s *testStore) check(e *wire.Entry) {

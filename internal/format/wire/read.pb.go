@@ -197,7 +197,9 @@ type ReadFrame struct {
 	EndIndex uint64 `protobuf:"varint,20,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
 	Early    *Early `protobuf:"bytes,21,opt,name=early,proto3" json:"early,omitempty"` // as of next_index
 	// For a joined request: what follows is packed, and is quickest to take from this replica alone.
-	Packed        bool `protobuf:"varint,22,opt,name=packed,proto3" json:"packed,omitempty"`
+	Packed bool `protobuf:"varint,22,opt,name=packed,proto3" json:"packed,omitempty"`
+	// In the first frame for compare: the cell clock of this replica's oldest entry, or zero if it has none.
+	LogBegan      int64 `protobuf:"fixed64,23,opt,name=log_began,json=logBegan,proto3" json:"log_began,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +330,13 @@ func (x *ReadFrame) GetPacked() bool {
 		return x.Packed
 	}
 	return false
+}
+
+func (x *ReadFrame) GetLogBegan() int64 {
+	if x != nil {
+		return x.LogBegan
+	}
+	return 0
 }
 
 // Early says which tenants are final in windows that are not sealed, after the entry at index.
@@ -505,7 +514,7 @@ const file_read_proto_rawDesc = "" +
 	"\x05piece\x18\x14 \x01(\bR\x05piece\x12\x12\n" +
 	"\x04from\x18\x15 \x01(\x10R\x04from\x12\x0e\n" +
 	"\x02to\x18\x16 \x01(\x10R\x02to\x12\x16\n" +
-	"\x06joined\x18\x17 \x01(\bR\x06joined\"\xb9\x03\n" +
+	"\x06joined\x18\x17 \x01(\bR\x06joined\"\xd6\x03\n" +
 	"\tReadFrame\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12*\n" +
@@ -524,7 +533,8 @@ const file_read_proto_rawDesc = "" +
 	"\breplicas\x18\v \x03(\tR\breplicas\x12\x1b\n" +
 	"\tend_index\x18\x14 \x01(\x04R\bendIndex\x12%\n" +
 	"\x05early\x18\x15 \x01(\v2\x0f.plimsoll.EarlyR\x05early\x12\x16\n" +
-	"\x06packed\x18\x16 \x01(\bR\x06packed\"\x90\x02\n" +
+	"\x06packed\x18\x16 \x01(\bR\x06packed\x12\x1b\n" +
+	"\tlog_began\x18\x17 \x01(\x10R\blogBegan\"\x90\x02\n" +
 	"\x05Early\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bfrontier\x18\x02 \x01(\x10R\bfrontier\x12C\n" +

@@ -248,6 +248,14 @@ func Open(ctx context.Context, src Source, request *wire.ReadRequest) (*Stream, 
 	}
 	w.wanted = entry.WantedBy(request)
 	opening := &wire.ReadFrame{Replicas: w.id.Replicas}
+	if request.Compare {
+		var oldest entry.Entry
+		if _, found, err := seek(src, src.FirstIndex(), src.Applied()+1, &oldest); err != nil {
+			return nil, nil, err
+		} else if found {
+			opening.LogBegan = oldest.CellClock
+		}
+	}
 	return &Stream{walk: w, members: w.id.Replicas}, opening, stamp(opening, w)
 }
 

@@ -197,6 +197,7 @@ func (c *Core) apply(term uint64, data []byte) error {
 		return err
 	}
 	c.takeCorrections()
+	c.tellOfDepartures(e.Notices)
 	if c.cfg.Applied != nil {
 		c.cfg.Applied(c.index, e)
 	}

@@ -1,10 +1,12 @@
 package intake
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 )
 
@@ -71,4 +73,31 @@ func (c *Core) stillOwing(s *Session) (owing []uint32) {
 		}
 	}
 	return owing
+}
+
+// landedElsewhere counts the events of the other epochs of p's host.
+func (c *Core) landedElsewhere(p *ledger.Producer) (count event.Seq) {
+	for _, other := range c.applied.Epochs(p.Host) {
+		if other.Epoch != p.Epoch {
+			count += other.Seq
+		}
+	}
+	return count
+}
+
+// tellOfDepartures has a host's journals connect again when one of its epochs leaves, as after an adoption,
+// if others have landed events since their welcomes. Only a welcome makes a journal read those events' ids.
+func (c *Core) tellOfDepartures(notices []*wire.Notice) {
+	for _, n := range notices {
+		if c.tenure == nil || n.Kind != wire.NoticeKind_NOTICE_RETIRED && n.Kind != wire.NoticeKind_NOTICE_LOST {
+			continue
+		}
+		for _, p := range c.applied.Members(n.Host) {
+			for _, s := range slices.Clone(c.tenure.presenceOf(p).sessions) {
+				if s.applied != nil && s.elsewhere != c.landedElsewhere(p) {
+					c.refuse(s, wire.RefusalKind_REFUSAL_RESYNC, fmt.Errorf("another journal of %s has landed events, and epoch %d has left", n.Host, n.Epoch))
+				}
+			}
+		}
+	}
 }

@@ -43,6 +43,7 @@ type Session struct {
 	helloClock    hostClock
 	census        census
 	grants        grantChanges
+	elsewhere     event.Seq  // landedElsewhere, at the welcome
 	since         event.Time // when the report last changed in kind
 	heard         event.Time // the last message, by the cell clock
 	heardAt       time.Duration
@@ -134,7 +135,7 @@ func (c *Core) welcome(s *Session, now clock.Now) {
 			w.Landed = append(w.Landed, &wire.EpochLanded{Epoch: uint32(e.Epoch), Seq: uint64(e.Seq)})
 		}
 	}
-	s.findings = nil
+	s.findings, s.elsewhere = nil, c.landedElsewhere(p)
 	c.tell(s, w, now)
 }
 
