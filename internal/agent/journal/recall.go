@@ -156,6 +156,7 @@ func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, erro
 		r.rebooted = list.Up
 	}
 	j.recalled.active = true
+	j.ids.KeepRecalled(true)
 	return r, nil
 }
 
@@ -262,9 +263,10 @@ func (r *Recall) noteRepeat(at place, e *event.Event) {
 	}
 }
 
-// findTwins looks for the repeats of the events that landed with no id.
-func (r *Recall) findTwins() error {
-	if !r.twins {
+// findUnindexed walks the journal for the repeats that its own ids do not show: those whose first tries
+// landed with no id, and those whose ids it has forgotten while they waited.
+func (r *Recall) findUnindexed() error {
+	if !r.twins && !r.forgetful() {
 		return nil
 	}
 	j, upTo, w := r.j, r.j.ids.RecalledUpTo(), getScratch()
@@ -275,10 +277,16 @@ func (r *Recall) findTwins() error {
 		}
 		for i, e := range c.All() {
 			seq := first + event.Seq(i)
-			if e.ID == "" || e.FirstTime() > upTo || r.landed.Own.Has(seq) {
+			if e.ID == "" || r.landed.Own.Has(seq) {
 				continue
 			}
-			if _, repeat, err := j.recalled.twins.claim(j.ids, w.twinKey(e, e.FirstTime()), retryid.Key(e.ID)); err != nil {
+			key := retryid.Key(e.ID)
+			other, repeat, err := j.ids.FindRecalled(key)
+			repeat = repeat && r.wanted[other.Epoch].Has(other.Seq) && other.Content == w.contentHash(e) // a recovery may have undone an earlier reading's
+			if err == nil && !repeat && r.twins && e.FirstTime() <= upTo {
+				_, repeat, err = j.recalled.twins.claim(j.ids, w.twinKey(e, e.FirstTime()), key)
+			}
+			if err != nil {
 				return j.idReadFailed(err, r.boot)
 			} else if repeat {
 				r.noteRepeat(j.history.at(seq), e)
@@ -288,6 +296,8 @@ func (r *Recall) findTwins() error {
 	})
 }
 
+func (r *Recall) forgetful() bool { return r.j.ids.Forgotten() != event.Unset }
+
 func isMeter(v event.Value) bool {
 	return v.Name != event.LeaseMS && v.Name != event.VCPUMilli && v.Name != event.MemoryMiB
 }
@@ -295,7 +305,7 @@ func isMeter(v event.Value) bool {
 // remember stores an id. If the disk has no room for it, shipping matters more.
 func (r *Recall) remember(entry *retryid.Entry, e *event.Event) {
 	j := r.j
-	if j.opt.Host == "" && e.ID != "" || r.lost { // an adopter takes no appends
+	if j.opt.Host == "" && e.ID != "" && !r.forgetful() || r.lost { // an adopter takes no appends
 		return
 	}
 	r.lost = j.ids.Recall(entry, e.FirstTime()) != nil
@@ -333,13 +343,16 @@ func (j *Journal) noteDuplicate(given *event.Event, first Saved, recalledUpTo ev
 }
 
 // Abandon ends a reading that failed. The next welcome begins another.
-func (r *Recall) Abandon() { r.j.recalled.active = false }
+func (r *Recall) Abandon() {
+	r.j.recalled.active = false
+	r.j.ids.KeepRecalled(false)
+}
 
 // Done ends a reading that has reached the end of the log. No commit job may be under way.
 func (r *Recall) Done() error {
 	j := r.j
 	defer r.Abandon()
-	if err := r.findTwins(); err != nil {
+	if err := r.findUnindexed(); err != nil {
 		return err
 	}
 	if err := j.dropRepeats(r.ranges()); err != nil || j.opt.Host == "" {

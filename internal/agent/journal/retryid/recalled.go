@@ -72,9 +72,12 @@ func (s *Store) FindRecalled(key uint64) (Entry, bool, error) {
 	return s.findIn(s.recalled, key)
 }
 
+// KeepRecalled says whether they must stay however old they are, as a reading has yet to look among them.
+func (s *Store) KeepRecalled(keep bool) { s.keepRecalled = keep }
+
 // forgetRecalled deletes the oldest such file if its events are all before a time, and reports whether it did.
 func (s *Store) forgetRecalled(before event.Time) (bool, error) {
-	if len(s.recalled) == 0 {
+	if len(s.recalled) == 0 || s.keepRecalled {
 		return false, nil
 	}
 	f := slices.MinFunc(s.recalled, func(a, b *file) int { return cmp.Compare(a.Age.reach(), b.Age.reach()) })

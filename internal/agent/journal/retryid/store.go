@@ -81,6 +81,7 @@ type Store struct {
 	recalled     []*file
 	recalling    table // the recalled ids that are in no file
 	lastRecalled int
+	keepRecalled bool
 
 	// spilled ≤ secured ≤ logged ≤ saved. Up to these, the ids are in files, are durable without
 	// their segments, are in the logs, and belong to saved events.

@@ -1,0 +1,54 @@
+package journal
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/internal/testing/eventtest"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+func TestP1ARepeatIsFoundThoughItsOwnIDHasExpired(t *testing.T) {
+	t.Parallel()
+	for _, adopter := range []bool{false, true} {
+		t.Run(fmt.Sprint("adopter ", adopter), func(t *testing.T) {
+			r := newRig(t, 1)
+			// So many have landed that their ids go to a file, which is as old as the retry.
+			landed := withIDs("landed", renews(retryid.InMemory/4))
+			for i := range landed {
+				landed[i].Time = start
+			}
+			r.save(slices.Concat(withIDs("new", renews(1)), landed[:1])...)
+			for _, name := range []string{"a", "b"} {
+				r.save(withIDs(name, renews(retryid.InMemory))...)
+				for job := r.NextIDJob(); job != nil; job = r.NextIDJob() {
+					r.do(job)
+				}
+				r.pass(DefaultMaxLate + time.Hour)
+			}
+			r.must(r.Trim(r.now))
+			if _, known, _ := r.ids.FindOwn(retryid.Key(landed[0].ID)); known {
+				t.Fatal("the id has not expired")
+			}
+			if adopter {
+				r.disk.Crash()
+				r.options.Host = ""
+				r.reopen()
+			}
+
+			other := r.State().Epoch + 1
+			recall := testkit.Must(r.BeginRecall(HostLandings{Epochs: map[event.Epoch]event.Seq{other: event.Seq(len(landed))}}, r.now))
+			r.must(recall.Take(other, 1, eventtest.Columns(landed)))
+			r.must(r.Trim(r.now))
+			r.must(recall.Done())
+			if got := r.State().Enrolment.Runs.Of(runs.Repeats); !slices.Equal(got, runs.Between(1, 2)) {
+				t.Fatalf("the repeats are %v", got)
+			}
+		})
+	}
+}
