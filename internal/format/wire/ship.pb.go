@@ -1125,9 +1125,8 @@ type Welcome struct {
 	Others    []uint32 `protobuf:"varint,40,rep,packed,name=others,proto3" json:"others,omitempty"` // the host's epochs in the minimum beside those and its own
 	Grants    *Grants  `protobuf:"bytes,30,opt,name=grants,proto3" json:"grants,omitempty"`         // absent for the grant that every epoch begins with
 	Published int64    `protobuf:"fixed64,31,opt,name=published,proto3" json:"published,omitempty"` // as in Life
-	// The host's epochs that have events, as of the standing, and for how long the log keeps them at least.
+	// The host's epochs that have events, as of the standing.
 	Landed        []*EpochLanded `protobuf:"bytes,50,rep,name=landed,proto3" json:"landed,omitempty"`
-	RetainSeconds uint64         `protobuf:"varint,51,opt,name=retain_seconds,json=retainSeconds,proto3" json:"retain_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1265,13 +1264,6 @@ func (x *Welcome) GetLanded() []*EpochLanded {
 		return x.Landed
 	}
 	return nil
-}
-
-func (x *Welcome) GetRetainSeconds() uint64 {
-	if x != nil {
-		return x.RetainSeconds
-	}
-	return 0
 }
 
 type EpochLanded struct {
@@ -2076,7 +2068,7 @@ const file_ship_proto_rawDesc = "" +
 	"\acopy_to\x18\x15 \x03(\tR\x06copyTo\x12\x1d\n" +
 	"\n" +
 	"carried_to\x18\x16 \x01(\tR\tcarriedTo\x12\x14\n" +
-	"\x05owing\x18( \x03(\rR\x05owing\"\x96\x04\n" +
+	"\x05owing\x18( \x03(\rR\x05owing\"\xf5\x03\n" +
 	"\aWelcome\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12\x14\n" +
@@ -2094,8 +2086,7 @@ const file_ship_proto_rawDesc = "" +
 	"\x06others\x18( \x03(\rR\x06others\x12(\n" +
 	"\x06grants\x18\x1e \x01(\v2\x10.plimsoll.GrantsR\x06grants\x12\x1c\n" +
 	"\tpublished\x18\x1f \x01(\x10R\tpublished\x12-\n" +
-	"\x06landed\x182 \x03(\v2\x15.plimsoll.EpochLandedR\x06landed\x12%\n" +
-	"\x0eretain_seconds\x183 \x01(\x04R\rretainSecondsJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10\"5\n" +
+	"\x06landed\x182 \x03(\v2\x15.plimsoll.EpochLandedR\x06landedJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10J\x04\b3\x104\"5\n" +
 	"\vEpochLanded\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xb9\x04\n" +

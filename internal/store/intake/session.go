@@ -128,7 +128,7 @@ func (c *Core) welcome(s *Session, now clock.Now) {
 		CellId: c.id.Cell, Life: c.id.Life, Epoch: uint32(p.Epoch), EnrolFloor: p.Enrolled.Floor, Replicas: c.cfg.Replicas(),
 		WindowSeconds: uint32(c.id.Window / time.Second),
 		Role:          s.role, Agrees: s.agrees, Reach: uint64(s.reach), Findings: s.findings, Stranded: s.stranded, Others: s.others,
-		Grants: p.Grants.Wire(), Published: int64(c.id.Published), RetainSeconds: uint64(c.cfg.Retain / time.Second),
+		Grants: p.Grants.Wire(), Published: int64(c.id.Published),
 	}
 	for _, e := range c.applied.Epochs(p.Host) {
 		if e.Seq > 0 {
