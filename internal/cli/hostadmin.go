@@ -6,10 +6,12 @@ import (
 	"net/http"
 	"os/user"
 	"slices"
+	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/store"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 // hostAdmin asks a cell about one host.
@@ -71,10 +73,19 @@ func (a hostAdmin) change(ctx context.Context, p event.Producer, action string, 
 	return a.call(ctx, a.console, http.MethodPost, store.HostPath(p, action), change, nil)
 }
 
+// reconnectPatience is how long an agent may be away to read the ids that an adoption has just landed.
+const reconnectPatience = 3 * time.Second
+
 // checkOthers fails if an epoch beside p is in the minimum, and names each with its remedy: success
 // tells an operator that the disk can be wiped. With spareRunning, one that an agent ships does not count.
 func (a hostAdmin) checkOthers(ctx context.Context, p event.Producer, spareRunning bool) error {
 	epochs, err := a.epochs(ctx)
+	away := func(h cell.Host) bool {
+		return spareRunning && h.Producer != p && inMinimum(h) && !h.Connected && !stuck(h)
+	}
+	for end := time.Now().Add(reconnectPatience); err == nil && slices.ContainsFunc(epochs, away) && time.Now().Before(end) && clock.Sleep(ctx, reconnectPatience/50); {
+		epochs, err = a.epochs(ctx)
+	}
 	if err != nil {
 		return fmt.Errorf("whether %s has other epochs is not known: %w", a.host, err)
 	}
