@@ -38,7 +38,8 @@ type Options struct {
 	// and the least is 10 min.
 	MaxLate time.Duration
 	// LocalIDs keeps events' ids on this host. They stop duplicates as ever, and readers do not get
-	// them, which makes a backlog about a fifth of the size. It applies to events saved from now on.
+	// them, which makes a backlog about a fifth of the size. It applies to events saved from now on,
+	// except while meters have their own times in whole milliseconds.
 	// It is off because readers of 0.1.0 got ids. Turn it on when they serve only retries. See
 	// journal/169-local-ids.md.
 	LocalIDs bool
