@@ -15,6 +15,18 @@ func (h *host) keepsID(f *fact) bool {
 	return !h.id.flipped && (!h.id.copied && !h.id.backedUp || slices.Contains(h.saved, f))
 }
 
+// noteID records whether the id of an event that has just been taken must land with it, or must not.
+func (h *host) noteID(f *fact, e *event.Event) {
+	isMeter := func(v event.Value) bool {
+		return !slices.Contains([]string{event.LeaseMS, event.VCPUMilli, event.MemoryMiB}, v.Name)
+	}
+	if e.ID != "" && e.Time != event.Unset && slices.ContainsFunc(e.Values, isMeter) {
+		h.coarseMeters = e.Time%1000 == 0
+	}
+	stays := h.localIDs && !h.coarseMeters
+	f.idStays, f.idShips = f.idStays || stays, f.idShips || !stays
+}
+
 // retry appends an event with an id, and again later, whatever has become of the first call.
 func (h *host) retry() {
 	f := h.newFact()
@@ -79,7 +91,8 @@ func (h *host) retryDated(f *fact, happened event.Time) {
 	events[0].Time = happened
 	_, err := h.journal.Append(events, saved, h.clock())
 	if err == nil && !saved[0].Duplicate && h.mustTakeForNew(f, happened) {
-		f.savedAgain, f.idStays, f.idShips = true, f.idStays || h.localIDs, f.idShips || !h.localIDs
+		f.savedAgain = true
+		h.noteID(f, &events[0])
 		h.reached["retry saved again after damage"]++
 		return
 	}
