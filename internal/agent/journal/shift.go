@@ -236,7 +236,9 @@ func (s *spell) shiftEvent(e *event.Event, by callerClock, least event.Time, ske
 		move(e, max(first, least), false)
 	default:
 		if by.Doubt == readElsewhere || to > end { // a caller's time was too far ahead
-			to = end
+			if to = end; *s.Shift < 0 && e.Time >= start { // where its append put it is already too late
+				to = min(end, e.Time)
+			}
 		}
 		to = max(to, 1)
 		move(e, to, true)
