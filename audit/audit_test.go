@@ -384,8 +384,10 @@ var forgeries = map[string]func(r *record){
 		*r = slices.Insert(*r, 0, line{Cell: "c0", Hosts: []hostState{{producer: r.retired(), State: "lost"}}})
 	},
 	"losses are told: in the earlier life": func(r *record) {
-		start := r.recounted().Window.Start - 3*window
-		closed := r.bills().Windows[slices.IndexFunc(r.bills().Windows, func(w closedWindow) bool { return w.Start == start })]
+		billed := r.bills().Windows
+		closed := r.last(func(l *line) bool {
+			return l.Window != nil && l.Window.Sealed && slices.ContainsFunc(billed, func(w closedWindow) bool { return w.Start == l.Window.Start })
+		}).Window
 		for _, l := range *r {
 			if m := l.Window; m != nil && m.Start == closed.Start {
 				m.Resealed = true
