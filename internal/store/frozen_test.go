@@ -81,12 +81,31 @@ func checkAnswers(t *testing.T, image, answersFile, addr string) {
 		var answers map[string]any
 		c.check(json.Unmarshal(text, &answers))
 		for path, want := range answers {
-			var got any
-			if c.get(path, &got); !includes(got, want) {
+			if got := c.answer(path, want); !includes(got, want) {
 				t.Errorf("%s gives %.500v", path, fmt.Sprint(got))
 			}
 		}
 	}
+}
+
+// answer gets a path. A search that is slow ends its page early, so it is followed until it has as many events as wanted.
+func (c *testCell) answer(path string, want any) (got any) {
+	events := func(answer any) []any {
+		page, _ := answer.(map[string]any)
+		list, _ := page["events"].([]any)
+		return list
+	}
+	c.get(path, &got)
+	if !strings.HasPrefix(path, "/v1/events?") {
+		return got
+	}
+	for deadline := time.Now().Add(testkit.Patience); len(events(got)) < len(events(want)) && time.Now().Before(deadline); {
+		var next map[string]any
+		c.get(fmt.Sprint(path, "&cursor=", got.(map[string]any)["cursor"]), &next)
+		next["events"] = append(events(got), events(next)...)
+		got = next
+	}
+	return got
 }
 
 // includes lets a later release add fields.
