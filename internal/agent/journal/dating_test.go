@@ -531,3 +531,22 @@ func TestP9ALateReadingOfTheCellClockMovesNoKeptTime(t *testing.T) {
 		t.Errorf("it has followed a cell clock that is 2 s behind by %v", off)
 	}
 }
+
+// Two boots are nearly 7 s slow. Only the first stamp is further below the floor than a sound clock can be.
+func TestP9ALostBootThatRisesIntoTheFloorsReachKeepsItsDurations(t *testing.T) {
+	a := newAway(t, 1)
+	a.now.Wall = a.mark.Ceiling.Add(-a.options.MaxSkew - ceilingLead - 3*time.Second/2)
+	for _, boot := range []string{"first", "second"} {
+		a.disk.Crash()
+		a.options.BootID = boot
+		a.reopen()
+		a.work()
+		a.wait(time.Second)
+	}
+	a.reboot(0)
+	a.must(a.settle())
+	events, _ := a.shipped(0)
+	if got := billedAt(&events[2]).Sub(billedAt(&events[1])); got != time.Second {
+		t.Errorf("two events that were a second apart are billed %v apart", got)
+	}
+}

@@ -115,6 +115,9 @@ func (c *shiftChooser) shiftOf(s, later, newest *spell, earlier []spell) clock.O
 	}
 	farFromCell := s.BootID == c.bootID && errorOf(s.Offset) > skew || clock.Offset(s.End) > known+skew
 	if wrongBy.Within(c.maxSkew, 0) && !farFromCell {
+		if s.BootID != c.bootID && !c.clearsFloor(s, 0) { // its first events were put at the floor as wrong, and only a shift undoes that
+			return shift
+		}
 		return 0
 	}
 	if s.BootID == c.bootID || s.sharesBoot(later) { // it is exact, or as good as the later one, and what lies below the floor is lifted
