@@ -184,15 +184,15 @@ func (b *billerRun) checkWindows() (histories map[string][]truth.Landed, until e
 }
 
 // asLanded also checks that only a fault of a clock takes a story's event from the time that its daemon gave.
-// checkDated has held it to that time under every fault. The journal may keep no trace of a time that it corrected.
+// Under every fault, the event keeps that time as its first.
 func (b *billerRun) asLanded(f *fact, at place) truth.Landed {
 	e := f.event
 	if strings.HasPrefix(e.Sandbox, "story-") && at.billed() != e.Time && !f.host.badClock && !b.cellClockWrong {
 		b.t.Errorf("P9: %v was dated %s, and is billed at %s", f, show(e.Time), show(at.billed()))
 	}
 	first := at.first
-	if strings.HasPrefix(e.Sandbox, "story-") {
-		first = e.Time
+	if strings.HasPrefix(e.Sandbox, "story-") && first != e.Time {
+		b.t.Errorf("P9: %v was dated %s, and lands with the first time %s", f, show(e.Time), show(first))
 	}
 	e.Time, e.ReportedTime, e.ClockFault = at.time, at.reported, at.clockFault
 	e.Labels = []event.Label{{Name: event.FirstTimeLabel, Text: first.String()}}

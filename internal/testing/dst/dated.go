@@ -134,6 +134,28 @@ func (f *fact) mayBeShifted() bool {
 	return may
 }
 
+// fits reports whether an event with a hold or a caller's time is billed at when a clock gave that.
+func (h *history) fits(f *fact, at place, happened event.Time, s stamp) bool {
+	d, w := f.dated, h.check.world
+	allowed := leeway{w.allowedError(), w.allowedError() + d.ahead}
+	excuses := s.excuses()
+	// A time that seems to be in the future goes by the clock of its append.
+	if happened.Add(d.ahead) > f.stamp.at.Add(f.stamp.wrongBy) {
+		excuses = append(excuses, f.stamp.excuses()...)
+	}
+	for _, e := range excuses {
+		allowed = leeway{allowed.early + e.early, allowed.late + e.late}
+	}
+	off := at.billed().Sub(happened)
+	return -allowed.early <= off && off <= allowed.late
+}
+
+// corrected reports whether the event's time came from a clock that was in doubt, and it is billed at when that clock showed it.
+func (h *history) corrected(f *fact, at place) bool {
+	return f.dated != nil && (f.dated.mayBeShifted() && h.fits(f, at, f.dated.happened, f.dated.stamp) ||
+		slices.ContainsFunc(f.rivals, func(r stamp) bool { return r.mayBeShifted() && h.fits(f, at, r.at, r) }))
+}
+
 // checkDated holds an event with a hold or a caller's time to when it really happened.
 func (h *history) checkDated(f *fact, at place) {
 	d, w := f.dated, h.check.world
@@ -141,24 +163,11 @@ func (h *history) checkDated(f *fact, at place) {
 		return
 	}
 	w.reached["hold or caller's time checked by true time"]++
-	fits := func(happened event.Time, s stamp) bool {
-		allowed := leeway{w.allowedError(), w.allowedError() + d.ahead}
-		excuses := s.excuses()
-		// A time that seems to be in the future goes by the clock of its append.
-		if happened.Add(d.ahead) > f.stamp.at.Add(f.stamp.wrongBy) {
-			excuses = append(excuses, f.stamp.excuses()...)
-		}
-		for _, e := range excuses {
-			allowed = leeway{allowed.early + e.early, allowed.late + e.late}
-		}
-		off := at.billed().Sub(happened)
-		return -allowed.early <= off && off <= allowed.late
-	}
-	if fits(d.happened, d.stamp) {
+	if h.fits(f, at, d.happened, d.stamp) {
 		return
 	}
 	for _, rival := range f.rivals {
-		if fits(rival.at, rival) {
+		if h.fits(f, at, rival.at, rival) {
 			w.reached["excuse needed: two clocks showed a caller's time"]++
 			return
 		}

@@ -236,15 +236,14 @@ func (h *history) land(index uint64, e *wire.Entry, rows []row) {
 
 // checkPlace compares where an event landed with what its caller and earlier readers were told.
 func (h *history) checkPlace(f *fact, at place) {
-	s := f.saved
+	s, shifted := f.saved, f.stamp.mayBeShifted() || h.corrected(f, at)
 	switch {
 	case s.Seq == 0:
 	case at.Epoch == s.Epoch && at.seq != s.Seq, at.Epoch != s.Epoch && !f.host.irregular:
 		fail("P2", "%v lands as %v seq %d", f, at.Producer, at.seq)
-	case s.Moved && at.time == f.event.Time && at.reported == event.Unset && f.stamp.doubt != nil: // its caller's time proved right
-	case at.time != s.Time && (at.reported == event.Unset && !s.Moved || at.Epoch == s.Epoch && !at.clockFault && !s.Duplicate && !f.mayBeShifted() && !h.mayLackGrant(f, at)):
+	case at.time != s.Time && (at.reported == event.Unset && !s.Moved || at.Epoch == s.Epoch && !at.clockFault && !s.Duplicate && !shifted && !h.mayLackGrant(f, at)):
 		fail("P1", "%v lands at %s, and is not marked as moved for a reason", f, show(at.time))
-	case at.time > s.Time && s.Time >= h.passed(f) && !f.mayBeShifted() && h.earlier == nil:
+	case at.time > s.Time && s.Time >= h.passed(f) && !shifted && h.earlier == nil:
 		fail("P5", "%v is moved to %s, though the watermark had not passed it", f, show(at.time))
 	}
 	if h.earlier == nil || f.host.irregular {
