@@ -192,7 +192,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 		limit = BatchBytes
 	}
 	var placed event.Event
-	source, recalledUpTo := j.sandboxes.source(spell), j.ids.RecalledUpTo()
+	source, recalledUpTo, turns := j.sandboxes.source(spell), j.ids.RecalledUpTo(), appendTurns{}
 	for i, e := range events.Take() {
 		if e.Hold != "" && c != nil {
 			c.holds = append(c.holds, strings.Clone(e.Hold))
@@ -203,6 +203,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 			placed = *e
 			d := j.date(e, at)
 			j.placeBy(&placed, d, at)
+			d = j.keepInLife(e, &placed, &saved[i], d, at, turns)
 			j.keepOrder(e, &placed, &saved[i], d, at)
 			by, from := j.recordOf(d, spell, at), source
 			if by.Spell != event.Unset {

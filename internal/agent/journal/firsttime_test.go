@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 func TestP9AnEventThatIsCorrectedAndThenMovedKeepsTheTimeThatWasSent(t *testing.T) {
@@ -66,4 +67,65 @@ func TestP9ATimeJustAheadOfASlowClockGoesByItsSandboxsLife(t *testing.T) {
 	a.wantLastBilledAt(ahead)
 	a.save(dated(about(event.Reap, "new"), ahead))
 	a.wantLastBilledAt(a.truth)
+}
+
+func TestP9AStopJustAheadOfASlowClockIsNotPlacedBeforeItsClaim(t *testing.T) {
+	for _, slow := range []time.Duration{time.Minute, 10 * time.Minute} {
+		for _, how := range []string{"one append", "two appends", "claimed twice", "cut off"} {
+			t.Run(slow.String()+", "+how, func(t *testing.T) {
+				a := newAway(t, 1)
+				a.keepUp(time.Hour)
+				if a.now.Wall = a.truth.Add(-slow); how != "cut off" {
+					a.must(a.settle())
+				}
+				events := []event.Event{about(event.Claim, "sb")}
+				if how == "claimed twice" {
+					a.save(events...)
+				}
+				if how != "one append" {
+					a.save(events...)
+					events = nil
+				}
+				a.wait(3 * time.Second)
+				reap := dated(about(event.Reap, "sb"), a.now.Wall.Add(8*time.Second))
+				reap.ID = "reap"
+				saved := a.save(append(events, reap)...)[len(events)]
+				if again := a.save(reap)[0]; !again.Duplicate || again.Time != saved.Time || saved.Time != a.truth {
+					t.Errorf("at %v it is saved as %+v, and its retry gets %+v", a.truth, saved, again)
+				}
+				a.must(a.settle())
+				a.wantLastBilledAt(a.truth)
+			})
+		}
+	}
+}
+
+// A hibernate and its wake are from before the clock was slow, and are appended after the reap.
+func TestP9LateEventsJustAheadOfASlowClockKeepTheirTimes(t *testing.T) {
+	a := newAway(t, 1)
+	a.save(about(event.Claim, "sb"))
+	a.keepUp(time.Hour)
+	a.now.Wall = a.truth.Add(-time.Minute)
+	a.must(a.settle())
+	a.save(about(event.Reap, "sb"))
+	for i, kind := range []event.Type{event.Hibernate, event.Wake} {
+		happened := a.now.Wall.Add(time.Duration(10+i) * time.Second)
+		a.save(dated(about(kind, "sb"), happened))
+		a.wantLastBilledAt(happened)
+	}
+}
+
+// A copy has landed the stamps of a lost boot's first clock half a second late. Its second clock was right.
+func TestP9ACopysGuessMovesNoStampOfARightClock(t *testing.T) {
+	const hour = clock.Offset(time.Hour / time.Microsecond)
+	right, began := clock.OffsetOf(start, time.Hour), start.Add(-time.Minute)
+	c := shiftChooser{bootID: "now", maxSkew: 5 * time.Second, boot: time.Hour, present: start, anchor: right}
+	spells := []spell{
+		{From: began, BootID: "lost", Offset: right + hour, Start: int64(began.Add(time.Hour)), Exact: true, followed: new(500_000 - hour)},
+		{From: began + 1, BootID: "lost", Offset: right, Start: int64(began.Add(time.Second)), Exact: true},
+	}
+	c.choose(spells, func(event.Time) event.Time { return began })
+	if *spells[0].Shift != *spells[0].followed || *spells[1].Shift != 0 {
+		t.Errorf("they are shifted by %d and %d", *spells[0].Shift, *spells[1].Shift)
+	}
 }

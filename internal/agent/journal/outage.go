@@ -18,7 +18,7 @@ func (j *Journal) RunningAt(now clock.Now) Running {
 		if at.blind && s.Ended == event.Unset { // the clock may have stepped since
 			d := dating{callerClock: callerClock{Via: j.sandboxes.SpellOf(s.Name)}, given: s.Time}
 			if d.Via == event.Unset {
-				d = j.dateOwnTime(s.Time, at, false)
+				d = j.dateOwnTime(s.Time, at)
 			}
 			r.Sandboxes[i].Time = min(j.byPresentClock(d, at), at.time)
 		}

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -40,7 +39,7 @@ func (j *Journal) date(e *event.Event, at reading) dating {
 	case at.byJournal:
 		return j.dateByJournal(e.Time, at)
 	}
-	d := j.dateOwnTime(e.Time, at, j.predatesTurn(e, at))
+	d := j.dateOwnTime(e.Time, at)
 	if d.unchecked() && d.Delta != 0 && d.Doubt == readThere && !hasRoomForFirstTime(e) { // it may be shifted and lifted yet
 		d.given, d.Delta = d.given+event.Time(d.Delta), 0
 	}
@@ -49,18 +48,8 @@ func (j *Journal) date(e *event.Event, at reading) dating {
 
 func (d *dating) unchecked() bool { return d.present || d.Via != event.Unset }
 
-// predatesTurn reports whether, under a wrong wall clock, an event's own time is before the take or stop that it follows from.
-func (j *Journal) predatesTurn(e *event.Event, at reading) bool {
-	if !at.fault {
-		return false
-	}
-	last := j.sandboxes.LastTurn(running.Name{Tenant: e.Tenant, Sandbox: e.Sandbox})
-	return e.Time.Add(lateWithin) < at.time && e.Time.Add(j.opt.MaxSkew) < last.At && last.Precedes(e.Type)
-}
-
 // dateOwnTime takes a caller's time for the latest reading of the wall clock that it can be, and else for a true time.
-// One that is unlikely as a true time goes by a wall clock that is near it.
-func (j *Journal) dateOwnTime(t event.Time, at reading, unlikely bool) dating {
+func (j *Journal) dateOwnTime(t event.Time, at reading) dating {
 	skew := j.opt.MaxSkew
 	if !at.unchecked && !at.fault && len(j.spells.Walls) <= 1 {
 		return dating{given: t}
@@ -70,11 +59,11 @@ func (j *Journal) dateOwnTime(t event.Time, at reading, unlikely bool) dating {
 	if w != nil && !w.right() && !at.blind && ago > skew && lateness >= -skew && (lateness.Abs() <= freshWithin && !at.byWall || ago > max(lateness, lateWithin)) {
 		w = nil
 	}
-	nearWall := t <= at.wall.Add(lateWithin) && t >= at.wall.Add(-lateWithin) || at.blind && t <= at.wall && t >= at.wall.Add(-at.boot-lateWithin)
-	if w != nil && (!w.right() || !unlikely || !nearWall) {
+	if w != nil {
 		return j.dateByWall(t, w, at)
 	}
 	d := dating{present: at.unchecked, given: t, callerClock: callerClock{Doubt: readElsewhere}}
+	nearWall := t <= at.wall.Add(lateWithin) && t >= at.wall.Add(-lateWithin) || at.blind && t <= at.wall && t >= at.wall.Add(-at.boot-lateWithin)
 	switch {
 	case !nearWall:
 	case at.blind:

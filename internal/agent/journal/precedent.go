@@ -26,7 +26,7 @@ type Precedents struct {
 }
 
 // precedent is an event that a spell's clock dated.
-type precedent struct{ spell, first event.Time }
+type precedent struct{ spell, first, billed event.Time }
 
 // SeekPrecedents returns the reading that should come before Settle, or nil.
 func (j *Journal) SeekPrecedents(landed []Stretch) (*Precedents, error) {
@@ -36,12 +36,12 @@ func (j *Journal) SeekPrecedents(landed []Stretch) (*Precedents, error) {
 			continue
 		}
 		for _, stretch := range slices.Backward(landed) {
-			seq, first, err := j.lastDatedBy(s.From, max(stretch.After, j.verified.Seq), stretch.Through)
+			seq, own, err := j.lastDatedBy(s.From, max(stretch.After, j.verified.Seq), stretch.Through)
 			if err != nil {
 				return nil, err
 			}
 			if seq != 0 {
-				p.wanted[place{Epoch: stretch.Epoch, Seq: seq - stretch.After + stretch.LandedAfter}] = precedent{s.From, first}
+				p.wanted[place{Epoch: stretch.Epoch, Seq: seq - stretch.After + stretch.LandedAfter}] = own
 				p.From = min(p.From, max(s.From.Add(-time.Minute), 0))
 				break
 			}
@@ -53,15 +53,15 @@ func (j *Journal) SeekPrecedents(landed []Stretch) (*Precedents, error) {
 	return p, nil
 }
 
-// lastDatedBy finds the last event in a range that a shift of the spell moves by just that much, and its first time.
-func (l *eventLog) lastDatedBy(spell event.Time, after, through event.Seq) (seq event.Seq, first event.Time, err error) {
+// lastDatedBy finds the last event in a range that a shift of the spell moves by just that much.
+func (l *eventLog) lastDatedBy(spell event.Time, after, through event.Seq) (seq event.Seq, own precedent, err error) {
 	for _, s := range slices.Backward(l.from(after)) {
 		if after >= through || s.start.Seq >= through {
 			continue
 		}
 		records, err := l.records(s, after)
 		if err != nil {
-			return 0, 0, err
+			return 0, own, err
 		}
 		for i, r := range slices.Backward(records) {
 			if r.blindFrom != spell || r.first > through || r.is(flagHole) {
@@ -73,17 +73,17 @@ func (l *eventLog) lastDatedBy(spell event.Time, after, through event.Seq) (seq 
 				}
 				for k, e := range c.All() {
 					if at := max(r.first, after+1) + event.Seq(k); at <= through && e.FirstTime() <= r.savedAt {
-						seq, first = at, e.FirstTime()
+						seq, own = at, precedent{spell, e.FirstTime(), trueTime(e)}
 					}
 				}
 				return nil
 			})
 			if seq != 0 || err != nil {
-				return seq, first, err
+				return seq, own, err
 			}
 		}
 	}
-	return 0, 0, nil
+	return 0, own, nil
 }
 
 // Wants reports whether any of a landing's events are needed.
@@ -107,7 +107,9 @@ func (p *Precedents) Take(epoch event.Epoch, first event.Seq, c *event.Columns) 
 		delete(p.wanted, at)
 		// A clone can have given the name to another event.
 		if s := p.spells.named(own.spell); wanted && s != nil && e.FirstTime() == own.first {
-			s.followed = new(clock.Offset(trueTime(e) - own.first))
+			if s.followed = new(clock.Offset); trueTime(e) != own.billed { // or else its append moved it, and no shift
+				*s.followed = clock.Offset(trueTime(e) - own.first)
+			}
 		}
 	}
 	return nil

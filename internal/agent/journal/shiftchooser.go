@@ -66,13 +66,16 @@ func (c *shiftChooser) choose(spells []spell, lastUse func(from event.Time) even
 // follow returns the shift by which a copy has landed some of a lost boot, or nil if there is none, or it would
 // put the spell's end after limit. The boot's other spells go by that one.
 func (c *shiftChooser) follow(s, later *spell, earlier []spell, limit clock.Offset) *clock.Offset {
-	shift := s.followed
+	shift, end := s.followed, min(event.Time(limit), c.anchor.At(c.boot)).Add(c.maxSkew)
+	if shift == nil && c.clearsFloor(s, 0) && event.Time(s.End) <= end {
+		return nil // a clock that may have been right is better evidence than a copy's guess about another
+	}
 	for i := len(earlier) - 1; shift == nil && i >= 0 && earlier[i].sharesBoot(s) && !s.sharesBoot(later); i-- {
 		if e := &earlier[i]; e.followed != nil {
 			shift = new(e.Offset + *e.followed - s.Offset)
 		}
 	}
-	if shift == nil || event.Time(s.End)+event.Time(*shift) > min(event.Time(limit), c.anchor.At(c.boot)).Add(c.maxSkew) {
+	if shift == nil || event.Time(s.End)+event.Time(*shift) > end {
 		return nil
 	}
 	return shift

@@ -69,6 +69,9 @@ func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d dating,
 	fresh := given.Time == event.Unset || at.time.Sub(t) <= freshWithin
 	follows := known && last.after == j.assigned || fresh && (!known || last.moved)
 	to, limit := last.At, min(s.to, t.Add(s.by))
+	if last.Twice {
+		to = event.Unset
+	}
 	if t <= at.time && last.renewed <= limit { // a time that is ahead was read before the step, and a renew may have overtaken it
 		to = max(to, last.renewed)
 	}

@@ -102,7 +102,7 @@ type entry struct {
 	names       string // the tenant, then the sandbox
 	tenantBytes int32
 	last        event.Type // zero before the first event
-	live        bool
+	live, twice bool
 	slow        bool       // Time is by a Slow clock, and says nothing of other clocks' times
 	turned      event.Time // see Turn
 	spell       event.Time // by whose clock Time was read, if that is known
@@ -162,8 +162,10 @@ func (t *Table) HasLater(name Name, at event.Time) bool {
 
 // Turn is a sandbox's last change between running and stopped.
 type Turn struct {
-	At   event.Time // Unset after two takes or two stops in a row, as one between them may yet come
+	At   event.Time
 	Live bool
+	// Twice says that there were two takes or two stops in a row, so one between them may yet come. At is the earlier.
+	Twice bool
 }
 
 // Precedes reports whether an event of that type can be expected to follow it.
@@ -175,15 +177,15 @@ func (u Turn) Then(kind event.Type, at event.Time) Turn {
 	case kind == event.Renew:
 		return u
 	case u.Precedes(kind):
-		return Turn{at, !u.Live}
+		return Turn{At: at, Live: !u.Live}
 	}
-	return Turn{Live: u.Live}
+	return Turn{min(u.At, at), u.Live, true}
 }
 
 // LastTurn returns the zero value for a sandbox that it does not know.
 func (t *Table) LastTurn(name Name) Turn {
 	if e := t.find(name); e != nil {
-		return Turn{e.turned, e.live}
+		return Turn{e.turned, e.live, e.twice}
 	}
 	return Turn{}
 }
@@ -345,6 +347,9 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 	// A stop that was held or retried ends the renews that overtook it.
 	overtaken := Stops(kind) && e.last == event.Renew
 	if reordered && !overtaken || raced {
+		if u := (Turn{e.turned, e.live, e.twice}); !u.Precedes(kind) && kind != event.Renew { // one that it pairs with may follow
+			e.turned, e.twice = min(e.turned, at), true
+		}
 		return
 	}
 	if kind == event.Renew && !e.live && e.last.Valid() {
@@ -359,7 +364,8 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 	if kind == event.Claim && (!e.live || e.Ended != event.Unset && !old) {
 		e.VCPUMilli, e.MemoryMiB, e.LeaseMS = 0, 0, 0
 	}
-	e.turned = Turn{e.turned, e.live}.Then(kind, at).At
+	turn := Turn{e.turned, e.live, e.twice}.Then(kind, at)
+	e.turned, e.twice = turn.At, turn.Twice
 	e.last, e.Time, e.live = kind, at, !Stops(kind)
 	var ended Moment
 	if e.live && old {
@@ -394,7 +400,7 @@ func (t *Table) Correct(right *Table, wrong func(event.Time) bool) {
 			continue
 		}
 		t.count(e, -1)
-		e.last, e.Time, e.live, e.turned = r.last, r.Time, r.live, r.turned
+		e.last, e.Time, e.live, e.turned, e.twice = r.last, r.Time, r.live, r.turned, r.twice
 		e.VCPUMilli = cmp.Or(r.VCPUMilli, e.VCPUMilli)
 		e.MemoryMiB = cmp.Or(r.MemoryMiB, e.MemoryMiB)
 		e.LeaseMS = cmp.Or(r.LeaseMS, e.LeaseMS)

@@ -1,0 +1,38 @@
+package journal
+
+import (
+	"strings"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// A caller's time that is near a slow wall clock, which has not shown it, is either true and late, or was
+// worked out from that clock. It is taken for true unless that puts it before the take or stop that it follows from.
+
+// appendTurns is what the events of one append have made of their sandboxes, as the list has only what is synced.
+type appendTurns map[running.Name]running.Turn
+
+// keepInLife places such an event again, by the wall clock, and returns how it is now dated.
+func (j *Journal) keepInLife(given, placed *event.Event, result *Saved, d dating, at reading, turns appendTurns) dating {
+	if !at.fault || at.wall >= at.time {
+		return d
+	}
+	name := running.Name{Tenant: strings.Clone(given.Tenant), Sandbox: strings.Clone(given.Sandbox)}
+	last, known := turns[name]
+	if !known {
+		last = j.sandboxes.LastTurn(name)
+	}
+	t := given.Time
+	takenForTrue := t != event.Unset && given.Hold == "" && !at.byJournal && trueTime(placed) == t
+	nearWall := t.Sub(at.wall).Abs() <= min(lateWithin, at.time.Sub(t))
+	if takenForTrue && nearWall && t.Add(j.opt.MaxSkew) < last.At && last.Precedes(given.Type) {
+		d = dating{present: at.unchecked, given: t, callerClock: callerClock{Doubt: readNear, Delta: clock.Offset(at.time - at.wall)}}
+		*placed = *given
+		j.placeBy(placed, d, at)
+		j.amend(given, placed, result)
+	}
+	turns[name] = last.Then(given.Type, trueTime(placed))
+	return d
+}
