@@ -152,6 +152,9 @@ func (h *history) fits(f *fact, at place, happened event.Time, s stamp) bool {
 
 // corrected reports whether the event's time came from a clock that was in doubt, and it is billed at when that clock showed it.
 func (h *history) corrected(f *fact, at place) bool {
+	if d := f.dated; d != nil && f.saved.Moved && f.stamp.doubt != nil && at.time == f.event.Time && at.time.Sub(d.happened).Abs() <= h.check.allowedError() {
+		return true // it was moved under an unchecked clock, and its caller's time proved right
+	}
 	return f.dated != nil && (f.dated.mayBeShifted() && h.fits(f, at, f.dated.happened, f.dated.stamp) ||
 		slices.ContainsFunc(f.rivals, func(r stamp) bool { return r.mayBeShifted() && h.fits(f, at, r.at, r) }))
 }
