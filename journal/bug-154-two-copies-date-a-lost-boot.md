@@ -6,7 +6,7 @@
 
 **Fix.** A copy that finds some of a lost boot's events landed reads one of them from the cell's log before it settles, and shifts the rest as far (`precedent.go`). That costs one read and one more handshake, in that case only. No format or message changed.
 
-**What is left.** The second copy still goes its own way if it chose its shift before the first landed any, if following would put the boot's end after events that it has saved since, if it is still in that boot and so knows the true error, or if the log no longer has the event.
+**What is left.** The second copy still goes its own way if it chose its shift before the first landed any, if following would put the boot's end after events that it has saved since, if it is still in that boot and so knows the true error, or if the log no longer has the event. A later clock of that boot that may have been right is left alone: following moved right stamps in seed 53000071 of `TestP9`, as `TestP9ACopysGuessMovesNoStampOfARightClock` shows.
 
 **Ruled out.** A guess that every copy would make alike has to put the boot at its floor. That misdates the ordinary case, with no copy, by as long as the host was cut off.
 
