@@ -69,7 +69,7 @@ type tenure struct {
 
 	sessions    []*Session // those that are open, in no particular but a repeatable order
 	presence    map[event.Producer]*presence
-	greetings   map[string]int        // counts the sessions of each host that wait for a welcome
+	greetings   map[string][]*Session // the sessions of each host that wait for a welcome
 	turnedAway  map[string]turnedAway // by host, until it is welcomed; only hosts that the ledger has
 	ready       []*Session            // those with queued batches
 	wanting     []*Session            // those with a backlog
@@ -208,7 +208,7 @@ func (c *Core) apply(term uint64, data []byte) error {
 func (c *Core) Lead(term uint64, now clock.Now) {
 	c.Follow("", now)
 	c.tenure = &tenure{
-		number: term, began: now.Boot, head: c.applied.Clone(), presence: map[event.Producer]*presence{}, greetings: map[string]int{},
+		number: term, began: now.Boot, head: c.applied.Clone(), presence: map[event.Producer]*presence{}, greetings: map[string][]*Session{},
 		turnedAway: map[string]turnedAway{},
 		cellClock:  now.Wall, clocks: new(celltime.Keeper), proposedAt: now.Boot, ratedAt: now.Boot, pacer: newPacer(len(c.applied.Minimum()), now),
 	}

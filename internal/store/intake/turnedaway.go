@@ -68,5 +68,5 @@ func (c *Core) hostIsUp(host string, now clock.Now) bool {
 	}
 	_, refused := t.refusalOf(host, now)
 	_, lapsed := c.lapseOf(host)
-	return refused || lapsed || t.greetings[host] > 0
+	return refused || lapsed || slices.ContainsFunc(t.greetings[host], func(s *Session) bool { return s.agentOf != "" })
 }

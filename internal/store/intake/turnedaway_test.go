@@ -48,6 +48,20 @@ func TestAHostThatIsTurnedAwayIsUpAndSaysWhy(t *testing.T) {
 	}
 }
 
+func TestOnlyAnAgentThatWaitsForItsWelcomeShowsItsHostUp(t *testing.T) {
+	for _, adopts := range []bool{false, true} {
+		r := newRig(t)
+		a := r.enrol("a")
+		r.leader.Close(a.session)
+		hello := a.again()
+		hello.Fence = adopts
+		r.leader.Open(hello, "peer", func(*wire.Down) {}, r.now)
+		if h := r.epochOf("a", 0); h.Connected || h.HostUp == adopts {
+			t.Errorf("with an adopter %v: %+v", adopts, h)
+		}
+	}
+}
+
 func TestAnOldEpochOfARunningHostIsNotToldToBringItsAgentBack(t *testing.T) {
 	r := newRig(t)
 	r.leader.Close(r.enrol("a").session)

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/format/wire"
@@ -26,7 +27,7 @@ func (c *Core) reassure(s *Session, now clock.Now) {
 // awaitsWelcome counts a session among those that have said hello and have no answer yet.
 func (t *tenure) awaitsWelcome(s *Session, host string) {
 	s.greeting = host
-	t.greetings[host]++
+	t.greetings[host] = append(t.greetings[host], s)
 }
 
 // answered ends awaitsWelcome.
@@ -34,8 +35,8 @@ func (t *tenure) answered(s *Session) {
 	if s.greeting == "" {
 		return
 	}
-	t.greetings[s.greeting]--
-	if t.greetings[s.greeting] == 0 {
+	t.greetings[s.greeting] = slices.DeleteFunc(t.greetings[s.greeting], func(other *Session) bool { return other == s })
+	if len(t.greetings[s.greeting]) == 0 {
 		delete(t.greetings, s.greeting)
 	}
 	s.greeting = ""
@@ -44,7 +45,7 @@ func (t *tenure) answered(s *Session) {
 // keptWaiting reports whether the host of p, which is its latest epoch, has connected and waits
 // for its welcome because commits are slow.
 func (c *Core) keptWaiting(p *ledger.Producer, now clock.Now) bool {
-	if c.tenure.greetings[p.Host] == 0 || c.tenure.waiting(now) < promptCommit {
+	if len(c.tenure.greetings[p.Host]) == 0 || c.tenure.waiting(now) < promptCommit {
 		return false
 	}
 	epochs := c.applied.Epochs(p.Host)
