@@ -58,7 +58,11 @@ func TestLargeMessagesFromManyHostsStayWithinAGiB(t *testing.T) {
 				}
 				return
 			}
-			if err := conn.Recv(&down); err != nil || down.Welcome == nil {
+			var err error
+			for err == nil && down.Welcome == nil && down.Refusal == nil { // empty ones come while a commit is slow
+				err = conn.Recv(&down)
+			}
+			if err != nil || down.Welcome == nil {
 				t.Errorf("%v, %v", &down, err)
 			} else if err := conn.SendBytes(head, junk); err != nil {
 				t.Errorf("a message within the limit: %v", err)
