@@ -10,6 +10,8 @@
 
 At first that made `host adopt` fail, as it looked at the host's other epochs just while the agent was away. It now waits up to 3 s for them.
 
+Once the simulation retried on such journals, it showed a second gap. A journal read once and then skipped the reading until it shipped, however much landed meanwhile. It now reads up to three times, and again whenever an epoch has left.
+
 **What remains.** A retry that comes while the adopter is at work is bug 207.
 
-**Tests.** `TestP1AConnectedJournalLearnsTheIDsOfADiskThatIsAdopted`, `TestAnAdoptionWaitsForTheHostsAgentToReconnect`.
+**Tests.** `TestP1AConnectedJournalLearnsTheIDsOfADiskThatIsAdopted`, `TestAnAdoptionWaitsForTheHostsAgentToReconnect`, `TestP1AJournalThatIsCutOffAfterItsReadingReadsAgain`, and `retryOnEveryDisk` in the simulation.

@@ -3,6 +3,7 @@ package shipper
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
@@ -14,12 +15,16 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
+// maxReadings lets a journal ship while another of its host goes on landing events, which would keep it reading.
+const maxReadings = 3
+
 // recalling is the reading of the ids that the host has landed from other journals.
 type recalling struct {
 	*journal.Recall // the next attempt makes it
 	request         *wire.ReadRequest
-	// done holds until the journal ships. Another that is running would otherwise keep it reading.
-	done     bool
+	// Since the journal last shipped: its readings, and how many events the epochs that have left had at the last welcome.
+	readings int
+	departed uint64
 	thorough bool // a cursor was refused
 
 	precedents     *journal.Precedents // if set, the next attempt reads these instead
@@ -35,7 +40,15 @@ type landingsReader interface {
 // checkIDs ends the connection unless the journal has the ids of all that its host has landed.
 func (s *Shipper) checkIDs(w *wire.Welcome, st *wire.Standing, now clock.Now) (err error) {
 	r := &s.recalling
-	if r.done {
+	var departed uint64
+	for _, e := range w.Landed {
+		if e.Epoch != w.Epoch && !slices.Contains(w.Others, e.Epoch) && !slices.Contains(w.Stranded, e.Epoch) {
+			departed += e.Seq
+		}
+	}
+	if departed != r.departed {
+		r.readings, r.departed = 0, departed
+	} else if r.readings >= maxReadings {
 		return nil
 	}
 	landed := journal.HostLandings{
@@ -88,7 +101,7 @@ func (s *Shipper) recall(frame *wire.ReadFrame) error {
 	if err != nil {
 		return fmt.Errorf("reading the host's ids from the cell's log: %w", err)
 	}
-	r.done, r.thorough = true, false
+	r.readings, r.thorough = r.readings+1, false
 	return fmt.Errorf("the host's ids have been read from the log: %w", ErrReconnect)
 }
 

@@ -408,3 +408,22 @@ func TestP1WithLocalIDsMetersThatAreAlikeOnACoarseClockAreToldApart(t *testing.T
 		}
 	}
 }
+
+func TestP1AJournalThatIsCutOffAfterItsReadingReadsAgain(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.save(1)
+	w.run(time.Second)
+	next := m.successor(memdisk.New(2))
+	for !strings.Contains(next.s.Status().Problem, "have been read") {
+		next.step()
+	}
+	next.goAway()
+	meter := m.meter("meter")
+	m.give(meter)
+	w.run(time.Second)
+	m.goAway()
+	next.give(meter, next.meter("fresh"))
+	next.cut = false
+	w.run(3 * time.Second)
+	w.wantAllLanded()
+}

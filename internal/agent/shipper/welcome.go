@@ -144,7 +144,7 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 		}
 		return s.cannotGoOn(w, st)
 	}
-	s.sent, s.promised, s.recalling.done = at, event.Time(st.Bound), false
+	s.sent, s.promised, s.recalling.readings = at, event.Time(st.Bound), 0
 	s.landed(st)
 	return nil
 }
