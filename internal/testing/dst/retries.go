@@ -45,13 +45,14 @@ func (h *host) retry() {
 			})
 		}
 	})
-	h.retryOnEveryDisk(f, happened, nil, 6)
+	h.retryOnEveryDisk(f, happened, nil, false, 6)
 }
 
 // retryOnEveryDisk sends a confirmed event, with its time, to each journal of its host that must not save it again. That
-// is one that has saved it, however damaged, and one that has been welcomed since it landed. earlier is the
-// agents that were running when it was seen to have.
-func (w *world) retryOnEveryDisk(f *fact, happened event.Time, earlier map[*agent]bool, rounds int) {
+// is one that has saved it, however damaged, and one that has been welcomed since it landed, or whose
+// session has outlasted that epoch. One that has started since and is cut off may save it, and must not land it.
+// earlier is the agents that were running when it was seen to have landed, and left says that its epoch has left.
+func (w *world) retryOnEveryDisk(f *fact, happened event.Time, earlier map[*agent]bool, left bool, rounds int) {
 	w.after(1500*time.Millisecond, func() {
 		at, landed := w.check.current.landed[f]
 		if !landed || w.check.current.earlier != nil {
@@ -70,7 +71,9 @@ func (w *world) retryOnEveryDisk(f *fact, happened event.Time, earlier map[*agen
 				switch status := h.shipper.Status(); {
 				case slices.Contains(h.saved, f):
 					h.retryDated(f, happened)
-				case earlier == nil || earlier[h.agent] || !status.Connected || status.Problem != "":
+				case earlier != nil && !earlier[h.agent] && !status.Connected && !f.idStays && h.cellKeepsAll():
+					h.retryCutOff(f, happened)
+				case earlier == nil || earlier[h.agent] && !left || !status.Connected || status.Problem != "":
 				case !f.idStays:
 					w.reached["retry on a journal that lacks its first try"]++
 					h.retryDated(f, happened)
@@ -80,9 +83,22 @@ func (w *world) retryOnEveryDisk(f *fact, happened event.Time, earlier map[*agen
 			})
 		}
 		if rounds > 1 {
-			w.retryOnEveryDisk(f, happened, earlier, rounds-1)
+			w.retryOnEveryDisk(f, happened, earlier, earlier != nil && w.check.current.find(at.Producer).left, rounds-1)
 		}
 	})
+}
+
+func (w *world) cellKeepsAll() bool { return w.plan.retain == forever }
+
+// retryCutOff is retryDated for a journal that may not know the first try yet. The history fails one that lands twice.
+func (h *host) retryCutOff(f *fact, happened event.Time) {
+	events, saved := []event.Event{f.event}, make([]journal.Saved, 1)
+	events[0].Time = happened
+	if _, err := h.journal.Append(events, saved, h.clock()); err == nil && !saved[0].Duplicate {
+		f.savedAgain = true
+		h.noteID(f, &events[0])
+		h.reached["retry saved again while cut off"]++
+	}
 }
 
 // retryDated sends a confirmed event again, with the time that its first try left out. It may be refused as too old.
