@@ -129,3 +129,29 @@ func TestP9ACopysGuessMovesNoStampOfARightClock(t *testing.T) {
 		t.Errorf("they are shifted by %d and %d", *spells[0].Shift, *spells[1].Shift)
 	}
 }
+
+// The host boots with the slow clock. The claim is from that boot, or from before it and in the file of sandboxes.
+func TestP9AStopJustAheadOfASlowBootsClockIsNotPlacedBeforeItsClaim(t *testing.T) {
+	for _, slow := range []time.Duration{3 * time.Minute, 10 * time.Minute} {
+		for _, cutOff := range []bool{true, false} {
+			a := newAway(t, 1)
+			a.keepUp(time.Hour)
+			if !cutOff {
+				a.save(about(event.Claim, "sb"))
+				a.land()
+				a.dropLanded(segmentBytes)
+			}
+			if a.reboot(-slow); cutOff {
+				a.save(dated(about(event.Claim, "sb"), a.now.Wall))
+			} else {
+				a.must(a.settle())
+			}
+			a.wait(3 * time.Second)
+			a.save(dated(about(event.Reap, "sb"), a.now.Wall.Add(8*time.Second)))
+			happened := a.truth
+			a.wait(time.Minute)
+			a.must(a.settle())
+			a.wantLastBilledAt(happened)
+		}
+	}
+}

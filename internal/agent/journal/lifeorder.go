@@ -16,7 +16,11 @@ type appendTurns map[running.Name]running.Turn
 
 // keepInLife places such an event again, by the wall clock, and returns how it is now dated.
 func (j *Journal) keepInLife(given, placed *event.Event, result *Saved, d dating, at reading, turns appendTurns) dating {
-	if !at.fault || at.wall >= at.time {
+	present := at.time
+	if at.blind { // it is no earlier than this
+		present = j.floor
+	}
+	if !at.fault && !at.blind || at.wall.Add(j.opt.MaxSkew) >= present {
 		return d
 	}
 	name := running.Name{Tenant: strings.Clone(given.Tenant), Sandbox: strings.Clone(given.Sandbox)}
@@ -25,10 +29,15 @@ func (j *Journal) keepInLife(given, placed *event.Event, result *Saved, d dating
 		last = j.sandboxes.LastTurn(name)
 	}
 	t := given.Time
-	takenForTrue := t != event.Unset && given.Hold == "" && !at.byJournal && trueTime(placed) == t
-	nearWall := t.Sub(at.wall).Abs() <= min(lateWithin, at.time.Sub(t))
-	if takenForTrue && nearWall && t.Add(j.opt.MaxSkew) < last.At && last.Precedes(given.Type) {
+	takenForTrue := t != event.Unset && given.Hold == "" && !at.byJournal && trueTime(placed) == t && (!at.blind || !d.unchecked())
+	nearWall := t.Sub(at.wall).Abs() <= min(lateWithin, present.Sub(t))
+	// A true time is from before a boot that has no time yet, and so before a take that the boot has seen.
+	takenSince := at.blind && t > at.wall && running.Stops(given.Type) && !last.Twice && (known || j.sandboxes.Ended(name) == moment{})
+	if takenForTrue && nearWall && (t.Add(j.opt.MaxSkew) < last.At || takenSince) && last.Precedes(given.Type) {
 		d = dating{present: at.unchecked, given: t, callerClock: callerClock{Doubt: readNear, Delta: clock.Offset(at.time - at.wall)}}
+		if at.blind {
+			d.Doubt, d.Delta = readThere, clock.Offset(min(at.wall-t, 0))
+		}
 		*placed = *given
 		j.placeBy(placed, d, at)
 		j.amend(given, placed, result)

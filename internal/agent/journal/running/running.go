@@ -266,6 +266,9 @@ func (t *Table) Restore(list []Sandbox, incomplete bool, down Moment) {
 		e.last, _ = event.ParseType(s.LastEvent) // List gave it
 		e.live = e.last.Valid() && !Stops(e.last)
 		e.Time, e.Ended, e.EndedIn = s.Time, s.Ended, s.EndedIn
+		if e.last != event.Renew {
+			e.turned, e.twice = s.Time, true // nothing says what came before it
+		}
 		e.VCPUMilli, e.MemoryMiB, e.LeaseMS = s.VCPUMilli, s.MemoryMiB, s.LeaseMS
 		t.count(e, 1)
 	}
