@@ -160,6 +160,7 @@ func (c *Core) explain(p *ledger.Producer, now clock.Now) cell.Holder {
 // causeOf returns what holds back a connected producer, if anything does.
 func (c *Core) causeOf(s *Session, now clock.Now) cell.Cause {
 	reported, stuck := troubles[s.report.Trouble], c.tenure.stuck(s, now)
+	slowStore := c.tenure.waiting(now) > slowCommit || (stuck || s.hasBacklog()) && c.tenure.lastCommitTook > slowCommit/2
 	switch {
 	case reported.stops:
 		return reported.cause
@@ -167,6 +168,8 @@ func (c *Core) causeOf(s *Session, now clock.Now) cell.Cause {
 		return cell.CauseStoreFull
 	case c.tooFarAhead(s):
 		return cell.CauseAwaitsWatermark
+	case slowStore && s.hasBacklog(): // which any host would then build up
+		return cell.CauseStoreSlow
 	case now.Boot < s.slowUntil && (stuck || s.hasBacklog()):
 		return cell.CauseSlowLink
 	case s.hasBacklog():
@@ -175,7 +178,7 @@ func (c *Core) causeOf(s *Session, now clock.Now) cell.Cause {
 		return cell.CauseFenced
 	case reported.cause != "":
 		return reported.cause
-	case c.tenure.waiting(now) > slowCommit, stuck && c.tenure.lastCommitTook > slowCommit/2:
+	case slowStore:
 		return cell.CauseStoreSlow
 	case stuck && (len(s.queue) > 0 || s.head.Bound > s.applied.Bound):
 		return cell.CauseStoreBusy
