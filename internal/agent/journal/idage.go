@@ -113,5 +113,8 @@ func (c *ageCheck) forgotten(asked, truly event.Time) error {
 	if mayBeLater && c.upTo != retryid.Unknown && asked.Add(retryid.MaxAhead) < c.upTo && c.bySlowClock(asked, justShown) {
 		return nil
 	}
+	if unplaced && right > c.upTo {
+		return &tooLate{asked, "more than --max-skew ahead, while ids that a fast clock may have dated have just been lost"}
+	}
 	return &tooLate{asked, "from before the ids that are remembered (older ones have expired, made way on the disk, or been lost)"}
 }

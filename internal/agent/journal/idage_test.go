@@ -10,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // neverAgain fails unless a retry is a duplicate, or is refused as too old.
@@ -239,6 +240,24 @@ func TestP1AnIDThatAWrongClockDatedAndDamageTookLetsNoRetryThrough(t *testing.T)
 			a.save(identified("fresh", a.now.Wall))
 		})
 	}
+}
+
+// A lost id may have had such a time, and nothing tells its retry from a new event.
+func TestATimeAheadIsMovedAfterDamageTookAnID(t *testing.T) {
+	a := newAway(t, 1)
+	a.save(identified("lost", a.now.Wall))
+	a.must(a.Close())
+	a.disk.FlipBitAt(a.path(a.active()), headerBytes+5)
+	a.must(a.disk.Remove("/j/ids-0000000001.log"))
+	a.reopen()
+	a.must(a.settle())
+	a.wait(12 * time.Second)
+	a.save(identified("now", a.now.Wall))
+	_, err := a.try(identified("ahead", a.now.Wall.Add(90*time.Second)))
+	if err != nil && !strings.Contains(err.Error(), "--max-skew") {
+		t.Errorf("the refusal does not name its cause: %v", err)
+	}
+	testkit.KnownBug(t, 240, err)
 }
 
 // The first start finds the damaged record's ids only in their log, which no commit syncs.
