@@ -457,3 +457,35 @@ func TestP7TenantsThatWereHeldInAnEarlierLifeDoNotCountAsBilled(t *testing.T) {
 	w.comeBack(m)
 	w.wantAllLanded(billed...)
 }
+
+// Bug 238: the host leaves out what was billed for the tenants that were closed, and its loss is on record already.
+func TestP6ALostEpochOwesNothingForWindowsThatWerePartlyBilled(t *testing.T) {
+	for _, life := range []string{"last", "earlier"} {
+		t.Run(life, func(t *testing.T) {
+			w, m := newWorld(t, 1)
+			survivor, heldAt := w.store.survivor(), w.store.watermark.Window(time.Second)
+			billed := m.save(3)
+			w.run(3 * time.Second)
+			m.goAway()
+			w.store.recover(survivor)
+			closed := int64(w.store.closedBefore())
+			parts := []*wire.Bills{{
+				Names: w.store.bills.Wire(), LandedBefore: closed, Before: closed,
+				Held: []*wire.HeldTenant{{Tenant: "held", Before: int64(heldAt)}},
+			}}
+			if life == "earlier" {
+				parts = []*wire.Bills{{Earlier: 1, Except: []string{"held"}}, {Earlier: 1, Names: w.store.bills.Wire()}, {Before: closed}}
+			}
+			for _, bills := range parts {
+				testkit.Check(t, w.store.ask(func(done func(error), now clock.Now) { w.store.core.TakeBills(bills, event.Unset, done, now) }))
+			}
+			w.store.lose(1)
+			w.settleRecovery(false)
+			w.comeBack(m)
+			m.save(1)
+			w.run(5 * time.Second)
+			w.wantAllLanded(billed...)
+			w.wantCurrentWatermark()
+		})
+	}
+}

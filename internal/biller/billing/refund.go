@@ -13,18 +13,42 @@ import (
 // each other, it could leave them charged, depending on how it had sliced time. Only the rows show whether
 // it did. So a revision compares the rows of each tenant that has such renews with all of its sandboxes.
 
-// strays is the time of one sandbox's renews that a late event has left unconfirmed.
+// strays is time for which the rows may have charged one sandbox more than its steps say.
 type strays struct {
 	tenant   uint32
 	sandbox  string
 	from, to event.Time
 }
 
-// noteStrays takes those of a sandbox that is being revised.
+// noteStrays takes the renews that a late event has left unconfirmed, of a sandbox that is being revised.
 func (w *worker) noteStrays(sb *sandbox) {
 	for _, span := range w.before.Unconfirmed() {
 		if span[1] > w.book.Since {
 			w.strays = append(w.strays, strays{sb.tenant, sb.name(), max(span[0], w.book.Since), span[1]})
+		}
+	}
+}
+
+// noteUnread takes all the time since the upgrade from release 0.1 as a stray, if release 0.2 may have
+// charged it by a summary alone, which an archived one changes. It read that one only if an event needed it.
+func (w *worker) noteUnread(v *visitor) {
+	since := w.book.Since
+	var reach event.Time
+	for _, s := range v.charged {
+		if s.Flags&rules.Summary != 0 {
+			reach = max(reach, s.Reach())
+		}
+	}
+	for i, s := range v.charged {
+		leansOnPast := s.Flags&rules.Summary != 0 && (s.Kind == event.Renew || !s.Complete())
+		if !leansOnPast || s.Stop != 0 || rules.IsStop(s.Kind) || s.Until+reach <= since || w.Start <= since {
+			continue
+		}
+		for j, other := range v.charged {
+			if j != i && other.Flags&rules.Summary != 0 && other.Flags&rules.Archived != 0 {
+				w.strays = append(w.strays, strays{v.tenant, v.name(), since, w.Start})
+				return
+			}
 		}
 	}
 }

@@ -188,5 +188,6 @@ func (w *worker) reviseVisitor(v *visitor) need {
 	if len(w.before.Bill(v.charged).Inexact)+len(w.after.Bill(w.steps).Inexact) > 0 {
 		return hiddenRenews
 	}
+	w.noteUnread(v)
 	return nothing
 }

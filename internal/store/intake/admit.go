@@ -189,7 +189,7 @@ func (a *admission) owe(c *claim, missing runs.Set) {
 		missing = missing.Without(p.Owes)
 	}
 	if c.producer != nil && c.producer.State == wire.State_STATE_LOST {
-		missing = missing.Without(a.draft.head.Bills().Names) // they were saved before that loss was declared again
+		missing = missing.Without(a.draft.head.Bills().All()) // they were saved before that loss was declared again
 	}
 	if len(missing) > 0 {
 		a.enrolDebt(c, missing)

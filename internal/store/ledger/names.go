@@ -113,16 +113,22 @@ func (l *Ledger) Bills() Bills { return l.bills }
 // BillParts returns the same, as it came. The caller must not change it.
 func (l *Ledger) BillParts() []*wire.Bills { return l.billParts }
 
+// All returns a new set of the events in windows that were closed for any tenant.
+func (b Bills) All() runs.Set {
+	all := runs.Set{}
+	all.AddAll(b.Names)
+	for _, names := range b.Partly {
+		all.AddAll(names)
+	}
+	for _, earlier := range b.Earlier {
+		all.AddAll(earlier.Names)
+	}
+	return all
+}
+
 // BilledStrangers returns the billed events whose runs no epoch has.
 func (l *Ledger) BilledStrangers() runs.Set {
-	strangers := runs.Set{}
-	strangers.AddAll(l.bills.Names)
-	for _, names := range l.bills.Partly {
-		strangers.AddAll(names)
-	}
-	for _, earlier := range l.bills.Earlier {
-		strangers.AddAll(earlier.Names)
-	}
+	strangers := l.bills.All()
 	for _, p := range slices.AppendSeq(slices.Clone(l.minimum), l.departed.from(event.Producer{})) {
 		for _, span := range p.Runs {
 			delete(strangers, span.Run)
