@@ -1,12 +1,14 @@
 package core_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // unresolvedWithFrom bills some events. Retention has dropped all before second 0, and the database begins with the window at 60.
@@ -66,4 +68,13 @@ func TestP9EachWindowOfASandboxWhoseSizeWasDroppedIsUnresolved(t *testing.T) {
 			t.Errorf("%s: %+v are unresolved, want %d windows", events, got, want)
 		}
 	}
+}
+
+// The wake takes the terms of b's last renew, which are those of b's dropped claim.
+func TestP9AWakeThatInheritsFromADroppedClaimIsUnresolved(t *testing.T) {
+	var wrong error
+	if len(unresolvedWithFrom(t, "a 10 adopt lease=300 size=1 memory_mib=64; b 10.5 renew; b 10.75 reap; a 12 hibernate; a 70 wake; a 74 reap")) == 0 {
+		wrong = errors.New("the wake is billed by the adopt's terms, and nothing is unresolved")
+	}
+	testkit.KnownBug(t, 246, wrong)
 }
