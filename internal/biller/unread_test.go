@@ -22,6 +22,8 @@ var unreadStories = map[string]struct {
 	"one renew":   {"a 1 claim lease=500 size=1; a 3 reap; a 30 renew lease=500 size=1", 0},
 	"two renews":  {"a 1 claim lease=500 size=1; a 3 reap; a 30 renew lease=500 size=2; a 40 renew lease=500 size=2; a 130 reap", 100},
 	"heard again": {"a 1 claim lease=500 size=1; a 3 reap; a 30 renew lease=500 size=2; a 40 renew lease=500 size=2; a 90 renew; a 130 reap", 100},
+	"soon":        {"a 1 claim lease=500 size=1 memory_mib=1; a 3.5 reap; a 4.5 renew lease=500 size=1 memory_mib=1", 0},
+	"soon twice":  {"a 1 claim lease=500 size=1 memory_mib=1; a 3.5 reap; a 7 renew lease=500 size=1 memory_mib=1; a 10 renew lease=500 size=1 memory_mib=1; a 130 reap", 50},
 	"lapsed":      {"a 1 claim lease=50 size=1; a 3 reap; a 30 renew lease=50 size=1; a 40 renew lease=50 size=1", 10},
 	"steady":      {"a 1 claim lease=500 size=1; a 30 renew; a 130 reap", 50},
 }

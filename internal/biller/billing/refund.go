@@ -40,12 +40,13 @@ func (w *worker) noteUnread(v *visitor) {
 		}
 	}
 	for i, s := range v.charged {
-		leansOnPast := s.Flags&rules.Summary != 0 && (s.Kind == event.Renew || !s.Complete())
-		if !leansOnPast || s.Stop != 0 || rules.IsStop(s.Kind) || s.Until+reach <= since || w.Start <= since {
+		if s.Flags&rules.Summary == 0 || s.Stop != 0 || rules.IsStop(s.Kind) || s.Until+reach <= since || w.Start <= since {
 			continue
 		}
+		leansOnPast := s.Kind == event.Renew || !s.Complete()
 		for j, other := range v.charged {
-			if j != i && other.Flags&rules.Summary != 0 && other.Flags&rules.Archived != 0 {
+			archived := j != i && other.Flags&rules.Summary != 0 && other.Flags&rules.Archived != 0
+			if archived && (leansOnPast || other.Last()+margin >= s.Place) {
 				w.strays = append(w.strays, strays{v.tenant, v.name(), since, w.Start})
 				return
 			}
