@@ -54,7 +54,7 @@ type Core struct {
 	id        consensus.Identity
 	applied   *ledger.Ledger
 	index     uint64
-	appliedAt time.Duration // zero until this process has applied an entry
+	appliedAt time.Duration // zero until this process has applied an entry, or found its disk full
 	parsed    entry.Entry   // reused
 	leader    string        // as last told by Follow
 	tenure    *tenure       // nil unless this replica leads
