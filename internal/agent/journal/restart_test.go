@@ -67,6 +67,24 @@ func TestAfterAStartTheFloorWaitsForRetries(t *testing.T) {
 	}
 }
 
+func TestASlowStartLeavesTheWholeWaitForRetries(t *testing.T) {
+	for name, down := range map[string]func(*rig, time.Duration){"crash": (*rig).beDown, "reboot": (*rig).reboot} {
+		r := newRig(t, 1, waitsForRetries)
+		down(r, 10*time.Second)
+		r.now.Wall, r.now.Boot = r.now.Wall.Add(2*RetryWait), r.now.Boot+2*RetryWait
+		r.NoteOpened(r.now)
+		r.pass(time.Second)
+		r.pass(time.Second)
+		if saved := r.save(dated(about(event.Claim, "a"), start+4e6))[0]; saved.Moved {
+			t.Fatalf("after a %s, a retry was moved to %v", name, saved.Time)
+		}
+		r.pass(time.Second)
+		if r.floor != r.now.Wall.Add(-r.opt.Grace) {
+			t.Fatalf("after a %s and the wait, the floor is %v behind", name, r.now.Wall.Sub(r.floor))
+		}
+	}
+}
+
 func TestACrashLoopCannotFreezeTheFloor(t *testing.T) {
 	r := newRig(t, 1, waitsForRetries)
 	var waited time.Duration

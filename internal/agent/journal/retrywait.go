@@ -20,6 +20,7 @@ type retryWait struct {
 	began  event.Time    // the last wait, of any process; it is kept in the mark
 	until  time.Duration // on the boot-time clock
 	wanted bool
+	own    bool // this process began the last wait
 }
 
 // awaitingRetries reports whether the floor must stay, and begins a wait that is wanted and allowed.
@@ -28,7 +29,7 @@ func (j *Journal) awaitingRetries(now clock.Now) bool {
 	if w.wanted && j.opt.RetryWait > 0 {
 		t := j.Time(now)
 		if t.Sub(w.began).Abs() >= retryWaitEvery {
-			w.began = t
+			w.began, w.own = t, true
 		}
 		if t >= w.began { // a restart within a wait gets the rest of it
 			w.until = now.Boot + j.opt.RetryWait - t.Sub(w.began)
@@ -36,6 +37,14 @@ func (j *Journal) awaitingRetries(now clock.Now) bool {
 	}
 	w.wanted = false
 	return now.Boot < w.until && j.state.Seal == nil
+}
+
+// NoteOpened takes the time at which Open returned. Nobody could retry before that, so a wait that
+// Open began is counted from here. It must come before any other call.
+func (j *Journal) NoteOpened(now clock.Now) {
+	if w := &j.retries; w.own {
+		w.began, w.until = j.Time(now), now.Boot+j.opt.RetryWait
+	}
 }
 
 // refuseAsFull records why appends are refused, until there may be room.

@@ -101,6 +101,7 @@ func open(cfg Config, adopter bool) (*Producer, error) {
 	if err != nil {
 		return nil, err
 	}
+	j.NoteOpened(cfg.Clock.Now())
 	p := &Producer{
 		cfg: cfg, adopter: adopter, journal: j, tender: make(gate, 1), writer: make(gate, 1), bulky: make(gate, 1),
 		sendNow: make(signal, 1), tendNow: make(signal, 1), holdsNow: make(signal, 1), holdsSynced: make(chan struct{}),
