@@ -14,4 +14,4 @@
 
 Each replica keeps two more checkpoints, and writes one about as often as its slowest reader passes the last. Anchors hold no retention back, as a small store could then never free itself. So there may be none if that reader is further behind than `--retain`, or space is short, and there is none that serves just after the upgrade. The archive is then the way out, as before.
 
-**Tests.** `TestP1ASurvivorGoesBackToBeforeDamageThatIsAwaited`, `TestASurvivorsDamageThatNobodyAwaitsStopsNoReaderOrCopy` and `TestP4ALoneReplicaThatDiesAsItGoesBackNeverLeadsItsEarlierLife` replace the test that showed the bug. `TestP1HostsLandAgainWhatTheOnlySurvivorCannotRead` has real processes and the biller. Also `TestP1ARecoveryEndsTheLogBeforeDamageThatNoCheckpointCovers`. `TestALogThatIsCutInsideAShelfGoesOnFromThere` cuts packed and shelved segments, at the level of the log; it found no fault.
+**Tests.** `TestP1ASurvivorGoesBackToBeforeDamageThatIsAwaited`, `TestASurvivorsDamageThatNobodyAwaitsStopsNoReaderOrCopy` and `TestP4ALoneReplicaThatDiesAsItGoesBackNeverLeadsItsEarlierLife` replace the test that showed the bug. `TestP1HostsLandAgainWhatTheOnlySurvivorCannotRead` has real processes and the biller. Also `TestP1ARecoveryEndsTheLogBeforeDamageThatNoCheckpointCovers`. `TestALogThatIsCutInsideAShelfGoesOnFromThere` cuts packed and shelved segments, at the level of the log; it found no fault. `TestP1ASurvivorWithNoAnchorGetsPastDamageThatIsAwaited` shows what is left, for a replica that has just been upgraded.

@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // survives leaves one replica of a cell whose reader has kept 600 entries behind, and returns the first that it awaits.
@@ -84,6 +85,25 @@ func TestP1ASurvivorGoesBackToBeforeDamageThatIsAwaited(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A replica that has just been upgraded has no anchors, and retention has taken the beginning of its log.
+func TestP1ASurvivorWithNoAnchorGetsPastDamageThatIsAwaited(t *testing.T) {
+	c, n, awaited := survives(t, 2000)
+	c.must(n.files.remove(anchorName))
+	n.reboot()
+	n.start()
+	c.runFor(time.Second)
+	bad := awaited + 5
+	if first := n.Log().FirstIndex(); first > bad {
+		t.Fatalf("the log begins at %d, after the damage at %d", first, bad)
+	}
+	n.findsRot(bad)
+	var wrong error
+	if kept := n.recovers(); kept >= bad && !n.intact() {
+		wrong = fmt.Errorf("it keeps %d entries, so no host sends entry %d again, which it cannot read and a reader awaits", kept, bad)
+	}
+	testkit.KnownBug(t, 124, wrong)
 }
 
 func TestASurvivorsDamageThatNobodyAwaitsStopsNoReaderOrCopy(t *testing.T) {
