@@ -151,3 +151,25 @@ func TestP1IDsAreShippedWhileMetersHaveCoarseTimes(t *testing.T) {
 	r.reopen()
 	r.wantShipped(0, want, rand.New(rand.NewPCG(1, 0)))
 }
+
+func TestAFineClockThatShowsAWholeMillisecondShipsNoID(t *testing.T) {
+	r := newRig(t, 1)
+	r.disk.Crash()
+	r.options.LocalIDs = true
+	r.reopen()
+	r.pass(time.Second)
+	events := withIDs("id", renews(3))
+	for i, at := range []event.Time{start + 731, start + 1000, start + 1269} {
+		events[i].Time, events[i].Values = at, []event.Value{{Name: "egress", Amount: 1}}
+	}
+	r.save(events...)
+	var wrong error
+	for seq := event.Seq(0); seq < r.Saved().Seq; seq++ {
+		var c event.Columns
+		r.must(block.Decode(testkit.Must(r.Read(seq, seq+1)).Block, &c))
+		if id := eventtest.Events(&c)[0].ID; id != "" {
+			wrong = fmt.Errorf("event %d is shipped with the id %q", seq+1, id)
+		}
+	}
+	testkit.KnownBug(t, 248, wrong)
+}
