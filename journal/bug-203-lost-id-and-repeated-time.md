@@ -8,7 +8,7 @@
 
 **Fix.** A start records which of its own ids it has lost, in `recalled`, and the journal reads those from the cell's log before it ships. A retry is then a duplicate. One that was saved meanwhile is never sent. A damaged file of recalled ids is read again too.
 
-If the first try never landed, the retry is saved and lands once. That is the case of 700605, where the simulation's rule was wrong: it wanted a refusal, which fresh events would have got too. For a damaged event whose time the clock has shown again, it now wants one landing. Both seeds already passed before that change, but only as the extra reading changed their course. On the code before the fix, the new rule passes 700605 and still fails 48100148, which landed twice.
+If the first try never landed, the retry is saved and lands once. That is the case of 700605, where the simulation's rule was wrong: it wanted a refusal, which fresh events would have got too. For a damaged event whose time the clock has shown again, it now wants one landing, with the place, time and order of one of the tries, and only if the disk has lost both the record and the id. Both seeds already passed before that change, but only as the extra reading changed their course. On the code before the fix, the new rule passes 700605 and still fails 48100148, which landed twice.
 
 **Cost.** One reading of the host's events after such damage. `recalled` has two new fields.
 

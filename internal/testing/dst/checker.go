@@ -38,6 +38,7 @@ type identity struct {
 	replaced  map[*host]*host // the journal that each was restored over, in place
 	trimmed   bool            // landed events may have been deleted
 	flipped   bool            // a bit of one of its disks
+	struckIDs []string        // the files of ids in which one was flipped
 	badClock  bool
 	// A sealed copy has been landed from another machine.
 	adoptedCopy bool
@@ -61,8 +62,9 @@ type fact struct {
 	heldFor, ungranted, liftedByGrant bool
 	idStays, idShips                  bool // it was saved with local ids; without. Two copies may each have saved it.
 	damaged                           bool // a flipped bit has made a copy of it unreadable
-	// Its id was lost and a retry was saved. Either try may land, but only one.
-	savedAgain bool
+	// The retries that were saved as new events. Any one try may land, and is held to its own place, time and order.
+	savedAgain []*fact
+	retryTime  *dating // the reading of the wall clock that its retries give
 	// The highest bound that its disk had sent, if a flipped bit may have made the journal forget that.
 	// The event could land no earlier.
 	promised event.Time

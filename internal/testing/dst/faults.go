@@ -410,14 +410,19 @@ func (h *host) segments() []string {
 	return slices.DeleteFunc(h.disk.Paths(), func(path string) bool { return !strings.HasSuffix(path, ".seg") })
 }
 
-func (h *host) damage(path string) { h.spoil(func() { h.disk.FlipBit(path) }) }
+func (h *host) damage(path string) {
+	if holdsIDs(path) {
+		h.id.struckIDs = append(h.id.struckIDs, path)
+	}
+	h.spoil(func() { h.disk.FlipBit(path) })
+}
 
 // spoil runs flip. The events that can then no longer be read need not land, if a loss tells of them.
 func (h *host) spoil(flip func()) {
 	h.id.irregular, h.id.flipped = true, true
-	before := h.readable()
+	before := h.readable(h.disk.Clone())
 	flip()
-	after := h.readable()
+	after := h.readable(h.disk.Clone())
 	for f := range before {
 		f.damaged = f.damaged || !after[f]
 	}
@@ -429,9 +434,10 @@ type copyOf struct {
 	epoch event.Epoch
 }
 
-func (h *host) readable() map[copyOf]bool {
+// readable lists the events that can be read from an image of the host's disk.
+func (h *host) readable(image *memdisk.FS) map[copyOf]bool {
 	facts := map[copyOf]bool{}
-	j, err := journal.Inspect(h.disk.Clone(), journalDir)
+	j, err := journal.Inspect(image, journalDir)
 	if err != nil || j.State().Epoch == 0 {
 		return facts
 	}

@@ -199,8 +199,8 @@ func (h *history) land(index uint64, e *wire.Entry, rows []row) {
 			fail("P1", "%v lands as %v seq %d, and has landed as %v seq %d", f, r.Producer, r.seq, first.Producer, first.seq)
 		case f.order == 0 || f.host.name != r.Host:
 			fail("P1", "%v lands, though %s never took it", f, r.Host)
-		case r.seq != p.seq+1 || f.order < p.order && !f.savedAgain:
-			fail("P2", "%v lands as %v seq %d, and is append %d; the last was seq %d and append %d", f, r.Producer, r.seq, f.order, p.seq, p.order)
+		case r.seq != p.seq+1:
+			fail("P2", "%v lands as %v seq %d, and the last was seq %d", f, r.Producer, r.seq, p.seq)
 		case r.time < h.watermark:
 			fail("P5", "%v lands at %s, after the watermark was %s", f, show(r.time), show(h.watermark))
 		case r.time > h.check.trueTime().Add(3*maxSkew) && r.time > h.check.trueTime().Add(3*maxSkew+h.check.cellLeeway().late):
@@ -208,14 +208,8 @@ func (h *history) land(index uint64, e *wire.Entry, rows []row) {
 		}
 		h.checkFinal(f, r.place)
 		h.checkBilledOnce(f, r.place)
-		if !f.savedAgain { // these go by the first try
-			h.checkPlace(f, r.place)
-			h.checkTrueTime(f, r.place)
-			h.checkDated(f, r.place)
-			h.checkDuration(f, r.place)
-			p.order = f.order
-		}
-		h.landed[f], p.seq = r.place, r.seq
+		try := h.checkTries(f, r.place, p.order)
+		h.landed[f], p.seq, p.order = r.place, r.seq, try.order
 		start := r.time.Window(window)
 		t := h.windows[start]
 		if t.Events == 0 {

@@ -33,6 +33,7 @@ func (h *host) retry() {
 	f.event.ID = f.event.Sandbox
 	h.append(f)
 	happened := h.clock().Wall
+	f.retryTime = &dating{stamp: h.circumstances(), happened: h.trueTime(), fromWall: true, shown: h.showing}
 	h.after(h.while(), func() {
 		if p := h.process; p != nil && !h.adopt {
 			p.after(0, func() {
@@ -95,8 +96,7 @@ func (h *host) retryCutOff(f *fact, happened event.Time) {
 	events, saved := []event.Event{f.event}, make([]journal.Saved, 1)
 	events[0].Time = happened
 	if _, err := h.journal.Append(events, saved, h.clock()); err == nil && !saved[0].Duplicate {
-		f.savedAgain = true
-		h.noteID(f, &events[0])
+		h.noteSavedAgain(f, &events[0], happened, saved[0])
 		h.reached["retry saved again while cut off"]++
 	}
 }
@@ -107,8 +107,7 @@ func (h *host) retryDated(f *fact, happened event.Time) {
 	events[0].Time = happened
 	_, err := h.journal.Append(events, saved, h.clock())
 	if err == nil && !saved[0].Duplicate && h.mustTakeForNew(f, happened) {
-		f.savedAgain = true
-		h.noteID(f, &events[0])
+		h.noteSavedAgain(f, &events[0], happened, saved[0])
 		h.reached["retry saved again after damage"]++
 		return
 	}
@@ -118,9 +117,9 @@ func (h *host) retryDated(f *fact, happened event.Time) {
 	h.reached["retry with its true time"]++
 }
 
-// mustTakeForNew reports whether a retry is just like a fresh event: damage has taken its record, and the wall clock
+// mustTakeForNew reports whether a retry is just like a fresh event: this disk has lost its id, and the wall clock
 // has shown its time again since the journal was opened. It must still land only once.
 func (h *host) mustTakeForNew(f *fact, happened event.Time) bool {
 	now := h.clock()
-	return f.damaged && now.Wall.Add(h.openedAt-now.Boot) <= happened && happened <= now.Wall.Add(maxSkew)
+	return f.damaged && now.Wall.Add(h.openedAt-now.Boot) <= happened && happened <= now.Wall.Add(maxSkew) && h.lostID(f)
 }

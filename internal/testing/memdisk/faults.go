@@ -166,6 +166,17 @@ func (m *FS) crash(chance float64) {
 func (m *FS) Clone() *FS {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	return m.clone(m.rng.Uint64())
+}
+
+// Snapshot is Clone for a checker: it draws no random number, so looking changes nothing that follows.
+func (m *FS) Snapshot() *FS {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.clone(0)
+}
+
+func (m *FS) clone(seed uint64) *FS {
 	twins := map[*inode]*inode{}
 	twin := func(n *inode) *inode {
 		if twins[n] == nil {
@@ -175,7 +186,7 @@ func (m *FS) Clone() *FS {
 		}
 		return twins[n]
 	}
-	c := New(m.rng.Uint64())
+	c := New(seed)
 	c.dirs, c.used, c.capacity = maps.Clone(m.dirs), m.used, m.capacity
 	for path, n := range m.names {
 		c.names[path] = twin(n)
