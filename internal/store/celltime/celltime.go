@@ -67,6 +67,8 @@ type Keeper struct {
 	judgedAt     time.Duration
 	dissentUntil time.Duration
 	challenges   challenges
+	wall         clock.Offset  // its own, at the last Judge
+	leaptUntil   time.Duration // its wall clock leapt ahead so lately that the others' readings may be older
 }
 
 // Restore takes what Kept returned earlier in this boot.
@@ -78,10 +80,29 @@ func (k *Keeper) Kept() *Kept { return k.own }
 // Verdict is that of the last Judge.
 func (k *Keeper) Verdict() Verdict { return k.verdict }
 
+// Doubt is the doubt to tell hosts. A leap of this replica's wall clock may be a pause of every machine,
+// and readings from before that would back the time that it has left too low.
+func (k *Keeper) Doubt(now clock.Now) clock.Doubt {
+	if now.Boot < k.leaptUntil || k.hasLeapt(now) {
+		return max(k.verdict.Doubt, clock.Contested)
+	}
+	return k.verdict.Doubt
+}
+
+// hasLeapt reports whether the wall clock has stepped ahead since the last Judge, and away from the cell clock.
+func (k *Keeper) hasLeapt(now clock.Now) bool {
+	wall := now.WallOffset()
+	return k.survey.readings != nil && wall > k.wall && !agree(wall, k.wall) && !agree(wall, k.verdict.Offset)
+}
+
 // Judge decides the cell clock anew. others are the replicas that have been heard, of a cell that has
 // so many, this one included. A replica that belongs to no cell gives zero.
 func (k *Keeper) Judge(others []Reading, replicas int, now clock.Now) {
 	self := Reading{now.WallOffset(), k.own}
+	if k.hasLeapt(now) {
+		k.leaptUntil = now.Boot + dissentLasts
+	}
+	k.wall = self.Wall
 	s := newSurvey(append(others, self), replicas)
 	switch {
 	case s.best == nil && s.unanimous() && s.complete:

@@ -40,16 +40,16 @@ type challenges struct {
 // moment, in which a replica that was not paused can dissent.
 func (k *Keeper) DoubtFor(host string, shown clock.Offset, now clock.Now) clock.Doubt {
 	if judged := k.survey.readings != nil; !judged || shown <= k.verdict.Offset || agree(shown, k.verdict.Offset) {
-		return k.verdict.Doubt
+		return k.Doubt(now)
 	}
 	c := &k.challenges
 	first := c.note(challenger{host, shown / challengeStep}, now)
 	since := max(first, k.dissentUntil)
 	// One witness may have been paused with the replicas, so the others get time to connect.
 	if c.acceptedAt >= first || c.allHeardAt >= since+queuedFor || c.witnessedAt >= since+dissentLasts {
-		return k.verdict.Doubt
+		return k.Doubt(now)
 	}
-	return max(k.verdict.Doubt, clock.Agreed)
+	return max(k.Doubt(now), clock.Agreed)
 }
 
 // note returns when the challenge was first made.

@@ -34,3 +34,25 @@ func TestP5APausedReplicaDoesNotTakeATimeBetweenTwoCamps(t *testing.T) {
 		t.Errorf("it kept %+v, and has taken %+v", paused.Kept, k.Kept())
 	}
 }
+
+// Every machine was paused, and the leader has yet to hear its peers again.
+func TestP9ReadingsFromBeforeAPauseProveNoTime(t *testing.T) {
+	offset := clock.OffsetOf(start, 0)
+	peers := func() []Reading { return []Reading{{offset, &Kept{offset, true}}, {offset, &Kept{offset, true}}} }
+	var k Keeper
+	k.Restore(Kept{offset, true})
+	k.Judge(peers(), 3, clock.Now{Wall: start})
+	now := clock.Now{Wall: start.Add(7 * time.Second)}
+	want := func(when string, doubt clock.Doubt) {
+		t.Helper()
+		if got := k.DoubtFor("h", offset, now); got != doubt {
+			t.Errorf("%s, the doubt is %d", when, got)
+		}
+	}
+	want("before it has judged", clock.Contested)
+	k.Judge(peers(), 3, now)
+	want("once it has judged", clock.Contested)
+	now = clock.Now{Wall: now.Wall.Add(dissentLasts), Boot: dissentLasts}
+	k.Judge(peers(), 3, now)
+	want("once its peers have shown that only its own clock leapt", clock.Proven)
+}

@@ -39,7 +39,7 @@ func (t *tenure) hearClock(s *Session, r *wire.Report, now clock.Now) {
 func (t *tenure) doubtFor(s *Session, now clock.Now) clock.Doubt {
 	last := cmp.Or(s.clock, s.helloClock)
 	if !last.shown {
-		return t.clocks.Verdict().Doubt
+		return t.clocks.Doubt(now)
 	}
 	return t.clocks.DoubtFor(s.applied.Host, last.offset, now)
 }
