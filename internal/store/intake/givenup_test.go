@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -59,4 +60,48 @@ func TestP1ALifeThatWentBackWaitsForTheHostsThatEnrolledSince(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The survivor can read the entry with the host's events, and the host's disk is gone.
+func TestP1ALifeThatWentBackKeepsTheIntactEventsOfAWipedHost(t *testing.T) {
+	r := newRig(t)
+	r.run(3 * time.Second)
+	anchor := r.follower.Checkpoint()
+	r.enrol("damaged") // the entry that the survivor cannot read
+	intact := len(r.log)
+	wiped := r.enrol("wiped")
+	saved := r.now.Wall
+	wiped.send(saved, saved, saved)
+	r.settle()
+	wiped.wantLanded(2)
+
+	before := New(Config{})
+	r.check(before.Restore(r.id, 0, anchor))
+	r.givenUp = before.GiveUp(nil, func(yield func(uint64, []byte) bool) {
+		for _, e := range r.log[intact:] {
+			yield(e.Term, testkit.Must(proto.Marshal(e)))
+		}
+	})
+	r.id.Life, r.id.Published = 2, saved
+	r.restart(anchor)
+	r.check(r.ask(r.leader.ConfirmRecovery))
+	r.run(10 * time.Second)
+
+	l, _ := r.follower.Ledger()
+	p := l.Producer(event.Producer{Host: "wiped", Epoch: 1})
+	if p == nil {
+		t.Fatal("the host is forgotten")
+	}
+	var wrong error
+	if landed := p.Seq; landed != 2 {
+		if l.Watermark() > saved {
+			t.Fatalf("the watermark is %v, past events at %v that are neither landed nor lost", l.Watermark(), saved)
+		}
+		r.check(r.declareLost(wiped))
+		if _, losses := l.Open(saved, saved.Add(time.Second)); len(losses) == 0 {
+			t.Fatal("the events are gone with no loss")
+		}
+		wrong = fmt.Errorf("%d of 2 intact events are in the new life, and the rest end as a declared loss", landed)
+	}
+	testkit.KnownBug(t, 200, wrong)
 }
