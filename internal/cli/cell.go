@@ -131,6 +131,9 @@ type cellRecoverCmd struct {
 	Bills     string      `help:"The second step: the database of the stopped biller, as for its --db, which says exactly what was billed." placeholder:"PATH|URL"`
 	Billed    string      `help:"Only if a host asks for it: the last event of its epoch that may have been billed. Later ones land." placeholder:"HOST/EPOCH/TICKET/SEQ"`
 	Confirm   bool        `help:"The last step: every host has reconnected or been adopted again, so the watermark may move."`
+	// Force is the last way to land what hosts still keep, and has no gain to measure. It is off because windows then
+	// close without the hosts that the replica had not heard of, unless an operator brings them back.
+	Force bool `help:"With --watermark: go on even if the replica has not finished copying the log. Only if there is no other disk and no archive."`
 	restoreFlags
 }
 
@@ -143,6 +146,9 @@ func (cmd *cellRecoverCmd) checkFlags() error {
 	}
 	if steps != 1 {
 		return usagef("give --watermark to start a recovery, then --bills, and then --confirm to end it; if no disk is left, begin with --from")
+	}
+	if cmd.Force && cmd.Watermark == nil {
+		return usagef("--force goes only with --watermark")
 	}
 	if cmd.From != "" {
 		return cmd.checkRestore(cmd.Insecure)
@@ -182,7 +188,7 @@ func (cmd *cellRecoverCmd) Run(ctx context.Context, c *console) error {
 		return err
 	}
 	recovery := replica.Recovery{Published: *cmd.Watermark}
-	m, err := cmd.ask(ctx, c, http.MethodPost, "/v1/cell/recover", recovery)
+	m, err := cmd.ask(ctx, c, http.MethodPost, "/v1/cell/recover", replica.Recovery{Published: recovery.Published, Force: cmd.Force})
 	if err != nil {
 		return err
 	}

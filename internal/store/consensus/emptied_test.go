@@ -33,7 +33,7 @@ func TestP7NobodyCanVouchForAReplicaThatHasLostItsLog(t *testing.T) {
 			}
 			if recovers {
 				emptied.kill()
-				behind.startsLife()
+				behind.startsLife(behind.Recover)
 				continue
 			}
 			leader.start()

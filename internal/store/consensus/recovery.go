@@ -118,7 +118,12 @@ func CheckPublished(published, now event.Time) error {
 // committed. The other addresses are invited, so empty replicas there are taken in. published is
 // the highest watermark that any reader has seen. A recovery that is under way is left as it is:
 // only the App can correct its watermark.
-func (c *Core) Recover(published event.Time) error {
+func (c *Core) Recover(published event.Time) error { return c.recover(published, false) }
+
+// ForceRecover is Recover, but also takes a replica that has yet to get the log.
+func (c *Core) ForceRecover(published event.Time) error { return c.recover(published, true) }
+
+func (c *Core) recover(published event.Time, force bool) error {
 	id := c.state.Charter.Identity
 	_, rewinds := c.rewindTo()
 	stranded := rewinds && c.alone() // it leads, and no reader or copy can get past its damage
@@ -143,6 +148,10 @@ func (c *Core) Recover(published event.Time) error {
 	if err := c.checkSurvivor(); err != nil && !stranded {
 		return err
 	}
+	if c.lacksLog() && !force {
+		return cell.Errorf(cell.Conflict, "%s has not finished copying the log, and a recovery could keep only %d entries: recover from another disk, "+
+			"or from the archive with --from. If there is neither, give --force, and check every host against your inventory", c.cfg.Addr, c.recoverable().Index)
+	}
 	// The end of the log may be a deposed leader's, with a watermark past hosts that it never heard
 	// of. So what is not known to be committed is dropped, and the hosts send it again.
 	shared, err := c.keptEntries()
@@ -159,6 +168,13 @@ func (c *Core) Recover(published event.Time) error {
 	}
 	c.beginLife(id, shared)
 	return nil
+}
+
+// lacksLog reports whether a recovery would keep no entry, or end before this replica was taken in. The
+// new life would not wait for the hosts that it had never heard of, and would replace a better archive's.
+func (c *Core) lacksLog() bool {
+	last := c.recoverable().Index
+	return last == 0 || last < c.state.Joined && c.state.Joined != neverJoined
 }
 
 // checkSurvivor refuses a recovery that the cell does not need, or that another replica would make better.

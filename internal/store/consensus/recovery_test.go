@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -34,8 +35,13 @@ func (n *node) noted() (unapplied, applied uint64) {
 // is checked against those.
 func (n *node) recovers() uint64 {
 	n.c.Helper()
+	return n.recoversBy(n.Recover)
+}
+
+func (n *node) recoversBy(begin func(event.Time) error) uint64 {
+	n.c.Helper()
 	n.c.until("a recovery", func() bool {
-		err := n.Recover(n.now.Wall)
+		err := begin(n.now.Wall)
 		if cell.CodeOf(err) != cell.Unavailable {
 			n.c.must(err)
 		}
@@ -47,10 +53,10 @@ func (n *node) recovers() uint64 {
 	return kept
 }
 
-// startsLife is recovers, and the new life must then serve a whole log.
-func (n *node) startsLife() uint64 {
+// startsLife is recoversBy, and the new life must then serve a whole log.
+func (n *node) startsLife(begin func(event.Time) error) uint64 {
 	n.c.Helper()
-	kept := n.recovers()
+	kept := n.recoversBy(begin)
 	n.c.converge()
 	if !n.intact() {
 		n.c.Fatal("the new life's log cannot be read")
@@ -102,11 +108,56 @@ func TestP1ASurvivorThatWasCopyingRecoversFromWhatItHadBefore(t *testing.T) {
 				if (survivor.Log().FirstIndex() > 1) != (s.retain > 0) {
 					t.Fatalf("its log begins at %d", survivor.Log().FirstIndex())
 				}
-				if kept := survivor.startsLife(); kept < least || kept >= ahead {
+				begin := survivor.Recover
+				if s.wiped {
+					survivor.isRefusedAsCopying()
+					begin = survivor.ForceRecover
+				}
+				if kept := survivor.startsLife(begin); kept < least || kept >= ahead {
 					t.Fatalf("it keeps %d entries, having had %d, with a peer's checkpoint at %d", kept, least, ahead)
 				}
 			})
 		}
+	}
+}
+
+func (n *node) isRefusedAsCopying() {
+	n.c.Helper()
+	life := n.state.Charter.Life
+	if err := n.Recover(n.now.Wall); cell.CodeOf(err) != cell.Conflict || !strings.Contains(err.Error(), "not finished copying") {
+		n.c.Fatalf("a recovery that could keep %d of %d entries gives %v", n.recoverable().Index, n.c.committed(), err)
+	}
+	if n.c.runFor(time.Second); n.state.Charter.Life != life {
+		n.c.Fatal("a refused recovery began a life")
+	}
+}
+
+func TestP1AnEmptiedReplicaIsNoSurvivorUntilItHasCopiedTheLog(t *testing.T) {
+	for name, reached := range map[string]func(*node) bool{
+		"taken in": func(n *node) bool { return !n.blank() },
+		"a part":   func(n *node) bool { return n.durable > 0 },
+		"all":      func(n *node) bool { return !n.blank() && n.applied.Index > n.state.Joined },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, 3)
+			c.packs = true
+			c.runFor(20 * time.Second)
+			leader, n, other := c.roles()
+			had := c.committed()
+			n.wipe()
+			n.start()
+			n.diskDelay = 10 * time.Millisecond // so that the copy takes a while
+			c.until(name, func() bool { return reached(n) })
+			leader.kill()
+			other.kill()
+			c.runFor(5 * time.Second)
+			if name != "all" {
+				n.isRefusedAsCopying()
+				n.startsLife(n.ForceRecover)
+			} else if kept := n.startsLife(n.Recover); kept < had {
+				t.Fatalf("it keeps %d entries of %d", kept, had)
+			}
+		})
 	}
 }
 
@@ -217,7 +268,7 @@ func TestP1ARecoveryEndsTheLogBeforeDamageThatNoCheckpointCovers(t *testing.T) {
 	n.rots(bad)
 	n.kill()
 	n.start()
-	if kept := n.startsLife(); kept != bad-1 {
+	if kept := n.startsLife(n.Recover); kept != bad-1 {
 		t.Fatalf("it keeps %d entries, with damage at %d", kept, bad)
 	}
 	n.reboot()

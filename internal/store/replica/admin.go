@@ -25,6 +25,7 @@ type Change struct {
 // Recovery is the body of /v1/cell/recover.
 type Recovery struct {
 	Published event.Time `json:"published"`
+	Force     bool       `json:"force,omitzero"` // takes a replica that has yet to get the log
 }
 
 // Mount adds the peer service and /v1/cell/{member,init,add,remove,vouch,recover}.
@@ -58,6 +59,9 @@ func (r *Replica) add(c Change) error {
 func (r *Replica) recover(in Recovery) error {
 	if in.Published == event.Unset {
 		return cell.Errorf(cell.Invalid, "a recovery needs the highest watermark that was published")
+	}
+	if in.Force {
+		return r.core.ForceRecover(in.Published)
 	}
 	return r.core.Recover(in.Published)
 }

@@ -198,7 +198,7 @@ func TestInitRepeatsAndRefuses(t *testing.T) {
 		"an uneven window":  {Found(testkit.Context(t), plain, addrsOf(spare), "east", 7*time.Second), cell.Invalid},
 		"the last replica":  {Ask(testkit.Context(t), plain, one.cfg.Addr, http.MethodPost, "/v1/cell/remove", Change{Replica: one.cfg.Addr, Force: true}, nil), cell.Conflict},
 		"a blind rescue":    {Ask(testkit.Context(t), plain, one.cfg.Addr, http.MethodPost, "/v1/cell/recover", nil, nil), cell.Invalid},
-		"a needless rescue": {Ask(testkit.Context(t), plain, one.cfg.Addr, http.MethodPost, "/v1/cell/recover", Recovery{1}, nil), cell.Conflict},
+		"a needless rescue": {Ask(testkit.Context(t), plain, one.cfg.Addr, http.MethodPost, "/v1/cell/recover", Recovery{Published: 1}, nil), cell.Conflict},
 	} {
 		if cell.CodeOf(c.err) != c.want {
 			t.Errorf("%s: got %v, want %s", what, c.err, c.want)

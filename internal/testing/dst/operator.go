@@ -133,7 +133,7 @@ func (w *world) recoverCell() {
 			w.after(100*ms, ask)
 			s.call(func() {
 				if w.check.current.earlier == nil {
-					_ = s.core.Recover(w.highestPublished()) // refused until it has noticed that it is alone
+					_ = s.core.ForceRecover(w.highestPublished()) // refused until it has noticed that it is alone; there is no archive to prefer
 				}
 			})
 		}
