@@ -14,4 +14,4 @@
 
 **The case.** It now waits, as the three hosts hold the watermark. A copy declares them lost after the confirmation, and leaves out a step that reads a segment which may have been packed.
 
-**Tests.** `TestP1ALifeThatWentBackWaitsForTheHostsThatEnrolledSince`, and new checks in `TestP1ASurvivorGoesBackToBeforeDamageThatIsAwaited` and `TestP1ARecoveryEndsTheLogBeforeDamageThatNoCheckpointCovers`.
+**Tests.** `TestP1ALifeThatWentBackWaitsForTheHostsThatEnrolledSince`, and new checks in `TestP1ASurvivorGoesBackToBeforeDamageThatIsAwaited` and `TestP1ARecoveryEndsTheLogBeforeDamageThatNoCheckpointCovers`. `TestP1ALifeThatWentBackKeepsTheIntactEventsOfAWipedHost`, marked as a known bug, shows what is left.
