@@ -27,6 +27,7 @@ type stepBack struct {
 type placedTurn struct {
 	running.Turn
 	renewed event.Time // in the present run
+	latest  event.Time // of any event
 	after   event.Seq  // the append's first event follows it
 	moved   bool
 }
@@ -63,7 +64,7 @@ func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d dating,
 	name := running.Name{Tenant: strings.Clone(given.Tenant), Sandbox: strings.Clone(given.Sandbox)}
 	last, known := s.placed[name]
 	if !known {
-		last.Turn, last.renewed = j.sandboxes.LastTurn(name), j.sandboxes.LastRenew(name)
+		last.Turn, last.renewed, last.latest = j.sandboxes.LastTurn(name), j.sandboxes.LastRenew(name), j.sandboxes.LastTime(name)
 	}
 	// An append is in order. Across appends, a caller's time that is not fresh may be a retry's, and really earlier.
 	fresh := given.Time == event.Unset || at.time.Sub(t) <= freshWithin
@@ -75,13 +76,18 @@ func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d dating,
 	if t <= at.time && last.renewed <= limit { // a time that is ahead was read before the step, and a renew may have overtaken it
 		to = max(to, last.renewed)
 	}
+	if given.Time == event.Unset && given.Hold == "" { // it happens now, so after all that is saved
+		if follows = true; last.latest <= limit {
+			to = max(to, last.latest)
+		}
+	}
 	moves := follows && t < to && to <= limit && last.Precedes(given.Type)
 	if moves {
 		*placed, d.Delta = *given, d.Delta+clock.Offset(to-t)
 		j.placeBy(placed, d, at)
 		j.amend(given, placed, result)
 	}
-	next := placedTurn{Turn: last.Then(given.Type, trueTime(placed)), after: j.assigned, moved: moves}
+	next := placedTurn{Turn: last.Then(given.Type, trueTime(placed)), latest: max(last.latest, trueTime(placed)), after: j.assigned, moved: moves}
 	if given.Type == event.Renew && next.Live {
 		next.renewed = max(last.renewed, trueTime(placed))
 	}

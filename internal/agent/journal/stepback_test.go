@@ -135,3 +135,32 @@ func TestP9ASmallStepBackPutsNoSizeBeforeTheLast(t *testing.T) {
 		}
 	}
 }
+
+// A zero in a list stands for a step back of a second.
+func TestP9AStampedTakeFollowsItsStopWhateverElseCameAroundASmallStepBack(t *testing.T) {
+	for _, kinds := range [][]event.Type{
+		{event.Hibernate, event.Reap, 0, event.Claim},
+		{event.Hibernate, 0, event.Renew, event.Wake},
+		{0, event.Hibernate, 0, event.Wake},
+	} {
+		a := newAway(t, 1)
+		a.save(about(event.Claim, "sb"))
+		a.keepUp(time.Minute)
+		var stopped, last event.Time
+		for _, kind := range kinds {
+			if a.wait(100 * time.Millisecond); kind == 0 {
+				a.NoteAlive(a.now)
+				a.now.Wall = a.now.Wall.Add(-time.Second)
+				continue
+			}
+			a.save(about(kind, "sb"))
+			events, _ := a.shipped(a.Saved().Seq - 1)
+			if last = billedAt(&events[0]); kind == event.Hibernate || kind == event.Reap {
+				stopped = last
+			}
+		}
+		if last != stopped {
+			t.Errorf("of %v, the stop lands at %v and the take at %v", kinds, stopped, last)
+		}
+	}
+}

@@ -190,6 +190,14 @@ func (t *Table) LastTurn(name Name) Turn {
 	return Turn{}
 }
 
+// LastTime is the time of a sandbox's last event, or Unset.
+func (t *Table) LastTime(name Name) event.Time {
+	if e := t.find(name); e != nil {
+		return e.Time
+	}
+	return event.Unset
+}
+
 // LastRenew is the time of a running sandbox's last event if that is a renew, or else Unset.
 func (t *Table) LastRenew(name Name) event.Time {
 	if e := t.find(name); e != nil && e.live && e.last == event.Renew {
