@@ -309,9 +309,24 @@ func (r *Recall) remember(entry *retryid.Entry, e *event.Event) {
 		return
 	}
 	r.lost = j.ids.Recall(entry, e.FirstTime()) != nil
+	if !r.lost && running.Stops(e.Type) && !j.stoppedAfter(e, entry.Time, entry.Position) {
+		stop := retryid.Entry{Key: stopKey(e), Position: entry.Position, Time: entry.Time}
+		r.lost = j.ids.Recall(&stop, e.FirstTime()) != nil
+	}
 	if j.sandboxes.HasLater(nameOf(e), event.Unset) { // any other may be on another machine
 		j.sandboxes.noteForeign(e, running.Source{Until: r.rebooted})
 	}
+}
+
+// stopKey is the key under which the recalled ids hold the latest stop of an event's sandbox.
+func stopKey(e *event.Event) uint64 {
+	return ^retryid.Key(fmt.Sprintf("%q %q", e.Tenant, e.Sandbox))
+}
+
+// stoppedAfter reports whether a later stop of a landed event's sandbox has been recalled.
+func (j *Journal) stoppedAfter(e *event.Event, at event.Time, position place) bool {
+	stop, known, err := j.ids.FindRecalled(stopKey(e))
+	return err == nil && known && cmp.Or(cmp.Compare(stop.Time, at), stop.Compare(position)) > 0
 }
 
 func nameOf(e *event.Event) running.Name { return running.Name{Tenant: e.Tenant, Sandbox: e.Sandbox} }
@@ -334,6 +349,9 @@ func (s *sandboxes) noteForeign(e *event.Event, from running.Source) {
 func (j *Journal) noteDuplicate(given *event.Event, first Saved, recalledUpTo event.Time) {
 	e := *given
 	e.Time = min(cmp.Or(given.Time, first.Time), first.Time)
+	if !running.Stops(e.Type) && j.stoppedAfter(&e, first.Time, place{Epoch: first.Epoch, Seq: first.Seq}) {
+		return
+	}
 	name := nameOf(&e)
 	_, own, err := j.ids.FindOwn(retryid.Key(e.ID))
 	behind := j.sandboxes.LastTurn(name).Live && !j.sandboxes.HasLater(name, min(recalledUpTo, e.Time-1))
@@ -362,12 +380,13 @@ func (r *Recall) Done() error {
 	if !r.Complete() { // the rest were too old to be sent, or have expired
 		forgotten = cmp.Or(r.LogBegan, r.began).Add(j.opt.MaxSkew)
 	}
-	if r.lost || j.withRoom(j.ids.SaveRecalled) != nil {
+	unstored := r.lost || j.withRoom(j.ids.SaveRecalled) != nil
+	if unstored {
 		forgotten = r.began.Add(j.opt.MaxSkew)
 	}
 	_ = j.sandboxes.save(j.history.at(0)) // Trim tries again
-	if j.ids.Forget(forgotten) != nil {
-		return nil // it holds in this process, and the next recalls again
+	if j.ids.Forget(forgotten) != nil || unstored {
+		return nil // it holds in this process, and the next welcome reads them again
 	}
 	j.recalled.Life, j.recalled.Index = r.landed.Life, r.landed.Index
 	j.recalled.LostAfter, j.recalled.LostThrough = place{}, place{}

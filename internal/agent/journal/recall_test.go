@@ -3,6 +3,8 @@ package journal
 import (
 	"fmt"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/testing/eventtest"
+	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -50,5 +53,30 @@ func TestP1ARepeatIsFoundThoughItsOwnIDHasExpired(t *testing.T) {
 				t.Fatalf("the repeats are %v", got)
 			}
 		})
+	}
+}
+
+func TestP1IDsThatARecallCouldNotStoreAreReadAgain(t *testing.T) {
+	r := newRig(t, 1)
+	other, landed := r.State().Epoch+1, withIDs("landed", renews(1))
+	landed[0].Time = start
+	landings := HostLandings{Epochs: map[event.Epoch]event.Seq{other: 1}}
+	recall := testkit.Must(r.BeginRecall(landings, r.now))
+	r.must(recall.Take(other, 1, eventtest.Columns(landed)))
+	r.disk.SetHook(func(_ memdisk.Op, path string) error {
+		if strings.Contains(path, "ids-recalled-") {
+			return syscall.EIO
+		}
+		return nil
+	})
+	r.must(recall.Done())
+	r.disk.SetHook(nil)
+	r.disk.Crash()
+	r.reopen()
+	if _, known, _ := r.ids.FindRecalled(retryid.Key(landed[0].ID)); known {
+		t.Fatal("the id was stored")
+	}
+	if testkit.Must(r.BeginRecall(landings, r.now)) == nil {
+		t.Fatal("the journal takes itself to have the id")
 	}
 }

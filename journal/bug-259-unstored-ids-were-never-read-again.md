@@ -1,0 +1,15 @@
+# Bug 259: ids that a reading could not store were never read again
+
+**Showed.** In seed 3134 of `TestP9`, a sync failed while a copy stored the ids that it had read. After a restart and a step of its clock it saved a retry, and the event landed twice.
+
+**Found by** the simulation.
+
+**Cause.** The journal shortened its horizon, and recorded the reading as done. The horizon refuses no time that the wall clock has just shown, and no later reading looked for the repeat.
+
+**Fix.** Such a reading is not recorded, so the next welcome makes it again. The journal still ships after three.
+
+**Cost.** While the ids cannot be stored, each reconnection reads them three times. A retry that is saved while it then ships can still pass the horizon as in [bug 254](bug-254-first-try-left-the-log-in-minutes.md).
+
+**Test.** `TestP1IDsThatARecallCouldNotStoreAreReadAgain`, and the seed passes.
+
+**Not this bug.** Seed 5482 of `TestP9` still fails. Two copies share an epoch, which the second retires. The first is in the middle of a commit, and its status still says connected, so the check expects a duplicate of it. That is the situation of bug 207. With that answer allowed, the seed passes and the event lands once. Why the first copy's session lasted 9 s was not found, and the check is unchanged.
