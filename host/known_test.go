@@ -100,3 +100,36 @@ func TestAnAbsenceIsBilledThoughAnUncheckedClockStepsBackInIt(t *testing.T) {
 	testkit.Check(t, run(0))
 	testkit.KnownBug(t, 167, run(-20*time.Second))
 }
+
+func TestADroppedSandboxIsWokenThoughATrackerDiedBetweenARebootsReapsAndWakes(t *testing.T) {
+	run := func(appends int) error {
+		w, l := quietWorld(t, nil)
+		w.crowded = true
+		w.change(l, false)
+		w.pass(5 * time.Second)
+		l.account(w.now)
+		w.tracker = nil
+		w.powerCycle(time.Minute)
+		other := &life{Name: Name{Tenant: "t", Sandbox: "b"}}
+		w.lives = append(w.lives, other)
+		w.change(other, false)
+		w.pass(30 * time.Second)
+		l.since, w.appends = w.now, appends // it is charged from the daemon's return
+		w.startWith(3 * time.Second)
+		w.appends = 0
+		w.startWith(3 * time.Second)
+		w.pass(5 * time.Second)
+		w.change(l, true)
+		w.pass(6 * time.Second)
+		if billOf(w.events(l.Name)).running > l.ran.running+(3*time.Second).Microseconds() {
+			return l.misbilled(w.events(l.Name))
+		}
+		return nil
+	}
+	testkit.Check(t, run(0))
+	var wrong error
+	for appends := 2; appends < 30 && wrong == nil; appends++ {
+		wrong = run(appends)
+	}
+	testkit.KnownBug(t, 250, wrong)
+}

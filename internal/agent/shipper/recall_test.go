@@ -427,3 +427,47 @@ func TestP1AJournalThatIsCutOffAfterItsReadingReadsAgain(t *testing.T) {
 	w.run(3 * time.Second)
 	w.wantAllLanded()
 }
+
+func TestP1AJournalLearnsTheIDsOfADiskThatIsAdoptedJustAfterItsReading(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.save(1)
+	w.run(time.Second)
+	m.goAway()
+	meter := m.meter("meter")
+	m.give(meter)
+	next := m.successor(memdisk.New(2))
+	for !strings.Contains(next.s.Status().Problem, "have been read") {
+		next.step()
+	}
+	next.goAway()
+	m.check(m.j.Seal())
+	w.comeBack(m)
+	w.run(3 * time.Second)
+	next.cut = false
+	w.run(3 * time.Second)
+	if next.give(meter) != 1 {
+		t.Fatalf("the retry is saved as %+v", w.saved["meter"])
+	}
+}
+
+// The journal was open when the first try was dated, so that time could as well be a fresh event's.
+func TestP1ARetryIsRefusedIfItsFirstTryLeftTheLogWithinMinutes(t *testing.T) {
+	w, m := newWorld(t, 1)
+	next := m.successor(memdisk.New(2))
+	next.goAway()
+	w.run(3 * time.Second)
+	landed := m.meter("landed")
+	m.give(landed)
+	w.run(3 * time.Second)
+	w.wantAllLanded()
+	m.goAway()
+	w.store.expire()
+	next.cut = false
+	w.run(10 * time.Second)
+	var wrong error
+	if saved, err := next.try(landed); err == nil && !saved.Duplicate {
+		next.goAway() // the store would fail the test
+		wrong = fmt.Errorf("it is saved again, as %+v", saved)
+	}
+	testkit.KnownBug(t, 254, wrong)
+}
