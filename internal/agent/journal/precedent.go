@@ -107,7 +107,10 @@ func (p *Precedents) Take(epoch event.Epoch, first event.Seq, c *event.Columns) 
 		delete(p.wanted, at)
 		// A clone can have given the name to another event.
 		if s := p.spells.named(own.spell); wanted && s != nil && e.FirstTime() == own.first {
-			if s.followed = new(clock.Offset); trueTime(e) != own.billed { // or else its append moved it, and no shift
+			// If it is billed where its append put it, there was no shift. But the append of a clock that is too slow
+			// to be right puts it at the floor, and a shift often does the same.
+			tooSlow := own.first < own.billed.Add(-p.spells.maxSkew-ceilingLead)
+			if s.followed = new(clock.Offset); tooSlow || trueTime(e) != own.billed {
 				*s.followed = clock.Offset(trueTime(e) - own.first)
 			}
 		}
