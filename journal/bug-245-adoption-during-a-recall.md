@@ -8,4 +8,4 @@
 
 **Fix.** The second fix of [bug 195](bug-195-retry-after-an-adoption.md), which was made at about the same time, reads again whenever an epoch has left. With it the tester's script, in its form with a pause, bills 100.
 
-**Test.** `TestP1AJournalLearnsTheIDsOfADiskThatIsAdoptedJustAfterItsReading`. It was written after that fix, and has not been run without it.
+**Test.** `TestP1AJournalLearnsTheIDsOfADiskThatIsAdoptedJustAfterItsReading`. It fails with that fix undone.

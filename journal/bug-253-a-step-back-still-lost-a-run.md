@@ -8,6 +8,6 @@
 
 **Fix.** An event with no time and no hold happens as it is appended, so it goes up to its sandbox's latest event, by no more than the step. The tester's four runs are billed to within the step.
 
-**What remains.** An event with a hold or a caller's time is still left alone in those three cases, as it may really be earlier. The docs say so.
+**What remains.** An event with a hold or a caller's time is still left alone in those three cases, as it may really be earlier. That part is open.
 
-**Test.** `TestP9AStampedTakeFollowsItsStopWhateverElseCameAroundASmallStepBack`.
+**Test.** `TestP9AStampedTakeFollowsItsStopWhateverElseCameAroundASmallStepBack`. `TestP9ADatedTakeFollowsTwoStopsThroughASmallStepBack` shows what remains, and is expected to fail.

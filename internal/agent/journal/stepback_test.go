@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestP9ASmallStepBackPutsNoEventBeforeItsSandboxsPrevious(t *testing.T) {
@@ -163,4 +164,21 @@ func TestP9AStampedTakeFollowsItsStopWhateverElseCameAroundASmallStepBack(t *tes
 			t.Errorf("of %v, the stop lands at %v and the take at %v", kinds, stopped, last)
 		}
 	}
+}
+
+// The claim could as well be a late one from between the two stops.
+func TestP9ADatedTakeFollowsTwoStopsThroughASmallStepBack(t *testing.T) {
+	a := newAway(t, 1)
+	for _, kind := range []event.Type{event.Claim, event.Hibernate, event.Reap} {
+		a.keepUp(time.Minute)
+		a.save(about(kind, "sb"))
+	}
+	reaped := a.now.Wall
+	a.now.Wall = a.now.Wall.Add(-time.Second)
+	a.save(dated(about(event.Claim, "sb"), a.now.Wall))
+	var wrong error
+	if events, _ := a.shipped(a.Saved().Seq - 1); billedAt(&events[0]) < reaped {
+		wrong = fmt.Errorf("the reap is at %v, and the claim after it at %v", reaped, billedAt(&events[0]))
+	}
+	testkit.KnownBug(t, 253, wrong)
 }
