@@ -2,7 +2,7 @@
 
 **How it showed.** A replica was emptied and taken in again, and the other disks were destroyed before it had the log. `cell recover` began a life with none of 795 entries, or with 74, and said nothing. Such a life does not wait for the hosts that it has never heard of, though an archive may know them. Only the runbook warned of it.
 
-**Found by** a model. It was known before it had a number, from that warning.
+**Found by** a tester, as a lead while trying to break the fix of 47.
 
 **Cause.** A recovery refused only a replica that belonged to no cell. The fix of bug 47 let one with no checkpoint of its own start from the empty state.
 

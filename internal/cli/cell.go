@@ -132,7 +132,8 @@ type cellRecoverCmd struct {
 	Billed    string      `help:"Only if a host asks for it: the last event of its epoch that may have been billed. Later ones land." placeholder:"HOST/EPOCH/TICKET/SEQ"`
 	Confirm   bool        `help:"The last step: every host has reconnected or been adopted again, so the watermark may move."`
 	// Force is the last way to land what hosts still keep, and has no gain to measure. It is off because windows then
-	// close without the hosts that the replica had not heard of, unless an operator brings them back.
+	// close without the hosts that the replica had not heard of, unless an operator brings them back. Turn it on only
+	// with no other disk and no archive. See journal/bug-247-a-survivor-with-no-log.md.
 	Force bool `help:"With --watermark: go on even if the replica has not finished copying the log. Only if there is no other disk and no archive."`
 	restoreFlags
 }
