@@ -35,6 +35,7 @@ type hold struct {
 	end      event.Time
 	expiry   time.Duration // on the boot-time clock
 	tenant   string        // whose grant it keeps, if it named one; not in the file
+	after    event.Seq     // the last event that was appended before it; not in the file
 	slot     int
 	restored bool // so expiry rests on a reading of the clock that may have been wrong
 	shifted  bool // its times are true, though its token's is not

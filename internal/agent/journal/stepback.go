@@ -76,7 +76,7 @@ func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d dating,
 	if t <= at.time && last.renewed <= limit { // a time that is ahead was read before the step, and a renew may have overtaken it
 		to = max(to, last.renewed)
 	}
-	if given.Time == event.Unset && given.Hold == "" { // it happens now, so after all that is saved
+	if j.happensAfter(given, last) {
 		if follows = true; last.latest <= limit {
 			to = max(to, last.latest)
 		}
@@ -92,4 +92,14 @@ func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d dating,
 		next.renewed = max(last.renewed, trueTime(placed))
 	}
 	s.placed[name] = next
+}
+
+// happensAfter reports whether an event is known to be later than all that its sandbox has saved.
+// A stamped one happens as it is appended, and a held one no earlier than its hold was taken.
+func (j *Journal) happensAfter(given *event.Event, last placedTurn) bool {
+	if given.Hold == "" {
+		return given.Time == event.Unset
+	}
+	h := j.holds.live[given.Hold]
+	return h != nil && last.after < h.after
 }

@@ -166,6 +166,52 @@ func TestP9AStampedTakeFollowsItsStopWhateverElseCameAroundASmallStepBack(t *tes
 	}
 }
 
+// A zero in a list stands for a step back of a second. The last event's hold is taken after all the others are saved.
+func TestP9AHeldTakeFollowsAStopThatWasSavedBeforeItsHold(t *testing.T) {
+	for _, kinds := range [][]event.Type{
+		{event.Hibernate, event.Reap, 0, event.Claim},
+		{event.Hibernate, 0, event.Renew, event.Wake},
+		{0, event.Hibernate, 0, event.Wake},
+	} {
+		a := newAway(t, 1)
+		a.save(about(event.Claim, "sb"))
+		a.keepUp(time.Minute)
+		var stopped, last event.Time
+		for _, kind := range kinds {
+			if a.wait(100 * time.Millisecond); kind == 0 {
+				a.NoteAlive(a.now)
+				a.now.Wall = a.now.Wall.Add(-time.Second)
+				continue
+			}
+			a.save(held(about(kind, "sb"), a.hold(0)))
+			events, _ := a.shipped(a.Saved().Seq - 1)
+			if last = billedAt(&events[0]); kind == event.Hibernate || kind == event.Reap {
+				stopped = last
+			}
+		}
+		if last != stopped {
+			t.Errorf("of %v, the stop lands at %v and the take at %v", kinds, stopped, last)
+		}
+	}
+}
+
+// The wake really came between the two stops, and is appended after both.
+func TestP9AHoldThatAStopOvertookKeepsItsTimeAfterASmallStepBack(t *testing.T) {
+	a := newAway(t, 1)
+	for _, kind := range []event.Type{event.Claim, event.Hibernate} {
+		a.save(about(kind, "sb"))
+		a.keepUp(time.Minute)
+	}
+	a.now.Wall = a.now.Wall.Add(-time.Second)
+	hold, woke := a.hold(0), a.now.Wall
+	a.wait(100 * time.Millisecond)
+	a.save(about(event.Reap, "sb"))
+	a.save(held(about(event.Wake, "sb"), hold))
+	if events, _ := a.shipped(a.Saved().Seq - 1); billedAt(&events[0]) != woke {
+		t.Errorf("the hold was taken at %v, and its event lands as %+v", woke, events[0])
+	}
+}
+
 // The claim could as well be a late one from between the two stops.
 func TestP9ADatedTakeFollowsTwoStopsThroughASmallStepBack(t *testing.T) {
 	a := newAway(t, 1)
