@@ -231,6 +231,9 @@ func (c *Core) Tick(now clock.Now) {
 	c.tickUpkeep()
 	c.tickGate()
 	c.tickCopies()
+	if c.raft != nil { // the App has been given this life
+		c.noteConfirmed()
+	}
 	if c.raft != nil && c.gate == nil {
 		c.tickElection()
 	}

@@ -57,7 +57,8 @@ type state struct {
 	Changed  position
 	Changing []position `json:",omitempty"`
 
-	SupersededBy string `json:",omitempty"` // a replica of a later life that was confirmed
+	SupersededBy  string `json:",omitempty"` // a replica of a later life that was confirmed
+	ConfirmedLife uint64 `json:",omitempty"` // the last life whose recovery it knew to be confirmed
 }
 
 // checkpoint is the committed state after one entry. It can be ahead of the log beside it, when

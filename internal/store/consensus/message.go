@@ -85,6 +85,7 @@ type hello struct {
 	Committed position `json:",omitzero"` // from one that is Old: an entry that every leader must have
 
 	Unconfirmed bool      `json:",omitempty"` // its life is a recovery that may yet be abandoned
+	Stands      bool      `json:",omitempty"` // its life is a confirmed recovery, and it has yielded to no other
 	Recoverable *position `json:",omitempty"` // the last entry that a recovery from it could keep, if that is not Last
 
 	// From a leader only.

@@ -40,7 +40,21 @@ type Outlived struct {
 func (c *Core) Outlived() Outlived { return c.earlierLed }
 
 // unconfirmed reports whether this life is a recovery that is not known to be confirmed.
-func (c *Core) unconfirmed() bool { return len(c.state.Charter.Earlier) > 0 && !c.app.Confirmed() }
+func (c *Core) unconfirmed() bool {
+	return len(c.state.Charter.Earlier) > 0 && c.state.ConfirmedLife != c.state.Charter.Life && !c.app.Confirmed()
+}
+
+// noteConfirmed saves that this life's recovery is confirmed. After a restart the App may not know until there is a leader.
+func (c *Core) noteConfirmed() {
+	if s := &c.state; len(s.Charter.Earlier) > 0 && s.ConfirmedLife != s.Charter.Life && c.app.Confirmed() {
+		s.ConfirmedLife, c.dirty = s.Charter.Life, true
+	}
+}
+
+// stands reports whether this life is a confirmed recovery that has yielded to no other.
+func (c *Core) stands() bool {
+	return len(c.state.Charter.Earlier) > 0 && !c.unconfirmed() && c.superseded() == ""
+}
 
 func (id Identity) comesFrom(life uint64) bool {
 	return slices.ContainsFunc(id.Earlier, func(l Life) bool { return l.ID == life })
@@ -52,18 +66,27 @@ func (id Identity) follows(other Identity) bool {
 	return id.comesFrom(other.Life) || id.Cell == other.Cell && !other.comesFrom(id.Life) && id.Began > other.Began
 }
 
+// redoes reports whether id is a later recovery from a life that other comes from too.
+func (id Identity) redoes(other Identity) bool {
+	n := len(id.Earlier)
+	return n > 0 && other.comesFrom(id.Earlier[n-1].ID) && id.follows(other)
+}
+
 // hearOtherLife takes a hello from another life or cell. A recovery may be a mistake until it is
 // confirmed. So a life yields to it before that only if it had stalled, with the survivor in reach.
+// A recovery that was done again, and is not confirmed, loses to the first if that is.
 func (c *Core) hearOtherLife(m *Message) {
 	h, before := m.hello, c.peers[m.from]
 	earlier := c.state.Charter.follows(h.Charter.Identity)
 	if earlier && h.Leader && (!h.Unconfirmed || c.state.Charter.comesFrom(m.life)) {
 		c.earlierLed = Outlived{m.from, max(h.Wall, c.earlierLed.At)}
 	}
-	if earlier && !h.Reply { // its address may have left the roster
+	wins := c.stands() && h.Unconfirmed && h.Charter.redoes(c.state.Charter.Identity)
+	loses := h.Stands && c.unconfirmed() && c.state.Charter.redoes(h.Charter.Identity)
+	if (earlier || wins) && !h.Reply { // its address may have left the roster
 		c.greet(m.from, true)
 	}
-	if !h.Charter.follows(c.state.Charter.Identity) {
+	if wins || !loses && !h.Charter.follows(c.state.Charter.Identity) {
 		return
 	}
 	if !h.Unconfirmed && c.state.SupersededBy == "" {

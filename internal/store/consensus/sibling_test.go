@@ -57,3 +57,38 @@ func TestP1ALoneSurvivorThatWasCutOffStepsDownForALaterRecovery(t *testing.T) {
 	c.must(first.Recover(first.state.Charter.Published))
 	c.until("a third life", func() bool { return first.inCharge })
 }
+
+func TestP1AConfirmedLifeWinsOverALaterRecoveryThatIsNot(t *testing.T) {
+	for name, forgets := range map[string]bool{"it runs on": false, "it restarts": true} {
+		t.Run(name, func(t *testing.T) {
+			c, first, second := recoverTwice(t)
+			second.kill()
+			first.unconfirmedLife = true
+			first.start()
+			c.until("the first life's lead", func() bool { return first.inCharge })
+			first.unconfirmedLife = false
+			c.runFor(time.Second)
+			if forgets { // as an App does whose checkpoint is from before the confirmation
+				first.kill()
+				first.unconfirmedLife = true
+				first.start()
+			}
+			second.start()
+			c.electsNoneOf([]*node{second})
+			second.says("to rejoin, empty")
+			c.must(first.View().Serving)
+		})
+	}
+}
+
+func TestP1ALifeThatHasYieldedDoesNotStopALaterOneThatRestarts(t *testing.T) {
+	c, first, second := recoverTwice(t)
+	first.unconfirmedLife, second.unconfirmedLife = false, false
+	first.start()
+	c.electsNoneOf([]*node{first})
+	second.kill()
+	second.unconfirmedLife = true
+	second.start()
+	c.runFor(3 * time.Second)
+	c.must(second.View().Serving)
+}
