@@ -296,6 +296,9 @@ func (c *Core) restart(change func() error) {
 	c.observe(&raft.SoftState{})
 }
 
+// Restarting reports whether a change, such as a new life, has yet to be saved.
+func (c *Core) Restarting() bool { return c.change != nil }
+
 func (c *Core) startOver() {
 	if c.writing != nil { // it found the disk full
 		c.writing, c.dirty = nil, true

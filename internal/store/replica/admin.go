@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
@@ -117,18 +118,41 @@ func operation[T any](r *Replica, do func(T) error) http.HandlerFunc {
 		var in T
 		var member consensus.Member
 		var refusal error
+		var began bool
 		err := httpapi.Decode(w, req, &in)
 		if err == nil {
-			err = r.Call(req.Context(), func(clock.Now) { refusal, member = do(in), r.core.Member() })
+			err = r.Call(req.Context(), func(clock.Now) {
+				was := r.core.Restarting()
+				refusal, member = do(in), r.core.Member()
+				began = !was && r.core.Restarting()
+			})
 		}
 		if err == nil {
 			err = refusal
+		}
+		if err == nil && began {
+			err = r.awaitRestart(req.Context())
 		}
 		if err != nil {
 			httpapi.Fail(w, err)
 			return
 		}
 		httpapi.Reply(w, member)
+	}
+}
+
+// awaitRestart returns once a life that the Core has begun or joined is on the disk.
+func (r *Replica) awaitRestart(ctx context.Context) error {
+	const every = 5 * time.Millisecond
+	for {
+		var restarting bool
+		if err := r.Call(ctx, func(clock.Now) { restarting = r.core.Restarting() }); err != nil {
+			return err
+		}
+		if !restarting {
+			return nil
+		}
+		time.Sleep(every)
 	}
 }
 
