@@ -12,4 +12,4 @@
 
 **What is left.** A survivor that cannot reach the confirmed life still leads, as in bug 126. So does one that was itself recovered twice since the lives parted, because nothing records whether the life between was confirmed. A replica that stops within a moment of the confirmation may not have saved it, and until it has a leader it counts its life as not confirmed.
 
-**Tests.** `TestP1AConfirmedLifeWinsOverALaterRecoveryThatIsNot` fails without the fix. `TestP1ALifeThatHasYieldedDoesNotStopALaterOneThatRestarts` guards against the opposite mistake. `TestP1AConfirmedLifeWinsOverASurvivorThatWasRecoveredTwice` and `TestP1ALaterLifeStandsIfItStopsJustAfterItsConfirmation` show the last two cases that are left, and are expected to fail. The tester's script passes, also with restarts. Its variant that gives `--confirm` to the second survivor expects a refusal, and now reports a fault: the command exits 0, apparently as a repeat at the confirmed life's leader. The second survivor stays out, and the confirmed life leads on.
+**Tests.** `TestP1AConfirmedLifeWinsOverALaterRecoveryThatIsNot` fails without the fix. `TestP1ALifeThatHasYieldedDoesNotStopALaterOneThatRestarts` guards against the opposite mistake. `TestP1AConfirmedLifeWinsOverASurvivorThatWasRecoveredTwice` and `TestP1ALaterLifeStandsIfItStopsJustAfterItsConfirmation` show the last two cases that are left, and are expected to fail. The tester's script passes, also with restarts. Its variant that gives `--confirm` to the second survivor expects a refusal, and now reports a fault: the command exits 0. That is a harmless repeat: asked directly, the second survivor replies 503, so the command goes on to the cell's other replicas, and the confirmed life's leader replies 204. The second survivor stays out, and the confirmed life leads on.
