@@ -77,6 +77,9 @@ func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now 
 	}
 	state := j.state
 	state.CellID, state.Epoch, state.EnrolFloor, state.Enrolment, state.Next = cellID, epoch, floor, *state.Next, nil
+	if met := j.state.Enrolment.Met; met.Life != 0 {
+		state.Enrolment.Met = Verified{Position: Position{Seq: state.Enrolment.Count(met.Seq)}, Life: met.Life}
+	}
 	rejoin := state.Enrolment.Branch == nil && j.state.Epoch != 0
 	state.Past = slices.DeleteFunc(slices.Clone(state.Past), func(p Past) bool { return p.Epoch < j.segments[0].epoch })
 	if old := j.state; old.Epoch != 0 {

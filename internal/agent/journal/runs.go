@@ -108,13 +108,18 @@ func (j *Journal) Disown() error {
 	return j.setState(state)
 }
 
-// Meet records that the journal has reached a life of a recovered cell. No commit job may be under way.
+// Meet records that the journal has reached a life of a recovered cell, or with zero a cell's first life.
+// That may bill any event, so a meeting with another no longer counts. No commit job may be under way.
 func (j *Journal) Meet(life uint64) error {
 	state := j.state
 	if state.Enrolment.Met.Life == life {
 		return nil
 	}
 	state.Enrolment.Met = Verified{Position: j.Saved(), Life: life}
+	state.Past = slices.Clone(state.Past)
+	for i := range state.Past {
+		state.Past[i].Enrolment.Met = Verified{}
+	}
 	return j.setState(state)
 }
 

@@ -194,8 +194,8 @@ func (t trial) whyWait(v verdict) error {
 
 // meetRecovery notes which events are too new for an earlier life to have billed.
 func (s *Shipper) meetRecovery() error {
-	if s.findings.sealedBefore == event.Unset || s.j != s.own {
-		return nil
+	if s.findings.sealedBefore == event.Unset {
+		return s.own.Meet(0)
 	}
 	return s.own.Meet(s.findings.life)
 }

@@ -489,3 +489,56 @@ func TestP6ALostEpochOwesNothingForWindowsThatWerePartlyBilled(t *testing.T) {
 		})
 	}
 }
+
+// A copy forks before the confirmation, and saves events throughout, also as its new epoch begins.
+func TestP1ANewEpochKnowsWhichEventsAreTooNewToHaveBeenBilled(t *testing.T) {
+	for _, how := range []string{"forks", "rejoins"} {
+		t.Run(how, func(t *testing.T) {
+			w, m := newWorld(t, 1)
+			w.run(3 * time.Second)
+			w.store.recover(w.store.survivor())
+			w.run(3 * time.Second)
+			twin := w.add(m.fs.Clone())
+			saver := twin
+			if how == "rejoins" {
+				w.run(3 * time.Second)
+				w.store.fence(1)
+				w.run(time.Second)
+				saver, m.opt.Rejoin = m, true
+				m.reboot()
+			}
+			for range 200 {
+				saver.save(1)
+				w.elapsed += 10 * time.Millisecond
+				m.step()
+				twin.step()
+				w.store.commit()
+			}
+			w.run(3 * time.Second)
+			if status := saver.s.Status(); saver.j.State().Epoch == 1 || status.Problem != "" {
+				t.Fatalf("it does not ship under a new epoch: %+v", status)
+			}
+			w.wantAllLanded()
+		})
+	}
+}
+
+// The journal reaches a recovery, and then the earlier life, which still serves and bills its next events.
+func TestP7WhatAnEarlierLifeLandedAfterTheMeetingIsInDoubt(t *testing.T) {
+	w, m := newWorld(t, 1)
+	survivor := w.store.survivor()
+	m.goAway()
+	testkit.Check(t, m.j.Meet(w.store.id.Life+1))
+	w.comeBack(m)
+	billed := m.save(2)
+	w.run(5 * time.Second)
+	m.goAway()
+	w.store.recover(survivor)
+	w.store.lose(1)
+	w.settleRecovery(false)
+	m.cut = false
+	m.wantProblem("--billed h/1/")
+	w.store.giveWord(1, 2)
+	w.run(5 * time.Second)
+	w.wantAllLanded(billed...)
+}

@@ -83,6 +83,9 @@ func (s *Shipper) chooseEpoch(w *wire.Welcome) error {
 // resume decides how to go on. It returns nil to ship.
 func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) error {
 	s.own.Flush()
+	if err := s.meetRecovery(); err != nil {
+		return err
+	}
 	if s.j.State().Next != nil {
 		if err := s.begin(w, now); err != nil {
 			return err
@@ -97,9 +100,6 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 		if err := s.own.Own(); err != nil {
 			return err
 		}
-	}
-	if err := s.meetRecovery(); err != nil {
-		return err
 	}
 	at := position(st)
 	var agreed journal.Position
