@@ -30,6 +30,7 @@ func (s *server) mountAPI(mux *http.ServeMux) {
 	route("GET /v1/holders", s.holders, link.Reader, link.Operator)
 	route("GET /v1/hosts", s.hosts, link.Reader, link.Operator)
 	route("GET /v1/readers", s.readers, link.Reader, link.Operator)
+	route("GET "+link.TurnPath, s.turn, link.Reader, link.Operator, link.Replica)
 	route("PUT /v1/readers/{name}", s.setReader, link.Reader, link.Operator)
 	route("DELETE /v1/readers/{name}", s.deleteReader, link.Reader, link.Operator)
 	route("POST /v1/hosts/{host}/{epoch}/fence", s.fence, link.Operator)
@@ -134,8 +135,8 @@ func (s *server) setReader(w http.ResponseWriter, r *http.Request) (any, error) 
 	if err != nil {
 		return nil, err
 	}
-	return cell.Reader{Name: name, Cursor: at}, s.change(r, func(done func(error), now clock.Now) {
-		s.core.SetClosingReader(name, at, body.ClosedThrough, done, now)
+	return cell.Reader{Name: name, Cursor: at}, s.changeInTurn(r, func(turn intake.Turn, done func(error), now clock.Now) {
+		s.core.SetClosingReader(name, at, body.ClosedThrough, turn, done, now)
 	})
 }
 
@@ -164,7 +165,7 @@ func (s *server) deleteReader(_ http.ResponseWriter, r *http.Request) (any, erro
 	if err != nil {
 		return nil, err
 	}
-	return nil, s.change(r, func(done func(error), now clock.Now) { s.core.DeleteReader(name, done, now) })
+	return nil, s.changeInTurn(r, func(turn intake.Turn, done func(error), now clock.Now) { s.core.DeleteReader(name, turn, done, now) })
 }
 
 // HostPath is where to POST an action, "fence" or "lost", on a producer. The body is a HostChange.

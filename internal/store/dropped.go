@@ -3,6 +3,7 @@ package store
 import (
 	"net/http"
 
+	"github.com/larchpoint/plimsoll/internal/store/intake"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
@@ -18,9 +19,9 @@ func (s *server) markDropped(_ http.ResponseWriter, r *http.Request) (any, error
 	if err != nil {
 		return nil, err
 	}
-	return nil, s.change(r, func(done func(error), now clock.Now) { s.core.SetDropped(name, done, now) })
+	return nil, s.changeInTurn(r, func(turn intake.Turn, done func(error), now clock.Now) { s.core.SetDropped(name, turn, done, now) })
 }
 
 func (s *server) reopen(_ http.ResponseWriter, r *http.Request) (any, error) {
-	return nil, s.change(r, func(done func(error), now clock.Now) { s.core.SetDropped("", done, now) })
+	return nil, s.changeInTurn(r, func(turn intake.Turn, done func(error), now clock.Now) { s.core.SetDropped("", turn, done, now) })
 }

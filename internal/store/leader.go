@@ -29,6 +29,9 @@ func (s *server) leaderRoute(h handler, roles ...link.Role) http.HandlerFunc {
 		ctx, cancel := context.WithTimeout(r.Context(), leaderTimeout+3*s.replica.CommitTime())
 		defer cancel()
 		r = r.WithContext(ctx)
+		if link.Replaces(r.Method) {
+			readAhead(r)
+		}
 		err := s.tryLeader(w, r, h)
 		for r.Method == http.MethodGet && awaitsLeader(err) && clock.Sleep(ctx, consensus.TickEvery) {
 			err = s.tryLeader(w, r, h)
@@ -82,7 +85,16 @@ func (s *server) forward(w http.ResponseWriter, r *http.Request, leader string) 
 			}
 		}
 	}()
-	err := s.Net.TryForward(w, r.WithContext(ctx), leader)
+	r = r.Clone(ctx)
+	err := link.InTurn(r.Method, r.URL, func(path string, out any) error {
+		_, err := s.Net.CallCell(ctx, s.replica.Status().CellID, leader, http.MethodGet, path, nil, out)
+		return err
+	})
+	if err != nil {
+		err = cell.Errorf(cell.Unavailable, "the leader %s did not answer: %v", leader, err)
+	} else {
+		err = s.Net.TryForward(w, r, leader)
+	}
 	if err != nil && errors.Is(context.Cause(ctx), errLeaderChanged) {
 		return errLeaderChanged
 	}

@@ -123,21 +123,25 @@ func (c *Core) lose(d *draft, p *ledger.Producer, by, reason string) {
 
 // SetReader registers a reader, or moves it. Retention keeps everything from its position on.
 func (c *Core) SetReader(name string, at cell.Cursor, done func(error), now clock.Now) {
-	c.SetClosingReader(name, at, event.Unset, done, now)
+	c.SetClosingReader(name, at, event.Unset, Turn{}, done, now)
 }
 
 // DeleteReader forgets a reader, if it is registered.
-func (c *Core) DeleteReader(name string, done func(error), now clock.Now) {
-	c.control(&wire.Control{Change: &wire.Control_DeleteReader{DeleteReader: clip(name)}}, done, now)
+func (c *Core) DeleteReader(name string, turn Turn, done func(error), now clock.Now) {
+	c.changeInTurn(name, turn, controlling(&wire.Control{Change: &wire.Control_DeleteReader{DeleteReader: clip(name)}}), done, now)
 }
 
 func (c *Core) control(change *wire.Control, done func(error), now clock.Now) {
-	c.change(func(d *draft) error {
+	c.change(controlling(change), done, now)
+}
+
+func controlling(change *wire.Control) func(*draft) error {
+	return func(d *draft) error {
 		if err := d.control(change); err != nil {
 			return cell.Errorf(cell.Conflict, "%v", err)
 		}
 		return nil
-	}, done, now)
+	}
 }
 
 func (d *draft) producer(id event.Producer) (*ledger.Producer, error) {

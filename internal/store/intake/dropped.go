@@ -11,8 +11,8 @@ import (
 
 // SetDropped has a cell with no hosts enrol no more, since the biller of that name would not bill them.
 // An empty name lets them in again.
-func (c *Core) SetDropped(by string, done func(error), now clock.Now) {
-	c.change(func(d *draft) error {
+func (c *Core) SetDropped(by string, turn Turn, done func(error), now clock.Now) {
+	c.changeInTurn(droppedSubject, turn, func(d *draft) error {
 		switch present := d.head.Minimum(); {
 		case by == d.head.DroppedBy():
 			return nil

@@ -48,12 +48,12 @@ func (c *Core) Readers() []cell.ReaderStatus {
 
 // SetClosingReader is SetReader for one that also says how far it has closed windows, as it must if
 // its cursor is that of an older checkpoint. That is logged, so that a new leader knows it.
-func (c *Core) SetClosingReader(name string, at cell.Cursor, closedThrough event.Time, done func(error), now clock.Now) {
+func (c *Core) SetClosingReader(name string, at cell.Cursor, closedThrough event.Time, turn Turn, done func(error), now clock.Now) {
 	position := &wire.ReaderPosition{Name: clip(name), Index: at.Index, Offset: at.Offset, ClosedThrough: int64(closedThrough)}
 	if t := c.tenure; t != nil {
 		position.SaidAt = int64(t.cellClock)
 	}
-	c.control(&wire.Control{Change: &wire.Control_SetReader{SetReader: position}}, done, now)
+	c.changeInTurn(name, turn, controlling(&wire.Control{Change: &wire.Control_SetReader{SetReader: position}}), done, now)
 }
 
 // freeReaders tells how to free what stopped readers keep, or is empty if none keeps anything.

@@ -4,6 +4,8 @@ package cellclient
 import (
 	"context"
 	"maps"
+	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -89,6 +91,18 @@ func (c *Client) try(ctx context.Context, addr, method, path string, in, out any
 			}
 		}
 	}()
+	target, err := url.Parse(path)
+	if err != nil {
+		return cell.Errorf(cell.Invalid, "%v", err)
+	}
+	get := func(path string, out any) error { return c.send(ctx, addr, http.MethodGet, path, nil, out) }
+	if err := link.InTurn(method, target, get); err != nil {
+		return err
+	}
+	return c.send(ctx, addr, method, target.String(), in, out)
+}
+
+func (c *Client) send(ctx context.Context, addr, method, path string, in, out any) error {
 	answer, err := c.net.CallCell(ctx, c.Cell(), addr, method, path, in, out)
 	if unusable := c.Heard(addr, answer); unusable != nil {
 		return cell.Errorf(cell.Unavailable, "%v", unusable)
