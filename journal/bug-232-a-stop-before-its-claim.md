@@ -6,6 +6,6 @@
 
 **Fix.** `lifeorder.go` places such an event again as it is added, with what the append has done so far. The time must be nearer to the wall clock than to the present. The list keeps the earlier of two takes. Until a boot's time is known, the floor stands in for the present, and a stop that follows a take of that boot cannot be from before it.
 
-**Limits.** The list's file has only a sandbox's last event, so after a restart one that has been renewed since its take gives no evidence. What bug 189 calls undecidable stays so. A late event that really came before a later take or stop of its sandbox, and is that near a slow wall clock, is moved to the present.
+**Limits.** After a restart, a sandbox that had been renewed since its take gave no evidence, which became [bug 262](bug-262-a-restart-forgets-a-renewed-claim.md). What bug 189 calls undecidable stays so. A late event that really came before a later take or stop of its sandbox, and is that near a slow wall clock, is moved to the present.
 
 **Tests.** `TestP9AStopJustAheadOfASlowClockIsNotPlacedBeforeItsClaim` and `TestP9AStopJustAheadOfASlowBootsClockIsNotPlacedBeforeItsClaim`. `TestP9LateEventsJustAheadOfASlowClockKeepTheirTimes` guards the other side.

@@ -5,10 +5,9 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-// The file of sandboxes has only a sandbox's last event, so a renew hides its claim from the next agent.
+// The events are deleted, so only the file of sandboxes can tell the next agent of the claim.
 func TestP9AStopJustAheadOfASlowClockFollowsARenewedClaimAfterARestart(t *testing.T) {
 	misbilled := func(renewed, restarted bool) error {
 		a := newAway(t, 1)
@@ -37,5 +36,24 @@ func TestP9AStopJustAheadOfASlowClockFollowsARenewedClaimAfterARestart(t *testin
 	if err := misbilled(false, true); err != nil {
 		t.Errorf("with no renew, %v", err)
 	}
-	testkit.KnownBug(t, 262, misbilled(true, true))
+	if err := misbilled(true, true); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestP9ATakeJustAheadOfASlowClockFollowsItsStopAfterARestart(t *testing.T) {
+	a := newAway(t, 1)
+	a.save(about(event.Claim, "sb"))
+	a.keepUp(time.Hour)
+	a.save(about(event.Hibernate, "sb"))
+	a.land()
+	a.dropLanded(segmentBytes)
+	a.now.Wall = a.truth.Add(-10 * time.Minute)
+	a.disk.Kill()
+	a.reopen()
+	a.must(a.settle())
+	a.wait(3 * time.Second)
+	a.save(dated(about(event.Wake, "sb"), a.now.Wall.Add(8*time.Second)))
+	a.must(a.settle())
+	a.wantLastBilledAt(a.truth)
 }

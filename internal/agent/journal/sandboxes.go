@@ -75,12 +75,13 @@ func newSandboxes(opt Options, h history, s *spells) sandboxes {
 
 // sandboxList is the content of the file.
 type sandboxList struct {
-	Through    place     `json:"through"`
-	Sandboxes  []Sandbox `json:"sandboxes"`
-	Incomplete bool      `json:"incomplete,omitzero"`
-	Down       moment    `json:"down,omitzero"`
+	Through    place            `json:"through"`
+	Sandboxes  []running.Stored `json:"sandboxes"`
+	Incomplete bool             `json:"incomplete,omitzero"`
+	Down       moment           `json:"down,omitzero"`
 
 	Dropped []running.Dropped `json:"dropped,omitzero"`
+	Stopped []running.Stored  `json:"stopped,omitzero"` // lately
 }
 
 // Running lists the sandboxes whose last saved event is not a stop.
@@ -199,13 +200,16 @@ func (s *sandboxes) write(needed place, lastChance bool) error {
 	if !s.filed.Before(needed) && (!s.overdue || lastChance) {
 		return nil
 	}
-	list := sandboxList{s.history.end(), s.List(), s.Incomplete(), s.Down(), s.Dropped()}
+	live, stopped := s.Store()
+	list := sandboxList{s.history.end(), live, s.Incomplete(), s.Down(), s.Dropped(), stopped}
 	data := encodeMeta(list)
 	err := disk.Replace(s.history.fs, s.path, data)
 	if err != nil {
 		err = errors.Join(err, removeIfThere(s.history.fs, s.path+".tmp"))
 	}
 	if disk.IsFull(err) && lastChance {
+		list.Stopped = nil // the running ones matter more, and may fit in the old file
+		data = encodeMeta(list)
 		err = overwrite(s.history.fs, s.path, data)
 	}
 	if s.overdue = err != nil; s.overdue {
@@ -237,7 +241,7 @@ func (s *sandboxes) tend(now event.Time, mayWrite bool) error {
 		return s.catchUp()
 	}
 	start, filed := s.history.active().start.Seq, s.filed
-	recent := filed.Epoch == s.history.epoch() && start < filed.Seq+event.Seq(replayedPerSandbox*s.Len())
+	recent := filed.Epoch == s.history.epoch() && start < filed.Seq+event.Seq(replayedPerSandbox*s.Entries())
 	if start == 0 || recent {
 		return nil
 	}
@@ -258,9 +262,9 @@ func (s *sandboxes) load(state *State, firstRelease bool) error {
 	}
 	saved, carried, deleted := s.history.end(), state.Carried, s.history.deleted(state.Past)
 	if s.overdue = list.Through.Before(deleted); s.overdue {
-		list.Sandboxes, list.Incomplete = nil, len(data) > 0 || !firstRelease
+		list.Sandboxes, list.Stopped, list.Incomplete = nil, nil, len(data) > 0 || !firstRelease
 	}
-	s.Restore(list.Sandboxes, list.Incomplete, list.Down)
+	s.Restore(append(list.Sandboxes, list.Stopped...), list.Incomplete, list.Down)
 	s.RestoreDropped(list.Dropped)
 	s.fileBytes = int64(len(data))
 	at := list.Through

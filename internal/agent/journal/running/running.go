@@ -261,27 +261,6 @@ func (n Name) compare(m Name) int {
 	return cmp.Or(strings.Compare(n.Tenant, m.Tenant), strings.Compare(n.Sandbox, m.Sandbox))
 }
 
-// Restore fills an empty table with what List, Incomplete and Down returned. With no down, the latest end stands in.
-func (t *Table) Restore(list []Sandbox, incomplete bool, down Moment) {
-	t.forgot, t.down = incomplete, down
-	for _, s := range list {
-		if down == (Moment{}) && s.Ended > t.down.Time {
-			t.down = Moment{s.Ended, s.EndedIn}
-		}
-		number := t.number(s.Name)
-		e := &t.entries[number-1]
-		t.count(e, -1)
-		e.last, _ = event.ParseType(s.LastEvent) // List gave it
-		e.live = e.last.Valid() && !Stops(e.last)
-		e.Time, e.Ended, e.EndedIn = s.Time, s.Ended, s.EndedIn
-		if e.last != event.Renew {
-			e.turned, e.twice = s.Time, true // nothing says what came before it
-		}
-		e.VCPUMilli, e.MemoryMiB, e.LeaseMS = s.VCPUMilli, s.MemoryMiB, s.LeaseMS
-		t.count(e, 1)
-	}
-}
-
 func (t *Table) count(e *entry, sign int) {
 	if e.live {
 		t.running += sign

@@ -1,0 +1,57 @@
+package running
+
+import (
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// Stored is a Sandbox with what else the table needs to place its next event. Release 0.2 kept only the Sandbox.
+type Stored struct {
+	Sandbox
+	Turned event.Time `json:"turned,omitzero"`
+	Twice  bool       `json:"twice,omitzero"`
+	Slow   bool       `json:"slow,omitzero"`
+	Stray  event.Time `json:"stray,omitzero"`
+}
+
+// Entries is the number of sandboxes that Store returns.
+func (t *Table) Entries() int { return len(t.entries) }
+
+// Store returns the running sandboxes and those that have lately stopped, each by name.
+func (t *Table) Store() (live, stopped []Stored) {
+	live = make([]Stored, 0, t.running)
+	for e := range t.all {
+		if s := (Stored{e.sandbox(), e.turned, e.twice, e.slow, e.stray}); e.live {
+			live = append(live, s)
+		} else if e.last.Valid() {
+			stopped = append(stopped, s)
+		}
+	}
+	byName := func(a, b Stored) int { return a.compare(b.Name) }
+	slices.SortFunc(live, byName)
+	slices.SortFunc(stopped, byName)
+	return live, stopped
+}
+
+// Restore fills an empty table with what Store, Incomplete and Down returned. With no down, the latest end stands in.
+func (t *Table) Restore(list []Stored, incomplete bool, down Moment) {
+	t.forgot, t.down = incomplete, down
+	for _, s := range list {
+		if down == (Moment{}) && s.Ended > t.down.Time {
+			t.down = Moment{s.Ended, s.EndedIn}
+		}
+		number := t.number(s.Name)
+		e := &t.entries[number-1]
+		t.count(e, -1)
+		e.last, _ = event.ParseType(s.LastEvent) // Store gave it
+		e.live = e.last.Valid() && !Stops(e.last)
+		e.Time, e.Ended, e.EndedIn = s.Time, s.Ended, s.EndedIn
+		e.turned, e.twice, e.slow, e.stray = s.Turned, s.Twice, s.Slow, s.Stray
+		if e.last != event.Renew && s.Turned == event.Unset && !s.Twice {
+			e.turned, e.twice = s.Time, true // nothing says what came before it
+		}
+		e.VCPUMilli, e.MemoryMiB, e.LeaseMS = s.VCPUMilli, s.MemoryMiB, s.LeaseMS
+		t.count(e, 1)
+	}
+}
