@@ -32,20 +32,17 @@ func (j *Journal) Seal() error {
 
 // Prepare syncs a request for a new epoch under a fresh journal id, so that asking again after a
 // crash gets the same epoch. With no branch, the new epoch is a rejoin: empty and unsealed.
-// Appends go on meanwhile. A nil request withdraws one that the store has refused. No commit job
-// may be under way.
+// Appends go on meanwhile. No commit job may be under way.
 func (j *Journal) Prepare(next *Enrolment) (err error) {
 	if j.failed != nil {
 		return j.failed
 	}
-	if next != nil {
-		next.Parent, next.Saved = j.state.Epoch, j.Saved()
-		if next.JournalID, err = j.newID(); err != nil {
-			return err
-		}
-		if next.Runs, err = j.nameNext(next.Plan); err != nil {
-			return err
-		}
+	next.Parent, next.Saved = j.state.Epoch, j.Saved()
+	if next.JournalID, err = j.newID(); err != nil {
+		return err
+	}
+	if next.Runs, err = j.nameNext(next.Plan); err != nil {
+		return err
 	}
 	if err := j.abandonCarry(); err != nil { // only a request accounts for the files of a later epoch
 		return err

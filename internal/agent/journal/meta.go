@@ -82,6 +82,8 @@ type Enrolment struct {
 	Outrun bool `json:"outrun,omitzero"`
 	// Unshifted is the events that a copy had landed when their clock was found wrong. They have other times here.
 	Unshifted runs.Ranges `json:"unshifted,omitzero"`
+	// Withdrawn is the requests for an epoch to follow this one that came to nothing, oldest first.
+	Withdrawn []Withdrawal `json:"withdrawn,omitzero"`
 	Plan
 }
 

@@ -59,7 +59,7 @@ func TestAWithdrawnPlanLeavesNoFilesAfterBeginHasFailed(t *testing.T) {
 		t.Fatal("the state was written")
 	}
 	r.disk.SetHook(nil)
-	r.must(r.Prepare(nil))
+	r.must(r.Withdraw(true))
 	r.disk.Crash()
 	r.reopen()
 }

@@ -82,7 +82,7 @@ func TestAppendsResumeWithoutTheStoreAfterTheStateCouldNotBeWritten(t *testing.T
 	w, m := newWorld(t, 1)
 	m.goAway()
 	m.fs.SetHook(func(memdisk.Op, string) error { return syscall.ENOSPC })
-	if m.j.Prepare(nil) == nil {
+	if m.j.Withdraw(false) == nil {
 		t.Fatal("the state was written")
 	}
 	m.fs.SetHook(nil)

@@ -45,6 +45,7 @@ func (s *Shipper) Connect(now clock.Now) Attempt {
 		Version: wire.ShipVersion, AgentVersion: agentVersion, CellId: s.roster.Cell(), Host: state.Host,
 		Ask:   s.asks(), // a journal enrols for good, so not at whichever address answers first
 		Fence: s.opt.Adopt, FenceReason: s.opt.FenceReason, Ceiling: int64(s.own.Promised()), Epochs: s.epochs(),
+		Sealed: state.Seal != nil,
 	}
 	if next := state.Next; next != nil && next.Branch != nil {
 		hello.Plan = &wire.Plan{Life: next.Life, KeepTimes: next.KeepTimes, KeepFrom: int64(next.KeepFrom)}
@@ -83,6 +84,13 @@ func describeEpoch(epoch event.Epoch, e journal.Enrolment, floor event.Time, sav
 	if b := e.Branch; b != nil {
 		described.Branch = &wire.Branch{Epoch: uint32(b.Epoch), Seq: uint64(b.Seq)}
 	}
+	for _, w := range e.Withdrawn {
+		withdrawn := &wire.Withdrawal{JournalId: w.JournalID, Carried: uint64(w.Carried)}
+		for _, span := range w.Runs {
+			withdrawn.Runs = append(withdrawn.Runs, uint64(span.Run))
+		}
+		described.Withdrawn = append(described.Withdrawn, withdrawn)
+	}
 	return described
 }
 
@@ -111,7 +119,7 @@ func (s *Shipper) withdrawPlan() error {
 	if next := s.own.State().Next; s.state != connecting || next == nil || next.Branch == nil {
 		return nil
 	}
-	return s.own.Prepare(nil)
+	return s.own.Withdraw(false)
 }
 
 // Disconnected ends an attempt or a connection, and returns how long to wait before the next.

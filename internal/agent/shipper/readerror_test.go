@@ -1,14 +1,12 @@
 package shipper
 
 import (
-	"fmt"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // Each event that is saved meanwhile is unreadable too, so the epoch that was asked for cannot begin.
@@ -27,9 +25,5 @@ func TestP8TheWatermarkResumesAfterAJournalsReadsFailedForAMoment(t *testing.T) 
 	m.fs.SetHook(nil)
 	w.run(10 * time.Minute)
 	w.wantAllLanded()
-	var wrong error
-	if lag := w.store.now().Sub(w.store.watermark); lag > time.Second {
-		wrong = fmt.Errorf("every event has landed, and the watermark is %v behind; the epochs are %s", lag, w.store.states())
-	}
-	testkit.KnownBug(t, 264, wrong)
+	w.wantCurrentWatermark()
 }

@@ -166,7 +166,7 @@ func (s *Shipper) begin(w *wire.Welcome, now clock.Now) error {
 	case errors.Is(err, journal.ErrCarrying):
 		return fmt.Errorf("%w: %w", err, ErrReconnect)
 	case errors.Is(err, journal.ErrStalePlan):
-		return cmp.Or(s.own.Prepare(nil), fmt.Errorf("%w: %w", err, ErrReconnect))
+		return cmp.Or(s.own.Withdraw(true), fmt.Errorf("%w: %w", err, ErrReconnect))
 	case err != nil || first:
 		return err
 	}

@@ -444,6 +444,7 @@ type Hello struct {
 	AgentVersion string `protobuf:"bytes,14,opt,name=agent_version,json=agentVersion,proto3" json:"agent_version,omitempty"` // the release, for operators
 	// As in a report. The welcome calls the cell clock proven only if it may outvote this one.
 	Clock         int64 `protobuf:"fixed64,45,opt,name=clock,proto3" json:"clock,omitempty"`
+	Sealed        bool  `protobuf:"varint,60,opt,name=sealed,proto3" json:"sealed,omitempty"` // the journal will save no more events
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -562,6 +563,13 @@ func (x *Hello) GetClock() int64 {
 	return 0
 }
 
+func (x *Hello) GetSealed() bool {
+	if x != nil {
+		return x.Sealed
+	}
+	return false
+}
+
 type JournalEpoch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero enrols the journal id, or finds the epoch that it already has.
@@ -569,13 +577,14 @@ type JournalEpoch struct {
 	// Random, and synced before it is sent. Each epoch has its own.
 	JournalId []byte `protobuf:"bytes,2,opt,name=journal_id,json=journalId,proto3" json:"journal_id,omitempty"`
 	// With these two, a recovered cell recreates a producer that it has forgotten.
-	EnrolFloor    int64   `protobuf:"fixed64,3,opt,name=enrol_floor,json=enrolFloor,proto3" json:"enrol_floor,omitempty"`
-	Branch        *Branch `protobuf:"bytes,4,opt,name=branch,proto3" json:"branch,omitempty"`
-	Runs          []*Span `protobuf:"bytes,5,rep,name=runs,proto3" json:"runs,omitempty"` // with the empty ones, since the store may know any of them as the owner
-	Saved         uint64  `protobuf:"varint,6,opt,name=saved,proto3" json:"saved,omitempty"`
-	Copy          bool    `protobuf:"varint,7,opt,name=copy,proto3" json:"copy,omitempty"`                         // another run may have saved more under this epoch
-	GivenUp       bool    `protobuf:"varint,8,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`    // the journal can send no more of this earlier epoch
-	OwesLoss      bool    `protobuf:"varint,9,opt,name=owes_loss,json=owesLoss,proto3" json:"owes_loss,omitempty"` // saved events are gone whose names are not known
+	EnrolFloor    int64         `protobuf:"fixed64,3,opt,name=enrol_floor,json=enrolFloor,proto3" json:"enrol_floor,omitempty"`
+	Branch        *Branch       `protobuf:"bytes,4,opt,name=branch,proto3" json:"branch,omitempty"`
+	Runs          []*Span       `protobuf:"bytes,5,rep,name=runs,proto3" json:"runs,omitempty"` // with the empty ones, since the store may know any of them as the owner
+	Saved         uint64        `protobuf:"varint,6,opt,name=saved,proto3" json:"saved,omitempty"`
+	Copy          bool          `protobuf:"varint,7,opt,name=copy,proto3" json:"copy,omitempty"`                         // another run may have saved more under this epoch
+	GivenUp       bool          `protobuf:"varint,8,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`    // the journal can send no more of this earlier epoch
+	OwesLoss      bool          `protobuf:"varint,9,opt,name=owes_loss,json=owesLoss,proto3" json:"owes_loss,omitempty"` // saved events are gone whose names are not known
+	Withdrawn     []*Withdrawal `protobuf:"bytes,20,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`               // the requests for an epoch to follow this one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -673,6 +682,74 @@ func (x *JournalEpoch) GetOwesLoss() bool {
 	return false
 }
 
+func (x *JournalEpoch) GetWithdrawn() []*Withdrawal {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return nil
+}
+
+// Withdrawal is an epoch that the journal has asked for and will never begin. The store retires it, if it has it.
+type Withdrawal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	JournalId     []byte                 `protobuf:"bytes,1,opt,name=journal_id,json=journalId,proto3" json:"journal_id,omitempty"`
+	Runs          []uint64               `protobuf:"fixed64,2,rep,packed,name=runs,proto3" json:"runs,omitempty"` // the last that can have asked for it
+	Carried       uint64                 `protobuf:"varint,3,opt,name=carried,proto3" json:"carried,omitempty"`   // how many events it would have begun with
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Withdrawal) Reset() {
+	*x = Withdrawal{}
+	mi := &file_ship_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Withdrawal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Withdrawal) ProtoMessage() {}
+
+func (x *Withdrawal) ProtoReflect() protoreflect.Message {
+	mi := &file_ship_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
+func (*Withdrawal) Descriptor() ([]byte, []int) {
+	return file_ship_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Withdrawal) GetJournalId() []byte {
+	if x != nil {
+		return x.JournalId
+	}
+	return nil
+}
+
+func (x *Withdrawal) GetRuns() []uint64 {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *Withdrawal) GetCarried() uint64 {
+	if x != nil {
+		return x.Carried
+	}
+	return 0
+}
+
 // Plan is what a branch was planned for. The store refuses one that is out of date with REFUSAL_RESYNC.
 type Plan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -687,7 +764,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_ship_proto_msgTypes[4]
+	mi := &file_ship_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +776,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[4]
+	mi := &file_ship_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +789,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{4}
+	return file_ship_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Plan) GetLife() uint64 {
@@ -759,7 +836,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_ship_proto_msgTypes[5]
+	mi := &file_ship_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +848,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[5]
+	mi := &file_ship_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +861,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{5}
+	return file_ship_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Batch) GetFirstSeq() uint64 {
@@ -875,7 +952,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_ship_proto_msgTypes[6]
+	mi := &file_ship_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +964,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[6]
+	mi := &file_ship_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +977,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{6}
+	return file_ship_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Report) GetSavedSeq() uint64 {
@@ -978,7 +1055,7 @@ type Down struct {
 
 func (x *Down) Reset() {
 	*x = Down{}
-	mi := &file_ship_proto_msgTypes[7]
+	mi := &file_ship_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1067,7 @@ func (x *Down) String() string {
 func (*Down) ProtoMessage() {}
 
 func (x *Down) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[7]
+	mi := &file_ship_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1080,7 @@ func (x *Down) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Down.ProtoReflect.Descriptor instead.
 func (*Down) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{7}
+	return file_ship_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Down) GetWelcome() *Welcome {
@@ -1133,7 +1210,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_ship_proto_msgTypes[8]
+	mi := &file_ship_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1222,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[8]
+	mi := &file_ship_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1235,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{8}
+	return file_ship_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Welcome) GetCellId() uint64 {
@@ -1276,7 +1353,7 @@ type EpochLanded struct {
 
 func (x *EpochLanded) Reset() {
 	*x = EpochLanded{}
-	mi := &file_ship_proto_msgTypes[9]
+	mi := &file_ship_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1365,7 @@ func (x *EpochLanded) String() string {
 func (*EpochLanded) ProtoMessage() {}
 
 func (x *EpochLanded) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[9]
+	mi := &file_ship_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1378,7 @@ func (x *EpochLanded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochLanded.ProtoReflect.Descriptor instead.
 func (*EpochLanded) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{9}
+	return file_ship_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EpochLanded) GetEpoch() uint32 {
@@ -1347,7 +1424,7 @@ type Findings struct {
 
 func (x *Findings) Reset() {
 	*x = Findings{}
-	mi := &file_ship_proto_msgTypes[10]
+	mi := &file_ship_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1436,7 @@ func (x *Findings) String() string {
 func (*Findings) ProtoMessage() {}
 
 func (x *Findings) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[10]
+	mi := &file_ship_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1449,7 @@ func (x *Findings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Findings.ProtoReflect.Descriptor instead.
 func (*Findings) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{10}
+	return file_ship_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Findings) GetLife() uint64 {
@@ -1491,7 +1568,7 @@ type EarlierFindings struct {
 
 func (x *EarlierFindings) Reset() {
 	*x = EarlierFindings{}
-	mi := &file_ship_proto_msgTypes[11]
+	mi := &file_ship_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1580,7 @@ func (x *EarlierFindings) String() string {
 func (*EarlierFindings) ProtoMessage() {}
 
 func (x *EarlierFindings) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[11]
+	mi := &file_ship_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1593,7 @@ func (x *EarlierFindings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierFindings.ProtoReflect.Descriptor instead.
 func (*EarlierFindings) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{11}
+	return file_ship_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EarlierFindings) GetEpoch() uint32 {
@@ -1557,7 +1634,7 @@ type Stretch struct {
 
 func (x *Stretch) Reset() {
 	*x = Stretch{}
-	mi := &file_ship_proto_msgTypes[12]
+	mi := &file_ship_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1646,7 @@ func (x *Stretch) String() string {
 func (*Stretch) ProtoMessage() {}
 
 func (x *Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[12]
+	mi := &file_ship_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1659,7 @@ func (x *Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
 func (*Stretch) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{12}
+	return file_ship_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Stretch) GetEpoch() uint32 {
@@ -1638,7 +1715,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_ship_proto_msgTypes[13]
+	mi := &file_ship_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1727,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[13]
+	mi := &file_ship_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1740,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{13}
+	return file_ship_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Checksum) GetSeq() uint64 {
@@ -1693,7 +1770,7 @@ type OldBranch struct {
 
 func (x *OldBranch) Reset() {
 	*x = OldBranch{}
-	mi := &file_ship_proto_msgTypes[14]
+	mi := &file_ship_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1782,7 @@ func (x *OldBranch) String() string {
 func (*OldBranch) ProtoMessage() {}
 
 func (x *OldBranch) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[14]
+	mi := &file_ship_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1795,7 @@ func (x *OldBranch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldBranch.ProtoReflect.Descriptor instead.
 func (*OldBranch) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{14}
+	return file_ship_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OldBranch) GetEpoch() uint32 {
@@ -1761,7 +1838,7 @@ type PartlyBilled struct {
 
 func (x *PartlyBilled) Reset() {
 	*x = PartlyBilled{}
-	mi := &file_ship_proto_msgTypes[15]
+	mi := &file_ship_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1850,7 @@ func (x *PartlyBilled) String() string {
 func (*PartlyBilled) ProtoMessage() {}
 
 func (x *PartlyBilled) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[15]
+	mi := &file_ship_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1863,7 @@ func (x *PartlyBilled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartlyBilled.ProtoReflect.Descriptor instead.
 func (*PartlyBilled) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{15}
+	return file_ship_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PartlyBilled) GetLandedBefore() int64 {
@@ -1826,7 +1903,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_ship_proto_msgTypes[16]
+	mi := &file_ship_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1915,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[16]
+	mi := &file_ship_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1928,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{16}
+	return file_ship_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Standing) GetSeq() uint64 {
@@ -1910,7 +1987,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_ship_proto_msgTypes[17]
+	mi := &file_ship_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +1999,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[17]
+	mi := &file_ship_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +2012,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{17}
+	return file_ship_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Refusal) GetKind() RefusalKind {
@@ -1999,7 +2076,7 @@ const file_ship_proto_rawDesc = "" +
 	"\aRunning\x12\x1a\n" +
 	"\bquestion\x18\x01 \x01(\x03R\bquestion\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +
-	"\x05names\x18\x03 \x03(\tR\x05names\"\xea\x02\n" +
+	"\x05names\x18\x03 \x03(\tR\x05names\"\x82\x03\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\x06R\x06cellId\x12\x12\n" +
@@ -2012,7 +2089,8 @@ const file_ship_proto_rawDesc = "" +
 	"\x03ask\x18\x14 \x01(\bR\x03ask\x12\x14\n" +
 	"\x05carry\x18\x15 \x01(\bR\x05carry\x12#\n" +
 	"\ragent_version\x18\x0e \x01(\tR\fagentVersion\x12\x14\n" +
-	"\x05clock\x18- \x01(\x10R\x05clockJ\x04\b\x04\x10\bJ\x04\b\t\x10\x0eJ\x04\b\x0f\x10\x10\"\x94\x02\n" +
+	"\x05clock\x18- \x01(\x10R\x05clock\x12\x16\n" +
+	"\x06sealed\x18< \x01(\bR\x06sealedJ\x04\b\x04\x10\bJ\x04\b\t\x10\x0eJ\x04\b\x0f\x10\x10\"\xc8\x02\n" +
 	"\fJournalEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -2024,7 +2102,14 @@ const file_ship_proto_rawDesc = "" +
 	"\x05saved\x18\x06 \x01(\x04R\x05saved\x12\x12\n" +
 	"\x04copy\x18\a \x01(\bR\x04copy\x12\x19\n" +
 	"\bgiven_up\x18\b \x01(\bR\agivenUp\x12\x1b\n" +
-	"\towes_loss\x18\t \x01(\bR\bowesLoss\"V\n" +
+	"\towes_loss\x18\t \x01(\bR\bowesLoss\x122\n" +
+	"\twithdrawn\x18\x14 \x03(\v2\x14.plimsoll.WithdrawalR\twithdrawn\"Y\n" +
+	"\n" +
+	"Withdrawal\x12\x1d\n" +
+	"\n" +
+	"journal_id\x18\x01 \x01(\fR\tjournalId\x12\x12\n" +
+	"\x04runs\x18\x02 \x03(\x06R\x04runs\x12\x18\n" +
+	"\acarried\x18\x03 \x01(\x04R\acarried\"V\n" +
 	"\x04Plan\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x1d\n" +
 	"\n" +
@@ -2189,7 +2274,7 @@ func file_ship_proto_rawDescGZIP() []byte {
 }
 
 var file_ship_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ship_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_ship_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_ship_proto_goTypes = []any{
 	(Trouble)(0),            // 0: plimsoll.Trouble
 	(Role)(0),               // 1: plimsoll.Role
@@ -2199,64 +2284,66 @@ var file_ship_proto_goTypes = []any{
 	(*Running)(nil),         // 5: plimsoll.Running
 	(*Hello)(nil),           // 6: plimsoll.Hello
 	(*JournalEpoch)(nil),    // 7: plimsoll.JournalEpoch
-	(*Plan)(nil),            // 8: plimsoll.Plan
-	(*Batch)(nil),           // 9: plimsoll.Batch
-	(*Report)(nil),          // 10: plimsoll.Report
-	(*Down)(nil),            // 11: plimsoll.Down
-	(*Welcome)(nil),         // 12: plimsoll.Welcome
-	(*EpochLanded)(nil),     // 13: plimsoll.EpochLanded
-	(*Findings)(nil),        // 14: plimsoll.Findings
-	(*EarlierFindings)(nil), // 15: plimsoll.EarlierFindings
-	(*Stretch)(nil),         // 16: plimsoll.Stretch
-	(*Checksum)(nil),        // 17: plimsoll.Checksum
-	(*OldBranch)(nil),       // 18: plimsoll.OldBranch
-	(*PartlyBilled)(nil),    // 19: plimsoll.PartlyBilled
-	(*Standing)(nil),        // 20: plimsoll.Standing
-	(*Refusal)(nil),         // 21: plimsoll.Refusal
-	(*GrantChange)(nil),     // 22: plimsoll.GrantChange
-	(*Branch)(nil),          // 23: plimsoll.Branch
-	(*Span)(nil),            // 24: plimsoll.Span
-	(*GrantAnswer)(nil),     // 25: plimsoll.GrantAnswer
-	(*Grants)(nil),          // 26: plimsoll.Grants
-	(*HeldTenant)(nil),      // 27: plimsoll.HeldTenant
-	(*Word)(nil),            // 28: plimsoll.Word
+	(*Withdrawal)(nil),      // 8: plimsoll.Withdrawal
+	(*Plan)(nil),            // 9: plimsoll.Plan
+	(*Batch)(nil),           // 10: plimsoll.Batch
+	(*Report)(nil),          // 11: plimsoll.Report
+	(*Down)(nil),            // 12: plimsoll.Down
+	(*Welcome)(nil),         // 13: plimsoll.Welcome
+	(*EpochLanded)(nil),     // 14: plimsoll.EpochLanded
+	(*Findings)(nil),        // 15: plimsoll.Findings
+	(*EarlierFindings)(nil), // 16: plimsoll.EarlierFindings
+	(*Stretch)(nil),         // 17: plimsoll.Stretch
+	(*Checksum)(nil),        // 18: plimsoll.Checksum
+	(*OldBranch)(nil),       // 19: plimsoll.OldBranch
+	(*PartlyBilled)(nil),    // 20: plimsoll.PartlyBilled
+	(*Standing)(nil),        // 21: plimsoll.Standing
+	(*Refusal)(nil),         // 22: plimsoll.Refusal
+	(*GrantChange)(nil),     // 23: plimsoll.GrantChange
+	(*Branch)(nil),          // 24: plimsoll.Branch
+	(*Span)(nil),            // 25: plimsoll.Span
+	(*GrantAnswer)(nil),     // 26: plimsoll.GrantAnswer
+	(*Grants)(nil),          // 27: plimsoll.Grants
+	(*HeldTenant)(nil),      // 28: plimsoll.HeldTenant
+	(*Word)(nil),            // 29: plimsoll.Word
 }
 var file_ship_proto_depIdxs = []int32{
 	6,  // 0: plimsoll.Up.hello:type_name -> plimsoll.Hello
-	9,  // 1: plimsoll.Up.batch:type_name -> plimsoll.Batch
-	10, // 2: plimsoll.Up.report:type_name -> plimsoll.Report
+	10, // 1: plimsoll.Up.batch:type_name -> plimsoll.Batch
+	11, // 2: plimsoll.Up.report:type_name -> plimsoll.Report
 	5,  // 3: plimsoll.Up.running:type_name -> plimsoll.Running
-	22, // 4: plimsoll.Up.grants:type_name -> plimsoll.GrantChange
+	23, // 4: plimsoll.Up.grants:type_name -> plimsoll.GrantChange
 	7,  // 5: plimsoll.Hello.epochs:type_name -> plimsoll.JournalEpoch
-	8,  // 6: plimsoll.Hello.plan:type_name -> plimsoll.Plan
-	23, // 7: plimsoll.JournalEpoch.branch:type_name -> plimsoll.Branch
-	24, // 8: plimsoll.JournalEpoch.runs:type_name -> plimsoll.Span
-	0,  // 9: plimsoll.Report.trouble:type_name -> plimsoll.Trouble
-	12, // 10: plimsoll.Down.welcome:type_name -> plimsoll.Welcome
-	20, // 11: plimsoll.Down.standing:type_name -> plimsoll.Standing
-	21, // 12: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
-	25, // 13: plimsoll.Down.grants:type_name -> plimsoll.GrantAnswer
-	1,  // 14: plimsoll.Welcome.role:type_name -> plimsoll.Role
-	14, // 15: plimsoll.Welcome.findings:type_name -> plimsoll.Findings
-	26, // 16: plimsoll.Welcome.grants:type_name -> plimsoll.Grants
-	13, // 17: plimsoll.Welcome.landed:type_name -> plimsoll.EpochLanded
-	16, // 18: plimsoll.Findings.stretches:type_name -> plimsoll.Stretch
-	18, // 19: plimsoll.Findings.old_branches:type_name -> plimsoll.OldBranch
-	15, // 20: plimsoll.Findings.earlier:type_name -> plimsoll.EarlierFindings
-	27, // 21: plimsoll.Findings.held:type_name -> plimsoll.HeldTenant
-	19, // 22: plimsoll.Findings.partly_billed:type_name -> plimsoll.PartlyBilled
-	28, // 23: plimsoll.Findings.words:type_name -> plimsoll.Word
-	14, // 24: plimsoll.EarlierFindings.findings:type_name -> plimsoll.Findings
-	17, // 25: plimsoll.Stretch.first:type_name -> plimsoll.Checksum
-	17, // 26: plimsoll.Stretch.last:type_name -> plimsoll.Checksum
-	2,  // 27: plimsoll.Standing.state:type_name -> plimsoll.State
-	3,  // 28: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
-	14, // 29: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	9,  // 6: plimsoll.Hello.plan:type_name -> plimsoll.Plan
+	24, // 7: plimsoll.JournalEpoch.branch:type_name -> plimsoll.Branch
+	25, // 8: plimsoll.JournalEpoch.runs:type_name -> plimsoll.Span
+	8,  // 9: plimsoll.JournalEpoch.withdrawn:type_name -> plimsoll.Withdrawal
+	0,  // 10: plimsoll.Report.trouble:type_name -> plimsoll.Trouble
+	13, // 11: plimsoll.Down.welcome:type_name -> plimsoll.Welcome
+	21, // 12: plimsoll.Down.standing:type_name -> plimsoll.Standing
+	22, // 13: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
+	26, // 14: plimsoll.Down.grants:type_name -> plimsoll.GrantAnswer
+	1,  // 15: plimsoll.Welcome.role:type_name -> plimsoll.Role
+	15, // 16: plimsoll.Welcome.findings:type_name -> plimsoll.Findings
+	27, // 17: plimsoll.Welcome.grants:type_name -> plimsoll.Grants
+	14, // 18: plimsoll.Welcome.landed:type_name -> plimsoll.EpochLanded
+	17, // 19: plimsoll.Findings.stretches:type_name -> plimsoll.Stretch
+	19, // 20: plimsoll.Findings.old_branches:type_name -> plimsoll.OldBranch
+	16, // 21: plimsoll.Findings.earlier:type_name -> plimsoll.EarlierFindings
+	28, // 22: plimsoll.Findings.held:type_name -> plimsoll.HeldTenant
+	20, // 23: plimsoll.Findings.partly_billed:type_name -> plimsoll.PartlyBilled
+	29, // 24: plimsoll.Findings.words:type_name -> plimsoll.Word
+	15, // 25: plimsoll.EarlierFindings.findings:type_name -> plimsoll.Findings
+	18, // 26: plimsoll.Stretch.first:type_name -> plimsoll.Checksum
+	18, // 27: plimsoll.Stretch.last:type_name -> plimsoll.Checksum
+	2,  // 28: plimsoll.Standing.state:type_name -> plimsoll.State
+	3,  // 29: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
+	15, // 30: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_ship_proto_init() }
@@ -2272,7 +2359,7 @@ func file_ship_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ship_proto_rawDesc), len(file_ship_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -65,6 +65,10 @@ func (a *admission) decide(by string) error {
 	if err := a.checkPlan(); err != nil {
 		return err
 	}
+	withdrawn, err := a.findWithdrawn()
+	if err != nil {
+		return err
+	}
 	if err := a.closeAbandoned(); err != nil {
 		return err
 	}
@@ -82,6 +86,7 @@ func (a *admission) decide(by string) error {
 		why := fmt.Errorf("the recovered cell has given epoch %d of %s to another journal", a.present.Epoch, a.hello.Host)
 		return refusal{wire.RefusalKind_REFUSAL_RENUMBER, why, a.findings(a.present)}
 	}
+	a.closeWithdrawn(withdrawn)
 	a.retireSettled(a.draft, p.Host)
 	if unfinished != nil {
 		a.seat(unfinished, wire.Role_ROLE_GUEST)
