@@ -214,6 +214,7 @@ type LedgerProducer struct {
 	Standing      *Standing              `protobuf:"bytes,2,opt,name=standing,proto3" json:"standing,omitempty"`              // without an index
 	Naming        *Naming                `protobuf:"bytes,3,opt,name=naming,proto3" json:"naming,omitempty"`                  // absent from version 1
 	RunEnds       []*Checksum            `protobuf:"bytes,4,rep,name=run_ends,json=runEnds,proto3" json:"run_ends,omitempty"` // by seq; absent for the runs that ended before release 0.3
+	Inherited     int64                  `protobuf:"fixed64,6,opt,name=inherited,proto3" json:"inherited,omitempty"`          // its bound when a recovery began, until that is confirmed
 	Grants        *Grants                `protobuf:"bytes,30,opt,name=grants,proto3" json:"grants,omitempty"`                 // absent for the grant that every epoch begins with
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -277,6 +278,13 @@ func (x *LedgerProducer) GetRunEnds() []*Checksum {
 	return nil
 }
 
+func (x *LedgerProducer) GetInherited() int64 {
+	if x != nil {
+		return x.Inherited
+	}
+	return 0
+}
+
 func (x *LedgerProducer) GetGrants() *Grants {
 	if x != nil {
 		return x.Grants
@@ -309,12 +317,13 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"LedgerMark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04time\x18\x02 \x01(\x10R\x04time\"\xf1\x01\n" +
+	"\x04time\x18\x02 \x01(\x10R\x04time\"\x8f\x02\n" +
 	"\x0eLedgerProducer\x12,\n" +
 	"\benrolled\x18\x01 \x01(\v2\x10.plimsoll.NoticeR\benrolled\x12.\n" +
 	"\bstanding\x18\x02 \x01(\v2\x12.plimsoll.StandingR\bstanding\x12(\n" +
 	"\x06naming\x18\x03 \x01(\v2\x10.plimsoll.NamingR\x06naming\x12-\n" +
-	"\brun_ends\x18\x04 \x03(\v2\x12.plimsoll.ChecksumR\arunEnds\x12(\n" +
+	"\brun_ends\x18\x04 \x03(\v2\x12.plimsoll.ChecksumR\arunEnds\x12\x1c\n" +
+	"\tinherited\x18\x06 \x01(\x10R\tinherited\x12(\n" +
 	"\x06grants\x18\x1e \x01(\v2\x10.plimsoll.GrantsR\x06grantsB5Z3github.com/larchpoint/plimsoll/internal/format/wireb\x06proto3"
 
 var (

@@ -117,7 +117,7 @@ func (c *Core) lose(d *draft, p *ledger.Producer, by, reason string) {
 	d.fence(p, by)
 	d.note(p, &wire.Notice{Kind: wire.NoticeKind_NOTICE_LOST, Loss: &wire.Loss{
 		Host: p.Host, Epoch: uint32(p.Epoch), LandedSeq: uint64(p.Seq),
-		From: int64(p.Bound), To: int64(max(p.Bound, c.tenure.cellClock).Add(lossLead)), By: clip(by), Reason: clip(reason),
+		From: int64(d.head.LossFrom(p)), To: int64(max(p.Bound, c.tenure.cellClock).Add(lossLead)), By: clip(by), Reason: clip(reason),
 	}})
 }
 

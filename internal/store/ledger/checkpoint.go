@@ -24,6 +24,7 @@ func (s *Snapshot) Checkpoint() []byte {
 	for p := range s.Producers(event.Producer{}, true) {
 		s.rest.Producers = append(s.rest.Producers, &wire.LedgerProducer{
 			Enrolled: p.Enrolled, Standing: p.Standing(0), Naming: p.wire(), Grants: p.Grants.Wire(), RunEnds: p.runEnds,
+			Inherited: int64(p.inherited),
 		})
 	}
 	data, err := proto.MarshalOptions{}.MarshalAppend([]byte{checkpointVersion}, s.rest)
@@ -92,6 +93,7 @@ func fromState(s *wire.LedgerState) (*Ledger, error) {
 			Producer: event.Producer{Host: p.Enrolled.GetHost(), Epoch: event.Epoch(p.Enrolled.GetEpoch())},
 			Enrolled: p.Enrolled, State: p.Standing.GetState(), IfIdle: p.Standing.GetIfIdle(), naming: names, Grants: grantsOf(p.Grants),
 			Seq: event.Seq(p.Standing.GetSeq()), Sum: event.Sum(p.Standing.GetSum()), Bound: event.Time(p.Standing.GetBound()), runEnds: p.RunEnds,
+			inherited: event.Time(p.Inherited),
 		})
 		if err != nil {
 			return nil, fmt.Errorf("the ledger's checkpoint: %w", err)

@@ -105,7 +105,7 @@ func (l *Ledger) Control(c *wire.Control) error {
 	case *wire.Control_DroppedBy:
 		l.droppedBy = change.DroppedBy
 	case *wire.Control_BeginLife:
-		l.unconfirmed = l.life != nil || change.BeginLife.Published != 0
+		l.setUnconfirmed(l.life != nil || change.BeginLife.Published != 0)
 		l.life = &wire.Life{Id: change.BeginLife.Id, Published: max(change.BeginLife.Published, l.life.GetPublished())}
 		if !change.BeginLife.KeepsBills {
 			l.bills, l.billParts = Bills{}, nil
@@ -114,7 +114,7 @@ func (l *Ledger) Control(c *wire.Control) error {
 	case *wire.Control_Bills:
 		l.takeBills(change.Bills)
 	case *wire.Control_ConfirmRecovery:
-		l.unconfirmed = false
+		l.setUnconfirmed(false)
 	default:
 		return errors.New("unknown control")
 	}

@@ -25,7 +25,9 @@ type Producer struct {
 	Grants   Grants
 	naming
 	runEnds []*wire.Checksum // replaced and never changed
-	slot    int              // its place in the heap, until it leaves
+	// inherited is its bound when a recovery began, until that is confirmed.
+	inherited event.Time
+	slot      int // its place in the heap, until it leaves
 }
 
 // Left reports whether p has left the minimum.
@@ -126,7 +128,7 @@ func (l *Ledger) Note(n *wire.Notice) error {
 		return nil
 	case n.Kind == wire.NoticeKind_NOTICE_RETIRED && fenced:
 		p.State = wire.State_STATE_RETIRED
-	case n.Kind == wire.NoticeKind_NOTICE_LOST && fenced && n.Loss != nil && event.Time(n.Loss.From) == p.Bound:
+	case n.Kind == wire.NoticeKind_NOTICE_LOST && fenced && n.Loss != nil && l.mayStartLoss(p, event.Time(n.Loss.From)):
 		p.State = wire.State_STATE_LOST
 		l.losses = append(l.losses, n.Loss)
 	default:
@@ -134,6 +136,32 @@ func (l *Ledger) Note(n *wire.Notice) error {
 	}
 	l.leave(p)
 	return nil
+}
+
+// LossFrom is where a loss of p begins. Until a recovery is confirmed, the journal that raised its bound may be
+// an image of the disk that is lost, and the earlier life may have declared that loss from any bound since the survivor's.
+func (l *Ledger) LossFrom(p *Producer) event.Time {
+	if !l.unconfirmed {
+		return p.Bound
+	}
+	return max(p.inherited, event.Time(p.Enrolled.Floor), l.watermark)
+}
+
+func (l *Ledger) mayStartLoss(p *Producer, from event.Time) bool {
+	return from == p.Bound || l.unconfirmed && l.watermark <= from && from < p.Bound
+}
+
+// setUnconfirmed begins or ends a recovery. One that begins within another inherits no later bounds.
+func (l *Ledger) setUnconfirmed(unconfirmed bool) {
+	if l.unconfirmed == unconfirmed {
+		return
+	}
+	l.unconfirmed = unconfirmed
+	for _, p := range l.minimum {
+		if p.inherited = event.Unset; unconfirmed {
+			p.inherited = p.Bound
+		}
+	}
 }
 
 // Force takes the condition from a producer's fence, if it has one.
@@ -164,7 +192,7 @@ func (l *Ledger) leave(p *Producer) {
 	if len(l.hosts[p.Host]) == 0 {
 		delete(l.hosts, p.Host)
 	}
-	p.Grants, p.IfIdle = Grants{}, false
+	p.Grants, p.IfIdle, p.inherited = Grants{}, false, event.Unset
 	l.departed.add(p)
 }
 
