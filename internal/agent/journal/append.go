@@ -25,7 +25,7 @@ type Commit struct {
 	run      *scratch  // the events after those
 	first    event.Seq // of run
 	runBy    moment    // if run's times are not by the commit's clock: the latest, and their clock's name
-	runIDs   flags     // flagLocalIDs, if run's are
+	runIDs   flags     // as idFlags gives them, of all its events
 	earliest event.Time
 	origin   origin
 	moved    uint64
@@ -45,7 +45,7 @@ func (c *Commit) Result() (done bool, err error) {
 
 // add closes the run first if it has reached limit bytes, is by another clock, or treats its ids otherwise.
 func (c *Commit) add(e *event.Event, by moment, ids flags, limit int) {
-	if c.run.full() || c.run.Bytes() >= limit || (by.Spell != c.runBy.Spell || ids != c.runIDs) && c.run.Len() > 0 {
+	if c.run.full() || c.run.Bytes() >= limit || (by.Spell != c.runBy.Spell || (ids^c.runIDs)&flagLocalIDs != 0) && c.run.Len() > 0 {
 		last := c.encode()
 		last.data = slices.Clone(last.data)
 		c.full, c.first = append(c.full, last), last.last()+1
@@ -54,7 +54,10 @@ func (c *Commit) add(e *event.Event, by moment, ids flags, limit int) {
 	if c.run.Len() == 0 || by.Time > c.runBy.Time {
 		c.runBy = by
 	}
-	c.runIDs = ids
+	if c.run.Len() == 0 {
+		c.runIDs = 0
+	}
+	c.runIDs |= ids
 	c.run.Add(e)
 	c.earliest = min(c.earliest, e.Time)
 	if e.Moved() {
@@ -209,7 +212,8 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 			if by.Spell != event.Unset {
 				from = j.sandboxes.source(by.Spell)
 			}
-			c.add(&placed, j.dateStop(e, &placed, &saved[i], at, by, from), j.idFlags(e), limit)
+			by = j.dateStop(e, &placed, &saved[i], at, by, from)
+			c.add(&placed, by, j.idFlags(e, &placed), limit)
 			if j.opt.Grants {
 				j.granting.table.Use(e.Tenant, saved[i].Seq, now.Boot)
 			}

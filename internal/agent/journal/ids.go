@@ -128,8 +128,7 @@ func (a *admission) admit(try *attempt, q retryid.Query, result *Saved) error {
 	switch {
 	case err != nil:
 		return err
-	// A retry may come with a new hold, or with the true time that the first try left out.
-	case known && first.Content == try.content && !first.Asked.Contradicts(asked):
+	case known && first.Repeats(&retryid.Entry{Content: try.content, Asked: asked}):
 		*result = Saved{Epoch: first.Epoch, Seq: first.Seq, Time: first.Time, Moved: first.Moved, Duplicate: true}
 		return nil
 	case known:

@@ -15,8 +15,8 @@ type idSource struct {
 	ended   event.Time // every event had been saved by then
 }
 
-// replay implements retryid.Source. A record does not say whether a time was the caller's own, so
-// a retry of its events may give any.
+// replay implements retryid.Source. If a record does not say that a time was the caller's own,
+// a retry of that event may give any.
 func (s idSource) replay(after, through place, visit func(*retryid.Entry, retryid.Age, bool) error) error {
 	err := s.kept.each(func(e *retryid.Entry, savedAt event.Time) error {
 		if !after.Before(e.Position) || through.Before(e.Position) {
@@ -41,7 +41,7 @@ func (s idSource) replay(after, through place, visit func(*retryid.Entry, retryi
 			if r.blind() {
 				age.Saved = retryid.Unknown
 			}
-			entry := retryid.Entry{Key: retryid.Key(e.ID), Position: at, Time: e.Time, Moved: e.Moved(), Content: w.contentHash(e)}
+			entry := retryid.Entry{Key: retryid.Key(e.ID), Position: at, Time: e.Time, Moved: e.Moved(), Content: w.contentHash(e), Asked: askedIn(r, e)}
 			if err := visit(&entry, age, at.Epoch != s.history.epoch() || at.Seq <= s.state.Carried); err != nil {
 				return err
 			}

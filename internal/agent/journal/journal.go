@@ -36,6 +36,7 @@
 // synced. So a bad record is a torn tail only if no later commit, segment, mark or receipt covers it, and it
 // has the shape of one. The top half of the flags counts the block's sectors that hold only zeros.
 // One flag says that the record's ids are local: its block has them, and its sums and batches do not.
+// Two say who dated its events that have ids: the caller, the journal, or both; see clues.go.
 package journal
 
 import (
@@ -106,7 +107,6 @@ type Journal struct {
 	uncorrected error // a correction may not be durable, so nothing may ship
 	carrying    *carrying
 	sealing     bool
-	coarse      bool // the last meter with an id and its own time had whole milliseconds
 
 	queue               []*Commit
 	assigned            event.Seq // the last seq given out

@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/testing/eventtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -132,24 +133,39 @@ func TestAFrozenRecordWithLocalIDsKeepsItsSums(t *testing.T) {
 	}
 }
 
-func TestP1IDsAreShippedWhileMetersHaveCoarseTimes(t *testing.T) {
+func TestP1KeysAndNoIDsAreShippedForEventsWithCoarseTimes(t *testing.T) {
 	r := newRig(t, 1)
 	r.disk.Crash()
 	r.options.LocalIDs = true
 	r.reopen()
 	r.pass(time.Second)
 	events := withIDs("id", renews(5))
-	for i, at := range map[int]event.Time{1: start + 1000, 3: start + 1001} {
-		events[i].Time, events[i].Values = at, []event.Value{{Name: "egress", Amount: 1}}
+	for i, at := range []event.Time{1001, 1000, 2000, 1002, -3000} { // the last is moved
+		events[i].Time = start + at
 	}
+	events[1].Values = []event.Value{{Name: "egress", Amount: 1}}
 	r.save(events...)
-	want := []string{"", events[1].ID, events[2].ID, "", ""}
-	r.wantShipped(0, want, rand.New(rand.NewPCG(1, 0)))
+	check := func() {
+		t.Helper()
+		r.wantShipped(0, make([]string, 5), rand.New(rand.NewPCG(1, 0)))
+		for after := range event.Seq(5) {
+			for through := after + 1; through <= 5; through++ {
+				clues := r.Clues(testkit.Must(r.Read(after, through)))
+				for seq := event.Seq(1); seq <= 5; seq++ {
+					key, keyed := clues.Key(seq)
+					if want := seq != 1 && seq != 4 && after < seq && seq <= through; keyed != want || keyed && key != retryid.Key(events[seq-1].ID) {
+						t.Fatalf("the events after %d and up to %d have the keys %v", after, through, clues.Keys)
+					}
+				}
+			}
+		}
+	}
+	check()
 	r.must(r.CloseSegment())
 	r.do(r.NextCompaction(0))
 	r.disk.Crash()
 	r.reopen()
-	r.wantShipped(0, want, rand.New(rand.NewPCG(1, 0)))
+	check()
 }
 
 func TestAFineClockThatShowsAWholeMillisecondShipsNoID(t *testing.T) {
@@ -163,13 +179,11 @@ func TestAFineClockThatShowsAWholeMillisecondShipsNoID(t *testing.T) {
 		events[i].Time, events[i].Values = at, []event.Value{{Name: "egress", Amount: 1}}
 	}
 	r.save(events...)
-	var wrong error
 	for seq := event.Seq(0); seq < r.Saved().Seq; seq++ {
 		var c event.Columns
 		r.must(block.Decode(testkit.Must(r.Read(seq, seq+1)).Block, &c))
 		if id := eventtest.Events(&c)[0].ID; id != "" {
-			wrong = fmt.Errorf("event %d is shipped with the id %q", seq+1, id)
+			t.Errorf("event %d is shipped with the id %q", seq+1, id)
 		}
 	}
-	testkit.KnownBug(t, 248, wrong)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/clue"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -100,7 +101,7 @@ func (p *Precedents) Wants(epoch event.Epoch, first event.Seq, count int) bool {
 func (p *Precedents) Complete() bool { return len(p.wanted) == 0 }
 
 // Take takes landed events.
-func (p *Precedents) Take(epoch event.Epoch, first event.Seq, c *event.Columns) error {
+func (p *Precedents) Take(epoch event.Epoch, first event.Seq, c *event.Columns, _ clue.Set) error {
 	for i, e := range c.All() {
 		at := place{Epoch: epoch, Seq: first + event.Seq(i)}
 		own, wanted := p.wanted[at]

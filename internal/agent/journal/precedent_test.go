@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/clue"
 )
 
 // A boot begins below the floor, and then its clock steps back. The first copy shifts a slow stamp to the floor,
@@ -33,7 +34,7 @@ func TestP9ASlowStampThatACopyShiftedToTheFloorIsNotTakenForRight(t *testing.T) 
 	if a.must(err); p == nil {
 		t.Fatal("it seeks no precedent")
 	}
-	a.must(first.Walk(0, func(seq event.Seq, _ int, c *event.Columns) error { return p.Take(epoch, seq, c) }))
+	a.must(first.Walk(0, func(seq event.Seq, _ int, c *event.Columns) error { return p.Take(epoch, seq, c, clue.Set{}) }))
 	a.must(a.settle())
 	a.wantLastBilledAt(happened)
 	if rest, _ := a.shipped(0); billedAt(&rest[0]).Sub(happened).Abs() > a.options.MaxSkew {

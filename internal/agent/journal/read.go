@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/format/clue"
 )
 
 const (
@@ -23,6 +24,9 @@ const (
 type Batch struct {
 	End   Position
 	Block []byte
+
+	clues  clue.Set
+	unsure []clue.Key // of the events whose records do not say who dated them
 }
 
 func (r *record) reaches(events int) bool { return r.count >= events || r.length >= BatchBytes/2 }
@@ -45,10 +49,7 @@ func (l *eventLog) Read(seq, through event.Seq) (Batch, error) {
 	if n == 1 && records[0].first == seq+1 && records[0].last() <= through {
 		var data []byte
 		err = l.blocks(s, records[:1], &data, func(r *record, body []byte) (bool, error) {
-			b = Batch{r.end(), body}
-			if r.localIDs() && r.is(flagIDs) {
-				b.Block, err = withoutIDs(r, body)
-			}
+			b, err = wholeRecord(r, body)
 			return false, err
 		})
 		return b, err
@@ -59,21 +60,24 @@ func (l *eventLog) Read(seq, through event.Seq) (Batch, error) {
 		if err := decode(r, body, 0, &w.decoded); err != nil {
 			return false, err
 		}
-		if r.localIDs() {
-			w.decoded.IDs = event.IDs{}
-		}
 		end := r.end()
 		if through < end.Seq {
 			w.decoded.Truncate(int(through - r.first + 1))
-			end = Position{through, r.before.After(r.first, w.decoded.Fingerprints(nil))}
+			end = Position{through, r.before.After(r.first, r.shipped(&w.decoded).Fingerprints(nil))}
 		}
 		if seq >= r.first {
 			w.decoded.Drop(int(seq - r.first + 1))
 		}
-		if !w.merge() {
+		ids := w.decoded.IDs
+		if r.localIDs() {
+			w.decoded.IDs = event.IDs{}
+		}
+		merged := w.merge()
+		if w.decoded.IDs = ids; !merged {
 			return false, nil
 		}
 		b.End = end
+		b.addClues(r, max(r.first, seq+1), &w.decoded)
 		return end.Seq < through, nil
 	})
 	if w.Len() == 0 {
@@ -81,6 +85,22 @@ func (l *eventLog) Read(seq, through event.Seq) (Batch, error) {
 	}
 	b.Block = block.Append(nil, &w.Columns)
 	return b, nil
+}
+
+// wholeRecord returns the batch of one record, and decodes no more of it than it must.
+func wholeRecord(r *record, body []byte) (b Batch, err error) {
+	b = Batch{End: r.end(), Block: body}
+	w := getScratch()
+	defer w.release()
+	if r.localIDs() || r.mixed() {
+		if err := decode(r, body, 0, &w.decoded); err != nil {
+			return b, err
+		}
+	}
+	if b.addClues(r, r.first, &w.decoded); r.localIDs() && r.is(flagIDs) {
+		b.Block, err = withoutIDs(r, body)
+	}
+	return b, err
 }
 
 // withoutIDs returns a copy of a record's block that has no ids.

@@ -13,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/format/clue"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -202,13 +203,13 @@ func (r *Recall) Wants(epoch event.Epoch, first event.Seq, count int) bool {
 func (r *Recall) Complete() bool { return r.unseen == 0 }
 
 // Take takes landed events. No commit job may be under way.
-func (r *Recall) Take(epoch event.Epoch, first event.Seq, c *event.Columns) error {
+func (r *Recall) Take(epoch event.Epoch, first event.Seq, c *event.Columns, clues clue.Set) error {
 	w := getScratch()
 	defer w.release()
 	for i, e := range c.All() {
 		if at := (place{Epoch: epoch, Seq: first + event.Seq(i)}); r.wanted[epoch].Has(at.Seq) {
 			r.unseen--
-			if err := r.take(at, e, w); err != nil {
+			if err := r.take(at, e, clues, w); err != nil {
 				return r.j.idReadFailed(err, r.boot)
 			}
 		}
@@ -216,10 +217,13 @@ func (r *Recall) Take(epoch event.Epoch, first event.Seq, c *event.Columns) erro
 	return nil
 }
 
-func (r *Recall) take(at place, e *event.Event, w *scratch) error {
+func (r *Recall) take(at place, e *event.Event, clues clue.Set, w *scratch) error {
 	ids := r.j.ids
 	entry := retryid.Entry{Position: at, Time: e.Time, Moved: e.Moved(), Content: w.contentHash(e)}
-	if e.ID == "" {
+	key, keyed := clues.Key(at.Seq)
+	if e.ID != "" {
+		key = retryid.Key(e.ID)
+	} else if !keyed {
 		r.twins = true
 		for entry.Key = w.twinKey(e, e.FirstTime()); ; entry.Key++ {
 			if other, known, err := ids.FindRecalled(entry.Key); err != nil || known && other.Position == at {
@@ -230,14 +234,14 @@ func (r *Recall) take(at place, e *event.Event, w *scratch) error {
 			}
 		}
 	}
-	entry.Key = retryid.Key(e.ID)
+	entry.Key, entry.Asked = key, askedIf(clues.OwnTimes.Has(at.Seq), e)
 	own, known, err := ids.FindOwn(entry.Key)
 	switch {
 	case err != nil:
 		return err
 	case !known:
 		r.remember(&entry, e)
-	case own.Content == entry.Content: // the log does not say whether a time was the caller's own
+	case own.Repeats(&entry):
 		r.noteRepeat(own.Position, e)
 	}
 	return nil
@@ -271,18 +275,19 @@ func (r *Recall) findUnindexed() error {
 	}
 	j, upTo, w := r.j, r.j.ids.RecalledUpTo(), getScratch()
 	defer w.release()
-	return j.Walk(r.base, func(first event.Seq, _ int, c *event.Columns) error {
+	return j.walkFrom(r.base, func(from *record, c *event.Columns) error {
 		if c == nil {
 			return nil
 		}
 		for i, e := range c.All() {
-			seq := first + event.Seq(i)
+			seq := max(from.first, r.base+1) + event.Seq(i)
 			if e.ID == "" || r.landed.Own.Has(seq) {
 				continue
 			}
 			key := retryid.Key(e.ID)
 			other, repeat, err := j.ids.FindRecalled(key)
-			repeat = repeat && r.wanted[other.Epoch].Has(other.Seq) && other.Content == w.contentHash(e) // a recovery may have undone an earlier reading's
+			repeat = repeat && r.wanted[other.Epoch].Has(other.Seq) && // a recovery may have undone an earlier reading's
+				other.Repeats(&retryid.Entry{Content: w.contentHash(e), Asked: askedIn(from, e)})
 			if err == nil && !repeat && r.twins && e.FirstTime() <= upTo {
 				_, repeat, err = j.recalled.twins.claim(j.ids, w.twinKey(e, e.FirstTime()), key)
 			}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/clue"
 	"github.com/larchpoint/plimsoll/internal/testing/eventtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -21,7 +22,7 @@ func TestP9ADuplicateListsNoSandboxThatARecalledStopHasEnded(t *testing.T) {
 		r := newRig(t, 1)
 		other := r.State().Epoch + 1
 		recall := testkit.Must(r.BeginRecall(HostLandings{Epochs: map[event.Epoch]event.Seq{other: event.Seq(len(landed))}}, r.now))
-		r.must(recall.Take(other, 1, eventtest.Columns(landed)))
+		r.must(recall.Take(other, 1, eventtest.Columns(landed), clue.Set{}))
 		r.must(recall.Done())
 		r.disk.Crash()
 		r.reopen()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+	"github.com/larchpoint/plimsoll/internal/format/clue"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/testing/eventtest"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
@@ -46,7 +47,7 @@ func TestP1ARepeatIsFoundThoughItsOwnIDHasExpired(t *testing.T) {
 
 			other := r.State().Epoch + 1
 			recall := testkit.Must(r.BeginRecall(HostLandings{Epochs: map[event.Epoch]event.Seq{other: event.Seq(len(landed))}}, r.now))
-			r.must(recall.Take(other, 1, eventtest.Columns(landed)))
+			r.must(recall.Take(other, 1, eventtest.Columns(landed), clue.Set{}))
 			r.must(r.Trim(r.now))
 			r.must(recall.Done())
 			if got := r.State().Enrolment.Runs.Of(runs.Repeats); !slices.Equal(got, runs.Between(1, 2)) {
@@ -62,7 +63,7 @@ func TestP1IDsThatARecallCouldNotStoreAreReadAgain(t *testing.T) {
 	landed[0].Time = start
 	landings := HostLandings{Epochs: map[event.Epoch]event.Seq{other: 1}}
 	recall := testkit.Must(r.BeginRecall(landings, r.now))
-	r.must(recall.Take(other, 1, eventtest.Columns(landed)))
+	r.must(recall.Take(other, 1, eventtest.Columns(landed), clue.Set{}))
 	r.disk.SetHook(func(_ memdisk.Op, path string) error {
 		if strings.Contains(path, "ids-recalled-") {
 			return syscall.EIO

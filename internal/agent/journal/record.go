@@ -26,11 +26,13 @@ var (
 type flags uint32
 
 const (
-	flagBegin    flags = 1 << iota // first of a commit, so all that is before it had been synced
-	flagEnd                        // last of a commit
-	flagIDs                        // some event has an id
-	flagHole                       // never stored: stands for events that cannot be read
-	flagLocalIDs                   // the ids are not shipped, and the sums leave them out
+	flagBegin      flags = 1 << iota // first of a commit, so all that is before it had been synced
+	flagEnd                          // last of a commit
+	flagIDs                          // some event has an id
+	flagHole                         // never stored: stands for events that cannot be read
+	flagLocalIDs                     // the ids are not shipped, and the sums leave them out
+	flagOwnTimes                     // some event with an id has the time that its caller gave
+	flagOtherTimes                   // some has not
 )
 
 // origin is how a record's events came to be saved.

@@ -2,7 +2,6 @@ package journal
 
 import (
 	"slices"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -10,27 +9,12 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 )
 
-// An event that landed with no id may have had a local one. It is recalled by its content and time, and
+// An event that landed with no id and no key may have had a local id. It is recalled by its content and time, and
 // the first id that comes with the same is taken for its own. Events that are alike in both have
 // consecutive keys.
 
 // maxTwinClaims bounds memory. Events that are alike have one time, and so are retried together.
 const maxTwinClaims = 1 << 14
-
-// idFlags says whether a new event's id stays local. It does not while the caller dates meters by a coarse
-// clock, since two of those can be alike in content and time. Its other events follow suit, to share their records.
-func (j *Journal) idFlags(e *event.Event) flags {
-	if !j.opt.LocalIDs {
-		return 0
-	}
-	if e.ID != "" && e.Time != event.Unset && slices.ContainsFunc(e.Values, isMeter) {
-		j.coarse = e.Time == e.Time.Window(time.Millisecond)
-	}
-	if j.coarse {
-		return 0
-	}
-	return flagLocalIDs
-}
 
 // twinKey leaves out the lease, which a daemon may have changed before its retry.
 func (w *scratch) twinKey(e *event.Event, t event.Time) uint64 {

@@ -127,6 +127,7 @@ func (s *Shipper) batch(beat bool, now clock.Now) (b *wire.Batch, pause time.Dur
 		Sum: uint64(next.End.Sum), Block: next.Block, Bound: int64(bound), Seal: seal, Backlog: ready && backlog > 0,
 		ByGrant: ready && s.byGrant(),
 	}
+	b.Clues = s.own.Clues(next).Wire(s.sent.Seq+1, int(b.Count))
 	s.sent, s.sealSent, s.promised = next.End, seal, max(s.promised, bound)
 	if ready {
 		s.track(b, now)

@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/format/clue"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
@@ -34,7 +35,7 @@ type recalling struct {
 // landingsReader takes some of the host's landed events.
 type landingsReader interface {
 	Wants(epoch event.Epoch, first event.Seq, count int) bool
-	Take(epoch event.Epoch, first event.Seq, c *event.Columns) error
+	Take(epoch event.Epoch, first event.Seq, c *event.Columns, clues clue.Set) error
 }
 
 // checkIDs ends the connection unless the journal has the ids of all that its host has landed.
@@ -119,7 +120,11 @@ func (r *recalling) read(frame *wire.ReadFrame, to landingsReader) error {
 			if err := block.Decode(l.Block, &events); err != nil {
 				return err
 			}
-			if err := to.Take(l.Epoch, l.FirstSeq, &events); err != nil {
+			clues, err := clue.In(&e.Entry, event.Producer{Host: r.request.Host, Epoch: l.Epoch}, l.FirstSeq, int(l.Count))
+			if err != nil {
+				return err
+			}
+			if err := to.Take(l.Epoch, l.FirstSeq, &events, clues); err != nil {
 				return err
 			}
 		}

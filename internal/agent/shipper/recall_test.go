@@ -402,7 +402,7 @@ func TestP1WithLocalIDsMetersThatAreAlikeOnACoarseClockAreToldApart(t *testing.T
 			}
 			next.give(first)
 			w.run(3 * time.Second)
-			if got := w.store.landed["meter"]; got.ID != "second" {
+			if got := w.store.landed["meter"]; got.epoch != next.j.State().Epoch || got.epoch == 1 || got.ID != "" {
 				t.Fatalf("with a tick of %v and cut off %t, the second lands as %+v", tick, cut, got)
 			}
 		}

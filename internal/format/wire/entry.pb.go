@@ -107,6 +107,8 @@ type Entry struct {
 	Grants   []*GrantChange `protobuf:"bytes,17,rep,name=grants,proto3" json:"grants,omitempty"`
 	// Fences that take the condition from earlier ones. They apply after the notices, and readers do not see them.
 	Forced []*Notice `protobuf:"bytes,18,rep,name=forced,proto3" json:"forced,omitempty"`
+	// For the batches that have any. They are not in Landing, of which a packed segment keeps no other field.
+	Clues []*LandingClues `protobuf:"bytes,19,rep,name=clues,proto3" json:"clues,omitempty"`
 	// Never stored. For a reader that wants few events, what the batches left out add to each window.
 	LeftOut       []*Window `protobuf:"bytes,20,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -262,6 +264,13 @@ func (x *Entry) GetForced() []*Notice {
 	return nil
 }
 
+func (x *Entry) GetClues() []*LandingClues {
+	if x != nil {
+		return x.Clues
+	}
+	return nil
+}
+
 func (x *Entry) GetLeftOut() []*Window {
 	if x != nil {
 		return x.LeftOut
@@ -363,6 +372,137 @@ func (x *Landing) GetBound() int64 {
 	return 0
 }
 
+// Clues lets another journal of the host tell a retry of a batch's events from a new event.
+type Clues struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Lengths of stretches, in turn: of other events, and of those that, if they have an id, have their caller's own time.
+	OwnTimes []uint32 `protobuf:"varint,1,rep,packed,name=own_times,json=ownTimes,proto3" json:"own_times,omitempty"`
+	// The hashes of some local ids. Each has the number of events between it and the one before.
+	Keyed         []uint32 `protobuf:"varint,2,rep,packed,name=keyed,proto3" json:"keyed,omitempty"`
+	Keys          []uint64 `protobuf:"fixed64,3,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Clues) Reset() {
+	*x = Clues{}
+	mi := &file_entry_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Clues) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Clues) ProtoMessage() {}
+
+func (x *Clues) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Clues.ProtoReflect.Descriptor instead.
+func (*Clues) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Clues) GetOwnTimes() []uint32 {
+	if x != nil {
+		return x.OwnTimes
+	}
+	return nil
+}
+
+func (x *Clues) GetKeyed() []uint32 {
+	if x != nil {
+		return x.Keyed
+	}
+	return nil
+}
+
+func (x *Clues) GetKeys() []uint64 {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+type LandingClues struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	Epoch         uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	FirstSeq      uint64                 `protobuf:"varint,3,opt,name=first_seq,json=firstSeq,proto3" json:"first_seq,omitempty"`
+	Clues         *Clues                 `protobuf:"bytes,4,opt,name=clues,proto3" json:"clues,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LandingClues) Reset() {
+	*x = LandingClues{}
+	mi := &file_entry_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LandingClues) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LandingClues) ProtoMessage() {}
+
+func (x *LandingClues) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LandingClues.ProtoReflect.Descriptor instead.
+func (*LandingClues) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LandingClues) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *LandingClues) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *LandingClues) GetFirstSeq() uint64 {
+	if x != nil {
+		return x.FirstSeq
+	}
+	return 0
+}
+
+func (x *LandingClues) GetClues() *Clues {
+	if x != nil {
+		return x.Clues
+	}
+	return nil
+}
+
 type Notice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          NoticeKind             `protobuf:"varint,1,opt,name=kind,proto3,enum=plimsoll.NoticeKind" json:"kind,omitempty"`
@@ -381,7 +521,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_entry_proto_msgTypes[2]
+	mi := &file_entry_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +533,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[2]
+	mi := &file_entry_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +546,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{2}
+	return file_entry_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Notice) GetKind() NoticeKind {
@@ -490,7 +630,7 @@ type Branch struct {
 
 func (x *Branch) Reset() {
 	*x = Branch{}
-	mi := &file_entry_proto_msgTypes[3]
+	mi := &file_entry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +642,7 @@ func (x *Branch) String() string {
 func (*Branch) ProtoMessage() {}
 
 func (x *Branch) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[3]
+	mi := &file_entry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +655,7 @@ func (x *Branch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Branch.ProtoReflect.Descriptor instead.
 func (*Branch) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{3}
+	return file_entry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Branch) GetEpoch() uint32 {
@@ -544,7 +684,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_entry_proto_msgTypes[4]
+	mi := &file_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +696,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[4]
+	mi := &file_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +709,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{4}
+	return file_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Span) GetRun() uint64 {
@@ -603,7 +743,7 @@ type RunRanges struct {
 
 func (x *RunRanges) Reset() {
 	*x = RunRanges{}
-	mi := &file_entry_proto_msgTypes[5]
+	mi := &file_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +755,7 @@ func (x *RunRanges) String() string {
 func (*RunRanges) ProtoMessage() {}
 
 func (x *RunRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[5]
+	mi := &file_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +768,7 @@ func (x *RunRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunRanges.ProtoReflect.Descriptor instead.
 func (*RunRanges) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{5}
+	return file_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RunRanges) GetRun() uint64 {
@@ -660,7 +800,7 @@ type Naming struct {
 
 func (x *Naming) Reset() {
 	*x = Naming{}
-	mi := &file_entry_proto_msgTypes[6]
+	mi := &file_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +812,7 @@ func (x *Naming) String() string {
 func (*Naming) ProtoMessage() {}
 
 func (x *Naming) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[6]
+	mi := &file_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +825,7 @@ func (x *Naming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Naming.ProtoReflect.Descriptor instead.
 func (*Naming) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{6}
+	return file_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Naming) GetHost() string {
@@ -738,7 +878,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_entry_proto_msgTypes[7]
+	mi := &file_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +890,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[7]
+	mi := &file_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +903,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{7}
+	return file_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Loss) GetHost() string {
@@ -829,7 +969,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_entry_proto_msgTypes[8]
+	mi := &file_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +981,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[8]
+	mi := &file_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +994,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{8}
+	return file_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Window) GetStart() int64 {
@@ -910,7 +1050,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_entry_proto_msgTypes[9]
+	mi := &file_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1062,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[9]
+	mi := &file_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1075,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{9}
+	return file_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Control) GetChange() isControl_Change {
@@ -1058,7 +1198,7 @@ type Bills struct {
 
 func (x *Bills) Reset() {
 	*x = Bills{}
-	mi := &file_entry_proto_msgTypes[10]
+	mi := &file_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1210,7 @@ func (x *Bills) String() string {
 func (*Bills) ProtoMessage() {}
 
 func (x *Bills) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[10]
+	mi := &file_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1223,7 @@ func (x *Bills) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bills.ProtoReflect.Descriptor instead.
 func (*Bills) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{10}
+	return file_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Bills) GetNames() []*RunRanges {
@@ -1146,7 +1286,7 @@ type HeldTenant struct {
 
 func (x *HeldTenant) Reset() {
 	*x = HeldTenant{}
-	mi := &file_entry_proto_msgTypes[11]
+	mi := &file_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1298,7 @@ func (x *HeldTenant) String() string {
 func (*HeldTenant) ProtoMessage() {}
 
 func (x *HeldTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[11]
+	mi := &file_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1311,7 @@ func (x *HeldTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldTenant.ProtoReflect.Descriptor instead.
 func (*HeldTenant) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{11}
+	return file_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HeldTenant) GetTenant() string {
@@ -1202,7 +1342,7 @@ type Word struct {
 
 func (x *Word) Reset() {
 	*x = Word{}
-	mi := &file_entry_proto_msgTypes[12]
+	mi := &file_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1354,7 @@ func (x *Word) String() string {
 func (*Word) ProtoMessage() {}
 
 func (x *Word) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[12]
+	mi := &file_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1367,7 @@ func (x *Word) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Word.ProtoReflect.Descriptor instead.
 func (*Word) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{12}
+	return file_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Word) GetHost() string {
@@ -1272,7 +1412,7 @@ type ReaderPosition struct {
 
 func (x *ReaderPosition) Reset() {
 	*x = ReaderPosition{}
-	mi := &file_entry_proto_msgTypes[13]
+	mi := &file_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1424,7 @@ func (x *ReaderPosition) String() string {
 func (*ReaderPosition) ProtoMessage() {}
 
 func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[13]
+	mi := &file_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1437,7 @@ func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderPosition.ProtoReflect.Descriptor instead.
 func (*ReaderPosition) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{13}
+	return file_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReaderPosition) GetName() string {
@@ -1347,7 +1487,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_entry_proto_msgTypes[14]
+	mi := &file_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1499,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[14]
+	mi := &file_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1512,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{14}
+	return file_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Life) GetId() uint64 {
@@ -1400,7 +1540,7 @@ var File_entry_proto protoreflect.FileDescriptor
 
 const file_entry_proto_rawDesc = "" +
 	"\n" +
-	"\ventry.proto\x12\bplimsoll\x1a\fgrants.proto\"\xb1\x05\n" +
+	"\ventry.proto\x12\bplimsoll\x1a\fgrants.proto\"\xdf\x05\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
@@ -1421,7 +1561,8 @@ const file_entry_proto_rawDesc = "" +
 	"\rsealed_before\x18\x0f \x01(\x10R\fsealedBefore\x12\x1a\n" +
 	"\bfrontier\x18\x10 \x01(\x10R\bfrontier\x12-\n" +
 	"\x06grants\x18\x11 \x03(\v2\x15.plimsoll.GrantChangeR\x06grants\x12(\n" +
-	"\x06forced\x18\x12 \x03(\v2\x10.plimsoll.NoticeR\x06forced\x12+\n" +
+	"\x06forced\x18\x12 \x03(\v2\x10.plimsoll.NoticeR\x06forced\x12,\n" +
+	"\x05clues\x18\x13 \x03(\v2\x16.plimsoll.LandingCluesR\x05clues\x12+\n" +
 	"\bleft_out\x18\x14 \x03(\v2\x10.plimsoll.WindowR\aleftOut\"\xa4\x01\n" +
 	"\aLanding\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
@@ -1430,7 +1571,16 @@ const file_entry_proto_rawDesc = "" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12\x10\n" +
 	"\x03sum\x18\x05 \x01(\x06R\x03sum\x12\x14\n" +
 	"\x05block\x18\x06 \x01(\fR\x05block\x12\x14\n" +
-	"\x05bound\x18\a \x01(\x10R\x05bound\"\xb8\x02\n" +
+	"\x05bound\x18\a \x01(\x10R\x05bound\"N\n" +
+	"\x05Clues\x12\x1b\n" +
+	"\town_times\x18\x01 \x03(\rR\bownTimes\x12\x14\n" +
+	"\x05keyed\x18\x02 \x03(\rR\x05keyed\x12\x12\n" +
+	"\x04keys\x18\x03 \x03(\x06R\x04keys\"|\n" +
+	"\fLandingClues\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1b\n" +
+	"\tfirst_seq\x18\x03 \x01(\x04R\bfirstSeq\x12%\n" +
+	"\x05clues\x18\x04 \x01(\v2\x0f.plimsoll.CluesR\x05clues\"\xb8\x02\n" +
 	"\x06Notice\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.plimsoll.NoticeKindR\x04kind\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x14\n" +
@@ -1537,54 +1687,58 @@ func file_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_entry_proto_goTypes = []any{
 	(NoticeKind)(0),        // 0: plimsoll.NoticeKind
 	(*Entry)(nil),          // 1: plimsoll.Entry
 	(*Landing)(nil),        // 2: plimsoll.Landing
-	(*Notice)(nil),         // 3: plimsoll.Notice
-	(*Branch)(nil),         // 4: plimsoll.Branch
-	(*Span)(nil),           // 5: plimsoll.Span
-	(*RunRanges)(nil),      // 6: plimsoll.RunRanges
-	(*Naming)(nil),         // 7: plimsoll.Naming
-	(*Loss)(nil),           // 8: plimsoll.Loss
-	(*Window)(nil),         // 9: plimsoll.Window
-	(*Control)(nil),        // 10: plimsoll.Control
-	(*Bills)(nil),          // 11: plimsoll.Bills
-	(*HeldTenant)(nil),     // 12: plimsoll.HeldTenant
-	(*Word)(nil),           // 13: plimsoll.Word
-	(*ReaderPosition)(nil), // 14: plimsoll.ReaderPosition
-	(*Life)(nil),           // 15: plimsoll.Life
-	(*GrantChange)(nil),    // 16: plimsoll.GrantChange
+	(*Clues)(nil),          // 3: plimsoll.Clues
+	(*LandingClues)(nil),   // 4: plimsoll.LandingClues
+	(*Notice)(nil),         // 5: plimsoll.Notice
+	(*Branch)(nil),         // 6: plimsoll.Branch
+	(*Span)(nil),           // 7: plimsoll.Span
+	(*RunRanges)(nil),      // 8: plimsoll.RunRanges
+	(*Naming)(nil),         // 9: plimsoll.Naming
+	(*Loss)(nil),           // 10: plimsoll.Loss
+	(*Window)(nil),         // 11: plimsoll.Window
+	(*Control)(nil),        // 12: plimsoll.Control
+	(*Bills)(nil),          // 13: plimsoll.Bills
+	(*HeldTenant)(nil),     // 14: plimsoll.HeldTenant
+	(*Word)(nil),           // 15: plimsoll.Word
+	(*ReaderPosition)(nil), // 16: plimsoll.ReaderPosition
+	(*Life)(nil),           // 17: plimsoll.Life
+	(*GrantChange)(nil),    // 18: plimsoll.GrantChange
 }
 var file_entry_proto_depIdxs = []int32{
 	2,  // 0: plimsoll.Entry.batches:type_name -> plimsoll.Landing
-	3,  // 1: plimsoll.Entry.notices:type_name -> plimsoll.Notice
-	10, // 2: plimsoll.Entry.controls:type_name -> plimsoll.Control
-	9,  // 3: plimsoll.Entry.added:type_name -> plimsoll.Window
-	9,  // 4: plimsoll.Entry.sealed:type_name -> plimsoll.Window
-	8,  // 5: plimsoll.Entry.losses:type_name -> plimsoll.Loss
-	7,  // 6: plimsoll.Entry.namings:type_name -> plimsoll.Naming
-	16, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
-	3,  // 8: plimsoll.Entry.forced:type_name -> plimsoll.Notice
-	9,  // 9: plimsoll.Entry.left_out:type_name -> plimsoll.Window
-	0,  // 10: plimsoll.Notice.kind:type_name -> plimsoll.NoticeKind
-	4,  // 11: plimsoll.Notice.branch:type_name -> plimsoll.Branch
-	8,  // 12: plimsoll.Notice.loss:type_name -> plimsoll.Loss
-	7,  // 13: plimsoll.Notice.naming:type_name -> plimsoll.Naming
-	5,  // 14: plimsoll.Naming.runs:type_name -> plimsoll.Span
-	6,  // 15: plimsoll.Naming.owes:type_name -> plimsoll.RunRanges
-	14, // 16: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
-	15, // 17: plimsoll.Control.begin_life:type_name -> plimsoll.Life
-	11, // 18: plimsoll.Control.bills:type_name -> plimsoll.Bills
-	6,  // 19: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
-	13, // 20: plimsoll.Bills.word:type_name -> plimsoll.Word
-	12, // 21: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	5,  // 1: plimsoll.Entry.notices:type_name -> plimsoll.Notice
+	12, // 2: plimsoll.Entry.controls:type_name -> plimsoll.Control
+	11, // 3: plimsoll.Entry.added:type_name -> plimsoll.Window
+	11, // 4: plimsoll.Entry.sealed:type_name -> plimsoll.Window
+	10, // 5: plimsoll.Entry.losses:type_name -> plimsoll.Loss
+	9,  // 6: plimsoll.Entry.namings:type_name -> plimsoll.Naming
+	18, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
+	5,  // 8: plimsoll.Entry.forced:type_name -> plimsoll.Notice
+	4,  // 9: plimsoll.Entry.clues:type_name -> plimsoll.LandingClues
+	11, // 10: plimsoll.Entry.left_out:type_name -> plimsoll.Window
+	3,  // 11: plimsoll.LandingClues.clues:type_name -> plimsoll.Clues
+	0,  // 12: plimsoll.Notice.kind:type_name -> plimsoll.NoticeKind
+	6,  // 13: plimsoll.Notice.branch:type_name -> plimsoll.Branch
+	10, // 14: plimsoll.Notice.loss:type_name -> plimsoll.Loss
+	9,  // 15: plimsoll.Notice.naming:type_name -> plimsoll.Naming
+	7,  // 16: plimsoll.Naming.runs:type_name -> plimsoll.Span
+	8,  // 17: plimsoll.Naming.owes:type_name -> plimsoll.RunRanges
+	16, // 18: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
+	17, // 19: plimsoll.Control.begin_life:type_name -> plimsoll.Life
+	13, // 20: plimsoll.Control.bills:type_name -> plimsoll.Bills
+	8,  // 21: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
+	15, // 22: plimsoll.Bills.word:type_name -> plimsoll.Word
+	14, // 23: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }
@@ -1593,7 +1747,7 @@ func file_entry_proto_init() {
 		return
 	}
 	file_grants_proto_init()
-	file_entry_proto_msgTypes[9].OneofWrappers = []any{
+	file_entry_proto_msgTypes[11].OneofWrappers = []any{
 		(*Control_SetReader)(nil),
 		(*Control_DeleteReader)(nil),
 		(*Control_BeginLife)(nil),
@@ -1607,7 +1761,7 @@ func file_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_entry_proto_rawDesc), len(file_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -828,8 +828,11 @@ type Batch struct {
 	// Sent on credit. A live batch needs none.
 	Backlog bool `protobuf:"varint,8,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	// Its events may be behind the frontier, each under its tenant's grant.
-	ByGrant       bool     `protobuf:"varint,30,opt,name=by_grant,json=byGrant,proto3" json:"by_grant,omitempty"`
-	CopiedTo      []string `protobuf:"bytes,20,rep,name=copied_to,json=copiedTo,proto3" json:"copied_to,omitempty"` // the followers to which a copy of the block is on its way
+	ByGrant  bool     `protobuf:"varint,30,opt,name=by_grant,json=byGrant,proto3" json:"by_grant,omitempty"`
+	CopiedTo []string `protobuf:"bytes,20,rep,name=copied_to,json=copiedTo,proto3" json:"copied_to,omitempty"` // the followers to which a copy of the block is on its way
+	Clues    *Clues   `protobuf:"bytes,40,opt,name=clues,proto3" json:"clues,omitempty"`
+	// How far the journal has read the ids of its host's epochs, if that may fall short of the welcome.
+	Recalled      []*EpochLanded `protobuf:"bytes,41,rep,name=recalled,proto3" json:"recalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -930,6 +933,20 @@ func (x *Batch) GetByGrant() bool {
 func (x *Batch) GetCopiedTo() []string {
 	if x != nil {
 		return x.CopiedTo
+	}
+	return nil
+}
+
+func (x *Batch) GetClues() *Clues {
+	if x != nil {
+		return x.Clues
+	}
+	return nil
+}
+
+func (x *Batch) GetRecalled() []*EpochLanded {
+	if x != nil {
+		return x.Recalled
 	}
 	return nil
 }
@@ -2114,7 +2131,7 @@ const file_ship_proto_rawDesc = "" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x1d\n" +
 	"\n" +
 	"keep_times\x18\x02 \x01(\bR\tkeepTimes\x12\x1b\n" +
-	"\tkeep_from\x18\x03 \x01(\x10R\bkeepFrom\"\xfd\x01\n" +
+	"\tkeep_from\x18\x03 \x01(\x10R\bkeepFrom\"\xd7\x02\n" +
 	"\x05Batch\x12\x1b\n" +
 	"\tfirst_seq\x18\x01 \x01(\x04R\bfirstSeq\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x1d\n" +
@@ -2126,7 +2143,9 @@ const file_ship_proto_rawDesc = "" +
 	"\x04seal\x18\a \x01(\bR\x04seal\x12\x18\n" +
 	"\abacklog\x18\b \x01(\bR\abacklog\x12\x19\n" +
 	"\bby_grant\x18\x1e \x01(\bR\abyGrant\x12\x1b\n" +
-	"\tcopied_to\x18\x14 \x03(\tR\bcopiedTo\"\xce\x01\n" +
+	"\tcopied_to\x18\x14 \x03(\tR\bcopiedTo\x12%\n" +
+	"\x05clues\x18( \x01(\v2\x0f.plimsoll.CluesR\x05clues\x121\n" +
+	"\brecalled\x18) \x03(\v2\x15.plimsoll.EpochLandedR\brecalled\"\xce\x01\n" +
 	"\x06Report\x12\x1b\n" +
 	"\tsaved_seq\x18\x01 \x01(\x04R\bsavedSeq\x12#\n" +
 	"\rbacklog_bytes\x18\x02 \x01(\x04R\fbacklogBytes\x12+\n" +
@@ -2302,10 +2321,11 @@ var file_ship_proto_goTypes = []any{
 	(*GrantChange)(nil),     // 23: plimsoll.GrantChange
 	(*Branch)(nil),          // 24: plimsoll.Branch
 	(*Span)(nil),            // 25: plimsoll.Span
-	(*GrantAnswer)(nil),     // 26: plimsoll.GrantAnswer
-	(*Grants)(nil),          // 27: plimsoll.Grants
-	(*HeldTenant)(nil),      // 28: plimsoll.HeldTenant
-	(*Word)(nil),            // 29: plimsoll.Word
+	(*Clues)(nil),           // 26: plimsoll.Clues
+	(*GrantAnswer)(nil),     // 27: plimsoll.GrantAnswer
+	(*Grants)(nil),          // 28: plimsoll.Grants
+	(*HeldTenant)(nil),      // 29: plimsoll.HeldTenant
+	(*Word)(nil),            // 30: plimsoll.Word
 }
 var file_ship_proto_depIdxs = []int32{
 	6,  // 0: plimsoll.Up.hello:type_name -> plimsoll.Hello
@@ -2318,32 +2338,34 @@ var file_ship_proto_depIdxs = []int32{
 	24, // 7: plimsoll.JournalEpoch.branch:type_name -> plimsoll.Branch
 	25, // 8: plimsoll.JournalEpoch.runs:type_name -> plimsoll.Span
 	8,  // 9: plimsoll.JournalEpoch.withdrawn:type_name -> plimsoll.Withdrawal
-	0,  // 10: plimsoll.Report.trouble:type_name -> plimsoll.Trouble
-	13, // 11: plimsoll.Down.welcome:type_name -> plimsoll.Welcome
-	21, // 12: plimsoll.Down.standing:type_name -> plimsoll.Standing
-	22, // 13: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
-	26, // 14: plimsoll.Down.grants:type_name -> plimsoll.GrantAnswer
-	1,  // 15: plimsoll.Welcome.role:type_name -> plimsoll.Role
-	15, // 16: plimsoll.Welcome.findings:type_name -> plimsoll.Findings
-	27, // 17: plimsoll.Welcome.grants:type_name -> plimsoll.Grants
-	14, // 18: plimsoll.Welcome.landed:type_name -> plimsoll.EpochLanded
-	17, // 19: plimsoll.Findings.stretches:type_name -> plimsoll.Stretch
-	19, // 20: plimsoll.Findings.old_branches:type_name -> plimsoll.OldBranch
-	16, // 21: plimsoll.Findings.earlier:type_name -> plimsoll.EarlierFindings
-	28, // 22: plimsoll.Findings.held:type_name -> plimsoll.HeldTenant
-	20, // 23: plimsoll.Findings.partly_billed:type_name -> plimsoll.PartlyBilled
-	29, // 24: plimsoll.Findings.words:type_name -> plimsoll.Word
-	15, // 25: plimsoll.EarlierFindings.findings:type_name -> plimsoll.Findings
-	18, // 26: plimsoll.Stretch.first:type_name -> plimsoll.Checksum
-	18, // 27: plimsoll.Stretch.last:type_name -> plimsoll.Checksum
-	2,  // 28: plimsoll.Standing.state:type_name -> plimsoll.State
-	3,  // 29: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
-	15, // 30: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	26, // 10: plimsoll.Batch.clues:type_name -> plimsoll.Clues
+	14, // 11: plimsoll.Batch.recalled:type_name -> plimsoll.EpochLanded
+	0,  // 12: plimsoll.Report.trouble:type_name -> plimsoll.Trouble
+	13, // 13: plimsoll.Down.welcome:type_name -> plimsoll.Welcome
+	21, // 14: plimsoll.Down.standing:type_name -> plimsoll.Standing
+	22, // 15: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
+	27, // 16: plimsoll.Down.grants:type_name -> plimsoll.GrantAnswer
+	1,  // 17: plimsoll.Welcome.role:type_name -> plimsoll.Role
+	15, // 18: plimsoll.Welcome.findings:type_name -> plimsoll.Findings
+	28, // 19: plimsoll.Welcome.grants:type_name -> plimsoll.Grants
+	14, // 20: plimsoll.Welcome.landed:type_name -> plimsoll.EpochLanded
+	17, // 21: plimsoll.Findings.stretches:type_name -> plimsoll.Stretch
+	19, // 22: plimsoll.Findings.old_branches:type_name -> plimsoll.OldBranch
+	16, // 23: plimsoll.Findings.earlier:type_name -> plimsoll.EarlierFindings
+	29, // 24: plimsoll.Findings.held:type_name -> plimsoll.HeldTenant
+	20, // 25: plimsoll.Findings.partly_billed:type_name -> plimsoll.PartlyBilled
+	30, // 26: plimsoll.Findings.words:type_name -> plimsoll.Word
+	15, // 27: plimsoll.EarlierFindings.findings:type_name -> plimsoll.Findings
+	18, // 28: plimsoll.Stretch.first:type_name -> plimsoll.Checksum
+	18, // 29: plimsoll.Stretch.last:type_name -> plimsoll.Checksum
+	2,  // 30: plimsoll.Standing.state:type_name -> plimsoll.State
+	3,  // 31: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
+	15, // 32: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_ship_proto_init() }

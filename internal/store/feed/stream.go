@@ -333,6 +333,11 @@ func selection(s span, host string) (*wire.Logged, error) {
 		logged.Skip, logged.Beyond = logged.Skip+uint32(run.From), run.Count-uint32(run.To)
 		own.Batches = append(own.Batches, run.Wire())
 	}
+	for _, c := range s.Clues {
+		if c.Host == host {
+			own.Clues = append(own.Clues, c)
+		}
+	}
 	for _, n := range s.Notices {
 		if s.whole && n.Host == host {
 			own.Notices = append(own.Notices, n)

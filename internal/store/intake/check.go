@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/format/clue"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
@@ -127,6 +129,9 @@ func (c Checker) check(b *batch) error {
 		return fmt.Errorf("it claims %d events and has %d", b.Count, s.columns.Len())
 	}
 	first := event.Seq(b.FirstSeq)
+	if _, err := clue.Parse(b.Clues, first, int(b.Count)); err != nil {
+		return err
+	}
 	s.prints = s.columns.Fingerprints(s.prints[:0])
 	if event.Sum(b.SumBefore).After(first, s.prints) != event.Sum(b.Sum) {
 		return errors.New("its events do not match its checksum")
@@ -151,6 +156,10 @@ func (c Checker) split(whole *wire.Batch, events int, span time.Duration) (parts
 	if err := block.Decode(whole.Block, &columns); err != nil {
 		return nil, err
 	}
+	clues, err := clue.Parse(whole.Clues, event.Seq(whole.FirstSeq), int(whole.Count))
+	if err != nil {
+		return nil, err
+	}
 	var part event.Builder
 	seq, sum := event.Seq(whole.FirstSeq), event.Sum(whole.SumBefore)
 	var reach event.Time // the last window that the part may have; it only rises
@@ -166,7 +175,7 @@ func (c Checker) split(whole *wire.Batch, events int, span time.Duration) (parts
 		after := sum.After(seq, part.Fingerprints(nil))
 		parts = append(parts, &batch{partial: true, Batch: &wire.Batch{
 			FirstSeq: uint64(seq), Count: uint32(part.Len()), SumBefore: uint64(sum), Sum: uint64(after),
-			Block: block.Append(nil, &part.Columns), Backlog: whole.Backlog, ByGrant: whole.ByGrant,
+			Block: block.Append(nil, &part.Columns), Backlog: whole.Backlog, ByGrant: whole.ByGrant, Clues: clues.Wire(seq, part.Len()),
 		}})
 		seq, sum = seq+event.Seq(part.Len()), after
 		part.Reset()
@@ -187,7 +196,11 @@ func (c Checker) split(whole *wire.Batch, events int, span time.Duration) (parts
 // size is about the memory that b takes, and at least what it adds to an entry.
 func (b *batch) size() int {
 	const fixed, perWindow = 64 + event.MaxHostBytes, 48
-	return fixed + len(b.Block) + perWindow*len(b.windows)
+	size := fixed + len(b.Block) + perWindow*len(b.windows)
+	if b.Clues != nil {
+		size += fixed + proto.Size(b.Clues)
+	}
+	return size
 }
 
 // bare reports whether b is only a bound.

@@ -203,6 +203,9 @@ func (c *Core) take(d *draft, s *Session) {
 			d.copied = append(d.copied, copied{len(d.entry.Batches), b.digest})
 		}
 		d.entry.Batches = append(d.entry.Batches, landing.Wire())
+		if b.Count > 0 && b.Clues != nil {
+			d.entry.Clues = append(d.entry.Clues, &wire.LandingClues{Host: p.Host, Epoch: uint32(p.Epoch), FirstSeq: b.FirstSeq, Clues: b.Clues})
+		}
 	}
 	for _, w := range b.windows {
 		d.added = ledger.Merge(d.added, w)

@@ -150,7 +150,7 @@ func (h *host) appendOnce(call *journal.Call, facts []*fact, stamps []stamp) err
 			start := h.grantFor(f.event.Tenant)
 			f.ungranted, f.liftedByGrant = start == event.MaxTime, saved[i].Moved && saved[i].Time == start
 			h.checkUngranted(f, call)
-			h.noteID(f, &events[i])
+			h.noteID(f)
 			if h.id.flipped {
 				f.promised = h.promised
 			}

@@ -35,7 +35,6 @@ type host struct {
 	copied        bool        // the disk is a file-by-file copy
 	doubt         *doubt      // nil while its journal knows the time
 	localIDs      bool        // the present process keeps ids on the host
-	coarseMeters  bool        // but its last dated meter had whole milliseconds
 }
 
 // agent is what a host's process has in memory.
@@ -84,7 +83,7 @@ func (h *host) open() error {
 	}
 	h.chooseMode(&opt)
 	opt.LocalIDs = h.oneIn(3) // so it differs between starts, copies and adopters
-	h.localIDs, h.coarseMeters = opt.LocalIDs, false
+	h.localIDs = opt.LocalIDs
 	j, err := journal.Open(opt, h.clock())
 	if err != nil {
 		h.noteFailedStart()

@@ -16,15 +16,8 @@ func (h *host) keepsID(f *fact) bool {
 }
 
 // noteID records whether the id of an event that has just been taken must land with it, or must not.
-func (h *host) noteID(f *fact, e *event.Event) {
-	isMeter := func(v event.Value) bool {
-		return !slices.Contains([]string{event.LeaseMS, event.VCPUMilli, event.MemoryMiB}, v.Name)
-	}
-	if e.ID != "" && e.Time != event.Unset && slices.ContainsFunc(e.Values, isMeter) {
-		h.coarseMeters = e.Time%1000 == 0
-	}
-	stays := h.localIDs && !h.coarseMeters
-	f.idStays, f.idShips = f.idStays || stays, f.idShips || !stays
+func (h *host) noteID(f *fact) {
+	f.idStays, f.idShips = f.idStays || h.localIDs, f.idShips || !h.localIDs
 }
 
 // retry appends an event with an id, and again later, whatever has become of the first call.
@@ -96,7 +89,7 @@ func (h *host) retryCutOff(f *fact, happened event.Time) {
 	events, saved := []event.Event{f.event}, make([]journal.Saved, 1)
 	events[0].Time = happened
 	if _, err := h.journal.Append(events, saved, h.clock()); err == nil && !saved[0].Duplicate {
-		h.noteSavedAgain(f, &events[0], happened, saved[0])
+		h.noteSavedAgain(f, happened, saved[0])
 		h.reached["retry saved again while cut off"]++
 	}
 }
@@ -107,7 +100,7 @@ func (h *host) retryDated(f *fact, happened event.Time) {
 	events[0].Time = happened
 	_, err := h.journal.Append(events, saved, h.clock())
 	if err == nil && !saved[0].Duplicate && h.mustTakeForNew(f, happened) {
-		h.noteSavedAgain(f, &events[0], happened, saved[0])
+		h.noteSavedAgain(f, happened, saved[0])
 		h.reached["retry saved again after damage"]++
 		return
 	}

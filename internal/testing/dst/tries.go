@@ -35,8 +35,8 @@ func (h *host) lostID(f *fact) bool {
 }
 
 // noteSavedAgain records a retry that gave the time asked, and that the journal has just taken for a new event.
-func (h *host) noteSavedAgain(f *fact, e *event.Event, asked event.Time, saved journal.Saved) {
-	h.noteID(f, e)
+func (h *host) noteSavedAgain(f *fact, asked event.Time, saved journal.Saved) {
+	h.noteID(f)
 	h.check.appends++
 	try := &fact{number: f.number, host: f.host, event: f.event, order: h.check.appends, saved: saved, stamp: h.circumstances(), dated: f.retryTime}
 	try.event.Time = asked

@@ -45,6 +45,12 @@ type Entry struct {
 	Moved   bool
 }
 
+// Repeats reports whether two events with one id are tries of the same. A retry may come with a new hold, or
+// with the true time that the first try left out.
+func (e *Entry) Repeats(other *Entry) bool {
+	return e.Content == other.Content && !e.Asked.Contradicts(other.Asked)
+}
+
 // Key hashes an id.
 func Key(id string) uint64 { return xxh3.HashString(id) }
 

@@ -1,0 +1,100 @@
+package journal
+
+import (
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+	"github.com/larchpoint/plimsoll/internal/format/clue"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
+)
+
+// A block lacks two facts that another journal of the host needs, to tell a retry from a new event. One is
+// whether a time was the caller's own, which a retry must then repeat. The other is a local id. Content and
+// time stand for that, unless the time is in whole milliseconds: two events can be alike on so coarse a clock.
+
+// idFlags returns what the record of a new event says of it.
+func (j *Journal) idFlags(given, placed *event.Event) (f flags) {
+	if j.opt.LocalIDs {
+		f = flagLocalIDs
+	}
+	switch {
+	case given.ID == "":
+		return f
+	case given.Hold == "" && given.Time == placed.FirstTime():
+		return f | flagOwnTimes
+	}
+	return f | flagOtherTimes
+}
+
+// dating returns the flags that say who dated the events with ids. A record of release 0.2 has neither.
+func (o origin) dating() flags {
+	if o.flags&(flagIDs|flagOwnTimes) == flagIDs {
+		return flagOtherTimes
+	}
+	return o.flags & (flagOwnTimes | flagOtherTimes)
+}
+
+func (o origin) mixed() bool { return o.dating() == flagOwnTimes|flagOtherTimes }
+
+// askedIn is the time that the caller gave an event of a record, if the record shows that.
+func askedIn(r *record, e *event.Event) retryid.Asked {
+	return askedIf(r.dating() == flagOwnTimes, e)
+}
+
+// askedIf gives nothing for an event that may have lost its first time for want of room.
+func askedIf(ownTime bool, e *event.Event) retryid.Asked {
+	if !ownTime || !hasRoomForFirstTime(e) {
+		return 0
+	}
+	return retryid.AskedFor(e.FirstTime())
+}
+
+// addClues takes a record's events from first to the batch's end. Unless the record is mixed or has
+// local ids, c is not used.
+func (b *Batch) addClues(r *record, first event.Seq, c *event.Columns) {
+	if r.dating() == flagOwnTimes {
+		b.clues.OwnTimes.Add(first-1, b.End.Seq)
+	}
+	if !r.mixed() && !r.localIDs() || len(c.IDs.Packed) == 0 {
+		return
+	}
+	var id []byte
+	moves := c.Moves
+	for i, t := range c.Times {
+		if len(moves) > 0 && moves[0].Index == i {
+			moved := event.Event{Time: t, ReportedTime: moves[0].Reported, Labels: c.Shapes[c.Refs[i]].Labels}
+			t, moves = moved.FirstTime(), moves[1:]
+		}
+		if r.localIDs() && t != t.Window(time.Millisecond) || len(c.IDs.At(i)) == 0 {
+			continue
+		}
+		id = c.IDs.AppendText(id[:0], i)
+		key := clue.Key{Seq: first + event.Seq(i), Hash: retryid.Key(string(id))}
+		if r.localIDs() {
+			b.clues.Keys = append(b.clues.Keys, key)
+		}
+		if r.mixed() {
+			b.unsure = append(b.unsure, key)
+		}
+	}
+}
+
+// Clues returns those of a batch of any of the journal's epochs. Where a record does not say who dated an
+// event, its id does. If that cannot be read, the event ships all the same, and its retry may give any time.
+func (j *Journal) Clues(b Batch) clue.Set {
+	var own runs.Ranges
+	for _, key := range b.unsure {
+		first, known, err := j.ids.FindOwn(key.Hash)
+		if err != nil {
+			break
+		}
+		if known && first.Asked != 0 {
+			own.Add(key.Seq-1, key.Seq)
+		}
+	}
+	if len(own) > 0 {
+		b.clues.OwnTimes = b.clues.OwnTimes.With(own)
+	}
+	return b.clues
+}
