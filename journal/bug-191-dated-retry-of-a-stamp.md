@@ -8,6 +8,6 @@
 
 **Fix.** The same id and content make a repeat, as they already did on a journal that had read the ids first.
 
-**Cost.** An id that is used again on another journal, with the same content and another time, counts as a retry.
+**Cost.** An id that is used again on another journal, with the same content and another time, counted as a retry. That was [bug 266](bug-266-reused-id-is-dropped.md).
 
 **Test.** `TestP1ARetrySavedWhileCutOffMayGiveATimeThatItsFirstTryLacked`.

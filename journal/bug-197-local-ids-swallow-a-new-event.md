@@ -15,3 +15,5 @@ Refusing such an event was rejected: most are true retries, the refusal would fa
 **What remains.** Two events that are alike to the microsecond, that have no meter, or of which release 0.2 saved the first. `docs/promises.md` says so.
 
 **Tests.** `TestP1WithLocalIDsMetersThatAreAlikeOnACoarseClockAreToldApart`, `TestP1IDsAreShippedWhileMetersHaveCoarseTimes`. The other tests of the recall now date their meters off the millisecond, so that their ids stay local.
+
+**Later.** Shipping the ids was [bug 248](bug-248-local-ids-are-shipped.md). A hash beside the block has replaced it, for every type of event, and the test of shipped ids went with it.

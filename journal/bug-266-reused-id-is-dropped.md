@@ -6,7 +6,7 @@
 
 **Cause.** The log did not say whether a time was the caller's own. Only then does another time show that an event is no retry.
 
-**Fix.** The log says so, in the field that [248](bug-248-local-ids-reach-readers.md) added. Two flags of a record say whether it has such events, and others. For one that has both, the shipper asks the journal's ids. One function now judges two tries, wherever they meet.
+**Fix.** The log says so, in the field that [248](bug-248-local-ids-are-shipped.md) added. Two flags of a record say whether it has such events, and others. For one that has both, the shipper asks the journal's ids. One function now judges two tries, wherever they meet.
 
 **Cost.** About 30 bytes for a batch that has such events, and a lookup for each event of a mixed record. A retry that gives another time than its first try, against the docs, lands again if a cut-off copy saves it. The trackers can do that for a change that was made while the agent was down and the wall clock was wrong for a while.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The fix of [197](bug-197-local-ids-swallow-a-new-event.md) looked only at meters.
 
-**Fix.** That of [248](bug-248-local-ids-reach-readers.md), which covers every event with a coarse time.
+**Fix.** That of [248](bug-248-local-ids-are-shipped.md), which covers every event with a coarse time.
 
 **What remains.** Two events that are alike to the microsecond, off the millisecond. A hash for every event would close that, and give up half of what the flag saves.
 
