@@ -24,6 +24,7 @@ type vitals struct {
 	// The boot-time clock when this boot first opened the journal, and the least offset of a checked time since, to within the skew.
 	Opened time.Duration `json:"opened,omitzero"`
 	Least  clock.Offset  `json:"least,omitzero,string"`
+	Step   step          `json:"step,omitzero"`
 }
 
 // noteOffset takes that of a time of this boot which is known to be right.
@@ -64,10 +65,11 @@ func (j *Journal) noteVitals(now clock.Now) {
 	}
 	v, at := &j.sandboxes.vitals, j.read(now)
 	if v.BootID != j.opt.BootID {
-		v.Opened, v.Least = now.Boot, 0
+		v.Opened, v.Least, v.Step = now.Boot, 0, step{}
 	} else if v.Boot > 0 {
-		j.noteStepBack(*v, at)
+		j.noteStepBack(at)
 	}
+	j.stepBack.resumed = true
 	v.BootID, v.Time, v.Boot = j.opt.BootID, at.time, now.Boot
 	// A start replays events by the last Least, so a step back lowers it only if it must, and has the list saved.
 	if !at.unchecked && (v.Least == 0 || at.time < max(v.Least.At(v.Opened), v.Least.At(now.Boot-j.opt.MaxSkew))) {

@@ -61,7 +61,7 @@ func (j *Journal) HoldFor(call *Call, tenant string, ttl time.Duration, now cloc
 	j.NoteAlive(now)
 	at := j.read(now)
 	tag := tagOf(j.spells.named(j.spells.of(at, now, j.floor)))
-	h := &hold{time: max(at.time, j.granting.floorOf(tenant, j.floor)), tenant: tenant, after: j.assigned, end: at.time.Add(ttl), expiry: now.Boot + ttl}
+	h := &hold{time: max(at.time, j.granting.floorOf(tenant, j.floor)), tenant: tenant, offset: clock.OffsetOf(at.time, at.boot), end: at.time.Add(ttl), expiry: now.Boot + ttl}
 	token, err := j.holds.take(h, at.time, io.MultiReader(bytes.NewReader(tag[:]), j.opt.Rand))
 	if err != nil {
 		return Hold{}, err

@@ -19,7 +19,8 @@ import (
 
 // The holds file is an array of slots. One that is in use has a frame of a token (16), the
 // hold's end in the journal's time (8) and, if the floor lifted the hold above the time in its token,
-// the time that it holds (8). Ending a hold overwrites its slot with zeros, which needs no room on the disk.
+// the time that it holds (8). At byte 44 is a frame of its clock's offset (8), which release 0.2 left out.
+// Ending a hold overwrites its slot with zeros, which needs no room on the disk.
 //
 // A hold is synced before its caller gets it, and the floor waits until its end is synced too. So no
 // bound has passed a hold that a start finds, and the floor can begin there. A slot that cannot be
@@ -27,6 +28,7 @@ import (
 const (
 	holdsFile     = "holds"
 	holdSlotBytes = 64
+	holdClockAt   = 44
 	tokenBytes    = 16 // what the clock read, a holdTag, and five random bytes
 )
 
@@ -35,7 +37,7 @@ type hold struct {
 	end      event.Time
 	expiry   time.Duration // on the boot-time clock
 	tenant   string        // whose grant it keeps, if it named one; not in the file
-	after    event.Seq     // the last event that was appended before it; not in the file
+	offset   clock.Offset  // of the clock that gave its time, or zero if that is not known
 	slot     int
 	restored bool // so expiry rests on a reading of the clock that may have been wrong
 	shifted  bool // its times are true, though its token's is not
@@ -110,7 +112,9 @@ func (t *holdTable) write(h *hold, token []byte) error {
 	if h.time != event.Time(le.Uint64(token)) {
 		content = le.AppendUint64(content, uint64(h.time))
 	}
-	err := writeSlot(t.file, h.slot, frame(content))
+	slot := make([]byte, holdClockAt, holdSlotBytes)
+	copy(slot, frame(content))
+	err := writeSlot(t.file, h.slot, append(slot, frame(le.AppendUint64(nil, uint64(h.offset)))...))
 	if err != nil {
 		t.ending = append(t.ending, h) // the slot may hold it all the same
 	}
@@ -226,7 +230,8 @@ func (t *holdTable) load(at reading, now clock.Now, least event.Time) error {
 	}
 	t.file = disk.Pin(t.fs, path, f)
 	for ; (t.slots+1)*holdSlotBytes <= len(data); t.slots++ {
-		content, err := unframe(data[t.slots*holdSlotBytes:][:holdSlotBytes])
+		slot := data[t.slots*holdSlotBytes:][:holdSlotBytes]
+		content, err := unframe(slot)
 		if errors.Is(err, errVersion) {
 			return fmt.Errorf("%s: %w", path, err)
 		}
@@ -237,6 +242,9 @@ func (t *holdTable) load(at reading, now clock.Now, least event.Time) error {
 		h := &hold{time: event.Time(le.Uint64(content)), end: event.Time(le.Uint64(content[tokenBytes:])), slot: t.slots, restored: true, synced: true}
 		if lifted := content[tokenBytes+8:]; len(lifted) == 8 {
 			h.time = event.Time(le.Uint64(lifted))
+		}
+		if offset, _ := unframe(slot[holdClockAt:]); len(offset) == 8 {
+			h.offset = clock.Offset(le.Uint64(offset))
 		}
 		h.expiry = now.Boot + min(h.end.Sub(at.time), MaxHoldTTL)
 		t.live[hex.EncodeToString(content[:tokenBytes])] = h

@@ -14,92 +14,204 @@ import (
 // placed before the hibernate that it followed, and its whole run go unbilled. Such an event goes up to
 // its sandbox's last take or stop, if it would follow from that. It also goes up to the last renew, whose size
 // would otherwise outlast its own. That costs no more than the step.
+//
+// Which of two events came first is told on the boot-time clock, by when their times were read.
 
-// stepBack is the last small step back of the journal's time. The zero value is none.
+// step is the last small step back of the journal's time in this boot. The zero value is none.
+type step struct {
+	By time.Duration `json:"by"`
+	// The times that can have been shown both before and after it.
+	From event.Time `json:"from"`
+	To   event.Time `json:"to"`
+
+	Before clock.Offset `json:"before,string"` // of the clock that it ended
+	After  place        `json:"after"`         // the events up to here were appended before it
+}
+
+func (s *step) spans(t event.Time) bool { return s.By > 0 && s.From <= t && t <= s.To }
+
+// gave reports whether a clock of that offset is one that followed the step.
+func (s *step) gave(o clock.Offset) bool {
+	behind := s.Before.At(0).Sub(o.At(0))
+	return behind > min(s.By/2, sameClock) && behind <= s.By+sameClock
+}
+
+// stepBack is what has happened since the step. A start works it out again.
 type stepBack struct {
-	by       time.Duration
-	from, to event.Time                  // the times that can have been shown both before and after it
-	holds    map[string]*hold            // taken before it, so they are in order as they are
-	placed   map[running.Name]placedTurn // since it, as the list of sandboxes has only what is synced
+	resumed bool
+	holds   map[string]*hold            // taken before it, so they are in order as they are
+	placed  map[running.Name]placedTurn // since it, as the list of sandboxes has only what is synced
+	read    map[running.Name]lastRead
+	unread  readAt // stands for every sandbox, if a start could not read all the events since it
 }
 
 // placedTurn is what an append since the step has made of a sandbox.
 type placedTurn struct {
 	running.Turn
+	last    event.Type
 	renewed event.Time // in the present run
 	latest  event.Time // of any event
 	after   event.Seq  // the append's first event follows it
-	moved   bool
 }
 
-// noteStepBack takes the previous reading of this boot, and the present one.
-func (j *Journal) noteStepBack(was vitals, at reading) {
+// readAt is when an event's time was read, on the boot-time clock.
+type readAt struct {
+	said   time.Duration // if the clock that followed the step gave it
+	latest time.Duration // the same, but no later than its append
+}
+
+func (r readAt) max(o readAt) readAt { return readAt{max(r.said, o.said), max(r.latest, o.latest)} }
+
+// lastRead is the latest of a sandbox's events since the step, and of its takes and stops.
+type lastRead struct{ event, turn readAt }
+
+func (b *stepBack) noteRead(name running.Name, kind event.Type, at readAt) {
+	last := b.read[name]
+	if last.event = last.event.max(at); kind != event.Renew {
+		last.turn = last.turn.max(at)
+	}
+	b.read[name] = last
+}
+
+// rival is the latest reading that an event must follow. A renew that overtook a take or stop does not hold that back.
+func (b *stepBack) rival(name running.Name, kind event.Type) readAt {
+	if kind == event.Renew {
+		return b.read[name].event.max(b.unread)
+	}
+	return b.read[name].turn.max(b.unread)
+}
+
+// bootAt is when the journal's present clock showed a time.
+func (r *reading) bootAt(t event.Time) time.Duration { return r.boot - r.time.Sub(t) }
+
+// noteStepBack takes a reading, before the vitals do. They have the previous one of this boot.
+func (j *Journal) noteStepBack(at reading) {
+	was, b := &j.sandboxes.vitals, &j.stepBack
 	before, after := clock.OffsetOf(was.Time, was.Boot), clock.OffsetOf(at.time, at.boot)
-	s, by := &j.stepBack, before.At(0).Sub(after.At(0))
+	s, by := &was.Step, before.At(0).Sub(after.At(0))
 	largest := 2 * j.opt.MaxSkew // between two clocks that are each within the skew
 	if at.unchecked {
 		largest = j.opt.MaxSkew / 2 // a larger one likely ends a wrong clock, which a shift will put in order exactly
 	}
-	if by > largest || by <= sameClock && at.time >= was.Time || at.boot < was.Boot {
-		if s.by > 0 && at.time > s.to.Add(lateWithin) {
-			*s = stepBack{}
+	switch from := after.At(was.Boot); {
+	case by > largest || by <= sameClock && at.time >= was.Time || at.boot < was.Boot:
+		if s.By > 0 && at.time > s.To.Add(lateWithin) {
+			*s, *b = step{}, stepBack{}
 		}
+	case s.By > 0 && from <= s.To:
+		s.By, s.From, s.To = s.By+by, min(s.From, from), max(s.To, before.At(at.boot))
+	case b.resumed:
+		*s = step{by, from, before.At(at.boot), before, place{Epoch: j.state.Epoch, Seq: j.assigned}}
+		j.beginStepBack()
+	default: // the last process may have seen it too, after its last mark
+		*s = step{by, from, before.At(at.boot), before, place{Epoch: j.mark.Epoch, Seq: j.mark.Saved.Seq}}
+	}
+	if !b.resumed && s.By > 0 {
+		j.resumeStepBack(s, at)
+	}
+}
+
+func (j *Journal) beginStepBack() {
+	j.stepBack = stepBack{holds: maps.Clone(j.holds.live), placed: map[running.Name]placedTurn{}, read: map[running.Name]lastRead{}}
+}
+
+// resumeStepBack goes through the holds and the events that earlier processes have saved since a step.
+func (j *Journal) resumeStepBack(s *step, at reading) {
+	j.beginStepBack()
+	b := &j.stepBack
+	maps.DeleteFunc(b.holds, func(_ string, h *hold) bool { return s.gave(h.offset) })
+	if j.state.Epoch == 0 {
 		return
 	}
-	if from := after.At(was.Boot); s.by > 0 && from <= s.to {
-		s.by, s.from, s.to = s.by+by, min(s.from, from), max(s.to, before.At(at.boot))
-	} else {
-		*s = stepBack{by, from, before.At(at.boot), maps.Clone(j.holds.live), map[running.Name]placedTurn{}}
+	since := func(r record) bool { return r.savedAt <= at.time } // the clock has yet to show a later time again
+	err := j.history.replay(s.After, j.history.end(), since, func(_ place, r *record, c *event.Columns) error {
+		appended := min(at.bootAt(r.savedAt)+sameClock, at.boot) // a commit takes appends for a moment
+		for _, e := range c.All() {
+			if said := at.bootAt(e.FirstTime()); since(*r) && s.spans(e.FirstTime()) {
+				b.noteRead(ownName(e), e.Type, readAt{said, min(said, appended)})
+			}
+		}
+		return nil
+	})
+	if err != nil || s.After.Before(j.history.deleted(j.state.Past)) {
+		b.unread = readAt{at.boot, at.boot}
 	}
+}
+
+// ownName is the name of an event's sandbox, in memory of its own.
+func ownName(e *event.Event) running.Name {
+	return running.Name{Tenant: strings.Clone(e.Tenant), Sandbox: strings.Clone(e.Sandbox)}
 }
 
 // keepOrder places an event again if a step back has put it before the one that it follows.
 // Its record does not say so, and a shift goes by its first time.
 func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d dating, at reading) {
-	s, t := &j.stepBack, trueTime(placed)
-	if s.by == 0 || t < s.from || t > s.to || s.holds[given.Hold] != nil {
-		delete(s.placed, running.Name{Tenant: given.Tenant, Sandbox: given.Sandbox})
+	s, b, t := &j.sandboxes.vitals.Step, &j.stepBack, trueTime(placed)
+	if !s.spans(t) || !b.resumed {
+		delete(b.placed, running.Name{Tenant: given.Tenant, Sandbox: given.Sandbox})
 		return
 	}
-	name := running.Name{Tenant: strings.Clone(given.Tenant), Sandbox: strings.Clone(given.Sandbox)}
-	last, known := s.placed[name]
+	name := ownName(given)
+	last, known := b.placed[name]
 	if !known {
-		last.Turn, last.renewed, last.latest = j.sandboxes.LastTurn(name), j.sandboxes.LastRenew(name), j.sandboxes.LastTime(name)
+		list := &j.sandboxes
+		last = placedTurn{Turn: list.LastTurn(name), last: list.LastType(name), renewed: list.LastRenew(name), latest: list.LastTime(name)}
 	}
-	// An append is in order. Across appends, a caller's time that is not fresh may be a retry's, and really earlier.
-	fresh := given.Time == event.Unset || at.time.Sub(t) <= freshWithin
-	follows := known && last.after == j.assigned || fresh && (!known || last.moved)
-	to, limit := last.At, min(s.to, t.Add(s.by))
-	if last.Twice {
-		to = event.Unset
-	}
-	if t <= at.time && last.renewed <= limit { // a time that is ahead was read before the step, and a renew may have overtaken it
-		to = max(to, last.renewed)
-	}
-	if j.happensAfter(given, last) {
-		if follows = true; last.latest <= limit {
-			to = max(to, last.latest)
+	if b.holds[given.Hold] == nil {
+		read, exact := j.whenRead(given, t, at)
+		rival, inAppend := b.rival(name, given.Type), known && last.after == j.assigned
+		// An append is in order, and a caller's time that the clock has only just shown is as good as a stamp.
+		// But a wake after a reap can only be a late one.
+		justRead := t <= at.time && at.time.Sub(t) <= sameClock && read >= rival.latest
+		sure := exact && read >= rival.latest || !exact && (inAppend || justRead) && (given.Type != event.Wake || last.last != event.Reap)
+		// A caller's time that is not fresh may be a retry's, and really earlier.
+		fresh := given.Time == event.Unset || at.time.Sub(t) <= freshWithin
+		if to := last.upTo(t, min(s.To, t.Add(s.By)), at.time, sure); to > t && last.Precedes(given.Type) && (sure || inAppend || fresh && read >= rival.said) {
+			*placed, d.Delta = *given, d.Delta+clock.Offset(to-t)
+			j.placeBy(placed, d, at)
+			j.amend(given, placed, result)
 		}
+		b.noteRead(name, given.Type, readAt{read, min(read, at.boot)})
 	}
-	moves := follows && t < to && to <= limit && last.Precedes(given.Type)
-	if moves {
-		*placed, d.Delta = *given, d.Delta+clock.Offset(to-t)
-		j.placeBy(placed, d, at)
-		j.amend(given, placed, result)
-	}
-	next := placedTurn{Turn: last.Then(given.Type, trueTime(placed)), latest: max(last.latest, trueTime(placed)), after: j.assigned, moved: moves}
-	if given.Type == event.Renew && next.Live {
-		next.renewed = max(last.renewed, trueTime(placed))
-	}
-	s.placed[name] = next
+	b.placed[name] = last.then(given.Type, trueTime(placed), j.assigned)
 }
 
-// happensAfter reports whether an event is known to be later than all that its sandbox has saved.
-// A stamped one happens as it is appended, and a held one no earlier than its hold was taken.
-func (j *Journal) happensAfter(given *event.Event, last placedTurn) bool {
-	if given.Hold == "" {
-		return given.Time == event.Unset
+// whenRead returns when an event's time was read, on the boot-time clock, and whether the journal read it.
+func (j *Journal) whenRead(given *event.Event, t event.Time, at reading) (read time.Duration, exact bool) {
+	if h := j.holds.live[given.Hold]; h != nil {
+		taken, _ := tokenTime(given.Hold) // the journal made it
+		return taken.Sub(h.offset.At(0)), true
 	}
-	h := j.holds.live[given.Hold]
-	return h != nil && last.after < h.after
+	if given.Hold == "" && given.Time == event.Unset {
+		return at.boot, true
+	}
+	return at.bootAt(t), false
+}
+
+// upTo returns the time, no later than limit, that an event at t goes up to if it follows the last turn.
+// One that is sure to follow it goes up to the last event of any kind.
+func (p placedTurn) upTo(t, limit, present event.Time, sure bool) (to event.Time) {
+	if !p.Twice { // or else it may belong between the two
+		to = p.At
+	}
+	if t <= present && p.renewed <= limit { // a time that is ahead was read before the step, and a renew may have overtaken it
+		to = max(to, p.renewed)
+	}
+	if sure && p.latest <= limit {
+		to = max(to, p.latest)
+	}
+	if to > limit {
+		return event.Unset
+	}
+	return to
+}
+
+func (p placedTurn) then(kind event.Type, at event.Time, after event.Seq) placedTurn {
+	next := placedTurn{Turn: p.Then(kind, at), last: kind, latest: max(p.latest, at), after: after}
+	if kind == event.Renew && next.Live {
+		next.renewed = max(p.renewed, at)
+	} else if kind == event.Renew {
+		next.last = p.last
+	}
+	return next
 }

@@ -2,11 +2,12 @@ package journal
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestP9ASmallStepBackPutsNoEventBeforeItsSandboxsPrevious(t *testing.T) {
@@ -212,7 +213,6 @@ func TestP9AHoldThatAStopOvertookKeepsItsTimeAfterASmallStepBack(t *testing.T) {
 	}
 }
 
-// The claim could as well be a late one from between the two stops.
 func TestP9ADatedTakeFollowsTwoStopsThroughASmallStepBack(t *testing.T) {
 	a := newAway(t, 1)
 	for _, kind := range []event.Type{event.Claim, event.Hibernate, event.Reap} {
@@ -222,9 +222,118 @@ func TestP9ADatedTakeFollowsTwoStopsThroughASmallStepBack(t *testing.T) {
 	reaped := a.now.Wall
 	a.now.Wall = a.now.Wall.Add(-time.Second)
 	a.save(dated(about(event.Claim, "sb"), a.now.Wall))
-	var wrong error
 	if events, _ := a.shipped(a.Saved().Seq - 1); billedAt(&events[0]) < reaped {
-		wrong = fmt.Errorf("the reap is at %v, and the claim after it at %v", reaped, billedAt(&events[0]))
+		t.Errorf("the reap is at %v, and the claim after it at %v", reaped, billedAt(&events[0]))
 	}
-	testkit.KnownBug(t, 253, wrong)
+}
+
+// playStepBack acts out a script, 20 ms a word, on a sandbox that was claimed a minute ago. A word is an event's type,
+// or "|" for a step back of a second, or what happens to the journal. "read" takes the time for the next event
+// that ends in "!". Other events are dated as they are saved. It returns their times as billed.
+func playStepBack(t *testing.T, how, script string) (billed []event.Time) {
+	a := newAway(t, 1)
+	a.save(about(event.Claim, "sb"))
+	a.keepUp(time.Minute)
+	read := func() (e event.Event) {
+		if how == "hold" {
+			e.Hold = a.hold(0).Token
+		} else if how == "time" {
+			e.Time = a.now.Wall
+		}
+		return e
+	}
+	var early event.Event
+	for word := range strings.FieldsSeq(script) {
+		switch a.wait(20 * time.Millisecond); word {
+		case "|":
+			a.NoteAlive(a.now)
+			a.now.Wall = a.now.Wall.Add(-time.Second)
+		case "read":
+			early = read()
+		case "wait":
+			a.wait(200 * time.Millisecond)
+		case "file":
+			a.land()
+			a.dropLanded(segmentBytes)
+		case "restart":
+			a.NoteAlive(a.now)
+			a.must(a.Close())
+			a.reopen()
+		case "kill":
+			a.disk.Kill()
+			a.reopen()
+		default:
+			name, wasRead := strings.CutSuffix(word, "!")
+			kind, err := event.ParseType(name)
+			a.must(err)
+			e, by := about(kind, "sb"), early
+			if !wasRead {
+				by = read()
+			}
+			e.Time, e.Hold = by.Time, by.Hold
+			a.save(e)
+			events, _ := a.shipped(a.Saved().Seq - 1)
+			billed = append(billed, billedAt(&events[0]))
+		}
+	}
+	return billed
+}
+
+func TestP9ATakeFollowsItsStopThroughASmallStepBackAndARestart(t *testing.T) {
+	for script, hows := range map[string]string{
+		"hibernate reap | claim":                     "stamp hold time",
+		"hibernate | renew wake":                     "stamp hold time",
+		"| hibernate | wake":                         "stamp hold time",
+		"hibernate | restart wake":                   "stamp hold time",
+		"hibernate | kill wake":                      "stamp hold time",
+		"hibernate file | kill wake":                 "stamp hold time",
+		"hibernate file | restart restart wake":      "stamp hold time",
+		"hibernate | restart | restart wake":         "stamp hold time",
+		"hibernate | renew file restart wake":        "stamp hold time",
+		"hibernate | read restart wait wake!":        "hold time",
+		"hibernate | read kill wait wake!":           "hold time",
+		"hibernate | read renew wait wake!":          "hold time",
+		"read | hibernate! wake":                     "hold time",
+		"hibernate reap | read restart wait claim!":  "hold",
+		"hibernate reap | read kill wait claim!":     "hold",
+		"hibernate reap | read renew wait claim!":    "hold",
+		"hibernate reap | read renew restart claim!": "hold",
+	} {
+		for how := range strings.FieldsSeq(hows) {
+			billed := playStepBack(t, how, script)
+			if billed[len(billed)-1] != slices.Max(billed) {
+				t.Errorf("by %s, %q is billed at %v", how, script, billed)
+			}
+		}
+	}
+}
+
+// The last event really came before the one that was saved ahead of it.
+func TestP9AnOvertakenEventStaysFirstThroughASmallStepBackAndARestart(t *testing.T) {
+	for _, script := range []string{
+		"hibernate wait | read reap wake!",
+		"hibernate wait | read reap restart wake!",
+		"hibernate wait | read reap kill wake!",
+		"hibernate wait | read hibernate wake!",
+		"hibernate wait | read hibernate restart wake!",
+		"hibernate wait | read hibernate kill wake!",
+		"hibernate wait | read hibernate file restart wake!",
+		"hibernate read hibernate | restart wake!",
+		"renew | read renew renew!",
+		"renew | read renew restart renew!",
+	} {
+		for _, how := range []string{"hold", "time"} {
+			if billed := playStepBack(t, how, script); billed[len(billed)-1] >= billed[len(billed)-2] {
+				t.Errorf("by %s, %q is billed at %v", how, script, billed)
+			}
+		}
+	}
+}
+
+// The time was read 0.2 s ago, after the reap. Or it was read before the step, 1.2 s ago, and the reap is that
+// claim's own. Nothing tells the two apart, and moving the claim would bill the second for ever.
+func TestP9ADatedTakeThatMayLieBetweenTwoStopsKeepsItsTime(t *testing.T) {
+	if billed := playStepBack(t, "time", "hibernate wait wait wait wait wait reap | read wait claim!"); !(billed[0] < billed[2] && billed[2] < billed[1]) {
+		t.Errorf("they are billed at %v", billed)
+	}
 }

@@ -198,6 +198,14 @@ func (t *Table) LastTime(name Name) event.Time {
 	return event.Unset
 }
 
+// LastType is the type of a sandbox's last event, or zero.
+func (t *Table) LastType(name Name) event.Type {
+	if e := t.find(name); e != nil {
+		return e.last
+	}
+	return 0
+}
+
 // LastRenew is the time of a running sandbox's last event if that is a renew, or else Unset.
 func (t *Table) LastRenew(name Name) event.Time {
 	if e := t.find(name); e != nil && e.live && e.last == event.Renew {

@@ -1,0 +1,32 @@
+package journal
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// One that did not would overwrite the other slot, or the receipt.
+func TestTheFullestMarkFitsItsSlot(t *testing.T) {
+	const epoch, seq, uptime = 9999, 999_999_999_999, 3 * 365 * 24 * time.Hour
+	at, id := event.MaxTime, strings.Repeat("f", 36)
+	offset, position, after := clock.Offset(at), Position{seq, math.MaxUint64}, place{Epoch: epoch, Seq: seq}
+	m := mark{
+		Number: seq, Ceiling: at, Epoch: epoch, Saved: position, Reached: seq, RetryWait: at, HasGrants: true,
+		Anchor:   anchor{BootID: id, Boot: uptime, Time: at, WrongWall: &offset, Proven: true},
+		Verified: Verified{Position: position, Life: math.MaxUint64, Index: seq},
+		Landings: slices.Repeat(landings{{epoch, seq, at}}, maxLandings),
+		Vitals: vitals{
+			BootID: id, Time: at, Boot: uptime, Opened: uptime, Least: offset, Step: step{time.Minute, at, at, offset, after},
+			Reboots: slices.Repeat([]reboot{{after, moment{Time: at, Spell: at}, boot{id, uptime, offset}}}, maxReboots),
+		},
+	}
+	if size := len(encodeMeta(m)); size > markSlot {
+		t.Errorf("it takes %d bytes", size)
+	}
+}
