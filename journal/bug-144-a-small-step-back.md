@@ -6,7 +6,7 @@
 
 **Fix.** The journal notes such a step, also across a restart. An event with a time that the clock can have shown twice, and that lies no more than the step before the take or stop that it would follow from, goes up to that event and is marked `clock_fault`. A hold from before the step keeps its time.
 
-**Limits.** A caller's own time is moved only if it is under a second old, or the two events are in one append. Without that, about one seed in 150 with the biller moved a retry that really was earlier. A retry that quick, across a step, still looks the same, and is moved if the sandbox's life makes sense that way. A restart after the journal has seen the step forgets it. A host that has yet to learn the time does this only for steps of up to half of `--max-skew`: with larger ones, `TestP9SmallStepsOfAnUncheckedClockDoNotAddUp` showed errors adding up beyond the skew. A larger step between two clocks that both prove nearly right can still reorder there.
+**Limits.** A caller's own time is moved only if it is under a second old, or the two events are in one append. Without that, about one seed in 150 with the biller moved a retry that really was earlier. A retry that quick, across a step, still looks the same, and is moved if the sandbox's life makes sense that way. A restart after the journal had seen the step forgot it, until the fix of bug 253. A host that has yet to learn the time does this only for steps of up to half of `--max-skew`: with larger ones, `TestP9SmallStepsOfAnUncheckedClockDoNotAddUp` showed errors adding up beyond the skew. A larger step between two clocks that both prove nearly right can still reorder there.
 
 **Tests.** `TestP9ASmallStepBackPutsNoEventBeforeItsSandboxsPrevious`. `TestP9AHoldFromBeforeASmallStepBackKeepsItsTime`, `TestP9ALateEventKeepsItsTimeThroughASmallStepBack` and `TestP9ARetryKeepsItsTimeThroughASmallStepBack` guard the other side.
 

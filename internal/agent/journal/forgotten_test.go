@@ -62,17 +62,3 @@ func TestP9AStampOfASpellThatAFullDiskCouldNotRecordIsShifted(t *testing.T) {
 	a.must(a.settle())
 	testkit.KnownBug(t, 257, a.lastMisbilled(happened))
 }
-
-// A boot with a right clock is lost. In the next, the host and the cell are both an hour slow. Both are then
-// corrected, and a caller's time is a little too far ahead.
-func TestP9ARightClockThatAMisledCellFoundWrongDatesNoLaterEvent(t *testing.T) {
-	a := newAway(t, 1)
-	a.reboot(0)
-	a.work()
-	a.reboot(-time.Hour)
-	a.must(a.Settle(CellTime{Time: a.now.Wall}, ShiftLimits{}, a.now))
-	a.reboot(0)
-	a.must(a.settle())
-	a.save(dated(about(event.Reap, "sb"), a.truth.Add(a.options.MaxSkew+time.Second)))
-	testkit.KnownBug(t, 258, a.lastMisbilled(a.truth))
-}

@@ -101,6 +101,20 @@ func (ws *walls) check(skew time.Duration, trueOffset func(*wall) clock.Offset) 
 	return true
 }
 
+// misjudged reports whether a stretch was found wrong by a time that has since proved wrong itself. The verdict
+// put it before a time that had already passed, while its own readings lie between that and the present.
+func (ws walls) misjudged(i int, present event.Time, skew time.Duration) bool {
+	var passed event.Time
+	for _, w := range ws[:i] {
+		if !w.Unchecked {
+			passed = max(passed, w.Kept.At(w.To))
+		}
+	}
+	w, earliest := &ws[i], passed.Add(-skew)
+	last := w.Offset.At(w.To)
+	return w.Kept.At(w.To) < earliest && earliest <= last && last <= present.Add(skew)
+}
+
 // showed returns the stretch in which the wall clock last showed t, give or take the skew, or nil. It also
 // returns how long ago that was, leaving out the time while the machine was down. A clock that is long gone
 // counts only if it was right, or if no right one can have shown t by the present.
@@ -112,7 +126,7 @@ func (ws walls) showed(t event.Time, at reading, skew time.Duration) (found *wal
 		case i == len(ws)-1:
 			now = w.To
 		case w.BootID != ws[i+1].BootID:
-			if now += w.To - ws[i+1].Seen; !w.right() && !at.unchecked { // the machine can have outlived the journal's process
+			if now += w.To - ws[i+1].Seen; !w.right() && !at.unchecked && !ws.misjudged(i, at.time, skew) { // the machine can have outlived the journal's process
 				to += lateWithin
 			}
 		}
