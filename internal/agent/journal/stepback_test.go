@@ -235,9 +235,10 @@ func playStepBack(t *testing.T, how, script string) (billed []event.Time) {
 	a.save(about(event.Claim, "sb"))
 	a.keepUp(time.Minute)
 	read := func() (e event.Event) {
-		if how == "hold" {
+		switch how {
+		case "hold":
 			e.Hold = a.hold(0).Token
-		} else if how == "time" {
+		case "time":
 			e.Time = a.now.Wall
 		}
 		return e
@@ -333,7 +334,7 @@ func TestP9AnOvertakenEventStaysFirstThroughASmallStepBackAndARestart(t *testing
 // The time was read 0.2 s ago, after the reap. Or it was read before the step, 1.2 s ago, and the reap is that
 // claim's own. Nothing tells the two apart, and moving the claim would bill the second for ever.
 func TestP9ADatedTakeThatMayLieBetweenTwoStopsKeepsItsTime(t *testing.T) {
-	if billed := playStepBack(t, "time", "hibernate wait wait wait wait wait reap | read wait claim!"); !(billed[0] < billed[2] && billed[2] < billed[1]) {
+	if billed := playStepBack(t, "time", "hibernate wait wait wait wait wait reap | read wait claim!"); billed[2] <= billed[0] || billed[2] >= billed[1] {
 		t.Errorf("they are billed at %v", billed)
 	}
 }
