@@ -39,6 +39,7 @@ func (c *compactor) next(seq event.Seq) *Job {
 func (c *compactor) job(s *segment) *Job {
 	c.busy, s.packed = true, true
 	d, old, temp := c.history.segmentDir, *s, c.history.path(s)+".pack.tmp"
+	d.refusals = nil // the job gives up at any record that it cannot read
 	p := d.newPacker(s.epoch, s.start)
 	return &Job{
 		run: func() error {

@@ -180,6 +180,7 @@ func openOnce(opt Options, now clock.Now) (*Journal, error) {
 	if err := j.open(now); err != nil {
 		return nil, errors.Join(err, j.closeFiles())
 	}
+	j.refusals = newRefusals(j.owed)
 	return j, nil
 }
 
@@ -372,7 +373,7 @@ func (j *Journal) newID() ([]byte, error) {
 // load reads the mark and lists the segments, writing nothing. It returns the names of files
 // that unfinished work left behind.
 func (j *Journal) load() (leftovers []string, err error) {
-	j.segmentDir = segmentDir{j.opt.FS, j.opt.Dir, j.state.Salt}
+	j.segmentDir = segmentDir{fs: j.opt.FS, dir: j.opt.Dir, salt: j.state.Salt}
 	var receipt Position
 	if j.mark, receipt, err = readMark(j.fs, j.dir, j.state.Epoch); err != nil {
 		return nil, err
@@ -439,6 +440,9 @@ func (j *Journal) findEnd(s *segment, receipt Position) error {
 		return err
 	}
 	if whole.Seq > s.end.Seq && s.epoch == j.state.Epoch && j.state.Seal == nil && !j.endsAt(s, receipt) {
+		if err := j.checkTail(s, records, whole); err != nil {
+			return err
+		}
 		s.end = whole
 	}
 	if records = cutTorn(records, s.end.Seq); len(records) > 0 && records[len(records)-1].last() > s.end.Seq {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -90,6 +91,15 @@ func (p *patience) spent(now time.Duration) bool {
 	}
 	p.last = max(now, 1)
 	return now-p.since >= readPatience
+}
+
+// checkTail fails if the journal would end with a record that the device refuses and nothing vouches for. Such a
+// gap takes more seqs than it had events, and those stay owed even if the record can be read again.
+func (j *Journal) checkTail(s *segment, records []record, end Position) error {
+	if _, spent := j.fs.(salvaging); spent || slices.ContainsFunc(records, func(r record) bool { return r.end() == end }) {
+		return nil
+	}
+	return s.refusal
 }
 
 // checkDevice fails if the device refuses every page of a segment that has several. That is no bad sector,

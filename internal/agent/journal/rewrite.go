@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -100,9 +101,13 @@ func (j *Journal) recordsToRewrite(s *segment, now clock.Now) ([]record, error) 
 	if err != nil {
 		return nil, err
 	}
-	if s.setIndex(records); s.refusal != nil && !j.rewriteReads.spent(now.Boot) {
+	if s.setIndex(records); s.refusal == nil {
+		return s.index, nil
+	}
+	if !j.rewriteReads.spent(now.Boot) {
 		return nil, s.refusal
 	}
+	j.refusals.confirm(s.epoch, runs.Between(s.start.Seq, s.end.Seq))
 	return s.index, nil
 }
 

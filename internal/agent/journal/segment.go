@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -87,11 +88,12 @@ func (s *segment) after(seq event.Seq) []record {
 	return s.index[sort.Search(len(s.index), func(i int) bool { return s.index[i].last() > seq }):]
 }
 
-// segmentDir reads a directory's segment files. It never changes, so jobs may use it without the lock.
+// segmentDir reads a directory's segment files. Jobs may use one that has no refusals without the lock.
 type segmentDir struct {
-	fs   disk.FS
-	dir  string
-	salt uint32
+	fs       disk.FS
+	dir      string
+	salt     uint32
+	refusals *refusals // nil while the journal is opened or inspected
 }
 
 func (d segmentDir) path(s *segment) string { return filepath.Join(d.dir, s.name()) }
@@ -138,35 +140,35 @@ func (d segmentDir) records(s *segment, seq event.Seq) ([]record, error) {
 }
 
 // read returns the bytes of consecutive intact records, in buf if it has room. Bytes that are
-// gone read as zeros, which no checksum accepts.
-func (d segmentDir) read(s *segment, records []record, buf []byte) ([]byte, error) {
+// gone or refused read as zeros, which no checksum accepts.
+func (d segmentDir) read(s *segment, records []record, buf []byte) (data []byte, refusal, err error) {
 	size := int(records[len(records)-1].endOffset() - records[0].offset)
 	buf = slices.Grow(buf[:0], size)[:size]
 	if s.unwritten != nil {
-		return append(buf[:0], s.unwritten[records[0].offset:][:size]...), nil
+		return append(buf[:0], s.unwritten[records[0].offset:][:size]...), nil, nil
 	}
-	n := 0
-	f, err := d.fs.Open(d.path(s))
-	if err == nil {
-		n, err = (&salvager{File: f}).ReadAt(buf, records[0].offset)
-		_ = f.Close() // nothing was written
+	n, file := 0, salvager{}
+	if file.File, err = d.fs.Open(d.path(s)); err == nil {
+		n, err = file.ReadAt(buf, records[0].offset)
+		_ = file.Close() // nothing was written
 	}
 	if err != nil && !isLoss(err) {
-		return nil, err
+		return nil, nil, err
 	}
 	clear(buf[n:])
-	return buf, nil
+	return buf, file.cause, nil
 }
 
 // blocks calls visit with each record's checked block, until it returns false. It stops with a
-// *Damage at the first record that cannot be read.
+// *Damage at the first record that cannot be read, unless the device may yet give that.
 func (d segmentDir) blocks(s *segment, records []record, buf *[]byte, visit func(*record, []byte) (bool, error)) (err error) {
 	whole := slices.IndexFunc(records, func(r record) bool { return r.is(flagHole) })
 	if whole < 0 {
 		whole = len(records)
 	}
+	var refusal error
 	if whole > 0 {
-		if *buf, err = d.read(s, records[:whole], *buf); err != nil {
+		if *buf, refusal, err = d.read(s, records[:whole], *buf); err != nil {
 			return err
 		}
 	}
@@ -177,10 +179,13 @@ func (d segmentDir) blocks(s *segment, records []record, buf *[]byte, visit func
 		ok := i < whole
 		if ok {
 			found, body, ok = parseRecord((*buf)[r.offset-records[0].offset:], d.salt)
+		} else {
+			refusal = s.refusal
 		}
 		if !ok || found.end() != r.end() {
-			return &Damage{File: s.name(), From: r.first, To: r.last()}
+			return cmp.Or[error](d.refusals.judge(s, r, refusal), &Damage{File: s.name(), From: r.first, To: r.last()})
 		}
+		d.refusals.clear(s, r)
 		if more, err := visit(r, body); !more || err != nil {
 			return err
 		}

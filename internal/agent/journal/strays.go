@@ -13,7 +13,7 @@ func (j *Journal) refuseStrays(state State) error {
 	if err != nil {
 		return err
 	}
-	found := &Journal{opt: j.opt, state: state, eventLog: eventLog{segmentDir: segmentDir{j.opt.FS, j.opt.Dir, state.Salt}}}
+	found := &Journal{opt: j.opt, state: state, eventLog: eventLog{segmentDir: segmentDir{fs: j.opt.FS, dir: j.opt.Dir, salt: state.Salt}}}
 	for _, name := range names {
 		s, ok := parseSegmentName(name)
 		if !ok || s.epoch == state.Epoch || slices.ContainsFunc(state.Past, func(p Past) bool { return p.Epoch == s.epoch }) {

@@ -138,7 +138,9 @@ func TestP1AnUnreadableSectorLosesOnlyItsRecords(t *testing.T) {
 				m.reboot()
 			}
 			m.cut = false
-			m.save(1)
+			if m.save(1); !c.landed {
+				m.waitOutRefusals()
+			}
 			w.run(3 * time.Second)
 			if w.wantAllLanded(lost...); (len(m.s.Status().Stranded) == 0) != c.landed {
 				t.Fatalf("the status is %+v", m.s.Status())
@@ -152,11 +154,16 @@ func TestP1AnUnreadableTailIsNotCut(t *testing.T) {
 	m.goAway()
 	m.save(3) // which no mark vouches for yet
 	m.files = &badSector{FS: m.fs, path: m.lastSegment()}
-	m.reboot()
+	m.fs.Crash()
+	m.boots++
+	m.tryToOpen() // which begins the minute that a start waits for such a tail
+	w.elapsed += time.Minute
+	m.open()
 	if name := m.save(1)[0]; w.saved[name].Seq <= 3 {
 		t.Fatalf("a seq was given out twice: %+v", w.saved[name])
 	}
 	m.cut = false
+	m.waitOutRefusals()
 	w.run(3 * time.Second)
 	if w.wantStates("live 0, live 1"); len(m.s.Status().Stranded) != 1 {
 		t.Fatalf("no epoch stalls for the events: %+v", m.s.Status())

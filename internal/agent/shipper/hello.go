@@ -31,6 +31,7 @@ type Attempt struct {
 
 // Connect begins an attempt.
 func (s *Shipper) Connect(now clock.Now) Attempt {
+	s.own.RetryReads(now)
 	if s.comparison != nil {
 		s.state = comparing
 		return Attempt{Addr: s.current, Read: s.comparison.Request, Patience: s.dialPatience()}

@@ -20,6 +20,7 @@ func TestP1EventsThatCouldNotBeReadAreKeptAndLandOnceTheyCan(t *testing.T) {
 				m.save(1)
 			}
 			bad.path, bad.at, m.cut = m.lastSegment(), c.page*4096, false
+			m.waitOutRefusals()
 			w.run(5 * time.Second)
 			if len(w.store.landed) == len(w.saved) || len(m.s.Status().Stranded) != 1 {
 				t.Fatalf("nothing is owed: %+v", m.s.Status())

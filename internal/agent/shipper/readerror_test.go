@@ -1,29 +1,141 @@
 package shipper
 
 import (
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 )
 
-// Each event that is saved meanwhile is unreadable too, so the epoch that was asked for cannot begin.
-func TestP8TheWatermarkResumesAfterAJournalsReadsFailedForAMoment(t *testing.T) {
-	w, m := newWorld(t, 1)
+// waitOutRefusals lets the minute pass, from the shipper's first retry, in which refused events are not yet damage.
+func (m *machine) waitOutRefusals() {
+	m.t.Helper()
+	epochs := len(m.store.ledger().Epochs("h"))
+	if m.run(time.Minute); len(m.store.ledger().Epochs("h")) != epochs {
+		m.t.Fatalf("the journal did not wait: %s", m.store.states())
+	}
+	m.run(stallRetry)
+}
+
+func (m *machine) refuseReads() {
 	m.fs.SetHook(func(op memdisk.Op, path string) error {
 		if op == memdisk.OpRead && strings.HasSuffix(path, ".seg") {
 			return syscall.EIO
 		}
 		return nil
 	})
+}
+
+// wantAsSaved checks that the host has had one epoch, and that each event has landed with the seq and time of its append.
+func (w *world) wantAsSaved() {
+	w.t.Helper()
+	w.wantAllLanded()
+	w.wantStates(fmt.Sprint("live ", len(w.saved)))
+	for name, saved := range w.saved {
+		if got := w.store.landed[name]; got.seq != saved.Seq || got.Time != saved.Time {
+			w.t.Fatalf("%s was saved as %+v and landed as %+v", name, saved, got)
+		}
+	}
+	w.wantCurrentWatermark()
+}
+
+// Each event that is saved meanwhile is unreadable too.
+func TestP8TheWatermarkResumesAfterAJournalsReadsFailedForAMoment(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.refuseReads()
 	for range 20 {
 		m.save(1)
 		w.run(25 * time.Millisecond)
 	}
 	m.fs.SetHook(nil)
 	w.run(10 * time.Minute)
-	w.wantAllLanded()
-	w.wantCurrentWatermark()
+	w.wantAsSaved()
+}
+
+// Nothing can be gained by going on around events while no later one can be read either.
+func TestP2ABusyJournalKeepsItsOrderHoweverLongItsReadsFail(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.refuseReads()
+	for range 200 {
+		m.save(1)
+		w.run(time.Second)
+	}
+	if m.report.GetTrouble() != wire.Trouble_TROUBLE_DAMAGED {
+		t.Fatalf("the host reports %v", m.report)
+	}
+	m.fs.SetHook(nil)
+	w.run(5 * time.Second)
+	w.wantAsSaved()
+}
+
+func TestP2APageThatIsRefusedForAWhileReordersNothing(t *testing.T) {
+	for _, page := range []int64{1, 3} { // the last ends the segment
+		for _, restart := range []bool{false, true} {
+			t.Run(fmt.Sprintf("page %d, restart %t", page, restart), func(t *testing.T) {
+				w, m := newWorld(t, 1)
+				bad := &badSector{FS: m.fs}
+				m.files = bad
+				m.reboot()
+				for range 3 { // each fault has a wait of its own
+					m.goAway()
+					_ = m.j.CloseSegment()
+					for from := m.j.Bytes(); m.j.Bytes() < from+3*4096+512; {
+						m.save(1)
+					}
+					w.run(2 * time.Second)
+					if bad.path, bad.at = m.lastSegment(), page*4096; restart {
+						m.reboot()
+					}
+					m.cut = false
+					m.save(1)
+					w.run(50 * time.Second)
+					bad.path = ""
+					w.run(3 * time.Second)
+					w.wantAsSaved()
+				}
+			})
+		}
+	}
+}
+
+func TestP8ANewEpochWaitsForEventsThatAreRefusedWhileItCopiesThem(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.goAway()
+	m.save(3)
+	m.askUnanswered()
+	m.hangUp()
+	m.refuseReads()
+	m.cut = false
+	w.run(10 * time.Second)
+	m.fs.SetHook(nil)
+	w.run(3 * time.Second)
+	w.wantStates("retired 0, live 3")
+}
+
+// Without its last commit, a start cannot know how many events the journal has.
+func TestP8AStartThatCannotReadTheTailOwesNothingOnceItCan(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.goAway()
+	m.save(3) // which no mark vouches for yet
+	bad := &badSector{FS: m.fs, path: m.lastSegment()}
+	m.files = bad
+	m.fs.CrashKeeping(0)
+	m.boots++
+	m.tryToOpen()
+	bad.path, m.cut = "", false
+	m.reboot()
+	w.run(5 * time.Second)
+	w.wantAsSaved()
+}
+
+// tryToOpen is a start that may fail.
+func (m *machine) tryToOpen() {
+	if j, err := journal.Open(m.options(), m.now()); err == nil {
+		_ = j.Close()
+	}
 }
