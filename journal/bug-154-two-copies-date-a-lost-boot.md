@@ -6,8 +6,10 @@
 
 **Fix.** A copy that finds some of a lost boot's events landed reads one of them from the cell's log before it settles, and shifts the rest as far (`precedent.go`). That costs one read and one more handshake, in that case only. No format or message changed.
 
-**What is left.** The second copy still goes its own way if it chose its shift before the first landed any, if following would put the boot's end after events that it has saved since, if it is still in that boot and so knows the true error, or if the log no longer has the event. A later clock of that boot that may have been right is left alone: following moved right stamps in seed 53000071 of `TestP9`, as `TestP9ACopysGuessMovesNoStampOfARightClock` shows.
+**What no fix can mend.** The second copy does not follow if it is still in that boot, or if following would put the boot's end after events that it has saved since. Take a claim by a clock that is an hour fast, and a copy that starts two hours later and lands it. That copy has the same disk and clocks as an only journal whose clock was right, so it must let the stamp stand, and the cell makes that final. The original, cut off, has meanwhile hibernated the sandbox, rebooted a minute later and woken it by a right clock. No time for the hibernate is both a second after the landed claim and before that wake. Nothing that is recorded before the copy is made can help, as the clock's error is learned only afterwards, by a journal that the other cannot hear. So the order and the known times are kept, and this is under "What is not promised".
+
+**What is open.** The second copy also goes its own way if it chose its shift before the first landed any, or if the log no longer has the event. Shifting it a second time was considered and not built: the first shift also dates the reboot, and the reaps and late events that are saved from then on have no record of that, so they would stay behind and spoil runs that are now right. The copies would have to agree through the cell before either uses its guess, which needs a second handshake and a record for each lost boot in the ledger. That was not tried. A later clock of that boot that may have been right is left alone: following moved right stamps in seed 53000071 of `TestP9`, as `TestP9ACopysGuessMovesNoStampOfARightClock` shows.
 
 **Ruled out.** A guess that every copy would make alike has to put the boot at its floor. That misdates the ordinary case, with no copy, by as long as the host was cut off.
 
-**Tests.** `TestP9TwoCopiesDateALostBootAlike` shows the fix, and `TestP9TwoCopiesThatSettleAtOnceDateALostBootAlike` what is left. The simulation's `checkDuration` still leaves these stamps out.
+**Tests.** `TestP9TwoCopiesDateALostBootAlike` shows the fix, and `TestP9TwoCopiesThatSettleAtOnceDateALostBootAlike` what is open. `TestP9ACopyDoesNotFollowAGuessThatItKnowsToBeWrong` pins what cannot be mended. The simulation's `checkDuration` still leaves these stamps out.
