@@ -34,10 +34,12 @@ type past struct {
 	behind     bool          // it is a copy, and its list may lack what the original has landed
 	incomplete bool          // its list has dropped some sandboxes
 	offset     event.Time    // its clock less the steady one
+	clock      Clock         // which that is, if it has not been checked
 	outage     outage        // the last, if any
 	lease      time.Duration // that of the last tracker
 	renewed    event.Time    // the latest that is listed: the last tracker had saved all before it
-	waking     bool          // that one is a wake
+	lastEvent  event.Time    // the latest that it has saved
+	ordered    bool          // events are saved in the order of their times
 	reach      time.Duration // how far back an event can be dated
 	dropped    *run          // if the list is incomplete, how far those that it lacks had got at least
 }
@@ -114,7 +116,7 @@ func (l *lifecycles) survey(ctx context.Context, journal Recorder, now func() re
 func (l *lifecycles) reconcile(list Running, asked event.Time, found []Found) {
 	present := l.clock.journalOffset(list.Time, asked)
 	l.clock.setPast(present, asked)
-	l.past = past{lookedUp: found != nil, behind: list.Behind, incomplete: list.Incomplete, offset: present}
+	l.past = past{lookedUp: found != nil, behind: list.Behind, incomplete: list.Incomplete, offset: present, clock: list.Clock}
 	l.past.reach = min(maxBackfill, cmp.Or(time.Duration(list.MaxLateMS)*time.Millisecond, maxBackfill))
 	var history []*task
 	for _, s := range l.ready {
@@ -130,12 +132,11 @@ func (l *lifecycles) reconcile(list Running, asked event.Time, found []Found) {
 	if list.Unchecked && list.Down != event.Unset {
 		earlier, up = joinBoots(list, history[:len(found)], present)
 	}
-	switch {
-	case found == nil:
-	case !list.Unchecked:
-		l.clock.eras = []era{{asked, present}}
-	case list.Down != event.Unset:
-		l.clock.eras = []era{{up - 1, earlier}}
+	if found != nil && list.Unchecked && list.Down != event.Unset {
+		l.clock.eras = []era{{until: up - 1, offset: earlier}}
+	}
+	if found != nil {
+		l.clock.eras = append(l.clock.eras, era{asked, present, list.Clock})
 	}
 	if l.past.outage = (outage{steady(list.Down, earlier), up}); list.Down == event.Unset && up != 0 {
 		l.past.outage.down = unknownDown // the journal is newer than the boot, and does not know when the machine went down
@@ -167,8 +168,12 @@ func (l *lifecycles) reconcile(list Running, asked event.Time, found []Found) {
 	if list.Incomplete && l.past.dropped == nil && list.Down != event.Unset { // the last tracker was ending them at the outage
 		l.past.dropped = &run{last: l.past.outage.down, step: l.interval()}
 	}
+	l.past.lastEvent, l.past.ordered = steady(list.LastEvent, present), list.Incomplete
 	for _, s := range l.ready {
 		l.lookAhead(s)
+		if s.run == nil {
+			l.takeUnlisted(s, earlier)
+		}
 	}
 }
 
@@ -203,25 +208,38 @@ func (l *lifecycles) takeListed(listed Sandbox, offset event.Time, unchecked boo
 	s.size, s.run = Size{listed.VCPUMilli, listed.MemoryMiB}, l.newRun(listed.Time-offset)
 	s.takeUp = &takeUp{size: s.size, listed: true}
 	s.listed, l.past.renewed = s.run.last, max(l.past.renewed, s.run.last)
-	if s.run.last == l.past.renewed {
-		l.past.waking = listed.LastEvent == event.Wake.String()
-	}
 	s.sized.add(s.run.last)
 	if step := (lease / 3).Truncate(time.Microsecond); lease >= minLease {
 		l.past.lease, s.run.step = lease, min(s.run.step, step)
 		s.sized[0].first, s.sized[0].step = s.run.last.Add(-maxOvertaken.Truncate(step)), event.Time(step.Microseconds())
 	}
 	if ended := steady(listed.Ended, offset); ended != 0 {
-		s.takeUp.outage = outage{ended, l.past.outage.up}
+		s.takeUp.outage = l.outageFrom(ended)
 		// A full list may drop the sandbox before its stop comes.
 		s.takeUp.stamps = !l.past.incomplete && (unchecked || !l.past.lookedUp)
-		if ended < l.past.outage.down { // there has been more than one reboot since
-			s.takeUp.outage.up = ended
-		}
 	}
 	if l.past.incomplete && (l.past.dropped == nil || s.run.last.Add(-s.run.step) > l.past.dropped.last) {
 		l.past.dropped = &run{last: s.run.last.Add(-s.run.step), step: s.run.step}
 	}
+}
+
+// outageFrom is the outage that ended a sandbox at that time.
+func (l *lifecycles) outageFrom(ended event.Time) outage {
+	if ended < l.past.outage.down { // there has been more than one reboot since
+		return outage{ended, ended}
+	}
+	return outage{ended, l.past.outage.up}
+}
+
+// takeUnlisted takes what the lookup says of a sandbox that only the history has.
+func (l *lifecycles) takeUnlisted(s *tracked, earlier event.Time) {
+	u, last := s.takeUp, s.tasks[len(s.tasks)-1]
+	u.state = last.replay.State
+	if u.ended = l.past.incomplete && last.replay.Ended != event.Unset; u.ended {
+		u.outage = l.outageFrom(last.replay.Ended - earlier)
+	}
+	// If a later event went before its first renew, the next tracker would take a slow clock to have dated it.
+	l.past.ordered = l.past.ordered || last.replay.TooOld && !last.Step.stops()
 }
 
 // lookAhead notes for each change what the later ones say of it, and whether the history begins within the listed run.

@@ -45,7 +45,7 @@ func TestAStartByAVerySlowClockThatTheJournalNeverSawIsBilledFromWhenItRan(t *te
 	if got := billOf(w.events(l.Name)); got.running > l.ran.running+time.Minute.Microseconds() {
 		wrong = l.misbilled(w.events(l.Name))
 	}
-	testkit.KnownBug(t, 143, wrong)
+	testkit.Check(t, wrong)
 }
 
 func TestAnImageThatIsCutOffTakesBackNothingThatItsOriginalLanded(t *testing.T) {
@@ -98,7 +98,7 @@ func TestAnAbsenceIsBilledThoughAnUncheckedClockStepsBackInIt(t *testing.T) {
 		return l.misbilled(w.events(l.Name))
 	}
 	testkit.Check(t, run(0))
-	testkit.KnownBug(t, 167, run(-20*time.Second))
+	testkit.Check(t, run(-20*time.Second))
 }
 
 func TestADroppedSandboxIsWokenThoughATrackerDiedBetweenARebootsReapsAndWakes(t *testing.T) {
@@ -131,5 +131,5 @@ func TestADroppedSandboxIsWokenThoughATrackerDiedBetweenARebootsReapsAndWakes(t 
 	for appends := 2; appends < 30 && wrong == nil; appends++ {
 		wrong = run(appends)
 	}
-	testkit.KnownBug(t, 250, wrong)
+	testkit.Check(t, wrong)
 }

@@ -79,11 +79,11 @@ type run struct {
 
 // step is an event, and what follows from the journal's answer: a result, or a refusal.
 type step struct {
-	event     event.Event
-	at        event.Time
-	byJournal bool // its time is by the journal's clock
-	task      *task
-	done      func(Saved, error)
+	event event.Event
+	at    event.Time
+	basis
+	task *task
+	done func(Saved, error)
 }
 
 func (l *lifecycles) interval() time.Duration { return (l.lease / 3).Truncate(time.Microsecond) }

@@ -129,8 +129,8 @@ func (m *machine) AppendUngranted(_ context.Context, events []event.Event) ([]Sa
 	return m.append(nil, events)
 }
 
-func (m *machine) Backfill(_ context.Context, events []event.Event) ([]Saved, error) {
-	return m.append(&journal.Call{ByJournal: true}, events)
+func (m *machine) Backfill(_ context.Context, by Clock, events []event.Event) ([]Saved, error) {
+	return m.append(&journal.Call{ByJournal: true, ByClock: by}, events)
 }
 
 func (m *machine) append(call *journal.Call, events []event.Event) ([]Saved, error) {

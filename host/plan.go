@@ -19,7 +19,7 @@ func (l *lifecycles) plan(limit int) (steps []step) {
 		s.waits = 0
 		next := l.next(s, limit-len(steps))
 		for i, step := range next {
-			if len(steps) > 0 && step.byJournal != steps[0].byJournal || i > 0 && step.at > until {
+			if len(steps) > 0 && step.basis != steps[0].basis || i > 0 && step.at > until {
 				break
 			}
 			steps = append(steps, step)
@@ -38,7 +38,7 @@ func (l *lifecycles) plan(limit int) (steps []step) {
 // abreast has a crowd's events saved in the order of their times, to within a step. The next tracker can then tell from
 // those that are listed how far the others had got. It sorts those that are ready, and returns how far they may now go.
 func (l *lifecycles) abreast() event.Time {
-	if !l.past.incomplete && len(l.sandboxes) <= crowd {
+	if !l.past.ordered && len(l.sandboxes) <= crowd {
 		return event.MaxTime
 	}
 	for _, s := range l.ready {

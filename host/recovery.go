@@ -7,6 +7,9 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 )
 
+// Clock names the unchecked clock by which a Running gave its times. The zero value is none.
+type Clock = journal.Clock
+
 // Lookup says of each event whether its id is saved, and when it happened by the journal's clock. It saves nothing.
 // Each needs an ID and a Time.
 func (j *Journal) Lookup(ctx context.Context, events []event.Event) ([]Found, error) {
@@ -22,15 +25,16 @@ func (j *Journal) LookupPacked(ctx context.Context, events *event.Packed) ([]Fou
 }
 
 // Backfill is AppendUngranted for events whose times are by the journal's clock, as those of Running and Lookup
-// are. Append could take such a time for a reading of a wrong wall clock, and correct it.
-func (j *Journal) Backfill(ctx context.Context, events []event.Event) ([]Saved, error) {
+// are. Append could take such a time for a reading of a wrong wall clock, and correct it. For times that are counted back
+// from the Time of an Unchecked list, give its Clock.
+func (j *Journal) Backfill(ctx context.Context, by Clock, events []event.Event) ([]Saved, error) {
 	if err := journal.Check(events); err != nil {
 		return nil, err
 	}
-	return j.p.AppendCall(ctx, &journal.Call{SaveUngranted: true, ByJournal: true}, journal.Slice(events))
+	return j.p.AppendCall(ctx, &journal.Call{SaveUngranted: true, ByJournal: true, ByClock: by}, journal.Slice(events))
 }
 
 // BackfillPacked is Backfill for the input of AppendPacked.
-func (j *Journal) BackfillPacked(ctx context.Context, events *event.Packed) ([]Saved, error) {
-	return j.appendPacked(ctx, &journal.Call{SaveUngranted: true, ByJournal: true}, events)
+func (j *Journal) BackfillPacked(ctx context.Context, by Clock, events *event.Packed) ([]Saved, error) {
+	return j.appendPacked(ctx, &journal.Call{SaveUngranted: true, ByJournal: true, ByClock: by}, events)
 }

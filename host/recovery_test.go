@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -21,7 +22,7 @@ func TestALookupSavesNothing(t *testing.T) {
 	old := claim("old", m.now.Add(-48*time.Hour))
 	found := testkit.Must(m.Lookup(t.Context(), []event.Event{saved, unsaved, old}))
 	for i, want := range []Found{{Known: true, Time: m.now, MovedTo: m.now}, {Time: m.now}, {TooOld: true, Time: old.Time}} {
-		if found[i] != want {
+		if want.State = running.Live; found[i] != want {
 			t.Errorf("event %d is found as %+v, not %+v", i+1, found[i], want)
 		}
 	}
@@ -39,12 +40,12 @@ func TestABackfillTakesNoOldEventThatCouldBeBilledTwice(t *testing.T) {
 	metered, take := stop, stop
 	metered.Values, take.Type = []event.Value{{Name: "egress", Amount: 1}}, event.Claim
 	for _, e := range []event.Event{metered, take} {
-		if _, err := m.Backfill(t.Context(), []event.Event{e}); cell.CodeOf(err) != cell.Invalid {
+		if _, err := m.Backfill(t.Context(), Clock{}, []event.Event{e}); cell.CodeOf(err) != cell.Invalid {
 			t.Errorf("%+v gave %v", e, err)
 		}
 	}
 	if _, err := m.Append(t.Context(), []event.Event{stop}); cell.CodeOf(err) != cell.Invalid {
 		t.Errorf("an append of the stop gave %v", err)
 	}
-	testkit.Must(m.Backfill(t.Context(), []event.Event{stop}))
+	testkit.Must(m.Backfill(t.Context(), Clock{}, []event.Event{stop}))
 }

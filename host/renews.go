@@ -27,12 +27,19 @@ func (l *lifecycles) renew(s *tracked, at event.Time) step {
 
 // own makes an event for which no change was given.
 func (l *lifecycles) own(s *tracked, kind event.Type, at event.Time, reason string, size Size, then func()) step {
-	dated, byJournal := l.clock.date(at)
+	dated, by := l.clock.date(at)
+	// A clock that has stepped back gives some times again, so the id says which clock it was.
+	if by != (basis{byJournal: true}) {
+		reason += l.past.clock.String()
+	}
+	if !by.byJournal && dated != at {
+		reason += fmt.Sprint(" ", int64(dated-at))
+	}
 	e := newEvent(s.Name, kind, dated, reason)
 	if kind != event.Reap {
 		e.Values = terms(size, l.leaseAt(s, at))
 	}
-	return step{event: e, at: at, byJournal: byJournal, done: func(_ Saved, err error) {
+	return step{event: e, at: at, basis: by, done: func(_ Saved, err error) {
 		l.clock.answered()
 		if then(); cell.CodeOf(err) == cell.IDConflict && s.run != nil { // an earlier tracker saved it, under another lease
 			s.run.step = minLease / 3

@@ -19,7 +19,7 @@ type ungrantedRecorder interface {
 // recoverer is a Recorder that says what it has, and when that happened.
 type recoverer interface {
 	Lookup(ctx context.Context, events []event.Event) ([]Found, error)
-	Backfill(ctx context.Context, events []event.Event) ([]Saved, error)
+	Backfill(ctx context.Context, by Clock, events []event.Event) ([]Saved, error)
 }
 
 // saver appends a tracker's events. It does without a grant that cannot be had, since a change has already happened.
@@ -32,7 +32,7 @@ type saver struct {
 func (s *saver) save(ctx context.Context, steps []step) ([]Saved, error) {
 	events := eventsOf(steps)
 	if steps[0].byJournal {
-		return s.journal.(recoverer).Backfill(ctx, events)
+		return s.journal.(recoverer).Backfill(ctx, steps[0].clock, events)
 	}
 	ungranted, can := s.journal.(ungrantedRecorder)
 	if !can || s.now().steady > s.noGrants {

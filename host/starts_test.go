@@ -3,6 +3,8 @@ package host
 import (
 	"testing"
 	"time"
+
+	"github.com/larchpoint/plimsoll/internal/agent/producer"
 )
 
 // setClock steps the wall clock once all is saved, since a change that either clock can have dated gets the later reading.
@@ -181,4 +183,45 @@ func TestAChangeStaysBeforeALaterOneThatASlowClockDatedEarlier(t *testing.T) {
 		}
 	}
 	script.replayInPython(t)
+}
+
+// uncheckedSteps has the clock of a boot that is cut off step while the daemon is down.
+func (w *world) uncheckedSteps() {
+	w.settle()
+	w.cutOff = true
+	w.cutPower(2 * time.Hour)
+	w.pass(time.Minute + w.upTo(time.Minute))
+	for range 3 {
+		w.settle()
+		w.tell("the daemon dies")
+		w.tracker, w.quiet = nil, true // a change that either clock can have dated gets the later reading
+		w.pass(w.upTo(40 * time.Second))
+		w.wrong += []time.Duration{-10 * time.Minute, -45 * time.Second, -20 * time.Second, -8 * time.Second, 20 * time.Second}[w.random.IntN(5)]
+		if w.wrong.Abs() <= producer.DefaultMaxSkew { // such an error is not corrected
+			w.wrong -= 20 * time.Second
+		}
+		w.tell("the clock is off by", w.wrong)
+		if w.pass(w.upTo(10 * time.Second)); w.one(3) {
+			w.tell("the agent restarts")
+			w.restartJournal()
+		}
+		if w.one(2) {
+			w.appends = 2 + w.random.IntN(6)
+			w.startDaemon()
+			w.tell("it is killed as it catches up")
+			w.appends = 0
+		}
+		w.startDaemon()
+		w.pass(70 * time.Second)
+		w.quiet = false
+		w.pass(w.upTo(10 * time.Second))
+	}
+	w.settle()
+	w.tell("the host is back")
+	w.cutOff = false
+	w.setClock(0)
+}
+
+func TestATrackerBillsItsAbsencesThoughAnUncheckedClockSteps(t *testing.T) {
+	runSeeds(t, (*world).uncheckedSteps)
 }

@@ -3,6 +3,7 @@ package host
 import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 )
 
 // outage is a time in which nothing ran. With no up, the journal does not say when it ended.
@@ -25,6 +26,9 @@ type takeUp struct {
 	savedBy event.Time // the latest time to which one was moved
 	resized event.Time // its last that gave a size
 	tooOld  bool       // the journal refuses its last for its age
+
+	state running.State // what the journal said of it, if it was not listed
+	ended bool          // and that the outage had ended it
 
 	listed   bool   // the run is the one that the journal listed
 	outage   outage // the one that the run has yet to meet
@@ -63,8 +67,8 @@ func (l *lifecycles) replay(s *tracked, limit int) []step {
 			}
 		}
 		next := step{event: t.eventOf(u.size, l.leaseAt(s, t.replay.when)), at: t.replay.earliest, task: t, done: func(saved Saved, err error) { l.replayed(s, t, saved, err) }}
-		if dated, byJournal := l.clock.date(t.replay.when); byJournal && (t.replay.Time != t.at || t.replay.redated) {
-			next.event.Time, next.byJournal = dated, true // an append might read its time another way
+		if dated, by := l.clock.date(t.replay.when); by.byJournal && (t.replay.Time != t.at || t.replay.redated) {
+			next.event.Time, next.basis = dated, by // an append might read its time another way
 		}
 		return []step{next}
 	}
@@ -136,22 +140,34 @@ func (l *lifecycles) catchUp(s *tracked, next event.Time, limit int) []step {
 		s.size, s.stale = u.size, min(u.resized, s.run.last-1)
 		return l.repairs(s, limit)
 	case s.run != nil:
-	case l.past.dropped != nil && l.past.waking && u.outage.covers(u.since) && !u.outage.covers(l.past.renewed) && l.past.renewed <= next:
-		return l.restore(s, l.past.renewed) // the last tracker may have died before it came to this one
-	case l.past.dropped != nil:
-		s.run, s.size = l.newRun(max(u.since, l.past.dropped.last)), u.size
+	case l.isDropped(u):
+		last, latest := l.past.dropped.last, l.past.renewed
+		if u.ended {
+			last, latest = min(last, u.outage.down), 0
+		}
+		s.run, s.size = l.newRun(max(u.since, last)), u.size
 		s.run.step = l.past.dropped.step
-		l.beginAt(u, max(u.since, l.past.renewed))
+		l.beginAt(u, max(u.since, latest))
 	case u.outage.covers(u.since) && !u.outage.covers(next) && (u.outage.down != unknownDown || u.outage.covers(u.savedBy)): // an earlier tracker ended it, or its lease has
 		u.restored = true
+	case u.tooOld && u.state == running.Stopped && l.past.lastEvent > max(u.since, l.clock.now.Add(-l.past.reach)).Add(l.lease):
+		// A tracker has run since that time without knowing of it, so a slow clock gave it, and nothing says when.
+		return l.restore(s, min(next, l.began))
 	default: // the journal is a new one, or has lost its list
-		if u.since = max(u.since, u.savedBy); u.tooOld { // or a slow clock dated it, as the last tracker would have saved one that was so old
+		if u.since = max(u.since, u.savedBy); u.tooOld { // the last tracker, perhaps of the journal that this is a copy of, had renewed it that far
 			u.since = max(u.since, l.past.renewed)
 		}
 		s.run, s.size = l.newRun(u.since), u.size
 		l.beginAt(u, u.since)
 	}
 	return nil
+}
+
+// isDropped reports whether the journal has a run of a sandbox that it does not list. If it cannot tell, a sandbox that may
+// not have been woken since an outage is taken not to have been, as that charges less.
+func (l *lifecycles) isDropped(u *takeUp) bool {
+	mayBeAsleep := u.outage.covers(u.since) && l.past.renewed != 0 && !u.outage.covers(l.past.renewed)
+	return l.past.dropped != nil && (u.state == running.Live || u.state == running.Unknown && !mayBeAsleep)
 }
 
 // closeGap returns what must be saved before a new change of the history.

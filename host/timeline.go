@@ -47,7 +47,16 @@ type timeline struct {
 }
 
 // era is steady time from before the tracker, whose events are dated by the journal's clock.
-type era struct{ until, offset event.Time }
+type era struct {
+	until, offset event.Time
+	clock         Clock
+}
+
+// basis says by which clock an event is dated. The zero value is the wall clock.
+type basis struct {
+	byJournal bool
+	clock     Clock // which of the journal's, if it has not been checked
+}
 
 func (l *timeline) observe(now reading) {
 	offset, n := now.wall-now.steady, len(l.spans)
@@ -91,18 +100,18 @@ func (l *timeline) setPast(offset, began event.Time) {
 	}
 }
 
-// date gives an event's time for a steady one, and whether that is by the journal's clock.
-func (l *timeline) date(t event.Time) (dated event.Time, byJournal bool) {
+// date gives an event's time for a steady one, and the clock that it is by.
+func (l *timeline) date(t event.Time) (dated event.Time, by basis) {
 	for _, e := range l.eras {
 		if t <= e.until {
-			return t + e.offset, true
+			return t + e.offset, basis{true, e.clock}
 		}
 	}
 	i := len(l.spans) - 1
 	for i > 0 && l.spans[i].from >= t {
 		i--
 	}
-	return t + l.spans[i].offset, false
+	return t + l.spans[i].offset, basis{}
 }
 
 // locate returns the steady time at which the wall clock showed at, and the time that an event of then

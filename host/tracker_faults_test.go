@@ -79,7 +79,7 @@ func (j crowded) Running() host.Running {
 	return r
 }
 
-func (j crowded) Backfill(ctx context.Context, events []event.Event) ([]host.Saved, error) {
+func (j crowded) Backfill(ctx context.Context, _ host.Clock, events []event.Event) ([]host.Saved, error) {
 	return j.Append(ctx, events)
 }
 

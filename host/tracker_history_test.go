@@ -62,11 +62,11 @@ func (j *overtaken) Running() host.Running {
 // forgetful is a journal that has dropped a sandbox by the time that its stop comes, and so stamps that on arrival.
 type forgetful struct{ *memjournal.Journal }
 
-func (j forgetful) Backfill(ctx context.Context, events []event.Event) ([]host.Saved, error) {
+func (j forgetful) Backfill(ctx context.Context, by host.Clock, events []event.Event) ([]host.Saved, error) {
 	for i := range events {
 		events[i].Time = cmp.Or(events[i].Time, event.TimeOf(time.Now()))
 	}
-	return j.Journal.Backfill(ctx, events)
+	return j.Journal.Backfill(ctx, by, events)
 }
 
 // plain is a Recorder with no Lookup.
@@ -174,7 +174,7 @@ func TestATrackerTakesUpAHistory(t *testing.T) {
 			slow.Sandbox = "slow"
 			b.track(0, slow)
 			b.until(26)
-			return "renew 10 x1, renew 20 x2, reap 10"
+			return "renew 10 x1, reap 10, wake 25 x2"
 		},
 		"a wake that a renew overtakes": func(b *bench) string {
 			b.until(11)

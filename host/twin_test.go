@@ -21,9 +21,14 @@ func (s *transcript) add(line ...any) {
 }
 
 func (s *transcript) plan(limit int, steps []step) {
-	if s != nil {
-		s.add("plan", limit, describeAll(eventsOf(steps)), len(steps) > 0 && steps[0].byJournal)
+	if s == nil {
+		return
 	}
+	var by basis
+	if len(steps) > 0 {
+		by = steps[0].basis
+	}
+	s.add("plan", limit, describeAll(eventsOf(steps)), by.byJournal, by.clock)
 }
 
 func describeAll(events []event.Event) []any {
@@ -56,6 +61,7 @@ func TestPythonMakesTheSameEvents(t *testing.T) {
 	for seed := range uint64(10) {
 		runWorld(t, seed, &script, (*world).longOutage)
 		runWorld(t, seed, &script, (*world).slowBoots)
+		runWorld(t, seed, &script, (*world).uncheckedSteps)
 	}
 	script.replayInPython(t)
 }

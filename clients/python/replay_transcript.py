@@ -59,9 +59,9 @@ def replay(lines: Iterable[str]) -> int:
                 cycles.heard(name_of(name), cycles.clock.now, alive)
             case ["relist", listing]:
                 cycles.relist(listing, cycles.clock.now)
-            case ["plan", limit, events, by_journal]:
+            case ["plan", limit, events, by_journal, clock]:
                 steps = cycles.plan(limit)
-                got, want = [(describe(step.event), step.by_journal) for step in steps], [(event, by_journal) for event in events]
+                got, want = [(describe(step.event), step.basis) for step in steps], [(event, (by_journal, clock)) for event in events]
                 compared += len(steps)
             case ["saved", results]:
                 answer(steps, [Saved(micros(saved["time"]), saved["moved"], saved["duplicate"]) for saved in results])

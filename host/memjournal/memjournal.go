@@ -77,8 +77,8 @@ func (j *Journal) Append(ctx context.Context, events []event.Event) ([]host.Save
 }
 
 // Backfill is host.Journal's.
-func (j *Journal) Backfill(ctx context.Context, events []event.Event) ([]host.Saved, error) {
-	return j.append(ctx, &journal.Call{ByJournal: true}, events)
+func (j *Journal) Backfill(ctx context.Context, by host.Clock, events []event.Event) ([]host.Saved, error) {
+	return j.append(ctx, &journal.Call{ByJournal: true, ByClock: by}, events)
 }
 
 // Lookup is host.Journal's.

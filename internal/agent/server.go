@@ -127,7 +127,15 @@ func (s *server) appendEvents(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) backfillEvents(w http.ResponseWriter, r *http.Request) error {
-	return s.saveEvents(w, r, s.journal.BackfillPacked)
+	var by host.Clock
+	if name, given := r.URL.Query()["clock"]; given {
+		if err := by.UnmarshalText([]byte(name[0])); err != nil {
+			return err
+		}
+	}
+	return s.saveEvents(w, r, func(ctx context.Context, events *event.Packed) ([]host.Saved, error) {
+		return s.journal.BackfillPacked(ctx, by, events)
+	})
 }
 
 func (s *server) saveEvents(w http.ResponseWriter, r *http.Request, save func(context.Context, *event.Packed) ([]host.Saved, error)) error {

@@ -2,6 +2,7 @@
 
 import ssl
 from collections.abc import Sequence
+from urllib.parse import urlencode
 
 from .events import Event, Found, Listing, Sandbox, Saved, micros
 from .transport import call
@@ -21,9 +22,12 @@ class Agent:
         """
         return self._save("/v1/events" + "?ungranted=save" * ungranted, events)
 
-    def backfill(self, events: Sequence[Event]) -> list[Saved]:
-        """Is an ungranted append of events whose times are by the journal's clock, as those of a listing or lookup are."""
-        return self._save("/v1/events/backfill", events)
+    def backfill(self, events: Sequence[Event], clock: str = "") -> list[Saved]:
+        """Is an ungranted append of events whose times are by the journal's clock, as those of a listing or lookup are.
+
+        For times that are counted back from that of an unchecked listing, give its clock.
+        """
+        return self._save("/v1/events/backfill" + (f"?{urlencode({'clock': clock})}" if clock else ""), events)
 
     def lookup(self, events: Sequence[Event]) -> list[Found]:
         """Says of up to 1,000 events whether each id is saved, and when it happened by the journal's clock. It saves nothing."""

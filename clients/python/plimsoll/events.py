@@ -54,7 +54,9 @@ class Listing(TypedDict):
     down: NotRequired[str]
     up: NotRequired[str]
     unchecked: NotRequired[bool]
+    clock: NotRequired[str]
     behind: NotRequired[bool]
+    last_event_time: NotRequired[str]
     max_late_ms: NotRequired[int]
 
 
@@ -66,11 +68,13 @@ class Found(NamedTuple):
     time: int = 0
     moved_to: int = 0
     before_boot: bool = False
+    state: str = ""  # of its sandbox: "running" or "stopped", if the journal can tell
+    ended: int = 0
 
     @classmethod
     def of(cls, reply: dict[str, Any]) -> "Found":
-        moved_to = micros(reply["moved_to"]) if "moved_to" in reply else 0
-        return cls(reply["known"], reply["too_old"], micros(reply["time"]), moved_to, reply.get("before_boot", False))
+        moved_to, ended = (micros(reply[key]) if key in reply else 0 for key in ("moved_to", "ended"))
+        return cls(reply["known"], reply["too_old"], micros(reply["time"]), moved_to, reply.get("before_boot", False), reply.get("state", ""), ended)
 
 
 class Saved(NamedTuple):

@@ -37,12 +37,14 @@ def reconcile(
     if unchecked and "down" in listing:
         earlier, up = _join_boots(listing, [task.found for task in history], present)
     if found is not None:
-        clock.eras = [Era(asked, present)] if not unchecked else [Era(up - 1, earlier)] if "down" in listing else []
+        clock.eras = [Era(up - 1, earlier)] if unchecked and "down" in listing else []
+        clock.eras.append(Era(asked, present, listing.get("clock", "")))
     # A journal that is newer than the boot does not know when the machine went down.
     outage = Outage(steady(listing.get("down"), earlier) or (UNKNOWN_DOWN if up else 0), up)
     reach = min(_MAX_BACKFILL, int(listing.get("max_late_ms", 0)) * 1000 or _MAX_BACKFILL)
     past = renewer.past = Past(
         found is not None, listing.get("behind", False), outage, incomplete=listing.get("incomplete", False), offset=present, reach=reach,
+        clock=listing.get("clock", ""),
     )
     slow = steady(listing.get("up")) < steady(listing.get("down"))
     for sandbox in sandboxes:
@@ -57,8 +59,11 @@ def reconcile(
         _take_listed(renewer, sandbox, listed, earlier if "ended" in listed else present, unchecked)
     if past.incomplete and not past.dropped and "down" in listing:  # the last tracker was ending them at the outage
         past.dropped = renewer.new_run(outage.down)
+    past.last_event, past.ordered = steady(listing.get("last_event_time"), present), past.incomplete
     for sandbox in sandboxes:
         _look_ahead(sandbox, clock)
+        if not sandbox.run and sandbox.take_up:
+            _take_unlisted(past, sandbox.take_up, sandbox.tasks[-1], earlier)
 
 
 def _date(task: Task, offset: int) -> None:
@@ -82,20 +87,32 @@ def _take_listed(renewer: Renewer, sandbox: Tracked, listed: Sandbox, offset: in
     run = sandbox.run = renewer.new_run(steady(listed["time"], offset))
     up = sandbox.take_up = TakeUp(size=sandbox.size, listed=True)
     sandbox.listed, past.renewed = run.last, max(past.renewed, run.last)
-    if run.last == past.renewed:
-        past.waking = listed["last_event"] == "wake"
     sandbox.add_sized(run.last)
     if (lease := int(listed.get("lease_ms", 0)) * 1000) >= MIN_LEASE:
         step = lease // 3
         past.lease, run.step = lease, min(run.step, step)
         sandbox.sized = [Stride(run.last - MAX_OVERTAKEN // step * step, run.last, step)]
     if ended := steady(listed.get("ended"), offset):
-        several = ended < past.outage.down  # there has been more than one reboot since
-        up.outage = Outage(ended, ended if several else past.outage.up)
+        up.outage = _outage_from(past, ended)
         # A full list may drop the sandbox before its stop comes.
         up.stamps = not past.incomplete and (unchecked or not past.looked_up)
     if past.incomplete and (not past.dropped or run.last - run.step > past.dropped.last):
         past.dropped = Run(run.last - run.step, run.step, 0, 0)
+
+
+def _outage_from(past: Past, ended: int) -> Outage:
+    """The outage that ended a sandbox at that time."""
+    several = ended < past.outage.down  # there has been more than one reboot since
+    return Outage(ended, ended if several else past.outage.up)
+
+
+def _take_unlisted(past: Past, up: TakeUp, last: Task, earlier: int) -> None:
+    """Takes what the lookup says of a sandbox that only the history has."""
+    up.state, up.ended = last.found.state, past.incomplete and bool(last.found.ended)
+    if up.ended:
+        up.outage = _outage_from(past, last.found.ended - earlier)
+    # If a later event went before its first renew, the next tracker would take a slow clock to have dated it.
+    past.ordered = past.ordered or last.found.too_old and not last.change.stops
 
 
 def _look_ahead(sandbox: Tracked, clock: Timeline) -> None:

@@ -115,8 +115,8 @@ class Lifecycles:
             sandbox = self._ready.popleft()
             sandbox.waits = 0
             if planned := self._next(sandbox, limit - len(steps)):
-                by_journal = (steps or planned)[0].by_journal
-                steps += itertools.takewhile(lambda step: step.by_journal == by_journal and (step is planned[0] or step.at <= until), planned)
+                basis = (steps or planned)[0].basis
+                steps += itertools.takewhile(lambda step: step.basis == basis and (step is planned[0] or step.at <= until), planned)
                 kept.append(sandbox)
                 continue
             sandbox.ready = False
@@ -129,7 +129,7 @@ class Lifecycles:
         """Has a crowd's events saved in the order of their times, to within a step. The next tracker can then tell from those
         that are listed how far the others had got. It sorts those that are ready, and returns how far they may now go."""
         past = self._renewer.past
-        if not past.incomplete and len(self._sandboxes) <= _CROWD:
+        if not past.ordered and len(self._sandboxes) <= _CROWD:
             return math.inf
         for sandbox in self._ready:
             if not sandbox.waits and (planned := self._next(sandbox, 1)):

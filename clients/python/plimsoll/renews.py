@@ -7,7 +7,7 @@ from .change import Size, new_event, terms
 from .events import Saved, from_micros
 from .repeats import Task
 from .state import Past, Planned, Run, Tracked
-from .timeline import MAX_PROMPT, SECOND, Timeline
+from .timeline import MAX_PROMPT, SECOND, Basis, Timeline
 from .transport import Error
 
 MIN_LEASE = 300_000
@@ -38,7 +38,12 @@ class Renewer:
 
     def own(self, sandbox: Tracked, kind: str, at: int, reason: str, size: Size, then: Callable[[], None]) -> Planned:
         """An event for which no change was given."""
-        dated, by_journal = self.clock.date(at)
+        dated, basis = self.clock.date(at)
+        # A clock that has stepped back gives some times again, so the id says which clock it was.
+        if basis != Basis(by_journal=True):
+            reason += self.past.clock
+        if not basis.by_journal and dated != at:
+            reason += f" {dated - at}"
         event = new_event(sandbox.name, kind, dated, reason)
         if kind != "reap":
             event["values"] = terms(size, self.lease_at(sandbox, at))
@@ -49,7 +54,7 @@ class Renewer:
             if isinstance(answer, Error) and answer.code == "id_conflict" and sandbox.run:  # an earlier tracker saved it, under another lease
                 sandbox.run.step = MIN_LEASE // 3
 
-        return Planned(event, at, done, by_journal=by_journal)
+        return Planned(event, at, done, basis=basis)
 
     def lease_at(self, sandbox: Tracked, at: int) -> int:
         """An event that goes among the last tracker's renews must reach the next of those."""
@@ -109,11 +114,11 @@ class Renewer:
     def old_stop(self, sandbox: Tracked, at: int) -> Planned:
         """Ends a run at a time that an append would refuse."""
         stop = self._reap(sandbox, at)
-        if stop.by_journal:
+        if stop.basis.by_journal:
             return stop
         if not self.past.looked_up:  # the lease has long run out
             del stop.event["time"]
             return stop
         # If the two clocks differ, an early stop would cost more than a late one, which the lease bounds.
         stop.event["time"] = from_micros(max(self.clock.date(at)[0], at + self.past.offset)).isoformat()
-        return stop._replace(by_journal=True)
+        return stop._replace(basis=Basis(by_journal=True))

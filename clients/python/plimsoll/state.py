@@ -8,6 +8,7 @@ from typing import NamedTuple
 from .change import Size
 from .events import Event, Name, Saved
 from .repeats import Task
+from .timeline import Basis
 from .transport import Error
 
 _MAX_STRIDES = 64
@@ -50,9 +51,11 @@ class Past:
     outage: Outage = Outage()  # the last, if any
     lease: int = 0  # that of the last tracker
     renewed: int = 0  # the latest that is listed: the last tracker had saved all before it
-    waking: bool = False  # that one is a wake
+    last_event: int = 0  # the latest that it has saved
+    ordered: bool = False  # events are saved in the order of their times
     incomplete: bool = False  # its list has dropped some sandboxes
     offset: int = 0  # its clock less the steady one
+    clock: str = ""  # which that is, if it has not been checked
     reach: int = 0  # how far back an event can be dated
     dropped: Run | None = None  # if the list is incomplete, how far those that it lacks had got at least
 
@@ -68,6 +71,9 @@ class TakeUp:
     saved_by: int = 0  # the latest time to which one was moved
     resized: int = 0  # its last that gave a size
     too_old: bool = False  # the journal refuses its last for its age
+
+    state: str = ""  # what the journal said of it, if it was not listed
+    ended: bool = False  # and that the outage had ended it
 
     listed: bool = False  # the run is the one that the journal listed
     outage: Outage = Outage()  # the one that the run has yet to meet
@@ -132,4 +138,4 @@ class Planned(NamedTuple):
     at: int
     done: Callable[[Saved | Error], None]
     task: Task | None = None
-    by_journal: bool = False  # its time is by the journal's clock
+    basis: Basis = Basis()

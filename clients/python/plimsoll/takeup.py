@@ -45,10 +45,12 @@ class Replay:
 
     def _change(self, task: Task) -> Planned:
         event = task.event(self._up.size, self._renewer.lease_at(self._sandbox, task.when))
-        dated, by_journal = self._clock.date(task.when)
-        if by_journal := by_journal and (task.found.time != task.at or task.redated):  # an append might read its time another way
+        step = Planned(event, task.earliest, functools.partial(self._answered, task), task)
+        dated, basis = self._clock.date(task.when)
+        if basis.by_journal and (task.found.time != task.at or task.redated):  # an append might read its time another way
             event["time"] = from_micros(dated).isoformat()
-        return Planned(event, task.earliest, functools.partial(self._answered, task), task, by_journal)
+            return step._replace(basis=basis)
+        return step
 
     def _answered(self, task: Task, answer: Saved | Error) -> None:
         if other_lease := isinstance(answer, Error) and answer.code == "id_conflict":
@@ -97,21 +99,30 @@ class Replay:
             if sandbox.size != up.size:  # as when a crash came between a late resize and its repairs
                 sandbox.size, sandbox.stale = up.size, min(up.resized, sandbox.run.last - 1)
                 return self._renewer.repairs(sandbox, limit)
-        elif dropped and self._past.waking and up.outage.covers(up.since) and not up.outage.covers(renewed) and renewed <= following:
-            return self._restore(renewed)  # the last tracker may have died before it came to this one
-        elif dropped:
-            run = sandbox.run = self._renewer.new_run(max(up.since, dropped.last))
+        elif dropped and self._is_dropped():
+            last, latest = (min(dropped.last, up.outage.down), 0) if up.ended else (dropped.last, renewed)
+            run = sandbox.run = self._renewer.new_run(max(up.since, last))
             run.step, sandbox.size = dropped.step, up.size
-            self._begin_at(max(up.since, renewed))
+            self._begin_at(max(up.since, latest))
         elif up.outage.covers(up.since) and not up.outage.covers(following) and (up.outage.down != UNKNOWN_DOWN or up.outage.covers(up.saved_by)):
             up.restored = True  # an earlier tracker ended it, or its lease has
+        elif up.too_old and up.state == "stopped" and self._past.last_event > max(up.since, self._clock.now - self._past.reach) + self._renewer.lease:
+            # A tracker has run since that time without knowing of it, so a slow clock gave it, and nothing says when.
+            return self._restore(min(following, self._renewer.began))
         else:  # the journal is a new one, or has lost its list
             up.since = max(up.since, up.saved_by)
-            if up.too_old:  # or a slow clock dated it, as the last tracker would have saved one that was so old
+            if up.too_old:  # the last tracker, perhaps of the journal that this is a copy of, had renewed it that far
                 up.since = max(up.since, renewed)
             sandbox.run, sandbox.size = self._renewer.new_run(up.since), up.size
             self._begin_at(up.since)
         return []
+
+    def _is_dropped(self) -> bool:
+        """Whether the journal has a run of a sandbox that it does not list. If it cannot tell, a sandbox that may not have
+        been woken since an outage is taken not to have been, as that charges less."""
+        up, renewed = self._up, self._past.renewed
+        may_be_asleep = up.outage.covers(up.since) and renewed and not up.outage.covers(renewed)
+        return up.state == "running" or not up.state and not may_be_asleep
 
     def _close_gap(self, task: Task, limit: int) -> list[Planned]:
         """What must be saved before a new change."""

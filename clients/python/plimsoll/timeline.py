@@ -44,11 +44,19 @@ class Span:
     known: bool = False  # the journal has answered in it, and so can correct its times
 
 
+class Basis(NamedTuple):
+    """By which clock an event is dated. The default is the wall clock."""
+
+    by_journal: bool = False
+    clock: str = ""  # which of the journal's, if it has not been checked
+
+
 class Era(NamedTuple):
     """Steady time from before the tracker, whose events are dated by the journal's clock."""
 
     until: int
     offset: int
+    clock: str = ""
 
 
 class Timeline:
@@ -92,12 +100,12 @@ class Timeline:
             self.spans[0].start = began
             self.spans.insert(0, Span(0, began, offset, offset))
 
-    def date(self, steady: int) -> tuple[int, bool]:
-        """An event's time for a steady one, and whether that is by the journal's clock."""
+    def date(self, steady: int) -> tuple[int, Basis]:
+        """An event's time for a steady one, and the clock that it is by."""
         for era in self.eras:
             if steady <= era.until:
-                return steady + era.offset, True
-        return steady + next((span for span in reversed(self.spans) if span.start < steady), self.spans[0]).offset, False
+                return steady + era.offset, Basis(True, era.clock)
+        return steady + next((span for span in reversed(self.spans) if span.start < steady), self.spans[0]).offset, Basis()
 
     def locate(self, at: int, least: int = 0) -> tuple[int, int]:
         """The steady time at which the wall clock showed at, and the time that an event of then is given.

@@ -199,8 +199,8 @@ class Tracker:
     def _save(self, steps: list[Planned]) -> list[Saved]:
         """Does without a grant that cannot be had, since a change has already happened."""
         events = [step.event for step in steps]
-        if steps[0].by_journal:
-            return self._agent.backfill(events)
+        if steps[0].basis.by_journal:
+            return self._agent.backfill(events, steps[0].basis.clock)
         if time.monotonic() > self._no_grants:
             try:
                 return self._agent.append(events)

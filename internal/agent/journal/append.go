@@ -168,7 +168,9 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 	}
 	j.NoteAlive(now)
 	at := j.read(now)
-	at.stamp, at.byJournal = call.stamp(at, now, j.opt.MaxSkew), call != nil && call.ByJournal
+	if at.stamp = call.stamp(at, now, j.opt.MaxSkew); call != nil {
+		at.byJournal, at.byClock = call.ByJournal, call.ByClock
+	}
 	fresh, err := j.number(events, saved, at, now)
 	if err == nil {
 		err = j.granting.check(call, events, saved, instant{now.Boot, at.time, j.floor})

@@ -85,6 +85,7 @@ type reading struct {
 	stamp     event.Time // only in an append: when it was called, which is before any wait for a grant
 	byWall    bool       // only in a lookup: a time that the wall clock has shown is its reading, though it be near the journal's
 	byJournal bool       // only in an append: its events' times are by the journal's clock
+	byClock   Clock      // and by this one, if it is set
 }
 
 // read decides what time it is. The anchor moves only with the cell clock, so a series of small

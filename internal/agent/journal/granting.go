@@ -67,6 +67,8 @@ type Call struct {
 	SaveUngranted bool
 	// ByJournal says that the events' times are by the journal's clock, and are no readings of the wall clock.
 	ByJournal bool
+	// ByClock says which of its clocks that is, if the list named one.
+	ByClock Clock
 
 	tenants []string // that it waits for; nil until it has
 	since   instant

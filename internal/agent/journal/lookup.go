@@ -7,6 +7,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -21,6 +22,9 @@ type Found struct {
 	MovedTo event.Time `json:"moved_to,omitzero"`
 	// BeforeBoot is set only while the clock is Unchecked, and says that Time is by a clock from before the boot.
 	BeforeBoot bool `json:"before_boot,omitzero"`
+	// State is that of its sandbox, which the list may have dropped. Ended is as in the list.
+	State running.State `json:"state,omitzero"`
+	Ended event.Time    `json:"ended,omitzero"`
 }
 
 // Lookup takes normalized events that each have an id and a time, and changes nothing. A known one may be waiting for its sync.
@@ -48,6 +52,7 @@ func (j *Journal) Lookup(events Events, now clock.Now) ([]Found, error) {
 		}
 		found[i] = Found{Known: known, TooOld: old, Time: j.byPresentClock(d, at)}
 		found[i].BeforeBoot = at.blind && j.sandboxes.Down().Time != event.Unset && !j.spells.ofThisBoot(d, at)
+		found[i].State, found[i].Ended = j.sandboxes.State(nameOf(given)), j.sandboxes.Ended(nameOf(given)).Time
 		if first.Moved {
 			found[i].MovedTo = first.Time
 		}

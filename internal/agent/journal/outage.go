@@ -13,7 +13,10 @@ func (j *Journal) RunningAt(now clock.Now) Running {
 	r, v := j.Running(), &j.sandboxes.vitals
 	at := j.read(now)
 	r.Time, r.Down, r.Unchecked, r.MaxLateMS = at.time, j.sandboxes.Down().Time, at.blind, j.opt.maxLate().Milliseconds()
-	r.Behind = j.mayBeBehind()
+	r.Behind, r.LastEvent = j.mayBeBehind(), j.sandboxes.lastEvent
+	if at.blind {
+		r.Clock = Clock{j.opt.BootID, clock.OffsetOf(at.time, at.boot)}
+	}
 	for i, s := range r.Sandboxes {
 		if at.blind && s.Ended == event.Unset { // the clock may have stepped since
 			d := dating{callerClock: callerClock{Via: j.sandboxes.SpellOf(s.Name)}, given: s.Time}

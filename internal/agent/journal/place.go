@@ -36,6 +36,8 @@ func (j *Journal) date(e *event.Event, at reading) dating {
 		return j.dateHold(e.Hold, at)
 	case e.Time == event.Unset:
 		return dating{present: at.unchecked, given: at.stamp}
+	case at.byJournal && at.byClock != Clock{}:
+		return j.dateByClock(e.Time, at.byClock, at)
 	case at.byJournal:
 		return j.dateByJournal(e.Time, at)
 	}

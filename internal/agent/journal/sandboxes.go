@@ -40,8 +40,12 @@ type Running struct {
 	// Unchecked says that the clock has not been checked since the boot. Time is then the wall clock's, and does not
 	// compare with Down, or with the times of a sandbox that has Ended.
 	Unchecked bool `json:"unchecked,omitzero"`
+	// Clock names that clock, for a backfill.
+	Clock Clock `json:"clock,omitzero"`
 	// Behind says that the journal is a copy, and has yet to learn from the cell what its original went on to save.
 	Behind bool `json:"behind,omitzero"`
+	// LastEvent is the latest true time of any event that this journal has saved, or Unset.
+	LastEvent event.Time `json:"last_event_time,omitzero"`
 	// MaxLateMS is how old an event's own time may be.
 	MaxLateMS int64 `json:"max_late_ms,omitzero"`
 }
@@ -56,6 +60,7 @@ type sandboxes struct {
 
 	vitals    vitals
 	lastAlive moment
+	lastEvent event.Time
 	filed     place
 	fileBytes int64
 	overdue   bool // the last try to save them failed, or the file was of no use
@@ -82,6 +87,9 @@ type sandboxList struct {
 
 	Dropped []running.Dropped `json:"dropped,omitzero"`
 	Stopped []running.Stored  `json:"stopped,omitzero"` // lately
+
+	Traced    bool       `json:"traced,omitzero"`
+	LastEvent event.Time `json:"last_event_time,omitzero"`
 }
 
 // Running lists the sandboxes whose last saved event is not a stop.
@@ -99,15 +107,30 @@ func (j *Journal) Covered(now clock.Now) []Sandbox {
 	return slices.DeleteFunc(j.sandboxes.List(), func(s Sandbox) bool { return !s.Covered(t) })
 }
 
+// noteOwn takes events that this journal has saved.
+func (s *sandboxes) noteOwn(c *event.Columns, from running.Source) {
+	if from.Spell != event.Unset && from.Until != event.MaxTime { // the spell is of the boot that saved them
+		from.Boot = s.spells.named(from.Spell).Offset.At(0)
+	}
+	s.Note(c, from)
+	moves := c.Moves
+	for i, at := range c.Times {
+		if len(moves) > 0 && moves[0].Index == i {
+			at, moves = trueTime(&event.Event{Time: at, ReportedTime: moves[0].Reported, ClockFault: moves[0].ClockFault}), moves[1:]
+		}
+		s.lastEvent = max(s.lastEvent, at)
+	}
+}
+
 // noteCommit takes the events of a commit that has been synced.
 func (s *sandboxes) noteCommit(c *Commit) {
 	for i := range c.full {
 		if err := block.DecodeBare(c.full[i].data[headerBytes:], &c.run.decoded); err != nil {
 			panic("journal: a block that was just encoded cannot be read: " + err.Error())
 		}
-		s.Note(&c.run.decoded, s.source(cmp.Or(c.full[i].blindFrom, c.origin.blindFrom)))
+		s.noteOwn(&c.run.decoded, s.source(cmp.Or(c.full[i].blindFrom, c.origin.blindFrom)))
 	}
-	s.Note(&c.run.Columns, s.source(cmp.Or(c.runBy.Spell, c.origin.blindFrom)))
+	s.noteOwn(&c.run.Columns, s.source(cmp.Or(c.runBy.Spell, c.origin.blindFrom)))
 	saved := s.history.Saved().Seq
 	maps.DeleteFunc(s.waiting, func(_ running.Name, e newEnd) bool { return e.seq <= saved })
 }
@@ -178,7 +201,7 @@ func (j *Journal) amend(given, placed *event.Event, result *Saved) {
 func (s *sandboxes) noteShifted(shifted *running.Table, horizon event.Time) {
 	s.redateDeaths()
 	s.Correct(shifted, func(t event.Time) bool { return t > horizon || s.spells.byShiftedClock(t) })
-	s.filed = place{}
+	s.filed, s.lastEvent = place{}, min(s.lastEvent, horizon)
 	_ = s.save(s.history.at(0)) // Trim tries again, and the events must land whether or not there is room
 }
 
@@ -201,7 +224,7 @@ func (s *sandboxes) write(needed place, lastChance bool) error {
 		return nil
 	}
 	live, stopped := s.Store()
-	list := sandboxList{s.history.end(), live, s.Incomplete(), s.Down(), s.Dropped(), stopped}
+	list := sandboxList{s.history.end(), live, s.Incomplete(), s.Down(), s.Dropped(), stopped, s.Traced(), s.lastEvent}
 	data := encodeMeta(list)
 	err := disk.Replace(s.history.fs, s.path, data)
 	if err != nil {
@@ -262,11 +285,11 @@ func (s *sandboxes) load(state *State, firstRelease bool) error {
 	}
 	saved, carried, deleted := s.history.end(), state.Carried, s.history.deleted(state.Past)
 	if s.overdue = list.Through.Before(deleted); s.overdue {
-		list.Sandboxes, list.Stopped, list.Incomplete = nil, nil, len(data) > 0 || !firstRelease
+		list.Sandboxes, list.Stopped, list.Incomplete, list.Traced = nil, nil, len(data) > 0 || !firstRelease, false
 	}
 	s.Restore(append(list.Sandboxes, list.Stopped...), list.Incomplete, list.Down)
-	s.RestoreDropped(list.Dropped)
-	s.fileBytes = int64(len(data))
+	s.RestoreDropped(list.Dropped, list.Traced)
+	s.fileBytes, s.lastEvent = int64(len(data)), list.LastEvent
 	at := list.Through
 	if saved.Before(at) { // the file was copied later than the segments
 		at = saved
@@ -300,7 +323,7 @@ func (s *sandboxes) replay(after, through place, carried event.Seq, source func(
 		if first.Epoch == s.history.epoch() && first.Seq <= carried {
 			c.Drop(int(min(carried, first.Seq+event.Seq(c.Len())-1) - first.Seq + 1))
 		}
-		s.Note(c, source(r.blindFrom))
+		s.noteOwn(c, source(r.blindFrom))
 		return nil
 	})
 }

@@ -29,19 +29,21 @@ func (n Name) hash() uint64 { return xxh3.HashStringSeed(n.Sandbox, xxh3.HashStr
 // dropped is all that a table has dropped. No name is in two sets, or in one and in the table.
 type dropped []droppedSet
 
-func (d *dropped) add(hash uint64, ended Moment) {
+// add reports whether there was room.
+func (d *dropped) add(hash uint64, ended Moment) bool {
 	count := 0
 	for _, set := range *d {
 		count += len(set.hashes)
 	}
 	if count >= MaxDropped {
-		return
+		return false
 	}
 	i := slices.IndexFunc(*d, func(set droppedSet) bool { return set.ended == ended })
 	if i < 0 {
 		i, *d = len(*d), append(*d, droppedSet{ended, map[uint64]struct{}{}})
 	}
 	(*d)[i].hashes[hash] = struct{}{}
+	return true
 }
 
 func (d dropped) endOf(name Name) Moment {
@@ -51,6 +53,13 @@ func (d dropped) endOf(name Name) Moment {
 		}
 	}
 	return Moment{}
+}
+
+func (d dropped) has(name Name) bool {
+	return slices.ContainsFunc(d, func(set droppedSet) bool {
+		_, has := set.hashes[name.hash()]
+		return has
+	})
 }
 
 func (d dropped) anyEnded() bool {
@@ -84,8 +93,33 @@ func (t *Table) Dropped() []Dropped {
 	return all
 }
 
-// RestoreDropped takes what Dropped returned.
-func (t *Table) RestoreDropped(all []Dropped) {
+// State is what a table takes a sandbox to be doing, whether or not it lists it.
+type State string
+
+// One that has never had an event is Stopped.
+const (
+	Unknown State = ""
+	Live    State = "running"
+	Stopped State = "stopped"
+)
+
+// State is Unknown only if some running sandbox has been forgotten without a trace.
+func (t *Table) State(name Name) State {
+	switch e := t.find(name); {
+	case e != nil && e.live, t.dropped.has(name):
+		return Live
+	case e == nil && t.untraced:
+		return Unknown
+	}
+	return Stopped
+}
+
+// Traced reports whether Dropped has all that make the table Incomplete.
+func (t *Table) Traced() bool { return t.forgot && !t.untraced }
+
+// RestoreDropped follows Restore, and takes what Dropped and Traced returned.
+func (t *Table) RestoreDropped(all []Dropped, traced bool) {
+	t.untraced = t.forgot && !traced
 	for _, set := range all {
 		for hashes := set.Hashes; len(hashes) >= 8; hashes = hashes[8:] {
 			t.dropped.add(binary.LittleEndian.Uint64(hashes), set.Ended)

@@ -84,6 +84,7 @@ type Table struct {
 	bytes          int
 	running, ended int
 	forgot         bool
+	untraced       bool // some that were forgotten are not in dropped
 	dropped        dropped
 	down           Moment // the last reboot's
 }
@@ -91,6 +92,7 @@ type Table struct {
 // Source says how some events stand to the last reboot.
 type Source struct {
 	Spell event.Time // by whose unchecked clock they are dated, if any
+	Boot  event.Time // when the machine came up by that clock, if it is one of the present boot
 	Until event.Time // those up to this time happened before the reboot
 	// Slow says that the spell's clock began behind the times before it, so an event's reported time says when it happened.
 	Slow bool
@@ -106,6 +108,7 @@ type entry struct {
 	slow        bool       // Time is by a Slow clock, and says nothing of other clocks' times
 	turned      event.Time // see Turn
 	spell       event.Time // by whose clock Time was read, if that is known
+	boot        event.Time // see Source
 	stray       event.Time // of the first renew since a stop that is not known to have raced it
 
 	Time, Ended, EndedIn          event.Time
@@ -214,7 +217,7 @@ func (t *Table) LastRenew(name Name) event.Time {
 	return event.Unset
 }
 
-// SpellOf names the spell by whose clock a sandbox's time was read, or is Unset. Restore does not bring it back.
+// SpellOf names the spell by whose clock a sandbox's time was read, or is Unset.
 func (t *Table) SpellOf(name Name) event.Time {
 	if e := t.find(name); e != nil {
 		return e.spell
@@ -339,6 +342,7 @@ func (t *Table) lookUp(shapes []event.Shape) []int32 {
 }
 
 func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from Source, sizes []event.Value) {
+	e.convert(from)
 	old := at <= from.Until
 	reordered := at < e.Time && (e.slow || !from.Slow) && (moved || old || e.Ended == event.Unset && at >= e.Time.Add(-reorderWindow))
 	raced := kind == event.Renew && !e.live && e.Time <= at && at <= e.Time.Add(raceWindow)
@@ -357,7 +361,7 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 			return
 		}
 	}
-	e.stray, e.spell, e.slow = event.Unset, from.Spell, from.Slow
+	e.stray, e.spell, e.boot, e.slow = event.Unset, from.Spell, from.Boot, from.Slow
 	t.count(e, -1)
 	if kind == event.Claim && (!e.live || e.Ended != event.Unset && !old) {
 		e.VCPUMilli, e.MemoryMiB, e.LeaseMS = 0, 0, 0
@@ -376,6 +380,19 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 	t.count(e, 1)
 }
 
+// convert puts the entry's times on another unchecked clock of the same boot, so that they compare with that one's.
+func (e *entry) convert(to Source) {
+	if e.boot == event.Unset || to.Boot == event.Unset || e.boot == to.Boot {
+		return
+	}
+	for _, t := range []*event.Time{&e.Time, &e.turned, &e.stray} {
+		if *t != event.Unset {
+			*t = max(*t+to.Boot-e.boot, 1)
+		}
+	}
+	e.spell, e.boot, e.slow = to.Spell, to.Boot, to.Slow
+}
+
 func (e *entry) resize(sizes []event.Value) {
 	for _, size := range sizes {
 		switch size.Name {
@@ -392,6 +409,9 @@ func (e *entry) resize(sizes []event.Value) {
 // Correct takes a table of the latest events, noted again at their true times. It replaces each entry
 // that is older than those, or whose time was read from a wrong clock.
 func (t *Table) Correct(right *Table, wrong func(event.Time) bool) {
+	for e := range t.all {
+		e.boot = event.Unset
+	}
 	for r := range right.all {
 		e := t.find(r.name())
 		if e == nil || r.Time <= e.Time && !wrong(e.Time) {
@@ -417,7 +437,7 @@ func (t *Table) Reboot(lastAlive Moment, skew time.Duration) {
 	t.down = lastAlive
 	t.dropped.redate(func(ended Moment) Moment { return cmp.Or(ended, lastAlive) })
 	for e := range t.all {
-		if !e.live || e.Ended != event.Unset {
+		if e.boot = event.Unset; !e.live || e.Ended != event.Unset {
 			continue
 		}
 		e.Ended, e.EndedIn = lastAlive.Time, lastAlive.Spell
@@ -446,7 +466,7 @@ func (t *Table) removeIf(goes func(*entry) bool) {
 		t.bytes -= e.bytes()
 		if e.live {
 			t.forgot = true
-			t.dropped.add(e.name().hash(), Moment{e.Ended, e.EndedIn})
+			t.untraced = !t.dropped.add(e.name().hash(), Moment{e.Ended, e.EndedIn}) || t.untraced
 		}
 	}
 	if kept < len(t.entries) {
