@@ -180,6 +180,24 @@ func TestP10AGrantOutlastsItsEventsAndItsHolds(t *testing.T) {
 	}
 }
 
+func TestAGrantWhoseReleaseWasLostDoesNotWaitToBeIdleAgain(t *testing.T) {
+	r := newGrantRig(t, "released", "running")
+	r.save(of("running", event.Claim))
+	r.land()
+	r.pass(2 * time.Minute)
+	r.TendGrants(r.now.Wall, r.now)
+	r.do(r.NextGrantSync()) // and it is never sent
+	r.wantGrants("running")
+	r.powerCut()
+	r.welcome()
+	r.exchange()
+	r.land()
+	r.tend(time.Second)
+	if r.wantGrants("running"); len(r.stored) != 1 {
+		t.Fatalf("the store is left with %v", r.stored)
+	}
+}
+
 func TestP10ALostOrDamagedFileGrantsNothingUntilTheWelcome(t *testing.T) {
 	for _, spoil := range []func(*memdisk.FS){
 		func(fs *memdisk.FS) { testkit.OK(fs.Remove(grantsPath)) },

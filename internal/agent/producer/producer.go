@@ -123,6 +123,7 @@ func (p *Producer) Close() error { return p.close() }
 func (p *Producer) shutDown() error {
 	p.cancel()
 	p.loops.Wait()
+	_, _ = p.do(p.journal.NextGrantSync)     // or else the next start keeps a released grant until it has been idle again
 	_ = p.tender.enter(context.Background()) // cannot fail
 	defer p.tender.leave()
 	return p.exclusively(context.Background(), func() error {

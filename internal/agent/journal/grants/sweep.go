@@ -23,15 +23,13 @@ func (t *Table) Switching() bool {
 }
 
 // Sweep begins to release the grants that have not been used for idle, and whose events have landed.
+// One that the store has handed back has not been used, as its release was lost.
 // The caller has just passed each tenant with cover or a hold to Use.
 func (t *Table) Sweep(p Progress, idle time.Duration) {
 	if !t.talk.connected {
 		return
 	}
 	unused := func(e *entry) bool {
-		if e.usedAt == 0 && e != t.all { // the store handed it back
-			e.usedAt = p.Now
-		}
 		return min(e.lastSeq, p.Saved) <= p.Landed && (e.usedAt == 0 || p.Now-e.usedAt >= idle)
 	}
 	// One kind of grant stands in for the other once no event can come from before its start.

@@ -7,7 +7,7 @@
 //	release  no longer used → synced → sent
 //
 // So a crash can only leave the store with a grant that the host lacks. The next welcome hands it
-// back, and it is released when it has been idle.
+// back, and it is released again unless it is needed.
 //
 // A Table holds no clock or file. Its journal syncs what Unsynced returns, and its shipper sends what
 // NextChange does.
