@@ -130,6 +130,8 @@ paths:
       tags: [agent]
       operationId: backfillEvents
       summary: Save events whose times are by the journal's clock, with no wait for a grant.
+      parameters:
+        - {name: clock, in: query, schema: {type: string}, description: "That of an unchecked list of sandboxes, from whose `time` the events' are counted back."}
       requestBody: &someEvents
         required: true
         content:
@@ -166,6 +168,8 @@ paths:
                         time: {$ref: "#/components/schemas/Time"}
                         moved_to: {$ref: "#/components/schemas/Time"}
                         before_boot: {type: boolean, description: "Only while the clock is unchecked: `time` is by a clock from before the boot."}
+                        state: {type: string, enum: [running, stopped], description: "Its sandbox's, whether or not the list has room for it. Absent if the journal cannot tell."}
+                        ended: {$ref: "#/components/schemas/Time"}
         default: {$ref: "#/components/responses/Error"}
   /v1/sandboxes:
     get:
@@ -186,7 +190,9 @@ paths:
                   time: {$ref: "#/components/schemas/Time"}
                   down: {$ref: "#/components/schemas/Time"}
                   up: {$ref: "#/components/schemas/Time"}
+                  last_event_time: {$ref: "#/components/schemas/Time"}
                   max_late_ms: {type: integer, format: int64}
+                  clock: {type: string, description: "Names the clock while it is unchecked, for a backfill."}
                   unchecked: {type: boolean, description: "The clock has not been checked since the boot."}
                   behind: {type: boolean, description: "The journal is a copy, and has yet to learn what its original went on to save."}
                   incomplete: {type: boolean, description: "Some were once left out: there were too many, or the file that lists them was lost or out of date."}
