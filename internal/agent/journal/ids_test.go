@@ -15,6 +15,13 @@ import (
 )
 
 func TestP1AnIDGivesItsFirstResultAcrossRestarts(t *testing.T) {
+	for _, kept := range []float64{0, 0.5, 1} {
+		idGivesItsFirstResult(t, kept)
+	}
+}
+
+// idGivesItsFirstResult takes the share of unsynced writes that each power cut keeps.
+func idGivesItsFirstResult(t *testing.T, kept float64) {
 	r := newRig(t, 1, func(o *Options) { o.Keep = 0 })
 	events := withIDs("a", renews(2))
 	events[1].Time = start - 9e6
@@ -29,7 +36,7 @@ func TestP1AnIDGivesItsFirstResultAcrossRestarts(t *testing.T) {
 			if got := r.save(events...); !slices.Equal(got, first) {
 				t.Fatalf("%s: got %+v, want %+v", when, got, first)
 			}
-			r.disk.Crash()
+			r.disk.CrashKeeping(kept)
 			r.reopen()
 		}
 	}
@@ -37,8 +44,9 @@ func TestP1AnIDGivesItsFirstResultAcrossRestarts(t *testing.T) {
 	r.pass(48 * time.Hour)
 	r.save(withIDs("b", renews(retryid.MinIDs-2))...)
 	again("two days and 99,999 events later")
-	events[1].Time++
-	r.refuses(cell.IDConflict, events[1])
+	if events[1].Time++; kept == 1 { // an id that is rebuilt from its record does not know that the time was the caller's
+		r.refuses(cell.IDConflict, events[1])
+	}
 }
 
 func TestP1ARetryMayGiveTheTimeThatTheFirstTryLeftOut(t *testing.T) {

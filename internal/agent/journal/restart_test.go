@@ -259,7 +259,7 @@ func TestTheRunningSandboxesOutliveRestartsAndSegments(t *testing.T) {
 	for _, change := range []func(){
 		func() {},
 		func() { r.beDown(time.Second) },
-		func() { r.land(); r.dropLanded(1 << 30); r.beDown(time.Second) },
+		func() { r.land(); r.dropLanded(1 << 30); r.must(r.disk.SyncDir("/j")); r.beDown(time.Second) },
 	} {
 		if change(); !slices.Equal(r.Running().Sandboxes, want) {
 			t.Fatalf("got  %+v\nwant %+v", r.Running().Sandboxes, want)

@@ -271,8 +271,7 @@ func TestP9TwoSkewsOfALostBootDoNotAddUp(t *testing.T) {
 // Its own time has kept the bound down, so a floor that has risen since need not move it.
 func TestP5AShiftLeavesAnEventWithAnEarlierHoldWhereItIs(t *testing.T) {
 	a := newAway(t, 1)
-	hold, err := a.Hold(0, a.now)
-	a.must(err)
+	hold := a.hold(0)
 	a.reboot(time.Hour)
 	events := renews(1)
 	events[0].Hold = hold.Token
