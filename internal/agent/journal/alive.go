@@ -2,7 +2,6 @@ package journal
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
@@ -89,11 +88,14 @@ func (j *Journal) noteWall(now clock.Now) {
 		changed = s.checkWalls(clock.OffsetOf(at.time, now.Boot)) || changed
 	}
 	switch s.newWalls = s.newWalls || changed; {
-	case !s.newWalls || len(s.Walls) == 1 || j.failed != nil: // the mark has the first
+	case !s.newWalls || len(s.Walls) == 1 || j.lock == nil: // the mark has the first, and a closed journal writes nothing
 	case j.state.Epoch == 0: // there is no floor to name a spell by, so they stay new
 		if changed {
 			_ = s.save()
 		}
+	case j.failed != nil:
+		s.newWalls = false
+		_ = s.saveWallsAlone(at, now, j.floor) // as far as the disk allows
 	case at.blind && s.lastOf(j.opt.BootID) == nil:
 		s.newWalls, s.unsaved = false, true
 		s.of(at, now, j.floor) // a boot with no spell would never be dated
@@ -109,10 +111,11 @@ func (j *Journal) resumeUnenrolled(now clock.Now) error {
 	if err := filed.load(); err != nil {
 		return err
 	}
+	j.spells.files, j.spells.Number = filed.files, filed.Number
 	all := len(filed.Walls)
 	j.spells.Walls = slices.DeleteFunc(filed.Walls, func(w wall) bool { return w.BootID != j.opt.BootID })
 	if len(j.spells.Walls) < all { // those will never be dated, and a later start would take them for right
-		if err := errors.Join(removeIfThere(j.opt.FS, filed.path), j.opt.FS.SyncDir(j.opt.Dir)); err != nil {
+		if err := j.spells.files.remove(); err != nil {
 			return err
 		}
 	}

@@ -130,13 +130,15 @@ func (j *Journal) copyTo(twin *Journal, state State) (err error) {
 }
 
 func (j *Journal) copyFiles(files disk.FS, dir string) error {
-	names, unread := []string{markFile, spellsFile, grantsFile}, map[string]int{}
+	names, unread := []string{markFile, spellsFile, spareFile, grantsFile}, map[string]int{}
+	_, spent := j.fs.(salvaging)
+	mayLack := map[string]bool{} // landing the events around a gap cannot be undone, so that waits as well
 	for _, s := range j.segments {
-		names = append(names, s.name())
+		names, mayLack[s.name()] = append(names, s.name()), spent || j.history.landed(s)
 	}
 	for _, name := range names {
 		data, read, err := salvageWhole(j.fs, filepath.Join(j.dir, name))
-		if unread[name] = read.lost; err == nil && !isSegmentPath(name) {
+		if unread[name] = read.lost; err == nil && !mayLack[name] {
 			err = read.cause
 		}
 		if err == nil {

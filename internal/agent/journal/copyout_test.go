@@ -27,6 +27,10 @@ func TestP1ACopyThatLacksWhatCanNowBeReadIsFollowedByAnother(t *testing.T) {
 		}
 	}
 	r.refuse(memdisk.OpRead, first, syscall.EIO)
+	if _, err := CopyOut(r.options, to, "/copies", r.now); !isRefusal(err) {
+		t.Fatalf("the first try gives %v", err)
+	}
+	r.elapse(readPatience)
 	wantEvents(2)
 	wantEvents(2)
 	r.disk.SetHook(nil)

@@ -11,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
 // holdTag follows the time in a token, and names the clock that gave it.
@@ -61,6 +62,11 @@ func (j *Journal) HoldFor(call *Call, tenant string, ttl time.Duration, now cloc
 	j.NoteAlive(now)
 	at := j.read(now)
 	tag := tagOf(j.spells.named(j.spells.of(at, now, j.floor)))
+	if err := j.spells.secure(); disk.IsFull(err) {
+		return Hold{}, errFull(err)
+	} else if err != nil {
+		return Hold{}, cell.Errorf(cell.Unavailable, "the unchecked clock cannot be recorded: %v", err)
+	}
 	h := &hold{time: max(at.time, j.granting.floorOf(tenant, j.floor)), tenant: tenant, offset: clock.OffsetOf(at.time, at.boot), end: at.time.Add(ttl), expiry: now.Boot + ttl}
 	token, err := j.holds.take(h, at.time, io.MultiReader(bytes.NewReader(tag[:]), j.opt.Rand))
 	if err != nil {

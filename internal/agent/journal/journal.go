@@ -10,6 +10,7 @@
 //	state, state.copy       host, cell, epoch, runs and seal; replaced whole, or on a full disk overwritten
 //	mark                    two 4 KiB slots, written in turn: ceiling, clock anchor, progress; then a receipt
 //	spells                  the unchecked clocks that events were stamped by, until they are shifted
+//	spare                   room for that, when its file cannot be replaced; see spellfiles.go
 //	EPOCH-SEQ-SUM.seg       the records that follow that position
 //	holds                   the live holds; see holdtable.go
 //	grants                  the grants in use, if the epoch has had any; see grantfile.go

@@ -55,6 +55,9 @@ func (j *Journal) makeRoom(size int64) error {
 	if short := size - j.room(); short > 0 {
 		j.dropLanded(short)
 	}
+	if err := j.spells.secure(); err != nil {
+		return err
+	}
 	s := j.active()
 	if j.granting.closeActive || s.events() >= segmentEvents || s.bytes >= segmentBytes || j.opt.MaxBytes > 0 && s.bytes >= j.opt.MaxBytes/budgetSegments {
 		return j.rotate()

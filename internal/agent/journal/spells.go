@@ -2,17 +2,11 @@ package journal
 
 import (
 	"cmp"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"io/fs"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
-	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
 const (
@@ -75,18 +69,19 @@ type spells struct {
 	// Those of the pending spells.
 	Aliases []alias `json:"aliases,omitzero"`
 	Walls   walls   `json:"walls,omitzero"`
+	Number  uint64  `json:"number,omitzero"` // of the write
 
-	fs       disk.FS
-	path     string
+	files    spellFiles
 	bootID   string
 	maxSkew  time.Duration
 	unsaved  bool
+	newNames bool // since the last save
 	newWalls bool // since the last try to save them
 	progress *shifting
 }
 
 func newSpells(opt Options) spells {
-	return spells{fs: opt.FS, path: filepath.Join(opt.Dir, spellsFile), bootID: opt.BootID, maxSkew: opt.MaxSkew}
+	return spells{files: newSpellFiles(opt), bootID: opt.BootID, maxSkew: opt.MaxSkew}
 }
 
 func (s *spells) pending() bool { return len(s.List) > 0 && !s.List[len(s.List)-1].Done }
@@ -185,20 +180,21 @@ func (s *spells) resolve(m moment) moment {
 
 // newName returns a From that no record has.
 func (s *spells) newName(floor event.Time) event.Time {
-	s.Last = max(floor, s.Last) + 1
+	s.Last, s.newNames = max(floor, s.Last)+1, true
 	return s.Last
 }
 
 // load goes on without a file that is damaged, as the events are worth more than their times.
 func (s *spells) load() error {
-	data, _, err := salvageFile(s.fs, s.path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	data, err := s.files.read()
+	if err != nil {
 		return err
 	}
-	if err := decodeUpTo(spellsVersion, data, s); errors.Is(err, errVersion) {
-		return fmt.Errorf("%s: %w", s.path, err)
-	} else if err != nil {
+	if decodeUpTo(spellsVersion, data, s) != nil {
 		s.List, s.Last, s.Aliases, s.Walls = nil, event.Unset, nil, nil
+	}
+	if s.newNames = s.files.spareUsed; !s.files.spareUsed { // what that has may not have been synced
+		s.files.reserve(len(data))
 	}
 	return nil
 }
@@ -219,12 +215,31 @@ func (s *spells) reserveNames(log *eventLog, landed event.Seq) error {
 }
 
 func (s *spells) save() error {
-	text, err := json.Marshal(s)
-	if err == nil {
-		err = disk.Replace(s.fs, s.path, frameAs(spellsVersion, text))
-	}
-	s.unsaved = err != nil
+	s.Number++
+	err := s.files.write(s)
+	s.unsaved, s.newNames = err != nil, s.newNames && err != nil
 	return err
+}
+
+// secure must succeed before a record or a hold's token can name a spell. The next process could not correct its time otherwise.
+func (s *spells) secure() error {
+	if !s.newNames || !s.pending() {
+		return nil
+	}
+	return s.save()
+}
+
+// saveWallsAlone is for a journal that has stopped writing. Its next start may find records that this process cannot
+// see, and so needs the spells as they were last saved.
+func (s *spells) saveWallsAlone(at reading, now clock.Now, floor event.Time) error {
+	filed := spells{files: s.files, bootID: s.bootID}
+	if err := filed.load(); err != nil {
+		return err
+	}
+	if filed.Walls = s.Walls; at.blind && filed.lastOf(s.bootID) == nil {
+		filed.of(at, now, floor) // a boot with no spell would never be dated
+	}
+	return filed.save()
 }
 
 // of returns the name of the spell that a reading belongs to, or Unset if the reading is checked.
