@@ -32,6 +32,20 @@ func (j *Journal) newRun() (runs.ID, error) {
 // A sealed epoch gets none, so that all of its copies can land it. Nor does a disk that has no room
 // for one, as only landing can make any.
 func (j *Journal) beginRun() error {
+	state, found, err := j.withMarkedRuns(j.state)
+	if err == nil && found {
+		err = j.withRoom(func() error { return j.setState(state) })
+	}
+	if err == nil {
+		err = j.addRun()
+	}
+	if err != nil {
+		return err
+	}
+	return j.markRun()
+}
+
+func (j *Journal) addRun() error {
 	run, err := j.newRun()
 	if err != nil {
 		return err
@@ -153,7 +167,10 @@ func (j *Journal) rename(state State, steps ...[]runs.Renaming) error {
 			past.Runs = past.Runs.Rename(renamings)
 		}
 	}
-	return j.setState(state)
+	if err := j.setState(state); err != nil {
+		return err
+	}
+	return j.markRun()
 }
 
 // Dispute takes it that another copy may have given some events' names to other events, and that nothing
