@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/agent/producer"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // setClock steps the wall clock once all is saved, since a change that either clock can have dated gets the later reading.
@@ -224,4 +225,29 @@ func (w *world) uncheckedSteps() {
 
 func TestATrackerBillsItsAbsencesThoughAnUncheckedClockSteps(t *testing.T) {
 	runSeeds(t, (*world).uncheckedSteps)
+}
+
+func TestAnAbsenceIsBilledThoughAnUncheckedClockStepsBackInIt(t *testing.T) {
+	run := func(step time.Duration) error {
+		w, l := quietWorld(t, nil)
+		w.cutOff = true
+		w.powerCycle(10 * time.Minute)
+		w.startWith(3 * time.Second)
+		w.pass(time.Minute)
+		w.change(l, false)
+		w.pass(5 * time.Second)
+		w.tracker = nil
+		w.pass(30 * time.Second)
+		w.wrong = step
+		w.pass(5 * time.Second)
+		w.startWith(3 * time.Second)
+		w.pass(30 * time.Second)
+		w.change(l, true)
+		w.pass(6 * time.Second)
+		w.cutOff = false
+		w.pass(time.Second)
+		return l.misbilled(w.events(l.Name))
+	}
+	testkit.Check(t, run(0))
+	testkit.Check(t, run(-20*time.Second))
 }

@@ -62,6 +62,7 @@ func TestPythonMakesTheSameEvents(t *testing.T) {
 		runWorld(t, seed, &script, (*world).longOutage)
 		runWorld(t, seed, &script, (*world).slowBoots)
 		runWorld(t, seed, &script, (*world).uncheckedSteps)
+		runWorld(t, seed, &script, (*world).crowdedReboots)
 	}
 	script.replayInPython(t)
 }

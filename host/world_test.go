@@ -376,3 +376,19 @@ func runSeeds(t *testing.T, plot func(*world)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runWorld(t, seed, nil, plot) })
 	}
 }
+
+// quietWorld has one sandbox, to which nothing happens unless the test says so.
+func quietWorld(t *testing.T, script *transcript) (*world, *life) {
+	l := &life{Name: Name{Tenant: "t", Sandbox: "a"}}
+	w := &world{machine: newMachine(t, script), random: rand.New(rand.NewPCG(0, 1)), lives: []*life{l}}
+	w.quiet = true
+	w.startWith(3 * time.Second)
+	return w, l
+}
+
+func (l *life) misbilled(events []naive.Event) error {
+	if got := billOf(events); got.running != l.ran.running {
+		return fmt.Errorf("%d µs are billed as %d", l.ran.running, got.running)
+	}
+	return nil
+}

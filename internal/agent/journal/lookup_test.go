@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 )
 
 // The journal's process dies, and the machine goes on for a while before it reboots.
@@ -23,4 +24,33 @@ func TestP9AChangeBetweenTheJournalsEndAndTheRebootIsFromBeforeTheBoot(t *testin
 			t.Errorf("after %v, it finds %+v", outlived, found)
 		}
 	}
+}
+
+func TestALookupSaysWhatBecameOfASandboxThatTheListHasDropped(t *testing.T) {
+	a := newAway(t, 1)
+	want := func(sandbox string, state running.State, ended bool) {
+		t.Helper()
+		e := dated(about(event.Renew, sandbox), a.truth)
+		e.ID = "question"
+		found, err := a.Lookup(Slice{e}, a.now)
+		if a.must(err); found[0].State != state || (found[0].Ended != event.Unset) != ended {
+			t.Errorf("%s is found as %+v", sandbox, found[0])
+		}
+	}
+	a.save(about(event.Claim, "ended"), about(event.Claim, "reaped"), about(event.Claim, "woken"))
+	a.claimMany("sb-", 20_000)
+	a.reboot(0)
+	a.must(a.settle())
+	a.save(about(event.Reap, "reaped"), about(event.Reap, "woken"), about(event.Wake, "woken"))
+	a.claimMany("new-", 20_000)
+	a.must(a.sandboxes.save(a.history.end()))
+	a.must(a.Close())
+	a.reopen()
+	if a.sandboxes.HasLater(nameOf(new(about(event.Wake, "woken"))), event.Unset) {
+		t.Fatal("the list has dropped none")
+	}
+	want("ended", running.Live, true)
+	want("reaped", running.Stopped, false)
+	want("woken", running.Live, false)
+	want("never seen", running.Stopped, false)
 }

@@ -190,6 +190,7 @@ func TestBothServersKeepToTheOpenAPIFile(t *testing.T) {
 		t.Errorf("a stop of 2020 is found as %v", found)
 	}
 	c.call(agent, "POST /v1/events/backfill", `[{"id":"/d 7","type":"renew","tenant":"acme","sandbox":"sb-1"}]`, 200) // a duplicate
+	c.call(agent, "POST /v1/events/backfill?clock=noon", oldStop, 400)
 	c.call(replica, "POST /v1/hosts/h1/1/fence", `{"if_idle":true}`, 409)
 
 	destroy()
