@@ -19,7 +19,10 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
-const runningFile = "running"
+const (
+	runningFile = "running"
+	maxDowns    = 32
+)
 
 // Sandbox is one that is running on the journal's host.
 type Sandbox = running.Sandbox
@@ -61,6 +64,7 @@ type sandboxes struct {
 	vitals    vitals
 	lastAlive moment
 	lastEvent event.Time
+	downs     []moment // the last few outages, oldest first
 	filed     place
 	fileBytes int64
 	overdue   bool // the last try to save them failed, or the file was of no use
@@ -90,6 +94,7 @@ type sandboxList struct {
 
 	Traced    bool       `json:"traced,omitzero"`
 	LastEvent event.Time `json:"last_event_time,omitzero"`
+	Downs     []moment   `json:"downs,omitzero"`
 }
 
 // Running lists the sandboxes whose last saved event is not a stop.
@@ -224,7 +229,7 @@ func (s *sandboxes) write(needed place, lastChance bool) error {
 		return nil
 	}
 	live, stopped := s.Store()
-	list := sandboxList{s.history.end(), live, s.Incomplete(), s.Down(), s.Dropped(), stopped, s.Traced(), s.lastEvent}
+	list := sandboxList{s.history.end(), live, s.Incomplete(), s.Down(), s.Dropped(), stopped, s.Traced(), s.lastEvent, s.downs}
 	data := encodeMeta(list)
 	err := disk.Replace(s.history.fs, s.path, data)
 	if err != nil {
@@ -289,7 +294,7 @@ func (s *sandboxes) load(state *State, firstRelease bool) error {
 	}
 	s.Restore(append(list.Sandboxes, list.Stopped...), list.Incomplete, list.Down)
 	s.RestoreDropped(list.Dropped, list.Traced)
-	s.fileBytes, s.lastEvent = int64(len(data)), list.LastEvent
+	s.fileBytes, s.lastEvent, s.downs = int64(len(data)), list.LastEvent, list.Downs
 	at := list.Through
 	if saved.Before(at) { // the file was copied later than the segments
 		at = saved
@@ -311,6 +316,7 @@ func (s *sandboxes) load(state *State, firstRelease bool) error {
 			return err
 		}
 		s.Reboot(r.LastAlive, s.maxSkew)
+		s.downs = append(s.downs[max(len(s.downs)+1-maxDowns, 0):], r.LastAlive)
 		at = r.After
 	}
 	s.redateDeaths()
