@@ -4,8 +4,18 @@
 
 **Cause.** The checks of age went by the time as it was given, though the journal knew which clock had shown it.
 
-**Fix.** A time of a clock that is known to have been slow is aged by when it was read. One with an id must have been read in the last five minutes if it lies before the ids that are remembered, as it must while the clock is still slow. A tracker's lookup makes the same check, so it no longer takes such a start for an old one. If the journal never saw that clock, the start is still too old, and its renews now begin no earlier than the latest listed event (`TestATrackerTakesUpAHistory`). With nothing listed, it cannot be told from a sandbox that has run for days with no daemon, and gets a day of them.
+**Fix.** A time of a clock that is known to have been slow is aged by when it was read. One with an id must have been read in the last five minutes if it lies before the ids that are remembered, as it must while the clock is still slow. A tracker's lookup makes the same check, so it no longer takes such a start for an old one.
 
 **Tests.** `TestP9ATimeOfAVerySlowClockIsNotTooLate`.
 
-**Still open.** If the journal has saved nothing for `--max-late`, the two leave the same readings. If it has, and those sandboxes have all stopped, the journal could tell them apart, but its list does not say when it last saved an event. `TestAStartByAVerySlowClockThatTheJournalNeverSawIsBilledFromWhenItRan` shows that.
+## A clock that the journal never saw
+
+Such a start is still too old. The first fix began its renews at the latest listed event, which billed the daemon's absence before the start, and a day if nothing was listed.
+
+**Fix.** The list gives `last_event_time`, of any event that the journal has saved. If that is after the start's time and within `--max-late`, a tracker has run since without knowing of the sandbox, so the time is false. The sandbox is then woken at the tracker's start, or at its next change. To keep that evidence sound, a tracker with such a start saves its events in the order of their times.
+
+**Cost.** The time from the true start to the daemon's return goes unbilled. No fix can bill it: a clock that is three days slow a second before that return, and one that is an hour less slow an hour before it, give the start the same time, and no process was there to see either.
+
+If the journal has saved nothing for `--max-late`, the sandbox can also have run for days with no daemon, and gets a day of renews. [Promises](../docs/promises.md#what-is-not-promised) has both limits.
+
+**Tests.** `TestAStartByAVerySlowClockThatTheJournalNeverSawIsNotBilledBeforeItRan` and `TestSandboxesThatAreTooOldForANewJournalAreRenewedThoughATrackerIsKilled`.

@@ -6,8 +6,17 @@
 
 **Fix.** Every time of this boot is given by the present clock, and the list says `unchecked`. The tracker then lays the earlier boot's times just before this one's, and dates their events by a backfill. The table of sandboxes no longer orders an event of a slow clock against those of other clocks.
 
-**Cost.** If the clock steps back by less than the uptime while the daemon is down and the host has yet to learn the time, a missed renew from before the step can be dated early by that much.
-
 **Tests.** `TestATrackerBillsWhatRanThroughHardStarts`.
 
-**Still open.** That cost can leave time unbilled: 70 s as 66 in `TestAnAbsenceIsBilledThoughAnUncheckedClockStepsBackInIt`. Before the check, an append's time goes by the clock that showed it, and a backfill's is taken to be from before the boot. So no request can say "by the present clock". Taking a backfill's time that way if it lies in this boot would misdate the events from before a slow boot.
+## A step back while the daemon is down
+
+That fix left one case: 70 s was billed as 66. Before the check, an append's time goes by the clock that showed it, and a backfill's is taken to be from before the boot. So no request could say "by the present clock", and the missed renews from before a step back were dated early.
+
+**Fix.** An unchecked list names its `clock`, by its boot and offset, and a backfill can give that name. It holds though the clock steps again or is checked before the backfill comes. A seeded test then found two more causes:
+
+- The table of sandboxes compared the times of two unchecked clocks as they stood, so it ignored events after a step back, and forgot over a restart which clock had given a time. It now converts between the clocks of one boot, and stores which it has.
+- After a step of a whole number of renew intervals, a new renew had the id of an old one, and was dropped as its retry. The id of a tracker's own event now says which clock dated it.
+
+**Cost.** `Backfill` takes a `Clock`, and the file `running` has two more fields for a sandbox. After a step, or before the check, a renew that was in flight when a tracker died can be saved again by the next. That changes no charge.
+
+**Tests.** `TestAnAbsenceIsBilledThoughAnUncheckedClockStepsBackInIt` and `TestATrackerBillsItsAbsencesThoughAnUncheckedClockSteps`.

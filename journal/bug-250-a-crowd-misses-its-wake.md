@@ -1,11 +1,15 @@
-# Bug 250: with a full list, a tracker killed between a reboot's reaps and wakes leaves its absence billed
+# Bug 250: with a full list, a tracker killed between a reboot's reaps and wakes left its absence billed
 
 **Showed.** 17,500 sandboxes ran, the machine rebooted, and others started before the daemon did. The tracker was killed among their claims. The next never woke the old ones, and renewed them from those claims on: 13 s were billed as 31.
 
 **Found by** a tester.
 
-**Cause.** `catchUp` gives a sandbox that the list has dropped its wake only if the latest listed event is a wake. Otherwise it takes the sandbox to have run as far as that event. Python's tracker has the same rule, and was not run.
+**Cause.** The tracker guessed what had become of a dropped sandbox from the latest listed event, and gave it its wake only if that was a wake. The guess had been patched for bugs 219, 224 and 233. The journal knew all along, since it keeps a hash of each running sandbox that it drops.
 
-**Open.** No fix was attempted. A full list does not say whether the last tracker came to a dropped sandbox's wake, and this rule has been patched for bugs 219, 224 and 233. A fix should ask the journal.
+**Fix.** A lookup gives each sandbox's `state`, and the reboot that `ended` it. Both trackers go by that, and the rule about wakes is gone. How far a dropped sandbox's renews had got still follows from the order in which a crowd's events are saved (bug 219).
 
-**Test.** `TestADroppedSandboxIsWokenThoughATrackerDiedBetweenARebootsReapsAndWakes`, which is expected to fail.
+**Cost.** Two fields in a lookup's reply, and `traced` in the file `running`. The journal cannot tell for a sandbox of which it has lost all trace, as when that file is lost, and nor can a `Recorder` with no `Lookup`. One from before a reboot is then woken at the tracker's start, so the daemon's absence goes unbilled for it.
+
+**Not tried.** Reading a dropped sandbox's last event from the segments would hold appends up, and fail under a short `--keep`. An id for the wake that any tracker can work out would be forgotten after `--max-late`.
+
+**Tests.** `TestADroppedSandboxIsWokenThoughATrackerDiedBetweenARebootsReapsAndWakes`, `TestATrackerBillsACrowdThroughReboots` and `TestALookupSaysWhatBecameOfASandboxThatTheListHasDropped`.
