@@ -43,9 +43,18 @@ func (c *Commit) Result() (done bool, err error) {
 	return c.done, c.err
 }
 
+// maxDatingParts limits the records that a commit takes to keep callers' times apart from stamps.
+const maxDatingParts = 64
+
+// parts reports whether an event with such flags needs another record than run's.
+func (c *Commit) parts(ids flags) bool {
+	mixes := origin{flags: c.runIDs | ids}.mixed()
+	return (ids^c.runIDs)&flagLocalIDs != 0 || mixes && len(c.full) < maxDatingParts
+}
+
 // add closes the run first if it has reached limit bytes, is by another clock, or treats its ids otherwise.
 func (c *Commit) add(e *event.Event, by moment, ids flags, limit int) {
-	if c.run.full() || c.run.Bytes() >= limit || (by.Spell != c.runBy.Spell || (ids^c.runIDs)&flagLocalIDs != 0) && c.run.Len() > 0 {
+	if c.run.full() || c.run.Bytes() >= limit || (by.Spell != c.runBy.Spell || c.parts(ids)) && c.run.Len() > 0 {
 		last := c.encode()
 		last.data = slices.Clone(last.data)
 		c.full, c.first = append(c.full, last), last.last()+1
@@ -276,6 +285,7 @@ func (j *Journal) NextCommit() *Job {
 	c.closed, j.committing = true, true
 	err := j.makeRoom(int64(c.bytes()))
 	w := write{commit: c, file: j.file, marks: j.marks, witness: j.witness.files, epoch: j.state.Epoch, salt: j.salt, after: j.Saved(), offset: j.active().bytes, room: j.room()}
+	w.ahead = j.wall.ahead.nextWrite(j.fs, j.dir)
 	w.ids = j.ids.BeginLog(j.history.at(c.first + event.Seq(c.run.Len()) - 1))
 	return &Job{
 		run: func() error {
@@ -295,6 +305,7 @@ type write struct {
 	marks   disk.File
 	witness witnessFiles
 	ids     *retryid.LogWrite
+	ahead   aheadWrite
 	epoch   event.Epoch
 	salt    uint32
 	after   Position
@@ -331,6 +342,9 @@ func (w *write) run() error {
 	if offset-w.offset > w.room {
 		return errBudget
 	}
+	if err := w.ahead.run(); err != nil {
+		return err
+	}
 	if err := w.ids.Reserve(); err != nil {
 		return err
 	}
@@ -366,6 +380,7 @@ func (j *Journal) finishCommit(w *write, err error) error {
 			j.bytes += headerBytes + int64(r.length)
 			j.counts.Events += uint64(r.count)
 		}
+		j.wall.ahead.wrote(w.ahead)
 		j.sandboxes.noteCommit(c)
 		for _, token := range c.holds {
 			j.Release(token)
@@ -375,6 +390,9 @@ func (j *Journal) finishCommit(w *write, err error) error {
 		j.counts.Moved += c.moved
 		j.queue = j.queue[1:]
 		c.end(nil)
+		if slices.ContainsFunc(w.records, func(r record) bool { return r.mixed() }) {
+			j.secureDating(j.history.end())
+		}
 		if j.failed != nil {
 			j.abandon(j.failed)
 		}

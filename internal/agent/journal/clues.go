@@ -37,6 +37,14 @@ func (o origin) dating() flags {
 
 func (o origin) mixed() bool { return o.dating() == flagOwnTimes|flagOtherTimes }
 
+// secureDating syncs the ids up to a place, as they alone will say who dated the events of a mixed record. If that
+// fails, a retry after a power cut may give any time.
+func (j *Journal) secureDating(through place) {
+	if j.failed == nil {
+		_ = j.secureIDs(through)
+	}
+}
+
 // askedIn is the time that the caller gave an event of a record, if the record shows that.
 func askedIn(r *record, e *event.Event) retryid.Asked {
 	return askedIf(r.dating() == flagOwnTimes, e)

@@ -18,10 +18,21 @@ func (j *Journal) NextCompaction(seq event.Seq) *Job {
 	if j.failed != nil {
 		return nil
 	}
-	return j.compactor.next(seq)
+	s := j.compactor.next(seq)
+	if s == nil {
+		return nil
+	}
+	var all origin
+	for i := range s.index {
+		all.flags |= s.index[i].dating()
+	}
+	if all.mixed() {
+		j.secureDating(s.placeAt(s.end.Seq))
+	}
+	return j.compactor.job(s)
 }
 
-func (c *compactor) next(seq event.Seq) *Job {
+func (c *compactor) next(seq event.Seq) *segment {
 	if c.busy {
 		return nil
 	}
@@ -30,7 +41,7 @@ func (c *compactor) next(seq event.Seq) *Job {
 			continue
 		}
 		if slices.ContainsFunc(s.index[:len(s.index)-1], func(r record) bool { return !r.reaches(packedEvents) }) {
-			return c.job(s)
+			return s
 		}
 	}
 	return nil

@@ -21,10 +21,13 @@ type wallWatch struct {
 	offset clock.Offset
 	// On the boot-time clock: when the journal was opened, last saw another offset, and last looked.
 	opened, since, seen time.Duration
+	// When it last found ids gone: at its start, or from the cell's log. The clock may have shown their times before that.
+	bereft time.Duration
+	ahead  ahead
 }
 
 func newWallWatch(now clock.Now) wallWatch {
-	return wallWatch{offset: now.WallOffset(), opened: now.Boot, seen: now.Boot}
+	return wallWatch{offset: now.WallOffset(), opened: now.Boot, bereft: now.Boot, seen: now.Boot}
 }
 
 func (w *wallWatch) look(now clock.Now) {
@@ -61,8 +64,8 @@ func (j *Journal) newAgeCheck(at reading, now clock.Now) ageCheck {
 	if slow {
 		c.to = now.Wall.Add(j.opt.MaxSkew)
 	}
-	if !slow || c.recent { // it may have shown the times of the ids that this start found gone
-		since = max(since, j.wall.opened)
+	if !slow || c.recent { // it may have shown the times of the ids that are gone
+		since = max(since, j.wall.bereft)
 	}
 	c.from = now.Wall.Add(since - now.Boot)
 	return c
@@ -105,7 +108,7 @@ func (c *ageCheck) forgotten(asked, truly event.Time) error {
 	if asked > c.fastAfter {
 		right = min(right, asked.Add(-c.fastBy))
 	}
-	unplaced := c.recent && !c.at.unchecked && right > c.at.time.Add(c.j.opt.MaxSkew) // by a fast clock of which nothing is known
+	unplaced := c.recent && !c.at.unchecked && right > c.at.time.Add(c.j.opt.MaxSkew) && c.j.wall.ahead.mayBeOfLostID(asked, c.j.floor.Add(-justShown))
 	if asked == event.Unset || right > c.upTo && !unplaced || c.from <= asked && asked <= c.to {
 		return nil
 	}
@@ -114,7 +117,7 @@ func (c *ageCheck) forgotten(asked, truly event.Time) error {
 		return nil
 	}
 	if unplaced && right > c.upTo {
-		return &tooLate{asked, "more than --max-skew ahead, while ids that a fast clock may have dated have just been lost"}
+		return &tooLate{asked, "more than --max-skew ahead, and an id that has just been lost may have had it"}
 	}
 	return &tooLate{asked, "from before the ids that are remembered (older ones have expired, made way on the disk, or been lost)"}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // neverAgain fails unless a retry is a duplicate, or is refused as too old.
@@ -242,7 +241,6 @@ func TestP1AnIDThatAWrongClockDatedAndDamageTookLetsNoRetryThrough(t *testing.T)
 	}
 }
 
-// A lost id may have had such a time, and nothing tells its retry from a new event.
 func TestATimeAheadIsMovedAfterDamageTookAnID(t *testing.T) {
 	a := newAway(t, 1)
 	a.save(identified("lost", a.now.Wall))
@@ -253,11 +251,39 @@ func TestATimeAheadIsMovedAfterDamageTookAnID(t *testing.T) {
 	a.must(a.settle())
 	a.wait(12 * time.Second)
 	a.save(identified("now", a.now.Wall))
-	_, err := a.try(identified("ahead", a.now.Wall.Add(90*time.Second)))
-	if err != nil && !strings.Contains(err.Error(), "--max-skew") {
-		t.Errorf("the refusal does not name its cause: %v", err)
+	if saved := a.save(identified("ahead", a.now.Wall.Add(90*time.Second)))[0]; !saved.Moved {
+		t.Errorf("it is saved as %+v", saved)
 	}
-	testkit.KnownBug(t, 240, err)
+}
+
+func TestP1OnlyTheFutureTimesThatLostIDsHadAreRefused(t *testing.T) {
+	for _, others := range []int{0, 3 * maxAheadSpans} {
+		a := newAway(t, 1)
+		a.save(identified("first", a.now.Wall))
+		var lost []event.Event
+		for i := range others + 1 {
+			lost = append(lost, identified(fmt.Sprint(i), a.now.Wall.Add(time.Hour+time.Duration(i*i%97)*time.Second)))
+		}
+		offset := a.active().bytes
+		a.save(lost...)
+		a.disk.Crash()
+		a.disk.FlipBitAt(a.path(a.active()), offset+headerBytes+5)
+		_ = a.disk.Remove("/j/ids-0000000001.log") // the power cut may have
+		for life := range 2 {
+			a.reopen()
+			a.must(a.settle())
+			a.wait(12 * time.Second)
+			for _, e := range lost {
+				if _, err := a.try(e); err == nil || !strings.Contains(err.Error(), "--max-skew") {
+					t.Fatalf("a retry gets %v", err)
+				}
+			}
+			for _, by := range []time.Duration{8 * time.Second, 90 * time.Second, 2 * time.Hour} {
+				a.save(identified(fmt.Sprint(life, by), a.now.Wall.Add(by)), identified(fmt.Sprint(life, by, "again"), a.now.Wall.Add(by)))
+			}
+			a.must(a.Close())
+		}
+	}
 }
 
 // The first start finds the damaged record's ids only in their log, which no commit syncs.

@@ -90,6 +90,8 @@ type admission struct {
 	j            *Journal
 	boot         time.Duration
 	savedAt      event.Time
+	wall         event.Time
+	past         event.Time // no later start will find a time up to here ahead
 	byJournal    bool
 	age          ageCheck
 	recalledUpTo event.Time
@@ -98,7 +100,10 @@ type admission struct {
 }
 
 func (j *Journal) newAdmission(at reading, now clock.Now) admission {
-	a := admission{j: j, boot: now.Boot, savedAt: at.time, byJournal: at.byJournal}
+	a := admission{j: j, boot: now.Boot, savedAt: at.time, byJournal: at.byJournal, wall: now.Wall, past: at.time.Add(j.opt.MaxSkew)}
+	if at.unchecked {
+		a.past = min(a.past, j.floor.Add(j.opt.MaxSkew))
+	}
 	if at.blind {
 		a.savedAt = retryid.Unknown
 	} else {
@@ -136,6 +141,7 @@ func (a *admission) admit(try *attempt, q retryid.Query, result *Saved) error {
 	case a.refusal != nil:
 		return a.refusal
 	}
+	a.j.wall.ahead.note(try.dated, a.wall, a.past)
 	a.j.ids.Add(&retryid.Entry{
 		Key: q.Key, Position: a.j.history.at(result.Seq), Time: result.Time, Moved: result.Moved, Content: try.content, Asked: asked,
 	}, retryid.Age{Saved: a.savedAt, Dated: try.asked})
@@ -278,6 +284,9 @@ func (j *Journal) loadIDs(now clock.Now) (err error) {
 	j.ids, err = retryid.Open(opt, retryid.Source{
 		Saved: j.history.end(), Replay: source.replay, Lacks: source.lacks, SavedBy: source.savedBy, Losing: j.noteLostIDs,
 	})
+	if err == nil {
+		err = j.wall.ahead.load(j.opt.FS, j.opt.Dir, j.ids.Forgotten(), j.floor)
+	}
 	if err == nil {
 		// Their log may be all that is left of a damaged record. If this fails, deleting a segment tries again.
 		_ = j.secureIDs(j.history.end())

@@ -44,9 +44,8 @@ func idGivesItsFirstResult(t *testing.T, kept float64) {
 	r.pass(48 * time.Hour)
 	r.save(withIDs("b", renews(retryid.MinIDs-2))...)
 	again("two days and 99,999 events later")
-	if events[1].Time++; kept == 1 { // an id that is rebuilt from its record does not know that the time was the caller's
-		r.refuses(cell.IDConflict, events[1])
-	}
+	events[1].Time++
+	r.refuses(cell.IDConflict, events[1])
 }
 
 func TestP1ARetryMayGiveTheTimeThatTheFirstTryLeftOut(t *testing.T) {

@@ -389,6 +389,9 @@ func (r *Recall) Done() error {
 	if unstored {
 		forgotten = r.began.Add(j.opt.MaxSkew)
 	}
+	if forgotten != event.Unset {
+		j.lackIDsUpTo(forgotten, r.boot)
+	}
 	_ = j.sandboxes.save(j.history.at(0)) // Trim tries again
 	if j.ids.Forget(forgotten) != nil || unstored {
 		return nil // it holds in this process, and the next welcome reads them again
@@ -397,6 +400,15 @@ func (r *Recall) Done() error {
 	j.recalled.LostAfter, j.recalled.LostThrough = place{}, place{}
 	j.noteRecalled(r.landed.Epochs)
 	return nil
+}
+
+// lackIDsUpTo takes it that a reading which began at boot has missed the ids of another journal, up to a time.
+func (j *Journal) lackIDsUpTo(t event.Time, boot time.Duration) {
+	if t >= j.floor.Add(-justShown) {
+		j.wall.bereft, j.wall.ahead.used = boot, true
+		j.wall.ahead.loseUpTo(t)
+		_ = j.wall.ahead.nextWrite(j.fs, j.dir).run() // the next commit writes it too
+	}
 }
 
 // ranges lists the repeats. If they are too scattered, it leaves in the renews, whose repeats bill nothing.

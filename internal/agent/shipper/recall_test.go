@@ -464,10 +464,8 @@ func TestP1ARetryIsRefusedIfItsFirstTryLeftTheLogWithinMinutes(t *testing.T) {
 	w.store.expire()
 	next.cut = false
 	w.run(10 * time.Second)
-	var wrong error
-	if saved, err := next.try(landed); err == nil && !saved.Duplicate {
-		next.goAway() // the store would fail the test
-		wrong = fmt.Errorf("it is saved again, as %+v", saved)
+	if saved, err := next.try(landed); cell.CodeOf(err) != cell.Invalid {
+		t.Fatalf("a retry gets %+v and %v", saved, err)
 	}
-	testkit.KnownBug(t, 254, wrong)
+	next.give(next.meter("fresh"))
 }
