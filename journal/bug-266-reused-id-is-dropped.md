@@ -10,6 +10,6 @@
 
 **Cost.** About 30 bytes for a batch that has such events, and a lookup for each event of a mixed record. A retry that gives another time than its first try, against the docs, lands again if a cut-off copy saves it. The trackers can do that for a change that was made while the agent was down and the wall clock was wrong for a while.
 
-**What remains.** A first try counts as stamped if release 0.2 saved it, if it has no room for `plimsoll.first_time`, or if its record is mixed and its id was lost or rebuilt.
+**What remains.** A first try counts as stamped if release 0.2 saved it, if it has no room for `plimsoll.first_time`, or if its record is mixed and its id was lost.
 
 **Test.** `TestP1AnIDThatIsUsedAgainWithAnotherTimeIsNoRetry`.
