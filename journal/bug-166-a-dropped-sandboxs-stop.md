@@ -1,4 +1,4 @@
-# Bug 166: an undated stop of a dropped sandbox is billed across a reboot (partly fixed)
+# Bug 166: an undated stop of a dropped sandbox was billed across a reboot
 
 **Showed.** With 20,000 sandboxes running, the list dropped the oldest. After a reboot its reap, with no time, was stamped on arrival, a minute after the machine had gone down.
 
@@ -6,10 +6,14 @@
 
 **Cause.** The journal dates such a stop from its list, which is bounded to keep the agent in 64 MiB.
 
-**Fix.** The list keeps a hash of each running sandbox that it drops, with the reboot that ended it, in memory and in `running`.
+**First fix.** The list keeps a hash of each running sandbox that it drops, with the reboot that ended it, in memory and in `running`. That takes up to about 2 MiB of memory and 1 MiB in the file, and holds 100,000. So the bug remained from about 115,000 sandboxes on one host.
 
-**Cost.** Up to about 2 MiB of memory, and 1 MiB in that file.
+**Second fix.** The rest go into a hash table on the disk, `running.dropped`, which is made only then. It is synced before the list is saved, and a replay makes up for whatever it has beyond that.
 
-**What remains.** It keeps 100,000, so the bug begins at about 115,000 sandboxes on one host, for a daemon that does not use [a tracker](suspicions-tracker.md). More would have to be looked up on the disk. Dating every unlisted stop at the reboot would cut short a sandbox that a collector reaps for another host.
+**Cost.** On such a host only: 12 to about 30 bytes of disk for each sandbox that never stops, a read for each level of the table when a sandbox is dropped or forgotten or an unlisted one has an event after a reboot, and one more sync when the list is saved. The file does not shrink, though its slots are used again.
 
-**Tests.** `TestP9AStopWithNoTimeIsDatedAtTheRebootThoughTheListHasDroppedItsSandbox`. `TestP9AStopWithNoTimeIsDatedAtTheRebootHoweverManyWereDropped` shows what remains.
+**Limit.** The file takes at most 1 GiB, or an eighth of `--max-bytes` (at least 4 MiB). A name that finds no room there or on the disk is forgotten, and so are those of a damaged sector, or all after a failed write. Events come first.
+
+**Ruled out.** Dating every unlisted stop at the reboot would cut short a sandbox that a collector reaps for another host. A Bloom filter would do that now and then. Keeping every hash in memory has no bound under a daemon that lets leases lapse.
+
+**Tests.** `TestP9AStopWithNoTimeIsDatedAtTheRebootThoughTheListHasDroppedItsSandbox`, `TestP9AStopWithNoTimeIsDatedAtTheRebootHoweverManyWereDropped`, and `TestASpill…` in package `running`.

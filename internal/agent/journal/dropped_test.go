@@ -7,7 +7,6 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func (a *away) claimMany(prefix string, n int) {
@@ -52,16 +51,30 @@ func TestP9AStopWithNoTimeIsDatedAtTheRebootThoughTheListHasDroppedItsSandbox(t 
 }
 
 func TestP9AStopWithNoTimeIsDatedAtTheRebootHoweverManyWereDropped(t *testing.T) {
-	a := newAway(t, 1)
-	a.claimMany("sb-", running.MaxDropped)
-	a.claimMany("next-", 1)
-	a.claimMany("more-", 20_000)
-	died := a.truth
-	a.reboot(0)
-	a.must(a.settle())
-	var wrong error
-	if late := a.reapUndated("next-0", died); late > a.options.MaxSkew {
-		wrong = fmt.Errorf("it is billed until %v after the machine went down", late)
+	for _, filed := range []bool{false, true} { // or else a start replays the events
+		a := newAway(t, 1)
+		a.claimMany("sb-", running.MaxDropped)
+		a.claimMany("next-", 3)
+		a.claimMany("more-", 20_000)
+		a.save(about(event.Hibernate, "next-1"))
+		a.claimMany("last-", 20_000)
+		if filed {
+			a.must(a.sandboxes.save(a.history.end()))
+		}
+		died := a.truth
+		a.reboot(0)
+		a.must(a.settle())
+		a.save(about(event.Claim, "next-2"), about(event.Claim, "later"))
+		a.claimMany("new-", 20_000)
+		a.disk.Kill()
+		a.reopen()
+		a.wait(time.Minute)
+		for sandbox, want := range map[string]event.Time{
+			"next-0": died, "more-0": died, "next-1": a.truth, "next-2": a.truth, "later": a.truth, "another host's": a.truth,
+		} {
+			if off := a.reapUndated(sandbox, want); off > a.options.MaxSkew {
+				t.Errorf("filed %t: the end of %q is off by %v", filed, sandbox, off)
+			}
+		}
 	}
-	testkit.KnownBug(t, 166, wrong)
 }

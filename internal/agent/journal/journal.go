@@ -15,6 +15,7 @@
 //	holds                   the live holds; see holdtable.go
 //	grants                  the grants in use, if the epoch has had any; see grantfile.go
 //	running                 the sandboxes that were running at some position
+//	running.dropped         those that neither that nor memory has room for; see running/spill.go
 //	recalled                how much of what other journals of the host have landed is among them; see recall.go
 //	unreadable-*            empty; since when starts have failed for a read; see patience.go
 //	ids-*                   the ids that are remembered; see package retryid
@@ -539,7 +540,7 @@ func (j *Journal) closeFiles() (err error) {
 	if j.ids != nil {
 		j.ids.Close()
 	}
-	for _, c := range []io.Closer{j.file, j.marks, j.holds.file, j.witness.files, j.lock} {
+	for _, c := range []io.Closer{j.file, j.marks, j.holds.file, j.witness.files, &j.sandboxes.Spill, j.lock} {
 		if c != nil {
 			err = errors.Join(err, c.Close())
 		}

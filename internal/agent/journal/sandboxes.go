@@ -22,6 +22,10 @@ import (
 const (
 	runningFile = "running"
 	maxDowns    = 32
+
+	spillFile = "running.dropped"
+	// maxSpillBytes is for a journal with no budget. It holds about 60 million sandboxes.
+	maxSpillBytes = 1 << 30
 )
 
 // Sandbox is one that is running on the journal's host.
@@ -79,7 +83,12 @@ type newEnd struct {
 }
 
 func newSandboxes(opt Options, h history, s *spells) sandboxes {
-	return sandboxes{history: h, spells: s, path: filepath.Join(opt.Dir, runningFile), maxSkew: opt.MaxSkew, waiting: map[running.Name]newEnd{}}
+	limit := int64(maxSpillBytes)
+	if opt.MaxBytes > 0 {
+		limit = min(limit, max(opt.MaxBytes, retryid.MinBudget)/8)
+	}
+	table := running.Table{Spill: running.NewSpill(opt.FS, filepath.Join(opt.Dir, spillFile), limit)}
+	return sandboxes{Table: table, history: h, spells: s, path: filepath.Join(opt.Dir, runningFile), maxSkew: opt.MaxSkew, waiting: map[running.Name]newEnd{}}
 }
 
 // sandboxList is the content of the file.
@@ -91,6 +100,7 @@ type sandboxList struct {
 
 	Dropped []running.Dropped `json:"dropped,omitzero"`
 	Stopped []running.Stored  `json:"stopped,omitzero"` // lately
+	Spilled running.Spilled   `json:"spilled,omitzero"`
 
 	Traced    bool       `json:"traced,omitzero"`
 	LastEvent event.Time `json:"last_event_time,omitzero"`
@@ -228,8 +238,9 @@ func (s *sandboxes) write(needed place, lastChance bool) error {
 	if !s.filed.Before(needed) && (!s.overdue || lastChance) {
 		return nil
 	}
+	s.Spill.Sync()
 	live, stopped := s.Store()
-	list := sandboxList{s.history.end(), live, s.Incomplete(), s.Down(), s.Dropped(), stopped, s.Traced(), s.lastEvent, s.downs}
+	list := sandboxList{s.history.end(), live, s.Incomplete(), s.Down(), s.Dropped(), stopped, s.Spill.Spilled, s.Traced(), s.lastEvent, s.downs}
 	data := encodeMeta(list)
 	err := disk.Replace(s.history.fs, s.path, data)
 	if err != nil {
@@ -291,6 +302,10 @@ func (s *sandboxes) load(state *State, firstRelease bool) error {
 	saved, carried, deleted := s.history.end(), state.Carried, s.history.deleted(state.Past)
 	if s.overdue = list.Through.Before(deleted); s.overdue {
 		list.Sandboxes, list.Stopped, list.Incomplete, list.Traced = nil, nil, len(data) > 0 || !firstRelease, false
+		list.Spilled = running.Spilled{}
+	}
+	if err := s.Spill.Resume(list.Spilled); err != nil {
+		return err
 	}
 	s.Restore(append(list.Sandboxes, list.Stopped...), list.Incomplete, list.Down)
 	s.RestoreDropped(list.Dropped, list.Traced)

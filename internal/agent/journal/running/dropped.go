@@ -8,7 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// MaxDropped is how many running sandboxes a table remembers after it has dropped them. Each takes about 20 bytes.
+// MaxDropped is how many running sandboxes a table keeps in memory after it has dropped them. Each takes about 20 bytes.
 const MaxDropped = 100_000
 
 // Dropped is some running sandboxes of which only the hashes of their names are left, and the end that they share.
@@ -78,6 +78,19 @@ func (d dropped) redate(next func(Moment) Moment) {
 	for i := range d {
 		d[i].ended = next(d[i].ended)
 	}
+}
+
+// drop keeps a trace of a running sandbox that makes way. The disk may lose one, so State does not rely on that.
+func (t *Table) drop(name Name, ended Moment) {
+	if t.forgot = true; !t.dropped.add(name.hash(), ended) {
+		t.untraced = true
+		t.Spill.add(name.hash(), ended)
+	}
+}
+
+func (t *Table) redateDropped(next func(Moment) Moment) {
+	t.dropped.redate(next)
+	t.Spill.redate(next)
 }
 
 // Dropped returns what is left of the running sandboxes that made way.

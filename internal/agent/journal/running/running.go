@@ -79,6 +79,8 @@ func Stops(t event.Type) bool { return t == event.Hibernate || t == event.Reap }
 
 // Table is the running sandboxes, and for a while the stopped ones. The zero value is empty.
 type Table struct {
+	Spill Spill // for the dropped that memory has no room for
+
 	entries        []entry
 	numbers        map[uint64]int32 // by key: an entry's index, plus one
 	bytes          int
@@ -147,14 +149,17 @@ func (t *Table) Len() int { return t.running }
 func (t *Table) Incomplete() bool { return t.forgot }
 
 // AnyEnded reports whether some sandbox has had no event since a reboot ended it.
-func (t *Table) AnyEnded() bool { return t.ended > 0 || t.dropped.anyEnded() }
+func (t *Table) AnyEnded() bool { return t.ended > 0 || t.dropped.anyEnded() || t.Spill.anyEnded() }
 
 // Ended returns when a reboot ended a sandbox that has had no event since, or the zero value.
 func (t *Table) Ended(name Name) Moment {
 	if e := t.find(name); e != nil {
 		return Moment{e.Ended, e.EndedIn}
 	}
-	return t.dropped.endOf(name)
+	if t.dropped.has(name) {
+		return t.dropped.endOf(name)
+	}
+	return t.Spill.endOf(name)
 }
 
 // HasLater reports whether a sandbox has had an event after that time.
@@ -231,7 +236,7 @@ func (t *Table) Down() Moment { return t.down }
 // Redate replaces each end that was read from an unchecked clock.
 func (t *Table) Redate(correct func(Moment) Moment) {
 	t.down = correct(t.down)
-	t.dropped.redate(func(ended Moment) Moment {
+	t.redateDropped(func(ended Moment) Moment {
 		if ended.Spell == event.Unset {
 			return ended
 		}
@@ -435,7 +440,7 @@ func (t *Table) Correct(right *Table, wrong func(event.Time) bool) {
 // spell, an event that is more than skew later has its time from the floor or from another clock.
 func (t *Table) Reboot(lastAlive Moment, skew time.Duration) {
 	t.down = lastAlive
-	t.dropped.redate(func(ended Moment) Moment { return cmp.Or(ended, lastAlive) })
+	t.redateDropped(func(ended Moment) Moment { return cmp.Or(ended, lastAlive) })
 	for e := range t.all {
 		if e.boot = event.Unset; !e.live || e.Ended != event.Unset {
 			continue
@@ -465,8 +470,9 @@ func (t *Table) removeIf(goes func(*entry) bool) {
 		t.count(e, -1)
 		t.bytes -= e.bytes()
 		if e.live {
-			t.forgot = true
-			t.untraced = !t.dropped.add(e.name().hash(), Moment{e.Ended, e.EndedIn}) || t.untraced
+			t.drop(e.name(), Moment{e.Ended, e.EndedIn})
+		} else {
+			t.Spill.remove(e.name())
 		}
 	}
 	if kept < len(t.entries) {
