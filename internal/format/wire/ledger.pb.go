@@ -292,6 +292,128 @@ func (x *LedgerProducer) GetGrants() *Grants {
 	return nil
 }
 
+// GivenUp is a survivor's note on the committed entries that a recovery cut off.
+type GivenUp struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epochs        []*GivenUpEpoch        `protobuf:"bytes,1,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GivenUp) Reset() {
+	*x = GivenUp{}
+	mi := &file_ledger_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GivenUp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GivenUp) ProtoMessage() {}
+
+func (x *GivenUp) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GivenUp.ProtoReflect.Descriptor instead.
+func (*GivenUp) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GivenUp) GetEpochs() []*GivenUpEpoch {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+// GivenUpEpoch is the last that was known of an epoch.
+type GivenUpEpoch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Enrolled      *Notice                `protobuf:"bytes,1,opt,name=enrolled,proto3" json:"enrolled,omitempty"`
+	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	State         State                  `protobuf:"varint,3,opt,name=state,proto3,enum=plimsoll.State" json:"state,omitempty"`
+	Naming        *Naming                `protobuf:"bytes,4,opt,name=naming,proto3" json:"naming,omitempty"`       // of all its events; absent if an earlier recovery cut it off
+	Saved         []uint64               `protobuf:"varint,5,rep,packed,name=saved,proto3" json:"saved,omitempty"` // the events that are kept with the note: after, through, after, through, …
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GivenUpEpoch) Reset() {
+	*x = GivenUpEpoch{}
+	mi := &file_ledger_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GivenUpEpoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GivenUpEpoch) ProtoMessage() {}
+
+func (x *GivenUpEpoch) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GivenUpEpoch.ProtoReflect.Descriptor instead.
+func (*GivenUpEpoch) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GivenUpEpoch) GetEnrolled() *Notice {
+	if x != nil {
+		return x.Enrolled
+	}
+	return nil
+}
+
+func (x *GivenUpEpoch) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *GivenUpEpoch) GetState() State {
+	if x != nil {
+		return x.State
+	}
+	return State_STATE_UNKNOWN
+}
+
+func (x *GivenUpEpoch) GetNaming() *Naming {
+	if x != nil {
+		return x.Naming
+	}
+	return nil
+}
+
+func (x *GivenUpEpoch) GetSaved() []uint64 {
+	if x != nil {
+		return x.Saved
+	}
+	return nil
+}
+
 var File_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_proto_rawDesc = "" +
@@ -324,7 +446,15 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06naming\x18\x03 \x01(\v2\x10.plimsoll.NamingR\x06naming\x12-\n" +
 	"\brun_ends\x18\x04 \x03(\v2\x12.plimsoll.ChecksumR\arunEnds\x12\x1c\n" +
 	"\tinherited\x18\x06 \x01(\x10R\tinherited\x12(\n" +
-	"\x06grants\x18\x1e \x01(\v2\x10.plimsoll.GrantsR\x06grantsB5Z3github.com/larchpoint/plimsoll/internal/format/wireb\x06proto3"
+	"\x06grants\x18\x1e \x01(\v2\x10.plimsoll.GrantsR\x06grants\"9\n" +
+	"\aGivenUp\x12.\n" +
+	"\x06epochs\x18\x01 \x03(\v2\x16.plimsoll.GivenUpEpochR\x06epochs\"\xb5\x01\n" +
+	"\fGivenUpEpoch\x12,\n" +
+	"\benrolled\x18\x01 \x01(\v2\x10.plimsoll.NoticeR\benrolled\x12\x10\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12%\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x0f.plimsoll.StateR\x05state\x12(\n" +
+	"\x06naming\x18\x04 \x01(\v2\x10.plimsoll.NamingR\x06naming\x12\x14\n" +
+	"\x05saved\x18\x05 \x03(\x04R\x05savedB5Z3github.com/larchpoint/plimsoll/internal/format/wireb\x06proto3"
 
 var (
 	file_ledger_proto_rawDescOnce sync.Once
@@ -338,40 +468,47 @@ func file_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_proto_rawDescData
 }
 
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_ledger_proto_goTypes = []any{
 	(*LedgerState)(nil),    // 0: plimsoll.LedgerState
 	(*LedgerMark)(nil),     // 1: plimsoll.LedgerMark
 	(*LedgerProducer)(nil), // 2: plimsoll.LedgerProducer
-	(*Life)(nil),           // 3: plimsoll.Life
-	(*Window)(nil),         // 4: plimsoll.Window
-	(*Loss)(nil),           // 5: plimsoll.Loss
-	(*ReaderPosition)(nil), // 6: plimsoll.ReaderPosition
-	(*Bills)(nil),          // 7: plimsoll.Bills
-	(*Notice)(nil),         // 8: plimsoll.Notice
-	(*Standing)(nil),       // 9: plimsoll.Standing
-	(*Naming)(nil),         // 10: plimsoll.Naming
-	(*Checksum)(nil),       // 11: plimsoll.Checksum
-	(*Grants)(nil),         // 12: plimsoll.Grants
+	(*GivenUp)(nil),        // 3: plimsoll.GivenUp
+	(*GivenUpEpoch)(nil),   // 4: plimsoll.GivenUpEpoch
+	(*Life)(nil),           // 5: plimsoll.Life
+	(*Window)(nil),         // 6: plimsoll.Window
+	(*Loss)(nil),           // 7: plimsoll.Loss
+	(*ReaderPosition)(nil), // 8: plimsoll.ReaderPosition
+	(*Bills)(nil),          // 9: plimsoll.Bills
+	(*Notice)(nil),         // 10: plimsoll.Notice
+	(*Standing)(nil),       // 11: plimsoll.Standing
+	(*Naming)(nil),         // 12: plimsoll.Naming
+	(*Checksum)(nil),       // 13: plimsoll.Checksum
+	(*Grants)(nil),         // 14: plimsoll.Grants
+	(State)(0),             // 15: plimsoll.State
 }
 var file_ledger_proto_depIdxs = []int32{
-	3,  // 0: plimsoll.LedgerState.life:type_name -> plimsoll.Life
+	5,  // 0: plimsoll.LedgerState.life:type_name -> plimsoll.Life
 	2,  // 1: plimsoll.LedgerState.producers:type_name -> plimsoll.LedgerProducer
-	4,  // 2: plimsoll.LedgerState.open:type_name -> plimsoll.Window
-	5,  // 3: plimsoll.LedgerState.losses:type_name -> plimsoll.Loss
-	6,  // 4: plimsoll.LedgerState.readers:type_name -> plimsoll.ReaderPosition
+	6,  // 2: plimsoll.LedgerState.open:type_name -> plimsoll.Window
+	7,  // 3: plimsoll.LedgerState.losses:type_name -> plimsoll.Loss
+	8,  // 4: plimsoll.LedgerState.readers:type_name -> plimsoll.ReaderPosition
 	1,  // 5: plimsoll.LedgerState.marks:type_name -> plimsoll.LedgerMark
-	7,  // 6: plimsoll.LedgerState.bills:type_name -> plimsoll.Bills
-	8,  // 7: plimsoll.LedgerProducer.enrolled:type_name -> plimsoll.Notice
-	9,  // 8: plimsoll.LedgerProducer.standing:type_name -> plimsoll.Standing
-	10, // 9: plimsoll.LedgerProducer.naming:type_name -> plimsoll.Naming
-	11, // 10: plimsoll.LedgerProducer.run_ends:type_name -> plimsoll.Checksum
-	12, // 11: plimsoll.LedgerProducer.grants:type_name -> plimsoll.Grants
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 6: plimsoll.LedgerState.bills:type_name -> plimsoll.Bills
+	10, // 7: plimsoll.LedgerProducer.enrolled:type_name -> plimsoll.Notice
+	11, // 8: plimsoll.LedgerProducer.standing:type_name -> plimsoll.Standing
+	12, // 9: plimsoll.LedgerProducer.naming:type_name -> plimsoll.Naming
+	13, // 10: plimsoll.LedgerProducer.run_ends:type_name -> plimsoll.Checksum
+	14, // 11: plimsoll.LedgerProducer.grants:type_name -> plimsoll.Grants
+	4,  // 12: plimsoll.GivenUp.epochs:type_name -> plimsoll.GivenUpEpoch
+	10, // 13: plimsoll.GivenUpEpoch.enrolled:type_name -> plimsoll.Notice
+	15, // 14: plimsoll.GivenUpEpoch.state:type_name -> plimsoll.State
+	12, // 15: plimsoll.GivenUpEpoch.naming:type_name -> plimsoll.Naming
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -388,7 +525,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -43,9 +43,10 @@ type App interface {
 	Awaited() uint64
 	// AppliedWatermark is the watermark of the applied state.
 	AppliedWatermark() event.Time
-	// GiveUp comes before a recovery cuts off committed entries. It returns a note of what the new life must not
-	// forget: from the applied state, the terms and data of the readable entries after it, and any earlier note.
-	GiveUp(earlier []byte, unapplied iter.Seq2[uint64, []byte]) []byte
+	// GiveUp captures the applied state before a recovery cuts off committed entries. The function that it returns
+	// is called once, off the loop, with those and any others that are yet to be applied. It saves parts for the new
+	// life to propose again, at least one and until that fails, and returns a note of what it must not forget.
+	GiveUp(earlierNote []byte) func(entries iter.Seq[CutEntry], save func(part []byte) bool) (note []byte)
 	// Reserve is the Pipeline.Space below which the App, as leader, begins to turn events away.
 	Reserve() int64
 }
@@ -62,6 +63,22 @@ type Pipeline struct {
 	Woke            time.Duration    // the boot time at which this replica last went on after a pause; messages may be queued from before
 	Copies          *fanout.Board    // says which blocks the followers hold, and is told where the entry has them
 	GivenUp         []byte           // the last note from GiveUp, if this replica has one
+	Salvage         Salvage          // while this is set, the App takes nothing else into its entries
+}
+
+// CutEntry is a committed entry of the life that a recovery ends. One that cannot be read has no data.
+type CutEntry struct {
+	Term    uint64
+	Data    []byte
+	Applied bool
+}
+
+// Salvage gives each leader the parts from GiveUp, from the first.
+type Salvage interface {
+	// Next returns nil if the next has yet to be read, or there are no more.
+	Next() (part []byte, more bool)
+	// Done says that the entry which is being proposed is the last that comes of them.
+	Done()
 }
 
 // Identity is what all replicas of a cell agree on outside the log.

@@ -76,6 +76,9 @@ type node struct {
 	index                  uint64
 	sum                    uint32
 	unconfirmedLife        bool
+	salvages               bool
+	salvaged               []uint64 // by its last lead
+	salvageEnded           bool
 	apart                  bool // it has begun a life beside the one whose history is kept
 	inCharge, wasBlank     bool
 	nextProposal           timer
@@ -371,6 +374,7 @@ func (n *node) agree() {
 }
 
 func (n *node) Lead(term uint64, _ clock.Now) {
+	n.salvageEnded = false
 	if n.apart {
 		n.inCharge = true
 		return
@@ -388,6 +392,9 @@ func (n *node) Propose(p Pipeline, now clock.Now) ([]byte, bool) {
 		n.c.broken("%s was polled though it does not lead", n.addr)
 	}
 	n.toldWoke = p.Woke
+	if p.Salvage != nil && !n.takesParts(p.Salvage) {
+		return nil, false
+	}
 	if n.c.idle || p.InFlightEntries >= 8 || !n.nextProposal.due(now, 15*time.Millisecond) {
 		return nil, false
 	}

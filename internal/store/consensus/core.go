@@ -106,7 +106,7 @@ type Core struct {
 	listeningSince time.Duration // hellos are dropped while the replica starts over
 	fallback       position      // of the checkpoint that was kept for a copy; zero if there is none
 	anchors        anchors
-	givenUp        []byte
+	givenUp        givenUp
 	misnamed       misnamed
 	otherLives
 }
@@ -237,7 +237,7 @@ func (c *Core) Tick(now clock.Now) {
 	if c.raft != nil && c.gate == nil {
 		c.tickElection()
 	}
-	if c.leading {
+	if c.leading && !c.salvaging() {
 		c.tendMembers()
 	}
 	c.drain()

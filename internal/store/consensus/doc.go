@@ -15,6 +15,7 @@
 //	fallback.a, fallback.b        the checkpoint that a peer's replaced, until the log has caught up
 //	anchor.a, anchor.b            two earlier checkpoints, with one copy each, for a recovery that must go back
 //	given-up.a, given-up.b        the App's note on the committed entries that such a recovery cut off
+//	salvage-LIFE.N                what the App kept of those entries, until it has proposed that again
 //	clock                         the kept time, for this boot; never synced
 //
 // The two copies of a file are overwritten and synced one after the other, so a crash or a flipped

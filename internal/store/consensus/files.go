@@ -222,7 +222,7 @@ func (f *files) saveCheckpoint(cp *checkpoint) error {
 
 // erase forgets the log and the checkpoint.
 func (f *files) erase() error {
-	if err := errors.Join(f.remove(fallbackName), f.remove(anchorName), f.remove(givenUpName), f.remove(checkpointName)); err != nil {
+	if err := errors.Join(f.remove(fallbackName), f.remove(anchorName), f.removeParts(givenUpHead{}), f.remove(givenUpName), f.remove(checkpointName)); err != nil {
 		return err
 	}
 	return f.log.Reset(0, 0)

@@ -1,31 +1,200 @@
 package consensus
 
-// A recovery that ends the log before damage gives up committed entries that can still be read. Hosts send
-// their events again, but only if the new life waits for them. So the App first says what it must not forget.
-// That is saved before anything is cut, and stays, since the App can tell what it already has.
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
 
-const givenUpName = "given-up"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+)
 
-// noteGivenUp returns the contents of that file for a recovery that keeps the entries up to shared, or nil
-// if it gives up none that were committed.
-func (c *Core) noteGivenUp(shared uint64) []byte {
-	known, _ := c.knownCommitted()
-	applied := max(c.given().Index, c.restored.Index)
-	if known = max(known, applied); shared >= known || !c.holds(c.restored) {
-		return nil
-	}
-	note := c.app.GiveUp(c.givenUp, func(yield func(uint64, []byte) bool) {
-		for index := max(applied, shared) + 1; index <= known; index++ {
-			entries, err := c.files.log.Read(index, index+1, maxMessageBytes)
-			if err == nil && len(entries) > 0 && isApps(entries[0]) && !yield(entries[0].Term, entries[0].Data) {
-				return
-			}
-		}
-	})
-	return encodeJSON(kindGivenUp, struct{}{}, note)
+// A recovery that ends the log before damage cuts off committed entries that can still be read, and their
+// hosts may be gone. So the App first goes through them, and saves a note and some parts. The note says what
+// the new life must wait for. It stays, since the App can tell what it already has. The parts are for the
+// App to propose again, before anything else. Until they are removed, no other replica is taken in.
+
+const givenUpName, partPrefix = "given-up", "salvage-"
+
+// givenUp is the note, and how far the present leader has got with its parts.
+type givenUp struct {
+	givenUpHead
+	note           []byte
+	hasParts, owed bool // any are on the disk; those of the note are
+
+	next              int
+	part              []byte // the next, if it has been read
+	failingSince      time.Duration
+	retry             timer
+	doneAt            uint64 // the entry that ends the salvage
+	reading, removing bool
 }
 
-func (c *Core) loadGivenUp() (err error) {
-	_, c.givenUp, err = load[struct{}](c.files, givenUpName, kindGivenUp)
+// givenUpHead says that the parts have the entries of a life after Kept, up to Through.
+type givenUpHead struct {
+	Life          uint64 `json:",omitempty"`
+	Kept, Through uint64 `json:",omitempty"`
+	Parts         int    `json:",omitempty"`
+}
+
+func (h givenUpHead) partName(i int) string { return fmt.Sprintf("%s%x.%d", partPrefix, h.Life, i) }
+
+// giveUp returns the disk work that must come before a recovery keeps only the entries up to shared. It
+// returns the contents of the note's file, or nil if that is to stay as it is, and may run off the loop.
+func (c *Core) giveUp(shared uint64) func() []byte {
+	known, _ := c.knownCommitted()
+	applied := max(c.given().Index, c.restored.Index)
+	head, old := givenUpHead{Life: c.state.Charter.Life, Kept: shared, Through: max(known, applied)}, c.givenUp
+	interrupted := old.owed && old.Life == head.Life && old.Kept <= shared && old.Through >= head.Through
+	if shared >= head.Through || !c.holds(c.restored) || interrupted {
+		return func() []byte { return nil }
+	}
+	// The parts need room a second time, in the log.
+	note, room := c.app.GiveUp(old.note), c.space/2
+	return func() []byte {
+		save := func(part []byte) bool {
+			err := errors.New("the disk has no room for a copy")
+			if room -= int64(len(part)); room >= 0 {
+				err = c.files.overwrite(head.partName(head.Parts), encodeJSON(kindGivenUp, struct{}{}, part))
+			}
+			if err != nil {
+				c.cfg.Log.Error("cannot keep all the entries after the damage: their hosts must send the rest again", "error", err)
+				return false
+			}
+			head.Parts++
+			return true
+		}
+		c.warnOn("cannot remove the entries that an earlier recovery kept", c.files.removeParts(old.givenUpHead))
+		data := note(func(yield func(CutEntry) bool) {
+			c.files.cutEntries(min(applied, shared), applied, head.Through, yield)
+		}, save)
+		return encodeJSON(kindGivenUp, head, data)
+	}
+}
+
+// cutEntries yields the App's entries after one index, up to another, and those that cannot be read.
+func (f *files) cutEntries(after, applied, through uint64, yield func(CutEntry) bool) {
+	for index := after + 1; index <= through; {
+		entries, _ := f.log.Read(index, through+1, maxMessageBytes)
+		if len(entries) == 0 { // the read may have failed only once
+			entries, _ = f.log.Read(index, index+1, maxMessageBytes)
+		}
+		if len(entries) == 0 {
+			if !yield(CutEntry{Applied: index <= applied}) {
+				return
+			}
+			index++
+		}
+		for _, e := range entries {
+			if isApps(e) && !yield(CutEntry{e.Term, e.Data, index <= applied}) {
+				return
+			}
+			index++
+		}
+	}
+}
+
+func (f *files) partNames() ([]string, error) {
+	names, err := f.fs.List(f.dir)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, partPrefix) }), err
+}
+
+// removeParts begins with the note's first, since that says whether the rest are owed.
+func (f *files) removeParts(head givenUpHead) error {
+	names, err := f.partNames()
+	if first := slices.Index(names, head.partName(0)); first > 0 {
+		names[0], names[first] = names[first], names[0]
+	}
+	for i, name := range names {
+		if err == nil {
+			err = f.fs.Remove(filepath.Join(f.dir, name))
+		}
+		if err == nil && (i == 0 || i == len(names)-1) {
+			err = f.fs.SyncDir(f.dir)
+		}
+	}
 	return err
+}
+
+func (c *Core) loadGivenUp() error {
+	head, note, loadErr := load[givenUpHead](c.files, givenUpName, kindGivenUp)
+	names, err := c.files.partNames()
+	if c.givenUp = (givenUp{note: note, hasParts: len(names) > 0}); head != nil {
+		c.givenUp.givenUpHead, c.givenUp.owed = *head, head.Parts > 0 && slices.Contains(names, head.partName(0))
+	}
+	return errors.Join(loadErr, err)
+}
+
+// salvaging reports whether this life has yet to take in the parts.
+func (c *Core) salvaging() bool {
+	g, ch := &c.givenUp, c.state.Charter
+	return g.owed && len(ch.Earlier) > 0 && ch.Earlier[len(ch.Earlier)-1].ID == g.Life && ch.Founders.Index <= g.Through && c.alone()
+}
+
+// tickGivenUp removes the parts once they are in the log, or the replica has gone on without them.
+func (c *Core) tickGivenUp() {
+	g := &c.givenUp
+	if !g.hasParts || g.removing || !c.settled || c.salvaging() && (g.doneAt == 0 || c.applied.Index < g.doneAt) || !g.retry.due(c.now, retryEvery) {
+		return
+	}
+	head := g.givenUpHead
+	c.chore(&g.removing, func() error { return c.files.removeParts(head) }, func(err error) {
+		if c.warnOn("cannot remove the entries that a recovery kept", err); err == nil {
+			g.hasParts, g.owed = false, false
+		}
+	})
+}
+
+// rewind is for a new leader, whose App goes through the parts from the first.
+func (g *givenUp) rewind() { g.next, g.part, g.doneAt = 0, nil, 0 }
+
+func (c *Core) salvage() Salvage {
+	if !c.salvaging() {
+		return nil
+	}
+	return partReader{c}
+}
+
+type partReader struct{ c *Core }
+
+func (r partReader) Done() { r.c.givenUp.doneAt = r.c.last.Index + 1 }
+
+func (r partReader) Next() (part []byte, more bool) {
+	c, g := r.c, &r.c.givenUp
+	if part, g.part = g.part, nil; part != nil {
+		g.next++
+	}
+	if g.next < g.Parts && !g.reading && !g.removing && g.retry.due(c.now, 0) {
+		c.readPart(g.next)
+	}
+	return part, part != nil || g.next < g.Parts
+}
+
+// readPart passes over a part that stays unreadable. Its hosts are then waited for, as if it had not been saved.
+func (c *Core) readPart(i int) {
+	g := &c.givenUp
+	path := filepath.Join(c.files.dir, g.partName(i))
+	var part []byte
+	c.chore(&g.reading, func() error {
+		data, err := disk.ReadFile(c.files.fs, path)
+		if err == nil {
+			part, err = decodeJSON(data, kindGivenUp, new(struct{}))
+		}
+		return err
+	}, func(err error) {
+		switch {
+		case i != g.next:
+		case err == nil:
+			g.part, g.failingSince = append([]byte{}, part...), 0
+		case g.failingSince == 0:
+			g.failingSince, g.retry = c.now.Boot, timer(c.now.Boot+rereadEvery)
+		case c.now.Boot-g.failingSince < damageSettles:
+			g.retry = timer(c.now.Boot + rereadEvery)
+		default:
+			c.cfg.Log.Error("cannot read some entries that the recovery kept: their hosts must send them again", "error", err)
+			g.part, g.failingSince = []byte{}, 0
+		}
+	})
 }

@@ -175,6 +175,9 @@ func (c *Core) recover(published event.Time, force bool) error {
 		return cell.Errorf(cell.Conflict, "%s has not finished copying the log, and a recovery could keep only %d entries: recover from another disk, "+
 			"or from the archive with --from. If there is neither, give --force, and check every host against your inventory", c.cfg.Addr, c.recoverable().Index)
 	}
+	if c.leading && c.salvaging() {
+		return cell.Errorf(cell.Unavailable, "%s is still landing the events that its last recovery cut off", c.cfg.Addr)
+	}
 	// The end of the log may be a deposed leader's, with a watermark past hosts that it never heard
 	// of. So what is not known to be committed is dropped, and the hosts send it again.
 	shared, err := c.keptEntries()
@@ -215,8 +218,9 @@ func (c *Core) checkSurvivor() error {
 			heard++
 		}
 	}
+	couldLead := !c.lacksCommitted() && !c.yields() && (!c.alone() || !c.blockedByDamage())
 	switch {
-	case c.leader != 0 || up > len(c.roster.Voters)/2 && !c.lacksCommitted() && !c.yields():
+	case c.leader != 0 || up > len(c.roster.Voters)/2 && couldLead:
 		return cell.Errorf(cell.Conflict, "a majority of the replicas is up with its disks, so the cell needs no recovery: see `plimsoll status`")
 	case c.recoveringElsewhere():
 		return cell.Errorf(cell.Conflict, "the cell has already been recovered: see %s", c.recoveringAt)
@@ -248,7 +252,9 @@ func (c *Core) beginLife(id Identity, shared uint64) {
 	if cut {
 		c.state.Fence.Witnessed = later(c.state.Fence.Witnessed, c.last)
 	}
-	givenUp := c.noteGivenUp(shared)
+	var givenUp []byte
+	giveUp := c.giveUp(shared)
+	c.start(func() error { givenUp = giveUp(); return nil }, func(error) {}) // the restart waits for it
 	c.restart(func() error {
 		if givenUp != nil {
 			if err := c.files.save(givenUpName, givenUp); err != nil {

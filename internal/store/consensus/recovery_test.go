@@ -17,17 +17,24 @@ import (
 
 func (n *node) Confirmed() bool { return !n.unconfirmedLife }
 
-func (n *node) GiveUp(_ []byte, unapplied iter.Seq2[uint64, []byte]) []byte {
-	count := 0
-	for range unapplied {
-		count++
+// GiveUp saves each entry's first index as a part.
+func (n *node) GiveUp([]byte) func(iter.Seq[CutEntry], func([]byte) bool) []byte {
+	applied := n.index
+	return func(entries iter.Seq[CutEntry], save func([]byte) bool) []byte {
+		count, saving := 0, true
+		for e := range entries {
+			if e.Data != nil && !e.Applied {
+				count++
+			}
+			saving = saving && (e.Data == nil || !n.salvages || save(e.Data[:8]))
+		}
+		return fmt.Append(nil, count, applied)
 	}
-	return fmt.Append(nil, count, n.index)
 }
 
 // noted reads the note that the replica keeps from GiveUp.
 func (n *node) noted() (unapplied, applied uint64) {
-	_, _ = fmt.Sscan(string(n.givenUp), &unapplied, &applied)
+	_, _ = fmt.Sscan(string(n.givenUp.note), &unapplied, &applied)
 	return unapplied, applied
 }
 

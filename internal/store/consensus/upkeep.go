@@ -78,6 +78,7 @@ func (c *Core) tickUpkeep() {
 	if c.raft == nil {
 		return
 	}
+	c.tickGivenUp()
 	if !c.checkpointing && c.applied.Index > c.checkpointed && c.timeForCheckpoint() {
 		c.checkpointDue = true
 	}

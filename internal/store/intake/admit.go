@@ -261,9 +261,8 @@ func (a *admission) rename(c *claim, n *wire.Naming) {
 	if !n.Closed && slices.Equal(tail, p.Runs.From(p.Seq)) {
 		return
 	}
-	n.Host, n.Epoch, n.Runs = p.Host, uint32(p.Epoch), tail.Wire()
-	must(a.draft.head.Name(n))
-	a.draft.entry.Namings = append(a.draft.entry.Namings, n)
+	n.Runs = tail.Wire()
+	a.draft.name(p, n)
 	for _, s := range slices.Clone(a.tenure.presenceOf(p).sessions) {
 		a.refuse(s, wire.RefusalKind_REFUSAL_BUSY, fmt.Errorf("another run of the journal has spoken for %v", p.Producer))
 	}

@@ -77,6 +77,7 @@ type tenure struct {
 	urgent      bool // something other than a bound is queued
 	burst       burst
 	requests    []request
+	salvage     *salvage
 	turns       turns
 
 	flights        []flight // proposed and not yet applied, in order

@@ -163,14 +163,19 @@ func (a *admission) notice(c *claim, epoch event.Epoch, floor event.Time) *wire.
 // freeEpoch is a number above all that the cell and the journal know of.
 func (a *admission) freeEpoch() event.Epoch {
 	var highest event.Epoch
-	for _, p := range a.draft.head.Epochs(a.hello.Host) {
-		highest = max(highest, p.Epoch)
-	}
 	for _, e := range a.hello.Epochs {
 		highest = max(highest, event.Epoch(e.Epoch))
 	}
-	if a.recovered() {
-		highest = max(highest, a.highestForgotten())
+	return a.epochAbove(a.draft.head, a.hello.Host, highest)
+}
+
+// epochAbove is a number above the one given, and all that the cell knows of.
+func (c *Core) epochAbove(head *ledger.Ledger, host string, highest event.Epoch) event.Epoch {
+	for _, p := range head.Epochs(host) {
+		highest = max(highest, p.Epoch)
+	}
+	if c.recovered() {
+		highest = max(highest, c.highestForgotten(head))
 	}
 	return highest + 1
 }
@@ -181,8 +186,8 @@ const leastRecoveredEpoch = 100_000_000
 // highestForgotten is at or above every epoch that the survivor of a recovery may have forgotten.
 // Readers have seen events under those numbers, and their journals may yet return. Nothing on the
 // survivor's disk can count them, as that disk may be recovered more than once, so the clock does.
-func (a *admission) highestForgotten() event.Epoch {
-	now := max(a.tenure.cellClock, a.draft.head.Watermark(), a.id.Published, epochOrigin)
+func (c *Core) highestForgotten(head *ledger.Ledger) event.Epoch {
+	now := max(c.tenure.cellClock, head.Watermark(), c.id.Published, epochOrigin)
 	return event.Epoch(min(now.Sub(epochOrigin)/time.Second, math.MaxInt32))
 }
 

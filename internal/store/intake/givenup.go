@@ -6,38 +6,139 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/consensus"
 )
 
-// GiveUp implements consensus.App. The note is a wire.Entry with the notices that enrolled the producers.
-func (c *Core) GiveUp(earlier []byte, unapplied iter.Seq2[uint64, []byte]) []byte {
-	var all []*wire.Notice
-	for p := range c.applied.Snapshot().Producers(event.Producer{}, true) {
-		if p.State != wire.State_STATE_RETIRED || p.Seq > 0 {
-			all = append(all, p.Enrolled)
+// cutOff is what is known of the entries that a recovery cuts off. The applied state is exact, whatever is
+// damaged before it. Later damage may hide a naming of any epoch, and an event that lands under a wrong name
+// can land again. So such damage ends what is known of every epoch so far.
+type cutOff struct {
+	note   wire.GivenUp
+	epochs map[event.Producer]*wire.GivenUpEpoch
+	named  map[event.Producer]bool // its names are still known
+
+	save          func([]byte) bool // nil once it has failed
+	part          wire.Entry
+	bytes, weight int
+}
+
+// GiveUp implements consensus.App. The note is a wire.GivenUp, and a part is a wire.Entry with only batches.
+func (c *Core) GiveUp(earlier []byte) func(iter.Seq[consensus.CutEntry], func([]byte) bool) []byte {
+	applied := c.applied.Snapshot()
+	return func(entries iter.Seq[consensus.CutEntry], save func([]byte) bool) []byte {
+		cut := &cutOff{epochs: map[event.Producer]*wire.GivenUpEpoch{}, named: map[event.Producer]bool{}, save: save}
+		for p := range applied.Producers(event.Producer{}, true) {
+			cut.add(&wire.GivenUpEpoch{
+				Enrolled: p.Enrolled, Seq: uint64(p.Seq), State: p.State,
+				Naming: &wire.Naming{Runs: p.Runs.Wire(), Closed: p.Closed, Owes: p.Owes.Wire()},
+			})
+		}
+		for e := range entries {
+			cut.take(e)
+		}
+		cut.savePart() // even an empty one, as epochs may have left with no more events
+		for _, e := range givenUpIn(earlier) {
+			cut.add(&wire.GivenUpEpoch{Enrolled: e.Enrolled, Seq: e.Seq, State: e.State})
+		}
+		return marshal(&cut.note)
+	}
+}
+
+func (cut *cutOff) add(e *wire.GivenUpEpoch) {
+	if id := producerOf(e.Enrolled); cut.epochs[id] == nil {
+		cut.note.Epochs, cut.epochs[id], cut.named[id] = append(cut.note.Epochs, e), e, e.Naming != nil
+	}
+}
+
+func (cut *cutOff) take(from consensus.CutEntry) {
+	e := new(entry.Entry)
+	if from.Data == nil || e.Parse(from.Data) != nil {
+		if !from.Applied {
+			clear(cut.named)
+		}
+		return
+	}
+	if e.Term != from.Term {
+		return
+	}
+	for _, b := range e.Landings {
+		if id := (event.Producer{Host: string(b.Host), Epoch: b.Epoch}); b.Count > 0 && cut.named[id] {
+			cut.epochs[id].Seq = max(cut.epochs[id].Seq, uint64(b.FirstSeq)+uint64(b.Count)-1)
+			cut.keep(b.Wire())
 		}
 	}
-	for term, data := range unapplied {
-		if e := new(entry.Entry); e.Parse(data) == nil && e.Term == term {
-			all = append(all, e.Notices...)
+	if !from.Applied {
+		cut.follow(e)
+	}
+}
+
+// follow takes what an entry says of its epochs, besides their events.
+func (cut *cutOff) follow(e *entry.Entry) {
+	for _, n := range e.Namings {
+		if id := (event.Producer{Host: n.Host, Epoch: event.Epoch(n.Epoch)}); cut.named[id] {
+			known := cut.epochs[id]
+			known.Naming = &wire.Naming{Runs: tableOf(known.Naming).Splice(tableOf(n)).Wire(), Closed: n.Closed, Owes: n.Owes}
 		}
 	}
-	note, seen := new(wire.Entry), map[event.Producer]bool{}
-	for _, n := range append(all, enrolmentsIn(earlier)...) {
-		if id := producerOf(n); n.Kind == wire.NoticeKind_NOTICE_ENROLLED && !seen[id] {
-			note.Notices, seen[id] = append(note.Notices, n), true
+	for _, n := range e.Notices {
+		switch id := producerOf(n); {
+		case n.Kind == wire.NoticeKind_NOTICE_ENROLLED && n.Naming == nil:
+			cut.add(&wire.GivenUpEpoch{Enrolled: n, Naming: &wire.Naming{Runs: runs.Unnamed(n.JournalId).Wire()}})
+		case n.Kind == wire.NoticeKind_NOTICE_ENROLLED:
+			cut.add(&wire.GivenUpEpoch{Enrolled: n, Naming: n.Naming})
+		case n.Kind == wire.NoticeKind_NOTICE_RETIRED && cut.named[id]:
+			cut.epochs[id].State = wire.State_STATE_RETIRED
+		case n.Kind == wire.NoticeKind_NOTICE_LOST && cut.named[id]:
+			cut.epochs[id].State = wire.State_STATE_LOST
 		}
 	}
-	data, err := proto.Marshal(note)
+}
+
+func (cut *cutOff) keep(b *wire.Landing) {
+	cut.part.Batches = append(cut.part.Batches, b)
+	cut.bytes, cut.weight = cut.bytes+proto.Size(b), cut.weight+block.Weight(b.Block)
+	if cut.bytes >= entryLiveBytes || cut.weight >= entryWeight {
+		cut.savePart()
+	}
+}
+
+func (cut *cutOff) savePart() {
+	if cut.save != nil && cut.save(marshal(&cut.part)) {
+		for _, b := range cut.part.Batches {
+			e, after := cut.epochs[event.Producer{Host: b.Host, Epoch: event.Epoch(b.Epoch)}], b.FirstSeq-1
+			if last := len(e.Saved) - 1; last > 0 && e.Saved[last] == after {
+				e.Saved[last] += uint64(b.Count)
+			} else {
+				e.Saved = append(e.Saved, after, after+uint64(b.Count))
+			}
+		}
+	} else {
+		cut.save = nil
+	}
+	cut.part.Batches, cut.bytes, cut.weight = nil, 0, 0
+}
+
+func marshal(m proto.Message) []byte {
+	data, err := proto.Marshal(m)
 	must(err)
 	return data
 }
 
-func enrolmentsIn(note []byte) []*wire.Notice {
-	var e wire.Entry
-	must(proto.Unmarshal(note, &e))
-	return e.Notices
+// tableOf is for a naming that a ledger has taken.
+func tableOf(n *wire.Naming) runs.Table {
+	table, err := runs.TableOf(n.Runs)
+	must(err)
+	return table
+}
+
+func givenUpIn(note []byte) []*wire.GivenUpEpoch {
+	var all wire.GivenUp
+	must(proto.Unmarshal(note, &all))
+	return all.Epochs
 }
 
 func producerOf(n *wire.Notice) event.Producer {
@@ -45,10 +146,11 @@ func producerOf(n *wire.Notice) event.Producer {
 }
 
 // enrolGivenUp enrols again the producers that only the entries after a survivor's damage had. Each then
-// holds the watermark until its journal lands again, or is declared lost.
+// holds the watermark until its events have landed again, or it is declared lost.
 func (c *Core) enrolGivenUp(d *draft, note []byte) {
-	for _, n := range enrolmentsIn(note) {
-		if d.head.Producer(producerOf(n)) != nil {
+	for _, e := range givenUpIn(note) {
+		n := e.Enrolled
+		if d.head.Producer(producerOf(n)) != nil || e.State == wire.State_STATE_RETIRED && e.Seq == 0 {
 			continue
 		}
 		n.Floor = max(n.Floor, int64(d.head.Watermark()))

@@ -2,12 +2,18 @@ package intake
 
 import (
 	"fmt"
+	"iter"
+	"reflect"
+	"slices"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -25,16 +31,12 @@ func TestP1ALifeThatWentBackWaitsForTheHostsThatEnrolledSince(t *testing.T) {
 
 			before := New(Config{})
 			r.check(before.Restore(r.id, 0, anchor))
-			none := func(func(uint64, []byte) bool) {}
-			switch r.givenUp = r.follower.GiveUp(nil, none); from {
+			noRoom := func([]byte) bool { return false }
+			switch r.givenUp = r.follower.GiveUp(nil)(r.cut(0, 0, 0, false), noRoom); from {
 			case "the log":
-				r.givenUp = before.GiveUp(nil, func(yield func(uint64, []byte) bool) {
-					for _, e := range r.log[kept:] {
-						yield(e.Term, testkit.Must(proto.Marshal(e)))
-					}
-				})
+				r.givenUp = before.GiveUp(nil)(r.cut(kept, kept, len(r.log), false), noRoom)
 			case "an earlier recovery":
-				r.givenUp = before.GiveUp(r.givenUp, none)
+				r.givenUp = before.GiveUp(r.givenUp)(r.cut(0, 0, 0, false), noRoom)
 			}
 			r.id.Life, r.id.Published = 2, saved
 			r.restart(anchor)
@@ -62,46 +64,174 @@ func TestP1ALifeThatWentBackWaitsForTheHostsThatEnrolledSince(t *testing.T) {
 	}
 }
 
-// The survivor can read the entry with the host's events, and the host's disk is gone.
-func TestP1ALifeThatWentBackKeepsTheIntactEventsOfAWipedHost(t *testing.T) {
-	r := newRig(t)
-	r.run(3 * time.Second)
-	anchor := r.follower.Checkpoint()
-	r.enrol("damaged") // the entry that the survivor cannot read
-	intact := len(r.log)
-	wiped := r.enrol("wiped")
-	saved := r.now.Wall
-	wiped.send(saved, saved, saved)
+// cut yields the entries from one place in the log to another, and cannot read those before intact.
+func (r *rig) cut(from, intact, to int, applied bool) iter.Seq[consensus.CutEntry] {
+	var entries []consensus.CutEntry
+	for i := from; i < to; i++ {
+		e := consensus.CutEntry{Applied: applied}
+		if i >= intact {
+			e.Term, e.Data = r.log[i].Term, testkit.Must(proto.Marshal(r.log[i]))
+		}
+		entries = append(entries, e)
+	}
+	return slices.Values(entries)
+}
+
+type parts struct {
+	all  [][]byte
+	next int
+	done bool
+}
+
+func (p *parts) Done() { p.done = true }
+
+func (p *parts) Next() ([]byte, bool) {
+	if p.next == len(p.all) {
+		return nil, false
+	}
+	p.next++
+	return p.all[p.next-1], true
+}
+
+// damaged takes a step whose entries the survivor cannot read. What it returns recovers from there, with the
+// later entries applied or not, and restarts once.
+func (r *rig) damaged(step func()) (goBack func(applied bool)) {
+	anchor, kept := r.follower.Checkpoint(), len(r.log)
+	step()
 	r.settle()
-	wiped.wantLanded(2)
-
-	before := New(Config{})
-	r.check(before.Restore(r.id, 0, anchor))
-	r.givenUp = before.GiveUp(nil, func(yield func(uint64, []byte) bool) {
-		for _, e := range r.log[intact:] {
-			yield(e.Term, testkit.Must(proto.Marshal(e)))
+	intact := len(r.log)
+	return func(applied bool) {
+		survivor := r.follower
+		if !applied {
+			survivor = New(Config{})
+			r.check(survivor.Restore(r.id, 0, anchor))
 		}
-	})
-	r.id.Life, r.id.Published = 2, saved
-	r.restart(anchor)
-	r.check(r.ask(r.leader.ConfirmRecovery))
-	r.run(10 * time.Second)
-
-	l, _ := r.follower.Ledger()
-	p := l.Producer(event.Producer{Host: "wiped", Epoch: 1})
-	if p == nil {
-		t.Fatal("the host is forgotten")
+		var all [][]byte
+		r.givenUp = survivor.GiveUp(nil)(r.cut(kept, intact, len(r.log), applied), func(part []byte) bool {
+			all = append(all, part)
+			return true
+		})
+		r.id.Life, r.id.Published, r.parts = 2, r.now.Wall, &parts{all: all}
+		r.restart(anchor)
+		r.settle()
+		r.parts = &parts{all: all} // it stopped before the parts were removed
+		r.failOver()
+		r.check(r.ask(r.leader.ConfirmRecovery))
+		r.run(10 * time.Second)
 	}
-	var wrong error
-	if landed := p.Seq; landed != 2 {
-		if l.Watermark() > saved {
-			t.Fatalf("the watermark is %v, past events at %v that are neither landed nor lost", l.Watermark(), saved)
-		}
-		r.check(r.declareLost(wiped))
-		if _, losses := l.Open(saved, saved.Add(time.Second)); len(losses) == 0 {
-			t.Fatal("the events are gone with no loss")
-		}
-		wrong = fmt.Errorf("%d of 2 intact events are in the new life, and the rest end as a declared loss", landed)
+}
+
+func (h *host) retire() {
+	h.rig.Helper()
+	b := h.batch(h.rig.now.Wall)
+	b.Seal = true
+	h.up(&wire.Up{Batch: b})
+	if h.rig.settle(); !h.rig.follower.applied.Producer(h.id).Left() {
+		h.rig.Fatalf("%v has not retired: %v", h.id, h.refusal)
 	}
-	testkit.KnownBug(t, 200, wrong)
+}
+
+// reopens connects the host with a new run.
+func (h *host) reopens(run runs.ID) *host {
+	hello := h.again()
+	e := hello.Epochs[0]
+	e.Runs = testkit.Must(runs.TableOf(e.Runs)).Begin(run, h.seq).Wire()
+	hello.Ceiling = int64(event.MaxTime)
+	h.rig.leader.Close(h.session)
+	return h.rig.connect(hello)
+}
+
+func (r *rig) sealedSince(from int) (all []string) {
+	for _, e := range r.log[from:] {
+		for _, w := range e.Sealed {
+			all = append(all, fmt.Sprint(w.Start, w.Events, w.Digest))
+		}
+	}
+	return all
+}
+
+// The survivor can read the entries with the host's events, and the host's disk is gone.
+func TestP1ALifeThatWentBackKeepsTheIntactEventsOfAWipedHost(t *testing.T) {
+	for _, applied := range []bool{true, false} {
+		r := newRig(t)
+		r.run(3 * time.Second)
+		var other *host
+		goBack := r.damaged(func() { other = r.enrol("damaged") })
+		wiped := r.enrol("wiped")
+		saved := r.now.Wall
+		wiped.send(saved, saved, saved)
+		r.settle()
+		wiped = wiped.reopens(7)
+		wiped.send(saved, saved)
+		wiped.retire()
+		other.retire()
+		r.run(5 * time.Second)
+		names, sealed, end := r.follower.applied.Landed("wiped"), r.sealedSince(0), len(r.log)
+
+		goBack(applied)
+		wiped.wantLanded(3)
+		if got := r.follower.applied.Landed("wiped"); len(names) != 2 || !reflect.DeepEqual(got, names) {
+			t.Errorf("the events were called %v, and now %v", names, got)
+		}
+		if got := r.sealedSince(end); len(sealed) == 0 || !slices.Equal(got, sealed) {
+			t.Errorf("the windows were %v, and now %v", sealed, got)
+		}
+		if slices.ContainsFunc(r.log, func(e *wire.Entry) bool { return len(e.Losses) > 0 }) {
+			t.Error("there is a loss")
+		}
+	}
+}
+
+// Each host has one event before the damage, one in it and two after it.
+func TestP1DamageOnASurvivorTakesOnlyItsOwnEvents(t *testing.T) {
+	r := newRig(t)
+	wiped, live := r.enrol("wiped"), r.enrol("live")
+	saved := r.now.Wall
+	sendEach := func() {
+		wiped.send(saved, saved)
+		live.send(saved, saved)
+		r.settle()
+	}
+	sendEach()
+	goBack := r.damaged(sendEach)
+	sendEach()
+	sendEach()
+	wiped.retire()
+	names := r.follower.applied.Landed("wiped")
+
+	goBack(true)
+	l := r.follower.applied
+	taken := l.Producer(wiped.id).Runs.Names(runs.Between(1, 2))
+	if got, want := l.Landed("wiped"), names.Without(taken); !reflect.DeepEqual(got, want) || len(l.Members("wiped")) != 1 {
+		t.Fatalf("%v have landed, want %v; %d epochs are waited for", got, want, len(l.Members("wiped")))
+	}
+	live.wantLanded(1) // it sends the rest itself, in order
+	live = r.connect(live.again())
+	live.send(r.now.Wall, saved, saved, saved)
+	r.settle()
+	live.wantLanded(4)
+	if l.Watermark() > saved {
+		t.Fatalf("the watermark is %v, past an event that is neither landed nor lost", l.Watermark())
+	}
+	r.check(r.declareLost(wiped))
+	if !slices.ContainsFunc(r.log, func(e *wire.Entry) bool { return len(e.Sealed) == 1 && e.Sealed[0].Events == 7 && len(e.Losses) == 1 }) {
+		t.Fatalf("the window is sealed as %v, want 7 events and a loss", r.sealedSince(0))
+	}
+}
+
+// Damage after the applied state may have hidden the run to which the later events belong.
+func TestP1NoEventIsSalvagedUnderANameThatMayBeWrong(t *testing.T) {
+	for _, applied := range []bool{true, false} {
+		r := newRig(t)
+		h := r.enrol("h")
+		goBack := r.damaged(func() { h = h.reopens(7) })
+		h.send(r.now.Wall, r.now.Wall)
+		r.settle()
+		h.wantLanded(1)
+		goBack(applied)
+		want := map[bool]runs.Set{true: {7: runs.Between(0, 1)}, false: {}}[applied]
+		if got := r.follower.applied.Landed("h"); !reflect.DeepEqual(got, want) {
+			t.Errorf("applied %t: %v have landed, want %v", applied, got, want)
+		}
+	}
 }

@@ -62,32 +62,36 @@ func (c *Core) Propose(p consensus.Pipeline, now clock.Now) (data []byte, soon b
 	t.gauge(p.Space-p.InFlightBytes, c.cfg.Reserve, now)
 	c.tick(p.RoundTrip, now)
 	if p.InFlightEntries < maxInFlightEntries && p.InFlightBytes < maxInFlightBytes {
-		data = c.build(p.NextIndex, p.GivenUp, now)
+		data = c.build(p, now)
 		t.recent[0] += int64(len(data))
 	}
 	c.grant(now)
 	return data, t.gathering(now) && t.boundsDue(now) || t.room == ample && (t.urgent || len(t.wanting) > 0) || len(t.requests) > 0
 }
 
-func (c *Core) build(index uint64, givenUp []byte, now clock.Now) []byte {
-	t := c.tenure
+func (c *Core) build(p consensus.Pipeline, now clock.Now) []byte {
+	t, index := c.tenure, p.NextIndex
 	idle := now.Boot - t.proposedAt
 	newLife := t.head.Life() == nil || t.head.Life().Id != c.id.Life
 	overdue := idle >= clockEvery || idle >= idleEvery && len(t.head.Minimum()) == 0
 	due := !t.gathering(now) && (t.boundsDue(now) || t.urgent && t.room == ample) ||
 		idle >= requestsEvery && len(t.requests) > 0 ||
 		t.room == ample && t.throttle.open(now.Boot) && slices.ContainsFunc(t.wanting, func(s *Session) bool { return c.offersBacklog(s, now) })
-	if !newLife && !overdue && !due {
+	if !newLife && !overdue && !due && p.Salvage == nil {
 		return nil
 	}
 	d := &draft{flight: flight{index: index, proposedAt: now.Boot}, head: t.head, now: now, entry: &wire.Entry{Version: wire.EntryVersion, Term: t.number}}
 	if newLife { // alone, since it decides the floor of whoever enrols next
-		c.enrolGivenUp(d, givenUp)
+		c.enrolGivenUp(d, p.GivenUp)
 		life := &wire.Life{Id: c.id.Life, Published: int64(c.id.Published)}
 		if c.recovered() { // the ledger must know that, even if the survivor's log has no earlier life
 			life.Published = max(life.Published, 1)
 		}
 		must(d.control(&wire.Control{Change: &wire.Control_BeginLife{BeginLife: life}}))
+	} else if p.Salvage != nil {
+		if !c.stepSalvage(d, p.GivenUp, p.Salvage) && !overdue {
+			return nil
+		}
 	} else {
 		c.takeBatches(d)
 		c.takeRequests(d)

@@ -40,6 +40,7 @@ type rig struct {
 	flying           []proposal
 	log              []*wire.Entry
 	givenUp          []byte
+	parts            *parts           // nil unless a salvage is under way
 	clocks           *celltime.Keeper // nil for a time that is proven
 }
 
@@ -96,6 +97,9 @@ func (r *rig) run(d time.Duration) {
 
 func (r *rig) poll() bool {
 	p := consensus.Pipeline{NextIndex: r.index + 1 + uint64(len(r.flying)), InFlightEntries: len(r.flying), CellClock: r.now.Wall, Clocks: cmp.Or(r.clocks, new(celltime.Keeper)), Space: r.space, RoundTrip: r.roundTrip, Woke: r.woke, GivenUp: r.givenUp}
+	if r.parts != nil && (!r.parts.done || len(r.flying) > 0) {
+		p.Salvage = r.parts
+	}
 	for _, f := range r.flying {
 		p.InFlightBytes += int64(len(f.data))
 	}

@@ -40,10 +40,12 @@ func (f *filler) Reserve() int64                                   { return 0 }
 func (f *filler) Confirmed() bool                                  { return true }
 func (f *filler) Proves(uint64, []byte) uint64                     { return 0 }
 func (f *filler) Awaited() uint64                                  { return 0 }
-func (f *filler) GiveUp([]byte, iter.Seq2[uint64, []byte]) []byte  { return nil }
-func (f *filler) Pins([]byte) uint64                               { return 0 }
-func (f *filler) AppliedWatermark() event.Time                     { return 0 }
-func (f *filler) Keep(clock.Now) uint64                            { return 0 }
+func (f *filler) GiveUp([]byte) func(iter.Seq[consensus.CutEntry], func([]byte) bool) []byte {
+	return func(iter.Seq[consensus.CutEntry], func([]byte) bool) []byte { return nil }
+}
+func (f *filler) Pins([]byte) uint64           { return 0 }
+func (f *filler) AppliedWatermark() event.Time { return 0 }
+func (f *filler) Keep(clock.Now) uint64        { return 0 }
 
 func (f *filler) finish(err error) {
 	if f.done != nil {

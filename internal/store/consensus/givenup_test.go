@@ -1,0 +1,122 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/store/seglog"
+	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// takesParts reports whether the salvage needs its last entry.
+func (n *node) takesParts(parts Salvage) bool {
+	for !n.salvageEnded {
+		part, more := parts.Next()
+		switch {
+		case !more:
+			parts.Done()
+			n.salvageEnded, n.nextProposal = true, 0
+			return true
+		case part == nil:
+			return false
+		case len(part) > 0:
+			n.salvaged = append(n.salvaged, binary.BigEndian.Uint64(part))
+		}
+	}
+	return false
+}
+
+func (n *node) appsEntries(from uint64) (all []uint64) {
+	for index := from; index <= n.applied.Index; index++ {
+		if isApps(testkit.Must(n.Log().Read(index, index+1, 1))[0]) {
+			all = append(all, index)
+		}
+	}
+	return all
+}
+
+func TestP1NoReplicaJoinsUntilTheEntriesAfterTheDamageAreSalvaged(t *testing.T) {
+	c, n, awaited := survives(t, 2000)
+	bad := awaited + 5
+	want := n.appsEntries(bad + 1)
+	n.salvages = true
+	n.findsRot(bad)
+	n.recovers()
+	n.diskDelay = 20 * time.Millisecond
+	for _, other := range c.nodes {
+		if other != n {
+			other.wipe()
+			other.start()
+		}
+	}
+	c.until("the salvage", func() bool {
+		if !n.salvageEnded && len(n.members.Members) > 1 {
+			t.Fatal("a replica joins, and could take the lead without the parts")
+		}
+		return n.salvageEnded
+	})
+	c.converge()
+	if len(n.salvaged) < len(want) || !slices.Equal(n.salvaged[:len(want)], want) {
+		t.Errorf("it salvages %v, want %v", n.salvaged, want)
+	}
+	if names := testkit.Must(n.files.partNames()); len(names) > 0 {
+		t.Errorf("%d parts are left", len(names))
+	}
+}
+
+// The disk fails at each call in turn, and the recovery is given again if it had not begun.
+func TestP1ASurvivorThatDiesAsItGoesBackSalvagesAllTheSame(t *testing.T) {
+	for calls := 1; ; calls += 3 {
+		c := newCluster(t, 1, 1)
+		n := c.nodes[0]
+		c.until("a checkpoint", func() bool { return n.checkpointed > 20 })
+		c.idle = true
+		c.runFor(time.Second)
+		bad := n.checkpointed - 5
+		c.idle, n.nextProposal = false, timer(time.Hour)
+		want, life, left := n.appsEntries(bad+1), n.state.Charter.Life, calls
+		n.findsRot(bad)
+		n.apart, n.salvages = true, true
+		n.disk.SetHook(func(memdisk.Op, string) error {
+			if left--; left < 0 {
+				return seglog.ErrFailed
+			}
+			return nil
+		})
+		c.must(n.Recover(n.now.Wall))
+		c.until("a death or a new life", func() bool { return n.Core == nil || n.change == nil })
+		finished := left >= 0
+		n.reboot()
+		n.salvaged = nil
+		n.start()
+		c.runFor(3 * time.Second)
+		if n.state.Charter.Life == life {
+			if n.last.Index >= bad {
+				n.Damaged(&seglog.DamageError{From: bad, To: bad})
+				c.runFor(2 * damageSettles)
+			}
+			n.recoversApart()
+		}
+		c.until("the salvage", func() bool { return n.salvageEnded && !n.givenUp.hasParts })
+		if !slices.Equal(n.salvaged, want) {
+			t.Fatalf("after %d calls it salvages %v, want %v", calls, n.salvaged, want)
+		}
+		if finished {
+			return
+		}
+	}
+}
+
+func (n *node) recoversApart() {
+	n.c.until("a recovery", func() bool {
+		err := n.Recover(n.now.Wall)
+		if cell.CodeOf(err) != cell.Unavailable {
+			n.c.must(err)
+		}
+		return err == nil
+	})
+}
