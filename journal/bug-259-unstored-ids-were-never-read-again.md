@@ -12,4 +12,4 @@
 
 **Test.** `TestP1IDsThatARecallCouldNotStoreAreReadAgain`, and the seed passes.
 
-**Not this bug.** Seed 5482 of `TestP9` still fails. Two copies share an epoch, which the second retires. The first is in the middle of a commit, and its status still says connected, so the check expects a duplicate of it. That is the situation of bug 207. With that answer allowed, the seed passes and the event lands once. Why the first copy's session lasted 9 s was not found, and the check is unchanged.
+**Not this bug.** Seed 5482 of `TestP9` was a mistake of the check: see [bug 271](bug-271-a-thawed-machine-still-looks-connected.md).

@@ -68,6 +68,10 @@ func (w *world) retryOnEveryDisk(f *fact, happened event.Time, earlier map[*agen
 				case earlier != nil && !earlier[h.agent] && !status.Connected && !f.idStays && h.cellKeepsAll():
 					h.retryCutOff(f, happened)
 				case earlier == nil || earlier[h.agent] && !left || !status.Connected || status.Problem != "":
+				case h.lostTime != h.lostTimeShown && h.ship.peer.closed: // its session ended while it was frozen, which no clock of its own shows
+					if !f.idStays && h.cellKeepsAll() {
+						h.retryCutOff(f, happened)
+					}
 				case happened > at.time.Add(maxSkew) && !h.cellKeepsAll(): // once the first try has expired, it is just like a fresh event
 				case !f.idStays:
 					w.reached["retry on a journal that lacks its first try"]++
