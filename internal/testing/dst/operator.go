@@ -3,6 +3,7 @@ package dst
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -133,12 +134,22 @@ func (w *world) recoverCell() {
 			w.after(100*ms, ask)
 			s.call(func() {
 				if w.check.current.earlier == nil {
-					_ = s.core.ForceRecover(w.highestPublished()) // refused until it has noticed that it is alone; there is no archive to prefer
+					w.recoverFrom(s)
 				}
 			})
 		}
 	}
 	ask()
+}
+
+// recoverFrom is refused until the survivor has noticed that it is alone. With no archive to prefer, it gives
+// --force when it is told to.
+func (w *world) recoverFrom(s *replica) {
+	err := s.core.Recover(w.highestPublished())
+	if cell.CodeOf(err) == cell.Conflict && strings.Contains(err.Error(), "--force") {
+		w.reached["recovery forced"]++
+		_ = s.core.ForceRecover(w.highestPublished())
+	}
 }
 
 // epoch is the producer that the host's agent last was.
