@@ -4,14 +4,20 @@
 
 **Found by** a tester, a model, in the fix of bug 124.
 
-**Cause.** The recovery ended the log before the damage, and relied on hosts to send the rest again. But it also cut off their enrolments, so the watermark did not wait for them. The same held for damage after the applied state.
+**Cause.** The recovery ended the log before the damage, and relied on hosts to send the rest again. But it also cut off their enrolments, so the watermark did not wait for them, and a wiped host had nothing to send. The same held for damage after the applied state.
 
-**Fix.** Before it cuts, the survivor saves the enrolments that its ledger and its readable entries have, in `given-up.*`. The new life's first entry enrols again those that it lacks. Each holds the watermark, and is named by `status`, until it has landed again or is declared lost.
+**First fix.** Before it cuts, the survivor saves the enrolments that its ledger and its readable entries have, in `given-up.*`. The new life's first entry enrols again those that it lacks. A wiped host's events then ended as a declared loss.
 
-**Cost.** One more file on such a survivor, which needs room for it. A host that retired after the damaged entry must be declared lost if its disk is gone, even if all its events were billed.
+**Second fix.** The survivor also copies the batches of the readable entries to `salvage-*`, off the loop, and notes each epoch's last names, seq and state. Before it takes in any host, request or replica, the new life lands them again in their order, with the same names, seqs and times. Epochs that had retired retire again. Each step is judged by the ledger, so a restart repeats them safely, and a recovery that died after cutting keeps the copy.
 
-**What is left.** The events after the damage are still given up, though they can be read. Landing them from the old log would mean replaying namings, grants and losses around a hole, which was not tried. So a wiped host's events end as a declared loss, unless the archive has them. An enrolment in the damaged entry itself is known only if that had been applied.
+An epoch stops at its first event that the damage took, and its host sends the rest. If it had retired or been lost, its later events land under a new epoch, as a damaged journal's do, and only the damaged entry's are waited for.
 
-**The case.** It now waits, as the three hosts hold the watermark. A copy declares them lost after the confirmation, and leaves out a step that reads a segment which may have been packed.
+**Rejected.** Keeping the later entries around a hole: their manifests and watermarks count events that no reader could get.
 
-**Tests.** `TestP1ALifeThatWentBackWaitsForTheHostsThatEnrolledSince`, and new checks in `TestP1ASurvivorGoesBackToBeforeDamageThatIsAwaited` and `TestP1ARecoveryEndsTheLogBeforeDamageThatNoCheckpointCovers`. `TestP1ALifeThatWentBackKeepsTheIntactEventsOfAWipedHost`, marked as a known bug, shows what is left.
+**Cost.** The recovery reads and writes the entries after the damage twice before hosts are heard. It uses at most half of the free space, and leaves the rest to the hosts. If the disk of such a retired epoch does return, the damaged entry's events land after its later ones, and the windows' digests differ from before.
+
+**What is left.** Damage after the applied state, which is a few seconds of the log as a rule, may hide a naming of any epoch. An event that landed under a wrong name would land again if its disk returned. So of the entries after such damage, only the epochs that enrolled there are landed again. A wiped host that had enrolled earlier still ends as a declared loss.
+
+**The case.** The tester's script was not run again. `TestP1ASurvivorKeepsTheEventsOfAWipedHostThatFollowItsDamage` takes its steps with real processes, for one host.
+
+**Tests.** That one, which fails with the salvage turned off, and `TestP1ALifeThatWentBackKeepsTheIntactEventsOfAWipedHost`, `TestP1DamageOnASurvivorTakesOnlyItsOwnEvents`, `TestP1NoEventIsSalvagedUnderANameThatMayBeWrong`, `TestP1NoReplicaJoinsUntilTheEntriesAfterTheDamageAreSalvaged`, `TestP1ASurvivorThatDiesAsItGoesBackSalvagesAllTheSame` and `TestP1ALifeThatWentBackWaitsForTheHostsThatEnrolledSince`. `TestP1AWipedHostsEventsOutliveDamageThatWasNeverApplied`, marked as a known bug, shows what is left.

@@ -12,4 +12,4 @@ A plain refusal would have brought back the harm of bug 47: with no archive, no 
 
 **Cost.** One flag, and the field `force` in the request. A replica that had copied nearly all of the log needs it too. After a forced recovery from no entries `--bills` could not be used, and said so; the one host then landed its other events, and 2,610 of 2,610 were billed. That was one run with real processes.
 
-**Tests.** `TestP1AnEmptiedReplicaIsNoSurvivorUntilItHasCopiedTheLog`. The empty disk of `TestP1ASurvivorThatWasCopyingRecoversFromWhatItHadBefore` must now be refused, and then recover by force, with the same checks. The simulation has no archive, so its operator forces every recovery.
+**Tests.** `TestP1AnEmptiedReplicaIsNoSurvivorUntilItHasCopiedTheLog`. The empty disk of `TestP1ASurvivorThatWasCopyingRecoversFromWhatItHadBefore` must now be refused, and then recover by force, with the same checks. `TestP1OnlyForceRecoversFromAReplicaThatLacksTheLog` gives the command to real processes. The simulation's operator forces a recovery only when the refusal says to.

@@ -8,8 +8,10 @@
 
 **Fix.** A replica saves that its life is confirmed, and its hello says so unless it has yielded. A later recovery that is not confirmed yields to it for good, and the confirmed life ignores that recovery.
 
-**Cost.** An optional field in the state, and one in the hello.
+That left two cases, and each lacked a fact. A survivor that had been recovered twice did not know whether the life between was confirmed, so each recovery now records that of the life which it ends. A replica that stopped just after a confirmation had not saved it, so one that is about to yield first looks for the confirmation in the entries that it has yet to apply. A majority has it. A replica that missed it may still yield, and comes back when a peer of its own life says that this stands.
 
-**What is left.** A survivor that cannot reach the confirmed life still leads, as in bug 126. So does one that was itself recovered twice since the lives parted, because nothing records whether the life between was confirmed. A replica that stops within a moment of the confirmation may not have saved it, and until it has a leader it counts its life as not confirmed.
+**Cost.** Optional fields in the state, the hello and a life's record.
 
-**Tests.** `TestP1AConfirmedLifeWinsOverALaterRecoveryThatIsNot` fails without the fix. `TestP1ALifeThatHasYieldedDoesNotStopALaterOneThatRestarts` guards against the opposite mistake. `TestP1AConfirmedLifeWinsOverASurvivorThatWasRecoveredTwice` and `TestP1ALaterLifeStandsIfItStopsJustAfterItsConfirmation` show the last two cases that are left, and are expected to fail. The tester's script passes, also with restarts. Its variant that gives `--confirm` to the second survivor expects a refusal, and now reports a fault: the command exits 0. That is a harmless repeat: asked directly, the second survivor replies 503, so the command goes on to the cell's other replicas, and the confirmed life's leader replies 204. The second survivor stays out, and the confirmed life leads on.
+**What is left.** A survivor that cannot reach the confirmed life still leads, as in bug 126. A survivor that missed its life's confirmation looks just like one of a life that was never confirmed, so a recovery from it yields to an earlier confirmed life until it is confirmed itself.
+
+**Tests.** `TestP1AConfirmedLifeWinsOverALaterRecoveryThatIsNot`, `TestP1AConfirmedLifeWinsOverASurvivorThatWasRecoveredTwice`, `TestP1ALaterLifeStandsIfItStopsJustAfterItsConfirmation` and `TestP1AReplicaThatMissedItsLifesConfirmationComesBackToIt` fail without their fixes. In the third the confirmation is now an entry, as in a cell; it used to be only a flag of the stand-in App. `TestP1ALifeThatHasYieldedDoesNotStopALaterOneThatRestarts` guards against the opposite mistake. The tester's script passed on the first fix, also with restarts. Its variant that gives `--confirm` to the second survivor expects a refusal, and now reports a fault: the command exits 0. That is a harmless repeat: asked directly, the second survivor replies 503, so the command goes on to the cell's other replicas, and the confirmed life's leader replies 204. The second survivor stays out, and the confirmed life leads on.

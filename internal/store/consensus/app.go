@@ -34,6 +34,8 @@ type App interface {
 	Snapshot() func() []byte
 	// Confirmed reports whether the applied state has begun the present life, and any recovery is confirmed.
 	Confirmed() bool
+	// Confirms reports whether an entry would confirm a recovery.
+	Confirms(data []byte) bool
 	// Keep returns the first index that retention must keep. It is asked about once a second.
 	// Entries tell the time, so now is zero unless a full disk keeps them out.
 	Keep(now clock.Now) uint64
@@ -99,4 +101,6 @@ type Life struct {
 	ID uint64 `json:"id,string"`
 	// LastIndex is the last entry that the present log is known to share with that life's.
 	LastIndex uint64 `json:"last_index"`
+	// Unconfirmed says that it was a recovery too, of whose confirmation the survivor had no trace.
+	Unconfirmed bool `json:"unconfirmed,omitzero"`
 }

@@ -76,6 +76,7 @@ type node struct {
 	index                  uint64
 	sum                    uint32
 	unconfirmedLife        bool
+	confirmedAt            uint64 // if set, the entry that ends unconfirmedLife
 	salvages               bool
 	salvaged               []uint64 // by its last lead
 	salvageEnded           bool
@@ -359,6 +360,7 @@ func (n *node) Apply(index, term uint64, data []byte, _ clock.Now) {
 		n.c.broken("%s applied %d after %d, or it was proposed for another index", n.addr, index, n.index)
 	}
 	n.index, n.sum = index, chain(n.sum, term, data)
+	n.unconfirmedLife = n.unconfirmedLife && index != n.confirmedAt
 	n.agree()
 }
 

@@ -57,8 +57,9 @@ type state struct {
 	Changed  position
 	Changing []position `json:",omitempty"`
 
-	SupersededBy  string `json:",omitempty"` // a replica of a later life that was confirmed
-	ConfirmedLife uint64 `json:",omitempty"` // the last life whose recovery it knew to be confirmed
+	SupersededBy     string `json:",omitempty"` // a replica of a later life that was confirmed
+	YieldedToEarlier bool   `json:",omitempty"` // or of an earlier one, while this one was not known to be confirmed
+	ConfirmedLife    uint64 `json:",omitempty"` // the last life whose recovery it knew to be confirmed
 }
 
 // checkpoint is the committed state after one entry. It can be ahead of the log beside it, when

@@ -150,6 +150,9 @@ func (c *Core) heed(addr string, p *peer) {
 		return
 	}
 	c.learnRoster(p.Roster)
+	if p.Stands {
+		c.hearConfirmed()
+	}
 	if c.state.Fence.Committed.before(p.Committed) {
 		c.state.Fence.Committed, c.dirty = p.Committed, true
 	}

@@ -51,6 +51,33 @@ func (c *Core) noteConfirmed() {
 	}
 }
 
+// neverConfirmed is unconfirmed, unless the log has a confirmation that has yet to be applied, or may have.
+// A majority has one that was committed, so a confirmed life never counts as given up.
+func (c *Core) neverConfirmed() bool {
+	if !c.unconfirmed() || c.raft == nil {
+		return false
+	}
+	for index := max(c.given().Index, c.restored.Index, c.state.Charter.Founders.Index) + 1; index <= c.durable; {
+		entries, err := c.files.log.Read(index, c.durable+1, maxMessageBytes)
+		if err != nil || len(entries) == 0 || slices.ContainsFunc(entries, func(e seglog.Entry) bool { return isApps(e) && c.app.Confirms(e.Data) }) {
+			return false
+		}
+		index += uint64(len(entries))
+	}
+	return true
+}
+
+// hearConfirmed takes a peer's word that this life stands. This replica may have missed the confirmation, and yielded to an earlier life.
+func (c *Core) hearConfirmed() {
+	s := &c.state
+	if s.ConfirmedLife != s.Charter.Life {
+		s.ConfirmedLife, c.dirty = s.Charter.Life, true
+	}
+	if s.YieldedToEarlier {
+		s.SupersededBy, s.YieldedToEarlier, c.supersededBy, c.dirty = "", false, "", true
+	}
+}
+
 // stands reports whether this life is a confirmed recovery that has yielded to no other.
 func (c *Core) stands() bool {
 	return len(c.state.Charter.Earlier) > 0 && !c.unconfirmed() && c.superseded() == ""
@@ -66,10 +93,17 @@ func (id Identity) follows(other Identity) bool {
 	return id.comesFrom(other.Life) || id.Cell == other.Cell && !other.comesFrom(id.Life) && id.Began > other.Began
 }
 
-// redoes reports whether id is a later recovery from a life that other comes from too.
+// redoes reports whether id is a later recovery from a life that other comes from too, with no confirmed life between.
 func (id Identity) redoes(other Identity) bool {
-	n := len(id.Earlier)
-	return n > 0 && other.comesFrom(id.Earlier[n-1].ID) && id.follows(other)
+	for _, l := range slices.Backward(id.Earlier) {
+		if other.comesFrom(l.ID) {
+			return id.follows(other)
+		}
+		if !l.Unconfirmed || l.ID == other.Life {
+			break
+		}
+	}
+	return false
 }
 
 // hearOtherLife takes a hello from another life or cell. A recovery may be a mistake until it is
@@ -82,15 +116,15 @@ func (c *Core) hearOtherLife(m *Message) {
 		c.earlierLed = Outlived{m.from, max(h.Wall, c.earlierLed.At)}
 	}
 	wins := c.stands() && h.Unconfirmed && h.Charter.redoes(c.state.Charter.Identity)
-	loses := h.Stands && c.unconfirmed() && c.state.Charter.redoes(h.Charter.Identity)
+	loses := h.Stands && c.state.Charter.redoes(h.Charter.Identity) && (c.state.YieldedToEarlier || c.neverConfirmed())
 	if (earlier || wins) && !h.Reply { // its address may have left the roster
 		c.greet(m.from, true)
 	}
 	if wins || !loses && !h.Charter.follows(c.state.Charter.Identity) {
 		return
 	}
-	if !h.Unconfirmed && c.state.SupersededBy == "" {
-		c.state.SupersededBy, c.dirty = m.from, true
+	if s := &c.state; !h.Unconfirmed && (s.SupersededBy == "" || s.YieldedToEarlier && !loses) {
+		s.SupersededBy, s.YieldedToEarlier, c.dirty = m.from, loses, true
 	}
 	stalled := c.leader == 0 && c.now.Boot-max(c.ledAt, c.listeningSince) > leaderlessFor
 	inReach := before != nil && before.run == m.run && before.current && c.now.Boot-before.at < 2*listenFor
@@ -184,7 +218,7 @@ func (c *Core) recover(published event.Time, force bool) error {
 	if err != nil {
 		return err
 	}
-	id.Earlier = append(slices.Clone(id.Earlier), Life{id.Life, shared})
+	id.Earlier = append(slices.Clone(id.Earlier), Life{id.Life, shared, c.neverConfirmed()})
 	for i := range id.Earlier {
 		id.Earlier[i].LastIndex = min(id.Earlier[i].LastIndex, shared)
 	}
@@ -277,7 +311,7 @@ func (c *Core) beginLife(id Identity, shared uint64) {
 		founders.Index = c.files.log.LastIndex()
 		s := &c.state
 		s.Charter, s.Joined, s.Fence, c.dirty = charter{id, founders}, founders.Index, fence{}, true
-		s.SupersededBy, s.Logged = "", founders.Index > 0
+		s.SupersededBy, s.YieldedToEarlier, s.Logged = "", false, founders.Index > 0
 		if s.Changed.Index > founders.Index {
 			s.Changed, s.Changing = position{}, nil
 		}

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"iter"
 	"slices"
@@ -16,6 +17,8 @@ import (
 )
 
 func (n *node) Confirmed() bool { return !n.unconfirmedLife }
+
+func (n *node) Confirms(data []byte) bool { return binary.BigEndian.Uint64(data) == n.confirmedAt }
 
 // GiveUp saves each entry's first index as a part.
 func (n *node) GiveUp([]byte) func(iter.Seq[CutEntry], func([]byte) bool) []byte {

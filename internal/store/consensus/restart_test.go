@@ -262,7 +262,7 @@ func TestP3RecoveryKeepsTheSurvivorsLog(t *testing.T) {
 	survivor.start()
 	c.converge()
 	id := b.View().Identity
-	if id.Cell != before.Cell || id.Life == before.Life || id.Published != published || len(id.Earlier) != 1 || id.Earlier[0] != (Life{before.Life, shared}) {
+	if id.Cell != before.Cell || id.Life == before.Life || id.Published != published || len(id.Earlier) != 1 || id.Earlier[0] != (Life{ID: before.Life, LastIndex: shared}) {
 		t.Fatalf("%+v became %+v, with %d entries shared", before, id, shared)
 	}
 

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"errors"
 	"fmt"
 	"iter"
 	"reflect"
@@ -234,4 +235,22 @@ func TestP1NoEventIsSalvagedUnderANameThatMayBeWrong(t *testing.T) {
 			t.Errorf("applied %t: %v have landed, want %v", applied, got, want)
 		}
 	}
+}
+
+// The host enrolled before the damage, which comes after the survivor's checkpoint.
+func TestP1AWipedHostsEventsOutliveDamageThatWasNeverApplied(t *testing.T) {
+	r := newRig(t)
+	wiped := r.enrol("wiped")
+	goBack := r.damaged(func() { r.enrol("damaged") })
+	wiped.send(r.now.Wall, r.now.Wall)
+	wiped.retire()
+	goBack(false)
+	var wrong error
+	if p := r.follower.applied.Producer(wiped.id); p.Seq != 1 {
+		if p.Left() {
+			t.Fatal("its event is gone, and nothing waits for it")
+		}
+		wrong = errors.New("an intact event is not in the new life, and ends as a declared loss")
+	}
+	testkit.KnownBug(t, 200, wrong)
 }

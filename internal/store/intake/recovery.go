@@ -2,10 +2,12 @@ package intake
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
@@ -18,6 +20,12 @@ import (
 // Confirmed implements consensus.App.
 func (c *Core) Confirmed() bool {
 	return c.applied.Life().GetId() == c.id.Life && !c.applied.Unconfirmed()
+}
+
+// Confirms implements consensus.App.
+func (*Core) Confirms(data []byte) bool {
+	var e entry.Entry
+	return e.Parse(data) == nil && slices.ContainsFunc(e.Controls, (*wire.Control).GetConfirmRecovery)
 }
 
 // takeCorrections follows each change to the applied ledger.

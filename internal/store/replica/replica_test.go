@@ -38,6 +38,7 @@ func (f *filler) Follow(string, clock.Now)                         { f.finish(er
 func (f *filler) Snapshot() func() []byte                          { return func() []byte { return nil } }
 func (f *filler) Reserve() int64                                   { return 0 }
 func (f *filler) Confirmed() bool                                  { return true }
+func (f *filler) Confirms([]byte) bool                             { return false }
 func (f *filler) Proves(uint64, []byte) uint64                     { return 0 }
 func (f *filler) Awaited() uint64                                  { return 0 }
 func (f *filler) GiveUp([]byte) func(iter.Seq[consensus.CutEntry], func([]byte) bool) []byte {

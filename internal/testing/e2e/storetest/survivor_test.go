@@ -1,25 +1,55 @@
 package storetest
 
 import (
+	"context"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/producer"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestP1HostsLandAgainWhatTheOnlySurvivorCannotRead(t *testing.T) {
 	c := newCell(t, 3)
 	l := c.startLoad()
+	l.recoverPastDamage(func() {})
+	l.verify()
+}
+
+func TestP1ASurvivorKeepsTheEventsOfAWipedHostThatFollowItsDamage(t *testing.T) {
+	c := newCell(t, 3)
+	l := c.startLoad()
+	l.recoverPastDamage(func() {
+		p, err := producer.Open(producer.Config{Host: "wiped", Dir: c.TempDir(), Replicas: c.addrs(), Net: c.net})
+		c.check(err)
+		defer p.Close()
+		c.check(p.WaitEnrolled(testkit.Context(c)))
+		saving, stop := context.WithTimeout(c.Context(), 200*time.Millisecond)
+		defer stop()
+		l.save(saving, p)
+		c.run("host", "retire", "wiped")
+		l.flows()
+	})
+	l.verify()
+}
+
+// recoverPastDamage leaves one disk, with damage from before meanwhile, which a reader awaits.
+func (l *load) recoverPastDamage(meanwhile func()) {
+	c := l.testCell
 	c.check(c.reader(nil).Register(testkit.Context(c), "slow", cell.Cursor{}))
 	leader, others := c.roles()
 	survivor := others[0]
 	l.flows()
 	path := survivor.segments()[0]
-	middle, written := len(testkit.Must(os.ReadFile(path)))/2, time.Now()
+	middle := len(testkit.Must(os.ReadFile(path))) / 2
+	meanwhile()
+	written := time.Now()
 	testkit.Eventually(c, "a checkpoint", func() bool {
 		info, err := os.Stat(survivor.dir + "/checkpoint.b")
 		return err == nil && info.ModTime().After(written)
@@ -38,6 +68,38 @@ func TestP1HostsLandAgainWhatTheOnlySurvivorCannotRead(t *testing.T) {
 	testkit.Eventually(c, "the scrub", func() bool { return strings.Contains(survivor.logged(), "the log is damaged") })
 	c.run("cell", "recover", "--replica", survivor.addr, "--watermark", event.TimeOf(time.Now()).String())
 	survivor.says("--confirm")
+	c.run("cell", "recover", "--replica", survivor.addr, "--confirm")
+}
+
+// The survivor belongs to the cell, and has no entry.
+func TestP1OnlyForceRecoversFromAReplicaThatLacksTheLog(t *testing.T) {
+	c := newCell(t, 3)
+	l := c.startLoad()
+	leader, others := c.roles()
+	survivor := others[0]
+	for _, r := range c.replicas {
+		r.kill()
+	}
+	leader.restore("")
+	others[1].restore("")
+	for _, name := range []string{"log", "checkpoint.a", "checkpoint.b", "anchor.a", "anchor.b"} {
+		c.check(os.RemoveAll(filepath.Join(survivor.dir, name)))
+	}
+	for _, r := range c.replicas {
+		r.start()
+	}
+	command := []string{"cell", "recover", "--replica", survivor.addr, "--watermark", event.TimeOf(time.Now()).String()}
+	if ok, output := c.try(command...); ok || !strings.Contains(output, "--force") || !strings.Contains(output, "--from") {
+		t.Fatalf("without --force, it succeeds: %t, and says %q", ok, output)
+	}
+	if ok, output := c.try("cell", "recover", "--replica", survivor.addr, "--confirm", "--force"); ok || !strings.Contains(output, "only with --watermark") {
+		t.Fatalf("--confirm --force succeeds: %t, and says %q", ok, output)
+	}
+	c.run(append(command, "--force")...)
+	testkit.Eventually(c, "every host to return", func() bool {
+		_, hosts := c.try("host", "list")
+		return !slices.ContainsFunc([]string{"h0", "h1", "h2"}, func(host string) bool { return !strings.Contains(hosts, host) })
+	})
 	c.run("cell", "recover", "--replica", survivor.addr, "--confirm")
 	l.verify()
 }
