@@ -5,8 +5,11 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
 // carryStep is how many segments one call of Begin gains on the appends. They wait meanwhile, and
@@ -30,13 +33,28 @@ type carrying struct {
 	journalID []byte
 	segments  []*segment // the last is empty and has no file
 	moved     uint64
+	loan      *loan     // set if the disk has no room for the copy
 	source    int       // how many of the plan's sources are done
 	through   event.Seq // of the next, or zero
 	saved     event.Seq // at the last step
 }
 
-// carry writes a new epoch's first segments.
+// carry writes a new epoch's first segments, or borrows them if they do not fit.
 func (j *Journal) carry(next State) error {
+	err := j.withRoom(func() error { return j.carryOn(next, nil) })
+	if !disk.IsFull(err) {
+		return err
+	}
+	for _, s := range j.segments { // what is borrowed must outlast the process, and the new epoch moves its events again
+		if s.unwritten != nil {
+			s.unwritten, s.index = nil, nil
+		}
+	}
+	return j.carryOn(next, &loan{j, next.Enrolment.Plan, next.Enrolment.Parent, next.EnrolFloor})
+}
+
+// carryOn takes a step of the copy that is under way, or begins one.
+func (j *Journal) carryOn(next State, borrow *loan) error {
 	c := j.carrying
 	if c == nil || c.epoch != next.Epoch || c.floor != next.EnrolFloor || !bytes.Equal(c.journalID, next.Enrolment.JournalID) {
 		// An attempt that failed may have left files, and this one may cut its segments elsewhere.
@@ -45,7 +63,7 @@ func (j *Journal) carry(next State) error {
 		}
 		c = &carrying{
 			dir: j.segmentDir, epoch: next.Epoch, floor: next.EnrolFloor, journalID: next.Enrolment.JournalID,
-			segments: []*segment{{epoch: next.Epoch}}, saved: j.Saved().Seq,
+			segments: []*segment{{epoch: next.Epoch}}, saved: j.Saved().Seq, loan: borrow,
 		}
 		j.carrying = c
 	}
@@ -73,29 +91,20 @@ func (c *carrying) step(present *eventLog, sources []source, least event.Time) e
 		s, data := p.segment, p.out
 		p.segment, p.out = &segment{epoch: s.epoch, start: s.end, end: s.end}, p.out[:0]
 		c.segments = append(c.segments[:len(c.segments)-1], s, &segment{epoch: s.epoch, start: s.end, end: s.end})
+		if c.loan != nil {
+			s.loan, s.digest, s.bytes, s.packed = c.loan, xxh3.Hash(data), borrowedBytes, true
+			return disk.Touch(c.dir.fs, c.dir.path(s))
+		}
 		return writeFile(c.dir.fs, c.dir.path(s), data)
 	}
 	for _, s := range sources[c.source:] {
-		left := s.events.Without(runs.Between(0, c.through))
-		err := s.from.walkAmong(left, func(r *record, events *event.Columns) error {
+		s.events = s.events.Without(runs.Between(0, c.through))
+		err := s.from.walkAmong(s.events, func(r *record, events *event.Columns) error {
 			if events == nil {
 				return ErrStalePlan
 			}
 			c.through = r.last()
-			for i, e := range events.All() {
-				seq, floor := r.first+event.Seq(i), max(c.floor, least)
-				if !left.Has(seq) {
-					continue
-				}
-				if s.keep.Has(seq) {
-					floor = c.floor
-				}
-				if e.Time < floor {
-					liftAnew(e, floor)
-					c.moved++
-				}
-				p.addEvent(r.origin, e)
-			}
+			c.moved += p.addCarried(s, r, events, c.floor, least)
 			if p.segment.events()+p.Len() < segmentEvents && p.segment.bytes < segmentBytes {
 				return nil
 			}
@@ -110,6 +119,25 @@ func (c *carrying) step(present *eventLog, sources []source, least event.Time) e
 		c.source, c.through = c.source+1, 0
 	}
 	return closeSegment()
+}
+
+// addCarried adds those of a record's events that are the source's, and returns how many had to move.
+func (p *packer) addCarried(s source, r *record, events *event.Columns, floor, least event.Time) (moved uint64) {
+	for i, e := range events.All() {
+		seq, to := r.first+event.Seq(i), max(floor, least)
+		if !s.events.Has(seq) {
+			continue
+		}
+		if s.keep.Has(seq) {
+			to = floor
+		}
+		if e.Time < to {
+			liftAnew(e, to)
+			moved++
+		}
+		p.addEvent(r.origin, e)
+	}
+	return moved
 }
 
 // walkAmong is walkFrom for the records that have any of some events. It reads each once, and no others.

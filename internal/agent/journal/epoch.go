@@ -62,7 +62,7 @@ func (j *Journal) nameNext(plan Plan) (runs.Table, error) {
 }
 
 // Begin starts the epoch that the store gave for the prepared request. The events that it carries
-// over are copied first, and moved up to the new floor if need be; writing the state then switches
+// over are copied or borrowed first, and moved up to the new floor if need be; writing the state then switches
 // epochs at once. If they are many it returns ErrCarrying, and must be called again. No commit job
 // may be under way.
 func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now clock.Now) error {
@@ -84,13 +84,15 @@ func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now 
 			Epoch: old.Epoch, Enrolment: old.Enrolment, EnrolFloor: old.EnrolFloor, Saved: j.Saved(), Landed: Position{Seq: j.reached},
 		})
 	}
-	if err := j.withRoom(func() error { return j.carry(state) }); err != nil {
+	if err := j.carry(state); err != nil {
 		return err
 	}
 	segments, moved := j.carrying.segments, j.carrying.moved
-	j.carrying = nil
+	defer func() { j.carrying = nil }() // until then, it keeps what it borrows from making way for the state
 	last := segments[len(segments)-1]
-	state.Carried = last.end.Seq
+	if state.Carried = last.end.Seq; j.carrying.loan != nil {
+		state.Enrolment.Borrowed = state.Carried
+	}
 	file, err := j.create(last)
 	if err != nil {
 		return err
@@ -133,7 +135,7 @@ func (j *Journal) View(p Past) *Journal {
 	for _, s := range j.segments[:j.current] {
 		if s.epoch == p.Epoch && s.start.Seq < p.Saved.Seq {
 			v.active().end = s.start
-			v.segments = append(v.segments, &segment{epoch: s.epoch, start: s.start, end: s.end, bytes: s.bytes})
+			v.segments = append(v.segments, &segment{epoch: s.epoch, start: s.start, end: s.end, bytes: s.bytes, loan: s.loan})
 		}
 	}
 	if last := v.active(); last.end.Seq < p.Saved.Seq {

@@ -17,6 +17,7 @@ type eventLog struct {
 	current  int
 	bytes    int64
 	owed     owed
+	made     made
 }
 
 // Saved is the position after the last synced event.
@@ -82,10 +83,10 @@ func (l *eventLog) earliestIn(s *segment, one []record, seq event.Seq) event.Tim
 	return earliest
 }
 
-// oldest is the index of the first segment that can have a file, and has no event that is owed.
+// oldest is the index of the first segment that can have a file, and has no event that is owed or lent.
 func (l *eventLog) oldest() int {
-	i := 0
-	for i < l.current && l.owed.within(l.segments[i]) {
+	i, lent := 0, l.lent()
+	for i < l.current && (l.owed.within(l.segments[i]) || lent.within(l.segments[i])) {
 		i++
 	}
 	if i == l.current && i+1 < len(l.segments) && l.segments[i].bytes == 0 {
@@ -101,7 +102,9 @@ func (l *eventLog) drop(i int) error {
 	if err := l.remove(s); err != nil {
 		return err
 	}
-	l.bytes -= s.bytes
+	if l.bytes -= s.bytes; s.loan != nil {
+		l.made = made{}
+	}
 	if i < l.current {
 		l.segments, l.current = slices.Delete(l.segments, i, i+1), l.current-1
 	} else {
@@ -118,12 +121,16 @@ func (l *eventLog) remove(s *segment) error {
 }
 
 // addSegment lists a file that a start has found. They must come in order.
-func (l *eventLog) addSegment(s *segment, present event.Epoch) error {
+func (j *Journal) addSegment(s *segment, present event.Epoch) error {
+	l := &j.eventLog
 	f, err := l.fs.Open(l.path(s))
 	if err != nil {
 		return err
 	}
 	s.bytes, err = f.Size()
+	if s.loan = j.loanOf(s); s.loan != nil {
+		s.bytes, s.packed = borrowedBytes, true
+	}
 	l.segments, l.bytes = append(l.segments, s), l.bytes+s.bytes
 	if s.epoch < present {
 		l.current++

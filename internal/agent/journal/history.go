@@ -81,6 +81,9 @@ func (j *Journal) release(i int) error {
 	if j.ids == nil {
 		return errOpening
 	}
+	if j.carrying != nil && j.carrying.loan != nil {
+		return errLending
+	}
 	s := j.segments[i]
 	end := s.placeAt(s.end.Seq)
 	if err := j.secureIDs(end); err != nil {

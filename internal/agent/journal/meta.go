@@ -20,8 +20,10 @@ const (
 	markSlot  = pageBytes // a page each, so that a torn write spoils only one
 	metaMagic = "PLM"
 	metaHead  = 12
-	// stateVersion added runs. A release that does not know them would give their names to other events.
-	stateVersion = 2
+	// runsVersion of the state added runs. A release that does not know them would give their names to other events.
+	runsVersion = 2
+	// stateVersion is only for a state with borrowed events. A release that does not know them would delete them.
+	stateVersion = 3
 )
 
 // The state is kept twice, since without it no event could land. The first is never the older.
@@ -82,6 +84,8 @@ type Enrolment struct {
 	Outrun bool `json:"outrun,omitzero"`
 	// Unshifted is the events that a copy had landed when their clock was found wrong. They have other times here.
 	Unshifted runs.Ranges `json:"unshifted,omitzero"`
+	// Borrowed is how many of the events that it began with are in an older epoch's files; see loan.go.
+	Borrowed event.Seq `json:"borrowed,omitzero"`
 	// Withdrawn is the requests for an epoch to follow this one that came to nothing, oldest first.
 	Withdrawn []Withdrawal `json:"withdrawn,omitzero"`
 	Plan
@@ -180,7 +184,12 @@ func unframeUpTo(newest byte, data []byte) ([]byte, error) {
 
 func encodeMeta(v any) []byte { return encodeAs(formatVersion, v) }
 
-func encodeState(s State) []byte { return encodeAs(stateVersion, s) }
+func encodeState(s State) []byte {
+	if s.Enrolment.Borrowed > 0 || slices.ContainsFunc(s.Past, func(p Past) bool { return p.Enrolment.Borrowed > 0 }) {
+		return encodeAs(stateVersion, s)
+	}
+	return encodeAs(runsVersion, s)
+}
 
 func encodeAs(version byte, v any) []byte {
 	text, err := json.Marshal(v)

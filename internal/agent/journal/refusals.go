@@ -91,7 +91,7 @@ func (j *Journal) RetryReads(now clock.Now) {
 		return len(p.events) == 0 || !p.confirmed && now.Boot-p.last > readPatience
 	})
 	for _, s := range j.segments {
-		if s.refusal != nil && slices.ContainsFunc(s.index, func(r record) bool { return r.is(flagHole) }) {
+		if (s.refusal != nil || s.loan != nil) && slices.ContainsFunc(s.index, func(r record) bool { return r.is(flagHole) }) {
 			s.index = nil
 		}
 	}

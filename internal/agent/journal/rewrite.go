@@ -118,13 +118,14 @@ func (j *Journal) replaceSegment(s *segment, p *packer) error {
 	if p.flush(); p.missed {
 		return fmt.Errorf("%s: some events could not be read for a moment", j.path(s))
 	}
+	j.carrying = nil // what it has copied may have other times now
 	err := j.writeSegment(s, p.segment, p.out)
 	if first := j.firstUnwritten(); !disk.IsFull(err) || j.uncorrected != nil || first != nil && first.start.Seq < s.start.Seq {
 		return err
 	}
-	bytes := s.bytes
+	bytes, loan := s.bytes, s.loan
 	*s = *p.segment
-	s.bytes, s.packed, s.unwritten = bytes, true, p.out
+	s.bytes, s.loan, s.packed, s.unwritten = bytes, loan, true, p.out
 	return nil
 }
 
@@ -160,7 +161,7 @@ func (l *eventLog) firstUnwritten() *segment {
 func (j *Journal) writeUnwritten() error {
 	for s := j.firstUnwritten(); s != nil; s = j.firstUnwritten() {
 		rewritten := *s
-		rewritten.bytes, rewritten.unwritten = int64(len(s.unwritten)), nil
+		rewritten.bytes, rewritten.loan, rewritten.unwritten = int64(len(s.unwritten)), nil, nil
 		if err := j.writeSegment(s, &rewritten, s.unwritten); err != nil && slices.Contains(j.segments, s) {
 			return err
 		}

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -35,6 +37,8 @@ type segment struct {
 	refusal  error      // of a page, when it was last scanned
 	// unwritten stands in for the file's content after a rewrite that the disk had no room for.
 	unwritten []byte
+	loan      *loan  // set if its file is empty, and its events are in an older epoch's
+	digest    uint64 // of the borrowed content that index describes
 }
 
 func parseSegmentName(name string) (*segment, bool) {
@@ -106,9 +110,12 @@ func isLoss(err error) bool {
 // scan reads a segment's file. A missing one has no records.
 // whole is the end of the last commit that was written whole, even if it has been damaged since.
 func (d segmentDir) scan(s *segment) (records []record, whole Position, err error) {
-	data, read := s.unwritten, salvager{}
-	if data == nil {
+	var read salvager
+	data, inMemory, err := s.inMemory()
+	if !inMemory {
 		data, read, err = salvageWhole(d.fs, d.path(s))
+	} else if err == nil {
+		s.digest = xxh3.Hash(data)
 	}
 	if s.refusal = read.cause; err != nil && !isLoss(err) {
 		return nil, whole, err
@@ -144,8 +151,14 @@ func (d segmentDir) records(s *segment, seq event.Seq) ([]record, error) {
 func (d segmentDir) read(s *segment, records []record, buf []byte) (data []byte, refusal, err error) {
 	size := int(records[len(records)-1].endOffset() - records[0].offset)
 	buf = slices.Grow(buf[:0], size)[:size]
-	if s.unwritten != nil {
-		return append(buf[:0], s.unwritten[records[0].offset:][:size]...), nil, nil
+	if data, inMemory, err := s.inMemory(); inMemory {
+		if err == nil {
+			err = s.checkMade(data)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		return append(buf[:0], data[records[0].offset:][:size]...), nil, nil
 	}
 	n, file := 0, salvager{}
 	if file.File, err = d.fs.Open(d.path(s)); err == nil {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // saveUntilFull returns when each event really happened. Only landing can then make room.
@@ -96,12 +95,11 @@ func TestP1ABacklogThatFillsTheDiskLandsUnderANewEpoch(t *testing.T) {
 	w.store.lose(1)
 	m.cut = false
 	w.run(10 * time.Second)
-	var wrong error
-	if len(w.store.landed) < len(w.saved) {
-		wrong = fmt.Errorf("%d of %d have landed: %s", len(w.store.landed), len(w.saved), m.s.Status().Problem)
-	}
-	m.fs.SetCapacity(1 << 30)
-	w.run(5 * time.Second)
 	w.wantAllLanded()
-	testkit.KnownBug(t, 165, wrong)
+	if len(m.save(1)) == 0 {
+		t.Fatalf("landing has made no room: %v", m.j.Full())
+	}
+	w.run(time.Second)
+	w.wantAllLanded()
+	w.wantCurrentWatermark()
 }

@@ -1,0 +1,169 @@
+package shipper
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// loseFull declares a host lost that is cut off with a backlog of so many batches, each in a segment, and no room.
+func (m *machine) loseFull(batches, events int) (names []string) {
+	m.goAway()
+	for range batches {
+		names = append(names, m.save(events)...)
+		testkit.Check(m.t, m.j.CloseSegment())
+	}
+	m.run(5 * time.Second)
+	m.store.lose(m.j.State().Epoch)
+	m.run(5 * time.Second)
+	m.fs.SetCapacity(m.fs.Used())
+	return names
+}
+
+// borrow stops once the next epoch has begun, before anything has landed under it.
+func (m *machine) borrow() {
+	m.t.Helper()
+	m.cut = false
+	for old, steps := m.j.State().Epoch, 0; m.j.State().Epoch == old; steps++ {
+		if m.run(25 * time.Millisecond); steps > 1000 {
+			m.t.Fatalf("no epoch begins: %+v", m.s.Status())
+		}
+	}
+	if m.goAway(); m.j.State().Enrolment.Borrowed == 0 {
+		m.t.Fatal("the events were copied")
+	}
+}
+
+// wantInOrder checks that events have landed one after the other, and are billed when they were saved.
+func (w *world) wantInOrder(names []string) {
+	w.t.Helper()
+	for i, name := range names {
+		got := w.store.landed[name]
+		if before := w.store.landed[names[max(i-1, 0)]]; i > 0 && (got.epoch < before.epoch || got.epoch == before.epoch && got.seq <= before.seq) {
+			w.t.Fatalf("%+v lands before %+v", got, before)
+		}
+		if billed := cmp.Or(got.ReportedTime, got.Time); billed != w.saved[name].Time {
+			w.t.Fatalf("%s was saved as %+v and landed as %+v", name, w.saved[name], got)
+		}
+	}
+}
+
+func TestP1ALongBacklogIsBorrowedInStepsAndLandsInOrder(t *testing.T) {
+	t.Parallel()
+	w, m := newWorld(t, 1)
+	names := m.loseFull(10, 30_000)
+	m.borrow()
+	m.reboot()
+	if report := testkit.Must(testkit.Must(journal.Inspect(m.fs, "/j")).Verify()); report.Events != 300_000 || len(report.Damage) > 0 {
+		t.Fatalf("verify reports %+v", report)
+	}
+	for m.cut = false; len(w.store.landed) < 100_000 && w.elapsed < time.Minute; {
+		w.run(25 * time.Millisecond)
+	}
+	m.goAway()
+	if m.save(5000) == nil || len(w.store.landed) == len(names) {
+		t.Fatalf("with %d landed, an append gets %v", len(w.store.landed), m.j.Full())
+	}
+	m.reboot()
+	m.cut = false
+	w.run(5 * time.Second)
+	w.wantAllLanded()
+	w.wantInOrder(names)
+	w.wantStates("declared lost 0, live 305000")
+}
+
+func TestP1BorrowingSurvivesAPowerCutAtEveryStep(t *testing.T) {
+	for point := 0; ; point++ {
+		w, m := newWorld(t, uint64(point))
+		names := m.loseFull(3, 50)
+		m.fs.DieAfter(point)
+		m.cut = false
+		if w.run(time.Second); !m.fs.Dead() {
+			return
+		}
+		m.reboot()
+		w.run(5 * time.Second)
+		w.wantAllLanded()
+		w.wantInOrder(names)
+		w.wantStates("declared lost 0, live 150")
+	}
+}
+
+func TestP1BorrowedEventsAreKeptUntilTheyHaveLanded(t *testing.T) {
+	upsets := map[string]func(*machine){
+		"appends want room": func(m *machine) { m.save(1000) },
+		"they grow old":     func(m *machine) { m.elapsed += 3 * time.Hour; m.run(time.Second) },
+		"it is lost again":  func(m *machine) { m.store.lose(2); m.run(5 * time.Second); m.borrow(); m.save(1000) },
+		"it is adopted":     func(m *machine) { m.opt.Adopt = true; m.reboot() },
+		"it goes by grants": func(m *machine) { m.grants = true; m.reboot() },
+		"reads fail": func(m *machine) {
+			m.reboot()
+			m.refuseReads()
+			m.reboot()
+			m.cut = false
+			m.run(10 * time.Second)
+			m.fs.SetHook(nil)
+		},
+	}
+	for name, upset := range upsets {
+		for _, restart := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, restart %t", name, restart), func(t *testing.T) {
+				w, m := newWorld(t, 1)
+				names := m.loseFull(3, 50)
+				m.borrow()
+				if upset(m); restart {
+					m.reboot()
+				}
+				m.cut = false
+				w.run(5 * time.Second)
+				w.wantAllLanded()
+				w.wantInOrder(names)
+				if !m.opt.Adopt {
+					w.wantCurrentWatermark()
+				}
+				for range 2 { // nothing is kept for good
+					w.elapsed += 3 * time.Hour
+					w.run(3 * time.Second)
+				}
+				if m.j.Bytes() > 1000 {
+					t.Fatalf("the journal still has %v", m.fs.Paths())
+				}
+			})
+		}
+	}
+}
+
+func TestP1DamageToBorrowedEventsLosesOnlyThose(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		for _, damaged := range [][]int{{0}, {2}, {4}, {1, 3}} {
+			t.Run(fmt.Sprintf("segments %v, restart %t", damaged, restart), func(t *testing.T) {
+				w, m := newWorld(t, 1)
+				names := m.loseFull(5, 10)
+				m.borrow()
+				segments := slices.DeleteFunc(m.fs.Paths(), func(p string) bool { return !strings.HasSuffix(p, ".seg") })
+				var lost []string
+				for _, i := range damaged {
+					m.fs.FlipBitAt(segments[i], 75)
+					lost = append(lost, names[10*i:][:10]...)
+				}
+				if restart {
+					m.reboot()
+				}
+				m.cut = false
+				w.run(10 * time.Second)
+				if w.wantAllLanded(lost...); len(w.store.landed) != len(names)-len(lost) {
+					t.Fatalf("%d have landed", len(w.store.landed))
+				}
+				w.wantOneLoss()
+				w.run(time.Second)
+				w.wantCurrentWatermark()
+			})
+		}
+	}
+}
