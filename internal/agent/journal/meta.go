@@ -276,7 +276,9 @@ func overwrite(files disk.FS, path string, data []byte) error {
 	// It grows first, so that a disk with no room for that leaves the content as it was.
 	size, err := f.Size()
 	if err == nil && size < int64(len(data)) {
-		_, err = f.WriteAt(data[size:], size)
+		if _, err = f.WriteAt(data[size:], size); err != nil {
+			err = errors.Join(err, f.Truncate(size)) // or the part that was written keeps the last room for good
+		}
 	}
 	if err != nil {
 		return errors.Join(err, f.Close())
