@@ -46,8 +46,18 @@ func (h history) deleted(past []Past) (through place) {
 // replay visits the readable events after one place and up to another, a record at a time. It skips
 // the segments in which no record is wanted.
 func (h history) replay(after, through place, wanted func(record) bool, visit func(first place, r *record, c *event.Columns) error) error {
+	return h.replayWithGaps(after, through, wanted, func(first place, r *record, c *event.Columns) error {
+		if c == nil {
+			return nil
+		}
+		return visit(first, r, c)
+	})
+}
+
+// replayWithGaps also visits, with no columns, the records that are damaged or gone.
+func (h history) replayWithGaps(after, through place, wanted func(record) bool, visit func(first place, r *record, c *event.Columns) error) error {
 	for _, s := range h.segments {
-		if s.bytes == 0 || !after.Before(s.placeAt(s.end.Seq)) || !s.placeAt(s.start.Seq).Before(through) {
+		if !after.Before(s.placeAt(s.end.Seq)) || !s.placeAt(s.start.Seq).Before(through) {
 			continue
 		}
 		seq := s.seqAt(after)
@@ -55,10 +65,10 @@ func (h history) replay(after, through place, wanted func(record) bool, visit fu
 		if err == nil && slices.ContainsFunc(records, wanted) {
 			err = h.walk(s, records, seq, func(r *record, c *event.Columns) error {
 				first := s.placeAt(max(r.first, seq+1))
-				if c == nil || through.Before(first) {
+				if through.Before(first) {
 					return nil
 				}
-				if through.Before(s.placeAt(r.last())) {
+				if c != nil && through.Before(s.placeAt(r.last())) {
 					c.Truncate(int(through.Seq - first.Seq + 1))
 				}
 				return visit(first, r, c)

@@ -11,7 +11,7 @@
 //	mark                    two 4 KiB slots, written in turn: ceiling, clock anchor, progress; then a receipt
 //	spells                  the unchecked clocks that events were stamped by, until they are shifted
 //	spare                   room for that, when its file cannot be replaced; see spellfiles.go
-//	EPOCH-SEQ-SUM.seg       the records that follow that position
+//	EPOCH-SEQ-SUM.seg       the records that follow that position; empty if they are borrowed, see loan.go
 //	holds                   the live holds; see holdtable.go
 //	grants                  the grants in use, if the epoch has had any; see grantfile.go
 //	running                 the sandboxes that were running at some position

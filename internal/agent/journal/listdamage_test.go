@@ -1,14 +1,51 @@
 package journal
 
 import (
-	"fmt"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 )
+
+func TestP9AListThatLacksADamagedTakeOrStopSaysSo(t *testing.T) {
+	spoils := map[string]func(r *rig, path string){
+		"a flipped bit":   func(r *rig, path string) { r.disk.FlipBitAt(path, headerBytes+5) },
+		"a deleted file":  func(r *rig, path string) { r.must(r.disk.Remove(path)); r.must(r.disk.SyncDir("/j")) },
+		"an emptied file": func(r *rig, path string) { r.must(writeFile(r.disk, path, nil)) },
+		"a refused read":  func(r *rig, path string) { r.refuse(memdisk.OpRead, path, syscall.EIO) },
+	}
+	for name, spoil := range spoils {
+		for _, kind := range []event.Type{event.Adopt, event.Hibernate} {
+			t.Run(name+" of "+kind.String(), func(t *testing.T) {
+				r := newRig(t, 1)
+				r.save(about(event.Claim, "before"), about(event.Claim, "hibernate"))
+				r.must(r.CloseSegment())
+				r.save(about(kind, kind.String()))
+				path := r.path(r.active())
+				r.must(r.CloseSegment())
+				r.save(about(event.Claim, "after"))
+				if r.beDown(time.Second); r.Running().Incomplete {
+					t.Fatal("an intact journal's list is incomplete")
+				}
+				spoil(r, path)
+				for range 2 { // the second start has only the file
+					r.beDown(time.Second)
+					got := r.Running()
+					listed := func(name string) bool {
+						return slices.ContainsFunc(got.Sandboxes, func(s Sandbox) bool { return s.Sandbox == name })
+					}
+					if !listed("before") || !listed("after") || !got.Incomplete {
+						t.Fatalf("the list is %+v", got)
+					}
+					r.must(r.sandboxes.save(r.history.end()))
+				}
+			})
+		}
+	}
+}
 
 func TestP9AListThatLacksADamagedTakeSaysSo(t *testing.T) {
 	r := newRig(t, 1)
@@ -21,12 +58,18 @@ func TestP9AListThatLacksADamagedTakeSaysSo(t *testing.T) {
 	listed := func(name string) bool {
 		return slices.ContainsFunc(got.Sandboxes, func(s Sandbox) bool { return s.Sandbox == name })
 	}
-	if !listed("intact") {
-		t.Fatalf("the list has only %+v", got.Sandboxes)
+	if !listed("intact") || !listed("damaged") && !got.Incomplete {
+		t.Fatalf("the list is %+v", got)
 	}
-	var wrong error
-	if !listed("damaged") && !got.Incomplete {
-		wrong = fmt.Errorf("the list claims to be complete, and has only %+v", got.Sandboxes)
+}
+
+func TestDamageToEventsThatTheListHasLeavesItComplete(t *testing.T) {
+	r := newRig(t, 1)
+	r.save(about(event.Adopt, "damaged"))
+	r.must(r.sandboxes.save(r.history.end()))
+	r.save(about(event.Claim, "intact"))
+	r.disk.FlipBitAt(r.path(r.active()), headerBytes+5)
+	if r.beDown(time.Second); len(r.Running().Sandboxes) != 2 || r.Running().Incomplete {
+		t.Fatalf("the list is %+v", r.Running())
 	}
-	testkit.KnownBug(t, 261, wrong)
 }

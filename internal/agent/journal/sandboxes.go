@@ -37,7 +37,8 @@ type Running struct {
 	// LastAlive is the last time at which the journal's previous process is known to have run, or Unset.
 	LastAlive event.Time `json:"last_alive,omitzero"`
 	// Incomplete says that some were once left out: those silent for longest if there were too many, or all
-	// whose events had been deleted when their file was lost or out of date.
+	// whose events had been deleted when their file was lost or out of date. It also says that a start could
+	// not read some events, so a sandbox may be missing, or be listed though it has stopped.
 	Incomplete bool `json:"incomplete,omitzero"`
 	// Time is the time by the journal, by which the others here compare. Only RunningAt gives it, and those that follow.
 	Time event.Time `json:"time,omitzero"`
@@ -339,8 +340,14 @@ func (s *sandboxes) load(state *State, firstRelease bool) error {
 }
 
 func (s *sandboxes) replay(after, through place, carried event.Seq, source func(spell event.Time) running.Source) error {
-	return s.history.replay(after, through, func(record) bool { return true }, func(first place, r *record, c *event.Columns) error {
+	return s.history.replayWithGaps(after, through, func(record) bool { return true }, func(first place, r *record, c *event.Columns) error {
 		// What this epoch carried over was noted in the one before.
+		if c == nil {
+			if first.Epoch != s.history.epoch() || r.last() > carried {
+				s.NoteGap()
+			}
+			return nil
+		}
 		if first.Epoch == s.history.epoch() && first.Seq <= carried {
 			c.Drop(int(min(carried, first.Seq+event.Seq(c.Len())-1) - first.Seq + 1))
 		}
