@@ -228,10 +228,12 @@ func (s *spell) shiftEvent(e *event.Event, by callerClock, least event.Time, ske
 	unlift(e)
 	first, start, end := e.FirstTime(), event.Time(s.Start)+event.Time(*s.Shift), event.Time(s.End)+event.Time(*s.Shift)
 	to := first + event.Time(by.Delta+*s.Shift)
+	// A time that was ahead even of a fast clock is no true time, however long the spell went on.
+	ahead := by.Doubt != readThere && *s.Shift < 0 && e.Time < first
 	switch {
 	case clock.Offset(to).Within(sameClock, clock.Offset(first)),
-		by.Doubt == readElsewhere && first <= end.Add(skew),
-		by.Doubt == readNear && first <= end.Add(skew) && first >= start.Add(-lateWithin):
+		by.Doubt == readElsewhere && !ahead && first <= end.Add(skew),
+		by.Doubt == readNear && !ahead && first <= end.Add(skew) && first >= start.Add(-lateWithin):
 		to, e.ClockFault = first, false
 		move(e, max(first, least), false)
 	default:
@@ -239,6 +241,11 @@ func (s *spell) shiftEvent(e *event.Event, by callerClock, least event.Time, ske
 			if to = end; *s.Shift < 0 && e.Time >= start { // where its append put it is already too late
 				to = min(end, e.Time)
 			}
+		}
+		if ahead && e.ClockFault { // as after an earlier try
+			to = min(to, e.Time)
+		} else if ahead { // its append put it at the clock's reading
+			to = min(to, e.Time+event.Time(*s.Shift))
 		}
 		to = max(to, 1)
 		move(e, to, true)
