@@ -233,7 +233,7 @@ func (t *Table) SpellOf(name Name) event.Time {
 // Down returns when the machine was last known to be up before it last rebooted, or the zero value.
 func (t *Table) Down() Moment { return t.down }
 
-// Redate replaces each end that was read from an unchecked clock.
+// Redate replaces each end that was read from an unchecked clock, and forgets the clocks that have been checked.
 func (t *Table) Redate(correct func(Moment) Moment) {
 	t.down = correct(t.down)
 	t.redateDropped(func(ended Moment) Moment {
@@ -243,6 +243,9 @@ func (t *Table) Redate(correct func(Moment) Moment) {
 		return correct(ended)
 	})
 	for e := range t.all {
+		if e.spell != event.Unset && correct(Moment{e.Time, e.spell}).Spell == event.Unset {
+			e.spell, e.boot = event.Unset, event.Unset
+		}
 		if e.EndedIn != event.Unset {
 			ended := correct(Moment{e.Ended, e.EndedIn})
 			e.Ended, e.EndedIn = ended.Time, ended.Spell
@@ -414,9 +417,6 @@ func (e *entry) resize(sizes []event.Value) {
 // Correct takes a table of the latest events, noted again at their true times. It replaces each entry
 // that is older than those, or whose time was read from a wrong clock.
 func (t *Table) Correct(right *Table, wrong func(event.Time) bool) {
-	for e := range t.all {
-		e.boot = event.Unset
-	}
 	for r := range right.all {
 		e := t.find(r.name())
 		if e == nil || r.Time <= e.Time && !wrong(e.Time) {
