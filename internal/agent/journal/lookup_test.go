@@ -53,4 +53,10 @@ func TestALookupSaysWhatBecameOfASandboxThatTheListHasDropped(t *testing.T) {
 	want("reaped", running.Stopped, false)
 	want("woken", running.Live, false)
 	want("never seen", running.Stopped, false)
+
+	a.claimMany("many-", running.MaxDropped)
+	a.claimMany("next-", 1)
+	a.claimMany("rest-", 20_000)
+	want("next-0", running.Live, false) // which is on the disk
+	want("never seen", running.Unknown, false)
 }

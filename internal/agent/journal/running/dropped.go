@@ -80,7 +80,7 @@ func (d dropped) redate(next func(Moment) Moment) {
 	}
 }
 
-// drop keeps a trace of a running sandbox that makes way. The disk may lose one, so State does not rely on that.
+// drop keeps a trace of a running sandbox that makes way. The disk may lose one, so State does not take one that it lacks for stopped.
 func (t *Table) drop(name Name, ended Moment) {
 	if t.forgot = true; !t.dropped.add(name.hash(), ended) {
 		t.untraced = true
@@ -116,10 +116,10 @@ const (
 	Stopped State = "stopped"
 )
 
-// State is Unknown only if some running sandbox has been forgotten without a trace.
+// State is Unknown only if some running sandbox may have been forgotten without a trace.
 func (t *Table) State(name Name) State {
 	switch e := t.find(name); {
-	case e != nil && e.live, t.dropped.has(name):
+	case e != nil && e.live, t.dropped.has(name), e == nil && t.Spill.has(name):
 		return Live
 	case e == nil && t.untraced:
 		return Unknown

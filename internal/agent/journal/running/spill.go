@@ -169,6 +169,14 @@ func (s *Spill) remove(name Name) {
 	}
 }
 
+func (s *Spill) has(name Name) bool {
+	if s.file == nil {
+		return false
+	}
+	p, err := s.find(name.hash())
+	return err == nil && p.end() != 0
+}
+
 func (s *Spill) anyEnded() bool {
 	return slices.ContainsFunc(s.Ends, func(m Moment) bool { return m != Moment{} })
 }
