@@ -4,8 +4,27 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
+	"github.com/larchpoint/plimsoll/internal/format/clue"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
+
+// recall has the journal read what another has landed after the events that they share, as its shipper does before it sends any.
+func (m *machine) recall(shared int, landed []naive.Event) {
+	own := runs.Between(0, event.Seq(shared))
+	r := testkit.Must(m.journal.BeginRecall(journal.HostLandings{
+		Epochs: map[event.Epoch]event.Seq{1: event.Seq(len(landed))}, Own: own, Known: map[event.Epoch]runs.Ranges{1: own},
+	}, m.clocks()))
+	var b event.Builder
+	for i := range landed {
+		b.Add(&landed[i].Event)
+	}
+	testkit.Check(m.t, r.Take(1, 1, &b.Columns, clue.Set{}))
+	testkit.Check(m.t, r.Done())
+}
 
 func TestAnImageThatIsCutOffTakesBackNothingThatItsOriginalLanded(t *testing.T) {
 	untilTheImage := func() (*world, *life) {
@@ -14,23 +33,77 @@ func TestAnImageThatIsCutOffTakesBackNothingThatItsOriginalLanded(t *testing.T) 
 		w.pass(2500 * time.Millisecond)
 		return w, l
 	}
-	original, l := untilTheImage()
-	original.pass(10 * time.Second)
-	original.change(l, true)
-	original.pass(6 * time.Second)
-	events := original.events(l.Name)
-	testkit.Check(t, l.misbilled(events))
+	for _, history := range []string{"forgotten", "the image's", "the runtime's"} {
+		for reboots := 1; reboots <= 2; reboots++ {
+			original, l := untilTheImage()
+			original.pass(4 * time.Second)
+			meter := Change{Name: l.Name, Step: Meter, At: original.wall().Std()}
+			original.record(meter)
+			original.pass(6 * time.Second)
+			original.change(l, true)
+			original.pass(6 * time.Second)
+			events := original.events(l.Name)
+			testkit.Check(t, l.misbilled(events))
 
-	image, forgotten := untilTheImage()
-	shared := len(image.events(l.Name))
-	image.cutOff, forgotten.history = true, nil
-	image.powerCycle(time.Minute)
-	image.startWith(3 * time.Second)
-	image.cutOff = false
-	image.advance(time.Second)
-	for _, e := range image.events(l.Name)[shared:] {
-		e.Epoch++
-		events = append(events, e)
+			image, restored := untilTheImage()
+			shared := len(image.events(l.Name))
+			switch history {
+			case "forgotten":
+				restored.history, restored.size = nil, 0
+			case "the runtime's":
+				restored.history = append(restored.history, meter)
+			}
+			image.cutOff = true
+			for range reboots {
+				image.powerCycle(time.Minute)
+				restored.since, restored.ran = image.now, usage{}
+				image.startWith(3 * time.Second)
+				if image.pass(2 * time.Second); restored.size != 0 {
+					image.change(restored, true)
+					image.pass(6 * time.Second)
+				}
+				l.ran.running += restored.ran.running
+			}
+			image.cutOff = false
+			image.advance(time.Second)
+			saved := image.journal.Saved()
+			if image.recall(shared, events); image.journal.Saved() != saved || len(image.Running().Sandboxes) > 0 {
+				t.Errorf("the recall changed %v to %v, or left %v running", saved, image.journal.Saved(), image.Running().Sandboxes)
+			}
+			for _, e := range image.events(l.Name)[shared:] {
+				e.Epoch++
+				events = append(events, e)
+			}
+			if err := l.misbilled(events); err != nil {
+				t.Errorf("with a history that is %s, and %d reboots, %v: %s", history, reboots, err, describe(events))
+			}
+		}
 	}
-	testkit.KnownBug(t, 161, l.misbilled(events))
+}
+
+// The journal is the real one, and an image of it took its place during the outage.
+func TestAStopAtARealPowerCutStaysThereThoughAnImageHasWokenItsSandbox(t *testing.T) {
+	untilThePowerCut := func(outage time.Duration) (*world, *life, int) {
+		w, l := quietWorld(t, nil)
+		w.change(l, false)
+		w.pass(2500 * time.Millisecond)
+		l.account(w.now)
+		shared := len(w.events(l.Name))
+		w.powerCycle(outage)
+		l.since = w.now
+		return w, l, shared
+	}
+	image, l, shared := untilThePowerCut(time.Minute)
+	image.startWith(3 * time.Second)
+	image.pass(5 * time.Second)
+	image.change(l, true)
+	image.pass(6 * time.Second)
+
+	original, forgotten, _ := untilThePowerCut(time.Hour)
+	forgotten.history = nil
+	original.startWith(3 * time.Second)
+	before := describe(original.events(l.Name))
+	if original.recall(shared, image.events(l.Name)); describe(original.events(l.Name)) != before {
+		t.Errorf("%s became %s", before, describe(original.events(l.Name)))
+	}
 }

@@ -6,10 +6,20 @@
 
 **Fix.** The recall brings each listed sandbox up to its last landed event. Until then a copy's list says `behind`. A tracker waits 2 s for that to end, and otherwise saves no reap of its own.
 
-**Cost.** On a copy that is cut off, a sandbox that died unrecorded is charged to the end of its lease, and stays listed, until a tracker starts again. A block-level image with no witness does not know that it is a copy until it connects, so its tracker can still reap too early.
+**Cost.** On a copy that is cut off, a sandbox that died unrecorded is charged to the end of its lease, and stays listed, until a tracker starts again.
 
 **Tests.** `TestABackupsListIsBehindUntilItHasRecalledItsOriginal`, and "a copy that has not heard what its original saved" in `TestATrackerTakesUpAHistory`.
 
 **An image with no witness.** A tracker now also waits up to 2 s for the first word from the cell after a boot, if a listed sandbox was ended by it. A cut-off boot starts that much later, and loses no time by it ("an image that learns from the cell that it is a copy", and "a cut-off boot, whose sandbox does not wait for the cell").
 
-**Still open** for an image that is cut off for longer. It then has just what a power cut at the image's time would leave, and that calls for the reap. Only a journal that withdrew a saved event once it learnt of its original could mend the bill. `TestAnImageThatIsCutOffTakesBackNothingThatItsOriginalLanded` shows it.
+## An image that is cut off for longer
+
+It has just what a power cut at the image's time would leave, and that calls for the reap. So the reap is saved, and is corrected once the journal knows more.
+
+**Fix.** The recall comes before the copy sends anything. It now finds each unsent stop that has no meters and whose time came from an outage: that of one of the last 32 reboots, or of the sandbox's previous event in an unchecked boot. If another journal has gone on with that run, the stop moves to the last event that it landed before this boot, or before this journal's next event of the sandbox. It keeps its first time and its checksum. It stays if the other journal's next event is a take, since the outage was then real. This also serves a daemon with no tracker.
+
+**Cost.** A recall after a reboot reads the unsent events once more, and rewrites the segments that have such a stop. The file `running` lists the outages. Only what had landed by then can be known: a stop still falls within a run whose later events land afterwards, as from the original's disk or a clone that is still running. The time up to that run's next renew then goes unbilled.
+
+**Ruled out.** Dropping the stop would break P1, and bill the rest of the lease. Putting it off until the cell answers would lose it if the daemon restarted after the wake. A renew with no lease in its place would leave the same gap.
+
+**Tests.** `TestAnImageThatIsCutOffTakesBackNothingThatItsOriginalLanded`, which lacked the recall and now has it, and `TestAStopAtARealPowerCutStaysThereThoughAnImageHasWokenItsSandbox`. With real processes, an image that was cut off at its boot left both bills right to a millisecond.

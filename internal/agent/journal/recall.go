@@ -120,6 +120,7 @@ type Recall struct {
 	base     event.Seq // the present epoch has landed up to here
 	// By the epoch that saved them, and in no order. Weighty repeats would change a bill.
 	repeats, weighty map[event.Epoch][]runs.Range
+	stops            outageStops
 }
 
 // BeginRecall returns the reading that must be made before the journal ships, or nil.
@@ -155,6 +156,9 @@ func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, erro
 	}
 	if list := j.RunningAt(now); list.Down != event.Unset {
 		r.rebooted = list.Up
+	}
+	if r.stops, err = r.findOutageStops(); err != nil {
+		return nil, err
 	}
 	j.recalled.active = true
 	j.ids.KeepRecalled(true)
@@ -209,6 +213,7 @@ func (r *Recall) Take(epoch event.Epoch, first event.Seq, c *event.Columns, clue
 	for i, e := range c.All() {
 		if at := (place{Epoch: epoch, Seq: first + event.Seq(i)}); r.wanted[epoch].Has(at.Seq) {
 			r.unseen--
+			r.stops.note(e)
 			if err := r.take(at, e, clues, w); err != nil {
 				return r.j.idReadFailed(err, r.boot)
 			}
@@ -376,6 +381,9 @@ func (r *Recall) Done() error {
 	j := r.j
 	defer r.Abandon()
 	if err := r.findUnindexed(); err != nil {
+		return err
+	}
+	if err := r.moveOutageStops(); err != nil {
 		return err
 	}
 	if err := j.dropRepeats(r.ranges()); err != nil || j.opt.Host == "" {

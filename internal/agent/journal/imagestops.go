@@ -1,0 +1,131 @@
+package journal
+
+import (
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// An image of a disk looks like a power cut until it reaches the cell, so it dates its sandboxes' stops at the time
+// of the image. If the original went on with one of them, that stop would land in the middle of its run. The recall
+// comes before the stop is sent, and moves it to the original's last event.
+
+// outageStop is an unsent stop whose time is only the last at which this journal knew its sandbox to run.
+type outageStop struct {
+	seq       event.Seq
+	at, until event.Time // its time, and that of this journal's next event of the sandbox
+	// The earliest and the latest that another journal has landed between those.
+	first, last event.Time
+	taken       bool // the earliest is a take, so the run did end
+}
+
+// outageStops has the first of each sandbox.
+type outageStops map[running.Name]*outageStop
+
+// findOutageStops walks the events that have never been seen to land.
+func (r *Recall) findOutageStops() (outageStops, error) {
+	j, stops := r.j, outageStops{}
+	if len(j.sandboxes.downs) == 0 {
+		return stops, nil
+	}
+	outlived := map[running.Name]event.Time{} // an event can show that its sandbox ran for longer than the journal
+	after := max(r.base, j.reached)
+	return stops, j.walkFrom(after, func(saved *record, c *event.Columns) error {
+		if c == nil {
+			return nil
+		}
+		for i, e := range c.All() {
+			at, seq := trueTime(e), max(saved.first, after+1)+event.Seq(i)
+			switch stop := stops[nameOf(e)]; {
+			case stop != nil:
+				if at > stop.at {
+					stop.until = min(stop.until, at)
+				}
+			case !running.Stops(e.Type):
+				if saved.blind() && at < r.rebooted {
+					outlived[ownName(e)] = at
+				}
+			case len(e.Values) > 0 || r.landed.Own.Has(seq):
+			case at == outlived[nameOf(e)] || slices.ContainsFunc(j.sandboxes.downs, func(m moment) bool { return j.spells.resolve(m).Time == at }):
+				stops[ownName(e)] = &outageStop{seq: seq, at: at, until: r.rebooted}
+			}
+		}
+		return nil
+	})
+}
+
+// note takes an event that another journal has landed.
+func (all outageStops) note(e *event.Event) {
+	s, at := all[nameOf(e)], trueTime(e)
+	switch {
+	case s == nil || at < s.at || at >= s.until:
+	case at == s.at:
+		if running.Stops(e.Type) { // that journal has ended the run there too
+			s.first, s.taken = at, true
+		}
+	default:
+		if s.first == event.Unset || at < s.first {
+			s.first, s.taken = at, takes(e.Type)
+		}
+		s.last = max(s.last, at)
+	}
+}
+
+// moveOutageStops puts each stop after the run that it would have cut. That changes no checksum.
+func (r *Recall) moveOutageStops() error {
+	j, to := r.j, map[event.Seq]event.Time{}
+	var seqs []event.Seq
+	for _, stop := range r.stops {
+		if stop.last != event.Unset && !stop.taken {
+			to[stop.seq], seqs = stop.last, append(seqs, stop.seq)
+		}
+	}
+	for _, s := range slices.Clone(j.from(r.base)) {
+		if !slices.ContainsFunc(seqs, func(seq event.Seq) bool { return s.start.Seq < seq && seq <= s.end.Seq }) {
+			continue
+		}
+		if err := j.redate(s, to, clock.Now{Boot: r.boot}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// redate rewrites a segment so that some of its events are billed at later times.
+func (j *Journal) redate(s *segment, to map[event.Seq]event.Time, now clock.Now) error {
+	if s == j.active() {
+		if err := j.rotate(); err != nil {
+			return err
+		}
+	}
+	records, err := j.recordsToRewrite(s, now)
+	if err != nil {
+		return err
+	}
+	p := j.newPacker(s.epoch, s.start)
+	defer p.release()
+	err = j.walk(s, records, 0, func(r *record, c *event.Columns) error {
+		if c == nil {
+			p.skip(r)
+			return nil
+		}
+		for i, e := range c.All() {
+			if at, moves := to[r.first+event.Seq(i)]; moves {
+				least := e.Time
+				unlift(e)
+				move(e, at, true)
+				e.ClockFault = e.Moved() // even if the floor had already put it there
+				j.sandboxes.noteForeign(e, running.Source{})
+				tryLift(e, least)
+			}
+			p.addEvent(r.origin, e)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return j.replaceSegment(s, p)
+}
