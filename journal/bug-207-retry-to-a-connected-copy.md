@@ -1,11 +1,15 @@
-# Bug 207: a retry lands twice from two connected copies (open)
+# Bug 207: a retry landed twice from two connected copies
 
-**Showed.** A journal and its copy both ship. An event goes to one, and its retry to the other, which saves it again.
+**Showed.** A journal and its copy both shipped. An event went to one, and its retry to the other, which saved it again. Both landed.
 
 **Found by** a reread of the limits in `docs/promises.md`, which listed it as unavoidable. It is not: the store sees both ids.
 
-**Cause.** A journal reads its host's other ids only at a welcome, and the store compares none.
+**Cause.** A journal read its host's other ids only at a welcome, and the store compared none.
 
-**What remains.** All of it; no fix was tried. Reading them more often leaves a race. The store would have to keep the ids of each host that has two live epochs, and refuse a batch that repeats one.
+**Fix.** The leader lands a batch only if its journal has read all that the host's other epochs have landed, or if it can show that the batch repeats none of the rest. For that it keeps hashes in memory, from the first such batch on. Otherwise it refuses, and the journal reads again and leaves its repeats out. A leader that has lost the hashes only refuses more. It also has such journals reconnect, after waits that double from 1 s, so that they can answer `duplicate`.
 
-**Test.** `TestP1ARetryThatGoesToAnotherConnectedCopyIsADuplicate` shows it.
+**Cost.** A batch has a new field. The leader decodes the batches of such a host a second time, and keeps up to about a million hashes. Each refusal for a true repeat takes a new epoch. Three transcripts show the new reconnection.
+
+**What remains.** Two clones of a daemon repeat every renew, and would take epochs without end. So after 16 refusals of a host in one term, renews with no meter are not compared. Their repeats add to `events`, and bill no usage.
+
+**Tests.** `TestP1ARetryThatGoesToAnotherConnectedCopyIsADuplicate`, `TestP1TwoTriesThatRaceThroughTwoJournalsLandOnce`, `TestP1ARetryLandsOnceThoughItsFirstTryIsBeingAdopted`, `TestP1ARetryLandsOnceThoughItsJournalGaveUpReading`, `TestP8TwoBusyJournalsOfAHostBothShip`.

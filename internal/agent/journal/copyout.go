@@ -88,11 +88,15 @@ func (j *Journal) stateToHandOver() (State, error) {
 	if err := j.refuseStrays(j.state); err != nil {
 		return State{}, err
 	}
-	witnessed, err := j.witness.consult(j.state, &j.eventLog)
+	state, _, err := j.withMarkedRuns(j.state)
+	if err != nil {
+		return State{}, err
+	}
+	witnessed, err := j.witness.consult(state, &j.eventLog)
 	if witnessed != nil {
 		return *witnessed, err
 	}
-	return j.state, err
+	return state, err
 }
 
 // copyTo writes the state last, so that a copy which has one is whole.

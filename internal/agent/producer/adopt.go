@@ -55,7 +55,7 @@ func (p *Producer) awaitLeft(ctx context.Context) error {
 		outcome = p.fatal
 		if status.Left && len(status.Stranded) > 0 {
 			outcome = fmt.Errorf("all that this journal holds has landed, and %v has left, but epoch %d is still in the watermark, "+
-				"as the journal is damaged, forked, restored or was copied unsealed: adopt the original or another copy, or run `plimsoll host declare-lost %s --epoch %[2]d`",
+				"as the journal is damaged, forked, restored or was copied unsealed: unless the original is running, adopt the original or another copy, or run `plimsoll host declare-lost %s --epoch %[2]d`",
 				who, status.Stranded[0], who.Host)
 		}
 		return status.Left || outcome != nil

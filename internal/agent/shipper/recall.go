@@ -17,6 +17,7 @@ import (
 )
 
 // maxReadings lets a journal ship while another of its host goes on landing events, which would keep it reading.
+// The store then compares its batches with the rest.
 const maxReadings = 3
 
 // recalling is the reading of the ids that the host has landed from other journals.
@@ -26,6 +27,10 @@ type recalling struct {
 	// Since the journal last shipped: its readings, and how many events the epochs that have left had at the last welcome.
 	readings int
 	departed uint64
+	// What the last reading covered, in which life, and whether this connection's welcome may have more.
+	covered  []*wire.EpochLanded
+	life     uint64
+	behind   bool
 	thorough bool // a cursor was refused
 
 	precedents     *journal.Precedents // if set, the next attempt reads these instead
@@ -47,9 +52,10 @@ func (s *Shipper) checkIDs(w *wire.Welcome, st *wire.Standing, now clock.Now) (e
 			departed += e.Seq
 		}
 	}
-	if departed != r.departed {
-		r.readings, r.departed = 0, departed
-	} else if r.readings >= maxReadings {
+	if departed != r.departed || r.life != s.life {
+		r.readings, r.departed, r.life = 0, departed, s.life
+	}
+	if r.behind = r.readings >= maxReadings; r.behind {
 		return nil
 	}
 	landed := journal.HostLandings{
@@ -69,6 +75,7 @@ func (s *Shipper) checkIDs(w *wire.Welcome, st *wire.Standing, now clock.Now) (e
 	if r.Recall, err = s.own.BeginRecall(landed, now); r.Recall == nil {
 		return err
 	}
+	r.covered = w.Landed
 	r.request = &wire.ReadRequest{Version: wire.ReadVersion, Host: s.own.State().Host, Compare: true, From: int64(r.From)}
 	if r.After > 0 && !r.thorough {
 		r.request.Cursor = cell.Cursor{Cell: w.CellId, Life: s.life, Index: r.After + 1}.String()

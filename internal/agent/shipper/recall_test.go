@@ -12,7 +12,6 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // meter is an event that a daemon can send again. The store fails the test if it lands twice.
@@ -212,7 +211,6 @@ func TestP1ARetryIsKnownThoughDamageTookItsIDAndTheClockShowsItsTimeAgain(t *tes
 	}
 }
 
-// A journal reads the host's other ids only at a welcome, and the store compares none.
 func TestP1ARetryThatGoesToAnotherConnectedCopyIsADuplicate(t *testing.T) {
 	w, m := newWorld(t, 1)
 	twin := m.successor(m.fs.Copy())
@@ -221,12 +219,9 @@ func TestP1ARetryThatGoesToAnotherConnectedCopyIsADuplicate(t *testing.T) {
 	m.give(e)
 	w.run(3 * time.Second)
 	w.wantAllLanded()
-	var wrong error
-	if saved, err := twin.try(e); err == nil && !saved.Duplicate {
-		twin.goAway() // the store would fail the test
-		wrong = fmt.Errorf("it is saved again, as %+v", saved)
+	if twin.give(e) != 1 {
+		t.Fatalf("it is saved again, as %+v", w.saved["meter"])
 	}
-	testkit.KnownBug(t, 207, wrong)
 }
 
 // resendBetweenRenews has an image save again so many landed meters while it is cut off, each before a new event.

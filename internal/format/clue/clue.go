@@ -7,6 +7,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
@@ -35,6 +37,17 @@ func (s Set) Key(seq event.Seq) (hash uint64, ok bool) {
 		return 0, false
 	}
 	return s.Keys[i].Hash, true
+}
+
+// Hash returns the hash of an id.
+func Hash(id string) uint64 { return xxh3.HashString(id) }
+
+// KeyOf returns the hash of a landed event's id, unless that is local and the set lacks it.
+func (s Set) KeyOf(seq event.Seq, e *event.Event) (hash uint64, known bool) {
+	if e.ID != "" {
+		return Hash(e.ID), true
+	}
+	return s.Key(seq)
 }
 
 // Wire returns the clues to count events from first on, or nil if there are none.

@@ -99,7 +99,8 @@ func (a *admission) decide(by string) error {
 	if role == wire.Role_ROLE_OWNER {
 		a.rename(a.present, &wire.Naming{})
 	}
-	if a.hello.Fence && role != wire.Role_ROLE_GUEST {
+	// An adopted copy has its own epoch fenced in turn. If the original is at work, nobody meant to stop it.
+	if a.hello.Fence && (role == wire.Role_ROLE_OWNER || role == wire.Role_ROLE_COPY && a.owner(p) == nil) {
 		if reason := a.hello.FenceReason; reason != "" {
 			by += ": " + reason
 		}

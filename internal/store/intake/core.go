@@ -83,6 +83,7 @@ type tenure struct {
 	flights        []flight // proposed and not yet applied, in order
 	lastCommitTook time.Duration
 	throttle       throttle
+	rivalry        rivalry
 	fan            fan
 	copies         *fanout.Board
 	space
@@ -211,8 +212,8 @@ func (c *Core) Lead(term uint64, now clock.Now) {
 	c.Follow("", now)
 	c.tenure = &tenure{
 		number: term, began: now.Boot, head: c.applied.Clone(), presence: map[event.Producer]*presence{}, greetings: map[string][]*Session{},
-		turnedAway: map[string]turnedAway{},
-		cellClock:  now.Wall, clocks: new(celltime.Keeper), proposedAt: now.Boot, ratedAt: now.Boot, pacer: newPacer(len(c.applied.Minimum()), now),
+		turnedAway: map[string]turnedAway{}, rivalry: newRivalry(),
+		cellClock: now.Wall, clocks: new(celltime.Keeper), proposedAt: now.Boot, ratedAt: now.Boot, pacer: newPacer(len(c.applied.Minimum()), now),
 	}
 }
 

@@ -181,7 +181,11 @@ func (d *draft) fullOfBacklog() bool {
 // take moves the first batch of s into the draft, or refuses the session.
 func (c *Core) take(d *draft, s *Session) {
 	b, p := c.tenure.dequeue(s), s.head
-	if err := cmp.Or(b.fits(s), b.granted(d.head, p)); err != nil {
+	err := cmp.Or(b.fits(s), b.granted(d.head, p))
+	if err == nil {
+		err = c.admitAmongRivals(d, s, b)
+	}
+	if err != nil {
 		c.refuse(s, wire.RefusalKind_REFUSAL_RESYNC, err)
 		return
 	}

@@ -43,7 +43,10 @@ type Session struct {
 	helloClock    hostClock
 	census        census
 	grants        grantChanges
-	elsewhere     event.Seq  // landedElsewhere, at the welcome
+	elsewhere     event.Seq           // landedElsewhere, at the welcome
+	welcomedAt    []*wire.EpochLanded // how far its host's epochs had landed then
+	welcomeTime   time.Duration
+	rivalled      bool       // another of them has landed events since its admission
 	since         event.Time // when the report last changed in kind
 	heard         event.Time // the last message, by the cell clock
 	heardAt       time.Duration
@@ -136,6 +139,7 @@ func (c *Core) welcome(s *Session, now clock.Now) {
 		}
 	}
 	s.findings, s.elsewhere = nil, c.landedElsewhere(p)
+	s.welcomedAt, s.welcomeTime = w.Landed, now.Boot
 	c.tell(s, w, now)
 }
 
@@ -299,6 +303,7 @@ func (c *Core) tick(roundTrip time.Duration, now clock.Now) {
 		c.liftBound(s)
 		c.watchHoldUp(s, now)
 	}
+	c.remindOfRivals(now)
 	t.clocks.Poll(t.hostClocks)
 	t.clocks.RollCall(t.allHeardAt, now)
 	t.measureRate(now)

@@ -4,9 +4,8 @@ import (
 	"cmp"
 	"encoding/binary"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/clue"
 )
 
 const entryBytes = 34
@@ -52,7 +51,7 @@ func (e *Entry) Repeats(other *Entry) bool {
 }
 
 // Key hashes an id.
-func Key(id string) uint64 { return xxh3.HashString(id) }
+func Key(id string) uint64 { return clue.Hash(id) }
 
 // Asked is 15 bits that stand for the time which a caller gave. It is zero if the caller gave none.
 type Asked uint16

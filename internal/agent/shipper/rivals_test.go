@@ -1,0 +1,114 @@
+package shipper
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+)
+
+// The store fails the test if an event lands twice.
+func TestP1TwoTriesThatRaceThroughTwoJournalsLandOnce(t *testing.T) {
+	for _, lag := range []time.Duration{0, 30 * time.Millisecond, 400 * time.Millisecond} {
+		withAndWithoutLocalIDs(t, fmt.Sprint("lag ", lag), func(t *testing.T, w *world, m *machine) {
+			twin := m.successor(m.fs.Copy())
+			w.run(5 * time.Second)
+			for i := range 30 {
+				e := m.meter(fmt.Sprint("meter-", i))
+				m.give(e)
+				w.run(lag)
+				twin.give(e, twin.meter(fmt.Sprint("own-", i)))
+				w.run(300 * time.Millisecond)
+				m, twin = twin, m
+			}
+			w.run(5 * time.Second)
+			w.wantAllLanded()
+		})
+	}
+}
+
+func TestP1ARetryLandsOnceThoughItsFirstTryIsBeingAdopted(t *testing.T) {
+	withAndWithoutLocalIDs(t, "", func(t *testing.T, w *world, m *machine) {
+		m.goAway()
+		meter := m.meter("meter")
+		m.give(meter)
+		m.check(m.j.Seal())
+		next := m.successor(memdisk.New(2))
+		w.run(3 * time.Second)
+		for m.cut = false; !m.s.Status().Connected; {
+			m.step()
+		}
+		next.give(meter, next.meter("fresh"))
+		next.step()
+		w.run(5 * time.Second)
+		w.wantAllLanded()
+		w.wantCurrentWatermark()
+	})
+}
+
+func TestP8TwoBusyJournalsOfAHostBothShip(t *testing.T) {
+	w, m := newWorld(t, 1)
+	twin := m.successor(m.fs.Copy())
+	w.run(5 * time.Second)
+	var recent [][]string
+	for i := range 1000 {
+		recent = append(recent, append(m.save(1), twin.save(1)...))
+		if w.run(20 * time.Millisecond); i < 100 {
+			continue
+		}
+		for _, name := range recent[i-100] {
+			if _, landed := w.store.landed[name]; !landed {
+				t.Fatalf("%s has waited for 2 s", name)
+			}
+		}
+	}
+	if epochs := len(w.store.ledger().Epochs("h")); epochs != 2 {
+		t.Errorf("they have taken %d epochs", epochs)
+	}
+}
+
+// The twin's last reading is from before the meter landed, and its welcome from after.
+func TestP1ARetryLandsOnceThoughItsJournalGaveUpReading(t *testing.T) {
+	w, m := newWorld(t, 1)
+	twin := m.successor(m.fs.Copy())
+	w.run(5 * time.Second)
+	twin.goAway()
+	m.save(1)
+	w.run(time.Second)
+	for twin.cut = false; twin.s.recalling.readings < maxReadings; {
+		before := twin.s.recalling.readings
+		if twin.step(); twin.s.recalling.readings > before {
+			twin.cut = true
+			m.save(1)
+			w.run(100 * time.Millisecond)
+			twin.cut = false
+		}
+	}
+	twin.cut = true
+	meter := m.meter("meter")
+	m.give(meter)
+	w.run(time.Second)
+	m.goAway()
+	twin.give(meter, twin.meter("fresh"))
+	twin.cut = false
+	w.run(5 * time.Second)
+	w.wantAllLanded()
+}
+
+func TestP6AdoptingACopyLeavesItsConnectedOriginalAlone(t *testing.T) {
+	w, original := newWorld(t, 1)
+	original.save(1)
+	w.run(time.Second)
+	copied := w.add(original.fs.Copy())
+	copied.cut = true
+	copied.save(1)
+	copied.opt.Adopt = true
+	copied.reboot()
+	copied.cut = false
+	w.run(5 * time.Second)
+	original.save(1)
+	w.run(2 * time.Second)
+	w.wantAllLanded()
+	w.wantStates("live 2, retired 1")
+}

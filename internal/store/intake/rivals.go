@@ -1,0 +1,191 @@
+package intake
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/format/clue"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// A journal reads the ids of its host's other epochs before it ships, but two journals can ship at once. So
+// a batch lands only if none of its events may be a retry of one that a rival epoch has landed since that
+// reading. The leader decides nothing else: a journal that it refuses reads again, and finds its own repeats.
+// It needs no memory to be safe, since it refuses whatever it cannot compare.
+
+const (
+	// maxWatchedKeys limits the memory for all hosts, to about 40 MiB.
+	maxWatchedKeys = 1 << 20
+	// Each repeat costs its journal an epoch, and two clones of a daemon repeat every renew. After so many
+	// refusals, renews with no meter are not compared, as their repeats bill nothing.
+	maxRenewRefusals = 16
+	// firstReminder is how long after its welcome a journal is first told of what a rival has landed.
+	firstReminder = time.Second
+)
+
+// extent is how far each of a host's epochs has landed.
+type extent map[event.Epoch]event.Seq
+
+func extentOf(landed []*wire.EpochLanded) extent {
+	r := extent{}
+	for _, e := range landed {
+		r[event.Epoch(e.Epoch)] = event.Seq(e.Seq)
+	}
+	return r
+}
+
+// watch has the keys of all that a host's epochs have landed since some point.
+type watch struct {
+	from extent
+	keys map[event.Epoch]map[uint64]event.Seq // the last event with each
+	size int
+}
+
+// rivalry is what the leader knows of the hosts that have had two journals at work in its term.
+type rivalry struct {
+	watches   map[string]*watch
+	size      int                    // of them all
+	refusals  map[string]int         // for a possible repeat
+	reminders map[event.Producer]int // how many it has had
+}
+
+func newRivalry() rivalry {
+	return rivalry{watches: map[string]*watch{}, refusals: map[string]int{}, reminders: map[event.Producer]int{}}
+}
+
+var errUnwatched = errors.New("another journal of the host has landed events whose ids this one has not read")
+
+// admitAmongRivals refuses a batch that may have a repeat, and otherwise notes that it lands.
+func (c *Core) admitAmongRivals(d *draft, s *Session, b *batch) error {
+	if b.Count == 0 {
+		return nil
+	}
+	r, p := &c.tenure.rivalry, s.head
+	w := r.watches[p.Host]
+	unread, err := r.unread(d, s, b)
+	if err != nil {
+		return err
+	}
+	if w != nil {
+		keys := keysOf(b)
+		if err := r.compare(p.Host, keys, unread); err != nil {
+			return err
+		}
+		r.note(p.Producer, keys)
+	}
+	for _, other := range d.head.Members(p.Host) {
+		if other.Epoch != p.Epoch {
+			for _, rival := range c.tenure.presenceOf(other).sessions {
+				rival.rivalled = true
+			}
+		}
+	}
+	return nil
+}
+
+// unread returns how far a batch's journal has read the epochs that have gone further. If the watch does
+// not have all the rest, it begins one for the next try.
+func (r *rivalry) unread(d *draft, s *Session, b *batch) (extent, error) {
+	read := s.welcomedAt
+	if len(b.Recalled) > 0 {
+		read = b.Recalled
+	} else if !s.rivalled {
+		return nil, nil
+	}
+	host := s.head.Host
+	w, known, landed, unread := r.watches[host], extentOf(read), extent{}, extent{}
+	covered := true
+	for _, p := range d.head.Epochs(host) {
+		if landed[p.Epoch] = p.Seq; p.Epoch != s.head.Epoch && p.Seq > known[p.Epoch] {
+			unread[p.Epoch], covered = known[p.Epoch], covered && w != nil && w.from[p.Epoch] <= known[p.Epoch]
+		}
+	}
+	if covered {
+		return unread, nil
+	}
+	if w == nil {
+		r.watches[host] = &watch{from: landed, keys: map[event.Epoch]map[uint64]event.Seq{}}
+	}
+	return nil, errUnwatched
+}
+
+func (r *rivalry) compare(host string, keys []eventKey, unread extent) error {
+	for _, k := range keys {
+		if k.idle && r.refusals[host] >= maxRenewRefusals {
+			continue
+		}
+		for epoch, read := range unread {
+			if r.watches[host].keys[epoch][k.hash] > read {
+				r.refusals[host]++
+				return fmt.Errorf("event %d may be a retry of one that another journal of the host has landed", k.seq)
+			}
+		}
+	}
+	return nil
+}
+
+// note adds a landing to its host's watch. To make room, it ends the largest.
+func (r *rivalry) note(p event.Producer, keys []eventKey) {
+	w := r.watches[p.Host]
+	if w.keys[p.Epoch] == nil {
+		w.keys[p.Epoch] = map[uint64]event.Seq{}
+	}
+	for _, k := range keys {
+		w.keys[p.Epoch][k.hash] = k.seq
+	}
+	w.size, r.size = w.size+len(keys), r.size+len(keys)
+	for r.size > maxWatchedKeys {
+		largest := slices.MaxFunc(slices.Sorted(maps.Keys(r.watches)), func(a, b string) int { return r.watches[a].size - r.watches[b].size })
+		r.size -= r.watches[largest].size
+		delete(r.watches, largest)
+	}
+}
+
+// eventKey is a hash that an event shares with its retry.
+type eventKey struct {
+	hash uint64
+	seq  event.Seq
+	idle bool // it is a renew with no meter
+}
+
+// keysOf gives each event a key for its sandbox, type and first time, since a rival's ids may be local. Those whose ids are known have another.
+func keysOf(b *batch) (keys []eventKey) {
+	s, first := scratches.Get().(*scratch), event.Seq(b.FirstSeq)
+	defer scratches.Put(s)
+	clues, err := clue.Parse(b.Clues, first, int(b.Count))
+	must(errors.Join(err, block.View(b.Block, &s.columns))) // the batch has been checked
+	for i, e := range s.columns.All() {
+		k := eventKey{seq: first + event.Seq(i), idle: e.Type == event.Renew && len(s.columns.Shapes[s.columns.Refs[i]].Meters) == 0}
+		k.hash = xxh3.HashStringSeed(e.Sandbox, uint64(e.FirstTime())<<3|uint64(e.Type))
+		keys = append(keys, k)
+		if hash, known := clues.KeyOf(k.seq, e); known {
+			k.hash = hash
+			keys = append(keys, k)
+		}
+	}
+	return keys
+}
+
+// remindOfRivals has a journal connect again, and so read what its rivals have landed. It can then answer that a retry
+// is a duplicate. The waits double, so that two busy journals mostly ship.
+func (c *Core) remindOfRivals(now clock.Now) {
+	r := &c.tenure.rivalry
+	var due []*Session
+	for _, s := range c.tenure.sessions {
+		if s.rivalled && s.applied != nil && now.Boot-s.welcomeTime >= firstReminder<<r.reminders[s.applied.Producer] && s.elsewhere != c.landedElsewhere(s.applied) {
+			due = append(due, s)
+		}
+	}
+	for _, s := range due {
+		r.reminders[s.applied.Producer]++
+		c.refuse(s, wire.RefusalKind_REFUSAL_RESYNC, errUnwatched)
+	}
+}

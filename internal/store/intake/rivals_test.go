@@ -1,0 +1,37 @@
+package intake
+
+import (
+	"testing"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+func watching(hosts ...string) *rivalry {
+	r := newRivalry()
+	for _, host := range hosts {
+		r.watches[host] = &watch{keys: map[event.Epoch]map[uint64]event.Seq{}}
+	}
+	return &r
+}
+
+func TestP1MetersAreStillComparedOnceRenewsAreNot(t *testing.T) {
+	r, renew, meter := watching("h"), []eventKey{{hash: 1, seq: 1, idle: true}}, []eventKey{{hash: 2, seq: 2}}
+	r.note(event.Producer{Host: "h", Epoch: 1}, append(renew, meter...))
+	for i := range 2 * maxRenewRefusals {
+		if err := r.compare("h", renew, extent{1: 0}); (err != nil) != (i < maxRenewRefusals) {
+			t.Fatalf("repeat %d gets %v", i+1, err)
+		}
+	}
+	if r.compare("h", meter, extent{1: 1}) == nil || r.compare("h", meter, extent{1: 2}) != nil {
+		t.Error("a meter must be refused just until its journal has read the first try")
+	}
+}
+
+func TestTheLargestWatchMakesWay(t *testing.T) {
+	r := watching("small", "large")
+	r.note(event.Producer{Host: "large", Epoch: 1}, make([]eventKey, maxWatchedKeys))
+	r.note(event.Producer{Host: "small", Epoch: 1}, make([]eventKey, 1))
+	if r.watches["large"] != nil || r.watches["small"] == nil || r.size != 1 {
+		t.Errorf("%d watches have %d keys", len(r.watches), r.size)
+	}
+}
