@@ -19,6 +19,16 @@ type NamesRequest struct {
 // Names is the reply: an opaque set, for a biller to keep with the windows that it closes.
 type Names struct {
 	Names []byte `json:"names"`
+	// Hosts says whose each run of those names is. Releases before 0.3 give none.
+	Hosts map[uint64]string `json:"hosts,omitzero"`
+}
+
+// BilledRun says whose a run is.
+type BilledRun struct {
+	Run  uint64 `json:"run,string"`
+	Host string `json:"host"`
+	// Since is a time before which it had an event.
+	Since event.Time `json:"since"`
 }
 
 // Bills is a part of what a biller had billed, for a recovered cell.
@@ -35,6 +45,8 @@ type Bills struct {
 	// billed unless one of those parts has its tenant in Except.
 	Earlier uint32   `json:"earlier,omitzero"`
 	Except  []string `json:"except,omitzero"`
+	// Runs is some of the runs that the record has.
+	Runs []BilledRun `json:"runs,omitzero"`
 	// Before is the end of the last window that was closed for any tenant. Only the last part has it.
 	Before event.Time `json:"before,omitzero"`
 	// Word stands in place of the rest, for a biller that keeps no record.

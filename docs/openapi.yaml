@@ -339,8 +339,8 @@ paths:
                       ends: {type: array, items: {type: integer}, description: "Ranges in order, each as the seq before its first event and the seq of its last."}
       responses:
         "200":
-          description: An opaque set of names.
-          content: {application/json: {schema: {type: object, required: [names], properties: {names: {type: string, format: byte}}}}}
+          description: An opaque set of names, and the host of each run in it.
+          content: {application/json: {schema: {type: object, required: [names], properties: {names: {type: string, format: byte}, hosts: {type: object, additionalProperties: {type: string}}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/hosts:
     get:

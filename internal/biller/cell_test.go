@@ -87,11 +87,13 @@ func (c *fakeCell) Names(ctx context.Context, request cell.NamesRequest) (cell.N
 		<-ctx.Done()
 		return cell.Names{}, ctx.Err()
 	}
-	names := runs.Set{}
+	names, hosts := runs.Set{}, map[uint64]string{}
 	for _, e := range request.Events {
-		names.Add(runs.Derived([]byte(e.String()), ""), runs.RangesOf(e.Ends))
+		run := runs.Derived([]byte(e.String()), "")
+		names.Add(run, runs.RangesOf(e.Ends))
+		hosts[uint64(run)] = e.Host
 	}
-	return cell.Names{Names: names.Encode()}, nil
+	return cell.Names{Names: names.Encode(), Hosts: hosts}, nil
 }
 
 func (c *fakeCell) RegisterClosed(_ context.Context, _ string, cursor cell.Cursor, _ event.Time) error {

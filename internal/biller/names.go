@@ -3,6 +3,7 @@ package biller
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -68,7 +69,7 @@ func (w *writer) nameEvents(slot int) {
 			return
 		}
 		from, to := windows[0].start, windows[len(windows)-1].end
-		names, err := w.askNames(w.ctx, slot, namesRequestsFor(windows))
+		names, hosts, err := w.askNames(w.ctx, slot, namesRequestsFor(windows))
 		if w.ctx.Err() != nil {
 			return
 		}
@@ -80,7 +81,7 @@ func (w *writer) nameEvents(slot int) {
 			w.Log.Warn("some closed windows lack their events' names, so `cell recover --bills` cannot use them",
 				"cell", w.pin.Cells[slot].Name, "from", from, "to", to, "error", err)
 		}
-		named := billdb.Named{Slot: slot, Life: windows[0].life, From: from, To: to, Names: names, PartsEvents: windows[0].partsEvents}
+		named := billdb.Named{Slot: slot, Life: windows[0].life, From: from, To: to, Names: names, Hosts: hosts, PartsEvents: windows[0].partsEvents}
 		_ = w.update(w.ctx, nil, func() {
 			w.unnamed[slot] = slices.Delete(w.unnamed[slot], 0, len(windows))
 			if err == nil {
@@ -125,27 +126,28 @@ func namesRequestsFor(windows []unnamed) []cell.NamesRequest {
 	return requests
 }
 
-func (b *biller) askNames(ctx context.Context, slot int, requests []cell.NamesRequest) (runs.Set, error) {
+func (b *biller) askNames(ctx context.Context, slot int, requests []cell.NamesRequest) (runs.Set, map[uint64]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, namesPatience)
 	defer cancel()
-	parts := make([]runs.Set, len(requests))
+	parts, partHosts := make([]runs.Set, len(requests)), make([]map[uint64]string, len(requests))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(namesRequests)
 	for i, request := range requests {
 		group.Go(func() error {
 			reply, err := b.sources[slot].Names(ctx, request)
-			if err == nil {
+			if partHosts[i] = reply.Hosts; err == nil {
 				parts[i], err = runs.Decode(reply.Names)
 			}
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	names := runs.Set{}
-	for _, part := range parts {
+	names, hosts := runs.Set{}, map[uint64]string{}
+	for i, part := range parts {
 		names.AddAll(part)
+		maps.Copy(hosts, partHosts[i])
 	}
-	return names, nil
+	return names, hosts, nil
 }

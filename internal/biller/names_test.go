@@ -38,6 +38,9 @@ func TestWindowsCloseWithoutTheirNamesAndARestartAsksAgain(t *testing.T) {
 		if named.From != billingtest.Start || named.Closed.Through != h.End || named.Names.Count() != events {
 			t.Errorf("%d names from %v to %v, want %d for all the windows", named.Names.Count(), named.From, named.Closed.Through, events)
 		}
+		if len(named.Runs) != len(named.Names) {
+			t.Errorf("%d of %d runs have a host", len(named.Runs), len(named.Names))
+		}
 	}
 }
 

@@ -20,7 +20,10 @@ import (
 )
 
 // These keep a part of the bills within the size that a request may have.
-const rangesPerRequest, heldBytesPerRequest = 1200, 60 << 10
+const (
+	rangesPerRequest, heldBytesPerRequest = 1200, 60 << 10
+	runsPerRequest                        = heldBytesPerRequest / (event.MaxHostBytes + 100)
+)
 
 // giveBills tells a recovered cell which events its biller has billed.
 func (cmd *cellRecoverCmd) giveBills(ctx context.Context, c *console) error {
@@ -87,6 +90,9 @@ func partsOf(record billdb.Record) []cell.Bills {
 		for _, encoded := range names[level].EncodeParts(rangesPerRequest) {
 			parts = append(parts, cell.Bills{Names: encoded, LandedBefore: level})
 		}
+	}
+	for some := range slices.Chunk(record.Runs, runsPerRequest) {
+		parts = append(parts, cell.Bills{Names: runs.Set{}.Encode(), Runs: some})
 	}
 	for i, earlier := range record.Earlier {
 		for _, tenants := range cutTenants(earlier.Held) {

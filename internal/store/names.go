@@ -16,16 +16,16 @@ import (
 // names needs no leader, so that an election does not delay a bill.
 func (s *server) names(w http.ResponseWriter, r *http.Request) {
 	var request cell.NamesRequest
-	var names runs.Set
+	var names cell.Names
 	err := httpapi.Decode(w, r, &request)
 	if err == nil {
-		names, err = onLoop(r.Context(), s, func(clock.Now) (runs.Set, error) { return s.core.Names(request) })
+		names, err = onLoop(r.Context(), s, func(clock.Now) (cell.Names, error) { return s.core.Names(request) })
 	}
 	if err != nil {
 		httpapi.Fail(w, err)
 		return
 	}
-	httpapi.Reply(w, cell.Names{Names: names.Encode()})
+	httpapi.Reply(w, names)
 }
 
 func (s *server) takeBills(w http.ResponseWriter, r *http.Request) (any, error) {
@@ -43,6 +43,9 @@ func (s *server) takeBills(w http.ResponseWriter, r *http.Request) (any, error) 
 		return nil, cell.Errorf(cell.Invalid, "%v", err)
 	}
 	bills := &wire.Bills{Names: names.Wire(), Before: int64(part.Before), LandedBefore: int64(part.LandedBefore), Earlier: part.Earlier, Except: part.Except}
+	for _, r := range part.Runs {
+		bills.Runs = append(bills.Runs, &wire.BilledRun{Run: r.Run, Host: r.Host, Since: int64(r.Since)})
+	}
 	for _, tenant := range slices.Sorted(maps.Keys(part.Held)) {
 		bills.Held = append(bills.Held, &wire.HeldTenant{Tenant: tenant, Before: int64(part.Held[tenant])})
 	}

@@ -61,13 +61,14 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 		kept = core.Retain(append(older, w.Checkpoint), next.closedThrough)
 	}
 	lives := s.newLives(w)
+	newRuns, runRows := s.newRuns(w.Names)
 	err := s.commit(ctx, next, func(tx *transaction) error {
 		for slot, life := range lives {
 			if err := s.setEarlierAside(ctx, tx, slot, life); err != nil {
 				return err
 			}
 		}
-		err := s.db.insert(ctx, tx, &s.directory.rows, &bills.windows, &bills.sheets, &bills.adjustments, pageTable(w.Pages))
+		err := s.db.insert(ctx, tx, &s.directory.rows, &bills.windows, &bills.sheets, &bills.adjustments, pageTable(w.Pages), runRows)
 		if err == nil {
 			err = s.db.writeUnresolved(ctx, tx, w.Windows)
 		}
@@ -91,6 +92,7 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 	s.directory.finish()
 	s.checkpoints = kept
 	maps.Copy(s.lives, lives)
+	s.noteRuns(newRuns)
 	for _, window := range w.Windows {
 		if window.Closed != nil {
 			s.progress = *window.Closed

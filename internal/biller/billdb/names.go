@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
@@ -23,6 +24,7 @@ type Named struct {
 	Life     uint64
 	From, To event.Time
 	Names    runs.Set
+	Hosts    map[uint64]string // by run
 	// PartsEvents is set for a window that is closed for only some tenants, as in core.Window.
 	PartsEvents uint64
 }
@@ -149,6 +151,7 @@ type Record struct {
 	Partly map[event.Time]runs.Set
 	// Earlier is those of the windows that were closed for only some tenants when a life ended.
 	Earlier []Earlier
+	Runs    []cell.BilledRun
 }
 
 // BilledNames returns the record of a cell. If it knows how far that is closed, it says so even with an error.
@@ -183,6 +186,9 @@ func (db *DB) BilledNames(ctx context.Context, cellID uint64) (Record, error) {
 		return record, err
 	}
 	if record.Earlier, err = readEarlier(ctx, db.sql, slot); err != nil {
+		return record, err
+	}
+	if record.Runs, err = readRuns(ctx, db.sql, slot); err != nil {
 		return record, err
 	}
 	again, err := db.Closed(ctx)

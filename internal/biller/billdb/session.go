@@ -43,6 +43,7 @@ type Session struct {
 	unresolved  []billing.Unresolved // likewise, as in core.Saved
 	progress    billing.Progress     // table closed_tenants
 	lives       map[int]uint64       // that it has committed from, by slot
+	notedRuns   map[slotRun]bool     // in table run_hosts
 	least       int64                // number for a commit
 	byTenant    bool                 // as in Closed
 	drafts      map[event.Time]uint64

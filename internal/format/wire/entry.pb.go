@@ -1190,8 +1190,9 @@ type Bills struct {
 	LandedBefore int64         `protobuf:"fixed64,4,opt,name=landed_before,json=landedBefore,proto3" json:"landed_before,omitempty"`
 	Held         []*HeldTenant `protobuf:"bytes,5,rep,name=held,proto3" json:"held,omitempty"`
 	// If set, the parts with this number have names from a life before the last, which were billed except for some tenants.
-	Earlier       uint32   `protobuf:"varint,6,opt,name=earlier,proto3" json:"earlier,omitempty"`
-	Except        []string `protobuf:"bytes,7,rep,name=except,proto3" json:"except,omitempty"`
+	Earlier       uint32       `protobuf:"varint,6,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	Except        []string     `protobuf:"bytes,7,rep,name=except,proto3" json:"except,omitempty"`
+	Runs          []*BilledRun `protobuf:"bytes,8,rep,name=runs,proto3" json:"runs,omitempty"` // only those that the cell did not know
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1275,6 +1276,74 @@ func (x *Bills) GetExcept() []string {
 	return nil
 }
 
+func (x *Bills) GetRuns() []*BilledRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+// BilledRun says whose a run is, and a time before which it had an event.
+type BilledRun struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	Host          string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	Since         int64                  `protobuf:"fixed64,3,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BilledRun) Reset() {
+	*x = BilledRun{}
+	mi := &file_entry_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BilledRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BilledRun) ProtoMessage() {}
+
+func (x *BilledRun) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BilledRun.ProtoReflect.Descriptor instead.
+func (*BilledRun) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *BilledRun) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *BilledRun) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *BilledRun) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
 // HeldTenant is the end of the last window that was closed for a tenant which is behind the others.
 type HeldTenant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1286,7 +1355,7 @@ type HeldTenant struct {
 
 func (x *HeldTenant) Reset() {
 	*x = HeldTenant{}
-	mi := &file_entry_proto_msgTypes[13]
+	mi := &file_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1367,7 @@ func (x *HeldTenant) String() string {
 func (*HeldTenant) ProtoMessage() {}
 
 func (x *HeldTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[13]
+	mi := &file_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1380,7 @@ func (x *HeldTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldTenant.ProtoReflect.Descriptor instead.
 func (*HeldTenant) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{13}
+	return file_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HeldTenant) GetTenant() string {
@@ -1342,7 +1411,7 @@ type Word struct {
 
 func (x *Word) Reset() {
 	*x = Word{}
-	mi := &file_entry_proto_msgTypes[14]
+	mi := &file_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1423,7 @@ func (x *Word) String() string {
 func (*Word) ProtoMessage() {}
 
 func (x *Word) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[14]
+	mi := &file_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1436,7 @@ func (x *Word) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Word.ProtoReflect.Descriptor instead.
 func (*Word) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{14}
+	return file_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Word) GetHost() string {
@@ -1412,7 +1481,7 @@ type ReaderPosition struct {
 
 func (x *ReaderPosition) Reset() {
 	*x = ReaderPosition{}
-	mi := &file_entry_proto_msgTypes[15]
+	mi := &file_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1493,7 @@ func (x *ReaderPosition) String() string {
 func (*ReaderPosition) ProtoMessage() {}
 
 func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[15]
+	mi := &file_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1506,7 @@ func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderPosition.ProtoReflect.Descriptor instead.
 func (*ReaderPosition) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{15}
+	return file_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReaderPosition) GetName() string {
@@ -1487,7 +1556,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_entry_proto_msgTypes[16]
+	mi := &file_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1568,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[16]
+	mi := &file_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1581,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{16}
+	return file_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Life) GetId() uint64 {
@@ -1637,7 +1706,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x05bills\x18\x05 \x01(\v2\x0f.plimsoll.BillsH\x00R\x05bills\x12\x1f\n" +
 	"\n" +
 	"dropped_by\x18\x0f \x01(\tH\x00R\tdroppedByB\b\n" +
-	"\x06change\"\xef\x01\n" +
+	"\x06change\"\x98\x02\n" +
 	"\x05Bills\x12)\n" +
 	"\x05names\x18\x01 \x03(\v2\x13.plimsoll.RunRangesR\x05names\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x10R\x06before\x12\"\n" +
@@ -1645,7 +1714,12 @@ const file_entry_proto_rawDesc = "" +
 	"\rlanded_before\x18\x04 \x01(\x10R\flandedBefore\x12(\n" +
 	"\x04held\x18\x05 \x03(\v2\x14.plimsoll.HeldTenantR\x04held\x12\x18\n" +
 	"\aearlier\x18\x06 \x01(\rR\aearlier\x12\x16\n" +
-	"\x06except\x18\a \x03(\tR\x06except\"<\n" +
+	"\x06except\x18\a \x03(\tR\x06except\x12'\n" +
+	"\x04runs\x18\b \x03(\v2\x13.plimsoll.BilledRunR\x04runs\"G\n" +
+	"\tBilledRun\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\x12\x14\n" +
+	"\x05since\x18\x03 \x01(\x10R\x05since\"<\n" +
 	"\n" +
 	"HeldTenant\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
@@ -1687,7 +1761,7 @@ func file_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_entry_proto_goTypes = []any{
 	(NoticeKind)(0),        // 0: plimsoll.NoticeKind
 	(*Entry)(nil),          // 1: plimsoll.Entry
@@ -1703,11 +1777,12 @@ var file_entry_proto_goTypes = []any{
 	(*Window)(nil),         // 11: plimsoll.Window
 	(*Control)(nil),        // 12: plimsoll.Control
 	(*Bills)(nil),          // 13: plimsoll.Bills
-	(*HeldTenant)(nil),     // 14: plimsoll.HeldTenant
-	(*Word)(nil),           // 15: plimsoll.Word
-	(*ReaderPosition)(nil), // 16: plimsoll.ReaderPosition
-	(*Life)(nil),           // 17: plimsoll.Life
-	(*GrantChange)(nil),    // 18: plimsoll.GrantChange
+	(*BilledRun)(nil),      // 14: plimsoll.BilledRun
+	(*HeldTenant)(nil),     // 15: plimsoll.HeldTenant
+	(*Word)(nil),           // 16: plimsoll.Word
+	(*ReaderPosition)(nil), // 17: plimsoll.ReaderPosition
+	(*Life)(nil),           // 18: plimsoll.Life
+	(*GrantChange)(nil),    // 19: plimsoll.GrantChange
 }
 var file_entry_proto_depIdxs = []int32{
 	2,  // 0: plimsoll.Entry.batches:type_name -> plimsoll.Landing
@@ -1717,7 +1792,7 @@ var file_entry_proto_depIdxs = []int32{
 	11, // 4: plimsoll.Entry.sealed:type_name -> plimsoll.Window
 	10, // 5: plimsoll.Entry.losses:type_name -> plimsoll.Loss
 	9,  // 6: plimsoll.Entry.namings:type_name -> plimsoll.Naming
-	18, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
+	19, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
 	5,  // 8: plimsoll.Entry.forced:type_name -> plimsoll.Notice
 	4,  // 9: plimsoll.Entry.clues:type_name -> plimsoll.LandingClues
 	11, // 10: plimsoll.Entry.left_out:type_name -> plimsoll.Window
@@ -1728,17 +1803,18 @@ var file_entry_proto_depIdxs = []int32{
 	9,  // 15: plimsoll.Notice.naming:type_name -> plimsoll.Naming
 	7,  // 16: plimsoll.Naming.runs:type_name -> plimsoll.Span
 	8,  // 17: plimsoll.Naming.owes:type_name -> plimsoll.RunRanges
-	16, // 18: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
-	17, // 19: plimsoll.Control.begin_life:type_name -> plimsoll.Life
+	17, // 18: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
+	18, // 19: plimsoll.Control.begin_life:type_name -> plimsoll.Life
 	13, // 20: plimsoll.Control.bills:type_name -> plimsoll.Bills
 	8,  // 21: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
-	15, // 22: plimsoll.Bills.word:type_name -> plimsoll.Word
-	14, // 23: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	16, // 22: plimsoll.Bills.word:type_name -> plimsoll.Word
+	15, // 23: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
+	14, // 24: plimsoll.Bills.runs:type_name -> plimsoll.BilledRun
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }
@@ -1761,7 +1837,7 @@ func file_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_entry_proto_rawDesc), len(file_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

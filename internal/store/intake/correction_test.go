@@ -2,6 +2,7 @@ package intake
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestP7ARecoveryTakesCorrectionsUntilItIsConfirmed(t *testing.T) {
@@ -108,7 +108,7 @@ func TestP6TheBillsShowAForgottenHostWhileAnotherIsAwayOrLost(t *testing.T) {
 	known := r.enrol("known")
 	r.recovered()
 	const forgottenRun = 0xf0
-	r.giveBills(&wire.Bills{Names: []*wire.RunRanges{{Run: forgottenRun, Ends: []uint64{0, 10}}}, Before: int64(at(time.Second))})
+	r.giveRun(&wire.BilledRun{Run: forgottenRun, Host: "forgotten", Since: int64(at(time.Second))})
 	away := r.leader.CheckNoneForgotten(r.now)
 
 	known = r.connect(known.again())
@@ -119,10 +119,32 @@ func TestP6TheBillsShowAForgottenHostWhileAnotherIsAwayOrLost(t *testing.T) {
 	r.run(10 * time.Second)
 	r.check(r.declareLost(known))
 	for when, err := range map[string]error{"away": away, "lost": r.leader.CheckNoneForgotten(r.now)} {
-		var wrong error
-		if err == nil {
-			wrong = fmt.Errorf("with another host %s, the recovery can be confirmed without the forgotten one", when)
+		if err == nil || !strings.Contains(err.Error(), "of forgotten") {
+			t.Errorf("with another host %s, the answer to a confirmation without the forgotten one is %v", when, err)
 		}
-		testkit.KnownBug(t, 236, wrong)
+	}
+	r.check(r.declareLost(&host{id: event.Producer{Host: "forgotten", Epoch: 1}}))
+	r.check(r.leader.CheckNoneForgotten(r.now))
+}
+
+func (r *rig) giveRun(run *wire.BilledRun) {
+	r.Helper()
+	r.giveBills(&wire.Bills{Runs: []*wire.BilledRun{run}})
+	r.giveBills(&wire.Bills{Names: []*wire.RunRanges{{Run: 0xf0, Ends: []uint64{0, 10}}}, Before: int64(at(time.Second))})
+}
+
+func TestARunThatNoForgottenJournalNeedHaveSavedStopsNoConfirmation(t *testing.T) {
+	for name, run := range map[string]*wire.BilledRun{
+		"its host is away":              {Run: 0xf0, Host: "away", Since: int64(at(time.Second))},
+		"an earlier recovery forgot it": {Run: 0xf0, Host: "gone", Since: int64(at(-time.Hour))},
+		"release 0.2 recorded it":       {Run: 1, Host: "other"},
+	} {
+		r := newRig(t)
+		r.enrol("away")
+		r.recovered()
+		r.giveRun(run)
+		if err := r.leader.CheckNoneForgotten(r.now); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }

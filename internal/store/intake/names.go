@@ -9,22 +9,25 @@ import (
 
 // Names returns what some landed events are called. A name never changes once its event has landed,
 // so any replica that has applied them can answer.
-func (c *Core) Names(request cell.NamesRequest) (runs.Set, error) {
+func (c *Core) Names(request cell.NamesRequest) (cell.Names, error) {
 	if request.Life != c.id.Life {
-		return nil, cell.Errorf(cell.CursorDiverged, "the cell has been recovered since those events were read")
+		return cell.Names{}, cell.Errorf(cell.CursorDiverged, "the cell has been recovered since those events were read")
 	}
-	names := runs.Set{}
+	names, hosts := runs.Set{}, map[uint64]string{}
 	for _, e := range request.Events {
 		p, seqs := c.applied.Producer(e.Producer), runs.RangesOf(e.Ends)
 		switch {
 		case len(seqs) == 0 || len(e.Ends) != 2*len(seqs):
-			return nil, cell.Errorf(cell.Invalid, "the ends for %.300q are not ranges in order", e.String())
+			return cell.Names{}, cell.Errorf(cell.Invalid, "the ends for %.300q are not ranges in order", e.String())
 		case p == nil || seqs[len(seqs)-1].Through > p.Seq:
-			return nil, cell.Errorf(cell.Unavailable, "this replica has not applied those events of %.300q", e.String())
+			return cell.Names{}, cell.Errorf(cell.Unavailable, "this replica has not applied those events of %.300q", e.String())
 		}
-		names.AddAll(p.Runs.Names(seqs))
+		for run, numbers := range p.Runs.Names(seqs) {
+			names.Add(run, numbers)
+			hosts[uint64(run)] = e.Host
+		}
 	}
-	return names, nil
+	return cell.Names{Names: names.Encode(), Hosts: hosts}, nil
 }
 
 // TakeWord tells a recovered cell that no event of an epoch after a seq was billed. The journal's

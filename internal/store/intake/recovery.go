@@ -2,12 +2,16 @@ package intake
 
 import (
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
@@ -131,6 +135,9 @@ func (c *Core) TakeBills(part *wire.Bills, from event.Time, done func(error), no
 		case from > watermark.Window(c.id.Window):
 			return cell.Errorf(cell.Conflict, "the biller's record of events begins at %v, after the survivor's watermark, %v: go on without it", from, watermark)
 		}
+		part.Runs = slices.DeleteFunc(part.Runs, func(r *wire.BilledRun) bool {
+			return slices.ContainsFunc(d.head.Epochs(r.Host), func(p *ledger.Producer) bool { return p.Runs.Has(runs.ID(r.Run)) })
+		})
 		return d.control(&wire.Control{Change: &wire.Control_Bills{Bills: part}})
 	}, done, now)
 }
@@ -141,22 +148,49 @@ func (c *Core) ConfirmRecovery(done func(error), now clock.Now) {
 }
 
 // CheckNoneForgotten fails if the bills prove that there is a journal which the cell does not know, and so
-// would not wait for. A run does not name its host, so any that is away or lost may be the one that saved it.
+// would not wait for. A run may be that of an epoch of its host which is away or lost, or of any such
+// epoch if the record does not name its host.
 func (c *Core) CheckNoneForgotten(now clock.Now) error {
+	l := c.applied
 	if c.tenure == nil {
 		return errNotLeader
-	}
-	if _, losses := c.applied.Open(c.applied.Watermark(), event.MaxTime); !c.applied.Unconfirmed() || len(losses) > 0 {
+	} else if !l.Unconfirmed() {
 		return nil
 	}
-	for _, p := range c.applied.Minimum() {
+	absent := map[string]bool{}
+	_, losses := l.Open(l.Watermark(), event.MaxTime)
+	for _, loss := range losses {
+		absent[loss.Host] = true
+	}
+	for _, p := range l.Minimum() {
 		if s := c.tenure.connection(p.Producer, now); s == nil || !s.owns() || s.cannotLand() {
-			return nil
+			absent[p.Host] = true
 		}
 	}
-	if n := c.applied.BilledStrangers().Count(); n > 0 {
-		return cell.Errorf(cell.Unavailable, "%d billed events are from a journal that the cell does not know: compare `plimsoll host list` with your inventory, "+
-			"and start, adopt or declare lost each host or copy of a disk that is missing", n)
+	var events event.Seq
+	hosts := map[string]bool{}
+	for run, numbers := range l.BilledStrangers() {
+		switch r := l.Bills().Runs[run]; {
+		case r == nil && len(absent) == 0:
+			events += numbers.Count()
+		case r != nil && !absent[r.Host] && event.Time(r.Since) > l.Watermark(): // or an earlier recovery forgot it
+			events, hosts[r.Host] = events+numbers.Count(), true
+		}
 	}
-	return nil
+	if events == 0 {
+		return nil
+	}
+	return cell.Errorf(cell.Unavailable, "%d billed events are from a journal that the cell does not know%s: compare `plimsoll host list` with your inventory, "+
+		"and start, adopt or declare lost each host or copy of a disk that is missing", events, ofHosts(slices.Sorted(maps.Keys(hosts))))
+}
+
+func ofHosts(hosts []string) string {
+	const most = 10
+	switch {
+	case len(hosts) == 0:
+		return ""
+	case len(hosts) > most:
+		return fmt.Sprintf(", of %s and %d more hosts", strings.Join(hosts[:most], ", "), len(hosts)-most)
+	}
+	return ", of " + strings.Join(hosts, ", ")
 }

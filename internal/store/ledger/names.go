@@ -99,6 +99,8 @@ type Bills struct {
 	Partly map[event.Time]runs.Set
 	// Earlier is those of the lives before that one, where windows were closed for only some tenants.
 	Earlier map[uint32]EarlierBills
+	// Runs describes some of the runs that the cell did not know.
+	Runs map[runs.ID]*wire.BilledRun
 }
 
 // EarlierBills is events that were billed, except for some tenants.
@@ -154,7 +156,10 @@ func (l *Ledger) Words(host string, epoch uint32) []*wire.Word {
 func (l *Ledger) takeBills(b *wire.Bills) {
 	if l.bills.Names == nil {
 		l.bills.Names, l.bills.Partly = runs.Set{}, map[event.Time]runs.Set{}
-		l.bills.Earlier = map[uint32]EarlierBills{}
+		l.bills.Earlier, l.bills.Runs = map[uint32]EarlierBills{}, map[runs.ID]*wire.BilledRun{}
+	}
+	for _, r := range b.Runs {
+		l.bills.Runs[runs.ID(r.Run)] = r
 	}
 	names := l.bills.Names
 	if before := event.Time(b.LandedBefore); before != event.Unset {

@@ -278,3 +278,19 @@ func TestP1AHostThatEnrolledInARecoveryLandsAfterThatIsGivenUp(t *testing.T) {
 		t.Errorf("111 events were saved, and %d billed", n)
 	}
 }
+
+func TestP6TheBillsNameAForgottenHostWhileAnotherIsAway(t *testing.T) {
+	t.Parallel()
+	d := newDisaster(t, (*lab).inDirectory)
+	away := d.machine("away").boot(d.store)
+	d.bills()
+	d.freezeArchive()
+	late := d.machine("late").boot(d.store)
+	late.meter("t", 10)
+	d.bills()
+	d.bills()
+	d.destroy(0, 1, 2)
+	_, _ = late.end(syscall.SIGTERM), away.end(syscall.SIGTERM)
+	d.bringBack()
+	d.refused("a journal that the cell does not know, of late", d.recoverArgs("--confirm")...)
+}
