@@ -11,7 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
-// maxReboots limits those in the mark. The list of sandboxes is saved after each, so two are rare.
+// maxReboots limits those in the mark. The list of sandboxes is saved soon after each, so two are rare.
 const maxReboots = 4
 
 // vitals is the part of the mark that says when the journal's machine was last known to be up.
@@ -135,7 +135,8 @@ func (s *sandboxes) sourceIn(b boot, name event.Time) running.Source {
 	if down == event.Unset || b.ID == "" {
 		return from
 	}
-	p, _ := s.spells.clockOf(name)
+	p, by := s.spells.clockOf(name)
+	from.Elsewhere = by.Doubt == readElsewhere
 	switch last := s.spells.lastOf(b.ID); {
 	case name == event.Unset && offset == 0 && last != nil && last.Shift != nil: // the mark is from before the boot's first checked time
 		offset = last.Offset + *last.Shift
@@ -201,6 +202,14 @@ func (s *sandboxes) redateDeaths() {
 		r.LastAlive = s.spells.resolve(r.LastAlive)
 	}
 	s.Redate(s.spells.resolve)
+}
+
+// makeRoomForReboot saves the list at once if the mark can take no further reboot, as the machine may be in a loop of them.
+func (s *sandboxes) makeRoomForReboot() {
+	if len(s.vitals.Reboots) >= maxReboots {
+		s.overdue = true
+		_ = s.catchUp() // Trim tries again
+	}
 }
 
 // markReboot syncs a reboot before any event follows it, or the next start would put it after those.

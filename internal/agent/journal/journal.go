@@ -280,7 +280,11 @@ func (j *Journal) resume(now clock.Now) error {
 	if err := j.loadIDs(now); err != nil {
 		return err
 	}
-	return j.sandboxes.load(&j.state, firstRelease)
+	if err := j.sandboxes.load(&j.state, firstRelease); err != nil {
+		return err
+	}
+	j.sandboxes.makeRoomForReboot()
+	return nil
 }
 
 func (j *Journal) takeLock() (err error) {

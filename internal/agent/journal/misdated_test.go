@@ -20,3 +20,32 @@ func TestP9ATimeAheadOfAFastUncheckedClockIsBilledAtItsAppend(t *testing.T) {
 		a.wantLastBilledAt(happened)
 	}
 }
+
+// The daemon has a right clock, and sends the claim after the reap that followed it.
+func TestP9ALateTakeListsNoStoppedSandboxUnderASlowBoot(t *testing.T) {
+	for _, slow := range []time.Duration{-time.Hour, -70 * time.Second} {
+		a := newAway(t, 1)
+		a.wait(10 * time.Minute)
+		a.Disconnected()
+		claimed := a.truth.Add(-time.Minute)
+		a.save(about(event.Reap, "sb"))
+		a.reboot(slow)
+		a.save(dated(about(event.Claim, "sb"), claimed))
+		if list := a.Running().Sandboxes; len(list) != 0 {
+			t.Errorf("with a clock that is off by %v, the list has %+v", slow, list)
+		}
+	}
+}
+
+// No process lives long enough for the chore that saves the list.
+func TestP9ASandboxEndsAtTheFirstOfManyQuickReboots(t *testing.T) {
+	a := newAway(t, 1)
+	a.save(about(event.Claim, "sb"))
+	died := a.truth
+	for range 3 * maxReboots {
+		a.reboot(0)
+	}
+	if off := a.reapUndated("sb", died); off > a.options.MaxSkew {
+		t.Errorf("its end is off by %v", off)
+	}
+}

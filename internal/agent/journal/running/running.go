@@ -98,6 +98,14 @@ type Source struct {
 	Until event.Time // those up to this time happened before the reboot
 	// Slow says that the spell's clock began behind the times before it, so an event's reported time says when it happened.
 	Slow bool
+	// Elsewhere says that no clock of the host has shown their times.
+	Elsewhere bool
+}
+
+// late reports whether an event with that time is from before an entry's last one, though it was saved under a Slow clock.
+// That clock cannot have given it, so it compares with a checked time.
+func (s *Source) late(e *entry, given event.Time) bool {
+	return s.Slow && given < e.Time && e.spell == event.Unset && (s.Elsewhere || given <= s.Until && s.Until != event.MaxTime)
 }
 
 // entry is a Sandbox with a single pointer. A full table is otherwise most of what the collector has
@@ -312,14 +320,14 @@ func (t *Table) Note(c *event.Columns, from Source) {
 	byShape := t.lookUp(c.Shapes)
 	moves := c.Moves
 	for i, ref := range c.Refs {
-		at, moved := c.Times[i], false
+		at, given, moved := c.Times[i], c.Times[i], false
 		if len(moves) > 0 && moves[0].Index == i {
 			if !moves[0].ClockFault && moves[0].Reported < at {
 				at, moved = moves[0].Reported, true
 			} else if from.Slow {
 				at = min(at, moves[0].Reported)
 			}
-			moves = moves[1:]
+			given, moves = moves[0].Reported, moves[1:]
 		}
 		shape := &c.Shapes[ref]
 		if byShape[ref] == 0 {
@@ -329,7 +337,11 @@ func (t *Table) Note(c *event.Columns, from Source) {
 			}
 			byShape[ref] = t.number(Name{shape.Tenant, shape.Sandbox})
 		}
-		t.apply(&t.entries[byShape[ref]-1], c.Types[i], at, moved, from, shape.Sizes)
+		if e := &t.entries[byShape[ref]-1]; from.late(e, given) {
+			t.apply(e, c.Types[i], given, true, Source{Until: from.Until}, shape.Sizes)
+		} else {
+			t.apply(e, c.Types[i], at, moved, from, shape.Sizes)
+		}
 	}
 }
 
