@@ -47,7 +47,7 @@ func (j *Journal) carry(next State) error {
 	}
 	for _, s := range j.segments { // what is borrowed must outlast the process, and the new epoch moves its events again
 		if s.unwritten != nil {
-			s.unwritten, s.index = nil, nil
+			s.unwritten, s.index, j.spells.progress = nil, nil, nil
 		}
 	}
 	return j.carryOn(next, &loan{j, next.Enrolment.Plan, next.Enrolment.Parent, next.EnrolFloor})
@@ -102,6 +102,9 @@ func (c *carrying) step(present *eventLog, sources []source, least event.Time) e
 		err := s.from.walkAmong(s.events, func(r *record, events *event.Columns) error {
 			if events == nil {
 				return ErrStalePlan
+			}
+			if err := s.from.spells.checkCarried(r, events); err != nil {
+				return err
 			}
 			c.through = r.last()
 			c.moved += p.addCarried(s, r, events, c.floor, least)

@@ -91,7 +91,7 @@ func (j *Journal) release(i int) error {
 	if j.ids == nil {
 		return errOpening
 	}
-	if j.carrying != nil && j.carrying.loan != nil {
+	if j.Borrowing() {
 		return errLending
 	}
 	s := j.segments[i]

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -78,7 +79,67 @@ func TestP1ALongBacklogIsBorrowedInStepsAndLandsInOrder(t *testing.T) {
 	w.wantStates("declared lost 0, live 305000")
 }
 
+func TestP9ABacklogThatFillsTheDiskIsShiftedUnderANewEpoch(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		skew             time.Duration
+		segments, events int
+		restarts         bool
+	}{{time.Hour, 3, 50, false}, {-time.Hour, 3, 50, false}, {time.Hour, 3, 50, true}, {-time.Hour, 3, 50, true}, {-time.Hour, 6, 50_000, false}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			w, m := newWorld(t, 1)
+			m.goAway()
+			w.run(5 * time.Second)
+			m.skew = c.skew
+			m.reboot()
+			happened := w.store.now()
+			m.loseFull(c.segments, c.events)
+			m.skew, m.cut = 0, false
+			for step := 0; step < 200 && len(w.store.landed) < len(w.saved); step++ {
+				if w.run(50 * time.Millisecond); c.restarts && step < 10 && step%3 == 1 {
+					m.fs.Kill()
+					m.open()
+				}
+			}
+			w.wantAllLanded()
+			for name, got := range w.store.landed {
+				if got.ClockFault || got.ReportedTime.Sub(happened).Abs() > 100*time.Millisecond {
+					t.Fatalf("%s happened at %v, and landed as %+v", name, happened, got)
+				}
+			}
+			w.wantStates(fmt.Sprint("declared lost 0, live ", len(w.saved)))
+			w.run(250 * time.Millisecond)
+			w.wantCurrentWatermark()
+		})
+	}
+}
+
+// It could not be shifted once it had been moved.
+func TestP9AnEventOfTheLargestSizeWaitsForRoomToBeShifted(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.goAway()
+	w.run(5 * time.Second)
+	m.skew = -time.Hour
+	m.reboot()
+	happened, name := w.store.now(), m.stamp(1, func(e *event.Event) {
+		for i := range event.MaxLabels {
+			e.Labels = append(e.Labels, event.Label{Name: fmt.Sprintf("l%03d", i)})
+		}
+	})()[0]
+	m.loseFull(2, 50)
+	m.skew, m.cut = 0, false
+	w.run(10 * time.Second)
+	m.fs.SetCapacity(1 << 30)
+	w.run(5 * time.Second)
+	w.wantAllLanded()
+	w.wantStates("declared lost 0, live 101")
+	if got := w.store.landed[name]; got.ClockFault || got.ReportedTime.Sub(happened).Abs() > 100*time.Millisecond {
+		t.Fatalf("it happened at %v, and lands at %v from %v", happened, got.Time, got.ReportedTime)
+	}
+}
+
 func TestP1BorrowingSurvivesAPowerCutAtEveryStep(t *testing.T) {
+	t.Parallel()
 	for point := 0; ; point++ {
 		w, m := newWorld(t, uint64(point))
 		names := m.loseFull(3, 50)

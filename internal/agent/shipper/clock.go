@@ -28,6 +28,11 @@ func cellTime(down *wire.Down) journal.CellTime {
 func (s *Shipper) settleTime(down *wire.Down, now clock.Now) bool {
 	w, reading := down.Welcome, cellTime(down)
 	reading.Delay = now.Boot - s.helloAt
+	next := s.own.State().Next
+	mayCarry := s.j == s.own && next != nil && next.Branch != nil && s.own.MayCarryUnshifted(s.findings.sealedBefore)
+	if mayCarry && s.own.Borrowing() {
+		return true // this welcome only takes the next step
+	}
 	err := s.checkPrecedents(w)
 	if err == nil {
 		err = s.own.Settle(reading, journal.ShiftLimits{Least: s.findings.sealedBefore, Landed: position(down.Standing)}, now)
@@ -36,7 +41,10 @@ func (s *Shipper) settleTime(down *wire.Down, now clock.Now) bool {
 		s.state, s.stall = stalled, stall{detail: err.Error(), until: now.Boot}
 		return false
 	}
-	if disk.IsFull(err) && s.j == s.own && s.own.State().Next == nil {
+	if disk.IsFull(err) && mayCarry {
+		return true // the new epoch shifts its events as they land
+	}
+	if disk.IsFull(err) && s.j == s.own && next == nil {
 		if shifted := s.own.Shifted(now); shifted > position(down.Standing).Seq {
 			s.cramped = limit{shifted, err} // landing those makes room for the rest
 			return true
@@ -44,7 +52,7 @@ func (s *Shipper) settleTime(down *wire.Down, now clock.Now) bool {
 	}
 	unknown := errors.Is(err, journal.ErrTimeUnknown)
 	// A new epoch that carries nothing begins all the same, so that events can be saved.
-	if next := s.own.State().Next; unknown && s.j == s.own && next != nil && next.Branch == nil {
+	if unknown && s.j == s.own && next != nil && next.Branch == nil {
 		if failure := s.own.Begin(w.CellId, event.Epoch(w.Epoch), event.Time(w.EnrolFloor), now); failure != nil {
 			err, unknown = failure, false
 		}

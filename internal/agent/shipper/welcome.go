@@ -265,7 +265,7 @@ func (s *Shipper) cannotGoOn(w *wire.Welcome, st *wire.Standing) error {
 	switch {
 	case troubleOf(s.limit.why) == wire.Trouble_TROUBLE_UNCONFIRMED:
 		return s.limit.why
-	case s.cramped.why != nil: // a new epoch would carry events that have not been shifted
+	case s.cramped.why != nil && !s.own.MayCarryUnshifted(s.findings.sealedBefore):
 		return s.cramped.why
 	case s.j != s.own:
 		s.givenUp[s.j.State().Epoch] = true
