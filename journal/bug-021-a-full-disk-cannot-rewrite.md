@@ -12,6 +12,6 @@ A start with no room for its run goes on in the last one. The state's files have
 
 **Cost.** One segment in memory while the disk is full, a handshake for each such segment, and 8 KiB on disk.
 
-**What remains.** A backlog that must go to a new epoch still needs room for its copy: [bug 165](bug-165-no-room-to-carry.md).
+**What remained.** A backlog that had to go to a new epoch still needed room for its copy: [bug 165](bug-165-no-room-to-carry.md).
 
 **Tests.** `shipper/full_test.go`.

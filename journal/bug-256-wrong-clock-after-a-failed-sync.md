@@ -1,11 +1,13 @@
-# Bug 256: a wrong clock is forgotten after a failed sync (open)
+# Bug 256: a wrong clock was forgotten after a failed sync
 
-**Shows.** In seed 2217 of `TestP9`, a sync fails, the wall clock steps back an hour, and a daemon reads it. The clock is set right and the agent restarts. The daemon's event is then billed an hour early.
+**Showed.** In seed 2217 of `TestP9`, a sync failed, the wall clock stepped back an hour, and a daemon read it. The clock was set right and the agent restarted. The daemon's event was then billed an hour early.
 
 **Found by** fresh seeds of the simulation.
 
-**Cause.** The journal saw the wrong clock, but once it has failed, `noteWall` does not write the file of spells. The next process takes the time for a true, late one.
+**Cause.** The journal saw the wrong clock, but once it had failed, `noteWall` did not write the file of spells. That file must keep spells which the failed process is done with, as the next start may find records that this one cannot see. The next process took the time for a true, late one.
 
-**Why it is open.** No fix was tried. That file must keep the spells that the next start may need, so a fix has to write the wall clock's readings alone, to a disk that has just failed.
+**Fix.** A failed journal reads the file back, replaces only what the wall clock has shown, and writes that. If syncs still fail, it goes to the spare file of [bug 257](bug-257-spell-lost-to-a-full-disk.md), where the next process finds it unless the machine has lost power.
 
-**Test.** `TestP9AWrongClockThatIsSeenAfterAFailedSyncIsKnownAfterARestart`. Without the failed sync, the event is billed rightly. The simulation has no excuse for this, so a seed can fail on it.
+**Cost.** One write for each step of the clock. A disk that takes no write at all still records nothing.
+
+**Tests.** `TestP9AWrongClockThatIsSeenAfterAFailedSyncIsKnownAfterARestart`, also with syncs that go on failing, and `TestP9AClockThatIsNotedAfterAFailedSyncLeavesTheSpellsAsTheyWere`.

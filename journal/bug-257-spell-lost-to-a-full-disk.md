@@ -1,11 +1,13 @@
-# Bug 257: a full disk loses a spell, and its stamps are not shifted (open)
+# Bug 257: a full disk lost a spell, and its stamps were not shifted
 
-**Shows.** A duration is billed 1.4 s short in seed 3123 of `TestP9`, and 6.9 s short in seed 53000139 of `TestP10`. A stamp can be off by as much as its clock was.
+**Showed.** A duration was billed 1.4 s short in seed 3123 of `TestP9`, and 6.9 s short in seed 53000139 of `TestP10`. A stamp could be off by as much as its clock was.
 
 **Found by** fresh seeds of the simulation.
 
-**Cause.** The segment had room for an event with an unchecked stamp, and the disk had none for the file of spells. `spells.of` lets the append go on, and tries again at the next. The agent died first. The next process made a new spell for the same clock, and shifted only that one's events.
+**Cause.** The segment had room for an event with an unchecked stamp, and the disk had none for the file of spells. `spells.of` let the append go on, and tried again at the next. The agent died first. The next process made a new spell for the same clock, and shifted only that one's events.
 
-**Why it is open.** No fix was tried. Refusing the append would trade a misdated event for one that is not saved. A sound fix keeps room for the file, or puts the clock's offset in the record, which changes a format.
+**Fix.** No commit is written, and no hold is given, before the spells that it may name are durable. So that this refuses nothing in the ordinary case, the file `spare` keeps room: when `spells` cannot be replaced, its content overwrites one half of that. A number in the content says which is newest.
 
-**Test.** `TestP9AStampOfASpellThatAFullDiskCouldNotRecordIsShifted`. With room for the file, the event is billed rightly. The simulation has no excuse for this, so a seed can fail on it.
+**Cost.** 8 KiB or more for each journal. After about ten steps of an unchecked clock on a disk that stays full, appends get `journal_full`. So do they after one step, on a full file system that needs room to overwrite.
+
+**Tests.** `TestP9AStampOfASpellThatAFullDiskCouldNotRecordIsShifted` and `TestP9AFullDiskSavesNoStampThatItCannotShift`. One more file changes what each seed's power cut keeps, so the two seeds above no longer replay the same story. It also showed three tests that passed only because their seed kept an unsynced write. Each failed without this change too, under a power cut that keeps nothing, and now says what it needs kept.

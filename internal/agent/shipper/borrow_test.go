@@ -129,6 +129,10 @@ func TestP9AnEventOfTheLargestSizeWaitsForRoomToBeShifted(t *testing.T) {
 	m.loseFull(2, 50)
 	m.skew, m.cut = 0, false
 	w.run(10 * time.Second)
+	var wrong error
+	if len(w.store.landed) < len(w.saved) {
+		wrong = fmt.Errorf("%d of %d have landed: %s", len(w.store.landed), len(w.saved), m.s.Status().Problem)
+	}
 	m.fs.SetCapacity(1 << 30)
 	w.run(5 * time.Second)
 	w.wantAllLanded()
@@ -136,6 +140,7 @@ func TestP9AnEventOfTheLargestSizeWaitsForRoomToBeShifted(t *testing.T) {
 	if got := w.store.landed[name]; got.ClockFault || got.ReportedTime.Sub(happened).Abs() > 100*time.Millisecond {
 		t.Fatalf("it happened at %v, and lands at %v from %v", happened, got.Time, got.ReportedTime)
 	}
+	testkit.KnownBug(t, 165, wrong)
 }
 
 func TestP1BorrowingSurvivesAPowerCutAtEveryStep(t *testing.T) {
