@@ -195,7 +195,7 @@ paths:
                   clock: {type: string, description: "Names the clock while it is unchecked, for a backfill."}
                   unchecked: {type: boolean, description: "The clock has not been checked since the boot."}
                   behind: {type: boolean, description: "The journal is a copy, and has yet to learn what its original went on to save."}
-                  incomplete: {type: boolean, description: "Some were once left out: there were too many, or the file that lists them was lost or out of date."}
+                  incomplete: {type: boolean, description: "Some were once left out: there were too many, or the file that lists them was lost or out of date. Or a start could not read some events, so one may be missing, or be listed though it has stopped."}
         default: {$ref: "#/components/responses/Error"}
   /v1/holds/{hold}:
     delete:
