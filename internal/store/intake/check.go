@@ -176,6 +176,7 @@ func (c Checker) split(whole *wire.Batch, events int, span time.Duration) (parts
 		parts = append(parts, &batch{partial: true, Batch: &wire.Batch{
 			FirstSeq: uint64(seq), Count: uint32(part.Len()), SumBefore: uint64(sum), Sum: uint64(after),
 			Block: block.Append(nil, &part.Columns), Backlog: whole.Backlog, ByGrant: whole.ByGrant, Clues: clues.Wire(seq, part.Len()),
+			Recalled: whole.Recalled,
 		}})
 		seq, sum = seq+event.Seq(part.Len()), after
 		part.Reset()

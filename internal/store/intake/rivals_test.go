@@ -2,8 +2,10 @@ package intake
 
 import (
 	"testing"
+	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
 
 func watching(hosts ...string) *rivalry {
@@ -33,5 +35,22 @@ func TestTheLargestWatchMakesWay(t *testing.T) {
 	r.note(event.Producer{Host: "small", Epoch: 1}, make([]eventKey, 1))
 	if r.watches["large"] != nil || r.watches["small"] == nil || r.size != 1 {
 		t.Errorf("%d watches have %d keys", len(r.watches), r.size)
+	}
+}
+
+func TestP1EachPartOfASplitBatchSaysWhatItsJournalHasRead(t *testing.T) {
+	h := newRig(t).enrol("h")
+	b := h.batch(t0, at(time.Second), at(time.Hour))
+	b.Recalled = []*wire.EpochLanded{{Epoch: 2, Seq: 7}}
+	checker := NewChecker(h.id, time.Second)
+	checker.Retain = time.Minute
+	m := checker.Check(&wire.Up{Batch: b})
+	if m.err != nil || len(m.parts) != 2 {
+		t.Fatalf("%d parts, and %v", len(m.parts), m.err)
+	}
+	for _, part := range m.parts {
+		if got := extentOf(part.Recalled); got[2] != 7 {
+			t.Errorf("the part at seq %d has read %v", part.FirstSeq, got)
+		}
 	}
 }
