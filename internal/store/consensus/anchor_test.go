@@ -1,7 +1,9 @@
 package consensus
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -84,6 +86,62 @@ func TestP1ASurvivorGoesBackToBeforeDamageThatIsAwaited(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func (n *node) Replay(_ Identity, index uint64, data []byte) (func(uint64, uint64, []byte) error, func() []byte, error) {
+	var sum uint32
+	if len(data) > 0 {
+		sum = binary.BigEndian.Uint32(data)
+	}
+	apply := func(next, term uint64, data []byte) error {
+		if index++; next != index {
+			n.c.broken("%s replays entry %d in place of %d", n.addr, next, index)
+		}
+		sum = chain(sum, term, data)
+		return nil
+	}
+	return apply, func() []byte { return binary.BigEndian.AppendUint32(nil, sum) }, nil
+}
+
+// Only the reader keeps the log, which so begins just before what it awaits. A replica is replaced meanwhile.
+func TestP1ASurvivorGoesBackThoughRetentionFollowsItsReader(t *testing.T) {
+	for _, short := range []bool{false, true} {
+		t.Run(fmt.Sprint("short of space ", short), func(t *testing.T) {
+			c := newCluster(t, 1, 3)
+			leader, n, other := c.roles()
+			if short {
+				n.reserve = math.MaxInt64 / 8
+			}
+			var awaited uint64
+			for second := range 60 {
+				if awaited = c.committed() - min(c.committed(), 1500); second == 5 {
+					other.kill()
+					other.wipe()
+					other.start()
+				}
+				for _, n := range c.nodes {
+					n.awaits, n.keeps = new(awaited), new(awaited)
+				}
+				c.runFor(time.Second)
+			}
+			leader.kill()
+			other.kill()
+			bad := awaited + 5
+			if first := n.Log().FirstIndex(); first <= n.members.Index || first > awaited || n.short(n.space) != short {
+				t.Fatalf("the log begins at %d, with a reader at %d and a change of members at %d; %d bytes are free", first, awaited, n.members.Index, n.space)
+			}
+			n.findsRot(bad)
+			for slot, at := range n.anchors {
+				if got := testkit.Must(n.files.readAnchor(slot)).Members; at == n.origin() && fmt.Sprint(got) != fmt.Sprint(n.members) {
+					t.Errorf("the anchor has the members %+v, want %+v", got, n.members)
+				}
+			}
+			if n.reserve = 0; n.recovers() != bad-1 {
+				t.Fatalf("it keeps %d entries, with damage at %d", n.state.Joined, bad)
+			}
+			c.refill(n)
+		})
 	}
 }
 

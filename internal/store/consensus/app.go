@@ -10,7 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
-// App is the replicated state machine and its leader. Its methods are called on the loop only, but for Pins.
+// App is the replicated state machine and its leader. Its methods are called on the loop only, but for Pins and Replay.
 type App interface {
 	// Restore replaces all state by a checkpoint taken after entry index; data is empty in a new
 	// cell. It is the first call, and comes again whenever the replica starts over.
@@ -32,6 +32,8 @@ type App interface {
 	// Snapshot captures the applied state, quickly. The function that it returns encodes that
 	// state as a checkpoint, and is called once, off the loop.
 	Snapshot() func() []byte
+	// Replay is Restore, Apply and Snapshot for a state of its own. It and its functions are called off the loop.
+	Replay(id Identity, index uint64, data []byte) (apply func(index, term uint64, data []byte) error, encode func() []byte, err error)
 	// Confirmed reports whether the applied state has begun the present life, and any recovery is confirmed.
 	Confirmed() bool
 	// Confirms reports whether an entry would confirm a recovery.

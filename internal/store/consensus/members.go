@@ -110,32 +110,38 @@ func (c *Core) applyChange(e *pb.Entry) {
 	if e.GetIndex() <= c.members.Index {
 		return
 	}
+	next := c.members.after(e.GetIndex(), e.Data, func(change *pb.ConfChangeV2) *pb.ConfState { return c.raft.ApplyConfChange(change) })
+	c.members, c.checkpointTimer = next, 0
+	c.learnRoster(next)
+	c.cfg.Log.Info("members changed", "index", next.Index, "replicas", next.addrs(), "voters", len(next.Voters), "copying", len(next.Learners))
+}
+
+// after returns the members that follow an entry which changes them.
+func (m membership) after(index uint64, data []byte, apply func(*pb.ConfChangeV2) *pb.ConfState) membership {
 	var change pb.ConfChangeV2
 	var n note
-	err := proto.Unmarshal(e.Data, &change)
+	err := proto.Unmarshal(data, &change)
 	if err == nil && len(change.Context) > 0 {
 		err = json.Unmarshal(change.Context, &n)
 	}
 	if err != nil {
-		panic(fmt.Sprintf("consensus: entry %d is not a change of members: %v", e.GetIndex(), err))
+		panic(fmt.Sprintf("consensus: entry %d is not a change of members: %v", index, err))
 	}
-	conf := c.raft.ApplyConfChange(&change)
-	next := membership{Index: e.GetIndex(), Voters: conf.Voters, Outgoing: conf.VotersOutgoing, Learners: conf.Learners}
-	for _, m := range append(slices.Clone(c.members.Members), n.Add) {
-		if next.votes(m.ID) || slices.Contains(next.Learners, m.ID) {
-			next.Members = append(next.Members, m)
+	conf := apply(&change)
+	next := membership{Index: index, Voters: conf.Voters, Outgoing: conf.VotersOutgoing, Learners: conf.Learners}
+	for _, one := range append(slices.Clone(m.Members), n.Add) {
+		if next.votes(one.ID) || slices.Contains(next.Learners, one.ID) {
+			next.Members = append(next.Members, one)
 		}
 	}
-	next.Invited = slices.DeleteFunc(append(slices.Clone(c.members.Invited), n.Invite), func(addr string) bool {
-		_, taken := next.find(func(m member) bool { return m.Addr == addr })
+	next.Invited = slices.DeleteFunc(append(slices.Clone(m.Invited), n.Invite), func(addr string) bool {
+		_, taken := next.find(func(one member) bool { return one.Addr == addr })
 		return addr == "" || addr == n.Dismiss || taken
 	})
-	if next.Removed = c.members.Removed; n.Dismiss != "" {
+	if next.Removed = m.Removed; n.Dismiss != "" {
 		next.Removed = append([]string{n.Dismiss}, next.Removed[:min(len(next.Removed), maxVoters)]...)
 	}
-	c.members, c.checkpointTimer = next, 0
-	c.learnRoster(next)
-	c.cfg.Log.Info("members changed", "index", next.Index, "replicas", next.addrs(), "voters", len(next.Voters), "copying", len(next.Learners))
+	return next
 }
 
 func single(kind pb.ConfChangeType, id uint64) *pb.ConfChangeSingle {

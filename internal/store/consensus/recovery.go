@@ -331,6 +331,9 @@ func (c *Core) keptEntries() (uint64, error) {
 	}
 	kept, whole := c.knownCommitted()
 	_, rewinds := c.rewindTo()
+	if rewinds && (c.advancing || c.anchoring) {
+		return 0, cell.Errorf(cell.Unavailable, "%s is replacing the checkpoint to which it must go back", c.cfg.Addr)
+	}
 	if (!whole || rewinds || c.blockedByDamage()) && (len(c.damage) == 0 || c.now.Boot-c.damagedAt < damageSettles) {
 		return 0, cell.Errorf(cell.Unavailable, "%s cannot read the end of its log, and is trying again", c.cfg.Addr)
 	}

@@ -36,6 +36,7 @@ type upkeep struct {
 	sinceCheckpoint           int64
 	checkpointTurns           int         // that have come since the last one
 	checkpointDue             bool        // and waits until the log has all that the App has, as a restart needs
+	anchoring, advancing      bool        // the checkpoint job may write an anchor, or the one that drops entries
 	arriving                  *checkpoint // from a peer, so far
 	scrubFrom                 uint64
 	tailChecked, checkingTail bool
@@ -120,7 +121,9 @@ func (c *Core) startCheckpoint() {
 	c.checkpointDue, c.sinceCheckpoint, c.checkpointTurns = false, 0, 0
 	var cp *checkpoint
 	caughtUp := c.fallback.Index > 0 && c.holds(c.restored)
-	anchors, slot := c.anchors, c.spareAnchor()
+	var anchor position
+	slot := c.spareAnchor()
+	c.anchoring = slot >= 0
 	save := func() error {
 		cp = encode()
 		err := c.files.saveCheckpoint(cp)
@@ -128,14 +131,17 @@ func (c *Core) startCheckpoint() {
 			err = c.files.remove(fallbackName)
 		}
 		if err == nil && slot >= 0 {
-			anchors[slot] = c.files.saveAnchor(slot, cp)
+			anchor = c.files.saveAnchor(slot, cp)
 		}
 		return err
 	}
 	c.chore(&c.checkpointing, save, func(err error) {
 		c.warnOn("cannot save a checkpoint", err)
-		if err == nil {
-			c.checkpointed, c.checkpointSize, c.anchors = cp.At.Index, len(cp.data), anchors
+		if c.anchoring = false; err == nil {
+			c.checkpointed, c.checkpointSize = cp.At.Index, len(cp.data)
+		}
+		if err == nil && slot >= 0 {
+			c.anchors[slot] = anchor
 		}
 		if err == nil && caughtUp {
 			c.fallback = position{}
@@ -190,16 +196,45 @@ func (c *Core) retain() {
 		c.checkpointTimer = 0
 	}
 	if keep = min(keep, saved+1); keep > c.files.log.FirstIndex() {
-		c.chore(&c.dropping, func() error { return c.dropBefore(keep, unapplied) }, func(err error) { c.warnOn("cannot drop old segments", err) })
+		c.dropBefore(keep, unapplied)
 	}
 }
 
-// dropBefore also keeps what some entries would pin, if they turned out to be committed. It runs off the loop.
-func (c *Core) dropBefore(keep uint64, unapplied span) error {
+func (c *Core) dropBefore(keep uint64, unapplied span) {
+	plan := c.planAdvance(keep)
+	if plan != nil && c.anchoring {
+		c.retentionTimer = 0
+		return
+	}
+	var anchor position
+	var advanced bool
+	var lost error
+	c.advancing = plan != nil
+	c.chore(&c.dropping, func() error {
+		keep, err := c.pinned(keep, unapplied)
+		if keep == 0 {
+			return err
+		}
+		if plan != nil {
+			anchor, advanced, lost = c.files.advanceAnchor(plan, keep)
+		}
+		return c.files.log.DropBefore(keep)
+	}, func(err error) {
+		c.warnOn("cannot drop old segments", err)
+		c.warnOn("cannot keep an earlier checkpoint", lost)
+		if c.advancing = false; advanced {
+			c.anchors[plan.toSlot] = anchor
+		}
+	})
+}
+
+// pinned lowers keep to what some entries would pin, if they turned out to be committed. It returns zero
+// if it cannot tell, and runs off the loop.
+func (c *Core) pinned(keep uint64, unapplied span) (uint64, error) {
 	for index := max(unapplied.From, 1); index <= unapplied.To; {
 		entries, err := c.files.log.Read(index, unapplied.To+1, maxMessageBytes)
 		if len(entries) == 0 || err != nil {
-			return err
+			return 0, err
 		}
 		for _, e := range entries {
 			if index++; isApps(e) {
@@ -207,7 +242,7 @@ func (c *Core) dropBefore(keep uint64, unapplied span) error {
 			}
 		}
 	}
-	return c.files.log.DropBefore(keep)
+	return keep, nil
 }
 
 // keep is the first entry that the App needs.

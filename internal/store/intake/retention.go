@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -38,6 +39,18 @@ func (c *Core) Awaited() uint64 {
 		return c.applied.Keep(c.cfg.Retain)
 	}
 	return c.applied.Keep(0)
+}
+
+// Replay implements consensus.App.
+func (*Core) Replay(id consensus.Identity, index uint64, data []byte) (func(uint64, uint64, []byte) error, func() []byte, error) {
+	own := New(Config{})
+	apply := func(index, term uint64, data []byte) error {
+		if own.index = index; len(data) == 0 {
+			return nil
+		}
+		return own.apply(term, data)
+	}
+	return apply, own.Checkpoint, own.Restore(id, index, data)
 }
 
 // AppliedWatermark implements consensus.App.

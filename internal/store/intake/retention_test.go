@@ -46,3 +46,19 @@ func TestARestartedReplicaAgesItsEntriesAndSeesTheReadersInThoseItHasNotApplied(
 		t.Fatalf("a reader at 3 pins the entries from %d", first)
 	}
 }
+
+func TestAReplayGivesTheStateThatWasApplied(t *testing.T) {
+	r := newRig(t)
+	h := r.enrol("h")
+	earlier, index, from := r.follower.Checkpoint(), r.index, len(r.log)
+	h.send(r.now.Wall, r.now.Wall)
+	r.run(3 * time.Second)
+	apply, encode, err := r.leader.Replay(r.id, index, earlier)
+	r.check(err)
+	for i, e := range r.log[from:] {
+		r.check(apply(index+uint64(i)+1, e.Term, marshal(e)))
+	}
+	if string(encode()) != string(r.follower.Checkpoint()) {
+		t.Fatal("the states differ")
+	}
+}

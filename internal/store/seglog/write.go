@@ -176,6 +176,21 @@ func (l *Log) Reset(index, term uint64) error {
 	return l.syncWithout(old)
 }
 
+// FirstAfterDrop returns the first entry that DropBefore would leave.
+func (l *Log) FirstAfterDrop(index uint64) (uint64, error) {
+	l.mu.Lock()
+	holder := l.segments[max(l.segmentAt(index), 0)]
+	l.mu.Unlock()
+	if !holder.isShelf() || index <= holder.first {
+		return holder.first, nil
+	}
+	segments, err := l.shelved(holder)
+	if segments == nil {
+		return holder.first, err
+	}
+	return segments[segmentAt(segments, index)].first, nil
+}
+
 // DropBefore durably removes the closed segments whose entries are all before index.
 func (l *Log) DropBefore(index uint64) error {
 	l.mu.Lock()
