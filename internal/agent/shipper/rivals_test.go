@@ -112,3 +112,23 @@ func TestP6AdoptingACopyLeavesItsConnectedOriginalAlone(t *testing.T) {
 	w.wantAllLanded()
 	w.wantStates("live 2, retired 1")
 }
+
+// The store sees no id of the retry, and its time is not the first try's.
+func TestP1ARetryWithALocalIDLandsOnceThoughItsFirstTryWasStamped(t *testing.T) {
+	w, m := newWorld(t, 1)
+	twin := m.add(m.fs.Copy())
+	twin.localIDs = true
+	twin.reboot()
+	w.run(5 * time.Second)
+	for i := range 10 {
+		retry := m.meter(fmt.Sprint("meter-", i))
+		first := retry
+		first.Time = 0
+		m.give(first)
+		w.run(300 * time.Millisecond)
+		twin.give(retry)
+		w.run(300 * time.Millisecond)
+	}
+	w.run(3 * time.Second)
+	w.wantAllLanded()
+}

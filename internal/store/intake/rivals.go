@@ -119,7 +119,7 @@ func (r *rivalry) unread(d *draft, s *Session, b *batch) (extent, error) {
 
 func (r *rivalry) compare(host string, keys []eventKey, unread extent) error {
 	for _, k := range keys {
-		if k.idle && r.refusals[host] >= maxRenewRefusals {
+		if k.onlyKept || k.idle && r.refusals[host] >= maxRenewRefusals {
 			continue
 		}
 		for epoch, read := range unread {
@@ -139,7 +139,9 @@ func (r *rivalry) note(p event.Producer, keys []eventKey) {
 		w.keys[p.Epoch] = map[uint64]event.Seq{}
 	}
 	for _, k := range keys {
-		w.keys[p.Epoch][k.hash] = k.seq
+		if !k.onlySought {
+			w.keys[p.Epoch][k.hash] = k.seq
+		}
 	}
 	w.size, r.size = w.size+len(keys), r.size+len(keys)
 	for r.size > maxWatchedKeys {
@@ -154,9 +156,12 @@ type eventKey struct {
 	hash uint64
 	seq  event.Seq
 	idle bool // it is a renew with no meter
+	// Most keys are both looked for and kept.
+	onlySought, onlyKept bool
 }
 
-// keysOf gives each event a key for its sandbox, type and first time, since a rival's ids may be local. Those whose ids are known have another.
+// keysOf gives each event a key for its sandbox, type and first time, since a rival's ids may be local. Those whose ids
+// are known have another. A local id can be that of any such event of its sandbox and type, whatever the time.
 func keysOf(b *batch) (keys []eventKey) {
 	s, first := scratches.Get().(*scratch), event.Seq(b.FirstSeq)
 	defer scratches.Put(s)
@@ -166,10 +171,12 @@ func keysOf(b *batch) (keys []eventKey) {
 		k := eventKey{seq: first + event.Seq(i), idle: e.Type == event.Renew && len(s.columns.Shapes[s.columns.Refs[i]].Meters) == 0}
 		k.hash = xxh3.HashStringSeed(e.Sandbox, uint64(e.FirstTime())<<3|uint64(e.Type))
 		keys = append(keys, k)
-		if hash, known := clues.KeyOf(k.seq, e); known {
-			k.hash = hash
+		hash, known := clues.KeyOf(k.seq, e)
+		if k.hash = hash; known {
 			keys = append(keys, k)
 		}
+		k.hash, k.onlyKept, k.onlySought = xxh3.HashStringSeed(e.Sandbox, uint64(e.Type)), known, !known
+		keys = append(keys, k)
 	}
 	return keys
 }
