@@ -285,7 +285,7 @@ func (j *Journal) NextCommit() *Job {
 	c.closed, j.committing = true, true
 	err := j.makeRoom(int64(c.bytes()))
 	w := write{commit: c, file: j.file, marks: j.marks, witness: j.witness.files, epoch: j.state.Epoch, salt: j.salt, after: j.Saved(), offset: j.active().bytes, room: j.room()}
-	w.ahead = j.wall.ahead.nextWrite(j.fs, j.dir)
+	w.ahead = j.ahead.nextWrite(j.fs, j.dir)
 	w.ids = j.ids.BeginLog(j.history.at(c.first + event.Seq(c.run.Len()) - 1))
 	return &Job{
 		run: func() error {
@@ -380,7 +380,7 @@ func (j *Journal) finishCommit(w *write, err error) error {
 			j.bytes += headerBytes + int64(r.length)
 			j.counts.Events += uint64(r.count)
 		}
-		j.wall.ahead.wrote(w.ahead)
+		j.ahead.wrote(w.ahead)
 		j.sandboxes.noteCommit(c)
 		for _, token := range c.holds {
 			j.Release(token)

@@ -23,7 +23,6 @@ type wallWatch struct {
 	opened, since, seen time.Duration
 	// When it last found ids gone: at its start, or from the cell's log. The clock may have shown their times before that.
 	bereft time.Duration
-	ahead  ahead
 }
 
 func newWallWatch(now clock.Now) wallWatch {
@@ -108,7 +107,7 @@ func (c *ageCheck) forgotten(asked, truly event.Time) error {
 	if asked > c.fastAfter {
 		right = min(right, asked.Add(-c.fastBy))
 	}
-	unplaced := c.recent && !c.at.unchecked && right > c.at.time.Add(c.j.opt.MaxSkew) && c.j.wall.ahead.mayBeOfLostID(asked, c.j.floor.Add(-justShown))
+	unplaced := c.recent && !c.at.unchecked && right > c.at.time.Add(c.j.opt.MaxSkew) && c.j.ahead.mayBeOfLostID(asked, c.j.floor.Add(-justShown))
 	if asked == event.Unset || right > c.upTo && !unplaced || c.from <= asked && asked <= c.to {
 		return nil
 	}

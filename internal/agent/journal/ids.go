@@ -141,7 +141,7 @@ func (a *admission) admit(try *attempt, q retryid.Query, result *Saved) error {
 	case a.refusal != nil:
 		return a.refusal
 	}
-	a.j.wall.ahead.note(try.dated, a.wall, a.past)
+	a.j.ahead.note(try.dated, a.wall, a.past)
 	a.j.ids.Add(&retryid.Entry{
 		Key: q.Key, Position: a.j.history.at(result.Seq), Time: result.Time, Moved: result.Moved, Content: try.content, Asked: asked,
 	}, retryid.Age{Saved: a.savedAt, Dated: try.asked})
@@ -285,7 +285,7 @@ func (j *Journal) loadIDs(now clock.Now) (err error) {
 		Saved: j.history.end(), Replay: source.replay, Lacks: source.lacks, SavedBy: source.savedBy, Losing: j.noteLostIDs,
 	})
 	if err == nil {
-		err = j.wall.ahead.load(j.opt.FS, j.opt.Dir, j.ids.Forgotten(), j.floor)
+		err = j.ahead.load(j.opt.FS, j.opt.Dir, j.ids.Forgotten(), j.floor)
 	}
 	if err == nil {
 		// Their log may be all that is left of a damaged record. If this fails, deleting a segment tries again.

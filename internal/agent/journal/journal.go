@@ -17,6 +17,8 @@
 //	running                 the sandboxes that were running at some position
 //	running.dropped         those that neither that nor memory has room for; see running/spill.go
 //	recalled                how much of what other journals of the host have landed is among them; see recall.go
+//	ahead                   the future times that retries can have; see ahead.go
+//	run-*                   empty; where each run began, in case an older state is restored; see runmarks.go
 //	unreadable-*            empty; since when starts have failed for a read; see patience.go
 //	ids-*                   the ids that are remembered; see package retryid
 //
@@ -116,6 +118,7 @@ type Journal struct {
 	rewriteReads        patience
 	wall                wallWatch
 	recalled            recalled
+	ahead               ahead
 	idReads             patience
 	kept                keptFiles // the first release's files of ids
 	sandboxes           sandboxes

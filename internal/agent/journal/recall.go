@@ -225,10 +225,8 @@ func (r *Recall) Take(epoch event.Epoch, first event.Seq, c *event.Columns, clue
 func (r *Recall) take(at place, e *event.Event, clues clue.Set, w *scratch) error {
 	ids := r.j.ids
 	entry := retryid.Entry{Position: at, Time: e.Time, Moved: e.Moved(), Content: w.contentHash(e)}
-	key, keyed := clues.Key(at.Seq)
-	if e.ID != "" {
-		key = retryid.Key(e.ID)
-	} else if !keyed {
+	key, keyed := clues.KeyOf(at.Seq, e)
+	if !keyed {
 		r.twins = true
 		for entry.Key = w.twinKey(e, e.FirstTime()); ; entry.Key++ {
 			if other, known, err := ids.FindRecalled(entry.Key); err != nil || known && other.Position == at {
@@ -413,9 +411,9 @@ func (r *Recall) Done() error {
 // lackIDsUpTo takes it that a reading which began at boot has missed the ids of another journal, up to a time.
 func (j *Journal) lackIDsUpTo(t event.Time, boot time.Duration) {
 	if t >= j.floor.Add(-justShown) {
-		j.wall.bereft, j.wall.ahead.used = boot, true
-		j.wall.ahead.loseUpTo(t)
-		_ = j.wall.ahead.nextWrite(j.fs, j.dir).run() // the next commit writes it too
+		j.wall.bereft, j.ahead.used = boot, true
+		j.ahead.loseUpTo(t)
+		_ = j.ahead.nextWrite(j.fs, j.dir).run() // the next commit writes it too
 	}
 }
 
