@@ -44,6 +44,14 @@ def first_events(listed: list[Sandbox], history: list[Change], now: int) -> list
 
 
 class ClientTest(unittest.TestCase):
+    def test_a_history_that_is_too_large_for_one_lookup_is_taken_up(self) -> None:
+        agent, at = Agent(os.environ["AGENT"]), datetime.now(UTC)
+        names = [Name("large", str(i)) for i in range(200)]
+        starts = [Change(name, "start", at, Size(1), labels={"prompt": "я" * 15_000}) for name in names]
+        Tracker(agent, starts).close()
+        self.assertEqual({Name(s["tenant"], s["sandbox"]) for s in agent.running()}, set(names))
+        Tracker(agent).close()
+
     def test_a_window_is_read_whole_past_a_dead_replica(self) -> None:
         tracker = Tracker(Agent(os.environ["AGENT"]))
         at = datetime.now(UTC) + timedelta(seconds=3)  # so that it is not moved

@@ -5,13 +5,13 @@ import math
 import time
 
 from .agent import Agent
-from .events import Found, Listing
+from .events import Event, Found, Listing
 from .history import steady
 from .lifecycle import Lifecycles
 from .timeline import CLOCK_SLACK, Clock
 from .transport import RETRY_PAUSE, Error
 
-MAX_SEND = 200  # events in one request; 200 of the largest fit its limit
+MAX_SEND = 200  # events in one request, which is halved if it is too large
 _MAX_SURVEYS = 3  # how often a history is looked up while something else changes the list
 _RECALL_WAIT = 2  # seconds for a journal that may be a copy to bring its list up to date
 _LASTING = ("forbidden", "not_found", "invalid", "too_large")  # trying again is no use
@@ -36,6 +36,15 @@ def _may_change(listing: Listing) -> bool:
     return listing.get("behind", False) or listing.get("unchecked", False) and any("ended" in listed for listed in listing["sandboxes"])
 
 
+def _look_up(agent: Agent, events: list[Event]) -> list[Found]:
+    try:
+        return agent.lookup(events)
+    except Error as refusal:
+        if refusal.code != "too_large" or len(events) == 1:
+            raise
+    return _look_up(agent, events[:len(events) // 2]) + _look_up(agent, events[len(events) // 2:])
+
+
 def _survey(cycles: Lifecycles, agent: Agent, clock: Clock) -> None:
     """It asks again if the list changes meanwhile, as when the clock is corrected, or an append was under way when the last daemon died."""
     def ask() -> tuple[Listing, int, int]:
@@ -49,7 +58,7 @@ def _survey(cycles: Lifecycles, agent: Agent, clock: Clock) -> None:
     for _ in range(_MAX_SURVEYS if "max_late_ms" in listing else 0):  # an agent of 0.2 has no lookup
         found, questions = [], cycles.questions()
         while events := list(itertools.islice(questions, MAX_SEND)):
-            found += agent.lookup(events)
+            found += _look_up(agent, events)
         before, was = listing, offset
         listing, asked, offset = ask()
         if abs(offset - was) <= CLOCK_SLACK and all(listing.get(key) == before.get(key) for key in ("unchecked", "behind", "sandboxes")):
