@@ -174,6 +174,7 @@ func (l *lifecycles) reconcile(list Running, asked event.Time, found []Found) {
 		if s.run == nil {
 			l.takeUnlisted(s, earlier)
 		}
+		l.takeOvertaking(s)
 	}
 }
 
@@ -240,6 +241,30 @@ func (l *lifecycles) takeUnlisted(s *tracked, earlier event.Time) {
 	}
 	// If a later event went before its first renew, the next tracker would take a slow clock to have dated it.
 	l.past.ordered = l.past.ordered || last.replay.TooOld && !last.Step.stops()
+}
+
+// takeOvertaking takes the renews that overtook a saved stop, and are yet to be repaired for a take that they overtook too.
+func (l *lifecycles) takeOvertaking(s *tracked) {
+	var known *replay
+	for _, t := range s.tasks {
+		if t.replay.Known {
+			known = t.replay
+		}
+	}
+	if known == nil || known.Overtaking.Time == event.Unset {
+		return
+	}
+	last, lease := known.Overtaking.Time-l.past.offset, time.Duration(known.Overtaking.LeaseMS)*time.Millisecond
+	if lease < minLease || last <= known.when || last > l.clock.now {
+		return
+	}
+	step := event.Time((lease / 3).Microseconds())
+	s.sized, s.listed, l.past.lease = strides{{last - (last-known.when)/step*step, last, step}}, last, max(l.past.lease, lease)
+	if s.run == nil {
+		s.voided = last
+	} else {
+		s.stale = s.run.last
+	}
 }
 
 // lookAhead notes for each change what the later ones say of it, and whether the history begins within the listed run.

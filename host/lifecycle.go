@@ -56,6 +56,8 @@ type tracked struct {
 	takeUp        *takeUp    // until its history has been saved
 	sized         strides    // the times of its latest events that gave a size
 	stale         event.Time // those after this give a wrong one
+	since         event.Time // its latest change
+	voided        event.Time // those between its stop and this have no lease
 	listed        event.Time // the time that the journal's list gave it
 	kept          event.Time // until then, though it has stopped, as a take may come that its renews overtook too
 	waits         event.Time // in a crowd, the time of the next thing that it has to save, if that is known
@@ -74,7 +76,31 @@ type run struct {
 	back    event.Time    // and then yes again
 	lapse   event.Time    // the last evidence before the no
 
-	doubtful bool // its take may be an old one, given again
+	later    []reply // what it has said since back, while that renew waits for the journal
+	doubtful bool    // its take may be an old one, given again
+}
+
+// reply is what Alive said. A yes shows life when it was asked, and a no shows death only by when it answered.
+type reply struct {
+	at    event.Time
+	alive bool
+}
+
+// returning reports whether the renew that follows a no and a yes has yet to be saved.
+func (r *run) returning() bool { return r.dead != 0 && r.back != 0 }
+
+// hear takes Alive's replies in order, as far as the journal has followed them.
+func (r *run) hear() {
+	for ; len(r.later) > 0 && !r.returning(); r.later = r.later[1:] {
+		switch said := r.later[0]; {
+		case !said.alive && r.dead == 0:
+			r.dead, r.back, r.lapse = said.at, 0, max(r.seen, r.last)
+		case said.alive && r.dead != 0:
+			r.back = said.at
+		case said.alive:
+			r.seen = said.at
+		}
+	}
 }
 
 // step is an event, and what follows from the journal's answer: a result, or a refusal.
@@ -134,12 +160,17 @@ func (l *lifecycles) due() (names []Name) {
 		if r == nil && !s.ready && !s.unsure && s.kept <= l.clock.now {
 			delete(l.sandboxes, name)
 		}
-		if r == nil || len(s.tasks) > 0 || s.takeUp != nil || s.unsure || r.dead != 0 && r.back != 0 {
+		if r == nil || len(s.tasks) > 0 || s.takeUp != nil || s.unsure {
 			continue
 		}
 		next := r.last.Add(r.step)
 		if r.seen >= next { // that renew waits for the journal
 			next = r.seen.Add(r.step)
+		}
+		if n := len(r.later); n > 0 && r.later[n-1].alive {
+			next = r.later[n-1].at.Add(r.step)
+		} else if n == 0 && r.returning() {
+			next = r.back.Add(r.step)
 		}
 		if l.clock.now >= next {
 			names = append(names, name)
@@ -154,14 +185,16 @@ func (l *lifecycles) heard(name Name, asked event.Time, alive bool) {
 	if s == nil || s.run == nil || asked < s.run.began {
 		return
 	}
-	switch r := s.run; {
-	case !alive && r.dead == 0:
-		r.dead, r.back, r.lapse = asked, 0, max(r.seen, r.last)
-	case alive && r.dead != 0:
-		r.back = asked
-		l.turn(name)
+	r := s.run
+	switch n := len(r.later); {
+	case alive && n > 1 && r.later[n-1].alive && r.later[n-2].alive:
+		r.later[n-1].at = asked
 	case alive:
-		r.seen = asked
+		r.later = append(r.later, reply{asked, true})
+	case n == 0 || r.later[n-1].alive:
+		r.later = append(r.later, reply{l.clock.now, false})
+	}
+	if r.hear(); alive {
 		l.turn(name)
 	}
 }
@@ -199,6 +232,9 @@ func (l *lifecycles) next(s *tracked, limit int) []step {
 	if s.unsure {
 		return nil
 	}
+	if s.run != nil {
+		s.run.hear()
+	}
 	if steps := l.repairs(s, limit); len(steps) > 0 {
 		return steps
 	}
@@ -219,8 +255,13 @@ func (l *lifecycles) next(s *tracked, limit int) []step {
 	if s.run == nil {
 		return nil
 	}
+	return l.renewsHeard(s, limit)
+}
+
+// renewsHeard returns the renews that Alive's replies call for.
+func (l *lifecycles) renewsHeard(s *tracked, limit int) []step {
 	r := s.run
-	if steps := l.renews(s, r.seen, limit); len(steps) > 0 || r.dead == 0 || r.back == 0 {
+	if steps := l.renews(s, r.seen, limit); len(steps) > 0 || !r.returning() {
 		return steps
 	}
 	return []step{l.renew(s, r.back)} // with none for the time in which it was not alive
@@ -247,6 +288,14 @@ func (l *lifecycles) leadUp(s *tracked, t *task, limit int) []step {
 	}
 	at, _ := l.locate(s, t.at)
 	at = min(at, l.clock.now)
+	if r.returning() && r.back <= at && (!t.Step.takes() || at > r.back.Add(l.lease)) { // it was the same run that came back
+		return l.renewsHeard(s, limit)
+	}
+	if t.Step.stops() {
+		if steps := l.voids(s, at, limit); len(steps) > 0 {
+			return steps
+		}
+	}
 	again := t.Step.takes() && r.lapse != 0 && at > r.lapse && (r.dead != 0 || at <= r.back.Add(l.lease))
 	if again || t.Step == Start { // the name is used again, and nobody said when it stopped
 		at = min(at, r.seen)
@@ -344,11 +393,11 @@ func (l *lifecycles) apply(s *tracked, t *task, at event.Time) {
 	if at > l.clock.now.Add(maxPrompt) { // the journal does not let it keep such a time
 		at = l.clock.now
 	}
-	if t.Step.sizes() && t.Size != s.size {
-		s.size, s.stale = t.Size, at
+	if s.since = at; t.Step.sizes() && (t.Size != s.size || s.voided != 0) {
+		s.size, s.stale, s.voided = t.Size, at, 0
 	}
 	if t.Step.stops() {
-		if s.run != nil && s.run.last > at {
+		if s.run != nil && len(s.sized.after(at, 1)) > 0 {
 			s.kept = l.clock.now.Add(maxOvertaken)
 		}
 		s.run = nil

@@ -191,7 +191,7 @@ func (m *machine) renew(alive func(Name) bool) {
 	slices.SortFunc(due, func(a, b Name) int { return slices.Compare([]byte(a.Sandbox), []byte(b.Sandbox)) })
 	m.script.add("due", due)
 	for _, name := range due {
-		m.script.add("heard", name, alive(name))
+		m.script.add("heard", name, m.tracker.clock.now, alive(name))
 		m.tracker.heard(name, m.tracker.clock.now, alive(name))
 	}
 }

@@ -74,11 +74,29 @@ func (l *lifecycles) repairs(s *tracked, limit int) (steps []step) {
 		return nil
 	}
 	for _, at := range s.sized.after(s.stale, limit) {
-		reason := fmt.Sprint("resized ", s.size.VCPUMilli, " ", s.size.MemoryMiB, " ", int64(l.clock.now))
+		reason := fmt.Sprint("resized ", s.size.VCPUMilli, " ", s.size.MemoryMiB, " ", int64(l.clock.now), " ", int64(s.since))
 		steps = append(steps, l.own(s, event.Renew, at, reason, s.size, func() { s.stale = at }))
 	}
 	if len(steps) == 0 {
 		s.stale = 0
+	}
+	return steps
+}
+
+// voids says again, with no lease, each event that has overtaken a stop, or else the time between them would be charged.
+// One alone is not. They go before the stop, so that a later tracker still finds the sandbox listed.
+func (l *lifecycles) voids(s *tracked, stop event.Time, limit int) (steps []step) {
+	if stop < s.since || stop < l.clock.now.Add(-l.past.reach) { // it is of an earlier run, or will be refused
+		return nil
+	}
+	times := s.sized.after(max(stop, s.voided), limit+1)
+	if len(times) < 2 && s.voided <= stop {
+		return nil
+	}
+	for _, at := range times[:min(len(times), limit)] {
+		void := l.own(s, event.Renew, at, fmt.Sprint("void ", int64(stop)), s.size, func() { s.voided = at })
+		void.event.Values = terms(s.size, 0)
+		steps = append(steps, void)
 	}
 	return steps
 }

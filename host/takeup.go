@@ -123,6 +123,7 @@ func (u *takeUp) note(t *task, at event.Time) {
 func (l *lifecycles) recall(s *tracked, t *task) {
 	u, at := s.takeUp, t.replay.when
 	u.note(t, at)
+	s.since = max(s.since, min(at, l.clock.now))
 	if u.since, u.savedBy = min(u.since, l.clock.now), min(max(u.savedBy, t.replay.savedBy), l.clock.now); !u.listed || t.Step.stops() {
 		return
 	}
@@ -182,15 +183,19 @@ func (l *lifecycles) closeGap(s *tracked, t *task, limit int) []step {
 	switch {
 	case u.restored && u.outage.up != 0 && !u.outage.covers(at) && t.needsRun():
 		return l.restore(s, at)
-	case r == nil || at <= r.last:
+	case r == nil:
 		return nil
+	case at <= r.last:
 	case u.outage.down != 0 && !u.outage.covers(at) && (u.outage.up != 0 || !t.Step.stops()):
 		return l.endAtOutage(s, limit)
 	case t.Step == Start || t.Step.takes() && !u.runs:
 		u.runs = false
 		return []step{l.gone(s, r.last)}
 	}
-	return l.renews(s, at, limit)
+	if steps := l.renews(s, at, limit); len(steps) > 0 || !t.Step.stops() {
+		return steps
+	}
+	return l.voids(s, at, limit)
 }
 
 // endAtOutage ends a run when its machine went down.

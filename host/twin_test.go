@@ -63,6 +63,7 @@ func TestPythonMakesTheSameEvents(t *testing.T) {
 		runWorld(t, seed, &script, (*world).slowBoots)
 		runWorld(t, seed, &script, (*world).uncheckedSteps)
 		runWorld(t, seed, &script, (*world).crowdedReboots)
+		runWorld(t, seed, &script, (*world).lateStops)
 	}
 	script.replayInPython(t)
 }

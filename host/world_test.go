@@ -51,6 +51,8 @@ type world struct {
 	random *rand.Rand
 	lives  []*life
 	story  []string
+
+	trusting bool // the tracker has no Alive
 }
 
 func (w *world) tell(what ...any) {
@@ -122,7 +124,7 @@ func (w *world) pass(d time.Duration) {
 		}
 		if w.tracker != nil {
 			w.renew(func(name Name) bool {
-				return slices.ContainsFunc(w.lives, func(l *life) bool { return l.Name == name && l.size != 0 })
+				return w.trusting || slices.ContainsFunc(w.lives, func(l *life) bool { return l.Name == name && l.size != 0 })
 			})
 			w.send(w.random)
 		}

@@ -55,8 +55,8 @@ def replay(lines: Iterable[str]) -> int:
                 got = is_refused(cycles, change_of(change))
             case ["due", names]:
                 got, want = sorted(cycles.due()), [name_of(name) for name in names or []]
-            case ["heard", name, alive]:
-                cycles.heard(name_of(name), cycles.clock.now, alive)
+            case ["heard", name, asked, alive]:
+                cycles.heard(name_of(name), micros(asked), alive)
             case ["relist", listing]:
                 cycles.relist(listing, cycles.clock.now)
             case ["plan", limit, events, by_journal, clock]:

@@ -64,6 +64,7 @@ def reconcile(
         _look_ahead(sandbox, clock)
         if not sandbox.run and sandbox.take_up:
             _take_unlisted(past, sandbox.take_up, sandbox.tasks[-1], earlier)
+        _take_overtaking(past, sandbox, clock)
 
 
 def _date(task: Task, offset: int) -> None:
@@ -113,6 +114,22 @@ def _take_unlisted(past: Past, up: TakeUp, last: Task, earlier: int) -> None:
         up.outage = _outage_from(past, last.found.ended - earlier)
     # If a later event went before its first renew, the next tracker would take a slow clock to have dated it.
     past.ordered = past.ordered or last.found.too_old and not last.change.stops
+
+
+def _take_overtaking(past: Past, sandbox: Tracked, clock: Timeline) -> None:
+    """Takes the renews that overtook a saved stop, and are yet to be repaired for a take that they overtook too."""
+    known = next((task for task in reversed(sandbox.tasks) if task.found.known), None)
+    if not known or not known.found.overtaking:
+        return
+    last, lease = known.found.overtaking - past.offset, known.found.overtaking_lease
+    if lease < MIN_LEASE or not known.when < last <= clock.now:
+        return
+    step = lease // 3
+    sandbox.sized, sandbox.listed, past.lease = [Stride(last - (last - known.when) // step * step, last, step)], last, max(past.lease, lease)
+    if sandbox.run:
+        sandbox.stale = sandbox.run.last
+    else:
+        sandbox.voided = last
 
 
 def _look_ahead(sandbox: Tracked, clock: Timeline) -> None:

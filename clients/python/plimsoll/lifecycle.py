@@ -19,7 +19,7 @@ from .events import Event, Found, Listing, Name, Saved, from_micros, micros
 from .history import reconcile, steady
 from .renews import Renewer
 from .repeats import Repeats, Task, not_running, other_amounts
-from .state import Planned, Stride, Tracked
+from .state import Planned, Reply, Run, Stride, Tracked
 from .takeup import Replay
 from .timeline import CLOCK_SLACK, MAX_PROMPT, Timeline
 from .transport import Error
@@ -86,9 +86,7 @@ class Lifecycles:
             del self._sandboxes[name]
         for name, sandbox in self._sandboxes.items():
             run = sandbox.run
-            if not run or now < run.last + run.step or sandbox.tasks or sandbox.take_up or sandbox.unsure or run.dead and run.back:
-                continue
-            if run.seen < run.last + run.step or now >= run.seen + run.step:  # or else that renew waits for the journal
+            if run and not (sandbox.tasks or sandbox.take_up or sandbox.unsure) and now >= run.next_question():
                 names.append(name)
         return names
 
@@ -97,15 +95,15 @@ class Lifecycles:
         run = self._sandboxes[name].run if name in self._sandboxes else None
         if not run or asked < run.began:
             return
-        if not alive:
-            if not run.dead:
-                run.dead, run.back, run.lapse = asked, 0, max(run.seen, run.last)
-            return
-        if run.dead:
-            run.back = asked
-        else:
-            run.seen = asked
-        self._turn(name)
+        if alive and len(run.later) > 1 and run.later[-1].alive and run.later[-2].alive:
+            run.later[-1] = Reply(asked, True)
+        elif alive:
+            run.later.append(Reply(asked, True))
+        elif not run.later or run.later[-1].alive:
+            run.later.append(Reply(self.clock.now, False))
+        run.hear()
+        if alive:
+            self._turn(name)
 
     def plan(self, limit: int) -> list[Planned]:
         """Up to limit events to save next, all dated by one clock. Nothing comes of them until their done is called, in order."""
@@ -143,6 +141,8 @@ class Lifecycles:
         """The first thing that a sandbox has to save."""
         if sandbox.unsure:
             return []
+        if sandbox.run:
+            sandbox.run.hear()
         if repairs := self._renewer.repairs(sandbox, limit):
             return repairs
         if sandbox.take_up and (steps := Replay(self._renewer, sandbox, sandbox.take_up, self._finish).plan(limit)):
@@ -152,10 +152,12 @@ class Lifecycles:
             self._finish(sandbox, not_running(sandbox.tasks[0].change))
         if sandbox.tasks:
             return self._lead_up(sandbox, sandbox.tasks[0], limit) or [self._change(sandbox, sandbox.tasks[0])]
-        if not run:
-            return []
+        return self._renews_heard(sandbox, run, limit) if run else []
+
+    def _renews_heard(self, sandbox: Tracked, run: Run, limit: int) -> list[Planned]:
+        """The renews that the replies of alive call for."""
         renews = self._renewer.renews(sandbox, run, run.seen, limit)
-        if renews or not (run.dead and run.back):
+        if renews or not run.returning:
             return renews
         return [self._renewer.renew(sandbox, run, run.back)]  # with none for the time in which it was not alive
 
@@ -171,6 +173,10 @@ class Lifecycles:
         if task.repeat or not (run := sandbox.run):
             return []
         at = min(self._locate(sandbox, task.at)[0], self.clock.now)
+        if run.returning and run.back <= at and (not task.change.takes or at > run.back + self._lease):  # it was the same run that came back
+            return self._renews_heard(sandbox, run, limit)
+        if task.change.stops and (voids := self._renewer.voids(sandbox, at, limit)):
+            return voids
         again = task.change.takes and 0 < run.lapse < at and (run.dead or at <= run.back + self._lease)
         if again or task.change.step == "start":  # the name is used again, and nobody said when it stopped
             at = min(at, run.seen)

@@ -73,10 +73,11 @@ class Renewer:
         change = task.change
         if at > self.clock.now + MAX_PROMPT:  # the journal does not let it keep such a time
             at = self.clock.now
-        if change.sizes and change.size != sandbox.size:
-            sandbox.size, sandbox.stale = Size(*change.size), at
+        sandbox.since = at
+        if change.sizes and (change.size != sandbox.size or sandbox.voided):
+            sandbox.size, sandbox.stale, sandbox.voided = Size(*change.size), at, 0
         if change.stops:
-            if sandbox.run and sandbox.run.last > at:
+            if sandbox.run and sandbox.sized_after(at, 1):
                 sandbox.kept = self.clock.now + MAX_OVERTAKEN
             sandbox.run = None
             return
@@ -90,7 +91,7 @@ class Renewer:
 
     def repairs(self, sandbox: Tracked, limit: int) -> list[Planned]:
         """Says again, with the right size, each event that overtook a resize and would undo it."""
-        times = sandbox.stale_times(limit) if sandbox.stale else []
+        times = sandbox.sized_after(sandbox.stale, limit) if sandbox.stale else []
         if not times:
             sandbox.stale = 0
         return [self._repair(sandbox, at) for at in times]
@@ -99,7 +100,23 @@ class Renewer:
         def then() -> None:
             sandbox.stale = at
 
-        return self.own(sandbox, "renew", at, f"resized {sandbox.size[0]} {sandbox.size[1]} {self.clock.now}", sandbox.size, then)
+        return self.own(sandbox, "renew", at, f"resized {sandbox.size[0]} {sandbox.size[1]} {self.clock.now} {sandbox.since}", sandbox.size, then)
+
+    def voids(self, sandbox: Tracked, stop: int, limit: int) -> list[Planned]:
+        """Says again, with no lease, each event that has overtaken a stop, or else the time between them would be charged.
+        One alone is not. They go before the stop, so that a later tracker still finds the sandbox listed."""
+        if stop < sandbox.since or stop < self.clock.now - self.past.reach:  # it is of an earlier run, or will be refused
+            return []
+        times = sandbox.sized_after(max(stop, sandbox.voided), limit + 1)
+        return [self._void(sandbox, at, stop) for at in times[:limit]] if len(times) > 1 or sandbox.voided > stop else []
+
+    def _void(self, sandbox: Tracked, at: int, stop: int) -> Planned:
+        def then() -> None:
+            sandbox.voided = at
+
+        void = self.own(sandbox, "renew", at, f"void {stop}", sandbox.size, then)
+        void.event["values"] = terms(sandbox.size, 0)
+        return void
 
     def gone(self, sandbox: Tracked, at: int) -> Planned:
         """Ends a run whose stop was never reported."""

@@ -15,6 +15,13 @@ _MAX_STRIDES = 64
 UNKNOWN_DOWN = 1  # begins an outage from before the journal
 
 
+class Reply(NamedTuple):
+    """What alive said. A yes shows life when it was asked, and a no shows death only by when it answered."""
+
+    at: int
+    alive: bool
+
+
 @dataclass
 class Run:
     """A stay that the journal knows of."""
@@ -29,6 +36,31 @@ class Run:
     back: int = 0  # and then yes again
     lapse: int = 0  # the last evidence before the no
     doubtful: bool = False  # its take may be an old one, given again
+    later: list[Reply] = field(default_factory=list)  # what alive has said since back, while that renew waits for the journal
+
+    @property
+    def returning(self) -> bool:
+        """Whether the renew that follows a no and a yes has yet to be saved."""
+        return bool(self.dead and self.back)
+
+    def hear(self) -> None:
+        """Takes the replies in order, as far as the journal has followed them."""
+        while self.later and not self.returning:
+            at, alive = self.later.pop(0)
+            if not alive and not self.dead:
+                self.dead, self.back, self.lapse = at, 0, max(self.seen, self.last)
+            elif alive and self.dead:
+                self.back = at
+            elif alive:
+                self.seen = at
+
+    def next_question(self) -> int:
+        """When alive is to be asked."""
+        if self.later and self.later[-1].alive:
+            return self.later[-1].at + self.step
+        if not self.later and self.returning:
+            return self.back + self.step
+        return (self.seen if self.seen >= self.last + self.step else self.last) + self.step  # a renew may wait for the journal
 
 
 class Outage(NamedTuple):
@@ -106,6 +138,8 @@ class Tracked:
     take_up: TakeUp | None = None  # until its history has been saved
     sized: list[Stride] = field(default_factory=list)  # the times of its latest events that gave a size
     stale: int = 0  # those after this give a wrong one
+    since: int = 0  # its latest change
+    voided: int = 0  # those between its stop and this have no lease
     listed: int = 0  # the time that the journal's list gave it
     kept: int = 0  # until then, though it has stopped, as a take may come that its renews overtook too
     waits: int = 0  # in a crowd, the time of the next thing that it has to save, if that is known
@@ -122,11 +156,11 @@ class Tracked:
         else:
             self.sized = [*self.sized, Stride(at, at)][-_MAX_STRIDES:]
 
-    def stale_times(self, limit: int) -> list[int]:
+    def sized_after(self, time: int, limit: int) -> list[int]:
         times: set[int] = set()
         for stride in self.sized:
             step = max(stride.step, 1)
-            first = stride.first + max((self.stale - stride.first) // step + 1, 0) * step
+            first = stride.first + max((time - stride.first) // step + 1, 0) * step
             times.update(range(first, stride.last + 1, step)[:limit])
         return sorted(times)[:limit]
 

@@ -84,6 +84,7 @@ class Replay:
         """Takes a change that has no say in what the journal takes to be running."""
         up, at = self._up, task.when
         up.note(task, at)
+        self._sandbox.since = max(self._sandbox.since, min(at, self._clock.now))
         up.since, up.saved_by = min(up.since, self._clock.now), min(max(up.saved_by, task.saved_by), self._clock.now)
         if up.listed and not task.change.stops:
             grid = self._sandbox.sized[0]
@@ -133,14 +134,14 @@ class Replay:
             return repairs
         if up.restored and up.outage.up and not up.outage.covers(at) and task.needs_run:
             return self._restore(at)
-        if not (run := sandbox.run) or at <= run.last:
+        if not (run := sandbox.run):
             return []
-        if up.outage.down and not up.outage.covers(at) and (up.outage.up or not change.stops):
+        if at > run.last and up.outage.down and not up.outage.covers(at) and (up.outage.up or not change.stops):
             return self._end_at_outage(run, limit)
-        if change.step == "start" or change.takes and not up.runs:
+        if at > run.last and (change.step == "start" or change.takes and not up.runs):
             up.runs = False
             return [self._renewer.gone(sandbox, run.last)]
-        return self._renewer.renews(sandbox, run, at, limit)
+        return self._renewer.renews(sandbox, run, at, limit) or (self._renewer.voids(sandbox, at, limit) if change.stops else [])
 
     def _end_at_outage(self, run: Run, limit: int) -> list[Planned]:
         sandbox, up = self._sandbox, self._up

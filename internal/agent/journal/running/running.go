@@ -23,6 +23,8 @@ const (
 	// An event that was not moved can be appended this long after a later one: the longest hold.
 	// A greater step back is the clock's.
 	reorderWindow = 5 * time.Minute
+	// A daemon can be down for this long between a late stop and the take after it, and still repair the renews that overtook both.
+	overtakingKept = 24 * time.Hour
 )
 
 // Name identifies a sandbox.
@@ -120,6 +122,7 @@ type entry struct {
 	spell       event.Time // by whose clock Time was read, if that is known
 	boot        event.Time // see Source
 	stray       event.Time // of the first renew since a stop that is not known to have raced it
+	overtaking  Renewal    // see Table.Overtaking
 
 	Time, Ended, EndedIn          event.Time
 	VCPUMilli, MemoryMiB, LeaseMS int64
@@ -236,6 +239,20 @@ func (t *Table) SpellOf(name Name) event.Time {
 		return e.spell
 	}
 	return event.Unset
+}
+
+// Renewal is a renew's time and lease.
+type Renewal struct {
+	Time    event.Time `json:"time"`
+	LeaseMS int64      `json:"lease_ms"`
+}
+
+// Overtaking returns a sandbox's last renew if that is later than a stop which was saved after it, and than all since.
+func (t *Table) Overtaking(name Name) Renewal {
+	if e := t.find(name); e != nil {
+		return e.overtaking
+	}
+	return Renewal{}
 }
 
 // Down returns when the machine was last known to be up before it last rebooted, or the zero value.
@@ -368,7 +385,9 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 	raced := kind == event.Renew && !e.live && e.Time <= at && at <= e.Time.Add(raceWindow)
 	// A stop that was held or retried ends the renews that overtook it.
 	overtaken := Stops(kind) && e.last == event.Renew
-	if reordered && !overtaken || raced {
+	// A renew that is said again with no lease is being taken back for a stop, and the list keeps its interval until then.
+	void := kind == event.Renew && e.last == kind && at == e.Time && slices.Contains(sizes, event.Value{Name: event.LeaseMS})
+	if reordered && !overtaken || raced || void {
 		if u := (Turn{e.turned, e.live, e.twice}); !u.Precedes(kind) && kind != event.Renew { // one that it pairs with may follow
 			e.turned, e.twice = min(e.turned, at), true
 		}
@@ -380,6 +399,11 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 			e.resize(sizes)
 			return
 		}
+	}
+	if reordered && e.Time > e.overtaking.Time {
+		e.overtaking = Renewal{e.Time, e.LeaseMS}
+	} else if at >= e.overtaking.Time || at < e.Time && !reordered {
+		e.overtaking = Renewal{}
 	}
 	e.stray, e.spell, e.boot, e.slow = event.Unset, from.Spell, from.Boot, from.Slow
 	t.count(e, -1)
@@ -405,7 +429,7 @@ func (e *entry) convert(to Source) {
 	if e.boot == event.Unset || to.Boot == event.Unset || e.boot == to.Boot {
 		return
 	}
-	for _, t := range []*event.Time{&e.Time, &e.turned, &e.stray} {
+	for _, t := range []*event.Time{&e.Time, &e.turned, &e.stray, &e.overtaking.Time} {
 		if *t != event.Unset {
 			*t = max(*t+to.Boot-e.boot, 1)
 		}
@@ -431,6 +455,9 @@ func (e *entry) resize(sizes []event.Value) {
 func (t *Table) Correct(right *Table, wrong func(event.Time) bool) {
 	for r := range right.all {
 		e := t.find(r.name())
+		if e != nil && (r.overtaking != Renewal{} || wrong(e.overtaking.Time)) {
+			e.overtaking = r.overtaking
+		}
 		if e == nil || r.Time <= e.Time && !wrong(e.Time) {
 			continue
 		}
@@ -467,7 +494,9 @@ func (t *Table) Reboot(lastAlive Moment, skew time.Duration) {
 
 // Tidy forgets the sandboxes that stopped too long ago for an earlier event to follow unmoved.
 func (t *Table) Tidy(now event.Time) {
-	t.removeIf(func(e *entry) bool { return !e.live && e.Time < now.Add(-reorderWindow) })
+	t.removeIf(func(e *entry) bool {
+		return !e.live && e.Time < now.Add(-reorderWindow) && e.overtaking.Time < now.Add(-overtakingKept)
+	})
 }
 
 // removeIf asks about the entries in order, and gives those that stay new numbers.
