@@ -44,7 +44,7 @@ func (h *host) retry() {
 
 // retryOnEveryDisk sends a confirmed event, with its time, to each journal of its host that must not save it again. That
 // is one that has saved it, however damaged, and one that has been welcomed since it landed, or whose
-// session has outlasted that epoch. One that has started since and is cut off may save it, and must not land it.
+// session has outlasted that epoch. Any other may save it, and must not land it.
 // earlier is the agents that were running when it was seen to have landed, and left says that its epoch has left.
 func (w *world) retryOnEveryDisk(f *fact, happened event.Time, earlier map[*agent]bool, left bool, rounds int) {
 	w.after(1500*time.Millisecond, func() {
@@ -65,7 +65,7 @@ func (w *world) retryOnEveryDisk(f *fact, happened event.Time, earlier map[*agen
 				switch status := h.shipper.Status(); {
 				case slices.Contains(h.saved, f):
 					h.retryDated(f, happened)
-				case earlier != nil && !earlier[h.agent] && !status.Connected && !f.idStays && h.cellKeepsAll():
+				case earlier != nil && (!status.Connected || earlier[h.agent] && !left) && !f.idStays && h.cellKeepsAll():
 					h.retryCutOff(f, happened)
 				case earlier == nil || earlier[h.agent] && !left || !status.Connected || status.Problem != "":
 				case h.lostTime != h.lostTimeShown && h.ship.peer.closed: // its session ended while it was frozen, which no clock of its own shows
