@@ -20,4 +20,6 @@ An image's disk is then exactly a restarted original's, so it must either change
 
 **Tried.** A new epoch for every journal after a recovery closes the first two, since an image's disk is exactly a restarted original's. It failed three of the shipper's tests and 10 of the simulation's first 419 seeds, which hold that a journal that was never copied keeps its epoch. Forking before the events in doubt failed three tests too: after a watermark that was only too high, it made such events wait for an operator's word, or moved them.
 
+**Why it stays open.** Take a host that saves an event while its cell is down, and is told epoch 1, seq 3. In one history it was never copied, and the event must land as 1/3: that is its receipt, and it may have landed so before, unacknowledged, in a window whose digest covers the seq. In the other, an image landed another event as 1/3, on replicas that are now destroyed. The disk, the survivor and the bills are the same in both, and whatever else had been recorded would have gone with those replicas. So no fix can keep `host`, `epoch` and `seq` as an event's name. A checksum or a run in every exported id would mend it, but would change the id of each event that a consumer already has. Events that are saved after the recovered cell has been reached could avoid the old seqs, if every host took a new epoch at each recovery. That was not built: the seqs that collide first are those of the outage.
+
 **Tests.** `TestAnEpochAndSeqNameOneEventThoughACopyIsForgotten`. `TestAnEpochAndSeqNameOneEventThoughTheWatermarkStood` and `TestAnEpochAndSeqNameOneEventThoughARecoveryHasNoBills` show what remains.
