@@ -78,7 +78,7 @@ func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now 
 		state.Enrolment.Met = Verified{Position: Position{Seq: state.Enrolment.Count(met.Seq)}, Life: met.Life}
 	}
 	rejoin := state.Enrolment.Branch == nil && j.state.Epoch != 0
-	state.Past = slices.DeleteFunc(slices.Clone(state.Past), func(p Past) bool { return p.Epoch < j.segments[0].epoch })
+	state.Past = j.rememberedPast()
 	if old := j.state; old.Epoch != 0 {
 		state.Past = append(state.Past, Past{
 			Epoch: old.Epoch, Enrolment: old.Enrolment, EnrolFloor: old.EnrolFloor, Saved: j.Saved(), Landed: Position{Seq: j.reached},
@@ -123,6 +123,23 @@ func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now 
 	j.counts.Moved += moved
 	j.opt.Rejoin = j.opt.Rejoin && !rejoin
 	return nil
+}
+
+// keptEpochs is how many epochs are remembered after their segments are gone, so that a recovered cell which lacks
+// their events can be told. Together they have at most keptSpans, which a hello has room for.
+const keptEpochs, keptSpans = 64, maxRuns
+
+func (j *Journal) rememberedPast() []Past {
+	past, epochs, spans := j.state.Past, 0, 0
+	for i, p := range slices.Backward(past) {
+		if p.Epoch >= j.segments[0].epoch {
+			continue
+		}
+		if epochs, spans = epochs+1, spans+len(p.Enrolment.Runs); epochs > keptEpochs || spans > keptSpans {
+			return slices.Clone(past[i+1:])
+		}
+	}
+	return slices.Clone(past)
 }
 
 // View returns an earlier epoch as a journal that can only be read. Its floor is Unset, so it

@@ -53,7 +53,7 @@ type State struct {
 	Past       []Past      `json:"past,omitzero"`
 }
 
-// Past is an earlier epoch whose segments are still kept, for a recovered cell that has lost them.
+// Past is an earlier epoch, for a recovered cell that has lost its events. It outlasts its segments.
 type Past struct {
 	Epoch      event.Epoch `json:"epoch"`
 	Enrolment  Enrolment   `json:"enrolment"`

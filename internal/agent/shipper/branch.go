@@ -55,18 +55,22 @@ func (s *Shipper) plan() (*journal.Enrolment, error) {
 	}
 	plan := journal.Plan{Life: f.life, Least: f.published, Carry: own.Carry, Keep: own.Keep}
 	plan.Branch = &journal.Branch{Epoch: own.Epoch, Seq: own.Carry[0].After}
-	// What this epoch began with may be older than an earlier epoch's events, and so cannot follow them.
-	if len(own.Carry.Through(j.State().Carried)) == 0 {
-		earlier, from, err := s.planEarlier()
-		if err != nil {
-			return nil, err
-		}
+	earlier, from, err := s.planEarlier()
+	switch {
+	case err != nil && len(own.Carry.Through(j.State().Carried)) == 0: // or the carried events can go first
+		return nil, err
+	case err == nil && len(earlier.Carry) > 0 && len(own.Carry.Through(s.olderThan(earlier))) == 0:
 		plan.Earlier, keepFrom = earlier, min(keepFrom, from)
 	}
 	if keepFrom != event.MaxTime {
 		plan.KeepTimes, plan.KeepFrom = true, keepFrom
 	}
 	return &journal.Enrolment{Plan: plan}, nil
+}
+
+// olderThan is the last of the events that this epoch began with which must land before an earlier epoch's.
+func (s *Shipper) olderThan(earlier journal.Rescue) event.Seq {
+	return s.own.State().CarriedBefore(earlier.Epoch, earlier.Carry[0].After+1)
 }
 
 // planEarlier is choose for the oldest of the earlier epochs that has events which can still land.

@@ -2,8 +2,11 @@ package shipper
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
 )
 
 // The journal had retired an epoch and rejoined. The recovered cell lacks that epoch's events, and can
@@ -109,5 +112,63 @@ func TestP5AnEarlierEpochDoesNotLandAFalseStamp(t *testing.T) {
 			}
 			w.wantAllLanded()
 		})
+	}
+}
+
+// The host was declared lost in error, and carried its unsent events into a second epoch. The survivor has none.
+func TestP2AnEarlierEpochIsCarriedInFrontOfNewerEvents(t *testing.T) {
+	w, m := newWorld(t, 1)
+	survivor := w.store.survivor()
+	names := m.save(2)
+	w.run(time.Second)
+	m.goAway()
+	names = append(names, m.save(2)...)
+	w.store.lose(1)
+	w.comeBack(m)
+	m.goAway()
+	w.store.recover(survivor)
+	w.store.lose(1)
+	w.store.giveBills()
+	m.cut = false
+	w.settleRecovery(false)
+	w.wantAllLanded()
+	for i := 1; i < len(names); i++ {
+		if a, b := w.store.landed[names[i-1]], w.store.landed[names[i]]; a.epoch > b.epoch || a.epoch == b.epoch && a.seq > b.seq {
+			t.Fatalf("%s landed as %+v, after %s as %+v", names[i-1], a, names[i], b)
+		}
+	}
+}
+
+// The host has rejoined twice since it deleted the events that the recovered cell lacks.
+func TestP1AnEpochWhoseSegmentsAreGoneStillOwesItsEvents(t *testing.T) {
+	w, m := newWorld(t, 1)
+	rejoin := func() {
+		w.store.fence(m.j.State().Epoch)
+		w.run(time.Second)
+		m.opt.Rejoin = true
+		m.reboot()
+		w.run(time.Second)
+		m.opt.Rejoin = false
+	}
+	w.store.fence(1)
+	w.run(time.Second)
+	survivor := w.store.survivor()
+	rejoin()
+	gone, segment := m.save(3), m.lastSegment()
+	rejoin()
+	m.save(1)
+	w.elapsed += 3 * time.Hour
+	if w.run(time.Minute); slices.Contains(m.fs.Paths(), segment) {
+		t.Fatal("the segment is kept")
+	}
+	rejoin()
+	m.goAway()
+	w.store.recover(survivor)
+	clear(w.store.billed)
+	clear(w.store.bills)
+	m.cut = false
+	w.settleRecovery(true)
+	if !slices.ContainsFunc(w.store.holders(), func(h cell.Holder) bool { return h.Epoch == 2 && h.Reason == cell.Damaged }) {
+		t.Fatalf("%v are gone, and the watermark is held by %+v", gone, w.store.holders())
 	}
 }

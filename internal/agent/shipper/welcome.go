@@ -130,7 +130,7 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 		s.limit.lower(s.cramped.seq, s.cramped.why)
 	}
 	if len(earlier.Carry) > 0 {
-		s.limit.lower(s.own.State().Carried, fmt.Errorf("the cell lacks events of epoch %d", earlier.Epoch))
+		s.limit.lower(s.olderThan(earlier), fmt.Errorf("the cell lacks events of epoch %d", earlier.Epoch))
 	}
 	if err := s.findLimit(st, now); err != nil {
 		return err
