@@ -35,18 +35,19 @@ ALTER TABLE windows ADD unsized BIGINT NOT NULL DEFAULT 0;
 ALTER TABLE windows ADD unresolved BIGINT NOT NULL DEFAULT 0;
 ALTER TABLE windows ADD adjustments BIGINT NOT NULL DEFAULT 0;
 ALTER TABLE windows ADD cells TEXT NOT NULL DEFAULT '';`
+	billsView = `
+CREATE {replace} VIEW bills AS SELECT
+	window_start, CAST(sheets.sheet AS BIGINT) * 65536 + {index} + 1 AS line, window_end, name AS tenant, CAST({field 1 of line} AS BIGINT) AS events,
+	CAST({field 2 of line} AS {number}) AS running_us, CAST({field 3 of line} AS {number}) AS vcpu_milli_us,
+	CAST({field 4 of line} AS {number}) AS memory_mib_us, {field 5 of line} AS meters, commit_number
+	FROM sheets, {lines}, tenants WHERE {same sheet} AND name = {field 0 of line}`
 	newTables = `
 CREATE TABLE tenants (number BIGINT PRIMARY KEY, sheet INTEGER NOT NULL, name TEXT NOT NULL);
 CREATE {by name} (name);
 CREATE TABLE sheets (
 	window_start BIGINT NOT NULL, sheet INTEGER NOT NULL, commit_number BIGINT NOT NULL, window_end BIGINT NOT NULL, lines TEXT NOT NULL,
 	PRIMARY KEY (window_start, sheet, commit_number));
-CREATE INDEX sheets_by_sheet ON sheets (sheet, window_start);
-CREATE {replace} VIEW bills AS SELECT
-	window_start, CAST(sheets.sheet AS BIGINT) * 65536 + {index} + 1 AS line, window_end, name AS tenant, CAST({field 1 of line} AS BIGINT) AS events,
-	CAST({field 2 of line} AS {number}) AS running_us, CAST({field 3 of line} AS {number}) AS vcpu_milli_us,
-	CAST({field 4 of line} AS {number}) AS memory_mib_us, {field 5 of line} AS meters, commit_number
-	FROM sheets, {lines}, tenants WHERE {same sheet} AND name = {field 0 of line};
+CREATE INDEX sheets_by_sheet ON sheets (sheet, window_start);` + billsView + `;
 CREATE TABLE adjustment_sheets (
 	window_start BIGINT NOT NULL, for_window_start BIGINT NOT NULL, sheet INTEGER NOT NULL, commit_number BIGINT NOT NULL, lines TEXT NOT NULL,
 	PRIMARY KEY (window_start, for_window_start, sheet, commit_number));
@@ -85,8 +86,8 @@ var (
 	sqlite = &dialect{
 		types: strings.NewReplacer("{number}", "TEXT", "{bytes}", "BLOB",
 			"{lines}", "json_each(lines)", "{index}", "key", "{replace}", "", "{by name}", "UNIQUE INDEX tenants_by_name ON tenants",
-			// Without the hint, a query of all tenants reads each sheet once for every tenant on it.
-			"{same sheet}", "likelihood(tenants.sheet = sheets.sheet, 0.01)",
+			// Without the hint and the plus, which rules out an index, a query of all tenants reads each sheet once for every tenant on it.
+			"{same sheet}", "likelihood(+tenants.sheet = sheets.sheet, 0.01)",
 			"{field ", "json_extract(value, '$[", " of line}", "]')"), // ->> would keep clients before 3.38 from the whole file
 		hasSchema: "SELECT count(*) > 0 FROM sqlite_schema WHERE name = 'biller'",
 		numbersIn: "SELECT value FROM json_each(%s)",
@@ -94,7 +95,7 @@ var (
 		setAside:     "DROP VIEW bills; PRAGMA legacy_alter_table = on; ALTER TABLE sheets RENAME TO released_sheets; PRAGMA legacy_alter_table = off;",
 		insertInto:   "INSERT OR FAIL INTO ", // needs no journal for each statement; a failure ends the transaction anyway
 		rowsPerQuery: 32,
-		ownSince3:    traceTable,
+		ownSince3:    traceTable + "; DROP VIEW bills;" + billsView,
 	}
 	postgres = &dialect{
 		types: strings.NewReplacer("{number}", "NUMERIC", "{bytes}", "BYTEA",

@@ -259,6 +259,23 @@ func TestTheViewReadsASheetOnlyOnceAndATenantsRowsAlone(t *testing.T) {
 	}
 }
 
+func TestTheViewFindsEachLinesTenantByName(t *testing.T) {
+	db := openNew(t, filepath.Join(t.TempDir(), "bills.db"))
+	for _, query := range []string{"", "WHERE window_start > 5", "WHERE commit_number > 5", "GROUP BY tenant", "ORDER BY tenant"} {
+		var plan []string
+		for step, err := range each(t.Context(), db.sql, "EXPLAIN QUERY PLAN SELECT * FROM bills "+query, nil, func(rows *sql.Rows) (step string, err error) {
+			err = rows.Scan(new(int), new(int), new(int), &step)
+			return step, err
+		}) {
+			testkit.Check(t, err)
+			plan = append(plan, step)
+		}
+		if len(plan) < 3 || !strings.Contains(plan[1], "json_each") || !strings.Contains(plan[2], "tenants_by_name (name=?)") {
+			t.Errorf("%q takes the steps %q", query, plan)
+		}
+	}
+}
+
 func TestAPausedReaderDoesNotKeepTheLogFromBeingEmptied(t *testing.T) {
 	db := openNew(t, filepath.Join(t.TempDir(), "bills.db"))
 	s := load(t, db)
