@@ -129,6 +129,10 @@ type Host struct {
 	HostUp bool `json:"host_up,omitzero"`
 	// AgentVersion is the release that a connected host runs.
 	AgentVersion string `json:"agent_version,omitzero"`
+	// BranchOf is the epoch from which this one's journal went on, if any.
+	BranchOf event.Epoch `json:"branch_of,omitzero"`
+	// Closed says that its journal has left it with no seal, so its branches may have more of that journal's events.
+	Closed bool `json:"closed,omitzero"`
 }
 
 // Reader is a registered reader. Retention keeps everything after its cursor.

@@ -104,7 +104,8 @@ func (s *hostSet) named(c *console) ([]event.Producer, error) {
 type target struct {
 	cell.Host
 	admin hostAdmin
-	whole bool // it was named with no epoch
+	whole bool        // it was named with no epoch
+	left  event.Epoch // the one that was named, if its journal has since gone on to this one
 	err   error
 }
 

@@ -44,8 +44,11 @@ func (r *retireCmd) Run(ctx context.Context, c *console) error {
 	forEach(targets, func(t *target) error {
 		return t.admin.change(ctx, t.Producer, "fence", store.HostChange{IfIdle: !r.Force})
 	})
-	if err := r.awaitLeaving(ctx, c, slices.DeleteFunc(slices.Clone(targets), failed)); err != nil {
-		return err
+	start := time.Now()
+	for waiting := slices.DeleteFunc(slices.Clone(targets), failed); len(waiting) > 0; waiting = followBranches(ctx, waiting) {
+		if err := r.awaitLeaving(ctx, c, slices.Clone(waiting), start); err != nil {
+			return err
+		}
 	}
 	forEach(targets, func(t *target) error { return t.checkRetired(ctx) })
 	return r.report(c, targets, func(h cell.Host) string {
@@ -71,7 +74,7 @@ func (r *retireCmd) checkCellWaits(ctx context.Context, c *console, targets []*t
 func failed(t *target) bool { return t.err != nil }
 
 // awaitLeaving waits for fenced epochs, which are in order of their names. One that has not left in time gets an error.
-func (r *retireCmd) awaitLeaving(ctx context.Context, c *console, waiting []*target) error {
+func (r *retireCmd) awaitLeaving(ctx context.Context, c *console, waiting []*target, start time.Time) error {
 	for _, t := range waiting {
 		unasked := "it was not asked about running sandboxes"
 		if !r.Force && t.State == cell.StateLive { // an earlier fence may have had no condition, and none can be added
@@ -82,7 +85,7 @@ func (r *retireCmd) awaitLeaving(ctx context.Context, c *console, waiting []*tar
 		}
 	}
 	told := map[event.Producer]bool{}
-	for start := time.Now(); len(waiting) > 0 && clock.Sleep(ctx, retirePoll); {
+	for len(waiting) > 0 && clock.Sleep(ctx, retirePoll) {
 		staying, err := r.fenced(ctx, c, sharedPrefix(waiting[0].admin.host, waiting[len(waiting)-1].admin.host))
 		if ctx.Err() != nil {
 			break
@@ -107,6 +110,38 @@ func (r *retireCmd) awaitLeaving(ctx context.Context, c *console, waiting []*tar
 		t.err = errNotLeft(t.Producer)
 	}
 	return nil
+}
+
+// followBranches moves each target whose journal has gone on under a fenced epoch to that one, and returns those.
+func followBranches(ctx context.Context, targets []*target) []*target {
+	targets = slices.DeleteFunc(targets, failed)
+	before := map[*target]event.Epoch{}
+	for _, t := range targets {
+		before[t] = t.Epoch
+	}
+	forEach(targets, func(t *target) error {
+		epochs, _ := t.admin.epochs(ctx) // checkRetired asks again
+		for _, h := range continuations(epochs, t.Epoch) {
+			if h.State == cell.StateFenced {
+				t.left, t.Host = cmp.Or(t.left, t.Epoch), h
+				break
+			}
+		}
+		return nil
+	})
+	return slices.DeleteFunc(targets, func(t *target) bool { return t.Epoch == before[t] })
+}
+
+// continuations returns those of a host's epochs, which are in order, under which the journal of one may have gone on.
+func continuations(epochs []cell.Host, of event.Epoch) (found []cell.Host) {
+	closed := map[event.Epoch]bool{}
+	for _, h := range epochs {
+		if closed[h.BranchOf] {
+			found = append(found, h)
+		}
+		closed[h.Epoch] = h.Closed && (h.Epoch == of || closed[h.BranchOf])
+	}
+	return found
 }
 
 // fenced returns the fenced epochs of the hosts with a prefix.
@@ -155,7 +190,11 @@ func (t *target) checkRetired(ctx context.Context) error {
 }
 
 func (t *target) refreshRetired(ctx context.Context) error {
-	h, err := t.admin.find(ctx, t.Epoch)
+	var h cell.Host
+	epochs, err := t.admin.epochs(ctx)
+	if err == nil {
+		h, err = chooseEpoch(epochs, t.Producer)
+	}
 	switch {
 	case err != nil:
 		return fmt.Errorf("whether %v has retired is not known: %w", t.Producer, err)
@@ -163,6 +202,12 @@ func (t *target) refreshRetired(ctx context.Context) error {
 		return errNotLeft(h.Producer)
 	case h.State == cell.StateLost:
 		return fmt.Errorf("%v was declared lost, so it cannot retire", h.Producer)
+	}
+	named := event.Producer{Host: h.Host, Epoch: cmp.Or(t.left, t.Epoch)}
+	for _, later := range continuations(epochs, named.Epoch) {
+		if later.State != cell.StateRetired {
+			return fmt.Errorf("do not wipe the disk of %v: its journal has gone on as %v, which is %s; see `plimsoll host retire %[2]v`", named, later.Producer, later.State)
+		}
 	}
 	t.Host = h
 	return nil

@@ -101,3 +101,6 @@ func (j *Journal) newMark() mark {
 		Vitals: j.sandboxes.vitals, RetryWait: j.retries.began, HasGrants: j.granting.filed,
 	}
 }
+
+// Tolerances returns Options.Grace and Options.MaxSkew, as they are in force.
+func (j *Journal) Tolerances() (grace, maxSkew time.Duration) { return j.opt.Grace, j.opt.MaxSkew }

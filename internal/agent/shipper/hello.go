@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -51,10 +52,16 @@ func (s *Shipper) Connect(now clock.Now) Attempt {
 	if next := state.Next; next != nil && next.Branch != nil {
 		hello.Plan = &wire.Plan{Life: next.Life, KeepTimes: next.KeepTimes, KeepFrom: int64(next.KeepFrom)}
 	}
+	grace, skew := s.own.Tolerances()
+	hello.GraceMs, hello.MaxSkewMs = milliseconds(grace), milliseconds(skew)
 	shown, _ := s.own.Testimony(now)
 	hello.Clock = int64(shown)
 	hello.Carry = s.wantsCarrying(now.Boot)
 	return Attempt{Addr: s.current, Hello: &wire.Up{Hello: hello}, Patience: s.dialPatience()}
+}
+
+func milliseconds(d time.Duration) uint32 {
+	return uint32(min(max(d.Milliseconds(), 0), math.MaxUint32))
 }
 
 // epochs lists the journal's epochs, oldest first. The last is the one to ship.

@@ -794,6 +794,7 @@ type Naming struct {
 	// No journal speaks for the epoch any more. It retires once the events that it owes have landed.
 	Closed        bool         `protobuf:"varint,4,opt,name=closed,proto3" json:"closed,omitempty"`
 	Owes          []*RunRanges `protobuf:"bytes,5,rep,name=owes,proto3" json:"owes,omitempty"`
+	MaxSkewMs     uint32       `protobuf:"varint,10,opt,name=max_skew_ms,json=maxSkewMs,proto3" json:"max_skew_ms,omitempty"` // as in the hello. The ledger keeps the highest.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -861,6 +862,13 @@ func (x *Naming) GetOwes() []*RunRanges {
 		return x.Owes
 	}
 	return nil
+}
+
+func (x *Naming) GetMaxSkewMs() uint32 {
+	if x != nil {
+		return x.MaxSkewMs
+	}
+	return 0
 }
 
 type Loss struct {
@@ -1673,13 +1681,15 @@ const file_entry_proto_rawDesc = "" +
 	"\x04skip\x18\x03 \x01(\x04R\x04skip\"1\n" +
 	"\tRunRanges\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x12\n" +
-	"\x04ends\x18\x02 \x03(\x04R\x04ends\"\x97\x01\n" +
+	"\x04ends\x18\x02 \x03(\x04R\x04ends\"\xb7\x01\n" +
 	"\x06Naming\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\"\n" +
 	"\x04runs\x18\x03 \x03(\v2\x0e.plimsoll.SpanR\x04runs\x12\x16\n" +
 	"\x06closed\x18\x04 \x01(\bR\x06closed\x12'\n" +
-	"\x04owes\x18\x05 \x03(\v2\x13.plimsoll.RunRangesR\x04owes\"\x9b\x01\n" +
+	"\x04owes\x18\x05 \x03(\v2\x13.plimsoll.RunRangesR\x04owes\x12\x1e\n" +
+	"\vmax_skew_ms\x18\n" +
+	" \x01(\rR\tmaxSkewMs\"\x9b\x01\n" +
 	"\x04Loss\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1d\n" +

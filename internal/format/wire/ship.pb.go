@@ -443,8 +443,10 @@ type Hello struct {
 	Carry        bool   `protobuf:"varint,21,opt,name=carry,proto3" json:"carry,omitempty"`
 	AgentVersion string `protobuf:"bytes,14,opt,name=agent_version,json=agentVersion,proto3" json:"agent_version,omitempty"` // the release, for operators
 	// As in a report. The welcome calls the cell clock proven only if it may outvote this one.
-	Clock         int64 `protobuf:"fixed64,45,opt,name=clock,proto3" json:"clock,omitempty"`
-	Sealed        bool  `protobuf:"varint,60,opt,name=sealed,proto3" json:"sealed,omitempty"` // the journal will save no more events
+	Clock         int64  `protobuf:"fixed64,45,opt,name=clock,proto3" json:"clock,omitempty"`
+	Sealed        bool   `protobuf:"varint,60,opt,name=sealed,proto3" json:"sealed,omitempty"`                          // the journal will save no more events
+	GraceMs       uint32 `protobuf:"varint,70,opt,name=grace_ms,json=graceMs,proto3" json:"grace_ms,omitempty"`         // how far its bounds stay behind its clock
+	MaxSkewMs     uint32 `protobuf:"varint,71,opt,name=max_skew_ms,json=maxSkewMs,proto3" json:"max_skew_ms,omitempty"` // how far its clock may be from the cell's, and an event ahead of that
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -568,6 +570,20 @@ func (x *Hello) GetSealed() bool {
 		return x.Sealed
 	}
 	return false
+}
+
+func (x *Hello) GetGraceMs() uint32 {
+	if x != nil {
+		return x.GraceMs
+	}
+	return 0
+}
+
+func (x *Hello) GetMaxSkewMs() uint32 {
+	if x != nil {
+		return x.MaxSkewMs
+	}
+	return 0
 }
 
 type JournalEpoch struct {
@@ -2093,7 +2109,7 @@ const file_ship_proto_rawDesc = "" +
 	"\aRunning\x12\x1a\n" +
 	"\bquestion\x18\x01 \x01(\x03R\bquestion\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +
-	"\x05names\x18\x03 \x03(\tR\x05names\"\x82\x03\n" +
+	"\x05names\x18\x03 \x03(\tR\x05names\"\xbd\x03\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\x06R\x06cellId\x12\x12\n" +
@@ -2107,7 +2123,9 @@ const file_ship_proto_rawDesc = "" +
 	"\x05carry\x18\x15 \x01(\bR\x05carry\x12#\n" +
 	"\ragent_version\x18\x0e \x01(\tR\fagentVersion\x12\x14\n" +
 	"\x05clock\x18- \x01(\x10R\x05clock\x12\x16\n" +
-	"\x06sealed\x18< \x01(\bR\x06sealedJ\x04\b\x04\x10\bJ\x04\b\t\x10\x0eJ\x04\b\x0f\x10\x10\"\xc8\x02\n" +
+	"\x06sealed\x18< \x01(\bR\x06sealed\x12\x19\n" +
+	"\bgrace_ms\x18F \x01(\rR\agraceMs\x12\x1e\n" +
+	"\vmax_skew_ms\x18G \x01(\rR\tmaxSkewMsJ\x04\b\x04\x10\bJ\x04\b\t\x10\x0eJ\x04\b\x0f\x10\x10\"\xc8\x02\n" +
 	"\fJournalEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1d\n" +
 	"\n" +

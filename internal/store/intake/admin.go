@@ -19,7 +19,7 @@ const (
 	entryRequests, entryRequestBytes = 1024, 1 << 20
 	// MaxTextBytes limits the free text that the leader keeps: reasons, names and details.
 	MaxTextBytes = 1024
-	// A loss reaches this far past its declaration. By default a host's clock may be 5 s ahead of
+	// A loss reaches at least this far past its declaration. By default a host's clock may be 5 s ahead of
 	// the cell's, and an event 5 s ahead of that.
 	lossLead = 10 * time.Second
 )
@@ -115,9 +115,10 @@ func (c *Core) DeclareLost(id event.Producer, by, reason string, done func(error
 
 func (c *Core) lose(d *draft, p *ledger.Producer, by, reason string) {
 	d.fence(p, by)
+	lead := max(lossLead, 2*time.Duration(p.MaxSkewMS)*time.Millisecond)
 	d.note(p, &wire.Notice{Kind: wire.NoticeKind_NOTICE_LOST, Loss: &wire.Loss{
 		Host: p.Host, Epoch: uint32(p.Epoch), LandedSeq: uint64(p.Seq),
-		From: int64(d.head.LossFrom(p)), To: int64(max(p.Bound, c.tenure.cellClock).Add(lossLead)), By: clip(by), Reason: clip(reason),
+		From: int64(d.head.LossFrom(p)), To: int64(max(p.Bound, c.tenure.cellClock).Add(lead)), By: clip(by), Reason: clip(reason),
 	}})
 }
 

@@ -86,6 +86,9 @@ func (a *admission) decide(by string) error {
 		why := fmt.Errorf("the recovered cell has given epoch %d of %s to another journal", a.present.Epoch, a.hello.Host)
 		return refusal{wire.RefusalKind_REFUSAL_RENUMBER, why, a.findings(a.present)}
 	}
+	if a.present.Epoch == 0 {
+		a.inheritFence()
+	}
 	a.closeWithdrawn(withdrawn)
 	a.retireSettled(a.draft, p.Host)
 	if unfinished != nil {
@@ -162,6 +165,21 @@ func (a *admission) accountForEarlier() (unfinished *claim) {
 		}
 	}
 	return unfinished
+}
+
+// inheritFence keeps a journal fenced that goes on from a fenced epoch, which will retire with no seal.
+func (a *admission) inheritFence() {
+	for _, c := range a.earlier {
+		p := c.producer
+		if p == nil || !p.Closed || p.State != wire.State_STATE_FENCED || c.Epoch != a.present.Branch.GetEpoch() || c.Copy {
+			continue
+		}
+		fence := a.draft.force
+		if p.IfIdle {
+			fence = a.draft.fenceIfIdle
+		}
+		fence(a.present.producer, fmt.Sprintf("the fence of %v", p.Producer))
+	}
 }
 
 // missing is the events of an earlier epoch that have not landed, even as a retry, and that no later one carries.
@@ -259,10 +277,10 @@ func (a *admission) owner(p *ledger.Producer) *Session {
 func (a *admission) rename(c *claim, n *wire.Naming) {
 	p := c.producer
 	tail := c.table.From(p.Seq)
-	if !n.Closed && slices.Equal(tail, p.Runs.From(p.Seq)) {
+	if !n.Closed && slices.Equal(tail, p.Runs.From(p.Seq)) && a.hello.MaxSkewMs <= p.MaxSkewMS {
 		return
 	}
-	n.Runs = tail.Wire()
+	n.Runs, n.MaxSkewMs = tail.Wire(), a.hello.MaxSkewMs
 	a.draft.name(p, n)
 	for _, s := range slices.Clone(a.tenure.presenceOf(p).sessions) {
 		a.refuse(s, wire.RefusalKind_REFUSAL_BUSY, fmt.Errorf("another run of the journal has spoken for %v", p.Producer))

@@ -138,7 +138,7 @@ func (a *admission) enrolDebt(of *claim, names runs.Set) {
 	if of.Epoch == 0 {
 		n.Branch.Epoch = of.Branch.GetEpoch()
 	}
-	n.Naming.Closed, n.Naming.Owes = true, names.Wire()
+	n.Naming.Closed, n.Naming.Owes, n.Naming.MaxSkewMs = true, names.Wire(), a.hello.MaxSkewMs
 	_, err := a.draft.enrol(n)
 	must(err)
 }
@@ -156,7 +156,7 @@ func isDebt(p *ledger.Producer) bool { return p.Closed && len(p.Enrolled.Journal
 func (a *admission) notice(c *claim, epoch event.Epoch, floor event.Time) *wire.Notice {
 	return &wire.Notice{
 		Kind: wire.NoticeKind_NOTICE_ENROLLED, Host: a.hello.Host, Epoch: uint32(epoch), JournalId: c.JournalId,
-		Floor: int64(floor), Branch: c.Branch, Naming: &wire.Naming{Runs: c.table.From(0).Wire()},
+		Floor: int64(floor), Branch: c.Branch, Naming: &wire.Naming{Runs: c.table.From(0).Wire(), MaxSkewMs: a.hello.MaxSkewMs},
 	}
 }
 

@@ -94,7 +94,10 @@ func (c *Core) Hosts(host string, now clock.Now) ([]cell.Host, error) {
 }
 
 func rowOf(p *ledger.Producer) cell.Host {
-	return cell.Host{Producer: p.Producer, State: states[p.State], LandedSeq: p.Seq, Bound: p.Bound}
+	return cell.Host{
+		Producer: p.Producer, State: states[p.State], LandedSeq: p.Seq, Bound: p.Bound,
+		BranchOf: event.Epoch(p.Enrolled.GetBranch().GetEpoch()), Closed: p.Closed,
+	}
 }
 
 // describe gives the row of a producer in the minimum. For thousands of hosts, the words would be

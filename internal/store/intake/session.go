@@ -33,6 +33,7 @@ type Session struct {
 	slot int              // in tenure.sessions
 
 	agentVersion string
+	grace        time.Duration
 	agentOf      string // the host that its hello names, unless it is an adopter
 	greeting     string // the host that its hello names, until the hello is answered
 
@@ -68,6 +69,7 @@ type Session struct {
 // the last. A message that is neither may be dropped in favour of a later one.
 func (c *Core) Open(hello *wire.Hello, by string, send func(*wire.Down), now clock.Now) *Session {
 	s := &Session{send: send, slot: -1, heardAt: now.Boot, report: new(wire.Report), agentVersion: clipVersion(hello.AgentVersion)}
+	s.grace = time.Duration(hello.GraceMs) * time.Millisecond
 	s.agentOf = agentOf(hello)
 	if hello.Ask {
 		c.refuse(s, wire.RefusalKind_REFUSAL_NOT_LEADER, errors.New("it was only asked for its cell"))

@@ -20,6 +20,8 @@ type naming struct {
 	Owes   runs.Set
 	// Limit is the last seq that may land, as another epoch has landed the event after it.
 	Limit event.Seq
+	// MaxSkewMS is the most that any run of the journal has allowed.
+	MaxSkewMS uint32
 }
 
 // Landed is the names of the events that have landed under p.
@@ -52,7 +54,7 @@ func (l *Ledger) Name(n *wire.Naming) error {
 	case tail[0].After != p.Seq:
 		return fmt.Errorf("the runs of %v change after seq %d, and %d have landed", p.Producer, tail[0].After, p.Seq)
 	}
-	p.naming = naming{Runs: p.Runs.Splice(tail), Closed: n.Closed, Owes: runs.SetOf(n.Owes)}
+	p.naming = naming{Runs: p.Runs.Splice(tail), Closed: n.Closed, Owes: runs.SetOf(n.Owes), MaxSkewMS: max(p.MaxSkewMS, n.MaxSkewMs)}
 	l.findLimit(p)
 	return nil
 }
@@ -64,11 +66,11 @@ func namingOf(n *wire.Naming, journalID []byte) (naming, error) {
 		return naming{Runs: runs.Unnamed(journalID)}, nil
 	}
 	table, err := runs.TableOf(n.Runs)
-	return naming{Runs: table, Closed: n.Closed, Owes: runs.SetOf(n.Owes)}, err
+	return naming{Runs: table, Closed: n.Closed, Owes: runs.SetOf(n.Owes), MaxSkewMS: n.MaxSkewMs}, err
 }
 
 func (n naming) wire() *wire.Naming {
-	return &wire.Naming{Runs: n.Runs.Wire(), Closed: n.Closed, Owes: n.Owes.Wire()}
+	return &wire.Naming{Runs: n.Runs.Wire(), Closed: n.Closed, Owes: n.Owes.Wire(), MaxSkewMs: n.MaxSkewMS}
 }
 
 func (l *Ledger) findLimit(p *Producer) {
