@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 )
 
@@ -131,4 +132,27 @@ func TestP1ARetryWithALocalIDLandsOnceThoughItsFirstTryWasStamped(t *testing.T) 
 	}
 	w.run(3 * time.Second)
 	w.wantAllLanded()
+}
+
+func TestTwoClonesThatRepeatEveryRenewStopTakingEpochs(t *testing.T) {
+	w, m := newWorld(t, 1)
+	twin := m.successor(m.fs.Copy())
+	w.run(5 * time.Second)
+	repeat := func(from, to int) (epochs int) {
+		for i := from; i < to; i++ {
+			renew := event.Event{Type: event.Renew, Tenant: "t", Sandbox: "s", ID: fmt.Sprint(i), Time: m.now().Wall}
+			for _, clone := range []*machine{m, twin} {
+				clone.give(renew)
+				for range 30 {
+					delete(w.store.landed, "s") // or the store would fail the test at the sandbox's second renew
+					clone.step()
+					w.elapsed += 5 * time.Millisecond
+				}
+			}
+		}
+		return len(w.store.ledger().Epochs("h"))
+	}
+	if early, late := repeat(0, 1000), repeat(1000, 1500); early < 10 || late > early+2 {
+		t.Errorf("they had %d epochs, and then %d", early, late)
+	}
 }

@@ -26,7 +26,7 @@ const (
 	maxWatchedKeys = 1 << 20
 	// Each repeat costs its journal an epoch, and two clones of a daemon repeat every renew. After so many
 	// refusals, renews with no meter are not compared, as their repeats bill nothing.
-	maxRenewRefusals = 16
+	maxRenewRefusals = 256
 	// firstReminder is how long after its welcome a journal is first told of what a rival has landed.
 	firstReminder = time.Second
 )
@@ -52,13 +52,13 @@ type watch struct {
 // rivalry is what the leader knows of the hosts that have had two journals at work in its term.
 type rivalry struct {
 	watches   map[string]*watch
-	size      int                    // of them all
-	refusals  map[string]int         // for a possible repeat
-	reminders map[event.Producer]int // how many it has had
+	size      int            // of them all
+	refusals  map[string]int // for a possible repeat
+	reminders map[string]int // by host, as one can cost its journal an epoch
 }
 
 func newRivalry() rivalry {
-	return rivalry{watches: map[string]*watch{}, refusals: map[string]int{}, reminders: map[event.Producer]int{}}
+	return rivalry{watches: map[string]*watch{}, refusals: map[string]int{}, reminders: map[string]int{}}
 }
 
 var errUnwatched = errors.New("another journal of the host has landed events whose ids this one has not read")
@@ -187,12 +187,12 @@ func (c *Core) remindOfRivals(now clock.Now) {
 	r := &c.tenure.rivalry
 	var due []*Session
 	for _, s := range c.tenure.sessions {
-		if s.rivalled && s.applied != nil && now.Boot-s.welcomeTime >= firstReminder<<r.reminders[s.applied.Producer] && s.elsewhere != c.landedElsewhere(s.applied) {
+		if s.rivalled && s.applied != nil && now.Boot-s.welcomeTime >= firstReminder<<r.reminders[s.applied.Host] && s.elsewhere != c.landedElsewhere(s.applied) {
 			due = append(due, s)
 		}
 	}
 	for _, s := range due {
-		r.reminders[s.applied.Producer]++
+		r.reminders[s.applied.Host]++
 		c.refuse(s, wire.RefusalKind_REFUSAL_RESYNC, errUnwatched)
 	}
 }
