@@ -12,6 +12,6 @@
 
 **Found while checking it.** With retries sent to every journal, the simulation showed two holes in the first version: a retry whose id is local and whose first try was stamped, and a split batch, which was bug 293. It now always sends them.
 
-**What remains.** Two clones of a daemon repeat every renew, and would take epochs without end. So after 16 refusals of a host in one term, renews with no meter are not compared. Their repeats add to `events`, and bill no usage.
+**What remains.** Two clones of a daemon repeat every renew, and would take epochs without end. So after 256 refusals of a host in one term, renews with no meter are not compared. The limit was 16 at first, which three of 1,400 fresh seeds passed. Their repeats add to `events`, and bill no usage.
 
-**Tests.** `TestP1ARetryThatGoesToAnotherConnectedCopyIsADuplicate`, `TestP1TwoTriesThatRaceThroughTwoJournalsLandOnce`, `TestP1ARetryLandsOnceThoughItsFirstTryIsBeingAdopted`, `TestP1ARetryLandsOnceThoughItsJournalGaveUpReading`, `TestP8TwoBusyJournalsOfAHostBothShip`.
+**Tests.** `TestP1ARetryThatGoesToAnotherConnectedCopyIsADuplicate`, `TestP1TwoTriesThatRaceThroughTwoJournalsLandOnce`, `TestP1ARetryLandsOnceThoughItsFirstTryIsBeingAdopted`, `TestP1ARetryLandsOnceThoughItsJournalGaveUpReading`, `TestP8TwoBusyJournalsOfAHostBothShip`, `TestTwoClonesThatRepeatEveryRenewStopTakingEpochs`.
