@@ -15,6 +15,7 @@ type findings struct {
 	life                       uint64
 	watermark, published       event.Time
 	sealedBefore, billedBefore event.Time
+	billedFrom, lostBefore     event.Time
 	landed, billed             runs.Ranges
 	words                      []*wire.Word
 	unconfirmed, forked        bool
@@ -27,6 +28,7 @@ func findingsOf(f *wire.Findings) findings {
 	return findings{
 		life: f.GetLife(), watermark: event.Time(f.GetWatermark()), published: event.Time(f.GetPublished()),
 		sealedBefore: event.Time(f.GetSealedBefore()), billedBefore: event.Time(f.GetBilledBefore()),
+		billedFrom: event.Time(f.GetBilledFrom()), lostBefore: event.Time(f.GetLostBefore()),
 		landed: runs.RangesOf(f.GetLanded()), billed: runs.RangesOf(f.GetBilled()),
 		words: f.GetWords(), unconfirmed: f.GetUnconfirmed(), forked: f.GetForked(),
 		held: f.GetHeld(), partlyBilled: f.GetPartlyBilled(), earlier: f.GetEarlier(),

@@ -8,6 +8,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -26,6 +27,9 @@ import (
 //
 // A biller may keep no record. An event that may have been billed can then still stay in its sealed
 // window. If it cannot, it waits for an operator's word, which stands in for the record.
+//
+// A record may begin late. The survivor has what was billed before that, unless an earlier recovery lost
+// it. Such an event waits for that word too, and one that was given in the life before still counts.
 //
 // Until the recovery is confirmed, its watermark may yet be raised and its record replaced by a later
 // one. So past the record's end, nothing is done that either would show to be wrong.
@@ -83,12 +87,16 @@ func (t trial) judge(seq event.Seq, branching bool) (v verdict, err error) {
 	seen, forked := t.seenToLand(), f.forked || branching
 	var r record
 	if f.billedBefore == event.Unset || f.unconfirmed {
-		if r, err = t.presumeRecord(seq, sealed, inPlace, forked); err != nil {
+		if r, err = t.presumeRecord(seq, inPlace, forked); err != nil {
 			return v, err
 		}
 	}
+	var gap, ticketed runs.Ranges
 	if unknown := r.unknown; f.billedBefore != event.Unset {
-		r, err = t.readRecord(seq)
+		if r, err = t.readRecord(seq); err != nil {
+			return v, err
+		}
+		gap, ticketed, err = t.fillGap(seq, &r, forked)
 		r.unknown = unknown.Without(r.closed).Without(r.billed)
 	}
 
@@ -105,6 +113,9 @@ func (t trial) judge(seq event.Seq, branching bool) (v verdict, err error) {
 	v.unknown, v.forked = r.unknown, forked
 	staying := inPlace.Without(v.move).Without(passed)
 	v.wait = v.wait.With(r.unknown.Without(staying))
+	if len(gap) > 0 {
+		v.wait, v.unknown = v.wait.With(gap), ticketed
+	}
 	// A copy or a loss may have let later windows close, and nothing has yet shown the watermark to be high enough.
 	if f.forked && f.unconfirmed && f.billedBefore == event.Unset {
 		v.wait = v.wait.With(runs.Between(seq, t.j.Saved().Seq).Without(seen).Without(t.savedSinceRecovery()))
@@ -143,24 +154,61 @@ func (t trial) readRecord(seq event.Seq) (r record, err error) {
 	return r, err
 }
 
+// fillGap adds to a record what an operator has said of the windows that it lacks. With no such word, it
+// returns the events that may have been billed there, and those that the word is to speak for.
+func (t trial) fillGap(seq event.Seq, r *record, forked bool) (gap, ticketed runs.Ranges, err error) {
+	f := t.findings
+	if f.billedFrom == event.Unset || f.lostBefore == event.Unset {
+		return nil, nil, nil
+	}
+	gap, err = t.mayBeBilled(seq, min(f.billedFrom, f.lostBefore))
+	if gap = gap.Without(r.billed).Without(f.landed); len(gap) == 0 || err != nil {
+		return nil, nil, err
+	}
+	ticketed, err = t.mayBeBilled(seq, f.lostBefore) // as they were in the life before
+	if err != nil {
+		return nil, nil, err
+	}
+	if word := t.wordFor(ticketed.With(gap), forked, true); word != nil {
+		r.billed = r.billed.With(gap.Through(event.Seq(word.Through)))
+		return nil, nil, nil
+	}
+	return gap, ticketed.With(gap), nil
+}
+
+// mayBeBilled is the events after seq that may have been billed in the windows before a time.
+func (t trial) mayBeBilled(seq event.Seq, before event.Time) (runs.Ranges, error) {
+	sealed, sealedErr := t.j.Earlier(seq, before)
+	unsure, unsureErr := t.j.Unsure(seq, before)
+	return sealed.With(unsure.Without(t.seenToLand())).Without(t.savedSinceRecovery()), errors.Join(sealedErr, unsureErr)
+}
+
 // presumeRecord stands in for a record that the recovery was not given.
-func (t trial) presumeRecord(seq event.Seq, sealed, inPlace runs.Ranges, forked bool) (record, error) {
-	unsure, err := t.j.Unsure(seq, t.findings.sealedBefore)
-	unknown := sealed.With(unsure.Without(t.seenToLand())).Without(t.savedSinceRecovery())
+func (t trial) presumeRecord(seq event.Seq, inPlace runs.Ranges, forked bool) (record, error) {
+	unknown, err := t.mayBeBilled(seq, t.findings.sealedBefore)
 	if len(unknown) == 0 {
 		return record{}, err
 	}
 	if forked { // a copy may have had the others billed in later windows
 		inPlace = inPlace.Within(t.seenToLand())
 	}
-	for _, word := range slices.Backward(t.findings.words) {
-		// Before a fork, 0 says only that no image has run, and so does not outlast one.
-		if word.Ticket == t.ticket(unknown, forked) || word.Ticket == t.ticket(unknown, false) && word.Through > 0 {
-			billed := unknown.Through(event.Seq(word.Through))
-			return record{billed: billed, closed: billed.Within(inPlace)}, err
-		}
+	if word := t.wordFor(unknown, forked, false); word != nil {
+		billed := unknown.Through(event.Seq(word.Through))
+		return record{billed: billed, closed: billed.Within(inPlace)}, err
 	}
 	return record{unknown: unknown}, err
+}
+
+// wordFor returns an operator's last word on some events, or nil. One of the life before says nothing of what that then billed.
+func (t trial) wordFor(unknown runs.Ranges, forked, orEarlier bool) *wire.Word {
+	for _, word := range slices.Backward(t.findings.words) {
+		// Before a fork, 0 says only that no image has run, and so does not outlast one.
+		fits := word.Ticket == t.ticket(unknown, forked) || word.Ticket == t.ticket(unknown, false) && word.Through > 0
+		if fits && (orEarlier || !word.Earlier) {
+			return word
+		}
+	}
+	return nil
 }
 
 // ticket stands for the name of the last event that may have been billed. Copies that have the same one

@@ -2,6 +2,7 @@ package shipper
 
 import (
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -541,4 +542,45 @@ func TestP7WhatAnEarlierLifeLandedAfterTheMeetingIsInDoubt(t *testing.T) {
 	w.store.giveWord(1, 2)
 	w.run(5 * time.Second)
 	w.wantAllLanded(billed...)
+}
+
+// The first recovery loses billed events, whose names the biller never got. The second is given its record.
+func TestP7ARecordWithAGapBillsNothingTwice(t *testing.T) {
+	for _, returns := range []string{"between the recoveries", "after them"} {
+		t.Run(returns, func(t *testing.T) {
+			w, m := newWorld(t, 1)
+			survivor := w.store.survivor()
+			billed := m.save(3)
+			w.run(5 * time.Second)
+			m.goAway()
+			m.save(1)
+			w.store.recover(survivor)
+			first, from := w.store.billed, w.store.closedBefore()
+			w.store.lose(1)
+			w.settleRecovery(false)
+			answer := func() {
+				m.cut = false
+				m.wantProblem("--billed h/1/")
+				w.store.giveWord(1, 3)
+				w.run(5 * time.Second)
+				w.wantOneLoss()
+				w.run(5 * time.Second)
+			}
+			if returns != "after them" {
+				answer()
+			}
+			w.store.recover(w.store.survivor())
+			maps.Copy(w.store.billed, first)
+			bills := &wire.Bills{Names: w.store.bills.Wire(), Before: int64(w.store.closedBefore())}
+			testkit.Check(t, w.store.ask(func(done func(error), now clock.Now) { w.store.core.TakeBills(bills, from, done, now) }))
+			w.settleRecovery(false)
+			if returns == "after them" {
+				answer()
+			}
+			m.save(1)
+			w.run(5 * time.Second)
+			w.wantAllLanded(billed...)
+			w.wantCurrentWatermark()
+		})
+	}
 }

@@ -1200,7 +1200,8 @@ type Bills struct {
 	// If set, the parts with this number have names from a life before the last, which were billed except for some tenants.
 	Earlier       uint32       `protobuf:"varint,6,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	Except        []string     `protobuf:"bytes,7,rep,name=except,proto3" json:"except,omitempty"`
-	Runs          []*BilledRun `protobuf:"bytes,8,rep,name=runs,proto3" json:"runs,omitempty"` // only those that the cell did not know
+	From          int64        `protobuf:"fixed64,9,opt,name=from,proto3" json:"from,omitempty"` // the record may lack what was billed in the windows before this
+	Runs          []*BilledRun `protobuf:"bytes,8,rep,name=runs,proto3" json:"runs,omitempty"`   // only those that the cell did not know
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1282,6 +1283,13 @@ func (x *Bills) GetExcept() []string {
 		return x.Except
 	}
 	return nil
+}
+
+func (x *Bills) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
 }
 
 func (x *Bills) GetRuns() []*BilledRun {
@@ -1413,6 +1421,7 @@ type Word struct {
 	Through uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
 	// Tells which events were in doubt, as copies of a journal have other events under the same seqs.
 	Ticket        uint32 `protobuf:"fixed32,4,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Earlier       bool   `protobuf:"varint,5,opt,name=earlier,proto3" json:"earlier,omitempty"` // it was given in the life before this one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1473,6 +1482,13 @@ func (x *Word) GetTicket() uint32 {
 		return x.Ticket
 	}
 	return 0
+}
+
+func (x *Word) GetEarlier() bool {
+	if x != nil {
+		return x.Earlier
+	}
+	return false
 }
 
 type ReaderPosition struct {
@@ -1556,10 +1572,11 @@ type Life struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The highest watermark published in earlier lives; zero in a cell's first.
-	Published     int64 `protobuf:"fixed64,2,opt,name=published,proto3" json:"published,omitempty"`
-	KeepsBills    bool  `protobuf:"varint,3,opt,name=keeps_bills,json=keepsBills,proto3" json:"keeps_bills,omitempty"` // in a control: it corrects only the watermark of a recovery
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Published       int64 `protobuf:"fixed64,2,opt,name=published,proto3" json:"published,omitempty"`
+	KeepsBills      bool  `protobuf:"varint,3,opt,name=keeps_bills,json=keepsBills,proto3" json:"keeps_bills,omitempty"`                 // in a control: it corrects only the watermark of a recovery
+	PublishedBefore int64 `protobuf:"fixed64,4,opt,name=published_before,json=publishedBefore,proto3" json:"published_before,omitempty"` // in a checkpoint: what the life before this one had for published
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Life) Reset() {
@@ -1611,6 +1628,13 @@ func (x *Life) GetKeepsBills() bool {
 		return x.KeepsBills
 	}
 	return false
+}
+
+func (x *Life) GetPublishedBefore() int64 {
+	if x != nil {
+		return x.PublishedBefore
+	}
+	return 0
 }
 
 var File_entry_proto protoreflect.FileDescriptor
@@ -1716,7 +1740,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x05bills\x18\x05 \x01(\v2\x0f.plimsoll.BillsH\x00R\x05bills\x12\x1f\n" +
 	"\n" +
 	"dropped_by\x18\x0f \x01(\tH\x00R\tdroppedByB\b\n" +
-	"\x06change\"\x98\x02\n" +
+	"\x06change\"\xac\x02\n" +
 	"\x05Bills\x12)\n" +
 	"\x05names\x18\x01 \x03(\v2\x13.plimsoll.RunRangesR\x05names\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x10R\x06before\x12\"\n" +
@@ -1724,7 +1748,8 @@ const file_entry_proto_rawDesc = "" +
 	"\rlanded_before\x18\x04 \x01(\x10R\flandedBefore\x12(\n" +
 	"\x04held\x18\x05 \x03(\v2\x14.plimsoll.HeldTenantR\x04held\x12\x18\n" +
 	"\aearlier\x18\x06 \x01(\rR\aearlier\x12\x16\n" +
-	"\x06except\x18\a \x03(\tR\x06except\x12'\n" +
+	"\x06except\x18\a \x03(\tR\x06except\x12\x12\n" +
+	"\x04from\x18\t \x01(\x10R\x04from\x12'\n" +
 	"\x04runs\x18\b \x03(\v2\x13.plimsoll.BilledRunR\x04runs\"G\n" +
 	"\tBilledRun\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x12\n" +
@@ -1733,23 +1758,25 @@ const file_entry_proto_rawDesc = "" +
 	"\n" +
 	"HeldTenant\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
-	"\x06before\x18\x02 \x01(\x10R\x06before\"b\n" +
+	"\x06before\x18\x02 \x01(\x10R\x06before\"|\n" +
 	"\x04Word\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x16\n" +
-	"\x06ticket\x18\x04 \x01(\aR\x06ticket\"\x92\x01\n" +
+	"\x06ticket\x18\x04 \x01(\aR\x06ticket\x12\x18\n" +
+	"\aearlier\x18\x05 \x01(\bR\aearlier\"\x92\x01\n" +
 	"\x0eReaderPosition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12%\n" +
 	"\x0eclosed_through\x18\x04 \x01(\x10R\rclosedThrough\x12\x17\n" +
-	"\asaid_at\x18\x05 \x01(\x10R\x06saidAt\"U\n" +
+	"\asaid_at\x18\x05 \x01(\x10R\x06saidAt\"\x80\x01\n" +
 	"\x04Life\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\tpublished\x18\x02 \x01(\x10R\tpublished\x12\x1f\n" +
 	"\vkeeps_bills\x18\x03 \x01(\bR\n" +
-	"keepsBills*m\n" +
+	"keepsBills\x12)\n" +
+	"\x10published_before\x18\x04 \x01(\x10R\x0fpublishedBefore*m\n" +
 	"\n" +
 	"NoticeKind\x12\x12\n" +
 	"\x0eNOTICE_UNKNOWN\x10\x00\x12\x13\n" +

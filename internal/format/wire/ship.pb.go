@@ -1445,6 +1445,9 @@ type Findings struct {
 	// If the recovery was given the biller's record: the end of the windows that were billed, and their events.
 	BilledBefore int64    `protobuf:"fixed64,6,opt,name=billed_before,json=billedBefore,proto3" json:"billed_before,omitempty"`
 	Billed       []uint64 `protobuf:"varint,7,rep,packed,name=billed,proto3" json:"billed,omitempty"`
+	// The record may lack the windows before billed_from, and an earlier recovery may have lost the events before lost_before.
+	BilledFrom int64 `protobuf:"fixed64,30,opt,name=billed_from,json=billedFrom,proto3" json:"billed_from,omitempty"`
+	LostBefore int64 `protobuf:"fixed64,31,opt,name=lost_before,json=lostBefore,proto3" json:"lost_before,omitempty"`
 	// If some of those windows were closed for only some tenants: the others, and those windows' events.
 	Held          []*HeldTenant   `protobuf:"bytes,12,rep,name=held,proto3" json:"held,omitempty"`
 	PartlyBilled  []*PartlyBilled `protobuf:"bytes,13,rep,name=partly_billed,json=partlyBilled,proto3" json:"partly_billed,omitempty"`
@@ -1553,6 +1556,20 @@ func (x *Findings) GetBilled() []uint64 {
 		return x.Billed
 	}
 	return nil
+}
+
+func (x *Findings) GetBilledFrom() int64 {
+	if x != nil {
+		return x.BilledFrom
+	}
+	return 0
+}
+
+func (x *Findings) GetLostBefore() int64 {
+	if x != nil {
+		return x.LostBefore
+	}
+	return 0
 }
 
 func (x *Findings) GetHeld() []*HeldTenant {
@@ -2211,7 +2228,7 @@ const file_ship_proto_rawDesc = "" +
 	"\x06landed\x182 \x03(\v2\x15.plimsoll.EpochLandedR\x06landedJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10J\x04\b3\x104\"5\n" +
 	"\vEpochLanded\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xb9\x04\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xfb\x04\n" +
 	"\bFindings\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x10R\twatermark\x12\x16\n" +
@@ -2223,7 +2240,11 @@ const file_ship_proto_rawDesc = "" +
 	" \x01(\x10R\tpublished\x12#\n" +
 	"\rsealed_before\x18\x05 \x01(\x10R\fsealedBefore\x12#\n" +
 	"\rbilled_before\x18\x06 \x01(\x10R\fbilledBefore\x12\x16\n" +
-	"\x06billed\x18\a \x03(\x04R\x06billed\x12(\n" +
+	"\x06billed\x18\a \x03(\x04R\x06billed\x12\x1f\n" +
+	"\vbilled_from\x18\x1e \x01(\x10R\n" +
+	"billedFrom\x12\x1f\n" +
+	"\vlost_before\x18\x1f \x01(\x10R\n" +
+	"lostBefore\x12(\n" +
 	"\x04held\x18\f \x03(\v2\x14.plimsoll.HeldTenantR\x04held\x12;\n" +
 	"\rpartly_billed\x18\r \x03(\v2\x16.plimsoll.PartlyBilledR\fpartlyBilled\x12$\n" +
 	"\x05words\x18\v \x03(\v2\x0e.plimsoll.WordR\x05words\x12 \n" +

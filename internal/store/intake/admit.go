@@ -320,6 +320,7 @@ func (a *admission) findings(c *claim) *wire.Findings {
 	}
 	if bills.Before != event.Unset {
 		f.BilledBefore, f.Billed = int64(bills.Before), c.table.Find(bills.Names).Wire()
+		f.BilledFrom, f.LostBefore = int64(bills.From), int64(event.Time(head.Life().GetPublishedBefore()).Window(a.id.Window))
 	}
 	// The held tenants may be many, and mean nothing to a journal that has landed all those windows.
 	caughtUp := c.agrees() && c.producer.Seq == event.Seq(c.Saved) && c.producer.Bound >= bills.Before

@@ -109,7 +109,7 @@ func (c *Core) ExpectBills(next Reach, done func(error), now clock.Now) {
 			return errTakesNoBills
 		case next.Before < known.Before || next.Before == known.Before && next.HeldSeconds > known.HeldSeconds:
 			return cell.Errorf(cell.Conflict, "the cell already has bills that have closed more, up to %v, and keeps them", known.Before)
-		case next.Before > d.published() || len(d.head.BillParts()) > 0:
+		case next.Before > d.published() || slices.ContainsFunc(d.head.BillParts(), func(b *wire.Bills) bool { return !b.Word.GetEarlier() }):
 			d.beginAgain(next.Before, false)
 		}
 		return nil
@@ -135,6 +135,7 @@ func (c *Core) TakeBills(part *wire.Bills, from event.Time, done func(error), no
 		case from > watermark.Window(c.id.Window):
 			return cell.Errorf(cell.Conflict, "the biller's record of events begins at %v, after the survivor's watermark, %v: go on without it", from, watermark)
 		}
+		part.From = int64(from)
 		part.Runs = slices.DeleteFunc(part.Runs, func(r *wire.BilledRun) bool {
 			return slices.ContainsFunc(d.head.Epochs(r.Host), func(p *ledger.Producer) bool { return p.Runs.Has(runs.ID(r.Run)) })
 		})

@@ -106,9 +106,13 @@ func (l *Ledger) Control(c *wire.Control) error {
 		l.droppedBy = change.DroppedBy
 	case *wire.Control_BeginLife:
 		l.setUnconfirmed(l.life != nil || change.BeginLife.Published != 0)
-		l.life = &wire.Life{Id: change.BeginLife.Id, Published: max(change.BeginLife.Published, l.life.GetPublished())}
+		before, another := l.life.GetPublishedBefore(), change.BeginLife.Id != l.life.GetId()
+		if another {
+			before = l.life.GetPublished()
+		}
+		l.life = &wire.Life{Id: change.BeginLife.Id, Published: max(change.BeginLife.Published, l.life.GetPublished()), PublishedBefore: before}
 		if !change.BeginLife.KeepsBills {
-			l.bills, l.billParts = Bills{}, nil
+			l.forgetBills(another)
 		}
 		l.forgetGrants()
 	case *wire.Control_Bills:

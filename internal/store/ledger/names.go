@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
@@ -95,7 +97,8 @@ func (l *Ledger) limitRivals(p *Producer, after event.Seq) {
 type Bills struct {
 	// Before is the end of the last window that it had closed for any tenant. It is Unset until all is here.
 	Before event.Time
-	Names  runs.Set // in the windows that were closed for every tenant
+	From   event.Time // the record may lack the windows before this
+	Names  runs.Set   // in the windows that were closed for every tenant
 	Held   []*wire.HeldTenant
 	// Partly is the events of later windows, by how far their tenant must be closed for them to be billed.
 	Partly map[event.Time]runs.Set
@@ -144,7 +147,7 @@ func (l *Ledger) BilledStrangers() runs.Set {
 	return strangers
 }
 
-// Words returns what operators have said in this life about what an epoch had billed, oldest first.
+// Words returns what operators have said in this life and the one before about what an epoch had billed, oldest first.
 func (l *Ledger) Words(host string, epoch uint32) []*wire.Word {
 	var words []*wire.Word
 	for _, part := range l.billParts {
@@ -153,6 +156,19 @@ func (l *Ledger) Words(host string, epoch uint32) []*wire.Word {
 		}
 	}
 	return words
+}
+
+// forgetBills keeps only the words of the life before this one, which still speak for a gap in the next record.
+func (l *Ledger) forgetBills(newLife bool) {
+	parts := l.billParts
+	l.bills, l.billParts = Bills{}, nil
+	for _, part := range parts {
+		if part.Word != nil && part.Word.Earlier != newLife {
+			word := proto.CloneOf(part.Word)
+			word.Earlier = true
+			l.takeBills(&wire.Bills{Word: word})
+		}
+	}
 }
 
 func (l *Ledger) takeBills(b *wire.Bills) {
@@ -180,6 +196,7 @@ func (l *Ledger) takeBills(b *wire.Bills) {
 	}
 	names.AddAll(runs.SetOf(b.Names))
 	l.bills.Held = append(l.bills.Held, b.Held...)
+	l.bills.From = max(l.bills.From, event.Time(b.From))
 	l.bills.Before = max(l.bills.Before, event.Time(b.Before))
 	l.billParts = append(slices.Clip(l.billParts), b)
 }
