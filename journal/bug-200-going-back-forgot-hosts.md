@@ -16,8 +16,10 @@ An epoch stops at its first event that the damage took, and its host sends the r
 
 **Cost.** The recovery reads and writes the entries after the damage twice before hosts are heard. It uses at most half of the free space, and leaves the rest to the hosts. If the disk of such a retired epoch does return, the damaged entry's events land after its later ones, and the windows' digests differ from before.
 
-**What is left.** Damage after the applied state, which is a few seconds of the log as a rule, may hide a naming of any epoch. An event that landed under a wrong name would land again if its disk returned. So of the entries after such damage, only the epochs that enrolled there are landed again. A wiped host that had enrolled earlier still ends as a declared loss.
+**Damage after the applied state**, which is a few seconds of the log as a rule, may hide an enrolment or a naming of any epoch. An event that landed under a wrong name would land again if its disk returned. So the notice with which an epoch leaves now repeats its enrolment, its last seq and its last 16 runs, in about 100 bytes. An epoch that had not left sends its events again itself.
+
+**What is left.** The copy stops at half of the free space. After unapplied damage, an epoch that left under release 0.2, or began over 16 runs since, is not landed again. Nor are the events that follow the damaged entry's own in an epoch that had not left, if its disk is then destroyed. Each of those epochs holds the watermark until it lands or is declared lost, unless the damage hid its enrolment.
 
 **The case.** The tester's script was not run again. `TestP1ASurvivorKeepsTheEventsOfAWipedHostThatFollowItsDamage` takes its steps with real processes, for one host.
 
-**Tests.** That one, which fails with the salvage turned off, and `TestP1ALifeThatWentBackKeepsTheIntactEventsOfAWipedHost`, `TestP1DamageOnASurvivorTakesOnlyItsOwnEvents`, `TestP1NoEventIsSalvagedUnderANameThatMayBeWrong`, `TestP1NoReplicaJoinsUntilTheEntriesAfterTheDamageAreSalvaged`, `TestP1ASurvivorThatDiesAsItGoesBackSalvagesAllTheSame` and `TestP1ALifeThatWentBackWaitsForTheHostsThatEnrolledSince`. `TestP1AWipedHostsEventsOutliveDamageThatWasNeverApplied`, marked as a known bug, shows what is left.
+**Tests.** That one, which fails with the salvage turned off, and `TestP1ALifeThatWentBackKeepsTheIntactEventsOfAWipedHost`, `TestP1DamageOnASurvivorTakesOnlyItsOwnEvents`, `TestP1NoEventIsSalvagedUnderANameThatMayBeWrong`, `TestP1NoReplicaJoinsUntilTheEntriesAfterTheDamageAreSalvaged`, `TestP1ASurvivorThatDiesAsItGoesBackSalvagesAllTheSame` and `TestP1ALifeThatWentBackWaitsForTheHostsThatEnrolledSince`. `TestP1AWipedHostsEventsOutliveDamageThatWasNeverApplied` needs the notice's record.

@@ -515,6 +515,7 @@ type Notice struct {
 	By            string                 `protobuf:"bytes,8,opt,name=by,proto3" json:"by,omitempty"`                                // fenced: who asked
 	Naming        *Naming                `protobuf:"bytes,10,opt,name=naming,proto3" json:"naming,omitempty"`                       // enrolled; absent from before there were runs
 	IfIdle        bool                   `protobuf:"varint,11,opt,name=if_idle,json=ifIdle,proto3" json:"if_idle,omitempty"`        // fenced: the journal is to seal only once no sandbox is running and no hold is open
+	Departure     *Departure             `protobuf:"bytes,30,opt,name=departure,proto3" json:"departure,omitempty"`                 // retired or lost; absent from before release 0.3
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -619,6 +620,74 @@ func (x *Notice) GetIfIdle() bool {
 	return false
 }
 
+func (x *Notice) GetDeparture() *Departure {
+	if x != nil {
+		return x.Departure
+	}
+	return nil
+}
+
+// Departure repeats what earlier entries said of an epoch, for a survivor that cannot read one of them.
+type Departure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Enrolled      *Notice                `protobuf:"bytes,1,opt,name=enrolled,proto3" json:"enrolled,omitempty"` // with no naming
+	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	Naming        *Naming                `protobuf:"bytes,3,opt,name=naming,proto3" json:"naming,omitempty"` // with only the last few runs
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Departure) Reset() {
+	*x = Departure{}
+	mi := &file_entry_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Departure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Departure) ProtoMessage() {}
+
+func (x *Departure) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Departure.ProtoReflect.Descriptor instead.
+func (*Departure) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Departure) GetEnrolled() *Notice {
+	if x != nil {
+		return x.Enrolled
+	}
+	return nil
+}
+
+func (x *Departure) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *Departure) GetNaming() *Naming {
+	if x != nil {
+		return x.Naming
+	}
+	return nil
+}
+
 // Branch says which epoch a new one parted from, and after which of its events.
 type Branch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -630,7 +699,7 @@ type Branch struct {
 
 func (x *Branch) Reset() {
 	*x = Branch{}
-	mi := &file_entry_proto_msgTypes[5]
+	mi := &file_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +711,7 @@ func (x *Branch) String() string {
 func (*Branch) ProtoMessage() {}
 
 func (x *Branch) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[5]
+	mi := &file_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +724,7 @@ func (x *Branch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Branch.ProtoReflect.Descriptor instead.
 func (*Branch) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{5}
+	return file_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Branch) GetEpoch() uint32 {
@@ -684,7 +753,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_entry_proto_msgTypes[6]
+	mi := &file_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +765,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[6]
+	mi := &file_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +778,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{6}
+	return file_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Span) GetRun() uint64 {
@@ -743,7 +812,7 @@ type RunRanges struct {
 
 func (x *RunRanges) Reset() {
 	*x = RunRanges{}
-	mi := &file_entry_proto_msgTypes[7]
+	mi := &file_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +824,7 @@ func (x *RunRanges) String() string {
 func (*RunRanges) ProtoMessage() {}
 
 func (x *RunRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[7]
+	mi := &file_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +837,7 @@ func (x *RunRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunRanges.ProtoReflect.Descriptor instead.
 func (*RunRanges) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{7}
+	return file_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RunRanges) GetRun() uint64 {
@@ -801,7 +870,7 @@ type Naming struct {
 
 func (x *Naming) Reset() {
 	*x = Naming{}
-	mi := &file_entry_proto_msgTypes[8]
+	mi := &file_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +882,7 @@ func (x *Naming) String() string {
 func (*Naming) ProtoMessage() {}
 
 func (x *Naming) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[8]
+	mi := &file_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +895,7 @@ func (x *Naming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Naming.ProtoReflect.Descriptor instead.
 func (*Naming) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{8}
+	return file_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Naming) GetHost() string {
@@ -886,7 +955,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_entry_proto_msgTypes[9]
+	mi := &file_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +967,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[9]
+	mi := &file_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +980,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{9}
+	return file_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Loss) GetHost() string {
@@ -977,7 +1046,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_entry_proto_msgTypes[10]
+	mi := &file_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1058,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[10]
+	mi := &file_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1071,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{10}
+	return file_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Window) GetStart() int64 {
@@ -1058,7 +1127,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_entry_proto_msgTypes[11]
+	mi := &file_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1139,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[11]
+	mi := &file_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1152,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{11}
+	return file_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Control) GetChange() isControl_Change {
@@ -1208,7 +1277,7 @@ type Bills struct {
 
 func (x *Bills) Reset() {
 	*x = Bills{}
-	mi := &file_entry_proto_msgTypes[12]
+	mi := &file_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1289,7 @@ func (x *Bills) String() string {
 func (*Bills) ProtoMessage() {}
 
 func (x *Bills) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[12]
+	mi := &file_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1302,7 @@ func (x *Bills) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bills.ProtoReflect.Descriptor instead.
 func (*Bills) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{12}
+	return file_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Bills) GetNames() []*RunRanges {
@@ -1311,7 +1380,7 @@ type BilledRun struct {
 
 func (x *BilledRun) Reset() {
 	*x = BilledRun{}
-	mi := &file_entry_proto_msgTypes[13]
+	mi := &file_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1392,7 @@ func (x *BilledRun) String() string {
 func (*BilledRun) ProtoMessage() {}
 
 func (x *BilledRun) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[13]
+	mi := &file_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1405,7 @@ func (x *BilledRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BilledRun.ProtoReflect.Descriptor instead.
 func (*BilledRun) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{13}
+	return file_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BilledRun) GetRun() uint64 {
@@ -1371,7 +1440,7 @@ type HeldTenant struct {
 
 func (x *HeldTenant) Reset() {
 	*x = HeldTenant{}
-	mi := &file_entry_proto_msgTypes[14]
+	mi := &file_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1452,7 @@ func (x *HeldTenant) String() string {
 func (*HeldTenant) ProtoMessage() {}
 
 func (x *HeldTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[14]
+	mi := &file_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1465,7 @@ func (x *HeldTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldTenant.ProtoReflect.Descriptor instead.
 func (*HeldTenant) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{14}
+	return file_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HeldTenant) GetTenant() string {
@@ -1428,7 +1497,7 @@ type Word struct {
 
 func (x *Word) Reset() {
 	*x = Word{}
-	mi := &file_entry_proto_msgTypes[15]
+	mi := &file_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1509,7 @@ func (x *Word) String() string {
 func (*Word) ProtoMessage() {}
 
 func (x *Word) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[15]
+	mi := &file_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1522,7 @@ func (x *Word) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Word.ProtoReflect.Descriptor instead.
 func (*Word) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{15}
+	return file_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Word) GetHost() string {
@@ -1505,7 +1574,7 @@ type ReaderPosition struct {
 
 func (x *ReaderPosition) Reset() {
 	*x = ReaderPosition{}
-	mi := &file_entry_proto_msgTypes[16]
+	mi := &file_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1586,7 @@ func (x *ReaderPosition) String() string {
 func (*ReaderPosition) ProtoMessage() {}
 
 func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[16]
+	mi := &file_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1599,7 @@ func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderPosition.ProtoReflect.Descriptor instead.
 func (*ReaderPosition) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{16}
+	return file_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReaderPosition) GetName() string {
@@ -1581,7 +1650,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_entry_proto_msgTypes[17]
+	mi := &file_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1662,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[17]
+	mi := &file_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1675,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{17}
+	return file_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Life) GetId() uint64 {
@@ -1681,7 +1750,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1b\n" +
 	"\tfirst_seq\x18\x03 \x01(\x04R\bfirstSeq\x12%\n" +
-	"\x05clues\x18\x04 \x01(\v2\x0f.plimsoll.CluesR\x05clues\"\xb8\x02\n" +
+	"\x05clues\x18\x04 \x01(\v2\x0f.plimsoll.CluesR\x05clues\"\xeb\x02\n" +
 	"\x06Notice\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.plimsoll.NoticeKindR\x04kind\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x14\n" +
@@ -1694,8 +1763,13 @@ const file_entry_proto_rawDesc = "" +
 	"\x02by\x18\b \x01(\tR\x02by\x12(\n" +
 	"\x06naming\x18\n" +
 	" \x01(\v2\x10.plimsoll.NamingR\x06naming\x12\x17\n" +
-	"\aif_idle\x18\v \x01(\bR\x06ifIdleJ\x04\b\t\x10\n" +
-	"\"<\n" +
+	"\aif_idle\x18\v \x01(\bR\x06ifIdle\x121\n" +
+	"\tdeparture\x18\x1e \x01(\v2\x13.plimsoll.DepartureR\tdepartureJ\x04\b\t\x10\n" +
+	"\"u\n" +
+	"\tDeparture\x12,\n" +
+	"\benrolled\x18\x01 \x01(\v2\x10.plimsoll.NoticeR\benrolled\x12\x10\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12(\n" +
+	"\x06naming\x18\x03 \x01(\v2\x10.plimsoll.NamingR\x06naming\"<\n" +
 	"\x06Branch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seqJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"B\n" +
@@ -1798,7 +1872,7 @@ func file_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_entry_proto_goTypes = []any{
 	(NoticeKind)(0),        // 0: plimsoll.NoticeKind
 	(*Entry)(nil),          // 1: plimsoll.Entry
@@ -1806,52 +1880,56 @@ var file_entry_proto_goTypes = []any{
 	(*Clues)(nil),          // 3: plimsoll.Clues
 	(*LandingClues)(nil),   // 4: plimsoll.LandingClues
 	(*Notice)(nil),         // 5: plimsoll.Notice
-	(*Branch)(nil),         // 6: plimsoll.Branch
-	(*Span)(nil),           // 7: plimsoll.Span
-	(*RunRanges)(nil),      // 8: plimsoll.RunRanges
-	(*Naming)(nil),         // 9: plimsoll.Naming
-	(*Loss)(nil),           // 10: plimsoll.Loss
-	(*Window)(nil),         // 11: plimsoll.Window
-	(*Control)(nil),        // 12: plimsoll.Control
-	(*Bills)(nil),          // 13: plimsoll.Bills
-	(*BilledRun)(nil),      // 14: plimsoll.BilledRun
-	(*HeldTenant)(nil),     // 15: plimsoll.HeldTenant
-	(*Word)(nil),           // 16: plimsoll.Word
-	(*ReaderPosition)(nil), // 17: plimsoll.ReaderPosition
-	(*Life)(nil),           // 18: plimsoll.Life
-	(*GrantChange)(nil),    // 19: plimsoll.GrantChange
+	(*Departure)(nil),      // 6: plimsoll.Departure
+	(*Branch)(nil),         // 7: plimsoll.Branch
+	(*Span)(nil),           // 8: plimsoll.Span
+	(*RunRanges)(nil),      // 9: plimsoll.RunRanges
+	(*Naming)(nil),         // 10: plimsoll.Naming
+	(*Loss)(nil),           // 11: plimsoll.Loss
+	(*Window)(nil),         // 12: plimsoll.Window
+	(*Control)(nil),        // 13: plimsoll.Control
+	(*Bills)(nil),          // 14: plimsoll.Bills
+	(*BilledRun)(nil),      // 15: plimsoll.BilledRun
+	(*HeldTenant)(nil),     // 16: plimsoll.HeldTenant
+	(*Word)(nil),           // 17: plimsoll.Word
+	(*ReaderPosition)(nil), // 18: plimsoll.ReaderPosition
+	(*Life)(nil),           // 19: plimsoll.Life
+	(*GrantChange)(nil),    // 20: plimsoll.GrantChange
 }
 var file_entry_proto_depIdxs = []int32{
 	2,  // 0: plimsoll.Entry.batches:type_name -> plimsoll.Landing
 	5,  // 1: plimsoll.Entry.notices:type_name -> plimsoll.Notice
-	12, // 2: plimsoll.Entry.controls:type_name -> plimsoll.Control
-	11, // 3: plimsoll.Entry.added:type_name -> plimsoll.Window
-	11, // 4: plimsoll.Entry.sealed:type_name -> plimsoll.Window
-	10, // 5: plimsoll.Entry.losses:type_name -> plimsoll.Loss
-	9,  // 6: plimsoll.Entry.namings:type_name -> plimsoll.Naming
-	19, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
+	13, // 2: plimsoll.Entry.controls:type_name -> plimsoll.Control
+	12, // 3: plimsoll.Entry.added:type_name -> plimsoll.Window
+	12, // 4: plimsoll.Entry.sealed:type_name -> plimsoll.Window
+	11, // 5: plimsoll.Entry.losses:type_name -> plimsoll.Loss
+	10, // 6: plimsoll.Entry.namings:type_name -> plimsoll.Naming
+	20, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
 	5,  // 8: plimsoll.Entry.forced:type_name -> plimsoll.Notice
 	4,  // 9: plimsoll.Entry.clues:type_name -> plimsoll.LandingClues
-	11, // 10: plimsoll.Entry.left_out:type_name -> plimsoll.Window
+	12, // 10: plimsoll.Entry.left_out:type_name -> plimsoll.Window
 	3,  // 11: plimsoll.LandingClues.clues:type_name -> plimsoll.Clues
 	0,  // 12: plimsoll.Notice.kind:type_name -> plimsoll.NoticeKind
-	6,  // 13: plimsoll.Notice.branch:type_name -> plimsoll.Branch
-	10, // 14: plimsoll.Notice.loss:type_name -> plimsoll.Loss
-	9,  // 15: plimsoll.Notice.naming:type_name -> plimsoll.Naming
-	7,  // 16: plimsoll.Naming.runs:type_name -> plimsoll.Span
-	8,  // 17: plimsoll.Naming.owes:type_name -> plimsoll.RunRanges
-	17, // 18: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
-	18, // 19: plimsoll.Control.begin_life:type_name -> plimsoll.Life
-	13, // 20: plimsoll.Control.bills:type_name -> plimsoll.Bills
-	8,  // 21: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
-	16, // 22: plimsoll.Bills.word:type_name -> plimsoll.Word
-	15, // 23: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
-	14, // 24: plimsoll.Bills.runs:type_name -> plimsoll.BilledRun
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	7,  // 13: plimsoll.Notice.branch:type_name -> plimsoll.Branch
+	11, // 14: plimsoll.Notice.loss:type_name -> plimsoll.Loss
+	10, // 15: plimsoll.Notice.naming:type_name -> plimsoll.Naming
+	6,  // 16: plimsoll.Notice.departure:type_name -> plimsoll.Departure
+	5,  // 17: plimsoll.Departure.enrolled:type_name -> plimsoll.Notice
+	10, // 18: plimsoll.Departure.naming:type_name -> plimsoll.Naming
+	8,  // 19: plimsoll.Naming.runs:type_name -> plimsoll.Span
+	9,  // 20: plimsoll.Naming.owes:type_name -> plimsoll.RunRanges
+	18, // 21: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
+	19, // 22: plimsoll.Control.begin_life:type_name -> plimsoll.Life
+	14, // 23: plimsoll.Control.bills:type_name -> plimsoll.Bills
+	9,  // 24: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
+	17, // 25: plimsoll.Bills.word:type_name -> plimsoll.Word
+	16, // 26: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
+	15, // 27: plimsoll.Bills.runs:type_name -> plimsoll.BilledRun
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }
@@ -1860,7 +1938,7 @@ func file_entry_proto_init() {
 		return
 	}
 	file_grants_proto_init()
-	file_entry_proto_msgTypes[11].OneofWrappers = []any{
+	file_entry_proto_msgTypes[12].OneofWrappers = []any{
 		(*Control_SetReader)(nil),
 		(*Control_DeleteReader)(nil),
 		(*Control_BeginLife)(nil),
@@ -1874,7 +1952,7 @@ func file_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_entry_proto_rawDesc), len(file_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,16 +11,18 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
+	"github.com/larchpoint/plimsoll/internal/store/ledger"
 )
 
 // cutOff is what is known of the entries that a recovery cuts off. The applied state is exact, whatever is
 // damaged before it. Later damage may hide a naming of any epoch, and an event that lands under a wrong name
-// can land again. So such damage ends what is known of every epoch so far.
+// can land again. So such damage ends what is known of every epoch so far, until it leaves and says that again.
 type cutOff struct {
 	note   wire.GivenUp
 	epochs map[event.Producer]*wire.GivenUpEpoch
 	named  map[event.Producer]bool // its names are still known
 
+	saved         map[event.Producer][]uint64
 	save          func([]byte) bool // nil once it has failed
 	part          wire.Entry
 	bytes, weight int
@@ -30,7 +32,7 @@ type cutOff struct {
 func (c *Core) GiveUp(earlier []byte) func(iter.Seq[consensus.CutEntry], func([]byte) bool) []byte {
 	applied := c.applied.Snapshot()
 	return func(entries iter.Seq[consensus.CutEntry], save func([]byte) bool) []byte {
-		cut := &cutOff{epochs: map[event.Producer]*wire.GivenUpEpoch{}, named: map[event.Producer]bool{}, save: save}
+		cut := &cutOff{epochs: map[event.Producer]*wire.GivenUpEpoch{}, named: map[event.Producer]bool{}, saved: map[event.Producer][]uint64{}, save: save}
 		for p := range applied.Producers(event.Producer{}, true) {
 			cut.add(&wire.GivenUpEpoch{
 				Enrolled: p.Enrolled, Seq: uint64(p.Seq), State: p.State,
@@ -41,6 +43,9 @@ func (c *Core) GiveUp(earlier []byte) func(iter.Seq[consensus.CutEntry], func([]
 			cut.take(e)
 		}
 		cut.savePart() // even an empty one, as epochs may have left with no more events
+		for id, e := range cut.epochs {
+			e.Saved = runs.RangesOf(cut.saved[id]).Through(event.Seq(e.Seq)).Wire()
+		}
 		for _, e := range givenUpIn(earlier) {
 			cut.add(&wire.GivenUpEpoch{Enrolled: e.Enrolled, Seq: e.Seq, State: e.State})
 		}
@@ -66,8 +71,10 @@ func (cut *cutOff) take(from consensus.CutEntry) {
 		return
 	}
 	for _, b := range e.Landings {
-		if id := (event.Producer{Host: string(b.Host), Epoch: b.Epoch}); b.Count > 0 && cut.named[id] {
-			cut.epochs[id].Seq = max(cut.epochs[id].Seq, uint64(b.FirstSeq)+uint64(b.Count)-1)
+		if id := (event.Producer{Host: string(b.Host), Epoch: b.Epoch}); b.Count > 0 {
+			if known := cut.epochs[id]; cut.named[id] {
+				known.Seq = max(known.Seq, uint64(b.FirstSeq)+uint64(b.Count)-1)
+			}
 			cut.keep(b.Wire())
 		}
 	}
@@ -90,11 +97,41 @@ func (cut *cutOff) follow(e *entry.Entry) {
 			cut.add(&wire.GivenUpEpoch{Enrolled: n, Naming: &wire.Naming{Runs: runs.Unnamed(n.JournalId).Wire()}})
 		case n.Kind == wire.NoticeKind_NOTICE_ENROLLED:
 			cut.add(&wire.GivenUpEpoch{Enrolled: n, Naming: n.Naming})
-		case n.Kind == wire.NoticeKind_NOTICE_RETIRED && cut.named[id]:
-			cut.epochs[id].State = wire.State_STATE_RETIRED
-		case n.Kind == wire.NoticeKind_NOTICE_LOST && cut.named[id]:
-			cut.epochs[id].State = wire.State_STATE_LOST
+		case n.Kind == wire.NoticeKind_NOTICE_RETIRED:
+			cut.leave(id, n.Departure, wire.State_STATE_RETIRED)
+		case n.Kind == wire.NoticeKind_NOTICE_LOST:
+			cut.leave(id, n.Departure, wire.State_STATE_LOST)
 		}
+	}
+}
+
+// departureRuns is how many of an epoch's last runs its departure names.
+const departureRuns = 16
+
+func departureOf(p *ledger.Producer) *wire.Departure {
+	table, was := p.Runs.From(0), p.Enrolled
+	return &wire.Departure{
+		Enrolled: &wire.Notice{Kind: was.Kind, Host: was.Host, Epoch: was.Epoch, JournalId: was.JournalId, Floor: was.Floor, Branch: was.Branch},
+		Seq:      uint64(p.Seq),
+		Naming:   &wire.Naming{Runs: table[max(len(table)-departureRuns, 0):].Wire(), Closed: p.Closed, Owes: p.Owes.Wire()},
+	}
+}
+
+func (cut *cutOff) leave(id event.Producer, last *wire.Departure, state wire.State) {
+	known := cut.epochs[id]
+	if last != nil && !cut.named[id] {
+		switch tail := tableOf(last.Naming); {
+		case known == nil && tail[0].After == 0:
+			known = &wire.GivenUpEpoch{Enrolled: last.Enrolled, Seq: last.Seq, Naming: last.Naming}
+			known.Enrolled.Naming = &wire.Naming{Runs: last.Naming.Runs}
+			cut.add(known)
+		case known != nil && uint64(tail[0].After) <= known.Seq:
+			last.Naming.Runs = tableOf(known.Naming).Splice(tail).Wire()
+			known.Seq, known.Naming, cut.named[id] = last.Seq, last.Naming, true
+		}
+	}
+	if cut.named[id] {
+		known.State = state
 	}
 }
 
@@ -109,11 +146,11 @@ func (cut *cutOff) keep(b *wire.Landing) {
 func (cut *cutOff) savePart() {
 	if cut.save != nil && cut.save(marshal(&cut.part)) {
 		for _, b := range cut.part.Batches {
-			e, after := cut.epochs[event.Producer{Host: b.Host, Epoch: event.Epoch(b.Epoch)}], b.FirstSeq-1
-			if last := len(e.Saved) - 1; last > 0 && e.Saved[last] == after {
-				e.Saved[last] += uint64(b.Count)
+			id, after := event.Producer{Host: b.Host, Epoch: event.Epoch(b.Epoch)}, b.FirstSeq-1
+			if ends := cut.saved[id]; len(ends) > 0 && ends[len(ends)-1] == after {
+				ends[len(ends)-1] += uint64(b.Count)
 			} else {
-				e.Saved = append(e.Saved, after, after+uint64(b.Count))
+				cut.saved[id] = append(ends, after, after+uint64(b.Count))
 			}
 		}
 	} else {

@@ -1,7 +1,6 @@
 package intake
 
 import (
-	"errors"
 	"fmt"
 	"iter"
 	"reflect"
@@ -237,20 +236,29 @@ func TestP1NoEventIsSalvagedUnderANameThatMayBeWrong(t *testing.T) {
 	}
 }
 
-// The host enrolled before the damage, which comes after the survivor's checkpoint.
+// The damage comes after the survivor's checkpoint, and may hide the host's enrolment or its last run.
 func TestP1AWipedHostsEventsOutliveDamageThatWasNeverApplied(t *testing.T) {
-	r := newRig(t)
-	wiped := r.enrol("wiped")
-	goBack := r.damaged(func() { r.enrol("damaged") })
-	wiped.send(r.now.Wall, r.now.Wall)
-	wiped.retire()
-	goBack(false)
-	var wrong error
-	if p := r.follower.applied.Producer(wiped.id); p.Seq != 1 {
-		if p.Left() {
-			t.Fatal("its event is gone, and nothing waits for it")
+	for _, hidden := range []string{"nothing", "its run", "its enrolment"} {
+		r := newRig(t)
+		var wiped *host
+		if hidden != "its enrolment" {
+			wiped = r.enrol("wiped")
 		}
-		wrong = errors.New("an intact event is not in the new life, and ends as a declared loss")
+		goBack := r.damaged(func() {
+			switch r.enrol("damaged"); hidden {
+			case "its run":
+				wiped = wiped.reopens(7)
+			case "its enrolment":
+				wiped = r.enrol("wiped")
+			}
+		})
+		wiped.send(r.now.Wall, r.now.Wall)
+		wiped.retire()
+		names := r.follower.applied.Landed("wiped")
+		goBack(false)
+		l := r.follower.applied
+		if got := l.Landed("wiped"); names.Count() != 1 || !reflect.DeepEqual(got, names) || len(l.Members("wiped")) > 0 {
+			t.Errorf("with %s hidden, %v have landed, want %v; %d epochs are waited for", hidden, got, names, len(l.Members("wiped")))
+		}
 	}
-	testkit.KnownBug(t, 200, wrong)
 }

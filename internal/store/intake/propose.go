@@ -278,6 +278,9 @@ func (d *draft) retire(p *ledger.Producer) {
 func (d *draft) note(p *ledger.Producer, n *wire.Notice) {
 	n.Host, n.Epoch = p.Host, uint32(p.Epoch)
 	must(d.head.Note(n))
+	if p.Left() {
+		n.Departure = departureOf(p)
+	}
 	d.entry.Notices = append(d.entry.Notices, n)
 }
 
