@@ -19,4 +19,6 @@ That fix left one case: 70 s was billed as 66. Before the check, an append's tim
 
 **Cost.** `Backfill` takes a `Clock`, and the file `running` has two more fields for a sandbox. After a step, or before the check, a renew that was in flight when a tracker died can be saved again by the next. That changes no charge.
 
+**A bug that this exposed.** The longer file no longer fitted in a test of a full disk. A file that failed to grow kept the part that was written, and so the last room. It is now cut back.
+
 **Tests.** `TestAnAbsenceIsBilledThoughAnUncheckedClockStepsBackInIt` and `TestATrackerBillsItsAbsencesThoughAnUncheckedClockSteps`.
