@@ -192,10 +192,11 @@ func (l *lifecycles) closeGap(s *tracked, t *task, limit int) []step {
 		u.runs = false
 		return []step{l.gone(s, r.last)}
 	}
-	if steps := l.renews(s, at, limit); len(steps) > 0 || !t.Step.stops() {
+	// With no lookup, a stop may be saved already, and so may a take that the later renews belong to.
+	if steps := l.renews(s, at, limit); len(steps) > 0 || !t.Step.stops() || !l.past.lookedUp {
 		return steps
 	}
-	return l.voids(s, at, limit)
+	return l.voids(s, t.replay.when, limit)
 }
 
 // endAtOutage ends a run when its machine went down.

@@ -189,6 +189,12 @@ func TestATrackerTakesUpAHistory(t *testing.T) {
 			}
 			return "renew 10 x1, renew 2 x2, renew 10 x2, renew 11 x2"
 		},
+		"a Recorder with no Lookup, and renews that follow a saved stop and wake": func(b *bench) string {
+			history := []host.Change{b.change(host.Start, 0, 1), b.record(host.Hibernate, 2, 0), b.record(host.Wake, 4, 1)}
+			b.stopAt(25)
+			b.trackThrough(plain{b.journal}, history...)
+			return "hibernate 2, wake 4 x1, renew 14 x1, renew 24 x1"
+		},
 		"a Recorder with no Lookup": func(b *bench) string {
 			history := []host.Change{b.change(host.Start, 0, 1), b.record(host.Hibernate, 2, 0), b.record(host.Wake, 4, 1), b.change(host.Resize, 20, 2)}
 			b.stopAt(5)

@@ -141,7 +141,10 @@ class Replay:
         if at > run.last and (change.step == "start" or change.takes and not up.runs):
             up.runs = False
             return [self._renewer.gone(sandbox, run.last)]
-        return self._renewer.renews(sandbox, run, at, limit) or (self._renewer.voids(sandbox, at, limit) if change.stops else [])
+        # With no lookup, a stop may be saved already, and so may a take that the later renews belong to.
+        if (renews := self._renewer.renews(sandbox, run, at, limit)) or not change.stops or not self._past.looked_up:
+            return renews
+        return self._renewer.voids(sandbox, task.when, limit)
 
     def _end_at_outage(self, run: Run, limit: int) -> list[Planned]:
         sandbox, up = self._sandbox, self._up
