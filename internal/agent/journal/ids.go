@@ -125,7 +125,9 @@ var (
 
 // admit remembers a new event's id, or replaces the result of a retry by the first.
 func (a *admission) admit(try *attempt, q retryid.Query, result *Saved) error {
-	if !try.hasID {
+	if !try.hasID && try.ageless {
+		return nil
+	} else if !try.hasID {
 		return a.age.late(try.asked)
 	}
 	first, known, err := a.judge(try, q)

@@ -41,6 +41,7 @@ type recalled struct {
 	heard  bool // the store has said what has landed
 	active bool // a Recall is under way
 	twins  twinClaims
+	words  lastWords
 }
 
 // load takes a file that is lost or damaged for one that covers nothing.
@@ -115,9 +116,10 @@ type Recall struct {
 	boot     time.Duration
 	wanted   map[event.Epoch]runs.Ranges
 	unseen   event.Seq
-	lost     bool      // some ids could not be stored
-	twins    bool      // some events had none
-	base     event.Seq // the present epoch has landed up to here
+	lost     bool              // some ids could not be stored
+	twins    bool              // some events had none
+	alike    map[uint64]uint64 // by the key of such events: how many of the keys from it on are taken, if several are
+	base     event.Seq         // the present epoch has landed up to here
 	// By the epoch that saved them, and in no order. Weighty repeats would change a bill.
 	repeats, weighty map[event.Epoch][]runs.Range
 	stops            outageStops
@@ -228,14 +230,7 @@ func (r *Recall) take(at place, e *event.Event, clues clue.Set, w *scratch) erro
 	key, keyed := clues.KeyOf(at.Seq, e)
 	if !keyed {
 		r.twins = true
-		for entry.Key = w.twinKey(e, e.FirstTime()); ; entry.Key++ {
-			if other, known, err := ids.FindRecalled(entry.Key); err != nil || known && other.Position == at {
-				return err
-			} else if !known {
-				r.remember(&entry, e)
-				return nil
-			}
-		}
+		return r.takeTwin(&entry, w.twinKey(e, e.FirstTime()), e)
 	}
 	entry.Key, entry.Asked = key, askedIf(clues.OwnTimes.Has(at.Seq), e)
 	own, known, err := ids.FindOwn(entry.Key)
@@ -246,6 +241,28 @@ func (r *Recall) take(at place, e *event.Event, clues clue.Set, w *scratch) erro
 		r.remember(&entry, e)
 	case own.Repeats(&entry):
 		r.noteRepeat(own.Position, e)
+	}
+	return nil
+}
+
+// takeTwin remembers an event with no id under the first free key from twin on, unless an earlier reading has.
+func (r *Recall) takeTwin(entry *retryid.Entry, twin uint64, e *event.Event) error {
+	for entry.Key = twin + r.alike[twin]; ; entry.Key++ {
+		other, known, err := r.j.ids.FindRecalled(entry.Key)
+		if err != nil {
+			return err
+		} else if !known {
+			r.remember(entry, e)
+			break
+		} else if other.Position == entry.Position {
+			break
+		}
+	}
+	if entry.Key != twin && !r.lost {
+		if r.alike == nil || len(r.alike) >= maxTwinClaims {
+			r.alike = map[uint64]uint64{}
+		}
+		r.alike[twin] = entry.Key - twin + 1
 	}
 	return nil
 }
@@ -317,24 +334,10 @@ func (r *Recall) remember(entry *retryid.Entry, e *event.Event) {
 		return
 	}
 	r.lost = j.ids.Recall(entry, e.FirstTime()) != nil
-	if !r.lost && running.Stops(e.Type) && !j.stoppedAfter(e, entry.Time, entry.Position) {
-		stop := retryid.Entry{Key: stopKey(e), Position: entry.Position, Time: entry.Time}
-		r.lost = j.ids.Recall(&stop, e.FirstTime()) != nil
-	}
+	r.lost = r.lost || j.opt.Host != "" && j.recalled.words.note(j.ids, entry.Position, e) != nil
 	if j.sandboxes.HasLater(nameOf(e), event.Unset) { // any other may be on another machine
 		j.sandboxes.noteForeign(e, running.Source{Until: r.rebooted})
 	}
-}
-
-// stopKey is the key under which the recalled ids hold the latest stop of an event's sandbox.
-func stopKey(e *event.Event) uint64 {
-	return ^retryid.Key(fmt.Sprintf("%q %q", e.Tenant, e.Sandbox))
-}
-
-// stoppedAfter reports whether a later stop of a landed event's sandbox has been recalled.
-func (j *Journal) stoppedAfter(e *event.Event, at event.Time, position place) bool {
-	stop, known, err := j.ids.FindRecalled(stopKey(e))
-	return err == nil && known && cmp.Or(cmp.Compare(stop.Time, at), stop.Compare(position)) > 0
 }
 
 func nameOf(e *event.Event) running.Name { return running.Name{Tenant: e.Tenant, Sandbox: e.Sandbox} }
@@ -357,14 +360,18 @@ func (s *sandboxes) noteForeign(e *event.Event, from running.Source) {
 func (j *Journal) noteDuplicate(given *event.Event, first Saved, recalledUpTo event.Time) {
 	e := *given
 	e.Time = min(cmp.Or(given.Time, first.Time), first.Time)
-	if !running.Stops(e.Type) && j.stoppedAfter(&e, first.Time, place{Epoch: first.Epoch, Seq: first.Seq}) {
+	name, words := nameOf(&e), &j.recalled.words
+	landed := retryid.Entry{Time: first.Time, Position: place{Epoch: first.Epoch, Seq: first.Seq}}
+	if !running.Stops(e.Type) && isLater(words.on(j.ids, name, stopTopic), landed) {
 		return
 	}
-	name := nameOf(&e)
 	_, own, err := j.ids.FindOwn(retryid.Key(e.ID))
 	behind := j.sandboxes.LastTurn(name).Live && !j.sandboxes.HasLater(name, min(recalledUpTo, e.Time-1))
 	if err == nil && !own || behind && running.Stops(e.Type) {
 		j.sandboxes.noteForeign(&e, j.sandboxes.source(event.Unset))
+		if renew, later := words.renewSince(j.ids, &e); later && !running.Stops(e.Type) {
+			j.sandboxes.noteForeign(&renew, j.sandboxes.source(event.Unset))
+		}
 	}
 }
 
@@ -391,7 +398,7 @@ func (r *Recall) Done() error {
 	if !r.Complete() { // the rest were too old to be sent, or have expired
 		forgotten = cmp.Or(r.LogBegan, r.began).Add(j.opt.MaxSkew)
 	}
-	unstored := r.lost || j.withRoom(j.ids.SaveRecalled) != nil
+	unstored := r.lost || j.recalled.words.store(j.ids) != nil || j.withRoom(j.ids.SaveRecalled) != nil
 	if unstored {
 		forgotten = r.began.Add(j.opt.MaxSkew)
 	}

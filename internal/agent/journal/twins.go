@@ -24,23 +24,25 @@ func (w *scratch) twinKey(e *event.Event, t event.Time) uint64 {
 	return xxh3.HashSeed(w.data, uint64(t))
 }
 
-// twinClaims says which id each such event has been taken for.
-type twinClaims map[uint64]uint64
+// twinClaims says which such event each id has been taken for.
+type twinClaims struct {
+	keys  map[[2]uint64]uint64 // by the first key of the events that are alike, and the id's
+	taken map[uint64]uint64    // how many of those
+}
 
 // claim returns the event that an id stands for, if there is one.
 func (c *twinClaims) claim(ids *retryid.Store, twin, id uint64) (retryid.Entry, bool, error) {
-	for ; ; twin++ {
-		e, known, err := ids.FindRecalled(twin)
-		if err != nil || !known {
-			return e, false, err
-		}
-		if owner, claimed := (*c)[twin]; claimed && owner != id {
-			continue
-		}
-		if *c == nil || len(*c) >= maxTwinClaims {
-			*c = twinClaims{}
-		}
-		(*c)[twin] = id
-		return e, true, nil
+	if key, claimed := c.keys[[2]uint64{twin, id}]; claimed {
+		return ids.FindRecalled(key)
 	}
+	taken := c.taken[twin]
+	e, known, err := ids.FindRecalled(twin + taken)
+	if err != nil || !known {
+		return e, false, err
+	}
+	if c.keys == nil || len(c.keys) >= maxTwinClaims {
+		*c = twinClaims{map[[2]uint64]uint64{}, map[uint64]uint64{}}
+	}
+	c.keys[[2]uint64{twin, id}], c.taken[twin] = twin+taken, taken+1
+	return e, true, nil
 }
