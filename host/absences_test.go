@@ -69,3 +69,30 @@ func (w *world) longOutage() {
 }
 
 func TestAChangeThatGrowsTooOldInTheQueueTakesEffect(t *testing.T) { runSeeds(t, (*world).longOutage) }
+
+func TestASandboxIsRenewedThoughAThirdOfItsLeaseIsPastMaxLate(t *testing.T) {
+	var script transcript
+	for _, lease := range []time.Duration{29 * time.Minute, 31 * time.Minute, 3 * time.Hour} {
+		w, l := quietWorld(t, &script)
+		w.maxLate = 10 * time.Minute
+		w.restartJournal()
+		w.startWith(lease)
+		w.change(l, false)
+		wait := func(d time.Duration) {
+			for end := w.now.Add(d); w.now < end; w.advance(time.Minute) {
+				w.pass(worldTick)
+			}
+		}
+		wait(2 * lease)
+		w.tracker = nil
+		wait(lease / 2)
+		w.startWith(lease)
+		wait(2 * lease)
+		w.change(l, true)
+		w.pass(6 * time.Second)
+		if err := l.misbilled(w.events(l.Name)); err != nil {
+			t.Errorf("with a lease of %v, %v", lease, err)
+		}
+	}
+	script.replayInPython(t)
+}

@@ -14,7 +14,8 @@ const maxStrides = 64
 // renews returns those that a running sandbox lacks, up to a time at which it is known to have run.
 // They fall at fixed steps after its last event, so a later process makes the same ones.
 func (l *lifecycles) renews(s *tracked, through event.Time, limit int) (steps []step) {
-	at := max(s.run.last, l.clock.now.Add(-l.past.reach)).Add(s.run.step)
+	oldest := l.clock.now.Add(min(s.run.step, l.past.reach/10) - l.past.reach) // with time for its append
+	at := max(s.run.last.Add(s.run.step), oldest)
 	for ; at <= through && len(steps) < limit; at = at.Add(l.interval()) {
 		steps = append(steps, l.renew(s, at))
 	}

@@ -30,7 +30,8 @@ class Renewer:
     def renews(self, sandbox: Tracked, run: Run, through: int, limit: int) -> list[Planned]:
         """Those that a run lacks, up to a time at which it is known to have run. They fall at fixed steps after its
         last event, so a later process makes the same ones."""
-        first = max(run.last, self.clock.now - self.past.reach) + run.step
+        oldest = self.clock.now + min(run.step, self.past.reach // 10) - self.past.reach  # with time for its append
+        first = max(run.last + run.step, oldest)
         return [self.renew(sandbox, run, at) for at in range(first, through + 1, self._interval)[:limit]]
 
     def renew(self, sandbox: Tracked, run: Run, at: int) -> Planned:
