@@ -14,6 +14,8 @@
 
 Each replica keeps two more checkpoints, and writes one about as often as its slowest reader passes the last. Anchors hold no retention back, as a small store could then never free itself. At first there could therefore be none if that reader was further behind than `--retain`, or space was short. Now, before retention drops the entries that follow the only anchor which is old enough, it applies them to that anchor, off the loop. Those entries are then read and applied twice. That happens only if a reader is over about half of `--retain` behind, or none is registered, and its speed was not measured.
 
-**What is left.** A replica that has just been upgraded, or has just copied the log, has no anchor until its slowest reader passes its first checkpoint. Release 0.2 kept no earlier state, and it cannot be derived: an epoch whose only retained landing is in the damaged entry looks like one that has been idle. A copy could take its peer's anchor, which was not tried. The archive is then the way out, as before.
+A replica that has none, as after copying the log, asks its peers for theirs, with two new messages.
 
-**Tests.** `TestP1ASurvivorGoesBackToBeforeDamageThatIsAwaited`, `TestASurvivorsDamageThatNobodyAwaitsStopsNoReaderOrCopy` and `TestP4ALoneReplicaThatDiesAsItGoesBackNeverLeadsItsEarlierLife` replace the test that showed the bug. `TestP1HostsLandAgainWhatTheOnlySurvivorCannotRead` has real processes and the biller. Also `TestP1ARecoveryEndsTheLogBeforeDamageThatNoCheckpointCovers`. `TestALogThatIsCutInsideAShelfGoesOnFromThere` cuts packed and shelved segments, at the level of the log; it found no fault. `TestP1ASurvivorGoesBackThoughRetentionFollowsItsReader` fails if the anchor is not advanced. `TestP1ASurvivorWithNoAnchorGetsPastDamageThatIsAwaited` shows what is left, for a replica that has just been upgraded.
+**What is left.** A cell that has just been upgraded has no anchor until its slowest reader passes its first checkpoint. Release 0.2 kept no earlier state, and it cannot be derived: an epoch whose only retained landing is in the damaged entry looks like one that has been idle. The archive is then the way out, as before.
+
+**Tests.** `TestP1ASurvivorGoesBackToBeforeDamageThatIsAwaited`, `TestASurvivorsDamageThatNobodyAwaitsStopsNoReaderOrCopy` and `TestP4ALoneReplicaThatDiesAsItGoesBackNeverLeadsItsEarlierLife` replace the test that showed the bug. `TestP1HostsLandAgainWhatTheOnlySurvivorCannotRead` has real processes and the biller. Also `TestP1ARecoveryEndsTheLogBeforeDamageThatNoCheckpointCovers`. `TestALogThatIsCutInsideAShelfGoesOnFromThere` cuts packed and shelved segments, at the level of the log; it found no fault. `TestP1ASurvivorGoesBackThoughRetentionFollowsItsReader` fails if the anchor is not advanced, and `TestP1ASurvivorThatCopiedTheLogGoesBackToItsPeersAnchor` if it is not asked for. `TestP1ASurvivorWithNoAnchorGetsPastDamageThatIsAwaited` shows what is left, for a replica that has just been upgraded.

@@ -20,6 +20,6 @@ An epoch stops at its first event that the damage took, and its host sends the r
 
 **What is left.** The copy stops at half of the free space. After unapplied damage, an epoch that left under release 0.2, or began over 16 runs since, is not landed again. Nor are the events that follow the damaged entry's own in an epoch that had not left, if its disk is then destroyed. Each of those epochs holds the watermark until it lands or is declared lost, unless the damage hid its enrolment.
 
-**The case.** The tester's script was not run again. `TestP1ASurvivorKeepsTheEventsOfAWipedHostThatFollowItsDamage` takes its steps with real processes, for one host.
+**The case.** The tester's script passes, with all 400 events billed and no loss, in a copy that leaves out one line: it prints the size of a segment that may have been packed. `TestP1ASurvivorKeepsTheEventsOfAWipedHostThatFollowItsDamage` takes its steps with real processes, for one host.
 
 **Tests.** That one, which fails with the salvage turned off, and `TestP1ALifeThatWentBackKeepsTheIntactEventsOfAWipedHost`, `TestP1DamageOnASurvivorTakesOnlyItsOwnEvents`, `TestP1NoEventIsSalvagedUnderANameThatMayBeWrong`, `TestP1NoReplicaJoinsUntilTheEntriesAfterTheDamageAreSalvaged`, `TestP1ASurvivorThatDiesAsItGoesBackSalvagesAllTheSame` and `TestP1ALifeThatWentBackWaitsForTheHostsThatEnrolledSince`. `TestP1AWipedHostsEventsOutliveDamageThatWasNeverApplied` needs the notice's record.

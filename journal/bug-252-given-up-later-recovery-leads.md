@@ -14,4 +14,4 @@ That left two cases, and each lacked a fact. A survivor that had been recovered 
 
 **What is left.** A survivor that cannot reach the confirmed life still leads, as in bug 126. A survivor that missed its life's confirmation looks just like one of a life that was never confirmed, so a recovery from it yields to an earlier confirmed life until it is confirmed itself.
 
-**Tests.** `TestP1AConfirmedLifeWinsOverALaterRecoveryThatIsNot`, `TestP1AConfirmedLifeWinsOverASurvivorThatWasRecoveredTwice`, `TestP1ALaterLifeStandsIfItStopsJustAfterItsConfirmation` and `TestP1AReplicaThatMissedItsLifesConfirmationComesBackToIt` fail without their fixes. In the third the confirmation is now an entry, as in a cell; it used to be only a flag of the stand-in App. `TestP1ALifeThatHasYieldedDoesNotStopALaterOneThatRestarts` guards against the opposite mistake. The tester's script passed on the first fix, also with restarts. Its variant that gives `--confirm` to the second survivor expects a refusal, and now reports a fault: the command exits 0. That is a harmless repeat: asked directly, the second survivor replies 503, so the command goes on to the cell's other replicas, and the confirmed life's leader replies 204. The second survivor stays out, and the confirmed life leads on.
+**Tests.** `TestP1AConfirmedLifeWinsOverALaterRecoveryThatIsNot`, `TestP1AConfirmedLifeWinsOverASurvivorThatWasRecoveredTwice`, `TestP1ALaterLifeStandsIfItStopsJustAfterItsConfirmation` and `TestP1AReplicaThatMissedItsLifesConfirmationComesBackToIt` fail without their fixes. In the third the confirmation is now an entry, as in a cell; it used to be only a flag of the stand-in App. `TestP1ALifeThatHasYieldedDoesNotStopALaterOneThatRestarts` guards against the opposite mistake. The tester's script passes. On the first fix it was also run with restarts. Its variant that gives `--confirm` to the second survivor expects a refusal, and now reports a fault: the command exits 0. That is a harmless repeat: asked directly, the second survivor replies 503, so the command goes on to the cell's other replicas, and the confirmed life's leader replies 204. The second survivor stays out, and the confirmed life leads on.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestP1ANewEpochKnowsWhichEventsAreTooNewToHaveBeenBilled`. The audit's hang needs that race, and two runs without the fix did not repeat it. The test's message is what would stop that clone.
+**Test.** `TestP1ANewEpochKnowsWhichEventsAreTooNewToHaveBeenBilled`. The audit's hang needs that race, and two runs without the fix did not repeat it. The test's message is what would stop that clone. With the fix, the seed that had hung passed twice.

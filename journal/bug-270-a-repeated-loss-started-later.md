@@ -12,4 +12,4 @@
 
 **Cost.** One field in version 3 of the ledger's checkpoint. Such a loss can name windows that lack nothing.
 
-**Test.** `TestP6ALossInARecoveryStartsAtTheBoundThatTheSurvivorKnew`. The audit's failure needs a window to end within about a second of the bound, and four runs without the fix did not repeat it. Its cause is from the checker's note on that run, and from reading.
+**Test.** `TestP6ALossInARecoveryStartsAtTheBoundThatTheSurvivorKnew`. The audit's failure needs a window to end within about a second of the bound, and four runs without the fix did not repeat it. Its cause is from the checker's note on that run, and from reading. That seed passes with the fix, but also did without it.

@@ -53,7 +53,7 @@ func (c *Core) loadAnchors() {
 
 // spareAnchor returns the slot that the next checkpoint should also go to, or -1.
 func (c *Core) spareAnchor() int {
-	if c.advancing || c.short(c.space) || !c.holds(c.restored) {
+	if c.anchoring || c.advancing || c.short(c.space) || !c.holds(c.restored) {
 		return -1
 	}
 	older := 0

@@ -145,6 +145,33 @@ func TestP1ASurvivorGoesBackThoughRetentionFollowsItsReader(t *testing.T) {
 	}
 }
 
+// The reader stands still, from before the copy until the disaster.
+func TestP1ASurvivorThatCopiedTheLogGoesBackToItsPeersAnchor(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	leader, n, other := c.roles()
+	c.runFor(20 * time.Second)
+	awaited := c.committed()
+	for _, n := range c.nodes {
+		n.awaits, n.keeps = new(awaited), new(awaited)
+	}
+	c.runFor(15 * time.Second)
+	n.kill()
+	n.wipe()
+	n.start()
+	c.converge()
+	c.runFor(10 * time.Second)
+	leader.kill()
+	other.kill()
+	if first := n.Log().FirstIndex(); first == 1 || first > awaited {
+		t.Fatalf("the log begins at %d, with a reader at %d", first, awaited)
+	}
+	bad := awaited + 5
+	if n.findsRot(bad); n.recovers() != bad-1 {
+		t.Fatalf("it keeps %d entries, with damage at %d", n.state.Joined, bad)
+	}
+	c.refill(n)
+}
+
 // A replica that has just been upgraded has no anchors, and retention has taken the beginning of its log.
 func TestP1ASurvivorWithNoAnchorGetsPastDamageThatIsAwaited(t *testing.T) {
 	c, n, awaited := survives(t, 2000)

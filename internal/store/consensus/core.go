@@ -209,6 +209,10 @@ func (c *Core) Step(m *Message, now clock.Now) {
 		c.sendCheckpoint(m.from)
 	case kindCheckpoint:
 		c.receiveCheckpoint(m.checkpoint)
+	case kindWantAnchor:
+		c.sendAnchor(m.from, m.span)
+	case kindAnchor:
+		c.receiveAnchor(m.checkpoint)
 	case kindWantEntries:
 		c.sendEntries(m.from, m.span)
 	case kindEntries:

@@ -102,7 +102,7 @@ const (
 
 // Bulk reports whether m belongs on the ordered path for large messages, which must not delay the others.
 func (m *Message) Bulk() bool {
-	return m.kind == kindEntries || m.kind == kindCheckpoint || m.kind == kindParcel || m.raft.GetType() == pb.MsgApp
+	return m.kind == kindEntries || m.kind == kindCheckpoint || m.kind == kindAnchor || m.kind == kindParcel || m.raft.GetType() == pb.MsgApp
 }
 
 // Heartbeat reports whether m is a heartbeat or its answer. These need keep no order.
@@ -135,7 +135,7 @@ func (m *Message) Encode() [][]byte {
 		})...)
 	case kindHello:
 		head = append(head, mustJSON(m.hello)...)
-	case kindCheckpoint:
+	case kindCheckpoint, kindAnchor:
 		head, body = append(head, mustJSON(m.checkpoint)...), [][]byte{m.checkpoint.data}
 	case kindWantParcel, kindParcel:
 		head, body = append(head, mustJSON(m.parcel)...), [][]byte{m.parcel.data}
@@ -206,7 +206,7 @@ func Decode(data []byte) (*Message, error) {
 
 func (m *Message) decodeDetail(detail, body []byte) (err error) {
 	switch m.kind {
-	case kindCheckpoint:
+	case kindCheckpoint, kindAnchor:
 		m.checkpoint = &checkpoint{data: body}
 		return json.Unmarshal(detail, m.checkpoint)
 	case kindWantParcel, kindParcel:
@@ -237,7 +237,7 @@ func (m *Message) decodeDetail(detail, body []byte) (err error) {
 	case kindHello:
 		m.hello = &hello{}
 		return json.Unmarshal(detail, m.hello)
-	case kindWantCheckpoint, kindWantEntries, kindEntries:
+	case kindWantCheckpoint, kindWantAnchor, kindWantEntries, kindEntries:
 		return json.Unmarshal(detail, &m.span)
 	}
 	return fmt.Errorf("unknown kind %d", m.kind)

@@ -33,6 +33,8 @@ const (
 	kindWantParcel
 	kindParcel
 	kindGivenUp
+	kindWantAnchor
+	kindAnchor
 )
 
 var (

@@ -34,9 +34,12 @@ type upkeep struct {
 	checkpointed              uint64 // the index of the checkpoint on disk
 	checkpointSize            int
 	sinceCheckpoint           int64
-	checkpointTurns           int         // that have come since the last one
-	checkpointDue             bool        // and waits until the log has all that the App has, as a restart needs
-	anchoring, advancing      bool        // the checkpoint job may write an anchor, or the one that drops entries
+	checkpointTurns           int  // that have come since the last one
+	checkpointDue             bool // and waits until the log has all that the App has, as a restart needs
+	anchoring, advancing      bool // a job may write an anchor; the one that drops entries may
+	arrivingAnchor            *checkpoint
+	anchorsAsked              int
+	anchorTimer               timer
 	arriving                  *checkpoint // from a peer, so far
 	scrubFrom                 uint64
 	tailChecked, checkingTail bool
@@ -86,6 +89,9 @@ func (c *Core) tickUpkeep() {
 	if !c.dropping && (c.settled || c.stuck()) && c.retentionTimer.due(c.now, retentionEvery) {
 		c.retain()
 	}
+	if c.settled && c.anchorTimer.due(c.now, wantAnchorEvery) {
+		c.askForAnchor()
+	}
 	if !c.scrubbing && c.scrubTimer.due(c.now, scrubEvery) {
 		c.scrub()
 	}
@@ -123,7 +129,7 @@ func (c *Core) startCheckpoint() {
 	caughtUp := c.fallback.Index > 0 && c.holds(c.restored)
 	var anchor position
 	slot := c.spareAnchor()
-	c.anchoring = slot >= 0
+	c.anchoring = c.anchoring || slot >= 0
 	save := func() error {
 		cp = encode()
 		err := c.files.saveCheckpoint(cp)
@@ -137,7 +143,7 @@ func (c *Core) startCheckpoint() {
 	}
 	c.chore(&c.checkpointing, save, func(err error) {
 		c.warnOn("cannot save a checkpoint", err)
-		if c.anchoring = false; err == nil {
+		if c.anchoring = c.anchoring && slot < 0; err == nil {
 			c.checkpointed, c.checkpointSize = cp.At.Index, len(cp.data)
 		}
 		if err == nil && slot >= 0 {
@@ -298,33 +304,47 @@ func (c *Core) shareCheckpoint(addr string) {
 		if c.raft == nil { // it is starting over, perhaps in a new life
 			return
 		}
-		cp.Base, cp.Bytes = base, len(cp.data)
-		for at := 0; at == 0 || at < cp.Bytes; at += maxMessageBytes {
-			part := *cp
-			part.Offset, part.data = at, cp.data[at:min(at+maxMessageBytes, cp.Bytes)]
-			c.send(addr, &Message{kind: kindCheckpoint, checkpoint: &part})
-		}
+		cp.Base = base
+		c.sendInParts(addr, kindCheckpoint, cp)
 	})
 }
 
-// receiveCheckpoint joins the parts of a checkpoint. If one is lost, the whole is asked for again.
-func (c *Core) receiveCheckpoint(part *checkpoint) {
-	cp := c.arriving
-	switch {
+func (c *Core) sendInParts(addr string, k kind, cp *checkpoint) {
+	cp.Bytes = len(cp.data)
+	for at := 0; at == 0 || at < cp.Bytes; at += maxMessageBytes {
+		part := *cp
+		part.Offset, part.data = at, cp.data[at:min(at+maxMessageBytes, cp.Bytes)]
+		c.send(addr, &Message{kind: k, checkpoint: &part})
+	}
+}
+
+// joinParts returns nil for a part that does not follow those so far. The whole is then asked for again.
+func joinParts(soFar **checkpoint, part *checkpoint) (cp *checkpoint, whole bool) {
+	switch cp = *soFar; {
 	case part.Offset == 0:
 		cp = new(*part)
 	case cp != nil && cp.At == part.At && cp.Bytes == part.Bytes && len(cp.data) == part.Offset:
 		cp.data = append(cp.data, part.data...)
 	default:
+		return nil, false
+	}
+	if *soFar = cp; len(cp.data) < cp.Bytes {
+		return cp, false
+	}
+	*soFar, cp.Bytes = nil, 0
+	return cp, true
+}
+
+func (c *Core) receiveCheckpoint(part *checkpoint) {
+	cp, whole := joinParts(&c.arriving, part)
+	if cp == nil {
 		return
 	}
-	c.fetch.heardAt = c.now.Boot
-	if c.arriving = nil; len(cp.data) < cp.Bytes {
-		c.arriving, c.wantTimer = cp, timer(c.now.Boot+wantEvery)
-		return
+	if c.fetch.heardAt = c.now.Boot; whole {
+		c.install(cp)
+	} else {
+		c.wantTimer = timer(c.now.Boot + wantEvery)
 	}
-	cp.Bytes = 0
-	c.install(cp)
 }
 
 // install starts over from a peer's checkpoint. The log stays if it reaches the peer's; otherwise

@@ -1,0 +1,61 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+)
+
+// A replica that has copied the log has no state from before its peer's checkpoint, so it asks for an anchor too.
+
+const wantAnchorEvery = 2 * time.Second
+
+// servingAnchors is the indexes at which an anchor would serve.
+func (c *Core) servingAnchors() (want span, lacks bool) {
+	want = span{c.files.base().Index, max(c.app.Awaited(), 1) - 1}
+	serves := func(at position) bool { return at.Index <= want.To && c.files.joins(at) }
+	return want, want.From <= want.To && !slices.ContainsFunc(append(c.anchors[:], position{}), serves)
+}
+
+func (c *Core) askForAnchor() {
+	up := slices.DeleteFunc(slices.Clone(c.roster.Members), func(m member) bool { return c.heard(m) == nil })
+	if want, lacks := c.servingAnchors(); lacks && len(up) > 0 && !c.short(c.space) {
+		c.anchorsAsked++
+		c.send(up[c.anchorsAsked%len(up)].Addr, &Message{kind: kindWantAnchor, span: want})
+	}
+}
+
+func (c *Core) sendAnchor(addr string, want span) {
+	slot := slices.IndexFunc(c.anchors[:], func(at position) bool { return at.Index > 0 && want.From <= at.Index && at.Index <= want.To })
+	if slot < 0 || c.raft == nil || c.sharing {
+		return
+	}
+	var cp *checkpoint
+	c.chore(&c.sharing, func() (err error) {
+		cp, err = c.files.readAnchor(slot)
+		return err
+	}, func(err error) {
+		if err == nil && c.raft != nil {
+			c.sendInParts(addr, kindAnchor, cp)
+		}
+	})
+}
+
+func (c *Core) receiveAnchor(part *checkpoint) {
+	cp, whole := joinParts(&c.arrivingAnchor, part)
+	if !whole || c.raft == nil || c.anchoring || c.dropping {
+		return
+	}
+	if want, lacks := c.servingAnchors(); !lacks || cp.At.Index == 0 || cp.At.Index > want.To || !c.files.joins(cp.At) {
+		return
+	}
+	// It keeps the older of its own, which will be the first to serve.
+	slot := 0
+	if c.files.joins(c.anchors[0]) && (!c.files.joins(c.anchors[1]) || c.anchors[0].Index < c.anchors[1].Index) {
+		slot = 1
+	}
+	var at position
+	c.chore(&c.anchoring, func() error {
+		at = c.files.saveAnchor(slot, cp)
+		return nil
+	}, func(error) { c.anchors[slot] = at })
+}
