@@ -56,7 +56,8 @@ type showing struct {
 	stamp       // at the first that the journal saw
 	first, last event.Time
 	seenBoot    time.Duration
-	looked      bool // the journal has read this clock, as it does at each append and twice a second
+	agentBoot   time.Duration // the last in this boot at which an agent was running, since an adopter records no clock
+	looked      bool          // the journal has read this clock, as it does at each append and twice a second
 }
 
 func (s *showing) wallError() time.Duration { return s.wall.Sub(s.at) }
@@ -72,10 +73,13 @@ func (h *host) noteWallIn(circumstances func() stamp) {
 		h.showing.looked = was == nil || was.bootID != h.bootID || was.wallError() == wallError
 		h.id.showings = append(h.id.showings, h.showing)
 		if was != nil && was.bootID == h.bootID {
-			h.showing.first, was.last = now.Wall.Add(was.seenBoot-now.Boot-unnoticed), was.last.Add(now.Boot-was.seenBoot+unnoticed)
+			h.showing.first, was.last = now.Wall.Add(max(was.agentBoot-unnoticed, 0)-now.Boot), was.last.Add(now.Boot-was.seenBoot+unnoticed)
+			h.showing.agentBoot = was.agentBoot
 		}
 	}
-	h.showing.last, h.showing.seenBoot = now.Wall, now.Boot
+	if h.showing.last, h.showing.seenBoot = now.Wall, now.Boot; !h.adopt {
+		h.showing.agentBoot = now.Boot
+	}
 }
 
 // noteLook follows a call in which the journal reads the wall clock.
