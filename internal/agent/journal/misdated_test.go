@@ -49,3 +49,26 @@ func TestP9ASandboxEndsAtTheFirstOfManyQuickReboots(t *testing.T) {
 		t.Errorf("its end is off by %v", off)
 	}
 }
+
+// The journal learns the time after a sync has failed, and the machine then reboots.
+func TestP9AClockThatIsCheckedAfterAFailedSyncStaysChecked(t *testing.T) {
+	a := newAway(t, 1)
+	a.reboot(-time.Hour)
+	a.NoteAlive(a.now)
+	a.disk.FailSyncs()
+	if _, err := a.try(renews(1)...); err == nil {
+		t.Fatal("the append succeeds")
+	}
+	a.disk.SetHook(nil)
+	a.wait(10 * time.Minute)
+	a.NoteAlive(a.now)
+	a.now.Wall = a.truth
+	a.NoteAlive(a.now)
+	a.wait(time.Second)
+	read := a.now.Wall
+	a.must(a.settle())
+	a.reboot(0)
+	a.save(dated(about(event.Reap, "sb"), read))
+	a.must(a.settle())
+	a.wantLastBilledAt(read)
+}

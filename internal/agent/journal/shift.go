@@ -308,7 +308,8 @@ func (j *Journal) finishSpells(shifts bool, now clock.Now) error {
 	}
 	// With no shift made, a full disk must not keep the events from landing, which is what frees it.
 	if j.failed != nil {
-		j.spells.unsaved = false // the next start may find records that this one cannot see, and needs their spell
+		// The next start may find records that this one cannot see, and needs their spell. So only the walls are saved.
+		j.spells.unsaved, j.spells.newWalls = false, true
 	} else if err := j.withRoom(j.spells.save); err != nil && (shifts || !disk.IsFull(err)) {
 		j.spells.List, j.spells.Aliases = before, aliases
 		return err

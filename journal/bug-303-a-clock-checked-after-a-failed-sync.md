@@ -1,0 +1,15 @@
+# Bug 303: a clock that was checked after a failed sync was unchecked again after a reboot
+
+**Showed.** In seed 7210428 of `TestP9`, a sync failed, the host's slow clock was set right, and the journal learned the time. After a reboot, a caller's time from the right clock was moved by the guess for a lost boot. In the test that is a minute early.
+
+**Found by** fresh seeds of the simulation.
+
+**Cause.** Since [bug 256](bug-256-wrong-clock-after-a-failed-sync.md), a failed journal saves what the wall clock has shown whenever `noteWall` sees a change. A shift checks those stretches itself, so `noteWall` saw none, and the verdict was never written.
+
+**Fix.** A shift that ends in a failed journal marks them as new.
+
+**Limit.** Only the stretches are saved, and not a spell's shift. So if the machine reboots before the agent restarts, events that the wrong clock stamped are still dated as those of a lost boot.
+
+**Ruled out.** The check was first suspected, as if the boot had never learned the time. Allowing for that did not make the seed pass, and was taken back.
+
+**Test.** `TestP9AClockThatIsCheckedAfterAFailedSyncStaysChecked`, and the seed passes.
