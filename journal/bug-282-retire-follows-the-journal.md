@@ -10,4 +10,4 @@
 
 **Cost.** Two fields in `GET /v1/hosts`. If a clone has also branched from an epoch that was left with no seal, the command names that branch too, as the list does not tell them apart.
 
-**Tests.** `TestP6ARetirementFollowsAJournalToItsNewEpoch` and `TestP6AnEpochWhoseJournalHasGoneOnIsNotDone` fail without the fix. The tester's script passes, with and without a running sandbox. Nothing else was tried.
+**Tests.** `TestP6ARetirementFollowsAJournalToItsNewEpoch` and `TestP6AnEpochWhoseJournalHasGoneOnIsNotDone` fail without the fix. The tester's script passes, with and without a running sandbox. The first form named the old epoch, with no events, if the branch retired before the command looked.

@@ -207,6 +207,8 @@ func (t *target) refreshRetired(ctx context.Context) error {
 	for _, later := range continuations(epochs, named.Epoch) {
 		if later.State != cell.StateRetired {
 			return fmt.Errorf("do not wipe the disk of %v: its journal has gone on as %v, which is %s; see `plimsoll host retire %[2]v`", named, later.Producer, later.State)
+		} else if !later.Closed { // it has the journal's seal
+			h = later
 		}
 	}
 	t.Host = h

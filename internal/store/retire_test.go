@@ -58,5 +58,5 @@ func TestP6AnEpochWhoseJournalHasGoneOnIsNotDone(t *testing.T) {
 	c.start(0)
 	c.command(1, "do not wipe the disk of a/1: its journal has gone on as a/3", "host", "retire", "a/1")
 	c.command(0, "a/3 has retired", "host", "retire", "a/3", "--force")
-	c.command(0, "a/1 has retired", "host", "retire", "a/1")
+	c.command(0, "a/3 has retired", "host", "retire", "a/1")
 }

@@ -65,6 +65,7 @@ func (j *Journal) Bound(seq event.Seq) (event.Time, error) {
 
 // NextMark returns the job that raises the ceiling and records progress, or nil if none is due.
 func (j *Journal) NextMark(now clock.Now) *Job {
+	j.attend(now)
 	if j.NoteAlive(now); j.failed != nil || j.marking || j.state.Epoch == 0 {
 		return nil
 	}

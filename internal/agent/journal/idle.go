@@ -2,17 +2,44 @@ package journal
 
 import (
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
+// stoodStill is four rounds of a driver's upkeep. After a longer silence the process was paused.
+const stoodStill = 2 * time.Second
+
+// attendance is since when, on the boot-time clock, a caller could always have saved a renew.
+type attendance struct {
+	unbroken    bool
+	since, seen time.Duration
+}
+
+func (j *Journal) attend(now clock.Now) {
+	a := &j.attendance
+	if !a.unbroken || now.Boot-a.seen > stoodStill {
+		a.since = now.Boot
+	}
+	a.unbroken, a.seen = j.Refusal() == nil, now.Boot
+}
+
+// Unfinished lists the sandboxes that may still be running. A lease that has run out shows nothing
+// unless the journal could have taken a renew all that time.
+func (j *Journal) Unfinished(now clock.Now) []Sandbox {
+	j.attend(now)
+	t, attended := j.Time(now), (now.Boot - j.attendance.since).Milliseconds()
+	return slices.DeleteFunc(j.sandboxes.List(), func(s Sandbox) bool { return !s.Covered(t) && attended >= s.LeaseMS })
+}
+
 // Busy gives a Conflict while an event is still to come that a sealed journal would refuse. It does not
 // know of a claim that waits for its sync, so Flush must come before the check that a seal follows.
 func (j *Journal) Busy(now clock.Now) error {
 	const mostNamed = 10
-	if running := j.Covered(now); len(running) > 0 {
+	if running := j.Unfinished(now); len(running) > 0 {
 		var names []string
 		for _, s := range running[:min(len(running), mostNamed)] {
 			names = append(names, fmt.Sprintf("%.200q of %.200q", s.Sandbox, s.Tenant))

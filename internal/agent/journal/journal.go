@@ -117,6 +117,7 @@ type Journal struct {
 	ids                 *retryid.Store
 	rewriteReads        patience
 	wall                wallWatch
+	attendance          attendance
 	recalled            recalled
 	ahead               ahead
 	idReads             patience

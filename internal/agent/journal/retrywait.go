@@ -50,5 +50,5 @@ func (j *Journal) NoteOpened(now clock.Now) {
 // refuseAsFull records why appends are refused, until there may be room.
 func (j *Journal) refuseAsFull(refusal error) {
 	j.retries.wanted = j.retries.wanted || j.full == nil
-	j.full = refusal
+	j.full, j.attendance.unbroken = refusal, false
 }

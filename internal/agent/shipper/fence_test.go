@@ -1,11 +1,13 @@
 package shipper
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -47,4 +49,80 @@ func TestP6AFenceIfIdleWaitsForAHold(t *testing.T) {
 	m.stamp(1, func(e *event.Event) { e.Type, e.Hold = event.Reap, hold.Token })()
 	w.run(2 * time.Second)
 	w.wantStates("retired 1")
+}
+
+func TestP6AFenceIfIdleWaitsForARenewThatTheAgentCouldNotTake(t *testing.T) {
+	for _, outage := range []string{"restart", "pause"} {
+		t.Run(outage, func(t *testing.T) {
+			w, m := newWorld(t, 1)
+			m.stamp(1, func(e *event.Event) {
+				e.Type, e.Values = event.Claim, []event.Value{{Name: event.LeaseMS, Amount: 3000}}
+			})()
+			w.run(time.Second)
+			m.hangUp()
+			w.copies = nil
+			w.store.fenceIfIdle(1)
+			w.run(6 * time.Second)
+			if w.copies = []*machine{m}; outage == "restart" {
+				m.check(m.j.Close())
+				m.open()
+			}
+			w.run(2 * time.Second)
+			w.wantStates("fenced 1")
+			w.run(3 * time.Second) // and nobody renews
+			w.wantStates("retired 1")
+		})
+	}
+}
+
+// restoredAndOriginal recovers a cell whose host runs on a copy of its journal, and then adopts the original.
+func restoredAndOriginal(t *testing.T, forgotten bool) (w *world, restored *machine) {
+	w = emptyWorld(t, 1)
+	survivor := w.store.survivor()
+	original := w.add(memdisk.New(1))
+	if w.run(time.Second); !forgotten {
+		survivor = w.store.survivor()
+	}
+	original.save(1)
+	w.run(time.Second)
+	original.goAway()
+	restored = w.add(original.fs.Copy())
+	restored.cut = true
+	original.save(2)
+	restored.save(1)
+	if w.store.recover(survivor); forgotten {
+		w.comeBack(restored)
+	}
+	original.opt.Adopt = true
+	original.reboot()
+	for !strings.HasPrefix(w.store.states(), "fenced") { // by its hello; its backlog then takes a while
+		if original.session == nil || original.downs != nil {
+			original.hangUp()
+			original.connect()
+		}
+		w.store.hurry(25 * time.Millisecond)
+		if w.elapsed += 25 * time.Millisecond; w.elapsed > time.Minute {
+			t.Fatalf("the epochs are %q", w.store.states())
+		}
+	}
+	w.comeBack(restored)
+	w.comeBack(original)
+	w.settleRecovery(true)
+	return w, restored
+}
+
+func TestP6AdoptingAnOriginalLeavesItsRunningCopyAlone(t *testing.T) {
+	w, restored := restoredAndOriginal(t, false)
+	if len(restored.save(1)) != 1 {
+		t.Fatal("the copy takes no event")
+	}
+	w.run(2 * time.Second)
+	w.wantAllLanded()
+	w.wantCurrentWatermark()
+}
+
+func TestP8AnOriginalOwnsAnEpochThatItsCopyHasRecreated(t *testing.T) {
+	w, _ := restoredAndOriginal(t, true)
+	w.wantAllLanded()
+	w.wantCurrentWatermark()
 }

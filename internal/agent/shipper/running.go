@@ -19,7 +19,7 @@ func (s *Shipper) answerCensus(now clock.Now) *wire.Running {
 		return nil
 	}
 	s.census.answered = s.census.asked
-	covered := s.own.Covered(now)
+	covered := s.own.Unfinished(now)
 	answer := &wire.Running{Question: s.census.asked, Count: uint32(len(covered))}
 	for _, sandbox := range covered[:min(len(covered), maxNamed)] {
 		answer.Names = append(answer.Names, fmt.Sprintf("%.60q of %.30q", sandbox.Sandbox, sandbox.Tenant))

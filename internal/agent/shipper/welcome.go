@@ -150,8 +150,10 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 }
 
 // mustSeal reports whether the journal has been told to seal, and has not. A fence may be for when it is idle.
+// That of an original's adoption is not meant for a copy, which will go on under an epoch of its own.
 func (s *Shipper) mustSeal(st *wire.Standing, now clock.Now) bool {
 	fenced := s.j == s.own && st.State == wire.State_STATE_FENCED && s.own.State().Seal == nil
+	fenced = fenced && (!st.Adopted || s.own.State().Enrolment.Shared == nil)
 	if s.busy = nil; fenced && st.IfIdle {
 		s.busy = s.own.Busy(now)
 	}

@@ -515,6 +515,7 @@ type Notice struct {
 	By            string                 `protobuf:"bytes,8,opt,name=by,proto3" json:"by,omitempty"`                                // fenced: who asked
 	Naming        *Naming                `protobuf:"bytes,10,opt,name=naming,proto3" json:"naming,omitempty"`                       // enrolled; absent from before there were runs
 	IfIdle        bool                   `protobuf:"varint,11,opt,name=if_idle,json=ifIdle,proto3" json:"if_idle,omitempty"`        // fenced: the journal is to seal only once no sandbox is running and no hold is open
+	Adopted       bool                   `protobuf:"varint,12,opt,name=adopted,proto3" json:"adopted,omitempty"`                    // fenced: by the adopter of the journal that owns the epoch, so a copy is not to seal
 	Departure     *Departure             `protobuf:"bytes,30,opt,name=departure,proto3" json:"departure,omitempty"`                 // retired or lost; absent from before release 0.3
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -616,6 +617,13 @@ func (x *Notice) GetNaming() *Naming {
 func (x *Notice) GetIfIdle() bool {
 	if x != nil {
 		return x.IfIdle
+	}
+	return false
+}
+
+func (x *Notice) GetAdopted() bool {
+	if x != nil {
+		return x.Adopted
 	}
 	return false
 }
@@ -864,6 +872,7 @@ type Naming struct {
 	Closed        bool         `protobuf:"varint,4,opt,name=closed,proto3" json:"closed,omitempty"`
 	Owes          []*RunRanges `protobuf:"bytes,5,rep,name=owes,proto3" json:"owes,omitempty"`
 	MaxSkewMs     uint32       `protobuf:"varint,10,opt,name=max_skew_ms,json=maxSkewMs,proto3" json:"max_skew_ms,omitempty"` // as in the hello. The ledger keeps the highest.
+	ByCopy        bool         `protobuf:"varint,11,opt,name=by_copy,json=byCopy,proto3" json:"by_copy,omitempty"`            // a copy gave the runs, so the original may not have been through the last
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -938,6 +947,13 @@ func (x *Naming) GetMaxSkewMs() uint32 {
 		return x.MaxSkewMs
 	}
 	return 0
+}
+
+func (x *Naming) GetByCopy() bool {
+	if x != nil {
+		return x.ByCopy
+	}
+	return false
 }
 
 type Loss struct {
@@ -1750,7 +1766,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1b\n" +
 	"\tfirst_seq\x18\x03 \x01(\x04R\bfirstSeq\x12%\n" +
-	"\x05clues\x18\x04 \x01(\v2\x0f.plimsoll.CluesR\x05clues\"\xeb\x02\n" +
+	"\x05clues\x18\x04 \x01(\v2\x0f.plimsoll.CluesR\x05clues\"\x85\x03\n" +
 	"\x06Notice\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.plimsoll.NoticeKindR\x04kind\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x14\n" +
@@ -1763,7 +1779,8 @@ const file_entry_proto_rawDesc = "" +
 	"\x02by\x18\b \x01(\tR\x02by\x12(\n" +
 	"\x06naming\x18\n" +
 	" \x01(\v2\x10.plimsoll.NamingR\x06naming\x12\x17\n" +
-	"\aif_idle\x18\v \x01(\bR\x06ifIdle\x121\n" +
+	"\aif_idle\x18\v \x01(\bR\x06ifIdle\x12\x18\n" +
+	"\aadopted\x18\f \x01(\bR\aadopted\x121\n" +
 	"\tdeparture\x18\x1e \x01(\v2\x13.plimsoll.DepartureR\tdepartureJ\x04\b\t\x10\n" +
 	"\"u\n" +
 	"\tDeparture\x12,\n" +
@@ -1779,7 +1796,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x04skip\x18\x03 \x01(\x04R\x04skip\"1\n" +
 	"\tRunRanges\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x12\n" +
-	"\x04ends\x18\x02 \x03(\x04R\x04ends\"\xb7\x01\n" +
+	"\x04ends\x18\x02 \x03(\x04R\x04ends\"\xd0\x01\n" +
 	"\x06Naming\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\"\n" +
@@ -1787,7 +1804,8 @@ const file_entry_proto_rawDesc = "" +
 	"\x06closed\x18\x04 \x01(\bR\x06closed\x12'\n" +
 	"\x04owes\x18\x05 \x03(\v2\x13.plimsoll.RunRangesR\x04owes\x12\x1e\n" +
 	"\vmax_skew_ms\x18\n" +
-	" \x01(\rR\tmaxSkewMs\"\x9b\x01\n" +
+	" \x01(\rR\tmaxSkewMs\x12\x17\n" +
+	"\aby_copy\x18\v \x01(\bR\x06byCopy\"\x9b\x01\n" +
 	"\x04Loss\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1d\n" +

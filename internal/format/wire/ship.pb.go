@@ -1947,6 +1947,7 @@ type Standing struct {
 	// The entry that it stands at.
 	Index         uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
 	IfIdle        bool   `protobuf:"varint,6,opt,name=if_idle,json=ifIdle,proto3" json:"if_idle,omitempty"` // as in the notice that fenced it, unless that has been forced since
+	Adopted       bool   `protobuf:"varint,7,opt,name=adopted,proto3" json:"adopted,omitempty"`             // as in that notice
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2019,6 +2020,13 @@ func (x *Standing) GetIndex() uint64 {
 func (x *Standing) GetIfIdle() bool {
 	if x != nil {
 		return x.IfIdle
+	}
+	return false
+}
+
+func (x *Standing) GetAdopted() bool {
+	if x != nil {
+		return x.Adopted
 	}
 	return false
 }
@@ -2272,14 +2280,15 @@ const file_ship_proto_rawDesc = "" +
 	"\fPartlyBilled\x12#\n" +
 	"\rlanded_before\x18\x01 \x01(\x10R\flandedBefore\x12\x16\n" +
 	"\x06events\x18\x02 \x03(\x04R\x06events\x12\x16\n" +
-	"\x06except\x18\x03 \x03(\tR\x06except\"\x9a\x01\n" +
+	"\x06except\x18\x03 \x03(\tR\x06except\"\xb4\x01\n" +
 	"\bStanding\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\x12\x14\n" +
 	"\x05bound\x18\x03 \x01(\x10R\x05bound\x12%\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x0f.plimsoll.StateR\x05state\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x17\n" +
-	"\aif_idle\x18\x06 \x01(\bR\x06ifIdle\"\xd1\x01\n" +
+	"\aif_idle\x18\x06 \x01(\bR\x06ifIdle\x12\x18\n" +
+	"\aadopted\x18\a \x01(\bR\aadopted\"\xd1\x01\n" +
 	"\aRefusal\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.plimsoll.RefusalKindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +

@@ -107,6 +107,9 @@ func (a *admission) decide(by string) error {
 		if reason := a.hello.FenceReason; reason != "" {
 			by += ": " + reason
 		}
+		if role == wire.Role_ROLE_OWNER && p.State == wire.State_STATE_LIVE {
+			a.draft.note(p, &wire.Notice{Kind: wire.NoticeKind_NOTICE_FENCED, By: clip(by), Adopted: true})
+		}
 		a.draft.force(p, by)
 	}
 	a.seat(a.present, role)
@@ -229,7 +232,7 @@ func (c *claim) agrees() bool {
 // mayOwn reports whether the journal is a continuation of the run that owns its epoch.
 func (a *admission) mayOwn(c *claim) bool {
 	p := c.producer
-	if !c.agrees() || c.Copy || p.Left() || p.Closed || !c.table.Has(p.Runs.Tip()) {
+	if !c.agrees() || c.Copy || p.Left() || p.Closed || !p.ByCopy && !c.table.Has(p.Runs.Tip()) {
 		return false
 	}
 	if c.table.Tip() == p.Runs.Tip() {
@@ -277,7 +280,7 @@ func (a *admission) owner(p *ledger.Producer) *Session {
 func (a *admission) rename(c *claim, n *wire.Naming) {
 	p := c.producer
 	tail := c.table.From(p.Seq)
-	if !n.Closed && slices.Equal(tail, p.Runs.From(p.Seq)) && a.hello.MaxSkewMs <= p.MaxSkewMS {
+	if !n.Closed && !p.ByCopy && slices.Equal(tail, p.Runs.From(p.Seq)) && a.hello.MaxSkewMs <= p.MaxSkewMS {
 		return
 	}
 	n.Runs, n.MaxSkewMs = tail.Wire(), a.hello.MaxSkewMs

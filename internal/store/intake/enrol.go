@@ -111,6 +111,7 @@ func (a *admission) recreateForgotten() error {
 			floor = head.Floor()
 		}
 		n := a.notice(c, id.Epoch, max(event.Time(c.EnrolFloor), floor))
+		n.Naming.ByCopy = c.Copy
 		if c != a.present && !c.Copy {
 			n.Naming.Closed, n.Naming.Owes = true, a.missing(c).Wire()
 		}

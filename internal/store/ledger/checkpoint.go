@@ -91,7 +91,7 @@ func fromState(s *wire.LedgerState) (*Ledger, error) {
 		}
 		err = l.insert(&Producer{
 			Producer: event.Producer{Host: p.Enrolled.GetHost(), Epoch: event.Epoch(p.Enrolled.GetEpoch())},
-			Enrolled: p.Enrolled, State: p.Standing.GetState(), IfIdle: p.Standing.GetIfIdle(), naming: names, Grants: grantsOf(p.Grants),
+			Enrolled: p.Enrolled, State: p.Standing.GetState(), IfIdle: p.Standing.GetIfIdle(), Adopted: p.Standing.GetAdopted(), naming: names, Grants: grantsOf(p.Grants),
 			Seq: event.Seq(p.Standing.GetSeq()), Sum: event.Sum(p.Standing.GetSum()), Bound: event.Time(p.Standing.GetBound()), runEnds: p.RunEnds,
 			inherited: event.Time(p.Inherited),
 		})

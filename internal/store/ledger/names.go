@@ -24,6 +24,8 @@ type naming struct {
 	Limit event.Seq
 	// MaxSkewMS is the most that any run of the journal has allowed.
 	MaxSkewMS uint32
+	// ByCopy says that Runs are a copy's, from whose word a recovered cell has recreated the epoch.
+	ByCopy bool
 }
 
 // Landed is the names of the events that have landed under p.
@@ -68,11 +70,11 @@ func namingOf(n *wire.Naming, journalID []byte) (naming, error) {
 		return naming{Runs: runs.Unnamed(journalID)}, nil
 	}
 	table, err := runs.TableOf(n.Runs)
-	return naming{Runs: table, Closed: n.Closed, Owes: runs.SetOf(n.Owes), MaxSkewMS: n.MaxSkewMs}, err
+	return naming{Runs: table, Closed: n.Closed, Owes: runs.SetOf(n.Owes), MaxSkewMS: n.MaxSkewMs, ByCopy: n.ByCopy}, err
 }
 
 func (n naming) wire() *wire.Naming {
-	return &wire.Naming{Runs: n.Runs.Wire(), Closed: n.Closed, Owes: n.Owes.Wire(), MaxSkewMs: n.MaxSkewMS}
+	return &wire.Naming{Runs: n.Runs.Wire(), Closed: n.Closed, Owes: n.Owes.Wire(), MaxSkewMs: n.MaxSkewMS, ByCopy: n.ByCopy}
 }
 
 func (l *Ledger) findLimit(p *Producer) {

@@ -19,6 +19,7 @@ type Producer struct {
 	Enrolled *wire.Notice // has its journal id, first floor and branch
 	State    wire.State
 	IfIdle   bool      // it is fenced, and may finish its sandboxes before it seals
+	Adopted  bool      // it is fenced because its own journal is being adopted
 	Seq      event.Seq // the last that has landed
 	Sum      event.Sum
 	Bound    event.Time
@@ -37,7 +38,7 @@ func (p *Producer) Left() bool {
 
 // Standing describes p as of the entry at index.
 func (p *Producer) Standing(index uint64) *wire.Standing {
-	return &wire.Standing{Seq: uint64(p.Seq), Sum: uint64(p.Sum), Bound: int64(p.Bound), State: p.State, IfIdle: p.IfIdle, Index: index}
+	return &wire.Standing{Seq: uint64(p.Seq), Sum: uint64(p.Sum), Bound: int64(p.Bound), State: p.State, IfIdle: p.IfIdle, Adopted: p.Adopted, Index: index}
 }
 
 // Epochs returns a host's producers in order. After a recovery, some may be missing.
@@ -124,7 +125,7 @@ func (l *Ledger) Note(n *wire.Notice) error {
 	fenced := p.State == wire.State_STATE_FENCED
 	switch {
 	case n.Kind == wire.NoticeKind_NOTICE_FENCED && !fenced:
-		p.State, p.IfIdle = wire.State_STATE_FENCED, n.IfIdle
+		p.State, p.IfIdle, p.Adopted = wire.State_STATE_FENCED, n.IfIdle, n.Adopted
 		return nil
 	case n.Kind == wire.NoticeKind_NOTICE_RETIRED && fenced:
 		p.State = wire.State_STATE_RETIRED
@@ -192,7 +193,7 @@ func (l *Ledger) leave(p *Producer) {
 	if len(l.hosts[p.Host]) == 0 {
 		delete(l.hosts, p.Host)
 	}
-	p.Grants, p.IfIdle, p.inherited = Grants{}, false, event.Unset
+	p.Grants, p.IfIdle, p.Adopted, p.inherited = Grants{}, false, false, event.Unset
 	l.departed.add(p)
 }
 
