@@ -6,10 +6,10 @@
 
 **Cause.** Since [bug 256](bug-256-wrong-clock-after-a-failed-sync.md), a failed journal saves what the wall clock has shown whenever `noteWall` sees a change. A shift checks those stretches itself, so `noteWall` saw none, and the verdict was never written.
 
-**Fix.** A shift that ends in a failed journal marks them as new.
+**Fix.** A shift in a failed journal marks them as new. The errors that it has measured for its own boot are saved with them: without those, confirmed stamps were dated by a guess after the reboot too.
 
-**Limit.** Only the stretches are saved, and not a spell's shift. So if the machine reboots before the agent restarts, events that the wrong clock stamped are still dated as those of a lost boot.
+**Limit.** A disk whose syncs go on failing can lose that write in a power cut.
 
 **Ruled out.** The check was first suspected, as if the boot had never learned the time. Allowing for that did not make the seed pass, and was taken back.
 
-**Test.** `TestP9AClockThatIsCheckedAfterAFailedSyncStaysChecked`, and the seed passes.
+**Tests.** `TestP9AClockThatIsCheckedAfterAFailedSyncStaysChecked` and `TestP9AnErrorThatIsLearnedAfterAFailedSyncOutlivesAReboot`, and the seed passes.

@@ -72,3 +72,27 @@ func TestP9AClockThatIsCheckedAfterAFailedSyncStaysChecked(t *testing.T) {
 	a.must(a.settle())
 	a.wantLastBilledAt(read)
 }
+
+// The journal cannot shift its events after the failed sync, and the boot-time clock that would date them goes.
+func TestP9AnErrorThatIsLearnedAfterAFailedSyncOutlivesAReboot(t *testing.T) {
+	a := newAway(t, 1)
+	a.wait(10 * time.Minute)
+	a.reboot(-time.Hour)
+	a.work()
+	a.disk.FailSyncs()
+	if _, err := a.try(renews(1)...); err == nil {
+		t.Fatal("the append succeeds")
+	}
+	a.disk.SetHook(nil)
+	if err := a.settle(); err == nil {
+		t.Fatal("a journal that has failed shifts its events")
+	}
+	a.reboot(0)
+	a.must(a.settle())
+	events, _ := a.shipped(0)
+	for i, want := range a.happened {
+		if billedAt(&events[i]) != want {
+			t.Errorf("it happened at %v, and is billed at %v", want, billedAt(&events[i]))
+		}
+	}
+}

@@ -68,7 +68,8 @@ func (j *Journal) shiftSpells(limits ShiftLimits, now clock.Now) error {
 	j.shiftHolds(chooser.present)
 	if needed {
 		if j.failed != nil {
-			return j.failed // the next start may find records that this one cannot see, and needs their spell
+			j.spells.newWalls = true // with the shifts
+			return j.failed          // the next start may find records that this one cannot see, and needs their spell
 		}
 		if err := j.noteUnshifted(runs.Between(min(j.verified.Seq, after), after)); err != nil {
 			return err

@@ -230,11 +230,16 @@ func (s *spells) secure() error {
 }
 
 // saveWallsAlone is for a journal that has stopped writing. Its next start may find records that this process cannot
-// see, and so needs the spells as they were last saved.
+// see, and so needs the spells as they were last saved. They only gain the errors that this boot has measured.
 func (s *spells) saveWallsAlone(at reading, now clock.Now, floor event.Time) error {
 	filed := spells{files: s.files, bootID: s.bootID}
 	if err := filed.load(); err != nil {
 		return err
+	}
+	for i := range filed.List {
+		if p, known := &filed.List[i], s.named(filed.List[i].From); p.Shift == nil && p.BootID == s.bootID && known != nil && known.Shift != nil {
+			p.Shift, p.End = known.Shift, max(known.End, int64(p.Offset.At(now.Boot))) // no unseen record is later
+		}
 	}
 	if filed.Walls = s.Walls; at.blind && filed.lastOf(s.bootID) == nil {
 		filed.of(at, now, floor) // a boot with no spell would never be dated
