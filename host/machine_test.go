@@ -125,12 +125,12 @@ func (m *machine) Append(ctx context.Context, events []event.Event) ([]Saved, er
 	return m.AppendUngranted(ctx, events)
 }
 
-func (m *machine) AppendUngranted(_ context.Context, events []event.Event) ([]Saved, error) {
-	return m.append(nil, events)
+func (m *machine) AppendUngranted(ctx context.Context, events []event.Event) ([]Saved, error) {
+	return m.append(new(journal.Call).In(ctx), events)
 }
 
-func (m *machine) Backfill(_ context.Context, by Clock, events []event.Event) ([]Saved, error) {
-	return m.append(&journal.Call{ByJournal: true, ByClock: by}, events)
+func (m *machine) Backfill(ctx context.Context, by Clock, events []event.Event) ([]Saved, error) {
+	return m.append((&journal.Call{ByJournal: true, ByClock: by}).In(ctx), events)
 }
 
 func (m *machine) append(call *journal.Call, events []event.Event) ([]Saved, error) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
 )
 
 // grantPause is for how long no grant is waited for, after a wait that failed.
@@ -30,7 +31,7 @@ type saver struct {
 }
 
 func (s *saver) save(ctx context.Context, steps []step) ([]Saved, error) {
-	events := eventsOf(steps)
+	ctx, events := journal.WithTimedIDs(ctx), eventsOf(steps)
 	if steps[0].byJournal {
 		return s.journal.(recoverer).Backfill(ctx, steps[0].clock, events)
 	}

@@ -52,6 +52,16 @@ class ClientTest(unittest.TestCase):
         self.assertEqual({Name(s["tenant"], s["sandbox"]) for s in agent.running()}, set(names))
         Tracker(agent).close()
 
+    def test_a_retry_of_a_change_may_give_another_time(self) -> None:
+        at = datetime.now(UTC)
+        end = Change(Name("redated", "sb"), "end", at)
+        tracker = Tracker(agent := Agent(os.environ["AGENT"]))
+        tracker.record(end)
+        tracker.close()
+        retry = first_events([], [end], micros(at.isoformat()))[0]
+        retry["time"] = (at - timedelta(seconds=1)).isoformat()
+        self.assertTrue(agent.append([retry])[0].duplicate)
+
     def test_a_window_is_read_whole_past_a_dead_replica(self) -> None:
         tracker = Tracker(Agent(os.environ["AGENT"]))
         at = datetime.now(UTC) + timedelta(seconds=3)  # so that it is not moved

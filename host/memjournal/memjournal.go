@@ -98,7 +98,7 @@ func (j *Journal) append(ctx context.Context, call *journal.Call, events []event
 		return nil, err
 	}
 	results := make([]host.Saved, len(events))
-	if _, err := j.journal.AppendCall(call, journal.Slice(events), results, j.now()); err != nil {
+	if _, err := j.journal.AppendCall(call.In(ctx), journal.Slice(events), results, j.now()); err != nil {
 		return nil, err
 	}
 	j.journal.Flush()

@@ -15,6 +15,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/host"
 	"github.com/larchpoint/plimsoll/internal/agent/decode"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
@@ -161,7 +162,11 @@ func (s *server) saveEvents(w http.ResponseWriter, r *http.Request, save func(co
 	if err := work.decoder.Request(&events, r.Header, body.buffered(), splitter); err != nil {
 		return err
 	}
-	saved, err := save(s.appends, &events)
+	ctx := s.appends
+	if r.Header.Get("Plimsoll-Ids") == "timed" {
+		ctx = journal.WithTimedIDs(ctx)
+	}
+	saved, err := save(ctx, &events)
 	if err != nil && cell.CodeOf(err) == "" {
 		return cell.Errorf(cell.Internal, "the agent is stopping: %v", err)
 	} else if err != nil {

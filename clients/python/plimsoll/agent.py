@@ -8,6 +8,10 @@ from .events import Event, Found, Listing, Sandbox, Saved, micros
 from .transport import call
 
 
+class TimedIDs(list[Event]):
+    """A tracker's events. Each id is made from the time of its change, so a retry may give another time."""
+
+
 class Agent:
     """address is the agent's socket, its directory or a host:port. Each call tries once, and may raise Error."""
 
@@ -35,7 +39,8 @@ class Agent:
         return [Found.of(found) for found in reply["found"]]
 
     def _save(self, path: str, events: Sequence[Event]) -> list[Saved]:
-        reply, _ = call(self._address, self._tls, "POST", path, list(events))
+        headers = {"Plimsoll-Ids": "timed"} if isinstance(events, TimedIDs) else None
+        reply, _ = call(self._address, self._tls, "POST", path, list(events), headers)
         return [Saved(micros(saved["time"]), saved["moved"], saved["duplicate"]) for saved in reply["saved"]]
 
     def running(self) -> list[Sandbox]:

@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable, Iterable
 from datetime import timedelta
 
-from .agent import Agent
+from .agent import Agent, TimedIDs
 from .change import Change
 from .events import MICROSECOND, Name, Saved
 from .lifecycle import Lifecycles, answer, failed
@@ -198,7 +198,7 @@ class Tracker:
 
     def _save(self, steps: list[Planned]) -> list[Saved]:
         """Does without a grant that cannot be had, since a change has already happened."""
-        events = [step.event for step in steps]
+        events = TimedIDs(step.event for step in steps)
         if steps[0].basis.by_journal:
             return self._agent.backfill(events, steps[0].basis.clock)
         if time.monotonic() > self._no_grants:

@@ -178,7 +178,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 	j.NoteAlive(now)
 	at := j.read(now)
 	if at.stamp = call.stamp(at, now, j.opt.MaxSkew); call != nil {
-		at.byJournal, at.byClock = call.ByJournal, call.ByClock
+		at.byJournal, at.byClock, at.timedIDs = call.ByJournal, call.ByClock, call.timedIDs
 	}
 	fresh, err := j.number(events, saved, at, now)
 	if err == nil {
@@ -224,7 +224,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 				from = j.sandboxes.source(by.Spell)
 			}
 			by = j.dateStop(e, &placed, &saved[i], at, by, from)
-			c.add(&placed, by, j.idFlags(e, &placed), limit)
+			c.add(&placed, by, j.idFlags(e, &placed, at), limit)
 			if j.opt.Grants {
 				j.granting.table.Use(e.Tenant, saved[i].Seq, now.Boot)
 			}

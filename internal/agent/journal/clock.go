@@ -86,6 +86,7 @@ type reading struct {
 	byWall    bool       // only in a lookup: a time that the wall clock has shown is its reading, though it be near the journal's
 	byJournal bool       // only in an append: its events' times are by the journal's clock
 	byClock   Clock      // and by this one, if it is set
+	timedIDs  bool       // only in an append: a retry may give another time, since its id stands for that
 }
 
 // read decides what time it is. The anchor moves only with the cell clock, so a series of small

@@ -14,14 +14,14 @@ import (
 // time stand for that, unless the time is in whole milliseconds: two events can be alike on so coarse a clock.
 
 // idFlags returns what the record of a new event says of it.
-func (j *Journal) idFlags(given, placed *event.Event) (f flags) {
+func (j *Journal) idFlags(given, placed *event.Event, at reading) (f flags) {
 	if j.opt.LocalIDs {
 		f = flagLocalIDs
 	}
 	switch {
 	case given.ID == "":
 		return f
-	case given.Hold == "" && given.Time == placed.FirstTime():
+	case given.Hold == "" && given.Time == placed.FirstTime() && !at.timedIDs:
 		return f | flagOwnTimes
 	}
 	return f | flagOtherTimes

@@ -70,8 +70,9 @@ type Call struct {
 	// ByClock says which of its clocks that is, if the list named one.
 	ByClock Clock
 
-	tenants []string // that it waits for; nil until it has
-	since   instant
+	timedIDs bool
+	tenants  []string // that it waits for; nil until it has
+	since    instant
 }
 
 // instant is the two clocks and the floor when a call is made.

@@ -93,6 +93,7 @@ type admission struct {
 	wall         event.Time
 	past         event.Time // no later start will find a time up to here ahead
 	byJournal    bool
+	timedIDs     bool
 	age          ageCheck
 	recalledUpTo event.Time
 	lackedUpTo   event.Time // an unknown id that is dated up to here may yet be recalled
@@ -100,7 +101,7 @@ type admission struct {
 }
 
 func (j *Journal) newAdmission(at reading, now clock.Now) admission {
-	a := admission{j: j, boot: now.Boot, savedAt: at.time, byJournal: at.byJournal, wall: now.Wall, past: at.time.Add(j.opt.MaxSkew)}
+	a := admission{j: j, boot: now.Boot, savedAt: at.time, byJournal: at.byJournal, timedIDs: at.timedIDs, wall: now.Wall, past: at.time.Add(j.opt.MaxSkew)}
 	if at.unchecked {
 		a.past = min(a.past, j.floor.Add(j.opt.MaxSkew))
 	}
@@ -131,7 +132,10 @@ func (a *admission) admit(try *attempt, q retryid.Query, result *Saved) error {
 		return a.age.late(try.asked)
 	}
 	first, known, err := a.judge(try, q)
-	asked := retryid.AskedFor(try.asked)
+	var asked retryid.Asked
+	if !a.timedIDs {
+		asked = retryid.AskedFor(try.asked)
+	}
 	switch {
 	case err != nil:
 		return err

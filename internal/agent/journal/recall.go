@@ -119,6 +119,7 @@ type Recall struct {
 	lost     bool              // some ids could not be stored
 	twins    bool              // some events had none
 	alike    map[uint64]uint64 // by the key of such events: how many of the keys from it on are taken, if several are
+	unlike   map[uint64]uint64 // by the key of an id that the journal has with other content: the landed meter's, but for its lease
 	base     event.Seq         // the present epoch has landed up to here
 	// By the epoch that saved them, and in no order. Weighty repeats would change a bill.
 	repeats, weighty map[event.Epoch][]runs.Range
@@ -128,6 +129,7 @@ type Recall struct {
 // BeginRecall returns the reading that must be made before the journal ships, or nil.
 func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, error) {
 	r := &Recall{j: j, landed: landed, began: j.Time(now), boot: now.Boot, wanted: map[event.Epoch]runs.Ranges{}, base: landed.Own.Reach(0)}
+	r.unlike = map[uint64]uint64{}
 	r.repeats, r.weighty = map[event.Epoch][]runs.Range{}, map[event.Epoch][]runs.Range{}
 	covered := map[event.Epoch]event.Seq{}
 	for _, epoch := range slices.Sorted(maps.Keys(landed.Epochs)) {
@@ -241,6 +243,8 @@ func (r *Recall) take(at place, e *event.Event, clues clue.Set, w *scratch) erro
 		r.remember(&entry, e)
 	case own.Repeats(&entry):
 		r.noteRepeat(own.Position, e)
+	case !own.Asked.Contradicts(entry.Asked) && slices.ContainsFunc(e.Values, isMeter):
+		r.unlike[key] = w.twinKey(e, event.Unset)
 	}
 	return nil
 }
@@ -288,9 +292,9 @@ func (r *Recall) noteRepeat(at place, e *event.Event) {
 }
 
 // findUnindexed walks the journal for the repeats that its own ids do not show: those whose first tries
-// landed with no id, and those whose ids it has forgotten while they waited.
+// landed with no id or with another lease, and those whose ids it has forgotten while they waited.
 func (r *Recall) findUnindexed() error {
-	if !r.twins && !r.forgetful() {
+	if !r.twins && !r.forgetful() && len(r.unlike) == 0 {
 		return nil
 	}
 	j, upTo, w := r.j, r.j.ids.RecalledUpTo(), getScratch()
@@ -308,6 +312,9 @@ func (r *Recall) findUnindexed() error {
 			other, repeat, err := j.ids.FindRecalled(key)
 			repeat = repeat && r.wanted[other.Epoch].Has(other.Seq) && // a recovery may have undone an earlier reading's
 				other.Repeats(&retryid.Entry{Content: w.contentHash(e), Asked: askedIn(from, e)})
+			if landed, unlike := r.unlike[key]; unlike && landed == w.twinKey(e, event.Unset) {
+				repeat = true
+			}
 			if err == nil && !repeat && r.twins && e.FirstTime() <= upTo {
 				_, repeat, err = j.recalled.twins.claim(j.ids, w.twinKey(e, e.FirstTime()), key)
 			}

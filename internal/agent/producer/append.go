@@ -43,7 +43,7 @@ func (p *Producer) AppendAll(ctx context.Context, events journal.Events) ([]Save
 
 // AppendCall is AppendAll on the call's terms.
 func (p *Producer) AppendCall(ctx context.Context, call *journal.Call, events journal.Events) (saved []Saved, err error) {
-	err = p.withGrants(ctx, call, func() (err error) {
+	err = p.withGrants(ctx, call.In(ctx), func() (err error) {
 		saved, err = p.appendOnce(ctx, call, events)
 		if errors.Is(err, journal.ErrIDsLacking) && p.awaitRecall(ctx) {
 			saved, err = p.appendOnce(ctx, call, events)

@@ -1,0 +1,93 @@
+package host
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// recallFrom has the journal read all that its original saved after the events that they share, as the cell's log has it.
+func (m *machine) recallFrom(original *journal.Journal, shared event.Seq) {
+	own, end := runs.Between(0, shared), original.Saved().Seq
+	r := testkit.Must(m.journal.BeginRecall(journal.HostLandings{
+		Epochs: map[event.Epoch]event.Seq{1: end}, Own: own, Known: map[event.Epoch]runs.Ranges{1: own},
+	}, m.clocks()))
+	for at := shared; at < end; {
+		var c event.Columns
+		b := testkit.Must(original.Read(at, end))
+		testkit.Check(m.t, block.Decode(b.Block, &c))
+		testkit.Check(m.t, r.Take(1, at+1, &c, original.Clues(b)))
+		at = b.End.Seq
+	}
+	testkit.Check(m.t, r.Done())
+}
+
+// meters lists the times of a sandbox's meters that the journal would send.
+func (m *machine) meters(name Name) (times []event.Time) {
+	for _, e := range m.events(name) {
+		if valueOf(&e.Event, "egress") > 0 && !m.journal.State().Enrolment.Disputed.Has(e.Seq) {
+			times = append(times, e.FirstTime())
+		}
+	}
+	return times
+}
+
+func TestP1AChangeThatIsGivenAgainToACutOffImageLandsOnce(t *testing.T) {
+	for _, c := range []struct {
+		wrong, lease time.Duration
+		history      bool
+	}{
+		{time.Hour, 3 * time.Second, true}, {-time.Hour, 3 * time.Second, true}, {-time.Hour, 3 * time.Second, false},
+		{0, 6 * time.Second, true}, {0, 6 * time.Second, false},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			untilTheImage := func() (*world, *life) {
+				w, l := quietWorld(t, nil)
+				w.change(l, false)
+				w.pass(2500 * time.Millisecond)
+				return w, l
+			}
+			original, l := untilTheImage()
+			original.failing, original.refusing, original.wrong = true, true, c.wrong
+			original.pass(time.Second)
+			meter := Change{Name: l.Name, Step: Meter, At: original.wall().Std(), Meters: map[string]int64{"egress": 100}}
+			original.record(meter)
+			original.pass(time.Second)
+			original.wrong = 0
+			original.pass(time.Second)
+			original.failing, original.refusing = false, false
+			original.pass(time.Second)
+			first := original.meters(l.Name)
+			if len(first) != 1 || (first[0] != event.TimeOf(meter.At)) != (c.wrong != 0) {
+				t.Fatalf("the original has %v for a meter of %v", first, meter.At)
+			}
+
+			image, restored := untilTheImage()
+			shared := image.journal.Saved().Seq
+			image.cutOff = true
+			image.advance(10 * time.Second)
+			if c.history {
+				restored.history = append(restored.history, meter)
+			}
+			if image.startWith(c.lease); !c.history {
+				image.record(meter)
+			}
+			image.pass(time.Second)
+			if again := image.meters(l.Name); len(again) != 1 || slices.Equal(again, first) != (c.wrong == 0) {
+				t.Fatalf("the image has %v, and the original %v", again, first)
+			}
+			image.cutOff = false
+			image.advance(time.Second)
+			if image.recallFrom(original.journal, shared); len(image.meters(l.Name)) > 0 {
+				t.Error("the meter lands again")
+			}
+		})
+	}
+}
