@@ -8,7 +8,7 @@
 
 **Fix.** The log says so, in the field that [248](bug-248-local-ids-are-shipped.md) added. Two flags of a record say whether it has such events, and others. For one that has both, the shipper asks the journal's ids. One function now judges two tries, wherever they meet.
 
-**Cost.** About 30 bytes for a batch that has such events, and a lookup for each event of a mixed record. A retry that gives another time than its first try, against the docs, lands again if a cut-off copy saves it. The trackers can do that for a change that was made while the agent was down and the wall clock was wrong for a while.
+**Cost.** About 30 bytes for a batch that has such events, and a lookup for each event of a mixed record. A retry that gives another time than its first try, against the docs, lands again if a cut-off copy saves it. The trackers could do that, which was [bug 304](bug-304-redated-change-lands-twice.md).
 
 **What remains.** A first try counts as stamped if release 0.2 saved it, if it has no room for `plimsoll.first_time`, or if its record is mixed and its id was lost.
 
