@@ -8,6 +8,8 @@
 
 **Fix.** A shift in a failed journal marks them as new. The errors that it has measured for its own boot are saved with them: without those, confirmed stamps were dated by a guess after the reboot too.
 
+That made a state common which only a crash had left: a shift that is chosen and not yet made. In seed 7402295, a start then replayed a slow clock's events by the floor's time, and a sandbox lost its `ended`. They are now replayed as they were first noted, as `TestP9ASandboxStaysEndedThroughARestartBeforeItsShift` shows.
+
 **Limit.** A disk whose syncs go on failing can lose that write in a power cut.
 
 **Ruled out.** The check was first suspected, as if the boot had never learned the time. Allowing for that did not make the seed pass, and was taken back.

@@ -141,9 +141,8 @@ func (s *sandboxes) sourceIn(b boot, name event.Time) running.Source {
 	case name == event.Unset && offset == 0 && last != nil && last.Shift != nil: // the mark is from before the boot's first checked time
 		offset = last.Offset + *last.Shift
 	case p == nil || p.stray():
-	case p.Shift == nil:
-		from.Spell, offset = p.From, p.Offset
-		from.Slow = event.Time(p.Start) < max(p.From.Add(-s.maxSkew), down)
+	case p.Shift == nil || *p.Shift > 0 && s.slow(p): // a slow clock's events go by their first times, shifted or not
+		from.Spell, from.Slow, offset = p.From, s.slow(p), p.Offset
 	default: // the record may have been shifted
 		offset = min(p.Offset, p.Offset+*p.Shift)
 	}
@@ -156,6 +155,11 @@ func (s *sandboxes) sourceIn(b boot, name event.Time) running.Source {
 		from.Until = max(offset.At(-s.maxSkew), min(down, offset.At(b.Opened)-1))
 	}
 	return from
+}
+
+// slow reports whether a spell's clock began behind the times before it.
+func (s *sandboxes) slow(p *spell) bool {
+	return event.Time(p.Start) < max(p.From.Add(-s.maxSkew), s.Down().Time)
 }
 
 // loadVitals reads what the previous process left, and reports whether the machine has rebooted since.

@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -94,5 +95,32 @@ func TestP9AnErrorThatIsLearnedAfterAFailedSyncOutlivesAReboot(t *testing.T) {
 		if billedAt(&events[i]) != want {
 			t.Errorf("it happened at %v, and is billed at %v", want, billedAt(&events[i]))
 		}
+	}
+}
+
+// The slow clock's error is on the disk, and its events have not been shifted yet.
+func TestP9ASandboxStaysEndedThroughARestartBeforeItsShift(t *testing.T) {
+	a := newAway(t, 1)
+	a.wait(10 * time.Minute)
+	a.NoteAlive(a.now)
+	a.save(renews(1)...)
+	a.reboot(-10 * time.Hour)
+	a.save(renews(1)...)
+	a.save(dated(about(event.Claim, "late"), a.now.Wall.Add(-3*time.Second)))
+	a.disk.FailSyncs()
+	if _, err := a.try(renews(1)...); err == nil {
+		t.Fatal("the append succeeds")
+	}
+	a.disk.SetHook(nil)
+	if err := a.settle(); err == nil {
+		t.Fatal("a journal that has failed shifts its events")
+	}
+	for _, when := range []string{"before", "after"} {
+		list := a.Running().Sandboxes
+		if i := slices.IndexFunc(list, func(s Sandbox) bool { return s.Sandbox == "late" }); i < 0 || list[i].Ended == event.Unset {
+			t.Errorf("%s the restart, the list has %+v", when, list)
+		}
+		a.disk.Kill()
+		a.reopen()
 	}
 }
