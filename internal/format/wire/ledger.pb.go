@@ -345,6 +345,7 @@ type GivenUpEpoch struct {
 	State         State                  `protobuf:"varint,3,opt,name=state,proto3,enum=plimsoll.State" json:"state,omitempty"`
 	Naming        *Naming                `protobuf:"bytes,4,opt,name=naming,proto3" json:"naming,omitempty"`       // of all its events; absent if an earlier recovery cut it off
 	Saved         []uint64               `protobuf:"varint,5,rep,packed,name=saved,proto3" json:"saved,omitempty"` // the events that are kept with the note: after, through, after, through, …
+	Partial       bool                   `protobuf:"varint,6,opt,name=partial,proto3" json:"partial,omitempty"`    // damage may hide events after seq
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,6 +415,13 @@ func (x *GivenUpEpoch) GetSaved() []uint64 {
 	return nil
 }
 
+func (x *GivenUpEpoch) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
 var File_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_proto_rawDesc = "" +
@@ -448,13 +456,14 @@ const file_ledger_proto_rawDesc = "" +
 	"\tinherited\x18\x06 \x01(\x10R\tinherited\x12(\n" +
 	"\x06grants\x18\x1e \x01(\v2\x10.plimsoll.GrantsR\x06grants\"9\n" +
 	"\aGivenUp\x12.\n" +
-	"\x06epochs\x18\x01 \x03(\v2\x16.plimsoll.GivenUpEpochR\x06epochs\"\xb5\x01\n" +
+	"\x06epochs\x18\x01 \x03(\v2\x16.plimsoll.GivenUpEpochR\x06epochs\"\xcf\x01\n" +
 	"\fGivenUpEpoch\x12,\n" +
 	"\benrolled\x18\x01 \x01(\v2\x10.plimsoll.NoticeR\benrolled\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12%\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x0f.plimsoll.StateR\x05state\x12(\n" +
 	"\x06naming\x18\x04 \x01(\v2\x10.plimsoll.NamingR\x06naming\x12\x14\n" +
-	"\x05saved\x18\x05 \x03(\x04R\x05savedB5Z3github.com/larchpoint/plimsoll/internal/format/wireb\x06proto3"
+	"\x05saved\x18\x05 \x03(\x04R\x05saved\x12\x18\n" +
+	"\apartial\x18\x06 \x01(\bR\apartialB5Z3github.com/larchpoint/plimsoll/internal/format/wireb\x06proto3"
 
 var (
 	file_ledger_proto_rawDescOnce sync.Once

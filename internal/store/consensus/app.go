@@ -68,6 +68,7 @@ type Pipeline struct {
 	Copies          *fanout.Board    // says which blocks the followers hold, and is told where the entry has them
 	GivenUp         []byte           // the last note from GiveUp, if this replica has one
 	Salvage         Salvage          // while this is set, the App takes nothing else into its entries
+	Kept            Salvage          // the same parts, once the App has been through them and kept them
 }
 
 // CutEntry is a committed entry of the life that a recovery ends. One that cannot be read has no data.
@@ -83,6 +84,8 @@ type Salvage interface {
 	Next() (part []byte, more bool)
 	// Done says that the entry which is being proposed is the last that comes of them.
 	Done()
+	// Keep says that of this pass over them. They are kept, and Next begins again.
+	Keep()
 }
 
 // Identity is what all replicas of a cell agree on outside the log.

@@ -80,6 +80,7 @@ type node struct {
 	salvages               bool
 	salvaged               []uint64 // by its last lead
 	salvageEnded           bool
+	keepsParts             bool
 	apart                  bool // it has begun a life beside the one whose history is kept
 	inCharge, wasBlank     bool
 	nextProposal           timer
@@ -394,6 +395,9 @@ func (n *node) Propose(p Pipeline, now clock.Now) ([]byte, bool) {
 		n.c.broken("%s was polled though it does not lead", n.addr)
 	}
 	n.toldWoke = p.Woke
+	if p.Kept != nil {
+		n.takesParts(p.Kept)
+	}
 	if p.Salvage != nil && !n.takesParts(p.Salvage) {
 		return nil, false
 	}

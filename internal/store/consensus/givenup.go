@@ -14,7 +14,8 @@ import (
 // A recovery that ends the log before damage cuts off committed entries that can still be read, and their
 // hosts may be gone. So the App first goes through them, and saves a note and some parts. The note says what
 // the new life must wait for. It stays, since the App can tell what it already has. The parts are for the
-// App to propose again, before anything else. Until they are removed, no other replica is taken in.
+// App to propose again, before anything else, and no other replica is taken in until it has been through them.
+// It may keep them for events that cannot land yet. The other replicas then leave the lead to this one.
 
 const givenUpName, partPrefix = "given-up", "salvage-"
 
@@ -28,7 +29,8 @@ type givenUp struct {
 	part              []byte // the next, if it has been read
 	failingSince      time.Duration
 	retry             timer
-	doneAt            uint64 // the entry that ends the salvage
+	doneAt            uint64 // the entry that ends a pass
+	wanted            bool   // the parts outlast that
 	reading, removing bool
 }
 
@@ -37,6 +39,7 @@ type givenUpHead struct {
 	Life          uint64 `json:",omitempty"`
 	Kept, Through uint64 `json:",omitempty"`
 	Parts         int    `json:",omitempty"`
+	Passed        bool   `json:",omitempty"` // the App has been through them once
 }
 
 func (h givenUpHead) partName(i int) string { return fmt.Sprintf("%s%x.%d", partPrefix, h.Life, i) }
@@ -130,16 +133,37 @@ func (c *Core) loadGivenUp() error {
 // salvaging reports whether this life has yet to take in the parts.
 func (c *Core) salvaging() bool {
 	g, ch := &c.givenUp, c.state.Charter
-	return g.owed && len(ch.Earlier) > 0 && ch.Earlier[len(ch.Earlier)-1].ID == g.Life && ch.Founders.Index <= g.Through && c.alone()
+	return g.owed && !g.Passed && len(ch.Earlier) > 0 && ch.Earlier[len(ch.Earlier)-1].ID == g.Life && ch.Founders.Index <= g.Through && c.alone()
+}
+
+// keeping reports whether the App has kept the parts.
+func (c *Core) keeping() bool {
+	g := &c.givenUp
+	return g.owed && g.Passed && c.state.Charter.comesFrom(g.Life)
+}
+
+// wantsLead reports whether this replica has kept the parts, and nothing would make it hand the lead on again.
+func (c *Core) wantsLead() bool {
+	return c.keeping() && max(c.waited(), c.writeTime()) <= slowWrite && c.space >= lowSpace && !c.short(c.space)
 }
 
 // tickGivenUp removes the parts once they are in the log, or the replica has gone on without them.
 func (c *Core) tickGivenUp() {
 	g := &c.givenUp
-	if !g.hasParts || g.removing || !c.settled || c.salvaging() && (g.doneAt == 0 || c.applied.Index < g.doneAt) || !g.retry.due(c.now, retryEvery) {
+	ended := c.leading && g.doneAt > 0 && c.applied.Index >= g.doneAt
+	inUse := c.salvaging() && !ended || c.keeping() && (!ended || g.wanted)
+	if !g.hasParts || g.removing || !c.settled || inUse || !g.retry.due(c.now, retryEvery) {
 		return
 	}
-	head := g.givenUpHead
+	head, note := g.givenUpHead, g.note
+	if head.Passed = true; c.salvaging() && g.wanted {
+		c.chore(&g.removing, func() error { return c.files.save(givenUpName, encodeJSON(kindGivenUp, head, note)) }, func(err error) {
+			if c.warnOn("cannot save that the recovery has landed what it could", err); err == nil && g.Life == head.Life {
+				g.Passed = true
+			}
+		})
+		return
+	}
 	c.chore(&g.removing, func() error { return c.files.removeParts(head) }, func(err error) {
 		if c.warnOn("cannot remove the entries that a recovery kept", err); err == nil {
 			g.hasParts, g.owed = false, false
@@ -150,8 +174,8 @@ func (c *Core) tickGivenUp() {
 // rewind is for a new leader, whose App goes through the parts from the first.
 func (g *givenUp) rewind() { g.next, g.part, g.doneAt = 0, nil, 0 }
 
-func (c *Core) salvage() Salvage {
-	if !c.salvaging() {
+func (c *Core) partsIf(available bool) Salvage {
+	if !available {
 		return nil
 	}
 	return partReader{c}
@@ -159,7 +183,17 @@ func (c *Core) salvage() Salvage {
 
 type partReader struct{ c *Core }
 
-func (r partReader) Done() { r.c.givenUp.doneAt = r.c.last.Index + 1 }
+func (r partReader) Done() {
+	if g := &r.c.givenUp; g.doneAt == 0 || g.wanted {
+		g.doneAt, g.wanted = r.c.last.Index+1, false
+	}
+}
+
+func (r partReader) Keep() {
+	g := &r.c.givenUp
+	g.rewind()
+	g.doneAt, g.wanted = r.c.last.Index+1, true
+}
 
 func (r partReader) Next() (part []byte, more bool) {
 	c, g := r.c, &r.c.givenUp

@@ -18,7 +18,11 @@ func (n *node) takesParts(parts Salvage) bool {
 		part, more := parts.Next()
 		switch {
 		case !more:
-			parts.Done()
+			if n.keepsParts {
+				parts.Keep()
+			} else {
+				parts.Done()
+			}
 			n.salvageEnded, n.nextProposal = true, 0
 			return true
 		case part == nil:
@@ -65,6 +69,32 @@ func TestP1NoReplicaJoinsUntilTheEntriesAfterTheDamageAreSalvaged(t *testing.T) 
 	}
 	if names := testkit.Must(n.files.partNames()); len(names) > 0 {
 		t.Errorf("%d parts are left", len(names))
+	}
+}
+
+func TestP1ASurvivorKeepsItsPartsAndTheLeadUntilTheyAreNotNeeded(t *testing.T) {
+	c, n, awaited := survives(t, 2000)
+	want := n.appsEntries(awaited + 6)
+	n.salvages, n.keepsParts = true, true
+	n.findsRot(awaited + 5)
+	n.recovers()
+	for _, other := range c.nodes {
+		if other != n {
+			other.wipe()
+			other.start()
+		}
+	}
+	c.until("three voters", func() bool { return len(n.members.Voters) == 3 })
+	c.converge()
+	n.reboot()
+	c.until("another leader", func() bool {
+		return slices.ContainsFunc(c.nodes, func(other *node) bool { return other.Core != nil && other.leading })
+	})
+	n.salvaged, n.salvageEnded, n.keepsParts = nil, false, false
+	n.start()
+	c.until("another pass", func() bool { return n.salvageEnded && !n.givenUp.hasParts })
+	if len(n.salvaged) < len(want) || !slices.Equal(n.salvaged[:len(want)], want) {
+		t.Errorf("it salvages %v, want %v", n.salvaged, want)
 	}
 }
 

@@ -108,6 +108,9 @@ func (c *Core) considerHandOver() {
 		}
 	case c.space < lowSpace || c.short(c.cellSpace()):
 		suits = c.roomier
+	case len(c.state.Charter.Earlier) > 0 && !c.keeping():
+		why = "it has events that a recovery kept"
+		suits = func(p *peer) bool { return p.WantsLead && c.progressOf(p.id).Match >= c.commit }
 	default:
 		return
 	}

@@ -81,6 +81,7 @@ type hello struct {
 	Stuck     bool     // cannot write
 	Fit       bool     // could lead
 	Saving    bool     // answers no request for a vote until a write has ended
+	WantsLead bool     `json:",omitempty"` // has events that a recovery kept
 	WriteTime time.Duration
 	Committed position `json:",omitzero"` // from one that is Old: an entry that every leader must have
 

@@ -61,7 +61,7 @@ func (c *Core) greet(addr string, reply bool) {
 		Charter: c.state.Charter, Roster: c.roster, Reply: reply, Wall: c.now.Wall, Space: c.space,
 		Term: c.state.Term, SavedTerm: c.savedTerm, Last: c.last, Base: c.base(), Changed: c.state.Changed,
 		Settled: c.settled, Old: c.knownOld(), Stuck: c.stuck(), Fit: c.fit(),
-		Saving: c.saving(), WriteTime: c.writeTime(), Reserve: c.app.Reserve(), Stands: c.stands(),
+		Saving: c.saving(), WriteTime: c.writeTime(), Reserve: c.app.Reserve(), Stands: c.stands(), WantsLead: c.wantsLead(),
 	}
 	if h.Old {
 		h.Committed = c.state.Fence.Committed

@@ -120,6 +120,7 @@ func (c *Core) lose(d *draft, p *ledger.Producer, by, reason string) {
 		Host: p.Host, Epoch: uint32(p.Epoch), LandedSeq: uint64(p.Seq),
 		From: int64(d.head.LossFrom(p)), To: int64(max(p.Bound, c.tenure.cellClock).Add(lead)), By: clip(by), Reason: clip(reason),
 	}})
+	c.branchOff(d, p)
 }
 
 // SetReader registers a reader, or moves it. Retention keeps everything from its position on.

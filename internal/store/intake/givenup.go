@@ -28,16 +28,13 @@ type cutOff struct {
 	bytes, weight int
 }
 
-// GiveUp implements consensus.App. The note is a wire.GivenUp, and a part is a wire.Entry with only batches.
+// GiveUp implements consensus.App. The note is a wire.GivenUp, and a part is a wire.Entry with only batches and their clues.
 func (c *Core) GiveUp(earlier []byte) func(iter.Seq[consensus.CutEntry], func([]byte) bool) []byte {
 	applied := c.applied.Snapshot()
 	return func(entries iter.Seq[consensus.CutEntry], save func([]byte) bool) []byte {
 		cut := &cutOff{epochs: map[event.Producer]*wire.GivenUpEpoch{}, named: map[event.Producer]bool{}, saved: map[event.Producer][]uint64{}, save: save}
 		for p := range applied.Producers(event.Producer{}, true) {
-			cut.add(&wire.GivenUpEpoch{
-				Enrolled: p.Enrolled, Seq: uint64(p.Seq), State: p.State,
-				Naming: &wire.Naming{Runs: p.Runs.Wire(), Closed: p.Closed, Owes: p.Owes.Wire()},
-			})
+			cut.add(&wire.GivenUpEpoch{Enrolled: p.Enrolled, Seq: uint64(p.Seq), State: p.State, Naming: namingOf(p, p.Runs)})
 		}
 		for e := range entries {
 			cut.take(e)
@@ -45,6 +42,7 @@ func (c *Core) GiveUp(earlier []byte) func(iter.Seq[consensus.CutEntry], func([]
 		cut.savePart() // even an empty one, as epochs may have left with no more events
 		for id, e := range cut.epochs {
 			e.Saved = runs.RangesOf(cut.saved[id]).Through(event.Seq(e.Seq)).Wire()
+			e.Partial = !cut.named[id] && e.State != wire.State_STATE_RETIRED && e.State != wire.State_STATE_LOST
 		}
 		for _, e := range givenUpIn(earlier) {
 			cut.add(&wire.GivenUpEpoch{Enrolled: e.Enrolled, Seq: e.Seq, State: e.State})
@@ -59,6 +57,11 @@ func (cut *cutOff) add(e *wire.GivenUpEpoch) {
 	}
 }
 
+type landingAt struct {
+	event.Producer
+	first event.Seq
+}
+
 func (cut *cutOff) take(from consensus.CutEntry) {
 	e := new(entry.Entry)
 	if from.Data == nil || e.Parse(from.Data) != nil {
@@ -70,12 +73,16 @@ func (cut *cutOff) take(from consensus.CutEntry) {
 	if e.Term != from.Term {
 		return
 	}
+	clues := map[landingAt]*wire.LandingClues{}
+	for _, c := range e.Clues {
+		clues[landingAt{event.Producer{Host: c.Host, Epoch: event.Epoch(c.Epoch)}, event.Seq(c.FirstSeq)}] = c
+	}
 	for _, b := range e.Landings {
 		if id := (event.Producer{Host: string(b.Host), Epoch: b.Epoch}); b.Count > 0 {
 			if known := cut.epochs[id]; cut.named[id] {
 				known.Seq = max(known.Seq, uint64(b.FirstSeq)+uint64(b.Count)-1)
 			}
-			cut.keep(b.Wire())
+			cut.keep(b.Wire(), clues[landingAt{id, b.FirstSeq}])
 		}
 	}
 	if !from.Applied {
@@ -88,7 +95,9 @@ func (cut *cutOff) follow(e *entry.Entry) {
 	for _, n := range e.Namings {
 		if id := (event.Producer{Host: n.Host, Epoch: event.Epoch(n.Epoch)}); cut.named[id] {
 			known := cut.epochs[id]
-			known.Naming = &wire.Naming{Runs: tableOf(known.Naming).Splice(tableOf(n)).Wire(), Closed: n.Closed, Owes: n.Owes}
+			known.Naming = &wire.Naming{
+				Runs: tableOf(known.Naming).Splice(tableOf(n)).Wire(), Closed: n.Closed, Owes: n.Owes, MaxSkewMs: max(known.Naming.MaxSkewMs, n.MaxSkewMs),
+			}
 		}
 	}
 	for _, n := range e.Notices {
@@ -113,8 +122,12 @@ func departureOf(p *ledger.Producer) *wire.Departure {
 	return &wire.Departure{
 		Enrolled: &wire.Notice{Kind: was.Kind, Host: was.Host, Epoch: was.Epoch, JournalId: was.JournalId, Floor: was.Floor, Branch: was.Branch},
 		Seq:      uint64(p.Seq),
-		Naming:   &wire.Naming{Runs: table[max(len(table)-departureRuns, 0):].Wire(), Closed: p.Closed, Owes: p.Owes.Wire()},
+		Naming:   namingOf(p, table[max(len(table)-departureRuns, 0):]),
 	}
+}
+
+func namingOf(p *ledger.Producer, table runs.Table) *wire.Naming {
+	return &wire.Naming{Runs: table.Wire(), Closed: p.Closed, Owes: p.Owes.Wire(), MaxSkewMs: p.MaxSkewMS}
 }
 
 func (cut *cutOff) leave(id event.Producer, last *wire.Departure, state wire.State) {
@@ -123,7 +136,7 @@ func (cut *cutOff) leave(id event.Producer, last *wire.Departure, state wire.Sta
 		switch tail := tableOf(last.Naming); {
 		case known == nil && tail[0].After == 0:
 			known = &wire.GivenUpEpoch{Enrolled: last.Enrolled, Seq: last.Seq, Naming: last.Naming}
-			known.Enrolled.Naming = &wire.Naming{Runs: last.Naming.Runs}
+			known.Enrolled.Naming = &wire.Naming{Runs: last.Naming.Runs, MaxSkewMs: last.Naming.MaxSkewMs}
 			cut.add(known)
 		case known != nil && uint64(tail[0].After) <= known.Seq:
 			last.Naming.Runs = tableOf(known.Naming).Splice(tail).Wire()
@@ -135,7 +148,10 @@ func (cut *cutOff) leave(id event.Producer, last *wire.Departure, state wire.Sta
 	}
 }
 
-func (cut *cutOff) keep(b *wire.Landing) {
+func (cut *cutOff) keep(b *wire.Landing, clues *wire.LandingClues) {
+	if clues != nil {
+		cut.part.Clues, cut.bytes = append(cut.part.Clues, clues), cut.bytes+proto.Size(clues)
+	}
 	cut.part.Batches = append(cut.part.Batches, b)
 	cut.bytes, cut.weight = cut.bytes+proto.Size(b), cut.weight+block.Weight(b.Block)
 	if cut.bytes >= entryLiveBytes || cut.weight >= entryWeight {
@@ -156,7 +172,7 @@ func (cut *cutOff) savePart() {
 	} else {
 		cut.save = nil
 	}
-	cut.part.Batches, cut.bytes, cut.weight = nil, 0, 0
+	cut.part.Batches, cut.part.Clues, cut.bytes, cut.weight = nil, nil, 0, 0
 }
 
 func marshal(m proto.Message) []byte {

@@ -78,12 +78,28 @@ func (r *rig) cut(from, intact, to int, applied bool) iter.Seq[consensus.CutEntr
 }
 
 type parts struct {
-	all  [][]byte
-	next int
-	done bool
+	all        [][]byte
+	next       int
+	done, kept bool
+	passed     bool // the first pass has been applied
 }
 
 func (p *parts) Done() { p.done = true }
+
+func (p *parts) Keep() { p.next, p.kept = 0, true }
+
+func (p *parts) offer(inFlight bool) (first, kept consensus.Salvage) {
+	if p == nil {
+		return nil, nil
+	}
+	switch p.passed = p.passed || (p.done || p.kept) && !inFlight; {
+	case !p.passed:
+		return p, nil
+	case !p.done:
+		return nil, p
+	}
+	return nil, nil
+}
 
 func (p *parts) Next() ([]byte, bool) {
 	if p.next == len(p.all) {
@@ -202,8 +218,8 @@ func TestP1DamageOnASurvivorTakesOnlyItsOwnEvents(t *testing.T) {
 	goBack(true)
 	l := r.follower.applied
 	taken := l.Producer(wiped.id).Runs.Names(runs.Between(1, 2))
-	if got, want := l.Landed("wiped"), names.Without(taken); !reflect.DeepEqual(got, want) || len(l.Members("wiped")) != 1 {
-		t.Fatalf("%v have landed, want %v; %d epochs are waited for", got, want, len(l.Members("wiped")))
+	if got := l.Landed("wiped"); got.Count() != 1 || len(l.Members("wiped")) != 1 {
+		t.Fatalf("%v have landed, want only the first; %d epochs are waited for", got, len(l.Members("wiped")))
 	}
 	live.wantLanded(1) // it sends the rest itself, in order
 	live = r.connect(live.again())
@@ -214,6 +230,9 @@ func TestP1DamageOnASurvivorTakesOnlyItsOwnEvents(t *testing.T) {
 		t.Fatalf("the watermark is %v, past an event that is neither landed nor lost", l.Watermark())
 	}
 	r.check(r.declareLost(wiped))
+	if got, want := l.Landed("wiped"), names.Without(taken); !reflect.DeepEqual(got, want) || len(l.Members("wiped")) != 0 {
+		t.Fatalf("%v have landed, want %v; %d epochs are waited for", got, want, len(l.Members("wiped")))
+	}
 	if !slices.ContainsFunc(r.log, func(e *wire.Entry) bool { return len(e.Sealed) == 1 && e.Sealed[0].Events == 7 && len(e.Losses) == 1 }) {
 		t.Fatalf("the window is sealed as %v, want 7 events and a loss", r.sealedSince(0))
 	}

@@ -77,7 +77,7 @@ func (c *Core) build(p consensus.Pipeline, now clock.Now) []byte {
 	due := !t.gathering(now) && (t.boundsDue(now) || t.urgent && t.room == ample) ||
 		idle >= requestsEvery && len(t.requests) > 0 ||
 		t.room == ample && t.throttle.open(now.Boot) && slices.ContainsFunc(t.wanting, func(s *Session) bool { return c.offersBacklog(s, now) })
-	if !newLife && !overdue && !due && p.Salvage == nil {
+	if !newLife && !overdue && !due && p.Salvage == nil && p.Kept == nil {
 		return nil
 	}
 	d := &draft{flight: flight{index: index, proposedAt: now.Boot}, head: t.head, now: now, entry: &wire.Entry{Version: wire.EntryVersion, Term: t.number}}
@@ -89,10 +89,13 @@ func (c *Core) build(p consensus.Pipeline, now clock.Now) []byte {
 		}
 		must(d.control(&wire.Control{Change: &wire.Control_BeginLife{BeginLife: life}}))
 	} else if p.Salvage != nil {
-		if !c.stepSalvage(d, p.GivenUp, p.Salvage) && !overdue {
+		if !c.stepFirstPass(d, p.GivenUp, p.Salvage) && !overdue {
 			return nil
 		}
-	} else {
+	} else if !c.stepKept(d, p.GivenUp, p.Kept) {
+		if !overdue && !due {
+			return nil
+		}
 		c.takeBatches(d)
 		c.takeRequests(d)
 		if !overdue && len(d.entry.Batches) == 0 && len(d.entry.Notices) == 0 && len(d.done) == 0 {
@@ -211,9 +214,7 @@ func (c *Core) take(d *draft, s *Session) {
 			d.copied = append(d.copied, copied{len(d.entry.Batches), b.digest})
 		}
 		d.entry.Batches = append(d.entry.Batches, landing.Wire())
-		if b.Count > 0 && b.Clues != nil {
-			d.entry.Clues = append(d.entry.Clues, &wire.LandingClues{Host: p.Host, Epoch: uint32(p.Epoch), FirstSeq: b.FirstSeq, Clues: b.Clues})
-		}
+		d.addClues(p, b)
 	}
 	for _, w := range b.windows {
 		d.added = ledger.Merge(d.added, w)
@@ -226,6 +227,12 @@ func (c *Core) take(d *draft, s *Session) {
 	}
 	if !b.bare() && !b.partial && (len(d.acks) == 0 || d.acks[len(d.acks)-1] != s) {
 		d.acks = append(d.acks, s)
+	}
+}
+
+func (d *draft) addClues(p *ledger.Producer, b *batch) {
+	if b.Count > 0 && b.Clues != nil {
+		d.entry.Clues = append(d.entry.Clues, &wire.LandingClues{Host: p.Host, Epoch: uint32(p.Epoch), FirstSeq: b.FirstSeq, Clues: b.Clues})
 	}
 }
 

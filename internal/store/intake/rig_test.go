@@ -97,9 +97,7 @@ func (r *rig) run(d time.Duration) {
 
 func (r *rig) poll() bool {
 	p := consensus.Pipeline{NextIndex: r.index + 1 + uint64(len(r.flying)), InFlightEntries: len(r.flying), CellClock: r.now.Wall, Clocks: cmp.Or(r.clocks, new(celltime.Keeper)), Space: r.space, RoundTrip: r.roundTrip, Woke: r.woke, GivenUp: r.givenUp}
-	if r.parts != nil && (!r.parts.done || len(r.flying) > 0) {
-		p.Salvage = r.parts
-	}
+	p.Salvage, p.Kept = r.parts.offer(len(r.flying) > 0)
 	for _, f := range r.flying {
 		p.InFlightBytes += int64(len(f.data))
 	}

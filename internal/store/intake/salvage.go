@@ -3,12 +3,15 @@ package intake
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/format/clue"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
@@ -16,113 +19,262 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 )
 
-// Before it hears any host or operator, a life that went back lands again the events that were cut off, in
-// their order and with their names, seqs and times. An epoch stops at its first event that the damage took,
-// and waits for its journal. If it had left, that journal may be wiped, so its later events land under a new
-// epoch, as a damaged journal's do. Each step is judged by the ledger, so a restart can begin them again.
+// A life that went back lands again the events that were cut off, with their names, times and clues. It makes
+// one pass over them before it hears any host or operator, and more as they are needed. It keeps two invariants:
+//
+//  1. No event lands before an earlier one of its host that a journal may yet send. So a host stops at its
+//     first event that the damage took, and all that lands before a loss has the epoch and seq that it had.
+//  2. An event is kept until it has landed. If its epoch is declared lost first, it lands under a new one, as
+//     a damaged journal's do.
+//
+// Each step is judged by the ledger, so a new tenure can begin them again.
 
-// salvage is the plan of one tenure.
+// reviewEvery is how often the leader looks for kept events that need wait no longer.
+const reviewEvery = 100 * time.Millisecond
+
+// salvage is what one tenure knows of the kept events.
 type salvage struct {
-	epochs []*salvaged
-	byID   map[event.Producer]*salvaged
-	ended  bool
+	epochs     []*salvaged // by host and epoch, until nothing is left to do for them
+	byID       map[event.Producer]*salvaged
+	passing    bool
+	reviewedAt time.Duration
 }
 
 type salvaged struct {
 	*wire.GivenUpEpoch
+	table    runs.Table
+	saved    runs.Ranges
 	producer *ledger.Producer
-	direct   runs.Ranges // the events that land under it
-	rest     runs.Ranges // and under branch
-	branch   *ledger.Producer
+	earlier  *salvaged        // of the same host
+	branch   *ledger.Producer // takes over when the producer is lost
+	rest     runs.Ranges      // the events of the branch
+	due      bool             // in this pass
+	began    event.Seq        // what had landed before it
+	readable event.Seq        // a pass could not land the event after this
 }
 
-// stepSalvage reports whether it has taken a step, which needs an entry of its own.
-func (c *Core) stepSalvage(d *draft, note []byte, parts consensus.Salvage) bool {
-	s := c.tenure.salvage
-	if s == nil {
-		c.tenure.salvage = c.planSalvage(d, note)
-		return true
+// stepFirstPass reports whether it has taken a step, which needs an entry of its own.
+func (c *Core) stepFirstPass(d *draft, note []byte, parts consensus.Salvage) bool {
+	if s := c.tenure.salvage; s != nil {
+		return s.passing && c.stepPass(d, s, parts)
 	}
-	for !s.ended && len(d.entry.Batches) == 0 {
+	s := c.loadSalvage(d, note)
+	for _, e := range s.epochs { // each takes the last names that it had
+		p := e.producer
+		if tail := e.table.From(p.Seq); !p.Left() && !p.Closed && (!slices.Equal(tail, p.Runs.From(p.Seq)) || e.Naming.MaxSkewMs > p.MaxSkewMS) {
+			d.name(p, &wire.Naming{Runs: tail.Wire(), MaxSkewMs: e.Naming.MaxSkewMs})
+		}
+	}
+	c.markDue(s)
+	s.passing = true
+	return true
+}
+
+// stepKept is stepFirstPass for the time after that, when hosts are heard too.
+func (c *Core) stepKept(d *draft, note []byte, parts consensus.Salvage) bool {
+	s := c.tenure.salvage
+	switch {
+	case parts == nil:
+		return false
+	case s == nil:
+		s = c.loadSalvage(d, note)
+		for _, e := range s.epochs { // another leader may have taken the declaration
+			if p := e.producer; p.State == wire.State_STATE_LOST && d.head.Watermark() <= p.Bound {
+				c.branchOff(d, p)
+			}
+		}
+		return true
+	case s.passing:
+		return c.stepPass(d, s, parts)
+	case d.now.Boot-s.reviewedAt >= reviewEvery:
+		s.reviewedAt = d.now.Boot
+		if s.passing = c.markDue(s); !s.passing {
+			s.release(parts)
+		}
+	}
+	return false
+}
+
+func (c *Core) loadSalvage(d *draft, note []byte) *salvage {
+	s := &salvage{byID: map[event.Producer]*salvaged{}}
+	for _, known := range givenUpIn(note) {
+		if p := d.head.Producer(producerOf(known.Enrolled)); known.Naming != nil && p != nil {
+			e := &salvaged{GivenUpEpoch: known, table: tableOf(known.Naming), saved: runs.RangesOf(known.Saved), producer: p, readable: runs.End}
+			if p.State == wire.State_STATE_LOST {
+				e.rest = e.unlanded()
+				for _, other := range d.head.Epochs(p.Host) {
+					if bytes.Equal(other.Enrolled.JournalId, e.branchID()) {
+						e.branch = other
+					}
+				}
+			}
+			s.byID[p.Producer] = e
+		}
+	}
+	s.epochs = slices.SortedFunc(maps.Values(s.byID), func(a, b *salvaged) int { return a.producer.Compare(b.producer.Producer) })
+	for i, e := range s.epochs {
+		if i > 0 && s.epochs[i-1].producer.Host == e.producer.Host {
+			e.earlier = s.epochs[i-1]
+		}
+	}
+	c.tenure.salvage = s
+	return s
+}
+
+// shared is the last event that the ledger calls by the name that it had. A copy of the journal may have renamed the rest.
+func (e *salvaged) shared() event.Seq { return e.table.Shared(e.producer.Runs) }
+
+// unlanded is the kept events that have not landed under their own epoch.
+func (e *salvaged) unlanded() runs.Ranges {
+	return e.saved.Without(runs.Between(0, min(e.producer.Seq, e.shared())))
+}
+
+func (e *salvaged) branchID() []byte {
+	return fmt.Appendf(nil, "salvage %d %d", e.producer.Epoch, e.producer.Seq)
+}
+
+// branchOff comes with the loss of p. It enrols an epoch that holds the watermark for the kept events.
+func (c *Core) branchOff(d *draft, p *ledger.Producer) {
+	if c.tenure.salvage == nil {
+		return
+	}
+	e := c.tenure.salvage.byID[p.Producer]
+	if e == nil || e.branch != nil {
+		return
+	}
+	e.rest, e.due, e.readable = e.unlanded(), false, runs.End
+	owes := e.table.Names(e.rest).Without(d.head.Landed(p.Host))
+	if delete(owes, runs.Repeats); len(owes) == 0 {
+		return
+	}
+	var err error
+	e.branch, err = d.enrol(&wire.Notice{
+		Kind: wire.NoticeKind_NOTICE_ENROLLED, Host: p.Host, Epoch: uint32(c.epochAbove(d.head, p.Host, 0)), JournalId: e.branchID(), Floor: int64(p.Bound),
+		Branch: &wire.Branch{Epoch: uint32(p.Epoch), Seq: uint64(e.rest[0].After)},
+		Naming: &wire.Naming{Runs: e.table.Select(e.rest, 0).Wire(), Closed: true, Owes: owes.Wire(), MaxSkewMs: p.MaxSkewMS},
+	})
+	must(err)
+}
+
+// next returns the epoch under which kept events may land now, and those events by the seqs that they had.
+// A journal that is connected sends its own.
+func (c *Core) next(e *salvaged) (*ledger.Producer, runs.Ranges) {
+	p := e.producer
+	if b := e.branch; b != nil && !b.Left() {
+		var events runs.Ranges
+		var before event.Seq
+		for _, r := range e.rest {
+			if after, through := max(b.Seq, before), min(b.Limit, before+r.Through-r.After); after < through {
+				events.Add(r.After+after-before, r.After+through-before)
+			}
+			before += r.Through - r.After
+		}
+		return b, events.Through(e.readable)
+	}
+	if p.Left() || c.attended(p) {
+		return p, nil
+	}
+	last := min(e.saved.Reach(p.Seq), e.shared(), p.Limit, e.readable)
+	if p.Closed {
+		last = min(last, p.Runs.Find(p.Owes).Reach(p.Seq))
+	}
+	return p, runs.Between(p.Seq, max(last, p.Seq))
+}
+
+func (c *Core) attended(p *ledger.Producer) bool {
+	at := c.tenure.presence[p.Producer]
+	return at != nil && len(at.sessions) > 0
+}
+
+// markDue chooses the epochs of the next pass, and reports whether there are any.
+func (c *Core) markDue(s *salvage) (some bool) {
+	for _, e := range s.epochs {
+		under, events := c.next(e)
+		e.due, e.began = len(events) > 0 && !c.mustWait(e) || c.mayEnd(e), under.Seq
+		some = some || e.due
+	}
+	return some
+}
+
+// mustWait reports whether an earlier epoch of e's host lacks events that only its journal can send. One
+// whose bound has passed the recovery has sent all that it had.
+func (c *Core) mustWait(e *salvaged) bool {
+	for e = e.earlier; e != nil; e = e.earlier {
+		if p := e.producer; !p.Left() && p.Bound <= max(c.id.Began, c.id.Published).Add(lossLead) {
+			if _, events := c.next(e); e.Partial || p.Seq+events.Count() < event.Seq(e.Seq) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// release gives up the parts if no epoch can have a use for them.
+func (s *salvage) release(parts consensus.Salvage) {
+	s.epochs = slices.DeleteFunc(s.epochs, func(e *salvaged) bool {
+		if e.branch != nil {
+			return e.branch.Left()
+		}
+		return e.producer.Left() || len(e.unlanded()) == 0 && !e.complete()
+	})
+	if len(s.epochs) > 0 {
+		parts.Keep()
+	} else {
+		parts.Done()
+	}
+}
+
+// stepPass reports whether it has taken a step.
+func (c *Core) stepPass(d *draft, s *salvage, parts consensus.Salvage) bool {
+	for len(d.entry.Batches) == 0 {
 		data, more := parts.Next()
 		if !more {
-			c.endSalvage(d, s)
-			parts.Done()
+			c.endPass(d, s)
+			s.release(parts)
 			return true
 		}
 		if data == nil {
-			break
+			return false
 		}
 		var part wire.Entry
 		must(proto.Unmarshal(data, &part))
 		for _, b := range part.Batches {
-			if e := s.byID[event.Producer{Host: b.Host, Epoch: event.Epoch(b.Epoch)}]; e != nil {
-				c.landAgain(d, e, b)
+			if e := s.byID[event.Producer{Host: b.Host, Epoch: event.Epoch(b.Epoch)}]; e != nil && e.due {
+				c.landAgain(d, e, b, &part)
 			}
 		}
 	}
-	return len(d.entry.Batches) > 0
+	return true
 }
 
-// planSalvage gives each epoch the last names that it had, and enrols the branches.
-func (c *Core) planSalvage(d *draft, note []byte) *salvage {
-	s := &salvage{byID: map[event.Producer]*salvaged{}}
-	for _, known := range givenUpIn(note) {
-		p := d.head.Producer(producerOf(known.Enrolled))
-		if known.Naming == nil || p == nil || p.Left() || p.Seq > event.Seq(known.Seq) {
-			continue
-		}
-		saved, table := runs.RangesOf(known.Saved), tableOf(known.Naming)
-		e := &salvaged{GivenUpEpoch: known, producer: p, direct: runs.Between(p.Seq, saved.Reach(p.Seq))}
-		s.epochs, s.byID[p.Producer] = append(s.epochs, e), e
-		if tail := table.From(p.Seq); !p.Closed && !slices.Equal(tail, p.Runs.From(p.Seq)) {
-			d.name(p, &wire.Naming{Runs: tail.Wire()})
-		}
-		if known.State == wire.State_STATE_RETIRED || known.State == wire.State_STATE_LOST {
-			e.rest = saved.Without(runs.Between(0, saved.Reach(p.Seq)))
-		}
-		if len(e.rest) > 0 {
-			e.branch = c.branchFor(d, p, table, e.rest)
-		}
-	}
-	return s
-}
-
-func (c *Core) branchFor(d *draft, p *ledger.Producer, table runs.Table, events runs.Ranges) *ledger.Producer {
-	journalID := fmt.Appendf(nil, "salvage %x %d", c.id.Life, p.Epoch)
-	for _, other := range d.head.Epochs(p.Host) {
-		if bytes.Equal(other.Enrolled.JournalId, journalID) {
-			return other
-		}
-	}
-	branch, err := d.enrol(&wire.Notice{
-		Kind: wire.NoticeKind_NOTICE_ENROLLED, Host: p.Host, Epoch: uint32(c.epochAbove(d.head, p.Host, 0)), JournalId: journalID, Floor: int64(p.Bound),
-		Branch: &wire.Branch{Epoch: uint32(p.Epoch), Seq: uint64(events[0].After)}, Naming: &wire.Naming{Runs: table.Select(events, 0).Wire()},
-	})
-	must(err)
-	return branch
-}
-
-// landAgain passes over a batch that has landed, or that does not follow what has.
-func (c *Core) landAgain(d *draft, e *salvaged, old *wire.Landing) {
-	p, first := e.producer, event.Seq(old.FirstSeq)
-	b := &batch{Batch: &wire.Batch{Count: old.Count, Sum: old.Sum, Block: old.Block, Bound: old.Bound}}
+// landAgain lands as much of an old batch as follows what has landed.
+func (c *Core) landAgain(d *draft, e *salvaged, old *wire.Landing, part *wire.Entry) {
+	p, events := c.next(e)
+	oldFirst := event.Seq(old.FirstSeq)
 	switch {
-	case e.rest.Has(first):
-		var events event.Columns
-		if block.View(old.Block, &events) != nil {
-			return
-		}
-		p, first = e.branch, e.rest.Through(first).Count()
-		b.Sum = uint64(p.Sum.After(first, events.Fingerprints(nil)))
-	case !e.direct.Has(first):
+	case len(events) == 0 || c.mustWait(e):
+		e.due = false
+		return
+	case events[0].After+1 < oldFirst: // a part could not be read
+		e.readable = events[0].After
+		return
+	case events[0].After+1 >= oldFirst+event.Seq(old.Count):
 		return
 	}
-	b.FirstSeq, b.SumBefore = uint64(first), uint64(p.Sum)
-	if first != p.Seq+1 || NewChecker(p.Producer, c.id.Window).check(b) != nil || b.earliest < p.Bound {
+	clues, err := clue.In(part, e.producer.Producer, oldFirst, int(old.Count))
+	skip := int(events[0].After + 1 - oldFirst)
+	count := min(int(old.Count)-skip, int(events[0].Through-events[0].After))
+	b := &batch{Batch: &wire.Batch{
+		FirstSeq: uint64(p.Seq + 1), SumBefore: uint64(p.Sum), Count: old.Count, Sum: old.Sum, Block: old.Block, Bound: old.Bound,
+		Clues: clues.Wire(events[0].After+1, count),
+	}}
+	if err == nil && (p == e.branch || count < int(old.Count)) {
+		err = b.narrow(skip, count)
+	}
+	if err != nil || NewChecker(p.Producer, c.id.Window).check(b) != nil || b.earliest < p.Bound {
 		return
 	}
-	landing := entry.Landing{Host: []byte(p.Host), Epoch: p.Epoch, FirstSeq: first, Count: b.Count, Sum: event.Sum(b.Sum), Block: b.Block, Bound: p.Bound}
+	landing := entry.Landing{Host: []byte(p.Host), Epoch: p.Epoch, FirstSeq: p.Seq + 1, Count: b.Count, Sum: event.Sum(b.Sum), Block: b.Block, Bound: p.Bound}
 	if !p.Closed {
 		landing.Bound = max(p.Bound, event.Time(b.Bound))
 	}
@@ -130,23 +282,54 @@ func (c *Core) landAgain(d *draft, e *salvaged, old *wire.Landing) {
 		return
 	}
 	d.entry.Batches = append(d.entry.Batches, landing.Wire())
+	d.addClues(p, b)
 	for _, w := range b.windows {
 		d.added = ledger.Merge(d.added, w)
 	}
 }
 
-// endSalvage closes and retires the epochs that had been, if they have all their events. A loss is for an operator to repeat.
-func (c *Core) endSalvage(d *draft, s *salvage) {
-	s.ended = true
+// narrow leaves b with only so many events, after its first skip, and sums those from where it now begins.
+func (b *batch) narrow(skip, count int) error {
+	var all event.Columns
+	if err := block.Decode(b.Block, &all); err != nil {
+		return err
+	}
+	var some event.Builder
+	for i, e := range all.All() {
+		if skip <= i && i < skip+count {
+			some.Add(e)
+		}
+	}
+	if skip+count < all.Len() { // its bound held only after the last
+		b.Bound = int64(event.Unset)
+	}
+	if count < all.Len() {
+		b.Count, b.Block = uint32(count), block.Append(nil, &some.Columns)
+	}
+	b.Sum = uint64(event.Sum(b.SumBefore).After(event.Seq(b.FirstSeq), some.Fingerprints(nil)))
+	return nil
+}
+
+// complete reports whether an epoch that had closed or retired has all its events, and has yet to do so again.
+// A loss is for an operator to repeat.
+func (e *salvaged) complete() bool {
+	p, hadEnded := e.producer, e.Naming.Closed || e.State == wire.State_STATE_RETIRED
+	return hadEnded && !p.Left() && !p.Closed && p.Seq == event.Seq(e.Seq) && e.shared() >= p.Seq
+}
+
+func (c *Core) mayEnd(e *salvaged) bool { return e.complete() && !c.attended(e.producer) }
+
+func (c *Core) endPass(d *draft, s *salvage) {
+	s.passing = false
 	for _, e := range s.epochs {
-		if b := e.branch; b != nil && !b.Left() && b.Seq == e.rest.Count() {
-			d.retire(b)
+		if p, events := c.next(e); e.due && len(events) > 0 && p.Seq == e.began {
+			e.readable = events[0].After
 		}
 		switch p := e.producer; {
-		case p.Seq != event.Seq(e.Seq) || p.Closed:
+		case !c.mayEnd(e):
 		case e.Naming.Closed:
 			d.name(p, &wire.Naming{Runs: p.Runs.From(p.Seq).Wire(), Closed: true, Owes: e.Naming.Owes})
-		case e.State == wire.State_STATE_RETIRED:
+		default:
 			d.retire(p)
 		}
 	}

@@ -1,0 +1,146 @@
+package intake
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/clue"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+func (r *rig) landedSince(from int) (all []string) {
+	for _, e := range r.log[from:] {
+		for _, b := range e.Batches {
+			for i := range uint64(b.Count) {
+				all = append(all, fmt.Sprintf("%d:%d", b.Epoch, b.FirstSeq+i))
+			}
+		}
+	}
+	return all
+}
+
+// The damage takes the first of five events. A second epoch has the last two, and both have retired.
+func TestP2NoSalvagedEventOvertakesOneThatItsJournalSends(t *testing.T) {
+	for _, applied := range []bool{true, false} {
+		for sent := 1; sent <= 3; sent++ {
+			r := newRig(t)
+			first := r.enrol("h")
+			saved := r.now.Wall
+			goBack := r.damaged(func() { first.send(saved, saved) })
+			first.send(saved, saved, saved)
+			first.retire()
+			second := r.connect(newHello("h", "second"))
+			second.send(r.now.Wall, r.now.Wall, r.now.Wall)
+			second.retire()
+			r.run(5 * time.Second)
+			order, sealed, end := r.landedSince(0), r.sealedSince(0), len(r.log)
+
+			goBack(applied)
+			if got := r.landedSince(end); len(got) > 0 {
+				t.Fatalf("%v land before the host's first event", got)
+			}
+			r.failOver()
+			first = r.connect(first.again())
+			first.send(saved, slices.Repeat([]event.Time{saved}, sent)...)
+			r.settle()
+			r.leader.Close(first.session) // and its disk is destroyed
+			r.run(5 * time.Second)
+			if got := r.landedSince(end); len(order) != 5 || !slices.Equal(got, order) {
+				t.Errorf("the order was %v, and now %v", order, got)
+			}
+			if got := r.sealedSince(end); len(sealed) == 0 || !slices.Equal(got, sealed) {
+				t.Errorf("the windows were %v, and now %v", sealed, got)
+			}
+			if !r.parts.done {
+				t.Error("the parts are still kept")
+			}
+		}
+	}
+}
+
+// The epoch had not left. The survivor is away for the declaration, or stops just after it.
+func TestP1EventsAfterAHoleOutliveTheLossOfTheirEpoch(t *testing.T) {
+	for _, survivor := range []string{"leads", "is away", "restarts"} {
+		r := newRig(t)
+		h, other := r.enrol("h"), r.enrol("other")
+		saved := r.now.Wall
+		goBack := r.damaged(func() { h.send(saved, saved) })
+		h.send(saved, saved, saved)
+		r.settle()
+		later := r.connect(newHello("h", "later"))
+		later.send(r.now.Wall, r.now.Wall)
+		later.retire()
+		want, end := r.follower.applied.Landed("h").Without(r.follower.applied.Producer(h.id).Runs.Names(runs.Between(0, 1))), len(r.log)
+
+		goBack(true)
+		kept := r.parts
+		if survivor == "is away" {
+			r.parts = nil
+			r.failOver()
+			r.run(10 * time.Second)
+		}
+		r.leader.DeclareLost(h.id, "op", "fire", func(err error) { r.check(err) }, r.now)
+		for r.follower.applied.Producer(h.id).State != wire.State_STATE_LOST {
+			r.run(time.Millisecond)
+		}
+		if survivor != "leads" {
+			r.parts, kept.next = kept, 0
+			r.failOver()
+		}
+		r.run(10 * time.Second)
+		l := r.follower.applied
+		if got := l.Landed("h"); want.Count() != 3 || !reflect.DeepEqual(got, want) || len(l.Members("h")) > 0 || !kept.done {
+			t.Errorf("the survivor %s: %v have landed, want %v; %d epochs are waited for", survivor, got, want, len(l.Members("h")))
+		}
+		if order := r.landedSince(end); len(order) != 3 || order[2] != "2:1" {
+			t.Errorf("the survivor %s: the order is %v", survivor, order)
+		}
+		r.check(r.declareLost(other))
+	}
+}
+
+func TestP1SalvagedEventsKeepTheirCluesAndTheirEpochItsSkew(t *testing.T) {
+	for _, hole := range []bool{false, true} {
+		r := newRig(t)
+		h := r.enrol("h")
+		saved := r.now.Wall
+		goBack := r.damaged(func() {
+			if r.enrol("damaged"); hole {
+				h.send(saved, saved)
+			}
+		})
+		h.hello.MaxSkewMs = 60_000
+		h = h.reopens(7)
+		first := h.seq + 1
+		b := h.batch(saved, saved, saved)
+		want := clue.Set{OwnTimes: runs.Between(first-1, first), Keys: []clue.Key{{Seq: first + 1, Hash: 99}}}.Wire(first, 2)
+		b.Clues = want
+		h.up(&wire.Up{Batch: b})
+		r.settle()
+		end := len(r.log)
+
+		goBack(true)
+		if got := r.follower.applied.Producer(h.id).MaxSkewMS; got != 60_000 {
+			t.Errorf("the epoch's skew is %d ms", got)
+		}
+		r.check(r.declareLost(h))
+		var got *wire.Clues
+		for _, e := range r.log[end:] {
+			for _, b := range e.Batches {
+				p, first := event.Producer{Host: b.Host, Epoch: event.Epoch(b.Epoch)}, event.Seq(b.FirstSeq)
+				got = testkit.Must(clue.In(e, p, first, int(b.Count))).Wire(first, int(b.Count))
+			}
+		}
+		if !proto.Equal(got, want) {
+			t.Errorf("hole %t: the clues were %v, and now %v", hole, want, got)
+		}
+	}
+}
