@@ -12,13 +12,15 @@
 
 An epoch stops at its first event that the damage took, and its host sends the rest. If it had retired or been lost, its later events land under a new epoch, as a damaged journal's do, and only the damaged entry's are waited for.
 
+**Since changed.** That order was wrong, and clues were dropped: see bugs 306 and 307. Events after a hole are now kept until their turn, also those of an epoch that had not left.
+
 **Rejected.** Keeping the later entries around a hole: their manifests and watermarks count events that no reader could get.
 
-**Cost.** The recovery reads and writes the entries after the damage twice before hosts are heard. It uses at most half of the free space, and leaves the rest to the hosts. If the disk of such a retired epoch does return, the damaged entry's events land after its later ones, and the windows' digests differ from before.
+**Cost.** The recovery reads and writes the entries after the damage twice before hosts are heard. It uses at most half of the free space, and leaves the rest to the hosts.
 
 **Damage after the applied state**, which is a few seconds of the log as a rule, may hide an enrolment or a naming of any epoch. An event that landed under a wrong name would land again if its disk returned. So the notice with which an epoch leaves now repeats its enrolment, its last seq and its last 16 runs, in about 100 bytes. An epoch that had not left sends its events again itself.
 
-**What is left.** The copy stops at half of the free space. After unapplied damage, an epoch that left under release 0.2, or began over 16 runs since, is not landed again. Nor are the events that follow the damaged entry's own in an epoch that had not left, if its disk is then destroyed. Each of those epochs holds the watermark until it lands or is declared lost, unless the damage hid its enrolment.
+**What is left.** The copy stops at half of the free space. After unapplied damage, an epoch that left under release 0.2, or began over 16 runs since, is not landed again. Each of those epochs holds the watermark until it lands or is declared lost, unless the damage hid its enrolment.
 
 **The case.** The tester's script passes, with all 400 events billed and no loss, in a copy that leaves out one line: it prints the size of a segment that may have been packed. `TestP1ASurvivorKeepsTheEventsOfAWipedHostThatFollowItsDamage` takes its steps with real processes, for one host.
 

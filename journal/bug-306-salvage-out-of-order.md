@@ -1,0 +1,17 @@
+# A recovery's salvage landed a journal out of order
+
+**How it showed.** A host landed a claim, a renew and a reap, retired and rejoined. The survivor of a recovery had a bad bit in the claim's entry. The claim then landed last, and two closed windows got other digests, though the host was up throughout.
+
+**Found by** a tester, a model, in the fix of bug 200.
+
+**Cause.** The salvage had one chance, before any host was heard, so it had to guess. It took every epoch that had left for wiped, and landed its later events past the hole. For an epoch that had not left it guessed the opposite, and deleted them.
+
+**Fix.** It no longer guesses. A host stops at its first missing event, and the survivor keeps the rest, of that epoch and the host's later ones. If the journal fills the hole, what it does not send itself lands under the old epochs and seqs. If the epoch is declared lost, the same entry enrols a new epoch that owes the kept events, and they land there. Other replicas join after the first pass, as before, and hand the lead to the survivor while it keeps anything.
+
+**Rejected.** Enrolling the new epoch at once, which would tell every leader of the kept events: each host in the damaged entry would get a second epoch and count as forked. Copying the kept events to the other replicas needs a new kind of entry and a hold on retention, and was not tried.
+
+**Cost.** The copy takes its space for longer, and is read once more for each round of declarations. A survivor that restarts meanwhile causes one more change of leader. Replicas' hellos and the survivor's note have new fields.
+
+**What is left.** The kept events are on one disk. If that is away from the declaration until the watermark has moved on, or a second recovery goes back again first, the declared loss covers them too.
+
+**Tests.** `TestP2NoSalvagedEventOvertakesOneThatItsJournalSends` and `TestP1EventsAfterAHoleOutliveTheLossOfTheirEpoch` fail without the fix. `TestP1ASurvivorKeepsItsPartsAndTheLeadUntilTheyAreNotNeeded` covers the replicas' side. `TestP1DamageOnASurvivorTakesOnlyItsOwnEvents` asked for the wrong order: it now wants the same names after the declaration, and only the first before it. The tester's script passes, also with `adopt`.
