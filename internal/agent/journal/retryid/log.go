@@ -56,6 +56,7 @@ type LogWrite struct {
 	span     span
 	runs     []chunk
 	wanted   bool
+	interim  bool // its frame has no ids, and the next one takes its place
 	reserved bool
 	written  bool
 	err      error
@@ -66,11 +67,15 @@ func (s *Store) BeginLog(through Position) *LogWrite {
 	w := &LogWrite{fs: s.opt.FS, span: span{s.logged, through}, runs: s.table.between(s.logged, through)}
 	w.wanted = len(w.runs) > 0 || through.Seq >= s.logged.Seq+quietEvents || through.Epoch != s.logged.Epoch && through.Seq >= quietEvents
 	s.logging = true
+	n := len(s.logs)
+	// If the last commits are damaged, only a frame can tell a start that no id went with them.
+	if !w.wanted && n > 0 {
+		w.wanted, w.interim = true, true
+	}
 	if !w.wanted {
 		return w
 	}
-	n := len(s.logs)
-	if n == 0 || s.logs[n-1].used >= logBytes {
+	if n == 0 || s.logs[n-1].used >= logBytes && !w.interim {
 		s.closeLog()
 		s.lastLog++
 		w.log = logFile{number: s.lastLog, path: s.path(fmt.Sprintf(logName, s.lastLog))}
@@ -144,7 +149,9 @@ func (w *LogWrite) Write() {
 		offset += int64(len(*frame))
 		after = through
 	}
-	w.log.used, w.log.through, w.written = offset, after, true
+	if !w.interim {
+		w.log.used, w.log.through, w.written = offset, after, true
+	}
 }
 
 func appendFrame(dst []byte, covers span, c *chunk) []byte {
