@@ -358,8 +358,12 @@ var forgeries = map[string]func(r *record){
 		r.add(line{TenantMark: &tenantMark{"x", 2}})
 		r.add(line{TenantMark: &tenantMark{"x", 1}})
 	},
-	"P10 early counts":                        func(r *record) { r.follow(page{Early: &early{Frontier: now()}}) },
-	"append replies: no grant without grants": func(r *record) { call := r.saved().Append; call.Status, call.NoGrant = 409, true },
+	"P10 early counts":                          func(r *record) { r.follow(page{Early: &early{Frontier: now()}}) },
+	"append replies: no grant without grants":   func(r *record) { call := r.saved().Append; call.Status, call.NoGrant = 409, true },
+	"append replies: too old, with no ids gone": func(r *record) { r.tooOld(0, "id", now()) },
+	"append replies: too old, in the original":  func(r *record) { r.tooOld(now()+hour, "id", now()) },
+	"append replies: too old, with no id":       func(r *record) { r.tooOld(1, "", now()) },
+	"append replies: too old, with no time":     func(r *record) { r.tooOld(1, "id", 0) },
 	"P1 as acknowledged: a take is moved to its grant": func(r *record) {
 		r.add(line{Fault: &fault{Kind: faultGrants}})
 		r.landed(func(e *usage) {
@@ -481,4 +485,14 @@ func TestNaiveBiller(t *testing.T) {
 			t.Errorf("got %s, want %s", got, want)
 		}
 	}
+}
+
+// tooOld adds a refusal of one event by a host whose copy outlived its original's ids at a time, if that is not 0.
+func (r *record) tooOld(outlived micros, id string, t micros) {
+	l := *r.saved()
+	if outlived != 0 {
+		*r = append(*r, line{Sent: outlived, Got: outlived, Fault: &fault{Kind: faultOutlived, Target: l.Append.Host}})
+	}
+	l.Append = &appendCall{Host: l.Append.Host, Events: []usage{{ID: id, Time: t}}, Status: 400, TooOld: true}
+	*r = append(*r, l)
 }

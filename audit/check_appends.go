@@ -36,15 +36,16 @@ func (w *written) asked() micros {
 }
 
 func (c *cellCheck) collectAppends() map[string]*written {
-	all := map[string]*written{}
+	all, began := map[string]*written{}, map[string]micros{}
 	for _, l := range c.lines {
 		call := l.Append
 		if call == nil {
 			continue
 		}
+		began[l.Client] = cmp.Or(began[l.Client], l.Sent)
 		saved := call.Status == http.StatusOK
 		c.expect("append replies", saved && (call.Counts != nil || len(call.Saved) == len(call.Events)) || call.NoGrant && !call.Ungranted && c.had(faultGrants, "") ||
-			slices.Contains([]int{inFlight, 0, 410, 500, 503, 507}, call.Status),
+			c.pastHorizon(call, began[l.Client]) || slices.Contains([]int{inFlight, 0, 410, 500, 503, 507}, call.Status),
 			"%s got %d and %d receipts for %d good events, the first %s", l.Client, call.Status, len(call.Saved), len(call.Events), call.Events[0].token())
 		for i := range call.Events {
 			e := &call.Events[i]
@@ -79,6 +80,14 @@ func (c *cellCheck) collectAppends() map[string]*written {
 		}
 	}
 	return all
+}
+
+// pastHorizon reports whether a copy had to refuse a request, as the id of an event with a time may have been
+// its original's, and the cell no longer had those. Only the copy's writer began after that fault.
+func (c *cellCheck) pastHorizon(call *appendCall, writerBegan micros) bool {
+	at, outlived := c.faults[fault{Kind: faultOutlived, Target: call.Host}]
+	dated := func(e usage) bool { return e.ID != "" && (e.Time != 0 || e.Hold != "") }
+	return call.TooOld && outlived && writerBegan > at && slices.ContainsFunc(call.Events, dated)
 }
 
 func (c *cellCheck) forked(host string) bool { return c.had(faultForked, host) }

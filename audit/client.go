@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"time"
 )
@@ -87,6 +88,11 @@ func statusOf(err error) int {
 func lacksGrant(err error) bool {
 	r, ok := errors.AsType[*refusal](err)
 	return ok && r.Code == "no_grant"
+}
+
+func isTooOld(err error) bool {
+	r, ok := errors.AsType[*refusal](err)
+	return ok && r.Status == http.StatusBadRequest && strings.Contains(r.Message, "too old to tell from a retry")
 }
 
 // call makes a GET, or a POST if there is a body.

@@ -107,6 +107,7 @@ type appendCall struct {
 	HoldLive  bool      `json:"hold_live,omitempty"` // the hold cannot have lapsed
 	Status    int       `json:"status"`
 	NoGrant   bool      `json:"no_grant,omitempty"`  // it was refused with that code
+	TooOld    bool      `json:"too_old,omitempty"`   // it was refused because it could not be told from a retry
 	Ungranted bool      `json:"ungranted,omitempty"` // it was sent with ?ungranted=save
 	Saved     []receipt `json:"saved,omitempty"`
 	Counts    *counts   `json:"counts,omitempty"` // in place of Saved, if the writer preferred that
@@ -262,6 +263,7 @@ const (
 	faultIntact    = "intact"    // the event with this token could still be read from a damaged disk
 	faultForked    = "forked"    // a copy of its journal, or one that was given up, came back
 	faultTogether  = "together"  // but no copy of it was ever cut off, or declared lost
+	faultOutlived  = "outlived"  // the copy that starts next returns after the log that had its original's ids is gone
 	faultDeclared  = "declared"  // an operator declared an epoch of the host lost
 	faultRecovered = "recovered" // `cell recover` was run; the target is the cell
 	faultResumed   = "resumed"   // with Sent as its --watermark

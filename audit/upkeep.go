@@ -120,6 +120,7 @@ func retention(c *cell, rng *rand.Rand) {
 	h.boot()
 	c.awaitLanding(h)
 	trim()
+	c.note(faultOutlived, h.host)
 	twin.boot() // after the log that has their common past is gone
 	twin.awaitEpochAfter(1)
 	c.awaitLanding(twin)

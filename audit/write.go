@@ -115,7 +115,7 @@ func (l *lane) try(call appendCall, stillHeld func() bool) int {
 		reply = &call.Counts
 	}
 	err := l.agent.call(context.Background(), "localhost", "/v1/events", body, reply)
-	call.Status, call.NoGrant, call.HoldLive = statusOf(err), lacksGrant(err), stillHeld()
+	call.Status, call.NoGrant, call.TooOld, call.HoldLive = statusOf(err), lacksGrant(err), isTooOld(err), stillHeld()
 	l.rec.add(line{Client: l.name, Cell: l.Cell, Sent: sent, Append: &call})
 	return call.Status
 }
