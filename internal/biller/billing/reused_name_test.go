@@ -77,7 +77,7 @@ func (a *ageing) skip(days int) {
 }
 
 // live bills so many minutes as they pass.
-func (a *ageing) live(t *testing.T, minutes int) {
+func (a *ageing) live(t testing.TB, minutes int) {
 	for range minutes {
 		a.add(a.now)
 		testkit.Must(a.folder.Fold(a.batches, a.now))

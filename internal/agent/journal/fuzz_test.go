@@ -1,0 +1,104 @@
+package journal
+
+import (
+	"bytes"
+	"errors"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// Whatever record follows the first, the grants are the same once the file has been replaced by one record.
+// Whatever bytes then overwrite the file, it gives no grant that it never had.
+func FuzzGrantsFile(f *testing.F) {
+	first := frameGrants(1, &wire.GrantRecord{Grants: []*wire.Grant{{Tenant: "a", Start: int64(start)}, {Tenant: "b", Start: int64(start)}}})
+	f.Add(testkit.Must(proto.Marshal(&wire.GrantRecord{Epoch: 1, Settled: 2, Grants: []*wire.Grant{{Tenant: "c", Start: int64(start)}}, Releases: []string{"a"}})), []byte{0}, uint16(50))
+	f.Fuzz(func(t *testing.T, record, junk []byte, at uint16) {
+		restore := func(data []byte) []Grant {
+			records, used, err := parseGrants(data)
+			if err != nil || used > len(data) {
+				t.Fatalf("%d of %d bytes are used: %v", used, len(data), err)
+			}
+			return grants.Restore(true, records, 5, 0).List()
+		}
+		data := slices.Concat(first, frame(record), make([]byte, sectorBytes))
+		records, _, _ := parseGrants(data)
+		had := restore(data)
+		if again := restore(frameGrants(1, grants.Restore(true, records, 5, 0).Whole())); !reflect.DeepEqual(again, had) {
+			t.Fatalf("%+v comes back as %+v", had, again)
+		}
+		had = append(had, restore(first)...)
+		if copy(data[int(at)%len(data):], junk); hasFrame(junk) {
+			return
+		}
+		r := newGrantRig(t)
+		r.reopenWith(data)
+		for _, g := range r.Grants().Grants {
+			if !slices.Contains(had, g) {
+				t.Fatalf("it has %+v, and had only %+v", g, had)
+			}
+		}
+	})
+}
+
+// dispensable are those that a journal can do without.
+var dispensable = []string{aheadFile, recalledFile, spellsFile, spareFile, runningFile, holdsFile}
+
+// newSideRig is a closed journal with ids, a time in the future, a hold, and events of an unchecked clock.
+func newSideRig(t testing.TB) (r *rig, saved []event.Event) {
+	r = newRig(t, 1)
+	events := withIDs("id", []event.Event{about(event.Claim, "a"), about(event.Claim, "b"), about(event.Reap, "b")})
+	events[1].Time = start.Add(time.Second)
+	r.save(events...)
+	r.hold(time.Minute)
+	r.noteRecalled(map[event.Epoch]event.Seq{1: 2})
+	r.must(r.sandboxes.save(r.history.end()))
+	r.must(r.Close())
+	r.options.BootID, r.now.Boot, r.now.Wall = "next", time.Second, r.now.Wall.Add(time.Minute)
+	r.reopen()
+	r.save(about(event.Claim, "c"))
+	saved, _ = r.shipped(0)
+	r.must(r.Close())
+	return r, saved
+}
+
+// The input damages a side file, or adds the mark of a run. The journal must open with its events, and take more.
+func FuzzSideFiles(f *testing.F) {
+	r, _ := newSideRig(f)
+	for i, name := range dispensable {
+		data := testkit.Must(disk.ReadFile(r.disk, "/j/"+name))
+		f.Add(uint8(i), bytes.TrimRight(data, "\x00"), runMark{epoch: 1, after: 2, run: 9, parent: r.state.Enrolment.Runs.Tip()}.name())
+	}
+	f.Fuzz(func(t *testing.T, which uint8, data []byte, mark string) {
+		r, want := newSideRig(t)
+		r.must(writeFile(r.disk, "/j/"+dispensable[int(which)%len(dispensable)], data))
+		if strings.HasPrefix(mark, runMarkPrefix) && !strings.Contains(mark, "/") {
+			r.must(writeFile(r.disk, "/j/"+mark, nil))
+		}
+		var err error
+		if r.Journal, err = Open(r.options, r.now); errors.Is(err, errVersion) {
+			return
+		}
+		r.must(err)
+		r.pass(time.Minute)
+		r.save(about(event.Claim, "d"))
+		got, _ := r.shipped(0)
+		if !slices.EqualFunc(got[:len(got)-1], want, func(a, b event.Event) bool { return a.Sandbox == b.Sandbox && a.Type == b.Type && a.ID == b.ID }) {
+			t.Fatalf("it has %+v, and had %+v", got, want)
+		}
+		if table := r.state.Enrolment.Runs; table.Names(runs.Between(0, r.Saved().Seq)).Count() != uint64(len(got)) {
+			t.Fatalf("%d events have the runs %v", len(got), table)
+		}
+	})
+}
