@@ -237,7 +237,11 @@ func (s *spells) saveWallsAlone(at reading, now clock.Now, floor event.Time) err
 		return err
 	}
 	for i := range filed.List {
-		if p, known := &filed.List[i], s.named(filed.List[i].From); p.Shift == nil && p.BootID == s.bootID && known != nil && known.Shift != nil {
+		p, known := &filed.List[i], s.named(filed.List[i].From)
+		if known == nil && !at.unchecked { // it proved right, and was dropped
+			known = &spell{Shift: new(clock.Offset)}
+		}
+		if p.Shift == nil && p.BootID == s.bootID && known != nil && known.Shift != nil {
 			p.Shift, p.End = known.Shift, max(known.End, int64(p.Offset.At(now.Boot))) // no unseen record is later
 		}
 	}
