@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -17,14 +18,15 @@ const stoodStill = 2 * time.Second
 type attendance struct {
 	unbroken    bool
 	since, seen time.Duration
+	time        event.Time // when it was seen. A correction of this can show a pause that the other clock left out.
 }
 
 func (j *Journal) attend(now clock.Now) {
-	a := &j.attendance
-	if !a.unbroken || now.Boot-a.seen > stoodStill {
+	a, t := &j.attendance, j.Time(now)
+	if !a.unbroken || max(now.Boot-a.seen, t.Sub(a.time)) > stoodStill {
 		a.since = now.Boot
 	}
-	a.unbroken, a.seen = j.Refusal() == nil, now.Boot
+	a.unbroken, a.seen, a.time = j.Refusal() == nil, now.Boot, t
 }
 
 // Unfinished lists the sandboxes that may still be running. A lease that has run out shows nothing

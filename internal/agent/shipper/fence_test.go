@@ -75,6 +75,18 @@ func TestP6AFenceIfIdleWaitsForARenewThatTheAgentCouldNotTake(t *testing.T) {
 	}
 }
 
+func TestP6ACorrectionOfTheClockEndsNoLeaseForAFence(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.stamp(1, func(e *event.Event) { e.Type, e.Values = event.Claim, []event.Value{{Name: event.LeaseMS, Amount: 3000}} })()
+	w.store.fenceIfIdle(1)
+	w.run(time.Second)
+	m.skew += 4 * time.Second // it was paused, and its boot-time clock left that out
+	w.run(2 * time.Second)
+	w.wantStates("fenced 1")
+	w.run(3 * time.Second)
+	w.wantStates("retired 1")
+}
+
 // restoredAndOriginal recovers a cell whose host runs on a copy of its journal, and then adopts the original.
 func restoredAndOriginal(t *testing.T, forgotten bool) (w *world, restored *machine) {
 	w = emptyWorld(t, 1)
