@@ -1,13 +1,19 @@
-# Bug 246: with `--from`, a wake takes other terms than the rules give, and is not listed
+# Bug 246: an old host's renew undid a move's new size
 
-**Open.**
+**Fixed.**
 
-**Showed.** Retention dropped a claim of 512 MiB. Another host adopted the sandbox with 64 MiB, and the old one renewed once more with no terms. After `--from`, a wake with no terms was billed at 64 MiB, where all the events give 512. Nothing was unresolved.
+**Showed.** Retention dropped a claim of 512 MiB. Another host adopted the sandbox with 64 MiB, and the old one renewed once more with no terms. After `--from`, a wake with no terms was billed at 64 MiB, where all the events gave 512. Nothing was unresolved. It was first recorded as a fault of `--from`, and left open. But 64 MiB is what ran, so the bill on all the events was the wrong one.
 
 **Found by** a tester, in 1 of 2,500 random lives.
 
-**Cause.** A wake takes the terms of the last renew, here those of the dropped claim. Without the claim, that renew inherits the adopt's terms, so `doubtCover` finds none missing.
+**Cause.** Two rules took the stay that was heard last for the one that has the sandbox. Rule 3 took its terms. Rule 7 took its stop for the instance's last word, so a later wake or adopt in that cell could join the wrong instance. The model of true lives had no move that resizes and no renew that races one, and so saw neither.
 
-**Not fixed.** No fix was tried. The size that is billed is the one that ran, so the rule may be what is wrong, and changing it would change other bills.
+**Fix.** In rule 3, a stay that has lost the sandbox is deposed by the one that took it (`speakerFor`). In rule 7, a renew within a second of an adopt is no last word (`raced`). The rules of 0.3.0 were not released, so no migration is needed, and those of 0.2 are kept as they were for the upgrade.
 
-**Test.** `TestP9AWakeThatInheritsFromADroppedClaimIsUnresolved`, marked as a known bug.
+**Cost.** `go test ./internal/biller/billing/naive -v -lives 200000 -depth 0`, with the fix of [bug 316](bug-316-an-aborted-move-cuts-the-old-host.md): unhurried lives that are overcharged or wrongly sized fall from 649 of 223,554 to none. Of all 400,000, overcharges fall from 1,801 to 1,580, wrong sizes from 1,354 to 780 and undercharges from 7,238 to 7,084. A stay that inherits terms looks through the takes since its source began. Speed was not measured.
+
+**What failed.** Mending rule 3 alone left 109 lives wrong, which showed the fault in rule 7.
+
+**Limits.** The model's racing renews are placed within a second of the adopt. With up to five seconds, rule 8 takes the renew for a sign that the move was aborted, and charges the old host until it clears up, as it did before. And if retention has dropped every earlier event of the old host, a renew of its that gives no terms still takes the adopt's; that is wrong, and not listed, if the move resized and was then aborted by that renew alone. This follows from the code, and was not run.
+
+**Tests.** `TestP9TheRulesChargeNoMoreThanRan`, whose lives now also have such moves, `TestP9AWakeAfterARacedMoveIsBilledAlikeWithoutTheClaim`, and seven of `billingtest.Cases`. The test that marked the bug wanted the wake listed as unresolved, and is replaced by the second, which wants the true size.

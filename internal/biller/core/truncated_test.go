@@ -1,22 +1,25 @@
 package core_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
 )
 
-// unresolvedWithFrom bills some events. Retention has dropped all before second 0, and the database begins with the window at 60.
-func unresolvedWithFrom(t *testing.T, events string) (got []billing.Unresolved) {
+// billWithFrom bills some events. Retention has dropped all before second 0, and the database begins with the window at 60.
+func billWithFrom(t *testing.T, events string) *trial {
 	x := newTrial(t, billingtest.Parse(events, time.Minute), 1)
 	x.oldest, x.config.From, x.config.MaxDormant = billingtest.Start, billingtest.Start.Add(time.Minute), 0
 	x.finish()
-	for _, w := range x.db.Windows {
+	return x
+}
+
+func unresolvedWithFrom(t *testing.T, events string) (got []billing.Unresolved) {
+	for _, w := range billWithFrom(t, events).db.Windows {
 		got = append(got, w.Unresolved...)
 	}
 	return got
@@ -70,11 +73,16 @@ func TestP9EachWindowOfASandboxWhoseSizeWasDroppedIsUnresolved(t *testing.T) {
 	}
 }
 
-// The wake takes the terms of b's last renew, which are those of b's dropped claim.
-func TestP9AWakeThatInheritsFromADroppedClaimIsUnresolved(t *testing.T) {
-	var wrong error
-	if len(unresolvedWithFrom(t, "a 10 adopt lease=300 size=1 memory_mib=64; b 10.5 renew; b 10.75 reap; a 12 hibernate; a 70 wake; a 74 reap")) == 0 {
-		wrong = errors.New("the wake is billed by the adopt's terms, and nothing is unresolved")
+// Host b's last renew gives no terms, or those of its claim, which retention has dropped.
+func TestP9AWakeAfterARacedMoveIsBilledAlikeWithoutTheClaim(t *testing.T) {
+	for _, terms := range []string{"", "lease=300 size=8 memory_mib=512"} {
+		events := "a 10 adopt lease=300 size=1 memory_mib=64; b 10.5 renew " + terms + "; b 10.75 reap; a 12 hibernate; a 70 wake; a 74 reap"
+		whole := billingtest.Parse("b 0 claim lease=300 size=8 memory_mib=512; "+events, time.Minute)
+		x := billWithFrom(t, events)
+		w := x.db.Windows[slices.IndexFunc(x.db.Windows, func(w *core.Window) bool { return w.Start == x.config.From })]
+		rows := billingtest.RowsOf(w.Lines, w.Start, w.End)
+		if got, want := billingtest.Text(rows), billingtest.Text(whole.Close(w.Start).Rows); got != want || rows[0].MemoryMiBUS.Int64() != 4e6*64 {
+			t.Errorf("%s: 4 s at 64 MiB are billed as\n%sand with the claim as\n%s", events, got, want)
+		}
 	}
-	testkit.KnownBug(t, 246, wrong)
 }

@@ -50,6 +50,10 @@ type step struct {
 	host  int
 	gap   event.Time // since the step before
 	clear event.Time // for a migration: how much later the old host reaps its copy
+
+	// For a migration: whether it changes the size, and how much later the old host renews once more, if it does.
+	resizes bool
+	race    event.Time
 }
 
 // life is what happens to one name, which never runs twice at once. It ends with a stop or a death.
@@ -144,7 +148,10 @@ func (l life) play() (r record, ok bool) {
 		} else if m == running {
 			r.ran = append(r.ran, span{since, now, size})
 		}
-		if s.op == claim || s.op == resize {
+		if s.op == migrate && m == running && s.race > 0 {
+			say(host, event.Renew, now+s.race, l.values == 2, l.values == 2)
+		}
+		if s.op == claim || s.op == resize || s.resizes {
 			resizes++
 			size = []int64{4, 8, 1, 2, 16}[resizes%5] + int64(resizes/5*16)
 		}
@@ -154,7 +161,7 @@ func (l life) play() (r record, ok bool) {
 				clears[host] = now + s.clear
 			}
 			host, clears[s.host] = s.host, 0 // a host that has the sandbox again does not reap it
-			full := s.op == claim || l.values != 1
+			full := s.op == claim || s.resizes || l.values != 1
 			say(host, map[op]event.Type{claim: event.Claim, wake: event.Wake, migrate: event.Adopt}[s.op], now, full, full)
 		case resize:
 			say(host, event.Renew, now, true, l.values == 2)
@@ -291,7 +298,7 @@ func everyLife(steps int, yield func(life)) {
 			for _, h := range hosts {
 				for _, gap := range gaps {
 					for _, clear := range delays {
-						grow(append(sofar, step{o, h, gap, clear}), next, used|1<<h)
+						grow(append(sofar, step{op: o, host: h, gap: gap, clear: clear}), next, used|1<<h)
 					}
 				}
 			}
@@ -315,7 +322,7 @@ func someLife(seed uint64) life {
 		for n := 1 + r.IntN(10); len(l.steps) <= n || m == running; {
 			o := []op{claim, claim, resize, hibernate, hibernate, wake, wake, wake, migrate, migrate, migrate, reap, reap, collect, die}[r.IntN(15)]
 			if next, ok := m.after(o); ok {
-				s := step{o, r.IntN(hosts), between(least, 2*cmp.Or(l.lease, 3600*sec)), between(20*ms, 7200*sec)}
+				s := step{op: o, host: r.IntN(hosts), gap: between(least, 2*cmp.Or(l.lease, 3600*sec)), clear: between(20*ms, 7200*sec)}
 				if r.IntN(4) == 0 {
 					s.clear = never
 				}
@@ -326,6 +333,26 @@ func someLife(seed uint64) life {
 			return l
 		}
 	}
+}
+
+// raced returns the life with moves that change its size, and whose old hosts renew once more before they
+// clear up. Such a renew is placed within a second of the adopt, and over a second from any other step.
+func (l life) raced(seed uint64) life {
+	r := rand.New(rand.NewPCG(seed, 2))
+	l.steps = slices.Clone(l.steps)
+	for i := range l.steps {
+		if s := &l.steps[i]; s.op == migrate {
+			latest := min(sec-skew, l.steps[i+1].gap-sec-skew)
+			if s.clear != never {
+				latest = min(latest, s.clear)
+			}
+			s.resizes = r.IntN(2) == 0 || l.steps[i-1].resizes && s.gap <= sec+skew // an abort takes the new size back
+			if latest > 0 && s.gap > sec+skew && r.IntN(3) > 0 {
+				s.race = event.Time(r.Int64N(int64(latest)))
+			}
+		}
+	}
+	return l
 }
 
 // unhurried reports whether no two steps are closer than the second that the rules allow for skew, and the skew, unless one aborts a migration.
@@ -366,6 +393,7 @@ func TestP9TheRulesChargeNoMoreThanRan(t *testing.T) {
 	everyLife(*depth, try)
 	for seed := range *lives {
 		try(someLife(seed))
+		try(someLife(seed).raced(seed))
 	}
 	t.Logf("%v; %d of %d unhurried lives are overcharged", kinds, failed, unhurried)
 	if unhurried == 0 {

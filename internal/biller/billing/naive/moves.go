@@ -17,6 +17,13 @@ func (s *stay) droppedBy(e *Event) bool {
 	return e.Type == event.Renew && e.Place() > s.events[0].Place() && s.endsWith(event.Reap) && s.stop.Place() < e.Place()+skew
 }
 
+// racedBy reports whether a stay began with an adopt, and an earlier one has only a renew that raced it to show afterwards.
+func (s *stay) racedBy(old *stay) bool {
+	adopt := s.events[0]
+	return adopt.Type == event.Adopt && tookOver(adopt, old.events[0]) && old.last().Place() < adopt.Place()+second &&
+		!old.endsWith(event.Hibernate) && !s.droppedBy(old.last())
+}
+
 // overBefore reports whether a stay has stopped before an event, and began too long before for skew to be the cause.
 func (s *stay) overBefore(e *Event) bool {
 	return s.events[0].Place() <= e.Place()-skew && s.stop != nil && s.stop.Place() < e.Place()
@@ -49,6 +56,13 @@ func (j *judge) swapped(s, from *stay) bool {
 	default:
 		return from.follows == nil && (s.endsWith(event.Hibernate) || s.last().Place() > take.Place()+second)
 	}
+}
+
+// aborts reports whether a stay's adopt takes the sandbox back from the adopt that took it from its host.
+func (j *judge) aborts(s *stay, move *Event) bool {
+	adopt := s.events[0]
+	return adopt.Type == event.Adopt && move.Type == event.Adopt && byPlace(move, adopt) < 0 &&
+		s.follows != nil && move == j.nextTake(s, s.follows.events[0])
 }
 
 // leftAt returns the time that the cover of a stay's last event cannot pass.
@@ -119,6 +133,22 @@ func (j *judge) nextLife(s *stay, by event.Time) *Event {
 
 // leftFor reports whether the stay of an event has left a sandbox for a take to go on with.
 func (j *judge) leftFor(take, e *Event) bool {
-	s := j.stays[slices.IndexFunc(j.stays, func(s *stay) bool { return slices.Contains(s.events, e) })]
+	s := j.stayOf(e)
 	return s.stop == nil || s.stop.Place() > take.Place()-second || take.Type == event.Wake && s.endsWith(event.Hibernate)
+}
+
+func (j *judge) stayOf(e *Event) *stay {
+	return j.stays[slices.IndexFunc(j.stays, func(s *stay) bool { return slices.Contains(s.events, e) })]
+}
+
+// deposes reports whether a take finds the sandbox as one stay left it, though an old one is heard later.
+func (j *judge) deposes(s, old *stay, take *Event) bool {
+	next, first, word := s.events[0], old.events[0], s.final()
+	if s.endsWith(event.Reap) && j.leftFor(take, first) {
+		word = s.last()
+	}
+	unbegun := first.Type == event.Renew && j.events[slices.IndexFunc(j.events, first.sameHost)] == first
+	followed := tookOver(next, first) && !j.swapped(old, s) || j.swapped(s, old) || unbegun && next.Type == event.Adopt
+	return followed && !next.sameHost(first) && j.related(next, first) &&
+		!old.endsWith(event.Hibernate) && j.leftFor(take, next) && old.last().Place() < word.Place()+second
 }

@@ -53,10 +53,25 @@ func (j *Judge) swapped(stay, from *Stay) bool {
 	return from.follows == none && (j.endsWith(stay, event.Hibernate) || j.points[stay.last].place > from.From+Slack)
 }
 
+// aborts reports whether a stay's adopt takes the sandbox back from the adopt that took it from its host.
+func (j *Judge) aborts(stay *Stay, move int32) bool {
+	if j.Former || stay.Kind != event.Adopt || j.points[move].kind != event.Adopt || move > stay.first {
+		return false
+	}
+	j.NeedsPast = true // its host may have left a stay open
+	return stay.follows != none && j.takesNext(move, stay, j.Stays[stay.follows].first)
+}
+
 // dropped reports whether a stay was only a copy: the old host still renewed when it was reaped, to within the skew.
 func (j *Judge) dropped(stay, old *Stay) bool {
 	last := &j.points[old.last]
 	return last.kind == event.Renew && last.place > stay.From && j.endsWith(stay, event.Reap) && j.stopOf(stay).place < last.place+skew
+}
+
+// raced reports whether a stay began with an adopt, and an earlier one has only a renew that raced it to show afterwards.
+func (j *Judge) raced(stay, old *Stay) bool {
+	return !j.Former && stay.Kind == event.Adopt && tookOver(&j.points[stay.first], &j.points[old.first]) &&
+		j.points[old.last].place < stay.From+Slack && !j.endsWith(old, event.Hibernate) && !j.dropped(stay, old)
 }
 
 // leftAt is rule 8. It returns the time that the cover of a stay's last event cannot pass.
@@ -148,4 +163,43 @@ func (j *Judge) nextLife(stay *Stay, limit event.Time) *point {
 func (j *Judge) leftFor(take, p *point) bool {
 	stop := j.stopOf(&j.Stays[p.stay])
 	return stop == nil || stop.place > take.place-Slack || take.kind == event.Wake && stop.kind == event.Hibernate
+}
+
+// speakerFor returns the point that gives a take its terms, if p is the last that is heard up to a limit. That is
+// p, unless its stay has lost the sandbox to another that comes before the take's.
+func (j *Judge) speakerFor(take, p *point, limit event.Time) *point {
+	old, speaker := &j.Stays[p.stay], p
+	if j.Former || j.endsWith(old, event.Hibernate) {
+		return p
+	}
+	from := old.From - Slack
+	if old.unbegun {
+		from = event.Unset
+	}
+	for _, at := range j.marksAfter(from) {
+		next := &j.points[at]
+		if next.place > limit {
+			break
+		}
+		if IsStop(next.kind) || next.host == p.host || !next.reaches(take) {
+			continue
+		}
+		if stay := &j.Stays[next.stay]; compareTurns(stay, &j.Stays[take.stay]) < 0 && j.deposes(stay, old, take) {
+			speaker, _, _ = j.lastHeard(stay, take.place, limit)
+		}
+	}
+	return speaker
+}
+
+// deposes reports whether a take finds the sandbox as a stay left it, though an old one of another host is heard later.
+func (j *Judge) deposes(stay, old *Stay, take *point) bool {
+	next, first := &j.points[stay.first], &j.points[old.first]
+	word := j.finalOf(next.stay)
+	if word.kind == event.Reap && j.leftFor(take, first) { // it may be the one that clears up, after a move was aborted
+		word = &j.points[stay.last]
+	}
+	if !next.reaches(first) || !j.leftFor(take, next) || j.points[old.last].place >= word.place+Slack {
+		return false
+	}
+	return old.unbegun && stay.Kind == event.Adopt || tookOver(next, first) && !j.swapped(old, stay) || j.swapped(stay, old)
 }
