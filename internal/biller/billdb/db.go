@@ -5,6 +5,7 @@ package billdb
 
 import (
 	"context"
+	"database/sql"
 	"fmt"
 	"strings"
 
@@ -75,6 +76,7 @@ type dialect struct {
 	numbersIn    string // a query for the numbers in a parameter that is a JSON array
 	setAside     string // renames the sheets of format 2, and makes way for a new bills view unless {replace} does
 	ownSince3    string // what format 4 adds in this database alone
+	writeOptions *sql.TxOptions
 	beginWrite   string
 	breakLock    string // ends the session of a biller that has stopped in the middle of a statement
 	insertInto   string
@@ -110,6 +112,8 @@ var (
 		numbersIn: "SELECT CAST(value AS BIGINT) AS value FROM json_array_elements_text(CAST(CAST(%s AS TEXT) AS json))",
 		hasSchema: `SELECT count(*) > 0 FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
 			WHERE nspname = current_schema() AND relname = 'biller'`,
+		// Whatever the server's default, a writer that has waited for a lock must see what its rival committed.
+		writeOptions: &sql.TxOptions{Isolation: sql.LevelReadCommitted},
 		// A biller that freezes inside a transaction must not keep its locks from a standby, and a
 		// server that is set to acknowledge commits early must not lose a closed window.
 		beginWrite: `SELECT set_config('idle_in_transaction_session_timeout', '30s', true),

@@ -1,6 +1,7 @@
 package billdb
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -122,7 +123,7 @@ func (db *DB) transact(ctx context.Context, options *sql.TxOptions, work func(*t
 	}
 	defer func() { _ = conn.Close() }()
 	tx := &transaction{conn: conn}
-	if tx.Tx, err = conn.BeginTx(ctx, options); err != nil {
+	if tx.Tx, err = conn.BeginTx(ctx, cmp.Or(options, db.writeOptions)); err != nil {
 		return err
 	}
 	if options != snapshot && db.beginWrite != "" {

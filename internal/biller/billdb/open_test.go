@@ -77,19 +77,26 @@ func TestARemoteServerMustBeVerified(t *testing.T) {
 	}
 }
 
+func startTogether(t *testing.T, dsn string) {
+	var billers sync.WaitGroup
+	for range 6 {
+		billers.Go(func() {
+			if db, err := Open(t.Context(), dsn); err != nil || db.Close() != nil {
+				t.Error(err)
+			}
+		})
+	}
+	billers.Wait()
+}
+
 func TestBillersThatStartTogetherShareTheTables(t *testing.T) {
-	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
-		dsn := fresh()
-		var billers sync.WaitGroup
-		for range 6 {
-			billers.Go(func() {
-				if db, err := Open(t.Context(), dsn); err != nil || db.Close() != nil {
-					t.Error(err)
-				}
-			})
-		}
-		billers.Wait()
-	})
+	billingtest.Databases(t, func(t *testing.T, fresh func() string) { startTogether(t, fresh()) })
+}
+
+func TestBillersThatStartTogetherShareTheTablesAtAnyDefaultIsolation(t *testing.T) {
+	admin, url := billingtest.Postgres(t)
+	testkit.Must(admin.Exec(t.Context(), "ALTER DATABASE postgres SET default_transaction_isolation = 'repeatable read'"))
+	startTogether(t, url)
 }
 
 func TestSomeoneElsesTableIsLeftAlone(t *testing.T) {
