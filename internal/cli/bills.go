@@ -41,6 +41,9 @@ func (cmd *billsCmd) checkFlags() error {
 	if cmd.Explain && cmd.Tenant == "" {
 		return usagef("--explain needs --tenant")
 	}
+	if cmd.To != event.Unset && cmd.To < cmd.From {
+		return usagef("--to is before --from")
+	}
 	return cmd.checkDB(cmd.Insecure)
 }
 

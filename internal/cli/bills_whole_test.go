@@ -117,3 +117,11 @@ func TestAFollowerIsGivenEveryRowOfADatabaseThatIsNotYetUpgraded(t *testing.T) {
 		}
 	}
 }
+
+func TestBillsRefusesARangeThatEndsBeforeItBegins(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "bills.db")
+	closeHours(t, path, billing.State{}, 0, 4)
+	if got := printBills(t, 2, "--db", path, "--from", nthHour(3).String(), "--to", nthHour(1).String()); !strings.Contains(got, "--to is before --from") {
+		t.Error(got)
+	}
+}
