@@ -1,13 +1,17 @@
-# Bug 182: a restore from before the upgrade moves its adjustments to another row
+# Bug 182: a restore from before the upgrade moved its adjustments to another row
 
-**Not fixed.**
+**Fixed.**
 
 **Showed.** A backup was taken while 0.2 ran, and restored after the upgrade. The upgrade's credit then went on a window that 0.2 had closed before, and left the one that had had it. A follower that charges each key once had 19.7 s for 11.7. The database's own total was right. Found by a tester.
 
-**Cause.** The rules change where the database's windows end. A restored database cannot know where that was the first time. For the same reason, going back to 0.2 from a backup and upgrading later posts the credit under a second key, and a follower takes it twice. That follows from the code, and was not run.
+**Cause.** The rules change where the database's windows end, and a restored database cannot know where that was the first time. Rows depend on more than the cells' logs, and `bills --after-commit` went on as if they did not. [Bug 290](bug-290-a-restore-across-a-recovery-moves-rows.md) has the same root.
 
-**Why it stays.** Nothing that outlasts the database holds that time. Changing the rules at the cells' present time would keep 0.2's rows as they were, but post the credit twice after every such restore. A fix has to keep the time in the cells, which is a new part of the protocol, and would not cover going back to 0.2. Neither was built.
+**What was tried first.** Only the upgrade's steps were changed. Keeping the time of the change in the cells was considered and not built: it would cover neither going back to 0.2 nor a recovery.
 
-**What changed.** The upgrade's steps say to stop 0.2 before the backup, which gives the same rows, and what a follower must do otherwise.
+**Fix.** The lost rows are nowhere but with the follower, so only it can work out the difference. But its number shows that it has such rows, since no row of the database has that number. The database records its last commit before an upgrade, a change of cells or a cell's new life, in `biller.rebased_after`. `bills` refuses a number that no row has, unless a row since that change has a lower one, and says to ask from 0 and charge the difference. An ordinary restore is followed as before.
 
-**Test.** `TestP9ARestoreFromBeforeAnUpgradeClosesTheSameRows` shows it.
+**Cost.** A column in format 4, and two index look-ups for each poll. A follower has a new error to handle. It is also refused where the rows turn out the same, as after a restore of the backup that was taken just before the upgrade. A follower that reads the tables in SQL is not told.
+
+**Limits.** The number shows the loss only until the follower has taken a row of the restored database. So it is not told if the change comes later than that, while lost windows are still to be closed again.
+
+**Tests.** `TestP9AFollowerIsToldOfARestoreFromBeforeAnUpgrade`. The test that marked the bug wanted the same rows, which a restored database cannot know; it is now `TestP9ARestoreFromBeforeAnUpgradeBillsTheSameSum`. The tester's script was rerun as a copy whose follower starts again when refused, and that does not ask for unchanged rows: it charged 12.5 s for 12.5.

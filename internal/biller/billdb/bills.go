@@ -114,7 +114,7 @@ type sheetQuery struct {
 // sheets yields whole windows' lines, by window, then by other and then by tenant.
 func (s sheetQuery) sheets(ctx context.Context, read reading, from, to event.Time) iter.Seq2[sheet, error] {
 	where := " FROM " + s.table + " WHERE window_start >= $1 AND window_start < $2 " + s.condition
-	commit := "0"
+	commit := s.other // which numbers the rows of format 2
 	if s.numbered {
 		commit = fmt.Sprintf("CASE commit_number WHEN 0 THEN %d ELSE commit_number END", releasedCommit) // as format 3 may have it
 	}

@@ -62,7 +62,13 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 	}
 	lives := s.newLives(w)
 	newRuns, runRows := s.newRuns(w.Names)
+	lastLives, rebased := s.rebases(w)
 	err := s.commit(ctx, next, func(tx *transaction) error {
+		if rebased {
+			if _, err := tx.ExecContext(ctx, "UPDATE biller SET rebased_after = $1", s.commitNumber); err != nil {
+				return err
+			}
+		}
 		for slot, life := range lives {
 			if err := s.setEarlierAside(ctx, tx, slot, life); err != nil {
 				return err
@@ -90,7 +96,7 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 		return err
 	}
 	s.directory.finish()
-	s.checkpoints = kept
+	s.checkpoints, s.lastLives = kept, lastLives
 	maps.Copy(s.lives, lives)
 	s.noteRuns(newRuns)
 	for _, window := range w.Windows {

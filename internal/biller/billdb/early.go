@@ -3,8 +3,6 @@ package billdb
 import (
 	"context"
 	"database/sql"
-	"errors"
-	"iter"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
@@ -51,7 +49,7 @@ func (db *DB) Closed(ctx context.Context) (c Closed, err error) {
 func (db *DB) readClosed(ctx context.Context, q querier) (c Closed, err error) {
 	if db.released {
 		err = q.QueryRowContext(ctx, "SELECT closed_through FROM biller").Scan(&c.Whole)
-		c.Tenants.Through = c.Whole
+		c.Tenants.Through, c.Commit = c.Whole, int64(c.Whole)
 		return c, err
 	}
 	h, err := readHead(ctx, q)
@@ -170,30 +168,4 @@ func (s *Session) writeParts(ctx context.Context, tx *transaction, windows []*co
 		return err
 	}
 	return s.db.writeProgress(ctx, tx, *closed)
-}
-
-// RowsAfter is TenantRows for the rows of later commits than the one given. Format 2 has no commits, so
-// its rows come after 0.
-func (db *DB) RowsAfter(ctx context.Context, commit int64, tenant string, from, to event.Time) iter.Seq2[billing.Row, error] {
-	// The addition keeps the database from walking the windows in order, instead of the commits.
-	const query = "SELECT coalesce(min(window_start + 0), $2) FROM sheets WHERE commit_number > $1"
-	if commit <= 0 {
-		return db.TenantRows(ctx, tenant, from, to)
-	}
-	return func(yield func(billing.Row, error) bool) {
-		if db.released {
-			yield(billing.Row{}, errors.New("the database has format 2, whose rows have no commit_number until `plimsoll tally` has upgraded it"))
-			return
-		}
-		first, err := readAll(ctx, db, query, []any{commit, int64(event.MaxTime)}, scanOne[event.Time])
-		if err != nil {
-			yield(billing.Row{}, err)
-			return
-		}
-		for row, err := range db.TenantRows(ctx, tenant, max(from, first[0]), to) {
-			if (err != nil || row.Commit > commit) && !yield(row, err) {
-				return
-			}
-		}
-	}
 }

@@ -43,6 +43,7 @@ type Session struct {
 	unresolved  []billing.Unresolved // likewise, as in core.Saved
 	progress    billing.Progress     // table closed_tenants
 	lives       map[int]uint64       // that it has committed from, by slot
+	lastLives   []uint64             // of the last window that it has committed, or else of the checkpoint
 	notedRuns   map[slotRun]bool     // in table run_hosts
 	least       int64                // number for a commit
 	byTenant    bool                 // as in Closed
@@ -88,6 +89,7 @@ func (db *DB) Load(ctx context.Context) (*Session, error) {
 		return nil, err
 	}
 	for _, c := range s.checkpoints {
+		s.lastLives = c.Lives
 		if i := slices.IndexFunc(c.Files(), func(file int64) bool { return !slices.Contains(s.files, file) }); i >= 0 {
 			return nil, contradiction("table `pages` lacks file %d, which a checkpoint needs", c.Files()[i])
 		}

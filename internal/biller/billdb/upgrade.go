@@ -19,7 +19,8 @@ import (
 // the state in `shards` and `archive`. Its last row of `resumes` says where that state goes on from.
 const releasedVersion = 2
 
-// releasedCommit is the commit_number of the rows that were closed in format 2.
+// A row that was closed in format 2 has the end of its window for a commit_number, before the upgrade and after
+// it, so that it can be followed while release 0.1 still runs. If release 0.2 upgraded it, it has releasedCommit.
 const releasedCommit = 1
 
 // upgradeFrom2 turns format 2 into format 3.
@@ -44,7 +45,7 @@ func (db *DB) upgradeFrom2(ctx context.Context, tx *transaction) error {
 			return err
 		}
 	}
-	finish := `UPDATE biller SET first_window = coalesce((SELECT min(window_start) FROM windows), 0), tenants = (SELECT count(*) FROM tenants), commit_number = 1;
+	finish := `UPDATE biller SET first_window = coalesce((SELECT min(window_start) FROM windows), 0), tenants = (SELECT count(*) FROM tenants), commit_number = closed_through + 1;
 		DROP TABLE released_sheets; DROP TABLE provisional; DROP TABLE shards; DROP TABLE archive`
 	if len(pin.Cells) == 1 { // the sum of the manifests is then that cell's
 		finish += `; UPDATE windows SET cells = '[{"events":' || events || ',"moved":' || moved || ',"digest":"' || digest || '"}]'`
@@ -119,7 +120,7 @@ func (db *DB) upgradeSheets(ctx context.Context, tx *transaction, pin Pin) error
 			func(i int) string { return unescaper.Replace(old.lines[i][0]) },
 			func(sheet []byte, i int) []byte { return old.lines[i].append(beginLine(sheet)) },
 			func(number int32, text string) {
-				sheets.add(int64(old.start), int64(number), int64(releasedCommit), int64(old.other), text)
+				sheets.add(int64(old.start), int64(number), int64(old.other), int64(old.other), text)
 			})
 		if err := db.insert(ctx, tx, &d.rows, &sheets); err != nil {
 			return err

@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"errors"
 	"fmt"
 	"math/big"
 	"slices"
@@ -185,23 +184,14 @@ func TestP9RowsThatStraysCannotExplainAreLeftUnresolved(t *testing.T) {
 	}
 }
 
-// One database is a backup that was taken while release 0.2 ran, and the other is as that release left it.
-func TestP9ARestoreFromBeforeAnUpgradeClosesTheSameRows(t *testing.T) {
-	var rows []string
+// One database is a backup that was taken while release 0.2 ran, and the other is as that release left it. The
+// difference between the rules goes on other rows, of which billdb tells a follower.
+func TestP9ARestoreFromBeforeAnUpgradeBillsTheSameSum(t *testing.T) {
 	for _, closed := range []int{4, 7} {
 		x := upgradeAt(t, clearedUpLate, closed, func(*billing.State) {})
 		x.finish()
-		var text string
-		for _, w := range x.db.Windows {
-			text += billingtest.Text(billingtest.RowsOf(w.Lines, w.Start, w.End))
-		}
-		if rows = append(rows, text); x.db.ClosedThrough != x.End {
-			t.Fatalf("closed through %v", x.db.ClosedThrough)
+		if seconds, unresolved := x.outcome(); seconds != 4 || len(unresolved) > 0 || x.db.ClosedThrough != x.End {
+			t.Errorf("upgraded at minute %d, 4 s are billed as %d through %v, with %+v unresolved", closed, seconds, x.db.ClosedThrough, unresolved)
 		}
 	}
-	var wrong error
-	if rows[0] != rows[1] {
-		wrong = errors.New("the upgrade's adjustments are in another window's row")
-	}
-	testkit.KnownBug(t, 182, wrong)
 }

@@ -1,0 +1,146 @@
+package biller
+
+import (
+	"errors"
+	"maps"
+	"os"
+	"testing"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// charger follows the bills as docs/billing.md says, and charges each key once.
+type charger struct {
+	highest  int64
+	charged  map[rowKey]int64 // microseconds
+	refusals int
+}
+
+// follow fails the test unless the charger has then charged what the database bills.
+func (c *charger) follow(t *testing.T, dsn string) {
+	t.Helper()
+	db := openDB(t, dsn)
+	defer func() { _ = db.Close() }()
+	if c.highest == 0 {
+		c.charged = map[rowKey]int64{}
+	}
+	for row, err := range db.RowsAfter(t.Context(), c.highest, "", 0, 0) {
+		if _, lost := errors.AsType[*billdb.LostRowsError](err); lost {
+			c.highest, c.refusals = 0, c.refusals+1
+			c.follow(t, dsn)
+			return
+		}
+		testkit.Check(t, err)
+		if _, known := c.charged[rowKey{row.Start, row.Tenant}]; !known {
+			c.charged[rowKey{row.Start, row.Tenant}] = row.RunningUS.Int64()
+		}
+		c.highest = max(c.highest, row.Commit)
+	}
+	billed := map[rowKey]int64{}
+	for row, err := range db.Rows(t.Context(), 0, 0) {
+		testkit.Check(t, err)
+		billed[rowKey{row.Start, row.Tenant}] = row.RunningUS.Int64()
+	}
+	if !maps.Equal(c.charged, billed) {
+		t.Fatalf("the follower has charged\n%v\nand the bills are\n%v", c.charged, billed)
+	}
+}
+
+// billAt bills a history's cells, in some life, up to a time. Their clocks say now.
+func billAt(t *testing.T, config Config, h billingtest.History, life uint64, end, now event.Time) {
+	t.Helper()
+	cells := cellsOf(h, life)
+	for _, c := range cells {
+		c.clock, c.pages = now, c.pages[:c.sealing(end)]
+	}
+	testkit.Check(t, billUntil(t.Context(), config, cells, end))
+}
+
+// The cell's first life had a sandbox's events moved into a later window, and its second has them in their own.
+func TestP7AFollowerIsToldOfRowsThatARestoreAcrossARecoveryChanges(t *testing.T) {
+	t.Parallel()
+	story := func(sandbox string) billingtest.History {
+		h := steady()
+		j := billingtest.Parse(sandbox, h.Window).Journals[0]
+		for i := range j.Events {
+			j.Events[i].Tenant = "away"
+		}
+		h.Journals = append(h.Journals, j)
+		return h
+	}
+	first, second := story("a 7300 claim at=15000; a 7400 reap at=15000"), story("a 7300 claim; a 7400 reap")
+	config, c := tempDB(t), charger{}
+	restore := func(backup []byte) { testkit.Check(t, os.WriteFile(config.DB, backup, 0o600)) }
+	billAt(t, config, first, 1, minute(60), minute(61))
+	before := testkit.Must(os.ReadFile(config.DB))
+	billAt(t, config, first, 1, minute(360), minute(361))
+	c.follow(t, config.DB)
+	billAt(t, config, second, 2, minute(420), minute(421))
+	c.follow(t, config.DB)
+	if c.refusals != 0 {
+		t.Fatal("the follower is refused after a recovery with no restore")
+	}
+
+	restore(before)
+	billAt(t, config, second, 2, minute(480), minute(481))
+	c.follow(t, config.DB)
+
+	after := testkit.Must(os.ReadFile(config.DB))
+	billAt(t, config, second, 2, minute(540), minute(541))
+	c.follow(t, config.DB)
+	restore(after)
+	billAt(t, config, second, 2, minute(600), minute(601))
+	if c.follow(t, config.DB); c.refusals != 1 {
+		t.Errorf("the follower is refused %d times, though only one restore went back across the recovery", c.refusals)
+	}
+}
+
+// Release 0.2 numbered its commits one by one, and closed more windows after the backup.
+func TestP9AFollowerIsToldOfARestoreFromBeforeAnUpgrade(t *testing.T) {
+	t.Parallel()
+	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
+		h, config, kept := upgradedHistory(), Config{DB: fresh()}, charger{}
+		billingtest.Thaw(t, "testdata/bills-v3-parts", config.DB)
+		kept.follow(t, config.DB)
+		last := testkit.Must(openDB(t, config.DB).Closed(t.Context())).Commit
+		ahead := charger{highest: last + 2, charged: maps.Clone(kept.charged)}
+		upgraded := charger{highest: int64(h.End) - 1, charged: maps.Clone(kept.charged)} // it has seen an earlier upgrade
+		billAt(t, config, h, 1, h.End, h.End)
+		for c, want := range map[*charger]int{&kept: 0, &ahead: 1, &upgraded: 1} {
+			from := c.highest
+			c.follow(t, config.DB)
+			if c.follow(t, config.DB); c.refusals != want {
+				t.Errorf("a follower at %d is refused %d times, want %d", from, c.refusals, want)
+			}
+		}
+	})
+}
+
+func TestP7AFollowerGetsEachRowOfFormat2Once(t *testing.T) {
+	t.Parallel()
+	h, config := frozenHistory(), tempDB(t)
+	thaw(t, frozenDB, config.DB)
+	given := map[rowKey]int{}
+	var highest int64
+	poll := func(to event.Time) {
+		for row, err := range openDB(t, config.DB).RowsAfter(t.Context(), highest, "", 0, to) {
+			testkit.Check(t, err)
+			given[rowKey{row.Start, row.Tenant}]++
+			highest = max(highest, row.Commit)
+		}
+	}
+	poll(minute(60)) // as when release 0.1 has closed only so much
+	poll(minute(120))
+	poll(minute(120))
+	testkit.Check(t, billUntil(t.Context(), config, cellsOf(h, 2), h.End))
+	poll(0)
+	for row, err := range openDB(t, config.DB).Rows(t.Context(), 0, 0) {
+		testkit.Check(t, err)
+		if n := given[rowKey{row.Start, row.Tenant}]; n != 1 {
+			t.Errorf("window %v of %q is given %d times", row.Start, row.Tenant, n)
+		}
+	}
+}
