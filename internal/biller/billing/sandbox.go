@@ -170,6 +170,9 @@ func (w *worker) settle(sb *sandbox, arrivals []arrival) bool {
 		w.unresolve(sb, arrivals, w.book.Since, BeforeHistory)
 	}
 	w.doubtTerms(sb, arrivals, after)
+	if w.doubtOldHosts(sb, arrivals, after) {
+		after.Last.Runs, after.Last.Apart = false, false // so that it keeps its steps, and is judged in each slice
+	}
 	if w.revising {
 		w.noteStrays(sb)
 	}

@@ -45,11 +45,7 @@ func (b *Book) accountsFor(s *rules.Stay, later *rules.Step) bool {
 
 // doubtTerms records a sandbox as unresolved if the slice charges it by terms that a dropped claim may have given.
 func (w *worker) doubtTerms(sb *sandbox, arrivals []arrival, verdict *rules.Verdict) {
-	from := w.Start
-	for i := range arrivals {
-		from = min(from, arrivals[i].Place)
-	}
-	from = max(from, w.book.Since)
+	from := w.firstChanged(arrivals)
 	claimed := slices.ContainsFunc(verdict.Stays, func(s rules.Stay) bool { return s.Kind == event.Claim })
 	for i := 0; i < len(verdict.Covers) && w.book.Truncated && !sb.claimed; i++ {
 		c := &verdict.Covers[i]
@@ -64,7 +60,32 @@ func (w *worker) doubtTerms(sb *sandbox, arrivals []arrival, verdict *rules.Verd
 	sb.claimed = sb.claimed || claimed
 }
 
-// doubtCover does that for one cover of a sandbox whose claim is gone.
+// doubtOldHosts records a sandbox as unresolved if the slice charges a stay that a dropped take would have given
+// other terms, or an earlier end. It reports whether such a stay goes on, and so must be judged in full again.
+func (w *worker) doubtOldHosts(sb *sandbox, arrivals []arrival, verdict *rules.Verdict) (goesOn bool) {
+	for i := 0; i < len(verdict.Charged) && w.book.Truncated; i++ {
+		c := &verdict.Charged[i]
+		if stay := &verdict.Stays[c.Stay]; !stay.Unsure || w.book.followsClaim(stay, verdict) {
+			continue
+		}
+		if max(c.From, w.firstChanged(arrivals)) < min(c.To, w.End) {
+			w.unresolve(sb, arrivals, w.window, BeforeHistory)
+		}
+		goesOn = goesOn || c.To >= w.End
+	}
+	return goesOn
+}
+
+// firstChanged returns the time from which the slice, with some arrivals, charges a sandbox.
+func (w *worker) firstChanged(arrivals []arrival) event.Time {
+	from := w.Start
+	for i := range arrivals {
+		from = min(from, arrivals[i].Place)
+	}
+	return max(from, w.book.Since)
+}
+
+// doubtCover is doubtTerms for one cover of a sandbox whose claim is gone.
 func (w *worker) doubtCover(sb *sandbox, arrivals []arrival, given uint8, charged, lapses bool) {
 	if charged && given&rules.SizeBits != rules.SizeBits {
 		w.unresolve(sb, arrivals, w.window, UnknownSize)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
@@ -83,6 +84,27 @@ func TestP9AWakeAfterARacedMoveIsBilledAlikeWithoutTheClaim(t *testing.T) {
 		rows := billingtest.RowsOf(w.Lines, w.Start, w.End)
 		if got, want := billingtest.Text(rows), billingtest.Text(whole.Close(w.Start).Rows); got != want || rows[0].MemoryMiBUS.Int64() != 4e6*64 {
 			t.Errorf("%s: 4 s at 64 MiB are billed as\n%sand with the claim as\n%s", events, got, want)
+		}
+	}
+}
+
+// Retention has dropped all that host a said before the move. With its claim of size 8, those that are listed give other bills.
+func TestP9EachWindowOfAnOldHostWhoseTakeWasDroppedIsUnresolved(t *testing.T) {
+	const moved = "b 10 adopt lease=300 size=1 memory_mib=1; "
+	for events, want := range map[string]int{
+		"a 10.5 renew lease=300 size=8 memory_mib=8; a 100 reap; b 200 reap":                                1,
+		"a 10.5 renew; b 15 hibernate; a 100 reap":                                                          1,
+		"a 10.5 renew; b 11 reap; a 20 renew lease=300; a 40 renew; a 200 reap":                             3,
+		"b 11 reap; a 20 renew; a 30 hibernate; a 70 wake; a 80 renew; a 130 reap":                          2,
+		"a 10.5 renew; a 11 reap; b 12 hibernate; a 70 wake; a 200 reap":                                    0,
+		"a 10.5 renew; b 11 reap; a 30 hibernate; a 70 wake lease=300 size=8 memory_mib=8; a 200 hibernate": 0,
+	} {
+		windows := map[event.Time]bool{}
+		for _, u := range unresolvedWithFrom(t, moved+events) {
+			windows[u.For] = true
+		}
+		if len(windows) != want {
+			t.Errorf("%s: %v are unresolved, want %d windows", events, windows, want)
 		}
 	}
 }

@@ -1,6 +1,10 @@
 package rules
 
-import "github.com/larchpoint/plimsoll/event"
+import (
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+)
 
 // skew is the most by which two hosts' clocks are taken to differ, where Slack would be too coarse.
 const skew = Slack / 4
@@ -202,4 +206,11 @@ func (j *Judge) deposes(stay, old *Stay, take *point) bool {
 		return false
 	}
 	return old.unbegun && stay.Kind == event.Adopt || tookOver(next, first) && !j.swapped(old, stay) || j.swapped(stay, old)
+}
+
+// followsAdopt reports whether an adopt that bears on a stay is ordered before it.
+func (j *Judge) followsAdopt(stay *Stay) bool {
+	return !j.Former && slices.ContainsFunc(j.marks, func(at int32) bool {
+		return at < stay.first && j.points[at].kind == event.Adopt && j.points[at].reaches(&j.points[stay.first])
+	})
 }
