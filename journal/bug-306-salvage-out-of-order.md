@@ -8,6 +8,8 @@
 
 **Fix.** It no longer guesses. A host stops at its first missing event, and the survivor keeps the rest, of that epoch and the host's later ones. If the journal fills the hole, what it does not send itself lands under the old epochs and seqs. If the epoch is declared lost, the same entry enrols a new epoch that owes the kept events, and they land there. Other replicas join after the first pass, as before, and hand the lead to the survivor while it keeps anything.
 
+**A mistake on the way.** While events were kept, another journal of the host could land a retry of one, and the kept event then landed too. The simulation showed that in its first thousand seeds with a damaged survivor. The leader now records the keys of what such a host lands that the earlier life had not, and the kept events stop before the first that is like one. If those have a new epoch, that stalls until it is declared lost too. A leader that lacks the record lands none. `TestP1NoKeptEventLandsAfterItsRetry` shows it.
+
 **Rejected.** Enrolling the new epoch at once, which would tell every leader of the kept events: each host in the damaged entry would get a second epoch and count as forked. Copying the kept events to the other replicas needs a new kind of entry and a hold on retention, and was not tried.
 
 **Cost.** The copy takes its space for longer, and is read once more for each round of declarations. A survivor that restarts meanwhile causes one more change of leader. Replicas' hellos and the survivor's note have new fields.
@@ -15,3 +17,4 @@
 **What is left.** The kept events are on one disk. If that is away from the declaration until the watermark has moved on, or a second recovery goes back again first, the declared loss covers them too.
 
 **Tests.** `TestP2NoSalvagedEventOvertakesOneThatItsJournalSends` and `TestP1EventsAfterAHoleOutliveTheLossOfTheirEpoch` fail without the fix. `TestP1ASurvivorKeepsItsPartsAndTheLeadUntilTheyAreNotNeeded` covers the replicas' side. `TestP1DamageOnASurvivorTakesOnlyItsOwnEvents` asked for the wrong order: it now wants the same names after the declaration, and only the first before it. The tester's script passes, also with `adopt`.
+`TestP1WithADamagedSurvivor` is the simulation with a recovery from a damaged log, and `TestSeedsSalvageAndKeepEvents` checks that it reaches both passes.

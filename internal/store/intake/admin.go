@@ -113,12 +113,16 @@ func (c *Core) DeclareLost(id event.Producer, by, reason string, done func(error
 	}, done, now)
 }
 
+// leadOf is how far ahead of the cell's clock p's events may be.
+func leadOf(p *ledger.Producer) time.Duration {
+	return max(lossLead, 2*time.Duration(p.MaxSkewMS)*time.Millisecond)
+}
+
 func (c *Core) lose(d *draft, p *ledger.Producer, by, reason string) {
 	d.fence(p, by)
-	lead := max(lossLead, 2*time.Duration(p.MaxSkewMS)*time.Millisecond)
 	d.note(p, &wire.Notice{Kind: wire.NoticeKind_NOTICE_LOST, Loss: &wire.Loss{
 		Host: p.Host, Epoch: uint32(p.Epoch), LandedSeq: uint64(p.Seq),
-		From: int64(d.head.LossFrom(p)), To: int64(max(p.Bound, c.tenure.cellClock).Add(lead)), By: clip(by), Reason: clip(reason),
+		From: int64(d.head.LossFrom(p)), To: int64(max(p.Bound, c.tenure.cellClock).Add(leadOf(p))), By: clip(by), Reason: clip(reason),
 	}})
 	c.branchOff(d, p)
 }

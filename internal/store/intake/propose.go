@@ -196,6 +196,7 @@ func (c *Core) take(d *draft, s *Session) {
 		b.Bound = int64(p.Bound)
 	}
 	c.tenure.use(b.size())
+	c.tenure.salvage.noteNewcomers(p, b)
 	if b.Backlog {
 		s.queuedBacklog -= int64(len(b.Block))
 		d.backlogBytes, d.backlogEvents = d.backlogBytes+b.size(), d.backlogEvents+int(b.Count)

@@ -36,6 +36,8 @@ const reviewEvery = 100 * time.Millisecond
 type salvage struct {
 	epochs     []*salvaged // by host and epoch, until nothing is left to do for them
 	byID       map[event.Producer]*salvaged
+	hosts      map[string]*newcomers // those that have any
+	keys       int                   // of them all
 	passing    bool
 	reviewedAt time.Duration
 }
@@ -89,14 +91,14 @@ func (c *Core) stepKept(d *draft, note []byte, parts consensus.Salvage) bool {
 	case d.now.Boot-s.reviewedAt >= reviewEvery:
 		s.reviewedAt = d.now.Boot
 		if s.passing = c.markDue(s); !s.passing {
-			s.release(parts)
+			c.release(s, parts)
 		}
 	}
 	return false
 }
 
 func (c *Core) loadSalvage(d *draft, note []byte) *salvage {
-	s := &salvage{byID: map[event.Producer]*salvaged{}}
+	s := &salvage{byID: map[event.Producer]*salvaged{}, hosts: map[string]*newcomers{}}
 	for _, known := range givenUpIn(note) {
 		if p := d.head.Producer(producerOf(known.Enrolled)); known.Naming != nil && p != nil {
 			e := &salvaged{GivenUpEpoch: known, table: tableOf(known.Naming), saved: runs.RangesOf(known.Saved), producer: p, readable: runs.End}
@@ -117,6 +119,7 @@ func (c *Core) loadSalvage(d *draft, note []byte) *salvage {
 			e.earlier = s.epochs[i-1]
 		}
 	}
+	s.watchNewcomers(d.head)
 	c.tenure.salvage = s
 	return s
 }
@@ -196,11 +199,10 @@ func (c *Core) markDue(s *salvage) (some bool) {
 	return some
 }
 
-// mustWait reports whether an earlier epoch of e's host lacks events that only its journal can send. One
-// whose bound has passed the recovery has sent all that it had.
+// mustWait reports whether an earlier epoch of e's host lacks events that only its journal can send.
 func (c *Core) mustWait(e *salvaged) bool {
 	for e = e.earlier; e != nil; e = e.earlier {
-		if p := e.producer; !p.Left() && p.Bound <= max(c.id.Began, c.id.Published).Add(lossLead) {
+		if p := e.producer; !c.hasMovedOn(p) {
 			if _, events := c.next(e); e.Partial || p.Seq+events.Count() < event.Seq(e.Seq) {
 				return true
 			}
@@ -209,14 +211,28 @@ func (c *Core) mustWait(e *salvaged) bool {
 	return false
 }
 
+// hasMovedOn reports whether p has left, or its bound is past all that was saved before the recovery.
+func (c *Core) hasMovedOn(p *ledger.Producer) bool {
+	return p.Left() || p.Bound > max(c.id.Began, c.id.Published).Add(leadOf(p))
+}
+
 // release gives up the parts if no epoch can have a use for them.
-func (s *salvage) release(parts consensus.Salvage) {
+func (c *Core) release(s *salvage, parts consensus.Salvage) {
 	s.epochs = slices.DeleteFunc(s.epochs, func(e *salvaged) bool {
 		if e.branch != nil {
 			return e.branch.Left()
 		}
-		return e.producer.Left() || len(e.unlanded()) == 0 && !e.complete()
+		return c.hasMovedOn(e.producer) || len(e.unlanded()) == 0 && !e.complete()
 	})
+	needed := map[string]bool{}
+	for _, e := range s.epochs {
+		needed[e.producer.Host] = true
+	}
+	for host := range s.hosts {
+		if !needed[host] {
+			s.abandon(host)
+		}
+	}
 	if len(s.epochs) > 0 {
 		parts.Keep()
 	} else {
@@ -230,7 +246,7 @@ func (c *Core) stepPass(d *draft, s *salvage, parts consensus.Salvage) bool {
 		data, more := parts.Next()
 		if !more {
 			c.endPass(d, s)
-			s.release(parts)
+			c.release(s, parts)
 			return true
 		}
 		if data == nil {
@@ -274,6 +290,11 @@ func (c *Core) landAgain(d *draft, e *salvaged, old *wire.Landing, part *wire.En
 	if err != nil || NewChecker(p.Producer, c.id.Window).check(b) != nil || b.earliest < p.Bound {
 		return
 	}
+	if n := c.tenure.salvage.beforeRepeat(p.Host, b); n < count {
+		e.readable = events[0].After + event.Seq(n)
+		c.landAgain(d, e, old, part)
+		return
+	}
 	landing := entry.Landing{Host: []byte(p.Host), Epoch: p.Epoch, FirstSeq: p.Seq + 1, Count: b.Count, Sum: event.Sum(b.Sum), Block: b.Block, Bound: p.Bound}
 	if !p.Closed {
 		landing.Bound = max(p.Bound, event.Time(b.Bound))
@@ -283,6 +304,7 @@ func (c *Core) landAgain(d *draft, e *salvaged, old *wire.Landing, part *wire.En
 	}
 	d.entry.Batches = append(d.entry.Batches, landing.Wire())
 	d.addClues(p, b)
+	c.warnRivals(p, b)
 	for _, w := range b.windows {
 		d.added = ledger.Merge(d.added, w)
 	}

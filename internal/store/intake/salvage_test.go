@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/clue"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
@@ -141,6 +142,63 @@ func TestP1SalvagedEventsKeepTheirCluesAndTheirEpochItsSkew(t *testing.T) {
 		}
 		if !proto.Equal(got, want) {
 			t.Errorf("hole %t: the clues were %v, and now %v", hole, want, got)
+		}
+	}
+}
+
+// An image of the journal takes the epoch over, so the kept events will never land under it.
+func TestKeptEventsAreReleasedOnceAnImageHasTakenTheirEpochPastThem(t *testing.T) {
+	r := newRig(t)
+	h := r.enrol("h")
+	saved := r.now.Wall
+	goBack := r.damaged(func() { h.send(saved, saved) })
+	h.send(saved, saved)
+	r.settle()
+	goBack(true)
+	h.seq = 0
+	h = h.reopens(7)
+	r.run(time.Second)
+	h.send(r.now.Wall)
+	if r.settle(); !r.parts.done {
+		t.Error("the parts are still kept")
+	}
+}
+
+// The host's next journal lands an event while two are kept. The leader sees that, or is new since.
+func TestP1NoKeptEventLandsAfterItsRetry(t *testing.T) {
+	for _, c := range []struct {
+		retry, watched bool
+		want           uint64
+	}{{true, true, 1}, {true, false, 0}, {false, true, 2}} {
+		r := newRig(t)
+		h := r.enrol("h")
+		saved := r.now.Wall
+		goBack := r.damaged(func() { h.send(saved, saved) })
+		h.send(saved, saved+1, saved+2)
+		r.settle()
+		kept := r.follower.applied.Producer(h.id).Runs.Tip()
+		goBack(true)
+
+		next := r.connect(newHello("h", "next"))
+		e := event.Event{Type: event.Renew, Tenant: "t", Sandbox: "s", Time: r.now.Wall}
+		if c.retry {
+			e.ReportedTime = saved + 2
+		}
+		var events event.Builder
+		events.Add(&e)
+		next.up(&wire.Up{Batch: &wire.Batch{
+			FirstSeq: 1, Count: 1, SumBefore: uint64(next.sum), Sum: uint64(next.sum.After(1, events.Fingerprints(nil))),
+			Block: block.Append(nil, &events.Columns), Bound: int64(r.now.Wall),
+		}})
+		r.settle()
+		if next.wantLanded(1); !c.watched {
+			r.failOver()
+			r.run(10 * time.Second)
+		}
+		r.check(r.declareLost(h))
+		r.run(time.Second)
+		if got := uint64(r.follower.applied.Landed("h")[kept].Count()); got != c.want {
+			t.Errorf("%+v: %d kept events land", c, got)
 		}
 	}
 }
