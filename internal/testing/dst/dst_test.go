@@ -32,6 +32,9 @@ func TestP10(t *testing.T) { runSeeds(t, RunWithGrants, (*seeds+1)/2) }
 // TestP9 does the same with late callers on wrong clocks.
 func TestP9(t *testing.T) { runSeeds(t, RunWithLateCallers, (*seeds+1)/2) }
 
+// TestP1WithADamagedSurvivor does the same with a recovery that must go back before damage.
+func TestP1WithADamagedSurvivor(t *testing.T) { runSeeds(t, RunWithDamagedSurvivor, (*seeds+3)/4) }
+
 func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, seeds uint64) {
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	var out io.Writer

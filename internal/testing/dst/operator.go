@@ -21,6 +21,7 @@ type operator struct {
 	changing       bool          // `cell add` or `cell remove` is running
 	cellClockWrong bool
 	bills          bills
+	rot            rot
 	misleading     leeway // see weighClocks
 	misled         leeway // as much of that as a replica has kept
 }
@@ -145,6 +146,7 @@ func (w *world) recoverCell() {
 // recoverFrom is refused until the survivor has noticed that it is alone. With no archive to prefer, it gives
 // --force when it is told to.
 func (w *world) recoverFrom(s *replica) {
+	w.rotSurvivor(s)
 	err := s.core.Recover(w.highestPublished())
 	if cell.CodeOf(err) == cell.Conflict && strings.Contains(err.Error(), "--force") {
 		w.reached["recovery forced"]++

@@ -16,3 +16,15 @@ func TestSeedsTakeEveryPathToTheLog(t *testing.T) {
 		}
 	}
 }
+
+func TestSeedsSalvageAndKeepEvents(t *testing.T) {
+	wanted := map[string]bool{"events salvaged": true, "kept events given a new epoch": true}
+	for seed := uint64(1); len(wanted) > 0; seed++ {
+		if seed > 400 {
+			t.Fatalf("never reached: %v", wanted)
+		}
+		for what := range RunWithDamagedSurvivor(seed, nil).Reached {
+			delete(wanted, what)
+		}
+	}
+}
