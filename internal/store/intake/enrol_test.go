@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -59,7 +60,9 @@ func TestP1OfTwoEpochsThatNameAnEventOnlyOneLandsIt(t *testing.T) {
 			second = r.connect(second.again())
 		}
 		second.send(t0, t0)
-		second.wantRefusal(resync)
+		if second.wantRefusal(resync); !strings.Contains(second.refusal.Message, "under another epoch") {
+			t.Fatalf("only a check that the next try can pass refused it: %v", second.refusal)
+		}
 		first.wantLanded(1)
 		second.wantLanded(0)
 		r.connect(branchHello("planned before", &wire.Plan{Life: 1})).wantRefusal(resync)

@@ -116,5 +116,6 @@ var byHand = map[string]test{
 	"stamp that a copy may have corrected is trusted": {"agent/shipper", "TestP7AStampThatACopyCorrectedIsBilledOnce"},
 	"file copy takes over an epoch":                   {"agent/shipper", "TestP1ARestoredBackupDoesNotHideWhatItsOriginalNeverSent"},
 	"old events are looked for only at the welcome":   {"agent/shipper", "TestP7AnOldEventThatIsSavedAfterTheWelcomeWaitsWithNoSignOfACopy"},
+	"segment goes before its ids are synced":          {"agent/journal", "TestP1IDsOutliveTheSegmentsThatMakeWay"},
 	"commit has no receipt":                           {"agent/journal", "TestP1AKillLeavesAReceiptForEveryConfirmedCommit"},
 }
