@@ -38,15 +38,13 @@ const (
 // loneCell is one replica, not yet started, on a copy of a directory or on an empty one.
 func loneCell(t *testing.T, image string) *testCell {
 	c := &testCell{T: t, addrs: []string{frozenAddr}, stops: make([]func(), 1)}
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	c.check(err)
-	c.check(l.Close())
+	listen := testkit.FreeAddr(testkit.OwnIP())
 	network, err := link.New(link.Options{Dial: func(ctx context.Context, _ string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "tcp", l.Addr().String())
+		return new(net.Dialer).DialContext(ctx, "tcp", listen)
 	}})
 	c.check(err)
 	c.operator = cellclient.New(network, c.addrs)
-	c.configs = []store.Config{{Dir: t.TempDir(), Listen: l.Addr().String(), Advertise: frozenAddr, MaxBytes: 256 << 10, Retain: 1e6 * time.Hour, Net: network}}
+	c.configs = []store.Config{{Dir: t.TempDir(), Listen: listen, Advertise: frozenAddr, MaxBytes: 256 << 10, Retain: 1e6 * time.Hour, Net: network}}
 	if image != "" {
 		c.check(os.CopyFS(c.configs[0].Dir, os.DirFS(image)))
 	}
