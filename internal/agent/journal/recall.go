@@ -38,10 +38,11 @@ type recalled struct {
 	LostAfter   place `json:"lost_after,omitzero"`
 	LostThrough place `json:"lost_through,omitzero"`
 
-	heard  bool // the store has said what has landed
-	active bool // a Recall is under way
-	twins  twinClaims
-	words  lastWords
+	inherited place // the events up to here were there at the start, and have yet to be compared
+	heard     bool  // the store has said what has landed
+	active    bool  // a Recall is under way
+	twins     twinClaims
+	words     lastWords
 }
 
 // load takes a file that is lost or damaged for one that covers nothing.
@@ -96,6 +97,7 @@ func (r *recalled) lostIn(epoch event.Epoch) runs.Ranges {
 // HostLandings is what a welcome says of the host's events in the cell.
 type HostLandings struct {
 	Epochs      map[event.Epoch]event.Seq   // how far each has landed
+	Sum         event.Sum                   // of the present epoch, that far
 	Life, Index uint64                      // as of which entry
 	Own         runs.Ranges                 // the events of the present epoch whose names have landed
 	Known       map[event.Epoch]runs.Ranges // where those have, by the seqs that they have there
@@ -115,6 +117,7 @@ type Recall struct {
 	rebooted event.Time // when the machine came back from its last outage, if it has had one
 	boot     time.Duration
 	wanted   map[event.Epoch]runs.Ranges
+	doubts   runs.Ranges
 	unseen   event.Seq
 	lost     bool              // some ids could not be stored
 	twins    bool              // some events had none
@@ -129,13 +132,16 @@ type Recall struct {
 // BeginRecall returns the reading that must be made before the journal ships, or nil.
 func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, error) {
 	r := &Recall{j: j, landed: landed, began: j.Time(now), boot: now.Boot, wanted: map[event.Epoch]runs.Ranges{}, base: landed.Own.Reach(0)}
-	r.unlike = map[uint64]uint64{}
+	r.unlike, r.doubts = map[uint64]uint64{}, j.doubts(&landed)
 	r.repeats, r.weighty = map[event.Epoch][]runs.Range{}, map[event.Epoch][]runs.Range{}
 	covered := map[event.Epoch]event.Seq{}
 	for _, epoch := range slices.Sorted(maps.Keys(landed.Epochs)) {
 		end := landed.Epochs[epoch]
 		after := max(j.recalled.Epochs[epoch], j.reachedIn(epoch))
 		lacked := runs.Between(min(after, end), end).Without(landed.Known[epoch])
+		if epoch == j.state.Epoch {
+			lacked = lacked.With(r.doubts)
+		}
 		if lacked = lacked.With(j.recalled.lostIn(epoch).Through(end)); len(lacked) > 0 {
 			r.wanted[epoch], r.unseen = lacked, r.unseen+lacked.Count()
 		} else if epoch != j.state.Epoch {
@@ -155,7 +161,7 @@ func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, erro
 		r.From = min(r.From, earliest)
 	}
 	r.From = max(r.From.Add(-j.opt.maxLate()), 0)
-	if j.recalled.Life == landed.Life {
+	if j.recalled.Life == landed.Life && len(r.doubts) == 0 {
 		r.After = j.recalled.Index
 	}
 	if list := j.RunningAt(now); list.Down != event.Unset {
@@ -294,29 +300,31 @@ func (r *Recall) noteRepeat(at place, e *event.Event) {
 // findUnindexed walks the journal for the repeats that its own ids do not show: those whose first tries
 // landed with no id or with another lease, and those whose ids it has forgotten while they waited.
 func (r *Recall) findUnindexed() error {
-	if !r.twins && !r.forgetful() && len(r.unlike) == 0 {
+	if !r.twins && !r.forgetful() && len(r.unlike) == 0 && len(r.doubts) == 0 {
 		return nil
+	}
+	misnamed, err := r.newMisnamed()
+	if err != nil {
+		return err
 	}
 	j, upTo, w := r.j, r.j.ids.RecalledUpTo(), getScratch()
 	defer w.release()
 	return j.walkFrom(r.base, func(from *record, c *event.Columns) error {
+		landed := misnamed.landedOf(from)
+		r.repeats[j.state.Epoch], r.weighty[j.state.Epoch] = append(r.repeats[j.state.Epoch], landed...), append(r.weighty[j.state.Epoch], landed...)
 		if c == nil {
 			return nil
 		}
 		for i, e := range c.All() {
 			seq := max(from.first, r.base+1) + event.Seq(i)
-			if e.ID == "" || r.landed.Own.Has(seq) {
+			if r.landed.Own.Has(seq) || landed.Has(seq) {
 				continue
 			}
-			key := retryid.Key(e.ID)
-			other, repeat, err := j.ids.FindRecalled(key)
-			repeat = repeat && r.wanted[other.Epoch].Has(other.Seq) && // a recovery may have undone an earlier reading's
-				other.Repeats(&retryid.Entry{Content: w.contentHash(e), Asked: askedIn(from, e)})
-			if landed, unlike := r.unlike[key]; unlike && landed == w.twinKey(e, event.Unset) {
-				repeat = true
-			}
-			if err == nil && !repeat && r.twins && e.FirstTime() <= upTo {
-				_, repeat, err = j.recalled.twins.claim(j.ids, w.twinKey(e, e.FirstTime()), key)
+			var repeat bool
+			if e.ID == "" {
+				repeat, err = misnamed.landed(seq, e, w)
+			} else {
+				repeat, err = r.repeatsByID(from, e, upTo, w)
 			}
 			if err != nil {
 				return j.idReadFailed(err, r.boot)
@@ -326,6 +334,20 @@ func (r *Recall) findUnindexed() error {
 		}
 		return nil
 	})
+}
+
+func (r *Recall) repeatsByID(from *record, e *event.Event, upTo event.Time, w *scratch) (bool, error) {
+	j, key := r.j, retryid.Key(e.ID)
+	other, repeat, err := j.ids.FindRecalled(key)
+	repeat = repeat && r.wanted[other.Epoch].Has(other.Seq) && // a recovery may have undone an earlier reading's
+		other.Repeats(&retryid.Entry{Content: w.contentHash(e), Asked: askedIn(from, e)})
+	if landed, unlike := r.unlike[key]; unlike && landed == w.twinKey(e, event.Unset) {
+		repeat = true
+	}
+	if err == nil && !repeat && r.twins && e.FirstTime() <= upTo {
+		_, repeat, err = j.recalled.twins.claim(j.ids, w.twinKey(e, e.FirstTime()), key)
+	}
+	return repeat, err
 }
 
 func (r *Recall) forgetful() bool { return r.j.ids.Forgotten() != event.Unset }
@@ -398,8 +420,14 @@ func (r *Recall) Done() error {
 	if err := r.moveOutageStops(); err != nil {
 		return err
 	}
-	if err := j.dropRepeats(r.ranges()); err != nil || j.opt.Host == "" {
+	if err := j.dropRepeats(r.ranges()); err != nil {
 		return err
+	}
+	if len(r.doubts) > 0 {
+		j.recalled.inherited = place{}
+	}
+	if j.opt.Host == "" {
+		return nil
 	}
 	forgotten := event.Unset
 	if !r.Complete() { // the rest were too old to be sent, or have expired

@@ -2,10 +2,12 @@ package shipper
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -50,5 +52,56 @@ func TestP1ABackupThatIsRestoredOverNewerSegmentsLandsNoneOfThemAgain(t *testing
 				}
 			})
 		}
+	}
+}
+
+// The state is from before a restart, the segments are from after it, and no file names that run. Release 0.2 wrote none,
+// and a backup that copies one file at a time may not have listed it. The store fails the test if an event lands twice.
+func TestP1ABackupThatSpansARestartLandsNothingAgain(t *testing.T) {
+	for n := range 16 {
+		ids, oldMark, goesOn, expired := n&1 != 0, n&2 != 0, n&4 != 0, n&8 != 0
+		if goesOn && expired {
+			continue // nothing is left to compare them with
+		}
+		withAndWithoutLocalIDs(t, fmt.Sprintf("ids %t, old mark %t, goes on %t, expired %t", ids, oldMark, goesOn, expired), func(t *testing.T, w *world, m *machine) {
+			if m.localIDs && ids && expired {
+				return // no checksum covers those
+			}
+			save := func(n int) {
+				m.stamp(n, func(e *event.Event) {
+					if ids {
+						e.ID = e.Sandbox
+					}
+				})()
+			}
+			save(2)
+			w.run(time.Second)
+			early := m.fs.Copy()
+			m.reboot()
+			save(3)
+			w.run(3 * time.Second)
+			m.reboot()
+			w.run(3 * time.Second)
+			backup := m.fs.Copy()
+			if goesOn {
+				save(2)
+				w.run(3 * time.Second)
+			}
+			m.goAway()
+			for _, path := range backup.Paths() {
+				if name := filepath.Base(path); strings.HasPrefix(name, "run-") {
+					m.check(backup.Remove(path))
+				} else if strings.HasPrefix(name, "state") || oldMark && name == "mark" {
+					m.check(disk.Replace(backup, path, testkit.Must(disk.ReadFile(early, path))))
+				}
+			}
+			if expired {
+				w.store.expire()
+			}
+			m = m.successor(backup)
+			save(2)
+			w.run(5 * time.Second)
+			w.wantAllLanded()
+		})
 	}
 }

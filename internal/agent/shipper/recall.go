@@ -60,7 +60,7 @@ func (s *Shipper) checkIDs(w *wire.Welcome, st *wire.Standing, now clock.Now) (e
 	}
 	landed := journal.HostLandings{
 		Epochs: map[event.Epoch]event.Seq{}, Known: map[event.Epoch]runs.Ranges{}, Own: s.findings.landed,
-		Life: s.life, Index: st.Index,
+		Sum: position(st).Sum, Life: s.life, Index: st.Index,
 	}
 	for _, e := range w.Landed {
 		landed.Epochs[event.Epoch(e.Epoch)] = event.Seq(e.Seq)
