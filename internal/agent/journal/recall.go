@@ -67,32 +67,16 @@ func (j *Journal) noteRecalled(epochs map[event.Epoch]event.Seq) {
 // noteLostIDs implements retryid.Source.
 func (j *Journal) noteLostIDs(after, through place) {
 	r := &j.recalled
-	switch r.Index = 0; {
-	case through == place{}:
+	if r.Index = 0; through == (place{}) {
 		r.Epochs = nil
-	case r.LostThrough == place{}:
-		r.LostAfter, r.LostThrough = after, through
-	default:
-		r.LostAfter = slices.MinFunc([]place{r.LostAfter, after}, place.Compare)
-		r.LostThrough = slices.MaxFunc([]place{r.LostThrough, through}, place.Compare)
+	} else {
+		lost := r.lost().with(after, through)
+		r.LostAfter, r.LostThrough = lost.After, lost.Through
 	}
 	j.noteRecalled(r.Epochs)
 }
 
-// lostIn is the events of an epoch whose ids have been lost.
-func (r *recalled) lostIn(epoch event.Epoch) runs.Ranges {
-	if epoch < r.LostAfter.Epoch || epoch > r.LostThrough.Epoch {
-		return nil
-	}
-	after, through := event.Seq(0), runs.End
-	if epoch == r.LostAfter.Epoch {
-		after = r.LostAfter.Seq
-	}
-	if epoch == r.LostThrough.Epoch {
-		through = r.LostThrough.Seq
-	}
-	return runs.Between(after, through)
-}
+func (r *recalled) lost() gap { return gap{r.LostAfter, r.LostThrough} }
 
 // HostLandings is what a welcome says of the host's events in the cell.
 type HostLandings struct {
@@ -119,11 +103,12 @@ type Recall struct {
 	wanted   map[event.Epoch]runs.Ranges
 	doubts   runs.Ranges
 	unseen   event.Seq
-	lost     bool              // some ids could not be stored
-	twins    bool              // some events had none
-	alike    map[uint64]uint64 // by the key of such events: how many of the keys from it on are taken, if several are
-	unlike   map[uint64]uint64 // by the key of an id that the journal has with other content: the landed meter's, but for its lease
-	base     event.Seq         // the present epoch has landed up to here
+	unlisted map[event.Epoch]runs.Ranges // the journal's own, which only its list of sandboxes lacks
+	lost     bool                        // some ids could not be stored
+	twins    bool                        // some events had none
+	alike    map[uint64]uint64           // by the key of such events: how many of the keys from it on are taken, if several are
+	unlike   map[uint64]uint64           // by the key of an id that the journal has with other content: the landed meter's, but for its lease
+	base     event.Seq                   // the present epoch has landed up to here
 	// By the epoch that saved them, and in no order. Weighty repeats would change a bill.
 	repeats, weighty map[event.Epoch][]runs.Range
 	stops            outageStops
@@ -142,14 +127,15 @@ func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, erro
 		if epoch == j.state.Epoch {
 			lacked = lacked.With(r.doubts)
 		}
-		if lacked = lacked.With(j.recalled.lostIn(epoch).Through(end)); len(lacked) > 0 {
+		if lacked = lacked.With(j.recalled.lost().in(epoch).Through(end)); len(lacked) > 0 {
 			r.wanted[epoch], r.unseen = lacked, r.unseen+lacked.Count()
 		} else if epoch != j.state.Epoch {
 			covered[epoch] = end // the journal will forget that the epoch was its own
 		}
 	}
 	j.recalled.heard = true
-	if len(r.wanted) == 0 {
+	if r.findUnlisted(); len(r.wanted)+len(r.unlisted) == 0 {
+		j.sandboxes.endGap()
 		j.cover(covered)
 		return nil, nil
 	}
@@ -161,7 +147,7 @@ func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, erro
 		r.From = min(r.From, earliest)
 	}
 	r.From = max(r.From.Add(-j.opt.maxLate()), 0)
-	if j.recalled.Life == landed.Life && len(r.doubts) == 0 {
+	if j.recalled.Life == landed.Life && len(r.doubts)+len(r.unlisted) == 0 {
 		r.After = j.recalled.Index
 	}
 	if list := j.RunningAt(now); list.Down != event.Unset {
@@ -203,23 +189,24 @@ func (j *Journal) LacksIDs() bool {
 	return j.recalled.active || j.opt.LocalIDs && !j.recalled.heard && (e.Shared != nil || replacement)
 }
 
-// mayBeBehind reports whether the original of this copy may have landed events that the list does not show yet.
+// mayBeBehind reports whether events may have landed that the list does not show yet: damaged ones, or those of this copy's original.
 func (j *Journal) mayBeBehind() bool {
-	return j.recalled.active || !j.recalled.heard && j.state.Enrolment.Shared != nil
+	return j.recalled.active || !j.recalled.heard && j.state.Enrolment.Shared != nil || j.sandboxes.unread != gap{}
 }
 
 // Wants reports whether any of a landing's events are needed.
 func (r *Recall) Wants(epoch event.Epoch, first event.Seq, count int) bool {
-	return r.wanted[epoch].Before(first-1) < first-1+event.Seq(count)
+	return min(r.wanted[epoch].Before(first-1), r.unlisted[epoch].Before(first-1)) < first-1+event.Seq(count)
 }
 
 // Complete reports whether the rest of the log has nothing to add.
-func (r *Recall) Complete() bool { return r.unseen == 0 }
+func (r *Recall) Complete() bool { return r.unseen == 0 && len(r.unlisted) == 0 }
 
 // Take takes landed events. No commit job may be under way.
 func (r *Recall) Take(epoch event.Epoch, first event.Seq, c *event.Columns, clues clue.Set) error {
 	w := getScratch()
 	defer w.release()
+	r.listUnlisted(epoch, first, c)
 	for i, e := range c.All() {
 		if at := (place{Epoch: epoch, Seq: first + event.Seq(i)}); r.wanted[epoch].Has(at.Seq) {
 			r.unseen--
@@ -430,7 +417,7 @@ func (r *Recall) Done() error {
 		return nil
 	}
 	forgotten := event.Unset
-	if !r.Complete() { // the rest were too old to be sent, or have expired
+	if r.unseen > 0 { // the rest were too old to be sent, or have expired
 		forgotten = cmp.Or(r.LogBegan, r.began).Add(j.opt.MaxSkew)
 	}
 	unstored := r.lost || j.recalled.words.store(j.ids) != nil || j.withRoom(j.ids.SaveRecalled) != nil
@@ -440,6 +427,7 @@ func (r *Recall) Done() error {
 	if forgotten != event.Unset {
 		j.lackIDsUpTo(forgotten, r.boot)
 	}
+	j.sandboxes.endGap()
 	_ = j.sandboxes.save(j.history.at(0)) // Trim tries again
 	if j.ids.Forget(forgotten) != nil || unstored {
 		return nil // it holds in this process, and the next welcome reads them again

@@ -70,6 +70,7 @@ type sandboxes struct {
 	lastAlive moment
 	lastEvent event.Time
 	downs     []moment // the last few outages, oldest first
+	unread    gap      // events that a start could not read, and that the cell has yet to be asked for
 	filed     place
 	fileBytes int64
 	overdue   bool // the last try to save them failed, or the file was of no use
@@ -106,6 +107,7 @@ type sandboxList struct {
 	Traced    bool       `json:"traced,omitzero"`
 	LastEvent event.Time `json:"last_event_time,omitzero"`
 	Downs     []moment   `json:"downs,omitzero"`
+	Unread    gap        `json:"unread,omitzero"`
 }
 
 // Running lists the sandboxes whose last saved event is not a stop.
@@ -241,7 +243,7 @@ func (s *sandboxes) write(needed place, lastChance bool) error {
 	}
 	s.Spill.Sync()
 	live, stopped := s.Store()
-	list := sandboxList{s.history.end(), live, s.Incomplete(), s.Down(), s.Dropped(), stopped, s.Spill.Spilled, s.Traced(), s.lastEvent, s.downs}
+	list := sandboxList{s.history.end(), live, s.Incomplete(), s.Down(), s.Dropped(), stopped, s.Spill.Spilled, s.Traced(), s.lastEvent, s.downs, s.unread}
 	data := encodeMeta(list)
 	err := disk.Replace(s.history.fs, s.path, data)
 	if err != nil {
@@ -310,7 +312,7 @@ func (s *sandboxes) load(state *State, firstRelease bool) error {
 	}
 	s.Restore(append(list.Sandboxes, list.Stopped...), list.Incomplete, list.Down)
 	s.RestoreDropped(list.Dropped, list.Traced)
-	s.fileBytes, s.lastEvent, s.downs = int64(len(data)), list.LastEvent, list.Downs
+	s.fileBytes, s.lastEvent, s.downs, s.unread = int64(len(data)), list.LastEvent, list.Downs, list.Unread
 	at := list.Through
 	if saved.Before(at) { // the file was copied later than the segments
 		at = saved
@@ -345,6 +347,7 @@ func (s *sandboxes) replay(after, through place, carried event.Seq, source func(
 		if c == nil {
 			if first.Epoch != s.history.epoch() || r.last() > carried {
 				s.NoteGap()
+				s.unread = s.unread.with(place{Epoch: first.Epoch, Seq: first.Seq - 1}, place{Epoch: first.Epoch, Seq: r.last()})
 			}
 			return nil
 		}
