@@ -13,7 +13,7 @@ import (
 // kin is the epochs of a journal's host that are in the minimum, beside its present one. The journal
 // needs them to say that its events have landed, or that its machine can be wiped.
 type kin struct {
-	stranded []uint32 // the present one descends from them, or they owe the events of one that it does
+	stranded []uint32 // the present one descends from them and no other journal is at work on them, or they owe the events of one that it does
 	owing    []uint32 // those of them that wait for events which this journal has saved
 	others   []uint32 // the rest
 }
@@ -40,13 +40,21 @@ func (a *admission) kin() (k kin) {
 		case p == present:
 		case owing:
 			k.stranded, k.owing = append(k.stranded, epoch), append(k.owing, epoch)
-		case lineage[epoch] || lineage[from]:
+		case (lineage[epoch] || lineage[from]) && !a.atWork(p):
 			k.stranded = append(k.stranded, epoch)
 		default:
 			k.others = append(k.others, epoch)
 		}
 	}
 	return k
+}
+
+// atWork reports whether the owner of p is connected or about to be, and can land its journal.
+func (a *admission) atWork(p *ledger.Producer) bool {
+	if owner := a.owner(p); owner != nil {
+		return !p.Closed && !owner.cannotLand()
+	}
+	return p.State == wire.State_STATE_LIVE && !p.Closed && a.draft.now.Boot < a.tenure.presenceOf(p).expectedBy
 }
 
 // owesOwn reports whether p waits for events of this journal, and not only for those of a copy. If the

@@ -19,6 +19,8 @@ type presence struct {
 	bound    event.Time    // the landed one, as last seen
 	risenAt  time.Duration // when it was seen to rise; zero if it has not in this term
 	holdUp   holdUp
+	// expectedBy is when an owner that could land, and was told to connect again, counts as silent.
+	expectedBy time.Duration
 	// newestOwner is the only one that may change grants. It is nil once that has ended.
 	newestOwner *Session
 }

@@ -261,6 +261,9 @@ func (c *Core) refuse(s *Session, kind wire.RefusalKind, why error) {
 		if kind == wire.RefusalKind_REFUSAL_RENUMBER {
 			r.Findings = s.findings
 		}
+		if kind == wire.RefusalKind_REFUSAL_RESYNC && s.presence != nil && s.owns() && !s.cannotLand() {
+			s.presence.expectedBy = s.heardAt + silentAfter + s.excused
+		}
 		s.send(&wire.Down{Refusal: r, PaceMs: uint32(paceOf(len(c.applied.Minimum()), 1).Milliseconds())})
 		c.Close(s)
 	}
