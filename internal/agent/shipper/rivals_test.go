@@ -2,6 +2,7 @@ package shipper
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -112,6 +113,9 @@ func TestP6AdoptingACopyLeavesItsConnectedOriginalAlone(t *testing.T) {
 	w.run(2 * time.Second)
 	w.wantAllLanded()
 	w.wantStates("live 2, retired 1")
+	if status := copied.s.Status(); !status.Left || len(status.Stranded) > 0 {
+		t.Errorf("the adoption ends with %+v", status)
+	}
 }
 
 // The store sees no id of the retry, and its time is not the first try's.
@@ -134,25 +138,53 @@ func TestP1ARetryWithALocalIDLandsOnceThoughItsFirstTryWasStamped(t *testing.T) 
 	w.wantAllLanded()
 }
 
-func TestTwoClonesThatRepeatEveryRenewStopTakingEpochs(t *testing.T) {
-	w, m := newWorld(t, 1)
-	twin := m.successor(m.fs.Copy())
-	w.run(5 * time.Second)
-	repeat := func(from, to int) (epochs int) {
-		for i := from; i < to; i++ {
-			renew := event.Event{Type: event.Renew, Tenant: "t", Sandbox: "s", ID: fmt.Sprint(i), Time: m.now().Wall}
-			for _, clone := range []*machine{m, twin} {
-				clone.give(renew)
-				for range 30 {
-					delete(w.store.landed, "s") // or the store would fail the test at the sandbox's second renew
-					clone.step()
-					w.elapsed += 5 * time.Millisecond
+// The store fails the test if an event lands twice.
+func TestP1ClonesThatRepeatEveryRenewLandEachOnceInFewEpochs(t *testing.T) {
+	for _, count := range []int{2, 3} {
+		t.Run(fmt.Sprint(count), func(t *testing.T) {
+			w, m := newWorld(t, 1)
+			clones := []*machine{m}
+			for len(clones) < count {
+				clones = append(clones, m.successor(m.fs.Copy()))
+			}
+			w.run(5 * time.Second)
+			pass := func(d, step time.Duration) {
+				for end := w.elapsed + d; w.elapsed < end; w.elapsed += step {
+					for _, clone := range clones {
+						if !strings.Contains(clone.s.Status().Problem, "take turns") || w.rng.IntN(20) == 0 || clone.session != nil { // a driver waits
+							clone.step()
+						}
+					}
 				}
 			}
-		}
-		return len(w.store.ledger().Epochs("h"))
-	}
-	if early, late := repeat(0, 1000), repeat(1000, 1500); early < 10 || late > early+2 {
-		t.Errorf("they had %d epochs, and then %d", early, late)
+			repeat := func(step time.Duration) (epochs int) {
+				name := fmt.Sprint("s-", w.elapsed)
+				renew := event.Event{Type: event.Renew, Tenant: "t", Sandbox: name, ID: name, Time: m.now().Wall}
+				for _, clone := range clones {
+					clone.give(renew)
+					clone.save(1)
+				}
+				pass(30*step, step)
+				return len(w.store.ledger().Epochs("h"))
+			}
+			early, late := 0, 0
+			for n := 0; early <= 256 && n < 1000; n++ {
+				early = repeat(5 * time.Millisecond)
+			}
+			for end := w.elapsed + 4*time.Minute; w.elapsed < end; {
+				late = repeat(100 * time.Millisecond)
+			}
+			if early <= 256 || late > early+12 {
+				t.Errorf("they had %d epochs, and four minutes later %d", early, late)
+			}
+			lag := func() time.Duration { return m.now().Wall.Sub(w.store.ledger().Watermark()) }
+			if lag() > time.Duration(count-1)*80*time.Second {
+				t.Errorf("the watermark is %v behind", lag())
+			}
+			pass(8*time.Minute, 100*time.Millisecond)
+			if w.wantAllLanded(); lag() > 5*time.Second {
+				t.Errorf("after the repeats have ended, the watermark is %v behind", lag())
+			}
+		})
 	}
 }

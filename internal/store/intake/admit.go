@@ -62,6 +62,9 @@ func (a *admission) decide(by string) error {
 	if err := a.checkDropped(); err != nil {
 		return err
 	}
+	if err := a.takeTurn(); err != nil {
+		return err
+	}
 	if err := a.checkPlan(); err != nil {
 		return err
 	}
@@ -80,6 +83,7 @@ func (a *admission) decide(by string) error {
 		if err := a.enrolPresent(); err != nil {
 			return err
 		}
+		a.countEpoch()
 	}
 	p := a.present.producer
 	if p == nil {

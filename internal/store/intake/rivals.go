@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -24,9 +25,6 @@ import (
 const (
 	// maxWatchedKeys limits the memory for all hosts, to about 40 MiB.
 	maxWatchedKeys = 1 << 20
-	// Each repeat costs its journal an epoch, and two clones of a daemon repeat every renew. After so many
-	// refusals, renews with no meter are not compared, as their repeats bill nothing.
-	maxRenewRefusals = 256
 	// firstReminder is how long after its welcome a journal is first told of what a rival has landed.
 	firstReminder = time.Second
 )
@@ -52,13 +50,13 @@ type watch struct {
 // rivalry is what the leader knows of the hosts that have had two journals at work in its term.
 type rivalry struct {
 	watches   map[string]*watch
-	size      int            // of them all
-	refusals  map[string]int // for a possible repeat
-	reminders map[string]int // by host, as one can cost its journal an epoch
+	size      int              // of them all
+	rotas     map[string]*rota // of the hosts that have had a possible repeat
+	reminders map[string]int   // by host, as one can cost its journal an epoch
 }
 
 func newRivalry() rivalry {
-	return rivalry{watches: map[string]*watch{}, refusals: map[string]int{}, reminders: map[string]int{}}
+	return rivalry{watches: map[string]*watch{}, rotas: map[string]*rota{}, reminders: map[string]int{}}
 }
 
 var errUnwatched = errors.New("another journal of the host has landed events whose ids this one has not read")
@@ -119,12 +117,12 @@ func (r *rivalry) unread(d *draft, s *Session, b *batch) (extent, error) {
 
 func (r *rivalry) compare(host string, keys []eventKey, unread extent) error {
 	for _, k := range keys {
-		if k.onlyKept || k.idle && r.refusals[host] >= maxRenewRefusals {
+		if k.onlyKept {
 			continue
 		}
 		for epoch, read := range unread {
 			if r.watches[host].keys[epoch][k.hash] > read {
-				r.refusals[host]++
+				r.rotas[host] = cmp.Or(r.rotas[host], &rota{})
 				return fmt.Errorf("event %d may be a retry of one that another journal of the host has landed", k.seq)
 			}
 		}
@@ -155,7 +153,6 @@ func (r *rivalry) note(p event.Producer, keys []eventKey) {
 type eventKey struct {
 	hash uint64
 	seq  event.Seq
-	idle bool // it is a renew with no meter
 	// Most keys are both looked for and kept.
 	onlySought, onlyKept bool
 }
@@ -168,7 +165,7 @@ func keysOf(b *batch) (keys []eventKey) {
 	clues, err := clue.Parse(b.Clues, first, int(b.Count))
 	must(errors.Join(err, block.View(b.Block, &s.columns))) // the batch has been checked
 	for i, e := range s.columns.All() {
-		k := eventKey{seq: first + event.Seq(i), idle: e.Type == event.Renew && len(s.columns.Shapes[s.columns.Refs[i]].Meters) == 0}
+		k := eventKey{seq: first + event.Seq(i)}
 		k.hash = xxh3.HashStringSeed(e.Sandbox, uint64(e.FirstTime())<<3|uint64(e.Type))
 		keys = append(keys, k)
 		hash, known := clues.KeyOf(k.seq, e)
