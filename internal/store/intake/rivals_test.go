@@ -16,11 +16,11 @@ func watching(hosts ...string) *rivalry {
 	return &r
 }
 
-func TestP1MetersAreStillComparedOnceRenewsAreNot(t *testing.T) {
-	r, renew, meter := watching("h"), []eventKey{{hash: 1, seq: 1, idle: true}}, []eventKey{{hash: 2, seq: 2}}
+func TestP1EventsAreStillComparedAfterManyRefusals(t *testing.T) {
+	r, renew, meter := watching("h"), []eventKey{{hash: 1, seq: 1}}, []eventKey{{hash: 2, seq: 2}}
 	r.note(event.Producer{Host: "h", Epoch: 1}, append(renew, meter...))
-	for i := range 2 * maxRenewRefusals {
-		if err := r.compare("h", renew, extent{1: 0}); (err != nil) != (i < maxRenewRefusals) {
+	for i := range 2 * freeEpochs {
+		if err := r.compare("h", renew, extent{1: 0}); err == nil {
 			t.Fatalf("repeat %d gets %v", i+1, err)
 		}
 	}
