@@ -91,7 +91,7 @@ func (c *Core) fence(id event.Producer, by string, step func(*draft, *ledger.Pro
 func (c *Core) DeclareLost(id event.Producer, by, reason string, done func(error), now clock.Now) {
 	c.change(func(d *draft) error {
 		p, err := d.producer(id)
-		if err != nil && d.head.Unconfirmed() && id.Epoch > 0 && event.CheckHost(id.Host) == nil {
+		if err != nil && d.head.Unconfirmed() && id.Epoch > 0 && c.mayHaveForgotten(d.head, id.Epoch) && event.CheckHost(id.Host) == nil {
 			if p, err = d.enrol(journalless(id, d.head.Watermark())); err == nil {
 				c.lose(d, p, by, reason)
 			}

@@ -192,6 +192,13 @@ func (c *Core) highestForgotten(head *ledger.Ledger) event.Epoch {
 	return event.Epoch(min(now.Sub(epochOrigin)/time.Second, math.MaxInt32))
 }
 
+// mayHaveForgotten reports whether an earlier life can have given a number out, though its clock was a year fast. A host's
+// new epochs go on from its highest, so a mistyped one could leave it none.
+func (c *Core) mayHaveForgotten(head *ledger.Ledger, epoch event.Epoch) bool {
+	const year = 366 * 24 * 60 * 60
+	return epoch <= c.highestForgotten(head)+year
+}
+
 func (d *draft) enrol(n *wire.Notice) (*ledger.Producer, error) {
 	if err := d.head.Note(n); err != nil {
 		return nil, err
