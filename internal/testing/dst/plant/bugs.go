@@ -30,7 +30,7 @@ var bugs = []bug{
 	{"billed event lands in an open window", "agent/shipper/recovery.go", "v.move = r.closed.Without(r.billed)", "v.move, v.stay, r.billed = r.closed, nil, nil"},
 	{"unbilled event lands in a closed window", "agent/shipper/recovery.go", "v.move = r.closed.Without(r.billed)", ""},
 	{"two epochs land one name", "store/ledger/names.go", "if len(members) == 1 {", "if len(members) > 0 {"},
-	{"copy owns an epoch without its last run", "store/intake/admit.go", " || !c.table.Has(p.Runs.Tip())", ""},
+	{"copy owns an epoch without its last run", "store/intake/admit.go", " || !p.ByCopy && !c.table.Has(p.Runs.Tip())", ""},
 	{"clone takes the epoch of a connected run", "store/intake/admit.go", "if owner == nil ||", "if true || owner == nil ||"},
 	{"closed epoch owes nothing", "store/intake/admit.go", "p.Closed && len(p.Owes.Without(landed)) == 0", "p.Closed && len(landed) >= 0"},
 	{"missing events of a lost epoch are not owed", "store/intake/admit.go", "if len(missing) > 0 {\n\t\ta.enrolDebt", "if false {\n\t\ta.enrolDebt"},
@@ -117,5 +117,7 @@ var byHand = map[string]test{
 	"file copy takes over an epoch":                   {"agent/shipper", "TestP1ARestoredBackupDoesNotHideWhatItsOriginalNeverSent"},
 	"old events are looked for only at the welcome":   {"agent/shipper", "TestP7AnOldEventThatIsSavedAfterTheWelcomeWaitsWithNoSignOfACopy"},
 	"segment goes before its ids are synced":          {"agent/journal", "TestP1IDsOutliveTheSegmentsThatMakeWay"},
+	"witness vouches for an old disk":                 {"store/consensus", "TestP1AnOldDiskAndALaggardFormNoMajority"},
+	"sync of copied entries is skipped":               {"store/consensus", "TestP1AWriteThatIsRepeatedAfterAFullDiskKeepsWhatWasAppendedEarly"},
 	"commit has no receipt":                           {"agent/journal", "TestP1AKillLeavesAReceiptForEveryConfirmedCommit"},
 }
