@@ -25,6 +25,8 @@ type replay struct {
 	savedBy  event.Time // if it is known, it had happened by then
 	earliest event.Time // the least of that and the times of the later changes
 	redated  bool       // a later change shows that another clock gave its time than the journal took
+	isNew    bool       // with no lookup, the list or an append has shown that
+	retaken  bool       // a later change is a take
 	passed   bool       // a later change is saved, so this one has no say in what runs
 }
 
@@ -174,7 +176,9 @@ func (l *lifecycles) reconcile(list Running, asked event.Time, found []Found) {
 		if s.run == nil {
 			l.takeUnlisted(s, earlier)
 		}
-		l.takeOvertaking(s)
+	}
+	for _, o := range list.Overtaken {
+		l.takeOvertaken(o, present)
 	}
 }
 
@@ -240,40 +244,42 @@ func (l *lifecycles) takeUnlisted(s *tracked, earlier event.Time) {
 		u.outage = l.outageFrom(last.replay.Ended - earlier)
 	}
 	// If a later event went before its first renew, the next tracker would take a slow clock to have dated it.
-	l.past.ordered = l.past.ordered || last.replay.TooOld && !last.Step.stops()
-}
-
-// takeOvertaking takes the renews that overtook a saved stop, and are yet to be repaired for a take that they overtook too.
-func (l *lifecycles) takeOvertaking(s *tracked) {
-	var known *replay
+	var old *task
 	for _, t := range s.tasks {
-		if t.replay.Known {
-			known = t.replay
+		if t.replay.TooOld {
+			old = t
 		}
 	}
-	if known == nil || known.Overtaking.Time == event.Unset {
-		return
-	}
-	last, lease := known.Overtaking.Time-l.past.offset, time.Duration(known.Overtaking.LeaseMS)*time.Millisecond
-	if lease < minLease || last <= known.when || last > l.clock.now {
+	l.past.ordered = l.past.ordered || old != nil && !old.Step.stops()
+}
+
+// takeOvertaken takes the renews that overtook a saved stop, which are to be repaired for a take that they overtook too.
+func (l *lifecycles) takeOvertaken(o Overtaken, offset event.Time) {
+	s, since, last, lease := l.turn(o.Name), o.Since-offset, o.Time-offset, time.Duration(o.LeaseMS)*time.Millisecond
+	if lease < minLease || last <= since || last > l.clock.now || len(s.sized.after(max(since, s.since), 1)) > 0 {
 		return
 	}
 	step := event.Time((lease / 3).Microseconds())
-	s.sized, s.listed, l.past.lease = strides{{last - (last-known.when)/step*step, last, step}}, last, max(l.past.lease, lease)
-	if s.run == nil {
-		s.voided = last
-	} else {
+	s.sized = append(s.sized, stride{last - (last-since)/step*step, last, step})
+	s.listed, l.past.lease = last, max(l.past.lease, lease)
+	for _, t := range s.tasks {
+		if t.replay != nil && t.replay.when > since {
+			t.replay.isNew = true
+		}
+	}
+	if s.kept = l.clock.now.Add(maxOvertaken); s.run != nil {
 		s.stale = s.run.last
 	}
 }
 
 // lookAhead notes for each change what the later ones say of it, and whether the history begins within the listed run.
 func (l *lifecycles) lookAhead(s *tracked) {
-	earliest, passed, within := l.clock.now, false, true
+	earliest, passed, within, retaken := l.clock.now, false, true, false
 	for _, t := range slices.Backward(s.tasks) {
 		p := t.replay
 		earliest = min(earliest, p.when)
 		p.earliest, p.passed, passed = earliest, passed, passed || p.Known
+		p.retaken, retaken = retaken, retaken || t.Step.takes()
 		if t.Step.takes() || t.Step.stops() {
 			within = t.Step.stops()
 		}

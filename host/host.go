@@ -13,6 +13,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/producer"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
@@ -78,6 +79,8 @@ type (
 	Running = producer.Running
 	// Sandbox is one of those.
 	Sandbox = producer.Sandbox
+	// Overtaken is a renew that was saved before a stop that it followed.
+	Overtaken = running.Overtaken
 	// Status is a host's view of itself.
 	Status = producer.Status
 )

@@ -107,3 +107,48 @@ func TestAStopAtARealPowerCutStaysThereThoughAnImageHasWokenItsSandbox(t *testin
 		t.Errorf("%s became %s", before, describe(original.events(l.Name)))
 	}
 }
+
+// The history has only the present run, so nothing in it says how the one that the image lists had ended.
+func TestAnImageTakesBackNothingOfASandboxThatRanAgainSince(t *testing.T) {
+	var script transcript
+	for _, stillRuns := range []bool{false, true} {
+		original, l := quietWorld(t, nil)
+		original.change(l, false)
+		original.pass(12500 * time.Millisecond)
+		original.change(l, true)
+		original.pass(6 * time.Second)
+		original.change(l, false)
+		original.pass(5 * time.Second)
+		original.change(l, true)
+		original.pass(6 * time.Second)
+		events := original.events(l.Name)
+
+		image, restored := quietWorld(t, &script)
+		image.change(restored, false)
+		image.pass(2500 * time.Millisecond)
+		shared := len(image.events(l.Name))
+		if restored.history, restored.size = l.history[2:], 0; stillRuns {
+			restored.history, restored.size = l.history[2:3], 1
+		}
+		image.cutOff = true
+		image.powerCycle(time.Minute)
+		restored.since, restored.ran = image.now, usage{}
+		image.startWith(3 * time.Second)
+		if image.pass(2 * time.Second); stillRuns {
+			image.change(restored, true)
+			image.pass(6 * time.Second)
+		}
+		l.ran.running += restored.ran.running
+		image.cutOff = false
+		image.advance(time.Second)
+		image.recall(shared, events)
+		for _, e := range image.events(l.Name)[shared:] {
+			e.Epoch++
+			events = append(events, e)
+		}
+		if err := l.misbilled(events); err != nil {
+			t.Errorf("it still runs: %t; %v: %s", stillRuns, err, describe(events))
+		}
+	}
+	script.replayInPython(t)
+}

@@ -75,6 +75,7 @@ type run struct {
 	dead    event.Time    // it has said no since then
 	back    event.Time    // and then yes again
 	lapse   event.Time    // the last evidence before the no
+	tried   event.Time    // its latest renew in an append that failed, and may have saved it
 
 	later    []reply // what it has said since back, while that renew waits for the journal
 	doubtful bool    // its take may be an old one, given again
@@ -108,8 +109,9 @@ type step struct {
 	event event.Event
 	at    event.Time
 	basis
-	task *task
-	done func(Saved, error)
+	task   *task
+	renews *run
+	done   func(Saved, error)
 }
 
 func (l *lifecycles) interval() time.Duration { return (l.lease / 3).Truncate(time.Microsecond) }
@@ -223,6 +225,8 @@ func failed(steps []step) {
 	for _, s := range steps {
 		if s.task != nil {
 			s.task.tried = true
+		} else if s.renews != nil {
+			s.renews.tried = max(s.renews.tried, s.at)
 		}
 	}
 }
@@ -286,6 +290,11 @@ func (l *lifecycles) leadUp(s *tracked, t *task, limit int) []step {
 	if t.repeat || r == nil {
 		return nil
 	}
+	if r.tried > r.last { // the change may have to take those back, or repair them
+		if steps := l.renewsHeard(s, limit); len(steps) > 0 {
+			return steps
+		}
+	}
 	at, _ := l.locate(s, t.at)
 	at = min(at, l.clock.now)
 	if r.returning() && r.back <= at && (!t.Step.takes() || at > r.back.Add(l.lease)) { // it was the same run that came back
@@ -299,8 +308,6 @@ func (l *lifecycles) leadUp(s *tracked, t *task, limit int) []step {
 	again := t.Step.takes() && r.lapse != 0 && at > r.lapse && (r.dead != 0 || at <= r.back.Add(l.lease))
 	if again || t.Step == Start { // the name is used again, and nobody said when it stopped
 		at = min(at, r.seen)
-	} else if t.needsRun() { // an append that failed may have saved those, and they may need repair
-		at = max(at, r.seen)
 	}
 	if steps := l.renews(s, min(at, cmp.Or(r.dead, at)), limit); len(steps) > 0 || !again {
 		return steps
@@ -316,7 +323,7 @@ func (l *lifecycles) change(s *tracked, t *task) step {
 		stop.done = func(Saved, error) { l.apply(s, t, at); l.finish(s, t.lost(t.aged)) }
 		return stop
 	}
-	e := t.eventOf(s.size, cmp.Or(t.lease, l.lease))
+	e := t.eventOf(s.size, cmp.Or(t.lease, l.leaseAt(s, at)))
 	e.Time = dated
 	return step{event: e, at: at, task: t, done: func(saved Saved, err error) { l.answered(s, t, at, dated != t.at, saved, err) }}
 }
@@ -357,7 +364,7 @@ func (l *lifecycles) answered(s *tracked, t *task, at event.Time, redated bool, 
 		return
 	}
 	// A duplicate may have been saved by this tracker, in an append that failed.
-	maybe := saved.Duplicate && t.tried && !t.repeat && (s.run == nil || at >= s.run.changed)
+	maybe := saved.Duplicate && t.tried && !t.repeat && (s.run == nil || at >= s.run.changed || s.since != 0 && at >= s.since)
 	if err == nil && !saved.Duplicate || maybe || t.unheeded && err != nil {
 		l.apply(s, t, at)
 		late, doubtful := saved.Moved && l.clock.now.Sub(at).Abs() > maxPrompt, maybe && t.Step.takes()
@@ -393,7 +400,7 @@ func (l *lifecycles) apply(s *tracked, t *task, at event.Time) {
 	if at > l.clock.now.Add(maxPrompt) { // the journal does not let it keep such a time
 		at = l.clock.now
 	}
-	if s.since = at; t.Step.sizes() && (t.Size != s.size || s.voided != 0) {
+	if s.since = at; t.Step.sizes() && (t.Size != s.size || s.voided != 0 || s.run == nil) {
 		s.size, s.stale, s.voided = t.Size, at, 0
 	}
 	if t.Step.stops() {
@@ -427,7 +434,6 @@ func (l *lifecycles) relist(list Running, asked event.Time) {
 		listed[s.Name] = s.Time - offset
 	}
 	for _, s := range l.unsure {
-		s.unsure = false
 		l.turn(s.Name)
 		last, found := listed[s.Name]
 		switch r := s.run; {
@@ -438,6 +444,14 @@ func (l *lifecycles) relist(list Running, asked event.Time) {
 		case !found && r.doubtful && !list.Incomplete:
 			s.run = nil
 		}
+	}
+	for _, o := range list.Overtaken {
+		if s := l.sandboxes[o.Name]; s != nil && s.unsure {
+			l.takeOvertaken(o, offset)
+		}
+	}
+	for _, s := range l.unsure {
+		s.unsure = false
 	}
 	l.unsure = nil
 }

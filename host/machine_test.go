@@ -39,6 +39,7 @@ type machine struct {
 	found       []Found // at the tracker's start
 	script      *transcript
 	maxLate     time.Duration
+	confirmed   map[Name]time.Time // the last stop
 
 	inFlight func() // an append of a daemon that has died
 	early    bool   // it is saved before the next one's list
@@ -48,11 +49,12 @@ type machine struct {
 	cutOff   bool // from the cell
 	quiet    bool // nothing happens to sandboxes
 	crowded  bool // the list has room for only one sandbox
+	plain    bool // the journal has no Lookup
 	appends  int  // if it is set, the daemon dies after one fewer
 }
 
 func newMachine(t *testing.T, script *transcript) *machine {
-	m := &machine{t: t, disk: memdisk.New(0), now: worldStart, booted: worldStart.Add(-time.Minute), script: script}
+	m := &machine{t: t, disk: memdisk.New(0), now: worldStart, booted: worldStart.Add(-time.Minute), script: script, confirmed: map[Name]time.Time{}}
 	m.open()
 	testkit.Check(t, m.journal.Begin(1, 1, m.now, m.clocks()))
 	m.advance(time.Second)
@@ -166,8 +168,13 @@ func (m *machine) track(lease time.Duration, history []Change) {
 	m.tracker.queueHistory(history)
 	m.script.add("track", lease.Microseconds(), int64(m.wall()), history, describeAll(m.tracker.questions()))
 	m.found = []Found{}
-	testkit.Check(m.t, m.tracker.survey(m.t.Context(), m, m.read))
-	m.script.add("reconcile", m.Running(), m.found[len(m.found)-len(m.tracker.questions()):])
+	if m.plain {
+		testkit.Check(m.t, m.tracker.survey(m.t.Context(), struct{ Recorder }{m}, m.read))
+		m.script.add("reconcile", m.Running(), nil)
+	} else {
+		testkit.Check(m.t, m.tracker.survey(m.t.Context(), m, m.read))
+		m.script.add("reconcile", m.Running(), m.found[len(m.found)-len(m.tracker.questions()):])
+	}
 	m.land()
 }
 
@@ -181,7 +188,11 @@ func (m *machine) land() {
 // record gives a change that is true, so any refusal is of a meter or resize that is given again after its stop.
 func (m *machine) record(c Change) {
 	m.observe()
-	_, err := m.tracker.record(c, func(error) {})
+	_, err := m.tracker.record(c, func(err error) {
+		if err == nil && c.Step.stops() && c.At.After(m.confirmed[c.Name]) {
+			m.confirmed[c.Name] = c.At
+		}
+	})
 	m.script.add("record", c, err != nil)
 }
 

@@ -47,6 +47,9 @@ func (l *lifecycles) abreast() event.Time {
 		}
 		if next := l.next(s, 1); len(next) > 0 {
 			s.waits = next[0].at
+			if s.run != nil && len(s.sized) == 0 && s.run.last < l.clock.now.Add(-l.past.reach) {
+				s.waits = 1 // it must be listed before a later event can suggest that a slow clock dated it
+			}
 		}
 	}
 	slices.SortStableFunc(l.ready, func(a, b *tracked) int { return cmp.Compare(a.waits, b.waits) })

@@ -23,7 +23,9 @@ func (l *lifecycles) renews(s *tracked, through event.Time, limit int) (steps []
 }
 
 func (l *lifecycles) renew(s *tracked, at event.Time) step {
-	return l.own(s, event.Renew, at, "renew", s.size, func() { l.extend(s, at) })
+	renew := l.own(s, event.Renew, at, "renew", s.size, func() { l.extend(s, at) })
+	renew.renews = s.run
+	return renew
 }
 
 // own makes an event for which no change was given.
@@ -76,12 +78,19 @@ func (l *lifecycles) repairs(s *tracked, limit int) (steps []step) {
 	}
 	for _, at := range s.sized.after(s.stale, limit) {
 		reason := fmt.Sprint("resized ", s.size.VCPUMilli, " ", s.size.MemoryMiB, " ", int64(l.clock.now), " ", int64(s.since))
-		steps = append(steps, l.own(s, event.Renew, at, reason, s.size, func() { s.stale = at }))
+		steps = append(steps, l.own(s, event.Renew, at, reason, s.size, func() { l.repaired(s, at) }))
 	}
 	if len(steps) == 0 {
 		s.stale = 0
 	}
 	return steps
+}
+
+// repaired takes a repair. The run's renews go on from the last, so they stay in step with those that were repaired.
+func (l *lifecycles) repaired(s *tracked, at event.Time) {
+	if s.stale = at; s.run != nil && at > s.run.last {
+		s.run.last, s.run.step = at, l.interval()
+	}
 }
 
 // voids says again, with no lease, each event that has overtaken a stop, or else the time between them would be charged.

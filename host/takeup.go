@@ -82,9 +82,13 @@ func (l *lifecycles) replayed(s *tracked, t *task, saved Saved, err error) {
 	if otherLease {
 		saved, err = Saved{Duplicate: true}, nil
 	}
+	if err == nil && !saved.Duplicate && (s.run != nil || u.runs) && l.mayBeSaved(s, t) {
+		t.replay.isNew = true // so what should have gone before it is saved, and it is given again
+		return
+	}
 	defer l.finish(s, err)
 	// After a lookup, a duplicate is from an append that failed, or that was under way when the last daemon died.
-	if err != nil || t.replay.passed || saved.Duplicate && !l.past.lookedUp {
+	if err != nil || t.replay.passed || saved.Duplicate && !l.past.lookedUp && !t.replay.isNew {
 		l.recall(s, t)
 		return
 	}
@@ -151,7 +155,7 @@ func (l *lifecycles) catchUp(s *tracked, next event.Time, limit int) []step {
 		l.beginAt(u, max(u.since, latest))
 	case u.outage.covers(u.since) && !u.outage.covers(next) && (u.outage.down != unknownDown || u.outage.covers(u.savedBy)): // an earlier tracker ended it, or its lease has
 		u.restored = true
-	case u.tooOld && u.state == running.Stopped && l.past.lastEvent > max(u.since, l.clock.now.Add(-l.past.reach)).Add(l.lease):
+	case u.tooOld && u.state == running.Stopped && l.past.lastEvent > u.since.Add(l.lease):
 		// A tracker has run since that time without knowing of it, so a slow clock gave it, and nothing says when.
 		return l.restore(s, min(next, l.began))
 	default: // the journal is a new one, or has lost its list
@@ -171,9 +175,20 @@ func (l *lifecycles) isDropped(u *takeUp) bool {
 	return l.past.dropped != nil && (u.state == running.Live || u.state == running.Unknown && !mayBeAsleep)
 }
 
+// mayBeSaved reports whether only an append can show that a change is new. A stop that no take follows would have ended the listed run.
+func (l *lifecycles) mayBeSaved(s *tracked, t *task) bool {
+	switch {
+	case l.past.lookedUp || t.replay.isNew:
+		return false
+	case s.run == nil:
+		return !s.takeUp.restored
+	}
+	return t.replay.earliest <= s.run.last && (!t.Step.stops() || t.replay.retaken)
+}
+
 // closeGap returns what must be saved before a new change of the history.
 func (l *lifecycles) closeGap(s *tracked, t *task, limit int) []step {
-	if !l.past.lookedUp && s.run == nil && !s.takeUp.restored { // the journal may have this change too
+	if l.mayBeSaved(s, t) {
 		return nil
 	}
 	if steps := l.catchUp(s, t.replay.earliest, limit); len(steps) > 0 {
@@ -189,11 +204,12 @@ func (l *lifecycles) closeGap(s *tracked, t *task, limit int) []step {
 	case u.outage.down != 0 && !u.outage.covers(at) && (u.outage.up != 0 || !t.Step.stops()):
 		return l.endAtOutage(s, limit)
 	case t.Step == Start || t.Step.takes() && !u.runs:
-		u.runs = false
+		if u.runs = false; u.listed && u.outage.down != 0 && at > u.outage.down { // an image's journal can correct a stop of that time
+			return l.endAtOutage(s, limit)
+		}
 		return []step{l.gone(s, r.last)}
 	}
-	// With no lookup, a stop may be saved already, and so may a take that the later renews belong to.
-	if steps := l.renews(s, at, limit); len(steps) > 0 || !t.Step.stops() || !l.past.lookedUp {
+	if steps := l.renews(s, at, limit); len(steps) > 0 || !t.Step.stops() {
 		return steps
 	}
 	return l.voids(s, t.replay.when, limit)

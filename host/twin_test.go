@@ -64,6 +64,8 @@ func TestPythonMakesTheSameEvents(t *testing.T) {
 		runWorld(t, seed, &script, (*world).uncheckedSteps)
 		runWorld(t, seed, &script, (*world).crowdedReboots)
 		runWorld(t, seed, &script, (*world).lateStops)
+		runWorld(t, seed, &script, (*world).lateReports)
+		runWorld(t, seed, &script, (*world).lateReportsWithNoLookup)
 	}
 	script.replayInPython(t)
 }

@@ -82,7 +82,7 @@ func TestATrackerBillsACrowdThroughReboots(t *testing.T) { runSeeds(t, (*world).
 // Nothing says when in the daemon's absence the sandbox started, so it is charged from the daemon's return.
 func TestAStartByAVerySlowClockThatTheJournalNeverSawIsNotBilledBeforeItRan(t *testing.T) {
 	var script transcript
-	for _, absence := range []time.Duration{time.Second, 10 * time.Hour} {
+	for _, absence := range []time.Duration{time.Second, 10 * time.Hour, 25 * time.Hour} {
 		for _, otherRuns := range []bool{false, true} {
 			w, l := quietWorld(t, &script)
 			w.advance(4 * 24 * time.Hour)

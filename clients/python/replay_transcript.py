@@ -48,7 +48,7 @@ def replay(lines: Iterable[str]) -> int:
                 cycles = Lifecycles(lease, Timeline(Reading(now, now)), map(change_of, history or []))
                 got = list(map(describe, cycles.questions()))
             case ["reconcile", listing, found]:
-                cycles.reconcile(listing, cycles.clock.now, list(map(Found.of, found)))
+                cycles.reconcile(listing, cycles.clock.now, None if found is None else list(map(Found.of, found)))
             case ["observe", wall, steady]:
                 cycles.clock.observe(Reading(micros(wall), micros(steady)))
             case ["record", change, want]:

@@ -44,10 +44,21 @@ class Sandbox(TypedDict):
     ended: NotRequired[str]
 
 
+class Overtaken(TypedDict):
+    """A sandbox's last renew, which is later than a stop that was saved after it. since is the time of its last event."""
+
+    tenant: str
+    sandbox: str
+    since: str
+    time: str
+    lease_ms: int
+
+
 class Listing(TypedDict):
     """The reply of GET /v1/sandboxes."""
 
     sandboxes: list[Sandbox]
+    overtaken: NotRequired[list[Overtaken]]
     incomplete: NotRequired[bool]
     last_alive: NotRequired[str]
     time: NotRequired[str]
@@ -70,18 +81,11 @@ class Found(NamedTuple):
     before_boot: bool = False
     state: str = ""  # of its sandbox: "running" or "stopped", if the journal can tell
     ended: int = 0
-    overtaking: int = 0  # its last renew, if that is later than a stop which was saved after it
-    overtaking_lease: int = 0
 
     @classmethod
     def of(cls, reply: dict[str, Any]) -> "Found":
         moved_to, ended = (micros(reply[key]) if key in reply else 0 for key in ("moved_to", "ended"))
-        renew = reply.get("overtaking")
-        overtaking, lease = (micros(renew["time"]), int(renew["lease_ms"]) * 1000) if renew else (0, 0)
-        return cls(
-            reply["known"], reply["too_old"], micros(reply["time"]), moved_to, reply.get("before_boot", False), reply.get("state", ""), ended,
-            overtaking, lease,
-        )
+        return cls(reply["known"], reply["too_old"], micros(reply["time"]), moved_to, reply.get("before_boot", False), reply.get("state", ""), ended)
 
 
 class Saved(NamedTuple):

@@ -5,7 +5,7 @@ import itertools
 from collections.abc import Callable, Iterable, Sequence
 
 from .change import Size
-from .events import Found, Listing, Name, Sandbox, micros
+from .events import Found, Listing, Name, Overtaken, Sandbox, micros
 from .order import date_by_next, in_order
 from .renews import MAX_OVERTAKEN, MIN_LEASE, Renewer
 from .repeats import Task
@@ -63,8 +63,9 @@ def reconcile(
     for sandbox in sandboxes:
         _look_ahead(sandbox, clock)
         if not sandbox.run and sandbox.take_up:
-            _take_unlisted(past, sandbox.take_up, sandbox.tasks[-1], earlier)
-        _take_overtaking(past, sandbox, clock)
+            _take_unlisted(past, sandbox.take_up, sandbox.tasks, earlier)
+    for overtaken in listing.get("overtaken", []):
+        take_overtaken(renewer, turn(Name(overtaken["tenant"], overtaken["sandbox"])), overtaken, present)
 
 
 def _date(task: Task, offset: int) -> None:
@@ -107,37 +108,37 @@ def _outage_from(past: Past, ended: int) -> Outage:
     return Outage(ended, ended if several else past.outage.up)
 
 
-def _take_unlisted(past: Past, up: TakeUp, last: Task, earlier: int) -> None:
+def _take_unlisted(past: Past, up: TakeUp, tasks: Sequence[Task], earlier: int) -> None:
     """Takes what the lookup says of a sandbox that only the history has."""
+    last, old = tasks[-1], [task for task in tasks if task.found.too_old]
     up.state, up.ended = last.found.state, past.incomplete and bool(last.found.ended)
     if up.ended:
         up.outage = _outage_from(past, last.found.ended - earlier)
     # If a later event went before its first renew, the next tracker would take a slow clock to have dated it.
-    past.ordered = past.ordered or last.found.too_old and not last.change.stops
+    past.ordered = past.ordered or bool(old) and not old[-1].change.stops
 
 
-def _take_overtaking(past: Past, sandbox: Tracked, clock: Timeline) -> None:
-    """Takes the renews that overtook a saved stop, and are yet to be repaired for a take that they overtook too."""
-    known = next((task for task in reversed(sandbox.tasks) if task.found.known), None)
-    if not known or not known.found.overtaking:
-        return
-    last, lease = known.found.overtaking - past.offset, known.found.overtaking_lease
-    if lease < MIN_LEASE or not known.when < last <= clock.now:
+def take_overtaken(renewer: Renewer, sandbox: Tracked, overtaken: Overtaken, offset: int) -> None:
+    """Takes the renews that overtook a saved stop, which are to be repaired for a take that they overtook too."""
+    since, last, lease = steady(overtaken["since"], offset), steady(overtaken["time"], offset), int(overtaken["lease_ms"]) * 1000
+    if lease < MIN_LEASE or not since < last <= renewer.clock.now or sandbox.sized_after(max(since, sandbox.since), 1):
         return
     step = lease // 3
-    sandbox.sized, sandbox.listed, past.lease = [Stride(last - (last - known.when) // step * step, last, step)], last, max(past.lease, lease)
+    sandbox.sized.append(Stride(last - (last - since) // step * step, last, step))
+    sandbox.listed, sandbox.kept, renewer.past.lease = last, renewer.clock.now + MAX_OVERTAKEN, max(renewer.past.lease, lease)
+    for task in sandbox.tasks:
+        task.is_new |= task.when > since
     if sandbox.run:
         sandbox.stale = sandbox.run.last
-    else:
-        sandbox.voided = last
 
 
 def _look_ahead(sandbox: Tracked, clock: Timeline) -> None:
     """Notes for each change what the later ones say of it, and whether the history begins within the listed run."""
-    earliest, passed, within = clock.now, False, True
+    earliest, passed, within, retaken = clock.now, False, True, False
     for task in reversed(sandbox.tasks):
         task.earliest = earliest = min(earliest, task.when)
         task.passed, passed = passed, passed or task.found.known
+        task.retaken, retaken = retaken, retaken or task.change.takes
         if not task.needs_run:
             within = task.change.stops
     if sandbox.take_up:

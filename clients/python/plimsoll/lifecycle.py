@@ -16,7 +16,7 @@ from collections.abc import Iterable, Iterator, Sequence
 
 from .change import Change, Size
 from .events import Event, Found, Listing, Name, Saved, from_micros, micros
-from .history import reconcile, steady
+from .history import reconcile, steady, take_overtaken
 from .renews import Renewer
 from .repeats import Repeats, Task, not_running, other_amounts
 from .state import Planned, Reply, Run, Stride, Tracked
@@ -132,6 +132,8 @@ class Lifecycles:
         for sandbox in self._ready:
             if not sandbox.waits and (planned := self._next(sandbox, 1)):
                 sandbox.waits = planned[0].at
+                if sandbox.run and not sandbox.sized and sandbox.run.last < self.clock.now - past.reach:
+                    sandbox.waits = 1  # it must be listed before a later event can suggest that a slow clock dated it
         self._ready = collections.deque(sorted(self._ready, key=operator.attrgetter("waits")))
         first = list(itertools.islice((sandbox.waits for sandbox in self._ready if sandbox.waits), 2))
         step = min(self._lease, past.lease or self._lease) // 3
@@ -172,6 +174,8 @@ class Lifecycles:
         """What must be saved before a change."""
         if task.repeat or not (run := sandbox.run):
             return []
+        if run.tried > run.last and (renews := self._renews_heard(sandbox, run, limit)):  # the change may have to take those back, or repair them
+            return renews
         at = min(self._locate(sandbox, task.at)[0], self.clock.now)
         if run.returning and run.back <= at and (not task.change.takes or at > run.back + self._lease):  # it was the same run that came back
             return self._renews_heard(sandbox, run, limit)
@@ -180,8 +184,6 @@ class Lifecycles:
         again = task.change.takes and 0 < run.lapse < at and (run.dead or at <= run.back + self._lease)
         if again or task.change.step == "start":  # the name is used again, and nobody said when it stopped
             at = min(at, run.seen)
-        elif task.needs_run:  # an append that failed may have saved those, and they may need repair
-            at = max(at, run.seen)
         renews = self._renewer.renews(sandbox, run, min(at, run.dead or at), limit)
         return renews if renews or not again else [self._renewer.gone(sandbox, run.lapse)]
 
@@ -189,7 +191,7 @@ class Lifecycles:
         at, dated = self._locate(sandbox, task.at)
         if task.aged:
             return self._renewer.old_stop(sandbox, at)._replace(done=lambda _: self._take_effect(sandbox, task, at, task.aged))
-        event = task.event(sandbox.size, task.lease or self._lease)
+        event = task.event(sandbox.size, task.lease or self._renewer.lease_at(sandbox, at))
         event["time"] = from_micros(dated).isoformat()
         return Planned(event, at, functools.partial(self._answered, sandbox, task, at, dated != task.at), task)
 
@@ -215,7 +217,7 @@ class Lifecycles:
                 self._take_effect(sandbox, task, at, refusal)
             return
         # A duplicate may have been saved by this tracker, in an append that failed.
-        maybe = saved.duplicate and task.tried and not task.repeat and (not sandbox.run or at >= sandbox.run.changed)
+        maybe = saved.duplicate and task.tried and not task.repeat and (not sandbox.run or at >= sandbox.run.changed or 0 < sandbox.since <= at)
         if maybe or (task.unheeded if refusal else not saved.duplicate):
             self._renewer.apply(sandbox, task, at)
             late, doubtful = saved.moved and abs(self.clock.now - at) > MAX_PROMPT, maybe and task.change.takes
@@ -251,6 +253,10 @@ class Lifecycles:
             elif abs((last := micros(times[sandbox.name]) - offset) - run.last) > CLOCK_SLACK:
                 run.shift, run.last, run.changed = last - run.last, last, last
                 sandbox.sized, sandbox.stale = [Stride(last, last)], 0
+        unsure = {sandbox.name: sandbox for sandbox in self.unsure}
+        for overtaken in listing.get("overtaken", []):
+            if found := unsure.get(Name(overtaken["tenant"], overtaken["sandbox"])):
+                take_overtaken(self._renewer, found, overtaken, offset)
         self.unsure = []
 
 
@@ -265,3 +271,5 @@ def failed(steps: list[Planned]) -> None:
     for step in steps:
         if step.task:
             step.task.tried = True
+        elif step.renews:
+            step.renews.tried = max(step.renews.tried, step.at)

@@ -35,7 +35,7 @@ class Renewer:
         return [self.renew(sandbox, run, at) for at in range(first, through + 1, self._interval)[:limit]]
 
     def renew(self, sandbox: Tracked, run: Run, at: int) -> Planned:
-        return self.own(sandbox, "renew", at, "renew", sandbox.size, lambda: self._extend(sandbox, run, at))
+        return self.own(sandbox, "renew", at, "renew", sandbox.size, lambda: self._extend(sandbox, run, at))._replace(renews=run)
 
     def own(self, sandbox: Tracked, kind: str, at: int, reason: str, size: Size, then: Callable[[], None]) -> Planned:
         """An event for which no change was given."""
@@ -75,7 +75,7 @@ class Renewer:
         if at > self.clock.now + MAX_PROMPT:  # the journal does not let it keep such a time
             at = self.clock.now
         sandbox.since = at
-        if change.sizes and (change.size != sandbox.size or sandbox.voided):
+        if change.sizes and (change.size != sandbox.size or sandbox.voided or not sandbox.run):
             sandbox.size, sandbox.stale, sandbox.voided = Size(*change.size), at, 0
         if change.stops:
             if sandbox.run and sandbox.sized_after(at, 1):
@@ -100,6 +100,8 @@ class Renewer:
     def _repair(self, sandbox: Tracked, at: int) -> Planned:
         def then() -> None:
             sandbox.stale = at
+            if sandbox.run and at > sandbox.run.last:  # its renews go on from there, in step with those that were repaired
+                sandbox.run.last, sandbox.run.step = at, self._interval
 
         return self.own(sandbox, "renew", at, f"resized {sandbox.size[0]} {sandbox.size[1]} {self.clock.now} {sandbox.since}", sandbox.size, then)
 

@@ -32,6 +32,8 @@ class Task:
     saved_by: int = 0  # if it is known, it had happened by then
     earliest: int = 0  # the least of when and the times of the later changes
     redated: bool = False  # a later change shows that another clock gave its time than the journal took
+    is_new: bool = False  # with no lookup, the list or an append has shown that
+    retaken: bool = False  # a later change is a take
     passed: bool = False  # a later change is saved, so this one has no say in what runs
 
     def __post_init__(self) -> None:

@@ -35,6 +35,7 @@ class Run:
     dead: int = 0  # it has said no since then
     back: int = 0  # and then yes again
     lapse: int = 0  # the last evidence before the no
+    tried: int = 0  # its latest renew in an append that failed, and may have saved it
     doubtful: bool = False  # its take may be an old one, given again
     later: list[Reply] = field(default_factory=list)  # what alive has said since back, while that renew waits for the journal
 
@@ -173,3 +174,4 @@ class Planned(NamedTuple):
     done: Callable[[Saved | Error], None]
     task: Task | None = None
     basis: Basis = Basis()
+    renews: Run | None = None

@@ -55,8 +55,11 @@ class Replay:
     def _answered(self, task: Task, answer: Saved | Error) -> None:
         if other_lease := isinstance(answer, Error) and answer.code == "id_conflict":
             answer = Saved(duplicate=True)
+        if not isinstance(answer, Error) and not answer.duplicate and (self._sandbox.run or self._up.runs) and self._may_be_saved(task):
+            task.is_new = True  # so what should have gone before it is saved, and it is given again
+            return
         # After a lookup, a duplicate is from an append that failed, or that was under way when the last daemon died.
-        if isinstance(answer, Error) or task.passed or answer.duplicate and not self._past.looked_up:
+        if isinstance(answer, Error) or task.passed or answer.duplicate and not self._past.looked_up and not task.is_new:
             self._recall(task)
         else:
             self._apply(task, min(task.when, self._clock.now), other_lease)
@@ -107,7 +110,7 @@ class Replay:
             self._begin_at(max(up.since, latest))
         elif up.outage.covers(up.since) and not up.outage.covers(following) and (up.outage.down != UNKNOWN_DOWN or up.outage.covers(up.saved_by)):
             up.restored = True  # an earlier tracker ended it, or its lease has
-        elif up.too_old and up.state == "stopped" and self._past.last_event > max(up.since, self._clock.now - self._past.reach) + self._renewer.lease:
+        elif up.too_old and up.state == "stopped" and self._past.last_event > up.since + self._renewer.lease:
             # A tracker has run since that time without knowing of it, so a slow clock gave it, and nothing says when.
             return self._restore(min(following, self._renewer.began))
         else:  # the journal is a new one, or has lost its list
@@ -125,10 +128,18 @@ class Replay:
         may_be_asleep = up.outage.covers(up.since) and renewed and not up.outage.covers(renewed)
         return up.state == "running" or not up.state and not may_be_asleep
 
+    def _may_be_saved(self, task: Task) -> bool:
+        """Whether only an append can show that a change is new. A stop that no take follows would have ended the listed run."""
+        if self._past.looked_up or task.is_new:
+            return False
+        if not self._sandbox.run:
+            return not self._up.restored
+        return task.earliest <= self._sandbox.run.last and (not task.change.stops or task.retaken)
+
     def _close_gap(self, task: Task, limit: int) -> list[Planned]:
         """What must be saved before a new change."""
         sandbox, up, change, at = self._sandbox, self._up, task.change, task.earliest
-        if not (self._past.looked_up or sandbox.run or up.restored):  # the journal may have this change too
+        if self._may_be_saved(task):
             return []
         if repairs := self._catch_up(at, limit):
             return repairs
@@ -140,9 +151,10 @@ class Replay:
             return self._end_at_outage(run, limit)
         if at > run.last and (change.step == "start" or change.takes and not up.runs):
             up.runs = False
+            if up.listed and 0 < up.outage.down < at:  # an image's journal can correct a stop of that time
+                return self._end_at_outage(run, limit)
             return [self._renewer.gone(sandbox, run.last)]
-        # With no lookup, a stop may be saved already, and so may a take that the later renews belong to.
-        if (renews := self._renewer.renews(sandbox, run, at, limit)) or not change.stops or not self._past.looked_up:
+        if (renews := self._renewer.renews(sandbox, run, at, limit)) or not change.stops:
             return renews
         return self._renewer.voids(sandbox, task.when, limit)
 

@@ -21,8 +21,8 @@ type outageStop struct {
 	taken       bool // the earliest is a take, so the run did end
 }
 
-// outageStops has the first of each sandbox.
-type outageStops map[running.Name]*outageStop
+// outageStops has those of each sandbox.
+type outageStops map[running.Name][]*outageStop
 
 // findOutageStops walks the events that have never been seen to land.
 func (r *Recall) findOutageStops() (outageStops, error) {
@@ -38,18 +38,19 @@ func (r *Recall) findOutageStops() (outageStops, error) {
 		}
 		for i, e := range c.All() {
 			at, seq := trueTime(e), max(saved.first, after+1)+event.Seq(i)
-			switch stop := stops[nameOf(e)]; {
-			case stop != nil:
+			for _, stop := range stops[nameOf(e)] {
 				if at > stop.at {
 					stop.until = min(stop.until, at)
 				}
+			}
+			switch {
 			case !running.Stops(e.Type):
 				if saved.blind() && at < r.rebooted {
 					outlived[ownName(e)] = at
 				}
 			case len(e.Values) > 0 || r.landed.Own.Has(seq):
 			case at == outlived[nameOf(e)] || slices.ContainsFunc(j.sandboxes.downs, func(m moment) bool { return j.spells.resolve(m).Time == at }):
-				stops[ownName(e)] = &outageStop{seq: seq, at: at, until: r.rebooted}
+				stops[ownName(e)] = append(stops[nameOf(e)], &outageStop{seq: seq, at: at, until: r.rebooted})
 			}
 		}
 		return nil
@@ -58,9 +59,14 @@ func (r *Recall) findOutageStops() (outageStops, error) {
 
 // note takes an event that another journal has landed.
 func (all outageStops) note(e *event.Event) {
-	s, at := all[nameOf(e)], trueTime(e)
-	switch {
-	case s == nil || at < s.at || at >= s.until:
+	for _, s := range all[nameOf(e)] {
+		s.note(e)
+	}
+}
+
+func (s *outageStop) note(e *event.Event) {
+	switch at := trueTime(e); {
+	case at < s.at || at >= s.until:
 	case at == s.at:
 		if running.Stops(e.Type) { // that journal has ended the run there too
 			s.first, s.taken = at, true
@@ -77,9 +83,11 @@ func (all outageStops) note(e *event.Event) {
 func (r *Recall) moveOutageStops() error {
 	j, to := r.j, map[event.Seq]event.Time{}
 	var seqs []event.Seq
-	for _, stop := range r.stops {
-		if stop.last != event.Unset && !stop.taken {
-			to[stop.seq], seqs = stop.last, append(seqs, stop.seq)
+	for _, stops := range r.stops {
+		for _, stop := range stops {
+			if stop.last != event.Unset && !stop.taken {
+				to[stop.seq], seqs = stop.last, append(seqs, stop.seq)
+			}
 		}
 	}
 	for _, s := range slices.Clone(j.from(r.base)) {

@@ -25,8 +25,6 @@ type Found struct {
 	// State is that of its sandbox, which the list may have dropped. Ended is as in the list.
 	State running.State `json:"state,omitzero"`
 	Ended event.Time    `json:"ended,omitzero"`
-	// Overtaking is the sandbox's last renew, if that is later than a stop which was saved after it, and than all since.
-	Overtaking running.Renewal `json:"overtaking,omitzero"`
 }
 
 // Lookup takes normalized events that each have an id and a time, and changes nothing. A known one may be waiting for its sync.
@@ -55,26 +53,11 @@ func (j *Journal) Lookup(events Events, now clock.Now) ([]Found, error) {
 		found[i] = Found{Known: known, TooOld: old, Time: j.byPresentClock(d, at)}
 		found[i].BeforeBoot = at.blind && j.sandboxes.Down().Time != event.Unset && !j.spells.ofThisBoot(d, at)
 		found[i].State, found[i].Ended = j.sandboxes.State(nameOf(given)), j.sandboxes.Ended(nameOf(given)).Time
-		found[i].Overtaking = j.overtaking(nameOf(given), at)
 		if first.Moved {
 			found[i].MovedTo = first.Time
 		}
 	}
 	return found, nil
-}
-
-// overtaking leaves out a renew that cannot be put on the present clock.
-func (j *Journal) overtaking(name running.Name, at reading) running.Renewal {
-	r := j.sandboxes.Overtaking(name)
-	if !at.blind || r.Time == event.Unset {
-		return r
-	}
-	d := dating{callerClock: callerClock{Via: j.sandboxes.SpellOf(name)}, given: r.Time}
-	if !j.spells.ofThisBoot(d, at) {
-		return running.Renewal{}
-	}
-	r.Time = j.byPresentClock(d, at)
-	return r
 }
 
 // byPresentClock puts a time on the clock that the journal has now, unless it is by that of an earlier boot.

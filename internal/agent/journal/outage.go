@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -26,6 +27,7 @@ func (j *Journal) RunningAt(now clock.Now) Running {
 			r.Sandboxes[i].Time = min(j.byPresentClock(d, at), at.time)
 		}
 	}
+	r.Overtaken = j.overtaken(at)
 	offset := cmp.Or(v.Least, clock.OffsetOf(r.Time, now.Boot))
 	if r.Up = max(offset.At(0), 1); r.Down != event.Unset && r.Up <= r.Down { // as in a container, whose boot-time clock is its host's
 		if r.Up = offset.At(v.Opened); !at.blind {
@@ -33,4 +35,20 @@ func (j *Journal) RunningAt(now clock.Now) Running {
 		}
 	}
 	return r
+}
+
+// overtaken leaves out a renew that cannot be put on the present clock.
+func (j *Journal) overtaken(at reading) (list []running.Overtaken) {
+	for _, o := range j.sandboxes.Overtaken() {
+		if at.blind {
+			d := dating{callerClock: callerClock{Via: j.sandboxes.SpellOf(o.Name)}, given: o.Time}
+			if !j.spells.ofThisBoot(d, at) {
+				continue
+			}
+			by := j.byPresentClock(d, at) - o.Time
+			o.Since, o.Time = max(o.Since+by, 1), o.Time+by
+		}
+		list = append(list, o)
+	}
+	return list
 }

@@ -122,7 +122,7 @@ type entry struct {
 	spell       event.Time // by whose clock Time was read, if that is known
 	boot        event.Time // see Source
 	stray       event.Time // of the first renew since a stop that is not known to have raced it
-	overtaking  Renewal    // see Table.Overtaking
+	overtaking  Renewal    // see Overtaken
 
 	Time, Ended, EndedIn          event.Time
 	VCPUMilli, MemoryMiB, LeaseMS int64
@@ -247,12 +247,22 @@ type Renewal struct {
 	LeaseMS int64      `json:"lease_ms"`
 }
 
-// Overtaking returns a sandbox's last renew if that is later than a stop which was saved after it, and than all since.
-func (t *Table) Overtaking(name Name) Renewal {
-	if e := t.find(name); e != nil {
-		return e.overtaking
+// Overtaken is a sandbox's last renew, which is later than a stop that was saved after it, and than all since.
+type Overtaken struct {
+	Name
+	Since event.Time `json:"since"` // that stop, or the latest of those
+	Renewal
+}
+
+// Overtaken returns the sandboxes that have such a renew, by name.
+func (t *Table) Overtaken() (list []Overtaken) {
+	for e := range t.all {
+		if e.overtaking != (Renewal{}) {
+			list = append(list, Overtaken{e.name(), e.Time, e.overtaking})
+		}
 	}
-	return Renewal{}
+	slices.SortFunc(list, func(a, b Overtaken) int { return a.compare(b.Name) })
+	return list
 }
 
 // Down returns when the machine was last known to be up before it last rebooted, or the zero value.
@@ -332,15 +342,15 @@ func (t *Table) number(name Name) int32 {
 	return int32(len(t.entries))
 }
 
-// Note takes saved events, in the journal's order.
-func (t *Table) Note(c *event.Columns, from Source) {
+// Note takes saved events, in the journal's order. It returns the latest true time of any but a renew of a sandbox that was not running.
+func (t *Table) Note(c *event.Columns, from Source) (latest event.Time) {
 	byShape := t.lookUp(c.Shapes)
 	moves := c.Moves
 	for i, ref := range c.Refs {
-		at, given, moved := c.Times[i], c.Times[i], false
+		at, placed, given, moved := c.Times[i], c.Times[i], c.Times[i], false
 		if len(moves) > 0 && moves[0].Index == i {
 			if !moves[0].ClockFault && moves[0].Reported < at {
-				at, moved = moves[0].Reported, true
+				at, placed, moved = moves[0].Reported, moves[0].Reported, true
 			} else if from.Slow {
 				at = min(at, moves[0].Reported)
 			}
@@ -354,12 +364,17 @@ func (t *Table) Note(c *event.Columns, from Source) {
 			}
 			byShape[ref] = t.number(Name{shape.Tenant, shape.Sandbox})
 		}
-		if e := &t.entries[byShape[ref]-1]; from.late(e, given) {
+		e := &t.entries[byShape[ref]-1]
+		if e.live || c.Types[i] != event.Renew {
+			latest = max(latest, placed)
+		}
+		if from.late(e, given) {
 			t.apply(e, c.Types[i], given, true, Source{Until: from.Until}, shape.Sizes)
 		} else {
 			t.apply(e, c.Types[i], at, moved, from, shape.Sizes)
 		}
 	}
+	return latest
 }
 
 // lookUp finds the numbers of the entries that exist. Doing so in tight loops lets their cache misses overlap.
@@ -385,8 +400,8 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 	raced := kind == event.Renew && !e.live && e.Time <= at && at <= e.Time.Add(raceWindow)
 	// A stop that was held or retried ends the renews that overtook it.
 	overtaken := Stops(kind) && e.last == event.Renew
-	// A renew that is said again with no lease is being taken back for a stop, and the list keeps its interval until then.
-	void := kind == event.Renew && e.last == kind && at == e.Time && slices.Contains(sizes, event.Value{Name: event.LeaseMS})
+	// A renew that is said again with no lease is being taken back for a stop. It starts nothing, and the list keeps its interval.
+	void := kind == event.Renew && (e.last == kind && at == e.Time || !e.live && at <= e.overtaking.Time) && slices.Contains(sizes, event.Value{Name: event.LeaseMS})
 	if reordered && !overtaken || raced || void {
 		if u := (Turn{e.turned, e.live, e.twice}); !u.Precedes(kind) && kind != event.Renew { // one that it pairs with may follow
 			e.turned, e.twice = min(e.turned, at), true
