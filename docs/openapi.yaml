@@ -169,13 +169,6 @@ paths:
                         moved_to: {$ref: "#/components/schemas/Time"}
                         before_boot: {type: boolean, description: "Only while the clock is unchecked: `time` is by a clock from before the boot."}
                         state: {type: string, enum: [running, stopped], description: "Its sandbox's, whether or not the list has room for it. Absent if the journal cannot tell."}
-                        overtaking:
-                          type: object
-                          description: Its sandbox's last renew, if that is later than a stop which was saved after it, and than all since.
-                          required: [time, lease_ms]
-                          properties:
-                            time: {$ref: "#/components/schemas/Time"}
-                            lease_ms: {type: integer, format: int64}
                         ended: {$ref: "#/components/schemas/Time"}
         default: {$ref: "#/components/responses/Error"}
   /v1/sandboxes:
@@ -197,6 +190,18 @@ paths:
                   time: {$ref: "#/components/schemas/Time"}
                   down: {$ref: "#/components/schemas/Time"}
                   up: {$ref: "#/components/schemas/Time"}
+                  overtaken:
+                    type: array
+                    description: Each sandbox's last renew, if that is later than a stop which was saved after it, and than all since.
+                    items:
+                      type: object
+                      required: [tenant, sandbox, since, time, lease_ms]
+                      properties:
+                        tenant: {type: string}
+                        sandbox: {type: string}
+                        since: {$ref: "#/components/schemas/Time"}
+                        time: {$ref: "#/components/schemas/Time"}
+                        lease_ms: {type: integer, format: int64}
                   last_event_time: {$ref: "#/components/schemas/Time"}
                   max_late_ms: {type: integer, format: int64}
                   clock: {type: string, description: "Names the clock while it is unchecked, for a backfill."}

@@ -52,8 +52,11 @@ type Running struct {
 	Clock Clock `json:"clock,omitzero"`
 	// Behind says that the journal is a copy, and has yet to learn from the cell what its original went on to save.
 	Behind bool `json:"behind,omitzero"`
-	// LastEvent is the latest true time of any event that this journal has saved, or Unset.
+	// LastEvent is the latest true time of any event that this journal has saved, or Unset. A renew of a sandbox that
+	// was not running does not count, as it may be the first of those that a daemon missed.
 	LastEvent event.Time `json:"last_event_time,omitzero"`
+	// Overtaken has the renews that a late take may have to repair.
+	Overtaken []running.Overtaken `json:"overtaken,omitzero"`
 	// MaxLateMS is how old an event's own time may be.
 	MaxLateMS int64 `json:"max_late_ms,omitzero"`
 }
@@ -130,14 +133,7 @@ func (s *sandboxes) noteOwn(c *event.Columns, from running.Source) {
 	if from.Spell != event.Unset && from.Until != event.MaxTime { // the spell is of the boot that saved them
 		from.Boot = s.spells.named(from.Spell).Offset.At(0)
 	}
-	s.Note(c, from)
-	moves := c.Moves
-	for i, at := range c.Times {
-		if len(moves) > 0 && moves[0].Index == i {
-			at, moves = trueTime(&event.Event{Time: at, ReportedTime: moves[0].Reported, ClockFault: moves[0].ClockFault}), moves[1:]
-		}
-		s.lastEvent = max(s.lastEvent, at)
-	}
+	s.lastEvent = max(s.lastEvent, s.Note(c, from))
 }
 
 // noteCommit takes the events of a commit that has been synced.
