@@ -180,19 +180,30 @@ func (h *history) lastBy(stays []*stay, first sited, by micros) (last *sited, of
 	return last, of
 }
 
+// giver is lastBy, unless the stay that it gives is deposed.
+func (h *history) giver(stays []*stay, first sited, by micros) (*sited, *stay) {
+	last, old := h.lastBy(stays, first, by)
+	for _, s := range slices.Backward(h.stays) {
+		if own, _ := h.lastBy([]*stay{s}, first, by); own != nil && slices.Contains(stays, s) && h.deposes(s, old, first) {
+			return own, s
+		}
+	}
+	return last, old
+}
+
 // inherited gives the terms that a stay starts with, from the events of earlier stays.
 func (h *history) inherited(s *stay, earlier []*stay) terms {
 	first, final, by := s.events[0], s.last(), s.events[0].at+slack
 	if s.stop != nil {
 		final, by = *s.stop, min(by, s.stop.at)
 	}
-	last, _ := h.lastBy(earlier, first, by)
+	last, _ := h.giver(earlier, first, by)
 	next := slices.IndexFunc(h.stays, func(other *stay) bool {
 		claim := other.events[0]
 		return other.fresh && claim.machine() != first.machine() && h.bearsOn(s, claim) && first.at < claim.at && claim.at <= by
 	})
 	if next >= 0 && final.at < h.stays[next].events[0].at+slack {
-		if own, of := h.lastBy(earlier, first, h.stays[next].events[0].at-1); own != nil && of.leaves(first) {
+		if own, of := h.giver(earlier, first, h.stays[next].events[0].at-1); own != nil && of.leaves(first) {
 			last = own
 		}
 	}
@@ -237,7 +248,7 @@ func (h *history) leaseEnd(e sited) (end micros, leased bool) {
 }
 
 // coverEnd is rules 4 and 5: where the time that e covers ends. next is its stay's next renew or stop.
-func (h *history) coverEnd(e sited, next *sited, cuts []sited) micros {
+func (h *history) coverEnd(s *stay, e sited, next *sited, cuts []sited) micros {
 	end, leased := h.leaseEnd(e)
 	if next != nil && next.at <= end {
 		return next.at
@@ -266,7 +277,7 @@ func (h *history) coverEnd(e sited, next *sited, cuts []sited) micros {
 	}
 	for _, cut := range cuts {
 		own := cut.machine() == e.machine()
-		if own && placeOrder(cut, e) > 0 || !own && (cut.at > e.at || cut.Type != "claim" && cut.at > e.at-slack) {
+		if own && placeOrder(cut, e) > 0 || !own && !h.aborts(s, cut) && (cut.at > e.at || cut.Type != "claim" && cut.at > e.at-slack) {
 			end = min(end, cut.at)
 		}
 	}
@@ -313,9 +324,9 @@ func (h *history) pieces() (pieces []piece) {
 		for i, e := range s.events {
 			var end micros
 			if i+1 < len(s.events) {
-				end = h.coverEnd(e, &s.events[i+1], cuts)
+				end = h.coverEnd(s, e, &s.events[i+1], cuts)
 			} else {
-				end = min(h.coverEnd(e, s.stop, cuts), h.limit(s, cuts))
+				end = min(h.coverEnd(s, e, s.stop, cuts), h.limit(s, cuts))
 			}
 			if end > e.at {
 				covers, edges = append(covers, piece{e.at, end, h.terms[e.usage], e}), append(edges, e.at, end)

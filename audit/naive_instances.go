@@ -9,13 +9,25 @@ type instance struct{ stays []*stay }
 
 func (s *stay) last() sited { return s.events[len(s.events)-1] }
 
-// lastWord is the stop of the stay that has the last take or renew, or else that event.
-func (in *instance) lastWord() sited {
-	holder := slices.MaxFunc(in.stays, func(a, b *stay) int { return placeOrder(a.last(), b.last()) })
-	if holder.stop != nil {
-		return *holder.stop
+// final is a stay's stop, or else its last event.
+func (s *stay) final() sited {
+	if s.stop != nil {
+		return *s.stop
 	}
-	return holder.last()
+	return s.last()
+}
+
+// lastWord is the final event of the stay that has the last take or renew. An adopt is later than a renew that raced it.
+func (in *instance) lastWord() sited {
+	holder := in.stays[0]
+	for _, s := range in.stays[1:] {
+		adopt := s.events[0]
+		raced := adopt.Type == "adopt" && tookOver(adopt, holder.events[0]) && holder.last().at < adopt.at+slack
+		if placeOrder(s.last(), holder.last()) > 0 || raced && !holder.endsIn("hibernate") && !s.droppedFor(holder) {
+			holder = s
+		}
+	}
+	return holder.final()
 }
 
 func (in *instance) claimed() micros {

@@ -41,6 +41,33 @@ func (h *history) early(s, giver *stay) bool {
 	return take.Type == "adopt" && (tookBack || keptIt)
 }
 
+// droppedFor reports whether the copy that a stay adopted was reaped, while an old stay went on renewing.
+func (s *stay) droppedFor(old *stay) bool {
+	renew := old.last()
+	return renew.Type == "renew" && renew.at > s.events[0].at && s.endsIn("reap") && s.stop.at < renew.at+second/4
+}
+
+// aborts reports whether a stay takes the sandbox back from another host's adopt.
+func (h *history) aborts(s *stay, adopt sited) bool {
+	back := s.events[0]
+	return back.Type == "adopt" && adopt.Type == "adopt" && placeOrder(adopt, back) < 0 && s.follows != nil && h.isNextTake(adopt, s.follows.events[0], s)
+}
+
+// deposes reports whether a take has its terms from a stay, though an old one is heard later.
+func (h *history) deposes(s, old *stay, take sited) bool {
+	next, first := s.events[0], old.events[0]
+	if next.machine() == first.machine() || !h.related(next, first) || old.endsIn("hibernate") || !s.leaves(take) {
+		return false
+	}
+	hostsFirst := h.events[slices.IndexFunc(h.events, func(e sited) bool { return e.machine() == first.machine() })]
+	unbegun := first.Type == "renew" && hostsFirst.usage == first.usage
+	word := s.final()
+	if s.endsIn("reap") && old.leaves(take) {
+		word = s.last()
+	}
+	return (tookOver(next, first) && !h.early(old, s) || h.early(s, old) || unbegun && next.Type == "adopt") && old.last().at < word.at+slack
+}
+
 // handsOn reports whether a cut is an adopt that can be of e's sandbox.
 func (h *history) handsOn(cut, e sited) bool {
 	return cut.Type == "adopt" && (!h.imports[cut.usage] || h.instances[cut.usage] == h.instances[e.usage])
@@ -57,8 +84,7 @@ func (h *history) limit(s *stay, cuts []sited) micros {
 		if h.early(taker, s) && !s.endsIn("hibernate") {
 			return s.last().at
 		}
-		dropped := s.last().Type == "renew" && s.last().at > adopt.at && taker.endsIn("reap") && taker.stop.at < s.last().at+second/4
-		if dropped || taker.pastAt(first) || !s.endsIn("reap") || s.stop.at < adopt.at || !tookOver(adopt, first) || h.early(s, taker) {
+		if taker.droppedFor(s) || taker.pastAt(first) || !s.endsIn("reap") || s.stop.at < adopt.at || !tookOver(adopt, first) || h.early(s, taker) {
 			continue
 		}
 		before := slices.DeleteFunc(slices.Clone(h.stays[:i]), func(other *stay) bool { return !h.bearsOn(other, adopt) })
