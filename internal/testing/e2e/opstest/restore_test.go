@@ -259,8 +259,10 @@ func TestEventsThatNeitherArchiveNorHostHasStallTheCellUntilDeclaredLost(t *test
 	}
 	d.run("host", "retire", "wiped", "--store", d.store)
 	_ = wiped.end(syscall.SIGTERM)
+	last := event.TimeOf(time.Now())
 	d.bills()
 	d.bills()
+	testkit.Eventually(t, "their windows, which can trail the checkpoints", func() bool { return d.verify(d.to).To > last })
 	d.freezeArchive()
 	d.destroy(0, 1, 2)
 	testkit.Check(t, os.RemoveAll(checkpoints))
