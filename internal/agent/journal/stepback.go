@@ -98,7 +98,7 @@ func (j *Journal) noteStepBack(at reading) {
 		if s.By > 0 && at.time > s.To.Add(lateWithin) {
 			*s, *b = step{}, stepBack{}
 		}
-	case s.By > 0 && from <= s.To:
+	case s.By > 0 && (from <= s.To || s.By+by <= largest && j.heldSince(s)):
 		s.By, s.From, s.To = s.By+by, min(s.From, from), max(s.To, before.At(at.boot))
 	case b.resumed:
 		*s = step{by, from, before.At(at.boot), before, place{Epoch: j.state.Epoch, Seq: j.assigned}}
@@ -109,6 +109,17 @@ func (j *Journal) noteStepBack(at reading) {
 	if !b.resumed && s.By > 0 {
 		j.resumeStepBack(s, at)
 	}
+}
+
+// heldSince reports whether a hold that is still open was taken after a step, at a time that had been shown before it.
+// The step must then outlast the next, so the two count as one.
+func (j *Journal) heldSince(s *step) bool {
+	for token, h := range j.holds.live {
+		if taken, _ := tokenTime(token); s.spans(taken) && s.gave(h.offset) { // the journal made it
+			return true
+		}
+	}
+	return false
 }
 
 func (j *Journal) beginStepBack() {
@@ -149,6 +160,10 @@ func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d dating,
 	s, b, t := &j.sandboxes.vitals.Step, &j.stepBack, trueTime(placed)
 	if !s.spans(t) || !b.resumed {
 		delete(b.placed, running.Name{Tenant: given.Tenant, Sandbox: given.Sandbox})
+		if s.By > 0 && b.resumed && t > s.To && len(j.holds.live) > 0 { // a further step may bring it within reach of a hold that it overtook
+			read, _ := j.whenRead(given, t, at)
+			b.noteRead(ownName(given), given.Type, readAt{read, min(read, at.boot)})
+		}
 		return
 	}
 	name := ownName(given)

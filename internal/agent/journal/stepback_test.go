@@ -338,3 +338,34 @@ func TestP9ADatedTakeThatMayLieBetweenTwoStopsKeepsItsTime(t *testing.T) {
 		t.Errorf("they are billed at %v", billed)
 	}
 }
+
+// The two steps show no time in common. If the hibernate comes after the hold was taken, the hold keeps its time.
+func TestP9AHoldKeepsItsPlaceAcrossASecondSmallStepBack(t *testing.T) {
+	for _, overtaken := range []bool{false, true} {
+		for _, restart := range []bool{false, true} {
+			a := newAway(t, 1)
+			a.keepUp(time.Minute)
+			a.save(about(event.Claim, "sb"))
+			a.wait(3 * time.Second)
+			stop := a.save(about(event.Hibernate, "sb"))[0]
+			a.now.Wall = a.now.Wall.Add(-time.Second)
+			hold := a.hold(0)
+			want := stop.Time
+			if a.wait(1500 * time.Millisecond); overtaken {
+				want = hold.Time
+				a.save(about(event.Hibernate, "sb"), about(event.Wake, "sb"), about(event.Hibernate, "sb"))
+			}
+			a.wait(2 * time.Second)
+			a.NoteAlive(a.now)
+			a.now.Wall = a.now.Wall.Add(-time.Second)
+			a.NoteAlive(a.now)
+			if a.wait(time.Second); restart {
+				a.must(a.Close())
+				a.reopen()
+			}
+			if wake := a.save(held(about(event.Wake, "sb"), hold))[0]; wake.Time != want {
+				t.Errorf("overtaken %v, restart %v: the wake is saved at %v, not %v", overtaken, restart, wake.Time, want)
+			}
+		}
+	}
+}
