@@ -231,7 +231,7 @@ func TestP1AnIDThatAWrongClockDatedAndDamageTookLetsNoRetryThrough(t *testing.T)
 			a.disk.FlipBitAt(a.path(a.active()), headerBytes+5)
 			a.must(a.disk.Remove("/j/ids-0000000001.log"))
 			if off > 0 { // nothing is left of that clock
-				a.must(a.disk.Remove("/j/" + spellsFile))
+				a.loseSpells()
 				a.now.Wall = a.truth
 			}
 			a.reopen()

@@ -362,7 +362,7 @@ func TestFutureStampsWithNoSpellKeepTheirDurations(t *testing.T) {
 	a.reboot(time.Hour)
 	a.work()
 	a.disk.Kill()
-	a.must(a.disk.Remove("/j/" + spellsFile))
+	a.loseSpells()
 	a.reopen()
 	a.must(a.settle())
 	if events, _ := a.shipped(0); events[2].Time > a.truth || events[2].Time.Sub(events[0].Time) != 2*time.Second {
@@ -391,6 +391,7 @@ func TestSpellsOfVersion1AreRead(t *testing.T) {
 	a.reboot(time.Hour)
 	a.work()
 	a.disk.Kill()
+	a.loseSpells()
 	a.must(disk.Replace(a.disk, "/j/"+spellsFile, frame([]byte(frozen))))
 	a.reopen()
 	a.wantTrueTimes()

@@ -13,6 +13,7 @@ import (
 // The spells must be written when a clock steps, whatever the state of the disk. So when their file cannot be
 // replaced, its content goes to one half of the spare file, which is overwritten in place and needs no room. The
 // halves are used in turn, and each is a page larger than the last content that had room. The highest number counts.
+// Otherwise the first half has a copy, since no event could be corrected if the only record of its clock were damaged.
 
 const spareFile = "spare"
 
@@ -20,7 +21,8 @@ const spareFile = "spare"
 type spellFiles struct {
 	fs          disk.FS
 	path, spare string
-	spareUsed   bool
+	spareUsed   bool  // it may have content that the other file lacks
+	copied      bool  // it had a copy when it was read
 	nextHalf    int64 // the other has the newest content
 }
 
@@ -37,6 +39,7 @@ func (f *spellFiles) read() (newest []byte, err error) {
 		}
 	}
 	var highest uint64
+	f.spareUsed, f.copied = false, false
 	for i, data := range [][]byte{files[0], files[1], files[1][len(files[1])/2:]} {
 		var content struct{ Number uint64 }
 		if err := decodeUpTo(spellsVersion, data, &content); errors.Is(err, errVersion) {
@@ -44,8 +47,11 @@ func (f *spellFiles) read() (newest []byte, err error) {
 		} else if err != nil {
 			continue
 		}
-		if f.spareUsed = f.spareUsed || i > 0; newest == nil || content.Number > highest {
-			newest, highest, f.nextHalf = data, content.Number, int64(i%2)
+		switch {
+		case newest == nil || content.Number > highest:
+			newest, highest, f.nextHalf, f.spareUsed = data, content.Number, int64(i%2), i > 0
+		case content.Number == highest:
+			f.copied, f.nextHalf = true, int64(i%2)
 		}
 	}
 	return newest, nil
@@ -59,7 +65,7 @@ func (f *spellFiles) write(content any) error {
 	}
 	data := frameAs(spellsVersion, text)
 	if err = disk.Replace(f.fs, f.path, data); err == nil {
-		f.reserve(len(data))
+		f.reserve(data)
 		return nil
 	}
 	if f.writeSpare(data) == nil {
@@ -68,9 +74,9 @@ func (f *spellFiles) write(content any) error {
 	return err
 }
 
-// reserve clears the spare file, which must not have the newest content, and makes it large enough.
+// reserve leaves the spare file with only a copy of what the other has, and makes it large enough.
 // If it cannot, the next write tries again.
-func (f *spellFiles) reserve(contentBytes int) {
+func (f *spellFiles) reserve(data []byte) {
 	file, err := f.fs.Open(f.spare)
 	if errors.Is(err, fs.ErrNotExist) {
 		file, err = f.fs.Create(f.spare)
@@ -78,12 +84,18 @@ func (f *spellFiles) reserve(contentBytes int) {
 	if err != nil {
 		return
 	}
-	want := int64(2 * (contentBytes + -contentBytes&(pageBytes-1) + pageBytes))
-	if size, err := file.Size(); err == nil && (size < want || f.spareUsed) {
-		_, err = file.WriteAt(make([]byte, max(size, want)), 0)
-		f.spareUsed = f.spareUsed && err != nil
+	defer file.Close() // it is only a copy
+	want := int64(2 * (len(data) + -len(data)&(pageBytes-1) + pageBytes))
+	size, err := file.Size()
+	if err != nil || len(data) == 0 && size >= want {
+		return
 	}
-	_ = file.Close() // nothing in it counts
+	halves := make([]byte, max(size, want))
+	copy(halves, data)
+	if _, err = file.WriteAt(halves, 0); err == nil && len(data) > 0 {
+		f.spareUsed, f.nextHalf = false, 1
+		_ = errors.Join(file.Sync(), f.fs.SyncDir(filepath.Dir(f.spare)))
+	}
 }
 
 // writeSpare leaves the content for the next process even if the sync fails, as long as the machine stays up.
@@ -108,6 +120,6 @@ func (f *spellFiles) writeSpare(data []byte) error {
 func (f *spellFiles) remove() error {
 	f.spareUsed = false
 	err := errors.Join(removeIfThere(f.fs, f.spare), removeIfThere(f.fs, f.path), f.fs.SyncDir(filepath.Dir(f.path)))
-	f.reserve(0)
+	f.reserve(nil)
 	return err
 }

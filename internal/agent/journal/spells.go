@@ -184,8 +184,8 @@ func (s *spells) newName(floor event.Time) event.Time {
 	return s.Last
 }
 
-// load goes on without a file that is damaged, as the events are worth more than their times.
-func (s *spells) load() error {
+// read goes on without them if every copy is damaged, as the events are worth more than their times.
+func (s *spells) read() error {
 	data, err := s.files.read()
 	if err != nil {
 		return err
@@ -193,10 +193,19 @@ func (s *spells) load() error {
 	if decodeUpTo(spellsVersion, data, s) != nil {
 		s.List, s.Last, s.Aliases, s.Walls = nil, event.Unset, nil, nil
 	}
-	if s.newNames = s.files.spareUsed; !s.files.spareUsed { // what that has may not have been synced
-		s.files.reserve(len(data))
+	if s.newNames = s.files.spareUsed; !s.files.spareUsed && !s.files.copied { // what only the spare has may not have been synced
+		s.files.reserve(data)
 	}
 	return nil
+}
+
+// load is read for a start. It writes them again if only the spare file has them.
+func (s *spells) load() error {
+	err := s.read()
+	if err == nil && s.files.spareUsed {
+		_ = s.save() // secure tries again
+	}
+	return err
 }
 
 // pendingThisBoot reports whether the newest spell of the present boot has yet to be shifted.
@@ -233,7 +242,7 @@ func (s *spells) secure() error {
 // see, and so needs the spells as they were last saved. They only gain the errors that this boot has measured.
 func (s *spells) saveWallsAlone(at reading, now clock.Now, floor event.Time) error {
 	filed := spells{files: s.files, bootID: s.bootID}
-	if err := filed.load(); err != nil {
+	if err := filed.read(); err != nil {
 		return err
 	}
 	for i := range filed.List {

@@ -1,0 +1,33 @@
+package journal
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// loseSpells deletes every copy of them.
+func (a *away) loseSpells() {
+	a.must(a.disk.Remove("/j/" + spellsFile))
+	a.must(a.disk.Remove("/j/" + spareFile))
+}
+
+// The files are struck in turn, with a start between that must make good the first.
+func TestP9ADamagedFileOfSpellsLeavesNoEventUncorrected(t *testing.T) {
+	for _, off := range []time.Duration{-time.Hour, time.Hour} {
+		for _, files := range [][]string{{spellsFile}, {spareFile, spellsFile}, {spellsFile, spareFile}} {
+			t.Run(fmt.Sprint(off, files), func(t *testing.T) {
+				a := newAway(t, 1)
+				a.reboot(off)
+				a.work()
+				for _, name := range files {
+					a.disk.CrashKeeping(0)
+					a.disk.FlipBitAt("/j/"+name, metaHead+5)
+					a.wait(time.Minute)
+					a.reopen()
+				}
+				a.wantTrueTimes()
+			})
+		}
+	}
+}
