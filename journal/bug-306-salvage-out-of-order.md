@@ -14,7 +14,7 @@
 
 **Cost.** The copy takes its space for longer, and is read once more for each round of declarations. A survivor that restarts meanwhile causes one more change of leader. Replicas' hellos and the survivor's note have new fields.
 
-**What is left.** The kept events are on one disk. If that is away from the declaration until the watermark has moved on, or a second recovery goes back again first, the declared loss covers them too.
+**What is left.** The kept events are on one disk. If that is away from the declaration until the watermark has moved on, the declared loss covers them too.
 
 **Tests.** `TestP2NoSalvagedEventOvertakesOneThatItsJournalSends` and `TestP1EventsAfterAHoleOutliveTheLossOfTheirEpoch` fail without the fix. `TestP1ASurvivorKeepsItsPartsAndTheLeadUntilTheyAreNotNeeded` covers the replicas' side. `TestP1DamageOnASurvivorTakesOnlyItsOwnEvents` asked for the wrong order: it now wants the same names after the declaration, and only the first before it. The tester's script passes, also with `adopt`.
 `TestP1WithADamagedSurvivor` is the simulation with a recovery from a damaged log, and `TestSeedsSalvageAndKeepEvents` checks that it reaches both passes.

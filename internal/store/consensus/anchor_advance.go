@@ -65,9 +65,10 @@ func (f *files) advanceAnchor(a *advance, keep uint64) (at position, wrote bool,
 		}
 		for i := 0; i < len(entries) && err == nil; i++ {
 			e := entries[i]
-			if cp.At = (position{e.Term, e.Index}); e.Index > a.founders.Index && cp.Members.Index <= a.founders.Index {
+			if e.Index > a.founders.Index && min(cp.Members.Index, cp.At.Index) <= a.founders.Index {
 				cp.Members = a.founders
 			}
+			cp.At = position{e.Term, e.Index}
 			if pb.EntryType(e.Type) == pb.EntryNormal {
 				err = apply(e.Index, e.Term, e.Data)
 			} else if err = apply(e.Index, e.Term, nil); e.Index > a.founders.Index {

@@ -76,6 +76,7 @@ type CutEntry struct {
 	Term    uint64
 	Data    []byte
 	Applied bool
+	Part    bool // Data is a part that was saved with the earlier note. These come last.
 }
 
 // Salvage gives each leader the parts from GiveUp, from the first.

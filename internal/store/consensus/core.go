@@ -363,7 +363,8 @@ func (c *Core) startRaft() error {
 	if err := c.app.Restore(c.state.Charter.Identity, cp.At.Index, data); err != nil {
 		return fmt.Errorf("restoring the checkpoint in %s: %w", c.cfg.Dir, err)
 	}
-	if cp.Members.Index > founders.Index {
+	// One from before this life can have the founders of a life that was cut shorter since.
+	if min(cp.Members.Index, cp.At.Index) > founders.Index {
 		c.members = cp.Members
 		c.learnRoster(cp.Members)
 	}

@@ -56,6 +56,7 @@ func (c *Core) giveUp(shared uint64) func() []byte {
 	}
 	// The parts need room a second time, in the log.
 	note, room := c.app.GiveUp(old.note), c.space/2
+	inherits := old.owed && c.state.Charter.comesFrom(old.Life)
 	return func() []byte {
 		save := func(part []byte) bool {
 			err := errors.New("the disk has no room for a copy")
@@ -69,16 +70,23 @@ func (c *Core) giveUp(shared uint64) func() []byte {
 			head.Parts++
 			return true
 		}
-		c.warnOn("cannot remove the entries that an earlier recovery kept", c.files.removeParts(old.givenUpHead))
+		if !inherits { // or they go with the new ones
+			c.warnOn("cannot remove the entries that an earlier recovery kept", c.files.removeParts(old.givenUpHead))
+		}
 		data := note(func(yield func(CutEntry) bool) {
-			c.files.cutEntries(min(applied, shared), applied, head.Through, yield)
+			more := c.files.cutEntries(min(applied, shared), applied, head.Through, yield)
+			for i := 0; more && inherits && i < old.Parts; i++ {
+				part, err := c.files.readPart(old.partName(i))
+				c.warnOn("cannot read some entries that an earlier recovery kept", err)
+				more = err != nil || yield(CutEntry{Data: part, Part: true})
+			}
 		}, save)
 		return encodeJSON(kindGivenUp, head, data)
 	}
 }
 
 // cutEntries yields the App's entries after one index, up to another, and those that cannot be read.
-func (f *files) cutEntries(after, applied, through uint64, yield func(CutEntry) bool) {
+func (f *files) cutEntries(after, applied, through uint64, yield func(CutEntry) bool) bool {
 	for index := after + 1; index <= through; {
 		entries, _ := f.log.Read(index, through+1, maxMessageBytes)
 		if len(entries) == 0 { // the read may have failed only once
@@ -86,17 +94,26 @@ func (f *files) cutEntries(after, applied, through uint64, yield func(CutEntry) 
 		}
 		if len(entries) == 0 {
 			if !yield(CutEntry{Applied: index <= applied}) {
-				return
+				return false
 			}
 			index++
 		}
 		for _, e := range entries {
-			if isApps(e) && !yield(CutEntry{e.Term, e.Data, index <= applied}) {
-				return
+			if isApps(e) && !yield(CutEntry{Term: e.Term, Data: e.Data, Applied: index <= applied}) {
+				return false
 			}
 			index++
 		}
 	}
+	return true
+}
+
+func (f *files) readPart(name string) ([]byte, error) {
+	data, err := disk.ReadFile(f.fs, filepath.Join(f.dir, name))
+	if err != nil {
+		return nil, err
+	}
+	return decodeJSON(data, kindGivenUp, new(struct{}))
 }
 
 func (f *files) partNames() ([]string, error) {
@@ -209,13 +226,10 @@ func (r partReader) Next() (part []byte, more bool) {
 // readPart passes over a part that stays unreadable. Its hosts are then waited for, as if it had not been saved.
 func (c *Core) readPart(i int) {
 	g := &c.givenUp
-	path := filepath.Join(c.files.dir, g.partName(i))
+	name := g.partName(i)
 	var part []byte
-	c.chore(&g.reading, func() error {
-		data, err := disk.ReadFile(c.files.fs, path)
-		if err == nil {
-			part, err = decodeJSON(data, kindGivenUp, new(struct{}))
-		}
+	c.chore(&g.reading, func() (err error) {
+		part, err = c.files.readPart(name)
 		return err
 	}, func(err error) {
 		switch {

@@ -150,3 +150,28 @@ func (n *node) recoversApart() {
 		return err == nil
 	})
 }
+
+// The scrub has found only the later of two damaged entries. The other is there already, or comes as the log is cut.
+func TestP1ASurvivorSalvagesAllThatFollowsTwoDamagedEntries(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		c, n, awaited := survives(t, 2000)
+		first, second := awaited+5, awaited+15
+		want := slices.DeleteFunc(n.appsEntries(first+1), func(index uint64) bool { return index == second })
+		n.salvages = true
+		if !late {
+			n.rots(first)
+		}
+		if n.findsRot(second); late {
+			n.rots(first)
+		}
+		n.recovers()
+		if c.runFor(3 * damageSettles); late {
+			n.recovers()
+		}
+		c.until("the salvage", func() bool { return n.salvageEnded && !n.givenUp.hasParts })
+		got := slices.DeleteFunc(n.salvaged, func(index uint64) bool { return index < first }) // those are in the log too
+		if len(got) < len(want) || !slices.Equal(got[:len(want)], want) {
+			t.Errorf("late %t: it salvages %v, want %v", late, got, want)
+		}
+	}
+}

@@ -337,6 +337,9 @@ func (c *Core) keptEntries() (uint64, error) {
 	if (!whole || rewinds || c.blockedByDamage()) && (len(c.damage) == 0 || c.now.Boot-c.damagedAt < damageSettles) {
 		return 0, cell.Errorf(cell.Unavailable, "%s cannot read the end of its log, and is trying again", c.cfg.Addr)
 	}
+	if (rewinds || c.blockedByDamage()) && c.needsSurvey() {
+		return 0, cell.Errorf(cell.Unavailable, "%s is looking for earlier damage in its log", c.cfg.Addr)
+	}
 	for _, d := range c.damage {
 		if d.To > origin.Index {
 			kept = min(kept, d.From-1)

@@ -64,6 +64,43 @@ func (c *Core) checkTail() {
 	}, c.readFailed)
 }
 
+// needsSurvey reports whether a recovery might cut the log at damage that is not the first. The scrub starts anywhere.
+func (c *Core) needsSurvey() bool {
+	return len(c.damage) > 0 && !c.surveyed && c.holds(c.restored) && (c.alone() || c.leader == 0 && c.now.Boot-c.damagedAt > peerSilence)
+}
+
+// survey reads what a recovery would apply again or leave for a reader, up to the last known damage.
+func (c *Core) survey() {
+	from, to := uint64(1), uint64(0)
+	for _, at := range c.anchors { // the latest that is before all that is awaited
+		if at.Index < c.app.Awaited() && at.Index <= c.origin().Index {
+			from = max(from, at.Index+1)
+		}
+	}
+	for _, d := range c.damage {
+		to = max(to, d.From)
+	}
+	var found []error
+	c.chore(&c.surveying, func() error {
+		for from != 0 && from < to && len(found) < maxDamage {
+			next, err := c.files.log.Scrub(from, scrubBytes)
+			if err != nil {
+				found = append(found, err)
+			}
+			if next <= from {
+				break
+			}
+			from = next
+		}
+		return nil
+	}, func(error) {
+		c.surveyed = true
+		for _, err := range found {
+			c.readFailed(err)
+		}
+	})
+}
+
 // askForRepair asks the next peer for the next span.
 func (c *Core) askForRepair() {
 	first := c.files.log.FirstIndex()

@@ -43,6 +43,7 @@ type upkeep struct {
 	arriving                  *checkpoint // from a peer, so far
 	scrubFrom                 uint64
 	tailChecked, checkingTail bool
+	surveyed, surveying       bool
 	scrubbedFirst             bool // this pass began at the oldest entry
 
 	damage    []span
@@ -97,6 +98,9 @@ func (c *Core) tickUpkeep() {
 	}
 	if !c.tailChecked && c.leader == 0 && c.applied.Index < c.durable && c.now.Boot-max(c.ledAt, c.listeningSince) > peerSilence {
 		c.checkTail()
+	}
+	if c.surveyed = c.surveyed && len(c.damage) > 0; c.needsSurvey() && !c.surveying {
+		c.survey()
 	}
 	if len(c.damage) > 0 && c.repairTimer.due(c.now, retryEvery) {
 		c.askForRepair()

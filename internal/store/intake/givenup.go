@@ -22,7 +22,7 @@ type cutOff struct {
 	epochs map[event.Producer]*wire.GivenUpEpoch
 	named  map[event.Producer]bool // its names are still known
 
-	saved         map[event.Producer][]uint64
+	saved         map[event.Producer][]runs.Range
 	save          func([]byte) bool // nil once it has failed
 	part          wire.Entry
 	bytes, weight int
@@ -32,16 +32,26 @@ type cutOff struct {
 func (c *Core) GiveUp(earlier []byte) func(iter.Seq[consensus.CutEntry], func([]byte) bool) []byte {
 	applied := c.applied.Snapshot()
 	return func(entries iter.Seq[consensus.CutEntry], save func([]byte) bool) []byte {
-		cut := &cutOff{epochs: map[event.Producer]*wire.GivenUpEpoch{}, named: map[event.Producer]bool{}, saved: map[event.Producer][]uint64{}, save: save}
+		cut := &cutOff{epochs: map[event.Producer]*wire.GivenUpEpoch{}, named: map[event.Producer]bool{}, saved: map[event.Producer][]runs.Range{}, save: save}
 		for p := range applied.Producers(event.Producer{}, true) {
 			cut.add(&wire.GivenUpEpoch{Enrolled: p.Enrolled, Seq: uint64(p.Seq), State: p.State, Naming: namingOf(p, p.Runs)})
 		}
+		var inherited map[event.Producer]bool
 		for e := range entries {
-			cut.take(e)
+			if !e.Part {
+				cut.take(e)
+				continue
+			}
+			if inherited == nil {
+				inherited = cut.inherit(givenUpIn(earlier))
+			}
+			var part wire.Entry
+			must(proto.Unmarshal(e.Data, &part))
+			cut.keepAll(part.Batches, part.Clues, inherited)
 		}
 		cut.savePart() // even an empty one, as epochs may have left with no more events
 		for id, e := range cut.epochs {
-			e.Saved = runs.RangesOf(cut.saved[id]).Through(event.Seq(e.Seq)).Wire()
+			e.Saved = runs.Union(cut.saved[id]).Through(event.Seq(e.Seq)).Wire()
 			e.Partial = !cut.named[id] && e.State != wire.State_STATE_RETIRED && e.State != wire.State_STATE_LOST
 		}
 		for _, e := range givenUpIn(earlier) {
@@ -73,18 +83,16 @@ func (cut *cutOff) take(from consensus.CutEntry) {
 	if e.Term != from.Term {
 		return
 	}
-	clues := map[landingAt]*wire.LandingClues{}
-	for _, c := range e.Clues {
-		clues[landingAt{event.Producer{Host: c.Host, Epoch: event.Epoch(c.Epoch)}, event.Seq(c.FirstSeq)}] = c
-	}
+	var batches []*wire.Landing
 	for _, b := range e.Landings {
 		if id := (event.Producer{Host: string(b.Host), Epoch: b.Epoch}); b.Count > 0 {
 			if known := cut.epochs[id]; cut.named[id] {
 				known.Seq = max(known.Seq, uint64(b.FirstSeq)+uint64(b.Count)-1)
 			}
-			cut.keep(b.Wire(), clues[landingAt{id, b.FirstSeq}])
+			batches = append(batches, b.Wire())
 		}
 	}
+	cut.keepAll(batches, e.Clues, nil)
 	if !from.Applied {
 		cut.follow(e)
 	}
@@ -148,6 +156,55 @@ func (cut *cutOff) leave(id event.Producer, last *wire.Departure, state wire.Sta
 	}
 }
 
+// keepAll keeps the batches of some epochs, or of all if only is nil.
+func (cut *cutOff) keepAll(batches []*wire.Landing, all []*wire.LandingClues, only map[event.Producer]bool) {
+	clues := map[landingAt]*wire.LandingClues{}
+	for _, c := range all {
+		clues[landingAt{event.Producer{Host: c.Host, Epoch: event.Epoch(c.Epoch)}, event.Seq(c.FirstSeq)}] = c
+	}
+	for _, b := range batches {
+		if id := (event.Producer{Host: b.Host, Epoch: event.Epoch(b.Epoch)}); only == nil || only[id] {
+			cut.keep(b, clues[landingAt{id, event.Seq(b.FirstSeq)}])
+		}
+	}
+}
+
+// inherit takes over the epochs of which an earlier note knows more, as its parts had yet to land. It passes
+// over a host that has since landed other events, which may be retries of those.
+func (cut *cutOff) inherit(earlier []*wire.GivenUpEpoch) map[event.Producer]bool {
+	old, movedOn, taken := runs.Set{}, map[string]bool{}, map[event.Producer]bool{}
+	for _, e := range earlier {
+		old.AddAll(namesOf(e))
+	}
+	for id, e := range cut.epochs {
+		movedOn[id.Host] = movedOn[id.Host] || len(namesOf(e).Without(old)) > 0
+	}
+	for _, e := range earlier {
+		id := producerOf(e.Enrolled)
+		if e.Naming == nil || movedOn[id.Host] {
+			continue
+		}
+		switch known := cut.epochs[id]; {
+		case known == nil:
+			cut.add(e)
+		case known.Seq > e.Seq || known.State == wire.State_STATE_RETIRED || known.State == wire.State_STATE_LOST || known.Naming.Closed,
+			uint64(tableOf(known.Naming).Shared(tableOf(e.Naming))) < known.Seq:
+			continue
+		default:
+			known.Seq, known.State, known.Naming = e.Seq, e.State, e.Naming
+		}
+		taken[id], cut.named[id] = true, !e.Partial
+	}
+	return taken
+}
+
+func namesOf(e *wire.GivenUpEpoch) runs.Set {
+	if e.Naming == nil {
+		return nil
+	}
+	return tableOf(e.Naming).Names(runs.Between(0, event.Seq(e.Seq)))
+}
+
 func (cut *cutOff) keep(b *wire.Landing, clues *wire.LandingClues) {
 	if clues != nil {
 		cut.part.Clues, cut.bytes = append(cut.part.Clues, clues), cut.bytes+proto.Size(clues)
@@ -162,11 +219,11 @@ func (cut *cutOff) keep(b *wire.Landing, clues *wire.LandingClues) {
 func (cut *cutOff) savePart() {
 	if cut.save != nil && cut.save(marshal(&cut.part)) {
 		for _, b := range cut.part.Batches {
-			id, after := event.Producer{Host: b.Host, Epoch: event.Epoch(b.Epoch)}, b.FirstSeq-1
-			if ends := cut.saved[id]; len(ends) > 0 && ends[len(ends)-1] == after {
-				ends[len(ends)-1] += uint64(b.Count)
+			id, after := event.Producer{Host: b.Host, Epoch: event.Epoch(b.Epoch)}, event.Seq(b.FirstSeq-1)
+			if saved := cut.saved[id]; len(saved) > 0 && saved[len(saved)-1].Through == after {
+				saved[len(saved)-1].Through += event.Seq(b.Count)
 			} else {
-				cut.saved[id] = append(ends, after, after+uint64(b.Count))
+				cut.saved[id] = append(saved, runs.Range{After: after, Through: after + event.Seq(b.Count)})
 			}
 		}
 	} else {

@@ -25,7 +25,7 @@ func (s *salvage) watchNewcomers(head *ledger.Ledger) {
 		}
 		n := s.hosts[host]
 		n.epochs = append(n.epochs, e)
-		n.old.AddAll(e.table.Names(runs.Between(0, event.Seq(e.Seq))))
+		n.old.AddAll(namesOf(e.GivenUpEpoch))
 	}
 	for host, n := range s.hosts {
 		landed := head.Landed(host).Without(n.old)

@@ -14,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/clue"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -200,5 +201,50 @@ func TestP1NoKeptEventLandsAfterItsRetry(t *testing.T) {
 		if got := uint64(r.follower.applied.Landed("h")[kept].Count()); got != c.want {
 			t.Errorf("%+v: %d kept events land", c, got)
 		}
+	}
+}
+
+// The first recovery knows only of the later damage, and its life stops at the earlier.
+func TestP1ARepeatedRecoveryKeepsWhatTheFirstHadSalvaged(t *testing.T) {
+	r := newRig(t)
+	live := r.enrol("live")
+	saved := r.now.Wall
+	anchor, first := r.follower.Checkpoint(), len(r.log)
+	live.send(saved, saved)
+	r.settle()
+	between := len(r.log)
+	wiped := r.enrol("wiped")
+	wiped.send(r.now.Wall, r.now.Wall)
+	r.settle()
+	second := len(r.log)
+	live.send(saved, saved)
+	r.settle()
+	after := len(r.log)
+	wiped.send(r.now.Wall, r.now.Wall, r.now.Wall)
+	wiped.retire()
+	late := r.enrol("late")
+	late.send(r.now.Wall, r.now.Wall)
+	late.retire()
+
+	var earlier []consensus.CutEntry
+	note := r.follower.GiveUp(nil)(r.cut(second, after, len(r.log), true), func(part []byte) bool {
+		earlier = append(earlier, consensus.CutEntry{Data: part, Part: true})
+		return true
+	})
+	blocked := New(Config{})
+	r.check(blocked.Restore(r.id, 0, anchor))
+	r.parts = new(parts)
+	r.givenUp = blocked.GiveUp(note)(slices.Values(append(slices.Collect(r.cut(first, between, second, false)), earlier...)), func(part []byte) bool {
+		r.parts.all = append(r.parts.all, part)
+		return true
+	})
+	r.id.Life, r.id.Published = 3, r.now.Wall
+	r.restart(anchor)
+	r.settle()
+	wiped.wantLanded(3)
+	late.wantLanded(1)
+	live.wantLanded(0)
+	if l := r.follower.applied; len(l.Minimum()) != 1 {
+		t.Errorf("%d epochs are waited for", len(l.Minimum()))
 	}
 }
