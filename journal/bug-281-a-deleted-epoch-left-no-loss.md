@@ -10,6 +10,6 @@
 
 **Cost.** A larger state and hello for a host that rejoins often.
 
-**What is left.** A journal that has had more than 64 epochs, or 16,384 spans of runs in them, since the survivor's end and has deleted them all still forgets the oldest. The state and the hello must have a bound.
+**Beyond those.** The state and the hello must have a bound, so a journal forgets epochs before the last 64, or 16,384 spans of runs. At first that was silent too. The hello now gives each epoch's parent, which the journal already kept. A recovered cell that has heard of neither the oldest epoch in a hello nor its parent enrols a debt, which stalls until a loss is declared. A cell that knows the parent has every earlier enrolment, as its log is a prefix. The stall is needless if the forgotten epochs were empty.
 
-**Test.** `TestP1AnEpochWhoseSegmentsAreGoneStillOwesItsEvents`.
+**Tests.** `TestP1AnEpochWhoseSegmentsAreGoneStillOwesItsEvents` and `TestP1EpochsThatAJournalHasForgottenEndAsALoss`.

@@ -87,7 +87,7 @@ func (s *Shipper) epochs() []*wire.JournalEpoch {
 func describeEpoch(epoch event.Epoch, e journal.Enrolment, floor event.Time, saved event.Seq) *wire.JournalEpoch {
 	described := &wire.JournalEpoch{
 		Epoch: uint32(epoch), JournalId: e.JournalID, EnrolFloor: int64(floor), Runs: e.Runs.Wire(),
-		Saved: uint64(saved), Copy: e.Shared != nil, OwesLoss: e.OwesLoss,
+		Saved: uint64(saved), Copy: e.Shared != nil, OwesLoss: e.OwesLoss, Parent: uint32(e.Parent),
 	}
 	if b := e.Branch; b != nil {
 		described.Branch = &wire.Branch{Epoch: uint32(b.Epoch), Seq: uint64(b.Seq)}

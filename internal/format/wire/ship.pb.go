@@ -600,6 +600,7 @@ type JournalEpoch struct {
 	Copy          bool          `protobuf:"varint,7,opt,name=copy,proto3" json:"copy,omitempty"`                         // another run may have saved more under this epoch
 	GivenUp       bool          `protobuf:"varint,8,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`    // the journal can send no more of this earlier epoch
 	OwesLoss      bool          `protobuf:"varint,9,opt,name=owes_loss,json=owesLoss,proto3" json:"owes_loss,omitempty"` // saved events are gone whose names are not known
+	Parent        uint32        `protobuf:"varint,10,opt,name=parent,proto3" json:"parent,omitempty"`                    // the journal's epoch before this one, which it may have forgotten
 	Withdrawn     []*Withdrawal `protobuf:"bytes,20,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`               // the requests for an epoch to follow this one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -696,6 +697,13 @@ func (x *JournalEpoch) GetOwesLoss() bool {
 		return x.OwesLoss
 	}
 	return false
+}
+
+func (x *JournalEpoch) GetParent() uint32 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
 }
 
 func (x *JournalEpoch) GetWithdrawn() []*Withdrawal {
@@ -2150,7 +2158,7 @@ const file_ship_proto_rawDesc = "" +
 	"\x05clock\x18- \x01(\x10R\x05clock\x12\x16\n" +
 	"\x06sealed\x18< \x01(\bR\x06sealed\x12\x19\n" +
 	"\bgrace_ms\x18F \x01(\rR\agraceMs\x12\x1e\n" +
-	"\vmax_skew_ms\x18G \x01(\rR\tmaxSkewMsJ\x04\b\x04\x10\bJ\x04\b\t\x10\x0eJ\x04\b\x0f\x10\x10\"\xc8\x02\n" +
+	"\vmax_skew_ms\x18G \x01(\rR\tmaxSkewMsJ\x04\b\x04\x10\bJ\x04\b\t\x10\x0eJ\x04\b\x0f\x10\x10\"\xe0\x02\n" +
 	"\fJournalEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -2162,7 +2170,9 @@ const file_ship_proto_rawDesc = "" +
 	"\x05saved\x18\x06 \x01(\x04R\x05saved\x12\x12\n" +
 	"\x04copy\x18\a \x01(\bR\x04copy\x12\x19\n" +
 	"\bgiven_up\x18\b \x01(\bR\agivenUp\x12\x1b\n" +
-	"\towes_loss\x18\t \x01(\bR\bowesLoss\x122\n" +
+	"\towes_loss\x18\t \x01(\bR\bowesLoss\x12\x16\n" +
+	"\x06parent\x18\n" +
+	" \x01(\rR\x06parent\x122\n" +
 	"\twithdrawn\x18\x14 \x03(\v2\x14.plimsoll.WithdrawalR\twithdrawn\"Y\n" +
 	"\n" +
 	"Withdrawal\x12\x1d\n" +

@@ -140,6 +140,7 @@ func (a *admission) readClaims() error {
 		}
 		claims = append(claims, c)
 	}
+	claims[0].OwesLoss = claims[0].OwesLoss || a.lacksForebears(claims[0])
 	a.earlier, a.present = claims[:len(claims)-1], claims[len(claims)-1]
 	return nil
 }
@@ -219,8 +220,10 @@ func (a *admission) owe(c *claim, missing runs.Set) {
 	for _, p := range a.draft.head.Epochs(a.hello.Host) {
 		missing = missing.Without(p.Owes)
 	}
-	if c.producer != nil && c.producer.State == wire.State_STATE_LOST {
-		missing = missing.Without(a.draft.head.Bills().All()) // they were saved before that loss was declared again
+	// Those that need not land get an epoch too. It retires at once, and so later lives know of them.
+	if rest := missing.Without(writtenOff(a.draft.head, c.producer)); rest.Count() < missing.Count() {
+		a.enrolDebt(c, missing.Without(rest))
+		missing = rest
 	}
 	if len(missing) > 0 {
 		a.enrolDebt(c, missing)
@@ -401,7 +404,7 @@ func (c *Core) retireSettled(d *draft, host string) {
 	}
 	landed := d.head.Landed(host)
 	for _, p := range slices.Clone(members) {
-		if p.Closed && len(p.Owes.Without(landed)) == 0 {
+		if p.Closed && len(p.Owes.Without(landed)) == 0 || isWrittenOff(d.head, p, landed) {
 			d.retire(p)
 		}
 	}

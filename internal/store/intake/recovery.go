@@ -139,7 +139,11 @@ func (c *Core) TakeBills(part *wire.Bills, from event.Time, done func(error), no
 		part.Runs = slices.DeleteFunc(part.Runs, func(r *wire.BilledRun) bool {
 			return slices.ContainsFunc(d.head.Epochs(r.Host), func(p *ledger.Producer) bool { return p.Runs.Has(runs.ID(r.Run)) })
 		})
-		return d.control(&wire.Control{Change: &wire.Control_Bills{Bills: part}})
+		err := d.control(&wire.Control{Change: &wire.Control_Bills{Bills: part}})
+		if err == nil && part.Before != 0 {
+			c.retireWrittenOff(d)
+		}
+		return err
 	}, done, now)
 }
 

@@ -1,0 +1,50 @@
+package intake
+
+import (
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/ledger"
+)
+
+// writtenOff is the names for which nothing is owed if they are p's. An event that was billed is from before
+// the recovery, so a loss that has been declared again covers it. p may be nil.
+func writtenOff(head *ledger.Ledger, p *ledger.Producer) runs.Set {
+	if p == nil || p.State != wire.State_STATE_LOST {
+		return nil
+	}
+	return head.Bills().All()
+}
+
+// isWrittenOff reports whether p is a debt that waits only for such events.
+func isWrittenOff(head *ledger.Ledger, p *ledger.Producer, landed runs.Set) bool {
+	if !isDebt(p) {
+		return false
+	}
+	of := head.Producer(event.Producer{Host: p.Host, Epoch: event.Epoch(p.Enrolled.Branch.GetEpoch())})
+	return len(p.Owes.Without(landed).Without(writtenOff(head, of))) == 0
+}
+
+// retireWrittenOff follows the bills, as a journal may have connected before them.
+func (c *Core) retireWrittenOff(d *draft) {
+	var hosts []string
+	for _, p := range d.head.Minimum() {
+		if isDebt(p) {
+			hosts = append(hosts, p.Host)
+		}
+	}
+	slices.Sort(hosts)
+	for _, host := range slices.Compact(hosts) {
+		c.retireSettled(d, host)
+	}
+}
+
+// lacksForebears reports whether a recovered cell has never heard of the oldest epoch that a journal remembers, nor of
+// the one before it. Nothing then says what that one, and any before it, had saved.
+func (a *admission) lacksForebears(oldest *claim) bool {
+	heardOf := func(p *ledger.Producer) bool { return p != nil && len(p.Enrolled.JournalId) > 0 }
+	parent := event.Producer{Host: a.hello.Host, Epoch: event.Epoch(oldest.Parent)}
+	return a.recovered() && oldest.Parent != 0 && !heardOf(oldest.producer) && !heardOf(a.draft.head.Producer(parent))
+}

@@ -1,0 +1,11 @@
+# A retry of a billed event that a recovered cell lacks is billed again
+
+**How it shows.** A meter lands and is billed, but its daemon gets no answer. The cell is recovered from a survivor that lacks it, and the host's disk is gone too. The daemon's retry goes to the host's next journal, lands at the recovery's watermark, and is billed again.
+
+**Found by** the simulation with a damaged survivor, whose seed a model traced. It needs no damage.
+
+**Cause.** A journal learns its host's other ids from the cell's log, and this one is no longer there. The biller's record names billed events by run and number, which a retry on another journal does not share.
+
+**Why it is open.** With what is kept today, the retry cannot be told from a late event that was never saved, which must be billed. Refusing all such events would lose those. The biller could keep a hash of every billed id for `--max-late`, and the recovery could pass those to the hosts. That is a row for each event in place of a range for each run, and local ids never reach it. No fix was tried.
+
+**Test.** `TestP7ARetryOfABilledEventThatARecoveryLacksIsNotBilledAgain`, marked as a known bug.
