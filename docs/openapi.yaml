@@ -199,6 +199,7 @@ paths:
                       properties:
                         tenant: {type: string}
                         sandbox: {type: string}
+                        before_boot: {type: boolean, description: "Only while the clock is unchecked: its times are by a clock from before the boot."}
                         since: {$ref: "#/components/schemas/Time"}
                         time: {$ref: "#/components/schemas/Time"}
                         lease_ms: {type: integer, format: int64}

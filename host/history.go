@@ -178,7 +178,11 @@ func (l *lifecycles) reconcile(list Running, asked event.Time, found []Found) {
 		}
 	}
 	for _, o := range list.Overtaken {
-		l.takeOvertaken(o, present)
+		if o.BeforeBoot {
+			l.takeOvertaken(o, earlier)
+		} else {
+			l.takeOvertaken(o, present)
+		}
 	}
 }
 
@@ -269,6 +273,8 @@ func (l *lifecycles) takeOvertaken(o Overtaken, offset event.Time) {
 	}
 	if s.kept = l.clock.now.Add(maxOvertaken); s.run != nil {
 		s.stale = s.run.last
+	} else if !l.past.lookedUp { // the last tracker may have died between the stop and its voids
+		s.unvoided = since
 	}
 }
 

@@ -152,3 +152,26 @@ func TestAnImageTakesBackNothingOfASandboxThatRanAgainSince(t *testing.T) {
 	}
 	script.replayInPython(t)
 }
+
+func TestAnImageTakesBackNothingThatItsOriginalLandsAfterwards(t *testing.T) {
+	original, l := quietWorld(t, nil)
+	original.change(l, false)
+	original.pass(12500 * time.Millisecond)
+	original.change(l, true)
+	original.pass(6 * time.Second)
+	events := original.events(l.Name)
+
+	image, forgotten := quietWorld(t, nil)
+	image.change(forgotten, false)
+	image.pass(2500 * time.Millisecond)
+	shared := len(image.events(l.Name))
+	forgotten.history, forgotten.size = nil, 0
+	image.powerCycle(time.Minute)
+	image.startWith(3 * time.Second)
+	image.recall(shared, events[:shared+3])
+	for _, e := range image.events(l.Name)[shared:] {
+		e.Epoch++
+		events = append(events, e)
+	}
+	testkit.KnownBug(t, 161, l.misbilled(events))
+}

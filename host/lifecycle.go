@@ -58,6 +58,7 @@ type tracked struct {
 	stale         event.Time // those after this give a wrong one
 	since         event.Time // its latest change
 	voided        event.Time // those between its stop and this have no lease
+	unvoided      event.Time // a stop that is saved, and whose voids may not be
 	listed        event.Time // the time that the journal's list gave it
 	kept          event.Time // until then, though it has stopped, as a take may come that its renews overtook too
 	waits         event.Time // in a crowd, the time of the next thing that it has to save, if that is known
@@ -238,6 +239,12 @@ func (l *lifecycles) next(s *tracked, limit int) []step {
 	}
 	if s.run != nil {
 		s.run.hear()
+	}
+	if s.unvoided != 0 {
+		if steps := l.voids(s, s.unvoided, limit); len(steps) > 0 {
+			return steps
+		}
+		s.unvoided = 0
 	}
 	if steps := l.repairs(s, limit); len(steps) > 0 {
 		return steps
@@ -446,7 +453,7 @@ func (l *lifecycles) relist(list Running, asked event.Time) {
 		}
 	}
 	for _, o := range list.Overtaken {
-		if s := l.sandboxes[o.Name]; s != nil && s.unsure {
+		if s := l.sandboxes[o.Name]; s != nil && s.unsure && !o.BeforeBoot {
 			l.takeOvertaken(o, offset)
 		}
 	}

@@ -52,6 +52,7 @@ class Overtaken(TypedDict):
     since: str
     time: str
     lease_ms: int
+    before_boot: NotRequired[bool]
 
 
 class Listing(TypedDict):

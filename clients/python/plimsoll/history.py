@@ -65,7 +65,7 @@ def reconcile(
         if not sandbox.run and sandbox.take_up:
             _take_unlisted(past, sandbox.take_up, sandbox.tasks, earlier)
     for overtaken in listing.get("overtaken", []):
-        take_overtaken(renewer, turn(Name(overtaken["tenant"], overtaken["sandbox"])), overtaken, present)
+        take_overtaken(renewer, turn(Name(overtaken["tenant"], overtaken["sandbox"])), overtaken, earlier if overtaken.get("before_boot") else present)
 
 
 def _date(task: Task, offset: int) -> None:
@@ -130,6 +130,8 @@ def take_overtaken(renewer: Renewer, sandbox: Tracked, overtaken: Overtaken, off
         task.is_new |= task.when > since
     if sandbox.run:
         sandbox.stale = sandbox.run.last
+    elif not renewer.past.looked_up:  # the last tracker may have died between the stop and its voids
+        sandbox.unvoided = since
 
 
 def _look_ahead(sandbox: Tracked, clock: Timeline) -> None:

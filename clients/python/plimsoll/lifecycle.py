@@ -145,6 +145,9 @@ class Lifecycles:
             return []
         if sandbox.run:
             sandbox.run.hear()
+        if sandbox.unvoided and (voids := self._renewer.voids(sandbox, sandbox.unvoided, limit)):
+            return voids
+        sandbox.unvoided = 0
         if repairs := self._renewer.repairs(sandbox, limit):
             return repairs
         if sandbox.take_up and (steps := Replay(self._renewer, sandbox, sandbox.take_up, self._finish).plan(limit)):
@@ -255,7 +258,7 @@ class Lifecycles:
                 sandbox.sized, sandbox.stale = [Stride(last, last)], 0
         unsure = {sandbox.name: sandbox for sandbox in self.unsure}
         for overtaken in listing.get("overtaken", []):
-            if found := unsure.get(Name(overtaken["tenant"], overtaken["sandbox"])):
+            if (found := unsure.get(Name(overtaken["tenant"], overtaken["sandbox"]))) and not overtaken.get("before_boot"):
                 take_overtaken(self._renewer, found, overtaken, offset)
         self.unsure = []
 

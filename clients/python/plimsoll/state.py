@@ -141,6 +141,7 @@ class Tracked:
     stale: int = 0  # those after this give a wrong one
     since: int = 0  # its latest change
     voided: int = 0  # those between its stop and this have no lease
+    unvoided: int = 0  # a stop that is saved, and whose voids may not be
     listed: int = 0  # the time that the journal's list gave it
     kept: int = 0  # until then, though it has stopped, as a take may come that its renews overtook too
     waits: int = 0  # in a crowd, the time of the next thing that it has to save, if that is known

@@ -37,18 +37,16 @@ func (j *Journal) RunningAt(now clock.Now) Running {
 	return r
 }
 
-// overtaken leaves out a renew that cannot be put on the present clock.
-func (j *Journal) overtaken(at reading) (list []running.Overtaken) {
-	for _, o := range j.sandboxes.Overtaken() {
-		if at.blind {
-			d := dating{callerClock: callerClock{Via: j.sandboxes.SpellOf(o.Name)}, given: o.Time}
-			if !j.spells.ofThisBoot(d, at) {
-				continue
-			}
+// overtaken puts the times that are of this boot on its present clock.
+func (j *Journal) overtaken(at reading) []running.Overtaken {
+	list := j.sandboxes.Overtaken()
+	for i := 0; at.blind && i < len(list); i++ {
+		o := &list[i]
+		d := dating{callerClock: callerClock{Via: j.sandboxes.SpellOf(o.Name)}, given: o.Time}
+		if o.BeforeBoot = !j.spells.ofThisBoot(d, at); !o.BeforeBoot {
 			by := j.byPresentClock(d, at) - o.Time
 			o.Since, o.Time = max(o.Since+by, 1), o.Time+by
 		}
-		list = append(list, o)
 	}
 	return list
 }

@@ -252,13 +252,15 @@ type Overtaken struct {
 	Name
 	Since event.Time `json:"since"` // that stop, or the latest of those
 	Renewal
+	// BeforeBoot says that its times are by the clock of an earlier boot, and the present one is unchecked.
+	BeforeBoot bool `json:"before_boot,omitzero"`
 }
 
 // Overtaken returns the sandboxes that have such a renew, by name.
 func (t *Table) Overtaken() (list []Overtaken) {
 	for e := range t.all {
 		if e.overtaking != (Renewal{}) {
-			list = append(list, Overtaken{e.name(), e.Time, e.overtaking})
+			list = append(list, Overtaken{Name: e.name(), Since: e.Time, Renewal: e.overtaking})
 		}
 	}
 	slices.SortFunc(list, func(a, b Overtaken) int { return a.compare(b.Name) })

@@ -1,0 +1,123 @@
+package host
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// unheard makes a sandbox stop, or run again, and lets it be renewed for a while. It returns the change, which the daemon has yet to hear of.
+func (w *world) unheard(l *life, d time.Duration) Change {
+	w.change(l, l.size != 0)
+	c := l.unsent[0]
+	l.history, l.unsent = l.history[:len(l.history)-1], nil
+	w.pass(d)
+	return c
+}
+
+func overtakenWorld(t *testing.T, script *transcript) (*world, *life) {
+	w, l := quietWorld(t, script)
+	w.trusting = true
+	w.change(l, false)
+	w.pass(2500 * time.Millisecond)
+	return w, l
+}
+
+// end stops a sandbox that runs, and compares its bill with what ran.
+func (w *world) end(l *life) error {
+	if l.size != 0 {
+		w.pass(2 * time.Second)
+		w.change(l, true)
+	}
+	w.trusting = false
+	w.pass(6 * time.Second)
+	if events := w.events(l.Name); billOf(events) != l.ran {
+		return fmt.Errorf("%+v is billed as %+v: %s", l.ran, billOf(events), describe(events))
+	}
+	return nil
+}
+
+func TestATakeIsRepairedHoweverLongAfterItsStopItIsHeardOf(t *testing.T) {
+	var script transcript
+	for _, restarts := range []bool{false, true} {
+		w, l := overtakenWorld(t, &script)
+		stop, take := w.unheard(l, 4*time.Second), w.unheard(l, 4*time.Second)
+		w.record(stop)
+		if w.pass(time.Second); restarts {
+			w.track(3*time.Second, nil)
+		}
+		w.pass(maxOvertaken + time.Second)
+		w.record(take)
+		testkit.Check(t, w.end(l))
+	}
+	script.replayInPython(t)
+}
+
+func TestALateTakeIsRepairedAfterARebootWhoseClockIsUnchecked(t *testing.T) {
+	var script transcript
+	w, l := overtakenWorld(t, &script)
+	stop, take := w.unheard(l, 4*time.Second), w.unheard(l, 4*time.Second)
+	w.record(stop)
+	w.pass(time.Second)
+	l.account(w.now)
+	w.cutOff = true
+	w.powerCycle(time.Minute)
+	l.since, l.history = w.now, []Change{take}
+	w.startWith(3 * time.Second)
+	w.cutOff = false
+	testkit.Check(t, w.end(l))
+	script.replayInPython(t)
+}
+
+func TestWithNoLookupALateStopIsMadeGoodThoughATrackerIsKilled(t *testing.T) {
+	var script transcript
+	for appends := 2; appends < 10; appends++ {
+		w, l := overtakenWorld(t, &script)
+		l.history = append(l.history, w.unheard(l, 6*time.Second), w.unheard(l, 4*time.Second))
+		w.plain, w.appends = true, appends
+		w.startWith(3 * time.Second)
+		w.appends = 0
+		w.startWith(3 * time.Second)
+		if err := w.end(l); err != nil {
+			t.Errorf("after %d appends, %v", appends-1, err)
+		}
+	}
+	script.replayInPython(t)
+}
+
+func TestALateStopTakesBackRenewsFromBeforeAChangeOfLease(t *testing.T) {
+	w, l := overtakenWorld(t, nil)
+	stop := w.unheard(l, 10*time.Second)
+	w.startWith(4 * time.Second)
+	w.pass(5 * time.Second)
+	l.history = append(l.history, stop)
+	w.startWith(4 * time.Second)
+	testkit.KnownBug(t, 269, w.end(l))
+}
+
+func TestALateStopTakesBackTheRenewsOfASandboxThatTheListHasDropped(t *testing.T) {
+	w, l := overtakenWorld(t, nil)
+	l.history = append(l.history, w.unheard(l, 10*time.Second))
+	other := &life{Name: Name{Tenant: "t", Sandbox: "b"}}
+	w.lives, w.crowded = append(w.lives, other), true
+	w.change(other, false)
+	w.pass(worldTick)
+	w.startWith(3 * time.Second)
+	testkit.KnownBug(t, 269, w.end(l))
+}
+
+func TestWithNoLookupADroppedSandboxIsBilledThroughAnAbsenceAfterAReboot(t *testing.T) {
+	w, l := overtakenWorld(t, nil)
+	w.cutPower(time.Minute)
+	w.pass(5 * time.Second)
+	other := &life{Name: Name{Tenant: "t", Sandbox: "b"}}
+	w.lives = append(w.lives, other)
+	w.change(other, false)
+	w.pass(worldTick)
+	w.tracker, w.crowded, w.plain = nil, true, true
+	w.pass(time.Minute)
+	w.startWith(3 * time.Second)
+	testkit.KnownBug(t, 250, w.end(l))
+}
