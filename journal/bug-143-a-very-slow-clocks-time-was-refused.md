@@ -12,10 +12,10 @@
 
 Such a start is still too old. The first fix began its renews at the latest listed event, which billed the daemon's absence before the start, and a day if nothing was listed.
 
-**Fix.** The list gives `last_event_time`, of any event that the journal has saved. If that is after the start's time and within `--max-late`, a tracker has run since without knowing of the sandbox, so the time is false. The sandbox is then woken at the tracker's start, or at its next change. To keep that evidence sound, a tracker with such a start saves its events in the order of their times.
+**Fix.** The list gives `last_event_time`, of any event that the journal has saved. If that is after the start's time, a tracker has run since without knowing of the sandbox, so the time is false. The sandbox is then woken at the tracker's start, or at its next change. To keep that evidence sound, a tracker with such a start saves its events in the order of their times.
 
 **Cost.** The time from the true start to the daemon's return goes unbilled. No fix can bill it: a clock that is three days slow a second before that return, and one that is an hour less slow an hour before it, give the start the same time, and no process was there to see either.
 
-If the journal has saved nothing for `--max-late`, the sandbox can also have run for days with no daemon, and gets a day of renews. [Promises](../docs/promises.md#what-is-not-promised) has both limits.
+If the journal has saved nothing since, the sandbox can also have run for days with no daemon, and gets a day of renews. [Promises](../docs/promises.md#what-is-not-promised) has both limits.
 
-**Tests.** `TestAStartByAVerySlowClockThatTheJournalNeverSawIsNotBilledBeforeItRan` and `TestSandboxesThatAreTooOldForANewJournalAreRenewedThoughATrackerIsKilled`.
+**Tests.** [Bug 311](bug-311-a-slow-start-on-an-idle-host.md) widened this fix. `TestAStartByAVerySlowClockThatTheJournalNeverSawIsNotBilledBeforeItRan` and `TestSandboxesThatAreTooOldForANewJournalAreRenewedThoughATrackerIsKilled`.

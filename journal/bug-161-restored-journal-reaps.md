@@ -23,3 +23,5 @@ It has just what a power cut at the image's time would leave, and that calls for
 **Ruled out.** Dropping the stop would break P1, and bill the rest of the lease. Putting it off until the cell answers would lose it if the daemon restarted after the wake. A renew with no lease in its place would leave the same gap.
 
 **Tests.** `TestAnImageThatIsCutOffTakesBackNothingThatItsOriginalLanded`, which lacked the recall and now has it, and `TestAStopAtARealPowerCutStaysThereThoughAnImageHasWokenItsSandbox`. With real processes, an image that was cut off at its boot left both bills right to a millisecond.
+
+**Still open** for events that land afterwards. A second reader judged that avoidable, with a mark on the reap and a billing rule that passes over a marked one within a run. That has not been tried. `TestAnImageTakesBackNothingThatItsOriginalLandsAfterwards` shows it.

@@ -13,3 +13,5 @@
 **Not tried.** Reading a dropped sandbox's last event from the segments would hold appends up, and fail under a short `--keep`. An id for the wake that any tracker can work out would be forgotten after `--max-late`.
 
 **Tests.** `TestADroppedSandboxIsWokenThoughATrackerDiedBetweenARebootsReapsAndWakes`, `TestATrackerBillsACrowdThroughReboots` and `TestALookupSaysWhatBecameOfASandboxThatTheListHasDropped`.
+
+**Still open** where the journal cannot tell, as under Cost. Taking such a sandbox to be awake would bill the outage of one that was not. `TestWithNoLookupADroppedSandboxIsBilledThroughAnAbsenceAfterAReboot` shows it.

@@ -8,8 +8,10 @@
 
 **Fix.** Before it saves such a stop, it says each of them again with a lease of 0, which covers nothing. A late take then repairs those that follow it, as for a size. The journal's list ignores such a renew, so a tracker that is killed meanwhile leaves the next what it needs.
 
-**Cost.** One more event for each overtaking renew, if there are two or more. A tracker knows those of an earlier one only from the last that is listed, and takes the rest to be at its interval. So it misses any from before a change of lease, and those of a sandbox that a full list has dropped. The stop must be within `--max-late`, and one in a history needs a `Recorder` with `Lookup`: with none, the first fix took back the renews of a later run.
+**Cost.** One more event for each overtaking renew, if there are two or more. The stop must be within `--max-late`. With no `Lookup`, the first fix took back the renews of a later run; [bug 318](bug-318-no-lookup-billed-the-pause.md) has the present one.
 
 **Tried.** Leaving the last renew alone had it charged up to a later adopt. Saying the stop again at each would cut short a run that a later tracker woke before them. A new billing rule would change bills that are closed.
 
 **Test.** `TestATrackerTakesBackTheRenewsThatOvertookAStop`.
+
+**Still open.** A tracker knows an earlier one's renews only from the last that is listed, and takes the rest to be at its interval. So it misses any from before a change of lease or a no from `Alive`, and all of a sandbox that a full list has dropped. A fix needs the times of each sandbox's renews, which the table's bound on memory leaves no room for in a crowd. `TestALateStopTakesBackRenewsFromBeforeAChangeOfLease` and `TestALateStopTakesBackTheRenewsOfASandboxThatTheListHasDropped` show it.
