@@ -93,10 +93,15 @@ func (h *host) noteFailedStart() {
 	if h.doubt == nil && (h.showing == nil || h.showing.bootID != h.bootID) { // no boot begins with the time
 		h.doubt = new(doubt)
 	}
+	var recorded time.Duration
+	if h.showing != nil && h.showing.bootID == h.bootID {
+		recorded = h.showing.agentBoot
+	}
 	h.noteWallIn(func() stamp {
 		at, wall := h.trueTime(), h.clock().Wall
 		return stamp{by: h, doubt: h.doubt, at: at, wall: wall, wrongBy: wall.Sub(at), bootID: h.bootID, lostTime: h.lostTime}
 	})
+	h.showing.agentBoot = recorded // it may as well not have, so the next start cannot place a step after it
 }
 
 // rivals returns the other readings of the wall clock that a caller's time could be. A daemon that
