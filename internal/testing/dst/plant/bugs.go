@@ -119,5 +119,8 @@ var byHand = map[string]test{
 	"segment goes before its ids are synced":          {"agent/journal", "TestP1IDsOutliveTheSegmentsThatMakeWay"},
 	"witness vouches for an old disk":                 {"store/consensus", "TestP1AnOldDiskAndALaggardFormNoMajority"},
 	"sync of copied entries is skipped":               {"store/consensus", "TestP1AWriteThatIsRepeatedAfterAFullDiskKeepsWhatWasAppendedEarly"},
+	"ceiling trusts pages of a failed sync":           {"agent/journal", "TestP5ACeilingWhoseSyncFailedSurvivesOnceItIsUsed"},
+	"grants: taken up from before the recovery":       {"agent/journal", "TestP10AGrantThatARecoveryBringsBackStartsAfterWhatWasPublished"},
+	"grants: landed events need one again":            {"agent/journal", "TestP10AnEventWhoseGrantWasReleasedLandsAgainAtItsTime"},
 	"commit has no receipt":                           {"agent/journal", "TestP1AKillLeavesAReceiptForEveryConfirmedCommit"},
 }
