@@ -31,9 +31,9 @@ func (j *Journal) keepInLife(given, placed *event.Event, result *Saved, d dating
 	t := given.Time
 	takenForTrue := t != event.Unset && given.Hold == "" && !at.byJournal && trueTime(placed) == t && (!at.blind || !d.unchecked())
 	nearWall := t.Sub(at.wall).Abs() <= min(lateWithin, present.Sub(t))
-	// A true time is from before a boot that has no time yet, and so before a take that the boot has seen.
-	takenSince := at.blind && t > at.wall && running.Stops(given.Type) && !last.Twice && (known || j.sandboxes.Ended(name) == moment{})
-	if takenForTrue && nearWall && (t.Add(j.opt.MaxSkew) < last.At || takenSince) && last.Precedes(given.Type) {
+	// A true time is from before a boot that has no time yet, and so before a take or stop of that boot.
+	turnedSince := at.blind && t > at.wall && last.ThisBoot
+	if takenForTrue && nearWall && (t.Add(j.opt.MaxSkew) < last.At || turnedSince) && last.Precedes(given.Type) {
 		d = dating{present: at.unchecked, given: t, callerClock: callerClock{Doubt: readNear, Delta: clock.Offset(at.time - at.wall)}}
 		if at.blind {
 			d.Doubt, d.Delta = readThere, clock.Offset(min(at.wall-t, 0))
@@ -42,6 +42,12 @@ func (j *Journal) keepInLife(given, placed *event.Event, result *Saved, d dating
 		j.placeBy(placed, d, at)
 		j.amend(given, placed, result)
 	}
-	turns[name] = last.Then(given.Type, trueTime(placed))
+	turns[name] = last.Then(given.Type, trueTime(placed), j.byThisBoot(d))
 	return d
+}
+
+// byThisBoot reports whether an unchecked clock of this boot is taken to have given an event its time.
+func (j *Journal) byThisBoot(d dating) bool {
+	p := j.spells.named(d.Via)
+	return d.Doubt != readElsewhere && (d.present || p != nil && p.BootID == j.opt.BootID)
 }

@@ -1,59 +1,81 @@
 package journal
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 )
 
-// The events are deleted, so only the file of sandboxes can tell the next agent of the claim.
-func TestP9AStopJustAheadOfASlowClockFollowsARenewedClaimAfterARestart(t *testing.T) {
-	misbilled := func(renewed, restarted bool) error {
-		a := newAway(t, 1)
-		a.keepUp(time.Hour)
-		a.save(about(event.Claim, "sb"))
-		a.wait(10 * time.Second)
-		if renewed {
-			a.save(about(event.Renew, "sb"))
+// The host boots slow and is cut off. The last event of each life is dated 8 s ahead of its clock.
+func TestP9AnEventJustAheadOfASlowBootsClockFollowsThoseOfItsBoot(t *testing.T) {
+	for _, life := range [][]event.Type{
+		{event.Claim, event.Renew},
+		{event.Claim, event.Renew, event.Renew},
+		{event.Claim, event.Claim, event.Renew},
+		{event.Claim, event.Claim, event.Reap},
+		{event.Claim, event.Hibernate, event.Wake},
+		{event.Claim, event.Hibernate, event.Hibernate, event.Wake},
+	} {
+		for _, how := range []string{"one by one", "in one append", "after a restart", "from the file"} {
+			t.Run(fmt.Sprintf("%v %s", life, how), func(t *testing.T) {
+				a := newAway(t, 1)
+				a.keepUp(time.Hour)
+				a.reboot(-10 * time.Minute)
+				var events []event.Event
+				for _, kind := range life[:len(life)-1] {
+					if events = append(events, dated(about(kind, "sb"), a.now.Wall)); how != "in one append" {
+						a.save(events...)
+						events = nil
+					}
+					a.wait(2 * time.Second)
+				}
+				if how == "from the file" {
+					a.must(a.sandboxes.save(a.history.end()))
+				}
+				if how == "after a restart" || how == "from the file" {
+					a.disk.Kill()
+					a.reopen()
+				}
+				a.save(append(events, dated(about(life[len(life)-1], "sb"), a.now.Wall.Add(8*time.Second)))...)
+				happened := a.truth
+				a.wait(time.Minute)
+				a.must(a.settle())
+				a.wantLastBilledAt(happened)
+			})
 		}
-		a.land()
-		a.dropLanded(segmentBytes)
-		a.now.Wall = a.truth.Add(-10 * time.Minute)
-		if restarted {
-			a.disk.Kill()
-			a.reopen()
-		}
-		a.must(a.settle())
-		a.wait(3 * time.Second)
-		a.save(dated(about(event.Reap, "sb"), a.now.Wall.Add(8*time.Second)))
-		a.must(a.settle())
-		return a.lastMisbilled(a.truth)
-	}
-	if err := misbilled(true, false); err != nil {
-		t.Errorf("with no restart, %v", err)
-	}
-	if err := misbilled(false, true); err != nil {
-		t.Errorf("with no renew, %v", err)
-	}
-	if err := misbilled(true, true); err != nil {
-		t.Error(err)
 	}
 }
 
-func TestP9ATakeJustAheadOfASlowClockFollowsItsStopAfterARestart(t *testing.T) {
-	a := newAway(t, 1)
-	a.save(about(event.Claim, "sb"))
-	a.keepUp(time.Hour)
-	a.save(about(event.Hibernate, "sb"))
-	a.land()
-	a.dropLanded(segmentBytes)
-	a.now.Wall = a.truth.Add(-10 * time.Minute)
-	a.disk.Kill()
-	a.reopen()
-	a.must(a.settle())
-	a.wait(3 * time.Second)
-	a.save(dated(about(event.Wake, "sb"), a.now.Wall.Add(8*time.Second)))
-	a.must(a.settle())
-	a.wantLastBilledAt(a.truth)
+// The first claim is from before the reboot, so the reap can be that run's, and late.
+func TestP9ALateStopBetweenTheTakesOfTwoBootsKeepsItsTime(t *testing.T) {
+	for _, how := range []string{"saved in its boot", "saved in a slow boot", "saved late", "in one append"} {
+		t.Run(how, func(t *testing.T) {
+			a := newAway(t, 1)
+			events := []event.Event{dated(about(event.Claim, "sb"), a.truth)}
+			if how == "saved in its boot" {
+				a.save(events...)
+				events = nil
+			}
+			if a.keepUp(time.Hour); how == "saved in a slow boot" {
+				a.reboot(-2 * time.Hour)
+				a.save(about(event.Claim, "sb"))
+				events = nil
+			}
+			if a.reboot(-10 * time.Minute); how == "saved late" {
+				a.save(events...)
+				events = nil
+			}
+			if events = append(events, about(event.Claim, "sb")); how != "in one append" {
+				a.save(events...)
+				events = nil
+			}
+			happened := a.now.Wall.Add(8 * time.Second)
+			a.save(append(events, dated(about(event.Reap, "sb"), happened))...)
+			a.wait(time.Minute)
+			a.must(a.settle())
+			a.wantLastBilledAt(happened)
+		})
+	}
 }

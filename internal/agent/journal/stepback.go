@@ -222,7 +222,7 @@ func (p placedTurn) upTo(t, limit, present event.Time, sure bool) (to event.Time
 }
 
 func (p placedTurn) then(kind event.Type, at event.Time, after event.Seq) placedTurn {
-	next := placedTurn{Turn: p.Then(kind, at), last: kind, latest: max(p.latest, at), after: after}
+	next := placedTurn{Turn: p.Then(kind, at, false), last: kind, latest: max(p.latest, at), after: after}
 	if kind == event.Renew && next.Live {
 		next.renewed = max(p.renewed, at)
 	} else if kind == event.Renew {

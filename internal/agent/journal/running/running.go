@@ -117,6 +117,7 @@ type entry struct {
 	tenantBytes int32
 	last        event.Type // zero before the first event
 	live, twice bool
+	thisBoot    bool       // see Turn
 	slow        bool       // Time is by a Slow clock, and says nothing of other clocks' times
 	turned      event.Time // see Turn
 	spell       event.Time // by whose clock Time was read, if that is known
@@ -185,26 +186,35 @@ type Turn struct {
 	Live bool
 	// Twice says that there were two takes or two stops in a row, so one between them may yet come. At is the earlier.
 	Twice bool
+	// ThisBoot says that an event of this boot has shown the state, and that no take or stop of the row is from an earlier boot.
+	// What follows is then of this boot too, though the times do not compare until its clock has been checked.
+	ThisBoot bool
 }
+
+func (e *entry) turn() Turn { return Turn{e.turned, e.live, e.twice, e.thisBoot} }
+
+// setTurn leaves Live to the caller.
+func (e *entry) setTurn(u Turn) { e.turned, e.twice, e.thisBoot = u.At, u.Twice, u.ThisBoot }
 
 // Precedes reports whether an event of that type can be expected to follow it.
 func (u Turn) Precedes(kind event.Type) bool { return u.Live == (Stops(kind) || kind == event.Renew) }
 
-// Then returns the turn after a further event.
-func (u Turn) Then(kind event.Type, at event.Time) Turn {
+// Then returns the turn after a further event, which may be known to have happened in this boot.
+func (u Turn) Then(kind event.Type, at event.Time, thisBoot bool) Turn {
 	switch {
 	case kind == event.Renew:
+		u.ThisBoot = u.ThisBoot || thisBoot && u.Live && !u.Twice
 		return u
 	case u.Precedes(kind):
-		return Turn{At: at, Live: !u.Live}
+		return Turn{At: at, Live: !u.Live, ThisBoot: thisBoot}
 	}
-	return Turn{min(u.At, at), u.Live, true}
+	return Turn{min(u.At, at), u.Live, true, u.ThisBoot && thisBoot}
 }
 
 // LastTurn returns the zero value for a sandbox that it does not know.
 func (t *Table) LastTurn(name Name) Turn {
 	if e := t.find(name); e != nil {
-		return Turn{e.turned, e.live, e.twice}
+		return e.turn()
 	}
 	return Turn{}
 }
@@ -398,6 +408,7 @@ func (t *Table) lookUp(shapes []event.Shape) []int32 {
 func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from Source, sizes []event.Value) {
 	e.convert(from)
 	old := at <= from.Until
+	thisBoot := !old && from.Spell != event.Unset && !from.Elsewhere
 	reordered := at < e.Time && (e.slow || !from.Slow) && (moved || old || e.Ended == event.Unset && at >= e.Time.Add(-reorderWindow))
 	raced := kind == event.Renew && !e.live && e.Time <= at && at <= e.Time.Add(raceWindow)
 	// A stop that was held or retried ends the renews that overtook it.
@@ -405,8 +416,8 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 	// A renew that is said again with no lease is being taken back for a stop. It starts nothing, and the list keeps its interval.
 	void := kind == event.Renew && (e.last == kind && at == e.Time || !e.live && at <= e.overtaking.Time) && slices.Contains(sizes, event.Value{Name: event.LeaseMS})
 	if reordered && !overtaken || raced || void {
-		if u := (Turn{e.turned, e.live, e.twice}); !u.Precedes(kind) && kind != event.Renew { // one that it pairs with may follow
-			e.turned, e.twice = min(e.turned, at), true
+		if u := e.turn(); !u.Precedes(kind) && kind != event.Renew { // one that it pairs with may follow
+			e.setTurn(u.Then(kind, at, thisBoot))
 		}
 		return
 	}
@@ -427,8 +438,9 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 	if kind == event.Claim && (!e.live || e.Ended != event.Unset && !old) {
 		e.VCPUMilli, e.MemoryMiB, e.LeaseMS = 0, 0, 0
 	}
-	turn := Turn{e.turned, e.live, e.twice}.Then(kind, at)
-	e.turned, e.twice = turn.At, turn.Twice
+	turn := e.turn()
+	turn.Live = turn.Live || kind == event.Renew
+	e.setTurn(turn.Then(kind, at, thisBoot))
 	e.last, e.Time, e.live = kind, at, !Stops(kind)
 	var ended Moment
 	if e.live && old {
@@ -479,7 +491,8 @@ func (t *Table) Correct(right *Table, wrong func(event.Time) bool) {
 			continue
 		}
 		t.count(e, -1)
-		e.last, e.Time, e.live, e.turned, e.twice = r.last, r.Time, r.live, r.turned, r.twice
+		e.last, e.Time, e.live = r.last, r.Time, r.live
+		e.setTurn(r.turn())
 		e.VCPUMilli = cmp.Or(r.VCPUMilli, e.VCPUMilli)
 		e.MemoryMiB = cmp.Or(r.MemoryMiB, e.MemoryMiB)
 		e.LeaseMS = cmp.Or(r.LeaseMS, e.LeaseMS)
@@ -498,7 +511,7 @@ func (t *Table) Reboot(lastAlive Moment, skew time.Duration) {
 	t.down = lastAlive
 	t.redateDropped(func(ended Moment) Moment { return cmp.Or(ended, lastAlive) })
 	for e := range t.all {
-		if e.boot = event.Unset; !e.live || e.Ended != event.Unset {
+		if e.boot, e.thisBoot = event.Unset, false; !e.live || e.Ended != event.Unset {
 			continue
 		}
 		e.Ended, e.EndedIn = lastAlive.Time, lastAlive.Spell

@@ -17,6 +17,7 @@ type Stored struct {
 	Boot   int64      `json:"boot,omitzero,string"`
 
 	Overtaking Renewal `json:"overtaking,omitzero"`
+	ThisBoot   bool    `json:"this_boot,omitzero"`
 }
 
 // Entries is the number of sandboxes that Store returns.
@@ -26,7 +27,7 @@ func (t *Table) Entries() int { return len(t.entries) }
 func (t *Table) Store() (live, stopped []Stored) {
 	live = make([]Stored, 0, t.running)
 	for e := range t.all {
-		if s := (Stored{e.sandbox(), e.turned, e.twice, e.slow, e.stray, e.spell, int64(e.boot), e.overtaking}); e.live {
+		if s := (Stored{e.sandbox(), e.turned, e.twice, e.slow, e.stray, e.spell, int64(e.boot), e.overtaking, e.thisBoot}); e.live {
 			live = append(live, s)
 		} else if e.last.Valid() {
 			stopped = append(stopped, s)
@@ -52,7 +53,7 @@ func (t *Table) Restore(list []Stored, incomplete bool, down Moment) {
 		e.live = e.last.Valid() && !Stops(e.last)
 		e.Time, e.Ended, e.EndedIn = s.Time, s.Ended, s.EndedIn
 		e.turned, e.twice, e.slow, e.stray = s.Turned, s.Twice, s.Slow, s.Stray
-		e.spell, e.boot, e.overtaking = s.Spell, event.Time(s.Boot), s.Overtaking
+		e.spell, e.boot, e.overtaking, e.thisBoot = s.Spell, event.Time(s.Boot), s.Overtaking, s.ThisBoot
 		if e.last != event.Renew && s.Turned == event.Unset && !s.Twice {
 			e.turned, e.twice = s.Time, true // nothing says what came before it
 		}
