@@ -144,3 +144,40 @@ func TestP7AFollowerGetsEachRowOfFormat2Once(t *testing.T) {
 		}
 	}
 }
+
+func TestP9AFollowerIsToldOfANewDatabase(t *testing.T) {
+	t.Parallel()
+	h, lost, fresh, c := steady(), tempDB(t), tempDB(t), charger{}
+	billAt(t, lost, h, 1, minute(360), minute(361))
+	c.follow(t, lost.DB)
+	billAt(t, fresh, h, 2, minute(420), minute(421))
+	c.follow(t, fresh.DB)
+	if c.follow(t, fresh.DB); c.refusals != 1 {
+		t.Errorf("the follower is refused %d times", c.refusals)
+	}
+}
+
+func TestP9AFollowerIsToldOfAReturnToAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	for _, frozen := range []string{"testdata/bills-v2", "testdata/bills-v3-parts"} {
+		dsn := tempDB(t).DB
+		billingtest.Thaw(t, frozen, dsn)
+		db := openDB(t, dsn)
+		refused := func(commit int64) (lost bool) {
+			for _, err := range db.RowsAfter(t.Context(), commit, "", 0, 0) {
+				if _, lost = errors.AsType[*billdb.LostRowsError](err); !lost {
+					testkit.Check(t, err)
+				}
+			}
+			return lost
+		}
+		var highest int64
+		for row, err := range db.Rows(t.Context(), 0, 0) {
+			testkit.Check(t, err)
+			highest = max(highest, row.Commit)
+		}
+		if refused(highest) || !refused(int64(event.MaxTime)-1) {
+			t.Errorf("%s does not refuse only the number of a later release", frozen)
+		}
+	}
+}

@@ -13,7 +13,7 @@ import (
 // A database that has lost commits closes their windows again. The rows are the same unless it is rebased
 // on the way: upgraded, given other cells, or shown a cell in a new life. Only a follower then has the lost
 // rows, and it shows that by a number that no row has. Column rebased_after is the last commit before the
-// latest such change, or 0.
+// latest such change, or 0: a new database may have replaced another.
 const (
 	rebasedColumn = "; ALTER TABLE biller ADD rebased_after BIGINT NOT NULL DEFAULT 0"
 	rebase        = "UPDATE biller SET rebased_after = commit_number"
@@ -23,7 +23,7 @@ const (
 type LostRowsError struct{ Commit int64 }
 
 func (e *LostRowsError) Error() string {
-	return fmt.Sprintf("no row has commit_number %d, as when the database has lost commits, and an upgrade, a recovery or a change of cells has followed it, "+
+	return fmt.Sprintf("no row has commit_number %d, as when the database has lost commits, and an upgrade, a recovery, a change of cells or a new database has followed it, "+
 		"so the windows that are closed again may have other rows; ask from --after-commit 0, and charge the difference from what you have charged", e.Commit)
 }
 
@@ -46,10 +46,15 @@ func (s *Session) rebases(w *Write) (lives []uint64, changed bool) {
 
 // checkFollower refuses a number that is of no row, and that was given out before the database was last rebased.
 func checkFollower(ctx context.Context, q querier, commit int64) error {
-	const query = `SELECT rebased_after > 0 AND NOT EXISTS (SELECT 1 FROM sheets WHERE commit_number = $1)
+	query := `SELECT NOT EXISTS (SELECT 1 FROM sheets WHERE commit_number = $1)
 		AND NOT EXISTS (SELECT 1 FROM sheets WHERE commit_number > rebased_after AND commit_number < $1) FROM biller`
-	if version, err := readVersion(ctx, q); err != nil || version < schemaVersion {
+	switch version, err := readVersion(ctx, q); {
+	case err != nil:
 		return err
+	case version == releasedVersion: // here and below, it has gone back to an earlier release, whose numbers are lower
+		query = "SELECT NOT EXISTS (SELECT 1 FROM windows WHERE window_end = $1)"
+	case version < schemaVersion:
+		query = "SELECT commit_number < $1 FROM biller"
 	}
 	var lost bool
 	if err := q.QueryRowContext(ctx, query, commit).Scan(&lost); err != nil || !lost {
