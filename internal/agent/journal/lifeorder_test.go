@@ -79,3 +79,32 @@ func TestP9ALateStopBetweenTheTakesOfTwoBootsKeepsItsTime(t *testing.T) {
 		})
 	}
 }
+
+// The claim has a right time. The next events are saved by a slow boot's clock and then shifted, and the last is 8 s ahead of that clock.
+func TestP9AShiftForgetsNoTakeOrStop(t *testing.T) {
+	for _, life := range [][]event.Type{
+		{event.Renew, event.Renew},
+		{event.Renew, event.Reap},
+		{event.Hibernate, event.Wake},
+		{event.Renew, event.Hibernate, event.Wake},
+		{event.Hibernate, event.Hibernate, event.Wake},
+		{event.Hibernate, event.Wake, event.Reap},
+	} {
+		t.Run(fmt.Sprint(life), func(t *testing.T) {
+			a := newAway(t, 1)
+			a.keepUp(time.Hour)
+			a.save(about(event.Claim, "sb"))
+			a.must(a.settle())
+			a.land()
+			landed := ShiftLimits{Landed: a.Saved()}
+			a.reboot(-10 * time.Minute)
+			for _, kind := range life[:len(life)-1] {
+				a.save(dated(about(kind, "sb"), a.now.Wall))
+				a.wait(2 * time.Second)
+			}
+			a.must(a.Settle(CellTime{Time: a.truth}, landed, a.now))
+			a.save(dated(about(life[len(life)-1], "sb"), a.now.Wall.Add(8*time.Second)))
+			a.wantLastBilledAt(a.truth)
+		})
+	}
+}

@@ -487,12 +487,18 @@ func (t *Table) Correct(right *Table, wrong func(event.Time) bool) {
 		if e != nil && (r.overtaking != Renewal{} || wrong(e.overtaking.Time)) {
 			e.overtaking = r.overtaking
 		}
-		if e == nil || r.Time <= e.Time && !wrong(e.Time) {
+		if e == nil {
+			continue
+		}
+		stands := r.Time <= e.Time && !wrong(e.Time)
+		if !stands || r.Time == e.Time && r.live == e.live {
+			e.setTurn(e.turn().corrected(r, wrong))
+		}
+		if stands {
 			continue
 		}
 		t.count(e, -1)
 		e.last, e.Time, e.live = r.last, r.Time, r.live
-		e.setTurn(r.turn())
 		e.VCPUMilli = cmp.Or(r.VCPUMilli, e.VCPUMilli)
 		e.MemoryMiB = cmp.Or(r.MemoryMiB, e.MemoryMiB)
 		e.LeaseMS = cmp.Or(r.LeaseMS, e.LeaseMS)
@@ -503,6 +509,20 @@ func (t *Table) Correct(right *Table, wrong func(event.Time) bool) {
 		}
 		t.count(e, 1)
 	}
+}
+
+// corrected returns the turn by an entry of only the latest events, which does not know what state they found.
+func (u Turn) corrected(r *entry, wrong func(event.Time) bool) Turn {
+	sameRow := u.Live == r.live && u.Twice
+	switch {
+	case r.live && r.turned == event.Unset && !r.twice: // they are all renews
+		return u
+	case sameRow && !wrong(u.At) && (r.turned == event.Unset || u.At < r.turned): // it began before them
+		return u
+	case !r.live && r.turned == event.Unset: // they are all stops
+		return Turn{At: r.Time, Twice: sameRow}
+	}
+	return r.turn()
 }
 
 // Reboot ends every running sandbox at the given time, or at its last event if that is later. In a
