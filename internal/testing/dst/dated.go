@@ -219,7 +219,8 @@ func (h *history) checkDuration(f *fact, at place) {
 		return
 	}
 	h.check.reached["duration checked"]++
-	if off := at.billed().Sub(was.billed()) - s.at.Sub(q.at); off.Abs() > 500*ms {
+	// The first can be early by a freeze that a welcome showed only between the two, as nothing says that it came after it.
+	if off := at.billed().Sub(was.billed()) - s.at.Sub(q.at); off.Abs() > 500*ms && (off-q.unheard).Abs() > 500*ms {
 		fail("P9", "%v lands as %+v, and %v as %+v, so the time between them is billed with an error of %v", before, was, f, at, off)
 	}
 }
