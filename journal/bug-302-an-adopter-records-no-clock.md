@@ -8,4 +8,6 @@
 
 **Fix.** A stretch of the wall clock can have begun at any time since an agent last ran in that boot. The event must still be billed at one of the readings.
 
+**Why the adopter records nothing.** It cannot tell the host's machine in a new boot from another, whose wall clock dated none of the host's events. Its looks could be kept aside, and used if an agent later starts in the same boot. That was not built. It would only narrow when a step came, which matters for a caller's time that both clocks can have shown. "What is not promised" says who looks.
+
 **Test.** With this change alone, the seed passes at that commit.
