@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
+	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -88,20 +89,50 @@ func TestP1ABackupThatSpansARestartLandsNothingAgain(t *testing.T) {
 				w.run(3 * time.Second)
 			}
 			m.goAway()
-			for _, path := range backup.Paths() {
-				if name := filepath.Base(path); strings.HasPrefix(name, "run-") {
-					m.check(backup.Remove(path))
-				} else if strings.HasPrefix(name, "state") || oldMark && name == "mark" {
-					m.check(disk.Replace(backup, path, testkit.Must(disk.ReadFile(early, path))))
-				}
-			}
 			if expired {
 				w.store.expire()
 			}
-			m = m.successor(backup)
+			m = m.successor(spanning(backup, early, oldMark))
 			save(2)
 			w.run(5 * time.Second)
 			w.wantAllLanded()
 		})
 	}
+}
+
+// The backup's events had not landed, so there was nothing to compare them with. The original then has them in other places.
+func TestP1ABackupThatSpansARestartAndShipsBeforeItsOriginalLandsNothingTwice(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.save(2)
+	w.run(time.Second)
+	m.goAway()
+	early := m.fs.Copy()
+	m.reboot()
+	name := m.save(1)[0]
+	m.successor(spanning(m.fs.Copy(), early, false))
+	w.run(5 * time.Second)
+	w.wantAllLanded()
+	first := w.store.landed[name]
+	delete(w.store.landed, name)
+	w.comeBack(m)
+	w.run(5 * time.Second)
+	var wrong error
+	if again, twice := w.store.landed[name]; twice {
+		wrong = fmt.Errorf("%d/%d lands again as %d/%d", first.epoch, first.seq, again.epoch, again.seq)
+	}
+	testkit.KnownBug(t, 276, wrong)
+}
+
+// spanning gives a backup the state of an earlier one, and no files of runs.
+func spanning(backup, early *memdisk.FS, oldMark bool) *memdisk.FS {
+	for _, path := range backup.Paths() {
+		var err error
+		if name := filepath.Base(path); strings.HasPrefix(name, "run-") {
+			err = backup.Remove(path)
+		} else if strings.HasPrefix(name, "state") || oldMark && name == "mark" {
+			err = disk.Replace(backup, path, testkit.Must(disk.ReadFile(early, path)))
+		}
+		testkit.Must(path, err)
+	}
+	return backup
 }
