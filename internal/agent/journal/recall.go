@@ -85,6 +85,10 @@ type HostLandings struct {
 	Life, Index uint64                      // as of which entry
 	Own         runs.Ranges                 // the events of the present epoch whose names have landed
 	Known       map[event.Epoch]runs.Ranges // where those have, by the seqs that they have there
+	Unsent      map[event.Epoch]runs.Ranges // the events of earlier epochs that may yet be sent
+	// Earlier says that the welcome is for one of those epochs, and so has nothing on the present one. The reading is then
+	// for Unsent alone, and covers nothing.
+	Earlier bool
 }
 
 // Recall is one reading of the host's part of the cell's log. Done or Abandon must end it.
@@ -117,7 +121,10 @@ type Recall struct {
 // BeginRecall returns the reading that must be made before the journal ships, or nil.
 func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, error) {
 	r := &Recall{j: j, landed: landed, began: j.Time(now), boot: now.Boot, wanted: map[event.Epoch]runs.Ranges{}, base: landed.Own.Reach(0)}
-	r.unlike, r.doubts = map[uint64]uint64{}, j.doubts(&landed)
+	if r.unlike = map[uint64]uint64{}; !landed.Earlier {
+		r.doubts = j.doubts(&landed)
+		r.findUnlisted()
+	}
 	r.repeats, r.weighty = map[event.Epoch][]runs.Range{}, map[event.Epoch][]runs.Range{}
 	covered := map[event.Epoch]event.Seq{}
 	for _, epoch := range slices.Sorted(maps.Keys(landed.Epochs)) {
@@ -133,8 +140,10 @@ func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, erro
 			covered[epoch] = end // the journal will forget that the epoch was its own
 		}
 	}
-	j.recalled.heard = true
-	if r.findUnlisted(); len(r.wanted)+len(r.unlisted) == 0 {
+	if landed.Earlier && len(r.wanted) == 0 {
+		return nil, nil
+	}
+	if j.recalled.heard = j.recalled.heard || !landed.Earlier; len(r.wanted)+len(r.unlisted) == 0 {
 		j.sandboxes.endGap()
 		j.cover(covered)
 		return nil, nil
@@ -145,6 +154,9 @@ func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, erro
 	}
 	if r.From = r.began; earliest != event.Unset {
 		r.From = min(r.From, earliest)
+	}
+	if err := r.reachUnsent(); err != nil {
+		return nil, err
 	}
 	r.From = max(r.From.Add(-j.opt.maxLate()), 0)
 	if j.recalled.Life == landed.Life && len(r.doubts)+len(r.unlisted) == 0 {
@@ -264,8 +276,8 @@ func (r *Recall) takeTwin(entry *retryid.Entry, twin uint64, e *event.Event) err
 	return nil
 }
 
-// presentSeqs is the seqs that the present epoch has for some events, which it may have carried.
-func (s State) presentSeqs(events map[event.Epoch][]runs.Range) runs.Ranges {
+// seqsOf is the seqs that each epoch has for some events, which it may have carried.
+func (s State) seqsOf(events map[event.Epoch][]runs.Range) map[event.Epoch]runs.Ranges {
 	in := map[event.Epoch]runs.Ranges{}
 	for epoch, some := range events {
 		in[epoch] = runs.Union(some)
@@ -274,7 +286,7 @@ func (s State) presentSeqs(events map[event.Epoch][]runs.Range) runs.Ranges {
 		e := &p.Enrolment
 		in[p.Epoch] = in[p.Epoch].With(e.Earlier.Carry.Renumber(in[e.Earlier.Epoch], 0)).With(e.Carry.Renumber(in[e.Parent], e.Earlier.Carry.Count()))
 	}
-	return in[s.Epoch]
+	return in
 }
 
 func (r *Recall) noteRepeat(at place, e *event.Event) {
@@ -287,7 +299,7 @@ func (r *Recall) noteRepeat(at place, e *event.Event) {
 // findUnindexed walks the journal for the repeats that its own ids do not show: those whose first tries
 // landed with no id or with another lease, and those whose ids it has forgotten while they waited.
 func (r *Recall) findUnindexed() error {
-	if !r.twins && !r.forgetful() && len(r.unlike) == 0 && len(r.doubts) == 0 {
+	if !r.hasUnindexed() && len(r.doubts) == 0 {
 		return nil
 	}
 	misnamed, err := r.newMisnamed()
@@ -336,6 +348,8 @@ func (r *Recall) repeatsByID(from *record, e *event.Event, upTo event.Time, w *s
 	}
 	return repeat, err
 }
+
+func (r *Recall) hasUnindexed() bool { return r.twins || r.forgetful() || len(r.unlike) > 0 }
 
 func (r *Recall) forgetful() bool { return r.j.ids.Forgotten() != event.Unset }
 
@@ -401,6 +415,9 @@ func (r *Recall) Abandon() {
 func (r *Recall) Done() error {
 	j := r.j
 	defer r.Abandon()
+	if err := r.dropEarlierRepeats(); err != nil || r.landed.Earlier {
+		return err
+	}
 	if err := r.findUnindexed(); err != nil {
 		return err
 	}
@@ -451,7 +468,7 @@ func (j *Journal) lackIDsUpTo(t event.Time, boot time.Duration) {
 func (r *Recall) ranges() (repeats runs.Ranges) {
 	state := r.j.state
 	for _, events := range []map[event.Epoch][]runs.Range{r.repeats, r.weighty} {
-		if repeats = state.presentSeqs(events).Without(r.landed.Own).Without(state.Enrolment.Disputed); len(repeats) <= state.roomForRepeats() {
+		if repeats = state.seqsOf(events)[state.Epoch].Without(r.landed.Own).Without(state.Enrolment.Disputed); len(repeats) <= state.roomForRepeats() {
 			break
 		}
 	}
@@ -480,11 +497,6 @@ func (j *Journal) dropRepeats(repeats runs.Ranges) error {
 		repeats = repeats[:room]
 	}
 	state := j.state
-	e := &state.Enrolment
-	e.Disputed = e.Disputed.With(repeats)
-	var renamings []runs.Renaming
-	for _, r := range repeats {
-		renamings = append(renamings, e.Runs.Renamings(r, runs.Repeats, r.After)...)
-	}
+	renamings := state.Enrolment.leaveOut(repeats)
 	return j.rename(state, renamings)
 }

@@ -129,7 +129,7 @@ func (s *Shipper) batch(beat bool, now clock.Now) (b *wire.Batch, pause time.Dur
 	}
 	b.Clues = s.own.Clues(next).Wire(s.sent.Seq+1, int(b.Count))
 	s.sent, s.sealSent, s.promised = next.End, seal, max(s.promised, bound)
-	if ready && s.j == s.own && s.recalling.behind {
+	if ready && s.recalling.behind {
 		b.Recalled = s.recalling.covered
 	}
 	if ready {

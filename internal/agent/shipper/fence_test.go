@@ -77,7 +77,9 @@ func TestP6AFenceIfIdleWaitsForARenewThatTheAgentCouldNotTake(t *testing.T) {
 
 func TestP6ACorrectionOfTheClockEndsNoLeaseForAFence(t *testing.T) {
 	w, m := newWorld(t, 1)
-	m.stamp(1, func(e *event.Event) { e.Type, e.Values = event.Claim, []event.Value{{Name: event.LeaseMS, Amount: 3000}} })()
+	m.stamp(1, func(e *event.Event) {
+		e.Type, e.Values = event.Claim, []event.Value{{Name: event.LeaseMS, Amount: 3000}}
+	})()
 	w.store.fenceIfIdle(1)
 	w.run(time.Second)
 	m.skew += 4 * time.Second // it was paused, and its boot-time clock left that out

@@ -27,6 +27,9 @@ type recalling struct {
 	// Since the journal last shipped: its readings, and how many events the epochs that have left had at the last welcome.
 	readings int
 	departed uint64
+	// The earlier epoch that was last welcomed, or zero, and how many events the others had at a reading for it.
+	earlier   event.Epoch
+	elsewhere uint64
 	// What the last reading covered, in which life, and whether this connection's welcome may have more.
 	covered  []*wire.EpochLanded
 	life     uint64
@@ -52,15 +55,25 @@ func (s *Shipper) checkIDs(w *wire.Welcome, st *wire.Standing, now clock.Now) (e
 			departed += e.Seq
 		}
 	}
-	if departed != r.departed || r.life != s.life {
-		r.readings, r.departed, r.life = 0, departed, s.life
+	var earlier event.Epoch
+	if s.j != s.own {
+		earlier = event.Epoch(w.Epoch)
 	}
-	if r.behind = r.readings >= maxReadings; r.behind {
+	if departed != r.departed || r.life != s.life || r.earlier != earlier {
+		r.readings, r.departed, r.life, r.earlier, r.elsewhere = 0, departed, s.life, earlier, 0
+	}
+	if r.behind = r.readings >= maxReadings; r.behind || earlier != 0 && r.elsewhere == landedBeside(w.Landed, earlier) {
 		return nil
 	}
 	landed := journal.HostLandings{
 		Epochs: map[event.Epoch]event.Seq{}, Known: map[event.Epoch]runs.Ranges{}, Own: s.findings.landed,
 		Sum: position(st).Sum, Life: s.life, Index: st.Index,
+	}
+	if landed.Unsent = map[event.Epoch]runs.Ranges{}; earlier != 0 {
+		landed.Earlier, landed.Own, landed.Unsent[earlier] = true, nil, runs.Between(event.Seq(st.Seq), event.Seq(w.Reach))
+	}
+	for _, e := range s.findings.earlier {
+		landed.Unsent[event.Epoch(e.Epoch)] = runs.RangesOf(e.Missing)
 	}
 	for _, e := range w.Landed {
 		landed.Epochs[event.Epoch(e.Epoch)] = event.Seq(e.Seq)
@@ -81,6 +94,15 @@ func (s *Shipper) checkIDs(w *wire.Welcome, st *wire.Standing, now clock.Now) (e
 		r.request.Cursor = cell.Cursor{Cell: w.CellId, Life: s.life, Index: r.After + 1}.String()
 	}
 	return fmt.Errorf("another journal of this host has landed events, and their ids must be read: %w", ErrReconnect)
+}
+
+func landedBeside(landed []*wire.EpochLanded, epoch event.Epoch) (count uint64) {
+	for _, e := range landed {
+		if event.Epoch(e.Epoch) != epoch {
+			count += e.Seq
+		}
+	}
+	return count
 }
 
 // recall is Compare for that reading.
@@ -109,7 +131,7 @@ func (s *Shipper) recall(frame *wire.ReadFrame) error {
 	if err != nil {
 		return fmt.Errorf("reading the host's ids from the cell's log: %w", err)
 	}
-	r.readings, r.thorough = r.readings+1, false
+	r.readings, r.thorough, r.elsewhere = r.readings+1, false, landedBeside(r.covered, r.earlier)
 	return fmt.Errorf("the host's ids have been read from the log: %w", ErrReconnect)
 }
 

@@ -110,9 +110,11 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 		if err := s.checkNames(w.Findings, agreed); err != nil {
 			return err
 		}
-		if err := s.checkIDs(w, st, now); err != nil {
-			return err
-		}
+	}
+	if err := s.checkIDs(w, st, now); err != nil {
+		return err
+	}
+	if s.j == s.own {
 		s.keepOwed(now)
 	}
 	earlier, _, err := s.planEarlier()

@@ -1,0 +1,86 @@
+package journal
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
+)
+
+// An earlier epoch can have events that are yet to be sent: those that could not be read when it ended, and
+// those that a recovered cell lacks. A recall leaves out their repeats as it does the present epoch's.
+
+// eachUnsent visits the epochs that have such events, oldest first.
+func (r *Recall) eachUnsent(visit func(view *Journal, events runs.Ranges) error) error {
+	for _, epoch := range slices.Sorted(maps.Keys(r.landed.Unsent)) {
+		view := r.j.ViewOf(epoch)
+		if view == nil {
+			continue
+		}
+		if events := r.landed.Unsent[epoch].Through(view.Saved().Seq).Without(view.state.Enrolment.Disputed); len(events) > 0 {
+			if err := visit(view, events); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// reachUnsent has the reading begin early enough for them.
+func (r *Recall) reachUnsent() error {
+	return r.eachUnsent(func(view *Journal, events runs.Ranges) error {
+		earliest, err := view.earliest(events.Before(0))
+		if r.From = min(r.From, earliest); earliest == event.Unset { // some cannot be read
+			r.From = 0
+		}
+		return err
+	})
+}
+
+// dropEarlierRepeats is findUnindexed and dropRepeats for them. Any for which the tables have no room stay owed.
+func (r *Recall) dropEarlierRepeats() error {
+	j, upTo, w := r.j, r.j.ids.RecalledUpTo(), getScratch()
+	defer w.release()
+	return r.eachUnsent(func(view *Journal, events runs.Ranges) error {
+		epoch := view.state.Epoch
+		if err := view.walkAmong(events, func(from *record, c *event.Columns) error {
+			if c == nil || !r.hasUnindexed() {
+				return nil
+			}
+			for i, e := range c.All() {
+				at := place{Epoch: epoch, Seq: from.first + event.Seq(i)}
+				if e.ID == "" || !events.Has(at.Seq) {
+					continue
+				}
+				if repeat, err := r.repeatsByID(from, e, upTo, w); err != nil {
+					return j.idReadFailed(err, r.boot)
+				} else if repeat {
+					r.noteRepeat(at, e)
+				}
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+		repeats, state := j.state.seqsOf(r.repeats)[epoch].Within(events), j.state
+		if len(repeats) == 0 {
+			return nil
+		}
+		state.Past = slices.Clone(state.Past)
+		e := &state.Past[slices.IndexFunc(state.Past, func(p Past) bool { return p.Epoch == epoch })].Enrolment
+		if room := state.roomForRepeats(); len(repeats) > room {
+			e.Disputed, repeats = e.Disputed.With(runs.Between(repeats[room].After, repeats[len(repeats)-1].Through)), repeats[:room]
+		}
+		return j.rename(state, e.leaveOut(repeats))
+	})
+}
+
+// leaveOut has some repeats never sent, and returns the renamings that keep the store from waiting for them.
+func (e *Enrolment) leaveOut(repeats runs.Ranges) (renamings []runs.Renaming) {
+	e.Disputed = e.Disputed.With(repeats)
+	for _, r := range repeats {
+		renamings = append(renamings, e.Runs.Renamings(r, runs.Repeats, r.After)...)
+	}
+	return renamings
+}
