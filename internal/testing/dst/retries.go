@@ -72,7 +72,7 @@ func (w *world) retryOnEveryDisk(f *fact, happened event.Time, earlier map[*agen
 					if !f.idStays && h.cellKeepsAll() {
 						h.retryCutOff(f, happened)
 					}
-				case happened > at.time.Add(maxSkew) && !h.cellKeepsAll(): // once the first try has expired, it is just like a fresh event
+				case happened > at.time.Add(maxSkew) && w.hasExpired(f): // it is then just like a fresh event
 				case !f.idStays:
 					w.reached["retry on a journal that lacks its first try"]++
 					h.retryDated(f, happened)
@@ -88,6 +88,13 @@ func (w *world) retryOnEveryDisk(f *fact, happened event.Time, earlier map[*agen
 }
 
 func (w *world) cellKeepsAll() bool { return w.plan.retain == forever }
+
+// hasExpired reports whether some replica, which a journal may have read, has dropped the entry in which an event landed.
+func (w *world) hasExpired(f *fact) bool {
+	has := func(c committed) bool { return slices.ContainsFunc(c.rows, func(r row) bool { return r.fact == f }) }
+	index := uint64(slices.IndexFunc(w.check.current.entries, has) + 1)
+	return !w.cellKeepsAll() && slices.ContainsFunc(w.replicas, func(r *replica) bool { return r.core != nil && source{replica: r}.FirstIndex() > index })
+}
 
 // retryCutOff is retryDated for a journal that may not know the first try yet. The history fails one that lands twice.
 func (h *host) retryCutOff(f *fact, happened event.Time) {
