@@ -41,8 +41,9 @@ type carrying struct {
 
 // carry writes a new epoch's first segments, or borrows them if they do not fit.
 func (j *Journal) carry(next State) error {
+	borrowing := j.Borrowing()
 	err := j.withRoom(func() error { return j.carryOn(next, nil) })
-	if !disk.IsFull(err) {
+	if !disk.IsFull(err) || borrowing {
 		return err
 	}
 	for _, s := range j.segments { // what is borrowed must outlast the process, and the new epoch moves its events again
@@ -93,7 +94,7 @@ func (c *carrying) step(present *eventLog, sources []source, least event.Time) e
 		c.segments = append(c.segments[:len(c.segments)-1], s, &segment{epoch: s.epoch, start: s.end, end: s.end})
 		if c.loan != nil {
 			s.loan, s.digest, s.bytes, s.packed = c.loan, xxh3.Hash(data), borrowedBytes, true
-			return disk.Touch(c.dir.fs, c.dir.path(s))
+			return c.dir.withNameRoom(func() error { return disk.Touch(c.dir.fs, c.dir.path(s)) })
 		}
 		return writeFile(c.dir.fs, c.dir.path(s), data)
 	}

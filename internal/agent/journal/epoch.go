@@ -8,6 +8,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
 // Seal saves what waits and closes the journal to appends, across restarts. No commit job may be
@@ -93,8 +94,11 @@ func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now 
 	if state.Carried = last.end.Seq; j.carrying.loan != nil {
 		state.Enrolment.Borrowed = state.Carried
 	}
-	file, err := j.create(last)
-	if err != nil {
+	var file *disk.Pinned
+	if err := j.withNameRoom(func() (err error) {
+		file, err = j.create(last)
+		return err
+	}); err != nil {
 		return err
 	}
 	if rejoin {

@@ -511,6 +511,7 @@ func (j *Journal) rotate() error {
 		if err := j.restoreActive(); err != nil {
 			return err
 		}
+		j.keepNameRoom()
 	}
 	s := &segment{epoch: j.state.Epoch, start: j.Saved(), end: j.Saved()}
 	f, err := j.create(s)

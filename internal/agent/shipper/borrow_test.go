@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -53,6 +55,33 @@ func (w *world) wantInOrder(names []string) {
 			w.t.Fatalf("%s was saved as %+v and landed as %+v", name, w.saved[name], got)
 		}
 	}
+}
+
+// As on ext4, the directory needs another block for a new name.
+func TestP1ABacklogIsBorrowedThoughItsNamesTakeRoom(t *testing.T) {
+	w, m := newWorld(t, 1)
+	names := m.loseFull(3, 200)
+	full, used := m.fs.Used(), m.fs.Used()
+	m.files = chargedNames{m.fs, func() bool { used = min(used, m.fs.Used()); return used+4096 <= full }}
+	m.reboot()
+	m.borrow()
+	w.comeBack(m)
+	w.run(10 * time.Second)
+	w.wantAllLanded()
+	w.wantInOrder(names)
+}
+
+// chargedNames makes no segment until a block has been free.
+type chargedNames struct {
+	disk.FS
+	hasRoom func() bool
+}
+
+func (c chargedNames) Create(path string) (disk.File, error) {
+	if strings.HasSuffix(path, ".seg") && !c.hasRoom() {
+		return nil, syscall.ENOSPC
+	}
+	return c.FS.Create(path)
 }
 
 func TestP1ALongBacklogIsBorrowedInStepsAndLandsInOrder(t *testing.T) {
