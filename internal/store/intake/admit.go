@@ -94,6 +94,7 @@ func (a *admission) decide(by string) error {
 		a.inheritFence()
 	}
 	a.closeWithdrawn(withdrawn)
+	a.noteRepeats()
 	a.retireSettled(a.draft, p.Host)
 	if unfinished != nil {
 		a.seat(unfinished, wire.Role_ROLE_GUEST)
@@ -404,7 +405,7 @@ func (c *Core) retireSettled(d *draft, host string) {
 	}
 	landed := d.head.Landed(host)
 	for _, p := range slices.Clone(members) {
-		if p.Closed && len(p.Owes.Without(landed)) == 0 || isWrittenOff(d.head, p, landed) {
+		if p.Closed && len(p.Owes.Without(landed).Without(c.tenure.presenceOf(p).repeats)) == 0 || isWrittenOff(d.head, p, landed) {
 			d.retire(p)
 		}
 	}

@@ -21,6 +21,7 @@ type presence struct {
 	holdUp   holdUp
 	// expectedBy is when an owner that could land, and was told to connect again, counts as silent.
 	expectedBy time.Duration
+	repeats    runs.Set // of those that it owes, the events that have landed as retries
 	// newestOwner is the only one that may change grants. It is nil once that has ended.
 	newestOwner *Session
 }
