@@ -18,6 +18,7 @@ type eventLog struct {
 	bytes    int64
 	owed     owed
 	made     made
+	surveyed survey // if one is under way
 }
 
 // Saved is the position after the last synced event.

@@ -225,13 +225,25 @@ func decode(r *record, body []byte, seq event.Seq, c *event.Columns) error {
 func (d segmentDir) walk(s *segment, records []record, seq event.Seq, visit func(*record, *event.Columns) error) error {
 	w := getScratch()
 	defer w.release()
+	return d.eachBlock(s, records, func(r *record, body []byte) error {
+		if body == nil {
+			return visit(r, nil)
+		}
+		if err := decode(r, body, seq, &w.decoded); err != nil {
+			return err
+		}
+		return visit(r, &w.decoded)
+	})
+}
+
+// eachBlock calls visit with each record's checked block, or with nil if it cannot be read.
+func (d segmentDir) eachBlock(s *segment, records []record, visit func(*record, []byte) error) error {
+	w := getScratch()
+	defer w.release()
 	for len(records) > 0 {
 		err := d.blocks(s, records, &w.data, func(r *record, body []byte) (bool, error) {
 			records = records[1:]
-			if err := decode(r, body, seq, &w.decoded); err != nil {
-				return false, err
-			}
-			return true, visit(r, &w.decoded)
+			return true, visit(r, body)
 		})
 		if IsDamage(err) {
 			err, records = visit(&records[0], nil), records[1:]

@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -69,14 +70,56 @@ func (l *eventLog) choose(seq event.Seq, mayHave func(*record) bool, wanted func
 
 // Unreadable lists the events after seq that are damaged or gone.
 func (l *eventLog) Unreadable(seq event.Seq) (runs.Ranges, error) {
-	var unreadable runs.Ranges
-	err := l.Walk(seq, func(first event.Seq, count int, c *event.Columns) error {
-		if c == nil {
-			unreadable.Add(first-1, first-1+event.Seq(count))
+	s := survey{through: seq}
+	err := s.take(l, l.from(seq))
+	return s.unreadable, err
+}
+
+// surveyStep is how many segments one call of Survey reads. Appends wait meanwhile, and so does a watchdog.
+const surveyStep = 16
+
+// ErrSurveying means that Survey has read a part of the events.
+var ErrSurveying = errors.New("events are being checked for a new epoch")
+
+// survey is what is known of the events of an epoch after one seq and up to another.
+type survey struct {
+	epoch          event.Epoch
+	after, through event.Seq
+	unreadable     runs.Ranges
+}
+
+// Survey is Unreadable in steps. After ErrSurveying it must be called again. It may miss damage that is newer than its first step.
+func (l *eventLog) Survey(seq event.Seq) (runs.Ranges, error) {
+	s := l.surveyed
+	if l.surveyed = (survey{}); s.epoch != l.epoch() || s.after != seq {
+		s = survey{epoch: l.epoch(), after: seq, through: seq}
+	}
+	segments := l.from(s.through)
+	if err := s.take(l, segments[:min(len(segments), surveyStep)]); err != nil || len(segments) <= surveyStep {
+		return s.unreadable, err
+	}
+	l.surveyed = s
+	return nil, ErrSurveying
+}
+
+// take checks the next segments' records, and decodes none.
+func (s *survey) take(l *eventLog, segments []*segment) error {
+	for _, next := range segments {
+		records, err := l.records(next, s.through)
+		if err == nil {
+			err = l.eachBlock(next, records, func(r *record, body []byte) error {
+				if body == nil {
+					s.unreadable.Add(max(r.first-1, s.through), r.last())
+				}
+				return nil
+			})
 		}
-		return nil
-	})
-	return unreadable, err
+		if err != nil {
+			return err
+		}
+		s.through = next.end.Seq
+	}
+	return nil
 }
 
 // EarliestOf is the earliest time among some events, or MaxTime if there are none.

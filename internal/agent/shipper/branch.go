@@ -2,6 +2,7 @@ package shipper
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -48,7 +49,13 @@ func (s *Shipper) branch(why error, owesLoss bool) error {
 func (s *Shipper) plan() (*journal.Enrolment, error) {
 	j, f := s.own, s.findings
 	after := min(f.landed.Reach(0), j.Saved().Seq)
-	own, keepFrom, err := trial{j, f}.choose(runs.Between(after, runs.End).Without(f.landed))
+	unreadable, err := j.Survey(after)
+	if errors.Is(err, journal.ErrSurveying) {
+		return nil, fmt.Errorf("%w: %w", err, ErrReconnect)
+	} else if err != nil {
+		return nil, err
+	}
+	own, keepFrom, err := trial{j, f}.choose(runs.Between(after, runs.End).Without(f.landed), unreadable)
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +89,12 @@ func (s *Shipper) planEarlier() (journal.Rescue, event.Time, error) {
 		if view == nil {
 			continue
 		}
-		rescue, keepFrom, err := trial{view, findingsOf(e.Findings)}.choose(runs.RangesOf(e.Missing))
+		missing := runs.RangesOf(e.Missing)
+		unreadable, err := view.Unreadable(min(missing.Before(0), view.Saved().Seq))
+		if err != nil {
+			return journal.Rescue{}, 0, err
+		}
+		rescue, keepFrom, err := trial{view, findingsOf(e.Findings)}.choose(missing, unreadable)
 		if err != nil || len(rescue.Carry) > 0 {
 			return rescue, keepFrom, err
 		}
@@ -92,12 +104,8 @@ func (s *Shipper) planEarlier() (journal.Rescue, event.Time, error) {
 
 // choose returns those of some unlanded events that a new epoch can carry, and the earliest time that
 // it must keep, or MaxTime.
-func (t trial) choose(unlanded runs.Ranges) (r journal.Rescue, keepFrom event.Time, err error) {
+func (t trial) choose(unlanded, unreadable runs.Ranges) (r journal.Rescue, keepFrom event.Time, err error) {
 	after := min(unlanded.Before(0), t.j.Saved().Seq)
-	unreadable, err := t.j.Unreadable(after)
-	if err != nil {
-		return r, 0, err
-	}
 	carry := unlanded.Without(unreadable).Without(t.j.State().Enrolment.Disputed)
 	v, err := t.judge(after, true)
 	if err != nil {
