@@ -32,7 +32,7 @@ var bugs = []bug{
 	{"two epochs land one name", "store/ledger/names.go", "if len(members) == 1 {", "if len(members) > 0 {"},
 	{"copy owns an epoch without its last run", "store/intake/admit.go", " || !p.ByCopy && !c.table.Has(p.Runs.Tip())", ""},
 	{"clone takes the epoch of a connected run", "store/intake/admit.go", "if owner == nil ||", "if true || owner == nil ||"},
-	{"closed epoch owes nothing", "store/intake/admit.go", "p.Closed && len(p.Owes.Without(landed)) == 0", "p.Closed && len(landed) >= 0"},
+	{"closed epoch owes nothing", "store/intake/admit.go", "p.Closed && len(p.Owes.Without(landed).Without(c.tenure.presenceOf(p).repeats)) == 0", "p.Closed && len(landed) >= 0"},
 	{"missing events of a lost epoch are not owed", "store/intake/admit.go", "if len(missing) > 0 {\n\t\ta.enrolDebt", "if false {\n\t\ta.enrolDebt"},
 	{"earlier epoch is not sent again", "store/intake/admit.go", "!a.recovered() || c.GivenUp", "true || c.GivenUp"},
 
