@@ -12,6 +12,8 @@
 
 **Found while checking it.** With retries sent to every journal, the simulation showed two holes in the first version: a retry whose id is local and whose first try was stamped, and a split batch, which was bug 293. It now always sends them.
 
-**What remains.** Two clones of a daemon repeat every renew, and would take epochs without end. So after 256 refusals of a host in one term, renews with no meter are not compared. The limit was 16 at first, which three of 1,400 fresh seeds passed. Their repeats add to `events`, and bill no usage.
+**The second fix.** Two clones of a daemon repeat every renew, and would take epochs without end. So the first fix stopped comparing renews with no meter after 256 refusals in a term, and they landed twice. Now all are compared, and after 256 epochs the journals take turns of a minute (`rota.go`). The one that has the turn meets no new repeat, and leaves out a minute's in one epoch. Only delaying the loser's next epoch was considered, and not built: it would find new repeats each time, and never ship.
 
-**Tests.** `TestP1ARetryThatGoesToAnotherConnectedCopyIsADuplicate`, `TestP1TwoTriesThatRaceThroughTwoJournalsLandOnce`, `TestP1ARetryLandsOnceThoughItsFirstTryIsBeingAdopted`, `TestP1ARetryLandsOnceThoughItsJournalGaveUpReading`, `TestP8TwoBusyJournalsOfAHostBothShip`, `TestTwoClonesThatRepeatEveryRenewStopTakingEpochs`.
+**Its cost.** While clones go on repeating, the watermark is a minute late for each but one, and they take one or two epochs a minute. A new leader counts afresh.
+
+**Tests.** `TestP1ARetryThatGoesToAnotherConnectedCopyIsADuplicate`, `TestP1TwoTriesThatRaceThroughTwoJournalsLandOnce`, `TestP1ARetryLandsOnceThoughItsFirstTryIsBeingAdopted`, `TestP1ARetryLandsOnceThoughItsJournalGaveUpReading`, `TestP8TwoBusyJournalsOfAHostBothShip`, `TestP1ClonesThatRepeatEveryRenewLandEachOnceInFewEpochs`.

@@ -8,6 +8,10 @@
 
 **Fix.** The replay shows its gaps, and any that is not in events carried from an earlier epoch makes the list incomplete, for good.
 
-**Cost.** The list says so though the damaged record may have held only renews. It keeps the sandboxes from before the gap, so one whose stop was damaged is still listed. Dropping them all, as after deleted segments, would lose every other sandbox's end at a reboot for the sake of one record.
+**The second fix.** A sandbox whose stop was damaged stayed listed, and a tracker would end it at the listed time and take back what had landed since. The list now keeps where its gaps are, says `behind`, and reads those events from the cell at the next connection (`listgap.go`).
 
-**Tests.** `journal/listdamage_test.go`: a take and a stop, each flipped, deleted, emptied and refused.
+**Cost.** The list says `incomplete` though the damaged record may have held only renews. A stop that had not landed is gone, and its loss is declared; that sandbox stays listed, as does one whose stop has left the log. Dropping all from before the gap would lose every other sandbox's end at a reboot for the sake of one record.
+
+**Not reproduced.** A tester saw a wrong list with no `incomplete`. 1,500 seeds of damage and kills show none. With power cuts, one did at once: an emptied open segment whose receipt was lost too, with no witness. Nothing then records that the events were saved.
+
+**Tests.** `journal/listdamage_test.go`: a take and a stop, each flipped, deleted, emptied and refused. `shipper/listgap_test.go` has the second fix and the seeds.

@@ -8,6 +8,6 @@
 
 **Fix.** A copy's adopter does not fence an epoch whose owner is connected. An original that is away is still fenced, since the adoption says that its host is gone.
 
-**What remains.** The adoption exits 1, as the original's epoch is still in the watermark. Its message now says that this needs nothing if the original is running.
+**The second fix.** The adoption then exited 1, as the original's epoch was still in the watermark. The store no longer calls an epoch stranded if its owner is connected and can land, or has just been told to connect again, which the copy's departure brings about. The tester's script now shows exit 0.
 
 **Test.** `TestP6AdoptingACopyLeavesItsConnectedOriginalAlone`.

@@ -1,4 +1,4 @@
-# Bug 276: a backup that was restored over a journal landed its newer segments again
+# Bug 276: a backup that was restored over a journal landed its newer segments again (a corner is open)
 
 **Showed.** An agent was backed up, restarted, and began a new segment. After `cp -a backup/. journal/`, the events of that segment landed again: 12,100 were billed as 12,500.
 
@@ -10,6 +10,12 @@
 
 **Cost.** A file and two syncs for each start.
 
-**What remains.** The files are missing if release 0.2 saved the events. They can also be missing from a backup that lists the directory, copies `state`, and copies the open segment only after the agent has restarted. Copying `state` last avoids that. Naming the run in every record would close it, but the header has no room.
+**The second fix.** The files are missing if release 0.2 saved the events, and from a backup that lists the directory and copies `state` before a restart, and the open segment after it. The cell has such events in the same epoch and at the same seqs, under other names. So a recall now compares the events that a start found there with those (`misnamed.go`): by the epoch's checksum if the journal reaches that far, and otherwise one by one. It does so whatever `mark` and `recalled` say has been read, as those can be newer than `state`. That fits the tester's mixed backup, where events with ids landed twice too; its seed was not run again.
 
-**Test.** `TestP1ABackupThatIsRestoredOverNewerSegmentsLandsNoneOfThemAgain`. The tester's script now bills 12,100.
+**Its cost.** An event with no id is taken for a repeat if a copy landed one with the same content and time at the same seq, and its journal has restarted since it was saved.
+
+**What remains.** Such events still land twice if the backup ships them before its original does. So they do if the log no longer has them, and the epoch went on past the backup or their ids are local. Copying `state` last avoids all of it, but for segments of release 0.2.
+
+**Tried.** Beginning a segment in each run closes the first case, unless the open segment is empty. But most restores in place then leave newer segments beside an old `state` and `mark`, which changed a test of the witness and a transcript, and there was no time to fuzz that. Naming the run in a record would close it, but the header has no room, and release 0.2 could not read a longer one.
+
+**Tests.** `TestP1ABackupThatIsRestoredOverNewerSegmentsLandsNoneOfThemAgain` and `TestP1ABackupThatSpansARestartLandsNothingAgain`. The tester's script now bills 12,100. `TestP1ABackupThatSpansARestartAndShipsBeforeItsOriginalLandsNothingTwice` shows what remains.
