@@ -27,10 +27,19 @@ func (h *history) isNextTake(take, after sited, s *stay) bool {
 	return i >= 0 && h.events[i].usage == take.usage
 }
 
+// claimedOn gives the stay that a host went on with by claiming again, with no stop between, or else s.
+func (h *history) claimedOn(s *stay) *stay {
+	if i := slices.IndexFunc(h.stays, func(next *stay) bool { return next.follows == s && next.events[0].Type == "claim" }); i >= 0 {
+		return h.claimedOn(h.stays[i])
+	}
+	return s
+}
+
 // early reports whether skew has placed the adopt of one stay just before the take of the stay that it took the sandbox from.
 func (h *history) early(s, giver *stay) bool {
 	adopt, take := s.events[0], giver.events[0]
-	if adopt.Type != "adopt" || take.at >= adopt.at+slack || s.pastAt(take) || !h.isNextTake(take, adopt, s) {
+	past := adopt.at <= take.at-second/4 && h.claimedOn(s).stoppedBy(take.at-1)
+	if adopt.Type != "adopt" || take.at >= adopt.at+slack || past || !h.isNextTake(take, adopt, s) {
 		return false
 	}
 	if take.Type == "wake" {
@@ -56,7 +65,7 @@ func (h *history) aborts(s *stay, adopt sited) bool {
 // deposes reports whether a take has its terms from a stay, though an old one is heard later.
 func (h *history) deposes(s, old *stay, take sited) bool {
 	next, first := s.events[0], old.events[0]
-	if next.machine() == first.machine() || !h.related(next, first) || old.endsIn("hibernate") || !s.leaves(take) {
+	if next.machine() == first.machine() || !h.related(next, first) || old.endsIn("hibernate") || !h.claimedOn(s).leaves(take) {
 		return false
 	}
 	hostsFirst := h.events[slices.IndexFunc(h.events, func(e sited) bool { return e.machine() == first.machine() })]

@@ -6,4 +6,6 @@
 
 **Cause.** The repeated claim begins a new stay, so the adopt's stay has no stop and looks open. Rule 8 then takes the adopt for one that skew placed before the wake.
 
-**Open.** No fix was tried. `TestP9AWakeSoonAfterARepeatedClaimAndAHibernateIsCharged` shows it.
+**Fix.** That test goes by the stop of the stay that the claims led to. The rules, the naive biller and the audit changed alike. No format changes.
+
+**Test.** `TestP9AWakeSoonAfterARepeatedClaimAndAHibernateIsCharged` fails without it.

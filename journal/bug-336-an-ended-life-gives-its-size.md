@@ -6,4 +6,6 @@
 
 **Cause.** Commit `373cd06`, which lets a stay depose the one that is heard last. As in [bug 335](bug-335-a-wake-after-a-repeated-claim.md), the wake's stay has no stop, so it seems to leave a sandbox for the adopt.
 
-**Open.** No fix was tried. `TestP9ALifeThatEndedAfterARepeatedClaimGivesTheNextNoSize` shows it.
+**Fix.** The same as there: the stay that the claims led to must leave a sandbox.
+
+**Test.** `TestP9ALifeThatEndedAfterARepeatedClaimGivesTheNextNoSize` fails without it.

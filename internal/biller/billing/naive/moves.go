@@ -39,13 +39,23 @@ func (j *judge) nextTake(s *stay, after *Event) *Event {
 	return nil
 }
 
+// claimedOn returns the stay that a host went on with by claiming again, with no stop between, or else s.
+func (j *judge) claimedOn(s *stay) *stay {
+	for _, next := range j.stays {
+		if next.follows == s && next.events[0].Type == event.Claim {
+			return j.claimedOn(next)
+		}
+	}
+	return s
+}
+
 // swapped reports whether a stay's adopt took the sandbox from one that skew has placed just after it.
 func (j *judge) swapped(s, from *stay) bool {
 	adopt, take := s.events[0], from.events[0]
 	switch {
 	case adopt.Type != event.Adopt || take != j.nextTake(s, adopt) || take.Place() >= adopt.Place()+second:
 		return false
-	case s.overBefore(take):
+	case adopt.Place() <= take.Place()-skew && j.claimedOn(s).stop != nil && j.claimedOn(s).stop.Place() < take.Place():
 		return false
 	case take.Type == event.Wake:
 		return !s.endsWith(event.Hibernate) || s.stop.Place() >= take.Place()+second
@@ -150,5 +160,5 @@ func (j *judge) deposes(s, old *stay, take *Event) bool {
 	unbegun := first.Type == event.Renew && j.events[slices.IndexFunc(j.events, first.sameHost)] == first
 	followed := tookOver(next, first) && !j.swapped(old, s) || j.swapped(s, old) || unbegun && next.Type == event.Adopt
 	return followed && !next.sameHost(first) && j.related(next, first) &&
-		!old.endsWith(event.Hibernate) && j.leftFor(take, next) && old.last().Place() < word.Place()+second
+		!old.endsWith(event.Hibernate) && j.leftFor(take, j.claimedOn(s).events[0]) && old.last().Place() < word.Place()+second
 }

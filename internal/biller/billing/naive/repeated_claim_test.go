@@ -42,14 +42,14 @@ func wrongCharge(history []happening, ms time.Duration, vcpuMilli int64) error {
 }
 
 func TestP9AWakeSoonAfterARepeatedClaimAndAHibernateIsCharged(t *testing.T) {
-	testkit.KnownBug(t, 335, wrongCharge([]happening{
+	testkit.Check(t, wrongCharge([]happening{
 		{"a", 0, event.Claim, 2000}, {"b", 2500, event.Adopt, 0}, {"b", 2800, event.Claim, 2000}, {"b", 3100, event.Hibernate, 0},
 		{"c", 3400, event.Wake, 0}, {"c", 60_000, event.Reap, 0},
 	}, 30_000, 2000))
 }
 
 func TestP9ALifeThatEndedAfterARepeatedClaimGivesTheNextNoSize(t *testing.T) {
-	testkit.KnownBug(t, 336, wrongCharge([]happening{
+	testkit.Check(t, wrongCharge([]happening{
 		{"a", 0, event.Wake, 2000}, {"a", 300, event.Claim, 2000}, {"a", 600, event.Reap, 0},
 		{"b", 900, event.Claim, 16_000}, {"c", 3400, event.Adopt, 0}, {"b", 3450, event.Reap, 0}, {"c", 60_000, event.Reap, 0},
 	}, 30_000, 16_000))

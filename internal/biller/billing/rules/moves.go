@@ -38,12 +38,22 @@ func (j *Judge) overBefore(stay, other *Stay) bool {
 	return stay.From <= other.From-skew && placeOf(j.stopOf(stay)) < other.From
 }
 
+// claimedOn returns the stay that a host went on with by claiming again, with no stop between. That is stay itself if it did not.
+func (j *Judge) claimedOn(stay *Stay) *Stay {
+	for i := j.points[stay.first].stay + 1; int(i) < len(j.Stays) && j.stopOf(stay) == nil; i++ {
+		if next := &j.Stays[i]; next.Kind == event.Claim && next.follows == j.points[stay.first].stay {
+			stay = next
+		}
+	}
+	return stay
+}
+
 // swapped reports whether a stay's adopt took the sandbox from one that skew has placed just after it.
 func (j *Judge) swapped(stay, from *Stay) bool {
 	switch {
 	case stay.Kind != event.Adopt || from.first < stay.first || from.From >= stay.From+Slack || !j.takesNext(from.first, stay, stay.first):
 		return false
-	case j.overBefore(stay, from):
+	case stay.From <= from.From-skew && placeOf(j.stopOf(j.claimedOn(stay))) < from.From:
 		return false
 	case from.Kind == event.Wake: // only what sleeps is woken
 		return !j.endsWith(stay, event.Hibernate) || j.stopOf(stay).place >= from.From+Slack
@@ -202,7 +212,7 @@ func (j *Judge) deposes(stay, old *Stay, take *point) bool {
 	if word.kind == event.Reap && j.leftFor(take, first) { // it may be the one that clears up, after a move was aborted
 		word = &j.points[stay.last]
 	}
-	if !next.reaches(first) || !j.leftFor(take, next) || j.points[old.last].place >= word.place+Slack {
+	if !next.reaches(first) || j.points[old.last].place >= word.place+Slack || !j.leftFor(take, &j.points[j.claimedOn(stay).first]) {
 		return false
 	}
 	return old.unbegun && stay.Kind == event.Adopt || tookOver(next, first) && !j.swapped(old, stay) || j.swapped(stay, old)
