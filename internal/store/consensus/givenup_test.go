@@ -175,3 +175,18 @@ func TestP1ASurvivorSalvagesAllThatFollowsTwoDamagedEntries(t *testing.T) {
 		}
 	}
 }
+
+// Retention has dropped the entries after the old anchor, and its job has yet to report the new one.
+func TestP1ARecoveryWaitsForAnAnchorThatIsBeingAdvanced(t *testing.T) {
+	_, n, awaited := survives(t, 2000)
+	n.findsRot(awaited + 5)
+	advanced := n.anchors
+	n.anchors, n.advancing = anchors{}, true
+	if err := n.Recover(n.now.Wall); cell.CodeOf(err) != cell.Unavailable {
+		t.Fatalf("the recovery gives %v, and keeps the damage", err)
+	}
+	n.anchors, n.advancing = advanced, false
+	if kept := n.recovers(); kept != awaited+4 {
+		t.Fatalf("it keeps %d entries, with damage at %d", kept, awaited+5)
+	}
+}

@@ -322,6 +322,9 @@ func (c *Core) beginLife(id Identity, shared uint64) {
 
 // keptEntries returns the last entry that a recovery keeps. No peer can repair one that is yet to be applied from its origin.
 func (c *Core) keptEntries() (uint64, error) {
+	if len(c.damage) > 0 && (c.advancing || c.anchoring) { // retention may have dropped what follows the old one
+		return 0, cell.Errorf(cell.Unavailable, "%s is replacing the checkpoint to which it must go back", c.cfg.Addr)
+	}
 	origin := c.origin()
 	if c.recoverable() == origin {
 		return origin.Index, nil
@@ -331,9 +334,6 @@ func (c *Core) keptEntries() (uint64, error) {
 	}
 	kept, whole := c.knownCommitted()
 	_, rewinds := c.rewindTo()
-	if rewinds && (c.advancing || c.anchoring) {
-		return 0, cell.Errorf(cell.Unavailable, "%s is replacing the checkpoint to which it must go back", c.cfg.Addr)
-	}
 	if (!whole || rewinds || c.blockedByDamage()) && (len(c.damage) == 0 || c.now.Boot-c.damagedAt < damageSettles) {
 		return 0, cell.Errorf(cell.Unavailable, "%s cannot read the end of its log, and is trying again", c.cfg.Addr)
 	}
