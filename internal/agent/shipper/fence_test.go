@@ -1,7 +1,6 @@
 package shipper
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -89,6 +88,20 @@ func TestP6ACorrectionOfTheClockEndsNoLeaseForAFence(t *testing.T) {
 	w.wantStates("retired 1")
 }
 
+// beginAdoption goes as far as the welcome. The backlog then takes a while.
+func (m *machine) beginAdoption() {
+	m.opt.Adopt = true
+	m.reboot()
+	for m.epoch = 0; m.epoch == 0; {
+		m.hangUp()
+		m.connect()
+		m.store.hurry(25 * time.Millisecond)
+		if m.elapsed += 25 * time.Millisecond; m.elapsed > time.Minute {
+			m.t.Fatalf("the epochs are %q", m.store.states())
+		}
+	}
+}
+
 // restoredAndOriginal recovers a cell whose host runs on a copy of its journal, and then adopts the original.
 func restoredAndOriginal(t *testing.T, forgotten bool) (w *world, restored *machine) {
 	w = emptyWorld(t, 1)
@@ -107,18 +120,7 @@ func restoredAndOriginal(t *testing.T, forgotten bool) (w *world, restored *mach
 	if w.store.recover(survivor); forgotten {
 		w.comeBack(restored)
 	}
-	original.opt.Adopt = true
-	original.reboot()
-	for !strings.HasPrefix(w.store.states(), "fenced") { // by its hello; its backlog then takes a while
-		if original.session == nil || original.downs != nil {
-			original.hangUp()
-			original.connect()
-		}
-		w.store.hurry(25 * time.Millisecond)
-		if w.elapsed += 25 * time.Millisecond; w.elapsed > time.Minute {
-			t.Fatalf("the epochs are %q", w.store.states())
-		}
-	}
+	original.beginAdoption()
 	w.comeBack(restored)
 	w.comeBack(original)
 	w.settleRecovery(true)
@@ -133,6 +135,21 @@ func TestP6AdoptingAnOriginalLeavesItsRunningCopyAlone(t *testing.T) {
 	w.run(2 * time.Second)
 	w.wantAllLanded()
 	w.wantCurrentWatermark()
+}
+
+func TestP6AnAdoptionForcesNoFenceOnABusyCopy(t *testing.T) {
+	w, original := newWorld(t, 1)
+	original.stamp(1, func(e *event.Event) { e.Type = event.Claim })()
+	w.run(time.Second)
+	original.goAway()
+	w.store.fenceIfIdle(1)
+	restored := w.add(original.fs.Copy())
+	restored.cut = true
+	original.beginAdoption()
+	w.comeBack(restored)
+	if len(restored.save(1)) != 1 {
+		t.Fatal("the copy takes no event")
+	}
 }
 
 func TestP8AnOriginalOwnsAnEpochThatItsCopyHasRecreated(t *testing.T) {

@@ -276,6 +276,17 @@ func TestTheViewFindsEachLinesTenantByName(t *testing.T) {
 	}
 }
 
+func TestALongListOfTenantsReadsASheetOnlyOnce(t *testing.T) {
+	db := openNew(t, filepath.Join(t.TempDir(), "bills.db"))
+	var step string
+	testkit.Check(t, db.sql.QueryRow("EXPLAIN QUERY PLAN SELECT * FROM bills WHERE tenant IN (SELECT tenant FROM unresolved)").Scan(new(int), new(int), new(int), &step))
+	var wrong error
+	if strings.Contains(step, "SEARCH tenants") {
+		wrong = errors.New("it reads a sheet for each tenant in the list")
+	}
+	testkit.KnownBug(t, 327, wrong)
+}
+
 func TestAPausedReaderDoesNotKeepTheLogFromBeingEmptied(t *testing.T) {
 	db := openNew(t, filepath.Join(t.TempDir(), "bills.db"))
 	s := load(t, db)

@@ -112,10 +112,9 @@ func (a *admission) decide(by string) error {
 		if reason := a.hello.FenceReason; reason != "" {
 			by += ": " + reason
 		}
-		if role == wire.Role_ROLE_OWNER && p.State == wire.State_STATE_LIVE {
+		if p.State == wire.State_STATE_LIVE { // an earlier fence keeps its condition, as the adopter seals in any case
 			a.draft.note(p, &wire.Notice{Kind: wire.NoticeKind_NOTICE_FENCED, By: clip(by), Adopted: true})
 		}
-		a.draft.force(p, by)
 	}
 	a.seat(a.present, role)
 	return nil
