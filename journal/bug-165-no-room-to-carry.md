@@ -10,6 +10,6 @@
 
 **Cost.** One segment in memory, and a second encoding of each as it ships. Such a state has version 3, since an older release would delete the old segments. The backlog's reported size is too small meanwhile.
 
-**What remains.** A backlog that must be shifted still waits for room in two cases, and nothing is lost. An event with no room for the label of its first time cannot be shifted once it has been moved. And after `cell recover`, an event that may belong to a sealed window is judged by its true time. Both need the shift to be made in the borrowing itself; that was not tried.
+**What remains.** A backlog that must be shifted still waits for room in two cases, and nothing is lost. An event with no room for the label of its first time cannot be shifted once it has been moved. And after `cell recover`, an event that may belong to a sealed window is judged by its true time. Both need the shift to be made in the borrowing itself; that was not tried. Carrying the large event unmoved, for a second epoch to move, was considered: a borrowing drops a shift that is only in memory, so each epoch would ask for another.
 
 **Tests.** `TestP1ABacklogThatFillsTheDiskLandsUnderANewEpoch` and `shipper/borrow_test.go`. `TestP9AnEventOfTheLargestSizeWaitsForRoomToBeShifted` shows the first corner. With every new epoch forced to borrow, the simulation's usual seeds passed. So did the shipper's tests, but for two that rewrite a state as release 0.1's, which could not borrow.
