@@ -90,7 +90,7 @@ func TestP9AShiftForgetsNoTakeOrStop(t *testing.T) {
 		{event.Hibernate, event.Hibernate, event.Wake},
 		{event.Hibernate, event.Wake, event.Reap},
 	} {
-		t.Run(fmt.Sprint(life), func(t *testing.T) {
+		t.Run(fmt.Sprintf("%d", life), func(t *testing.T) {
 			a := newAway(t, 1)
 			a.keepUp(time.Hour)
 			a.save(about(event.Claim, "sb"))
