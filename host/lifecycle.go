@@ -35,6 +35,7 @@ func newLifecycles(lease time.Duration, now reading) *lifecycles {
 type task struct {
 	Change
 	at       event.Time // as it was given
+	located  event.Time // when it happened, if only the journal knows the clock that dated it
 	queued   event.Time // when it was recorded
 	id       string
 	exact    bool          // the id covers its amounts
@@ -134,9 +135,21 @@ func (l *lifecycles) turn(name Name) *tracked {
 	return s
 }
 
-// record queues a change that has passed Check. Unless it returns an error, done gets the result.
-func (l *lifecycles) record(c Change, done func(error)) (*task, error) {
+// question returns an event to look up if no clock has shown a change's time since the tracker began. An earlier one may have been wrong.
+func (l *lifecycles) question(c *Change) []event.Event {
+	given := event.TimeOf(c.At)
+	if at, _ := l.clock.locate(given, 0); !l.past.lookedUp || l.past.clock != (Clock{}) || l.began <= at && at <= l.clock.now.Add(clockSlack) {
+		return nil
+	}
+	return []event.Event{newEvent(c.Name, event.Renew, given, "when")}
+}
+
+// record queues a change that has passed Check, with any answer to its question. Unless it returns an error, done gets the result.
+func (l *lifecycles) record(c Change, found []Found, done func(error)) (*task, error) {
 	t := &task{Change: c, at: event.TimeOf(c.At), queued: l.clock.now, done: done}
+	if len(found) > 0 && found[0].Time.Sub(t.at).Abs() > clockSlack {
+		t.located = min(found[0].Time-l.past.offset, l.clock.now)
+	}
 	if err := l.given.identify(t); err != nil {
 		return nil, err
 	}
@@ -278,9 +291,12 @@ func (l *lifecycles) renewsHeard(s *tracked, limit int) []step {
 	return []step{l.renew(s, r.back)} // with none for the time in which it was not alive
 }
 
-// locate finds a time that a change of the sandbox was given.
-func (l *lifecycles) locate(s *tracked, at event.Time) (t, dated event.Time) {
-	r := s.run
+// locate finds the time that a change of the sandbox was given.
+func (l *lifecycles) locate(s *tracked, change *task) (t, dated event.Time) {
+	r, at := s.run, change.at
+	if change.located != 0 {
+		return change.located, at
+	}
 	if r == nil {
 		return l.clock.locate(at, 0)
 	}
@@ -302,7 +318,7 @@ func (l *lifecycles) leadUp(s *tracked, t *task, limit int) []step {
 			return steps
 		}
 	}
-	at, _ := l.locate(s, t.at)
+	at, _ := l.locate(s, t)
 	at = min(at, l.clock.now)
 	if r.returning() && r.back <= at && (!t.Step.takes() || at > r.back.Add(l.lease)) { // it was the same run that came back
 		return l.renewsHeard(s, limit)
@@ -324,7 +340,7 @@ func (l *lifecycles) leadUp(s *tracked, t *task, limit int) []step {
 
 // change returns the event of a sandbox's first change.
 func (l *lifecycles) change(s *tracked, t *task) step {
-	at, dated := l.locate(s, t.at)
+	at, dated := l.locate(s, t)
 	if t.aged != nil {
 		stop := l.oldStop(s, at)
 		stop.done = func(Saved, error) { l.apply(s, t, at); l.finish(s, t.lost(t.aged)) }

@@ -188,12 +188,16 @@ func (m *machine) land() {
 // record gives a change that is true, so any refusal is of a meter or resize that is given again after its stop.
 func (m *machine) record(c Change) {
 	m.observe()
-	_, err := m.tracker.record(c, func(err error) {
+	question, found := m.tracker.question(&c), []Found{}
+	if question != nil && !m.refusing {
+		found = testkit.Must(m.journal.Lookup(journal.Slice(question), m.clocks()))
+	}
+	_, err := m.tracker.record(c, found, func(err error) {
 		if err == nil && c.Step.stops() && c.At.After(m.confirmed[c.Name]) {
 			m.confirmed[c.Name] = c.At
 		}
 	})
-	m.script.add("record", c, err != nil)
+	m.script.add("record", c, describeAll(question), found, err != nil)
 }
 
 func (m *machine) renew(alive func(Name) bool) {

@@ -121,3 +121,23 @@ func TestWithNoLookupADroppedSandboxIsBilledThroughAnAbsenceAfterAReboot(t *test
 	w.startWith(3 * time.Second)
 	testkit.KnownBug(t, 250, w.end(l))
 }
+
+func TestALateChangeByAWrongClockThatOnlyAnEarlierTrackerSawIsChargedFromItsOwnTime(t *testing.T) {
+	var script transcript
+	for _, wrong := range []time.Duration{-72 * time.Hour, -time.Hour, time.Hour} {
+		w, l := overtakenWorld(t, &script)
+		w.wrong = wrong
+		w.pass(2 * time.Second)
+		changes := []Change{w.unheard(l, 4*time.Second), w.unheard(l, 4*time.Second)}
+		w.wrong = 0
+		w.pass(3 * time.Second)
+		w.startWith(3 * time.Second)
+		for _, c := range changes {
+			w.record(c)
+		}
+		if err := w.end(l); err != nil {
+			t.Errorf("off by %v: %v", wrong, err)
+		}
+	}
+	script.replayInPython(t)
+}

@@ -140,9 +140,10 @@ func (t *Tracker) Record(ctx context.Context, c Change) (err error) {
 		return err
 	}
 	c.Meters, c.Labels = maps.Clone(c.Meters), maps.Clone(c.Labels) // it may outlast the call
+	found := t.lookUp(ctx, &c)
 	var queued *task
 	done := make(chan error, 1)
-	t.locked(func(l *lifecycles) { queued, err = l.record(c, func(err error) { done <- err }) })
+	t.locked(func(l *lifecycles) { queued, err = l.record(c, found, func(err error) { done <- err }) })
 	if err != nil {
 		return err
 	}
@@ -151,6 +152,15 @@ func (t *Tracker) Record(ctx context.Context, c Change) (err error) {
 		t.locked(func(*lifecycles) { queued.unheeded = true })
 	}
 	return err
+}
+
+// lookUp asks when a change happened, if the tracker cannot tell. With no answer, the change is taken at its word.
+func (t *Tracker) lookUp(ctx context.Context, c *Change) (found []Found) {
+	var question []event.Event
+	if t.locked(func(l *lifecycles) { question = l.question(c) }); question != nil {
+		found, _ = t.journal.(recoverer).Lookup(ctx, question)
+	}
+	return found
 }
 
 // Close saves what is queued, unless ctx ends first, and stops renewing. Sandboxes are left

@@ -23,9 +23,9 @@ def change_of(given: dict[str, Any]) -> Change:
     return Change(name_of(given), given["step"], datetime.fromisoformat(given["at"]), size, given.get("meters", {}))
 
 
-def is_refused(cycles: Lifecycles, change: Change) -> bool:
+def is_refused(cycles: Lifecycles, change: Change, found: list[Found]) -> bool:
     try:
-        cycles.record(change)
+        cycles.record(change, found)
     except Error:
         return True
     return False
@@ -51,8 +51,9 @@ def replay(lines: Iterable[str]) -> int:
                 cycles.reconcile(listing, cycles.clock.now, None if found is None else list(map(Found.of, found)))
             case ["observe", wall, steady]:
                 cycles.clock.observe(Reading(micros(wall), micros(steady)))
-            case ["record", change, want]:
-                got = is_refused(cycles, change_of(change))
+            case ["record", change, question, found, refused]:
+                got = list(map(describe, cycles.question(change_of(change)))), is_refused(cycles, change_of(change), list(map(Found.of, found)))
+                want = question, refused
             case ["due", names]:
                 got, want = sorted(cycles.due()), [name_of(name) for name in names or []]
             case ["heard", name, asked, alive]:

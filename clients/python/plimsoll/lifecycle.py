@@ -14,7 +14,7 @@ import math
 import operator
 from collections.abc import Iterable, Iterator, Sequence
 
-from .change import Change, Size
+from .change import Change, Size, new_event
 from .events import Event, Found, Listing, Name, Saved, from_micros, micros
 from .history import reconcile, steady, take_overtaken
 from .renews import Renewer
@@ -68,9 +68,18 @@ class Lifecycles:
             self._ready.append(sandbox)
         return sandbox
 
-    def record(self, change: Change) -> Task:
-        """Queues a change that has passed its check, or raises Error."""
+    def question(self, change: Change) -> list[Event]:
+        """An event to look up if no clock has shown a change's time since the tracker began. An earlier one may have been wrong."""
+        past, given = self._renewer.past, micros(change.at)
+        if not past.looked_up or past.clock or self._renewer.began <= self.clock.locate(given)[0] <= self.clock.now + CLOCK_SLACK:
+            return []
+        return [new_event(change.name, "renew", given, "when")]
+
+    def record(self, change: Change, found: Sequence[Found]) -> Task:
+        """Queues a change that has passed its check, with any answer to its question, or raises Error."""
         task, sandbox = Task(change, queued=self.clock.now), self._sandboxes.get(change.name)
+        if found and abs(found[0].time - task.at) > CLOCK_SLACK:
+            task.located = min(found[0].time - self._renewer.past.offset, self.clock.now)
         if conflict := self._given.identify(task):
             raise conflict
         if task.needs_run and not (sandbox and (sandbox.run or sandbox.tasks)):
@@ -166,9 +175,11 @@ class Lifecycles:
             return renews
         return [self._renewer.renew(sandbox, run, run.back)]  # with none for the time in which it was not alive
 
-    def _locate(self, sandbox: Tracked, given: int) -> tuple[int, int]:
+    def _locate(self, sandbox: Tracked, task: Task) -> tuple[int, int]:
+        if task.located:
+            return task.located, task.at
         run, now = sandbox.run, self.clock.now
-        at, dated = self.clock.locate(given, run.changed if run else 0)
+        at, dated = self.clock.locate(task.at, run.changed if run else 0)
         if run and not run.changed <= at <= now and run.changed <= at + run.shift <= now:
             at += run.shift
         return at, dated
@@ -179,7 +190,7 @@ class Lifecycles:
             return []
         if run.tried > run.last and (renews := self._renews_heard(sandbox, run, limit)):  # the change may have to take those back, or repair them
             return renews
-        at = min(self._locate(sandbox, task.at)[0], self.clock.now)
+        at = min(self._locate(sandbox, task)[0], self.clock.now)
         if run.returning and run.back <= at and (not task.change.takes or at > run.back + self._lease):  # it was the same run that came back
             return self._renews_heard(sandbox, run, limit)
         if task.change.stops and (voids := self._renewer.voids(sandbox, at, limit)):
@@ -191,7 +202,7 @@ class Lifecycles:
         return renews if renews or not again else [self._renewer.gone(sandbox, run.lapse)]
 
     def _change(self, sandbox: Tracked, task: Task) -> Planned:
-        at, dated = self._locate(sandbox, task.at)
+        at, dated = self._locate(sandbox, task)
         if task.aged:
             return self._renewer.old_stop(sandbox, at)._replace(done=lambda _: self._take_effect(sandbox, task, at, task.aged))
         event = task.event(sandbox.size, task.lease or self._renewer.lease_at(sandbox, at))

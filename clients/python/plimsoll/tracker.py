@@ -10,7 +10,7 @@ from datetime import timedelta
 
 from .agent import Agent, TimedIDs
 from .change import Change
-from .events import MICROSECOND, Name, Saved
+from .events import MICROSECOND, Found, Name, Saved
 from .lifecycle import Lifecycles, answer, failed
 from .renews import MIN_LEASE
 from .state import Planned
@@ -93,9 +93,10 @@ class Tracker:
             _log.warning("a change of %r is refused: %s", change.name, refusal)
             raise
         change = dataclasses.replace(change, meters=dict(change.meters), labels=dict(change.labels))  # it may outlast the call
+        found = self._look_up(change)
         with self._changed:
             self._read_clock()
-            task = self._cycles.record(change)
+            task = self._cycles.record(change, found)
             self._changed.notify_all()
             try:
                 self._await(lambda: task.finished, timeout)
@@ -103,6 +104,16 @@ class Tracker:
                 task.unheeded = True
         if task.refusal:
             raise task.refusal
+
+    def _look_up(self, change: Change) -> list[Found]:
+        """Asks when a change happened, if the tracker cannot tell. With no answer, the change is taken at its word."""
+        with self._changed:
+            self._read_clock()
+            question = self._cycles.question(change)
+        try:
+            return self._agent.lookup(question) if question else []
+        except Error:
+            return []
 
     def close(self, timeout: float | None = 10) -> None:
         """Saves what is queued, and stops renewing. Sandboxes are left running, for the next Tracker to take up."""
