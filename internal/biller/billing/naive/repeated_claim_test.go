@@ -20,7 +20,9 @@ type happening struct {
 
 // wrongCharge returns an error unless a moment of a history is charged at that size.
 func wrongCharge(history []happening, ms int, vcpuMilli int64) error {
-	at := func(ms int) event.Time { return event.Time(1_800_000_000_000_000).Add(time.Duration(ms) * time.Millisecond) }
+	at := func(ms int) event.Time {
+		return event.Time(1_800_000_000_000_000).Add(time.Duration(ms) * time.Millisecond)
+	}
 	var events []naive.Event
 	for i, h := range history {
 		e := naive.Event{Producer: event.Producer{Host: h.host, Epoch: 1}, Seq: event.Seq(i + 1), Event: event.Event{Type: h.kind, Time: at(h.ms)}}
