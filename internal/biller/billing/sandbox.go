@@ -170,7 +170,8 @@ func (w *worker) settle(sb *sandbox, arrivals []arrival) bool {
 		w.unresolve(sb, arrivals, w.book.Since, BeforeHistory)
 	}
 	w.doubtTerms(sb, arrivals, after)
-	if w.doubtOldHosts(sb, arrivals, after) {
+	waits := w.doubtCuts(sb, arrivals, after)
+	if w.doubtOldHosts(sb, arrivals, after) || waits {
 		after.Last.Runs, after.Last.Apart = false, false // so that it keeps its steps, and is judged in each slice
 	}
 	if w.revising {
@@ -193,6 +194,9 @@ func (w *worker) settle(sb *sandbox, arrivals []arrival) bool {
 	last := &after.Last
 	sb.open, sb.last, sb.terms, sb.settled = after.Open > 0, last.Place, last.Terms, 0
 	sb.due = max(sb.due, after.Undecided)
+	if waits {
+		sb.settled = w.book.Since + 1
+	}
 	for i := range after.Stays {
 		sb.settled = max(sb.settled, after.Stays[i].To+1)
 	}

@@ -76,6 +76,25 @@ func (w *worker) doubtOldHosts(sb *sandbox, arrivals []arrival, verdict *rules.V
 	return goesOn
 }
 
+// doubtCuts records a sandbox as unresolved where time begins that a dropped take would have had charged, by showing a
+// stop to be an old host's. It reports whether that is the first window, and the slice is still before it.
+func (w *worker) doubtCuts(sb *sandbox, arrivals []arrival, verdict *rules.Verdict) (waits bool) {
+	for i := 0; i < len(verdict.Withheld) && w.book.Truncated; i++ {
+		c := &verdict.Withheld[i]
+		from := max(c.From, w.book.Since)
+		// With no lease, it can reach the first window only through an event that comes long after.
+		lengthened := c.From < from && slices.ContainsFunc(arrivals, func(a arrival) bool { return a.Place == c.To })
+		switch {
+		case c.To <= from || w.book.followsClaim(&verdict.Stays[c.Stay], verdict):
+		case w.End <= w.book.Since:
+			waits = true
+		case from < w.End && (from >= w.firstChanged(arrivals) || lengthened):
+			w.unresolve(sb, arrivals, from, BeforeHistory)
+		}
+	}
+	return waits
+}
+
 // firstChanged returns the time from which the slice, with some arrivals, charges a sandbox.
 func (w *worker) firstChanged(arrivals []arrival) event.Time {
 	from := w.Start

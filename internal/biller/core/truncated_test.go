@@ -88,6 +88,32 @@ func TestP9AWakeAfterARacedMoveIsBilledAlikeWithoutTheClaim(t *testing.T) {
 	}
 }
 
+// Retention has dropped host a's claim, with which each of these gives other bills. Those that are not listed give the same.
+func TestP9AMoveFromAHostWhoseClaimWasDroppedIsUnresolved(t *testing.T) {
+	const terms = " lease=300 size=1 memory_mib=1; "
+	for events, listed := range map[string]bool{
+		"1/d 10 adopt" + terms + "a 10.25 renew" + terms + "a 100 reap; 1/d 110 reap":              true,
+		"b 10 adopt" + terms + "a 70 reap; c 100 adopt" + terms + "c 110 reap":                     true,
+		"b 10 adopt" + terms + "a 20 reap; c 100 adopt" + terms + "c 110 reap":                     true,
+		"b 10 adopt" + terms + "a 20 reap":                                                         true,
+		"b 10 adopt" + terms + "a 10.5 renew" + terms + "a 20 reap; c 100 adopt; c 110 reap":       true,
+		"b 10 adopt" + terms + "b 12 hibernate; b 70 wake; a 80 reap; c 100 adopt; c 110 reap":     true,
+		"b 10 adopt" + terms + "a 20 reap; b 30 renew; c 100 adopt; c 110 reap":                    false,
+		"b 10 adopt" + terms + "a 20 reap; c 30 adopt" + terms + "c 110 reap":                      false,
+		"b 10 adopt lease=20 size=1 memory_mib=1; a 20 reap":                                       false,
+		"b 10 adopt" + terms + "b 12 reap; b 70 claim" + terms + "c 80 reap":                       false,
+		"1/d 10 adopt" + terms + "a 10.25 renew" + terms + "a 20 reap; 1/d 30 renew; 1/d 110 reap": false,
+	} {
+		got := unresolvedWithFrom(t, events)
+		first := func(u billing.Unresolved) bool {
+			return u.Reason == billing.BeforeHistory && u.For == billingtest.Start.Add(time.Minute)
+		}
+		if slices.ContainsFunc(got, first) != listed || !listed && len(got) > 0 {
+			t.Errorf("%s: %+v are unresolved", events, got)
+		}
+	}
+}
+
 // Retention has dropped all that host a said before the move. With its claim of size 8, those that are listed give other bills.
 func TestP9EachWindowOfAnOldHostWhoseTakeWasDroppedIsUnresolved(t *testing.T) {
 	const moved = "b 10 adopt lease=300 size=1 memory_mib=1; "

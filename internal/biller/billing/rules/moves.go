@@ -218,9 +218,9 @@ func (j *Judge) deposes(stay, old *Stay, take *point) bool {
 	return old.unbegun && stay.Kind == event.Adopt || tookOver(next, first) && !j.swapped(old, stay) || j.swapped(stay, old)
 }
 
-// followsAdopt reports whether an adopt that bears on a stay is ordered before it.
+// followsAdopt reports whether an adopt is ordered before a stay. It may be in any cell, since only a missing take would tie the two.
 func (j *Judge) followsAdopt(stay *Stay) bool {
 	return !j.Former && slices.ContainsFunc(j.marks, func(at int32) bool {
-		return at < stay.first && j.points[at].kind == event.Adopt && j.points[at].reaches(&j.points[stay.first])
+		return at < stay.first && j.points[at].kind == event.Adopt
 	})
 }
