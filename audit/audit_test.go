@@ -479,6 +479,7 @@ func TestNaiveBiller(t *testing.T) {
 		"10800000000": {at("a", 0, "claim", ""), at("a", 10800000, "reap", "")},
 		"6500000":     {at("a", 0, "claim", "40000"), at("a", 3000, "renew", ""), at("b", 3500, "adopt", ""), at("b", 6500, "reap", "")},
 		"30000000":    {at("a", 0, "claim", ""), at("b", 10000, "adopt", ""), at("a", 20000, "renew", ""), at("b", 25000, "reap", ""), at("a", 30000, "reap", "")},
+		"10000000":    {at("a", 0, "claim", ""), at("b", 2000, "adopt", ""), at("a", 4000, "renew", ""), at("b", 10000, "hibernate", ""), at("a", 30000, "reap", "")},
 		"1000000":     {at("a", 0, "claim", "10000"), at("a", 1000, "reap", ""), at("a", 1100, "renew", "")},
 	} {
 		if got := usageByWindow(events, 24*hour, 24*hour)[0].Running; got != want {

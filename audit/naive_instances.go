@@ -22,7 +22,7 @@ func (in *instance) lastWord() sited {
 	holder := in.stays[0]
 	for _, s := range in.stays[1:] {
 		adopt := s.events[0]
-		raced := adopt.Type == "adopt" && tookOver(adopt, holder.events[0]) && holder.last().at < adopt.at+slack
+		raced := adopt.Type == "adopt" && tookOver(adopt, holder.events[0]) && (holder.last().at < adopt.at+slack || s.outlasts(holder))
 		if placeOrder(s.last(), holder.last()) > 0 || raced && !holder.endsIn("hibernate") && !s.droppedFor(holder) {
 			holder = s
 		}

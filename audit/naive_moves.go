@@ -56,6 +56,11 @@ func (s *stay) droppedFor(old *stay) bool {
 	return renew.Type == "renew" && renew.at > s.events[0].at && s.endsIn("reap") && s.stop.at < renew.at+second/4
 }
 
+// outlasts reports whether a stay is heard a second or more after an old one, or hibernates later than a second before that is last heard.
+func (s *stay) outlasts(old *stay) bool {
+	return s.last().at >= old.last().at+slack || s.endsIn("hibernate") && s.stop.at > old.last().at-slack
+}
+
 // aborts reports whether a stay takes the sandbox back from another host's adopt.
 func (h *history) aborts(s *stay, adopt sited) bool {
 	back := s.events[0]
@@ -87,13 +92,20 @@ func (h *history) limit(s *stay, cuts []sited) micros {
 	first := s.events[0]
 	for i, taker := range h.stays {
 		adopt := taker.events[0]
-		if adopt.Type != "adopt" || adopt.machine() == first.machine() || !h.bearsOn(s, adopt) || adopt.at <= s.last().at-slack {
+		longBefore := adopt.at <= s.last().at-slack
+		if adopt.Type != "adopt" || adopt.machine() == first.machine() || !h.bearsOn(s, adopt) || longBefore && !taker.outlasts(s) {
 			continue
 		}
 		if h.early(taker, s) && !s.endsIn("hibernate") {
 			return s.last().at
 		}
-		if taker.droppedFor(s) || taker.pastAt(first) || !s.endsIn("reap") || s.stop.at < adopt.at || !tookOver(adopt, first) || h.early(s, taker) {
+		if taker.droppedFor(s) || taker.pastAt(first) || !tookOver(adopt, first) || h.early(s, taker) {
+			continue
+		}
+		if longBefore && !s.endsIn("hibernate") {
+			return s.last().at
+		}
+		if !s.endsIn("reap") || s.stop.at < adopt.at {
 			continue
 		}
 		before := slices.DeleteFunc(slices.Clone(h.stays[:i]), func(other *stay) bool { return !h.bearsOn(other, adopt) })

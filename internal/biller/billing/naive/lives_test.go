@@ -355,6 +355,32 @@ func (l life) raced(seed uint64) life {
 	return l
 }
 
+// racedLate is raced, but the old host's renew is held up by as much as five seconds, wherever the new host then shows
+// that it kept the sandbox: its next step is a hibernate, or it renews over a second later.
+func (l life) racedLate(seed uint64) life {
+	r := rand.New(rand.NewPCG(seed, 3))
+	l = l.raced(seed)
+	for i := range l.steps {
+		s := &l.steps[i]
+		if s.race == 0 {
+			continue
+		}
+		next := l.steps[i+1]
+		shown := next.gap
+		if beat := l.lease / 3; next.op != hibernate && next.op != resize {
+			shown = (next.gap - 1) / cmp.Or(beat, next.gap) * beat
+		}
+		latest := min(5*sec, shown-sec-skew)
+		if s.clear != never {
+			latest = min(latest, s.clear)
+		}
+		if latest > s.race {
+			s.race += event.Time(r.Int64N(int64(latest - s.race)))
+		}
+	}
+	return l
+}
+
 // unhurried reports whether no two steps are closer than the second that the rules allow for skew, and the skew, unless one aborts a migration.
 func (l life) unhurried() bool {
 	for i, host, before := 1, l.steps[0].host, -1; i < len(l.steps); i++ {
@@ -394,6 +420,7 @@ func TestP9TheRulesChargeNoMoreThanRan(t *testing.T) {
 	for seed := range *lives {
 		try(someLife(seed))
 		try(someLife(seed).raced(seed))
+		try(someLife(seed).racedLate(seed))
 	}
 	t.Logf("%v; %d of %d unhurried lives are overcharged", kinds, failed, unhurried)
 	if unhurried == 0 {

@@ -17,10 +17,16 @@ func (s *stay) droppedBy(e *Event) bool {
 	return e.Type == event.Renew && e.Place() > s.events[0].Place() && s.endsWith(event.Reap) && s.stop.Place() < e.Place()+skew
 }
 
+// outlasts reports whether a stay shows that an old host's last event did not abort its move.
+func (s *stay) outlasts(e *Event) bool {
+	return s.last().Place() >= e.Place()+second || s.endsWith(event.Hibernate) && s.stop.Place() > e.Place()-second
+}
+
 // racedBy reports whether a stay began with an adopt, and an earlier one has only a renew that raced it to show afterwards.
 func (s *stay) racedBy(old *stay) bool {
 	adopt := s.events[0]
-	return adopt.Type == event.Adopt && tookOver(adopt, old.events[0]) && old.last().Place() < adopt.Place()+second &&
+	return adopt.Type == event.Adopt && tookOver(adopt, old.events[0]) &&
+		(old.last().Place() < adopt.Place()+second || s.outlasts(old.last())) &&
 		!old.endsWith(event.Hibernate) && !s.droppedBy(old.last())
 }
 
@@ -80,11 +86,15 @@ func (j *judge) leftAt(s *stay, cuts []*Event) event.Time {
 	first, heard := s.events[0], s.last().Place()
 	for _, next := range j.stays {
 		switch adopt := next.events[0]; {
-		case adopt.Type != event.Adopt || adopt.sameHost(first) || !j.related(adopt, first) || adopt.Place() <= heard-second:
+		case adopt.Type != event.Adopt || adopt.sameHost(first) || !j.related(adopt, first):
+		case adopt.Place() <= heard-second && !next.outlasts(s.last()):
 		case j.swapped(next, s) && !s.endsWith(event.Hibernate):
 			return heard
 		case next.droppedBy(s.last()) || next.overBefore(first):
-		case s.endsWith(event.Reap) && tookOver(adopt, first) && !j.swapped(s, next) && adopt.Place() <= s.stop.Place():
+		case !tookOver(adopt, first) || j.swapped(s, next):
+		case adopt.Place() <= heard-second && !s.endsWith(event.Hibernate):
+			return heard
+		case s.endsWith(event.Reap) && adopt.Place() <= s.stop.Place():
 			if j.mayPrecede(next, first) {
 				cuts = slices.DeleteFunc(slices.Clone(cuts), func(cut *Event) bool { return cut.Place() <= first.Place()+second })
 				return max(j.stoppedAfter(adopt, first, cuts), heard)

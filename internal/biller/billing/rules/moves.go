@@ -82,10 +82,17 @@ func (j *Judge) dropped(stay, old *Stay) bool {
 	return last.kind == event.Renew && last.place > stay.From && j.endsWith(stay, event.Reap) && j.stopOf(stay).place < last.place+skew
 }
 
+// outlasts reports whether a stay shows that its move was not aborted by an old one's last event. A mere copy
+// neither hibernates, nor is renewed while the old host is silent.
+func (j *Judge) outlasts(stay, old *Stay) bool {
+	heard := j.points[old.last].place
+	return j.points[stay.last].place >= heard+Slack || j.endsWith(stay, event.Hibernate) && j.stopOf(stay).place > heard-Slack
+}
+
 // raced reports whether a stay began with an adopt, and an earlier one has only a renew that raced it to show afterwards.
 func (j *Judge) raced(stay, old *Stay) bool {
 	return !j.Former && stay.Kind == event.Adopt && tookOver(&j.points[stay.first], &j.points[old.first]) &&
-		j.points[old.last].place < stay.From+Slack && !j.endsWith(old, event.Hibernate) && !j.dropped(stay, old)
+		(j.points[old.last].place < stay.From+Slack || j.outlasts(stay, old)) && !j.endsWith(old, event.Hibernate) && !j.dropped(stay, old)
 }
 
 // leftAt is rule 8. It returns the time that the cover of a stay's last event cannot pass.
@@ -94,19 +101,23 @@ func (j *Judge) leftAt(stay *Stay) event.Time {
 		return never
 	}
 	first, heard, reap := &j.points[stay.first], j.points[stay.last].place, j.stopOf(stay)
-	until := stay.From
+	until := max(stay.From, heard-Slack)
 	if reap != nil {
 		until = reap.place
 	}
-	for _, at := range j.marksAfter(heard - Slack) {
+	for _, at := range j.marksAfter(stay.From - Slack) {
 		switch adopt := &j.points[at]; {
 		case adopt.place > until:
 			return never
 		case adopt.kind != event.Adopt || adopt.host == first.host || !adopt.reaches(first):
+		case adopt.place <= heard-Slack && !j.outlasts(&j.Stays[adopt.stay], stay):
 		case j.swapped(&j.Stays[adopt.stay], stay):
 			return heard
 		case j.dropped(&j.Stays[adopt.stay], stay) || j.overBefore(&j.Stays[adopt.stay], stay):
-		case reap != nil && tookOver(adopt, first) && !j.swapped(stay, &j.Stays[adopt.stay]):
+		case !tookOver(adopt, first) || j.swapped(stay, &j.Stays[adopt.stay]):
+		case adopt.place <= heard-Slack:
+			return heard
+		case reap != nil:
 			if at < stay.first && j.hadEarlierLife(adopt) {
 				return max(j.stoppedAfter(at, stay, stay.From+Slack, until), heard)
 			}
