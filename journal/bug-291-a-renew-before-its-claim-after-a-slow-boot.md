@@ -8,6 +8,8 @@
 
 **Fix.** The table of sandboxes records it, as `Turn.ThisBoot`, and a reboot clears it. Two takes or stops in a row have it only if both do. One rule now serves every type of event. The file of sandboxes has a new JSON field, so its version stays.
 
+The promise check then found one event left, a renew after two adopts. Of two takes the table kept the lower time, so one by a slow boot's clock hid a right one from the boot before. It now keeps the earlier boot's, as `TestP9ATakeByASlowBootsClockHidesNoEarlierTake` shows.
+
 **Limit.** What bug 189 calls undecidable stays so. That includes a stop after two takes of different boots: it can be the first run's, and late, so it keeps its time.
 
 **Tests.** `TestP9AnEventJustAheadOfASlowBootsClockFollowsThoseOfItsBoot` fails without the fix in 18 of its 24 cases. `TestP9ALateStopBetweenTheTakesOfTwoBootsKeepsItsTime` guards the other side.

@@ -108,3 +108,24 @@ func TestP9AShiftForgetsNoTakeOrStop(t *testing.T) {
 		})
 	}
 }
+
+// The renew's time is from before both takes, so it cannot be a late one of the first run.
+func TestP9ATakeByASlowBootsClockHidesNoEarlierTake(t *testing.T) {
+	for _, settled := range []bool{false, true} {
+		a := newAway(t, 1)
+		a.keepUp(time.Hour)
+		a.save(about(event.Adopt, "sb"))
+		a.land()
+		landed := ShiftLimits{Landed: a.Saved()}
+		a.reboot(-10 * time.Minute)
+		a.save(dated(about(event.Adopt, "sb"), a.now.Wall))
+		if a.wait(2 * time.Second); settled {
+			a.must(a.Settle(CellTime{Time: a.truth}, landed, a.now))
+		}
+		a.save(dated(about(event.Renew, "sb"), a.now.Wall.Add(8*time.Second)))
+		happened := a.truth
+		a.wait(time.Minute)
+		a.must(a.Settle(CellTime{Time: a.truth}, landed, a.now))
+		a.wantLastBilledAt(happened)
+	}
+}

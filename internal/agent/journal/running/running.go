@@ -207,6 +207,8 @@ func (u Turn) Then(kind event.Type, at event.Time, thisBoot bool) Turn {
 		return u
 	case u.Precedes(kind):
 		return Turn{At: at, Live: !u.Live, ThisBoot: thisBoot}
+	case thisBoot && !u.ThisBoot: // it is the later, whatever its unchecked clock says
+		return Turn{At: u.At, Live: u.Live, Twice: true}
 	}
 	return Turn{min(u.At, at), u.Live, true, u.ThisBoot && thisBoot}
 }
