@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -140,4 +141,50 @@ func TestALateChangeByAWrongClockThatOnlyAnEarlierTrackerSawIsChargedFromItsOwnT
 		}
 	}
 	script.replayInPython(t)
+}
+
+func TestWithNoLookupALateStopByAnEarlierWrongClockIsChargedToItsOwnTime(t *testing.T) {
+	w, l := overtakenWorld(t, nil)
+	w.wrong = time.Hour
+	w.pass(2 * time.Second)
+	stop := w.unheard(l, 8*time.Second)
+	w.wrong = 0
+	w.pass(3 * time.Second)
+	w.plain = true
+	w.startWith(3 * time.Second)
+	w.record(stop)
+	testkit.KnownBug(t, 338, w.end(l))
+}
+
+// The cell's time takes a moment to arrive, so the corrected renews are out of step with the later ones.
+func TestALateStopTakesBackRenewsFromBeforeACorrectionOfTheClock(t *testing.T) {
+	bill := func(delay time.Duration) error {
+		w, l := quietWorld(t, nil)
+		w.trusting, w.cutOff, w.bootsWrong = true, true, -time.Hour
+		w.powerCycle(time.Minute)
+		w.startWith(3 * time.Second)
+		w.change(l, false)
+		w.pass(2500 * time.Millisecond)
+		stop := w.unheard(l, 5*time.Second)
+		testkit.Check(t, w.journal.Settle(journal.CellTime{Time: w.now.Add(-delay)}, journal.ShiftLimits{}, w.clocks()))
+		w.cutOff, w.wrong = false, 0
+		w.pass(5 * time.Second)
+		l.history = append(l.history, stop)
+		w.startWith(3 * time.Second)
+		return w.end(l)
+	}
+	testkit.Check(t, bill(0))
+	testkit.KnownBug(t, 269, bill(137*time.Microsecond))
+}
+
+func TestALateStopTakesBackRenewsFromBeforeANoFromAlive(t *testing.T) {
+	w, l := overtakenWorld(t, nil)
+	stop := w.unheard(l, 5*time.Second)
+	w.trusting = false
+	w.pass(1500 * time.Millisecond)
+	w.trusting = true
+	w.pass(5 * time.Second)
+	l.history = append(l.history, stop)
+	w.startWith(3 * time.Second)
+	testkit.KnownBug(t, 269, w.end(l))
 }

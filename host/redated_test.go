@@ -91,3 +91,45 @@ func TestP1AChangeThatIsGivenAgainToACutOffImageLandsOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestP1AResizeThatIsGivenAgainToACutOffImageWithAnotherLeaseLandsOnce(t *testing.T) {
+	const size = 77
+	untilTheImage := func() (*world, *life) {
+		w, l := quietWorld(t, nil)
+		w.change(l, false)
+		w.pass(2500 * time.Millisecond)
+		return w, l
+	}
+	original, l := untilTheImage()
+	original.pass(1200 * time.Millisecond)
+	resize := Change{Name: l.Name, Step: Resize, At: original.wall().Std(), Size: Size{VCPUMilli: size}}
+	original.record(resize)
+	original.pass(time.Second)
+
+	sent := func(lease time.Duration) (n int) {
+		image, _ := untilTheImage()
+		shared := image.journal.Saved().Seq
+		image.cutOff = true
+		image.advance(10 * time.Second)
+		image.startWith(lease)
+		image.record(resize)
+		image.pass(time.Second)
+		image.cutOff = false
+		image.advance(time.Second)
+		image.recallFrom(original.journal, shared)
+		for _, e := range image.events(l.Name) {
+			if e.FirstTime() == event.TimeOf(resize.At) && !image.journal.State().Enrolment.Disputed.Has(e.Seq) {
+				n++
+			}
+		}
+		return n
+	}
+	if sent(3*time.Second) > 0 {
+		t.Fatal("it lands again with the same lease")
+	}
+	var wrong error
+	if n := sent(6 * time.Second); n > 0 {
+		wrong = fmt.Errorf("it lands %d times", 1+n)
+	}
+	testkit.KnownBug(t, 304, wrong)
+}

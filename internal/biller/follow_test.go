@@ -2,6 +2,7 @@ package biller
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"testing"
@@ -22,6 +23,12 @@ type charger struct {
 // follow fails the test unless the charger has then charged what the database bills.
 func (c *charger) follow(t *testing.T, dsn string) {
 	t.Helper()
+	testkit.Check(t, c.poll(t, dsn))
+}
+
+// poll charges the new rows, and returns an error if the charger then differs from the bills.
+func (c *charger) poll(t *testing.T, dsn string) error {
+	t.Helper()
 	db := openDB(t, dsn)
 	defer func() { _ = db.Close() }()
 	if c.highest == 0 {
@@ -30,8 +37,7 @@ func (c *charger) follow(t *testing.T, dsn string) {
 	for row, err := range db.RowsAfter(t.Context(), c.highest, "", 0, 0) {
 		if _, lost := errors.AsType[*billdb.LostRowsError](err); lost {
 			c.highest, c.refusals = 0, c.refusals+1
-			c.follow(t, dsn)
-			return
+			return c.poll(t, dsn)
 		}
 		testkit.Check(t, err)
 		if _, known := c.charged[rowKey{row.Start, row.Tenant}]; !known {
@@ -45,8 +51,9 @@ func (c *charger) follow(t *testing.T, dsn string) {
 		billed[rowKey{row.Start, row.Tenant}] = row.RunningUS.Int64()
 	}
 	if !maps.Equal(c.charged, billed) {
-		t.Fatalf("the follower has charged\n%v\nand the bills are\n%v", c.charged, billed)
+		return fmt.Errorf("the follower has charged\n%v\nand the bills are\n%v", c.charged, billed)
 	}
+	return nil
 }
 
 // billAt bills a history's cells, in some life, up to a time. Their clocks say now.
@@ -59,9 +66,8 @@ func billAt(t *testing.T, config Config, h billingtest.History, life uint64, end
 	testkit.Check(t, billUntil(t.Context(), config, cells, end))
 }
 
-// The cell's first life had a sandbox's events moved into a later window, and its second has them in their own.
-func TestP7AFollowerIsToldOfRowsThatARestoreAcrossARecoveryChanges(t *testing.T) {
-	t.Parallel()
+// twoLives has a sandbox's events moved into a later window in a cell's first life, and in their own in its second.
+func twoLives() (first, second billingtest.History) {
 	story := func(sandbox string) billingtest.History {
 		h := steady()
 		j := billingtest.Parse(sandbox, h.Window).Journals[0]
@@ -71,7 +77,12 @@ func TestP7AFollowerIsToldOfRowsThatARestoreAcrossARecoveryChanges(t *testing.T)
 		h.Journals = append(h.Journals, j)
 		return h
 	}
-	first, second := story("a 7300 claim at=15000; a 7400 reap at=15000"), story("a 7300 claim; a 7400 reap")
+	return story("a 7300 claim at=15000; a 7400 reap at=15000"), story("a 7300 claim; a 7400 reap")
+}
+
+func TestP7AFollowerIsToldOfRowsThatARestoreAcrossARecoveryChanges(t *testing.T) {
+	t.Parallel()
+	first, second := twoLives()
 	config, c := tempDB(t), charger{}
 	restore := func(backup []byte) { testkit.Check(t, os.WriteFile(config.DB, backup, 0o600)) }
 	billAt(t, config, first, 1, minute(60), minute(61))
@@ -96,6 +107,24 @@ func TestP7AFollowerIsToldOfRowsThatARestoreAcrossARecoveryChanges(t *testing.T)
 	if c.follow(t, config.DB); c.refusals != 1 {
 		t.Errorf("the follower is refused %d times, though only one restore went back across the recovery", c.refusals)
 	}
+}
+
+func TestP7AFollowerIsToldOfARecoveryThatComesWhileARestoredDatabaseCatchesUp(t *testing.T) {
+	t.Parallel()
+	first, second := twoLives()
+	config, c := tempDB(t), charger{}
+	billAt(t, config, first, 1, minute(60), minute(61))
+	backup := testkit.Must(os.ReadFile(config.DB))
+	billAt(t, config, first, 1, minute(360), minute(361))
+	c.follow(t, config.DB)
+
+	testkit.Check(t, os.WriteFile(config.DB, backup, 0o600))
+	billAt(t, config, first, 1, minute(120), minute(370))
+	if from := c.highest; c.poll(t, config.DB) == nil || c.highest == from {
+		t.Fatal("the follower has not taken a row of a database that is still behind")
+	}
+	billAt(t, config, second, 2, minute(480), minute(481))
+	testkit.KnownBug(t, 182, c.poll(t, config.DB))
 }
 
 // Release 0.2 numbered its commits one by one, and closed more windows after the backup.

@@ -262,3 +262,28 @@ func TestP1DamageToBorrowedEventsLosesOnlyThose(t *testing.T) {
 		}
 	}
 }
+
+// Earlier releases kept no room for names.
+func TestP8ABacklogThatAnEarlierReleaseFilledItsDiskWithIsBorrowed(t *testing.T) {
+	w, m := newWorld(t, 1)
+	names := m.loseFull(3, 200)
+	paths := m.fs.Paths()
+	testkit.Check(t, m.fs.Remove(paths[slices.IndexFunc(paths, func(p string) bool { return strings.HasSuffix(p, "/room") })]))
+	testkit.Check(t, m.fs.SyncDir(m.options().Dir))
+	m.fs.SetCapacity(m.fs.Used())
+	full, used, freed := m.fs.Used(), m.fs.Used(), false
+	m.files = chargedNames{m.fs, func() bool { used = min(used, m.fs.Used()); return freed || used+4096 <= full }}
+	m.reboot()
+	m.cut = false
+	w.run(10 * time.Second)
+	var wrong error
+	if len(w.store.landed) < len(names) {
+		wrong = fmt.Errorf("%d of %d have landed: %s", len(w.store.landed), len(names), m.s.Status().Problem)
+	}
+	freed = true
+	m.fs.SetCapacity(full + 16<<10)
+	w.run(10 * time.Second)
+	w.wantAllLanded()
+	w.wantInOrder(names)
+	testkit.KnownBug(t, 323, wrong)
+}

@@ -1,11 +1,13 @@
 package shipper
 
 import (
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // The store fails these tests if an event lands twice.
@@ -73,4 +75,46 @@ func TestP1ARetryThatCouldNotBeReadIsLeftOutOnceItCanBe(t *testing.T) {
 	w.run(6 * time.Minute)
 	w.wantAllLanded()
 	w.wantCurrentWatermark()
+}
+
+// The retry's epoch was declared lost, so an epoch that is enrolled only for that owes it.
+func TestP8ADebtForARetryThatCouldNotBeReadEndsOnceItCanBe(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.goAway()
+	first := m.meter("meter")
+	m.give(first)
+	next := m.successor(memdisk.New(2))
+	w.run(3 * time.Second)
+	next.goAway()
+	next.give(first)
+	segment := next.lastSegment()
+	next.check(next.j.CloseSegment())
+	next.save(1)
+	w.run(5 * time.Second)
+	w.store.lose(next.j.State().Epoch)
+	w.run(5 * time.Second)
+	next.fs.SetHook(func(op memdisk.Op, path string) error {
+		if op == memdisk.OpRead && path == segment {
+			return syscall.EIO
+		}
+		return nil
+	})
+	w.comeBack(next)
+	w.run(2 * time.Minute)
+	w.comeBack(m)
+	w.run(10 * time.Second)
+	if got := w.store.landed["meter"]; got.epoch != 1 {
+		t.Fatalf("the first try has not landed first: %+v", got)
+	}
+	next.fs.SetHook(nil)
+	w.run(6 * time.Minute)
+	w.wantAllLanded()
+	var wrong error
+	for _, debt := range w.damagedEpochs() {
+		wrong = fmt.Errorf("every event has landed, and epoch %d holds the watermark", debt)
+		w.store.lose(debt)
+	}
+	w.run(10 * time.Second)
+	w.wantCurrentWatermark()
+	testkit.KnownBug(t, 312, wrong)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // waitOutRefusals lets the minute pass, from the shipper's first retry, in which refused events are not yet damage.
@@ -138,4 +139,31 @@ func (m *machine) tryToOpen() {
 	if j, err := journal.Open(m.options(), m.now()); err == nil {
 		_ = j.Close()
 	}
+}
+
+func TestP2EventsThatAreRefusedForOverAMinuteKeepTheirOrder(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.goAway()
+	first := m.save(1)[0]
+	segment := m.lastSegment()
+	m.check(m.j.CloseSegment())
+	second := m.save(1)[0]
+	m.fs.SetHook(func(op memdisk.Op, path string) error {
+		if op == memdisk.OpRead && path == segment {
+			return syscall.EIO
+		}
+		return nil
+	})
+	m.cut = false
+	w.run(2 * time.Minute)
+	_, early := w.store.landed[first]
+	_, overtook := w.store.landed[second]
+	m.fs.SetHook(nil)
+	w.run(6 * time.Minute)
+	w.wantAllLanded()
+	var wrong error
+	if overtook && !early {
+		wrong = fmt.Errorf("%s lands before %s", second, first)
+	}
+	testkit.KnownBug(t, 264, wrong)
 }

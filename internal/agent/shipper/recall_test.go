@@ -12,6 +12,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // meter is an event that a daemon can send again. The store fails the test if it lands twice.
@@ -463,4 +464,27 @@ func TestP1ARetryIsRefusedIfItsFirstTryLeftTheLogWithinMinutes(t *testing.T) {
 		t.Fatalf("a retry gets %+v and %v", saved, err)
 	}
 	next.give(next.meter("fresh"))
+}
+
+func TestP1WithLocalIDsMetersThatAreAlikeToTheMicrosecondAreToldApart(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.localIDs = true
+	m.reboot()
+	w.run(3 * time.Second)
+	image, first := m.fs.Clone(), m.meter("meter")
+	second := first
+	second.ID = "second"
+	m.give(first)
+	w.run(3 * time.Second)
+	m.goAway()
+	delete(w.store.landed, "meter") // they have one sandbox
+	next := m.successor(image)
+	w.run(3 * time.Second)
+	duplicates := next.give(second)
+	w.run(3 * time.Second)
+	var wrong error
+	if _, landed := w.store.landed["meter"]; !landed {
+		wrong = fmt.Errorf("the second never lands, and %d is called a duplicate", duplicates)
+	}
+	testkit.KnownBug(t, 267, wrong)
 }

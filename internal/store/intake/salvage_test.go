@@ -248,3 +248,37 @@ func TestP1ARepeatedRecoveryKeepsWhatTheFirstHadSalvaged(t *testing.T) {
 		t.Errorf("%d epochs are waited for", len(l.Minimum()))
 	}
 }
+
+func TestP1EventsAfterAHoleOutliveALongAbsenceOfTheSurvivor(t *testing.T) {
+	landedAfter := func(watermarkMoves bool) []string {
+		r := newRig(t)
+		h, other := r.enrol("h"), r.enrol("other")
+		saved := r.now.Wall
+		goBack := r.damaged(func() { h.send(saved, saved) })
+		h.send(saved, saved, saved)
+		r.settle()
+		end := len(r.log)
+
+		goBack(true)
+		kept := r.parts
+		r.parts = nil
+		r.failOver()
+		r.run(10 * time.Second)
+		if r.check(r.declareLost(h)); watermarkMoves {
+			r.check(r.declareLost(other))
+		}
+		r.run(time.Minute)
+		r.parts, kept.next = kept, 0
+		r.failOver()
+		r.run(10 * time.Second)
+		return r.landedSince(end)
+	}
+	if got := landedAfter(false); len(got) != 2 {
+		t.Fatalf("while the watermark stands, %v have landed", got)
+	}
+	var wrong error
+	if got := landedAfter(true); len(got) != 2 {
+		wrong = fmt.Errorf("of two intact events, %d have landed", len(got))
+	}
+	testkit.KnownBug(t, 306, wrong)
+}
