@@ -1,6 +1,6 @@
 # Bug 182: a restore from before the upgrade moved its adjustments to another row
 
-**Fixed.**
+**Fixed**, but for its limits.
 
 **Showed.** A backup was taken while 0.2 ran, and restored after the upgrade. The upgrade's credit then went on a window that 0.2 had closed before, and left the one that had had it. A follower that charges each key once had 19.7 s for 11.7. The database's own total was right. Found by a tester.
 
@@ -15,3 +15,5 @@
 **Limits.** The number shows the loss only until the follower has taken a row of the restored database. So it is not told if the change comes later than that, while lost windows are still to be closed again.
 
 **Tests.** `TestP9AFollowerIsToldOfARestoreFromBeforeAnUpgrade`. The test that marked the bug wanted the same rows, which a restored database cannot know; it is now `TestP9ARestoreFromBeforeAnUpgradeBillsTheSameSum`. The tester's script was rerun as a copy whose follower starts again when refused, and that does not ask for unchanged rows: it charged 12.5 s for 12.5.
+
+**Still open.** `TestP7AFollowerIsToldOfARecoveryThatComesWhileARestoredDatabaseCatchesUp` shows the limit: the follower charges 100 s in two windows. No fix has been tried.

@@ -20,3 +20,5 @@
 **Tests.** `shipper/readerror_test.go` and `shipper/withdrawn_test.go`. Four tests of lasting bad sectors had pinned the verdict at once. They now wait out the minute, check that nothing is given up in it, and assert what they did before.
 
 **On real processes.** The promise check's run of disk faults passed once, with the same fault of 0.8 s in it. So did a run of 100 s whose only faults were 15 such spells of `EIO`, with one epoch for each of its four hosts. The code from before the fix failed that run: 39 enrolments, 1,240 events under other seqs, and 73 out of order.
+
+**Still open.** `docs/promises.md` excused the order of events that come back after the minute, and a second reader judged that avoidable. `TestP2EventsThatAreRefusedForOverAMinuteKeepTheirOrder` shows it. No fix has been tried.

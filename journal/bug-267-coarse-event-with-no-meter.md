@@ -11,3 +11,5 @@
 **What remains.** Two events that are alike to the microsecond, off the millisecond. A hash for every event would close that, and give up half of what the flag saves.
 
 **Test.** `TestP1WithLocalIDsEventsWithNoMeterThatAreAlikeAreToldApart`.
+
+**Still open.** `docs/promises.md` excused that remainder, and a second reader judged it avoidable. `TestP1WithLocalIDsMetersThatAreAlikeToTheMicrosecondAreToldApart` shows it. No fix has been tried.

@@ -14,4 +14,4 @@
 
 **Test.** `TestATrackerTakesBackTheRenewsThatOvertookAStop`.
 
-**Still open.** A tracker knows an earlier one's renews only from the last that is listed, and takes the rest to be at its interval. So it misses any from before a change of lease or a no from `Alive`, and all of a sandbox that a full list has dropped. Renews that the journal corrected for a wrong clock are out of step by microseconds, and are missed too; a fuzzer with real processes showed that, and no test does. Nor does one show [what bug 338 leaves](bug-338-a-late-change-by-an-earlier-clock.md). A fix needs the times of each sandbox's renews, and recording those in the journal's table has not been tried. `TestALateStopTakesBackRenewsFromBeforeAChangeOfLease` and `TestALateStopTakesBackTheRenewsOfASandboxThatTheListHasDropped` show it.
+**Still open.** A tracker knows an earlier one's renews only from the last that is listed, and takes the rest to be at its interval. So it misses any from before a change of lease or a no from `Alive`, and all of a sandbox that a full list has dropped. Renews that the journal corrected for a wrong clock are out of step by microseconds, and are missed too; a fuzzer with real processes showed that. A fix needs the times of each sandbox's renews, and recording those in the journal's table has not been tried. `TestALateStopTakesBackRenewsFromBeforeAChangeOfLease`, `TestALateStopTakesBackRenewsFromBeforeANoFromAlive`, `TestALateStopTakesBackRenewsFromBeforeACorrectionOfTheClock` and `TestALateStopTakesBackTheRenewsOfASandboxThatTheListHasDropped` show it.

@@ -11,3 +11,5 @@
 **Limit.** A disk that has no room for the list through five reboots still loses the first.
 
 **Test.** `TestP9ASandboxEndsAtTheFirstOfManyQuickReboots`, and both seeds pass.
+
+**Still open.** `TestP9ASandboxEndsAtTheFirstOfManyRebootsThatHadNoRoomForTheList` shows the limit. No fix has been tried.

@@ -13,3 +13,5 @@
 **What remains.** A renew with no meter and another lease lands from both, since the later renews count on that lease. With `--local-ids` the cell has no id for a re-dated change, which `docs/promises.md` lists.
 
 **Tests.** `TestP1AChangeThatIsGivenAgainToACutOffImageLandsOnce`, and `test_a_retry_of_a_change_may_give_another_time` for Python.
+
+**Still open.** `TestP1AResizeThatIsGivenAgainToACutOffImageWithAnotherLeaseLandsOnce` shows the renew that lands from both. No fix has been tried.

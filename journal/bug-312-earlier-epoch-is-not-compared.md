@@ -11,3 +11,5 @@
 **Cost.** One more reading for each earlier epoch that is sent again, if another journal has landed anything. If the events are owed by an epoch that was enrolled only for that, it stalls until their loss is declared.
 
 **Tests.** `TestP1AnEarlierEpochThatIsSentAgainLeavesOutWhatARetryHasLanded`, `TestP1ARetryThatCouldNotBeReadIsLeftOutOnceItCanBe`.
+
+**Still open.** `TestP8ADebtForARetryThatCouldNotBeReadEndsOnceItCanBe` shows the stall that is under Cost. No fix has been tried.

@@ -11,3 +11,5 @@
 **Cost.** 16 KiB, and 4 KiB for each 16 segments. A disk that an older release has filled has no such file, and needs a few pages freed.
 
 **Test.** `TestP1ABacklogIsBorrowedThoughItsNamesTakeRoom`. With the tester's script, 8,400 of 9,219 events had landed when its 90 s ended on a busy machine, and the rest were on their way.
+
+**Still open.** `TestP8ABacklogThatAnEarlierReleaseFilledItsDiskWithIsBorrowed` shows the disk with no such file. No fix has been tried.

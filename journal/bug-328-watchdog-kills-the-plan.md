@@ -13,3 +13,5 @@
 **Not covered.** A recall that meets events with no ids, and a plan in a recovered cell, still decode a backlog in one call. Neither was measured.
 
 **Test.** `TestP8ANewEpochForALongBacklogIsPlannedInSteps`.
+
+**Still open.** `TestP8ARecallReadsALongBacklogInSteps` and `TestP8ARecoveredCellsNewEpochForALongBacklogIsPlannedInSteps` show that one step reads every segment. Neither times it. No fix has been tried.

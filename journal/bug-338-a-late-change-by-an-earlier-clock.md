@@ -8,6 +8,8 @@
 
 **Fix.** A change whose time no clock has shown since the tracker began is looked up before it is queued.
 
-**Cost.** One lookup for each such change. It is still taken at its word if that fails, if there is no lookup, or if the journal's clock was unchecked at the tracker's start. [Bug 269](bug-269-a-late-stop-kept-its-renews.md) has those among its open cases.
+**Cost.** One lookup for each such change. It is still taken at its word if that fails, if there is no lookup, or if the journal's clock was unchecked at the tracker's start.
 
 **Test.** `TestALateChangeByAWrongClockThatOnlyAnEarlierTrackerSawIsChargedFromItsOwnTime`.
+
+**Still open.** `TestWithNoLookupALateStopByAnEarlierWrongClockIsChargedToItsOwnTime` shows the case with no lookup: 4.5 s are billed as 13.5. No test shows the other two. No fix has been tried.

@@ -1,11 +1,16 @@
 package journal
 
 import (
+	"fmt"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // By the time that the host learns its clock's error, the true time has passed the caller's.
@@ -123,4 +128,25 @@ func TestP9ASandboxStaysEndedThroughARestartBeforeItsShift(t *testing.T) {
 		a.disk.Kill()
 		a.reopen()
 	}
+}
+
+func TestP9ASandboxEndsAtTheFirstOfManyRebootsThatHadNoRoomForTheList(t *testing.T) {
+	a := newAway(t, 1)
+	a.save(about(event.Claim, "sb"))
+	died := a.truth
+	a.disk.SetHook(func(op memdisk.Op, path string) error {
+		if op == memdisk.OpWrite && strings.Contains(path, "running") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	for range 3 * maxReboots {
+		a.reboot(0)
+	}
+	a.disk.SetHook(nil)
+	var wrong error
+	if off := a.reapUndated("sb", died); off > a.options.MaxSkew {
+		wrong = fmt.Errorf("its end is off by %v", off)
+	}
+	testkit.KnownBug(t, 288, wrong)
 }

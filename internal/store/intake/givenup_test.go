@@ -281,3 +281,26 @@ func TestP1AWipedHostsEventsOutliveDamageThatWasNeverApplied(t *testing.T) {
 		}
 	}
 }
+
+// The notice with which an epoch leaves repeats only its last runs.
+func TestP1AWipedHostWithManyRunsOutlivesDamageToItsEnrolment(t *testing.T) {
+	r := newRig(t)
+	var wiped *host
+	goBack := r.damaged(func() { wiped = r.enrol("wiped") })
+	const starts = 20
+	for range starts {
+		wiped.send(r.now.Wall, r.now.Wall)
+		r.settle()
+		wiped = wiped.reopens(100 + runs.ID(wiped.seq))
+	}
+	wiped.retire()
+	if n := r.follower.applied.Landed("wiped").Count(); n != starts {
+		t.Fatalf("%d had landed", n)
+	}
+	goBack(false)
+	var wrong error
+	if l := r.follower.applied; l.Landed("wiped").Count() < starts {
+		wrong = fmt.Errorf("%d of %d intact events have landed, and %d epochs are waited for", l.Landed("wiped").Count(), starts, len(l.Members("wiped")))
+	}
+	testkit.KnownBug(t, 200, wrong)
+}
