@@ -350,7 +350,11 @@ func (s *sandboxes) replay(after, through place, carried event.Seq, source func(
 		if first.Epoch == s.history.epoch() && first.Seq <= carried {
 			c.Drop(int(min(carried, first.Seq+event.Seq(c.Len())-1) - first.Seq + 1))
 		}
-		s.noteOwn(c, source(r.blindFrom))
+		from := source(r.blindFrom)
+		if !r.blind() && r.savedAt <= from.Until { // the clock had stepped back, and no mark says so
+			from.Until = r.savedAt - 1
+		}
+		s.noteOwn(c, from)
 		return nil
 	})
 }
