@@ -56,9 +56,9 @@ func (s *stay) droppedFor(old *stay) bool {
 	return renew.Type == "renew" && renew.at > s.events[0].at && s.endsIn("reap") && s.stop.at < renew.at+second/4
 }
 
-// outlasts reports whether a stay is heard a second or more after an old one, or hibernates later than a second before that is last heard.
+// outlasts reports whether a stay is heard a second or more after an old one, or hibernates.
 func (s *stay) outlasts(old *stay) bool {
-	return s.last().at >= old.last().at+slack || s.endsIn("hibernate") && s.stop.at > old.last().at-slack
+	return s.last().at >= old.last().at+slack || s.endsIn("hibernate")
 }
 
 // aborts reports whether a stay takes the sandbox back from another host's adopt.

@@ -19,7 +19,7 @@ func (s *stay) droppedBy(e *Event) bool {
 
 // outlasts reports whether a stay shows that an old host's last event did not abort its move.
 func (s *stay) outlasts(e *Event) bool {
-	return s.last().Place() >= e.Place()+second || s.endsWith(event.Hibernate) && s.stop.Place() > e.Place()-second
+	return s.last().Place() >= e.Place()+second || s.endsWith(event.Hibernate)
 }
 
 // racedBy reports whether a stay began with an adopt, and an earlier one has only a renew that raced it to show afterwards.

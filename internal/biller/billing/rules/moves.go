@@ -85,8 +85,7 @@ func (j *Judge) dropped(stay, old *Stay) bool {
 // outlasts reports whether a stay shows that its move was not aborted by an old one's last event. A mere copy
 // neither hibernates, nor is renewed while the old host is silent.
 func (j *Judge) outlasts(stay, old *Stay) bool {
-	heard := j.points[old.last].place
-	return j.points[stay.last].place >= heard+Slack || j.endsWith(stay, event.Hibernate) && j.stopOf(stay).place > heard-Slack
+	return j.points[stay.last].place >= j.points[old.last].place+Slack || j.endsWith(stay, event.Hibernate)
 }
 
 // raced reports whether a stay began with an adopt, and an earlier one has only a renew that raced it to show afterwards.
@@ -112,10 +111,12 @@ func (j *Judge) leftAt(stay *Stay) event.Time {
 		case adopt.kind != event.Adopt || adopt.host == first.host || !adopt.reaches(first):
 		case adopt.place <= heard-Slack && !j.outlasts(&j.Stays[adopt.stay], stay):
 		case j.swapped(&j.Stays[adopt.stay], stay):
+			stay.outlasted = adopt.place <= heard-Slack
 			return heard
 		case j.dropped(&j.Stays[adopt.stay], stay) || j.overBefore(&j.Stays[adopt.stay], stay):
 		case !tookOver(adopt, first) || j.swapped(stay, &j.Stays[adopt.stay]):
 		case adopt.place <= heard-Slack:
+			stay.outlasted = true
 			return heard
 		case reap != nil:
 			if at < stay.first && j.hadEarlierLife(adopt) {
