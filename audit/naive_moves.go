@@ -79,7 +79,8 @@ func (h *history) deposes(s, old *stay, take sited) bool {
 	if s.endsIn("reap") && old.leaves(take) {
 		word = s.last()
 	}
-	return (tookOver(next, first) && !h.early(old, s) || h.early(s, old) || unbegun && next.Type == "adopt") && old.last().at < word.at+slack
+	inTime := old.last().at < word.at+slack || next.Type == "adopt" && s.endsIn("hibernate") && !unbegun && !s.pastAt(first)
+	return (tookOver(next, first) && !h.early(old, s) || h.early(s, old) || unbegun && next.Type == "adopt") && inTime
 }
 
 // handsOn reports whether a cut is an adopt that can be of e's sandbox.

@@ -169,6 +169,7 @@ func (j *judge) deposes(s, old *stay, take *Event) bool {
 	}
 	unbegun := first.Type == event.Renew && j.events[slices.IndexFunc(j.events, first.sameHost)] == first
 	followed := tookOver(next, first) && !j.swapped(old, s) || j.swapped(s, old) || unbegun && next.Type == event.Adopt
+	sleeps := next.Type == event.Adopt && s.endsWith(event.Hibernate) && !unbegun && !s.overBefore(first)
 	return followed && !next.sameHost(first) && j.related(next, first) &&
-		!old.endsWith(event.Hibernate) && j.leftFor(take, j.claimedOn(s).events[0]) && old.last().Place() < word.Place()+second
+		!old.endsWith(event.Hibernate) && j.leftFor(take, j.claimedOn(s).events[0]) && (sleeps || old.last().Place() < word.Place()+second)
 }

@@ -224,7 +224,8 @@ func (j *Judge) deposes(stay, old *Stay, take *point) bool {
 	if word.kind == event.Reap && j.leftFor(take, first) { // it may be the one that clears up, after a move was aborted
 		word = &j.points[stay.last]
 	}
-	if !next.reaches(first) || j.points[old.last].place >= word.place+Slack || !j.leftFor(take, &j.points[j.claimedOn(stay).first]) {
+	sleeps := stay.Kind == event.Adopt && word.kind == event.Hibernate && !old.unbegun && !j.overBefore(stay, old)
+	if !next.reaches(first) || !sleeps && j.points[old.last].place >= word.place+Slack || !j.leftFor(take, &j.points[j.claimedOn(stay).first]) {
 		return false
 	}
 	return old.unbegun && stay.Kind == event.Adopt || tookOver(next, first) && !j.swapped(old, stay) || j.swapped(stay, old)
