@@ -640,7 +640,7 @@ type Departure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Enrolled      *Notice                `protobuf:"bytes,1,opt,name=enrolled,proto3" json:"enrolled,omitempty"` // with no naming
 	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
-	Naming        *Naming                `protobuf:"bytes,3,opt,name=naming,proto3" json:"naming,omitempty"` // with only the last few runs
+	Naming        *Naming                `protobuf:"bytes,3,opt,name=naming,proto3" json:"naming,omitempty"` // with only the last few runs if the entry has no room for all
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

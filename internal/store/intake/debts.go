@@ -24,7 +24,27 @@ func isWrittenOff(head *ledger.Ledger, p *ledger.Producer, landed runs.Set) bool
 		return false
 	}
 	of := head.Producer(event.Producer{Host: p.Host, Epoch: event.Epoch(p.Enrolled.Branch.GetEpoch())})
-	return len(p.Owes.Without(landed).Without(writtenOff(head, of))) == 0
+	return of != nil && standsIn(p, of.Producer) || len(p.Owes.Without(landed).Without(writtenOff(head, of))) == 0
+}
+
+// standInRun names an event that never lands, which only a stand-in owes.
+var standInRun = runs.Derived(nil, "stand-in")
+
+// enrolStandIn enrols a debt for an epoch whose enrolment a survivor's damage hid. It holds the watermark until it
+// is declared lost, or a journal has had that epoch enrolled again, which then holds the watermark itself.
+func (c *Core) enrolStandIn(d *draft, id event.Producer) {
+	if slices.ContainsFunc(d.head.Epochs(id.Host), func(p *ledger.Producer) bool { return p.Producer == id || standsIn(p, id) }) {
+		return
+	}
+	n := journalless(event.Producer{Host: id.Host, Epoch: c.epochAbove(d.head, id.Host, id.Epoch)}, d.head.Watermark())
+	n.Branch = &wire.Branch{Epoch: uint32(id.Epoch)}
+	n.Naming.Closed, n.Naming.Owes = true, runs.Set{standInRun: runs.Between(0, 1)}.Wire()
+	_, err := d.enrol(n)
+	must(err)
+}
+
+func standsIn(p *ledger.Producer, id event.Producer) bool {
+	return len(p.Owes[standInRun]) > 0 && p.Enrolled.Branch.GetEpoch() == uint32(id.Epoch)
 }
 
 // retireWrittenOff follows the bills, as a journal may have connected before them.

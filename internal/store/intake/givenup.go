@@ -2,6 +2,8 @@ package intake
 
 import (
 	"iter"
+	"maps"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -21,6 +23,7 @@ type cutOff struct {
 	note   wire.GivenUp
 	epochs map[event.Producer]*wire.GivenUpEpoch
 	named  map[event.Producer]bool // its names are still known
+	seen   map[event.Producer]bool // an entry after the applied state speaks of it
 
 	saved         map[event.Producer][]runs.Range
 	save          func([]byte) bool // nil once it has failed
@@ -32,7 +35,10 @@ type cutOff struct {
 func (c *Core) GiveUp(earlier []byte) func(iter.Seq[consensus.CutEntry], func([]byte) bool) []byte {
 	applied := c.applied.Snapshot()
 	return func(entries iter.Seq[consensus.CutEntry], save func([]byte) bool) []byte {
-		cut := &cutOff{epochs: map[event.Producer]*wire.GivenUpEpoch{}, named: map[event.Producer]bool{}, saved: map[event.Producer][]runs.Range{}, save: save}
+		cut := &cutOff{
+			epochs: map[event.Producer]*wire.GivenUpEpoch{}, named: map[event.Producer]bool{}, seen: map[event.Producer]bool{},
+			saved: map[event.Producer][]runs.Range{}, save: save,
+		}
 		for p := range applied.Producers(event.Producer{}, true) {
 			cut.add(&wire.GivenUpEpoch{Enrolled: p.Enrolled, Seq: uint64(p.Seq), State: p.State, Naming: namingOf(p, p.Runs)})
 		}
@@ -56,6 +62,10 @@ func (c *Core) GiveUp(earlier []byte) func(iter.Seq[consensus.CutEntry], func([]
 		}
 		for _, e := range givenUpIn(earlier) {
 			cut.add(&wire.GivenUpEpoch{Enrolled: e.Enrolled, Seq: e.Seq, State: e.State})
+		}
+		for _, id := range slices.SortedFunc(maps.Keys(cut.seen), event.Producer.Compare) {
+			// If it is still unknown, the damage hid its enrolment. A notice of no kind says so.
+			cut.add(&wire.GivenUpEpoch{Enrolled: &wire.Notice{Host: id.Host, Epoch: uint32(id.Epoch)}})
 		}
 		return marshal(&cut.note)
 	}
@@ -100,8 +110,12 @@ func (cut *cutOff) take(from consensus.CutEntry) {
 
 // follow takes what an entry says of its epochs, besides their events.
 func (cut *cutOff) follow(e *entry.Entry) {
+	for _, b := range e.Landings {
+		cut.seen[event.Producer{Host: string(b.Host), Epoch: b.Epoch}] = true
+	}
 	for _, n := range e.Namings {
-		if id := (event.Producer{Host: n.Host, Epoch: event.Epoch(n.Epoch)}); cut.named[id] {
+		id := event.Producer{Host: n.Host, Epoch: event.Epoch(n.Epoch)}
+		if cut.seen[id] = true; cut.named[id] {
 			known := cut.epochs[id]
 			known.Naming = &wire.Naming{
 				Runs: tableOf(known.Naming).Splice(tableOf(n)).Wire(), Closed: n.Closed, Owes: n.Owes, MaxSkewMs: max(known.Naming.MaxSkewMs, n.MaxSkewMs),
@@ -109,7 +123,8 @@ func (cut *cutOff) follow(e *entry.Entry) {
 		}
 	}
 	for _, n := range e.Notices {
-		switch id := producerOf(n); {
+		id := producerOf(n)
+		switch cut.seen[id] = true; {
 		case n.Kind == wire.NoticeKind_NOTICE_ENROLLED && n.Naming == nil:
 			cut.add(&wire.GivenUpEpoch{Enrolled: n, Naming: &wire.Naming{Runs: runs.Unnamed(n.JournalId).Wire()}})
 		case n.Kind == wire.NoticeKind_NOTICE_ENROLLED:
@@ -122,15 +137,19 @@ func (cut *cutOff) follow(e *entry.Entry) {
 	}
 }
 
-// departureRuns is how many of an epoch's last runs its departure names.
-const departureRuns = 16
+// A departure names all of its epoch's runs while the entry has room for them, and otherwise the last few.
+const entryDepartureRuns, leastDepartureRuns = 16 << 10, 16
 
-func departureOf(p *ledger.Producer) *wire.Departure {
+func (d *draft) departureOf(p *ledger.Producer) *wire.Departure {
 	table, was := p.Runs.From(0), p.Enrolled
+	if d.departureRuns+len(table) > entryDepartureRuns {
+		table = table[max(len(table)-leastDepartureRuns, 0):]
+	}
+	d.departureRuns += len(table)
 	return &wire.Departure{
 		Enrolled: &wire.Notice{Kind: was.Kind, Host: was.Host, Epoch: was.Epoch, JournalId: was.JournalId, Floor: was.Floor, Branch: was.Branch},
 		Seq:      uint64(p.Seq),
-		Naming:   namingOf(p, table[max(len(table)-departureRuns, 0):]),
+		Naming:   namingOf(p, table),
 	}
 }
 
@@ -258,8 +277,13 @@ func producerOf(n *wire.Notice) event.Producer {
 // enrolGivenUp enrols again the producers that only the entries after a survivor's damage had. Each then
 // holds the watermark until its events have landed again, or it is declared lost.
 func (c *Core) enrolGivenUp(d *draft, note []byte) {
+	var hidden []event.Producer
 	for _, e := range givenUpIn(note) {
 		n := e.Enrolled
+		if n.Kind != wire.NoticeKind_NOTICE_ENROLLED {
+			hidden = append(hidden, producerOf(n))
+			continue
+		}
 		if d.head.Producer(producerOf(n)) != nil || e.State == wire.State_STATE_RETIRED && e.Seq == 0 {
 			continue
 		}
@@ -269,5 +293,8 @@ func (c *Core) enrolGivenUp(d *draft, note []byte) {
 		if len(n.JournalId) == 0 && !isDebt(p) { // it was enrolled only to be declared lost
 			c.lose(d, p, "cell recover", "it was declared lost in entries that a recovery gave up")
 		}
+	}
+	for _, id := range hidden { // last, as they take new numbers
+		c.enrolStandIn(d, id)
 	}
 }

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"errors"
 	"fmt"
 	"iter"
 	"reflect"
@@ -282,7 +283,6 @@ func TestP1AWipedHostsEventsOutliveDamageThatWasNeverApplied(t *testing.T) {
 	}
 }
 
-// The notice with which an epoch leaves repeats only its last runs.
 func TestP1AWipedHostWithManyRunsOutlivesDamageToItsEnrolment(t *testing.T) {
 	r := newRig(t)
 	var wiped *host
@@ -298,9 +298,92 @@ func TestP1AWipedHostWithManyRunsOutlivesDamageToItsEnrolment(t *testing.T) {
 		t.Fatalf("%d had landed", n)
 	}
 	goBack(false)
-	var wrong error
 	if l := r.follower.applied; l.Landed("wiped").Count() < starts {
-		wrong = fmt.Errorf("%d of %d intact events have landed, and %d epochs are waited for", l.Landed("wiped").Count(), starts, len(l.Members("wiped")))
+		t.Errorf("%d of %d intact events have landed, and %d epochs are waited for", l.Landed("wiped").Count(), starts, len(l.Members("wiped")))
+	}
+}
+
+// Nothing that can be read says who the epoch is, or there is no room for its events.
+func TestP1AnEpochWhoseEnrolmentIsHiddenIsWaitedFor(t *testing.T) {
+	for _, how := range []string{"has not left", "left under release 0.2", "finds no room"} {
+		for _, returns := range []bool{false, true} {
+			t.Run(fmt.Sprint(how, ", returns ", returns), func(t *testing.T) {
+				r := newRig(t)
+				r.run(3 * time.Second)
+				anchor, kept := r.follower.Checkpoint(), len(r.log)
+				h := r.enrol("h")
+				r.settle()
+				saved, intact := r.now.Wall, len(r.log)
+				h.send(saved, saved)
+				if r.settle(); how != "has not left" {
+					h.retire()
+				}
+				for _, e := range r.log[intact:] {
+					for _, n := range e.Notices {
+						if how == "left under release 0.2" {
+							n.Departure = nil
+						}
+					}
+				}
+				survivor := New(Config{})
+				r.check(survivor.Restore(r.id, 0, anchor))
+				r.parts = new(parts)
+				r.givenUp = survivor.GiveUp(nil)(r.cut(kept, intact, len(r.log), false), func(part []byte) bool {
+					if how != "finds no room" {
+						r.parts.all = append(r.parts.all, part)
+					}
+					return how != "finds no room"
+				})
+				r.id.Life, r.id.Published = 2, r.now.Wall
+				r.restart(anchor)
+				r.settle()
+				r.check(r.ask(r.leader.ConfirmRecovery))
+				r.run(time.Minute)
+				l, end := r.follower.applied, len(r.log)
+				waited := l.Members("h")
+				if len(waited) != 1 || l.Watermark() > saved {
+					t.Fatalf("%d epochs are waited for, and the watermark is %v after an event at %v", len(waited), l.Watermark(), saved)
+				}
+				if returns {
+					h = r.connect(h.again())
+					h.seq, h.sum = 0, 0
+					h.send(r.now.Wall, saved)
+					r.settle()
+					h.wantLanded(1)
+				} else {
+					r.leader.DeclareLost(waited[0].Producer, "op", "fire", func(err error) { r.check(err) }, r.now)
+				}
+				r.run(10 * time.Second)
+				lost := slices.ContainsFunc(r.log[end:], func(e *wire.Entry) bool {
+					return slices.ContainsFunc(e.Notices, func(n *wire.Notice) bool { return n.Loss != nil && event.Time(n.Loss.From) <= saved })
+				})
+				if l.Watermark() <= saved || lost == returns {
+					t.Errorf("the watermark is %v after an event at %v; a loss covers that: %t", l.Watermark(), saved, lost)
+				}
+			})
+		}
+	}
+}
+
+// Release 0.2 wrote no departure, so nothing that can be read names the epoch's events.
+func TestP1AWipedHostOfAnEarlierReleaseOutlivesDamageToItsEnrolment(t *testing.T) {
+	r := newRig(t)
+	var wiped *host
+	goBack := r.damaged(func() { wiped = r.enrol("wiped") })
+	wiped.send(r.now.Wall, r.now.Wall)
+	wiped.retire()
+	for _, e := range r.log {
+		for _, n := range e.Notices {
+			n.Departure = nil
+		}
+	}
+	goBack(false)
+	var wrong error
+	if l := r.follower.applied; l.Landed("wiped").Count() != 1 {
+		if len(l.Members("wiped")) == 0 {
+			t.Fatal("the intact event has not landed, and nothing waits for it")
+		}
+		wrong = errors.New("the intact event is waited for, and has not landed")
 	}
 	testkit.KnownBug(t, 200, wrong)
 }

@@ -49,6 +49,7 @@ type draft struct {
 	copied                    []copied
 	liveBytes                 int
 	liveWeight, backlogWeight int
+	departureRuns             int
 	now                       clock.Now
 }
 
@@ -287,7 +288,7 @@ func (d *draft) note(p *ledger.Producer, n *wire.Notice) {
 	n.Host, n.Epoch = p.Host, uint32(p.Epoch)
 	must(d.head.Note(n))
 	if p.Left() {
-		n.Departure = departureOf(p)
+		n.Departure = d.departureOf(p)
 	}
 	d.entry.Notices = append(d.entry.Notices, n)
 }
