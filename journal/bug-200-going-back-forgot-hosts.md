@@ -20,10 +20,14 @@ An epoch stops at its first event that the damage took, and its host sends the r
 
 **Damage after the applied state**, which is a few seconds of the log as a rule, may hide an enrolment or a naming of any epoch. An event that landed under a wrong name would land again if its disk returned. So the notice with which an epoch leaves now repeats its enrolment, its last seq and its last 16 runs, in about 100 bytes. An epoch that had not left sends its events again itself.
 
-**What is left.** The copy stops at half of the free space. After unapplied damage, an epoch that left under release 0.2, or began over 16 runs since, is not landed again. Each of those epochs holds the watermark until it lands or is declared lost, unless the damage hid its enrolment.
+**Third fix.** With over 16 runs, or with no such notice, an epoch whose enrolment the damage hid was dropped, and nothing waited for it. The notice now repeats all runs, up to 16,384 in one entry and then 16 for each epoch. And the note lists every epoch of which a readable entry speaks. For one that is still unknown, the new life enrols a debt that stands in, under a new number. It retires when a journal has the epoch enrolled again, and otherwise holds the watermark until it is declared lost. The epoch's own number stays free, as its journal's id is unknown. The stand-in needs no room for events. It does not know the host's `--max-skew`, so its loss ends at the default lead.
+
+**What is left.** The copy stops at half of the free space. After unapplied damage, an epoch that had not left, left under release 0.2, or whose runs did not fit its notice, is not landed again, as its events' names are unknown. Each holds the watermark until it lands or is declared lost. An epoch of which only damaged entries speak leaves no trace.
 
 **The case.** The tester's script passes, with all 400 events billed and no loss, in a copy that leaves out one line: it prints the size of a segment that may have been packed. `TestP1ASurvivorKeepsTheEventsOfAWipedHostThatFollowItsDamage` takes its steps with real processes, for one host.
 
 **Tests.** That one, which fails with the salvage turned off, and `TestP1ALifeThatWentBackKeepsTheIntactEventsOfAWipedHost`, `TestP1DamageOnASurvivorTakesOnlyItsOwnEvents`, `TestP1NoEventIsSalvagedUnderANameThatMayBeWrong`, `TestP1NoReplicaJoinsUntilTheEntriesAfterTheDamageAreSalvaged`, `TestP1ASurvivorThatDiesAsItGoesBackSalvagesAllTheSame` and `TestP1ALifeThatWentBackWaitsForTheHostsThatEnrolledSince`. `TestP1AWipedHostsEventsOutliveDamageThatWasNeverApplied` needs the notice's record.
 
-**Still open.** `TestP1AWipedHostWithManyRunsOutlivesDamageToItsEnrolment` shows the worst of what is left: 20 intact events are gone, and nothing waits for them. No test shows the other cases. No fix has been tried.
+`TestP1AWipedHostWithManyRunsOutlivesDamageToItsEnrolment` and `TestP1AnEpochWhoseEnrolmentIsHiddenIsWaitedFor` fail without the third fix, except for the latter's cases with no room, which stalled before too. No test reaches the limit of 16,384 runs.
+
+**Still open.** `TestP1AWipedHostOfAnEarlierReleaseOutlivesDamageToItsEnrolment` shows an intact event that is waited for and does not land. Landing it under a made-up name was not tried: it would land again if its disk returned.

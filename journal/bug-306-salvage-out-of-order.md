@@ -19,4 +19,4 @@
 **Tests.** `TestP2NoSalvagedEventOvertakesOneThatItsJournalSends` and `TestP1EventsAfterAHoleOutliveTheLossOfTheirEpoch` fail without the fix. `TestP1ASurvivorKeepsItsPartsAndTheLeadUntilTheyAreNotNeeded` covers the replicas' side. `TestP1DamageOnASurvivorTakesOnlyItsOwnEvents` asked for the wrong order: it now wants the same names after the declaration, and only the first before it. The tester's script passes, also with `adopt`.
 `TestP1WithADamagedSurvivor` is the simulation with a recovery from a damaged log, and `TestSeedsSalvageAndKeepEvents` checks that it reaches both passes.
 
-**Still open.** `TestP1EventsAfterAHoleOutliveALongAbsenceOfTheSurvivor` shows what is left. No fix has been tried.
+**Still open.** `TestP1EventsAfterAHoleOutliveALongAbsenceOfTheSurvivor` shows what is left. No fix has been tried. One was considered: the first pass could enrol a debt for the kept events, which every leader would wait for. But a debt's branch also makes its host count as forked, and kept events that are given up would need a second declaration.
