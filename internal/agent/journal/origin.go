@@ -16,6 +16,16 @@ func (s State) CarriedBefore(epoch event.Epoch, seq event.Seq) event.Seq {
 	}))
 }
 
+// SavedBefore is those of an earlier epoch's rescued events that were saved before one of the present epoch.
+func (s State) SavedBefore(r Rescue, seq event.Seq) Rescue {
+	own := s.origin(place{Epoch: s.Epoch, Seq: seq})
+	firstLater := sort.Search(int(r.Carry.Count()), func(i int) bool {
+		return own.Before(s.origin(place{Epoch: r.Epoch, Seq: nth(r.Carry, event.Seq(i+1))}))
+	})
+	last := nth(r.Carry, event.Seq(firstLater+1)) - 1
+	return Rescue{Epoch: r.Epoch, Carry: r.Carry.Through(last), Keep: r.Keep.Through(last)}
+}
+
 // origin is where an event was first saved, as far as the journal remembers.
 func (s State) origin(at place) place {
 	past := func(epoch event.Epoch) int {

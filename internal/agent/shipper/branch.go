@@ -69,7 +69,8 @@ func (s *Shipper) plan() (*journal.Enrolment, error) {
 	case err != nil && len(own.Carry.Through(j.State().Carried)) == 0: // or the carried events can go first
 		return nil, err
 	case err == nil && len(earlier.Carry) > 0 && len(own.Carry.Through(s.olderThan(earlier))) == 0:
-		plan.Earlier, keepFrom = earlier, min(keepFrom, from)
+		// Those that were saved after a carried event wait for a further epoch.
+		plan.Earlier, keepFrom = j.State().SavedBefore(earlier, own.Carry[0].After+1), min(keepFrom, from)
 	}
 	if keepFrom != event.MaxTime {
 		plan.KeepTimes, plan.KeepFrom = true, keepFrom

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
 // The journal had retired an epoch and rejoined. The recovered cell lacks that epoch's events, and can
@@ -137,6 +138,43 @@ func TestP2AnEarlierEpochIsCarriedInFrontOfNewerEvents(t *testing.T) {
 			t.Fatalf("%s landed as %+v, after %s as %+v", names[i-1], a, names[i], b)
 		}
 	}
+}
+
+// The second epoch carried only the events that could be read, so those that it left lie before and between them.
+func TestP2AnEarlierEpochIsCarriedBetweenTheEventsOfALaterOne(t *testing.T) {
+	w, m := newWorld(t, 1)
+	survivor := w.store.survivor()
+	names := m.save(2)
+	w.run(time.Second)
+	m.goAway()
+	var damage []int64
+	for range 2 {
+		names = append(names, m.save(2)...)
+		damage = append(damage, m.j.Bytes()+75)
+		names = append(names, m.save(2)...)
+	}
+	names = append(names, m.save(2)...)
+	segment := m.lastSegment()
+	intact, err := disk.ReadFile(m.fs, segment)
+	m.check(err)
+	for _, offset := range damage {
+		m.fs.FlipBitAt(segment, offset)
+	}
+	w.store.lose(1)
+	w.comeBack(m)
+	if len(w.store.landed) != 8 {
+		t.Fatalf("%v have landed", w.store.landed)
+	}
+	m.goAway()
+	m.check(disk.Replace(m.fs, segment, intact))
+	m.reboot()
+	w.store.recover(survivor)
+	w.store.lose(1)
+	w.store.giveBills()
+	m.cut = false
+	w.settleRecovery(false)
+	w.wantAllLanded()
+	w.wantInOrder(names)
 }
 
 // The host has rejoined twice since it deleted the events that the recovered cell lacks.
