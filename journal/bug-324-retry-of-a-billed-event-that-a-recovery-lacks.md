@@ -6,6 +6,8 @@
 
 **Cause.** A journal learns its host's other ids from the cell's log, and this one is no longer there. The biller's record names billed events by run and number, which a retry on another journal does not share.
 
-**Why it is open.** With what is kept today, the retry cannot be told from a late event that was never saved, which must be billed. Refusing all such events would lose those. The biller could keep a hash of every billed id for `--max-late`, and the recovery could pass those to the hosts. That is a row for each event in place of a range for each run, and local ids never reach it. No fix was tried.
+**Why it is open.** With what is kept today, the retry cannot be told from a late event that was never saved, which must be billed. Refusing all such events would lose those. The biller could keep a hash of every billed id for `--max-late`, and the recovery could pass those to the hosts. That is a row for each event in place of a range for each run, and local ids never reach it. It would change the biller's database, the record that a recovery takes, the ledger's checkpoint and the welcome, and has not been built.
+
+**What was tried.** A host's new journal shortened its ids' horizon to the end of the billed windows, as it does when the log has expired. The retry was then refused. So was a meter of the same age that had never been sent, which lands today. That trades a double bill for a missing one, and was taken out. The horizon is also checked only at an append, so it cannot stop a retry that was saved before the bills were given.
 
 **Test.** `TestP7ARetryOfABilledEventThatARecoveryLacksIsNotBilledAgain`, marked as a known bug.
