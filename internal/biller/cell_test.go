@@ -25,6 +25,8 @@ type fakeCell struct {
 	refuses  bool          // whether it then refuses a cursor or a range, as one that retention has cut into
 	mute     bool          // whether it leaves requests for names unanswered
 	pace     time.Duration // the wait before each page
+	// beforeReread is called as a second reading begins. It may send pages of its own.
+	beforeReread func(ctx context.Context, visit func(*reader.Page) error) error
 
 	mu         sync.Mutex
 	hosts      []cell.Host
@@ -119,6 +121,11 @@ func (c *fakeCell) each(ctx context.Context, options reader.StreamOptions, visit
 		return cell.Errorf(cell.CursorDiverged, "another life")
 	case from.Index < c.dropped:
 		return cell.Errorf(cell.CursorExpired, "dropped")
+	}
+	if c.beforeReread != nil && !options.Follow {
+		if err := c.beforeReread(ctx, visit); err != nil {
+			return err
+		}
 	}
 	opening := reader.Page{Cursor: cell.Cursor{Cell: c.id, Life: c.life, Index: from.Index}}
 	if from.Index > 0 {

@@ -168,7 +168,7 @@ func (b *biller) coreConfig(ctx context.Context, w *writer) core.Config {
 			Window: b.window, MaxBytes: b.bookBytes(), MaxDormant: b.maxDormant(), Scratch: b.scratch,
 			Pages: w.forBook(), Spread: spread.Tasks, Workers: runtime.GOMAXPROCS(0),
 			Reread: func(cell int, since event.Time, filter billing.Filter, visit func(billing.Batch) bool) error {
-				return b.reread(ctx, cell, since, filter, visit)
+				return b.reread(ctx, cell, since, filter, visit, w.signsOfLife())
 			},
 			Posted: w.posted,
 		},

@@ -1,6 +1,7 @@
 package biller
 
 import (
+	"context"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -11,6 +12,10 @@ import (
 // been overtaken takes over at once only with a window or a part, which is progress for both. Until it has
 // taken over it merges and sweeps nothing, and its pages and checkpoints wait for the other to fall silent.
 // That wait doubles for as long as taking over has led to nothing, so it ends up longer than any backlog.
+//
+// A second reading of a cell can outlast many such waits, and none of it can be saved. So the biller that
+// leads does not fall silent in one: it commits a sign of life for as long as pages arrive. One whose
+// reading hangs gives no sign, and is replaced.
 
 // deference is that wait, at first.
 const deference = 5 * time.Second
@@ -43,4 +48,24 @@ func (r *rivalry) deferenceFor(session *billdb.Session, first time.Duration) tim
 		return 0
 	}
 	return first << r.doublings
+}
+
+// signsOfLife returns what one second reading calls for each of its pages.
+func (w *writer) signsOfLife() func() {
+	const perDeference = 4
+	last := time.Now()
+	return func() {
+		if time.Since(last) >= w.deference/perDeference && w.leads.Load() {
+			last = time.Now()
+			_ = w.update(w.ctx, nil, func() { w.signOwed = true })
+		}
+	}
+}
+
+func (w *writer) giveSign(ctx context.Context) error {
+	if err := w.ask(ctx, w.session.Touch); err != nil {
+		return err
+	}
+	w.wrote = true
+	return w.update(ctx, nil, func() { w.signOwed = false })
 }

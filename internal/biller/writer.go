@@ -50,6 +50,7 @@ type writer struct {
 	draftsAt   time.Time // when more are welcome
 	draftsOwed bool      // whether they are before that
 	deferring  bool      // only windows and parts may be committed yet
+	signOwed   bool      // see rival.go
 	finishing  bool
 }
 
@@ -170,12 +171,13 @@ func (w *writer) run() error {
 		var write billdb.Write
 		var staged []stagedWrite
 		var drafts []billdb.Draft
-		var hasDrafts, finishing bool
+		var hasDrafts, signOwed, finishing bool
 		sweep := w.sweepDue() && w.leads.Load()
 		err := w.update(w.ctx, func() bool {
 			write, staged = w.next()
 			drafts, hasDrafts, finishing = w.drafts, w.hasDrafts, w.finishing && !w.awaitsNames(event.MaxTime)
-			return len(write.Windows)+len(write.Names)+len(staged) > 0 || hasDrafts || finishing || sweep
+			signOwed = w.signOwed
+			return len(write.Windows)+len(write.Names)+len(staged) > 0 || signOwed || hasDrafts || finishing || sweep
 		}, nil)
 		switch {
 		case err != nil:
@@ -183,6 +185,8 @@ func (w *writer) run() error {
 			err = w.write(&write, staged)
 		case finishing:
 			return nil
+		case signOwed:
+			err = w.giveSign(w.ctx)
 		case hasDrafts:
 			err = w.writeDrafts(drafts)
 		default:

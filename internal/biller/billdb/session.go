@@ -141,6 +141,11 @@ func (s *Session) Rewind(ctx context.Context) error {
 	return err
 }
 
+// Touch commits nothing but a new head, which tells other Sessions that this one is at work.
+func (s *Session) Touch(ctx context.Context) error {
+	return s.commit(ctx, s.head, func(*transaction) error { return nil })
+}
+
 // NumberFrom has the Session's commits numbered from least, unless they are past that. A database that has
 // lost commits cannot know which numbers it has given out, so least must come from outside it.
 func (s *Session) NumberFrom(least int64) { s.least = least }
