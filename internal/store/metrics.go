@@ -60,7 +60,7 @@ func newMetrics(s *server) *metrics {
 	reading("open_windows", "Unsealed windows that have events.", func() float64 { return float64(s.progress.Load().windows) })
 	reading("minimum_producers", "Producers that have not left the minimum.", func() float64 { return float64(s.progress.Load().producers) })
 	reading("leader", "1 if this replica leads.", func() float64 { return oneIf(s.replica.Status().Role == cell.Leader) })
-	reading("ready", "1 if this replica serves readers and knows a leader.", func() float64 { return oneIf(s.ready() == nil) })
+	reading("ready", "1 if this replica serves readers, knows a leader and has caught up with it.", func() float64 { return oneIf(s.ready() == nil) })
 	reading("voters", "The cell's voting replicas. With fewer than three, the loss of any one stops it.", func() float64 { return float64(s.replica.Voters()) })
 	reading("term", "The Raft term, which rises at each election.", func() float64 { return float64(s.replica.Status().Term) })
 	reading("applied_index", "The last applied entry.", func() float64 { return float64(s.replica.Applied()) })

@@ -223,14 +223,22 @@ func (s *server) serving() error {
 	return s.progress.Load().serving
 }
 
+// ready returns nil if a read of the cell's latest events would succeed here, or else why not.
 func (s *server) ready() error {
+	const patience = 5 * time.Second // for a loop that is stuck; less than a scrape may take
 	if err := s.serving(); err != nil {
 		return err
 	}
 	if s.replica.Status().Leader == "" {
 		return errNoLeader
 	}
-	return nil
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	_, err := s.replica.Barrier(ctx)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return cell.Errorf(cell.Unavailable, "this replica has not caught up within %v", patience)
+	}
+	return err
 }
 
 var errNoLeader = cell.Errorf(cell.Unavailable, "the cell has no leader at the moment")
