@@ -9,3 +9,4 @@
 **Fix and cost.** Readiness passes the same barrier. Each probe and each scrape now costs a round to the leader and its majority. On a replica that is behind or cut off, they take as long as a refused read does, which is over a second, and give up waiting after 5 s. `cell init` waits for the same.
 
 **Test.** `TestAFollowerThatIsTooFarBehindToAnswerReadersIsNotReady`, which holds a follower's writes.
+The tester's script found 0 of 7 probes ready while a read was refused; its control, with no limit on the link, 0 of 37.
