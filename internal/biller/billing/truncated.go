@@ -65,10 +65,15 @@ func (w *worker) doubtTerms(sb *sandbox, arrivals []arrival, verdict *rules.Verd
 func (w *worker) doubtOldHosts(sb *sandbox, arrivals []arrival, verdict *rules.Verdict) (goesOn bool) {
 	for i := 0; i < len(verdict.Charged) && w.book.Truncated; i++ {
 		c := &verdict.Charged[i]
-		if stay := &verdict.Stays[c.Stay]; !stay.Unsure || w.book.followsClaim(stay, verdict) {
+		stay := &verdict.Stays[c.Stay]
+		if !stay.Unsure || w.book.followsClaim(stay, verdict) {
 			continue
 		}
-		if max(c.From, w.firstChanged(arrivals)) < min(c.To, w.End) {
+		from := w.firstChanged(arrivals)
+		if slices.ContainsFunc(arrivals, func(a arrival) bool { return a.Host == stay.Host }) { // which can prove its time in closed windows
+			from = w.book.Since
+		}
+		if max(c.From, from) < min(c.To, w.End) {
 			w.unresolve(sb, arrivals, w.window, BeforeHistory)
 		}
 		goesOn = goesOn || c.To >= w.End

@@ -134,3 +134,12 @@ func TestP9EachWindowOfAnOldHostWhoseTakeWasDroppedIsUnresolved(t *testing.T) {
 		}
 	}
 }
+
+// Retention has dropped host a's claim. Its reap has it charged, at its old size, from its raced renew to the wake.
+func TestP9AnOldHostsReapThatAdjustsOnlyClosedWindowsIsUnresolved(t *testing.T) {
+	const before, after = " lease=600 size=1 memory_mib=1; ", " lease=600 size=4 memory_mib=1; "
+	events := "b 59.875 adopt" + after + "a 60.25 renew" + before + "b 130 hibernate; c 230 wake" + after + "a 290 reap; c 320 renew; c 330 reap"
+	if len(unresolvedWithFrom(t, events)) == 0 {
+		t.Error("the sleep is charged, and nothing is unresolved")
+	}
+}
