@@ -158,7 +158,7 @@ type eventKey struct {
 }
 
 // keysOf gives each event a key for its sandbox, type and first time, since a rival's ids may be local. Those whose ids
-// are known have another. A local id can be that of any such event of its sandbox and type, whatever the time.
+// are known have another. A local id can be that of any such event of its tenant, sandbox and type, whatever the time.
 func keysOf(b *batch) (keys []eventKey) {
 	s, first := scratches.Get().(*scratch), event.Seq(b.FirstSeq)
 	defer scratches.Put(s)
@@ -172,7 +172,7 @@ func keysOf(b *batch) (keys []eventKey) {
 		if k.hash = hash; known {
 			keys = append(keys, k)
 		}
-		k.hash, k.onlyKept, k.onlySought = xxh3.HashStringSeed(e.Sandbox, uint64(e.Type)), known, !known
+		k.hash, k.onlyKept, k.onlySought = xxh3.HashStringSeed(e.Sandbox, xxh3.HashStringSeed(e.Tenant, uint64(e.Type))), known, !known
 		keys = append(keys, k)
 	}
 	return keys
