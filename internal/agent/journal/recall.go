@@ -58,10 +58,17 @@ func (r *recalled) load(files disk.FS, dir string) error {
 	return nil
 }
 
-// noteRecalled stores how far the ids reach. If that fails, the next start only recalls some again.
+// noteRecalled stores how far the ids reach. A journal that has stopped keeps that to itself: the next
+// start may find records that this one cannot see, and has to look for repeats among them.
 func (j *Journal) noteRecalled(epochs map[event.Epoch]event.Seq) {
-	j.recalled.Epochs = epochs
-	_ = disk.Replace(j.fs, filepath.Join(j.dir, recalledFile), encodeMeta(&j.recalled))
+	if j.recalled.Epochs = epochs; j.failed == nil {
+		j.recalled.save(j.fs, j.dir)
+	}
+}
+
+// save may fail, as the next start then only recalls some again.
+func (r *recalled) save(files disk.FS, dir string) {
+	_ = disk.Replace(files, filepath.Join(dir, recalledFile), encodeMeta(r))
 }
 
 // noteLostIDs implements retryid.Source.
@@ -73,7 +80,10 @@ func (j *Journal) noteLostIDs(after, through place) {
 		lost := r.lost().with(after, through)
 		r.LostAfter, r.LostThrough = lost.After, lost.Through
 	}
-	j.noteRecalled(r.Epochs)
+	if j.failed != nil { // see noteRecalled
+		r = &recalled{LostAfter: r.LostAfter, LostThrough: r.LostThrough}
+	}
+	r.save(j.fs, j.dir)
 }
 
 func (r *recalled) lost() gap { return gap{r.LostAfter, r.LostThrough} }
