@@ -36,7 +36,7 @@ func lockDir(path string, openFile func(string) (File, error)) (io.Closer, error
 	}
 	file, err := openFile(path)
 	if err != nil {
-		return nil, errors.Join(err, dir.Close())
+		return nil, errors.Join(err, unlockAndClose(osFile{dir}))
 	}
 	lock := dirLock{dir, file.(osFile)}
 	if err := flock(lock.file); err != nil {
@@ -56,7 +56,13 @@ func flock(f osFile) error {
 
 func (l dirLock) Close() error {
 	lockedDirs.CompareAndDelete(l.dir.Name(), l.dir)
-	return errors.Join(l.file.Close(), l.dir.Close())
+	return errors.Join(unlockAndClose(l.file), unlockAndClose(osFile{l.dir}))
+}
+
+// unlockAndClose does not leave the lock to a child that is being started, which shares the file until its exec.
+func unlockAndClose(f osFile) error {
+	_ = f.syscall("unlock", func(fd int) error { return unix.Flock(fd, unix.LOCK_UN) }) // closing ends it in any case
+	return f.Close()
 }
 
 // SyncDir implements FS.
