@@ -354,7 +354,6 @@ func TestRestartResumesFromTheCursorThatItRegisters(t *testing.T) {
 // A full store frees nothing behind the registered cursor, and closes nothing until it has. The
 // state here is so large that the next checkpoint would not otherwise be due for 20 windows.
 func TestStalledBillerLetsRetentionPassEveryClosedWindow(t *testing.T) {
-	t.Parallel()
 	h := billingtest.History{Cells: 1, Window: time.Second, End: billingtest.Start.Add(5 * time.Second), Journals: make([]billingtest.Journal, 1)}
 	h.Journals[0].Producer = event.Producer{Host: "h", Epoch: 1}
 	for i := range 500 {

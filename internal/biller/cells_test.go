@@ -231,7 +231,6 @@ func TestP7ACellIsNotDroppedWhileItHasAHostOrAnythingToBill(t *testing.T) {
 		state cell.State
 	}{"a host": {idle, cell.StateLive}, "a fenced host": {idle, cell.StateFenced}, "a loss": {idle, cell.StateLost}, "events": {h, cell.StateRetired}} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			config, cells := tempDB(t), cellsOf(c.h, 1)
 			config.DropCells = []string{second}
 			cells[1].hosts, cells[1].clock = []cell.Host{{State: c.state}}, middle.Add(h.Window)

@@ -35,7 +35,6 @@ func billUntilSaved(t *testing.T, config Config, cells []*fakeCell, asOf event.T
 }
 
 func TestADatabaseThatLosesCommitsIsReported(t *testing.T) {
-	t.Parallel()
 	_, dsn := billingtest.Postgres(t)
 	conn := testkit.Must(pgx.Connect(t.Context(), dsn))
 	h, log, closes := steady(), &strings.Builder{}, 0

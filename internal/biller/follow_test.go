@@ -81,7 +81,6 @@ func twoLives() (first, second billingtest.History) {
 }
 
 func TestP7AFollowerIsToldOfRowsThatARestoreAcrossARecoveryChanges(t *testing.T) {
-	t.Parallel()
 	first, second := twoLives()
 	config, c := tempDB(t), charger{}
 	restore := func(backup []byte) { testkit.Check(t, os.WriteFile(config.DB, backup, 0o600)) }
@@ -110,7 +109,6 @@ func TestP7AFollowerIsToldOfRowsThatARestoreAcrossARecoveryChanges(t *testing.T)
 }
 
 func TestP7AFollowerIsToldOfARecoveryThatComesWhileARestoredDatabaseCatchesUp(t *testing.T) {
-	t.Parallel()
 	first, second := twoLives()
 	config, c := tempDB(t), charger{}
 	billAt(t, config, first, 1, minute(60), minute(61))
@@ -129,7 +127,6 @@ func TestP7AFollowerIsToldOfARecoveryThatComesWhileARestoredDatabaseCatchesUp(t 
 
 // Release 0.2 numbered its commits one by one, and closed more windows after the backup.
 func TestP9AFollowerIsToldOfARestoreFromBeforeAnUpgrade(t *testing.T) {
-	t.Parallel()
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		h, config, kept := upgradedHistory(), Config{DB: fresh()}, charger{}
 		billingtest.Thaw(t, "testdata/bills-v3-parts", config.DB)
@@ -149,7 +146,6 @@ func TestP9AFollowerIsToldOfARestoreFromBeforeAnUpgrade(t *testing.T) {
 }
 
 func TestP7AFollowerGetsEachRowOfFormat2Once(t *testing.T) {
-	t.Parallel()
 	h, config := frozenHistory(), tempDB(t)
 	thaw(t, frozenDB, config.DB)
 	given := map[rowKey]int{}
@@ -175,7 +171,6 @@ func TestP7AFollowerGetsEachRowOfFormat2Once(t *testing.T) {
 }
 
 func TestP9AFollowerIsToldOfANewDatabase(t *testing.T) {
-	t.Parallel()
 	h, lost, fresh, c := steady(), tempDB(t), tempDB(t), charger{}
 	billAt(t, lost, h, 1, minute(360), minute(361))
 	c.follow(t, lost.DB)
@@ -187,7 +182,6 @@ func TestP9AFollowerIsToldOfANewDatabase(t *testing.T) {
 }
 
 func TestP9AFollowerIsToldOfAReturnToAnEarlierRelease(t *testing.T) {
-	t.Parallel()
 	for _, frozen := range []string{"testdata/bills-v2", "testdata/bills-v3-parts"} {
 		dsn := tempDB(t).DB
 		billingtest.Thaw(t, frozen, dsn)

@@ -28,7 +28,6 @@ func TestAUsersViewOnBillsOutlivesTheUpgradeOfAFile(t *testing.T) {
 }
 
 func TestTenantsAreClosedUnderAPublicationOfAllTables(t *testing.T) {
-	t.Parallel()
 	admin, url := billingtest.Postgres(t)
 	testkit.Must(admin.Exec(t.Context(), "CREATE SCHEMA new; CREATE SCHEMA upgraded; CREATE PUBLICATION everything FOR ALL TABLES"))
 	billingtest.Thaw(t, "testdata/bills-v3-from-v2", url+"&search_path=upgraded")

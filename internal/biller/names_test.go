@@ -14,7 +14,6 @@ import (
 )
 
 func TestWindowsCloseWithoutTheirNamesAndARestartAsksAgain(t *testing.T) {
-	t.Parallel()
 	h, config := billingtest.Generate(5), tempDB(t)
 	half := billingtest.Start.Add(h.End.Sub(billingtest.Start) / 2).Window(h.Window)
 	cells := cut(cellsOf(h, 1), half.Add(h.Window))
@@ -64,7 +63,6 @@ func (c *awayCell) Names(ctx context.Context, request cell.NamesRequest) (cell.N
 }
 
 func TestACellThatWasAwayAfterACloseIsAskedForTheNamesAgain(t *testing.T) {
-	t.Parallel()
 	h, config := steady(), tempDB(t)
 	c := &awayCell{fakeCell: cellsOf(h, 1)[0]}
 	db := testkit.Must(billdb.Open(t.Context(), config.DB))

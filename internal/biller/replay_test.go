@@ -13,7 +13,6 @@ import (
 // A cell that gives no names holds back every checkpoint, so the second run bills the late reap again.
 // One entry is wanted, whichever run is the first to miss the renews.
 func TestP9RenewsThatAreDroppedBeforeAReplayAreUnresolved(t *testing.T) {
-	t.Parallel()
 	for _, alreadyDropped := range []bool{false, true} {
 		h, config := script("a 0 claim lease=30"+renews("a", 10, 100)+"; a 45 reap at=400"), tempDB(t)
 		cells := cellsOf(upTo(h, minute(7)), 1)

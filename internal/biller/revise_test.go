@@ -98,7 +98,6 @@ func TestP9WhatRunsAcrossAnUpgradeFromRelease01IsBilledFromTheLog(t *testing.T) 
 
 // A cell that gives no names holds back every checkpoint after the first new window, as a kill would.
 func TestP9WhatAnUpgradeHasReadOutlastsAKillAndRetention(t *testing.T) {
-	t.Parallel()
 	h, config := revisedHistory(), tempDB(t)
 	h.Journals = append(h.Journals, billingtest.Parse("x 81 reap", h.Window).Journals...) // an event to name
 	thaw(t, "testdata/bills-v2-stories.db.gz", config.DB)

@@ -43,7 +43,6 @@ func upgradeByRivals(t *testing.T, first, second rereadHook, join <-chan struct{
 }
 
 func TestTwoBillersDoNotDropEachOthersSecondReading(t *testing.T) {
-	t.Parallel()
 	var finished atomic.Int32
 	underWay := make(chan struct{})
 	join := sync.OnceFunc(func() { close(underWay) })
@@ -69,7 +68,6 @@ func TestTwoBillersDoNotDropEachOthersSecondReading(t *testing.T) {
 }
 
 func TestABillerTakesOverFromOneWhoseSecondReadingHangs(t *testing.T) {
-	t.Parallel()
 	hung := make(chan struct{})
 	hang := sync.OnceFunc(func() { close(hung) })
 	upgradeByRivals(t, func(ctx context.Context, _ func(*reader.Page) error) error {

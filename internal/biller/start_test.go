@@ -19,7 +19,6 @@ import (
 )
 
 func TestABillerStartsWhicheverReplyIsLost(t *testing.T) {
-	t.Parallel()
 	_, dsn := billingtest.Postgres(t)
 	proxy := &flakyProxy{}
 	url := proxy.start(t, dsn)
@@ -65,7 +64,6 @@ func TestTimeoutsThatHavePassedDoNotLengthenTheNext(t *testing.T) {
 
 // The standby was given the cell with --add-cell, and keeps that.
 func TestADroppedCellIsToldSoAndEndsNoBillerThatOnceAddedIt(t *testing.T) {
-	t.Parallel()
 	h, config := withTenure(steady(), 0, minute(60)), tempDB(t)
 	cells := cellsOf(h, 1)
 	config.DropCells = []string{second}
@@ -81,7 +79,6 @@ func TestADroppedCellIsToldSoAndEndsNoBillerThatOnceAddedIt(t *testing.T) {
 
 // The reply to the commit that drops the cell is lost. A biller that is started later cannot know whether that was logged.
 func TestADropIsLoggedEvenIfItsCommitIsNotHeardOf(t *testing.T) {
-	t.Parallel()
 	_, dsn := billingtest.Postgres(t)
 	h, proxy := withTenure(steady(), 0, minute(60)), &flakyProxy{}
 	stalled := func() []*fakeCell { return []*fakeCell{stalledAt(cellsOf(h, 1)[0], minute(180)), cellsOf(h, 1)[1]} }
@@ -127,7 +124,6 @@ func TestARequestThatIsSlowGetsAsLongAsItNeeds(t *testing.T) {
 }
 
 func TestABillerTellsOfWhatAnEarlierOneLeftUnresolved(t *testing.T) {
-	t.Parallel()
 	h, config, began := steady(), tempDB(t), event.TimeOf(time.Now())
 	testkit.Check(t, billUntil(t.Context(), config, cut(cellsOf(h, 1), minute(120)), minute(60)))
 	file := testkit.Must(sql.Open("sqlite", config.DB))
