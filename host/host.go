@@ -39,8 +39,7 @@ type Options struct {
 	// and the least is 10 min.
 	MaxLate time.Duration
 	// LocalIDs keeps events' ids on this host. They stop duplicates as ever, and readers do not get
-	// them, which makes a backlog about a fifth of the size. It applies to events saved from now on,
-	// except while meters have their own times in whole milliseconds.
+	// them, since only a hash of each is shipped. It applies to events saved from now on.
 	// It is off because readers of 0.1.0 got ids. Turn it on when they serve only retries. See
 	// journal/169-local-ids.md.
 	LocalIDs bool

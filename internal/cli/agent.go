@@ -27,8 +27,8 @@ type agentCmd struct {
 	MaxBytes      byteSize      `help:"The most that the journal may take, such as 10GiB (default: the disk)." placeholder:"SIZE"`
 	Keep          time.Duration `default:"24h" help:"How long landed events stay while there is room."`
 	MaxLate       time.Duration `default:"24h" help:"How long ids are remembered, and so how old an event's own time may be."`
-	// LocalIDs shrinks the log: 8.6 bytes an event on a replica against 30.1, and a return of 972 million events lands
-	// in 44 s against 101. It is off because readers then get no ids, and those of 0.1.0 did. Turn it on when ids
+	// LocalIDs shrinks the log, which keeps nine bytes for each id.
+	// It is off because readers then get no ids, and those of 0.1.0 did. Turn it on when ids
 	// serve only retries. See journal/169-local-ids.md and docs/performance.md.
 	LocalIDs bool `name:"local-ids" help:"Keep events' ids on this host: they stop duplicates, and are not shipped."`
 	// Grants keeps an absent host from holding up other tenants: in a simulated fleet 99.85% of tenants closed on

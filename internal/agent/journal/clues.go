@@ -1,8 +1,6 @@
 package journal
 
 import (
-	"time"
-
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/format/clue"
@@ -10,8 +8,8 @@ import (
 )
 
 // A block lacks two facts that another journal of the host needs, to tell a retry from a new event. One is
-// whether a time was the caller's own, which a retry must then repeat. The other is a local id. Content and
-// time stand for that, unless the time is in whole milliseconds: two events can be alike on so coarse a clock.
+// whether a time was the caller's own, which a retry must then repeat. The other is a local id, as two
+// events can be alike in all else.
 
 // idFlags returns what the record of a new event says of it.
 func (j *Journal) idFlags(given, placed *event.Event, at reading) (f flags) {
@@ -68,13 +66,8 @@ func (b *Batch) addClues(r *record, first event.Seq, c *event.Columns) {
 		return
 	}
 	var id []byte
-	moves := c.Moves
-	for i, t := range c.Times {
-		if len(moves) > 0 && moves[0].Index == i {
-			moved := event.Event{Time: t, ReportedTime: moves[0].Reported, Labels: c.Shapes[c.Refs[i]].Labels}
-			t, moves = moved.FirstTime(), moves[1:]
-		}
-		if r.localIDs() && t != t.Window(time.Millisecond) || len(c.IDs.At(i)) == 0 {
+	for i := range c.Len() {
+		if len(c.IDs.At(i)) == 0 {
 			continue
 		}
 		id = c.IDs.AppendText(id[:0], i)

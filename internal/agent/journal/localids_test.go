@@ -133,7 +133,7 @@ func TestAFrozenRecordWithLocalIDsKeepsItsSums(t *testing.T) {
 	}
 }
 
-func TestP1KeysAndNoIDsAreShippedForEventsWithCoarseTimes(t *testing.T) {
+func TestP1KeysAndNoIDsAreShippedWhateverTheirTimes(t *testing.T) {
 	r := newRig(t, 1)
 	r.disk.Crash()
 	r.options.LocalIDs = true
@@ -143,6 +143,7 @@ func TestP1KeysAndNoIDsAreShippedForEventsWithCoarseTimes(t *testing.T) {
 	for i, at := range []event.Time{1001, 1000, 2000, 1002, -3000} { // the last is moved
 		events[i].Time = start + at
 	}
+	events[3].ID = ""
 	events[1].Values = []event.Value{{Name: "egress", Amount: 1}}
 	r.save(events...)
 	check := func() {
@@ -153,7 +154,7 @@ func TestP1KeysAndNoIDsAreShippedForEventsWithCoarseTimes(t *testing.T) {
 				clues := r.Clues(testkit.Must(r.Read(after, through)))
 				for seq := event.Seq(1); seq <= 5; seq++ {
 					key, keyed := clues.Key(seq)
-					if want := seq != 1 && seq != 4 && after < seq && seq <= through; keyed != want || keyed && key != retryid.Key(events[seq-1].ID) {
+					if want := seq != 4 && after < seq && seq <= through; keyed != want || keyed && key != retryid.Key(events[seq-1].ID) {
 						t.Fatalf("the events after %d and up to %d have the keys %v", after, through, clues.Keys)
 					}
 				}

@@ -149,12 +149,12 @@ func (s *Shipper) promise(seq event.Seq, now clock.Now) (event.Time, error) {
 }
 
 func (s *Shipper) track(b *wire.Batch, now clock.Now) {
-	f := flight{end: s.sent, bytes: len(b.Block), sentAt: now.Boot}
+	f := flight{end: s.sent, bytes: b.Load(), sentAt: now.Boot}
 	s.patience.sent(f.bytes)
 	if b.Backlog {
-		s.spent += uint64(len(b.Block))
+		s.spent += uint64(b.Load())
 	} else {
-		f.live = len(b.Block)
+		f.live = b.Load()
 	}
 	s.inFlight, s.live, s.liveAt = append(s.inFlight, f), s.live+f.live, 0
 }

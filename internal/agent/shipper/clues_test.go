@@ -46,11 +46,8 @@ func TestP1WithLocalIDsEventsWithNoMeterThatAreAlikeAreToldApart(t *testing.T) {
 func TestP1AnIDThatIsUsedAgainWithAnotherTimeIsNoRetry(t *testing.T) {
 	for _, mixed := range []bool{false, true} {
 		for _, cut := range []bool{false, true} {
-			withAndWithoutLocalIDs(t, fmt.Sprintf("mixed %t, cut off %t", mixed, cut), func(t *testing.T, w *world, m *machine) {
+			withIDs(t, fmt.Sprintf("mixed %t, cut off %t", mixed, cut), func(t *testing.T, w *world, m *machine) {
 				image, first, stamped := m.fs.Clone(), m.meter("reused"), m.meter("stamped")
-				if m.localIDs {
-					first.Time = first.Time.Window(time.Millisecond)
-				}
 				second, retry := first, stamped
 				second.Time, stamped.Time = first.Time.Add(time.Millisecond), event.Unset
 				if mixed {
@@ -66,15 +63,13 @@ func TestP1AnIDThatIsUsedAgainWithAnotherTimeIsNoRetry(t *testing.T) {
 					w.run(3 * time.Second)
 				}
 				saved, err := next.try(second)
-				if !m.localIDs {
-					next.give(retry) // the store fails the test if it lands again
-				}
+				next.give(retry) // the store fails the test if it lands again
 				w.run(3 * time.Second)
 				got, landed := w.store.landed["reused"]
 				if cut && (err != nil || !landed || got.FirstTime() != second.Time) || !cut && cell.CodeOf(err) != cell.IDConflict {
 					t.Fatalf("it gets %+v and %v, and lands as %+v", saved, err, got)
 				}
-			})
+			}, "shipped", "local")
 		}
 	}
 }

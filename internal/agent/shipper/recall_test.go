@@ -12,11 +12,9 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // meter is an event that a daemon can send again. The store fails the test if it lands twice.
-// Its time is finer than a millisecond, so its id can stay local.
 func (m *machine) meter(name string) event.Event {
 	m.elapsed += time.Millisecond
 	return event.Event{Type: event.Renew, Tenant: "t", Sandbox: name, ID: name, Time: m.now().Wall - 1, Values: []event.Value{{Name: "egress", Amount: 100}}}
@@ -48,16 +46,20 @@ func (m *machine) give(events ...event.Event) (duplicates int) {
 // successor starts another journal of the host on a disk.
 func (m *machine) successor(fs *memdisk.FS) *machine {
 	next := m.add(fs)
-	next.localIDs = m.localIDs
+	next.localIDs, next.keyless = m.localIDs, m.keyless
 	next.reboot()
 	return next
 }
 
 func withAndWithoutLocalIDs(t *testing.T, name string, test func(*testing.T, *world, *machine)) {
-	for _, local := range []bool{false, true} {
-		t.Run(fmt.Sprintf("%s, local ids %t", name, local), func(t *testing.T) {
+	withIDs(t, name, test, "shipped", "local", "local with no hashes")
+}
+
+func withIDs(t *testing.T, name string, test func(*testing.T, *world, *machine), kinds ...string) {
+	for _, ids := range kinds {
+		t.Run(fmt.Sprintf("%s, ids %s", name, ids), func(t *testing.T) {
 			w, m := newWorld(t, 1)
-			m.localIDs = local
+			m.localIDs, m.keyless = ids != "shipped", ids == "local with no hashes"
 			m.reboot()
 			w.run(3 * time.Second)
 			test(t, w, m)
@@ -374,8 +376,8 @@ func TestP1ARetryIsRefusedIfTheLogBeginsAfterItsFirstTry(t *testing.T) {
 	next.give(unsaved)
 }
 
-func TestP1WithLocalIDsMetersThatAreAlikeOnACoarseClockAreToldApart(t *testing.T) {
-	for _, tick := range []time.Duration{time.Millisecond, time.Second} {
+func TestP1WithLocalIDsMetersThatAreAlikeAreToldApart(t *testing.T) {
+	for _, tick := range []time.Duration{time.Microsecond, time.Millisecond, time.Second} {
 		for _, cut := range []bool{false, true} {
 			w, m := newWorld(t, 1)
 			m.localIDs = true
@@ -466,25 +468,19 @@ func TestP1ARetryIsRefusedIfItsFirstTryLeftTheLogWithinMinutes(t *testing.T) {
 	next.give(next.meter("fresh"))
 }
 
-func TestP1WithLocalIDsMetersThatAreAlikeToTheMicrosecondAreToldApart(t *testing.T) {
+func TestP1WithLocalIDsARetryOnAnotherJournalNeedsNoTime(t *testing.T) {
 	w, m := newWorld(t, 1)
 	m.localIDs = true
 	m.reboot()
 	w.run(3 * time.Second)
 	image, first := m.fs.Clone(), m.meter("meter")
-	second := first
-	second.ID = "second"
+	first.Time = event.Unset
 	m.give(first)
 	w.run(3 * time.Second)
 	m.goAway()
-	delete(w.store.landed, "meter") // they have one sandbox
 	next := m.successor(image)
 	w.run(3 * time.Second)
-	duplicates := next.give(second)
-	w.run(3 * time.Second)
-	var wrong error
-	if _, landed := w.store.landed["meter"]; !landed {
-		wrong = fmt.Errorf("the second never lands, and %d is called a duplicate", duplicates)
+	if next.give(first) != 1 {
+		t.Fatalf("the retry is saved as %+v", w.saved["meter"])
 	}
-	testkit.KnownBug(t, 267, wrong)
 }

@@ -65,7 +65,7 @@ func (m *machine) returnInSteps(segments int) (wrong error) {
 func TestP8ARecallReadsALongBacklogInSteps(t *testing.T) {
 	const segments = 80
 	w, m := newWorld(t, 1)
-	m.localIDs = true
+	m.localIDs, m.keyless = true, true
 	m.reboot()
 	w.run(3 * time.Second)
 	next := m.successor(memdisk.New(2))

@@ -48,6 +48,7 @@ type machine struct {
 	cut      bool
 	grants   bool
 	localIDs bool
+	keyless  bool // its local ids land with no hashes, as under release 0.2
 	maxLate  time.Duration
 	opt      Options
 	j        *journal.Journal
@@ -190,6 +191,9 @@ func (m *machine) receive() {
 func (m *machine) send() (*wire.Up, time.Duration) {
 	up, wait, err := m.s.Next(m.now())
 	if m.check(err); up != nil {
+		if clues := up.Batch.GetClues(); m.keyless && clues != nil {
+			clues.Keyed, clues.Keys = nil, nil
+		}
 		m.transcript.up(m, up)
 		m.report = cmp.Or(up.Report, m.report)
 		m.store.core.Receive(m.session, intake.NewChecker(producer(m.epoch), time.Second).Check(proto.CloneOf(up)), m.store.clock())

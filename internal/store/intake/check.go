@@ -100,8 +100,8 @@ func (c Checker) Check(up *wire.Up) Message {
 // partLimits returns the most events that may land together from b, and how far apart their windows may start.
 func (c Checker) partLimits(b *batch) (events int, span time.Duration) {
 	events, span = int(b.Count), b.span()
-	if limit := lastPart(c.Reserve) / 2; limit > 0 && int64(len(b.Block)) > limit {
-		events = max(1, int(int64(b.Count)*limit/int64(len(b.Block))))
+	if limit := lastPart(c.Reserve) / 2; limit > 0 && int64(b.Load()) > limit {
+		events = max(1, int(int64(b.Count)*limit/int64(b.Load())))
 	}
 	if c.Retain > 0 {
 		span = max(c.Retain, span/mostSpans)

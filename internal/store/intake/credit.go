@@ -22,7 +22,7 @@ const (
 	grantEvery, grantEach = 2 * time.Millisecond, 5 * time.Microsecond
 )
 
-// account is a session's backlog, in block bytes.
+// account is a session's backlog, by the Load of its batches.
 type account struct {
 	credit, received int64
 	queuedBacklog    int64

@@ -199,7 +199,7 @@ func (c *Core) take(d *draft, s *Session) {
 	c.tenure.use(b.size())
 	c.tenure.salvage.noteNewcomers(p, b)
 	if b.Backlog {
-		s.queuedBacklog -= int64(len(b.Block))
+		s.queuedBacklog -= int64(b.Load())
 		d.backlogBytes, d.backlogEvents = d.backlogBytes+b.size(), d.backlogEvents+int(b.Count)
 		d.backlogWeight += b.weight
 	} else {

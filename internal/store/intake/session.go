@@ -175,7 +175,7 @@ func (c *Core) Receive(s *Session, m Message, now clock.Now) {
 	}
 	if b := m.batch; b != nil {
 		if b.Backlog {
-			s.spend(len(b.Block), now)
+			s.spend(b.Load(), now)
 		}
 		if m.parts == nil {
 			c.enqueue(s, b, now)
@@ -213,7 +213,7 @@ func (c *Core) enqueue(s *Session, b *batch, now clock.Now) {
 	t.noteArrival(now)
 	t.urgent = t.urgent || !b.bare()
 	if b.Backlog {
-		s.queuedBacklog += int64(len(b.Block))
+		s.queuedBacklog += int64(b.Load())
 	}
 	if !s.ready {
 		s.ready, t.ready = true, append(t.ready, s)

@@ -59,7 +59,7 @@ func (c *conn) spend(up *wire.Up) {
 	if !up.Batch.GetBacklog() {
 		return
 	}
-	c.spent += uint64(len(up.Batch.Block))
+	c.spent += uint64(up.Batch.Load())
 	if c.spent >= c.credit && up.Report.GetBacklogBytes() > 0 {
 		c.owner.reached["credit ran out"]++
 	}
