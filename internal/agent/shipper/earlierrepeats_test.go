@@ -1,13 +1,11 @@
 package shipper
 
 import (
-	"fmt"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // The store fails these tests if an event lands twice.
@@ -109,12 +107,5 @@ func TestP8ADebtForARetryThatCouldNotBeReadEndsOnceItCanBe(t *testing.T) {
 	next.fs.SetHook(nil)
 	w.run(6 * time.Minute)
 	w.wantAllLanded()
-	var wrong error
-	for _, debt := range w.damagedEpochs() {
-		wrong = fmt.Errorf("every event has landed, and epoch %d holds the watermark", debt)
-		w.store.lose(debt)
-	}
-	w.run(10 * time.Second)
 	w.wantCurrentWatermark()
-	testkit.KnownBug(t, 312, wrong)
 }
