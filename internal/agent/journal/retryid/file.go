@@ -92,6 +92,7 @@ type file struct {
 	disk.File
 	fileHeader
 	path   string
+	number int      // of a file of recalled ids
 	fences []uint64 // each page's first key
 	filter filter
 

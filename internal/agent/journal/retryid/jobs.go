@@ -207,16 +207,20 @@ func (s *Store) nextMerge(room int64) *Job {
 
 // install puts a merged file in the place of its sources.
 func (s *Store) install(m *merge) error {
-	all := s.files
-	s.files = slices.DeleteFunc(slices.Clone(all), m.reads)
+	files := &s.files
+	if slices.ContainsFunc(s.recalled, m.reads) {
+		files = &s.recalled
+	}
+	all := *files
+	*files = slices.DeleteFunc(slices.Clone(all), m.reads)
 	for _, r := range m.from { // so that both are never in memory; after a failure, the sources are only slower
 		r.file.filter = filter{math.MaxUint64}
 	}
 	if err := m.to.readIndex(s.fitFilter(int(m.to.FilterWords))); err != nil {
-		s.files = all
+		*files = all
 		return err
 	}
-	s.files = slices.Insert(s.files, slices.IndexFunc(all, m.reads), m.to.file)
+	*files = slices.Insert(*files, slices.IndexFunc(all, m.reads), m.to.file)
 	for _, r := range m.from {
 		_, _ = r.file.Close(), s.opt.FS.Remove(r.file.path) // the next start removes whatever is left
 	}
@@ -239,12 +243,16 @@ func (s *Store) chooseMerge(room int64) *merge {
 			count += int(f.Count)
 			m.from = slices.Insert(m.from, 0, reader{file: f})
 		}
-		if len(m.from) == mergeFiles && h.Age.Saved.Sub(h.First) <= s.opt.MaxLate/mergeSpanShare && fileBytes(count) <= room {
+		if s.mayMerge(m, h, count, room) {
 			m.to = s.newWriter(h, count)
 			return m
 		}
 	}
-	return nil
+	return s.chooseRecalledMerge(room)
+}
+
+func (s *Store) mayMerge(m *merge, h fileHeader, count int, room int64) bool {
+	return len(m.from) == mergeFiles && h.Age.Saved.Sub(h.First) <= s.opt.MaxLate/mergeSpanShare && fileBytes(count) <= room
 }
 
 func (m *merge) step() error {

@@ -4,14 +4,17 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/larchpoint/plimsoll/event"
 )
 
 // Recalled ids are those of events that another journal of the host has landed. They have no place in
-// this one's history, so they are in files of their own, which have no span and are never merged.
+// this one's history, so they are in files of their own, which have no span. Each reading adds one, and each
+// takes a descriptor, so they are merged too.
 const (
-	recalledName = "ids-recalled-%010d.idx"
+	// The name has a number and a level. A merged file has the number of its newest source, and so keeps its place in the order.
+	recalledName = "ids-recalled-%010d-%d.idx"
 	recallStep   = InMemory / 4 // ids in memory
 )
 
@@ -38,9 +41,9 @@ func (s *Store) SaveRecalled() error {
 		chunks[i] = *c
 		h.Age.include(c.Age)
 	}
-	w := s.newWriter(h, s.recalling.count)
+	h.First = h.Age.reach()
 	s.lastRecalled++
-	w.path = s.path(fmt.Sprintf(recalledName, s.lastRecalled))
+	w := s.newRecalledWriter(h, s.recalling.count, s.lastRecalled)
 	err := w.fill(chunks, s.recalling.count)
 	if err == nil {
 		err = w.readIndex(s.fitFilter(int(w.FilterWords)))
@@ -50,6 +53,33 @@ func (s *Store) SaveRecalled() error {
 		return err
 	}
 	s.recalled, s.recalling = append(s.recalled, w.file), table{}
+	return nil
+}
+
+func (s *Store) newRecalledWriter(h fileHeader, count, number int) *writer {
+	w := s.newWriter(h, count)
+	w.number, w.path = number, s.path(fmt.Sprintf(recalledName, number, h.Level))
+	return w
+}
+
+// chooseRecalledMerge is chooseMerge for these files, which are in no order of time.
+func (s *Store) chooseRecalledMerge(room int64) *merge {
+	for files := s.recalled; len(files) >= mergeFiles; files = files[1:] {
+		h := fileHeader{First: files[0].First, Level: files[0].Level + 1}
+		m, count := new(merge), 0
+		for _, f := range files[:mergeFiles] {
+			if f.unmergeable || f.Level != files[0].Level {
+				break
+			}
+			h.First, h.Age = min(h.First, f.First), Age{Saved: max(h.Age.Saved, f.Age.Saved), Dated: max(h.Age.Dated, f.Age.Dated)}
+			count += int(f.Count)
+			m.from = slices.Insert(m.from, 0, reader{file: f})
+		}
+		if s.mayMerge(m, h, count, room) {
+			m.to = s.newRecalledWriter(h, count, m.from[0].file.number)
+			return m
+		}
+	}
 	return nil
 }
 
@@ -81,7 +111,7 @@ func (s *Store) forgetRecalled(before event.Time) (bool, error) {
 		return false, nil
 	}
 	f := slices.MinFunc(s.recalled, func(a, b *file) int { return cmp.Compare(a.Age.reach(), b.Age.reach()) })
-	if f.Age.reach() >= before {
+	if f.Age.reach() >= before || s.merge.reads(f) {
 		return false, nil
 	}
 	if err := s.Forget(f.Age.reach()); err != nil {
@@ -98,16 +128,16 @@ func (s *Store) forgetRecalled(before event.Time) (bool, error) {
 // loadRecalled opens such files. One that is damaged cannot be rebuilt, and moves the horizon.
 func (l *loader) loadRecalled(names []string) error {
 	for _, name := range names {
-		var number int
-		if _, err := fmt.Sscanf(name, recalledName, &number); err != nil {
+		var number, level int
+		if _, err := fmt.Sscanf(name, recalledName, &number, &level); err != nil || strings.HasSuffix(name, tempSuffix) {
 			continue
 		}
 		l.lastRecalled = max(l.lastRecalled, number)
 		err := errDamaged // as condemn found it
-		if name == fmt.Sprintf(recalledName, number) {
+		if name == fmt.Sprintf(recalledName, number, level) {
 			var f *file
 			if f, err = l.openFile(l.path(name), span{}); err == nil {
-				l.recalled = append(l.recalled, f)
+				f.number, l.recalled = number, append(l.recalled, f)
 			}
 		}
 		if isDamage(err) {

@@ -11,7 +11,7 @@
 //	ids-N.log                      frames, each of the ids in a span, and then zeros
 //	ids-EPOCH-SEQ-EPOCH-SEQ.idx    the ids after the first position, up to the second
 //	ids-EPOCH-SEQ-EPOCH-SEQ.bad    one that was found damaged, until the next start rebuilds it
-//	ids-recalled-N.idx             ids that another journal of the host has landed
+//	ids-recalled-N-LEVEL.idx       ids that another journal of the host has landed
 //	ids-EPOCH-SEQ-TIME.limits      empty: the last id that may have no segment, and the time up to which ids may have gone
 //
 // Numbers are little-endian, and every sum is a CRC-32C.
@@ -54,7 +54,7 @@ const (
 	// MaxAhead is how far ahead of its save an own time can pull the horizon up with it.
 	MaxAhead = time.Minute
 
-	fileSuffix, damagedSuffix = ".idx", ".bad"
+	fileSuffix, damagedSuffix, tempSuffix = ".idx", ".bad", ".tmp"
 )
 
 // ErrRestart marks damage that only a restart mends.

@@ -33,7 +33,7 @@ func (s *Store) newWriter(h fileHeader, count int) *writer {
 	}
 }
 
-func (w *writer) temp() string { return w.path + ".tmp" }
+func (w *writer) temp() string { return w.path + tempSuffix }
 
 // create does nothing the second time.
 func (w *writer) create() error {
