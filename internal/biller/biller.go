@@ -74,6 +74,7 @@ type Config struct {
 	OnUnresolved func(event.Time)
 
 	patience, deference time.Duration // for tests
+	neverSaves          bool          // likewise: no checkpoint follows a close, as if the biller were killed first
 }
 
 // source is a cell, as the biller uses it.

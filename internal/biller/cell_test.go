@@ -23,7 +23,7 @@ type fakeCell struct {
 	dropped  uint64        // by retention
 	forgets  bool          // whether it retains nothing for a second reading
 	refuses  bool          // whether it then refuses a cursor or a range, as one that retention has cut into
-	mute     bool          // whether it leaves requests for names unanswered
+	nameless bool          // whether it knows no request for names, as under release 0.1
 	pace     time.Duration // the wait before each page
 	// beforeReread is called as a second reading begins. It may send pages of its own.
 	beforeReread func(ctx context.Context, visit func(*reader.Page) error) error
@@ -84,10 +84,9 @@ func (c *fakeCell) MarkDropped(context.Context, string) error {
 }
 
 // Names takes each producer for one run.
-func (c *fakeCell) Names(ctx context.Context, request cell.NamesRequest) (cell.Names, error) {
-	if c.mute {
-		<-ctx.Done()
-		return cell.Names{}, ctx.Err()
+func (c *fakeCell) Names(_ context.Context, request cell.NamesRequest) (cell.Names, error) {
+	if c.nameless {
+		return cell.Names{}, cell.Errorf(cell.NotFound, "no such path")
 	}
 	names, hosts := runs.Set{}, map[uint64]string{}
 	for _, e := range request.Events {

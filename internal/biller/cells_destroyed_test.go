@@ -54,14 +54,14 @@ func TestP7ALostCellChangesNoClosedWindowAndNoOtherCellsBills(t *testing.T) {
 		}
 		lostAt := billingtest.Start.Add(200 * time.Second)
 		cells := cellsOf(h, 1)
-		cells[1].mute = true // so no checkpoint follows the windows
+		config.neverSaves = true
 		testkit.Check(t, billUntil(t.Context(), config, []*fakeCell{stalledAt(cells[0], lostAt), stalledAt(cells[1], lostAt)}, lostAt))
 		db := openDB(t, config.DB)
 		saved := testkit.Must(db.Reach(t.Context())).Last
 		if saved >= lostAt {
 			t.Fatalf("a checkpoint at %v has all the closed windows", saved)
 		}
-		config.LostCells = []string{second}
+		config.LostCells, config.neverSaves = []string{second}, false
 		for _, end := range []event.Time{lostAt.Add(h.Window), h.End} {
 			testkit.Check(t, billUntil(t.Context(), config, []*fakeCell{stalledAt(cellsOf(h, 1)[0], end)}, end))
 		}

@@ -3,6 +3,7 @@ package biller
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -17,13 +18,11 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
-// No bill waits for the names of its events. Each cell is asked for them while the window is being
-// committed, and they go with the next transaction. A checkpoint does wait, so a biller that is killed
-// in between comes to those windows again, and asks again.
+// A window is committed with the names of its events, as its cell may be destroyed at any moment after, and
+// `cell recover --bills` needs them all. Only a database of release 0.2 has windows that await theirs.
 const (
-	// A cell is asked again after this long, for as long as it is away. Without the names, `cell recover
-	// --bills` cannot speak for those windows.
-	namesPatience, namesPause = 10 * time.Second, 100 * time.Millisecond
+	// A cell is asked again after this long, for as long as it is away.
+	namesPatience, namesPause = 10 * time.Second, time.Second
 	// A request has about this many bytes, and so many are made at once.
 	namesRequestBytes, namesRequests = 48 << 10, 8
 )
@@ -34,61 +33,81 @@ type unnamed struct {
 	life        uint64
 	seqs        core.Seqs
 	partsEvents uint64 // as in core.Window; zero for a whole window
-}
-
-// wantNames queues a window's events with each cell, unless the database has their names. It is called under the lock.
-func (w *writer) wantNames(window *core.Window) {
-	for slot, seqs := range window.Seqs {
-		if window.Start >= w.session.NamedAtLoad(slot) {
-			w.unnamed[slot] = append(w.unnamed[slot], unnamed{window.Start, window.End, window.Lives[slot], seqs, window.PartsEvents})
-		}
-	}
+	lacksEvents uint64 // likewise
 }
 
 // repeat takes a window that the database has, perhaps without its names.
 func (w *writer) repeat(window *core.Window) error {
-	return w.update(w.ctx, nil, func() { w.wantNames(window) })
-}
-
-// awaitsNames reports whether a cell has yet to answer for a window that starts before t, or for any
-// part of one. It is called under the lock.
-func (w *writer) awaitsNames(t event.Time) bool {
-	awaited := func(u unnamed) bool { return u.start < t || u.partsEvents > 0 }
-	return slices.ContainsFunc(w.unnamed, func(queue []unnamed) bool { return slices.ContainsFunc(queue, awaited) })
-}
-
-// nameEvents serves one cell's queue, until the writer ends.
-func (w *writer) nameEvents(slot int) {
-	for {
-		var windows []unnamed
-		hasWork := func() bool {
-			windows = consecutive(w.unnamed[slot])
-			return len(windows) > 0
-		}
-		if w.update(w.ctx, hasWork, nil) != nil {
-			return
-		}
-		from, to := windows[0].start, windows[len(windows)-1].end
-		names, hosts, err := w.askNames(w.ctx, slot, namesRequestsFor(windows))
-		if w.ctx.Err() != nil {
-			return
-		}
-		if cell.CodeOf(err) == cell.Unavailable || errors.Is(err, context.DeadlineExceeded) {
-			clock.Sleep(w.ctx, namesPause)
-			continue
-		}
-		if err != nil {
-			w.Log.Warn("some closed windows lack their events' names, so `cell recover --bills` cannot use them",
-				"cell", w.pin.Cells[slot].Name, "from", from, "to", to, "error", err)
-		}
-		named := billdb.Named{Slot: slot, Life: windows[0].life, From: from, To: to, Names: names, Hosts: hosts, PartsEvents: windows[0].partsEvents}
-		_ = w.update(w.ctx, nil, func() {
-			w.unnamed[slot] = slices.Delete(w.unnamed[slot], 0, len(windows))
-			if err == nil {
-				w.names = append(w.names, named)
+	return w.update(w.ctx, func() bool { return len(w.unnamed) < 2*windowsPerCommit }, func() {
+		for slot := range window.Seqs {
+			if w.lacksNames(window, slot) {
+				w.unnamed = append(w.unnamed, &core.Window{
+					Start: window.Start, End: window.End, Lives: window.Lives, Seqs: window.Seqs, PartsEvents: window.PartsEvents,
+				})
+				return
 			}
+		}
+	})
+}
+
+func (w *writer) lacksNames(window *core.Window, slot int) bool {
+	return slot < len(window.Seqs) && window.Start >= w.session.NamedAtLoad(slot)
+}
+
+// toName returns the windows whose names go with a commit of the first so many. It is called under the lock.
+func (w *writer) toName(committed int) []*core.Window {
+	if committed == len(w.windows) {
+		return slices.Clip(w.unnamed)
+	}
+	return w.unnamed[:slices.Index(w.unnamed, w.windows[committed])]
+}
+
+// name asks all the cells at once for the names of some windows' events.
+func (w *writer) name(windows []*core.Window) ([]billdb.Named, error) {
+	names := make([][]billdb.Named, len(w.sources))
+	group, ctx := errgroup.WithContext(w.ctx)
+	for slot := range names {
+		var queue []unnamed
+		for _, window := range windows {
+			if w.lacksNames(window, slot) {
+				queue = append(queue, unnamed{window.Start, window.End, window.Lives[slot], window.Seqs[slot], window.PartsEvents, window.LacksEvents})
+			}
+		}
+		group.Go(func() (err error) {
+			names[slot], err = w.nameEvents(ctx, slot, queue)
+			return err
 		})
 	}
+	err := group.Wait()
+	return slices.Concat(names...), err
+}
+
+// nameEvents waits for a cell that is away. It goes on without one that can never answer, such as one of release 0.1.
+func (b *biller) nameEvents(ctx context.Context, slot int, queue []unnamed) (all []billdb.Named, err error) {
+	for len(queue) > 0 {
+		windows := consecutive(queue)
+		first, to, name := windows[0], windows[len(windows)-1].end, b.pin.Cells[slot].Name
+		names, hosts, err := b.askNames(ctx, slot, namesRequestsFor(windows))
+		switch code := cell.CodeOf(err); {
+		case err == nil:
+			all = append(all, billdb.Named{
+				Slot: slot, Life: first.life, From: first.start, To: to, Names: names, Hosts: hosts, PartsEvents: first.partsEvents, LacksEvents: first.lacksEvents,
+			})
+		case ctx.Err() != nil:
+			return nil, context.Cause(ctx)
+		case code == cell.CursorDiverged: // its record has been given, so no more may close from that life
+			return nil, fmt.Errorf("%w: %s: %w", errReread, name, err)
+		case code == cell.Unavailable || code == cell.Forbidden || errors.Is(err, context.DeadlineExceeded):
+			b.Log.Warn("a window waits for the names of its events", "cell", name, "window", first.start, "error", err)
+			clock.Sleep(ctx, namesPause)
+			continue
+		default:
+			b.Log.Warn("some closed windows lack their events' names, so `cell recover --bills` cannot use them",
+				"cell", name, "from", first.start, "to", to, "error", err)
+		}
+		queue = queue[len(windows):]
+	}
+	return all, nil
 }
 
 // consecutive returns the first of some windows, up to a gap or another life. A part is named alone.

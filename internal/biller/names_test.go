@@ -13,17 +13,18 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-func TestWindowsCloseWithoutTheirNamesAndARestartAsksAgain(t *testing.T) {
+func TestARestartAsksForTheNamesThatClosedWindowsLack(t *testing.T) {
 	h, config := billingtest.Generate(5), tempDB(t)
 	half := billingtest.Start.Add(h.End.Sub(billingtest.Start) / 2).Window(h.Window)
 	cells := cut(cellsOf(h, 1), half.Add(h.Window))
-	cells[0].mute = true
+	cells[0].nameless, config.neverSaves = true, true
 	testkit.Check(t, billUntil(t.Context(), config, cells, half))
 	db := openDB(t, config.DB)
 	if named := testkit.Must(db.BilledNames(t.Context(), cells[0].id)); named.Names.Count() > 0 || named.From != half {
 		t.Fatalf("a cell that gave no names has %d from %v", named.Names.Count(), named.From)
 	}
 
+	config.neverSaves = false
 	testkit.Check(t, billUntil(t.Context(), config, cellsOf(h, 1), h.End))
 	checkBills(t, config.DB, h, billingtest.Start)
 	for _, c := range cellsOf(h, 1) {
@@ -80,4 +81,38 @@ func TestACellThatWasAwayAfterACloseIsAskedForTheNamesAgain(t *testing.T) {
 		named, err := db.BilledNames(ctx, c.id)
 		return err == nil && named.Closed.Through == h.End && named.From == billingtest.Start
 	})
+}
+
+// endingCell fails each request for names.
+type endingCell struct {
+	*fakeCell
+	end func() error
+}
+
+func (c *endingCell) Names(context.Context, cell.NamesRequest) (cell.Names, error) {
+	return cell.Names{}, c.end()
+}
+
+// The cell's last pages have been read when it is destroyed, or recovered, and then the biller is stopped.
+func TestP7EveryClosedWindowHasItsNamesThoughItsCellEnds(t *testing.T) {
+	for _, code := range []cell.Code{cell.Unavailable, cell.CursorDiverged} {
+		t.Run(string(code), func(t *testing.T) {
+			h, config := billingtest.Generate(5), tempDB(t)
+			half := billingtest.Start.Add(h.End.Sub(billingtest.Start) / 2).Window(h.Window)
+			testkit.Check(t, billUntil(t.Context(), config, cut(cellsOf(h, 1), half.Add(h.Window)), half))
+
+			ctx, stop := context.WithCancel(testkit.Context(t))
+			defer stop()
+			var sources []source
+			for _, c := range cellsOf(h, 1) {
+				sources = append(sources, &endingCell{c, func() error { stop(); return cell.Errorf(code, "it has ended") }})
+			}
+			t.Log(run(ctx, config, sources))
+			for _, c := range cellsOf(h, 1) {
+				if named := testkit.Must(openDB(t, config.DB).BilledNames(t.Context(), c.id)); named.From != billingtest.Start {
+					t.Errorf("windows are closed up to %v, and the record begins at %v", named.Closed.Through, named.From)
+				}
+			}
+		})
+	}
 }

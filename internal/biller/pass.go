@@ -129,9 +129,6 @@ func (b *biller) bill(ctx context.Context, session *billdb.Session, rewound bool
 		stop(err)
 		abort(err)
 	})
-	for slot := range b.sources {
-		stages.Go(func() { w.nameEvents(slot) })
-	}
 	stages.Go(func() {
 		<-reading.Done()
 		select {

@@ -10,16 +10,16 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-// A cell that gives no names holds back every checkpoint, so the second run bills the late reap again.
+// No checkpoint follows the first run's windows, so the second run bills the late reap again.
 // One entry is wanted, whichever run is the first to miss the renews.
 func TestP9RenewsThatAreDroppedBeforeAReplayAreUnresolved(t *testing.T) {
 	for _, alreadyDropped := range []bool{false, true} {
 		h, config := script("a 0 claim lease=30"+renews("a", 10, 100)+"; a 45 reap at=400"), tempDB(t)
 		cells := cellsOf(upTo(h, minute(7)), 1)
-		cells[0].mute, cells[0].forgets = true, alreadyDropped
+		config.neverSaves, cells[0].forgets = true, alreadyDropped
 		testkit.Check(t, billUntil(t.Context(), config, cells, minute(7)))
 		cells = cellsOf(h, 2)
-		cells[0].forgets = true
+		config.neverSaves, cells[0].forgets = false, true
 		testkit.Check(t, billUntil(t.Context(), config, cells, h.End))
 		if got := unresolvedIn(t, config.DB); len(got) != 1 || got[0].Reason != billing.NotRetained || got[0].Sandbox != "sb" {
 			t.Errorf("alreadyDropped=%t: %+v are unresolved", alreadyDropped, got)

@@ -96,16 +96,16 @@ func TestP9WhatRunsAcrossAnUpgradeFromRelease01IsBilledFromTheLog(t *testing.T) 
 	}
 }
 
-// A cell that gives no names holds back every checkpoint after the first new window, as a kill would.
+// No checkpoint follows the first new window, as after a kill.
 func TestP9WhatAnUpgradeHasReadOutlastsAKillAndRetention(t *testing.T) {
 	h, config := revisedHistory(), tempDB(t)
-	h.Journals = append(h.Journals, billingtest.Parse("x 81 reap", h.Window).Journals...) // an event to name
+	h.Journals = append(h.Journals, billingtest.Parse("x 81 reap", h.Window).Journals...)
 	thaw(t, "testdata/bills-v2-stories.db.gz", config.DB)
 	for i, end := range []event.Time{revisedAt.Add(2 * h.Window), h.End} {
 		cells := cellsOf(upTo(h, end), uint64(3+i))
 		cells[1].id = 99
 		for _, c := range cells {
-			c.mute, c.forgets = i == 0, i == 1
+			config.neverSaves, c.forgets = i == 0, i == 1
 		}
 		testkit.Check(t, billUntil(t.Context(), config, cells, end))
 	}

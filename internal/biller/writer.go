@@ -23,7 +23,7 @@ const (
 )
 
 // writer makes all of a pass's writes, one transaction at a time. Windows go first. Everything else
-// keeps its order, and so a checkpoint follows its pages, and the windows before it with their names.
+// keeps its order, and so a checkpoint follows its pages, and the windows before it.
 type writer struct {
 	*biller
 	session    *billdb.Session
@@ -40,8 +40,7 @@ type writer struct {
 	changed    chan struct{}  // closed and replaced at each change of what follows
 	windows    []*core.Window // until they are committed
 	lines      int            // of those
-	unnamed    [][]unnamed    // by cell, until it has answered
-	names      []billdb.Named // until they are committed
+	unnamed    []*core.Window // those, and any that the database has without their names
 	staged     []stagedWrite  // until they are committed
 	bytes      int            // of their pages, but for those in the spool
 	spool      spool
@@ -51,6 +50,7 @@ type writer struct {
 	draftsOwed bool      // whether they are before that
 	deferring  bool      // only windows and parts may be committed yet
 	signOwed   bool      // see rival.go
+	hasClosed  bool      // a window or a part
 	finishing  bool
 }
 
@@ -62,7 +62,6 @@ type stagedWrite struct {
 
 func newWriter(ctx context.Context, b *biller, session *billdb.Session) *writer {
 	w := &writer{biller: b, session: session, ctx: ctx, committed: make(chan struct{}, 1), changed: make(chan struct{}), sweptAt: time.Now()}
-	w.unnamed = make([][]unnamed, len(b.sources))
 	w.merges, w.endMerges = context.WithCancel(ctx)
 	w.noteBase()
 	wait := b.deferenceFor(session, b.deference)
@@ -104,9 +103,8 @@ func (w *writer) update(ctx context.Context, ready func() bool, change func()) e
 // commit queues a window.
 func (w *writer) commit(window *core.Window) error {
 	return w.update(w.ctx, func() bool { return len(w.windows) < 2*windowsPerCommit && w.lines < 2*linesPerCommit }, func() {
-		w.windows = append(w.windows, window)
+		w.windows, w.unnamed = append(w.windows, window), append(w.unnamed, window)
 		w.lines += len(window.Lines)
-		w.wantNames(window)
 	})
 }
 
@@ -169,20 +167,21 @@ func (w *writer) run() error {
 	defer w.spool.close()
 	for {
 		var write billdb.Write
+		var unnamed []*core.Window
 		var staged []stagedWrite
 		var drafts []billdb.Draft
 		var hasDrafts, signOwed, finishing bool
 		sweep := w.sweepDue() && w.leads.Load()
 		err := w.update(w.ctx, func() bool {
-			write, staged = w.next()
-			drafts, hasDrafts, finishing = w.drafts, w.hasDrafts, w.finishing && !w.awaitsNames(event.MaxTime)
+			write, unnamed, staged = w.next()
+			drafts, hasDrafts, finishing = w.drafts, w.hasDrafts, w.finishing
 			signOwed = w.signOwed
-			return len(write.Windows)+len(write.Names)+len(staged) > 0 || signOwed || hasDrafts || finishing || sweep
+			return len(unnamed)+len(staged) > 0 || signOwed || hasDrafts || finishing || sweep
 		}, nil)
 		switch {
 		case err != nil:
-		case len(write.Windows)+len(write.Names)+len(staged) > 0:
-			err = w.write(&write, staged)
+		case len(unnamed)+len(staged) > 0:
+			err = w.write(&write, unnamed, staged)
 		case finishing:
 			return nil
 		case signOwed:
@@ -209,9 +208,9 @@ func (w *writer) sweepDue() bool {
 	return time.Since(w.sweptAt) > sweepAfter
 }
 
-// next returns the next transaction, which is some windows or else some of the staged writes. Names go
-// with either, and never before their windows.
-func (w *writer) next() (write billdb.Write, staged []stagedWrite) {
+// next returns the next transaction, which is some windows or else some of the staged writes, and the
+// windows whose names go with it.
+func (w *writer) next() (write billdb.Write, unnamed []*core.Window, staged []stagedWrite) {
 	for lines := 0; len(write.Windows) < min(len(w.windows), windowsPerCommit) && lines < linesPerCommit; {
 		window := w.windows[len(write.Windows)]
 		if n := len(write.Windows); n > 0 && window.Start <= write.Windows[n-1].Start {
@@ -221,17 +220,11 @@ func (w *writer) next() (write billdb.Write, staged []stagedWrite) {
 		write.Windows = w.windows[:len(write.Windows)+1]
 	}
 	if w.deferring && len(write.Windows) == 0 {
-		return write, nil
-	}
-	for _, named := range w.names {
-		if waiting := w.windows[len(write.Windows):]; len(waiting) > 0 && waiting[0].Start < named.To {
-			break
-		}
-		write.Names = append(write.Names, named)
+		return write, nil, nil
 	}
 	for bytes := 0; len(write.Windows) == 0 && len(staged) < len(w.staged) && bytes < bytesPerWrite; {
 		part := &w.staged[len(staged)]
-		if part.Checkpoint != nil && w.awaitsNames(part.Checkpoint.AsOf) {
+		if part.Checkpoint != nil && w.neverSaves && w.hasClosed {
 			break
 		}
 		staged = w.staged[:len(staged)+1]
@@ -240,7 +233,7 @@ func (w *writer) next() (write billdb.Write, staged []stagedWrite) {
 		}
 		bytes += len(part.Pages[0].Data) + part.spooled.length
 	}
-	return write, staged
+	return write, w.toName(len(write.Windows)), staged
 }
 
 // gather adds some staged writes to a transaction, and returns the bytes that they have in memory.
@@ -261,8 +254,11 @@ func (w *writer) gather(write *billdb.Write, staged []stagedWrite) (bytes int, e
 	return bytes, nil
 }
 
-func (w *writer) write(write *billdb.Write, staged []stagedWrite) error {
+func (w *writer) write(write *billdb.Write, unnamed []*core.Window, staged []stagedWrite) error {
 	bytes, err := w.gather(write, staged)
+	if err == nil {
+		write.Names, err = w.name(unnamed)
+	}
 	if err != nil {
 		return err
 	}
@@ -291,7 +287,8 @@ func (w *writer) write(write *billdb.Write, staged []stagedWrite) error {
 	defer signal(w.committed)
 	return w.update(w.ctx, nil, func() {
 		w.windows, w.lines = slices.Delete(w.windows, 0, len(write.Windows)), w.lines-lines
-		w.names, w.deferring = slices.Delete(w.names, 0, len(write.Names)), false
+		w.unnamed, w.deferring = slices.Delete(w.unnamed, 0, len(unnamed)), false
+		w.hasClosed = w.hasClosed || len(write.Windows) > 0
 		clear(w.staged[:len(staged)])
 		w.staged, w.bytes = w.staged[len(staged):], w.bytes-bytes
 	})

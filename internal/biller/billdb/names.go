@@ -25,8 +25,8 @@ type Named struct {
 	From, To event.Time
 	Names    runs.Set
 	Hosts    map[uint64]string // by run
-	// PartsEvents is set for a window that is closed for only some tenants, as in core.Window.
-	PartsEvents uint64
+	// These are set for a window that is closed for only some tenants, as in core.Window.
+	PartsEvents, LacksEvents uint64
 }
 
 func namesTable(all []Named) *table {
@@ -50,6 +50,9 @@ func (s *Session) writeNames(ctx context.Context, tx *transaction, all []Named) 
 		earlier, err := readPartNames(ctx, tx, n.Slot, from, n.To)
 		if err != nil {
 			return err
+		}
+		if n.LacksEvents > 0 && (len(earlier) == 0 || earlier[0].PartsEvents < n.LacksEvents) {
+			continue // release 0.2 left a part without its names
 		}
 		n.Names = maps.Clone(n.Names)
 		for _, part := range earlier {

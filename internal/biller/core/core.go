@@ -93,8 +93,10 @@ type Window struct {
 	// Losses. It says how far each tenant's windows are closed with it.
 	Closed  *billing.Progress
 	Tallies []event.Tally // by cell
-	// PartsEvents, in a part that has Seqs, counts the events of all the window's parts so far. Seqs has at least those.
+	// PartsEvents, in a part that has Seqs, counts the events of all the window's parts so far. Seqs has at least
+	// those, but for the first LacksEvents, of parts from before a restart.
 	PartsEvents uint64
+	LacksEvents uint64
 	Seqs        []Seqs // by cell, in those Lives
 	Lives       []uint64
 	Losses      []Loss

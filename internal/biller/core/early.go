@@ -223,23 +223,26 @@ func (c *Closer) ClosePart(p *Part) (commit Commit, err error) {
 	for _, cell := range p.sealed.cells {
 		w.Lives = append(w.Lives, cell.life)
 	}
-	c.noteSeqs(w, p)
+	c.noteSeqs(w, p, commit.Window != nil)
 	return commit, nil
 }
 
-// noteSeqs gives a part all that has been read of its window, if that has the events of all its parts so
-// far. After a restart, the database may have a part that has yet to be read again.
-func (c *Closer) noteSeqs(w *Window, p *Part) {
+// noteSeqs gives a part all that has been read of its window. After a restart, the database may have a part
+// that has yet to be read again. Only a new part then has anything to add.
+func (c *Closer) noteSeqs(w *Window, p *Part, isNew bool) {
 	unread := c.early.Closed.Combine(c.book.Ahead, func(closed, read event.Time) event.Time {
 		if read < w.End && w.End <= closed {
 			return w.End
 		}
 		return event.Unset
 	})
-	if !unread.Equal(billing.Progress{}) || c.early.Events[w.Start] == 0 {
+	lacks := !unread.Equal(billing.Progress{})
+	if lacks && !isNew || c.early.Events[w.Start] == 0 {
 		return
 	}
-	w.PartsEvents = c.early.Events[w.Start]
+	if w.PartsEvents = c.early.Events[w.Start]; lacks {
+		w.LacksEvents = w.PartsEvents - w.Events()
+	}
 	for i, cell := range p.sealed.cells {
 		if w.Start == p.sealed.Start.Window(c.Window) {
 			cell.seqs = cell.seqs.with(c.seqs[i])
