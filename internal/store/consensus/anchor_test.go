@@ -206,6 +206,33 @@ func TestASurvivorsDamageThatNobodyAwaitsStopsNoReaderOrCopy(t *testing.T) {
 	}
 }
 
+// The entry has been applied and nobody awaits it, but a restart from the last checkpoint would need it.
+func TestASurvivorLeadsThoughItsLastCheckpointIsBeforeDamageThatNobodyAwaits(t *testing.T) {
+	for _, known := range []bool{true, false} {
+		c := newCluster(t, 1, 3)
+		c.runFor(2 * checkpointEvery)
+		leader, n, other := c.roles()
+		c.until("a checkpoint that is done", func() bool { return !n.checkpointing && !n.checkpointDue })
+		n.checkpointTimer, n.scrubTimer = timer(n.now.Boot+time.Hour), timer(n.now.Boot+time.Hour)
+		c.until("more entries", func() bool { return n.applied.Index > n.checkpointed+20 })
+		leader.kill()
+		other.kill()
+		bad, applied := n.checkpointed+5, n.applied.Index
+		n.awaits = new(bad + 1)
+		if known {
+			n.findsRot(bad)
+		} else {
+			n.rots(bad)
+			c.runFor(2 * damageSettles)
+		}
+		if kept := n.recovers(); kept < applied {
+			t.Fatalf("it keeps %d entries of %d", kept, applied)
+		}
+		c.until("a leader", func() bool { return n.leading })
+		c.refill(n)
+	}
+}
+
 func TestP4ALoneReplicaThatDiesAsItGoesBackNeverLeadsItsEarlierLife(t *testing.T) {
 	for calls := 1; ; calls++ {
 		c := newCluster(t, 1, 1)

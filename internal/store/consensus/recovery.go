@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -289,7 +290,16 @@ func (c *Core) beginLife(id Identity, shared uint64) {
 	var givenUp []byte
 	giveUp := c.giveUp(shared)
 	c.start(func() error { givenUp = giveUp(); return nil }, func(error) {}) // the restart waits for it
+	saveOrigin := func() error { return nil }
+	if !copying && !rewinds && c.given() == c.applied && c.applied.Index > max(c.checkpointed, c.restored.Index) {
+		// Or the new life would start from an earlier checkpoint, and need entries that may be damaged.
+		encode := sync.OnceValue(c.takeCheckpoint())
+		saveOrigin = func() error { return c.files.saveCheckpoint(encode()) }
+	}
 	c.restart(func() error {
+		if err := saveOrigin(); err != nil && !diskFull(err) {
+			return err
+		}
 		if givenUp != nil {
 			if err := c.files.save(givenUpName, givenUp); err != nil {
 				return err

@@ -16,7 +16,6 @@ func TestSeedsOfADamagedSurvivorThatShowKnownBugs(t *testing.T) {
 		symptom string
 	}{
 		{324, 920096, "was billed as"},
-		{350, 920179, "no leader"},
 	} {
 		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
 			var wrong error
