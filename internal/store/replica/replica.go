@@ -132,7 +132,7 @@ func (r *Replica) loop(ctx context.Context, peers *transport, jobs *sync.WaitGro
 		for _, job := range work.Jobs {
 			jobs.Go(func() {
 				job.Run()
-				r.put(r.inbox, func(now clock.Now) { r.core.Finish(job, now) })
+				r.put(context.Background(), r.inbox, func(now clock.Now) { r.core.Finish(job, now) })
 			})
 		}
 		for _, m := range work.Messages {
@@ -185,7 +185,7 @@ func (r *Replica) publish(now clock.Now) {
 	r.current.Store(m)
 }
 
-func (r *Replica) put(queue chan func(clock.Now), f func(clock.Now)) bool {
+func (r *Replica) put(ctx context.Context, queue chan func(clock.Now), f func(clock.Now)) bool {
 	select {
 	case <-r.stopped:
 		return false
@@ -194,6 +194,8 @@ func (r *Replica) put(queue chan func(clock.Now), f func(clock.Now)) bool {
 	select {
 	case queue <- f:
 		return true
+	case <-ctx.Done():
+		return false
 	case <-r.stopped:
 		return false
 	}
@@ -204,7 +206,7 @@ func (r *Replica) errStopped() error {
 }
 
 // Do queues f for the loop, and reports false if the replica has stopped. Never call it on the loop.
-func (r *Replica) Do(f func(clock.Now)) bool { return r.put(r.calls, f) }
+func (r *Replica) Do(f func(clock.Now)) bool { return r.put(context.Background(), r.calls, f) }
 
 // KeepCopy takes a block that a host has also sent to the leader, and calls kept once the loop has it.
 func (r *Replica) KeepCopy(block []byte, kept func()) bool {
@@ -221,7 +223,7 @@ func (r *Replica) CopyCounts() consensus.CopyCounts { return r.current.Load().co
 // Call runs f on the loop and waits for it. After an error f may still run.
 func (r *Replica) Call(ctx context.Context, f func(clock.Now)) error {
 	done := make(chan struct{})
-	r.Do(func(now clock.Now) {
+	r.put(ctx, r.calls, func(now clock.Now) {
 		f(now)
 		close(done)
 	})
@@ -247,7 +249,7 @@ func (r *Replica) Barrier(ctx context.Context) (uint64, error) {
 	var applied uint64
 	var failure error
 	done := make(chan struct{})
-	r.Do(func(clock.Now) {
+	r.put(ctx, r.calls, func(clock.Now) {
 		r.core.Barrier(func(index uint64, err error) {
 			applied, failure = index, err
 			close(done)

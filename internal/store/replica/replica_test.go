@@ -227,3 +227,25 @@ func BenchmarkCommit(b *testing.B) {
 	fill(b, nodes, b.N, 1<<20)
 	b.StopTimer()
 }
+
+// Readiness, and so each scrape of the metrics, asks for a barrier.
+func TestCallsGiveUpOnALoopThatIsStuckWithItsQueueFull(t *testing.T) {
+	n := found(t, blank(t))[0]
+	testkit.Retry(t, n.Serving)
+	stuck, free := make(chan struct{}), make(chan struct{})
+	defer close(free)
+	n.Do(func(clock.Now) { close(stuck); <-free })
+	<-stuck
+	for len(n.calls) < cap(n.calls) {
+		n.Do(func(clock.Now) {})
+	}
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	failures := make(chan error, 2)
+	go func() { failures <- n.Call(ended, func(clock.Now) {}) }()
+	go func() { _, err := n.Barrier(ended); failures <- err }()
+	testkit.Eventually(t, "both to give up", func() bool { return len(failures) == 2 })
+	if first, second := <-failures, <-failures; !errors.Is(first, context.Canceled) || !errors.Is(second, context.Canceled) {
+		t.Errorf("they give %v and %v", first, second)
+	}
+}

@@ -244,7 +244,7 @@ func (r *Replica) receive(ctx context.Context, a *arrivals, conn *link.Conn, pee
 		case <-b.ctx.Done():
 			return
 		}
-		if !r.put(r.inbox, func(now clock.Now) { r.core.Step(m, now) }) {
+		if !r.put(context.Background(), r.inbox, func(now clock.Now) { r.core.Step(m, now) }) {
 			return
 		}
 		select {
