@@ -29,3 +29,7 @@ A cell that dies for good just after sealing a window leaves the same gap as bef
 ## A map that two goroutines shared
 
 Asking beside the commit gave the seqs a second reader. A part with no seqs of its own took the closer's map itself, which the closer went on adding to, and Go can end a process for that. The race detector found it in one run of three. Adding to an empty set now copies.
+
+## Waiting again
+
+That gap made a recovery refuse the whole record, so [the wait and the hedged call are back](bug-354-closed-without-names.md).
