@@ -65,19 +65,17 @@ func (w *world) retryOnEveryDisk(f *fact, happened event.Time, earlier map[*agen
 				switch status := h.shipper.Status(); {
 				case slices.Contains(h.saved, f):
 					h.retryDated(f, happened)
-				case earlier != nil && (!status.Connected || earlier[h.agent] && !left) && !f.idStays && h.cellKeepsAll():
+				case earlier != nil && (!status.Connected || earlier[h.agent] && !left) && h.cellKeepsAll():
 					h.retryCutOff(f, happened)
 				case earlier == nil || earlier[h.agent] && !left || !status.Connected || status.Problem != "":
 				case h.lostTime != h.lostTimeShown && h.ship.peer.closed: // its session ended while it was frozen, which no clock of its own shows
-					if !f.idStays && h.cellKeepsAll() {
+					if h.cellKeepsAll() {
 						h.retryCutOff(f, happened)
 					}
 				case happened > at.time.Add(maxSkew) && w.hasExpired(f): // it is then just like a fresh event
-				case !f.idStays:
+				default:
 					w.reached["retry on a journal that lacks its first try"]++
 					h.retryDated(f, happened)
-				case at.reported == event.Unset && !f.host.badClock: // with no id, it is known only by its content and exact time
-					h.retryDated(f, at.time)
 				}
 			})
 		}
