@@ -33,6 +33,7 @@ type carrying struct {
 	journalID []byte
 	segments  []*segment // the last is empty and has no file
 	moved     uint64
+	shifts    carriedShifts
 	loan      *loan     // set if the disk has no room for the copy
 	source    int       // how many of the plan's sources are done
 	through   event.Seq // of the next, or zero
@@ -51,7 +52,7 @@ func (j *Journal) carry(next State) error {
 			s.unwritten, s.index, j.spells.progress = nil, nil, nil
 		}
 	}
-	return j.carryOn(next, &loan{j, next.Enrolment.Plan, next.Enrolment.Parent, next.EnrolFloor})
+	return j.carryOn(next, &loan{j, next.Enrolment.Plan, next.Enrolment.Parent, next.EnrolFloor, nil})
 }
 
 // carryOn takes a step of the copy that is under way, or begins one.
@@ -66,11 +67,13 @@ func (j *Journal) carryOn(next State, borrow *loan) error {
 			dir: j.segmentDir, epoch: next.Epoch, floor: next.EnrolFloor, journalID: next.Enrolment.JournalID,
 			segments: []*segment{{epoch: next.Epoch}}, saved: j.Saved().Seq, loan: borrow,
 		}
-		j.carrying = c
+		if j.carrying = c; borrow != nil {
+			borrow.shifts = &c.shifts
+		}
 	}
 	sources, err := j.sources(next.Enrolment.Plan)
 	if err == nil {
-		err = c.step(&j.eventLog, sources, next.Enrolment.Least)
+		err = c.step(j, sources, next.Enrolment.Least)
 	}
 	if err != nil && !errors.Is(err, ErrCarrying) {
 		return errors.Join(err, j.abandonCarry())
@@ -78,9 +81,9 @@ func (j *Journal) carryOn(next State, borrow *loan) error {
 	return err
 }
 
-// step copies some more of the sources, gaining on what the present log has saved since the last step.
+// step copies some more of the sources, gaining on what the present epoch has saved since the last step.
 // An event that is not kept at its time goes no earlier than least.
-func (c *carrying) step(present *eventLog, sources []source, least event.Time) error {
+func (c *carrying) step(present *Journal, sources []source, least event.Time) error {
 	p := c.dir.newPacker(c.epoch, c.segments[len(c.segments)-1].start)
 	defer p.release()
 	pauseAt := len(c.segments) + carryStep + len(present.from(c.saved))
@@ -104,11 +107,11 @@ func (c *carrying) step(present *eventLog, sources []source, least event.Time) e
 			if events == nil {
 				return ErrStalePlan
 			}
-			if err := s.from.spells.checkCarried(r, events); err != nil {
+			if err := c.shifts.note(&present.spells, r, events); err != nil {
 				return err
 			}
 			c.through = r.last()
-			c.moved += p.addCarried(s, r, events, c.floor, least)
+			c.moved += p.addCarried(s, r, events, &c.shifts, c.floor, least)
 			if p.segment.events()+p.Len() < segmentEvents && p.segment.bytes < segmentBytes {
 				return nil
 			}
@@ -126,7 +129,7 @@ func (c *carrying) step(present *eventLog, sources []source, least event.Time) e
 }
 
 // addCarried adds those of a record's events that are the source's, and returns how many had to move.
-func (p *packer) addCarried(s source, r *record, events *event.Columns, floor, least event.Time) (moved uint64) {
+func (p *packer) addCarried(s source, r *record, events *event.Columns, shifts *carriedShifts, floor, least event.Time) (moved uint64) {
 	for i, e := range events.All() {
 		seq, to := r.first+event.Seq(i), max(floor, least)
 		if !s.events.Has(seq) {
@@ -135,11 +138,12 @@ func (p *packer) addCarried(s source, r *record, events *event.Columns, floor, l
 		if s.keep.Has(seq) {
 			to = floor
 		}
+		o := shifts.apply(r, e)
 		if e.Time < to {
 			liftAnew(e, to)
 			moved++
 		}
-		p.addEvent(r.origin, e)
+		p.addEvent(o, e)
 	}
 	return moved
 }

@@ -92,7 +92,7 @@ func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now 
 	defer func() { j.carrying = nil }() // until then, it keeps what it borrows from making way for the state
 	last := segments[len(segments)-1]
 	if state.Carried = last.end.Seq; j.carrying.loan != nil {
-		state.Enrolment.Borrowed = state.Carried
+		state.Enrolment.Borrowed, state.Enrolment.Shifts = state.Carried, j.carrying.shifts
 	}
 	var file *disk.Pinned
 	if err := j.withNameRoom(func() (err error) {

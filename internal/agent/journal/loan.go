@@ -22,10 +22,11 @@ var errLending = errors.New("a new epoch is borrowing the journal's events")
 
 // loan is how the events that an epoch has borrowed are made.
 type loan struct {
-	j     *Journal
-	plan  Plan
-	from  event.Epoch // the one that plan.Carry is of
-	floor event.Time
+	j      *Journal
+	plan   Plan
+	from   event.Epoch // the one that plan.Carry is of
+	floor  event.Time
+	shifts *carriedShifts
 }
 
 // made is the last borrowed segment that has been read.
@@ -44,25 +45,12 @@ func (j *Journal) MayCarryUnshifted(sealedBefore event.Time) bool {
 	return !slices.ContainsFunc(j.spells.List, func(p spell) bool { return !p.Done && p.From < sealedBefore })
 }
 
-// checkCarried fails for an event that has yet to be shifted, and has no room to keep its first time through a move as well.
-func (s *spells) checkCarried(r *record, events *event.Columns) error {
-	if p, _ := s.clockOf(r.blindFrom); p == nil {
-		return nil
-	}
-	for _, e := range events.All() {
-		if !hasRoomForFirstTime(e) {
-			return errors.New("an event of the largest size must be shifted before a new epoch carries it, and the disk has no room for that")
-		}
-	}
-	return nil
-}
-
 // loanOf returns the loan for a segment that a start has found, or nil.
 func (j *Journal) loanOf(s *segment) *loan {
 	present := Past{Epoch: j.state.Epoch, Enrolment: j.state.Enrolment, EnrolFloor: j.state.EnrolFloor}
 	for _, p := range append(slices.Clip(j.state.Past), present) {
 		if p.Epoch == s.epoch && s.bytes == 0 && s.start.Seq < p.Enrolment.Borrowed {
-			return &loan{j, p.Enrolment.Plan, p.Enrolment.Parent, p.EnrolFloor}
+			return &loan{j, p.Enrolment.Plan, p.Enrolment.Parent, p.EnrolFloor, &p.Enrolment.Shifts}
 		}
 	}
 	return nil
@@ -127,7 +115,7 @@ func (l *loan) make(s *segment, lacking event.Sum) (data []byte, end Position, w
 			if events == nil {
 				skip(runs.Between(r.first-1, r.last()).Within(part.Carry).Count())
 			} else {
-				p.addCarried(from, r, events, l.floor, l.plan.Least)
+				p.addCarried(from, r, events, l.shifts, l.floor, l.plan.Least)
 			}
 			return nil
 		})

@@ -86,6 +86,8 @@ type Enrolment struct {
 	Unshifted runs.Ranges `json:"unshifted,omitzero"`
 	// Borrowed is how many of the events that it began with are in an older epoch's files; see loan.go.
 	Borrowed event.Seq `json:"borrowed,omitzero"`
+	// Shifts is what some of those get as they are made; see loanshift.go.
+	Shifts carriedShifts `json:"shifts,omitzero"`
 	// Withdrawn is the requests for an epoch to follow this one that came to nothing, oldest first.
 	Withdrawn []Withdrawal `json:"withdrawn,omitzero"`
 	Plan

@@ -144,32 +144,44 @@ func TestP9ABacklogThatFillsTheDiskIsShiftedUnderANewEpoch(t *testing.T) {
 }
 
 // It could not be shifted once it had been moved.
-func TestP9AnEventOfTheLargestSizeWaitsForRoomToBeShifted(t *testing.T) {
-	w, m := newWorld(t, 1)
-	m.goAway()
-	w.run(5 * time.Second)
-	m.skew = -time.Hour
-	m.reboot()
-	happened, name := w.store.now(), m.stamp(1, func(e *event.Event) {
-		for i := range event.MaxLabels {
-			e.Labels = append(e.Labels, event.Label{Name: fmt.Sprintf("l%03d", i)})
+func TestP9AnEventOfTheLargestSizeIsShiftedOnAFullDisk(t *testing.T) {
+	for _, skew := range []time.Duration{-time.Hour, time.Hour} {
+		for _, before := range []int{0, 2} { // segments
+			for _, reboots := range []bool{false, true} {
+				t.Run(fmt.Sprintf("skew %v, after %d, reboots %t", skew, before, reboots), func(t *testing.T) {
+					w, m := newWorld(t, 1)
+					m.goAway()
+					w.run(5 * time.Second)
+					m.skew = skew
+					m.reboot()
+					happened := w.store.now()
+					for range before {
+						m.save(50)
+						testkit.Check(t, m.j.CloseSegment())
+					}
+					m.stamp(1, func(e *event.Event) {
+						for i := range event.MaxLabels {
+							e.Labels = append(e.Labels, event.Label{Name: fmt.Sprintf("l%03d", i)})
+						}
+					})()
+					m.loseFull(2, 50)
+					if m.skew = 0; reboots {
+						m.borrow()
+						m.reboot()
+					}
+					m.cut = false
+					w.run(10 * time.Second)
+					w.wantAllLanded()
+					w.wantStates(fmt.Sprint("declared lost 0, live ", len(w.saved)))
+					for name, got := range w.store.landed {
+						if got.ClockFault || got.ReportedTime.Sub(happened).Abs() > 100*time.Millisecond {
+							t.Fatalf("%s happened at %v, and lands at %v from %v", name, happened, got.Time, got.ReportedTime)
+						}
+					}
+				})
+			}
 		}
-	})()[0]
-	m.loseFull(2, 50)
-	m.skew, m.cut = 0, false
-	w.run(10 * time.Second)
-	var wrong error
-	if len(w.store.landed) < len(w.saved) {
-		wrong = fmt.Errorf("%d of %d have landed: %s", len(w.store.landed), len(w.saved), m.s.Status().Problem)
 	}
-	m.fs.SetCapacity(1 << 30)
-	w.run(5 * time.Second)
-	w.wantAllLanded()
-	w.wantStates("declared lost 0, live 101")
-	if got := w.store.landed[name]; got.ClockFault || got.ReportedTime.Sub(happened).Abs() > 100*time.Millisecond {
-		t.Fatalf("it happened at %v, and lands at %v from %v", happened, got.Time, got.ReportedTime)
-	}
-	testkit.KnownBug(t, 165, wrong)
 }
 
 func TestP1BorrowingSurvivesAPowerCutAtEveryStep(t *testing.T) {

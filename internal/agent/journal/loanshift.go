@@ -1,0 +1,71 @@
+package journal
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// On a full disk, a new epoch takes its events before they are shifted. One of the largest size could not be shifted
+// afterwards, as it has no room for a third time. So it is shifted as it is carried, and the state keeps by how much.
+
+// shiftedName stands in for the spell in the record of such an event. No spell has it, so nothing shifts the event again.
+const shiftedName event.Time = 1
+
+// carriedShifts is the spells of those events.
+type carriedShifts struct {
+	Spells  []spell       `json:"spells"`
+	Aliases []alias       `json:"aliases,omitzero"`
+	MaxSkew time.Duration `json:"max_skew"`
+}
+
+// note takes a record that is about to be carried.
+func (c *carriedShifts) note(all *spells, r *record, events *event.Columns) error {
+	p, by := all.clockOf(r.blindFrom)
+	if known, _ := c.spells().clockOf(r.blindFrom); p == nil || known != nil {
+		return nil
+	}
+	for _, e := range events.All() {
+		if hasRoomForFirstTime(e) {
+			continue
+		}
+		if p.Shift == nil {
+			return errors.New("an event of the largest size cannot be carried until its clock has been checked")
+		}
+		if c.MaxSkew = all.maxSkew; c.spells().named(p.From) == nil {
+			c.Spells = append(c.Spells, *p)
+		}
+		if by.Via != r.blindFrom {
+			c.Aliases = append(slices.Clip(c.Aliases), alias{r.blindFrom, by})
+		}
+		break
+	}
+	return nil
+}
+
+func (c *carriedShifts) spells() *spells {
+	return &spells{List: c.Spells, Aliases: c.Aliases, maxSkew: c.MaxSkew}
+}
+
+// apply shifts an event of a record if it is such a one, and returns what its new record says of it.
+func (c *carriedShifts) apply(r *record, e *event.Event) origin {
+	o := r.origin
+	if len(c.Spells) == 0 || hasRoomForFirstTime(e) {
+		return o
+	}
+	if p, by := c.spells().shifting(r); p != nil {
+		o.savedAt, o.blindFrom = p.shift(r, e, by, event.Unset, c.MaxSkew), shiftedName
+	}
+	return o
+}
+
+// shift gives an event of one of the spell's records its true time, and returns that of its saving.
+func (s *spell) shift(r *record, e *event.Event, by callerClock, least event.Time, skew time.Duration) event.Time {
+	if s.Exact || by.Via != r.blindFrom {
+		return s.shiftEvent(e, by, least, skew)
+	}
+	s.shiftByGuess(e, least, skew)
+	return s.shiftSaving(r.savedAt, skew)
+}
