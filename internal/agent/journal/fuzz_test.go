@@ -62,7 +62,7 @@ func newSideRig(t testing.TB) (r *rig, saved []event.Event) {
 	events[1].Time = start.Add(time.Second)
 	r.save(events...)
 	r.hold(time.Minute)
-	r.noteRecalled(map[event.Epoch]event.Seq{1: 2})
+	r.noteRecalled(map[event.Epoch]event.Seq{1: 2}, new(HostLandings))
 	r.must(r.sandboxes.save(r.history.end()))
 	r.must(r.Close())
 	r.options.BootID, r.now.Boot, r.now.Wall = "next", time.Second, r.now.Wall.Add(time.Minute)

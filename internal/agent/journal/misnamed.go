@@ -37,7 +37,7 @@ func (r *Recall) newMisnamed() (*misnamed, error) {
 		return m, nil
 	}
 	probe, err := j.Probe(end)
-	m.sumAgrees = probe.Known && probe.Sum == r.landed.Sum
+	m.sumAgrees = probe.Known && probe.Sum == r.landed.Sums[m.epoch]
 	return m, err
 }
 

@@ -31,7 +31,8 @@ const maxSpans = 400_000
 // recalled is how much of the host's landed events the journal's ids cover. Its file has the exported fields.
 type recalled struct {
 	Epochs map[event.Epoch]event.Seq `json:"epochs"`
-	// The entries of the cell's log up to this one have no others.
+	Sums   map[event.Epoch]event.Sum `json:"sums"` // of each epoch, that far
+	// The life of the cell that those are from. The entries of its log up to this one have no others.
 	Life  uint64 `json:"life,string"`
 	Index uint64 `json:"index"`
 	// The journal's own ids after one place and up to another have been lost since.
@@ -58,10 +59,30 @@ func (r *recalled) load(files disk.FS, dir string) error {
 	return nil
 }
 
+// enter turns to the life that has welcomed the journal. A recovered cell can give an epoch's last seqs to
+// other events, so what was read in another life counts only for the epochs that are just as they were.
+func (r *recalled) enter(landed *HostLandings) {
+	if r.Life == landed.Life {
+		return
+	}
+	r.Life, r.Index, r.Epochs = landed.Life, 0, maps.Clone(r.Epochs)
+	for epoch, seq := range r.Epochs {
+		if landed.Epochs[epoch] != seq || landed.Sums[epoch] != r.Sums[epoch] {
+			r.Epochs[epoch] = 0
+		}
+	}
+}
+
 // noteRecalled stores how far the ids reach. A journal that has stopped keeps that to itself: the next
 // start may find records that this one cannot see, and has to look for repeats among them.
-func (j *Journal) noteRecalled(epochs map[event.Epoch]event.Seq) {
-	if j.recalled.Epochs = epochs; j.failed == nil {
+func (j *Journal) noteRecalled(epochs map[event.Epoch]event.Seq, landed *HostLandings) {
+	sums := map[event.Epoch]event.Sum{}
+	for epoch, seq := range epochs {
+		if sums[epoch] = j.recalled.Sums[epoch]; seq == landed.Epochs[epoch] {
+			sums[epoch] = landed.Sums[epoch]
+		}
+	}
+	if j.recalled.Epochs, j.recalled.Sums = epochs, sums; j.failed == nil {
 		j.recalled.save(j.fs, j.dir)
 	}
 }
@@ -91,7 +112,8 @@ func (r *recalled) lost() gap { return gap{r.LostAfter, r.LostThrough} }
 // HostLandings is what a welcome says of the host's events in the cell.
 type HostLandings struct {
 	Epochs      map[event.Epoch]event.Seq   // how far each has landed
-	Sum         event.Sum                   // of the present epoch, that far
+	Sums        map[event.Epoch]event.Sum   // of each, that far
+	Alike       map[event.Epoch]event.Seq   // how far each has the names that the journal has for it
 	Life, Index uint64                      // as of which entry
 	Own         runs.Ranges                 // the events of the present epoch whose names have landed
 	Known       map[event.Epoch]runs.Ranges // where those have, by the seqs that they have there
@@ -137,9 +159,10 @@ func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, erro
 	}
 	r.repeats, r.weighty = map[event.Epoch][]runs.Range{}, map[event.Epoch][]runs.Range{}
 	covered := map[event.Epoch]event.Seq{}
+	j.recalled.enter(&landed)
 	for _, epoch := range slices.Sorted(maps.Keys(landed.Epochs)) {
 		end := landed.Epochs[epoch]
-		after := max(j.recalled.Epochs[epoch], j.reachedIn(epoch))
+		after := max(j.recalled.Epochs[epoch], min(j.reachedIn(epoch), landed.Alike[epoch]))
 		lacked := runs.Between(min(after, end), end).Without(landed.Known[epoch])
 		if epoch == j.state.Epoch {
 			lacked = lacked.With(r.doubts)
@@ -155,7 +178,7 @@ func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, erro
 	}
 	if j.recalled.heard = j.recalled.heard || !landed.Earlier; len(r.wanted)+len(r.unlisted) == 0 {
 		j.sandboxes.endGap()
-		j.cover(covered)
+		j.cover(covered, &landed)
 		return nil, nil
 	}
 	earliest, err := j.earliest(r.base)
@@ -169,7 +192,7 @@ func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, erro
 		return nil, err
 	}
 	r.From = max(r.From.Add(-j.opt.maxLate()), 0)
-	if j.recalled.Life == landed.Life && len(r.doubts)+len(r.unlisted) == 0 {
+	if len(r.doubts)+len(r.unlisted) == 0 {
 		r.After = j.recalled.Index
 	}
 	if list := j.RunningAt(now); list.Down != event.Unset {
@@ -183,7 +206,7 @@ func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, erro
 	return r, nil
 }
 
-// reachedIn is how far the journal has seen an epoch land as its own.
+// reachedIn is how far the journal has seen an epoch land as its own, in any life of the cell.
 func (j *Journal) reachedIn(epoch event.Epoch) event.Seq {
 	if epoch == j.state.Epoch {
 		return j.reached
@@ -195,11 +218,11 @@ func (j *Journal) reachedIn(epoch event.Epoch) event.Seq {
 }
 
 // cover records that the ids reach so far in some epochs, if that is news.
-func (j *Journal) cover(reached map[event.Epoch]event.Seq) {
+func (j *Journal) cover(reached map[event.Epoch]event.Seq, landed *HostLandings) {
 	epochs := map[event.Epoch]event.Seq{}
 	maps.Copy(epochs, j.recalled.Epochs)
 	if maps.Copy(epochs, reached); !maps.Equal(epochs, j.recalled.Epochs) {
-		j.noteRecalled(epochs)
+		j.noteRecalled(epochs, landed)
 	}
 }
 
@@ -459,9 +482,9 @@ func (r *Recall) Done() error {
 	if j.ids.Forget(forgotten) != nil || unstored {
 		return nil // it holds in this process, and the next welcome reads them again
 	}
-	j.recalled.Life, j.recalled.Index = r.landed.Life, r.landed.Index
+	j.recalled.Index = r.landed.Index
 	j.recalled.LostAfter, j.recalled.LostThrough = place{}, place{}
-	j.noteRecalled(r.landed.Epochs)
+	j.noteRecalled(r.landed.Epochs, &r.landed)
 	return nil
 }
 

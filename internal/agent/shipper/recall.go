@@ -67,7 +67,8 @@ func (s *Shipper) checkIDs(w *wire.Welcome, st *wire.Standing, now clock.Now) (e
 	}
 	landed := journal.HostLandings{
 		Epochs: map[event.Epoch]event.Seq{}, Known: map[event.Epoch]runs.Ranges{}, Own: s.findings.landed,
-		Sum: position(st).Sum, Life: s.life, Index: st.Index,
+		Sums: map[event.Epoch]event.Sum{}, Alike: map[event.Epoch]event.Seq{},
+		Life: s.life, Index: st.Index,
 	}
 	if landed.Unsent = map[event.Epoch]runs.Ranges{}; earlier != 0 {
 		landed.Earlier, landed.Own, landed.Unsent[earlier] = true, nil, runs.Between(event.Seq(st.Seq), event.Seq(w.Reach))
@@ -76,7 +77,8 @@ func (s *Shipper) checkIDs(w *wire.Welcome, st *wire.Standing, now clock.Now) (e
 		landed.Unsent[event.Epoch(e.Epoch)] = runs.RangesOf(e.Missing)
 	}
 	for _, e := range w.Landed {
-		landed.Epochs[event.Epoch(e.Epoch)] = event.Seq(e.Seq)
+		epoch := event.Epoch(e.Epoch)
+		landed.Epochs[epoch], landed.Sums[epoch], landed.Alike[epoch] = event.Seq(e.Seq), event.Sum(e.Sum), event.Seq(e.Own)
 	}
 	for _, own := range w.Findings.GetStretches() { // checkNames has found them to be the journal's
 		epoch, after := event.Epoch(own.Epoch), event.Seq(own.LandedAfter)

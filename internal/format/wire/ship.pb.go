@@ -1388,6 +1388,8 @@ type EpochLanded struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	Sum           uint64                 `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	Own           uint64                 `protobuf:"varint,4,opt,name=own,proto3" json:"own,omitempty"` // up to here its events have the names that the journal has for this epoch
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1432,6 +1434,20 @@ func (x *EpochLanded) GetEpoch() uint32 {
 func (x *EpochLanded) GetSeq() uint64 {
 	if x != nil {
 		return x.Seq
+	}
+	return 0
+}
+
+func (x *EpochLanded) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+func (x *EpochLanded) GetOwn() uint64 {
+	if x != nil {
+		return x.Own
 	}
 	return 0
 }
@@ -2243,10 +2259,12 @@ const file_ship_proto_rawDesc = "" +
 	"\x06others\x18( \x03(\rR\x06others\x12(\n" +
 	"\x06grants\x18\x1e \x01(\v2\x10.plimsoll.GrantsR\x06grants\x12\x1c\n" +
 	"\tpublished\x18\x1f \x01(\x10R\tpublished\x12-\n" +
-	"\x06landed\x182 \x03(\v2\x15.plimsoll.EpochLandedR\x06landedJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10J\x04\b3\x104\"5\n" +
+	"\x06landed\x182 \x03(\v2\x15.plimsoll.EpochLandedR\x06landedJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10J\x04\b3\x104\"Y\n" +
 	"\vEpochLanded\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xfb\x04\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x10\n" +
+	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x10\n" +
+	"\x03own\x18\x04 \x01(\x04R\x03own\"\xfb\x04\n" +
 	"\bFindings\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x10R\twatermark\x12\x16\n" +

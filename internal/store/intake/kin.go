@@ -16,10 +16,13 @@ type kin struct {
 	stranded []uint32 // the present one descends from them and no other journal is at work on them, or they owe the events of one that it does
 	owing    []uint32 // those of them that wait for events which this journal has saved
 	others   []uint32 // the rest
+
+	own map[event.Epoch]event.Seq // see ownParts
 }
 
 func (a *admission) kin() (k kin) {
 	head, present := a.draft.head, a.present.producer
+	k.own = a.ownParts()
 	lineage := map[uint32]bool{uint32(present.Epoch): true}
 	for _, c := range a.earlier {
 		lineage[c.Epoch] = c.producer != nil
@@ -47,6 +50,17 @@ func (a *admission) kin() (k kin) {
 		}
 	}
 	return k
+}
+
+// ownParts is how far each of the journal's epochs has landed the events that it has there.
+func (a *admission) ownParts() map[event.Epoch]event.Seq {
+	own := map[event.Epoch]event.Seq{}
+	for _, c := range append(slices.Clone(a.earlier), a.present) {
+		if p := c.producer; p != nil {
+			own[p.Epoch] = min(c.table.Shared(p.Runs), p.Seq)
+		}
+	}
+	return own
 }
 
 // atWork reports whether the owner of p is connected or about to be, and can land its journal.

@@ -137,7 +137,7 @@ func (c *Core) welcome(s *Session, now clock.Now) {
 	}
 	for _, e := range c.applied.Epochs(p.Host) {
 		if e.Seq > 0 {
-			w.Landed = append(w.Landed, &wire.EpochLanded{Epoch: uint32(e.Epoch), Seq: uint64(e.Seq)})
+			w.Landed = append(w.Landed, &wire.EpochLanded{Epoch: uint32(e.Epoch), Seq: uint64(e.Seq), Sum: uint64(e.Sum), Own: uint64(s.own[e.Epoch])})
 		}
 	}
 	s.findings, s.elsewhere = nil, c.landedElsewhere(p)
