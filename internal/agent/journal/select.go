@@ -34,6 +34,20 @@ func (l *eventLog) Unsure(seq event.Seq, t event.Time) (runs.Ranges, error) {
 	return l.choose(seq, func(r *record) bool { return r.blind() && r.blindFrom < t }, func(e chosen) bool { return e.time >= t })
 }
 
+// BeforeIDs is how far the events after seq go before a record has an id.
+func (l *eventLog) BeforeIDs(seq event.Seq) (event.Seq, error) {
+	for _, s := range l.from(seq) {
+		records, err := l.records(s, seq)
+		if err != nil {
+			return seq, err
+		}
+		if i := slices.IndexFunc(records, func(r record) bool { return r.is(flagIDs) }); i >= 0 {
+			return max(seq, records[i].first-1), nil
+		}
+	}
+	return max(seq, l.Saved().Seq), nil
+}
+
 // chosen is what choose shows of an event.
 type chosen struct {
 	seq    event.Seq

@@ -38,6 +38,7 @@
 //	branch.go    the plan for a new epoch
 //	recovery.go  invariant 3
 //	outrun.go    the seqs that a forgotten copy may have used
+//	await.go     the retries of billed events that another journal has yet to land again
 //	recall.go    the ids that the host's other journals have landed
 //	owed.go      the events that an earlier epoch could not read
 //	kin.go       the host's other epochs, and whether all has landed

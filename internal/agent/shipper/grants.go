@@ -38,10 +38,14 @@ func (s *Shipper) grantChange(now clock.Now) *wire.GrantChange {
 	return s.own.GrantTable().NextChange()
 }
 
-// read returns the next events to send, which may be none while they wait for a grant.
+// read returns the next events to send, which may be none while they wait for a grant or another journal.
 func (s *Shipper) read(through event.Seq, now clock.Now) (journal.Batch, error) {
 	if !s.owner {
 		return s.j.Read(s.sent.Seq, through)
+	}
+	through, err := s.withhold(through)
+	if err != nil || through == s.sent.Seq {
+		return journal.Batch{End: s.sent}, err
 	}
 	return s.j.Shippable(s.sent, through, s.promised, now)
 }

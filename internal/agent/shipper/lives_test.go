@@ -1,6 +1,8 @@
 package shipper
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -58,4 +60,66 @@ func landInTurn(t *testing.T, w *world, first, second *machine, forgotten []stri
 	w.comeBack(second)
 	w.run(5 * time.Second)
 	w.wantAllLanded(forgotten...)
+}
+
+// A meter is billed, and its daemon gives it to another journal, which is back first. The store fails the test if it is billed again.
+func TestP7ARetryWaitsForTheBilledEventsThatAnotherJournalHasYetToLandAgain(t *testing.T) {
+	disks := map[string]func(*memdisk.FS) *memdisk.FS{
+		"backup": (*memdisk.FS).Copy, "new": func(*memdisk.FS) *memdisk.FS { return memdisk.New(2) },
+	}
+	for name, other := range disks {
+		for _, bills := range []bool{true, false} {
+			withAndWithoutLocalIDs(t, fmt.Sprintf("%s, bills %t", name, bills), func(t *testing.T, w *world, m *machine) {
+				disk, survivor, meter := other(m.fs), w.store.survivor(), m.meter("a")
+				m.give(meter)
+				w.run(3 * time.Second)
+				m.goAway()
+				w.store.recover(survivor)
+				next := m.successor(disk)
+				w.run(3 * time.Second)
+				plain := next.save(1)[0]
+				next.give(meter, next.meter("b"))
+				w.settleRecovery(bills)
+				if _, landed := w.store.landed[plain]; !landed || !strings.Contains(next.s.Status().Problem, "epoch 1 of h") {
+					t.Errorf("the event with no id has landed: %t; %+v", landed, next.s.Status())
+				}
+				w.comeBack(m)
+				if w.run(5 * time.Second); strings.Contains(m.s.Status().Problem, "--billed") {
+					w.store.giveWord(1, 1)
+					w.run(5 * time.Second)
+				}
+				w.wantAllLanded()
+				if got, was := w.store.landed["a"], w.store.billed["a"]; got.Time != was.Time {
+					t.Errorf("it was billed as %+v, and has landed as %+v", was, got)
+				}
+				w.wantCurrentWatermark()
+			})
+		}
+	}
+}
+
+func TestP8TwoJournalsOfARecoveredCellDoNotWaitForEachOther(t *testing.T) {
+	for _, secondReturns := range []bool{true, false} {
+		w, m := newWorld(t, 1)
+		other := m.successor(m.fs.Copy())
+		w.run(3 * time.Second)
+		survivor := w.store.survivor()
+		w.run(3 * time.Second)
+		m.goAway()
+		other.goAway()
+		w.store.recover(survivor)
+		w.run(2 * time.Second)
+		m.give(m.meter("a"))
+		if m.cut = false; secondReturns {
+			other.give(other.meter("b"))
+			other.cut = false
+		} else {
+			w.run(15 * time.Second)
+			w.store.lose(2)
+		}
+		w.settleRecovery(true)
+		w.run(5 * time.Second)
+		w.wantAllLanded()
+		w.wantCurrentWatermark()
+	}
 }

@@ -82,7 +82,8 @@ type session struct {
 	owner    bool             // of that epoch
 	findings findings
 	limit    limit
-	cramped  limit  // set if the disk is too full for the later events to be shifted
+	cramped  limit // set if the disk is too full for the later events to be shifted
+	awaiting awaiting
 	seen     uint64 // the index of the last standing
 
 	sent     journal.Position
@@ -242,7 +243,7 @@ func (s *Shipper) acknowledge(st *wire.Standing, now clock.Now) error {
 	case at.Seq == s.limit.seq && !s.mayIdle(at.Seq):
 		return fmt.Errorf("after event %d: %w: %w", at.Seq, s.limit.why, ErrReconnect)
 	}
-	return nil
+	return s.lookAgain(now)
 }
 
 func (s *Shipper) landed(st *wire.Standing) {

@@ -27,6 +27,8 @@ func (s *Shipper) describe(backlog uint64, now clock.Now) report {
 	case s.j.ClockFault(now):
 		off := now.Wall.Sub(s.j.Time(now)).Round(time.Second)
 		r.trouble, r.detail = wire.Trouble_TROUBLE_CLOCK, fmt.Sprintf("the wall clock disagrees with the cell clock, and is %v from the time in use", off)
+	case s.awaiting.reached:
+		r.detail = s.awaiting.why.Error()
 	case s.busy != nil:
 		r.detail = s.busy.Error()
 	}

@@ -137,6 +137,11 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 	if err := s.findLimit(st, now); err != nil {
 		return err
 	}
+	if len(earlier.Carry) == 0 { // or others may be waiting for those
+		if err := s.await(event.Epoch(w.Findings.GetAwaited()), at.Seq, now); err != nil {
+			return err
+		}
+	}
 	if err := s.welcomeGrants(w, at.Seq); err != nil {
 		return err
 	}

@@ -1478,6 +1478,7 @@ type Findings struct {
 	Words         []*Word         `protobuf:"bytes,11,rep,name=words,proto3" json:"words,omitempty"`             // what operators have said of this epoch, oldest first
 	Unconfirmed   bool            `protobuf:"varint,8,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"` // an operator has yet to confirm the recovery
 	Forked        bool            `protobuf:"varint,9,opt,name=forked,proto3" json:"forked,omitempty"`           // some epoch of the host is a branch
+	Awaited       uint32          `protobuf:"varint,32,opt,name=awaited,proto3" json:"awaited,omitempty"`        // if set, another journal's epoch that may have billed events yet to land again
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1629,6 +1630,13 @@ func (x *Findings) GetForked() bool {
 		return x.Forked
 	}
 	return false
+}
+
+func (x *Findings) GetAwaited() uint32 {
+	if x != nil {
+		return x.Awaited
+	}
+	return 0
 }
 
 type EarlierFindings struct {
@@ -2264,7 +2272,7 @@ const file_ship_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x10\n" +
-	"\x03own\x18\x04 \x01(\x04R\x03own\"\xfb\x04\n" +
+	"\x03own\x18\x04 \x01(\x04R\x03own\"\x95\x05\n" +
 	"\bFindings\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x10R\twatermark\x12\x16\n" +
@@ -2285,7 +2293,8 @@ const file_ship_proto_rawDesc = "" +
 	"\rpartly_billed\x18\r \x03(\v2\x16.plimsoll.PartlyBilledR\fpartlyBilled\x12$\n" +
 	"\x05words\x18\v \x03(\v2\x0e.plimsoll.WordR\x05words\x12 \n" +
 	"\vunconfirmed\x18\b \x01(\bR\vunconfirmed\x12\x16\n" +
-	"\x06forked\x18\t \x01(\bR\x06forked\"q\n" +
+	"\x06forked\x18\t \x01(\bR\x06forked\x12\x18\n" +
+	"\aawaited\x18  \x01(\rR\aawaited\"q\n" +
 	"\x0fEarlierFindings\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
 	"\amissing\x18\x02 \x03(\x04R\amissing\x12.\n" +

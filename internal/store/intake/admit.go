@@ -318,6 +318,7 @@ func (a *admission) seat(c *claim, role wire.Role) {
 		s.reach = a.reach(c)
 	}
 	s.agrees, s.kin = c.agrees(), a.kin()
+	s.findings.Awaited = uint32(a.awaited(s.owing))
 	a.join(s)
 }
 
