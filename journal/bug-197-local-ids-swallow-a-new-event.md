@@ -12,7 +12,7 @@ Refusing such an event was rejected: most are true retries, the refusal would fa
 
 **Cost.** A daemon that dates meters by a coarse clock loses the saving. One with a fine clock ships about one id in a thousand.
 
-**What remains.** Two events that are alike to the microsecond, that have no meter, or of which release 0.2 saved the first. The first is open as [bug 267](bug-267-coarse-event-with-no-meter.md), which fixed the second, and `docs/promises.md` has the third.
+**What remains.** Two events that are alike to the microsecond, that have no meter, or of which release 0.2 saved the first. [Bug 267](bug-267-coarse-event-with-no-meter.md) fixed the first two, and `docs/promises.md` has the third.
 
 **Tests.** `TestP1WithLocalIDsMetersThatAreAlikeOnACoarseClockAreToldApart`, `TestP1IDsAreShippedWhileMetersHaveCoarseTimes`. The other tests of the recall now date their meters off the millisecond, so that their ids stay local.
 

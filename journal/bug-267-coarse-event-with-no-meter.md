@@ -6,10 +6,10 @@
 
 **Cause.** The fix of [197](bug-197-local-ids-swallow-a-new-event.md) looked only at meters.
 
-**Fix.** That of [248](bug-248-local-ids-are-shipped.md), which covers every event with a coarse time.
+**First fix.** That of [248](bug-248-local-ids-are-shipped.md), which covers every event with a coarse time. It left two events that are alike to the microsecond, off the millisecond. `docs/promises.md` excused that, and a second reader judged it avoidable.
 
-**What remains.** Two events that are alike to the microsecond, off the millisecond. A hash for every event would close that, and give up half of what the flag saves.
+**Second fix.** The hash of every local id is shipped, so the special case for coarse times is gone. A retry on another journal then needs no time either. The hashes can outweigh their block, so credit, the limit on live bytes and the splitting of a batch count them.
 
-**Test.** `TestP1WithLocalIDsEventsWithNoMeterThatAreAlikeAreToldApart`.
+**Cost.** Nine bytes for each event with a local id, on the wire and in the log, which is about half of what the flag saved. They go through the leader, not with a block's copies. The figures for local ids were not measured again.
 
-**Still open.** `docs/promises.md` excused that remainder, and a second reader judged it avoidable. `TestP1WithLocalIDsMetersThatAreAlikeToTheMicrosecondAreToldApart` shows it. No fix has been tried.
+**Tests.** `TestP1WithLocalIDsEventsWithNoMeterThatAreAlikeAreToldApart`, `TestP1WithLocalIDsMetersThatAreAlikeAreToldApart`, which took over the test that showed the remainder, and `TestP1WithLocalIDsARetryOnAnotherJournalNeedsNoTime`. `TestP1KeysAndNoIDsAreShippedWhateverTheirTimes` used to want no hash for a fine time. The recall's tests also run with the hashes taken out, as release 0.2 lands events. The simulation no longer spares local ids any kind of retry.

@@ -8,8 +8,8 @@
 
 **Fix.** A recall also covers the events that earlier epochs have yet to send (`earlierrepeats.go`). A welcome for such an epoch makes a reading for it alone. The closed epoch already owes those events, so the leader takes from each hello which are repeats, and retires it without them (`intake/repeats.go`).
 
-**Cost.** One more reading for each earlier epoch that is sent again, if another journal has landed anything. If the events are owed by an epoch that was enrolled only for that, it stalls until their loss is declared.
+**Cost.** One more reading for each earlier epoch that is sent again, if another journal has landed anything.
 
 **Tests.** `TestP1AnEarlierEpochThatIsSentAgainLeavesOutWhatARetryHasLanded`, `TestP1ARetryThatCouldNotBeReadIsLeftOutOnceItCanBe`.
 
-**Still open.** `TestP8ADebtForARetryThatCouldNotBeReadEndsOnceItCanBe` shows the stall that is under Cost. No fix has been tried.
+**Second fix.** That left a stall. If the journal had been declared lost, its events were owed by an epoch that was enrolled only for that, and this did not hear of the repeats. The leader now gives them to the debts of an epoch as well. `TestP8ADebtForARetryThatCouldNotBeReadEndsOnceItCanBe` showed the stall, and now passes with no declaration.
