@@ -129,3 +129,58 @@ func TestP9ATakeByASlowBootsClockHidesNoEarlierTake(t *testing.T) {
 		a.wantLastBilledAt(happened)
 	}
 }
+
+// A take that waits for a grant, or is retried, is overtaken by renews. The last event is 8 s ahead of a slow clock.
+func TestP9RenewsThatOvertakeATakeDoNotHideIt(t *testing.T) {
+	type step struct {
+		kind       event.Type
+		age, pause time.Duration
+	}
+	renew, claim, wake, hibernate := step{kind: event.Renew}, step{kind: event.Claim}, step{kind: event.Wake}, step{kind: event.Hibernate}
+	for name, life := range map[string][]step{
+		"it is dated before them":        {renew, renew, {kind: event.Claim, age: 5 * time.Second}, renew},
+		"it is dated after them":         {renew, renew, wake, renew},
+		"a stop follows":                 {renew, claim, hibernate},
+		"it is dated before its stop":    {claim, hibernate, {kind: event.Wake, age: 3 * time.Second}, renew, renew},
+		"it is itself ahead":             {claim, hibernate, renew, renew, wake},
+		"its stop is older than the lag": {claim, {kind: event.Hibernate, pause: 2 * time.Minute}, renew, renew, wake, renew},
+	} {
+		for _, how := range []string{"steady", "restarted", "shifted"} {
+			t.Run(name+", "+how, func(t *testing.T) {
+				a := newAway(t, 1)
+				a.keepUp(time.Hour)
+				if a.now.Wall = a.truth.Add(-time.Minute); how != "shifted" {
+					a.must(a.settle())
+				}
+				for _, s := range life[:len(life)-1] {
+					e := about(s.kind, "sb")
+					if s.age > 0 {
+						e = dated(e, a.truth.Add(-s.age))
+					}
+					a.save(e)
+					a.wait(2*time.Second + s.pause)
+				}
+				if how == "restarted" {
+					a.must(a.sandboxes.save(a.history.end()))
+					a.must(a.Close())
+					a.reopen()
+				}
+				a.must(a.settle())
+				a.save(dated(about(life[len(life)-1].kind, "sb"), a.now.Wall.Add(8*time.Second)))
+				a.wantLastBilledAt(a.truth)
+			})
+		}
+	}
+}
+
+// With no take saved, nothing says when the run began.
+func TestP9ALateRenewIsNotMovedByRenewsAlone(t *testing.T) {
+	a := newAway(t, 1)
+	a.keepUp(time.Hour)
+	a.now.Wall = a.truth.Add(-10 * time.Minute)
+	a.must(a.settle())
+	a.save(about(event.Renew, "sb"))
+	late := a.now.Wall.Add(8 * time.Second)
+	a.save(dated(about(event.Renew, "sb"), late))
+	a.wantLastBilledAt(late)
+}

@@ -122,7 +122,7 @@ type entry struct {
 	turned      event.Time // see Turn
 	spell       event.Time // by whose clock Time was read, if that is known
 	boot        event.Time // see Source
-	stray       event.Time // of the first renew since a stop that is not known to have raced it
+	stray       event.Time // see Turn
 	overtaking  Renewal    // see Overtaken
 
 	Time, Ended, EndedIn          event.Time
@@ -189,28 +189,39 @@ type Turn struct {
 	// ThisBoot says that an event of this boot has shown the state, and that no take or stop of the row is from an earlier boot.
 	// What follows is then of this boot too, though the times do not compare until its clock has been checked.
 	ThisBoot bool
+	// Stray is the first renew that no take accounts for, and that is not known to have raced a stop. It may have overtaken one.
+	Stray event.Time
 }
 
-func (e *entry) turn() Turn { return Turn{e.turned, e.live, e.twice, e.thisBoot} }
+func (e *entry) turn() Turn { return Turn{e.turned, e.live, e.twice, e.thisBoot, e.stray} }
 
-// setTurn leaves Live to the caller.
+// setTurn leaves Live and Stray to the caller.
 func (e *entry) setTurn(u Turn) { e.turned, e.twice, e.thisBoot = u.At, u.Twice, u.ThisBoot }
 
 // Precedes reports whether an event of that type can be expected to follow it.
 func (u Turn) Precedes(kind event.Type) bool { return u.Live == (Stops(kind) || kind == event.Renew) }
 
+// Expects is Precedes, but that after a stray renew both the take that it overtook and the rest of that run may come.
+func (u Turn) Expects(kind event.Type) bool { return u.Precedes(kind) || u.Stray != event.Unset }
+
 // Then returns the turn after a further event, which may be known to have happened in this boot.
 func (u Turn) Then(kind event.Type, at event.Time, thisBoot bool) Turn {
+	if u.Live && u.Stray != event.Unset && kind != event.Renew { // the run began no later than its first renew
+		u.At = u.Stray
+	}
 	switch {
 	case kind == event.Renew:
 		u.ThisBoot = u.ThisBoot || thisBoot && u.Live && !u.Twice
+		if !u.Live && at > u.At.Add(raceWindow) {
+			u.Stray = cmp.Or(u.Stray, at)
+		}
 		return u
 	case u.Precedes(kind):
 		return Turn{At: at, Live: !u.Live, ThisBoot: thisBoot}
 	case thisBoot && !u.ThisBoot: // it is the later, whatever its unchecked clock says
 		return Turn{At: u.At, Live: u.Live, Twice: true}
 	}
-	return Turn{min(u.At, at), u.Live, true, u.ThisBoot && thisBoot}
+	return Turn{At: min(u.At, at), Live: u.Live, Twice: true, ThisBoot: u.ThisBoot && thisBoot}
 }
 
 // LastTurn returns the zero value for a sandbox that it does not know.
@@ -419,13 +430,15 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 	void := kind == event.Renew && (e.last == kind && at == e.Time || !e.live && at <= e.overtaking.Time) && slices.Contains(sizes, event.Value{Name: event.LeaseMS})
 	if reordered && !overtaken || raced || void {
 		if u := e.turn(); !u.Precedes(kind) && kind != event.Renew { // one that it pairs with may follow
-			e.setTurn(u.Then(kind, at, thisBoot))
+			if e.setTurn(u.Then(kind, at, thisBoot)); e.live {
+				e.stray = event.Unset
+			}
 		}
 		return
 	}
-	if kind == event.Renew && !e.live && e.last.Valid() {
+	if kind == event.Renew && !e.live {
 		e.stray = cmp.Or(e.stray, at)
-		if at.Sub(e.stray).Abs() <= raceWindow {
+		if e.last.Valid() && at.Sub(e.stray).Abs() <= raceWindow {
 			e.resize(sizes)
 			return
 		}
@@ -435,14 +448,16 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 	} else if at >= e.overtaking.Time || at < e.Time && !reordered {
 		e.overtaking = Renewal{}
 	}
-	e.stray, e.spell, e.boot, e.slow = event.Unset, from.Spell, from.Boot, from.Slow
+	e.spell, e.boot, e.slow = from.Spell, from.Boot, from.Slow
 	t.count(e, -1)
 	if kind == event.Claim && (!e.live || e.Ended != event.Unset && !old) {
 		e.VCPUMilli, e.MemoryMiB, e.LeaseMS = 0, 0, 0
 	}
 	turn := e.turn()
 	turn.Live = turn.Live || kind == event.Renew
-	e.setTurn(turn.Then(kind, at, thisBoot))
+	if e.setTurn(turn.Then(kind, at, thisBoot)); kind != event.Renew {
+		e.stray = event.Unset
+	}
 	e.last, e.Time, e.live = kind, at, !Stops(kind)
 	var ended Moment
 	if e.live && old {
@@ -495,6 +510,9 @@ func (t *Table) Correct(right *Table, wrong func(event.Time) bool) {
 		stands := r.Time <= e.Time && !wrong(e.Time)
 		if !stands || r.Time == e.Time && r.live == e.live {
 			e.setTurn(e.turn().corrected(r, wrong))
+			if !r.onlyRenewed() || e.stray != event.Unset && wrong(e.stray) {
+				e.stray = r.stray
+			}
 		}
 		if stands {
 			continue
@@ -513,11 +531,13 @@ func (t *Table) Correct(right *Table, wrong func(event.Time) bool) {
 	}
 }
 
+func (e *entry) onlyRenewed() bool { return e.live && e.turned == event.Unset && !e.twice }
+
 // corrected returns the turn by an entry of only the latest events, which does not know what state they found.
 func (u Turn) corrected(r *entry, wrong func(event.Time) bool) Turn {
 	sameRow := u.Live == r.live && u.Twice
 	switch {
-	case r.live && r.turned == event.Unset && !r.twice: // they are all renews
+	case r.onlyRenewed():
 		return u
 	case sameRow && !wrong(u.At) && (r.turned == event.Unset || u.At < r.turned): // it began before them
 		return u
