@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -10,9 +9,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
-
-// maxReboots limits those in the mark. The list of sandboxes is saved soon after each, so two are rare.
-const maxReboots = 4
 
 // vitals is the part of the mark that says when the journal's machine was last known to be up.
 type vitals struct {
@@ -25,9 +21,6 @@ type vitals struct {
 	Least  clock.Offset  `json:"least,omitzero,string"`
 	Step   step          `json:"step,omitzero"`
 }
-
-// noteOffset takes that of a time of this boot which is known to be right.
-func (v *vitals) noteOffset(o clock.Offset) { v.Least = min(cmp.Or(v.Least, o), o) }
 
 // reboot is the place in the journal at which its machine went down.
 type reboot struct {
@@ -70,10 +63,12 @@ func (j *Journal) noteVitals(now clock.Now) {
 	}
 	j.stepBack.resumed = true
 	v.BootID, v.Time, v.Boot = j.opt.BootID, at.time, now.Boot
-	// A start replays events by the last Least, so a step back lowers it only if it must, and has the list saved.
+	// A change of Least costs a sync, so a step back lowers it only if it must.
 	if !at.unchecked && (v.Least == 0 || at.time < max(v.Least.At(v.Opened), v.Least.At(now.Boot-j.opt.MaxSkew))) {
-		j.sandboxes.overdue = j.sandboxes.overdue || v.Least != 0
-		v.noteOffset(clock.OffsetOf(at.time, now.Boot))
+		if v.Least != 0 {
+			j.sandboxes.noteStepBelow()
+		}
+		j.sandboxes.noteOffset(clock.OffsetOf(at.time, now.Boot))
 	}
 }
 
@@ -169,13 +164,13 @@ func (s *sandboxes) loadVitals(m mark, bootID string, owner bool) (rebooted bool
 	if s.vitals.Time == event.Unset { // the first release kept only the anchor
 		s.vitals.BootID, s.vitals.Time = m.Anchor.BootID, m.Anchor.Time
 	}
+	s.resumeLeast()
 	s.lastAlive = s.lastSignOfLife()
 	s.spells.Walls.resume(m.Anchor, s.vitals, bootID)
 	if !owner || s.vitals.Time == event.Unset || s.vitals.BootID == bootID {
 		return false
 	}
-	all := append(slices.Clone(s.vitals.Reboots), reboot{s.history.end(), s.lastAlive, s.vitals.boot()})
-	s.vitals.Reboots = all[max(len(all)-maxReboots, 0):]
+	s.addReboot(reboot{s.history.end(), s.lastAlive, s.vitals.boot()})
 	return true
 }
 
@@ -201,19 +196,12 @@ func (s *sandboxes) lastSignOfLife() moment {
 func (s *sandboxes) redateDeaths() {
 	s.lastAlive = s.spells.resolve(s.lastAlive)
 	s.vitals.Reboots = slices.Clone(s.vitals.Reboots) // a mark that is being written shares them
-	for i := range s.vitals.Reboots {
-		r := &s.vitals.Reboots[i]
-		r.LastAlive = s.spells.resolve(r.LastAlive)
+	for _, reboots := range [][]reboot{s.spells.Unlisted.Reboots, s.vitals.Reboots} {
+		for i := range reboots {
+			reboots[i].LastAlive = s.spells.resolve(reboots[i].LastAlive)
+		}
 	}
 	s.Redate(s.spells.resolve)
-}
-
-// makeRoomForReboot saves the list at once if the mark can take no further reboot, as the machine may be in a loop of them.
-func (s *sandboxes) makeRoomForReboot() {
-	if len(s.vitals.Reboots) >= maxReboots {
-		s.overdue = true
-		_ = s.catchUp() // Trim tries again
-	}
 }
 
 // markReboot syncs a reboot before any event follows it, or the next start would put it after those.

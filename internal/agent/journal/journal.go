@@ -9,7 +9,7 @@
 //	lock                    empty; its file identity tells the journal from a copy
 //	state, state.copy       host, cell, epoch, runs and seal; replaced whole, or on a full disk overwritten
 //	mark                    two 4 KiB slots, written in turn: ceiling, clock anchor, progress; then a receipt
-//	spells                  the unchecked clocks that events were stamped by, until they are shifted
+//	spells                  the unchecked clocks that events were stamped by, until they are shifted; see also unlisted.go
 //	spare                   room for that, when its file cannot be replaced; see spellfiles.go
 //	EPOCH-SEQ-SUM.seg       the records that follow that position; empty if they are borrowed, see loan.go
 //	holds                   the live holds; see holdtable.go
@@ -284,11 +284,7 @@ func (j *Journal) resume(now clock.Now) error {
 	if err := j.loadIDs(now); err != nil {
 		return err
 	}
-	if err := j.sandboxes.load(&j.state, firstRelease); err != nil {
-		return err
-	}
-	j.sandboxes.makeRoomForReboot()
-	return nil
+	return j.sandboxes.load(&j.state, firstRelease)
 }
 
 func (j *Journal) takeLock() (err error) {

@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"syscall"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // By the time that the host learns its clock's error, the true time has passed the caller's.
@@ -144,9 +142,7 @@ func TestP9ASandboxEndsAtTheFirstOfManyRebootsThatHadNoRoomForTheList(t *testing
 		a.reboot(0)
 	}
 	a.disk.SetHook(nil)
-	var wrong error
 	if off := a.reapUndated("sb", died); off > a.options.MaxSkew {
-		wrong = fmt.Errorf("its end is off by %v", off)
+		t.Errorf("its end is off by %v", off)
 	}
-	testkit.KnownBug(t, 288, wrong)
 }

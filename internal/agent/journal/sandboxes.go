@@ -254,7 +254,7 @@ func (s *sandboxes) write(needed place, lastChance bool) error {
 		return err
 	}
 	s.filed, s.fileBytes = list.Through, int64(len(data))
-	s.vitals.Reboots = nil
+	s.vitals.Reboots, s.spells.Unlisted.Reboots, s.spells.Unlisted.Lowered = nil, nil, nil
 	return nil
 }
 
@@ -315,18 +315,17 @@ func (s *sandboxes) load(state *State, firstRelease bool) error {
 	} else {
 		s.filed = at
 	}
-	replay := func(through place, source func(event.Time) running.Source) error {
+	replay := func(through place, in boot) error {
 		if at.Before(deleted) { // a segment that is owed can be left from before those
-			return s.replay(deleted, through, carried, source)
+			return s.replay(deleted, through, carried, in)
 		}
-		return s.replay(at, through, carried, source)
+		return s.replay(at, through, carried, in)
 	}
-	for _, r := range s.vitals.Reboots {
+	for _, r := range s.unlistedReboots() {
 		if r.After.Before(at) {
 			continue
 		}
-		earlier := func(name event.Time) running.Source { return s.sourceIn(r.Ended, name) }
-		if err := replay(r.After, earlier); err != nil {
+		if err := replay(r.After, r.Ended); err != nil {
 			return err
 		}
 		s.Reboot(r.LastAlive, s.maxSkew)
@@ -334,10 +333,10 @@ func (s *sandboxes) load(state *State, firstRelease bool) error {
 		at = r.After
 	}
 	s.redateDeaths()
-	return replay(saved, s.source)
+	return replay(saved, s.vitals.boot())
 }
 
-func (s *sandboxes) replay(after, through place, carried event.Seq, source func(spell event.Time) running.Source) error {
+func (s *sandboxes) replay(after, through place, carried event.Seq, in boot) error {
 	return s.history.replayWithGaps(after, through, func(record) bool { return true }, func(first place, r *record, c *event.Columns) error {
 		// What this epoch carried over was noted in the one before.
 		if c == nil {
@@ -350,8 +349,8 @@ func (s *sandboxes) replay(after, through place, carried event.Seq, source func(
 		if first.Epoch == s.history.epoch() && first.Seq <= carried {
 			c.Drop(int(min(carried, first.Seq+event.Seq(c.Len())-1) - first.Seq + 1))
 		}
-		from := source(r.blindFrom)
-		if !r.blind() && r.savedAt <= from.Until { // the clock had stepped back, and no mark says so
+		from := s.sourceIn(s.spells.Unlisted.bootAt(in, first), r.blindFrom)
+		if !r.blind() && r.savedAt <= from.Until { // the clock had stepped back, and the record of that is lost
 			from.Until = r.savedAt - 1
 		}
 		s.noteOwn(c, from)

@@ -292,7 +292,7 @@ func (j *Journal) finishSpells(shifts bool, now clock.Now) error {
 	j.sandboxes.redateDeaths()
 	for _, s := range j.spells.List {
 		if s.BootID == j.opt.BootID {
-			j.sandboxes.vitals.noteOffset(s.Offset + *s.Shift)
+			j.sandboxes.noteOffset(s.Offset + *s.Shift)
 		}
 	}
 	if j.sandboxes.Down() != (moment{}) { // without the spells, a start could not tell all that is from before the reboot

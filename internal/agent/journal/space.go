@@ -55,6 +55,9 @@ func (j *Journal) makeRoom(size int64) error {
 	if short := size - j.room(); short > 0 {
 		j.dropLanded(short)
 	}
+	if err := j.sandboxes.secureReplay(); err != nil {
+		return err
+	}
 	if err := j.spells.secure(); err != nil {
 		return err
 	}

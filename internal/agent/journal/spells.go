@@ -71,11 +71,14 @@ type spells struct {
 	Walls   walls   `json:"walls,omitzero"`
 	Number  uint64  `json:"number,omitzero"` // of the write
 
+	Unlisted unlisted `json:"unlisted,omitzero"`
+
 	files    spellFiles
 	bootID   string
 	maxSkew  time.Duration
 	unsaved  bool
 	newNames bool // since the last save
+	newLeast bool // the same, of Unlisted.Boot
 	newWalls bool // since the last try to save them
 	progress *shifting
 }
@@ -191,7 +194,7 @@ func (s *spells) read() error {
 		return err
 	}
 	if decodeUpTo(spellsVersion, data, s) != nil {
-		s.List, s.Last, s.Aliases, s.Walls = nil, event.Unset, nil, nil
+		s.List, s.Last, s.Aliases, s.Walls, s.Unlisted = nil, event.Unset, nil, nil, unlisted{}
 	}
 	if s.newNames = s.files.spareUsed; !s.files.spareUsed && !s.files.copied { // what only the spare has may not have been synced
 		s.files.reserve(data)
@@ -226,7 +229,7 @@ func (s *spells) reserveNames(log *eventLog, landed event.Seq) error {
 func (s *spells) save() error {
 	s.Number++
 	err := s.files.write(s)
-	s.unsaved, s.newNames = err != nil, s.newNames && err != nil
+	s.unsaved, s.newNames, s.newLeast = err != nil, s.newNames && err != nil, s.newLeast && err != nil
 	return err
 }
 

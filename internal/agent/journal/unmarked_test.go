@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // Just after a quick reboot the clock steps back to before it. A claim is saved, and the process dies before its next mark.
@@ -44,5 +43,7 @@ func TestP9AStampAfterAnUnmarkedStepBackIsNotEndedByTheRebootBefore(t *testing.T
 }
 
 func TestP9ADatedClaimAfterAnUnmarkedStepBackIsNotEndedByTheRebootBefore(t *testing.T) {
-	testkit.KnownBug(t, 344, claimAfterAnUnmarkedStepBack(t, 200*time.Millisecond))
+	if err := claimAfterAnUnmarkedStepBack(t, 200*time.Millisecond); err != nil {
+		t.Error(err)
+	}
 }

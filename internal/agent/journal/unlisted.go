@@ -1,0 +1,107 @@
+package journal
+
+import (
+	"slices"
+
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// A start replays the events that the list of sandboxes does not show, and must tell as before which of their times
+// are from before a reboot. The mark has what that takes, but it has little room, and trails the events. So the rest is
+// kept with the spells, whose file can be written on a full disk, and is synced before any event that depends on it.
+
+const (
+	// maxReboots limits those in the mark.
+	maxReboots = 4
+	// An event is saved only while the mark has no more than this, which leaves room for those that follow it.
+	keptReboots = maxReboots - 2
+)
+
+// unlisted is what the mark may lack.
+type unlisted struct {
+	Reboots []reboot   `json:"reboots,omitzero"` // before the mark's, oldest first
+	Boot    boot       `json:"boot,omitzero"`    // as its Least was last changed
+	Lowered []lowering `json:"lowered,omitzero"` // oldest first
+}
+
+// lowering is a step back that lowered a boot's Least, with that boot as it was for the events up to a place.
+type lowering struct {
+	Through place `json:"through"`
+	Was     boot  `json:"was"`
+}
+
+// bootAt returns a boot as it was when one of its events was saved.
+func (u *unlisted) bootAt(b boot, at place) boot {
+	for _, l := range u.Lowered {
+		if l.Was.ID == b.ID && !l.Through.Before(at) {
+			return l.Was
+		}
+	}
+	return b
+}
+
+// noteOffset takes that of a time of this boot which is known to be right.
+func (s *sandboxes) noteOffset(o clock.Offset) {
+	if v := &s.vitals; v.Least == 0 || o < v.Least {
+		if v.Least = o; s.Down() != (moment{}) {
+			s.spells.Unlisted.Boot, s.spells.newLeast = v.boot(), true
+		}
+	}
+}
+
+// noteStepBelow precedes noteOffset for a clock that has stepped back. The events so far keep the Least that they had.
+func (s *sandboxes) noteStepBelow() {
+	if s.overdue = true; s.Down() != (moment{}) {
+		s.spells.Unlisted.Lowered = append(s.spells.Unlisted.Lowered, lowering{s.history.end(), s.vitals.boot()})
+	}
+}
+
+// resumeLeast takes a change that no mark has.
+func (s *sandboxes) resumeLeast() {
+	if b, v := s.spells.Unlisted.Boot, &s.vitals; b.ID == v.BootID && b.Least != 0 && (v.Least == 0 || b.Least < v.Least) {
+		v.Least, s.spells.newLeast = b.Least, true // it may not have been synced
+	}
+}
+
+// addReboot keeps only the first and the last of those that no event parts. One ends the sandboxes, and the other began this boot.
+func (s *sandboxes) addReboot(r reboot) {
+	all := slices.Clone(s.vitals.Reboots) // a mark shares them
+	if n := len(all); n >= 2 && all[n-2].After == r.After {
+		all = all[:n-1]
+	}
+	if s.vitals.Reboots = append(all, r); len(s.vitals.Reboots) > maxReboots && s.makeRoomForReboots() != nil {
+		s.vitals.Reboots = s.vitals.Reboots[1:] // only an earlier release leaves so many
+	}
+}
+
+// unlistedReboots returns all that the list may not show, oldest first. A crash can leave one in both files.
+func (s *sandboxes) unlistedReboots() []reboot {
+	older := slices.DeleteFunc(slices.Clone(s.spells.Unlisted.Reboots), func(r reboot) bool {
+		return slices.ContainsFunc(s.vitals.Reboots, func(m reboot) bool { return m.After == r.After && m.Ended == r.Ended })
+	})
+	return append(older, s.vitals.Reboots...)
+}
+
+// makeRoomForReboots moves the mark's older ones to the spells.
+func (s *sandboxes) makeRoomForReboots() error {
+	if len(s.vitals.Reboots) <= keptReboots {
+		return nil
+	}
+	all, u := s.unlistedReboots(), &s.spells.Unlisted
+	was, older := u.Reboots, len(all)-keptReboots
+	u.Reboots = all[:older:older]
+	if err := s.spells.save(); err != nil {
+		u.Reboots = was
+		return err
+	}
+	s.vitals.Reboots = all[older:]
+	return nil
+}
+
+// secureReplay must succeed before an event is saved.
+func (s *sandboxes) secureReplay() error {
+	if err := s.makeRoomForReboots(); err != nil || !s.spells.newLeast {
+		return err
+	}
+	return s.spells.save()
+}
