@@ -53,12 +53,17 @@ func (j *Journal) shiftSpells(limits ShiftLimits, now clock.Now) error {
 	if !j.spells.pending() {
 		return nil
 	}
+	callers := map[string][]clock.Offset{}
 	for _, a := range j.spells.Aliases {
 		seen[a.Via] = extent{savedAt: max(seen[a.Via].savedAt, seen[a.Name].savedAt)}
+		if p := j.spells.named(a.Via); p != nil && a.Doubt == readThere && seen[a.Name].savedAt != event.Unset {
+			callers[p.BootID] = append(callers[p.BootID], p.Offset-a.Delta)
+		}
 	}
 	chooser := shiftChooser{
 		bootID: j.opt.BootID, maxSkew: j.opt.MaxSkew, boot: now.Boot,
 		present: j.Time(now), anchor: j.anchor.offset(), least: max(limits.Least, j.floor),
+		walls: j.spells.Walls, callers: callers,
 	}
 	lastUse := func(from event.Time) event.Time { return max(seen[from].savedAt, j.sandboxes.LastEnd(from)) }
 	chooser.choose(j.spells.List, lastUse)

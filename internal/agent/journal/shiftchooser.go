@@ -16,6 +16,10 @@ type shiftChooser struct {
 	present event.Time    // the journal's time
 	anchor  clock.Offset
 	least   event.Time // the floor, or what the store has made final if that is higher
+
+	walls walls
+	// The offsets of the wall clocks that have given saved events their callers' times, by boot.
+	callers map[string][]clock.Offset
 }
 
 // choose works from the newest spell back.
@@ -92,10 +96,13 @@ func (c *shiftChooser) shiftOf(s, later, newest *spell, earlier []spell) clock.O
 		return c.clearsFloor(s, shift) && shift <= toLater+skew
 	}
 	toSound, anySound := c.shiftToEarlierClock(s, earlier, fits)
+	toWall, anyWall := c.shiftToWall(s, event.Time(clock.Offset(s.End)+toLater+skew), !fits(0) && !anySound)
 	var shift clock.Offset
 	switch {
 	case s.sharesBoot(later):
 		shift = later.Offset + *later.Shift - s.Offset
+	case anyWall:
+		return toWall
 	case fits(0):
 	case anySound:
 		shift = toSound
@@ -152,6 +159,28 @@ func (c *shiftChooser) leastShift(s *spell, earlier []spell, limit int64) clock.
 // clearsFloor reports whether a spell, so shifted, begins no further below its floor than a sound clock can.
 func (c *shiftChooser) clearsFloor(s *spell, shift clock.Offset) bool {
 	return event.Time(s.Start+int64(shift)) >= s.From.Add(-c.maxSkew-ceilingLead)
+}
+
+// shiftToWall looks for the newest wall clock of a lost boot that stamped nothing and could have been right, which
+// takes an end by limit. It returns the shift that puts the spell on that clock. One that followed the spell and gave
+// a caller's time counts as if it had stamped. Any other is better only than a guess.
+func (c *shiftChooser) shiftToWall(s *spell, limit event.Time, orGuess bool) (clock.Offset, bool) {
+	followed := true
+	for _, w := range slices.Backward(c.walls) {
+		if w.BootID != s.BootID || !w.Unchecked || w.Offset != w.Kept {
+			continue
+		}
+		if w.Offset.Within(c.maxSkew, s.Offset) {
+			followed = false
+			continue
+		}
+		shift := w.Offset - s.Offset
+		gave := followed && slices.ContainsFunc(c.callers[w.BootID], func(o clock.Offset) bool { return o.Within(2*sameClock, w.Offset) })
+		if (gave || orGuess) && c.clearsFloor(s, shift) && max(w.Offset.At(w.To), event.Time(s.End)+event.Time(shift)) <= limit {
+			return shift, true
+		}
+	}
+	return 0, false
 }
 
 // shiftToEarlierClock looks for the newest clock of the spell's boot that could have been right, and

@@ -1,12 +1,10 @@
 package shipper
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // Two boots begin with clocks that are unequally slow, and each is corrected. Only the second reaches the cell.
@@ -37,9 +35,7 @@ func TestP9ACallersRightTimeFromALostBootsCorrectedClockIsKept(t *testing.T) {
 	w.comeBack(m)
 	w.run(5 * time.Second)
 	w.wantAllLanded()
-	var wrong error
 	if e := w.store.landed[name]; e.Time != happened && (e.ClockFault || e.ReportedTime != happened) {
-		wrong = fmt.Errorf("an event of %v is billed at %v", happened, e.Time)
+		t.Errorf("an event of %v is billed at %v", happened, e.Time)
 	}
-	testkit.KnownBug(t, 347, wrong)
 }
