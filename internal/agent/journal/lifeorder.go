@@ -33,7 +33,12 @@ func (j *Journal) keepInLife(given, placed *event.Event, result *Saved, d dating
 	nearWall := t.Sub(at.wall).Abs() <= min(lateWithin, present.Sub(t))
 	// A true time is from before a boot that has no time yet, and so before a take or stop of that boot.
 	turnedSince := at.blind && t > at.wall && last.ThisBoot
-	if takenForTrue && nearWall && (t.Add(j.opt.MaxSkew) < last.At || turnedSince) && last.Expects(given.Type) {
+	since := last.At
+	// A sandbox that is known only by its renews began with them, unless this is its take or the list has forgotten that.
+	if since == event.Unset && (given.Type == event.Renew || running.Stops(given.Type)) && !j.sandboxes.Incomplete() {
+		since = last.Stray
+	}
+	if takenForTrue && nearWall && (t.Add(j.opt.MaxSkew) < since || turnedSince) && last.Expects(given.Type) {
 		d = dating{present: at.unchecked, given: t, callerClock: callerClock{Doubt: readNear, Delta: clock.Offset(at.time - at.wall)}}
 		if at.blind {
 			d.Doubt, d.Delta = readThere, clock.Offset(min(at.wall-t, 0))

@@ -140,6 +140,7 @@ func TestP9RenewsThatOvertakeATakeDoNotHideIt(t *testing.T) {
 	for name, life := range map[string][]step{
 		"it is dated before them":        {renew, renew, {kind: event.Claim, age: 5 * time.Second}, renew},
 		"it is dated after them":         {renew, renew, wake, renew},
+		"it never comes":                 {renew, hibernate},
 		"a stop follows":                 {renew, claim, hibernate},
 		"it is dated before its stop":    {claim, hibernate, {kind: event.Wake, age: 3 * time.Second}, renew, renew},
 		"it is itself ahead":             {claim, hibernate, renew, renew, wake},
@@ -173,14 +174,19 @@ func TestP9RenewsThatOvertakeATakeDoNotHideIt(t *testing.T) {
 	}
 }
 
-// With no take saved, nothing says when the run began.
-func TestP9ALateRenewIsNotMovedByRenewsAlone(t *testing.T) {
-	a := newAway(t, 1)
-	a.keepUp(time.Hour)
-	a.now.Wall = a.truth.Add(-10 * time.Minute)
-	a.must(a.settle())
-	a.save(about(event.Renew, "sb"))
-	late := a.now.Wall.Add(8 * time.Second)
-	a.save(dated(about(event.Renew, "sb"), late))
-	a.wantLastBilledAt(late)
+// The sandbox is known only by a renew. Its take comes late, or the list may have forgotten it.
+func TestP9ALateEventIsNotMovedByARenewThatCanHaveOvertakenIt(t *testing.T) {
+	for _, kind := range []event.Type{event.Claim, event.Renew, event.Reap} {
+		a := newAway(t, 1)
+		a.keepUp(time.Hour)
+		a.now.Wall = a.truth.Add(-10 * time.Minute)
+		a.must(a.settle())
+		if kind != event.Claim {
+			a.sandboxes.NoteGap()
+		}
+		a.save(about(event.Renew, "sb"))
+		late := a.now.Wall.Add(8 * time.Second)
+		a.save(dated(about(kind, "sb"), late))
+		a.wantLastBilledAt(late)
+	}
 }
