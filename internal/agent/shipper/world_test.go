@@ -36,6 +36,7 @@ type world struct {
 	transcript *transcript // nil unless the test prints one
 	copies     []*machine
 	saved      map[string]journal.Saved
+	rightTimes map[string]event.Time // that callers took from a clock within the skew
 	named      int
 }
 
@@ -64,6 +65,7 @@ type machine struct {
 
 func emptyWorld(t *testing.T, seed uint64) *world {
 	w := &world{t: t, rng: rand.New(rand.NewPCG(seed, 1)), entropy: rand.NewChaCha8([32]byte{byte(seed)}), saved: map[string]journal.Saved{}}
+	w.rightTimes = map[string]event.Time{}
 	w.store = newStore(w)
 	return w
 }
@@ -282,6 +284,9 @@ func (m *machine) upset(copies bool) {
 		finish := m.stamp(1+m.rng.IntN(4), func(e *event.Event) {
 			if m.rng.IntN(3) == 0 {
 				e.Time = m.now().Wall.Add(time.Duration(m.rng.NormFloat64() * float64(2*time.Second)))
+				if m.skew.Abs() <= m.options().MaxSkew {
+					m.rightTimes[e.Sandbox] = e.Time
+				}
 			}
 		})
 		m.run(time.Duration(m.rng.IntN(3)) * 300 * time.Millisecond)
@@ -374,7 +379,10 @@ func TestP1P2P5ThroughCrashesCutsAndClockSteps(t *testing.T) {
 				got := w.store.landed[name]
 				_, first := event.CutFirstTime(got.Labels)
 				corrected := got.ClockFault || first == saved.Time || first != event.Unset && saved.Moved
-				if got.seq != saved.Seq || got.Time != saved.Time && !corrected {
+				// An append puts a lost boot's times on one of its clocks. That is undone for a caller's time that proves right.
+				right, known := w.rightTimes[name]
+				undone := known && saved.Moved && min(got.Time, cmp.Or(got.ReportedTime, got.Time)) == right
+				if got.seq != saved.Seq || got.Time != saved.Time && !corrected && !undone {
 					t.Fatalf("%s was saved as %+v and landed as %+v", name, saved, got)
 				}
 			}
