@@ -6,10 +6,10 @@
 
 **Cause.** The mark has room for four reboots that the list of sandboxes does not show yet, and a chore saves the list. If no process lived that long, the oldest reboot was dropped, and its sandboxes were ended by a later one.
 
-**Fix.** A start that fills the mark saves the list before it takes any event.
+**First fix.** A start that filled the mark saved the list before it took any event. A disk with no room for the list through five reboots still lost the first.
 
-**Limit.** A disk that has no room for the list through five reboots still loses the first.
+**Fix.** That is gone. Of reboots that no event parts, the mark keeps only the first and the last. Before a commit it moves all but two to the spells, whose file is small and has spare room (`unlisted.go`). So it always has room for the reboots that follow an event.
 
-**Test.** `TestP9ASandboxEndsAtTheFirstOfManyQuickReboots`, and both seeds pass.
+**Cost.** If not even the spells can be written, the append is refused as `journal_full`. They have a new JSON field, so their version stays.
 
-**Still open.** `TestP9ASandboxEndsAtTheFirstOfManyRebootsThatHadNoRoomForTheList` shows the limit. No fix has been tried.
+**Tests.** `TestP9ASandboxEndsAtTheFirstOfManyQuickReboots`, `TestP9ASandboxEndsAtTheFirstOfManyRebootsThatHadNoRoomForTheList`, `TestP9EachOfManyRebootsEndsItsOwnSandboxes` and `TestP9AnEventIsRefusedIfTheRebootAfterItWouldHaveNoRoom`.
