@@ -1135,6 +1135,7 @@ type Control struct {
 	//	*Control_BeginLife
 	//	*Control_ConfirmRecovery
 	//	*Control_Bills
+	//	*Control_Kept
 	//	*Control_DroppedBy
 	Change        isControl_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
@@ -1223,6 +1224,15 @@ func (x *Control) GetBills() *Bills {
 	return nil
 }
 
+func (x *Control) GetKept() *Kept {
+	if x != nil {
+		if x, ok := x.Change.(*Control_Kept); ok {
+			return x.Kept
+		}
+	}
+	return nil
+}
+
 func (x *Control) GetDroppedBy() string {
 	if x != nil {
 		if x, ok := x.Change.(*Control_DroppedBy); ok {
@@ -1256,6 +1266,10 @@ type Control_Bills struct {
 	Bills *Bills `protobuf:"bytes,5,opt,name=bills,proto3,oneof"`
 }
 
+type Control_Kept struct {
+	Kept *Kept `protobuf:"bytes,6,opt,name=kept,proto3,oneof"` // in place of the last
+}
+
 type Control_DroppedBy struct {
 	DroppedBy string `protobuf:"bytes,15,opt,name=dropped_by,json=droppedBy,proto3,oneof"` // the biller that bills the cell no more, or empty if hosts may enrol again
 }
@@ -1270,7 +1284,122 @@ func (*Control_ConfirmRecovery) isControl_Change() {}
 
 func (*Control_Bills) isControl_Change() {}
 
+func (*Control_Kept) isControl_Change() {}
+
 func (*Control_DroppedBy) isControl_Change() {}
+
+// Kept lists the events that a recovery's survivor has on its disk alone, as they follow one that its damage took.
+type Kept struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epochs        []*KeptEpoch           `protobuf:"bytes,1,rep,name=epochs,proto3" json:"epochs,omitempty"` // by host, then epoch
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Kept) Reset() {
+	*x = Kept{}
+	mi := &file_entry_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Kept) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Kept) ProtoMessage() {}
+
+func (x *Kept) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Kept.ProtoReflect.Descriptor instead.
+func (*Kept) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Kept) GetEpochs() []*KeptEpoch {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+type KeptEpoch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	Epoch         uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Runs          []*Span                `protobuf:"bytes,3,rep,name=runs,proto3" json:"runs,omitempty"`         // their names in the earlier life
+	Seqs          []uint64               `protobuf:"varint,4,rep,packed,name=seqs,proto3" json:"seqs,omitempty"` // after, through, after, through, …
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptEpoch) Reset() {
+	*x = KeptEpoch{}
+	mi := &file_entry_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptEpoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptEpoch) ProtoMessage() {}
+
+func (x *KeptEpoch) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptEpoch.ProtoReflect.Descriptor instead.
+func (*KeptEpoch) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *KeptEpoch) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *KeptEpoch) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *KeptEpoch) GetRuns() []*Span {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *KeptEpoch) GetSeqs() []uint64 {
+	if x != nil {
+		return x.Seqs
+	}
+	return nil
+}
 
 // Bills is a part of what a biller had billed when the cell's earlier life ended.
 type Bills struct {
@@ -1293,7 +1422,7 @@ type Bills struct {
 
 func (x *Bills) Reset() {
 	*x = Bills{}
-	mi := &file_entry_proto_msgTypes[13]
+	mi := &file_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1434,7 @@ func (x *Bills) String() string {
 func (*Bills) ProtoMessage() {}
 
 func (x *Bills) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[13]
+	mi := &file_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1447,7 @@ func (x *Bills) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bills.ProtoReflect.Descriptor instead.
 func (*Bills) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{13}
+	return file_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Bills) GetNames() []*RunRanges {
@@ -1396,7 +1525,7 @@ type BilledRun struct {
 
 func (x *BilledRun) Reset() {
 	*x = BilledRun{}
-	mi := &file_entry_proto_msgTypes[14]
+	mi := &file_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1537,7 @@ func (x *BilledRun) String() string {
 func (*BilledRun) ProtoMessage() {}
 
 func (x *BilledRun) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[14]
+	mi := &file_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1550,7 @@ func (x *BilledRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BilledRun.ProtoReflect.Descriptor instead.
 func (*BilledRun) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{14}
+	return file_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BilledRun) GetRun() uint64 {
@@ -1456,7 +1585,7 @@ type HeldTenant struct {
 
 func (x *HeldTenant) Reset() {
 	*x = HeldTenant{}
-	mi := &file_entry_proto_msgTypes[15]
+	mi := &file_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1597,7 @@ func (x *HeldTenant) String() string {
 func (*HeldTenant) ProtoMessage() {}
 
 func (x *HeldTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[15]
+	mi := &file_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1610,7 @@ func (x *HeldTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldTenant.ProtoReflect.Descriptor instead.
 func (*HeldTenant) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{15}
+	return file_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HeldTenant) GetTenant() string {
@@ -1513,7 +1642,7 @@ type Word struct {
 
 func (x *Word) Reset() {
 	*x = Word{}
-	mi := &file_entry_proto_msgTypes[16]
+	mi := &file_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1654,7 @@ func (x *Word) String() string {
 func (*Word) ProtoMessage() {}
 
 func (x *Word) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[16]
+	mi := &file_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1667,7 @@ func (x *Word) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Word.ProtoReflect.Descriptor instead.
 func (*Word) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{16}
+	return file_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Word) GetHost() string {
@@ -1590,7 +1719,7 @@ type ReaderPosition struct {
 
 func (x *ReaderPosition) Reset() {
 	*x = ReaderPosition{}
-	mi := &file_entry_proto_msgTypes[17]
+	mi := &file_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1731,7 @@ func (x *ReaderPosition) String() string {
 func (*ReaderPosition) ProtoMessage() {}
 
 func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[17]
+	mi := &file_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1744,7 @@ func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderPosition.ProtoReflect.Descriptor instead.
 func (*ReaderPosition) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{17}
+	return file_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReaderPosition) GetName() string {
@@ -1666,7 +1795,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_entry_proto_msgTypes[18]
+	mi := &file_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1807,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[18]
+	mi := &file_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1820,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{18}
+	return file_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Life) GetId() uint64 {
@@ -1821,7 +1950,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x05moved\x18\x03 \x01(\x04R\x05moved\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\x06R\x06digest\x12\x1f\n" +
 	"\vfirst_index\x18\x05 \x01(\x04R\n" +
-	"firstIndex\"\x9d\x02\n" +
+	"firstIndex\"\xc3\x02\n" +
 	"\aControl\x129\n" +
 	"\n" +
 	"set_reader\x18\x01 \x01(\v2\x18.plimsoll.ReaderPositionH\x00R\tsetReader\x12%\n" +
@@ -1829,10 +1958,18 @@ const file_entry_proto_rawDesc = "" +
 	"\n" +
 	"begin_life\x18\x03 \x01(\v2\x0e.plimsoll.LifeH\x00R\tbeginLife\x12+\n" +
 	"\x10confirm_recovery\x18\x04 \x01(\bH\x00R\x0fconfirmRecovery\x12'\n" +
-	"\x05bills\x18\x05 \x01(\v2\x0f.plimsoll.BillsH\x00R\x05bills\x12\x1f\n" +
+	"\x05bills\x18\x05 \x01(\v2\x0f.plimsoll.BillsH\x00R\x05bills\x12$\n" +
+	"\x04kept\x18\x06 \x01(\v2\x0e.plimsoll.KeptH\x00R\x04kept\x12\x1f\n" +
 	"\n" +
 	"dropped_by\x18\x0f \x01(\tH\x00R\tdroppedByB\b\n" +
-	"\x06change\"\xac\x02\n" +
+	"\x06change\"3\n" +
+	"\x04Kept\x12+\n" +
+	"\x06epochs\x18\x01 \x03(\v2\x13.plimsoll.KeptEpochR\x06epochs\"m\n" +
+	"\tKeptEpoch\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\"\n" +
+	"\x04runs\x18\x03 \x03(\v2\x0e.plimsoll.SpanR\x04runs\x12\x12\n" +
+	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\"\xac\x02\n" +
 	"\x05Bills\x12)\n" +
 	"\x05names\x18\x01 \x03(\v2\x13.plimsoll.RunRangesR\x05names\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x10R\x06before\x12\"\n" +
@@ -1890,7 +2027,7 @@ func file_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_entry_proto_goTypes = []any{
 	(NoticeKind)(0),        // 0: plimsoll.NoticeKind
 	(*Entry)(nil),          // 1: plimsoll.Entry
@@ -1906,13 +2043,15 @@ var file_entry_proto_goTypes = []any{
 	(*Loss)(nil),           // 11: plimsoll.Loss
 	(*Window)(nil),         // 12: plimsoll.Window
 	(*Control)(nil),        // 13: plimsoll.Control
-	(*Bills)(nil),          // 14: plimsoll.Bills
-	(*BilledRun)(nil),      // 15: plimsoll.BilledRun
-	(*HeldTenant)(nil),     // 16: plimsoll.HeldTenant
-	(*Word)(nil),           // 17: plimsoll.Word
-	(*ReaderPosition)(nil), // 18: plimsoll.ReaderPosition
-	(*Life)(nil),           // 19: plimsoll.Life
-	(*GrantChange)(nil),    // 20: plimsoll.GrantChange
+	(*Kept)(nil),           // 14: plimsoll.Kept
+	(*KeptEpoch)(nil),      // 15: plimsoll.KeptEpoch
+	(*Bills)(nil),          // 16: plimsoll.Bills
+	(*BilledRun)(nil),      // 17: plimsoll.BilledRun
+	(*HeldTenant)(nil),     // 18: plimsoll.HeldTenant
+	(*Word)(nil),           // 19: plimsoll.Word
+	(*ReaderPosition)(nil), // 20: plimsoll.ReaderPosition
+	(*Life)(nil),           // 21: plimsoll.Life
+	(*GrantChange)(nil),    // 22: plimsoll.GrantChange
 }
 var file_entry_proto_depIdxs = []int32{
 	2,  // 0: plimsoll.Entry.batches:type_name -> plimsoll.Landing
@@ -1922,7 +2061,7 @@ var file_entry_proto_depIdxs = []int32{
 	12, // 4: plimsoll.Entry.sealed:type_name -> plimsoll.Window
 	11, // 5: plimsoll.Entry.losses:type_name -> plimsoll.Loss
 	10, // 6: plimsoll.Entry.namings:type_name -> plimsoll.Naming
-	20, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
+	22, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
 	5,  // 8: plimsoll.Entry.forced:type_name -> plimsoll.Notice
 	4,  // 9: plimsoll.Entry.clues:type_name -> plimsoll.LandingClues
 	12, // 10: plimsoll.Entry.left_out:type_name -> plimsoll.Window
@@ -1936,18 +2075,21 @@ var file_entry_proto_depIdxs = []int32{
 	10, // 18: plimsoll.Departure.naming:type_name -> plimsoll.Naming
 	8,  // 19: plimsoll.Naming.runs:type_name -> plimsoll.Span
 	9,  // 20: plimsoll.Naming.owes:type_name -> plimsoll.RunRanges
-	18, // 21: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
-	19, // 22: plimsoll.Control.begin_life:type_name -> plimsoll.Life
-	14, // 23: plimsoll.Control.bills:type_name -> plimsoll.Bills
-	9,  // 24: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
-	17, // 25: plimsoll.Bills.word:type_name -> plimsoll.Word
-	16, // 26: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
-	15, // 27: plimsoll.Bills.runs:type_name -> plimsoll.BilledRun
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	20, // 21: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
+	21, // 22: plimsoll.Control.begin_life:type_name -> plimsoll.Life
+	16, // 23: plimsoll.Control.bills:type_name -> plimsoll.Bills
+	14, // 24: plimsoll.Control.kept:type_name -> plimsoll.Kept
+	15, // 25: plimsoll.Kept.epochs:type_name -> plimsoll.KeptEpoch
+	8,  // 26: plimsoll.KeptEpoch.runs:type_name -> plimsoll.Span
+	9,  // 27: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
+	19, // 28: plimsoll.Bills.word:type_name -> plimsoll.Word
+	18, // 29: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
+	17, // 30: plimsoll.Bills.runs:type_name -> plimsoll.BilledRun
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }
@@ -1962,6 +2104,7 @@ func file_entry_proto_init() {
 		(*Control_BeginLife)(nil),
 		(*Control_ConfirmRecovery)(nil),
 		(*Control_Bills)(nil),
+		(*Control_Kept)(nil),
 		(*Control_DroppedBy)(nil),
 	}
 	type x struct{}
@@ -1970,7 +2113,7 @@ func file_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_entry_proto_rawDesc), len(file_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,6 +35,7 @@ type LedgerState struct {
 	Readers       []*ReaderPosition      `protobuf:"bytes,8,rep,name=readers,proto3" json:"readers,omitempty"`     // by name
 	Marks         []*LedgerMark          `protobuf:"bytes,9,rep,name=marks,proto3" json:"marks,omitempty"`         // by index
 	Bills         []*Bills               `protobuf:"bytes,10,rep,name=bills,proto3" json:"bills,omitempty"`
+	Kept          *Kept                  `protobuf:"bytes,11,opt,name=kept,proto3" json:"kept,omitempty"`
 	DroppedBy     string                 `protobuf:"bytes,15,opt,name=dropped_by,json=droppedBy,proto3" json:"dropped_by,omitempty"`
 	Frontier      int64                  `protobuf:"fixed64,30,opt,name=frontier,proto3" json:"frontier,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -137,6 +138,13 @@ func (x *LedgerState) GetMarks() []*LedgerMark {
 func (x *LedgerState) GetBills() []*Bills {
 	if x != nil {
 		return x.Bills
+	}
+	return nil
+}
+
+func (x *LedgerState) GetKept() *Kept {
+	if x != nil {
+		return x.Kept
 	}
 	return nil
 }
@@ -427,7 +435,7 @@ var File_ledger_proto protoreflect.FileDescriptor
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\fledger.proto\x12\bplimsoll\x1a\ventry.proto\x1a\fgrants.proto\x1a\n" +
-	"ship.proto\"\xd8\x03\n" +
+	"ship.proto\"\xfc\x03\n" +
 	"\vLedgerState\x12\x1c\n" +
 	"\twatermark\x18\x01 \x01(\x10R\twatermark\x12\x1d\n" +
 	"\n" +
@@ -440,7 +448,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\areaders\x18\b \x03(\v2\x18.plimsoll.ReaderPositionR\areaders\x12*\n" +
 	"\x05marks\x18\t \x03(\v2\x14.plimsoll.LedgerMarkR\x05marks\x12%\n" +
 	"\x05bills\x18\n" +
-	" \x03(\v2\x0f.plimsoll.BillsR\x05bills\x12\x1d\n" +
+	" \x03(\v2\x0f.plimsoll.BillsR\x05bills\x12\"\n" +
+	"\x04kept\x18\v \x01(\v2\x0e.plimsoll.KeptR\x04kept\x12\x1d\n" +
 	"\n" +
 	"dropped_by\x18\x0f \x01(\tR\tdroppedBy\x12\x1a\n" +
 	"\bfrontier\x18\x1e \x01(\x10R\bfrontier\"6\n" +
@@ -489,12 +498,13 @@ var file_ledger_proto_goTypes = []any{
 	(*Loss)(nil),           // 7: plimsoll.Loss
 	(*ReaderPosition)(nil), // 8: plimsoll.ReaderPosition
 	(*Bills)(nil),          // 9: plimsoll.Bills
-	(*Notice)(nil),         // 10: plimsoll.Notice
-	(*Standing)(nil),       // 11: plimsoll.Standing
-	(*Naming)(nil),         // 12: plimsoll.Naming
-	(*Checksum)(nil),       // 13: plimsoll.Checksum
-	(*Grants)(nil),         // 14: plimsoll.Grants
-	(State)(0),             // 15: plimsoll.State
+	(*Kept)(nil),           // 10: plimsoll.Kept
+	(*Notice)(nil),         // 11: plimsoll.Notice
+	(*Standing)(nil),       // 12: plimsoll.Standing
+	(*Naming)(nil),         // 13: plimsoll.Naming
+	(*Checksum)(nil),       // 14: plimsoll.Checksum
+	(*Grants)(nil),         // 15: plimsoll.Grants
+	(State)(0),             // 16: plimsoll.State
 }
 var file_ledger_proto_depIdxs = []int32{
 	5,  // 0: plimsoll.LedgerState.life:type_name -> plimsoll.Life
@@ -504,20 +514,21 @@ var file_ledger_proto_depIdxs = []int32{
 	8,  // 4: plimsoll.LedgerState.readers:type_name -> plimsoll.ReaderPosition
 	1,  // 5: plimsoll.LedgerState.marks:type_name -> plimsoll.LedgerMark
 	9,  // 6: plimsoll.LedgerState.bills:type_name -> plimsoll.Bills
-	10, // 7: plimsoll.LedgerProducer.enrolled:type_name -> plimsoll.Notice
-	11, // 8: plimsoll.LedgerProducer.standing:type_name -> plimsoll.Standing
-	12, // 9: plimsoll.LedgerProducer.naming:type_name -> plimsoll.Naming
-	13, // 10: plimsoll.LedgerProducer.run_ends:type_name -> plimsoll.Checksum
-	14, // 11: plimsoll.LedgerProducer.grants:type_name -> plimsoll.Grants
-	4,  // 12: plimsoll.GivenUp.epochs:type_name -> plimsoll.GivenUpEpoch
-	10, // 13: plimsoll.GivenUpEpoch.enrolled:type_name -> plimsoll.Notice
-	15, // 14: plimsoll.GivenUpEpoch.state:type_name -> plimsoll.State
-	12, // 15: plimsoll.GivenUpEpoch.naming:type_name -> plimsoll.Naming
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	10, // 7: plimsoll.LedgerState.kept:type_name -> plimsoll.Kept
+	11, // 8: plimsoll.LedgerProducer.enrolled:type_name -> plimsoll.Notice
+	12, // 9: plimsoll.LedgerProducer.standing:type_name -> plimsoll.Standing
+	13, // 10: plimsoll.LedgerProducer.naming:type_name -> plimsoll.Naming
+	14, // 11: plimsoll.LedgerProducer.run_ends:type_name -> plimsoll.Checksum
+	15, // 12: plimsoll.LedgerProducer.grants:type_name -> plimsoll.Grants
+	4,  // 13: plimsoll.GivenUp.epochs:type_name -> plimsoll.GivenUpEpoch
+	11, // 14: plimsoll.GivenUpEpoch.enrolled:type_name -> plimsoll.Notice
+	16, // 15: plimsoll.GivenUpEpoch.state:type_name -> plimsoll.State
+	13, // 16: plimsoll.GivenUpEpoch.naming:type_name -> plimsoll.Naming
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }

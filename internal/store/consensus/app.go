@@ -71,7 +71,7 @@ type Pipeline struct {
 	Kept            Salvage          // the same parts, once the App has been through them and kept them
 }
 
-// CutEntry is a committed entry of the life that a recovery ends. One that cannot be read has no data.
+// CutEntry is a committed entry, as of the life that a recovery ends. One that cannot be read has no data.
 type CutEntry struct {
 	Term    uint64
 	Data    []byte
@@ -87,6 +87,9 @@ type Salvage interface {
 	Done()
 	// Keep says that of this pass over them. They are kept, and Next begins again.
 	Keep()
+	// Since returns some of the applied entries that have followed the recovery, from an index or else the first,
+	// and the index after them. That is zero if they have yet to be read. It leaves out any that cannot be.
+	Since(from uint64) (entries []CutEntry, next uint64)
 }
 
 // Identity is what all replicas of a cell agree on outside the log.

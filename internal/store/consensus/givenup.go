@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -32,6 +34,16 @@ type givenUp struct {
 	doneAt            uint64 // the entry that ends a pass
 	wanted            bool   // the parts outlast that
 	reading, removing bool
+	since             stretch
+}
+
+// stretch is some entries of the log, for Salvage.Since.
+type stretch struct {
+	from, next   uint64 // next is zero until they have been read
+	entries      []CutEntry
+	reading      bool
+	failingSince time.Duration
+	retry        timer
 }
 
 // givenUpHead says that the parts have the entries of a life after Kept, up to Through.
@@ -243,6 +255,42 @@ func (c *Core) readPart(i int) {
 		default:
 			c.cfg.Log.Error("cannot read some entries that the recovery kept: their hosts must send them again", "error", err)
 			g.part, g.failingSince = []byte{}, 0
+		}
+	})
+}
+
+func (r partReader) Since(from uint64) ([]CutEntry, uint64) {
+	c, s := r.c, &r.c.givenUp.since
+	if entries, next := s.entries, s.next; next > 0 && s.from == from {
+		s.entries, s.next = nil, 0
+		return entries, next
+	}
+	first := max(from, c.givenUp.Kept+1, c.files.log.FirstIndex())
+	if !s.reading && first <= c.applied.Index && s.retry.due(c.now, 0) {
+		c.readStretch(from, span{first, c.applied.Index})
+	}
+	return nil, 0
+}
+
+// readStretch passes over an entry that no peer has repaired in time.
+func (c *Core) readStretch(from uint64, within span) {
+	s := &c.givenUp.since
+	var entries []seglog.Entry
+	c.chore(&s.reading, func() (err error) {
+		entries, err = c.files.log.Read(within.From, within.To+1, maxMessageBytes)
+		return err
+	}, func(err error) {
+		if c.readFailed(err); len(entries) == 0 {
+			if s.failingSince = cmp.Or(s.failingSince, c.now.Boot); c.now.Boot-s.failingSince < damageSettles {
+				s.retry = timer(c.now.Boot + rereadEvery)
+				return
+			}
+		}
+		*s = stretch{from: from, next: within.From + max(uint64(len(entries)), 1)}
+		for _, e := range entries {
+			if isApps(e) {
+				s.entries = append(s.entries, CutEntry{Term: e.Term, Data: e.Data, Applied: true})
+			}
 		}
 	})
 }

@@ -18,6 +18,7 @@ type explanation struct {
 const (
 	bringBack     = "bring the host's agent back, or land its journal with {adopt}; only if its disk is destroyed, run {lose}"
 	landOldDisk   = "the host has gone on with another journal, which does not land this one: land this epoch's with {adopt}; only if its disk is destroyed, run {lose}"
+	startSurvivor = "the replica from which the cell was recovered has these events: start it, and wait while it leads and lands them; failing that, "
 	acceptClocks  = "if the replicas' are right and the stall goes on, run `plimsoll cell accept-clocks {store}`"
 	checkReplicas = "check the replicas' cores, disks and links"
 )
@@ -122,6 +123,9 @@ func (c *Core) remedy(h cell.Holder) string {
 	remedy := explanations[h.Cause].remedy
 	if remedy == bringBack && c.superseded(c.applied.Producer(h.Producer)) {
 		remedy = landOldDisk
+	}
+	if strings.Contains(remedy, "{lose}") && awaitsKept(c.applied.Producer(h.Producer)) {
+		remedy = startSurvivor + remedy
 	}
 	if !strings.Contains(remedy, "{") {
 		return remedy

@@ -83,17 +83,31 @@ type parts struct {
 	next       int
 	done, kept bool
 	passed     bool // the first pass has been applied
+	rig        *rig
 }
 
 func (p *parts) Done() { p.done = true }
 
 func (p *parts) Keep() { p.next, p.kept = 0, true }
 
-func (p *parts) offer(inFlight bool) (first, kept consensus.Salvage) {
+func (p *parts) Since(from uint64) ([]consensus.CutEntry, uint64) {
+	r := p.rig
+	at := max(int(from), r.recoveredAt+1)
+	switch {
+	case at > len(r.log):
+		return nil, 0
+	case at <= r.unreadable:
+		return nil, uint64(at + 1)
+	}
+	return slices.Collect(r.cut(at-1, at-1, at, true)), uint64(at + 1)
+}
+
+func (p *parts) offer(r *rig) (first, kept consensus.Salvage) {
 	if p == nil {
 		return nil, nil
 	}
-	switch p.passed = p.passed || (p.done || p.kept) && !inFlight; {
+	p.rig = r
+	switch p.passed = p.passed || (p.done || p.kept) && len(r.flying) == 0; {
 	case !p.passed:
 		return p, nil
 	case !p.done:
@@ -128,7 +142,7 @@ func (r *rig) damaged(step func()) (goBack func(applied bool)) {
 			all = append(all, part)
 			return true
 		})
-		r.id.Life, r.id.Published, r.parts = 2, r.now.Wall, &parts{all: all}
+		r.id.Life, r.id.Published, r.parts, r.recoveredAt = 2, r.now.Wall, &parts{all: all}, len(r.log)
 		r.restart(anchor)
 		r.settle()
 		r.parts = &parts{all: all} // it stopped before the parts were removed

@@ -2,20 +2,46 @@ package intake
 
 import (
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/clue"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 )
 
 // While events are kept, another journal of their host may land a retry of one, as it finds no such event in the
-// cell. So a kept event lands only if it is unlike all that the host has landed and the earlier life had not.
-// Without a record of those, none does. Their own journal, or a declared loss, then accounts for them.
+// cell. So a kept event lands only if it is unlike all its host's newcomers: the events that have landed, and that
+// the earlier life had not. The log has those, whoever led. If there are any, one pass gathers the keys of the kept
+// events whose turn has come, the log is searched for them, and the next pass lands up to the first that was found.
+// If the log lacks a newcomer, none lands. Their own journal, or a declared loss, then accounts for them.
 
-// newcomers is that record, for one host.
+// newcomers is what is known of one host's.
 type newcomers struct {
-	epochs []*salvaged
-	old    runs.Set // the names that the earlier life had
-	keys   map[uint64]bool
+	old   runs.Set // the names that the earlier life had
+	exist bool
+	waits bool // the rest of this pass is for a search
+	// During a search: the keys that are sought, with whether each has been found, and the newcomers that were compared.
+	sought   map[uint64]bool
+	compared runs.Set
+	unknown  bool // the search has missed some
 }
+
+// search is for as many keys as fit. Further kept events have the next.
+type search struct {
+	stage searchStage
+	keys  int
+	next  uint64 // the entry to read
+	end   uint64 // from this one on, newcomers are compared as they land
+}
+
+type searchStage int
+
+const (
+	gathering searchStage = iota
+	reading
+	searched
+)
 
 func (s *salvage) watchNewcomers(head *ledger.Ledger) {
 	for _, e := range s.epochs {
@@ -23,56 +49,139 @@ func (s *salvage) watchNewcomers(head *ledger.Ledger) {
 		if s.hosts[host] == nil {
 			s.hosts[host] = &newcomers{old: runs.Set{}}
 		}
-		n := s.hosts[host]
-		n.epochs = append(n.epochs, e)
-		n.old.AddAll(namesOf(e.GivenUpEpoch))
+		s.hosts[host].old.AddAll(namesOf(e.GivenUpEpoch))
 	}
 	for host, n := range s.hosts {
-		landed := head.Landed(host).Without(n.old)
-		if delete(landed, runs.Repeats); len(landed) > 0 {
-			s.abandon(host)
-		}
+		n.exist = n.anyUncompared(head, host)
 	}
 }
 
-// abandon lands no more of a host's kept events.
-func (s *salvage) abandon(host string) {
-	for _, e := range s.hosts[host].epochs {
-		e.saved, e.rest = nil, nil
-	}
-	s.keys -= len(s.hosts[host].keys)
-	delete(s.hosts, host)
+func (n *newcomers) anyUncompared(head *ledger.Ledger, host string) bool {
+	names := head.Landed(host).Without(n.old).Without(n.compared)
+	delete(names, runs.Repeats)
+	return len(names) > 0
 }
 
-// noteNewcomers takes a batch that a journal lands under p.
+// noteNewcomers takes a batch that a journal lands, or has landed, under p.
 func (s *salvage) noteNewcomers(p *ledger.Producer, b *batch) {
 	if s == nil || b.Count == 0 || s.hosts[p.Host] == nil {
 		return
 	}
 	n, after := s.hosts[p.Host], event.Seq(b.FirstSeq)-1
 	seqs := runs.Between(after, after+event.Seq(b.Count)).Without(p.Runs.Find(n.old))
-	if len(seqs) == 0 {
+	if n.exist = n.exist || len(seqs) > 0; len(seqs) == 0 || n.compared == nil {
 		return
 	}
-	if n.keys == nil {
-		n.keys = map[uint64]bool{}
-	}
+	n.compared.AddAll(p.Runs.Names(seqs))
 	for _, k := range keysOf(b) {
-		if !k.onlySought && !n.keys[k.hash] && seqs.Has(k.seq) {
-			n.keys[k.hash] = true
-			s.keys++
+		if _, sought := n.sought[k.hash]; sought && !k.onlySought && seqs.Has(k.seq) {
+			n.sought[k.hash] = true
 		}
 	}
-	if s.keys > maxWatchedKeys {
-		s.abandon(p.Host)
+}
+
+// landedBatch is for a batch of the log or of a part, which was checked as it landed. It is nil if its clues are broken.
+func landedBatch(l *wire.Landing, e *wire.Entry) *batch {
+	first := event.Seq(l.FirstSeq)
+	clues, err := clue.In(e, event.Producer{Host: l.Host, Epoch: event.Epoch(l.Epoch)}, first, int(l.Count))
+	if err != nil {
+		return nil
+	}
+	return &batch{Batch: &wire.Batch{FirstSeq: l.FirstSeq, Count: l.Count, Block: l.Block, Clues: clues.Wire(first, int(l.Count))}}
+}
+
+// awaitsSearch reports whether a kept batch of e must wait for a search, and gathers its keys for that.
+func (c *Core) awaitsSearch(s *salvage, e *salvaged, old *wire.Landing, part *wire.Entry) bool {
+	n, last := s.hosts[e.producer.Host], event.Seq(old.FirstSeq)+event.Seq(old.Count)-1
+	if n == nil || !n.exist {
+		return n == nil // then it has been released
+	}
+	if _, events := c.next(e); len(events) == 0 || last <= events[0].After || s.search.stage == searched && last <= e.sought && !n.waits {
+		return false
+	}
+	n.waits = true
+	if s.search.stage != gathering || s.search.keys >= s.mostKeys {
+		return true
+	}
+	if n.sought == nil {
+		n.sought = map[uint64]bool{}
+	}
+	if b := landedBatch(old, part); b != nil {
+		for _, k := range keysOf(b) {
+			if !k.onlyKept {
+				n.sought[k.hash] = false
+			}
+		}
+	}
+	e.sought, s.search.keys = last, s.search.keys+2*int(old.Count)
+	return true
+}
+
+// advanceSearch follows a pass.
+func (s *salvage) advanceSearch(d *draft) {
+	for _, n := range s.hosts {
+		n.waits = false
+	}
+	if s.search.stage == gathering && s.search.keys > 0 {
+		s.search = search{stage: reading, end: d.index}
+		for _, n := range s.hosts {
+			if n.sought != nil {
+				n.compared = runs.Set{}
+			}
+		}
+		return
+	}
+	s.search = search{}
+	for _, e := range s.epochs {
+		e.sought = 0
+	}
+	for _, n := range s.hosts {
+		n.sought, n.compared, n.unknown = nil, nil, false
+	}
+}
+
+// stepSearch goes through the entries that have been read.
+func (c *Core) stepSearch(d *draft, s *salvage, log consensus.Salvage) {
+	for s.search.next < s.search.end {
+		entries, next := log.Since(s.search.next)
+		if next == 0 {
+			return
+		}
+		s.search.next = next
+		for _, from := range entries {
+			s.searchEntry(d.head, from)
+		}
+	}
+	s.search.stage = searched
+	for host, n := range s.hosts {
+		n.unknown = n.compared != nil && n.anyUncompared(d.head, host)
+	}
+}
+
+func (s *salvage) searchEntry(head *ledger.Ledger, from consensus.CutEntry) {
+	var e entry.Entry
+	if e.Parse(from.Data) != nil || e.Term != from.Term {
+		return
+	}
+	for _, l := range e.Landings {
+		if n := s.hosts[string(l.Host)]; n == nil || n.compared == nil || l.Count == 0 {
+			continue
+		}
+		if b := landedBatch(l.Wire(), &wire.Entry{Clues: e.Clues}); b != nil {
+			s.noteNewcomers(head.Producer(event.Producer{Host: string(l.Host), Epoch: l.Epoch}), b)
+		}
 	}
 }
 
 // beforeRepeat is how many of a batch's events come before the first of which a retry may have landed.
 func (s *salvage) beforeRepeat(host string, b *batch) int {
-	if n := s.hosts[host]; n != nil && len(n.keys) > 0 {
+	switch n := s.hosts[host]; {
+	case !n.exist:
+	case n.unknown:
+		return 0
+	default:
 		for _, k := range keysOf(b) {
-			if !k.onlyKept && n.keys[k.hash] {
+			if !k.onlyKept && n.sought[k.hash] {
 				return int(k.seq - event.Seq(b.FirstSeq))
 			}
 		}

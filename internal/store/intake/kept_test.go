@@ -11,9 +11,9 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-// keptAfter keeps two renews of t's sandbox s, which have no ids. The host's next journal lands a renew with an id,
-// when the leader already watches so many keys. It returns how many kept events land after the loss of their epoch.
-func keptAfter(t *testing.T, tenant, sandbox string, watched int) uint64 {
+// keptAfter keeps two renews of t's sandbox s, which have no ids. The host's next journal lands a renew with an id.
+// It returns how many kept events land after the loss of their epoch.
+func keptAfter(t *testing.T, tenant, sandbox string) uint64 {
 	r := newRig(t)
 	h := r.enrol("h")
 	saved := r.now.Wall
@@ -22,37 +22,73 @@ func keptAfter(t *testing.T, tenant, sandbox string, watched int) uint64 {
 	r.settle()
 	kept := r.follower.applied.Producer(h.id).Runs.Tip()
 	goBack(true)
-	r.leader.tenure.salvage.keys += watched
 
 	next := r.connect(newHello("h", "next"))
 	var events event.Builder
 	events.Add(&event.Event{Type: event.Renew, ID: "fresh", Tenant: tenant, Sandbox: sandbox, Time: r.now.Wall})
-	next.up(&wire.Up{Batch: &wire.Batch{
-		FirstSeq: 1, Count: 1, SumBefore: uint64(next.sum), Sum: uint64(next.sum.After(1, events.Fingerprints(nil))),
-		Block: block.Append(nil, &events.Columns), Bound: int64(r.now.Wall),
-	}})
-	r.settle()
-	next.wantLanded(1)
+	next.sendAll(&events)
 	r.check(r.declareLost(h))
 	r.run(time.Second)
 	return uint64(r.follower.applied.Landed("h")[kept].Count())
 }
 
 func TestP1KeptEventsLandThoughAnotherTenantHasASandboxOfTheirName(t *testing.T) {
-	if got := keptAfter(t, "another", "s", 0); got != 2 {
+	if got := keptAfter(t, "another", "s"); got != 2 {
 		t.Errorf("%d of 2 kept events land", got)
 	}
-	if got := keptAfter(t, "t", "s", 0); got != 0 {
+	if got := keptAfter(t, "t", "another"); got != 2 {
+		t.Errorf("after another sandbox's event, %d of 2 kept events land", got)
+	}
+	if got := keptAfter(t, "t", "s"); got != 0 {
 		t.Errorf("%d kept events land after what may be a retry of one", got)
 	}
 }
 
+// A search has room for one batch's keys, and the host's next journal lands far more. The last may be a retry.
 func TestP1KeptEventsLandThoughTheirHostHasBeenBusy(t *testing.T) {
-	if got := keptAfter(t, "t", "another", 0); got != 2 {
-		t.Fatalf("on a quiet host, %d of 2 kept events land", got)
+	const kept, busy = 6, 1000
+	for retried := range event.Time(kept + 1) {
+		r := newRig(t)
+		h := r.enrol("h")
+		saved := r.now.Wall
+		goBack := r.damaged(func() { h.send(saved, saved) })
+		for i := event.Time(0); i < kept; i += 2 {
+			h.send(saved, saved+1+i, saved+2+i)
+			r.settle()
+		}
+		run := r.follower.applied.Producer(h.id).Runs.Tip()
+		goBack(true)
+		r.leader.tenure.salvage.mostKeys = 1
+
+		next := r.connect(newHello("h", "next"))
+		var events event.Builder
+		for i := range event.Time(busy) {
+			events.Add(&event.Event{Type: event.Renew, Tenant: "t", Sandbox: "s", Time: r.now.Wall + i})
+		}
+		events.Add(&event.Event{Type: event.Renew, Tenant: "t", Sandbox: "s", Time: r.now.Wall + busy, ReportedTime: saved + 1 + retried})
+		next.sendAll(&events)
+		r.check(r.declareLost(h))
+		r.run(5 * time.Second)
+		if got := r.follower.applied.Landed("h")[run].Count(); got != event.Seq(retried) {
+			t.Errorf("%d kept events land, and %d come before any that was retried", got, retried)
+		}
 	}
+}
+
+// sendAll lands a journal's first events.
+func (h *host) sendAll(events *event.Builder) {
+	h.up(&wire.Up{Batch: &wire.Batch{
+		FirstSeq: 1, Count: uint32(events.Len()), SumBefore: uint64(h.sum), Sum: uint64(h.sum.After(1, events.Fingerprints(nil))),
+		Block: block.Append(nil, &events.Columns), Bound: int64(h.rig.now.Wall),
+	}})
+	h.rig.settle()
+	h.wantLanded(event.Seq(events.Len()))
+}
+
+// The leader cannot tell an event with no id from one that release 0.2 landed with a local id.
+func TestP1KeptEventsWithNoIDsLandThoughTheirSandboxHasRenewed(t *testing.T) {
 	var wrong error
-	if got := keptAfter(t, "t", "another", maxWatchedKeys); got != 2 {
+	if got := keptAfter(t, "t", "s"); got != 2 {
 		wrong = fmt.Errorf("%d of 2 kept events land", got)
 	}
 	testkit.KnownBug(t, 342, wrong)

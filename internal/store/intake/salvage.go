@@ -25,7 +25,7 @@ import (
 //  1. No event lands before an earlier one of its host that a journal may yet send. So a host stops at its
 //     first event that the damage took, and all that lands before a loss has the epoch and seq that it had.
 //  2. An event is kept until it has landed. If its epoch is declared lost first, it lands under a new one, as
-//     a damaged journal's do.
+//     a damaged journal's do. The ledger lists the kept events, so whichever replica leads then waits for them.
 //
 // Each step is judged by the ledger, so a new tenure can begin them again.
 
@@ -36,23 +36,30 @@ const reviewEvery = 100 * time.Millisecond
 type salvage struct {
 	epochs     []*salvaged // by host and epoch, until nothing is left to do for them
 	byID       map[event.Producer]*salvaged
-	hosts      map[string]*newcomers // those that have any
-	keys       int                   // of them all
+	hosts      map[string]*newcomers // of those epochs
 	passing    bool
+	search     search
+	mostKeys   int // in one search
 	reviewedAt time.Duration
 }
 
 type salvaged struct {
 	*wire.GivenUpEpoch
-	table    runs.Table
-	saved    runs.Ranges
-	producer *ledger.Producer
+	keptEvents
 	earlier  *salvaged        // of the same host
 	branch   *ledger.Producer // takes over when the producer is lost
 	rest     runs.Ranges      // the events of the branch
 	due      bool             // in this pass
 	began    event.Seq        // what had landed before it
 	readable event.Seq        // a pass could not land the event after this
+	sought   event.Seq        // the last whose retries the search looks for
+}
+
+// keptEvents is those of one epoch, by the names and seqs that they had.
+type keptEvents struct {
+	table    runs.Table
+	saved    runs.Ranges
+	producer *ledger.Producer
 }
 
 // stepFirstPass reports whether it has taken a step, which needs an entry of its own.
@@ -79,37 +86,26 @@ func (c *Core) stepKept(d *draft, note []byte, parts consensus.Salvage) bool {
 	case parts == nil:
 		return false
 	case s == nil:
-		s = c.loadSalvage(d, note)
-		for _, e := range s.epochs { // another leader may have taken the declaration
-			if p := e.producer; p.State == wire.State_STATE_LOST && d.head.Watermark() <= p.Bound {
-				c.branchOff(d, p)
-			}
-		}
-		return true
+		c.loadSalvage(d, note)
 	case s.passing:
 		return c.stepPass(d, s, parts)
+	case s.search.stage == reading:
+		c.stepSearch(d, s, parts)
 	case d.now.Boot-s.reviewedAt >= reviewEvery:
 		s.reviewedAt = d.now.Boot
 		if s.passing = c.markDue(s); !s.passing {
-			c.release(s, parts)
+			return c.release(d, s, parts)
 		}
 	}
 	return false
 }
 
 func (c *Core) loadSalvage(d *draft, note []byte) *salvage {
-	s := &salvage{byID: map[event.Producer]*salvaged{}, hosts: map[string]*newcomers{}}
+	s := &salvage{byID: map[event.Producer]*salvaged{}, hosts: map[string]*newcomers{}, mostKeys: maxWatchedKeys}
 	for _, known := range givenUpIn(note) {
 		if p := d.head.Producer(producerOf(known.Enrolled)); known.Naming != nil && p != nil {
-			e := &salvaged{GivenUpEpoch: known, table: tableOf(known.Naming), saved: runs.RangesOf(known.Saved), producer: p, readable: runs.End}
-			if p.State == wire.State_STATE_LOST {
-				e.rest = e.unlanded()
-				for _, other := range d.head.Epochs(p.Host) {
-					if bytes.Equal(other.Enrolled.JournalId, e.branchID()) {
-						e.branch = other
-					}
-				}
-			}
+			e := &salvaged{GivenUpEpoch: known, keptEvents: keptEvents{tableOf(known.Naming), runs.RangesOf(known.Saved), p}, readable: runs.End}
+			e.findBranch(d.head)
 			s.byID[p.Producer] = e
 		}
 	}
@@ -125,38 +121,75 @@ func (c *Core) loadSalvage(d *draft, note []byte) *salvage {
 }
 
 // shared is the last event that the ledger calls by the name that it had. A copy of the journal may have renamed the rest.
-func (e *salvaged) shared() event.Seq { return e.table.Shared(e.producer.Runs) }
+func (e keptEvents) shared() event.Seq { return e.table.Shared(e.producer.Runs) }
 
 // unlanded is the kept events that have not landed under their own epoch.
-func (e *salvaged) unlanded() runs.Ranges {
+func (e keptEvents) unlanded() runs.Ranges {
 	return e.saved.Without(runs.Between(0, min(e.producer.Seq, e.shared())))
 }
 
-func (e *salvaged) branchID() []byte {
-	return fmt.Appendf(nil, "salvage %d %d", e.producer.Epoch, e.producer.Seq)
+const branchPrefix = "salvage "
+
+func (e keptEvents) branchID() []byte {
+	return fmt.Appendf(nil, "%s%d %d", branchPrefix, e.producer.Epoch, e.producer.Seq)
 }
 
-// branchOff comes with the loss of p. It enrols an epoch that holds the watermark for the kept events.
-func (c *Core) branchOff(d *draft, p *ledger.Producer) {
-	if c.tenure.salvage == nil {
-		return
-	}
-	e := c.tenure.salvage.byID[p.Producer]
-	if e == nil || e.branch != nil {
+// findBranch follows the loss of e's epoch.
+func (e *salvaged) findBranch(head *ledger.Ledger) {
+	if e.producer.State != wire.State_STATE_LOST {
 		return
 	}
 	e.rest, e.due, e.readable = e.unlanded(), false, runs.End
-	owes := e.table.Names(e.rest).Without(d.head.Landed(p.Host))
+	for _, other := range head.Epochs(e.producer.Host) {
+		// An earlier recovery may have listed other events.
+		if bytes.Equal(other.Enrolled.JournalId, e.branchID()) && slices.Equal(other.Runs, e.table.Select(e.rest, 0)) {
+			e.branch = other
+		}
+	}
+}
+
+// listKept has the ledger list the events that a pass has left.
+func (s *salvage) listKept(d *draft) (changed bool) {
+	list := new(wire.Kept)
+	for _, e := range s.epochs {
+		if p, seqs := e.producer, e.unlanded(); !p.Left() && len(seqs) > 0 {
+			names := e.table.From(min(p.Seq, e.shared()))
+			list.Epochs = append(list.Epochs, &wire.KeptEpoch{Host: p.Host, Epoch: uint32(p.Epoch), Runs: names.Wire(), Seqs: seqs.Wire()})
+		}
+	}
+	if changed = !proto.Equal(list, &wire.Kept{Epochs: d.head.Kept()}); changed {
+		must(d.control(&wire.Control{Change: &wire.Control_Kept{Kept: list}}))
+	}
+	return changed
+}
+
+// branchOff comes with the loss of p, on any leader. It enrols an epoch that holds the watermark for the kept events.
+func (c *Core) branchOff(d *draft, p *ledger.Producer) {
+	at := slices.IndexFunc(d.head.Kept(), func(k *wire.KeptEpoch) bool { return k.Host == p.Host && event.Epoch(k.Epoch) == p.Epoch })
+	if at < 0 || c.isPastRecovery(p) {
+		return
+	}
+	listed := d.head.Kept()[at]
+	kept := keptEvents{tableOf(&wire.Naming{Runs: listed.Runs}), runs.RangesOf(listed.Seqs), p}
+	rest := kept.unlanded()
+	owes := kept.table.Names(rest).Without(d.head.Landed(p.Host))
 	if delete(owes, runs.Repeats); len(owes) == 0 {
 		return
 	}
-	var err error
-	e.branch, err = d.enrol(&wire.Notice{
-		Kind: wire.NoticeKind_NOTICE_ENROLLED, Host: p.Host, Epoch: uint32(c.epochAbove(d.head, p.Host, 0)), JournalId: e.branchID(), Floor: int64(p.Bound),
-		Branch: &wire.Branch{Epoch: uint32(p.Epoch), Seq: uint64(e.rest[0].After)},
-		Naming: &wire.Naming{Runs: e.table.Select(e.rest, 0).Wire(), Closed: true, Owes: owes.Wire(), MaxSkewMs: p.MaxSkewMS},
+	_, err := d.enrol(&wire.Notice{
+		Kind: wire.NoticeKind_NOTICE_ENROLLED, Host: p.Host, Epoch: uint32(c.epochAbove(d.head, p.Host, 0)), JournalId: kept.branchID(), Floor: int64(p.Bound),
+		Branch: &wire.Branch{Epoch: uint32(p.Epoch), Seq: uint64(rest[0].After)},
+		Naming: &wire.Naming{Runs: kept.table.Select(rest, 0).Wire(), Closed: true, Owes: owes.Wire(), MaxSkewMs: p.MaxSkewMS},
 	})
 	must(err)
+	if s := c.tenure.salvage; s != nil && s.byID[p.Producer] != nil {
+		s.byID[p.Producer].findBranch(d.head)
+	}
+}
+
+// awaitsKept reports whether p, which may be nil, is such an epoch.
+func awaitsKept(p *ledger.Producer) bool {
+	return p != nil && p.Closed && bytes.HasPrefix(p.Enrolled.JournalId, []byte(branchPrefix))
 }
 
 // next returns the epoch under which kept events may land now, and those events by the seqs that they had.
@@ -211,13 +244,15 @@ func (c *Core) mustWait(e *salvaged) bool {
 	return false
 }
 
-// hasMovedOn reports whether p has left, or its bound is past all that was saved before the recovery.
-func (c *Core) hasMovedOn(p *ledger.Producer) bool {
-	return p.Left() || p.Bound > max(c.id.Began, c.id.Published).Add(leadOf(p))
+func (c *Core) hasMovedOn(p *ledger.Producer) bool { return p.Left() || c.isPastRecovery(p) }
+
+// isPastRecovery reports whether p's bound is past all that was saved before the recovery.
+func (c *Core) isPastRecovery(p *ledger.Producer) bool {
+	return p.Bound > max(c.id.Began, c.id.Published).Add(leadOf(p))
 }
 
-// release gives up the parts if no epoch can have a use for them.
-func (c *Core) release(s *salvage, parts consensus.Salvage) {
+// release gives up the parts if no epoch can have a use for them. It reports whether that has added to the entry.
+func (c *Core) release(d *draft, s *salvage, parts consensus.Salvage) bool {
 	s.epochs = slices.DeleteFunc(s.epochs, func(e *salvaged) bool {
 		if e.branch != nil {
 			return e.branch.Left()
@@ -228,16 +263,13 @@ func (c *Core) release(s *salvage, parts consensus.Salvage) {
 	for _, e := range s.epochs {
 		needed[e.producer.Host] = true
 	}
-	for host := range s.hosts {
-		if !needed[host] {
-			s.abandon(host)
-		}
-	}
+	maps.DeleteFunc(s.hosts, func(host string, _ *newcomers) bool { return !needed[host] })
 	if len(s.epochs) > 0 {
 		parts.Keep()
-	} else {
-		parts.Done()
+		return false
 	}
+	parts.Done()
+	return s.listKept(d)
 }
 
 // stepPass reports whether it has taken a step.
@@ -246,7 +278,8 @@ func (c *Core) stepPass(d *draft, s *salvage, parts consensus.Salvage) bool {
 		data, more := parts.Next()
 		if !more {
 			c.endPass(d, s)
-			c.release(s, parts)
+			c.release(d, s, parts)
+			s.listKept(d)
 			return true
 		}
 		if data == nil {
@@ -255,7 +288,7 @@ func (c *Core) stepPass(d *draft, s *salvage, parts consensus.Salvage) bool {
 		var part wire.Entry
 		must(proto.Unmarshal(data, &part))
 		for _, b := range part.Batches {
-			if e := s.byID[event.Producer{Host: b.Host, Epoch: event.Epoch(b.Epoch)}]; e != nil && e.due {
+			if e := s.byID[event.Producer{Host: b.Host, Epoch: event.Epoch(b.Epoch)}]; e != nil && e.due && !c.awaitsSearch(s, e, b, &part) {
 				c.landAgain(d, e, b, &part)
 			}
 		}
@@ -344,7 +377,7 @@ func (c *Core) mayEnd(e *salvaged) bool { return e.complete() && !c.attended(e.p
 func (c *Core) endPass(d *draft, s *salvage) {
 	s.passing = false
 	for _, e := range s.epochs {
-		if p, events := c.next(e); e.due && len(events) > 0 && p.Seq == e.began {
+		if p, events := c.next(e); e.due && !s.hosts[p.Host].waits && len(events) > 0 && p.Seq == e.began {
 			e.readable = events[0].After
 		}
 		switch p := e.producer; {
@@ -358,6 +391,7 @@ func (c *Core) endPass(d *draft, s *salvage) {
 	for _, e := range s.epochs {
 		c.retireSettled(d, e.producer.Host)
 	}
+	s.advanceSearch(d)
 }
 
 func (d *draft) name(p *ledger.Producer, n *wire.Naming) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -165,12 +166,16 @@ func TestKeptEventsAreReleasedOnceAnImageHasTakenTheirEpochPastThem(t *testing.T
 	}
 }
 
-// The host's next journal lands an event while two are kept. The leader sees that, or is new since.
+// The host's next journal lands an event while two are kept. The leader sees that, or is new since,
+// and may be unable to read that entry.
 func TestP1NoKeptEventLandsAfterItsRetry(t *testing.T) {
 	for _, c := range []struct {
-		retry, watched bool
-		want           uint64
-	}{{true, true, 1}, {true, false, 0}, {false, true, 2}} {
+		retry, watched, unreadable bool
+		want                       uint64
+	}{
+		{retry: true, watched: true, want: 1}, {retry: true, want: 1}, {retry: true, unreadable: true, want: 0},
+		{watched: true, want: 2}, {want: 2},
+	} {
 		r := newRig(t)
 		h := r.enrol("h")
 		saved := r.now.Wall
@@ -192,6 +197,9 @@ func TestP1NoKeptEventLandsAfterItsRetry(t *testing.T) {
 			Block: block.Append(nil, &events.Columns), Bound: int64(r.now.Wall),
 		}})
 		r.settle()
+		if c.unreadable {
+			r.unreadable = len(r.log)
+		}
 		if next.wantLanded(1); !c.watched {
 			r.failOver()
 			r.run(10 * time.Second)
@@ -276,9 +284,31 @@ func TestP1EventsAfterAHoleOutliveALongAbsenceOfTheSurvivor(t *testing.T) {
 	if got := landedAfter(false); len(got) != 2 {
 		t.Fatalf("while the watermark stands, %v have landed", got)
 	}
-	var wrong error
 	if got := landedAfter(true); len(got) != 2 {
-		wrong = fmt.Errorf("of two intact events, %d have landed", len(got))
+		t.Errorf("of two intact events, %d have landed", len(got))
 	}
-	testkit.KnownBug(t, 306, wrong)
+}
+
+// The declaration that covers the hole does not cover the kept events, which takes one more.
+func TestP6KeptEventsHoldTheWatermarkUntilTheyAreDeclaredLostToo(t *testing.T) {
+	r := newRig(t)
+	h := r.enrol("h")
+	saved := r.now.Wall
+	goBack := r.damaged(func() { h.send(saved, saved) })
+	h.send(saved, saved, saved)
+	r.settle()
+	goBack(true)
+	r.parts = nil // the survivor is destroyed
+	r.failOver()
+	r.run(10 * time.Second)
+	r.check(r.declareLost(h))
+	r.run(time.Minute)
+	w := r.watermark()
+	if w.Watermark > saved || len(w.HeldBy) != 1 || !strings.HasPrefix(w.HeldBy[0].Remedy, startSurvivor) {
+		t.Fatalf("with events kept at %v, the watermark is %+v", saved, w)
+	}
+	r.check(r.declareLost(&host{id: w.HeldBy[0].Producer}))
+	if r.run(time.Second); r.watermark().Watermark <= saved {
+		t.Error("the watermark stays")
+	}
 }

@@ -60,6 +60,7 @@ type Ledger struct {
 	marks       []*wire.LedgerMark
 	bills       Bills
 	billParts   []*wire.Bills // as they came
+	kept        *wire.Kept
 }
 
 // New returns the ledger of a cell with no entries.
@@ -92,6 +93,9 @@ func (l *Ledger) Readers() []*wire.ReaderPosition {
 // DroppedBy names the biller that has dropped the cell, which then enrols nobody. It is empty if none has.
 func (l *Ledger) DroppedBy() string { return l.droppedBy }
 
+// Kept returns the epochs of which a recovery's survivor keeps events. The caller must not change them.
+func (l *Ledger) Kept() []*wire.KeptEpoch { return l.kept.GetEpochs() }
+
 // Control makes a change that readers do not see.
 func (l *Ledger) Control(c *wire.Control) error {
 	switch change := c.Change.(type) {
@@ -117,6 +121,8 @@ func (l *Ledger) Control(c *wire.Control) error {
 		l.forgetGrants()
 	case *wire.Control_Bills:
 		l.takeBills(change.Bills)
+	case *wire.Control_Kept:
+		l.kept = change.Kept
 	case *wire.Control_ConfirmRecovery:
 		l.setUnconfirmed(false)
 	default:
