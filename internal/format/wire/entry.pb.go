@@ -110,7 +110,9 @@ type Entry struct {
 	// For the batches that have any. They are not in Landing, of which a packed segment keeps no other field.
 	Clues []*LandingClues `protobuf:"bytes,19,rep,name=clues,proto3" json:"clues,omitempty"`
 	// Never stored. For a reader that wants few events, what the batches left out add to each window.
-	LeftOut       []*Window `protobuf:"bytes,20,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	LeftOut []*Window `protobuf:"bytes,20,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	// The clues have every local id of the batches. Release 0.2 gave none.
+	AllKeyed      bool `protobuf:"varint,21,opt,name=all_keyed,json=allKeyed,proto3" json:"all_keyed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +278,13 @@ func (x *Entry) GetLeftOut() []*Window {
 		return x.LeftOut
 	}
 	return nil
+}
+
+func (x *Entry) GetAllKeyed() bool {
+	if x != nil {
+		return x.AllKeyed
+	}
+	return false
 }
 
 // Landing is a run of one producer's events, which may be empty, and its bound after them.
@@ -1855,7 +1864,7 @@ var File_entry_proto protoreflect.FileDescriptor
 
 const file_entry_proto_rawDesc = "" +
 	"\n" +
-	"\ventry.proto\x12\bplimsoll\x1a\fgrants.proto\"\xdf\x05\n" +
+	"\ventry.proto\x12\bplimsoll\x1a\fgrants.proto\"\xfc\x05\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
@@ -1878,7 +1887,8 @@ const file_entry_proto_rawDesc = "" +
 	"\x06grants\x18\x11 \x03(\v2\x15.plimsoll.GrantChangeR\x06grants\x12(\n" +
 	"\x06forced\x18\x12 \x03(\v2\x10.plimsoll.NoticeR\x06forced\x12,\n" +
 	"\x05clues\x18\x13 \x03(\v2\x16.plimsoll.LandingCluesR\x05clues\x12+\n" +
-	"\bleft_out\x18\x14 \x03(\v2\x10.plimsoll.WindowR\aleftOut\"\xa4\x01\n" +
+	"\bleft_out\x18\x14 \x03(\v2\x10.plimsoll.WindowR\aleftOut\x12\x1b\n" +
+	"\tall_keyed\x18\x15 \x01(\bR\ballKeyed\"\xa4\x01\n" +
 	"\aLanding\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1b\n" +

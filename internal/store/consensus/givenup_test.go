@@ -98,6 +98,34 @@ func TestP1ASurvivorKeepsItsPartsAndTheLeadUntilTheyAreNotNeeded(t *testing.T) {
 	}
 }
 
+// One entry of the new life is damaged, with no peer to repair it.
+func TestASurvivorIsGivenAllTheReadableEntriesSinceItsRecovery(t *testing.T) {
+	c, n, awaited := survives(t, 0)
+	n.salvages, n.keepsParts = true, true
+	n.findsRot(awaited + 5)
+	kept := n.recovers()
+	c.until("entries of the new life", func() bool { return n.keeping() && n.applied.Index > kept+50 })
+	c.idle = true
+	c.runFor(time.Second)
+	want := n.appsEntries(kept + 1)
+	n.rots(want[10])
+	want = slices.Delete(want, 10, 11)
+
+	var got []uint64
+	var from uint64
+	c.until("the end of the log", func() bool {
+		entries, next := n.partsIf(true).Since(from)
+		for _, e := range entries {
+			got = append(got, binary.BigEndian.Uint64(e.Data))
+		}
+		from = max(from, next)
+		return from > n.applied.Index
+	})
+	if !slices.Equal(got, want) {
+		t.Errorf("it is given %v, want %v", got, want)
+	}
+}
+
 // The disk fails at each call in turn, and the recovery is given again if it had not begun.
 func TestP1ASurvivorThatDiesAsItGoesBackSalvagesAllTheSame(t *testing.T) {
 	for calls := 1; ; calls += 3 {

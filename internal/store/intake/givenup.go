@@ -53,7 +53,7 @@ func (c *Core) GiveUp(earlier []byte) func(iter.Seq[consensus.CutEntry], func([]
 			}
 			var part wire.Entry
 			must(proto.Unmarshal(e.Data, &part))
-			cut.keepAll(part.Batches, part.Clues, inherited)
+			cut.keepAll(part.Batches, &part, inherited)
 		}
 		cut.savePart() // even an empty one, as epochs may have left with no more events
 		for id, e := range cut.epochs {
@@ -102,7 +102,7 @@ func (cut *cutOff) take(from consensus.CutEntry) {
 			batches = append(batches, b.Wire())
 		}
 	}
-	cut.keepAll(batches, e.Clues, nil)
+	cut.keepAll(batches, &e.Entry, nil)
 	if !from.Applied {
 		cut.follow(e)
 	}
@@ -175,10 +175,17 @@ func (cut *cutOff) leave(id event.Producer, last *wire.Departure, state wire.Sta
 	}
 }
 
-// keepAll keeps the batches of some epochs, or of all if only is nil.
-func (cut *cutOff) keepAll(batches []*wire.Landing, all []*wire.LandingClues, only map[event.Producer]bool) {
+// keepAll keeps the batches that an entry has of some epochs, or of all if only is nil.
+func (cut *cutOff) keepAll(batches []*wire.Landing, from *wire.Entry, only map[event.Producer]bool) {
+	if len(batches) == 0 {
+		return
+	}
+	if cut.part.AllKeyed != from.AllKeyed && len(cut.part.Batches) > 0 {
+		cut.savePart()
+	}
+	cut.part.AllKeyed = from.AllKeyed
 	clues := map[landingAt]*wire.LandingClues{}
-	for _, c := range all {
+	for _, c := range from.Clues {
 		clues[landingAt{event.Producer{Host: c.Host, Epoch: event.Epoch(c.Epoch)}, event.Seq(c.FirstSeq)}] = c
 	}
 	for _, b := range batches {

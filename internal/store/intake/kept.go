@@ -108,7 +108,7 @@ func (c *Core) awaitsSearch(s *salvage, e *salvaged, old *wire.Landing, part *wi
 	}
 	if b := landedBatch(old, part); b != nil {
 		for _, k := range keysOf(b) {
-			if !k.onlyKept {
+			if !k.onlyKept && (!k.onlySought || !part.AllKeyed) { // or the event is known to have no id
 				n.sought[k.hash] = false
 			}
 		}

@@ -1,19 +1,17 @@
 package intake
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-// keptAfter keeps two renews of t's sandbox s, which have no ids. The host's next journal lands a renew with an id.
+// keptAfter keeps two renews of t's sandbox s, with no ids in the log. The host's next journal lands a renew with an id.
 // It returns how many kept events land after the loss of their epoch.
-func keptAfter(t *testing.T, tenant, sandbox string) uint64 {
+func keptAfter(t *testing.T, tenant, sandbox string, allKeyed bool) uint64 {
 	r := newRig(t)
 	h := r.enrol("h")
 	saved := r.now.Wall
@@ -21,6 +19,9 @@ func keptAfter(t *testing.T, tenant, sandbox string) uint64 {
 	h.send(saved, saved+1, saved+2)
 	r.settle()
 	kept := r.follower.applied.Producer(h.id).Runs.Tip()
+	for _, e := range r.log {
+		e.AllKeyed = e.AllKeyed && allKeyed
+	}
 	goBack(true)
 
 	next := r.connect(newHello("h", "next"))
@@ -32,14 +33,15 @@ func keptAfter(t *testing.T, tenant, sandbox string) uint64 {
 	return uint64(r.follower.applied.Landed("h")[kept].Count())
 }
 
+// Release 0.2 landed them, so they may have local ids.
 func TestP1KeptEventsLandThoughAnotherTenantHasASandboxOfTheirName(t *testing.T) {
-	if got := keptAfter(t, "another", "s"); got != 2 {
+	if got := keptAfter(t, "another", "s", false); got != 2 {
 		t.Errorf("%d of 2 kept events land", got)
 	}
-	if got := keptAfter(t, "t", "another"); got != 2 {
+	if got := keptAfter(t, "t", "another", false); got != 2 {
 		t.Errorf("after another sandbox's event, %d of 2 kept events land", got)
 	}
-	if got := keptAfter(t, "t", "s"); got != 0 {
+	if got := keptAfter(t, "t", "s", false); got != 0 {
 		t.Errorf("%d kept events land after what may be a retry of one", got)
 	}
 }
@@ -85,11 +87,8 @@ func (h *host) sendAll(events *event.Builder) {
 	h.wantLanded(event.Seq(events.Len()))
 }
 
-// The leader cannot tell an event with no id from one that release 0.2 landed with a local id.
 func TestP1KeptEventsWithNoIDsLandThoughTheirSandboxHasRenewed(t *testing.T) {
-	var wrong error
-	if got := keptAfter(t, "t", "s"); got != 2 {
-		wrong = fmt.Errorf("%d of 2 kept events land", got)
+	if got := keptAfter(t, "t", "s", true); got != 2 {
+		t.Errorf("%d of 2 kept events land", got)
 	}
-	testkit.KnownBug(t, 342, wrong)
 }

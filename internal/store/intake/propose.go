@@ -209,7 +209,7 @@ func (c *Core) take(d *draft, s *Session) {
 		landing := entry.Landing{Host: []byte(p.Host), Epoch: p.Epoch, Bound: max(event.Time(b.Bound), p.Bound)}
 		if b.Count > 0 {
 			landing.FirstSeq, landing.Count = event.Seq(b.FirstSeq), b.Count
-			landing.Sum, landing.Block = event.Sum(b.Sum), b.Block
+			landing.Sum, landing.Block, d.entry.AllKeyed = event.Sum(b.Sum), b.Block, true
 		}
 		must(d.head.Land(&landing))
 		if b.Count > 0 && len(b.CopiedTo) > 0 {

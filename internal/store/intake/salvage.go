@@ -335,7 +335,7 @@ func (c *Core) landAgain(d *draft, e *salvaged, old *wire.Landing, part *wire.En
 	if d.head.Land(&landing) != nil {
 		return
 	}
-	d.entry.Batches = append(d.entry.Batches, landing.Wire())
+	d.entry.Batches, d.entry.AllKeyed = append(d.entry.Batches, landing.Wire()), part.AllKeyed // it has no other part's
 	d.addClues(p, b)
 	c.warnRivals(p, b)
 	for _, w := range b.windows {
