@@ -14,9 +14,9 @@
 
 **Cost.** The copy takes its space for longer, and is read once more for each round of declarations. A survivor that restarts meanwhile causes one more change of leader. Replicas' hellos and the survivor's note have new fields.
 
-**What is left.** The kept events are on one disk. If that is away from the declaration until the watermark has moved on, the declared loss covers them too.
+**Second fix.** The kept events were known only to the survivor. If it was away from the declaration until the watermark moved on, the loss covered them too. Each pass now lists them in the ledger, by name, so any leader enrols the new epoch with the loss. That holds the watermark until the survivor is back, and its remedy says so. The cost is a new control and a field of the ledger's checkpoint, and a second declaration if the survivor is gone for good. The record of the host's other events has since [given way to a search of the log](bug-342-kept-events-given-up-with-no-retry.md).
 
 **Tests.** `TestP2NoSalvagedEventOvertakesOneThatItsJournalSends` and `TestP1EventsAfterAHoleOutliveTheLossOfTheirEpoch` fail without the fix. `TestP1ASurvivorKeepsItsPartsAndTheLeadUntilTheyAreNotNeeded` covers the replicas' side. `TestP1DamageOnASurvivorTakesOnlyItsOwnEvents` asked for the wrong order: it now wants the same names after the declaration, and only the first before it. The tester's script passes, also with `adopt`.
 `TestP1WithADamagedSurvivor` is the simulation with a recovery from a damaged log, and `TestSeedsSalvageAndKeepEvents` checks that it reaches both passes.
 
-**Still open.** `TestP1EventsAfterAHoleOutliveALongAbsenceOfTheSurvivor` shows what is left. No fix has been tried. One was considered: the first pass could enrol a debt for the kept events, which every leader would wait for. But a debt's branch also makes its host count as forked, and kept events that are given up would need a second declaration.
+`TestP1EventsAfterAHoleOutliveALongAbsenceOfTheSurvivor` failed until the second fix. `TestP6KeptEventsHoldTheWatermarkUntilTheyAreDeclaredLostToo` has a survivor that never returns.
