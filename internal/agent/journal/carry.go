@@ -49,7 +49,7 @@ func (j *Journal) carry(next State) error {
 	}
 	for _, s := range j.segments { // what is borrowed must outlast the process, and the new epoch moves its events again
 		if s.unwritten != nil {
-			s.unwritten, s.index, j.spells.progress = nil, nil, nil
+			s.unwritten, s.index, s.outline, j.spells.progress = nil, nil, nil, nil
 		}
 	}
 	return j.carryOn(next, &loan{j, next.Enrolment.Plan, next.Enrolment.Parent, next.EnrolFloor, nil})

@@ -44,7 +44,7 @@ func (r *Recall) dropEarlierRepeats() error {
 	defer w.release()
 	return r.eachUnsent(func(view *Journal, events runs.Ranges) error {
 		epoch := view.state.Epoch
-		if err := view.walkAmong(events, func(from *record, c *event.Columns) error {
+		if err := r.walkForRepeats(view, events, func(from *record, c *event.Columns) error {
 			if c == nil || !r.hasUnindexed() {
 				return nil
 			}

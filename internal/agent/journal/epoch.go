@@ -38,7 +38,7 @@ func (j *Journal) Prepare(next *Enrolment) (err error) {
 	if j.failed != nil {
 		return j.failed
 	}
-	next.Parent, next.Saved = j.state.Epoch, j.Saved()
+	next.Parent, next.Saved, j.surveyed = j.state.Epoch, j.Saved(), survey{}
 	if next.JournalID, err = j.newID(); err != nil {
 		return err
 	}
@@ -151,12 +151,12 @@ func (j *Journal) rememberedPast() []Past {
 func (j *Journal) View(p Past) *Journal {
 	v := &Journal{opt: j.opt, timekeeper: j.timekeeper, progress: progress{reached: p.Landed.Seq}}
 	v.history = history{&v.eventLog, &v.progress}
-	v.eventLog = eventLog{segmentDir: j.segmentDir, segments: []*segment{{epoch: p.Epoch}}}
+	v.eventLog = eventLog{segmentDir: j.segmentDir, segments: []*segment{{epoch: p.Epoch}}, step: j.step}
 	v.state = State{Host: j.state.Host, CellID: j.state.CellID, Epoch: p.Epoch, Enrolment: p.Enrolment, EnrolFloor: p.EnrolFloor}
 	for _, s := range j.segments[:j.current] {
 		if s.epoch == p.Epoch && s.start.Seq < p.Saved.Seq {
 			v.active().end = s.start
-			v.segments = append(v.segments, &segment{epoch: s.epoch, start: s.start, end: s.end, bytes: s.bytes, loan: s.loan})
+			v.segments = append(v.segments, &segment{epoch: s.epoch, start: s.start, end: s.end, bytes: s.bytes, loan: s.loan, outline: s.outlined()})
 		}
 	}
 	if last := v.active(); last.end.Seq < p.Saved.Seq {

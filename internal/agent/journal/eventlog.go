@@ -19,6 +19,7 @@ type eventLog struct {
 	owed     owed
 	made     made
 	surveyed survey // if one is under way
+	step     *stint
 }
 
 // Saved is the position after the last synced event.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -24,20 +25,22 @@ type outageStop struct {
 // outageStops has those of each sandbox.
 type outageStops map[running.Name][]*outageStop
 
-// findOutageStops walks the events that have never been seen to land.
-func (r *Recall) findOutageStops() (outageStops, error) {
-	j, stops := r.j, outageStops{}
+// FindOutageStops walks the events that have never been seen to land, in steps. It comes before the first Take.
+func (r *Recall) FindOutageStops() error {
+	j, stops, outlived := r.j, r.stops, r.outlived
 	if len(j.sandboxes.downs) == 0 {
-		return stops, nil
+		return nil
 	}
-	outlived := map[running.Name]event.Time{} // an event can show that its sandbox ran for longer than the journal
-	after := max(r.base, j.reached)
-	return stops, j.walkFrom(after, func(saved *record, c *event.Columns) error {
+	after := max(r.base, j.reached, r.stopsFound)
+	return j.walkOn(&r.stopsFound, runs.Between(after, runs.End), func(saved *record, c *event.Columns) error {
 		if c == nil {
 			return nil
 		}
 		for i, e := range c.All() {
-			at, seq := trueTime(e), max(saved.first, after+1)+event.Seq(i)
+			at, seq := trueTime(e), saved.first+event.Seq(i)
+			if seq <= after {
+				continue
+			}
 			for _, stop := range stops[nameOf(e)] {
 				if at > stop.at {
 					stop.until = min(stop.until, at)

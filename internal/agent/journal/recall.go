@@ -148,9 +148,14 @@ type Recall struct {
 	// By the epoch that saved them, and in no order. Weighty repeats would change a bill.
 	repeats, weighty map[event.Epoch][]runs.Range
 	stops            outageStops
+	outlived         map[running.Name]event.Time // an event can show that its sandbox ran for longer than the journal
+	// How far the journal has been walked for those, and each epoch for repeats.
+	stopsFound   event.Seq
+	repeatsFound map[event.Epoch]event.Seq
 }
 
-// BeginRecall returns the reading that must be made before the journal ships, or nil.
+// BeginRecall returns the reading that must be made before the journal ships, or nil. If it comes with
+// ErrSurveying, FindOutageStops has yet to end.
 func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, error) {
 	r := &Recall{j: j, landed: landed, began: j.Time(now), boot: now.Boot, wanted: map[event.Epoch]runs.Ranges{}, base: landed.Own.Reach(0)}
 	if r.unlike = map[uint64]uint64{}; !landed.Earlier {
@@ -198,12 +203,13 @@ func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, erro
 	if list := j.RunningAt(now); list.Down != event.Unset {
 		r.rebooted = list.Up
 	}
-	if r.stops, err = r.findOutageStops(); err != nil {
+	r.stops, r.outlived, r.repeatsFound = outageStops{}, map[running.Name]event.Time{}, map[event.Epoch]event.Seq{}
+	if err = r.FindOutageStops(); err != nil && !errors.Is(err, ErrSurveying) {
 		return nil, err
 	}
 	j.recalled.active = true
 	j.ids.KeepRecalled(true)
-	return r, nil
+	return r, err
 }
 
 // reachedIn is how far the journal has seen an epoch land as its own, in any life of the cell.
@@ -341,15 +347,15 @@ func (r *Recall) findUnindexed() error {
 	}
 	j, upTo, w := r.j, r.j.ids.RecalledUpTo(), getScratch()
 	defer w.release()
-	return j.walkFrom(r.base, func(from *record, c *event.Columns) error {
+	return r.walkForRepeats(j, runs.Between(r.base, runs.End), func(from *record, c *event.Columns) error {
 		landed := misnamed.landedOf(from)
 		r.repeats[j.state.Epoch], r.weighty[j.state.Epoch] = append(r.repeats[j.state.Epoch], landed...), append(r.weighty[j.state.Epoch], landed...)
 		if c == nil {
 			return nil
 		}
 		for i, e := range c.All() {
-			seq := max(from.first, r.base+1) + event.Seq(i)
-			if r.landed.Own.Has(seq) || landed.Has(seq) {
+			seq := from.first + event.Seq(i)
+			if seq <= r.base || r.landed.Own.Has(seq) || landed.Has(seq) {
 				continue
 			}
 			var repeat bool
@@ -366,6 +372,14 @@ func (r *Recall) findUnindexed() error {
 		}
 		return nil
 	})
+}
+
+// walkForRepeats takes a step through some events of the journal, or of a view of it.
+func (r *Recall) walkForRepeats(in *Journal, events runs.Ranges, visit func(*record, *event.Columns) error) error {
+	done := r.repeatsFound[in.state.Epoch]
+	err := in.walkOn(&done, events, visit)
+	r.repeatsFound[in.state.Epoch] = done
+	return err
 }
 
 func (r *Recall) repeatsByID(from *record, e *event.Event, upTo event.Time, w *scratch) (bool, error) {
@@ -444,10 +458,15 @@ func (r *Recall) Abandon() {
 	r.j.ids.KeepRecalled(false)
 }
 
-// Done ends a reading that has reached the end of the log. No commit job may be under way.
-func (r *Recall) Done() error {
+// Done ends a reading that has reached the end of the log. After ErrSurveying it must be called again.
+// No commit job may be under way.
+func (r *Recall) Done() (err error) {
 	j := r.j
-	defer r.Abandon()
+	defer func() {
+		if !errors.Is(err, ErrSurveying) {
+			r.Abandon()
+		}
+	}()
 	if err := r.dropEarlierRepeats(); err != nil || r.landed.Earlier {
 		return err
 	}

@@ -35,6 +35,7 @@ type segment struct {
 	earliest event.Time // at most that of any event in index
 	packed   bool       // compaction has been tried
 	refusal  error      // of a page, when it was last scanned
+	outline  *outline
 	// unwritten stands in for the file's content after a rewrite that the disk had no room for.
 	unwritten []byte
 	loan      *loan  // set if its file is empty, and its events are in an older epoch's

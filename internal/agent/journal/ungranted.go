@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -35,6 +36,14 @@ func (j *Journal) grantFloor(seq event.Seq, tenant string, stored event.Time) ev
 		return stored
 	}
 	return max(stored, t.From(tenant))
+}
+
+// needNoGrant is the events for which grantFloor is only the store's.
+func (j *Journal) needNoGrant() runs.Ranges {
+	if t := j.granting.table; t != nil {
+		return runs.Between(0, max(t.Settled(), j.reached)).With(j.granting.billed)
+	}
+	return runs.Between(0, runs.End)
 }
 
 // NoteBilled takes the events that a recovered cell knows to have been billed. A copy of the journal may
@@ -144,14 +153,8 @@ func (j *Journal) Ungranted(after event.Seq, stored grants.Stored) (last event.S
 	if j.grantFloor(last, grants.All, stored.From(grants.All)) == event.Unset {
 		return last, nil
 	}
-	err = j.Walk(after, func(first event.Seq, _ int, c *event.Columns) error {
-		for i := 0; c != nil && i < c.Len(); i++ {
-			seq, tenant := first+event.Seq(i), c.Shapes[c.Refs[i]].Tenant
-			if c.Times[i] < j.grantFloor(seq, tenant, stored.From(tenant)) {
-				last = min(last, seq-1)
-			}
-		}
-		return nil
-	})
-	return last, err
+	all := runs.Between(after, runs.End)
+	refused, storedErr := j.ask(all, question{event.MaxTime, stored.From})
+	ungranted, ownErr := j.ask(all.Without(j.needNoGrant()), question{event.MaxTime, j.granting.table.From})
+	return min(last, refused.With(ungranted).Before(after)), cmp.Or(storedErr, ownErr)
 }

@@ -62,9 +62,12 @@ func (p *Producer) shipUntilLeft() {
 			return
 		}
 		var err error
-		if attempt.Read != nil {
+		switch {
+		case attempt.Step:
+			err = p.exclusively(connections, p.shipper.Step)
+		case attempt.Read != nil:
 			err = p.compare(connections, attempt)
-		} else {
+		default:
 			err = p.converse(connections, dialer, attempt)
 		}
 		var wait time.Duration

@@ -40,19 +40,25 @@ func findingsOf(f *wire.Findings) findings {
 func (s *Shipper) branch(why error, owesLoss bool) error {
 	next, err := s.plan()
 	if err != nil {
-		return fmt.Errorf("%w; %w", why, err)
+		return inSteps(fmt.Errorf("%w; %w", why, err))
 	}
 	next.OwesLoss = owesLoss
 	return cmp.Or(s.own.Prepare(next), fmt.Errorf("%w; going on under a new epoch: %w", why, ErrReconnect))
+}
+
+// inSteps has the next welcome go on with a backlog that has been read in part.
+func inSteps(err error) error {
+	if errors.Is(err, journal.ErrSurveying) && !errors.Is(err, ErrReconnect) {
+		return fmt.Errorf("%w: %w", err, ErrReconnect)
+	}
+	return err
 }
 
 func (s *Shipper) plan() (*journal.Enrolment, error) {
 	j, f := s.own, s.findings
 	after := min(f.landed.Reach(0), j.Saved().Seq)
 	unreadable, err := j.Survey(after)
-	if errors.Is(err, journal.ErrSurveying) {
-		return nil, fmt.Errorf("%w: %w", err, ErrReconnect)
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	own, keepFrom, err := trial{j, f}.choose(runs.Between(after, runs.End).Without(f.landed), unreadable)
@@ -66,7 +72,7 @@ func (s *Shipper) plan() (*journal.Enrolment, error) {
 	plan.Branch = &journal.Branch{Epoch: own.Epoch, Seq: own.Carry[0].After}
 	earlier, from, err := s.planEarlier()
 	switch {
-	case err != nil && len(own.Carry.Through(j.State().Carried)) == 0: // or the carried events can go first
+	case errors.Is(err, journal.ErrSurveying), err != nil && len(own.Carry.Through(j.State().Carried)) == 0: // or the carried events can go first
 		return nil, err
 	case err == nil && len(earlier.Carry) > 0 && len(own.Carry.Through(s.olderThan(earlier))) == 0:
 		// Those that were saved after a carried event wait for a further epoch.

@@ -26,6 +26,8 @@ type Attempt struct {
 	Hello *wire.Up
 	// Read stands in place of Hello while the journal is being compared. Its frames go to Compare.
 	Read *wire.ReadRequest
+	// Step says that no connection is needed: the shipper's Step is the whole attempt.
+	Step bool
 	// Patience is how long to wait for the connection before another replica is tried.
 	Patience time.Duration
 }
@@ -33,6 +35,11 @@ type Attempt struct {
 // Connect begins an attempt.
 func (s *Shipper) Connect(now clock.Now) Attempt {
 	s.own.RetryReads(now)
+	s.own.BeginStep()
+	if s.recalling.unfinished != nil {
+		s.state = comparing
+		return Attempt{Addr: s.current, Step: true}
+	}
 	if s.comparison != nil {
 		s.state = comparing
 		return Attempt{Addr: s.current, Read: s.comparison.Request, Patience: s.dialPatience()}
@@ -134,7 +141,7 @@ func (s *Shipper) withdrawPlan() error {
 func (s *Shipper) Disconnected(cause error, now clock.Now) time.Duration {
 	s.own.Disconnected()
 	s.own.GrantTable().Disconnected()
-	if s.state == left {
+	if s.state == left || errors.Is(cause, errStepped) {
 		return 0
 	}
 	if s.state == comparing {

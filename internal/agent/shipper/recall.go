@@ -24,6 +24,7 @@ const maxReadings = 3
 type recalling struct {
 	*journal.Recall // the next attempt makes it
 	request         *wire.ReadRequest
+	unfinished      func() error // if set, the next attempt takes a step of this instead
 	// Since the journal last shipped: its readings, and how many events the epochs that have left had at the last welcome.
 	readings int
 	departed uint64
@@ -90,7 +91,9 @@ func (s *Shipper) checkIDs(w *wire.Welcome, st *wire.Standing, now clock.Now) (e
 	if r.Recall, err = s.own.BeginRecall(landed, now); r.Recall == nil {
 		return err
 	}
-	r.covered = w.Landed
+	if r.covered = w.Landed; err != nil {
+		r.unfinished = r.findOutageStops
+	}
 	r.request = &wire.ReadRequest{Version: wire.ReadVersion, Host: s.own.State().Host, Compare: true, From: int64(r.From)}
 	if r.After > 0 && !r.thorough {
 		r.request.Cursor = cell.Cursor{Cell: w.CellId, Life: s.life, Index: r.After + 1}.String()
@@ -124,14 +127,40 @@ func (s *Shipper) recall(frame *wire.ReadFrame) error {
 		r.LogBegan = max(r.LogBegan, event.Time(frame.LogBegan))
 		err = r.read(frame, r.Recall)
 	}
-	if err == nil && !frame.Done && !r.Complete() {
-		return nil
-	}
-	if err == nil {
-		err = r.Done()
-	}
 	if err != nil {
 		return fmt.Errorf("reading the host's ids from the cell's log: %w", err)
+	}
+	if !frame.Done && !r.Complete() {
+		return nil
+	}
+	r.unfinished = r.findRepeats
+	return s.Step()
+}
+
+// errStepped ends an attempt, and not the reading.
+var errStepped = fmt.Errorf("%w: %w", journal.ErrSurveying, ErrReconnect)
+
+// Step makes an attempt that needs no connection, and returns why that is over. No commit job may be under way.
+func (s *Shipper) Step() error {
+	s.own.Flush()
+	err := s.recalling.unfinished()
+	if err == nil || errors.Is(err, journal.ErrSurveying) {
+		return errStepped
+	}
+	return err
+}
+
+func (r *recalling) findOutageStops() error {
+	err := r.FindOutageStops()
+	if err == nil {
+		r.unfinished = nil
+	}
+	return err
+}
+
+func (r *recalling) findRepeats() error {
+	if err := r.Done(); err != nil {
+		return fmt.Errorf("comparing the journal with the host's other ids: %w", err)
 	}
 	r.readings, r.thorough, r.elsewhere = r.readings+1, false, landedBeside(r.covered, r.earlier)
 	return fmt.Errorf("the host's ids have been read from the log: %w", ErrReconnect)
@@ -168,5 +197,5 @@ func (r *recalling) end() {
 	if r.Recall != nil {
 		r.Abandon()
 	}
-	r.Recall, r.precedents = nil, nil
+	r.Recall, r.precedents, r.unfinished = nil, nil, nil
 }

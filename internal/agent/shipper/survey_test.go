@@ -44,7 +44,7 @@ func TestP8ANewEpochForALongBacklogIsPlannedInSteps(t *testing.T) {
 }
 
 // returnInSteps connects a host with a backlog of so many segments, and returns an error if one step reads most of them.
-func (m *machine) returnInSteps(segments int) (wrong error) {
+func (m *machine) returnInSteps(segments int, between ...func()) (wrong error) {
 	read := map[string]bool{}
 	m.fs.SetHook(func(op memdisk.Op, path string) error {
 		if op == memdisk.OpRead && strings.HasSuffix(path, ".seg") {
@@ -57,6 +57,9 @@ func (m *machine) returnInSteps(segments int) (wrong error) {
 	for landed, end := len(m.store.landed), m.elapsed+time.Minute; len(m.store.landed) == landed && m.j.State().Next == nil && m.elapsed < end; clear(read) {
 		if m.run(25 * time.Millisecond); len(read) > segments/2 && len(m.store.landed) == landed {
 			wrong = fmt.Errorf("one step reads %d of %d segments", len(read), segments)
+		}
+		for _, do := range between {
+			do()
 		}
 	}
 	return wrong
@@ -81,7 +84,7 @@ func TestP8ARecallReadsALongBacklogInSteps(t *testing.T) {
 	wrong := next.returnInSteps(segments)
 	w.run(10 * time.Second)
 	w.wantAllLanded()
-	testkit.KnownBug(t, 328, wrong)
+	testkit.Check(t, wrong)
 }
 
 func TestP8ARecoveredCellsNewEpochForALongBacklogIsPlannedInSteps(t *testing.T) {
@@ -100,5 +103,27 @@ func TestP8ARecoveredCellsNewEpochForALongBacklogIsPlannedInSteps(t *testing.T) 
 	wrong := m.returnInSteps(segments)
 	w.run(10 * time.Second)
 	w.wantAllLanded()
-	testkit.KnownBug(t, 328, wrong)
+	testkit.Check(t, wrong)
+}
+
+// Each step must go on from the last, whatever is appended between them.
+func TestP1ARecallInStepsLeavesOutEveryRetry(t *testing.T) {
+	const segments = 80
+	withAndWithoutLocalIDs(t, "rebooted", func(t *testing.T, w *world, m *machine) {
+		next := m.successor(memdisk.New(2))
+		w.run(3 * time.Second)
+		next.goAway()
+		next.reboot() // so that it looks for the stops of an outage too
+		for i := range segments {
+			if meter := next.meter(fmt.Sprint("meter", i)); next.give(meter) == 0 && i%16 < 2 {
+				m.give(meter)
+			}
+			next.check(next.j.CloseSegment())
+		}
+		w.run(3 * time.Second)
+		m.goAway()
+		testkit.Check(t, next.returnInSteps(segments, func() { next.save(1) }))
+		w.run(10 * time.Second)
+		w.wantAllLanded() // the store fails the test if one lands twice
+	})
 }

@@ -53,7 +53,7 @@ func (s *Shipper) welcome(down *wire.Down, now clock.Now) error {
 	if !s.settleTime(down, now) {
 		return nil
 	}
-	err := s.resume(w, down.Standing, now)
+	err := inSteps(s.resume(w, down.Standing, now))
 	if err == nil || errors.Is(err, ErrReconnect) || errors.Is(err, ErrLeft) {
 		return err
 	}

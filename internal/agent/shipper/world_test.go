@@ -163,6 +163,10 @@ func (m *machine) hangUp() {
 
 func (m *machine) connect() {
 	attempt := m.s.Connect(m.now())
+	if attempt.Step {
+		m.check(m.s.Step())
+		return
+	}
 	if attempt.Read != nil {
 		m.check(m.s.Compare(m.store.read(attempt.Read)))
 		return

@@ -30,6 +30,15 @@ func (h *host) compare(near *conn, request *wire.ReadRequest) {
 	near.send(request)
 }
 
+// takeStep drives the part of that which needs no connection.
+func (h *host) takeStep() {
+	if h.writing {
+		h.process.after(ms, h.takeStep)
+		return
+	}
+	h.disconnect(h.shipper.Step())
+}
+
 // serveRead serves the read service to a host.
 func (r *replica) serveRead(c *conn) {
 	var pour func(*feed.Stream, *wire.ReadFrame, error)

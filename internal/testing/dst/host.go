@@ -214,6 +214,10 @@ const throughNAT = "nat-"
 
 func (h *host) connect() {
 	attempt := h.shipper.Connect(h.clock())
+	if attempt.Step {
+		h.takeStep()
+		return
+	}
 	name, translated := strings.CutPrefix(attempt.Addr, throughNAT)
 	to := h.replicaAt(name)
 	if spare := h.spares[attempt.Addr]; spare != nil && attempt.Read == nil {
