@@ -39,12 +39,6 @@ type made struct {
 // Borrowing reports whether Begin is part of the way through borrowing. A shift would make it begin again.
 func (j *Journal) Borrowing() bool { return j.carrying != nil && j.carrying.loan != nil }
 
-// MayCarryUnshifted reports whether a new epoch can begin before a shift that the disk has no room for, and make that
-// afterwards. It cannot if an event may belong to a window from before a recovery, which its true time must decide.
-func (j *Journal) MayCarryUnshifted(sealedBefore event.Time) bool {
-	return !slices.ContainsFunc(j.spells.List, func(p spell) bool { return !p.Done && p.From < sealedBefore })
-}
-
 // loanOf returns the loan for a segment that a start has found, or nil.
 func (j *Journal) loanOf(s *segment) *loan {
 	present := Past{Epoch: j.state.Epoch, Enrolment: j.state.Enrolment, EnrolFloor: j.state.EnrolFloor}

@@ -6,10 +6,31 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 )
 
 // On a full disk, a new epoch takes its events before they are shifted. One of the largest size could not be shifted
 // afterwards, as it has no room for a third time. So it is shifted as it is carried, and the state keeps by how much.
+
+// settledAfter is the events after seq, but for those that the disk has had no room to shift. Their times are wrong, and a shift
+// puts none before what a recovered cell had sealed, so a plan must not take them for events of those windows.
+func (j *Journal) settledAfter(seq event.Seq) (runs.Ranges, error) {
+	var unshifted runs.Ranges
+	if g := j.spells.progress; g != nil && g.epoch == j.state.Epoch {
+		for _, s := range j.from(g.through) {
+			records, err := j.records(s, g.through)
+			if err != nil {
+				return nil, err
+			}
+			for i := range records {
+				if p, _ := j.spells.clockOf(records[i].blindFrom); p != nil && p.Shift != nil && *p.Shift != 0 {
+					unshifted.Add(max(records[i].first-1, g.through), records[i].last())
+				}
+			}
+		}
+	}
+	return runs.Between(seq, runs.End).Without(unshifted), nil
+}
 
 // shiftedName stands in for the spell in the record of such an event. No spell has it, so nothing shifts the event again.
 const shiftedName event.Time = 1

@@ -10,14 +10,22 @@ import (
 )
 
 // Earlier lists the readable events after seq whose time is before t. Like the other such lists, it can take steps.
-func (l *eventLog) Earlier(seq event.Seq, t event.Time) (runs.Ranges, error) {
-	return l.ask(runs.Between(seq, runs.End), earlierThan(t))
+func (j *Journal) Earlier(seq event.Seq, t event.Time) (runs.Ranges, error) {
+	return j.askAfter(seq, earlierThan(t))
+}
+
+func (j *Journal) askAfter(seq event.Seq, q question) (runs.Ranges, error) {
+	settled, err := j.settledAfter(seq)
+	if err != nil {
+		return nil, err
+	}
+	return j.ask(settled, q)
 }
 
 // ShippedBefore lists the readable events after seq that would land before their tenant's time, even
 // once they are moved up to their grants. No tenant's time is after latest.
 func (j *Journal) ShippedBefore(seq event.Seq, latest event.Time, timeOf func(tenant string) event.Time) (runs.Ranges, error) {
-	early, err := j.ask(runs.Between(seq, runs.End), question{latest, timeOf})
+	early, err := j.askAfter(seq, question{latest, timeOf})
 	if err != nil {
 		return nil, err
 	}
@@ -37,10 +45,10 @@ func (l *eventLog) OfTenants(seq event.Seq, among runs.Ranges, wanted func(tenan
 
 // Unsure lists the events after seq that are at or after t here, and that another copy of the journal
 // may have shifted to before t, as nothing had checked the clock that stamped them.
-func (l *eventLog) Unsure(seq event.Seq, t event.Time) (runs.Ranges, error) {
+func (j *Journal) Unsure(seq event.Seq, t event.Time) (runs.Ranges, error) {
 	var blind runs.Ranges
-	for _, s := range l.from(seq) {
-		records, err := l.records(s, seq)
+	for _, s := range j.from(seq) {
+		records, err := j.records(s, seq)
 		if err != nil {
 			return nil, err
 		}
@@ -50,8 +58,8 @@ func (l *eventLog) Unsure(seq event.Seq, t event.Time) (runs.Ranges, error) {
 			}
 		}
 	}
-	readable, readErr := l.ask(blind, earlierThan(event.MaxTime))
-	early, earlyErr := l.ask(blind, earlierThan(t))
+	readable, readErr := j.ask(blind, earlierThan(event.MaxTime))
+	early, earlyErr := j.Earlier(seq, t)
 	return readable.Without(early), cmp.Or(readErr, earlyErr)
 }
 

@@ -184,6 +184,60 @@ func TestP9AnEventOfTheLargestSizeIsShiftedOnAFullDisk(t *testing.T) {
 	}
 }
 
+// The store fails the test if an event is billed in two lives.
+func TestP9AFullDiskChangesNoVerdictOnAWrongClocksEventsAfterARecovery(t *testing.T) {
+	type fate struct{ landed, sealed bool }
+	run := func(t *testing.T, skew time.Duration, twinBills, withBills, full bool) (fates []fate) {
+		w, m := newWorld(t, 1)
+		survivor := w.store.survivor()
+		m.goAway()
+		w.run(5 * time.Second)
+		m.skew = skew
+		m.reboot()
+		happened, names := w.store.now(), m.save(20)
+		testkit.Check(t, m.j.CloseSegment())
+		for range 2 {
+			names = append(names, m.save(20)...)
+			testkit.Check(t, m.j.CloseSegment())
+		}
+		if twinBills {
+			twin := w.add(m.fs.Clone())
+			w.run(5 * time.Second)
+			twin.goAway()
+		}
+		names = append(names, m.loseFull(1, 20)...)
+		w.store.recover(survivor)
+		w.store.lose(1)
+		if m.skew, m.cut = 0, false; !full {
+			m.fs.SetCapacity(1 << 30)
+		}
+		if w.settleRecovery(withBills); !withBills {
+			w.store.giveWord(1, map[bool]event.Seq{true: 60}[twinBills])
+		}
+		w.run(10 * time.Second)
+		for _, name := range names[:61] {
+			got, landed := w.store.landed[name]
+			if at := cmp.Or(got.ReportedTime, got.Time); landed && (got.ClockFault || at.Sub(happened).Abs() > 6*time.Second) {
+				t.Fatalf("%s happened at %v, and lands as %+v", name, happened, got)
+			}
+			fates = append(fates, fate{landed, landed && got.Time < w.store.closedBefore()})
+		}
+		if !fates[60].landed {
+			t.Fatalf("the last events have not landed: %+v", m.s.Status())
+		}
+		return fates
+	}
+	for _, skew := range []time.Duration{-time.Hour, time.Hour} {
+		for _, twinBills := range []bool{false, true} {
+			withAndWithoutBills(t, func(t *testing.T, withBills bool) {
+				if want, got := run(t, skew, twinBills, withBills, false), run(t, skew, twinBills, withBills, true); !slices.Equal(got, want) {
+					t.Fatalf("with a skew of %v and a twin %t: %v, and with room %v", skew, twinBills, got, want)
+				}
+			})
+		}
+	}
+}
+
 func TestP1BorrowingSurvivesAPowerCutAtEveryStep(t *testing.T) {
 	t.Parallel()
 	for point := 0; ; point++ {

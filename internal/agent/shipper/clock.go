@@ -29,7 +29,7 @@ func (s *Shipper) settleTime(down *wire.Down, now clock.Now) bool {
 	w, reading := down.Welcome, cellTime(down)
 	reading.Delay = now.Boot - s.helloAt
 	next := s.own.State().Next
-	mayCarry := s.j == s.own && next != nil && next.Branch != nil && s.own.MayCarryUnshifted(s.findings.sealedBefore)
+	mayCarry := s.j == s.own && next != nil && next.Branch != nil
 	if mayCarry && s.own.Borrowing() {
 		return true // this welcome only takes the next step
 	}

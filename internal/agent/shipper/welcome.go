@@ -274,8 +274,6 @@ func (s *Shipper) cannotGoOn(w *wire.Welcome, st *wire.Standing) error {
 	switch {
 	case troubleOf(s.limit.why) == wire.Trouble_TROUBLE_UNCONFIRMED:
 		return s.limit.why
-	case s.cramped.why != nil && !s.own.MayCarryUnshifted(s.findings.sealedBefore):
-		return s.cramped.why
 	case s.j != s.own:
 		s.givenUp[s.j.State().Epoch] = true
 		return fmt.Errorf("epoch %d cannot be sent again: %w: %w", s.j.State().Epoch, s.limit.why, ErrReconnect)
