@@ -40,6 +40,7 @@ type recalled struct {
 	LostThrough place `json:"lost_through,omitzero"`
 
 	inherited place // the events up to here were there at the start, and have yet to be compared
+	compared  place // set if the last reading could not store its ids, and so covers only the events up to here
 	heard     bool  // the store has said what has landed
 	active    bool  // a Recall is under way
 	twins     twinClaims
@@ -183,6 +184,7 @@ func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, erro
 	}
 	if j.recalled.heard = j.recalled.heard || !landed.Earlier; len(r.wanted)+len(r.unlisted) == 0 {
 		j.sandboxes.endGap()
+		j.recalled.compared = place{}
 		j.cover(covered, &landed)
 		return nil, nil
 	}
@@ -207,7 +209,7 @@ func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, erro
 	if err = r.FindOutageStops(); err != nil && !errors.Is(err, ErrSurveying) {
 		return nil, err
 	}
-	j.recalled.active = true
+	j.recalled.active, j.ids.WithRoom = true, j.withRoom
 	j.ids.KeepRecalled(true)
 	return r, err
 }
@@ -238,6 +240,17 @@ func (j *Journal) LacksIDs() bool {
 	e := &j.state.Enrolment
 	replacement := e.Parent == 0 && j.state.Epoch > 1 && len(j.recalled.Epochs) == 0
 	return j.recalled.active || j.opt.LocalIDs && !j.recalled.heard && (e.Shared != nil || replacement)
+}
+
+// Compared is the last event that may be sent before another reading. That has no limit unless the last could not store its ids.
+func (j *Journal) Compared() event.Seq {
+	switch at := j.recalled.compared; at.Epoch {
+	case 0:
+		return runs.End
+	case j.state.Epoch:
+		return at.Seq
+	}
+	return 0
 }
 
 // mayBeBehind reports whether events may have landed that the list does not show yet: damaged ones, or those of this copy's original.
@@ -485,11 +498,14 @@ func (r *Recall) Done() (err error) {
 	if j.opt.Host == "" {
 		return nil
 	}
+	if j.recalled.compared = (place{}); r.lost {
+		j.recalled.compared = j.history.end()
+	}
 	forgotten := event.Unset
 	if r.unseen > 0 { // the rest were too old to be sent, or have expired
 		forgotten = cmp.Or(r.LogBegan, r.began).Add(j.opt.MaxSkew)
 	}
-	unstored := r.lost || j.recalled.words.store(j.ids) != nil || j.withRoom(j.ids.SaveRecalled) != nil
+	unstored := r.lost || j.recalled.words.store(j.ids) != nil || j.ids.SaveRecalled() != nil
 	if unstored {
 		forgotten = r.began.Add(j.opt.MaxSkew)
 	}

@@ -20,6 +20,8 @@ import (
 // The store then compares its batches with the rest.
 const maxReadings = 3
 
+var errUncompared = errors.New("the host's other ids could not be stored, and must be read again for the next events")
+
 // recalling is the reading of the ids that the host has landed from other journals.
 type recalling struct {
 	*journal.Recall // the next attempt makes it

@@ -128,6 +128,9 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 		return s.leave()
 	}
 	s.limit = limit{event.Seq(w.Reach), s.whyNotFurther(st)}
+	if s.j == s.own {
+		s.limit.lower(s.own.Compared(), errUncompared)
+	}
 	if s.cramped.why != nil {
 		s.limit.lower(s.cramped.seq, s.cramped.why)
 	}
@@ -266,7 +269,7 @@ func (s *Shipper) whyNotFurther(st *wire.Standing) error {
 // mayIdle reports whether an owner whose limit is reached can go on sending bounds: it has no event
 // yet, and the next that it saves only calls for another handshake.
 func (s *Shipper) mayIdle(landed event.Seq) bool {
-	return s.owner && landed == s.j.Saved().Seq && slices.Contains([]error{errUnjudged, errSeqMayBeUsed, errMayBeOutrun}, s.limit.why)
+	return s.owner && landed == s.j.Saved().Seq && slices.Contains([]error{errUnjudged, errUncompared, errSeqMayBeUsed, errMayBeOutrun}, s.limit.why)
 }
 
 // cannotGoOn deals with an epoch under which the next event cannot be sent.
@@ -274,6 +277,9 @@ func (s *Shipper) cannotGoOn(w *wire.Welcome, st *wire.Standing) error {
 	switch {
 	case troubleOf(s.limit.why) == wire.Trouble_TROUBLE_UNCONFIRMED:
 		return s.limit.why
+	case errors.Is(s.limit.why, errUncompared):
+		s.recalling.readings = 0
+		return fmt.Errorf("%w: %w", s.limit.why, ErrReconnect)
 	case s.j != s.own:
 		s.givenUp[s.j.State().Epoch] = true
 		return fmt.Errorf("epoch %d cannot be sent again: %w: %w", s.j.State().Epoch, s.limit.why, ErrReconnect)

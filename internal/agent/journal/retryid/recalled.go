@@ -32,9 +32,16 @@ func (s *Store) Recall(e *Entry, dated event.Time) error {
 
 // SaveRecalled writes out the recalled ids that are in memory. After a failure they stay there.
 func (s *Store) SaveRecalled() error {
-	if s.recalling.count == 0 {
+	switch {
+	case s.recalling.count == 0:
 		return nil
+	case s.WithRoom != nil:
+		return s.WithRoom(s.writeRecalled)
 	}
+	return s.writeRecalled()
+}
+
+func (s *Store) writeRecalled() error {
 	var h fileHeader
 	chunks := make([]chunk, len(s.recalling.chunks))
 	for i, c := range s.recalling.chunks {

@@ -70,6 +70,9 @@ type Options struct {
 
 // Store is a journal's ids.
 type Store struct {
+	// WithRoom, if set, runs each write of recalled ids, and again if it can make room for one that fails.
+	WithRoom func(write func() error) error
+
 	opt    Options
 	table  table
 	files  []*file // oldest first
