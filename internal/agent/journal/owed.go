@@ -34,6 +34,40 @@ func (s State) leftBehind() owed {
 	return left
 }
 
+// FirstRefused is the first of some events that the device refuses to give, or zero. Unlike other damage, that can pass.
+func (j *Journal) FirstRefused(events runs.Ranges) (event.Seq, error) {
+	events = events.Without(j.state.Enrolment.Disputed)
+	for _, s := range j.having(events) {
+		records, err := j.records(s, events.Before(0))
+		if err != nil {
+			return 0, err
+		}
+		i := slices.IndexFunc(records, func(r record) bool { return r.is(flagHole) && events.Before(r.first-1) < r.last() })
+		if i < 0 {
+			continue
+		}
+		if refused, err := s.refused(); refused || err != nil {
+			return events.Before(records[i].first-1) + 1, err
+		}
+	}
+	return 0, nil
+}
+
+// refused reports whether the device has refused any of a scanned segment, or of what it borrows.
+func (s *segment) refused() (bool, error) {
+	if s.loan == nil {
+		return s.refusal != nil, nil
+	}
+	for _, part := range s.loan.parts(s) {
+		if from := s.loan.j.ViewOf(part.Epoch); from != nil {
+			if first, err := from.FirstRefused(part.Carry); first != 0 || err != nil {
+				return true, err
+			}
+		}
+	}
+	return false, nil
+}
+
 var errReadable = errors.New("an event can be read")
 
 // CanReadAny reports whether any of some events can be read, or trying gives an error. It reads no others.

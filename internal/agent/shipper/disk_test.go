@@ -142,9 +142,18 @@ func TestP1AnUnreadableSectorLosesOnlyItsRecords(t *testing.T) {
 				m.waitOutRefusals()
 			}
 			w.run(3 * time.Second)
-			if w.wantAllLanded(lost...); (len(m.s.Status().Stranded) == 0) != c.landed {
+			if (len(m.s.Status().Stranded) == 0) != c.landed {
 				t.Fatalf("the status is %+v", m.s.Status())
 			}
+			if !c.landed { // the sector may yet be read, so just the events before it have landed
+				if before := w.saved[lost[0]].Seq - 1; len(w.store.landed) != int(before) {
+					t.Fatalf("%d have landed, and %d come before the sector", len(w.store.landed), before)
+				}
+				w.wantOneLoss()
+				w.run(3 * time.Second)
+			}
+			w.wantAllLanded(lost...)
+			w.wantCurrentWatermark()
 		})
 	}
 }
@@ -165,9 +174,12 @@ func TestP1AnUnreadableTailIsNotCut(t *testing.T) {
 	m.cut = false
 	m.waitOutRefusals()
 	w.run(3 * time.Second)
-	if w.wantStates("live 0, live 1"); len(m.s.Status().Stranded) != 1 {
+	if w.wantStates("live 0, live 0"); len(m.s.Status().Stranded) != 1 {
 		t.Fatalf("no epoch stalls for the events: %+v", m.s.Status())
 	}
+	w.wantOneLoss()
+	w.run(3 * time.Second)
+	w.wantStates("declared lost 0, live 1")
 }
 
 // Appends and the watchdog wait for each step.

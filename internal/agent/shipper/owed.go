@@ -1,7 +1,9 @@
 package shipper
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -35,6 +37,34 @@ func (s *Shipper) keepOwed(now clock.Now) {
 			s.rereading.events[epoch] = missing
 		}
 	}
+}
+
+var errBehindRefused = errors.New("its later events wait, to keep their order, until the disk gives those or their loss is declared")
+
+// limitByRefused holds back the events that were saved after one which the device refuses, as that may yet land.
+// It costs no finality, since the epoch that owes it holds the watermark. A sealed journal's disk may be about to go, so that does not wait.
+func (s *Shipper) limitByRefused() error {
+	state := s.own.State()
+	if state.Seal != nil {
+		return nil
+	}
+	for _, e := range s.findings.earlier {
+		epoch := event.Epoch(e.Epoch)
+		// An epoch that the journal never had stands for the events of one that it had.
+		owing := slices.IndexFunc(s.kin.owing, func(o event.Epoch) bool { return o == epoch || s.own.ViewOf(o) == nil })
+		view := s.own.ViewOf(epoch)
+		if owing < 0 || view == nil {
+			continue
+		}
+		first, err := view.FirstRefused(runs.RangesOf(e.Missing))
+		if err != nil {
+			return err
+		}
+		if first != 0 {
+			s.limit.lower(state.CarriedBefore(epoch, first), fmt.Errorf("epoch %d owes events that cannot be read, and %w", s.kin.owing[owing], errBehindRefused))
+		}
+	}
+	return nil
 }
 
 // reread ends the connection once some can be read again. The next welcome has a new epoch carry them.

@@ -2,6 +2,8 @@ package shipper
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -141,29 +143,77 @@ func (m *machine) tryToOpen() {
 	}
 }
 
-func TestP2EventsThatAreRefusedForOverAMinuteKeepTheirOrder(t *testing.T) {
-	w, m := newWorld(t, 1)
+// refuseSome saves five segments of two events while cut off, and has the disk refuse some of them for as long as they are listed.
+func (m *machine) refuseSome(refused *[]int) (names []string) {
 	m.goAway()
-	first := m.save(1)[0]
-	segment := m.lastSegment()
-	m.check(m.j.CloseSegment())
-	second := m.save(1)[0]
+	var segments []string
+	for range 5 {
+		names, segments = append(names, m.save(2)...), append(segments, m.lastSegment())
+		testkit.Check(m.t, m.j.CloseSegment())
+	}
 	m.fs.SetHook(func(op memdisk.Op, path string) error {
-		if op == memdisk.OpRead && path == segment {
+		if op == memdisk.OpRead && slices.Contains(*refused, slices.Index(segments, path)) {
 			return syscall.EIO
 		}
 		return nil
 	})
-	m.cut = false
-	w.run(2 * time.Minute)
-	_, early := w.store.landed[first]
-	_, overtook := w.store.landed[second]
-	m.fs.SetHook(nil)
-	w.run(6 * time.Minute)
-	w.wantAllLanded()
-	var wrong error
-	if overtook && !early {
-		wrong = fmt.Errorf("%s lands before %s", second, first)
+	return names
+}
+
+func (w *world) wantLanded(names []string) {
+	w.t.Helper()
+	if got := slices.Sorted(maps.Keys(w.store.landed)); !slices.Equal(got, slices.Sorted(slices.Values(names))) {
+		w.t.Fatalf("%v have landed, want %v: %+v", got, names, w.copies[0].s.Status())
 	}
-	testkit.KnownBug(t, 264, wrong)
+}
+
+func TestP2EventsThatAreRefusedForOverAMinuteKeepTheirOrder(t *testing.T) {
+	upsets := map[string]func(*machine){
+		"nothing":             func(*machine) {},
+		"a restart":           func(m *machine) { m.run(90 * time.Second); m.cut = false; m.run(90 * time.Second); m.reboot() },
+		"it was thought lost": func(m *machine) { m.run(5 * time.Second); m.store.lose(1) },
+	}
+	for name, upset := range upsets {
+		for _, stays := range []int{1, 3} {
+			t.Run(fmt.Sprintf("%s, and segment %d is the last to be read", name, stays), func(t *testing.T) {
+				w, m := newWorld(t, 1)
+				refused := []int{1, 3}
+				names := m.refuseSome(&refused)
+				upset(m)
+				m.cut = false
+				w.run(2 * time.Minute)
+				names = append(names, m.save(1)...)
+				w.run(5 * time.Second)
+				w.wantLanded(names[:2])
+				refused = []int{stays}
+				w.run(10 * time.Second)
+				w.wantLanded(names[:2*stays])
+				refused = nil
+				w.run(10 * time.Second)
+				w.wantLanded(names)
+				w.wantInOrder(names)
+				w.wantCurrentWatermark()
+			})
+		}
+	}
+}
+
+func TestP1EventsWaitBehindRefusedOnesOnlyUntilAnOperatorActs(t *testing.T) {
+	acts := map[string]func(*machine){
+		"declares the loss": func(m *machine) { m.wantOneLoss() },
+		"fences the host":   func(m *machine) { m.store.fence(m.j.State().Epoch) },
+		"adopts the disk":   func(m *machine) { m.opt.Adopt = true; m.reboot() },
+	}
+	for name, act := range acts {
+		t.Run(name, func(t *testing.T) {
+			w, m := newWorld(t, 1)
+			names := m.refuseSome(&[]int{1, 3})
+			m.cut = false
+			w.run(2 * time.Minute)
+			w.wantLanded(names[:2])
+			act(m)
+			w.run(5 * time.Second)
+			w.wantLanded(slices.Concat(names[:2], names[4:6], names[8:]))
+		})
+	}
 }

@@ -54,6 +54,8 @@ func troubleOf(cause error) wire.Trouble {
 	switch {
 	case errors.Is(cause, errUnconfirmed), errors.Is(cause, errMayBeOutrun):
 		return wire.Trouble_TROUBLE_UNCONFIRMED
+	case errors.Is(cause, errBehindRefused): // it is not this epoch that should be declared lost
+		return wire.Trouble_TROUBLE_DISK
 	case disk.NoDescriptor(cause):
 		return wire.Trouble_TROUBLE_DESCRIPTORS
 	case errors.Is(cause, journal.ErrTimeUnknown):

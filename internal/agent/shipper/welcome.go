@@ -137,6 +137,9 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 	if len(earlier.Carry) > 0 {
 		s.limit.lower(s.olderThan(earlier), fmt.Errorf("the cell lacks events of epoch %d", earlier.Epoch))
 	}
+	if err := s.limitByRefused(); err != nil {
+		return err
+	}
 	if err := s.findLimit(st, now); err != nil {
 		return err
 	}
@@ -275,7 +278,7 @@ func (s *Shipper) mayIdle(landed event.Seq) bool {
 // cannotGoOn deals with an epoch under which the next event cannot be sent.
 func (s *Shipper) cannotGoOn(w *wire.Welcome, st *wire.Standing) error {
 	switch {
-	case troubleOf(s.limit.why) == wire.Trouble_TROUBLE_UNCONFIRMED:
+	case troubleOf(s.limit.why) == wire.Trouble_TROUBLE_UNCONFIRMED, errors.Is(s.limit.why, errBehindRefused):
 		return s.limit.why
 	case errors.Is(s.limit.why, errUncompared):
 		s.recalling.readings = 0
