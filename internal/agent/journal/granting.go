@@ -237,7 +237,8 @@ func (j *Journal) TendGrants(bound event.Time, now clock.Now) {
 }
 
 // useNeededGrants counts each tenant with cover, a hold or a waiting call as in use until the given
-// time. It reports whether those are all: a hold that has outlived a restart names no tenant.
+// time. It reports whether those are all: a hold that has outlived a restart names no tenant, nor does a
+// sandbox that the list has dropped.
 func (j *Journal) useNeededGrants(now clock.Now, until time.Duration) (known bool) {
 	t := j.granting.table
 	for _, s := range j.Covered(now) {
@@ -249,7 +250,7 @@ func (j *Journal) useNeededGrants(now clock.Now, until time.Duration) (known boo
 		}
 	}
 	j.holds.lapse(j.read(now), now)
-	known = true
+	known = j.unlisted(now) == 0
 	for _, h := range j.holds.live {
 		known = known && !h.restored
 		if h.tenant != "" {

@@ -19,6 +19,8 @@ type attendance struct {
 	unbroken    bool
 	since, seen time.Duration
 	time        event.Time // when it was seen. A correction of this can show a pause that the other clock left out.
+	drops       int
+	droppedBy   time.Duration // the list had dropped so many
 }
 
 func (j *Journal) attend(now clock.Now) {
@@ -26,27 +28,40 @@ func (j *Journal) attend(now clock.Now) {
 	if !a.unbroken || max(now.Boot-a.seen, t.Sub(a.time)) > stoodStill {
 		a.since = now.Boot
 	}
+	if drops := j.sandboxes.Drops(); drops != a.drops {
+		a.drops, a.droppedBy = drops, now.Boot
+	}
 	a.unbroken, a.seen, a.time = j.Refusal() == nil, now.Boot, t
 }
 
-// Unfinished lists the sandboxes that may still be running. A lease that has run out shows nothing
-// unless the journal could have taken a renew all that time.
-func (j *Journal) Unfinished(now clock.Now) []Sandbox {
+// unlisted is about how many sandboxes that the list has dropped may still be running. Their times are
+// gone, so their leases count from the last drop.
+func (j *Journal) unlisted(now clock.Now) int {
 	j.attend(now)
+	return j.sandboxes.Unlisted((now.Boot - max(j.attendance.since, j.attendance.droppedBy)).Milliseconds())
+}
+
+// Unfinished counts the sandboxes that may still be running, and names a few, with so many characters of a sandbox and of
+// a tenant. A lease that has run out shows nothing unless the journal could have taken a renew all that time.
+func (j *Journal) Unfinished(now clock.Now, sandboxChars, tenantChars int) (count int, names []string) {
+	const mostNamed = 10
+	unlisted := j.unlisted(now)
 	t, attended := j.Time(now), (now.Boot - j.attendance.since).Milliseconds()
-	return slices.DeleteFunc(j.sandboxes.List(), func(s Sandbox) bool { return !s.Covered(t) && attended >= s.LeaseMS })
+	listed := slices.DeleteFunc(j.sandboxes.List(), func(s Sandbox) bool { return !s.Covered(t) && attended >= s.LeaseMS })
+	for _, s := range listed[:min(len(listed), mostNamed)] {
+		names = append(names, fmt.Sprintf("%.*q of %.*q", sandboxChars, s.Sandbox, tenantChars, s.Tenant))
+	}
+	if unlisted > 0 && len(names) < mostNamed {
+		names = append(names, "some that the list has no room for")
+	}
+	return len(listed) + unlisted, names
 }
 
 // Busy gives a Conflict while an event is still to come that a sealed journal would refuse. It does not
 // know of a claim that waits for its sync, so Flush must come before the check that a seal follows.
 func (j *Journal) Busy(now clock.Now) error {
-	const mostNamed = 10
-	if running := j.Unfinished(now); len(running) > 0 {
-		var names []string
-		for _, s := range running[:min(len(running), mostNamed)] {
-			names = append(names, fmt.Sprintf("%.200q of %.200q", s.Sandbox, s.Tenant))
-		}
-		return cell.Errorf(cell.Conflict, "sandboxes are still running (%d), and would be billed to the end of their leases: %s", len(running), strings.Join(names, ", "))
+	if count, names := j.Unfinished(now, 200, 200); count > 0 {
+		return cell.Errorf(cell.Conflict, "sandboxes are still running (%d), and would be billed to the end of their leases: %s", count, strings.Join(names, ", "))
 	}
 	if holds := j.Holds(now); holds > 0 {
 		return cell.Errorf(cell.Conflict, "holds are still open (%d)", holds)

@@ -3,6 +3,7 @@ package running
 import (
 	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -15,12 +16,18 @@ const MaxDropped = 100_000
 type Dropped struct {
 	Ended  Moment `json:"ended,omitzero"` // zero until a reboot
 	Hashes []byte `json:"hashes"`         // 8 bytes each, little-endian
+	// LeaseMS is the longest of their leases, or noLease. With no hashes, it is of those that memory had no room for.
+	LeaseMS int64 `json:"lease_ms,omitzero"`
 }
+
+// noLease stands for the lease of a sandbox that runs until it is stopped. Those have sets of their own.
+const noLease = math.MaxInt64
 
 // droppedSet is a Dropped in memory.
 type droppedSet struct {
-	ended  Moment
-	hashes map[uint64]struct{}
+	leaseMS int64
+	ended   Moment
+	hashes  map[uint64]struct{}
 }
 
 // hash is the same in every process, unlike key.
@@ -30,7 +37,7 @@ func (n Name) hash() uint64 { return xxh3.HashStringSeed(n.Sandbox, xxh3.HashStr
 type dropped []droppedSet
 
 // add reports whether there was room.
-func (d *dropped) add(hash uint64, ended Moment) bool {
+func (d *dropped) add(hash uint64, ended Moment, leaseMS int64) bool {
 	count := 0
 	for _, set := range *d {
 		count += len(set.hashes)
@@ -38,11 +45,14 @@ func (d *dropped) add(hash uint64, ended Moment) bool {
 	if count >= MaxDropped {
 		return false
 	}
-	i := slices.IndexFunc(*d, func(set droppedSet) bool { return set.ended == ended })
+	i := slices.IndexFunc(*d, func(set droppedSet) bool {
+		return set.ended == ended && (set.leaseMS == noLease) == (leaseMS == noLease)
+	})
 	if i < 0 {
-		i, *d = len(*d), append(*d, droppedSet{ended, map[uint64]struct{}{}})
+		i, *d = len(*d), append(*d, droppedSet{ended: ended, hashes: map[uint64]struct{}{}})
 	}
-	(*d)[i].hashes[hash] = struct{}{}
+	set := &(*d)[i]
+	set.hashes[hash], set.leaseMS = struct{}{}, max(set.leaseMS, leaseMS)
 	return true
 }
 
@@ -81,11 +91,31 @@ func (d dropped) redate(next func(Moment) Moment) {
 }
 
 // drop keeps a trace of a running sandbox that makes way. The disk may lose one, so State does not take one that it lacks for stopped.
-func (t *Table) drop(name Name, ended Moment) {
-	if t.forgot = true; !t.dropped.add(name.hash(), ended) {
-		t.untraced = true
-		t.Spill.add(name.hash(), ended)
+func (t *Table) drop(e *entry) {
+	hash, ended, leaseMS := e.name().hash(), Moment{e.Ended, e.EndedIn}, e.LeaseMS
+	if t.drops++; leaseMS <= 0 {
+		leaseMS = noLease
 	}
+	if t.forgot = true; !t.dropped.add(hash, ended, leaseMS) {
+		t.untraced, t.spilledLeaseMS = true, max(t.spilledLeaseMS, leaseMS)
+		t.Spill.add(hash, ended)
+	}
+}
+
+// Drops counts the running sandboxes that have made way since the table was made.
+func (t *Table) Drops() int { return t.drops }
+
+// Unlisted is about how many of those may have a lease of over so many milliseconds, or none.
+func (t *Table) Unlisted(overMS int64) (count int) {
+	for _, set := range t.dropped {
+		if set.leaseMS > overMS {
+			count += len(set.hashes)
+		}
+	}
+	if t.spilledLeaseMS > overMS {
+		count++
+	}
+	return count
 }
 
 func (t *Table) redateDropped(next func(Moment) Moment) {
@@ -101,7 +131,10 @@ func (t *Table) Dropped() []Dropped {
 		for _, hash := range slices.Sorted(maps.Keys(set.hashes)) {
 			hashes = binary.LittleEndian.AppendUint64(hashes, hash)
 		}
-		all = append(all, Dropped{set.ended, hashes})
+		all = append(all, Dropped{set.ended, hashes, set.leaseMS})
+	}
+	if t.spilledLeaseMS > 0 {
+		all = append(all, Dropped{LeaseMS: t.spilledLeaseMS})
 	}
 	return all
 }
@@ -134,8 +167,11 @@ func (t *Table) Traced() bool { return t.forgot && !t.untraced }
 func (t *Table) RestoreDropped(all []Dropped, traced bool) {
 	t.untraced = t.forgot && !traced
 	for _, set := range all {
+		if len(set.Hashes) == 0 {
+			t.spilledLeaseMS = set.LeaseMS
+		}
 		for hashes := set.Hashes; len(hashes) >= 8; hashes = hashes[8:] {
-			t.dropped.add(binary.LittleEndian.Uint64(hashes), set.Ended)
+			t.dropped.add(binary.LittleEndian.Uint64(hashes), set.Ended, set.LeaseMS)
 		}
 	}
 }

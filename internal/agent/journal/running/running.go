@@ -90,6 +90,8 @@ type Table struct {
 	forgot         bool
 	untraced       bool // some that were forgotten are not in dropped
 	dropped        dropped
+	drops          int
+	spilledLeaseMS int64  // the longest of those that are not in dropped
 	down           Moment // the last reboot's
 }
 
@@ -583,7 +585,7 @@ func (t *Table) removeIf(goes func(*entry) bool) {
 		t.count(e, -1)
 		t.bytes -= e.bytes()
 		if e.live {
-			t.drop(e.name(), Moment{e.Ended, e.EndedIn})
+			t.drop(e)
 		} else {
 			t.Spill.remove(e.name())
 		}

@@ -1,0 +1,82 @@
+package journal
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+)
+
+const overflowing = 20_000 // sandboxes
+
+func manyOf(kind event.Type, count int, lease time.Duration) []event.Event {
+	events := make([]event.Event, count)
+	for i := range events {
+		if events[i] = about(kind, fmt.Sprint("sb-", i)); lease > 0 {
+			events[i].Values = []event.Value{{Name: event.LeaseMS, Amount: lease.Milliseconds()}}
+		}
+	}
+	return events
+}
+
+// attended lets time pass with no pause.
+func (r *rig) attended(d time.Duration) {
+	for range d / time.Second {
+		r.pass(time.Second)
+	}
+}
+
+func TestP9AHostIsBusyWhileASandboxThatItsListHasDroppedMayRun(t *testing.T) {
+	for _, c := range []struct {
+		lease          time.Duration
+		restart, stops bool
+	}{{30 * time.Second, false, false}, {30 * time.Second, true, false}, {time.Hour, false, true}, {0, true, true}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			r := newRig(t, 1)
+			r.attended(time.Minute)
+			oldest := manyOf(event.Claim, 1, c.lease)[0]
+			oldest.Sandbox = "oldest"
+			r.save(oldest)
+			r.pass(time.Second)
+			r.save(manyOf(event.Claim, overflowing, time.Second)...)
+			if c.restart {
+				r.must(r.sandboxes.save(r.history.end()))
+				r.disk.Kill()
+				r.reopen()
+			}
+			if r.attended(25 * time.Second); cell.CodeOf(r.Busy(r.now)) != cell.Conflict {
+				t.Fatalf("with a sandbox running, Busy gives %v", r.Busy(r.now))
+			}
+			if c.stops {
+				r.save(about(event.Reap, "oldest"))
+			}
+			if c.lease == time.Hour { // it counts for all that were dropped with it
+				for reaps := range slices.Chunk(manyOf(event.Reap, overflowing, 0), 5000) {
+					r.save(reaps...)
+				}
+			}
+			r.attended(10 * time.Second)
+			r.must(r.Busy(r.now))
+		})
+	}
+}
+
+func TestP10ATenantKeepsItsGrantThoughTheListHasDroppedItsSandbox(t *testing.T) {
+	r := newGrantRig(t, "quiet", "acme")
+	claim := manyOf(event.Claim, 1, 5*time.Minute)[0]
+	claim.Tenant = "quiet"
+	r.save(claim)
+	r.pass(time.Second)
+	r.save(manyOf(event.Claim, overflowing, 5*time.Minute)...)
+	r.land()
+	for range 4 * 60 {
+		r.tend(time.Second)
+	}
+	r.wantGrants("acme", "quiet")
+	r.attended(3 * time.Minute)
+	r.tend(time.Second)
+	r.wantGrants()
+}
