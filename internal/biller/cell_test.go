@@ -31,6 +31,7 @@ type fakeCell struct {
 	mu         sync.Mutex
 	hosts      []cell.Host
 	clock      event.Time
+	watermark  event.Time // that it answers with, whatever its pages have
 	heldBy     []cell.Holder
 	marked     bool // as dropped
 	onMarked   func()
@@ -66,7 +67,7 @@ func (c *fakeCell) Hosts(context.Context) ([]cell.Host, error) {
 func (c *fakeCell) Watermark(context.Context) (cell.Watermark, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return cell.Watermark{CellClock: c.clock, HeldBy: c.heldBy}, nil
+	return cell.Watermark{Watermark: c.watermark, CellClock: c.clock, HeldBy: c.heldBy}, nil
 }
 
 func (c *fakeCell) Unregister(context.Context, string) error { return nil }

@@ -104,21 +104,15 @@ func TestP7AFollowerOfCommitsMissesNoRowOfABillerThatNeverSawItsRival(t *testing
 	checkBills(t, dsn, h, billingtest.Start)
 }
 
-// A host is away, so all that the failover loses is parts.
-func TestP10ADatabaseThatLosesOnlyPartsIsReportedAndFollowed(t *testing.T) {
-	conn, dsn := billingtest.Postgres(t)
-	h, log, f := steady(), &strings.Builder{}, follower{}
-	h.Cells, h.Journals = 1, h.Journals[:1]
-	testkit.Check(t, billUntil(t.Context(), Config{DB: dsn, ByTenant: true}, []*fakeCell{stalledAt(cellsOf(h, 1)[0], minute(60))}, minute(60)))
-	forEachTable(t, conn, "CREATE TABLE standby_TABLE_NAME AS TABLE TABLE_NAME;")
+// awayFrom lands a history in a cell whose watermark stands from some time on, while its tenants become final.
+func awayFrom(h billingtest.History, from event.Time) *fakeCell {
 	away := cellsOf(h, 1)[0]
-	away.pace = time.Millisecond
 	for i := range away.pages {
 		page := &away.pages[i]
-		if page.Watermark > minute(60) && i >= int(away.sealing(minute(60))) {
+		if page.Watermark > from && i >= int(away.sealing(from)) {
 			page.Sealed = nil
 		}
-		page.Watermark = min(page.Watermark, minute(60))
+		page.Watermark = min(page.Watermark, from)
 	}
 	for seed := uint64(0); away.pages[len(away.pages)-1].Early == nil || away.pages[len(away.pages)-1].Early.Frontier < h.End; seed++ {
 		for i := range away.pages {
@@ -126,6 +120,18 @@ func TestP10ADatabaseThatLosesOnlyPartsIsReportedAndFollowed(t *testing.T) {
 		}
 		h.AddEarly(away.pages, rand.New(rand.NewPCG(seed, 0)))
 	}
+	return away
+}
+
+// A host is away, so all that the failover loses is parts.
+func TestP10ADatabaseThatLosesOnlyPartsIsReportedAndFollowed(t *testing.T) {
+	conn, dsn := billingtest.Postgres(t)
+	h, log, f := steady(), &strings.Builder{}, follower{}
+	h.Cells, h.Journals = 1, h.Journals[:1]
+	testkit.Check(t, billUntil(t.Context(), Config{DB: dsn, ByTenant: true}, []*fakeCell{stalledAt(cellsOf(h, 1)[0], minute(60))}, minute(60)))
+	forEachTable(t, conn, "CREATE TABLE standby_TABLE_NAME AS TABLE TABLE_NAME;")
+	away := awayFrom(h, minute(60))
+	away.pace = time.Millisecond
 	failedOver := make(chan struct{})
 	failover := sync.OnceFunc(func() {
 		f.catchUp(t, dsn)

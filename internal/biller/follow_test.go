@@ -38,6 +38,8 @@ func (c *charger) poll(t *testing.T, dsn string) error {
 		if _, lost := errors.AsType[*billdb.LostRowsError](err); lost {
 			c.highest, c.refusals = 0, c.refusals+1
 			return c.poll(t, dsn)
+		} else if errors.Is(err, billdb.ErrBehind) {
+			return err
 		}
 		testkit.Check(t, err)
 		if _, known := c.charged[rowKey{row.Start, row.Tenant}]; !known {
@@ -56,12 +58,12 @@ func (c *charger) poll(t *testing.T, dsn string) error {
 	return nil
 }
 
-// billAt bills a history's cells, in some life, up to a time. Their clocks say now.
+// billAt bills a history's cells, in some life, up to a time. Their clocks and watermarks say now.
 func billAt(t *testing.T, config Config, h billingtest.History, life uint64, end, now event.Time) {
 	t.Helper()
 	cells := cellsOf(h, life)
 	for _, c := range cells {
-		c.clock, c.pages = now, c.pages[:c.sealing(end)]
+		c.clock, c.watermark, c.pages = now, now, c.pages[:c.sealing(end)]
 	}
 	testkit.Check(t, billUntil(t.Context(), config, cells, end))
 }
@@ -118,11 +120,68 @@ func TestP7AFollowerIsToldOfARecoveryThatComesWhileARestoredDatabaseCatchesUp(t 
 
 	testkit.Check(t, os.WriteFile(config.DB, backup, 0o600))
 	billAt(t, config, first, 1, minute(120), minute(370))
-	if from := c.highest; c.poll(t, config.DB) == nil || c.highest == from {
-		t.Fatal("the follower has not taken a row of a database that is still behind")
+	if c.poll(t, config.DB) == nil {
+		t.Fatal("the database is not behind the follower")
 	}
 	billAt(t, config, second, 2, minute(480), minute(481))
-	testkit.KnownBug(t, 182, c.poll(t, config.DB))
+	c.follow(t, config.DB)
+}
+
+// followTwoRestores has a follower that has come so far poll an older backup as it catches up, and then a newer one.
+func followTwoRestores(t *testing.T, through event.Time) error {
+	h, config, c := steady(), tempDB(t), charger{}
+	backups := map[event.Time][]byte{}
+	for _, end := range []event.Time{minute(60), minute(120), minute(360)} {
+		billAt(t, config, h, 1, end, end+1)
+		if backups[end] = testkit.Must(os.ReadFile(config.DB)); end == through {
+			c.follow(t, config.DB)
+		}
+	}
+	testkit.Check(t, os.WriteFile(config.DB, backups[minute(60)], 0o600))
+	billAt(t, config, h, 1, minute(240), minute(370))
+	_ = c.poll(t, config.DB) // it may have to wait
+	testkit.Check(t, os.WriteFile(config.DB, backups[minute(360)], 0o600))
+	billAt(t, config, h, 1, minute(420), minute(421))
+	return c.poll(t, config.DB)
+}
+
+func TestP7AFollowerMissesNoRowIfANewerBackupIsRestoredAfterAnOlder(t *testing.T) {
+	testkit.Check(t, followTwoRestores(t, minute(120)))
+}
+
+func TestP7AFollowerThatLostNothingMissesNoRowOfANewerBackup(t *testing.T) {
+	testkit.KnownBug(t, 363, followTwoRestores(t, minute(60)))
+}
+
+// A host is away throughout, so no whole window shows that the database has caught up.
+func TestP10AFollowerGoesOnAfterARestoreWhileAHostIsAway(t *testing.T) {
+	h, config, c := steady(), tempDB(t), charger{}
+	h.Cells, h.Journals, config.ByTenant = 1, h.Journals[:1], true
+	billAt(t, config, h, 1, minute(60), minute(61))
+	backup := testkit.Must(os.ReadFile(config.DB))
+	billTo := func(end, now event.Time) {
+		away := awayFrom(h, minute(60))
+		away.clock = now
+		for i := range away.pages {
+			page := &away.pages[i]
+			if page.Early != nil && page.Early.Watermark("acme") >= end {
+				away.pages = away.pages[:i+1]
+				break
+			}
+		}
+		billWhile(t, config, []*fakeCell{away}, func(db *billdb.DB) bool {
+			return testkit.Must(db.Closed(t.Context())).Tenants.Of("acme") >= end
+		})
+	}
+	billTo(minute(480), minute(481))
+	c.follow(t, config.DB)
+	testkit.Check(t, os.WriteFile(config.DB, backup, 0o600))
+	billTo(minute(120), minute(490))
+	if err := c.poll(t, config.DB); !errors.Is(err, billdb.ErrBehind) {
+		t.Fatalf("while the database is behind: %v", err)
+	}
+	billTo(h.End, h.End)
+	c.follow(t, config.DB)
 }
 
 // Release 0.2 numbered its commits one by one, and closed more windows after the backup.

@@ -18,17 +18,23 @@ const renumberAfter = time.Second
 
 // renumber raises the session's numbers to the earliest of the cells' times, since one clock that was far
 // ahead would keep them ahead of all later times. Only the first time does it make do with fewer clocks.
-func (w *writer) renumber(ctx context.Context) {
+// It also tells the write how far such lost commits can have reached.
+func (w *writer) renumber(ctx context.Context, write *billdb.Write) {
 	first := w.numberedAt.IsZero()
 	if !first && time.Since(w.numberedAt).Abs() < renumberAfter {
 		return
 	}
-	now, answers := event.MaxTime, w.watermarks(ctx)
+	now, sealed, answers := event.MaxTime, event.MaxTime, w.watermarks(ctx)
 	for _, answer := range answers {
-		now = min(now, answer.CellClock)
+		now, sealed = min(now, answer.CellClock), min(sealed, answer.Watermark)
 	}
 	if len(answers) == 0 {
 		now = event.TimeOf(time.Now())
+	}
+	if !w.session.Closed().ByTenant {
+		write.Due = min(sealed, now)
+	} else if first { // parts pass the watermark, and never catch up with a time that is renewed
+		write.Due = now
 	}
 	if first || len(answers) == len(slices.DeleteFunc(slices.Clone(w.pin.Cells), func(c billdb.Cell) bool { return c.Dropped() })) {
 		w.session.NumberFrom(max(int64(now), w.lastCommit+1))

@@ -265,7 +265,7 @@ func (w *writer) write(write *billdb.Write, unnamed []*core.Window, staged []sta
 	base, began := w.session.Base(), time.Now()
 	err = w.ask(w.ctx, func(ctx context.Context) error {
 		if len(write.Windows) > 0 {
-			w.renumber(ctx)
+			w.renumber(ctx, write)
 		}
 		write.ClosedAt = event.TimeOf(time.Now())
 		return w.session.Write(ctx, write)

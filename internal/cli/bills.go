@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/big"
 	"runtime"
 	"time"
@@ -81,10 +82,25 @@ func (cmd *billsCmd) Run(ctx context.Context, c *console) error {
 	default:
 		err = l.printBills(ctx)
 	}
+	if errors.Is(err, billdb.ErrBehind) && cmd.To == event.Unset {
+		_, err = fmt.Fprintln(c.Err, "no rows yet:", err)
+	}
 	if err != nil {
-		return err
+		return l.withLeftOut(ctx, err)
 	}
 	return l.out.flush()
+}
+
+// withLeftOut keeps a follower that must start again from refunding the windows that the database never had.
+func (l *listing) withLeftOut(ctx context.Context, err error) error {
+	if _, lost := errors.AsType[*billdb.LostRowsError](err); !lost {
+		return err
+	}
+	first, failure := l.db.LeftOutBefore(ctx)
+	if failure != nil || first == event.Unset {
+		return cmp.Or(failure, err)
+	}
+	return fmt.Errorf("%w, but only for the windows from %v on: `plimsoll tally --from` left out the earlier ones, so keep what you have charged for those", err, first)
 }
 
 func (l *listing) begin(ctx context.Context) (err error) {
@@ -192,9 +208,18 @@ func (l *listing) printBills(ctx context.Context) error {
 	if l.AfterCommit != nil {
 		after = *l.AfterCommit
 	}
+	beyond := int64(math.MaxInt64) // the first commit that --to holds back from a follower
+	if l.AfterCommit != nil && l.To != event.Unset {
+		var err error
+		if beyond, err = l.db.FirstCommitFrom(ctx, after, l.Tenant, l.To); err != nil {
+			return err
+		}
+	}
 	for row, err := range l.db.RowsAfter(ctx, after, l.Tenant, l.From, l.end) {
 		switch {
 		case err != nil || !l.isClosed(&row):
+		case row.Commit >= beyond:
+			err = fmt.Errorf("commit %d has rows from --to on, which a follower that went on from commit %d would miss; leave out either --to or --after-commit", beyond, row.Commit)
 		case l.AfterCommit != nil && row.Commit > l.closed.Commit: // closed again, and a follower would skip the commits between
 			err = billdb.ErrWentBack
 		default:

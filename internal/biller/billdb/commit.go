@@ -16,7 +16,8 @@ import (
 type Write struct {
 	Windows  []*core.Window // the whole ones are consecutive, from where the last ended; no two have one start
 	ClosedAt event.Time
-	Names    []Named // of the events of these windows, or of earlier ones
+	Due      event.Time // if set, no window that ends later can have been closed before, even by lost commits
+	Names    []Named    // of the events of these windows, or of earlier ones
 	// Tenants are those that windows will name. Adding them beforehand keeps a window's commit small.
 	Tenants    []string
 	Pages      []history.Page
@@ -32,11 +33,13 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 	}
 	bills := billTables{
 		windows: table{name: "windows"}, adjustments: table{name: "adjustment_sheets"},
-		sheets: sheetTable(), directory: &s.directory, commitNumber: s.nextCommit(),
+		sheets: sheetTable(), directory: &s.directory, parts: table{name: "parts"},
 	}
-	for _, window := range w.Windows {
+	// Each window has a number of its own, so that a follower can stop after any.
+	for i, window := range w.Windows {
+		bills.commitNumber = s.nextCommit() + int64(i)
 		if window.Closed != nil {
-			bills.addRows(window)
+			bills.addPart(window)
 			continue
 		}
 		if next.closedThrough != event.Unset && window.Start != next.closedThrough {
@@ -52,6 +55,7 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 		bills.add(window, w.ClosedAt)
 	}
 	next.tenants = s.directory.count()
+	next.commitNumber = bills.commitNumber
 	if len(w.Windows)+len(w.Names)+len(w.Pages) == 0 && w.Checkpoint == nil && next.tenants == s.tenants {
 		return nil
 	}
@@ -69,12 +73,17 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 				return err
 			}
 		}
+		if w.Due != event.Unset {
+			if _, err := tx.ExecContext(ctx, "UPDATE biller SET due_through = $1", int64(w.Due)); err != nil {
+				return err
+			}
+		}
 		for slot, life := range lives {
 			if err := s.setEarlierAside(ctx, tx, slot, life); err != nil {
 				return err
 			}
 		}
-		err := s.db.insert(ctx, tx, &s.directory.rows, &bills.windows, &bills.sheets, &bills.adjustments, pageTable(w.Pages), runRows)
+		err := s.db.insert(ctx, tx, &s.directory.rows, &bills.windows, &bills.sheets, &bills.adjustments, &bills.parts, pageTable(w.Pages), runRows)
 		if err == nil {
 			err = s.db.writeUnresolved(ctx, tx, w.Windows)
 		}
@@ -118,7 +127,7 @@ func sheetTable() table {
 
 // billTables is the rows of some windows.
 type billTables struct {
-	windows, sheets, adjustments table
+	windows, sheets, adjustments, parts table
 
 	directory    *directory
 	commitNumber int64
@@ -128,6 +137,13 @@ func (t *billTables) add(w *core.Window, closedAt event.Time) {
 	start, sum := int64(w.Start), w.Tally()
 	t.windows.add(start, int64(w.End), int64(sum.Events), int64(sum.Moved), sum.Digest.String(), jsonText(append([]Loss{}, w.Losses...)), int64(closedAt),
 		w.Lapsed, w.Ignored, w.Unsized, int64(len(w.Unresolved))+w.Early.Unresolved, int64(len(w.Adjustments))+w.Early.Adjustments, jsonText(w.Tallies))
+	t.addRows(w)
+}
+
+func (t *billTables) addPart(w *core.Window) {
+	if len(w.Lines) > 0 {
+		t.parts.add(int64(w.Start), t.commitNumber, int64(w.Events()))
+	}
 	t.addRows(w)
 }
 

@@ -146,23 +146,21 @@ func (db *DB) writeProgress(ctx context.Context, tx *transaction, p billing.Prog
 	return db.insert(ctx, tx, &rows)
 }
 
-// writeParts records the parts among some windows, and forgets those of the windows that are now closed.
+// writeParts records how far the parts among some windows have come, and forgets those of the windows that are now closed.
 func (s *Session) writeParts(ctx context.Context, tx *transaction, windows []*core.Window, closedThrough event.Time) error {
 	if !s.byTenant || len(windows) == 0 {
 		return nil
 	}
 	var closed *billing.Progress
-	parts := table{name: "parts"}
 	for _, w := range windows {
+		if w.Level != event.Unset {
+			if _, err := tx.ExecContext(ctx, "UPDATE biller SET level_through = $1", int64(w.Level)); err != nil {
+				return err
+			}
+		}
 		if w.Closed != nil {
 			closed = w.Closed
 		}
-		if w.Closed != nil && len(w.Lines) > 0 {
-			parts.add(int64(w.Start), s.nextCommit(), int64(w.Events()))
-		}
-	}
-	if err := s.db.insert(ctx, tx, &parts); err != nil {
-		return err
 	}
 	if _, err := tx.ExecContext(ctx, "DELETE FROM parts WHERE window_start < $1", int64(closedThrough)); err != nil || closed == nil {
 		return err

@@ -1,9 +1,12 @@
 package billdb
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -14,9 +17,14 @@ import (
 // on the way: upgraded, given other cells, or shown a cell in a new life. Only a follower then has the lost
 // rows, and it shows that by a number that no row has. Column rebased_after is the last commit before the
 // latest such change, or 0: a new database may have replaced another.
+//
+// A later row would take that number from the follower, and hide the loss from a later change or a newer backup.
+// So it is given none until the database has caught up with column due_through (Write.Due): by whole windows, or by
+// column level_through (core.Window.Level).
 const (
-	rebasedColumn = "; ALTER TABLE biller ADD rebased_after BIGINT NOT NULL DEFAULT 0"
-	rebase        = "UPDATE biller SET rebased_after = commit_number"
+	followColumns = `; ALTER TABLE biller ADD rebased_after BIGINT NOT NULL DEFAULT 0
+		; ALTER TABLE biller ADD due_through BIGINT NOT NULL DEFAULT 0; ALTER TABLE biller ADD level_through BIGINT NOT NULL DEFAULT 0`
+	rebase = "UPDATE biller SET rebased_after = commit_number"
 )
 
 // LostRowsError says that a follower has rows which the database has lost, and may not give again as they were.
@@ -26,6 +34,9 @@ func (e *LostRowsError) Error() string {
 	return fmt.Sprintf("no row has commit_number %d, as when the database has lost commits, and an upgrade, a recovery, a change of cells or a new database has followed it, "+
 		"so the windows that are closed again may have other rows; ask from --after-commit 0, and charge the difference from what you have charged", e.Commit)
 }
+
+// ErrBehind tells a follower to ask again later, with the same number.
+var ErrBehind = errors.New("no row has the commit_number given, as when the database has lost commits, and it has yet to close again all the windows that they may have had")
 
 // rebases returns the cells' lives after a write, and reports whether it has one in another life than before.
 func (s *Session) rebases(w *Write) (lives []uint64, changed bool) {
@@ -63,6 +74,39 @@ func checkFollower(ctx context.Context, q querier, commit int64) error {
 	return &LostRowsError{commit}
 }
 
+// checkLevel returns ErrBehind if the database has lost a commit, and may have yet to close again what that had closed.
+func checkLevel(ctx context.Context, q querier, commit int64) error {
+	if version, err := readVersion(ctx, q); err != nil || version < schemaVersion {
+		return err
+	}
+	const query = `SELECT pin, closed_through, level_through, due_through, EXISTS (SELECT 1 FROM sheets WHERE commit_number = $1) FROM biller`
+	var pin Pin
+	var closed, level, due event.Time
+	var known bool
+	if err := q.QueryRowContext(ctx, query, commit).Scan(asJSON{&pin}, &closed, &level, &due, &known); err != nil {
+		return err
+	}
+	if !known && closed.Add(pin.Window()) <= due && level < due {
+		return ErrBehind
+	}
+	return nil
+}
+
+// FirstCommitFrom returns the lowest number above the one given that a row has in the windows from start on, or MaxInt64.
+func (db *DB) FirstCommitFrom(ctx context.Context, commit int64, tenant string, start event.Time) (first int64, err error) {
+	if tenant == "" && !db.released {
+		const query = "SELECT coalesce(min(commit_number), $3) FROM sheets WHERE commit_number > $1 AND window_start >= $2"
+		err = db.reading(ctx)(func(q querier) error {
+			return q.QueryRowContext(ctx, query, commit, int64(start), int64(math.MaxInt64)).Scan(&first)
+		})
+		return first, err
+	}
+	for row, err := range db.RowsAfter(ctx, commit, tenant, start, 0) { // their numbers never fall
+		return row.Commit, err
+	}
+	return math.MaxInt64, nil
+}
+
 // RowsAfter is TenantRows for the rows of later commits than the one given.
 func (db *DB) RowsAfter(ctx context.Context, commit int64, tenant string, from, to event.Time) iter.Seq2[billing.Row, error] {
 	if commit <= 0 {
@@ -76,7 +120,8 @@ func (db *DB) RowsAfter(ctx context.Context, commit int64, tenant string, from, 
 	return func(yield func(billing.Row, error) bool) {
 		var first event.Time
 		err := db.reading(ctx)(func(q querier) error {
-			if err := checkFollower(ctx, q, commit); err != nil {
+			level := checkLevel(ctx, q, commit) // first, so that no change can come between the two
+			if err := cmp.Or(checkFollower(ctx, q, commit), level); err != nil {
 				return err
 			}
 			return q.QueryRowContext(ctx, query, commit, int64(event.MaxTime)).Scan(&first)

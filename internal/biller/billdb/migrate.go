@@ -10,7 +10,7 @@ import (
 // its format, so that a biller of an earlier release, which may be a standby during the upgrade, cannot commit.
 func (d *dialect) since3() string {
 	return `; ALTER TABLE biller ADD guard INTEGER NOT NULL DEFAULT 0
-		CONSTRAINT a_later_release_has_upgraded_the_database CHECK (writer = '' OR writer LIKE (version || ' %'))` + rebasedColumn + d.types.Replace(earlierTables+runHostsTable+d.ownSince3)
+		CONSTRAINT a_later_release_has_upgraded_the_database CHECK (writer = '' OR writer LIKE (version || ' %'))` + followColumns + d.types.Replace(earlierTables+runHostsTable+d.ownSince3)
 }
 
 // newWriter returns a name for column `writer` that nobody else has.

@@ -170,7 +170,7 @@ func (db *DB) moveHead(ctx context.Context, work func(*transaction) error) error
 func (s *Session) commit(ctx context.Context, next head, work func(*transaction) error) error {
 	const swap = `UPDATE biller SET closed_through = $1, first_window = $2, tenants = $3, commit_number = $4, writer = $5
 		WHERE commit_number = $6 AND writer = $7 AND NOT EXISTS (SELECT 1 FROM windows WHERE window_start >= $8)`
-	next.commitNumber, next.writer = s.nextCommit(), s.name
+	next.commitNumber, next.writer = max(next.commitNumber, s.nextCommit()), s.name
 	err := s.db.moveHead(ctx, func(tx *transaction) error {
 		result, err := tx.ExecContext(ctx, swap, int64(next.closedThrough), int64(next.firstWindow), next.tenants, next.commitNumber, next.writer,
 			s.commitNumber, s.writer, int64(s.closedThrough))

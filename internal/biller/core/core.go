@@ -91,7 +91,9 @@ type Window struct {
 	LeftOut bool
 	// Closed is set if this is only a part of the window, with some tenants' rows and no Tallies or
 	// Losses. It says how far each tenant's windows are closed with it.
-	Closed  *billing.Progress
+	Closed *billing.Progress
+	// Level is set in a part that leaves nothing final unclosed. Every cell has then been read past that time.
+	Level   event.Time
 	Tallies []event.Tally // by cell
 	// PartsEvents, in a part that has Seqs, counts the events of all the window's parts so far. Seqs has at least
 	// those, but for the first LacksEvents, of parts from before a restart.

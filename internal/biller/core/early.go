@@ -136,6 +136,24 @@ type Part struct {
 	sealed *Sealed // an empty slice, at the start of the first that is open
 	copies []*billing.Slice
 	next   billing.Progress
+	level  event.Time // as in Window
+}
+
+// due returns the next window of each tenant that has a final one, and which of those goes first, or MaxTime.
+func (in *Intake) due(open, sealed event.Time) (due billing.Progress, start event.Time) {
+	due = in.early.handed.Combine(in.early.final, func(handed, final event.Time) event.Time {
+		if max(handed, open) >= final || handed <= open && open < sealed { // in that case the whole window is next
+			return event.MaxTime
+		}
+		return max(handed, open)
+	})
+	start = due.Through
+	for _, t := range due.Held {
+		if due.Through == event.MaxTime {
+			start = min(start, t)
+		}
+	}
+	return due, start
 }
 
 // NextPart returns a window that has become final for more tenants, or nil. The Closer must get
@@ -155,18 +173,7 @@ func (in *Intake) NextPart() *Part {
 	if in.early.idleAt == in.next {
 		return nil
 	}
-	due := in.early.handed.Combine(in.early.final, func(handed, final event.Time) event.Time {
-		if max(handed, open) >= final || handed <= open && open < sealed { // in that case the whole window is next
-			return event.MaxTime
-		}
-		return max(handed, open)
-	})
-	start := due.Through
-	for _, t := range due.Held {
-		if due.Through == event.MaxTime {
-			start = min(start, t)
-		}
-	}
+	due, start := in.due(open, sealed)
 	if start == event.MaxTime {
 		in.early.idleAt = in.next
 		return nil
@@ -181,6 +188,9 @@ func (in *Intake) NextPart() *Part {
 		return handed
 	})
 	part := &Part{sealed: &Sealed{Slice: &billing.Slice{Start: in.next, End: in.next}}, copies: in.Copy(max(start, in.next)), next: in.early.handed}
+	if _, more := in.due(open, sealed); more == event.MaxTime && open >= sealed {
+		part.level = in.early.handed.Through
+	}
 	for _, f := range in.feeds {
 		c := sealedCell{opening: f.opening, life: f.cursor.Life, before: f.resumeAt(in.next), seqs: f.seqs.copy(start)}
 		part.sealed.cells = append(part.sealed.cells, c)
@@ -209,7 +219,7 @@ func (c *Closer) ClosePart(p *Part) (commit Commit, err error) {
 		return commit, err
 	}
 	start := p.copies[0].Start.Window(c.Window)
-	w := &Window{Start: start, End: start.Add(c.Window), Bill: bill}
+	w := &Window{Start: start, End: start.Add(c.Window), Level: p.level, Bill: bill}
 	c.dropCommitted(w)
 	closed := c.early.Closed.Max(c.book.Ahead).Max(billing.Progress{Through: open})
 	if closed.Equal(c.early.Closed.Max(billing.Progress{Through: open})) {
