@@ -81,12 +81,3 @@ func (c *carriedShifts) apply(r *record, e *event.Event) origin {
 	}
 	return o
 }
-
-// shift gives an event of one of the spell's records its true time, and returns that of its saving.
-func (s *spell) shift(r *record, e *event.Event, by callerClock, least event.Time, skew time.Duration) event.Time {
-	if s.Exact || by.Via != r.blindFrom {
-		return s.shiftEvent(e, by, least, skew)
-	}
-	s.shiftByGuess(e, least, skew)
-	return s.shiftSaving(r.savedAt, skew)
-}

@@ -204,12 +204,7 @@ func (j *Journal) shiftSegment(s *segment, after event.Seq, least event.Time, no
 			}
 			if spell != nil && seq > after {
 				least := max(least, min(j.floor, e.Time)) // no bound has passed the event
-				if spell.Exact || by.Via != r.blindFrom {
-					o.savedAt = spell.shiftEvent(e, by, least, j.opt.MaxSkew)
-				} else {
-					spell.shiftByGuess(e, least, j.opt.MaxSkew)
-					o.savedAt = spell.shiftSaving(r.savedAt, j.opt.MaxSkew)
-				}
+				o.savedAt = spell.shift(r, e, by, least, j.opt.MaxSkew)
 			}
 			if e.Moved() && !was {
 				moved++
@@ -226,6 +221,15 @@ func (j *Journal) shiftSegment(s *segment, after event.Seq, least event.Time, no
 	}
 	j.counts.Moved += moved
 	return nil
+}
+
+// shift gives an event of one of the spell's records its true time, and returns that of its saving.
+func (s *spell) shift(r *record, e *event.Event, by callerClock, least event.Time, skew time.Duration) event.Time {
+	if s.Exact || by.Via != r.blindFrom {
+		return s.shiftEvent(e, by, least, skew)
+	}
+	s.shiftByGuess(e, least, skew)
+	return s.shiftSaving(r.savedAt, skew)
 }
 
 // shiftEvent places an event by the time that it first had, and the clock that gave that. It returns

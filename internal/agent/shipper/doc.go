@@ -5,8 +5,8 @@
 //
 //	Connect → send the hello → Receive and Next until either fails → Disconnected
 //
-// under the same lock as the journal. Whatever is out of the ordinary ends the connection, and
-// is decided from the next welcome. The transcripts in testdata show each case.
+// under the same lock as the journal. An attempt may instead be a reading, or a Step. Whatever is out of the
+// ordinary ends the connection, and is decided from the next welcome. The transcripts in testdata show each case.
 //
 // # States
 //
@@ -24,6 +24,7 @@
 //
 //  1. Only the owner of an epoch sends a bound or a seal.
 //  2. An event is sent under an epoch only if it can be read, and is not earlier than the landed bound.
+//     It waits behind one that the device refuses, unless that is given up or the journal is sealed.
 //  3. After `cell recover`, an event that was billed lands in a closed window or not at all, and one
 //     that was not lands in an open window.
 //  4. When the next event cannot be sent, a new epoch carries every event that can, and after a
