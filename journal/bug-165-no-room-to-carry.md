@@ -1,4 +1,4 @@
-# Bug 165: a full disk could not carry its backlog to a new epoch (two corners are open)
+# Bug 165: a full disk could not carry its backlog to a new epoch
 
 **Showed.** A host filled its disk while cut off, and was declared lost. On its return nothing landed, and it reported `damaged` with the disk's error. All landed once there was room.
 
@@ -10,6 +10,10 @@
 
 **Cost.** One segment in memory, and a second encoding of each as it ships. Such a state has version 3, since an older release would delete the old segments. The backlog's reported size is too small meanwhile.
 
-**What remains.** A backlog that must be shifted still waits for room in two cases, and nothing is lost. An event with no room for the label of its first time cannot be shifted once it has been moved. And after `cell recover`, an event that may belong to a sealed window is judged by its true time. Both need the shift to be made in the borrowing itself; that was not tried. Carrying the large event unmoved, for a second epoch to move, was considered: a borrowing drops a shift that is only in memory, so each epoch would ask for another.
+**Two corners.** A backlog that must be shifted still waited for room in two cases.
 
-**Tests.** `TestP1ABacklogThatFillsTheDiskLandsUnderANewEpoch` and `shipper/borrow_test.go`. `TestP9AnEventOfTheLargestSizeWaitsForRoomToBeShifted` shows the first corner. With every new epoch forced to borrow, the simulation's usual seeds passed. So did the shipper's tests, but for two that rewrite a state as release 0.1's, which could not borrow.
+An event with no room for the label of its first time could not be shifted once it had been moved. It is now shifted as it is carried, and the state keeps its spell so that the segment is always made alike (`loanshift.go`). Carrying it unmoved, for a second epoch to move, was considered: a borrowing drops a shift that is only in memory, so each epoch would ask for another.
+
+After `cell recover`, an event that may belong to a sealed window was judged by its true time. But no shift puts an event in such a window, and the verdict asks no more than that. So the plan now takes the events that are yet to be shifted for later ones.
+
+**Tests.** `TestP1ABacklogThatFillsTheDiskLandsUnderANewEpoch` and `shipper/borrow_test.go`. `TestP9AnEventOfTheLargestSizeIsShiftedOnAFullDisk` has the first corner. `TestP9AFullDiskChangesNoVerdictOnAWrongClocksEventsAfterARecovery` has the second, by comparing a full disk with one that has room. With every new epoch forced to borrow, the simulation's usual seeds passed. So did the shipper's tests, but for two that rewrite a state as release 0.1's, which could not borrow.

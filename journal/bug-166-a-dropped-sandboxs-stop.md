@@ -17,3 +17,5 @@
 **Ruled out.** Dating every unlisted stop at the reboot would cut short a sandbox that a collector reaps for another host. A Bloom filter would do that now and then. Keeping every hash in memory has no bound under a daemon that lets leases lapse.
 
 **Tests.** `TestP9AStopWithNoTimeIsDatedAtTheRebootThoughTheListHasDroppedItsSandbox`, `TestP9AStopWithNoTimeIsDatedAtTheRebootHoweverManyWereDropped`, and `TestASpill…` in package `running`.
+
+**Still open.** A name that is forgotten at that limit has the bug again: `TestP9AStopWithNoTimeIsDatedAtTheRebootThoughTheFileOfTheDroppedIsLost`. It then looks like a sandbox of another host, and only a second copy of the file or more room could tell them apart.

@@ -8,7 +8,9 @@
 
 **Fix.** Such a reading is not recorded, so the next welcome makes it again. The journal still ships after three.
 
-**Cost.** While the ids cannot be stored, each reconnection reads them three times. A retry that is saved while it then ships can still pass the horizon as in [bug 254](bug-254-first-try-left-the-log-in-minutes.md).
+**Cost.** While the ids cannot be stored, each reconnection reads them three times.
+
+**Second fix.** A retry that was saved while it then shipped could still pass the horizon, and land twice, if the clock went back and showed its time again. A journal that has dropped such ids now ships only what it had saved at its last reading, and reads again for the rest. So while the disk refuses those files, each batch waits for three readings of the log. `TestP1ARetryIsLeftOutThoughItsFirstTrysIDCouldNotBeStored` lands it twice without that.
 
 **Test.** `TestP1IDsThatARecallCouldNotStoreAreReadAgain`, and the seed passes.
 

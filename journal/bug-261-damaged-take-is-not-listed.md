@@ -15,3 +15,5 @@
 **Not reproduced.** A tester saw a wrong list with no `incomplete`. 1,500 seeds of damage and kills show none. With power cuts, one did at once: an emptied open segment whose receipt was lost too, with no witness. Nothing then records that the events were saved.
 
 **Tests.** `journal/listdamage_test.go`: a take and a stop, each flipped, deleted, emptied and refused. `shipper/listgap_test.go` has the second fix and the seeds.
+
+**Still open.** `TestP9ASandboxWhoseStopIsDamagedAndHasLeftTheLogLeavesTheList` shows the sandbox that stays listed. Neither the journal nor the cell has its stop any more, so only saving the list at every stop would close that.

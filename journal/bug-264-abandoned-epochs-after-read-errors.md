@@ -15,10 +15,18 @@
 
 **Cost.** The events after a lasting bad sector land a minute later, and so does an adoption of such a disk. A start after a power cut, with a bad last page, fails for a minute. The hello and the state have new fields.
 
-**What remains.** Events that come back after the minute land after later ones. Waiting for ever would keep their order, and would leave all later events on a failing disk. A start goes on at once if it cannot read other records, and its list of sandboxes then says `incomplete`.
+**What that left.** Events that came back after the minute landed after later ones: see the third fix. A start goes on at once if it cannot read other records, and its list of sandboxes then says `incomplete`.
 
 **Tests.** `shipper/readerror_test.go` and `shipper/withdrawn_test.go`. Four tests of lasting bad sectors had pinned the verdict at once. They now wait out the minute, check that nothing is given up in it, and assert what they did before.
 
 **On real processes.** The promise check's run of disk faults passed once, with the same fault of 0.8 s in it. So did a run of 100 s whose only faults were 15 such spells of `EIO`, with one epoch for each of its four hosts. The code from before the fix failed that run: 39 enrolments, 1,240 events under other seqs, and 73 out of order.
 
-**Still open.** `docs/promises.md` excused the order of events that come back after the minute, and a second reader judged that avoidable. `TestP2EventsThatAreRefusedForOverAMinuteKeepTheirOrder` shows it. No fix has been tried.
+**Third fix.** `docs/promises.md` excused the order of events that come back after the minute, and a second reader judged that avoidable. The journal still takes a new epoch then, so that one declaration gives up just the refused events. But the new epoch sends nothing that was saved after one of them while an epoch owes it (`limitByRefused`). The wait ends when the device gives it, a copy lands it, its loss is declared, or the journal is sealed. A sealed journal does not wait, because its disk may be about to go and a rescuer could declare the rest lost.
+
+**Its cost.** The later events stay on a failing disk, and fill it, until an operator acts. The cell's watermark waits for that operator in any case. The host reads the bad sector every 2 s meanwhile, and shows as `host_disk` beside the `damaged` epoch.
+
+**Its tests.** `TestP2EventsThatAreRefusedForOverAMinuteKeepTheirOrder` now has two gaps, a restart and a host that was declared lost. `TestP1EventsWaitBehindRefusedOnesOnlyUntilAnOperatorActs` is new. `TestP1AnUnreadableSectorLosesOnlyItsRecords` and `TestP1AnUnreadableTailIsNotCut` wanted the later events to land by themselves, which is the bug. They now check that none does, declare the loss, and assert what they did. A second reader found them as strict.
+
+**What no fix can reach.** Events that come back after an operator has ended the wait. The later ones have landed by then, so they can only land late or not at all.
+
+**Still open.** Events that fail their checksum hold nothing back, so an intact copy lands them after later ones: `TestP2AnIntactCopysEventsKeepTheirOrder`. The same wait would fix that. It was not made, as both releases promise that the events after such damage land by themselves, and there is seldom a copy to wait for.

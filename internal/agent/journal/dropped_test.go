@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func (a *away) claimMany(prefix string, n int) {
@@ -77,4 +78,22 @@ func TestP9AStopWithNoTimeIsDatedAtTheRebootHoweverManyWereDropped(t *testing.T)
 			}
 		}
 	}
+}
+
+func TestP9AStopWithNoTimeIsDatedAtTheRebootThoughTheFileOfTheDroppedIsLost(t *testing.T) {
+	a := newAway(t, 1)
+	a.claimMany("sb-", running.MaxDropped)
+	a.claimMany("next-", 1)
+	a.claimMany("more-", 20_000)
+	a.must(a.sandboxes.save(a.history.end()))
+	a.must(a.disk.Remove("/j/running.dropped"))
+	a.must(a.disk.SyncDir("/j"))
+	died := a.truth
+	a.reboot(0)
+	a.must(a.settle())
+	var wrong error
+	if off := a.reapUndated("next-0", died); off > a.options.MaxSkew {
+		wrong = fmt.Errorf("its end is off by %v", off)
+	}
+	testkit.KnownBug(t, 166, wrong)
 }

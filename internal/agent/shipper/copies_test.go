@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // The store fails a test in which an event lands twice.
@@ -62,6 +63,26 @@ func TestP1AnIntactCopyFillsEveryGapOfABranch(t *testing.T) {
 	w.add(intact)
 	w.run(6 * time.Second)
 	w.wantAllLanded()
+}
+
+// Events that fail their checksum, unlike those that the device refuses, hold back no later ones.
+func TestP2AnIntactCopysEventsKeepTheirOrder(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.goAway()
+	gap, damage := m.saveDamaged(3)
+	later := m.save(1)[0]
+	intact := m.fs.Clone()
+	damage()
+	m.cut = false
+	w.run(3 * time.Second)
+	var wrong error
+	if _, overtook := w.store.landed[later]; overtook {
+		wrong = fmt.Errorf("%s lands before %s", later, gap[0])
+	}
+	w.add(intact)
+	w.run(6 * time.Second)
+	w.wantAllLanded()
+	testkit.KnownBug(t, 264, wrong)
 }
 
 func TestP1AnIntactCopyOvertakesAPlannedBranch(t *testing.T) {

@@ -57,6 +57,28 @@ func TestP9ASandboxWhoseStopHadLandedAndIsDamagedLeavesTheList(t *testing.T) {
 	}
 }
 
+// A tracker would end it at the listed time, and so take back what has been billed since.
+func TestP9ASandboxWhoseStopIsDamagedAndHasLeftTheLogLeavesTheList(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.tell(event.Claim, "stops", false)
+	w.run(time.Second)
+	path := m.segmentPaths()[0]
+	before := len(testkit.Must(disk.ReadFile(m.fs, path)))
+	m.tell(event.Reap, "stops", false)
+	w.run(time.Second)
+	m.goAway()
+	m.fs.FlipBitAt(path, int64(before+80))
+	w.store.expire()
+	m.reboot()
+	w.comeBack(m)
+	w.run(3 * time.Second)
+	var wrong error
+	if got := m.j.RunningAt(m.now()); len(got.Sandboxes) > 0 {
+		wrong = fmt.Errorf("the list is %+v", got)
+	}
+	testkit.KnownBug(t, 261, wrong)
+}
+
 func TestP9AfterAnyDamageTheListIsRightOrIncomplete(t *testing.T) {
 	for seed := range uint64(200) {
 		w, m := newWorld(t, 1)

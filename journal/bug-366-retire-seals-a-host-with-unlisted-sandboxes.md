@@ -1,0 +1,15 @@
+# Bug 366: a host was sealed while sandboxes that its list had dropped were running
+
+**Showed.** 20,000 sandboxes ran on a host, and were reaped newest first. `--retire-on-exit` sealed the journal and exited 0 with 4,000 still running, and 80,962 s were billed as 171,925. `host retire` did the like with no `--force`.
+
+**Found by** a tester.
+
+**Cause.** The check for a busy host looked only at the list, which holds about 16,000.
+
+**Fix.** The list keeps the longest lease of the sandboxes that it has dropped, and those with no lease apart. They count as running until they have all stopped, or that lease has passed since the last drop and since the journal could take renews. That goes by the boot-time clock, so a wrong wall clock changes nothing.
+
+**Cost.** A host can count as busy for a lease longer than it is. Past about 115,000 sandboxes their stops are not counted, so the whole lease must pass, and if one has none it takes `--force`.
+
+**Not covered.** A list whose file was lost has no trace of the sandboxes that have been silent since the oldest segment. Each counts again at its next renew.
+
+**Test.** `TestP9AHostIsBusyWhileASandboxThatItsListHasDroppedMayRun`, which fails without the fix. The tester's script passes both ways.
