@@ -176,6 +176,9 @@ func (r *Replica) takeQueued(queue chan func(clock.Now)) {
 }
 
 func (r *Replica) publish(now clock.Now) {
+	if kept := r.core.KeptTime(); kept != nil {
+		r.cfg.Net.NoteTime(kept.Offset.At(now.Boot))
+	}
 	old := r.current.Load()
 	m := &moment{r.core.View(), r.core.CopyCounts(), now.Boot, old.next}
 	if m.Status.AppliedIndex != old.Status.AppliedIndex {

@@ -36,13 +36,14 @@ type Net struct {
 	keys     *keyring // nil without TLS
 	client   *http.Client
 	lapses   *lapses
+	dates    *dates
 	reviewer *reviewer // nil without TLS
 	servers  *serverKeys
 }
 
 // New loads the certificates, if there are any.
 func New(options Options) (*Net, error) {
-	n := &Net{options: options, lapses: new(lapses), servers: &serverKeys{byAddr: map[string][2]string{}}}
+	n := &Net{options: options, lapses: new(lapses), dates: &dates{began: time.Now()}, servers: &serverKeys{byAddr: map[string][2]string{}}}
 	if options.Dial == nil {
 		n.options.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
 			return (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", addr)
@@ -50,7 +51,7 @@ func New(options Options) (*Net, error) {
 	}
 	if options.TLSDir != "" {
 		n.keys = &keyring{dir: options.TLSDir}
-		n.reviewer = &reviewer{keys: n.keys, lapses: n.lapses, open: map[*reviewedConn]*admission{}}
+		n.reviewer = &reviewer{keys: n.keys, lapses: n.lapses, dates: n.dates, open: map[*reviewedConn]*admission{}}
 		if _, err := n.keys.current(); err != nil {
 			return nil, err
 		}

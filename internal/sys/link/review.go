@@ -16,6 +16,7 @@ import (
 type reviewer struct {
 	keys   *keyring
 	lapses *lapses
+	dates  *dates
 
 	mu        sync.Mutex
 	open      map[*reviewedConn]*admission
@@ -41,7 +42,17 @@ func (c *reviewedConn) Close() error {
 // secure returns config for this connection's handshake.
 func (c *reviewedConn) secure(config *tls.Config, inbound bool) *tls.Config {
 	verify, config := config.VerifyConnection, config.Clone()
-	config.VerifyConnection = func(state tls.ConnectionState) error {
+	// The library checks a chain at one time only. Where one is enough, its alerts tell the peer more.
+	_, twoTimes := c.by.dates.other()
+	if twoTimes {
+		config.InsecureSkipVerify, config.ClientAuth = true, tls.RequireAnyClientCert
+	}
+	config.VerifyConnection = func(state tls.ConnectionState) (err error) {
+		if twoTimes {
+			if state.VerifiedChains, err = c.by.verifyPeer(state.PeerCertificates, config, inbound); err != nil {
+				return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
+			}
+		}
 		if err := verify(state); err != nil {
 			return err
 		}
@@ -54,6 +65,17 @@ func (c *reviewedConn) secure(config *tls.Config, inbound bool) *tls.Config {
 		return nil
 	}
 	return config
+}
+
+// verifyPeer makes the checks of a handshake that the library has been told to leave out.
+func (r *reviewer) verifyPeer(chain []*x509.Certificate, config *tls.Config, inbound bool) ([][]*x509.Certificate, error) {
+	if inbound {
+		return r.dates.verify(chain, config.ClientCAs, x509.ExtKeyUsageClientAuth)
+	}
+	if err := chain[0].VerifyHostname(config.ServerName); err != nil {
+		return nil, err
+	}
+	return r.dates.verify(chain, config.RootCAs, x509.ExtKeyUsageServerAuth)
 }
 
 // listen keeps the directory followed until stop, so that a server with no connection misses no revocation.
@@ -77,9 +99,8 @@ func (r *reviewer) review() {
 	r.mu.Lock()
 	open := maps.Clone(r.open)
 	r.mu.Unlock()
-	now := time.Now()
 	for conn, admitted := range open {
-		if err := admitted.verify(config, now); err != nil {
+		if err := admitted.verify(config, r.dates); err != nil {
 			_ = conn.Close() // it may have closed already
 			slog.Warn("closing a connection whose certificate is no longer valid", "peer", PeerOfCertificate(admitted.chain[0]).String(), "error", err)
 			if admitted.inbound {
@@ -99,14 +120,14 @@ type admission struct {
 }
 
 // verify leaves the expiry of a server's certificate aside, so that a host's wrong clock does not cut it off.
-func (a *admission) verify(config *tls.Config, now time.Time) error {
+func (a *admission) verify(config *tls.Config, dates *dates) error {
 	if err := config.VerifyConnection(tls.ConnectionState{PeerCertificates: a.chain}); err != nil {
 		return err
 	}
 	switch roots := config.RootCAs; {
-	case roots == a.roots && (!a.inbound || !now.After(a.until)):
+	case roots == a.roots && (!a.inbound || !time.Now().After(a.until)):
 	case a.inbound:
-		paths, err := verifyChain(a.chain, roots, now, x509.ExtKeyUsageClientAuth)
+		paths, err := dates.verify(a.chain, roots, x509.ExtKeyUsageClientAuth)
 		if err != nil {
 			return err
 		}
