@@ -22,4 +22,6 @@ An image's disk is then exactly a restarted original's, so it must either change
 
 **Why it stays open.** Take a host that saves an event while its cell is down, and is told epoch 1, seq 3. In one history it was never copied, and the event must land as 1/3: that is its receipt, and it may have landed so before, unacknowledged, in a window whose digest covers the seq. In the other, an image landed another event as 1/3, on replicas that are now destroyed. The disk, the survivor and the bills are the same in both, and whatever else had been recorded would have gone with those replicas. So no fix can keep `host`, `epoch` and `seq` as an event's name. A checksum or a run in every exported id would mend it, but would change the id of each event that a consumer already has. Events that are saved after the recovered cell has been reached could avoid the old seqs, if every host took a new epoch at each recovery. That was not built: the seqs that collide first are those of the outage.
 
+Giving up the receipts would not do either. Take a disk that restarts, saves an event as 1/3, and never connects before the recovery. In one history a later state of that disk landed the event, a consumer took it as 1/3, and the disk was then rolled back: a new epoch gives one event two ids. In the other, the disk is an image whose original landed another event as 1/3: the old epoch gives two events one id. Only the destroyed disks and the consumer know which it was.
+
 **Tests.** `TestAnEpochAndSeqNameOneEventThoughACopyIsForgotten`. `TestAnEpochAndSeqNameOneEventThoughTheWatermarkStood` and `TestAnEpochAndSeqNameOneEventThoughARecoveryHasNoBills` show what remains.

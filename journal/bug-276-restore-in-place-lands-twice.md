@@ -14,8 +14,10 @@
 
 **Its cost.** An event with no id is taken for a repeat if a copy landed one with the same content and time at the same seq, and its journal has restarted since it was saved.
 
-**What remains.** Such events still land twice if the backup ships them before its original does. So they do if the log no longer has them, and the epoch went on past the backup or their ids are local. Copying `state` last avoids all of it, but for segments of release 0.2.
+**The third fix.** They still landed twice if the backup shipped them first, or had taken an epoch of its own, since they were then at other seqs. But the backup's names are no accident: they go on from where the run before ended. So the leader looks for a run that has ended in one table and goes on in another, and tells the journal where its events would then have landed (`intake/aliases.go`). The recall compares them with those. It costs a field in the welcome, and the earlier cost now holds for the first events of a restored journal's present run too.
+
+**What remains.** Such events still land twice if the log no longer has them, and the epoch went on past the backup or their ids are local. An original whose later image took over leaves the same tables, and its events must land. Copying `state` last avoids all of it, but for segments of release 0.2.
 
 **Tried.** Beginning a segment in each run closes the first case, unless the open segment is empty. But most restores in place then leave newer segments beside an old `state` and `mark`, which changed a test of the witness and a transcript, and there was no time to fuzz that. Naming the run in a record would close it, but the header has no room, and release 0.2 could not read a longer one.
 
-**Tests.** `TestP1ABackupThatIsRestoredOverNewerSegmentsLandsNoneOfThemAgain` and `TestP1ABackupThatSpansARestartLandsNothingAgain`. The tester's script now bills 12,100. `TestP1ABackupThatSpansARestartAndShipsBeforeItsOriginalLandsNothingTwice` shows what remains.
+**Tests.** `TestP1ABackupThatIsRestoredOverNewerSegmentsLandsNoneOfThemAgain` and `TestP1ABackupThatSpansARestartLandsNothingAgain`. The tester's script now bills 12,100. The third fix has `TestP1ABackupThatSpansARestartAndShipsBeforeItsOriginalLandsNothingTwice` and `TestP1ABackupThatSpansARestartAndIsOvertakenLandsNothingTwice`. `TestP1ABackupThatSpansARestartAndOutlastsTheLogLandsNothingTwice` shows what remains.

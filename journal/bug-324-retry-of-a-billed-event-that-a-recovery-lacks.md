@@ -1,4 +1,4 @@
-# A retry of a billed event that a recovered cell lacks is billed again
+# A retry of a billed event that a recovered cell lacks is billed again (partly fixed)
 
 **How it shows.** A meter lands and is billed, but its daemon gets no answer. The cell is recovered from a survivor that lacks it, and the host's disk is gone too. The daemon's retry goes to the host's next journal, lands at the recovery's watermark, and is billed again.
 
@@ -6,8 +6,19 @@
 
 **Cause.** A journal learns its host's other ids from the cell's log, and this one is no longer there. The biller's record names billed events by run and number, which a retry on another journal does not share.
 
-**Why it is open.** With what is kept today, the retry cannot be told from a late event that was never saved, which must be billed. Refusing all such events would lose those. The biller could keep a hash of every billed id for `--max-late`, and the recovery could pass those to the hosts. That is a row for each event in place of a range for each run, and local ids never reach it. It would change the biller's database, the record that a recovery takes, the ledger's checkpoint and the welcome, and has not been built.
+**Fix, where the first journal returns.** The retry only had to wait. The welcome names another journal's epoch whose bound is still in the sealed windows, unless the bills show that it lacks nothing that was billed. A journal then holds back its events from the first with an id, and reads the ids once that epoch has caught up (`shipper/await.go`, `intake/awaited.go`). It first sends all that it has for the sealed windows and goes on sending bounds, so two journals cannot wait for each other.
+
+**Cost.** After a recovery, a host's second journal lands no event with an id until its first is back, adopted or declared lost. That epoch holds the watermark anyway. The welcome has a new field.
+
+**What remains.** The retry is billed again if the first try does not land before it:
+
+- its journal is destroyed, as above, or in seed 1295 at commit eeefd29f, where an image has replaced it;
+- its journal returns, but must leave it out as billed, and that loss is declared. Seed 930225 at the same commit has this, with an unchecked clock and no bills;
+- the survivor has no epoch of its journal, or an image has taken that over, and the retry's journal ships first;
+- the retry is in an earlier epoch that its journal sends again, or before an event of a sealed window.
+
+**Why that is open.** With what is kept today, the retry cannot be told from a late event that was never saved, which must be billed. Refusing all such events would lose those. The biller could keep a hash of every billed id for `--max-late`, and the recovery could pass those to the hosts. That is a row for each event in place of a range for each run, and local ids never reach it. It would change the biller's database, the record that a recovery takes, the ledger's checkpoint and the welcome, and has not been built.
 
 **What was tried.** A host's new journal shortened its ids' horizon to the end of the billed windows, as it does when the log has expired. The retry was then refused. So was a meter of the same age that had never been sent, which lands today. That trades a double bill for a missing one, and was taken out. The horizon is also checked only at an append, so it cannot stop a retry that was saved before the bills were given.
 
-**Test.** `TestP7ARetryOfABilledEventThatARecoveryLacksIsNotBilledAgain`, marked as a known bug.
+**Tests.** `TestP7ARetryWaitsForTheBilledEventsThatAnotherJournalHasYetToLandAgain` and `TestP8TwoJournalsOfARecoveredCellDoNotWaitForEachOther`. `TestP7ARetryOfABilledEventThatARecoveryLacksIsNotBilledAgain` shows what remains.

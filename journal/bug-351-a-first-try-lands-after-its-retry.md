@@ -1,11 +1,13 @@
-# After a recovery, a first try lands after another copy has landed its retry
+# After a recovery, a first try landed after another copy had landed its retry
 
-**How it shows.** In seed 920672 of `TestP1WithADamagedSurvivor`, a host has many copies of its journal, and the cell is recovered. One copy lands a retry, with its id and true time, as seq 62 of epoch 4. Another, which has the first try as seq 42 of epoch 5, goes on under a new epoch and lands that too.
+**Showed.** In seed 920672 of `TestP1WithADamagedSurvivor` at commit 86e71e8, one copy of a journal landed a retry as seq 62 of epoch 4. Another had the first try, and landed that too.
 
-**Found by** fresh seeds of the simulation. A model read its story.
+**Found by** fresh seeds of the simulation. A model traced it.
 
-**Cause.** Not established. The second copy's reading of the host's ids, or else the leader's comparison of its batch, should have left the event out.
+**Cause.** A journal keeps how far it has read each of its host's epochs. This one had read epoch 4 up to seq 84 before the recovery. The survivor had it up to 34, and another copy then gave the later seqs to other events. The journal read on from 84, so it never saw the retry. It made the same mistake with its own epochs, which it counted as read as far as it had seen them land in any life.
 
-**Why it is open.** It was found too late to test a fix, and none was tried. The seed fails with and without the fix of bug 341.
+**Fix.** The welcome gives each epoch's checksum, and how far its names are the journal's own. The file `recalled` keeps the checksums. In another life, what was read counts only for an epoch that has the same end and checksum, and what was seen to land counts only as far as the names agree.
 
-**Test.** None shows it now. The seed fails at commit 86e71e8. From ad8c9bf on it takes another course before the recovery and passes, which is no sign of a fix.
+**Cost.** After a recovery, a journal reads again each epoch of another journal that has changed since its last reading. A host with one journal reads nothing. The welcome and `recalled` have new fields.
+
+**Test.** `TestP1ARecallReadsAgainTheSeqsThatARecoveredCellHasReused` has both cases. Each fails at 86e71e8.

@@ -9,6 +9,13 @@ import (
 // A restore can put an old state beside the events of a later run that has left no file, as those of release 0.2
 // did not. They then seem to be the last known run's, whose names have never landed. But the cell has them
 // in the same epoch at the same seqs, so a recall compares those. Ids show most repeats. This finds the rest.
+// If either copy has gone on under a new epoch, or the backup has shipped first, the store says where to look.
+
+// Alias says that some events of the present epoch may have landed in an epoch, under other names.
+type Alias struct {
+	runs.Stretch
+	Epoch event.Epoch
+}
 
 // doubts is the events of the present epoch that may have landed where they are, under other names.
 func (j *Journal) doubts(landed *HostLandings) runs.Ranges {
@@ -26,12 +33,25 @@ type misnamed struct {
 	doubts runs.Ranges
 	// The epoch's checksum is the journal's own, so all of them are alike. That needs no log.
 	sumAgrees bool
-	passed    map[uint64]uint64 // by the first key of landed events that are alike: how many came earlier
+	aliases   []Alias
+	passed    map[twinsIn]twinSearch
+}
+
+// twinsIn is the landed events of an epoch that are alike, by the first key of all such.
+type twinsIn struct {
+	key   uint64
+	epoch event.Epoch
+}
+
+// twinSearch says how many keys came before the last seq that was looked for.
+type twinSearch struct {
+	seq    event.Seq
+	passed uint64
 }
 
 func (r *Recall) newMisnamed() (*misnamed, error) {
 	j := r.j
-	m := &misnamed{ids: j.ids, epoch: j.state.Epoch, doubts: r.doubts}
+	m := &misnamed{ids: j.ids, epoch: j.state.Epoch, doubts: r.doubts, aliases: r.landed.Aliases}
 	end := r.landed.Epochs[m.epoch]
 	if len(m.doubts) == 0 || end > j.Saved().Seq {
 		return m, nil
@@ -50,22 +70,35 @@ func (m *misnamed) landedOf(r *record) runs.Ranges {
 }
 
 // landed reports whether an event with no id is in doubt, and one just like it has been recalled from its place.
-func (m *misnamed) landed(seq event.Seq, e *event.Event, w *scratch) (bool, error) {
-	if !m.doubts.Has(seq) {
-		return false, nil
+func (m *misnamed) landed(seq event.Seq, e *event.Event, w *scratch) (found bool, err error) {
+	if m.doubts.Has(seq) {
+		found, err = m.landedAt(place{Epoch: m.epoch, Seq: seq}, e, w)
 	}
-	twin := w.twinKey(e, e.FirstTime())
-	for n := m.passed[twin]; ; n++ {
-		other, known, err := m.ids.FindRecalled(twin + n)
-		if err == nil && known && (other.Epoch != m.epoch || other.Seq < seq) {
+	for _, a := range m.aliases {
+		if !found && err == nil && a.After < seq && seq <= a.Through {
+			found, err = m.landedAt(place{Epoch: a.Epoch, Seq: a.OtherAfter + seq - a.After}, e, w)
+		}
+	}
+	return found, err
+}
+
+func (m *misnamed) landedAt(at place, e *event.Event, w *scratch) (bool, error) {
+	twins := twinsIn{w.twinKey(e, e.FirstTime()), at.Epoch}
+	last := m.passed[twins]
+	if last.seq > at.Seq {
+		last = twinSearch{}
+	}
+	for n := last.passed; ; n++ {
+		other, known, err := m.ids.FindRecalled(twins.key + n)
+		if err == nil && known && (other.Epoch != at.Epoch || other.Seq < at.Seq) {
 			continue
 		}
 		if n > 0 {
 			if m.passed == nil || len(m.passed) >= maxTwinClaims {
-				m.passed = map[uint64]uint64{}
+				m.passed = map[twinsIn]twinSearch{}
 			}
-			m.passed[twin] = n
+			m.passed[twins] = twinSearch{at.Seq, n}
 		}
-		return known && other.Seq == seq && other.Content == w.contentHash(e), err
+		return known && other.Seq == at.Seq && other.Content == w.contentHash(e), err
 	}
 }

@@ -118,6 +118,7 @@ type HostLandings struct {
 	Life, Index uint64                      // as of which entry
 	Own         runs.Ranges                 // the events of the present epoch whose names have landed
 	Known       map[event.Epoch]runs.Ranges // where those have, by the seqs that they have there
+	Aliases     []Alias                     // where the rest may have
 	Unsent      map[event.Epoch]runs.Ranges // the events of earlier epochs that may yet be sent
 	// Earlier says that the welcome is for one of those epochs, and so has nothing on the present one. The reading is then
 	// for Unsent alone, and covers nothing.

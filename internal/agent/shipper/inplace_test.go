@@ -101,20 +101,83 @@ func TestP1ABackupThatSpansARestartLandsNothingAgain(t *testing.T) {
 }
 
 // The backup's events had not landed, so there was nothing to compare them with. The original then has them in other places.
+// The store fails the test if an event lands twice.
 func TestP1ABackupThatSpansARestartAndShipsBeforeItsOriginalLandsNothingTwice(t *testing.T) {
+	for n := range 32 {
+		image, restartsAgain, savedBefore, together, heard := n&1 != 0, n&2 != 0, n&4 != 0, n&8 != 0, n&16 != 0
+		t.Run(fmt.Sprintf("image %t, restarts again %t, saved before %t, together %t, heard %t", image, restartsAgain, savedBefore, together, heard), func(t *testing.T) {
+			w, m := newWorld(t, 1)
+			m.save(2)
+			w.run(time.Second)
+			if m.goAway(); savedBefore {
+				m.save(2)
+			}
+			early := m.fs.Copy()
+			if m.reboot(); heard { // the cell knows of the restart
+				w.comeBack(m)
+				m.goAway()
+			}
+			if m.save(2); restartsAgain {
+				m.reboot()
+				m.save(2)
+			}
+			backup := m.fs.Copy()
+			if image {
+				backup = m.fs.Clone()
+			}
+			m.save(1)
+			m.successor(spanning(backup, early, false)).save(1)
+			if !together {
+				w.run(5 * time.Second)
+			}
+			w.comeBack(m)
+			w.run(5 * time.Second)
+			w.wantAllLanded()
+		})
+	}
+}
+
+// The backup has taken an epoch of its own, and is away while its original lands their events.
+func TestP1ABackupThatSpansARestartAndIsOvertakenLandsNothingTwice(t *testing.T) {
 	w, m := newWorld(t, 1)
 	m.save(2)
 	w.run(time.Second)
+	early := m.fs.Copy()
+	m.reboot()
+	w.run(3 * time.Second)
 	m.goAway()
+	m.save(3)
+	backup := m.successor(spanning(m.fs.Copy(), early, false))
+	for i := 0; i < 1000 && backup.j.State().Epoch == 1; i++ {
+		w.run(25 * time.Millisecond)
+	}
+	if backup.goAway(); len(w.store.landed) != 2 || backup.j.State().Epoch != 2 {
+		t.Fatalf("the epochs are %s", w.store.states())
+	}
+	w.comeBack(m)
+	w.run(3 * time.Second)
+	backup.save(1)
+	w.comeBack(backup)
+	w.run(5 * time.Second)
+	w.wantAllLanded()
+}
+
+// The log has expired, and the epoch's checksum is of more events than the backup has.
+func TestP1ABackupThatSpansARestartAndOutlastsTheLogLandsNothingTwice(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.save(2)
+	w.run(time.Second)
 	early := m.fs.Copy()
 	m.reboot()
 	name := m.save(1)[0]
-	m.successor(spanning(m.fs.Copy(), early, false))
-	w.run(5 * time.Second)
-	w.wantAllLanded()
+	backup := spanning(m.fs.Copy(), early, false)
+	m.save(1)
+	w.run(3 * time.Second)
+	m.goAway()
+	w.store.expire()
 	first := w.store.landed[name]
 	delete(w.store.landed, name)
-	w.comeBack(m)
+	m.successor(backup)
 	w.run(5 * time.Second)
 	var wrong error
 	if again, twice := w.store.landed[name]; twice {

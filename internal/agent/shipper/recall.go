@@ -87,6 +87,10 @@ func (s *Shipper) checkIDs(w *wire.Welcome, st *wire.Standing, now clock.Now) (e
 		epoch, after := event.Epoch(own.Epoch), event.Seq(own.LandedAfter)
 		landed.Known[epoch] = append(landed.Known[epoch], runs.Range{After: after, Through: after + event.Seq(own.Through-own.After)})
 	}
+	for _, a := range w.Findings.GetAliases() {
+		own := runs.Range{After: event.Seq(a.After), Through: event.Seq(a.Through)}
+		landed.Aliases = append(landed.Aliases, journal.Alias{Epoch: event.Epoch(a.Epoch), Stretch: runs.Stretch{Range: own, OtherAfter: event.Seq(a.LandedAfter)}})
+	}
 	for epoch, stretches := range landed.Known {
 		landed.Known[epoch] = runs.Union(stretches)
 	}

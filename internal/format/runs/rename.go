@@ -90,6 +90,19 @@ func (t Table) Match(other Table, through event.Seq) []Stretch {
 	return all
 }
 
+// Overruns finds the runs that have ended here, and that go on among some names. For each it returns the
+// table of the later events, as it would be had that run gone on here too.
+func (t Table) Overruns(names Set) (tables []Table) {
+	seen := map[ID]bool{t.Tip(): true, Repeats: true}
+	for i, span := range slices.Backward(t) {
+		if rest := span.at(t.Seqs(i).Through); !seen[span.Run] && names[span.Run].Before(rest.Skip) < End {
+			tables = append(tables, Table{rest})
+		}
+		seen[span.Run] = true
+	}
+	return tables
+}
+
 func appendStretch(all []Stretch, s Stretch) []Stretch {
 	if n := len(all); n > 0 {
 		last := &all[n-1]

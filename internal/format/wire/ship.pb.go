@@ -1461,6 +1461,8 @@ type Findings struct {
 	Landed      []uint64               `protobuf:"varint,3,rep,packed,name=landed,proto3" json:"landed,omitempty"` // under any epoch
 	Stretches   []*Stretch             `protobuf:"bytes,14,rep,name=stretches,proto3" json:"stretches,omitempty"`  // where those are
 	OldBranches []*OldBranch           `protobuf:"bytes,15,rep,name=old_branches,json=oldBranches,proto3" json:"old_branches,omitempty"`
+	// Where the other events would have landed, from a copy that differs only in knowing of a restart or not.
+	Aliases []*Stretch `protobuf:"bytes,33,rep,name=aliases,proto3" json:"aliases,omitempty"`
 	// The journal's earlier epochs that have events which no epoch has or carries.
 	Earlier []*EarlierFindings `protobuf:"bytes,16,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	// The highest watermark of the cell's earlier lives, and the end of the windows that it sealed. Zero in its first.
@@ -1544,6 +1546,13 @@ func (x *Findings) GetStretches() []*Stretch {
 func (x *Findings) GetOldBranches() []*OldBranch {
 	if x != nil {
 		return x.OldBranches
+	}
+	return nil
+}
+
+func (x *Findings) GetAliases() []*Stretch {
+	if x != nil {
+		return x.Aliases
 	}
 	return nil
 }
@@ -2272,13 +2281,14 @@ const file_ship_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x10\n" +
-	"\x03own\x18\x04 \x01(\x04R\x03own\"\x95\x05\n" +
+	"\x03own\x18\x04 \x01(\x04R\x03own\"\xc2\x05\n" +
 	"\bFindings\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x10R\twatermark\x12\x16\n" +
 	"\x06landed\x18\x03 \x03(\x04R\x06landed\x12/\n" +
 	"\tstretches\x18\x0e \x03(\v2\x11.plimsoll.StretchR\tstretches\x126\n" +
-	"\fold_branches\x18\x0f \x03(\v2\x13.plimsoll.OldBranchR\voldBranches\x123\n" +
+	"\fold_branches\x18\x0f \x03(\v2\x13.plimsoll.OldBranchR\voldBranches\x12+\n" +
+	"\aaliases\x18! \x03(\v2\x11.plimsoll.StretchR\aaliases\x123\n" +
 	"\aearlier\x18\x10 \x03(\v2\x19.plimsoll.EarlierFindingsR\aearlier\x12\x1c\n" +
 	"\tpublished\x18\n" +
 	" \x01(\x10R\tpublished\x12#\n" +
@@ -2436,21 +2446,22 @@ var file_ship_proto_depIdxs = []int32{
 	14, // 20: plimsoll.Welcome.landed:type_name -> plimsoll.EpochLanded
 	17, // 21: plimsoll.Findings.stretches:type_name -> plimsoll.Stretch
 	19, // 22: plimsoll.Findings.old_branches:type_name -> plimsoll.OldBranch
-	16, // 23: plimsoll.Findings.earlier:type_name -> plimsoll.EarlierFindings
-	29, // 24: plimsoll.Findings.held:type_name -> plimsoll.HeldTenant
-	20, // 25: plimsoll.Findings.partly_billed:type_name -> plimsoll.PartlyBilled
-	30, // 26: plimsoll.Findings.words:type_name -> plimsoll.Word
-	15, // 27: plimsoll.EarlierFindings.findings:type_name -> plimsoll.Findings
-	18, // 28: plimsoll.Stretch.first:type_name -> plimsoll.Checksum
-	18, // 29: plimsoll.Stretch.last:type_name -> plimsoll.Checksum
-	2,  // 30: plimsoll.Standing.state:type_name -> plimsoll.State
-	3,  // 31: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
-	15, // 32: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	17, // 23: plimsoll.Findings.aliases:type_name -> plimsoll.Stretch
+	16, // 24: plimsoll.Findings.earlier:type_name -> plimsoll.EarlierFindings
+	29, // 25: plimsoll.Findings.held:type_name -> plimsoll.HeldTenant
+	20, // 26: plimsoll.Findings.partly_billed:type_name -> plimsoll.PartlyBilled
+	30, // 27: plimsoll.Findings.words:type_name -> plimsoll.Word
+	15, // 28: plimsoll.EarlierFindings.findings:type_name -> plimsoll.Findings
+	18, // 29: plimsoll.Stretch.first:type_name -> plimsoll.Checksum
+	18, // 30: plimsoll.Stretch.last:type_name -> plimsoll.Checksum
+	2,  // 31: plimsoll.Standing.state:type_name -> plimsoll.State
+	3,  // 32: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
+	15, // 33: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_ship_proto_init() }

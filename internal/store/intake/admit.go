@@ -362,7 +362,7 @@ func (a *admission) findings(c *claim) *wire.Findings {
 		}
 	}
 	if c == a.present {
-		f.Earlier = a.earlierFindings()
+		f.Earlier, f.Aliases = a.earlierFindings(), a.aliases()
 	}
 	return f
 }
