@@ -124,11 +124,14 @@ func TestP1AResizeThatIsGivenAgainToACutOffImageWithAnotherLeaseLandsOnce(t *tes
 		}
 		return n
 	}
-	if sent(3*time.Second) > 0 {
-		t.Fatal("it lands again with the same lease")
+	for _, lease := range []time.Duration{3 * time.Second, time.Second, 6 * time.Second} {
+		if n := sent(lease); n > 0 {
+			t.Errorf("with a lease of %v, it lands %d times", lease, 1+n)
+		}
 	}
+	// The image's next renew comes after the landed lease has run out.
 	var wrong error
-	if n := sent(6 * time.Second); n > 0 {
+	if n := sent(time.Minute); n > 0 {
 		wrong = fmt.Errorf("it lands %d times", 1+n)
 	}
 	testkit.KnownBug(t, 304, wrong)

@@ -50,10 +50,13 @@ func (r *Recall) dropEarlierRepeats() error {
 			}
 			for i, e := range c.All() {
 				at := place{Epoch: epoch, Seq: from.first + event.Seq(i)}
-				if e.ID == "" || !events.Has(at.Seq) {
+				if !events.Has(at.Seq) {
 					continue
 				}
-				if repeat, err := r.repeatsByID(from, e, upTo, w); err != nil {
+				if r.followLease(epoch, e); e.ID == "" {
+					continue
+				}
+				if repeat, err := r.repeatsByID(from, at, e, upTo, w); err != nil {
 					return j.idReadFailed(err, r.boot)
 				} else if repeat {
 					r.noteRepeat(at, e)

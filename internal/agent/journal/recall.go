@@ -145,8 +145,8 @@ type Recall struct {
 	lost     bool                        // some ids could not be stored
 	twins    bool                        // some events had none
 	alike    map[uint64]uint64           // by the key of such events: how many of the keys from it on are taken, if several are
-	unlike   map[uint64]uint64           // by the key of an id that the journal has with other content: the landed meter's, but for its lease
-	base     event.Seq                   // the present epoch has landed up to here
+	leases   leaseRetries
+	base     event.Seq // the present epoch has landed up to here
 	// By the epoch that saved them, and in no order. Weighty repeats would change a bill.
 	repeats, weighty map[event.Epoch][]runs.Range
 	stops            outageStops
@@ -160,7 +160,7 @@ type Recall struct {
 // ErrSurveying, FindOutageStops has yet to end.
 func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, error) {
 	r := &Recall{j: j, landed: landed, began: j.Time(now), boot: now.Boot, wanted: map[event.Epoch]runs.Ranges{}, base: landed.Own.Reach(0)}
-	if r.unlike = map[uint64]uint64{}; !landed.Earlier {
+	if !landed.Earlier {
 		r.doubts = j.doubts(&landed)
 		r.findUnlisted()
 	}
@@ -301,8 +301,8 @@ func (r *Recall) take(at place, e *event.Event, clues clue.Set, w *scratch) erro
 		r.remember(&entry, e)
 	case own.Repeats(&entry):
 		r.noteRepeat(own.Position, e)
-	case !own.Asked.Contradicts(entry.Asked) && slices.ContainsFunc(e.Values, isMeter):
-		r.unlike[key] = w.twinKey(e, event.Unset)
+	case !own.Asked.Contradicts(entry.Asked):
+		r.leases.noteLanded(key, e, w)
 	}
 	return nil
 }
@@ -343,8 +343,16 @@ func (s State) seqsOf(events map[event.Epoch][]runs.Range) map[event.Epoch]runs.
 }
 
 func (r *Recall) noteRepeat(at place, e *event.Event) {
+	r.addRepeat(at, isWeighty(e))
+}
+
+func isWeighty(e *event.Event) bool {
+	return e.Type != event.Renew || slices.ContainsFunc(e.Values, isMeter)
+}
+
+func (r *Recall) addRepeat(at place, weighty bool) {
 	repeat := runs.Range{After: at.Seq - 1, Through: at.Seq}
-	if r.repeats[at.Epoch] = append(r.repeats[at.Epoch], repeat); e.Type != event.Renew || slices.ContainsFunc(e.Values, isMeter) {
+	if r.repeats[at.Epoch] = append(r.repeats[at.Epoch], repeat); weighty {
 		r.weighty[at.Epoch] = append(r.weighty[at.Epoch], repeat)
 	}
 }
@@ -373,10 +381,10 @@ func (r *Recall) findUnindexed() error {
 				continue
 			}
 			var repeat bool
-			if e.ID == "" {
+			if r.followLease(j.state.Epoch, e); e.ID == "" {
 				repeat, err = misnamed.landed(seq, e, w)
 			} else {
-				repeat, err = r.repeatsByID(from, e, upTo, w)
+				repeat, err = r.repeatsByID(from, j.history.at(seq), e, upTo, w)
 			}
 			if err != nil {
 				return j.idReadFailed(err, r.boot)
@@ -396,21 +404,19 @@ func (r *Recall) walkForRepeats(in *Journal, events runs.Ranges, visit func(*rec
 	return err
 }
 
-func (r *Recall) repeatsByID(from *record, e *event.Event, upTo event.Time, w *scratch) (bool, error) {
+func (r *Recall) repeatsByID(from *record, at place, e *event.Event, upTo event.Time, w *scratch) (bool, error) {
 	j, key := r.j, retryid.Key(e.ID)
 	other, repeat, err := j.ids.FindRecalled(key)
 	repeat = repeat && r.wanted[other.Epoch].Has(other.Seq) && // a recovery may have undone an earlier reading's
 		other.Repeats(&retryid.Entry{Content: w.contentHash(e), Asked: askedIn(from, e)})
-	if landed, unlike := r.unlike[key]; unlike && landed == w.twinKey(e, event.Unset) {
-		repeat = true
-	}
+	repeat = repeat || r.leases.repeats(at, key, e, w)
 	if err == nil && !repeat && r.twins && e.FirstTime() <= upTo {
 		_, repeat, err = j.recalled.twins.claim(j.ids, w.twinKey(e, e.FirstTime()), key)
 	}
 	return repeat, err
 }
 
-func (r *Recall) hasUnindexed() bool { return r.twins || r.forgetful() || len(r.unlike) > 0 }
+func (r *Recall) hasUnindexed() bool { return r.twins || r.forgetful() || len(r.leases.landed) > 0 }
 
 func (r *Recall) forgetful() bool { return r.j.ids.Forgotten() != event.Unset }
 

@@ -1,0 +1,83 @@
+package journal
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+)
+
+// A daemon may change its lease between two tries of one event. The retry is a repeat all the same. But the
+// sandbox's next event counts on the retry's lease, so it is left out only if the one that has landed does as well.
+// A meter is left out in any case, as it would be billed twice.
+
+// otherLease is a landed event whose id the journal has with other content.
+type otherLease struct {
+	twin  uint64 // of the content, but for its lease
+	at    event.Time
+	lease time.Duration
+	meter bool
+}
+
+func leaseOf(e *event.Event) (lease time.Duration, given bool) {
+	i := slices.IndexFunc(e.Values, func(v event.Value) bool { return v.Name == event.LeaseMS })
+	if i < 0 {
+		return 0, false
+	}
+	return time.Duration(e.Values[i].Amount) * time.Millisecond, true
+}
+
+// leaseRetries finds such retries in a walk of the journal.
+type leaseRetries struct {
+	landed map[uint64]otherLease       // by the key of the id
+	open   map[running.Name]leaseRetry // those that the sandbox's next event decides
+}
+
+type leaseRetry struct {
+	place
+	from, until event.Time // its own time, and the end of the landed lease
+	weighty     bool
+}
+
+func (l *leaseRetries) noteLanded(key uint64, e *event.Event, w *scratch) {
+	lease, given := leaseOf(e)
+	meter := slices.ContainsFunc(e.Values, isMeter)
+	if !given && !meter {
+		return
+	}
+	if l.landed == nil {
+		l.landed, l.open = map[uint64]otherLease{}, map[running.Name]leaseRetry{}
+	}
+	l.landed[key] = otherLease{w.twinKey(e, event.Unset), trueTime(e), lease, meter}
+}
+
+// repeats reports whether a saved event is such a retry, and can be left out whatever follows it.
+func (l *leaseRetries) repeats(at place, key uint64, e *event.Event, w *scratch) bool {
+	first, unlike := l.landed[key]
+	if !unlike || first.twin != w.twinKey(e, event.Unset) {
+		return false
+	}
+	lease, given := leaseOf(e)
+	if first.meter || given && lease <= first.lease {
+		return true
+	}
+	if given {
+		name := running.Name{Tenant: strings.Clone(e.Tenant), Sandbox: strings.Clone(e.Sandbox)}
+		l.open[name] = leaseRetry{at, trueTime(e), first.at.Add(first.lease), isWeighty(e)}
+	}
+	return false
+}
+
+// followLease takes each event of the walk in turn, and leaves out the retry before it if the landed lease reaches that far.
+func (r *Recall) followLease(epoch event.Epoch, e *event.Event) {
+	retry, open := r.leases.open[nameOf(e)]
+	if !open || retry.Epoch != epoch || trueTime(e) < retry.from {
+		return
+	}
+	delete(r.leases.open, nameOf(e))
+	if _, ownLease := leaseOf(e); (ownLease || running.Stops(e.Type)) && trueTime(e) <= retry.until {
+		r.addRepeat(retry.place, retry.weighty)
+	}
+}
