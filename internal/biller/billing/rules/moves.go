@@ -48,6 +48,22 @@ func (j *Judge) claimedOn(stay *Stay) *Stay {
 	return stay
 }
 
+// repeatedOn returns the stay that a host went on with by repeating its claim, or else stay. Unlike claimedOn, it is the same life.
+func (j *Judge) repeatedOn(stay *Stay) *Stay {
+	for stay.repeat != none {
+		stay = &j.Stays[stay.repeat]
+	}
+	return stay
+}
+
+// unrepeated returns the stay that repeatedOn leads from.
+func (j *Judge) unrepeated(stay *Stay) *Stay {
+	for stay.Kind == event.Claim && !stay.fresh {
+		stay = &j.Stays[stay.follows]
+	}
+	return stay
+}
+
 // swapped reports whether a stay's adopt took the sandbox from one that skew has placed just after it.
 func (j *Judge) swapped(stay, from *Stay) bool {
 	switch {
@@ -94,6 +110,19 @@ func (j *Judge) raced(stay, old *Stay) bool {
 		(j.points[old.last].place < stay.From+Slack || j.outlasts(stay, old)) && !j.endsWith(old, event.Hibernate) && !j.dropped(stay, old)
 }
 
+// sleptAt returns the time that the cover of the event before a stay's last cannot pass. It follows leftAt.
+// One renew does not show that a sandbox ran after the host that took it has put it to sleep.
+func (j *Judge) sleptAt(stay *Stay, before *point) event.Time {
+	if stay.outlasted == none || !j.endsWith(&j.Stays[stay.outlasted], event.Hibernate) {
+		return never
+	}
+	if sleep := j.stopOf(&j.Stays[stay.outlasted]).place; before.place < sleep+Slack {
+		j.doubtHiders(before)
+		return sleep
+	}
+	return never
+}
+
 // leftAt is rule 8. It returns the time that the cover of a stay's last event cannot pass.
 func (j *Judge) leftAt(stay *Stay) event.Time {
 	if j.Former || j.endsWith(stay, event.Hibernate) {
@@ -109,14 +138,16 @@ func (j *Judge) leftAt(stay *Stay) event.Time {
 		case adopt.place > until:
 			return never
 		case adopt.kind != event.Adopt || adopt.host == first.host || !adopt.reaches(first):
-		case adopt.place <= heard-Slack && !j.outlasts(&j.Stays[adopt.stay], stay):
+		case adopt.place <= heard-Slack && !j.outlasts(j.repeatedOn(&j.Stays[adopt.stay]), stay):
 		case j.swapped(&j.Stays[adopt.stay], stay):
-			stay.outlasted = adopt.place <= heard-Slack
+			if adopt.place <= heard-Slack {
+				stay.outlasted = j.points[j.repeatedOn(&j.Stays[adopt.stay]).first].stay
+			}
 			return heard
 		case j.dropped(&j.Stays[adopt.stay], stay) || j.overBefore(&j.Stays[adopt.stay], stay):
 		case !tookOver(adopt, first) || j.swapped(stay, &j.Stays[adopt.stay]):
 		case adopt.place <= heard-Slack:
-			stay.outlasted = true
+			stay.outlasted = j.points[j.repeatedOn(&j.Stays[adopt.stay]).first].stay
 			return heard
 		case reap != nil:
 			if at < stay.first && j.hadEarlierLife(adopt) {
@@ -224,7 +255,7 @@ func (j *Judge) deposes(stay, old *Stay, take *point) bool {
 	if word.kind == event.Reap && j.leftFor(take, first) { // it may be the one that clears up, after a move was aborted
 		word = &j.points[stay.last]
 	}
-	sleeps := stay.Kind == event.Adopt && word.kind == event.Hibernate && !old.unbegun && !j.overBefore(stay, old)
+	sleeps := j.unrepeated(stay).Kind == event.Adopt && word.kind == event.Hibernate && !old.unbegun && !j.overBefore(stay, old)
 	if !next.reaches(first) || !sleeps && j.points[old.last].place >= word.place+Slack || !j.leftFor(take, &j.points[j.claimedOn(stay).first]) {
 		return false
 	}
