@@ -321,12 +321,16 @@ func (h *history) pieces() (pieces []piece) {
 	var edges []micros
 	for _, s := range h.byBeginning() {
 		cuts := h.cuts(s)
+		limit, sleep := h.limit(s, cuts)
 		for i, e := range s.events {
 			var end micros
 			if i+1 < len(s.events) {
 				end = h.coverEnd(s, e, &s.events[i+1], cuts)
 			} else {
-				end = min(h.coverEnd(s, e, s.stop, cuts), h.limit(s, cuts))
+				end = min(h.coverEnd(s, e, s.stop, cuts), limit)
+			}
+			if i == len(s.events)-2 && sleep != nil && e.at < sleep.at+slack {
+				end = min(end, sleep.at)
 			}
 			if end > e.at {
 				covers, edges = append(covers, piece{e.at, end, h.terms[e.usage], e}), append(edges, e.at, end)

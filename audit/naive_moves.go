@@ -35,6 +35,19 @@ func (h *history) claimedOn(s *stay) *stay {
 	return s
 }
 
+// repeatedOn is claimedOn, as far as the claims are repeats.
+func (h *history) repeatedOn(s *stay) *stay {
+	if i := slices.IndexFunc(h.stays, func(next *stay) bool { return next.follows == s && next.isRepeat() }); i >= 0 {
+		return h.repeatedOn(h.stays[i])
+	}
+	return s
+}
+
+func (s *stay) isRepeat() bool { return s.events[0].Type == "claim" && !s.fresh }
+
+// adopted reports whether a stay began with an adopt, or repeats one that did.
+func (s *stay) adopted() bool { return s.events[0].Type == "adopt" || s.isRepeat() && s.follows.adopted() }
+
 // early reports whether skew has placed the adopt of one stay just before the take of the stay that it took the sandbox from.
 func (h *history) early(s, giver *stay) bool {
 	adopt, take := s.events[0], giver.events[0]
@@ -79,7 +92,7 @@ func (h *history) deposes(s, old *stay, take sited) bool {
 	if s.endsIn("reap") && old.leaves(take) {
 		word = s.last()
 	}
-	inTime := old.last().at < word.at+slack || next.Type == "adopt" && s.endsIn("hibernate") && !unbegun && !s.pastAt(first)
+	inTime := old.last().at < word.at+slack || s.adopted() && s.endsIn("hibernate") && !unbegun && !s.pastAt(first)
 	return (tookOver(next, first) && !h.early(old, s) || h.early(s, old) || unbegun && next.Type == "adopt") && inTime
 }
 
@@ -88,23 +101,27 @@ func (h *history) handsOn(cut, e sited) bool {
 	return cut.Type == "adopt" && (!h.imports[cut.usage] || h.instances[cut.usage] == h.instances[e.usage])
 }
 
-// limit gives the time that a stay's last event cannot cover beyond.
-func (h *history) limit(s *stay, cuts []sited) micros {
+// limit gives the time that a stay's last event cannot cover beyond, and any hibernate that limits the event before.
+func (h *history) limit(s *stay, cuts []sited) (last micros, sleep *sited) {
 	first := s.events[0]
 	for i, taker := range h.stays {
 		adopt := taker.events[0]
 		longBefore := adopt.at <= s.last().at-slack
-		if adopt.Type != "adopt" || adopt.machine() == first.machine() || !h.bearsOn(s, adopt) || longBefore && !taker.outlasts(s) {
+		if adopt.Type != "adopt" || adopt.machine() == first.machine() || !h.bearsOn(s, adopt) || longBefore && !h.repeatedOn(taker).outlasts(s) {
 			continue
 		}
+		var sleep *sited
+		if kept := h.repeatedOn(taker); longBefore && kept.endsIn("hibernate") {
+			sleep = kept.stop
+		}
 		if h.early(taker, s) && !s.endsIn("hibernate") {
-			return s.last().at
+			return s.last().at, sleep
 		}
 		if taker.droppedFor(s) || taker.pastAt(first) || !tookOver(adopt, first) || h.early(s, taker) {
 			continue
 		}
 		if longBefore && !s.endsIn("hibernate") {
-			return s.last().at
+			return s.last().at, sleep
 		}
 		if !s.endsIn("reap") || s.stop.at < adopt.at {
 			continue
@@ -120,10 +137,10 @@ func (h *history) limit(s *stay, cuts []sited) micros {
 		}
 		for k, cut := range cuts {
 			if ranOn := cut.Type == "reap" && k+1 < len(cuts) && h.handsOn(cuts[k+1], first); cut.isStop() && !ranOn {
-				return min(limit, cut.at)
+				return min(limit, cut.at), nil
 			}
 		}
-		return limit
+		return limit, nil
 	}
-	return unlimited
+	return unlimited, nil
 }

@@ -55,6 +55,21 @@ func (j *judge) claimedOn(s *stay) *stay {
 	return s
 }
 
+// repeatedOn is claimedOn, as far as the claims are repeats.
+func (j *judge) repeatedOn(s *stay) *stay {
+	for _, next := range j.stays {
+		if next.follows == s && next.events[0].Type == event.Claim && !next.fresh {
+			return j.repeatedOn(next)
+		}
+	}
+	return s
+}
+
+// adopted reports whether a stay began with an adopt, or repeats one that did.
+func (s *stay) adopted() bool {
+	return s.events[0].Type == event.Adopt || s.events[0].Type == event.Claim && !s.fresh && s.follows.adopted()
+}
+
 // swapped reports whether a stay's adopt took the sandbox from one that skew has placed just after it.
 func (j *judge) swapped(s, from *stay) bool {
 	adopt, take := s.events[0], from.events[0]
@@ -81,30 +96,47 @@ func (j *judge) aborts(s *stay, move *Event) bool {
 		s.follows != nil && move == j.nextTake(s, s.follows.events[0])
 }
 
-// leftAt returns the time that the cover of a stay's last event cannot pass.
-func (j *judge) leftAt(s *stay, cuts []*Event) event.Time {
+// leftAt returns the time that the cover of a stay's last event cannot pass, and the stay that outlasts it, if that is why.
+func (j *judge) leftAt(s *stay, cuts []*Event) (event.Time, *stay) {
 	first, heard := s.events[0], s.last().Place()
 	for _, next := range j.stays {
 		switch adopt := next.events[0]; {
 		case adopt.Type != event.Adopt || adopt.sameHost(first) || !j.related(adopt, first):
-		case adopt.Place() <= heard-second && !next.outlasts(s.last()):
+		case adopt.Place() <= heard-second && !j.repeatedOn(next).outlasts(s.last()):
 		case j.swapped(next, s) && !s.endsWith(event.Hibernate):
-			return heard
+			if adopt.Place() > heard-second {
+				return heard, nil
+			}
+			return heard, j.repeatedOn(next)
 		case next.droppedBy(s.last()) || next.overBefore(first):
 		case !tookOver(adopt, first) || j.swapped(s, next):
 		case adopt.Place() <= heard-second && !s.endsWith(event.Hibernate):
-			return heard
+			return heard, j.repeatedOn(next)
 		case s.endsWith(event.Reap) && adopt.Place() <= s.stop.Place():
 			if j.mayPrecede(next, first) {
 				cuts = slices.DeleteFunc(slices.Clone(cuts), func(cut *Event) bool { return cut.Place() <= first.Place()+second })
-				return max(j.stoppedAfter(adopt, first, cuts), heard)
+				return max(j.stoppedAfter(adopt, first, cuts), heard), nil
 			}
 			left := j.stoppedAfter(adopt, first, cuts)
 			if expiry, _ := j.expiry(next.last()); next.stop == nil {
 				left = min(left, expiry)
 			}
-			return max(left, heard)
+			return max(left, heard), nil
 		}
+	}
+	return never, nil
+}
+
+// limit returns the time that the cover of a stay's nth event cannot pass.
+func (j *judge) limit(s *stay, n int, cuts []*Event) event.Time {
+	if n < len(s.events)-2 {
+		return never
+	}
+	switch left, by := j.leftAt(s, cuts); {
+	case n == len(s.events)-1:
+		return left
+	case by != nil && by.endsWith(event.Hibernate) && s.events[n].Place() < by.stop.Place()+second:
+		return by.stop.Place()
 	}
 	return never
 }
@@ -169,7 +201,7 @@ func (j *judge) deposes(s, old *stay, take *Event) bool {
 	}
 	unbegun := first.Type == event.Renew && j.events[slices.IndexFunc(j.events, first.sameHost)] == first
 	followed := tookOver(next, first) && !j.swapped(old, s) || j.swapped(s, old) || unbegun && next.Type == event.Adopt
-	sleeps := next.Type == event.Adopt && s.endsWith(event.Hibernate) && !unbegun && !s.overBefore(first)
+	sleeps := s.adopted() && s.endsWith(event.Hibernate) && !unbegun && !s.overBefore(first)
 	return followed && !next.sameHost(first) && j.related(next, first) &&
 		!old.endsWith(event.Hibernate) && j.leftFor(take, j.claimedOn(s).events[0]) && (sleeps || old.last().Place() < word.Place()+second)
 }
