@@ -173,5 +173,5 @@ func TestAnImageTakesBackNothingThatItsOriginalLandsAfterwards(t *testing.T) {
 		e.Epoch++
 		events = append(events, e)
 	}
-	testkit.KnownBug(t, 161, l.misbilled(events))
+	testkit.Check(t, l.misbilled(events))
 }

@@ -119,8 +119,11 @@ func (l *lifecycles) gone(s *tracked, at event.Time) step {
 	return l.reap(s, at)
 }
 
+// reap is marked as assumed, since the journal may be an image whose original ran on.
 func (l *lifecycles) reap(s *tracked, at event.Time) step {
-	return l.own(s, event.Reap, at, "gone", Size{}, func() { s.run = nil })
+	reap := l.own(s, event.Reap, at, "gone", Size{}, func() { s.run = nil })
+	reap.event.Labels = []event.Label{{Name: event.AssumedLabel, Text: "true"}}
+	return reap
 }
 
 // oldStop ends a run at a time that an append would refuse.

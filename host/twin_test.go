@@ -38,7 +38,7 @@ func describeAll(events []event.Event) []any {
 		for _, v := range e.Values {
 			values[v.Name] = v.Amount
 		}
-		planned = append(planned, []any{e.ID, e.Type.String(), e.Sandbox, int64(e.Time), values})
+		planned = append(planned, []any{e.ID, e.Type.String(), e.Sandbox, int64(e.Time), values, event.IsAssumed(e.Labels)})
 	}
 	return planned
 }

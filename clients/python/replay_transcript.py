@@ -32,7 +32,8 @@ def is_refused(cycles: Lifecycles, change: Change, found: list[Found]) -> bool:
 
 
 def describe(event: Event) -> list[object]:
-    return [event["id"], event["type"], event["sandbox"], micros(event["time"]) if "time" in event else 0, event.get("values", {})]
+    time = micros(event["time"]) if "time" in event else 0
+    return [event["id"], event["type"], event["sandbox"], time, event.get("values", {}), "plimsoll.assumed" in event.get("labels", {})]
 
 
 def replay(lines: Iterable[str]) -> int:

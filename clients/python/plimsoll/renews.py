@@ -129,7 +129,9 @@ class Renewer:
         def then() -> None:
             sandbox.run = None
 
-        return self.own(sandbox, "reap", at, "gone", Size(), then)
+        reap = self.own(sandbox, "reap", at, "gone", Size(), then)
+        reap.event["labels"] = {"plimsoll.assumed": "true"}  # the journal may be an image whose original ran on
+        return reap
 
     def old_stop(self, sandbox: Tracked, at: int) -> Planned:
         """Ends a run at a time that an append would refuse."""

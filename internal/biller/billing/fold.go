@@ -112,10 +112,11 @@ type placed struct {
 
 // shapeSlot is what one shape of a batch resolves to.
 type shapeSlot struct {
-	terms  rules.Terms
-	track  *track
-	meters int32  // where the shape's sums start in folder.meters
-	draft  *draft // that meters is for
+	terms   rules.Terms
+	assumed bool // it has event.AssumedLabel
+	track   *track
+	meters  int32  // where the shape's sums start in folder.meters
+	draft   *draft // that meters is for
 }
 
 // Fold takes in batches, which for each producer must be in journal order. It keeps no reference

@@ -75,7 +75,7 @@ func (r *rereading) add(batch Batch) {
 		}
 		if batch.Times[i] >= r.book.Since {
 			if steps := byShape[ref]; steps != nil { // the last step cannot go on past this event
-				(*steps)[len(*steps)-1].Flags = rules.Reread
+				(*steps)[len(*steps)-1].Flags |= rules.Reread
 			}
 			continue
 		}
@@ -102,7 +102,7 @@ func (r *rereading) archive() error {
 	var room []byte
 	for name, steps := range r.names {
 		for i := range *steps {
-			(*steps)[i].Flags = rules.Reread
+			(*steps)[i].Flags |= rules.Reread
 		}
 		k := keyOf(name.tenant, name.sandbox)
 		room = appendRecord(room[:0], &k, name.tenant, name.sandbox, b.encodeSteps(nil, *steps, 0))

@@ -60,11 +60,11 @@ func (w *folder) extend(p *producer, slice event.Time, seq event.Seq, shapes []e
 			t.Before, t.Until, t.LastSeq = t.Until, place, seq+event.Seq(i)
 			t.Widen(gap)
 			t.Renews++
-		case goesOn && rules.IsStop(kind):
+		case goesOn && rules.IsStop(kind) && !shape.assumed:
 			t.Stop, t.StopAt = kind, place
 			w.stop(p, t, kind)
 		default:
-			w.begin(p, t, slice, seq+event.Seq(i), kind, place, &shape.terms, shapes[refs[i]].Sandbox)
+			w.begin(p, t, slice, seq+event.Seq(i), kind, place, shape, shapes[refs[i]].Sandbox)
 		}
 		w.beginStride(t, refs[i])
 	}
@@ -110,16 +110,19 @@ func (w *folder) keepGap(p *producer, t *track, gap event.Time) {
 }
 
 // begin starts a track's next step.
-func (w *folder) begin(p *producer, t *track, slice event.Time, seq event.Seq, kind event.Type, place event.Time, terms *rules.Terms, name string) {
+func (w *folder) begin(p *producer, t *track, slice event.Time, seq event.Seq, kind event.Type, place event.Time, shape *shapeSlot, name string) {
+	terms, flags := &shape.terms, rules.Flags(0)
 	if rules.IsStop(kind) {
-		terms = &rules.Terms{}
+		if terms = (&rules.Terms{}); shape.assumed {
+			flags = rules.Assumed
+		}
 	}
 	racesStop := t.Kind != 0 && !t.running() && kind == event.Renew && place <= t.Last()+rules.Slack
 	if t.slice == slice && t.body.length < longestBody {
 		w.record = t.appendStep(t.openBody(w.record[:0]))
 		p.write(t, w.record)
 		t.base.last, t.base.seq = t.Last(), t.LastSeq
-		t.base.follows, t.base.sameTerms = true, t.Equal(terms)
+		t.base.follows, t.base.sameTerms = true, t.Equal(terms) && t.Flags == flags
 	} else {
 		w.beginRecord(p, t, slice, kind, place, name)
 	}
@@ -127,7 +130,7 @@ func (w *folder) begin(p *producer, t *track, slice event.Time, seq event.Seq, k
 	t.Step = rules.Step{} // a literal would be made elsewhere, and copied
 	t.Place, t.Before, t.Until = place, place, place
 	t.Seq, t.LastSeq = seq, seq
-	t.Terms, t.Epoch, t.Kind = *terms, p.Epoch, kind
+	t.Terms, t.Epoch, t.Kind, t.Flags = *terms, p.Epoch, kind, flags
 	if rules.IsStop(kind) {
 		w.stop(p, t, kind)
 		return

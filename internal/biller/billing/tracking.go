@@ -122,7 +122,7 @@ func (w *folder) resolve(p *producer, shapes []event.Shape) {
 	}
 	for i := range shapes {
 		w.keys = append(w.keys, keyOf(shapes[i].Tenant, shapes[i].Sandbox))
-		w.shapes[i] = shapeSlot{terms: rules.TermsOf(shapes[i].Sizes)}
+		w.shapes[i] = shapeSlot{terms: rules.TermsOf(shapes[i].Sizes), assumed: event.IsAssumed(shapes[i].Labels)}
 	}
 	if room := len(p.tracks) + len(shapes); room > cap(p.tracks) {
 		p.tracks = append(make([]track, 0, room+room/8), p.tracks...)

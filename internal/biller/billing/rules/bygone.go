@@ -24,7 +24,7 @@ type Bygones struct {
 
 // FindBygones looks for those among the steps that were last billed, which are all that came before some time.
 func (j *Judge) FindBygones(steps int, now event.Time) (b Bygones, found bool) {
-	if len(j.points) == 0 {
+	if len(j.points) == 0 || j.disproved {
 		return b, false
 	}
 	end := func(stay int) event.Time { return max(j.Stays[stay].To, j.finalOf(int32(stay)).place) + margin }

@@ -132,6 +132,8 @@ const (
 	Borrowed
 	// Reread marks a step that an upgrade read again from a cell, and that no earlier release has billed by.
 	Reread
+	// Assumed marks a stop that has event.AssumedLabel. It is a step by itself.
+	Assumed
 )
 
 // Events counts the step's events.
