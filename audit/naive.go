@@ -350,10 +350,28 @@ func (h *history) pieces() (pieces []piece) {
 	return pieces
 }
 
+// withoutDisproved is rule 9. It leaves out each assumed stop that another journal of its host has run on through.
+func withoutDisproved(events []sited) (kept []sited) {
+	last := map[machine]sited{}
+	for i, e := range events {
+		_, assumed := e.Labels["plimsoll.assumed"]
+		if before, known := last[e.machine()]; assumed && known && e.isStop() && !before.isStop() {
+			lease := micros(min(max(terms{}.after(before.usage)["lease_ms"], 0), longestLeaseMS)) * 1000
+			if n := slices.IndexFunc(events[i+1:], func(later sited) bool { return later.machine() == e.machine() }); n >= 0 {
+				if after := events[i+1+n]; !after.isTake() && after.Epoch != e.Epoch && e.at < after.at && after.at <= before.at+lease {
+					continue
+				}
+			}
+		}
+		kept, last[e.machine()] = append(kept, e), e
+	}
+	return kept
+}
+
 // charged gives the time that the rules charge for one name's events, in every cell.
 func charged(events []sited) []piece {
 	h := &history{
-		events: slices.SortedFunc(slices.Values(events), placeOrder),
+		events: withoutDisproved(slices.SortedFunc(slices.Values(events), placeOrder)),
 		began:  map[*usage]sited{}, terms: map[*usage]terms{}, instances: map[*usage]*instance{}, imports: map[*usage]bool{},
 	}
 	hosts := map[machine]bool{}

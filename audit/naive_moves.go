@@ -46,7 +46,9 @@ func (h *history) repeatedOn(s *stay) *stay {
 func (s *stay) isRepeat() bool { return s.events[0].Type == "claim" && !s.fresh }
 
 // adopted reports whether a stay began with an adopt, or repeats one that did.
-func (s *stay) adopted() bool { return s.events[0].Type == "adopt" || s.isRepeat() && s.follows.adopted() }
+func (s *stay) adopted() bool {
+	return s.events[0].Type == "adopt" || s.isRepeat() && s.follows.adopted()
+}
 
 // early reports whether skew has placed the adopt of one stay just before the take of the stay that it took the sandbox from.
 func (h *history) early(s, giver *stay) bool {

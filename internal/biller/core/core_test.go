@@ -225,7 +225,7 @@ func TestP9WorkedExamples(t *testing.T) {
 func TestP9BillsAreThoseOfTheNaiveRules(t *testing.T) {
 	for kind, generate := range map[string]func(uint64) billingtest.History{
 		"dense": billingtest.Generate, "lives": billingtest.GenerateLives, "moves": billingtest.GenerateMoves,
-		"reuses": billingtest.GenerateReuses, "busy": billingtest.GenerateBusy,
+		"reuses": billingtest.GenerateReuses, "images": billingtest.GenerateImages, "busy": billingtest.GenerateBusy,
 	} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
