@@ -34,6 +34,7 @@ type replay struct {
 type past struct {
 	lookedUp   bool          // it has said which changes it has; or else only an append shows that
 	behind     bool          // it is a copy, and its list may lack what the original has landed
+	unchecked  bool          // its clock had not been checked since the boot
 	incomplete bool          // its list has dropped some sandboxes
 	offset     event.Time    // its clock less the steady one
 	clock      Clock         // which that is, if it has not been checked
@@ -118,7 +119,7 @@ func (l *lifecycles) survey(ctx context.Context, journal Recorder, now func() re
 func (l *lifecycles) reconcile(list Running, asked event.Time, found []Found) {
 	present := l.clock.journalOffset(list.Time, asked)
 	l.clock.setPast(present, asked)
-	l.past = past{lookedUp: found != nil, behind: list.Behind, incomplete: list.Incomplete, offset: present, clock: list.Clock}
+	l.past = past{lookedUp: found != nil, behind: list.Behind, incomplete: list.Incomplete, unchecked: list.Unchecked, offset: present, clock: list.Clock}
 	l.past.reach = min(maxBackfill, cmp.Or(time.Duration(list.MaxLateMS)*time.Millisecond, maxBackfill))
 	var history []*task
 	for _, s := range l.ready {
@@ -217,7 +218,9 @@ func (l *lifecycles) takeListed(listed Sandbox, offset event.Time, unchecked boo
 	s.size, s.run = Size{listed.VCPUMilli, listed.MemoryMiB}, l.newRun(listed.Time-offset)
 	s.takeUp = &takeUp{size: s.size, listed: true}
 	s.listed, l.past.renewed = s.run.last, max(l.past.renewed, s.run.last)
-	s.sized.add(s.run.last)
+	if s.sized.add(s.run.last); listed.LastEvent == event.Wake.String() {
+		s.woken = s.run.last
+	}
 	if step := (lease / 3).Truncate(time.Microsecond); lease >= minLease {
 		l.past.lease, s.run.step = lease, min(s.run.step, step)
 		s.sized[0].first, s.sized[0].step = s.run.last.Add(-maxOvertaken.Truncate(step)), event.Time(step.Microseconds())

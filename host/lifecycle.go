@@ -2,6 +2,7 @@ package host
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -22,6 +23,7 @@ type lifecycles struct {
 	sandboxes map[Name]*tracked
 	ready     []*tracked // those that may have something to save, in turn
 	unsure    []*tracked // those that wait for the journal's list
+	asking    []*tracked // those that wait for a lookup of their first change
 	past      past
 }
 
@@ -36,6 +38,7 @@ type task struct {
 	Change
 	at       event.Time // as it was given
 	located  event.Time // when it happened, if only the journal knows the clock that dated it
+	asks     bool       // it has yet to be looked up
 	queued   event.Time // when it was recorded
 	id       string
 	exact    bool          // the id covers its amounts
@@ -54,15 +57,17 @@ type tracked struct {
 	tasks         []*task
 	size          Size
 	run           *run
-	takeUp        *takeUp    // until its history has been saved
-	sized         strides    // the times of its latest events that gave a size
-	stale         event.Time // those after this give a wrong one
-	since         event.Time // its latest change
-	voided        event.Time // those between its stop and this have no lease
-	unvoided      event.Time // a stop that is saved, and whose voids may not be
-	listed        event.Time // the time that the journal's list gave it
-	kept          event.Time // until then, though it has stopped, as a take may come that its renews overtook too
-	waits         event.Time // in a crowd, the time of the next thing that it has to save, if that is known
+	takeUp        *takeUp       // until its history has been saved
+	sized         strides       // the times of its latest events that gave a size
+	stale         event.Time    // those after this give a wrong one
+	since         event.Time    // its latest change
+	voided        event.Time    // those between its stop and this have no lease
+	unvoided      event.Time    // a stop that is saved, and whose voids may not be
+	listed        event.Time    // the time that the journal's list gave it
+	lease         time.Duration // the longest of the earlier trackers' events that a lookup gave
+	woken         event.Time    // no wake that a tracker made by itself is later
+	kept          event.Time    // until then, though it has stopped, as a take may come that its renews overtook too
+	waits         event.Time    // in a crowd, the time of the next thing that it has to save, if that is known
 	ready, unsure bool
 }
 
@@ -81,6 +86,8 @@ type run struct {
 
 	later    []reply // what it has said since back, while that renew waits for the journal
 	doubtful bool    // its take may be an old one, given again
+
+	beforeOutage, ended bool // see crossOutage
 }
 
 // reply is what Alive said. A yes shows life when it was asked, and a no shows death only by when it answered.
@@ -135,21 +142,10 @@ func (l *lifecycles) turn(name Name) *tracked {
 	return s
 }
 
-// question returns an event to look up if no clock has shown a change's time since the tracker began. An earlier one may have been wrong.
-func (l *lifecycles) question(c *Change) []event.Event {
-	given := event.TimeOf(c.At)
-	if at, _ := l.clock.locate(given, 0); !l.past.lookedUp || l.past.clock != (Clock{}) || l.began <= at && at <= l.clock.now.Add(clockSlack) {
-		return nil
-	}
-	return []event.Event{newEvent(c.Name, event.Renew, given, "when")}
-}
-
-// record queues a change that has passed Check, with any answer to its question. Unless it returns an error, done gets the result.
-func (l *lifecycles) record(c Change, found []Found, done func(error)) (*task, error) {
+// record queues a change that has passed Check. Unless it returns an error, done gets the result.
+func (l *lifecycles) record(c Change, done func(error)) (*task, error) {
 	t := &task{Change: c, at: event.TimeOf(c.At), queued: l.clock.now, done: done}
-	if len(found) > 0 && found[0].Time.Sub(t.at).Abs() > clockSlack {
-		t.located = min(found[0].Time-l.past.offset, l.clock.now)
-	}
+	t.asks = l.past.lookedUp && l.isEarlier(t.at)
 	if err := l.given.identify(t); err != nil {
 		return nil, err
 	}
@@ -269,6 +265,13 @@ func (l *lifecycles) next(s *tracked, limit int) []step {
 	}
 	for len(s.tasks) > 0 && s.tasks[0].needsRun() && s.run == nil {
 		l.finish(s, errNotRunning(s.tasks[0]))
+	}
+	if len(s.tasks) > 0 && s.tasks[0].asks {
+		s.unsure, l.asking = true, append(l.asking, s)
+		return nil
+	}
+	if steps := l.crossOutage(s, limit); len(steps) > 0 {
+		return steps
 	}
 	if len(s.tasks) > 0 {
 		if steps := l.leadUp(s, s.tasks[0], limit); len(steps) > 0 {
@@ -393,6 +396,8 @@ func (l *lifecycles) answered(s *tracked, t *task, at event.Time, redated bool, 
 		late, doubtful := saved.Moved && l.clock.now.Sub(at).Abs() > maxPrompt, maybe && t.Step.takes()
 		if s.run != nil && !s.unsure && (late || doubtful) {
 			s.unsure, s.run.doubtful, l.unsure = true, doubtful, append(l.unsure, s)
+		} else if s.run == nil && late && !l.past.lookedUp { // only the list says when it was, and what overtook it
+			s.unsure, l.unsure = true, append(l.unsure, s)
 		}
 	}
 	l.finish(s, err)
@@ -435,6 +440,7 @@ func (l *lifecycles) apply(s *tracked, t *task, at event.Time) {
 	}
 	if s.run == nil {
 		s.run = l.newRun(at)
+		s.run.beforeOutage = t.replay == nil
 	}
 	r := s.run
 	r.changed, r.shift = at, 0
@@ -454,7 +460,9 @@ const maxPrompt = 5 * time.Second
 func (l *lifecycles) relist(list Running, asked event.Time) {
 	offset, listed := l.clock.journalOffset(list.Time, asked), map[Name]event.Time{}
 	for _, s := range list.Sandboxes {
-		listed[s.Name] = s.Time - offset
+		if listed[s.Name] = s.Time - offset; s.Ended != event.Unset && l.clock.joined() {
+			listed[s.Name] = l.steadyOf(s.Time, true)
+		}
 	}
 	for _, s := range l.unsure {
 		l.turn(s.Name)
@@ -469,7 +477,10 @@ func (l *lifecycles) relist(list Running, asked event.Time) {
 		}
 	}
 	for _, o := range list.Overtaken {
-		if s := l.sandboxes[o.Name]; s != nil && s.unsure && !o.BeforeBoot {
+		if s := l.sandboxes[o.Name]; s != nil && slices.Contains(l.unsure, s) && !o.BeforeBoot && (!l.clock.joined() || o.Since-offset > l.clock.eras[0].until) {
+			if since := o.Since - offset; s.run == nil && !l.past.lookedUp && since.Sub(s.since).Abs() > clockSlack {
+				s.since, s.unvoided = since, since
+			}
 			l.takeOvertaken(o, offset)
 		}
 	}

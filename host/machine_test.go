@@ -188,16 +188,12 @@ func (m *machine) land() {
 // record gives a change that is true, so any refusal is of a meter or resize that is given again after its stop.
 func (m *machine) record(c Change) {
 	m.observe()
-	question, found := m.tracker.question(&c), []Found{}
-	if question != nil && !m.refusing {
-		found = testkit.Must(m.journal.Lookup(journal.Slice(question), m.clocks()))
-	}
-	_, err := m.tracker.record(c, found, func(err error) {
+	_, err := m.tracker.record(c, func(err error) {
 		if err == nil && c.Step.stops() && c.At.After(m.confirmed[c.Name]) {
 			m.confirmed[c.Name] = c.At
 		}
 	})
-	m.script.add("record", c, describeAll(question), found, err != nil)
+	m.script.add("record", c, err != nil)
 }
 
 func (m *machine) renew(alive func(Name) bool) {
@@ -223,8 +219,16 @@ func (m *machine) send(random *rand.Rand) bool {
 			m.tracker.relist(list, m.tracker.clock.now)
 		}
 		steps := m.tracker.plan(limit)
-		if m.script.plan(limit, steps); len(steps) == 0 {
+		m.script.plan(limit, steps)
+		if questions := m.tracker.lateQuestions(limit); len(steps) == 0 && len(questions) == 0 {
 			return true
+		} else if len(steps) == 0 && m.failing {
+			return false
+		} else if len(steps) == 0 {
+			found := testkit.Must(m.journal.Lookup(journal.Slice(questions), m.clocks()))
+			m.script.add("told", limit, describeAll(questions), found)
+			m.tracker.told(len(questions), found, m.tracker.clock.now)
+			continue
 		}
 		var saved []Saved
 		var err error

@@ -95,7 +95,7 @@ func TestALateStopTakesBackRenewsFromBeforeAChangeOfLease(t *testing.T) {
 	w.pass(5 * time.Second)
 	l.history = append(l.history, stop)
 	w.startWith(4 * time.Second)
-	testkit.KnownBug(t, 269, w.end(l))
+	testkit.Check(t, w.end(l))
 }
 
 func TestALateStopTakesBackTheRenewsOfASandboxThatTheListHasDropped(t *testing.T) {
@@ -106,7 +106,7 @@ func TestALateStopTakesBackTheRenewsOfASandboxThatTheListHasDropped(t *testing.T
 	w.change(other, false)
 	w.pass(worldTick)
 	w.startWith(3 * time.Second)
-	testkit.KnownBug(t, 269, w.end(l))
+	testkit.Check(t, w.end(l))
 }
 
 func TestWithNoLookupADroppedSandboxIsBilledThroughAnAbsenceAfterAReboot(t *testing.T) {
@@ -153,7 +153,7 @@ func TestWithNoLookupALateStopByAnEarlierWrongClockIsChargedToItsOwnTime(t *test
 	w.plain = true
 	w.startWith(3 * time.Second)
 	w.record(stop)
-	testkit.KnownBug(t, 338, w.end(l))
+	testkit.Check(t, w.end(l))
 }
 
 // The cell's time takes a moment to arrive, so the corrected renews are out of step with the later ones.
@@ -174,7 +174,7 @@ func TestALateStopTakesBackRenewsFromBeforeACorrectionOfTheClock(t *testing.T) {
 		return w.end(l)
 	}
 	testkit.Check(t, bill(0))
-	testkit.KnownBug(t, 269, bill(137*time.Microsecond))
+	testkit.Check(t, bill(137*time.Microsecond))
 }
 
 func TestALateStopTakesBackRenewsFromBeforeANoFromAlive(t *testing.T) {
@@ -186,5 +186,46 @@ func TestALateStopTakesBackRenewsFromBeforeANoFromAlive(t *testing.T) {
 	w.pass(5 * time.Second)
 	l.history = append(l.history, stop)
 	w.startWith(3 * time.Second)
-	testkit.KnownBug(t, 269, w.end(l))
+	testkit.Check(t, w.end(l))
+}
+
+func TestALateChangeWaitsForALookupThatFails(t *testing.T) {
+	var script transcript
+	w, l := overtakenWorld(t, &script)
+	w.wrong = time.Hour
+	w.pass(2 * time.Second)
+	stop := w.unheard(l, 8*time.Second)
+	w.wrong = 0
+	w.pass(3 * time.Second)
+	w.startWith(3 * time.Second)
+	w.failing, w.refusing = true, true
+	w.record(stop)
+	w.pass(2 * time.Second)
+	w.failing, w.refusing = false, false
+	testkit.Check(t, w.end(l))
+	script.replayInPython(t)
+}
+
+func TestALateStopTakesBackAWakeThatNoRenewHasFollowed(t *testing.T) {
+	var script transcript
+	for _, restarts := range []bool{false, true} {
+		w, l := overtakenWorld(t, &script)
+		stop := w.unheard(l, 0)
+		if w.cutPower(time.Minute); restarts {
+			w.startWith(3 * time.Second)
+		}
+		w.record(stop)
+		testkit.Check(t, w.end(l))
+	}
+	script.replayInPython(t)
+}
+
+func TestALateTakeFromBeforeARebootIsNotRenewedThroughTheOutage(t *testing.T) {
+	var script transcript
+	w, l := quietWorld(t, &script)
+	take := w.unheard(l, 5*time.Second)
+	w.cutPower(time.Minute)
+	w.record(take)
+	testkit.Check(t, w.end(l))
+	script.replayInPython(t)
 }

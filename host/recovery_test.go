@@ -22,7 +22,7 @@ func TestALookupSavesNothing(t *testing.T) {
 	old := claim("old", m.now.Add(-48*time.Hour))
 	found := testkit.Must(m.Lookup(t.Context(), []event.Event{saved, unsaved, old}))
 	for i, want := range []Found{{Known: true, Time: m.now, MovedTo: m.now}, {Time: m.now}, {TooOld: true, Time: old.Time}} {
-		if want.State = running.Live; found[i] != want {
+		if want.State, want.Now = running.Live, m.now; found[i] != want {
 			t.Errorf("event %d is found as %+v, not %+v", i+1, found[i], want)
 		}
 	}

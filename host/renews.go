@@ -42,6 +42,9 @@ func (l *lifecycles) own(s *tracked, kind event.Type, at event.Time, reason stri
 	if kind != event.Reap {
 		e.Values = terms(size, l.leaseAt(s, at))
 	}
+	if kind != event.Renew { // an image's original, or a change that is heard of late, may yet prove it wrong
+		e.Labels = []event.Label{{Name: event.AssumedLabel, Text: "true"}}
+	}
 	return step{event: e, at: at, basis: by, done: func(_ Saved, err error) {
 		l.clock.answered()
 		if then(); cell.CodeOf(err) == cell.IDConflict && s.run != nil { // an earlier tracker saved it, under another lease
@@ -53,7 +56,7 @@ func (l *lifecycles) own(s *tracked, kind event.Type, at event.Time, reason stri
 // leaseAt is the lease of an event. One that goes among the last tracker's renews must reach the next of those.
 func (l *lifecycles) leaseAt(s *tracked, at event.Time) time.Duration {
 	if at < s.listed {
-		return max(l.lease, l.past.lease)
+		return max(l.lease, l.past.lease, s.lease)
 	}
 	return l.lease
 }
@@ -94,13 +97,13 @@ func (l *lifecycles) repaired(s *tracked, at event.Time) {
 }
 
 // voids says again, with no lease, each event that has overtaken a stop, or else the time between them would be charged.
-// One alone is not. They go before the stop, so that a later tracker still finds the sandbox listed.
+// One alone is not, unless it is a wake. They go before the stop, so that a later tracker still finds the sandbox listed.
 func (l *lifecycles) voids(s *tracked, stop event.Time, limit int) (steps []step) {
 	if stop < s.since || stop < l.clock.now.Add(-l.past.reach) { // it is of an earlier run, or will be refused
 		return nil
 	}
 	times := s.sized.after(max(stop, s.voided), limit+1)
-	if len(times) < 2 && s.voided <= stop {
+	if len(times) < 2 && s.voided <= stop && s.woken <= stop {
 		return nil
 	}
 	for _, at := range times[:min(len(times), limit)] {
@@ -119,11 +122,13 @@ func (l *lifecycles) gone(s *tracked, at event.Time) step {
 	return l.reap(s, at)
 }
 
-// reap is marked as assumed, since the journal may be an image whose original ran on.
 func (l *lifecycles) reap(s *tracked, at event.Time) step {
-	reap := l.own(s, event.Reap, at, "gone", Size{}, func() { s.run = nil })
-	reap.event.Labels = []event.Label{{Name: event.AssumedLabel, Text: "true"}}
-	return reap
+	return l.own(s, event.Reap, at, "gone", Size{}, func() { s.run = nil })
+}
+
+// wake begins a run that has come through an outage, for all that the tracker knows.
+func (l *lifecycles) wake(s *tracked, at event.Time, size Size, then func()) step {
+	return l.own(s, event.Wake, at, string(Wake), size, func() { s.woken = at; then() })
 }
 
 // oldStop ends a run at a time that an append would refuse.
@@ -154,6 +159,8 @@ func (all *strides) add(at event.Time) {
 	}
 	*all = append((*all)[max(len(*all)+1-maxStrides, 0):], stride{first: at, last: at})
 }
+
+func (all *strides) has(t event.Time) bool { return slices.Contains(all.after(t-1, 1), t) }
 
 // after returns the first few that are later than t, in order.
 func (all *strides) after(t event.Time, limit int) (times []event.Time) {

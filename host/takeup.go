@@ -62,6 +62,8 @@ func (l *lifecycles) replay(s *tracked, limit int) []step {
 			l.finish(s, nil)
 			continue
 		case !p.passed:
+			l.takeLater(s, p.Found)
+			p.Later = nil
 			if steps := l.closeGap(s, t, limit); len(steps) > 0 {
 				return steps
 			}
@@ -232,7 +234,7 @@ func (l *lifecycles) endAtOutage(s *tracked, limit int) []step {
 // restore begins a run that has come through an outage.
 func (l *lifecycles) restore(s *tracked, at event.Time) []step {
 	u := s.takeUp
-	return []step{l.own(s, event.Wake, at, string(Wake), u.size, func() {
+	return []step{l.wake(s, at, u.size, func() {
 		s.run, s.size = l.newRun(at), u.size
 		s.sized.add(at)
 		l.beginAt(u, at)

@@ -140,10 +140,9 @@ func (t *Tracker) Record(ctx context.Context, c Change) (err error) {
 		return err
 	}
 	c.Meters, c.Labels = maps.Clone(c.Meters), maps.Clone(c.Labels) // it may outlast the call
-	found := t.lookUp(ctx, &c)
 	var queued *task
 	done := make(chan error, 1)
-	t.locked(func(l *lifecycles) { queued, err = l.record(c, found, func(err error) { done <- err }) })
+	t.locked(func(l *lifecycles) { queued, err = l.record(c, func(err error) { done <- err }) })
 	if err != nil {
 		return err
 	}
@@ -154,13 +153,20 @@ func (t *Tracker) Record(ctx context.Context, c Change) (err error) {
 	return err
 }
 
-// lookUp asks when a change happened, if the tracker cannot tell. With no answer, the change is taken at its word.
-func (t *Tracker) lookUp(ctx context.Context, c *Change) (found []Found) {
-	var question []event.Event
-	if t.locked(func(l *lifecycles) { question = l.question(c) }); question != nil {
-		found, _ = t.journal.(recoverer).Lookup(ctx, question)
+// lookUp asks about the changes that happened before the tracker began. They wait while it fails.
+func (t *Tracker) lookUp(ctx context.Context) {
+	var questions []event.Event
+	var asked event.Time
+	if t.locked(func(l *lifecycles) { questions, asked = l.lateQuestions(maxSend), l.clock.now }); len(questions) == 0 {
+		return
 	}
-	return found
+	found, err := t.journal.(recoverer).Lookup(ctx, questions)
+	if err != nil && !isRefusal(err) {
+		t.noteProblem(ctx, nil, err)
+		clock.Sleep(ctx, retryPause)
+		return
+	}
+	t.locked(func(l *lifecycles) { l.told(len(questions), found, asked) })
 }
 
 // Close saves what is queued, unless ctx ends first, and stops renewing. Sandboxes are left
@@ -182,7 +188,7 @@ func (t *Tracker) flush(ctx context.Context) error {
 	done := make(chan error, 1)
 	idle := false
 	t.locked(func(l *lifecycles) {
-		if idle = len(l.unsure) == 0 && len(l.ready) == 0; !idle {
+		if idle = len(l.unsure) == 0 && len(l.asking) == 0 && len(l.ready) == 0; !idle {
 			t.flushes = append(t.flushes, done)
 		}
 	})
@@ -243,6 +249,7 @@ func isRefusal(err error) bool {
 func (t *Tracker) send(ctx context.Context) {
 	out := saver{journal: t.journal, now: t.now}
 	for limit := maxSend; ctx.Err() == nil; {
+		t.lookUp(ctx)
 		steps := t.plan(limit)
 		if len(steps) == 0 {
 			select {
@@ -288,7 +295,9 @@ func (t *Tracker) plan(limit int) (steps []step) {
 		if asked != 0 {
 			l.relist(list, asked)
 		}
-		if steps = l.plan(limit); len(steps) == 0 {
+		if steps = l.plan(limit); len(l.asking) > 0 {
+			t.wakeSender()
+		} else if len(steps) == 0 {
 			for _, done := range t.flushes {
 				done <- nil
 			}

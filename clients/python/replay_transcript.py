@@ -23,9 +23,9 @@ def change_of(given: dict[str, Any]) -> Change:
     return Change(name_of(given), given["step"], datetime.fromisoformat(given["at"]), size, given.get("meters", {}))
 
 
-def is_refused(cycles: Lifecycles, change: Change, found: list[Found]) -> bool:
+def is_refused(cycles: Lifecycles, change: Change) -> bool:
     try:
-        cycles.record(change, found)
+        cycles.record(change)
     except Error:
         return True
     return False
@@ -52,9 +52,11 @@ def replay(lines: Iterable[str]) -> int:
                 cycles.reconcile(listing, cycles.clock.now, None if found is None else list(map(Found.of, found)))
             case ["observe", wall, steady]:
                 cycles.clock.observe(Reading(micros(wall), micros(steady)))
-            case ["record", change, question, found, refused]:
-                got = list(map(describe, cycles.question(change_of(change)))), is_refused(cycles, change_of(change), list(map(Found.of, found)))
-                want = question, refused
+            case ["record", change, want]:
+                got = is_refused(cycles, change_of(change))
+            case ["told", limit, want, found]:
+                got = list(map(describe, cycles.late_questions(limit)))
+                cycles.told(len(found), list(map(Found.of, found)), cycles.clock.now)
             case ["due", names]:
                 got, want = sorted(cycles.due()), [name_of(name) for name in names or []]
             case ["heard", name, asked, alive]:

@@ -72,6 +72,19 @@ class Listing(TypedDict):
     max_late_ms: NotRequired[int]
 
 
+class Later(NamedTuple):
+    """What has overtaken an event that is not saved. Times are microseconds."""
+
+    strides: list[tuple[range, bool]]  # its sandbox's later renews and assumed takes, and whether they are from before the boot
+    lease: int  # the longest that they give
+    taken: bool  # some is a take
+
+    @classmethod
+    def of(cls, reply: dict[str, Any]) -> "Later":
+        strides = [(range(micros(s["first"]), micros(s["last"]) + 1, s.get("step_us", 1)), s.get("before_boot", False)) for s in reply["strides"]]
+        return cls(strides, int(reply.get("lease_ms", 0)) * 1000, reply.get("taken", False))
+
+
 class Found(NamedTuple):
     """What a lookup says of one event. Times are microseconds, and 0 is none."""
 
@@ -82,11 +95,17 @@ class Found(NamedTuple):
     before_boot: bool = False
     state: str = ""  # of its sandbox: "running" or "stopped", if the journal can tell
     ended: int = 0
+    now: int = 0  # as a listing's time and clock
+    clock: str = ""
+    later: Later | None = None
 
     @classmethod
     def of(cls, reply: dict[str, Any]) -> "Found":
-        moved_to, ended = (micros(reply[key]) if key in reply else 0 for key in ("moved_to", "ended"))
-        return cls(reply["known"], reply["too_old"], micros(reply["time"]), moved_to, reply.get("before_boot", False), reply.get("state", ""), ended)
+        moved_to, ended, now = (micros(reply[key]) if key in reply else 0 for key in ("moved_to", "ended", "now"))
+        return cls(
+            reply["known"], reply["too_old"], micros(reply["time"]), moved_to, reply.get("before_boot", False), reply.get("state", ""), ended,
+            now, reply.get("clock", ""), Later.of(reply["later"]) if "later" in reply else None,
+        )
 
 
 class Saved(NamedTuple):

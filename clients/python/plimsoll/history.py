@@ -44,7 +44,7 @@ def reconcile(
     reach = min(_MAX_BACKFILL, int(listing.get("max_late_ms", 0)) * 1000 or _MAX_BACKFILL)
     past = renewer.past = Past(
         found is not None, listing.get("behind", False), outage, incomplete=listing.get("incomplete", False), offset=present, reach=reach,
-        clock=listing.get("clock", ""),
+        clock=listing.get("clock", ""), unchecked=unchecked,
     )
     slow = steady(listing.get("up")) < steady(listing.get("down"))
     for sandbox in sandboxes:
@@ -90,6 +90,8 @@ def _take_listed(renewer: Renewer, sandbox: Tracked, listed: Sandbox, offset: in
     up = sandbox.take_up = TakeUp(size=sandbox.size, listed=True)
     sandbox.listed, past.renewed = run.last, max(past.renewed, run.last)
     sandbox.add_sized(run.last)
+    if listed["last_event"] == "wake":
+        sandbox.woken = run.last
     if (lease := int(listed.get("lease_ms", 0)) * 1000) >= MIN_LEASE:
         step = lease // 3
         past.lease, run.step = lease, min(run.step, step)

@@ -17,6 +17,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from .change import Change, Size, new_event
 from .events import Event, Found, Listing, Name, Saved, from_micros, micros
 from .history import reconcile, steady, take_overtaken
+from .late import is_earlier, steady_of, take_answer
 from .renews import Renewer
 from .repeats import Repeats, Task, not_running, other_amounts
 from .state import Planned, Reply, Run, Stride, Tracked
@@ -33,6 +34,7 @@ class Lifecycles:
     def __init__(self, lease: int, clock: Timeline, history: Iterable[Change]) -> None:
         self.clock = clock
         self.unsure: list[Tracked] = []  # those that wait for the journal's list
+        self._asking: list[Tracked] = []  # those that wait for a lookup of their first change
         self._lease = lease
         self._renewer = Renewer(lease, clock)
         self._given = Repeats()
@@ -58,7 +60,7 @@ class Lifecycles:
 
     @property
     def idle(self) -> bool:
-        return not self._ready and not self.unsure
+        return not (self._ready or self.unsure or self._asking)
 
     def _turn(self, name: Name) -> Tracked:
         """Gives a sandbox a turn to save what it has."""
@@ -68,18 +70,23 @@ class Lifecycles:
             self._ready.append(sandbox)
         return sandbox
 
-    def question(self, change: Change) -> list[Event]:
-        """An event to look up if no clock has shown a change's time since the tracker began. An earlier one may have been wrong."""
-        past, given = self._renewer.past, micros(change.at)
-        if not past.looked_up or past.clock or self._renewer.began <= self.clock.locate(given)[0] <= self.clock.now + CLOCK_SLACK:
-            return []
-        return [new_event(change.name, "renew", given, "when")]
+    def late_questions(self, limit: int) -> list[Event]:
+        """An event to look up for each of the first sandboxes that wait for that."""
+        return [new_event(sandbox.name, "renew", sandbox.tasks[0].at, "when") for sandbox in self._asking[:limit]]
 
-    def record(self, change: Change, found: Sequence[Found]) -> Task:
-        """Queues a change that has passed its check, with any answer to its question, or raises Error."""
+    def told(self, questions: int, found: Sequence[Found], asked: int) -> None:
+        """Takes the answers to so many of those, which were asked after that time. With none, the changes are taken at their word."""
+        for i, sandbox in enumerate(self._asking[:questions]):
+            sandbox.unsure = sandbox.tasks[0].asks = False
+            self._turn(sandbox.name)
+            if i < len(found):
+                take_answer(self._renewer, sandbox, found[i], asked)
+        del self._asking[:questions]
+
+    def record(self, change: Change) -> Task:
+        """Queues a change that has passed its check, or raises Error."""
         task, sandbox = Task(change, queued=self.clock.now), self._sandboxes.get(change.name)
-        if found and abs(found[0].time - task.at) > CLOCK_SLACK:
-            task.located = min(found[0].time - self._renewer.past.offset, self.clock.now)
+        task.asks = self._renewer.past.looked_up and is_earlier(self._renewer, task.at)
         if conflict := self._given.identify(task):
             raise conflict
         if task.needs_run and not (sandbox and (sandbox.run or sandbox.tasks)):
@@ -164,6 +171,13 @@ class Lifecycles:
         run = sandbox.run
         while sandbox.tasks and sandbox.tasks[0].needs_run and not run:
             self._finish(sandbox, not_running(sandbox.tasks[0].change))
+        if sandbox.tasks and sandbox.tasks[0].asks:
+            sandbox.unsure = True
+            self._asking.append(sandbox)
+            return []
+        following = self._locate(sandbox, sandbox.tasks[0])[0] if sandbox.tasks else 0
+        if run and (steps := self._renewer.cross_outage(sandbox, run, following, limit)):
+            return steps
         if sandbox.tasks:
             return self._lead_up(sandbox, sandbox.tasks[0], limit) or [self._change(sandbox, sandbox.tasks[0])]
         return self._renews_heard(sandbox, run, limit) if run else []
@@ -238,6 +252,9 @@ class Lifecycles:
             if sandbox.run and not sandbox.unsure and (late or doubtful):
                 sandbox.unsure, sandbox.run.doubtful = True, doubtful
                 self.unsure.append(sandbox)
+            elif not sandbox.run and late and not self._renewer.past.looked_up:  # only the list says when it was, and what overtook it
+                sandbox.unsure = True
+                self.unsure.append(sandbox)
         self._finish(sandbox, refusal)
 
     def _take_effect(self, sandbox: Tracked, task: Task, at: int, refusal: Error | None) -> None:
@@ -255,7 +272,8 @@ class Lifecycles:
         """Takes the journal's list, which was asked for after that time. It has the true time of a change that the
         journal corrected, and shows whether a take that it had already is still in force."""
         offset = self.clock.journal_offset(steady(listing.get("time")), asked)
-        times = {Name(listed["tenant"], listed["sandbox"]): listed["time"] for listed in listing["sandboxes"]}
+        joined = len(self.clock.eras) > 1  # the times from before the boot have an era of their own
+        times = {Name(listed["tenant"], listed["sandbox"]): listed for listed in listing["sandboxes"]}
         for sandbox in self.unsure:
             sandbox.unsure = False
             self._turn(sandbox.name)
@@ -264,12 +282,18 @@ class Lifecycles:
             if sandbox.name not in times:
                 if run.doubtful and not listing.get("incomplete"):
                     sandbox.run = None
-            elif abs((last := micros(times[sandbox.name]) - offset) - run.last) > CLOCK_SLACK:
+                continue
+            time = micros(times[sandbox.name]["time"])
+            last = steady_of(self.clock, time, True) if joined and "ended" in times[sandbox.name] else time - offset
+            if abs(last - run.last) > CLOCK_SLACK:
                 run.shift, run.last, run.changed = last - run.last, last, last
                 sandbox.sized, sandbox.stale = [Stride(last, last)], 0
         unsure = {sandbox.name: sandbox for sandbox in self.unsure}
         for overtaken in listing.get("overtaken", []):
-            if (found := unsure.get(Name(overtaken["tenant"], overtaken["sandbox"]))) and not overtaken.get("before_boot"):
+            found, since = unsure.get(Name(overtaken["tenant"], overtaken["sandbox"])), steady(overtaken["since"], offset)
+            if found and not overtaken.get("before_boot") and (not joined or since > self.clock.eras[0].until):
+                if not found.run and not self._renewer.past.looked_up and abs(since - found.since) > CLOCK_SLACK:
+                    found.since = found.unvoided = since
                 take_overtaken(self._renewer, found, overtaken, offset)
         self.unsure = []
 

@@ -48,6 +48,8 @@ class Renewer:
         event = new_event(sandbox.name, kind, dated, reason)
         if kind != "reap":
             event["values"] = terms(size, self.lease_at(sandbox, at))
+        if kind != "renew":  # an image's original, or a change that is heard of late, may yet prove it wrong
+            event["labels"] = {"plimsoll.assumed": "true"}
 
         def done(answer: Saved | Error) -> None:
             self.clock.answered()
@@ -59,7 +61,7 @@ class Renewer:
 
     def lease_at(self, sandbox: Tracked, at: int) -> int:
         """An event that goes among the last tracker's renews must reach the next of those."""
-        return max(self.lease, self.past.lease) if at < sandbox.listed else self.lease
+        return max(self.lease, self.past.lease, sandbox.lease) if at < sandbox.listed else self.lease
 
     def _extend(self, sandbox: Tracked, run: Run, at: int) -> None:
         """Takes an event of a run, with its size and lease."""
@@ -82,7 +84,9 @@ class Renewer:
                 sandbox.kept = self.clock.now + MAX_OVERTAKEN
             sandbox.run = None
             return
-        run = sandbox.run = sandbox.run or self.new_run(at)
+        if not (run := sandbox.run):
+            run = sandbox.run = self.new_run(at)
+            run.before_outage = not sandbox.take_up
         run.changed, run.shift = at, 0
         self._extend(sandbox, run, at)
         if not run.dead or change.takes and at >= run.lapse:
@@ -107,11 +111,11 @@ class Renewer:
 
     def voids(self, sandbox: Tracked, stop: int, limit: int) -> list[Planned]:
         """Says again, with no lease, each event that has overtaken a stop, or else the time between them would be charged.
-        One alone is not. They go before the stop, so that a later tracker still finds the sandbox listed."""
+        One alone is not, unless it is a wake. They go before the stop, so that a later tracker still finds the sandbox listed."""
         if stop < sandbox.since or stop < self.clock.now - self.past.reach:  # it is of an earlier run, or will be refused
             return []
         times = sandbox.sized_after(max(stop, sandbox.voided), limit + 1)
-        return [self._void(sandbox, at, stop) for at in times[:limit]] if len(times) > 1 or sandbox.voided > stop else []
+        return [self._void(sandbox, at, stop) for at in times[:limit]] if len(times) > 1 or max(sandbox.voided, sandbox.woken) > stop else []
 
     def _void(self, sandbox: Tracked, at: int, stop: int) -> Planned:
         def then() -> None:
@@ -129,9 +133,35 @@ class Renewer:
         def then() -> None:
             sandbox.run = None
 
-        reap = self.own(sandbox, "reap", at, "gone", Size(), then)
-        reap.event["labels"] = {"plimsoll.assumed": "true"}  # the journal may be an image whose original ran on
-        return reap
+        return self.own(sandbox, "reap", at, "gone", Size(), then)
+
+    def wake(self, sandbox: Tracked, at: int, size: Size, then: Callable[[], None]) -> Planned:
+        """Begins a run that has come through an outage, for all that the tracker knows."""
+        def woken() -> None:
+            sandbox.woken = at
+            then()
+
+        return self.own(sandbox, "wake", at, "wake", size, woken)
+
+    def cross_outage(self, sandbox: Tracked, run: Run, following: int, limit: int) -> list[Planned]:
+        """Ends a run whose take was recorded after the reboot that followed it, and begins it again. following is its next change, if any."""
+        outage = self.past.outage
+        if not run.before_outage or not outage.covers(run.last):
+            return []
+        at = min(max(self.began, outage.up), self.clock.now)
+
+        def ended(_: Saved | Error) -> None:
+            run.ended = True
+
+        def woken() -> None:
+            run.before_outage = False
+            self._extend(sandbox, run, at)
+
+        if run.ended:
+            return [self.wake(sandbox, at, sandbox.size, woken)]
+        if following and outage.covers(following):
+            return []
+        return self.renews(sandbox, run, outage.down, limit) or [self.gone(sandbox, max(run.last, outage.down))._replace(done=ended)]
 
     def old_stop(self, sandbox: Tracked, at: int) -> Planned:
         """Ends a run at a time that an append would refuse."""

@@ -17,6 +17,7 @@ class Task:
     change: Change
     id: str = ""
     queued: int = 0  # when it was recorded
+    asks: bool = False  # it has yet to be looked up
     located: int = 0  # when it happened, if only the journal knows the clock that dated it
     exact: bool = False  # the id covers its amounts
     repeat: bool = False  # this tracker was given it before

@@ -37,6 +37,8 @@ class Run:
     lapse: int = 0  # the last evidence before the no
     tried: int = 0  # its latest renew in an append that failed, and may have saved it
     doubtful: bool = False  # its take may be an old one, given again
+    before_outage: bool = False  # its take was recorded, and may be from before the last reboot
+    ended: bool = False  # at that reboot, and it has yet to be woken
     later: list[Reply] = field(default_factory=list)  # what alive has said since back, while that renew waits for the journal
 
     @property
@@ -89,6 +91,7 @@ class Past:
     incomplete: bool = False  # its list has dropped some sandboxes
     offset: int = 0  # its clock less the steady one
     clock: str = ""  # which that is, if it has not been checked
+    unchecked: bool = False  # its clock had not been checked since the boot
     reach: int = 0  # how far back an event can be dated
     dropped: Run | None = None  # if the list is incomplete, how far those that it lacks had got at least
 
@@ -127,6 +130,10 @@ class Stride:
     last: int
     step: int = 0
 
+    def after(self, time: int) -> range:
+        step = max(self.step, 1)
+        return range(self.first + max((time - self.first) // step + 1, 0) * step, self.last + 1, step)
+
 
 @dataclass(eq=False)
 class Tracked:
@@ -143,6 +150,8 @@ class Tracked:
     voided: int = 0  # those between its stop and this have no lease
     unvoided: int = 0  # a stop that is saved, and whose voids may not be
     listed: int = 0  # the time that the journal's list gave it
+    lease: int = 0  # the longest of the earlier trackers' events that a lookup gave
+    woken: int = 0  # no wake that a tracker made by itself is later
     kept: int = 0  # until then, though it has stopped, as a take may come that its renews overtook too
     waits: int = 0  # in a crowd, the time of the next thing that it has to save, if that is known
     ready: bool = False
@@ -159,12 +168,7 @@ class Tracked:
             self.sized = [*self.sized, Stride(at, at)][-_MAX_STRIDES:]
 
     def sized_after(self, time: int, limit: int) -> list[int]:
-        times: set[int] = set()
-        for stride in self.sized:
-            step = max(stride.step, 1)
-            first = stride.first + max((time - stride.first) // step + 1, 0) * step
-            times.update(range(first, stride.last + 1, step)[:limit])
-        return sorted(times)[:limit]
+        return sorted({at for stride in self.sized for at in stride.after(time)[:limit]})[:limit]
 
 
 class Planned(NamedTuple):

@@ -36,13 +36,13 @@ def _may_change(listing: Listing) -> bool:
     return listing.get("behind", False) or listing.get("unchecked", False) and any("ended" in listed for listed in listing["sandboxes"])
 
 
-def _look_up(agent: Agent, events: list[Event]) -> list[Found]:
+def look_up(agent: Agent, events: list[Event]) -> list[Found]:
     try:
         return agent.lookup(events)
     except Error as refusal:
         if refusal.code != "too_large" or len(events) == 1:
             raise
-    return _look_up(agent, events[:len(events) // 2]) + _look_up(agent, events[len(events) // 2:])
+    return look_up(agent, events[:len(events) // 2]) + look_up(agent, events[len(events) // 2:])
 
 
 def _survey(cycles: Lifecycles, agent: Agent, clock: Clock) -> None:
@@ -58,7 +58,7 @@ def _survey(cycles: Lifecycles, agent: Agent, clock: Clock) -> None:
     for _ in range(_MAX_SURVEYS if "max_late_ms" in listing else 0):  # an agent of 0.2 has no lookup
         found, questions = [], cycles.questions()
         while events := list(itertools.islice(questions, MAX_SEND)):
-            found += _look_up(agent, events)
+            found += look_up(agent, events)
         before, was = listing, offset
         listing, asked, offset = ask()
         if abs(offset - was) <= CLOCK_SLACK and all(listing.get(key) == before.get(key) for key in ("unchecked", "behind", "sandboxes")):

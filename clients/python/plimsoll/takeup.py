@@ -8,6 +8,7 @@ import functools
 from collections.abc import Callable
 
 from .events import Saved, from_micros
+from .late import take_later
 from .renews import MIN_LEASE, Renewer
 from .repeats import Task, not_running
 from .state import UNKNOWN_DOWN, Outage, Planned, Run, TakeUp, Tracked
@@ -39,8 +40,12 @@ class Replay:
             elif task.found.known or task.found.too_old:
                 self._recall(task)
                 self._finish(sandbox, None)
+            elif task.passed:
+                return [self._change(task)]
             else:
-                return ([] if task.passed else self._close_gap(task, limit)) or [self._change(task)]
+                take_later(self._clock, sandbox, task.found)
+                task.found = task.found._replace(later=None)
+                return self._close_gap(task, limit) or [self._change(task)]
         return self._end(limit)
 
     def _change(self, task: Task) -> Planned:
@@ -180,7 +185,7 @@ class Replay:
             sandbox.add_sized(at)
             self._begin_at(at)
 
-        return [self._renewer.own(sandbox, "wake", at, "wake", up.size, then)]
+        return [self._renewer.wake(sandbox, at, up.size, then)]
 
     def _end(self, limit: int) -> list[Planned]:
         """What is left to save once the journal has the whole history."""

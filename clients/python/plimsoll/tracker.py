@@ -10,11 +10,11 @@ from datetime import timedelta
 
 from .agent import Agent, TimedIDs
 from .change import Change
-from .events import MICROSECOND, Found, Name, Saved
+from .events import MICROSECOND, Name, Saved
 from .lifecycle import Lifecycles, answer, failed
 from .renews import MIN_LEASE
 from .state import Planned
-from .survey import MAX_SEND, survey
+from .survey import MAX_SEND, look_up, survey
 from .timeline import Clock, Timeline
 from .transport import RETRY_PAUSE, Error
 
@@ -93,10 +93,9 @@ class Tracker:
             _log.warning("a change of %r is refused: %s", change.name, refusal)
             raise
         change = dataclasses.replace(change, meters=dict(change.meters), labels=dict(change.labels))  # it may outlast the call
-        found = self._look_up(change)
         with self._changed:
             self._read_clock()
-            task = self._cycles.record(change, found)
+            task = self._cycles.record(change)
             self._changed.notify_all()
             try:
                 self._await(lambda: task.finished, timeout)
@@ -105,15 +104,21 @@ class Tracker:
         if task.refusal:
             raise task.refusal
 
-    def _look_up(self, change: Change) -> list[Found]:
-        """Asks when a change happened, if the tracker cannot tell. With no answer, the change is taken at its word."""
+    def _look_up(self) -> None:
+        """Asks about the changes that happened before the tracker began. They wait while it fails."""
+        with self._changed:
+            asked, questions = self._read_clock(), self._cycles.late_questions(MAX_SEND)
+        if not questions:
+            return
+        try:
+            found = look_up(self._agent, questions)
+        except Error as failure:
+            if failure.code not in (*_REFUSALS, "not_found"):
+                raise
+            found = []
         with self._changed:
             self._read_clock()
-            question = self._cycles.question(change)
-        try:
-            return self._agent.lookup(question) if question else []
-        except Error:
-            return []
+            self._cycles.told(len(questions), found, asked)
 
     def close(self, timeout: float | None = 10) -> None:
         """Saves what is queued, and stops renewing. Sandboxes are left running, for the next Tracker to take up."""
@@ -171,6 +176,7 @@ class Tracker:
             steps: list[Planned] = []
             results: list[Saved] | Error
             try:
+                self._look_up()
                 if not (steps := self._plan(limit)):
                     continue
                 results = self._save(steps)

@@ -25,6 +25,11 @@ type Found struct {
 	// State is that of its sandbox, which the list may have dropped. Ended is as in the list.
 	State running.State `json:"state,omitzero"`
 	Ended event.Time    `json:"ended,omitzero"`
+	// Now and Clock are the list's Time and Clock.
+	Now   event.Time `json:"now"`
+	Clock Clock      `json:"clock,omitzero"`
+	// Later is set for a sandbox's first event that is new, if others have overtaken it and the journal still has them all.
+	Later *Later `json:"later,omitzero"`
 }
 
 // Lookup takes normalized events that each have an id and a time, and changes nothing. A known one may be waiting for its sync.
@@ -53,10 +58,14 @@ func (j *Journal) Lookup(events Events, now clock.Now) ([]Found, error) {
 		found[i] = Found{Known: known, TooOld: old, Time: j.byPresentClock(d, at)}
 		found[i].BeforeBoot = at.blind && j.sandboxes.Down().Time != event.Unset && !j.spells.ofThisBoot(d, at)
 		found[i].State, found[i].Ended = j.sandboxes.State(nameOf(given)), j.sandboxes.Ended(nameOf(given)).Time
+		if found[i].Now = at.time; at.blind {
+			found[i].Clock = Clock{j.opt.BootID, clock.OffsetOf(at.time, at.boot)}
+		}
 		if first.Moved {
 			found[i].MovedTo = first.Time
 		}
 	}
+	j.findLater(events, found, at)
 	return found, nil
 }
 

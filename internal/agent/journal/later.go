@@ -1,0 +1,169 @@
+package journal
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+)
+
+const (
+	// maxLaterSegments bounds the time for which a lookup holds appends up.
+	maxLaterSegments = 24
+	maxLaterStrides  = 64
+)
+
+// Later is what has overtaken an event that is not saved: its sandbox's renews and assumed takes with later times.
+type Later struct {
+	Strides []Stride `json:"strides"`           // in order
+	LeaseMS int64    `json:"lease_ms,omitzero"` // the longest that they give
+	Taken   bool     `json:"taken,omitzero"`    // some is a take
+}
+
+// Stride is times at equal steps.
+type Stride struct {
+	First      event.Time `json:"first"`
+	Last       event.Time `json:"last"`
+	StepUS     int64      `json:"step_us,omitzero"`
+	BeforeBoot bool       `json:"before_boot,omitzero"` // as in Found
+}
+
+// foundTime is a time as a lookup gives it.
+type foundTime struct {
+	time       event.Time
+	beforeBoot bool
+}
+
+func (a foundTime) compare(b foundTime) int {
+	switch {
+	case a.beforeBoot == b.beforeBoot:
+		return cmp.Compare(a.time, b.time)
+	case a.beforeBoot:
+		return -1
+	}
+	return 1
+}
+
+// overtakers gathers a Later.
+type overtakers struct {
+	Later
+	found      *Found
+	after      foundTime
+	times      []foundTime
+	outOfOrder bool // a real take or stop follows the event
+}
+
+// findLater fills in Found.Later, for a sandbox's first event that is new, if the segments show all that is later.
+func (j *Journal) findLater(events Events, found []Found, at reading) {
+	asked, earliest := map[running.Name]*overtakers{}, foundTime{time: event.MaxTime}
+	for i, e := range events.All() {
+		f := &found[i]
+		if f.Known || f.TooOld || asked[nameOf(e)] != nil || !at.blind && !j.mayHaveLater(nameOf(e), f.Time) {
+			continue
+		}
+		o := &overtakers{found: f, after: foundTime{f.Time, f.BeforeBoot}}
+		if asked[ownName(e)] = o; o.after.compare(earliest) < 0 {
+			earliest = o.after
+		}
+	}
+	if len(asked) == 0 || !j.walkBack(earliest, at, func(r *record, c *event.Columns) { j.gatherLater(asked, r, c, at) }) {
+		return
+	}
+	for _, o := range asked {
+		if o.Strides = stridesOf(o.times); !o.outOfOrder && len(o.Strides) > 0 && len(o.Strides) <= maxLaterStrides {
+			o.found.Later = &o.Later
+		}
+	}
+}
+
+func (j *Journal) mayHaveLater(name running.Name, t event.Time) bool {
+	if latest := j.sandboxes.Latest(name); latest != event.Unset {
+		return latest > t || j.spells.pending()
+	}
+	return j.sandboxes.Incomplete() && j.sandboxes.lastEvent > t
+}
+
+// walkBack visits the records of the newest segments, until one has nothing after a time. It reports whether it got that far.
+func (j *Journal) walkBack(to foundTime, at reading, visit func(*record, *event.Columns)) (whole bool) {
+	read := 0
+	for _, s := range slices.Backward(j.segments) {
+		if s.events() == 0 {
+			continue
+		} else if read++; s.bytes == 0 || read > maxLaterSegments {
+			return whole
+		}
+		records := s.index
+		if len(records) == 0 || records[0].first > s.start.Seq+1 {
+			unindexed := *s // a landed segment's index would stay in memory
+			var err error
+			if records, err = j.records(&unindexed, 0); err != nil {
+				return false
+			}
+		}
+		later, damaged := false, false
+		whole = false
+		err := j.walk(s, records, 0, func(r *record, c *event.Columns) error {
+			if damaged = damaged || c == nil; c != nil {
+				later = later || j.foundTimeOf(r, slices.Max(c.Times), at).compare(to) > 0
+				whole = whole || j.foundTimeOf(r, c.Times[0], at).compare(to) <= 0
+				visit(r, c)
+			}
+			return nil
+		})
+		if err != nil || damaged || !later {
+			return err == nil && !damaged
+		}
+	}
+	return true
+}
+
+// foundTimeOf takes a time by the clock of a record.
+func (j *Journal) foundTimeOf(r *record, t event.Time, at reading) foundTime {
+	rebooted := at.blind && j.sandboxes.Down().Time != event.Unset
+	p, by := j.spells.clockOf(r.blindFrom)
+	if p == nil {
+		return foundTime{t, rebooted}
+	}
+	d := dating{callerClock: by, given: t}
+	return foundTime{j.byPresentClock(d, at), rebooted && !j.spells.ofThisBoot(d, at)}
+}
+
+func (j *Journal) gatherLater(asked map[running.Name]*overtakers, r *record, c *event.Columns, at reading) {
+	if !slices.ContainsFunc(c.Shapes, func(s event.Shape) bool { return asked[running.Name{Tenant: s.Tenant, Sandbox: s.Sandbox}] != nil }) {
+		return
+	}
+	unchecked, _ := j.spells.clockOf(r.blindFrom)
+	for _, e := range c.All() {
+		o, t := asked[nameOf(e)], trueTime(e)
+		if o == nil {
+			continue
+		} else if unchecked != nil {
+			t = e.FirstTime()
+		}
+		switch when := j.foundTimeOf(r, t, at); {
+		case when.compare(o.after) <= 0:
+		case e.Type != event.Renew && !event.IsAssumed(e.Labels):
+			o.outOfOrder = true
+		case !running.Stops(e.Type):
+			o.times, o.Taken = append(o.times, when), o.Taken || e.Type != event.Renew
+			if i := slices.IndexFunc(e.Values, func(v event.Value) bool { return v.Name == event.LeaseMS }); i >= 0 {
+				o.LeaseMS = max(o.LeaseMS, e.Values[i].Amount)
+			}
+		}
+	}
+}
+
+func stridesOf(times []foundTime) (all []Stride) {
+	slices.SortFunc(times, foundTime.compare)
+	for _, at := range slices.Compact(times) {
+		if n := len(all); n > 0 {
+			if s, step := &all[n-1], int64(at.time-all[n-1].Last); s.BeforeBoot == at.beforeBoot && (s.StepUS == 0 || s.StepUS == step) {
+				s.Last, s.StepUS = at.time, step
+				continue
+			}
+		}
+		all = append(all, Stride{First: at.time, Last: at.time, BeforeBoot: at.beforeBoot})
+	}
+	return all
+}
