@@ -54,7 +54,7 @@ func (l *lifecycles) queueHistory(history []Change) {
 		s.tasks = append(s.tasks, &task{Change: c, at: event.TimeOf(c.At), replay: &replay{}})
 	}
 	for _, s := range l.ready { // by sandbox, so that each still remembers its own changes
-		s.tasks = slices.DeleteFunc(s.tasks, func(t *task) bool { return l.given.identify(t) != nil || t.repeat })
+		s.tasks = l.given.identifyHistory(s.tasks)
 		var size Size
 		for _, t := range s.tasks {
 			if t.replay.size = size; t.Step.sizes() {

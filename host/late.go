@@ -18,7 +18,7 @@ func (l *lifecycles) isEarlier(given event.Time) bool {
 // lateQuestions returns an event to look up for each of the first sandboxes that wait for that.
 func (l *lifecycles) lateQuestions(limit int) (events []event.Event) {
 	for _, s := range l.asking[:min(limit, len(l.asking))] {
-		events = append(events, newEvent(s.Name, event.Renew, s.tasks[0].at, "when"))
+		events = append(events, s.tasks[0].eventOf(s.size, l.lease))
 	}
 	return events
 }
@@ -33,6 +33,7 @@ func (l *lifecycles) told(questions int, found []Found, asked event.Time) {
 			continue
 		}
 		f := found[i]
+		t.known = f.Known
 		l.rebase(f, asked)
 		if at := l.steadyOf(f.Time, f.BeforeBoot); f.Time.Sub(t.at).Abs() > clockSlack || l.past.unchecked {
 			t.located = min(at, l.clock.now)

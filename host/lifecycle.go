@@ -39,6 +39,8 @@ type task struct {
 	at       event.Time // as it was given
 	located  event.Time // when it happened, if only the journal knows the clock that dated it
 	asks     bool       // it has yet to be looked up
+	known    bool       // a lookup has found it saved
+	replies  []reply    // for a take: what Alive has said since it was queued
 	queued   event.Time // when it was recorded
 	id       string
 	exact    bool          // the id covers its amounts
@@ -172,7 +174,11 @@ func (l *lifecycles) due() (names []Name) {
 		if r == nil && !s.ready && !s.unsure && s.kept <= l.clock.now {
 			delete(l.sandboxes, name)
 		}
-		if r == nil || len(s.tasks) > 0 || s.takeUp != nil || s.unsure {
+		turn := s.lastTurn()
+		if turn != nil && turn.Step.takes() && s.takeUp == nil && l.clock.now >= turn.nextQuestion(l.interval()) {
+			names = append(names, name)
+		}
+		if r == nil || turn != nil || s.takeUp != nil || s.unsure {
 			continue
 		}
 		next := r.last.Add(r.step)
@@ -191,24 +197,54 @@ func (l *lifecycles) due() (names []Name) {
 	return names
 }
 
+// lastTurn returns the last take or stop that waits to be saved, or nil. What Alive says is about the run that follows it.
+func (s *tracked) lastTurn() *task {
+	for _, t := range slices.Backward(s.tasks) {
+		if !t.repeat && !t.needsRun() {
+			return t
+		}
+	}
+	return nil
+}
+
+// nextQuestion is when Alive is to be asked about the run that a waiting take begins.
+func (t *task) nextQuestion(interval time.Duration) event.Time {
+	if n := len(t.replies); n > 0 && !t.replies[n-1].alive {
+		return 0
+	} else if n > 0 {
+		return t.replies[n-1].at.Add(interval)
+	}
+	return t.queued.Add(interval)
+}
+
 // heard takes an answer of Alive, which was asked after that time.
 func (l *lifecycles) heard(name Name, asked event.Time, alive bool) {
-	s := l.sandboxes[name]
-	if s == nil || s.run == nil || asked < s.run.began {
+	s, said := l.sandboxes[name], reply{l.clock.now, alive}
+	if s == nil {
 		return
+	} else if alive {
+		said.at = asked
 	}
-	r := s.run
-	switch n := len(r.later); {
-	case alive && n > 1 && r.later[n-1].alive && r.later[n-2].alive:
-		r.later[n-1].at = asked
-	case alive:
-		r.later = append(r.later, reply{asked, true})
-	case n == 0 || r.later[n-1].alive:
-		r.later = append(r.later, reply{l.clock.now, false})
+	switch turn, r := s.lastTurn(), s.run; {
+	case turn != nil && turn.Step.takes() && asked > turn.queued:
+		turn.replies = withReply(turn.replies, said)
+	case r != nil && asked >= r.began:
+		r.later = withReply(r.later, said)
+		if r.hear(); alive {
+			l.turn(name)
+		}
 	}
-	if r.hear(); alive {
-		l.turn(name)
+}
+
+// withReply keeps the first no of a row, and the first and last yes.
+func withReply(all []reply, said reply) []reply {
+	switch n := len(all); {
+	case said.alive && n > 1 && all[n-1].alive && all[n-2].alive:
+		all[n-1] = said
+	case said.alive || n == 0 || all[n-1].alive:
+		all = append(all, said)
 	}
+	return all
 }
 
 func eventsOf(steps []step) []event.Event {
@@ -313,7 +349,7 @@ func (l *lifecycles) locate(s *tracked, change *task) (t, dated event.Time) {
 // leadUp returns what must be saved before a change.
 func (l *lifecycles) leadUp(s *tracked, t *task, limit int) []step {
 	r := s.run
-	if t.repeat || r == nil {
+	if t.repeat || t.known || r == nil {
 		return nil
 	}
 	if r.tried > r.last { // the change may have to take those back, or repair them
@@ -380,7 +416,8 @@ func (l *lifecycles) answered(s *tracked, t *task, at event.Time, redated bool, 
 		}
 	}
 	// It was in time when it was recorded, so it has happened, though the journal can no longer take it.
-	if cell.CodeOf(err) == cell.Invalid && !t.repeat && (t.tried || l.clock.now.Sub(t.queued) > maxPrompt) && at >= t.queued.Add(-l.past.reach) {
+	news := !t.repeat && at >= t.queued.Add(-l.past.reach)
+	if cell.CodeOf(err) == cell.Invalid && news && (t.tried || l.clock.now.Sub(t.queued) > maxPrompt) {
 		if t.Step.stops() && s.run != nil && at >= s.run.changed {
 			t.aged = err
 			return
@@ -391,7 +428,7 @@ func (l *lifecycles) answered(s *tracked, t *task, at event.Time, redated bool, 
 	}
 	// A duplicate may have been saved by this tracker, in an append that failed.
 	maybe := saved.Duplicate && t.tried && !t.repeat && (s.run == nil || at >= s.run.changed || s.since != 0 && at >= s.since)
-	if err == nil && !saved.Duplicate || maybe || t.unheeded && err != nil {
+	if err == nil && !saved.Duplicate || maybe || t.unheeded && err != nil && news {
 		l.apply(s, t, at)
 		late, doubtful := saved.Moved && l.clock.now.Sub(at).Abs() > maxPrompt, maybe && t.Step.takes()
 		if s.run != nil && !s.unsure && (late || doubtful) {
@@ -416,7 +453,7 @@ func (l *lifecycles) finish(s *tracked, err error) {
 	t := s.tasks[0]
 	s.tasks[0], s.tasks = nil, s.tasks[1:]
 	if err != nil && !t.repeat {
-		l.given.forget(t.id)
+		l.given.refuse(t, s.tasks)
 	}
 	if t.done != nil {
 		t.done(err)
@@ -443,7 +480,7 @@ func (l *lifecycles) apply(s *tracked, t *task, at event.Time) {
 		s.run.beforeOutage = t.replay == nil
 	}
 	r := s.run
-	r.changed, r.shift = at, 0
+	r.changed, r.shift, r.later = at, 0, append(r.later, t.replies...)
 	l.extend(s, at)
 	if r.dead == 0 || t.Step.takes() && at >= r.lapse {
 		r.dead, r.lapse = 0, 0

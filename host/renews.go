@@ -67,7 +67,7 @@ func (l *lifecycles) extend(s *tracked, at event.Time) {
 	if at >= r.last {
 		r.last, r.step = at, l.interval()
 	}
-	if r.dead != 0 && at >= r.dead {
+	if r.dead != 0 && at >= max(r.dead, r.back) {
 		r.dead = 0
 	}
 	s.sized.add(at)

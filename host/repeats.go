@@ -74,3 +74,45 @@ func (r *repeats) forget(id string) {
 	delete(r.recent, id)
 	delete(r.older, id)
 }
+
+// refuse forgets a change that was queued. Those of its step and time that wait behind it had their ids by it, and get them again.
+func (r *repeats) refuse(t *task, waiting []*task) {
+	if r.forget(t.id); t.replay != nil {
+		return
+	}
+	alike := slices.DeleteFunc(slices.Clone(waiting), func(other *task) bool { return other.Step != t.Step || other.at != t.at })
+	for _, other := range alike {
+		if !other.repeat {
+			r.forget(other.id)
+		}
+	}
+	for _, other := range alike {
+		other.repeat, other.exact = false, false
+		_ = r.identify(other) // one that conflicts was not queued
+	}
+}
+
+// identifyHistory gives a sandbox's changes the ids that they had when they were recorded, and leaves out those that it has twice.
+// A meter or resize that came before a take, and in no run, was refused then, and left its id to another.
+func (r *repeats) identifyHistory(history []*task) []*task {
+	var refused []string
+	runs := false
+	return slices.DeleteFunc(history, func(t *task) bool {
+		if r.identify(t) != nil || t.repeat {
+			return true
+		}
+		if t.needsRun() {
+			if !runs {
+				refused = append(refused, t.id)
+			}
+			return false
+		}
+		if runs = t.Step.takes(); runs {
+			for _, id := range refused {
+				r.forget(id)
+			}
+		}
+		refused = nil
+		return false
+	})
+}

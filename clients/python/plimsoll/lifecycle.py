@@ -14,13 +14,13 @@ import math
 import operator
 from collections.abc import Iterable, Iterator, Sequence
 
-from .change import Change, Size, new_event
+from .change import Change, Size
 from .events import Event, Found, Listing, Name, Saved, from_micros, micros
 from .history import reconcile, steady, take_overtaken
 from .late import is_earlier, steady_of, take_answer
 from .renews import Renewer
-from .repeats import Repeats, Task, not_running, other_amounts
-from .state import Planned, Reply, Run, Stride, Tracked
+from .repeats import Repeats, Reply, Task, not_running, other_amounts
+from .state import Planned, Run, Stride, Tracked
 from .takeup import Replay
 from .timeline import CLOCK_SLACK, MAX_PROMPT, Timeline
 from .transport import Error
@@ -44,7 +44,7 @@ class Lifecycles:
         for change in history:
             self._turn(change.name).tasks.append(Task(change))
         for sandbox in self._ready:  # by sandbox, so that each still remembers its own changes
-            sandbox.tasks = collections.deque(task for task in sandbox.tasks if not self._given.identify(task) and not task.repeat)
+            sandbox.tasks = collections.deque(self._given.identify_history(sandbox.tasks))
 
     def questions(self) -> Iterator[Event]:
         """The history's events, for a lookup."""
@@ -72,7 +72,7 @@ class Lifecycles:
 
     def late_questions(self, limit: int) -> list[Event]:
         """An event to look up for each of the first sandboxes that wait for that."""
-        return [new_event(sandbox.name, "renew", sandbox.tasks[0].at, "when") for sandbox in self._asking[:limit]]
+        return [sandbox.tasks[0].event(sandbox.size, self._lease) for sandbox in self._asking[:limit]]
 
     def told(self, questions: int, found: Sequence[Found], asked: int) -> None:
         """Takes the answers to so many of those, which were asked after that time. With none, the changes are taken at their word."""
@@ -101,25 +101,28 @@ class Lifecycles:
         for name in [name for name, sandbox in self._sandboxes.items() if not sandbox.busy and sandbox.kept <= now]:
             del self._sandboxes[name]
         for name, sandbox in self._sandboxes.items():
-            run = sandbox.run
-            if run and not (sandbox.tasks or sandbox.take_up or sandbox.unsure) and now >= run.next_question():
+            run, turn = sandbox.run, sandbox.last_turn()
+            if turn:
+                last = turn.replies[-1] if turn.replies else Reply(turn.queued, True)
+                is_due = turn.change.takes and (not last.alive or now >= last.at + self._lease // 3)
+            else:
+                is_due = run is not None and not sandbox.unsure and now >= run.next_question()
+            if is_due and not sandbox.take_up:
                 names.append(name)
         return names
 
     def heard(self, name: Name, asked: int, alive: bool) -> None:
         """Takes an answer of alive, which was asked after that time."""
-        run = self._sandboxes[name].run if name in self._sandboxes else None
-        if not run or asked < run.began:
+        if not (sandbox := self._sandboxes.get(name)):
             return
-        if alive and len(run.later) > 1 and run.later[-1].alive and run.later[-2].alive:
-            run.later[-1] = Reply(asked, True)
-        elif alive:
-            run.later.append(Reply(asked, True))
-        elif not run.later or run.later[-1].alive:
-            run.later.append(Reply(self.clock.now, False))
-        run.hear()
-        if alive:
-            self._turn(name)
+        said, run, turn = Reply(asked if alive else self.clock.now, alive), sandbox.run, sandbox.last_turn()
+        if turn and turn.change.takes and asked > turn.queued:
+            _add_reply(turn.replies, said)
+        elif run and asked >= run.began:
+            _add_reply(run.later, said)
+            run.hear()
+            if alive:
+                self._turn(name)
 
     def plan(self, limit: int) -> list[Planned]:
         """Up to limit events to save next, all dated by one clock. Nothing comes of them until their done is called, in order."""
@@ -200,7 +203,7 @@ class Lifecycles:
 
     def _lead_up(self, sandbox: Tracked, task: Task, limit: int) -> list[Planned]:
         """What must be saved before a change."""
-        if task.repeat or not (run := sandbox.run):
+        if task.repeat or task.known or not (run := sandbox.run):
             return []
         if run.tried > run.last and (renews := self._renews_heard(sandbox, run, limit)):  # the change may have to take those back, or repair them
             return renews
@@ -238,7 +241,8 @@ class Lifecycles:
         saved, refusal = (Saved(), answer) if isinstance(answer, Error) else (answer, None)
         # It was in time when it was recorded, so it has happened, though the journal can no longer take it.
         waited = task.tried or self.clock.now - task.queued > MAX_PROMPT
-        if refusal and refusal.code == "invalid" and not task.repeat and waited and at >= task.queued - self._renewer.past.reach:
+        news = not task.repeat and at >= task.queued - self._renewer.past.reach
+        if refusal and refusal.code == "invalid" and news and waited:
             if task.change.stops and sandbox.run and at >= sandbox.run.changed:
                 task.aged = refusal
             else:
@@ -246,7 +250,7 @@ class Lifecycles:
             return
         # A duplicate may have been saved by this tracker, in an append that failed.
         maybe = saved.duplicate and task.tried and not task.repeat and (not sandbox.run or at >= sandbox.run.changed or 0 < sandbox.since <= at)
-        if maybe or (task.unheeded if refusal else not saved.duplicate):
+        if maybe or (task.unheeded and news if refusal else not saved.duplicate):
             self._renewer.apply(sandbox, task, at)
             late, doubtful = saved.moved and abs(self.clock.now - at) > MAX_PROMPT, maybe and task.change.takes
             if sandbox.run and not sandbox.unsure and (late or doubtful):
@@ -265,7 +269,7 @@ class Lifecycles:
     def _finish(self, sandbox: Tracked, refusal: Error | None) -> None:
         task = sandbox.tasks.popleft()
         if refusal and not task.repeat:
-            self._given.forget(task.id)
+            self._given.refuse(task, () if sandbox.take_up else sandbox.tasks)
         task.finished, task.refusal = True, refusal
 
     def relist(self, listing: Listing, asked: int) -> None:
@@ -296,6 +300,14 @@ class Lifecycles:
                     found.since = found.unvoided = since
                 take_overtaken(self._renewer, found, overtaken, offset)
         self.unsure = []
+
+
+def _add_reply(replies: list[Reply], said: Reply) -> None:
+    """Keeps the first no of a row, and the first and last yes."""
+    if said.alive and len(replies) > 1 and replies[-1].alive and replies[-2].alive:
+        replies[-1] = said
+    elif said.alive or not replies or replies[-1].alive:
+        replies.append(said)
 
 
 def answer(steps: list[Planned], results: list[Saved] | Error) -> None:

@@ -67,7 +67,7 @@ class Renewer:
         """Takes an event of a run, with its size and lease."""
         if at >= run.last:
             run.last, run.step = at, self._interval
-        if at >= run.dead:
+        if at >= max(run.dead, run.back):
             run.dead = 0
         sandbox.add_sized(at)
 
@@ -88,6 +88,7 @@ class Renewer:
             run = sandbox.run = self.new_run(at)
             run.before_outage = not sandbox.take_up
         run.changed, run.shift = at, 0
+        run.later += task.replies
         self._extend(sandbox, run, at)
         if not run.dead or change.takes and at >= run.lapse:
             run.dead = run.lapse = 0

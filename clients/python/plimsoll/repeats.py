@@ -1,13 +1,22 @@
 """Tells a change that is given again from another with the same sandbox, step and time, as host/repeats.go does."""
 
 import hashlib
-from dataclasses import dataclass
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from .change import Change, Size, event_id
 from .events import Event, Found, micros
 from .transport import Error
 
 _MAX_REMEMBERED = 1 << 15  # the fewest recent changes that a tracker knows again by itself; the journal knows the rest
+
+
+class Reply(NamedTuple):
+    """What alive said. A yes shows life when it was asked, and a no shows death only by when it answered."""
+
+    at: int
+    alive: bool
 
 
 @dataclass(eq=False)
@@ -18,6 +27,8 @@ class Task:
     id: str = ""
     queued: int = 0  # when it was recorded
     asks: bool = False  # it has yet to be looked up
+    known: bool = False  # a lookup has found it saved
+    replies: list[Reply] = field(default_factory=list)  # for a take: what alive has said since it was queued
     located: int = 0  # when it happened, if only the journal knows the clock that dated it
     exact: bool = False  # the id covers its amounts
     repeat: bool = False  # this tracker was given it before
@@ -103,6 +114,34 @@ class Repeats:
             self._recent, self._older = {}, self._recent
         self._recent[key] = first or amounts
         return first
+
+    def refuse(self, task: Task, waiting: Iterable[Task]) -> None:
+        """Forgets a change that was queued. Those of its step and time that wait behind it had their ids by it, and get them again."""
+        self.forget(task.id)
+        alike = [other for other in waiting if (other.change.step, other.at) == (task.change.step, task.at)]
+        for other in alike:
+            if not other.repeat:
+                self.forget(other.id)
+        for other in alike:
+            other.repeat = other.exact = False
+            self.identify(other)
+
+    def identify_history(self, history: Iterable[Task]) -> Iterator[Task]:
+        """Gives a sandbox's changes the ids that they had when they were recorded, and leaves out those that it has twice.
+        A meter or resize that came before a take, and in no run, was refused then, and left its id to another."""
+        refused: list[str] = []
+        runs = False
+        for task in history:
+            if self.identify(task) or task.repeat:
+                continue
+            if not task.needs_run:
+                if runs := task.change.takes:
+                    for freed in refused:
+                        self.forget(freed)
+                refused = []
+            elif not runs:
+                refused.append(task.id)
+            yield task
 
     def forget(self, key: str) -> None:
         """Takes back a change that was refused."""

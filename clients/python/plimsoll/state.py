@@ -7,19 +7,12 @@ from typing import NamedTuple
 
 from .change import Size
 from .events import Event, Name, Saved
-from .repeats import Task
+from .repeats import Reply, Task
 from .timeline import Basis
 from .transport import Error
 
 _MAX_STRIDES = 64
 UNKNOWN_DOWN = 1  # begins an outage from before the journal
-
-
-class Reply(NamedTuple):
-    """What alive said. A yes shows life when it was asked, and a no shows death only by when it answered."""
-
-    at: int
-    alive: bool
 
 
 @dataclass
@@ -160,6 +153,10 @@ class Tracked:
     @property
     def busy(self) -> bool:
         return bool(self.run or self.ready or self.unsure)
+
+    def last_turn(self) -> Task | None:
+        """The last take or stop that waits to be saved. What alive says is about the run that follows it."""
+        return next((task for task in reversed(self.tasks) if not task.repeat and not task.needs_run), None)
 
     def add_sized(self, at: int) -> None:
         if self.sized and at > (stride := self.sized[-1]).last and stride.step in (0, at - stride.last):
