@@ -185,6 +185,11 @@ func (l *lifecycles) reconcile(list Running, asked event.Time, found []Found) {
 			l.takeOvertaken(o, present)
 		}
 	}
+	for _, t := range history {
+		if t.replay.Known { // the last tracker may have died before its repairs
+			l.takeLater(l.sandboxes[t.Name], t.replay.Found)
+		}
+	}
 }
 
 // steady takes a time that may be unset.

@@ -175,3 +175,26 @@ func TestAnImageTakesBackNothingThatItsOriginalLandsAfterwards(t *testing.T) {
 	}
 	testkit.Check(t, l.misbilled(events))
 }
+
+func TestALateStopOnAnImageTakesBackItsOriginalsRenews(t *testing.T) {
+	original, l := overtakenWorld(t, nil)
+	original.pass(3 * time.Second)
+	stop := original.unheard(l, 10*time.Second)
+	events := original.events(l.Name)
+
+	image, _ := overtakenWorld(t, nil)
+	shared := len(image.events(l.Name))
+	image.cutOff = true
+	image.powerCycle(time.Minute)
+	image.startWith(3 * time.Second)
+	image.record(stop)
+	image.pass(time.Second)
+	image.cutOff = false
+	image.advance(time.Second)
+	image.recall(shared, events)
+	for _, e := range image.events(l.Name)[shared:] {
+		e.Epoch++
+		events = append(events, e)
+	}
+	testkit.KnownBug(t, 378, l.misbilled(events))
+}

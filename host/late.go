@@ -38,7 +38,9 @@ func (l *lifecycles) told(questions int, found []Found, asked event.Time) {
 		if at := l.steadyOf(f.Time, f.BeforeBoot); f.Time.Sub(t.at).Abs() > clockSlack || l.past.unchecked {
 			t.located = min(at, l.clock.now)
 		}
-		l.takeLater(s, f)
+		if !f.Known {
+			l.takeLater(s, f)
+		}
 	}
 	l.asking = l.asking[questions:]
 }

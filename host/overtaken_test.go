@@ -229,3 +229,24 @@ func TestALateTakeFromBeforeARebootIsNotRenewedThroughTheOutage(t *testing.T) {
 	testkit.Check(t, w.end(l))
 	script.replayInPython(t)
 }
+
+func TestALateResizeIsRepairedAfterAChangeOfLeaseThoughATrackerIsKilled(t *testing.T) {
+	var script transcript
+	for appends := 2; appends < 6; appends++ {
+		w, l := overtakenWorld(t, &script)
+		l.account(w.now)
+		l.size = 77
+		resize := Change{Name: l.Name, Step: Resize, At: w.wall().Std(), Size: Size{VCPUMilli: l.size}}
+		w.pass(10 * time.Second)
+		w.startWith(4 * time.Second)
+		w.pass(5 * time.Second)
+		l.history, w.appends = append(l.history, resize), appends
+		w.startWith(4 * time.Second)
+		w.appends = 0
+		w.startWith(4 * time.Second)
+		if err := w.end(l); err != nil {
+			t.Errorf("after %d appends, %.100v", appends-1, err)
+		}
+	}
+	script.replayInPython(t)
+}

@@ -3,6 +3,8 @@ package host
 import (
 	"testing"
 	"time"
+
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // lateAcrossReboots has a daemon that hears of a sandbox's changes only after the machine has rebooted, perhaps
@@ -45,4 +47,21 @@ func (w *world) lateAcrossReboots() {
 
 func TestATrackerBillsChangesThatItHearsOfAfterAReboot(t *testing.T) {
 	runSeeds(t, (*world).lateAcrossReboots)
+}
+
+// The wall clock and the boot-time clock are never read at quite the same moment.
+func TestALateStopTakesBackRenewsByAnUncheckedClockThatWavers(t *testing.T) {
+	w, l := quietWorld(t, nil)
+	w.trusting, w.cutOff = true, true
+	w.powerCycle(time.Minute)
+	w.startWith(3 * time.Second)
+	w.change(l, false)
+	w.pass(2500 * time.Millisecond)
+	stop := w.unheard(l, 8*time.Second)
+	w.startWith(3 * time.Second)
+	w.wrong = -7 * time.Microsecond
+	w.record(stop)
+	w.pass(time.Second)
+	w.cutOff = false
+	testkit.Check(t, w.end(l))
 }

@@ -261,6 +261,9 @@ func (t *Tracker) send(ctx context.Context) {
 		saved, err := out.save(ctx, steps)
 		switch {
 		case err != nil && !isRefusal(err):
+			if cell.CodeOf(err) == cell.JournalFull { // so many may never fit
+				limit = max(len(steps)/2, 1)
+			}
 			t.noteProblem(ctx, steps, err)
 			clock.Sleep(ctx, retryPause)
 		case err != nil && len(steps) > 1:

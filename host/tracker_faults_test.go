@@ -252,3 +252,31 @@ func TestATrackerSavesOnlyWhatRan(t *testing.T) {
 		})
 	}
 }
+
+// cramped is a journal that never has room for more than two events at once.
+type cramped struct{ *memjournal.Journal }
+
+func (j cramped) Append(ctx context.Context, events []event.Event) ([]host.Saved, error) {
+	if len(events) > 2 {
+		return nil, cell.Errorf(cell.JournalFull, "no room")
+	}
+	return j.Journal.Append(ctx, events)
+}
+
+func TestATrackerSplitsAnAppendThatNeverFits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		journal := memjournal.New()
+		var history []host.Change
+		for _, name := range "abcdefg" {
+			history = append(history, host.Change{Name: host.Name{Tenant: "t", Sandbox: string(name)}, Step: host.Start, At: time.Now(), Size: host.Size{VCPUMilli: 1}})
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		tracker, err := host.Track(ctx, cramped{journal}, host.TrackOptions{History: history, Log: slog.New(slog.DiscardHandler)})
+		testkit.Check(t, err)
+		testkit.Check(t, tracker.Close(ctx))
+		if saved := len(journal.Running().Sandboxes); saved != len(history) {
+			t.Errorf("%d of %d starts are saved", saved, len(history))
+		}
+	})
+}

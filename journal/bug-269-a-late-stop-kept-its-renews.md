@@ -14,4 +14,14 @@
 
 **Test.** `TestATrackerTakesBackTheRenewsThatOvertookAStop`.
 
-**Still open.** A tracker knows an earlier one's renews only from the last that is listed, and takes the rest to be at its interval. So it misses any from before a change of lease or a no from `Alive`, and all of a sandbox that a full list has dropped. Renews that the journal corrected for a wrong clock are out of step by microseconds, and are missed too; a fuzzer with real processes showed that. A fix needs the times of each sandbox's renews, and recording those in the journal's table has not been tried. `TestALateStopTakesBackRenewsFromBeforeAChangeOfLease`, `TestALateStopTakesBackRenewsFromBeforeANoFromAlive`, `TestALateStopTakesBackRenewsFromBeforeACorrectionOfTheClock` and `TestALateStopTakesBackTheRenewsOfASandboxThatTheListHasDropped` show it.
+## An earlier tracker's renews
+
+**Showed.** A tracker knew them only from the last that was listed, and took the rest to be at its interval. So it missed any from before a change of lease, a no from `Alive` or a correction of the clock, and all of a sandbox that a full list had dropped.
+
+**Fix.** The segments have those times, so a lookup reads them, and gives them as `later`. A tracker asks for each change from before it began. The journal also gives them for a saved change whose repairs may be unfinished.
+
+**Ruled out.** Keeping the times in the journal's table would miss a dropped sandbox, and need correcting with each clock.
+
+**Cost.** Such a lookup reads the newest segments back to the change, up to 24 of them, and appends wait. It reads none if the list shows nothing later. If those do not reach the change, as under a short `--keep`, or the agent is of release 0.2, the tracker still goes by the interval.
+
+**Tests.** `TestALateStopTakesBackRenewsFromBeforeAChangeOfLease`, `TestALateStopTakesBackRenewsFromBeforeANoFromAlive`, `TestALateStopTakesBackRenewsFromBeforeACorrectionOfTheClock`, `TestALateStopTakesBackTheRenewsOfASandboxThatTheListHasDropped` and `TestALateResizeIsRepairedAfterAChangeOfLeaseThoughATrackerIsKilled`.

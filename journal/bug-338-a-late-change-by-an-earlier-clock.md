@@ -8,8 +8,10 @@
 
 **Fix.** A change whose time no clock has shown since the tracker began is looked up before it is queued.
 
-**Cost.** One lookup for each such change. It is still taken at its word if that fails, if there is no lookup, or if the journal's clock was unchecked at the tracker's start.
+That first fix took the change at its word if the lookup failed, if there was none, or if the journal's clock was unchecked at the tracker's start. With no lookup, 4.5 s were billed as 13.5.
 
-**Test.** `TestALateChangeByAWrongClockThatOnlyAnEarlierTrackerSawIsChargedFromItsOwnTime`.
+**Second fix.** The sender makes the lookup when the change's turn comes, and retries it. Its reply names the journal's clock, so the tracker can use it while that is unchecked, and after it is checked. With no lookup, a stop that the journal has moved is followed by a look at the list, which has its true time.
 
-**Still open.** `TestWithNoLookupALateStopByAnEarlierWrongClockIsChargedToItsOwnTime` shows the case with no lookup: 4.5 s are billed as 13.5. No test shows the other two. No fix has been tried.
+**Cost.** One lookup for each such change, in batches, and its sandbox's queue waits for it. With no lookup, nothing gives the true time of a late resize, so its repairs can still be wrong.
+
+**Tests.** `TestALateChangeByAWrongClockThatOnlyAnEarlierTrackerSawIsChargedFromItsOwnTime`, `TestWithNoLookupALateStopByAnEarlierWrongClockIsChargedToItsOwnTime`, `TestALateChangeWaitsForALookupThatFails` and `TestATrackerBillsChangesThatItHearsOfAfterAReboot`.

@@ -73,7 +73,7 @@ class Listing(TypedDict):
 
 
 class Later(NamedTuple):
-    """What has overtaken an event that is not saved. Times are microseconds."""
+    """What has overtaken an event. Times are microseconds."""
 
     strides: list[tuple[range, bool]]  # its sandbox's later renews and assumed takes, and whether they are from before the boot
     lease: int  # the longest that they give

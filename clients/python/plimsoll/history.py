@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Sequence
 
 from .change import Size
 from .events import Found, Listing, Name, Overtaken, Sandbox, micros
+from .late import take_later
 from .order import date_by_next, in_order
 from .renews import MAX_OVERTAKEN, MIN_LEASE, Renewer
 from .repeats import Task
@@ -66,6 +67,9 @@ def reconcile(
             _take_unlisted(past, sandbox.take_up, sandbox.tasks, earlier)
     for overtaken in listing.get("overtaken", []):
         take_overtaken(renewer, turn(Name(overtaken["tenant"], overtaken["sandbox"])), overtaken, earlier if overtaken.get("before_boot") else present)
+    for task in history:
+        if task.found.known:  # the last tracker may have died before its repairs
+            take_later(clock, turn(task.change.name), task.found)
 
 
 def _date(task: Task, offset: int) -> None:

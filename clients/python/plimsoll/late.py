@@ -22,7 +22,8 @@ def take_answer(renewer: Renewer, sandbox: Tracked, found: Found, asked: int) ->
     _rebase(clock, found, asked)
     if abs(found.time - task.at) > CLOCK_SLACK or renewer.past.unchecked:
         task.located = min(steady_of(clock, found.time, found.before_boot), clock.now)
-    take_later(clock, sandbox, found)
+    if not found.known:
+        take_later(clock, sandbox, found)
 
 
 def _rebase(clock: Timeline, found: Found, asked: int) -> None:

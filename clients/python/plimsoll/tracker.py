@@ -183,6 +183,8 @@ class Tracker:
             except Error as failure:
                 results = failure
             if isinstance(results, Error) and (results.code not in _REFUSALS or not steps):
+                if results.code == "journal_full":  # so many may never fit
+                    limit = max(len(steps) // 2, 1)
                 self._note_problem(steps, results)
                 self._closed.wait(RETRY_PAUSE)
                 continue

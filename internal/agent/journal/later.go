@@ -14,7 +14,7 @@ const (
 	maxLaterStrides  = 64
 )
 
-// Later is what has overtaken an event that is not saved: its sandbox's renews and assumed takes with later times.
+// Later is what has overtaken an event: its sandbox's renews and assumed takes with later times.
 type Later struct {
 	Strides []Stride `json:"strides"`           // in order
 	LeaseMS int64    `json:"lease_ms,omitzero"` // the longest that they give
@@ -54,16 +54,22 @@ type overtakers struct {
 	outOfOrder bool // a real take or stop follows the event
 }
 
-// findLater fills in Found.Later, for a sandbox's first event that is new, if the segments show all that is later.
+// findLater fills in Found.Later if the segments show all that is later. It is for each sandbox's last event that is
+// saved, if its repairs may not be, and otherwise for its first that is new.
 func (j *Journal) findLater(events Events, found []Found, at reading) {
 	asked, earliest := map[running.Name]*overtakers{}, foundTime{time: event.MaxTime}
 	for i, e := range events.All() {
-		f := &found[i]
-		if f.Known || f.TooOld || asked[nameOf(e)] != nil || !at.blind && !j.mayHaveLater(nameOf(e), f.Time) {
+		f, name := &found[i], nameOf(e)
+		if f.Known {
+			delete(asked, name)
+		}
+		if f.TooOld || asked[name] != nil || f.Known && !j.sandboxes.MayNeedRepairs(name, e) || !at.blind && !j.mayHaveLater(name, f.Time) {
 			continue
 		}
-		o := &overtakers{found: f, after: foundTime{f.Time, f.BeforeBoot}}
-		if asked[ownName(e)] = o; o.after.compare(earliest) < 0 {
+		asked[ownName(e)] = &overtakers{found: f, after: foundTime{f.Time, f.BeforeBoot}}
+	}
+	for _, o := range asked {
+		if o.after.compare(earliest) < 0 {
 			earliest = o.after
 		}
 	}

@@ -28,7 +28,7 @@ type Found struct {
 	// Now and Clock are the list's Time and Clock.
 	Now   event.Time `json:"now"`
 	Clock Clock      `json:"clock,omitzero"`
-	// Later is set for a sandbox's first event that is new, if others have overtaken it and the journal still has them all.
+	// Later is set for at most one event of a sandbox, if others that have overtaken it may need correcting and the journal still has them all.
 	Later *Later `json:"later,omitzero"`
 }
 
@@ -73,7 +73,11 @@ func (j *Journal) Lookup(events Events, now clock.Now) ([]Found, error) {
 func (j *Journal) byPresentClock(d dating, at reading) event.Time {
 	by := d.Delta
 	if p, _ := j.spells.clockOf(d.Via); d.Via != event.Unset && p != nil && p.BootID == j.opt.BootID {
-		by += clock.OffsetOf(at.time, at.boot) - p.Offset
+		present := clock.OffsetOf(at.time, at.boot)
+		if last := j.spells.lastOf(j.opt.BootID); at.unchecked && last.Offset.Within(sameClock, present) {
+			present = last.Offset // a reading wavers, and an event that is said again must get its exact time
+		}
+		by += present - p.Offset
 	}
 	return max(d.given+event.Time(by), 1)
 }

@@ -9,3 +9,14 @@ func (t *Table) Latest(name Name) event.Time {
 	}
 	return event.Unset
 }
+
+// MayNeedRepairs reports whether a running sandbox has renews that a saved event of it may have come too late for.
+func (t *Table) MayNeedRepairs(name Name, saved *event.Event) bool {
+	e := t.find(name)
+	if e == nil || !e.live {
+		return false
+	}
+	given := *e
+	given.resize(saved.Values)
+	return e.overtaking != Renewal{} || given.VCPUMilli != e.VCPUMilli || given.MemoryMiB != e.MemoryMiB
+}
