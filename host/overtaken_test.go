@@ -250,3 +250,30 @@ func TestALateResizeIsRepairedAfterAChangeOfLeaseThoughATrackerIsKilled(t *testi
 	}
 	script.replayInPython(t)
 }
+
+func TestWithNoLookupALateStopTakesBackRenewsFromBeforeAChangeOfLease(t *testing.T) {
+	w, l := overtakenWorld(t, nil)
+	w.plain = true
+	stop := w.unheard(l, 10*time.Second)
+	w.startWith(4 * time.Second)
+	w.pass(5 * time.Second)
+	l.history = append(l.history, stop)
+	w.startWith(4 * time.Second)
+	testkit.KnownBug(t, 269, w.end(l))
+}
+
+func TestWithNoLookupALateResizeByAnEarlierWrongClockIsChargedFromItsOwnTime(t *testing.T) {
+	w, l := overtakenWorld(t, nil)
+	w.wrong = time.Hour
+	w.pass(2 * time.Second)
+	l.account(w.now)
+	l.size = 77
+	resize := Change{Name: l.Name, Step: Resize, At: w.wall().Std(), Size: Size{VCPUMilli: l.size}}
+	w.pass(8 * time.Second)
+	w.wrong = 0
+	w.pass(3 * time.Second)
+	w.plain = true
+	w.startWith(3 * time.Second)
+	w.record(resize)
+	testkit.KnownBug(t, 338, w.end(l))
+}
