@@ -353,7 +353,7 @@ func (l *lifecycles) leadUp(s *tracked, t *task, limit int) []step {
 		return nil
 	}
 	if r.tried > r.last { // the change may have to take those back, or repair them
-		if steps := l.renewsHeard(s, limit); len(steps) > 0 {
+		if steps := slices.DeleteFunc(l.renewsHeard(s, limit), func(renew step) bool { return renew.at > r.tried }); len(steps) > 0 {
 			return steps
 		}
 	}

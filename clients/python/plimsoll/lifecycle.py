@@ -205,7 +205,8 @@ class Lifecycles:
         """What must be saved before a change."""
         if task.repeat or task.known or not (run := sandbox.run):
             return []
-        if run.tried > run.last and (renews := self._renews_heard(sandbox, run, limit)):  # the change may have to take those back, or repair them
+        # The change may have to take back or repair those of an append that failed.
+        if run.tried > run.last and (renews := [renew for renew in self._renews_heard(sandbox, run, limit) if renew.at <= run.tried]):
             return renews
         at = min(self._locate(sandbox, task)[0], self.clock.now)
         if run.returning and run.back <= at and (not task.change.takes or at > run.back + self._lease):  # it was the same run that came back
