@@ -22,6 +22,8 @@
 
 **Ruled out.** Keeping the times in the journal's table would miss a dropped sandbox, and need correcting with each clock.
 
-**Cost.** Such a lookup reads the newest segments back to the change, up to 24 of them, and appends wait. It reads none if the list shows nothing later. If those do not reach the change, as under a short `--keep`, or the agent is of release 0.2, the tracker still goes by the interval.
+**Cost.** Such a lookup reads the newest segments back to the change, up to 24 of them, and appends wait. It reads none if the list shows nothing later.
+
+**Still open** if those segments do not reach the change, as under a short `--keep`, if one lookup finds over 200,000 such events, or if there is no lookup. The tracker then goes by the interval. `TestWithNoLookupALateStopTakesBackRenewsFromBeforeAChangeOfLease` shows it.
 
 **Tests.** `TestALateStopTakesBackRenewsFromBeforeAChangeOfLease`, `TestALateStopTakesBackRenewsFromBeforeANoFromAlive`, `TestALateStopTakesBackRenewsFromBeforeACorrectionOfTheClock`, `TestALateStopTakesBackTheRenewsOfASandboxThatTheListHasDropped` and `TestALateResizeIsRepairedAfterAChangeOfLeaseThoughATrackerIsKilled`.

@@ -12,6 +12,8 @@ That first fix took the change at its word if the lookup failed, if there was no
 
 **Second fix.** The sender makes the lookup when the change's turn comes, and retries it. Its reply names the journal's clock, so the tracker can use it while that is unchecked, and after it is checked. With no lookup, a stop that the journal has moved is followed by a look at the list, which has its true time.
 
-**Cost.** One lookup for each such change, in batches, and its sandbox's queue waits for it. With no lookup, nothing gives the true time of a late resize, so its repairs can still be wrong.
+**Cost.** One lookup for each such change, in batches, and its sandbox's queue waits for it.
+
+**Still open** for a resize with no lookup, since nothing else gives its true time. `TestWithNoLookupALateResizeByAnEarlierWrongClockIsChargedFromItsOwnTime` shows it.
 
 **Tests.** `TestALateChangeByAWrongClockThatOnlyAnEarlierTrackerSawIsChargedFromItsOwnTime`, `TestWithNoLookupALateStopByAnEarlierWrongClockIsChargedToItsOwnTime`, `TestALateChangeWaitsForALookupThatFails` and `TestATrackerBillsChangesThatItHearsOfAfterAReboot`.

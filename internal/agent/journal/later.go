@@ -12,6 +12,7 @@ const (
 	// maxLaterSegments bounds the time for which a lookup holds appends up.
 	maxLaterSegments = 24
 	maxLaterStrides  = 64
+	maxLaterTimes    = 200_000 // in all, which bounds its memory
 )
 
 // Later is what has overtaken an event: its sandbox's renews and assumed takes with later times.
@@ -73,7 +74,13 @@ func (j *Journal) findLater(events Events, found []Found, at reading) {
 			earliest = o.after
 		}
 	}
-	if len(asked) == 0 || !j.walkBack(earliest, at, func(r *record, c *event.Columns) { j.gatherLater(asked, r, c, at) }) {
+	times := 0
+	gather := func(r *record, c *event.Columns) {
+		if times <= maxLaterTimes {
+			times += j.gatherLater(asked, r, c, at)
+		}
+	}
+	if len(asked) == 0 || !j.walkBack(earliest, at, gather) || times > maxLaterTimes {
 		return
 	}
 	for _, o := range asked {
@@ -135,9 +142,10 @@ func (j *Journal) foundTimeOf(r *record, t event.Time, at reading) foundTime {
 	return foundTime{j.byPresentClock(d, at), rebooted && !j.spells.ofThisBoot(d, at)}
 }
 
-func (j *Journal) gatherLater(asked map[running.Name]*overtakers, r *record, c *event.Columns, at reading) {
+// gatherLater returns how many times it has added.
+func (j *Journal) gatherLater(asked map[running.Name]*overtakers, r *record, c *event.Columns, at reading) (added int) {
 	if !slices.ContainsFunc(c.Shapes, func(s event.Shape) bool { return asked[running.Name{Tenant: s.Tenant, Sandbox: s.Sandbox}] != nil }) {
-		return
+		return 0
 	}
 	unchecked, _ := j.spells.clockOf(r.blindFrom)
 	for _, e := range c.All() {
@@ -152,12 +160,14 @@ func (j *Journal) gatherLater(asked map[running.Name]*overtakers, r *record, c *
 		case e.Type != event.Renew && !event.IsAssumed(e.Labels):
 			o.outOfOrder = true
 		case !running.Stops(e.Type):
+			added++
 			o.times, o.Taken = append(o.times, when), o.Taken || e.Type != event.Renew
 			if i := slices.IndexFunc(e.Values, func(v event.Value) bool { return v.Name == event.LeaseMS }); i >= 0 {
 				o.LeaseMS = max(o.LeaseMS, e.Values[i].Amount)
 			}
 		}
 	}
+	return added
 }
 
 func stridesOf(times []foundTime) (all []Stride) {
