@@ -12,4 +12,6 @@
 
 **Test.** `TestP1ABacklogIsBorrowedThoughItsNamesTakeRoom`. With the tester's script, 8,400 of 9,219 events had landed when its 90 s ended on a busy machine, and the rest were on their way.
 
-**Still open.** `TestP8ABacklogThatAnEarlierReleaseFilledItsDiskWithIsBorrowed` shows the disk with no such file. No fix has been tried.
+**Second fix.** For a disk with no such file, each borrowing that fails is followed by one with half as many segments, down to a sixteenth. With the tester's script, the file deleted and the disk filled again, nothing landed before this. With it, two tries failed and the events then began to land. That run had one block free, and the other none. `TestP8ABacklogIsBorrowedInFewerSegmentsIfTheirNamesDoNotFit` fails without it. Such a segment takes up to 128 MiB of memory.
+
+**Still open.** A directory with no room even for those: `TestP8ABacklogThatAnEarlierReleaseFilledItsDiskWithIsBorrowed`. Two ways were weighed and not built. The state could list the segments in place of their names, but a start could then not tell one that has landed and gone from one that is damaged. Deleting a log of ids would free pages, and risk a double bill to end a stall.

@@ -35,6 +35,7 @@ type carrying struct {
 	moved     uint64
 	shifts    carriedShifts
 	loan      *loan     // set if the disk has no room for the copy
+	doublings int       // of its segments
 	source    int       // how many of the plan's sources are done
 	through   event.Seq // of the next, or zero
 	saved     event.Seq // at the last step
@@ -68,7 +69,7 @@ func (j *Journal) carryOn(next State, borrow *loan) error {
 			segments: []*segment{{epoch: next.Epoch}}, saved: j.Saved().Seq, loan: borrow,
 		}
 		if j.carrying = c; borrow != nil {
-			borrow.shifts = &c.shifts
+			borrow.shifts, c.doublings = &c.shifts, j.doublings
 		}
 	}
 	sources, err := j.sources(next.Enrolment.Plan)
@@ -86,7 +87,7 @@ func (j *Journal) carryOn(next State, borrow *loan) error {
 func (c *carrying) step(present *Journal, sources []source, least event.Time) error {
 	p := c.dir.newPacker(c.epoch, c.segments[len(c.segments)-1].start)
 	defer p.release()
-	pauseAt := len(c.segments) + carryStep + len(present.from(c.saved))
+	pauseAt := len(c.segments) + max(carryStep>>c.doublings, 1) + len(present.from(c.saved))
 	c.saved = present.Saved().Seq
 	closeSegment := func() error {
 		if p.flush(); p.segment.events() == 0 {
@@ -112,7 +113,7 @@ func (c *carrying) step(present *Journal, sources []source, least event.Time) er
 			}
 			c.through = r.last()
 			c.moved += p.addCarried(s, r, events, &c.shifts, c.floor, least)
-			if p.segment.events()+p.Len() < segmentEvents && p.segment.bytes < segmentBytes {
+			if p.segment.events()+p.Len() < segmentEvents<<c.doublings && p.segment.bytes < segmentBytes<<c.doublings {
 				return nil
 			}
 			if err := closeSegment(); err != nil || len(c.segments) < pauseAt {

@@ -66,7 +66,14 @@ func (j *Journal) nameNext(plan Plan) (runs.Table, error) {
 // over are copied or borrowed first, and moved up to the new floor if need be; writing the state then switches
 // epochs at once. If they are many it returns ErrCarrying, and must be called again. No commit job
 // may be under way.
-func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now clock.Now) error {
+func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now clock.Now) (err error) {
+	defer func() {
+		if disk.IsFull(err) {
+			j.doublings = min(j.doublings+1, maxDoublings)
+		} else if err == nil {
+			j.doublings = 0
+		}
+	}()
 	if epoch <= j.state.Epoch {
 		return fmt.Errorf("the store gave epoch %d to a journal that already has epoch %d", epoch, j.state.Epoch)
 	}

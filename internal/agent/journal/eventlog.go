@@ -13,13 +13,14 @@ import (
 // clocks, of appends that wait, or of the store. read.go and select.go have the rest of its methods.
 type eventLog struct {
 	segmentDir
-	segments []*segment // earlier epochs', then from current on this epoch's, which cover every seq
-	current  int
-	bytes    int64
-	owed     owed
-	made     made
-	surveyed survey // if one is under way
-	step     *stint
+	segments  []*segment // earlier epochs', then from current on this epoch's, which cover every seq
+	current   int
+	bytes     int64
+	owed      owed
+	made      made
+	surveyed  survey // if one is under way
+	step      *stint
+	doublings int // of the next borrowing's segments
 }
 
 // Saved is the position after the last synced event.

@@ -9,12 +9,15 @@ import (
 )
 
 // A borrowed segment's file is empty, but its name may need another block of the directory. So a file of zeros grows
-// with the segments, and gives up a page whenever a new epoch has no room for a name.
+// with the segments, and gives up a page whenever a new epoch has no room for a name. A disk that an earlier
+// release has filled lacks that file, so each borrowing that fails is followed by one with half as many segments.
 
 const (
 	nameRoomFile = "room"
 	// A block of ext4 holds about 65 names, and half as many after a split. Its first split takes two.
 	namesPerPage, leastNamePages = 16, 4
+	// maxDoublings limits the size of those, since one is made in memory, in one step.
+	maxDoublings = 4
 )
 
 // keepNameRoom makes that file large enough. If it cannot, the next segment tries again.

@@ -12,6 +12,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
+	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -352,4 +353,32 @@ func TestP8ABacklogThatAnEarlierReleaseFilledItsDiskWithIsBorrowed(t *testing.T)
 	w.wantAllLanded()
 	w.wantInOrder(names)
 	testkit.KnownBug(t, 323, wrong)
+}
+
+// fewNames has room for so many segments of the second epoch.
+type fewNames struct {
+	*memdisk.FS
+	room int
+}
+
+func (f fewNames) Create(path string) (disk.File, error) {
+	isNew := func(p string) bool { return strings.HasPrefix(p, "/j/0000000002-") && strings.HasSuffix(p, ".seg") }
+	if isNew(path) && len(slices.DeleteFunc(f.Paths(), func(p string) bool { return !isNew(p) })) >= f.room {
+		return nil, syscall.ENOSPC
+	}
+	return f.FS.Create(path)
+}
+
+func TestP8ABacklogIsBorrowedInFewerSegmentsIfTheirNamesDoNotFit(t *testing.T) {
+	t.Parallel()
+	w, m := newWorld(t, 1)
+	names := m.loseFull(3, 25_000)
+	m.files = fewNames{m.fs, 2}
+	m.reboot()
+	m.borrow()
+	m.reboot()
+	m.cut = false
+	w.run(5 * time.Second)
+	w.wantAllLanded()
+	w.wantInOrder(names)
 }
