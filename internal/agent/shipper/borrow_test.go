@@ -372,7 +372,8 @@ func (f fewNames) Create(path string) (disk.File, error) {
 func TestP8ABacklogIsBorrowedInFewerSegmentsIfTheirNamesDoNotFit(t *testing.T) {
 	t.Parallel()
 	w, m := newWorld(t, 1)
-	names := m.loseFull(3, 25_000)
+	m.goAway()
+	names := slices.Concat(m.saveNoise(200, 30_000), m.saveNoise(150, 30_000), m.loseFull(1, 10))
 	m.files = fewNames{m.fs, 2}
 	m.reboot()
 	m.borrow()

@@ -26,16 +26,21 @@ func (m *machine) landMany() event.Event {
 	return meters[len(meters)-1]
 }
 
+// saveNoise saves events that each take about so many bytes of disk.
+func (m *machine) saveNoise(events, bytes int) []string {
+	return m.stamp(events, func(e *event.Event) {
+		noise := make([]byte, bytes)
+		testkit.Must(m.entropy.Read(noise))
+		e.Labels = []event.Label{{Name: "noise", Text: fmt.Sprintf("%x", noise)}}
+	})()
+}
+
 func TestP1LandedEventsMakeWayForAnotherJournalsIDs(t *testing.T) {
 	w, m := newWorld(t, 1)
 	next := m.successor(memdisk.New(2))
 	w.run(3 * time.Second)
 	for range 8 {
-		next.stamp(500, func(e *event.Event) {
-			noise := make([]byte, 500)
-			testkit.Must(w.entropy.Read(noise))
-			e.Labels = []event.Label{{Name: "noise", Text: fmt.Sprintf("%x", noise)}}
-		})()
+		next.saveNoise(500, 500)
 		testkit.Check(t, next.j.CloseSegment())
 	}
 	w.run(3 * time.Second)
