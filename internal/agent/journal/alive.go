@@ -75,6 +75,7 @@ func (j *Journal) noteVitals(now clock.Now) {
 // noteWall records what the wall clock shows. Once the time is known, so is the error of all that it has shown.
 func (j *Journal) noteWall(now clock.Now) {
 	if j.opt.Host == "" {
+		j.lookAside(now)
 		return
 	}
 	s, at := &j.spells, j.read(now)
@@ -167,6 +168,7 @@ func (s *sandboxes) loadVitals(m mark, bootID string, owner bool) (rebooted bool
 	s.resumeLeast()
 	s.lastAlive = s.lastSignOfLife()
 	s.spells.Walls.resume(m.Anchor, s.vitals, bootID)
+	s.spells.resumeAside(m, owner)
 	if !owner || s.vitals.Time == event.Unset || s.vitals.BootID == bootID {
 		return false
 	}

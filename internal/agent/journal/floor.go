@@ -75,7 +75,7 @@ func (j *Journal) NextMark(now clock.Now) *Job {
 		m.Ceiling = max(m.Ceiling, min(target.Add(ceilingLead), j.limit(now)))
 	}
 	behind := m.Epoch != j.mark.Epoch || m.Saved != j.mark.Saved || m.Verified.Position != j.mark.Verified.Position
-	behind = behind || j.sandboxes.Len() > 0 && m.Vitals.Time != j.mark.Vitals.Time
+	behind = behind || j.sandboxes.Len() > 0 && m.Vitals.Time != j.mark.Vitals.Time || m.Looked != j.mark.Looked
 	// A host is switched off once its seal has landed, so that is recorded at once.
 	due := now.Boot-j.markedAt >= markEvery || j.state.Seal != nil && m.Verified.Position == m.Saved
 	if m.Ceiling == j.mark.Ceiling && m.RetryWait == j.mark.RetryWait && (!behind || !due) {
@@ -99,7 +99,7 @@ func (j *Journal) newMark() mark {
 	return mark{
 		Number: j.mark.Number + 1, Ceiling: max(j.mark.Ceiling, j.floor), Anchor: j.anchor,
 		Epoch: j.state.Epoch, Saved: j.Saved(), Verified: j.verified, Reached: j.reached, Landings: j.landings,
-		Vitals: j.sandboxes.vitals, RetryWait: j.retries.began, HasGrants: j.granting.filed,
+		Vitals: j.sandboxes.vitals, Looked: j.spells.Aside.looked(), RetryWait: j.retries.began, HasGrants: j.granting.filed,
 	}
 }
 

@@ -18,6 +18,7 @@ func TestTheFullestMarkFitsItsSlot(t *testing.T) {
 	offset, position, after := clock.Offset(at), Position{seq, math.MaxUint64}, place{Epoch: epoch, Seq: seq}
 	m := mark{
 		Number: seq, Ceiling: at, Epoch: epoch, Saved: position, Reached: seq, RetryWait: at, HasGrants: true,
+		Looked:   uptime.Milliseconds(),
 		Anchor:   anchor{BootID: id, Boot: uptime, Time: at, WrongWall: &offset, Proven: true},
 		Verified: Verified{Position: position, Life: math.MaxUint64, Index: seq},
 		Landings: slices.Repeat(landings{{epoch, seq, at}}, maxLandings),

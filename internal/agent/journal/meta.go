@@ -151,6 +151,7 @@ type mark struct {
 	Reached   event.Seq   `json:"reached,omitzero"` // the highest that Verified has been
 	Landings  landings    `json:"landings,omitzero"`
 	Vitals    vitals      `json:"vitals,omitzero"`
+	Looked    int64       `json:"looked,omitzero"`     // see aside
 	RetryWait event.Time  `json:"retry_wait,omitzero"` // when the floor last began to wait for retries
 	HasGrants bool        `json:"has_grants,omitzero"` // so a missing file of grants has been lost
 }

@@ -69,6 +69,7 @@ type spells struct {
 	// Those of the pending spells.
 	Aliases []alias `json:"aliases,omitzero"`
 	Walls   walls   `json:"walls,omitzero"`
+	Aside   aside   `json:"aside,omitzero"`
 	Number  uint64  `json:"number,omitzero"` // of the write
 
 	Unlisted unlisted `json:"unlisted,omitzero"`
@@ -194,7 +195,7 @@ func (s *spells) read() error {
 		return err
 	}
 	if decodeUpTo(spellsVersion, data, s) != nil {
-		s.List, s.Last, s.Aliases, s.Walls, s.Unlisted = nil, event.Unset, nil, nil, unlisted{}
+		s.List, s.Last, s.Aliases, s.Walls, s.Aside, s.Unlisted = nil, event.Unset, nil, nil, aside{}, unlisted{}
 	}
 	if s.newNames = s.files.spareUsed; !s.files.spareUsed && !s.files.copied { // what only the spare has may not have been synced
 		s.files.reserve(data)
