@@ -56,7 +56,7 @@ type showing struct {
 	stamp       // at the first that the journal saw
 	first, last event.Time
 	seenBoot    time.Duration
-	agentBoot   time.Duration // the last in this boot at which an agent was running, since an adopter records no clock
+	openBoot    time.Duration // the last in this boot at which the journal was open, since a failed start may record no clock
 	looked      bool          // the journal has read this clock, as it does at each append and twice a second
 }
 
@@ -73,13 +73,11 @@ func (h *host) noteWallIn(circumstances func() stamp) {
 		h.showing.looked = was == nil || was.bootID != h.bootID || was.wallError() == wallError
 		h.id.showings = append(h.id.showings, h.showing)
 		if was != nil && was.bootID == h.bootID {
-			h.showing.first, was.last = now.Wall.Add(max(was.agentBoot-unnoticed, 0)-now.Boot), was.last.Add(now.Boot-was.seenBoot+unnoticed)
-			h.showing.agentBoot = was.agentBoot
+			h.showing.first, was.last = now.Wall.Add(max(was.openBoot-unnoticed, 0)-now.Boot), was.last.Add(now.Boot-was.seenBoot+unnoticed)
+			h.showing.openBoot = was.openBoot
 		}
 	}
-	if h.showing.last, h.showing.seenBoot = now.Wall, now.Boot; !h.adopt {
-		h.showing.agentBoot = now.Boot
-	}
+	h.showing.last, h.showing.seenBoot, h.showing.openBoot = now.Wall, now.Boot, now.Boot
 }
 
 // noteLook follows a call in which the journal reads the wall clock.
@@ -95,13 +93,13 @@ func (h *host) noteFailedStart() {
 	}
 	var recorded time.Duration
 	if h.showing != nil && h.showing.bootID == h.bootID {
-		recorded = h.showing.agentBoot
+		recorded = h.showing.openBoot
 	}
 	h.noteWallIn(func() stamp {
 		at, wall := h.trueTime(), h.clock().Wall
 		return stamp{by: h, doubt: h.doubt, at: at, wall: wall, wrongBy: wall.Sub(at), bootID: h.bootID, lostTime: h.lostTime}
 	})
-	h.showing.agentBoot = recorded // it may as well not have, so the next start cannot place a step after it
+	h.showing.openBoot = recorded // it may as well not have, so the next start cannot place a step after it
 }
 
 // rivals returns the other readings of the wall clock that a caller's time could be. A daemon that
