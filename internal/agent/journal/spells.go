@@ -74,14 +74,14 @@ type spells struct {
 
 	Unlisted unlisted `json:"unlisted,omitzero"`
 
-	files    spellFiles
-	bootID   string
-	maxSkew  time.Duration
-	unsaved  bool
-	newNames bool // since the last save
-	newLeast bool // the same, of Unlisted.Boot
-	newWalls bool // since the last try to save them
-	progress *shifting
+	files       spellFiles
+	bootID      string
+	maxSkew     time.Duration
+	unsaved     bool
+	newNames    bool // since the last save
+	newUnlisted bool // the same, of what events must wait for in Unlisted
+	newWalls    bool // since the last try to save them
+	progress    *shifting
 }
 
 func newSpells(opt Options) spells {
@@ -230,7 +230,7 @@ func (s *spells) reserveNames(log *eventLog, landed event.Seq) error {
 func (s *spells) save() error {
 	s.Number++
 	err := s.files.write(s)
-	s.unsaved, s.newNames, s.newLeast = err != nil, s.newNames && err != nil, s.newLeast && err != nil
+	s.unsaved, s.newNames, s.newUnlisted = err != nil, s.newNames && err != nil, s.newUnlisted && err != nil
 	return err
 }
 

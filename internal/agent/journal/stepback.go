@@ -2,6 +2,7 @@ package journal
 
 import (
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -99,6 +100,7 @@ func (j *Journal) noteStepBack(at reading) {
 			*s, *b = step{}, stepBack{}
 		}
 	case s.By > 0 && (from <= s.To || s.By+by <= largest && j.heldSince(s)):
+		j.noteJoin(s, before)
 		s.By, s.From, s.To = s.By+by, min(s.From, from), max(s.To, before.At(at.boot))
 	case b.resumed:
 		*s = step{by, from, before.At(at.boot), before, place{Epoch: j.state.Epoch, Seq: j.assigned}}
@@ -109,6 +111,37 @@ func (j *Journal) noteStepBack(at reading) {
 	if !b.resumed && s.By > 0 {
 		j.resumeStepBack(s, at)
 	}
+}
+
+// joined is a clock between two steps that count as one, and the last event that was appended by it.
+type joined struct {
+	BootID  string       `json:"boot_id"`
+	Offset  clock.Offset `json:"offset,string"`
+	Through place        `json:"through"`
+}
+
+// noteJoin takes the clock that a further step has ended. A start needs it to tell when its events were read.
+func (j *Journal) noteJoin(s *step, ended clock.Offset) {
+	u := &j.spells.Unlisted
+	u.Joined = slices.DeleteFunc(u.Joined, func(c joined) bool { return c.BootID != j.opt.BootID || !s.After.Before(c.Through) })
+	// The last process may have seen the step too, after its last mark.
+	known := !j.stepBack.resumed && slices.ContainsFunc(u.Joined, func(c joined) bool { return c.Offset.Within(sameClock, ended) })
+	if n, through := len(u.Joined), (place{Epoch: j.state.Epoch, Seq: j.assigned}); !known && (n == 0 || u.Joined[n-1].Through.Before(through)) {
+		u.Joined, j.spells.newUnlisted = append(u.Joined, joined{j.opt.BootID, ended, through}), true
+		if j.failed == nil && j.state.Epoch != 0 { // before a mark joins the steps
+			_ = j.spells.save() // the next commit tries again
+		}
+	}
+}
+
+// clockAt returns a reading of the clock by which an event since the step was appended.
+func (j *Journal) clockAt(p place, present reading) reading {
+	for _, c := range j.spells.Unlisted.Joined {
+		if c.BootID == j.opt.BootID && !c.Through.Before(p) {
+			return reading{time: c.Offset.At(present.boot), boot: present.boot}
+		}
+	}
+	return present
 }
 
 // heldSince reports whether a hold that is still open was taken after a step, at a time that had been shown before it.
@@ -134,11 +167,20 @@ func (j *Journal) resumeStepBack(s *step, at reading) {
 	if j.state.Epoch == 0 {
 		return
 	}
-	since := func(r record) bool { return r.savedAt <= at.time } // the clock has yet to show a later time again
-	err := j.history.replay(s.After, j.history.end(), since, func(_ place, r *record, c *event.Columns) error {
-		appended := min(at.bootAt(r.savedAt)+sameClock, at.boot) // a commit takes appends for a moment
-		for _, e := range c.All() {
-			if said := at.bootAt(e.FirstTime()); since(*r) && s.spans(e.FirstTime()) {
+	for i, c := range j.spells.Unlisted.Joined {
+		if end := j.history.end(); end.Before(c.Through) { // a crash took events that were waiting for their sync
+			j.spells.Unlisted.Joined[i].Through, j.spells.newUnlisted = end, true
+		}
+	}
+	err := j.history.replay(s.After, j.history.end(), func(record) bool { return true }, func(first place, r *record, c *event.Columns) error {
+		began := j.clockAt(first, at)
+		if r.savedAt > began.time { // it is from before the step, as the clock has yet to show that time again
+			return nil
+		}
+		appended := min(began.bootAt(r.savedAt)+sameClock, at.boot) // a commit takes appends for a moment
+		for i, e := range c.All() {
+			by := j.clockAt(place{Epoch: first.Epoch, Seq: first.Seq + event.Seq(i)}, at)
+			if said := by.bootAt(e.FirstTime()); s.spans(e.FirstTime()) {
 				b.noteRead(ownName(e), e.Type, readAt{said, min(said, appended)})
 			}
 		}

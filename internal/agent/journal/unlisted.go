@@ -22,6 +22,7 @@ type unlisted struct {
 	Reboots []reboot   `json:"reboots,omitzero"` // before the mark's, oldest first
 	Boot    boot       `json:"boot,omitzero"`    // as its Least was last changed
 	Lowered []lowering `json:"lowered,omitzero"` // oldest first
+	Joined  []joined   `json:"joined,omitzero"`  // of the mark's Step, oldest first
 }
 
 // lowering is a step back that lowered a boot's Least, with that boot as it was for the events up to a place.
@@ -44,7 +45,7 @@ func (u *unlisted) bootAt(b boot, at place) boot {
 func (s *sandboxes) noteOffset(o clock.Offset) {
 	if v := &s.vitals; v.Least == 0 || o < v.Least {
 		if v.Least = o; s.Down() != (moment{}) {
-			s.spells.Unlisted.Boot, s.spells.newLeast = v.boot(), true
+			s.spells.Unlisted.Boot, s.spells.newUnlisted = v.boot(), true
 		}
 	}
 }
@@ -59,7 +60,7 @@ func (s *sandboxes) noteStepBelow() {
 // resumeLeast takes a change that no mark has.
 func (s *sandboxes) resumeLeast() {
 	if b, v := s.spells.Unlisted.Boot, &s.vitals; b.ID == v.BootID && b.Least != 0 && (v.Least == 0 || b.Least < v.Least) {
-		v.Least, s.spells.newLeast = b.Least, true // it may not have been synced
+		v.Least, s.spells.newUnlisted = b.Least, true // it may not have been synced
 	}
 }
 
@@ -100,7 +101,7 @@ func (s *sandboxes) makeRoomForReboots() error {
 
 // secureReplay must succeed before an event is saved.
 func (s *sandboxes) secureReplay() error {
-	if err := s.makeRoomForReboots(); err != nil || !s.spells.newLeast {
+	if err := s.makeRoomForReboots(); err != nil || !s.spells.newUnlisted {
 		return err
 	}
 	return s.spells.save()
