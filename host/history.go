@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 )
 
 const (
@@ -175,7 +177,9 @@ func (l *lifecycles) reconcile(list Running, asked event.Time, found []Found) {
 	for _, s := range l.ready {
 		l.lookAhead(s)
 		if s.run == nil {
-			l.takeUnlisted(s, earlier)
+			if l.takeUnlisted(s, earlier); found == nil && list.Incomplete && journal.Awake(&list, s.Name) {
+				s.takeUp.state = running.Live
+			}
 		}
 	}
 	for _, o := range list.Overtaken {

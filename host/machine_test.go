@@ -44,13 +44,14 @@ type machine struct {
 	inFlight func() // an append of a daemon that has died
 	early    bool   // it is saved before the next one's list
 
-	failing  bool // appends fail, and some are saved all the same
-	refusing bool // none are, and the journal does not see the clock
-	cutOff   bool // from the cell
-	quiet    bool // nothing happens to sandboxes
-	crowded  bool // the list has room for only one sandbox
-	plain    bool // the journal has no Lookup
-	appends  int  // if it is set, the daemon dies after one fewer
+	failing   bool // appends fail, and some are saved all the same
+	refusing  bool // none are, and the journal does not see the clock
+	cutOff    bool // from the cell
+	quiet     bool // nothing happens to sandboxes
+	crowded   bool // the list has room for only one sandbox
+	plain     bool // the journal has no Lookup
+	traceless bool // nor can its list say what it has dropped
+	appends   int  // if it is set, the daemon dies after one fewer
 }
 
 func newMachine(t *testing.T, script *transcript) *machine {
@@ -113,7 +114,10 @@ func (m *machine) Running() Running {
 	if list.Incomplete = m.crowded; m.crowded && len(list.Sandboxes) > 0 {
 		list.Sandboxes = []Sandbox{slices.MaxFunc(list.Sandboxes, func(a, b Sandbox) int { return cmp.Compare(a.Time, b.Time) })}
 	}
-	return list
+	if m.traceless {
+		return list
+	}
+	return journal.WithAwake(list, m.journal.IsAwake)
 }
 
 // Append has no grant for a take while the host is cut off.

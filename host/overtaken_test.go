@@ -110,7 +110,16 @@ func TestALateStopTakesBackTheRenewsOfASandboxThatTheListHasDropped(t *testing.T
 }
 
 func TestWithNoLookupADroppedSandboxIsBilledThroughAnAbsenceAfterAReboot(t *testing.T) {
+	testkit.Check(t, absenceAfterAReboot(t, false))
+}
+
+func TestADroppedSandboxThatLeftNoTraceIsBilledThroughAnAbsenceAfterAReboot(t *testing.T) {
+	testkit.KnownBug(t, 250, absenceAfterAReboot(t, true))
+}
+
+func absenceAfterAReboot(t *testing.T, traceless bool) error {
 	w, l := overtakenWorld(t, nil)
+	w.traceless = traceless
 	w.cutPower(time.Minute)
 	w.pass(5 * time.Second)
 	other := &life{Name: Name{Tenant: "t", Sandbox: "b"}}
@@ -120,7 +129,7 @@ func TestWithNoLookupADroppedSandboxIsBilledThroughAnAbsenceAfterAReboot(t *test
 	w.tracker, w.crowded, w.plain = nil, true, true
 	w.pass(time.Minute)
 	w.startWith(3 * time.Second)
-	testkit.KnownBug(t, 250, w.end(l))
+	return w.end(l)
 }
 
 func TestALateChangeByAWrongClockThatOnlyAnEarlierTrackerSawIsChargedFromItsOwnTime(t *testing.T) {

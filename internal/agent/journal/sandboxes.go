@@ -59,6 +59,8 @@ type Running struct {
 	Overtaken []running.Overtaken `json:"overtaken,omitzero"`
 	// MaxLateMS is how old an event's own time may be.
 	MaxLateMS int64 `json:"max_late_ms,omitzero"`
+
+	isAwake func(running.Name) bool // see Awake
 }
 
 // sandboxes is the running sandboxes, the reboots that ended some, and how much of them is on the disk.

@@ -15,6 +15,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/shipper"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -172,7 +173,10 @@ func (p *Producer) finish(job *journal.Job) error {
 // Running lists the sandboxes that the saved events leave running.
 func (p *Producer) Running() (r Running) {
 	p.locked(func() { r = p.journal.RunningAt(p.cfg.Clock.Now()) })
-	return r
+	return journal.WithAwake(r, func(name running.Name) (awake bool) {
+		p.locked(func() { awake = p.journal.IsAwake(name) })
+		return awake
+	})
 }
 
 // Status reports progress, and any trouble.
