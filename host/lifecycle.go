@@ -482,6 +482,9 @@ func (l *lifecycles) apply(s *tracked, t *task, at event.Time) {
 	r := s.run
 	r.changed, r.shift, r.later = at, 0, append(r.later, t.replies...)
 	l.extend(s, at)
+	if at < l.began && at == r.last && l.past.lease != 0 { // the last tracker may have saved it in a copy of the journal, under its lease
+		r.step = min(r.step, (l.past.lease / 3).Truncate(time.Microsecond))
+	}
 	if r.dead == 0 || t.Step.takes() && at >= r.lapse {
 		r.dead, r.lapse = 0, 0
 	} else {

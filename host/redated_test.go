@@ -92,7 +92,9 @@ func TestP1AChangeThatIsGivenAgainToACutOffImageLandsOnce(t *testing.T) {
 	}
 }
 
-func TestP1AResizeThatIsGivenAgainToACutOffImageWithAnotherLeaseLandsOnce(t *testing.T) {
+// resizeLandings has a tracker on a cut-off image given a resize that the original's has saved, and counts how often it
+// lands. Both began with a lease of 3 s.
+func resizeLandings(t *testing.T, originalLease, imageLease time.Duration) int {
 	const size = 77
 	untilTheImage := func() (*world, *life) {
 		w, l := quietWorld(t, nil)
@@ -101,38 +103,46 @@ func TestP1AResizeThatIsGivenAgainToACutOffImageWithAnotherLeaseLandsOnce(t *tes
 		return w, l
 	}
 	original, l := untilTheImage()
+	if originalLease != 3*time.Second {
+		original.startWith(originalLease)
+	}
 	original.pass(1200 * time.Millisecond)
 	resize := Change{Name: l.Name, Step: Resize, At: original.wall().Std(), Size: Size{VCPUMilli: size}}
 	original.record(resize)
 	original.pass(time.Second)
 
-	sent := func(lease time.Duration) (n int) {
-		image, _ := untilTheImage()
-		shared := image.journal.Saved().Seq
-		image.cutOff = true
-		image.advance(10 * time.Second)
-		image.startWith(lease)
-		image.record(resize)
-		image.pass(time.Second)
-		image.cutOff = false
-		image.advance(time.Second)
-		image.recallFrom(original.journal, shared)
-		for _, e := range image.events(l.Name) {
-			if e.FirstTime() == event.TimeOf(resize.At) && !image.journal.State().Enrolment.Disputed.Has(e.Seq) {
-				n++
-			}
-		}
-		return n
-	}
-	for _, lease := range []time.Duration{3 * time.Second, time.Second, 6 * time.Second} {
-		if n := sent(lease); n > 0 {
-			t.Errorf("with a lease of %v, it lands %d times", lease, 1+n)
+	image, _ := untilTheImage()
+	shared := image.journal.Saved().Seq
+	image.cutOff = true
+	image.advance(10 * time.Second)
+	image.startWith(imageLease)
+	image.record(resize)
+	image.pass(time.Second)
+	image.cutOff = false
+	image.advance(time.Second)
+	image.recallFrom(original.journal, shared)
+	n := 1
+	for _, e := range image.events(l.Name) {
+		if e.FirstTime() == event.TimeOf(resize.At) && !image.journal.State().Enrolment.Disputed.Has(e.Seq) {
+			n++
 		}
 	}
-	// The image's next renew comes after the landed lease has run out.
+	return n
+}
+
+func TestP1AResizeThatIsGivenAgainToACutOffImageWithAnotherLeaseLandsOnce(t *testing.T) {
+	for _, lease := range []time.Duration{3 * time.Second, time.Second, 6 * time.Second, time.Minute} {
+		if n := resizeLandings(t, 3*time.Second, lease); n != 1 {
+			t.Errorf("with a lease of %v, it lands %d times", lease, n)
+		}
+	}
+}
+
+// The image's next renew comes after the landed lease has run out, and nothing told it so.
+func TestP1AResizeThatIsGivenAgainAfterItsOriginalHasCutItsLeaseLandsOnce(t *testing.T) {
 	var wrong error
-	if n := sent(time.Minute); n > 0 {
-		wrong = fmt.Errorf("it lands %d times", 1+n)
+	if n := resizeLandings(t, 600*time.Millisecond, time.Minute); n != 1 {
+		wrong = fmt.Errorf("it lands %d times", n)
 	}
 	testkit.KnownBug(t, 304, wrong)
 }

@@ -90,6 +90,8 @@ class Renewer:
         run.changed, run.shift = at, 0
         run.later += task.replies
         self._extend(sandbox, run, at)
+        if at < self.began and at == run.last and self.past.lease:  # the last tracker may have saved it in a copy of the journal, under its lease
+            run.step = min(run.step, self.past.lease // 3)
         if not run.dead or change.takes and at >= run.lapse:
             run.dead = run.lapse = 0
         else:
