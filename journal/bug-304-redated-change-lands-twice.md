@@ -10,8 +10,12 @@
 
 **Cost.** One header, which an older agent ignores. A recall that meets such an id walks the backlog.
 
-**What remains.** A renew with no meter and another lease lands from both, since the later renews count on that lease. With `--local-ids` the cell has no id for a re-dated change, which `docs/promises.md` lists.
+**What that left.** A take or a renew with no meter and another lease landed from both, since the later renews count on that lease. With `--local-ids` the cell has no id for a re-dated change, which `docs/promises.md` lists.
 
 **Tests.** `TestP1AChangeThatIsGivenAgainToACutOffImageLandsOnce`, and `test_a_retry_of_a_change_may_give_another_time` for Python.
 
-**Still open.** `TestP1AResizeThatIsGivenAgainToACutOffImageWithAnotherLeaseLandsOnce` shows the renew that lands from both. No fix has been tried.
+**The second fix.** A recall now leaves such a retry out if the landed lease is as long, or reaches the sandbox's next stop or event with a lease (`leases.go`). A tracker that saves a change from before its start renews it within a third of the last tracker's lease, so that this holds. That costs one early renew, and only if the lease has grown. `TestP1AResizeThatIsGivenAgainToACutOffImageWithAnotherLeaseLandsOnce` shows it.
+
+**Still open.** If the landed lease ends sooner, leaving the retry out would leave time unbilled, so it lands. That takes an original that cut its lease to under a third after the image, a sandbox list with no lease, a tracker's own renew, or a daemon with no tracker. `TestP1AResizeThatIsGivenAgainAfterItsOriginalHasCutItsLeaseLandsOnce` shows the first.
+
+**Tried.** A renew 0.1 s after every change from before a tracker's start would cover any lease of a tracker's. It added a renew to ordinary restarts and moved all the later ones, which three tests of the tracker's events refuse.
