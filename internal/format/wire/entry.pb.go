@@ -112,7 +112,9 @@ type Entry struct {
 	// Never stored. For a reader that wants few events, what the batches left out add to each window.
 	LeftOut []*Window `protobuf:"bytes,20,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	// The clues have every local id of the batches. Release 0.2 gave none.
-	AllKeyed      bool `protobuf:"varint,21,opt,name=all_keyed,json=allKeyed,proto3" json:"all_keyed,omitempty"`
+	AllKeyed bool `protobuf:"varint,21,opt,name=all_keyed,json=allKeyed,proto3" json:"all_keyed,omitempty"`
+	// At least so many entries just before this one have no namings, for a survivor that cannot read them. Raft's own do not count.
+	AfterNaming   uint32 `protobuf:"varint,22,opt,name=after_naming,json=afterNaming,proto3" json:"after_naming,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,6 +287,13 @@ func (x *Entry) GetAllKeyed() bool {
 		return x.AllKeyed
 	}
 	return false
+}
+
+func (x *Entry) GetAfterNaming() uint32 {
+	if x != nil {
+		return x.AfterNaming
+	}
+	return 0
 }
 
 // Landing is a run of one producer's events, which may be empty, and its bound after them.
@@ -1864,7 +1873,7 @@ var File_entry_proto protoreflect.FileDescriptor
 
 const file_entry_proto_rawDesc = "" +
 	"\n" +
-	"\ventry.proto\x12\bplimsoll\x1a\fgrants.proto\"\xfc\x05\n" +
+	"\ventry.proto\x12\bplimsoll\x1a\fgrants.proto\"\x9f\x06\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
@@ -1888,7 +1897,8 @@ const file_entry_proto_rawDesc = "" +
 	"\x06forced\x18\x12 \x03(\v2\x10.plimsoll.NoticeR\x06forced\x12,\n" +
 	"\x05clues\x18\x13 \x03(\v2\x16.plimsoll.LandingCluesR\x05clues\x12+\n" +
 	"\bleft_out\x18\x14 \x03(\v2\x10.plimsoll.WindowR\aleftOut\x12\x1b\n" +
-	"\tall_keyed\x18\x15 \x01(\bR\ballKeyed\"\xa4\x01\n" +
+	"\tall_keyed\x18\x15 \x01(\bR\ballKeyed\x12!\n" +
+	"\fafter_naming\x18\x16 \x01(\rR\vafterNaming\"\xa4\x01\n" +
 	"\aLanding\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1b\n" +

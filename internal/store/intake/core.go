@@ -67,6 +67,8 @@ type tenure struct {
 	woke   time.Duration  // when it last went on after a pause
 	head   *ledger.Ledger // has taken every proposed entry
 
+	afterNaming uint32 // for the next entry
+
 	sessions    []*Session // those that are open, in no particular but a repeatable order
 	presence    map[event.Producer]*presence
 	greetings   map[string][]*Session // the sessions of each host that wait for a welcome

@@ -19,11 +19,15 @@ import (
 // cutOff is what is known of the entries that a recovery cuts off. The applied state is exact, whatever is
 // damaged before it. Later damage may hide a naming of any epoch, and an event that lands under a wrong name
 // can land again. So such damage ends what is known of every epoch so far, until it leaves and says that again.
+// But if the next entry shows that the damage hid no naming, an epoch is known again from its next landing.
 type cutOff struct {
 	note   wire.GivenUp
 	epochs map[event.Producer]*wire.GivenUpEpoch
 	named  map[event.Producer]bool // its names are still known
 	seen   map[event.Producer]bool // an entry after the applied state speaks of it
+
+	unread uint32                  // the entries since the last that could be read
+	paused map[event.Producer]bool // its names would be known, but not its seq
 
 	saved         map[event.Producer][]runs.Range
 	save          func([]byte) bool // nil once it has failed
@@ -37,7 +41,7 @@ func (c *Core) GiveUp(earlier []byte) func(iter.Seq[consensus.CutEntry], func([]
 	return func(entries iter.Seq[consensus.CutEntry], save func([]byte) bool) []byte {
 		cut := &cutOff{
 			epochs: map[event.Producer]*wire.GivenUpEpoch{}, named: map[event.Producer]bool{}, seen: map[event.Producer]bool{},
-			saved: map[event.Producer][]runs.Range{}, save: save,
+			paused: map[event.Producer]bool{}, saved: map[event.Producer][]runs.Range{}, save: save,
 		}
 		for p := range applied.Producers(event.Producer{}, true) {
 			cut.add(&wire.GivenUpEpoch{Enrolled: p.Enrolled, Seq: uint64(p.Seq), State: p.State, Naming: namingOf(p, p.Runs)})
@@ -86,6 +90,9 @@ func (cut *cutOff) take(from consensus.CutEntry) {
 	e := new(entry.Entry)
 	if from.Data == nil || e.Parse(from.Data) != nil {
 		if !from.Applied {
+			cut.unread++
+			maps.DeleteFunc(cut.named, func(_ event.Producer, named bool) bool { return !named })
+			maps.Copy(cut.paused, cut.named)
 			clear(cut.named)
 		}
 		return
@@ -93,11 +100,15 @@ func (cut *cutOff) take(from consensus.CutEntry) {
 	if e.Term != from.Term {
 		return
 	}
+	if e.AfterNaming < cut.unread {
+		clear(cut.paused)
+	}
+	cut.unread = 0
 	var batches []*wire.Landing
 	for _, b := range e.Landings {
 		if id := (event.Producer{Host: string(b.Host), Epoch: b.Epoch}); b.Count > 0 {
-			if known := cut.epochs[id]; cut.named[id] {
-				known.Seq = max(known.Seq, uint64(b.FirstSeq)+uint64(b.Count)-1)
+			if known := cut.epochs[id]; cut.named[id] || cut.paused[id] {
+				cut.named[id], known.Seq = true, max(known.Seq, uint64(b.FirstSeq)+uint64(b.Count)-1)
 			}
 			batches = append(batches, b.Wire())
 		}
@@ -115,6 +126,7 @@ func (cut *cutOff) follow(e *entry.Entry) {
 	}
 	for _, n := range e.Namings {
 		id := event.Producer{Host: n.Host, Epoch: event.Epoch(n.Epoch)}
+		delete(cut.paused, id)
 		if cut.seen[id] = true; cut.named[id] {
 			known := cut.epochs[id]
 			known.Naming = &wire.Naming{

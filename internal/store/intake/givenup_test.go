@@ -270,6 +270,47 @@ func TestP1NoEventIsSalvagedUnderANameThatMayBeWrong(t *testing.T) {
 	}
 }
 
+// The damage comes after the survivor's checkpoint. The host has not left, and its disk is destroyed.
+func TestP1EventsOutliveUnappliedDamageThatHidNoNaming(t *testing.T) {
+	for _, hidden := range []string{"nothing", "an event", "its run, among other entries", "its run, under another leader"} {
+		r := newRig(t)
+		h, other := r.enrol("h"), r.enrol("other")
+		saved := r.now.Wall
+		var lost runs.Set
+		goBack := r.damaged(func() {
+			switch other.send(saved, saved); hidden {
+			case "an event":
+				h.send(saved, saved)
+				r.settle()
+				lost = r.follower.applied.Landed("h")
+			case "its run, among other entries":
+				h = h.reopens(7)
+				r.run(3 * time.Second)
+			case "its run, under another leader":
+				h = h.reopens(7)
+				r.failOver()
+				h = r.connect(h.again())
+			}
+		})
+		h.send(r.now.Wall, r.now.Wall, r.now.Wall)
+		r.settle()
+		want := r.follower.applied.Landed("h").Without(lost)
+		if want.Count() != 2 {
+			t.Fatalf("with %s hidden, %v are intact", hidden, want)
+		} else if len(want[7]) > 0 {
+			want = runs.Set{} // nothing names them
+		}
+		goBack(false)
+		if r.follower.applied.Producer(h.id).Left() {
+			t.Fatalf("with %s hidden, nothing waits for the epoch", hidden)
+		}
+		r.check(r.declareLost(h))
+		if got := r.follower.applied.Landed("h"); !reflect.DeepEqual(got, want) {
+			t.Errorf("with %s hidden, %v have landed, want %v", hidden, got, want)
+		}
+	}
+}
+
 // The damage comes after the survivor's checkpoint, and may hide the host's enrolment or its last run.
 func TestP1AWipedHostsEventsOutliveDamageThatWasNeverApplied(t *testing.T) {
 	for _, hidden := range []string{"nothing", "its run", "its enrolment"} {

@@ -34,6 +34,8 @@ const (
 
 	// The clock in entries rises at most this many times faster than real time.
 	maxClockSpeed = 4
+
+	mostAfterNaming = 127 // which takes one byte
 )
 
 // draft is an entry being built. Every step in it has been taken on head.
@@ -108,6 +110,10 @@ func (c *Core) build(p consensus.Pipeline, now clock.Now) []byte {
 	}
 	d.entry.CellClock, d.entry.CommitLag = int64(t.pacedClock(d.entry, idle)), uint32(index-c.index)
 	d.entry.Frontier = int64(c.nextFrontier(event.Time(d.entry.CellClock), now))
+	d.entry.AfterNaming, t.afterNaming = t.afterNaming, min(t.afterNaming+1, mostAfterNaming)
+	if len(d.entry.Namings) > 0 {
+		t.afterNaming = 0
+	}
 	must(t.head.Close(index, d.entry, c.id.Window))
 	data, err := proto.Marshal(d.entry)
 	must(err)
