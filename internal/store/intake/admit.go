@@ -62,6 +62,9 @@ func (a *admission) decide(by string) error {
 	if err := a.checkDropped(); err != nil {
 		return err
 	}
+	if err := a.awaitOriginal(); err != nil {
+		return err
+	}
 	if err := a.takeTurn(); err != nil {
 		return err
 	}
