@@ -18,6 +18,6 @@ A replica that has none, as after copying the log, asks its peers for theirs, wi
 
 **What is left.** A cell that has just been upgraded has no anchor until its slowest reader passes its first checkpoint. Release 0.2 kept no earlier state, and it cannot be derived: an epoch whose only retained landing is in the damaged entry looks like one that has been idle. The archive is then the way out, as before.
 
-Two ways to declare only that entry lost were looked at once the salvage of bug 200 existed. Neither was built. Keeping the present state and skipping the entry leaves later manifests that count its events, so the biller would refuse those windows: they, the open windows and the checkpoint would have to be rewritten in place. The salvage avoids that, but starts from a state before the damage. One made up from the retained log would have to guess the seq, sum and bound of each epoch that has no retained landing before the damage, and a wrong guess would close a window without its events. Counts and digests would show that some epoch was guessed wrongly, but not which, so no loss could name it. This does not show that no fix exists.
+Two ways to declare only that entry lost were looked at once the salvage of bug 200 existed. Neither was built. Keeping the present state and skipping the entry leaves later manifests that count its events, so the biller would refuse those windows: they, the open windows and the checkpoint would have to be rewritten in place. The salvage avoids that, but starts from a state before the damage. One made up from the retained log would have to guess the seq, sum and bound of each epoch that has no retained landing before the damage, and a wrong guess would close a window without its events. Counts and digests would show that some epoch was guessed wrongly, but not which, so no loss could name it. This does not show that no fix exists. A third way, also not built, is to work the anchor out at the upgrade, while the retained log can still be read whole: that takes a second ledger that runs backwards.
 
 **Tests.** `TestP1ASurvivorGoesBackToBeforeDamageThatIsAwaited`, `TestASurvivorsDamageThatNobodyAwaitsStopsNoReaderOrCopy` and `TestP4ALoneReplicaThatDiesAsItGoesBackNeverLeadsItsEarlierLife` replace the test that showed the bug. `TestP1HostsLandAgainWhatTheOnlySurvivorCannotRead` has real processes and the biller. Also `TestP1ARecoveryEndsTheLogBeforeDamageThatNoCheckpointCovers`. `TestALogThatIsCutInsideAShelfGoesOnFromThere` cuts packed and shelved segments, at the level of the log; it found no fault. `TestP1ASurvivorGoesBackThoughRetentionFollowsItsReader` fails if the anchor is not advanced, and `TestP1ASurvivorThatCopiedTheLogGoesBackToItsPeersAnchor` if it is not asked for. `TestP1ASurvivorWithNoAnchorGetsPastDamageThatIsAwaited` shows what is left, for a replica that has just been upgraded.

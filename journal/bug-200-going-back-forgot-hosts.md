@@ -22,7 +22,9 @@ An epoch stops at its first event that the damage took, and its host sends the r
 
 **Third fix.** With over 16 runs, or with no such notice, an epoch whose enrolment the damage hid was dropped, and nothing waited for it. The notice now repeats all runs, up to 16,384 in one entry and then 16 for each epoch. And the note lists every epoch of which a readable entry speaks. For one that is still unknown, the new life enrols a debt that stands in, under a new number. It retires when a journal has the epoch enrolled again, and otherwise holds the watermark until it is declared lost. The epoch's own number stays free, as its journal's id is unknown. The stand-in needs no room for events. It does not know the host's `--max-skew`, so its loss ends at the default lead.
 
-**What is left.** The copy stops at half of the free space. After unapplied damage, an epoch that had not left, left under release 0.2, or whose runs did not fit its notice, is not landed again, as its events' names are unknown. Each holds the watermark until it lands or is declared lost. An epoch of which only damaged entries speak leaves no trace.
+**Fourth fix.** Unapplied damage rarely hides a naming, yet it made every epoch's names unknown. Each entry now says how many before it had no namings, up to 127, in three bytes. If that covers the damage, an epoch is known again from its next landing. `TestP1EventsOutliveUnappliedDamageThatHidNoNaming` fails without it.
+
+**What is left.** The copy stops at half of the free space. After unapplied damage that may hide a naming of any host, an epoch that had not left, left under release 0.2, or whose runs did not fit its notice, is not landed again, as its events' names are unknown. Each holds the watermark until it lands or is declared lost. An epoch of which only damaged entries speak leaves no trace.
 
 **The case.** The tester's script passes, with all 400 events billed and no loss, in a copy that leaves out one line: it prints the size of a segment that may have been packed. `TestP1ASurvivorKeepsTheEventsOfAWipedHostThatFollowItsDamage` takes its steps with real processes, for one host.
 
