@@ -230,5 +230,5 @@ func (j *Journal) Horizon(now clock.Now) event.Time {
 // ClockFault reports whether the wall clock is not believed.
 func (k *timekeeper) ClockFault(now clock.Now) bool { return k.contradicted || k.read(now).fault }
 
-// Time is the journal's best guess at the present.
-func (j *Journal) Time(now clock.Now) event.Time { return max(j.timekeeper.read(now).time, j.floor) }
+// Present is the journal's best guess at the time, which is not before its floor.
+func (j *Journal) Present(now clock.Now) event.Time { return max(j.Time(now), j.floor) }

@@ -54,7 +54,7 @@ func (p *Producer) shipUntilLeft() {
 		var attempt shipper.Attempt
 		var left bool
 		p.locked(func() {
-			p.cfg.Net.NoteTime(p.journal.Time(p.cfg.Clock.Now()))
+			p.cfg.Net.NoteTime(p.journal.Present(p.cfg.Clock.Now()))
 			if left = p.shipper.Status().Left; !left {
 				attempt = p.shipper.Connect(p.cfg.Clock.Now())
 			}
