@@ -80,3 +80,30 @@ func TestP10ATenantKeepsItsGrantThoughTheListHasDroppedItsSandbox(t *testing.T) 
 	r.tend(time.Second)
 	r.wantGrants()
 }
+
+func TestP8ADroppedSandboxThatRenewsWithNoValuesKeepsItsLease(t *testing.T) {
+	for _, dies := range []int{0, overflowing - 1} { // the first is dropped again, and the last stays listed
+		r := newGrantRig(t, "acme")
+		for _, kind := range []event.Type{event.Claim, event.Renew, event.Renew, event.Reap} {
+			events := manyOf(kind, overflowing, map[event.Type]time.Duration{event.Claim: 30 * time.Second}[kind])
+			if kind == event.Reap {
+				events = slices.Delete(events, dies, dies+1)
+			}
+			for some := range slices.Chunk(events, 5000) {
+				r.save(some...)
+				r.pass(time.Second)
+			}
+			r.must(r.sandboxes.save(r.history.end()))
+			r.powerCut()
+		}
+		r.welcome()
+		r.land()
+		if r.attended(10 * time.Second); cell.CodeOf(r.Busy(r.now)) != cell.Conflict {
+			t.Fatalf("with a lease running, Busy gives %v", r.Busy(r.now))
+		}
+		r.attended(2 * time.Minute)
+		r.must(r.Busy(r.now))
+		r.tend(time.Second)
+		r.wantGrants()
+	}
+}

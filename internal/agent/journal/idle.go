@@ -47,7 +47,7 @@ func (j *Journal) Unfinished(now clock.Now, sandboxChars, tenantChars int) (coun
 	const mostNamed = 10
 	unlisted := j.unlisted(now)
 	t, attended := j.Time(now), (now.Boot - j.attendance.since).Milliseconds()
-	listed := slices.DeleteFunc(j.sandboxes.List(), func(s Sandbox) bool { return !s.Covered(t) && attended >= s.LeaseMS })
+	listed := slices.DeleteFunc(j.sandboxes.Leased(), func(s Sandbox) bool { return !s.Covered(t) && attended >= s.LeaseMS })
 	for _, s := range listed[:min(len(listed), mostNamed)] {
 		names = append(names, fmt.Sprintf("%.*q of %.*q", sandboxChars, s.Sandbox, tenantChars, s.Tenant))
 	}

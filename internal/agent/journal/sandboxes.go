@@ -127,7 +127,7 @@ func (j *Journal) Running() Running {
 // Covered lists the running sandboxes that are still being billed.
 func (j *Journal) Covered(now clock.Now) []Sandbox {
 	t := j.Time(now)
-	return slices.DeleteFunc(j.sandboxes.List(), func(s Sandbox) bool { return !s.Covered(t) })
+	return slices.DeleteFunc(j.sandboxes.Leased(), func(s Sandbox) bool { return !s.Covered(t) })
 }
 
 // noteOwn takes events that this journal has saved.

@@ -1,6 +1,7 @@
 package running
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"math"
@@ -76,11 +77,16 @@ func (d dropped) anyEnded() bool {
 	return slices.ContainsFunc(d, func(set droppedSet) bool { return set.ended != Moment{} })
 }
 
-func (d *dropped) remove(name Name) {
+// remove returns the longest lease of the name's set, or zero if it is in none.
+func (d *dropped) remove(name Name) (leaseMS int64) {
 	*d = slices.DeleteFunc(*d, func(set droppedSet) bool {
-		delete(set.hashes, name.hash())
+		if _, has := set.hashes[name.hash()]; has {
+			leaseMS = set.leaseMS
+			delete(set.hashes, name.hash())
+		}
 		return len(set.hashes) == 0
 	})
+	return leaseMS
 }
 
 // redate replaces each set's end.
@@ -92,7 +98,7 @@ func (d dropped) redate(next func(Moment) Moment) {
 
 // drop keeps a trace of a running sandbox that makes way. The disk may lose one, so State does not take one that it lacks for stopped.
 func (t *Table) drop(e *entry) {
-	hash, ended, leaseMS := e.name().hash(), Moment{e.Ended, e.EndedIn}, e.LeaseMS
+	hash, ended, leaseMS := e.name().hash(), Moment{e.Ended, e.EndedIn}, cmp.Or(e.LeaseMS, e.leaseAtMost)
 	if t.drops++; leaseMS <= 0 {
 		leaseMS = noLease
 	}
@@ -100,6 +106,17 @@ func (t *Table) drop(e *entry) {
 		t.untraced, t.spilledLeaseMS = true, max(t.spilledLeaseMS, leaseMS)
 		t.Spill.add(hash, ended)
 	}
+}
+
+// Leased is List, with the longest lease that it can have for each sandbox that lost its own in a drop.
+func (t *Table) Leased() []Sandbox {
+	list := t.List()
+	for i := range list {
+		if list[i].LeaseMS == 0 {
+			list[i].LeaseMS = t.find(list[i].Name).leaseAtMost
+		}
+	}
+	return list
 }
 
 // Drops counts the running sandboxes that have made way since the table was made.

@@ -129,6 +129,8 @@ type entry struct {
 
 	Time, Ended, EndedIn          event.Time
 	VCPUMilli, MemoryMiB, LeaseMS int64
+	// leaseAtMost stands in for a lease that was lost in a drop, for as long as renews give none.
+	leaseAtMost int64
 }
 
 func (e *entry) name() Name { return Name{e.names[:e.tenantBytes], e.names[e.tenantBytes:]} }
@@ -360,9 +362,9 @@ func (t *Table) number(name Name) int32 {
 	if t.numbers == nil {
 		t.numbers = map[uint64]int32{}
 	}
-	t.dropped.remove(name)
 	// Joining the names copies them, as they may be slices of a whole request.
 	e := entry{names: name.Tenant + name.Sandbox, tenantBytes: int32(len(name.Tenant))}
+	e.leaseAtMost = cmp.Or(t.dropped.remove(name), t.spilledLeaseMS)
 	t.entries = append(t.entries, e)
 	t.numbers[key] = int32(len(t.entries))
 	t.bytes += e.bytes()
@@ -452,6 +454,9 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 	}
 	e.spell, e.boot, e.slow = from.Spell, from.Boot, from.Slow
 	t.count(e, -1)
+	if kind != event.Renew {
+		e.leaseAtMost = 0
+	}
 	if kind == event.Claim && (!e.live || e.Ended != event.Unset && !old) {
 		e.VCPUMilli, e.MemoryMiB, e.LeaseMS = 0, 0, 0
 	}
@@ -493,7 +498,7 @@ func (e *entry) resize(sizes []event.Value) {
 		case event.MemoryMiB:
 			e.MemoryMiB = size.Amount
 		case event.LeaseMS:
-			e.LeaseMS = size.Amount
+			e.LeaseMS, e.leaseAtMost = size.Amount, 0
 		}
 	}
 }

@@ -18,6 +18,8 @@ type Stored struct {
 
 	Overtaking Renewal `json:"overtaking,omitzero"`
 	ThisBoot   bool    `json:"this_boot,omitzero"`
+
+	LeaseAtMost int64 `json:"lease_at_most,omitzero"`
 }
 
 // Entries is the number of sandboxes that Store returns.
@@ -27,7 +29,7 @@ func (t *Table) Entries() int { return len(t.entries) }
 func (t *Table) Store() (live, stopped []Stored) {
 	live = make([]Stored, 0, t.running)
 	for e := range t.all {
-		if s := (Stored{e.sandbox(), e.turned, e.twice, e.slow, e.stray, e.spell, int64(e.boot), e.overtaking, e.thisBoot}); e.live {
+		if s := (Stored{e.sandbox(), e.turned, e.twice, e.slow, e.stray, e.spell, int64(e.boot), e.overtaking, e.thisBoot, e.leaseAtMost}); e.live {
 			live = append(live, s)
 		} else if e.last.Valid() {
 			stopped = append(stopped, s)
@@ -57,7 +59,7 @@ func (t *Table) Restore(list []Stored, incomplete bool, down Moment) {
 		if e.last != event.Renew && s.Turned == event.Unset && !s.Twice {
 			e.turned, e.twice = s.Time, true // nothing says what came before it
 		}
-		e.VCPUMilli, e.MemoryMiB, e.LeaseMS = s.VCPUMilli, s.MemoryMiB, s.LeaseMS
+		e.VCPUMilli, e.MemoryMiB, e.LeaseMS, e.leaseAtMost = s.VCPUMilli, s.MemoryMiB, s.LeaseMS, s.LeaseAtMost
 		t.count(e, 1)
 	}
 }
