@@ -10,6 +10,6 @@
 
 **Cost.** A host can count as busy for a lease longer than it is. Past about 115,000 sandboxes their stops are not counted, so the whole lease must pass, and if one has none it takes `--force`.
 
-**Not covered.** A list whose file was lost has no trace of the sandboxes that have been silent since the oldest segment. Each counts again at its next renew.
+**Still open.** A list whose file was lost has no trace of the sandboxes that have been silent since the oldest segment. Each counts again at its next renew. No lease is known to wait for, and waiting for ever would stop every such host from retiring. `TestP9AHostIsBusyThoughItsListWasLost` shows it.
 
 **Test.** `TestP9AHostIsBusyWhileASandboxThatItsListHasDroppedMayRun`, which fails without the fix. The tester's script passes both ways.

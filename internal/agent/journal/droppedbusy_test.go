@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 const overflowing = 20_000 // sandboxes
@@ -106,4 +108,19 @@ func TestP8ADroppedSandboxThatRenewsWithNoValuesKeepsItsLease(t *testing.T) {
 		r.tend(time.Second)
 		r.wantGrants()
 	}
+}
+
+func TestP9AHostIsBusyThoughItsListWasLost(t *testing.T) {
+	r := newRig(t, 1)
+	r.save(manyOf(event.Claim, 1, time.Hour)...)
+	r.land()
+	r.dropLanded(segmentBytes)
+	r.must(r.disk.Remove(r.sandboxes.path))
+	r.disk.Kill()
+	r.reopen()
+	var wrong error
+	if r.attended(time.Minute); r.Busy(r.now) == nil {
+		wrong = errors.New("it is idle, with an hour's lease running")
+	}
+	testkit.KnownBug(t, 366, wrong)
 }
