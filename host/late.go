@@ -124,3 +124,16 @@ func (l *lifecycles) crossOutage(s *tracked, limit int) []step {
 	stop.done = func(Saved, error) { r.ended = true }
 	return []step{stop}
 }
+
+// beforeStop returns what must be saved before a stop that may have come late.
+func (l *lifecycles) beforeStop(s *tracked, stop event.Time, limit int) []step {
+	if steps := l.voids(s, stop, limit); len(steps) > 0 {
+		return steps
+	}
+	// It outlived the journal's last sign of life, at which a tracker has ended it.
+	o, from := l.past.outage, max(l.past.outage.down, s.since)
+	if o.down > unknownDown && o.covers(stop) && from < stop && stop < s.woken && s.resumed != stop && from > l.clock.now.Add(-l.past.reach) {
+		return []step{l.own(s, event.Wake, from, string(Wake), s.size, func() { s.resumed = stop })}
+	}
+	return nil
+}

@@ -68,6 +68,7 @@ type tracked struct {
 	listed        event.Time    // the time that the journal's list gave it
 	lease         time.Duration // the longest of the earlier trackers' events that a lookup gave
 	woken         event.Time    // no wake that a tracker made by itself is later
+	resumed       event.Time    // a stop within an outage, up to which it has been woken again
 	kept          event.Time    // until then, though it has stopped, as a take may come that its renews overtook too
 	waits         event.Time    // in a crowd, the time of the next thing that it has to save, if that is known
 	ready, unsure bool
@@ -363,7 +364,7 @@ func (l *lifecycles) leadUp(s *tracked, t *task, limit int) []step {
 		return l.renewsHeard(s, limit)
 	}
 	if t.Step.stops() {
-		if steps := l.voids(s, at, limit); len(steps) > 0 {
+		if steps := l.beforeStop(s, at, limit); len(steps) > 0 {
 			return steps
 		}
 	}

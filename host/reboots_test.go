@@ -65,3 +65,32 @@ func TestALateStopTakesBackRenewsByAnUncheckedClockThatWavers(t *testing.T) {
 	w.cutOff = false
 	testkit.Check(t, w.end(l))
 }
+
+func TestAStopJustBeforeAPowerCutIsChargedToItsOwnTimeThoughItIsRecordedAfterwards(t *testing.T) {
+	var script transcript
+	for variant := range 4 {
+		cutOff, restarts := variant&1 != 0, variant&2 != 0
+		w, l := overtakenWorld(t, &script)
+		w.journal.NoteAlive(w.clocks())
+		testkit.Check(t, w.journal.Close())
+		w.now = w.now.Add(700 * time.Millisecond) // of which the journal has no sign
+		stop := w.unheard(l, 0)
+		w.now, w.cutOff = w.now.Add(time.Minute), cutOff
+		w.booted = w.now.Add(-bootTime)
+		w.open()
+		w.advance(0)
+		w.startWith(3 * time.Second)
+		if w.pass(4 * time.Second); restarts {
+			l.history = append(l.history, stop)
+			w.startWith(3 * time.Second)
+		} else {
+			w.record(stop)
+		}
+		w.pass(time.Second)
+		w.cutOff = false
+		if err := w.end(l); err != nil {
+			t.Errorf("cut off: %t, restarts: %t; %v", cutOff, restarts, err)
+		}
+	}
+	script.replayInPython(t)
+}

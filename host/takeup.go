@@ -214,7 +214,7 @@ func (l *lifecycles) closeGap(s *tracked, t *task, limit int) []step {
 	if steps := l.renews(s, at, limit); len(steps) > 0 || !t.Step.stops() {
 		return steps
 	}
-	return l.voids(s, t.replay.when, limit)
+	return l.beforeStop(s, t.replay.when, limit)
 }
 
 // endAtOutage ends a run when its machine went down.

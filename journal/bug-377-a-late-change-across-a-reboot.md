@@ -10,9 +10,10 @@
 - A late take from before the boot was renewed through the outage.
 - Under an unchecked clock, a late change was placed by the new boot's clock, and the earlier renews by the old one's ([bug 338](bug-338-a-late-change-by-an-earlier-clock.md)).
 - The journal put an unchecked time on its present clock by a fresh reading, which wavers by microseconds. A renew that was said again could then go before the one that it was to take back.
+- A stop after the journal's last sign of life was charged only up to that, where a tracker had assumed a reap.
 
-**Fix.** A tracker takes back its own wake even if it is alone, and labels it so that a lookup can tell it from the daemon's. A run that a recorded take begins before the outage is ended there, and woken at the tracker's start. The journal converts by the spell's own offset.
+**Fix.** A tracker takes back its own wake even if it is alone, and labels it so that a lookup can tell it from the daemon's. A run that a recorded take begins before the outage is ended there, and woken at the tracker's start. The journal converts by the spell's own offset. Before a stop within the last outage, the tracker saves a wake at its assumed reap.
 
-**Cost.** One more event for such a stop. The moments between the journal's last sign of life and a stop that is recorded after the boot stay unbilled.
+**Cost.** Up to two more events for such a stop. If it is recorded only after a second reboot, the second or so since the journal's last sign of life stays unbilled.
 
-**Tests.** `TestALateStopTakesBackAWakeThatNoRenewHasFollowed`, `TestALateTakeFromBeforeARebootIsNotRenewedThroughTheOutage`, `TestALateStopTakesBackRenewsByAnUncheckedClockThatWavers` and `TestATrackerBillsChangesThatItHearsOfAfterAReboot`.
+**Tests.** `TestAStopJustBeforeAPowerCutIsChargedToItsOwnTimeThoughItIsRecordedAfterwards`, `TestALateStopTakesBackAWakeThatNoRenewHasFollowed`, `TestALateTakeFromBeforeARebootIsNotRenewedThroughTheOutage`, `TestALateStopTakesBackRenewsByAnUncheckedClockThatWavers` and `TestATrackerBillsChangesThatItHearsOfAfterAReboot`.

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from .change import Size, new_event, terms
 from .events import Saved, from_micros
 from .repeats import Task
-from .state import Past, Planned, Run, Tracked
+from .state import UNKNOWN_DOWN, Past, Planned, Run, Tracked
 from .timeline import MAX_PROMPT, SECOND, Basis, Timeline
 from .transport import Error
 
@@ -119,6 +119,18 @@ class Renewer:
             return []
         times = sandbox.sized_after(max(stop, sandbox.voided), limit + 1)
         return [self._void(sandbox, at, stop) for at in times[:limit]] if len(times) > 1 or max(sandbox.voided, sandbox.woken) > stop else []
+
+    def before_stop(self, sandbox: Tracked, stop: int, limit: int) -> list[Planned]:
+        """What must be saved before a stop that may have come late."""
+        def then() -> None:
+            sandbox.resumed = stop
+
+        if voids := self.voids(sandbox, stop, limit):
+            return voids
+        # It outlived the journal's last sign of life, at which a tracker has ended it.
+        outage, start = self.past.outage, max(self.past.outage.down, sandbox.since)
+        within = outage.down > UNKNOWN_DOWN and outage.covers(stop) and self.clock.now - self.past.reach < start < stop < sandbox.woken
+        return [self.own(sandbox, "wake", start, "wake", sandbox.size, then)] if within and sandbox.resumed != stop else []
 
     def _void(self, sandbox: Tracked, at: int, stop: int) -> Planned:
         def then() -> None:

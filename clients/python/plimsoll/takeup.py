@@ -161,7 +161,7 @@ class Replay:
             return [self._renewer.gone(sandbox, run.last)]
         if (renews := self._renewer.renews(sandbox, run, at, limit)) or not change.stops:
             return renews
-        return self._renewer.voids(sandbox, task.when, limit)
+        return self._renewer.before_stop(sandbox, task.when, limit)
 
     def _end_at_outage(self, run: Run, limit: int) -> list[Planned]:
         sandbox, up = self._sandbox, self._up
