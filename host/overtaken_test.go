@@ -224,6 +224,9 @@ func TestALateStopTakesBackAWakeThatNoRenewHasFollowed(t *testing.T) {
 			w.startWith(3 * time.Second)
 		}
 		w.record(stop)
+		w.pass(2 * time.Second)
+		l.history = nil
+		w.cutPower(time.Minute)
 		testkit.Check(t, w.end(l))
 	}
 	script.replayInPython(t)

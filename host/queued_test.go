@@ -62,18 +62,11 @@ func TestAnOldChangeThatIsGivenAgainChangesNothingThoughItsCallTimesOut(t *testi
 		w, l := quietWorld(t, nil)
 		w.maxLate = 10 * time.Minute
 		w.restartJournal()
-		w.change(l, false)
-		w.pass(2 * time.Second)
-		w.change(l, true)
-		w.pass(6 * time.Second)
-		take := l.history[0]
-		for range 4 { // until its id is forgotten
-			w.advance(15 * time.Minute)
-			w.restartJournal()
+		take := Change{Name: l.Name, Step: Start, At: w.wall().Std(), Size: Size{VCPUMilli: 1}}
+		if remembered {
+			l.history = []Change{take, {Name: l.Name, Step: End, At: take.At.Add(time.Second)}}
 		}
-		if !remembered {
-			l.history = nil
-		}
+		w.advance(15 * time.Minute)
 		w.startWith(3 * time.Second)
 		w.trusting = true
 		testkit.Must(w.tracker.record(take, nil)).unheeded = true

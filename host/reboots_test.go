@@ -58,8 +58,8 @@ func TestALateStopTakesBackRenewsByAnUncheckedClockThatWavers(t *testing.T) {
 	w.change(l, false)
 	w.pass(2500 * time.Millisecond)
 	stop := w.unheard(l, 8*time.Second)
-	w.startWith(3 * time.Second)
 	w.wrong = -7 * time.Microsecond
+	w.startWith(3 * time.Second)
 	w.record(stop)
 	w.pass(time.Second)
 	w.cutOff = false

@@ -97,7 +97,7 @@ func (l *lifecycles) repaired(s *tracked, at event.Time) {
 }
 
 // voids says again, with no lease, each event that has overtaken a stop, or else the time between them would be charged.
-// One alone is not, unless it is a wake. They go before the stop, so that a later tracker still finds the sandbox listed.
+// One alone is not, but a wake would stay listed. They go before the stop, so that a later tracker still finds the sandbox listed.
 func (l *lifecycles) voids(s *tracked, stop event.Time, limit int) (steps []step) {
 	if stop < s.since || stop < l.clock.now.Add(-l.past.reach) { // it is of an earlier run, or will be refused
 		return nil

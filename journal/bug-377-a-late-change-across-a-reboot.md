@@ -6,7 +6,7 @@
 
 **Causes.**
 
-- A late stop took back two or more events, since one renew after a stop is not charged. But one wake is, and the tracker had made one after the boot.
+- A late stop took back two or more events, since one renew after a stop is not charged. But a lone wake, which the tracker had made after the boot, stayed in the journal's list. The reap at the next reboot then had it charged.
 - A late take from before the boot was renewed through the outage.
 - Under an unchecked clock, a late change was placed by the new boot's clock, and the earlier renews by the old one's ([bug 338](bug-338-a-late-change-by-an-earlier-clock.md)).
 - The journal put an unchecked time on its present clock by a fresh reading, which wavers by microseconds. A renew that was said again could then go before the one that it was to take back.

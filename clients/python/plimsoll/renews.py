@@ -114,7 +114,7 @@ class Renewer:
 
     def voids(self, sandbox: Tracked, stop: int, limit: int) -> list[Planned]:
         """Says again, with no lease, each event that has overtaken a stop, or else the time between them would be charged.
-        One alone is not, unless it is a wake. They go before the stop, so that a later tracker still finds the sandbox listed."""
+        One alone is not, but a wake would stay listed. They go before the stop, so that a later tracker still finds the sandbox listed."""
         if stop < sandbox.since or stop < self.clock.now - self.past.reach:  # it is of an earlier run, or will be refused
             return []
         times = sandbox.sized_after(max(stop, sandbox.voided), limit + 1)
