@@ -1,6 +1,6 @@
 # Bug 378: an image cannot correct its original's events for a late change (open)
 
-**Shows.** A sandbox stops, and its tracker renews it for 10 s before the daemon hears. The host is then restored from an older image, whose tracker is given the stop. The original's renews are billed. A late resize leaves them at the old size. And if the stop is after the original's last event, the time between the two is unbilled, as the image has assumed a reap there.
+**Shows.** A sandbox stops, and its tracker renews it for 10 s before the daemon hears. The host is then restored from an older image, whose tracker is given the stop. The original's renews are billed. A late resize leaves them at the old size. And if the stop is after the original's last event, at most a lease between the two is billed, as the image has assumed a reap there.
 
 **Found by** a tester's fuzzer. A model traced it.
 
