@@ -132,7 +132,7 @@ func (s *sandboxes) sourceIn(b boot, name event.Time) running.Source {
 		return from
 	}
 	p, by := s.spells.clockOf(name)
-	from.Elsewhere = by.Doubt == readElsewhere
+	from.Name, from.Elsewhere = name, by.Doubt == readElsewhere
 	switch last := s.spells.lastOf(b.ID); {
 	case name == event.Unset && offset == 0 && last != nil && last.Shift != nil: // the mark is from before the boot's first checked time
 		offset = last.Offset + *last.Shift

@@ -190,3 +190,15 @@ func TestP9ALateEventIsNotMovedByARenewThatCanHaveOvertakenIt(t *testing.T) {
 		a.wantLastBilledAt(late)
 	}
 }
+
+// The stop can have overtaken a late take, or have ended nothing before a take that was dated ahead of the clock.
+func TestP9ALateTakeKeepsItsTimeAfterAStopThatHasNoOther(t *testing.T) {
+	a := newAway(t, 1)
+	a.keepUp(time.Hour)
+	a.now.Wall = a.truth.Add(-10 * time.Minute)
+	a.must(a.settle())
+	a.save(about(event.Reap, "sb"))
+	late := a.now.Wall.Add(8 * time.Second)
+	a.save(dated(about(event.Claim, "sb"), late))
+	a.wantLastBilledAt(late)
+}

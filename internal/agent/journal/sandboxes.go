@@ -86,7 +86,7 @@ type sandboxes struct {
 // newEnd is what the event at seq makes of a sandbox's end.
 type newEnd struct {
 	seq   event.Seq
-	ended moment
+	ended running.End
 }
 
 func newSandboxes(opt Options, h history, s *spells) sandboxes {
@@ -153,19 +153,19 @@ func (s *sandboxes) noteCommit(c *Commit) {
 
 // endOf returns when a reboot ended the sandbox of an event that has been placed, or the zero value.
 // It notes what the event makes of that, for those that follow it before its sync.
-func (s *sandboxes) endOf(placed *event.Event, seq event.Seq, from running.Source) moment {
+func (s *sandboxes) endOf(placed *event.Event, seq event.Seq, from running.Source) running.End {
 	at := trueTime(placed)
 	if !s.AnyEnded() && len(s.waiting) == 0 && at > from.Until {
-		return moment{}
+		return running.End{}
 	}
 	name := running.Name{Tenant: placed.Tenant, Sandbox: placed.Sandbox}
 	change, waits := s.waiting[name]
 	if !waits {
-		change.ended = s.Ended(name)
+		change.ended = s.End(name)
 	}
-	var next moment
-	if at <= from.Until && !running.Stops(placed.Type) && (change.ended != moment{} || !waits && !s.HasLater(name, at)) {
-		next = cmp.Or(change.ended, s.Down()).Including(moment{Time: at, Spell: from.Spell})
+	var next running.End
+	if at <= from.Until && !running.Stops(placed.Type) && (change.ended != running.End{} || !waits && !s.HasLater(name, at)) {
+		next = cmp.Or(change.ended, running.End{Moment: s.Down()}).Including(at, from)
 	}
 	if next != change.ended {
 		s.waiting[running.Name{Tenant: strings.Clone(name.Tenant), Sandbox: strings.Clone(name.Sandbox)}] = newEnd{seq, next}
@@ -183,12 +183,16 @@ func (j *Journal) dateStop(given, placed *event.Event, result *Saved, at reading
 		return by
 	}
 	unsure := ended.Spell != event.Unset
+	raisedIn, raisedBy := j.spells.clockOf(ended.By)
 	undated := given.Time == event.Unset || given.Time == ended.Time || unsure && j.sandboxes.lastAlive == moment{Time: given.Time, Spell: ended.Spell}
 	switch {
 	case !running.Stops(given.Type) || !undated || given.Hold != "":
 		return by
 	case unsure:
-		by = ended
+		by = ended.Moment
+	case raisedIn != nil: // it is shifted as the event that raised it is, but to no earlier than it was
+		raisedBy.Delta, raisedBy.Least = 0, ended.Sound
+		by = moment{Time: ended.Time, Spell: j.spells.nameOf(raisedBy, j.floor)}
 	case at.unchecked:
 		by = moment{Time: ended.Time, Spell: soundName}
 	case ended.Time >= placed.Time && given.Time == event.Unset:

@@ -257,7 +257,7 @@ func (s *spell) shiftEvent(e *event.Event, by callerClock, least event.Time, ske
 		} else if ahead { // its append put it at the clock's reading
 			to = min(to, e.Time+event.Time(*s.Shift))
 		}
-		to = max(to, 1)
+		to = max(to, by.Least, 1)
 		move(e, to, true)
 		e.ClockFault = e.Moved() // even if the floor had already put it there
 		tryLift(e, least)

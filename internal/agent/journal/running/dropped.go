@@ -98,7 +98,7 @@ func (d dropped) redate(next func(Moment) Moment) {
 
 // drop keeps a trace of a running sandbox that makes way. The disk may lose one, so State does not take one that it lacks for stopped.
 func (t *Table) drop(e *entry) {
-	hash, ended, leaseMS := e.name().hash(), Moment{e.Ended, e.EndedIn}, cmp.Or(e.LeaseMS, e.leaseAtMost)
+	hash, ended, leaseMS := e.name().hash(), Moment{cmp.Or(e.raised.Sound, e.Ended), e.EndedIn}, cmp.Or(e.LeaseMS, e.leaseAtMost)
 	if t.drops++; leaseMS <= 0 {
 		leaseMS = noLease
 	}

@@ -62,15 +62,6 @@ type Moment struct {
 	Spell event.Time `json:"spell,omitzero"`
 }
 
-// Including returns the end of a sandbox that was still running at another moment of the same boot.
-// A time by another clock cannot be compared yet.
-func (m Moment) Including(alive Moment) Moment {
-	if m.Spell == event.Unset || m.Spell == alive.Spell {
-		m.Time = max(m.Time, alive.Time)
-	}
-	return m
-}
-
 // Covered reports whether the sandbox is still being billed: it has no lease, or one that has not run out.
 func (s *Sandbox) Covered(now event.Time) bool {
 	return s.LeaseMS <= 0 || now.Sub(s.Time).Milliseconds() < s.LeaseMS
@@ -98,6 +89,7 @@ type Table struct {
 // Source says how some events stand to the last reboot.
 type Source struct {
 	Spell event.Time // by whose unchecked clock they are dated, if any
+	Name  event.Time // of their records, which also says how they stand to that clock
 	Boot  event.Time // when the machine came up by that clock, if it is one of the present boot
 	Until event.Time // those up to this time happened before the reboot
 	// Slow says that the spell's clock began behind the times before it, so an event's reported time says when it happened.
@@ -126,6 +118,7 @@ type entry struct {
 	boot        event.Time // see Source
 	stray       event.Time // see Turn
 	overtaking  Renewal    // see Overtaken
+	raised      Raised
 
 	Time, Ended, EndedIn          event.Time
 	VCPUMilli, MemoryMiB, LeaseMS int64
@@ -466,11 +459,11 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 		e.stray = event.Unset
 	}
 	e.last, e.Time, e.live = kind, at, !Stops(kind)
-	var ended Moment
+	var ended End
 	if e.live && old {
-		ended = cmp.Or(Moment{e.Ended, e.EndedIn}, t.down).Including(Moment{at, from.Spell})
+		ended = cmp.Or(e.end(), End{Moment: t.down}).Including(at, from)
 	}
-	e.Ended, e.EndedIn = ended.Time, ended.Spell
+	e.setEnd(ended)
 	if e.live {
 		e.resize(sizes)
 	}
@@ -514,6 +507,9 @@ func (t *Table) Correct(right *Table, wrong func(event.Time) bool) {
 		if e == nil {
 			continue
 		}
+		if e.raised != (Raised{}) && r.live {
+			e.setEnd(End{Moment: Moment{Time: max(e.raised.Sound, r.Time)}})
+		}
 		stands := r.Time <= e.Time && !wrong(e.Time)
 		if !stands || r.Time == e.Time && r.live == e.live {
 			e.setTurn(e.turn().corrected(r, wrong))
@@ -530,7 +526,7 @@ func (t *Table) Correct(right *Table, wrong func(event.Time) bool) {
 		e.MemoryMiB = cmp.Or(r.MemoryMiB, e.MemoryMiB)
 		e.LeaseMS = cmp.Or(r.LeaseMS, e.LeaseMS)
 		if !e.live {
-			e.Ended, e.EndedIn = event.Unset, event.Unset
+			e.setEnd(End{})
 		} else if e.Ended != event.Unset && e.EndedIn == event.Unset {
 			e.Ended = max(e.Ended, e.Time)
 		}

@@ -9,6 +9,7 @@ import (
 // Stored is a Sandbox with what else the table needs to place its next event. Release 0.2 kept only the Sandbox.
 type Stored struct {
 	Sandbox
+	Raised
 	Turned event.Time `json:"turned,omitzero"`
 	Twice  bool       `json:"twice,omitzero"`
 	Slow   bool       `json:"slow,omitzero"`
@@ -29,7 +30,7 @@ func (t *Table) Entries() int { return len(t.entries) }
 func (t *Table) Store() (live, stopped []Stored) {
 	live = make([]Stored, 0, t.running)
 	for e := range t.all {
-		if s := (Stored{e.sandbox(), e.turned, e.twice, e.slow, e.stray, e.spell, int64(e.boot), e.overtaking, e.thisBoot, e.leaseAtMost}); e.live {
+		if s := (Stored{e.sandbox(), e.raised, e.turned, e.twice, e.slow, e.stray, e.spell, int64(e.boot), e.overtaking, e.thisBoot, e.leaseAtMost}); e.live {
 			live = append(live, s)
 		} else if e.last.Valid() {
 			stopped = append(stopped, s)
@@ -53,7 +54,7 @@ func (t *Table) Restore(list []Stored, incomplete bool, down Moment) {
 		t.count(e, -1)
 		e.last, _ = event.ParseType(s.LastEvent) // Store gave it
 		e.live = e.last.Valid() && !Stops(e.last)
-		e.Time, e.Ended, e.EndedIn = s.Time, s.Ended, s.EndedIn
+		e.Time, e.Ended, e.EndedIn, e.raised = s.Time, s.Ended, s.EndedIn, s.Raised
 		e.turned, e.twice, e.slow, e.stray = s.Turned, s.Twice, s.Slow, s.Stray
 		e.spell, e.boot, e.overtaking, e.thisBoot = s.Spell, event.Time(s.Boot), s.Overtaking, s.ThisBoot
 		if e.last != event.Renew && s.Turned == event.Unset && !s.Twice {

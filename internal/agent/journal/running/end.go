@@ -1,0 +1,46 @@
+package running
+
+import (
+	"cmp"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// End is when a reboot ended a sandbox. The zero value is that none has.
+type End struct {
+	Moment
+	Raised
+}
+
+// Raised is set if a late event by an unchecked clock has raised a true end. The two compare only once that clock's error is known.
+type Raised struct {
+	Sound event.Time `json:"sound_end,omitzero"` // the true time that the end is no earlier than
+	By    event.Time `json:"raised_by,omitzero"` // as Source.Name
+}
+
+// Including returns the end of a sandbox that was still running at another time of the same boot.
+// An unchecked end does not compare with a time by another clock.
+func (e End) Including(alive event.Time, from Source) End {
+	switch {
+	case e.Spell != event.Unset && e.Spell != from.Spell:
+		return e
+	case e.Spell == event.Unset && from.Spell != event.Unset && alive > e.Time:
+		e.Raised = Raised{cmp.Or(e.Sound, e.Time), from.Name}
+	case e.Sound != event.Unset && from.Spell == event.Unset:
+		e.Sound = max(e.Sound, alive)
+	}
+	e.Time = max(e.Time, alive)
+	return e
+}
+
+func (e *entry) end() End { return End{Moment{e.Ended, e.EndedIn}, e.raised} }
+
+func (e *entry) setEnd(to End) { e.Ended, e.EndedIn, e.raised = to.Time, to.Spell, to.Raised }
+
+// End is Ended, with what has raised it.
+func (t *Table) End(name Name) End {
+	if e := t.find(name); e != nil {
+		return e.end()
+	}
+	return End{Moment: t.Ended(name)}
+}
