@@ -8,6 +8,8 @@
 
 **Fix.** A raised end keeps the true time that it had, and the name of the clock that raised it (`running/end.go`). The stop is shifted as that event is, but to no earlier than the true time. A shift corrects the list in the same way. The files of sandboxes and of spells have new JSON fields, so their versions stay.
 
-**Limits.** A slow clock's reading is below the true end, and raises nothing. So a stop that is saved before that clock is checked is dated at the last sign of life, even if the late renew proves to be after it. A sandbox that a full list drops meanwhile ends there too.
+After a slow boot, such a renew in the same append as the stop was judged by the floor that it had been moved to, and so seemed to be of this boot. It now goes by its first time, as the list does.
+
+**Limits.** A sandbox that a full list drops meanwhile ends at the last sign of life. What is left after a slow boot is [bug 389](bug-389-a-late-renew-after-a-slow-boot.md).
 
 **Test.** `TestP9ALateRenewByAnUncheckedClockEndsNoSandboxAfterItsTime`.

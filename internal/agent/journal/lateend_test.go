@@ -1,50 +1,62 @@
 package journal
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // After a reboot, and before the time is known, a daemon saves a renew from before it, and then a stop with no time.
-func TestP9ALateRenewByAnUncheckedClockEndsNoSandboxAfterItsTime(t *testing.T) {
-	for _, fast := range []time.Duration{0, time.Hour} {
-		for _, afterMark := range []time.Duration{-10 * time.Second, 10 * time.Second} {
-			for _, byWall := range []bool{true, false} {
-				for _, how := range []string{"one append", "two", "restart", "settled"} {
-					t.Run(fmt.Sprint(fast, afterMark, " by wall ", byWall, ", ", how), func(t *testing.T) {
-						a := newAway(t, 1)
-						a.save(about(event.Claim, "sb"))
-						a.keepUp(time.Minute)
-						a.NoteAlive(a.now)
-						a.must(a.Close())
-						renewed := a.truth.Add(afterMark)
-						want := max(a.truth, renewed)
-						a.reboot(fast)
-						if byWall {
-							renewed = renewed.Add(fast)
-						}
-						events := []event.Event{dated(about(event.Renew, "sb"), renewed), about(event.Reap, "sb")}
-						if how != "one append" {
-							a.save(events[0])
-							events = events[1:]
-						}
-						switch how {
-						case "restart":
-							a.must(a.sandboxes.save(a.history.end()))
-							a.must(a.Close())
-							a.reopen()
-						case "settled":
-							a.must(a.settle())
-						}
-						a.save(events...)
-						a.must(a.settle())
-						a.wantLastBilledAt(want)
-					})
-				}
+func stopsAfterALateRenew(t *testing.T, fast, afterMark time.Duration) (wrong error) {
+	for _, byWall := range []bool{true, false} {
+		for _, how := range []string{"one append", "two", "restart", "settled"} {
+			a := newAway(t, 1)
+			a.save(about(event.Claim, "sb"))
+			a.keepUp(time.Minute)
+			a.NoteAlive(a.now)
+			a.must(a.Close())
+			renewed := a.truth.Add(afterMark)
+			want := max(a.truth, renewed)
+			if a.reboot(fast); byWall {
+				renewed = renewed.Add(fast)
+			}
+			events := []event.Event{dated(about(event.Renew, "sb"), renewed), about(event.Reap, "sb")}
+			if how != "one append" {
+				a.save(events[0])
+				events = events[1:]
+			}
+			switch how {
+			case "restart":
+				a.must(a.sandboxes.save(a.history.end()))
+				a.must(a.Close())
+				a.reopen()
+			case "settled":
+				a.must(a.settle())
+			}
+			a.save(events...)
+			a.must(a.settle())
+			stop, _ := a.shipped(a.Saved().Seq - 1)
+			if off := billedAt(&stop[0]).Sub(want); off.Abs() > a.options.MaxSkew {
+				wrong = errors.Join(wrong, fmt.Errorf("%s, by the wall clock %v: the stop is off by %v", how, byWall, off))
 			}
 		}
 	}
+	return wrong
+}
+
+func TestP9ALateRenewByAnUncheckedClockEndsNoSandboxAfterItsTime(t *testing.T) {
+	const before, after = -10 * time.Second, 10 * time.Second
+	for _, c := range [][2]time.Duration{{0, before}, {0, after}, {time.Hour, before}, {time.Hour, after}, {-time.Hour, before}} {
+		if err := stopsAfterALateRenew(t, c[0], c[1]); err != nil {
+			t.Errorf("a clock that is fast by %v, and a renew %v after the last sign of life:\n%v", c[0], c[1], err)
+		}
+	}
+}
+
+func TestP9ARenewFromAfterTheLastSignOfLifeDatesAStopAfterASlowBoot(t *testing.T) {
+	testkit.KnownBug(t, 389, stopsAfterALateRenew(t, -time.Hour, 10*time.Second))
 }

@@ -155,6 +155,9 @@ func (s *sandboxes) noteCommit(c *Commit) {
 // It notes what the event makes of that, for those that follow it before its sync.
 func (s *sandboxes) endOf(placed *event.Event, seq event.Seq, from running.Source) running.End {
 	at := trueTime(placed)
+	if from.Slow && placed.Moved() { // as the list will take it
+		at = min(at, placed.ReportedTime)
+	}
 	if !s.AnyEnded() && len(s.waiting) == 0 && at > from.Until {
 		return running.End{}
 	}
