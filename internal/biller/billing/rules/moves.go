@@ -48,6 +48,11 @@ func (j *Judge) claimedOn(stay *Stay) *Stay {
 	return stay
 }
 
+// goneBefore is overBefore, where the stop may follow further claims by the stay's host.
+func (j *Judge) goneBefore(stay, other *Stay) bool {
+	return stay.From <= other.From-skew && placeOf(j.stopOf(j.claimedOn(stay))) < other.From
+}
+
 // repeatedOn returns the stay that a host went on with by repeating its claim, or else stay. Unlike claimedOn, it is the same life.
 func (j *Judge) repeatedOn(stay *Stay) *Stay {
 	for stay.repeat != none {
@@ -69,7 +74,7 @@ func (j *Judge) swapped(stay, from *Stay) bool {
 	switch {
 	case stay.Kind != event.Adopt || from.first < stay.first || from.From >= stay.From+Slack || !j.takesNext(from.first, stay, stay.first):
 		return false
-	case stay.From <= from.From-skew && placeOf(j.stopOf(j.claimedOn(stay))) < from.From:
+	case j.goneBefore(stay, from):
 		return false
 	case from.Kind == event.Wake: // only what sleeps is woken
 		return !j.endsWith(stay, event.Hibernate) || j.stopOf(stay).place >= from.From+Slack
@@ -251,6 +256,9 @@ func (j *Judge) speakerFor(take, p *point, limit event.Time) *point {
 // deposes reports whether a take finds the sandbox as a stay left it, though an old one of another host is heard later.
 func (j *Judge) deposes(stay, old *Stay, take *point) bool {
 	next, first := &j.points[stay.first], &j.points[old.first]
+	if old.Kind == event.Claim && j.goneBefore(stay, old) { // it was of an earlier life
+		return false
+	}
 	word := j.finalOf(next.stay)
 	if word.kind == event.Reap && j.leftFor(take, first) { // it may be the one that clears up, after a move was aborted
 		word = &j.points[stay.last]
