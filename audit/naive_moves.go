@@ -88,6 +88,9 @@ func (h *history) deposes(s, old *stay, take sited) bool {
 	if next.machine() == first.machine() || !h.related(next, first) || old.endsIn("hibernate") || !h.claimedOn(s).leaves(take) {
 		return false
 	}
+	if first.Type == "claim" && next.at <= first.at-second/4 && h.claimedOn(s).stoppedBy(first.at-1) {
+		return false
+	}
 	hostsFirst := h.events[slices.IndexFunc(h.events, func(e sited) bool { return e.machine() == first.machine() })]
 	unbegun := first.Type == "renew" && hostsFirst.usage == first.usage
 	word := s.final()

@@ -55,6 +55,11 @@ func (j *judge) claimedOn(s *stay) *stay {
 	return s
 }
 
+// goneBefore is overBefore, where the stop may follow further claims by the stay's host.
+func (j *judge) goneBefore(s *stay, e *Event) bool {
+	return s.events[0].Place() <= e.Place()-skew && j.claimedOn(s).stop != nil && j.claimedOn(s).stop.Place() < e.Place()
+}
+
 // repeatedOn is claimedOn, as far as the claims are repeats.
 func (j *judge) repeatedOn(s *stay) *stay {
 	for _, next := range j.stays {
@@ -76,7 +81,7 @@ func (j *judge) swapped(s, from *stay) bool {
 	switch {
 	case adopt.Type != event.Adopt || take != j.nextTake(s, adopt) || take.Place() >= adopt.Place()+second:
 		return false
-	case adopt.Place() <= take.Place()-skew && j.claimedOn(s).stop != nil && j.claimedOn(s).stop.Place() < take.Place():
+	case j.goneBefore(s, take):
 		return false
 	case take.Type == event.Wake:
 		return !s.endsWith(event.Hibernate) || s.stop.Place() >= take.Place()+second
@@ -196,6 +201,9 @@ func (j *judge) stayOf(e *Event) *stay {
 // deposes reports whether a take finds the sandbox as one stay left it, though an old one is heard later.
 func (j *judge) deposes(s, old *stay, take *Event) bool {
 	next, first, word := s.events[0], old.events[0], s.final()
+	if first.Type == event.Claim && j.goneBefore(s, first) {
+		return false
+	}
 	if s.endsWith(event.Reap) && j.leftFor(take, first) {
 		word = s.last()
 	}
