@@ -17,3 +17,5 @@ Hosts now send a hash of every local id, and an entry says that its clues are co
 **What stays.** Release 0.2 wrote the same entry for an event with no id and for one with a local id. A later event of its sandbox and type, with an id and another time, is a retry in one history and not in the other. So such kept events stop there, and hold the watermark until they are declared lost. So do all of a host's if an entry with its new events has expired or cannot be repaired.
 
 **Tests.** `TestP1KeptEventsWithNoIDsLandThoughTheirSandboxHasRenewed`, and the cases of `TestP1NoKeptEventLandsAfterItsRetry` with a new leader, ask for what the old code did not give. `TestP1KeptEventsLandThoughTheirHostHasBeenBusy` used to set the count of keys, which no longer exists. It now gives a search room for one batch, with a retry at each place in turn. `TestASurvivorIsGivenAllTheReadableEntriesSinceItsRecovery` covers the reading.
+
+**The case.** The tester's script passes as `noid` and as `busy`, in a copy that confirms the recovery before the new journal starts. Since the fix of bug 324, that journal's events with ids would otherwise wait, and the script would not reach its question.
