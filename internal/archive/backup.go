@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,7 +29,12 @@ type Backup struct {
 // Backup returns the newest checkpoint that is whole and has the log that it needs. warn hears of
 // each object that is passed over for being damaged or missing.
 func (a Archive) Backup(ctx context.Context, warn func(error)) (*Backup, error) {
-	c, err := a.readCatalog(ctx)
+	names, err := a.listCheckpoints(ctx)
+	if err != nil {
+		return nil, err
+	}
+	latest := a.loadLatest(ctx, names)
+	c, err := a.catalogWith(ctx, names)
 	if err != nil {
 		return nil, err
 	}
@@ -41,7 +47,10 @@ func (a Archive) Backup(ctx context.Context, warn func(error)) (*Backup, error) 
 	c.abandon(should.Abandoned)
 	for i, name := range slices.Backward(c.checkpoints) {
 		key := a.checkpointsDir() + name.String()
-		cp, err := load(ctx, a, key, backup.DecodeCheckpoint)
+		cp, loaded := latest[name]
+		if err = nil; !loaded {
+			cp, err = load(ctx, a, key, backup.DecodeCheckpoint)
+		}
 		if isLost(err) {
 			warn(err)
 			continue
@@ -66,6 +75,19 @@ func (a Archive) Backup(ctx context.Context, warn func(error)) (*Backup, error) 
 		return &Backup{cp, a, c.unbroken(cp, cp.Retained), warn, c.checkpoints[:i], c.stretches}, nil
 	}
 	return nil, fmt.Errorf("the archive has no usable checkpoint of cell %q", a.Cell)
+}
+
+// loadLatest reads those checkpoints that a running archiver can delete while a long log is listed. It
+// leaves out any that fail.
+func (a Archive) loadLatest(ctx context.Context, names []checkpointName) map[checkpointName]*backup.Checkpoint {
+	names = slices.SortedFunc(slices.Values(names), func(a, b checkpointName) int { return cmp.Compare(b.clock, a.clock) })
+	latest := map[checkpointName]*backup.Checkpoint{}
+	for _, name := range names[:min(len(names), newestKept)] {
+		if cp, err := load(ctx, a, a.checkpointsDir()+name.String(), backup.DecodeCheckpoint); err == nil {
+			latest[name] = cp
+		}
+	}
+	return latest
 }
 
 func isLost(err error) bool {

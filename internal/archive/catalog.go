@@ -59,13 +59,17 @@ func (a Archive) listCheckpoints(ctx context.Context) (names []checkpointName, e
 	return names, err
 }
 
-// readCatalog lists the checkpoints first, so that it sees all the stretches that they stand on. It
-// passes over objects with other names.
+// readCatalog lists the checkpoints first, so that it sees all the stretches that they stand on.
 func (a Archive) readCatalog(ctx context.Context) (*catalog, error) {
 	checkpoints, err := a.listCheckpoints(ctx)
 	if err != nil {
 		return nil, err
 	}
+	return a.catalogWith(ctx, checkpoints)
+}
+
+// catalogWith lists the log. It passes over objects with other names.
+func (a Archive) catalogWith(ctx context.Context, checkpoints []checkpointName) (*catalog, error) {
 	objects, err := a.bucket.List(ctx, a.logDir())
 	if err != nil {
 		return nil, err

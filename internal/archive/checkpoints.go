@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/archive/bucket"
 	"github.com/larchpoint/plimsoll/internal/format/backup"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
 )
 
 // listEvery is how long the catalog is trusted. Listing a long log takes many requests.
@@ -71,7 +73,10 @@ func (t *checkpointTask) save(ctx context.Context, ignored string) (*backup.Chec
 		return nil, err
 	}
 	next := contents{Life: cp.Life, LogFrom: min(t.logFrom(cp, had), cp.Needed), Abandoned: had.abandonedBy(cp, t.catalog.checkpoints)}
-	if next.Confirmed, err = had.Confirmed.after(cp); err != nil {
+	if next.Confirmed, err = had.Confirmed.after(cp); err == nil {
+		err = t.checkNothingIsGivenUp(ctx, cp, had)
+	}
+	if err != nil {
 		t.Cell.PassOver()
 		return nil, err
 	}
@@ -91,6 +96,36 @@ func (t *checkpointTask) save(ctx context.Context, ignored string) (*backup.Chec
 	t.metrics.takenAt.Store(&takenAt)
 	t.metrics.checkpoints.Inc()
 	return cp, nil
+}
+
+// checkNothingIsGivenUp refuses a recovery that lacks archived events, while the archive can still be restored instead.
+func (t *checkpointTask) checkNothingIsGivenUp(ctx context.Context, cp *backup.Checkpoint, had contents) error {
+	if !cp.Unconfirmed || cp.Life == had.Life {
+		return nil
+	}
+	for _, s := range t.catalog.stretches {
+		shared, earlier := cp.Earlier[s.life]
+		present := s.life == had.Life || s.life == had.Confirmed.Life || had.Life == 0 // release 0.2 did not say
+		if !earlier || !present || s.last <= shared {
+			continue
+		}
+		stretch, err := load(ctx, t.archive, t.archive.logDir()+s.String(), backup.DecodeStretch)
+		if isLost(err) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		stretch.Cut(max(s.first, shared+1), s.last)
+		if slices.ContainsFunc(stretch.Entries, hasEvents) {
+			return fmt.Errorf("%w until its recovery is confirmed: the archive has events that its survivor lacks, so restore that instead if any of their hosts is gone", errOtherLife)
+		}
+	}
+	return nil
+}
+
+func hasEvents(e backup.Entry) bool {
+	var parsed entry.Entry
+	return parsed.Parse(e.Data) == nil && parsed.Events > 0
 }
 
 // logFrom is the entry from which the archive's log should have no gap, once cp is in it.

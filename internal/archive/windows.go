@@ -70,7 +70,7 @@ func (t *windowTask) oldestWindow(ctx context.Context, window time.Duration) (ev
 	if err != nil {
 		return 0, err
 	}
-	oldest := page.Watermark
+	oldest, opening := page.Watermark, page.Cursor
 	for options.From = page.Cursor; oldest == event.Unset && err == nil; options.From = options.Until {
 		options.Until = options.From
 		options.Until.Index++
@@ -82,7 +82,36 @@ func (t *windowTask) oldestWindow(ctx context.Context, window time.Duration) (ev
 			return nil
 		})
 	}
-	return oldest.Window(window), err
+	if err != nil {
+		return 0, err
+	}
+	return t.afterCuts(ctx, oldest.Window(window), opening)
+}
+
+// afterCuts has an archive with no window begin after the last one whose events start before the retained
+// log. After a stall, earlier ones can be whole, and would leave a gap.
+func (t *windowTask) afterCuts(ctx context.Context, oldest event.Time, opening cell.Cursor) (event.Time, error) {
+	after, gap := oldest, false
+	for from, more := event.Unset, true; more; {
+		page, err := ask(ctx, func(ctx context.Context) (cell.Windows, error) { return t.Reader.WindowsPage(ctx, from, event.Unset) })
+		if err != nil {
+			return 0, err
+		}
+		for _, m := range page.Windows {
+			if m.Sealed && m.End > after && m.FromCursor.Compare(opening) < 0 {
+				after, gap = m.End, gap || m.Start > after
+			}
+		}
+		from, more = page.Next, page.More(event.Unset)
+	}
+	if !gap {
+		return oldest, nil
+	}
+	if found, err := t.Bucket.List(ctx, t.archive.windowsDir()); err != nil || len(found) > 0 {
+		return oldest, err
+	}
+	t.Log.Warn("passing over windows, as the cell no longer retains them all in full", "from", oldest, "to", after)
+	return after, nil
 }
 
 // save archives a window, unless that is done. If a recovery has changed it, the version that is
@@ -98,6 +127,8 @@ func (t *windowTask) save(ctx context.Context, start event.Time, billedNow bool)
 	}
 	if err == nil && billedNow {
 		found, err = t.setAsideOthers(ctx, t.archive.windowStem(m), found)
+	} else if err == nil {
+		found, err = t.keepFirstVersion(ctx, m, found)
 	}
 	if err == nil {
 		err = t.saveVersion(ctx, m, found)
@@ -112,6 +143,24 @@ func (t *windowTask) save(ctx context.Context, start event.Time, billedNow bool)
 }
 
 func isManifest(o bucket.Object) bool { return strings.HasSuffix(o.Key, manifestExt) }
+
+// keepFirstVersion gives a manifest to events that an earlier life sealed and may have billed, if they have lost
+// theirs or never got it. The cell no longer has it, so it is the present one with the file's own count and digest.
+func (t *windowTask) keepFirstVersion(ctx context.Context, m cell.Manifest, found []bucket.Object) (_ []bucket.Object, err error) {
+	if len(found) != 1 || isManifest(found[0]) || found[0].Key == t.archive.windowStem(m)+eventsExt {
+		return found, nil
+	}
+	file := objectReader{ctx, t.Bucket, found[0]}
+	if m.Tally, err = export.TallyParquet(file, file.Size); err != nil {
+		return nil, fmt.Errorf("%w; it is another version than the cell's, so delete it only if it is damaged", naming(file.Key, err))
+	}
+	stem := t.archive.windowStem(m)
+	if file.Key != stem+eventsExt {
+		return nil, fmt.Errorf("%s has other events than its name says: delete it", file.Key)
+	}
+	t.Log.Warn("writing a manifest for a window's first version, with the cursors and losses of its second", "start", m.Start)
+	return append(found, bucket.Object{Key: stem + manifestExt}), t.archive.putJSON(ctx, stem+manifestExt, storedManifest{Manifest: m})
+}
 
 // setAsideOthers moves each version of a window but one to resealedDir, and returns what is left.
 func (t *windowTask) setAsideOthers(ctx context.Context, stem string, found []bucket.Object) ([]bucket.Object, error) {
