@@ -6,7 +6,7 @@
 
 **Cause.** A journal learns its host's other ids from the cell's log, and this one is no longer there. The biller's record names billed events by run and number, which a retry on another journal does not share.
 
-**Fix, where the first journal returns.** The retry only had to wait. The welcome names another journal's epoch whose bound is still in the sealed windows, unless the bills show that it lacks nothing that was billed. A journal then holds back its events from the first with an id, and reads the ids once that epoch has caught up (`shipper/await.go`, `intake/awaited.go`). It first sends all that it has for the sealed windows and goes on sending bounds, so two journals cannot wait for each other.
+**Fix, where the first journal returns.** The retry only had to wait. The welcome names another journal's epoch whose bound is still in the sealed windows, unless the bills show that it lacks nothing that was billed. A journal then holds back its events from the first with an id, and reads the ids once that epoch has caught up (`shipper/await.go`, `intake/awaited.go`). It first sends all that it has for the sealed windows and goes on sending bounds, so two journals cannot wait for each other. As first written, two damaged ones did, since damage pins a bound; a reread found that. Such a journal now leaves its damage behind in the old epoch before it waits.
 
 **Cost.** After a recovery, a host's second journal lands no event with an id until its first is back, adopted or declared lost. That epoch holds the watermark anyway. The welcome has a new field.
 
@@ -21,4 +21,4 @@
 
 **What was tried.** A host's new journal shortened its ids' horizon to the end of the billed windows, as it does when the log has expired. The retry was then refused. So was a meter of the same age that had never been sent, which lands today. That trades a double bill for a missing one, and was taken out. The horizon is also checked only at an append, so it cannot stop a retry that was saved before the bills were given.
 
-**Tests.** `TestP7ARetryWaitsForTheBilledEventsThatAnotherJournalHasYetToLandAgain` and `TestP8TwoJournalsOfARecoveredCellDoNotWaitForEachOther`. `TestP7ARetryOfABilledEventThatARecoveryLacksIsNotBilledAgain` shows what remains.
+**Tests.** `TestP7ARetryWaitsForTheBilledEventsThatAnotherJournalHasYetToLandAgain`, and the two whose names end in `DoNotWaitForEachOther`. `TestP7ARetryOfABilledEventThatARecoveryLacksIsNotBilledAgain` shows what remains.

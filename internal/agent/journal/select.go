@@ -63,6 +63,12 @@ func (j *Journal) Unsure(seq event.Seq, t event.Time) (runs.Ranges, error) {
 	return readable.Without(early), cmp.Or(readErr, earlyErr)
 }
 
+// HasHole reports whether some event after seq is known to be damaged or gone, which pins the bound. It checks no more.
+func (l *eventLog) HasHole(seq event.Seq) (bool, error) {
+	earliest, err := l.earliest(seq)
+	return err == nil && earliest == event.Unset, err
+}
+
 // BeforeIDs is how far the events after seq go before a record has an id.
 func (l *eventLog) BeforeIDs(seq event.Seq) (event.Seq, error) {
 	for _, s := range l.from(seq) {

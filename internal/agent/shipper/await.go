@@ -21,7 +21,8 @@ type awaiting struct {
 	until   time.Duration // when to ask the store again
 }
 
-// await begins the wait for an epoch, if there is one. A journal with no epoch of its own takes one to wait in.
+// await begins the wait for an epoch, if there is one. A journal that cannot raise its bound, as it is damaged or does
+// not own its epoch, takes a new one to wait in.
 func (s *Shipper) await(epoch event.Epoch, landed event.Seq, now clock.Now) error {
 	if epoch == 0 || s.j != s.own {
 		return nil
@@ -35,7 +36,10 @@ func (s *Shipper) await(epoch event.Epoch, landed event.Seq, now clock.Now) erro
 	}
 	why := fmt.Errorf("its events with ids may be retries of billed ones that the recovered cell lacks, and wait until epoch %d of %s has landed those or is declared lost",
 		epoch, s.j.State().Host)
-	if s.owner {
+	pinned, err := s.j.HasHole(free)
+	if err != nil {
+		return err
+	} else if s.owner && !pinned {
 		s.awaiting = awaiting{limit: limit{free, why}, until: now.Boot + stallRetry}
 		return nil
 	}

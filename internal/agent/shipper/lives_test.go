@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // The journal had read another's epoch before the recovery, and an image has since given those seqs to other events.
@@ -121,5 +122,36 @@ func TestP8TwoJournalsOfARecoveredCellDoNotWaitForEachOther(t *testing.T) {
 		w.run(5 * time.Second)
 		w.wantAllLanded()
 		w.wantCurrentWatermark()
+	}
+}
+
+// Damage pins a journal's bound, so each would be awaited for ever, and neither would come to its damage.
+func TestP8TwoDamagedJournalsOfARecoveredCellDoNotWaitForEachOther(t *testing.T) {
+	w, m := newWorld(t, 1)
+	other := m.successor(m.fs.Copy())
+	w.run(3 * time.Second)
+	survivor := w.store.survivor()
+	w.run(3 * time.Second)
+	m.goAway()
+	other.goAway()
+	w.store.recover(survivor)
+	w.run(2 * time.Second)
+	var lost []string
+	for i, c := range w.copies {
+		c.give(c.meter(fmt.Sprint("meter ", i)))
+		testkit.Check(t, c.j.CloseSegment())
+		lost = append(lost, c.save(1)...)
+		segment := c.lastSegment()
+		testkit.Check(t, c.j.CloseSegment())
+		c.save(1)
+		c.fs.FlipBit(segment)
+		c.cut = false
+		c.reboot()
+	}
+	w.settleRecovery(false)
+	w.run(5 * time.Second)
+	w.wantAllLanded(lost...)
+	if damaged := w.damagedEpochs(); len(damaged) != 2 {
+		t.Errorf("the watermark is held by %+v", w.store.holders())
 	}
 }
