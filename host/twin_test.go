@@ -52,6 +52,7 @@ func (s *transcript) answer(saved []Saved, refusal error) {
 }
 
 func TestPythonMakesTheSameEvents(t *testing.T) {
+	t.Parallel()
 	var script transcript
 	for seed := range uint64(60) {
 		runWorld(t, seed, &script, (*world).mixedTrouble)

@@ -373,6 +373,7 @@ func describe(events []naive.Event) (text string) {
 func TestATrackerBillsWhatRanThroughAnyTrouble(t *testing.T) { runSeeds(t, (*world).mixedTrouble) }
 
 func runSeeds(t *testing.T, plot func(*world)) {
+	t.Parallel()
 	seeds, _ := strconv.Atoi(os.Getenv("TRACKER_SEEDS"))
 	for seed := range uint64(cmp.Or(seeds, 200)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runWorld(t, seed, nil, plot) })
