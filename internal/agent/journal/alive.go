@@ -80,6 +80,7 @@ func (j *Journal) noteWall(now clock.Now) {
 	}
 	s, at := &j.spells, j.read(now)
 	changed := s.Walls.note(j.opt.BootID, at, j.opt.MaxSkew)
+	s.Walls[len(s.Walls)-1].Floor = j.floor
 	if !at.unchecked && !slices.ContainsFunc(s.List, func(p spell) bool { return p.Shift == nil }) {
 		changed = s.checkWalls(clock.OffsetOf(at.time, now.Boot)) || changed
 	}

@@ -28,6 +28,8 @@ type wall struct {
 	From time.Duration `json:"from"`
 	Seen time.Duration `json:"seen"`
 	To   time.Duration `json:"to"`
+	// Floor is the journal's when it was last seen, or Unset.
+	Floor event.Time `json:"floor,omitzero"`
 }
 
 // right reports whether the wall clock is known to have had the true time.
@@ -110,9 +112,10 @@ func (ws walls) misjudged(i int, present event.Time, skew time.Duration) bool {
 			passed = max(passed, w.Kept.At(w.To))
 		}
 	}
-	w, earliest := &ws[i], passed.Add(-skew)
-	last := w.Offset.At(w.To)
-	return w.Kept.At(w.To) < earliest && earliest <= last && last <= present.Add(skew)
+	w := &ws[i]
+	judged, last := w.Kept.At(w.To), w.Offset.At(w.To)
+	refutes := func(earliest event.Time) bool { return judged < earliest && earliest <= last }
+	return (refutes(passed.Add(-skew)) || refutes(w.Floor.Add(-skew-ceilingLead))) && last <= present.Add(skew)
 }
 
 // showed returns the stretch in which the wall clock last showed t, give or take the skew, or nil. It also
