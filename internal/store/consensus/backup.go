@@ -42,7 +42,8 @@ func (c *Core) Backup() func(b *backup.Checkpoint) {
 // Restore makes cfg.Dir the directory of a survivor, from which Recover can start a new life. The
 // stretches come in order and end at the checkpoint. The log begins after the last gap between them.
 // The state is saved last, so a directory that was left half made is an empty replica's.
-func Restore(cfg Config, b *backup.Checkpoint, stretches iter.Seq2[*backup.Stretch, error]) (err error) {
+// When space is short it calls pack until that returns false, and then gives up the oldest entries.
+func Restore(cfg Config, b *backup.Checkpoint, stretches iter.Seq2[*backup.Stretch, error], pack func(*seglog.Log) (bool, error)) (err error) {
 	restored := state{ID: newID(cfg.Rand), Joined: neverJoined}
 	cp := new(checkpoint)
 	cp.data, err = decodeJSON(b.State, kindCheckpoint, cp)
@@ -65,13 +66,17 @@ func Restore(cfg Config, b *backup.Checkpoint, stretches iter.Seq2[*backup.Stret
 	if err := f.erase(); err != nil {
 		return err
 	}
+	r := &restorer{files: f, of: b, pack: pack}
 	for s, err := range stretches {
 		if err == nil {
-			err = f.appendStretch(s)
+			err = r.appendStretch(s)
 		}
 		if err != nil {
 			return err
 		}
+	}
+	if r.dropped {
+		cfg.Log.Warn("the disk has no room for all of the archive's log, so the cell has only its later part", "from_entry", f.log.FirstIndex())
 	}
 	if f.last() != cp.At {
 		return fmt.Errorf("the log ends at %+v, and the checkpoint is at %+v", f.last(), cp.At)
@@ -121,22 +126,4 @@ func checkUnused(cfg Config) error {
 		err = fmt.Errorf("%s holds a replica's log: recover from that disk, or give an empty directory", cfg.Dir)
 	}
 	return err
-}
-
-func (f *files) appendStretch(s *backup.Stretch) error {
-	if before := (position{s.TermBefore, s.First - 1}); before.Index != f.log.LastIndex() {
-		if err := f.log.Reset(before.Index, before.Term); err != nil {
-			return err
-		}
-	} else if before != f.last() {
-		return fmt.Errorf("the entries from %d on are of another log than those before them", s.First)
-	}
-	entries := make([]seglog.Entry, len(s.Entries))
-	for i, e := range s.Entries {
-		entries[i] = seglog.Entry{Index: s.First + uint64(i), Term: e.Term, Data: e.Data}
-	}
-	if err := f.log.Append(entries); err != nil {
-		return err
-	}
-	return f.log.Sync()
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/format/backup"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
+	"github.com/larchpoint/plimsoll/internal/store/pack"
+	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -20,6 +22,14 @@ func (r *Replica) Backup() (func(*backup.Checkpoint), error) {
 
 // Restore is consensus.Restore on the real disk.
 func Restore(dir string, b *backup.Checkpoint, stretches iter.Seq2[*backup.Stretch, error], log *slog.Logger) error {
-	cfg := consensus.Config{Dir: dir, FS: disk.OS{}, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: log}
-	return consensus.Restore(cfg, b, stretches)
+	return RestoreOn(disk.OS{}, dir, b, stretches, log)
+}
+
+// RestoreOn is Restore on any disk.
+func RestoreOn(fs disk.FS, dir string, b *backup.Checkpoint, stretches iter.Seq2[*backup.Stretch, error], log *slog.Logger) error {
+	cfg := consensus.Config{
+		Dir: dir, FS: fs, Segments: seglog.Options{Unpack: pack.Unpack}, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: log,
+	}
+	var packer pack.Packer
+	return consensus.Restore(cfg, b, stretches, func(l *seglog.Log) (bool, error) { return packer.Step(l, b.Index) })
 }

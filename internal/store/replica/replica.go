@@ -33,9 +33,6 @@ const (
 	soon          = 2 * time.Millisecond
 	handOverLimit = 2 * time.Second
 	repairWait    = 400 * time.Millisecond // how long a read waits for damage to be repaired
-	// A store with a budget has at least this many segments, as space is freed a segment at a time.
-	minSegments     = 16
-	minSegmentBytes = 16 << 10
 	// A segment of backlog is this many times the usual size, which a return fills in under 0.1 s.
 	backlogSegments = 5
 )
@@ -82,10 +79,6 @@ func Open(cfg Config, app consensus.App) (*Replica, error) {
 	// Closing a segment takes several syncs. Replicas do so at different entries, so a majority is never held up.
 	segments.SegmentBytes = seglog.DefaultSegmentBytes*7/8 + rand.Int64N(seglog.DefaultSegmentBytes/4)
 	segments.BacklogSegmentBytes = backlogSegments * segments.SegmentBytes
-	if cfg.MaxBytes > 0 {
-		most := max(cfg.MaxBytes/minSegments, minSegmentBytes)
-		segments.SegmentBytes, segments.BacklogSegmentBytes = min(segments.SegmentBytes, most), min(segments.BacklogSegmentBytes, most)
-	}
 	now := cfg.Clock.Now()
 	core, err := consensus.Open(consensus.Config{
 		Dir: cfg.Dir, Addr: cfg.Addr, WitnessDir: cfg.WitnessDir, BootID: cfg.Clock.BootID(), MaxBytes: cfg.MaxBytes,
@@ -93,6 +86,9 @@ func Open(cfg Config, app consensus.App) (*Replica, error) {
 	}, app, now)
 	if err != nil {
 		return nil, err
+	}
+	if cfg.MaxBytes > 0 {
+		core.Log().Fit(cfg.MaxBytes)
 	}
 	r := &Replica{
 		cfg: cfg, core: core, index: catalog.New(core.Log()), stopped: make(chan struct{}),
@@ -154,6 +150,7 @@ func (r *Replica) loop(ctx context.Context, peers *transport, jobs *sync.WaitGro
 		case <-ticker.C:
 			r.takeQueued(r.inbox) // a heartbeat that has arrived counts before the time that has passed
 			r.core.Tick(r.cfg.Clock.Now())
+			r.fitSegments()
 		case <-poll.C:
 			polling = false
 		case <-stop:
@@ -163,6 +160,13 @@ func (r *Replica) loop(ctx context.Context, peers *transport, jobs *sync.WaitGro
 		}
 		r.takeQueued(r.inbox)
 		r.takeQueued(r.calls)
+	}
+}
+
+// fitSegments follows what the log may take, which changes as other files come and go.
+func (r *Replica) fitSegments() {
+	if v := r.current.Load(); v.Space > 0 { // it is also zero until it has been measured
+		r.Log().Fit(v.Space + v.Status.Bytes)
 	}
 }
 

@@ -90,14 +90,15 @@ type Log struct {
 
 	mu sync.Mutex // never held across I/O
 	manifest
-	bytes    int64
-	reshaped bool       // the manifest on disk is out of date
-	newNames bool       // a segment file was created since the directory was synced
-	closed   []*segment // closed since the last sync
-	dropped  []*segment // their files go once no manifest names them
-	cached   []*segment
-	shelves  []openShelf
-	failure  error
+	mostBytes int64 // of a segment, as Fit has set it; zero for no limit
+	bytes     int64
+	reshaped  bool       // the manifest on disk is out of date
+	newNames  bool       // a segment file was created since the directory was synced
+	closed    []*segment // closed since the last sync
+	dropped   []*segment // their files go once no manifest names them
+	cached    []*segment
+	shelves   []openShelf
+	failure   error
 }
 
 // FirstIndex is the index of the oldest entry, or LastIndex()+1 if there is none.

@@ -1,6 +1,7 @@
 package seglog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -156,10 +157,19 @@ func (l *Log) publish(s *segment, entries []Entry) {
 // limit is the size at which s is closed. Closing takes several syncs, for which appends wait.
 // The caller holds mu.
 func (l *Log) limit(s *segment) int64 {
+	limit := l.segmentBytes
 	if s.isBacklog() {
-		return max(l.segmentBytes, l.backlogBytes)
+		limit = max(limit, l.backlogBytes)
 	}
-	return l.segmentBytes
+	return min(limit, cmp.Or(l.mostBytes, limit))
+}
+
+// Fit keeps segments to a small part of budget from now on, as space is freed a segment at a time.
+func (l *Log) Fit(budget int64) {
+	const minSegments, minSegmentBytes = 16, 16 << 10
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.mostBytes = max(budget/minSegments, minSegmentBytes)
 }
 
 // Reset durably empties the log, so that it continues after an entry with this index and term.
