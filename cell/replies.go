@@ -170,6 +170,7 @@ type Status struct {
 	Leader        string   `json:"leader"`
 	Role          Role     `json:"role"`
 	CellID        uint64   `json:"cell_id,string"`
+	Life          uint64   `json:"life,string,omitzero"` // changes at each recovery; releases before 0.3 give none
 	WindowSeconds int64    `json:"window_seconds"`
 	Replicas      []string `json:"replicas"`
 	Silent        []string `json:"silent,omitempty"` // those of Replicas that it does not hear

@@ -8,9 +8,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/shipper"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
@@ -20,15 +22,36 @@ const (
 	frameTimeout   = 5 * time.Second // of a comparison, and for its connection
 	logAfter       = time.Second     // finding the leader takes a few tries
 	logEvery       = 30 * time.Second
+	watchEvery     = 2 * time.Second // for a recovery, once the journal has left
 )
 
-// ship runs until the journal is closed. Once that has left, it connects only when asked to.
+// ship runs until the journal is closed. Once that has left, it connects only when there is reason to.
 func (p *Producer) ship() {
 	for p.ctx.Err() == nil {
 		p.shipUntilLeft()
+		p.rest()
+	}
+}
+
+// rest waits until it is asked to connect, or the cell has been recovered, which may have undone the leaving.
+func (p *Producer) rest() {
+	for {
 		select {
 		case <-p.askNow:
+			return
 		case <-p.ctx.Done():
+			return
+		case <-time.After(watchEvery):
+		}
+		var id, life uint64
+		var addrs []string
+		p.locked(func() { id, life, addrs = p.shipper.LeftIn() })
+		for _, s := range cellclient.Statuses(p.ctx, p.cfg.Net, id, addrs) {
+			if s.Role == cell.Leader && s.Life != 0 && s.Life != life {
+				p.cfg.Log.Info("the cell has been recovered since the journal left it", "replica", s.Replica)
+				p.locked(p.shipper.AskAgain)
+				return
+			}
 		}
 	}
 }

@@ -57,6 +57,11 @@ func (s *Shipper) Landed(seq event.Seq) (bool, error) {
 	return true, nil
 }
 
+// LeftIn returns the cell and the life that gave the last welcome, and where its replicas may be.
+func (s *Shipper) LeftIn() (cell, life uint64, addrs []string) {
+	return s.roster.Cell(), s.life, s.roster.Addrs()
+}
+
 // AskAgain makes a journal that has left connect once more, to hear how its host's other epochs stand.
 func (s *Shipper) AskAgain() {
 	if s.state == left {

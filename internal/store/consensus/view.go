@@ -32,7 +32,7 @@ type View struct {
 func (c *Core) View() View {
 	id := c.state.Charter.Identity
 	v := View{Identity: id, CellClock: c.cellClock(), Stored: c.applied.Index, Shared: c.shared(), Space: c.space, CommitTime: c.commitTime(), Voters: len(c.roster.Voters), Status: cell.Status{
-		Cell: id.Name, CellID: id.Cell, WindowSeconds: int64(id.Window / time.Second),
+		Cell: id.Name, CellID: id.Cell, Life: id.Life, WindowSeconds: int64(id.Window / time.Second),
 		Replica: c.cfg.Addr, Leader: c.addrOf(c.leader), Role: cell.Follower, Replicas: c.roster.addrs(),
 		Term: c.state.Term, AppliedIndex: c.given().Index, Bytes: c.files.log.Bytes(), Detail: c.obstacle(),
 	}}
