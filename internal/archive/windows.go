@@ -34,14 +34,24 @@ func (t *windowTask) step(ctx context.Context) (err error) {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if cp.Watermark < cp.Published || cp.Watermark == event.Unset {
+	behind := cp.Watermark < cp.Published
+	if behind && cp.Unconfirmed || cp.Watermark == event.Unset {
 		return nil // the cell serves no readers yet
 	}
 	if cp.Life != t.life {
+		if behind { // the cell gives no list of windows yet, which only an archive with none needs
+			if begun, err := t.hasWindows(ctx); !begun {
+				return err
+			}
+		}
 		if err := t.register(ctx); err != nil { // the survivor may not have heard of this reader
 			return err
 		}
-		if t.next, err = t.oldestWindow(ctx, cp.Window); err != nil {
+		var opening cell.Cursor
+		if t.next, opening, err = t.oldestWindow(ctx, cp.Window); err == nil && !behind {
+			t.next, err = t.afterCuts(ctx, t.next, opening)
+		}
+		if err != nil {
 			return err
 		}
 		t.life = cp.Life
@@ -60,16 +70,17 @@ func (t *windowTask) step(ctx context.Context) (err error) {
 	return err
 }
 
-// oldestWindow returns the first window that the retained log seals. A cell's first entries have no
+// oldestWindow returns the first window that the retained log seals, and where that log begins. A cell's first entries have no
 // watermark. They are read one at a time, since a page of many would pass over empty windows.
-func (t *windowTask) oldestWindow(ctx context.Context, window time.Duration) (event.Time, error) {
-	options := reader.StreamOptions{Bare: true, MaxDecoders: 1, GiveUp: cellPatience}
+func (t *windowTask) oldestWindow(ctx context.Context, window time.Duration) (event.Time, cell.Cursor, error) {
+	options := reader.StreamOptions{Follow: true, Bare: true, MaxDecoders: 1, GiveUp: cellPatience}
 	stream := t.Reader.Stream(ctx, options)
 	page, err := stream.Next(ctx)
 	stream.Close()
 	if err != nil {
-		return 0, err
+		return 0, cell.Cursor{}, err
 	}
+	options.Follow = false
 	oldest, opening := page.Watermark, page.Cursor
 	for options.From = page.Cursor; oldest == event.Unset && err == nil; options.From = options.Until {
 		options.Until = options.From
@@ -82,10 +93,12 @@ func (t *windowTask) oldestWindow(ctx context.Context, window time.Duration) (ev
 			return nil
 		})
 	}
-	if err != nil {
-		return 0, err
-	}
-	return t.afterCuts(ctx, oldest.Window(window), opening)
+	return oldest.Window(window), opening, err
+}
+
+func (t *windowTask) hasWindows(ctx context.Context) (bool, error) {
+	found, err := t.Bucket.List(ctx, t.archive.windowsDir())
+	return len(found) > 0, err
 }
 
 // afterCuts has an archive with no window begin after the last one whose events start before the retained
@@ -107,7 +120,7 @@ func (t *windowTask) afterCuts(ctx context.Context, oldest event.Time, opening c
 	if !gap {
 		return oldest, nil
 	}
-	if found, err := t.Bucket.List(ctx, t.archive.windowsDir()); err != nil || len(found) > 0 {
+	if begun, err := t.hasWindows(ctx); err != nil || begun {
 		return oldest, err
 	}
 	t.Log.Warn("passing over windows, as the cell no longer retains them all in full", "from", oldest, "to", after)

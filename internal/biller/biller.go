@@ -93,6 +93,13 @@ type source interface {
 type client struct{ *reader.Client }
 
 func (c client) each(ctx context.Context, options reader.StreamOptions, visit func(*reader.Page) error) error {
+	if options.Follow || options.GiveUp > 0 {
+		return c.stream(ctx, options, visit)
+	}
+	return readToEnd(ctx, c, options, cellPatience, visit)
+}
+
+func (c client) stream(ctx context.Context, options reader.StreamOptions, visit func(*reader.Page) error) error {
 	stream := c.Stream(ctx, options)
 	defer stream.Close()
 	for {

@@ -21,6 +21,7 @@ func (s source) Identity() (feed.Identity, error) {
 	// In this order, so that the verdict is no older than the identity.
 	id := s.server.identity()
 	id.LogCurrent = s.Serving() == nil
+	id.Confirmed = id.LogCurrent && id.Life != 0 && s.server.progress.Load().confirmedLife == id.Life
 	return id, s.server.serving()
 }
 

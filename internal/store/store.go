@@ -69,7 +69,8 @@ type progress struct {
 	watermark          event.Time
 	serving            error // as intake.Core.Serving
 	unconfirmed        bool
-	producers, windows int // in the minimum, and open
+	confirmedLife      uint64 // the life that the log has reached, or zero if that is unconfirmed
+	producers, windows int    // in the minimum, and open
 }
 
 // Run runs a replica until ctx ends or its disk fails.
@@ -176,10 +177,14 @@ func (s *server) routes() http.Handler {
 // applied runs on the loop after each entry.
 func (s *server) applied(_ uint64, e *entry.Entry) {
 	l, _ := s.core.Ledger()
-	s.progress.Store(&progress{
+	p := &progress{
 		watermark: l.Watermark(), serving: s.core.Serving(),
 		unconfirmed: l.Unconfirmed(), producers: len(l.Minimum()), windows: l.OpenWindows(),
-	})
+	}
+	if !p.unconfirmed {
+		p.confirmedLife = l.Life().GetId()
+	}
+	s.progress.Store(p)
 	if e == nil {
 		return
 	}

@@ -90,7 +90,11 @@ func (s *server) servePage(w http.ResponseWriter, r *http.Request) error {
 	if err := cmp.Or(badLimit, badWait, badFilter); err != nil {
 		return err
 	}
-	walk, err := s.openPage(ctx, query.Get("cursor"), query.Get("until"), wanted)
+	src := s.src
+	if wait > 0 || query.Get("until") != "" {
+		src = followed{src}
+	}
+	walk, err := s.openPage(ctx, src, query.Get("cursor"), query.Get("until"), wanted)
 	if err != nil {
 		return err
 	}
@@ -117,7 +121,7 @@ func (s *server) servePage(w http.ResponseWriter, r *http.Request) error {
 
 // openPage returns the walk of a page. A range of times that starts at the oldest retained event is
 // refused unless all of its windows' events are there.
-func (s *server) openPage(ctx context.Context, cursor, until string, wanted entry.Wanted) (*walk, error) {
+func (s *server) openPage(ctx context.Context, src Source, cursor, until string, wanted entry.Wanted) (*walk, error) {
 	var needed cell.Cursor
 	for from, more := wanted.From, cursor == "" && wanted.From != event.Unset; more; {
 		list, err := Windows(ctx, s.src, from, wanted.To, maxListedWindows)
@@ -126,7 +130,7 @@ func (s *server) openPage(ctx context.Context, cursor, until string, wanted entr
 		}
 		needed, from, more = list.FirstCursor(needed), list.Next, list.More(wanted.To)
 	}
-	w, err := newWalk(ctx, s.src, cursor, until)
+	w, err := newWalk(ctx, src, cursor, until)
 	if err != nil {
 		return nil, err
 	}

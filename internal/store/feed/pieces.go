@@ -55,7 +55,7 @@ func (s *server) piece(ctx context.Context, request *wire.ReadRequest, peer link
 	if request.Cursor == "" || request.Until == "" {
 		return nil, cell.Errorf(cell.Invalid, "a piece needs both of its cursors")
 	}
-	w, err := newWalk(ctx, s.src, request.Cursor, request.Until)
+	w, err := newWalk(ctx, followed{s.src}, request.Cursor, request.Until)
 	if err != nil {
 		return nil, err
 	}

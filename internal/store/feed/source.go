@@ -59,6 +59,22 @@ type Identity struct {
 	EarlierLives map[uint64]uint64
 	// LogCurrent says, even beside an error, that the log is current, if not its watermark.
 	LogCurrent bool
+	// Confirmed says, even beside an error, that the log is current and of a life that will not be given up.
+	Confirmed bool
+}
+
+// followed is a Source as a reader sees it who takes no answer for the cell's present state: one that
+// waits for more, or reads up to a cursor, or asks for a window that is sealed. A recovered cell whose
+// watermark is not yet back gives it just what it would give later. Retention waits for such readers, so
+// the watermark may not get back without them.
+type followed struct{ Source }
+
+func (s followed) Identity() (Identity, error) {
+	id, err := s.Source.Identity()
+	if id.Confirmed {
+		return id, nil
+	}
+	return id, err
 }
 
 // compared is a Source as a host sees it when it compares its journal with the log.

@@ -234,6 +234,8 @@ type Stream struct {
 func Open(ctx context.Context, src Source, request *wire.ReadRequest) (*Stream, *wire.ReadFrame, error) {
 	if request.Compare && request.Host != "" {
 		src = compared{src}
+	} else if request.Follow || request.Until != "" {
+		src = followed{src}
 	}
 	w, err := newWalk(ctx, src, request.Cursor, request.Until)
 	if err != nil {

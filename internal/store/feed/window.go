@@ -15,10 +15,18 @@ import (
 // Window returns the manifest of the window that begins at start. It is linearizable.
 // One that is resealed may contradict an earlier answer, so it is refused unless the caller allows that.
 func Window(ctx context.Context, src Source, start event.Time, allowResealed bool) (cell.Manifest, error) {
-	id, err := src.Identity()
-	if err != nil {
-		return cell.Manifest{}, err
+	id, behind := src.Identity()
+	if behind != nil && !id.Confirmed {
+		return cell.Manifest{}, behind
 	}
+	m, err := window(ctx, src, id, start, allowResealed)
+	if err == nil && !m.Sealed && behind != nil { // an earlier life may have sealed it
+		return cell.Manifest{}, behind
+	}
+	return m, err
+}
+
+func window(ctx context.Context, src Source, id Identity, start event.Time, allowResealed bool) (cell.Manifest, error) {
 	if aligned := start.Window(id.Window); aligned != start {
 		return cell.Manifest{}, cell.Errorf(cell.Invalid,
 			"no window starts at %s: windows are %s long, and the one that holds it starts at %s", start, id.Window, aligned)

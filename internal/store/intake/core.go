@@ -262,7 +262,7 @@ func (c *Core) Serving() error {
 	case l.Unconfirmed():
 		return cell.Errorf(cell.Unavailable, "the cell was recovered, and serves no reads until its watermark is back at %v; %s", published, ConfirmAdvice(c.cfg.Replicas()))
 	}
-	return cell.Errorf(cell.Unavailable, "the cell was recovered, and serves no reads until its watermark, now %v, is back at %v", l.Watermark(), published)
+	return cell.Errorf(cell.Unavailable, "the cell was recovered, and serves no reads until its watermark, now %v, is back at %v, except to those who follow its log", l.Watermark(), published)
 }
 
 var errStarting = cell.Errorf(cell.Unavailable, "the cell is starting")
