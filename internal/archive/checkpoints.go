@@ -12,6 +12,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/archive/bucket"
 	"github.com/larchpoint/plimsoll/internal/format/backup"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
 // listEvery is how long the catalog is trusted. Listing a long log takes many requests.
@@ -53,13 +54,18 @@ func (t *checkpointTask) step(ctx context.Context) (err error) {
 }
 
 // save archives a checkpoint, and the log that all readers but one need.
-func (t *checkpointTask) save(ctx context.Context, ignored string) (*backup.Checkpoint, error) {
+func (t *checkpointTask) save(ctx context.Context, ignored string) (_ *backup.Checkpoint, err error) {
 	takenAt := time.Now()
 	query := url.Values{"reader": {ignored}, "retain": {t.Retain.String()}}
 	cp, data, err := fetch(ctx, t.Archiver, "/v1/backup/checkpoint?"+query.Encode(), backup.DecodeCheckpoint)
 	if err != nil {
 		return nil, err
 	}
+	defer func() {
+		if disk.IsFull(err) {
+			err = errors.Join(err, t.makeRoom(ctx, cp))
+		}
+	}()
 	// Another archiver may have deleted what was not needed before.
 	if t.catalog == nil || cp.Life != t.life || cp.Needed < t.needed || time.Since(t.listedAt) > listEvery {
 		if t.catalog, err = t.archive.readCatalog(ctx); err != nil {
@@ -177,6 +183,24 @@ func (t *checkpointTask) prune(ctx context.Context) error {
 		}
 	}
 	for _, name := range expired.stretches {
+		if err := t.Bucket.Delete(ctx, t.archive.logDir()+name.String()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// makeRoom deletes the log that has expired by a checkpoint for which there was no room, since prune goes only by
+// those that are saved. The newest of those keeps what it needs.
+func (t *checkpointTask) makeRoom(ctx context.Context, unsaved *backup.Checkpoint) error {
+	b, err := t.archive.Backup(ctx, func(error) {})
+	if err != nil || b.Life != unsaved.Life {
+		return err
+	}
+	for _, name := range b.stretches {
+		if name.last >= min(unsaved.Retained, b.Needed) {
+			continue
+		}
 		if err := t.Bucket.Delete(ctx, t.archive.logDir()+name.String()); err != nil {
 			return err
 		}
