@@ -1,9 +1,11 @@
 package link
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"net"
@@ -99,8 +101,13 @@ func (r *reviewer) review() {
 	r.mu.Lock()
 	open := maps.Clone(r.open)
 	r.mu.Unlock()
+	own := r.checkOwn(config)
 	for conn, admitted := range open {
-		if err := admitted.verify(config, r.dates); err != nil {
+		err := admitted.verify(config, r.dates)
+		if !admitted.inbound {
+			err = cmp.Or(err, own)
+		}
+		if err != nil {
 			_ = conn.Close() // it may have closed already
 			slog.Warn("closing a connection whose certificate is no longer valid", "peer", PeerOfCertificate(admitted.chain[0]).String(), "error", err)
 			if admitted.inbound {
@@ -110,6 +117,19 @@ func (r *reviewer) review() {
 	}
 	r.change(func() { r.ticking = false })
 	r.keys.revoked.save() // last, so that a slow disk delays no review
+}
+
+// checkOwn fails if this is a replica whose certificate has expired. Its peers may have admitted it under an
+// earlier one that lasts longer, and it would go on leading though no host or reader could connect.
+func (r *reviewer) checkOwn(config *tls.Config) error {
+	chain := ownChain(config)
+	if !PeerOfCertificate(chain[0]).Is(Replica) || !time.Now().After(firstEnd(chain)) {
+		return nil
+	}
+	if _, err := r.dates.verify(chain, config.RootCAs, x509.ExtKeyUsageClientAuth); err != nil {
+		return fmt.Errorf("this replica's own: %w", err)
+	}
+	return nil
 }
 
 type admission struct {
