@@ -111,6 +111,8 @@ func (c *closing) take(j job) error {
 	var commit core.Commit
 	var err error
 	began := time.Now()
+	c.writer.beginBilling()
+	defer c.writer.endBilling()
 	switch {
 	case j.sealed != nil:
 		commit, err = c.closer.Close(j.sealed)

@@ -14,16 +14,20 @@ type pageStore struct {
 	ctx context.Context
 	// Put fills the writer's queue up to so many bytes, then the spool up to so many, and then waits.
 	inMemory, inSpool int
+	onAnswer          func()
 }
 
 // forBook returns the store of the closing stage. A backlog makes history faster than a database
 // takes it, and no bill needs that written, so the spool lets windows close meanwhile.
 func (w *writer) forBook() history.Store {
-	return pageStore{w, w.ctx, w.stagedBytes(), spoolPerMemory * int(w.Memory)}
+	return pageStore{w, w.ctx, w.stagedBytes(), spoolPerMemory * int(w.Memory), w.noteAnswer}
 }
 
-// forMerges returns a store that leaves most of the writer's queue to the closing stage.
-func (w *writer) forMerges() history.Store { return pageStore{w, w.merges, bytesPerWrite, 0} }
+// forMerges returns a store that leaves most of the writer's queue to the closing stage. Its reads
+// do not show that billing goes on.
+func (w *writer) forMerges() history.Store {
+	return pageStore{w, w.merges, bytesPerWrite, 0, func() {}}
+}
 
 func (s pageStore) Put(pages []history.Page) error {
 	for _, page := range pages {
@@ -62,5 +66,6 @@ func (s pageStore) read(files []int64, request func(history.Store) ([]history.Pa
 	if err := s.update(s.ctx, func() bool { return !slices.ContainsFunc(s.staged, wanted) }, nil); err != nil {
 		return nil, err
 	}
+	defer s.onAnswer()
 	return query(s.ctx, s.biller, func(ctx context.Context) ([]history.Page, error) { return request(s.db.Pages(ctx)) })
 }

@@ -165,11 +165,17 @@ func (b *biller) coreConfig(ctx context.Context, w *writer) core.Config {
 			Window: b.window, MaxBytes: b.bookBytes(), MaxDormant: b.maxDormant(), Scratch: b.scratch,
 			Pages: w.forBook(), Spread: spread.Tasks, Workers: runtime.GOMAXPROCS(0),
 			Reread: func(cell int, since event.Time, filter billing.Filter, visit func(billing.Batch) bool) error {
-				return b.reread(ctx, cell, since, filter, visit, w.signsOfLife())
+				if filter.Before != event.Unset {
+					if err := w.awaitSilence(ctx); err != nil {
+						return err
+					}
+				}
+				return b.reread(ctx, cell, since, filter, visit, w.noteAnswer)
 			},
 			Posted: w.posted,
 		},
 		Billed: func(from, to event.Time) ([]core.Billed, error) {
+			defer w.noteAnswer()
 			return query(ctx, b, func(ctx context.Context) ([]core.Billed, error) { return b.db.Billed(ctx, from, to) })
 		},
 		OnDispute: func(u billing.Unresolved) {

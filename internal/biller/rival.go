@@ -13,9 +13,9 @@ import (
 // taken over it merges and sweeps nothing, and its pages and checkpoints wait for the other to fall silent.
 // That wait doubles for as long as taking over has led to nothing, so it ends up longer than any backlog.
 //
-// A second reading of a cell can outlast many such waits, and none of it can be saved. So the biller that
-// leads does not fall silent in one: it commits a sign of life for as long as pages arrive. One whose
-// reading hangs gives no sign, and is replaced.
+// Billing one slice can outlast many such waits, if it reads a cell again or asks much of a distant database,
+// and none of that can be saved. So the biller that leads does not fall silent in one: it commits a sign of
+// life for as long as answers arrive. One whose reading hangs gives no sign, and is replaced.
 
 // deference is that wait, at first.
 const deference = 5 * time.Second
@@ -50,22 +50,40 @@ func (r *rivalry) deferenceFor(session *billdb.Session, first time.Duration) tim
 	return first << r.doublings
 }
 
-// signsOfLife returns what one second reading calls for each of its pages.
-func (w *writer) signsOfLife() func() {
+// beginBilling and endBilling enclose the billing of a slice or a part. One that is soon over gives no sign.
+func (w *writer) beginBilling() { w.silentSince.Store(new(time.Now())) }
+func (w *writer) endBilling()   { w.silentSince.Store(nil) }
+
+// noteAnswer is called for each answer that the book gets from a cell or the database.
+func (w *writer) noteAnswer() {
 	const perDeference = 4
-	last := time.Now()
-	return func() {
-		if time.Since(last) >= w.deference/perDeference && w.leads.Load() {
-			last = time.Now()
-			_ = w.update(w.ctx, nil, func() { w.signOwed = true })
-		}
+	since := w.silentSince.Load()
+	if since != nil && time.Since(*since) >= w.deference/perDeference && w.leads.Load() && w.silentSince.CompareAndSwap(since, new(time.Now())) {
+		_ = w.update(w.ctx, nil, func() { w.signOwed = true })
 	}
 }
 
-func (w *writer) giveSign(ctx context.Context) error {
-	if err := w.ask(ctx, w.session.Touch); err != nil {
+// awaitSilence keeps a biller that does not lead from reading a whole cell again in vain. Its pass ends
+// instead, if the other commits during the wait.
+func (w *writer) awaitSilence(ctx context.Context) error {
+	if w.leads.Load() {
+		return nil
+	}
+	if err := w.update(ctx, func() bool { return !w.deferring }, func() { w.signOwed = true }); err != nil {
 		return err
 	}
-	w.wrote = true
+	return w.update(ctx, func() bool { return !w.signOwed }, nil)
+}
+
+// exchangeSign gives a sign of life if the biller leads, and otherwise looks for the other's.
+func (w *writer) exchangeSign(ctx context.Context) error {
+	leads, request := w.leads.Load(), w.session.Verify
+	if leads {
+		request = w.session.Touch
+	}
+	if err := w.ask(ctx, request); err != nil {
+		return err
+	}
+	w.wrote = w.wrote || leads
 	return w.update(ctx, nil, func() { w.signOwed = false })
 }

@@ -35,6 +35,8 @@ type writer struct {
 	numberedAt time.Time   // see numbers.go
 	leads      atomic.Bool // it has not been overtaken, or has taken over since; see rival.go
 	baseLags   atomic.Bool // the base checkpoint is before the end of the last closed window
+	// silentSince is when the billing of a slice began, or last gave a sign of life. It is nil between slices.
+	silentSince atomic.Pointer[time.Time]
 
 	mu         sync.Mutex
 	changed    chan struct{}  // closed and replaced at each change of what follows
@@ -114,6 +116,7 @@ func (w *writer) posted(tenant string, from, to event.Time, visit func(billing.R
 		return err
 	}
 	posted, err := query(w.ctx, w.biller, func(ctx context.Context) ([]billdb.Adjustment, error) { return w.db.Posted(ctx, tenant, from, to) })
+	w.noteAnswer()
 	for _, p := range posted {
 		visit(p.Row, p.For)
 	}
@@ -185,7 +188,7 @@ func (w *writer) run() error {
 		case finishing:
 			return nil
 		case signOwed:
-			err = w.giveSign(w.ctx)
+			err = w.exchangeSign(w.ctx)
 		case hasDrafts:
 			err = w.writeDrafts(drafts)
 		default:
