@@ -62,8 +62,26 @@ func (w *writer) toName(committed int) []*core.Window {
 	return w.unnamed[:slices.Index(w.unnamed, w.windows[committed])]
 }
 
-// name asks all the cells at once for the names of some windows' events.
-func (w *writer) name(windows []*core.Window) ([]billdb.Named, error) {
+// heldWindow is the first window of a commit that waits for a cell. Those before it need not.
+type heldWindow struct{ index int }
+
+func (heldWindow) Error() string { return "a window waits for the names of its events" }
+
+// addNames gives a transaction the names of some windows, and returns those. It leaves for the next
+// transaction any later windows that wait for a cell.
+func (w *writer) addNames(write *billdb.Write, windows []*core.Window) (_ []*core.Window, err error) {
+	for {
+		write.Names, err = w.name(windows, write.Windows)
+		held, isHeld := errors.AsType[heldWindow](err)
+		if !isHeld {
+			return windows, err
+		}
+		windows, write.Windows = windows[:slices.Index(windows, write.Windows[held.index])], write.Windows[:held.index]
+	}
+}
+
+// name asks all the cells at once for the names of some windows' events, for a commit that closes some of them.
+func (w *writer) name(windows, closing []*core.Window) ([]billdb.Named, error) {
 	names := make([][]billdb.Named, len(w.sources))
 	group, ctx := errgroup.WithContext(w.ctx)
 	for slot := range names {
@@ -74,7 +92,7 @@ func (w *writer) name(windows []*core.Window) ([]billdb.Named, error) {
 			}
 		}
 		group.Go(func() (err error) {
-			names[slot], err = w.nameEvents(ctx, slot, queue)
+			names[slot], err = w.nameEvents(ctx, slot, queue, closing)
 			return err
 		})
 	}
@@ -82,8 +100,9 @@ func (w *writer) name(windows []*core.Window) ([]billdb.Named, error) {
 	return slices.Concat(names...), err
 }
 
-// nameEvents waits for a cell that is away. It goes on without one that can never answer, such as one of release 0.1.
-func (b *biller) nameEvents(ctx context.Context, slot int, queue []unnamed) (all []billdb.Named, err error) {
+// nameEvents waits for a cell that is away, unless the first that are closing can do without it. It goes
+// on without one that can never answer, such as one of release 0.1.
+func (b *biller) nameEvents(ctx context.Context, slot int, queue []unnamed, closing []*core.Window) (all []billdb.Named, err error) {
 	for len(queue) > 0 {
 		windows := consecutive(queue)
 		first, to, name := windows[0], windows[len(windows)-1].end, b.pin.Cells[slot].Name
@@ -98,7 +117,11 @@ func (b *biller) nameEvents(ctx context.Context, slot int, queue []unnamed) (all
 		case code == cell.CursorDiverged: // its record has been given, so no more may close from that life
 			return nil, fmt.Errorf("%w: %s: %w", errReread, name, err)
 		case code == cell.Unavailable || code == cell.Forbidden || errors.Is(err, context.DeadlineExceeded):
-			b.Log.Warn("a window waits for the names of its events", "cell", name, "window", first.start, "error", err)
+			waits := windows[max(0, slices.IndexFunc(windows, func(u unnamed) bool { return len(u.seqs) > 0 }))].start
+			if i := slices.IndexFunc(closing, func(w *core.Window) bool { return w.Start == waits }); i > 0 {
+				return nil, heldWindow{i}
+			}
+			b.Log.Warn("a window waits for the names of its events", "cell", name, "window", waits, "error", err)
 			clock.Sleep(ctx, namesPause)
 			continue
 		default:

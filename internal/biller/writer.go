@@ -260,7 +260,7 @@ func (w *writer) gather(write *billdb.Write, staged []stagedWrite) (bytes int, e
 func (w *writer) write(write *billdb.Write, unnamed []*core.Window, staged []stagedWrite) error {
 	bytes, err := w.gather(write, staged)
 	if err == nil {
-		write.Names, err = w.name(unnamed)
+		unnamed, err = w.addNames(write, unnamed)
 	}
 	if err != nil {
 		return err
