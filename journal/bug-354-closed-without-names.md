@@ -42,6 +42,6 @@
 
 The median close is later in all nine pairs, by 4 to 16 ms. The slowest closes overlap. In a failover the slowest close follows the watermark's longest stop within 70 ms, so the second that the wait once added did not return with 333 hosts. 4,000 hosts were not run.
 
-With local ids the replicas take about half as much CPU and memory again, and have lost their saving against shipped ids in so short a run. [The hashes](bug-267-coarse-event-with-no-meter.md) are the likely cause. The bytes of a 10 s run say nothing of them: the release's figure is the same for every seed, so it is probably the room of an open segment.
+With local ids the replicas take about half as much CPU and memory again. [The hashes](bug-267-coarse-event-with-no-meter.md) are the likely cause. The bytes of a 10 s run say nothing of them: the release's figure is the same for every seed, so it is probably the room of an open segment.
 
 These compare whole releases, so no figure isolates one fix. Nothing was profiled or tuned.
