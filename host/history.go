@@ -212,8 +212,8 @@ func joinBoots(list Running, history []*task, present event.Time) (earlier, up e
 		last = max(last, s.Ended)
 	}
 	for _, t := range history {
-		if f := t.replay; f.BeforeBoot && !f.Known && !f.TooOld {
-			last = max(last, f.Time)
+		if f := t.replay; f.BeforeBoot && !f.TooOld {
+			last = max(last, min(f.Time, cmp.Or(f.MovedTo, f.Time)))
 		} else if !f.BeforeBoot {
 			first = min(first, f.Time)
 		}

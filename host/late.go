@@ -37,6 +37,9 @@ func (l *lifecycles) told(questions int, found []Found, asked event.Time) {
 		l.rebase(f, asked)
 		if at := l.steadyOf(f.Time, f.BeforeBoot); f.Time.Sub(t.at).Abs() > clockSlack || l.past.unchecked {
 			t.located = min(at, l.clock.now)
+			if first := l.clock.eras[0]; l.clock.joined() && at == first.until {
+				t.beyond = max(f.Time-first.offset-at, 0)
+			}
 		}
 		if !f.Known {
 			l.takeLater(s, f)
@@ -121,19 +124,9 @@ func (l *lifecycles) crossOutage(s *tracked, limit int) []step {
 		return steps
 	}
 	stop := l.gone(s, max(r.last, o.down))
+	if s.proven > r.last {
+		stop = l.ownBeforeBoot(s, event.Reap, s.proven, "gone", func() {})
+	}
 	stop.done = func(Saved, error) { r.ended = true }
 	return []step{stop}
-}
-
-// beforeStop returns what must be saved before a stop that may have come late.
-func (l *lifecycles) beforeStop(s *tracked, stop event.Time, limit int) []step {
-	if steps := l.voids(s, stop, limit); len(steps) > 0 {
-		return steps
-	}
-	// It outlived the journal's last sign of life, at which a tracker has ended it.
-	o, from := l.past.outage, max(l.past.outage.down, s.since)
-	if o.down > unknownDown && o.covers(stop) && from < stop && stop < s.woken && s.resumed != stop && from > l.clock.now.Add(-l.past.reach) {
-		return []step{l.own(s, event.Wake, from, string(Wake), s.size, func() { s.resumed = stop })}
-	}
-	return nil
 }

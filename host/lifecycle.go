@@ -38,6 +38,7 @@ type task struct {
 	Change
 	at       event.Time // as it was given
 	located  event.Time // when it happened, if only the journal knows the clock that dated it
+	beyond   event.Time // by how much it was after that, if the earlier boot's era has no room for it
 	asks     bool       // it has yet to be looked up
 	known    bool       // a lookup has found it saved
 	replies  []reply    // for a take: what Alive has said since it was queued
@@ -68,7 +69,9 @@ type tracked struct {
 	listed        event.Time    // the time that the journal's list gave it
 	lease         time.Duration // the longest of the earlier trackers' events that a lookup gave
 	woken         event.Time    // no wake that a tracker made by itself is later
-	resumed       event.Time    // a stop within an outage, up to which it has been woken again
+	resumed       event.Time    // how far it has been woken and renewed for the change that waits; see outlived
+	proven        event.Time    // the latest such change
+	overrun       string        // its id, until its lease has been taken back
 	kept          event.Time    // until then, though it has stopped, as a take may come that its renews overtook too
 	waits         event.Time    // in a crowd, the time of the next thing that it has to save, if that is known
 	ready, unsure bool
@@ -286,6 +289,9 @@ func (l *lifecycles) next(s *tracked, limit int) []step {
 	if s.run != nil {
 		s.run.hear()
 	}
+	if s.overrun != "" {
+		return []step{l.endOverrun(s)}
+	}
 	if s.unvoided != 0 {
 		if steps := l.voids(s, s.unvoided, limit); len(steps) > 0 {
 			return steps
@@ -363,10 +369,8 @@ func (l *lifecycles) leadUp(s *tracked, t *task, limit int) []step {
 	if r.returning() && r.back <= at && (!t.Step.takes() || at > r.back.Add(l.lease)) { // it was the same run that came back
 		return l.renewsHeard(s, limit)
 	}
-	if t.Step.stops() {
-		if steps := l.beforeStop(s, at, limit); len(steps) > 0 {
-			return steps
-		}
+	if steps := l.beforeLate(s, t, at, limit); len(steps) > 0 {
+		return steps
 	}
 	again := t.Step.takes() && r.lapse != 0 && at > r.lapse && (r.dead != 0 || at <= r.back.Add(l.lease))
 	if again || t.Step == Start { // the name is used again, and nobody said when it stopped
@@ -466,6 +470,7 @@ func (l *lifecycles) apply(s *tracked, t *task, at event.Time) {
 	if at > l.clock.now.Add(maxPrompt) { // the journal does not let it keep such a time
 		at = l.clock.now
 	}
+	l.noteOutlived(s, t, at)
 	if s.since = at; t.Step.sizes() && (t.Size != s.size || s.voided != 0 || s.run == nil) {
 		s.size, s.stale, s.voided = t.Size, at, 0
 	}

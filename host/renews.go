@@ -31,6 +31,10 @@ func (l *lifecycles) renew(s *tracked, at event.Time) step {
 // own makes an event for which no change was given.
 func (l *lifecycles) own(s *tracked, kind event.Type, at event.Time, reason string, size Size, then func()) step {
 	dated, by := l.clock.date(at)
+	return l.ownDated(s, kind, at, dated, by, reason, size, then)
+}
+
+func (l *lifecycles) ownDated(s *tracked, kind event.Type, at, dated event.Time, by basis, reason string, size Size, then func()) step {
 	// A clock that has stepped back gives some times again, so the id says which clock it was.
 	if by != (basis{byJournal: true}) {
 		reason += l.past.clock.String()
@@ -80,7 +84,7 @@ func (l *lifecycles) repairs(s *tracked, limit int) (steps []step) {
 		return nil
 	}
 	for _, at := range s.sized.after(s.stale, limit) {
-		reason := fmt.Sprint("resized ", s.size.VCPUMilli, " ", s.size.MemoryMiB, " ", int64(l.clock.now), " ", int64(s.since))
+		reason := fmt.Sprint("resized ", s.size.VCPUMilli, " ", s.size.MemoryMiB, " ", int64(l.clock.now), " ", int64(s.since), s.provenMark())
 		steps = append(steps, l.own(s, event.Renew, at, reason, s.size, func() { l.repaired(s, at) }))
 	}
 	if len(steps) == 0 {
@@ -106,8 +110,9 @@ func (l *lifecycles) voids(s *tracked, stop event.Time, limit int) (steps []step
 	if len(times) < 2 && s.voided <= stop && s.woken <= stop {
 		return nil
 	}
+	dated, _ := l.clock.date(stop) // two trackers can give different stops one steady time
 	for _, at := range times[:min(len(times), limit)] {
-		void := l.own(s, event.Renew, at, fmt.Sprint("void ", int64(stop)), s.size, func() { s.voided = at })
+		void := l.own(s, event.Renew, at, fmt.Sprint("void ", int64(dated), s.provenMark()), s.size, func() { s.voided = at })
 		void.event.Values = terms(s.size, 0)
 		steps = append(steps, void)
 	}

@@ -98,7 +98,9 @@ func (l *lifecycles) replayed(s *tracked, t *task, saved Saved, err error) {
 		return
 	}
 	if s.run == nil {
-		l.beginAt(u, at)
+		if l.beginAt(u, at); s.woken > at && !u.outage.covers(s.woken) { // an earlier tracker has taken it across, and its repairs will show that
+			u.outage = outage{}
+		}
 	}
 	u.listed = u.listed && !t.Step.stops()
 	if l.apply(s, t, at); otherLease && s.run != nil {
@@ -211,10 +213,10 @@ func (l *lifecycles) closeGap(s *tracked, t *task, limit int) []step {
 		}
 		return []step{l.gone(s, r.last)}
 	}
-	if steps := l.renews(s, at, limit); len(steps) > 0 || !t.Step.stops() {
+	if steps := l.renews(s, at, limit); len(steps) > 0 {
 		return steps
 	}
-	return l.beforeStop(s, t.replay.when, limit)
+	return l.beforeLate(s, t, t.replay.when, limit)
 }
 
 // endAtOutage ends a run when its machine went down.

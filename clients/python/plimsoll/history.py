@@ -82,7 +82,7 @@ def _join_boots(listing: Listing, found: Sequence[Found], present: int) -> tuple
     """For a clock that has not been checked since the boot, so that nothing says how long the machine was down. Returns an
     offset for the times from before the boot which puts them all just before it, and the boot's steady time."""
     before = [steady(listing["down"]), *(steady(listed.get("ended")) for listed in listing["sandboxes"])]
-    before += (f.time for f in found if f.before_boot and not f.known and not f.too_old)
+    before += (min(f.time, f.moved_to or f.time) for f in found if f.before_boot and not f.too_old)
     up = min([steady(listing.get("up")), *(f.time for f in found if not f.before_boot)]) - present
     return max(before) - (up - SECOND), up
 

@@ -21,7 +21,10 @@ def take_answer(renewer: Renewer, sandbox: Tracked, found: Found, asked: int) ->
     task.known = found.known
     _rebase(clock, found, asked)
     if abs(found.time - task.at) > CLOCK_SLACK or renewer.past.unchecked:
-        task.located = min(steady_of(clock, found.time, found.before_boot), clock.now)
+        at, first = steady_of(clock, found.time, found.before_boot), clock.eras[0]
+        task.located = min(at, clock.now)
+        if len(clock.eras) > 1 and at == first.until:
+            task.beyond = max(found.time - first.offset - at, 0)
     if not found.known:
         take_later(clock, sandbox, found)
 

@@ -164,6 +164,8 @@ class Lifecycles:
             return []
         if sandbox.run:
             sandbox.run.hear()
+        if sandbox.overrun:
+            return [self._renewer.end_overrun(sandbox)]
         if sandbox.unvoided and (voids := self._renewer.voids(sandbox, sandbox.unvoided, limit)):
             return voids
         sandbox.unvoided = 0
@@ -211,7 +213,7 @@ class Lifecycles:
         at = min(self._locate(sandbox, task)[0], self.clock.now)
         if run.returning and run.back <= at and (not task.change.takes or at > run.back + self._lease):  # it was the same run that came back
             return self._renews_heard(sandbox, run, limit)
-        if task.change.stops and (steps := self._renewer.before_stop(sandbox, at, limit)):
+        if steps := self._renewer.before_late(sandbox, task, at, limit):
             return steps
         again = task.change.takes and 0 < run.lapse < at and (run.dead or at <= run.back + self._lease)
         if again or task.change.step == "start":  # the name is used again, and nobody said when it stopped

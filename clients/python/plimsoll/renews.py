@@ -39,7 +39,15 @@ class Renewer:
 
     def own(self, sandbox: Tracked, kind: str, at: int, reason: str, size: Size, then: Callable[[], None]) -> Planned:
         """An event for which no change was given."""
-        dated, basis = self.clock.date(at)
+        return self._own_dated(sandbox, kind, at, self.clock.date(at), reason, size, then)
+
+    def _own_before_boot(self, sandbox: Tracked, kind: str, at: int, reason: str, then: Callable[[], None]) -> Planned:
+        """The same, by the clock that dated the start of the outage, even past the room that its era has."""
+        down, basis = self.clock.date(self.past.outage.down)
+        return self._own_dated(sandbox, kind, at, (down + at - self.past.outage.down, basis), reason, sandbox.size, then)
+
+    def _own_dated(self, sandbox: Tracked, kind: str, at: int, date: tuple[int, Basis], reason: str, size: Size, then: Callable[[], None]) -> Planned:
+        dated, basis = date
         # A clock that has stepped back gives some times again, so the id says which clock it was.
         if basis != Basis(by_journal=True):
             reason += self.past.clock
@@ -76,6 +84,7 @@ class Renewer:
         change = task.change
         if at > self.clock.now + MAX_PROMPT:  # the journal does not let it keep such a time
             at = self.clock.now
+        self._note_outlived(sandbox, task, at)
         sandbox.since = at
         if change.sizes and (change.size != sandbox.size or sandbox.voided or not sandbox.run):
             sandbox.size, sandbox.stale, sandbox.voided = Size(*change.size), at, 0
@@ -110,7 +119,8 @@ class Renewer:
             if sandbox.run and at > sandbox.run.last:  # its renews go on from there, in step with those that were repaired
                 sandbox.run.last, sandbox.run.step = at, self._interval
 
-        return self.own(sandbox, "renew", at, f"resized {sandbox.size[0]} {sandbox.size[1]} {self.clock.now} {sandbox.since}", sandbox.size, then)
+        reason = f"resized {sandbox.size[0]} {sandbox.size[1]} {self.clock.now} {sandbox.since}{_proven_mark(sandbox)}"
+        return self.own(sandbox, "renew", at, reason, sandbox.size, then)
 
     def voids(self, sandbox: Tracked, stop: int, limit: int) -> list[Planned]:
         """Says again, with no lease, each event that has overtaken a stop, or else the time between them would be charged.
@@ -120,23 +130,54 @@ class Renewer:
         times = sandbox.sized_after(max(stop, sandbox.voided), limit + 1)
         return [self._void(sandbox, at, stop) for at in times[:limit]] if len(times) > 1 or max(sandbox.voided, sandbox.woken) > stop else []
 
-    def before_stop(self, sandbox: Tracked, stop: int, limit: int) -> list[Planned]:
-        """What must be saved before a stop that may have come late."""
-        def then() -> None:
-            sandbox.resumed = stop
+    def _outlived(self, sandbox: Tracked, task: Task, at: int) -> bool:
+        """Whether a change at that time is from after the reap that the last outage has brought, or is about to."""
+        outage = self.past.outage
+        uncrossed = task.beyond > 0 and (not sandbox.run or outage.covers(sandbox.run.last))
+        return UNKNOWN_DOWN < outage.down < at and outage.covers(at) and (at < sandbox.woken or uncrossed)
 
-        if voids := self.voids(sandbox, stop, limit):
+    def before_late(self, sandbox: Tracked, task: Task, at: int, limit: int) -> list[Planned]:
+        """What must be saved before a change that may have come late. If it shows that a run outlived the journal's last sign
+        of life, at which a tracker has ended it, the run is woken there and renewed up to the change."""
+        if task.change.stops and (voids := self.voids(sandbox, at, limit)):
             return voids
-        # It outlived the journal's last sign of life, at which a tracker has ended it.
-        outage, start = self.past.outage, max(self.past.outage.down, sandbox.since)
-        within = outage.down > UNKNOWN_DOWN and outage.covers(stop) and self.clock.now - self.past.reach < start < stop < sandbox.woken
-        return [self.own(sandbox, "wake", start, "wake", sandbox.size, then)] if within and sandbox.resumed != stop else []
+        start, end = max(self.past.outage.down, sandbox.since, sandbox.proven), at + task.beyond
+        if task.change.takes or not self._outlived(sandbox, task, at) or not self.clock.now - self.past.reach < start < end:
+            return []
+        if sandbox.resumed < start:
+            return [self._resume(sandbox, "wake", start, "outlived")]
+        return [self._resume(sandbox, "renew", time, "renew") for time in range(sandbox.resumed + self._interval, end, self._interval)[:limit]]
+
+    def _resume(self, sandbox: Tracked, kind: str, at: int, reason: str) -> Planned:
+        def then() -> None:
+            sandbox.resumed = at
+
+        return self._own_before_boot(sandbox, kind, at, reason, then)
+
+    def _note_outlived(self, sandbox: Tracked, task: Task, at: int) -> None:
+        """Takes a change that is news to the journal, before it is applied."""
+        sandbox.resumed = 0
+        if not self._outlived(sandbox, task, at) or at + task.beyond < sandbox.proven or at < sandbox.since and self.past.outage.covers(sandbox.since):
+            return
+        sandbox.proven = at + task.beyond
+        if not task.change.stops:
+            sandbox.overrun = task.id
+
+    def end_overrun(self, sandbox: Tracked) -> Planned:
+        """Takes back the lease of such a change, which would run into the outage. A reap would take the sandbox off the journal's list."""
+        def then() -> None:
+            sandbox.overrun = ""
+
+        void = self._own_before_boot(sandbox, "renew", sandbox.proven, f"void {sandbox.overrun}", then)
+        void.event["values"] = terms(sandbox.size, 0)
+        return void
 
     def _void(self, sandbox: Tracked, at: int, stop: int) -> Planned:
         def then() -> None:
             sandbox.voided = at
 
-        void = self.own(sandbox, "renew", at, f"void {stop}", sandbox.size, then)
+        dated, _ = self.clock.date(stop)  # two trackers can give different stops one steady time
+        void = self.own(sandbox, "renew", at, f"void {dated}{_proven_mark(sandbox)}", sandbox.size, then)
         void.event["values"] = terms(sandbox.size, 0)
         return void
 
@@ -176,7 +217,11 @@ class Renewer:
             return [self.wake(sandbox, at, sandbox.size, woken)]
         if following and outage.covers(following):
             return []
-        return self.renews(sandbox, run, outage.down, limit) or [self.gone(sandbox, max(run.last, outage.down))._replace(done=ended)]
+        if renews := self.renews(sandbox, run, outage.down, limit):
+            return renews
+        if sandbox.proven > run.last:
+            return [self._own_before_boot(sandbox, "reap", sandbox.proven, "gone", lambda: None)._replace(done=ended)]
+        return [self.gone(sandbox, max(run.last, outage.down))._replace(done=ended)]
 
     def old_stop(self, sandbox: Tracked, at: int) -> Planned:
         """Ends a run at a time that an append would refuse."""
@@ -189,3 +234,8 @@ class Renewer:
         # If the two clocks differ, an early stop would cost more than a late one, which the lease bounds.
         stop.event["time"] = from_micros(max(self.clock.date(at)[0], at + self.past.offset)).isoformat()
         return stop._replace(basis=Basis(by_journal=True))
+
+
+def _proven_mark(sandbox: Tracked) -> str:
+    """Tells apart the ids of what is saved for changes that have one steady time, as their era has no room for them."""
+    return f" {sandbox.proven}" if sandbox.proven else ""

@@ -30,6 +30,7 @@ class Task:
     known: bool = False  # a lookup has found it saved
     replies: list[Reply] = field(default_factory=list)  # for a take: what alive has said since it was queued
     located: int = 0  # when it happened, if only the journal knows the clock that dated it
+    beyond: int = 0  # by how much it was after that, if the earlier boot's era has no room for it
     exact: bool = False  # the id covers its amounts
     repeat: bool = False  # this tracker was given it before
     unheeded: bool = False  # its caller has stopped waiting, and will not hear of a refusal

@@ -145,7 +145,9 @@ class Tracked:
     listed: int = 0  # the time that the journal's list gave it
     lease: int = 0  # the longest of the earlier trackers' events that a lookup gave
     woken: int = 0  # no wake that a tracker made by itself is later
-    resumed: int = 0  # a stop within an outage, up to which it has been woken again
+    resumed: int = 0  # how far it has been woken and renewed for the change that waits; see Renewer.before_late
+    proven: int = 0  # the latest such change
+    overrun: str = ""  # its id, until its lease has been taken back
     kept: int = 0  # until then, though it has stopped, as a take may come that its renews overtook too
     waits: int = 0  # in a crowd, the time of the next thing that it has to save, if that is known
     ready: bool = False

@@ -77,6 +77,8 @@ class Replay:
             return
         if not sandbox.run:
             self._begin_at(at)
+            if sandbox.woken > at and not up.outage.covers(sandbox.woken):  # an earlier tracker has taken it across, and its repairs will show that
+                up.outage = Outage()
         up.listed = up.listed and not task.change.stops
         self._renewer.apply(sandbox, task, at)
         if other_lease and sandbox.run:
@@ -159,9 +161,7 @@ class Replay:
             if up.listed and 0 < up.outage.down < at:  # an image's journal can correct a stop of that time
                 return self._end_at_outage(run, limit)
             return [self._renewer.gone(sandbox, run.last)]
-        if (renews := self._renewer.renews(sandbox, run, at, limit)) or not change.stops:
-            return renews
-        return self._renewer.before_stop(sandbox, task.when, limit)
+        return self._renewer.renews(sandbox, run, at, limit) or self._renewer.before_late(sandbox, task, task.when, limit)
 
     def _end_at_outage(self, run: Run, limit: int) -> list[Planned]:
         sandbox, up = self._sandbox, self._up

@@ -139,7 +139,11 @@ func (j *Journal) foundTimeOf(r *record, t event.Time, at reading) foundTime {
 		return foundTime{t, rebooted}
 	}
 	d := dating{callerClock: by, given: t}
-	return foundTime{j.byPresentClock(d, at), rebooted && !j.spells.ofThisBoot(d, at)}
+	present := j.byPresentClock(d, at)
+	if rebooted && (by.Doubt == readElsewhere || by.Doubt == readNear && present < at.time.Add(-at.boot)) { // no clock of this boot gave it
+		return foundTime{t, true}
+	}
+	return foundTime{present, rebooted && !j.spells.ofThisBoot(d, at)}
 }
 
 // gatherLater returns how many times it has added.

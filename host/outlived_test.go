@@ -1,0 +1,64 @@
+package host
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// outlivedJournals has sandboxes that run on after their journal has stopped, until the machine goes down. The daemon hears of
+// their changes from that time only after a tracker has taken them up.
+func (w *world) outlivedJournals() {
+	w.quiet, w.trusting = true, true
+	for _, l := range w.lives {
+		w.change(l, false)
+		w.pass(1100*time.Millisecond + w.upTo(4*time.Second))
+		w.journal.NoteAlive(w.clocks())
+		testkit.Check(w.t, w.journal.Close())
+		w.tell("the journal stops")
+		for range 1 + w.random.IntN(4) {
+			w.now = w.now.Add(1100*time.Millisecond + w.upTo(15*time.Second))
+			w.change(l, false)
+		}
+		unheard := l.unsent
+		l.history, l.unsent = l.history[:len(l.history)-len(unheard)], nil
+		l.account(w.now)
+		w.now, w.cutOff = w.now.Add(30*time.Second+w.upTo(time.Minute)), w.one(2)
+		if w.one(4) {
+			w.wrong = time.Hour + w.upTo(time.Minute)
+		}
+		w.tell("the machine is back, off by", w.wrong, "and cut off:", w.cutOff)
+		w.booted, l.since = w.now.Add(-bootTime), w.now
+		w.open()
+		w.advance(0)
+		w.startDaemon()
+		if w.pass(w.upTo(4 * time.Second)); w.one(2) {
+			w.tell("the host is back")
+			w.cutOff, w.wrong = false, 0
+			w.pass(w.upTo(3 * time.Second))
+		}
+		for _, c := range unheard {
+			if l.history = append(l.history, c); w.one(5) {
+				w.startDaemon()
+			} else {
+				w.tell("it hears of a", c.Step)
+				w.record(c)
+			}
+			if w.one(2) {
+				w.pass(w.upTo(3 * time.Second))
+			}
+		}
+		w.pass(3 * time.Second)
+		w.cutOff, w.wrong = false, 0
+		if w.pass(2 * time.Second); l.size != 0 {
+			w.change(l, true)
+		}
+		w.pass(6 * time.Second)
+	}
+	w.quiet, w.trusting = false, false
+}
+
+func TestATrackerBillsLateChangesFromAfterItsJournalStopped(t *testing.T) {
+	runSeeds(t, (*world).outlivedJournals)
+}
