@@ -83,7 +83,10 @@ func (j *Journal) dateByWall(t event.Time, w *wall, at reading) (d dating) {
 		present, p := clock.OffsetOf(at.time, at.boot), j.spells.nearest(w)
 		switch {
 		case w.BootID == j.opt.BootID && (p == nil || !at.unchecked || apart(present, w.Kept) <= apart(p.Offset, w.Kept)+clock.Offset(sameClock.Microseconds())):
-			by, d.present = present, at.unchecked
+			// Kept stands if it was nearly right, as in checkWalls. An event that is said again must get its exact time.
+			if d.present = at.unchecked; !present.Within(sameClock, w.Kept) && (at.unchecked || !present.Within(j.opt.MaxSkew, w.Kept)) {
+				by = present
+			}
 		case p == nil:
 		case p.Shift != nil:
 			by = p.Offset + *p.Shift

@@ -421,3 +421,30 @@ func TestP9SoundStampsAreNotShiftedToAClockThatHasSteppedWithinTheSkew(t *testin
 	a.now.Wall = a.truth.Add(a.options.MaxSkew - 100*time.Millisecond)
 	a.wantTrueTimes()
 }
+
+// A tracker takes a renew back by giving its time again. The corrected clock is never quite where it was.
+func TestP9ATimeByAClockThatSteppedWhileCutOffIsAlwaysPlacedAlike(t *testing.T) {
+	for _, off := range []time.Duration{-3 * time.Microsecond, 3 * time.Microsecond, -400 * time.Millisecond} {
+		a := newAway(t, 1)
+		a.keepUp(time.Minute)
+		a.Disconnected()
+		a.wait(time.Second)
+		a.now.Wall = a.truth.Add(15 * time.Minute)
+		given := a.now.Wall
+		say := func() {
+			a.save(dated(about(event.Renew, "sb"), given))
+			a.wait(2 * time.Second)
+		}
+		say()
+		a.now.Wall = a.truth.Add(off)
+		say()
+		a.must(a.settle())
+		say()
+		events, _ := a.shipped(a.Saved().Seq - 3)
+		for _, e := range events[1:] {
+			if apart := billedAt(&e).Sub(billedAt(&events[0])); apart != 0 {
+				t.Errorf("with a clock that is then off by %v, it is placed %v from where it first was", off, apart)
+			}
+		}
+	}
+}
