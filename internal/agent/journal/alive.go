@@ -140,6 +140,7 @@ func (s *sandboxes) sourceIn(b boot, name event.Time) running.Source {
 	case p == nil || p.stray():
 	case p.Shift == nil || *p.Shift > 0 && s.slow(p): // a slow clock's events go by their first times, shifted or not
 		from.Spell, from.Slow, offset = p.From, s.slow(p), p.Offset
+		from.Shown = from.Slow && by.Doubt == readThere && p.BootID == b.ID
 	default: // the record may have been shifted
 		offset = min(p.Offset, p.Offset+*p.Shift)
 	}

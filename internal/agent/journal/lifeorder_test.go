@@ -202,3 +202,22 @@ func TestP9ALateTakeKeepsItsTimeAfterAStopThatHasNoOther(t *testing.T) {
 	a.save(dated(about(event.Claim, "sb"), late))
 	a.wantLastBilledAt(late)
 }
+
+// The wake is from just before the reboot, and is dated back from the slow clock.
+func TestP9ALateTakeByASlowBootsClockIsFollowedByAStopJustAheadOfThatClock(t *testing.T) {
+	for _, claimed := range []bool{false, true} {
+		a := newAway(t, 1)
+		if a.keepUp(2 * time.Hour); claimed {
+			a.save(about(event.Claim, "sb"))
+		}
+		a.keepUp(time.Minute)
+		a.reboot(-time.Hour)
+		a.save(dated(about(event.Wake, "sb"), a.now.Wall.Add(-3*time.Second)))
+		a.wait(3 * time.Second)
+		a.save(dated(about(event.Hibernate, "sb"), a.now.Wall.Add(8*time.Second)))
+		happened := a.truth
+		a.wait(time.Minute)
+		a.must(a.settle())
+		a.wantLastBilledAt(happened)
+	}
+}

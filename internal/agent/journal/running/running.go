@@ -92,6 +92,8 @@ type Source struct {
 	Name  event.Time // of their records, which also says how they stand to that clock
 	Boot  event.Time // when the machine came up by that clock, if it is one of the present boot
 	Until event.Time // those up to this time happened before the reboot
+	// Shown says that a slow clock of the present boot gave their times, even if those are from just before it.
+	Shown bool
 	// Slow says that the spell's clock began behind the times before it, so an event's reported time says when it happened.
 	Slow bool
 	// Elsewhere says that no clock of the host has shown their times.
@@ -184,6 +186,7 @@ type Turn struct {
 	// Twice says that there were two takes or two stops in a row, so one between them may yet come. At is the earlier.
 	Twice bool
 	// ThisBoot says that an event of this boot has shown the state, and that no take or stop of the row is from an earlier boot.
+	// A take or stop that is dated back from this boot's slow clock counts as of this boot.
 	// What follows is then of this boot too, though the times do not compare until its clock has been checked.
 	ThisBoot bool
 	// Stray is the first renew that no take accounts for, and that is not known to have raced a stop. It may have overtaken one.
@@ -391,7 +394,7 @@ func (t *Table) Note(c *event.Columns, from Source) (latest event.Time) {
 			latest = max(latest, placed)
 		}
 		if from.late(e, given) {
-			t.apply(e, c.Types[i], given, true, Source{Until: from.Until}, shape.Sizes)
+			t.apply(e, c.Types[i], given, true, Source{Until: from.Until, Shown: from.Shown}, shape.Sizes)
 		} else {
 			t.apply(e, c.Types[i], at, moved, from, shape.Sizes)
 		}
@@ -418,7 +421,7 @@ func (t *Table) lookUp(shapes []event.Shape) []int32 {
 func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from Source, sizes []event.Value) {
 	e.convert(from)
 	old := at <= from.Until
-	thisBoot := !old && from.Spell != event.Unset && !from.Elsewhere
+	thisBoot := !old && from.Spell != event.Unset && !from.Elsewhere || from.Shown && kind != event.Renew
 	reordered := at < e.Time && (e.slow || !from.Slow) && (moved || old || e.Ended == event.Unset && at >= e.Time.Add(-reorderWindow))
 	raced := kind == event.Renew && !e.live && e.Time <= at && at <= e.Time.Add(raceWindow)
 	// A stop that was held or retried ends the renews that overtook it.
