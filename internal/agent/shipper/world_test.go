@@ -385,7 +385,7 @@ func TestP1P2P5ThroughCrashesCutsAndClockSteps(t *testing.T) {
 				corrected := got.ClockFault || first == saved.Time || first != event.Unset && saved.Moved
 				// An append puts a lost boot's times on one of its clocks. That is undone for a caller's time that proves right.
 				right, known := w.rightTimes[name]
-				undone := known && saved.Moved && min(got.Time, cmp.Or(got.ReportedTime, got.Time)) == right
+				undone := known && saved.Moved && saved.Time.Sub(right).Abs() > time.Minute && min(got.Time, cmp.Or(got.ReportedTime, got.Time)) == right
 				if got.seq != saved.Seq || got.Time != saved.Time && !corrected && !undone {
 					t.Fatalf("%s was saved as %+v and landed as %+v", name, saved, got)
 				}
