@@ -40,7 +40,7 @@ func (t *windowTask) step(ctx context.Context) (err error) {
 	}
 	if cp.Life != t.life {
 		if behind { // the cell gives no list of windows yet, which only an archive with none needs
-			if begun, err := t.hasWindows(ctx); !begun {
+			if begun, err := t.hasWindowBefore(ctx, cp.Published); !begun {
 				return err
 			}
 		}
@@ -96,12 +96,12 @@ func (t *windowTask) oldestWindow(ctx context.Context, window time.Duration) (ev
 	return oldest.Window(window), opening, err
 }
 
-func (t *windowTask) hasWindows(ctx context.Context) (bool, error) {
+func (t *windowTask) hasWindowBefore(ctx context.Context, end event.Time) (bool, error) {
 	found, err := t.Bucket.List(ctx, t.archive.windowsDir())
-	return len(found) > 0, err
+	return slices.ContainsFunc(found, func(o bucket.Object) bool { return o.Key < t.archive.windowPrefix(end) }), err
 }
 
-// afterCuts has an archive with no window begin after the last one whose events start before the retained
+// afterCuts has an archive with no earlier window begin after the last one whose events start before the retained
 // log. After a stall, earlier ones can be whole, and would leave a gap.
 func (t *windowTask) afterCuts(ctx context.Context, oldest event.Time, opening cell.Cursor) (event.Time, error) {
 	after, gap := oldest, false
@@ -120,7 +120,7 @@ func (t *windowTask) afterCuts(ctx context.Context, oldest event.Time, opening c
 	if !gap {
 		return oldest, nil
 	}
-	if begun, err := t.hasWindows(ctx); err != nil || begun {
+	if begun, err := t.hasWindowBefore(ctx, after); err != nil || begun {
 		return oldest, err
 	}
 	t.Log.Warn("passing over windows, as the cell no longer retains them all in full", "from", oldest, "to", after)

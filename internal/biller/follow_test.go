@@ -1,6 +1,7 @@
 package biller
 
 import (
+	"database/sql"
 	"errors"
 	"fmt"
 	"maps"
@@ -262,4 +263,21 @@ func TestP9AFollowerIsToldOfAReturnToAnEarlierRelease(t *testing.T) {
 			t.Errorf("%s does not refuse only the number of a later release", frozen)
 		}
 	}
+}
+
+// The follower polled a commit of release 0.2 that had closed one window. On a backup, 0.2 then gave its number to one that closed more.
+func TestP9AFollowerIsToldOfANumberThatAnEarlierReleaseGaveOutTwice(t *testing.T) {
+	dsn, c := tempDB(t).DB, charger{charged: map[rowKey]int64{}}
+	billingtest.Thaw(t, "testdata/bills-v3-parts", dsn)
+	raw := testkit.Must(sql.Open("sqlite", dsn))
+	testkit.Must(raw.ExecContext(t.Context(), "UPDATE sheets SET commit_number = (SELECT max(commit_number) FROM sheets)"))
+	testkit.Check(t, raw.Close())
+	for row, err := range openDB(t, dsn).RowsAfter(t.Context(), 0, "", 0, billingtest.Start.Add(upgradedHistory().Window)) {
+		testkit.Check(t, err)
+		c.highest, c.charged[rowKey{row.Start, row.Tenant}] = row.Commit, row.RunningUS.Int64()
+	}
+	if c.highest == 0 {
+		t.Fatal("the first window has no row")
+	}
+	testkit.KnownBug(t, 376, c.poll(t, dsn))
 }

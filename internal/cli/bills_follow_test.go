@@ -87,7 +87,11 @@ func TestP7AFollowerThatStartsAgainIsToldWhichWindowsWereLeftOut(t *testing.T) {
 	path, commit := hourlyDB(t)
 	first := hourWith(0)
 	first.LeftOut = true
-	commit(first, hourWith(1, "a"))
+	commit(first)
+	if out := printBills(t, 0, "--db", path, "--after-commit", "1"); !strings.Contains(out, "no rows yet") {
+		t.Errorf("before it is known which windows are left out: %s", out)
+	}
+	commit(hourWith(1, "a"))
 	if out := printBills(t, 1, "--db", path, "--after-commit", "1"); !strings.Contains(out, fmt.Sprintf("only for the windows from %v on", hourOf(1))) {
 		t.Error(out)
 	}

@@ -56,20 +56,25 @@ func (s *Session) rebases(w *Write) (lives []uint64, changed bool) {
 }
 
 // checkFollower refuses a number that is of no row, and that was given out before the database was last rebased.
+// One that has billed nothing cannot say yet which windows it leaves out, so the follower must wait.
 func checkFollower(ctx context.Context, q querier, commit int64) error {
 	query := `SELECT NOT EXISTS (SELECT 1 FROM sheets WHERE commit_number = $1)
 		AND NOT EXISTS (SELECT 1 FROM sheets WHERE commit_number > rebased_after AND commit_number < $1) FROM biller`
+	hasBilled := "SELECT EXISTS (SELECT 1 FROM windows) OR EXISTS (SELECT 1 FROM sheets)"
 	switch version, err := readVersion(ctx, q); {
 	case err != nil:
 		return err
 	case version == releasedVersion: // here and below, it has gone back to an earlier release, whose numbers are lower
-		query = "SELECT NOT EXISTS (SELECT 1 FROM windows WHERE window_end = $1)"
+		query, hasBilled = "SELECT NOT EXISTS (SELECT 1 FROM windows WHERE window_end = $1)", "SELECT EXISTS (SELECT 1 FROM windows)"
 	case version < schemaVersion:
 		query = "SELECT commit_number < $1 FROM biller"
 	}
-	var lost bool
+	var lost, billed bool
 	if err := q.QueryRowContext(ctx, query, commit).Scan(&lost); err != nil || !lost {
 		return err
+	}
+	if err := q.QueryRowContext(ctx, hasBilled).Scan(&billed); err != nil || !billed {
+		return cmp.Or(err, ErrBehind)
 	}
 	return &LostRowsError{commit}
 }

@@ -75,12 +75,14 @@ func TestANewArchiveBeginsAfterTheLastWindowThatRetentionHasCut(t *testing.T) {
 	})
 
 	to := l.inDirectory()
-	archiver := l.archiver(to)
-	now := testkit.Must(l.client.Watermark(l.ctx)).CellClock
-	testkit.Eventually(t, "the present window", func() bool { return l.verify(to).To > now })
-	testkit.Check(t, archiver.end(syscall.SIGTERM))
-	if problems := l.verify(to).Problems; len(problems) > 0 {
-		t.Error(strings.Join(problems, "\n"))
+	for range 2 { // a restart finds the same windows
+		archiver := l.archiver(to)
+		now := testkit.Must(l.client.Watermark(l.ctx)).CellClock
+		testkit.Eventually(t, "the present window", func() bool { return l.verify(to).To > now })
+		testkit.Check(t, archiver.end(syscall.SIGTERM))
+		if problems := l.verify(to).Problems; len(problems) > 0 {
+			t.Fatal(strings.Join(problems, "\n"))
+		}
 	}
 }
 
