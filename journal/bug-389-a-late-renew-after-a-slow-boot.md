@@ -1,4 +1,4 @@
-# Bug 389: after a slow boot, a late renew misdates a stop with no time (open)
+# Bug 389: after a slow boot, a late renew misdated a stop with no time (open in part)
 
 **Shows.** A machine outlives its agent, and reboots an hour slow. Before it reaches the cell, its daemon saves a renew from after the journal's last sign of life, and then a stop with no time. If the renew is dated back from the slow clock, the stop goes to that last sign, before the renew. If the renew has a right time, the stop is dated at its append, and the outage is billed.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A slow reading is below the sandbox's end, and so does not raise it. A right time is above all of the slow clock's, and so is taken to be of this boot. Both are decided before the clock's error is known.
 
-**Why it is open.** No fix was tried, as it was found too near the release. The stop would have to keep both of its possible times until the shift. A right time can also really be of this boot.
+**Fix.** The shift decides again, by true times (`lateends.go`). If all of a sandbox's events in that boot prove to be from before it, a stop with no time goes to the latest of them, or to the last sign of life. If it has not stopped, the list ends it there. A stop that may need this has a record of its own, whose name is marked by a new JSON field in the file of spells, so the version stays.
 
-**Test.** `TestP9ARenewFromAfterTheLastSignOfLifeDatesAStopAfterASlowBoot`, an expected failure.
+**What stays open.** That is done only by the journal that reaches the cell in that same boot. A rescue, or a second reboot before then, leaves the stop as it was dated. No fix was tried for those.
+
+**Tests.** `TestP9ARenewFromAfterTheLastSignOfLifeDatesAStopAfterASlowBoot` and `TestP9ALateRenewDatesNoStopThatIsOfTheSlowBoot`. `TestP9ALateRenewDatesAStopAfterASlowBootThatNeverReachesTheCell` is an expected failure.

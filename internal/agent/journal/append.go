@@ -224,6 +224,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 				from = j.sandboxes.source(by.Spell)
 			}
 			by = j.dateStop(e, &placed, &saved[i], at, by, from)
+			by = j.markUndated(e, at, by, from)
 			c.add(&placed, by, j.idFlags(e, &placed, at), limit)
 			if j.opt.Grants {
 				j.granting.table.Use(e.Tenant, saved[i].Seq, now.Boot)

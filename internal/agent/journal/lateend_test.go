@@ -58,5 +58,49 @@ func TestP9ALateRenewByAnUncheckedClockEndsNoSandboxAfterItsTime(t *testing.T) {
 }
 
 func TestP9ARenewFromAfterTheLastSignOfLifeDatesAStopAfterASlowBoot(t *testing.T) {
-	testkit.KnownBug(t, 389, stopsAfterALateRenew(t, -time.Hour, 10*time.Second))
+	testkit.Check(t, stopsAfterALateRenew(t, -time.Hour, 10*time.Second))
+}
+
+// The same boot is slow, but the sandbox has run in it, or its stop gives a time.
+func TestP9ALateRenewDatesNoStopThatIsOfTheSlowBoot(t *testing.T) {
+	for _, how := range []string{"a right time", "the wall clock's", "a stamp", "a dated stop"} {
+		a := newAway(t, 1)
+		a.save(about(event.Claim, "sb"))
+		a.keepUp(time.Minute)
+		a.NoteAlive(a.now)
+		a.must(a.Close())
+		renewed := a.truth.Add(10 * time.Second)
+		a.reboot(-time.Hour)
+		times := map[string]event.Time{"a right time": a.truth, "the wall clock's": a.now.Wall, "a stamp": event.Unset}
+		if at, renews := times[how]; renews {
+			a.save(dated(about(event.Renew, "sb"), at))
+		}
+		a.save(dated(about(event.Renew, "sb"), renewed))
+		a.wait(20 * time.Second)
+		stop := about(event.Reap, "sb")
+		if how == "a dated stop" {
+			stop.Time = a.now.Wall
+		}
+		a.save(stop)
+		a.must(a.settle())
+		a.wantLastBilledAt(a.truth)
+	}
+}
+
+func TestP9ALateRenewDatesAStopAfterASlowBootThatNeverReachesTheCell(t *testing.T) {
+	a := newAway(t, 1)
+	a.save(about(event.Claim, "sb"))
+	a.keepUp(time.Minute)
+	a.NoteAlive(a.now)
+	a.must(a.Close())
+	renewed := a.truth.Add(10 * time.Second)
+	a.reboot(-time.Hour)
+	a.save(dated(about(event.Renew, "sb"), renewed.Add(-time.Hour)), about(event.Reap, "sb"))
+	a.reboot(-time.Hour)
+	a.must(a.settle())
+	var wrong error
+	if events, _ := a.shipped(a.Saved().Seq - 2); billedAt(&events[1]).Sub(billedAt(&events[0])).Abs() > a.options.MaxSkew {
+		wrong = fmt.Errorf("the renew is billed at %v, and the stop at %v", billedAt(&events[0]), billedAt(&events[1]))
+	}
+	testkit.KnownBug(t, 389, wrong)
 }

@@ -25,6 +25,8 @@ type shifting struct {
 	after, through event.Seq // the events between these have their true times
 	saved          event.Seq // at the last step
 	sandboxes      running.Table
+	boot           event.Time // see slowBoot
+	ends           lateEnds
 }
 
 // ShiftLimits are what the store has made final.
@@ -56,7 +58,7 @@ func (j *Journal) shiftSpells(limits ShiftLimits, now clock.Now) error {
 	callers := map[string][]clock.Offset{}
 	for _, a := range j.spells.Aliases {
 		seen[a.Via] = extent{savedAt: max(seen[a.Via].savedAt, seen[a.Name].savedAt)}
-		if p := j.spells.named(a.Via); p != nil && a.Doubt == readThere && seen[a.Name].savedAt != event.Unset {
+		if p := j.spells.named(a.Via); p != nil && a.Doubt == readThere && !a.Undated && seen[a.Name].savedAt != event.Unset {
 			callers[p.BootID] = append(callers[p.BootID], p.Offset-a.Delta)
 		}
 	}
@@ -89,6 +91,7 @@ func (j *Journal) shiftSpells(limits ShiftLimits, now clock.Now) error {
 		if err := j.writeUnwritten(); err != nil {
 			return err
 		}
+		j.endOutlived(j.spells.progress)
 		j.sandboxes.noteShifted(&j.spells.progress.sandboxes, j.Horizon(now))
 	}
 	return j.finishSpells(needed, now)
@@ -153,7 +156,7 @@ func (s *spell) sharesBoot(other *spell) bool { return s.BootID == other.BootID 
 func (j *Journal) shiftSegments(after event.Seq, least event.Time, now clock.Now) error {
 	g := j.spells.progress
 	if g == nil || g.epoch != j.state.Epoch || after < g.after {
-		g = &shifting{epoch: j.state.Epoch, after: after, through: after, saved: j.Saved().Seq}
+		g = &shifting{epoch: j.state.Epoch, after: after, through: after, saved: j.Saved().Seq, boot: j.slowBoot(), ends: lateEnds{}}
 		j.spells.progress = g
 	}
 	left := int64(shiftStep+len(j.from(g.saved))) * segmentBytes
@@ -180,7 +183,12 @@ func (j *Journal) shiftSegments(after event.Seq, least event.Time, now clock.Now
 
 func (j *Journal) shiftSegment(s *segment, after event.Seq, least event.Time, now clock.Now) error {
 	records, err := j.recordsToRewrite(s, now)
-	if err != nil || !slices.ContainsFunc(records, func(r record) bool { p, _ := j.spells.shifting(&r); return p != nil }) {
+	g := j.spells.progress
+	changes := func(r record) bool {
+		p, _ := j.spells.shifting(&r)
+		return p != nil || r.blindFrom == soundName && len(g.ends) > 0
+	}
+	if err != nil || !slices.ContainsFunc(records, changes) {
 		return err
 	}
 	if s == j.active() {
@@ -202,9 +210,12 @@ func (j *Journal) shiftSegment(s *segment, after event.Seq, least event.Time, no
 			if seq == after+1 {
 				p.flush() // what keeps a wrong stamp keeps its time of saving, by which it can be found
 			}
-			if spell != nil && seq > after {
+			if seq > after {
 				least := max(least, min(j.floor, e.Time)) // no bound has passed the event
-				o.savedAt = spell.shift(r, e, by, least, j.opt.MaxSkew)
+				if spell != nil {
+					o.savedAt = spell.shift(r, e, by, least, j.opt.MaxSkew)
+				}
+				j.redateStop(g, r, e, by, least)
 			}
 			if e.Moved() && !was {
 				moved++

@@ -46,6 +46,8 @@ type callerClock struct {
 	Delta clock.Offset `json:"delta,omitzero,string"` // the spell's clock less the one that gave the time
 	Doubt origination  `json:"doubt,omitzero"`
 	Least event.Time   `json:"least,omitzero"` // a true time that no shift takes it below
+	// Undated says that they are stops which gave no time, and were stamped by the spell's clock.
+	Undated bool `json:"undated,omitzero"`
 }
 
 // origination is how sure it is that a clock of the host gave a caller's time.
@@ -117,7 +119,7 @@ func (s *spells) nameOf(by callerClock, floor event.Time) event.Time {
 		return by.Via
 	}
 	for _, a := range s.Aliases {
-		if a.Via == by.Via && a.Doubt == by.Doubt && a.Delta.Within(sameClock, by.Delta) && a.Least.Sub(by.Least).Abs() <= sameClock {
+		if a.Via == by.Via && a.Doubt == by.Doubt && a.Undated == by.Undated && a.Delta.Within(sameClock, by.Delta) && a.Least.Sub(by.Least).Abs() <= sameClock {
 			return a.Name
 		}
 	}
