@@ -1,6 +1,8 @@
 package host
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -61,4 +63,33 @@ func (w *world) outlivedJournals() {
 
 func TestATrackerBillsLateChangesFromAfterItsJournalStopped(t *testing.T) {
 	runSeeds(t, (*world).outlivedJournals)
+}
+
+func TestADaemonThatDiesWhileItSavesALateMeterBillsNoOutage(t *testing.T) {
+	var wrong error
+	for appends := 1; appends < 8; appends++ {
+		w, l := overtakenWorld(t, nil)
+		w.journal.NoteAlive(w.clocks())
+		testkit.Check(t, w.journal.Close())
+		w.now = w.now.Add(2500 * time.Millisecond)
+		meter := Change{Name: l.Name, Step: Meter, At: w.wall().Std(), Meters: map[string]int64{"egress": 1}}
+		l.account(w.now)
+		l.ran.egress++
+		w.now = w.now.Add(time.Minute)
+		w.booted, l.since = w.now.Add(-bootTime), w.now
+		w.open()
+		w.advance(0)
+		w.startWith(3 * time.Second)
+		w.pass(2 * time.Second)
+		l.history = append(l.history, meter)
+		w.record(meter)
+		w.appends = appends
+		w.send(w.random)
+		w.appends = 0
+		w.startWith(3 * time.Second)
+		if err := w.end(l); err != nil {
+			wrong = errors.Join(wrong, fmt.Errorf("after %d appends: %w", appends-1, err))
+		}
+	}
+	testkit.KnownBug(t, 404, wrong)
 }

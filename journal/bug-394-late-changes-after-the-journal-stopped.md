@@ -12,6 +12,6 @@
 
 **Fix.** For any such change the run is woken and renewed up to it, by the earlier boot's clock (`host/outlived.go`, and its Python twin). A renew with no lease then follows the change. A reap there was rejected, as it would take the sandbox off the journal's list.
 
-**Cost.** Two more events for each such change, and the missed renews. If the daemon dies between the change and the renew that follows it, one lease of the outage can be billed. A tracker with no lookup does this only for a sandbox that it has woken itself, or whose last listed event is a wake.
+**Cost.** Two more events for each such change, and the missed renews. What a crash between the change and that renew leaves is [bug 404](bug-404-a-daemon-dies-after-a-late-change.md). A tracker with no lookup does this only for a sandbox that it has woken itself, or whose last listed event is a wake.
 
 **Test.** `TestATrackerBillsLateChangesFromAfterItsJournalStopped`, whose seeds are also replayed in Python.
