@@ -28,7 +28,7 @@ It has just what a power cut at the image's time would leave, and that calls for
 
 A second reader, a model, proposed a mark on the reap, and a rule that passes over a marked one within a run.
 
-**Fix.** A tracker gives its own reaps the label `plimsoll.assumed`. By rule 9, such a stop is left out if its host's next event is a renew or stop from another epoch, within the lease of the event before.
+**Fix.** A tracker gives its own reaps the label `plimsoll.assumed`. By rule 9, such a stop is left out if its host's next event is a renew or stop from another epoch, within the lease of the event before. At first the real biller never saw the label: that was [bug 393](bug-393-rule-9-never-applied.md).
 
 **Ruled out.** With no mark, a real stop that an image hears of late looks the same. Within one epoch the rule would bill an outage up to a needless reap after it.
 

@@ -38,8 +38,8 @@ type StreamOptions struct {
 	// It is off because it gives up commit order. Turn it on when each producer's order is enough, as for a biller.
 	// See journal/224-joined-pages.md.
 	Joined bool
-	// Bare leaves out ids and labels, which saves decoding them. The replica does not even send the
-	// ids of a backlog, which are most of its bytes. Manifests can be checked all the same.
+	// Bare leaves out ids, and all labels but event.AssumedLabel, which saves decoding them. The replica
+	// does not even send the ids of a backlog, which are most of its bytes. Manifests can be checked all the same.
 	// A backlog then comes at 117 to 166 million events a second on loopback, against 74 to 88. It is off because the
 	// events are incomplete. Turn it on when neither is used. See journal/112-reads-that-stall-or-skip-ids.md.
 	Bare bool

@@ -89,6 +89,8 @@ func (r *rereading) add(batch Batch) {
 		s := rules.Step{Place: places[i], Before: places[i], Until: places[i], Seq: seq, LastSeq: seq, Host: host, Epoch: batch.Epoch, Kind: batch.Types[i]}
 		if !rules.IsStop(s.Kind) {
 			s.Terms = rules.TermsOf(shape.Sizes)
+		} else if event.IsAssumed(shape.Labels) {
+			s.Flags = rules.Assumed
 		}
 		if n := len(*steps); n == 0 || !(*steps)[n-1].Join(&s) {
 			*steps = append(*steps, s)

@@ -74,7 +74,8 @@ func Decode(data []byte, c *event.Columns) error { return decode(data, c, copied
 // Random ids are most of a block.
 func View(data []byte, c *event.Columns) error { return decode(data, c, borrowed) }
 
-// DecodeBare is Decode without the ids, which it does not check, and without the labels.
+// DecodeBare is Decode without the ids, which it does not check, and without any label but
+// event.AssumedLabel, which bills depend on.
 func DecodeBare(data []byte, c *event.Columns) error { return decode(data, c, leftOut) }
 
 // NoIDs ends a block whose events have no ids.
@@ -99,7 +100,7 @@ type idMode int
 const (
 	copied idMode = iota
 	borrowed
-	leftOut // and the labels too
+	leftOut // and most labels too
 )
 
 func decode(data []byte, c *event.Columns, ids idMode) error {

@@ -34,6 +34,15 @@ func TestEventsComeBackExactly(t *testing.T) {
 	})
 }
 
+func TestBareEventsKeepOnlyTheLabelThatBillsDependOn(t *testing.T) {
+	labels := []event.Label{{Name: "app", Text: "x"}, {Name: event.AssumedLabel, Text: "true"}, {Name: "zone", Text: "y"}}
+	events := []event.Event{{Type: event.Reap, Tenant: "t", Sandbox: "s", Time: 1, Labels: labels}}
+	var c event.Columns
+	if err := block.DecodeBare(block.Append(nil, eventtest.Columns(events)), &c); err != nil || !slices.Equal(c.Shapes[0].Labels, labels[1:2]) {
+		t.Errorf("got %+v, %v", c.Shapes, err)
+	}
+}
+
 func TestAViewNeverWritesToItsBlock(t *testing.T) {
 	var c event.Columns
 	rapid.Check(t, func(t *rapid.T) {

@@ -141,7 +141,7 @@ func (r *reader) shapes(c *event.Columns, bare bool) {
 		var last string
 		for i := range f.Limit(f.Uint(), event.MaxLabels) {
 			name, text := f.string(f.Uint()), f.string(f.Uint())
-			if !bare {
+			if !bare || name == event.AssumedLabel {
 				f.Check(i == 0 || precedes(last, name))
 				c.LabelPool, last = append(c.LabelPool, event.Label{Name: name, Text: text}), name
 			}

@@ -44,7 +44,7 @@ func (r Run) Seq() event.Seq { return r.FirstSeq + event.Seq(r.From) }
 // Decode replaces c with the run's events. Their ids may point into the entry's bytes.
 func (r Run) Decode(c *event.Columns) error { return r.decode(c, block.View) }
 
-// DecodeBare is Decode without ids and labels.
+// DecodeBare is Decode without what block.DecodeBare leaves out.
 func (r Run) DecodeBare(c *event.Columns) error { return r.decode(c, block.DecodeBare) }
 
 func (r Run) decode(c *event.Columns, decode func([]byte, *event.Columns) error) error {

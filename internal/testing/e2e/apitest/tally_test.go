@@ -66,15 +66,7 @@ func TestP7TallyUnderTLSResumesBehindRetention(t *testing.T) {
 		running += int64(times[1] - times[0])
 	}
 	billed := func() bool {
-		var events, microseconds int64
-		for line := range strings.Lines(run(t, "bills", "--db", db, "--json", "--tenant", "acme")) {
-			var row struct {
-				Events    int64
-				RunningUS int64 `json:"running_us"`
-			}
-			testkit.Check(t, json.Unmarshal([]byte(line), &row))
-			events, microseconds = events+row.Events, microseconds+row.RunningUS
-		}
+		events, microseconds := billedTo(t, db, "acme")
 		return events == saved && microseconds == running
 	}
 	claimAndReap()
@@ -89,6 +81,63 @@ func TestP7TallyUnderTLSResumesBehindRetention(t *testing.T) {
 		_, err := client.Stream(ctx, reader.StreamOptions{From: first, Until: first}).Next(ctx)
 		return cell.CodeOf(err) == cell.CursorExpired
 	})
+}
+
+// A second journal of the host assumes a stop, within the run that the first records.
+func TestP9TallyPassesOverAnAssumedStop(t *testing.T) {
+	t.Parallel()
+	store := testkit.FreeAddr("127.0.0.1")
+	background(t, "store", "--listen", store, "--dir", t.TempDir(), "--witness-dir", t.TempDir())
+	run(t, "cell", "init", "--store", store, "--name", "assumed", "--window", "1s")
+	client := testkit.Must(reader.Open(reader.Options{Replicas: []string{store}}))
+	defer client.Close()
+	tally := func() string {
+		db, before := filepath.Join(t.TempDir(), "bills.db"), len(testkit.Must(client.Readers(t.Context())))
+		background(t, "tally", "--store", store, "--db", db)
+		testkit.Eventually(t, "the biller to register", func() bool { return len(testkit.Must(client.Readers(t.Context()))) > before })
+		return db
+	}
+	open := func() *host.Journal {
+		journal := testkit.Must(host.Open(host.Options{Host: "h1", Dir: t.TempDir(), WitnessDir: t.TempDir(), Replicas: []string{store}}))
+		t.Cleanup(func() { _ = journal.Close() })
+		testkit.Check(t, journal.WaitEnrolled(t.Context()))
+		return journal
+	}
+	say := func(journal *host.Journal, e event.Event) event.Time {
+		time.Sleep(100 * time.Millisecond) // so that the journals' clocks agree on the order
+		e.Tenant, e.Sandbox = "acme", "sb"
+		return testkit.Must(journal.Append(t.Context(), []event.Event{e}))[0].Time
+	}
+	var ran event.Time
+	check := func(reads, db string) {
+		var events, billed int64
+		testkit.Eventually(t, "the bill", func() bool {
+			events, billed = billedTo(t, db, "acme")
+			return events == 3
+		})
+		if billed != int64(ran) {
+			t.Errorf("a biller that reads %s charges %d µs of %d", reads, billed, ran)
+		}
+	}
+	live, original, image := tally(), open(), open()
+	claimed := say(original, event.Event{Type: event.Claim, Values: []event.Value{{Name: event.LeaseMS, Amount: 600_000}}})
+	say(image, event.Event{Type: event.Reap, Labels: []event.Label{{Name: "app", Text: "x"}, {Name: event.AssumedLabel, Text: "true"}}})
+	ran = say(original, event.Event{Type: event.Reap}) - claimed
+	check("events as they land", live)
+	check("a backlog", tally())
+}
+
+// billedTo adds up a tenant's rows.
+func billedTo(t *testing.T, db, tenant string) (events, microseconds int64) {
+	for line := range strings.Lines(run(t, "bills", "--db", db, "--json", "--tenant", tenant)) {
+		var row struct {
+			Events    int64
+			RunningUS int64 `json:"running_us"`
+		}
+		testkit.Check(t, json.Unmarshal([]byte(line), &row))
+		events, microseconds = events+row.Events, microseconds+row.RunningUS
+	}
+	return events, microseconds
 }
 
 func noise(length int) string {
