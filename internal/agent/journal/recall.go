@@ -320,7 +320,7 @@ func (r *Recall) takeTwin(entry *retryid.Entry, twin uint64, e *event.Event) err
 			break
 		}
 	}
-	if entry.Key != twin && !r.lost {
+	if entry.Key != twin {
 		if r.alike == nil || len(r.alike) >= maxTwinClaims {
 			r.alike = map[uint64]uint64{}
 		}
@@ -424,10 +424,15 @@ func isMeter(v event.Value) bool {
 	return v.Name != event.LeaseMS && v.Name != event.VCPUMilli && v.Name != event.MemoryMiB
 }
 
-// remember stores an id. If the disk has no room for it, shipping matters more.
+// remember stores an id. If the disk has no room for it, shipping matters more, and it is held only for findUnindexed.
 func (r *Recall) remember(entry *retryid.Entry, e *event.Event) {
 	j := r.j
-	if j.opt.Host == "" && e.ID != "" && !r.forgetful() || r.lost { // an adopter takes no appends
+	forAppends := j.opt.Host != "" && !r.lost // an adopter takes none
+	switch {
+	case !forAppends && e.ID != "" && !r.forgetful(): // the journal's own ids have shown that it has no repeat
+		return
+	case r.lost:
+		j.ids.Hold(entry, e.FirstTime())
 		return
 	}
 	r.lost = j.ids.Recall(entry, e.FirstTime()) != nil

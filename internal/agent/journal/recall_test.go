@@ -28,17 +28,7 @@ func TestP1ARepeatIsFoundThoughItsOwnIDHasExpired(t *testing.T) {
 				landed[i].Time = start
 			}
 			r.save(slices.Concat(withIDs("new", renews(1)), landed[:1])...)
-			for _, name := range []string{"a", "b"} {
-				r.save(withIDs(name, renews(retryid.InMemory))...)
-				for job := r.NextIDJob(); job != nil; job = r.NextIDJob() {
-					r.do(job)
-				}
-				r.pass(DefaultMaxLate + time.Hour)
-			}
-			r.must(r.Trim(r.now))
-			if _, known, _ := r.ids.FindOwn(retryid.Key(landed[0].ID)); known {
-				t.Fatal("the id has not expired")
-			}
+			r.expireIDs(landed[0].ID)
 			if adopter {
 				r.disk.Crash()
 				r.options.Host = ""
@@ -54,6 +44,60 @@ func TestP1ARepeatIsFoundThoughItsOwnIDHasExpired(t *testing.T) {
 				t.Fatalf("the repeats are %v", got)
 			}
 		})
+	}
+}
+
+func TestP1ARepeatIsFoundAfterTheDiskHasRefusedOtherIDs(t *testing.T) {
+	t.Parallel()
+	for _, local := range []bool{false, true} {
+		t.Run(fmt.Sprint("local ids ", local), func(t *testing.T) {
+			r := newRig(t, 1)
+			// The write fails before the first tries are read. They are alike but for their ids.
+			landed := withIDs("landed", renews(retryid.InMemory/4+3))
+			for i := range landed {
+				landed[i].Time = start
+			}
+			tries := landed[len(landed)-2:]
+			tries[0].Sandbox, tries[0].Tenant = tries[1].Sandbox, tries[1].Tenant
+			r.save(slices.Concat(withIDs("new", renews(1)), tries)...)
+			if local {
+				tries[0].ID, tries[1].ID = "", ""
+			} else {
+				r.expireIDs(tries[0].ID)
+			}
+			r.disk.SetHook(func(_ memdisk.Op, path string) error {
+				if strings.Contains(path, "ids-recalled-") {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+
+			other := r.State().Epoch + 1
+			recall := testkit.Must(r.BeginRecall(HostLandings{Epochs: map[event.Epoch]event.Seq{other: event.Seq(len(landed))}}, r.now))
+			r.must(recall.Take(other, 1, eventtest.Columns(landed), clue.Set{}))
+			r.must(recall.Done())
+			if got := r.State().Enrolment.Runs.Of(runs.Repeats); !slices.Equal(got, runs.Between(1, 3)) {
+				t.Fatalf("the repeats are %v", got)
+			}
+			if _, known, _ := r.ids.FindRecalled(retryid.Key(tries[1].ID)); known {
+				t.Fatal("the id takes memory after the reading")
+			}
+		})
+	}
+}
+
+// expireIDs has the journal forget the ids that it has, of which one is given.
+func (r *rig) expireIDs(id string) {
+	for _, name := range []string{"a", "b"} {
+		r.save(withIDs(name, renews(retryid.InMemory))...)
+		for job := r.NextIDJob(); job != nil; job = r.NextIDJob() {
+			r.do(job)
+		}
+		r.pass(DefaultMaxLate + time.Hour)
+	}
+	r.must(r.Trim(r.now))
+	if _, known, _ := r.ids.FindOwn(retryid.Key(id)); known {
+		r.t.Fatal("the id has not expired")
 	}
 }
 

@@ -20,14 +20,21 @@ const (
 
 // Recall remembers such an id. It is durable after SaveRecalled.
 func (s *Store) Recall(e *Entry, dated event.Time) error {
-	age := Age{Saved: e.Time, Dated: dated}
-	if n := len(s.recalling.chunks); n > 0 { // they come in no order of time
-		age.Saved = max(age.Saved, s.recalling.chunks[n-1].Saved)
-	}
-	if s.recalling.add(e, age); s.recalling.count < recallStep {
+	if s.recalling.addRecalled(e, dated); s.recalling.count < recallStep {
 		return nil
 	}
 	return s.SaveRecalled()
+}
+
+// Hold is Recall for a reading whose ids cannot be stored. The id stays in memory until KeepRecalled(false).
+func (s *Store) Hold(e *Entry, dated event.Time) { s.held.addRecalled(e, dated) }
+
+func (t *table) addRecalled(e *Entry, dated event.Time) {
+	age := Age{Saved: e.Time, Dated: dated}
+	if n := len(t.chunks); n > 0 { // they come in no order of time
+		age.Saved = max(age.Saved, t.chunks[n-1].Saved)
+	}
+	t.add(e, age)
 }
 
 // SaveRecalled writes out the recalled ids that are in memory. After a failure they stay there.
@@ -95,7 +102,7 @@ func (s *Store) RecalledUpTo() (upTo event.Time) {
 	for _, f := range s.recalled {
 		upTo = max(upTo, f.Age.Saved, f.Age.Dated)
 	}
-	for _, c := range s.recalling.chunks {
+	for _, c := range slices.Concat(s.recalling.chunks, s.held.chunks) {
 		upTo = max(upTo, c.Saved, c.Dated)
 	}
 	return upTo
@@ -103,14 +110,20 @@ func (s *Store) RecalledUpTo() (upTo event.Time) {
 
 // FindRecalled is Find among the recalled ids, and needs no Screen.
 func (s *Store) FindRecalled(key uint64) (Entry, bool, error) {
-	if c, p := s.recalling.find(key); p != nil {
-		return c.unpack(p), true, nil
+	for _, t := range [...]*table{&s.held, &s.recalling} {
+		if c, p := t.find(key); p != nil {
+			return c.unpack(p), true, nil
+		}
 	}
 	return s.findIn(s.recalled, key)
 }
 
 // KeepRecalled says whether they must stay however old they are, as a reading has yet to look among them.
-func (s *Store) KeepRecalled(keep bool) { s.keepRecalled = keep }
+func (s *Store) KeepRecalled(keep bool) {
+	if s.keepRecalled = keep; !keep {
+		s.held = table{}
+	}
+}
 
 // forgetRecalled deletes the oldest such file if its events are all before a time, and reports whether it did.
 func (s *Store) forgetRecalled(before event.Time) (bool, error) {

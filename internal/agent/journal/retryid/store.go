@@ -84,6 +84,7 @@ type Store struct {
 	recalled     []*file
 	recalling    table // the recalled ids that are in no file
 	lastRecalled int
+	held         table // those that only the present reading has, as the disk has refused others
 	keepRecalled bool
 
 	// spilled ≤ secured ≤ logged ≤ saved. Up to these, the ids are in files, are durable without
