@@ -199,3 +199,52 @@ func spanning(backup, early *memdisk.FS, oldMark bool) *memdisk.FS {
 	}
 	return backup
 }
+
+// The restart is where the next epoch begins, so no table has both runs. The store fails the test if an event lands twice.
+func TestP1ABackupThatSpansARestartLandsNothingThatALaterEpochHasLanded(t *testing.T) {
+	for _, restartsAgain := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarts again ", restartsAgain), func(t *testing.T) {
+			w, m := newWorld(t, 1)
+			m.save(2)
+			w.run(time.Second)
+			m.goAway()
+			early := m.fs.Copy()
+			m.reboot()
+			if m.save(2); restartsAgain {
+				m.reboot()
+				m.save(2)
+			}
+			backup := spanning(m.fs.Copy(), early, false)
+			whole := m.successor(m.fs.Copy())
+			whole.save(1)
+			w.run(5 * time.Second)
+			w.wantAllLanded()
+			m.successor(backup).save(1)
+			w.run(5 * time.Second)
+			w.comeBack(m)
+			w.run(5 * time.Second)
+			w.wantAllLanded()
+		})
+	}
+}
+
+// The original lacks the name under which the backup has landed its event, and so cannot close their epoch.
+func TestP6TheOriginalOfABackupThatSpansARestartClosesTheirEpoch(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.save(2)
+	w.run(time.Second)
+	m.goAway()
+	early := m.fs.Copy()
+	m.reboot()
+	m.save(1)
+	m.successor(spanning(m.fs.Copy(), early, false))
+	w.run(5 * time.Second)
+	w.comeBack(m)
+	w.run(10 * time.Second)
+	w.wantAllLanded()
+	var wrong error
+	if states := w.store.states(); strings.HasPrefix(states, "live") {
+		wrong = fmt.Errorf("the first epoch holds the watermark: %s", states)
+	}
+	testkit.KnownBug(t, 401, wrong)
+}

@@ -3,6 +3,7 @@ package intake
 import (
 	"slices"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
@@ -25,7 +26,8 @@ func (a *admission) aliases() (all []*wire.Stretch) {
 			})
 		}
 	}
-	for _, c := range append(slices.Clone(a.earlier), a.present) { // the journal may be the original
+	claims := append(slices.Clone(a.earlier), a.present)
+	for _, c := range claims { // the journal may be the original
 		for _, overrun := range c.table.Overruns(a.landed) {
 			for _, p := range epochs {
 				for _, s := range overrun.Match(p.Runs, p.Seq) {
@@ -44,6 +46,25 @@ func (a *admission) aliases() (all []*wire.Stretch) {
 				add(p, s)
 			}
 		}
+		if named, count := continuation(claims, p); count > 0 {
+			for _, s := range own.Match(named, min(count, p.Seq)) {
+				add(p, s)
+			}
+		}
 	}
 	return all
+}
+
+// continuation is the journal's names for p's first events, if p is another journal's branch from one of its
+// epochs. A restart at that branch leaves no table with both runs. The present run's events are never misnamed.
+func continuation(claims []*claim, p *ledger.Producer) (named runs.Table, count event.Seq) {
+	branch := p.Enrolled.Branch
+	parent := slices.IndexFunc(claims, func(c *claim) bool { return branch != nil && c.Epoch == branch.Epoch })
+	if parent < 0 || slices.ContainsFunc(claims, func(c *claim) bool { return c.producer == p }) {
+		return nil, 0
+	}
+	c, after := claims[parent], event.Seq(branch.Seq)
+	present := c.table.Of(claims[len(claims)-1].table.Tip())
+	inherited := runs.Between(after, max(after, min(event.Seq(c.Saved), present.Before(after))))
+	return c.table.Select(inherited, 0), inherited.Count()
 }
