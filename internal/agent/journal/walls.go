@@ -105,6 +105,7 @@ func (ws *walls) check(skew time.Duration, trueOffset func(*wall) clock.Offset) 
 
 // misjudged reports whether a stretch was found wrong by a time that has since proved wrong itself. The verdict
 // put it before a time that had already passed, while its own readings lie between that and the present.
+// Or it put it after the present, and its own readings are not.
 func (ws walls) misjudged(i int, present event.Time, skew time.Duration) bool {
 	var passed event.Time
 	for _, w := range ws[:i] {
@@ -115,7 +116,8 @@ func (ws walls) misjudged(i int, present event.Time, skew time.Duration) bool {
 	w := &ws[i]
 	judged, last := w.Kept.At(w.To), w.Offset.At(w.To)
 	refutes := func(earliest event.Time) bool { return judged < earliest && earliest <= last }
-	return (refutes(passed.Add(-skew)) || refutes(w.Floor.Add(-skew-ceilingLead))) && last <= present.Add(skew)
+	early := refutes(passed.Add(-skew)) || refutes(w.Floor.Add(-skew-ceilingLead))
+	return (early || judged > present.Add(skew)) && last <= present.Add(skew)
 }
 
 // showed returns the stretch in which the wall clock last showed t, give or take the skew, or nil. It also
