@@ -28,4 +28,4 @@ That alone closed the window in 36 to 38 s, but the standby still read the whole
 
 **Rejected.** Having the standby take over as soon as its wait ends, before it reads. One long computation of the leader's would then cost a whole reading.
 
-**Tests.** `TestABillerThatGetsAnswersFromItsDatabaseGivesSignsOfLife` and `TestAStandbyReadsACellAgainOnlyOnceTheOtherIsSilent` fail without their fixes. `TestReadsThatBillNothingGiveNoSignOfLife` guards the other side.
+**Tests.** `TestABillerThatGetsAnswersFromItsDatabaseGivesSignsOfLife` and `TestAStandbyReadsACellAgainOnlyOnceTheOtherIsSilent` fail without their fixes. `TestReadsThatBillNothingGiveNoSignOfLife` guards the other side. The check's two failed seeds passed, in one run each with the first change and one with both. A seed does not fix their timing.

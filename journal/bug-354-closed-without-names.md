@@ -40,8 +40,10 @@
 | | CPU-s of the machine | 589, 546, 561 | 522, 511, 512 |
 | | Its wait for its host's cores, s | 5.1, 0.7, 2.4 | 1.0, 0.9, 1.1 |
 
-The median close is later in all nine pairs, by 4 to 16 ms. The slowest closes overlap. In a failover the slowest close follows the watermark's longest stop within 70 ms, so the second that the wait once added did not return with 333 hosts. 4,000 hosts were not run.
+The median close is later in all nine pairs, by 4 to 16 ms. The slowest closes overlap. In a failover the slowest close follows the watermark's longest stop within 70 ms, so the second that the wait once added did not return with 333 hosts.
 
 With local ids the replicas take about half as much CPU and memory again. [The hashes](bug-267-coarse-event-with-no-meter.md) are the likely cause. The bytes of a 10 s run say nothing of them: the release's figure is the same for every seed, so it is probably the room of an open segment.
+
+A second comparison, of `a9fde281` with 4,000 hosts and a failing leader (seeds 95201 to 95203), gave no usable figure. In each run the machine waited 600 to 1,300 s in all for its host's cores. The release's three runs were stopped at a limit of 75 s. Two of this commit's gave up after a minute of enrolling hosts. The third passed the checker, with a slowest close of 3.78 s and a longest stop of 2.72 s. It was not repeated, so the cost with 4,000 hosts is not known.
 
 These compare whole releases, so no figure isolates one fix. Nothing was profiled or tuned.
