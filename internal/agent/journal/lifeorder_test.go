@@ -221,3 +221,26 @@ func TestP9ALateTakeByASlowBootsClockIsFollowedByAStopJustAheadOfThatClock(t *te
 		a.wantLastBilledAt(happened)
 	}
 }
+
+// With no claim, the wake can be the late take of the run that the hibernate ended, and the renews those of the next run.
+func TestP9RenewsAfterAStopMoveALateTakeOnlyIfThatStopHasAnother(t *testing.T) {
+	for _, claimed := range []bool{false, true} {
+		a := newAway(t, 1)
+		if a.keepUp(time.Hour); claimed {
+			a.save(about(event.Claim, "sb"))
+		}
+		a.now.Wall = a.truth.Add(-10 * time.Minute)
+		a.must(a.settle())
+		a.save(dated(about(event.Hibernate, "sb"), a.now.Wall))
+		a.wait(2 * time.Second)
+		for range 4 {
+			a.save(about(event.Renew, "sb"))
+			a.wait(260 * time.Millisecond)
+		}
+		want := a.now.Wall.Add(88 * time.Second)
+		if a.save(dated(about(event.Wake, "sb"), want)); claimed {
+			want = a.truth
+		}
+		a.wantLastBilledAt(want)
+	}
+}

@@ -369,3 +369,22 @@ func TestP9AHoldKeepsItsPlaceAcrossASecondSmallStepBack(t *testing.T) {
 		}
 	}
 }
+
+// The hold is taken after the step, so its time is before the renew that was saved ahead of it.
+func TestP9AHeldRenewFollowsTheLastThroughASmallStepBack(t *testing.T) {
+	for _, after := range []time.Duration{50 * time.Millisecond, 2 * time.Second} {
+		a := newAway(t, 1)
+		a.save(about(event.Claim, "sb"))
+		a.keepUp(time.Minute)
+		renewed := a.save(about(event.Renew, "sb"))[0].Time
+		a.now.Wall = a.now.Wall.Add(-3 * time.Second)
+		a.wait(after)
+		hold, shown := a.hold(0), a.now.Wall
+		a.wait(20 * time.Millisecond)
+		a.save(held(about(event.Renew, "sb"), hold))
+		events, _ := a.shipped(a.Saved().Seq - 1)
+		if e := events[0]; e.Time != renewed || e.ReportedTime != shown || !e.ClockFault {
+			t.Errorf("the last renew is at %v, and one that was held at %v lands as %+v", renewed, shown, e)
+		}
+	}
+}
