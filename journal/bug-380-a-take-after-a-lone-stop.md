@@ -8,4 +8,6 @@
 
 **Choice.** The time is kept. A late take is ordinary input, and a time over `--max-skew` ahead of the caller's own clock is not.
 
-**Test.** `TestP9ALateTakeKeepsItsTimeAfterAStopThatHasNoOther` pins that.
+**Seen again** by the promise check at 866bbf9c. A claim was refused with `no_grant`, and its hibernate was saved. Four renews followed, and then a wake with no lease, dated 90 s ahead of a clock that was 600 s slow. It was placed 510 s early, and 502 s that never ran were billed as adjustments. The renews do not tell the two histories apart: in the second, they overtook the next run's take. The journal of 90cf9ab dates that wake the same way.
+
+**Tests.** `TestP9ALateTakeKeepsItsTimeAfterAStopThatHasNoOther` pins the choice, and `TestP9RenewsAfterAStopMoveALateTakeOnlyIfThatStopHasAnother` pins it with renews.
