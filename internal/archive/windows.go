@@ -39,21 +39,23 @@ func (t *windowTask) step(ctx context.Context) (err error) {
 		return nil // the cell serves no readers yet
 	}
 	if cp.Life != t.life {
-		if behind { // the cell gives no list of windows yet, which only an archive with none needs
-			if begun, err := t.hasWindowBefore(ctx, cp.Published); !begun {
+		first := event.Unset
+		if behind { // the cell gives no list of windows yet, so only the archive can say where it begins
+			if first, err = t.firstArchived(ctx); first == event.Unset {
 				return err
 			}
 		}
 		if err := t.register(ctx); err != nil { // the survivor may not have heard of this reader
 			return err
 		}
-		var opening cell.Cursor
-		if t.next, opening, err = t.oldestWindow(ctx, cp.Window); err == nil && !behind {
-			t.next, err = t.afterCuts(ctx, t.next, opening)
+		oldest, opening, err := t.oldestWindow(ctx, cp.Window)
+		if err == nil && !behind {
+			first, err = t.afterCuts(ctx, oldest, opening)
 		}
 		if err != nil {
 			return err
 		}
+		t.next = max(oldest, first)
 		t.life = cp.Life
 	}
 	for ; t.next.Add(cp.Window) <= cp.Watermark; t.next = t.next.Add(cp.Window) {
@@ -96,9 +98,18 @@ func (t *windowTask) oldestWindow(ctx context.Context, window time.Duration) (ev
 	return oldest.Window(window), opening, err
 }
 
-func (t *windowTask) hasWindowBefore(ctx context.Context, end event.Time) (bool, error) {
+// firstArchived returns the start of the archive's first window, or Unset.
+func (t *windowTask) firstArchived(ctx context.Context) (first event.Time, err error) {
 	found, err := t.Bucket.List(ctx, t.archive.windowsDir())
-	return slices.ContainsFunc(found, func(o bucket.Object) bool { return o.Key < t.archive.windowPrefix(end) }), err
+	if err != nil {
+		return event.Unset, err
+	}
+	for _, o := range found {
+		if start, err := startOf(o.Key); err == nil {
+			first = min(cmp.Or(first, start), start)
+		}
+	}
+	return first, nil
 }
 
 // afterCuts has an archive with no earlier window begin after the last one whose events start before the retained
@@ -120,7 +131,7 @@ func (t *windowTask) afterCuts(ctx context.Context, oldest event.Time, opening c
 	if !gap {
 		return oldest, nil
 	}
-	if begun, err := t.hasWindowBefore(ctx, after); err != nil || begun {
+	if first, err := t.firstArchived(ctx); err != nil || first != event.Unset && first < after {
 		return oldest, err
 	}
 	t.Log.Warn("passing over windows, as the cell no longer retains them all in full", "from", oldest, "to", after)

@@ -84,6 +84,22 @@ func TestANewArchiveBeginsAfterTheLastWindowThatRetentionHasCut(t *testing.T) {
 			t.Fatal(strings.Join(problems, "\n"))
 		}
 	}
+
+	// So does a recovered cell that is still behind.
+	testkit.Check(t, back.Close())
+	d := &disaster{lab: l, to: to}
+	d.destroy(0)
+	d.restore(0)
+	d.replicas[0] = d.startReplica(0)
+	d.run(d.recoverArgs("--watermark", rightNow())...)
+	d.run(d.recoverArgs("--confirm")...)
+	l.archiver(to)
+	for range 5 {
+		l.awaitCheckpoint(to)
+	}
+	if problems := l.verify(to).Problems; len(problems) > 0 {
+		t.Error(strings.Join(problems, "\n"))
+	}
 }
 
 func TestMendingAManifestKeepsTheEventsThatARecoveryLost(t *testing.T) {
