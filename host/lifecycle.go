@@ -435,7 +435,8 @@ func (l *lifecycles) answered(s *tracked, t *task, at event.Time, redated bool, 
 	maybe := saved.Duplicate && t.tried && !t.repeat && (s.run == nil || at >= s.run.changed || s.since != 0 && at >= s.since)
 	if err == nil && !saved.Duplicate || maybe || t.unheeded && err != nil && news {
 		l.apply(s, t, at)
-		late, doubtful := saved.Moved && l.clock.now.Sub(at).Abs() > maxPrompt, maybe && t.Step.takes()
+		placed := t.located != 0 && l.clock.joined() && at <= l.clock.eras[0].until // the list has only where a slow clock put it
+		late, doubtful := saved.Moved && !placed && l.clock.now.Sub(at).Abs() > maxPrompt, maybe && t.Step.takes()
 		if s.run != nil && !s.unsure && (late || doubtful) {
 			s.unsure, s.run.doubtful, l.unsure = true, doubtful, append(l.unsure, s)
 		} else if s.run == nil && late && !l.past.lookedUp { // only the list says when it was, and what overtook it

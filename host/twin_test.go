@@ -58,6 +58,7 @@ func TestPythonMakesTheSameEvents(t *testing.T) {
 		runWorld(t, seed, &script, (*world).mixedTrouble)
 		runWorld(t, seed, &script, (*world).hardStarts)
 		runWorld(t, seed, &script, (*world).absences)
+		runWorld(t, seed, &script, (*world).slowBootHearsLate)
 		runWorld(t, seed, &script, (*world).lateAcrossReboots)
 	}
 	for seed := range uint64(10) {

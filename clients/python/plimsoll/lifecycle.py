@@ -255,7 +255,8 @@ class Lifecycles:
         maybe = saved.duplicate and task.tried and not task.repeat and (not sandbox.run or at >= sandbox.run.changed or 0 < sandbox.since <= at)
         if maybe or (task.unheeded and news if refusal else not saved.duplicate):
             self._renewer.apply(sandbox, task, at)
-            late, doubtful = saved.moved and abs(self.clock.now - at) > MAX_PROMPT, maybe and task.change.takes
+            placed = task.located and len(self.clock.eras) > 1 and at <= self.clock.eras[0].until  # the list has only where a slow clock put it
+            late, doubtful = saved.moved and not placed and abs(self.clock.now - at) > MAX_PROMPT, maybe and task.change.takes
             if sandbox.run and not sandbox.unsure and (late or doubtful):
                 sandbox.unsure, sandbox.run.doubtful = True, doubtful
                 self.unsure.append(sandbox)
