@@ -93,3 +93,27 @@ func TestADaemonThatDiesWhileItSavesALateMeterBillsNoOutage(t *testing.T) {
 	}
 	testkit.KnownBug(t, 404, wrong)
 }
+
+func TestARunThatOutlivedItsJournalIsBilledThoughItsStopIsHeardOfAfterTwoReboots(t *testing.T) {
+	misbilled := func(rebootsAgain bool) error {
+		w, l := overtakenWorld(t, nil)
+		w.journal.NoteAlive(w.clocks())
+		testkit.Check(t, w.journal.Close())
+		w.now = w.now.Add(8 * time.Second)
+		stop := w.unheard(l, 0)
+		w.now = w.now.Add(time.Minute)
+		w.booted = w.now.Add(-bootTime)
+		w.open()
+		w.advance(0)
+		w.startWith(3 * time.Second)
+		if w.pass(3 * time.Second); rebootsAgain {
+			w.powerCycle(time.Minute)
+			w.startWith(3 * time.Second)
+			w.pass(time.Second)
+		}
+		w.record(stop)
+		return w.end(l)
+	}
+	testkit.Check(t, misbilled(false))
+	testkit.KnownBug(t, 410, misbilled(true))
+}

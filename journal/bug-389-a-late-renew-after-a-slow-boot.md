@@ -8,6 +8,6 @@
 
 **Fix.** The shift decides again, by true times (`lateends.go`). If all of a sandbox's events in that boot prove to be from before it, a stop with no time goes to the latest of them, or to the last sign of life. If it has not stopped, the list ends it there. A stop that may need this has a record of its own, whose name is marked by a new JSON field in the file of spells, so the version stays.
 
-**What stays open.** That is done only by the journal that reaches the cell in that same boot. A rescue, or a second reboot before then, leaves the stop as it was dated. No fix was tried for those.
+**What stays open.** That is done only by the journal that reaches the cell in that same boot. A rescue, or a second reboot before then, leaves the stop as it was dated. No fix was tried for those. A correction of the clock before the stop is [bug 408](bug-408-a-corrected-slow-boot-bills-the-outage.md).
 
 **Tests.** `TestP9ARenewFromAfterTheLastSignOfLifeDatesAStopAfterASlowBoot` and `TestP9ALateRenewDatesNoStopThatIsOfTheSlowBoot`. `TestP9ALateRenewDatesAStopAfterASlowBootThatNeverReachesTheCell` is an expected failure.

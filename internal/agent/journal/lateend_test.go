@@ -104,3 +104,25 @@ func TestP9ALateRenewDatesAStopAfterASlowBootThatNeverReachesTheCell(t *testing.
 	}
 	testkit.KnownBug(t, 389, wrong)
 }
+
+func TestP9ALateRenewDatesAStopAfterASlowBootsClockIsCorrected(t *testing.T) {
+	misbilled := func(corrected bool) error {
+		a := newAway(t, 1)
+		a.save(about(event.Claim, "sb"))
+		a.keepUp(time.Minute)
+		a.NoteAlive(a.now)
+		a.must(a.Close())
+		renewed := a.truth.Add(10 * time.Second)
+		a.reboot(-time.Hour)
+		a.save(dated(about(event.Renew, "sb"), renewed))
+		if corrected {
+			a.now.Wall = a.truth
+		}
+		a.wait(2 * time.Second)
+		a.save(about(event.Reap, "sb"))
+		a.must(a.settle())
+		return a.lastMisbilled(renewed)
+	}
+	testkit.Check(t, misbilled(false))
+	testkit.KnownBug(t, 408, misbilled(true))
+}
