@@ -1,0 +1,68 @@
+package intake
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+func TestP6TheBillsShowAForgottenJournalWhileItsHostsOtherOneReconnects(t *testing.T) {
+	r := newRig(t)
+	other := r.enrol("h")
+	r.recovered()
+	r.giveRun(&wire.BilledRun{Run: 0xf0, Host: "h", Since: int64(at(time.Second))})
+	wantRefused := func() {
+		t.Helper()
+		if err := r.leader.CheckNoneForgotten(r.now); cell.CodeOf(err) != cell.Unavailable {
+			t.Fatalf("with the other journal connected, the answer is %v", err)
+		}
+	}
+	other = r.connect(other.again())
+	wantRefused()
+
+	r.leader.Close(other.session)
+	r.run(10 * time.Millisecond)
+	var wrong error
+	if r.leader.CheckNoneForgotten(r.now) == nil {
+		wrong = errors.New("a confirmation passes between two connections of the other journal")
+	}
+	r.connect(other.again())
+	wantRefused()
+	testkit.KnownBug(t, 409, wrong)
+}
+
+func TestP8AnOldBoundIsNotHealthyThoughItLandedAfterItsHostHadGone(t *testing.T) {
+	// afterReturn gives the holder a second after its return from 5 s away, with no new bound.
+	afterReturn := func(beforeLeaving time.Duration) cell.Holder {
+		r := newRig(t)
+		r.commitDelay = 50 * time.Millisecond
+		h := r.enrol("h")
+		r.keepUp(2*time.Second, h)
+		r.settle()
+		last := r.now.Wall
+		h.send(last)
+		for len(r.flying) == 0 {
+			r.run(time.Millisecond)
+		}
+		r.run(beforeLeaving)
+		r.leader.Close(h.session)
+		r.run(5 * time.Second)
+		r.wantWatermark(last)
+		r.connect(h.again())
+		r.run(time.Second)
+		return r.watermark().HeldBy[0]
+	}
+	if h := afterReturn(time.Second); h.Cause != cell.CauseNotArriving {
+		t.Fatalf("with a bound that landed before its host left, the holder is %+v", h)
+	}
+	var wrong error
+	if h := afterReturn(0); h.Reason == cell.Healthy {
+		wrong = fmt.Errorf("a watermark that has stood for 6 s is held by %v, which is called healthy", h)
+	}
+	testkit.KnownBug(t, 412, wrong)
+}
