@@ -15,7 +15,7 @@ import (
 
 // The input is the content of a saved Book's one page. It must be refused as damaged, or else save and load to the same bill.
 func FuzzSavedBook(f *testing.F) {
-	a := newAgeing(2, func(minute int, emit func(int, int, event.Type)) {
+	a := newAgedBook(2, func(minute int, emit func(int, int, event.Type)) {
 		emit(minute/3%2, minute%3, []event.Type{event.Claim, event.Renew, event.Hibernate, event.Wake, event.Adopt}[minute%5])
 	})
 	a.live(f, 9)

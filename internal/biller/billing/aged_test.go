@@ -1,0 +1,95 @@
+package billing_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/core/memdb"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// agedBook drives a Book with hourly windows, a minute at a time, with the events of one sandbox name.
+type agedBook struct {
+	book        *billing.Book
+	folder      *billing.Folder
+	now, sealed event.Time
+	minute      int
+	script      minuteScript
+	seqs        map[agedHost]event.Seq
+	batches     []billing.Batch
+	pages       countedPages
+}
+
+// countedPages counts the times that the archive is asked.
+type countedPages struct {
+	memdb.DB
+	finds int
+}
+
+func (p *countedPages) Find(files, numbers []int64) ([]history.Page, error) {
+	p.finds++
+	return p.DB.Find(files, numbers)
+}
+
+type agedHost struct{ cell, host int }
+
+// minuteScript gives the events of one minute.
+type minuteScript func(minute int, emit func(cell, host int, kind event.Type))
+
+func newAgedBook(cells int, s minuteScript) *agedBook {
+	start := billingtest.Start.Window(time.Hour)
+	a := &agedBook{now: start, sealed: start, script: s, seqs: map[agedHost]event.Seq{}}
+	a.book = billing.New(billing.Options{Cells: cells, Window: time.Hour, MaxBytes: 640 << 20, MaxDormant: 1 << 18, Pages: &a.pages}, 1)
+	a.book.Since, a.folder = 1, a.book.Folder()
+	return a
+}
+
+// add queues the next minute's events. Those of a time that has passed are moved up to the present.
+func (a *agedBook) add(at event.Time) {
+	a.script(a.minute, func(cell, host int, kind event.Type) {
+		e := event.Event{Type: kind, Tenant: "t", Sandbox: "runner", Time: at.Add(time.Duration(7+3*cell) * time.Second)}
+		if kind == event.Claim {
+			e.Values = []event.Value{{Name: event.LeaseMS, Amount: 300_000}, {Name: event.MemoryMiB, Amount: 1}, {Name: event.VCPUMilli, Amount: 1}}
+		}
+		if e.Time < a.now {
+			e.Time, e.ReportedTime = a.now, e.Time
+		}
+		var b event.Builder
+		b.Add(&e)
+		from := agedHost{cell, host}
+		a.seqs[from]++
+		a.batches = append(a.batches, billing.Batch{Cell: cell, Producer: event.Producer{Host: fmt.Sprint("h", host), Epoch: 1}, FirstSeq: a.seqs[from], Columns: &b.Columns})
+	})
+	a.minute++
+}
+
+// skip gives the name so many days of past in one slice. Living through them leaves the same steps, and takes far longer.
+func (a *agedBook) skip(days int) {
+	for left := days * 24 * 60; left > 0; left-- {
+		a.add(a.now.Add(-time.Duration(left) * time.Minute))
+	}
+}
+
+// live bills so many minutes as they pass.
+func (a *agedBook) live(t testing.TB, minutes int) {
+	for range minutes {
+		a.add(a.now)
+		testkit.Must(a.folder.Fold(a.batches, a.now))
+		a.batches = nil
+		for _, second := range []int{35, 55, 59, 60} {
+			low := a.now.Add(time.Duration(second) * time.Second)
+			for s := a.folder.Seal(a.sealed, low); s != nil; s = a.folder.Seal(a.sealed, low) {
+				testkit.Check(t, a.book.Advance(s))
+				if a.sealed = s.End; s.End == s.End.Window(time.Hour) {
+					a.book.Close()
+				}
+			}
+		}
+		a.now = a.now.Add(time.Minute)
+	}
+}
