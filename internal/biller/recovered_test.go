@@ -13,12 +13,11 @@ import (
 
 // A cell that has no room for all the windows which it must seal again needs the biller to move on meanwhile.
 func TestABillerLetsARecoveredCellDropClosedWindowsThatItHasSealedAgain(t *testing.T) {
-	t.Parallel()
 	const registrations = 6 * time.Second // it repeats its position every 5 s
 	h, config := steady(), tempDB(t)
 	hour := func(n int) event.Time { return billingtest.Start.Add(time.Duration(n) * h.Window) }
 	billEachWindow(t, h, config, hour(9))
-	cells := cut(cellsOf(h, 1), hour(9))
+	cells := cut(cellsOf(h, 1), hour(10)) // all that has been served, since a checkpoint may have reached any of it
 	c := cells[0]
 	c.life, c.shared, c.pages = 2, c.sealing(hour(2)), c.pages[:c.sealing(hour(8))]
 	for i := range c.pages {
