@@ -71,7 +71,6 @@ type tracked struct {
 	woken         event.Time    // no wake that a tracker made by itself is later
 	resumed       event.Time    // how far it has been woken and renewed for the change that waits; see outlived
 	proven        event.Time    // the latest such change
-	overrun       string        // its id, until its lease has been taken back
 	kept          event.Time    // until then, though it has stopped, as a take may come that its renews overtook too
 	waits         event.Time    // in a crowd, the time of the next thing that it has to save, if that is known
 	ready, unsure bool
@@ -122,6 +121,7 @@ func (r *run) hear() {
 // step is an event, and what follows from the journal's answer: a result, or a refusal.
 type step struct {
 	event event.Event
+	void  *event.Event // is saved with it, or neither is
 	at    event.Time
 	basis
 	task   *task
@@ -251,10 +251,13 @@ func withReply(all []reply, said reply) []reply {
 	return all
 }
 
+// eventsOf begins with one event for each step.
 func eventsOf(steps []step) []event.Event {
 	events := make([]event.Event, len(steps))
 	for i := range steps {
-		events[i] = steps[i].event
+		if events[i] = steps[i].event; steps[i].void != nil {
+			events = append(events, *steps[i].void)
+		}
 	}
 	return events
 }
@@ -288,9 +291,6 @@ func (l *lifecycles) next(s *tracked, limit int) []step {
 	}
 	if s.run != nil {
 		s.run.hear()
-	}
-	if s.overrun != "" {
-		return []step{l.endOverrun(s)}
 	}
 	if s.unvoided != 0 {
 		if steps := l.voids(s, s.unvoided, limit); len(steps) > 0 {
@@ -392,7 +392,9 @@ func (l *lifecycles) change(s *tracked, t *task) step {
 	}
 	e := t.eventOf(s.size, cmp.Or(t.lease, l.leaseAt(s, at)))
 	e.Time = dated
-	return step{event: e, at: at, task: t, done: func(saved Saved, err error) { l.answered(s, t, at, dated != t.at, saved, err) }}
+	change := l.withoutOverrun(s, step{event: e, at: at, task: t}, at)
+	change.done = func(saved Saved, err error) { l.answered(s, t, at, change.event.Time != t.at, saved, err) }
+	return change
 }
 
 // eventOf takes the size that the sandbox had before the change.

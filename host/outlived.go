@@ -40,22 +40,31 @@ func (l *lifecycles) resumedRenew(s *tracked, at event.Time) step {
 	return l.ownBeforeBoot(s, event.Renew, at, "renew", func() { s.resumed = at })
 }
 
+// proves reports whether such a change is the latest sign of life from before its outage.
+func (l *lifecycles) proves(s *tracked, t *task, at event.Time) bool {
+	return l.outlived(s, t, at) && at+t.beyond >= s.proven && (at >= s.since || !l.past.outage.covers(s.since))
+}
+
 // noteOutlived takes a change that is news to the journal, before it is applied.
 func (l *lifecycles) noteOutlived(s *tracked, t *task, at event.Time) {
-	s.resumed = 0
-	if !l.outlived(s, t, at) || at+t.beyond < s.proven || at < s.since && l.past.outage.covers(s.since) {
-		return
-	}
-	if s.proven = at + t.beyond; !t.Step.stops() {
-		s.overrun = t.id
+	if s.resumed = 0; l.proves(s, t, at) {
+		s.proven = at + t.beyond
 	}
 }
 
-// endOverrun takes back the lease of such a change, which would run into the outage. A reap would take the sandbox off the journal's list.
-func (l *lifecycles) endOverrun(s *tracked) step {
-	void := l.ownBeforeBoot(s, event.Renew, s.proven, "void "+s.overrun, func() { s.overrun = "" })
-	void.event.Values = terms(s.size, 0)
-	return void
+// withoutOverrun takes back the lease of a new change, if that would run into the outage. It does so in the change's own append,
+// and so by one clock, as nothing would tell the next tracker to. A reap would take the sandbox off the journal's list.
+func (l *lifecycles) withoutOverrun(s *tracked, change step, at event.Time) step {
+	t, size := change.task, s.size
+	if t.Step.stops() || t.repeat || t.known || !l.proves(s, t, at) {
+		return change
+	} else if t.Step.sizes() {
+		size = t.Size
+	}
+	void := l.ownBeforeBoot(s, event.Renew, at+t.beyond, "void "+t.id, nil)
+	void.event.Values = terms(size, 0)
+	change.event.Time, change.basis, change.void = void.event.Time, void.basis, &void.event
+	return change
 }
 
 // provenMark tells apart the ids of what is saved for changes that have one steady time for lack of that room.

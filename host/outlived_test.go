@@ -1,8 +1,6 @@
 package host
 
 import (
-	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -66,9 +64,9 @@ func TestATrackerBillsLateChangesFromAfterItsJournalStopped(t *testing.T) {
 }
 
 func TestADaemonThatDiesWhileItSavesALateMeterBillsNoOutage(t *testing.T) {
-	var wrong error
+	var script transcript
 	for appends := 1; appends < 8; appends++ {
-		w, l := overtakenWorld(t, nil)
+		w, l := overtakenWorld(t, &script)
 		w.journal.NoteAlive(w.clocks())
 		testkit.Check(t, w.journal.Close())
 		w.now = w.now.Add(2500 * time.Millisecond)
@@ -88,10 +86,10 @@ func TestADaemonThatDiesWhileItSavesALateMeterBillsNoOutage(t *testing.T) {
 		w.appends = 0
 		w.startWith(3 * time.Second)
 		if err := w.end(l); err != nil {
-			wrong = errors.Join(wrong, fmt.Errorf("after %d appends: %w", appends-1, err))
+			t.Errorf("after %d appends: %v", appends-1, err)
 		}
 	}
-	testkit.KnownBug(t, 404, wrong)
+	script.replayInPython(t)
 }
 
 func TestARunThatOutlivedItsJournalIsBilledThoughItsStopIsHeardOfAfterTwoReboots(t *testing.T) {

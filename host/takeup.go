@@ -72,6 +72,9 @@ func (l *lifecycles) replay(s *tracked, limit int) []step {
 		if dated, by := l.clock.date(t.replay.when); by.byJournal && (t.replay.Time != t.at || t.replay.redated) {
 			next.event.Time, next.basis = dated, by // an append might read its time another way
 		}
+		if !t.replay.passed && (t.Step.takes() || !u.restored) && !l.mayBeSaved(s, t) {
+			next = l.withoutOverrun(s, next, min(t.replay.when, l.clock.now))
+		}
 		return []step{next}
 	}
 	return l.endTakeUp(s, limit)

@@ -9,7 +9,7 @@ from typing import Any
 
 from plimsoll import Change, Error, Name, Size
 from plimsoll.events import Event, Found, Saved, micros
-from plimsoll.lifecycle import Lifecycles, answer, failed
+from plimsoll.lifecycle import Lifecycles, answer, events_of, failed
 from plimsoll.state import Planned
 from plimsoll.timeline import Reading, Timeline
 
@@ -65,7 +65,8 @@ def replay(lines: Iterable[str]) -> int:
                 cycles.relist(listing, cycles.clock.now)
             case ["plan", limit, events, by_journal, clock]:
                 steps = cycles.plan(limit)
-                got, want = [(describe(step.event), step.basis) for step in steps], [(event, (by_journal, clock)) for event in events]
+                got = list(map(describe, events_of(steps))), [step.basis for step in steps]
+                want = events, [(by_journal, clock)] * len(steps)
                 compared += len(steps)
             case ["saved", results]:
                 answer(steps, [Saved(micros(saved["time"]), saved["moved"], saved["duplicate"]) for saved in results])

@@ -8,7 +8,6 @@ Two rules keep its bills right:
 """
 
 import collections
-import functools
 import itertools
 import math
 import operator
@@ -164,8 +163,6 @@ class Lifecycles:
             return []
         if sandbox.run:
             sandbox.run.hear()
-        if sandbox.overrun:
-            return [self._renewer.end_overrun(sandbox)]
         if sandbox.unvoided and (voids := self._renewer.voids(sandbox, sandbox.unvoided, limit)):
             return voids
         sandbox.unvoided = 0
@@ -227,7 +224,8 @@ class Lifecycles:
             return self._renewer.old_stop(sandbox, at)._replace(done=lambda _: self._take_effect(sandbox, task, at, task.aged))
         event = task.event(sandbox.size, task.lease or self._renewer.lease_at(sandbox, at))
         event["time"] = from_micros(dated).isoformat()
-        return Planned(event, at, functools.partial(self._answered, sandbox, task, at, dated != task.at), task)
+        change = Planned(event, at, lambda answer: self._answered(sandbox, task, at, micros(event["time"]) != task.at, answer), task)
+        return self._renewer.without_overrun(sandbox, task, change, at)
 
     def _answered(self, sandbox: Tracked, task: Task, at: int, redated: bool, answer: Saved | Error) -> None:
         """Takes the journal's answer to a sandbox's first change, which happened at that time."""
@@ -312,6 +310,11 @@ def _add_reply(replies: list[Reply], said: Reply) -> None:
         replies[-1] = said
     elif said.alive or not replies or replies[-1].alive:
         replies.append(said)
+
+
+def events_of(steps: list[Planned]) -> list[Event]:
+    """It begins with one event for each step."""
+    return [step.event for step in steps] + [step.void for step in steps if step.void]
 
 
 def answer(steps: list[Planned], results: list[Saved] | Error) -> None:

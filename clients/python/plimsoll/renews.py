@@ -154,23 +154,26 @@ class Renewer:
 
         return self._own_before_boot(sandbox, kind, at, reason, then)
 
+    def _proves(self, sandbox: Tracked, task: Task, at: int) -> bool:
+        """Whether such a change is the latest sign of life from before its outage."""
+        passed = at + task.beyond < sandbox.proven or at < sandbox.since and self.past.outage.covers(sandbox.since)
+        return self._outlived(sandbox, task, at) and not passed
+
     def _note_outlived(self, sandbox: Tracked, task: Task, at: int) -> None:
         """Takes a change that is news to the journal, before it is applied."""
         sandbox.resumed = 0
-        if not self._outlived(sandbox, task, at) or at + task.beyond < sandbox.proven or at < sandbox.since and self.past.outage.covers(sandbox.since):
-            return
-        sandbox.proven = at + task.beyond
-        if not task.change.stops:
-            sandbox.overrun = task.id
+        if self._proves(sandbox, task, at):
+            sandbox.proven = at + task.beyond
 
-    def end_overrun(self, sandbox: Tracked) -> Planned:
-        """Takes back the lease of such a change, which would run into the outage. A reap would take the sandbox off the journal's list."""
-        def then() -> None:
-            sandbox.overrun = ""
-
-        void = self._own_before_boot(sandbox, "renew", sandbox.proven, f"void {sandbox.overrun}", then)
-        void.event["values"] = terms(sandbox.size, 0)
-        return void
+    def without_overrun(self, sandbox: Tracked, task: Task, change: Planned, at: int) -> Planned:
+        """Takes back the lease of a new change, if that would run into the outage. It does so in the change's own append, and
+        so by one clock, as nothing would tell the next tracker to. A reap would take the sandbox off the journal's list."""
+        if task.change.stops or task.repeat or task.known or not self._proves(sandbox, task, at):
+            return change
+        void = self._own_before_boot(sandbox, "renew", at + task.beyond, f"void {task.id}", lambda: None)
+        void.event["values"] = terms(Size(*task.change.size) if task.change.sizes else sandbox.size, 0)
+        change.event["time"] = void.event["time"]
+        return change._replace(basis=void.basis, void=void.event)
 
     def _void(self, sandbox: Tracked, at: int, stop: int) -> Planned:
         def then() -> None:

@@ -147,7 +147,6 @@ class Tracked:
     woken: int = 0  # no wake that a tracker made by itself is later
     resumed: int = 0  # how far it has been woken and renewed for the change that waits; see Renewer.before_late
     proven: int = 0  # the latest such change
-    overrun: str = ""  # its id, until its lease has been taken back
     kept: int = 0  # until then, though it has stopped, as a take may come that its renews overtook too
     waits: int = 0  # in a crowd, the time of the next thing that it has to save, if that is known
     ready: bool = False
@@ -180,3 +179,4 @@ class Planned(NamedTuple):
     task: Task | None = None
     basis: Basis = Basis()
     renews: Run | None = None
+    void: Event | None = None  # is saved with it, or neither is

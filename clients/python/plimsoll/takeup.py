@@ -54,8 +54,10 @@ class Replay:
         dated, basis = self._clock.date(task.when)
         if basis.by_journal and (task.found.time != task.at or task.redated):  # an append might read its time another way
             event["time"] = from_micros(dated).isoformat()
-            return step._replace(basis=basis)
-        return step
+            step = step._replace(basis=basis)
+        if task.passed or self._up.restored and not task.change.takes or self._may_be_saved(task):
+            return step
+        return self._renewer.without_overrun(self._sandbox, task, step, min(task.when, self._clock.now))
 
     def _answered(self, task: Task, answer: Saved | Error) -> None:
         if other_lease := isinstance(answer, Error) and answer.code == "id_conflict":

@@ -11,7 +11,7 @@ from datetime import timedelta
 from .agent import Agent, TimedIDs
 from .change import Change
 from .events import MICROSECOND, Name, Saved
-from .lifecycle import Lifecycles, answer, failed
+from .lifecycle import Lifecycles, answer, events_of, failed
 from .renews import MIN_LEASE
 from .state import Planned
 from .survey import MAX_SEND, look_up, survey
@@ -217,7 +217,7 @@ class Tracker:
 
     def _save(self, steps: list[Planned]) -> list[Saved]:
         """Does without a grant that cannot be had, since a change has already happened."""
-        events = TimedIDs(step.event for step in steps)
+        events = TimedIDs(events_of(steps))
         if steps[0].basis.by_journal:
             return self._agent.backfill(events, steps[0].basis.clock)
         if time.monotonic() > self._no_grants:
