@@ -68,6 +68,7 @@ type tenure struct {
 	head   *ledger.Ledger // has taken every proposed entry
 
 	afterNaming uint32 // for the next entry
+	beganLife   bool   // so no earlier leader has heard a host in it
 
 	sessions    []*Session // those that are open, in no particular but a repeatable order
 	presence    map[event.Producer]*presence

@@ -19,6 +19,8 @@ type presence struct {
 	bound    event.Time    // the landed one, as last seen
 	risenAt  time.Duration // when it was seen to rise; zero if it has not in this term
 	holdUp   holdUp
+	// runsKnown says that an owner has listed the epoch's runs in this term, and has not reported damage, which can hide some.
+	runsKnown bool
 	// expectedBy is when an owner that could land, and was told to connect again, counts as silent.
 	expectedBy time.Duration
 	repeats    runs.Set // of those that it owes, the events that have landed as retries
@@ -88,6 +90,12 @@ func (s *Session) silent(now clock.Now) bool { return now.Boot-s.heardAt >= sile
 
 // cannotLand reports whether the host says that its next events may never land.
 func (s *Session) cannotLand() bool { return s.report.Trouble == wire.Trouble_TROUBLE_DAMAGED }
+
+func (s *Session) noteRunsKnown() {
+	if s.owns() {
+		s.presence.runsKnown = !s.cannotLand()
+	}
+}
 
 // challenge notes that another run asks for the session's epoch, and returns the entry in which it first did.
 func (s *Session) challenge(run runs.ID, index uint64) uint64 {

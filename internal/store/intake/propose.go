@@ -85,6 +85,7 @@ func (c *Core) build(p consensus.Pipeline, now clock.Now) []byte {
 	}
 	d := &draft{flight: flight{index: index, proposedAt: now.Boot}, head: t.head, now: now, entry: &wire.Entry{Version: wire.EntryVersion, Term: t.number}}
 	if newLife { // alone, since it decides the floor of whoever enrols next
+		t.beganLife = true
 		c.enrolGivenUp(d, p.GivenUp)
 		life := &wire.Life{Id: c.id.Life, Published: int64(c.id.Published)}
 		if c.recovered() { // the ledger must know that, even if the survivor's log has no earlier life

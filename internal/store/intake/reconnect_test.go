@@ -1,12 +1,12 @@
 package intake
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -16,24 +16,54 @@ func TestP6TheBillsShowAForgottenJournalWhileItsHostsOtherOneReconnects(t *testi
 	other := r.enrol("h")
 	r.recovered()
 	r.giveRun(&wire.BilledRun{Run: 0xf0, Host: "h", Since: int64(at(time.Second))})
-	wantRefused := func() {
+	wantRefused := func(when string) {
 		t.Helper()
 		if err := r.leader.CheckNoneForgotten(r.now); cell.CodeOf(err) != cell.Unavailable {
-			t.Fatalf("with the other journal connected, the answer is %v", err)
+			t.Fatalf("%s, the answer is %v", when, err)
 		}
 	}
 	other = r.connect(other.again())
-	wantRefused()
+	wantRefused("with the other journal connected")
 
 	r.leader.Close(other.session)
 	r.run(10 * time.Millisecond)
-	var wrong error
-	if r.leader.CheckNoneForgotten(r.now) == nil {
-		wrong = errors.New("a confirmation passes between two connections of the other journal")
-	}
-	r.connect(other.again())
-	wantRefused()
-	testkit.KnownBug(t, 409, wrong)
+	wantRefused("between two connections of the other journal")
+	other = r.connect(other.again())
+	wantRefused("with the other journal back")
+	r.run(time.Minute)
+	wantRefused("with the other journal silent")
+
+	r.failOver()
+	wantRefused("before the other journal has found a new leader")
+	other = r.connect(other.again())
+	r.leader.Close(other.session)
+	r.run(time.Minute)
+	wantRefused("after the other journal has listed its runs to a new leader, and gone")
+
+	r.check(r.declareLost(&host{id: event.Producer{Host: "h", Epoch: other.id.Epoch + 1}}))
+	r.check(r.leader.CheckNoneForgotten(r.now))
+}
+
+func TestAHostThatANewLeaderNeverHearsStopsNoConfirmation(t *testing.T) {
+	r := newRig(t)
+	r.enrol("h")
+	r.recovered()
+	r.giveRun(&wire.BilledRun{Run: 0xf0, Host: "h", Since: int64(at(time.Second))})
+	r.failOver()
+	r.run(10 * time.Second)
+	r.check(r.leader.CheckNoneForgotten(r.now))
+}
+
+func TestAJournalWhoseDamageMayHideARunStopsNoConfirmation(t *testing.T) {
+	r := newRig(t)
+	h := r.enrol("h")
+	r.recovered()
+	r.giveRun(&wire.BilledRun{Run: 0xf0, Host: "h", Since: int64(at(time.Second))})
+	h = r.connect(h.again())
+	r.leader.Receive(h.session, Message{report: &wire.Report{Trouble: wire.Trouble_TROUBLE_DAMAGED}}, r.now)
+	r.check(r.leader.CheckNoneForgotten(r.now))
+	r.leader.Close(h.session)
+	r.check(r.leader.CheckNoneForgotten(r.now))
 }
 
 func TestP8AnOldBoundIsNotHealthyThoughItLandedAfterItsHostHadGone(t *testing.T) {

@@ -153,32 +153,45 @@ func (c *Core) ConfirmRecovery(done func(error), now clock.Now) {
 }
 
 // CheckNoneForgotten fails if the bills prove that there is a journal which the cell does not know, and so
-// would not wait for. A run may be that of an epoch of its host which is away or lost, or of any such
-// epoch if the record does not name its host.
+// would not wait for. An epoch that has listed its runs explains no other, whether or not it is still connected.
 func (c *Core) CheckNoneForgotten(now clock.Now) error {
-	l := c.applied
-	if c.tenure == nil {
+	l, t := c.applied, c.tenure
+	if t == nil {
 		return errNotLeader
 	} else if !l.Unconfirmed() {
 		return nil
 	}
-	absent := map[string]bool{}
+	lost, away := map[string]bool{}, map[string]bool{}
 	_, losses := l.Open(l.Watermark(), event.MaxTime)
 	for _, loss := range losses {
-		absent[loss.Host] = true
+		lost[loss.Host] = true
 	}
 	for _, p := range l.Minimum() {
-		if s := c.tenure.connection(p.Producer, now); s == nil || !s.owns() || s.cannotLand() {
-			absent[p.Host] = true
+		if !t.presenceOf(p).runsKnown {
+			away[p.Host] = true
 		}
 	}
+	maps.Copy(away, lost)
+	if err := c.checkStrangers(away); err != nil {
+		return err
+	}
+	if !t.beganLife && t.young(len(l.Minimum()), now) && c.checkStrangers(lost) != nil {
+		return cell.Errorf(cell.Unavailable, "the leader is new, and the hosts that may account for some billed events have yet to reconnect: try again in a few seconds")
+	}
+	return nil
+}
+
+// checkStrangers fails if the bills have a run that the cell does not know, unless it may be of a host with an
+// epoch whose runs are not all known. That is any of them if the record does not name the run's host.
+func (c *Core) checkStrangers(unsure map[string]bool) error {
+	l := c.applied
 	var events event.Seq
 	hosts := map[string]bool{}
 	for run, numbers := range l.BilledStrangers() {
 		switch r := l.Bills().Runs[run]; {
-		case r == nil && len(absent) == 0:
+		case r == nil && len(unsure) == 0:
 			events += numbers.Count()
-		case r != nil && !absent[r.Host] && event.Time(r.Since) > l.Watermark(): // or an earlier recovery forgot it
+		case r != nil && !unsure[r.Host] && event.Time(r.Since) > l.Watermark(): // or an earlier recovery forgot it
 			events, hosts[r.Host] = events+numbers.Count(), true
 		}
 	}

@@ -129,6 +129,7 @@ func (c *Core) welcome(s *Session, now clock.Now) {
 	t.answered(s)
 	delete(t.turnedAway, s.agentOf)
 	s.applied, s.heardAt, s.heard, s.since = p, now.Boot, t.cellClock, t.cellClock
+	s.noteRunsKnown()
 	w := &wire.Welcome{
 		CellId: c.id.Cell, Life: c.id.Life, Epoch: uint32(p.Epoch), EnrolFloor: p.Enrolled.Floor, Replicas: c.cfg.Replicas(),
 		WindowSeconds: uint32(c.id.Window / time.Second),
@@ -167,6 +168,7 @@ func (c *Core) Receive(s *Session, m Message, now clock.Now) {
 		c.tenure.hearClock(s, r, now)
 		// A copy, so that a session keeps nothing else of a message, however large.
 		s.report = &wire.Report{SavedSeq: r.SavedSeq, BacklogBytes: r.BacklogBytes, Trouble: r.Trouble, Detail: clip(r.Detail)}
+		s.noteRunsKnown()
 	}
 	if m.grants != nil {
 		if c.changeGrants(s, m.grants, now); s.send == nil {
