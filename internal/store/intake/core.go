@@ -107,6 +107,7 @@ type flight struct {
 	index         uint64
 	proposedAt    time.Duration
 	acks          []*Session
+	risen         []*presence // of the producers whose bounds it raises
 	done          []func(error, clock.Now)
 	backlogBytes  int
 	backlogEvents int
@@ -183,6 +184,9 @@ func (c *Core) Apply(index, term uint64, data []byte, now clock.Now) {
 	t.throttle.committed(f.backlogBytes, t.lastCommitTook, now.Boot)
 	t.fan.landed += f.backlogBytes
 	t.backlogLanded += float64(f.backlogEvents)
+	for _, at := range f.risen {
+		at.risenAt = now.Boot
+	}
 	for _, s := range f.acks {
 		c.tell(s, nil, now)
 	}

@@ -16,8 +16,7 @@ import (
 type presence struct {
 	sessions []*Session    // from their admission on, oldest first
 	heard    event.Time    // the last word from a session that has ended
-	bound    event.Time    // the landed one, as last seen
-	risenAt  time.Duration // when it was seen to rise; zero if it has not in this term
+	risenAt  time.Duration // when a higher bound last landed; zero if none has in this term
 	holdUp   holdUp
 	// runsKnown says that an owner has listed the epoch's runs in this term, and has not reported damage, which can hide some.
 	runsKnown bool
@@ -43,7 +42,7 @@ type seat struct {
 func (t *tenure) presenceOf(p *ledger.Producer) *presence {
 	at := t.presence[p.Producer]
 	if at == nil {
-		at = &presence{bound: p.Bound}
+		at = new(presence)
 		t.presence[p.Producer] = at
 	}
 	return at

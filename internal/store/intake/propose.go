@@ -218,6 +218,9 @@ func (c *Core) take(d *draft, s *Session) {
 			landing.FirstSeq, landing.Count = event.Seq(b.FirstSeq), b.Count
 			landing.Sum, landing.Block, d.entry.AllKeyed = event.Sum(b.Sum), b.Block, true
 		}
+		if landing.Bound > p.Bound {
+			d.risen = append(d.risen, s.presence)
+		}
 		must(d.head.Land(&landing))
 		if b.Count > 0 && len(b.CopiedTo) > 0 {
 			d.copied = append(d.copied, copied{len(d.entry.Batches), b.digest})

@@ -1,14 +1,12 @@
 package intake
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestP6TheBillsShowAForgottenJournalWhileItsHostsOtherOneReconnects(t *testing.T) {
@@ -90,9 +88,7 @@ func TestP8AnOldBoundIsNotHealthyThoughItLandedAfterItsHostHadGone(t *testing.T)
 	if h := afterReturn(time.Second); h.Cause != cell.CauseNotArriving {
 		t.Fatalf("with a bound that landed before its host left, the holder is %+v", h)
 	}
-	var wrong error
-	if h := afterReturn(0); h.Reason == cell.Healthy {
-		wrong = fmt.Errorf("a watermark that has stood for 6 s is held by %v, which is called healthy", h)
+	if h := afterReturn(0); h.Cause != cell.CauseNotArriving {
+		t.Fatalf("a watermark that has stood for 6 s is held by %+v", h)
 	}
-	testkit.KnownBug(t, 412, wrong)
 }

@@ -305,7 +305,6 @@ func (c *Core) tick(roundTrip time.Duration, now clock.Now) {
 		} else if now.Boot >= s.heartbeatDue() {
 			c.heartbeat(s, now)
 		}
-		s.watchBound(now)
 		t.watchDoubt(s)
 		c.liftBound(s)
 		c.watchHoldUp(s, now)

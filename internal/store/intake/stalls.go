@@ -120,18 +120,12 @@ func (s *Session) unlanded() uint64 {
 	return s.report.SavedSeq - min(s.report.SavedSeq, uint64(s.applied.Seq))
 }
 
-func (s *Session) watchBound(now clock.Now) {
-	if at := s.presence; s.applied != nil && s.applied.Bound > at.bound {
-		at.bound, at.risenAt = s.applied.Bound, now.Boot
-	}
-}
-
 // stuck reports whether the landed bound is old and not rising. Reconnecting does not change that.
 // One that is within its host's grace is not old, as after an enrolment.
 func (t *tenure) stuck(s *Session, now clock.Now) bool {
 	at := s.presence
 	patience := stuckAfter + max(s.excused, t.rest)
-	return s.applied.Bound == at.bound && t.cellClock.Sub(at.bound) > patience+s.grace && (at.risenAt == 0 || now.Boot-at.risenAt > patience)
+	return t.cellClock.Sub(s.applied.Bound) > patience+s.grace && (at.risenAt == 0 || now.Boot-at.risenAt > patience)
 }
 
 // explain says why the bound of a producer in the minimum is where it is.
