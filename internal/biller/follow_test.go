@@ -151,7 +151,7 @@ func TestP7AFollowerMissesNoRowIfANewerBackupIsRestoredAfterAnOlder(t *testing.T
 }
 
 func TestP7AFollowerThatLostNothingMissesNoRowOfANewerBackup(t *testing.T) {
-	testkit.KnownBug(t, 363, followTwoRestores(t, minute(60)))
+	testkit.Check(t, followTwoRestores(t, minute(60)))
 }
 
 // A host is away throughout, so no whole window shows that the database has caught up.

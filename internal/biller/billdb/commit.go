@@ -36,9 +36,10 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 		sheets: sheetTable(), directory: &s.directory, parts: table{name: "parts"},
 	}
 	// Each window has a number of its own, so that a follower can stop after any.
-	for i, window := range w.Windows {
-		bills.commitNumber = s.nextCommit() + int64(i)
+	for _, window := range w.Windows {
+		bills.commitNumber = max(s.nextCommit(), bills.commitNumber+1)
 		if window.Closed != nil {
+			bills.commitNumber = s.numberOf(window, bills.commitNumber, next.closedThrough)
 			bills.addPart(window)
 			continue
 		}
@@ -52,6 +53,7 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 		if next.firstWindow == event.Unset {
 			next.firstWindow = window.Start
 		}
+		bills.commitNumber = s.numberOf(window, bills.commitNumber, next.closedThrough)
 		bills.add(window, w.ClosedAt)
 	}
 	next.tenants = s.directory.count()

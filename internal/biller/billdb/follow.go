@@ -79,30 +79,45 @@ func checkFollower(ctx context.Context, q querier, commit int64) error {
 	return &LostRowsError{commit}
 }
 
-// checkLevel returns ErrBehind if the database has lost a commit, and may have yet to close again what that had closed.
-func checkLevel(ctx context.Context, q querier, commit int64) error {
+// mayLackFrom returns the start of the windows in which a follower may lack rows with lower numbers than its own, or
+// MaxTime. It gives ErrBehind if the database has lost that commit, and may have yet to close again what that had closed.
+func mayLackFrom(ctx context.Context, q querier, commit int64) (event.Time, error) {
 	if version, err := readVersion(ctx, q); err != nil || version < schemaVersion {
-		return err
+		return event.MaxTime, err
 	}
-	const query = `SELECT pin, closed_through, level_through, due_through, EXISTS (SELECT 1 FROM sheets WHERE commit_number = $1) FROM biller`
+	const query = `SELECT pin, closed_through, level_through, due_through, commit_number, EXISTS (SELECT 1 FROM sheets WHERE commit_number = $1) FROM biller`
 	var pin Pin
 	var closed, level, due event.Time
-	var known bool
-	if err := q.QueryRowContext(ctx, query, commit).Scan(asJSON{&pin}, &closed, &level, &due, &known); err != nil {
-		return err
+	var last int64
+	var known, mayLack bool
+	if err := q.QueryRowContext(ctx, query, commit).Scan(asJSON{&pin}, &closed, &level, &due, &last, &known); err != nil || known {
+		return event.MaxTime, err
 	}
-	if !known && closed.Add(pin.Window()) <= due && level < due {
-		return ErrBehind
+	if closed.Add(pin.Window()) <= due && level < due || pin.Window() == 0 {
+		return event.MaxTime, ErrBehind
 	}
-	return nil
+	from := vouchedBy(commit, pin.Window())
+	const lower = "SELECT EXISTS (SELECT 1 FROM sheets WHERE window_start >= $1 AND commit_number + 0 < $2)"
+	if err := q.QueryRowContext(ctx, lower, int64(from), commit).Scan(&mayLack); err != nil || !mayLack {
+		return event.MaxTime, err
+	}
+	if last < commit { // no biller has run since, so it is not known what is due, or whether a cell has been recovered
+		return event.MaxTime, ErrBehind
+	}
+	return from, nil
 }
 
-// FirstCommitFrom returns the lowest number above the one given that a row has in the windows from start on, or MaxInt64.
+// FirstCommitFrom returns the lowest number of the rows that RowsAfter has in the windows from start on, or MaxInt64.
 func (db *DB) FirstCommitFrom(ctx context.Context, commit int64, tenant string, start event.Time) (first int64, err error) {
 	if tenant == "" && !db.released {
-		const query = "SELECT coalesce(min(commit_number), $3) FROM sheets WHERE commit_number > $1 AND window_start >= $2"
+		const query = `SELECT min(number) FROM (SELECT min(commit_number) AS number FROM sheets WHERE commit_number > $1 AND window_start >= $2
+			UNION ALL SELECT min(commit_number + 0) FROM sheets WHERE window_start >= $3 UNION ALL SELECT CAST($4 AS BIGINT)) AS numbers`
 		err = db.reading(ctx)(func(q querier) error {
-			return q.QueryRowContext(ctx, query, commit, int64(start), int64(math.MaxInt64)).Scan(&first)
+			lacks, err := admitFollower(ctx, q, commit)
+			if err != nil {
+				return err
+			}
+			return q.QueryRowContext(ctx, query, commit, int64(start), int64(max(start, lacks)), int64(math.MaxInt64)).Scan(&first)
 		})
 		return first, err
 	}
@@ -112,7 +127,17 @@ func (db *DB) FirstCommitFrom(ctx context.Context, commit int64, tenant string, 
 	return math.MaxInt64, nil
 }
 
-// RowsAfter is TenantRows for the rows of later commits than the one given.
+// admitFollower is mayLackFrom for a number that checkFollower accepts.
+func admitFollower(ctx context.Context, q querier, commit int64) (event.Time, error) {
+	if commit <= 0 {
+		return event.MaxTime, nil
+	}
+	from, err := mayLackFrom(ctx, q, commit) // first, so that no change can come between the two
+	return from, cmp.Or(checkFollower(ctx, q, commit), err)
+}
+
+// RowsAfter is TenantRows for the rows of later commits than the one given. If the database has lost that
+// commit, it adds the rows of the windows that may not have been closed by then.
 func (db *DB) RowsAfter(ctx context.Context, commit int64, tenant string, from, to event.Time) iter.Seq2[billing.Row, error] {
 	if commit <= 0 {
 		return db.TenantRows(ctx, tenant, from, to)
@@ -123,10 +148,9 @@ func (db *DB) RowsAfter(ctx context.Context, commit int64, tenant string, from, 
 		query = "SELECT coalesce(min(window_start), $2) FROM windows WHERE window_end > $1"
 	}
 	return func(yield func(billing.Row, error) bool) {
-		var first event.Time
-		err := db.reading(ctx)(func(q querier) error {
-			level := checkLevel(ctx, q, commit) // first, so that no change can come between the two
-			if err := cmp.Or(checkFollower(ctx, q, commit), level); err != nil {
+		var first, lacks event.Time
+		err := db.reading(ctx)(func(q querier) (err error) {
+			if lacks, err = admitFollower(ctx, q, commit); err != nil {
 				return err
 			}
 			return q.QueryRowContext(ctx, query, commit, int64(event.MaxTime)).Scan(&first)
@@ -135,8 +159,8 @@ func (db *DB) RowsAfter(ctx context.Context, commit int64, tenant string, from, 
 			yield(billing.Row{}, err)
 			return
 		}
-		for row, err := range db.TenantRows(ctx, tenant, max(from, first), to) {
-			if (err != nil || row.Commit > commit) && !yield(row, err) {
+		for row, err := range db.TenantRows(ctx, tenant, max(from, min(first, lacks)), to) {
+			if (err != nil || row.Commit > commit || row.Start >= lacks) && !yield(row, err) {
 				return
 			}
 		}
