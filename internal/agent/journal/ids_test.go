@@ -142,7 +142,16 @@ func (r *rig) idFiles() []string {
 
 func TestP1IDsAreRememberedForADayWithoutTheirSegments(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 1)
+	t.Run("unsynced writes are lost", func(t *testing.T) { idsOverADay(t, 0, func(m *memdisk.FS) { m.CrashKeeping(0) }) })
+	t.Run("they are kept", func(t *testing.T) { idsOverADay(t, 0, func(m *memdisk.FS) { m.CrashKeeping(1) }) })
+	t.Run("they may be torn", func(t *testing.T) { idsOverADay(t, 1, (*memdisk.FS).Crash) })
+}
+
+// idsOverADay allows so many more files for each crash, since a start closes a torn log with one.
+func idsOverADay(t *testing.T, perCrash int, crash func(*memdisk.FS)) {
+	t.Parallel()
+	r, spare := newRig(t, 1), 0
+	hasFiles := func(n int) bool { return len(r.idFiles()) >= n && len(r.idFiles()) <= n+spare }
 	events, want := r.flood("a", 42)
 	for _, wait := range []time.Duration{0, 2 * time.Hour, 21 * time.Hour} {
 		r.land()
@@ -150,9 +159,10 @@ func TestP1IDsAreRememberedForADayWithoutTheirSegments(t *testing.T) {
 		r.pass(wait)
 		r.must(r.Trim(r.now))
 		r.must(r.disk.SyncDir("/j")) // or the crash may bring a deleted segment back
-		r.disk.Crash()
+		crash(r.disk)
 		r.reopen()
-		if due, _ := r.IDPressure(); due || len(r.idFiles()) != 2 || wait > 0 && r.FirstSeq() < 1_000_000 {
+		spare += perCrash
+		if due, _ := r.IDPressure(); due || !hasFiles(2) || wait > 0 && r.FirstSeq() < 1_000_000 {
 			t.Fatalf("after %v: the ids are in %v, and the events begin at %d", wait, r.idFiles(), r.FirstSeq())
 		}
 		if !slices.Equal(r.save(events...), want) {
@@ -167,7 +177,7 @@ func TestP1IDsAreRememberedForADayWithoutTheirSegments(t *testing.T) {
 	}
 	r.pass(time.Hour + time.Second)
 	r.must(r.Trim(r.now))
-	if len(r.idFiles()) != 1 {
+	if !hasFiles(1) {
 		t.Fatalf("%v outlive the horizon", r.idFiles())
 	}
 
