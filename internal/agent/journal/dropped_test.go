@@ -7,7 +7,6 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func (a *away) claimMany(prefix string, n int) {
@@ -81,19 +80,19 @@ func TestP9AStopWithNoTimeIsDatedAtTheRebootHoweverManyWereDropped(t *testing.T)
 }
 
 func TestP9AStopWithNoTimeIsDatedAtTheRebootThoughTheFileOfTheDroppedIsLost(t *testing.T) {
-	a := newAway(t, 1)
-	a.claimMany("sb-", running.MaxDropped)
-	a.claimMany("next-", 1)
-	a.claimMany("more-", 20_000)
-	a.must(a.sandboxes.save(a.history.end()))
-	a.must(a.disk.Remove("/j/running.dropped"))
-	a.must(a.disk.SyncDir("/j"))
-	died := a.truth
-	a.reboot(0)
-	a.must(a.settle())
-	var wrong error
-	if off := a.reapUndated("next-0", died); off > a.options.MaxSkew {
-		wrong = fmt.Errorf("its end is off by %v", off)
+	for _, name := range []string{spillFile, spillFile + ".copy"} {
+		a := newAway(t, 1)
+		a.claimMany("sb-", running.MaxDropped)
+		a.claimMany("next-", 1)
+		a.claimMany("more-", 20_000)
+		a.must(a.sandboxes.save(a.history.end()))
+		a.must(a.disk.Remove("/j/" + name))
+		a.must(a.disk.SyncDir("/j"))
+		died := a.truth
+		a.reboot(0)
+		a.must(a.settle())
+		if off := a.reapUndated("next-0", died); off > a.options.MaxSkew {
+			t.Errorf("without %s, its end is off by %v", name, off)
+		}
 	}
-	testkit.KnownBug(t, 166, wrong)
 }

@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 const overflowing = 20_000 // sandboxes
@@ -115,12 +113,10 @@ func TestP9AHostIsBusyThoughItsListWasLost(t *testing.T) {
 	r.save(manyOf(event.Claim, 1, time.Hour)...)
 	r.land()
 	r.dropLanded(segmentBytes)
-	r.must(r.disk.Remove(r.sandboxes.path))
+	r.must(r.disk.Remove(r.sandboxes.files.path))
 	r.disk.Kill()
 	r.reopen()
-	var wrong error
 	if r.attended(time.Minute); r.Busy(r.now) == nil {
-		wrong = errors.New("it is idle, with an hour's lease running")
+		t.Error("it is idle, with an hour's lease running")
 	}
-	testkit.KnownBug(t, 366, wrong)
 }

@@ -14,8 +14,8 @@
 //	EPOCH-SEQ-SUM.seg       the records that follow that position; empty if they are borrowed, see loan.go
 //	holds                   the live holds; see holdtable.go
 //	grants                  the grants in use, if the epoch has had any; see grantfile.go
-//	running                 the sandboxes that were running at some position
-//	running.dropped         those that neither that nor memory has room for; see running/spill.go
+//	running, running.copy   the sandboxes that were running at some position
+//	running.dropped         those that neither that nor memory has room for, with a copy; see running/spill.go
 //	recalled                how much of what other journals of the host have landed is among them; see recall.go
 //	ahead                   the future times that retries can have; see ahead.go
 //	run-*                   empty; where each run began, in case an older state is restored; see runmarks.go

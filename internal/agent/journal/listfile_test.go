@@ -76,3 +76,31 @@ func TestP9AListThatLacksDeletedEventsSaysSoAndHasNoStoppedSandbox(t *testing.T)
 		r.must(r.Trim(r.now))
 	}
 }
+
+// Each start mends the other file, so that the list outlasts the loss of one after the other.
+func TestP9TheListOutlastsTheLossOfEitherOfItsFiles(t *testing.T) {
+	for how, lose := range map[string]func(r *rig, path string){
+		"deleted": func(r *rig, path string) { r.must(r.disk.Remove(path)) },
+		"emptied": func(r *rig, path string) { r.must(writeFile(r.disk, path, nil)) },
+		"flipped": func(r *rig, path string) { r.disk.FlipBitAt(path, 100) },
+	} {
+		r := stoppedUnfiled(t)
+		want := r.Running().Sandboxes
+		for _, name := range []string{runningFile, runningCopy, runningFile} {
+			r.disk.Kill()
+			lose(r, "/j/"+name)
+			r.reopen()
+			if got := r.Running(); got.Incomplete || !slices.Equal(got.Sandboxes, want) {
+				t.Fatalf("with %s %s, incomplete is %t, and the list has %+v", name, how, got.Incomplete, got.Sandboxes)
+			}
+		}
+	}
+}
+
+func TestP9ACopyOfTheListThatCannotKeepUpIsRemoved(t *testing.T) {
+	r := stoppedUnfiled(t)
+	r.dropWithNoRoomFor(runningCopy)
+	if left := r.contents(runningCopy); len(left) > 0 {
+		t.Errorf("%d are left", len(left))
+	}
+}

@@ -72,7 +72,11 @@ func TestP1AStartWhoseReadsFailChangesNothingThatItCouldNotRead(t *testing.T) {
 				}
 				r.elapse(20 * time.Second)
 			}
-			if r.disk.SetHook(nil); len(before) != 1 || !maps.Equal(r.contents(name), before) {
+			files := 1
+			if name == runningFile {
+				files = 2 // with its copy
+			}
+			if r.disk.SetHook(nil); len(before) != files || !maps.Equal(r.contents(name), before) {
 				t.Fatalf("%d files have changed", len(before))
 			}
 			r.reopen()

@@ -3,7 +3,6 @@ package journal
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"io/fs"
 	"maps"
 	"path/filepath"
@@ -20,8 +19,7 @@ import (
 )
 
 const (
-	runningFile = "running"
-	maxDowns    = 32
+	maxDowns = 32
 
 	spillFile = "running.dropped"
 	// maxSpillBytes is for a journal with no budget. It holds about 60 million sandboxes.
@@ -68,7 +66,7 @@ type sandboxes struct {
 	running.Table
 	history history
 	spells  *spells
-	path    string
+	files   listFiles
 	maxSkew time.Duration
 
 	vitals    vitals
@@ -77,7 +75,6 @@ type sandboxes struct {
 	downs     []moment // the last few outages, oldest first
 	unread    gap      // events that a start could not read, and that the cell has yet to be asked for
 	filed     place
-	fileBytes int64
 	overdue   bool // the last try to save them failed, or the file was of no use
 	// Those whose end at a reboot is changed by an event that is waiting for its sync.
 	waiting map[running.Name]newEnd
@@ -95,7 +92,7 @@ func newSandboxes(opt Options, h history, s *spells) sandboxes {
 		limit = min(limit, max(opt.MaxBytes, retryid.MinBudget)/8)
 	}
 	table := running.Table{Spill: running.NewSpill(opt.FS, filepath.Join(opt.Dir, spillFile), limit)}
-	return sandboxes{Table: table, history: h, spells: s, path: filepath.Join(opt.Dir, runningFile), maxSkew: opt.MaxSkew, waiting: map[running.Name]newEnd{}}
+	return sandboxes{Table: table, history: h, spells: s, files: newListFiles(opt), maxSkew: opt.MaxSkew, waiting: map[running.Name]newEnd{}}
 }
 
 // sandboxList is the content of the file.
@@ -249,20 +246,15 @@ func (s *sandboxes) write(needed place, lastChance bool) error {
 	s.Spill.Sync()
 	live, stopped := s.Store()
 	list := sandboxList{s.history.end(), live, s.Incomplete(), s.Down(), s.Dropped(), stopped, s.Spill.Spilled, s.Traced(), s.lastEvent, s.downs, s.unread}
-	data := encodeMeta(list)
-	err := disk.Replace(s.history.fs, s.path, data)
-	if err != nil {
-		err = errors.Join(err, removeIfThere(s.history.fs, s.path+".tmp"))
-	}
+	err := s.files.write(encodeMeta(list))
 	if disk.IsFull(err) && lastChance {
 		list.Stopped = nil // the running ones matter more, and may fit in the old file
-		data = encodeMeta(list)
-		err = overwrite(s.history.fs, s.path, data)
+		err = s.files.overwrite(encodeMeta(list))
 	}
 	if s.overdue = err != nil; s.overdue {
 		return err
 	}
-	s.filed, s.fileBytes = list.Through, int64(len(data))
+	s.filed = list.Through
 	s.vitals.Reboots, s.spells.Unlisted.Reboots, s.spells.Unlisted.Lowered = nil, nil, nil
 	return nil
 }
@@ -295,21 +287,17 @@ func (s *sandboxes) tend(now event.Time, mayWrite bool) error {
 	return s.save(s.history.at(start))
 }
 
-// load reads the file, and then the events and reboots that follow it. Without the file, or if some of those
+// load reads the file, and then the events and reboots that follow it. Without the file and its copy, or if some of those
 // events have been deleted, the segments that are left must do: any sandbox in the file may have stopped.
 // Release 0.1 kept no list, so its journals have lost none.
 func (s *sandboxes) load(state *State, firstRelease bool) error {
-	var list sandboxList
-	data, _, err := salvageFile(s.history.fs, s.path)
-	if err == nil {
-		err = decodeMeta(data, &list)
-	}
-	if err != nil && !isLoss(err) && !errors.Is(err, errUnreadable) {
-		return fmt.Errorf("%s: %w", s.path, err)
+	list, err := s.files.read()
+	if err != nil {
+		return err
 	}
 	saved, carried, deleted := s.history.end(), state.Carried, s.history.deleted(state.Past)
 	if s.overdue = list.Through.Before(deleted); s.overdue {
-		list.Sandboxes, list.Stopped, list.Incomplete, list.Traced = nil, nil, len(data) > 0 || !firstRelease, false
+		list.Sandboxes, list.Stopped, list.Incomplete, list.Traced = nil, nil, s.files.size() > 0 || !firstRelease, false
 		list.Spilled = running.Spilled{}
 	}
 	if err := s.Spill.Resume(list.Spilled); err != nil {
@@ -317,7 +305,7 @@ func (s *sandboxes) load(state *State, firstRelease bool) error {
 	}
 	s.Restore(append(list.Sandboxes, list.Stopped...), list.Incomplete, list.Down)
 	s.RestoreDropped(list.Dropped, list.Traced)
-	s.fileBytes, s.lastEvent, s.downs, s.unread = int64(len(data)), list.LastEvent, list.Downs, list.Unread
+	s.lastEvent, s.downs, s.unread = list.LastEvent, list.Downs, list.Unread
 	at := list.Through
 	if saved.Before(at) { // the file was copied later than the segments
 		at = saved

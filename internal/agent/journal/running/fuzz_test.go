@@ -24,8 +24,10 @@ func FuzzSpillDamage(f *testing.F) {
 		for i := 0; i < names; i += 3 {
 			s.set(hashOf(i), 0)
 		}
-		testkit.Must(s.file.WriteAt(junk, int64(at)%s.size))
-		testkit.Check(t, s.file.Truncate(s.size-int64(cut)%s.size))
+		for _, file := range s.buckets.files {
+			testkit.Must(file.WriteAt(junk, int64(at)%s.buckets.size))
+			testkit.Check(t, file.Truncate(s.buckets.size-int64(cut)%s.buckets.size))
+		}
 		filed := s.Spilled
 		s = NewSpill(files, "/spill", 1<<30)
 		testkit.Check(t, s.Resume(filed))

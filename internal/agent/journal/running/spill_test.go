@@ -2,6 +2,7 @@ package running
 
 import (
 	"fmt"
+	"syscall"
 	"testing"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -58,5 +59,51 @@ func TestASpillThatFailsToSyncGivesNoName(t *testing.T) {
 	files.FailSyncs()
 	if s.Sync(); s.Salt != 0 || s.endOf(numbered(1)) != (Moment{}) {
 		t.Errorf("it still has %+v", s.Spilled)
+	}
+}
+
+func TestASpillKeepsEveryNameThoughOneFileFailsAfterTheOther(t *testing.T) {
+	const names = 2000
+	files := memdisk.New(1)
+	s := NewSpill(files, "/spill", 1<<30)
+	for i := range names {
+		s.add(numbered(i).hash(), Moment{Time: 1})
+	}
+	refuse := func(refused memdisk.Op) func(string) {
+		return func(path string) {
+			files.SetHook(func(op memdisk.Op, at string) error {
+				if op == refused && at == path {
+					return syscall.EIO
+				}
+				return nil
+			})
+		}
+	}
+	flip := func(path string) {
+		for offset := int64(0); offset < s.buckets.size; offset += bucketBytes {
+			files.FlipBitAt(path, offset)
+		}
+	}
+	stopped := 0
+	for _, fail := range []func(string){flip, refuse(memdisk.OpRead), refuse(memdisk.OpWrite)} {
+		for _, path := range s.buckets.paths() {
+			for _, failing := range []bool{true, false} { // a start follows each failure
+				if files.SetHook(nil); failing {
+					fail(path)
+				}
+				s.remove(numbered(stopped))
+				stopped++
+				for i := range names {
+					if s.has(numbered(i)) != (i >= stopped) {
+						t.Fatalf("with %d stopped and %s failing, name %d is wrong", stopped, path, i)
+					}
+				}
+				s.Sync()
+				filed := s.Spilled
+				testkit.Check(t, s.Close())
+				s = NewSpill(files, "/spill", 1<<30)
+				testkit.Check(t, s.Resume(filed))
+			}
+		}
 	}
 }
