@@ -12,10 +12,12 @@
 
 **Cost.** On such a host only: 12 to about 30 bytes of disk for each sandbox that never stops, a read for each level of the table when a sandbox is dropped or forgotten or an unlisted one has an event after a reboot, and one more sync when the list is saved. The file does not shrink, though its slots are used again.
 
-**Limit.** The file takes at most 1 GiB, or an eighth of `--max-bytes` (at least 4 MiB). A name that finds no room there or on the disk is forgotten, and so are those of a damaged sector, or all after a failed write. Events come first.
+**Limit.** The file takes at most 1 GiB, or an eighth of `--max-bytes` (at least 4 MiB). A name that finds no room there or on the disk is forgotten. Events come first.
 
 **Ruled out.** Dating every unlisted stop at the reboot would cut short a sandbox that a collector reaps for another host. A Bloom filter would do that now and then. Keeping every hash in memory has no bound under a daemon that lets leases lapse.
 
 **Tests.** `TestP9AStopWithNoTimeIsDatedAtTheRebootThoughTheListHasDroppedItsSandbox`, `TestP9AStopWithNoTimeIsDatedAtTheRebootHoweverManyWereDropped`, and `TestASpill…` in package `running`.
 
-**Still open.** A name that is forgotten at that limit has the bug again: `TestP9AStopWithNoTimeIsDatedAtTheRebootThoughTheFileOfTheDroppedIsLost`. It then looks like a sandbox of another host, and only a second copy of the file or more room could tell them apart.
+**Third fix.** The loss or damage of that one file brought the bug back. It now has a copy (`running/buckets.go`). A bucket is read from the first file that has it intact, and the other is mended. A file that fails to take a write is removed, and a start makes it again. That doubles the table's reads, writes and size. The copy goes before a name is turned away, so the limit is as it was. `TestP9AStopWithNoTimeIsDatedAtTheRebootThoughTheFileOfTheDroppedIsLost` failed before, and `TestASpillKeepsEveryNameThoughOneFileFailsAfterTheOther` is new.
+
+**What is left** is under "What is not promised". A name that both files have lost, or that had no room, leaves what a sandbox of another host leaves, and the two need different dates. More copies or more room move that limit, and cannot remove it.

@@ -8,7 +8,7 @@
 
 **Fix.** A lookup gives each sandbox's `state`, and the reboot that `ended` it. Both trackers go by that, and the rule about wakes is gone. How far a dropped sandbox's renews had got still follows from the order in which a crowd's events are saved (bug 219).
 
-**Cost.** Two fields in a lookup's reply, and `traced` in the file `running`. The journal cannot tell for a sandbox of which it has lost all trace, as when that file is lost. One from before a reboot is then woken at the tracker's start, so the daemon's absence goes unbilled for it.
+**Cost.** Two fields in a lookup's reply, and `traced` in the file `running`. The journal cannot tell for a sandbox of which it has lost all trace. One from before a reboot is then woken at the tracker's start, so the daemon's absence goes unbilled for it.
 
 **Not tried.** Reading a dropped sandbox's last event from the segments would hold appends up, and fail under a short `--keep`. An id for the wake that any tracker can work out would be forgotten after `--max-late`.
 
@@ -16,4 +16,6 @@
 
 **With no lookup.** A `Recorder` that wraps the journal may pass on only the list. So the list now carries an unexported way to ask its journal whether a sandbox is awake. Only a yes is believed, since a wrapper may rename sandboxes. `TestWithNoLookupADroppedSandboxIsBilledThroughAnAbsenceAfterAReboot` shows it. Python needs none: an agent with no lookup gives no outage either.
 
-**Still open** where the journal has lost all trace of the sandbox, or a wrapper makes up its own list. Taking such a sandbox to be awake would bill the outage of one that was not. `TestADroppedSandboxThatLeftNoTraceIsBilledThroughAnAbsenceAfterAReboot` shows it.
+**With the file `running` lost,** the journal had no trace of the sandbox. That file now has a copy (bug 366).
+
+**What is left** is under "What is not promised": every trace is destroyed, or a wrapper makes up its own list. A sandbox that an earlier tracker woke then looks like one that none did, and taking it to be awake would bill the second one's outage. `TestADroppedSandboxThatLeftNoTraceIsBilledForAllButTheAbsence` pins the lower bill.

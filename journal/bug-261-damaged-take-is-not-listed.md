@@ -17,3 +17,5 @@
 **Tests.** `journal/listdamage_test.go`: a take and a stop, each flipped, deleted, emptied and refused. `shipper/listgap_test.go` has the second fix and the seeds.
 
 **Still open.** `TestP9ASandboxWhoseStopIsDamagedAndHasLeftTheLogLeavesTheList` shows the sandbox that stays listed. Neither the journal nor the cell has its stop any more, so only saving the list at every stop would close that.
+
+**Considered, and not built.** Moving the listed time of each sandbox up to the gap would keep a tracker from filling in the renews of one that still runs. Dating a reap at the listed time at the gap instead is right if the gap held its stop, but bills a sandbox that died unseen before it for up to a lease. The journal cannot tell those two apart, and the present choice charges less.

@@ -10,6 +10,10 @@
 
 **Cost.** A host can count as busy for a lease longer than it is. Past about 115,000 sandboxes their stops are not counted, so the whole lease must pass, and if one has none it takes `--force`.
 
-**Still open.** A list whose file was lost has no trace of the sandboxes that have been silent since the oldest segment. Each counts again at its next renew. No lease is known to wait for, and waiting for ever would stop every such host from retiring. `TestP9AHostIsBusyThoughItsListWasLost` shows it.
+**Second fix.** A list whose file was lost had no trace of the sandboxes that had been silent since the oldest segment, so the host counted as idle. The list now has a second file, `running.copy`, and a start mends either from the other (`listfiles.go`). That costs one more synced write whenever the list is saved, and its size again on the disk. `TestP9AHostIsBusyThoughItsListWasLost` failed before, and `TestP9TheListOutlastsTheLossOfEitherOfItsFiles` is new.
+
+**Tried and dropped.** A copy that gave up its room to events changed what a full disk does when it borrows a backlog, and failed those tests. It is now written in place, and goes only if the list itself has no room.
+
+**What is left** is under "What is not promised". With both files lost, a busy host's journal is the same as an idle one's. No lease is known to wait for, and waiting for ever would stop every such host from retiring.
 
 **Test.** `TestP9AHostIsBusyWhileASandboxThatItsListHasDroppedMayRun`, which fails without the fix. The tester's script passes both ways.
