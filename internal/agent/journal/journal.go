@@ -251,6 +251,7 @@ func (j *Journal) open(now clock.Now) (err error) {
 	if err := j.spells.reserveNames(&j.eventLog, j.verified.Seq); err != nil {
 		return err
 	}
+	j.spells.down = j.sandboxes.blindSince()
 	j.noteWall(now)
 	return nil
 }

@@ -102,7 +102,7 @@ func TestP9ALateRenewDatesAStopAfterASlowBootThatNeverReachesTheCell(t *testing.
 	if events, _ := a.shipped(a.Saved().Seq - 2); billedAt(&events[1]).Sub(billedAt(&events[0])).Abs() > a.options.MaxSkew {
 		wrong = fmt.Errorf("the renew is billed at %v, and the stop at %v", billedAt(&events[0]), billedAt(&events[1]))
 	}
-	testkit.KnownBug(t, 389, wrong)
+	testkit.Check(t, wrong)
 }
 
 func TestP9ALateRenewDatesAStopAfterASlowBootsClockIsCorrected(t *testing.T) {
@@ -124,5 +124,127 @@ func TestP9ALateRenewDatesAStopAfterASlowBootsClockIsCorrected(t *testing.T) {
 		return a.lastMisbilled(renewed)
 	}
 	testkit.Check(t, misbilled(false))
-	testkit.KnownBug(t, 408, misbilled(true))
+	testkit.Check(t, misbilled(true))
+}
+
+// outlive leaves a sandbox running for a while after the journal's last sign of life, and returns that time.
+func (a *away) outlive(by time.Duration) event.Time {
+	a.save(about(event.Claim, "sb"))
+	a.keepUp(time.Minute)
+	a.NoteAlive(a.now)
+	a.must(a.Close())
+	a.Disconnected()
+	a.wait(by)
+	return a.truth
+}
+
+// Anything may come between the boot, the late renew, the stop and the shift. Every clock is as slow, so that a lost boot's error is known.
+func TestP9ALateRenewDatesAStopWhateverComesBetween(t *testing.T) {
+	const slow = -time.Hour
+	steps := map[string]func(*away){
+		"nothing": func(*away) {},
+		"restart": func(a *away) { a.must(a.Close()); a.reopen() },
+		"reboot":  func(a *away) { a.must(a.Close()); a.reboot(slow) },
+		"step":    func(a *away) { a.NoteAlive(a.now); a.now.Wall = a.truth; a.NoteAlive(a.now) },
+		"settle":  func(a *away) { a.must(a.settle()) },
+	}
+	for _, byWall := range []bool{false, true} {
+		for _, first := range []string{"nothing", "restart", "reboot"} {
+			for second := range steps {
+				for third := range steps {
+					if second == "step" && third == "reboot" || byWall && first == "reboot" {
+						continue // the guess of a lost boot's error, or of which clock gave a time, is another matter
+					}
+					t.Run(fmt.Sprint(byWall, " ", first, " ", second, " ", third), func(t *testing.T) {
+						a := newAway(t, 1)
+						renewed := a.outlive(10 * time.Second)
+						a.reboot(slow)
+						steps[first](a)
+						renew := dated(about(event.Renew, "sb"), renewed)
+						if byWall {
+							renew.Time = renewed.Add(slow)
+						}
+						a.save(renew)
+						a.wait(20 * time.Second)
+						steps[second](a)
+						a.wait(20 * time.Second)
+						a.save(about(event.Reap, "sb"))
+						steps[third](a)
+						a.must(a.settle())
+						a.wantLastBilledAt(renewed)
+					})
+				}
+			}
+		}
+	}
+}
+
+// The sandbox is woken in the slow boot, or another stop has come first.
+func TestP9ALateRenewDatesOnlyTheStopOfItsRun(t *testing.T) {
+	a := newAway(t, 1)
+	renewed := a.outlive(10 * time.Second)
+	a.reboot(-time.Hour)
+	a.save(dated(about(event.Renew, "sb"), renewed), about(event.Hibernate, "sb"), about(event.Wake, "sb"))
+	woken := a.truth
+	a.wait(20 * time.Second)
+	a.save(about(event.Hibernate, "sb"))
+	stopped := a.truth
+	a.wait(20 * time.Second)
+	a.save(about(event.Reap, "sb"))
+	want := []event.Time{renewed, renewed, woken, stopped, a.truth}
+	a.must(a.Close())
+	a.reboot(-time.Hour)
+	a.must(a.settle())
+	events, _ := a.shipped(a.Saved().Seq - 5)
+	for i := range want {
+		if got := billedAt(&events[i]); got != want[i] {
+			t.Errorf("the %v is billed %v from its true time", events[i].Type, got.Sub(want[i]))
+		}
+	}
+}
+
+// The stop comes between two steps of the shift, when the time is known and the list has yet to be corrected.
+func TestP9ALateRenewDatesAStopDuringTheShift(t *testing.T) {
+	a := newAway(t, 1)
+	renewed := a.outlive(10 * time.Second)
+	a.reboot(-time.Hour)
+	a.save(dated(about(event.Renew, "sb"), renewed))
+	for range shiftStep + 3 {
+		a.save(renews(segmentEvents)...)
+	}
+	if err := a.settle(); !errors.Is(err, ErrShifting) {
+		t.Fatalf("the first step gives %v", err)
+	}
+	a.save(about(event.Reap, "sb"))
+	for errors.Is(a.settle(), ErrShifting) {
+	}
+	a.wantLastBilledAt(renewed)
+}
+
+// A copy has landed the renew, so this journal shifts only the stop.
+func TestP9ALateRenewThatHasLandedDatesAStop(t *testing.T) {
+	a := newAway(t, 1)
+	renewed := a.outlive(10 * time.Second)
+	a.reboot(-time.Hour)
+	a.save(dated(about(event.Renew, "sb"), renewed))
+	landed := a.Saved()
+	a.must(a.CloseSegment())
+	a.save(about(event.Reap, "sb"))
+	a.must(a.Settle(CellTime{Time: a.truth}, ShiftLimits{Landed: landed}, a.now))
+	a.wantLastBilledAt(renewed)
+}
+
+// An adopter with a right clock lands the journal of a boot whose own was corrected.
+func TestP9ALateRenewDatesAStopThatAnAdopterLands(t *testing.T) {
+	a := newAway(t, 1)
+	renewed := a.outlive(10 * time.Second)
+	a.reboot(-time.Hour)
+	a.save(dated(about(event.Renew, "sb"), renewed))
+	a.wait(20 * time.Second)
+	a.now.Wall = a.truth
+	a.save(about(event.Reap, "sb"))
+	a.options.Host = ""
+	a.reboot(0)
+	a.must(a.settle())
+	a.wantLastBilledAt(renewed)
 }

@@ -1,69 +1,143 @@
 package journal
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 )
 
-// A slow boot's clock cannot say whether an event is from after the last sign of life, or from before the boot.
-// So what such an event makes of a stop with no time is decided again by the shift, which has true times.
+// An unchecked clock cannot say whether an event is from after the last sign of life, or from before the boot. So what
+// such an event makes of a stop with no time is decided again by the shift, which has true times: a sandbox ended with
+// the first reboot after its last event. The spells keep the reboots for that, and a stop's record says that it gave no time.
 
-// lateEnds is when the reboot ended each sandbox that the shift has come by, or MaxTime for one that has had an event since.
-type lateEnds map[running.Name]event.Time
+// blindSince is the last sign of life before this boot, for as long as none of the boot's times has been checked.
+func (s *sandboxes) blindSince() moment {
+	if s.vitals.Least != 0 || s.vitals.BootID != s.spells.bootID {
+		return moment{}
+	}
+	return s.Down()
+}
 
-// markUndated takes what recordOf made of a stop that was dated at its append, and names its record so that the shift can tell.
+// markUndated takes what dateStop made of an event, and returns what takes the place of that.
 func (j *Journal) markUndated(given *event.Event, at reading, by moment, from running.Source) moment {
-	doubtful := func(a alias) bool { return a.Doubt != readThere }
-	if !at.blind || !from.Slow || by != (moment{}) || given.Time != event.Unset || given.Hold != "" || !running.Stops(given.Type) ||
-		!slices.ContainsFunc(j.spells.Aliases, doubtful) {
+	if !running.Stops(given.Type) || given.Hold != "" || !slices.ContainsFunc(j.spells.List, spell.followsReboot) {
 		return by
 	}
-	return moment{Time: at.time, Spell: j.spells.nameOf(callerClock{Via: from.Spell, Undated: true}, j.floor)}
+	if given.Time != event.Unset && (by.Spell != soundName || given.Time != j.sandboxes.Down().Time) {
+		return by
+	}
+	p, clock := j.spells.clockOf(cmp.Or(by.Spell, from.Name))
+	// One that is dated by the list's true end is always in doubt. Any other is only if some caller's time is.
+	byTrueEnd := by.Spell == soundName || clock.Least != event.Unset
+	if !byTrueEnd && !slices.ContainsFunc(j.spells.Aliases, func(a alias) bool { return a.Doubt != readThere }) {
+		return by
+	}
+	by.Time, by.Spell = cmp.Or(by.Time, at.time), undatedName
+	if clock.Undated = true; p != nil {
+		by.Spell = j.spells.nameOf(clock, j.floor)
+	}
+	return by
 }
 
-// slowBoot returns the true time before which an event is not of this boot, if a slow clock of this boot is being shifted.
-func (j *Journal) slowBoot() event.Time {
-	down := j.sandboxes.Down()
-	for i := range j.spells.List {
-		if p := &j.spells.List[i]; down.Time != event.Unset && down.Spell == event.Unset &&
-			!p.Done && p.BootID == j.opt.BootID && *p.Shift > 0 && j.sandboxes.slow(p) {
-			return (p.Offset + *p.Shift).At(-j.opt.MaxSkew)
+func (s spell) followsReboot() bool { return !s.Done && s.Down != moment{} }
+
+// lateEnds is what the shift has learned of the sandboxes that it has come by.
+type lateEnds struct {
+	outages []outage // oldest first
+	last    map[running.Name]lastEvent
+	fresh   map[running.Name]lastEvent // of the segment at hand, whose shift may fail and be tried again
+}
+
+// outage has true times. An event before up is not of the boot that followed it.
+type outage struct{ down, up event.Time }
+
+type lastEvent struct {
+	at      event.Time
+	stopped bool
+}
+
+// newLateEnds is for when every spell has its shift. It begins with the events up to after, which the shift leaves out.
+func (j *Journal) newLateEnds(after event.Seq) (lateEnds, error) {
+	l := lateEnds{last: map[running.Name]lastEvent{}, fresh: map[running.Name]lastEvent{}}
+	var bootID string
+	for _, p := range j.spells.List {
+		if p.followsReboot() && p.BootID != bootID {
+			l.outages = append(l.outages, outage{j.spells.resolve(p.Down).Time, (p.Offset + *p.Shift).At(-j.opt.MaxSkew)})
+			bootID = p.BootID
 		}
 	}
-	return event.Unset
+	pending := func(r record) bool {
+		p, _ := j.spells.clockOf(r.blindFrom)
+		return p != nil && len(l.outages) > 0
+	}
+	defer l.keep()
+	return l, j.history.replay(j.history.at(0), j.history.at(after), pending, func(_ place, r *record, c *event.Columns) error {
+		p, by := j.spells.shifting(r)
+		for _, e := range c.All() {
+			if p != nil && !by.Undated {
+				p.shift(r, e, by, event.Unset, j.opt.MaxSkew)
+			}
+			l.note(e)
+		}
+		return nil
+	})
 }
 
-// redateStop takes the shift's next event, at its true time, and its record.
-func (j *Journal) redateStop(g *shifting, r *record, e *event.Event, by callerClock, least event.Time) {
-	if g.boot == event.Unset {
+// note takes an event at its true time. It may take one twice.
+func (l *lateEnds) note(e *event.Event) {
+	if len(l.outages) == 0 {
 		return
 	}
-	down := j.sandboxes.Down().Time
-	ended := g.ends[nameOf(e)]
-	undated := by.Undated || r.blindFrom == soundName && e.FirstTime() == down && ended > down
-	if running.Stops(e.Type) && undated && ended != event.Unset && ended < g.boot && g.sandboxes.LastTime(nameOf(e)) < g.boot {
+	last, at, stops := l.lastOf(nameOf(e)), trueTime(e), running.Stops(e.Type)
+	if stops || at >= last.at {
+		l.fresh[ownName(e)] = lastEvent{max(at, last.at), stops}
+	}
+}
+
+func (l *lateEnds) lastOf(name running.Name) lastEvent { return cmp.Or(l.fresh[name], l.last[name]) }
+
+// keep follows the last event of a segment.
+func (l *lateEnds) keep() {
+	maps.Copy(l.last, l.fresh)
+	clear(l.fresh)
+}
+
+// end corrects the time at which a sandbox was taken to have ended, if it has not stopped and its events are all from before some boot.
+func (l *lateEnds) end(name running.Name, taken event.Time) event.Time {
+	last := l.lastOf(name)
+	i := slices.IndexFunc(l.outages, func(o outage) bool { return last.at < o.up })
+	if last.at == event.Unset || last.stopped || i < 0 {
+		return taken
+	}
+	if taken >= l.outages[i].up {
+		taken = l.outages[i].down
+	}
+	return max(taken, last.at)
+}
+
+// redate takes a stop that gave no time, once it has been shifted.
+func (l *lateEnds) redate(e *event.Event, least event.Time) {
+	if ended := l.end(nameOf(e), trueTime(e)); ended != trueTime(e) {
 		unlift(e)
 		move(e, ended, true)
 		e.ClockFault = e.Moved() // even if the floor had already put it there
 		tryLift(e, least)
 	}
-	switch p, _ := j.spells.clockOf(r.blindFrom); {
-	case trueTime(e) >= g.boot:
-		g.ends[ownName(e)] = event.MaxTime
-	case running.Stops(e.Type) && ended != event.MaxTime:
-		delete(g.ends, nameOf(e))
-	case p != nil && p.BootID == j.opt.BootID:
-		g.ends[ownName(e)] = max(ended, down, trueTime(e))
-	}
 }
 
-// endOutlived ends in the list each sandbox whose events have all proved to be from before the boot.
-func (j *Journal) endOutlived(g *shifting) {
-	for name, ended := range g.ends {
-		if ended < g.boot {
-			j.sandboxes.EndAt(name, ended)
+// endOutlived does the same for the sandboxes that have had no stop, once the list has true times.
+func (s *sandboxes) endOutlived(l *lateEnds) {
+	for name, last := range l.last {
+		if last.stopped {
+			continue
+		}
+		taken := cmp.Or(s.Ended(name).Time, event.MaxTime)
+		if ended := l.end(name, taken); ended != taken {
+			s.EndAt(name, ended)
+			s.filed = place{}
 		}
 	}
 }

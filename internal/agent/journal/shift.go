@@ -25,7 +25,6 @@ type shifting struct {
 	after, through event.Seq // the events between these have their true times
 	saved          event.Seq // at the last step
 	sandboxes      running.Table
-	boot           event.Time // see slowBoot
 	ends           lateEnds
 }
 
@@ -91,8 +90,8 @@ func (j *Journal) shiftSpells(limits ShiftLimits, now clock.Now) error {
 		if err := j.writeUnwritten(); err != nil {
 			return err
 		}
-		j.endOutlived(j.spells.progress)
 		j.sandboxes.noteShifted(&j.spells.progress.sandboxes, j.Horizon(now))
+		j.sandboxes.endOutlived(&j.spells.progress.ends)
 	}
 	return j.finishSpells(needed, now)
 }
@@ -138,7 +137,7 @@ func (l *eventLog) blindRecords(seq event.Seq) (map[event.Time]extent, error) {
 			return nil, err
 		}
 		for i := range records {
-			if r := &records[i]; r.blind() && r.blindFrom != soundName {
+			if r := &records[i]; r.blind() && r.blindFrom < undatedName {
 				e := seen[r.blindFrom]
 				seen[r.blindFrom] = extent{cmp.Or(e.first, r.savedAt), max(e.savedAt, r.savedAt)}
 			}
@@ -156,13 +155,20 @@ func (s *spell) sharesBoot(other *spell) bool { return s.BootID == other.BootID 
 func (j *Journal) shiftSegments(after event.Seq, least event.Time, now clock.Now) error {
 	g := j.spells.progress
 	if g == nil || g.epoch != j.state.Epoch || after < g.after {
-		g = &shifting{epoch: j.state.Epoch, after: after, through: after, saved: j.Saved().Seq, boot: j.slowBoot(), ends: lateEnds{}}
+		ends, err := j.newLateEnds(after)
+		if err != nil {
+			return err
+		}
+		g = &shifting{epoch: j.state.Epoch, after: after, through: after, saved: j.Saved().Seq, ends: ends}
 		j.spells.progress = g
 	}
 	left := int64(shiftStep+len(j.from(g.saved))) * segmentBytes
 	g.saved = j.Saved().Seq
 	note := func(_ place, _ *record, c *event.Columns) error {
 		g.sandboxes.Note(c, running.Source{})
+		for _, e := range c.All() {
+			g.ends.note(e)
+		}
 		return nil
 	}
 	for _, s := range slices.Clone(j.from(max(after, g.through))) {
@@ -177,6 +183,7 @@ func (j *Journal) shiftSegments(after event.Seq, least event.Time, now clock.Now
 			return err
 		}
 		g.through = s.end.Seq
+		g.ends.keep()
 	}
 	return nil
 }
@@ -184,9 +191,10 @@ func (j *Journal) shiftSegments(after event.Seq, least event.Time, now clock.Now
 func (j *Journal) shiftSegment(s *segment, after event.Seq, least event.Time, now clock.Now) error {
 	records, err := j.recordsToRewrite(s, now)
 	g := j.spells.progress
+	clear(g.ends.fresh)
 	changes := func(r record) bool {
-		p, _ := j.spells.shifting(&r)
-		return p != nil || r.blindFrom == soundName && len(g.ends) > 0
+		p, by := j.spells.shifting(&r)
+		return p != nil || by.Undated
 	}
 	if err != nil || !slices.ContainsFunc(records, changes) {
 		return err
@@ -215,7 +223,10 @@ func (j *Journal) shiftSegment(s *segment, after event.Seq, least event.Time, no
 				if spell != nil {
 					o.savedAt = spell.shift(r, e, by, least, j.opt.MaxSkew)
 				}
-				j.redateStop(g, r, e, by, least)
+				if by.Undated {
+					g.ends.redate(e, least)
+				}
+				g.ends.note(e)
 			}
 			if e.Moved() && !was {
 				moved++

@@ -36,6 +36,8 @@ type spell struct {
 	Done  bool          `json:"done,omitzero"` // it is kept only for its holds
 	// Exact says that its clock gave every time in its records, and that its holds name it. Release 0.2 did not see to that.
 	Exact bool `json:"exact,omitzero"`
+	// Down is the last sign of life before its boot, unless some time of that boot had been checked.
+	Down moment `json:"down,omitzero"`
 
 	followed *clock.Offset // the shift that a copy has given it
 }
@@ -46,7 +48,7 @@ type callerClock struct {
 	Delta clock.Offset `json:"delta,omitzero,string"` // the spell's clock less the one that gave the time
 	Doubt origination  `json:"doubt,omitzero"`
 	Least event.Time   `json:"least,omitzero"` // a true time that no shift takes it below
-	// Undated says that they are stops which gave no time, and were stamped by the spell's clock.
+	// Undated says that they are stops which gave no time.
 	Undated bool `json:"undated,omitzero"`
 }
 
@@ -85,6 +87,7 @@ type spells struct {
 	newUnlisted bool // the same, of what events must wait for in Unlisted
 	newWalls    bool // since the last try to save them
 	progress    *shifting
+	down        moment // for a new spell whose clock is blind
 }
 
 func newSpells(opt Options) spells {
@@ -103,7 +106,7 @@ func (s *spells) named(from event.Time) *spell {
 
 // clockOf returns the spell that a record's name stands for, or nil, and how the record's times stand to it.
 func (s *spells) clockOf(name event.Time) (*spell, callerClock) {
-	by := callerClock{Via: name}
+	by := callerClock{Via: name, Undated: name == undatedName}
 	if i := slices.IndexFunc(s.Aliases, func(a alias) bool { return a.Name == name }); i >= 0 {
 		by = s.Aliases[i].callerClock
 	}
@@ -131,6 +134,9 @@ func (s *spells) nameOf(by callerClock, floor event.Time) event.Time {
 // soundName stands in for a spell in the records whose times are true, though the present one is not known.
 // They are never shifted.
 const soundName = event.MaxTime
+
+// undatedName is soundName for stops that gave no time.
+const undatedName = soundName - 1
 
 // nearest returns the spell of an unchecked wall's boot whose clock is most like the journal's was then, or nil.
 // A pending one comes first.
@@ -248,7 +254,7 @@ func (s *spells) secure() error {
 // saveWallsAlone is for a journal that has stopped writing. Its next start may find records that this process cannot
 // see, and so needs the spells as they were last saved. They only gain the errors that this boot has measured.
 func (s *spells) saveWallsAlone(at reading, now clock.Now, floor event.Time) error {
-	filed := spells{files: s.files, bootID: s.bootID}
+	filed := spells{files: s.files, bootID: s.bootID, down: s.down}
 	if err := filed.read(); err != nil {
 		return err
 	}
@@ -276,7 +282,11 @@ func (s *spells) of(at reading, now clock.Now, floor event.Time) event.Time {
 	offset := clock.OffsetOf(at.time, now.Boot)
 	if !s.pending() || !s.List[len(s.List)-1].continues(s.bootID, offset) {
 		s.unsaved = true
-		s.List = append(s.List, spell{From: s.newName(floor), BootID: s.bootID, Offset: offset, Start: int64(at.time), Exact: true})
+		next := spell{From: s.newName(floor), BootID: s.bootID, Offset: offset, Start: int64(at.time), Exact: true}
+		if at.blind {
+			next.Down = s.down
+		}
+		s.List = append(s.List, next)
 		s.List = slices.Delete(s.List, 0, max(len(s.List)-maxSpells, 0))
 	}
 	if s.unsaved {

@@ -47,7 +47,7 @@ func (t *Table) End(name Name) End {
 
 // EndAt says that a reboot ended a sandbox at that true time, unless it has stopped or has a later event.
 func (t *Table) EndAt(name Name, ended event.Time) {
-	if e := t.find(name); e != nil && e.live && e.Ended == event.Unset && e.Time <= ended {
+	if e := t.find(name); e != nil && e.live && e.Time <= ended {
 		t.count(e, -1)
 		e.setEnd(End{Moment: Moment{Time: ended}})
 		t.count(e, 1)
