@@ -10,6 +10,6 @@
 
 After a slow boot, such a renew in the same append as the stop was judged by the floor that it had been moved to, and so seemed to be of this boot. It now goes by its first time, as the list does.
 
-**Limits.** A sandbox that a full list drops meanwhile ends at the last sign of life. What was left after a slow boot is [bug 389](bug-389-a-late-renew-after-a-slow-boot.md).
+**Limits.** A sandbox that a full list drops meanwhile ends at the last sign of life. What it left after a slow boot was [bug 389](bug-389-a-late-renew-after-a-slow-boot.md).
 
 **Test.** `TestP9ALateRenewByAnUncheckedClockEndsNoSandboxAfterItsTime`.
