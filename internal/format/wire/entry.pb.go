@@ -1155,6 +1155,7 @@ type Control struct {
 	//	*Control_Bills
 	//	*Control_Kept
 	//	*Control_DroppedBy
+	//	*Control_Clocks
 	Change        isControl_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1260,6 +1261,15 @@ func (x *Control) GetDroppedBy() string {
 	return ""
 }
 
+func (x *Control) GetClocks() *HostClocks {
+	if x != nil {
+		if x, ok := x.Change.(*Control_Clocks); ok {
+			return x.Clocks
+		}
+	}
+	return nil
+}
+
 type isControl_Change interface {
 	isControl_Change()
 }
@@ -1292,6 +1302,10 @@ type Control_DroppedBy struct {
 	DroppedBy string `protobuf:"bytes,15,opt,name=dropped_by,json=droppedBy,proto3,oneof"` // the biller that bills the cell no more, or empty if hosts may enrol again
 }
 
+type Control_Clocks struct {
+	Clocks *HostClocks `protobuf:"bytes,16,opt,name=clocks,proto3,oneof"` // in place of that host's last
+}
+
 func (*Control_SetReader) isControl_Change() {}
 
 func (*Control_DeleteReader) isControl_Change() {}
@@ -1306,6 +1320,130 @@ func (*Control_Kept) isControl_Change() {}
 
 func (*Control_DroppedBy) isControl_Change() {}
 
+func (*Control_Clocks) isControl_Change() {}
+
+// HostClocks is what a host's journals have said of its wrong clocks, for one another.
+type HostClocks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	SaidAt        int64                  `protobuf:"fixed64,2,opt,name=said_at,json=saidAt,proto3" json:"said_at,omitempty"` // the cell clock
+	Clocks        []*WrongClock          `protobuf:"bytes,3,rep,name=clocks,proto3" json:"clocks,omitempty"`                 // oldest first
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostClocks) Reset() {
+	*x = HostClocks{}
+	mi := &file_entry_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostClocks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostClocks) ProtoMessage() {}
+
+func (x *HostClocks) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostClocks.ProtoReflect.Descriptor instead.
+func (*HostClocks) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *HostClocks) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *HostClocks) GetSaidAt() int64 {
+	if x != nil {
+		return x.SaidAt
+	}
+	return 0
+}
+
+func (x *HostClocks) GetClocks() []*WrongClock {
+	if x != nil {
+		return x.Clocks
+	}
+	return nil
+}
+
+// WrongClock is the error that a journal has found for a clock. That is a guess if the clock's boot was over.
+type WrongClock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BootId        string                 `protobuf:"bytes,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	Offset        int64                  `protobuf:"fixed64,2,opt,name=offset,proto3" json:"offset,omitempty"` // its readings less the boot-time clock's
+	Shift         int64                  `protobuf:"fixed64,3,opt,name=shift,proto3" json:"shift,omitempty"`   // the true time less its readings
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WrongClock) Reset() {
+	*x = WrongClock{}
+	mi := &file_entry_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WrongClock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WrongClock) ProtoMessage() {}
+
+func (x *WrongClock) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WrongClock.ProtoReflect.Descriptor instead.
+func (*WrongClock) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *WrongClock) GetBootId() string {
+	if x != nil {
+		return x.BootId
+	}
+	return ""
+}
+
+func (x *WrongClock) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *WrongClock) GetShift() int64 {
+	if x != nil {
+		return x.Shift
+	}
+	return 0
+}
+
 // Kept lists the events that a recovery's survivor has on its disk alone, as they follow one that its damage took.
 type Kept struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1316,7 +1454,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_entry_proto_msgTypes[13]
+	mi := &file_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1466,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[13]
+	mi := &file_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1479,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{13}
+	return file_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Kept) GetEpochs() []*KeptEpoch {
@@ -1363,7 +1501,7 @@ type KeptEpoch struct {
 
 func (x *KeptEpoch) Reset() {
 	*x = KeptEpoch{}
-	mi := &file_entry_proto_msgTypes[14]
+	mi := &file_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1513,7 @@ func (x *KeptEpoch) String() string {
 func (*KeptEpoch) ProtoMessage() {}
 
 func (x *KeptEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[14]
+	mi := &file_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1526,7 @@ func (x *KeptEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptEpoch.ProtoReflect.Descriptor instead.
 func (*KeptEpoch) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{14}
+	return file_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *KeptEpoch) GetHost() string {
@@ -1440,7 +1578,7 @@ type Bills struct {
 
 func (x *Bills) Reset() {
 	*x = Bills{}
-	mi := &file_entry_proto_msgTypes[15]
+	mi := &file_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1590,7 @@ func (x *Bills) String() string {
 func (*Bills) ProtoMessage() {}
 
 func (x *Bills) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[15]
+	mi := &file_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1603,7 @@ func (x *Bills) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bills.ProtoReflect.Descriptor instead.
 func (*Bills) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{15}
+	return file_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Bills) GetNames() []*RunRanges {
@@ -1543,7 +1681,7 @@ type BilledRun struct {
 
 func (x *BilledRun) Reset() {
 	*x = BilledRun{}
-	mi := &file_entry_proto_msgTypes[16]
+	mi := &file_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1693,7 @@ func (x *BilledRun) String() string {
 func (*BilledRun) ProtoMessage() {}
 
 func (x *BilledRun) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[16]
+	mi := &file_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1706,7 @@ func (x *BilledRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BilledRun.ProtoReflect.Descriptor instead.
 func (*BilledRun) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{16}
+	return file_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BilledRun) GetRun() uint64 {
@@ -1603,7 +1741,7 @@ type HeldTenant struct {
 
 func (x *HeldTenant) Reset() {
 	*x = HeldTenant{}
-	mi := &file_entry_proto_msgTypes[17]
+	mi := &file_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1753,7 @@ func (x *HeldTenant) String() string {
 func (*HeldTenant) ProtoMessage() {}
 
 func (x *HeldTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[17]
+	mi := &file_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1766,7 @@ func (x *HeldTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldTenant.ProtoReflect.Descriptor instead.
 func (*HeldTenant) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{17}
+	return file_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HeldTenant) GetTenant() string {
@@ -1660,7 +1798,7 @@ type Word struct {
 
 func (x *Word) Reset() {
 	*x = Word{}
-	mi := &file_entry_proto_msgTypes[18]
+	mi := &file_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1810,7 @@ func (x *Word) String() string {
 func (*Word) ProtoMessage() {}
 
 func (x *Word) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[18]
+	mi := &file_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1823,7 @@ func (x *Word) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Word.ProtoReflect.Descriptor instead.
 func (*Word) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{18}
+	return file_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Word) GetHost() string {
@@ -1737,7 +1875,7 @@ type ReaderPosition struct {
 
 func (x *ReaderPosition) Reset() {
 	*x = ReaderPosition{}
-	mi := &file_entry_proto_msgTypes[19]
+	mi := &file_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +1887,7 @@ func (x *ReaderPosition) String() string {
 func (*ReaderPosition) ProtoMessage() {}
 
 func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[19]
+	mi := &file_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +1900,7 @@ func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderPosition.ProtoReflect.Descriptor instead.
 func (*ReaderPosition) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{19}
+	return file_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReaderPosition) GetName() string {
@@ -1813,7 +1951,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_entry_proto_msgTypes[20]
+	mi := &file_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +1963,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[20]
+	mi := &file_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +1976,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{20}
+	return file_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Life) GetId() uint64 {
@@ -1970,7 +2108,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x05moved\x18\x03 \x01(\x04R\x05moved\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\x06R\x06digest\x12\x1f\n" +
 	"\vfirst_index\x18\x05 \x01(\x04R\n" +
-	"firstIndex\"\xc3\x02\n" +
+	"firstIndex\"\xf3\x02\n" +
 	"\aControl\x129\n" +
 	"\n" +
 	"set_reader\x18\x01 \x01(\v2\x18.plimsoll.ReaderPositionH\x00R\tsetReader\x12%\n" +
@@ -1981,8 +2119,19 @@ const file_entry_proto_rawDesc = "" +
 	"\x05bills\x18\x05 \x01(\v2\x0f.plimsoll.BillsH\x00R\x05bills\x12$\n" +
 	"\x04kept\x18\x06 \x01(\v2\x0e.plimsoll.KeptH\x00R\x04kept\x12\x1f\n" +
 	"\n" +
-	"dropped_by\x18\x0f \x01(\tH\x00R\tdroppedByB\b\n" +
-	"\x06change\"3\n" +
+	"dropped_by\x18\x0f \x01(\tH\x00R\tdroppedBy\x12.\n" +
+	"\x06clocks\x18\x10 \x01(\v2\x14.plimsoll.HostClocksH\x00R\x06clocksB\b\n" +
+	"\x06change\"g\n" +
+	"\n" +
+	"HostClocks\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12\x17\n" +
+	"\asaid_at\x18\x02 \x01(\x10R\x06saidAt\x12,\n" +
+	"\x06clocks\x18\x03 \x03(\v2\x14.plimsoll.WrongClockR\x06clocks\"S\n" +
+	"\n" +
+	"WrongClock\x12\x17\n" +
+	"\aboot_id\x18\x01 \x01(\tR\x06bootId\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x10R\x06offset\x12\x14\n" +
+	"\x05shift\x18\x03 \x01(\x10R\x05shift\"3\n" +
 	"\x04Kept\x12+\n" +
 	"\x06epochs\x18\x01 \x03(\v2\x13.plimsoll.KeptEpochR\x06epochs\"m\n" +
 	"\tKeptEpoch\x12\x12\n" +
@@ -2047,7 +2196,7 @@ func file_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_entry_proto_goTypes = []any{
 	(NoticeKind)(0),        // 0: plimsoll.NoticeKind
 	(*Entry)(nil),          // 1: plimsoll.Entry
@@ -2063,15 +2212,17 @@ var file_entry_proto_goTypes = []any{
 	(*Loss)(nil),           // 11: plimsoll.Loss
 	(*Window)(nil),         // 12: plimsoll.Window
 	(*Control)(nil),        // 13: plimsoll.Control
-	(*Kept)(nil),           // 14: plimsoll.Kept
-	(*KeptEpoch)(nil),      // 15: plimsoll.KeptEpoch
-	(*Bills)(nil),          // 16: plimsoll.Bills
-	(*BilledRun)(nil),      // 17: plimsoll.BilledRun
-	(*HeldTenant)(nil),     // 18: plimsoll.HeldTenant
-	(*Word)(nil),           // 19: plimsoll.Word
-	(*ReaderPosition)(nil), // 20: plimsoll.ReaderPosition
-	(*Life)(nil),           // 21: plimsoll.Life
-	(*GrantChange)(nil),    // 22: plimsoll.GrantChange
+	(*HostClocks)(nil),     // 14: plimsoll.HostClocks
+	(*WrongClock)(nil),     // 15: plimsoll.WrongClock
+	(*Kept)(nil),           // 16: plimsoll.Kept
+	(*KeptEpoch)(nil),      // 17: plimsoll.KeptEpoch
+	(*Bills)(nil),          // 18: plimsoll.Bills
+	(*BilledRun)(nil),      // 19: plimsoll.BilledRun
+	(*HeldTenant)(nil),     // 20: plimsoll.HeldTenant
+	(*Word)(nil),           // 21: plimsoll.Word
+	(*ReaderPosition)(nil), // 22: plimsoll.ReaderPosition
+	(*Life)(nil),           // 23: plimsoll.Life
+	(*GrantChange)(nil),    // 24: plimsoll.GrantChange
 }
 var file_entry_proto_depIdxs = []int32{
 	2,  // 0: plimsoll.Entry.batches:type_name -> plimsoll.Landing
@@ -2081,7 +2232,7 @@ var file_entry_proto_depIdxs = []int32{
 	12, // 4: plimsoll.Entry.sealed:type_name -> plimsoll.Window
 	11, // 5: plimsoll.Entry.losses:type_name -> plimsoll.Loss
 	10, // 6: plimsoll.Entry.namings:type_name -> plimsoll.Naming
-	22, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
+	24, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
 	5,  // 8: plimsoll.Entry.forced:type_name -> plimsoll.Notice
 	4,  // 9: plimsoll.Entry.clues:type_name -> plimsoll.LandingClues
 	12, // 10: plimsoll.Entry.left_out:type_name -> plimsoll.Window
@@ -2095,21 +2246,23 @@ var file_entry_proto_depIdxs = []int32{
 	10, // 18: plimsoll.Departure.naming:type_name -> plimsoll.Naming
 	8,  // 19: plimsoll.Naming.runs:type_name -> plimsoll.Span
 	9,  // 20: plimsoll.Naming.owes:type_name -> plimsoll.RunRanges
-	20, // 21: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
-	21, // 22: plimsoll.Control.begin_life:type_name -> plimsoll.Life
-	16, // 23: plimsoll.Control.bills:type_name -> plimsoll.Bills
-	14, // 24: plimsoll.Control.kept:type_name -> plimsoll.Kept
-	15, // 25: plimsoll.Kept.epochs:type_name -> plimsoll.KeptEpoch
-	8,  // 26: plimsoll.KeptEpoch.runs:type_name -> plimsoll.Span
-	9,  // 27: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
-	19, // 28: plimsoll.Bills.word:type_name -> plimsoll.Word
-	18, // 29: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
-	17, // 30: plimsoll.Bills.runs:type_name -> plimsoll.BilledRun
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	22, // 21: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
+	23, // 22: plimsoll.Control.begin_life:type_name -> plimsoll.Life
+	18, // 23: plimsoll.Control.bills:type_name -> plimsoll.Bills
+	16, // 24: plimsoll.Control.kept:type_name -> plimsoll.Kept
+	14, // 25: plimsoll.Control.clocks:type_name -> plimsoll.HostClocks
+	15, // 26: plimsoll.HostClocks.clocks:type_name -> plimsoll.WrongClock
+	17, // 27: plimsoll.Kept.epochs:type_name -> plimsoll.KeptEpoch
+	8,  // 28: plimsoll.KeptEpoch.runs:type_name -> plimsoll.Span
+	9,  // 29: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
+	21, // 30: plimsoll.Bills.word:type_name -> plimsoll.Word
+	20, // 31: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
+	19, // 32: plimsoll.Bills.runs:type_name -> plimsoll.BilledRun
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }
@@ -2126,6 +2279,7 @@ func file_entry_proto_init() {
 		(*Control_Bills)(nil),
 		(*Control_Kept)(nil),
 		(*Control_DroppedBy)(nil),
+		(*Control_Clocks)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2133,7 +2287,7 @@ func file_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_entry_proto_rawDesc), len(file_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

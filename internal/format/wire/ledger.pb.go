@@ -37,6 +37,7 @@ type LedgerState struct {
 	Bills         []*Bills               `protobuf:"bytes,10,rep,name=bills,proto3" json:"bills,omitempty"`
 	Kept          *Kept                  `protobuf:"bytes,11,opt,name=kept,proto3" json:"kept,omitempty"`
 	DroppedBy     string                 `protobuf:"bytes,15,opt,name=dropped_by,json=droppedBy,proto3" json:"dropped_by,omitempty"`
+	Clocks        []*HostClocks          `protobuf:"bytes,16,rep,name=clocks,proto3" json:"clocks,omitempty"` // by host
 	Frontier      int64                  `protobuf:"fixed64,30,opt,name=frontier,proto3" json:"frontier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -154,6 +155,13 @@ func (x *LedgerState) GetDroppedBy() string {
 		return x.DroppedBy
 	}
 	return ""
+}
+
+func (x *LedgerState) GetClocks() []*HostClocks {
+	if x != nil {
+		return x.Clocks
+	}
+	return nil
 }
 
 func (x *LedgerState) GetFrontier() int64 {
@@ -435,7 +443,7 @@ var File_ledger_proto protoreflect.FileDescriptor
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\fledger.proto\x12\bplimsoll\x1a\ventry.proto\x1a\fgrants.proto\x1a\n" +
-	"ship.proto\"\xfc\x03\n" +
+	"ship.proto\"\xaa\x04\n" +
 	"\vLedgerState\x12\x1c\n" +
 	"\twatermark\x18\x01 \x01(\x10R\twatermark\x12\x1d\n" +
 	"\n" +
@@ -451,7 +459,8 @@ const file_ledger_proto_rawDesc = "" +
 	" \x03(\v2\x0f.plimsoll.BillsR\x05bills\x12\"\n" +
 	"\x04kept\x18\v \x01(\v2\x0e.plimsoll.KeptR\x04kept\x12\x1d\n" +
 	"\n" +
-	"dropped_by\x18\x0f \x01(\tR\tdroppedBy\x12\x1a\n" +
+	"dropped_by\x18\x0f \x01(\tR\tdroppedBy\x12,\n" +
+	"\x06clocks\x18\x10 \x03(\v2\x14.plimsoll.HostClocksR\x06clocks\x12\x1a\n" +
 	"\bfrontier\x18\x1e \x01(\x10R\bfrontier\"6\n" +
 	"\n" +
 	"LedgerMark\x12\x14\n" +
@@ -499,12 +508,13 @@ var file_ledger_proto_goTypes = []any{
 	(*ReaderPosition)(nil), // 8: plimsoll.ReaderPosition
 	(*Bills)(nil),          // 9: plimsoll.Bills
 	(*Kept)(nil),           // 10: plimsoll.Kept
-	(*Notice)(nil),         // 11: plimsoll.Notice
-	(*Standing)(nil),       // 12: plimsoll.Standing
-	(*Naming)(nil),         // 13: plimsoll.Naming
-	(*Checksum)(nil),       // 14: plimsoll.Checksum
-	(*Grants)(nil),         // 15: plimsoll.Grants
-	(State)(0),             // 16: plimsoll.State
+	(*HostClocks)(nil),     // 11: plimsoll.HostClocks
+	(*Notice)(nil),         // 12: plimsoll.Notice
+	(*Standing)(nil),       // 13: plimsoll.Standing
+	(*Naming)(nil),         // 14: plimsoll.Naming
+	(*Checksum)(nil),       // 15: plimsoll.Checksum
+	(*Grants)(nil),         // 16: plimsoll.Grants
+	(State)(0),             // 17: plimsoll.State
 }
 var file_ledger_proto_depIdxs = []int32{
 	5,  // 0: plimsoll.LedgerState.life:type_name -> plimsoll.Life
@@ -515,20 +525,21 @@ var file_ledger_proto_depIdxs = []int32{
 	1,  // 5: plimsoll.LedgerState.marks:type_name -> plimsoll.LedgerMark
 	9,  // 6: plimsoll.LedgerState.bills:type_name -> plimsoll.Bills
 	10, // 7: plimsoll.LedgerState.kept:type_name -> plimsoll.Kept
-	11, // 8: plimsoll.LedgerProducer.enrolled:type_name -> plimsoll.Notice
-	12, // 9: plimsoll.LedgerProducer.standing:type_name -> plimsoll.Standing
-	13, // 10: plimsoll.LedgerProducer.naming:type_name -> plimsoll.Naming
-	14, // 11: plimsoll.LedgerProducer.run_ends:type_name -> plimsoll.Checksum
-	15, // 12: plimsoll.LedgerProducer.grants:type_name -> plimsoll.Grants
-	4,  // 13: plimsoll.GivenUp.epochs:type_name -> plimsoll.GivenUpEpoch
-	11, // 14: plimsoll.GivenUpEpoch.enrolled:type_name -> plimsoll.Notice
-	16, // 15: plimsoll.GivenUpEpoch.state:type_name -> plimsoll.State
-	13, // 16: plimsoll.GivenUpEpoch.naming:type_name -> plimsoll.Naming
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	11, // 8: plimsoll.LedgerState.clocks:type_name -> plimsoll.HostClocks
+	12, // 9: plimsoll.LedgerProducer.enrolled:type_name -> plimsoll.Notice
+	13, // 10: plimsoll.LedgerProducer.standing:type_name -> plimsoll.Standing
+	14, // 11: plimsoll.LedgerProducer.naming:type_name -> plimsoll.Naming
+	15, // 12: plimsoll.LedgerProducer.run_ends:type_name -> plimsoll.Checksum
+	16, // 13: plimsoll.LedgerProducer.grants:type_name -> plimsoll.Grants
+	4,  // 14: plimsoll.GivenUp.epochs:type_name -> plimsoll.GivenUpEpoch
+	12, // 15: plimsoll.GivenUpEpoch.enrolled:type_name -> plimsoll.Notice
+	17, // 16: plimsoll.GivenUpEpoch.state:type_name -> plimsoll.State
+	14, // 17: plimsoll.GivenUpEpoch.naming:type_name -> plimsoll.Naming
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }

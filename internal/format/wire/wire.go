@@ -14,6 +14,9 @@ const (
 	ReadVersion = 1
 )
 
+// MaxClocks is how many of a host's wrong clocks its cell keeps.
+const MaxClocks = 16
+
 // The services of a replica's port.
 const (
 	ShipService = "ship"

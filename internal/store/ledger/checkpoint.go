@@ -72,7 +72,7 @@ func (l *Ledger) state() *wire.LedgerState {
 	s := &wire.LedgerState{
 		Watermark: int64(l.watermark), CellClock: int64(l.clock), Life: l.life, Unconfirmed: l.unconfirmed, DroppedBy: l.droppedBy,
 		Losses: slices.Clone(l.losses), Readers: l.Readers(), Marks: slices.Clone(l.marks), Bills: l.billParts, Frontier: int64(l.frontier),
-		Kept: l.kept,
+		Kept: l.kept, Clocks: l.clocks,
 	}
 	for _, w := range l.open {
 		s.Open = append(s.Open, w.Wire())
@@ -83,7 +83,7 @@ func (l *Ledger) state() *wire.LedgerState {
 func fromState(s *wire.LedgerState) (*Ledger, error) {
 	l := New()
 	l.watermark, l.clock, l.life, l.unconfirmed = event.Time(s.Watermark), event.Time(s.CellClock), s.Life, s.Unconfirmed
-	l.frontier, l.droppedBy, l.kept = event.Time(s.Frontier), s.DroppedBy, s.Kept
+	l.frontier, l.droppedBy, l.kept, l.clocks = event.Time(s.Frontier), s.DroppedBy, s.Kept, s.Clocks
 	l.losses, l.marks = slices.Clone(s.Losses), slices.Clone(s.Marks)
 	for _, p := range s.Producers {
 		names, err := namingOf(p.Naming, p.Enrolled.GetJournalId())

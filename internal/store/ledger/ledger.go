@@ -61,6 +61,7 @@ type Ledger struct {
 	bills       Bills
 	billParts   []*wire.Bills // as they came
 	kept        *wire.Kept
+	clocks      clocks
 }
 
 // New returns the ledger of a cell with no entries.
@@ -123,6 +124,8 @@ func (l *Ledger) Control(c *wire.Control) error {
 		l.takeBills(change.Bills)
 	case *wire.Control_Kept:
 		l.kept = change.Kept
+	case *wire.Control_Clocks:
+		l.clocks = l.clocks.with(change.Clocks)
 	case *wire.Control_ConfirmRecovery:
 		l.setUnconfirmed(false)
 	default:
