@@ -46,10 +46,9 @@ func (c *Core) planAdvance(keep uint64) *advance {
 }
 
 // advanceAnchor saves the state at which the log will begin, if that is after the anchor. It reports whether it wrote the slot.
-func (f *files) advanceAnchor(a *advance, keep uint64) (at position, wrote bool, err error) {
-	first, err := f.log.FirstAfterDrop(keep)
-	if err != nil || first <= a.from.Index+1 {
-		return at, false, err
+func (f *files) advanceAnchor(a *advance, first uint64) (at position, wrote bool, err error) {
+	if first <= a.from.Index+1 {
+		return at, false, nil
 	}
 	cp := new(checkpoint)
 	if a.from.Index > 0 {

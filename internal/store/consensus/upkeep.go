@@ -220,15 +220,20 @@ func (c *Core) dropBefore(keep uint64, unapplied span) {
 	var advanced bool
 	var lost error
 	c.advancing = plan != nil
+	firstAfter := c.files.log.FirstAfterDrop
+	if c.short(c.space) {
+		firstAfter = c.files.log.FirstAfterTrim
+	}
 	c.chore(&c.dropping, func() error {
 		keep, err := c.pinned(keep, unapplied)
 		if keep == 0 {
 			return err
 		}
+		first, err := firstAfter(keep)
 		if plan != nil {
-			anchor, advanced, lost = c.files.advanceAnchor(plan, keep)
+			anchor, advanced, lost = c.files.advanceAnchor(plan, first)
 		}
-		return c.files.log.DropBefore(keep)
+		return errors.Join(err, c.files.log.DropBefore(keep), c.files.log.Trim(first))
 	}, func(err error) {
 		c.warnOn("cannot drop old segments", err)
 		c.warnOn("cannot keep an earlier checkpoint", lost)

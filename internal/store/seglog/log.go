@@ -94,6 +94,7 @@ type Log struct {
 	bytes     int64
 	reshaped  bool       // the manifest on disk is out of date
 	newNames  bool       // a segment file was created since the directory was synced
+	unfreed   bool       // the oldest segment's skipped entries may still take space
 	closed    []*segment // closed since the last sync
 	dropped   []*segment // their files go once no manifest names them
 	cached    []*segment
@@ -148,7 +149,7 @@ func (l *Log) Segments() []Segment {
 	defer l.mu.Unlock()
 	list := make([]Segment, len(l.segments))
 	for i, s := range l.segments {
-		list[i] = Segment{s.first, l.end(i) - 1, s.totalBytes(), s.form == formPacked && len(s.patches) == 0 || s.isShelf(), s.id}
+		list[i] = Segment{s.first + s.skipped, l.end(i) - 1, s.totalBytes(), s.form == formPacked && len(s.patches) == 0 || s.isShelf(), s.id}
 	}
 	return list
 }

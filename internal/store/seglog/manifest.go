@@ -16,6 +16,7 @@ const (
 	formPacked
 	formPatch
 	formShelf
+	formTrimmed // in memory it is formRecords, with skipped entries
 )
 
 // termRun says that the entries from first to the start of the next run have this term.
@@ -33,7 +34,7 @@ type manifest struct {
 	segments   []*segment
 }
 
-func (m *manifest) first() uint64  { return m.segments[0].first }
+func (m *manifest) first() uint64  { return m.segments[0].first + m.segments[0].skipped }
 func (m *manifest) tail() *segment { return m.segments[len(m.segments)-1] }
 
 // runAt returns the position of the run that covers index.
@@ -73,7 +74,11 @@ func (m *manifest) encode() []byte {
 func listSegments(n []uint64, segments []*segment) []uint64 {
 	for _, s := range segments {
 		for _, f := range s.withPatches() {
-			n = append(n, f.id, f.first, uint64(f.bytes), uint64(f.form), f.length)
+			form, length := f.form, f.length
+			if f.skipped > 0 {
+				form, length = formTrimmed, f.skipped
+			}
+			n = append(n, f.id, f.first, uint64(f.bytes), uint64(form), length)
 		}
 	}
 	return n
@@ -87,11 +92,14 @@ func parseSegments(numbers []uint64) (segments []*segment, err error) {
 	last := &segment{}
 	for n := range slices.Chunk(numbers, 5) {
 		switch s := (&segment{id: n[0], first: n[1], bytes: int64(n[2]), form: form(n[3]), length: n[4]}); {
-		case s.form > formShelf:
+		case s.form > formTrimmed:
 			return nil, fmt.Errorf("%w: a segment has form %d", ErrVersion, s.form)
 		case s.form == formPatch && len(segments) > 0 && s.first+s.length > s.first:
 			last.patches = append(last.patches, s)
-		case s.form != formPatch && last.first < s.first:
+		case s.form == formTrimmed && len(segments) == 0 && s.first > 0 && s.first+s.length > s.first:
+			s.form, s.skipped, s.length = formRecords, s.length, 0
+			segments, last = append(segments, s), s
+		case s.form != formPatch && s.form != formTrimmed && last.first+last.skipped < s.first:
 			segments, last = append(segments, s), s
 		default:
 			return nil, errBadFrame
@@ -119,7 +127,7 @@ func decodeManifest(b []byte) (*manifest, error) {
 	if m.segments, err = parseSegments(segments); err != nil {
 		return nil, err
 	}
-	if m.first() <= m.runs[0].first || m.tail().first > m.last+1 || m.tail().form != formRecords {
+	if m.first() <= m.runs[0].first || m.tail().first > m.last+1 || m.tail().form != formRecords || m.tail().skipped > 0 {
 		return nil, errBadFrame
 	}
 	return m, nil

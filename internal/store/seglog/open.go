@@ -104,7 +104,10 @@ func (l *Log) open() error {
 	}
 	// A killed process can leave names that are not durable yet.
 	l.newNames = true
-	if err = l.Sync(); outOfSpace(err) {
+	if err = l.Sync(); err == nil || outOfSpace(err) {
+		_ = l.freeSkipped() // a crash may have cut a Trim short; the next one tries again
+	}
+	if outOfSpace(err) {
 		return nil // it must open, or nothing could be dropped to make room
 	} else if err != nil || slices.ContainsFunc(l.segments, (*segment).isShelf) {
 		return err // a long log leaves the sweep to Scrub

@@ -48,7 +48,7 @@ func (l *Log) Pack(old Segment, packed []byte) error {
 	s := &segment{id: l.newID(), first: old.First, form: formPacked}
 	err := l.install(s, packSuffix, packFrame(s, packed), func() bool {
 		at := l.segmentAt(old.First)
-		if at < 0 || l.segments[at] == l.tail() || l.segments[at].isShelf() || l.segments[at].id != old.ID || l.end(at) != old.Last+1 {
+		if old.First < l.first() || l.segments[at] == l.tail() || l.segments[at].isShelf() || l.segments[at].id != old.ID || l.end(at) != old.Last+1 {
 			return false
 		}
 		l.drop(at, at+1)

@@ -30,6 +30,7 @@ type segment struct {
 	length    uint64 // of a patch, in entries
 
 	patches []*segment // oldest first; the newest that has an entry is read
+	skipped uint64     // entries that Trim has dropped; only the oldest segment can have any
 	bytes   int64
 	backlog int64        // how many of the bytes, as far as they were written since Open
 	synced  uint64       // the last index known to be durable in this file

@@ -61,7 +61,7 @@ func (l *Log) shelvable(committed uint64) ([]*segment, []uint64) {
 		switch {
 		case l.end(i)-1 > committed || slices.Contains(l.closed, s):
 			return nil, nil
-		case s.form == formShelf:
+		case s.form == formShelf || s.skipped > 0:
 			from = i + 1
 		case i+1-from == l.shelfSegments:
 			run := slices.Clone(l.segments[from : i+1])

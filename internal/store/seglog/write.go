@@ -58,7 +58,11 @@ func (l *Log) cutAt(index uint64) error {
 		return fmt.Errorf("appending entry %d after %d: %w", index, l.last, ErrUnavailable)
 	case index <= l.last:
 		l.runs = l.runs[:l.runAt(index-1)+1]
-		l.startSegment(l.segmentAt(index-1)+1, index)
+		keep := l.segmentAt(index-1) + 1
+		if index == l.first() { // which may be inside the oldest segment
+			keep = 0
+		}
+		l.startSegment(keep, index)
 	}
 	return nil
 }
@@ -189,10 +193,10 @@ func (l *Log) Reset(index, term uint64) error {
 // FirstAfterDrop returns the first entry that DropBefore would leave.
 func (l *Log) FirstAfterDrop(index uint64) (uint64, error) {
 	l.mu.Lock()
-	holder := l.segments[max(l.segmentAt(index), 0)]
+	holder, first := l.segments[max(l.segmentAt(index), 0)], l.first()
 	l.mu.Unlock()
 	if !holder.isShelf() || index <= holder.first {
-		return holder.first, nil
+		return max(holder.first, first), nil
 	}
 	segments, err := l.shelved(holder)
 	if segments == nil {

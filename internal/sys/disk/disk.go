@@ -37,6 +37,9 @@ type FS interface {
 	Identity(path string) (string, error)
 	// Free is the number of bytes that can still be written under dir.
 	Free(dir string) (int64, error)
+	// Discard frees the space of a file's first bytes, which then read as zeros and must not be written again.
+	// It may be undone by a power cut. A file system that has no holes gives errors.ErrUnsupported.
+	Discard(path string, bytes int64) error
 	// Uncache is a hint that what has been synced of a file will not be read soon.
 	Uncache(path string)
 }

@@ -155,6 +155,18 @@ func (f osFile) Size() (int64, error) {
 	return info.Size(), nil
 }
 
+// Discard implements FS.
+func (OS) Discard(path string, bytes int64) error {
+	f, err := open(path, unix.O_NOFOLLOW)
+	if err != nil {
+		return err
+	}
+	err = f.(osFile).syscall("fallocate", func(fd int) error {
+		return unix.Fallocate(fd, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, bytes)
+	})
+	return errors.Join(err, f.Close())
+}
+
 // Uncache implements FS.
 func (OS) Uncache(path string) {
 	if f, err := os.Open(path); err == nil {

@@ -155,9 +155,13 @@ func (m *FS) crash(chance float64) {
 		}
 		// A rename that outlived an earlier one can leave two names, which now part ways.
 		size := len(n.durable)
-		n = &inode{identity: n.identity, data: slices.Clone(n.durable), durable: slices.Clone(n.durable), shortest: size}
+		hole := min(n.hole, size)
+		if kept := slices.IndexFunc(n.durable[:hole], func(b byte) bool { return b != 0 }); kept >= 0 {
+			hole = kept
+		}
+		n = &inode{identity: n.identity, data: slices.Clone(n.durable), durable: slices.Clone(n.durable), shortest: size, hole: hole}
 		m.names[path], m.durable[path] = n, n
-		m.used += int64(size)
+		m.used += n.space()
 	}
 }
 
@@ -206,7 +210,7 @@ func (m *FS) Copy() *FS {
 	c.changes, c.durable = nil, maps.Clone(c.names)
 	for _, path := range c.Paths() {
 		n := c.names[path]
-		*n = inode{identity: c.rng.Uint64(), data: n.data, durable: slices.Clone(n.data), shortest: len(n.data)}
+		*n = inode{identity: c.rng.Uint64(), data: n.data, durable: slices.Clone(n.data), shortest: len(n.data), hole: n.hole}
 	}
 	return c
 }

@@ -15,7 +15,10 @@ type inode struct {
 	durable  []byte // as of the last sync
 	shortest int    // the least length of data since then
 	dirty    []span // written since then
+	hole     int    // so many of the first bytes take no space
 }
+
+func (n *inode) space() int64 { return int64(len(n.data) - n.hole) }
 
 type span struct{ from, to int }
 
@@ -42,13 +45,14 @@ func (n *inode) sync() {
 }
 
 func (m *FS) resize(n *inode, size int) error {
-	if growth := int64(size - len(n.data)); !n.unlinked {
+	hole := min(n.hole, size)
+	if growth := int64(size-hole) - n.space(); !n.unlinked {
 		if growth > 0 && m.used+growth > m.capacity {
 			return syscall.ENOSPC
 		}
 		m.used += growth
 	}
-	n.data, n.shortest = resized(n.data, size), min(n.shortest, size)
+	n.data, n.shortest, n.hole = resized(n.data, size), min(n.shortest, size), hole
 	return nil
 }
 

@@ -87,7 +87,7 @@ func (m *FS) change(c nameChange) {
 		gone = c.node
 	}
 	if gone != nil {
-		m.used -= int64(len(gone.data))
+		m.used -= gone.space()
 		gone.unlinked = true
 	}
 	c.apply(m.names)
@@ -155,6 +155,17 @@ func (m *FS) Rename(from, to string) error {
 		} else if to != from {
 			m.change(nameChange{from, to, node})
 		}
+		return nil
+	})
+}
+
+// Discard implements disk.FS.
+func (m *FS) Discard(path string, bytes int64) error {
+	return m.existing(OpTruncate, path, func(_ string, node *inode) error {
+		hole := max(min(int(bytes), len(node.data)), node.hole)
+		clear(node.data[:hole])
+		m.used -= int64(hole - node.hole)
+		node.hole, node.dirty = hole, append(node.dirty, span{0, hole})
 		return nil
 	})
 }
