@@ -137,6 +137,8 @@ func (w *world) queryWindow() {
 				w.check.sawManifest(r, m, w.check.floorIn(m.ToCursor.Life, floor))
 			} else if code := cell.CodeOf(err); code == cell.Resealed && start.Add(window) <= w.check.current.id.Published {
 				w.reached["resealed window refused"]++
+			} else if code == cell.CursorExpired && w.check.current.sealedBehindRot(start, w.rot.index) {
+				w.reached["window expired behind a survivor's damage"]++
 			} else if code != cell.Unavailable && (code != cell.CursorExpired || w.plan.retain == forever) {
 				fail("P7", "%s has no window at %s: %v", r.name, show(start), err)
 			}

@@ -3,9 +3,11 @@ package dst
 import (
 	"bytes"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -64,6 +66,32 @@ func (w *world) flipInEntry(s *replica) bool {
 		}
 	}
 	return false
+}
+
+// sealedBehindRot reports whether a window's manifest is in the part of the log that a survivor's damage lets expire.
+// That is up to the damaged entry, if the recovery kept it, and by then nothing awaited it: a reader was registered,
+// all had passed it, and every window with an event up to there was sealed.
+func (h *history) sealedBehindRot(start event.Time, rotten uint64) bool {
+	kept := min(h.shared, h.last())
+	if h.earlier == nil || rotten == 0 || rotten > kept || h.entries[rotten].watermark < start.Add(window) {
+		return false
+	}
+	readers := map[string]uint64{}
+	for i, c := range h.entries[:kept+1] {
+		open := func(r row) bool { return r.time.Window(window).Add(window) > h.entries[kept].watermark }
+		if uint64(i) <= rotten && slices.ContainsFunc(c.rows, open) {
+			return false
+		}
+		if e := parse(c.data); e.Term == c.term {
+			for _, control := range e.Controls {
+				if r := control.GetSetReader(); r != nil {
+					readers[r.Name] = r.Index
+				}
+				delete(readers, control.GetDeleteReader())
+			}
+		}
+	}
+	return len(readers) > 0 && slices.Min(slices.Collect(maps.Values(readers))) > rotten
 }
 
 // Propose counts the steps of a salvage.
