@@ -10,4 +10,4 @@
 
 **Test.** `TestASurvivorLeadsThoughItsLastCheckpointIsBeforeDamageThatNobodyAwaits` fails without the fix.
 
-**The seed** now gets a leader, and then fails another check. Its entry was awaited when it was damaged, and had been passed by the time of the recovery, so the log expires up to there, as documented. The simulation allows no expiry where retention is unlimited. With that one check taken out, the seed passes. The check has been left as it is.
+**The seed** then got a leader, and failed another check: the simulation allowed no expiry where retention is unlimited. The check was wrong. The entry was awaited when it was damaged, but by the time of the recovery the registered reader had passed it and its windows were sealed. So the log expires up to there, as documented, and with it the manifest of an earlier window. The checker now works those conditions out from its own history, and lets only such a window expire. It still allows no expired cursor. `TestTheSeedOfASurvivorThatKeepsItsDamage` runs the seed, and `TestTheCheckerLetsAWindowExpireOnlyBehindDamageThatNothingAwaited` breaks each condition.
