@@ -114,7 +114,11 @@ type Entry struct {
 	// The clues have every local id of the batches. Release 0.2 gave none.
 	AllKeyed bool `protobuf:"varint,21,opt,name=all_keyed,json=allKeyed,proto3" json:"all_keyed,omitempty"`
 	// At least so many entries just before this one have no namings, for a survivor that cannot read them. Raft's own do not count.
-	AfterNaming   uint32 `protobuf:"varint,22,opt,name=after_naming,json=afterNaming,proto3" json:"after_naming,omitempty"`
+	AfterNaming uint32 `protobuf:"varint,22,opt,name=after_naming,json=afterNaming,proto3" json:"after_naming,omitempty"`
+	// For the same survivor: each lately named epoch with events here, as it is after this entry. internal/store/intake/recap.go has the rule.
+	Recaps []*Departure `protobuf:"bytes,23,rep,name=recaps,proto3" json:"recaps,omitempty"`
+	// The entry has events, and its leader keeps that rule. Release 0.2 did not.
+	Recapped      bool `protobuf:"varint,24,opt,name=recapped,proto3" json:"recapped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +298,20 @@ func (x *Entry) GetAfterNaming() uint32 {
 		return x.AfterNaming
 	}
 	return 0
+}
+
+func (x *Entry) GetRecaps() []*Departure {
+	if x != nil {
+		return x.Recaps
+	}
+	return nil
+}
+
+func (x *Entry) GetRecapped() bool {
+	if x != nil {
+		return x.Recapped
+	}
+	return false
 }
 
 // Landing is a run of one producer's events, which may be empty, and its bound after them.
@@ -2011,7 +2029,7 @@ var File_entry_proto protoreflect.FileDescriptor
 
 const file_entry_proto_rawDesc = "" +
 	"\n" +
-	"\ventry.proto\x12\bplimsoll\x1a\fgrants.proto\"\x9f\x06\n" +
+	"\ventry.proto\x12\bplimsoll\x1a\fgrants.proto\"\xe8\x06\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
@@ -2036,7 +2054,9 @@ const file_entry_proto_rawDesc = "" +
 	"\x05clues\x18\x13 \x03(\v2\x16.plimsoll.LandingCluesR\x05clues\x12+\n" +
 	"\bleft_out\x18\x14 \x03(\v2\x10.plimsoll.WindowR\aleftOut\x12\x1b\n" +
 	"\tall_keyed\x18\x15 \x01(\bR\ballKeyed\x12!\n" +
-	"\fafter_naming\x18\x16 \x01(\rR\vafterNaming\"\xa4\x01\n" +
+	"\fafter_naming\x18\x16 \x01(\rR\vafterNaming\x12+\n" +
+	"\x06recaps\x18\x17 \x03(\v2\x13.plimsoll.DepartureR\x06recaps\x12\x1a\n" +
+	"\brecapped\x18\x18 \x01(\bR\brecapped\"\xa4\x01\n" +
 	"\aLanding\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1b\n" +
@@ -2236,33 +2256,34 @@ var file_entry_proto_depIdxs = []int32{
 	5,  // 8: plimsoll.Entry.forced:type_name -> plimsoll.Notice
 	4,  // 9: plimsoll.Entry.clues:type_name -> plimsoll.LandingClues
 	12, // 10: plimsoll.Entry.left_out:type_name -> plimsoll.Window
-	3,  // 11: plimsoll.LandingClues.clues:type_name -> plimsoll.Clues
-	0,  // 12: plimsoll.Notice.kind:type_name -> plimsoll.NoticeKind
-	7,  // 13: plimsoll.Notice.branch:type_name -> plimsoll.Branch
-	11, // 14: plimsoll.Notice.loss:type_name -> plimsoll.Loss
-	10, // 15: plimsoll.Notice.naming:type_name -> plimsoll.Naming
-	6,  // 16: plimsoll.Notice.departure:type_name -> plimsoll.Departure
-	5,  // 17: plimsoll.Departure.enrolled:type_name -> plimsoll.Notice
-	10, // 18: plimsoll.Departure.naming:type_name -> plimsoll.Naming
-	8,  // 19: plimsoll.Naming.runs:type_name -> plimsoll.Span
-	9,  // 20: plimsoll.Naming.owes:type_name -> plimsoll.RunRanges
-	22, // 21: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
-	23, // 22: plimsoll.Control.begin_life:type_name -> plimsoll.Life
-	18, // 23: plimsoll.Control.bills:type_name -> plimsoll.Bills
-	16, // 24: plimsoll.Control.kept:type_name -> plimsoll.Kept
-	14, // 25: plimsoll.Control.clocks:type_name -> plimsoll.HostClocks
-	15, // 26: plimsoll.HostClocks.clocks:type_name -> plimsoll.WrongClock
-	17, // 27: plimsoll.Kept.epochs:type_name -> plimsoll.KeptEpoch
-	8,  // 28: plimsoll.KeptEpoch.runs:type_name -> plimsoll.Span
-	9,  // 29: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
-	21, // 30: plimsoll.Bills.word:type_name -> plimsoll.Word
-	20, // 31: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
-	19, // 32: plimsoll.Bills.runs:type_name -> plimsoll.BilledRun
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	6,  // 11: plimsoll.Entry.recaps:type_name -> plimsoll.Departure
+	3,  // 12: plimsoll.LandingClues.clues:type_name -> plimsoll.Clues
+	0,  // 13: plimsoll.Notice.kind:type_name -> plimsoll.NoticeKind
+	7,  // 14: plimsoll.Notice.branch:type_name -> plimsoll.Branch
+	11, // 15: plimsoll.Notice.loss:type_name -> plimsoll.Loss
+	10, // 16: plimsoll.Notice.naming:type_name -> plimsoll.Naming
+	6,  // 17: plimsoll.Notice.departure:type_name -> plimsoll.Departure
+	5,  // 18: plimsoll.Departure.enrolled:type_name -> plimsoll.Notice
+	10, // 19: plimsoll.Departure.naming:type_name -> plimsoll.Naming
+	8,  // 20: plimsoll.Naming.runs:type_name -> plimsoll.Span
+	9,  // 21: plimsoll.Naming.owes:type_name -> plimsoll.RunRanges
+	22, // 22: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
+	23, // 23: plimsoll.Control.begin_life:type_name -> plimsoll.Life
+	18, // 24: plimsoll.Control.bills:type_name -> plimsoll.Bills
+	16, // 25: plimsoll.Control.kept:type_name -> plimsoll.Kept
+	14, // 26: plimsoll.Control.clocks:type_name -> plimsoll.HostClocks
+	15, // 27: plimsoll.HostClocks.clocks:type_name -> plimsoll.WrongClock
+	17, // 28: plimsoll.Kept.epochs:type_name -> plimsoll.KeptEpoch
+	8,  // 29: plimsoll.KeptEpoch.runs:type_name -> plimsoll.Span
+	9,  // 30: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
+	21, // 31: plimsoll.Bills.word:type_name -> plimsoll.Word
+	20, // 32: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
+	19, // 33: plimsoll.Bills.runs:type_name -> plimsoll.BilledRun
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }
