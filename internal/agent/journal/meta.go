@@ -80,7 +80,7 @@ type Enrolment struct {
 	Met Verified `json:"met,omitzero"`
 	// Passed is set if a recovery's watermark was past all that this journal had promised.
 	Passed Passed `json:"passed,omitzero"`
-	// Outrun says that the bills were past that too, so a copy may have landed other events under its seqs.
+	// Outrun says that the bills were past that too, or have a forgotten journal's events. A copy may have landed other events under its seqs.
 	Outrun bool `json:"outrun,omitzero"`
 	// Unshifted is the events that a copy had landed when their clock was found wrong. They have other times here.
 	Unshifted runs.Ranges `json:"unshifted,omitzero"`
@@ -97,6 +97,8 @@ type Enrolment struct {
 type Passed struct {
 	Life     uint64     `json:"life,string"`
 	Promised event.Time `json:"promised"`
+	// ByGrants says that it lacked the grant for all tenants, so windows could close without it.
+	ByGrants bool `json:"by_grants,omitzero"`
 }
 
 // Plan is how a branch begins. It is zero in a first epoch and in a rejoin.

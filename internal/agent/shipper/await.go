@@ -5,12 +5,14 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 // A recovered cell lacks events that were billed, and so their ids, until their journal has landed them again. Another
 // journal of the host would land a retry of one in an open window. So its events with ids wait for as long as such an
 // epoch has a bound in the sealed windows. That epoch holds the watermark meanwhile, so no bill is later for it.
+// They also wait for a journal that the cell may have forgotten, for as long as the watermark stands for the confirmation.
 //
 // Two journals cannot wait for each other: each sends all that it has for the sealed windows, and goes on sending bounds.
 
@@ -21,10 +23,21 @@ type awaiting struct {
 	until   time.Duration // when to ask the store again
 }
 
-// await begins the wait for an epoch, if there is one. A journal that cannot raise its bound, as it is damaged or does
+// await begins the wait for another journal, if there is one. A journal that cannot raise its bound, as it is damaged or does
 // not own its epoch, takes a new one to wait in.
-func (s *Shipper) await(epoch event.Epoch, landed event.Seq, now clock.Now) error {
-	if epoch == 0 || s.j != s.own {
+func (s *Shipper) await(f *wire.Findings, landed event.Seq, now clock.Now) error {
+	host := s.j.State().Host
+	var until string
+	switch {
+	case s.j != s.own:
+		return nil
+	case f.GetAwaited() != 0:
+		until = fmt.Sprintf("epoch %d of %s has landed those or is declared lost", f.Awaited, host)
+	case f.GetAwaitsForgotten() && f.Forgotten:
+		until = fmt.Sprintf("a journal of %s that the cell has forgotten is back, or `plimsoll cell recover --confirm`", host)
+	case f.GetAwaitsForgotten():
+		until = "`plimsoll cell recover --bills` or `--confirm`"
+	default:
 		return nil
 	}
 	free := max(landed, s.j.Reached())
@@ -34,8 +47,7 @@ func (s *Shipper) await(epoch event.Epoch, landed event.Seq, now clock.Now) erro
 	} else if len(sealed) > 0 {
 		free = sealed[len(sealed)-1].Through
 	}
-	why := fmt.Errorf("its events with ids may be retries of billed ones that the recovered cell lacks, and wait until epoch %d of %s has landed those or is declared lost",
-		epoch, s.j.State().Host)
+	why := fmt.Errorf("its events with ids may be retries of billed ones that the recovered cell lacks, and wait until %s", until)
 	pinned, err := s.j.HasHole(free)
 	if err != nil {
 		return err

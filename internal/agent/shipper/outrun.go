@@ -7,6 +7,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -23,17 +24,18 @@ var errMayBeOutrun = errors.New("a copy of the journal may have used the next se
 // floorRetry is how often awaitFloor looks again.
 const floorRetry = 500 * time.Millisecond
 
-// noteOutrun looks for proof of a copy that the survivor forgot: the biller has closed windows past all that this
-// journal promised. The recovery's watermark proves nothing, as it may be too high, but it says that the bills might.
-// Neither means anything if the journal lacks the grant for all tenants, as the frontier then passes it anyway.
+// noteOutrun looks for proof of a copy that the survivor forgot: the bills have its events, or the biller has closed
+// windows past all that this journal promised. The second means nothing if the journal lacks the grant for all tenants, as
+// the frontier then passes it anyway. The recovery's watermark may be too high, and only says that the bills might have proof.
 func (s *Shipper) noteOutrun() error {
 	state, f := s.own.State(), s.findings
 	passed, outrun := state.Enrolment.Passed, state.Enrolment.Outrun
 	begunBefore := state.Epoch != 0 && state.EnrolFloor < f.published && state.Enrolment.Life != f.life
-	if promised := s.own.Promised(); passed.Life != f.life && begunBefore && promised < f.published && s.own.GrantTable().AllFrom() <= promised {
-		passed = journal.Passed{Life: f.life, Promised: promised}
+	if promised := s.own.Promised(); passed.Life != f.life && begunBefore && promised < f.published {
+		passed = journal.Passed{Life: f.life, Promised: promised, ByGrants: s.own.GrantTable().AllFrom() > promised}
 	}
-	return s.own.NoteOutrun(passed, outrun || s.wasPassed(passed) && passed.Promised < f.billedBefore)
+	proven := f.forgotten || !passed.ByGrants && passed.Promised < f.billedBefore
+	return s.own.NoteOutrun(passed, outrun || s.wasPassed(passed) && proven)
 }
 
 func (s *Shipper) wasPassed(p journal.Passed) bool {
@@ -48,6 +50,9 @@ func (s *Shipper) limitByCopies(landed event.Seq, now clock.Now) error {
 	}
 	why := errSeqMayBeUsed
 	switch {
+	case state.Enrolment.Outrun && s.findings.forgotten: // it was no declared loss that let the windows close
+		s.limit.lower(s.findings.landedBefore().Reach(own), why)
+		return nil
 	case state.Enrolment.Outrun:
 	case s.findings.unconfirmed && s.wasPassed(state.Enrolment.Passed):
 		why = errMayBeOutrun
@@ -57,6 +62,15 @@ func (s *Shipper) limitByCopies(landed event.Seq, now clock.Now) error {
 	doubtful, err := s.lastInDoubt(landed, now)
 	s.limit.lower(max(own, doubtful), why)
 	return err
+}
+
+// landedBefore is the events that the bills show to have landed in an earlier life.
+func (f findings) landedBefore() runs.Ranges {
+	events := f.billed
+	for _, part := range f.partlyBilled {
+		events = events.With(runs.RangesOf(part.Events))
+	}
+	return events
 }
 
 // lastInDoubt is the last event that may belong to a window of the earlier life. The bills or an operator

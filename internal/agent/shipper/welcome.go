@@ -144,7 +144,7 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 		return err
 	}
 	if len(earlier.Carry) == 0 { // or others may be waiting for those
-		if err := s.await(event.Epoch(w.Findings.GetAwaited()), at.Seq, now); err != nil {
+		if err := s.await(w.Findings, at.Seq, now); err != nil {
 			return err
 		}
 	}

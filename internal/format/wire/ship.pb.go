@@ -1475,14 +1475,16 @@ type Findings struct {
 	BilledFrom int64 `protobuf:"fixed64,30,opt,name=billed_from,json=billedFrom,proto3" json:"billed_from,omitempty"`
 	LostBefore int64 `protobuf:"fixed64,31,opt,name=lost_before,json=lostBefore,proto3" json:"lost_before,omitempty"`
 	// If some of those windows were closed for only some tenants: the others, and those windows' events.
-	Held          []*HeldTenant   `protobuf:"bytes,12,rep,name=held,proto3" json:"held,omitempty"`
-	PartlyBilled  []*PartlyBilled `protobuf:"bytes,13,rep,name=partly_billed,json=partlyBilled,proto3" json:"partly_billed,omitempty"`
-	Words         []*Word         `protobuf:"bytes,11,rep,name=words,proto3" json:"words,omitempty"`             // what operators have said of this epoch, oldest first
-	Unconfirmed   bool            `protobuf:"varint,8,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"` // an operator has yet to confirm the recovery
-	Forked        bool            `protobuf:"varint,9,opt,name=forked,proto3" json:"forked,omitempty"`           // some epoch of the host is a branch
-	Awaited       uint32          `protobuf:"varint,32,opt,name=awaited,proto3" json:"awaited,omitempty"`        // if set, another journal's epoch that may have billed events yet to land again
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Held            []*HeldTenant   `protobuf:"bytes,12,rep,name=held,proto3" json:"held,omitempty"`
+	PartlyBilled    []*PartlyBilled `protobuf:"bytes,13,rep,name=partly_billed,json=partlyBilled,proto3" json:"partly_billed,omitempty"`
+	Words           []*Word         `protobuf:"bytes,11,rep,name=words,proto3" json:"words,omitempty"`                                             // what operators have said of this epoch, oldest first
+	Unconfirmed     bool            `protobuf:"varint,8,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`                                 // an operator has yet to confirm the recovery
+	Forked          bool            `protobuf:"varint,9,opt,name=forked,proto3" json:"forked,omitempty"`                                           // some epoch of the host is a branch
+	Awaited         uint32          `protobuf:"varint,32,opt,name=awaited,proto3" json:"awaited,omitempty"`                                        // if set, another journal's epoch that may have billed events yet to land again
+	AwaitsForgotten bool            `protobuf:"varint,60,opt,name=awaits_forgotten,json=awaitsForgotten,proto3" json:"awaits_forgotten,omitempty"` // so may a journal that the cell has forgotten
+	Forgotten       bool            `protobuf:"varint,61,opt,name=forgotten,proto3" json:"forgotten,omitempty"`                                    // the bills have events of the host that neither the cell nor this journal knows
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Findings) Reset() {
@@ -1646,6 +1648,20 @@ func (x *Findings) GetAwaited() uint32 {
 		return x.Awaited
 	}
 	return 0
+}
+
+func (x *Findings) GetAwaitsForgotten() bool {
+	if x != nil {
+		return x.AwaitsForgotten
+	}
+	return false
+}
+
+func (x *Findings) GetForgotten() bool {
+	if x != nil {
+		return x.Forgotten
+	}
+	return false
 }
 
 type EarlierFindings struct {
@@ -2281,7 +2297,7 @@ const file_ship_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x10\n" +
-	"\x03own\x18\x04 \x01(\x04R\x03own\"\xc2\x05\n" +
+	"\x03own\x18\x04 \x01(\x04R\x03own\"\x8b\x06\n" +
 	"\bFindings\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x10R\twatermark\x12\x16\n" +
@@ -2304,7 +2320,9 @@ const file_ship_proto_rawDesc = "" +
 	"\x05words\x18\v \x03(\v2\x0e.plimsoll.WordR\x05words\x12 \n" +
 	"\vunconfirmed\x18\b \x01(\bR\vunconfirmed\x12\x16\n" +
 	"\x06forked\x18\t \x01(\bR\x06forked\x12\x18\n" +
-	"\aawaited\x18  \x01(\rR\aawaited\"q\n" +
+	"\aawaited\x18  \x01(\rR\aawaited\x12)\n" +
+	"\x10awaits_forgotten\x18< \x01(\bR\x0fawaitsForgotten\x12\x1c\n" +
+	"\tforgotten\x18= \x01(\bR\tforgotten\"q\n" +
 	"\x0fEarlierFindings\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
 	"\amissing\x18\x02 \x03(\x04R\amissing\x12.\n" +

@@ -322,6 +322,8 @@ func (a *admission) seat(c *claim, role wire.Role) {
 	}
 	s.agrees, s.kin = c.agrees(), a.kin()
 	s.findings.Awaited = uint32(a.awaited(s.owing))
+	s.findings.Forgotten = a.billsProveForgotten()
+	s.findings.AwaitsForgotten = a.awaitsForgotten(s.findings.Forgotten)
 	a.join(s)
 }
 

@@ -17,17 +17,67 @@ func (a *admission) awaited(ownDebts []uint32) event.Epoch {
 			continue
 		}
 		bills := a.draft.head.Bills()
-		final := bills.Before != event.Unset && (bills.Before >= sealedBefore || !a.draft.head.Unconfirmed())
 		switch {
 		case p.Closed: // the other events that it owes may be those of a journal that waits in turn
 			if overlap(p.Owes.Without(a.landed), bills.All()) {
 				return p.Epoch
 			}
-		case !final || a.mayHaveBilled(p, bills):
+		case !a.billsAreFinal() || a.mayHaveBilled(p, bills):
 			return p.Epoch
 		}
 	}
 	return 0
+}
+
+// billsAreFinal reports whether the cell has a record, and no later one could add to it.
+func (a *admission) billsAreFinal() bool {
+	before := a.draft.head.Bills().Before
+	return before != event.Unset && (before >= a.id.Published.Window(a.id.Window) || !a.draft.head.Unconfirmed())
+}
+
+// awaitsForgotten is awaited for a journal that the cell has no epoch of. The confirmation says that none is left.
+// Before the bills can prove one, a number that the host's epochs leave out is the only sign.
+func (a *admission) awaitsForgotten(proven bool) bool {
+	if !a.draft.head.Unconfirmed() {
+		return false
+	}
+	own, known := a.present.producer.Epoch, event.Epoch(0)
+	for _, p := range a.draft.head.Epochs(a.hello.Host) {
+		if p.Epoch <= own {
+			known++
+		}
+	}
+	return proven || known < own && !a.billsAreFinal()
+}
+
+// billsProveForgotten reports whether the bills have events of the host that neither this journal nor any other
+// that the cell knows can have saved. Their run is unknown, or went on past the point at which this is an image of it.
+func (a *admission) billsProveForgotten() bool {
+	head, billed := a.draft.head, runs.Set{}
+	bills := head.Bills()
+	if bills.Before == event.Unset {
+		return false
+	}
+	for run, r := range bills.Runs {
+		if r.Host == a.hello.Host && event.Time(r.Since) > head.Watermark() { // or an earlier recovery forgot it
+			billed.Add(run, bills.Of(run))
+		}
+	}
+	claims := append(slices.Clone(a.earlier), a.present)
+	for _, c := range claims {
+		for _, span := range c.table {
+			billed.Add(span.Run, bills.Of(span.Run))
+		}
+	}
+	for _, c := range claims {
+		billed = billed.Without(c.table.Names(c.saved()))
+	}
+	for _, p := range head.Epochs(a.hello.Host) {
+		if billed = billed.Without(p.Owes); !slices.ContainsFunc(claims, func(c *claim) bool { return c.producer == p }) {
+			billed = billed.Without(p.Runs.Names(runs.Between(0, runs.End)))
+		}
+	}
+	return len(billed.Without(a.landed)) > 0
 }
 
 // mayHaveBilled reports whether the bills have an event that has not landed again, and that p's journal may have.

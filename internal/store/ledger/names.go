@@ -135,6 +135,18 @@ func (b Bills) All() runs.Set {
 	return all
 }
 
+// Of is All for one run.
+func (b Bills) Of(run runs.ID) runs.Ranges {
+	numbers := b.Names[run]
+	for _, names := range b.Partly {
+		numbers = numbers.With(names[run])
+	}
+	for _, earlier := range b.Earlier {
+		numbers = numbers.With(earlier.Names[run])
+	}
+	return numbers
+}
+
 // BilledStrangers returns the billed events whose runs no epoch has.
 func (l *Ledger) BilledStrangers() runs.Set {
 	strangers := l.bills.All()

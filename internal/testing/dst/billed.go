@@ -74,11 +74,17 @@ func (h *history) record() []*wire.Bills {
 			last.Held = append(last.Held, &wire.HeldTenant{Tenant: tenant, Before: before})
 		}
 	}
-	byWindow := map[event.Time]runs.Set{}
+	byWindow, described := map[event.Time]runs.Set{}, map[runs.ID]*wire.BilledRun{}
 	for _, at := range h.earlier.landed {
 		end := at.time.Window(window).Add(window)
 		if end > event.Time(last.Before) {
 			continue
+		}
+		names := h.earlier.find(at.Producer).runs.Names(runs.Between(at.seq-1, at.seq))
+		for run := range names {
+			if r := described[run]; r == nil || int64(end) < r.Since {
+				described[run] = &wire.BilledRun{Run: uint64(run), Host: at.Host, Since: int64(end)}
+			}
 		}
 		if end <= h.billedBefore() {
 			end = event.Unset
@@ -86,7 +92,10 @@ func (h *history) record() []*wire.Bills {
 		if byWindow[end] == nil {
 			byWindow[end] = runs.Set{}
 		}
-		byWindow[end].AddAll(h.earlier.find(at.Producer).runs.Names(runs.Between(at.seq-1, at.seq)))
+		byWindow[end].AddAll(names)
+	}
+	for _, run := range slices.Sorted(maps.Keys(described)) {
+		last.Runs = append(last.Runs, described[run])
 	}
 	var parts []*wire.Bills
 	for _, end := range slices.Sorted(maps.Keys(byWindow)) {
