@@ -12,6 +12,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -84,9 +85,9 @@ func (c *Commit) encode() encoded {
 }
 
 func (c *Commit) bytes() int {
-	n := c.run.Bytes() + headerBytes
+	n := c.run.Bytes() + headerBytes + runBytes
 	for i := range c.full {
-		n += len(c.full[i].data)
+		n += len(c.full[i].data) + runBytes
 	}
 	return n
 }
@@ -286,7 +287,7 @@ func (j *Journal) NextCommit() *Job {
 	c.closed, j.committing = true, true
 	err := j.makeRoom(int64(c.bytes()))
 	w := write{commit: c, file: j.file, marks: j.marks, witness: j.witness.files, epoch: j.state.Epoch, salt: j.salt, after: j.Saved(), offset: j.active().bytes, room: j.room()}
-	w.ahead = j.ahead.nextWrite(j.fs, j.dir)
+	w.ahead, w.savedBy = j.ahead.nextWrite(j.fs, j.dir), j.state.Enrolment.Runs.Tip()
 	w.ids = j.ids.BeginLog(j.history.at(c.first + event.Seq(c.run.Len()) - 1))
 	return &Job{
 		run: func() error {
@@ -308,6 +309,7 @@ type write struct {
 	ids     *retryid.LogWrite
 	ahead   aheadWrite
 	epoch   event.Epoch
+	savedBy runs.ID
 	salt    uint32
 	after   Position
 	offset  int64
@@ -320,23 +322,24 @@ var errBudget = fmt.Errorf("--max-bytes is spent: %w", syscall.EDQUOT)
 
 func (w *write) run() error {
 	c, before, offset := w.commit, w.after.Sum, w.offset
-	runs := append(slices.Clip(c.full), c.encode())
-	if runs[0].first != w.after.Seq+1 {
+	parts := append(slices.Clip(c.full), c.encode())
+	if parts[0].first != w.after.Seq+1 {
 		panic("journal: a commit does not follow the saved events")
 	}
-	for i := range runs {
+	for i := range parts {
 		o := c.origin
-		if runs[i].blind() {
-			o.savedAt, o.blindFrom = runs[i].savedAt, runs[i].blindFrom
+		if parts[i].blind() {
+			o.savedAt, o.blindFrom = parts[i].savedAt, parts[i].blindFrom
 		}
 		if i == 0 {
 			o.flags |= flagBegin
 		}
-		if i == len(runs)-1 {
+		if i == len(parts)-1 {
 			o.flags |= flagEnd
 		}
-		o.flags |= blanks(runs[i].data[headerBytes:], offset+headerBytes) << blanksShift
-		r := runs[i].frame(w.salt, before, o)
+		parts[i].name(w.savedBy)
+		o.flags |= blanks(parts[i].data[headerBytes:], offset+headerBytes) << blanksShift
+		r := parts[i].frame(w.salt, before, o)
 		r.offset = offset
 		w.records, before, offset = append(w.records, r), r.sum, r.endOffset()
 	}
@@ -350,8 +353,8 @@ func (w *write) run() error {
 		return err
 	}
 	var err error
-	for i := 0; i < len(runs) && err == nil; i++ {
-		_, err = w.file.WriteAt(runs[i].data, w.records[i].offset)
+	for i := 0; i < len(parts) && err == nil; i++ {
+		_, err = w.file.WriteAt(parts[i].data, w.records[i].offset)
 	}
 	var fatal error
 	if err != nil {

@@ -1,13 +1,15 @@
 package journal
 
 import (
+	"slices"
+
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 )
 
-// A restore can put an old state beside the events of a later run that has left no file, as those of release 0.2
-// did not. They then seem to be the last known run's, whose names have never landed. But the cell has them
+// A restore can put an old state beside the events of a later run that has left no file, and whose records do
+// not name it, as with release 0.2. They then seem to be the last known run's, whose names have never landed. But the cell has them
 // in the same epoch at the same seqs, so a recall compares those. Ids show most repeats. This finds the rest.
 // If either copy has gone on under a new epoch, or the backup has shipped first, the store says where to look.
 
@@ -15,6 +17,32 @@ import (
 type Alias struct {
 	runs.Stretch
 	Epoch event.Epoch
+}
+
+// TakeNames gives some events the names under which they have landed in the present epoch, up to a position,
+// and reports whether it did. The journal can then speak for the epoch, which a backup that misnamed them cannot.
+// The checksum must show that they are the same, and no record may name its run. No commit job may be under way.
+func (j *Journal) TakeNames(landedAs runs.Table, landed Position) (bool, error) {
+	e, after := &j.state.Enrolment, landedAs[0].After
+	events := runs.Between(after, landed.Seq)
+	known := e.Runs.Find(landedAs.Names(events))
+	if j.state.Next != nil || j.state.Seal != nil || after < j.state.Carried || len(known.With(events.Within(e.Disputed))) > 0 {
+		return false, nil
+	}
+	if probe, err := j.Probe(landed.Seq); err != nil || !probe.Known || probe.Sum != landed.Sum {
+		return false, err
+	}
+	for _, s := range j.from(after) {
+		records, err := j.records(s, after)
+		if err != nil || slices.ContainsFunc(records, func(r record) bool { return r.first <= landed.Seq && (r.run != 0 || r.is(flagHole)) }) {
+			return false, err
+		}
+	}
+	var renamings []runs.Renaming
+	for i, span := range landedAs {
+		renamings = append(renamings, e.Runs.Renamings(runs.Range{After: span.After, Through: min(landedAs.Seqs(i).Through, landed.Seq)}, span.Run, span.Skip)...)
+	}
+	return true, j.rename(j.state, renamings)
 }
 
 // doubts is the events of the present epoch that may have landed where they are, under other names.

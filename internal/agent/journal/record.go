@@ -9,11 +9,14 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/format/reuse"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 )
 
 const (
 	formatVersion = 1
 	headerBytes   = 72
+	// A record of namedVersion has the id of the run that saved it after its block, and counts that as part of it.
+	namedVersion, runBytes = 2, 8
 )
 
 var (
@@ -42,13 +45,14 @@ type origin struct {
 	// have corrected them to any time from then on, so this outlasts every rewrite.
 	blindFrom event.Time
 	flags     flags
+	run       runs.ID // zero if an earlier release saved them, or they were carried from another epoch
 }
 
 func (o origin) localIDs() bool { return o.flags&flagLocalIDs != 0 }
 
 // joins reports whether events of the two origins may share a record.
 func (o origin) joins(other origin) bool {
-	return o.blindFrom == other.blindFrom && o.localIDs() == other.localIDs()
+	return o.blindFrom == other.blindFrom && o.localIDs() == other.localIDs() && o.run == other.run
 }
 
 // shipped returns a record's events as the store gets them, which is what its sums cover. The result
@@ -88,6 +92,7 @@ func hole(from, to Position) record {
 // appendRecord encodes the events that follow position after.
 func appendRecord(dst []byte, salt uint32, after Position, c *event.Columns, o origin) ([]byte, record) {
 	e := encodeRecord(dst, after.Seq+1, c, o)
+	e.name(o.run)
 	return e.data, e.frame(salt, after.Sum, o)
 }
 
@@ -113,13 +118,24 @@ func encodeRecord(dst []byte, first event.Seq, c *event.Columns, o origin) encod
 	return encoded{r, dst}
 }
 
+// name adds the run that saved the events, unless that is zero.
+func (e *encoded) name(run runs.ID) {
+	if e.run = run; run != 0 {
+		e.data, e.length = le.AppendUint64(e.data, uint64(run)), e.length+runBytes
+	}
+}
+
 // frame writes the header. It may be called again.
 func (e *encoded) frame(salt uint32, before event.Sum, o origin) record {
 	r, dst := e.record, e.data
-	o.flags |= r.flags
+	o.flags, o.run = o.flags|r.flags, r.run
+	version := byte(formatVersion)
+	if r.run != 0 {
+		version = namedVersion
+	}
 	r.before, r.sum, r.origin = before, before+r.sum, o
 	body := dst[r.offset+headerBytes:]
-	h := append(append(dst[r.offset:r.offset], recordMagic...), formatVersion)
+	h := append(append(dst[r.offset:r.offset], recordMagic...), version)
 	h = le.AppendUint32(le.AppendUint32(le.AppendUint32(h, uint32(r.flags)), uint32(r.count)), uint32(r.length))
 	for _, field := range [...]uint64{uint64(r.first), uint64(r.before), uint64(r.sum), uint64(r.earliest), uint64(r.blindFrom), uint64(r.savedAt)} {
 		h = le.AppendUint64(h, field)
@@ -134,9 +150,11 @@ func isHeader(data []byte, salt uint32) bool {
 	return len(data) >= headerBytes && bytes.HasPrefix(data, recordMagic) && le.Uint32(data[68:]) == crc.Update(salt, data[:68])
 }
 
-// parseRecord reads the record at the start of data, if it is whole and intact.
+func isKnownVersion(version byte) bool { return version == formatVersion || version == namedVersion }
+
+// parseRecord reads the record at the start of data, if it is whole and intact. The body is its block.
 func parseRecord(data []byte, salt uint32) (r record, body []byte, ok bool) {
-	if !isHeader(data, salt) || data[3] != formatVersion {
+	if !isHeader(data, salt) || !isKnownVersion(data[3]) {
 		return r, nil, false
 	}
 	r = record{
@@ -149,7 +167,11 @@ func parseRecord(data []byte, salt uint32) (r record, body []byte, ok bool) {
 		return r, nil, false
 	}
 	body = data[headerBytes : headerBytes+int(r.length)]
-	return r, body, le.Uint32(data[64:]) == crc.Of(body)
+	ok = le.Uint32(data[64:]) == crc.Of(body)
+	if end := len(body) - runBytes; data[3] == namedVersion && end >= 0 {
+		r.run, body = runs.ID(le.Uint64(body[end:])), body[:end]
+	}
+	return r, body, ok
 }
 
 // scan lists a segment's records, with a hole wherever intact ones leave events out.
@@ -157,7 +179,7 @@ func scan(data []byte, salt uint32, start Position) ([]record, error) {
 	var records []record
 	for offset := 0; offset < len(data); {
 		r, _, ok := parseRecord(data[offset:], salt)
-		if !ok && isHeader(data[offset:], salt) && data[offset+3] != formatVersion {
+		if !ok && isHeader(data[offset:], salt) && !isKnownVersion(data[offset+3]) {
 			return nil, otherVersion(data[offset+3])
 		}
 		if !ok || r.first <= start.Seq {

@@ -28,7 +28,7 @@ func (d segmentDir) newPacker(epoch event.Epoch, start Position) *packer {
 // note carries an origin over to the record being built. Taking the latest time of saving keeps
 // ids and landed events for longer, never shorter.
 func (p *packer) note(o origin) {
-	p.origin = origin{savedAt: max(p.origin.savedAt, o.savedAt), blindFrom: o.blindFrom, flags: o.flags&flagLocalIDs | o.dating() | p.origin.dating()}
+	p.origin = origin{savedAt: max(p.origin.savedAt, o.savedAt), blindFrom: o.blindFrom, run: o.run, flags: o.flags&flagLocalIDs | o.dating() | p.origin.dating()}
 }
 
 func (p *packer) addEvent(o origin, e *event.Event) {

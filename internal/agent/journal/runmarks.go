@@ -15,6 +15,9 @@ import (
 // A backup that is restored over a journal puts an old state beside newer segments, and only the state names
 // their events. Under the last run that it knows they would land again. So each run also has an empty file,
 // which is there before its events are, and which such a restore leaves alone as it does them.
+//
+// A backup that copies one file at a time can have listed the directory and copied the state before a restart, and
+// copy the open segment after it. It has no such file for that run, so each record names its run as well.
 
 const (
 	runMarkPrefix = "run-"
@@ -56,13 +59,27 @@ func (j *Journal) withMarkedRuns(state State) (_ State, found bool, err error) {
 		if m.epoch != state.Epoch || m.after >= j.Saved().Seq || m.after < table[len(table)-1].After || table.Has(m.run) || sibling {
 			continue
 		}
-		state.Enrolment.Runs, found = table.Begin(m.run, m.after), true
-		if state.Next != nil && state.Next.Branch != nil {
-			state.Next = new(*state.Next)
-			state.Next.Runs = state.Next.Runs.Begin(m.run, state.Next.Count(m.after))
+		state, found = state.withRun(m.run, m.after), true
+	}
+	lastBegan := state.Enrolment.Runs[len(state.Enrolment.Runs)-1].After
+	for _, s := range j.from(lastBegan) { // the start has indexed the one that was open
+		for _, r := range s.after(lastBegan) {
+			if table := state.Enrolment.Runs; r.run != 0 && r.run != table.Tip() && r.first > lastBegan && !table.Has(r.run) {
+				state, found = state.withRun(r.run, r.first-1), true
+			}
 		}
 	}
 	return state, found, err
+}
+
+// withRun returns the state with a run that began after an event.
+func (s State) withRun(run runs.ID, after event.Seq) State {
+	s.Enrolment.Runs = s.Enrolment.Runs.Begin(run, after)
+	if s.Next != nil && s.Next.Branch != nil {
+		s.Next = new(*s.Next)
+		s.Next.Runs = s.Next.Runs.Begin(run, s.Next.Count(after))
+	}
+	return s
 }
 
 // markRun gives the last run its file, and deletes those of runs that have no events here. A disk with no room for it goes without.

@@ -94,10 +94,10 @@ func damagedTail(data []byte, salt uint32, offset, lostTo int64, at Position, ki
 			}
 			r = guessRecord(rest[min(headerBytes, next):next], end, kind, next == len(rest))
 			offset += int64(next)
-		} else if body == nil || blanks(body, offset+headerBytes) > r.flags>>blanksShift && !refused {
+		} else if body == nil || blanks(rest[headerBytes:][:r.length], offset+headerBytes) > r.flags>>blanksShift && !refused {
 			break
 		} else {
-			offset += headerBytes + int64(len(body))
+			offset += headerBytes + int64(r.length)
 		}
 		if end = r.end(); r.is(flagEnd) {
 			at = end
@@ -124,7 +124,8 @@ func nextHeader(data []byte, salt uint32) int {
 func guessRecord(body []byte, after Position, kind origin, last bool) record {
 	r := record{first: after.Seq + 1, count: event.MaxColumnEvents}
 	var c event.Columns
-	if block.Decode(body, &c) == nil && c.Len() > 0 {
+	decodes := func(body []byte) bool { return block.Decode(body, &c) == nil && c.Len() > 0 }
+	if decodes(body[:max(len(body)-runBytes, 0)]) || decodes(body) { // its version is not known
 		r.count, r.sum = c.Len(), after.Sum.After(r.first, kind.shipped(&c).Fingerprints(nil))
 	}
 	if last {

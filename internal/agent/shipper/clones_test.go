@@ -153,6 +153,7 @@ func (w *world) upgrade() {
 	for _, m := range w.copies {
 		m.goAway()
 		m.fs.Kill()
+		unname(m.fs)
 		for _, path := range []string{"/j/state", "/j/state.copy"} {
 			testkit.Check(w.t, disk.Replace(m.fs, path, releasedState(w.t, testkit.Must(disk.ReadFile(m.fs, path)))))
 		}

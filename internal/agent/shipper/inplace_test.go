@@ -1,13 +1,18 @@
 package shipper
 
 import (
+	"encoding/binary"
 	"fmt"
+	"maps"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -162,32 +167,107 @@ func TestP1ABackupThatSpansARestartAndIsOvertakenLandsNothingTwice(t *testing.T)
 	w.wantAllLanded()
 }
 
-// The log has expired, and the epoch's checksum is of more events than the backup has.
-func TestP1ABackupThatSpansARestartAndOutlastsTheLogLandsNothingTwice(t *testing.T) {
-	w, m := newWorld(t, 1)
+// outlastLog restores a backup once the log has expired, and the epoch's checksum is of more events than it has.
+// It returns an error if its event lands again.
+func (m *machine) outlastLog(restarts int, packed bool, span func(backup, early *memdisk.FS, oldMark bool) *memdisk.FS) error {
 	m.save(2)
-	w.run(time.Second)
-	early := m.fs.Copy()
-	m.reboot()
-	name := m.save(1)[0]
-	backup := spanning(m.fs.Copy(), early, false)
-	m.save(1)
-	w.run(3 * time.Second)
+	m.check(m.j.CloseSegment())
+	m.run(time.Second)
 	m.goAway()
-	w.store.expire()
-	first := w.store.landed[name]
-	delete(w.store.landed, name)
-	m.successor(backup)
-	w.run(5 * time.Second)
-	var wrong error
-	if again, twice := w.store.landed[name]; twice {
-		wrong = fmt.Errorf("%d/%d lands again as %d/%d", first.epoch, first.seq, again.epoch, again.seq)
+	early := m.fs.Copy()
+	var names []string
+	for range restarts {
+		m.reboot()
+		names = append(names, m.save(1)[0], m.save(1)[0])
 	}
-	testkit.KnownBug(t, 276, wrong)
+	backup := m.fs.Copy()
+	if packed {
+		backup = m.withPackedSegment()
+	}
+	m.save(1)
+	m.comeBack(m)
+	m.run(3 * time.Second)
+	m.wantAllLanded()
+	m.goAway()
+	m.store.expire()
+	first := maps.Clone(m.store.landed)
+	clear(m.store.landed)
+	next := m.successor(span(backup, early, false))
+	own := next.save(1)[0]
+	m.run(5 * time.Second)
+	if _, landed := m.store.landed[own]; !landed {
+		m.t.Errorf("the backup does not go on: %+v", next.s.Status())
+	}
+	for _, name := range names {
+		if again, twice := m.store.landed[name]; twice {
+			return fmt.Errorf("%d/%d lands again as %d/%d", first[name].epoch, first[name].seq, again.epoch, again.seq)
+		}
+	}
+	return nil
 }
 
-// spanning gives a backup the state of an earlier one, and no files of runs.
+// withPackedSegment has the open segment closed and compacted, and returns a backup that listed no later one.
+func (m *machine) withPackedSegment() *memdisk.FS {
+	listed := m.fs.Paths()
+	m.check(m.j.CloseSegment())
+	job := m.j.NextCompaction(2)
+	job.Run()
+	m.check(job.Finish())
+	backup := m.fs.Copy()
+	for _, path := range backup.Paths() {
+		if !slices.Contains(listed, path) {
+			m.check(backup.Remove(path))
+		}
+	}
+	return backup
+}
+
+func TestP1ABackupThatSpansARestartAndOutlastsTheLogLandsNothingTwice(t *testing.T) {
+	for _, restarts := range []int{1, 3} {
+		for _, packed := range []bool{false, true} {
+			withAndWithoutLocalIDs(t, fmt.Sprintf("%d restarts, packed %t", restarts, packed), func(t *testing.T, _ *world, m *machine) {
+				testkit.Check(t, m.outlastLog(restarts, packed, withOldState))
+			})
+		}
+	}
+}
+
+func TestP1ABackupOfAnEarlierReleaseThatOutlastsTheLogLandsNothingTwice(t *testing.T) {
+	_, m := newWorld(t, 1)
+	testkit.KnownBug(t, 276, m.outlastLog(1, false, spanning))
+}
+
+// spanning is withOldState for events that release 0.2 saved, whose records name no run.
 func spanning(backup, early *memdisk.FS, oldMark bool) *memdisk.FS {
+	unname(backup)
+	return withOldState(backup, early, oldMark)
+}
+
+// unname takes the runs out of a journal's records, and leaves any damage as it is.
+func unname(backup *memdisk.FS) {
+	const header, run = 72, 8
+	le, salt := binary.LittleEndian, testkit.Must(journal.Inspect(backup, "/j")).State().Salt
+	for _, path := range backup.Paths() {
+		if !strings.HasSuffix(path, ".seg") {
+			continue
+		}
+		data := testkit.Must(disk.ReadFile(backup, path))
+		for rest := data; len(rest) > header; rest = rest[1:] {
+			if rest[3] != 2 || le.Uint32(rest[68:]) != crc.Update(salt, rest[:68]) {
+				continue
+			}
+			if body := rest[header:][:le.Uint32(rest[12:])]; le.Uint32(rest[64:]) == crc.Of(body) {
+				clear(body[len(body)-run:])
+				le.PutUint32(rest[64:], crc.Of(body))
+				le.PutUint32(rest[68:], crc.Update(salt, rest[:68]))
+			}
+		}
+		testkit.Must(path, disk.Replace(backup, path, data))
+	}
+}
+
+// withOldState gives a backup the state of an earlier one, and no files of runs.
+func withOldState(backup, early *memdisk.FS, oldMark bool) *memdisk.FS {
 	for _, path := range backup.Paths() {
 		var err error
 		if name := filepath.Base(path); strings.HasPrefix(name, "run-") {
@@ -228,23 +308,52 @@ func TestP1ABackupThatSpansARestartLandsNothingThatALaterEpochHasLanded(t *testi
 	}
 }
 
-// The original lacks the name under which the backup has landed its event, and so cannot close their epoch.
+// If release 0.2 saved the events, the backup lands them under names that its original lacks.
 func TestP6TheOriginalOfABackupThatSpansARestartClosesTheirEpoch(t *testing.T) {
+	for _, release := range []string{"this", "0.2"} {
+		for _, later := range []int{0, 2} {
+			withAndWithoutLocalIDs(t, fmt.Sprintf("%s release, %d later", release, later), func(t *testing.T, w *world, m *machine) {
+				m.save(2)
+				w.run(time.Second)
+				m.goAway()
+				early := m.fs.Copy()
+				m.reboot()
+				m.save(1)
+				m.give(m.meter("a"))
+				backup := m.fs.Copy()
+				if m.save(later); release == "0.2" {
+					m.close()
+					unname(backup)
+					unname(m.fs)
+					m.reboot()
+				}
+				m.successor(withOldState(backup, early, false))
+				w.run(5 * time.Second)
+				w.comeBack(m)
+				w.run(10 * time.Second)
+				w.wantAllLanded()
+				w.wantCurrentWatermark()
+			})
+		}
+	}
+}
+
+// The image has as many events as its original has landed, and they are others. They must not pass for those.
+func TestP1AnImageOfAnEarlierReleaseKeepsTheNamesOfItsOwnEvents(t *testing.T) {
 	w, m := newWorld(t, 1)
 	m.save(2)
 	w.run(time.Second)
-	m.goAway()
-	early := m.fs.Copy()
-	m.reboot()
+	image := w.add(m.fs.Clone())
+	image.cut = true
 	m.save(1)
-	m.successor(spanning(m.fs.Copy(), early, false))
+	image.save(2)
+	image.close()
+	unname(image.fs)
+	image.reboot()
+	w.run(time.Second)
+	m.goAway()
+	w.comeBack(image)
 	w.run(5 * time.Second)
-	w.comeBack(m)
-	w.run(10 * time.Second)
 	w.wantAllLanded()
-	var wrong error
-	if states := w.store.states(); strings.HasPrefix(states, "live") {
-		wrong = fmt.Errorf("the first epoch holds the watermark: %s", states)
-	}
-	testkit.KnownBug(t, 401, wrong)
+	w.wantStates("live 3, live 2")
 }

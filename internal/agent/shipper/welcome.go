@@ -43,7 +43,7 @@ func (s *Shipper) welcome(down *wire.Down, now clock.Now) error {
 	s.closing.window = time.Duration(w.WindowSeconds) * time.Second
 	s.heartbeatAt, s.reportAt = now.Boot, now.Boot-Heartbeat
 	if w.Role == wire.Role_ROLE_COPY {
-		if err := s.own.Disown(); err != nil {
+		if err := s.yield(down); err != nil {
 			return err
 		}
 	}
@@ -59,6 +59,18 @@ func (s *Shipper) welcome(down *wire.Down, now clock.Now) error {
 	}
 	s.stallFor(err, now)
 	return nil
+}
+
+// yield takes the store's word that the journal is a copy, unless that came only of the names that a backup
+// gave to its events. This must be decided before the ceiling rises.
+func (s *Shipper) yield(down *wire.Down) error {
+	if landedAs, err := runs.TableOf(down.Welcome.Findings.GetLandedAs()); err == nil && s.j == s.own {
+		s.own.Flush()
+		if renamed, err := s.own.TakeNames(landedAs, position(down.Standing)); renamed || err != nil {
+			return cmp.Or(err, fmt.Errorf("a backup has landed this journal's events under other names: %w", ErrReconnect))
+		}
+	}
+	return s.own.Disown()
 }
 
 // chooseEpoch turns to the epoch that the store has welcomed. After a recovery, that may be an earlier one.

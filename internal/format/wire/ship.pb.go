@@ -1483,8 +1483,10 @@ type Findings struct {
 	Awaited         uint32          `protobuf:"varint,32,opt,name=awaited,proto3" json:"awaited,omitempty"`                                        // if set, another journal's epoch that may have billed events yet to land again
 	AwaitsForgotten bool            `protobuf:"varint,60,opt,name=awaits_forgotten,json=awaitsForgotten,proto3" json:"awaits_forgotten,omitempty"` // so may a journal that the cell has forgotten
 	Forgotten       bool            `protobuf:"varint,61,opt,name=forgotten,proto3" json:"forgotten,omitempty"`                                    // the bills have events of the host that neither the cell nor this journal knows
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The names of the epoch's last landed events, if the journal has others at those seqs.
+	LandedAs      []*Span `protobuf:"bytes,62,rep,name=landed_as,json=landedAs,proto3" json:"landed_as,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Findings) Reset() {
@@ -1662,6 +1664,13 @@ func (x *Findings) GetForgotten() bool {
 		return x.Forgotten
 	}
 	return false
+}
+
+func (x *Findings) GetLandedAs() []*Span {
+	if x != nil {
+		return x.LandedAs
+	}
+	return nil
 }
 
 type EarlierFindings struct {
@@ -2297,7 +2306,7 @@ const file_ship_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x10\n" +
-	"\x03own\x18\x04 \x01(\x04R\x03own\"\x8b\x06\n" +
+	"\x03own\x18\x04 \x01(\x04R\x03own\"\xb8\x06\n" +
 	"\bFindings\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x10R\twatermark\x12\x16\n" +
@@ -2322,7 +2331,8 @@ const file_ship_proto_rawDesc = "" +
 	"\x06forked\x18\t \x01(\bR\x06forked\x12\x18\n" +
 	"\aawaited\x18  \x01(\rR\aawaited\x12)\n" +
 	"\x10awaits_forgotten\x18< \x01(\bR\x0fawaitsForgotten\x12\x1c\n" +
-	"\tforgotten\x18= \x01(\bR\tforgotten\"q\n" +
+	"\tforgotten\x18= \x01(\bR\tforgotten\x12+\n" +
+	"\tlanded_as\x18> \x03(\v2\x0e.plimsoll.SpanR\blandedAs\"q\n" +
 	"\x0fEarlierFindings\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
 	"\amissing\x18\x02 \x03(\x04R\amissing\x12.\n" +
@@ -2469,17 +2479,18 @@ var file_ship_proto_depIdxs = []int32{
 	29, // 25: plimsoll.Findings.held:type_name -> plimsoll.HeldTenant
 	20, // 26: plimsoll.Findings.partly_billed:type_name -> plimsoll.PartlyBilled
 	30, // 27: plimsoll.Findings.words:type_name -> plimsoll.Word
-	15, // 28: plimsoll.EarlierFindings.findings:type_name -> plimsoll.Findings
-	18, // 29: plimsoll.Stretch.first:type_name -> plimsoll.Checksum
-	18, // 30: plimsoll.Stretch.last:type_name -> plimsoll.Checksum
-	2,  // 31: plimsoll.Standing.state:type_name -> plimsoll.State
-	3,  // 32: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
-	15, // 33: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	25, // 28: plimsoll.Findings.landed_as:type_name -> plimsoll.Span
+	15, // 29: plimsoll.EarlierFindings.findings:type_name -> plimsoll.Findings
+	18, // 30: plimsoll.Stretch.first:type_name -> plimsoll.Checksum
+	18, // 31: plimsoll.Stretch.last:type_name -> plimsoll.Checksum
+	2,  // 32: plimsoll.Standing.state:type_name -> plimsoll.State
+	3,  // 33: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
+	15, // 34: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_ship_proto_init() }

@@ -368,6 +368,7 @@ func (a *admission) findings(c *claim) *wire.Findings {
 	}
 	if c == a.present {
 		f.Earlier, f.Aliases = a.earlierFindings(), a.aliases()
+		f.LandedAs = c.landedAs().Wire()
 	}
 	return f
 }

@@ -55,6 +55,19 @@ func (a *admission) aliases() (all []*wire.Stretch) {
 	return all
 }
 
+// landedAs returns the epoch's names from the first landed event that the journal calls otherwise, if it has
+// as many events. Their checksum can show it that they are its own.
+func (c *claim) landedAs() runs.Table {
+	p := c.producer
+	if p == nil || c.Copy || p.Left() || p.Closed || p.Seq > event.Seq(c.Saved) {
+		return nil
+	}
+	if shared := c.table.Shared(p.Runs); c.table[0].After <= shared && shared < p.Seq {
+		return p.Runs.Select(runs.Between(shared, p.Seq), shared)
+	}
+	return nil
+}
+
 // continuation is the journal's names for p's first events, if p is another journal's branch from one of its
 // epochs. A restart at that branch leaves no table with both runs. The present run's events are never misnamed.
 func continuation(claims []*claim, p *ledger.Producer) (named runs.Table, count event.Seq) {
