@@ -1,4 +1,4 @@
-# Bug 276: a backup that was restored over a journal landed its newer segments again (a corner is open)
+# Bug 276: a backup that was restored over a journal landed its newer segments again (open for events of release 0.2)
 
 **Showed.** An agent was backed up, restarted, and began a new segment. After `cp -a backup/. journal/`, the events of that segment landed again: 12,100 were billed as 12,500.
 
@@ -16,8 +16,12 @@
 
 **The third fix.** They still landed twice if the backup shipped them first, or had taken an epoch of its own, since they were then at other seqs. But the backup's names are no accident: they go on from where the run before ended. So the leader looks for a run that has ended in one table and goes on in another, and tells the journal where its events would then have landed (`intake/aliases.go`). The recall compares them with those. It costs a field in the welcome, and the earlier cost now holds for the first events of a restored journal's present run too.
 
-**What remains.** Such events still land twice if the log no longer has them, and the epoch went on past the backup or their ids are local. An original whose later image took over leaves the same tables, and its events must land. Copying `state` last avoids all of it, but for segments of release 0.2.
+**The fourth fix.** Such events still landed twice once the log had expired. All of this came of guessing a fact that was kept apart from the events, so each record now ends with the id of the run that saved it. A start adds the runs of the open segment's records that the state lacks, and the backup is then just like a snapshot. Compaction and shifts keep the id, and join no records of two runs.
 
-**Tried.** Beginning a segment in each run closes the first case, unless the open segment is empty. But most restores in place then leave newer segments beside an old `state` and `mark`, which changed a test of the witness and a transcript, and there was no time to fuzz that. Naming the run in a record would close it, but the header has no room, and release 0.2 could not read a longer one.
+**Its cost.** Eight bytes a record, and a version 2 of the record. Release 0.2 cannot read it, but could not go back on such a journal in any case.
 
-**Tests.** `TestP1ABackupThatIsRestoredOverNewerSegmentsLandsNoneOfThemAgain` and `TestP1ABackupThatSpansARestartLandsNothingAgain`. The tester's script now bills 12,100. The third fix has `TestP1ABackupThatSpansARestartAndShipsBeforeItsOriginalLandsNothingTwice` and `TestP1ABackupThatSpansARestartAndIsOvertakenLandsNothingTwice`. `TestP1ABackupThatSpansARestartAndOutlastsTheLogLandsNothingTwice` shows what remains.
+**What remains.** Records of release 0.2 name no run. Their events still land twice if the log no longer has them, and the epoch went on past the backup or their ids are local. An original whose later image took over leaves the same tables, and its events must land. A checksum after each run's first event would tell most of those apart. It was not built: an image that begins with a retry of its original's next event has the same one, and the original would then give up events that land today.
+
+**Tried.** Beginning a segment in each run closes the first case, unless the open segment is empty. But most restores in place then leave newer segments beside an old `state` and `mark`, which changed a test of the witness and a transcript, and there was no time to fuzz that.
+
+**Tests.** `TestP1ABackupThatIsRestoredOverNewerSegmentsLandsNoneOfThemAgain` and `TestP1ABackupThatSpansARestartLandsNothingAgain`. The tester's script now bills 12,100. The third fix has `TestP1ABackupThatSpansARestartAndShipsBeforeItsOriginalLandsNothingTwice` and `TestP1ABackupThatSpansARestartAndIsOvertakenLandsNothingTwice`. Those tests now take the runs out of the backup's records, so that they still reach the comparison. The fourth has `TestP1ABackupThatSpansARestartAndOutlastsTheLogLandsNothingTwice`, and `TestP1ABackupOfAnEarlierReleaseThatOutlastsTheLogLandsNothingTwice` shows what remains.

@@ -10,15 +10,22 @@
 
 **Cost.** After a recovery, a host's second journal lands no event with an id until its first is back, adopted or declared lost. That epoch holds the watermark anyway. The welcome has a new field.
 
+**Second fix, where the survivor never knew the first journal.** There was then no epoch to wait for. But the bills show such a journal: they have a run of the host that no epoch has, or more of a run than an image of it saved (`billsProveForgotten`). Events with ids now wait for that too, until it is back or the recovery is confirmed. Hosts connect before the bills are given, so until then a gap in the host's epoch numbers counts as a sign. An image already waits, as it may have been outrun.
+
+**Its cost.** A new journal of a recovered cell, or one whose epoch an earlier recovery numbered, keeps its events with ids until `--bills`, or with none until `--confirm`. So does an adoption of it. The watermark stands meanwhile in any case. The welcome has two more fields.
+
 **What remains.** The retry is billed again if the first try does not land before it:
 
-- its journal is destroyed, as above, or in seed 1295 at commit eeefd29f, where an image has replaced it;
-- its journal returns, but must leave it out as billed, and that loss is declared. Seed 930225 at the same commit has this, with an unchecked clock and no bills;
-- the survivor has no epoch of its journal, or an image has taken that over, and the retry's journal ships first;
+- its journal is destroyed, as above, or in seed 1295 at commit 5704066a, where an image has replaced it. In seed 970935 there, the first try's record is damaged and there are no bills, so nothing has its id;
+- its journal returns, but must leave it out as billed, and that loss is declared. Seed 930225 at commit eeefd29f has this, with an unchecked clock and no bills;
+- the survivor has no epoch of its journal, and the recovery is confirmed without it, or the retry ships before the bills from a journal with no sign of it;
 - the retry is in an earlier epoch that its journal sends again, or before an event of a sealed window.
 
-**Why that is open.** With what is kept today, the retry cannot be told from a late event that was never saved, which must be billed. Refusing all such events would lose those. The biller could keep a hash of every billed id for `--max-late`, and the recovery could pass those to the hosts. That is a row for each event in place of a range for each run, and local ids never reach it. It would change the biller's database, the record that a recovery takes, the ledger's checkpoint and the welcome, and has not been built.
+**Why that is open.** With what is kept today, the retry cannot be told from a late event that was never saved, which must be billed. Refusing all such events would lose those. The biller could keep a hash of every billed id for `--max-late`, and the recovery could pass those to the hosts. That is a row for each event in place of a range for each run, and local ids never reach it. It would change the biller's database, the record that a recovery takes, the ledger's checkpoint and the welcome, and has not been built. It was designed twice and put aside, by reading and with no measurement:
+
+- Every id is at least 14 bytes with its content and time, so about 2.5 GB an hour for a cell at its peak. All of a window's must commit before its close, and the biller keeps no event in memory today.
+- Each journal's last ids would bound that. But no close can know which journal is about to die, so each would write them for every host, and a retry from further back would still be billed twice.
 
 **What was tried.** A host's new journal shortened its ids' horizon to the end of the billed windows, as it does when the log has expired. The retry was then refused. So was a meter of the same age that had never been sent, which lands today. That trades a double bill for a missing one, and was taken out. The horizon is also checked only at an append, so it cannot stop a retry that was saved before the bills were given.
 
-**Tests.** `TestP7ARetryWaitsForTheBilledEventsThatAnotherJournalHasYetToLandAgain`, and the two whose names end in `DoNotWaitForEachOther`. `TestP7ARetryOfABilledEventThatARecoveryLacksIsNotBilledAgain` shows what remains.
+**Tests.** `TestP7ARetryWaitsForTheBilledEventsThatAnotherJournalHasYetToLandAgain`, `TestP7ARetryWaitsForAJournalThatTheSurvivorNeverKnew`, and the two whose names end in `DoNotWaitForEachOther`. `TestP7ARetryOfABilledEventThatARecoveryLacksIsNotBilledAgain` shows what remains.
