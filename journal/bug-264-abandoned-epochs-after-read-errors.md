@@ -30,3 +30,5 @@
 **What no fix can reach.** Events that come back after an operator has ended the wait. The later ones have landed by then, so they can only land late or not at all.
 
 **Still open.** Events that fail their checksum hold nothing back, so an intact copy lands them after later ones: `TestP2AnIntactCopysEventsKeepTheirOrder`. The same wait would fix that. It was not made, as both releases promise that the events after such damage land by themselves, and there is seldom a copy to wait for.
+
+**Tried, and taken out.** `FirstRefused` was made to count every gap. Eight of the shipper's tests of damage then failed, among them `TestP1DamageLosesOnlyItsRecord` and `TestP5RotNeverDoublesOrDelaysPastTheWatermark`, which want the later events to land with no operator. The journal and the cell are the same whether or not a backup exists somewhere, so the wait would hold for every flipped bit. It would keep all later events on a disk that has begun to fail, until that is full and refuses appends. That risks events to keep an order which changes no bill.

@@ -15,3 +15,5 @@
 **Second fix.** For a disk with no such file, each borrowing that fails is followed by one with half as many segments, down to a sixteenth. With the tester's script, the file deleted and the disk filled again, nothing landed before this. With it, two tries failed and the events then began to land. That run had one block free, and the other none. `TestP8ABacklogIsBorrowedInFewerSegmentsIfTheirNamesDoNotFit` fails without it. Such a segment takes up to 128 MiB of memory.
 
 **Still open.** A directory with no room even for those: `TestP8ABacklogThatAnEarlierReleaseFilledItsDiskWithIsBorrowed`. Two ways were weighed and not built. The state could list the segments in place of their names, but a start could then not tell one that has landed and gone from one that is damaged. Deleting a log of ids would free pages, and risk a double bill to end a stall.
+
+**Tried, and taken out.** The journal gave up the page that holds its receipt, once a synced mark vouched for the same events. That is the only page of such a journal that says nothing more. The test still landed nothing, as its disk counts bytes and the receipt has 512. On ext4 it would free one block where a directory's first split takes two, and leave the next commits with no receipt.
