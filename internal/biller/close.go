@@ -141,7 +141,7 @@ func (c *closing) take(j job) error {
 	} else if commit.Window != nil {
 		err = c.writer.commit(commit.Window)
 	}
-	if err == nil && j.sealed != nil && j.sealed.End == c.saveAt {
+	if err == nil && j.sealed != nil && j.sealed.Start < c.saveAt && j.sealed.End == c.saveAt {
 		return c.checkpoint()
 	}
 	return err

@@ -1,42 +1,48 @@
 package biller
 
 import (
-	"context"
-	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // A cell that has no room for all the windows which it must seal again needs the biller to move on meanwhile.
+// One of those has other events than were billed, and is dropped before the biller restarts.
 func TestABillerLetsARecoveredCellDropClosedWindowsThatItHasSealedAgain(t *testing.T) {
-	const registrations = 6 * time.Second // it repeats its position every 5 s
 	h, config := steady(), tempDB(t)
 	hour := func(n int) event.Time { return billingtest.Start.Add(time.Duration(n) * h.Window) }
 	billEachWindow(t, h, config, hour(9))
 	cells := cut(cellsOf(h, 1), hour(10)) // all that has been served, since a checkpoint may have reached any of it
-	c := cells[0]
-	c.life, c.shared, c.pages = 2, c.sealing(hour(2)), c.pages[:c.sealing(hour(8))]
+	c := cellsOf(h, 1)[0]
+	c.life, c.shared = 2, c.sealing(hour(2))
 	for i := range c.pages {
 		c.pages[i].Cursor.Life = c.life
-	}
-	ctx, cancel := context.WithCancel(testkit.Context(t))
-	defer cancel()
-	config.OnWatermark = func(low event.Time) {
-		if low >= hour(8) {
-			time.AfterFunc(registrations, cancel)
+		for j, m := range c.pages[i].Sealed {
+			if m.Start == hour(3) {
+				c.pages[i].Sealed[j].Events--
+			}
 		}
 	}
-	_ = billUntil(ctx, config, cells, h.End) // the cell gets no further
-	if len(c.registered) == 0 {
-		t.Fatal("it never registered")
+	all := c.pages
+	c.pages, cells[0] = all[:c.sealing(hour(8))], c // it gets no further
+	billWhile(t, config, cells, func(*billdb.DB) bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return len(c.registered) > 0 && c.registered[len(c.registered)-1].Index >= c.sealing(hour(5))
+	})
+
+	c.pages, c.dropped = all, c.registered[len(c.registered)-1].Index
+	testkit.Check(t, billUntil(t.Context(), config, []*fakeCell{c, cellsOf(h, 1)[1]}, h.End))
+	checkBills(t, config.DB, h, billingtest.Start)
+	if got := unresolvedIn(t, config.DB); !slices.EqualFunc(got, []event.Time{hour(3)}, func(u billdb.Unresolved, window event.Time) bool {
+		return u.Reason == billing.Resealed && u.For == window
+	}) {
+		t.Errorf("unresolved: %+v", got)
 	}
-	var wrong error
-	if at := c.registered[len(c.registered)-1]; at.Index < c.sealing(hour(5)) {
-		wrong = fmt.Errorf("it has read %d pages, and holds retention at page %d", len(c.pages), at.Index)
-	}
-	testkit.KnownBug(t, 372, wrong)
 }

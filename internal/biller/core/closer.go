@@ -67,6 +67,9 @@ type Commit struct {
 
 // Close bills a slice. If that ends a window which the database lacks, it returns that too.
 func (c *Closer) Close(s *Sealed) (commit Commit, err error) {
+	if s.Start == s.End {
+		return commit, c.passResealed(s)
+	}
 	start := s.Start.Window(c.Window)
 	if commit.First, err = c.rebuild(s.Start); err != nil {
 		return commit, err
@@ -102,6 +105,18 @@ func (c *Closer) Close(s *Sealed) (commit Commit, err error) {
 		commit.Window, commit.Repeated = c.closeWindow(s, start)
 	}
 	return commit, nil
+}
+
+// passResealed moves the cursors past the windows that an empty slice has to compare. A checkpoint has them
+// together with the disputes. The lives stay those that the book was read in.
+func (c *Closer) passResealed(s *Sealed) error {
+	c.cursors = slices.Clone(c.cursors)
+	for i, from := range s.cells {
+		if from.from < from.to {
+			c.cursors[i] = from.after
+		}
+	}
+	return c.compare(s)
 }
 
 // begin returns the checkpoint of an empty book, at the start of the first slice.

@@ -210,8 +210,38 @@ func (in *Intake) Low() event.Time {
 // Latest returns about the highest time that any cell has shown.
 func (in *Intake) Latest() event.Time { return in.now }
 
-// Next returns the next slice if all cells have passed it, and otherwise nil.
+// Next returns the next slice if all cells have passed it. Otherwise it returns nil, or an empty
+// slice if a recovered cell has sealed closed windows again on its way there.
 func (in *Intake) Next() *Sealed {
+	if sealed := in.nextSlice(); sealed != nil {
+		return sealed
+	}
+	return in.resealed()
+}
+
+// resealed hands on the windows of such cells, and how far they have been read. The way may be longer
+// than a cell can retain, so it must not wait for a slice.
+func (in *Intake) resealed() (sealed *Sealed) {
+	for i, f := range in.feeds {
+		if f.opening == nil || f.watermark >= in.next || in.saved.Checkpoint == nil || f.cursor.Life == in.saved.Checkpoint.Lives[i] {
+			continue
+		}
+		c := sealedCell{after: f.cursor}
+		if in.sealedAgain(f, &c); c.from >= c.to {
+			continue
+		}
+		if at := slices.IndexFunc(f.marks, func(m mark) bool { return m.reach >= in.next }); at >= 0 {
+			c.after = f.marks[at].cursor
+		}
+		if sealed == nil {
+			sealed = &Sealed{Slice: &billing.Slice{Start: in.next, End: in.next}, cells: make([]sealedCell, len(in.feeds))}
+		}
+		sealed.cells[i] = c
+	}
+	return sealed
+}
+
+func (in *Intake) nextSlice() *Sealed {
 	low, window := in.Low(), in.config.Window
 	if low == event.Unset {
 		return nil

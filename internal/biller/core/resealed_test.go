@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -63,5 +64,54 @@ func TestBillingGoesOnAfterARestartInsideAResealedWindow(t *testing.T) {
 	}
 	if x.db.ClosedThrough != h.End {
 		t.Errorf("closed through %v", x.db.ClosedThrough)
+	}
+}
+
+// A recovered cell seals closed windows again, a page at a time. The biller saves after each, the cell drops all
+// before its cursor, and the biller restarts. Some of those pages have events of the windows that are still open.
+func TestP7ARestartWhileACellSealsClosedWindowsAgainLosesNothing(t *testing.T) {
+	h := billingtest.History{Cells: 1, Window: time.Minute, End: minute(12)}
+	for _, host := range []string{"a", "b", "c"} {
+		j := billingtest.Journal{Producer: event.Producer{Host: host, Epoch: 1}}
+		for at := minute(0); at < h.End; at = at.Add(20 * time.Second) {
+			j.Events = append(j.Events, event.Event{Type: event.Renew, Tenant: "t", Sandbox: host, Time: at})
+		}
+		h.Journals = append(h.Journals, j)
+	}
+	var moved int
+	for life := uint64(2); life < 40; life++ {
+		x := newTrial(t, h, 0)
+		b := testkit.Must(x.db.Start(x.config))
+		testkit.Check(t, b.Read(0, &reader.Page{Cursor: cell.Cursor{Cell: 1, Life: 1}}))
+		for _, page := range h.Pages(0, 1, 1) {
+			if page.Watermark < minute(10) {
+				testkit.Check(t, b.Read(0, &page))
+			}
+			if x.db.ClosedThrough == b.Book().AsOf {
+				testkit.Check(t, b.Save())
+			}
+		}
+		b.Discard()
+		x.db.Rewind()
+		saved, pages := x.db.Checkpoints[0].AsOf, h.Pages(0, 1, life)
+		for end := 1; end <= len(pages); end++ {
+			b := testkit.Must(x.db.Start(x.config))
+			opening := reader.Page{Cursor: cell.Cursor{Cell: 1, Life: life}}
+			if from := x.db.Cursors(0, b.Book().AsOf)[0]; from.Life == life && from.Index > 0 {
+				opening.Cursor, opening.Watermark = from, pages[from.Index-1].Watermark
+				if b.Book().AsOf == saved {
+					moved++
+				}
+			}
+			for _, page := range append([]reader.Page{opening}, pages[opening.Cursor.Index:end]...) {
+				testkit.Check(t, b.Read(0, &page))
+			}
+			testkit.Check(t, b.Save())
+			b.Discard()
+		}
+		x.check(fmt.Sprint("life ", life))
+	}
+	if moved == 0 {
+		t.Error("no cursor moved before the cell was back")
 	}
 }
