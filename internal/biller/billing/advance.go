@@ -196,10 +196,19 @@ func (b *Book) work(r *round, tasks, nanos int, do func(w *worker, task int) err
 // rest adds the worker's cache to the totals, and lets go of the round.
 func (w *worker) rest() {
 	w.flush()
-	clear(w.parts[:cap(w.parts)])
-	clear(w.pending[:cap(w.pending)])
-	clear(w.arrivals[:cap(w.arrivals)])
+	w.parts, w.pending, w.arrivals = wiped(w.parts), wiped(w.pending), wiped(w.arrivals)
 	w.round, w.shard = nil, nil
+}
+
+// wiped returns scratch space that points to nothing. It lets go of what one large round has grown, or
+// every later round would pay for clearing that.
+func wiped[T any](scratch []T) []T {
+	const most = 1024
+	if cap(scratch) > most {
+		return nil
+	}
+	clear(scratch[:cap(scratch)])
+	return scratch[:0]
 }
 
 // gather reads a shard's arrivals, and links those of each sandbox.
