@@ -1,7 +1,6 @@
 package biller
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -28,11 +27,9 @@ func TestP9AnAssumedStopThatRelease02ReadIsPassedOver(t *testing.T) {
 	if billed := billAcrossAnAssumedStop(t, "", event.Unset); billed != 320 {
 		t.Fatalf("a new database charges %d s of 320", billed)
 	}
-	var wrong error
 	if billed := billAcrossAnAssumedStop(t, "testdata/bills-v3-assumed.db.gz", event.Unset); billed != 320 {
-		wrong = fmt.Errorf("charged %d s of 320", billed)
+		t.Errorf("charged %d s of 320", billed)
 	}
-	testkit.KnownBug(t, 396, wrong)
 }
 
 func TestP9AnAssumedStopThatRelease01ReadIsPassedOver(t *testing.T) {

@@ -179,6 +179,7 @@ func (b *Book) work(r *round, tasks, nanos int, do func(w *worker, task int) err
 	for _, w := range b.workers {
 		w.round, w.cache.totals = r, r.totals
 		w.before.Former, w.after.Former = r.former, r.former && !r.revising
+		w.before.Unlabelled, w.after.Unlabelled = b.FormerUntil, b.FormerUntil
 	}
 	err := b.spread(tasks, nanos, func(worker, task int) error { return do(b.workers[worker], task) })
 	cached := 0

@@ -7,15 +7,45 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 )
 
-// search is a step whose events are being read again.
+// search is a step whose events are being read again: its stop alone, if that lacks its label, or else all but that.
 type search struct {
 	*visitor
 	step   rules.Step
 	places []event.Time
+
+	forLabel bool
+	stopSeq  event.Seq // once the reading has come to it
+	assumed  bool
 }
 
-// reread finds the hidden renews that visitors need. Those that the Folder has not noted come from the cells.
+// since is the place of the first event that the search is for.
+func (s *search) since() event.Time {
+	if s.forLabel {
+		return s.step.Last()
+	}
+	return s.step.Place
+}
+
+// see takes the next event of the step's sandbox and journal, and reports whether that ends a search for a label.
+func (s *search) see(seq event.Seq, kind event.Type, place event.Time, labels []event.Label) bool {
+	if !s.forLabel {
+		if s.step.Seq <= seq && seq <= s.step.LastSeq {
+			s.places = append(s.places, place)
+		}
+		return false
+	}
+	if s.stopSeq != 0 || seq < s.step.LastSeq || seq == s.step.LastSeq && s.step.Stop != 0 {
+		return false
+	}
+	if s.stopSeq = seq; rules.IsStop(kind) && place == s.step.Last() {
+		s.places, s.assumed = append(s.places, place), event.IsAssumed(labels)
+	}
+	return true
+}
+
+// reread finds the hidden renews and the labels that visitors need. Those that the Folder has not noted come from the cells.
 func (b *Book) reread(r *round, visitors []*visitor) error {
+	labelled := !r.former || r.revising // whether the rules look at labels
 	byCell := make([][]*search, b.Cells)
 	for _, v := range visitors {
 		if len(v.inexact) == 0 || v.unjoin() || b.uncover(v) {
@@ -23,7 +53,7 @@ func (b *Book) reread(r *round, visitors []*visitor) error {
 		}
 		for _, s := range v.inexact {
 			cell := b.hosts.value(s.Host).Cell
-			byCell[cell] = append(byCell[cell], &search{visitor: v, step: s})
+			byCell[cell] = append(byCell[cell], &search{visitor: v, step: s, forLabel: labelled && s.MayBeAssumed(b.FormerUntil)})
 		}
 	}
 	for cell, searches := range byCell {
@@ -65,13 +95,16 @@ func (b *Book) search(cell int, searches []*search) error {
 		tenant, sandbox string
 	}
 	byName, ends := map[journalName][]*search{}, map[event.Producer]event.Seq{}
+	labelsLeft := map[event.Producer]int{}
 	var filter Filter
 	since := event.MaxTime
 	for i, s := range searches {
 		name := journalName{event.Producer{Host: b.hosts.value(s.step.Host).Name, Epoch: s.step.Epoch}, b.tenants.value(s.tenant), s.name()}
 		byName[name] = append(byName[name], s)
 		ends[name.Producer] = max(ends[name.Producer], s.step.LastSeq)
-		since = min(since, s.step.Place)
+		if since = min(since, s.since()); s.forLabel {
+			labelsLeft[name.Producer]++
+		}
 		filter = filter.widen(Filter{Host: name.Host, Tenant: name.tenant, Sandbox: name.sandbox}, i == 0)
 	}
 	return b.Reread(cell, since, filter, func(batch Batch) bool {
@@ -89,12 +122,12 @@ func (b *Book) search(cell int, searches []*search) error {
 		}
 		for i, ref := range batch.Refs {
 			for _, s := range byShape[ref] {
-				if seq := batch.FirstSeq + event.Seq(i); s.step.Seq <= seq && seq <= s.step.LastSeq {
-					s.places = append(s.places, places[i])
+				if s.see(batch.FirstSeq+event.Seq(i), batch.Types[i], places[i], batch.Shapes[ref].Labels) {
+					labelsLeft[batch.Producer]--
 				}
 			}
 		}
-		if batch.FirstSeq+event.Seq(batch.Len()) > end {
+		if batch.FirstSeq+event.Seq(batch.Len()) > end && labelsLeft[batch.Producer] == 0 {
 			delete(ends, batch.Producer)
 		}
 		return len(ends) > 0
@@ -116,13 +149,18 @@ func (f Filter) widen(other Filter, alone bool) Filter {
 }
 
 // apply takes apart the visitor's step or arrival that the search was for. If it did not find
-// just the events that were folded, it marks that as vague instead, and reports false.
+// just the events that were folded, it marks that as vague or as not assumed instead, and reports false.
 func (s *search) apply() (found bool) {
 	n := len(s.places)
-	found = n == int(s.step.Renews)+1 && s.places[0] == s.step.Place && s.places[n-1] == s.step.Until && slices.IsSorted(s.places)
+	if found = n == 1; !s.forLabel {
+		found = n == int(s.step.Renews)+1 && s.places[0] == s.step.Place && s.places[n-1] == s.step.Until && slices.IsSorted(s.places)
+	}
 	s.takeApart(func(part *rules.Step) []rules.Step {
 		if *part != s.step {
 			return nil
+		}
+		if s.forLabel {
+			return part.Label(s.stopSeq, s.assumed)
 		}
 		if found {
 			return part.Split(s.places)

@@ -100,7 +100,7 @@ func (b *Book) needsRevision(steps []rules.Step, now event.Time) bool {
 		return true
 	}
 	w := b.workers[0]
-	w.before.Former, w.after.Former = true, false
+	w.before.Former, w.after.Former, w.after.Unlabelled = true, false, b.FormerUntil
 	steps = rules.DropSplit(steps)
 	before, after := w.before.Bill(steps), w.after.Bill(steps)
 	hasSummaries := b.UpgradedCells > 0 && (after.NeedsPast || after.MayRepeat && after.Stays[0].From < b.Since+margin)

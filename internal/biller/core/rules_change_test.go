@@ -43,13 +43,30 @@ func (c charges) addWindow(start event.Time, rows, adjustments []billing.Row, si
 	}
 }
 
+// withoutLabels returns pages as release 0.2 read them.
+func withoutLabels(pages []reader.Page) []reader.Page {
+	pages = slices.Clone(pages)
+	for i := range pages {
+		pages[i].Batches = slices.Clone(pages[i].Batches)
+		for j := range pages[i].Batches {
+			columns := *pages[i].Batches[j].Columns
+			columns.Shapes = slices.Clone(columns.Shapes)
+			for k := range columns.Shapes {
+				columns.Shapes[k].Labels = nil
+			}
+			pages[i].Batches[j].Columns = &columns
+		}
+	}
+	return pages
+}
+
 // beginByFormerRules gives the trial a database that release 0.2 has billed part of, and upgrades it.
 // It returns false if that has no checkpoint.
 func (x *trial) beginByFormerRules() bool {
 	whole := x.cells
 	x.cells = nil
 	for _, pages := range whole {
-		x.cells = append(x.cells, pages[:len(pages)*(1+x.r.IntN(8))/10])
+		x.cells = append(x.cells, withoutLabels(pages[:len(pages)*(1+x.r.IntN(8))/10]))
 	}
 	x.started = func(b *billing.Book) { b.FormerUntil = event.MaxTime }
 	if b := testkit.Must(x.run(0)); x.r.IntN(2) == 0 {
@@ -82,11 +99,20 @@ func (x *trial) checkRevised(changed event.Time) (differed bool) {
 
 func TestP9AChangeOfRulesIsPostedAsAdjustments(t *testing.T) {
 	t.Parallel()
+	changeRules(t, *seeds, billingtest.Generate, billingtest.GenerateLives, billingtest.GenerateMoves, billingtest.GenerateReuses)
+}
+
+func TestP9AChangeOfRulesFindsTheAssumedStopsThatTheFormerRead(t *testing.T) {
+	t.Parallel()
+	changeRules(t, *seeds/3, billingtest.GenerateImages)
+}
+
+// changeRules upgrades a database of release 0.2 in the middle of each of many histories.
+func changeRules(t *testing.T, histories int, kinds ...func(uint64) billingtest.History) {
 	var differed int
-	for seed := range uint64(*seeds) {
+	for seed := range uint64(histories) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			generate := []func(uint64) billingtest.History{billingtest.Generate, billingtest.GenerateLives, billingtest.GenerateMoves, billingtest.GenerateReuses}[seed%4]
-			x := newTrial(t, generate(seed), seed)
+			x := newTrial(t, kinds[int(seed)%len(kinds)](seed), seed)
 			x.faults = []float64{0, 0.02, 0.3}[x.r.IntN(3)]
 			x.config.LongestSlice = x.Window / time.Duration(1+x.r.IntN(5))
 			x.config.MaxDormant *= x.r.IntN(2)
@@ -107,7 +133,7 @@ func TestP9AChangeOfRulesIsPostedAsAdjustments(t *testing.T) {
 			x.checkExplained(t.Name(), b)
 		})
 	}
-	if differed < *seeds/10 {
+	if differed < histories/10 {
 		t.Errorf("the rules differed on only %d histories", differed)
 	}
 }
@@ -128,7 +154,7 @@ func upgradeAt(t *testing.T, events string, closed int, amend func(*billing.Stat
 	for _, until := range []int{1, closed} {
 		x.cells = nil
 		for _, pages := range whole {
-			x.cells = append(x.cells, pages[:1+slices.IndexFunc(pages, func(p reader.Page) bool { return p.Watermark >= minute(until) })])
+			x.cells = append(x.cells, withoutLabels(pages[:1+slices.IndexFunc(pages, func(p reader.Page) bool { return p.Watermark >= minute(until) })]))
 		}
 		if b := testkit.Must(x.run(0)); until == 1 {
 			testkit.Check(t, b.Save())
@@ -192,6 +218,17 @@ func TestP9ARestoreFromBeforeAnUpgradeBillsTheSameSum(t *testing.T) {
 		x.finish()
 		if seconds, unresolved := x.outcome(); seconds != 4 || len(unresolved) > 0 || x.db.ClosedThrough != x.End {
 			t.Errorf("upgraded at minute %d, 4 s are billed as %d through %v, with %+v unresolved", closed, seconds, x.db.ClosedThrough, unresolved)
+		}
+	}
+}
+
+func TestP9AStopWhoseLabelIsNeededAndGoneIsUnresolved(t *testing.T) {
+	for events, want := range map[string]int{"a#2 310 renew; a#2 320 reap": 1, "a#2 310 wake; a#2 310 reap": 0} {
+		x := upgradeAt(t, "a 0 claim lease=500 size=1; a 20 reap assumed; "+events, 4, func(*billing.State) {})
+		x.forgets = true
+		x.finish()
+		if seconds, unresolved := x.outcome(); len(unresolved) != want || want > 0 && unresolved[0].Reason != billing.NotRetained {
+			t.Errorf("with %s, %d s are billed and %+v unresolved", events, seconds, unresolved)
 		}
 	}
 }

@@ -134,6 +134,8 @@ const (
 	Reread
 	// Assumed marks a stop that has event.AssumedLabel. It is a step by itself.
 	Assumed
+	// Labelled marks a step whose stop has been read again for that label, or was not to be had.
+	Labelled
 )
 
 // Events counts the step's events.
@@ -180,7 +182,7 @@ func (s *Step) Split(places []event.Time) []Step {
 		seq := s.Seq + event.Seq(i) // no other event of the sandbox lies between, so the order is right
 		steps[i] = Step{
 			Place: place, Before: place, Until: place, Seq: seq, LastSeq: seq,
-			Terms: s.Terms, Host: s.Host, Epoch: s.Epoch, Kind: event.Renew, Flags: s.Flags & Reread,
+			Terms: s.Terms, Host: s.Host, Epoch: s.Epoch, Kind: event.Renew, Flags: s.Flags & (Reread | Labelled),
 		}
 	}
 	last := &steps[len(steps)-1]
@@ -225,24 +227,30 @@ func (s *Step) Peel(known []Sighting) []Step {
 	return parts
 }
 
-// DropSplit removes from a name's steps those that are also there in the parts that Split or Peel made.
+// DropSplit removes from a name's steps those that are also there in the parts that Split, Peel or Label made.
 func DropSplit(steps []Step) []Step {
 	type first struct {
 		host  uint32
 		epoch event.Epoch
 		seq   event.Seq
 	}
-	if len(steps) < 3 {
+	if len(steps) < 2 {
 		return steps
 	}
-	fewest := map[first]uint32{} // renews
+	hidden := func(s *Step) uint64 {
+		if s.Flags&Labelled != 0 {
+			return 2 * uint64(s.Renews)
+		}
+		return 2*uint64(s.Renews) + 1
+	}
+	least := map[first]uint64{}
 	for i := range steps {
 		s := &steps[i]
-		if n, ok := fewest[first{s.Host, s.Epoch, s.Seq}]; s.Seq > 0 && (!ok || s.Renews < n) {
-			fewest[first{s.Host, s.Epoch, s.Seq}] = s.Renews
+		if n, ok := least[first{s.Host, s.Epoch, s.Seq}]; s.Seq > 0 && (!ok || hidden(s) < n) {
+			least[first{s.Host, s.Epoch, s.Seq}] = hidden(s)
 		}
 	}
-	return slices.DeleteFunc(steps, func(s Step) bool { return s.Seq > 0 && s.Renews > fewest[first{s.Host, s.Epoch, s.Seq}] })
+	return slices.DeleteFunc(steps, func(s Step) bool { return s.Seq > 0 && hidden(&s) > least[first{s.Host, s.Epoch, s.Seq}] })
 }
 
 // sameTerms is the bit of an encoded step that says that it has the epoch and terms of its base.
