@@ -3,6 +3,7 @@ package journal
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -184,10 +185,11 @@ func (k *timekeeper) CanSettle(c CellTime, now clock.Now) bool {
 
 // Settle decides the time by a reading of the cell clock, and shifts the events that were saved while
 // it was not known, as far as the limits allow. It must come before they are first sent or carried.
-// No commit job may be under way. After ErrShifting it must be called again.
+// No commit job may be under way. After ErrShifting or Unheard it must be called again.
 func (j *Journal) Settle(c CellTime, limits ShiftLimits, now clock.Now) error {
 	j.noteWall(now)
 	defer j.noteWall(now)
+	before, spells := j.timekeeper, slices.Clone(j.spells.List)
 	next, known := j.judge(c, now)
 	if j.contradicted = !known; !known {
 		if j.anchor.Time != event.Unset {
@@ -197,7 +199,11 @@ func (j *Journal) Settle(c CellTime, limits ShiftLimits, now clock.Now) error {
 		return fmt.Errorf("%w: the wall clock is %v from the cell clock, and nothing shows which is right", ErrTimeUnknown, ahead)
 	}
 	j.anchor, j.cellClock = next, c.Time
-	return j.shiftSpells(limits, now)
+	err := j.shiftSpells(limits, now)
+	if _, unheard := errors.AsType[Unheard](err); unheard { // appends go on meanwhile, and a spell with no shift takes an unchecked clock
+		j.timekeeper, j.spells.List = before, spells
+	}
+	return err
 }
 
 // Unsettled reports whether Settle must come before anything more is sent.

@@ -412,18 +412,27 @@ func TestP9TwoCopiesThatSettleAtOnceDateALostBootAlike(t *testing.T) {
 	copied.disk = a.disk.Clone()
 	copied.options.FS = copied.disk
 	b := &away{rig: &copied, truth: a.truth}
+	var heard []Guess
+	settle := func(c *away) {
+		err := c.Settle(CellTime{Time: c.truth}, ShiftLimits{Guesses: heard, MustBeHeard: true}, c.now)
+		if unheard, ok := errors.AsType[Unheard](err); ok {
+			heard = append(heard, unheard...)
+			err = c.Settle(CellTime{Time: c.truth}, ShiftLimits{Guesses: heard, MustBeHeard: true}, c.now)
+		}
+		c.must(err)
+	}
 	a.reboot(0)
-	a.must(a.settle())
+	settle(a)
 	b.wait(10 * time.Minute)
 	b.reboot(0)
 	first, _ := a.shipped(0)
-	b.must(b.settle())
+	settle(b)
 	rest, _ := b.shipped(1)
 	var wrong error
 	if got := billedAt(&rest[0]).Sub(billedAt(&first[0])); got != time.Second {
 		wrong = fmt.Errorf("two events that were a second apart are billed %v apart", got)
 	}
-	testkit.KnownBug(t, 154, wrong)
+	testkit.Check(t, wrong)
 }
 
 // The machine is paused for an hour while it waits for its first epoch. The time is from a right clock, during the pause.

@@ -33,7 +33,7 @@ type precedent struct{ spell, first, billed event.Time }
 func (j *Journal) SeekPrecedents(landed []Stretch) (*Precedents, error) {
 	p := &Precedents{From: event.MaxTime, spells: &j.spells, wanted: map[place]precedent{}}
 	for _, s := range j.spells.List {
-		if s.Shift != nil || s.followed != nil || !s.Exact || s.BootID == j.opt.BootID {
+		if !s.awaitsGuess(j.opt.BootID) {
 			continue
 		}
 		for _, stretch := range slices.Backward(landed) {

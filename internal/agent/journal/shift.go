@@ -34,6 +34,9 @@ type ShiftLimits struct {
 	// If the journal has this position, a copy has landed the events up to it, perhaps at other times.
 	// They keep their stamps, so that Unsure can find them after a recovery.
 	Landed Position
+	// Guesses are those that the cell has heard. With MustBeHeard, Settle returns any others as Unheard.
+	Guesses     []Guess
+	MustBeHeard bool
 }
 
 // shiftSpells gives the events of every pending spell their true times. A shift changes no checksum,
@@ -67,6 +70,10 @@ func (j *Journal) shiftSpells(limits ShiftLimits, now clock.Now) error {
 		walls: j.spells.Walls, callers: callers,
 	}
 	lastUse := func(from event.Time) event.Time { return max(seen[from].savedAt, j.sandboxes.LastEnd(from)) }
+	j.spells.followGuesses(limits.Guesses)
+	if unheard := chooser.unheard(j.spells.List, lastUse); limits.MustBeHeard && len(unheard) > 0 {
+		return unheard
+	}
 	chooser.choose(j.spells.List, lastUse)
 	unread := slices.ContainsFunc(j.from(after), func(s *segment) bool { return s.refusal != nil }) // it may hide any spell's events
 	needed := slices.ContainsFunc(j.spells.List, func(s spell) bool { return !s.Done && *s.Shift != 0 && (unread || lastUse(s.From) != event.Unset) })

@@ -35,9 +35,12 @@ func (s *Shipper) settleTime(down *wire.Down, now clock.Now) bool {
 	}
 	err := s.checkPrecedents(w)
 	if err == nil {
-		err = s.own.Settle(reading, journal.ShiftLimits{Least: s.findings.sealedBefore, Landed: position(down.Standing)}, now)
+		err = s.own.Settle(reading, journal.ShiftLimits{
+			Least: s.findings.sealedBefore, Landed: position(down.Standing), Guesses: guessesOf(w), MustBeHeard: s.unheard == nil,
+		}, now)
+		s.unheard, _ = errors.AsType[journal.Unheard](err)
 	}
-	if errors.Is(err, journal.ErrShifting) || errors.Is(err, errPrecedents) { // no trouble: the next step comes with the next welcome
+	if errors.Is(err, journal.ErrShifting) || errors.Is(err, errPrecedents) || s.unheard != nil { // no trouble: the next step comes with the next welcome
 		s.state, s.stall = stalled, stall{detail: err.Error(), until: now.Boot}
 		return false
 	}

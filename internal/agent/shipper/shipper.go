@@ -65,6 +65,7 @@ type Shipper struct {
 	comparison *compare.Comparison // the next attempt makes it
 	recalling  recalling
 	rereading  rereading
+	unheard    journal.Unheard // for each hello until one is welcomed
 
 	bound   event.Time // the landed one
 	kin     kin

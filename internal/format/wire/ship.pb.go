@@ -443,10 +443,11 @@ type Hello struct {
 	Carry        bool   `protobuf:"varint,21,opt,name=carry,proto3" json:"carry,omitempty"`
 	AgentVersion string `protobuf:"bytes,14,opt,name=agent_version,json=agentVersion,proto3" json:"agent_version,omitempty"` // the release, for operators
 	// As in a report. The welcome calls the cell clock proven only if it may outvote this one.
-	Clock         int64  `protobuf:"fixed64,45,opt,name=clock,proto3" json:"clock,omitempty"`
-	Sealed        bool   `protobuf:"varint,60,opt,name=sealed,proto3" json:"sealed,omitempty"`                          // the journal will save no more events
-	GraceMs       uint32 `protobuf:"varint,70,opt,name=grace_ms,json=graceMs,proto3" json:"grace_ms,omitempty"`         // how far its bounds stay behind its clock
-	MaxSkewMs     uint32 `protobuf:"varint,71,opt,name=max_skew_ms,json=maxSkewMs,proto3" json:"max_skew_ms,omitempty"` // how far its clock may be from the cell's, and an event ahead of that
+	Clock         int64         `protobuf:"fixed64,45,opt,name=clock,proto3" json:"clock,omitempty"`
+	Sealed        bool          `protobuf:"varint,60,opt,name=sealed,proto3" json:"sealed,omitempty"`                          // the journal will save no more events
+	GraceMs       uint32        `protobuf:"varint,70,opt,name=grace_ms,json=graceMs,proto3" json:"grace_ms,omitempty"`         // how far its bounds stay behind its clock
+	MaxSkewMs     uint32        `protobuf:"varint,71,opt,name=max_skew_ms,json=maxSkewMs,proto3" json:"max_skew_ms,omitempty"` // how far its clock may be from the cell's, and an event ahead of that
+	Guesses       []*WrongClock `protobuf:"bytes,80,rep,name=guesses,proto3" json:"guesses,omitempty"`                         // that the journal is about to shift events by
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -584,6 +585,13 @@ func (x *Hello) GetMaxSkewMs() uint32 {
 		return x.MaxSkewMs
 	}
 	return 0
+}
+
+func (x *Hello) GetGuesses() []*WrongClock {
+	if x != nil {
+		return x.Guesses
+	}
+	return nil
 }
 
 type JournalEpoch struct {
@@ -1245,6 +1253,7 @@ type Welcome struct {
 	Published int64    `protobuf:"fixed64,31,opt,name=published,proto3" json:"published,omitempty"` // as in Life
 	// The host's epochs that have events, as of the standing.
 	Landed        []*EpochLanded `protobuf:"bytes,50,rep,name=landed,proto3" json:"landed,omitempty"`
+	Guesses       []*WrongClock  `protobuf:"bytes,80,rep,name=guesses,proto3" json:"guesses,omitempty"` // the first that the host has given for each clock
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1380,6 +1389,13 @@ func (x *Welcome) GetPublished() int64 {
 func (x *Welcome) GetLanded() []*EpochLanded {
 	if x != nil {
 		return x.Landed
+	}
+	return nil
+}
+
+func (x *Welcome) GetGuesses() []*WrongClock {
+	if x != nil {
+		return x.Guesses
 	}
 	return nil
 }
@@ -2200,7 +2216,7 @@ const file_ship_proto_rawDesc = "" +
 	"\aRunning\x12\x1a\n" +
 	"\bquestion\x18\x01 \x01(\x03R\bquestion\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +
-	"\x05names\x18\x03 \x03(\tR\x05names\"\xbd\x03\n" +
+	"\x05names\x18\x03 \x03(\tR\x05names\"\xed\x03\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\x06R\x06cellId\x12\x12\n" +
@@ -2216,7 +2232,8 @@ const file_ship_proto_rawDesc = "" +
 	"\x05clock\x18- \x01(\x10R\x05clock\x12\x16\n" +
 	"\x06sealed\x18< \x01(\bR\x06sealed\x12\x19\n" +
 	"\bgrace_ms\x18F \x01(\rR\agraceMs\x12\x1e\n" +
-	"\vmax_skew_ms\x18G \x01(\rR\tmaxSkewMsJ\x04\b\x04\x10\bJ\x04\b\t\x10\x0eJ\x04\b\x0f\x10\x10\"\xe0\x02\n" +
+	"\vmax_skew_ms\x18G \x01(\rR\tmaxSkewMs\x12.\n" +
+	"\aguesses\x18P \x03(\v2\x14.plimsoll.WrongClockR\aguessesJ\x04\b\x04\x10\bJ\x04\b\t\x10\x0eJ\x04\b\x0f\x10\x10\"\xe0\x02\n" +
 	"\fJournalEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -2283,7 +2300,7 @@ const file_ship_proto_rawDesc = "" +
 	"\acopy_to\x18\x15 \x03(\tR\x06copyTo\x12\x1d\n" +
 	"\n" +
 	"carried_to\x18\x16 \x01(\tR\tcarriedTo\x12\x14\n" +
-	"\x05owing\x18( \x03(\rR\x05owing\"\xf5\x03\n" +
+	"\x05owing\x18( \x03(\rR\x05owing\"\xa5\x04\n" +
 	"\aWelcome\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12\x14\n" +
@@ -2301,7 +2318,8 @@ const file_ship_proto_rawDesc = "" +
 	"\x06others\x18( \x03(\rR\x06others\x12(\n" +
 	"\x06grants\x18\x1e \x01(\v2\x10.plimsoll.GrantsR\x06grants\x12\x1c\n" +
 	"\tpublished\x18\x1f \x01(\x10R\tpublished\x12-\n" +
-	"\x06landed\x182 \x03(\v2\x15.plimsoll.EpochLandedR\x06landedJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10J\x04\b3\x104\"Y\n" +
+	"\x06landed\x182 \x03(\v2\x15.plimsoll.EpochLandedR\x06landed\x12.\n" +
+	"\aguesses\x18P \x03(\v2\x14.plimsoll.WrongClockR\aguessesJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10J\x04\b3\x104\"Y\n" +
 	"\vEpochLanded\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x10\n" +
@@ -2442,13 +2460,14 @@ var file_ship_proto_goTypes = []any{
 	(*Standing)(nil),        // 21: plimsoll.Standing
 	(*Refusal)(nil),         // 22: plimsoll.Refusal
 	(*GrantChange)(nil),     // 23: plimsoll.GrantChange
-	(*Branch)(nil),          // 24: plimsoll.Branch
-	(*Span)(nil),            // 25: plimsoll.Span
-	(*Clues)(nil),           // 26: plimsoll.Clues
-	(*GrantAnswer)(nil),     // 27: plimsoll.GrantAnswer
-	(*Grants)(nil),          // 28: plimsoll.Grants
-	(*HeldTenant)(nil),      // 29: plimsoll.HeldTenant
-	(*Word)(nil),            // 30: plimsoll.Word
+	(*WrongClock)(nil),      // 24: plimsoll.WrongClock
+	(*Branch)(nil),          // 25: plimsoll.Branch
+	(*Span)(nil),            // 26: plimsoll.Span
+	(*Clues)(nil),           // 27: plimsoll.Clues
+	(*GrantAnswer)(nil),     // 28: plimsoll.GrantAnswer
+	(*Grants)(nil),          // 29: plimsoll.Grants
+	(*HeldTenant)(nil),      // 30: plimsoll.HeldTenant
+	(*Word)(nil),            // 31: plimsoll.Word
 }
 var file_ship_proto_depIdxs = []int32{
 	6,  // 0: plimsoll.Up.hello:type_name -> plimsoll.Hello
@@ -2458,39 +2477,41 @@ var file_ship_proto_depIdxs = []int32{
 	23, // 4: plimsoll.Up.grants:type_name -> plimsoll.GrantChange
 	7,  // 5: plimsoll.Hello.epochs:type_name -> plimsoll.JournalEpoch
 	9,  // 6: plimsoll.Hello.plan:type_name -> plimsoll.Plan
-	24, // 7: plimsoll.JournalEpoch.branch:type_name -> plimsoll.Branch
-	25, // 8: plimsoll.JournalEpoch.runs:type_name -> plimsoll.Span
-	8,  // 9: plimsoll.JournalEpoch.withdrawn:type_name -> plimsoll.Withdrawal
-	26, // 10: plimsoll.Batch.clues:type_name -> plimsoll.Clues
-	14, // 11: plimsoll.Batch.recalled:type_name -> plimsoll.EpochLanded
-	0,  // 12: plimsoll.Report.trouble:type_name -> plimsoll.Trouble
-	13, // 13: plimsoll.Down.welcome:type_name -> plimsoll.Welcome
-	21, // 14: plimsoll.Down.standing:type_name -> plimsoll.Standing
-	22, // 15: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
-	27, // 16: plimsoll.Down.grants:type_name -> plimsoll.GrantAnswer
-	1,  // 17: plimsoll.Welcome.role:type_name -> plimsoll.Role
-	15, // 18: plimsoll.Welcome.findings:type_name -> plimsoll.Findings
-	28, // 19: plimsoll.Welcome.grants:type_name -> plimsoll.Grants
-	14, // 20: plimsoll.Welcome.landed:type_name -> plimsoll.EpochLanded
-	17, // 21: plimsoll.Findings.stretches:type_name -> plimsoll.Stretch
-	19, // 22: plimsoll.Findings.old_branches:type_name -> plimsoll.OldBranch
-	17, // 23: plimsoll.Findings.aliases:type_name -> plimsoll.Stretch
-	16, // 24: plimsoll.Findings.earlier:type_name -> plimsoll.EarlierFindings
-	29, // 25: plimsoll.Findings.held:type_name -> plimsoll.HeldTenant
-	20, // 26: plimsoll.Findings.partly_billed:type_name -> plimsoll.PartlyBilled
-	30, // 27: plimsoll.Findings.words:type_name -> plimsoll.Word
-	25, // 28: plimsoll.Findings.landed_as:type_name -> plimsoll.Span
-	15, // 29: plimsoll.EarlierFindings.findings:type_name -> plimsoll.Findings
-	18, // 30: plimsoll.Stretch.first:type_name -> plimsoll.Checksum
-	18, // 31: plimsoll.Stretch.last:type_name -> plimsoll.Checksum
-	2,  // 32: plimsoll.Standing.state:type_name -> plimsoll.State
-	3,  // 33: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
-	15, // 34: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	24, // 7: plimsoll.Hello.guesses:type_name -> plimsoll.WrongClock
+	25, // 8: plimsoll.JournalEpoch.branch:type_name -> plimsoll.Branch
+	26, // 9: plimsoll.JournalEpoch.runs:type_name -> plimsoll.Span
+	8,  // 10: plimsoll.JournalEpoch.withdrawn:type_name -> plimsoll.Withdrawal
+	27, // 11: plimsoll.Batch.clues:type_name -> plimsoll.Clues
+	14, // 12: plimsoll.Batch.recalled:type_name -> plimsoll.EpochLanded
+	0,  // 13: plimsoll.Report.trouble:type_name -> plimsoll.Trouble
+	13, // 14: plimsoll.Down.welcome:type_name -> plimsoll.Welcome
+	21, // 15: plimsoll.Down.standing:type_name -> plimsoll.Standing
+	22, // 16: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
+	28, // 17: plimsoll.Down.grants:type_name -> plimsoll.GrantAnswer
+	1,  // 18: plimsoll.Welcome.role:type_name -> plimsoll.Role
+	15, // 19: plimsoll.Welcome.findings:type_name -> plimsoll.Findings
+	29, // 20: plimsoll.Welcome.grants:type_name -> plimsoll.Grants
+	14, // 21: plimsoll.Welcome.landed:type_name -> plimsoll.EpochLanded
+	24, // 22: plimsoll.Welcome.guesses:type_name -> plimsoll.WrongClock
+	17, // 23: plimsoll.Findings.stretches:type_name -> plimsoll.Stretch
+	19, // 24: plimsoll.Findings.old_branches:type_name -> plimsoll.OldBranch
+	17, // 25: plimsoll.Findings.aliases:type_name -> plimsoll.Stretch
+	16, // 26: plimsoll.Findings.earlier:type_name -> plimsoll.EarlierFindings
+	30, // 27: plimsoll.Findings.held:type_name -> plimsoll.HeldTenant
+	20, // 28: plimsoll.Findings.partly_billed:type_name -> plimsoll.PartlyBilled
+	31, // 29: plimsoll.Findings.words:type_name -> plimsoll.Word
+	26, // 30: plimsoll.Findings.landed_as:type_name -> plimsoll.Span
+	15, // 31: plimsoll.EarlierFindings.findings:type_name -> plimsoll.Findings
+	18, // 32: plimsoll.Stretch.first:type_name -> plimsoll.Checksum
+	18, // 33: plimsoll.Stretch.last:type_name -> plimsoll.Checksum
+	2,  // 34: plimsoll.Standing.state:type_name -> plimsoll.State
+	3,  // 35: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
+	15, // 36: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_ship_proto_init() }

@@ -97,7 +97,9 @@ func (c *Core) Open(hello *wire.Hello, by string, send func(*wire.Down), now clo
 	var verdict error
 	c.submit(request{
 		run: func(d *draft) error {
-			verdict = c.admit(d, s, hello, by)
+			if verdict = c.admit(d, s, hello, by); verdict == nil {
+				d.noteGuesses(hello)
+			}
 			return nil
 		},
 		done: func(err error, now clock.Now) {
@@ -134,7 +136,7 @@ func (c *Core) welcome(s *Session, now clock.Now) {
 		CellId: c.id.Cell, Life: c.id.Life, Epoch: uint32(p.Epoch), EnrolFloor: p.Enrolled.Floor, Replicas: c.cfg.Replicas(),
 		WindowSeconds: uint32(c.id.Window / time.Second),
 		Role:          s.role, Agrees: s.agrees, Reach: uint64(s.reach), Findings: s.findings, Stranded: s.stranded, Others: s.others,
-		Grants: p.Grants.Wire(), Published: int64(c.id.Published),
+		Grants: p.Grants.Wire(), Published: int64(c.id.Published), Guesses: c.applied.Clocks(p.Host),
 	}
 	for _, e := range c.applied.Epochs(p.Host) {
 		if e.Seq > 0 {

@@ -1,0 +1,103 @@
+package shipper
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// settle connects until the journal knows the time, and is cut off before it has sent anything.
+func (m *machine) settle() {
+	m.t.Helper()
+	for i := 0; m.j.Unsettled(m.now()); i++ {
+		if i == 100 {
+			m.t.Fatalf("the journal does not settle: %+v", m.s.Status())
+		}
+		m.hangUp()
+		m.elapsed += 25 * time.Millisecond
+		m.connect()
+	}
+	m.goAway()
+}
+
+// Both copies learn the time, ten minutes apart, before either lands anything. The backup then lands its part, and
+// the original lands the rest, and lists a sandbox that the reboot ended.
+func TestP9TwoCopiesThatHaveBothSettledDateALostBootAlike(t *testing.T) {
+	for _, wrong := range []time.Duration{time.Hour, 5 * time.Minute, -time.Hour} {
+		for _, restart := range []bool{false, true} {
+			t.Run(fmt.Sprint(wrong, " ", restart), func(t *testing.T) {
+				w, m := newWorld(t, 1)
+				m.goAway()
+				w.elapsed += time.Minute
+				m.skew = wrong
+				m.reboot()
+				claimed := m.stamp(1, func(e *event.Event) { e.Type = event.Claim })()[0]
+				first, backup := m.save(1)[0], m.fs.Copy()
+				w.elapsed += time.Second
+				second := m.save(1)[0]
+				w.elapsed += time.Minute
+				other := w.add(backup)
+				other.boots = 10
+				other.reboot()
+				other.settle()
+				if w.elapsed += 10 * time.Minute; restart {
+					w.store.restore(w.store.survivor())
+				}
+				m.skew = 0
+				m.reboot()
+				m.settle()
+				var ended event.Time
+				for _, s := range m.j.Running().Sandboxes {
+					if s.Sandbox == claimed {
+						ended = s.Ended
+					}
+				}
+				if len(w.store.landed) > 0 {
+					t.Fatal("something has landed already")
+				}
+				other.cut = false
+				w.run(5 * time.Second)
+				other.goAway()
+				m.cut = false
+				w.run(10 * time.Second)
+				w.wantAllLanded()
+				if got := w.billedAt(second).Sub(w.billedAt(first)); got != time.Second {
+					t.Errorf("two events that were a second apart are billed %v apart", got)
+				}
+				if got := ended.Sub(w.billedAt(claimed)); got != time.Second {
+					t.Errorf("the reboot came a second after the claim, and ends its sandbox %v after it", got)
+				}
+			})
+		}
+	}
+}
+
+// The original is still in that boot, and so knows the error. The backup lands its part first.
+func TestP9ACopyGoesByTheErrorThatItsOriginalHasMeasured(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.goAway()
+	w.elapsed += time.Minute
+	m.skew = time.Hour
+	m.reboot()
+	happened, first, backup := w.store.now(), m.save(1)[0], m.fs.Copy()
+	w.elapsed += time.Minute
+	m.settle()
+	w.elapsed += 10 * time.Minute
+	other := w.add(backup)
+	other.boots = 10
+	other.reboot()
+	w.run(5 * time.Second)
+	if off := w.billedAt(first).Sub(happened); off.Abs() > time.Second {
+		t.Errorf("it is billed %v from its true time", off)
+	}
+}
+
+func (w *world) billedAt(name string) event.Time {
+	e := w.store.landed[name].Event
+	if e.Moved() && !e.ClockFault {
+		return e.ReportedTime
+	}
+	return e.Time
+}
