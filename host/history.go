@@ -41,6 +41,7 @@ type past struct {
 	offset     event.Time    // its clock less the steady one
 	clock      Clock         // which that is, if it has not been checked
 	outage     outage        // the last, if any
+	earlier    []outage      // those before it, oldest first
 	lease      time.Duration // that of the last tracker
 	renewed    event.Time    // the latest that is listed: the last tracker had saved all before it
 	lastEvent  event.Time    // the latest that it has saved
@@ -146,6 +147,9 @@ func (l *lifecycles) reconcile(list Running, asked event.Time, found []Found) {
 	if l.past.outage = (outage{steady(list.Down, earlier), up}); list.Down == event.Unset && up != 0 {
 		l.past.outage.down = unknownDown // the journal is newer than the boot, and does not know when the machine went down
 	}
+	for _, o := range list.Earlier {
+		l.past.earlier = append(l.past.earlier, outage{o.Down - earlier, o.Up - earlier})
+	}
 	for _, s := range l.ready {
 		for _, t := range s.tasks {
 			if found == nil {
@@ -244,12 +248,21 @@ func (l *lifecycles) takeListed(listed Sandbox, offset event.Time, unchecked boo
 	}
 }
 
+// outageAt is the first outage that had not ended by a time, or else the last.
+func (l *lifecycles) outageAt(at event.Time) outage {
+	if i := slices.IndexFunc(l.past.earlier, func(o outage) bool { return o.covers(at) }); i >= 0 {
+		return l.past.earlier[i]
+	}
+	return l.past.outage
+}
+
 // outageFrom is the outage that ended a sandbox at that time.
 func (l *lifecycles) outageFrom(ended event.Time) outage {
-	if ended < l.past.outage.down { // there has been more than one reboot since
+	o := l.outageAt(ended)
+	if ended < o.down { // it was one that the journal cannot give
 		return outage{ended, ended}
 	}
-	return outage{ended, l.past.outage.up}
+	return outage{ended, o.up}
 }
 
 // takeUnlisted takes what the lookup says of a sandbox that only the history has.

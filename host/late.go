@@ -107,12 +107,13 @@ func (l *lifecycles) takeLater(s *tracked, f Found) {
 
 // crossOutage ends a run whose take was recorded after the reboot that followed it, and begins it again.
 func (l *lifecycles) crossOutage(s *tracked, limit int) []step {
-	r, o := s.run, l.past.outage
-	if r == nil || !r.beforeOutage || !o.covers(r.last) {
+	r := s.run
+	if r == nil || !r.beforeOutage || !l.past.outage.covers(r.last) {
 		return nil
 	}
+	o := l.outageAt(r.last)
 	if r.ended {
-		at := min(max(l.began, o.up), l.clock.now)
+		at := min(max(l.began, l.past.outage.up), l.clock.now)
 		return []step{l.wake(s, at, s.size, func() { r.beforeOutage = false; l.extend(s, at) })}
 	}
 	if len(s.tasks) > 0 {

@@ -10,9 +10,9 @@ import (
 // that the run outlived that. It is then woken there and renewed up to the change, whose lease is taken back.
 // The times of such a run go on by the earlier boot's clock, even past the room that joinBoots has left for them.
 
-// outlived reports whether a change at that time is from after the reap that the last outage has brought, or is about to.
+// outlived reports whether a change at that time is from after the reap that an outage has brought, or is about to.
 func (l *lifecycles) outlived(s *tracked, t *task, at event.Time) bool {
-	o := l.past.outage
+	o := l.outageAt(at)
 	return o.down > unknownDown && o.down < at && o.covers(at) && (at < s.woken || t.beyond > 0 && (s.run == nil || o.covers(s.run.last)))
 }
 
@@ -23,7 +23,7 @@ func (l *lifecycles) beforeLate(s *tracked, t *task, at event.Time, limit int) (
 			return steps
 		}
 	}
-	from, to := max(l.past.outage.down, s.since, s.proven), at+t.beyond
+	from, to := max(l.outageAt(at).down, s.since, s.proven), at+t.beyond
 	switch {
 	case t.Step.takes() || !l.outlived(s, t, at) || from >= to || from <= l.clock.now.Add(-l.past.reach):
 		return nil

@@ -9,7 +9,24 @@ import (
 
 // outlivedJournals has sandboxes that run on after their journal has stopped, until the machine goes down. The daemon hears of
 // their changes from that time only after a tracker has taken them up.
-func (w *world) outlivedJournals() {
+func (w *world) outlivedJournals() { w.outliveJournals(func() {}) }
+
+// outlivedJournalsAndReboots has the machine reboot again before the daemon hears of them.
+func (w *world) outlivedJournalsAndReboots() {
+	w.outliveJournals(func() {
+		for range 1 + w.random.IntN(2) {
+			if w.wrong != 0 { // the cell is needed to date a boot by a wrong clock
+				w.cutOff, w.wrong = false, 0
+			}
+			w.pass(1100*time.Millisecond + w.upTo(3*time.Second))
+			w.cutOff = w.one(2)
+			w.tell("the next boot is cut off:", w.cutOff)
+			w.cutPower(15*time.Second + w.upTo(time.Minute))
+		}
+	})
+}
+
+func (w *world) outliveJournals(meanwhile func()) {
 	w.quiet, w.trusting = true, true
 	for _, l := range w.lives {
 		w.change(l, false)
@@ -38,6 +55,7 @@ func (w *world) outlivedJournals() {
 			w.cutOff, w.wrong = false, 0
 			w.pass(w.upTo(3 * time.Second))
 		}
+		meanwhile()
 		for _, c := range unheard {
 			if l.history = append(l.history, c); w.one(5) {
 				w.startDaemon()
@@ -61,6 +79,10 @@ func (w *world) outlivedJournals() {
 
 func TestATrackerBillsLateChangesFromAfterItsJournalStopped(t *testing.T) {
 	runSeeds(t, (*world).outlivedJournals)
+}
+
+func TestATrackerBillsSuchChangesThoughItHearsOfThemAfterMoreReboots(t *testing.T) {
+	runSeeds(t, (*world).outlivedJournalsAndReboots)
 }
 
 func TestADaemonThatDiesWhileItSavesALateMeterBillsNoOutage(t *testing.T) {
@@ -113,5 +135,49 @@ func TestARunThatOutlivedItsJournalIsBilledThoughItsStopIsHeardOfAfterTwoReboots
 		return w.end(l)
 	}
 	testkit.Check(t, misbilled(false))
-	testkit.KnownBug(t, 410, misbilled(true))
+	testkit.Check(t, misbilled(true))
+}
+
+func TestAChangeFromAfterItsJournalStoppedIsBilledThoughNoTrackerRanInTheNextBoot(t *testing.T) {
+	var script transcript
+	for _, step := range []Step{End, Meter} {
+		w, l := overtakenWorld(t, &script)
+		w.journal.NoteAlive(w.clocks())
+		testkit.Check(t, w.journal.Close())
+		w.now = w.now.Add(8 * time.Second)
+		l.history = append(l.history, Change{Name: l.Name, Step: step, At: w.wall().Std()})
+		if l.account(w.now); step == End {
+			l.size = 0
+		}
+		w.now = w.now.Add(time.Minute)
+		w.booted = w.now.Add(-bootTime)
+		w.open()
+		w.advance(time.Second)
+		w.powerCycle(time.Minute)
+		l.since = w.now
+		w.startWith(3 * time.Second)
+		testkit.Check(t, w.end(l))
+	}
+	script.replayInPython(t)
+}
+
+// Nothing says that it ran in the boot between, and it did not.
+func TestALateTakeFromBeforeTwoRebootsIsRenewedThroughNeitherOutage(t *testing.T) {
+	var script transcript
+	for _, inHistory := range []bool{false, true} {
+		w, l := quietWorld(t, &script)
+		take := w.unheard(l, 5*time.Second)
+		l.account(w.now)
+		w.powerCycle(time.Minute)
+		w.advance(time.Second)
+		w.powerCycle(time.Minute)
+		if l.since = w.now; inHistory {
+			l.history = append(l.history, take)
+		}
+		if w.startWith(3 * time.Second); !inHistory {
+			w.record(take)
+		}
+		testkit.Check(t, w.end(l))
+	}
+	script.replayInPython(t)
 }

@@ -101,9 +101,12 @@ func (l *lifecycles) replayed(s *tracked, t *task, saved Saved, err error) {
 		return
 	}
 	if s.run == nil {
-		if l.beginAt(u, at); s.woken > at && !u.outage.covers(s.woken) { // an earlier tracker has taken it across, and its repairs will show that
-			u.outage = outage{}
+		// An earlier tracker may have taken it across some outages, and its repairs will show that.
+		reached := max(at, s.woken)
+		if !u.outage.covers(reached) || u.outage == l.past.outage {
+			u.outage = l.outageAt(reached)
 		}
+		l.beginAt(u, reached)
 	}
 	u.listed = u.listed && !t.Step.stops()
 	if l.apply(s, t, at); otherLease && s.run != nil {
@@ -115,7 +118,7 @@ func (l *lifecycles) replayed(s *tracked, t *task, saved Saved, err error) {
 func (l *lifecycles) beginAt(u *takeUp, at event.Time) {
 	u.listed, u.stamps, u.restored = false, false, false
 	if !u.outage.covers(at) {
-		u.outage = l.past.outage
+		u.outage = l.outageAt(at)
 	}
 	if !u.outage.covers(at) {
 		u.outage = outage{}

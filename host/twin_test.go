@@ -64,6 +64,7 @@ func TestPythonMakesTheSameEvents(t *testing.T) {
 	for seed := range uint64(10) {
 		runWorld(t, seed, &script, (*world).longOutage)
 		runWorld(t, seed, &script, (*world).outlivedJournals)
+		runWorld(t, seed, &script, (*world).outlivedJournalsAndReboots)
 		runWorld(t, seed, &script, (*world).slowBoots)
 		runWorld(t, seed, &script, (*world).uncheckedSteps)
 		runWorld(t, seed, &script, (*world).crowdedReboots)

@@ -14,6 +14,6 @@
 
 **Fix.** A tracker takes back its own wake even if it is alone, and labels it so that a lookup can tell it from the daemon's. A run that a recorded take begins before the outage is ended there, and woken at the tracker's start. The journal converts by the spell's own offset. Before a stop within the last outage, the tracker saves a wake at its assumed reap.
 
-**Cost.** Up to two more events for such a stop. If it is recorded only after a second reboot, all the time since the journal's last sign of life stays unbilled, however long the sandbox outlived it. That is [bug 410](bug-410-a-late-stop-after-two-reboots.md).
+**Cost.** Up to two more events for such a stop. If it was recorded only after a second reboot, all the time since the journal's last sign of life stayed unbilled. That was [bug 410](bug-410-a-late-stop-after-two-reboots.md).
 
 **Tests.** `TestAStopJustBeforeAPowerCutIsChargedToItsOwnTimeThoughItIsRecordedAfterwards`, `TestALateStopTakesBackAWakeThatNoRenewHasFollowed`, `TestALateTakeFromBeforeARebootIsNotRenewedThroughTheOutage`, `TestALateStopTakesBackRenewsByAnUncheckedClockThatWavers` and `TestATrackerBillsChangesThatItHearsOfAfterAReboot`.

@@ -55,6 +55,13 @@ class Overtaken(TypedDict):
     before_boot: NotRequired[bool]
 
 
+class Outage(TypedDict):
+    """Bounds a reboot: the machine was up until down, and again from up."""
+
+    down: str
+    up: str
+
+
 class Listing(TypedDict):
     """The reply of GET /v1/sandboxes."""
 
@@ -65,6 +72,7 @@ class Listing(TypedDict):
     time: NotRequired[str]
     down: NotRequired[str]
     up: NotRequired[str]
+    earlier: NotRequired[list[Outage]]
     unchecked: NotRequired[bool]
     clock: NotRequired[str]
     behind: NotRequired[bool]

@@ -46,6 +46,7 @@ def reconcile(
     past = renewer.past = Past(
         found is not None, listing.get("behind", False), outage, incomplete=listing.get("incomplete", False), offset=present, reach=reach,
         clock=listing.get("clock", ""), unchecked=unchecked,
+        earlier=[Outage(steady(given["down"], earlier), steady(given["up"], earlier)) for given in listing.get("earlier", [])],
     )
     slow = steady(listing.get("up")) < steady(listing.get("down"))
     for sandbox in sandboxes:
@@ -110,8 +111,8 @@ def _take_listed(renewer: Renewer, sandbox: Tracked, listed: Sandbox, offset: in
 
 def _outage_from(past: Past, ended: int) -> Outage:
     """The outage that ended a sandbox at that time."""
-    several = ended < past.outage.down  # there has been more than one reboot since
-    return Outage(ended, ended if several else past.outage.up)
+    outage = past.outage_at(ended)
+    return Outage(ended, ended if ended < outage.down else outage.up)  # or it was one that the journal cannot give
 
 
 def _take_unlisted(past: Past, up: TakeUp, tasks: Sequence[Task], earlier: int) -> None:

@@ -131,8 +131,8 @@ class Renewer:
         return [self._void(sandbox, at, stop) for at in times[:limit]] if len(times) > 1 or max(sandbox.voided, sandbox.woken) > stop else []
 
     def _outlived(self, sandbox: Tracked, task: Task, at: int) -> bool:
-        """Whether a change at that time is from after the reap that the last outage has brought, or is about to."""
-        outage = self.past.outage
+        """Whether a change at that time is from after the reap that an outage has brought, or is about to."""
+        outage = self.past.outage_at(at)
         uncrossed = task.beyond > 0 and (not sandbox.run or outage.covers(sandbox.run.last))
         return UNKNOWN_DOWN < outage.down < at and outage.covers(at) and (at < sandbox.woken or uncrossed)
 
@@ -141,7 +141,7 @@ class Renewer:
         of life, at which a tracker has ended it, the run is woken there and renewed up to the change."""
         if task.change.stops and (voids := self.voids(sandbox, at, limit)):
             return voids
-        start, end = max(self.past.outage.down, sandbox.since, sandbox.proven), at + task.beyond
+        start, end = max(self.past.outage_at(at).down, sandbox.since, sandbox.proven), at + task.beyond
         if task.change.takes or not self._outlived(sandbox, task, at) or not self.clock.now - self.past.reach < start < end:
             return []
         if sandbox.resumed < start:
@@ -204,10 +204,10 @@ class Renewer:
 
     def cross_outage(self, sandbox: Tracked, run: Run, following: int, limit: int) -> list[Planned]:
         """Ends a run whose take was recorded after the reboot that followed it, and begins it again. following is its next change, if any."""
-        outage = self.past.outage
+        outage = self.past.outage_at(run.last)
         if not run.before_outage or not outage.covers(run.last):
             return []
-        at = min(max(self.began, outage.up), self.clock.now)
+        at = min(max(self.began, self.past.outage.up), self.clock.now)
 
         def ended(_: Saved | Error) -> None:
             run.ended = True

@@ -1,7 +1,7 @@
 """What a tracker keeps of a sandbox. Times are microseconds of the steady clock, and 0 is none."""
 
 import collections
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -87,6 +87,11 @@ class Past:
     unchecked: bool = False  # its clock had not been checked since the boot
     reach: int = 0  # how far back an event can be dated
     dropped: Run | None = None  # if the list is incomplete, how far those that it lacks had got at least
+    earlier: Sequence[Outage] = ()  # the outages before the last, oldest first
+
+    def outage_at(self, at: int) -> Outage:
+        """The first outage that had not ended by a time, or else the last."""
+        return next((outage for outage in self.earlier if outage.covers(at)), self.outage)
 
 
 @dataclass

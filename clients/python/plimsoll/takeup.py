@@ -78,9 +78,10 @@ class Replay:
         if up.restored and not task.change.takes:
             return
         if not sandbox.run:
-            self._begin_at(at)
-            if sandbox.woken > at and not up.outage.covers(sandbox.woken):  # an earlier tracker has taken it across, and its repairs will show that
-                up.outage = Outage()
+            reached = max(at, sandbox.woken)  # an earlier tracker may have taken it across some outages, and its repairs will show that
+            if not up.outage.covers(reached) or up.outage == self._past.outage:
+                up.outage = self._past.outage_at(reached)
+            self._begin_at(reached)
         up.listed = up.listed and not task.change.stops
         self._renewer.apply(sandbox, task, at)
         if other_lease and sandbox.run:
@@ -90,7 +91,7 @@ class Replay:
         """Notes that a run begins which is not the listed one."""
         up = self._up
         up.listed = up.stamps = up.restored = False
-        up.outage = next((outage for outage in (up.outage, self._past.outage) if outage.covers(at)), Outage())
+        up.outage = next((outage for outage in (up.outage, self._past.outage_at(at)) if outage.covers(at)), Outage())
 
     def _recall(self, task: Task) -> None:
         """Takes a change that has no say in what the journal takes to be running."""

@@ -205,6 +205,9 @@ func (s *sandboxes) redateDeaths() {
 			reboots[i].LastAlive = s.spells.resolve(reboots[i].LastAlive)
 		}
 	}
+	for i := range s.downs {
+		s.downs[i] = s.spells.resolve(s.downs[i])
+	}
 	s.Redate(s.spells.resolve)
 }
 

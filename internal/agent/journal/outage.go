@@ -2,6 +2,7 @@ package journal
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
@@ -27,7 +28,7 @@ func (j *Journal) RunningAt(now clock.Now) Running {
 			r.Sandboxes[i].Time = min(j.byPresentClock(d, at), at.time)
 		}
 	}
-	r.Overtaken = j.overtaken(at)
+	r.Overtaken, r.Earlier = j.overtaken(at), j.earlierOutages()
 	offset := cmp.Or(v.Least, clock.OffsetOf(r.Time, now.Boot))
 	if r.Up = max(offset.At(0), 1); r.Down != event.Unset && r.Up <= r.Down { // as in a container, whose boot-time clock is its host's
 		if r.Up = offset.At(v.Opened); !at.blind {
@@ -35,6 +36,36 @@ func (j *Journal) RunningAt(now clock.Now) Running {
 		}
 	}
 	return r
+}
+
+// Outage bounds a reboot: the machine was up until Down, and again from Up.
+type Outage struct {
+	Down event.Time `json:"down"`
+	Up   event.Time `json:"up"`
+}
+
+// earlierOutages lists those before the last, oldest first. Each is between two boots' walls. It leaves out any that
+// an unchecked clock has put out of order, and all before that.
+func (j *Journal) earlierOutages() (all []Outage) {
+	walls, downs, until := j.spells.Walls, j.sandboxes.downs, j.sandboxes.Down().Time
+	for i := len(walls) - 1; i > 0 && len(downs) > 0; i-- {
+		before, after := &walls[i-1], &walls[i]
+		if before.BootID == after.BootID {
+			continue
+		}
+		o := Outage{j.spells.resolve(downs[len(downs)-1]).Time, after.Kept.At(0)}
+		if downs = downs[:len(downs)-1]; after.BootID == j.opt.BootID {
+			continue
+		} else if o.Up <= o.Down { // as in a container
+			o.Up = after.Kept.At(after.Seen)
+		}
+		if o.Down.Sub(before.Kept.At(before.To)).Abs() > j.opt.MaxSkew || o.Up <= o.Down || o.Up > until {
+			break
+		}
+		all, until = append(all, o), o.Down
+	}
+	slices.Reverse(all)
+	return all
 }
 
 // overtaken puts the times that are of this boot on its present clock.

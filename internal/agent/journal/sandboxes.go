@@ -43,6 +43,8 @@ type Running struct {
 	// Down and Up bound the last reboot: the machine was up until Down, and has been since Up. A journal that is newer than the boot has only Up.
 	Down event.Time `json:"down,omitzero"`
 	Up   event.Time `json:"up,omitzero"`
+	// Earlier has the reboots before that, oldest first, as far as the journal can date them.
+	Earlier []Outage `json:"earlier,omitzero"`
 	// Unchecked says that the clock has not been checked since the boot. Time is then the wall clock's, and does not
 	// compare with Down, or with the times of a sandbox that has Ended.
 	Unchecked bool `json:"unchecked,omitzero"`
