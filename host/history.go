@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/agent/journal"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 )
 
 const (
@@ -87,7 +85,7 @@ const maxSurveys = 3
 
 // survey asks the journal about the history. It does so again if the list changes meanwhile, as when the
 // clock is corrected, or an append was under way when the last daemon died.
-func (l *lifecycles) survey(ctx context.Context, journal Recorder, now func() reading) error {
+func (l *lifecycles) survey(ctx context.Context, journal Recorder, r recoverer, now func() reading) error {
 	var asked, offset event.Time
 	ask := func() Running {
 		l.clock.observe(now())
@@ -99,8 +97,7 @@ func (l *lifecycles) survey(ctx context.Context, journal Recorder, now func() re
 	}
 	list := ask()
 	var found []Found
-	r, can := journal.(recoverer)
-	for n, again := 0, can; again && n < maxSurveys; n++ {
+	for n, again := 0, r != nil; again && n < maxSurveys; n++ {
 		found = []Found{}
 		for events := range slices.Chunk(l.questions(), maxSend) {
 			some, err := r.Lookup(ctx, events)
@@ -181,9 +178,7 @@ func (l *lifecycles) reconcile(list Running, asked event.Time, found []Found) {
 	for _, s := range l.ready {
 		l.lookAhead(s)
 		if s.run == nil {
-			if l.takeUnlisted(s, earlier); found == nil && list.Incomplete && journal.Awake(&list, s.Name) {
-				s.takeUp.state = running.Live
-			}
+			l.takeUnlisted(s, earlier)
 		}
 	}
 	for _, o := range list.Overtaken {

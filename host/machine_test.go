@@ -44,14 +44,14 @@ type machine struct {
 	inFlight func() // an append of a daemon that has died
 	early    bool   // it is saved before the next one's list
 
-	failing   bool // appends fail, and some are saved all the same
-	refusing  bool // none are, and the journal does not see the clock
-	cutOff    bool // from the cell
-	quiet     bool // nothing happens to sandboxes
-	crowded   bool // the list has room for only one sandbox
-	plain     bool // the journal has no Lookup
-	traceless bool // nor can its list say what it has dropped
-	appends   int  // if it is set, the daemon dies after one fewer
+	failing  bool // appends fail, and some are saved all the same
+	refusing bool // none are, and the journal does not see the clock
+	cutOff   bool // from the cell
+	quiet    bool // nothing happens to sandboxes
+	crowded  bool // the list has room for only one sandbox
+	plain    bool // the journal has no Lookup
+	wrapped  bool // nor has it, but its list is the journal's own
+	appends  int  // if it is set, the daemon dies after one fewer
 }
 
 func newMachine(t *testing.T, script *transcript) *machine {
@@ -114,10 +114,10 @@ func (m *machine) Running() Running {
 	if list.Incomplete = m.crowded; m.crowded && len(list.Sandboxes) > 0 {
 		list.Sandboxes = []Sandbox{slices.MaxFunc(list.Sandboxes, func(a, b Sandbox) int { return cmp.Compare(a.Time, b.Time) })}
 	}
-	if m.traceless {
-		return list
+	if m.wrapped {
+		return journal.WithLookup(list, m.Lookup)
 	}
-	return journal.WithAwake(list, m.journal.IsAwake)
+	return list
 }
 
 // Append has no grant for a take while the host is cut off.
@@ -125,7 +125,7 @@ func (m *machine) Append(ctx context.Context, events []event.Event) ([]Saved, er
 	takes := func(e event.Event) bool {
 		return e.Type == event.Claim || e.Type == event.Wake || e.Type == event.Adopt
 	}
-	if m.cutOff && slices.ContainsFunc(events, takes) {
+	if m.cutOff && !new(journal.Call).In(ctx).SaveUngranted && slices.ContainsFunc(events, takes) {
 		return nil, cell.Errorf(cell.NoGrant, "the host is cut off")
 	}
 	return m.AppendUngranted(ctx, events)
@@ -168,15 +168,16 @@ func (m *machine) observe() {
 
 func (m *machine) track(lease time.Duration, history []Change) {
 	m.began, m.out = m.wrong, saver{journal: m, now: m.read}
+	if m.out.recovery = m; m.plain || m.wrapped {
+		m.out.recovery = recovererOf(struct{ Recorder }{m})
+	}
 	m.tracker = newLifecycles(lease, reading{m.wall(), m.wall()})
 	m.tracker.queueHistory(history)
 	m.script.add("track", lease.Microseconds(), int64(m.wall()), history, describeAll(m.tracker.questions()))
 	m.found = []Found{}
-	if m.plain {
-		testkit.Check(m.t, m.tracker.survey(m.t.Context(), struct{ Recorder }{m}, m.read))
+	if testkit.Check(m.t, m.tracker.survey(m.t.Context(), m, m.out.recovery, m.read)); m.out.recovery == nil {
 		m.script.add("reconcile", m.Running(), nil)
 	} else {
-		testkit.Check(m.t, m.tracker.survey(m.t.Context(), m, m.read))
 		m.script.add("reconcile", m.Running(), m.found[len(m.found)-len(m.tracker.questions()):])
 	}
 	m.land()

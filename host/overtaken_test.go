@@ -125,7 +125,7 @@ func TestADroppedSandboxThatLeftNoTraceIsBilledForAllButTheAbsence(t *testing.T)
 
 func absenceAfterAReboot(t *testing.T, traceless bool) (*world, *life) {
 	w, l := overtakenWorld(t, nil)
-	w.traceless = traceless
+	w.wrapped = !traceless
 	w.cutPower(time.Minute)
 	w.pass(5 * time.Second)
 	other := &life{Name: Name{Tenant: "t", Sandbox: "b"}}
@@ -270,17 +270,39 @@ func TestALateResizeIsRepairedAfterAChangeOfLeaseThoughATrackerIsKilled(t *testi
 }
 
 func TestWithNoLookupALateStopTakesBackRenewsFromBeforeAChangeOfLease(t *testing.T) {
+	testkit.Check(t, lateStopAfterAChangeOfLease(t, true))
+}
+
+func TestWithOnlyAListALateStopTakesBackRenewsFromBeforeAChangeOfLease(t *testing.T) {
+	testkit.KnownBug(t, 269, lateStopAfterAChangeOfLease(t, false))
+}
+
+func lateStopAfterAChangeOfLease(t *testing.T, wrapped bool) error {
 	w, l := overtakenWorld(t, nil)
-	w.plain = true
+	w.plain, w.wrapped = true, wrapped
 	stop := w.unheard(l, 10*time.Second)
 	w.startWith(4 * time.Second)
 	w.pass(5 * time.Second)
 	l.history = append(l.history, stop)
 	w.startWith(4 * time.Second)
-	testkit.KnownBug(t, 269, w.end(l))
+	return w.end(l)
 }
 
 func TestWithNoLookupALateResizeByAnEarlierWrongClockIsChargedFromItsOwnTime(t *testing.T) {
+	w, l := lateResizeByAWrongClock(t, true)
+	testkit.Check(t, w.end(l))
+}
+
+// Nothing that it is told says by how much that clock was wrong.
+func TestWithOnlyAListALateResizeByAnEarlierWrongClockCostsNoTime(t *testing.T) {
+	w, l := lateResizeByAWrongClock(t, false)
+	wrong := w.end(l)
+	if got := billOf(w.events(l.Name)); got.running != l.ran.running || got.vcpu > l.ran.vcpu {
+		t.Error(wrong)
+	}
+}
+
+func lateResizeByAWrongClock(t *testing.T, wrapped bool) (*world, *life) {
 	w, l := overtakenWorld(t, nil)
 	w.wrong = time.Hour
 	w.pass(2 * time.Second)
@@ -290,8 +312,8 @@ func TestWithNoLookupALateResizeByAnEarlierWrongClockIsChargedFromItsOwnTime(t *
 	w.pass(8 * time.Second)
 	w.wrong = 0
 	w.pass(3 * time.Second)
-	w.plain = true
+	w.plain, w.wrapped = true, wrapped
 	w.startWith(3 * time.Second)
 	w.record(resize)
-	testkit.KnownBug(t, 338, w.end(l))
+	return w, l
 }

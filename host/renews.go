@@ -83,8 +83,9 @@ func (l *lifecycles) repairs(s *tracked, limit int) (steps []step) {
 	if s.stale == 0 {
 		return nil
 	}
+	since, _ := l.clock.date(s.since) // two trackers can give different changes one steady time
 	for _, at := range s.sized.after(s.stale, limit) {
-		reason := fmt.Sprint("resized ", s.size.VCPUMilli, " ", s.size.MemoryMiB, " ", int64(l.clock.now), " ", int64(s.since), s.provenMark())
+		reason := fmt.Sprint("resized ", s.size.VCPUMilli, " ", s.size.MemoryMiB, " ", int64(l.clock.now), " ", int64(since), s.provenMark())
 		steps = append(steps, l.own(s, event.Renew, at, reason, s.size, func() { l.repaired(s, at) }))
 	}
 	if len(steps) == 0 {

@@ -26,6 +26,7 @@ type recoverer interface {
 // saver appends a tracker's events. It does without a grant that cannot be had, since a change has already happened.
 type saver struct {
 	journal  Recorder
+	recovery recoverer
 	now      func() reading
 	noGrants event.Time // until then
 }
@@ -33,7 +34,7 @@ type saver struct {
 func (s *saver) save(ctx context.Context, steps []step) ([]Saved, error) {
 	ctx, events := journal.WithTimedIDs(ctx), eventsOf(steps)
 	if steps[0].byJournal {
-		return s.journal.(recoverer).Backfill(ctx, steps[0].clock, events)
+		return s.recovery.Backfill(ctx, steps[0].clock, events)
 	}
 	ungranted, can := s.journal.(ungrantedRecorder)
 	if !can || s.now().steady > s.noGrants {

@@ -27,8 +27,8 @@ const (
 var errTrackerClosed = cell.Errorf(cell.Unavailable, "the tracker is closed")
 
 // Recorder is what a Tracker needs of a journal. Package memjournal has one for tests.
-// One that wraps a Journal should also have its Lookup and Backfill, without which a history that a wrong
-// clock dated can be billed wrongly. With Options.Grants, it must have AppendUngranted.
+// One that wraps a Journal should pass on its list, and each append's context and ids. One that makes its own list
+// should have Lookup and Backfill, without which a late change can be billed wrongly. With Options.Grants, it must have AppendUngranted.
 type Recorder interface {
 	Append(ctx context.Context, events []event.Event) ([]Saved, error)
 	Running() Running
@@ -56,14 +56,15 @@ type TrackOptions struct {
 // event an id, its true time, the lease and the size, and saves them in order through any outage.
 // Its methods may be called concurrently.
 type Tracker struct {
-	journal Recorder
-	alive   func(Name) bool
-	log     *slog.Logger
-	now     func() reading
-	stop    context.CancelFunc
-	sending sync.WaitGroup
-	queued  chan struct{}
-	closed  <-chan struct{}
+	journal  Recorder
+	recovery recoverer // or nil
+	alive    func(Name) bool
+	log      *slog.Logger
+	now      func() reading
+	stop     context.CancelFunc
+	sending  sync.WaitGroup
+	queued   chan struct{}
+	closed   <-chan struct{}
 
 	mu       sync.Mutex
 	cycles   *lifecycles
@@ -86,7 +87,7 @@ func Track(ctx context.Context, journal Recorder, o TrackOptions) (*Tracker, err
 	}
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	t := &Tracker{
-		journal: journal, alive: o.Alive, log: cmp.Or(o.Log, slog.Default()), now: newClock(), stop: stop, closed: life.Done(),
+		journal: journal, recovery: recovererOf(journal), alive: o.Alive, log: cmp.Or(o.Log, slog.Default()), now: newClock(), stop: stop, closed: life.Done(),
 		queued: make(chan struct{}, 1),
 	}
 	t.cycles = newLifecycles(lease, t.now())
@@ -94,7 +95,7 @@ func Track(ctx context.Context, journal Recorder, o TrackOptions) (*Tracker, err
 	}
 	t.cycles.queueHistory(o.History)
 	for warned := false; ; warned = true {
-		err := t.cycles.survey(ctx, journal, t.now)
+		err := t.cycles.survey(ctx, journal, t.recovery, t.now)
 		if err == nil {
 			break
 		} else if !warned && ctx.Err() == nil {
@@ -160,7 +161,7 @@ func (t *Tracker) lookUp(ctx context.Context) {
 	if t.locked(func(l *lifecycles) { questions, asked = l.lateQuestions(maxSend), l.clock.now }); len(questions) == 0 {
 		return
 	}
-	found, err := t.journal.(recoverer).Lookup(ctx, questions)
+	found, err := t.recovery.Lookup(ctx, questions)
 	if err != nil && !isRefusal(err) {
 		t.noteProblem(ctx, nil, err)
 		clock.Sleep(ctx, retryPause)
@@ -247,7 +248,7 @@ func isRefusal(err error) bool {
 
 // send saves what the sandboxes have to save. It halves an append that is refused, to find the event at fault.
 func (t *Tracker) send(ctx context.Context) {
-	out := saver{journal: t.journal, now: t.now}
+	out := saver{journal: t.journal, recovery: t.recovery, now: t.now}
 	for limit := maxSend; ctx.Err() == nil; {
 		t.lookUp(ctx)
 		steps := t.plan(limit)

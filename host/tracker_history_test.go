@@ -11,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/host"
 	"github.com/larchpoint/plimsoll/host/memjournal"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -69,8 +70,10 @@ func (j forgetful) Backfill(ctx context.Context, by host.Clock, events []event.E
 	return j.Journal.Backfill(ctx, by, events)
 }
 
-// plain is a Recorder with no Lookup.
+// plain is a Recorder with no Lookup, which makes its own list.
 type plain struct{ host.Recorder }
+
+func (j plain) Running() host.Running { return journal.WithLookup(j.Recorder.Running(), nil) }
 
 func stopInFlight(lists int) func(*bench) string {
 	return func(b *bench) string {

@@ -24,6 +24,8 @@
 
 **Cost.** Such a lookup reads the newest segments back to the change, up to 24 of them, and appends wait. It reads none if the list shows nothing later.
 
-**Still open** if those segments do not reach the change, as under a short `--keep`, if one lookup finds over 200,000 such events, or if there is no lookup. The tracker then goes by the interval. `TestWithNoLookupALateStopTakesBackRenewsFromBeforeAChangeOfLease` shows it.
+**With no lookup.** A Go `Recorder` that only passes on `Append` and `Running` now gets one through the list, as [bug 338](bug-338-a-late-change-by-an-earlier-clock.md) tells. `TestWithNoLookupALateStopTakesBackRenewsFromBeforeAChangeOfLease` shows that.
+
+**Still open** if those segments do not reach the change, as under a short `--keep`, if one lookup finds over 200,000 such events, or if the tracker has only a list. It then goes by the interval. `TestWithOnlyAListALateStopTakesBackRenewsFromBeforeAChangeOfLease` shows it.
 
 **Tests.** `TestALateStopTakesBackRenewsFromBeforeAChangeOfLease`, `TestALateStopTakesBackRenewsFromBeforeANoFromAlive`, `TestALateStopTakesBackRenewsFromBeforeACorrectionOfTheClock`, `TestALateStopTakesBackTheRenewsOfASandboxThatTheListHasDropped` and `TestALateResizeIsRepairedAfterAChangeOfLeaseThoughATrackerIsKilled`.

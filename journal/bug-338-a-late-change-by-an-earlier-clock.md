@@ -14,6 +14,8 @@ That first fix took the change at its word if the lookup failed, if there was no
 
 **Cost.** One lookup for each such change, in batches, and its sandbox's queue waits for it.
 
-**Still open** for a resize with no lookup, since nothing else gives its true time. `TestWithNoLookupALateResizeByAnEarlierWrongClockIsChargedFromItsOwnTime` shows it.
+**Third fix.** A resize was still misplaced with no lookup, since nothing else gives its true time. That is any `Recorder` written for release 0.2, which has only `Append` and `Running`. A journal's list now carries its lookup through such a wrapper, and a backfill goes through the wrapper's `Append`, marked in the context. This took the place of a narrower question that the list could already ask. A wrapper that changes events' ids defeats the lookup, and one that drops the context has a backfill taken for an append.
 
-**Tests.** `TestALateChangeByAWrongClockThatOnlyAnEarlierTrackerSawIsChargedFromItsOwnTime`, `TestWithNoLookupALateStopByAnEarlierWrongClockIsChargedToItsOwnTime`, `TestALateChangeWaitsForALookupThatFails` and `TestATrackerBillsChangesThatItHearsOfAfterAReboot`.
+**What cannot be fixed** is a tracker that has only a list: under a `Recorder` that makes its own, or in Python against an agent of 0.2. A resize at second 10 by a clock that was an hour fast, and one at second 15 by a clock that was 5 s less so, give it the same history, list and answers. Only the journal saw the clock, and to ask it is a lookup. `docs/promises.md` lists this. The tracker takes the time at its word, and `TestWithOnlyAListALateResizeByAnEarlierWrongClockCostsNoTime` pins that the running time is still right.
+
+**Tests.** `TestWithNoLookupALateResizeByAnEarlierWrongClockIsChargedFromItsOwnTime`, `TestATrackerBillsWhatRanThroughARecorderThatHasOnlyAppendAndRunning`, `TestALookupGetsThroughWhatWrapsAJournal`, `TestALateChangeByAWrongClockThatOnlyAnEarlierTrackerSawIsChargedFromItsOwnTime`, `TestWithNoLookupALateStopByAnEarlierWrongClockIsChargedToItsOwnTime`, `TestALateChangeWaitsForALookupThatFails` and `TestATrackerBillsChangesThatItHearsOfAfterAReboot`.

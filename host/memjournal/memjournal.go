@@ -120,7 +120,7 @@ func (j *Journal) append(ctx context.Context, call *journal.Call, events []event
 func (j *Journal) Running() host.Running {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	return j.journal.RunningAt(j.now())
+	return journal.WithLookup(j.journal.RunningAt(j.now()), j.Lookup)
 }
 
 // Events returns what has been saved, in order, with the times that the journal gave.

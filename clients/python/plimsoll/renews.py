@@ -119,7 +119,8 @@ class Renewer:
             if sandbox.run and at > sandbox.run.last:  # its renews go on from there, in step with those that were repaired
                 sandbox.run.last, sandbox.run.step = at, self._interval
 
-        reason = f"resized {sandbox.size[0]} {sandbox.size[1]} {self.clock.now} {sandbox.since}{_proven_mark(sandbox)}"
+        since, _ = self.clock.date(sandbox.since)  # two trackers can give different changes one steady time
+        reason = f"resized {sandbox.size[0]} {sandbox.size[1]} {self.clock.now} {since}{_proven_mark(sandbox)}"
         return self.own(sandbox, "renew", at, reason, sandbox.size, then)
 
     def voids(self, sandbox: Tracked, stop: int, limit: int) -> list[Planned]:

@@ -60,7 +60,7 @@ type Running struct {
 	// MaxLateMS is how old an event's own time may be.
 	MaxLateMS int64 `json:"max_late_ms,omitzero"`
 
-	isAwake func(running.Name) bool // see Awake
+	lookup LookupFunc // see LookupOf
 }
 
 // sandboxes is the running sandboxes, the reboots that ended some, and how much of them is on the disk.

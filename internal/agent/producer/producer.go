@@ -15,7 +15,6 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/shipper"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -173,9 +172,8 @@ func (p *Producer) finish(job *journal.Job) error {
 // Running lists the sandboxes that the saved events leave running.
 func (p *Producer) Running() (r Running) {
 	p.locked(func() { r = p.journal.RunningAt(p.cfg.Clock.Now()) })
-	return journal.WithAwake(r, func(name running.Name) (awake bool) {
-		p.locked(func() { awake = p.journal.IsAwake(name) })
-		return awake
+	return journal.WithLookup(r, func(ctx context.Context, events []event.Event) ([]Found, error) {
+		return p.Lookup(ctx, journal.Slice(events))
 	})
 }
 
