@@ -10,8 +10,10 @@
 
 **What failed.** The first cut passed 1,500 histories against `naive`, and was wrong: a wake could find a sleeper of another cell among the steps that were put away, and take its terms. A test of the cut alone found that in its 85,208th history. A million pass now.
 
+**Second fix.** The review's case still failed at times, with 52 ms an hour after two years. The name's past was not fetched. But a worker cleared all of its scratch space after every round, and one slice with the whole past had grown that for good. It now lets go of large scratch space. The case then takes 15 to 19 ms for its hour, and the hours after that take 0.4 ms, as at first.
+
 **What remains.** An event that needs the past still fetches and judges all of it: an adopt or wake of a name that is in several cells or that gives no terms, a collector's reap, or a moved event. So does each claim, once the name has been archived with a stay open. And nothing is put away behind a namesake that keeps running in another cell. That cost is linear in the name's history, and `--memory` does not count those steps. To bound it, a stand-in would have to carry each cell's resident and each host's last stay, which was not attempted.
 
 **Cost.** A moved event of such a name now reads the archive, where its steps used to be in memory. No format changes.
 
-**Tests.** `TestAnHourOfAReusedNameCostsTheSameAtAnyAge`, `TestP9BygonesChangeNoLaterCharge` and `TestP9BillsAreThoseOfTheNaiveRules/reuses`. `TestAReusedNameThatMovesCostsMoreWithAge` shows what remains.
+**Tests.** `TestAnHourOfAReusedNameCostsTheSameAtAnyAge`, `TestP9BygonesChangeNoLaterCharge`, `TestP9BillsAreThoseOfTheNaiveRules/reuses` and `TestALargeRoundLeavesNoScratchSpaceToClear`. `TestAReusedNameThatMovesCostsMoreWithAge` shows what remains.
