@@ -281,3 +281,27 @@ func TestP9AFollowerIsToldOfANumberThatAnEarlierReleaseGaveOutTwice(t *testing.T
 	}
 	testkit.KnownBug(t, 376, c.poll(t, dsn))
 }
+
+// On a backup, release 0.2 has passed the follower's number, and given it to a commit with no rows.
+func TestP9AFollowerIsToldOfANumberOfAnEarlierReleaseThatNoRowHas(t *testing.T) {
+	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
+		for _, frozen := range []string{"testdata/bills-v3-parts", "testdata/bills-v3-from-v2"} {
+			dsn, ofRows := fresh(), map[int64]bool{}
+			billingtest.Thaw(t, frozen, dsn)
+			db := openDB(t, dsn)
+			for row, err := range db.Rows(t.Context(), 0, 0) {
+				testkit.Check(t, err)
+				ofRows[row.Commit] = true
+			}
+			for commit := range min(testkit.Must(db.Closed(t.Context())).Commit, 40) {
+				var failure error
+				for _, failure = range db.RowsAfter(t.Context(), commit+1, "", 0, 0) {
+					break
+				}
+				if _, lost := errors.AsType[*billdb.LostRowsError](failure); lost == ofRows[commit+1] || !lost && failure != nil {
+					t.Errorf("%s, commit %d, with rows %v: %v", frozen, commit+1, ofRows[commit+1], failure)
+				}
+			}
+		}
+	})
+}

@@ -67,7 +67,7 @@ func checkFollower(ctx context.Context, q querier, commit int64) error {
 	case version == releasedVersion: // here and below, it has gone back to an earlier release, whose numbers are lower
 		query, hasBilled = "SELECT NOT EXISTS (SELECT 1 FROM windows WHERE window_end = $1)", "SELECT EXISTS (SELECT 1 FROM windows)"
 	case version < schemaVersion:
-		query = "SELECT commit_number < $1 FROM biller"
+		query = fmt.Sprint("SELECT NOT EXISTS (SELECT 1 FROM sheets WHERE commit_number = $1 OR commit_number = 0 AND $1 = ", releasedCommit, ")")
 	}
 	var lost, billed bool
 	if err := q.QueryRowContext(ctx, query, commit).Scan(&lost); err != nil || !lost {
