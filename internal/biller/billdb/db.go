@@ -82,6 +82,7 @@ type dialect struct {
 	insertInto   string
 	numbered     bool // whether parameters are $1, $2, … rather than ?
 	rowsPerQuery int
+	largestSheet int // in tenants
 }
 
 var (
@@ -97,6 +98,7 @@ var (
 		setAside:     "DROP VIEW bills; PRAGMA legacy_alter_table = on; ALTER TABLE sheets RENAME TO released_sheets; PRAGMA legacy_alter_table = off;",
 		insertInto:   "INSERT OR FAIL INTO ", // needs no journal for each statement; a failure ends the transaction anyway
 		rowsPerQuery: 32,
+		largestSheet: 256, // it reads a sheet once for each tenant in a list
 		ownSince3:    traceTable + "; DROP VIEW bills;" + billsView,
 	}
 	postgres = &dialect{
@@ -128,6 +130,7 @@ var (
 		insertInto:   "INSERT INTO ",
 		numbered:     true,
 		rowsPerQuery: 4096,
+		largestSheet: 16 << 10,
 	}
 )
 

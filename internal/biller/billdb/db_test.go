@@ -276,15 +276,50 @@ func TestTheViewFindsEachLinesTenantByName(t *testing.T) {
 	}
 }
 
-func TestALongListOfTenantsReadsASheetOnlyOnce(t *testing.T) {
-	db := openNew(t, filepath.Join(t.TempDir(), "bills.db"))
-	var step string
-	testkit.Check(t, db.sql.QueryRow("EXPLAIN QUERY PLAN SELECT * FROM bills WHERE tenant IN (SELECT tenant FROM unresolved)").Scan(new(int), new(int), new(int), &step))
-	var wrong error
-	if strings.Contains(step, "SEARCH tenants") {
-		wrong = errors.New("it reads a sheet for each tenant in the list")
+// readLongList fails if a query of a list of 8,000 tenants, in a window of a second, reads over 256 lines for each row.
+func readLongList(t *testing.T, amend func(*directory)) error {
+	db, lines := testkit.Must(Open(t.Context(), filepath.Join(t.TempDir(), "bills.db"))), make([]billing.Line, 8000)
+	defer func() { _ = db.Close() }()
+	for i := range lines {
+		lines[i].Tenant = fmt.Sprint("t", i)
 	}
-	testkit.KnownBug(t, 327, wrong)
+	testkit.Must(db.Pin(t.Context(), Pin{WindowSeconds: 1}))
+	s := load(t, db)
+	amend(&s.directory)
+	testkit.Check(t, s.Write(t.Context(), hour(0, lines...)))
+	var step string
+	var longest int
+	testkit.Check(t, db.sql.QueryRow("EXPLAIN QUERY PLAN SELECT * FROM bills WHERE tenant IN (SELECT tenant FROM unresolved)").Scan(new(int), new(int), new(int), &step))
+	testkit.Check(t, db.sql.QueryRow("SELECT max(json_array_length(lines)) FROM sheets").Scan(&longest))
+	if strings.Contains(step, "SEARCH tenants") && longest > 256 {
+		return fmt.Errorf("it reads a sheet of %d lines for each tenant in the list", longest)
+	}
+	return nil
+}
+
+func TestALongListOfTenantsReadsFewLinesForEach(t *testing.T) {
+	testkit.Check(t, readLongList(t, func(*directory) {}))
+}
+
+func TestALongListOfTenantsReadsFewLinesOfTheSheetsOfRelease02(t *testing.T) {
+	testkit.KnownBug(t, 327, readLongList(t, func(d *directory) { d.perSheet = 16 << 10 }))
+}
+
+// Release 0.2 has dealt some tenants to a large sheet.
+func TestTenantsKeepTheirSheetsWhenSheetsGetSmaller(t *testing.T) {
+	db, lines := openNew(t, filepath.Join(t.TempDir(), "bills.db")), make([]billing.Line, 1000)
+	for i := range lines {
+		lines[i].Tenant = fmt.Sprint("t", i)
+	}
+	s := load(t, db)
+	s.directory.perSheet = 16 << 10
+	testkit.Check(t, s.Write(t.Context(), hour(0, lines[:600]...)))
+	testkit.Check(t, load(t, db).Write(t.Context(), hour(1, lines...)))
+	var rows, numbered int
+	testkit.Check(t, db.sql.QueryRow("SELECT count(*), count(DISTINCT window_start || ' ' || line) FROM bills").Scan(&rows, &numbered))
+	if rows != 1600 || numbered != rows {
+		t.Errorf("the view has %d rows of 1600, with %d numbers", rows, numbered)
+	}
 }
 
 func TestAPausedReaderDoesNotKeepTheLogFromBeingEmptied(t *testing.T) {

@@ -83,7 +83,7 @@ func (db *DB) Load(ctx context.Context) (*Session, error) {
 		if err := s.loadUnresolved(ctx, tx); err != nil {
 			return err
 		}
-		return s.directory.load(ctx, tx, s.pin.Window())
+		return s.directory.load(ctx, tx, db.tenantsPerSheet(s.pin.Window()))
 	})
 	if err != nil {
 		return nil, err

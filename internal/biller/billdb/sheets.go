@@ -24,9 +24,9 @@ import (
 type line [6]string
 
 // tenantsPerSheet is higher for short windows, which make many more commits and fewer queries of a month.
-func tenantsPerSheet(window time.Duration) int {
-	const inAnHour, most = 32, 16 << 10
-	return int(min(max(inAnHour*time.Hour/window, inAnHour), most))
+func (d *dialect) tenantsPerSheet(window time.Duration) int {
+	const inAnHour = 32
+	return min(int(max(inAnHour*time.Hour/max(window, time.Second), inAnHour)), d.largestSheet)
 }
 
 // PostgreSQL's text and jsonb cannot hold a NUL, and a name can.

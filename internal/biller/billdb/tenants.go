@@ -5,7 +5,6 @@ import (
 	"database/sql"
 	"maps"
 	"runtime"
-	"time"
 
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
 )
@@ -19,8 +18,8 @@ type directory struct {
 	rows  table
 }
 
-func (d *directory) load(ctx context.Context, q querier, window time.Duration) error {
-	*d = directory{perSheet: tenantsPerSheet(max(window, time.Second)), sheets: map[string]int32{}}
+func (d *directory) load(ctx context.Context, q querier, perSheet int) error {
+	*d = directory{perSheet: perSheet, sheets: map[string]int32{}}
 	_, err := all(ctx, q, "SELECT name, sheet FROM tenants", nil, func(rows *sql.Rows) (struct{}, error) {
 		var name string
 		var sheet int32

@@ -103,7 +103,7 @@ func blobs(ctx context.Context, q querier, query string) iter.Seq2[[]byte, error
 // upgradeSheets deals every row to its tenant's sheet.
 func (db *DB) upgradeSheets(ctx context.Context, tx *transaction, pin Pin) error {
 	var d directory
-	if err := d.load(ctx, tx, pin.Window()); err != nil {
+	if err := d.load(ctx, tx, db.tenantsPerSheet(pin.Window())); err != nil {
 		return err
 	}
 	d.begin()
