@@ -71,7 +71,7 @@ type Pipeline struct {
 	Kept            Salvage          // the same parts, once the App has been through them and kept them
 }
 
-// CutEntry is a committed entry, as of the life that a recovery ends. One that cannot be read has no data.
+// CutEntry is a committed entry, as of the life that a recovery ends. One that cannot be read has a term and no data.
 type CutEntry struct {
 	Term    uint64
 	Data    []byte

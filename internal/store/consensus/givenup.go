@@ -105,7 +105,7 @@ func (f *files) cutEntries(after, applied, through uint64, yield func(CutEntry) 
 			entries, _ = f.log.Read(index, index+1, maxMessageBytes)
 		}
 		if len(entries) == 0 {
-			if !yield(CutEntry{Applied: index <= applied}) {
+			if !yield(CutEntry{Term: f.at(index).Term, Applied: index <= applied}) {
 				return false
 			}
 			index++

@@ -67,8 +67,10 @@ type tenure struct {
 	woke   time.Duration  // when it last went on after a pause
 	head   *ledger.Ledger // has taken every proposed entry
 
-	afterNaming uint32 // for the next entry
-	beganLife   bool   // so no earlier leader has heard a host in it
+	afterNaming uint32                    // for the next entry
+	built       uint64                    // counts its entries
+	namedIn     map[event.Producer]uint64 // the last of those that named each epoch which is due a recap
+	beganLife   bool                      // so no earlier leader has heard a host in it
 
 	sessions    []*Session // those that are open, in no particular but a repeatable order
 	presence    map[event.Producer]*presence
@@ -219,7 +221,7 @@ func (c *Core) Lead(term uint64, now clock.Now) {
 	c.Follow("", now)
 	c.tenure = &tenure{
 		number: term, began: now.Boot, head: c.applied.Clone(), presence: map[event.Producer]*presence{}, greetings: map[string][]*Session{},
-		turnedAway: map[string]turnedAway{}, rivalry: newRivalry(),
+		turnedAway: map[string]turnedAway{}, namedIn: map[event.Producer]uint64{}, rivalry: newRivalry(),
 		cellClock: now.Wall, clocks: new(celltime.Keeper), proposedAt: now.Boot, ratedAt: now.Boot, pacer: newPacer(len(c.applied.Minimum()), now),
 	}
 }

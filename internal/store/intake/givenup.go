@@ -18,8 +18,9 @@ import (
 
 // cutOff is what is known of the entries that a recovery cuts off. The applied state is exact, whatever is
 // damaged before it. Later damage may hide a naming of any epoch, and an event that lands under a wrong name
-// can land again. So such damage ends what is known of every epoch so far, until it leaves and says that again.
-// But if the next entry shows that the damage hid no naming, an epoch is known again from its next landing.
+// can land again. So such damage ends what is known of every epoch so far, until a recap or departure says that again.
+// But an epoch is known again from its next landing if the next entry shows that the damage hid no naming, or that
+// landing shows that it hid none of this epoch.
 type cutOff struct {
 	note   wire.GivenUp
 	epochs map[event.Producer]*wire.GivenUpEpoch
@@ -28,6 +29,9 @@ type cutOff struct {
 
 	unread uint32                  // the entries since the last that could be read
 	paused map[event.Producer]bool // its names would be known, but not its seq
+	// The same for those that the last hole may have named, while their next landings can show that it did not.
+	suspect  map[event.Producer]bool
+	holeTerm uint64 // of its first entry
 
 	saved         map[event.Producer][]runs.Range
 	save          func([]byte) bool // nil once it has failed
@@ -90,7 +94,9 @@ func (cut *cutOff) take(from consensus.CutEntry) {
 	e := new(entry.Entry)
 	if from.Data == nil || e.Parse(from.Data) != nil {
 		if !from.Applied {
-			cut.unread++
+			if cut.unread++; cut.unread == 1 {
+				cut.suspect, cut.holeTerm = nil, from.Term
+			}
 			maps.DeleteFunc(cut.named, func(_ event.Producer, named bool) bool { return !named })
 			maps.Copy(cut.paused, cut.named)
 			clear(cut.named)
@@ -101,13 +107,24 @@ func (cut *cutOff) take(from consensus.CutEntry) {
 		return
 	}
 	if e.AfterNaming < cut.unread {
-		clear(cut.paused)
+		cut.suspect, cut.paused = cut.paused, map[event.Producer]bool{}
+	}
+	if cut.unread > recapReach || e.Term != cut.holeTerm {
+		cut.suspect = nil
+	}
+	for _, r := range e.Recaps {
+		delete(cut.suspect, producerOf(r.Enrolled))
+	}
+	for _, n := range e.Notices {
+		if n.Departure != nil { // it stands for the recap
+			delete(cut.suspect, producerOf(n))
+		}
 	}
 	cut.unread = 0
 	var batches []*wire.Landing
 	for _, b := range e.Landings {
 		if id := (event.Producer{Host: string(b.Host), Epoch: b.Epoch}); b.Count > 0 {
-			if known := cut.epochs[id]; cut.named[id] || cut.paused[id] {
+			if known := cut.epochs[id]; cut.named[id] || cut.paused[id] || cut.suspect[id] && e.Recapped {
 				cut.named[id], known.Seq = true, max(known.Seq, uint64(b.FirstSeq)+uint64(b.Count)-1)
 			}
 			batches = append(batches, b.Wire())
@@ -127,6 +144,7 @@ func (cut *cutOff) follow(e *entry.Entry) {
 	for _, n := range e.Namings {
 		id := event.Producer{Host: n.Host, Epoch: event.Epoch(n.Epoch)}
 		delete(cut.paused, id)
+		delete(cut.suspect, id)
 		if cut.seen[id] = true; cut.named[id] {
 			known := cut.epochs[id]
 			known.Naming = &wire.Naming{
@@ -147,21 +165,8 @@ func (cut *cutOff) follow(e *entry.Entry) {
 			cut.leave(id, n.Departure, wire.State_STATE_LOST)
 		}
 	}
-}
-
-// A departure names all of its epoch's runs while the entry has room for them, and otherwise the last few.
-const entryDepartureRuns, leastDepartureRuns = 16 << 10, 16
-
-func (d *draft) departureOf(p *ledger.Producer) *wire.Departure {
-	table, was := p.Runs.From(0), p.Enrolled
-	if d.departureRuns+len(table) > entryDepartureRuns {
-		table = table[max(len(table)-leastDepartureRuns, 0):]
-	}
-	d.departureRuns += len(table)
-	return &wire.Departure{
-		Enrolled: &wire.Notice{Kind: was.Kind, Host: was.Host, Epoch: was.Epoch, JournalId: was.JournalId, Floor: was.Floor, Branch: was.Branch},
-		Seq:      uint64(p.Seq),
-		Naming:   namingOf(p, table),
+	for _, r := range e.Recaps {
+		cut.learn(producerOf(r.Enrolled), r)
 	}
 }
 
@@ -170,6 +175,13 @@ func namingOf(p *ledger.Producer, table runs.Table) *wire.Naming {
 }
 
 func (cut *cutOff) leave(id event.Producer, last *wire.Departure, state wire.State) {
+	if cut.learn(id, last); cut.named[id] {
+		cut.epochs[id].State = state
+	}
+}
+
+// learn takes an epoch's names from a departure or recap, which may be nil, if that reaches back to what is known.
+func (cut *cutOff) learn(id event.Producer, last *wire.Departure) {
 	known := cut.epochs[id]
 	if last != nil && !cut.named[id] {
 		switch tail := tableOf(last.Naming); {
@@ -181,9 +193,6 @@ func (cut *cutOff) leave(id event.Producer, last *wire.Departure, state wire.Sta
 			last.Naming.Runs = tableOf(known.Naming).Splice(tail).Wire()
 			known.Seq, known.Naming, cut.named[id] = last.Seq, last.Naming, true
 		}
-	}
-	if cut.named[id] {
-		known.State = state
 	}
 }
 

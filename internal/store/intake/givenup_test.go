@@ -69,9 +69,9 @@ func TestP1ALifeThatWentBackWaitsForTheHostsThatEnrolledSince(t *testing.T) {
 func (r *rig) cut(from, intact, to int, applied bool) iter.Seq[consensus.CutEntry] {
 	var entries []consensus.CutEntry
 	for i := from; i < to; i++ {
-		e := consensus.CutEntry{Applied: applied}
+		e := consensus.CutEntry{Term: r.log[i].Term, Applied: applied}
 		if i >= intact {
-			e.Term, e.Data = r.log[i].Term, testkit.Must(proto.Marshal(r.log[i]))
+			e.Data = testkit.Must(proto.Marshal(r.log[i]))
 		}
 		entries = append(entries, e)
 	}
@@ -262,6 +262,7 @@ func TestP1NoEventIsSalvagedUnderANameThatMayBeWrong(t *testing.T) {
 		h.send(r.now.Wall, r.now.Wall)
 		r.settle()
 		h.wantLanded(1)
+		r.dropRecaps()
 		goBack(applied)
 		want := map[bool]runs.Set{true: {7: runs.Between(0, 1)}, false: {}}[applied]
 		if got := r.follower.applied.Landed("h"); !reflect.DeepEqual(got, want) {
@@ -300,6 +301,7 @@ func TestP1EventsOutliveUnappliedDamageThatHidNoNaming(t *testing.T) {
 		} else if len(want[7]) > 0 {
 			want = runs.Set{} // nothing names them
 		}
+		r.dropRecaps()
 		goBack(false)
 		if r.follower.applied.Producer(h.id).Left() {
 			t.Fatalf("with %s hidden, nothing waits for the epoch", hidden)
@@ -380,6 +382,9 @@ func TestP1AnEpochWhoseEnrolmentIsHiddenIsWaitedFor(t *testing.T) {
 						}
 					}
 				}
+				if how != "finds no room" {
+					r.dropRecaps()
+				}
 				survivor := New(Config{})
 				r.check(survivor.Restore(r.id, 0, anchor))
 				r.parts = new(parts)
@@ -420,7 +425,7 @@ func TestP1AnEpochWhoseEnrolmentIsHiddenIsWaitedFor(t *testing.T) {
 	}
 }
 
-// Release 0.2 wrote no departure, so nothing that can be read names the epoch's events.
+// Release 0.2 wrote no departure or recap, so nothing that can be read names the epoch's events.
 func TestP1AWipedHostOfAnEarlierReleaseOutlivesDamageToItsEnrolment(t *testing.T) {
 	r := newRig(t)
 	var wiped *host
@@ -432,6 +437,7 @@ func TestP1AWipedHostOfAnEarlierReleaseOutlivesDamageToItsEnrolment(t *testing.T
 			n.Departure = nil
 		}
 	}
+	r.dropRecaps()
 	goBack(false)
 	var wrong error
 	if l := r.follower.applied; l.Landed("wiped").Count() != 1 {

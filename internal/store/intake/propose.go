@@ -115,6 +115,7 @@ func (c *Core) build(p consensus.Pipeline, now clock.Now) []byte {
 	if len(d.entry.Namings) > 0 {
 		t.afterNaming = 0
 	}
+	t.addRecaps(d)
 	must(t.head.Close(index, d.entry, c.id.Window))
 	data, err := proto.Marshal(d.entry)
 	must(err)
