@@ -70,7 +70,7 @@ func (f *files) advanceAnchor(a *advance, first uint64) (at position, wrote bool
 			cp.At = position{e.Term, e.Index}
 			if pb.EntryType(e.Type) == pb.EntryNormal {
 				err = apply(e.Index, e.Term, e.Data)
-			} else if err = apply(e.Index, e.Term, nil); e.Index > a.founders.Index {
+			} else if err = apply(e.Index, e.Term, nil); e.Index > max(a.founders.Index, cp.Members.Index) {
 				cp.Members = cp.Members.after(e.Index, e.Data, cp.Members.change)
 			}
 		}

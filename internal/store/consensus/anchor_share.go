@@ -42,9 +42,13 @@ func (c *Core) sendAnchor(addr string, want span) {
 
 func (c *Core) receiveAnchor(part *checkpoint) {
 	cp, whole := joinParts(&c.arrivingAnchor, part)
-	if !whole || c.raft == nil || c.anchoring || c.dropping {
-		return
+	if whole && c.raft != nil && !c.anchoring && !c.dropping {
+		c.keepAnchor(cp)
 	}
+}
+
+// keepAnchor saves one that is no checkpoint of this replica's, if it would serve where none does.
+func (c *Core) keepAnchor(cp *checkpoint) {
 	if want, lacks := c.servingAnchors(); !lacks || cp.At.Index == 0 || cp.At.Index > want.To || !c.files.joins(cp.At) {
 		return
 	}

@@ -172,25 +172,6 @@ func TestP1ASurvivorThatCopiedTheLogGoesBackToItsPeersAnchor(t *testing.T) {
 	c.refill(n)
 }
 
-// A replica that has just been upgraded has no anchors, and retention has taken the beginning of its log.
-func TestP1ASurvivorWithNoAnchorGetsPastDamageThatIsAwaited(t *testing.T) {
-	c, n, awaited := survives(t, 2000)
-	c.must(n.files.remove(anchorName))
-	n.reboot()
-	n.start()
-	c.runFor(time.Second)
-	bad := awaited + 5
-	if first := n.Log().FirstIndex(); first > bad {
-		t.Fatalf("the log begins at %d, after the damage at %d", first, bad)
-	}
-	n.findsRot(bad)
-	var wrong error
-	if kept := n.recovers(); kept >= bad && !n.intact() {
-		wrong = fmt.Errorf("it keeps %d entries, so no host sends entry %d again, which it cannot read and a reader awaits", kept, bad)
-	}
-	testkit.KnownBug(t, 124, wrong)
-}
-
 func TestASurvivorsDamageThatNobodyAwaitsStopsNoReaderOrCopy(t *testing.T) {
 	c, n, awaited := survives(t, 0)
 	bad, applied := awaited-20, n.applied.Index

@@ -10,7 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
-// App is the replicated state machine and its leader. Its methods are called on the loop only, but for Pins and Replay.
+// App is the replicated state machine and its leader. Its methods are called on the loop only, but for Pins, Replay and Unwind.
 type App interface {
 	// Restore replaces all state by a checkpoint taken after entry index; data is empty in a new
 	// cell. It is the first call, and comes again whenever the replica starts over.
@@ -34,6 +34,8 @@ type App interface {
 	Snapshot() func() []byte
 	// Replay is Restore, Apply and Snapshot for a state of its own. It and its functions are called off the loop.
 	Replay(id Identity, index uint64, data []byte) (apply func(index, term uint64, data []byte) error, encode func() []byte, err error)
+	// Unwind begins to work out the state after entry index from a later checkpoint. It and its result are called off the loop.
+	Unwind(id Identity, index uint64, later []byte) (Unwinding, error)
 	// Confirmed reports whether the applied state has begun the present life, and any recovery is confirmed.
 	Confirmed() bool
 	// Confirms reports whether an entry would confirm a recovery.
@@ -53,6 +55,13 @@ type App interface {
 	GiveUp(earlierNote []byte) func(entries iter.Seq[CutEntry], save func(part []byte) bool) (note []byte)
 	// Reserve is the Pipeline.Space below which the App, as leader, begins to turn events away.
 	Reserve() int64
+}
+
+// Unwinding makes passes over the App's entries between an earlier state and a later one.
+type Unwinding interface {
+	Take(index, term uint64, data []byte) error
+	// EndPass returns a checkpoint of the earlier state from which a recovery can start, or nil for another pass.
+	EndPass() ([]byte, error)
 }
 
 // Pipeline is what a leader needs to know to shape its next entry.

@@ -81,6 +81,7 @@ type node struct {
 	salvaged               []uint64 // by its last lead
 	salvageEnded           bool
 	keepsParts             bool
+	unwinds                bool // its App can work out an earlier state
 	apart                  bool // it has begun a life beside the one whose history is kept
 	inCharge, wasBlank     bool
 	nextProposal           timer

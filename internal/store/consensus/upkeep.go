@@ -31,20 +31,22 @@ const (
 
 // upkeep is the background work. Each chore has one job at a time.
 type upkeep struct {
-	checkpointed              uint64 // the index of the checkpoint on disk
-	checkpointSize            int
-	sinceCheckpoint           int64
-	checkpointTurns           int  // that have come since the last one
-	checkpointDue             bool // and waits until the log has all that the App has, as a restart needs
-	anchoring, advancing      bool // a job may write an anchor; the one that drops entries may
-	arrivingAnchor            *checkpoint
-	anchorsAsked              int
-	anchorTimer               timer
-	arriving                  *checkpoint // from a peer, so far
-	scrubFrom                 uint64
-	tailChecked, checkingTail bool
-	surveyed, surveying       bool
-	scrubbedFirst             bool // this pass began at the oldest entry
+	checkpointed               uint64 // the index of the checkpoint on disk
+	checkpointSize             int
+	sinceCheckpoint            int64
+	checkpointTurns            int  // that have come since the last one
+	checkpointDue              bool // and waits until the log has all that the App has, as a restart needs
+	anchoring, advancing       bool // a job may write an anchor; the one that drops entries may
+	arrivingAnchor             *checkpoint
+	anchorsAsked               int
+	anchorTimer, unwindTimer   timer
+	unwinding                  *unwinding
+	steppingBack, cannotUnwind bool        // its job runs; the App has failed at it
+	arriving                   *checkpoint // from a peer, so far
+	scrubFrom                  uint64
+	tailChecked, checkingTail  bool
+	surveyed, surveying        bool
+	scrubbedFirst              bool // this pass began at the oldest entry
 
 	damage    []span
 	damagedAt time.Duration
@@ -92,6 +94,9 @@ func (c *Core) tickUpkeep() {
 	}
 	if c.settled && c.anchorTimer.due(c.now, wantAnchorEvery) {
 		c.askForAnchor()
+	}
+	if !c.steppingBack && !c.cannotUnwind && c.unwindTimer.due(c.now, unwindEvery) {
+		c.tickUnwinding()
 	}
 	if !c.scrubbing && c.scrubTimer.due(c.now, scrubEvery) {
 		c.scrub()

@@ -47,6 +47,9 @@ func (f *filler) GiveUp([]byte) func(iter.Seq[consensus.CutEntry], func([]byte) 
 func (f *filler) Replay(consensus.Identity, uint64, []byte) (func(uint64, uint64, []byte) error, func() []byte, error) {
 	return func(uint64, uint64, []byte) error { return nil }, f.Snapshot(), nil
 }
+func (f *filler) Unwind(consensus.Identity, uint64, []byte) (consensus.Unwinding, error) {
+	return nil, errors.ErrUnsupported
+}
 func (f *filler) Pins([]byte) uint64           { return 0 }
 func (f *filler) AppliedWatermark() event.Time { return 0 }
 func (f *filler) Keep(clock.Now) uint64        { return 0 }

@@ -1,0 +1,131 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// lookUp finds the earlier state in the cluster's history, once it has twice been given the entries since.
+type lookUp struct {
+	c             *cluster
+	from, last    uint64
+	later         uint32
+	passes, taken int
+}
+
+func (n *node) Unwind(_ Identity, index uint64, later []byte) (Unwinding, error) {
+	if !n.unwinds {
+		return nil, errors.ErrUnsupported
+	}
+	return &lookUp{c: n.c, from: index, last: index, later: binary.BigEndian.Uint32(later)}, nil
+}
+
+func (l *lookUp) Take(index, term uint64, data []byte) error {
+	if index <= l.last || chain(l.c.history[index-1], term, data) != l.c.history[index] {
+		l.c.broken("entry %d is given after %d, or is not the committed one", index, l.last)
+	}
+	l.last, l.taken = index, l.taken+1
+	return nil
+}
+
+func (l *lookUp) EndPass() ([]byte, error) {
+	const raftsOwn = 10
+	if to := slices.Index(l.c.history, l.later); int(l.last) > to || l.taken+raftsOwn < to-int(l.from) {
+		l.c.broken("a pass from %d has had %d entries, up to %d", l.from, l.taken, l.last)
+	}
+	if l.passes, l.last, l.taken = l.passes+1, l.from, 0; l.passes < 2 {
+		return nil, nil
+	}
+	return binary.BigEndian.AppendUint32(nil, l.c.history[l.from]), nil
+}
+
+// upgrade restarts a replica with no anchors.
+func (n *node) upgrade() {
+	n.c.must(n.files.remove(anchorName))
+	n.unwinds = true
+	n.reboot()
+	n.start()
+}
+
+// A replica that has just been upgraded has no anchors, and retention has taken the beginning of its log.
+func TestP1ASurvivorWithNoAnchorGetsPastDamageThatIsAwaited(t *testing.T) {
+	c, n, awaited := survives(t, 2000)
+	n.upgrade()
+	c.runFor(time.Second)
+	bad := awaited + 5
+	if first := n.Log().FirstIndex(); first > bad {
+		t.Fatalf("the log begins at %d, after the damage at %d", first, bad)
+	}
+	n.findsRot(bad)
+	if kept := n.recovers(); kept != bad-1 {
+		t.Fatalf("it keeps %d entries, with damage at %d", kept, bad)
+	}
+	c.refill(n)
+}
+
+// The entry is damaged before the upgrade, and the other disks are gone before they have repaired it.
+func TestP1ASurvivorThatNeverHadAnAnchorGetsPastDamageThatIsAwaited(t *testing.T) {
+	c, n, awaited := survives(t, 2000)
+	bad := awaited + 5
+	n.rots(bad)
+	n.upgrade()
+	c.runFor(2 * damageSettles)
+	if !n.isDamaged(bad) {
+		t.Fatalf("it has not met the damage at %d", bad)
+	}
+	var wrong error
+	if kept := n.recovers(); kept >= bad && !n.intact() {
+		wrong = fmt.Errorf("it keeps %d entries, so no host sends entry %d again, which it cannot read and a reader awaits", kept, bad)
+	}
+	testkit.KnownBug(t, 124, wrong)
+}
+
+// A replica has been replaced since what is awaited, and an entry must be repaired. Then the reader moves on, and retention follows.
+func TestP1AnAnchorThatWasWorkedOutIsAdvancedPastAChangeOfMembers(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	leader, n, other := c.roles()
+	await := func(index uint64) {
+		for _, n := range c.nodes {
+			n.awaits, n.keeps = new(index), new(index)
+		}
+		c.runFor(10 * time.Second)
+	}
+	c.runFor(20 * time.Second)
+	first := c.committed()
+	await(first)
+	other.kill()
+	other.wipe()
+	other.start()
+	c.converge()
+	second := c.committed() + 300
+	c.until("more entries", func() bool { return c.committed() > second+300 })
+
+	n.rots(first + 5)
+	for _, each := range []*node{leader, other, n} {
+		c.must(each.files.remove(anchorName))
+		each.kill()
+	}
+	for _, each := range c.nodes {
+		each.unwinds = each == n
+		each.start()
+	}
+	c.converge()
+	c.runFor(10 * time.Second)
+	await(second)
+	if begins := n.Log().FirstIndex(); begins <= n.members.Index {
+		t.Fatalf("the log begins at %d, and the members changed at %d", begins, n.members.Index)
+	}
+	leader.kill()
+	other.kill()
+	bad := second + 5
+	if n.findsRot(bad); n.recovers() != bad-1 {
+		t.Fatalf("it keeps %d entries, with damage at %d", n.state.Joined, bad)
+	}
+	c.refill(n)
+}
