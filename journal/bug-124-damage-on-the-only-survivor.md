@@ -16,8 +16,14 @@ Each replica keeps two more checkpoints, and writes one about as often as its sl
 
 A replica that has none, as after copying the log, asks its peers for theirs, with two new messages.
 
-**What is left.** A cell that has just been upgraded has no anchor until its slowest reader passes its first checkpoint. Release 0.2 kept no earlier state, and it cannot be derived: an epoch whose only retained landing is in the damaged entry looks like one that has been idle. The archive is then the way out, as before.
+**Second fix.** A cell that had just been upgraded had no anchor until its slowest reader passed its first checkpoint, as release 0.2 kept no earlier state. A replica that lacks one now works it out, from its present state and the entries since the first that is awaited. Seqs, checksums and windows can be subtracted. What an entry replaced is not recorded, so a bound is taken to be the watermark before its next rise, which is never too high and gives the same watermarks. Grants are left out, as a new life forgets them. The replica then applies the entries to the result, and keeps it only if that gives the present state.
 
-Two ways to declare only that entry lost were looked at once the salvage of bug 200 existed. Neither was built. Keeping the present state and skipping the entry leaves later manifests that count its events, so the biller would refuse those windows: they, the open windows and the checkpoint would have to be rewritten in place. The salvage avoids that, but starts from a state before the damage. One made up from the retained log would have to guess the seq, sum and bound of each epoch that has no retained landing before the damage, and a wrong guess would close a window without its events. Counts and digests would show that some epoch was guessed wrongly, but not which, so no loss could name it. This does not show that no fix exists. A third way, also not built, is to work the anchor out at the upgrade, while the retained log can still be read whole: that takes a second ledger that runs backwards.
+That reads the awaited entries twice, at up to 4 MiB each 50 ms, off the loop. Its speed on a long log was not measured. It holds no retention back, and begins again a minute after retention overtakes it. It is not done while space is short, or across a recovery's entries.
 
-**Tests.** `TestP1ASurvivorGoesBackToBeforeDamageThatIsAwaited`, `TestASurvivorsDamageThatNobodyAwaitsStopsNoReaderOrCopy` and `TestP4ALoneReplicaThatDiesAsItGoesBackNeverLeadsItsEarlierLife` replace the test that showed the bug. `TestP1HostsLandAgainWhatTheOnlySurvivorCannotRead` has real processes and the biller. Also `TestP1ARecoveryEndsTheLogBeforeDamageThatNoCheckpointCovers`. `TestALogThatIsCutInsideAShelfGoesOnFromThere` cuts packed and shelved segments, at the level of the log; it found no fault. `TestP1ASurvivorGoesBackThoughRetentionFollowsItsReader` fails if the anchor is not advanced, and `TestP1ASurvivorThatCopiedTheLogGoesBackToItsPeersAnchor` if it is not asked for. `TestP1ASurvivorWithNoAnchorGetsPastDamageThatIsAwaited` shows what is left, for a replica that has just been upgraded.
+**What is left.** Damage that is there before the anchor has been worked out, and that no peer repairs. The earlier state cannot be derived around it: an epoch whose only retained landing is in the damaged entry looks like one that has been idle. The archive is then the way out, as before.
+
+Two ways to declare only that entry lost were looked at once the salvage of bug 200 existed. Neither was built. Keeping the present state and skipping the entry leaves later manifests that count its events, so the biller would refuse those windows: they, the open windows and the checkpoint would have to be rewritten in place. The salvage avoids that, but starts from a state before the damage. One made up from the retained log would have to guess the seq, sum and bound of each epoch that has no retained landing before the damage, and a wrong guess would close a window without its events. Counts and digests would show that some epoch was guessed wrongly, but not which, so no loss could name it. This does not show that no fix exists.
+
+**Tests.** `TestP1ASurvivorGoesBackToBeforeDamageThatIsAwaited`, `TestASurvivorsDamageThatNobodyAwaitsStopsNoReaderOrCopy` and `TestP4ALoneReplicaThatDiesAsItGoesBackNeverLeadsItsEarlierLife` replace the test that showed the bug. `TestP1HostsLandAgainWhatTheOnlySurvivorCannotRead` has real processes and the biller. Also `TestP1ARecoveryEndsTheLogBeforeDamageThatNoCheckpointCovers`. `TestALogThatIsCutInsideAShelfGoesOnFromThere` cuts packed and shelved segments, at the level of the log; it found no fault. `TestP1ASurvivorGoesBackThoughRetentionFollowsItsReader` fails if the anchor is not advanced, and `TestP1ASurvivorThatCopiedTheLogGoesBackToItsPeersAnchor` if it is not asked for.
+
+`TestP1ASurvivorWithNoAnchorGetsPastDamageThatIsAwaited` failed until the second fix. `TestP1AStateThatIsWorkedOutBackwardsHasWhatHadLanded` compares the derived states of simulated logs with the true ones, and `TestP1AnAnchorThatWasWorkedOutIsAdvancedPastAChangeOfMembers` goes on from one. A cell of release 0.2's binary was also upgraded with its biller stopped, and recovered from a replica that was then damaged in an entry of that release: all 4,245 events were billed once. `TestP1ASurvivorThatNeverHadAnAnchorGetsPastDamageThatIsAwaited` shows what is left.

@@ -24,7 +24,9 @@ An epoch stops at its first event that the damage took, and its host sends the r
 
 **Fourth fix.** Unapplied damage rarely hides a naming, yet it made every epoch's names unknown. Each entry now says how many before it had no namings, up to 127, in three bytes. If that covers the damage, an epoch is known again from its next landing. `TestP1EventsOutliveUnappliedDamageThatHidNoNaming` fails without it.
 
-**What is left.** The copy stops at half of the free space. After unapplied damage that may hide a naming of any host, an epoch that had not left, left under release 0.2, or whose runs did not fit its notice, is not landed again, as its events' names are unknown. Each holds the watermark until it lands or is declared lost. An epoch of which only damaged entries speak leaves no trace.
+**Fifth fix.** Damage that did hide a naming still made every epoch's names unknown, as nothing said whose it was. Now an entry with events of a lately enrolled or named epoch has a *recap*: its enrolment, seq and last four runs. Those go on until one has come over 127 entries after the naming. So after a hole of up to 127 entries, an epoch's next events either have their names beside them, or show by having no recap that the hole did not name it. A recap takes 100 to 170 bytes, by its fields, in at most 128 entries for each start of a journal, and every entry with events has three more bytes. The effect on speed was not measured. `TestP1EventsOutliveUnappliedDamageThatHidANaming` fails without it, and `TestP1AMissingRecapProvesNothingWhereTheRuleDoesNotReach` has its limits. Four earlier tests are of logs that do not repeat a naming, so they now take the recaps out, and check the same.
+
+**What is left.** The copy stops at half of the free space. No change to that was tried: the events need room twice, unpacked, until the last has landed. After unapplied damage that may hide a naming, an epoch is not landed again if neither a recap nor a departure settles its names. That takes entries of release 0.2, a hole of over 127 entries, an election before the epoch's next events, or more hidden runs than were repeated. Each holds the watermark until it lands or is declared lost. An epoch of which only damaged entries speak leaves no trace.
 
 **The case.** The tester's script passes, with all 400 events billed and no loss, in a copy that leaves out one line: it prints the size of a segment that may have been packed. `TestP1ASurvivorKeepsTheEventsOfAWipedHostThatFollowItsDamage` takes its steps with real processes, for one host.
 
@@ -32,4 +34,4 @@ An epoch stops at its first event that the damage took, and its host sends the r
 
 `TestP1AWipedHostWithManyRunsOutlivesDamageToItsEnrolment` and `TestP1AnEpochWhoseEnrolmentIsHiddenIsWaitedFor` fail without the third fix, except for the latter's cases with no room, which stalled before too. No test reaches the limit of 16,384 runs.
 
-**Still open.** `TestP1AWipedHostOfAnEarlierReleaseOutlivesDamageToItsEnrolment` shows an intact event that is waited for and does not land. Landing it under a made-up name was not tried: it would land again if its disk returned.
+**Still open.** `TestP1AWipedHostOfAnEarlierReleaseOutlivesDamageToItsEnrolment` shows an intact event that is waited for and does not land. Landing it under a made-up name, once its loss is declared, was designed and not built. If its disk then returned after the log had expired, nothing would match the two names, and it would land twice.
