@@ -1,13 +1,11 @@
 package host
 
 import (
-	"crypto/sha256"
-	"encoding/hex"
-	"fmt"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 )
 
@@ -102,10 +100,6 @@ func newEvent(name Name, kind event.Type, at event.Time, reason string) event.Ev
 	return event.Event{ID: eventID(name, at, reason), Type: kind, Tenant: name.Tenant, Sandbox: name.Sandbox, Time: at}
 }
 
-// eventID is one that any later process works out again. It has the form of a UUID, which is stored
-// in 16 bytes. The Python client makes the same ids.
 func eventID(name Name, at event.Time, reason string) string {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%d %s %d %s%s", at, reason, len(name.Tenant), name.Tenant, name.Sandbox))
-	h := hex.EncodeToString(sum[:16])
-	return h[:8] + "-" + h[8:12] + "-" + h[12:16] + "-" + h[16:20] + "-" + h[20:]
+	return journal.TimedID(name, at, reason)
 }

@@ -23,6 +23,7 @@ func (m *machine) recall(shared int, landed []naive.Event) {
 		b.Add(&landed[i].Event)
 	}
 	testkit.Check(m.t, r.Take(1, 1, &b.Columns, clue.Set{}))
+	r.CorrectLate(m.clocks())
 	testkit.Check(m.t, r.Done())
 }
 
@@ -196,5 +197,5 @@ func TestALateStopOnAnImageTakesBackItsOriginalsRenews(t *testing.T) {
 		e.Epoch++
 		events = append(events, e)
 	}
-	testkit.KnownBug(t, 378, l.misbilled(events))
+	testkit.Check(t, l.misbilled(events))
 }

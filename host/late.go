@@ -33,7 +33,7 @@ func (l *lifecycles) told(questions int, found []Found, asked event.Time) {
 			continue
 		}
 		f := found[i]
-		t.known = f.Known
+		t.known, t.dated = f.Known, f.Clock == Clock{}
 		l.rebase(f, asked)
 		if at := l.steadyOf(f.Time, f.BeforeBoot); f.Time.Sub(t.at).Abs() > clockSlack || l.past.unchecked {
 			t.located = min(at, l.clock.now)

@@ -41,6 +41,7 @@ type task struct {
 	beyond   event.Time // by how much it was after that, if the earlier boot's era has no room for it
 	asks     bool       // it has yet to be looked up
 	known    bool       // a lookup has found it saved
+	dated    bool       // one has given its true time, by a checked clock
 	replies  []reply    // for a take: what Alive has said since it was queued
 	queued   event.Time // when it was recorded
 	id       string
@@ -91,6 +92,7 @@ type run struct {
 
 	later    []reply // what it has said since back, while that renew waits for the journal
 	doubtful bool    // its take may be an old one, given again
+	dated    bool    // as its latest change was, so a later time in the list is that of the journal's own corrections
 
 	beforeOutage, ended bool // see crossOutage
 }
@@ -489,7 +491,7 @@ func (l *lifecycles) apply(s *tracked, t *task, at event.Time) {
 		s.run.beforeOutage = t.replay == nil
 	}
 	r := s.run
-	r.changed, r.shift, r.later = at, 0, append(r.later, t.replies...)
+	r.changed, r.shift, r.dated, r.later = at, 0, t.dated, append(r.later, t.replies...)
 	l.extend(s, at)
 	if at < l.began && at == r.last && l.past.lease != 0 { // the last tracker may have saved it in a copy of the journal, under its lease
 		r.step = min(r.step, (l.past.lease / 3).Truncate(time.Microsecond))
@@ -518,7 +520,7 @@ func (l *lifecycles) relist(list Running, asked event.Time) {
 		last, found := listed[s.Name]
 		switch r := s.run; {
 		case r == nil:
-		case found && last.Sub(r.last).Abs() > clockSlack:
+		case found && !r.dated && last.Sub(r.last).Abs() > clockSlack:
 			r.shift, r.last, r.changed = last-r.last, last, last
 			s.sized, s.stale = strides{{first: last, last: last}}, 0
 		case !found && r.doubtful && !list.Incomplete:

@@ -1,12 +1,10 @@
 package host
 
 import (
-	"crypto/sha256"
-	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
 )
 
 // maxRemembered is the fewest recent changes that a tracker knows again by itself. The journal knows the rest.
@@ -17,17 +15,9 @@ type repeats struct {
 	recent, older map[string]string // by id: what the first change with it said
 }
 
-// amounts stands for all that a change says which is billed.
 func (c *Change) amounts() string {
-	var text []byte
-	if c.Step.sizes() {
-		text = fmt.Appendf(text, "%d %d", c.VCPUMilli, c.MemoryMiB)
-	}
-	for _, name := range slices.Sorted(maps.Keys(c.Meters)) {
-		text = fmt.Appendf(text, " %d %s %d", len(name), name, c.Meters[name])
-	}
-	sum := sha256.Sum256(text)
-	return fmt.Sprintf("%x", sum[:8])
+	e := c.event(c.Size, 0)
+	return journal.Amounts(&e, c.Step.sizes())
 }
 
 // identify gives a task its id. The first change with a sandbox, step and time has the id of those three,

@@ -18,7 +18,7 @@ def is_earlier(renewer: Renewer, given: int) -> bool:
 def take_answer(renewer: Renewer, sandbox: Tracked, found: Found, asked: int) -> None:
     """Takes what a lookup, which was asked for after that time, says of a sandbox's first change."""
     clock, task = renewer.clock, sandbox.tasks[0]
-    task.known = found.known
+    task.known, task.dated = found.known, not found.clock
     _rebase(clock, found, asked)
     if abs(found.time - task.at) > CLOCK_SLACK or renewer.past.unchecked:
         at, first = steady_of(clock, found.time, found.before_boot), clock.eras[0]

@@ -291,7 +291,7 @@ class Lifecycles:
                 continue
             time = micros(times[sandbox.name]["time"])
             last = steady_of(self.clock, time, True) if joined and "ended" in times[sandbox.name] else time - offset
-            if abs(last - run.last) > CLOCK_SLACK:
+            if not run.dated and abs(last - run.last) > CLOCK_SLACK:
                 run.shift, run.last, run.changed = last - run.last, last, last
                 sandbox.sized, sandbox.stale = [Stride(last, last)], 0
         unsure = {sandbox.name: sandbox for sandbox in self.unsure}

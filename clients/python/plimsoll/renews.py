@@ -96,7 +96,7 @@ class Renewer:
         if not (run := sandbox.run):
             run = sandbox.run = self.new_run(at)
             run.before_outage = not sandbox.take_up
-        run.changed, run.shift = at, 0
+        run.changed, run.shift, run.dated = at, 0, task.dated
         run.later += task.replies
         self._extend(sandbox, run, at)
         if at < self.began and at == run.last and self.past.lease:  # the last tracker may have saved it in a copy of the journal, under its lease

@@ -27,6 +27,7 @@ class Task:
     id: str = ""
     queued: int = 0  # when it was recorded
     asks: bool = False  # it has yet to be looked up
+    dated: bool = False  # a lookup has given its true time, by a checked clock
     known: bool = False  # a lookup has found it saved
     replies: list[Reply] = field(default_factory=list)  # for a take: what alive has said since it was queued
     located: int = 0  # when it happened, if only the journal knows the clock that dated it

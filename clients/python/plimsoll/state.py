@@ -30,6 +30,7 @@ class Run:
     lapse: int = 0  # the last evidence before the no
     tried: int = 0  # its latest renew in an append that failed, and may have saved it
     doubtful: bool = False  # its take may be an old one, given again
+    dated: bool = False  # as its latest change was, so a later time in the list is that of the journal's own corrections
     before_outage: bool = False  # its take was recorded, and may be from before the last reboot
     ended: bool = False  # at that reboot, and it has yet to be woken
     later: list[Reply] = field(default_factory=list)  # what alive has said since back, while that renew waits for the journal

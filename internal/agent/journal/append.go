@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -207,6 +208,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 		limit = BatchBytes
 	}
 	var placed event.Event
+	var late lateChanges
 	source, recalledUpTo, turns := j.sandboxes.source(spell), j.ids.RecalledUpTo(), appendTurns{}
 	for i, e := range events.Take() {
 		if e.Hold != "" && c != nil {
@@ -227,6 +229,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 			by = j.dateStop(e, &placed, &saved[i], at, by, from)
 			by = j.markUndated(e, at, by, from)
 			c.add(&placed, by, j.idFlags(e, &placed, at), limit)
+			j.noteIfLate(&late, e, &placed)
 			if j.opt.Grants {
 				j.granting.table.Use(e.Tenant, saved[i].Seq, now.Boot)
 			}
@@ -239,7 +242,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 	}
 	j.assigned += event.Seq(fresh)
 	j.counts.Duplicates += uint64(count - fresh)
-	return c, nil
+	return cmp.Or(j.correct(&late, now), c), nil
 }
 
 // number works out each event's result, and changes nothing but the ids.

@@ -25,12 +25,9 @@ type outageStop struct {
 // outageStops has those of each sandbox.
 type outageStops map[running.Name][]*outageStop
 
-// FindOutageStops walks the events that have never been seen to land, in steps. It comes before the first Take.
+// FindOutageStops walks the events that have never been seen to land, in steps, for those and for late changes. It comes before the first Take.
 func (r *Recall) FindOutageStops() error {
 	j, stops, outlived := r.j, r.stops, r.outlived
-	if len(j.sandboxes.downs) == 0 {
-		return nil
-	}
 	after := max(r.base, j.reached, r.stopsFound)
 	return j.walkOn(&r.stopsFound, runs.Between(after, runs.End), func(saved *record, c *event.Columns) error {
 		if c == nil {
@@ -41,8 +38,11 @@ func (r *Recall) FindOutageStops() error {
 			if seq <= after {
 				continue
 			}
+			if r.noteLate(saved, e); len(j.sandboxes.downs) == 0 {
+				continue
+			}
 			for _, stop := range stops[nameOf(e)] {
-				if at > stop.at {
+				if at > stop.at || at == stop.at && takes(e.Type) { // a tracker has woken it there again
 					stop.until = min(stop.until, at)
 				}
 			}

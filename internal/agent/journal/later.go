@@ -177,13 +177,17 @@ func (j *Journal) gatherLater(asked map[running.Name]*overtakers, r *record, c *
 func stridesOf(times []foundTime) (all []Stride) {
 	slices.SortFunc(times, foundTime.compare)
 	for _, at := range slices.Compact(times) {
-		if n := len(all); n > 0 {
-			if s, step := &all[n-1], int64(at.time-all[n-1].Last); s.BeforeBoot == at.beforeBoot && (s.StepUS == 0 || s.StepUS == step) {
-				s.Last, s.StepUS = at.time, step
-				continue
-			}
-		}
-		all = append(all, Stride{First: at.time, Last: at.time, BeforeBoot: at.beforeBoot})
+		all = withTime(all, at)
 	}
 	return all
+}
+
+func withTime(all []Stride, at foundTime) []Stride {
+	if n := len(all); n > 0 {
+		if s, step := &all[n-1], int64(at.time-all[n-1].Last); step > 0 && s.BeforeBoot == at.beforeBoot && (s.StepUS == 0 || s.StepUS == step) {
+			s.Last, s.StepUS = at.time, step
+			return all
+		}
+	}
+	return append(all, Stride{First: at.time, Last: at.time, BeforeBoot: at.beforeBoot})
 }

@@ -38,6 +38,7 @@ type recalled struct {
 	// The journal's own ids after one place and up to another have been lost since.
 	LostAfter   place `json:"lost_after,omitzero"`
 	LostThrough place `json:"lost_through,omitzero"`
+	Tails       tails `json:"tails,omitzero"`
 
 	inherited place // the events up to here were there at the start, and have yet to be compared
 	compared  place // set if the last reading could not store its ids, and so covers only the events up to here
@@ -151,6 +152,10 @@ type Recall struct {
 	repeats, weighty map[event.Epoch][]runs.Range
 	stops            outageStops
 	outlived         map[running.Name]event.Time // an event can show that its sandbox ran for longer than the journal
+	// For the corrections of tails.go: when this journal is known to have started, in order, and its changes from before a start.
+	starts []event.Time
+	late   lateChanges
+	tails  map[running.Name]*tail
 	// How far the journal has been walked for those, and each epoch for repeats.
 	stopsFound   event.Seq
 	repeatsFound map[event.Epoch]event.Seq
@@ -203,7 +208,8 @@ func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, erro
 	if len(r.doubts)+len(r.unlisted) == 0 {
 		r.After = j.recalled.Index
 	}
-	if list := j.RunningAt(now); list.Down != event.Unset {
+	list := j.RunningAt(now)
+	if r.beginTails(&list); list.Down != event.Unset {
 		r.rebooted = list.Up
 	}
 	r.stops, r.outlived, r.repeatsFound = outageStops{}, map[running.Name]event.Time{}, map[event.Epoch]event.Seq{}
@@ -276,6 +282,7 @@ func (r *Recall) Take(epoch event.Epoch, first event.Seq, c *event.Columns, clue
 		if at := (place{Epoch: epoch, Seq: first + event.Seq(i)}); r.wanted[epoch].Has(at.Seq) {
 			r.unseen--
 			r.stops.note(e)
+			r.noteTail(e)
 			if err := r.take(at, e, clues, w); err != nil {
 				return r.j.idReadFailed(err, r.boot)
 			}

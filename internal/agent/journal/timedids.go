@@ -1,9 +1,62 @@
 package journal
 
-import "context"
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+)
 
 // A tracker makes each id from its change's time, and may give that change another time once it knows
 // more about the clock. So between two of its tries, the times say nothing that the ids do not.
+
+// TimedID is such an id, which any later process works out again. It has the form of a UUID, which is stored
+// in 16 bytes. The Python client makes the same ids. The reason for a change is its step.
+func TimedID(name running.Name, at event.Time, reason string) string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%d %s %d %s%s", at, reason, len(name.Tenant), name.Tenant, name.Sandbox))
+	h := hex.EncodeToString(sum[:16])
+	return h[:8] + "-" + h[8:12] + "-" + h[12:16] + "-" + h[16:20] + "-" + h[20:]
+}
+
+// stepsOf has the steps that a tracker saves as each type of event.
+var stepsOf = map[event.Type][]string{
+	event.Claim: {"start"}, event.Adopt: {"adopt"}, event.Wake: {"wake"}, event.Renew: {"resize", "meter"},
+	event.Hibernate: {"hibernate"}, event.Reap: {"end"},
+}
+
+// Amounts stands for all that a change says which is billed. It follows the step in the id of a second change of one time.
+func Amounts(e *event.Event, sizes bool) string {
+	var text []byte
+	if t := termsOf(e); sizes {
+		text = fmt.Appendf(text, "%d %d", t.VCPUMilli, t.MemoryMiB)
+	}
+	for _, v := range slices.SortedFunc(slices.Values(e.Values), func(a, b event.Value) int { return cmp.Compare(a.Name, b.Name) }) {
+		if isMeter(v) {
+			text = fmt.Appendf(text, " %d %s %d", len(v.Name), v.Name, v.Amount)
+		}
+	}
+	sum := sha256.Sum256(text)
+	return fmt.Sprintf("%x", sum[:8])
+}
+
+// changeOf tells by its id whether an event is a change that a daemon gave its tracker, which has really happened. If not, it returns nil.
+func changeOf(e *event.Event, at, savedAt event.Time) *lateChange {
+	if e.ID == "" || event.IsAssumed(e.Labels) {
+		return nil
+	}
+	has := func(reason string) bool { return e.ID == TimedID(nameOf(e), e.FirstTime(), reason) }
+	for _, step := range stepsOf[e.Type] {
+		if metered := step == "meter"; has(step) || e.Type == event.Renew && has(step+" "+Amounts(e, !metered)) {
+			return &lateChange{name: ownName(e), at: at, savedAt: savedAt, terms: termsOf(e), stops: running.Stops(e.Type), metered: metered}
+		}
+	}
+	return nil
+}
 
 type timedIDsKey struct{}
 

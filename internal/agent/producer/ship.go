@@ -137,7 +137,7 @@ func (p *Producer) compare(connections context.Context, attempt shipper.Attempt)
 		if err := errors.Join(conn.SetReadDeadline(time.Now().Add(frameTimeout)), conn.Recv(&frame)); err != nil {
 			return fmt.Errorf("comparing the journal with the cell's log: %w", err)
 		}
-		err = p.exclusively(ctx, func() error { return p.shipper.Compare(&frame) })
+		err = p.exclusively(ctx, func() error { return p.shipper.Compare(&frame, p.cfg.Clock.Now()) })
 	}
 	return err
 }

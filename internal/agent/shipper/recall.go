@@ -117,7 +117,7 @@ func landedBeside(landed []*wire.EpochLanded, epoch event.Epoch) (count uint64) 
 }
 
 // recall is Compare for that reading.
-func (s *Shipper) recall(frame *wire.ReadFrame) error {
+func (s *Shipper) recall(frame *wire.ReadFrame, now clock.Now) error {
 	r := &s.recalling
 	if r.precedents != nil {
 		return s.readPrecedents(frame)
@@ -139,6 +139,7 @@ func (s *Shipper) recall(frame *wire.ReadFrame) error {
 	if !frame.Done && !r.Complete() {
 		return nil
 	}
+	r.CorrectLate(now)
 	r.unfinished = r.findRepeats
 	return s.Step()
 }

@@ -214,9 +214,9 @@ func (s *Shipper) checkNames(f *wire.Findings, agreed journal.Position) (err err
 
 // Compare takes a frame of a comparing attempt. It returns an error once that is over, however it went.
 // No commit job may be under way.
-func (s *Shipper) Compare(frame *wire.ReadFrame) error {
+func (s *Shipper) Compare(frame *wire.ReadFrame, now clock.Now) error {
 	if s.own.Flush(); s.comparison == nil {
-		return s.recall(frame)
+		return s.recall(frame, now)
 	}
 	over, err := s.comparison.Take(frame)
 	switch {

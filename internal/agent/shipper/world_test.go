@@ -168,7 +168,7 @@ func (m *machine) connect() {
 		return
 	}
 	if attempt.Read != nil {
-		m.check(m.s.Compare(m.store.read(attempt.Read)))
+		m.check(m.s.Compare(m.store.read(attempt.Read), m.now()))
 		return
 	}
 	hello := attempt.Hello.Hello

@@ -19,7 +19,7 @@ func (h *host) compare(near *conn, request *wire.ReadRequest) {
 	near.receive = func(message any) {
 		err := io.EOF
 		if frame, open := message.(*wire.ReadFrame); open {
-			err = h.shipper.Compare(frame)
+			err = h.shipper.Compare(frame, h.clock())
 		}
 		if err != nil {
 			h.tell("%s: %v", h.name, err)

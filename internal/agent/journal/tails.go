@@ -1,0 +1,253 @@
+package journal
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// A tracker corrects the renews that overtook a late change, but knows only those of its own journal. An image, or a
+// journal that has replaced another, learns of the other's in a recall, which can come before the change or after it.
+// So the journal corrects those itself, as soon as it has both.
+
+const (
+	maxTails           = 20_000 // which bounds the file that has them
+	correctionsPerSync = 10_000
+)
+
+// tail is the renews that another journal has landed since its last change of a sandbox. A daemon gives changes in
+// order, so they are all that can have overtaken one which that journal never had.
+type tail struct {
+	running.Name
+	Since   event.Time `json:"since,omitzero"` // that change
+	Last    event.Time `json:"last"`           // its latest event
+	Until   event.Time `json:"until"`          // this journal had started again by then, so later ones are a clone's
+	Strides []Stride   `json:"strides,omitzero"`
+	Terms   terms      `json:"terms"`
+
+	grown bool // by the present reading
+}
+
+type terms struct {
+	LeaseMS   int64 `json:"lease_ms,omitzero"`
+	MemoryMiB int64 `json:"memory_mib,omitzero"`
+	VCPUMilli int64 `json:"vcpu_milli,omitzero"`
+}
+
+func termsOf(e *event.Event) (t terms) {
+	for _, v := range e.Values {
+		switch v.Name {
+		case event.LeaseMS:
+			t.LeaseMS = v.Amount
+		case event.MemoryMiB:
+			t.MemoryMiB = v.Amount
+		case event.VCPUMilli:
+			t.VCPUMilli = v.Amount
+		}
+	}
+	return t
+}
+
+func (t terms) sameSize(u terms) bool {
+	return t.MemoryMiB == u.MemoryMiB && t.VCPUMilli == u.VCPUMilli
+}
+
+func (t terms) renew(name running.Name, at event.Time) event.Event {
+	return event.Event{Type: event.Renew, Tenant: name.Tenant, Sandbox: name.Sandbox, Time: at, Values: []event.Value{
+		{Name: event.LeaseMS, Amount: t.LeaseMS}, {Name: event.MemoryMiB, Amount: t.MemoryMiB}, {Name: event.VCPUMilli, Amount: t.VCPUMilli},
+	}}
+}
+
+// note takes that journal's next event.
+func (t *tail) note(e *event.Event) {
+	at, given, assumed := trueTime(e), termsOf(e), event.IsAssumed(e.Labels)
+	t.Last, t.grown = max(t.Last, at), true
+	switch {
+	case running.Stops(e.Type) && assumed:
+	case e.Type != event.Renew && !assumed, slices.ContainsFunc(e.Values, isMeter),
+		given.LeaseMS > 0 && t.Terms.LeaseMS > 0 && !given.sameSize(t.Terms):
+		t.Since, t.Strides, t.Terms = at, nil, given
+	case given.LeaseMS > 0 && at < t.Until:
+		given.LeaseMS = max(given.LeaseMS, t.Terms.LeaseMS)
+		t.Strides, t.Terms = withTime(t.Strides, foundTime{time: at}), given
+		t.Strides = t.Strides[max(len(t.Strides)-maxLaterStrides, 0):]
+	}
+}
+
+// lateChange is a tracker's change that this journal has saved.
+type lateChange struct {
+	name        running.Name
+	at, savedAt event.Time
+	terms       terms
+	stops       bool
+	metered     bool // it is no more than that, and so its size is only what its tracker took it to be
+	cut         bool // its tracker has taken back its lease, knowing of nothing after it
+}
+
+// lateChanges are in the order in which they were saved.
+type lateChanges struct {
+	list []*lateChange
+	last map[running.Name]*lateChange
+}
+
+// note takes any event of this journal, and its true time.
+func (all *lateChanges) note(e *event.Event, at, savedAt event.Time) {
+	if c := changeOf(e, at, savedAt); c != nil {
+		if all.last == nil {
+			all.last = map[running.Name]*lateChange{}
+		}
+		all.list, all.last[c.name] = append(all.list, c), c
+	} else if c := all.last[nameOf(e)]; c != nil && c.at == at && e.Type == event.Renew && termsOf(e).LeaseMS == 0 {
+		c.cut = true
+	}
+}
+
+// corrections returns the events that a change calls for, as far back as a time.
+func (t *tail) corrections(c *lateChange, oldest event.Time) (events []event.Event) {
+	if t == nil || c.at >= min(t.Until, t.Last) || c.savedAt < t.Until || c.at < oldest {
+		return nil
+	}
+	said := c.terms
+	if c.stops {
+		said = t.Terms
+		said.LeaseMS = 0
+	} else if said.LeaseMS = max(said.LeaseMS, t.Terms.LeaseMS); c.cut || c.terms != said {
+		events = append(events, said.renew(c.name, c.at))
+	}
+	if c.metered || c.at <= t.Since {
+		return events
+	}
+	for _, s := range t.Strides {
+		for at := s.First; at <= s.Last; at += max(event.Time(s.StepUS), 1) {
+			if at > c.at {
+				events = append(events, said.renew(c.name, at))
+			}
+		}
+	}
+	return events
+}
+
+func byName(a, b running.Name) int {
+	return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Sandbox, b.Sandbox))
+}
+
+// tails are in order of name.
+type tails []*tail
+
+func (all tails) of(name running.Name) *tail {
+	if i, found := slices.BinarySearchFunc(all, name, func(t *tail, n running.Name) int { return byName(t.Name, n) }); found {
+		return all[i]
+	}
+	return nil
+}
+
+// noteIfLate takes an event that is being saved, as it was given and as it has been placed.
+func (j *Journal) noteIfLate(late *lateChanges, given, placed *event.Event) {
+	if t := j.recalled.Tails.of(nameOf(given)); t != nil && trueTime(placed) < t.Until {
+		late.note(given, trueTime(placed), event.MaxTime)
+	}
+}
+
+// correct saves what those call for, and returns its commit, if any.
+func (j *Journal) correct(late *lateChanges, now clock.Now) *Commit {
+	var events []event.Event
+	for _, c := range late.list {
+		events = append(events, j.recalled.Tails.of(c.name).corrections(c, j.oldestCorrection(now))...)
+	}
+	if len(events) == 0 {
+		return nil
+	}
+	return j.saveCorrections(events, now)
+}
+
+func (j *Journal) oldestCorrection(now clock.Now) event.Time {
+	return j.Time(now).Add(time.Minute - j.opt.maxLate())
+}
+
+// saveCorrections returns their commit, or nil if they are refused. They have no ids, as a repeat changes no bill.
+func (j *Journal) saveCorrections(events []event.Event, now clock.Now) *Commit {
+	c, _ := j.AppendCall(&Call{SaveUngranted: true, ByJournal: true}, Slice(events), make([]Saved, len(events)), now)
+	return c
+}
+
+// noteLate takes an event that has never been seen to land.
+func (r *Recall) noteLate(saved *record, e *event.Event) {
+	at, savedAt := trueTime(e), saved.savedAt
+	if saved.blind() {
+		savedAt = event.MaxTime
+	}
+	if start := r.startAfter(at); start <= savedAt && start != event.MaxTime {
+		r.late.note(e, at, savedAt)
+	}
+}
+
+// startAfter is the first time after t at which this journal is known to have started, or MaxTime.
+func (r *Recall) startAfter(t event.Time) event.Time {
+	if i := slices.IndexFunc(r.starts, func(start event.Time) bool { return start > t }); i >= 0 {
+		return r.starts[i]
+	}
+	return event.MaxTime
+}
+
+// beginTails takes the list at the start of the reading.
+func (r *Recall) beginTails(list *Running) {
+	for _, o := range list.Earlier {
+		r.starts = append(r.starts, o.Up)
+	}
+	if list.Down != event.Unset {
+		r.starts = append(r.starts, list.Up)
+	}
+	r.starts = append(r.starts, r.began.Add(r.j.wall.opened-r.boot))
+	r.tails = map[running.Name]*tail{}
+	for _, t := range r.j.recalled.Tails {
+		own := *t // the reading may be abandoned
+		own.Strides, own.grown = slices.Clone(t.Strides), false
+		r.tails[t.Name] = &own
+	}
+}
+
+// noteTail takes an event that another journal has landed.
+func (r *Recall) noteTail(e *event.Event) {
+	t := r.tails[nameOf(e)]
+	if running.Stops(e.Type) && !event.IsAssumed(e.Labels) && r.late.last[nameOf(e)] == nil {
+		delete(r.tails, nameOf(e))
+		return
+	}
+	if t == nil {
+		if t = (&tail{Name: ownName(e), Until: r.startAfter(trueTime(e))}); t.Until == event.MaxTime {
+			return
+		}
+		r.tails[t.Name] = t
+	}
+	t.note(e)
+}
+
+// CorrectLate saves what the changes that this journal already has call for. It comes after the last Take, and before Done.
+// No commit job may be under way.
+func (r *Recall) CorrectLate(now clock.Now) {
+	if r.landed.Earlier || r.j.opt.Host == "" {
+		return
+	}
+	oldest := r.j.oldestCorrection(now)
+	var events []event.Event
+	for i, c := range r.late.list {
+		if t := r.tails[c.name]; t != nil && t.grown {
+			events = append(events, t.corrections(c, oldest)...)
+		}
+		if len(events) >= correctionsPerSync || i == len(r.late.list)-1 {
+			r.j.saveCorrections(events, now)
+			r.j.Flush()
+			events = nil
+		}
+	}
+	kept := slices.DeleteFunc(slices.Collect(maps.Values(r.tails)), func(t *tail) bool { return len(t.Strides) == 0 || t.Last < oldest })
+	slices.SortFunc(kept, func(a, b *tail) int { return cmp.Or(cmp.Compare(b.Last, a.Last), byName(a.Name, b.Name)) })
+	kept = kept[:min(len(kept), maxTails)]
+	slices.SortFunc(kept, func(a, b *tail) int { return byName(a.Name, b.Name) })
+	r.j.recalled.Tails = kept
+}
