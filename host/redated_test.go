@@ -123,7 +123,7 @@ func resizeLandings(t *testing.T, originalLease, imageLease time.Duration) int {
 	image.recallFrom(original.journal, shared)
 	n := 1
 	for _, e := range image.events(l.Name) {
-		if e.FirstTime() == event.TimeOf(resize.At) && !image.journal.State().Enrolment.Disputed.Has(e.Seq) {
+		if e.ID == eventID(l.Name, event.TimeOf(resize.At), string(Resize)) && !image.journal.State().Enrolment.Disputed.Has(e.Seq) {
 			n++
 		}
 	}
@@ -140,9 +140,9 @@ func TestP1AResizeThatIsGivenAgainToACutOffImageWithAnotherLeaseLandsOnce(t *tes
 
 // The image's next renew comes after the landed lease has run out, and nothing told it so.
 func TestP1AResizeThatIsGivenAgainAfterItsOriginalHasCutItsLeaseLandsOnce(t *testing.T) {
-	var wrong error
-	if n := resizeLandings(t, 600*time.Millisecond, time.Minute); n != 1 {
-		wrong = fmt.Errorf("it lands %d times", n)
+	for _, lease := range []time.Duration{3 * time.Second, time.Minute} {
+		if n := resizeLandings(t, 600*time.Millisecond, lease); n != 1 {
+			t.Errorf("with a lease of %v, it lands %d times", lease, n)
+		}
 	}
-	testkit.KnownBug(t, 304, wrong)
 }

@@ -185,4 +185,4 @@ class Planned(NamedTuple):
     task: Task | None = None
     basis: Basis = Basis()
     renews: Run | None = None
-    void: Event | None = None  # is saved with it, or neither is
+    also: Event | None = None  # is saved with it, or neither is

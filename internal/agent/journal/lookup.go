@@ -28,6 +28,8 @@ type Found struct {
 	// Now and Clock are the list's Time and Clock.
 	Now   event.Time `json:"now"`
 	Clock Clock      `json:"clock,omitzero"`
+	// CutOff says that the journal is not connected, so another may have landed an event that it does not know.
+	CutOff bool `json:"cut_off,omitzero"`
 	// Later is set for at most one event of a sandbox, if others that have overtaken it may need correcting and the journal still has them all.
 	Later *Later `json:"later,omitzero"`
 }
@@ -55,7 +57,7 @@ func (j *Journal) Lookup(events Events, now clock.Now) ([]Found, error) {
 		if err != nil && !old {
 			return nil, err
 		}
-		found[i] = Found{Known: known, TooOld: old, Time: j.byPresentClock(d, at)}
+		found[i] = Found{Known: known, TooOld: old, Time: j.byPresentClock(d, at), CutOff: j.cellClock == event.Unset}
 		found[i].BeforeBoot = at.blind && j.sandboxes.Down().Time != event.Unset && !j.spells.ofThisBoot(d, at)
 		found[i].State, found[i].Ended = j.sandboxes.State(nameOf(given)), j.sandboxes.Ended(nameOf(given)).Time
 		if found[i].Now = at.time; at.blind {
