@@ -178,6 +178,15 @@ func TestAnImageTakesBackNothingThatItsOriginalLandsAfterwards(t *testing.T) {
 }
 
 func TestALateStopOnAnImageTakesBackItsOriginalsRenews(t *testing.T) {
+	testkit.Check(t, lateStopOnAnImage(t, 0))
+}
+
+func TestALateStopOnAnImageTakesBackWhatItsOriginalLandsAfterwards(t *testing.T) {
+	testkit.KnownBug(t, 378, lateStopOnAnImage(t, 4))
+}
+
+// lateStopOnAnImage has so many of the original's events land only after the image's recall.
+func lateStopOnAnImage(t *testing.T, afterwards int) error {
 	original, l := overtakenWorld(t, nil)
 	original.pass(3 * time.Second)
 	stop := original.unheard(l, 10*time.Second)
@@ -192,10 +201,10 @@ func TestALateStopOnAnImageTakesBackItsOriginalsRenews(t *testing.T) {
 	image.pass(time.Second)
 	image.cutOff = false
 	image.advance(time.Second)
-	image.recall(shared, events)
+	image.recall(shared, events[:len(events)-afterwards])
 	for _, e := range image.events(l.Name)[shared:] {
 		e.Epoch++
 		events = append(events, e)
 	}
-	testkit.Check(t, l.misbilled(events))
+	return l.misbilled(events)
 }

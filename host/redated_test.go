@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -145,4 +146,20 @@ func TestP1AResizeThatIsGivenAgainAfterItsOriginalHasCutItsLeaseLandsOnce(t *tes
 			t.Errorf("with a lease of %v, it lands %d times", lease, n)
 		}
 	}
+}
+
+func TestP1ATakeWithNoTrackerThatIsGivenAgainWithALongerLeaseLandsOnce(t *testing.T) {
+	original, image := newMachine(t, nil), newMachine(t, nil)
+	take := event.Event{ID: "take", Type: event.Claim, Tenant: "t", Sandbox: "a", Time: original.now, Values: terms(Size{VCPUMilli: 1}, time.Second)}
+	testkit.Must(original.Append(t.Context(), []event.Event{take}))
+	image.cutOff, take.Values = true, terms(Size{VCPUMilli: 1}, time.Minute)
+	image.advance(10 * time.Second)
+	testkit.Must(image.AppendUngranted(t.Context(), []event.Event{take, {ID: "stop", Type: event.Reap, Tenant: "t", Sandbox: "a"}}))
+	image.cutOff = false
+	image.advance(time.Second)
+	var wrong error
+	if image.recallFrom(original.journal, 0); !image.journal.State().Enrolment.Disputed.Has(1) {
+		wrong = errors.New("it lands twice")
+	}
+	testkit.KnownBug(t, 304, wrong)
 }
