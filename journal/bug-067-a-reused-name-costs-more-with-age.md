@@ -14,6 +14,8 @@
 
 **What remains.** An event that needs the past still fetches and judges all of it: an adopt or wake of a name that is in several cells or that gives no terms, a collector's reap, or a moved event. So does each claim, once the name has been archived with a stay open. And nothing is put away behind a namesake that keeps running in another cell. That cost is linear in the name's history, and `--memory` does not count those steps. To bound it, a stand-in would have to carry each cell's resident and each host's last stay, which was not attempted.
 
+**What failed for moves.** An adopt from another cell was let off the past if it could only go on with a claim that came after all that is put away, and such an adopt closed the old host's stay to repeats. That matched the whole history on 500,000 generated pasts. But the test's name still asked the archive 4 times an hour. Once the claim is put away, the adopt has only a stand-in before it, which says nothing of its instance, so the next life in another cell asks again. The cost still grew with age, and the change was taken out.
+
 **Cost.** A moved event of such a name now reads the archive, where its steps used to be in memory. No format changes.
 
 **Tests.** `TestAnHourOfAReusedNameCostsTheSameAtAnyAge`, `TestP9BygonesChangeNoLaterCharge`, `TestP9BillsAreThoseOfTheNaiveRules/reuses` and `TestALargeRoundLeavesNoScratchSpaceToClear`. `TestAReusedNameThatMovesCostsMoreWithAge` shows what remains.
