@@ -305,3 +305,24 @@ func TestP9AFollowerIsToldOfANumberOfAnEarlierReleaseThatNoRowHas(t *testing.T) 
 		}
 	})
 }
+
+// The follower's commit is lost. It came later than all of this database's rows, but had closed only the first window.
+func TestP7ARowThatAFollowerMayLackHoldsBackItsNumber(t *testing.T) {
+	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
+		h, lost, config, c := steady(), tempDB(t), Config{DB: fresh()}, charger{}
+		billAt(t, lost, h, 1, minute(60), minute(250))
+		c.follow(t, lost.DB)
+		billAt(t, config, h, 1, minute(240), minute(241))
+		billAt(t, config, h, 1, minute(300), minute(301))
+		db := openDB(t, config.DB)
+		for _, tenant := range []string{"", "acme"} {
+			for row, err := range db.Rows(t.Context(), minute(120), minute(180)) {
+				testkit.Check(t, err)
+				if first := testkit.Must(db.FirstCommitFrom(t.Context(), c.highest, tenant, row.Start)); first != row.Commit || first >= c.highest {
+					t.Errorf("after commit %d, window %v has commit %d, and the first is said to be %d", c.highest, row.Start, row.Commit, first)
+				}
+			}
+		}
+		c.follow(t, config.DB)
+	})
+}
