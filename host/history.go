@@ -44,7 +44,8 @@ type past struct {
 	renewed    event.Time    // the latest that is listed: the last tracker had saved all before it
 	lastEvent  event.Time    // the latest that it has saved
 	ordered    bool          // events are saved in the order of their times
-	reach      time.Duration // how far back an event can be dated
+	maxLate    time.Duration // how far back an event can be dated
+	reach      time.Duration // and how far back missed renews go
 	dropped    *run          // if the list is incomplete, how far those that it lacks had got at least
 }
 
@@ -120,7 +121,8 @@ func (l *lifecycles) reconcile(list Running, asked event.Time, found []Found) {
 	present := l.clock.journalOffset(list.Time, asked)
 	l.clock.setPast(present, asked)
 	l.past = past{lookedUp: found != nil, behind: list.Behind, incomplete: list.Incomplete, unchecked: list.Unchecked, offset: present, clock: list.Clock}
-	l.past.reach = min(maxBackfill, cmp.Or(time.Duration(list.MaxLateMS)*time.Millisecond, maxBackfill))
+	l.past.maxLate = cmp.Or(time.Duration(list.MaxLateMS)*time.Millisecond, maxBackfill)
+	l.past.reach = min(maxBackfill, l.past.maxLate)
 	var history []*task
 	for _, s := range l.ready {
 		history = append(history, s.tasks...)
@@ -300,11 +302,15 @@ func (l *lifecycles) takeOvertaken(o Overtaken, offset event.Time) {
 
 // lookAhead notes for each change what the later ones say of it, and whether the history begins within the listed run.
 func (l *lifecycles) lookAhead(s *tracked) {
-	earliest, passed, within, retaken := l.clock.now, false, true, false
+	earliest, passed, within, retaken, stopped := l.clock.now, false, true, false, false
 	for _, t := range slices.Backward(s.tasks) {
 		p := t.replay
 		earliest = min(earliest, p.when)
+		if t.Step.stops() && !retaken { // a meter can overtake it, as a renew can
+			passed = stopped
+		}
 		p.earliest, p.passed, passed = earliest, passed, passed || p.Known
+		stopped = stopped || p.Known && t.Step.stops()
 		p.retaken, retaken = retaken, retaken || t.Step.takes()
 		if t.Step.takes() || t.Step.stops() {
 			within = t.Step.stops()

@@ -120,6 +120,16 @@ func (l *lifecycles) takeLater(s *tracked, f Found) {
 	}
 }
 
+// bridge is for a change from between a boot and the wake that a tracker then made. It has the renews that lead up to that wake said with the repairs.
+func (l *lifecycles) bridge(s *tracked, t *task, at event.Time) {
+	next, o := s.sized.after(at, 1), l.outageAt(at)
+	if at >= s.woken || len(next) == 0 || next[0].Sub(at) <= l.leaseAt(s, at) || o.covers(at) && (!t.Step.takes() || next[0] > o.down) {
+		return
+	}
+	step := event.Time(l.interval().Microseconds())
+	s.sized, s.stale = append(s.sized, stride{at + step, at + (next[0]-1-at)/step*step, step}), at
+}
+
 // crossOutage ends a run whose take was recorded after the reboot that followed it, and begins it again.
 func (l *lifecycles) crossOutage(s *tracked, limit int) []step {
 	r := s.run

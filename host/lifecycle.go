@@ -66,6 +66,7 @@ type tracked struct {
 	sized         strides       // the times of its latest events that gave a size
 	stale         event.Time    // those after this give a wrong one
 	since         event.Time    // its latest change
+	turned        event.Time    // its latest take or stop, if one is known
 	voided        event.Time    // those between its stop and this have no lease
 	unvoided      event.Time    // a stop that is saved, and whose voids may not be
 	listed        event.Time    // the time that the journal's list gave it
@@ -426,7 +427,7 @@ func (l *lifecycles) answered(s *tracked, t *task, at event.Time, redated bool, 
 		}
 	}
 	// It was in time when it was recorded, so it has happened, though the journal can no longer take it.
-	news := !t.repeat && at >= t.queued.Add(-l.past.reach)
+	news := !t.repeat && at >= t.queued.Add(-l.past.maxLate)
 	if cell.CodeOf(err) == cell.Invalid && news && (t.tried || l.clock.now.Sub(t.queued) > maxPrompt) {
 		if t.Step.stops() && s.run != nil && at >= s.run.changed {
 			t.aged = err
@@ -477,6 +478,9 @@ func (l *lifecycles) apply(s *tracked, t *task, at event.Time) {
 		at = l.clock.now
 	}
 	l.noteOutlived(s, t, at)
+	if t.Step.takes() || t.Step.stops() {
+		s.turned = at
+	}
 	if s.since = at; t.Step.sizes() && (t.Size != s.size || s.voided != 0 || s.run == nil) {
 		s.size, s.stale, s.voided = t.Size, at, 0
 	}
@@ -494,6 +498,7 @@ func (l *lifecycles) apply(s *tracked, t *task, at event.Time) {
 	r := s.run
 	r.changed, r.shift, r.dated, r.later = at, 0, t.dated, append(r.later, t.replies...)
 	l.extend(s, at)
+	l.bridge(s, t, at)
 	if at < l.began && at == r.last && l.past.lease != 0 { // the last tracker may have saved it in a copy of the journal, under its lease
 		r.step = min(r.step, (l.past.lease / 3).Truncate(time.Microsecond))
 	}
@@ -521,6 +526,7 @@ func (l *lifecycles) relist(list Running, asked event.Time) {
 		last, found := listed[s.Name]
 		switch r := s.run; {
 		case r == nil:
+		case found && last.Sub(r.changed).Abs() <= clockSlack: // a full list may have dropped all that was later
 		case found && !r.dated && last.Sub(r.last).Abs() > clockSlack:
 			r.shift, r.last, r.changed = last-r.last, last, last
 			s.sized, s.stale = strides{{first: last, last: last}}, 0
@@ -531,7 +537,7 @@ func (l *lifecycles) relist(list Running, asked event.Time) {
 	for _, o := range list.Overtaken {
 		if s := l.sandboxes[o.Name]; s != nil && slices.Contains(l.unsure, s) && !o.BeforeBoot && (!l.clock.joined() || o.Since-offset > l.clock.eras[0].until) {
 			if since := o.Since - offset; s.run == nil && !l.past.lookedUp && since.Sub(s.since).Abs() > clockSlack {
-				s.since, s.unvoided = since, since
+				s.since, s.turned, s.unvoided = since, since, since
 			}
 			l.takeOvertaken(o, offset)
 		}

@@ -44,14 +44,15 @@ type machine struct {
 	inFlight func() // an append of a daemon that has died
 	early    bool   // it is saved before the next one's list
 
-	failing  bool // appends fail, and some are saved all the same
-	refusing bool // none are, and the journal does not see the clock
-	cutOff   bool // from the cell
-	quiet    bool // nothing happens to sandboxes
-	crowded  bool // the list has room for only one sandbox
-	plain    bool // the journal has no Lookup
-	wrapped  bool // nor has it, but its list is the journal's own
-	appends  int  // if it is set, the daemon dies after one fewer
+	failing  bool       // appends fail, and some are saved all the same
+	refusing bool       // none are, and the journal does not see the clock
+	cutOff   bool       // from the cell
+	quiet    bool       // nothing happens to sandboxes
+	crowded  bool       // the list has room for only one sandbox
+	plain    bool       // the journal has no Lookup
+	wrapped  bool       // nor has it, but its list is the journal's own
+	relisted event.Time // if it is set, the list has this time, as for a sandbox that it had dropped before a late change
+	appends  int        // if it is set, the daemon dies after one fewer
 }
 
 func newMachine(t *testing.T, script *transcript) *machine {
@@ -113,6 +114,9 @@ func (m *machine) Running() Running {
 	list := m.journal.RunningAt(m.clocks())
 	if list.Incomplete = m.crowded; m.crowded && len(list.Sandboxes) > 0 {
 		list.Sandboxes = []Sandbox{slices.MaxFunc(list.Sandboxes, func(a, b Sandbox) int { return cmp.Compare(a.Time, b.Time) })}
+	}
+	for i := range list.Sandboxes {
+		list.Sandboxes[i].Time = cmp.Or(m.relisted, list.Sandboxes[i].Time)
 	}
 	if m.wrapped {
 		return journal.WithLookup(list, m.Lookup)

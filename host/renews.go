@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -9,7 +10,8 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 )
 
-const maxStrides = 64
+// A sandbox keeps the times of its events from a while before its latest change on, within these numbers of strides.
+const minStrides, maxStrides = 64, 4096
 
 // renews returns those that a running sandbox lacks, up to a time at which it is known to have run.
 // They fall at fixed steps after its last event, so a later process makes the same ones.
@@ -75,6 +77,7 @@ func (l *lifecycles) extend(s *tracked, at event.Time) {
 		r.dead = 0
 	}
 	s.sized.add(at)
+	s.sized.trim(s.since.Add(-maxOvertaken))
 }
 
 // repairs says again, with the right size, each event that overtook a resize and would undo it.
@@ -104,7 +107,7 @@ func (l *lifecycles) repaired(s *tracked, at event.Time) {
 // voids says again, with no lease, each event that has overtaken a stop, or else the time between them would be charged.
 // One alone is not, but a wake would stay listed. They go before the stop, so that a later tracker still finds the sandbox listed.
 func (l *lifecycles) voids(s *tracked, stop event.Time, limit int) (steps []step) {
-	if stop < s.since || stop < l.clock.now.Add(-l.past.reach) { // it is of an earlier run, or will be refused
+	if stop < cmp.Or(s.turned, s.since) || stop < l.clock.now.Add(-l.past.maxLate) { // it is of an earlier run, or will be refused
 		return nil
 	}
 	times := s.sized.after(max(stop, s.voided), limit+1)
@@ -163,7 +166,19 @@ func (all *strides) add(at event.Time) {
 			return
 		}
 	}
-	*all = append((*all)[max(len(*all)+1-maxStrides, 0):], stride{first: at, last: at})
+	*all = append(*all, stride{first: at, last: at})
+}
+
+// trim drops the strides that end first, which need not be those that were added first.
+func (all *strides) trim(keepFrom event.Time) {
+	for len(*all) > minStrides {
+		first := slices.MinFunc(*all, func(a, b stride) int { return cmp.Compare(a.last, b.last) })
+		if first.last >= keepFrom && len(*all) <= maxStrides {
+			return
+		}
+		i := slices.Index(*all, first)
+		*all = slices.Delete(*all, i, i+1)
+	}
 }
 
 func (all *strides) has(t event.Time) bool { return slices.Contains(all.after(t-1, 1), t) }

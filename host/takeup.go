@@ -138,7 +138,9 @@ func (u *takeUp) note(t *task, at event.Time) {
 func (l *lifecycles) recall(s *tracked, t *task) {
 	u, at := s.takeUp, t.replay.when
 	u.note(t, at)
-	s.since = max(s.since, min(at, l.clock.now))
+	if s.since = max(s.since, min(at, l.clock.now)); t.Step.takes() || t.Step.stops() {
+		s.turned = s.since
+	}
 	if u.since, u.savedBy = min(u.since, l.clock.now), min(max(u.savedBy, t.replay.savedBy), l.clock.now); !u.listed || t.Step.stops() {
 		return
 	}

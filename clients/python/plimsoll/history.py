@@ -42,10 +42,10 @@ def reconcile(
         clock.eras.append(Era(asked, present, listing.get("clock", "")))
     # A journal that is newer than the boot does not know when the machine went down.
     outage = Outage(steady(listing.get("down"), earlier) or (UNKNOWN_DOWN if up else 0), up)
-    reach = min(_MAX_BACKFILL, int(listing.get("max_late_ms", 0)) * 1000 or _MAX_BACKFILL)
+    max_late = int(listing.get("max_late_ms", 0)) * 1000 or _MAX_BACKFILL
     past = renewer.past = Past(
-        found is not None, listing.get("behind", False), outage, incomplete=listing.get("incomplete", False), offset=present, reach=reach,
-        clock=listing.get("clock", ""), unchecked=unchecked,
+        found is not None, listing.get("behind", False), outage, incomplete=listing.get("incomplete", False), offset=present,
+        max_late=max_late, reach=min(_MAX_BACKFILL, max_late), clock=listing.get("clock", ""), unchecked=unchecked,
         earlier=[Outage(steady(given["down"], earlier), steady(given["up"], earlier)) for given in listing.get("earlier", [])],
     )
     slow = steady(listing.get("up")) < steady(listing.get("down"))
@@ -143,10 +143,13 @@ def take_overtaken(renewer: Renewer, sandbox: Tracked, overtaken: Overtaken, off
 
 def _look_ahead(sandbox: Tracked, clock: Timeline) -> None:
     """Notes for each change what the later ones say of it, and whether the history begins within the listed run."""
-    earliest, passed, within, retaken = clock.now, False, True, False
+    earliest, passed, within, retaken, stopped = clock.now, False, True, False, False
     for task in reversed(sandbox.tasks):
         task.earliest = earliest = min(earliest, task.when)
+        if task.change.stops and not retaken:  # a meter can overtake it, as a renew can
+            passed = stopped
         task.passed, passed = passed, passed or task.found.known
+        stopped = stopped or task.found.known and task.change.stops
         task.retaken, retaken = retaken, retaken or task.change.takes
         if not task.needs_run:
             within = task.change.stops

@@ -242,7 +242,7 @@ class Lifecycles:
         saved, refusal = (Saved(), answer) if isinstance(answer, Error) else (answer, None)
         # It was in time when it was recorded, so it has happened, though the journal can no longer take it.
         waited = task.tried or self.clock.now - task.queued > MAX_PROMPT
-        news = not task.repeat and at >= task.queued - self._renewer.past.reach
+        news = not task.repeat and at >= task.queued - self._renewer.past.max_late
         if refusal and refusal.code == "invalid" and news and waited:
             if task.change.stops and sandbox.run and at >= sandbox.run.changed:
                 task.aged = refusal
@@ -291,7 +291,8 @@ class Lifecycles:
                 continue
             time = micros(times[sandbox.name]["time"])
             last = steady_of(self.clock, time, True) if joined and "ended" in times[sandbox.name] else time - offset
-            if not run.dated and abs(last - run.last) > CLOCK_SLACK:
+            # A full list may have dropped all that was later than the change.
+            if not run.dated and min(abs(last - run.changed), abs(last - run.last)) > CLOCK_SLACK:
                 run.shift, run.last, run.changed = last - run.last, last, last
                 sandbox.sized, sandbox.stale = [Stride(last, last)], 0
         unsure = {sandbox.name: sandbox for sandbox in self.unsure}
@@ -299,7 +300,7 @@ class Lifecycles:
             found, since = unsure.get(Name(overtaken["tenant"], overtaken["sandbox"])), steady(overtaken["since"], offset)
             if found and not overtaken.get("before_boot") and (not joined or since > self.clock.eras[0].until):
                 if not found.run and not self._renewer.past.looked_up and abs(since - found.since) > CLOCK_SLACK:
-                    found.since = found.unvoided = since
+                    found.since = found.turned = found.unvoided = since
                 take_overtaken(self._renewer, found, overtaken, offset)
         self.unsure = []
 

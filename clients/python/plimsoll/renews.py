@@ -6,7 +6,7 @@ from collections.abc import Callable
 from .change import Size, new_event, terms
 from .events import Saved, from_micros
 from .repeats import Task
-from .state import UNKNOWN_DOWN, Past, Planned, Run, Tracked
+from .state import UNKNOWN_DOWN, Past, Planned, Run, Stride, Tracked
 from .timeline import MAX_PROMPT, SECOND, Basis, Timeline
 from .transport import Error
 
@@ -78,6 +78,7 @@ class Renewer:
         if at >= max(run.dead, run.back):
             run.dead = 0
         sandbox.add_sized(at)
+        sandbox.trim_sized(sandbox.since - MAX_OVERTAKEN)
 
     def apply(self, sandbox: Tracked, task: Task, at: int) -> None:
         """Takes a change that is news to the journal."""
@@ -86,6 +87,8 @@ class Renewer:
             at = self.clock.now
         self._note_outlived(sandbox, task, at)
         sandbox.since = at
+        if change.takes or change.stops:
+            sandbox.turned = at
         if change.sizes and (change.size != sandbox.size or sandbox.voided or not sandbox.run):
             sandbox.size, sandbox.stale, sandbox.voided = Size(*change.size), at, 0
         if change.stops:
@@ -99,12 +102,22 @@ class Renewer:
         run.changed, run.shift, run.dated = at, 0, task.dated
         run.later += task.replies
         self._extend(sandbox, run, at)
+        self._bridge(sandbox, task, at)
         if at < self.began and at == run.last and self.past.lease:  # the last tracker may have saved it in a copy of the journal, under its lease
             run.step = min(run.step, self.past.lease // 3)
         if not run.dead or change.takes and at >= run.lapse:
             run.dead = run.lapse = 0
         else:
             run.lapse = max(run.lapse, at)
+
+    def _bridge(self, sandbox: Tracked, task: Task, at: int) -> None:
+        """For a change from between a boot and the wake that a tracker then made. It has the renews that lead up to that wake said with the repairs."""
+        if at >= sandbox.woken or not (following := sandbox.sized_after(at, 1)) or following[0] - at <= self.lease_at(sandbox, at):
+            return
+        outage, step = self.past.outage_at(at), self._interval
+        if not outage.covers(at) or task.change.takes and following[0] <= outage.down:
+            sandbox.sized.append(Stride(at + step, at + (following[0] - 1 - at) // step * step, step))
+            sandbox.stale = at
 
     def repairs(self, sandbox: Tracked, limit: int) -> list[Planned]:
         """Says again, with the right size, each event that overtook a resize and would undo it."""
@@ -126,7 +139,7 @@ class Renewer:
     def voids(self, sandbox: Tracked, stop: int, limit: int) -> list[Planned]:
         """Says again, with no lease, each event that has overtaken a stop, or else the time between them would be charged.
         One alone is not, but a wake would stay listed. They go before the stop, so that a later tracker still finds the sandbox listed."""
-        if stop < sandbox.since or stop < self.clock.now - self.past.reach:  # it is of an earlier run, or will be refused
+        if stop < (sandbox.turned or sandbox.since) or stop < self.clock.now - self.past.max_late:  # it is of an earlier run, or will be refused
             return []
         times = sandbox.sized_after(max(stop, sandbox.voided), limit + 1)
         return [self._void(sandbox, at, stop) for at in times[:limit]] if len(times) > 1 or max(sandbox.voided, sandbox.woken) > stop else []

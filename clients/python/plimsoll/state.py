@@ -1,6 +1,7 @@
 """What a tracker keeps of a sandbox. Times are microseconds of the steady clock, and 0 is none."""
 
 import collections
+import operator
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -11,7 +12,8 @@ from .repeats import Reply, Task
 from .timeline import Basis
 from .transport import Error
 
-_MAX_STRIDES = 64
+# A sandbox keeps the times of its events from a while before its latest change on, within these numbers of strides.
+_MIN_STRIDES, _MAX_STRIDES = 64, 4096
 UNKNOWN_DOWN = 1  # begins an outage from before the journal
 
 
@@ -86,7 +88,8 @@ class Past:
     offset: int = 0  # its clock less the steady one
     clock: str = ""  # which that is, if it has not been checked
     unchecked: bool = False  # its clock had not been checked since the boot
-    reach: int = 0  # how far back an event can be dated
+    max_late: int = 0  # how far back an event can be dated
+    reach: int = 0  # and how far back missed renews go
     dropped: Run | None = None  # if the list is incomplete, how far those that it lacks had got at least
     earlier: Sequence[Outage] = ()  # the outages before the last, oldest first
 
@@ -146,6 +149,7 @@ class Tracked:
     sized: list[Stride] = field(default_factory=list)  # the times of its latest events that gave a size
     stale: int = 0  # those after this give a wrong one
     since: int = 0  # its latest change
+    turned: int = 0  # its latest take or stop, if one is known
     voided: int = 0  # those between its stop and this have no lease
     unvoided: int = 0  # a stop that is saved, and whose voids may not be
     listed: int = 0  # the time that the journal's list gave it
@@ -170,7 +174,15 @@ class Tracked:
         if self.sized and at > (stride := self.sized[-1]).last and stride.step in (0, at - stride.last):
             stride.step, stride.last = at - stride.last, at
         else:
-            self.sized = [*self.sized, Stride(at, at)][-_MAX_STRIDES:]
+            self.sized.append(Stride(at, at))
+
+    def trim_sized(self, keep_from: int) -> None:
+        """Drops the strides that end first, which need not be those that were added first."""
+        while len(self.sized) > _MIN_STRIDES:
+            first = min(self.sized, key=operator.attrgetter("last"))
+            if first.last >= keep_from and len(self.sized) <= _MAX_STRIDES:
+                return
+            self.sized.remove(first)
 
     def sized_after(self, time: int, limit: int) -> list[int]:
         return sorted({at for stride in self.sized for at in stride.after(time)[:limit]})[:limit]

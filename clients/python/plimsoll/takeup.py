@@ -99,6 +99,8 @@ class Replay:
         up, at = self._up, task.when
         up.note(task, at)
         self._sandbox.since = max(self._sandbox.since, min(at, self._clock.now))
+        if task.change.takes or task.change.stops:
+            self._sandbox.turned = self._sandbox.since
         up.since, up.saved_by = min(up.since, self._clock.now), min(max(up.saved_by, task.saved_by), self._clock.now)
         if up.listed and not task.change.stops:
             grid = self._sandbox.sized[0]

@@ -52,6 +52,7 @@ type overtakers struct {
 	found      *Found
 	after      foundTime
 	times      []foundTime
+	stops      bool // the event is a new stop
 	outOfOrder bool // a real take or stop follows the event
 }
 
@@ -61,13 +62,13 @@ func (j *Journal) findLater(events Events, found []Found, at reading) {
 	asked, earliest := map[running.Name]*overtakers{}, foundTime{time: event.MaxTime}
 	for i, e := range events.All() {
 		f, name := &found[i], nameOf(e)
-		if f.Known {
+		if o := asked[name]; o != nil && f.Known && (!o.stops || e.Type != event.Renew) { // a meter can overtake a stop
 			delete(asked, name)
 		}
 		if f.TooOld || asked[name] != nil || f.Known && !j.sandboxes.MayNeedRepairs(name, e) || !at.blind && !j.mayHaveLater(name, f.Time) {
 			continue
 		}
-		asked[ownName(e)] = &overtakers{found: f, after: foundTime{f.Time, f.BeforeBoot}}
+		asked[ownName(e)] = &overtakers{found: f, stops: running.Stops(e.Type) && !f.Known, after: foundTime{f.Time, f.BeforeBoot}}
 	}
 	for _, o := range asked {
 		if o.after.compare(earliest) < 0 {
@@ -140,7 +141,7 @@ func (j *Journal) foundTimeOf(r *record, t event.Time, at reading) foundTime {
 	}
 	d := dating{callerClock: by, given: t}
 	present := j.byPresentClock(d, at)
-	if rebooted && (by.Doubt == readElsewhere || by.Doubt == readNear && present < at.time.Add(-at.boot)) { // no clock of this boot gave it
+	if rebooted && (by.Doubt == readElsewhere || by.Doubt == readNear && present < at.time.Add(-at.boot)) || j.isJustBeforeBoot(t, present, at) { // no clock of this boot gave it
 		return foundTime{t, true}
 	}
 	return foundTime{present, rebooted && !j.spells.ofThisBoot(d, at)}

@@ -59,6 +59,9 @@ func (j *Journal) Lookup(events Events, now clock.Now) ([]Found, error) {
 		}
 		found[i] = Found{Known: known, TooOld: old, Time: j.byPresentClock(d, at), CutOff: j.cellClock == event.Unset}
 		found[i].BeforeBoot = at.blind && j.sandboxes.Down().Time != event.Unset && !j.spells.ofThisBoot(d, at)
+		if j.isJustBeforeBoot(given.Time, found[i].Time, at) {
+			found[i].Time, found[i].BeforeBoot = given.Time, true
+		}
 		found[i].State, found[i].Ended = j.sandboxes.State(nameOf(given)), j.sandboxes.Ended(nameOf(given)).Time
 		if found[i].Now = at.time; at.blind {
 			found[i].Clock = Clock{j.opt.BootID, clock.OffsetOf(at.time, at.boot)}
@@ -69,6 +72,13 @@ func (j *Journal) Lookup(events Events, now clock.Now) ([]Found, error) {
 	}
 	j.findLater(events, found, at)
 	return found, nil
+}
+
+// isJustBeforeBoot reports whether a time, which an unchecked clock is near enough to have shown, lies between the last sign
+// of life and the boot. It takes the time as it was given, and by that clock.
+func (j *Journal) isJustBeforeBoot(given, present event.Time, at reading) bool {
+	down, boot := j.sandboxes.Down().Time, at.time.Add(-at.boot)
+	return at.blind && down != event.Unset && given > down && present < boot && present >= boot.Add(-j.opt.MaxSkew)
 }
 
 // byPresentClock puts a time on the clock that the journal has now, unless it is by that of an earlier boot.
