@@ -18,9 +18,11 @@ A replica that has none, as after copying the log, asks its peers for theirs, wi
 
 **Second fix.** A cell that had just been upgraded had no anchor until its slowest reader passed its first checkpoint, as release 0.2 kept no earlier state. A replica that lacks one now works it out, from its present state and the entries since the first that is awaited. Seqs, checksums and windows can be subtracted. What an entry replaced is not recorded, so a bound is taken to be the watermark before its next rise, which is never too high and gives the same watermarks. Grants are left out, as a new life forgets them. The replica then applies the entries to the result, and keeps it only if that gives the present state.
 
-That reads the awaited entries twice, at up to 4 MiB each 50 ms, off the loop. Its speed on a long log was not measured. It holds no retention back, and begins again a minute after retention overtakes it. It is not done while space is short, or across a recovery's entries.
+Such an anchor is exact only once those entries have been applied. So a recovery that starts from another anchor among them deletes it: the new life's entries would not fit it. That was missing at first, and was found by a reread; `TestP1ARecoveryFromAnotherAnchorDropsOneThatWasWorkedOutFromLaterEntries` fails without it.
 
-**What is left.** Damage that is there before the anchor has been worked out, and that no peer repairs. The earlier state cannot be derived around it: an epoch whose only retained landing is in the damaged entry looks like one that has been idle. The archive is then the way out, as before.
+The work reads the awaited entries twice, at up to 4 MiB each 50 ms, off the loop. Its speed on a long log was not measured. It holds no retention back, and begins again a minute after retention overtakes it. It is not done while space is short, or across a recovery's entries.
+
+**What is left.** Damage that is there before the anchor has been worked out, and that no peer repairs. That can also be in a replica that has only just copied the log. The earlier state cannot be derived around it: an epoch whose only retained landing is in the damaged entry looks like one that has been idle. The archive is then the way out, as before.
 
 Two ways to declare only that entry lost were looked at once the salvage of bug 200 existed. Neither was built. Keeping the present state and skipping the entry leaves later manifests that count its events, so the biller would refuse those windows: they, the open windows and the checkpoint would have to be rewritten in place. The salvage avoids that, but starts from a state before the damage. One made up from the retained log would have to guess the seq, sum and bound of each epoch that has no retained landing before the damage, and a wrong guess would close a window without its events. Counts and digests would show that some epoch was guessed wrongly, but not which, so no loss could name it. This does not show that no fix exists.
 

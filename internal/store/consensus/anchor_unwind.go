@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"errors"
+	"path/filepath"
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
@@ -79,7 +81,20 @@ func (u *unwinding) take(entries []seglog.Entry) (err error) {
 	state, err := u.app.EndPass()
 	if u.next = u.at.Index + 1; state != nil {
 		// The members may be later ones, whose changes are then passed over. A recovery replaces them.
-		u.anchor = &checkpoint{At: u.at, Members: u.later.Members, data: state}
+		u.anchor = &checkpoint{At: u.at, Members: u.later.Members, UnwoundFrom: u.later.At.Index, data: state}
 	}
 	return err
+}
+
+// dropInexactAnchors comes before a recovery starts from origin. The new life's entries will not fit an anchor that
+// differs from it there.
+func (f *files) dropInexactAnchors(origin position) error {
+	for slot := range len(anchors{}) {
+		if cp, err := f.readAnchor(slot); err == nil && cp.At != origin && cp.UnwoundFrom > origin.Index {
+			if err := errors.Join(f.fs.Remove(filepath.Join(f.dir, anchorName+copies[slot])), f.fs.SyncDir(f.dir)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -128,4 +129,27 @@ func TestP1AnAnchorThatWasWorkedOutIsAdvancedPastAChangeOfMembers(t *testing.T) 
 		t.Fatalf("it keeps %d entries, with damage at %d", n.state.Joined, bad)
 	}
 	c.refill(n)
+}
+
+// The new life's entries follow from the state that it began with. One that was worked out has yet to become the same.
+func TestP1ARecoveryFromAnotherAnchorDropsOneThatWasWorkedOutFromLaterEntries(t *testing.T) {
+	c, n, awaited := survives(t, 2000)
+	newer := max(n.anchors[0].Index, n.anchors[1].Index)
+	if newer < awaited || newer+5 > n.checkpointed {
+		t.Fatalf("the newer anchor is at %d, with a reader at %d and a checkpoint at %d", newer, awaited, n.checkpointed)
+	}
+	older := slices.IndexFunc(n.anchors[:], func(at position) bool { return at.Index != newer })
+	c.must(n.disk.Remove(filepath.Join(n.files.dir, anchorName+copies[older])))
+	n.kill()
+	n.unwinds = true
+	n.start()
+	c.until("an anchor that is worked out", func() bool { return n.anchors[older].Index == awaited-1 })
+	n.unwinds = false
+	bad := newer + 2
+	if n.findsRot(bad); n.recovers() != bad-1 {
+		t.Fatalf("it keeps %d entries, with damage at %d", n.state.Joined, bad)
+	}
+	if n.anchors[older].Index == awaited-1 {
+		t.Fatalf("it went back to entry %d, and still has the anchor that was worked out from later ones", newer)
+	}
 }

@@ -72,6 +72,9 @@ func (c *Core) recoverable() position {
 
 // fallBack gives up the checkpoint, for the earlier state at origin. It can be repeated.
 func (f *files) fallBack(origin position) error {
+	if err := f.dropInexactAnchors(origin); err != nil {
+		return err
+	}
 	if !f.joins(origin) {
 		if err := f.log.Reset(origin.Index, origin.Term); err != nil {
 			return err

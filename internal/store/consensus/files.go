@@ -68,6 +68,8 @@ type checkpoint struct {
 	At      position
 	Members membership
 	Base    position // in a message: the entry before the sender's first
+	// UnwoundFrom is set in an anchor that was worked out from the state after this entry. Before that, it is not exact.
+	UnwoundFrom uint64 `json:",omitempty"`
 	// A message has the part of data that starts at Offset, of Bytes in all.
 	Offset, Bytes int `json:",omitempty"`
 	data          []byte
