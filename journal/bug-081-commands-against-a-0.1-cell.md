@@ -8,4 +8,6 @@
 
 **Fix and cost.** The commands apply both filters themselves, and `status` counts the hosts that such a cell lists. An adoption of a journal that 0.1 wrote first asks the cell for its release, so it seals nothing while that cell is down. A journal that a later agent has already converted is still sealed before the refusal, and lands once the replicas are upgraded.
 
+Bug 414 extends this to release 0.2.
+
 **Tests.** `TestHostFiltersHoldAgainstACellOfTheFirstRelease`, `TestAdoptLeavesAJournalAsItIsForACellOfTheFirstRelease`.

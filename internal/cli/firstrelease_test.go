@@ -49,8 +49,19 @@ func TestHostFiltersHoldAgainstACellOfTheFirstRelease(t *testing.T) {
 }
 
 func TestAdoptLeavesAJournalAsItIsForACellOfTheFirstRelease(t *testing.T) {
+	wantAdoptionRefused(t, "../store/testdata/v1/fleet/waiting", firstReleaseCell(t), "runs release 0.1")
+}
+
+func TestAdoptLeavesAJournalAsItIsForACellOfTheSecondRelease(t *testing.T) {
+	r := feedtest.NewLog(1, 0).Serve(t, 1, link.Options{})[0]
+	r.Version.Store("0.2.0")
+	wantAdoptionRefused(t, "../store/testdata/v1/fleet/waiting", r, "runs release 0.2:")
+	wantAdoptionRefused(t, "../agent/journal/testdata/v0.2.0", r, "runs release 0.2:")
+}
+
+func wantAdoptionRefused(t *testing.T, journal string, r *feedtest.Replica, words string) {
 	dir := t.TempDir()
-	testkit.Check(t, os.CopyFS(dir, os.DirFS("../store/testdata/v1/fleet/waiting")))
+	testkit.Check(t, os.CopyFS(dir, os.DirFS(journal)))
 	contents := func() map[string]string {
 		files := map[string]string{}
 		for _, file := range testkit.Must(os.ReadDir(dir)) {
@@ -59,7 +70,7 @@ func TestAdoptLeavesAJournalAsItIsForACellOfTheFirstRelease(t *testing.T) {
 		return files
 	}
 	before := contents()
-	askReplica(t, firstReleaseCell(t), 1, "runs release 0.1", "host", "adopt", "--from", dir, "--witness-dir", t.TempDir(), "--timeout", "30s")
+	askReplica(t, r, 1, words, "host", "adopt", "--from", dir, "--witness-dir", t.TempDir(), "--timeout", "30s")
 	if !maps.Equal(contents(), before) {
 		t.Error("the journal has changed")
 	}

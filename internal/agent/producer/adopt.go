@@ -31,18 +31,22 @@ func Adopt(ctx context.Context, cfg Config) (Status, error) {
 	return p.Status(), errors.Join(err, p.Close())
 }
 
-// checkConvertible leaves a journal of release 0.1 as it is, until its cell is known to run a later
-// one. Otherwise neither release could land it.
+// checkConvertible leaves a journal of an earlier release as it is, until its cell is known to run
+// this one. Otherwise neither release could land it.
 func checkConvertible(ctx context.Context, cfg Config) error {
-	if !journal.OfFirstRelease(cmp.Or[disk.FS](cfg.FS, disk.ReadOnly{}), cfg.Dir) {
+	if !journal.OfEarlierRelease(cmp.Or[disk.FS](cfg.FS, disk.ReadOnly{}), cfg.Dir) {
 		return nil
 	}
 	var status cell.Status
 	if err := cellclient.New(cfg.Net, cfg.Replicas).Call(ctx, http.MethodGet, "/v1/status", nil, &status); err != nil {
 		return err
 	}
-	if status.Version == "" {
-		return fmt.Errorf("replica %s runs release 0.1: adopt with that release's program, or upgrade the replicas first; the journal has not been changed", status.Replica)
+	if status.ShipVersion == 0 {
+		runs := "0.2"
+		if status.Version == "" {
+			runs = "0.1"
+		}
+		return fmt.Errorf("replica %s runs release %s: adopt with that release's program, or upgrade the replicas first; the journal has not been changed", status.Replica, runs)
 	}
 	return nil
 }
