@@ -52,3 +52,20 @@ func TestVerifyFindsHarmThatTheNewestCheckpointCanDoWithout(t *testing.T) {
 		}
 	}
 }
+
+// Archivers of two releases raced: the file is that of 0.2, and the manifest was written for another.
+func TestAFileOfTheSecondReleaseVerifiesUnderALaterManifest(t *testing.T) {
+	f := openFrozen(t)
+	key := testkit.Must(filepath.Rel(f.dir, f.path(twoEvents+"json")))
+	var m storedManifest
+	testkit.Check(t, f.getJSON(t.Context(), key, &m))
+	m.Summed = true
+	testkit.Check(t, f.putJSON(t.Context(), key, m))
+	if r := f.report(); len(r.Problems) > 0 || r.Events != 3 {
+		t.Fatalf("%+v", r)
+	}
+	f.edit(twoEvents+"parquet", replacing("acme", "acne"))
+	if r := f.report(); len(r.Problems) != 1 {
+		t.Fatalf("%+v", r)
+	}
+}

@@ -99,7 +99,7 @@ type identity struct {
 // storedManifest is a window's manifest, and what the archiver says of its file.
 type storedManifest struct {
 	cell.Manifest
-	Summed bool `json:"file_has_checksum,omitzero"` // those of release 0.2 have none
+	Summed bool `json:"file_has_checksum,omitzero"` // unless an archiver of release 0.2 raced this one, and its file came last
 }
 
 // document is a JSON object in the bucket.

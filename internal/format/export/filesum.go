@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/parquet-go/parquet-go"
+
 	"github.com/larchpoint/plimsoll/internal/format/crc"
 )
 
@@ -58,15 +60,28 @@ func (s *summer) close() error {
 	return err
 }
 
-// CheckParquet fails unless every byte of a file is as a Writer made it. Files of release 0.2 have no checksum.
+// CheckParquet fails unless every byte of a file is as a Writer made it, or it is of release 0.2 and so has no checksum.
 func CheckParquet(r io.ReaderAt, size int64) error {
 	s := &summer{out: io.Discard}
 	if _, err := io.CopyBuffer(s, io.NewSectionReader(r, 0, size), make([]byte, min(size+1, tallyReadBytes))); err != nil {
 		return err
 	}
+	// Damage can hide the key, or hide the metadata from a parser, but a footer that has lost both does not parse.
+	if !bytes.Contains(s.tail, []byte(sumKey)) && checkNoMetadata(r, size) == nil {
+		return nil
+	}
 	matched, err := s.settle()
 	if err == nil && !matched {
 		err = errors.New("it does not match its checksum")
+	}
+	return err
+}
+
+func checkNoMetadata(r io.ReaderAt, size int64) (err error) {
+	defer recoverAs(&err)
+	file, err := parquet.OpenFile(r, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
+	if err == nil && len(file.Metadata().KeyValueMetadata) > 0 {
+		err = errors.New("it has metadata")
 	}
 	return err
 }
