@@ -47,6 +47,8 @@ type Bills struct {
 	Except  []string `json:"except,omitzero"`
 	// Runs is some of the runs that the record has.
 	Runs []BilledRun `json:"runs,omitzero"`
+	// Digests is what the last windows to be closed for every tenant were billed with, by their starts.
+	Digests map[event.Time]event.Digest `json:"digests,omitzero"`
 	// Before is the end of the last window that was closed for any tenant. Only the last part has it.
 	Before event.Time `json:"before,omitzero"`
 	// Word stands in place of the rest, for a biller that keeps no record.

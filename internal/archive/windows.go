@@ -59,7 +59,7 @@ func (t *windowTask) step(ctx context.Context) (err error) {
 		t.life = cp.Life
 	}
 	for ; t.next.Add(cp.Window) <= cp.Watermark; t.next = t.next.Add(cp.Window) {
-		if err := t.save(ctx, t.next, cp.Billed != event.Unset && t.next >= cp.Billed); err != nil {
+		if err := t.save(ctx, t.next, cp); err != nil {
 			return fmt.Errorf("the window at %s: %w", t.next, err)
 		}
 	}
@@ -139,8 +139,8 @@ func (t *windowTask) afterCuts(ctx context.Context, oldest event.Time, opening c
 }
 
 // save archives a window, unless that is done. If a recovery has changed it, the version that is
-// billed belongs where queries find it. That is the first, unless no earlier life billed the window.
-func (t *windowTask) save(ctx context.Context, start event.Time, billedNow bool) error {
+// billed belongs where queries find it. That is the first, unless the recovery's bills show that it is the present one.
+func (t *windowTask) save(ctx context.Context, start event.Time, cp *backup.Checkpoint) error {
 	found, err := t.Bucket.List(ctx, t.archive.windowPrefix(start))
 	if err != nil {
 		return err
@@ -149,13 +149,14 @@ func (t *windowTask) save(ctx context.Context, start event.Time, billedNow bool)
 	if err == nil && !m.Sealed {
 		err = errors.New("it is no longer sealed, as the cell was recovered")
 	}
-	if err == nil && billedNow {
+	billed := cp.Bills(start, m.Digest)
+	if err == nil && billed {
 		found, err = t.setAsideOthers(ctx, t.archive.windowStem(m), found)
 	} else if err == nil {
 		found, err = t.keepFirstVersion(ctx, m, found)
 	}
 	if err == nil {
-		err = t.saveVersion(ctx, m, found)
+		err = t.saveVersion(ctx, m, billed, found)
 	}
 	if cell.CodeOf(err) != cell.CursorExpired {
 		return err
@@ -193,9 +194,9 @@ func (t *windowTask) setAsideOthers(ctx context.Context, stem string, found []bu
 		if !ok || other == stem {
 			continue
 		}
-		t.Log.Warn("a window that was not billed was sealed again with other events after a recovery; the archive keeps both", "first", resealedDir+other)
+		t.Log.Warn("a window was sealed again after a recovery, and the archived version is not the one that is billed; the archive keeps both", "first", resealedDir+other)
 		objects := slices.DeleteFunc(slices.Clone(found), func(o bucket.Object) bool { return !strings.HasPrefix(o.Key, other) })
-		if err := t.archive.setAside(ctx, objects); err != nil {
+		if err := t.archive.move(ctx, objects, resealedDir); err != nil {
 			return nil, err
 		}
 		found = slices.DeleteFunc(found, func(o bucket.Object) bool { return slices.Contains(objects, o) })
@@ -203,11 +204,20 @@ func (t *windowTask) setAsideOthers(ctx context.Context, stem string, found []bu
 	return found, nil
 }
 
-// setAside takes a manifest and any events after it. They are whole in resealedDir before the manifest
-// goes. If it then fails, the events are strays, which saveVersion deletes.
-func (a Archive) setAside(ctx context.Context, objects []bucket.Object) error {
+// bringBack moves a version out of resealedDir, if it is whole there. The cell may no longer retain its events.
+func (a Archive) bringBack(ctx context.Context, stem string, m cell.Manifest) (done bool, _ error) {
+	objects, err := a.bucket.List(ctx, resealedDir+stem)
+	if err != nil || !slices.ContainsFunc(objects, isManifest) || m.Events > 0 && len(objects) < 2 {
+		return false, err
+	}
+	return true, a.move(ctx, objects, "")
+}
+
+// move takes a manifest and any events after it to resealedDir, or back if dir is empty. They are whole there before
+// the manifest goes. If it then fails, the events are strays, which saveVersion deletes if queries would find them.
+func (a Archive) move(ctx context.Context, objects []bucket.Object, dir string) error {
 	for _, o := range slices.Backward(objects) {
-		if err := a.copyTo(ctx, resealedDir+o.Key, o); err != nil {
+		if err := a.copyTo(ctx, dir+strings.TrimPrefix(o.Key, resealedDir), o); err != nil {
 			return err
 		}
 	}
@@ -227,7 +237,7 @@ func (a Archive) copyTo(ctx context.Context, key string, o bucket.Object) error 
 	})
 }
 
-func (t *windowTask) saveVersion(ctx context.Context, m cell.Manifest, found []bucket.Object) (err error) {
+func (t *windowTask) saveVersion(ctx context.Context, m cell.Manifest, billed bool, found []bucket.Object) (err error) {
 	stem := t.archive.windowStem(m)
 	has := func(key string) bool {
 		return slices.ContainsFunc(found, func(o bucket.Object) bool { return o.Key == key })
@@ -248,6 +258,11 @@ func (t *windowTask) saveVersion(ctx context.Context, m cell.Manifest, found []b
 			if err := t.Bucket.Delete(ctx, o.Key); err != nil {
 				return err
 			}
+		}
+	}
+	if billed {
+		if done, err := t.archive.bringBack(ctx, stem, m); done || err != nil {
+			return err
 		}
 	}
 	if m.Events > 0 {

@@ -109,6 +109,9 @@ func partsOf(record billdb.Record) []cell.Bills {
 		}
 		parts = append(parts, cell.Bills{Names: runs.Set{}.Encode(), Held: held})
 	}
+	if len(record.Digests) > 0 {
+		parts = append(parts, cell.Bills{Names: runs.Set{}.Encode(), Digests: record.Digests})
+	}
 	parts[len(parts)-1].Before = record.Closed.Through
 	return parts
 }

@@ -64,7 +64,7 @@ func (s *server) backupCheckpoint(r *http.Request) ([]byte, error) {
 	b := new(backup.Checkpoint)
 	addState, err := onLoop(r.Context(), s, func(clock.Now) (func(*backup.Checkpoint), error) {
 		l, index := s.core.Ledger()
-		b.Clock, b.Watermark, b.Billed = l.Clock(), l.Watermark(), l.Bills().Before
+		b.Clock, b.Watermark, b.Billed, b.BilledDigests = l.Clock(), l.Watermark(), l.Bills().Before, l.BilledDigests()
 		b.Retained, b.Unsealed = min(l.Keep(retain), index), min(l.KeepWithoutReaders(0), index)
 		b.Needed = b.Unsealed
 		for _, reader := range l.Readers() {

@@ -49,5 +49,8 @@ func (s *server) takeBills(w http.ResponseWriter, r *http.Request) (any, error) 
 	for _, tenant := range slices.Sorted(maps.Keys(part.Held)) {
 		bills.Held = append(bills.Held, &wire.HeldTenant{Tenant: tenant, Before: int64(part.Held[tenant])})
 	}
+	for _, start := range slices.Sorted(maps.Keys(part.Digests)) {
+		bills.Windows = append(bills.Windows, &wire.BilledWindow{Start: int64(start), Digest: uint64(part.Digests[start])})
+	}
 	return nil, s.change(r, func(done func(error), now clock.Now) { s.core.TakeBills(bills, part.From, done, now) })
 }

@@ -18,6 +18,9 @@ import (
 // mostNamedRows is how many rows of the table `names` a cell may have before they are joined.
 const mostNamedRows = 32
 
+// recordedDigests is how many windows' digests a Record has: six weeks of hours, which fit in one request to a cell.
+const recordedDigests = 1024
+
 // Named is what one cell's events are called, in the windows from From up to To.
 type Named struct {
 	Slot     int
@@ -155,6 +158,8 @@ type Record struct {
 	// Earlier is those of the windows that were closed for only some tenants when a life ended.
 	Earlier []Earlier
 	Runs    []cell.BilledRun
+	// Digests is those of the last windows that are closed for every tenant, by their starts.
+	Digests map[event.Time]event.Digest
 }
 
 // BilledNames returns the record of a cell. If it knows how far that is closed, it says so even with an error.
@@ -194,11 +199,28 @@ func (db *DB) BilledNames(ctx context.Context, cellID uint64) (Record, error) {
 	if record.Runs, err = readRuns(ctx, db.sql, slot); err != nil {
 		return record, err
 	}
+	if record.Digests, err = db.digests(ctx, slot, closed.Whole.Add(-recordedDigests*pin.Window())); err != nil {
+		return record, err
+	}
 	again, err := db.Closed(ctx)
 	if err == nil && (again.Whole != closed.Whole || !again.Tenants.Equal(closed.Tenants)) {
 		err = errors.New("a biller is still closing windows: stop it first")
 	}
 	return record, err
+}
+
+// digests returns what a cell's windows were billed with, from one on.
+func (db *DB) digests(ctx context.Context, slot int, from event.Time) (map[event.Time]event.Digest, error) {
+	digests := map[event.Time]event.Digest{}
+	for w, err := range db.Windows(ctx, from, event.Unset) {
+		if err != nil {
+			return nil, err
+		}
+		if slot < len(w.cells) {
+			digests[w.Start] = w.cells[slot].Digest
+		}
+	}
+	return digests, nil
 }
 
 // addParts reads Partly, and moves From past any window whose latest part has no names.

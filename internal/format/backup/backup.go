@@ -39,6 +39,8 @@ type Checkpoint struct {
 	Published event.Time        `json:"published"` // the highest watermark of those lives
 	// Billed is the end of the windows that the biller had closed when this life began, if the recovery was told.
 	Billed event.Time `json:"billed,omitzero"`
+	// BilledDigests says which versions of the last of those windows it had billed, by their starts.
+	BilledDigests map[event.Time]event.Digest `json:"billed_digests,omitempty"`
 	// Began is when the recovery that began this life was made, which is Unconfirmed if it may yet be given up.
 	Began       event.Time `json:"began,omitzero"`
 	Unconfirmed bool       `json:"unconfirmed,omitzero"`
@@ -57,6 +59,14 @@ type Checkpoint struct {
 	// Charter and State are in the formats of package consensus.
 	Charter json.RawMessage `json:"charter"`
 	State   []byte          `json:"state"`
+}
+
+// Bills reports whether the version of a window that this life has is known to be the one that was billed, or will be.
+func (c *Checkpoint) Bills(start event.Time, digest event.Digest) bool {
+	if billed, known := c.BilledDigests[start]; known {
+		return billed == digest
+	}
+	return c.Billed != event.Unset && start >= c.Billed
 }
 
 // Stretch is one or more consecutive committed entries.

@@ -1586,10 +1586,11 @@ type Bills struct {
 	LandedBefore int64         `protobuf:"fixed64,4,opt,name=landed_before,json=landedBefore,proto3" json:"landed_before,omitempty"`
 	Held         []*HeldTenant `protobuf:"bytes,5,rep,name=held,proto3" json:"held,omitempty"`
 	// If set, the parts with this number have names from a life before the last, which were billed except for some tenants.
-	Earlier       uint32       `protobuf:"varint,6,opt,name=earlier,proto3" json:"earlier,omitempty"`
-	Except        []string     `protobuf:"bytes,7,rep,name=except,proto3" json:"except,omitempty"`
-	From          int64        `protobuf:"fixed64,9,opt,name=from,proto3" json:"from,omitempty"` // the record may lack what was billed in the windows before this
-	Runs          []*BilledRun `protobuf:"bytes,8,rep,name=runs,proto3" json:"runs,omitempty"`   // only those that the cell did not know
+	Earlier       uint32          `protobuf:"varint,6,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	Except        []string        `protobuf:"bytes,7,rep,name=except,proto3" json:"except,omitempty"`
+	From          int64           `protobuf:"fixed64,9,opt,name=from,proto3" json:"from,omitempty"`      // the record may lack what was billed in the windows before this
+	Runs          []*BilledRun    `protobuf:"bytes,8,rep,name=runs,proto3" json:"runs,omitempty"`        // only those that the cell did not know
+	Windows       []*BilledWindow `protobuf:"bytes,10,rep,name=windows,proto3" json:"windows,omitempty"` // the last that were closed for every tenant
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1687,6 +1688,66 @@ func (x *Bills) GetRuns() []*BilledRun {
 	return nil
 }
 
+func (x *Bills) GetWindows() []*BilledWindow {
+	if x != nil {
+		return x.Windows
+	}
+	return nil
+}
+
+// BilledWindow says which version of a window was billed.
+type BilledWindow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         int64                  `protobuf:"fixed64,1,opt,name=start,proto3" json:"start,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BilledWindow) Reset() {
+	*x = BilledWindow{}
+	mi := &file_entry_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BilledWindow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BilledWindow) ProtoMessage() {}
+
+func (x *BilledWindow) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BilledWindow.ProtoReflect.Descriptor instead.
+func (*BilledWindow) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *BilledWindow) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *BilledWindow) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 // BilledRun says whose a run is, and a time before which it had an event.
 type BilledRun struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1699,7 +1760,7 @@ type BilledRun struct {
 
 func (x *BilledRun) Reset() {
 	*x = BilledRun{}
-	mi := &file_entry_proto_msgTypes[18]
+	mi := &file_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1772,7 @@ func (x *BilledRun) String() string {
 func (*BilledRun) ProtoMessage() {}
 
 func (x *BilledRun) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[18]
+	mi := &file_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1785,7 @@ func (x *BilledRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BilledRun.ProtoReflect.Descriptor instead.
 func (*BilledRun) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{18}
+	return file_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BilledRun) GetRun() uint64 {
@@ -1759,7 +1820,7 @@ type HeldTenant struct {
 
 func (x *HeldTenant) Reset() {
 	*x = HeldTenant{}
-	mi := &file_entry_proto_msgTypes[19]
+	mi := &file_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1832,7 @@ func (x *HeldTenant) String() string {
 func (*HeldTenant) ProtoMessage() {}
 
 func (x *HeldTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[19]
+	mi := &file_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1845,7 @@ func (x *HeldTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldTenant.ProtoReflect.Descriptor instead.
 func (*HeldTenant) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{19}
+	return file_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HeldTenant) GetTenant() string {
@@ -1816,7 +1877,7 @@ type Word struct {
 
 func (x *Word) Reset() {
 	*x = Word{}
-	mi := &file_entry_proto_msgTypes[20]
+	mi := &file_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1889,7 @@ func (x *Word) String() string {
 func (*Word) ProtoMessage() {}
 
 func (x *Word) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[20]
+	mi := &file_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1902,7 @@ func (x *Word) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Word.ProtoReflect.Descriptor instead.
 func (*Word) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{20}
+	return file_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Word) GetHost() string {
@@ -1893,7 +1954,7 @@ type ReaderPosition struct {
 
 func (x *ReaderPosition) Reset() {
 	*x = ReaderPosition{}
-	mi := &file_entry_proto_msgTypes[21]
+	mi := &file_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +1966,7 @@ func (x *ReaderPosition) String() string {
 func (*ReaderPosition) ProtoMessage() {}
 
 func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[21]
+	mi := &file_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +1979,7 @@ func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderPosition.ProtoReflect.Descriptor instead.
 func (*ReaderPosition) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{21}
+	return file_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReaderPosition) GetName() string {
@@ -1969,7 +2030,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_entry_proto_msgTypes[22]
+	mi := &file_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2042,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[22]
+	mi := &file_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2055,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{22}
+	return file_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Life) GetId() uint64 {
@@ -2158,7 +2219,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\"\n" +
 	"\x04runs\x18\x03 \x03(\v2\x0e.plimsoll.SpanR\x04runs\x12\x12\n" +
-	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\"\xac\x02\n" +
+	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\"\xde\x02\n" +
 	"\x05Bills\x12)\n" +
 	"\x05names\x18\x01 \x03(\v2\x13.plimsoll.RunRangesR\x05names\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x10R\x06before\x12\"\n" +
@@ -2168,7 +2229,12 @@ const file_entry_proto_rawDesc = "" +
 	"\aearlier\x18\x06 \x01(\rR\aearlier\x12\x16\n" +
 	"\x06except\x18\a \x03(\tR\x06except\x12\x12\n" +
 	"\x04from\x18\t \x01(\x10R\x04from\x12'\n" +
-	"\x04runs\x18\b \x03(\v2\x13.plimsoll.BilledRunR\x04runs\"G\n" +
+	"\x04runs\x18\b \x03(\v2\x13.plimsoll.BilledRunR\x04runs\x120\n" +
+	"\awindows\x18\n" +
+	" \x03(\v2\x16.plimsoll.BilledWindowR\awindows\"<\n" +
+	"\fBilledWindow\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x10R\x05start\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"G\n" +
 	"\tBilledRun\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x14\n" +
@@ -2216,7 +2282,7 @@ func file_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_entry_proto_goTypes = []any{
 	(NoticeKind)(0),        // 0: plimsoll.NoticeKind
 	(*Entry)(nil),          // 1: plimsoll.Entry
@@ -2237,12 +2303,13 @@ var file_entry_proto_goTypes = []any{
 	(*Kept)(nil),           // 16: plimsoll.Kept
 	(*KeptEpoch)(nil),      // 17: plimsoll.KeptEpoch
 	(*Bills)(nil),          // 18: plimsoll.Bills
-	(*BilledRun)(nil),      // 19: plimsoll.BilledRun
-	(*HeldTenant)(nil),     // 20: plimsoll.HeldTenant
-	(*Word)(nil),           // 21: plimsoll.Word
-	(*ReaderPosition)(nil), // 22: plimsoll.ReaderPosition
-	(*Life)(nil),           // 23: plimsoll.Life
-	(*GrantChange)(nil),    // 24: plimsoll.GrantChange
+	(*BilledWindow)(nil),   // 19: plimsoll.BilledWindow
+	(*BilledRun)(nil),      // 20: plimsoll.BilledRun
+	(*HeldTenant)(nil),     // 21: plimsoll.HeldTenant
+	(*Word)(nil),           // 22: plimsoll.Word
+	(*ReaderPosition)(nil), // 23: plimsoll.ReaderPosition
+	(*Life)(nil),           // 24: plimsoll.Life
+	(*GrantChange)(nil),    // 25: plimsoll.GrantChange
 }
 var file_entry_proto_depIdxs = []int32{
 	2,  // 0: plimsoll.Entry.batches:type_name -> plimsoll.Landing
@@ -2252,7 +2319,7 @@ var file_entry_proto_depIdxs = []int32{
 	12, // 4: plimsoll.Entry.sealed:type_name -> plimsoll.Window
 	11, // 5: plimsoll.Entry.losses:type_name -> plimsoll.Loss
 	10, // 6: plimsoll.Entry.namings:type_name -> plimsoll.Naming
-	24, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
+	25, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
 	5,  // 8: plimsoll.Entry.forced:type_name -> plimsoll.Notice
 	4,  // 9: plimsoll.Entry.clues:type_name -> plimsoll.LandingClues
 	12, // 10: plimsoll.Entry.left_out:type_name -> plimsoll.Window
@@ -2267,8 +2334,8 @@ var file_entry_proto_depIdxs = []int32{
 	10, // 19: plimsoll.Departure.naming:type_name -> plimsoll.Naming
 	8,  // 20: plimsoll.Naming.runs:type_name -> plimsoll.Span
 	9,  // 21: plimsoll.Naming.owes:type_name -> plimsoll.RunRanges
-	22, // 22: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
-	23, // 23: plimsoll.Control.begin_life:type_name -> plimsoll.Life
+	23, // 22: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
+	24, // 23: plimsoll.Control.begin_life:type_name -> plimsoll.Life
 	18, // 24: plimsoll.Control.bills:type_name -> plimsoll.Bills
 	16, // 25: plimsoll.Control.kept:type_name -> plimsoll.Kept
 	14, // 26: plimsoll.Control.clocks:type_name -> plimsoll.HostClocks
@@ -2276,14 +2343,15 @@ var file_entry_proto_depIdxs = []int32{
 	17, // 28: plimsoll.Kept.epochs:type_name -> plimsoll.KeptEpoch
 	8,  // 29: plimsoll.KeptEpoch.runs:type_name -> plimsoll.Span
 	9,  // 30: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
-	21, // 31: plimsoll.Bills.word:type_name -> plimsoll.Word
-	20, // 32: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
-	19, // 33: plimsoll.Bills.runs:type_name -> plimsoll.BilledRun
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	22, // 31: plimsoll.Bills.word:type_name -> plimsoll.Word
+	21, // 32: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
+	20, // 33: plimsoll.Bills.runs:type_name -> plimsoll.BilledRun
+	19, // 34: plimsoll.Bills.windows:type_name -> plimsoll.BilledWindow
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }
@@ -2308,7 +2376,7 @@ func file_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_entry_proto_rawDesc), len(file_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -122,6 +122,17 @@ func (l *Ledger) Bills() Bills { return l.bills }
 // BillParts returns the same, as it came. The caller must not change it.
 func (l *Ledger) BillParts() []*wire.Bills { return l.billParts }
 
+// BilledDigests returns a new map of what the last closed windows were billed with, by their starts.
+func (l *Ledger) BilledDigests() map[event.Time]event.Digest {
+	digests := map[event.Time]event.Digest{}
+	for _, part := range l.billParts {
+		for _, w := range part.Windows {
+			digests[event.Time(w.Start)] = event.Digest(w.Digest)
+		}
+	}
+	return digests
+}
+
 // All returns a new set of the events in windows that were closed for any tenant.
 func (b Bills) All() runs.Set {
 	all := runs.Set{}

@@ -220,9 +220,9 @@ func TestP6ARecoveryIsNotConfirmedWhileTheBillsNameAHostThatItForgot(t *testing.
 	}
 }
 
-// The archive has windows that the biller had not closed, and the events in them are lost with their host.
-func TestQueriesOfTheArchiveFindTheVersionOfAWindowThatWasBilled(t *testing.T) {
-	t.Parallel()
+// loseArchivedEvents leaves a recovered cell whose archive has windows that the biller had not closed.
+// The 100 events in them are lost with their host.
+func loseArchivedEvents(t *testing.T) *disaster {
 	d := newDisaster(t, (*lab).inDirectory)
 	d.machine("steady").boot(d.store)
 	h := d.machine("h").boot(d.store)
@@ -245,11 +245,35 @@ func TestQueriesOfTheArchiveFindTheVersionOfAWindowThatWasBilled(t *testing.T) {
 	d.bringBack()
 	d.lose("h")
 	d.run(d.recoverArgs("--confirm")...)
+	return d
+}
+
+func (d *disaster) wantOnlyTheBilledVersionsForQueries() {
 	d.startReaders()
 	billed := d.metered()
 	if notes := fmt.Sprint(d.awaitArchived(d.to, 2+billed).Notes); billed != 0 || !strings.Contains(notes, "resealed/") {
-		t.Errorf("%d were billed, and the archive says %s", billed, notes)
+		d.Errorf("%d were billed, and the archive says %s", billed, notes)
 	}
+}
+
+func TestQueriesOfTheArchiveFindTheVersionOfAWindowThatWasBilled(t *testing.T) {
+	t.Parallel()
+	loseArchivedEvents(t).wantOnlyTheBilledVersionsForQueries()
+}
+
+func TestQueriesOfTheArchiveFindTheVersionThatWasBilledInALifeThatNoArchiverSaw(t *testing.T) {
+	t.Parallel()
+	d := loseArchivedEvents(t)
+	d.biller = d.start("tally", "--store", d.store, "--db", d.db)
+	d.bills()
+	_ = d.biller.end(syscall.SIGTERM)
+	d.destroy(1, 2)
+	d.replicas[1], d.replicas[2] = d.startReplica(1), d.startReplica(2)
+	stopped := rightNow()
+	testkit.Retry(t, func() error { return d.start(d.recoverArgs("--watermark", stopped)...).wait() })
+	d.run(d.recoverArgs("--bills", d.db)...)
+	testkit.Retry(t, func() error { return d.start(d.recoverArgs("--confirm")...).wait() })
+	d.wantOnlyTheBilledVersionsForQueries()
 }
 
 func TestP1AHostThatEnrolledInARecoveryLandsAfterThatIsGivenUp(t *testing.T) {
