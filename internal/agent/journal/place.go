@@ -52,6 +52,18 @@ func (d *dating) unchecked() bool { return d.present || d.Via != event.Unset }
 
 // dateOwnTime takes a caller's time for the latest reading of the wall clock that it can be, and else for a true time.
 func (j *Journal) dateOwnTime(t event.Time, at reading) dating {
+	d := j.dateBySeenClocks(t, at)
+	if len(j.recalled.Clocks) == 0 || at.unchecked || d.unchecked() || d.Delta != 0 {
+		return d
+	}
+	if shift := j.foreignShift(t, t > at.time.Add(j.opt.MaxSkew), at.time); shift != 0 {
+		return dating{given: t, read: t + shift, callerClock: callerClock{Delta: clock.Offset(shift)}}
+	}
+	return d
+}
+
+// dateBySeenClocks goes by what this journal has seen of the wall clock.
+func (j *Journal) dateBySeenClocks(t event.Time, at reading) dating {
 	skew := j.opt.MaxSkew
 	if !at.unchecked && !at.fault && len(j.spells.Walls) <= 1 {
 		return dating{given: t}

@@ -39,7 +39,10 @@ type recalled struct {
 	LostAfter   place `json:"lost_after,omitzero"`
 	LostThrough place `json:"lost_through,omitzero"`
 	Tails       tails `json:"tails,omitzero"`
+	// The wrong clocks that those events show.
+	Clocks foreignClocks `json:"clocks,omitzero"`
 
+	started   place // the end of the journal at the start
 	inherited place // the events up to here were there at the start, and have yet to be compared
 	compared  place // set if the last reading could not store its ids, and so covers only the events up to here
 	heard     bool  // the store has said what has landed
@@ -282,6 +285,7 @@ func (r *Recall) Take(epoch event.Epoch, first event.Seq, c *event.Columns, clue
 		if at := (place{Epoch: epoch, Seq: first + event.Seq(i)}); r.wanted[epoch].Has(at.Seq) {
 			r.unseen--
 			r.stops.note(e)
+			r.j.recalled.Clocks.note(e, clues.OwnTimes.Has(at.Seq), r.began, r.j.opt.MaxSkew)
 			r.noteTail(e)
 			if err := r.take(at, e, clues, w); err != nil {
 				return r.j.idReadFailed(err, r.boot)
@@ -503,6 +507,9 @@ func (r *Recall) Done() (err error) {
 		return err
 	}
 	if err := r.findUnindexed(); err != nil {
+		return err
+	}
+	if err := r.correctForeignTimes(); err != nil {
 		return err
 	}
 	if err := r.moveOutageStops(); err != nil {

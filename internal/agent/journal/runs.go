@@ -32,7 +32,7 @@ func (j *Journal) newRun() (runs.ID, error) {
 // A sealed epoch gets none, so that all of its copies can land it. Nor does a disk that has no room
 // for one, as only landing can make any.
 func (j *Journal) beginRun() error {
-	j.recalled.inherited = j.history.end()
+	j.recalled.inherited, j.recalled.started = j.history.end(), j.history.end()
 	state, found, err := j.withMarkedRuns(j.state)
 	if err == nil && found {
 		err = j.withRoom(func() error { return j.setState(state) })

@@ -236,7 +236,8 @@ func (r *Recall) CorrectLate(now clock.Now) {
 	oldest := r.j.oldestCorrection(now)
 	var events []event.Event
 	for i, c := range r.late.list {
-		if t := r.tails[c.name]; t != nil && t.grown {
+		// A time from a slow clock that only the other journal saw is not as late as it looks.
+		if t := r.tails[c.name]; t != nil && t.grown && r.j.foreignShift(c.at, false, r.began) == 0 {
 			events = append(events, t.corrections(c, oldest)...)
 		}
 		if len(events) >= correctionsPerSync || i == len(r.late.list)-1 {
