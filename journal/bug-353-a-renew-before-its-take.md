@@ -8,6 +8,6 @@
 
 **Fix.** A sandbox's turn has the first renew that no take accounts for, `Turn.Stray`. That stands for the start of the run, and after it any kind of event is expected. The file of sandboxes had the field already.
 
-**Limits.** Two kinds of time are still taken for true, since a late event is the only reading that makes the sandbox's history whole. One is a take that is dated before the renews of a sandbox with no other event. The other is a renew or stop of a sandbox whose times say that it has stopped, and that has had no renew since. A list that has forgotten sandboxes takes no renew for a start.
+**Limits.** Two kinds of time are still taken for true, since a late event is the only reading that makes the sandbox's history whole. One is a take that is dated before the renews of a sandbox with no other event. The other is a hibernate of a sandbox whose times say that it has stopped, and that has had no renew since. A renew or reap of such a one was [bug 413](bug-413-a-renew-before-a-stopped-run.md). A list that has forgotten sandboxes takes no renew for a start.
 
 **Tests.** `TestP9RenewsThatOvertakeATakeDoNotHideIt`. `TestP9ALateEventIsNotMovedByARenewThatCanHaveOvertakenIt` guards the other side.

@@ -32,13 +32,14 @@ func (j *Journal) keepInLife(given, placed *event.Event, result *Saved, d dating
 	takenForTrue := t != event.Unset && given.Hold == "" && !at.byJournal && trueTime(placed) == t && (!at.blind || !d.unchecked())
 	nearWall := t.Sub(at.wall).Abs() <= min(lateWithin, present.Sub(t))
 	// A true time is from before a boot that has no time yet, and so before a take or stop of that boot.
-	turnedSince := at.blind && t > at.wall && last.ThisBoot
-	since := last.At
+	before := last.Before(given.Type)
+	turnedSince := at.blind && t > at.wall && before.ThisBoot
+	since := before.At
 	// A sandbox that is known only by its renews began with them, unless this is its take or the list has forgotten that.
 	if since == event.Unset && (given.Type == event.Renew || running.Stops(given.Type)) && !j.sandboxes.Incomplete() {
-		since = last.Stray
+		since = before.Stray
 	}
-	if takenForTrue && nearWall && (t.Add(j.opt.MaxSkew) < since || turnedSince) && last.Expects(given.Type) {
+	if takenForTrue && nearWall && (t.Add(j.opt.MaxSkew) < since || turnedSince) {
 		d = dating{present: at.unchecked, given: t, callerClock: callerClock{Doubt: readNear, Delta: clock.Offset(at.time - at.wall)}}
 		if at.blind {
 			d.Doubt, d.Delta = readThere, clock.Offset(min(at.wall-t, 0))

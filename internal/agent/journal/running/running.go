@@ -115,7 +115,9 @@ type entry struct {
 	live, twice bool
 	thisBoot    bool       // see Turn
 	slow        bool       // Time is by a Slow clock, and says nothing of other clocks' times
+	runThisBoot bool       // see Run
 	turned      event.Time // see Turn
+	began       event.Time // see Run
 	spell       event.Time // by whose clock Time was read, if that is known
 	boot        event.Time // see Source
 	stray       event.Time // see Turn
@@ -191,21 +193,48 @@ type Turn struct {
 	ThisBoot bool
 	// Stray is the first renew that no take accounts for, and that is not known to have raced a stop. It may have overtaken one.
 	Stray event.Time
+	Run   Run // unless it is Live
 }
 
-func (e *entry) turn() Turn { return Turn{e.turned, e.live, e.twice, e.thisBoot, e.stray} }
+// Run is the turn that a stop followed, if that is known.
+type Run struct {
+	Began    event.Time `json:"began,omitzero"`
+	ThisBoot bool       `json:"this_boot,omitzero"`
+}
+
+func (e *entry) turn() Turn {
+	return Turn{e.turned, e.live, e.twice, e.thisBoot, e.stray, Run{e.began, e.runThisBoot}}
+}
 
 // setTurn leaves Live and Stray to the caller.
-func (e *entry) setTurn(u Turn) { e.turned, e.twice, e.thisBoot = u.At, u.Twice, u.ThisBoot }
+func (e *entry) setTurn(u Turn) {
+	e.turned, e.twice, e.thisBoot, e.began, e.runThisBoot = u.At, u.Twice, u.ThisBoot, u.Run.Began, u.Run.ThisBoot
+}
 
 // Precedes reports whether an event of that type can be expected to follow it.
 func (u Turn) Precedes(kind event.Type) bool { return u.Live == (Stops(kind) || kind == event.Renew) }
 
-// Expects is Precedes, but that after a stray renew both the take that it overtook and the rest of that run may come.
-func (u Turn) Expects(kind event.Type) bool { return u.Precedes(kind) || u.Stray != event.Unset }
+// Before returns the turn that an event of that type follows, or the zero value. After a stray renew, both the take that
+// it overtook and the rest of that run may come. Otherwise a renew or reap that finds a stop follows the run
+// which that ended. A hibernate may be a late one, of an earlier run.
+func (u Turn) Before(kind event.Type) Turn {
+	switch {
+	case u.Precedes(kind) || u.Stray != event.Unset:
+		return u
+	case !u.Live && kind != event.Hibernate:
+		return Turn{At: u.Run.Began, Live: true, ThisBoot: u.Run.ThisBoot}
+	}
+	return Turn{}
+}
 
 // Then returns the turn after a further event, which may be known to have happened in this boot.
 func (u Turn) Then(kind event.Type, at event.Time, thisBoot bool) Turn {
+	run := u.Run
+	if u.Live && Stops(kind) {
+		run = Run{u.At, u.ThisBoot}
+	} else if Stops(kind) && at < run.Began { // it ends an earlier run, whose renews may be as late
+		run = Run{}
+	}
 	if u.Live && u.Stray != event.Unset && kind != event.Renew { // the run began no later than its first renew
 		u.At = u.Stray
 	}
@@ -216,12 +245,14 @@ func (u Turn) Then(kind event.Type, at event.Time, thisBoot bool) Turn {
 			u.Stray = cmp.Or(u.Stray, at)
 		}
 		return u
+	case u.Precedes(kind) && !u.Live:
+		return Turn{At: at, Live: true, ThisBoot: thisBoot}
 	case u.Precedes(kind):
-		return Turn{At: at, Live: !u.Live, ThisBoot: thisBoot}
+		return Turn{At: at, ThisBoot: thisBoot, Run: run}
 	case thisBoot && !u.ThisBoot: // it is the later, whatever its unchecked clock says
-		return Turn{At: u.At, Live: u.Live, Twice: true}
+		return Turn{At: u.At, Live: u.Live, Twice: true, Run: run}
 	}
-	return Turn{At: min(u.At, at), Live: u.Live, Twice: true, ThisBoot: u.ThisBoot && thisBoot}
+	return Turn{At: min(u.At, at), Live: u.Live, Twice: true, ThisBoot: u.ThisBoot && thisBoot, Run: run}
 }
 
 // LastTurn returns the zero value for a sandbox that it does not know.
@@ -433,6 +464,8 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 			if e.setTurn(u.Then(kind, at, thisBoot)); e.live {
 				e.stray = event.Unset
 			}
+		} else if !e.live && kind != event.Renew { // a late take
+			e.began, e.runThisBoot = min(e.began, at), e.runThisBoot && thisBoot
 		}
 		return
 	}
@@ -478,7 +511,7 @@ func (e *entry) convert(to Source) {
 	if e.boot == event.Unset || to.Boot == event.Unset || e.boot == to.Boot {
 		return
 	}
-	for _, t := range []*event.Time{&e.Time, &e.turned, &e.stray, &e.overtaking.Time} {
+	for _, t := range []*event.Time{&e.Time, &e.turned, &e.began, &e.stray, &e.overtaking.Time} {
 		if *t != event.Unset {
 			*t = max(*t+to.Boot-e.boot, 1)
 		}
@@ -548,7 +581,10 @@ func (u Turn) corrected(r *entry, wrong func(event.Time) bool) Turn {
 	case sameRow && !wrong(u.At) && (r.turned == event.Unset || u.At < r.turned): // it began before them
 		return u
 	case !r.live && r.turned == event.Unset: // they are all stops
-		return Turn{At: r.Time, Twice: sameRow}
+		if wrong(u.Run.Began) {
+			u.Run = Run{}
+		}
+		return Turn{At: r.Time, Twice: sameRow, Run: u.Run}
 	}
 	return r.turn()
 }
@@ -559,7 +595,7 @@ func (t *Table) Reboot(lastAlive Moment, skew time.Duration) {
 	t.down = lastAlive
 	t.redateDropped(func(ended Moment) Moment { return cmp.Or(ended, lastAlive) })
 	for e := range t.all {
-		if e.boot, e.thisBoot = event.Unset, false; !e.live || e.Ended != event.Unset {
+		if e.boot, e.thisBoot, e.runThisBoot = event.Unset, false, false; !e.live || e.Ended != event.Unset {
 			continue
 		}
 		e.Ended, e.EndedIn = lastAlive.Time, lastAlive.Spell

@@ -19,6 +19,7 @@ type Stored struct {
 
 	Overtaking Renewal `json:"overtaking,omitzero"`
 	ThisBoot   bool    `json:"this_boot,omitzero"`
+	Run        Run     `json:"run,omitzero"`
 
 	LeaseAtMost int64 `json:"lease_at_most,omitzero"`
 }
@@ -30,7 +31,7 @@ func (t *Table) Entries() int { return len(t.entries) }
 func (t *Table) Store() (live, stopped []Stored) {
 	live = make([]Stored, 0, t.running)
 	for e := range t.all {
-		if s := (Stored{e.sandbox(), e.raised, e.turned, e.twice, e.slow, e.stray, e.spell, int64(e.boot), e.overtaking, e.thisBoot, e.leaseAtMost}); e.live {
+		if s := (Stored{e.sandbox(), e.raised, e.turned, e.twice, e.slow, e.stray, e.spell, int64(e.boot), e.overtaking, e.thisBoot, e.turn().Run, e.leaseAtMost}); e.live {
 			live = append(live, s)
 		} else if e.last.Valid() {
 			stopped = append(stopped, s)
@@ -57,6 +58,7 @@ func (t *Table) Restore(list []Stored, incomplete bool, down Moment) {
 		e.Time, e.Ended, e.EndedIn, e.raised = s.Time, s.Ended, s.EndedIn, s.Raised
 		e.turned, e.twice, e.slow, e.stray = s.Turned, s.Twice, s.Slow, s.Stray
 		e.spell, e.boot, e.overtaking, e.thisBoot = s.Spell, event.Time(s.Boot), s.Overtaking, s.ThisBoot
+		e.began, e.runThisBoot = s.Run.Began, s.Run.ThisBoot
 		if e.last != event.Renew && s.Turned == event.Unset && !s.Twice {
 			e.turned, e.twice = s.Time, true // nothing says what came before it
 		}
