@@ -53,13 +53,22 @@ func (j *Journal) withMarkedRuns(state State) (_ State, found bool, err error) {
 		return state, false, nil
 	}
 	marks, err := j.runMarks()
+	if err != nil {
+		return state, false, err
+	}
 	for _, m := range marks { // in order of seq
 		table := state.Enrolment.Runs
-		sibling := m.parent != table.Tip() && table.Has(m.parent) // it followed an earlier restore
-		if m.epoch != state.Epoch || m.after >= j.Saved().Seq || m.after < table[len(table)-1].After || table.Has(m.run) || sibling {
+		if m.epoch != state.Epoch || m.after >= j.Saved().Seq || m.after < table[len(table)-1].After || table.Has(m.run) {
 			continue
 		}
-		state, found = state.withRun(m.run, m.after), true
+		// The file may be left from an earlier restore, so it counts only where the next record does not say.
+		named, err := j.runAfter(m.after)
+		if err != nil {
+			return state, false, err
+		}
+		if sibling := m.parent != table.Tip() && table.Has(m.parent); named == m.run || named == 0 && !sibling {
+			state, found = state.withRun(m.run, m.after), true
+		}
 	}
 	lastBegan := state.Enrolment.Runs[len(state.Enrolment.Runs)-1].After
 	for _, s := range j.from(lastBegan) { // the start has indexed the one that was open
@@ -69,7 +78,16 @@ func (j *Journal) withMarkedRuns(state State) (_ State, found bool, err error) {
 			}
 		}
 	}
-	return state, found, err
+	return state, found, nil
+}
+
+// runAfter is the run that the record of the next event names, or zero. There must be such an event.
+func (j *Journal) runAfter(seq event.Seq) (runs.ID, error) {
+	records, err := j.records(j.from(seq)[0], seq)
+	if err != nil || len(records) == 0 || records[0].first > seq+1 {
+		return 0, err
+	}
+	return records[0].run, nil
 }
 
 // withRun returns the state with a run that began after an event.

@@ -18,7 +18,46 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-// As with cp -a, the files that are newer than the backup stay. The store fails the test if an event lands twice.
+// restoreInPlace is as cp -a: the files that are newer than the backup stay.
+func (m *machine) restoreInPlace(backup *memdisk.FS) {
+	m.close()
+	for _, path := range backup.Paths() {
+		if strings.HasPrefix(path, m.options().Dir+"/") && !strings.HasSuffix(path, "/lock") {
+			m.check(disk.Replace(m.fs, path, testkit.Must(disk.ReadFile(backup, path))))
+		}
+	}
+}
+
+// The first restore's start leaves the file of a run that saved none of the second's events. The store fails the test if an event lands twice.
+func TestP1ANewerBackupThatIsRestoredAfterAnOlderLandsNothingAgain(t *testing.T) {
+	for _, closed := range []bool{false, true} {
+		withAndWithoutLocalIDs(t, fmt.Sprintf("closed %t", closed), func(t *testing.T, w *world, m *machine) {
+			m.save(3)
+			w.run(time.Second)
+			older := m.fs.Copy()
+			if m.save(10); closed {
+				m.check(m.j.CloseSegment())
+				m.save(1)
+			}
+			w.run(time.Second)
+			newer := m.fs.Copy()
+			m.save(2)
+			w.run(time.Second)
+			m.goAway()
+			w.store.expire()
+			for _, backup := range []*memdisk.FS{older, newer} {
+				m.restoreInPlace(backup)
+				m.reboot()
+			}
+			w.comeBack(m)
+			m.save(2)
+			w.run(5 * time.Second)
+			w.wantAllLanded()
+		})
+	}
+}
+
+// The store fails the test if an event lands twice.
 func TestP1ABackupThatIsRestoredOverNewerSegmentsLandsNoneOfThemAgain(t *testing.T) {
 	for _, restarts := range []int{1, 3} {
 		for _, away := range []bool{false, true} {
@@ -42,12 +81,7 @@ func TestP1ABackupThatIsRestoredOverNewerSegmentsLandsNoneOfThemAgain(t *testing
 				if m.goAway(); away {
 					m.save(2)
 				}
-				m.close()
-				for _, path := range backup.Paths() {
-					if strings.HasPrefix(path, m.options().Dir+"/") && !strings.HasSuffix(path, "/lock") {
-						m.check(disk.Replace(m.fs, path, testkit.Must(disk.ReadFile(backup, path))))
-					}
-				}
+				m.restoreInPlace(backup)
 				m.cut = false
 				m.reboot()
 				m.save(2)
