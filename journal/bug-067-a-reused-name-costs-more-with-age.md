@@ -1,4 +1,4 @@
-# Bug 67: a name that is used again and again cost more as it aged
+# Bug 67: a name that is used again and again cost more as it aged (partly fixed)
 
 **Partly fixed.**
 

@@ -1,4 +1,4 @@
-# Damage on the only survivor blocked reads
+# Bug 124: damage on the only survivor blocked reads (partly fixed)
 
 **How it showed.** No peer could repair the entry, so reads and the copy to the other replicas stopped there.
 

@@ -14,6 +14,6 @@ Refusing such an event was rejected: most are true retries, the refusal would fa
 
 **What remains.** Two events that are alike to the microsecond, that have no meter, or of which release 0.2 saved the first. [Bug 267](bug-267-coarse-event-with-no-meter.md) fixed the first two, and `docs/promises.md` has the third.
 
-**Tests.** `TestP1WithLocalIDsMetersThatAreAlikeOnACoarseClockAreToldApart`, `TestP1IDsAreShippedWhileMetersHaveCoarseTimes`. The other tests of the recall now date their meters off the millisecond, so that their ids stay local.
+**Tests.** `TestP1WithLocalIDsMetersThatAreAlikeAreToldApart` and `TestP1KeysAndNoIDsAreShippedWhateverTheirTimes`, as later fixes have changed and renamed them. This fix had the other tests of the recall date their meters off the millisecond, so that their ids stayed local.
 
 **Later.** Shipping the ids was [bug 248](bug-248-local-ids-are-shipped.md). A hash beside the block has replaced it, for every type of event, and the test of shipped ids went with it.

@@ -1,4 +1,4 @@
-# A recovery that went back before damage forgot hosts
+# Bug 200: a recovery that went back before damage forgot hosts (partly fixed)
 
 **How it showed.** Three hosts enrolled after an entry that was later damaged, landed 300 events, retired and were wiped. After a recovery from that disk their windows closed without them, and with no loss.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Only the bills count: a closed window past the ceiling proves a copy or a declared loss. A journal that the watermark has passed records its ceiling, and its newer events wait for the bills or the confirmation.
 
-**Cost.** That wait, during which reads are refused anyway. More of bug 23 is open again.
+**Cost.** That wait, during which reads are refused anyway. It reopened part of [bug 23](bug-023-copies-reuse-a-seq.md), whose entry says what remains.
 
 **Tried.** Counting the time for which the process had owned its epoch mended all but `recover-absent`, where a killed host is just like an image.
 

@@ -12,4 +12,4 @@
 
 **Considered, and not built.** Waiting for a second coarse time would leave the first meter of a pair unprotected. A new version of the block would stop released Go readers.
 
-**Tests.** `TestAFineClockThatShowsAWholeMillisecondShipsNoID`, `TestP1KeysAndNoIDsAreShippedForEventsWithCoarseTimes`, `TestAHostReadsItsOwnCluesFromAnyKindOfSegment`, `TestP1ABatchThatIsSplitKeepsItsClues`. The second replaces a test that wanted the ids shipped. The test of 197 now knows the second meter by its epoch, and the simulation again excuses no id.
+**Tests.** `TestAFineClockThatShowsAWholeMillisecondShipsNoID`, `TestP1KeysAndNoIDsAreShippedWhateverTheirTimes` (as a later fix renamed it), `TestAHostReadsItsOwnCluesFromAnyKindOfSegment`, `TestP1ABatchThatIsSplitKeepsItsClues`. The second replaces a test that wanted the ids shipped. The test of 197 now knows the second meter by its epoch, and the simulation again excuses no id.

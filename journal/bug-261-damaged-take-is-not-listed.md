@@ -1,4 +1,4 @@
-# Bug 261: the list lacked a sandbox whose take was damaged, and did not say so
+# Bug 261: the list lacked a sandbox whose take was damaged, and did not say so (partly fixed)
 
 **Showed.** An adopt was saved, the agent was killed 13 ms later, and the record was damaged before it had landed. After the restart, `GET /v1/sandboxes` had neither the sandbox nor `incomplete`. The event's loss was reported and declared as usual. A damaged stop left its sandbox listed in the same way.
 

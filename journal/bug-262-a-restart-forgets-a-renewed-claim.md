@@ -8,4 +8,4 @@
 
 **Cost.** A larger file, within the table's limit of about 16,000 sandboxes. A full disk that forces an overwrite leaves the stopped ones out. A sandbox that release 0.2 filed at a renew has no known take until its next.
 
-**Tests.** `TestP9AStopJustAheadOfASlowClockFollowsARenewedClaimAfterARestart` and `TestP9ATakeJustAheadOfASlowClockFollowsItsStopAfterARestart`. Without the fix, each event is billed 592 s early.
+**Tests.** `TestP9AStopJustAheadOfASlowClockFollowsARenewedClaimAfterARestart` and `TestP9ATakeJustAheadOfASlowClockFollowsItsStopAfterARestart`. Without the fix, each event is billed 592 s early. A later fix replaced both with `TestP9AnEventJustAheadOfASlowBootsClockFollowsThoseOfItsBoot`.

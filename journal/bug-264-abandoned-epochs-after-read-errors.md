@@ -1,4 +1,4 @@
-# Bug 264: a moment of read errors left epochs that held the watermark
+# Bug 264: a moment of read errors left epochs that held the watermark (partly fixed)
 
 **Showed.** Every read of one busy host's journal gave `EIO` for 0.8 s. The host went from epoch 1 to epoch 9, and every saved event landed once. But epoch 2 held the watermark as `unreachable` to the end of the run, so no later window was closed, billed or archived. Also, 261 events landed under another epoch and seq, and some later events landed before earlier ones.
 

@@ -1,4 +1,4 @@
-# Bug 269: a stop that a tracker heard of late was billed up to the renews that overtook it
+# Bug 269: a stop that a tracker heard of late was billed up to the renews that overtook it (partly fixed)
 
 **Showed.** With no `Alive`, an end was recorded 10 s late, and 2.5 s were billed as 10.5. So it was with a truthful `Alive`, if the changes waited in the daemon's own queue through an outage.
 

@@ -1,4 +1,4 @@
-# Bug 304: a tracker's re-dated change landed twice
+# Bug 304: a tracker's re-dated change landed twice (partly fixed)
 
 **Showed.** A meter was recorded while the agent was down and the wall clock was wrong. The clock came back, so the tracker saved it at its true time. An image of the journal, cut off, was then given the same change, saved it at the wrong clock's time, and landed it again. So it did for a change at its first time, if the daemon had changed its lease.
 

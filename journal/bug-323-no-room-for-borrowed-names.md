@@ -1,4 +1,4 @@
-# Bug 323: a full ext4 directory had no room for the borrowed segments' names
+# Bug 323: a full ext4 directory had no room for the borrowed segments' names (partly fixed)
 
 **Showed.** A host filled 400 MiB of ext4 while cut off, and was declared lost. On its return nothing landed, and it never said that the disk was full.
 

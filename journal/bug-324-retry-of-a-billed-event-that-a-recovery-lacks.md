@@ -1,4 +1,4 @@
-# A retry of a billed event that a recovered cell lacks is billed again (partly fixed)
+# Bug 324: a retry of a billed event that a recovered cell lacks is billed again (partly fixed)
 
 **How it shows.** A meter lands and is billed, but its daemon gets no answer. The cell is recovered from a survivor that lacks it, and the host's disk is gone too. The daemon's retry goes to the host's next journal, lands at the recovery's watermark, and is billed again.
 

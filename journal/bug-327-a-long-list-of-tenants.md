@@ -1,4 +1,4 @@
-# Bug 327: in SQLite, a long list of tenants was slow
+# Bug 327: in SQLite, a long list of tenants was slow (partly fixed)
 
 **Partly fixed.**
 

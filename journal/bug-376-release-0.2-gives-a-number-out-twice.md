@@ -1,4 +1,4 @@
-# Bug 376: after a return to 0.2 with an older backup, a follower missed rows
+# Bug 376: after a return to 0.2 with an older backup, a follower missed rows (partly fixed)
 
 **Partly fixed.**
 
