@@ -19,14 +19,16 @@ type NamesRequest struct {
 // Names is the reply: an opaque set, for a biller to keep with the windows that it closes.
 type Names struct {
 	Names []byte `json:"names"`
-	// Hosts says whose each run of those names is. Releases before 0.3 give none.
-	Hosts map[uint64]string `json:"hosts,omitzero"`
+	// Hosts says whose each run of those names is, and an epoch in which it landed them. Releases before 0.3 give none.
+	Hosts map[uint64]event.Producer `json:"hosts,omitzero"`
 }
 
 // BilledRun says whose a run is.
 type BilledRun struct {
 	Run  uint64 `json:"run,string"`
 	Host string `json:"host"`
+	// Epoch is one in which it landed an event.
+	Epoch event.Epoch `json:"epoch"`
 	// Since is a time before which it had an event.
 	Since event.Time `json:"since"`
 }

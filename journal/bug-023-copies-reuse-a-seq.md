@@ -10,9 +10,9 @@
 
 **Cost.** `state` has new fields, which an older release ignores. The first fix went by the `--watermark`, which was [bug 201](bug-201-late-watermark-forks-hosts.md).
 
-**Second fix.** That proof meant nothing for a host that goes by grants, and it left events in sealed windows under the old epoch, since a declared loss gives the same. But the bills also name their events. One of this host that neither the journal nor any known epoch has is a copy's (`billsProveForgotten`). With that proof, only the events that were seen to land or were billed stay in the old epoch, under grants too.
+**Second fix.** That proof meant nothing for a host that goes by grants, and it left events in sealed windows under the old epoch, since a declared loss gives the same. But the bills also name their events. One of this host that neither the journal nor any known epoch has is a copy's (`billedForgotten`). With that proof, only the events that were seen to land or were billed stay in the old epoch, under grants too.
 
-**Its cost.** A host that goes by grants, and whose bounds are below the `--watermark`, now keeps its newer events until `--confirm`, as others do. An image's unbilled events in sealed windows are moved, as after any fork. A forgotten journal of the host that was no copy counts as one.
+**Its cost.** A host that goes by grants, and whose bounds are below the `--watermark`, now keeps its newer events until `--confirm`, as others do. An image's unbilled events in sealed windows are moved, as after any fork. A forgotten journal of the host that was no copy counted as one, which was [bug 424](bug-424-a-replaced-disk-passes-for-a-copy.md).
 
 **What remains.** Seqs can still be used twice:
 

@@ -10,7 +10,7 @@
 
 **Cost.** After a recovery, a host's second journal lands no event with an id until its first is back, adopted or declared lost. That epoch holds the watermark anyway. The welcome has a new field.
 
-**Second fix, where the survivor never knew the first journal.** There was then no epoch to wait for. But the bills show such a journal: they have a run of the host that no epoch has, or more of a run than an image of it saved (`billsProveForgotten`). Events with ids now wait for that too, until it is back or the recovery is confirmed. Hosts connect before the bills are given, so until then a gap in the host's epoch numbers counts as a sign. An image already waits, as it may have been outrun.
+**Second fix, where the survivor never knew the first journal.** There was then no epoch to wait for. But the bills show such a journal: they have a run of the host that no epoch has, or more of a run than an image of it saved (`billedForgotten`). Events with ids now wait for that too, until it is back or the recovery is confirmed. Hosts connect before the bills are given, so until then a gap in the host's epoch numbers counts as a sign. An image already waits, as it may have been outrun.
 
 **Its cost.** A new journal of a recovered cell, or one whose epoch an earlier recovery numbered, keeps its events with ids until `--bills`, or with none until `--confirm`. So does an adoption of it. The watermark stands meanwhile in any case. The welcome has two more fields.
 

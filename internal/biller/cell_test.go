@@ -89,11 +89,11 @@ func (c *fakeCell) Names(_ context.Context, request cell.NamesRequest) (cell.Nam
 	if c.nameless {
 		return cell.Names{}, cell.Errorf(cell.NotFound, "no such path")
 	}
-	names, hosts := runs.Set{}, map[uint64]string{}
+	names, hosts := runs.Set{}, map[uint64]event.Producer{}
 	for _, e := range request.Events {
 		run := runs.Derived([]byte(e.String()), "")
 		names.Add(run, runs.RangesOf(e.Ends))
-		hosts[uint64(run)] = e.Host
+		hosts[uint64(run)] = e.Producer
 	}
 	return cell.Names{Names: names.Encode(), Hosts: hosts}, nil
 }

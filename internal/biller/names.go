@@ -168,10 +168,10 @@ func namesRequestsFor(windows []unnamed) []cell.NamesRequest {
 	return requests
 }
 
-func (b *biller) askNames(ctx context.Context, slot int, requests []cell.NamesRequest) (runs.Set, map[uint64]string, error) {
+func (b *biller) askNames(ctx context.Context, slot int, requests []cell.NamesRequest) (runs.Set, map[uint64]event.Producer, error) {
 	ctx, cancel := context.WithTimeout(ctx, namesPatience)
 	defer cancel()
-	parts, partHosts := make([]runs.Set, len(requests)), make([]map[uint64]string, len(requests))
+	parts, partHosts := make([]runs.Set, len(requests)), make([]map[uint64]event.Producer, len(requests))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(namesRequests)
 	for i, request := range requests {
@@ -186,7 +186,7 @@ func (b *biller) askNames(ctx context.Context, slot int, requests []cell.NamesRe
 	if err := group.Wait(); err != nil {
 		return nil, nil, err
 	}
-	names, hosts := runs.Set{}, map[uint64]string{}
+	names, hosts := runs.Set{}, map[uint64]event.Producer{}
 	for i, part := range parts {
 		names.AddAll(part)
 		maps.Copy(hosts, partHosts[i])

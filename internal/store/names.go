@@ -44,7 +44,7 @@ func (s *server) takeBills(w http.ResponseWriter, r *http.Request) (any, error) 
 	}
 	bills := &wire.Bills{Names: names.Wire(), Before: int64(part.Before), LandedBefore: int64(part.LandedBefore), Earlier: part.Earlier, Except: part.Except}
 	for _, r := range part.Runs {
-		bills.Runs = append(bills.Runs, &wire.BilledRun{Run: r.Run, Host: r.Host, Since: int64(r.Since)})
+		bills.Runs = append(bills.Runs, &wire.BilledRun{Run: r.Run, Host: r.Host, Epoch: uint32(r.Epoch), Since: int64(r.Since)})
 	}
 	for _, tenant := range slices.Sorted(maps.Keys(part.Held)) {
 		bills.Held = append(bills.Held, &wire.HeldTenant{Tenant: tenant, Before: int64(part.Held[tenant])})

@@ -20,7 +20,7 @@ type findings struct {
 	landed, billed             runs.Ranges
 	words                      []*wire.Word
 	unconfirmed, forked        bool
-	forgotten                  bool
+	copied                     bool
 	held                       []*wire.HeldTenant
 	earlier                    []*wire.EarlierFindings
 	partlyBilled               []*wire.PartlyBilled
@@ -32,7 +32,7 @@ func findingsOf(f *wire.Findings) findings {
 		sealedBefore: event.Time(f.GetSealedBefore()), billedBefore: event.Time(f.GetBilledBefore()),
 		billedFrom: event.Time(f.GetBilledFrom()), lostBefore: event.Time(f.GetLostBefore()),
 		landed: runs.RangesOf(f.GetLanded()), billed: runs.RangesOf(f.GetBilled()),
-		words: f.GetWords(), unconfirmed: f.GetUnconfirmed(), forked: f.GetForked(), forgotten: f.GetForgotten(),
+		words: f.GetWords(), unconfirmed: f.GetUnconfirmed(), forked: f.GetForked(), copied: f.GetCopied(),
 		held: f.GetHeld(), partlyBilled: f.GetPartlyBilled(), earlier: f.GetEarlier(),
 	}
 }

@@ -145,3 +145,49 @@ func TestAnEpochAndSeqNameOneEventThoughItsWindowWasSealed(t *testing.T) {
 	w.wantSeqsUsedOnce(before)
 	w.wantCurrentWatermark()
 }
+
+// The host retired and got a new disk while the survivor was away. The bills have the first journal's events, which are no copy's.
+func TestAReplacedDiskKeepsItsEpochThoughTheSurvivorForgotTheOldOne(t *testing.T) {
+	w, m := newWorld(t, 1)
+	w.store.fence(1)
+	w.run(time.Second)
+	survivor := w.store.survivor()
+	old := m.successor(memdisk.New(2))
+	w.run(time.Second)
+	old.save(1)
+	w.run(time.Second)
+	w.store.fence(2)
+	w.run(time.Second)
+	next := old.successor(memdisk.New(3))
+	w.run(time.Second)
+	next.save(1)
+	w.run(5 * time.Second)
+	next.goAway()
+	closed := w.store.watermark.Window(time.Second)
+	w.run(5 * time.Second)
+	w.store.watermark = w.store.now() // the operator gives the time at which the cell stopped
+	w.store.recover(survivor)
+	bills := &wire.Bills{Names: w.store.bills.Wire(), Before: int64(closed)}
+	for _, run := range slices.Sorted(maps.Keys(w.store.bills)) {
+		epoch := uint32(3)
+		if old.j.State().Enrolment.Runs.Has(run) {
+			epoch = 2
+		}
+		bills.Runs = append(bills.Runs, &wire.BilledRun{Run: uint64(run), Host: "h", Epoch: epoch, Since: bills.Before})
+	}
+	w.run(2 * time.Second)
+	last := next.save(2)
+	w.comeBack(next)
+	w.run(2 * time.Second)
+	testkit.Check(t, w.store.ask(func(done func(error), now clock.Now) { w.store.core.TakeBills(bills, event.Unset, done, now) }))
+	w.run(15 * time.Second)
+	old.reboot()
+	w.comeBack(old)
+	w.run(5 * time.Second)
+	w.store.confirm()
+	w.run(10 * time.Second)
+	w.wantAllLanded()
+	if got := w.store.landed[last[1]]; got.epoch != 3 || got.seq != 3 {
+		t.Errorf("it was saved as 3/3, and has landed as %d/%d", got.epoch, got.seq)
+	}
+}

@@ -34,7 +34,7 @@ func (s *Shipper) noteOutrun() error {
 	if promised := s.own.Promised(); passed.Life != f.life && begunBefore && promised < f.published {
 		passed = journal.Passed{Life: f.life, Promised: promised, ByGrants: s.own.GrantTable().AllFrom() > promised}
 	}
-	proven := f.forgotten || !passed.ByGrants && passed.Promised < f.billedBefore
+	proven := f.copied || !passed.ByGrants && passed.Promised < f.billedBefore
 	return s.own.NoteOutrun(passed, outrun || s.wasPassed(passed) && proven)
 }
 
@@ -50,7 +50,7 @@ func (s *Shipper) limitByCopies(landed event.Seq, now clock.Now) error {
 	}
 	why := errSeqMayBeUsed
 	switch {
-	case state.Enrolment.Outrun && s.findings.forgotten: // it was no declared loss that let the windows close
+	case state.Enrolment.Outrun && s.findings.copied: // it was no declared loss that let the windows close
 		s.limit.lower(s.findings.landedBefore().Reach(own), why)
 		return nil
 	case state.Enrolment.Outrun:

@@ -27,7 +27,7 @@ type Named struct {
 	Life     uint64
 	From, To event.Time
 	Names    runs.Set
-	Hosts    map[uint64]string // by run
+	Hosts    map[uint64]event.Producer // by run
 	// These are set for a window that is closed for only some tenants, as in core.Window.
 	PartsEvents, LacksEvents uint64
 }

@@ -13,7 +13,7 @@ import (
 // Table run_hosts says whose each run is, so that a recovered cell can tell which host it has forgotten.
 // It lacks the runs that ended under release 0.2.
 const runHostsTable = `;
-CREATE TABLE run_hosts (slot INTEGER NOT NULL, run BIGINT NOT NULL, host TEXT NOT NULL, since BIGINT NOT NULL, PRIMARY KEY (slot, run))`
+CREATE TABLE run_hosts (slot INTEGER NOT NULL, run BIGINT NOT NULL, host TEXT NOT NULL, epoch BIGINT NOT NULL, since BIGINT NOT NULL, PRIMARY KEY (slot, run))`
 
 // mostNotedRuns limits what a Session remembers having written. It then writes those in use once more.
 const mostNotedRuns = 1 << 18
@@ -30,7 +30,7 @@ func (s *Session) newRuns(all []Named) (map[slotRun]bool, *table) {
 		for _, run := range slices.Sorted(maps.Keys(n.Hosts)) {
 			if key := (slotRun{n.Slot, run}); !s.notedRuns[key] && !fresh[key] {
 				fresh[key] = true
-				rows.add(int64(n.Slot), int64(run), n.Hosts[run], int64(n.To))
+				rows.add(int64(n.Slot), int64(run), n.Hosts[run].Host, int64(n.Hosts[run].Epoch), int64(n.To))
 			}
 		}
 	}
@@ -48,10 +48,10 @@ func readRuns(ctx context.Context, q querier, slot int) ([]cell.BilledRun, error
 	if version, err := readVersion(ctx, q); err != nil || version < schemaVersion {
 		return nil, err
 	}
-	const query = "SELECT run, host, since FROM run_hosts WHERE slot = $1 ORDER BY run"
+	const query = "SELECT run, host, epoch, since FROM run_hosts WHERE slot = $1 ORDER BY run"
 	return all(ctx, q, query, []any{int64(slot)}, func(rows *sql.Rows) (r cell.BilledRun, err error) {
 		var run, since int64
-		err = rows.Scan(&run, &r.Host, &since)
+		err = rows.Scan(&run, &r.Host, &r.Epoch, &since)
 		r.Run, r.Since = uint64(run), event.Time(since)
 		return r, err
 	})

@@ -1754,6 +1754,7 @@ type BilledRun struct {
 	Run           uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
 	Host          string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
 	Since         int64                  `protobuf:"fixed64,3,opt,name=since,proto3" json:"since,omitempty"`
+	Epoch         uint32                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"` // one in which it landed an event
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1805,6 +1806,13 @@ func (x *BilledRun) GetHost() string {
 func (x *BilledRun) GetSince() int64 {
 	if x != nil {
 		return x.Since
+	}
+	return 0
+}
+
+func (x *BilledRun) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -2234,11 +2242,12 @@ const file_entry_proto_rawDesc = "" +
 	" \x03(\v2\x16.plimsoll.BilledWindowR\awindows\"<\n" +
 	"\fBilledWindow\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x10R\x05start\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"G\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"]\n" +
 	"\tBilledRun\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x14\n" +
-	"\x05since\x18\x03 \x01(\x10R\x05since\"<\n" +
+	"\x05since\x18\x03 \x01(\x10R\x05since\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\rR\x05epoch\"<\n" +
 	"\n" +
 	"HeldTenant\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +

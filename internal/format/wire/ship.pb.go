@@ -1499,6 +1499,7 @@ type Findings struct {
 	Awaited         uint32          `protobuf:"varint,32,opt,name=awaited,proto3" json:"awaited,omitempty"`                                        // if set, another journal's epoch that may have billed events yet to land again
 	AwaitsForgotten bool            `protobuf:"varint,60,opt,name=awaits_forgotten,json=awaitsForgotten,proto3" json:"awaits_forgotten,omitempty"` // so may a journal that the cell has forgotten
 	Forgotten       bool            `protobuf:"varint,61,opt,name=forgotten,proto3" json:"forgotten,omitempty"`                                    // the bills have events of the host that neither the cell nor this journal knows
+	Copied          bool            `protobuf:"varint,70,opt,name=copied,proto3" json:"copied,omitempty"`                                          // some of those may be a copy's, as they are not known to be of an older journal
 	// The names of the epoch's last landed events, if the journal has others at those seqs.
 	LandedAs      []*Span `protobuf:"bytes,62,rep,name=landed_as,json=landedAs,proto3" json:"landed_as,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1678,6 +1679,13 @@ func (x *Findings) GetAwaitsForgotten() bool {
 func (x *Findings) GetForgotten() bool {
 	if x != nil {
 		return x.Forgotten
+	}
+	return false
+}
+
+func (x *Findings) GetCopied() bool {
+	if x != nil {
+		return x.Copied
 	}
 	return false
 }
@@ -2324,7 +2332,7 @@ const file_ship_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x10\n" +
-	"\x03own\x18\x04 \x01(\x04R\x03own\"\xb8\x06\n" +
+	"\x03own\x18\x04 \x01(\x04R\x03own\"\xd0\x06\n" +
 	"\bFindings\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x10R\twatermark\x12\x16\n" +
@@ -2349,7 +2357,8 @@ const file_ship_proto_rawDesc = "" +
 	"\x06forked\x18\t \x01(\bR\x06forked\x12\x18\n" +
 	"\aawaited\x18  \x01(\rR\aawaited\x12)\n" +
 	"\x10awaits_forgotten\x18< \x01(\bR\x0fawaitsForgotten\x12\x1c\n" +
-	"\tforgotten\x18= \x01(\bR\tforgotten\x12+\n" +
+	"\tforgotten\x18= \x01(\bR\tforgotten\x12\x16\n" +
+	"\x06copied\x18F \x01(\bR\x06copied\x12+\n" +
 	"\tlanded_as\x18> \x03(\v2\x0e.plimsoll.SpanR\blandedAs\"q\n" +
 	"\x0fEarlierFindings\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +

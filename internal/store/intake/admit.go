@@ -322,7 +322,8 @@ func (a *admission) seat(c *claim, role wire.Role) {
 	}
 	s.agrees, s.kin = c.agrees(), a.kin()
 	s.findings.Awaited = uint32(a.awaited(s.owing))
-	s.findings.Forgotten = a.billsProveForgotten()
+	forgotten := a.billedForgotten()
+	s.findings.Forgotten, s.findings.Copied = len(forgotten) > 0, a.mayBeACopys(forgotten)
 	s.findings.AwaitsForgotten = a.awaitsForgotten(s.findings.Forgotten)
 	a.join(s)
 }

@@ -50,13 +50,13 @@ func (a *admission) awaitsForgotten(proven bool) bool {
 	return proven || known < own && !a.billsAreFinal()
 }
 
-// billsProveForgotten reports whether the bills have events of the host that neither this journal nor any other
+// billedForgotten returns the billed events of the host that neither this journal nor any other
 // that the cell knows can have saved. Their run is unknown, or went on past the point at which this is an image of it.
-func (a *admission) billsProveForgotten() bool {
+func (a *admission) billedForgotten() runs.Set {
 	head, billed := a.draft.head, runs.Set{}
 	bills := head.Bills()
 	if bills.Before == event.Unset {
-		return false
+		return nil
 	}
 	for run, r := range bills.Runs {
 		if r.Host == a.hello.Host && event.Time(r.Since) > head.Watermark() { // or an earlier recovery forgot it
@@ -77,7 +77,20 @@ func (a *admission) billsProveForgotten() bool {
 			billed = billed.Without(p.Runs.Names(runs.Between(0, runs.End)))
 		}
 	}
-	return len(billed.Without(a.landed)) > 0
+	return billed.Without(a.landed)
+}
+
+// mayBeACopys reports whether a copy of this journal may have saved some of those events. A run that landed in
+// an older epoch, which this journal never had, is another journal's, and cannot have used this epoch's seqs.
+func (a *admission) mayBeACopys(forgotten runs.Set) bool {
+	for run := range forgotten {
+		epoch := a.draft.head.Bills().Runs[run].GetEpoch()
+		own := func(c *claim) bool { return c.Epoch == epoch || c.table.Has(run) }
+		if epoch == 0 || epoch >= a.present.Epoch || own(a.present) || slices.ContainsFunc(a.earlier, own) {
+			return true
+		}
+	}
+	return false
 }
 
 // mayHaveBilled reports whether the bills have an event that has not landed again, and that p's journal may have.

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -13,7 +14,7 @@ func (c *Core) Names(request cell.NamesRequest) (cell.Names, error) {
 	if request.Life != c.id.Life {
 		return cell.Names{}, cell.Errorf(cell.CursorDiverged, "the cell has been recovered since those events were read")
 	}
-	names, hosts := runs.Set{}, map[uint64]string{}
+	names, hosts := runs.Set{}, map[uint64]event.Producer{}
 	for _, e := range request.Events {
 		p, seqs := c.applied.Producer(e.Producer), runs.RangesOf(e.Ends)
 		switch {
@@ -24,7 +25,7 @@ func (c *Core) Names(request cell.NamesRequest) (cell.Names, error) {
 		}
 		for run, numbers := range p.Runs.Names(seqs) {
 			names.Add(run, numbers)
-			hosts[uint64(run)] = e.Host
+			hosts[uint64(run)] = e.Producer
 		}
 	}
 	return cell.Names{Names: names.Encode(), Hosts: hosts}, nil

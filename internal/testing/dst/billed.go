@@ -83,7 +83,7 @@ func (h *history) record() []*wire.Bills {
 		names := h.earlier.find(at.Producer).runs.Names(runs.Between(at.seq-1, at.seq))
 		for run := range names {
 			if r := described[run]; r == nil || int64(end) < r.Since {
-				described[run] = &wire.BilledRun{Run: uint64(run), Host: at.Host, Since: int64(end)}
+				described[run] = &wire.BilledRun{Run: uint64(run), Host: at.Host, Epoch: uint32(at.Epoch), Since: int64(end)}
 			}
 		}
 		if end <= h.billedBefore() {
