@@ -114,13 +114,9 @@ func TestWithNoLookupADroppedSandboxIsBilledThroughAnAbsenceAfterAReboot(t *test
 	testkit.Check(t, w.end(l))
 }
 
-// Nothing says whether an earlier tracker woke it, and if none did, to renew it would bill the outage.
-func TestADroppedSandboxThatLeftNoTraceIsBilledForAllButTheAbsence(t *testing.T) {
+func TestADroppedSandboxThatLeftNoTraceIsBilledThroughAnAbsenceAfterAReboot(t *testing.T) {
 	w, l := absenceAfterAReboot(t, true)
-	wrong := w.end(l)
-	if unbilled := time.Duration(l.ran.running-billOf(w.events(l.Name)).running) * time.Microsecond; unbilled < 0 || unbilled > time.Minute {
-		t.Error(wrong)
-	}
+	testkit.KnownBug(t, 250, w.end(l))
 }
 
 func absenceAfterAReboot(t *testing.T, traceless bool) (*world, *life) {

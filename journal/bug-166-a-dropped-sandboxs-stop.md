@@ -20,4 +20,4 @@
 
 **Third fix.** The loss or damage of that one file brought the bug back. It now has a copy (`running/buckets.go`). A bucket is read from the first file that has it intact, and the other is mended. A file that fails to take a write is removed, and a start makes it again. That doubles the table's reads, writes and size. The copy goes before a name is turned away, so the limit is as it was. `TestP9AStopWithNoTimeIsDatedAtTheRebootThoughTheFileOfTheDroppedIsLost` failed before, and `TestASpillKeepsEveryNameThoughOneFileFailsAfterTheOther` is new.
 
-**What is left** is under "What is not promised". A name that both files have lost, or that had no room, leaves what a sandbox of another host leaves, and the two need different dates. More copies or more room move that limit, and cannot remove it.
+**Still open.** A name that both files have lost, or that had no room, leaves on the host what a sandbox of another host leaves, and the two need different dates. `TestP9AStopWithNoTimeIsDatedAtTheRebootThoughBothFilesOfTheDroppedAreLost` shows it. This was briefly listed as a limit that no system could avoid. A second reader disagreed, as the cell's log may still have the take. Reading the list back from there has not been built.

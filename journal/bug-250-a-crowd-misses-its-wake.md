@@ -18,4 +18,4 @@
 
 **With the file `running` lost,** the journal had no trace of the sandbox. That file now has a copy (bug 366).
 
-**What is left** is under "What is not promised": every trace is destroyed, or a wrapper makes up its own list. A sandbox that an earlier tracker woke then looks like one that none did, and taking it to be awake would bill the second one's outage. `TestADroppedSandboxThatLeftNoTraceIsBilledForAllButTheAbsence` pins the lower bill.
+**Still open** where every trace on the host is destroyed, or a wrapper makes up its own list. A sandbox that an earlier tracker woke then looks like one that none did, and taking it to be awake would bill the second one's outage. `TestADroppedSandboxThatLeftNoTraceIsBilledThroughAnAbsenceAfterAReboot` shows it. That test was briefly changed to accept the lower bill. A second reader found it weaker, as the cell's log may still have the wake, so it is back as it was.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func (a *away) claimMany(prefix string, n int) {
@@ -80,19 +81,29 @@ func TestP9AStopWithNoTimeIsDatedAtTheRebootHoweverManyWereDropped(t *testing.T)
 }
 
 func TestP9AStopWithNoTimeIsDatedAtTheRebootThoughTheFileOfTheDroppedIsLost(t *testing.T) {
-	for _, name := range []string{spillFile, spillFile + ".copy"} {
-		a := newAway(t, 1)
-		a.claimMany("sb-", running.MaxDropped)
-		a.claimMany("next-", 1)
-		a.claimMany("more-", 20_000)
-		a.must(a.sandboxes.save(a.history.end()))
+	testkit.Check(t, reapWithout(t, spillFile))
+	testkit.Check(t, reapWithout(t, spillFile+".copy"))
+}
+
+func TestP9AStopWithNoTimeIsDatedAtTheRebootThoughBothFilesOfTheDroppedAreLost(t *testing.T) {
+	testkit.KnownBug(t, 166, reapWithout(t, spillFile, spillFile+".copy"))
+}
+
+func reapWithout(t *testing.T, names ...string) error {
+	a := newAway(t, 1)
+	a.claimMany("sb-", running.MaxDropped)
+	a.claimMany("next-", 1)
+	a.claimMany("more-", 20_000)
+	a.must(a.sandboxes.save(a.history.end()))
+	for _, name := range names {
 		a.must(a.disk.Remove("/j/" + name))
-		a.must(a.disk.SyncDir("/j"))
-		died := a.truth
-		a.reboot(0)
-		a.must(a.settle())
-		if off := a.reapUndated("next-0", died); off > a.options.MaxSkew {
-			t.Errorf("without %s, its end is off by %v", name, off)
-		}
 	}
+	a.must(a.disk.SyncDir("/j"))
+	died := a.truth
+	a.reboot(0)
+	a.must(a.settle())
+	if off := a.reapUndated("next-0", died); off > a.options.MaxSkew {
+		return fmt.Errorf("without %v, its end is off by %v", names, off)
+	}
+	return nil
 }
