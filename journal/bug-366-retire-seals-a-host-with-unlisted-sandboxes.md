@@ -14,6 +14,6 @@
 
 **Tried and dropped.** A copy that gave up its room to events changed what a full disk does when it borrows a backlog, and failed those tests. It is now written in place, and goes only if the list itself has no room.
 
-**What is left** is under "What is not promised". With both files lost, a busy host's journal is the same as an idle one's. No lease is known to wait for, and waiting for ever would stop every such host from retiring.
+With both files lost, or no room for them, it was still idle. That is [bug 425](bug-425-retire-after-a-lost-list.md).
 
 **Test.** `TestP9AHostIsBusyWhileASandboxThatItsListHasDroppedMayRun`, which fails without the fix. The tester's script passes both ways.

@@ -20,6 +20,8 @@ type vitals struct {
 	Opened time.Duration `json:"opened,omitzero"`
 	Least  clock.Offset  `json:"least,omitzero,string"`
 	Step   step          `json:"step,omitzero"`
+
+	Running running.Census `json:"running,omitzero"` // for a start that has lost the list
 }
 
 // reboot is the place in the journal at which its machine went down.

@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -118,5 +119,45 @@ func TestP9AHostIsBusyThoughItsListWasLost(t *testing.T) {
 	r.reopen()
 	if r.attended(time.Minute); r.Busy(r.now) == nil {
 		t.Error("it is idle, with an hour's lease running")
+	}
+}
+
+func TestP9AHostIsBusyThoughItsListHadNoRoomOrLostBothFiles(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		for _, lease := range []time.Duration{2 * time.Minute, 0} {
+			for _, stops := range []bool{false, true} {
+				t.Run(fmt.Sprintf("full %t, lease %v, stops %t", full, lease, stops), func(t *testing.T) {
+					r := newRig(t, 1)
+					r.save(manyOf(event.Claim, 3, lease)...)
+					r.land()
+					if full {
+						r.dropWithNoRoomFor("running.tmp", "running")
+					} else {
+						r.dropLanded(segmentBytes)
+						r.must(errors.Join(r.disk.Remove("/j/"+runningFile), r.disk.Remove("/j/"+runningCopy)))
+					}
+					r.pass(2 * time.Second)
+					for range 2 {
+						r.disk.Kill()
+						r.reopen()
+						r.must(r.Trim(r.now))
+					}
+					reaps := manyOf(event.Reap, 3, 0)
+					r.save(reaps[0], manyOf(event.Renew, 2, 0)[1])
+					r.save(reaps[1])
+					if r.attended(time.Minute); cell.CodeOf(r.Busy(r.now)) != cell.Conflict {
+						t.Fatalf("with one still running, Busy gives %v", r.Busy(r.now))
+					}
+					if stops {
+						r.save(reaps[2])
+					} else {
+						r.attended(2 * time.Minute)
+					}
+					if err := r.Busy(r.now); (err == nil) != (stops || lease != 0) {
+						t.Errorf("in the end Busy gives %v", err)
+					}
+				})
+			}
+		}
 	}
 }

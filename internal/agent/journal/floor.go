@@ -76,6 +76,7 @@ func (j *Journal) NextMark(now clock.Now) *Job {
 	}
 	behind := m.Epoch != j.mark.Epoch || m.Saved != j.mark.Saved || m.Verified.Position != j.mark.Verified.Position
 	behind = behind || j.sandboxes.Len() > 0 && m.Vitals.Time != j.mark.Vitals.Time || m.Looked != j.mark.Looked
+	behind = behind || m.Vitals.Running != j.mark.Vitals.Running
 	// A host is switched off once its seal has landed, so that is recorded at once.
 	due := now.Boot-j.markedAt >= markEvery || j.state.Seal != nil && m.Verified.Position == m.Saved
 	if m.Ceiling == j.mark.Ceiling && m.RetryWait == j.mark.RetryWait && (!behind || !due) {

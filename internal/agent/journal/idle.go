@@ -34,10 +34,11 @@ func (j *Journal) attend(now clock.Now) {
 	a.unbroken, a.seen, a.time = j.Refusal() == nil, now.Boot, t
 }
 
-// unlisted is about how many sandboxes that the list has dropped may still be running. Their times are
+// unlisted is about how many sandboxes that the list has dropped or lost may still be running. Their times are
 // gone, so their leases count from the last drop.
 func (j *Journal) unlisted(now clock.Now) int {
 	j.attend(now)
+	j.sandboxes.Lapse((now.Boot - j.attendance.since).Milliseconds())
 	return j.sandboxes.Unlisted((now.Boot - max(j.attendance.since, j.attendance.droppedBy)).Milliseconds())
 }
 
@@ -52,7 +53,7 @@ func (j *Journal) Unfinished(now clock.Now, sandboxChars, tenantChars int) (coun
 		names = append(names, fmt.Sprintf("%.*q of %.*q", sandboxChars, s.Sandbox, tenantChars, s.Tenant))
 	}
 	if unlisted > 0 && len(names) < mostNamed {
-		names = append(names, "some that the list has no room for")
+		names = append(names, "some that the list has lost, or has no room for")
 	}
 	return len(listed) + unlisted, names
 }

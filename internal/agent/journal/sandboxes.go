@@ -107,6 +107,7 @@ type sandboxList struct {
 	Dropped []running.Dropped `json:"dropped,omitzero"`
 	Stopped []running.Stored  `json:"stopped,omitzero"` // lately
 	Spilled running.Spilled   `json:"spilled,omitzero"`
+	Lost    running.Census    `json:"lost,omitzero"`
 
 	Traced    bool       `json:"traced,omitzero"`
 	LastEvent event.Time `json:"last_event_time,omitzero"`
@@ -246,8 +247,9 @@ func (s *sandboxes) write(needed place, lastChance bool) error {
 		return nil
 	}
 	s.Spill.Sync()
+	s.vitals.Running = s.Census()
 	live, stopped := s.Store()
-	list := sandboxList{s.history.end(), live, s.Incomplete(), s.Down(), s.Dropped(), stopped, s.Spill.Spilled, s.Traced(), s.lastEvent, s.downs, s.unread}
+	list := sandboxList{s.history.end(), live, s.Incomplete(), s.Down(), s.Dropped(), stopped, s.Spill.Spilled, s.Lost(), s.Traced(), s.lastEvent, s.downs, s.unread}
 	err := s.files.write(encodeMeta(list))
 	if disk.IsFull(err) && lastChance {
 		list.Stopped = nil // the running ones matter more, and may fit in the old file
@@ -275,7 +277,7 @@ const replayedPerSandbox = 256
 // trail further, since appends wait while it is saved.
 func (s *sandboxes) tend(now event.Time, mayWrite bool) error {
 	s.Tidy(now)
-	if !mayWrite {
+	if s.vitals.Running = s.Census(); !mayWrite {
 		return nil
 	}
 	if s.overdue = s.overdue || len(s.vitals.Reboots) > 0; s.overdue {
@@ -298,15 +300,17 @@ func (s *sandboxes) load(state *State, firstRelease bool) error {
 		return err
 	}
 	saved, carried, deleted := s.history.end(), state.Carried, s.history.deleted(state.Past)
-	if s.overdue = list.Through.Before(deleted); s.overdue {
+	lost := list.Through.Before(deleted)
+	if s.overdue = lost; lost {
 		list.Sandboxes, list.Stopped, list.Incomplete, list.Traced = nil, nil, s.files.size() > 0 || !firstRelease, false
-		list.Spilled = running.Spilled{}
+		list.Spilled, list.Lost = running.Spilled{}, running.Census{}
 	}
 	if err := s.Spill.Resume(list.Spilled); err != nil {
 		return err
 	}
 	s.Restore(append(list.Sandboxes, list.Stopped...), list.Incomplete, list.Down)
 	s.RestoreDropped(list.Dropped, list.Traced)
+	s.RestoreLost(list.Lost)
 	s.lastEvent, s.downs, s.unread = list.LastEvent, list.Downs, list.Unread
 	at := list.Through
 	if saved.Before(at) { // the file was copied later than the segments
@@ -332,7 +336,10 @@ func (s *sandboxes) load(state *State, firstRelease bool) error {
 		at = r.After
 	}
 	s.redateDeaths()
-	return replay(saved, s.vitals.boot())
+	if err = replay(saved, s.vitals.boot()); lost {
+		s.Replace(s.vitals.Running)
+	}
+	return err
 }
 
 func (s *sandboxes) replay(after, through place, carried event.Seq, in boot) error {

@@ -122,7 +122,7 @@ func (t *Table) Leased() []Sandbox {
 // Drops counts the running sandboxes that have made way since the table was made.
 func (t *Table) Drops() int { return t.drops }
 
-// Unlisted is about how many of those may have a lease of over so many milliseconds, or none.
+// Unlisted is about how many of those, and of the lost, may have a lease of over so many milliseconds, or none.
 func (t *Table) Unlisted(overMS int64) (count int) {
 	for _, set := range t.dropped {
 		if set.leaseMS > overMS {
@@ -131,6 +131,9 @@ func (t *Table) Unlisted(overMS int64) (count int) {
 	}
 	if t.spilledLeaseMS > overMS {
 		count++
+	}
+	if t.lost.LeaseMS > overMS {
+		count += min(t.lost.Count, MaxDropped)
 	}
 	return count
 }

@@ -84,6 +84,7 @@ type Table struct {
 	drops          int
 	spilledLeaseMS int64  // the longest of those that are not in dropped
 	down           Moment // the last reboot's
+	lost           Census
 }
 
 // Source says how some events stand to the last reboot.
@@ -418,7 +419,10 @@ func (t *Table) Note(c *event.Columns, from Source) (latest event.Time) {
 				t.shed()
 				clear(byShape)
 			}
-			byShape[ref] = t.number(Name{shape.Tenant, shape.Sandbox})
+			known := len(t.entries)
+			if byShape[ref] = t.number(Name{shape.Tenant, shape.Sandbox}); t.lost.Count > 0 && len(t.entries) > known {
+				t.noteFirst(&t.entries[known], c.Types[i])
+			}
 		}
 		e := &t.entries[byShape[ref]-1]
 		if e.live || c.Types[i] != event.Renew {
