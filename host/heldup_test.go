@@ -51,7 +51,7 @@ func TestALateStopTakesBackTheRenewsThatFollowMetersWhichOvertookIt(t *testing.T
 	for _, c := range []struct {
 		meters int
 		given  string
-	}{{1, "recorded"}, {300, "recorded"}, {3, "last"}, {3, "in its place"}} {
+	}{{1, "recorded"}, {300, "recorded"}, {3, "last"}, {300, "last"}, {3, "in its place"}} {
 		w, l := overtakenWorld(t, &script)
 		stop := w.happen(l, End, 0)
 		w.pass(1500 * time.Millisecond)

@@ -31,7 +31,17 @@ func lateOnAnImage(t *testing.T, seed uint64) {
 		}
 	}
 	original.pass(2200*time.Millisecond + original.upTo(4*time.Second))
+	for len(late) > 1 && original.one(2) { // it does hear of some, late
+		original.record(late[0])
+		original.pass(worldTick)
+		late = late[1:]
+	}
 	events := original.events(l.Name)
+	if original.one(3) { // one more, after its last renew
+		original.now = original.now.Add(worldTick + original.upTo(2*time.Second))
+		original.change(l, false)
+		late = append(late, l.unsent...)
+	}
 	var last event.Time
 	for i := range events {
 		last = max(last, events[i].Place())

@@ -10,6 +10,8 @@
 
 A new simulation showed two more faults, which are fixed too. The recall moved an assumed reap though the tracker had woken the run there again. And a tracker took the corrections' times in the list for a correction of its clock, though a lookup had dated its change.
 
+A tester's fuzzer with real processes then showed two in the first form of this fix. A change that the original had itself heard of late emptied the tail, though what had overtaken it could have overtaken the next too. And if the image had connected first, its assumed reap stood at the original's last renew, and cut the time from there to a later stop. The tail now keeps those renews, and the journal repeats the tracker's wake at that reap.
+
 **Ruled out.** A rule that ignores another journal's renews after a stop would also drop the whole run behind any unlabelled reap by an image, as release 0.2 and daemons with no tracker save them. Giving the tail to the tracker would not help once the change is saved and its daemon is down.
 
 **Cost.** One event with no id for each such renew. The file `recalled` keeps up to 20,000 tails. Every recall walks the unsent events, where only one after a reboot did. If the sandbox outlived the original, the original's last lease is billed, as for any host that is destroyed.

@@ -8,6 +8,6 @@
 
 **Fix.** Only a later take or stop shows that. The meter's lease is taken back with the renews', and its amounts stay.
 
-**Cost.** If meters at uneven times overtake a stop for over 5 minutes, only those of the last 5 minutes or 64 strides are known, with the renews among them. After a restart the limit is the lookup's 64 strides, as under [bug 269](bug-269-a-late-stop-kept-its-renews.md).
+**Cost.** If meters at uneven times overtake a stop for over 5 minutes, only those of the last 5 minutes or 64 strides are known, with the renews among them. After a restart the limit is what a lookup gives, which is now 4,096 strides in place of 64, as under [bug 269](bug-269-a-late-stop-kept-its-renews.md).
 
 **Test.** `TestALateStopTakesBackTheRenewsThatFollowMetersWhichOvertookIt`.

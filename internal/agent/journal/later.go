@@ -11,7 +11,7 @@ import (
 const (
 	// maxLaterSegments bounds the time for which a lookup holds appends up.
 	maxLaterSegments = 24
-	maxLaterStrides  = 64
+	maxLaterStrides  = 4096
 	maxLaterTimes    = 200_000 // in all, which bounds its memory
 )
 

@@ -17,10 +17,11 @@ import (
 
 const (
 	maxTails           = 20_000 // which bounds the file that has them
+	maxTailStrides     = 64
 	correctionsPerSync = 10_000
 )
 
-// tail is the renews that another journal has landed since its last change of a sandbox. A daemon gives changes in
+// tail is the renews that another journal has landed after its last change of a sandbox. A daemon gives changes in
 // order, so they are all that can have overtaken one which that journal never had.
 type tail struct {
 	running.Name
@@ -68,15 +69,37 @@ func (t *tail) note(e *event.Event) {
 	at, given, assumed := trueTime(e), termsOf(e), event.IsAssumed(e.Labels)
 	t.Last, t.grown = max(t.Last, at), true
 	switch {
-	case running.Stops(e.Type) && assumed:
+	case running.Stops(e.Type):
+		if !assumed {
+			t.beginAt(at)
+		}
 	case e.Type != event.Renew && !assumed, slices.ContainsFunc(e.Values, isMeter),
 		given.LeaseMS > 0 && t.Terms.LeaseMS > 0 && !given.sameSize(t.Terms):
-		t.Since, t.Strides, t.Terms = at, nil, given
+		t.beginAt(at)
+		t.Terms = given
 	case given.LeaseMS > 0 && at < t.Until:
 		given.LeaseMS = max(given.LeaseMS, t.Terms.LeaseMS)
-		t.Strides, t.Terms = withTime(t.Strides, foundTime{time: at}), given
-		t.Strides = t.Strides[max(len(t.Strides)-maxLaterStrides, 0):]
+		if t.Terms = given; !slices.ContainsFunc(t.Strides, func(s Stride) bool { return s.after(at-1) == at && at <= s.Last }) {
+			t.Strides = withTime(t.Strides, foundTime{time: at})
+			t.Strides = t.Strides[max(len(t.Strides)-maxTailStrides, 0):]
+		}
 	}
+}
+
+// beginAt takes a change, which may itself have come late. What overtook it may have overtaken the next too.
+func (t *tail) beginAt(at event.Time) {
+	t.Since, t.Strides = at, slices.DeleteFunc(t.Strides, func(s Stride) bool { return s.Last <= at })
+	for i := range t.Strides {
+		t.Strides[i].First = t.Strides[i].after(at)
+	}
+}
+
+// after is the first time later than t that is in step with the stride, and not before it.
+func (s Stride) after(t event.Time) event.Time {
+	if step := max(event.Time(s.StepUS), 1); t >= s.First {
+		return t - (t-s.First)%step + step
+	}
+	return s.First
 }
 
 // lateChange is a tracker's change that this journal has saved.
@@ -87,6 +110,7 @@ type lateChange struct {
 	stops       bool
 	metered     bool // it is no more than that, and so its size is only what its tracker took it to be
 	cut         bool // its tracker has taken back its lease, knowing of nothing after it
+	resumes     bool // it is only the wake by which its tracker undoes a reap, for a change that follows
 }
 
 // lateChanges are in the order in which they were saved.
@@ -113,6 +137,14 @@ func (t *tail) corrections(c *lateChange, oldest event.Time) (events []event.Eve
 		return nil
 	}
 	said := c.terms
+	if c.resumes { // that reap has been moved to the other journal's last renew
+		if !slices.ContainsFunc(t.Strides, func(s Stride) bool { return s.Last == t.Last }) {
+			return nil
+		}
+		wake := said.renew(c.name, t.Last)
+		wake.Type, wake.Labels = event.Wake, []event.Label{{Name: event.AssumedLabel, Text: "true"}}
+		return []event.Event{wake}
+	}
 	if c.stops {
 		said = t.Terms
 		said.LeaseMS = 0
@@ -123,10 +155,8 @@ func (t *tail) corrections(c *lateChange, oldest event.Time) (events []event.Eve
 		return events
 	}
 	for _, s := range t.Strides {
-		for at := s.First; at <= s.Last; at += max(event.Time(s.StepUS), 1) {
-			if at > c.at {
-				events = append(events, said.renew(c.name, at))
-			}
+		for at := s.after(c.at); at <= s.Last; at = s.after(at) {
+			events = append(events, said.renew(c.name, at))
 		}
 	}
 	return events
@@ -150,6 +180,9 @@ func (all tails) of(name running.Name) *tail {
 func (j *Journal) noteIfLate(late *lateChanges, given, placed *event.Event) {
 	if t := j.recalled.Tails.of(nameOf(given)); t != nil && trueTime(placed) < t.Until {
 		late.note(given, trueTime(placed), event.MaxTime)
+		if given.Type == event.Wake && event.IsAssumed(given.Labels) {
+			late.list = append(late.list, &lateChange{name: t.Name, at: trueTime(placed), savedAt: event.MaxTime, terms: termsOf(given), resumes: true})
+		}
 	}
 }
 
@@ -214,17 +247,15 @@ func (r *Recall) beginTails(list *Running) {
 // noteTail takes an event that another journal has landed.
 func (r *Recall) noteTail(e *event.Event) {
 	t := r.tails[nameOf(e)]
-	if running.Stops(e.Type) && !event.IsAssumed(e.Labels) && r.late.last[nameOf(e)] == nil {
-		delete(r.tails, nameOf(e))
-		return
-	}
 	if t == nil {
 		if t = (&tail{Name: ownName(e), Until: r.startAfter(trueTime(e))}); t.Until == event.MaxTime {
 			return
 		}
 		r.tails[t.Name] = t
 	}
-	t.note(e)
+	if t.note(e); running.Stops(e.Type) && !event.IsAssumed(e.Labels) && len(t.Strides) == 0 && r.late.last[t.Name] == nil {
+		delete(r.tails, t.Name)
+	}
 }
 
 // CorrectLate saves what the changes that this journal already has call for. It comes after the last Take, and before Done.
