@@ -182,8 +182,15 @@ func (j *Journal) EndCall(call *Call) {
 	g := &j.granting
 	g.waiting = slices.DeleteFunc(g.waiting, func(other *Call) bool { return other == call })
 	for _, tenant := range call.tenants {
-		g.table.Withdraw(tenant)
+		if !slices.ContainsFunc(g.waiting, func(other *Call) bool { return other.awaits(tenant) }) {
+			g.table.Withdraw(tenant)
+		}
 	}
+}
+
+func (c *Call) awaits(tenant string) bool {
+	_, found := slices.BinarySearch(c.tenants, tenant)
+	return found
 }
 
 // waitingFloor is the lowest floor that a waiting call found.

@@ -238,6 +238,22 @@ func TestGrantsTakeNoMoreRoomAsTimePasses(t *testing.T) {
 	}
 }
 
+func TestACallThatWaitsGetsItsGrantThoughAnotherHasGivenUp(t *testing.T) {
+	r := newGrantRig(t)
+	r.GrantTable().Disconnected()
+	first, second := new(Call), new(Call)
+	for _, call := range []*Call{first, second} {
+		if _, err := r.Grant(call, "acme", r.now); cell.CodeOf(err) != cell.NoGrant {
+			t.Fatalf("while it is cut off, it gets %v", err)
+		}
+	}
+	r.EndCall(first)
+	r.welcome()
+	if r.exchange(); !r.Granted(second) {
+		t.Error("the grant was not asked for")
+	}
+}
+
 func TestAHostWithTooManyTenantsTakesThemAllForAWhile(t *testing.T) {
 	tenants := make([]string, 20_000)
 	for i := range tenants {
