@@ -8,7 +8,7 @@
 
 **Fix.** A copy or a new journal reads the host's other events from the cell's log before it ships. A caller's time that was corrected there shows the clock and its error (`foreignclocks.go`). The journal then corrects the callers' times from that clock which its process has saved and not sent, and those of the next five minutes. It does so only for moments at which it was not itself watching the clock, and only if the time is in the future, or well before the last such event that landed. The file `recalled` has a new JSON field. No message changed.
 
-**Cost.** A late event with a true time that such a clock also showed is now taken for its reading, as the original would have taken it.
+**Cost.** A late event with a true time that such a clock also showed is now taken for its reading, as the original would have taken it. When the clock ended is a guess: see [bug 432](bug-432-a-foreign-clock-moved-a-true-time.md).
 
 **What no fix can mend.** The original never reaches the cell after the step, or the cell loses that, and its disk is gone. Take an original that saw a slow clock, and an event that happened at 11:00 and was dated 10:00. Take another whose clock was right, and an event of 10:00 that the daemon sends an hour late. The copy's disk and clocks, the cell and the append are the same in both. Whatever the original recorded is gone with it, and the copy was made before the two differ. So the time stands. In the seed, the recovered cell had no entry from after the step.
 

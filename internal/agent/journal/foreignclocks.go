@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ type foreignClock struct {
 	// The first and last readings that have landed.
 	First event.Time `json:"first"`
 	Last  event.Time `json:"last"`
+	// What it would have read when a caller next had another clock, or Unset.
+	Ended event.Time `json:"ended,omitzero"`
 	// No later append is expected to have one.
 	Until event.Time `json:"until"`
 }
@@ -35,16 +38,26 @@ func (cs *foreignClocks) note(e *event.Event, ownTime bool, now event.Time, skew
 	*cs = slices.DeleteFunc(*cs, func(c foreignClock) bool { return c.Until < now || c.truly(c.Last).Add(lateWithin) < trueTime(e) })
 	read, shift := e.FirstTime(), clock.Offset(trueTime(e)-e.FirstTime())
 	// A stop can have been moved for other reasons.
-	if !ownTime || running.Stops(e.Type) || shift.Within(skew, 0) {
+	if !ownTime || running.Stops(e.Type) {
+		return
+	}
+	for i := range *cs {
+		if c := &(*cs)[i]; c.Ended == event.Unset && !c.Shift.Within(sameClock, shift) && trueTime(e) > c.truly(c.Last) {
+			c.Ended = trueTime(e) - event.Time(c.Shift)
+		}
+	}
+	if shift.Within(skew, 0) {
 		return
 	}
 	for i := range *cs {
 		if c := &(*cs)[i]; c.Shift.Within(sameClock, shift) && c.First.Add(-lateWithin) <= read && read <= c.Last.Add(lateWithin) {
-			c.First, c.Last, c.Until = min(c.First, read), max(c.Last, read), now.Add(lateWithin)
+			if c.First, c.Last, c.Until = min(c.First, read), max(c.Last, read), now.Add(lateWithin); c.Ended <= c.Last {
+				c.Ended = event.Unset
+			}
 			return
 		}
 	}
-	*cs = append((*cs)[max(len(*cs)+1-maxWalls, 0):], foreignClock{shift, read, read, now.Add(lateWithin)})
+	*cs = append((*cs)[max(len(*cs)+1-maxWalls, 0):], foreignClock{Shift: shift, First: read, Last: read, Until: now.Add(lateWithin)})
 }
 
 // foreignShift returns the error of the foreign clock that gave a time, or zero. The clock can have gone on after its last
@@ -52,7 +65,7 @@ func (cs *foreignClocks) note(e *event.Event, ownTime bool, now event.Time, skew
 func (j *Journal) foreignShift(t event.Time, future bool, now event.Time) event.Time {
 	skew := j.opt.MaxSkew
 	for _, c := range slices.Backward(j.recalled.Clocks) {
-		showed := c.First.Add(-skew) <= t && t <= c.Last.Add(lateWithin) && now <= c.Until && c.truly(t) <= now.Add(skew)
+		showed := c.First.Add(-skew) <= t && t <= min(c.Last.Add(lateWithin), cmp.Or(c.Ended, event.MaxTime)) && now <= c.Until && c.truly(t) <= now.Add(skew)
 		unlikely := c.Shift > 0 && t < c.truly(c.Last).Add(-skew) || c.Shift < 0 && future
 		watched := func(w wall) bool { return w.Kept.At(w.Seen) <= c.truly(t) && c.truly(t) <= w.Kept.At(w.To) }
 		if showed && unlikely && !slices.ContainsFunc(j.spells.Walls, watched) {

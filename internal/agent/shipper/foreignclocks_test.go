@@ -124,3 +124,29 @@ func TestP9AnotherJournalsSlowClockIsForgotten(t *testing.T) {
 		t.Errorf("it is billed %v from its true time", off)
 	}
 }
+
+// The clock was slow for a second, and the original's next event shows that it was right again.
+func TestP9AnotherJournalsSlowClockMovesNoTimeThatItNeverShowed(t *testing.T) {
+	w, m := newWorld(t, 1)
+	w.run(15 * time.Second)
+	happened := w.store.now()
+	w.run(8 * time.Second)
+	m.skew = -20 * time.Second
+	w.run(time.Second)
+	m.saveAt(m.now().Wall)
+	m.skew = 0
+	for range 5 {
+		w.run(3 * time.Second)
+		m.saveAt(m.now().Wall)
+	}
+	w.run(2 * time.Second)
+	m.goAway()
+	other := w.add(memdisk.New(2))
+	w.run(5 * time.Second)
+	name := other.saveAt(happened)
+	w.run(5 * time.Second)
+	w.wantAllLanded()
+	if off := w.billedAt(name).Sub(happened); off != 0 {
+		t.Errorf("it is billed %v from its true time", off)
+	}
+}
