@@ -13,16 +13,19 @@ import (
 )
 
 // recall has the journal read what another has landed after the events that they share, as its shipper does before it sends any.
-func (m *machine) recall(shared int, landed []naive.Event) {
+func (m *machine) recall(shared int, landed []naive.Event) { m.recallEpoch(1, shared, landed) }
+
+// recallEpoch is recall for a journal that has landed its events in that epoch.
+func (m *machine) recallEpoch(epoch event.Epoch, shared int, landed []naive.Event) {
 	own := runs.Between(0, event.Seq(shared))
 	r := testkit.Must(m.journal.BeginRecall(journal.HostLandings{
-		Epochs: map[event.Epoch]event.Seq{1: event.Seq(len(landed))}, Own: own, Known: map[event.Epoch]runs.Ranges{1: own},
+		Epochs: map[event.Epoch]event.Seq{epoch: event.Seq(len(landed))}, Own: own, Known: map[event.Epoch]runs.Ranges{epoch: own},
 	}, m.clocks()))
 	var b event.Builder
 	for i := range landed {
 		b.Add(&landed[i].Event)
 	}
-	testkit.Check(m.t, r.Take(1, 1, &b.Columns, clue.Set{}))
+	testkit.Check(m.t, r.Take(epoch, 1, &b.Columns, clue.Set{}))
 	r.CorrectLate(m.clocks())
 	testkit.Check(m.t, r.Done())
 }

@@ -102,6 +102,44 @@ func TestAnImageCorrectsItsOriginalsRenewsForLateChanges(t *testing.T) {
 	}
 }
 
+func TestAnImageOfAnImageCorrectsTheRenewsThatFollowedIt(t *testing.T) {
+	original, l := overtakenWorld(t, nil)
+	shared := len(original.events(l.Name))
+	original.pass(3 * time.Second)
+	events := original.events(l.Name)
+	untilTheSecondImage := func() (*world, *life) {
+		w, restored := overtakenWorld(t, nil)
+		w.advance(5 * time.Second)
+		w.restartJournal()
+		w.recall(shared, events)
+		w.startWith(3 * time.Second)
+		w.pass(2 * time.Second)
+		return w, restored
+	}
+	first, l := untilTheSecondImage()
+	first.pass(2500 * time.Millisecond)
+	stop := first.unheard(l, 10*time.Second)
+
+	second, restored := untilTheSecondImage()
+	sharedAgain := len(second.events(l.Name))
+	second.cutOff = true
+	second.powerCycle(time.Minute)
+	restored.history = append(restored.history, stop)
+	second.startWith(3 * time.Second)
+	second.cutOff = false
+	second.advance(time.Second)
+	second.recallEpoch(2, sharedAgain, first.events(l.Name))
+	for epoch, own := range [][]naive.Event{first.events(l.Name)[shared:], second.events(l.Name)[sharedAgain:]} {
+		for _, e := range own {
+			e.Epoch += event.Epoch(epoch + 1)
+			events = append(events, e)
+		}
+	}
+	if err := l.misbilled(events); err != nil {
+		t.Errorf("%v: %s", err, describe(events))
+	}
+}
+
 // The two ran side by side, each with its own copy of the sandbox.
 func TestAStopOnACloneTakesBackNoRenewOfItsOriginal(t *testing.T) {
 	original, l := overtakenWorld(t, nil)

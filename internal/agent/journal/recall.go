@@ -286,7 +286,7 @@ func (r *Recall) Take(epoch event.Epoch, first event.Seq, c *event.Columns, clue
 			r.unseen--
 			r.stops.note(e)
 			r.j.recalled.Clocks.note(e, clues.OwnTimes.Has(at.Seq), r.began, r.j.opt.MaxSkew)
-			r.noteTail(e)
+			r.noteTail(epoch, e)
 			if err := r.take(at, e, clues, w); err != nil {
 				return r.j.idReadFailed(err, r.boot)
 			}

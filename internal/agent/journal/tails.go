@@ -25,13 +25,14 @@ const (
 // order, so they are all that can have overtaken one which that journal never had.
 type tail struct {
 	running.Name
-	Since   event.Time `json:"since,omitzero"` // that change
-	Last    event.Time `json:"last"`           // its latest event
-	Until   event.Time `json:"until"`          // this journal had started again by then, so later ones are a clone's
-	Strides []Stride   `json:"strides,omitzero"`
-	Terms   terms      `json:"terms"`
+	Since   event.Time  `json:"since,omitzero"` // that change
+	Last    event.Time  `json:"last"`           // its latest event
+	Until   event.Time  `json:"until"`          // this journal had started again by then, so later ones are a clone's
+	Strides []Stride    `json:"strides,omitzero"`
+	Terms   terms       `json:"terms"`
+	Epoch   event.Epoch `json:"epoch"` // the last that landed some, in the reading which set Until
 
-	grown bool // by the present reading
+	grown, bounded bool // by the present reading, which has also set Until
 }
 
 type terms struct {
@@ -239,19 +240,27 @@ func (r *Recall) beginTails(list *Running) {
 	r.tails = map[running.Name]*tail{}
 	for _, t := range r.j.recalled.Tails {
 		own := *t // the reading may be abandoned
-		own.Strides, own.grown = slices.Clone(t.Strides), false
+		own.Strides, own.grown, own.bounded = slices.Clone(t.Strides), false, false
 		r.tails[t.Name] = &own
 	}
 }
 
 // noteTail takes an event that another journal has landed.
-func (r *Recall) noteTail(e *event.Event) {
+func (r *Recall) noteTail(epoch event.Epoch, e *event.Event) {
 	t := r.tails[nameOf(e)]
-	if t == nil {
-		if t = (&tail{Name: ownName(e), Until: r.startAfter(trueTime(e))}); t.Until == event.MaxTime {
+	// A later epoch that goes on past Until is no clone. It is what became of this journal, which has been restored again.
+	if at := trueTime(e); t == nil || !t.bounded && epoch > t.Epoch && at >= t.Until {
+		until := r.startAfter(at)
+		if until == event.MaxTime {
 			return
+		} else if t == nil {
+			t = &tail{Name: ownName(e)}
+			r.tails[t.Name] = t
 		}
-		r.tails[t.Name] = t
+		t.Until, t.bounded = until, true
+	}
+	if t.bounded {
+		t.Epoch = max(t.Epoch, epoch)
 	}
 	if t.note(e); running.Stops(e.Type) && !event.IsAssumed(e.Labels) && len(t.Strides) == 0 && r.late.last[t.Name] == nil {
 		delete(r.tails, t.Name)
