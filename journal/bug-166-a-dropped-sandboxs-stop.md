@@ -1,4 +1,4 @@
-# Bug 166: an undated stop of a dropped sandbox was billed across a reboot
+# Bug 166: an undated stop of a dropped sandbox was billed across a reboot (partly fixed)
 
 **Showed.** With 20,000 sandboxes running, the list dropped the oldest. After a reboot its reap, with no time, was stamped on arrival, a minute after the machine had gone down.
 

@@ -1,4 +1,4 @@
-# Bug 250: with a full list, a tracker killed between a reboot's reaps and wakes left its absence billed
+# Bug 250: with a full list, a tracker killed between a reboot's reaps and wakes left its absence billed (partly fixed)
 
 **Showed.** 17,500 sandboxes ran, the machine rebooted, and others started before the daemon did. The tracker was killed among their claims. The next never woke the old ones, and renewed them from those claims on: 13 s were billed as 31.
 

@@ -1,4 +1,4 @@
-# Bug 378: an image could not correct its original's events for a late change
+# Bug 378: an image could not correct its original's events for a late change (partly fixed)
 
 **Showed.** A sandbox stopped, and its tracker renewed it for 10 s before the daemon heard. The host was then restored from an older image, whose tracker was given the stop. The original's renews were billed. A late resize left them at the old size.
 
