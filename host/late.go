@@ -1,8 +1,6 @@
 package host
 
 import (
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -35,7 +33,7 @@ func (l *lifecycles) told(questions int, found []Found, asked event.Time) {
 			continue
 		}
 		f := found[i]
-		t.known, t.dated, t.cutOff = f.Known, f.Clock == Clock{}, f.CutOff
+		t.known, t.dated = f.Known, f.Clock == Clock{}
 		l.rebase(f, asked)
 		if at := l.steadyOf(f.Time, f.BeforeBoot); f.Time.Sub(t.at).Abs() > clockSlack || l.past.unchecked {
 			t.located = min(at, l.clock.now)
@@ -48,19 +46,6 @@ func (l *lifecycles) told(questions int, found []Found, asked event.Time) {
 		}
 	}
 	l.asking = l.asking[questions:]
-}
-
-// withSpareLease says a change's terms again in a renew, if another journal may have landed the change under a shorter
-// lease. The recall leaves out a repeat only if no later event counts on its lease, or if it has meters.
-func withSpareLease(change step) step {
-	t := change.task
-	if !t.cutOff || t.known || t.repeat || t.Step.stops() || len(t.Meters) > 0 || change.also != nil {
-		return change
-	}
-	spare := newEvent(t.Name, event.Renew, t.at, fmt.Sprint("lease ", t.id, " ", change.event.Values[0].Amount))
-	spare.Time, spare.Values = change.event.Time, slices.Clone(change.event.Values)
-	change.also = &spare
-	return change
 }
 
 // rebase dates the time before the tracker by the journal's present clock, if it has been checked or has stepped.

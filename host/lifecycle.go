@@ -42,7 +42,6 @@ type task struct {
 	asks     bool       // it has yet to be looked up
 	known    bool       // a lookup has found it saved
 	dated    bool       // one has given its true time, by a checked clock
-	cutOff   bool       // the journal was, when it was looked up
 	replies  []reply    // for a take: what Alive has said since it was queued
 	queued   event.Time // when it was recorded
 	id       string
@@ -125,7 +124,7 @@ func (r *run) hear() {
 // step is an event, and what follows from the journal's answer: a result, or a refusal.
 type step struct {
 	event event.Event
-	also  *event.Event // is saved with it, or neither is
+	void  *event.Event // is saved with it, or neither is
 	at    event.Time
 	basis
 	task   *task
@@ -259,8 +258,8 @@ func withReply(all []reply, said reply) []reply {
 func eventsOf(steps []step) []event.Event {
 	events := make([]event.Event, len(steps))
 	for i := range steps {
-		if events[i] = steps[i].event; steps[i].also != nil {
-			events = append(events, *steps[i].also)
+		if events[i] = steps[i].event; steps[i].void != nil {
+			events = append(events, *steps[i].void)
 		}
 	}
 	return events
@@ -396,7 +395,7 @@ func (l *lifecycles) change(s *tracked, t *task) step {
 	}
 	e := t.eventOf(s.size, cmp.Or(t.lease, l.leaseAt(s, at)))
 	e.Time = dated
-	change := withSpareLease(l.withoutOverrun(s, step{event: e, at: at, task: t}, at))
+	change := l.withoutOverrun(s, step{event: e, at: at, task: t}, at)
 	change.done = func(saved Saved, err error) { l.answered(s, t, at, change.event.Time != t.at, saved, err) }
 	return change
 }

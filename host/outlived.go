@@ -63,7 +63,7 @@ func (l *lifecycles) withoutOverrun(s *tracked, change step, at event.Time) step
 	}
 	void := l.ownBeforeBoot(s, event.Renew, at+t.beyond, "void "+t.id, nil)
 	void.event.Values = terms(size, 0)
-	change.event.Time, change.basis, change.also = void.event.Time, void.basis, &void.event
+	change.event.Time, change.basis, change.void = void.event.Time, void.basis, &void.event
 	return change
 }
 

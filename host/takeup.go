@@ -73,8 +73,7 @@ func (l *lifecycles) replay(s *tracked, limit int) []step {
 			next.event.Time, next.basis = dated, by // an append might read its time another way
 		}
 		if !t.replay.passed && (t.Step.takes() || !u.restored) && !l.mayBeSaved(s, t) {
-			t.cutOff = t.replay.CutOff
-			next = withSpareLease(l.withoutOverrun(s, next, min(t.replay.when, l.clock.now)))
+			next = l.withoutOverrun(s, next, min(t.replay.when, l.clock.now))
 		}
 		return []step{next}
 	}

@@ -16,8 +16,8 @@
 
 **The second fix.** A recall now leaves such a retry out if the landed lease is as long, or reaches the sandbox's next stop or event with a lease (`leases.go`). A tracker that saves a change from before its start renews it within a third of the last tracker's lease, so that this holds. That costs one early renew, and only if the lease has grown. `TestP1AResizeThatIsGivenAgainToACutOffImageWithAnotherLeaseLandsOnce` shows it.
 
-**The third fix.** If the landed lease ended sooner, as when the original had cut its lease to under a third, the retry still landed. A lookup now says whether the journal is cut off. If so, a tracker saves a renew of the same time and terms with each new change from before its start that has a lease and no meters. No later event then counts on the change's own lease, so the recall leaves it out. That costs one event for each such change, and none on a host that is connected. `TestP1AResizeThatIsGivenAgainAfterItsOriginalHasCutItsLeaseLandsOnce` shows it. It now counts the resize by its id, since that renew has the same time.
+**Still open.** If the landed lease ends sooner, leaving the retry out would leave time unbilled, so it lands. That takes an original that cut its lease to under a third after the image, a sandbox list with no lease, a tracker's own renew, or a daemon with no tracker. `TestP1AResizeThatIsGivenAgainAfterItsOriginalHasCutItsLeaseLandsOnce` shows the first, and `TestP1ATakeWithNoTrackerThatIsGivenAgainWithALongerLeaseLandsOnce` the last.
 
-**Still open** for a tracker's own renew, and for a daemon with no tracker: to leave the retry out would leave time unbilled, so it lands. `TestP1ATakeWithNoTrackerThatIsGivenAgainWithALongerLeaseLandsOnce` shows it.
+**Undone.** While its journal was cut off, a tracker saved a renew of the same time and terms with each such change, so that no later event counted on the change's own lease. The resize then landed once. But the renew outlived a change that the recall left out, and billed a lease if a wrong clock had dated it ([bug 434](bug-434-the-spare-renew-bills-a-lease.md)).
 
 **Tried.** A renew 0.1 s after every change from before a tracker's start would cover any lease of a tracker's. It added a renew to ordinary restarts and moved all the later ones, which three tests of the tracker's events refuse.

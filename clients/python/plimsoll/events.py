@@ -106,14 +106,13 @@ class Found(NamedTuple):
     now: int = 0  # as a listing's time and clock
     clock: str = ""
     later: Later | None = None
-    cut_off: bool = False
 
     @classmethod
     def of(cls, reply: dict[str, Any]) -> "Found":
         moved_to, ended, now = (micros(reply[key]) if key in reply else 0 for key in ("moved_to", "ended", "now"))
         return cls(
             reply["known"], reply["too_old"], micros(reply["time"]), moved_to, reply.get("before_boot", False), reply.get("state", ""), ended,
-            now, reply.get("clock", ""), Later.of(reply["later"]) if "later" in reply else None, reply.get("cut_off", False),
+            now, reply.get("clock", ""), Later.of(reply["later"]) if "later" in reply else None,
         )
 
 

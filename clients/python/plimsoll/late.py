@@ -4,11 +4,9 @@ One may have been dated by a clock that the tracker never saw, and overtaken by 
 knows both, so it is asked when the change's turn comes.
 """
 
-from .change import new_event
 from .events import Found
 from .renews import Renewer
-from .repeats import Task
-from .state import Planned, Stride, Tracked
+from .state import Stride, Tracked
 from .timeline import CLOCK_SLACK, Timeline
 
 
@@ -20,7 +18,7 @@ def is_earlier(renewer: Renewer, given: int) -> bool:
 def take_answer(renewer: Renewer, sandbox: Tracked, found: Found, asked: int) -> None:
     """Takes what a lookup, which was asked for after that time, says of a sandbox's first change."""
     clock, task = renewer.clock, sandbox.tasks[0]
-    task.known, task.dated, task.cut_off = found.known, not found.clock, found.cut_off
+    task.known, task.dated = found.known, not found.clock
     _rebase(clock, found, asked)
     if abs(found.time - task.at) > CLOCK_SLACK or renewer.past.unchecked:
         at, first = steady_of(clock, found.time, found.before_boot), clock.eras[0]
@@ -29,16 +27,6 @@ def take_answer(renewer: Renewer, sandbox: Tracked, found: Found, asked: int) ->
             task.beyond = max(found.time - first.offset - at, 0)
     if not found.known:
         take_later(clock, sandbox, found)
-
-
-def with_spare_lease(task: Task, change: Planned) -> Planned:
-    """Says a change's terms again in a renew, if another journal may have landed the change under a shorter lease. The
-    recall leaves out a repeat only if no later event counts on its lease, or if it has meters."""
-    if not task.cut_off or task.known or task.repeat or task.change.stops or task.change.meters or change.also:
-        return change
-    spare = new_event(task.change.name, "renew", task.at, f"lease {task.id} {change.event['values']['lease_ms']}")
-    spare["time"], spare["values"] = change.event["time"], dict(change.event["values"])
-    return change._replace(also=spare)
 
 
 def _rebase(clock: Timeline, found: Found, asked: int) -> None:

@@ -16,7 +16,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from .change import Change, Size
 from .events import Event, Found, Listing, Name, Saved, from_micros, micros
 from .history import reconcile, steady, take_overtaken
-from .late import is_earlier, steady_of, take_answer, with_spare_lease
+from .late import is_earlier, steady_of, take_answer
 from .renews import Renewer
 from .repeats import Repeats, Reply, Task, not_running, other_amounts
 from .state import Planned, Run, Stride, Tracked
@@ -225,7 +225,7 @@ class Lifecycles:
         event = task.event(sandbox.size, task.lease or self._renewer.lease_at(sandbox, at))
         event["time"] = from_micros(dated).isoformat()
         change = Planned(event, at, lambda answer: self._answered(sandbox, task, at, micros(event["time"]) != task.at, answer), task)
-        return with_spare_lease(task, self._renewer.without_overrun(sandbox, task, change, at))
+        return self._renewer.without_overrun(sandbox, task, change, at)
 
     def _answered(self, sandbox: Tracked, task: Task, at: int, redated: bool, answer: Saved | Error) -> None:
         """Takes the journal's answer to a sandbox's first change, which happened at that time."""
@@ -315,7 +315,7 @@ def _add_reply(replies: list[Reply], said: Reply) -> None:
 
 def events_of(steps: list[Planned]) -> list[Event]:
     """It begins with one event for each step."""
-    return [step.event for step in steps] + [step.also for step in steps if step.also]
+    return [step.event for step in steps] + [step.void for step in steps if step.void]
 
 
 def answer(steps: list[Planned], results: list[Saved] | Error) -> None:

@@ -187,7 +187,7 @@ class Renewer:
         void = self._own_before_boot(sandbox, "renew", at + task.beyond, f"void {task.id}", lambda: None)
         void.event["values"] = terms(Size(*task.change.size) if task.change.sizes else sandbox.size, 0)
         change.event["time"] = void.event["time"]
-        return change._replace(basis=void.basis, also=void.event)
+        return change._replace(basis=void.basis, void=void.event)
 
     def _void(self, sandbox: Tracked, at: int, stop: int) -> Planned:
         def then() -> None:

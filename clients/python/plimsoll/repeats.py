@@ -28,7 +28,6 @@ class Task:
     queued: int = 0  # when it was recorded
     asks: bool = False  # it has yet to be looked up
     dated: bool = False  # a lookup has given its true time, by a checked clock
-    cut_off: bool = False  # the journal was, when it was looked up
     known: bool = False  # a lookup has found it saved
     replies: list[Reply] = field(default_factory=list)  # for a take: what alive has said since it was queued
     located: int = 0  # when it happened, if only the journal knows the clock that dated it

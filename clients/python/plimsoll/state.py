@@ -197,4 +197,4 @@ class Planned(NamedTuple):
     task: Task | None = None
     basis: Basis = Basis()
     renews: Run | None = None
-    also: Event | None = None  # is saved with it, or neither is
+    void: Event | None = None  # is saved with it, or neither is

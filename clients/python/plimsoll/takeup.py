@@ -8,7 +8,7 @@ import functools
 from collections.abc import Callable
 
 from .events import Saved, from_micros
-from .late import take_later, with_spare_lease
+from .late import take_later
 from .renews import MIN_LEASE, Renewer
 from .repeats import Task, not_running
 from .state import UNKNOWN_DOWN, Outage, Planned, Run, TakeUp, Tracked
@@ -57,8 +57,7 @@ class Replay:
             step = step._replace(basis=basis)
         if task.passed or self._up.restored and not task.change.takes or self._may_be_saved(task):
             return step
-        task.cut_off = task.found.cut_off
-        return with_spare_lease(task, self._renewer.without_overrun(self._sandbox, task, step, min(task.when, self._clock.now)))
+        return self._renewer.without_overrun(self._sandbox, task, step, min(task.when, self._clock.now))
 
     def _answered(self, task: Task, answer: Saved | Error) -> None:
         if other_lease := isinstance(answer, Error) and answer.code == "id_conflict":

@@ -28,8 +28,6 @@ type Found struct {
 	// Now and Clock are the list's Time and Clock.
 	Now   event.Time `json:"now"`
 	Clock Clock      `json:"clock,omitzero"`
-	// CutOff says that the journal is not connected, so another may have landed an event that it does not know.
-	CutOff bool `json:"cut_off,omitzero"`
 	// Later is set for at most one event of a sandbox, if others that have overtaken it may need correcting and the journal still has them all.
 	Later *Later `json:"later,omitzero"`
 }
@@ -57,7 +55,7 @@ func (j *Journal) Lookup(events Events, now clock.Now) ([]Found, error) {
 		if err != nil && !old {
 			return nil, err
 		}
-		found[i] = Found{Known: known, TooOld: old, Time: j.byPresentClock(d, at), CutOff: j.cellClock == event.Unset}
+		found[i] = Found{Known: known, TooOld: old, Time: j.byPresentClock(d, at)}
 		found[i].BeforeBoot = at.blind && j.sandboxes.Down().Time != event.Unset && !j.spells.ofThisBoot(d, at)
 		if j.isJustBeforeBoot(given.Time, found[i].Time, at) {
 			found[i].Time, found[i].BeforeBoot = given.Time, true
