@@ -59,7 +59,11 @@ func listen(network *link.Net, addr, dir, group string) (net.Listener, error) {
 		controlErr := raw.Control(func(fd uintptr) { err = syscall.Fchmod(int(fd), 0o600) })
 		return errors.Join(controlErr, err)
 	}}
-	l, err := closed.Listen(context.Background(), "unix", addr)
+	var l net.Listener
+	err := disk.WithSpareInode(disk.OS{}, dir, func() (err error) {
+		l, err = closed.Listen(context.Background(), "unix", addr)
+		return err
+	})
 	if err != nil || group == "" {
 		return l, err
 	}

@@ -27,7 +27,7 @@ type witnessFlags struct {
 func (f witnessFlags) open(dir, host string) (*journal.Journal, error) {
 	system := clock.System{}
 	j, err := journal.Open(journal.Options{
-		FS: disk.OS{}, Dir: dir, Host: host, BootID: system.BootID(), Rand: rand.Reader,
+		FS: disk.Sparing{FS: disk.OS{}}, Dir: dir, Host: host, BootID: system.BootID(), Rand: rand.Reader,
 		WitnessDirs: disk.WitnessDirs(dir, f.WitnessDir),
 	}, system.Now())
 	return j, adviseUnwritable(err)

@@ -93,7 +93,7 @@ func open(cfg Config, adopter bool) (*Producer, error) {
 		return nil, err
 	}
 	j, err := journal.Open(journal.Options{
-		FS: cfg.FS, Dir: cfg.Dir, Host: cfg.Host, Grace: cfg.Grace, MaxSkew: cfg.MaxSkew, Keep: cfg.Keep,
+		FS: disk.Sparing{FS: cfg.FS}, Dir: cfg.Dir, Host: cfg.Host, Grace: cfg.Grace, MaxSkew: cfg.MaxSkew, Keep: cfg.Keep,
 		MaxBytes: cfg.MaxBytes, BootID: cfg.Clock.BootID(), Rand: crand.Reader, WitnessDirs: cfg.WitnessDirs,
 		MaxLate: cfg.MaxLate, RetryWait: journal.RetryWait, Rejoin: cfg.Rejoin, LocalIDs: cfg.LocalIDs,
 		Grants: cfg.Grants, GrantIdle: cfg.GrantIdle,
@@ -101,7 +101,9 @@ func open(cfg Config, adopter bool) (*Producer, error) {
 	if err != nil {
 		return nil, err
 	}
-	j.NoteOpened(cfg.Clock.Now())
+	if j.NoteOpened(cfg.Clock.Now()); !adopter {
+		disk.KeepSpareInodes(cfg.FS, cfg.Dir)
+	}
 	p := &Producer{
 		cfg: cfg, adopter: adopter, journal: j, tender: make(gate, 1), writer: make(gate, 1), bulky: make(gate, 1),
 		sendNow: make(signal, 1), tendNow: make(signal, 1), holdsNow: make(signal, 1), holdsSynced: make(chan struct{}),
