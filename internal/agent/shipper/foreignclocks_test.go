@@ -150,3 +150,19 @@ func TestP9AnotherJournalsSlowClockMovesNoTimeThatItNeverShowed(t *testing.T) {
 		t.Errorf("it is billed %v from its true time", off)
 	}
 }
+
+func TestP9ATimeThatWasOnlyMovedDownShowsNoClock(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.saveAt(m.now().Wall.Add(90 * time.Second))
+	w.run(2 * time.Second)
+	m.goAway()
+	ahead := m.now().Wall.Add(90 * time.Second)
+	w.elapsed += 10 * time.Second
+	other := w.add(memdisk.New(2))
+	w.run(5 * time.Second)
+	name, sent := other.saveAt(ahead), w.store.now()
+	w.run(2 * time.Second)
+	if w.wantAllLanded(); w.store.landed[name].ClockFault || w.store.landed[name].ReportedTime != ahead || w.store.landed[name].Time.Sub(sent).Abs() > time.Second {
+		t.Errorf("it lands as %+v", w.store.landed[name])
+	}
+}
