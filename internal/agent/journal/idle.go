@@ -69,3 +69,11 @@ func (j *Journal) Busy(now clock.Now) error {
 	}
 	return nil
 }
+
+// ExpectsRetries gives a Conflict until callers have had time to retry what the journal could not take, as that may be a claim.
+func (j *Journal) ExpectsRetries(now clock.Now) error {
+	if j.attend(now); now.Boot-j.attendance.since < j.opt.RetryWait {
+		return cell.Errorf(cell.Conflict, "the journal has only just begun to take events, and some may yet be retried")
+	}
+	return nil
+}

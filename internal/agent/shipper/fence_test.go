@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -48,6 +49,25 @@ func TestP6AFenceIfIdleWaitsForAHold(t *testing.T) {
 	m.stamp(1, func(e *event.Event) { e.Type, e.Hold = event.Reap, hold.Token })()
 	w.run(2 * time.Second)
 	w.wantStates("retired 1")
+}
+
+func TestP6AFenceIfIdleWaitsForAClaimThatTheAgentCouldNotTake(t *testing.T) {
+	for _, retried := range []bool{false, true} {
+		w, m := newWorld(t, 1)
+		m.goAway()
+		w.store.fenceIfIdle(1)
+		m.retryWait, m.cut = journal.RetryWait, false
+		m.reboot()
+		w.run(2 * time.Second)
+		w.wantStates("fenced 0")
+		want := "retired 0"
+		if retried {
+			m.stamp(1, func(e *event.Event) { e.Type = event.Claim })()
+			want = "fenced 1"
+		}
+		w.run(3 * time.Second)
+		w.wantStates(want)
+	}
 }
 
 func TestP6AFenceIfIdleWaitsForARenewThatTheAgentCouldNotTake(t *testing.T) {

@@ -180,7 +180,7 @@ func (s *Shipper) mustSeal(st *wire.Standing, now clock.Now) bool {
 	fenced := s.j == s.own && st.State == wire.State_STATE_FENCED && s.own.State().Seal == nil
 	fenced = fenced && (!st.Adopted || s.own.State().Enrolment.Shared == nil)
 	if s.busy = nil; fenced && st.IfIdle {
-		s.busy = s.own.Busy(now)
+		s.busy = cmp.Or(s.own.Busy(now), s.own.ExpectsRetries(now))
 	}
 	return fenced && s.busy == nil
 }

@@ -42,25 +42,26 @@ type world struct {
 
 type machine struct {
 	*world
-	fs       *memdisk.FS
-	files    disk.FS // in the place of fs, if set
-	skew     time.Duration
-	boots    int
-	cut      bool
-	grants   bool
-	localIDs bool
-	keyless  bool // its local ids land with no hashes, as under release 0.2
-	maxLate  time.Duration
-	opt      Options
-	j        *journal.Journal
-	s        *Shipper
-	name     string
-	session  *intake.Session // nil if there is no connection
-	epoch    event.Epoch     // that it was welcomed as
-	pace     time.Duration   // that the store seems to set
-	rest     time.Duration   // likewise
-	downs    []*wire.Down
-	report   *wire.Report
+	fs        *memdisk.FS
+	files     disk.FS // in the place of fs, if set
+	skew      time.Duration
+	boots     int
+	cut       bool
+	grants    bool
+	localIDs  bool
+	keyless   bool // its local ids land with no hashes, as under release 0.2
+	maxLate   time.Duration
+	retryWait time.Duration
+	opt       Options
+	j         *journal.Journal
+	s         *Shipper
+	name      string
+	session   *intake.Session // nil if there is no connection
+	epoch     event.Epoch     // that it was welcomed as
+	pace      time.Duration   // that the store seems to set
+	rest      time.Duration   // likewise
+	downs     []*wire.Down
+	report    *wire.Report
 }
 
 func emptyWorld(t *testing.T, seed uint64) *world {
@@ -92,7 +93,7 @@ func (m *machine) options() journal.Options {
 	return journal.Options{
 		FS: cmp.Or[disk.FS](m.files, m.fs), Dir: "/j", Host: "h", Grace: 250 * time.Millisecond, MaxSkew: 5 * time.Second,
 		Keep: time.Hour, BootID: fmt.Sprint(m.boots), Rand: m.entropy, Grants: m.grants, GrantIdle: time.Second,
-		LocalIDs: m.localIDs, MaxLate: m.maxLate,
+		LocalIDs: m.localIDs, MaxLate: m.maxLate, RetryWait: m.retryWait,
 	}
 }
 
