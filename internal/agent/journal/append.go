@@ -13,7 +13,6 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/format/block"
-	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -290,7 +289,7 @@ func (j *Journal) NextCommit() *Job {
 	c.closed, j.committing = true, true
 	err := j.makeRoom(int64(c.bytes()))
 	w := write{commit: c, file: j.file, marks: j.marks, witness: j.witness.files, epoch: j.state.Epoch, salt: j.salt, after: j.Saved(), offset: j.active().bytes, room: j.room()}
-	w.ahead, w.savedBy = j.ahead.nextWrite(j.fs, j.dir), j.state.Enrolment.Runs.Tip()
+	w.ahead, w.savedBy = j.ahead.nextWrite(j.fs, j.dir), lastRun(j.state.Enrolment.Runs)
 	w.ids = j.ids.BeginLog(j.history.at(c.first + event.Seq(c.run.Len()) - 1))
 	return &Job{
 		run: func() error {
@@ -312,7 +311,7 @@ type write struct {
 	ids     *retryid.LogWrite
 	ahead   aheadWrite
 	epoch   event.Epoch
-	savedBy runs.ID
+	savedBy runStart
 	salt    uint32
 	after   Position
 	offset  int64

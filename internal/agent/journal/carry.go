@@ -140,7 +140,7 @@ func (p *packer) addCarried(s source, r *record, events *event.Columns, shifts *
 			to = floor
 		}
 		o := shifts.apply(r, e)
-		o.run = 0 // the new epoch's state names them, and is written after them
+		o.run = runStart{} // the new epoch's state names them, and is written after them
 		if e.Time < to {
 			liftAnew(e, to)
 			moved++

@@ -36,7 +36,7 @@
 //	16 first seq        24 sum before       32 sum after        40 earliest time
 //	48 floor, if blind  56 time of saving   64 block's CRC-32C  68 header's CRC-32C, salted
 //
-// In version 2 the block is followed by the id of the run that saved it (8), which its length and CRC cover.
+// In version 2 the block is followed by the seq after which its run began (8) and that run's id (8). Its length and CRC cover those.
 //
 // A commit is one or more records under one sync, and begins only after the one before it has been
 // synced. So a bad record is a torn tail only if no later commit, segment, mark or receipt covers it, and it

@@ -34,7 +34,7 @@ func (j *Journal) TakeNames(landedAs runs.Table, landed Position) (bool, error) 
 	}
 	for _, s := range j.from(after) {
 		records, err := j.records(s, after)
-		if err != nil || slices.ContainsFunc(records, func(r record) bool { return r.first <= landed.Seq && (r.run != 0 || r.is(flagHole)) }) {
+		if err != nil || slices.ContainsFunc(records, func(r record) bool { return r.first <= landed.Seq && (r.run.id != 0 || r.is(flagHole)) }) {
 			return false, err
 		}
 	}

@@ -15,8 +15,8 @@ import (
 const (
 	formatVersion = 1
 	headerBytes   = 72
-	// A record of namedVersion has the id of the run that saved it after its block, and counts that as part of it.
-	namedVersion, runBytes = 2, 8
+	// A record of namedVersion has the run that saved it after its block, and counts that as part of it.
+	namedVersion, runBytes = 2, 16
 )
 
 var (
@@ -45,7 +45,13 @@ type origin struct {
 	// have corrected them to any time from then on, so this outlasts every rewrite.
 	blindFrom event.Time
 	flags     flags
-	run       runs.ID // zero if an earlier release saved them, or they were carried from another epoch
+	run       runStart // zero if an earlier release saved them, or they were carried from another epoch
+}
+
+// runStart is a run and the event after which it began. A record has both, as the run's earlier ones may be damaged.
+type runStart struct {
+	id    runs.ID
+	after event.Seq
 }
 
 func (o origin) localIDs() bool { return o.flags&flagLocalIDs != 0 }
@@ -119,9 +125,9 @@ func encodeRecord(dst []byte, first event.Seq, c *event.Columns, o origin) encod
 }
 
 // name adds the run that saved the events, unless that is zero.
-func (e *encoded) name(run runs.ID) {
-	if e.run = run; run != 0 {
-		e.data, e.length = le.AppendUint64(e.data, uint64(run)), e.length+runBytes
+func (e *encoded) name(run runStart) {
+	if e.run = run; run.id != 0 {
+		e.data, e.length = le.AppendUint64(le.AppendUint64(e.data, uint64(run.after)), uint64(run.id)), e.length+runBytes
 	}
 }
 
@@ -130,7 +136,7 @@ func (e *encoded) frame(salt uint32, before event.Sum, o origin) record {
 	r, dst := e.record, e.data
 	o.flags, o.run = o.flags|r.flags, r.run
 	version := byte(formatVersion)
-	if r.run != 0 {
+	if r.run.id != 0 {
 		version = namedVersion
 	}
 	r.before, r.sum, r.origin = before, before+r.sum, o
@@ -169,7 +175,7 @@ func parseRecord(data []byte, salt uint32) (r record, body []byte, ok bool) {
 	body = data[headerBytes : headerBytes+int(r.length)]
 	ok = le.Uint32(data[64:]) == crc.Of(body)
 	if end := len(body) - runBytes; data[3] == namedVersion && end >= 0 {
-		r.run, body = runs.ID(le.Uint64(body[end:])), body[:end]
+		r.run, body = runStart{after: event.Seq(le.Uint64(body[end:])), id: runs.ID(le.Uint64(body[end+8:]))}, body[:end]
 	}
 	return r, body, ok
 }

@@ -61,7 +61,7 @@ func (j *Journal) withMarkedRuns(state State) (_ State, found bool, err error) {
 		if m.epoch != state.Epoch || m.after >= j.Saved().Seq || m.after < table[len(table)-1].After || table.Has(m.run) {
 			continue
 		}
-		// The file may be left from an earlier restore, so it counts only where the next record does not say.
+		// The file may be left from an earlier restore, so it counts only where the records do not say.
 		named, err := j.runAfter(m.after)
 		if err != nil {
 			return state, false, err
@@ -71,23 +71,44 @@ func (j *Journal) withMarkedRuns(state State) (_ State, found bool, err error) {
 		}
 	}
 	lastBegan := state.Enrolment.Runs[len(state.Enrolment.Runs)-1].After
+	intactTo := lastBegan
 	for _, s := range j.from(lastBegan) { // the start has indexed the one that was open
 		for _, r := range s.after(lastBegan) {
-			if table := state.Enrolment.Runs; r.run != 0 && r.run != table.Tip() && r.first > lastBegan && !table.Has(r.run) {
-				state, found = state.withRun(r.run, r.first-1), true
+			if table := state.Enrolment.Runs; r.run.id != 0 && r.run.id != table.Tip() && r.first > lastBegan && !table.Has(r.run.id) {
+				state, found = state.withRun(r.run.id, min(max(r.run.after, intactTo), r.first-1)), true
+			}
+			if !r.is(flagHole) {
+				intactTo = r.last()
 			}
 		}
 	}
 	return state, found, nil
 }
 
-// runAfter is the run that the record of the next event names, or zero. There must be such an event.
+// runAfter is the run that saved the next event, or zero if the next intact record does not say.
 func (j *Journal) runAfter(seq event.Seq) (runs.ID, error) {
-	records, err := j.records(j.from(seq)[0], seq)
-	if err != nil || len(records) == 0 || records[0].first > seq+1 {
-		return 0, err
+	for _, s := range j.from(seq) {
+		records, err := j.records(s, seq)
+		if err != nil {
+			return 0, err
+		}
+		for _, r := range records {
+			if r.is(flagHole) {
+				continue
+			}
+			if min(r.run.after, r.first-1) > seq {
+				return 0, nil
+			}
+			return r.run.id, nil
+		}
 	}
-	return records[0].run, nil
+	return 0, nil
+}
+
+// lastRun is the run that saves events now.
+func lastRun(table runs.Table) runStart {
+	last := table[len(table)-1]
+	return runStart{last.Run, last.After}
 }
 
 // withRun returns the state with a run that began after an event.

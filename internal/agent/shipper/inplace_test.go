@@ -391,3 +391,83 @@ func TestP1AnImageOfAnEarlierReleaseKeepsTheNamesOfItsOwnEvents(t *testing.T) {
 	w.wantAllLanded()
 	w.wantStates("live 3, live 2")
 }
+
+// damageAcrossARestart lands a backup that spans a restart and then its original. The first records of the later run are damaged in the backup.
+func (m *machine) damageAcrossARestart(w *world, damaged, intact int, alsoEarlier bool) {
+	var offsets []int64
+	saveDamaged := func() {
+		offsets = append(offsets, m.j.Bytes()+75)
+		m.save(2)
+	}
+	m.save(2)
+	w.run(time.Second)
+	if m.goAway(); alsoEarlier {
+		saveDamaged()
+	}
+	early := m.fs.Copy()
+	m.reboot()
+	for range damaged {
+		saveDamaged()
+	}
+	for range intact {
+		m.save(1)
+	}
+	backup := m.fs.Copy()
+	for _, offset := range offsets {
+		backup.FlipBitAt(m.lastSegment(), offset)
+	}
+	m.successor(withOldState(backup, early, false))
+	w.run(5 * time.Second)
+	w.comeBack(m)
+	w.run(15 * time.Second)
+}
+
+// The damage may begin in the run before. The store fails the test if an event lands twice.
+func TestP6ABackupThatSpansARestartNamesTheDamagedEventsOfItsLaterRun(t *testing.T) {
+	for n := range 4 {
+		damaged, alsoEarlier := 1+n&1, n&2 != 0
+		withAndWithoutLocalIDs(t, fmt.Sprintf("%d damaged, also earlier %t", damaged, alsoEarlier), func(t *testing.T, w *world, m *machine) {
+			m.damageAcrossARestart(w, damaged, 3, alsoEarlier)
+			w.wantAllLanded()
+			w.wantCurrentWatermark()
+		})
+	}
+}
+
+// Nothing in the backup names the later run.
+func TestP6ABackupThatSpansARestartAndHasNoIntactRecordOfItsLaterRunOwesNothing(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.damageAcrossARestart(w, 1, 0, false)
+	w.wantAllLanded()
+	var wrong error
+	if epochs := w.damagedEpochs(); len(epochs) > 0 {
+		wrong = fmt.Errorf("epochs %v owe events that have landed", epochs)
+	}
+	testkit.KnownBug(t, 426, wrong)
+}
+
+// The first restore's start leaves the file of a run that saved nothing, and the record at its place is damaged.
+// The store fails the test if an event lands twice.
+func TestP1ANewerBackupWithDamageThatIsRestoredAfterAnOlderLandsNothingAgain(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.save(3)
+	w.run(time.Second)
+	older, offset := m.fs.Copy(), m.j.Bytes()+75
+	m.save(2)
+	m.save(3)
+	w.run(time.Second)
+	newer := m.fs.Copy()
+	newer.FlipBitAt(m.lastSegment(), offset)
+	m.save(2)
+	w.run(time.Second)
+	m.goAway()
+	w.store.expire()
+	for _, backup := range []*memdisk.FS{older, newer} {
+		m.restoreInPlace(backup)
+		m.reboot()
+	}
+	w.comeBack(m)
+	m.save(2)
+	w.run(5 * time.Second)
+	w.wantAllLanded()
+}
