@@ -367,7 +367,7 @@ func (w *write) run() error {
 	}
 	if err == nil && fatal == nil {
 		end := w.records[len(w.records)-1].end()
-		writeReceipt(w.marks, w.epoch, end, offset)
+		writeReceipt(w.marks, w.epoch, end, offset, w.savedBy)
 		w.witness.attest(w.epoch, end)
 		w.ids.Write()
 	}

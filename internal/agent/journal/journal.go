@@ -26,7 +26,8 @@
 //
 // The state, the running sandboxes and each mark slot are a frame of JSON, with zeros to a multiple
 // of 4 KiB. The receipt is a frame of the epoch (4), seq (8) and sum (8) of the last
-// commit. In the mark, a frame of that seq (8) and of its segment's size (8) follows. A frame is, with little-endian numbers:
+// commit. In the mark, a frame of that seq (8) and of its segment's size (8) follows, and one of that
+// sum (8) and of its run, as in a record (16). A frame is, with little-endian numbers:
 //
 //	"PLM" | version (1) | length (4) | CRC-32C of the rest (4) | content
 //
@@ -105,7 +106,8 @@ type Journal struct {
 	witness witness
 
 	state       State
-	mark        mark // the newest that is synced
+	mark        mark     // the newest that is synced
+	receiptRun  runStart // of the receipt that the start found
 	markedAt    time.Duration
 	failed      error // set for good once the disk cannot be trusted
 	full        error // why the last commit was refused, until there may be room
@@ -384,7 +386,7 @@ func (j *Journal) newID() ([]byte, error) {
 func (j *Journal) load() (leftovers []string, err error) {
 	j.segmentDir = segmentDir{fs: j.opt.FS, dir: j.opt.Dir, salt: j.state.Salt}
 	var receipt Position
-	if j.mark, receipt, err = readMark(j.fs, j.dir, j.state.Epoch); err != nil {
+	if j.mark, receipt, j.receiptRun, err = readMark(j.fs, j.dir, j.state.Epoch); err != nil {
 		return nil, err
 	}
 	names, err := j.fs.List(j.dir)

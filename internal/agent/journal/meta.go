@@ -291,21 +291,22 @@ func overwrite(files disk.FS, path string, data []byte) error {
 	return writeSynced(f, data, 0)
 }
 
-// readMark returns the newer intact mark, or the zero mark, and the epoch's receipt.
-func readMark(files disk.FS, dir string, epoch event.Epoch) (newest mark, receipt Position, err error) {
+// readMark returns the newer intact mark, or the zero mark, and the epoch's receipt with its run.
+func readMark(files disk.FS, dir string, epoch event.Epoch) (newest mark, receipt Position, run runStart, err error) {
 	data, _, err := salvageFile(files, filepath.Join(dir, markFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return newest, receipt, nil
+		return newest, receipt, run, nil
 	}
 	for slot := range slices.Chunk(data[:min(receiptOffset, len(data))], markSlot) {
 		var m mark
 		if err := decodeMeta(slot, &m); errors.Is(err, errVersion) {
-			return newest, receipt, fmt.Errorf("%s: %w", filepath.Join(dir, markFile), err)
+			return newest, receipt, run, fmt.Errorf("%s: %w", filepath.Join(dir, markFile), err)
 		} else if err == nil && m.Number > newest.Number {
 			newest = m
 		}
 	}
-	return newest, readReceipt(data, epoch), err
+	receipt = readReceipt(data, epoch)
+	return newest, receipt, readReceiptRun(data, receipt), err
 }
 
 // openMark opens the mark file with both slots allocated, so that a full disk cannot stop the

@@ -54,6 +54,14 @@ type runStart struct {
 	after event.Seq
 }
 
+func (r runStart) appendTo(dst []byte) []byte {
+	return le.AppendUint64(le.AppendUint64(dst, uint64(r.after)), uint64(r.id))
+}
+
+func parseRunStart(data []byte) runStart {
+	return runStart{after: event.Seq(le.Uint64(data)), id: runs.ID(le.Uint64(data[8:]))}
+}
+
 func (o origin) localIDs() bool { return o.flags&flagLocalIDs != 0 }
 
 // joins reports whether events of the two origins may share a record.
@@ -127,7 +135,7 @@ func encodeRecord(dst []byte, first event.Seq, c *event.Columns, o origin) encod
 // name adds the run that saved the events, unless that is zero.
 func (e *encoded) name(run runStart) {
 	if e.run = run; run.id != 0 {
-		e.data, e.length = le.AppendUint64(le.AppendUint64(e.data, uint64(run.after)), uint64(run.id)), e.length+runBytes
+		e.data, e.length = run.appendTo(e.data), e.length+runBytes
 	}
 }
 
@@ -175,7 +183,7 @@ func parseRecord(data []byte, salt uint32) (r record, body []byte, ok bool) {
 	body = data[headerBytes : headerBytes+int(r.length)]
 	ok = le.Uint32(data[64:]) == crc.Of(body)
 	if end := len(body) - runBytes; data[3] == namedVersion && end >= 0 {
-		r.run, body = runStart{after: event.Seq(le.Uint64(body[end:])), id: runs.ID(le.Uint64(body[end+8:]))}, body[:end]
+		r.run, body = parseRunStart(body[end:]), body[:end]
 	}
 	return r, body, ok
 }

@@ -18,6 +18,7 @@ import (
 //
 // A backup that copies one file at a time can have listed the directory and copied the state before a restart, and
 // copy the open segment after it. It has no such file for that run, so each record names its run as well.
+// So does the mark's receipt, for a last run whose records are all damaged, or were copied too early.
 
 const (
 	runMarkPrefix = "run-"
@@ -81,6 +82,10 @@ func (j *Journal) withMarkedRuns(state State) (_ State, found bool, err error) {
 				intactTo = r.last()
 			}
 		}
+	}
+	table := state.Enrolment.Runs
+	if r := j.receiptRun; r.id != 0 && !table.Has(r.id) && r.after >= max(intactTo, lastRun(table).after) && r.after < j.Saved().Seq {
+		state, found = state.withRun(r.id, r.after), true
 	}
 	return state, found, nil
 }

@@ -3,6 +3,7 @@ package journal
 import (
 	"bytes"
 	"path/filepath"
+	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
@@ -38,9 +39,9 @@ func parseReceipt(data []byte) (event.Epoch, Position) {
 	return event.Epoch(le.Uint32(content)), Position{event.Seq(le.Uint64(content[4:])), event.Sum(le.Uint64(content[12:]))}
 }
 
-// writeReceipt adds the size of the segment. If it still has that, no commit can follow the receipt's.
-func writeReceipt(marks disk.File, epoch event.Epoch, at Position, segmentSize int64) {
-	data := append(encodeReceipt(epoch, at), encodeSize(at, segmentSize)...)
+// writeReceipt adds the size of the segment, and the run. If the segment still has that size, no commit can follow the receipt's.
+func writeReceipt(marks disk.File, epoch event.Epoch, at Position, segmentSize int64, run runStart) {
+	data := slices.Concat(encodeReceipt(epoch, at), encodeSize(at, segmentSize), frame(run.appendTo(le.AppendUint64(nil, uint64(at.Sum)))))
 	_, _ = marks.WriteAt(data, receiptOffset) // the events are saved all the same, and the next mark meets the cause
 }
 
@@ -63,6 +64,16 @@ func readReceipt(marks []byte, epoch event.Epoch) Position {
 		return at
 	}
 	return Position{}
+}
+
+// readReceiptRun returns the run that made the commit of the mark file's receipt, or zero.
+func readReceiptRun(marks []byte, receipt Position) runStart {
+	offset := receiptOffset + metaHead + receiptBytes + len(encodeSize(receipt, 0))
+	content, err := unframe(marks[min(offset, len(marks)):])
+	if err != nil || len(content) != 8+runBytes || receipt.Seq == 0 || event.Sum(le.Uint64(content)) != receipt.Sum {
+		return runStart{}
+	}
+	return parseRunStart(content[8:])
 }
 
 // blanks counts the sectors in which data, which lies at offset in its file, has only zeros.

@@ -393,7 +393,7 @@ func TestP1AnImageOfAnEarlierReleaseKeepsTheNamesOfItsOwnEvents(t *testing.T) {
 }
 
 // damageAcrossARestart lands a backup that spans a restart and then its original. The first records of the later run are damaged in the backup.
-func (m *machine) damageAcrossARestart(w *world, damaged, intact int, alsoEarlier bool) {
+func (m *machine) damageAcrossARestart(w *world, damaged, intact int, alsoEarlier, oldMark bool) {
 	var offsets []int64
 	saveDamaged := func() {
 		offsets = append(offsets, m.j.Bytes()+75)
@@ -412,11 +412,12 @@ func (m *machine) damageAcrossARestart(w *world, damaged, intact int, alsoEarlie
 	for range intact {
 		m.save(1)
 	}
+	w.run(3 * time.Second)
 	backup := m.fs.Copy()
 	for _, offset := range offsets {
 		backup.FlipBitAt(m.lastSegment(), offset)
 	}
-	m.successor(withOldState(backup, early, false))
+	m.successor(withOldState(backup, early, oldMark))
 	w.run(5 * time.Second)
 	w.comeBack(m)
 	w.run(15 * time.Second)
@@ -427,17 +428,44 @@ func TestP6ABackupThatSpansARestartNamesTheDamagedEventsOfItsLaterRun(t *testing
 	for n := range 4 {
 		damaged, alsoEarlier := 1+n&1, n&2 != 0
 		withAndWithoutLocalIDs(t, fmt.Sprintf("%d damaged, also earlier %t", damaged, alsoEarlier), func(t *testing.T, w *world, m *machine) {
-			m.damageAcrossARestart(w, damaged, 3, alsoEarlier)
+			m.damageAcrossARestart(w, damaged, 3, alsoEarlier, true)
 			w.wantAllLanded()
 			w.wantCurrentWatermark()
 		})
 	}
 }
 
-// Nothing in the backup names the later run.
+func TestP6ABackupThatSpansARestartNamesADamagedRunByItsMark(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.damageAcrossARestart(w, 2, 0, false, false)
+	w.wantAllLanded()
+	w.wantCurrentWatermark()
+}
+
+// Only the mark was copied after the restart, so it counts events that the backup lacks.
+func TestP6ABackupWithALaterMarkOwesNothingThatHasLanded(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.save(2)
+	w.run(time.Second)
+	backup := m.fs.Copy()
+	m.save(1)
+	m.reboot()
+	m.save(3)
+	w.run(5 * time.Second)
+	mark := filepath.Join(m.options().Dir, "mark")
+	m.check(disk.Replace(backup, mark, testkit.Must(disk.ReadFile(m.fs, mark))))
+	m.save(2)
+	w.run(time.Second)
+	m.successor(backup).save(1)
+	w.run(10 * time.Second)
+	w.wantAllLanded()
+	w.wantCurrentWatermark()
+}
+
+// Nothing in the backup names the later run, as its mark is from before the restart too.
 func TestP6ABackupThatSpansARestartAndHasNoIntactRecordOfItsLaterRunOwesNothing(t *testing.T) {
 	w, m := newWorld(t, 1)
-	m.damageAcrossARestart(w, 1, 0, false)
+	m.damageAcrossARestart(w, 1, 0, false, true)
 	w.wantAllLanded()
 	var wrong error
 	if epochs := w.damagedEpochs(); len(epochs) > 0 {
