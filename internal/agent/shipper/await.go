@@ -36,7 +36,7 @@ func (s *Shipper) await(f *wire.Findings, landed event.Seq, now clock.Now) error
 	case f.GetAwaitsForgotten() && f.Forgotten:
 		until = fmt.Sprintf("a journal of %s that the cell has forgotten is back, or `plimsoll cell recover --confirm`", host)
 	case f.GetAwaitsForgotten():
-		until = "`plimsoll cell recover --bills` or `--confirm`"
+		until = s.findings.nextStep()
 	default:
 		return nil
 	}

@@ -223,6 +223,14 @@ func (t trial) ticket(unknown runs.Ranges, forked bool) uint32 {
 	return ticket
 }
 
+// nextStep is what an operator has yet to run in an unconfirmed recovery.
+func (f findings) nextStep() string {
+	if f.billedBefore != event.Unset {
+		return "`plimsoll cell recover --confirm`"
+	}
+	return "`plimsoll cell recover --bills` or `--confirm`"
+}
+
 // whyWait says what a verdict's events wait for, if any do.
 func (t trial) whyWait(v verdict) error {
 	if len(v.wait) == 0 {
@@ -230,7 +238,7 @@ func (t trial) whyWait(v verdict) error {
 	}
 	events := fmt.Sprintf("events %d to %d", v.wait[0].After+1, v.wait[len(v.wait)-1].Through)
 	if t.findings.unconfirmed {
-		return fmt.Errorf("%s %w, and wait for `plimsoll cell recover --bills` or `--confirm`", events, errUnconfirmed)
+		return fmt.Errorf("%s %w, and wait for %s", events, errUnconfirmed, t.findings.nextStep())
 	}
 	hint := "the runbook says how to find SEQ"
 	if !v.forked {

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
 
@@ -20,6 +21,7 @@ const (
 	landOldDisk   = "the host has gone on with another journal, which does not land this one: land this epoch's with {adopt}; only if its disk is destroyed, run {lose}"
 	startSurvivor = "the replica from which the cell was recovered has these events: start it, and wait while it leads and lands them; failing that, "
 	acceptClocks  = "if the replicas' are right and the stall goes on, run `plimsoll cell accept-clocks {store}`"
+	thenConfirm   = "once every host has reconnected or been adopted again, run {confirm}; if it still waits, run the command that it gives"
 	checkReplicas = "check the replicas' cores, disks and links"
 )
 
@@ -47,8 +49,7 @@ var explanations = map[cell.Cause]explanation{
 	cell.CauseAwaitsConfirmation: {
 		reason: cell.Backlog,
 		remedy: "run `plimsoll cell recover --bills DB {store} --replica SURVIVOR`; without that record, declare the host lost if it had been before the recovery, " +
-			"or if a copy of its journal had shipped in its place; once every host has reconnected or been adopted again, run {confirm}; " +
-			"if it still waits, run the command that it gives",
+			"or if a copy of its journal had shipped in its place; " + thenConfirm,
 	},
 	cell.CauseSlowLink: {
 		reason: cell.Backlog,
@@ -123,6 +124,9 @@ func (c *Core) remedy(h cell.Holder) string {
 	remedy := explanations[h.Cause].remedy
 	if remedy == bringBack && c.superseded(c.applied.Producer(h.Producer)) {
 		remedy = landOldDisk
+	}
+	if h.Cause == cell.CauseAwaitsConfirmation && c.applied.Bills().Before != event.Unset {
+		remedy = "the cell has the bills; " + thenConfirm
 	}
 	if strings.Contains(remedy, "{lose}") && awaitsKept(c.applied.Producer(h.Producer)) {
 		remedy = startSurvivor + remedy

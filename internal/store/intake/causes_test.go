@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -15,6 +16,24 @@ func TestP8EveryTroubleThatAHostCanReportHasACauseAndARemedy(t *testing.T) {
 		got, troubled := r.watermark().HeldBy[0], number != 0
 		if (got.Cause != "") != troubled || (got.Remedy != "") != troubled || got.Reason == "" || strings.Contains(got.Remedy, "{") {
 			t.Errorf("%s: %+v", name, got)
+		}
+	}
+}
+
+func TestP8TheRemedyAsksForTheBillsOnlyUntilTheyAreGiven(t *testing.T) {
+	r := newRig(t)
+	r.recovered()
+	a := r.enrol("a")
+	for _, given := range []bool{false, true} {
+		if given {
+			r.giveBills(&wire.Bills{Before: int64(t0)})
+			a = r.connect(a.again())
+		}
+		a.up(&wire.Up{Report: &wire.Report{Trouble: wire.Trouble_TROUBLE_UNCONFIRMED}})
+		held := r.watermark().HeldBy
+		got := held[slices.IndexFunc(held, func(h cell.Holder) bool { return h.Cause == cell.CauseAwaitsConfirmation })].Remedy
+		if strings.Contains(got, "--bills") == given || !strings.Contains(got, "--confirm") {
+			t.Errorf("with the bills given %t, the remedy is %q", given, got)
 		}
 	}
 }
