@@ -125,10 +125,12 @@ func (j *Journal) resumeUnenrolled(now clock.Now) error {
 
 // source says which of the times in a record of that spell, if any, are from before the last reboot:
 // those before the boot began, and those up to the last sign of life that this boot cannot have stamped.
-func (s *sandboxes) source(name event.Time) running.Source { return s.sourceIn(s.vitals.boot(), name) }
+func (s *sandboxes) source(name event.Time) running.Source {
+	return s.sourceIn(s.vitals.boot(), name, event.Unset)
+}
 
-// sourceIn is source for a record that was saved in the given boot, if that is known.
-func (s *sandboxes) sourceIn(b boot, name event.Time) running.Source {
+// sourceIn is source for a record that was saved in the given boot and at the given time, if those are known.
+func (s *sandboxes) sourceIn(b boot, name, savedAt event.Time) running.Source {
 	var from running.Source
 	down, offset := s.Down().Time, b.Least
 	if down == event.Unset || b.ID == "" {
@@ -143,6 +145,11 @@ func (s *sandboxes) sourceIn(b boot, name event.Time) running.Source {
 	case p.Shift == nil || *p.Shift > 0 && s.slow(p): // a slow clock's events go by their first times, shifted or not
 		from.Spell, from.Slow, offset = p.From, s.slow(p), p.Offset
 		from.Shown = from.Slow && by.Doubt == readThere && p.BootID == b.ID
+	case !p.Done && *p.Shift < 0 && savedAt > (event.Time(p.End)+event.Time(*p.Shift)).Add(s.maxSkew): // it has yet to be shifted
+		from.Spell, offset = p.From, p.Offset
+		if s.Down().Spell == event.Unset {
+			down -= event.Time(*p.Shift)
+		}
 	default: // the record may have been shifted
 		offset = min(p.Offset, p.Offset+*p.Shift)
 	}

@@ -146,3 +146,41 @@ func TestP9ASandboxEndsAtTheFirstOfManyRebootsThatHadNoRoomForTheList(t *testing
 		t.Errorf("its end is off by %v", off)
 	}
 }
+
+// The same for a clock that was fast in both boots, with a take from just before the reboot.
+func TestP9ASandboxStaysEndedThroughARestartBeforeAFastClocksShift(t *testing.T) {
+	a := newAway(t, 1)
+	a.wait(10 * time.Minute)
+	a.reboot(time.Hour)
+	a.wait(time.Minute)
+	a.NoteAlive(a.now)
+	a.save(renews(1)...)
+	down := a.now.Wall
+	a.reboot(time.Hour)
+	a.save(renews(1)...)
+	a.save(dated(about(event.Claim, "late"), down.Add(-time.Second)))
+	a.save(about(event.Claim, "new"))
+	a.disk.FailSyncs()
+	if _, err := a.try(renews(1)...); err == nil {
+		t.Fatal("the append succeeds")
+	}
+	a.disk.SetHook(nil)
+	if err := a.settle(); err == nil {
+		t.Fatal("a journal that has failed shifts its events")
+	}
+	ended := func(name string) event.Time {
+		list := a.Running().Sandboxes
+		return list[slices.IndexFunc(list, func(s Sandbox) bool { return s.Sandbox == name })].Ended
+	}
+	for _, when := range []string{"before", "after"} {
+		if ended("late") == event.Unset || ended("new") != event.Unset {
+			t.Errorf("%s the restart, the list has %+v", when, a.Running().Sandboxes)
+		}
+		a.disk.Kill()
+		a.reopen()
+	}
+	a.must(a.settle())
+	if want := down.Add(-time.Hour); ended("late") != want || ended("new") != event.Unset {
+		t.Errorf("the machine went down at %v, and after the shift the list has %+v", want, a.Running().Sandboxes)
+	}
+}

@@ -1,0 +1,13 @@
+# Bug 435: a restart before a fast clock's shift revived a sandbox that a reboot had ended
+
+**Showed.** A host rebooted with a fast clock, and saved a late event from before the reboot. Its sandbox was listed as ended. The clock's error was then stored, but a failed sync kept the events from being shifted. After a restart the sandbox was listed as running.
+
+**Found by** the simulation with a damaged survivor, in seed 8150836 at commit 46361138, which a model traced.
+
+**Cause.** The start replays events to rebuild the list. Once a fast clock's error was stored, it compared their times with the true time of the reboot, though they might still be by that clock.
+
+**Fix.** A record that was saved after the spell's true end has yet to be shifted. It is judged by its own clock, as it was at first.
+
+**Cost.** None. If the spell was longer than its clock's error, its earlier records do not show whether they are shifted, and are still compared with the true time.
+
+**Test.** `TestP9ASandboxStaysEndedThroughARestartBeforeAFastClocksShift` failed before the fix.
