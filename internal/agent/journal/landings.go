@@ -10,7 +10,7 @@ import (
 const (
 	// Landings are noted in steps of this part of Keep, so a segment stays up to that much longer.
 	landingSteps = 16
-	maxLandings  = 2 * landingSteps // so that they fit in a mark
+	maxLandings  = 2*landingSteps - 4 // so that they fit in a mark
 )
 
 // progress is how far the journal is known to have landed, and since when.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -23,7 +24,8 @@ func TestTheFullestMarkFitsItsSlot(t *testing.T) {
 		Verified: Verified{Position: position, Life: math.MaxUint64, Index: seq},
 		Landings: slices.Repeat(landings{{epoch, seq, at}}, maxLandings),
 		Vitals: vitals{
-			BootID: id, Time: at, Boot: uptime, Opened: uptime, Least: offset, Step: step{time.Minute, at, at, offset, after},
+			Running: running.Census{Count: math.MaxInt32, LeaseMS: math.MaxInt64},
+			BootID:  id, Time: at, Boot: uptime, Opened: uptime, Least: offset, Step: step{time.Minute, at, at, offset, after},
 			Reboots: slices.Repeat([]reboot{{after, moment{Time: at, Spell: at}, boot{id, uptime, offset}}}, maxReboots),
 		},
 	}
