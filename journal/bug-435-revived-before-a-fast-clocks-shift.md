@@ -6,8 +6,10 @@
 
 **Cause.** The start replays events to rebuild the list. Once a fast clock's error was stored, it compared their times with the true time of the reboot, though they might still be by that clock.
 
-**Fix.** A record that was saved after the spell's true end has yet to be shifted. It is judged by its own clock, as it was at first.
+**Fix.** Until the spell is done, a record with no event that has been taken back is judged by its own clock, as it was at first.
 
-**Cost.** None. If the spell was longer than its clock's error, its earlier records do not show whether they are shifted, and are still compared with the true time.
+**Cost.** A start looks once more at the times of the records that it replays from an unchecked clock.
+
+**Tried.** A record's time of saving shows whether it has been shifted only if the clock's error is longer than the spell.
 
 **Test.** `TestP9ASandboxStaysEndedThroughARestartBeforeAFastClocksShift` failed before the fix.

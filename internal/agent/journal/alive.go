@@ -126,11 +126,11 @@ func (j *Journal) resumeUnenrolled(now clock.Now) error {
 // source says which of the times in a record of that spell, if any, are from before the last reboot:
 // those before the boot began, and those up to the last sign of life that this boot cannot have stamped.
 func (s *sandboxes) source(name event.Time) running.Source {
-	return s.sourceIn(s.vitals.boot(), name, event.Unset)
+	return s.sourceIn(s.vitals.boot(), name, false)
 }
 
-// sourceIn is source for a record that was saved in the given boot and at the given time, if those are known.
-func (s *sandboxes) sourceIn(b boot, name, savedAt event.Time) running.Source {
+// sourceIn is source for a record that was saved in the given boot, if that is known. With unshifted, no shift has taken its events back.
+func (s *sandboxes) sourceIn(b boot, name event.Time, unshifted bool) running.Source {
 	var from running.Source
 	down, offset := s.Down().Time, b.Least
 	if down == event.Unset || b.ID == "" {
@@ -145,7 +145,7 @@ func (s *sandboxes) sourceIn(b boot, name, savedAt event.Time) running.Source {
 	case p.Shift == nil || *p.Shift > 0 && s.slow(p): // a slow clock's events go by their first times, shifted or not
 		from.Spell, from.Slow, offset = p.From, s.slow(p), p.Offset
 		from.Shown = from.Slow && by.Doubt == readThere && p.BootID == b.ID
-	case !p.Done && *p.Shift < 0 && savedAt > (event.Time(p.End)+event.Time(*p.Shift)).Add(s.maxSkew): // it has yet to be shifted
+	case !p.Done && *p.Shift < 0 && unshifted: // they are still by the fast clock
 		from.Spell, offset = p.From, p.Offset
 		if s.Down().Spell == event.Unset {
 			down -= event.Time(*p.Shift)
@@ -162,6 +162,16 @@ func (s *sandboxes) sourceIn(b boot, name, savedAt event.Time) running.Source {
 		from.Until = max(offset.At(-s.maxSkew), min(down, offset.At(b.Opened)-1))
 	}
 	return from
+}
+
+// takenBack reports whether some of the events are earlier than they first were, as after a fast clock's shift.
+func takenBack(c *event.Columns) bool {
+	for _, e := range c.All() {
+		if e.Time < e.FirstTime() {
+			return true
+		}
+	}
+	return false
 }
 
 // slow reports whether a spell's clock began behind the times before it.

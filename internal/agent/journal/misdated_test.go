@@ -147,19 +147,28 @@ func TestP9ASandboxEndsAtTheFirstOfManyRebootsThatHadNoRoomForTheList(t *testing
 	}
 }
 
-// The same for a clock that was fast in both boots, with a take from just before the reboot.
+// The same for a clock that was fast in both boots, by more and by less than it went unchecked.
 func TestP9ASandboxStaysEndedThroughARestartBeforeAFastClocksShift(t *testing.T) {
+	for _, fast := range []time.Duration{time.Hour, 5 * time.Minute} {
+		t.Run(fast.String(), func(t *testing.T) { restartBeforeAFastClocksShift(t, fast) })
+	}
+}
+
+func restartBeforeAFastClocksShift(t *testing.T, fast time.Duration) {
 	a := newAway(t, 1)
 	a.wait(10 * time.Minute)
-	a.reboot(time.Hour)
+	a.reboot(fast)
 	a.wait(time.Minute)
 	a.NoteAlive(a.now)
 	a.save(renews(1)...)
 	down := a.now.Wall
-	a.reboot(time.Hour)
+	a.reboot(fast)
 	a.save(renews(1)...)
-	a.save(dated(about(event.Claim, "late"), down.Add(-time.Second)))
+	given := down.Add(-time.Second)
+	a.save(dated(about(event.Claim, "late"), given))
 	a.save(about(event.Claim, "new"))
+	a.wait(10 * time.Minute)
+	a.save(renews(1)...)
 	a.disk.FailSyncs()
 	if _, err := a.try(renews(1)...); err == nil {
 		t.Fatal("the append succeeds")
@@ -180,7 +189,11 @@ func TestP9ASandboxStaysEndedThroughARestartBeforeAFastClocksShift(t *testing.T)
 		a.reopen()
 	}
 	a.must(a.settle())
-	if want := down.Add(-time.Hour); ended("late") != want || ended("new") != event.Unset {
-		t.Errorf("the machine went down at %v, and after the shift the list has %+v", want, a.Running().Sandboxes)
+	want := down.Add(-fast)
+	if given < a.truth { // the true clock has shown that time since, so it stands
+		want = given
+	}
+	if ended("late") != want || ended("new") != event.Unset {
+		t.Errorf("it ended at %v, and after the shift the list has %+v", want, a.Running().Sandboxes)
 	}
 }

@@ -355,7 +355,7 @@ func (s *sandboxes) replay(after, through place, carried event.Seq, in boot) err
 		if first.Epoch == s.history.epoch() && first.Seq <= carried {
 			c.Drop(int(min(carried, first.Seq+event.Seq(c.Len())-1) - first.Seq + 1))
 		}
-		from := s.sourceIn(s.spells.Unlisted.bootAt(in, first), r.blindFrom, r.savedAt)
+		from := s.sourceIn(s.spells.Unlisted.bootAt(in, first), r.blindFrom, r.blind() && !takenBack(c))
 		if !r.blind() && r.savedAt <= from.Until { // the clock had stepped back, and the record of that is lost
 			from.Until = r.savedAt - 1
 		}
