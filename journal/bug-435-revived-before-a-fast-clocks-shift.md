@@ -10,6 +10,6 @@
 
 **Cost.** A start looks once more at the times of the records that it replays from an unchecked clock.
 
-**Tried.** A record's time of saving shows whether it has been shifted only if the clock's error is longer than the spell.
+**Tried.** A record's time of saving shows whether it has been shifted only if the clock's error is longer than the spell. Putting the reboot's true time on the fast clock ended a sandbox that the list had had as running, which seed 91 showed. So the spell's own record of the reboot is used.
 
 **Test.** `TestP9ASandboxStaysEndedThroughARestartBeforeAFastClocksShift` failed before the fix.

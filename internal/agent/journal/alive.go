@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -145,11 +146,8 @@ func (s *sandboxes) sourceIn(b boot, name event.Time, unshifted bool) running.So
 	case p.Shift == nil || *p.Shift > 0 && s.slow(p): // a slow clock's events go by their first times, shifted or not
 		from.Spell, from.Slow, offset = p.From, s.slow(p), p.Offset
 		from.Shown = from.Slow && by.Doubt == readThere && p.BootID == b.ID
-	case !p.Done && *p.Shift < 0 && unshifted: // they are still by the fast clock
-		from.Spell, offset = p.From, p.Offset
-		if s.Down().Spell == event.Unset {
-			down -= event.Time(*p.Shift)
-		}
+	case !p.Done && *p.Shift < 0 && unshifted: // they are judged as they first were
+		from.Spell, offset, down = p.From, p.Offset, cmp.Or(p.Down.Time, down)
 	default: // the record may have been shifted
 		offset = min(p.Offset, p.Offset+*p.Shift)
 	}
