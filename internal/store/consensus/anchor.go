@@ -51,6 +51,9 @@ func (c *Core) loadAnchors() {
 	}
 }
 
+// firstUnread returns the first entry that is awaited. A state that has gone back has forgotten how far its readers got.
+func (c *Core) firstUnread() uint64 { return max(c.app.Awaited(), c.state.ReadBefore) }
+
 // spareAnchor returns the slot that the next checkpoint should also go to, or -1.
 func (c *Core) spareAnchor() int {
 	if c.anchoring || c.advancing || c.short(c.space) || !c.holds(c.restored) {
@@ -63,23 +66,24 @@ func (c *Core) spareAnchor() int {
 	switch newer := c.anchors[1-older]; {
 	case !c.files.joins(newer):
 		return 1 - older
-	case newer.Index < max(c.app.Awaited(), 1), !c.files.joins(c.anchors[older]):
+	case newer.Index < max(c.firstUnread(), 1), !c.files.joins(c.anchors[older]):
 		return older
 	}
 	return -1
 }
 
 // rewindTo returns the state that a recovery must start from, if an entry is damaged that has been applied
-// and is still awaited. The zero position is the empty state.
+// and is still awaited. The zero position is the empty state. An anchor may be inside the damage, as one bit
+// spoils a whole packed segment. The log then ends at the anchor, and expires up to there.
 func (c *Core) rewindTo() (origin position, ok bool) {
 	if len(c.damage) == 0 || c.raft == nil || !c.holds(c.restored) {
 		return origin, false
 	}
-	applied, awaited := max(c.applied.Index, c.restored.Index), c.app.Awaited()
+	applied, awaited := max(c.applied.Index, c.restored.Index), c.firstUnread()
 	first := applied + 1
 	for _, d := range c.damage {
 		if d.To >= awaited {
-			first = min(first, d.From)
+			first = min(first, max(d.From, awaited))
 		}
 	}
 	for _, at := range append(c.anchors[:], position{}) {

@@ -31,7 +31,7 @@ func (c *Core) planAdvance(keep uint64) *advance {
 	}
 	a := &advance{id: c.state.Charter.Identity, founders: c.state.Charter.Founders, app: c.app}
 	for slot, at := range c.anchors {
-		if at.Index < max(c.app.Awaited(), keep) && at.Index > a.from.Index && c.files.joins(at) {
+		if at.Index < max(c.firstUnread(), keep) && at.Index > a.from.Index && c.files.joins(at) {
 			a.from, a.fromSlot = at, slot
 		}
 	}

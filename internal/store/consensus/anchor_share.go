@@ -11,7 +11,7 @@ const wantAnchorEvery = 2 * time.Second
 
 // servingAnchors is the indexes at which an anchor would serve.
 func (c *Core) servingAnchors() (want span, lacks bool) {
-	want = span{c.files.base().Index, max(c.app.Awaited(), 1) - 1}
+	want = span{c.files.base().Index, max(c.firstUnread(), 1) - 1}
 	serves := func(at position) bool { return at.Index <= want.To && c.files.joins(at) }
 	return want, want.From <= want.To && !slices.ContainsFunc(append(c.anchors[:], position{}), serves)
 }

@@ -13,7 +13,7 @@ func (c *Core) readableFrom() (first uint64) {
 	if len(c.damage) == 0 || c.raft == nil || c.now.Boot-c.damagedAt < repairPatience {
 		return 0
 	}
-	keep := min(max(c.keep(), min(c.app.Awaited(), c.inherited()+1)), c.applied.Index+1)
+	keep := min(max(c.keep(), min(c.firstUnread(), c.inherited()+1)), c.applied.Index+1)
 	for _, d := range c.damage {
 		if d.From < keep {
 			first = max(first, min(d.To+1, keep))

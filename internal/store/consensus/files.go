@@ -60,6 +60,8 @@ type state struct {
 	SupersededBy     string `json:",omitempty"` // a replica of a later life that was confirmed
 	YieldedToEarlier bool   `json:",omitempty"` // or of an earlier one, while this one was not known to be confirmed
 	ConfirmedLife    uint64 `json:",omitempty"` // the last life whose recovery it knew to be confirmed
+
+	ReadBefore uint64 `json:",omitempty"` // nobody awaited the entries before this one when a recovery went back to an anchor
 }
 
 // checkpoint is the committed state after one entry. It can be ahead of the log beside it, when

@@ -287,6 +287,10 @@ func (c *Core) beginLife(id Identity, shared uint64) {
 	if cut {
 		c.state.Fence.Witnessed = later(c.state.Fence.Witnessed, c.last)
 	}
+	if rewinds {
+		c.state.ReadBefore = c.firstUnread()
+	}
+	c.state.ReadBefore = min(c.state.ReadBefore, shared+1)
 	var givenUp []byte
 	giveUp := c.giveUp(shared)
 	c.start(func() error { givenUp = giveUp(); return nil }, func(error) {}) // the restart waits for it
@@ -305,7 +309,8 @@ func (c *Core) beginLife(id Identity, shared uint64) {
 				return err
 			}
 		}
-		if cut { // or after a crash it would lead the earlier life, with a log that lacks what that committed
+		// Or after a crash it would lead the earlier life, with a log that lacks what that committed, or forget what had been read.
+		if cut || rewinds {
 			if err := c.files.saveState(c.state); err != nil {
 				return err
 			}

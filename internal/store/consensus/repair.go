@@ -73,7 +73,7 @@ func (c *Core) needsSurvey() bool {
 func (c *Core) survey() {
 	from, to := uint64(1), uint64(0)
 	for _, at := range c.anchors { // the latest that is before all that is awaited
-		if at.Index < c.app.Awaited() && at.Index <= c.origin().Index {
+		if at.Index < c.firstUnread() && at.Index <= c.origin().Index {
 			from = max(from, at.Index+1)
 		}
 	}
