@@ -68,17 +68,17 @@ func (s *State) Files() []int64 {
 // Save writes the Book to its Pages, and returns what Load needs and how many bytes it wrote. The
 // State is good once all that was Put before it is durable.
 func (b *Book) Save() (state State, written int64, err error) {
-	const sandboxesPerPage = 8 << 10
+	const bytesPerPage = 8 << 10 * typicalSavedBytes
 	if err := b.archive(); err != nil {
 		return state, 0, err
 	}
 	b.File, b.Merging = b.newFile(), b.merging
 	var bounds []int // the last part of each page
-	count := 0
+	bytes := 0
 	for part := range totalsPart {
-		if count += len(b.shardAt(part).sandboxes) + b.shardAt(part).stowed.count; count >= sandboxesPerPage {
+		if bytes += b.shardAt(part).savedBytes(); bytes >= bytesPerPage {
 			bounds = append(bounds, part)
-			count = 0
+			bytes = 0
 		}
 	}
 	bounds = append(bounds, totalsPart)
@@ -105,6 +105,14 @@ func (b *Book) Save() (state State, written int64, err error) {
 	}
 	b.measure()
 	return b.State, written, nil
+}
+
+// typicalSavedBytes is about what a sandbox with a short name takes in a page.
+const typicalSavedBytes = 160
+
+// savedBytes is about what a shard does.
+func (sh *shard) savedBytes() int {
+	return typicalSavedBytes*(len(sh.sandboxes)+sh.stowed.count) + int(sh.longNames+sh.stowed.longNames)
 }
 
 func (b *Book) shardAt(part int) *shard {
@@ -140,10 +148,9 @@ func (b *Book) page(first, last int) (history.Page, error) {
 }
 
 func (b *Book) appendShard(dst []byte, sh *shard) []byte {
-	const typicalBytes = 160
 	var steps []rules.Step
 	var list []byte
-	dst = slices.Grow(dst, typicalBytes*len(sh.sandboxes))
+	dst = slices.Grow(dst, sh.savedBytes())
 	if sh.abandoned == nil {
 		dst = append(dst, 0)
 	} else {

@@ -12,6 +12,7 @@ import (
 // shard has the sandboxes whose keys start with its number, but for those that have been archived.
 type shard struct {
 	sandboxes []sandbox
+	longNames int64 // as of the last fit, and of what has been added since
 	stowed    stowage
 	retired   records // that wait for the next run of the archive
 	// abandoned is a Bloom filter of the sandboxes that were archived with a stay still open. Only
@@ -84,6 +85,7 @@ const (
 const (
 	sandboxBytes   = int64(unsafe.Sizeof(sandbox{}))
 	textBytes      = 96 // a typical text
+	shortName      = 64 // the longest that textBytes allows for
 	abandonedBytes = 4 << 10
 	// margin is how long after an event another can still bear on it, with no lease between them.
 	margin = 2 * rules.Slack
@@ -93,7 +95,15 @@ const (
 func (sb *sandbox) rests() event.Time { return max(sb.settled, sb.last+margin, sb.due+1) }
 
 func (sh *shard) heldBytes() int64 {
-	return int64(cap(sh.sandboxes))*sandboxBytes + int64(len(sh.sandboxes))*textBytes
+	return int64(cap(sh.sandboxes))*sandboxBytes + int64(len(sh.sandboxes))*textBytes + sh.longNames
+}
+
+// longNames is what some sandboxes' names take beyond textBytes.
+func longNames(sandboxes []sandbox) (bytes int64) {
+	for i := range sandboxes {
+		bytes += int64(max(sandboxes[i].nameBytes-shortName, 0))
+	}
+	return bytes
 }
 
 // add leaves less room to grow than append would.
@@ -102,6 +112,7 @@ func (sh *shard) add(sandboxes ...sandbox) {
 		sh.resize(len(sandboxes))
 	}
 	sh.sandboxes = append(sh.sandboxes, sandboxes...)
+	sh.longNames += longNames(sandboxes)
 }
 
 func (sh *shard) resize(more int) {

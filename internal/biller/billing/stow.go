@@ -15,6 +15,7 @@ import (
 type stowage struct {
 	file         Scratch // nil until it is first needed
 	bytes, count int
+	longNames    int64
 }
 
 func stowError(err error) error {
@@ -30,6 +31,14 @@ func (b *Book) Stowed() (stowed, held int) {
 	return stowed, held
 }
 
+// LongNames is what the names of all those take beyond a usual name's bytes.
+func (b *Book) LongNames() (bytes int64) {
+	for i := range b.shards {
+		bytes += b.shards[i].longNames + b.shards[i].stowed.longNames
+	}
+	return bytes
+}
+
 // share returns so many eighths of MaxBytes. Sandboxes and their tracks may take more than all of it
 // between them, if that saves stowing any. Once some are stowed, the collector needs the room more.
 func (b *Book) share(roomy, crowded int64) int64 {
@@ -42,6 +51,7 @@ func (b *Book) share(roomy, crowded int64) int64 {
 // fit counts what a shard's sandboxes have grown by since they took so many bytes, and stows them if
 // the Book then holds too many. None of them may be stowed already.
 func (b *Book) fit(sh *shard, had int64) error {
+	sh.longNames = longNames(sh.sandboxes)
 	if b.held.Add(sh.heldBytes()-had) <= b.share(7, 4) || len(sh.sandboxes) == 0 {
 		return nil
 	}
@@ -58,8 +68,8 @@ func (b *Book) fit(sh *shard, had int64) error {
 	}
 	b.held.Add(-sh.heldBytes())
 	b.crowded.Store(true)
-	sh.stowed.bytes, sh.stowed.count = len(data), len(sh.sandboxes)
-	sh.sandboxes = nil
+	sh.stowed.bytes, sh.stowed.count, sh.stowed.longNames = len(data), len(sh.sandboxes), sh.longNames
+	sh.sandboxes, sh.longNames = nil, 0
 	return nil
 }
 
@@ -80,7 +90,8 @@ func (b *Book) fetch(sh *shard) error {
 	if b.fillShard(sh, &r); !r.Done() {
 		return stowError(errMalformed)
 	}
-	sh.stowed.bytes, sh.stowed.count = 0, 0
+	sh.longNames += sh.stowed.longNames
+	sh.stowed = stowage{file: sh.stowed.file}
 	return nil
 }
 

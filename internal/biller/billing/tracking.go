@@ -1,6 +1,7 @@
 package billing
 
 import (
+	"encoding/binary"
 	"slices"
 	"unsafe"
 
@@ -32,6 +33,16 @@ func (k *tracking) keyAt(i int32) *key { return &k.tracks[i].key }
 
 func (k *tracking) body(t *track) []byte { return k.text[t.body.at:][:t.body.length] }
 
+// hasLongName reports whether a track's body begins with a name that is not worth copying at each weeding.
+func (k *tracking) hasLongName(t *track) bool {
+	const long = 4 * shortName
+	if t.body.length <= long {
+		return false
+	}
+	length, _ := binary.Uvarint(k.body(t))
+	return length > long
+}
+
 // write adds to a track's body.
 func (k *tracking) write(t *track, more []byte) {
 	length := t.body.length + uint32(len(more))
@@ -59,6 +70,9 @@ func (p *producer) needsWeeding(shapes int) bool {
 	return len(p.tracks)+shapes > p.keptTracks+p.keptTracks/8+32 || len(p.text) > 2*p.keptText+16*p.keptTracks+1024
 }
 
+// mostDeskText is the room for bodies that a worker keeps between batches. Nothing counts it.
+const mostDeskText = 2 << 20
+
 // borrow swaps a producer's tracking for a copy in the worker's memory.
 func (w *folder) borrow(p *producer) {
 	warm.Slice(p.tracks)
@@ -72,7 +86,11 @@ func (w *folder) borrow(p *producer) {
 func (w *folder) giveBack(p *producer, keep func(*track) bool) {
 	w.kept, p.keptText = w.kept[:0], 0
 	for i := range p.tracks {
-		if t := &p.tracks[i]; keep(t) {
+		t := &p.tracks[i]
+		if p.hasLongName(t) {
+			w.file(p, t)
+		}
+		if keep(t) {
 			w.kept = append(w.kept, t)
 			p.keptText += int(t.body.length)
 		} else if t.slice != noSlice {
@@ -89,6 +107,9 @@ func (w *folder) giveBack(p *producer, keep func(*track) bool) {
 		p.tracks = append(p.tracks, *t)
 	}
 	p.reindex(0)
+	if cap(w.desk.text) > mostDeskText {
+		w.desk.text = nil
+	}
 }
 
 // emptied returns an empty slice with room for n values, and not for many more.
