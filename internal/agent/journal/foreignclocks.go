@@ -37,8 +37,8 @@ type foreignClocks []foreignClock
 func (cs *foreignClocks) note(e *event.Event, ownTime bool, now event.Time, skew time.Duration) {
 	*cs = slices.DeleteFunc(*cs, func(c foreignClock) bool { return c.Until < now || c.truly(c.Last).Add(lateWithin) < trueTime(e) })
 	read, shift := e.FirstTime(), clock.Offset(trueTime(e)-e.FirstTime())
-	// A stop can have been moved for other reasons, and so was a time that was only too far ahead.
-	if movedDown := e.ReportedTime > e.Time && !e.ClockFault; !ownTime || running.Stops(e.Type) || movedDown {
+	// A stop can have been moved for other reasons. So can a time that was ahead, unless it is marked.
+	if !ownTime || running.Stops(e.Type) || shift < 0 && !shift.Within(skew, 0) && !e.ClockFault {
 		return
 	}
 	for i := range *cs {

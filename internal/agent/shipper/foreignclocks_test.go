@@ -152,8 +152,20 @@ func TestP9AnotherJournalsSlowClockMovesNoTimeThatItNeverShowed(t *testing.T) {
 }
 
 func TestP9ATimeThatWasOnlyMovedDownShowsNoClock(t *testing.T) {
+	t.Run("moved down", func(t *testing.T) { afterATimeThatWasMovedDown(t, false) })
+	t.Run("and up again", func(t *testing.T) { afterATimeThatWasMovedDown(t, true) })
+}
+
+func afterATimeThatWasMovedDown(t *testing.T, lifted bool) {
 	w, m := newWorld(t, 1)
+	m.goAway()
 	m.saveAt(m.now().Wall.Add(90 * time.Second))
+	if lifted {
+		w.run(5 * time.Second)
+		w.store.lose(1)
+		w.run(5 * time.Second)
+	}
+	w.comeBack(m)
 	w.run(2 * time.Second)
 	m.goAway()
 	ahead := m.now().Wall.Add(90 * time.Second)
