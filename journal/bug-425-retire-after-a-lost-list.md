@@ -6,11 +6,11 @@
 
 **Cause.** The check for a busy host knew nothing of sandboxes whose names were lost.
 
-**Fix.** The mark, which needs no room, has the number of running sandboxes and their longest lease (`running/lost.go`). A start that has lost the list takes off those that it finds in the segments. The rest count as running until as many unknown names have had a renew or a stop, or that lease has passed while the journal could take renews. They keep the host's grants too.
+**Fix.** The mark, which needs no room, has the number of running sandboxes and their longest lease (`running/lost.go`). A start that has lost the list takes off those that it finds in the segments. The rest count as running until as many unknown names have had a renew or a hibernate ([bug 447](bug-447-reaps-counted-as-the-lost.md)), or that lease has passed while the journal could take renews. They keep the host's grants too.
 
-**Cost.** A pass over the list at each upkeep. If a lost sandbox has no lease and is never heard of, the host retires only with `--force`.
+**Cost.** A pass over the list at each upkeep. If a lost sandbox has no lease and neither renews nor hibernates, the host retires only with `--force`.
 
-**Limits.** The mark trails by about a second, and a repeated stop of a forgotten sandbox counts as one of the lost.
+**Limits.** The mark trails by about a second, and a repeated hibernate or a late meter of a forgotten sandbox counts as one of the lost.
 
 **Ruled out.** Refusing for ever whenever the list is `incomplete` would stop an idle host from retiring after any damage.
 

@@ -142,14 +142,14 @@ func TestP9AHostIsBusyThoughItsListHadNoRoomOrLostBothFiles(t *testing.T) {
 						r.reopen()
 						r.must(r.Trim(r.now))
 					}
-					reaps := manyOf(event.Reap, 3, 0)
-					r.save(reaps[0], manyOf(event.Renew, 2, 0)[1])
-					r.save(reaps[1])
+					sleeps := manyOf(event.Hibernate, 3, 0)
+					r.save(sleeps[0], manyOf(event.Renew, 2, 0)[1])
+					r.save(manyOf(event.Reap, 2, 0)[1], about(event.Reap, "one that slept"))
 					if r.attended(time.Minute); cell.CodeOf(r.Busy(r.now)) != cell.Conflict {
 						t.Fatalf("with one still running, Busy gives %v", r.Busy(r.now))
 					}
 					if stops {
-						r.save(reaps[2])
+						r.save(sleeps[2])
 					} else {
 						r.attended(2 * time.Minute)
 					}

@@ -61,9 +61,10 @@ func (t *Table) Lapse(silentMS int64) {
 	}
 }
 
-// noteFirst takes the first event of an entry. If that is no take, and the name was not dropped, it is one of the lost.
+// noteFirst takes the first event of an entry. If only a running sandbox has such an event, and the name was not dropped,
+// it is one of the lost. A reap may be of one that slept.
 func (t *Table) noteFirst(e *entry, kind event.Type) {
-	if e.leaseAtMost == 0 && (kind == event.Renew || Stops(kind)) {
+	if e.leaseAtMost == 0 && (kind == event.Renew || kind == event.Hibernate) {
 		e.leaseAtMost = t.lost.LeaseMS
 		t.lost = Census{}.with(t.lost.Count-1, t.lost.LeaseMS)
 	}
