@@ -6,7 +6,7 @@
 
 **Cause.** A rewrite first closes the open segment, which takes a new file. The journal's reserves gave back pages, and never an inode.
 
-**Fix.** A journal's directory has 16 empty files. A new file or the socket that gets `ENOSPC` takes the place of one (`disk/inodes.go`).
+**Fix.** A journal's directory has 16 empty files. A new segment ([bug 446](bug-446-restarts-used-up-the-inodes.md)) or the socket that gets `ENOSPC` takes the place of one (`disk/inodes.go`).
 
 **Cost.** 16 inodes for each journal.
 

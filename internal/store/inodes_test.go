@@ -43,9 +43,10 @@ func TestP8ABacklogLandsFromADiskWithNoFreeInode(t *testing.T) {
 		c.check(p.WaitEnrolled(testkit.Context(c)))
 		c.sealed(event.TimeOf(time.Now()))
 	})
-	session([]string{testkit.FreeAddr(c.ip)}, func(p *producer.Producer) {
+	save := func(p *producer.Producer) {
 		testkit.Must(p.Append(testkit.Context(c), []event.Event{{Type: event.Reap, Tenant: "acme", Sandbox: "sb"}}))
-	})
+	}
+	session([]string{testkit.FreeAddr(c.ip)}, save)
 	saved := event.TimeOf(time.Now())
 	testkit.Eventually(c, "the tenant's watermark to pass the event", func() bool {
 		var got struct{ Watermark event.Time }
@@ -54,5 +55,8 @@ func TestP8ABacklogLandsFromADiskWithNoFreeInode(t *testing.T) {
 	})
 	// Others take those that a start frees.
 	config.FS = fewInodes{disk.OS{}, len(testkit.Must(disk.OS{}.List(config.Dir))) - 3}
+	for range 20 { // more than there are spares
+		session([]string{testkit.FreeAddr(c.ip)}, save)
+	}
 	session(c.addrs, func(p *producer.Producer) { c.check(p.WaitLanded(testkit.Context(c))) })
 }

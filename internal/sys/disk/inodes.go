@@ -34,11 +34,15 @@ func WithSpareInode(files FS, dir string, create func() error) error {
 	return err
 }
 
-// Sparing is a file system on which a new file can take a spare inode of its directory.
+// Sparing is a file system on which a new segment can take a spare inode of its directory. Other files
+// are done without, or overwritten.
 type Sparing struct{ FS }
 
 // Create implements FS.
 func (s Sparing) Create(path string) (f File, err error) {
+	if filepath.Ext(path) != ".seg" {
+		return s.FS.Create(path)
+	}
 	err = WithSpareInode(s.FS, filepath.Dir(path), func() (err error) {
 		f, err = s.FS.Create(path)
 		return err
