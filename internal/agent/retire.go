@@ -2,8 +2,17 @@ package agent
 
 import (
 	"context"
+	"time"
 
 	"github.com/larchpoint/plimsoll/host"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+const (
+	retryWait = journal.RetryWait
+	// leastToRetire is how much of the timeout is never spent on waiting for retries.
+	leastToRetire = 5 * time.Second
 )
 
 // awaitExit returns once the agent should stop serving. With RetireOnExit it retires the host first,
@@ -20,5 +29,7 @@ func awaitExit(serving, asked context.Context, cfg Config, journal *host.Journal
 	cfg.Log.Info("retiring, once no sandbox is running", "timeout", cfg.RetireTimeout.String())
 	ctx, cancel := context.WithTimeout(serving, cfg.RetireTimeout)
 	defer cancel()
+	// The daemon may have a claim that the journal could not take.
+	clock.Sleep(ctx, min(retryWait, max(cfg.RetireTimeout-leastToRetire, 0)))
 	return journal.Retire(ctx)
 }

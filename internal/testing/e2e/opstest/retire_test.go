@@ -45,6 +45,17 @@ func TestP6HostsThatAnAutoscalerStopsRetireOnTheirOwnCertificates(t *testing.T) 
 	l.awaitState(busy.name, "retired 3, live 1")
 }
 
+func TestP6AHostThatRetiresOnExitFirstWaitsForRetries(t *testing.T) {
+	l := newLab(t)
+	m := l.machine("h").boot(l.store, "--retire-on-exit")
+	began := time.Now()
+	m.signal(syscall.SIGTERM)
+	testkit.Check(t, m.wait())
+	if took := time.Since(began); took < 3*time.Second {
+		t.Errorf("it was gone after %v, before a daemon's time for a retry was up", took)
+	}
+}
+
 func TestP6AHostThatCannotRetireOnExitSaysWhyAndLosesNothing(t *testing.T) {
 	l := newLab(t)
 	flags := []string{"--retire-on-exit", "--retire-timeout", "1s"}
