@@ -90,7 +90,12 @@ func (w *worker) doubtCuts(sb *sandbox, arrivals []arrival, verdict *rules.Verdi
 		// With no lease, it can reach the first window only through an event that comes long after.
 		lengthened := c.From < from && slices.ContainsFunc(arrivals, func(a arrival) bool { return a.Place == c.To })
 		switch {
-		case c.To <= from || w.book.followsClaim(&verdict.Stays[c.Stay], verdict):
+		case c.To <= from:
+		case w.book.followsClaim(&verdict.Stays[c.Stay], verdict):
+			// The stop is a collector's, or clears up an earlier life. Only a later event speaks for the second.
+			if c.Belied >= w.firstChanged(arrivals) {
+				w.unresolve(sb, arrivals, from, BeforeHistory)
+			}
 		case w.End <= w.book.Since:
 			waits = true
 		case from < w.End && (from >= w.firstChanged(arrivals) || lengthened):

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // billWithFrom bills some events. Retention has dropped all before second 0, and the database begins with the window at 60.
@@ -142,4 +144,44 @@ func TestP9AnOldHostsReapThatAdjustsOnlyClosedWindowsIsUnresolved(t *testing.T) 
 	if len(unresolvedWithFrom(t, events)) == 0 {
 		t.Error("the sleep is charged, and nothing is unresolved")
 	}
+}
+
+// Retention has dropped an earlier life of the name on host a, with which a's reap only clears up, and cuts nothing.
+func TestP9ACutOfANewLifeThatALaterEventBeliesIsUnresolved(t *testing.T) {
+	const terms = " lease=300 size=1 memory_mib=1; "
+	const cut = "b 70 claim" + terms + "a 80 reap; "
+	for events, listed := range map[string]bool{
+		cut + "c 90 adopt" + terms + "b 92 adopt" + terms + "c 94 reap; b 96 reap": true,
+		cut + "c 200 adopt" + terms + "c 400 reap":                                 true,
+		cut + "a 200 adopt" + terms + "a 400 reap":                                 true,
+		cut + "1/d 200 adopt" + terms + "1/d 400 reap":                             true,
+		cut + "b 200 claim" + terms + "b 400 reap":                                 true,
+		cut + "b 500 renew; b 600 reap":                                            true,
+		"b 70 claim size=1; a 80 reap; b 4000 reap":                                true,
+		"b 10 claim" + terms + "a 20 reap; c 200 adopt" + terms + "c 210 reap":     true,
+		"b 10 claim" + terms + "a 20 reap; c 30 adopt" + terms + "c 210 reap":      false,
+		cut + "b 90 renew; c 200 adopt" + terms + "c 400 reap":                     false,
+		cut + "b 200 reap":                         false,
+		cut + "c 200 claim" + terms + "c 400 reap": false, // a is taken for a collector
+	} {
+		got := unresolvedWithFrom(t, events)
+		once := len(got) == 1 && got[0].Reason == billing.BeforeHistory && got[0].For == billingtest.Start.Add(time.Minute)
+		if listed && !once || !listed && len(got) > 0 {
+			t.Errorf("%s: %+v are unresolved", events, got)
+		}
+	}
+}
+
+// Host b dies. With a's earlier life, which retention has dropped, the rules charge all of b's lease.
+func TestP9ACutOfANewLifeWhoseHostThenDiesIsChargedOrUnresolved(t *testing.T) {
+	const events = "b 70 claim lease=30 size=1 memory_mib=1; a 80 reap"
+	whole := billingtest.Parse("a 0 claim; c 2 adopt; c 4 reap; "+events, time.Minute)
+	x := billWithFrom(t, events)
+	w := x.db.Windows[slices.IndexFunc(x.db.Windows, func(w *core.Window) bool { return w.Start == x.config.From })]
+	got, want := billingtest.Text(billingtest.RowsOf(w.Lines, w.Start, w.End)), billingtest.Text(whole.Close(w.Start).Rows)
+	var wrong error
+	if got != want && len(w.Unresolved) == 0 {
+		wrong = fmt.Errorf("nothing is unresolved, and it is billed as\n%sand with the whole log as\n%s", got, want)
+	}
+	testkit.KnownBug(t, 440, wrong)
 }
