@@ -10,13 +10,13 @@ import (
 )
 
 // SetDropped has a cell with no hosts enrol no more, since the biller of that name would not bill them.
-// An empty name lets them in again.
+// An empty name lets them in again. A cell in recovery agrees whatever hosts it has, since it may have forgotten that they left.
 func (c *Core) SetDropped(by string, turn Turn, done func(error), now clock.Now) {
 	c.changeInTurn(droppedSubject, turn, func(d *draft) error {
 		switch present := d.head.Minimum(); {
 		case by == d.head.DroppedBy():
 			return nil
-		case by != "" && len(present) > 0:
+		case by != "" && len(present) > 0 && !d.head.Unconfirmed():
 			return cell.Errorf(cell.Conflict, "%d of the cell's hosts have not left, such as %v", len(present), present[0].Producer)
 		}
 		return d.control(&wire.Control{Change: &wire.Control_DroppedBy{DroppedBy: clip(by)}})

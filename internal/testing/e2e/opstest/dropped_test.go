@@ -52,3 +52,34 @@ func TestP7ADroppedCellRefusesNewHostsAndReturningDisks(t *testing.T) {
 		t.Error("the returning disk has not landed")
 	}
 }
+
+// The archive knows neither of the drop, nor that the cell's host had left.
+func TestP7ADroppedCellThatIsRestoredFromBeforeItsDropRefusesNewHosts(t *testing.T) {
+	t.Parallel()
+	l, old := startLab(t, labOptions{replicas: 1, name: "kept"}), startLab(t, labOptions{replicas: 1, name: "old"})
+	d := &disaster{lab: old, to: old.inDirectory(), db: l.path("bills.db"), archiver: old.archiver(old.inDirectory(), "--retain", "1s")}
+	leaver := old.machine("leaver").boot(old.store)
+	old.awaitState("leaver", "live 1")
+	d.biller = l.start("tally", "--db", d.db, "--store", l.store, "--store", old.store, "--drop-cell", "old")
+	old.awaitArchived(d.to, 1)
+	d.freezeArchive()
+	old.run("host", "retire", "leaver", "--store", old.store)
+	_ = leaver.end(syscall.SIGTERM)
+	l.await("dropped a cell", d.biller.output)
+	d.destroy(0)
+	d.bringBack()
+	old.run(d.recoverArgs("--bills", d.db)...) // each command can be run again
+	old.run("host", "adopt", "--from", leaver.dir, "--store", old.store)
+	testkit.Retry(t, func() error { return old.start(d.recoverArgs("--confirm")...).wait() })
+
+	fresh := old.machine("fresh")
+	fresh.process = old.start(fresh.args(old.store)...)
+	testkit.Eventually(t, "an answer to the new host", func() bool {
+		if fresh.try("claim") == nil {
+			t.Fatal("a new host's event was saved")
+		}
+		return strings.Contains(fresh.output(), "has dropped cell")
+	})
+	old.reopen()
+	fresh.save("claim")
+}
