@@ -12,6 +12,6 @@
 
 **Cost.** In a database that began after retention, a sandbox with no retained claim is also listed when a real collector reaps it while it runs, and in each window if it has a namesake that was adopted in another cell. One whose withheld time reaches `--from` stays in memory until then.
 
-**Limits.** A stay that follows a retained claim is not doubted, or every reap by a collector would be listed for ever. So a host that clears up an earlier life of the name, of which nothing is retained, is taken for a collector.
+**Limits.** A stay that follows a retained claim is not doubted, or every reap by a collector would be listed for ever. So a host that clears up an earlier life of the name, of which nothing is retained, is taken for a collector. That became [bug 440](bug-440-an-expired-life-cuts-a-new-one.md).
 
 **Test.** `TestP9AMoveFromAHostWhoseClaimWasDroppedIsUnresolved`.
