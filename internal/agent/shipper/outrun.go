@@ -19,7 +19,7 @@ import (
 var errSeqMayBeUsed = errors.New("a copy of the journal may have used the next seq before the cell was recovered")
 
 // errMayBeOutrun holds events back until the bills have had their say.
-var errMayBeOutrun = errors.New("a copy of the journal may have used the next seq, so its events wait until the recovery is confirmed")
+var errMayBeOutrun = errors.New("a copy of the journal may have used the next seq, so its events wait for `plimsoll cell recover` with `--confirm`")
 
 // floorRetry is how often awaitFloor looks again.
 const floorRetry = 500 * time.Millisecond

@@ -226,7 +226,7 @@ func (t trial) ticket(unknown runs.Ranges, forked bool) uint32 {
 // nextStep is what an operator has yet to run in an unconfirmed recovery.
 func (f findings) nextStep() string {
 	if f.billedBefore != event.Unset {
-		return "`plimsoll cell recover --confirm`"
+		return "`plimsoll cell recover` with `--confirm`"
 	}
 	return "`plimsoll cell recover --bills` or `--confirm`"
 }
