@@ -220,6 +220,8 @@ func (l *lifecycles) closeGap(s *tracked, t *task, limit int) []step {
 			return l.endAtOutage(s, limit)
 		}
 		return []step{l.gone(s, r.last)}
+	case l.past.unchecked && u.listed && u.runs && u.outage.down != 0 && max(r.last, u.outage.down).Add(maxPrompt) < u.since && u.since <= at:
+		return l.endSlowBoot(s, limit)
 	}
 	if steps := l.renews(s, at, limit); len(steps) > 0 {
 		return steps
@@ -239,6 +241,16 @@ func (l *lifecycles) endAtOutage(s *tracked, limit int) []step {
 	}
 	stop.done = func(Saved, error) { s.run, u.listed, u.restored = nil, false, true }
 	return []step{stop}
+}
+
+// endSlowBoot ends a listed run that seems older than a saved change. A later boot's slow clock dated it, so renews from
+// there would begin before the sandbox did. They go on from that change instead, as for one that is not listed.
+func (l *lifecycles) endSlowBoot(s *tracked, limit int) []step {
+	steps := l.endAtOutage(s, limit)
+	if steps[0].event.Type == event.Reap {
+		steps[0].done = func(Saved, error) { s.run, s.takeUp.listed = nil, false }
+	}
+	return steps
 }
 
 // restore begins a run that has come through an outage.

@@ -12,6 +12,7 @@ from .late import take_later
 from .renews import MIN_LEASE, Renewer
 from .repeats import Task, not_running
 from .state import UNKNOWN_DOWN, Outage, Planned, Run, TakeUp, Tracked
+from .timeline import MAX_PROMPT
 from .transport import Error
 
 
@@ -166,6 +167,8 @@ class Replay:
             if up.listed and 0 < up.outage.down < at:  # an image's journal can correct a stop of that time
                 return self._end_at_outage(run, limit)
             return [self._renewer.gone(sandbox, run.last)]
+        if self._past.unchecked and up.listed and up.runs and up.outage.down and max(run.last, up.outage.down) + MAX_PROMPT < up.since <= at:
+            return self._end_slow_boot(run, limit)
         return self._renewer.renews(sandbox, run, at, limit) or self._renewer.before_late(sandbox, task, task.when, limit)
 
     def _end_at_outage(self, run: Run, limit: int) -> list[Planned]:
@@ -180,6 +183,15 @@ class Replay:
         if up.stamps and run.last <= up.outage.down:
             stop.event.pop("time", None)  # the journal may yet correct that time
         return [stop._replace(done=done)]
+
+    def _end_slow_boot(self, run: Run, limit: int) -> list[Planned]:
+        """Ends a listed run that seems older than a saved change. A later boot's slow clock dated it, so renews from there
+        would begin before the sandbox did. They go on from that change instead, as for one that is not listed."""
+
+        def done(_: Saved | Error) -> None:
+            self._sandbox.run, self._up.listed = None, False
+
+        return [step._replace(done=done) if step.event["type"] == "reap" else step for step in self._end_at_outage(run, limit)]
 
     def _restore(self, at: int) -> list[Planned]:
         """Begins a run that has come through an outage."""
