@@ -6,7 +6,7 @@
 
 **Cause.** A clock that was learnt from the cell's log was taken to have gone on for five minutes after its last landed reading, though later events showed that it had not.
 
-**Fix.** It ends at the next landed event whose caller had another clock.
+**Fix.** It ends at the next landed event whose caller had another clock. [Bug 453](bug-453-a-foreign-clock-outlasted-later-events.md) widened that to any event.
 
 **Cost.** One more field in the file `recalled`.
 

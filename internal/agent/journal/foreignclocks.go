@@ -22,7 +22,7 @@ type foreignClock struct {
 	// The first and last readings that have landed.
 	First event.Time `json:"first"`
 	Last  event.Time `json:"last"`
-	// What it would have read when a caller next had another clock, or Unset.
+	// What it would have read at the next event that does not show it, or Unset.
 	Ended event.Time `json:"ended,omitzero"`
 	// No later append is expected to have one.
 	Until event.Time `json:"until"`
@@ -37,16 +37,14 @@ type foreignClocks []foreignClock
 func (cs *foreignClocks) note(e *event.Event, ownTime bool, now event.Time, skew time.Duration) {
 	*cs = slices.DeleteFunc(*cs, func(c foreignClock) bool { return c.Until < now || c.truly(c.Last).Add(lateWithin) < trueTime(e) })
 	read, shift := e.FirstTime(), clock.Offset(trueTime(e)-e.FirstTime())
-	// A stop can have been moved for other reasons. So can a time that was ahead, unless it is marked.
-	if !ownTime || running.Stops(e.Type) || shift < 0 && !shift.Within(skew, 0) && !e.ClockFault {
-		return
-	}
+	// Only an event that shows a clock says that it has gone on.
 	for i := range *cs {
 		if c := &(*cs)[i]; c.Ended == event.Unset && !c.Shift.Within(sameClock, shift) && trueTime(e) > c.truly(c.Last) {
 			c.Ended = trueTime(e) - event.Time(c.Shift)
 		}
 	}
-	if shift.Within(skew, 0) {
+	// A stop can have been moved for other reasons. So can a time that was ahead, unless it is marked.
+	if !ownTime || running.Stops(e.Type) || shift.Within(skew, 0) || shift < 0 && !e.ClockFault {
 		return
 	}
 	for i := range *cs {

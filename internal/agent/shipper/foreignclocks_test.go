@@ -125,19 +125,28 @@ func TestP9AnotherJournalsSlowClockIsForgotten(t *testing.T) {
 	}
 }
 
-// The clock was slow for a second, and the original's next event shows that it was right again.
+// The clock was slow for a second. The later events have their caller's time, or are stamped.
 func TestP9AnotherJournalsSlowClockMovesNoTimeThatItNeverShowed(t *testing.T) {
+	t.Run("a little slow", func(t *testing.T) { afterABriefSlowClock(t, 20*time.Second, true) })
+	t.Run("a little slow, then stamps", func(t *testing.T) { afterABriefSlowClock(t, 20*time.Second, false) })
+	t.Run("very slow", func(t *testing.T) { afterABriefSlowClock(t, time.Hour, true) })
+}
+
+func afterABriefSlowClock(t *testing.T, slow time.Duration, ownTimes bool) {
 	w, m := newWorld(t, 1)
-	w.run(15 * time.Second)
-	happened := w.store.now()
-	w.run(8 * time.Second)
-	m.skew = -20 * time.Second
+	w.elapsed += 2 * time.Hour
+	w.run(time.Second)
+	happened := w.store.now().Add(12*time.Second - slow)
+	m.skew = -slow
 	w.run(time.Second)
 	m.saveAt(m.now().Wall)
 	m.skew = 0
 	for range 5 {
-		w.run(3 * time.Second)
-		m.saveAt(m.now().Wall)
+		if w.run(3 * time.Second); ownTimes {
+			m.saveAt(m.now().Wall)
+		} else {
+			m.save(1)
+		}
 	}
 	w.run(2 * time.Second)
 	m.goAway()
