@@ -27,7 +27,7 @@ type replay struct {
 	redated  bool       // a later change shows that another clock gave its time than the journal took
 	isNew    bool       // with no lookup, the list or an append has shown that
 	retaken  bool       // a later change is a take
-	passed   bool       // a later change is saved, so this one has no say in what runs
+	passed   bool       // a later change is saved, other than a meter, so this one has no say in what runs
 }
 
 // past is what the journal said of the host when the tracker started.
@@ -191,7 +191,7 @@ func (l *lifecycles) reconcile(list Running, asked event.Time, found []Found) {
 		}
 	}
 	for _, t := range history {
-		if t.replay.Known { // the last tracker may have died before its repairs
+		if t.replay.Known || t.replay.passed { // the last tracker may have died before its repairs, or a later change may need some
 			l.takeLater(l.sandboxes[t.Name], t.replay.Found)
 		}
 	}
@@ -306,10 +306,10 @@ func (l *lifecycles) lookAhead(s *tracked) {
 	for _, t := range slices.Backward(s.tasks) {
 		p := t.replay
 		earliest = min(earliest, p.when)
-		if t.Step.stops() && !retaken { // a meter can overtake it, as a renew can
+		if t.Step.stops() && !retaken { // only another stop ends its say
 			passed = stopped
 		}
-		p.earliest, p.passed, passed = earliest, passed, passed || p.Known
+		p.earliest, p.passed, passed = earliest, passed, passed || p.Known && t.Step != Meter // a meter can overtake it, as a renew can
 		stopped = stopped || p.Known && t.Step.stops()
 		p.retaken, retaken = retaken, retaken || t.Step.takes()
 		if t.Step.takes() || t.Step.stops() {

@@ -106,9 +106,10 @@ func (l *lifecycles) takeLater(s *tracked, f Found) {
 }
 
 // bridge is for a change from between a boot and the wake that a tracker then made. It has the renews that lead up to that wake said with the repairs.
+// One from before the latest take is of an earlier run, and a sleep may lie between.
 func (l *lifecycles) bridge(s *tracked, t *task, at event.Time) {
 	next, o := s.sized.after(at, 1), l.outageAt(at)
-	if at >= s.woken || len(next) == 0 || next[0].Sub(at) <= l.leaseAt(s, at) || o.covers(at) && (!t.Step.takes() || next[0] > o.down) {
+	if at < s.turned || at >= s.woken || len(next) == 0 || next[0].Sub(at) <= l.leaseAt(s, at) || o.covers(at) && (!t.Step.takes() || next[0] > o.down) {
 		return
 	}
 	step := event.Time(l.interval().Microseconds())

@@ -138,9 +138,12 @@ func (l *lifecycles) recall(s *tracked, t *task) {
 	u, at := s.takeUp, t.replay.when
 	u.note(t, at)
 	if s.since = max(s.since, min(at, l.clock.now)); t.Step.takes() || t.Step.stops() {
-		s.turned = s.since
+		s.turned = max(s.turned, min(at, l.clock.now))
 	}
 	if u.since, u.savedBy = min(u.since, l.clock.now), min(max(u.savedBy, t.replay.savedBy), l.clock.now); !u.listed || t.Step.stops() {
+		return
+	}
+	if t.Step == Meter && s.lease != 0 { // a lookup has given the times around it, so they are no guess
 		return
 	}
 	if grid := &s.sized[0]; grid.step != 0 && at <= grid.last && (at > grid.first || (grid.last-at)%grid.step == 0) {

@@ -69,7 +69,7 @@ def reconcile(
     for overtaken in listing.get("overtaken", []):
         take_overtaken(renewer, turn(Name(overtaken["tenant"], overtaken["sandbox"])), overtaken, earlier if overtaken.get("before_boot") else present)
     for task in history:
-        if task.found.known:  # the last tracker may have died before its repairs
+        if task.found.known or task.passed:  # the last tracker may have died before its repairs, or a later change may need some
             take_later(clock, turn(task.change.name), task.found)
 
 
@@ -146,9 +146,9 @@ def _look_ahead(sandbox: Tracked, clock: Timeline) -> None:
     earliest, passed, within, retaken, stopped = clock.now, False, True, False, False
     for task in reversed(sandbox.tasks):
         task.earliest = earliest = min(earliest, task.when)
-        if task.change.stops and not retaken:  # a meter can overtake it, as a renew can
+        if task.change.stops and not retaken:  # only another stop ends its say
             passed = stopped
-        task.passed, passed = passed, passed or task.found.known
+        task.passed, passed = passed, passed or task.found.known and task.change.step != "meter"  # a meter can overtake it, as a renew can
         stopped = stopped or task.found.known and task.change.stops
         task.retaken, retaken = retaken, retaken or task.change.takes
         if not task.needs_run:

@@ -111,7 +111,10 @@ class Renewer:
             run.lapse = max(run.lapse, at)
 
     def _bridge(self, sandbox: Tracked, task: Task, at: int) -> None:
-        """For a change from between a boot and the wake that a tracker then made. It has the renews that lead up to that wake said with the repairs."""
+        """For a change from between a boot and the wake that a tracker then made. It has the renews that lead up to that wake said with the repairs.
+        One from before the latest take is of an earlier run, and a sleep may lie between."""
+        if at < sandbox.turned:
+            return
         if at >= sandbox.woken or not (following := sandbox.sized_after(at, 1)) or following[0] - at <= self.lease_at(sandbox, at):
             return
         outage, step = self.past.outage_at(at), self._interval

@@ -100,8 +100,10 @@ class Replay:
         up.note(task, at)
         self._sandbox.since = max(self._sandbox.since, min(at, self._clock.now))
         if task.change.takes or task.change.stops:
-            self._sandbox.turned = self._sandbox.since
+            self._sandbox.turned = max(self._sandbox.turned, min(at, self._clock.now))
         up.since, up.saved_by = min(up.since, self._clock.now), min(max(up.saved_by, task.saved_by), self._clock.now)
+        if task.change.step == "meter" and self._sandbox.lease:  # a lookup has given the times around it, so they are no guess
+            return
         if up.listed and not task.change.stops:
             grid = self._sandbox.sized[0]
             if grid.step and at <= grid.last and (at > grid.first or (grid.last - at) % grid.step == 0):

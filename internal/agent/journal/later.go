@@ -52,23 +52,26 @@ type overtakers struct {
 	found      *Found
 	after      foundTime
 	times      []foundTime
-	stops      bool // the event is a new stop
+	terms      terms
+	isNew      bool // the event is new, or a later one of the request is
 	outOfOrder bool // a real take or stop follows the event
 }
 
 // findLater fills in Found.Later if the segments show all that is later. It is for each sandbox's last event that is
-// saved, if its repairs may not be, and otherwise for its first that is new.
+// saved, if its repairs may not be, and otherwise for its first that is new. Saved meters are passed over.
 func (j *Journal) findLater(events Events, found []Found, at reading) {
 	asked, earliest := map[running.Name]*overtakers{}, foundTime{time: event.MaxTime}
 	for i, e := range events.All() {
 		f, name := &found[i], nameOf(e)
-		if o := asked[name]; o != nil && f.Known && (!o.stops || e.Type != event.Renew) { // a meter can overtake a stop
+		if o := asked[name]; o != nil && !f.Known {
+			o.isNew = o.isNew || !f.TooOld
+		} else if o != nil && (e.Type != event.Renew || !o.isNew && !termsOf(e).sameSize(o.terms)) { // a meter can overtake a change
 			delete(asked, name)
 		}
 		if f.TooOld || asked[name] != nil || f.Known && !j.sandboxes.MayNeedRepairs(name, e) || !at.blind && !j.mayHaveLater(name, f.Time) {
 			continue
 		}
-		asked[ownName(e)] = &overtakers{found: f, stops: running.Stops(e.Type) && !f.Known, after: foundTime{f.Time, f.BeforeBoot}}
+		asked[ownName(e)] = &overtakers{found: f, isNew: !f.Known, terms: termsOf(e), after: foundTime{f.Time, f.BeforeBoot}}
 	}
 	for _, o := range asked {
 		if o.after.compare(earliest) < 0 {
