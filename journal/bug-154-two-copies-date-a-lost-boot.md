@@ -1,4 +1,4 @@
-# Bug 154: two copies of a journal date one lost boot differently
+# Bug 154: two copies of a journal date one lost boot differently (partly fixed)
 
 **How it shows.** A cut-off host stamps by a wrong clock, its journal is copied, and both copies start in a new boot. One lands some of those events, and the other the rest. The time between the two parts is billed wrongly, by up to the time between the copies' starts. The review of release 0.2.0 found it in 3 of 1,000 seeds, as part of bug 110.
 
@@ -19,3 +19,5 @@
 **Ruled out.** A guess that every copy would make alike has to put the boot at its floor. That misdates the ordinary case, with no copy, by as long as the host was cut off.
 
 **Tests.** `TestP9TwoCopiesDateALostBootAlike` shows the first fix. `TestP9TwoCopiesThatHaveBothSettledDateALostBootAlike` and `TestP9ACopyGoesByTheErrorThatItsOriginalHasMeasured` show the second. `TestP9TwoCopiesThatSettleAtOnceDateALostBootAlike` had no cell between its two journals, and now passes the guesses on as one does. `TestP9ACopyDoesNotFollowAGuessThatItKnowsToBeWrong` pins what cannot be mended. The simulation's `checkDuration` still leaves these stamps out.
+
+**Still open** once the ledger has dropped the guess for want of room. That was briefly listed as a limit that no system could avoid, and two readers disagreed. The ledger could keep a guess until its events have landed, but it does not know which those are, and that was not built. `TestP9TwoCopiesDateALostBootAlikeAfterManyMoreWrongClocks` shows it.

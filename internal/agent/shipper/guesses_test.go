@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // settle connects until the journal knows the time, and is cut off before it has sent anything.
@@ -72,6 +74,50 @@ func TestP9TwoCopiesThatHaveBothSettledDateALostBootAlike(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The backup goes through more wrong clocks than the cell keeps, before the original learns the time.
+func TestP9TwoCopiesDateALostBootAlikeAfterManyMoreWrongClocks(t *testing.T) {
+	apart := func(more int) time.Duration {
+		w, m := newWorld(t, 1)
+		m.goAway()
+		w.elapsed += time.Minute
+		m.skew = time.Hour
+		m.reboot()
+		first, backup := m.save(1)[0], m.fs.Copy()
+		w.elapsed += time.Second
+		second := m.save(1)[0]
+		w.elapsed += time.Minute
+		other := w.add(backup)
+		other.boots = 10
+		other.reboot()
+		other.settle()
+		for other.skew = 2 * time.Hour; more > 0; more-- {
+			w.elapsed += time.Minute
+			other.reboot()
+			other.save(1)
+			other.settle()
+		}
+		w.elapsed += 10 * time.Minute
+		m.skew = 0
+		m.reboot()
+		m.settle()
+		other.cut = false
+		w.run(5 * time.Second)
+		other.goAway()
+		m.cut = false
+		w.run(10 * time.Second)
+		w.wantAllLanded()
+		return w.billedAt(second).Sub(w.billedAt(first))
+	}
+	if got := apart(wire.MaxClocks - 1); got != time.Second {
+		t.Errorf("while the cell keeps the guess, two events that were a second apart are billed %v apart", got)
+	}
+	var wrong error
+	if got := apart(wire.MaxClocks); got != time.Second {
+		wrong = fmt.Errorf("two events that were a second apart are billed %v apart", got)
+	}
+	testkit.KnownBug(t, 154, wrong)
 }
 
 // The original is still in that boot, and so knows the error. The backup lands its part first.
