@@ -6,7 +6,7 @@
 
 **Cause.** A tracker corrects only events that its journal has or lists. An image has none of those that its original saved later, and lists the last only once it has reached the cell.
 
-**Fix.** The recall reads those events anyway. It now keeps each sandbox's *tail*: the renews since the other journal's last change of it, which are all that can have overtaken a change that it never had. Once the journal has both a tail and such a change, in either order, it says those renews again: with no lease after a stop, and otherwise with the change's size (`internal/agent/journal/tails.go`). It knows a tracker's change by its id, so it does nothing for a reap that a daemon only assumed. A change from after the image's own boot is a clone's, and corrects nothing. Both trackers gain by it.
+**Fix.** The recall reads those events anyway. It now keeps each sandbox's *tail*: the renews since the other journal's last change of it (since [450](bug-450-a-meter-empties-the-tail.md), meters count as renews), which are all that can have overtaken a change that it never had. Once the journal has both a tail and such a change, in either order, it says those renews again: with no lease after a stop, and otherwise with the change's size (`internal/agent/journal/tails.go`). It knows a tracker's change by its id, so it does nothing for a reap that a daemon only assumed. A change from after the image's own boot is a clone's, and corrects nothing. Both trackers gain by it.
 
 A new simulation showed two more faults, which are fixed too. The recall moved an assumed reap though the tracker had woken the run there again. And a tracker took the corrections' times in the list for a correction of its clock, though a lookup had dated its change.
 

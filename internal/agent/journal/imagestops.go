@@ -52,7 +52,8 @@ func (r *Recall) FindOutageStops() error {
 					outlived[ownName(e)] = at
 				}
 			case len(e.Values) > 0 || r.landed.Own.Has(seq):
-			case at == outlived[nameOf(e)] || slices.ContainsFunc(j.sandboxes.downs, func(m moment) bool { return j.spells.resolve(m).Time == at }):
+			case at == outlived[nameOf(e)] && changeOf(e, at, 0) == nil,
+				slices.ContainsFunc(j.sandboxes.downs, func(m moment) bool { return j.spells.resolve(m).Time == at }):
 				stops[ownName(e)] = append(stops[nameOf(e)], &outageStop{seq: seq, at: at, until: r.rebooted})
 			}
 		}

@@ -15,7 +15,7 @@ import (
 
 // otherLease is a landed event whose id the journal has with other content.
 type otherLease struct {
-	twin  uint64 // of the content, but for its lease
+	twin  uint64 // see retryKey
 	at    event.Time
 	lease time.Duration
 	meter bool
@@ -41,6 +41,16 @@ type leaseRetry struct {
 	weighty     bool
 }
 
+// retryKey stands for an event's content, but for its lease. It also leaves out the size of a tracker's meter,
+// which is only what that tracker took it to be: one of the two may have heard of a resize late.
+func (w *scratch) retryKey(e *event.Event, key uint64) uint64 {
+	bare := *e
+	if isTrackersMeter(e, key) {
+		bare.Values = slices.DeleteFunc(slices.Clone(e.Values), func(v event.Value) bool { return !isMeter(v) })
+	}
+	return w.twinKey(&bare, event.Unset)
+}
+
 func (l *leaseRetries) noteLanded(key uint64, e *event.Event, w *scratch) {
 	lease, given := leaseOf(e)
 	meter := slices.ContainsFunc(e.Values, isMeter)
@@ -50,13 +60,13 @@ func (l *leaseRetries) noteLanded(key uint64, e *event.Event, w *scratch) {
 	if l.landed == nil {
 		l.landed, l.open = map[uint64]otherLease{}, map[running.Name]leaseRetry{}
 	}
-	l.landed[key] = otherLease{w.twinKey(e, event.Unset), trueTime(e), lease, meter}
+	l.landed[key] = otherLease{w.retryKey(e, key), trueTime(e), lease, meter}
 }
 
 // repeats reports whether a saved event is such a retry, and can be left out whatever follows it.
 func (l *leaseRetries) repeats(at place, key uint64, e *event.Event, w *scratch) bool {
 	first, unlike := l.landed[key]
-	if !unlike || first.twin != w.twinKey(e, event.Unset) {
+	if !unlike || first.twin != w.retryKey(e, key) {
 		return false
 	}
 	lease, given := leaseOf(e)

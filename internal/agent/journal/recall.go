@@ -286,7 +286,8 @@ func (r *Recall) Take(epoch event.Epoch, first event.Seq, c *event.Columns, clue
 			r.unseen--
 			r.stops.note(e)
 			r.j.recalled.Clocks.note(e, clues.OwnTimes.Has(at.Seq), r.began, r.j.opt.MaxSkew)
-			r.noteTail(epoch, e)
+			key, _ := clues.KeyOf(at.Seq, e)
+			r.noteTail(epoch, e, key)
 			if err := r.take(at, e, clues, w); err != nil {
 				return r.j.idReadFailed(err, r.boot)
 			}

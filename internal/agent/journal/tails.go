@@ -21,8 +21,8 @@ const (
 	correctionsPerSync = 10_000
 )
 
-// tail is the renews that another journal has landed after its last change of a sandbox. A daemon gives changes in
-// order, so they are all that can have overtaken one which that journal never had.
+// tail is the renews that another journal has landed after its last change of a sandbox. A tracker's meters count as renews.
+// A daemon gives other changes in order, so they are all that can have overtaken one which that journal never had.
 type tail struct {
 	running.Name
 	Since   event.Time  `json:"since,omitzero"` // that change
@@ -65,8 +65,8 @@ func (t terms) renew(name running.Name, at event.Time) event.Event {
 	}}
 }
 
-// note takes that journal's next event.
-func (t *tail) note(e *event.Event) {
+// note takes that journal's next event, and the key of its id.
+func (t *tail) note(e *event.Event, key uint64) {
 	at, given, assumed := trueTime(e), termsOf(e), event.IsAssumed(e.Labels)
 	t.Last, t.grown = max(t.Last, at), true
 	switch {
@@ -74,7 +74,7 @@ func (t *tail) note(e *event.Event) {
 		if !assumed {
 			t.beginAt(at)
 		}
-	case e.Type != event.Renew && !assumed, slices.ContainsFunc(e.Values, isMeter),
+	case e.Type != event.Renew && !assumed, slices.ContainsFunc(e.Values, isMeter) && !isTrackersMeter(e, key),
 		given.LeaseMS > 0 && t.Terms.LeaseMS > 0 && !given.sameSize(t.Terms):
 		t.beginAt(at)
 		t.Terms = given
@@ -116,39 +116,56 @@ type lateChange struct {
 
 // lateChanges are in the order in which they were saved.
 type lateChanges struct {
-	list []*lateChange
-	last map[running.Name]*lateChange
+	list  []*lateChange
+	last  map[running.Name]*lateChange
+	turns map[running.Name][]*lateChange // all but the meters
 }
 
 // note takes any event of this journal, and its true time.
 func (all *lateChanges) note(e *event.Event, at, savedAt event.Time) {
 	if c := changeOf(e, at, savedAt); c != nil {
 		if all.last == nil {
-			all.last = map[running.Name]*lateChange{}
+			all.last, all.turns = map[running.Name]*lateChange{}, map[running.Name][]*lateChange{}
 		}
 		all.list, all.last[c.name] = append(all.list, c), c
+		if !c.metered {
+			all.turns[c.name] = append(all.turns[c.name], c)
+		}
 	} else if c := all.last[nameOf(e)]; c != nil && c.at == at && e.Type == event.Renew && termsOf(e).LeaseMS == 0 {
 		c.cut = true
 	}
 }
 
-// corrections returns the events that a change calls for, as far back as a time.
-func (t *tail) corrections(c *lateChange, oldest event.Time) (events []event.Event) {
-	if t == nil || c.at >= min(t.Until, t.Last) || c.savedAt < t.Until || c.at < oldest {
+// stoppedAt reports whether the latest change of a sandbox up to a time, meters aside, is a stop.
+func (all *lateChanges) stoppedAt(name running.Name, at event.Time) (stopped bool) {
+	var latest event.Time
+	for _, c := range all.turns[name] {
+		if latest <= c.at && c.at <= at {
+			latest, stopped = c.at, c.stops
+		}
+	}
+	return stopped
+}
+
+// corrections returns the events that one of the changes calls for, as far back as a time.
+func (t *tail) corrections(all *lateChanges, c *lateChange, oldest event.Time) (events []event.Event) {
+	if t == nil || c.at >= min(t.Until, t.Last) || c.savedAt < t.Until || c.at < oldest || c.metered && all.stoppedAt(c.name, c.at) {
 		return nil
 	}
-	said := c.terms
+	// The other journal's renews keep their lease, as a longer one would reach further into the outage.
+	said, again := c.terms, c.terms
+	again.LeaseMS = cmp.Or(t.Terms.LeaseMS, again.LeaseMS)
 	if c.resumes { // that reap has been moved to the other journal's last renew
 		if !slices.ContainsFunc(t.Strides, func(s Stride) bool { return s.Last == t.Last }) {
 			return nil
 		}
-		wake := said.renew(c.name, t.Last)
+		wake := again.renew(c.name, t.Last)
 		wake.Type, wake.Labels = event.Wake, []event.Label{{Name: event.AssumedLabel, Text: "true"}}
 		return []event.Event{wake}
 	}
 	if c.stops {
-		said = t.Terms
-		said.LeaseMS = 0
+		again = t.Terms
+		again.LeaseMS = 0
 	} else if said.LeaseMS = max(said.LeaseMS, t.Terms.LeaseMS); c.cut || c.terms != said {
 		events = append(events, said.renew(c.name, c.at))
 	}
@@ -157,7 +174,7 @@ func (t *tail) corrections(c *lateChange, oldest event.Time) (events []event.Eve
 	}
 	for _, s := range t.Strides {
 		for at := s.after(c.at); at <= s.Last; at = s.after(at) {
-			events = append(events, said.renew(c.name, at))
+			events = append(events, again.renew(c.name, at))
 		}
 	}
 	return events
@@ -191,7 +208,7 @@ func (j *Journal) noteIfLate(late *lateChanges, given, placed *event.Event) {
 func (j *Journal) correct(late *lateChanges, now clock.Now) *Commit {
 	var events []event.Event
 	for _, c := range late.list {
-		events = append(events, j.recalled.Tails.of(c.name).corrections(c, j.oldestCorrection(now))...)
+		events = append(events, j.recalled.Tails.of(c.name).corrections(late, c, j.oldestCorrection(now))...)
 	}
 	if len(events) == 0 {
 		return nil
@@ -246,7 +263,7 @@ func (r *Recall) beginTails(list *Running) {
 }
 
 // noteTail takes an event that another journal has landed.
-func (r *Recall) noteTail(epoch event.Epoch, e *event.Event) {
+func (r *Recall) noteTail(epoch event.Epoch, e *event.Event, key uint64) {
 	t := r.tails[nameOf(e)]
 	// A later epoch that goes on past Until is no clone. It is what became of this journal, which has been restored again.
 	if at := trueTime(e); t == nil || !t.bounded && epoch > t.Epoch && at >= t.Until {
@@ -262,7 +279,7 @@ func (r *Recall) noteTail(epoch event.Epoch, e *event.Event) {
 	if t.bounded {
 		t.Epoch = max(t.Epoch, epoch)
 	}
-	if t.note(e); running.Stops(e.Type) && !event.IsAssumed(e.Labels) && len(t.Strides) == 0 && r.late.last[t.Name] == nil {
+	if t.note(e, key); running.Stops(e.Type) && !event.IsAssumed(e.Labels) && len(t.Strides) == 0 && r.late.last[t.Name] == nil {
 		delete(r.tails, t.Name)
 	}
 }
@@ -278,7 +295,7 @@ func (r *Recall) CorrectLate(now clock.Now) {
 	for i, c := range r.late.list {
 		// A time from a slow clock that only the other journal saw is not as late as it looks.
 		if t := r.tails[c.name]; t != nil && t.grown && r.j.foreignShift(c.at, false, r.began) == 0 {
-			events = append(events, t.corrections(c, oldest)...)
+			events = append(events, t.corrections(&r.late, c, oldest)...)
 		}
 		if len(events) >= correctionsPerSync || i == len(r.late.list)-1 {
 			r.j.saveCorrections(events, now)

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 )
 
@@ -56,6 +57,12 @@ func changeOf(e *event.Event, at, savedAt event.Time) *lateChange {
 		}
 	}
 	return nil
+}
+
+// isTrackersMeter tells that by the key of an event's id, which is all that lands of a local id.
+func isTrackersMeter(e *event.Event, key uint64) bool {
+	has := func(reason string) bool { return key == retryid.Key(TimedID(nameOf(e), e.FirstTime(), reason)) }
+	return e.Type == event.Renew && (has("meter") || has("meter "+Amounts(e, false)))
 }
 
 type timedIDsKey struct{}
