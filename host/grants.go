@@ -35,9 +35,6 @@ func (j *Journal) HoldFor(ctx context.Context, tenant string, ttl time.Duration)
 // may then land later than the time that is returned, with that in its reported time. That is why
 // Append does not do so. Use it for a change that has already happened. See journal/172-grants.md.
 func (j *Journal) AppendUngranted(ctx context.Context, events []event.Event) ([]Saved, error) {
-	if saved, is := journal.Rehearse(ctx, events, j.Lookup); is {
-		return saved, nil
-	}
 	return j.p.AppendUngranted(ctx, events)
 }
 

@@ -121,9 +121,6 @@ func Open(o Options) (*Journal, error) {
 // JournalFull, NoGrant or Unavailable, and changes nothing. After any other error, ctx's included, the
 // events may or may not be saved: give them ids, and try again.
 func (j *Journal) Append(ctx context.Context, events []event.Event) ([]Saved, error) {
-	if saved, is := journal.Rehearse(ctx, events, j.Lookup); is {
-		return saved, nil
-	}
 	return j.p.Append(ctx, events)
 }
 

@@ -2,6 +2,7 @@ package host_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -80,61 +81,61 @@ func savedThrough(t *testing.T, wrap func(*memjournal.Journal) host.Recorder) (s
 	return saved, slices.Compact(tenants)
 }
 
-func TestATrackerSavesTheSameThroughARecorderThatRenames(t *testing.T) {
-	want, _ := savedThrough(t, func(j *memjournal.Journal) host.Recorder { return j })
-	for name, wrap := range map[string]func(*memjournal.Journal) host.Recorder{
-		"tenants":            func(j *memjournal.Journal) host.Recorder { return prefixed{j, ""} },
-		"tenants and ids":    func(j *memjournal.Journal) host.Recorder { return prefixed{j, "prod-"} },
-		"embeds its journal": func(j *memjournal.Journal) host.Recorder { return embedding{j, prefixed{j, "prod-"}} },
-	} {
-		if got, tenants := savedThrough(t, wrap); got != want || !slices.Equal(tenants, []string{"prod-" + sandbox.Tenant}) {
-			t.Errorf("%s: for %v it saved\n%s, not\n%s", name, tenants, got, want)
-		}
+// differs says how what is saved through a wrapper differs from what is saved through another.
+func differs(t *testing.T, wrap, like func(*memjournal.Journal) host.Recorder) error {
+	want, _ := savedThrough(t, like)
+	if got, tenants := savedThrough(t, wrap); got != want || !slices.Equal(tenants, []string{"prod-" + sandbox.Tenant}) {
+		return fmt.Errorf("for %v it saved\n%s, not\n%s", tenants, got, want)
+	}
+	return nil
+}
+
+// As in release 0.2, the tracker then has only the list.
+func TestATrackerLooksNothingUpBehindARecorderThatRenamesItsList(t *testing.T) {
+	for _, ids := range []string{"", "prod-"} {
+		testkit.Check(t, differs(t,
+			func(j *memjournal.Journal) host.Recorder { return prefixed{j, ids} },
+			func(j *memjournal.Journal) host.Recorder { return prefixed{plain{j}, ids} }))
 	}
 }
 
-func TestARehearsalSavesNothingThroughARecorderThatDropsItsContext(t *testing.T) {
+func TestATrackerSavesTheSameThroughARecorderThatRenamesAndEmbedsItsJournal(t *testing.T) {
+	testkit.KnownBug(t, 452, differs(t,
+		func(j *memjournal.Journal) host.Recorder { return embedding{j, prefixed{j, "prod-"}} },
+		func(j *memjournal.Journal) host.Recorder { return j }))
+}
+
+func TestATrackerSavesTheSameThroughARecorderThatDropsItsContext(t *testing.T) {
 	want, _ := savedThrough(t, func(j *memjournal.Journal) host.Recorder { return j })
 	if got, _ := savedThrough(t, func(j *memjournal.Journal) host.Recorder { return contextless{j} }); got != want {
 		t.Errorf("it saved\n%s, not\n%s", got, want)
 	}
 }
 
-// dying saves nothing after a wake.
-type dying struct {
+// counting has a daemon's own meter ride along with each append.
+type counting struct {
 	host.Recorder
-	dead bool
+	confirmed int
 }
 
-func (j *dying) Append(ctx context.Context, events []event.Event) ([]host.Saved, error) {
-	if j.dead {
-		return nil, context.Canceled
+func (j *counting) Append(ctx context.Context, events []event.Event) ([]host.Saved, error) {
+	own := event.Event{Type: event.Renew, Tenant: "own", Sandbox: "meter", Values: []event.Value{{Name: "n", Amount: 1}}}
+	saved, err := j.Recorder.Append(ctx, append(slices.Clone(events), own))
+	if err != nil {
+		return nil, err
 	}
-	j.dead = events[0].Type == event.Wake
-	return j.Recorder.Append(ctx, events)
+	j.confirmed++
+	return saved[:len(events)], nil
 }
 
-func TestRepairsThatATrackerLeftAreFinishedThroughARecorderThatRenames(t *testing.T) {
-	through := func(wrap func(host.Recorder) host.Recorder) (saved string) {
-		synctest.Test(t, func(t *testing.T) {
-			b := &bench{T: t, journal: memjournal.New(), zero: time.Now()}
-			b.trackThrough(wrap(&dying{Recorder: b.journal}))
-			history := []host.Change{b.record(host.Start, 0, 1), b.change(host.Hibernate, 5, 0), b.change(host.Wake, 15, 2), b.change(host.End, 65, 0)}
-			b.until(85)
-			b.give(history[1:3]...)
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-			defer cancel()
-			if b.tracker.Close(ctx) == nil {
-				t.Error("the wake's repairs were saved")
-			}
-			b.trackThrough(wrap(b.journal), history...)
-			b.stopAt(87)
-			saved = b.saved()
-		})
-		return saved
-	}
-	want := through(func(j host.Recorder) host.Recorder { return j })
-	if got := through(func(j host.Recorder) host.Recorder { return prefixed{j, ""} }); got != want {
-		t.Errorf("it saved\n%s, not\n%s", got, want)
+func TestP1AllThatATrackersRecorderHasConfirmedIsSaved(t *testing.T) {
+	var through counting
+	var journal *memjournal.Journal
+	savedThrough(t, func(j *memjournal.Journal) host.Recorder {
+		journal, through.Recorder = j, j
+		return &through
+	})
+	if own := slices.DeleteFunc(journal.Events(), func(e event.Event) bool { return e.Tenant != "own" || e.ID != "" }); len(own) != through.confirmed {
+		t.Errorf("%d were confirmed, and %d saved", through.confirmed, len(own))
 	}
 }

@@ -27,8 +27,7 @@ const (
 var errTrackerClosed = cell.Errorf(cell.Unavailable, "the tracker is closed")
 
 // Recorder is what a Tracker needs of a journal. Package memjournal has one for tests.
-// One that wraps a Journal should pass on its list, and each append's context. Some appends only show how it renames
-// events: they save nothing, and are answered as duplicates. One that makes its own list
+// One that wraps a Journal should pass on its list, and each append's context and ids. One that makes its own list
 // should have Lookup and Backfill, without which a late change can be billed wrongly. With Options.Grants, it must have AppendUngranted.
 type Recorder interface {
 	Append(ctx context.Context, events []event.Event) ([]Saved, error)
@@ -95,9 +94,8 @@ func Track(ctx context.Context, journal Recorder, o TrackOptions) (*Tracker, err
 	for deadline := time.Now().Add(recallWait); mayChange(journal.Running()) && time.Now().Before(deadline) && clock.Sleep(ctx, retryPause); {
 	}
 	t.cycles.queueHistory(o.History)
-	listing, asking := forSurvey(journal, t.recovery)
 	for warned := false; ; warned = true {
-		err := t.cycles.survey(ctx, listing, asking, t.now)
+		err := t.cycles.survey(ctx, journal, t.recovery, t.now)
 		if err == nil {
 			break
 		} else if !warned && ctx.Err() == nil {

@@ -92,9 +92,6 @@ func (j *Journal) Lookup(ctx context.Context, events []event.Event) ([]host.Foun
 }
 
 func (j *Journal) append(ctx context.Context, call *journal.Call, events []event.Event) ([]host.Saved, error) {
-	if saved, is := journal.Rehearse(ctx, events, j.Lookup); is {
-		return saved, nil
-	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if err := cmp.Or(ctx.Err(), j.failure, journal.Check(events)); err != nil {

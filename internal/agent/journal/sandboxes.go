@@ -61,6 +61,7 @@ type Running struct {
 	MaxLateMS int64 `json:"max_late_ms,omitzero"`
 
 	lookup LookupFunc // see LookupOf
+	names  uint64
 }
 
 // sandboxes is the running sandboxes, the reboots that ended some, and how much of them is on the disk.

@@ -2,7 +2,8 @@ package journal
 
 import (
 	"context"
-	"sync"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/larchpoint/plimsoll/event"
 )
@@ -15,57 +16,30 @@ type LookupFunc func(context.Context, []event.Event) ([]Found, error)
 
 // WithLookup returns a list for which LookupOf gives lookup.
 func WithLookup(list Running, lookup LookupFunc) Running {
-	list.lookup = lookup
+	list.lookup, list.names = lookup, namesOf(list)
 	return list
 }
 
-// LookupOf returns that of the journal which gave a list, or nil.
-func LookupOf(list Running) LookupFunc { return list.lookup }
+// LookupOf returns that of the journal which gave a list. It is nil if a wrapper has renamed any of the sandboxes,
+// since a lookup would miss what it does to events.
+func LookupOf(list Running) LookupFunc {
+	if namesOf(list) != list.names {
+		return nil
+	}
+	return list.lookup
+}
+
+// namesOf is a hash of the listed names, in any order.
+func namesOf(list Running) (sum uint64) {
+	for i := range list.Sandboxes {
+		sum += xxh3.HashStringSeed(list.Sandboxes[i].Sandbox, xxh3.HashString(list.Sandboxes[i].Tenant))
+	}
+	return sum
+}
 
 type backfillKey struct{}
 
 // WithBackfill has the appends that are made with the result wait for no grant, and take their times to be by that clock of the journal.
 func WithBackfill(ctx context.Context, by Clock) context.Context {
 	return context.WithValue(ctx, backfillKey{}, by)
-}
-
-// Rehearsal is an append that saves nothing, and shows what a wrapper makes of events. Read it once the append has returned.
-type Rehearsal struct {
-	mu     sync.Mutex
-	Events []event.Event // as they reached the journal
-	Lookup LookupFunc    // that journal's
-}
-
-type rehearsalKey struct{}
-
-// rehearsalHold is no token, so a journal refuses a rehearsal whose context a wrapper has dropped.
-const rehearsalHold = "rehearsal"
-
-// Begin returns the context and the events for the append.
-func (r *Rehearsal) Begin(ctx context.Context, events []event.Event) (context.Context, []event.Event) {
-	return context.WithValue(ctx, rehearsalKey{}, r), withHold(events, rehearsalHold)
-}
-
-// Rehearse takes the events of an append, if it is a rehearsal. It answers that each is a duplicate.
-func Rehearse(ctx context.Context, events []event.Event, lookup LookupFunc) (saved []Saved, is bool) {
-	r, is := ctx.Value(rehearsalKey{}).(*Rehearsal)
-	if !is {
-		return nil, false
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.Events, r.Lookup = append(r.Events, withHold(events, "")...), lookup
-	for i := range events {
-		saved = append(saved, Saved{Time: events[i].Time, Duplicate: true})
-	}
-	return saved, true
-}
-
-func withHold(events []event.Event, token string) []event.Event {
-	copies := make([]event.Event, len(events))
-	for i := range events {
-		copies[i] = events[i].Clone()
-		copies[i].Hold = token
-	}
-	return copies
 }
