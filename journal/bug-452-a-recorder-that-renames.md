@@ -1,4 +1,4 @@
-# Bug 452: a Recorder that renames tenants, sandboxes or ids was billed wrongly
+# Bug 452: a Recorder that renames tenants, sandboxes or ids is billed wrongly (partly fixed)
 
 **Showed.** A `Recorder` written for release 0.2 put a prefix on each tenant, and took it off in its list. A late stop then took back the wrong renews. If it also changed ids, each restart took its whole history for new, and renewed sandboxes through their pauses. If it embedded its journal, backfills were saved under the names without the prefix.
 
@@ -6,10 +6,10 @@
 
 **Cause.** A lookup went straight to the journal, by the list or by an embedded method, and so did an embedded `Backfill`. Only `Append` renames. Nor did such a wrapper rename the list's `Overtaken`, which 0.2 did not have.
 
-**Fix.** The tracker rehearses first. It gives the events to the wrapper's `Append`, with a context by which the journal notes them, saves nothing and answers that they are duplicates. If they arrive under other names or ids, those are looked up, and a backfill goes through `Append`. The names that a history's lookups have shown are put on `Overtaken`. A rehearsal's events carry a hold that is no token, so they are refused if a wrapper drops the context.
+**Fix.** A list that a wrapper has renamed or filtered gives no lookup, so its tracker has only the list, as in release 0.2. That costs a hash of the names for each list.
 
-**Ruled out.** With no lookup for such a wrapper, most of those simulations bill wrongly.
+**Tried and taken back.** The tracker first gave its events to the wrapper's `Append` as a rehearsal, which saved nothing and showed the names. That mended every case here. But it lost the events that a wrapper added ([bug 463](bug-463-a-rehearsal-lost-a-wrappers-events.md)), and could keep a tracker from starting ([464](bug-464-a-rehearsal-was-retried-for-ever.md), [465](bug-465-rehearsals-outran-a-flaky-wrapper.md)), which is worse.
 
-**Cost.** A wrapper's `Append` is called once more for each lookup, and for each backfill if it has a `Backfill`. One that renames has each lookup made twice. A rehearsal shows nothing if the wrapper drops the context, or adds, drops, reorders or redates events: it must then have its own `Lookup` and `Backfill`. With grants, it must rename in `AppendUngranted` too.
+**Still open** for a wrapper that embeds its journal, that renames only ids, or whose list is empty when its tracker starts. Nothing then shows the renaming before the first lookup. The changelog tells such a wrapper to have its own `Lookup` and `Backfill`.
 
-**Tests.** `TestATrackerSavesTheSameThroughARecorderThatRenames`, `TestRepairsThatATrackerLeftAreFinishedThroughARecorderThatRenames` and `TestARehearsalSavesNothingThroughARecorderThatDropsItsContext`.
+**Tests.** `TestATrackerLooksNothingUpBehindARecorderThatRenamesItsList` shows the fix, and `TestATrackerSavesTheSameThroughARecorderThatRenamesAndEmbedsItsJournal` what is open.
