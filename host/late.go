@@ -109,11 +109,17 @@ func (l *lifecycles) takeLater(s *tracked, f Found) {
 // One from before the latest take is of an earlier run, and a sleep may lie between.
 func (l *lifecycles) bridge(s *tracked, t *task, at event.Time) {
 	next, o := s.sized.after(at, 1), l.outageAt(at)
-	if at < s.turned || at >= s.woken || len(next) == 0 || next[0].Sub(at) <= l.leaseAt(s, at) || o.covers(at) && (!t.Step.takes() || next[0] > o.down) {
+	if at < s.turned || at >= s.woken || len(next) == 0 || next[0].Sub(at) <= l.leaseAt(s, at) || o.covers(at) && !t.Step.takes() {
 		return
 	}
 	step := event.Time(l.interval().Microseconds())
-	s.sized, s.stale = append(s.sized, stride{at + step, at + (next[0]-1-at)/step*step, step}), at
+	last := at + (next[0]-1-at)/step*step
+	if o.covers(at) && next[0] > o.down { // an outage comes first, and the last lease must end with the boot
+		last = o.down.Add(-l.leaseAt(s, at))
+	}
+	if last > at {
+		s.sized, s.stale = append(s.sized, stride{last - (last-1-at)/step*step, last, step}), at
+	}
 }
 
 // crossOutage ends a run whose take was recorded after the reboot that followed it, and begins it again.

@@ -23,7 +23,11 @@ func (l *lifecycles) beforeLate(s *tracked, t *task, at event.Time, limit int) (
 			return steps
 		}
 	}
-	from, to := max(l.outageAt(at).down, s.since, s.proven), at+t.beyond
+	o, since := l.outageAt(at), s.since
+	if t.Step.stops() && !o.covers(since) && s.turned != 0 { // a meter may have overtaken it since the boot
+		since = s.turned
+	}
+	from, to := max(o.down, since, s.proven), at+t.beyond
 	switch {
 	case t.Step.takes() || !l.outlived(s, t, at) || from >= to || from <= l.clock.now.Add(-l.past.reach):
 		return nil

@@ -118,8 +118,13 @@ class Renewer:
         if at >= sandbox.woken or not (following := sandbox.sized_after(at, 1)) or following[0] - at <= self.lease_at(sandbox, at):
             return
         outage, step = self.past.outage_at(at), self._interval
-        if not outage.covers(at) or task.change.takes and following[0] <= outage.down:
-            sandbox.sized.append(Stride(at + step, at + (following[0] - 1 - at) // step * step, step))
+        if outage.covers(at) and not task.change.takes:
+            return
+        last = at + (following[0] - 1 - at) // step * step
+        if outage.covers(at) and following[0] > outage.down:  # an outage comes first, and the last lease must end with the boot
+            last = outage.down - self.lease_at(sandbox, at)
+        if last > at:
+            sandbox.sized.append(Stride(last - (last - 1 - at) // step * step, last, step))
             sandbox.stale = at
 
     def repairs(self, sandbox: Tracked, limit: int) -> list[Planned]:
@@ -158,7 +163,10 @@ class Renewer:
         of life, at which a tracker has ended it, the run is woken there and renewed up to the change."""
         if task.change.stops and (voids := self.voids(sandbox, at, limit)):
             return voids
-        start, end = max(self.past.outage_at(at).down, sandbox.since, sandbox.proven), at + task.beyond
+        outage, since = self.past.outage_at(at), sandbox.since
+        if task.change.stops and not outage.covers(since) and sandbox.turned:  # a meter may have overtaken it since the boot
+            since = sandbox.turned
+        start, end = max(outage.down, since, sandbox.proven), at + task.beyond
         if task.change.takes or not self._outlived(sandbox, task, at) or not self.clock.now - self.past.reach < start < end:
             return []
         if sandbox.resumed < start:

@@ -58,7 +58,7 @@ func (j *Journal) Lookup(events Events, now clock.Now) ([]Found, error) {
 		found[i] = Found{Known: known, TooOld: old, Time: j.byPresentClock(d, at)}
 		found[i].BeforeBoot = at.blind && j.sandboxes.Down().Time != event.Unset && !j.spells.ofThisBoot(d, at)
 		if j.isJustBeforeBoot(given.Time, found[i].Time, at) {
-			found[i].Time, found[i].BeforeBoot = given.Time, true
+			found[i].Time, found[i].BeforeBoot = j.byClockOfDown(given.Time, at), true
 		}
 		found[i].State, found[i].Ended = j.sandboxes.State(nameOf(given)), j.sandboxes.Ended(nameOf(given)).Time
 		if found[i].Now = at.time; at.blind {
@@ -77,6 +77,21 @@ func (j *Journal) Lookup(events Events, now clock.Now) ([]Found, error) {
 func (j *Journal) isJustBeforeBoot(given, present event.Time, at reading) bool {
 	down, boot := j.sandboxes.Down().Time, at.time.Add(-at.boot)
 	return at.blind && down != event.Unset && given > down && present < boot && present >= boot.Add(-j.opt.MaxSkew)
+}
+
+// byClockOfDown puts such a time on the clock of the last sign of life, if the wall clock had stepped ahead of that and can have given it.
+func (j *Journal) byClockOfDown(given event.Time, at reading) event.Time {
+	for _, w := range slices.Backward(j.spells.Walls) {
+		if w.BootID == j.opt.BootID {
+			continue
+		}
+		t := j.byPresentClock(j.dateByWall(given, &w, at), at)
+		if given.Sub(t) > j.opt.MaxSkew && t >= j.sandboxes.Down().Time {
+			return t
+		}
+		break
+	}
+	return given
 }
 
 // byPresentClock puts a time on the clock that the journal has now, unless it is by that of an earlier boot.
