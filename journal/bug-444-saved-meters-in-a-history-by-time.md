@@ -11,3 +11,5 @@
 **Cost.** A lookup reads back to the change, where it had stopped at the last meter.
 
 **Tests.** `TestSavedMetersDoNotKeepAnEarlierChangeOfTheHistoryFromBeingMended` and `TestAResizeThatSavedMetersFollowIsRepairedThoughATrackerIsKilled`.
+
+**Seen once, and not explained.** In one fuzzer's run with this fix, a cut-off host rebooted, and its daemon restarted just as the link came back. Two late wakes then did not repair the last tracker's renews with no lease, and 0.6 s and 1.3 s went unbilled. No saved meter followed a new change there. Six more runs with the fix and seven without did not show it, nor did a directed test.
