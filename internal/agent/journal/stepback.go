@@ -226,6 +226,9 @@ func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d dating,
 		if to := last.upTo(t, min(s.To, t.Add(s.By)), at.time, sure); to > t && last.Precedes(given.Type) && (sure || inAppend || fresh && read >= rival.said) {
 			*placed, d.Delta = *given, d.Delta+clock.Offset(to-t)
 			j.placeBy(placed, d, at)
+			if placed.Time < to { // it is too far ahead, and has been moved down to the present again
+				move(placed, to, true)
+			}
 			j.amend(given, placed, result)
 		}
 		b.noteRead(name, given.Type, readAt{read, min(read, at.boot)})
