@@ -86,7 +86,7 @@ func (j *Journal) byClockOfDown(given event.Time, at reading) event.Time {
 			continue
 		}
 		t := j.byPresentClock(j.dateByWall(given, &w, at), at)
-		if given.Sub(t) > j.opt.MaxSkew && t >= j.sandboxes.Down().Time {
+		if given.Sub(t) > j.opt.MaxSkew && t >= j.sandboxes.Down().Time.Add(-j.opt.MaxSkew) {
 			return t
 		}
 		break
