@@ -46,6 +46,20 @@ func TestP9ATimeJustAheadOfASlowClockDoesNotPrecedeARunThatHasStopped(t *testing
 	}
 }
 
+// The journal has no earlier event of the sandbox, so only the late take says when its run began.
+func TestP9ATimeJustAheadOfASlowClockDoesNotPrecedeATakeThatItsStopOvertook(t *testing.T) {
+	a := newAway(t, 1)
+	a.keepUp(time.Hour)
+	a.now.Wall = a.truth.Add(-10 * time.Minute)
+	a.must(a.settle())
+	a.wait(3 * time.Second)
+	a.save(about(event.Hibernate, "sb"))
+	a.save(dated(about(event.Claim, "sb"), a.now.Wall.Add(-800*time.Millisecond)))
+	a.save(dated(about(event.Renew, "sb"), a.now.Wall.Add(90*time.Second)))
+	a.must(a.settle())
+	a.wantLastBilledAt(a.truth)
+}
+
 // The time is true, and within a run: the one that has stopped, or one whose take or stop came late.
 func TestP9ALateRenewOfARunThatHasStoppedKeepsItsTime(t *testing.T) {
 	for _, how := range []string{"connected", "slow boot", "late take", "late stop"} {

@@ -469,6 +469,9 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 				e.stray = event.Unset
 			}
 		} else if !e.live && kind != event.Renew { // a late take
+			if e.began == event.Unset && e.turned == event.Unset { // the first that the table has had
+				e.began, e.runThisBoot = at, thisBoot
+			}
 			e.began, e.runThisBoot = min(e.began, at), e.runThisBoot && thisBoot
 		}
 		return
