@@ -145,7 +145,8 @@ func TestAnArchiverIsKilledBeforeAndAfterEachKindOfRequest(t *testing.T) {
 				<-started
 				_ = archiver.end(syscall.SIGKILL)
 			})
-			archiver = l.archiver(to, "--retain", "1s")
+			// The server may leave a request unanswered, and by default its retry would come after the test's patience.
+			archiver = l.archiver(to, "--retain", "1s", "--s3-timeout", "20s")
 			close(started)
 			testkit.Eventually(t, step, struck.Load)
 			_ = archiver.wait()
