@@ -145,8 +145,7 @@ func TestAnArchiverIsKilledBeforeAndAfterEachKindOfRequest(t *testing.T) {
 				<-started
 				_ = archiver.end(syscall.SIGKILL)
 			})
-			// The server may leave a request unanswered, and by default its retry would come after the test's patience.
-			archiver = l.archiver(to, "--retain", "1s", "--s3-timeout", "20s")
+			archiver = l.archiver(to, "--retain", "1s")
 			close(started)
 			testkit.Eventually(t, step, struck.Load)
 			_ = archiver.wait()
