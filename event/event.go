@@ -31,7 +31,7 @@ var ErrTooLarge = errors.New("too large")
 // Type is a step in a sandbox's life. The numbers are stored.
 type Type uint8
 
-// The six event types.
+// The event types.
 const (
 	Claim Type = iota + 1
 	Renew
@@ -39,6 +39,8 @@ const (
 	Wake
 	Adopt
 	Reap
+	Usage // carries only meters, and proves no running time
+	Note  // a tracker's statement about a sandbox; see NoteKind
 )
 
 var typeNames = []string{"claim", "renew", "hibernate", "wake", "adopt", "reap"}
@@ -104,6 +106,17 @@ type Event struct {
 	Values  []Value
 	Labels  []Label
 	Hold    string // the token of a hold whose time the event takes; not stored
+
+	// Sizes and Dimensions each replace the sandbox's earlier set whole. A nil slice keeps that set,
+	// and an empty one that is not nil clears it.
+	Sizes      []Value // more sizes, which billing multiplies by time as it does VCPUMilli
+	Dimensions []Label // strings to bill by
+
+	// Set by a tracker.
+	Tracked bool     // the event has a Boot, though that may be empty
+	Boot    Boot     // a tracker leaves it empty, and the journal fills it in
+	Change  string   // on a take, resize or stop and its Heard: ChangeBytes hex digits that name the change
+	Note    NoteKind // on the type Note only
 
 	// Set by the journal only.
 	ReportedTime Time // if the event was moved, the time that it could not keep; else Unset
