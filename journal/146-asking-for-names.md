@@ -32,4 +32,4 @@ Asking beside the commit gave the seqs a second reader. A part with no seqs of i
 
 ## Waiting again
 
-That gap made a recovery refuse the whole record, so [the wait and the hedged call are back](bug-354-closed-without-names.md).
+That gap made a recovery refuse the whole record, so [the wait and the hedged call are back](bugs/bug-354-closed-without-names.md).

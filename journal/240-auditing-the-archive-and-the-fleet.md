@@ -21,7 +21,7 @@ The same 49 runs were made of three commits, eight or nine at once on a busy mac
 
 ## Faults of the product
 
-- **Mended later, as [bug 54](bug-054-across-the-upgrade-from-0.1.md): a lease outlives its life across the upgrade** (`upgrade --seed 980 --rate 30`). A name was claimed with a lease of 30 s, reaped, claimed with none, and adopted. It was then silent across the upgrade. Billing stopped 30 s after its last event, where the rules give an hour, and nothing was unresolved. The likely cause is that format 2 has the lease that the release carried over.
+- **Mended later, as [bug 54](bugs/bug-054-across-the-upgrade-from-0.1.md): a lease outlives its life across the upgrade** (`upgrade --seed 980 --rate 30`). A name was claimed with a lease of 30 s, reaped, claimed with none, and adopted. It was then silent across the upgrade. Billing stopped 30 s after its last event, where the rules give an hour, and nothing was unresolved. The likely cause is that format 2 has the lease that the release carried over.
 - **Two billers put off each other's checkpoints**, so `bills --explain` was refused or stale. A first mend (`c2b9090`) left 6 of 17 runs failing. None failed after `65e7358`.
 - **One late renew listed a reaped sandbox as running**, though the biller ignores it. Mended in `4fdda1b`.
 

@@ -1,6 +1,6 @@
 # Two suspicions about enrolling and grants
 
-Both were settled by reading the code. Neither has a new test. Two more of this area were real: [a hold's token](bug-164-a-holds-token-has-no-age.md), and [a sandbox that the list has dropped](bug-166-a-dropped-sandboxs-stop.md).
+Both were settled by reading the code. Neither has a new test. Two more of this area were real: [a hold's token](bugs/bug-164-a-holds-token-has-no-age.md), and [a sandbox that the list has dropped](bugs/bug-166-a-dropped-sandboxs-stop.md).
 
 **A new journal takes a stray replica's cell if only the stray is up.** It does, and nothing that it is given can prevent it. It has a list of addresses, one of which answers and names none of the others as members. The last survivor of the right cell, after two replacements, answers in just that way, and refusing it would break "one that is up is enough" ([the roster](111-the-roster.md)). Telling them apart takes the cell's name as a setting. The events are not lost: they land in the cell that answered, which then waits for that host.
 

@@ -19,7 +19,7 @@ type adoptCmd struct {
 	// OutOfUse lands a disk that cannot be sealed, which would otherwise be declared lost; there is no gain in speed
 	// to measure. It is off because nothing stops an agent from saving more there. Turn it on when the disk is
 	// read-only and its machine is off for good. See journal/91-a-file-copy-promises-nothing.md and
-	// journal/bug-026-out-of-use-fences-first.md.
+	// journal/bugs/bug-026-out-of-use-fences-first.md.
 	OutOfUse bool   `help:"For a disk that can be read but not written: your word, in the place of a seal, that no agent will run on it again."`
 	CopyTo   string `help:"With --out-of-use, where a copy of the journal is kept until it has landed (default: under /var/tmp)." placeholder:"DIR"`
 	witnessFlags

@@ -25,7 +25,7 @@ type rescueCmd struct {
 	MaxAway int           `default:"100" help:"Run no program while more hosts than this are away, in all the cells. Those that were rescued in the last day and have not come back count too."`
 	// DeclareLost ends the stall of a destroyed disk with nobody paged; that gain was not measured. It is off because
 	// a program that is wrong gives up events for good. Turn it on when its inventory is certain of each epoch's disk.
-	// See journal/140-rescue.md and journal/bug-091-rescue-example-loses-intact-disk.md.
+	// See journal/140-rescue.md and journal/bugs/bug-091-rescue-example-loses-intact-disk.md.
 	DeclareLost bool `help:"Declare a disk lost when the program says that it is destroyed. That cannot be undone."`
 	// DryRun shows which machines would be acted on, and has no gain to measure. It is off because it rescues nobody.
 	// Turn it on while choosing --after and --max-away. See journal/140-rescue.md.

@@ -25,7 +25,7 @@ type retireCmd struct {
 	Timeout time.Duration `help:"Stop waiting after this long. The hosts stay fenced." placeholder:"DURATION"`
 	// Force ends the wait for a host's sandboxes; the gain was not measured. It is off because their stops are then
 	// refused, and each is billed to the end of its lease. Turn it on when they will never be stopped. See
-	// journal/142-leaving-without-an-operator.md and journal/bug-028-fence-if-idle.md.
+	// journal/142-leaving-without-an-operator.md and journal/bugs/bug-028-fence-if-idle.md.
 	Force bool `help:"Retire a host even while sandboxes are running there. Each is then billed to the end of its lease."`
 	Yes   bool `help:"With several hosts, go ahead. Without it, they are only listed."`
 }

@@ -77,7 +77,7 @@ type tallyCmd struct {
 	AddCell  []string `help:"Start to bill this cell, which a --store names. It must have no event in a window that has closed. Repeat it for several." placeholder:"NAME"`
 	DropCell []string `help:"Stop billing this cell, once its hosts have left and all of it is billed. Keep its --store until then. Repeat it for several." placeholder:"NAME"`
 	// LostCell lets the other cells' bills go on, and has no gain to measure. It names none by default because the
-	// cell's unbilled usage is given up for good. See journal/bug-125-a-destroyed-cell-cannot-be-dropped.md.
+	// cell's unbilled usage is given up for good. See journal/bugs/bug-125-a-destroyed-cell-cannot-be-dropped.md.
 	LostCell   []string `help:"Give up this cell, which is destroyed and has no archive. The windows that lack its events record the loss. Repeat it for several." placeholder:"NAME"`
 	Memory     byteSize `help:"The memory to stay within. Open windows that do not fit wait in --scratch-dir." default:"2GiB"`
 	ScratchDir string   `help:"A directory on a disk for temporary files. The default is TMPDIR, or else /var/tmp." placeholder:"DIR"`

@@ -63,7 +63,7 @@ type Call struct {
 	// SaveUngranted saves a take that has no grant at once, like a renew.
 	// That spares the wait for a grant, 7.8 ms against 2.9 when connected and a refusal when cut off. It is off
 	// because the event may then be moved. Turn it on for a change that has already happened. See
-	// journal/172-grants.md and journal/bug-003-tracker-no-grant.md.
+	// journal/172-grants.md and journal/bugs/bug-003-tracker-no-grant.md.
 	SaveUngranted bool
 	// ByJournal says that the events' times are by the journal's clock, and are no readings of the wall clock.
 	ByJournal bool

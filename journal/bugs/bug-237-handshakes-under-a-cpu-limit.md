@@ -1,6 +1,6 @@
 # Handshakes could take every processor of a replica with a CPU limit
 
-**How it showed.** By reading, for [the suspicion](suspicions-replicas.md) about 4,000 hosts. No stall was measured.
+**How it showed.** By reading, for [the suspicion](../suspicions-replicas.md) about 4,000 hosts. No stall was measured.
 
 **Found by** a reread, by a model.
 

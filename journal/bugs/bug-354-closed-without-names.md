@@ -8,7 +8,7 @@
 
 **Fix.** A window, or a part of one, is committed in the same transaction as its names. If the cell has been recovered meanwhile, the biller reads again and closes nothing from the earlier life. A part that closed after a restart, before the earlier parts had been read again, had no names at all. It now adds its own to theirs.
 
-**Cost.** Each close takes one more round trip to its cells, which is [measured below](#what-it-cost). [The hedged call](146-asking-for-names.md) is back, so a frozen replica adds 40 ms. That entry has what such a wait once cost in a failover. A window that a cell has sealed no longer closes while that cell is away, if it has events there.
+**Cost.** Each close takes one more round trip to its cells, which is [measured below](#what-it-cost). [The hedged call](../146-asking-for-names.md) is back, so a frozen replica adds 40 ms. That entry has what such a wait once cost in a failover. A window that a cell has sealed no longer closes while that cell is away, if it has events there.
 
 **Rejected.** Committing the seqs and naming them at the recovery: the survivor lacks the last runs, and two copies of a journal have the same seqs. A limit on the wait would run out exactly when the cell is destroyed.
 
@@ -18,7 +18,7 @@
 
 ## What it cost
 
-`26bad912` took turns with release 0.2.0 on an idle 32-core machine, with seeds 95301 to 95303 and no warm-up. [Performance](../docs/performance.md#closes-and-local-ids) has the commands. All 18 runs passed the checker, and none is left out. The commit is from before the fix of the needless wait.
+`26bad912` took turns with release 0.2.0 on an idle 32-core machine, with seeds 95301 to 95303 and no warm-up. [Performance](../../docs/performance.md#closes-and-local-ids) has the commands. All 18 runs passed the checker, and none is left out. The commit is from before the fix of the needless wait.
 
 | Workload | Figure | `26bad912` | 0.2.0 |
 | --- | --- | --- | --- |
