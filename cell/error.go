@@ -17,6 +17,8 @@ const (
 	Conflict       Code = "conflict"        // 409
 	IDConflict     Code = "id_conflict"     // 409
 	NoGrant        Code = "no_grant"        // 409
+	Level          Code = "level"           // 409: the request needs a higher level of the cell, or of the reader
+	TrackerFenced  Code = "fenced"          // 409: a later tracker has taken over the host
 	CursorExpired  Code = "cursor_expired"  // 410
 	CursorDiverged Code = "cursor_diverged" // 410: beyond the log that a recovered cell kept
 	Resealed       Code = "resealed"        // 410: a recovered cell cannot give the window's first manifest
@@ -36,6 +38,8 @@ type Error struct {
 	// With NoGrant: the events that lack a grant, counted from 1, and their tenants. Each has at most 1,000.
 	Events  []int    `json:"events,omitempty"`
 	Tenants []string `json:"tenants,omitempty"`
+	// From a tracker in an agent: the changes of the request that were refused, counted from 1.
+	Changes []int `json:"changes,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Message }

@@ -30,6 +30,7 @@ var statuses = map[cell.Code]int{
 	cell.Invalid: http.StatusBadRequest, cell.BadCursor: http.StatusBadRequest,
 	cell.Forbidden: http.StatusForbidden, cell.NotFound: http.StatusNotFound,
 	cell.Conflict: http.StatusConflict, cell.IDConflict: http.StatusConflict, cell.NoGrant: http.StatusConflict,
+	cell.Level: http.StatusConflict, cell.TrackerFenced: http.StatusConflict,
 	cell.CursorExpired: http.StatusGone, cell.CursorDiverged: http.StatusGone, cell.Resealed: http.StatusGone, cell.Sealed: http.StatusGone,
 	cell.TooLarge: http.StatusRequestEntityTooLarge, cell.Internal: http.StatusInternalServerError,
 	cell.Unavailable: http.StatusServiceUnavailable, cell.NotEnrolled: http.StatusServiceUnavailable,
@@ -78,7 +79,7 @@ func Fail(w http.ResponseWriter, err error) {
 	var body bytes.Buffer
 	refusal := cell.Error{Code: code, Message: err.Error()}
 	if cause, ok := errors.AsType[*cell.Error](err); ok {
-		refusal.Events, refusal.Tenants = cause.Events, cause.Tenants
+		refusal.Events, refusal.Tenants, refusal.Changes = cause.Events, cause.Tenants, cause.Changes
 	}
 	encode(&body, failure{refusal})
 	w.Header().Set("Content-Length", strconv.Itoa(body.Len()))
