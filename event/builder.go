@@ -3,6 +3,8 @@ package event
 import (
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/larchpoint/plimsoll/internal/format/numbering"
 )
 
@@ -12,8 +14,10 @@ type Builder struct {
 	Columns
 	bytes     int
 	sandboxes numbering.Table
-	latest    []int32 // the newest shape of each sandbox name
-	earlier   []int32 // for each shape, the one before it with that sandbox name, or -1
+	latest    []int32           // the newest shape of each sandbox name
+	earlier   []int32           // for each shape, the one before it with that sandbox name, or -1
+	unnamed   map[uint64]uint16 // the shapes with no sandbox, by the hash of their canonical form
+	canonical []byte
 	scratch   Shape
 	remap     []int32
 }
@@ -22,13 +26,14 @@ const (
 	// A sandbox whose labels change on every event must not make each Add scan them all.
 	shapeSearchDepth = 8
 	// What Bytes counts for an event, a shape, and an element of a shape, beside their text.
-	eventOverhead, shapeOverhead, elementOverhead = 32, 104, 32
+	eventOverhead, shapeOverhead, elementOverhead = 32, 192, 32
 )
 
 // Reset empties b and keeps its memory.
 func (b *Builder) Reset() {
 	b.Columns.Reset()
 	b.sandboxes.Reset()
+	clear(b.unnamed)
 	b.bytes, b.latest, b.earlier = 0, b.latest[:0], b.earlier[:0]
 }
 
@@ -41,6 +46,8 @@ func (b *Builder) Bytes() int {
 func (b *Builder) Add(e *Event) {
 	s := &b.scratch
 	s.Tenant, s.Sandbox, s.Labels = e.Tenant, e.Sandbox, e.Labels
+	s.MoreSizes, s.Dimensions = e.Sizes, e.Dimensions
+	s.Tracked, s.Boot, s.Change, s.Note = e.Tracked, e.Boot, e.Change, e.Note
 	s.Sizes, s.Meters = s.Sizes[:0], s.Meters[:0]
 	for _, v := range e.Values {
 		if IsSize(v.Name) {
@@ -86,44 +93,84 @@ func (b *Builder) AddColumns(c *Columns) {
 
 // intern returns the index of a shape equal to s, adding a copy if it finds none.
 func (b *Builder) intern(s *Shape) uint16 {
+	if s.Sandbox == "" {
+		return b.internUnnamed(s)
+	}
 	name, known := b.sandboxes.Number(s.Sandbox)
 	if !known {
 		b.latest = append(b.latest, -1)
 	}
 	newest := b.latest[name]
 	for ref, depth := newest, 0; ref >= 0 && depth < shapeSearchDepth; ref, depth = b.earlier[ref], depth+1 {
-		have := &b.Shapes[ref]
-		if have.Tenant == s.Tenant && slices.Equal(have.Sizes, s.Sizes) &&
-			slices.Equal(have.Meters, s.Meters) && slices.Equal(have.Labels, s.Labels) {
+		if b.Shapes[ref].equalButForSandbox(s) {
 			return uint16(ref)
 		}
 	}
+	ref := b.addCopy(s, newest)
+	b.latest[name] = int32(ref)
+	return ref
+}
+
+// internUnnamed is intern for usage with no sandbox. Every tenant's shapes would share one chain, of
+// which intern searches only the end.
+func (b *Builder) internUnnamed(s *Shape) uint16 {
+	b.canonical = s.appendCanonical(b.canonical[:0])
+	hash := xxh3.Hash(b.canonical)
+	if ref, known := b.unnamed[hash]; known && b.Shapes[ref].equalButForSandbox(s) {
+		return ref
+	}
+	if b.unnamed == nil {
+		b.unnamed = map[uint64]uint16{}
+	}
+	ref := b.addCopy(s, -1)
+	b.unnamed[hash] = ref
+	return ref
+}
+
+func (s *Shape) equalButForSandbox(o *Shape) bool {
+	return s.Tenant == o.Tenant && s.Change == o.Change && s.Boot == o.Boot && s.Tracked == o.Tracked && s.Note == o.Note &&
+		slices.Equal(s.Sizes, o.Sizes) && slices.Equal(s.Meters, o.Meters) && slices.Equal(s.Labels, o.Labels) &&
+		sameSet(s.MoreSizes, o.MoreSizes) && sameSet(s.Dimensions, o.Dimensions)
+}
+
+// sameSet is slices.Equal, except that a nil slice differs from an empty one.
+func sameSet[T comparable](a, b []T) bool { return (a == nil) == (b == nil) && slices.Equal(a, b) }
+
+// addCopy adds a copy of s and returns its index. earlier is the last shape of the same sandbox name, or -1.
+func (b *Builder) addCopy(s *Shape, earlier int32) uint16 {
 	if len(b.Shapes) == MaxColumnEvents {
 		panic("event: more than MaxColumnEvents in one Builder")
 	}
-	ref := uint16(len(b.Shapes))
-	b.latest[name], b.earlier = int32(ref), append(b.earlier, newest)
-	b.AddShape(Shape{
-		Tenant: s.Tenant, Sandbox: s.Sandbox,
-		Sizes:  pooled(&b.SizePool, s.Sizes),
-		Meters: pooled(&b.MeterPool, s.Meters),
-		Labels: pooled(&b.LabelPool, s.Labels),
-	})
-	b.bytes += s.Size() + shapeOverhead + elementOverhead*(len(s.Sizes)+len(s.Meters)+len(s.Labels))
-	return ref
+	own := *s
+	own.Sizes = pooled(&b.SizePool, s.Sizes)
+	own.Meters = pooled(&b.MeterPool, s.Meters)
+	own.Labels = pooled(&b.LabelPool, s.Labels)
+	if s.MoreSizes != nil {
+		own.MoreSizes = pooled(&b.SizePool, s.MoreSizes)
+	}
+	if s.Dimensions != nil {
+		own.Dimensions = pooled(&b.LabelPool, s.Dimensions)
+	}
+	b.AddShape(own)
+	b.earlier = append(b.earlier, earlier)
+	b.bytes += s.Size() + shapeOverhead + elementOverhead*(len(s.Sizes)+len(s.Meters)+len(s.Labels)+len(s.MoreSizes)+len(s.Dimensions))
+	return uint16(len(b.Shapes) - 1)
 }
 
 // Size is the shape's part of Event.Size.
 func (s *Shape) Size() int {
-	size := (&Event{Tenant: s.Tenant, Sandbox: s.Sandbox, Values: s.Sizes, Labels: s.Labels}).Size()
+	size := len(s.Tenant) + len(s.Sandbox) + valuesSize(s.Sizes) + labelsSize(s.Labels)
 	for _, name := range s.Meters {
 		size += len(name) + 8
 	}
-	return size
+	return size + valuesSize(s.MoreSizes) + labelsSize(s.Dimensions) + trackedSize(s.Tracked, s.Change)
 }
 
-// pooled copies items to the end of the pool and returns the copy.
+// pooled copies items to the end of the pool and returns the copy, which is never nil.
 func pooled[T any](pool *[]T, items []T) []T {
+	if len(items) == 0 {
+		return []T{}
+	}
 	start := len(*pool)
 	*pool = append(*pool, items...)
 	return slices.Clip((*pool)[start:])

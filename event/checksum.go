@@ -8,7 +8,8 @@ import (
 )
 
 // Fingerprint is a hash of what an event says: its id, type, shape, meters and first time.
-// Moving an event does not change it, and neither does its position or encoding.
+// Moving an event does not change it, and neither does its position or encoding. It covers whether the
+// event is tracked, but not the text of its Boot, which the journal may correct along with the time.
 type Fingerprint uint64
 
 // Sum is the running checksum of a journal up to some seq. It is zero before the first event.
@@ -65,14 +66,18 @@ func (c *Columns) Fingerprints(dst []Fingerprint) []Fingerprint {
 	return dst[:base+n]
 }
 
-// stampPrint differs for any two pairs of time and type, as the multiplier is odd.
+// stampPrint differs for any two pairs of time and type, as the multiplier is odd. The eight types
+// differ in their low three bits.
 func stampPrint(t Time, kind Type) Fingerprint {
-	return Fingerprint((uint64(t)<<3 | uint64(kind)) * 0xD6E8FEB86659FD93)
+	return Fingerprint((uint64(t)<<3 | uint64(kind)&7) * 0xD6E8FEB86659FD93)
 }
 
-// appendCanonical appends bytes that differ for any two shapes that differ.
+// appendCanonical appends bytes that differ for any two shapes that differ, other than in Boot.
 func (s *Shape) appendCanonical(dst []byte) []byte {
-	text := func(v string) { dst = append(binary.AppendUvarint(dst, uint64(len(v))), v...) }
+	if s.NeedsLevel2() {
+		dst = s.appendCanonicalLevel2(dst)
+	}
+	text := func(v string) { dst = appendText(dst, v) }
 	text(s.Tenant)
 	text(s.Sandbox)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(len(s.Sizes))), uint64(len(s.Meters)))
@@ -88,4 +93,35 @@ func (s *Shape) appendCanonical(dst []byte) []byte {
 		text(l.Text)
 	}
 	return dst
+}
+
+// appendCanonicalLevel2 appends the fields that level 1 lacks. They begin with a zero byte, and a
+// shape of level 1 begins with the length of its tenant, which is never zero.
+func (s *Shape) appendCanonicalLevel2(dst []byte) []byte {
+	var tracked byte
+	if s.Tracked {
+		tracked = 1
+	}
+	dst = appendText(append(dst, 0, tracked, byte(s.Note)), s.Change)
+	dst = binary.AppendUvarint(dst, setLength(s.MoreSizes))
+	for _, v := range s.MoreSizes {
+		dst = binary.AppendVarint(appendText(dst, v.Name), v.Amount)
+	}
+	dst = binary.AppendUvarint(dst, setLength(s.Dimensions))
+	for _, l := range s.Dimensions {
+		dst = appendText(appendText(dst, l.Name), l.Text)
+	}
+	return dst
+}
+
+// setLength is 0 for a nil slice, and otherwise 1 more than its length.
+func setLength[T any](set []T) uint64 {
+	if set == nil {
+		return 0
+	}
+	return uint64(len(set)) + 1
+}
+
+func appendText(dst []byte, text string) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(text))), text...)
 }

@@ -11,9 +11,17 @@ import (
 type Shape struct {
 	Tenant  string
 	Sandbox string
-	Sizes   []Value  // those of lease_ms, memory_mib and vcpu_milli that the event gives, by name
-	Meters  []string // the names of its other values, in order
+	Sizes   []Value  // the built-in sizes (lease_ms, memory_mib and vcpu_milli) in Event.Values, by name
+	Meters  []string // the names of the event's other values, in order
 	Labels  []Label  // by name
+
+	// Only events that need level 2 have the rest. As in an Event, a nil slice differs from an empty one.
+	MoreSizes  []Value // Event.Sizes, by name
+	Dimensions []Label // by name
+	Boot       Boot
+	Change     string
+	Tracked    bool
+	Note       NoteKind
 }
 
 // Move records that the event at Index did not keep its own time.
@@ -37,6 +45,7 @@ type Columns struct {
 	IDs     IDs
 
 	// Storage for the slices in Shapes, kept so that a Columns can be reused without allocating.
+	// A shape's MoreSizes follow its Sizes in SizePool, and its Dimensions follow its Labels in LabelPool.
 	SizePool  []Value
 	MeterPool []string
 	LabelPool []Label
@@ -69,10 +78,22 @@ func (c *Columns) AddShape(s Shape) {
 	sizes, meters, labels := c.SizePool, c.MeterPool, c.LabelPool
 	for i := range c.Shapes {
 		s := &c.Shapes[i]
-		s.Sizes, sizes = slices.Clip(sizes[:len(s.Sizes)]), sizes[len(s.Sizes):]
-		s.Meters, meters = slices.Clip(meters[:len(s.Meters)]), meters[len(s.Meters):]
-		s.Labels, labels = slices.Clip(labels[:len(s.Labels)]), labels[len(s.Labels):]
+		sizes = repoint(&s.MoreSizes, repoint(&s.Sizes, sizes))
+		meters = repoint(&s.Meters, meters)
+		labels = repoint(&s.Dimensions, repoint(&s.Labels, labels))
 	}
+}
+
+// repoint makes items the start of the pool, which has a copy of them, and returns the rest of the pool.
+// A nil slice stays nil, and an empty one stays empty.
+func repoint[T any](items *[]T, pool []T) (rest []T) {
+	n := len(*items)
+	if n > 0 {
+		*items = pool[:n:n]
+	} else if *items != nil {
+		*items = []T{}
+	}
+	return pool[n:]
 }
 
 // Drop removes the first n events.
@@ -123,6 +144,8 @@ func (c *Columns) All() iter.Seq2[int, *Event] {
 			e = Event{
 				ID: string(id), Type: c.Types[i], Tenant: shape.Tenant, Sandbox: shape.Sandbox,
 				Time: c.Times[i], Values: values, Labels: shape.Labels,
+				Sizes: shape.MoreSizes, Dimensions: shape.Dimensions,
+				Tracked: shape.Tracked, Boot: shape.Boot, Change: shape.Change, Note: shape.Note,
 			}
 			if len(moves) > 0 && moves[0].Index == i {
 				e.ReportedTime, e.ClockFault = moves[0].Reported, moves[0].ClockFault
@@ -135,19 +158,34 @@ func (c *Columns) All() iter.Seq2[int, *Event] {
 	}
 }
 
-// Clone returns a copy of e that shares no memory with it. Empty slices become nil.
+// Clone returns a copy of e that shares no memory with it. Empty Values and Labels become nil.
 func (e *Event) Clone() Event {
 	out := *e
 	out.Tenant, out.Sandbox = strings.Clone(e.Tenant), strings.Clone(e.Sandbox)
-	out.Values, out.Labels = nil, nil
-	for _, v := range e.Values {
-		out.Values = append(out.Values, Value{strings.Clone(v.Name), v.Amount})
+	out.Boot, out.Change = Boot(strings.Clone(string(e.Boot))), strings.Clone(e.Change)
+	out.Values, out.Labels = cloneValues(nil, e.Values), cloneLabels(nil, e.Labels)
+	if e.Sizes != nil {
+		out.Sizes = cloneValues([]Value{}, e.Sizes)
 	}
-	for _, l := range e.Labels {
-		out.Labels = append(out.Labels, Label{strings.Clone(l.Name), strings.Clone(l.Text)})
+	if e.Dimensions != nil {
+		out.Dimensions = cloneLabels([]Label{}, e.Dimensions)
 	}
 	return out
 }
 
-// IsSize reports whether the value of that name belongs in Shape.Sizes.
+func cloneValues(dst, values []Value) []Value {
+	for _, v := range values {
+		dst = append(dst, Value{strings.Clone(v.Name), v.Amount})
+	}
+	return dst
+}
+
+func cloneLabels(dst, labels []Label) []Label {
+	for _, l := range labels {
+		dst = append(dst, Label{strings.Clone(l.Name), strings.Clone(l.Text)})
+	}
+	return dst
+}
+
+// IsSize reports whether the value of that name is a built-in size, and so belongs in Shape.Sizes.
 func IsSize(name string) bool { return name == LeaseMS || name == MemoryMiB || name == VCPUMilli }

@@ -10,7 +10,8 @@ import (
 )
 
 // Digest is the sum, modulo 2^64, of a term for each event in a window, so it depends on
-// neither order nor batching. It detects accidents, not forgery.
+// neither order nor batching. It shows which events a reader has and at what times, and covers nothing
+// that they say: Sum and the checksums of frames do that. It detects accidents, not forgery.
 //
 //	key  = the first 8 bytes, big-endian, of SHA-256(host + "/" + decimal epoch)
 //	term = mix((key + seq*0x9E3779B97F4A7C15) XOR time in microseconds)

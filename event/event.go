@@ -16,9 +16,13 @@ const (
 	MaxBytes  = 64 << 10 // as counted by Size
 	MaxValues = 256
 	MaxLabels = 256
+
+	MaxSizes      = 8
+	MaxDimensions = 8
+	MaxTermBytes  = 64 // of the name of a size or dimension, and of a dimension's text
 )
 
-// The values that describe a sandbox. Every other value is a meter, which billing sums.
+// The built-in sizes, which describe a sandbox and are given in Event.Values. Every other value is a meter, which billing sums.
 const (
 	VCPUMilli = "vcpu_milli"
 	MemoryMiB = "memory_mib"
@@ -28,7 +32,7 @@ const (
 // ErrTooLarge marks an event that is past one of the limits.
 var ErrTooLarge = errors.New("too large")
 
-// Type is a step in a sandbox's life. The numbers are stored.
+// Type says what an event reports: a step in a sandbox's life, usage, or a note. The numbers are stored.
 type Type uint8
 
 // The event types.
@@ -43,10 +47,22 @@ const (
 	Note  // a tracker's statement about a sandbox; see NoteKind
 )
 
-var typeNames = []string{"claim", "renew", "hibernate", "wake", "adopt", "reap"}
+var typeNames = []string{"claim", "renew", "hibernate", "wake", "adopt", "reap", "usage", "note"}
 
-// Valid reports whether t is one of the six types.
-func (t Type) Valid() bool { return Claim <= t && t <= Reap }
+// typeChoices ends an error about a type. It leaves out the note, which only trackers send.
+const typeChoices = "use claim, renew, hibernate, wake, adopt, reap or usage"
+
+// Valid reports whether t is one of the types.
+func (t Type) Valid() bool { return Claim <= t && t <= Note }
+
+// IsTake reports whether an event of this type starts a sandbox on its host.
+func (t Type) IsTake() bool { return t == Claim || t == Wake || t == Adopt }
+
+// IsStop reports whether an event of this type ends a sandbox's run on its host.
+func (t Type) IsStop() bool { return t == Hibernate || t == Reap }
+
+// IsLifecycle reports whether t is a take, a renew or a stop. Only those types change what is running.
+func (t Type) IsLifecycle() bool { return Claim <= t && t <= Reap }
 
 func (t Type) String() string {
 	if !t.Valid() {
@@ -57,12 +73,12 @@ func (t Type) String() string {
 
 // ParseType returns the type with the given name.
 func ParseType(name string) (Type, error) {
-	for t := Claim; t <= Reap; t++ {
+	for t := Claim; t <= Note; t++ {
 		if name == typeNames[t-Claim] {
 			return t, nil
 		}
 	}
-	return 0, fmt.Errorf("unknown type %.80q: use claim, renew, hibernate, wake, adopt or reap", name)
+	return 0, fmt.Errorf("unknown type %.80q: %s", name, typeChoices)
 }
 
 // Epoch numbers a host's journals from 1.
@@ -101,8 +117,8 @@ type Event struct {
 	ID      string // optional; makes a retry safe
 	Type    Type
 	Tenant  string
-	Sandbox string
-	Time    Time // Unset asks the journal to stamp the event
+	Sandbox string // optional on the type Usage
+	Time    Time   // Unset asks the journal to stamp the event
 	Values  []Value
 	Labels  []Label
 	Hold    string // the token of a hold whose time the event takes; not stored
@@ -126,27 +142,43 @@ type Event struct {
 // Moved reports whether the event could not keep its own time.
 func (e *Event) Moved() bool { return e.ReportedTime != Unset }
 
-// Size is what counts against MaxBytes: every string, and 8 bytes for each value.
+// Size is what counts against MaxBytes: every string, and 8 bytes for each value and size. A tracked
+// event's boot counts in full before the journal has filled it in.
 func (e *Event) Size() int {
-	size := len(e.ID) + len(e.Tenant) + len(e.Sandbox)
-	for _, v := range e.Values {
+	size := len(e.ID) + len(e.Tenant) + len(e.Sandbox) + valuesSize(e.Values) + labelsSize(e.Labels)
+	return size + valuesSize(e.Sizes) + labelsSize(e.Dimensions) + trackedSize(e.Tracked, e.Change)
+}
+
+func valuesSize(values []Value) (size int) {
+	for _, v := range values {
 		size += len(v.Name) + 8
 	}
-	for _, l := range e.Labels {
+	return size
+}
+
+func labelsSize(labels []Label) (size int) {
+	for _, l := range labels {
 		size += len(l.Name) + len(l.Text)
 	}
 	return size
 }
 
-// Normalize checks an event that is about to be appended, and orders its values and labels by
-// name. Slices that are out of order are copied, so callers may share them between events.
+func trackedSize(tracked bool, change string) int {
+	if !tracked {
+		return 0
+	}
+	return BootBytes + len(change)
+}
+
+// Normalize checks an event that is about to be appended, and orders its values, labels, sizes and
+// dimensions by name. Slices that are out of order are copied, so callers may share them between events.
 func (e *Event) Normalize() error {
 	switch {
 	case !e.Type.Valid():
-		return errors.New(`"type" is required: use claim, renew, hibernate, wake, adopt or reap`)
+		return errors.New(`"type" is required: ` + typeChoices)
 	case e.Tenant == "":
 		return errors.New(`"tenant" is required`)
-	case e.Sandbox == "":
+	case e.Sandbox == "" && e.Type != Usage:
 		return errors.New(`"sandbox" is required`)
 	case e.Time != Unset && !e.Time.Valid():
 		return errors.New(`"time" must be after 1970-01-01T00:00:00Z and before the year 10000`)
@@ -163,9 +195,16 @@ func (e *Event) Normalize() error {
 	case slices.ContainsFunc(e.Values, negativeSize):
 		v := e.Values[slices.IndexFunc(e.Values, negativeSize)]
 		return fmt.Errorf("value %q is %d, and must not be negative", v.Name, v.Amount)
-	case e.plain():
+	}
+	if e.NeedsLevel2() {
+		if err := e.normalizeLevel2(); err != nil {
+			return err
+		}
+	}
+	if e.plain() {
 		return nil
-	case !utf8.ValidString(e.ID) || !utf8.ValidString(e.Tenant) || !utf8.ValidString(e.Sandbox):
+	}
+	if !utf8.ValidString(e.ID) || !utf8.ValidString(e.Tenant) || !utf8.ValidString(e.Sandbox) {
 		return errors.New(`"id", "tenant" and "sandbox" must be valid UTF-8`)
 	}
 	for _, l := range e.Labels {
@@ -174,12 +213,16 @@ func (e *Event) Normalize() error {
 		}
 	}
 	var err error
-	if e.Values, err = byName("value", e.Values, func(v Value) string { return v.Name }); err != nil {
+	if e.Values, err = byName("value", e.Values, valueName); err != nil {
 		return err
 	}
-	e.Labels, err = byName("label", e.Labels, func(l Label) string { return l.Name })
+	e.Labels, err = byName("label", e.Labels, labelName)
 	return err
 }
+
+func valueName(v Value) string { return v.Name }
+
+func labelName(l Label) string { return l.Name }
 
 func negativeSize(v Value) bool { return v.Amount < 0 && IsSize(v.Name) }
 

@@ -20,7 +20,7 @@ func init() { _ = flag.Set("rapid.seed", "1") }
 
 func TestColumnsKeepEventsThroughCutsAndJoins(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		events := rapid.SliceOf(eventtest.Event).Draw(t, "events")
+		events := rapid.SliceOf(eventtest.AnyEvent).Draw(t, "events")
 		cut := rapid.IntRange(0, len(events)).Draw(t, "cut")
 		head, tail := eventtest.Columns(events), eventtest.Columns(events)
 		head.Truncate(cut)
@@ -41,7 +41,7 @@ func TestColumnsKeepEventsThroughCutsAndJoins(t *testing.T) {
 func TestFingerprintFollowsContentAndNotMoves(t *testing.T) {
 	fingerprint := func(e event.Event) event.Fingerprint { return eventtest.Columns([]event.Event{e}).Fingerprints(nil)[0] }
 	rapid.Check(t, func(t *rapid.T) {
-		e := eventtest.Event.Draw(t, "event")
+		e := eventtest.AnyEvent.Draw(t, "event")
 		e.ReportedTime, e.ClockFault = event.Unset, false
 		moved := e
 		moved.ReportedTime, moved.Time = e.Time, e.Time+5
@@ -70,7 +70,7 @@ func TestFingerprintFollowsContentAndNotMoves(t *testing.T) {
 func TestTalliesMatchANaiveCount(t *testing.T) {
 	key := event.Producer{Host: "h", Epoch: 2}.DigestKey()
 	rapid.Check(t, func(t *rapid.T) {
-		events := rapid.SliceOf(eventtest.Event).Draw(t, "events")
+		events := rapid.SliceOf(eventtest.AnyEvent).Draw(t, "events")
 		want, got := map[event.Time]event.Tally{}, map[event.Time]event.Tally{}
 		for i, e := range events {
 			tally := want[e.Time/3e6*3e6]
@@ -109,7 +109,7 @@ func TestParseTime(t *testing.T) {
 
 func TestNormalizeNamesTheCause(t *testing.T) {
 	for cause, change := range map[string]func(*event.Event){
-		`"type"`:      func(e *event.Event) { e.Type = 7 },
+		`"type"`:      func(e *event.Event) { e.Type = event.Note + 1 },
 		`"tenant"`:    func(e *event.Event) { e.Tenant = "" },
 		"UTF-8":       func(e *event.Event) { e.Sandbox = "\xff" },
 		"given twice": func(e *event.Event) { e.Values = []event.Value{{Name: "a"}, {Name: "b"}, {Name: "a"}} },
@@ -130,8 +130,8 @@ func TestPackedEventsComeBackAndDrain(t *testing.T) {
 		var packed event.Packed
 		var want []event.Event
 		for range rapid.IntRange(0, 40).Draw(t, "events") {
-			e := eventtest.Unsigned(eventtest.Event.Draw(t, "event"))
-			e.ReportedTime, e.ClockFault, e.Hold = event.Unset, false, strings.Repeat("h", rapid.IntRange(0, 40000).Draw(t, "hold"))
+			e := eventtest.AsGiven(eventtest.AnyEvent.Draw(t, "event"))
+			e.Hold = strings.Repeat("h", rapid.IntRange(0, 40000).Draw(t, "hold"))
 			if err := packed.Add(&e); err != nil {
 				t.Fatal(err)
 			}

@@ -29,25 +29,7 @@ func (p *Packed) Add(e *Event) error {
 	if err := e.Normalize(); err != nil {
 		return err
 	}
-	row := p.row[:0]
-	number := func(n uint64) { row = binary.AppendUvarint(row, n) }
-	text := func(s string) { row = append(binary.AppendUvarint(row, uint64(len(s))), s...) }
-	number(uint64(e.Type))
-	number(uint64(e.Time))
-	text(e.ID)
-	text(e.Tenant)
-	text(e.Sandbox)
-	text(e.Hold)
-	number(uint64(len(e.Values)))
-	for _, v := range e.Values {
-		text(v.Name)
-		number(uint64(v.Amount<<1 ^ v.Amount>>63))
-	}
-	number(uint64(len(e.Labels)))
-	for _, l := range e.Labels {
-		text(l.Name)
-		text(l.Text)
-	}
+	row := appendRow(p.row[:0], e)
 	if room := p.last.Cap(); p.last.Len()+len(row) > room {
 		p.closeChunk()
 		p.last.Grow(max(min(2*room, packedChunkBytes), len(row)))
@@ -55,6 +37,52 @@ func (p *Packed) Add(e *Event) error {
 	p.last.Write(row)
 	p.row, p.count = row, p.count+1
 	return nil
+}
+
+// The first byte of a row is the event's type and these bits, which say what follows its labels.
+const (
+	rowHasSizes = 1 << (4 + iota)
+	rowHasDimensions
+	rowIsTracked
+
+	rowType = rowHasSizes - 1
+)
+
+func appendRow(row []byte, e *Event) []byte {
+	head := len(row)
+	row = binary.AppendUvarint(append(row, byte(e.Type)), uint64(e.Time))
+	row = appendText(appendText(row, e.ID), e.Tenant)
+	row = appendText(appendText(row, e.Sandbox), e.Hold)
+	row = appendLabels(appendValues(row, e.Values), e.Labels)
+	if e.Sizes != nil {
+		row[head] |= rowHasSizes
+		row = appendValues(row, e.Sizes)
+	}
+	if e.Dimensions != nil {
+		row[head] |= rowHasDimensions
+		row = appendLabels(row, e.Dimensions)
+	}
+	if e.Tracked {
+		row[head] |= rowIsTracked
+		row = appendText(append(row, byte(e.Note)), e.Change)
+	}
+	return row
+}
+
+func appendValues(row []byte, values []Value) []byte {
+	row = binary.AppendUvarint(row, uint64(len(values)))
+	for _, v := range values {
+		row = binary.AppendVarint(appendText(row, v.Name), v.Amount)
+	}
+	return row
+}
+
+func appendLabels(row []byte, labels []Label) []byte {
+	row = binary.AppendUvarint(row, uint64(len(labels)))
+	for _, l := range labels {
+		row = appendText(appendText(row, l.Name), l.Text)
+	}
+	return row
 }
 
 // Reset empties p.
@@ -99,11 +127,12 @@ func (p *Packed) each(drain bool) iter.Seq2[int, *Event] {
 			p.chunks, p.count = nil, 0
 		}
 		var e Event
+		r := rows{sizes: []Value{}, dimensions: []Label{}}
 		for n, chunk := range chunks {
 			if drain {
 				chunks[n] = ""
 			}
-			for r := (rows{text: chunk}); r.at < len(chunk); i++ {
+			for r.text, r.at = chunk, 0; r.at < len(chunk); i++ {
 				if r.next(&e); !yield(i, &e) {
 					return
 				}
@@ -116,19 +145,45 @@ func (p *Packed) each(drain bool) iter.Seq2[int, *Event] {
 type rows struct {
 	text string
 	at   int
+
+	// Memory for an event's Sizes and Dimensions. Neither is nil.
+	sizes      []Value
+	dimensions []Label
 }
 
 func (r *rows) next(e *Event) {
-	e.Type, e.Time = Type(r.number()), Time(r.number())
+	head := r.number()
+	e.Type, e.Time = Type(head&rowType), Time(r.number())
 	e.ID, e.Tenant, e.Sandbox, e.Hold = r.string(), r.string(), r.string(), r.string()
-	e.Values, e.Labels = e.Values[:0], e.Labels[:0]
+	e.Values, e.Labels = r.values(e.Values[:0]), r.labels(e.Labels[:0])
+	e.Sizes, e.Dimensions = nil, nil
+	e.Tracked, e.Boot, e.Note, e.Change = head&rowIsTracked != 0, "", 0, ""
+	if head&rowHasSizes != 0 {
+		r.sizes = r.values(r.sizes[:0])
+		e.Sizes = r.sizes
+	}
+	if head&rowHasDimensions != 0 {
+		r.dimensions = r.labels(r.dimensions[:0])
+		e.Dimensions = r.dimensions
+	}
+	if e.Tracked {
+		e.Note, e.Change = NoteKind(r.number()), r.string()
+	}
+}
+
+func (r *rows) values(dst []Value) []Value {
 	for range r.number() {
 		name, n := r.string(), r.number()
-		e.Values = append(e.Values, Value{name, int64(n>>1) ^ -int64(n&1)})
+		dst = append(dst, Value{name, int64(n>>1) ^ -int64(n&1)})
 	}
+	return dst
+}
+
+func (r *rows) labels(dst []Label) []Label {
 	for range r.number() {
-		e.Labels = append(e.Labels, Label{r.string(), r.string()})
+		dst = append(dst, Label{r.string(), r.string()})
 	}
+	return dst
 }
 
 func (r *rows) number() (n uint64) {

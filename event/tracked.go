@@ -2,6 +2,7 @@ package event
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -18,6 +19,16 @@ const GuessedBootPrefix = "~"
 // without a break between two events that have the same Boot. It is empty for a time that the
 // journal did not watch, such as one between a shutdown and the next start.
 type Boot string
+
+// Valid reports whether b is empty, or is BootBytes printable ASCII characters other than the space.
+func (b Boot) Valid() bool {
+	return b == "" || len(b) == BootBytes && !strings.ContainsFunc(string(b), func(r rune) bool { return r <= ' ' || r > '~' })
+}
+
+// validChange reports whether text is ChangeBytes lower-case hex digits.
+func validChange(text string) bool {
+	return len(text) == ChangeBytes && !strings.ContainsFunc(text, func(r rune) bool { return r > 'f' || nibbles[r] == 0xFF })
+}
 
 // Guessed reports whether the times of this boot rest on an estimate of its clock's error.
 func (b Boot) Guessed() bool { return strings.HasPrefix(string(b), GuessedBootPrefix) }
@@ -45,4 +56,13 @@ func (k NoteKind) String() string {
 		return fmt.Sprintf("note(%d)", uint8(k))
 	}
 	return noteNames[k-Heard]
+}
+
+// ParseNoteKind returns the kind of note with the given name.
+func ParseNoteKind(name string) (NoteKind, error) {
+	i := slices.Index(noteNames, name)
+	if i < 0 {
+		return 0, fmt.Errorf("unknown note %.80q: use heard, sign or missing", name)
+	}
+	return Heard + NoteKind(i), nil
 }

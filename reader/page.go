@@ -128,7 +128,7 @@ func (p *Page) Bytes() (total int64) {
 	if p.bytes > 0 {
 		return p.bytes
 	}
-	const perBatch, perEvent, perShape = 512, 11, 160
+	const perBatch, perEvent, perShape = 512, 11, 248
 	for _, b := range p.Batches {
 		total += int64(perBatch + perEvent*b.Len() + perShape*len(b.Shapes) + len(b.IDs.Packed) + 4*len(b.IDs.Ends) + 8*len(b.Amounts) +
 			24*(len(b.SizePool)+len(b.Moves)) + 16*len(b.MeterPool) + 48*len(b.LabelPool))

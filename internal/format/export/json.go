@@ -18,8 +18,8 @@ type JSON struct {
 }
 
 // typeMembers has the text between an event's id and its time.
-var typeMembers = func() (table [event.Reap + 1]string) {
-	for t := event.Claim; t <= event.Reap; t++ {
+var typeMembers = func() (table [event.Note + 1]string) {
+	for t := event.Claim; t <= event.Note; t++ {
 		table[t] = `,"type":"` + t.String() + `","time":"`
 	}
 	return table

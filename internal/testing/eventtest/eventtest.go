@@ -24,7 +24,7 @@ var (
 	instant   = rapid.OneOf(rapid.Int64Range(1, int64(event.MaxTime)), rapid.Map(rapid.Int64Range(1, 9000), func(ms int64) int64 { return 1799000000e6 + ms*1000 }))
 )
 
-// Event generates a normalized event that has a time, and may have been moved.
+// Event generates a normalized event of level 1 that has a time, and may have been moved.
 var Event = rapid.Custom(func(t *rapid.T) event.Event {
 	e := event.Event{
 		ID: optional.Draw(t, "id"), Type: event.Type(rapid.IntRange(1, 6).Draw(t, "type")),
@@ -43,6 +43,60 @@ var Event = rapid.Custom(func(t *rapid.T) event.Event {
 	}
 	return e
 })
+
+var (
+	termName = rapid.OneOf(rapid.SampledFrom([]string{"gpu", "region", "größe"}), rapid.StringN(1, 20, event.MaxTermBytes))
+	termText = rapid.OneOf(rapid.Just(""), termName)
+	boot     = rapid.OneOf(rapid.SampledFrom([]string{"", "0a1b2c3d", "~a1b2c3d"}), rapid.StringMatching(`[!-~]{8}`))
+	change   = rapid.OneOf(rapid.Just("0123456789ab"), rapid.StringMatching(`[0-9a-f]{12}`))
+)
+
+// AnyEvent is Event, but most of its events need level 2. Their boots are filled in, as in stored events.
+var AnyEvent = rapid.Custom(func(t *rapid.T) event.Event {
+	e := Event.Draw(t, "level 1")
+	e.Type = event.Type(rapid.IntRange(int(event.Claim), int(event.Note)).Draw(t, "type"))
+	maybe := func(what string) bool { return rapid.Bool().Draw(t, what) }
+	if (e.Type.IsTake() || e.Type == event.Renew) && maybe("has sizes") {
+		sizes := rapid.MapOfN(termName, rapid.Int64Min(0), 0, event.MaxSizes).Draw(t, "sizes")
+		e.Sizes = []event.Value{}
+		for _, name := range slices.Sorted(maps.Keys(sizes)) {
+			e.Sizes = append(e.Sizes, event.Value{Name: name, Amount: sizes[name]})
+		}
+	}
+	if e.Type != event.Note && maybe("has dimensions") {
+		dimensions := rapid.MapOfN(termName, termText, 0, event.MaxDimensions).Draw(t, "dimensions")
+		e.Dimensions = []event.Label{}
+		for _, name := range slices.Sorted(maps.Keys(dimensions)) {
+			e.Dimensions = append(e.Dimensions, event.Label{Name: name, Text: dimensions[name]})
+		}
+	}
+	switch e.Type {
+	case event.Usage:
+		e.Values = slices.DeleteFunc(e.Values, func(v event.Value) bool { return event.IsSize(v.Name) })
+		if maybe("no sandbox") {
+			e.Sandbox = ""
+		}
+	case event.Note:
+		e.ID, e.Values, e.Tracked = "", nil, true
+		e.Note = rapid.SampledFrom([]event.NoteKind{event.Heard, event.Sign, event.Missing}).Draw(t, "note")
+	default:
+		e.Tracked = maybe("tracked")
+	}
+	if e.Tracked {
+		e.Boot = event.Boot(boot.Draw(t, "boot"))
+	}
+	if e.Note == event.Heard || e.Tracked && e.Type != event.Note && maybe("has change") {
+		e.Change = change.Draw(t, "change")
+	}
+	return e.Clone()
+})
+
+// AsGiven returns a stored event as a caller could have appended it: without what the journal sets.
+func AsGiven(e event.Event) event.Event {
+	e = Unsigned(e)
+	e.ReportedTime, e.ClockFault, e.Boot = event.Unset, false, ""
+	return e
+}
 
 // Unsigned returns e without the negative sizes that stored events may have and new ones may not.
 func Unsigned(e event.Event) event.Event {
