@@ -1,0 +1,208 @@
+// Package frozentest opens the files that a whole fleet of release 0.3.0 left, and compares what this
+// release makes of them with what that release printed. testdata/v0.3.0/make.sh tells the fleet's story.
+package frozentest
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/producer"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/cli"
+	"github.com/larchpoint/plimsoll/internal/store"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+const (
+	frozen     = "testdata/v0.3.0/"
+	frozenAddr = "127.0.0.1:14930" // only the replica's name: it listens on a port of the test's own
+)
+
+var hosts = []string{"plain", "local", "granted", "tracked", "replaced"}
+
+// thaw copies a frozen directory.
+func thaw(t *testing.T, name string) string {
+	dir := t.TempDir()
+	testkit.Check(t, os.CopyFS(dir, os.DirFS(frozen+name)))
+	return dir
+}
+
+// startReplica serves a copy of the frozen replica, or of what dir holds. Every connection of network goes to it.
+func startReplica(t *testing.T, dir string) (addr string, network *link.Net) {
+	addr = testkit.FreeAddr(testkit.OwnIP())
+	network = testkit.Must(link.New(link.Options{Dial: func(ctx context.Context, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}}))
+	config := store.Config{Dir: dir, Listen: addr, Advertise: frozenAddr, Retain: 1e6 * time.Hour, Net: network}
+	testkit.Background(t, func(ctx context.Context) error { return store.Run(ctx, config) })
+	return addr, network
+}
+
+// record is one JSON object that a command printed.
+type record = map[string]any
+
+func parse(text string) (records []record) {
+	decoder := json.NewDecoder(strings.NewReader(text))
+	decoder.UseNumber()
+	for decoder.More() {
+		var r record
+		testkit.OK(decoder.Decode(&r))
+		records = append(records, r)
+	}
+	return records
+}
+
+func answer(name string) []record {
+	return parse(string(testkit.Must(os.ReadFile(frozen + "answers/" + name))))
+}
+
+func command(ctx context.Context, args ...string) ([]record, error) {
+	var out, errs strings.Builder
+	if status := cli.Main(ctx, args, nil, &out, &errs); status != 0 {
+		return nil, fmt.Errorf("%v: exit status %d: %s", args, status, &errs)
+	}
+	return parse(out.String()), nil
+}
+
+// differ compares the fields that release 0.3.0 printed, since later releases may add others.
+func differ(got, want []record, ignored ...string) error {
+	if len(got) != len(want) {
+		return fmt.Errorf("%d records, want %d", len(got), len(want))
+	}
+	for i := range want {
+		for field, value := range want[i] {
+			if !slices.Contains(ignored, field) && !reflect.DeepEqual(got[i][field], value) {
+				return fmt.Errorf("record %d differs in %s:\ngot  %v\nwant %v", i+1, field, got[i], want[i])
+			}
+		}
+	}
+	return nil
+}
+
+func without(records []record, unwanted func(record) bool) []record {
+	return slices.DeleteFunc(slices.Clone(records), unwanted)
+}
+
+func TestTheFrozenReplicaServesItsEventsAndManifests(t *testing.T) {
+	t.Parallel()
+	for _, replay := range []bool{false, true} {
+		dir := thaw(t, "replica")
+		if replay { // every entry must still apply
+			testkit.Check(t, os.Remove(dir+"/checkpoint.a"))
+			testkit.Check(t, os.Remove(dir+"/checkpoint.b"))
+		}
+		addr, _ := startReplica(t, dir)
+		events := testkit.Must(command(t.Context(), "read", "--store", addr, "--timeout", "1m"))
+		testkit.Check(t, differ(events, answer("events.jsonl")))
+		found := testkit.Must(command(t.Context(), "read", "--store", addr, "--tenant", "core"))
+		testkit.Check(t, differ(found, without(answer("events.jsonl"), func(e record) bool { return e["tenant"] != "core" })))
+		windows := testkit.Must(command(t.Context(), "windows", "--store", addr, "--format", "jsonl"))
+		testkit.Check(t, differ(without(windows, func(w record) bool { return w["sealed"] != true }), answer("windows.jsonl")))
+	}
+}
+
+func TestTheFrozenJournalsGiveTheirEvents(t *testing.T) {
+	t.Parallel()
+	for _, host := range append([]string{"borrowed"}, hosts...) {
+		events := testkit.Must(command(t.Context(), "journal", "dump", "--dir", thaw(t, "hosts/"+host)))
+		if err := differ(events, answer(host+".jsonl")); err != nil {
+			t.Errorf("%s: %v", host, err)
+		}
+	}
+}
+
+// original makes a copy of a journal pass for the directory that was written.
+type original struct {
+	disk.OS
+	identity string
+}
+
+func (o original) Identity(path string) (string, error) {
+	if filepath.Base(path) == "lock" {
+		return o.identity, nil
+	}
+	return o.OS.Identity(path)
+}
+
+func openJournal(t *testing.T, host string, network *link.Net) *producer.Producer {
+	const frameHead = 12
+	dir := thaw(t, "hosts/"+host)
+	var state struct{ Identity string }
+	text := string(testkit.Must(os.ReadFile(filepath.Join(dir, "state")))[frameHead:])
+	testkit.Check(t, json.NewDecoder(strings.NewReader(text)).Decode(&state))
+	p := testkit.Must(producer.Open(producer.Config{
+		Host: host, Dir: dir, Replicas: []string{frozenAddr}, Net: network, FS: original{identity: state.Identity},
+		LocalIDs: host == "local", Grants: host == "granted", MaxLate: 1e6 * time.Hour,
+	}))
+	t.Cleanup(func() { _ = p.Close() })
+	return p
+}
+
+func TestP1TheFrozenJournalsLandEachEventOnce(t *testing.T) {
+	t.Parallel()
+	addr, network := startReplica(t, thaw(t, "replica"))
+	for _, host := range hosts {
+		p := openJournal(t, host, network)
+		testkit.Check(t, p.WaitLanded(testkit.Context(t)))
+		saved := answer(host + ".jsonl")
+		testkit.Retry(t, func() error { // a reader hears of a commit a moment after the host
+			landed := testkit.Must(command(t.Context(), "read", "--store", addr, "--host", host))
+			landed = without(landed, func(e record) bool { return e["epoch"] != saved[0]["epoch"] })
+			if host == "local" {
+				return differ(landed, saved, "id")
+			}
+			return differ(landed, saved)
+		})
+		if host != "plain" {
+			continue
+		}
+		retry := event.Event{ID: "plain-203", Type: event.Renew, Tenant: "acme", Sandbox: "a-2", Labels: []event.Label{{Name: "template", Text: "py"}}}
+		retry.Values = []event.Value{{Name: "egress", Amount: 7}, {Name: event.LeaseMS, Amount: 60000}, {Name: event.MemoryMiB, Amount: 512}, {Name: event.VCPUMilli, Amount: 2000}}
+		if got := testkit.Must(p.Append(testkit.Context(t), []event.Event{retry}))[0]; !got.Duplicate || int(got.Seq) != len(saved) {
+			t.Errorf("a retry of the last event got %+v", got)
+		}
+	}
+}
+
+func TestP7TheFrozenDatabasesResumeWithTheSameBills(t *testing.T) {
+	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
+		addr, _ := startReplica(t, thaw(t, "replica"))
+		dsn := fresh()
+		want := answer(filepath.Base(billingtest.Thaw(t, frozen+"bills", dsn)) + ".jsonl")
+		testkit.Background(t, func(ctx context.Context) error {
+			cli.Main(ctx, []string{"tally", "--store", addr, "--db", dsn, "--by-tenant"}, nil, io.Discard, t.Output())
+			return nil
+		})
+		testkit.Retry(t, func() error {
+			var got []record
+			for _, listing := range []string{"--json", "--windows", "--adjustments"} {
+				records, err := command(t.Context(), "bills", "--db", dsn, "--json", listing)
+				if err != nil {
+					return err
+				}
+				got = append(got, records...)
+			}
+			return differ(got, want, "closed_at", "commit_number") // both come from the clock
+		})
+	})
+}
+
+func TestTheFrozenArchiveVerifies(t *testing.T) {
+	t.Parallel()
+	report := testkit.Must(command(t.Context(), "archive", "verify", "--to", "file://"+thaw(t, "archive"), "--json"))
+	cells := func(report []record) []record { return []record{report[0]["cells"].([]any)[0].(record)} }
+	testkit.Check(t, differ(cells(report), cells(answer("archive.json"))))
+}

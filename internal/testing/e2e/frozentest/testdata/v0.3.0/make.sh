@@ -1,0 +1,97 @@
+#!/usr/bin/env bash
+# Made the files beside it, with release 0.3.0's program as $1, its source as $2, and an empty PostgreSQL
+# database's URL as $3. They are never made again.
+#
+# hosts/borrowed is not made here. The release's shipper tests wrote it: a journal that was declared lost on a full
+# disk, whose new epoch has borrowed 15 events that a clock one hour fast had stamped.
+#
+# The billers and the archiver stop halfway, with sandboxes running, asleep and closed by tenant. The cell goes on,
+# and stops. The hosts then save events that have not landed. answers/ has what the release printed at the end.
+set -euo pipefail
+plimsoll=$1 postgres=$3 store=127.0.0.1:14930 work=$(mktemp -d)
+export PYTHONPATH=$2/clients/python
+declare -A pid
+trap 'kill $(jobs -p) 2>/dev/null || true; rm -r "$work"' EXIT
+start() { "$plimsoll" "${@:2}" & pid[$1]=$!; }
+stop() { for name; do kill "${pid[$name]}"; wait "${pid[$name]}"; done; }
+replica() { start store store --dir "$1" --listen $store --witness-dir "$work/witness" --max-bytes 1MiB --retain 1000000h; }
+agent() { start "$1" agent --host "$1" --dir "hosts/$1" --listen "$work/$1.sock" --witness-dir "$work/witness" --store $store "${@:2}"; sleep 1.5; }
+save() { # host, id, type, tenant, sandbox
+  "$plimsoll" append --agent "$work/$1.sock" >/dev/null <<<"{\"id\":\"$1-$2\",\"type\":\"$3\",\"tenant\":\"$4\",\"sandbox\":\"$5\",
+    \"values\":{\"egress\":7,\"lease_ms\":60000,\"memory_mib\":512,\"vcpu_milli\":2000},\"labels\":{\"template\":\"py\"}}"
+}
+traffic() { for i in $(seq "$1" "$2"); do save plain "$i" renew acme "a-$((i % 3))"; save local "$i" renew 'bölt' b-0; done; }
+billers() {
+  start sqlite tally --store $store --db "$1" --by-tenant
+  start postgres tally --store $store --db "$postgres" --by-tenant
+}
+
+replica replica
+"$plimsoll" cell init --store $store --name third --window 5s
+curl -fsS -X PUT -d '{}' http://$store/v1/readers/keeper
+billers bills.db
+start archiver archive --store $store --to "file://$PWD/archive" --every 5s
+agent plain; agent local --local-ids; agent granted --grants; agent tracked; agent retired; agent replaced
+for i in 0 1 2; do save plain "claim-$i" claim acme "a-$i"; done
+save plain nap claim acme napper; save plain nap-2 hibernate acme napper
+save local claim claim 'bölt' b-0; save granted claim claim away g-0
+save retired claim claim acme mover; save retired reap reap acme mover; save plain adopt adopt acme mover
+save replaced claim claim acme r-0
+"$plimsoll" host retire retired --store $store
+stop retired replaced
+rm -r hosts/replaced hosts/retired
+"$plimsoll" host declare-lost replaced --epoch 1 --reason fire --yes --store $store
+agent replaced
+save replaced reap reap acme r-0
+python3 - "$work/tracked.sock" <<'PYTHON' &
+import sys, time
+from datetime import UTC, datetime, timedelta
+from plimsoll import Agent, Change, Name, Size, Tracker
+tracker = Tracker(Agent(sys.argv[1]), [], lease=timedelta(seconds=6))
+def record(sandbox, step, ago=0, **more):
+    tracker.record(Change(Name("core", sandbox), step, datetime.now(UTC) - timedelta(seconds=ago), **more))
+for sandbox in ("t-0", "t-1", "t-2"):
+    record(sandbox, "start", size=Size(vcpu_milli=1000, memory_mib=256))
+time.sleep(26)
+record("t-1", "end", ago=18)
+record("t-2", "resize", ago=17, size=Size(vcpu_milli=4000, memory_mib=256))
+time.sleep(4)
+tracker.close()
+PYTHON
+daemon=$!
+traffic 1 150
+stop granted
+sleep 16
+stop sqlite postgres archiver
+pg_dump --no-owner --inserts "$postgres" | sed -E '/^(\\|SET [^c]|SELECT pg_catalog.set_config)/d; s/public\.//g' | gzip -n >bills.sql.gz
+python3 -c 'import sqlite3; sqlite3.connect("bills.db").execute("pragma wal_checkpoint(truncate)")'
+mv bills.db "$work"
+rm -f bills.db-*
+gzip -n <"$work/bills.db" >bills.db.gz
+
+agent granted --grants
+save plain wake wake acme napper; save plain reap reap acme a-2; save granted renew renew away g-0
+traffic 151 200
+wait $daemon
+sleep 11
+stop plain local granted tracked replaced
+sleep 12 # for packing, catalogs and a checkpoint
+mkdir answers
+"$plimsoll" read --store $store >answers/events.jsonl
+"$plimsoll" windows --store $store --format jsonl | jq -c 'select(.sealed)' >answers/windows.jsonl
+"$plimsoll" archive verify --to "file://$PWD/archive" --json >answers/archive.json
+stop store
+
+cp -a replica "$work/replica"
+replica "$work/replica"
+billers "$work/bills.db"
+sleep 8
+stop sqlite postgres store
+for listing in --json --windows --adjustments; do "$plimsoll" bills --db "$work/bills.db" --json $listing; done >answers/bills.db.jsonl
+for listing in --json --windows --adjustments; do "$plimsoll" bills --db "$postgres" --json $listing; done >answers/bills.sql.jsonl
+
+agent plain; agent local --local-ids; agent granted --grants
+traffic 201 203
+save granted unlanded renew away g-0
+stop plain local granted
+for host in plain local granted tracked replaced; do "$plimsoll" journal dump --dir hosts/$host >answers/$host.jsonl; done
