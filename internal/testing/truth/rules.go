@@ -14,7 +14,7 @@ type Landed = naive.Event
 func NewLanded(cell int, producer event.Producer, seq event.Seq, e *event.Event) Landed {
 	kept := e.Clone()
 	kept.ID = ""
-	kept.Labels = slices.DeleteFunc(kept.Labels, func(l event.Label) bool { return l.Name != event.FirstTimeLabel })
+	kept.Labels = slices.DeleteFunc(kept.Labels, func(l event.Label) bool { return l.Name != event.FirstTimeLabel && l.Name != event.AssumedLabel })
 	return Landed{Cell: cell, Producer: producer, Seq: seq, Event: kept}
 }
 

@@ -16,7 +16,12 @@ type Journal struct {
 	Cell int
 	event.Producer
 	Events []event.Event
+	// Level2From is the seq of the first event that lands in a cell of level 2, or 0 if none does.
+	Level2From event.Seq
 }
+
+// atLevel1 reports whether the event with a seq lands before the cell has level 2.
+func (j *Journal) atLevel1(seq event.Seq) bool { return j.Level2From == 0 || seq < j.Level2From }
 
 // Bill returns the rows of the window at start.
 func (h History) Bill(start event.Time) []billing.Row { return h.Close(start).Rows }

@@ -1,12 +1,13 @@
 package billingtest
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
 
 func TestP9ReferenceGivesTheWorkedExamples(t *testing.T) {
-	for _, c := range Cases {
+	for _, c := range slices.Concat(Cases, TrackedCases) {
 		h := Parse(c.Events, time.Hour)
 		var micros, sized int64
 		for start := Start; start < h.End; start = start.Add(h.Window) {

@@ -19,8 +19,8 @@ func (h History) Names() map[Name][]naive.Event {
 	names := map[Name][]naive.Event{}
 	for _, j := range h.Journals {
 		for i, e := range j.Events {
-			name := Name{e.Tenant, e.Sandbox}
-			names[name] = append(names[name], naive.Event{Cell: j.Cell, Producer: j.Producer, Seq: event.Seq(i + 1), Event: e})
+			name, seq := Name{e.Tenant, e.Sandbox}, event.Seq(i+1)
+			names[name] = append(names[name], naive.Event{Cell: j.Cell, Producer: j.Producer, Seq: seq, Event: e, AtLevel1: j.atLevel1(seq)})
 		}
 	}
 	return names
