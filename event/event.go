@@ -133,6 +133,7 @@ type Event struct {
 	Boot    Boot     // a tracker leaves it empty, and the journal fills it in
 	Change  string   // on a take, resize or stop and its Heard: ChangeBytes hex digits that name the change
 	Note    NoteKind // on the type Note only
+	Hints   *Hints   // optional; not stored
 
 	// Set by the journal only.
 	ReportedTime Time // if the event was moved, the time that it could not keep; else Unset

@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -181,9 +182,12 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 	if at.stamp = call.stamp(at, now, j.opt.MaxSkew); call != nil {
 		at.byJournal, at.byClock, at.timedIDs = call.ByJournal, call.ByClock, call.timedIDs
 	}
-	fresh, err := j.number(events, saved, at, now)
+	fresh, needed, err := j.number(events, saved, at, now)
 	if err == nil {
 		err = j.granting.check(call, events, saved, instant{now.Boot, at.time, j.floor})
+	}
+	if err == nil {
+		err = j.useLevel(needed)
 	}
 	if err != nil {
 		j.ids.Undo(j.history.at(j.assigned))
@@ -244,8 +248,8 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 	return cmp.Or(j.correct(&late, now), c), nil
 }
 
-// number works out each event's result, and changes nothing but the ids.
-func (j *Journal) number(events Events, saved []Saved, at reading, now clock.Now) (fresh int, err error) {
+// number works out each event's result, and the level that the events need. It changes nothing but the ids.
+func (j *Journal) number(events Events, saved []Saved, at reading, now clock.Now) (fresh, needed int, err error) {
 	a, w := j.newAdmission(at, now), getScratch()
 	defer w.release()
 	var e event.Event
@@ -253,7 +257,13 @@ func (j *Journal) number(events Events, saved []Saved, at reading, now clock.Now
 	for i, given := range events.All() {
 		if e = *given; e.Hold != "" {
 			if _, ok := tokenTime(e.Hold); !ok {
-				return 0, cell.Errorf(cell.Invalid, `event %d: "hold" %.80q is not a token that a journal gave`, i+1, e.Hold)
+				return 0, 0, cell.Errorf(cell.Invalid, `event %d: "hold" %.80q is not a token that a journal gave`, i+1, e.Hold)
+			}
+		}
+		if needed < level.Tracked && e.NeedsLevel2() {
+			needed = level.Tracked
+			if err := j.state.Level.Check(needed, i+1); err != nil {
+				return 0, 0, err
 			}
 		}
 		try, q := a.describe(&e, j.place(&e, at), w)
@@ -268,7 +278,7 @@ func (j *Journal) number(events Events, saved []Saved, at reading, now clock.Now
 			n := i + 1 - len(w.queries) + k
 			saved[n].Seq = j.assigned + event.Seq(fresh) + 1
 			if err := a.admit(&w.attempts[k], q, &saved[n]); err != nil {
-				return 0, a.explain(err, events, n)
+				return 0, 0, a.explain(err, events, n)
 			}
 			if !saved[n].Duplicate {
 				fresh++
@@ -276,7 +286,7 @@ func (j *Journal) number(events Events, saved []Saved, at reading, now clock.Now
 		}
 		w.queries, w.attempts = w.queries[:0], w.attempts[:0]
 	}
-	return fresh, nil
+	return fresh, needed, nil
 }
 
 // NextCommit returns the job that writes and syncs the oldest commit, or nil if there is none or

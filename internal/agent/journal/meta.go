@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -22,8 +23,11 @@ const (
 	metaHead  = 12
 	// runsVersion of the state added runs. A release that does not know them would give their names to other events.
 	runsVersion = 2
-	// stateVersion is only for a state with borrowed events. A release that does not know them would delete them.
-	stateVersion = 3
+	// loanVersion is only for a state with borrowed events. A release that does not know them would delete them.
+	loanVersion = 3
+	// stateVersion is only for a journal that has saved an event of level 2. A release that cannot decode such an
+	// event would take its record for damage.
+	stateVersion = 4
 )
 
 // The state is kept twice, since without it no event could land. The first is never the older.
@@ -51,6 +55,7 @@ type State struct {
 	Seal       *Position   `json:"seal,omitzero"`    // the last event there will ever be
 	Next       *Enrolment  `json:"next,omitzero"`    // an epoch that has been asked for and not yet begun
 	Past       []Past      `json:"past,omitzero"`
+	Level      level.Gate  `json:"level,omitzero"`
 }
 
 // Past is an earlier epoch, for a recovered cell that has lost its events. It outlasts its segments.
@@ -190,8 +195,11 @@ func unframeUpTo(newest byte, data []byte) ([]byte, error) {
 func encodeMeta(v any) []byte { return encodeAs(formatVersion, v) }
 
 func encodeState(s State) []byte {
-	if s.Enrolment.Borrowed > 0 || slices.ContainsFunc(s.Past, func(p Past) bool { return p.Enrolment.Borrowed > 0 }) {
+	if s.Level.Used > level.First {
 		return encodeAs(stateVersion, s)
+	}
+	if s.Enrolment.Borrowed > 0 || slices.ContainsFunc(s.Past, func(p Past) bool { return p.Enrolment.Borrowed > 0 }) {
+		return encodeAs(loanVersion, s)
 	}
 	return encodeAs(runsVersion, s)
 }

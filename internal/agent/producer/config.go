@@ -100,6 +100,7 @@ type Status struct {
 	LandedSeq event.Seq   `json:"landed_seq"`
 	Bound     event.Time  `json:"bound"` // the landed bound
 	Connected bool        `json:"connected"`
+	Level     int         `json:"level"` // the cell's, as far as this journal has learned it
 
 	Sealed     bool           `json:"sealed"`
 	Left       bool           `json:"left"` // sealed, landed and out of the minimum

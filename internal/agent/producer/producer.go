@@ -188,7 +188,7 @@ func (p *Producer) Status() Status {
 		Host: j.State().Host, Epoch: j.State().Epoch, SavedSeq: j.Saved().Seq, LandedSeq: j.Verified().Seq,
 		Bound: ship.Bound, Connected: ship.Connected, Sealed: j.State().Seal != nil, Left: ship.Left,
 		ClockFault: j.ClockFault(now), Holds: j.Holds(now), Bytes: j.Bytes(), Counts: j.Counts(), Detail: ship.Problem,
-		Grants: j.GrantTable().Len(),
+		Grants: j.GrantTable().Len(), Level: j.Level(),
 	}
 	horizon := j.IDHorizon(now)
 	s.IDHorizonSeconds, s.IDsShortened = int64(horizon.Seconds()), horizon < p.cfg.MaxLate

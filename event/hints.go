@@ -1,0 +1,22 @@
+package event
+
+import "time"
+
+// Uptime is a reading of a machine's boot-time clock. No step of the wall clock changes such a
+// reading, so any copy of a journal that knows the boot can tell when the reading was taken.
+type Uptime struct {
+	BootID  string        `json:"boot_id"`    // the kernel's id for the boot; empty if there is no reading
+	Elapsed time.Duration `json:"elapsed_ns"` // since that boot, suspensions included
+}
+
+// Hints is what a tracker knows of an event besides its content. A journal uses hints while it
+// saves the event, and stores none. A Packed does not keep them.
+type Hints struct {
+	// Uptime was read together with the event's Time, and so names the clock that gave that time.
+	Uptime Uptime
+	// DerivedID says that the event's id is a hash of everything that the daemon said. An event whose
+	// id is known is then a duplicate, even if the tracker has added other terms to it this time.
+	DerivedID bool
+	// FormerID is the id that an earlier release gave the same change. If it is known, the event is a duplicate.
+	FormerID string
+}
