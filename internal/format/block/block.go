@@ -15,6 +15,9 @@
 //	stream  = 0, the bytes | 1, the byte that they all are | n > 1, a zstd frame of n bytes
 //
 // Single numbers are unsigned varints. Empty ints and streams take no bytes.
+//
+// A block has version 3 if one of its events needs level 2, and otherwise version 2. Version 3 has the
+// same layout. It allows the types usage and note, an empty sandbox, and more fields in a shape.
 package block
 
 import (
@@ -35,7 +38,9 @@ const (
 	// FullBytes is the event.Builder.Bytes at which a block is closed, which keeps it in MaxBytes.
 	FullBytes = 4 << 20
 
-	version     = 2
+	level1Version = 2
+	level2Version = 3
+
 	maxAmounts  = MaxBytes / 8
 	millisecond = 1000
 	uuidBytes   = 16
@@ -46,6 +51,14 @@ var ErrMalformed = errors.New("the block is malformed")
 
 // Append appends the encoding of c, whose events must be normalized and have times.
 func Append(dst []byte, c *event.Columns) []byte {
+	version := byte(level1Version)
+	if c.NeedsLevel2() {
+		version = level2Version
+	} else if hasLevel2Shape(c) { // left by Drop or Truncate, and version 2 cannot hold it
+		var used event.Builder
+		used.AddColumns(c)
+		c = &used.Columns
+	}
 	w := getWriter()
 	defer writers.Put(w)
 	w.out = append(dst, version)
@@ -66,6 +79,31 @@ func Append(dst []byte, c *event.Columns) []byte {
 	return out
 }
 
+func hasLevel2Shape(c *event.Columns) bool {
+	for i := range c.Shapes {
+		if c.Shapes[i].NeedsLevel2() {
+			return true
+		}
+	}
+	return false
+}
+
+// Level returns the lowest level of a cell or reader that may be given a block: 1 or 2. It looks only
+// at the version, and Decode refuses a block of level 1 that has an event of level 2.
+func Level(data []byte) int {
+	if len(data) > 0 && data[0] >= level2Version {
+		return 2
+	}
+	return 1
+}
+
+// version reads a block's first byte, and makes the reader bad if this release does not know that version.
+func (r *reader) version() {
+	v := r.Uint()
+	r.Check(v == level1Version || v == level2Version)
+	r.level2 = v == level2Version
+}
+
 // Decode replaces c with the block's events, having checked that each is valid. The result shares
 // no memory with data.
 func Decode(data []byte, c *event.Columns) error { return decode(data, c, copied) }
@@ -75,7 +113,7 @@ func Decode(data []byte, c *event.Columns) error { return decode(data, c, copied
 func View(data []byte, c *event.Columns) error { return decode(data, c, borrowed) }
 
 // DecodeBare is Decode without the ids, which it does not check, and without any label but
-// event.AssumedLabel, which bills depend on.
+// event.AssumedLabel, which bills depend on. It keeps sizes, dimensions and the fields of a tracker.
 func DecodeBare(data []byte, c *event.Columns) error { return decode(data, c, leftOut) }
 
 // NoIDs ends a block whose events have no ids.
@@ -114,12 +152,13 @@ func decodeParts(data []byte, c *event.Columns, ids idMode) (unread int, err err
 	if len(data) == 0 || len(data) > MaxBytes {
 		return 0, ErrMalformed
 	}
-	if data[0] != version {
-		return 0, fmt.Errorf("the block has format version %d, and this release reads version %d", data[0], version)
+	if data[0] != level1Version && data[0] != level2Version {
+		return 0, fmt.Errorf("the block has format version %d, and this release reads versions %d and %d", data[0], level1Version, level2Version)
 	}
 	r := readers.Get().(*reader)
 	defer readers.Put(r)
-	r.Reader = varint.NewReader(data[1:])
+	r.Reader = varint.NewReader(data)
+	r.version()
 	if n := r.UpTo(event.MaxColumnEvents); n > 0 {
 		r.shapes(c, ids == leftOut)
 		r.keys(c, n)
@@ -130,6 +169,9 @@ func decodeParts(data []byte, c *event.Columns, ids idMode) (unread int, err err
 			unread = len(r.Take(r.Len()))
 		} else {
 			r.ids(&c.IDs, n, ids)
+		}
+		if r.level2 && !r.Bad() {
+			r.checkTypes(c)
 		}
 	}
 	if !r.Done() {
@@ -155,10 +197,13 @@ func (r *reader) keys(c *event.Columns, n int) {
 		return
 	}
 	refs, types, shift := resize(&c.Refs, n), resize(&c.Types, n), uint(shapeBits(c))&63
-	done := 0
+	done, lastType := 0, event.Reap
+	if r.level2 {
+		lastType = event.Note
+	}
 	if len(p) == 2 && n >= lanes {
 		done = n &^ (lanes - 1)
-		r.Check(splitKeys(refs[:done], types, p[0], p[1], shift, len(c.Shapes)))
+		r.Check(splitKeys(refs[:done], types, p[0], p[1], shift, len(c.Shapes), lastType))
 	}
 	top, middle, low, spare := p.narrow()
 	mask := uint64(1)<<shift - 1
@@ -168,7 +213,23 @@ func (r *reader) keys(c *event.Columns, n int) {
 		refs[i], types[i] = uint16(key&mask), event.Type(key>>shift)+event.Claim
 		topKey, topRef = max(topKey, key), max(topRef, key&mask)
 	}
-	r.Check(topRef < uint64(len(c.Shapes)) && topKey>>shift <= uint64(event.Reap-event.Claim))
+	r.Check(topRef < uint64(len(c.Shapes)) && topKey>>shift <= uint64(lastType-event.Claim))
+}
+
+// checkTypes refuses an event whose type may not have its shape, and a note with an id.
+func (r *reader) checkTypes(c *event.Columns) {
+	checked := resize(&r.checked, len(c.Shapes))
+	clear(checked)
+	for i, ref := range c.Refs {
+		kind := c.Types[i]
+		if bit := uint8(1) << ((kind - event.Claim) & 7); checked[ref]&bit == 0 {
+			checked[ref] |= bit
+			r.Check(c.Shapes[ref].CheckType(kind) == nil)
+		}
+		if kind == event.Note {
+			r.Check(len(c.IDs.At(i)) == 0)
+		}
+	}
 }
 
 func (w *writer) times(times []event.Time) {

@@ -20,7 +20,7 @@ func init() { _ = flag.Set("rapid.seed", "1") }
 func TestEventsComeBackExactly(t *testing.T) {
 	var reused event.Columns
 	rapid.Check(t, func(t *rapid.T) {
-		events := slices.Repeat(rapid.SliceOf(eventtest.Event).Draw(t, "events"), rapid.SampledFrom([]int{1, 300}).Draw(t, "times"))
+		events := slices.Repeat(rapid.SliceOf(eventtest.AnyEvent).Draw(t, "events"), rapid.SampledFrom([]int{1, 300}).Draw(t, "times"))
 		data := block.Append([]byte("before"), eventtest.Columns(events))[len("before"):]
 		if err := block.Decode(data, &reused); err != nil || !reflect.DeepEqual(eventtest.Events(&reused), events) {
 			t.Fatalf("got %+v, %v", eventtest.Events(&reused), err)
@@ -46,7 +46,7 @@ func TestBareEventsKeepOnlyTheLabelThatBillsDependOn(t *testing.T) {
 func TestAViewNeverWritesToItsBlock(t *testing.T) {
 	var c event.Columns
 	rapid.Check(t, func(t *rapid.T) {
-		events := rapid.SliceOfN(eventtest.Event, 2, 20).Draw(t, "events")
+		events := rapid.SliceOfN(eventtest.AnyEvent, 2, 20).Draw(t, "events")
 		data := block.Append(nil, eventtest.Columns(events))
 		before := slices.Clone(data)
 		to := rapid.IntRange(1, len(events)).Draw(t, "to")
@@ -72,7 +72,7 @@ func TestOneBadKeyOrTimeIsRefusedWhereverItIs(t *testing.T) {
 	const events, shapes = 303, 300
 	for name, spoil := range map[string]func(c *event.Columns, i int){
 		"shape":      func(c *event.Columns, i int) { c.Refs[i] = shapes },
-		"type":       func(c *event.Columns, i int) { c.Types[i] = event.Reap + 1 },
+		"type":       func(c *event.Columns, i int) { c.Types[i] = event.Note + 1 },
 		"early time": func(c *event.Columns, i int) { c.Times[i] = 0 },
 		"late time": func(c *event.Columns, i int) {
 			for j := range c.Times {
@@ -128,7 +128,7 @@ func TestNewerVersionIsRefusedByName(t *testing.T) {
 // Whatever decodes must be valid events that survive being encoded again.
 func FuzzDecode(f *testing.F) {
 	for seed := range 20 {
-		f.Add(block.Append(nil, eventtest.Columns(slices.Repeat(rapid.SliceOfN(eventtest.Event, 1, 4).Example(seed), 1+seed%2*300))))
+		f.Add(block.Append(nil, eventtest.Columns(slices.Repeat(rapid.SliceOfN(eventtest.AnyEvent, 1, 4).Example(seed), 1+seed%2*300))))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var c, again event.Columns
@@ -136,8 +136,7 @@ func FuzzDecode(f *testing.F) {
 			return
 		}
 		for _, e := range c.All() {
-			given := eventtest.Unsigned(*e)
-			given.ReportedTime, given.ClockFault = event.Unset, false
+			given := eventtest.AsGiven(*e)
 			if err := given.Normalize(); err != nil || !e.Time.Valid() {
 				t.Fatalf("decoded %+v: %v", e, err)
 			}

@@ -24,11 +24,11 @@ func spread(b []byte) uint64 {
 
 // splitKeys fills refs, whose length is a multiple of lanes, and as many types, from keys of two
 // planes. It reports whether all were in range.
-func splitKeys(refs []uint16, types []event.Type, high, low []byte, shift uint, shapes int) bool {
+func splitKeys(refs []uint16, types []event.Type, high, low []byte, shift uint, shapes int, lastType event.Type) bool {
 	shift = min(shift, 15) // a key that is not negative has no more bits
 	refMask := (uint64(1)<<shift - 1) * laneLow
 	// Adding one of these sets the high bit of a lane that is out of range.
-	refRoom, typeRoom := laneHigh-uint64(min(shapes, 1<<15))*laneLow, laneHigh-uint64(event.Reap)*laneLow
+	refRoom, typeRoom := laneHigh-uint64(min(shapes, 1<<15))*laneLow, laneHigh-uint64(lastType)*laneLow
 	types, high, low = types[:len(refs)], high[:len(refs)], low[:len(refs)]
 	var faults uint64
 	for i := 0; i <= len(refs)-lanes; i += lanes {

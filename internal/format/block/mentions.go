@@ -20,7 +20,7 @@ func MayMention(data []byte, strings ...string) bool {
 	r := readers.Get().(*reader)
 	defer readers.Put(r)
 	r.Reader = varint.NewReader(data)
-	r.Check(r.Uint() == version)
+	r.version()
 	r.Uint() // events
 	r.Uint() // shapes
 	r.skipSized()

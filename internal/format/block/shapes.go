@@ -13,10 +13,25 @@ import (
 // The text stream has each distinct string once, as a length and the bytes of event.PackID.
 // The fields stream has, for each shape:
 //
-//	tenant | sandbox | a bit for each size it gives | their amounts, signed | count | meters | count | label names and texts
+//	tenant | sandbox | given | the built-in sizes' amounts, signed | count | meters | count | label names and texts
+//
+// In version 3 these follow, each only if given has its bit:
+//
+//	boot | change | count, and each further size's name and signed amount | count, and dimension names and texts
 //
 // There a string is 0 for the next one in the text, or the number, from 1, of one used before.
 var sizeNames = [...]string{event.LeaseMS, event.MemoryMiB, event.VCPUMilli}
+
+// The bits of a shape's number "given". Version 2 has only the lowest three, one for each of sizeNames.
+const (
+	builtInSizes  = 1<<3 - 1
+	hasBoot       = 1 << 3
+	hasMoreSizes  = 1 << 4
+	hasDimensions = 1 << 5
+	hasChange     = 1 << 6
+	noteShift     = 7 // the two bits from here are the event.NoteKind, or zero
+	allGiven      = 1<<(noteShift+2) - 1
+)
 
 // Shapes share strings, so a small block could claim a great deal of text. Every shape's
 // footprint, which is at most what event.Builder counts for it, comes out of this.
@@ -25,7 +40,7 @@ const maxShapeBytes = 2 * MaxBytes
 const elementBytes = 32
 
 func footprint(s *event.Shape, size int) int {
-	return size + elementBytes*(len(s.Meters)+len(s.Labels))
+	return size + elementBytes*(len(s.Meters)+len(s.Labels)+len(s.MoreSizes)+len(s.Dimensions))
 }
 
 func (w *writer) field(n int) { w.fields = binary.AppendUvarint(w.fields, uint64(n)) }
@@ -48,11 +63,7 @@ func (w *writer) shapes(shapes []event.Shape) {
 		total += footprint(s, s.Size())
 		w.string(s.Tenant)
 		w.string(s.Sandbox)
-		given := 0
-		for _, v := range s.Sizes {
-			given |= 1 << slices.Index(sizeNames[:], v.Name)
-		}
-		w.field(given)
+		w.field(givenBy(s))
 		for _, v := range s.Sizes {
 			w.fields = binary.AppendVarint(w.fields, v.Amount)
 		}
@@ -60,11 +71,8 @@ func (w *writer) shapes(shapes []event.Shape) {
 		for _, name := range s.Meters {
 			w.string(name)
 		}
-		w.field(len(s.Labels))
-		for _, l := range s.Labels {
-			w.string(l.Name)
-			w.string(l.Text)
-		}
+		w.labels(s.Labels)
+		w.level2Fields(s)
 	}
 	if total > maxShapeBytes {
 		panic("block: the events were not closed at FullBytes")
@@ -73,6 +81,53 @@ func (w *writer) shapes(shapes []event.Shape) {
 	w.number(len(shapes))
 	w.sized(w.fields)
 	w.sized(w.text)
+}
+
+func givenBy(s *event.Shape) int {
+	given := int(s.Note) << noteShift
+	for _, v := range s.Sizes {
+		given |= 1 << slices.Index(sizeNames[:], v.Name)
+	}
+	if s.Tracked {
+		given |= hasBoot
+	}
+	if s.Change != "" {
+		given |= hasChange
+	}
+	if s.MoreSizes != nil {
+		given |= hasMoreSizes
+	}
+	if s.Dimensions != nil {
+		given |= hasDimensions
+	}
+	return given
+}
+
+func (w *writer) labels(labels []event.Label) {
+	w.field(len(labels))
+	for _, l := range labels {
+		w.string(l.Name)
+		w.string(l.Text)
+	}
+}
+
+func (w *writer) level2Fields(s *event.Shape) {
+	if s.Tracked {
+		w.string(string(s.Boot))
+	}
+	if s.Change != "" {
+		w.string(s.Change)
+	}
+	if s.MoreSizes != nil {
+		w.field(len(s.MoreSizes))
+		for _, v := range s.MoreSizes {
+			w.string(v.Name)
+			w.fields = binary.AppendVarint(w.fields, v.Amount)
+		}
+	}
+	if s.Dimensions != nil {
+		w.labels(s.Dimensions)
+	}
 }
 
 // readText returns the strings, which share one allocation.
@@ -124,14 +179,19 @@ func (r *reader) shapes(c *event.Columns, bare bool) {
 	f := fieldReader{Reader: varint.NewReader(r.sized(&r.fields))}
 	f.strings = r.readText()
 	c.Shapes = slices.Grow(c.Shapes, min(n, f.Len()))
+	mostGiven := builtInSizes
+	if r.level2 {
+		mostGiven = allGiven
+	}
 	for total := 0; len(c.Shapes) < n && !f.Bad(); {
 		if len(c.Shapes) == sampleShapes {
 			c.SizePool, c.MeterPool, c.LabelPool = reserve(c.SizePool, n, &f), reserve(c.MeterPool, n, &f), reserve(c.LabelPool, n, &f)
 		}
 		s := event.Shape{Tenant: f.string(f.Uint()), Sandbox: f.string(f.Uint())}
 		sizes, meters, labels := len(c.SizePool), len(c.MeterPool), len(c.LabelPool)
-		for given := uint(f.Limit(f.Uint(), 1<<len(sizeNames)-1)); given != 0; given &= given - 1 {
-			c.SizePool = append(c.SizePool, event.Value{Name: sizeNames[bits.TrailingZeros(given)], Amount: f.Int()})
+		given := f.Limit(f.Uint(), mostGiven)
+		for left := uint(given & builtInSizes); left != 0; left &= left - 1 {
+			c.SizePool = append(c.SizePool, event.Value{Name: sizeNames[bits.TrailingZeros(left)], Amount: f.Int()})
 		}
 		for i := range f.Limit(f.Uint(), event.MaxValues-(len(c.SizePool)-sizes)) {
 			name := f.string(f.Uint())
@@ -147,12 +207,49 @@ func (r *reader) shapes(c *event.Columns, bare bool) {
 			}
 		}
 		s.Sizes, s.Meters, s.Labels = slices.Clip(c.SizePool[sizes:]), slices.Clip(c.MeterPool[meters:]), slices.Clip(c.LabelPool[labels:])
+		if given > builtInSizes {
+			f.level2Fields(c, &s, given)
+		}
 		size := s.Size()
 		total += footprint(&s, size)
-		f.Check(s.Tenant != "" && s.Sandbox != "" && size <= event.MaxBytes && total <= maxShapeBytes)
+		f.Check(s.Tenant != "" && (s.Sandbox != "" || r.level2) && size <= event.MaxBytes && total <= maxShapeBytes)
 		c.AddShape(s)
 	}
 	r.Check(f.Done())
+}
+
+// level2Fields reads what follows a shape's labels, into s and the pools of c.
+func (f *fieldReader) level2Fields(c *event.Columns, s *event.Shape, given int) {
+	s.Note = event.NoteKind(given >> noteShift)
+	if given&hasBoot != 0 {
+		s.Tracked, s.Boot = true, event.Boot(f.string(f.Uint()))
+	}
+	if given&hasChange != 0 {
+		s.Change = f.string(f.Uint())
+	}
+	if given&hasMoreSizes != 0 {
+		start := len(c.SizePool)
+		for range f.Limit(f.Uint(), event.MaxSizes) {
+			c.SizePool = append(c.SizePool, event.Value{Name: f.string(f.Uint()), Amount: f.Int()})
+		}
+		s.MoreSizes = setFrom(c.SizePool, start)
+	}
+	if given&hasDimensions != 0 {
+		start := len(c.LabelPool)
+		for range f.Limit(f.Uint(), event.MaxDimensions) {
+			c.LabelPool = append(c.LabelPool, event.Label{Name: f.string(f.Uint()), Text: f.string(f.Uint())})
+		}
+		s.Dimensions = setFrom(c.LabelPool, start)
+	}
+	f.Check(s.CheckLevel2Fields() == nil)
+}
+
+// setFrom returns the end of a pool as a set that was given. So the result is never nil.
+func setFrom[T any](pool []T, start int) []T {
+	if start == len(pool) {
+		return []T{}
+	}
+	return slices.Clip(pool[start:])
 }
 
 const sampleShapes = 4

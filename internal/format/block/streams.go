@@ -59,6 +59,8 @@ type reader struct {
 	plane, fields, text []byte
 	strings             []string
 	ends                []int
+	checked             []uint8 // for each shape, a bit for each type that may have it
+	level2              bool    // the block has version 3
 }
 
 // resize sets the length of a scratch slice, whose content is then arbitrary.

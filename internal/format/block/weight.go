@@ -8,7 +8,7 @@ import (
 )
 
 // The memory that each part of an event.Columns takes. Text can double, as a UUID does when it is unpacked.
-const eventWeight, shapeWeight, valueWeight, meterWeight, labelWeight, amountWeight, moveWeight, textGrowth = 16, 104, 24, 16, 32, 8, 24, 2
+const eventWeight, shapeWeight, valueWeight, meterWeight, labelWeight, amountWeight, moveWeight, textGrowth = 16, 192, 24, 16, 32, 8, 24, 2
 
 // Weight is about the memory that Decode takes for a block, which can be ten thousand times its
 // size. So whatever holds many blocks decoded must be limited by this. It reads only the shapes'
@@ -17,7 +17,7 @@ func Weight(data []byte) int {
 	r := readers.Get().(*reader)
 	defer readers.Put(r)
 	r.Reader = varint.NewReader(data)
-	r.Check(r.Uint() == version)
+	r.version()
 	n := r.UpTo(event.MaxColumnEvents)
 	weight, meters := r.weighShapes()
 	amounts := 0
@@ -52,8 +52,16 @@ func (r *reader) weighShapes() (weight int, meters []int) {
 	meters, metered := r.ends[:0], false
 	for len(meters) < n && !f.Bad() {
 		skip(2) // the tenant and the sandbox
-		sizes, count := skip(bits.OnesCount64(f.Uint())), skip(f.UpTo(event.MaxValues))
+		given := f.Uint()
+		sizes, count := skip(bits.OnesCount64(given&builtInSizes)), skip(f.UpTo(event.MaxValues))
 		labels := skip(2*f.UpTo(event.MaxLabels)) / 2
+		skip(bits.OnesCount64(given & (hasBoot | hasChange)))
+		if given&hasMoreSizes != 0 {
+			sizes += skip(2*f.UpTo(event.MaxSizes)) / 2
+		}
+		if given&hasDimensions != 0 {
+			labels += skip(2*f.UpTo(event.MaxDimensions)) / 2
+		}
 		weight += shapeWeight + valueWeight*sizes + meterWeight*count + labelWeight*labels
 		meters, metered = append(meters, count), metered || count > 0
 	}

@@ -16,11 +16,11 @@ import (
 
 func TestWeightCountsEveryPartOfABlock(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		events := rapid.SliceOfN(eventtest.Event, 1, 200).Draw(t, "events")
+		events := rapid.SliceOfN(eventtest.AnyEvent, 1, 200).Draw(t, "events")
 		data, c, text := Append(nil, eventtest.Columns(events)), new(event.Columns), 0
 		testkit.OK(Decode(data, c))
 		for _, s := range c.Shapes {
-			text += s.Size() + 4*(2+len(s.Meters)+2*len(s.Labels))
+			text += s.Size() + 4*(2+len(s.Meters)+2*len(s.Labels)+len(s.MoreSizes)+2*len(s.Dimensions))
 		}
 		exact := eventWeight*c.Len() + shapeWeight*len(c.Shapes) + valueWeight*len(c.SizePool) + meterWeight*len(c.MeterPool) +
 			labelWeight*len(c.LabelPool) + amountWeight*len(c.Amounts) + moveWeight*len(c.Moves) + len(c.IDs.Packed)
