@@ -210,9 +210,9 @@ func roundTrip(t interface{ Fatalf(string, ...any) }, events []event.Event) {
 
 func TestEventsComeBackByteForByte(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		events := rapid.SliceOf(rapid.Map(eventtest.Event, eventtest.Unsigned)).Draw(t, "events")
+		events := rapid.SliceOf(rapid.Map(eventtest.AnyEvent, eventtest.AsGiven)).Draw(t, "events")
 		for i := range events {
-			events[i].ReportedTime, events[i].ClockFault, events[i].Hold = event.Unset, false, events[i].ID
+			events[i].Hold = events[i].ID
 		}
 		roundTrip(t, events)
 	})
@@ -224,6 +224,8 @@ const typical = `{"id":"0f8fad5b-d9cb-469f-a165-70867728950e","type":"renew","te
 func FuzzDecoder(f *testing.F) {
 	f.Add("["+typical+","+plain+"]", false)
 	f.Add(`{"specversion":"1.0","id":"7","source":"/d","type":"wake","subject":"t","data_base64":"eyJzYW5kYm94IjoicyJ9"}`, true)
+	f.Add(`{"type":"claim","tenant":"t","sandbox":"s","sizes":{"gpu":8},"dimensions":{},"boot":"","change":"0123456789ab"}`, false)
+	f.Add(`{"type":"note","tenant":"t","sandbox":"s","boot":"","note":"sign"} {"type":"usage","tenant":"t","dimensions":{"a":"b"}}`, false)
 	f.Fuzz(func(t *testing.T, body string, cloud bool) {
 		header := map[bool]http.Header{true: structured}[cloud]
 		if events, err := bothWays(t, header, body); err == nil {

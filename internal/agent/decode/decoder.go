@@ -43,6 +43,9 @@ type Decoder struct {
 	kept    int             // the strings of this event so far
 	values  []event.Value   // storage for the event's slices
 	labels  []event.Label
+
+	sizes      []event.Value
+	dimensions []event.Label
 }
 
 // Reset starts a new input.

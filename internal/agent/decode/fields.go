@@ -66,23 +66,35 @@ func (d *Decoder) optionalText(name string) (text string, given bool, err error)
 	return d.keep(d.unquote(v)), true, nil
 }
 
-var fieldNames = []string{"type", "tenant", "sandbox", "id", "values", "labels", "time", "hold"}
+var fieldNames = []string{"type", "tenant", "sandbox", "id", "values", "labels", "time", "hold", "sizes", "dimensions", "boot", "change", "note"}
 
 // fields reads an object in Plimsoll's own form.
 func (d *Decoder) fields(e *event.Event) error {
 	var seen members
-	return d.object("data", func(name string) error {
+	return d.object("data", func(name string) (err error) {
 		number := slices.Index(fieldNames, name)
 		if number < 0 {
-			return fmt.Errorf("unknown field %.80q: use id, type, tenant, sandbox, time, values, labels or hold", name)
+			return fmt.Errorf("unknown field %.80q: use id, type, tenant, sandbox, time, values, labels, sizes, dimensions or hold", name)
 		} else if err := seen.add(number, name); err != nil {
 			return err
 		}
 		switch name {
 		case "values":
-			return d.readValues(e)
+			d.values, err = d.readValues(&valueSet, d.values)
+			e.Values = d.values
+			return err
 		case "labels":
-			return d.readLabels(e)
+			d.labels, err = d.readLabels(&labelSet, d.labels)
+			e.Labels = d.labels
+			return err
+		case "sizes":
+			d.sizes, err = d.readValues(&sizeSet, d.sizes)
+			e.Sizes = d.sizes
+			return err
+		case "dimensions":
+			d.dimensions, err = d.readLabels(&dimensionSet, d.dimensions)
+			e.Dimensions = d.dimensions
+			return err
 		}
 		text, given, err := d.optionalText(name)
 		if !given {
@@ -106,50 +118,85 @@ func setText(e *event.Event, name, text string) (err error) {
 		e.Time, err = event.ParseTime(text)
 	case "hold":
 		e.Hold = text
+	case "boot":
+		e.Tracked, e.Boot = true, event.Boot(text)
+	case "change":
+		e.Change = text
+	case "note":
+		e.Note, err = event.ParseNoteKind(text)
 	}
 	return err
 }
 
-func (d *Decoder) readValues(e *event.Event) error {
-	d.values = d.values[:0]
-	err := d.object("values", func(name string) error {
+// set describes a field whose value is an object of integers or of strings.
+type set struct {
+	field, member string // as errors name them
+	most          int
+}
+
+var (
+	valueSet     = set{"values", "value", event.MaxValues}
+	labelSet     = set{"labels", "label", event.MaxLabels}
+	sizeSet      = set{"sizes", "size", event.MaxSizes}
+	dimensionSet = set{"dimensions", "dimension", event.MaxDimensions}
+)
+
+func (s *set) tooMany() error {
+	return fmt.Errorf("event is %w: it has over %d %s", event.ErrTooLarge, s.most, s.field)
+}
+
+// emptyUnlessNull returns storage with no elements, for the object that comes next. The result is nil
+// for a JSON null, which is the same as leaving the field out, and is not nil for an empty object.
+func emptyUnlessNull[T any](d *Decoder, storage []T) []T {
+	switch {
+	case d.json.PeekKind() == 'n':
+		return nil
+	case storage == nil:
+		return []T{}
+	}
+	return storage[:0]
+}
+
+// readValues returns the members of an object of integers, in order of name. It reuses the memory of storage.
+func (d *Decoder) readValues(s *set, storage []event.Value) ([]event.Value, error) {
+	values := emptyUnlessNull(d, storage)
+	err := d.object(s.field, func(name string) error {
 		v, err := d.json.ReadValue()
 		if err != nil {
 			return err
 		}
-		if len(d.values) == event.MaxValues {
-			return fmt.Errorf("event is %w: it has over %d values", event.ErrTooLarge, event.MaxValues)
+		if len(values) == s.most {
+			return s.tooMany()
 		}
 		amount, ok := d.integer(v)
 		if !ok {
-			return fmt.Errorf("value %.80q must be a whole number that fits in 64 bits, not %.40s", name, v)
+			return fmt.Errorf("%s %.80q must be a whole number that fits in 64 bits, not %.40s", s.member, name, v)
 		}
-		d.values = append(d.values, event.Value{Name: name, Amount: amount})
+		values = append(values, event.Value{Name: name, Amount: amount})
 		return nil
 	})
 	// Sorting here spares Normalize a copy.
-	e.Values = d.values
-	slices.SortFunc(e.Values, func(a, b event.Value) int { return cmp.Compare(a.Name, b.Name) })
-	return err
+	slices.SortFunc(values, func(a, b event.Value) int { return cmp.Compare(a.Name, b.Name) })
+	return values, err
 }
 
-func (d *Decoder) readLabels(e *event.Event) error {
-	d.labels = d.labels[:0]
-	err := d.object("labels", func(name string) error {
+// readLabels is readValues for an object of strings. A member that is null is left out.
+func (d *Decoder) readLabels(s *set, storage []event.Label) ([]event.Label, error) {
+	labels := emptyUnlessNull(d, storage)
+	err := d.object(s.field, func(name string) error {
 		v, err := d.json.ReadValue()
 		if err != nil || v.Kind() == 'n' {
 			return err
 		} else if v.Kind() != '"' {
-			return fmt.Errorf("label %.80q must be a string, not %s", name, describe(v.Kind()))
-		} else if len(d.labels) == event.MaxLabels {
-			return fmt.Errorf("event is %w: it has over %d labels", event.ErrTooLarge, event.MaxLabels)
+			return fmt.Errorf("%s %.80q must be a string, not %s", s.member, name, describe(v.Kind()))
+		} else if len(labels) == s.most {
+			return s.tooMany()
 		}
-		d.labels = append(d.labels, event.Label{Name: name, Text: d.keep(d.unquote(v))})
+		labels = append(labels, event.Label{Name: name, Text: d.keep(d.unquote(v))})
 		return nil
 	})
-	e.Labels = d.labels
-	slices.SortFunc(e.Labels, func(a, b event.Label) int { return cmp.Compare(a.Name, b.Name) })
-	return err
+	slices.SortFunc(labels, func(a, b event.Label) int { return cmp.Compare(a.Name, b.Name) })
+	return labels, err
 }
 
 // integer reads a decimal string, or a number that is exactly whole, such as 2000.0 or 2e3.
@@ -173,41 +220,4 @@ func (d *Decoder) integer(v jsontext.Value) (int64, bool) {
 		return 0, false
 	}
 	return exact.Num().Int64(), true
-}
-
-// AppendJSON appends a normalized event as a line that a Decoder reads back unchanged.
-func AppendJSON(dst []byte, e *event.Event) []byte {
-	quote := func(before, text string) {
-		dst, _ = jsontext.AppendQuote(append(dst, before...), text) // Normalize has checked the UTF-8
-	}
-	quote(`{"type":`, e.Type.String())
-	quote(`,"tenant":`, e.Tenant)
-	quote(`,"sandbox":`, e.Sandbox)
-	if e.ID != "" {
-		quote(`,"id":`, e.ID)
-	}
-	if e.Hold != "" {
-		quote(`,"hold":`, e.Hold)
-	}
-	if e.Time != event.Unset {
-		quote(`,"time":`, e.Time.String())
-	}
-	before := `,"values":{`
-	for _, v := range e.Values {
-		quote(before, v.Name)
-		dst, before = strconv.AppendInt(append(dst, ':'), v.Amount, 10), ","
-	}
-	if len(e.Values) > 0 {
-		dst = append(dst, '}')
-	}
-	before = `,"labels":{`
-	for _, l := range e.Labels {
-		quote(before, l.Name)
-		quote(":", l.Text)
-		before = ","
-	}
-	if len(e.Labels) > 0 {
-		dst = append(dst, '}')
-	}
-	return append(dst, "}\n"...)
 }
