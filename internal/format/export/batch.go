@@ -71,7 +71,9 @@ func (b *batch) join(dst []byte, cuts []int, quote string) []byte {
 // renderMembers renders a shape as JSON members, with a cut for each meter's amount.
 func (b *batch) renderMembers(s *event.Shape) {
 	b.text = appendString(append(b.text, `"tenant":`...), s.Tenant)
-	b.text = appendString(append(b.text, `,"sandbox":`...), s.Sandbox)
+	if s.Sandbox != "" {
+		b.text = appendString(append(b.text, `,"sandbox":`...), s.Sandbox)
+	}
 	if len(s.Sizes)+len(s.Meters) > 0 {
 		b.text = appendValues(append(b.text, `,"values":`...), s, func(text []byte) []byte {
 			b.cuts = append(b.cuts, len(text))
@@ -80,6 +82,21 @@ func (b *batch) renderMembers(s *event.Shape) {
 	}
 	if len(s.Labels) > 0 {
 		b.text = appendLabels(append(b.text, `,"labels":`...), s.Labels)
+	}
+	if s.MoreSizes != nil {
+		b.text = appendSizes(append(b.text, `,"sizes":`...), s.MoreSizes)
+	}
+	if s.Dimensions != nil {
+		b.text = appendDimensions(append(b.text, `,"dimensions":`...), s.Dimensions)
+	}
+	if s.Tracked {
+		b.text = appendString(append(b.text, `,"boot":`...), string(s.Boot))
+	}
+	if s.Change != "" {
+		b.text = appendString(append(b.text, `,"change":`...), s.Change)
+	}
+	if s.Note != 0 {
+		b.text = appendString(append(b.text, `,"note":`...), s.Note.String())
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 )
 
-const csvHeader = "host,epoch,seq,id,type,tenant,sandbox,time,reported_time,clock_fault,values,labels\n"
+const csvHeader = "host,epoch,seq,id,type,tenant,sandbox,time,reported_time,clock_fault,values,labels,sizes,dimensions,tracked,boot,change,note\n"
 
 // CSVText returns a text cell that a spreadsheet will not take for a formula. To undo it, drop
 // one leading apostrophe.
@@ -78,4 +78,21 @@ func (f *csvRows) render(s *event.Shape) {
 		f.cut()
 		f.text = append(f.text, piece...)
 	}
+	f.renderLevel2(s)
+}
+
+// renderLevel2 adds the cells from sizes on to the last piece.
+func (f *csvRows) renderLevel2(s *event.Shape) {
+	if !s.NeedsLevel2() {
+		f.text = append(f.text, ",,,false,,,"...)
+		return
+	}
+	f.scratch = appendSizes(f.scratch[:0], s.MoreSizes)
+	sizes := string(f.scratch)
+	f.scratch = appendDimensions(f.scratch[:0], s.Dimensions)
+	note := ""
+	if s.Note != 0 {
+		note = s.Note.String()
+	}
+	f.text = append(f.text, f.encode("", sizes, string(f.scratch), strconv.FormatBool(s.Tracked), CSVText(string(s.Boot)), s.Change, note)...)
 }

@@ -34,6 +34,10 @@ type row struct {
 	ClockFault                bool       `json:"clock_fault"`
 	Values                    map[string]exact
 	Labels                    map[string]string
+	Sizes                     map[string]exact // nil differs from empty in these two
+	Dimensions                map[string]string
+	Boot                      *string
+	Change, Note              string
 }
 
 // exact is an integer that is quoted if and only if a float64 might not hold it.
@@ -55,14 +59,47 @@ func fromJSON[T any](text string) (v T) {
 }
 
 func rowOf(seq int, e event.Event) row {
-	r := row{"h-1", 2, exact(seq), e.ID, e.Type.String(), e.Tenant, e.Sandbox, e.Time, e.ReportedTime, e.ClockFault, map[string]exact{}, map[string]string{}}
-	for _, v := range e.Values {
-		r.Values[v.Name] = exact(v.Amount)
+	r := row{
+		"h-1", 2, exact(seq), e.ID, e.Type.String(), e.Tenant, e.Sandbox, e.Time, e.ReportedTime, e.ClockFault,
+		amounts(e.Values), texts(e.Labels), amounts(e.Sizes), texts(e.Dimensions), nil, e.Change, "",
 	}
-	for _, l := range e.Labels {
-		r.Labels[l.Name] = l.Text
+	if e.Tracked {
+		r.Boot = new(string(e.Boot))
+	}
+	if e.Note != 0 {
+		r.Note = e.Note.String()
 	}
 	return r
+}
+
+func amounts(values []event.Value) (byName map[string]exact) {
+	if values != nil {
+		byName = map[string]exact{}
+	}
+	for _, v := range values {
+		byName[v.Name] = exact(v.Amount)
+	}
+	return byName
+}
+
+func texts(labels []event.Label) (byName map[string]string) {
+	if labels != nil {
+		byName = map[string]string{}
+	}
+	for _, l := range labels {
+		byName[l.Name] = l.Text
+	}
+	return byName
+}
+
+func exactly(numbers map[string]int64) (byName map[string]exact) {
+	if numbers != nil {
+		byName = map[string]exact{}
+	}
+	for name, amount := range numbers {
+		byName[name] = exact(amount)
+	}
+	return byName
 }
 
 var readers = map[string]func(data string) []row{
@@ -96,20 +133,24 @@ var readers = map[string]func(data string) []row{
 				c[i] = strings.TrimPrefix(strings.ReplaceAll(c[i], carriageReturn, "\r"), "'")
 			}
 			reported, _ := event.ParseTime(c[8]) // Unset if empty
+			var boot *string
+			if fromJSON[bool](c[14]) {
+				boot = &c[15]
+			}
 			rows = append(rows, row{
 				c[0], fromJSON[int64](c[1]), exact(fromJSON[int64](c[2])), c[3], c[4], c[5], c[6], testkit.Must(event.ParseTime(c[7])), reported,
 				fromJSON[bool](c[9]), fromJSON[map[string]exact](c[10]), fromJSON[map[string]string](c[11]),
+				fromJSON[map[string]exact](c[12]), fromJSON[map[string]string](c[13]), boot, c[16], c[17],
 			})
 		}
 		return rows
 	},
 	"parquet": func(data string) (rows []row) {
 		for _, p := range testkit.Must(parquet.Read[parquetRow](strings.NewReader(data), int64(len(data)))) {
-			values := map[string]exact{}
-			for name, amount := range p.Values {
-				values[name] = exact(amount)
-			}
-			rows = append(rows, row{p.Host, p.Epoch, exact(p.Seq), p.ID, p.Type, p.Tenant, p.Sandbox, event.Time(p.Time), event.Time(p.ReportedTime), p.ClockFault, values, p.Labels})
+			rows = append(rows, row{
+				p.Host, p.Epoch, exact(p.Seq), p.ID, p.Type, p.Tenant, p.Sandbox, event.Time(p.Time), event.Time(p.ReportedTime), p.ClockFault,
+				exactly(p.Values), p.Labels, exactly(p.Sizes), p.Dimensions, p.Boot, p.Change, p.Note,
+			})
 		}
 		return rows
 	},
@@ -124,7 +165,7 @@ func sameRow(a, b row) bool {
 func TestEveryFormatReadsBackAsTheFilteredEvents(t *testing.T) {
 	for format, read := range readers {
 		t.Run(format, rapid.MakeCheck(func(t *rapid.T) {
-			events := rapid.SliceOfN(eventtest.Event, 1, 30).Draw(t, "events")
+			events := rapid.SliceOfN(eventtest.AnyEvent, 1, 30).Draw(t, "events")
 			one := events[len(events)/2]
 			f := rapid.SampledFrom([]entry.Wanted{{}, {Tenant: one.Tenant}, {Sandbox: one.Sandbox}, {From: one.Time, To: events[0].Time}}).Draw(t, "filter")
 			var out bytes.Buffer
@@ -133,7 +174,7 @@ func TestEveryFormatReadsBackAsTheFilteredEvents(t *testing.T) {
 			for seq := 1; seq < 300; slices.Reverse(events) {
 				testkit.Must(0, w.Write(Batch{event.Producer{Host: "h-1", Epoch: 2}, event.Seq(seq), eventtest.Columns(events)}))
 				for _, e := range events {
-					if (f == entry.Wanted{}) || e.Tenant == f.Tenant || e.Sandbox == f.Sandbox || f.From <= e.Time && e.Time < f.To {
+					if (f == entry.Wanted{}) || e.Tenant == f.Tenant || f.Sandbox != "" && e.Sandbox == f.Sandbox || f.From <= e.Time && e.Time < f.To {
 						want = append(want, rowOf(seq, e))
 					}
 					seq++
@@ -196,7 +237,7 @@ func BenchmarkLiveBatch(b *testing.B) {
 			Values: []event.Value{{Name: event.LeaseMS, Amount: 30000}, {Name: event.MemoryMiB, Amount: 4096}, {Name: event.VCPUMilli, Amount: 2000}},
 		})
 	}
-	for _, format := range []string{"jsonl", "csv", "cloudevents"} {
+	for _, format := range []string{"jsonl", "csv", "cloudevents", "parquet"} {
 		b.Run(format, func(b *testing.B) {
 			w := testkit.Must(NewWriter(io.Discard, format, "cell", entry.Wanted{}))
 			for b.Loop() {

@@ -55,6 +55,24 @@ func appendLabels(dst []byte, labels []event.Label) []byte {
 	})
 }
 
+// appendSizes appends an object, which may be empty, or nothing if the event gave no sizes.
+func appendSizes(dst []byte, sizes []event.Value) []byte {
+	if sizes != nil && len(sizes) == 0 {
+		return append(dst, "{}"...)
+	}
+	return appendObject(dst, sizes, func(dst []byte, comma byte, v event.Value) []byte {
+		return appendInt(appendKey(dst, comma, v.Name), v.Amount)
+	})
+}
+
+// appendDimensions is appendSizes for dimensions.
+func appendDimensions(dst []byte, dimensions []event.Label) []byte {
+	if dimensions != nil && len(dimensions) == 0 {
+		return append(dst, "{}"...)
+	}
+	return appendLabels(dst, dimensions)
+}
+
 func appendObject[T any](dst []byte, items []T, member func([]byte, byte, T) []byte) []byte {
 	if len(items) == 0 {
 		return dst

@@ -10,8 +10,19 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 )
 
-// parquetRow is the file's schema.
+// parquetRow is the file's schema. Columns are only ever added, at the end, so that the files of every
+// release can be queried together.
 type parquetRow struct {
+	level1Row
+	Sizes      map[string]int64  `parquet:"sizes,optional" parquet-key:",dict"`
+	Dimensions map[string]string `parquet:"dimensions,optional" parquet-key:",dict" parquet-value:",dict"`
+	Boot       *string           `parquet:"boot,optional,dict"` // null unless the event is tracked
+	Change     string            `parquet:"change,optional"`
+	Note       string            `parquet:"note,optional,dict"`
+}
+
+// level1Row is the whole schema of the files that releases up to 0.3 wrote.
+type level1Row struct {
 	Host         string            `parquet:"host,dict"`
 	Epoch        int64             `parquet:"epoch,dict"`
 	Seq          int64             `parquet:"seq,delta"`
@@ -67,6 +78,44 @@ var leaves = [...]func(c *column){
 			c.putGiven(text(l.Text))
 		}
 	},
+	func(c *column) {
+		putSet(c, c.at.shape().MoreSizes, func(v event.Value) parquet.Value { return text(v.Name) })
+	},
+	func(c *column) {
+		putSet(c, c.at.shape().MoreSizes, func(v event.Value) parquet.Value { return parquet.Int64Value(v.Amount) })
+	},
+	func(c *column) {
+		putSet(c, c.at.shape().Dimensions, func(l event.Label) parquet.Value { return text(l.Name) })
+	},
+	func(c *column) {
+		putSet(c, c.at.shape().Dimensions, func(l event.Label) parquet.Value { return text(l.Text) })
+	},
+	func(c *column) {
+		if s := c.at.shape(); s.Tracked {
+			c.putGiven(text(string(s.Boot)))
+		}
+	},
+	func(c *column) {
+		if s := c.at.shape(); s.Change != "" {
+			c.putGiven(text(s.Change))
+		}
+	},
+	func(c *column) {
+		if s := c.at.shape(); s.Note != 0 {
+			c.putGiven(text(s.Note.String()))
+		}
+	},
+}
+
+// putSet adds the keys or the values of an optional map. A nil set adds nothing, and so becomes null.
+func putSet[T any](c *column, set []T, value func(T) parquet.Value) {
+	const emptyMap, member = 1, 2 // definition levels
+	if set != nil && len(set) == 0 {
+		c.values = append(c.values, parquet.NullValue().Level(0, emptyMap, c.number))
+	}
+	for i, item := range set {
+		c.values = append(c.values, value(item).Level(min(i, 1), member, c.number))
+	}
 }
 
 // text spares a copy. The library only reads the bytes.

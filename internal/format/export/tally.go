@@ -22,7 +22,7 @@ const (
 	mostTallying   = 8 // row groups at once
 )
 
-// TallyParquet reads a file that a Writer made, and adds up its events as a manifest does. It
+// TallyParquet reads a file that a Writer of any release made, and adds up its events as a manifest does. It
 // decodes every page of every column, which checks their checksums.
 func TallyParquet(r io.ReaderAt, size int64) (total event.Tally, err error) {
 	defer recoverAs(&err)
@@ -30,7 +30,7 @@ func TallyParquet(r io.ReaderAt, size int64) (total event.Tally, err error) {
 	if err != nil {
 		return total, err
 	}
-	if !parquet.EqualNodes(file.Schema(), parquet.SchemaOf(parquetRow{})) {
+	if !parquet.EqualNodes(file.Schema(), parquet.SchemaOf(parquetRow{})) && !parquet.EqualNodes(file.Schema(), parquet.SchemaOf(level1Row{})) {
 		return total, errors.New("its columns are not those of an export")
 	}
 	var adding sync.Mutex
