@@ -21,7 +21,7 @@ import (
 // s3Flags go with an archive's URL.
 type s3Flags struct {
 	Endpoint  string        `help:"The S3 server, if it is not Amazon's. Credentials come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY." placeholder:"URL"`
-	S3Timeout time.Duration `name:"s3-timeout" default:"1m" help:"How long one request to S3 may take. It carries up to 16 MiB."`
+	S3Timeout time.Duration `name:"s3-timeout" default:"1m" help:"How long a request to S3 may go with no byte sent or received."`
 }
 
 func (f *s3Flags) open(url string, insecure bool) (bucket.Bucket, error) {

@@ -41,7 +41,7 @@ type Options struct {
 	// The rest are for S3.
 	Endpoint string
 	Insecure bool          // allows an http:// endpoint that is not on loopback
-	Timeout  time.Duration // of one try of a request
+	Timeout  time.Duration // how long a connection may be silent
 	Getenv   func(name string) string
 }
 

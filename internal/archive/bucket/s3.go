@@ -16,9 +16,6 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 )
 
-// idleConnections is enough for the requests that a check makes at once.
-const idleConnections = 16
-
 // s3Bucket is a prefix of a bucket. It asks for no conditional write, as servers differ on those.
 type s3Bucket struct {
 	name   string
@@ -58,8 +55,7 @@ func openS3(name, prefix string, o Options) (*s3Bucket, error) {
 		b.base = "https://" + name + ".s3." + b.region + ".amazonaws.com"
 	}
 	b.client = &http.Client{
-		Timeout:       o.Timeout,
-		Transport:     &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: o.Timeout, DisableCompression: true},
+		Transport:     newTransport(o.Timeout),
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }, // a signature is for one host
 	}
 	return b, nil
