@@ -5,25 +5,26 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
-	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
-// authority is a CA's directory, locked, with all that it and the CAs before it have revoked.
+// authority is a CA's directory, with all that it and the CAs before it have revoked.
 type authority struct {
 	dir     string
+	locked  bool // otherwise its revocations are only read
 	lineage []string
 	signers []tls.Certificate      // its own first, and then the earlier ones whose keys are kept
 	own     []*x509.RevocationList // in its own file
 	lists   []*x509.RevocationList // those, and the earlier CAs'
 	revoked []*x509.Certificate
 }
+
+// errNotLocked says that the CA's revocations need a change, which takes its lock.
+var errNotLocked = errors.New("the CA is not locked")
 
 // withAuthority has the CA in dir to itself while use runs.
 func withAuthority(dir string, use func(*authority) error) error {
@@ -36,22 +37,32 @@ func withAuthority(dir string, use func(*authority) error) error {
 		return fmt.Errorf("the CA in %s: %w", dir, err)
 	}
 	defer lock.Close()
-	a := &authority{dir: dir, signers: []tls.Certificate{ca}}
+	a := &authority{dir: dir, locked: true, signers: []tls.Certificate{ca}}
 	if err := a.load(); err != nil {
 		return err
 	}
 	return use(a)
 }
 
-// awaitLock lets commands that run side by side take turns.
-func awaitLock(dir string) (io.Closer, error) {
-	const poll, patience = 10 * time.Millisecond, 5 * time.Minute
-	for start := time.Now(); ; time.Sleep(poll) {
-		lock, err := disk.OS{}.Lock(filepath.Join(dir, "lock"))
-		if !errors.Is(err, disk.ErrLocked) || time.Since(start) > patience {
-			return lock, err
-		}
+// issuer returns the CA in dir once it has passed check, and its list names all that it has revoked. That is
+// nearly always so already, and then no lock is taken, so any number of certificates can be issued at once.
+func issuer(dir string, check func(*authority) error) (*authority, error) {
+	ca, err := loadCA(dir)
+	if err != nil {
+		return nil, err
 	}
+	a := &authority{dir: dir, signers: []tls.Certificate{ca}}
+	if a.load() == nil && check(a) == nil && a.publish() == nil {
+		return a, nil
+	}
+	err = withAuthority(dir, func(locked *authority) error {
+		a = locked
+		if err := check(a); err != nil {
+			return err
+		}
+		return a.publish()
+	})
+	return a, err
 }
 
 func (a *authority) load() (err error) {

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
@@ -45,6 +46,9 @@ func NewCA(dir string, valid time.Duration) error {
 	}
 	der, err := create(template, valid, key.Public(), tls.Certificate{Leaf: template, PrivateKey: key})
 	if err != nil {
+		return err
+	}
+	if err := (disk.OS{}).MkdirAll(dir); err != nil {
 		return err
 	}
 	if err := writePEM(filepath.Join(dir, link.CAFile), "CERTIFICATE", der); err != nil {
@@ -107,7 +111,11 @@ func Issue(caDir, dir string, req Request) error {
 	if err != nil {
 		return err
 	}
-	return withAuthority(caDir, func(a *authority) error {
+	a, err := issuer(caDir, func(*authority) error { return nil })
+	if err != nil {
+		return err
+	}
+	return withOutput(dir, func() error {
 		der, err := a.certify(dir, req, key.Public())
 		if err != nil {
 			return err
@@ -118,9 +126,6 @@ func Issue(caDir, dir string, req Request) error {
 
 // certify returns a certificate, and gives dir all that it needs but that and the key.
 func (a *authority) certify(dir string, req Request, key crypto.PublicKey) ([]byte, error) {
-	if err := a.publish(); err != nil {
-		return nil, err
-	}
 	der, err := create(req.template(), req.Valid, key, a.signers[0])
 	if err != nil {
 		return nil, err

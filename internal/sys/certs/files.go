@@ -41,9 +41,6 @@ func writePEM(path, kind string, blocks ...[]byte) error {
 	for _, der := range blocks {
 		text = append(text, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})...)
 	}
-	if err := (disk.OS{}).MkdirAll(filepath.Dir(path)); err != nil {
-		return err
-	}
 	return disk.Replace(disk.OS{}, path, text)
 }
 
@@ -66,9 +63,6 @@ func readPEM[T any](path string, parse func(der []byte) (T, error)) (parsed T, e
 // copyTrust gives dir the CA's certificate and revocations. Whole files are copied, so that they can
 // list an old and a new CA while one is replaced.
 func copyTrust(caDir, dir string) error {
-	if err := (disk.OS{}).MkdirAll(dir); err != nil {
-		return err
-	}
 	for _, name := range []string{link.CAFile, link.RevokedFile} {
 		text, err := os.ReadFile(filepath.Join(caDir, name))
 		if errors.Is(err, fs.ErrNotExist) {

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
@@ -40,6 +41,9 @@ func record(caDir, kind string, der []byte) error {
 	path := filepath.Join(caDir, kind, fmt.Sprintf("%x.pem", sha256.Sum256(der)))
 	if _, err := Read(path); err == nil {
 		return nil
+	}
+	if err := (disk.OS{}).MkdirAll(filepath.Dir(path)); err != nil {
+		return err
 	}
 	return writePEM(path, "CERTIFICATE", der)
 }

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
@@ -21,6 +22,9 @@ const RequestFile = "request.pem"
 // process can use the old certificate until the new one comes, and otherwise makes one.
 func WriteRequest(dir string, req Request) error {
 	if err := req.Check(); err != nil {
+		return err
+	}
+	if err := (disk.OS{}).MkdirAll(dir); err != nil {
 		return err
 	}
 	key, err := keyOf(dir)
@@ -64,10 +68,16 @@ func Sign(caDir, dir, requestFile string, req Request) error {
 	if err := checkAsked(asked, req.template()); err != nil {
 		return fmt.Errorf("%s: %w", requestFile, err)
 	}
-	return withAuthority(caDir, func(a *authority) error {
+	a, err := issuer(caDir, func(a *authority) error {
 		if err := a.refuseRevokedKey(asked.PublicKey); err != nil {
 			return fmt.Errorf("%s: %w", requestFile, err)
 		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return withOutput(dir, func() error {
 		der, err := a.certify(dir, req, asked.PublicKey)
 		if err != nil {
 			return err

@@ -45,6 +45,9 @@ func (a *authority) checkIssued(cert *x509.Certificate) error {
 }
 
 func (a *authority) noteRevoked(cert *x509.Certificate) error {
+	if !a.locked {
+		return errNotLocked
+	}
 	a.revoked = append(a.revoked, cert)
 	return record(a.dir, revokedDir, cert.Raw)
 }
@@ -112,6 +115,9 @@ func (a *authority) publish() error {
 		}
 		lists = slices.DeleteFunc(lists, func(list *x509.RevocationList) bool { return bytes.Equal(list.RawIssuer, next.RawIssuer) })
 		lists, unlisted, changed = append(lists, next), slices.DeleteFunc(unlisted, its), true
+	}
+	if changed && !a.locked {
+		return errNotLocked
 	}
 	if changed {
 		var blocks [][]byte
