@@ -26,13 +26,19 @@ type Clock interface {
 // System is the real clock.
 type System struct{}
 
-// Now reads both clocks.
-func (System) Now() Now {
+// Now reads both clocks, as of one instant during the call.
+func (System) Now() Now { return system.now() }
+
+var system = pairer{wall: readWall, boot: readBoot}
+
+func readWall() time.Duration { return time.Duration(time.Now().UnixNano()) }
+
+func readBoot() time.Duration {
 	var boot unix.Timespec
 	if err := unix.ClockGettime(bootClock, &boot); err != nil {
 		panic("clock: the boot-time clock cannot be read: " + err.Error())
 	}
-	return Now{Wall: event.TimeOf(time.Now()), Boot: time.Duration(boot.Nano())}
+	return time.Duration(boot.Nano())
 }
 
 // BootID is the kernel's.
