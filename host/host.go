@@ -58,6 +58,9 @@ type Options struct {
 	// of it. Empty means two: one in memory, and one under /var/tmp. In a container that loses
 	// those when it restarts, give a volume of its own.
 	WitnessDir string
+	// AllowVolatile accepts a Dir on tmpfs or ramfs, which saves the time of each sync. It is off because a reboot then
+	// loses events that were confirmed. Turn it on for tests and benchmarks. See journal/bugs/bug-508-data-in-memory.md.
+	AllowVolatile bool
 
 	TLSDir string // certificates for mutual TLS
 	// Insecure allows plain connections beyond loopback, which saves issuing certificates and the cost of TLS. It is
@@ -92,6 +95,9 @@ type Journal struct {
 
 // Open locks and recovers the journal, and starts shipping. It does not wait for the store.
 func Open(o Options) (*Journal, error) {
+	if err := disk.CheckDurable(o.Dir); err != nil && !o.AllowVolatile {
+		return nil, err
+	}
 	net, err := link.New(link.Options{TLSDir: o.TLSDir, Insecure: o.Insecure})
 	if err != nil {
 		return nil, err

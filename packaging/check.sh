@@ -28,7 +28,7 @@ bill_an_event() {
 	local plimsoll=$1 data port=$((10000 + RANDOM % 20000))
 	data=$(mktemp -d -p "$work")
 	"$plimsoll" --version
-	"$plimsoll" up --dir "$data" --port "$port" --window 1s >"$data/guide" 2>&1 &
+	"$plimsoll" up --dir "$data" --port "$port" --window 1s --allow-volatile >"$data/guide" 2>&1 &
 	up=$!
 	await out "Plimsoll is up" cat "$data/guide"
 	echo '{"type":"claim","tenant":"acme","sandbox":"sb-1","values":{"vcpu_milli":2000}}' | "$plimsoll" append --agent "127.0.0.1:$port"

@@ -41,7 +41,7 @@ type Config struct {
 
 // Run opens the journal and serves it until ctx ends.
 func Run(ctx context.Context, cfg Config) (err error) {
-	network, err := link.New(link.Options{TLSDir: cfg.TLSDir, Insecure: cfg.Insecure, MaxConnections: MaxConnections})
+	network, err := link.New(link.Options{TLSDir: cfg.TLSDir, Insecure: cfg.Insecure, LocalGroup: cfg.SocketGroup, MaxConnections: MaxConnections})
 	if err != nil {
 		return err
 	}
@@ -55,7 +55,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	defer listener.Close()
 	serveMetrics := func(context.Context, http.Handler) error { return nil }
 	if cfg.MetricsListen != "" {
-		network, err := link.New(link.Options{TLSDir: cfg.TLSDir, Insecure: cfg.Insecure, MaxConnections: maxWatchers})
+		network, err := link.New(link.Options{TLSDir: cfg.TLSDir, Insecure: cfg.Insecure, AnyLocalUser: true, MaxConnections: maxWatchers})
 		if err != nil {
 			return err
 		}

@@ -20,7 +20,7 @@ type agentCmd struct {
 	Dir  string `required:"" help:"The journal's directory." placeholder:"DIR"`
 	storeFlags
 	Listen        string        `help:"A socket's path or a host:port (default: DIR/agent.sock)." placeholder:"ADDR"`
-	SocketGroup   string        `help:"A group that may use the socket, beside its owner." placeholder:"GROUP"`
+	SocketGroup   string        `help:"A group that may use the socket or a loopback port, beside its owner." placeholder:"GROUP"`
 	MetricsListen string        `help:"Also serve metrics, health and status on this host:port." placeholder:"ADDR"`
 	Grace         time.Duration `default:"250ms" help:"How old an event's own time may be without a move."`
 	MaxSkew       time.Duration `default:"5s" help:"How far the clock may be from the cell's and still be believed."`
@@ -47,6 +47,7 @@ type agentCmd struct {
 	RetireOnExit  bool          `help:"On SIGTERM or SIGINT, wait for the sandboxes to stop, land the journal and leave the watermark. Implies --rejoin."`
 	RetireTimeout time.Duration `default:"25s" help:"How long --retire-on-exit may take. The agent then exits 1."`
 	witnessFlags
+	volatileFlags
 }
 
 func (a *agentCmd) checkFlags() error {
@@ -67,6 +68,7 @@ func (a *agentCmd) checkConfig() error {
 		a.checkCertificate(a.certificateUse()),
 		agent.CheckSocket(a.Listen, a.Dir, a.SocketGroup),
 		disk.CheckOwner(disk.OS{}, a.Dir, disk.Journal),
+		a.checkDurable(a.Dir),
 	)
 }
 
@@ -77,6 +79,9 @@ func (a *agentCmd) certificateUse() link.Use {
 }
 
 func (a *agentCmd) Run(ctx context.Context, c *console) error {
+	if err := a.checkDurable(a.Dir); err != nil { // before the socket makes the directory
+		return err
+	}
 	if c.Err == os.Stderr { // the process is ours
 		agent.TuneRuntime()
 	}
@@ -95,7 +100,7 @@ func (a *agentCmd) Run(ctx context.Context, c *console) error {
 			Host: a.Host, Dir: a.Dir, Replicas: a.Store, Grace: exact(a.Grace), MaxSkew: a.MaxSkew, Keep: exact(a.Keep),
 			MaxBytes: int64(a.MaxBytes), MaxLate: a.MaxLate, LocalIDs: a.LocalIDs, Rejoin: a.Rejoin || a.RetireOnExit,
 			WitnessDir: a.WitnessDir, TLSDir: a.TLSDir, Insecure: a.Insecure, Log: c.Log,
-			Grants: a.Grants, GrantIdle: a.GrantIdle,
+			Grants: a.Grants, GrantIdle: a.GrantIdle, AllowVolatile: a.AllowVolatile,
 		},
 		Listen: a.Listen, SocketGroup: a.SocketGroup, MetricsListen: a.MetricsListen,
 		RetireOnExit: a.RetireOnExit, RetireTimeout: a.RetireTimeout,

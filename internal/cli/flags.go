@@ -83,6 +83,11 @@ func (f *storeFlags) call(ctx context.Context, c *console, method, path string, 
 	return f.cell.Call(ctx, method, path, in, out)
 }
 
+// localUserFlags go with a service whose port, on loopback with no TLS, is closed to the machine's other users.
+type localUserFlags struct {
+	AllowGroup string `help:"On loopback with no TLS, a group to admit beside root, this user and the group plimsoll." placeholder:"GROUP"`
+}
+
 // reportFlags go with commands that report.
 type reportFlags struct {
 	JSON bool `name:"json" help:"Print JSON."`

@@ -19,6 +19,8 @@ const maxScrapers = 128
 // metricsFlags go with a service that has no other port.
 type metricsFlags struct {
 	MetricsListen string `help:"Serve /metrics, /healthz and /readyz on this host:port." placeholder:"ADDR"`
+
+	pagesGroup string // may see the service's pages on loopback with no TLS
 }
 
 func (f *metricsFlags) checkFlags() error { return checkHostPort("--metrics-listen", f.MetricsListen) }
@@ -36,7 +38,7 @@ func (f *metricsFlags) serveBeside(ctx context.Context, security netFlags, regis
 	if f.MetricsListen == "" {
 		return service(ctx)
 	}
-	network, err := link.New(link.Options{TLSDir: security.TLSDir, Insecure: security.Insecure, MaxConnections: maxScrapers})
+	network, err := link.New(link.Options{TLSDir: security.TLSDir, Insecure: security.Insecure, LocalGroup: f.pagesGroup, MaxConnections: maxScrapers})
 	if err != nil {
 		return err
 	}

@@ -20,7 +20,13 @@ type storeCmd struct {
 	Retain     time.Duration `help:"How long sealed events are kept, at least." default:"840h"`
 	MaxBytes   byteSize      `help:"The most that the log may take, such as 500GiB. By default, the whole disk." placeholder:"SIZE"`
 	WitnessDir string        `help:"A directory that is not restored with --dir, for telling a restart from an old disk. By default /run/plimsoll, or one under /dev/shm." placeholder:"DIR"`
+	volatileFlags
+	localUserFlags
 	netFlags
+}
+
+func (s *storeCmd) net() (*link.Net, error) {
+	return link.New(link.Options{TLSDir: s.TLSDir, Insecure: s.Insecure, LocalGroup: s.AllowGroup})
 }
 
 func (s *storeCmd) checkFlags() error {
@@ -35,12 +41,18 @@ func (s *storeCmd) checkConfig() error {
 	if err != nil {
 		return err
 	}
+	if err := s.checkDurable(s.Dir); err != nil {
+		return err
+	}
 	config := store.Config{Dir: s.Dir, Listen: s.Listen, Advertise: s.Advertise, Net: network, FS: disk.OS{}}
 	use := link.Use{Roles: []link.Role{link.Replica}, Serves: true, Addr: cmp.Or(s.Advertise, s.Listen)}
 	return cmp.Or(config.Check(), network.CheckCertificate(use))
 }
 
 func (s *storeCmd) Run(ctx context.Context, c *console) error {
+	if err := s.checkDurable(s.Dir); err != nil {
+		return err
+	}
 	go store.FitRuntime(ctx)
 	network, err := s.net()
 	if err != nil {

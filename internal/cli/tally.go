@@ -20,6 +20,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/monitor"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/sys/localuser"
 	"github.com/larchpoint/plimsoll/reader"
 )
 
@@ -81,7 +82,9 @@ type tallyCmd struct {
 	LostCell   []string `help:"Give up this cell, which is destroyed and has no archive. The windows that lack its events record the loss. Repeat it for several." placeholder:"NAME"`
 	Memory     byteSize `help:"The memory to stay within. Open windows that do not fit wait in --scratch-dir." default:"2GiB"`
 	ScratchDir string   `help:"A directory on a disk for temporary files. The default is TMPDIR, or else /var/tmp." placeholder:"DIR"`
+	volatileFlags
 	metricsFlags
+	localUserFlags
 	netFlags
 }
 
@@ -98,6 +101,19 @@ func (cmd *tallyCmd) checkFlags() error {
 	return cmp.Or(cmd.checkDB(cmd.Insecure), cmd.metricsFlags.checkFlags())
 }
 
+// checkStart makes the checks of this machine that both a start and --check-config need.
+func (cmd *tallyCmd) checkStart() error {
+	if billdb.IsFile(cmd.DB) {
+		if err := cmd.checkDurable(cmd.DB); err != nil {
+			return err
+		}
+	}
+	if _, err := localuser.NewPolicy(cmd.AllowGroup); err != nil {
+		return err
+	}
+	return cmd.checkMetrics(cmd.netFlags)
+}
+
 func (cmd *tallyCmd) checkConfig() error {
 	if _, err := os.ReadDir(cmd.ScratchDir); err != nil && cmd.ScratchDir != "" {
 		return fmt.Errorf("scratch directory: %w", err)
@@ -105,12 +121,12 @@ func (cmd *tallyCmd) checkConfig() error {
 	return cmp.Or(
 		cmd.allow(slices.Concat(cmd.cells()...)...),
 		cmd.checkCertificate(link.Use{Roles: []link.Role{link.Reader, link.Operator}}),
-		cmd.checkMetrics(cmd.netFlags),
+		cmd.checkStart(),
 	)
 }
 
 func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
-	if err := cmd.checkMetrics(cmd.netFlags); err != nil {
+	if err := cmd.checkStart(); err != nil {
 		return err
 	}
 	config := biller.Config{DB: cmd.DB, From: cmd.From, ByTenant: cmd.ByTenant, Memory: int64(cmd.Memory), ScratchDir: cmd.ScratchDir, Log: c.Log}
@@ -142,6 +158,7 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 	}
 	page := fleetpage.New(ctx, network, cmd.cells(), config.Name, cmd.AddCell, progress)
 	config.OnOpened = page.Opened
+	cmd.pagesGroup = cmd.AllowGroup
 	return cmd.serveBeside(ctx, cmd.netFlags, registry, progress.Ready, func(ctx context.Context) error {
 		return billThroughRefusals(ctx, config, progress, network.Expiry())
 	}, page.Mount)

@@ -24,6 +24,7 @@ type upCmd struct {
 	Dir    string        `default:"plimsoll-data" help:"Where the data and logs go. Running again with it resumes." placeholder:"D"`
 	Port   int           `default:"7400" help:"The agent's port. The replicas take the next three."`
 	Window time.Duration `default:"10s" help:"The length of a billing window, for a new cell."`
+	volatileFlags
 }
 
 const upStartLimit = 30 * time.Second
@@ -47,7 +48,12 @@ func (cmd *upCmd) checkFlags() error {
 	return checkCell("local", cmd.Window, 3)
 }
 
+func (cmd *upCmd) checkConfig() error { return cmd.checkDurable(cmd.Dir) }
+
 func (cmd *upCmd) Run(ctx context.Context, c *console) error {
+	if err := cmd.checkConfig(); err != nil {
+		return err
+	}
 	self, err := os.Executable()
 	if err != nil {
 		return err
@@ -68,9 +74,10 @@ func (cmd *upCmd) Run(ctx context.Context, c *console) error {
 	running, stop := context.WithCancelCause(ctx)
 	group.fail = stop
 	defer group.stop()
+	volatile := fmt.Sprint("--allow-volatile=", cmd.AllowVolatile)
 	for n := 1; n <= 3; n++ {
 		name := fmt.Sprint("replica", n)
-		group.start(name, "store", "--dir", filepath.Join(cmd.Dir, name), "--listen", addr(n))
+		group.start(name, "store", "--dir", filepath.Join(cmd.Dir, name), "--listen", addr(n), volatile)
 	}
 	starting, cancel := context.WithTimeoutCause(running, upStartLimit, fmt.Errorf("not ready after %v: see the logs in %s", upStartLimit, cmd.Dir))
 	defer cancel()
@@ -79,8 +86,8 @@ func (cmd *upCmd) Run(ctx context.Context, c *console) error {
 		err = group.run(starting, "init", "cell", "init", "--store", store, "--name", "local", "--window", cmd.Window.String())
 	}
 	if err == nil {
-		group.start("agent", "agent", "--host", "local", "--dir", filepath.Join(cmd.Dir, "agent"), "--store", store, "--listen", addr(0))
-		group.start("tally", "tally", "--store", store, "--db", db)
+		group.start("agent", "agent", "--host", "local", "--dir", filepath.Join(cmd.Dir, "agent"), "--store", store, "--listen", addr(0), volatile)
+		group.start("tally", "tally", "--store", store, "--db", db, volatile)
 		err = awaitOK(starting, "/readyz", addr(0))
 	}
 	if err == nil {

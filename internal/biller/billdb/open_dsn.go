@@ -40,6 +40,9 @@ func isPostgres(dsn string) bool {
 	return postgresURL.MatchString(dsn) || (postgresKeywords.MatchString(dsn) && !strings.Contains(strings.Fields(dsn)[0], "://"))
 }
 
+// IsFile reports whether dsn names a SQLite file.
+func IsFile(dsn string) bool { return !isPostgres(dsn) }
+
 // CheckDSN refuses what names no database that Open knows.
 func CheckDSN(dsn string) error {
 	if isPostgres(dsn) {

@@ -61,6 +61,8 @@ type meteredConn struct {
 	mu      sync.Mutex // net/http keeps a read waiting while the handler runs
 	cost    int64      // of this request's headers
 	refused bool
+
+	userAdmitted bool // by refuseOtherUsers; only handlers use it, and they run one at a time
 }
 
 const (

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/sys/localuser"
 )
 
 const dialTimeout = 5 * time.Second
@@ -21,6 +22,10 @@ const dialTimeout = 5 * time.Second
 type Options struct {
 	TLSDir   string // holds ca.pem, cert.pem and key.pem; empty for no TLS
 	Insecure bool   // without TLS, allow addresses other than loopback
+
+	// A loopback port with no TLS admits root, this process's user and the group plimsoll, unless Insecure is set.
+	LocalGroup   string // a further group to admit
+	AnyLocalUser bool   // admit every user, to a port that serves only monitoring
 
 	MaxConnections int64 // on each listener; more are closed at once. Zero means 32,768.
 	ServerRole     Role  // what a server's certificate must be for. Empty means Replica.
@@ -39,11 +44,17 @@ type Net struct {
 	dates    *dates
 	reviewer *reviewer // nil without TLS
 	servers  *serverKeys
+
+	localUsers localuser.Policy
 }
 
 // New loads the certificates, if there are any.
 func New(options Options) (*Net, error) {
 	n := &Net{options: options, lapses: new(lapses), dates: &dates{began: time.Now()}, servers: &serverKeys{byAddr: map[string][2]string{}}}
+	var err error
+	if n.localUsers, err = localuser.NewPolicy(options.LocalGroup); err != nil {
+		return nil, err
+	}
 	if options.Dial == nil {
 		n.options.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
 			return (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", addr)

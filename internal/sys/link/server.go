@@ -137,11 +137,22 @@ func (s *serving) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	defer httpapi.LimitReply(w) // for the part that is still buffered
 	w.Header().Set("X-Content-Type-Options", "nosniff")
-	if err := cmp.Or(refuseWebPages(r, s.loopback), httpapi.CheckQuery(r)); err != nil {
+	if err := s.admit(r, metered); err != nil {
 		httpapi.Fail(w, err)
 		return
 	}
 	s.handler.ServeHTTP(w, r)
+}
+
+// admit makes the checks that every request must pass.
+func (s *serving) admit(r *http.Request, conn *meteredConn) error {
+	if err := refuseWebPages(r, s.loopback); err != nil {
+		return err
+	}
+	if err := s.refuseOtherUsers(r, conn); err != nil {
+		return err
+	}
+	return httpapi.CheckQuery(r)
 }
 
 // track counts connections, and closes those over the limit.

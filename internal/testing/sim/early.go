@@ -134,7 +134,7 @@ func (b *bills) compareWithWholeWindows(ctx context.Context) error {
 func (b *bills) billAgain(ctx context.Context, db string) error {
 	running, stop := context.WithCancel(ctx)
 	defer stop()
-	args := []string{"tally", "--db", db, b.securityFlag(operator)}
+	args := []string{"tally", "--db", db, "--allow-volatile", b.securityFlag(operator)}
 	for _, cell := range b.Workload.CellsOf(b.biller.spec.Biller) {
 		args = append(args, "--store", strings.Join(b.layout.cells[cell], ","))
 	}

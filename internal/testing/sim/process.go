@@ -162,6 +162,7 @@ func (p *process) start() error {
 		}
 	}
 	cmd := proc.Command(context.Background(), binary, args...)
+	cmd.Env = append(cmd.Env, "PLIMSOLL_ALLOW_VOLATILE=true") // a variable, as an earlier release's biller has no such flag
 	// Its own group keeps an interrupt from reaching it before the parent has noticed.
 	cmd.Stderr, cmd.SysProcAttr = log, &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	orders, err := cmd.StdinPipe()

@@ -1,0 +1,74 @@
+package link_test
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/user"
+	"runtime"
+	"strconv"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// dialAs connects with a socket that belongs to another user, as that user's programs would.
+func dialAs(uid int, addr string) net.Conn {
+	dialled := make(chan net.Conn)
+	go func() {
+		runtime.LockOSThread() // and never unlocked, so the thread ends with this goroutine
+		testkit.OK(unix.Setfsuid(uid))
+		dialled <- testkit.Must(net.Dial("tcp", addr))
+	}()
+	return <-dialled
+}
+
+func TestALoopbackPortWithNoTLSIsClosedToOtherUsers(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can act as another user")
+	}
+	nobody := testkit.Must(user.Lookup("nobody"))
+	other, group := testkit.Must(strconv.Atoi(nobody.Uid)), testkit.Must(user.LookupGroupId(nobody.Gid)).Name
+	for name, c := range map[string]struct {
+		options link.Options
+		uid     int
+		path    string
+		status  int
+	}{
+		"the same user":           {uid: 0, path: "/v1/events", status: 200},
+		"another user":            {uid: other, path: "/v1/events", status: 403},
+		"a user with no account":  {uid: 54321, path: "/", status: 403},
+		"a scraper":               {uid: other, path: "/metrics", status: 200},
+		"a health check":          {uid: other, path: "/readyz", status: 200},
+		"a member of the group":   {link.Options{LocalGroup: group}, other, "/v1/events", 200},
+		"a user outside of it":    {link.Options{LocalGroup: "root"}, other, "/v1/events", 403},
+		"a port for monitoring":   {link.Options{AnyLocalUser: true}, other, "/v1/status", 200},
+		"a port that is insecure": {link.Options{Insecure: true}, other, "/v1/events", 200},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network := testkit.Must(link.New(c.options))
+			listener := testkit.Must(network.Listen("127.0.0.1:0"))
+			go func() {
+				_ = network.Serve(t.Context(), listener, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+			}()
+			conn := dialAs(c.uid, listener.Addr().String())
+			defer conn.Close()
+			replies := bufio.NewReader(conn)
+			get := func(path string) int {
+				fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: localhost\r\n\r\n", path)
+				reply := testkit.Must(http.ReadResponse(replies, nil))
+				defer reply.Body.Close()
+				return reply.StatusCode
+			}
+			get("/healthz") // must not admit the connection's later requests
+			if status := get(c.path); status != c.status {
+				t.Errorf("status %d, want %d", status, c.status)
+			}
+		})
+	}
+}
