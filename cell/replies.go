@@ -182,6 +182,12 @@ type Status struct {
 	Unconfirmed   bool     `json:"unconfirmed,omitzero"`  // the cell was recovered, and waits for `cell recover --confirm`
 	Version       string   `json:"version,omitzero"`      // the release that the replica runs
 	ShipVersion   int      `json:"ship_version,omitzero"` // of the protocol that it speaks with hosts; releases before 0.3 give none
+	// Level is the cell's level, as far as this replica has applied the log. Releases before 0.4 give none, which means FirstLevel.
+	Level int `json:"level,omitzero"`
+	// ReplicaLevel is the highest level that this replica understands. Releases before 0.4 give none, which means FirstLevel.
+	ReplicaLevel int `json:"replica_level,omitzero"`
+	// TooOld lists those of Replicas that are not admitted, because they state a level below the cell's.
+	TooOld []string `json:"too_old,omitempty"`
 }
 
 // Window is the length of the cell's windows.

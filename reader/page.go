@@ -31,6 +31,9 @@ type Page struct {
 	Cursor cell.Cursor
 	// Watermark says that every event with an earlier time lies before Cursor.
 	Watermark event.Time
+	// Level is the cell's level at Cursor, which is also the level at which every event of the page landed.
+	// It is the same for an event whichever replica serves it, and wherever the stream began.
+	Level int
 	// Early says which tenants are final at Cursor in windows that are not sealed. A stream with Follow
 	// and no Until or Host sets it once it has caught up: when the frontier moves, and once a second.
 	Early *cell.Early

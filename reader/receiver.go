@@ -251,7 +251,7 @@ func (r *receiver) deliver(ctx context.Context, w *work) error {
 		return nil
 	}
 	r.at, r.watermark, r.pages = at, max(r.watermark, event.Time(w.frame.Watermark)), r.pages+1
-	p := &pending{page: Page{Cursor: at, Watermark: r.watermark, Early: entry.Early(w.frame.Early), work: w}, ready: make(chan struct{})}
+	p := &pending{page: Page{Cursor: at, Watermark: r.watermark, Level: wire.LevelOf(w.frame.Level), Early: entry.Early(w.frame.Early), work: w}, ready: make(chan struct{})}
 	p.bytes = min(int64(len(w.raw))*r.stream.growth.Load(), r.stream.roomBytes/2) // two pages always fit
 	if err := r.stream.room.Acquire(ctx, p.bytes); err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
@@ -48,8 +49,10 @@ func (e *Entry) Parse(data []byte) error {
 	switch {
 	case err != nil:
 		return fmt.Errorf("malformed log entry: %w", err)
-	case e.Version != wire.EntryVersion:
-		return fmt.Errorf("the log entry has format version %d, and this release reads version %d", e.Version, wire.EntryVersion)
+	case e.Version != wire.EntryVersion && e.Version != wire.RaisingEntryVersion:
+		return fmt.Errorf("the log entry has format version %d, and this release reads up to version %d", e.Version, wire.RaisingEntryVersion)
+	case e.LevelAfter() > cell.HighestLevel:
+		return fmt.Errorf("the log entry is of level %d, and this release reads up to level %d", e.Level, cell.HighestLevel)
 	}
 	return nil
 }

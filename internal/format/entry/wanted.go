@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
@@ -36,7 +37,7 @@ func WantedBy(request *wire.ReadRequest) Wanted {
 func (w Wanted) Request() *wire.ReadRequest {
 	return &wire.ReadRequest{
 		Version: wire.ReadVersion, Host: w.Host, Tenant: []byte(w.Tenant), Sandbox: []byte(w.Sandbox),
-		From: int64(w.From), To: int64(w.To), NoIds: w.NoIDs, Joined: w.Joined,
+		From: int64(w.From), To: int64(w.To), NoIds: w.NoIDs, Joined: w.Joined, Level: cell.HighestLevel,
 	}
 }
 

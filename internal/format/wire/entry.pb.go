@@ -118,7 +118,11 @@ type Entry struct {
 	// For the same survivor: each lately named epoch with events here, as it is after this entry. internal/store/intake/recap.go has the rule.
 	Recaps []*Departure `protobuf:"bytes,23,rep,name=recaps,proto3" json:"recaps,omitempty"`
 	// The entry has events, and its leader keeps that rule. Release 0.2 did not.
-	Recapped      bool `protobuf:"varint,24,opt,name=recapped,proto3" json:"recapped,omitempty"`
+	Recapped bool `protobuf:"varint,24,opt,name=recapped,proto3" json:"recapped,omitempty"`
+	// The cell's level, at which the batches land. Absent at level 1.
+	Level uint32 `protobuf:"varint,25,opt,name=level,proto3" json:"level,omitempty"`
+	// Only in an entry that raises the level, which it does before its other steps: the level before.
+	RaisedFrom    uint32 `protobuf:"varint,26,opt,name=raised_from,json=raisedFrom,proto3" json:"raised_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +316,20 @@ func (x *Entry) GetRecapped() bool {
 		return x.Recapped
 	}
 	return false
+}
+
+func (x *Entry) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *Entry) GetRaisedFrom() uint32 {
+	if x != nil {
+		return x.RaisedFrom
+	}
+	return 0
 }
 
 // Landing is a run of one producer's events, which may be empty, and its bound after them.
@@ -1954,8 +1972,10 @@ type ReaderPosition struct {
 	Index  uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Offset uint32                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	// How far it has closed windows, if it says, and the cell clock when it registered this.
-	ClosedThrough int64 `protobuf:"fixed64,4,opt,name=closed_through,json=closedThrough,proto3" json:"closed_through,omitempty"`
-	SaidAt        int64 `protobuf:"fixed64,5,opt,name=said_at,json=saidAt,proto3" json:"said_at,omitempty"`
+	ClosedThrough int64  `protobuf:"fixed64,4,opt,name=closed_through,json=closedThrough,proto3" json:"closed_through,omitempty"`
+	SaidAt        int64  `protobuf:"fixed64,5,opt,name=said_at,json=saidAt,proto3" json:"said_at,omitempty"`
+	Level         uint32 `protobuf:"varint,6,opt,name=level,proto3" json:"level,omitempty"` // the highest that the reader understands; absent for 1
+	Owner         string `protobuf:"bytes,7,opt,name=owner,proto3" json:"owner,omitempty"`  // the database or archive that the position belongs to, if the reader named one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2023,6 +2043,20 @@ func (x *ReaderPosition) GetSaidAt() int64 {
 		return x.SaidAt
 	}
 	return 0
+}
+
+func (x *ReaderPosition) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *ReaderPosition) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
 }
 
 type Life struct {
@@ -2098,7 +2132,7 @@ var File_entry_proto protoreflect.FileDescriptor
 
 const file_entry_proto_rawDesc = "" +
 	"\n" +
-	"\ventry.proto\x12\bplimsoll\x1a\fgrants.proto\"\xe8\x06\n" +
+	"\ventry.proto\x12\bplimsoll\x1a\fgrants.proto\"\x9f\a\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
@@ -2125,7 +2159,10 @@ const file_entry_proto_rawDesc = "" +
 	"\tall_keyed\x18\x15 \x01(\bR\ballKeyed\x12!\n" +
 	"\fafter_naming\x18\x16 \x01(\rR\vafterNaming\x12+\n" +
 	"\x06recaps\x18\x17 \x03(\v2\x13.plimsoll.DepartureR\x06recaps\x12\x1a\n" +
-	"\brecapped\x18\x18 \x01(\bR\brecapped\"\xa4\x01\n" +
+	"\brecapped\x18\x18 \x01(\bR\brecapped\x12\x14\n" +
+	"\x05level\x18\x19 \x01(\rR\x05level\x12\x1f\n" +
+	"\vraised_from\x18\x1a \x01(\rR\n" +
+	"raisedFrom\"\xa4\x01\n" +
 	"\aLanding\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1b\n" +
@@ -2257,13 +2294,15 @@ const file_entry_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x16\n" +
 	"\x06ticket\x18\x04 \x01(\aR\x06ticket\x12\x18\n" +
-	"\aearlier\x18\x05 \x01(\bR\aearlier\"\x92\x01\n" +
+	"\aearlier\x18\x05 \x01(\bR\aearlier\"\xbe\x01\n" +
 	"\x0eReaderPosition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12%\n" +
 	"\x0eclosed_through\x18\x04 \x01(\x10R\rclosedThrough\x12\x17\n" +
-	"\asaid_at\x18\x05 \x01(\x10R\x06saidAt\"\x80\x01\n" +
+	"\asaid_at\x18\x05 \x01(\x10R\x06saidAt\x12\x14\n" +
+	"\x05level\x18\x06 \x01(\rR\x05level\x12\x14\n" +
+	"\x05owner\x18\a \x01(\tR\x05owner\"\x80\x01\n" +
 	"\x04Life\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\tpublished\x18\x02 \x01(\x10R\tpublished\x12\x1f\n" +

@@ -39,6 +39,7 @@ type LedgerState struct {
 	DroppedBy     string                 `protobuf:"bytes,15,opt,name=dropped_by,json=droppedBy,proto3" json:"dropped_by,omitempty"`
 	Clocks        []*HostClocks          `protobuf:"bytes,16,rep,name=clocks,proto3" json:"clocks,omitempty"` // by host
 	Frontier      int64                  `protobuf:"fixed64,30,opt,name=frontier,proto3" json:"frontier,omitempty"`
+	Level         uint32                 `protobuf:"varint,40,opt,name=level,proto3" json:"level,omitempty"` // absent at level 1
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,6 +168,13 @@ func (x *LedgerState) GetClocks() []*HostClocks {
 func (x *LedgerState) GetFrontier() int64 {
 	if x != nil {
 		return x.Frontier
+	}
+	return 0
+}
+
+func (x *LedgerState) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
 	}
 	return 0
 }
@@ -312,6 +320,7 @@ func (x *LedgerProducer) GetGrants() *Grants {
 type GivenUp struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epochs        []*GivenUpEpoch        `protobuf:"bytes,1,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	Level         uint32                 `protobuf:"varint,2,opt,name=level,proto3" json:"level,omitempty"` // the highest that the cell had reached; absent for 1
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,6 +360,13 @@ func (x *GivenUp) GetEpochs() []*GivenUpEpoch {
 		return x.Epochs
 	}
 	return nil
+}
+
+func (x *GivenUp) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
 }
 
 // GivenUpEpoch is the last that was known of an epoch.
@@ -443,7 +459,7 @@ var File_ledger_proto protoreflect.FileDescriptor
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\fledger.proto\x12\bplimsoll\x1a\ventry.proto\x1a\fgrants.proto\x1a\n" +
-	"ship.proto\"\xaa\x04\n" +
+	"ship.proto\"\xc0\x04\n" +
 	"\vLedgerState\x12\x1c\n" +
 	"\twatermark\x18\x01 \x01(\x10R\twatermark\x12\x1d\n" +
 	"\n" +
@@ -461,7 +477,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"dropped_by\x18\x0f \x01(\tR\tdroppedBy\x12,\n" +
 	"\x06clocks\x18\x10 \x03(\v2\x14.plimsoll.HostClocksR\x06clocks\x12\x1a\n" +
-	"\bfrontier\x18\x1e \x01(\x10R\bfrontier\"6\n" +
+	"\bfrontier\x18\x1e \x01(\x10R\bfrontier\x12\x14\n" +
+	"\x05level\x18( \x01(\rR\x05level\"6\n" +
 	"\n" +
 	"LedgerMark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -472,9 +489,10 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06naming\x18\x03 \x01(\v2\x10.plimsoll.NamingR\x06naming\x12-\n" +
 	"\brun_ends\x18\x04 \x03(\v2\x12.plimsoll.ChecksumR\arunEnds\x12\x1c\n" +
 	"\tinherited\x18\x06 \x01(\x10R\tinherited\x12(\n" +
-	"\x06grants\x18\x1e \x01(\v2\x10.plimsoll.GrantsR\x06grants\"9\n" +
+	"\x06grants\x18\x1e \x01(\v2\x10.plimsoll.GrantsR\x06grants\"O\n" +
 	"\aGivenUp\x12.\n" +
-	"\x06epochs\x18\x01 \x03(\v2\x16.plimsoll.GivenUpEpochR\x06epochs\"\xcf\x01\n" +
+	"\x06epochs\x18\x01 \x03(\v2\x16.plimsoll.GivenUpEpochR\x06epochs\x12\x14\n" +
+	"\x05level\x18\x02 \x01(\rR\x05level\"\xcf\x01\n" +
 	"\fGivenUpEpoch\x12,\n" +
 	"\benrolled\x18\x01 \x01(\v2\x10.plimsoll.NoticeR\benrolled\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12%\n" +

@@ -48,7 +48,8 @@ type ReadRequest struct {
 	To   int64 `protobuf:"fixed64,22,opt,name=to,proto3" json:"to,omitempty"`
 	// Within a frame, only each producer's events need be in order. Packed history then comes in large
 	// landings, which lack their sums and bounds.
-	Joined        bool `protobuf:"varint,23,opt,name=joined,proto3" json:"joined,omitempty"`
+	Joined        bool   `protobuf:"varint,23,opt,name=joined,proto3" json:"joined,omitempty"`
+	Level         uint32 `protobuf:"varint,24,opt,name=level,proto3" json:"level,omitempty"` // the highest that the reader understands; absent for 1
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,6 +175,13 @@ func (x *ReadRequest) GetJoined() bool {
 	return false
 }
 
+func (x *ReadRequest) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
 // ReadFrame comes at least every 200 ms, with no entries if there are none. A replica that
 // has lost touch with its cell ends the stream with the error unavailable.
 type ReadFrame struct {
@@ -199,7 +207,9 @@ type ReadFrame struct {
 	// For a joined request: what follows is packed, and is quickest to take from this replica alone.
 	Packed bool `protobuf:"varint,22,opt,name=packed,proto3" json:"packed,omitempty"`
 	// In the first frame for compare: the cell clock of this replica's oldest entry, or zero if it has none.
-	LogBegan      int64 `protobuf:"fixed64,23,opt,name=log_began,json=logBegan,proto3" json:"log_began,omitempty"`
+	LogBegan int64 `protobuf:"fixed64,23,opt,name=log_began,json=logBegan,proto3" json:"log_began,omitempty"`
+	// The cell's level at (next_index, next_offset), at which all of the frame's events landed. Absent at level 1.
+	Level         uint32 `protobuf:"varint,24,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,6 +345,13 @@ func (x *ReadFrame) GetPacked() bool {
 func (x *ReadFrame) GetLogBegan() int64 {
 	if x != nil {
 		return x.LogBegan
+	}
+	return 0
+}
+
+func (x *ReadFrame) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
 	}
 	return 0
 }
@@ -500,7 +517,7 @@ var File_read_proto protoreflect.FileDescriptor
 const file_read_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"read.proto\x12\bplimsoll\x1a\ventry.proto\"\xb6\x02\n" +
+	"read.proto\x12\bplimsoll\x1a\ventry.proto\"\xcc\x02\n" +
 	"\vReadRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
@@ -514,7 +531,8 @@ const file_read_proto_rawDesc = "" +
 	"\x05piece\x18\x14 \x01(\bR\x05piece\x12\x12\n" +
 	"\x04from\x18\x15 \x01(\x10R\x04from\x12\x0e\n" +
 	"\x02to\x18\x16 \x01(\x10R\x02to\x12\x16\n" +
-	"\x06joined\x18\x17 \x01(\bR\x06joined\"\xd6\x03\n" +
+	"\x06joined\x18\x17 \x01(\bR\x06joined\x12\x14\n" +
+	"\x05level\x18\x18 \x01(\rR\x05level\"\xec\x03\n" +
 	"\tReadFrame\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12*\n" +
@@ -534,7 +552,8 @@ const file_read_proto_rawDesc = "" +
 	"\tend_index\x18\x14 \x01(\x04R\bendIndex\x12%\n" +
 	"\x05early\x18\x15 \x01(\v2\x0f.plimsoll.EarlyR\x05early\x12\x16\n" +
 	"\x06packed\x18\x16 \x01(\bR\x06packed\x12\x1b\n" +
-	"\tlog_began\x18\x17 \x01(\x10R\blogBegan\"\x90\x02\n" +
+	"\tlog_began\x18\x17 \x01(\x10R\blogBegan\x12\x14\n" +
+	"\x05level\x18\x18 \x01(\rR\x05level\"\x90\x02\n" +
 	"\x05Early\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bfrontier\x18\x02 \x01(\x10R\bfrontier\x12C\n" +

@@ -448,6 +448,7 @@ type Hello struct {
 	GraceMs       uint32        `protobuf:"varint,70,opt,name=grace_ms,json=graceMs,proto3" json:"grace_ms,omitempty"`         // how far its bounds stay behind its clock
 	MaxSkewMs     uint32        `protobuf:"varint,71,opt,name=max_skew_ms,json=maxSkewMs,proto3" json:"max_skew_ms,omitempty"` // how far its clock may be from the cell's, and an event ahead of that
 	Guesses       []*WrongClock `protobuf:"bytes,80,rep,name=guesses,proto3" json:"guesses,omitempty"`                         // that the journal is about to shift events by
+	CellLevel     uint32        `protobuf:"varint,90,opt,name=cell_level,json=cellLevel,proto3" json:"cell_level,omitempty"`   // the highest level at which the journal has known its cell; absent for 1
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -592,6 +593,13 @@ func (x *Hello) GetGuesses() []*WrongClock {
 		return x.Guesses
 	}
 	return nil
+}
+
+func (x *Hello) GetCellLevel() uint32 {
+	if x != nil {
+		return x.CellLevel
+	}
+	return 0
 }
 
 type JournalEpoch struct {
@@ -1097,7 +1105,9 @@ type Down struct {
 	CopyTo     []string     `protobuf:"bytes,21,rep,name=copy_to,json=copyTo,proto3" json:"copy_to,omitempty"`          // the followers that should have a copy of each block of backlog
 	CarriedTo  string       `protobuf:"bytes,22,opt,name=carried_to,json=carriedTo,proto3" json:"carried_to,omitempty"` // the leader, from a follower that has begun to carry the connection
 	// With each standing: the epochs in the minimum that owe events which this journal has saved.
-	Owing         []uint32 `protobuf:"varint,40,rep,packed,name=owing,proto3" json:"owing,omitempty"`
+	Owing []uint32 `protobuf:"varint,40,rep,packed,name=owing,proto3" json:"owing,omitempty"`
+	// With the welcome and each later standing: the cell's committed level. Absent at level 1.
+	Level         uint32 `protobuf:"varint,50,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1228,6 +1238,13 @@ func (x *Down) GetOwing() []uint32 {
 		return x.Owing
 	}
 	return nil
+}
+
+func (x *Down) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
 }
 
 // Welcome comes with a standing that covers every batch which the leader had accepted.
@@ -2224,7 +2241,7 @@ const file_ship_proto_rawDesc = "" +
 	"\aRunning\x12\x1a\n" +
 	"\bquestion\x18\x01 \x01(\x03R\bquestion\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +
-	"\x05names\x18\x03 \x03(\tR\x05names\"\xed\x03\n" +
+	"\x05names\x18\x03 \x03(\tR\x05names\"\x8c\x04\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\x06R\x06cellId\x12\x12\n" +
@@ -2241,7 +2258,9 @@ const file_ship_proto_rawDesc = "" +
 	"\x06sealed\x18< \x01(\bR\x06sealed\x12\x19\n" +
 	"\bgrace_ms\x18F \x01(\rR\agraceMs\x12\x1e\n" +
 	"\vmax_skew_ms\x18G \x01(\rR\tmaxSkewMs\x12.\n" +
-	"\aguesses\x18P \x03(\v2\x14.plimsoll.WrongClockR\aguessesJ\x04\b\x04\x10\bJ\x04\b\t\x10\x0eJ\x04\b\x0f\x10\x10\"\xe0\x02\n" +
+	"\aguesses\x18P \x03(\v2\x14.plimsoll.WrongClockR\aguesses\x12\x1d\n" +
+	"\n" +
+	"cell_level\x18Z \x01(\rR\tcellLevelJ\x04\b\x04\x10\bJ\x04\b\t\x10\x0eJ\x04\b\x0f\x10\x10\"\xe0\x02\n" +
 	"\fJournalEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -2288,7 +2307,7 @@ const file_ship_proto_rawDesc = "" +
 	"\atrouble\x18\x03 \x01(\x0e2\x11.plimsoll.TroubleR\atrouble\x12\x16\n" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x14\n" +
 	"\x05clock\x18\r \x01(\x10R\x05clock\x12!\n" +
-	"\fclock_steady\x18\x0e \x01(\bR\vclockSteadyJ\x04\b\x0f\x10\x10\"\xd4\x03\n" +
+	"\fclock_steady\x18\x0e \x01(\bR\vclockSteadyJ\x04\b\x0f\x10\x10\"\xea\x03\n" +
 	"\x04Down\x12+\n" +
 	"\awelcome\x18\x01 \x01(\v2\x11.plimsoll.WelcomeR\awelcome\x12.\n" +
 	"\bstanding\x18\x02 \x01(\v2\x12.plimsoll.StandingR\bstanding\x12\x16\n" +
@@ -2308,7 +2327,8 @@ const file_ship_proto_rawDesc = "" +
 	"\acopy_to\x18\x15 \x03(\tR\x06copyTo\x12\x1d\n" +
 	"\n" +
 	"carried_to\x18\x16 \x01(\tR\tcarriedTo\x12\x14\n" +
-	"\x05owing\x18( \x03(\rR\x05owing\"\xa5\x04\n" +
+	"\x05owing\x18( \x03(\rR\x05owing\x12\x14\n" +
+	"\x05level\x182 \x01(\rR\x05level\"\xa5\x04\n" +
 	"\aWelcome\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12\x14\n" +

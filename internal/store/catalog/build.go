@@ -120,7 +120,7 @@ func (b *builder) removeRepeats() {
 // extendStride adds a live entry, and reports whether the stride must end with it.
 func (b *builder) extendStride(e *entry.Entry) bool {
 	if b.standIn == nil {
-		b.standIn = &wire.Entry{Version: wire.EntryVersion, WatermarkBefore: e.WatermarkBefore}
+		b.standIn = &wire.Entry{Version: wire.EntryVersion, WatermarkBefore: e.WatermarkBefore, Level: wire.LevelField(e.LevelBefore())}
 	}
 	for _, w := range e.Added {
 		sum := b.added[w.Start]
@@ -128,6 +128,9 @@ func (b *builder) extendStride(e *entry.Entry) bool {
 		b.added[w.Start] = sum
 	}
 	s := b.standIn
+	if e.RaisesLevel() {
+		s.RaisedFrom, s.Level = uint32(s.LevelBefore()), e.Level
+	}
 	s.Watermark, s.SealedBefore = e.Watermark, e.SealedBefore
 	s.Notices, s.Sealed, s.Losses = e.Notices, e.Sealed, e.Losses
 	crosses := event.Time(e.Watermark).Window(b.window) != event.Time(e.WatermarkBefore).Window(b.window)

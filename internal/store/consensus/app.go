@@ -55,6 +55,8 @@ type App interface {
 	GiveUp(earlierNote []byte) func(entries iter.Seq[CutEntry], save func(part []byte) bool) (note []byte)
 	// Reserve is the Pipeline.Space below which the App, as leader, begins to turn events away.
 	Reserve() int64
+	// Level is the cell's level in the applied state. A replica that states a lower one is not admitted.
+	Level() int
 }
 
 // Unwinding makes passes over the App's entries between an earlier state and a later one.
@@ -75,9 +77,10 @@ type Pipeline struct {
 	RoundTrip       time.Duration    // to the nearest follower, with no disk in it; zero if unknown
 	Woke            time.Duration    // the boot time at which this replica last went on after a pause; messages may be queued from before
 	Copies          *fanout.Board    // says which blocks the followers hold, and is told where the entry has them
-	GivenUp         []byte           // the last note from GiveUp, if this replica has one
-	Salvage         Salvage          // while this is set, the App takes nothing else into its entries
-	Kept            Salvage          // the same parts, once the App has been through them and kept them
+	Levels          Levels
+	GivenUp         []byte  // the last note from GiveUp, if this replica has one
+	Salvage         Salvage // while this is set, the App takes nothing else into its entries
+	Kept            Salvage // the same parts, once the App has been through them and kept them
 }
 
 // CutEntry is a committed entry, as of the life that a recovery ends. One that cannot be read has a term and no data.
@@ -112,6 +115,8 @@ type Identity struct {
 	Earlier   []Life     `json:"earlier,omitempty"`
 	// Began orders recoveries of which neither comes from the other. It is Unset in a cell's first life.
 	Began event.Time `json:"began,omitzero"`
+	// FoundedAt is the level at which the cell began, or zero for level 1. The log has the present level.
+	FoundedAt int `json:"founded_at_level,omitzero"`
 }
 
 // Life is a life of the cell that a recovery ended.

@@ -100,7 +100,7 @@ func (c *Core) propose() {
 		data, soon := c.app.Propose(Pipeline{
 			NextIndex: c.last.Index + 1, InFlightEntries: len(c.proposed), InFlightBytes: c.proposedBytes,
 			CellClock: c.cellClock(), Clocks: &c.clocks.keeper, Space: c.cellSpace(), RoundTrip: c.roundTrip(),
-			Woke: c.woke(), Copies: c.copying.board, GivenUp: c.givenUp.note, Salvage: c.partsIf(c.salvaging()), Kept: c.partsIf(c.keeping()),
+			Woke: c.woke(), Copies: c.copying.board, Levels: statedLevels{c}, GivenUp: c.givenUp.note, Salvage: c.partsIf(c.salvaging()), Kept: c.partsIf(c.keeping()),
 		}, c.now)
 		c.work.Soon = soon
 		if len(data) == 0 {

@@ -414,6 +414,8 @@ func (n *node) Proves(_ uint64, data []byte) uint64 { return binary.BigEndian.Ui
 
 func (n *node) Reserve() int64 { return n.reserve }
 
+func (n *node) Level() int { return 1 }
+
 func (n *node) Snapshot() func() []byte {
 	data := append(binary.BigEndian.AppendUint32(nil, n.sum), make([]byte, n.padding)...)
 	return func() []byte { return data }

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -39,6 +40,7 @@ type Config struct {
 	Segments   seglog.Options
 	EarlyBytes int // the least that is worth copying into the log during a sync; zero for the default
 	CopyBytes  int // the limit on copies of hosts' blocks; zero for the default
+	Level      int // the highest that the replica states; zero for cell.HighestLevel. A simulation lowers it to stand for an earlier release.
 	FS         disk.FS
 	Rand       *rand.Rand // must not repeat from one start to the next
 	Log        *slog.Logger
@@ -108,6 +110,7 @@ type Core struct {
 	anchors        anchors
 	givenUp        givenUp
 	misnamed       misnamed
+	refusedLevels  map[string]int // what each replica that is not admitted has stated, by address
 	otherLives
 }
 
@@ -131,6 +134,7 @@ func Open(cfg Config, app App, now clock.Now) (*Core, error) {
 	}
 	c := &Core{cfg: cfg, app: app, files: f, now: now, peers: map[string]*peer{}, change: func() error { return nil }}
 	c.run, c.cfg.EarlyBytes = c.newID(), cmp.Or(cfg.EarlyBytes, defaultEarlyBytes)
+	c.cfg.Level, c.refusedLevels = cmp.Or(cfg.Level, cell.HighestLevel), map[string]int{}
 	c.copying.cache.MaxBytes = cmp.Or(cfg.CopyBytes, fanout.DefaultCacheBytes)
 	if err := c.recall(); err != nil {
 		return nil, errors.Join(err, f.close())

@@ -17,6 +17,7 @@ type Member struct {
 	Addr     string   `json:"addr"`
 	Identity Identity `json:"identity"`
 	Voters   int      `json:"voters,omitzero"` // of its cell
+	Level    int      `json:"level,omitzero"`  // the highest that the replica understands; release 0.3 states none
 }
 
 // Founding asks for a new cell of blank replicas.
@@ -41,7 +42,7 @@ func (f Founding) Check() error {
 
 // Member describes this replica.
 func (c *Core) Member() Member {
-	return Member{c.state.ID, c.cfg.Addr, c.state.Charter.Identity, len(c.roster.Voters)}
+	return Member{c.state.ID, c.cfg.Addr, c.state.Charter.Identity, len(c.roster.Voters), c.cfg.Level}
 }
 
 // becomeBlank takes a new id. That id has promised nothing, so there is no gate. Any log stays
@@ -90,6 +91,10 @@ func (c *Core) Init(f Founding) error {
 	if !slices.Contains(founders.Members, member{c.state.ID, c.cfg.Addr}) {
 		return cell.Errorf(cell.Conflict, "%s is not among the replicas of the new cell", c.cfg.Addr)
 	}
-	c.join(charter{Identity{Cell: c.newID(), Name: f.Name, Window: f.Window, Life: c.newID()}, founders}, founders)
+	id := Identity{Cell: c.newID(), Name: f.Name, Window: f.Window, Life: c.newID()}
+	if f.Level() > cell.FirstLevel {
+		id.FoundedAt = f.Level()
+	}
+	c.join(charter{id, founders}, founders)
 	return nil
 }

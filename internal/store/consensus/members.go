@@ -199,6 +199,9 @@ func (c *Core) Add(addr string) error {
 	if !c.leading {
 		return c.notLeader()
 	}
+	if stated := c.refusedLevels[addr]; stated != 0 {
+		return CheckLevel(addr, stated, c.cellLevel())
+	}
 	if learner, ok := c.members.at(addr, c.members.Learners); ok {
 		return cell.Errorf(cell.Unavailable, "%s has copied the log up to entry %d of %d", addr, c.progressOf(learner.ID).Match, c.last.Index)
 	}

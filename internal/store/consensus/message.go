@@ -62,6 +62,7 @@ type hello struct {
 	Charter charter
 	Roster  membership
 	Reply   bool
+	Level   int // the highest that the sender understands; release 0.3 states none
 	Wall    event.Time
 	Kept    *celltime.Kept // by the boot time in Sent
 	Space   int64

@@ -57,7 +57,7 @@ func (c *Core) greetAll() {
 
 func (c *Core) greet(addr string, reply bool) {
 	h := &hello{
-		To: addr, Kept: c.clocks.keeper.Kept(),
+		To: addr, Level: c.cfg.Level, Kept: c.clocks.keeper.Kept(),
 		Charter: c.state.Charter, Roster: c.roster, Reply: reply, Wall: c.now.Wall, Space: c.space,
 		Term: c.state.Term, SavedTerm: c.savedTerm, Last: c.last, Base: c.base(), Changed: c.state.Changed,
 		Settled: c.settled, Old: c.knownOld(), Stuck: c.stuck(), Fit: c.fit(),
@@ -99,7 +99,7 @@ func (c *Core) onHello(m *Message) {
 		c.hearOtherLife(m)
 		return
 	}
-	if m.from == c.cfg.Addr || old == nil && !known && len(c.peers) >= maxStrangers {
+	if m.from == c.cfg.Addr || old == nil && !known && len(c.peers) >= maxStrangers || !c.admitsLevel(m) {
 		return
 	}
 	p := &peer{hello: *h, id: m.id, run: m.run, blank: m.cell == 0, current: m.echo == c.run, at: c.now.Boot}

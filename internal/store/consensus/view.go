@@ -37,6 +37,10 @@ func (c *Core) View() View {
 		Term: c.state.Term, AppliedIndex: c.given().Index, Bytes: c.files.log.Bytes(), Detail: c.obstacle(),
 	}}
 	v.ReadableFrom = c.readableFrom()
+	v.Status.ReplicaLevel, v.Status.TooOld = c.cfg.Level, c.tooOld()
+	if !c.blank() {
+		v.Status.Level = c.cellLevel()
+	}
 	for _, addr := range v.Status.Replicas {
 		if p := c.peers[addr]; addr != c.cfg.Addr && (p == nil || c.now.Boot-p.at >= peerSilence) {
 			v.Status.Silent = append(v.Status.Silent, addr)

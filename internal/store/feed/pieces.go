@@ -59,7 +59,7 @@ func (s *server) piece(ctx context.Context, request *wire.ReadRequest, peer link
 	if err != nil {
 		return nil, err
 	}
-	w.wanted = entry.WantedBy(request)
+	w.wanted, w.stated = entry.WantedBy(request), wire.LevelOf(request.Level)
 	w.readBytes = maxReadBytes
 	frame, err := s.nextFrame(ctx, &Stream{walk: w}, nil)
 	if err != nil {

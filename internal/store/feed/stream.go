@@ -216,7 +216,7 @@ func stamp(frame *wire.ReadFrame, w *walk) error {
 	at, watermark, err := w.position()
 	frame.CellId, frame.Life, frame.WindowSeconds = at.Cell, at.Life, uint32(w.id.Window/time.Second)
 	frame.NextIndex, frame.NextOffset, frame.Watermark, frame.Done = at.Index, at.Offset, int64(watermark), w.done()
-	frame.EndIndex = w.src.Applied() + 1
+	frame.EndIndex, frame.Level = w.src.Applied()+1, wire.LevelField(w.level)
 	if !w.until.IsZero() {
 		frame.EndIndex = min(frame.EndIndex, w.until.Index)
 	}
@@ -248,7 +248,7 @@ func Open(ctx context.Context, src Source, request *wire.ReadRequest) (*Stream, 
 		}
 		w.until = w.id.Cursor(head + 1)
 	}
-	w.wanted = entry.WantedBy(request)
+	w.wanted, w.stated = entry.WantedBy(request), wire.LevelOf(request.Level)
 	opening := &wire.ReadFrame{Replicas: w.id.Replicas}
 	if request.Compare {
 		var oldest entry.Entry
@@ -266,6 +266,7 @@ func Open(ctx context.Context, src Source, request *wire.ReadRequest) (*Stream, 
 func (st *Stream) Next(overdue func() bool) (*wire.ReadFrame, error) {
 	w, frame := st.walk, new(wire.ReadFrame)
 	var toCut []*wire.Logged
+	start := w.at
 	found := false // by a search, whose reader may want no more than that
 	for bytes, events, batches, weight := 0, uint32(0), 0, 0; w.midJoin() || bytes < frameBytes && events < frameEvents && batches < frameBatches && weight < frameWeight; {
 		s, ok, err := w.peek()
@@ -275,7 +276,12 @@ func (st *Stream) Next(overdue func() bool) (*wire.ReadFrame, error) {
 		if st.caughtUp = !ok; st.caughtUp {
 			break
 		}
-		logged, err := selection(s, w.wanted.Host)
+		if err := w.checkBiller(s); err != nil && w.at == start {
+			return nil, err
+		} else if err != nil || s.RaisesLevel() && len(frame.Entries) > 0 { // a frame's events are all of one level
+			break
+		}
+		logged, err := selection(w.asStated(s), w.wanted.Host)
 		if err != nil {
 			return nil, err
 		}
@@ -326,7 +332,7 @@ func selection(s span, host string) (*wire.Logged, error) {
 		return &wire.Logged{Index: s.Index, Entry: s.Data, Skip: s.from, Beyond: s.Events - s.to, Partial: !s.whole}, nil
 	}
 	logged := &wire.Logged{Index: s.Index, Partial: !s.whole}
-	own := &wire.Entry{Version: s.Version, Term: s.Term, CellClock: s.CellClock, WatermarkBefore: s.WatermarkBefore, Watermark: s.Watermark}
+	own := &wire.Entry{Version: wire.EntryVersion, Term: s.Term, CellClock: s.CellClock, WatermarkBefore: s.WatermarkBefore, Watermark: s.Watermark}
 	for run := range s.Runs(s.from, s.to) {
 		if string(run.Host) != host {
 			continue

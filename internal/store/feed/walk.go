@@ -32,6 +32,7 @@ type walk struct {
 	at, until cell.Cursor // until is zero if there is no end
 
 	watermark event.Time // in force at the cursor, if known
+	level     int        // likewise
 	known     bool
 	rose      bool // an entry that the walk passed raised the watermark
 	bytes     int  // of all the entries passed
@@ -46,6 +47,7 @@ type walk struct {
 	sparing   bool     // it takes no new joined run, as memory is short
 	readBytes int
 	wanted    entry.Wanted
+	stated    int    // the highest level that the reader understands
 	readers   int    // how many reads may overlap, if more than one
 	stretch   uint64 // about how many small entries make maxReadBytes, or zero
 	entry     entry.Entry
@@ -139,14 +141,25 @@ func (w *walk) peek() (span, bool, error) {
 			s.to, s.whole = min(w.until.Offset, s.to), false
 			w.until.Offset = s.to
 		}
-		w.watermark, w.known = event.Time(s.WatermarkBefore), true
+		w.arriveAt(s.Entry)
 		return s, true, nil
 	}
 	return span{}, false, nil
 }
 
+// arriveAt takes the watermark and the level at the cursor, which is just before e or among its events.
+func (w *walk) arriveAt(e *entry.Entry) {
+	w.watermark, w.level, w.known = event.Time(e.WatermarkBefore), e.LevelBefore(), true
+	if w.at.Offset > 0 {
+		w.level = e.LevelAfter()
+	}
+}
+
 // pass moves the cursor over a span from peek, which the caller may have shortened.
 func (w *walk) pass(s span) {
+	if s.whole || s.to > 0 {
+		w.level = s.LevelAfter()
+	}
 	if !s.whole {
 		w.at.Offset = s.to
 		return
@@ -217,24 +230,24 @@ func (w *walk) readAhead(hi uint64) ([]Record, error) {
 	return records, errs[0]
 }
 
-// position returns the cursor and the watermark in force there.
+// position returns the cursor and the watermark in force there. It also sets the walk's level.
 func (w *walk) position() (cell.Cursor, event.Time, error) {
 	if w.known {
 		return w.at, w.watermark, nil
 	}
 	var e entry.Entry
-	if s, ok := w.src.History().stride(w.at.Index); ok && s.First == w.at.Index && e.Parse(s.Data) == nil {
-		w.watermark, w.known = event.Time(e.WatermarkBefore), true
+	if s, ok := w.src.History().stride(w.at.Index); ok && s.First == w.at.Index && e.Parse(s.Data) == nil && !e.RaisesLevel() {
+		w.arriveAt(&e)
 		return w.at, w.watermark, nil
 	}
 	_, found, err := seek(w.src, w.at.Index, w.src.Applied()+1, &e)
-	w.watermark = event.Time(e.WatermarkBefore)
+	w.arriveAt(&e)
 	for i := w.at.Index; err == nil && !found && i > w.src.FirstIndex(); i-- {
 		_, found, err = seek(w.src, i-1, i, &e)
-		w.watermark = event.Time(e.Watermark)
+		w.watermark, w.level = event.Time(e.Watermark), e.LevelAfter()
 	}
 	if !found {
-		w.watermark = event.Unset
+		w.watermark, w.level = event.Unset, cell.FirstLevel
 	}
 	w.known = err == nil
 	return w.at, w.watermark, err

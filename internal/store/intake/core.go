@@ -91,6 +91,7 @@ type tenure struct {
 	rivalry        rivalry
 	fan            fan
 	copies         *fanout.Board
+	levels         consensus.Levels
 	space
 	pacer   pacer
 	rest    time.Duration // for idle hosts, as of the last tick

@@ -39,7 +39,7 @@ type cutOff struct {
 	bytes, weight int
 }
 
-// GiveUp implements consensus.App. The note is a wire.GivenUp, and a part is a wire.Entry with only batches and their clues.
+// GiveUp implements consensus.App. The note is a wire.GivenUp, and a part is a wire.Entry with only batches, their clues and their level.
 func (c *Core) GiveUp(earlier []byte) func(iter.Seq[consensus.CutEntry], func([]byte) bool) []byte {
 	applied := c.applied.Snapshot()
 	return func(entries iter.Seq[consensus.CutEntry], save func([]byte) bool) []byte {
@@ -47,6 +47,7 @@ func (c *Core) GiveUp(earlier []byte) func(iter.Seq[consensus.CutEntry], func([]
 			epochs: map[event.Producer]*wire.GivenUpEpoch{}, named: map[event.Producer]bool{}, seen: map[event.Producer]bool{},
 			paused: map[event.Producer]bool{}, saved: map[event.Producer][]runs.Range{}, save: save,
 		}
+		cut.note.Level = max(wire.LevelField(applied.Level()), noteOf(earlier).Level)
 		for p := range applied.Producers(event.Producer{}, true) {
 			cut.add(&wire.GivenUpEpoch{Enrolled: p.Enrolled, Seq: uint64(p.Seq), State: p.State, Naming: namingOf(p, p.Runs)})
 		}
@@ -106,6 +107,7 @@ func (cut *cutOff) take(from consensus.CutEntry) {
 	if e.Term != from.Term {
 		return
 	}
+	cut.note.Level = max(cut.note.Level, e.Level)
 	if e.AfterNaming < cut.unread {
 		cut.suspect, cut.paused = cut.paused, map[event.Producer]bool{}
 	}
@@ -201,10 +203,10 @@ func (cut *cutOff) keepAll(batches []*wire.Landing, from *wire.Entry, only map[e
 	if len(batches) == 0 {
 		return
 	}
-	if cut.part.AllKeyed != from.AllKeyed && len(cut.part.Batches) > 0 {
+	if (cut.part.AllKeyed != from.AllKeyed || cut.part.Level != from.Level) && len(cut.part.Batches) > 0 {
 		cut.savePart()
 	}
-	cut.part.AllKeyed = from.AllKeyed
+	cut.part.AllKeyed, cut.part.Level = from.AllKeyed, from.Level
 	clues := map[landingAt]*wire.LandingClues{}
 	for _, c := range from.Clues {
 		clues[landingAt{event.Producer{Host: c.Host, Epoch: event.Epoch(c.Epoch)}, event.Seq(c.FirstSeq)}] = c
@@ -292,11 +294,13 @@ func tableOf(n *wire.Naming) runs.Table {
 	return table
 }
 
-func givenUpIn(note []byte) []*wire.GivenUpEpoch {
-	var all wire.GivenUp
-	must(proto.Unmarshal(note, &all))
-	return all.Epochs
+func noteOf(note []byte) *wire.GivenUp {
+	all := new(wire.GivenUp)
+	must(proto.Unmarshal(note, all))
+	return all
 }
+
+func givenUpIn(note []byte) []*wire.GivenUpEpoch { return noteOf(note).Epochs }
 
 func producerOf(n *wire.Notice) event.Producer {
 	return event.Producer{Host: n.Host, Epoch: event.Epoch(n.Epoch)}

@@ -62,6 +62,7 @@ func (c *Core) Propose(p consensus.Pipeline, now clock.Now) (data []byte, soon b
 		return nil, false
 	}
 	t.cellClock, t.clocks, t.copies, t.woke = p.CellClock, p.Clocks, p.Copies, p.Woke
+	t.levels = p.Levels
 	t.gauge(p.Space-p.InFlightBytes, c.cfg.Reserve, now)
 	c.tick(p.RoundTrip, now)
 	if p.InFlightEntries < maxInFlightEntries && p.InFlightBytes < maxInFlightBytes {
@@ -86,6 +87,10 @@ func (c *Core) build(p consensus.Pipeline, now clock.Now) []byte {
 	d := &draft{flight: flight{index: index, proposedAt: now.Boot}, head: t.head, now: now, entry: &wire.Entry{Version: wire.EntryVersion, Term: t.number}}
 	if newLife { // alone, since it decides the floor of whoever enrols next
 		t.beganLife = true
+		d.raise(c.id.FoundedAt)
+		if p.Salvage == nil { // otherwise the events that were cut off land again at their own levels first
+			d.raise(wire.LevelOf(noteOf(p.GivenUp).Level))
+		}
 		c.enrolGivenUp(d, p.GivenUp)
 		life := &wire.Life{Id: c.id.Life, Published: int64(c.id.Published)}
 		if c.recovered() { // the ledger must know that, even if the survivor's log has no earlier life

@@ -37,6 +37,7 @@ type salvage struct {
 	epochs     []*salvaged // by host and epoch, until nothing is left to do for them
 	byID       map[event.Producer]*salvaged
 	hosts      map[string]*newcomers // of those epochs
+	level      int                   // that the earlier life had reached
 	passing    bool
 	search     search
 	mostKeys   int // in one search
@@ -101,7 +102,7 @@ func (c *Core) stepKept(d *draft, note []byte, parts consensus.Salvage) bool {
 }
 
 func (c *Core) loadSalvage(d *draft, note []byte) *salvage {
-	s := &salvage{byID: map[event.Producer]*salvaged{}, hosts: map[string]*newcomers{}, mostKeys: maxWatchedKeys}
+	s := &salvage{byID: map[event.Producer]*salvaged{}, hosts: map[string]*newcomers{}, mostKeys: maxWatchedKeys, level: wire.LevelOf(noteOf(note).Level)}
 	for _, known := range givenUpIn(note) {
 		if p := d.head.Producer(producerOf(known.Enrolled)); known.Naming != nil && p != nil {
 			e := &salvaged{GivenUpEpoch: known, keptEvents: keptEvents{tableOf(known.Naming), runs.RangesOf(known.Saved), p}, readable: runs.End}
@@ -335,6 +336,7 @@ func (c *Core) landAgain(d *draft, e *salvaged, old *wire.Landing, part *wire.En
 	if d.head.Land(&landing) != nil {
 		return
 	}
+	d.raise(part.LevelAfter())
 	d.entry.Batches, d.entry.AllKeyed = append(d.entry.Batches, landing.Wire()), part.AllKeyed // it has no other part's
 	d.addClues(p, b)
 	c.warnRivals(p, b)
@@ -376,6 +378,7 @@ func (c *Core) mayEnd(e *salvaged) bool { return e.complete() && !c.attended(e.p
 
 func (c *Core) endPass(d *draft, s *salvage) {
 	s.passing = false
+	d.raise(s.level)
 	for _, e := range s.epochs {
 		if p, events := c.next(e); e.due && !s.hosts[p.Host].waits && len(events) > 0 && p.Seq == e.began {
 			e.readable = events[0].After

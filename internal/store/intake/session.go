@@ -97,6 +97,9 @@ func (c *Core) Open(hello *wire.Hello, by string, send func(*wire.Down), now clo
 	var verdict error
 	c.submit(request{
 		run: func(d *draft) error {
+			if verdict = c.regainLevel(d, wire.LevelOf(hello.CellLevel)); verdict != nil {
+				return nil
+			}
 			if verdict = c.admit(d, s, hello, by); verdict == nil {
 				d.noteGuesses(hello)
 			}
@@ -284,7 +287,7 @@ func (c *Core) tellToRest(s *Session, w *wire.Welcome, rest time.Duration, now c
 			Welcome: w, Standing: s.applied.Standing(c.index), Credit: uint64(s.credit), AskRunning: int64(s.census.asked),
 			CellClock: int64(c.tenure.cellClock), ClockDoubt: uint32(c.tenure.doubtFor(s, now)),
 			PaceMs: uint32(s.pace.Milliseconds()), RestMs: uint32(rest.Milliseconds()), Grants: s.grants.answer,
-			CopyTo: c.copyTo(s, now), Owing: c.stillOwing(s),
+			CopyTo: c.copyTo(s, now), Owing: c.stillOwing(s), Level: wire.LevelField(c.applied.Level()),
 		})
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
@@ -14,7 +15,8 @@ import (
 
 // Version 1 has no runs, and reads as one run for each epoch. Version 2 has no conditional fence, drop
 // or checksums of runs, which a release that reads no later one would lose.
-const checkpointVersion = 3
+// Version 4 is version 3 for a cell above level 1, which a release that knows no levels must not open.
+const firstLevelVersion, checkpointVersion = 3, 4
 
 // Checkpoint encodes the ledger. Equal ledgers give equal bytes.
 func (l *Ledger) Checkpoint() []byte { return l.Snapshot().Checkpoint() }
@@ -27,7 +29,11 @@ func (s *Snapshot) Checkpoint() []byte {
 			Inherited: int64(p.inherited),
 		})
 	}
-	data, err := proto.MarshalOptions{}.MarshalAppend([]byte{checkpointVersion}, s.rest)
+	version := byte(checkpointVersion)
+	if wire.LevelOf(s.rest.Level) == cell.FirstLevel {
+		version = firstLevelVersion
+	}
+	data, err := proto.MarshalOptions{}.MarshalAppend([]byte{version}, s.rest)
 	s.rest.Producers = nil
 	if err != nil {
 		panic("ledger: encoding a checkpoint: " + err.Error())
@@ -47,6 +53,9 @@ func Restore(data []byte) (*Ledger, error) {
 	var state wire.LedgerState
 	if err := proto.Unmarshal(body[1:], &state); err != nil {
 		return nil, fmt.Errorf("the ledger's checkpoint: %w", err)
+	}
+	if state.Level > cell.HighestLevel {
+		return nil, fmt.Errorf("the ledger's checkpoint is of level %d, and this release reads up to level %d", state.Level, cell.HighestLevel)
 	}
 	return fromState(&state)
 }
@@ -72,7 +81,7 @@ func (l *Ledger) state() *wire.LedgerState {
 	s := &wire.LedgerState{
 		Watermark: int64(l.watermark), CellClock: int64(l.clock), Life: l.life, Unconfirmed: l.unconfirmed, DroppedBy: l.droppedBy,
 		Losses: slices.Clone(l.losses), Readers: l.Readers(), Marks: slices.Clone(l.marks), Bills: l.billParts, Frontier: int64(l.frontier),
-		Kept: l.kept, Clocks: l.clocks,
+		Kept: l.kept, Clocks: l.clocks, Level: wire.LevelField(l.level),
 	}
 	for _, w := range l.open {
 		s.Open = append(s.Open, w.Wire())
@@ -82,6 +91,7 @@ func (l *Ledger) state() *wire.LedgerState {
 
 func fromState(s *wire.LedgerState) (*Ledger, error) {
 	l := New()
+	l.level = wire.LevelOf(s.Level)
 	l.watermark, l.clock, l.life, l.unconfirmed = event.Time(s.Watermark), event.Time(s.CellClock), s.Life, s.Unconfirmed
 	l.frontier, l.droppedBy, l.kept, l.clocks = event.Time(s.Frontier), s.DroppedBy, s.Kept, s.Clocks
 	l.losses, l.marks = slices.Clone(s.Losses), slices.Clone(s.Marks)

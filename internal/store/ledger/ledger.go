@@ -1,7 +1,7 @@
 // Package ledger is a cell's replicated state: the producer table, the watermark, the frontier, the open
 // windows, declared losses and registered readers. It does not grow with the log.
 //
-// The leader builds an entry by calling Land, Name, ChangeGrants, Note, Force and Control on a copy that runs
+// The leader builds an entry by calling Raise, Land, Name, ChangeGrants, Note, Force and Control on a copy that runs
 // ahead of the log, and then Close, which writes the results into the entry. Every replica later calls Apply,
 // which takes the same steps and must reach the same results.
 //
@@ -11,6 +11,7 @@
 //  2. A producer's bound never falls, and its events have seq 1, 2, … with no gap.
 //  3. Every open window ends after the watermark.
 //  4. No name lands twice, under one epoch of a host or under two. Package runs says what a name is.
+//  5. The level never falls, and every entry states the level at which its batches land.
 //
 // A checkpoint is:
 //
@@ -27,6 +28,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
@@ -45,6 +47,7 @@ const (
 // Ledger is the state after some entry. A step that returns an error has changed nothing,
 // except for Apply. It is not safe for concurrent use.
 type Ledger struct {
+	level       int
 	watermark   event.Time
 	frontier    event.Time             // Unset until it has been above the watermark
 	clock       event.Time             // the latest that an entry gave
@@ -66,7 +69,7 @@ type Ledger struct {
 
 // New returns the ledger of a cell with no entries.
 func New() *Ledger {
-	return &Ledger{hosts: map[string][]*Producer{}, departed: newDeparted(), readers: map[string]*wire.ReaderPosition{}}
+	return &Ledger{level: cell.FirstLevel, hosts: map[string][]*Producer{}, departed: newDeparted(), readers: map[string]*wire.ReaderPosition{}}
 }
 
 // Watermark is a time before which no event will ever land.
@@ -135,7 +138,7 @@ func (l *Ledger) Control(c *wire.Control) error {
 }
 
 // Close ends entry e, whose other steps have been taken. It counts e.Added, takes e.Frontier, advances the
-// watermark, and sets e's watermarks, sealed windows and losses.
+// watermark, and sets e's level, watermarks, sealed windows and losses.
 func (l *Ledger) Close(index uint64, e *wire.Entry, window time.Duration) error {
 	if err := l.count(index, e.Added, window); err != nil {
 		return err
@@ -156,7 +159,7 @@ func (l *Ledger) Close(index uint64, e *wire.Entry, window time.Duration) error 
 	if len(l.open) > maxSealed {
 		l.watermark = min(l.watermark, l.open[maxSealed].Start)
 	}
-	e.WatermarkBefore, e.Watermark = int64(before), int64(l.watermark)
+	e.Level, e.WatermarkBefore, e.Watermark = wire.LevelField(l.level), int64(before), int64(l.watermark)
 	e.Sealed, e.Losses = l.seal(before.Window(window), l.watermark.Window(window))
 	if end := before.Window(window).Add(window); end <= min(l.watermark, event.Time(l.life.GetPublished())) {
 		e.SealedBefore = l.life.Published
@@ -167,6 +170,9 @@ func (l *Ledger) Close(index uint64, e *wire.Entry, window time.Duration) error 
 // Apply takes the steps of a committed entry that is not void, and checks the leader's results.
 // It keeps parts of e, but no block. After an error the ledger must not be used.
 func (l *Ledger) Apply(index uint64, e *entry.Entry, window time.Duration) error {
+	if err := l.takeLevel(&e.Entry); err != nil {
+		return err
+	}
 	uncounted := uint64(e.Events)
 	for i := range e.Landings {
 		if err := l.Land(&e.Landings[i]); err != nil {

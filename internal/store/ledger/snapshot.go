@@ -78,6 +78,9 @@ func (s *Snapshot) Producers(first event.Producer, withDeparted bool) iter.Seq[*
 	}
 }
 
+// Level is the cell's level.
+func (s *Snapshot) Level() int { return wire.LevelOf(s.rest.Level) }
+
 // Departed counts the producers that have left.
 func (s *Snapshot) Departed() (retired, lost int) {
 	return s.departed.tree.Len() - s.departed.lost, s.departed.lost

@@ -24,7 +24,7 @@ import (
 //   - There is no frontier or grant, as a new life forgets those.
 type Unwinding struct {
 	index     uint64
-	first     *wire.Entry // with only its clock and the watermark before it
+	first     *wire.Entry // with only its clock, its levels and the watermark before it
 	producers map[event.Producer]*since
 	added     map[event.Time]event.Tally // to the windows that are still open
 	open      []Window                   // at index, of those that have been sealed since
@@ -59,7 +59,7 @@ func (u *Unwinding) of(host string, epoch uint32) *since {
 // Take takes the next entry that is not void.
 func (u *Unwinding) Take(e *entry.Entry) error {
 	if u.first == nil {
-		u.first = &wire.Entry{CellClock: e.CellClock, WatermarkBefore: e.WatermarkBefore}
+		u.first = &wire.Entry{CellClock: e.CellClock, WatermarkBefore: e.WatermarkBefore, Level: e.Level, RaisedFrom: e.RaisedFrom}
 	}
 	for _, b := range e.Landings {
 		if err := u.of(string(b.Host), uint32(b.Epoch)).take(&b, event.Time(e.WatermarkBefore)); err != nil {
@@ -144,6 +144,7 @@ func (u *Unwinding) From(later *Ledger) (*Ledger, error) {
 	}
 	u.noteLosses(later.losses)
 	l := New()
+	l.level = u.first.LevelBefore()
 	l.watermark, l.clock, l.open = event.Time(u.first.WatermarkBefore), event.Time(u.first.CellClock), u.open
 	l.life, l.unconfirmed, l.droppedBy, l.kept, l.bills, l.billParts = later.life, later.unconfirmed, later.droppedBy, later.kept, later.bills, later.billParts
 	l.losses = slices.DeleteFunc(u.losses, func(loss *wire.Loss) bool { return u.of(loss.Host, loss.Epoch).left })
@@ -151,7 +152,7 @@ func (u *Unwinding) From(later *Ledger) (*Ledger, error) {
 	l.readers = maps.Clone(later.readers)
 	for name, r := range l.readers {
 		if u.moved[name] {
-			l.readers[name] = &wire.ReaderPosition{Name: name, Index: min(r.Index, u.index+1)}
+			l.readers[name] = &wire.ReaderPosition{Name: name, Index: min(r.Index, u.index+1), Level: r.Level, Owner: r.Owner}
 		}
 	}
 	for p := range later.Snapshot().Producers(event.Producer{}, true) {

@@ -79,6 +79,9 @@ func (s *segment) joinable(from, to int) (outlines []outline, byProducer [][]int
 		if e.from == e.to && literal.Parse(e.before) == nil && literal.Events > 0 {
 			break
 		}
+		if i > from && (entry.RaisesLevel(e.before) || entry.RaisesLevel(e.after)) { // events must stay at the level at which they landed
+			break
+		}
 		for j := e.from; j < e.to; j++ {
 			l := &s.landings[j]
 			if l.count == 0 {

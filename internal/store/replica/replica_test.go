@@ -36,6 +36,7 @@ func (f *filler) Apply(uint64, uint64, []byte, clock.Now)          {}
 func (f *filler) Lead(uint64, clock.Now)                           {}
 func (f *filler) Follow(string, clock.Now)                         { f.finish(errors.New("lost the lead")) }
 func (f *filler) Snapshot() func() []byte                          { return func() []byte { return nil } }
+func (f *filler) Level() int                                       { return 1 }
 func (f *filler) Reserve() int64                                   { return 0 }
 func (f *filler) Confirmed() bool                                  { return true }
 func (f *filler) Confirms([]byte) bool                             { return false }

@@ -1,0 +1,16 @@
+package cell
+
+// A cell's level says which events its log may hold, and which rules bill them. It is kept in the log and never falls.
+// A replica or reader states the highest level that it understands, and one that states none is at FirstLevel.
+const (
+	// FirstLevel is the level of a cell that was founded by release 0.3 or earlier, until `plimsoll cell upgrade`.
+	FirstLevel = 1
+	// HighestLevel is the highest level that this release understands. New cells begin there.
+	HighestLevel = 2
+)
+
+// Upgrade is the reply to POST /v1/cell/upgrade.
+type Upgrade struct {
+	From  int `json:"from"` // the same as Level if the cell was already there
+	Level int `json:"level"`
+}

@@ -1,0 +1,94 @@
+package consensus
+
+import (
+	"slices"
+
+	"github.com/larchpoint/plimsoll/cell"
+)
+
+// Each replica states in its hello the highest level that it understands. The App raises the cell's level only
+// once every replica has stated that much. A replica that later states less, because it was downgraded or replaced,
+// is not admitted: its hellos are dropped, so it never passes the restart gate, joins, votes or gets an entry.
+
+// Levels tells a leader what the cell's replicas have stated. It may be kept, and used on the loop.
+type Levels interface {
+	// Below returns the addresses of the replicas whose last hello stated less than level, and of those that have sent none.
+	Below(level int) (lower, unheard []string)
+}
+
+// statedLevels implements Levels.
+type statedLevels struct{ core *Core }
+
+func (s statedLevels) Below(level int) (lower, unheard []string) {
+	c := s.core
+	for _, addr := range c.roster.addrs() {
+		switch stated := c.levelAt(addr); {
+		case stated == 0:
+			unheard = append(unheard, addr)
+		case stated < level:
+			lower = append(lower, addr)
+		}
+	}
+	return lower, unheard
+}
+
+// levelAt is the level that the replica at an address last stated, or zero if it has sent no hello.
+func (c *Core) levelAt(addr string) int {
+	if addr == c.cfg.Addr {
+		return c.cfg.Level
+	}
+	if p := c.peers[addr]; p != nil {
+		return max(p.Level, cell.FirstLevel)
+	}
+	return c.refusedLevels[addr]
+}
+
+// cellLevel is the level that this replica knows its cell to have reached.
+func (c *Core) cellLevel() int {
+	if c.blank() {
+		return cell.FirstLevel
+	}
+	return max(c.app.Level(), c.state.Charter.FoundedAt)
+}
+
+// admitsLevel reports whether the sender of a hello understands the cell's level. If not, the sender is
+// forgotten, and with that its other messages are dropped too.
+func (c *Core) admitsLevel(m *Message) bool {
+	stated := max(m.hello.Level, cell.FirstLevel)
+	if stated >= c.cellLevel() {
+		delete(c.refusedLevels, m.from)
+		return true
+	}
+	delete(c.peers, m.from)
+	if c.refusedLevels[m.from] == 0 && slices.Contains(c.roster.addrs(), m.from) {
+		c.cfg.Log.Error("a replica runs a release that is too old for the cell's level, and is not admitted; upgrade it",
+			"replica", m.from, "replica_level", stated, "cell_level", c.cellLevel())
+		c.refusedLevels[m.from] = stated
+	}
+	return false
+}
+
+// tooOld returns the addresses of the cell's replicas that are not admitted.
+func (c *Core) tooOld() []string {
+	if len(c.refusedLevels) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(c.roster.addrs(), func(addr string) bool { return c.refusedLevels[addr] == 0 })
+}
+
+// CheckLevel refuses a replica that has stated a level below the cell's.
+func CheckLevel(addr string, stated, level int) error {
+	if stated = max(stated, cell.FirstLevel); stated < level {
+		return cell.Errorf(cell.Level, "replica %s understands only level %d, and the cell is at level %d: upgrade that replica", addr, stated, level)
+	}
+	return nil
+}
+
+// Level is the level at which the cell begins: the highest that all of its replicas understand.
+func (f Founding) Level() int {
+	level := cell.HighestLevel
+	for _, m := range f.Members {
+		level = min(level, max(m.Level, cell.FirstLevel))
+	}
+	return level
+}

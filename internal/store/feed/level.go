@@ -1,0 +1,29 @@
+package feed
+
+import (
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
+)
+
+// A reader states the highest level that it understands, and is never given a read with something left out:
+//
+//   - A stream gets blocks as they are stored, so its reader stops by itself at a block of a later version.
+//   - A biller's stream ends where the cell's level rises, since the rules change there for every event.
+//   - A page of JSON ends before the first wanted event that needs a higher level, and the next request is refused.
+
+// checkBiller refuses a span to a biller that does not know the rules of the span's level. A stream that asks for no ids is a biller's.
+func (w *walk) checkBiller(s span) error {
+	if !w.wanted.NoIDs || s.LevelAfter() <= w.stated {
+		return nil
+	}
+	return cell.Errorf(cell.Level, "from log entry %d on the cell is at level %d, and this reader knows only the rules of level %d: upgrade it, and it will go on from here",
+		w.at.Index, s.LevelAfter(), w.stated)
+}
+
+// asStated lets a reader that knows no levels pass the entry that raises the level, whose version is meant to stop replicas.
+func (w *walk) asStated(s span) span {
+	if w.stated == cell.FirstLevel && s.RaisesLevel() {
+		s.Data = entry.AtFirstVersion(s.Data)
+	}
+	return s
+}
