@@ -79,6 +79,18 @@ faults:
 	}
 }
 
+func TestP1ToP8HoldWhenHostsAppendInBatches(t *testing.T) {
+	r := simulate(t, `
+hosts: 6
+duration: 4s
+batch: 250ms
+faults:
+  - {at: 1s, for: 1s, do: kill, target: leader}`)
+	if r.Refused > 0 || r.Moved > 0 {
+		t.Errorf("%+v", r)
+	}
+}
+
 func TestP6HostsLeaveOnlyAsTheirFaultsSay(t *testing.T) {
 	r := simulate(t, `
 hosts: 7

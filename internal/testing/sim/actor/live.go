@@ -91,7 +91,7 @@ func (h *host) run(ctx context.Context) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for last := h.Workload.End() + Overtime; h.elapsed() < last; {
-		due, more := h.source.Due()
+		due, more := h.nextDue()
 		if len(h.held) > 0 && (!more || h.held[0].due < due) {
 			due = h.held[0].due
 		} else if !more {
@@ -113,6 +113,12 @@ func (h *host) run(ctx context.Context) error {
 	return errors.Join(h.producer.WaitLanded(ctx), h.closeAccount())
 }
 
+// nextDue returns when the host appends the next event of its traffic, if there is one.
+func (h *host) nextDue() (due time.Duration, more bool) {
+	due, more = h.source.Due()
+	return h.Workload.BatchDue(h.Host, due), more
+}
+
 // gather makes a batch of the events that are due, and takes holds for those that come later.
 func (h *host) gather(ctx context.Context, now time.Duration) error {
 	h.batch, h.dues = h.batch[:0], h.dues[:0]
@@ -121,7 +127,7 @@ func (h *host) gather(ctx context.Context, now time.Duration) error {
 		h.held = h.held[1:]
 	}
 	stampFirst, origin := h.Workload.StampFirst, h.clocks.Timeline().Origin
-	for due, more := h.source.Due(); more && due <= now && len(h.batch) < maxLiveBatch; due, more = h.source.Due() {
+	for due, more := h.nextDue(); more && due <= now && len(h.batch) < maxLiveBatch; due, more = h.nextDue() {
 		var e event.Event
 		called := h.trueTime()
 		if h.source.Take(h.lifecycle, origin, &e); h.random.Float64() >= stampFirst.Share {
@@ -129,7 +135,7 @@ func (h *host) gather(ctx context.Context, now time.Duration) error {
 		} else if hold, err := h.hold(ctx, &e); err == nil {
 			e.Hold, e.Time = hold.Token, hold.Time
 			h.checkHold(hold.Time, called)
-			due += time.Duration(h.random.Float64() * float64(stampFirst.Max))
+			due = h.Workload.BatchDue(h.Host, due+time.Duration(h.random.Float64()*float64(stampFirst.Max)))
 			at, _ := slices.BinarySearchFunc(h.held, due, func(e heldEvent, due time.Duration) int { return cmp.Compare(e.due, due) })
 			h.held = slices.Insert(h.held, at, heldEvent{due, e})
 		} else if cell.CodeOf(err) == cell.NoGrant {

@@ -24,6 +24,17 @@ type Host struct {
 	Faults      []int // indexes into Workload.Faults
 }
 
+// BatchDue returns when h appends an event that falls due at the given time after the start of live load.
+// With a batch, each host appends once in every such span, and the hosts' turns are spread evenly over it.
+func (w *Workload) BatchDue(h Host, due time.Duration) time.Duration {
+	if w.Batch == 0 {
+		return due
+	}
+	turn := w.Batch * time.Duration(h.Index%w.Hosts) / time.Duration(w.Hosts)
+	wait := (turn - due%w.Batch + w.Batch) % w.Batch
+	return due + wait
+}
+
 // Suffers reports whether a fault with one of these actions hits h.
 func (w *Workload) Suffers(h Host, actions ...Action) bool {
 	return slices.ContainsFunc(h.Faults, func(i int) bool { return slices.Contains(actions, w.Faults[i].Do) })

@@ -40,6 +40,7 @@ type Workload struct {
 	LocalIDs         bool          `yaml:"local_ids"`
 	Labels           int           `yaml:"labels"`
 	ClockSkew        time.Duration `yaml:"clock_skew"`
+	Batch            time.Duration `yaml:"batch"`
 	StampFirst       StampFirst    `yaml:"stamp_first"`
 	Grants           bool          `yaml:"grants"`
 	GrantIdle        time.Duration `yaml:"grant_idle"`
@@ -246,6 +247,7 @@ func (w *Workload) checkKeys() error {
 		rule{len(w.RandomFaults.Of) == 0 || w.RandomFaults.Every > w.Duration/maxRandomFaults, "random_faults.every must be over a 100000th of the duration"},
 		rule{w.GrantIdle >= 0 && (w.Grants || w.GrantIdle == 0), "grant_idle needs grants, and must not be negative"},
 		rule{w.ClockSkew >= 0, "clock_skew must not be negative"},
+		rule{0 <= w.Batch && w.Batch <= 10*time.Second, "batch must be from 0 to 10s"},
 		rule{0 <= w.StampFirst.Max && w.StampFirst.Max <= maxHold, "stamp_first.max must be from 0 to 4m"},
 		rule{!slices.ContainsFunc(w.Bursts, func(b Burst) bool { return b.At < 0 || b.For <= 0 || !rate(b.Times) }), "a burst needs at ≥ 0, for > 0 and times ≥ 0"},
 		rule{0 <= b.Hosts && b.Hosts <= w.Hosts, "backlog.hosts must be from 0 to hosts"},
@@ -282,7 +284,7 @@ func (w *Workload) StepsClocks(targets ...Target) bool {
 
 // End is when, after the start of live load, the load has stopped and every fault is undone.
 func (w *Workload) End() time.Duration {
-	end := w.Duration + w.StampFirst.Max
+	end := w.Duration + w.StampFirst.Max + 2*w.Batch // an event can wait for one batch to take its hold, and for another to be appended
 	for _, f := range w.Faults {
 		end = max(end, f.At+f.For)
 	}

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -69,6 +70,7 @@ func TestBadWorkloadsAreRefusedByName(t *testing.T) {
 		"name: a\nwindow: 7s":                             "divides a day",
 		"name: a\nreplicas: 2":                            "1, 3 or 5",
 		"name: a\nrate: .nan":                             "rate",
+		"name: a\nbatch: -1s":                             "batch",
 		"name: a\nids: ulid":                              "none or uuid",
 		"name: a\nbacklog: {hosts: 2}":                    "span",
 		"name: a\nfaults: [{do: melt}]":                   "do must be one of",
@@ -84,5 +86,23 @@ func TestBadWorkloadsAreRefusedByName(t *testing.T) {
 		if _, err := Parse([]byte(text), dir); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gave %v, want %q", text, err, want)
 		}
+	}
+}
+
+func TestAHostWithABatchAppendsOnceInEachSpan(t *testing.T) {
+	w := &Workload{Hosts: 4, Batch: 200 * time.Millisecond}
+	turns := map[time.Duration]int{}
+	for index := range w.Hosts {
+		for due := time.Duration(0); due < time.Second; due += time.Millisecond {
+			at := w.BatchDue(Host{Index: index}, due)
+			if at < due || at >= due+w.Batch {
+				t.Fatalf("host %d appends at %v what fell due at %v", index, at, due)
+			}
+			turns[at%w.Batch]++
+		}
+	}
+	const ms = time.Millisecond
+	if want := (map[time.Duration]int{0: 1000, 50 * ms: 1000, 100 * ms: 1000, 150 * ms: 1000}); !maps.Equal(turns, want) {
+		t.Errorf("the turns are %v", turns)
 	}
 }
