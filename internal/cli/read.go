@@ -200,6 +200,7 @@ func (j *readJob) take(p *reader.Page) error {
 	for _, b := range p.Batches {
 		j.batches = append(j.batches, export.Batch(b))
 	}
+	j.writer.SetLevel(p.Level)
 	if err := j.writer.Write(j.batches...); err != nil {
 		return err
 	}

@@ -1,12 +1,17 @@
 package shipper
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/format/export"
+	"github.com/larchpoint/plimsoll/internal/testing/eventtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -58,7 +63,7 @@ func TestAnEpochAndSeqNameOneEventThoughACopyIsForgotten(t *testing.T) {
 }
 
 // Another host holds the watermark, so the image has no sign that its original went on.
-func TestAnEpochAndSeqNameOneEventThoughTheWatermarkStood(t *testing.T) {
+func TestAnExportedIDNamesOneEventThoughTheWatermarkStood(t *testing.T) {
 	w, m := newWorld(t, 1)
 	survivor, stood := w.store.survivor(), w.store.watermark
 	image := w.add(m.fs.Clone())
@@ -73,11 +78,9 @@ func TestAnEpochAndSeqNameOneEventThoughTheWatermarkStood(t *testing.T) {
 	w.comeBack(image)
 	w.settleRecovery(true)
 	w.wantAllLanded(first)
-	var wrong error
-	if is := w.store.landed[second]; is.epoch == was.epoch && is.seq == was.seq {
-		wrong = fmt.Errorf("%d/%d was %s, and is now %s", was.epoch, was.seq, first, second)
+	if id := exportedID(was); id == exportedID(w.store.landed[second]) {
+		t.Errorf("%s was %s, and is now %s", id, first, second)
 	}
-	testkit.KnownBug(t, 23, wrong)
 }
 
 // The operator's --watermark is long after the cell stopped, and no bill shows that the cell went on.
@@ -132,7 +135,7 @@ func TestP5ANewEpochForTheSeqsSakeMovesNoHeldEvent(t *testing.T) {
 }
 
 // The image cannot tell the recovery's watermark from one that is too high, and nothing else speaks of its original.
-func TestAnEpochAndSeqNameOneEventThoughARecoveryHasNoBills(t *testing.T) {
+func TestAnExportedIDNamesOneEventThoughARecoveryHasNoBills(t *testing.T) {
 	w, m := newWorld(t, 1)
 	survivor := w.store.survivor()
 	image := w.add(m.fs.Clone())
@@ -146,9 +149,19 @@ func TestAnEpochAndSeqNameOneEventThoughARecoveryHasNoBills(t *testing.T) {
 	second := image.save(1)[0]
 	w.settleRecovery(false)
 	w.wantAllLanded(first)
-	var wrong error
-	if is := w.store.landed[second]; is.epoch == was.epoch && is.seq == was.seq {
-		wrong = fmt.Errorf("%d/%d was %s, and is now %s", was.epoch, was.seq, first, second)
+	if id := exportedID(was); id == exportedID(w.store.landed[second]) {
+		t.Errorf("%s was %s, and is now %s", id, first, second)
 	}
-	testkit.KnownBug(t, 23, wrong)
+}
+
+// exportedID returns the source and id of the CloudEvent that a cell of level 2 exports for an event.
+func exportedID(l landing) string {
+	var out bytes.Buffer
+	writer := testkit.Must(export.NewWriter(&out, "cloudevents", "cell", entry.Wanted{}))
+	writer.SetLevel(2)
+	testkit.OK(writer.Write(export.Batch{Producer: event.Producer{Host: "h", Epoch: l.epoch}, FirstSeq: l.seq, Columns: eventtest.Columns([]event.Event{l.Event})}))
+	testkit.OK(writer.Close())
+	var exported struct{ Source, ID string }
+	testkit.OK(json.Unmarshal(out.Bytes(), &exported))
+	return exported.Source + " " + exported.ID
 }

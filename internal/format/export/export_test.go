@@ -219,6 +219,46 @@ func TestManyPartsKeepTheirOrder(t *testing.T) {
 	}
 }
 
+// exportedIDs returns the CloudEvents id of each event, for events that landed in batches of the given size.
+func exportedIDs(level, batchSize int, events []event.Event) (ids []string) {
+	var out bytes.Buffer
+	w := testkit.Must(NewWriter(&out, "cloudevents", "c", entry.Wanted{}))
+	w.SetLevel(level)
+	seq := event.Seq(1)
+	for some := range slices.Chunk(events, batchSize) {
+		testkit.OK(w.Write(Batch{event.Producer{Host: "h", Epoch: 1}, seq, eventtest.Columns(some)}))
+		seq += event.Seq(len(some))
+	}
+	testkit.OK(w.Close())
+	for line := range strings.Lines(out.String()) {
+		ids = append(ids, fromJSON[struct{ ID string }](line).ID)
+	}
+	return ids
+}
+
+func TestAnIDOfLevel2TellsTwoEventsOfOneSeqApartAndOutlastsAMove(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		events := rapid.SliceOfN(rapid.Map(eventtest.AnyEvent, eventtest.AsGiven), 1, 9).Draw(t, "events")
+		moved, others := slices.Clone(events), slices.Clone(events)
+		for i, e := range events {
+			moved[i].Time, moved[i].ReportedTime = 5, e.Time
+			if e.Tracked {
+				moved[i].Boot = "~1234567"
+			}
+			others[i].Time = e.Time%event.MaxTime + 1
+		}
+		ids, otherIDs := exportedIDs(2, len(events), events), exportedIDs(2, 3, others)
+		if again := exportedIDs(2, 2, moved); !slices.Equal(again, ids) {
+			t.Fatalf("the ids %v became %v", ids, again)
+		}
+		for i, old := range exportedIDs(1, 4, events) {
+			if old != strconv.Itoa(i+1) || !strings.HasPrefix(ids[i], old+"-") || ids[i] == otherIDs[i] {
+				t.Fatalf("event %d is %s at level 1 and %s at level 2, where another event is %s", i+1, old, ids[i], otherIDs[i])
+			}
+		}
+	})
+}
+
 func TestCSVTextCannotBeAFormula(t *testing.T) {
 	for text, want := range map[string]string{"": "", "a=1": "a=1", "=1": "'=1", "+1": "'+1", "-1": "'-1", "@a": "'@a", "'a": "''a", "\ta": "'\ta", "\ra": "'\ra"} {
 		if got := CSVText(text); got != want {

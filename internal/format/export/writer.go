@@ -14,6 +14,7 @@ import (
 type Writer struct {
 	format format
 	cutter cutter
+	level  int
 }
 
 // format writes parts, of which there is at least one.
@@ -38,7 +39,7 @@ func NewWriter(out io.Writer, name, cell string, filter entry.Wanted) (*Writer, 
 	case "csv":
 		w.format = newLines(out, csvHeader, newCSV)
 	case "cloudevents":
-		w.format = newLines(out, "", func() *cloudEvents { return newCloudEvents(cell) })
+		w.format = newLines(out, "", func() *cloudEvents { return newCloudEvents(cell, &w.level) })
 	case "parquet":
 		w.format = newParquet(out)
 	default:
@@ -53,6 +54,9 @@ func widenPipe(file *os.File) {
 		_ = raw.Control(func(fd uintptr) { _, _ = unix.FcntlInt(fd, unix.F_SETPIPE_SZ, 4*bufferBytes) }) // it may be no pipe
 	}
 }
+
+// SetLevel gives the cell's level at which the events of later writes landed. The ids of CloudEvents depend on it.
+func (w *Writer) SetLevel(level int) { w.level = level }
 
 // Write takes batches in order, which may be reused once it returns. Given many events at once,
 // it uses several cores. A batch that has no shape of the wanted tenant and sandbox costs only a look
