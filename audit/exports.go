@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -101,9 +102,11 @@ func (c *cell) recordSelection(format string, s *selection) {
 	c.rec.add(l)
 }
 
+const csvColumns = "host epoch seq id type tenant sandbox time reported_time clock_fault values labels sizes dimensions tracked boot change note"
+
 func decodeCSV(_ *cell, file *os.File) (events []usage, err error) {
 	rows, err := csv.NewReader(file).ReadAll()
-	if err != nil || len(rows) == 0 || strings.Join(rows[0], " ") != "host epoch seq id type tenant sandbox time reported_time clock_fault values labels" {
+	if err != nil || len(rows) == 0 || strings.Join(rows[0], " ") != csvColumns {
 		return nil, errors.Join(err, errors.New("not the documented CSV"))
 	}
 	text := func(cell string) string {
@@ -127,6 +130,9 @@ func decodeCSV(_ *cell, file *os.File) (events []usage, err error) {
 
 const cloudEventType = "plimsoll.usage."
 
+// fingerprint ends the id of an event that landed at level 2, as every event of a new cell does.
+var fingerprint = regexp.MustCompile(`-[0-9a-f]{16}$`)
+
 func decodeCloudEvents(c *cell, file *os.File) (events []usage, err error) {
 	all, err := decodeLines[struct {
 		Source, ID, Type, Host, Sequence string
@@ -139,7 +145,8 @@ func decodeCloudEvents(c *cell, file *os.File) (events []usage, err error) {
 		e := ce.Data
 		e.Host, e.Epoch, e.Time, e.Reported, e.ClockFault = ce.Host, ce.Epoch, ce.Time, ce.ReportedTime, ce.ClockFault
 		e.Type = strings.TrimPrefix(ce.Type, cloudEventType)
-		if e.Seq, err = strconv.ParseUint(ce.ID, 10, 64); err != nil || ce.Type == e.Type ||
+		seq := fingerprint.ReplaceAllString(ce.ID, "")
+		if e.Seq, err = strconv.ParseUint(seq, 10, 64); err != nil || seq == ce.ID && !c.lab.upgrades() || ce.Type == e.Type ||
 			ce.Source != fmt.Sprintf("/plimsoll/%s/%s/%d", c.name, e.Host, e.Epoch) || ce.Sequence != fmt.Sprintf("%020d", e.Seq) {
 			return nil, fmt.Errorf("not the documented attributes: %+v", ce)
 		}
