@@ -78,7 +78,7 @@ func (c *cell) recordArchive(end micros) {
 	c.awaitArchive("the last window", func(r archiveReport) bool { return r.To > end })
 	c.stopArchivers()
 	c.run("archive", "verify", "--to", c.archiveURL())
-	paths, err := filepath.Glob(c.path("archive/cell=" + c.name + "/date=*/*.json"))
+	paths, err := filepath.Glob(c.path("archive/manifests/cell=" + c.name + "/date=*/*.json"))
 	must(err)
 	windows := []archivedWindow{}
 	for _, path := range paths {
@@ -88,7 +88,7 @@ func (c *cell) recordArchive(end micros) {
 		must(json.Unmarshal(text, &stored))
 		w := archivedWindow{Manifest: stored.Content}
 		if w.Manifest.Events > 0 {
-			file, err := os.Open(strings.TrimSuffix(path, "json") + "parquet")
+			file, err := os.Open(strings.TrimSuffix(strings.Replace(path, "/archive/manifests/", "/archive/", 1), "json") + "parquet")
 			must(err)
 			w.Events, err = decodeParquet(c, file)
 			file.Close()

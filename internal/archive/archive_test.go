@@ -158,7 +158,7 @@ func TestVerifyNamesEachKindOfHarm(t *testing.T) {
 func TestNoDamageToAWindowMakesVerifyPanic(t *testing.T) {
 	f := openFrozen(t)
 	objects := testkit.Must(f.bucket.List(t.Context(), f.windowPrefix(at("16:15:12"))))
-	v := &version{stem: strings.TrimSuffix(objects[1].Key, eventsExt), events: &objects[1]}
+	v := &version{stem: strings.TrimSuffix(objects[1].Key, eventsExt), manifestKey: objects[0].Key, events: &objects[1]}
 	found := 0
 	for i := int64(0); i < objects[1].Size; i += 7 {
 		flip := func(data []byte) []byte { data[i] ^= 1 << (i % 8); return data }

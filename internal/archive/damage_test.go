@@ -23,7 +23,7 @@ func TestEveryFlippedBitOfAWindowOrItsManifestIsFound(t *testing.T) {
 		return testkit.Must(export.NewWriter(out, "parquet", f.Cell, entry.Wanted{})).Close()
 	}))
 	objects := testkit.Must(f.bucket.List(t.Context(), stem))
-	v := &version{stem: stem, events: &objects[1]}
+	v := &version{stem: stem, manifestKey: objects[0].Key, events: &objects[1]}
 	for _, o := range objects {
 		file := testkit.Must(os.OpenFile(filepath.Join(f.dir, o.Key), os.O_RDWR, 0))
 		for i, sound := range testkit.Must(io.ReadAll(file)) {

@@ -2,8 +2,8 @@
 // destroyed cell back. For a cell named C, the bucket holds:
 //
 //	cell=C/date=YYYY-MM-DD/START-DIGEST.parquet   a sealed window's events, if it has any
-//	cell=C/date=YYYY-MM-DD/START-DIGEST.json      its manifest, which is written last
-//	resealed/cell=C/...                           the same, for a window that a recovery changed
+//	manifests/cell=C/date=.../START-DIGEST.json   its manifest, which is written last
+//	resealed/cell=C/...                           both, side by side, for a window that a recovery changed
 //	recovery/cells/C.json                         which cell of that name this is
 //	recovery/cell=C/contents.json                 what the next two should have; see contents
 //	recovery/cell=C/checkpoint/...                checkpoints; see checkpointName
@@ -33,6 +33,7 @@ import (
 
 const (
 	resealedDir, recoveryDir = "resealed/", "recovery/"
+	manifestsDir             = "manifests/"
 	eventsExt, manifestExt   = ".parquet", ".json"
 	startLayout              = "20060102T150405Z"
 	jsonVersion              = 1
@@ -77,7 +78,7 @@ func (a Archive) windowPrefix(start event.Time) string {
 	return a.windowsDir() + "date=" + t.Format(time.DateOnly) + "/" + t.Format(startLayout) + "-"
 }
 
-// windowStem is the key of a window's objects, less their extensions.
+// windowStem is the key of a window's events, less its extension. manifestKey gives its manifest's.
 func (a Archive) windowStem(m cell.Manifest) string {
 	return a.windowPrefix(m.Start) + m.Digest.String()
 }

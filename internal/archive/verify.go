@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,7 +46,7 @@ func (r *Report) problem(err error) { r.Problems = append(r.Problems, err.Error(
 type version struct {
 	stem        string
 	start       event.Time
-	hasManifest bool
+	manifestKey string // empty if it has no manifest
 	events      *bucket.Object
 
 	manifest storedManifest
@@ -72,8 +73,8 @@ func (a Archive) Verify(ctx context.Context, since event.Time) (*Report, error) 
 	for _, v := range second {
 		if v.err != nil {
 			r.problem(v.err)
-		} else if v.hasManifest {
-			r.Notes = append(r.Notes, fmt.Sprintf("the window at %s was sealed again with other events after a recovery: see %s", v.start, v.stem+manifestExt))
+		} else if v.manifestKey != "" {
+			r.Notes = append(r.Notes, fmt.Sprintf("the window at %s was sealed again with other events after a recovery: see %s", v.start, v.manifestKey))
 		}
 	}
 	return r, ctx.Err()
@@ -120,7 +121,7 @@ func (b *Backup) readTheRest(ctx context.Context, problem func(error)) {
 
 func (r *Report) addWindows(versions []*version, window time.Duration) {
 	for i, v := range versions {
-		if !v.hasManifest {
+		if v.manifestKey == "" {
 			if newest := i == len(versions)-1 && v.start >= r.To; !newest { // which may be on its way
 				r.problem(fmt.Errorf("%s has no manifest", v.events.Key))
 			}
@@ -152,7 +153,7 @@ func (r *Report) addWindows(versions []*version, window time.Duration) {
 
 // checkVersions lists the windows under dir in order, and checks each that has a manifest.
 func (a Archive) checkVersions(ctx context.Context, dir string, since event.Time) ([]*version, error) {
-	objects, err := a.bucket.List(ctx, dir)
+	objects, err := a.listToVerify(ctx, dir)
 	if err != nil {
 		return nil, err
 	}
@@ -163,12 +164,12 @@ func (a Archive) checkVersions(ctx context.Context, dir string, since event.Time
 		if err != nil || start < since || ext != manifestExt && ext != eventsExt {
 			continue
 		}
-		stem := strings.TrimSuffix(o.Key, ext)
+		stem := stemOf(o.Key)
 		if byStem[stem] == nil {
 			byStem[stem] = &version{stem: stem, start: start}
 		}
 		if ext == manifestExt {
-			byStem[stem].hasManifest = true
+			byStem[stem].manifestKey = cmp.Or(byStem[stem].manifestKey, o.Key) // a misplaced one is listed later
 		} else {
 			byStem[stem].events = &o
 		}
@@ -178,7 +179,7 @@ func (a Archive) checkVersions(ctx context.Context, dir string, since event.Time
 	small.SetLimit(smallAtOnce)
 	for _, v := range versions {
 		switch {
-		case !v.hasManifest:
+		case v.manifestKey == "":
 		case v.events != nil && v.events.Size > smallBytes:
 			v.err = a.check(ctx, v)
 		default:
@@ -193,12 +194,16 @@ func (a Archive) checkVersions(ctx context.Context, dir string, since event.Time
 
 func (a Archive) check(ctx context.Context, v *version) error {
 	m := &v.manifest
-	if err := a.getJSON(ctx, v.stem+manifestExt, m); err != nil {
+	err := a.getJSON(ctx, v.manifestKey, m)
+	if errors.Is(err, fs.ErrNotExist) { // an archiver may have moved a misplaced manifest since it was listed
+		err = a.getJSON(ctx, manifestKey(v.stem), m)
+	}
+	if err != nil {
 		return err
 	}
 	switch {
 	case strings.TrimPrefix(v.stem, resealedDir) != a.windowStem(m.Manifest):
-		return fmt.Errorf("%s is the manifest of another window", v.stem+manifestExt)
+		return fmt.Errorf("%s is the manifest of another window", v.manifestKey)
 	case v.events == nil && m.Events > 0:
 		return fmt.Errorf("%s is missing, with %d events", v.stem+eventsExt, m.Events)
 	case v.events == nil:

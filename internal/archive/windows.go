@@ -25,6 +25,28 @@ type windowTask struct {
 	*Archiver
 	life uint64
 	next event.Time // the first window that is not known to be archived; Unset until it is found
+	// sweepAt is when to look for misplaced manifests again.
+	sweepAt time.Time
+}
+
+// sweepShare is how much longer the task waits between two sweeps than it takes to list the archive.
+const sweepShare = 1000
+
+// sweep moves the manifests that an archiver of release 0.3 or earlier wrote, which may still be running.
+// They are sound where they lie, so a failure does not hold up archiving.
+func (t *windowTask) sweep(ctx context.Context) {
+	began := time.Now()
+	if began.Before(t.sweepAt) {
+		return
+	}
+	objects, err := t.Bucket.List(ctx, t.archive.windowsDir())
+	t.sweepAt = began.Add(min(sweepShare*time.Since(began), time.Hour))
+	if err == nil {
+		err = t.archive.placeManifests(ctx, objects)
+	}
+	if err != nil && ctx.Err() == nil {
+		t.Log.Warn("cannot move an earlier release's manifests from among the Parquet files to "+manifestsDir, "error", err)
+	}
 }
 
 func (t *windowTask) step(ctx context.Context) (err error) {
@@ -63,6 +85,7 @@ func (t *windowTask) step(ctx context.Context) (err error) {
 			return fmt.Errorf("the window at %s: %w", t.next, err)
 		}
 	}
+	t.sweep(ctx)
 	ctx, cancel := context.WithTimeout(ctx, cellPatience)
 	defer cancel()
 	err = t.Reader.RegisterClosed(ctx, t.Name, cell.Cursor{Cell: cp.Cell, Life: cp.Life, Index: cp.Unsealed}, t.next)
@@ -100,7 +123,7 @@ func (t *windowTask) oldestWindow(ctx context.Context, window time.Duration) (ev
 
 // firstArchived returns the start of the archive's first window, or Unset.
 func (t *windowTask) firstArchived(ctx context.Context) (first event.Time, err error) {
-	found, err := t.Bucket.List(ctx, t.archive.windowsDir())
+	found, err := t.archive.listVersions(ctx, t.archive.windowsDir())
 	if err != nil {
 		return event.Unset, err
 	}
@@ -141,7 +164,7 @@ func (t *windowTask) afterCuts(ctx context.Context, oldest event.Time, opening c
 // save archives a window, unless that is done. If a recovery has changed it, the version that is
 // billed belongs where queries find it. That is the first, unless the recovery's bills show that it is the present one.
 func (t *windowTask) save(ctx context.Context, start event.Time, cp *backup.Checkpoint) error {
-	found, err := t.Bucket.List(ctx, t.archive.windowPrefix(start))
+	found, err := t.archive.listPlaced(ctx, t.archive.windowPrefix(start))
 	if err != nil {
 		return err
 	}
@@ -167,8 +190,6 @@ func (t *windowTask) save(ctx context.Context, start event.Time, cp *backup.Chec
 	return nil
 }
 
-func isManifest(o bucket.Object) bool { return strings.HasSuffix(o.Key, manifestExt) }
-
 // keepFirstVersion gives a manifest to events that an earlier life sealed and may have billed, if they have lost
 // theirs or never got it. The cell no longer has it, so it is the present one with the file's own count and digest.
 func (t *windowTask) keepFirstVersion(ctx context.Context, m cell.Manifest, found []bucket.Object) (_ []bucket.Object, err error) {
@@ -184,18 +205,21 @@ func (t *windowTask) keepFirstVersion(ctx context.Context, m cell.Manifest, foun
 		return nil, fmt.Errorf("%s has other events than its name says: delete it", file.Key)
 	}
 	t.Log.Warn("writing a manifest for a window's first version, with the cursors and losses of its second", "start", m.Start)
-	return append(found, bucket.Object{Key: stem + manifestExt}), t.archive.putJSON(ctx, stem+manifestExt, storedManifest{Manifest: m})
+	if err := t.archive.putJSON(ctx, manifestKey(stem), storedManifest{Manifest: m}); err != nil {
+		return nil, err
+	}
+	return t.archive.listPlaced(ctx, t.archive.windowPrefix(m.Start))
 }
 
 // setAsideOthers moves each version of a window but one to resealedDir, and returns what is left.
 func (t *windowTask) setAsideOthers(ctx context.Context, stem string, found []bucket.Object) ([]bucket.Object, error) {
 	for _, manifest := range slices.Clone(found) {
-		other, ok := strings.CutSuffix(manifest.Key, manifestExt)
-		if !ok || other == stem {
+		other := stemOf(manifest.Key)
+		if !isManifest(manifest) || other == stem {
 			continue
 		}
 		t.Log.Warn("a window was sealed again after a recovery, and the archived version is not the one that is billed; the archive keeps both", "first", resealedDir+other)
-		objects := slices.DeleteFunc(slices.Clone(found), func(o bucket.Object) bool { return !strings.HasPrefix(o.Key, other) })
+		objects := slices.DeleteFunc(slices.Clone(found), func(o bucket.Object) bool { return stemOf(o.Key) != other })
 		if err := t.archive.move(ctx, objects, resealedDir); err != nil {
 			return nil, err
 		}
@@ -217,7 +241,12 @@ func (a Archive) bringBack(ctx context.Context, stem string, m cell.Manifest) (d
 // the manifest goes. If it then fails, the events are strays, which saveVersion deletes if queries would find them.
 func (a Archive) move(ctx context.Context, objects []bucket.Object, dir string) error {
 	for _, o := range slices.Backward(objects) {
-		if err := a.copyTo(ctx, dir+strings.TrimPrefix(o.Key, resealedDir), o); err != nil {
+		stem := dir + strings.TrimPrefix(stemOf(o.Key), resealedDir)
+		key := stem + eventsExt
+		if isManifest(o) {
+			key = manifestKey(stem)
+		}
+		if err := a.copyTo(ctx, key, o); err != nil {
 			return err
 		}
 	}
@@ -242,19 +271,19 @@ func (t *windowTask) saveVersion(ctx context.Context, m cell.Manifest, billed bo
 	has := func(key string) bool {
 		return slices.ContainsFunc(found, func(o bucket.Object) bool { return o.Key == key })
 	}
-	if !has(stem+manifestExt) && slices.ContainsFunc(found, isManifest) {
+	if !has(manifestKey(stem)) && slices.ContainsFunc(found, isManifest) {
 		stem = resealedDir + stem
 		t.Log.Warn("a window was sealed again with other events after a recovery; the archive keeps both", "start", m.Start, "second", stem)
 		if found, err = t.Bucket.List(ctx, stem); err != nil {
 			return err
 		}
 	}
-	if has(stem+manifestExt) && (m.Events == 0 || has(stem+eventsExt)) {
+	if has(manifestKey(stem)) && (m.Events == 0 || has(stem+eventsExt)) {
 		return nil
 	}
 	for _, o := range found {
 		// Events that an earlier life left with no manifest would count twice in queries.
-		if other, ok := strings.CutSuffix(o.Key, eventsExt); ok && other != stem && !has(other+manifestExt) {
+		if other, ok := strings.CutSuffix(o.Key, eventsExt); ok && other != stem && !has(manifestKey(other)) {
 			if err := t.Bucket.Delete(ctx, o.Key); err != nil {
 				return err
 			}
@@ -270,7 +299,7 @@ func (t *windowTask) saveVersion(ctx context.Context, m cell.Manifest, billed bo
 			return err
 		}
 	}
-	if err := t.archive.putJSON(ctx, stem+manifestExt, storedManifest{m, m.Events > 0}); err != nil {
+	if err := t.archive.putJSON(ctx, manifestKey(stem), storedManifest{m, m.Events > 0}); err != nil {
 		return err
 	}
 	t.metrics.windows.Inc()

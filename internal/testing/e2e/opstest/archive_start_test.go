@@ -121,7 +121,7 @@ func TestMendingAManifestKeepsTheEventsThatARecoveryLost(t *testing.T) {
 	d.run(d.recoverArgs("--confirm")...)
 
 	events := testkit.Must(filepath.Glob(l.path("archive/cell=test/*/*.parquet")))[0]
-	testkit.Check(t, os.Remove(strings.TrimSuffix(events, ".parquet")+".json"))
+	testkit.Check(t, os.Remove(strings.NewReplacer("/cell=", "/manifests/cell=", ".parquet", ".json").Replace(events)))
 	l.archiver(d.to)
 	l.awaitArchived(d.to, saved)
 }

@@ -252,6 +252,12 @@ func TestDuckDBQueriesTheArchiveAsItLies(t *testing.T) {
 	if got, want := strings.ReplaceAll(l.duckDB(), `"`, ""), "eu west/1=é,acme,3,2,42\neu west/1=é,zeta,1,1,1\n"; got != want {
 		t.Fatalf("got %q, want %q", got, want)
 	}
+	// pyarrow and Polars take every file in a dataset's directory.
+	for _, file := range testkit.Must(filepath.Glob(l.path("archive/cell=*/*/*"))) {
+		if !strings.HasPrefix(readFile(file), "PAR1") {
+			t.Errorf("%s is not Parquet", file)
+		}
+	}
 }
 
 func TestAnArchiveIsOfOneCellAndAReaderOfOneArchive(t *testing.T) {
