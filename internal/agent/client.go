@@ -22,6 +22,9 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
+// ErrNoAnswer is in the error of a request that may or may not have been saved.
+var ErrNoAnswer = errors.New("gave no answer, so the events may or may not be saved")
+
 const retryPause = 100 * time.Millisecond
 
 // Client appends through an agent.
@@ -62,6 +65,24 @@ func (c *Client) Load(ctx context.Context, body []byte, patience time.Duration) 
 	return counts, err
 }
 
+// Status asks the agent for its status.
+func (c *Client) Status(ctx context.Context) (status host.Status, err error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(c.url, "events")+"status", nil)
+	if err != nil {
+		return status, err
+	}
+	resp, err := c.http.Do(req)
+	if err != nil {
+		return status, err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return status, httpapi.Refusal(resp)
+	}
+	err = json.UnmarshalRead(resp.Body, &status)
+	return status, err
+}
+
 func (*Client) persist(ctx context.Context, patience time.Duration, try func() error) error {
 	for deadline := time.Now().Add(patience); ; {
 		err := try()
@@ -91,7 +112,7 @@ func (c *Client) post(ctx context.Context, body []byte, header http.Header, repl
 		err = json.UnmarshalRead(resp.Body, reply)
 	}
 	if err != nil {
-		return fmt.Errorf("the agent at %s gave no answer, so the events may or may not be saved: %w", c.addr, err)
+		return fmt.Errorf("the agent at %s %w: %w", c.addr, ErrNoAnswer, err)
 	}
 	return nil
 }

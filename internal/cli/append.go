@@ -3,7 +3,6 @@ package cli
 import (
 	"bufio"
 	"context"
-	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
@@ -26,8 +25,10 @@ type appendCmd struct {
 	// Stream saves input that never ends, and makes no temporary copy; the gain was not measured, and no journal entry
 	// covers it. It is off because a mistake then leaves the input half saved. Turn it on for a pipe from a running
 	// program.
-	Stream bool          `help:"Save events as they arrive, without checking the whole input first."`
-	Wait   time.Duration `default:"10s" help:"How long to keep trying an agent that is busy or not yet enrolled."`
+	Stream    bool          `help:"Save events as they arrive, without checking the whole input first."`
+	Wait      time.Duration `default:"10s" help:"How long to keep trying an agent that is busy or not yet enrolled."`
+	Resume    *bool         `negatable:"" help:"Go on from an interrupted run whose input began the same, or save every event anew. By default, only a run of the same input goes on."`
+	ResumeDir string        `help:"Where a run keeps its record until it has finished (default: under /var/tmp)." placeholder:"DIR"`
 	netFlags
 	reportFlags
 }
@@ -56,17 +57,25 @@ func (a *appendCmd) Run(ctx context.Context, c *console) error {
 		in = f
 	}
 	load := &appendLoad{cmd: a, client: agent.NewClient(network, a.Agent), progress: newAppendProgress(c.Err)}
+	load.notes = c.Err
+	defer load.closeAttempts()
 	err = load.run(ctx, in)
 	load.progress.clear()
-	switch r := load.report; {
-	case err != nil:
-		return err
-	case a.JSON:
-		return c.JSON(r)
-	default:
-		_, err = fmt.Fprintf(c.Out, "Events saved: %d (%d moved). Saved before: %d.\n", r.Saved, r.Moved, r.Duplicates)
+	if err != nil {
+		return load.explain(err)
+	}
+	if err := a.print(c, load.report); err != nil {
 		return err
 	}
+	return load.finish() // last, since a run that has not reported success may be repeated
+}
+
+func (a *appendCmd) print(c *console, r agent.Counts) error {
+	if a.JSON {
+		return c.JSON(r)
+	}
+	_, err := fmt.Fprintf(c.Out, "Events saved: %d (%d moved). Saved before: %d.\n", r.Saved, r.Moved, r.Duplicates)
+	return err
 }
 
 // appendLoad is one run of append.
@@ -77,26 +86,35 @@ type appendLoad struct {
 	total    int // events in the input, once it has been checked
 	sentLine int // where the last event that the agent took ends
 	report   agent.Counts
+	notes    io.Writer
+	resumption
 }
 
 // appendPart is events as JSON Lines, and the line of the input on which the last one ends.
 type appendPart struct {
 	Body []byte
+	IDs  []idKind // for each event
 	Line int
+	// Timed says that the first event has a time or an id of its own.
+	Timed bool
+}
+
+func (p *appendPart) add(e *event.Event) {
+	if len(p.IDs) == 0 {
+		p.Timed = e.Time != event.Unset || e.ID != ""
+	}
+	p.Body, p.IDs = decode.AppendJSON(p.Body, e), append(p.IDs, idKindOf(e))
 }
 
 // appendPiece is the events that one core has checked.
-type appendPiece struct {
-	body   []byte
-	events int
-}
+type appendPiece struct{ appendPart }
 
 // Add implements decode.Sink.
 func (p *appendPiece) Add(e *event.Event) error {
 	if err := e.Normalize(); err != nil {
 		return err
 	}
-	p.body, p.events = decode.AppendJSON(p.body, e), p.events+1
+	p.add(e)
 	return nil
 }
 
@@ -107,9 +125,16 @@ func (l *appendLoad) run(ctx context.Context, in io.Reader) error {
 	if l.cmd.Stream {
 		send = l.stream
 	}
-	err := send(ctx, bufio.NewReaderSize(untilDone(ctx, in), 64<<10))
-	if sent := l.report.Saved + l.report.Duplicates; err != nil && sent > 0 {
-		return fmt.Errorf("%w; the first %d events, through line %d, were saved before this", err, sent, l.sentLine)
+	return send(ctx, bufio.NewReaderSize(untilDone(ctx, in), 64<<10))
+}
+
+// explain adds to a failure what has been saved, and what to do.
+func (l *appendLoad) explain(err error) error {
+	if sent := l.report.Saved + l.report.Duplicates; sent > 0 {
+		err = fmt.Errorf("%w; the first %d events, through line %d, were saved before this", err, sent, l.sentLine)
+	}
+	if l.attempt != nil && l.attempt.Stored() {
+		err = fmt.Errorf("%w; run it again on the same input to save each event once", err)
 	}
 	return err
 }
@@ -117,57 +142,36 @@ func (l *appendLoad) run(ctx context.Context, in io.Reader) error {
 // checkThenSend keeps the requests in a file until the input has ended, so that a mistake on its
 // last line saves nothing.
 func (l *appendLoad) checkThenSend(ctx context.Context, in io.Reader) error {
-	spool, err := os.CreateTemp("", "plimsoll-append-")
-	if err != nil {
-		return err
-	}
-	defer spool.Close()
-	if err := os.Remove(spool.Name()); err != nil {
-		return err
-	}
-	err = l.check(in, gob.NewEncoder(spool))
-	if err == nil {
-		_, err = spool.Seek(0, io.SeekStart)
-	}
-	if err != nil {
+	if err := l.check(in); err != nil {
 		return fmt.Errorf("%w; nothing was saved", err)
 	}
-	var part appendPart
-	for requests := gob.NewDecoder(spool); ; {
-		if err := requests.Decode(&part); errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		if err := l.post(ctx, part); err != nil {
-			return err
-		}
-	}
+	return l.sendHeld(ctx, true)
 }
 
-// check turns all of the input into requests.
-func (l *appendLoad) check(in io.Reader, requests *gob.Encoder) error {
+// check turns all of the input into requests, and holds them.
+func (l *appendLoad) check(in io.Reader) error {
 	var part appendPart
 	added := func(events, line int) (err error) {
 		if l.total, part.Line = l.total+events, line; len(part.Body) >= appendRequestBytes {
-			err, part.Body = requests.Encode(&part), part.Body[:0]
+			err = l.hold(part)
+			part.Body, part.IDs = part.Body[:0], part.IDs[:0]
 			l.progress.show("Checked", l.total, 0)
 		}
 		return err
 	}
 	var rest decode.Decoder
 	err := decode.Split(new(decode.Splitter), &rest, in, l.form(), func(piece *appendPiece, line int) error {
-		part.Body = append(part.Body, piece.body...)
-		return added(piece.events, line)
+		part.Body, part.IDs = append(part.Body, piece.Body...), append(part.IDs, piece.IDs...)
+		return added(len(piece.IDs), line)
 	})
 	if err == nil {
 		err = eachEvent(&rest, func(e *event.Event, line int) error {
-			part.Body = decode.AppendJSON(part.Body, e)
+			part.add(e)
 			return added(1, line)
 		})
 	}
 	if err == nil && len(part.Body) > 0 {
-		err = requests.Encode(&part)
+		err = l.hold(part)
 	}
 	return err
 }
@@ -188,7 +192,8 @@ func (l *appendLoad) stream(ctx context.Context, in io.Reader) error {
 			case part = <-waiting:
 			default:
 			}
-			part.Body, part.Line = decode.AppendJSON(part.Body, e), line
+			part.add(e)
+			part.Line = line
 			if waiting <- part; len(part.Body) >= appendRequestBytes {
 				select {
 				case <-room:
@@ -199,16 +204,35 @@ func (l *appendLoad) stream(ctx context.Context, in io.Reader) error {
 			return nil
 		})
 	}()
-	for part := range waiting {
+	next := func(timeout <-chan time.Time) (part appendPart, ok bool) {
+		select {
+		case part, ok = <-waiting:
+		case <-timeout:
+		}
 		if len(part.Body) >= appendRequestBytes {
 			select {
 			case room <- struct{}{}:
 			case <-ctx.Done():
 			}
 		}
+		return part, ok
+	}
+	if err := l.holdPossibleRepeat(next); err != nil {
+		return err
+	}
+	if ctx.Err() != nil { // an interrupt has cut the input short, which says nothing of whether it is a repeat
+		return errInterrupted
+	}
+	if err := l.sendHeld(ctx, false); err != nil {
+		return err
+	}
+	for part, ok := next(nil); ok; part, ok = next(nil) {
 		if err := l.post(ctx, part); err != nil {
 			return err
 		}
+	}
+	if ctx.Err() != nil { // Ctrl-C also ends the program that writes the input, which then seems complete
+		return errInterrupted
 	}
 	return readErr
 }
@@ -233,62 +257,16 @@ func eachEvent(decoder *decode.Decoder, visit func(e *event.Event, line int) err
 	}
 }
 
-func (l *appendLoad) post(ctx context.Context, part appendPart) error {
-	counts, err := l.client.Load(ctx, part.Body, l.cmd.Wait)
-	if err != nil {
-		return err
-	}
-	l.report.Saved += counts.Saved
-	l.report.Moved += counts.Moved
-	l.report.Duplicates += counts.Duplicates
-	l.sentLine = part.Line
-	l.progress.show("Saved", l.report.Saved+l.report.Duplicates, l.total)
-	return nil
-}
+var errInterrupted = errors.New("interrupted")
 
 // untilDone lets an interrupt end a read that is waiting on a terminal or a pipe.
 func untilDone(ctx context.Context, in io.Reader) io.Reader {
 	r, w := io.Pipe()
-	stop := context.AfterFunc(ctx, func() { w.CloseWithError(errors.New("interrupted")) })
+	stop := context.AfterFunc(ctx, func() { w.CloseWithError(errInterrupted) })
 	go func() {
 		_, err := io.Copy(w, in)
 		w.CloseWithError(err)
 		stop()
 	}()
 	return r
-}
-
-// appendProgress rewrites one line of a terminal, and writes nothing to anything else.
-type appendProgress struct {
-	terminal io.Writer
-	next     time.Time
-	shown    bool
-}
-
-const appendProgressPeriod = 250 * time.Millisecond
-
-func newAppendProgress(w io.Writer) *appendProgress {
-	if onTerminal(w) {
-		return &appendProgress{terminal: w, next: time.Now().Add(appendProgressPeriod)}
-	}
-	return &appendProgress{}
-}
-
-// show takes a total of 0 if it is not known.
-func (p *appendProgress) show(verb string, events, total int) {
-	if p.terminal == nil || time.Now().Before(p.next) {
-		return
-	}
-	p.clear()
-	p.next, p.shown = time.Now().Add(appendProgressPeriod), true
-	fmt.Fprintf(p.terminal, "%s %d events", verb, events)
-	if total > 0 {
-		fmt.Fprintf(p.terminal, " of %d (%d%%)", total, 100*events/total)
-	}
-}
-
-func (p *appendProgress) clear() {
-	if p.shown {
-		fmt.Fprint(p.terminal, "\r\x1b[K")
-	}
 }

@@ -57,7 +57,7 @@ func TestAppendSaysExactlyWhatWasSaved(t *testing.T) {
 	} {
 		addr, saved := scriptedAgent(t, func(request int64) error { return map[int64]error{c.failing: c.failure}[request] })
 		var out strings.Builder
-		status := Main(t.Context(), []string{"append", "--agent", addr}, strings.NewReader(c.input), &out, &out)
+		status := Main(t.Context(), []string{"append", "--agent", addr, "--resume-dir", t.TempDir()}, strings.NewReader(c.input), &out, &out)
 		if status != c.status || saved.Load() != c.saved || !strings.Contains(out.String(), c.says) {
 			t.Errorf("%s: exit status %d, %d saved, and %q", name, status, saved.Load(), &out)
 		}
@@ -78,7 +78,7 @@ func TestAppendStreamSavesBeforeTheInputGoesOn(t *testing.T) {
 		}
 	}()
 	var out strings.Builder
-	if status := Main(ctx, []string{"append", "--stream", "--agent", addr}, in, &out, &out); status != 1 || saved.Load() != 1 {
+	if status := Main(ctx, []string{"append", "--stream", "--agent", addr, "--resume-dir", t.TempDir()}, in, &out, &out); status != 1 || saved.Load() != 1 {
 		t.Fatalf("exit status %d, %d saved, and %q", status, saved.Load(), &out)
 	}
 }
@@ -86,7 +86,7 @@ func TestAppendStreamSavesBeforeTheInputGoesOn(t *testing.T) {
 func TestAppendStreamSavesAllBeforeAMistake(t *testing.T) {
 	addr, saved := scriptedAgent(t, func(int64) error { return nil })
 	var out strings.Builder
-	status := Main(t.Context(), []string{"append", "--stream", "--agent", addr}, strings.NewReader(strings.Repeat(renewLine, 90000)+"oops"), &out, &out)
+	status := Main(t.Context(), []string{"append", "--stream", "--agent", addr, "--resume-dir", t.TempDir()}, strings.NewReader(strings.Repeat(renewLine, 90000)+"oops"), &out, &out)
 	if status != 1 || saved.Load() != 90000 || !strings.Contains(out.String(), "the first 90000 events, through line 90000,") {
 		t.Fatalf("exit status %d, %d saved, and %q", status, saved.Load(), &out)
 	}

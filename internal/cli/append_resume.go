@@ -1,0 +1,228 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/larchpoint/plimsoll/internal/agent"
+	"github.com/larchpoint/plimsoll/internal/cli/attempt"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+)
+
+// A run of append first holds its input back in a temporary file: all of it, or with --stream as much
+// as is needed to tell whether it repeats an interrupted run. It then chooses its attempt, and sends.
+
+// resumption is the part of a run that recognises an interrupted one.
+type resumption struct {
+	attempt     *attempt.Attempt   // nil until the first event has been read
+	interrupted []*attempt.Attempt // earlier runs whose first event was the same
+	repeated    []*attempt.Attempt // those whose sent events this input has repeated in full
+	held, sent  runningPrefix
+	heldFile    *os.File
+	heldParts   *gob.Encoder
+	timed       bool   // whether the first event has an id or a time, which a running program would not repeat
+	request     []byte // reused for each request's body
+}
+
+// runningPrefix is the events that have passed so far.
+type runningPrefix struct {
+	events int64
+	hasher xxh3.Hasher
+}
+
+func (p *runningPrefix) add(line []byte) {
+	p.events++
+	_, _ = p.hasher.Write(line) // it cannot fail
+}
+
+func (p *runningPrefix) prefix() attempt.Prefix {
+	return attempt.Prefix{Events: p.events, Hash: p.hasher.Sum128()}
+}
+
+// begin finds the interrupted runs that an input with this first part may repeat.
+func (l *appendLoad) begin(first appendPart) (err error) {
+	dir := l.cmd.ResumeDir
+	if dir != "" {
+		err = disk.OS{}.MkdirAll(dir)
+	} else if dir = cmp.Or(disk.LastingDir(), disk.MemoryDir()); dir == "" {
+		err = errors.New("no directory can be written for the record of this run: give one with --resume-dir")
+	}
+	if err != nil {
+		return err
+	}
+	line, _, _ := bytes.Cut(first.Body, []byte("\n"))
+	key := attempt.Key(agentIdentity(l.cmd.Agent), line)
+	l.attempt, l.timed = attempt.New(dir, key), first.Timed
+	if l.cmd.Resume == nil || *l.cmd.Resume {
+		l.interrupted, err = attempt.Interrupted(dir, key)
+	}
+	return err
+}
+
+// agentIdentity is the same for the ways of writing one socket's path, whether or not the agent is running.
+func agentIdentity(addr string) string {
+	if !agent.IsPath(addr) {
+		return addr
+	}
+	if info, err := os.Stat(addr); err == nil && info.IsDir() {
+		addr = filepath.Join(addr, agent.SocketName)
+	}
+	dir, _ := filepath.Abs(filepath.Dir(addr)) // if these fail, no agent will be reached
+	dir, _ = filepath.EvalSymlinks(dir)
+	return filepath.Join(dir, filepath.Base(addr))
+}
+
+// hold keeps a part back, and compares it with what the interrupted runs sent.
+func (l *appendLoad) hold(part appendPart) error {
+	if l.attempt == nil {
+		if err := l.begin(part); err != nil {
+			return err
+		}
+		if err := l.makeHeldFile(); err != nil {
+			return err
+		}
+	}
+	for line := range bytes.Lines(part.Body) {
+		l.held.add(line)
+		for _, earlier := range l.interrupted {
+			if earlier.Sent.Events == l.held.events && earlier.Sent == l.held.prefix() {
+				l.repeated = append(l.repeated, earlier)
+			}
+		}
+	}
+	return l.heldParts.Encode(&part)
+}
+
+func (l *appendLoad) makeHeldFile() (err error) {
+	if l.heldFile, err = os.CreateTemp("", "plimsoll-append-"); err != nil {
+		return err
+	}
+	l.heldParts = gob.NewEncoder(l.heldFile)
+	return os.Remove(l.heldFile.Name())
+}
+
+// holdPossibleRepeat holds a stream's parts until it has as many events as any interrupted run sent.
+// A running program may well begin with the same event each time, and its events must not wait long.
+// So a stream whose first event has no time counts as a repeat only while it comes as fast as a file would.
+func (l *appendLoad) holdPossibleRepeat(next func(timeout <-chan time.Time) (appendPart, bool)) error {
+	const patience, patienceForEachEvent = 2 * time.Second, 100 * time.Microsecond
+	part, ok := next(nil)
+	for began := time.Now(); ok; {
+		if err := l.hold(part); err != nil {
+			return err
+		}
+		if !l.mayRepeatMore() {
+			return nil
+		}
+		var timeout <-chan time.Time
+		if !l.timed && l.cmd.Resume == nil {
+			timeout = time.After(patience + time.Duration(l.held.events)*patienceForEachEvent - time.Since(began))
+		}
+		part, ok = next(timeout)
+	}
+	return nil
+}
+
+func (l *appendLoad) mayRepeatMore() bool {
+	return slices.ContainsFunc(l.interrupted, func(a *attempt.Attempt) bool { return a.Sent.Events > l.held.events })
+}
+
+// sendHeld chooses the attempt, and sends the parts that were held, which may be the whole input.
+func (l *appendLoad) sendHeld(ctx context.Context, whole bool) error {
+	if l.attempt == nil { // the input has no event
+		return nil
+	}
+	if err := l.chooseAttempt(ctx, whole); err != nil {
+		return err
+	}
+	if _, err := l.heldFile.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	var part appendPart
+	for parts := gob.NewDecoder(l.heldFile); ; {
+		if err := parts.Decode(&part); errors.Is(err, io.EOF) {
+			return l.heldFile.Truncate(0) // a stream may go on for days
+		} else if err != nil {
+			return err
+		}
+		if err := l.post(ctx, part); err != nil {
+			return err
+		}
+	}
+}
+
+// chooseAttempt takes over the interrupted run that this one repeats, if there is one, and releases the others.
+func (l *appendLoad) chooseAttempt(ctx context.Context, whole bool) error {
+	var input attempt.Prefix
+	if whole {
+		input = l.held.prefix()
+	}
+	earlier, err := l.runToResume(input)
+	if err != nil {
+		return err
+	}
+	if earlier != nil {
+		if err := l.checkIDsRemembered(ctx, earlier); err != nil {
+			return err
+		}
+		l.attempt = earlier
+	} else if !whole && len(l.interrupted) > 0 {
+		fmt.Fprintln(l.notes, "An interrupted append began with the same event. This input has not repeated it, so it is saved as new events.")
+	}
+	l.attempt.Input = input
+	for _, other := range l.interrupted {
+		if other != earlier {
+			other.Close()
+		}
+	}
+	return nil
+}
+
+// runToResume prefers a run of the same input, and then the run that got furthest. A stream's input is zero.
+func (l *appendLoad) runToResume(input attempt.Prefix) (*attempt.Attempt, error) {
+	if len(l.repeated) == 0 {
+		return nil, nil
+	}
+	for _, earlier := range slices.Backward(l.repeated) {
+		if earlier.Input == input {
+			return earlier, nil
+		}
+	}
+	furthest := l.repeated[len(l.repeated)-1]
+	if eitherIsStream := input.Events == 0 || furthest.Input.Events == 0; eitherIsStream || l.cmd.Resume != nil {
+		return furthest, nil
+	}
+	return nil, fmt.Errorf("an interrupted append sent the same first %d events, of an input that differs further on; "+
+		"give --resume if they are the same usage, or --no-resume to save them again; nothing was saved", furthest.Sent.Events)
+}
+
+func (l *appendLoad) closeAttempts() {
+	for _, a := range l.interrupted {
+		a.Close()
+	}
+	if l.attempt != nil {
+		l.attempt.Close()
+	}
+	if l.heldFile != nil {
+		_ = l.heldFile.Close() // it has no name, so nothing is kept
+	}
+}
+
+// finish forgets a run that has saved all of its input.
+func (l *appendLoad) finish() error {
+	if l.attempt == nil {
+		return nil
+	}
+	return l.attempt.Finish()
+}
