@@ -118,6 +118,20 @@ func shapeTerm(tenant, sandbox string, values []event.Value, labels []event.Labe
 	return term
 }
 
+// level2Term is zero for an event of level 1. It leaves out the boot, which the journal fills in.
+func level2Term(sizes []event.Value, dimensions []event.Label, tracked bool, change string, note event.NoteKind) (term uint64) {
+	if sizes != nil {
+		term += scramble(shapeTerm("sizes", "", sizes, nil))
+	}
+	if dimensions != nil {
+		term += scramble(shapeTerm("dimensions", "", nil, dimensions))
+	}
+	if tracked {
+		term += scramble(xxh3.HashString(change) + uint64(note))
+	}
+	return term
+}
+
 func idTerm(packed []byte) uint64 {
 	if len(packed) == 0 {
 		return 0
@@ -131,7 +145,8 @@ func typeTerm(t event.Type) uint64 { return uint64(t) * 0xA0761D6478BD642F }
 // Content hashes everything in e but its time.
 func Content(e *event.Event) uint64 {
 	var packed [64]byte
-	return shapeTerm(e.Tenant, e.Sandbox, e.Values, e.Labels) + typeTerm(e.Type) + idTerm(event.PackID(packed[:0], e.ID))
+	content := shapeTerm(e.Tenant, e.Sandbox, e.Values, e.Labels) + typeTerm(e.Type) + idTerm(event.PackID(packed[:0], e.ID))
+	return content + level2Term(e.Sizes, e.Dimensions, e.Tracked, e.Change, e.Note)
 }
 
 // unpacker turns columns into receipts, and reuses its memory.
@@ -145,7 +160,7 @@ func (u *unpacker) unpack(c *event.Columns) []Receipt {
 	for i := range c.Shapes {
 		s := &c.Shapes[i]
 		given, _ := event.CutFirstTime(s.Labels)
-		u.shapes = append(u.shapes, shapeTerm(s.Tenant, s.Sandbox, s.Sizes, given))
+		u.shapes = append(u.shapes, shapeTerm(s.Tenant, s.Sandbox, s.Sizes, given)+level2Term(s.MoreSizes, s.Dimensions, s.Tracked, s.Change, s.Note))
 	}
 	u.receipts = slices.Grow(u.receipts[:0], c.Len())[:c.Len()]
 	for i, ref := range c.Refs {

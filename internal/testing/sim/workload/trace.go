@@ -59,8 +59,10 @@ func parseTraceLine(text []byte) (TraceEvent, error) {
 	var line struct {
 		Host, ID, Type, Tenant, Sandbox string
 		Time                            event.Time
-		Values                          map[string]json.Number
-		Labels                          map[string]string
+		Values, Sizes                   map[string]json.Number
+		Labels, Dimensions              map[string]string
+		Boot                            *string
+		Change, Note                    string
 	}
 	if err := json.Unmarshal(text, &line); err != nil {
 		return TraceEvent{}, err
@@ -70,15 +72,44 @@ func parseTraceLine(text []byte) (TraceEvent, error) {
 	}
 	kind, err := event.ParseType(line.Type)
 	e := event.Event{ID: line.ID, Type: kind, Tenant: line.Tenant, Sandbox: line.Sandbox, Time: line.Time}
-	for name, number := range line.Values {
-		amount, bad := number.Int64()
-		e.Values, err = append(e.Values, event.Value{Name: name, Amount: amount}), cmp.Or(err, bad)
+	e.Labels, e.Dimensions = labelsOf(line.Labels), labelsOf(line.Dimensions)
+	e.Tracked, e.Change = line.Boot != nil, line.Change // the journal that replays the event fills in its own boot
+	var badValue, badSize, badNote error
+	e.Values, badValue = valuesOf(line.Values)
+	e.Sizes, badSize = valuesOf(line.Sizes)
+	if line.Note != "" {
+		e.Note, badNote = event.ParseNoteKind(line.Note)
 	}
-	for name, text := range line.Labels {
-		e.Labels = append(e.Labels, event.Label{Name: name, Text: text})
-	}
-	err = cmp.Or(err, event.CheckHost(line.Host), e.Normalize())
+	err = cmp.Or(err, badValue, badSize, badNote, event.CheckHost(line.Host), e.Normalize())
 	return TraceEvent{Host: line.Host, Event: e}, err
+}
+
+// valuesOf returns nil only for a nil map, since an empty set of sizes differs from none.
+func valuesOf(numbers map[string]json.Number) ([]event.Value, error) {
+	if numbers == nil {
+		return nil, nil
+	}
+	values := []event.Value{}
+	for name, number := range numbers {
+		amount, err := number.Int64()
+		if err != nil {
+			return nil, err
+		}
+		values = append(values, event.Value{Name: name, Amount: amount})
+	}
+	return values, nil
+}
+
+// labelsOf returns nil only for a nil map.
+func labelsOf(texts map[string]string) []event.Label {
+	if texts == nil {
+		return nil
+	}
+	labels := []event.Label{}
+	for name, text := range texts {
+		labels = append(labels, event.Label{Name: name, Text: text})
+	}
+	return labels
 }
 
 // scanTrace takes the hosts from the trace, and the duration if none is given.
