@@ -474,7 +474,7 @@ components:
     Time: {type: string, format: date-time, description: RFC 3339. Replies are in UTC with six decimals.}
     Duration: {type: string, example: 30s}
     Cursor: {type: string, description: An opaque position in one cell's commit order.}
-    Type: {type: string, enum: [claim, renew, hibernate, wake, adopt, reap]}
+    Type: {type: string, enum: [claim, renew, hibernate, wake, adopt, reap, usage, note]}
     Reason: {type: string, enum: [healthy, unreachable, backlog, hold, clock, fenced, forked, damaged]}
     Cause:
       type: string
@@ -485,10 +485,23 @@ components:
       maxProperties: 256
       description: 64-bit integers. Replies give those beyond ±(2^53 − 1) as strings.
       additionalProperties: {oneOf: [{type: integer, format: int64}, {type: string, pattern: "^-?[0-9]+$"}]}
+    Sizes:
+      type: object
+      maxProperties: 8
+      description: Amounts that billing multiplies by running time. They replace the sandbox's earlier sizes whole. A name has 1 to 64 bytes.
+      additionalProperties: {oneOf: [{type: integer, format: int64, minimum: 0}, {type: string, pattern: "^[0-9]+$"}]}
+    Dimensions:
+      type: object
+      maxProperties: 8
+      description: Strings to bill by. On a take or renew they replace the sandbox's earlier dimensions whole. A name or string has at most 64 bytes.
+      additionalProperties: {type: string, maxLength: 64}
+    ChangeDigits: {type: string, pattern: "^[0-9a-f]{12}$", description: "Names the change, on a tracker's take, resize or stop and on the note heard."}
+    NoteKind: {type: string, enum: [heard, sign, missing], description: On the type note only.}
     NewEvent:
       type: object
       additionalProperties: false
-      required: [type, tenant, sandbox]
+      description: Every type but usage also requires a sandbox.
+      required: [type, tenant]
       properties:
         id: {type: string, description: Makes a retry safe.}
         type: {$ref: "#/components/schemas/Type"}
@@ -498,6 +511,11 @@ components:
         hold: {type: string}
         values: {$ref: "#/components/schemas/Values"}
         labels: {$ref: "#/components/schemas/Labels"}
+        sizes: {$ref: "#/components/schemas/Sizes"}
+        dimensions: {$ref: "#/components/schemas/Dimensions"}
+        boot: {type: string, maxLength: 0, description: "Marks a tracker's event. The journal fills it in."}
+        change: {$ref: "#/components/schemas/ChangeDigits"}
+        note: {$ref: "#/components/schemas/NoteKind"}
     Saved:
       type: object
       required: [saved]
@@ -515,7 +533,8 @@ components:
               duplicate: {type: boolean}
     Event:
       type: object
-      required: [host, epoch, seq, type, tenant, sandbox, time]
+      description: Only the type usage can lack a sandbox.
+      required: [host, epoch, seq, type, tenant, time]
       properties:
         host: {type: string}
         epoch: {type: integer}
@@ -529,6 +548,11 @@ components:
         clock_fault: {type: boolean}
         values: {$ref: "#/components/schemas/Values"}
         labels: {$ref: "#/components/schemas/Labels"}
+        sizes: {$ref: "#/components/schemas/Sizes"}
+        dimensions: {$ref: "#/components/schemas/Dimensions"}
+        boot: {type: string, maxLength: 8, description: "On a tracker's events. Empty for a time that the journal did not watch."}
+        change: {$ref: "#/components/schemas/ChangeDigits"}
+        note: {$ref: "#/components/schemas/NoteKind"}
     Notice:
       type: object
       required: [kind, host, epoch]

@@ -104,6 +104,8 @@ class Cell:
             for event in reply["events"]:  # large integers come as strings
                 event["seq"] = int(event["seq"])
                 event["values"] = {name: int(amount) for name, amount in event.get("values", {}).items()}
+                if "sizes" in event:
+                    event["sizes"] = {name: int(amount) for name, amount in event["sizes"].items()}
             cursor, done = reply["cursor"], reply.get("done", False)
             yield Page(reply["events"], reply["notices"], reply["cursor"], datetime.fromisoformat(reply["watermark"]))
 

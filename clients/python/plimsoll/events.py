@@ -19,11 +19,16 @@ class Event(TypedDict):
 
     type: str
     tenant: str
-    sandbox: str
+    sandbox: NotRequired[str]  # only the type "usage" may lack it
     id: NotRequired[str]
     time: NotRequired[str]
     values: NotRequired[dict[str, int]]
     labels: NotRequired[dict[str, str]]
+    sizes: NotRequired[dict[str, int]]  # {} clears the sandbox's sizes, and leaving the field out keeps them
+    dimensions: NotRequired[dict[str, str]]  # likewise
+    boot: NotRequired[str]  # these three are a tracker's
+    change: NotRequired[str]
+    note: NotRequired[str]
     host: NotRequired[str]
     epoch: NotRequired[int]
     seq: NotRequired[int]
