@@ -57,8 +57,13 @@ func query[T any](ctx context.Context, b *biller, request func(context.Context) 
 // open opens the database. What may be a mistake in its settings is not tried again.
 func (b *biller) open(ctx context.Context) error {
 	return b.askWhile(ctx, func(ctx context.Context) (err error) {
-		b.db, err = billdb.Open(ctx, b.DB)
-		return err
+		if b.db, err = billdb.Open(ctx, b.DB); err != nil {
+			return err
+		}
+		if place, created := b.db.Created(); created {
+			b.Log.Info("made a new billing database, which bills from the start of each cell's log", "database", place)
+		}
+		return nil
 	}, billdb.Interrupted)
 }
 

@@ -19,7 +19,7 @@ import (
 const appendRequestBytes = 1 << 20
 
 type appendCmd struct {
-	File  string `arg:"" optional:"" help:"One event, an array or JSON Lines (default: standard input)."`
+	File  string `arg:"" optional:"" help:"One event, an array or JSON Lines (default: standard input)." placeholder:"FILE"`
 	Agent string `default:"/var/lib/plimsoll/agent/agent.sock" help:"The agent's socket, directory or host:port." placeholder:"ADDR"`
 	Input string `enum:"events,cloudevents" default:"events" help:"What the objects are: events or cloudevents."`
 	// Stream saves input that never ends, and makes no temporary copy; the gain was not measured, and no journal entry

@@ -1,10 +1,7 @@
 package cli
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"reflect"
@@ -13,6 +10,8 @@ import (
 
 	"github.com/alecthomas/kong"
 	"go.yaml.in/yaml/v4"
+
+	"github.com/larchpoint/plimsoll/internal/format/yamldoc"
 )
 
 // refuseEmpty keeps an unset shell variable from dropping a flag, such as the filter on a tenant.
@@ -30,42 +29,86 @@ func refuseEmpty(args []string) error {
 	return nil
 }
 
-// ignoreEmptyVariables makes an empty variable the same as none, whatever the flag's type.
-func ignoreEmptyVariables(k *kong.Kong) error {
-	return kong.Visit(k.Model, func(node kong.Visitable, next kong.Next) error {
-		if flag, ok := node.(*kong.Flag); ok && len(flag.Envs) > 0 {
-			if value, set := os.LookupEnv(flag.Envs[0]); set && value == "" {
-				flag.Tag.Envs = nil
-			}
-		}
-		return next(nil)
-	})
+// variableOf returns the name of a flag's variable.
+func variableOf(flag string) string {
+	return "PLIMSOLL_" + strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))
 }
 
-// configFile supplies flags from --config. A flag wins over a variable, and that over the file.
-// One file can serve several commands, but a key that no command has is refused. A flag
-// with the tag `typed` is never taken from it, as another command's of that name means something else.
-type configFile struct {
-	values map[string]yaml.Node // nil until the file is read
-	err    error                // from reading it; the parser would blame whichever flag it was resolving
+// commandLineOnly reports whether a flag is never taken from a variable or a file, as its tag `typed` asks.
+func commandLineOnly(flag *kong.Flag) bool { return flag.Name == "help" || flag.Tag.Has("typed") }
+
+// helpWithVariable is a flag's help, followed by its variable.
+func helpWithVariable(value *kong.Value) string {
+	if value.Flag == nil || commandLineOnly(value.Flag) {
+		return value.Help
+	}
+	return fmt.Sprintf("%s ($%s).", strings.TrimSuffix(value.Help, "."), variableOf(value.Name))
+}
+
+// settings supplies the flags that are not on the command line: from a variable, or else from the
+// command's section of the --config file, or else from the top of that file.
+type settings struct {
+	commands  commandSet
+	path      string
+	variables map[string]string               // by flag; an empty variable is left out
+	keys      map[string]yaml.Node            // at the top of the file, by flag
+	sections  map[string]map[string]yaml.Node // by command, and then by flag
+	err       error                           // from reading the file; the parser would blame whichever flag it was resolving
+	leftOut   []string                        // a sentence for each setting that was taken for another command's
 }
 
 // Validate implements kong.Resolver.
-func (*configFile) Validate(*kong.Application) error { return nil }
+func (*settings) Validate(*kong.Application) error { return nil }
 
 // Resolve implements kong.Resolver.
-func (f *configFile) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
-	if f.values == nil {
-		if err := f.load(ctx); err != nil {
-			f.err = fmt.Errorf("--config: %w", err)
-		}
+func (s *settings) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
+	if s.commands == nil {
+		s.load(ctx)
 	}
-	node, ok := f.values[flag.Name]
-	if !ok || flag.Tag.Has("typed") || slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
+	if commandLineOnly(flag) || ctx.Selected() == nil {
 		return nil, nil
 	}
+	running := commandName(ctx.Selected())
+	if applies, err := s.applies(running, flag.Name, s.variables, variableOf(flag.Name)); err != nil || applies {
+		return s.variables[flag.Name], err
+	}
+	for node := ctx.Selected(); node != nil; node = node.Parent {
+		if value, ok := s.sections[commandName(node)][flag.Name]; ok {
+			return flagValue(flag, value)
+		}
+	}
+	texts := map[string]string{}
+	for name, value := range s.keys {
+		texts[name] = value.Value
+	}
+	where := fmt.Sprintf("line %d of %s", s.keys[flag.Name].Line, s.path)
+	if applies, err := s.applies(running, flag.Name, texts, where); err != nil || !applies {
+		return nil, err
+	}
+	return flagValue(flag, s.keys[flag.Name])
+}
+
+// applies reports whether a source, which is the variables or the top of the file, sets a flag for the running command.
+func (s *settings) applies(running, flag string, source map[string]string, where string) (bool, error) {
+	if _, given := source[flag]; !given {
+		return false, nil
+	}
+	switch rival, unclear := s.commands.rivalFor(running, flag, source); {
+	case rival == "":
+		return true, nil
+	case unclear:
+		return false, fmt.Errorf("%s may be meant for `%s`, to which it means something else: give it on the command line, "+
+			"or in the config file under a line `%s:` or `%[2]s:`", where, rival, running)
+	default:
+		s.leftOut = append(s.leftOut, fmt.Sprintf("%s sets --%s for `%s`, so `%s` leaves it out", where, flag, rival, running))
+		return false, nil
+	}
+}
+
+// flagValue turns a value in the file into what the flag would be given on the command line.
+func flagValue(flag *kong.Flag, node yaml.Node) (any, error) {
 	items := []string{node.Value} // values stay as typed, so that the host 007 is not the number 7
-	if node.Kind != yaml.ScalarNode && node.Decode(&items) != nil || len(items) == 0 || slices.Contains(items, "") {
+	if node.Kind != yaml.ScalarNode && node.Decode(&items) != nil || node.ShortTag() == "!!null" || len(items) == 0 || slices.Contains(items, "") {
 		return nil, fmt.Errorf("line %d of the config file needs a value or a list of values", node.Line)
 	}
 	if len(items) > 1 && flag.Target.Kind() != reflect.Slice {
@@ -84,54 +127,88 @@ func (f *configFile) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (
 	return strings.Join(items, ","), nil
 }
 
-func (f *configFile) load(ctx *kong.Context) error {
-	f.values = map[string]yaml.Node{}
-	flags := ctx.Flags()
-	path, _ := ctx.FlagValue(flags[slices.IndexFunc(flags, func(flag *kong.Flag) bool { return flag.Name == "config" })]).(string)
-	if path == "" {
-		return nil
+func (s *settings) load(ctx *kong.Context) {
+	s.commands, s.variables = commandsOf(ctx.Model), map[string]string{}
+	for _, flags := range s.commands {
+		for name := range flags {
+			if value := os.Getenv(variableOf(name)); value != "" {
+				s.variables[name] = value
+			}
+		}
 	}
-	text, err := os.ReadFile(path)
+	flags := ctx.Flags()
+	s.path, _ = ctx.FlagValue(flags[slices.IndexFunc(flags, func(flag *kong.Flag) bool { return flag.Name == "config" })]).(string)
+	if s.path == "" {
+		s.path = s.variables["config"]
+	}
+	if s.path == "" {
+		return
+	}
+	if err := s.readFile(); err != nil {
+		s.err = fmt.Errorf("--config: %w", err)
+	}
+}
+
+func (s *settings) readFile() error {
+	if err := checkPath(s.path); err != nil {
+		return err
+	}
+	text, err := os.ReadFile(s.path)
 	if err != nil {
 		return err
 	}
-	values, err := onlyDocument(text)
+	top, err := yamldoc.Only(text)
 	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+		return fmt.Errorf("%s: %w", s.path, err)
 	}
-	known := map[string]bool{}
-	err = kong.Visit(ctx.Model, func(node kong.Visitable, next kong.Next) error {
-		if flag, ok := node.(*kong.Flag); ok {
-			known[flag.Name] = true
-		}
-		return next(nil)
-	})
-	for _, key := range slices.Sorted(maps.Keys(values)) {
-		name := strings.ReplaceAll(key, "_", "-")
-		if !known[name] {
-			return fmt.Errorf("%s, line %d: no command has a flag --%s", path, values[key].Line, name)
-		}
-		if _, twice := f.values[name]; twice {
-			return fmt.Errorf("%s, line %d: %s is given twice, once as %s", path, values[key].Line, name, key)
-		}
-		f.values[name] = values[key]
+	s.sections = map[string]map[string]yaml.Node{}
+	if s.keys, err = s.readKeys(top, ""); err != nil {
+		return fmt.Errorf("%s, %w", s.path, err)
 	}
-	return err
+	return nil
 }
 
-// onlyDocument returns the keys of the one YAML document in text that has any.
-func onlyDocument(text []byte) (values map[string]yaml.Node, err error) {
-	for decoder := yaml.NewDecoder(bytes.NewReader(text)); ; {
-		var next map[string]yaml.Node
-		switch err := decoder.Decode(&next); {
-		case errors.Is(err, io.EOF):
-			return values, nil
-		case err != nil:
-			return nil, err
-		case len(next) > 0 && values != nil:
-			return nil, errors.New("it has a second YAML document: remove the --- between them")
-		case len(next) > 0:
-			values = next
-		}
+// readKeys reads the section of a command, or with no command the top of the file. A key whose value is
+// a mapping begins a section. A key that the section's commands lack is refused.
+func (s *settings) readKeys(mapping *yaml.Node, section string) (map[string]yaml.Node, error) {
+	keys := map[string]yaml.Node{}
+	if mapping == nil {
+		return keys, nil
 	}
+	if mapping.Kind != yaml.MappingNode {
+		return nil, fmt.Errorf("line %d: write each setting as `name: value`, with a space after the colon", mapping.Line)
+	}
+	var values map[string]yaml.Node
+	if err := mapping.Decode(&values); err != nil {
+		return nil, err
+	}
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		name, value := strings.ReplaceAll(key, "_", "-"), values[key]
+		line := value.Line
+		if value.Kind == yaml.AliasNode {
+			value = *value.Alias
+		}
+		if inner := strings.TrimSpace(section + " " + name); value.Kind == yaml.MappingNode && len(s.commands.under(inner)) > 0 {
+			var err error
+			if s.sections[inner], err = s.readKeys(&value, inner); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		if !slices.ContainsFunc(s.commands.under(section), func(command string) bool { return s.commands.has(command, name) }) {
+			return nil, fmt.Errorf("line %d: %s flag --%s", line, lacking(section), name)
+		}
+		if _, twice := keys[name]; twice {
+			return nil, fmt.Errorf("line %d: %s is given twice, once as %s", line, name, key)
+		}
+		keys[name] = value
+	}
+	return keys, nil
+}
+
+func lacking(section string) string {
+	if section == "" {
+		return "no command has a"
+	}
+	return "`" + section + "` has no"
 }

@@ -12,7 +12,7 @@ import (
 
 // restoreFlags are those of `cell recover --from`.
 type restoreFlags struct {
-	From restoreURL `env:"-" typed:"" help:"Only if every disk is destroyed, before the other steps: make a survivor in --dir from this archive." placeholder:"URL"`
+	From restoreURL `typed:"" help:"Only if every disk is destroyed, before the other steps: make a survivor in --dir from this archive." placeholder:"URL"`
 	Dir  string     `help:"With --from, the empty directory of a replica that is not running." placeholder:"DIR"`
 	Cell string     `help:"With --from, the cell, if the archive has several." placeholder:"NAME"`
 	s3Flags

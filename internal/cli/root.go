@@ -72,7 +72,7 @@ type globalFlags struct {
 	Check     bool             `name:"check-config" help:"Check the flags, variables, config file and certificates, and do nothing."`
 	LogFormat string           `help:"Log as text or json." enum:"text,json" default:"text"`
 	LogLevel  slog.Level       `help:"Log from debug, info, warn or error up." default:"info"`
-	Version   kong.VersionFlag `help:"Print the version." env:"-"`
+	Version   kong.VersionFlag `help:"Print the version." typed:""`
 }
 
 // Main runs one command and returns the exit status.
@@ -83,12 +83,12 @@ func Main(ctx context.Context, args []string, in io.Reader, out, errs io.Writer)
 // run is Main for any struct of commands.
 func run(ctx context.Context, grammar any, args []string, in io.Reader, out, errs io.Writer) int {
 	var global globalFlags
-	var file configFile
+	var given settings
 	finished := false // help or the version was printed
 	parser := kong.Must(grammar,
 		kong.Name("plimsoll"),
 		kong.Description("Ships usage events from hosts to billing, exactly once and in order, and proves when an hour is complete."),
-		kong.Embed(&global), kong.DefaultEnvars("PLIMSOLL"), kong.PostBuild(ignoreEmptyVariables), kong.Resolvers(&file),
+		kong.Embed(&global), kong.Resolvers(&given), kong.ValueFormatter(helpWithVariable),
 		durationMapper, timeMapper,
 		kong.Vars{"version": "plimsoll " + release.Version()}, kong.Writers(out, errs),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.Exit(func(int) { finished = true }),
@@ -102,7 +102,11 @@ func run(ctx context.Context, grammar any, args []string, in io.Reader, out, err
 	if finished {
 		return 0
 	}
-	if err = cmp.Or(refuseEmpty(args), file.err, err); err != nil {
+	for _, note := range given.leftOut {
+		fmt.Fprintln(errs, "plimsoll:", note)
+	}
+	empty := refuseEmpty(args)
+	if err = cmp.Or(empty, given.err, err); err != nil {
 		err = usageError{err}
 	} else {
 		err = checkFlags(parsed)
@@ -151,6 +155,9 @@ func isService(command *kong.Node) bool {
 // checkFlags makes every check that needs nothing but the flags. It comes before Run and before
 // --check-config alike, so a Run method makes no such check itself.
 func checkFlags(parsed *kong.Context) error {
+	if err := checkPaths(parsed); err != nil {
+		return err
+	}
 	for _, flag := range parsed.Flags() {
 		if d, ok := flag.Target.Interface().(time.Duration); ok && d < 0 {
 			return usagef("--%s must not be negative", flag.Name)

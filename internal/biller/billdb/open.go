@@ -20,6 +20,8 @@ type DB struct {
 	header header     // of the SQLite file
 	// released says that it has format 2, which can only be read.
 	released bool
+	place    string // see Created
+	created  bool
 	writes   bool
 	current  bool        // it must not be a standby, which may lag
 	listed   *Closed     // see BeginListing
@@ -91,8 +93,12 @@ func (db *DB) createOnce(ctx context.Context, tx *transaction) error {
 	if err := tx.QueryRowContext(ctx, db.hasSchema).Scan(&exist); err != nil || exist {
 		return err
 	}
+	db.created = true
 	return db.createSchema(ctx, tx)
 }
+
+// Created reports whether Open found no tables and made them. The place is a file's full path, or a server and a database, with no password.
+func (db *DB) Created() (place string, created bool) { return db.place, db.created }
 
 // Close releases the connections.
 func (db *DB) Close() error {

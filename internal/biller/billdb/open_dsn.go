@@ -24,6 +24,8 @@ var (
 	postgresKeywords = regexp.MustCompile(`(^|\s)(host|hostaddr|port|dbname|user|password|service)\s*=`)
 	// otherDSN is a mistyped URL or another driver's settings, which must not become a file's name.
 	otherDSN = regexp.MustCompile(`(?i)://|^\s*postgres(ql)?:|^[^/]*:.*@|(^|[\s;?&])(host|server|password|pwd)\s*=`)
+	// serverAddress is a server and a database with no scheme, such as db:5432/billing, or SQLite's own file: and :memory:.
+	serverAddress = regexp.MustCompile(`^[^/]*[:@]|^(localhost|[\w-]+(\.[\w-]+)+)/[^/.]+$|\?\w+=`)
 	// urlParts are a URL's authority, path, query and fragment.
 	urlParts = regexp.MustCompile(`(?s)^\w+://([^/?#]*)([^?#]*)\??([^#]*)(.*)`)
 	// mayHoldAt is a parameter whose value can have an @ of its own.
@@ -51,6 +53,9 @@ func CheckDSN(dsn string) error {
 	}
 	if dsn == "" || otherDSN.MatchString(dsn) {
 		return errors.New("the billing database must be a file's path, a postgres:// URL, or PostgreSQL's keywords, as in host=… dbname=…")
+	}
+	if serverAddress.MatchString(dsn) && !strings.HasPrefix(dsn, "./") {
+		return errors.New("the billing database looks like a server or a URL: write postgres://HOST:PORT/NAME, or a file's plain path, with ./ before an odd name")
 	}
 	return nil
 }

@@ -24,6 +24,7 @@ func (db *DB) openPostgres(ctx context.Context, dsn string, writer bool) error {
 	if err != nil {
 		return err
 	}
+	db.place = fmt.Sprintf("%s:%d/%s", config.Host, config.Port, cmp.Or(config.Database, config.User))
 	// The driver sends UTF-8, whatever the role, the database or the server says that clients send.
 	config.RuntimeParams["client_encoding"] = "UTF8"
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, connectTimeout)

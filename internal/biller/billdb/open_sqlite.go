@@ -23,6 +23,7 @@ func (db *DB) openSQLite(ctx context.Context, path string, writer bool) error {
 	if err != nil {
 		return err
 	}
+	db.place = path
 	if writer {
 		err = createPrivate(path)
 	} else {

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v4"
+
+	"github.com/larchpoint/plimsoll/internal/format/yamldoc"
 )
 
 // Workload is a workload file. docs/dev/simulator.md describes the keys.
@@ -163,10 +165,17 @@ func Parse(text []byte, dir string, changes ...Change) (*Workload, error) {
 		Seed: 1, Window: time.Second, Retain: 840 * time.Hour, Billers: 1, BillerGiB: 2, Cells: 1, Replicas: 3, Hosts: 10, Rate: 1000,
 		Tenants: 100, SandboxesPerHost: 20, Lifetime: time.Minute, IDs: "none", Traffic: Plain,
 	}
+	if _, err := yamldoc.Only(text); err != nil {
+		return nil, err
+	}
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	decoder.KnownFields(true)
-	if err := decoder.Decode(w); err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
+	for { // the other documents are empty, and change nothing
+		if err := decoder.Decode(w); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
 	}
 	if w.Trace != "" {
 		if err := w.scanTrace(dir); err != nil {
