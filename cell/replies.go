@@ -139,6 +139,7 @@ type Host struct {
 type Reader struct {
 	Name   string `json:"name"`
 	Cursor Cursor `json:"cursor"`
+	Owner  string `json:"owner,omitzero"` // whose position it is, if the reader said; see OwnedName
 }
 
 // Role is what a replica is doing.

@@ -5,12 +5,15 @@
 package reader
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"net/url"
 	"runtime"
+	"strconv"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
@@ -35,6 +38,10 @@ type Options struct {
 	// Decoders is how many pages of a stream are decoded at once. The default is one for each
 	// core, up to 8.
 	Decoders int
+	// Level is the highest level of a cell that the caller understands. The default is cell.HighestLevel. A biller
+	// that has yet to learn the rules of level 2 gives 1. Its registration then keeps the cell at that level, and if
+	// the cell is higher already, its streams end with cell.Level before the first page of the higher level.
+	Level int
 }
 
 const defaultDecoders = 8
@@ -44,6 +51,7 @@ type Client struct {
 	net      *link.Net
 	cell     *cellclient.Client
 	decoders int
+	level    int
 	open     context.Context // ends at Close
 	close    context.CancelFunc
 }
@@ -53,11 +61,14 @@ func Open(o Options) (*Client, error) {
 	if len(o.Replicas) == 0 {
 		return nil, errors.New("no replica address was given")
 	}
+	if o.Level < 0 || o.Level > cell.HighestLevel {
+		return nil, fmt.Errorf("the level is %d, and this release has levels up to %d", o.Level, cell.HighestLevel)
+	}
 	network, err := link.New(link.Options{TLSDir: o.TLSDir, Insecure: o.Insecure, Dial: o.Dial})
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{net: network, cell: cellclient.New(network, o.Replicas), decoders: o.Decoders}
+	c := &Client{net: network, cell: cellclient.New(network, o.Replicas), decoders: o.Decoders, level: cmp.Or(o.Level, cell.HighestLevel)}
 	if c.decoders <= 0 {
 		c.decoders = min(runtime.GOMAXPROCS(0), defaultDecoders)
 	}
@@ -120,9 +131,10 @@ func (c *Client) Readers(ctx context.Context) ([]cell.Reader, error) {
 	return reply.Readers, err
 }
 
-// Register records how far a reader has got. Retention keeps everything after the cursor.
+// Register records how far a reader has got, and states the client's level. Retention keeps everything after the cursor.
+// Readers that share a certificate must each give a cell.OwnedName, here and to Unregister, to have positions of their own.
 func (c *Client) Register(ctx context.Context, name string, cursor cell.Cursor) error {
-	return c.cell.Call(ctx, http.MethodPut, "/v1/readers/"+url.PathEscape(name), map[string]cell.Cursor{"cursor": cursor}, nil)
+	return c.RegisterClosed(ctx, name, cursor, event.Unset)
 }
 
 // RegisterClosed is Register for a biller whose cursor may be well before the windows that it has closed.
@@ -132,10 +144,20 @@ func (c *Client) RegisterClosed(ctx context.Context, name string, cursor cell.Cu
 		Cursor        cell.Cursor `json:"cursor"`
 		ClosedThrough event.Time  `json:"closed_through,omitzero"`
 	}{cursor, closedThrough}
-	return c.cell.Call(ctx, http.MethodPut, "/v1/readers/"+url.PathEscape(name), body, nil)
+	return c.cell.Call(ctx, http.MethodPut, c.positionPath(name), body, nil)
 }
 
 // Unregister stops retention from waiting for a reader.
 func (c *Client) Unregister(ctx context.Context, name string) error {
-	return c.cell.Call(ctx, http.MethodDelete, "/v1/readers/"+url.PathEscape(name), nil, nil)
+	return c.cell.Call(ctx, http.MethodDelete, c.positionPath(name), nil, nil)
+}
+
+// positionPath has the level and the owner in its query, which a replica that knows neither ignores.
+func (c *Client) positionPath(owned string) string {
+	name, owner := cell.SplitOwner(owned)
+	query := url.Values{"level": {strconv.Itoa(c.level)}}
+	if owner != "" {
+		query.Set("owner", owner)
+	}
+	return "/v1/readers/" + url.PathEscape(name) + "?" + query.Encode()
 }

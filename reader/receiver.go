@@ -235,6 +235,9 @@ func (c *Client) receive(addr string, conn *link.Conn, silence time.Duration) (w
 	if frame.ErrorCode != "" {
 		return nil, &cell.Error{Code: cell.Code(frame.ErrorCode), Message: frame.ErrorMessage}
 	}
+	if level := wire.LevelOf(frame.Level); level > c.level {
+		return nil, cell.Errorf(cell.Level, "the cell is at level %d, and this reader understands level %d", level, c.level)
+	}
 	if frame.WindowSeconds == 0 {
 		return nil, errors.New("the replica sent a frame with no window length")
 	}

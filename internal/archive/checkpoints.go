@@ -7,8 +7,10 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/archive/bucket"
 	"github.com/larchpoint/plimsoll/internal/format/backup"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
@@ -56,7 +58,7 @@ func (t *checkpointTask) step(ctx context.Context) (err error) {
 // save archives a checkpoint, and the log that all readers but one need.
 func (t *checkpointTask) save(ctx context.Context, ignored string) (_ *backup.Checkpoint, err error) {
 	takenAt := time.Now()
-	query := url.Values{"reader": {ignored}, "retain": {t.Retain.String()}}
+	query := url.Values{"reader": {ignored}, "owner": {positionOwner}, "retain": {t.Retain.String()}, "level": {strconv.Itoa(cell.HighestLevel)}}
 	cp, data, err := fetch(ctx, t.Archiver, "/v1/backup/checkpoint?"+query.Encode(), backup.DecodeCheckpoint)
 	if err != nil {
 		return nil, err
@@ -157,7 +159,7 @@ func (t *checkpointTask) saveLog(ctx context.Context, cp *backup.Checkpoint, fro
 		if !found {
 			return nil
 		}
-		s, data, err := fetch(ctx, t.Archiver, fmt.Sprintf("/v1/backup/log?first=%d&last=%d", first, last), backup.DecodeStretch)
+		s, data, err := fetch(ctx, t.Archiver, fmt.Sprintf("/v1/backup/log?first=%d&last=%d&level=%d", first, last, cell.HighestLevel), backup.DecodeStretch)
 		if err != nil {
 			return err
 		}

@@ -88,7 +88,7 @@ func (t *windowTask) step(ctx context.Context) (err error) {
 	t.sweep(ctx)
 	ctx, cancel := context.WithTimeout(ctx, cellPatience)
 	defer cancel()
-	err = t.Reader.RegisterClosed(ctx, t.Name, cell.Cursor{Cell: cp.Cell, Life: cp.Life, Index: cp.Unsealed}, t.next)
+	err = t.Reader.RegisterClosed(ctx, t.position(), cell.Cursor{Cell: cp.Cell, Life: cp.Life, Index: cp.Unsealed}, t.next)
 	if cell.CodeOf(err) == cell.CursorExpired {
 		return nil // another archiver is further on
 	}

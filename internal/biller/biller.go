@@ -119,6 +119,7 @@ type biller struct {
 	db        *billdb.DB
 	roll      rollCall
 	pin       billdb.Pin
+	owner     string             // of its position in each cell
 	sources   []source           // in the order of pin.Cells
 	positions []chan cell.Cursor // the latest cursor to register with each
 	window    time.Duration
@@ -260,7 +261,7 @@ func (b *biller) register(ctx context.Context, i int, positions <-chan cell.Curs
 	}
 	for ctx.Err() == nil {
 		closed := b.published.Load()
-		err := b.sources[i].RegisterClosed(ctx, b.Name, cursor, event.Time(closed))
+		err := b.sources[i].RegisterClosed(ctx, cell.OwnedName(b.Name, b.owner), cursor, event.Time(closed))
 		if err != nil && ctx.Err() == nil {
 			b.Log.Warn("cannot register as a reader, so retention may not wait", "cell", b.pin.Cells[i].Name, "error", err)
 		}

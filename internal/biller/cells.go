@@ -143,6 +143,9 @@ func (b *biller) identify(ctx context.Context) (err error) {
 	if b.pin, err = query(ctx, b, func(ctx context.Context) (billdb.Pin, error) { return b.db.Pin(ctx, want) }); err != nil {
 		return err
 	}
+	if b.owner, err = query(ctx, b, func(ctx context.Context) (string, error) { return b.db.Owner(ctx, b.pin) }); err != nil {
+		return err
+	}
 	b.announceDropped(was)
 	b.window, b.Name = b.pin.Window(), cmp.Or(b.Name, b.pin.Reader)
 	if err := cmp.Or(b.checkBilled(), b.checkAdded(), b.checkDropped(), b.checkLost()); err != nil {

@@ -196,7 +196,7 @@ func (b *biller) watchDropped(ctx context.Context, n named) {
 		open = open && b.markDropped(ctx, n) != nil // release 0.2 did not tell it
 		asking, cancel := context.WithTimeout(ctx, cellPatience)
 		if registered {
-			err := n.Unregister(asking, b.Name)
+			err := n.Unregister(asking, cell.OwnedName(b.Name, b.owner))
 			registered = err != nil && cell.CodeOf(err) != cell.NotFound
 		}
 		hosts, _ := n.Hosts(asking) // it may have been shut down

@@ -81,6 +81,9 @@ func (cmd *cellAddCmd) Run(ctx context.Context, c *console) error {
 	if m.Identity.Cell != 0 && status.CellID != 0 && m.Identity.Cell != status.CellID {
 		return fmt.Errorf("%s belongs to another cell, %q", cmd.Replica, m.Identity.Name)
 	}
+	if err := consensus.CheckLevel(cmd.Replica, m.Level, status.Level); err != nil {
+		return err
+	}
 	var leader consensus.Member
 	// A copy can take hours, so go on for as long as the answer changes.
 	for last := ""; ; {

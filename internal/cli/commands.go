@@ -44,6 +44,7 @@ type cellCommands struct {
 	Init         cellInitCmd         `cmd:"" help:"Create a cell from empty replicas."`
 	Add          cellAddCmd          `cmd:"" help:"Add an empty replica, and wait until it has copied the log."`
 	Remove       cellRemoveCmd       `cmd:"" help:"Remove a replica."`
+	Upgrade      cellUpgradeCmd      `cmd:"" help:"Raise the cell's level for good, once every replica and registered reader has been upgraded."`
 	Vouch        cellVouchCmd        `cmd:"" help:"Let a replica start without hearing from its peers. Only for a disk that was never rolled back."`
 	AcceptClocks cellAcceptClocksCmd `cmd:"" help:"Take the replicas' wall clocks to be right, after they have all stepped."`
 	Recover      cellRecoverCmd      `cmd:"" help:"Start again from one survivor, or from an archive, after most or all of the disks were destroyed."`

@@ -61,6 +61,9 @@ func (r *statusReport) printParts(table io.Writer) {
 	if r.Cell != "" {
 		fmt.Fprintf(table, "Cell\t%s, with windows of %s\n", r.Cell, time.Duration(r.WindowSeconds)*time.Second)
 	}
+	if r.Level > 0 {
+		fmt.Fprintf(table, "Level\t%s\n", levelText(survey.Cell(*r)))
+	}
 	if w := r.Watermark; w != nil {
 		fmt.Fprintf(table, "Watermark\t%s, %s the cell clock\n", w.Watermark, behindOrAhead(w.CellClock.Sub(w.Watermark)))
 		if r.Frontier > w.Watermark {

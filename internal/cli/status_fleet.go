@@ -132,7 +132,7 @@ func printCells(out io.Writer, some survey.Fleet) error {
 	}
 	err := printTable(out, func(table io.Writer) {
 		var troubles []string
-		fmt.Fprint(table, "CELL\tWATERMARK\tBEHIND\tHOSTS\tREPLICAS\t\n")
+		fmt.Fprint(table, "CELL\tWATERMARK\tBEHIND\tHOSTS\tREPLICAS\tLEVEL\t\n")
 		for _, r := range some.Cells {
 			printCellRow(table, &r)
 			for _, trouble := range troublesOf(&r) {

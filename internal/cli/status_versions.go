@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -40,3 +41,25 @@ func byVersion(counts map[string]int) string {
 
 // versionText covers a replica of release 0.1, which gives no version.
 func versionText(version string) string { return cmp.Or(harmless(version), "unknown") }
+
+// levelText gives a cell's level, and what keeps it from the highest.
+func levelText(c survey.Cell) string {
+	if c.Level >= cell.HighestLevel {
+		return strconv.Itoa(c.Level)
+	}
+	var lower []string
+	for _, r := range c.Replicas {
+		if r.Level < cell.HighestLevel {
+			lower = append(lower, "replica "+r.Replica)
+		}
+	}
+	for _, r := range c.Readers {
+		if r.Level < cell.HighestLevel {
+			lower = append(lower, "reader "+r.Name)
+		}
+	}
+	if len(lower) == 0 {
+		return fmt.Sprintf("%d; `plimsoll cell upgrade` raises it to %d", c.Level, cell.HighestLevel)
+	}
+	return fmt.Sprintf("%d; yet to state level %d: %s", c.Level, cell.HighestLevel, strings.Join(lower, ", "))
+}

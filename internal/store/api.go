@@ -35,6 +35,7 @@ func (s *server) mountAPI(mux *http.ServeMux) {
 	route("DELETE /v1/readers/{name}", s.deleteReader, link.Reader, link.Operator)
 	route("POST /v1/hosts/{host}/{epoch}/fence", s.fence, link.Operator)
 	route("POST /v1/hosts/{host}/{epoch}/lost", s.declareLost, link.Operator)
+	route("POST /v1/cell/upgrade", s.upgrade, link.Operator)
 	route("POST /v1/cell/accept-clocks", s.acceptClocks, link.Operator)
 	mux.HandleFunc("POST /v1/names", link.Require(s.names, link.Reader, link.Operator))
 	route("POST /v1/cell/correct", s.correctRecovery, link.Operator)
@@ -69,7 +70,7 @@ func (s *server) replicas(w http.ResponseWriter, r *http.Request) {
 
 func (s *server) watermark(_ http.ResponseWriter, r *http.Request) (any, error) {
 	watermark, query := s.core.Watermark, r.URL.Query()
-	if err := httpapi.CheckParams(query, "tenant"); err != nil {
+	if err := httpapi.CheckParams(query, "tenant", httpapi.LevelParam); err != nil {
 		return nil, err
 	}
 	if tenant := query.Get("tenant"); tenant != "" {
@@ -100,72 +101,6 @@ func (s *server) holders(_ http.ResponseWriter, r *http.Request) (any, error) {
 		}
 		return holders, err
 	})
-}
-
-func (s *server) readers(_ http.ResponseWriter, r *http.Request) (any, error) {
-	readers, err := onLoop(r.Context(), s, func(clock.Now) ([]cell.ReaderStatus, error) { return s.core.Readers(), nil })
-	return map[string]any{"readers": readers}, err
-}
-
-// readerName returns the name in the path, if the caller may speak for that reader.
-func readerName(r *http.Request) (string, error) {
-	name, peer := r.PathValue("name"), link.PeerOf(r)
-	switch {
-	case event.CheckHost(name) != nil:
-		return "", cell.Errorf(cell.Invalid, "reader name %.300q must be 1 to %d letters, digits, '.', '-' or '_', starting with a letter or digit", name, event.MaxHostBytes)
-	case !peer.Is(link.Operator) && name != peer.Name:
-		return "", cell.Errorf(cell.Forbidden, "%v may register only its own position, not that of %q", peer, name)
-	}
-	return name, nil
-}
-
-func (s *server) setReader(w http.ResponseWriter, r *http.Request) (any, error) {
-	name, err := readerName(r)
-	if err != nil {
-		return nil, err
-	}
-	var body struct {
-		cell.ReaderStatus        // so that an item of the list can be sent back; only the cursor and ClosedThrough count
-		Cursor            string `json:"cursor"`
-	}
-	if err := httpapi.Decode(w, r, &body); err != nil {
-		return nil, err
-	}
-	at, err := s.position(body.Cursor)
-	if err != nil {
-		return nil, err
-	}
-	return cell.Reader{Name: name, Cursor: at}, s.changeInTurn(r, func(turn intake.Turn, done func(error), now clock.Now) {
-		s.core.SetClosingReader(name, at, body.ClosedThrough, turn, done, now)
-	})
-}
-
-// position reads a cursor that must lie in the retained log.
-func (s *server) position(text string) (cell.Cursor, error) {
-	id, first := s.identity(), s.replica.FirstIndex()
-	if text == "" {
-		return id.Cursor(first), nil
-	}
-	at, err := cell.ParseCursor(text)
-	if err == nil {
-		at, err = id.Accept(at)
-	}
-	switch {
-	case err != nil:
-	case at.Index < first:
-		err = cell.Errorf(cell.CursorExpired, "the events at the cursor are past retention and have been deleted")
-	case at.Index > s.replica.Applied()+1:
-		err = cell.Errorf(cell.BadCursor, "the cursor is beyond the end of the log")
-	}
-	return at, err
-}
-
-func (s *server) deleteReader(_ http.ResponseWriter, r *http.Request) (any, error) {
-	name, err := readerName(r)
-	if err != nil {
-		return nil, err
-	}
-	return nil, s.changeInTurn(r, func(turn intake.Turn, done func(error), now clock.Now) { s.core.DeleteReader(name, turn, done, now) })
 }
 
 // HostPath is where to POST an action, "fence" or "lost", on a producer. The body is a HostChange.

@@ -27,7 +27,11 @@ func (s *server) mountBackup(mux *http.ServeMux) {
 			if _, err := s.replica.Barrier(r.Context()); err != nil {
 				return nil, err
 			}
-			return answer(r)
+			part, err := answer(r)
+			if err != nil {
+				return nil, err
+			}
+			return part, s.checkBackupLevel(r)
 		}), link.Reader, link.Operator))
 	}
 	route("GET /v1/backup/checkpoint", s.backupCheckpoint)
@@ -56,7 +60,7 @@ func sendPart(slots chan struct{}, answer func(*http.Request) ([]byte, error)) h
 }
 
 func (s *server) backupCheckpoint(r *http.Request) ([]byte, error) {
-	caller := r.URL.Query().Get("reader")
+	caller, owner := r.URL.Query().Get("reader"), r.URL.Query().Get("owner")
 	retain, err := time.ParseDuration(r.URL.Query().Get("retain"))
 	if err != nil || retain < 0 {
 		return nil, cell.Errorf(cell.Invalid, `"retain" must be a duration, such as 48h`)
@@ -67,6 +71,9 @@ func (s *server) backupCheckpoint(r *http.Request) ([]byte, error) {
 		b.Clock, b.Watermark, b.Billed, b.BilledDigests = l.Clock(), l.Watermark(), l.Bills().Before, l.BilledDigests()
 		b.Retained, b.Unsealed = min(l.Keep(retain), index), min(l.KeepWithoutReaders(0), index)
 		b.Needed = b.Unsealed
+		if owner != "" {
+			caller = l.PositionName(caller, owner)
+		}
 		for _, reader := range l.Readers() {
 			if reader.Name != caller {
 				b.Needed = min(b.Needed, reader.Index)

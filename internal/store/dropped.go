@@ -15,7 +15,7 @@ func (s *server) mountDropped(mux *http.ServeMux) {
 
 // markDropped is a biller's word that it bills the cell no more.
 func (s *server) markDropped(_ http.ResponseWriter, r *http.Request) (any, error) {
-	name, err := readerName(r)
+	name, _, err := readerName(r)
 	if err != nil {
 		return nil, err
 	}

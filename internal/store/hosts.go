@@ -43,7 +43,7 @@ func parseHostQuery(params url.Values) (intake.HostQuery, error) {
 	q := intake.HostQuery{Host: params.Get("host"), Prefix: params.Get("prefix")}
 	single := maps.Clone(params)
 	single.Del("state") // which may be repeated
-	if err := httpapi.CheckParams(single, "host", "prefix", "state", "limit", "after"); err != nil {
+	if err := httpapi.CheckParams(single, "host", "prefix", "state", "limit", "after", httpapi.LevelParam); err != nil {
 		return q, err
 	}
 	if params.Has("host") && q.Host == "" {

@@ -38,6 +38,11 @@ func (s *server) takeBills(w http.ResponseWriter, r *http.Request) (any, error) 
 	if word := part.Word; word != nil {
 		return nil, s.change(r, func(done func(error), now clock.Now) { s.core.TakeWord(*word, done, now) })
 	}
+	if part.Level > cell.HighestLevel {
+		return nil, cell.Errorf(cell.Level, "the bills are of level %d, and this replica understands level %d: upgrade the replicas", part.Level, cell.HighestLevel)
+	} else if part.Level != 0 {
+		return nil, s.change(r, func(done func(error), now clock.Now) { s.core.RegainLevel(part.Level, done, now) })
+	}
 	names, err := runs.Decode(part.Names)
 	if err != nil {
 		return nil, cell.Errorf(cell.Invalid, "%v", err)

@@ -54,7 +54,7 @@ func (s *Shipper) Connect(now clock.Now) Attempt {
 		Version: wire.ShipVersion, AgentVersion: agentVersion, CellId: s.roster.Cell(), Host: state.Host,
 		Ask:   s.asks(), // a journal enrols for good, so not at whichever address answers first
 		Fence: s.opt.Adopt, FenceReason: s.opt.FenceReason, Ceiling: int64(s.own.Promised()), Epochs: s.epochs(),
-		Sealed: state.Seal != nil, Guesses: describeGuesses(s.unheard),
+		Sealed: state.Seal != nil, Guesses: describeGuesses(s.unheard), CellLevel: wire.LevelField(s.own.Level()),
 	}
 	if next := state.Next; next != nil && next.Branch != nil {
 		hello.Plan = &wire.Plan{Life: next.Life, KeepTimes: next.KeepTimes, KeepFrom: int64(next.KeepFrom)}

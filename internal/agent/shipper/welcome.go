@@ -37,6 +37,9 @@ func (s *Shipper) welcome(down *wire.Down, now clock.Now) error {
 	if err := s.chooseEpoch(w); err != nil {
 		return err
 	}
+	if err := s.own.RaiseLevel(wire.LevelOf(down.Level)); err != nil {
+		return err
+	}
 	s.roster.Joined(w.CellId, w.Replicas)
 	s.state, s.problem = shipping, ""
 	s.owner, s.findings = w.Role == wire.Role_ROLE_OWNER, findingsOf(w.Findings)

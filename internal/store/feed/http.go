@@ -61,7 +61,7 @@ func (s *server) window(w http.ResponseWriter, r *http.Request) {
 		httpapi.Fail(w, cell.Errorf(cell.Invalid, "%v", err))
 		return
 	}
-	if err := httpapi.CheckParams(r.URL.Query(), "resealed"); err != nil {
+	if err := httpapi.CheckParams(r.URL.Query(), "resealed", httpapi.LevelParam); err != nil {
 		httpapi.Fail(w, err)
 		return
 	}
@@ -81,13 +81,14 @@ func (s *server) events(w http.ResponseWriter, r *http.Request) {
 
 func (s *server) servePage(w http.ResponseWriter, r *http.Request) error {
 	ctx, query := r.Context(), r.URL.Query()
-	if err := httpapi.CheckParams(query, "cursor", "until", "limit", "wait", "host", "tenant", "sandbox", "from", "to"); err != nil {
+	if err := httpapi.CheckParams(query, "cursor", "until", "limit", "wait", "host", "tenant", "sandbox", "from", "to", httpapi.LevelParam); err != nil {
 		return err
 	}
 	limit, badLimit := parseLimit(query)
 	wait, badWait := parseWait(query)
 	wanted, badFilter := parseFilter(query)
-	if err := cmp.Or(badLimit, badWait, badFilter); err != nil {
+	stated, badLevel := httpapi.StatedLevel(query)
+	if err := cmp.Or(badLimit, badWait, badFilter, badLevel); err != nil {
 		return err
 	}
 	src := s.src
@@ -98,6 +99,7 @@ func (s *server) servePage(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	walk.stated = stated
 	slots := s.scans
 	if !walk.scanning() {
 		slots = s.pages

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 )
 
@@ -16,8 +17,17 @@ func (w *walk) checkBiller(s span) error {
 	if !w.wanted.NoIDs || s.LevelAfter() <= w.stated {
 		return nil
 	}
-	return cell.Errorf(cell.Level, "from log entry %d on the cell is at level %d, and this reader knows only the rules of level %d: upgrade it, and it will go on from here",
-		w.at.Index, s.LevelAfter(), w.stated)
+	return cell.Errorf(cell.Level, "the cell is at level %d at log entry %d, and this reader knows only the rules of level %d: upgrade the reader, which can then go on from its cursor",
+		s.LevelAfter(), w.at.Index, w.stated)
+}
+
+// checkEvent refuses an event of the decoded batch if it needs level 2, which the reader has not stated.
+func (p *pager) checkEvent(i int) error {
+	c := &p.columns
+	if c.Types[i] <= event.Reap && !c.Shapes[c.Refs[i]].NeedsLevel2() {
+		return nil
+	}
+	return cell.Errorf(cell.Level, "the next event needs level 2, and the request states level %d: once this reader knows the events of that level, add level=2 to its requests", p.walk.stated)
 }
 
 // asStated lets a reader that knows no levels pass the entry that raises the level, whose version is meant to stop replicas.

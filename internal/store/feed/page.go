@@ -55,6 +55,7 @@ type query struct {
 	at, until cell.Cursor
 	wanted    entry.Wanted
 	limit     int
+	stated    int // the reader's level
 }
 
 // pagers holds those that were used last.
@@ -65,7 +66,7 @@ type pagers struct {
 
 // serve writes the page at w's cursor.
 func (ps *pagers) serve(ctx context.Context, out http.ResponseWriter, t *turn, w *walk, limit int) error {
-	asked := query{w.at, w.until, w.wanted, limit}
+	asked := query{w.at, w.until, w.wanted, limit, w.stated}
 	p := ps.take(asked)
 	p.drafting.Wait()
 	resumed := p.last == asked
@@ -79,7 +80,7 @@ func (ps *pagers) serve(ctx context.Context, out http.ResponseWriter, t *turn, w
 	}
 	// Only a client that has come back once is likely to again.
 	again := resumed && p.filled && !p.gone
-	p.last = query{p.walk.at, asked.until, asked.wanted, limit}
+	p.last = query{p.walk.at, asked.until, asked.wanted, limit, asked.stated}
 	if p.begin(); again {
 		p.drafting.Go(p.fillDraft)
 	}
@@ -153,9 +154,10 @@ func (p *pager) send(ctx context.Context, out http.ResponseWriter, t *turn) erro
 		Notices   []cell.Notice `json:"notices"`
 		Cursor    cell.Cursor   `json:"cursor"`
 		Watermark event.Time    `json:"watermark"`
+		Level     int           `json:"level"`
 		Early     *cell.Early   `json:"early,omitzero"`
 		Done      bool          `json:"done,omitzero"`
-	}{p.notices, cursor, watermark, early, p.walk.done()})
+	}{p.notices, cursor, watermark, p.walk.level, early, p.walk.done()})
 	if err != nil {
 		return err
 	}
@@ -206,6 +208,9 @@ func (p *pager) fillApplied() (room bool, err error) {
 		if s, ok, err = w.peek(); !ok {
 			return !w.done(), err
 		}
+		if s.RaisesLevel() && s.from == 0 && p.events > 0 { // a page's events are all of one level
+			return false, nil
+		}
 		err = p.take(&s)
 		w.pass(s)
 	}
@@ -231,9 +236,9 @@ func (p *pager) full() bool {
 // take adds as much of s as fits and can be decoded, and shortens s to that.
 func (p *pager) take(s *span) (err error) {
 	reached, filter := s.from, &p.walk.wanted
-	all := filter.All()
+	all, gated := filter.All(), s.LevelAfter() > p.walk.stated
 	for run := range s.Runs(s.from, s.to) {
-		wanted := run.To - run.From
+		wanted, unwalked := run.To-run.From, int(run.Count)-run.To // the second are past the span's end
 		if !all && (len(run.Block) == 0 || filter.Host != "" && filter.Host != string(run.Host)) {
 			reached += uint32(wanted)
 			continue
@@ -250,10 +255,16 @@ func (p *pager) take(s *span) (err error) {
 			}
 		}
 		for ; wanted > 0 && !p.full(); wanted-- {
-			reached++
 			if !all && p.json.SkipUnwanted(filter) {
+				reached++
 				continue
 			}
+			if gated {
+				if err = p.checkEvent(p.columns.Len() - unwalked - wanted); err != nil {
+					break
+				}
+			}
+			reached++
 			if len(p.chunk) >= pageChunkBytes {
 				p.flush()
 			}
@@ -263,7 +274,7 @@ func (p *pager) take(s *span) (err error) {
 			p.chunk = p.json.Append(p.chunk)
 			p.events++
 		}
-		if p.full() {
+		if p.full() || err != nil {
 			break
 		}
 	}

@@ -31,7 +31,7 @@ func (s *server) windows(w http.ResponseWriter, r *http.Request) {
 
 func (s *server) listWindows(r *http.Request) (cell.Windows, error) {
 	query := r.URL.Query()
-	if err := httpapi.CheckParams(query, "from", "to", "limit"); err != nil {
+	if err := httpapi.CheckParams(query, "from", "to", "limit", httpapi.LevelParam); err != nil {
 		return cell.Windows{}, err
 	}
 	wanted, err := parseFilter(query)

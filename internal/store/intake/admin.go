@@ -127,16 +127,6 @@ func (c *Core) lose(d *draft, p *ledger.Producer, by, reason string) {
 	c.branchOff(d, p)
 }
 
-// SetReader registers a reader, or moves it. Retention keeps everything from its position on.
-func (c *Core) SetReader(name string, at cell.Cursor, done func(error), now clock.Now) {
-	c.SetClosingReader(name, at, event.Unset, Turn{}, done, now)
-}
-
-// DeleteReader forgets a reader, if it is registered.
-func (c *Core) DeleteReader(name string, turn Turn, done func(error), now clock.Now) {
-	c.changeInTurn(name, turn, controlling(&wire.Control{Change: &wire.Control_DeleteReader{DeleteReader: clip(name)}}), done, now)
-}
-
 func (c *Core) control(change *wire.Control, done func(error), now clock.Now) {
 	c.change(controlling(change), done, now)
 }

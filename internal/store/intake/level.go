@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
@@ -22,6 +23,9 @@ func (c *Core) Upgrade(level int, done func(error), now clock.Now) {
 	c.change(func(d *draft) error {
 		if level <= d.head.Level() {
 			return nil
+		}
+		if d.head.Unconfirmed() { // the recovery may yet be given up, and hosts would keep its level
+			return cell.Errorf(cell.Conflict, "the cell stays at level %d until its recovery is confirmed", d.head.Level())
 		}
 		if obstacles := obstaclesTo(level, d.head, c.tenure.levels); len(obstacles) > 0 {
 			return cell.Errorf(cell.Conflict, "the cell stays at level %d: %s", d.head.Level(), strings.Join(obstacles, "; "))
@@ -64,6 +68,14 @@ func (c *Core) regainLevel(d *draft, level int) error {
 	}
 	d.raise(level)
 	return nil
+}
+
+// checkBlockLevel refuses a batch that some of the cell's replicas or readers might not understand.
+func checkBlockLevel(b *batch, l *ledger.Ledger) error {
+	if b.Count == 0 || block.Level(b.Block) <= l.Level() {
+		return nil
+	}
+	return fmt.Errorf("the batch at seq %d needs level %d, and the cell is at level %d: run `plimsoll cell upgrade`", b.FirstSeq, block.Level(b.Block), l.Level())
 }
 
 func (d *draft) raise(level int) { d.head.Raise(level, d.entry) }

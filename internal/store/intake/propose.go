@@ -198,6 +198,10 @@ func (d *draft) fullOfBacklog() bool {
 // take moves the first batch of s into the draft, or refuses the session.
 func (c *Core) take(d *draft, s *Session) {
 	b, p := c.tenure.dequeue(s), s.head
+	if err := checkBlockLevel(b, d.head); err != nil {
+		c.refuse(s, wire.RefusalKind_REFUSAL_BAD_BATCH, err)
+		return
+	}
 	err := cmp.Or(b.fits(s), b.granted(d.head, p))
 	if err == nil {
 		err = c.admitAmongRivals(d, s, b)

@@ -8,6 +8,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/ledger"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -35,7 +36,8 @@ func (c *Core) Readers() []cell.ReaderStatus {
 			behind = 0
 		}
 		readers = append(readers, cell.ReaderStatus{
-			Reader:        cell.Reader{Name: at.Name, Cursor: cell.Cursor{Cell: c.id.Cell, Life: c.id.Life, Index: at.Index, Offset: at.Offset}},
+			Reader:        cell.Reader{Name: at.Name, Owner: at.Owner, Cursor: cell.Cursor{Cell: c.id.Cell, Life: c.id.Life, Index: at.Index, Offset: at.Offset}},
+			Level:         wire.LevelOf(at.Level),
 			CursorTime:    landed,
 			ClosedThrough: closed,
 			Running:       c.tenure != nil && event.Time(at.SaidAt).Add(runningFor) > c.tenure.cellClock,
@@ -46,14 +48,58 @@ func (c *Core) Readers() []cell.ReaderStatus {
 	return readers
 }
 
-// SetClosingReader is SetReader for one that also says how far it has closed windows, as it must if
-// its cursor is that of an older checkpoint. That is logged, so that a new leader knows it.
-func (c *Core) SetClosingReader(name string, at cell.Cursor, closedThrough event.Time, turn Turn, done func(error), now clock.Now) {
-	position := &wire.ReaderPosition{Name: clip(name), Index: at.Index, Offset: at.Offset, ClosedThrough: int64(closedThrough)}
-	if t := c.tenure; t != nil {
-		position.SaidAt = int64(t.cellClock)
+// Registration is what a reader says of itself.
+type Registration struct {
+	Name, Owner string
+	Cursor      cell.Cursor
+	// ClosedThrough is how far the reader has closed windows, which it must say if its cursor is that of an older checkpoint.
+	ClosedThrough event.Time
+	Level         int
+	// ByOperator lets a registration with no owner move the position that has the name, whoever owns that.
+	ByOperator bool
+}
+
+// anonymousOwner stands for the readers that name no owner, where another owner has their name's position.
+const anonymousOwner = "unnamed"
+
+// Register records a reader's position in the log, or moves it. Retention keeps everything from there on.
+func (c *Core) Register(r Registration, turn Turn, done func(cell.Reader, error), now clock.Now) {
+	listed := cell.Reader{Cursor: r.Cursor}
+	c.change(func(d *draft) error {
+		listed.Name, listed.Owner = r.listedAs(d.head)
+		position := &wire.ReaderPosition{
+			Name: clip(listed.Name), Owner: listed.Owner, Index: r.Cursor.Index, Offset: r.Cursor.Offset,
+			ClosedThrough: int64(r.ClosedThrough), SaidAt: int64(c.tenure.cellClock), Level: wire.LevelField(r.Level),
+		}
+		return c.inTurn(d, listed.Name, turn, controlling(&wire.Control{Change: &wire.Control_SetReader{SetReader: position}}))
+	}, func(err error) { done(listed, err) }, now)
+}
+
+// listedAs returns the name and the owner of the position that r sets.
+func (r Registration) listedAs(l *ledger.Ledger) (name, owner string) {
+	switch present := l.Reader(r.Name).GetOwner(); {
+	case r.Owner != "":
+		return l.PositionName(r.Name, r.Owner), r.Owner
+	case present == "" || r.ByOperator:
+		return r.Name, present
 	}
-	c.changeInTurn(name, turn, controlling(&wire.Control{Change: &wire.Control_SetReader{SetReader: position}}), done, now)
+	return cell.OwnedName(r.Name, anonymousOwner), anonymousOwner
+}
+
+// SetReader is Register for a reader of this release that gives only its cursor.
+func (c *Core) SetReader(name string, at cell.Cursor, done func(error), now clock.Now) {
+	c.Register(Registration{Name: name, Cursor: at, Level: cell.HighestLevel}, Turn{}, func(_ cell.Reader, err error) { done(err) }, now)
+}
+
+// DeleteReader forgets a position, if it is registered. With a cell.OwnedName it forgets only that owner's.
+func (c *Core) DeleteReader(owned string, turn Turn, done func(error), now clock.Now) {
+	c.change(func(d *draft) error {
+		name, owner := cell.SplitOwner(owned)
+		if owner != "" {
+			name = d.head.PositionName(name, owner)
+		}
+		return c.inTurn(d, name, turn, controlling(&wire.Control{Change: &wire.Control_DeleteReader{DeleteReader: clip(name)}}))
+	}, done, now)
 }
 
 // freeReaders tells how to free what stopped readers keep, or is empty if none keeps anything.

@@ -15,7 +15,7 @@ func TestANewLeaderKnowsHowFarAReaderHasClosedAndWhetherItRuns(t *testing.T) {
 	r.run(30 * time.Second)
 	a.send(at(30 * time.Second))
 	r.check(r.ask(func(done func(error), now clock.Now) {
-		r.leader.SetClosingReader("tally", checkpointed, at(30*time.Second), Turn{}, done, now)
+		r.leader.Register(Registration{Name: "tally", Cursor: checkpointed, ClosedThrough: at(30 * time.Second)}, Turn{}, func(_ cell.Reader, err error) { done(err) }, now)
 	}))
 	r.failOver()
 	r.wantWatermark(at(30 * time.Second))

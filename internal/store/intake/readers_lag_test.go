@@ -13,7 +13,7 @@ func TestAReaderHasAMomentToTellOfAClose(t *testing.T) {
 	h := r.enrol("h")
 	closed := r.now.Wall.Window(r.id.Window).Add(5 * r.id.Window).Add(time.Minute).Window(r.id.Window)
 	r.check(r.ask(func(done func(error), now clock.Now) {
-		r.leader.SetClosingReader("biller", cell.Cursor{}, closed, Turn{}, done, now)
+		r.leader.Register(Registration{Name: "biller", ClosedThrough: closed}, Turn{}, func(_ cell.Reader, err error) { done(err) }, now)
 	}))
 	for _, step := range []struct{ past, want time.Duration }{{reportLag / 2, 0}, {2 * reportLag, 2 * reportLag}} {
 		r.now.Wall = closed.Add(r.id.Window + step.past)

@@ -33,27 +33,30 @@ func (c *Core) Turn() (Turn, error) {
 	return Turn{t.number, t.turns.given}, nil
 }
 
-// changeInTurn is change, but succeeds without running if a later turn has replaced what it would do.
+// changeInTurn is change for a step that has a turn.
 func (c *Core) changeInTurn(subject string, turn Turn, run func(*draft) error, done func(error), now clock.Now) {
-	c.change(func(d *draft) (err error) {
-		if turn == (Turn{}) {
-			if turn, err = c.Turn(); err != nil {
-				return err
-			}
-		}
-		t := &c.tenure.turns
-		switch {
-		case turn.Term != c.tenure.number || turn.Number <= t.forgotten || turn.Number > t.given:
-			return errStaleTurn
-		case turn.Number <= t.last[subject]:
-			return nil
-		}
-		if err := run(d); err != nil {
+	c.change(func(d *draft) error { return c.inTurn(d, subject, turn, run) }, done, now)
+}
+
+// inTurn takes a step, but succeeds without it if a later turn has replaced what the step would do.
+func (c *Core) inTurn(d *draft, subject string, turn Turn, run func(*draft) error) (err error) {
+	if turn == (Turn{}) {
+		if turn, err = c.Turn(); err != nil {
 			return err
 		}
-		t.note(subject, turn.Number)
+	}
+	t := &c.tenure.turns
+	switch {
+	case turn.Term != c.tenure.number || turn.Number <= t.forgotten || turn.Number > t.given:
+		return errStaleTurn
+	case turn.Number <= t.last[subject]:
 		return nil
-	}, done, now)
+	}
+	if err := run(d); err != nil {
+		return err
+	}
+	t.note(subject, turn.Number)
+	return nil
 }
 
 func (t *turns) note(subject string, number uint64) {

@@ -4,6 +4,7 @@ package survey
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -21,6 +22,7 @@ type Cell struct {
 	Store         []string  `json:"store"` // the addresses that it was asked by
 	Leader        string    `json:"leader"`
 	WindowSeconds int64     `json:"window_seconds"`
+	Level         int       `json:"level,omitzero"`
 	Replicas      []Replica `json:"replicas"`
 	*cell.Watermark
 	// These two hide the watermark's, since a recovered cell gives them without it.
@@ -44,6 +46,7 @@ type Replica struct {
 	Bytes        int64     `json:"bytes"`
 	Detail       string    `json:"detail,omitzero"`
 	Version      string    `json:"version,omitzero"`
+	Level        int       `json:"level,omitzero"` // the highest that the replica understands
 }
 
 // HostCounts counts producers. Connected is of the live and the fenced.
@@ -111,16 +114,33 @@ func (r *Cell) ask(ctx context.Context, client *cellclient.Client) error {
 func (r *Cell) AskReplicas(ctx context.Context, network *link.Net, client *cellclient.Client) {
 	var term uint64
 	r.CellID = client.Cell()
+	var tooOld []string
 	for _, a := range cellclient.Statuses(ctx, network, r.CellID, slices.Sorted(slices.Values(client.Replicas()))) {
+		if tooOld = append(tooOld, a.TooOld...); a.Cell != "" {
+			r.Level = max(r.Level, a.Level, cell.FirstLevel)
+		}
 		if a.Cell != "" && a.Term >= term {
 			r.Cell, r.WindowSeconds, r.Leader, term = a.Cell, a.WindowSeconds, cmp.Or(a.Leader, r.Leader), a.Term
 			r.Room = cmp.Or(a.Room, r.Room)
 		}
 		// One replica may have been reached by two names.
 		if !slices.ContainsFunc(r.Replicas, func(v Replica) bool { return v.Replica == a.Replica }) {
-			r.Replicas = append(r.Replicas, Replica{a.Replica, a.Role, a.Term, a.AppliedIndex, a.Bytes, a.Detail, a.Version})
+			r.Replicas = append(r.Replicas, Replica{a.Replica, a.Role, a.Term, a.AppliedIndex, a.Bytes, a.Detail, a.Version, levelOf(a)})
 		}
 	}
+	for i, v := range r.Replicas {
+		if slices.Contains(tooOld, v.Replica) || v.Level != 0 && v.Level < r.Level {
+			r.Replicas[i].Detail = fmt.Sprintf("it is not admitted, as its release is too old for the cell's level, %d; upgrade it", r.Level)
+		}
+	}
+}
+
+// levelOf is the level that a replica states, or zero if it did not answer.
+func levelOf(replica cell.Status) int {
+	if replica.Role == cell.NoAnswer {
+		return 0
+	}
+	return max(replica.ReplicaLevel, cell.FirstLevel)
 }
 
 // addTenants gives the holders the tenants that an earlier answer had for them.

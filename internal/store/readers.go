@@ -1,0 +1,99 @@
+package store
+
+import (
+	"cmp"
+	"net/http"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/store/intake"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+)
+
+func (s *server) readers(_ http.ResponseWriter, r *http.Request) (any, error) {
+	readers, err := onLoop(r.Context(), s, func(clock.Now) ([]cell.ReaderStatus, error) { return s.core.Readers(), nil })
+	return map[string]any{"readers": readers}, err
+}
+
+// maxOwnerBytes limits the owner of a position.
+const maxOwnerBytes = 64
+
+// readerName returns the name in the path, if the caller may speak for that reader, and the owner of the position, which may be empty.
+// The owner is in the path, as the list of readers has it, or in the query, where a replica of release 0.3 ignores it.
+func readerName(r *http.Request) (name, owner string, err error) {
+	name, owner = cell.SplitOwner(r.PathValue("name"))
+	owner, peer := cmp.Or(owner, r.URL.Query().Get("owner")), link.PeerOf(r)
+	const allowed = "letters, digits, '.', '-' or '_', starting with a letter or digit"
+	switch {
+	case event.CheckHost(name) != nil:
+		return "", "", cell.Errorf(cell.Invalid, "reader name %.300q must be 1 to %d %s", name, event.MaxHostBytes, allowed)
+	case owner != "" && (event.CheckHost(owner) != nil || len(owner) > maxOwnerBytes):
+		return "", "", cell.Errorf(cell.Invalid, "owner %.300q must be 1 to %d %s", owner, maxOwnerBytes, allowed)
+	case !peer.Is(link.Operator) && name != peer.Name:
+		return "", "", cell.Errorf(cell.Forbidden, "%v may register only its own position, not that of %q", peer, name)
+	}
+	return name, owner, nil
+}
+
+func (s *server) setReader(w http.ResponseWriter, r *http.Request) (any, error) {
+	name, owner, err := readerName(r)
+	if err != nil {
+		return nil, err
+	}
+	level, err := httpapi.StatedLevel(r.URL.Query())
+	if err != nil {
+		return nil, err
+	}
+	var body struct {
+		cell.ReaderStatus        // so that an item of the list can be sent back; only the cursor and ClosedThrough count
+		Cursor            string `json:"cursor"`
+	}
+	if err := httpapi.Decode(w, r, &body); err != nil {
+		return nil, err
+	}
+	at, err := s.position(body.Cursor)
+	if err != nil {
+		return nil, err
+	}
+	registration := intake.Registration{Name: name, Owner: owner, Cursor: at, ClosedThrough: body.ClosedThrough, Level: level, ByOperator: link.PeerOf(r).Is(link.Operator)}
+	var listed cell.Reader
+	err = s.changeInTurn(r, func(turn intake.Turn, done func(error), now clock.Now) {
+		s.core.Register(registration, turn, func(r cell.Reader, err error) { listed = r; done(err) }, now)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return listed, nil
+}
+
+// position reads a cursor that must lie in the retained log.
+func (s *server) position(text string) (cell.Cursor, error) {
+	id, first := s.identity(), s.replica.FirstIndex()
+	if text == "" {
+		return id.Cursor(first), nil
+	}
+	at, err := cell.ParseCursor(text)
+	if err == nil {
+		at, err = id.Accept(at)
+	}
+	switch {
+	case err != nil:
+	case at.Index < first:
+		err = cell.Errorf(cell.CursorExpired, "the events at the cursor are past retention and have been deleted")
+	case at.Index > s.replica.Applied()+1:
+		err = cell.Errorf(cell.BadCursor, "the cursor is beyond the end of the log")
+	}
+	return at, err
+}
+
+func (s *server) deleteReader(_ http.ResponseWriter, r *http.Request) (any, error) {
+	name, owner, err := readerName(r)
+	if err != nil {
+		return nil, err
+	}
+	return nil, s.changeInTurn(r, func(turn intake.Turn, done func(error), now clock.Now) {
+		s.core.DeleteReader(cell.OwnedName(name, owner), turn, done, now)
+	})
+}
