@@ -156,7 +156,10 @@ func printCells(out io.Writer, some survey.Fleet) error {
 func holderName(h survey.Holder) string { return fmt.Sprintf("%s in %s", h.Producer, h.Cell) }
 
 func printCellRow(table io.Writer, r *survey.Cell) {
-	watermark, behind, hosts, serving := "none", "-", "-", 0
+	watermark, behind, hosts, level, serving := "none", "-", "-", "-", 0
+	if r.Level > 0 {
+		level = fmt.Sprint(r.Level)
+	}
 	if r.Serves() {
 		lag := r.CellClock.Sub(r.Watermark.Watermark)
 		watermark, behind = r.Watermark.Watermark.String(), roughly(lag).String()
@@ -172,7 +175,7 @@ func printCellRow(table io.Writer, r *survey.Cell) {
 			serving++
 		}
 	}
-	fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d of %d up\t\n", r.Name(), watermark, behind, hosts, serving, len(r.Replicas))
+	fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d of %d up\t%s\t\n", r.Name(), watermark, behind, hosts, serving, len(r.Replicas), level)
 }
 
 // troublesOf lists what a cell's row and its holders do not show.
