@@ -27,11 +27,7 @@ func (s *server) mountBackup(mux *http.ServeMux) {
 			if _, err := s.replica.Barrier(r.Context()); err != nil {
 				return nil, err
 			}
-			part, err := answer(r)
-			if err != nil {
-				return nil, err
-			}
-			return part, s.checkBackupLevel(r)
+			return answer(r)
 		}), link.Reader, link.Operator))
 	}
 	route("GET /v1/backup/checkpoint", s.backupCheckpoint)
@@ -96,6 +92,10 @@ func (s *server) backupLog(r *http.Request) ([]byte, error) {
 	if firstErr != nil || lastErr != nil || first == 0 || first > last {
 		return nil, cell.Errorf(cell.Invalid, `"first" and "last" must be indexes of the log, in order`)
 	}
+	stated, err := httpapi.StatedLevel(r.URL.Query())
+	if err != nil {
+		return nil, err
+	}
 	id := s.replica.Identity()
 	termBefore, err := s.replica.Log().Term(first - 1)
 	if err != nil {
@@ -109,6 +109,9 @@ func (s *server) backupLog(r *http.Request) ([]byte, error) {
 			return nil, cell.Errorf(cell.Unavailable, "this replica cannot read log entry %d: %v", next, err)
 		}
 		for _, e := range entries {
+			if err := checkEntryLevel(e.Data, stated); err != nil {
+				return nil, err
+			}
 			stretch.Entries = append(stretch.Entries, backup.Entry{Term: e.Term, Data: e.Data})
 			bytes += len(e.Data)
 		}

@@ -4,8 +4,9 @@ import (
 	"net/http"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
-	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 )
 
 // upgrade raises the cell to the highest level that this release understands.
@@ -17,16 +18,17 @@ func (s *server) upgrade(_ http.ResponseWriter, r *http.Request) (any, error) {
 	return cell.Upgrade{From: from, Level: cell.HighestLevel}, nil
 }
 
-// checkBackupLevel refuses a part of a backup to an archiver that could not restore it, nor export the cell's events.
-// It must follow the making of the part, so that the level is no older than that.
-func (s *server) checkBackupLevel(r *http.Request) error {
-	stated, err := httpapi.StatedLevel(r.URL.Query())
-	if err != nil {
-		return err
+// checkEntryLevel refuses a stored entry to an archiver that has not stated the level of its events.
+func checkEntryLevel(data []byte, stated int) error {
+	var e entry.Entry
+	if stated >= cell.HighestLevel || e.Parse(data) != nil { // Raft's own entries do not parse, and have no events
+		return nil
 	}
-	level, err := onLoop(r.Context(), s, func(clock.Now) (int, error) { return s.core.Level(), nil })
-	if err == nil && stated < level {
-		return cell.Errorf(cell.Level, "the cell is at level %d, and the request states level %d: upgrade the archiver, which can then go on from where it was", level, stated)
+	for _, l := range e.Landings {
+		if l.Count > 0 && block.Level(l.Block) > stated {
+			return cell.Errorf(cell.Level, "the log has events of level %d, and the request states level %d: upgrade the archiver, which can then go on from where it was",
+				block.Level(l.Block), stated)
+		}
 	}
-	return err
+	return nil
 }
