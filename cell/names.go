@@ -19,7 +19,7 @@ type NamesRequest struct {
 // Names is the reply: an opaque set, for a biller to keep with the windows that it closes.
 type Names struct {
 	Names []byte `json:"names"`
-	// Hosts says whose each run of those names is, and an epoch in which it landed them. Releases before 0.3 give none.
+	// Hosts says whose each run of those names is, and an epoch in which it landed them.
 	Hosts map[uint64]event.Producer `json:"hosts,omitzero"`
 }
 

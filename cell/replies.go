@@ -171,7 +171,7 @@ type Status struct {
 	Leader        string   `json:"leader"`
 	Role          Role     `json:"role"`
 	CellID        uint64   `json:"cell_id,string"`
-	Life          uint64   `json:"life,string,omitzero"` // changes at each recovery; releases before 0.3 give none
+	Life          uint64   `json:"life,string,omitzero"` // changes at each recovery
 	WindowSeconds int64    `json:"window_seconds"`
 	Replicas      []string `json:"replicas"`
 	Silent        []string `json:"silent,omitempty"` // those of Replicas that it does not hear
@@ -182,7 +182,7 @@ type Status struct {
 	Room          Room     `json:"room,omitzero"`         // only the leader knows
 	Unconfirmed   bool     `json:"unconfirmed,omitzero"`  // the cell was recovered, and waits for `cell recover --confirm`
 	Version       string   `json:"version,omitzero"`      // the release that the replica runs
-	ShipVersion   int      `json:"ship_version,omitzero"` // of the protocol that it speaks with hosts; releases before 0.3 give none
+	ShipVersion   int      `json:"ship_version,omitzero"` // of the protocol that it speaks with hosts
 	// Level is the cell's level, as far as this replica has applied the log. Releases before 0.4 give none, which means FirstLevel.
 	Level int `json:"level,omitzero"`
 	// ReplicaLevel is the highest level that this replica understands. Releases before 0.4 give none, which means FirstLevel.

@@ -101,7 +101,7 @@ func (w *writer) name(windows, closing []*core.Window) ([]billdb.Named, error) {
 }
 
 // nameEvents waits for a cell that is away, unless the first that are closing can do without it. It goes
-// on without one that can never answer, such as one of release 0.1.
+// on without a cell that can never answer.
 func (b *biller) nameEvents(ctx context.Context, slot int, queue []unnamed, closing []*core.Window) (all []billdb.Named, err error) {
 	for len(queue) > 0 {
 		windows := consecutive(queue)

@@ -62,9 +62,7 @@ func (f *storeFlags) listHosts(ctx context.Context, c *console, prefix string, s
 		if err := f.call(ctx, c, http.MethodGet, "/v1/hosts?"+query.Encode(), nil, &page); err != nil {
 			return nil, err
 		}
-		hosts = append(hosts, slices.DeleteFunc(page.Hosts, func(h cell.Host) bool { // a replica of release 0.1 ignores the query
-			return !strings.HasPrefix(h.Host, prefix) || len(states) > 0 && !slices.Contains(states, h.State)
-		})...)
+		hosts = append(hosts, page.Hosts...)
 		if page.Next == "" {
 			return hosts, nil
 		}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
@@ -32,9 +31,6 @@ type retireCmd struct {
 
 func (r *retireCmd) Run(ctx context.Context, c *console) error {
 	targets, err := r.targets(ctx, c, chooseEpoch)
-	if err == nil && !r.Force {
-		err = r.checkCellWaits(ctx, c, targets)
-	}
 	if err == nil && r.many() {
 		err = showPlan(c, targets, r.Yes, "the journal will take no more events, land what it has, and leave the watermark for good")
 	}
@@ -54,21 +50,6 @@ func (r *retireCmd) Run(ctx context.Context, c *console) error {
 	return r.report(c, targets, func(h cell.Host) string {
 		return fmt.Sprintf("%v has retired, and all %d of its events have landed.", h.Producer, h.LandedSeq)
 	})
-}
-
-// checkCellWaits refuses to fence a host that cannot be asked what it runs, in a cell that would not
-// have it wait for that. Before release 0.3 a replica took the condition, and left it out of the fence.
-func (r *retireCmd) checkCellWaits(ctx context.Context, c *console, targets []*target) error {
-	away := slices.IndexFunc(targets, func(t *target) bool { return t.State == cell.StateLive && !t.Connected })
-	if away < 0 {
-		return nil
-	}
-	var status cell.Status
-	if err := r.call(ctx, c, http.MethodGet, "/v1/status", nil, &status); err != nil || status.ShipVersion > 0 {
-		return err
-	}
-	return fmt.Errorf("nothing has changed: %v is not connected, and replica %s runs a release before 0.3, so it would seal on its return even with sandboxes running; "+
-		"wait for it, upgrade the replicas first, or give --force", targets[away].Producer, status.Replica)
 }
 
 func failed(t *target) bool { return t.err != nil }

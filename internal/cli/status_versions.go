@@ -39,7 +39,7 @@ func byVersion(counts map[string]int) string {
 	return cmp.Or(strings.Join(parts, ", "), "none")
 }
 
-// versionText covers a replica of release 0.1, which gives no version.
+// versionText is a release as a peer has named it, which it need not do.
 func versionText(version string) string { return cmp.Or(harmless(version), "unknown") }
 
 // levelText gives a cell's level, and what keeps it from the highest.

@@ -89,7 +89,7 @@ func (v *view) add(c *watchedCell, producers []cell.Host) {
 		if p.HostUp || isThere(p) {
 			inTouch[p.Host] = true
 		}
-		if p.HostUp || p.Connected && p.State == cell.StateLive { // a replica before 0.3 does not give HostUp
+		if p.HostUp {
 			v.up[machine{c, p.Host}] = true
 		}
 	}

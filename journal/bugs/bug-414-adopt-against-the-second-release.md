@@ -9,3 +9,5 @@
 **Fix and cost.** An adoption first asks the cell for its `ship_version` if only earlier releases have opened the journal. That shows in its having no `spare` file, which this release makes at each start. Such a journal is not sealed while its cell is down. `journal seal` has no cell to ask, so the upgrade steps say to use the old program for it. After the new one, the journal lands once the replicas are upgraded.
 
 **Test.** `TestAdoptLeavesAJournalAsItIsForACellOfTheSecondRelease`, with frozen journals of both releases.
+
+Release 0.4 deleted this fix and its tests. It works only with programs of 0.3 and later, which need none of it.

@@ -1,15 +1,10 @@
 package producer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 
-	"github.com/larchpoint/plimsoll/cell"
-	"github.com/larchpoint/plimsoll/internal/agent/journal"
-	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -20,35 +15,12 @@ func Adopt(ctx context.Context, cfg Config) (Status, error) {
 	if cfg.FS == nil && cfg.WitnessDirs == nil {
 		cfg.WitnessDirs = disk.WitnessDirs(cfg.Dir, "")
 	}
-	if err := checkConvertible(ctx, cfg); err != nil {
-		return Status{}, err
-	}
 	p, err := open(cfg, true)
 	if err != nil {
 		return Status{}, err
 	}
 	err = p.awaitLeft(ctx)
 	return p.Status(), errors.Join(err, p.Close())
-}
-
-// checkConvertible leaves a journal of an earlier release as it is, until its cell is known to run
-// this one. Otherwise neither release could land it.
-func checkConvertible(ctx context.Context, cfg Config) error {
-	if !journal.OfEarlierRelease(cmp.Or[disk.FS](cfg.FS, disk.ReadOnly{}), cfg.Dir) {
-		return nil
-	}
-	var status cell.Status
-	if err := cellclient.New(cfg.Net, cfg.Replicas).Call(ctx, http.MethodGet, "/v1/status", nil, &status); err != nil {
-		return err
-	}
-	if status.ShipVersion == 0 {
-		runs := "0.2"
-		if status.Version == "" {
-			runs = "0.1"
-		}
-		return fmt.Errorf("replica %s runs release %s: adopt with that release's program, or upgrade the replicas first; the journal has not been changed", status.Replica, runs)
-	}
-	return nil
 }
 
 // awaitLeft returns once a sealed journal has left the minimum, or says why waiting will not bring that about.

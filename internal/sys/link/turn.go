@@ -3,8 +3,6 @@ package link
 import (
 	"net/http"
 	"net/url"
-
-	"github.com/larchpoint/plimsoll/cell"
 )
 
 // A request that replaces a setting takes a turn from the leader before it is sent, so that it cannot
@@ -24,10 +22,7 @@ func InTurn(method string, u *url.URL, get func(path string, out any) error) err
 		return nil
 	}
 	var turn string
-	err := get(TurnPath, &turn)
-	if code := cell.CodeOf(err); code == cell.NotFound || code == cell.Invalid { // an earlier release gives none
-		return nil
-	} else if err != nil {
+	if err := get(TurnPath, &turn); err != nil {
 		return err
 	}
 	query.Set(TurnParam, turn)

@@ -93,9 +93,7 @@ func (r *Cell) ask(ctx context.Context, client *cellclient.Client) error {
 			r.AgentVersions[h.AgentVersion]++
 		}
 	}
-	// A replica of release 0.1 lists those that have left, and does not count them.
-	retired, lost := max(reply.Counts.Retired, states[cell.StateRetired]), max(reply.Counts.Lost, states[cell.StateLost])
-	r.Hosts = &HostCounts{states[cell.StateLive], states[cell.StateFenced], retired, lost, connected}
+	r.Hosts = &HostCounts{states[cell.StateLive], states[cell.StateFenced], reply.Counts.Retired, reply.Counts.Lost, connected}
 	var registered struct{ Readers []cell.ReaderStatus }
 	if err := client.Call(ctx, http.MethodGet, "/v1/readers", nil, &registered); err != nil {
 		return err

@@ -46,8 +46,7 @@ type Replica struct {
 	// Unpublished is how many of the last entries OpenWindow knows of, and Applied does not yet.
 	Unpublished atomic.Uint64
 	// Stray makes the replica answer for another cell.
-	Stray   atomic.Bool
-	Version atomic.Value // the string that its status gives, if any
+	Stray atomic.Bool
 	// Frozen is locked to make the replica stand still.
 	Frozen sync.RWMutex
 	// OnlyTenant, if set before any request, makes each Read leave out the others, as a faulty index might.
@@ -78,8 +77,7 @@ func (l *Log) Serve(t testing.TB, n int, options link.Options) []*Replica {
 		replicas[i], peers[i] = r, r.Addr
 		feed.Mount(r.Mux, r)
 		r.Mux.HandleFunc("GET /v1/status", func(w http.ResponseWriter, _ *http.Request) {
-			version, _ := r.Version.Load().(string)
-			httpapi.Reply(w, cell.Status{Cell: "test", CellID: CellID, Replica: r.Addr, Leader: peers[0], Role: cell.Follower, WindowSeconds: 1, Replicas: peers, Version: version})
+			httpapi.Reply(w, cell.Status{Cell: "test", CellID: CellID, Replica: r.Addr, Leader: peers[0], Role: cell.Follower, WindowSeconds: 1, Replicas: peers})
 		})
 		t.Cleanup(r.Stop)
 		defer serving.Go(func() { _ = network.Serve(ctx, listener, r.Mux) }) // once peers is complete
