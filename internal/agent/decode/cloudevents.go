@@ -58,6 +58,9 @@ func (a *attributes) fill(e *event.Event) (err error) {
 	if name := a[eventType]; !e.Type.Valid() {
 		e.Type, err = event.ParseType(name[strings.LastIndexByte(name, '.')+1:])
 	}
+	if e.Type == event.Note {
+		e.ID = "" // every CloudEvent has an id, but a note has none: saving a note twice changes no bill
+	}
 	return err
 }
 
