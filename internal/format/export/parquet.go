@@ -142,6 +142,7 @@ func (c *column) putGiven(v parquet.Value) {
 }
 
 func (c *column) write(out *parquet.ColumnWriter, parts []part) (err error) {
+	null := parquet.NullValue().Level(0, 0, c.number) // it also stands for a required map that is empty
 	for i := 0; i < len(parts) && err == nil; i++ {
 		c.values, c.ids = c.values[:0], c.ids[:0]
 		for _, s := range parts[i].stretches {
@@ -149,7 +150,7 @@ func (c *column) write(out *parquet.ColumnWriter, parts []part) (err error) {
 			for _, ok := range s.keep {
 				if c.row = len(c.values); ok {
 					if leaves[c.number](c); len(c.values) == c.row {
-						c.put(parquet.NullValue()) // it also stands for an empty map
+						c.values = append(c.values, null)
 					}
 				}
 				c.at.skip()
