@@ -208,3 +208,13 @@ func TestARunningProgramThatBeginsAsBeforeLosesNoEvent(t *testing.T) {
 		t.Fatalf("status %d, %d saved and %q", status, a.count(), output)
 	}
 }
+
+// An agent refuses a note that has an id.
+func TestAppendGivesANoteNoID(t *testing.T) {
+	const note = `{"type":"note","tenant":"t","sandbox":"s","boot":"","note":"sign"}`
+	a := newRememberingAgent(t)
+	a.expect(0, 1, "", note, "")
+	if _, withoutID := a.ids[""]; !withoutID {
+		t.Fatalf("the ids are %v", a.ids)
+	}
+}

@@ -21,14 +21,14 @@ type idKind = byte
 const (
 	ownID       idKind = iota
 	attemptsID         // the event has no id, and gets one from the attempt
-	noRoomForID        // the event has no id, and one would make it too large
+	noRoomForID        // the event is a note, which has no id, or an id would make it too large
 )
 
 func idKindOf(e *event.Event) idKind {
 	switch {
 	case e.ID != "":
 		return ownID
-	case e.Size()+attempt.MaxIDBytes > event.MaxBytes:
+	case e.Type == event.Note, e.Size()+attempt.MaxIDBytes > event.MaxBytes:
 		return noRoomForID
 	}
 	return attemptsID
@@ -67,7 +67,7 @@ func (l *appendLoad) requestFor(part appendPart) (body []byte, skipped int, err 
 			body = l.attempt.AppendID(append(body, `{"id":"`...), place)
 			body = append(append(body, `",`...), line[len("{"):]...)
 		case kinds[0] == noRoomForID && place <= l.attempt.Sent.Events && l.cmd.Resume == nil:
-			return nil, 0, inDoubt(l.attempt, fmt.Sprintf("event %d is too large to be given an id", place))
+			return nil, 0, inDoubt(l.attempt, fmt.Sprintf("event %d is a note, or is too large to be given an id", place))
 		default:
 			body = append(body, line...)
 		}
