@@ -1,4 +1,4 @@
-# Bug 23: two copies used one seq (partly fixed)
+# Bug 23: two copies used one seq (fixed for exported ids at level 2)
 
 **Showed.** An original landed an event that the survivor of a recovery forgot. An image of its disk then landed another under the same epoch and seq, so one exported id named both.
 
@@ -30,3 +30,5 @@ Giving up the receipts would not do either. Take a disk that restarts, saves an 
 Both arguments assume identical bills, so they cover only the first case above. The second has not been shown to be unavoidable: the biller's declared losses could tell some of its histories apart.
 
 **Tests.** `TestAnEpochAndSeqNameOneEventThoughACopyIsForgotten`, `TestAnEpochAndSeqNameOneEventThoughTheHostGoesByGrants` and `TestAnEpochAndSeqNameOneEventThoughItsWindowWasSealed`. `TestAnEpochAndSeqNameOneEventThoughTheWatermarkStood` and `TestAnEpochAndSeqNameOneEventThoughARecoveryHasNoBills` show what remains.
+
+**Third fix.** The CloudEvents id of an event that lands at level 2 has its fingerprint after the seq: see [the decision](../301-a-fingerprint-in-the-exported-id.md). The last two tests above are now `TestAnExportedIDNamesOneEventThoughTheWatermarkStood` and `TestAnExportedIDNamesOneEventThoughARecoveryHasNoBills`. They compare exported ids, and fail with the ids of level 1. A seq can still be used twice, for the reasons above.
