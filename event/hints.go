@@ -17,6 +17,6 @@ type Hints struct {
 	// DerivedID says that the event's id is a hash of everything that the daemon said. An event whose
 	// id is known is then a duplicate, even if the tracker has added other terms to it this time.
 	DerivedID bool
-	// FormerID is the id that an earlier release gave the same change. If it is known, the event is a duplicate.
-	FormerID string
+	// Ageless lets a stop with no values be older than the ids that the journal remembers. A repeat of such a stop changes no bill.
+	Ageless bool
 }

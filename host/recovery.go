@@ -38,3 +38,12 @@ func (j *Journal) Backfill(ctx context.Context, by Clock, events []event.Event) 
 func (j *Journal) BackfillPacked(ctx context.Context, by Clock, events *event.Packed) ([]Saved, error) {
 	return j.appendPacked(ctx, &journal.Call{SaveUngranted: true, ByJournal: true, ByClock: by}, events)
 }
+
+// Break is a reboot, a suspension or a step forward of the clock.
+type Break = journal.Break
+
+// BreaksSince returns the breaks that followed a time, oldest first. It dates the time as Append would. The uptime is
+// the reading that came with the time, or the zero value.
+func (j *Journal) BreaksSince(t event.Time, read event.Uptime) []Break {
+	return j.p.BreaksSince(t, read)
+}

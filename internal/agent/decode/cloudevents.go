@@ -78,8 +78,10 @@ func (d *Decoder) cloudEvent(e *event.Event) error {
 	err := d.object("event", func(name string) (err error) {
 		switch number := slices.Index(attributeNames[:], name); {
 		case number >= 0:
-			a[number], _, err = d.optionalText(name)
-			return cmp.Or(err, seen.add(number, name))
+			if a[number], _, err = d.optionalText(name); err != nil {
+				return err
+			}
+			return seen.add(number, name)
 		case name != "data" && name != "data_base64" || d.json.PeekKind() == 'n':
 			return d.json.SkipValue()
 		case hasData:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/boots"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -18,9 +19,10 @@ type vitals struct {
 	Boot    time.Duration `json:"boot,omitzero"`    // the boot-time clock at Time
 	Reboots []reboot      `json:"reboots,omitzero"` // that the file of sandboxes may not show, oldest first
 	// The boot-time clock when this boot first opened the journal, and the least offset of a checked time since, to within the skew.
-	Opened time.Duration `json:"opened,omitzero"`
-	Least  clock.Offset  `json:"least,omitzero,string"`
-	Step   step          `json:"step,omitzero"`
+	Opened  time.Duration `json:"opened,omitzero"`
+	Least   clock.Offset  `json:"least,omitzero,string"`
+	Step    step          `json:"step,omitzero"`
+	Stretch event.Boot    `json:"stretch,omitzero"` // that Time is in
 
 	Running running.Census `json:"running,omitzero"` // for a start that has lost the list
 }
@@ -65,7 +67,8 @@ func (j *Journal) noteVitals(now clock.Now) {
 		j.noteStepBack(at)
 	}
 	j.stepBack.resumed = true
-	v.BootID, v.Time, v.Boot = j.opt.BootID, at.time, now.Boot
+	j.spells.look(now, j.behind(now))
+	v.BootID, v.Time, v.Boot, v.Stretch = j.opt.BootID, at.time, now.Boot, j.spells.Boots.Present()
 	// A change of Least costs a sync, so a step back lowers it only if it must.
 	if !at.unchecked && (v.Least == 0 || at.time < max(v.Least.At(v.Opened), v.Least.At(now.Boot-j.opt.MaxSkew))) {
 		if v.Least != 0 {
@@ -82,13 +85,16 @@ func (j *Journal) noteWall(now clock.Now) {
 		return
 	}
 	s, at := &j.spells, j.read(now)
-	changed := s.Walls.note(j.opt.BootID, at, j.opt.MaxSkew)
+	s.look(now, j.behind(now))
+	newBoots := s.newBoots
+	changed := s.Walls.note(j.opt.BootID, at, j.opt.MaxSkew) || newBoots
+	s.newBoots = false
 	s.Walls[len(s.Walls)-1].Floor = j.floor
 	if !at.unchecked && !slices.ContainsFunc(s.List, func(p spell) bool { return p.Shift == nil }) {
 		changed = s.checkWalls(clock.OffsetOf(at.time, now.Boot)) || changed
 	}
 	switch s.newWalls = s.newWalls || changed; {
-	case !s.newWalls || len(s.Walls) == 1 || j.lock == nil: // the mark has the first, and a closed journal writes nothing
+	case !s.newWalls || len(s.Walls) == 1 && !newBoots || j.lock == nil: // the mark has the first, and a closed journal writes nothing
 	case j.state.Epoch == 0: // there is no floor to name a spell by, so they stay new
 		if changed {
 			_ = s.save()
@@ -120,6 +126,8 @@ func (j *Journal) resumeUnenrolled(now clock.Now) error {
 		}
 	}
 	j.spells.Walls.resume(anchor{}, j.mark.Vitals, j.opt.BootID)
+	j.spells.Boots = slices.DeleteFunc(filed.Boots, func(s boots.Stretch) bool { return s.KernelID != j.opt.BootID })
+	j.spells.resumeBoots(j.mark.Vitals, moment{})
 	j.noteWall(now)
 	return j.markReboot(now)
 }
@@ -187,6 +195,7 @@ func (s *sandboxes) loadVitals(m mark, bootID string, owner bool) (rebooted bool
 	s.resumeLeast()
 	s.lastAlive = s.lastSignOfLife()
 	s.spells.Walls.resume(m.Anchor, s.vitals, bootID)
+	s.spells.resumeBoots(s.vitals, s.lastAlive)
 	s.spells.resumeAside(m, owner)
 	if !owner || s.vitals.Time == event.Unset || s.vitals.BootID == bootID {
 		return false

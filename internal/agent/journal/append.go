@@ -187,6 +187,9 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 		err = j.granting.check(call, events, saved, instant{now.Boot, at.time, j.floor})
 	}
 	if err == nil {
+		err = j.sandboxes.checkUndated(events, saved, now, j.opt.maxLate())
+	}
+	if err == nil {
 		err = j.useLevel(needed)
 	}
 	if err != nil {
@@ -225,6 +228,9 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 			j.placeBy(&placed, d, at)
 			d = j.keepInLife(e, &placed, &saved[i], d, at, turns)
 			j.keepOrder(e, &placed, &saved[i], d, at)
+			if e.Tracked {
+				placed.Boot = j.spells.bootOf(d, at)
+			}
 			by, from := j.recordOf(d, spell, at), source
 			if by.Spell != event.Unset {
 				from = j.sandboxes.source(by.Spell)

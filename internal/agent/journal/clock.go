@@ -24,6 +24,7 @@ type timekeeper struct {
 	anchor       anchor
 	cellClock    event.Time // Unset while cut off
 	contradicted bool       // the cell clock disagrees, and nothing shows which is right
+	cellAhead    bool       // while contradicted: its last reading was further ahead of the journal's time than the skew
 	cellBehind   bool       // its last reading was over a second behind the host's clocks
 }
 
@@ -105,6 +106,15 @@ func (k *timekeeper) read(now clock.Now) reading {
 	return r
 }
 
+// isAhead reports whether another clock's time is further ahead of the journal's than the skew.
+func (k *timekeeper) isAhead(t event.Time, now clock.Now) bool { return t > k.Time(now).Add(k.maxSkew) }
+
+// behind reports whether the machine may have been paused, so that the times from now on may have to be shifted forward.
+func (k *timekeeper) behind(now clock.Now) bool {
+	at := k.read(now)
+	return at.unchecked && !at.blind && (k.contradicted && k.cellAhead || k.isAhead(at.wall, now))
+}
+
 // CellTime is a reading of the cell clock.
 type CellTime struct {
 	Time  event.Time
@@ -153,7 +163,7 @@ func (k *timekeeper) Observe(c CellTime, now clock.Now) {
 	cell, a := clock.OffsetOf(c.Time, now.Boot), &k.anchor
 	switch next, known := k.judge(c, now); {
 	case !known || next.offset() != a.offset():
-		k.contradicted = true
+		k.contradicted, k.cellAhead = true, k.isAhead(c.Time, now)
 	case c.Doubt <= clock.Agreed && k.agree(cell, a.offset()):
 		a.Proven = next.Proven
 		k.follow(cell, now)
@@ -191,6 +201,7 @@ func (j *Journal) Settle(c CellTime, limits ShiftLimits, now clock.Now) error {
 	defer j.noteWall(now)
 	before, spells := j.timekeeper, slices.Clone(j.spells.List)
 	next, known := j.judge(c, now)
+	j.cellAhead = !known && j.isAhead(c.Time, now)
 	if j.contradicted = !known; !known {
 		if j.anchor.Time != event.Unset {
 			j.spells.of(j.read(now), now, j.floor) // so that the doubt outlives the process

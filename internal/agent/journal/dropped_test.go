@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -85,11 +86,32 @@ func TestP9AStopWithNoTimeIsDatedAtTheRebootThoughTheFileOfTheDroppedIsLost(t *t
 	testkit.Check(t, reapWithout(t, spillFile+".copy"))
 }
 
-func TestP9AStopWithNoTimeIsDatedAtTheRebootThoughBothFilesOfTheDroppedAreLost(t *testing.T) {
-	testkit.KnownBug(t, 166, reapWithout(t, spillFile, spillFile+".copy"))
+// Nothing then says whether the sandbox ran here until the reboot, or on another host until now.
+func TestP9AStopWithNoTimeIsRefusedOnceBothFilesOfTheDroppedAreLost(t *testing.T) {
+	a, died := rebootWithout(t, spillFile, spillFile+".copy")
+	a.refuses(cell.Invalid, about(event.Reap, "next-0"))
+	a.refuses(cell.Invalid, about(event.Claim, "other"), about(event.Hibernate, "next-0"))
+	a.save(about(event.Claim, "new"), about(event.Reap, "new"))
+	if off := a.reapUndated("more-19999", died); off > a.options.MaxSkew {
+		t.Errorf("the end of a listed sandbox is off by %v", off)
+	}
+	down := a.RunningAt(a.now).Down
+	a.save(dated(about(event.Reap, "next-0"), down))
+	a.wantLastBilledAt(died)
+	a.wait(DefaultMaxLate + time.Minute)
+	a.save(about(event.Reap, "another host's"))
 }
 
 func reapWithout(t *testing.T, names ...string) error {
+	a, died := rebootWithout(t, names...)
+	if off := a.reapUndated("next-0", died); off > a.options.MaxSkew {
+		return fmt.Errorf("without %v, its end is off by %v", names, off)
+	}
+	return nil
+}
+
+// rebootWithout loses some files of a journal whose list has dropped "next-0" to the disk.
+func rebootWithout(t *testing.T, names ...string) (_ *away, died event.Time) {
 	a := newAway(t, 1)
 	a.claimMany("sb-", running.MaxDropped)
 	a.claimMany("next-", 1)
@@ -99,11 +121,8 @@ func reapWithout(t *testing.T, names ...string) error {
 		a.must(a.disk.Remove("/j/" + name))
 	}
 	a.must(a.disk.SyncDir("/j"))
-	died := a.truth
+	died = a.truth
 	a.reboot(0)
 	a.must(a.settle())
-	if off := a.reapUndated("next-0", died); off > a.options.MaxSkew {
-		return fmt.Errorf("without %v, its end is off by %v", names, off)
-	}
-	return nil
+	return a, died
 }

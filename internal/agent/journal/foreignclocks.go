@@ -35,6 +35,9 @@ type foreignClocks []foreignClock
 
 // note takes a landed event. Like one of the journal's own, a clock is forgotten once the host has gone on without it for a while.
 func (cs *foreignClocks) note(e *event.Event, ownTime bool, now event.Time, skew time.Duration) {
+	if e.Type == event.Note { // the journal stamps one beside each late change, whatever clock dated the change
+		return
+	}
 	*cs = slices.DeleteFunc(*cs, func(c foreignClock) bool { return c.Until < now || c.truly(c.Last).Add(lateWithin) < trueTime(e) })
 	read, shift := e.FirstTime(), clock.Offset(trueTime(e)-e.FirstTime())
 	// Only an event that shows a clock says that it has gone on.

@@ -85,7 +85,7 @@ func TestAFileOfANewerVersionIsRefusedAndLeftAlone(t *testing.T) {
 			if !strings.HasPrefix(name, victim) || path != "" {
 				return
 			}
-			if data[3] = 4; strings.HasSuffix(name, ".seg") {
+			if data[3] = 5; strings.HasSuffix(name, ".seg") {
 				le.PutUint32(data[68:], crc.Update(state.Salt, data[:68]))
 			} else {
 				le.PutUint32(data[8:], metaSum(data[:8], data[metaHead:][:le.Uint32(data[4:])]))
@@ -93,7 +93,7 @@ func TestAFileOfANewerVersionIsRefusedAndLeftAlone(t *testing.T) {
 			path, newer = "/j/"+name, data
 		})
 		_, err := Open(r.options, r.now)
-		if after, _ := disk.ReadFile(r.disk, path); err == nil || !strings.Contains(err.Error(), path+": it has format version 4") || !slices.Equal(after, newer) {
+		if after, _ := disk.ReadFile(r.disk, path); err == nil || !strings.Contains(err.Error(), path+": it has format version 5") || !slices.Equal(after, newer) {
 			t.Errorf("%s gave %v", path, err)
 		}
 	}

@@ -81,7 +81,7 @@ func (g *granting) load(end place, m mark, now clock.Now) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(disk.Rewrite(f, 0, int64(len(data))), f.Sync(), f.Close())
+	return errors.Join(rewriteSynced(f, int64(len(data))), f.Close())
 }
 
 // parseGrants returns the records up to the first that cannot be read, and the bytes that they take.

@@ -252,7 +252,7 @@ func (t *holdTable) load(at reading, now clock.Now, least event.Time) error {
 	t.endBefore(least)
 	// A crash of the process leaves ends that can be read and are not yet durable.
 	t.named = true
-	return errors.Join(disk.Rewrite(t.file, 0, int64(len(data))), t.file.Sync())
+	return rewriteSynced(t.file, int64(len(data)))
 }
 
 // tokenTime is what the clock read when a hold was taken. The token has it, so it outlives the hold.

@@ -93,6 +93,14 @@ func (e *tooLate) Error() string {
 	return fmt.Sprintf(`"time" %v is %s, so it is wrong, or too old to tell from a retry`, e.time, e.reason)
 }
 
+// check refuses an event with an unknown id, if it is too old to be told from a retry.
+func (c *ageCheck) check(try *attempt) error {
+	if err := c.late(try.age); err != nil {
+		return err
+	}
+	return c.forgotten(try.dated, try.truly)
+}
+
 // late refuses a time that is further back than MaxLate.
 func (c *ageCheck) late(asked event.Time) error {
 	if asked == event.Unset || asked >= c.now.Add(-c.maxLate) || c.bySlowClock(asked, c.maxLate) {

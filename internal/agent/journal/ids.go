@@ -42,17 +42,21 @@ func (s *segment) seqAt(p place) event.Seq {
 // attempt is what an event says that decides whether it is a retry, or too late.
 type attempt struct {
 	asked   event.Time // the caller's own time, if any
+	age     event.Time // that, as its age is judged
 	dated   event.Time // that, or its hold's
 	truly   event.Time // that, less the error of the clock that it is taken to be from
 	twin    uint64     // its key among the events that were recalled with no id, if it may be one
 	content uint32
+	derived bool // its id stands for its content
 	hasID   bool
 	ageless bool // it may be of any age, as a repeat would change no bill
 }
 
 // describe takes an event that has been placed, and the time that its caller gave.
-func (a *admission) describe(e *event.Event, asked event.Time, w *scratch) (try attempt, q retryid.Query) {
-	try = attempt{asked: asked, dated: asked, hasID: e.ID != "", ageless: a.byJournal && running.Stops(e.Type) && len(e.Values) == 0}
+func (a *admission) describe(e *event.Event, asked ownTime, w *scratch) (try attempt, q retryid.Query) {
+	try = attempt{asked: asked.given, age: asked.age, dated: asked.age, hasID: e.ID != ""}
+	anyAge := a.byJournal || e.Hints != nil && e.Hints.Ageless
+	try.ageless = e.Type == event.Note || anyAge && running.Stops(e.Type) && len(e.Values) == 0
 	if !try.hasID {
 		return try, q
 	}
@@ -66,23 +70,55 @@ func (a *admission) describe(e *event.Event, asked event.Time, w *scratch) (try 
 		try.twin = w.twinKey(e, try.dated)
 	}
 	q.Key, try.content = retryid.Key(e.ID), w.contentHash(e)
+	try.derived = e.Hints != nil && e.Hints.DerivedID
 	return try, q
 }
 
-// contentHash covers all that an event says but its id and time.
+// contentHash covers all that an event says but its id, its time, and what a tracker or the journal chooses anew
+// for each try: the boot, the name of the change, and a tracked event's lease. Stored ids keep such hashes, so the
+// hash of an event that needs no level 2 must never change.
 func (w *scratch) contentHash(e *event.Event) uint32 {
 	b := append(w.data[:0], byte(e.Type))
 	b = varint.AppendSized(varint.AppendSized(b, e.Tenant), e.Sandbox)
-	b = binary.AppendUvarint(b, uint64(len(e.Values)))
-	for _, v := range e.Values {
+	values := e.Values
+	if e.Tracked {
+		w.values = withoutLease(w.values[:0], values)
+		values = w.values
+	}
+	b = binary.AppendUvarint(b, uint64(len(values)))
+	for _, v := range values {
 		b = le.AppendUint64(varint.AppendSized(b, v.Name), uint64(v.Amount))
 	}
 	given, _ := event.CutFirstTime(e.Labels)
 	for _, l := range given {
 		b = varint.AppendSized(varint.AppendSized(b, l.Name), l.Text)
 	}
+	if e.Sizes != nil {
+		b = append(b, sizesMark, 0, byte(len(e.Sizes)))
+	}
+	for _, v := range e.Sizes {
+		b = le.AppendUint64(varint.AppendSized(b, v.Name), uint64(v.Amount))
+	}
+	if e.Dimensions != nil {
+		b = append(b, dimensionsMark, 0, byte(len(e.Dimensions)))
+	}
+	for _, l := range e.Dimensions {
+		b = varint.AppendSized(varint.AppendSized(b, l.Name), l.Text)
+	}
 	w.data = b
 	return uint32(xxh3.Hash(b))
+}
+
+// Each of these, followed by a zero, is a varint in a form that no label's length has.
+const sizesMark, dimensionsMark = 0x80, 0x81
+
+func withoutLease(dst, values []event.Value) []event.Value {
+	for _, v := range values {
+		if v.Name != event.LeaseMS {
+			dst = append(dst, v)
+		}
+	}
+	return dst
 }
 
 // admission judges the events of one append.
@@ -129,7 +165,7 @@ func (a *admission) admit(try *attempt, q retryid.Query, result *Saved) error {
 	if !try.hasID && try.ageless {
 		return nil
 	} else if !try.hasID {
-		return a.age.late(try.asked)
+		return a.age.late(try.age)
 	}
 	first, known, err := a.judge(try, q)
 	var asked retryid.Asked
@@ -139,7 +175,7 @@ func (a *admission) admit(try *attempt, q retryid.Query, result *Saved) error {
 	switch {
 	case err != nil:
 		return err
-	case known && first.Repeats(&retryid.Entry{Content: try.content, Asked: asked}):
+	case known && (try.derived || first.Repeats(&retryid.Entry{Content: try.content, Asked: asked})):
 		*result = Saved{Epoch: first.Epoch, Seq: first.Seq, Time: first.Time, Moved: first.Moved, Duplicate: true}
 		return nil
 	case known:
@@ -150,7 +186,7 @@ func (a *admission) admit(try *attempt, q retryid.Query, result *Saved) error {
 	a.j.ahead.note(try.dated, a.wall, a.past)
 	a.j.ids.Add(&retryid.Entry{
 		Key: q.Key, Position: a.j.history.at(result.Seq), Time: result.Time, Moved: result.Moved, Content: try.content, Asked: asked,
-	}, retryid.Age{Saved: a.savedAt, Dated: try.asked})
+	}, retryid.Age{Saved: a.savedAt, Dated: try.age})
 	return nil
 }
 
@@ -166,7 +202,7 @@ func (a *admission) judge(try *attempt, q retryid.Query) (first retryid.Entry, k
 	case try.ageless:
 		return first, false, nil
 	}
-	return first, false, cmp.Or(a.age.late(try.asked), a.age.forgotten(try.dated, try.truly))
+	return first, false, a.age.check(try)
 }
 
 // find looks among the journal's own ids, and then among those that it has recalled.

@@ -35,7 +35,7 @@ func (r *Recall) FindOutageStops() error {
 		}
 		for i, e := range c.All() {
 			at, seq := trueTime(e), saved.first+event.Seq(i)
-			if seq <= after {
+			if seq <= after || !e.Type.IsLifecycle() {
 				continue
 			}
 			if r.noteLate(saved, e); len(j.sandboxes.downs) == 0 {
@@ -51,7 +51,7 @@ func (r *Recall) FindOutageStops() error {
 				if saved.blind() && at < r.rebooted {
 					outlived[ownName(e)] = at
 				}
-			case len(e.Values) > 0 || r.landed.Own.Has(seq):
+			case len(e.Values) > 0 || !correctable(e) || r.landed.Own.Has(seq):
 			case at == outlived[nameOf(e)] && changeOf(e, at, 0) == nil,
 				slices.ContainsFunc(j.sandboxes.downs, func(m moment) bool { return j.spells.resolve(m).Time == at }):
 				stops[ownName(e)] = append(stops[nameOf(e)], &outageStop{seq: seq, at: at, until: r.rebooted})
@@ -63,6 +63,9 @@ func (r *Recall) FindOutageStops() error {
 
 // note takes an event that another journal has landed.
 func (all outageStops) note(e *event.Event) {
+	if !e.Type.IsLifecycle() {
+		return
+	}
 	for _, s := range all[nameOf(e)] {
 		s.note(e)
 	}
@@ -129,6 +132,7 @@ func (j *Journal) redate(s *segment, to map[event.Seq]event.Time, now clock.Now)
 				unlift(e)
 				move(e, at, true)
 				e.ClockFault = e.Moved() // even if the floor had already put it there
+				e.Boot = ""              // only another journal watched that time
 				j.sandboxes.noteForeign(e, running.Source{})
 				tryLift(e, least)
 			}

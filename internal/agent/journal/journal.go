@@ -208,7 +208,13 @@ func (j *Journal) open(now clock.Now) (err error) {
 	j.marks = disk.Pin(j.opt.FS, filepath.Join(j.opt.Dir, markFile), marks)
 	// A crash of the process leaves writes that can be read and are not yet durable.
 	size, err := j.marks.Size()
-	if err := errors.Join(err, disk.Rewrite(j.marks, 0, size), j.marks.Sync(), j.opt.FS.SyncDir(j.opt.Dir)); err != nil {
+	if err != nil {
+		return err
+	}
+	if err := rewriteSynced(j.marks, size); err != nil {
+		return err
+	}
+	if err := j.opt.FS.SyncDir(j.opt.Dir); err != nil {
 		return err
 	}
 	leftovers, err := j.load()
@@ -221,7 +227,7 @@ func (j *Journal) open(now clock.Now) (err error) {
 		}
 	}
 	if j.state.Epoch == 0 {
-		return cmp.Or(j.consultWitness(), j.loadIDs(now), j.beginRun(), j.resumeUnenrolled(now))
+		return j.openUnenrolled(now)
 	}
 	if err := j.checkDevice(j.active()); err != nil {
 		return err
@@ -258,6 +264,20 @@ func (j *Journal) open(now clock.Now) (err error) {
 	j.spells.down = j.sandboxes.blindSince()
 	j.noteWall(now)
 	return nil
+}
+
+// openUnenrolled is the rest of open for a journal that has no epoch yet.
+func (j *Journal) openUnenrolled(now clock.Now) error {
+	if err := j.consultWitness(); err != nil {
+		return err
+	}
+	if err := j.loadIDs(now); err != nil {
+		return err
+	}
+	if err := j.beginRun(); err != nil {
+		return err
+	}
+	return j.resumeUnenrolled(now)
 }
 
 // resume takes up what the previous process had in memory.

@@ -38,11 +38,19 @@ func isLater(a, b retryid.Entry) bool {
 }
 
 // note takes a landed event.
-func (l *lastWords) note(ids *retryid.Store, at place, e *event.Event) (err error) {
+func (l *lastWords) note(ids *retryid.Store, at place, e *event.Event) error {
+	if !e.Type.IsLifecycle() {
+		return nil
+	}
 	said := l.said[nameOf(e)]
 	if said == nil {
 		if len(l.names) >= maxLastWords {
-			err = cmp.Or(l.store(ids), ids.SaveRecalled()) // a file can have a key only once
+			if err := l.store(ids); err != nil {
+				return err
+			}
+			if err := ids.SaveRecalled(); err != nil { // a file can have a key only once
+				return err
+			}
 		}
 		if l.said == nil {
 			l.said = map[running.Name]*[len(topics)]retryid.Entry{}
@@ -58,7 +66,7 @@ func (l *lastWords) note(ids *retryid.Store, at place, e *event.Event) (err erro
 	}
 	if running.Stops(e.Type) {
 		say(stopTopic, e.Time, 0)
-		return err
+		return nil
 	}
 	say(eventTopic, trueTime(e), 0)
 	for _, v := range e.Values {
@@ -66,7 +74,7 @@ func (l *lastWords) note(ids *retryid.Store, at place, e *event.Event) (err erro
 			say(firstSizeTopic+i, trueTime(e), v.Amount)
 		}
 	}
-	return err
+	return nil
 }
 
 // store hands them over, and is empty afterwards whatever happens.

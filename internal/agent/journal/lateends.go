@@ -23,7 +23,7 @@ func (s *sandboxes) blindSince() moment {
 
 // markUndated takes what dateStop made of an event, and returns what takes the place of that.
 func (j *Journal) markUndated(given *event.Event, at reading, by moment, from running.Source) moment {
-	if !running.Stops(given.Type) || given.Hold != "" || !slices.ContainsFunc(j.spells.List, spell.followsReboot) {
+	if !running.Stops(given.Type) || given.Hold != "" || given.Tracked || !slices.ContainsFunc(j.spells.List, spell.followsReboot) {
 		return by
 	}
 	if given.Time != event.Unset && (by.Spell != soundName || given.Time != j.sandboxes.Down().Time) {
@@ -88,7 +88,7 @@ func (j *Journal) newLateEnds(after event.Seq) (lateEnds, error) {
 
 // note takes an event at its true time. It may take one twice.
 func (l *lateEnds) note(e *event.Event) {
-	if len(l.outages) == 0 {
+	if len(l.outages) == 0 || !e.Type.IsLifecycle() {
 		return
 	}
 	last, at, stops := l.lastOf(nameOf(e)), trueTime(e), running.Stops(e.Type)

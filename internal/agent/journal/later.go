@@ -62,6 +62,9 @@ type overtakers struct {
 func (j *Journal) findLater(events Events, found []Found, at reading) {
 	asked, earliest := map[running.Name]*overtakers{}, foundTime{time: event.MaxTime}
 	for i, e := range events.All() {
+		if !e.Type.IsLifecycle() {
+			continue
+		}
 		f, name := &found[i], nameOf(e)
 		if o := asked[name]; o != nil && !f.Known {
 			o.isNew = o.isNew || !f.TooOld
@@ -158,7 +161,7 @@ func (j *Journal) gatherLater(asked map[running.Name]*overtakers, r *record, c *
 	unchecked, _ := j.spells.clockOf(r.blindFrom)
 	for _, e := range c.All() {
 		o, t := asked[nameOf(e)], trueTime(e)
-		if o == nil {
+		if o == nil || !e.Type.IsLifecycle() {
 			continue
 		} else if unchecked != nil {
 			t = e.FirstTime()

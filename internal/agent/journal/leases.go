@@ -42,11 +42,16 @@ type leaseRetry struct {
 }
 
 // retryKey stands for an event's content, but for its lease. It also leaves out the size of a tracker's meter,
-// which is only what that tracker took it to be: one of the two may have heard of a resize late.
+// which is only what that tracker took it to be: one of the two may have heard of a resize late. For the same reason it leaves
+// out the sizes and dimensions that a tracker may have added. Release 0.3 saved a tracker's meter as a renew.
 func (w *scratch) retryKey(e *event.Event, key uint64) uint64 {
 	bare := *e
 	if isTrackersMeter(e, key) {
 		bare.Values = slices.DeleteFunc(slices.Clone(e.Values), func(v event.Value) bool { return !isMeter(v) })
+		bare.Type = event.Usage
+	}
+	if e.Tracked || e.Type == event.Usage {
+		bare.Sizes, bare.Dimensions = nil, nil
 	}
 	return w.twinKey(&bare, event.Unset)
 }
@@ -54,7 +59,7 @@ func (w *scratch) retryKey(e *event.Event, key uint64) uint64 {
 func (l *leaseRetries) noteLanded(key uint64, e *event.Event, w *scratch) {
 	lease, given := leaseOf(e)
 	meter := slices.ContainsFunc(e.Values, isMeter)
-	if !given && !meter {
+	if !given && !meter && !e.Tracked {
 		return
 	}
 	if l.landed == nil {
@@ -70,7 +75,7 @@ func (l *leaseRetries) repeats(at place, key uint64, e *event.Event, w *scratch)
 		return false
 	}
 	lease, given := leaseOf(e)
-	if first.meter || given && lease <= first.lease {
+	if first.meter || e.Tracked || given && lease <= first.lease {
 		return true
 	}
 	if given {
@@ -83,7 +88,7 @@ func (l *leaseRetries) repeats(at place, key uint64, e *event.Event, w *scratch)
 // followLease takes each event of the walk in turn, and leaves out the retry before it if the landed lease reaches that far.
 func (r *Recall) followLease(epoch event.Epoch, e *event.Event) {
 	retry, open := r.leases.open[nameOf(e)]
-	if !open || retry.Epoch != epoch || trueTime(e) < retry.from {
+	if !open || !e.Type.IsLifecycle() || retry.Epoch != epoch || trueTime(e) < retry.from {
 		return
 	}
 	delete(r.leases.open, nameOf(e))

@@ -2,7 +2,6 @@ package journal
 
 import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
-	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
 // Level is the highest level that the journal's cell has stated, and at least 1.
@@ -10,15 +9,12 @@ func (j *Journal) Level() int { return j.state.Level.Level() }
 
 // RaiseLevel syncs the level that a welcome has stated, unless the journal already holds one as high.
 // A disk that is too full for that is no error, since landing events is what makes room. The journal
-// then keeps its level until the next welcome.
+// then keeps its level until the cell states it again.
 func (j *Journal) RaiseLevel(stated int) error {
 	if j.failed != nil {
 		return nil
 	}
-	if err := j.setLevel(j.state.Level.Raise(stated)); !disk.IsFull(err) {
-		return err
-	}
-	return nil
+	return unlessFull(j.setLevel(j.state.Level.Raise(stated)))
 }
 
 // useLevel must succeed before an event of that level is saved. The state then has a version that

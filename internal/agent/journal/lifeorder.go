@@ -29,14 +29,15 @@ func (j *Journal) keepInLife(given, placed *event.Event, result *Saved, d dating
 		last = j.sandboxes.LastTurn(name)
 	}
 	t := given.Time
-	takenForTrue := t != event.Unset && given.Hold == "" && !at.byJournal && trueTime(placed) == t && (!at.blind || !d.unchecked())
+	takenForTrue := t != event.Unset && given.Hold == "" && !at.byJournal && d.uptime.BootID == "" && trueTime(placed) == t && (!at.blind || !d.unchecked())
 	nearWall := t.Sub(at.wall).Abs() <= min(lateWithin, present.Sub(t))
 	// A true time is from before a boot that has no time yet, and so before a take or stop of that boot.
-	before := last.Before(given.Type)
+	kind := orderedAs(given.Type)
+	before := last.Before(kind)
 	turnedSince := at.blind && t > at.wall && before.ThisBoot
 	since := before.At
 	// A sandbox that is known only by its renews began with them, unless this is its take or the list has forgotten that.
-	if since == event.Unset && (given.Type == event.Renew || running.Stops(given.Type)) && !j.sandboxes.Incomplete() {
+	if since == event.Unset && (kind == event.Renew || running.Stops(kind)) && !j.sandboxes.Incomplete() {
 		since = before.Stray
 	}
 	if takenForTrue && nearWall && (t.Add(j.opt.MaxSkew) < since || turnedSince) {
@@ -48,7 +49,9 @@ func (j *Journal) keepInLife(given, placed *event.Event, result *Saved, d dating
 		j.placeBy(placed, d, at)
 		j.amend(given, placed, result)
 	}
-	turns[name] = last.Then(given.Type, trueTime(placed), j.byThisBoot(d))
+	if given.Type.IsLifecycle() {
+		turns[name] = last.Then(given.Type, trueTime(placed), j.byThisBoot(d))
+	}
 	return d
 }
 
@@ -56,4 +59,13 @@ func (j *Journal) keepInLife(given, placed *event.Event, result *Saved, d dating
 func (j *Journal) byThisBoot(d dating) bool {
 	p := j.spells.named(d.Via)
 	return d.Doubt != readElsewhere && (d.present || p != nil && p.BootID == j.opt.BootID)
+}
+
+// orderedAs is the type by which an event is kept in order when the clock is wrong. Usage and notes follow their sandbox's
+// events as a renew does, though no later event follows them.
+func orderedAs(kind event.Type) event.Type {
+	if kind.IsLifecycle() {
+		return kind
+	}
+	return event.Renew
 }

@@ -270,6 +270,14 @@ func (j *Journal) writeState(s State, mayUseSpare bool) error {
 	return nil
 }
 
+// rewriteSynced makes the start of a file durable, even if an earlier process wrote it and its sync failed.
+func rewriteSynced(f disk.File, size int64) error {
+	if err := disk.Rewrite(f, 0, size); err != nil {
+		return err
+	}
+	return f.Sync()
+}
+
 // writeSynced writes, syncs and closes.
 func writeSynced(f disk.File, data []byte, offset int64) error {
 	_, err := f.WriteAt(data, offset)

@@ -9,6 +9,18 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
+// List is RunningAt for a daemon. It first looks at the clocks, so that it has a break that has only just ended.
+func (j *Journal) List(now clock.Now) Running {
+	j.NoteAlive(now)
+	r := j.RunningAt(now)
+	for i := range r.Sandboxes {
+		s := &r.Sandboxes[i]
+		s.Former = !s.Tracked && j.byEarlierTracker(s)
+		s.Tracked = s.Tracked || s.Former
+	}
+	return r
+}
+
 // RunningAt is Running, with what a daemon needs to count the time since: the journal's own time, and
 // the bounds of the last reboot.
 func (j *Journal) RunningAt(now clock.Now) Running {
@@ -19,9 +31,11 @@ func (j *Journal) RunningAt(now clock.Now) Running {
 	if at.blind {
 		r.Clock = Clock{j.opt.BootID, clock.OffsetOf(at.time, at.boot)}
 	}
+	r.Boot, r.Breaks, r.Level = j.spells.Boots.Present(), j.spells.breaks(), j.Level()
 	for i, s := range r.Sandboxes {
+		r.Sandboxes[i].Breaks = j.spells.countBreaks(r.Breaks, j.sandboxes.datingOf(&s), at)
 		if at.blind && s.Ended == event.Unset { // the clock may have stepped since
-			d := dating{callerClock: callerClock{Via: j.sandboxes.SpellOf(s.Name)}, given: s.Time}
+			d := j.sandboxes.datingOf(&s)
 			if d.Via == event.Unset {
 				d = j.dateOwnTime(s.Time, at)
 			}
@@ -80,4 +94,9 @@ func (j *Journal) overtaken(at reading) []running.Overtaken {
 		}
 	}
 	return list
+}
+
+// datingOf says which clock gave a listed time.
+func (s *sandboxes) datingOf(listed *Sandbox) dating {
+	return dating{callerClock: callerClock{Via: s.SpellOf(listed.Name)}, given: listed.Time}
 }

@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"cmp"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -71,8 +70,8 @@ func (n refusalNotes) note() (waited time.Duration) {
 			waited, noted = max(waited, n.now-since), true
 		}
 	})
-	if !noted { // if this fails, the next start does
-		_ = cmp.Or(n.fs.MkdirAll(n.dir), disk.Touch(n.fs, filepath.Join(n.dir, fmt.Sprintf(refusedName, n.boot, int64(n.now)))))
+	if !noted && n.fs.MkdirAll(n.dir) == nil { // if this fails, the next start does
+		_ = disk.Touch(n.fs, filepath.Join(n.dir, fmt.Sprintf(refusedName, n.boot, int64(n.now))))
 	}
 	return waited
 }

@@ -17,25 +17,35 @@ type dating struct {
 	given       event.Time
 	// read is the given time plus Delta, but no later than the journal has seen that clock go. It is
 	// set only for a clock that is not the present one.
-	read event.Time
+	read   event.Time
+	uptime event.Uptime // the reading that goes with the given time, if that is known
 }
 
 // place gives an event a time that the floor and the clock allow. It returns the time that the
 // caller gave, unless a hold overrides it.
-func (j *Journal) place(e *event.Event, at reading) (asked event.Time) {
+func (j *Journal) place(e *event.Event, at reading) (asked ownTime) {
+	d := j.date(e, at)
 	if e.Hold == "" {
-		asked = e.Time
+		asked = ownTime{e.Time, e.Time}
 	}
-	j.placeBy(e, j.date(e, at), at)
+	if asked.given != event.Unset && d.uptime.BootID != "" && !d.unchecked() {
+		asked.age += event.Time(d.Delta)
+	}
+	j.placeBy(e, d, at)
 	return asked
 }
+
+// ownTime is the time that a caller gave, and the one that its age is judged by. They differ if an uptime has shown the clock's error.
+type ownTime struct{ given, age event.Time }
 
 func (j *Journal) date(e *event.Event, at reading) dating {
 	switch {
 	case e.Hold != "":
 		return j.dateHold(e.Hold, at)
 	case e.Time == event.Unset:
-		return dating{present: at.unchecked, given: at.stamp}
+		return dating{present: at.unchecked, given: at.stamp, uptime: event.Uptime{BootID: j.opt.BootID, Elapsed: at.bootAt(at.stamp)}}
+	case j.uptimeOf(e, at).BootID != "":
+		return j.dateByUptime(e.Time, e.Hints.Uptime, at)
 	case at.byJournal && at.byClock != Clock{}:
 		return j.dateByClock(e.Time, at.byClock, at)
 	case at.byJournal:
@@ -52,7 +62,12 @@ func (d *dating) unchecked() bool { return d.present || d.Via != event.Unset }
 
 // dateOwnTime takes a caller's time for the latest reading of the wall clock that it can be, and else for a true time.
 func (j *Journal) dateOwnTime(t event.Time, at reading) dating {
-	d := j.dateBySeenClocks(t, at)
+	return j.dateByForeignClocks(j.dateBySeenClocks(t, at), at)
+}
+
+// dateByForeignClocks corrects a time that was taken for true, if a clock that only another journal saw has given it.
+func (j *Journal) dateByForeignClocks(d dating, at reading) dating {
+	t := d.given
 	if len(j.recalled.Clocks) == 0 || at.unchecked || d.unchecked() || d.Delta != 0 {
 		return d
 	}

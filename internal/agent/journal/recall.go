@@ -459,7 +459,7 @@ func nameOf(e *event.Event) running.Name { return running.Name{Tenant: e.Tenant,
 // noteForeign takes an event that this journal will not save, as its retry is a duplicate. The list would
 // otherwise be behind for good.
 func (s *sandboxes) noteForeign(e *event.Event, from running.Source) {
-	if s.HasLater(nameOf(e), e.Time) {
+	if !e.Type.IsLifecycle() || s.HasLater(nameOf(e), e.Time) {
 		return
 	}
 	w := getScratch()
@@ -472,6 +472,9 @@ func (s *sandboxes) noteForeign(e *event.Event, from running.Source) {
 // noteDuplicate lists a sandbox whose daemon has sent an event again that another journal has landed. That
 // journal's events may be followed by this one's, whose stop must then end the sandbox again.
 func (j *Journal) noteDuplicate(given *event.Event, first Saved, recalledUpTo event.Time) {
+	if !given.Type.IsLifecycle() {
+		return
+	}
 	e := *given
 	e.Time = min(cmp.Or(given.Time, first.Time), first.Time)
 	name, words := nameOf(&e), &j.recalled.words

@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"cmp"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -143,15 +142,26 @@ func (j *Journal) markRun() error {
 		}
 	}
 	for _, m := range marks {
-		if m.epoch != j.state.Epoch || !needed[m.run] {
-			err = cmp.Or(err, j.fs.Remove(filepath.Join(j.dir, m.name())))
+		if m.epoch == j.state.Epoch && needed[m.run] {
+			continue
+		}
+		if err := j.fs.Remove(filepath.Join(j.dir, m.name())); err != nil {
+			return unlessFull(err)
 		}
 	}
 	last := table[len(table)-1]
-	if err == nil && !slices.ContainsFunc(marks, func(m runMark) bool { return m.run == last.Run }) {
-		err = writeFile(j.fs, filepath.Join(j.dir, runMark{j.state.Epoch, last.After, last.Run, table[len(table)-2].Run}.name()), nil)
+	if !slices.ContainsFunc(marks, func(m runMark) bool { return m.run == last.Run }) {
+		name := runMark{j.state.Epoch, last.After, last.Run, table[len(table)-2].Run}.name()
+		if err := writeFile(j.fs, filepath.Join(j.dir, name), nil); unlessFull(err) != nil {
+			return err
+		}
 	}
-	if err = cmp.Or(err, j.fs.SyncDir(j.dir)); disk.IsFull(err) {
+	return unlessFull(j.fs.SyncDir(j.dir))
+}
+
+// unlessFull is for a write that the journal can do without while its disk is full.
+func unlessFull(err error) error {
+	if disk.IsFull(err) {
 		return nil
 	}
 	return err

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
@@ -45,6 +46,12 @@ type Running struct {
 	Up   event.Time `json:"up,omitzero"`
 	// Earlier has the reboots before that, oldest first, as far as the journal can date them.
 	Earlier []Outage `json:"earlier,omitzero"`
+	// Boot names the stretch in which the host is running now. Breaks has the reboots, suspensions and steps forward of the
+	// clock that ended earlier ones, oldest first.
+	Boot   event.Boot `json:"boot,omitzero"`
+	Breaks []Break    `json:"breaks,omitzero"`
+	// Level is the cell's, as far as the journal has learned it.
+	Level int `json:"level,omitzero"`
 	// Unchecked says that the clock has not been checked since the boot. Time is then the wall clock's, and does not
 	// compare with Down, or with the times of a sandbox that has Ended.
 	Unchecked bool `json:"unchecked,omitzero"`
@@ -182,8 +189,11 @@ func (s *sandboxes) endOf(placed *event.Event, seq event.Seq, from running.Sourc
 // an event as it was given and as it has been placed, its result, and what recordOf made of it.
 // It returns what takes the place of that.
 func (j *Journal) dateStop(given, placed *event.Event, result *Saved, at reading, by moment, from running.Source) moment {
+	if !given.Type.IsLifecycle() {
+		return by
+	}
 	ended := j.sandboxes.endOf(placed, result.Seq, from)
-	if ended.Time == event.Unset {
+	if ended.Time == event.Unset || given.Tracked { // billing ends a tracked run with its boot
 		return by
 	}
 	unsure := ended.Spell != event.Unset
@@ -210,6 +220,27 @@ func (j *Journal) dateStop(given, placed *event.Event, result *Saved, at reading
 	move(placed, max(ended.Time, floor), unsure && floor > ended.Time.Add(j.opt.MaxSkew+ceilingLead))
 	j.amend(given, placed, result)
 	return by
+}
+
+// checkUndated refuses a new stop with no time if its sandbox may have been running at the last reboot, and the list has lost
+// all trace of it. Stamping that stop would bill the outage. Dating it at the reboot would cut short a sandbox of another host.
+// The doubt lasts for maxLate after the reboot, which is as long as a daemon may take to report anything else.
+func (s *sandboxes) checkUndated(events Events, saved []Saved, now clock.Now, maxLate time.Duration) error {
+	if !s.Untraced() || s.Down() == (moment{}) || now.Boot-s.vitals.Opened > maxLate {
+		return nil
+	}
+	seen := map[running.Name]bool{}
+	for i, e := range events.All() {
+		undated := e.Type.IsStop() && e.Time == event.Unset && e.Hold == "" && !e.Tracked && !saved[i].Duplicate
+		if undated && !seen[nameOf(e)] && s.MayHaveLost(nameOf(e)) {
+			return cell.Errorf(cell.Invalid, `event %d: this stop needs a "time". The machine has rebooted, and the list of sandboxes has lost trace of `+
+				`%.80q. If it was running then, give the list's "down", %v; otherwise give the time at which it stopped`, i+1, e.Sandbox, s.Down().Time)
+		}
+		if e.Type.IsLifecycle() {
+			seen[nameOf(e)] = true
+		}
+	}
+	return nil
 }
 
 // amend follows a change of place after an event has been numbered.

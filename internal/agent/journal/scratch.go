@@ -13,6 +13,7 @@ type scratch struct {
 	decoded  event.Columns
 	queries  []retryid.Query
 	attempts []attempt
+	values   []event.Value
 	data     []byte
 }
 

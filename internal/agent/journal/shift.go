@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -74,7 +75,9 @@ func (j *Journal) shiftSpells(limits ShiftLimits, now clock.Now) error {
 	if unheard := chooser.unheard(j.spells.List, lastUse); limits.MustBeHeard && len(unheard) > 0 {
 		return unheard
 	}
+	unshifted := j.spells.unshifted()
 	chooser.choose(j.spells.List, lastUse)
+	j.spells.noteGuesses(unshifted)
 	unread := slices.ContainsFunc(j.from(after), func(s *segment) bool { return s.refusal != nil }) // it may hide any spell's events
 	needed := slices.ContainsFunc(j.spells.List, func(s spell) bool { return !s.Done && *s.Shift != 0 && (unread || lastUse(s.From) != event.Unset) })
 	j.spells.checkWalls(clock.OffsetOf(chooser.present, now.Boot))
@@ -201,7 +204,9 @@ func (j *Journal) shiftSegment(s *segment, after event.Seq, least event.Time, no
 	clear(g.ends.fresh)
 	changes := func(r record) bool {
 		p, by := j.spells.shifting(&r)
-		return p != nil || by.Undated
+		own, _ := j.spells.clockOf(r.blindFrom)
+		renamed := own != nil && j.state.Level.Used >= level.Tracked && j.spells.Boots.IsGuessed(own.BootID)
+		return p != nil || by.Undated || renamed
 	}
 	if err != nil || !slices.ContainsFunc(records, changes) {
 		return err
@@ -226,6 +231,7 @@ func (j *Journal) shiftSegment(s *segment, after event.Seq, least event.Time, no
 				p.flush() // what keeps a wrong stamp keeps its time of saving, by which it can be found
 			}
 			if seq > after {
+				billed := trueTime(e)
 				least := max(least, min(j.floor, e.Time)) // no bound has passed the event
 				if spell != nil {
 					o.savedAt = spell.shift(r, e, by, least, j.opt.MaxSkew)
@@ -233,6 +239,7 @@ func (j *Journal) shiftSegment(s *segment, after event.Seq, least event.Time, no
 				if by.Undated {
 					g.ends.redate(e, least)
 				}
+				j.spells.renameBoot(e, billed, spell, by)
 				g.ends.note(e)
 			}
 			if e.Moved() && !was {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/boots"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -77,7 +78,8 @@ type spells struct {
 	Aside   aside   `json:"aside,omitzero"`
 	Number  uint64  `json:"number,omitzero"` // of the write
 
-	Unlisted unlisted `json:"unlisted,omitzero"`
+	Boots    boots.Table `json:"boots,omitzero"`
+	Unlisted unlisted    `json:"unlisted,omitzero"`
 
 	files       spellFiles
 	bootID      string
@@ -86,6 +88,7 @@ type spells struct {
 	newNames    bool // since the last save
 	newUnlisted bool // the same, of what events must wait for in Unlisted
 	newWalls    bool // since the last try to save them
+	newBoots    bool // the same
 	progress    *shifting
 	down        moment // for a new spell whose clock is blind
 }
@@ -204,7 +207,7 @@ func (s *spells) read() error {
 		return err
 	}
 	if decodeUpTo(spellsVersion, data, s) != nil {
-		s.List, s.Last, s.Aliases, s.Walls, s.Aside, s.Unlisted = nil, event.Unset, nil, nil, aside{}, unlisted{}
+		s.List, s.Last, s.Aliases, s.Walls, s.Aside, s.Unlisted, s.Boots = nil, event.Unset, nil, nil, aside{}, unlisted{}, nil
 	}
 	if s.newNames = s.files.spareUsed; !s.files.spareUsed && !s.files.copied { // what only the spare has may not have been synced
 		s.files.reserve(data)
@@ -267,7 +270,7 @@ func (s *spells) saveWallsAlone(at reading, now clock.Now, floor event.Time) err
 			p.Shift, p.End = known.Shift, max(known.End, int64(p.Offset.At(now.Boot))) // no unseen record is later
 		}
 	}
-	if filed.Walls = s.Walls; at.blind && filed.lastOf(s.bootID) == nil {
+	if filed.Walls, filed.Boots = s.Walls, s.Boots; at.blind && filed.lastOf(s.bootID) == nil {
 		filed.of(at, now, floor) // a boot with no spell would never be dated
 	}
 	return filed.save()

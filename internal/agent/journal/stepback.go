@@ -180,7 +180,7 @@ func (j *Journal) resumeStepBack(s *step, at reading) {
 		appended := min(began.bootAt(r.savedAt)+sameClock, at.boot) // a commit takes appends for a moment
 		for i, e := range c.All() {
 			by := j.clockAt(place{Epoch: first.Epoch, Seq: first.Seq + event.Seq(i)}, at)
-			if said := by.bootAt(e.FirstTime()); s.spans(e.FirstTime()) {
+			if said := by.bootAt(e.FirstTime()); s.spans(e.FirstTime()) && e.Type.IsLifecycle() {
 				b.noteRead(ownName(e), e.Type, readAt{said, min(said, appended)})
 			}
 		}
@@ -200,6 +200,10 @@ func ownName(e *event.Event) running.Name {
 // Its record does not say so, and a shift goes by its first time.
 func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d dating, at reading) {
 	s, b, t := &j.sandboxes.vitals.Step, &j.stepBack, trueTime(placed)
+	lifecycle, kind := given.Type.IsLifecycle(), orderedAs(given.Type)
+	if given.Note == event.Sign || !lifecycle && (!s.spans(t) || !b.resumed) { // a sign's time is the journal's own, of an earlier moment
+		return
+	}
 	if !s.spans(t) || !b.resumed {
 		delete(b.placed, running.Name{Tenant: given.Tenant, Sandbox: given.Sandbox})
 		if s.By > 0 && b.resumed && t > s.To && len(j.holds.live) > 0 { // a further step may bring it within reach of a hold that it overtook
@@ -214,16 +218,21 @@ func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d dating,
 		list := &j.sandboxes
 		last = placedTurn{Turn: list.LastTurn(name), last: list.LastType(name), renewed: list.LastRenew(name), latest: list.LastTime(name)}
 	}
+	// A heard follows a stop too, and every renew that overtook the stop.
+	heard := given.Note == event.Heard
+	if heard {
+		last.latest = max(last.latest, j.sandboxes.Latest(name))
+	}
 	if b.holds[given.Hold] == nil {
 		read, exact := j.whenRead(given, t, at)
-		rival, inAppend := b.rival(name, given.Type), known && last.after == j.assigned
+		rival, inAppend := b.rival(name, kind), known && last.after == j.assigned
 		// An append is in order, and a caller's time that the clock has only just shown is as good as a stamp.
 		// But a wake after a reap can only be a late one.
 		justRead := t <= at.time && at.time.Sub(t) <= sameClock && read >= rival.latest
 		sure := exact && read >= rival.latest || !exact && (inAppend || justRead) && (given.Type != event.Wake || last.last != event.Reap)
 		// A caller's time that is not fresh may be a retry's, and really earlier.
 		fresh := given.Time == event.Unset || at.time.Sub(t) <= freshWithin
-		if to := last.upTo(t, min(s.To, t.Add(s.By)), at.time, sure); to > t && last.Precedes(given.Type) && (sure || inAppend || fresh && read >= rival.said) {
+		if to := last.upTo(t, min(s.To, t.Add(s.By)), at.time, sure); to > t && (heard || last.Precedes(kind)) && (sure || inAppend || fresh && read >= rival.said) {
 			*placed, d.Delta = *given, d.Delta+clock.Offset(to-t)
 			j.placeBy(placed, d, at)
 			if placed.Time < to { // it is too far ahead, and has been moved down to the present again
@@ -231,9 +240,13 @@ func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d dating,
 			}
 			j.amend(given, placed, result)
 		}
-		b.noteRead(name, given.Type, readAt{read, min(read, at.boot)})
+		if lifecycle {
+			b.noteRead(name, kind, readAt{read, min(read, at.boot)})
+		}
 	}
-	b.placed[name] = last.then(given.Type, trueTime(placed), j.assigned)
+	if lifecycle {
+		b.placed[name] = last.then(kind, trueTime(placed), j.assigned)
+	}
 }
 
 // whenRead returns when an event's time was read, on the boot-time clock, and whether the journal read it.
@@ -244,6 +257,9 @@ func (j *Journal) whenRead(given *event.Event, t event.Time, at reading) (read t
 	}
 	if given.Hold == "" && given.Time == event.Unset {
 		return at.boot, true
+	}
+	if read := j.uptimeOf(given, at); read.BootID == j.opt.BootID {
+		return read.Elapsed, true
 	}
 	return at.bootAt(t), false
 }

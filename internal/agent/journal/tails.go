@@ -13,7 +13,10 @@ import (
 
 // A tracker corrects the renews that overtook a late change, but knows only those of its own journal. An image, or a
 // journal that has replaced another, learns of the other's in a recall, which can come before the change or after it.
-// So the journal corrects those itself, as soon as it has both.
+// So the journal corrects those itself, as soon as it has both. All of this is for the trackers of release 0.3.
+
+// correctable reports whether an event takes part in such corrections. Billing decides what a tracked event overrules.
+func correctable(e *event.Event) bool { return e.Type.IsLifecycle() && !e.Tracked }
 
 const (
 	maxTails           = 20_000 // which bounds the file that has them
@@ -196,7 +199,7 @@ func (all tails) of(name running.Name) *tail {
 
 // noteIfLate takes an event that is being saved, as it was given and as it has been placed.
 func (j *Journal) noteIfLate(late *lateChanges, given, placed *event.Event) {
-	if t := j.recalled.Tails.of(nameOf(given)); t != nil && trueTime(placed) < t.Until {
+	if t := j.recalled.Tails.of(nameOf(given)); t != nil && correctable(given) && trueTime(placed) < t.Until {
 		late.note(given, trueTime(placed), event.MaxTime)
 		if given.Type == event.Wake && event.IsAssumed(given.Labels) {
 			late.list = append(late.list, &lateChange{name: t.Name, at: trueTime(placed), savedAt: event.MaxTime, terms: termsOf(given), resumes: true})
@@ -232,7 +235,7 @@ func (r *Recall) noteLate(saved *record, e *event.Event) {
 	if saved.blind() {
 		savedAt = event.MaxTime
 	}
-	if start := r.startAfter(at); start <= savedAt && start != event.MaxTime {
+	if start := r.startAfter(at); correctable(e) && start <= savedAt && start != event.MaxTime {
 		r.late.note(e, at, savedAt)
 	}
 }
@@ -264,6 +267,9 @@ func (r *Recall) beginTails(list *Running) {
 
 // noteTail takes an event that another journal has landed.
 func (r *Recall) noteTail(epoch event.Epoch, e *event.Event, key uint64) {
+	if !correctable(e) {
+		return
+	}
 	t := r.tails[nameOf(e)]
 	// A later epoch that goes on past Until is no clone. It is what became of this journal, which has been restored again.
 	if at := trueTime(e); t == nil || !t.bounded && epoch > t.Epoch && at >= t.Until {

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 )
@@ -57,6 +58,23 @@ func changeOf(e *event.Event, at, savedAt event.Time) *lateChange {
 		}
 	}
 	return nil
+}
+
+// byEarlierTracker reports whether a tracker of release 0.3 saved a listed sandbox's last event. Such an event is not marked, but its
+// id follows from its time. A time that was corrected, or an id that has expired, gives a false no, and the lease then ends the run.
+func (j *Journal) byEarlierTracker(s *Sandbox) bool {
+	if s.LeaseMS == 0 || j.Level() < level.Tracked || j.failed != nil {
+		return false
+	}
+	last := j.sandboxes.LastType(s.Name)
+	reasons := stepsOf[last]
+	if last == event.Renew {
+		reasons = append([]string{"renew"}, reasons...)
+	}
+	return slices.ContainsFunc(reasons, func(reason string) bool {
+		_, known, err := j.ids.FindOwn(retryid.Key(TimedID(s.Name, s.Time, reason)))
+		return known && err == nil
+	})
 }
 
 // isTrackersMeter tells that by the key of an event's id, which is all that lands of a local id.

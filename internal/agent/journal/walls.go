@@ -49,7 +49,11 @@ type walls []wall
 // resume adds what the mark says: how long the last stretch went on, or the first, which is not saved by itself.
 func (ws *walls) resume(a anchor, v vitals, bootID string) {
 	if n := len(*ws); n > 0 && (*ws)[n-1].BootID == v.BootID {
-		(*ws)[n-1].To = max((*ws)[n-1].To, v.Boot)
+		last, offset := &(*ws)[n-1], clock.OffsetOf(v.Time, v.Boot)
+		if last.right() && v.Boot > last.To && last.Kept.Within(time.Second, offset) { // a slight drift is not saved
+			last.Offset, last.Kept = offset, offset
+		}
+		last.To = max(last.To, v.Boot)
 	} else if n == 0 && a.Time != event.Unset && !a.Borrowed {
 		*ws = walls{{BootID: a.BootID, Offset: *cmp.Or(a.WrongWall, new(a.offset())), Kept: a.offset(), Seen: v.Opened, To: max(a.Boot, v.Boot)}}
 	} else if n == 0 && v.BootID == bootID && v.Boot > 0 {

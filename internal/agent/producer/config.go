@@ -100,6 +100,7 @@ type Status struct {
 	LandedSeq event.Seq   `json:"landed_seq"`
 	Bound     event.Time  `json:"bound"` // the landed bound
 	Connected bool        `json:"connected"`
+	Boot      event.Boot  `json:"boot"`  // the stretch in which the host is running now
 	Level     int         `json:"level"` // the cell's, as far as this journal has learned it
 
 	Sealed     bool           `json:"sealed"`

@@ -173,10 +173,17 @@ func (p *Producer) finish(job *journal.Job) error {
 
 // Running lists the sandboxes that the saved events leave running.
 func (p *Producer) Running() (r Running) {
-	p.locked(func() { r = p.journal.RunningAt(p.cfg.Clock.Now()) })
+	p.locked(func() { r = p.journal.List(p.cfg.Clock.Now()) })
 	return journal.WithLookup(r, func(ctx context.Context, events []event.Event) ([]Found, error) {
 		return p.Lookup(ctx, journal.Slice(events))
 	})
+}
+
+// BreaksSince returns the reboots, suspensions and steps forward of the clock that followed a caller's time, oldest first.
+// The uptime is the reading that came with that time, or the zero value.
+func (p *Producer) BreaksSince(t event.Time, read event.Uptime) (all []journal.Break) {
+	p.locked(func() { all = p.journal.BreaksSince(t, read, p.cfg.Clock.Now()) })
+	return all
 }
 
 // Status reports progress, and any trouble.
@@ -188,7 +195,7 @@ func (p *Producer) Status() Status {
 		Host: j.State().Host, Epoch: j.State().Epoch, SavedSeq: j.Saved().Seq, LandedSeq: j.Verified().Seq,
 		Bound: ship.Bound, Connected: ship.Connected, Sealed: j.State().Seal != nil, Left: ship.Left,
 		ClockFault: j.ClockFault(now), Holds: j.Holds(now), Bytes: j.Bytes(), Counts: j.Counts(), Detail: ship.Problem,
-		Grants: j.GrantTable().Len(), Level: j.Level(),
+		Grants: j.GrantTable().Len(), Level: j.Level(), Boot: j.Boot(now),
 	}
 	horizon := j.IDHorizon(now)
 	s.IDHorizonSeconds, s.IDsShortened = int64(horizon.Seconds()), horizon < p.cfg.MaxLate

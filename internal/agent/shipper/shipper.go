@@ -178,6 +178,9 @@ func (s *Shipper) Receive(down *wire.Down, now clock.Now) error {
 	}
 	if down.Welcome == nil {
 		s.observeTime(down, now)
+		if err := s.own.RaiseLevel(wire.LevelOf(down.Level)); err != nil { // the cell can be upgraded during a connection
+			return err
+		}
 	}
 	s.findBeat(event.Time(down.CellClock), now)
 	s.seen = max(s.seen, down.Standing.GetIndex())

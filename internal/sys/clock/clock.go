@@ -14,6 +14,8 @@ import (
 type Now struct {
 	Wall event.Time    // can be set, and so can jump either way
 	Boot time.Duration // since boot, suspension included; never jumps
+	// Suspended is how much of Boot the machine was suspended for. A pause of a virtual machine is not counted.
+	Suspended time.Duration
 }
 
 // Clock is a machine's sense of time.
@@ -27,7 +29,11 @@ type Clock interface {
 type System struct{}
 
 // Now reads both clocks, as of one instant during the call.
-func (System) Now() Now { return system.now() }
+func (System) Now() Now {
+	now := system.now()
+	now.Suspended = suspended.at(now.Boot)
+	return now
+}
 
 var system = pairer{wall: readWall, boot: readBoot}
 

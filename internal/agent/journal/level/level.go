@@ -6,8 +6,8 @@ import "github.com/larchpoint/plimsoll/cell"
 
 // The levels of a cell.
 const (
-	First   = 1 // takes, renews and stops with values and labels
-	Tracked = 2 // also usage, notes, tracked events, sizes and dimensions
+	First   = cell.FirstLevel // takes, renews and stops with values and labels
+	Tracked = 2               // also usage, notes, tracked events, sizes and dimensions
 )
 
 // Gate is what a journal stores of levels. The zero value is at the first level. Neither field ever falls.

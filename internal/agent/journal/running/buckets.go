@@ -30,6 +30,7 @@ type buckets struct {
 	files []bucketFile
 	size  int64 // of the longer
 	dirty bool
+	lossy bool // a name may have been lost to damage or a full disk
 }
 
 func (b *buckets) paths() []string { return []string{b.path, b.path + ".copy"} }
@@ -71,13 +72,14 @@ func (b *buckets) open(limit int64) error {
 // read gives the first intact bucket at an offset, and mends the other. With none intact, it is empty.
 func (b *buckets) read(into *bucket, offset int64, salt uint32) error {
 	var problem error
-	intact := 0
+	intact, damaged := 0, false
 	for _, f := range b.files {
 		var next bucket
 		switch n, err := f.ReadAt(next[:], offset); {
 		case err != nil && !errors.Is(err, io.EOF):
 			problem = err
 		case n < bucketBytes || le.Uint32(next[sumAt:]) != next.sum(salt):
+			damaged = damaged || next != bucket{}
 		case intact == 0:
 			*into, intact = next, 1
 		case next == *into:
@@ -85,6 +87,7 @@ func (b *buckets) read(into *bucket, offset int64, salt uint32) error {
 		}
 	}
 	if intact == 0 {
+		b.lossy = b.lossy || damaged || problem != nil
 		clear(into[:])
 		return problem
 	}
@@ -101,6 +104,7 @@ func (b *buckets) write(content *bucket, offset int64, adds bool) {
 		if err == nil {
 			b.size, b.dirty = max(b.size, offset+bucketBytes), true
 		} else if adds && disk.IsFull(err) && len(b.files) == 1 {
+			b.lossy = true
 			return nil
 		}
 		return err

@@ -98,13 +98,14 @@ func (d dropped) redate(next func(Moment) Moment) {
 
 // drop keeps a trace of a running sandbox that makes way. The disk may lose one, so State does not take one that it lacks for stopped.
 func (t *Table) drop(e *entry) {
-	hash, ended, leaseMS := e.name().hash(), Moment{cmp.Or(e.raised.Sound, e.Ended), e.EndedIn}, cmp.Or(e.LeaseMS, e.leaseAtMost)
+	hash, ended, leaseMS := e.name().hash(), Moment{cmp.Or(e.raised.Sound, e.Ended), e.EndedIn}, e.longestLease()
 	if t.drops++; leaseMS <= 0 {
 		leaseMS = noLease
 	}
 	if t.forgot = true; !t.dropped.add(hash, ended, leaseMS) {
-		t.untraced, t.spilledLeaseMS = true, max(t.spilledLeaseMS, leaseMS)
+		t.Spill.Whole = t.Spill.whole() || !t.untraced
 		t.Spill.add(hash, ended)
+		t.untraced, t.spilledLeaseMS = true, max(t.spilledLeaseMS, leaseMS)
 	}
 }
 
@@ -179,6 +180,12 @@ func (t *Table) State(name Name) State {
 	}
 	return Stopped
 }
+
+// Untraced reports whether State can be Unknown.
+func (t *Table) Untraced() bool { return t.untraced }
+
+// MayHaveLost reports whether the table knows nothing of a sandbox, and is known to have lost trace of some.
+func (t *Table) MayHaveLost(name Name) bool { return t.State(name) == Unknown && !t.Spill.whole() }
 
 // Traced reports whether Dropped has all that make the table Incomplete.
 func (t *Table) Traced() bool { return t.forgot && !t.untraced }

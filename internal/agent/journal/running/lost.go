@@ -1,7 +1,6 @@
 package running
 
 import (
-	"cmp"
 	"math"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -31,7 +30,7 @@ func (t *Table) Census() Census {
 	all := t.lost
 	for e := range t.all {
 		if e.live {
-			all = all.with(1, cmp.Or(e.LeaseMS, e.leaseAtMost))
+			all = all.with(1, e.longestLease())
 		}
 	}
 	for _, set := range t.dropped {

@@ -46,10 +46,21 @@ type Sandbox struct {
 	Name
 	LastEvent string     `json:"last_event"` // its type
 	Time      event.Time `json:"time"`       // its true time
-	// The size and lease that were last given, or zero.
+	// The size and lease that were last given, or zero. For a tracker's sandbox, the size is that of its last take or resize.
 	VCPUMilli int64 `json:"vcpu_milli,omitzero"`
 	MemoryMiB int64 `json:"memory_mib,omitzero"`
 	LeaseMS   int64 `json:"lease_ms,omitzero"`
+	// ZeroLease says that a lease of 0 was given, which covers no time. Without it, a LeaseMS of 0 means that none was given.
+	ZeroLease bool `json:"zero_lease,omitzero"`
+	// The further sizes and the dimensions, which follow the same events as the size.
+	Sizes      Sizes      `json:"sizes,omitzero"`
+	Dimensions Dimensions `json:"dimensions,omitzero"`
+	// Tracked says that a tracker began the sandbox's present run, or has renewed it.
+	Tracked bool `json:"tracked,omitzero"`
+	// Former says that a tracker of release 0.3 saved the last event, which therefore has no boot. Only the journal's list gives it.
+	Former bool `json:"former,omitzero"`
+	// Breaks is how many of the list's last breaks came after Time. Only the journal's list gives it.
+	Breaks int `json:"breaks,omitzero"`
 	// Ended is set if the machine has rebooted since, to the last time at which it was known to be up.
 	Ended event.Time `json:"ended,omitzero"`
 	// EndedIn names the spell by whose clock Ended was read, until that clock's error is known.
@@ -64,7 +75,7 @@ type Moment struct {
 
 // Covered reports whether the sandbox is still being billed: it has no lease, or one that has not run out.
 func (s *Sandbox) Covered(now event.Time) bool {
-	return s.LeaseMS <= 0 || now.Sub(s.Time).Milliseconds() < s.LeaseMS
+	return s.LeaseMS <= 0 && !s.ZeroLease || s.LeaseMS > 0 && now.Sub(s.Time).Milliseconds() < s.LeaseMS
 }
 
 // Stops reports whether an event of that type ends a sandbox's time on its host.
@@ -85,6 +96,7 @@ type Table struct {
 	spilledLeaseMS int64  // the longest of those that are not in dropped
 	down           Moment // the last reboot's
 	lost           Census
+	packed         []byte // scratch for giveTerms
 }
 
 // Source says how some events stand to the last reboot.
@@ -107,23 +119,26 @@ func (s *Source) late(e *entry, given event.Time) bool {
 	return s.Slow && given < e.Time && e.spell == event.Unset && (s.Elsewhere || given <= s.Until && s.Until != event.MaxTime)
 }
 
-// entry is a Sandbox with a single pointer. A full table is otherwise most of what the collector has
+// entry is a Sandbox with few pointers. A full table is otherwise most of what the collector has
 // to mark in an agent, and it runs often there.
 type entry struct {
-	names       string // the tenant, then the sandbox
-	tenantBytes int32
-	last        event.Type // zero before the first event
-	live, twice bool
-	thisBoot    bool       // see Turn
-	slow        bool       // Time is by a Slow clock, and says nothing of other clocks' times
-	runThisBoot bool       // see Run
-	turned      event.Time // see Turn
-	began       event.Time // see Run
-	spell       event.Time // by whose clock Time was read, if that is known
-	boot        event.Time // see Source
-	stray       event.Time // see Turn
-	overtaking  Renewal    // see Overtaken
-	raised      Raised
+	names              string // the tenant, then the sandbox
+	tenantBytes        int32
+	last               event.Type // zero before the first event
+	live, twice        bool
+	thisBoot           bool // see Turn
+	slow               bool // Time is by a Slow clock, and says nothing of other clocks' times
+	runThisBoot        bool // see Run
+	tracked, zeroLease bool
+	more               *sets      // nil if it has none
+	changed            event.Time // of the last tracked take, resize or stop
+	turned             event.Time // see Turn
+	began              event.Time // see Run
+	spell              event.Time // by whose clock Time was read, if that is known
+	boot               event.Time // see Source
+	stray              event.Time // see Turn
+	overtaking         Renewal    // see Overtaken
+	raised             Raised
 
 	Time, Ended, EndedIn          event.Time
 	VCPUMilli, MemoryMiB, LeaseMS int64
@@ -133,12 +148,18 @@ type entry struct {
 
 func (e *entry) name() Name { return Name{e.names[:e.tenantBytes], e.names[e.tenantBytes:]} }
 
-func (e *entry) bytes() int { return entryBytes + len(e.names) }
+func (e *entry) bytes() int {
+	if e.more == nil {
+		return entryBytes + len(e.names)
+	}
+	return entryBytes + len(e.names) + setsBytes + len(e.more.sizes.packed) + len(e.more.dimensions.packed)
+}
 
 func (e *entry) sandbox() Sandbox {
 	return Sandbox{
 		Name: e.name(), LastEvent: e.last.String(), Time: e.Time, Ended: e.Ended, EndedIn: e.EndedIn,
-		VCPUMilli: e.VCPUMilli, MemoryMiB: e.MemoryMiB, LeaseMS: e.LeaseMS,
+		VCPUMilli: e.VCPUMilli, MemoryMiB: e.MemoryMiB, LeaseMS: e.LeaseMS, ZeroLease: e.zeroLease,
+		Sizes: e.sets().sizes, Dimensions: e.sets().dimensions, Tracked: e.tracked,
 	}
 }
 
@@ -399,7 +420,8 @@ func (t *Table) number(name Name) int32 {
 	return int32(len(t.entries))
 }
 
-// Note takes saved events, in the journal's order. It returns the latest true time of any but a renew of a sandbox that was not running.
+// Note takes saved events, in the journal's order, and passes over usage and notes.
+// It returns the latest true time of any but a renew of a sandbox that was not running.
 func (t *Table) Note(c *event.Columns, from Source) (latest event.Time) {
 	byShape := t.lookUp(c.Shapes)
 	moves := c.Moves
@@ -413,12 +435,15 @@ func (t *Table) Note(c *event.Columns, from Source) (latest event.Time) {
 			}
 			given, moves = moves[0].Reported, moves[1:]
 		}
+		if !c.Types[i].IsLifecycle() {
+			continue
+		}
 		shape := &c.Shapes[ref]
+		if t.bytes > MaxBytes && (byShape[ref] == 0 || shape.MoreSizes != nil || shape.Dimensions != nil) {
+			t.shed()
+			clear(byShape)
+		}
 		if byShape[ref] == 0 {
-			if t.bytes > MaxBytes {
-				t.shed()
-				clear(byShape)
-			}
 			known := len(t.entries)
 			if byShape[ref] = t.number(Name{shape.Tenant, shape.Sandbox}); t.lost.Count > 0 && len(t.entries) > known {
 				t.noteFirst(&t.entries[known], c.Types[i])
@@ -429,9 +454,9 @@ func (t *Table) Note(c *event.Columns, from Source) (latest event.Time) {
 			latest = max(latest, placed)
 		}
 		if from.late(e, given) {
-			t.apply(e, c.Types[i], given, true, Source{Until: from.Until, Shown: from.Shown}, shape.Sizes)
+			t.apply(e, c.Types[i], given, true, Source{Until: from.Until, Shown: from.Shown}, shape)
 		} else {
-			t.apply(e, c.Types[i], at, moved, from, shape.Sizes)
+			t.apply(e, c.Types[i], at, moved, from, shape)
 		}
 	}
 	return latest
@@ -453,17 +478,25 @@ func (t *Table) lookUp(shapes []event.Shape) []int32 {
 	return found
 }
 
-func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from Source, sizes []event.Value) {
+func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from Source, shape *event.Shape) {
 	e.convert(from)
 	old := at <= from.Until
 	thisBoot := !old && from.Spell != event.Unset && !from.Elsewhere || from.Shown && kind != event.Renew
 	reordered := at < e.Time && (e.slow || !from.Slow) && (moved || old || e.Ended == event.Unset && at >= e.Time.Add(-reorderWindow))
-	raced := kind == event.Renew && !e.live && e.Time <= at && at <= e.Time.Add(raceWindow)
+	// A tracker sends no renew after a stop that it knows, so one that follows a stop is a wake.
+	stray := kind == event.Renew && !e.live && !shape.Tracked
+	raced := stray && e.Time <= at && at <= e.Time.Add(raceWindow)
+	// A tracker's change from before the last one alters nothing, however old it is.
+	superseded := shape.Change != "" && at < min(e.changed, e.Time) && (reordered || from.Spell == event.Unset && e.spell == event.Unset)
 	// A stop that was held or retried ends the renews that overtook it.
-	overtaken := Stops(kind) && e.last == event.Renew
+	overtaken := Stops(kind) && e.last == event.Renew && !superseded
+	if shape.Change != "" && !superseded && reordered && !overtaken && e.live && !Stops(kind) { // renews have overtaken a take or resize
+		e.changed, e.tracked = at, true
+		t.giveTerms(e, shape)
+	}
 	// A renew that is said again with no lease is being taken back for a stop. It starts nothing, and the list keeps its interval.
-	void := kind == event.Renew && (e.last == kind && at == e.Time || !e.live && at <= e.overtaking.Time) && slices.Contains(sizes, event.Value{Name: event.LeaseMS})
-	if reordered && !overtaken || raced || void {
+	void := kind == event.Renew && (e.last == kind && at == e.Time || !e.live && at <= e.overtaking.Time) && slices.Contains(shape.Sizes, event.Value{Name: event.LeaseMS})
+	if reordered && !overtaken || superseded || raced || void {
 		if u := e.turn(); !u.Precedes(kind) && kind != event.Renew { // one that it pairs with may follow
 			if e.setTurn(u.Then(kind, at, thisBoot)); e.live {
 				e.stray = event.Unset
@@ -476,10 +509,10 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 		}
 		return
 	}
-	if kind == event.Renew && !e.live {
+	if stray {
 		e.stray = cmp.Or(e.stray, at)
 		if e.last.Valid() && at.Sub(e.stray).Abs() <= raceWindow {
-			e.resize(sizes)
+			t.giveTerms(e, shape)
 			return
 		}
 	}
@@ -494,7 +527,7 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 		e.leaseAtMost = 0
 	}
 	if kind == event.Claim && (!e.live || e.Ended != event.Unset && !old) {
-		e.VCPUMilli, e.MemoryMiB, e.LeaseMS = 0, 0, 0
+		t.clearTerms(e)
 	}
 	turn := e.turn()
 	turn.Live = turn.Live || kind == event.Renew
@@ -508,8 +541,14 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 	}
 	e.setEnd(ended)
 	if e.live {
-		e.resize(sizes)
+		t.giveTerms(e, shape)
 	}
+	if shape.Change != "" {
+		e.changed = at
+	} else if kind != event.Renew && !shape.Tracked {
+		e.changed = event.Unset
+	}
+	e.tracked = shape.Tracked || e.tracked && kind == event.Renew
 	t.count(e, 1)
 }
 
@@ -518,25 +557,12 @@ func (e *entry) convert(to Source) {
 	if e.boot == event.Unset || to.Boot == event.Unset || e.boot == to.Boot {
 		return
 	}
-	for _, t := range []*event.Time{&e.Time, &e.turned, &e.began, &e.stray, &e.overtaking.Time} {
+	for _, t := range []*event.Time{&e.Time, &e.changed, &e.turned, &e.began, &e.stray, &e.overtaking.Time} {
 		if *t != event.Unset {
 			*t = max(*t+to.Boot-e.boot, 1)
 		}
 	}
 	e.spell, e.boot, e.slow = to.Spell, to.Boot, to.Slow
-}
-
-func (e *entry) resize(sizes []event.Value) {
-	for _, size := range sizes {
-		switch size.Name {
-		case event.VCPUMilli:
-			e.VCPUMilli = size.Amount
-		case event.MemoryMiB:
-			e.MemoryMiB = size.Amount
-		case event.LeaseMS:
-			e.LeaseMS, e.leaseAtMost = size.Amount, 0
-		}
-	}
 }
 
 // Correct takes a table of the latest events, noted again at their true times. It replaces each entry
@@ -560,14 +586,15 @@ func (t *Table) Correct(right *Table, wrong func(event.Time) bool) {
 				e.stray = r.stray
 			}
 		}
+		if r.changed != event.Unset && (!stands || wrong(e.changed)) {
+			e.changed = r.changed
+		}
 		if stands {
 			continue
 		}
 		t.count(e, -1)
 		e.last, e.Time, e.live = r.last, r.Time, r.live
-		e.VCPUMilli = cmp.Or(r.VCPUMilli, e.VCPUMilli)
-		e.MemoryMiB = cmp.Or(r.MemoryMiB, e.MemoryMiB)
-		e.LeaseMS = cmp.Or(r.LeaseMS, e.LeaseMS)
+		t.correctTerms(e, r)
 		if !e.live {
 			e.setEnd(End{})
 		} else if e.Ended != event.Unset && e.EndedIn == event.Unset {

@@ -31,6 +31,8 @@ var le = binary.LittleEndian
 type Spilled struct {
 	Salt uint32   `json:"salt"`
 	Ends []Moment `json:"ends"` // each is zero until a reboot
+	// Whole says that the table knows of every running sandbox, with the help of the file.
+	Whole bool `json:"whole,omitzero"`
 }
 
 // Spill is the table. The zero value keeps nothing.
@@ -59,11 +61,14 @@ func (s *Spill) Resume(from Spilled) error {
 
 func (s *Spill) inUse() bool { return len(s.buckets.files) > 0 }
 
+func (s *Spill) whole() bool { return s.Whole && s.inUse() && !s.buckets.lossy }
+
 // Bytes is the size of the files.
 func (s *Spill) Bytes() int64 { return s.buckets.size * int64(len(s.buckets.files)) }
 
 // Sync must come before Spilled is saved.
 func (s *Spill) Sync() {
+	s.Whole = s.whole()
 	if s.buckets.sync(); !s.inUse() {
 		s.Spilled = Spilled{}
 	}
@@ -112,7 +117,11 @@ func (s *Spill) set(hash uint64, end uint32) {
 		s.buckets.giveUp()
 		return
 	}
-	if p.end() == end || p.offset+bucketBytes > max(s.limit, s.buckets.size) {
+	if p.end() == end {
+		return
+	}
+	if p.offset+bucketBytes > max(s.limit, s.buckets.size) {
+		s.Whole = false
 		return
 	}
 	if len(s.buckets.files) == 2 && 2*(p.offset+bucketBytes) > s.limit {
@@ -130,7 +139,7 @@ func (s *Spill) add(hash uint64, ended Moment) {
 		for _, path := range s.buckets.paths() {
 			s.buckets.create(path)
 		}
-		s.Spilled = Spilled{Salt: uint32(hash>>32) | 1}
+		s.Spilled = Spilled{Salt: uint32(hash>>32) | 1, Whole: s.Whole}
 	}
 	if !s.inUse() {
 		return

@@ -21,7 +21,8 @@ type Stored struct {
 	ThisBoot   bool    `json:"this_boot,omitzero"`
 	Run        Run     `json:"run,omitzero"`
 
-	LeaseAtMost int64 `json:"lease_at_most,omitzero"`
+	LeaseAtMost int64      `json:"lease_at_most,omitzero"`
+	Changed     event.Time `json:"changed,omitzero"`
 }
 
 // Entries is the number of sandboxes that Store returns.
@@ -31,7 +32,7 @@ func (t *Table) Entries() int { return len(t.entries) }
 func (t *Table) Store() (live, stopped []Stored) {
 	live = make([]Stored, 0, t.running)
 	for e := range t.all {
-		if s := (Stored{e.sandbox(), e.raised, e.turned, e.twice, e.slow, e.stray, e.spell, int64(e.boot), e.overtaking, e.thisBoot, e.turn().Run, e.leaseAtMost}); e.live {
+		if s := (Stored{e.sandbox(), e.raised, e.turned, e.twice, e.slow, e.stray, e.spell, int64(e.boot), e.overtaking, e.thisBoot, e.turn().Run, e.leaseAtMost, e.changed}); e.live {
 			live = append(live, s)
 		} else if e.last.Valid() {
 			stopped = append(stopped, s)
@@ -63,6 +64,8 @@ func (t *Table) Restore(list []Stored, incomplete bool, down Moment) {
 			e.turned, e.twice = s.Time, true // nothing says what came before it
 		}
 		e.VCPUMilli, e.MemoryMiB, e.LeaseMS, e.leaseAtMost = s.VCPUMilli, s.MemoryMiB, s.LeaseMS, s.LeaseAtMost
+		e.zeroLease, e.tracked, e.changed = s.ZeroLease, s.Tracked, s.Changed
+		t.replaceSets(e, sets{s.Sizes, s.Dimensions})
 		t.count(e, 1)
 	}
 }

@@ -70,7 +70,7 @@ var bugs = []bug{
 
 	// These were real, and the simulation found them.
 	{"log trusts pages of a failed sync", "store/seglog/open.go", "disk.Rewrite(s.file, unproven[i].offset, s.bytes)", "error(nil)"},
-	{"ceiling trusts pages of a failed sync", "agent/journal/journal.go", "0, size), j.marks.Sync()", "size, size), j.marks.Sync()"},
+	{"ceiling trusts pages of a failed sync", "agent/journal/journal.go", "err := rewriteSynced(j.marks, size)", "_, err := size, j.marks.Sync()"},
 	{"recovery commits a deposed leader's entries", "store/consensus/recovery.go", "kept, whole := c.knownCommitted()", "kept, whole := c.durable, true"},
 	{"damage to the last commit is cut as a tear", "agent/journal/journal.go", "s.end = whole", "_ = whole"},
 

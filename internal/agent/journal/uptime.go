@@ -1,0 +1,224 @@
+package journal
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/boots"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// Package boots knows a host's stretches of running by the boot-time clock. This file converts between that
+// clock and events' times, by what the spells know of the wall clock.
+
+// Break is a reboot, a suspension or a step forward of the clock. No sandbox is known to have run between Down and Up.
+type Break struct {
+	Down event.Time `json:"down"`
+	Up   event.Time `json:"up"`
+	// At names the clock of Down. An event that has Down as its time and At in its hints gets the boot that ended there.
+	At       event.Uptime `json:"at"`
+	Rebooted bool         `json:"rebooted,omitzero"`
+}
+
+// Boot names the stretch in which the host is running now.
+func (j *Journal) Boot(now clock.Now) event.Boot {
+	j.NoteAlive(now)
+	return j.spells.Boots.Present()
+}
+
+// BreaksSince returns the breaks that followed a caller's time, oldest first. It dates the time as an append would.
+// The uptime may be the zero value.
+func (j *Journal) BreaksSince(t event.Time, read event.Uptime, now clock.Now) []Break {
+	j.NoteAlive(now)
+	at, e := j.read(now), event.Event{Time: t, Hints: &event.Hints{Uptime: read}}
+	all := j.spells.breaks()
+	return all[len(all)-j.spells.countBreaks(all, j.date(&e, at), at):]
+}
+
+// look shows the boots a reading of the clocks. A new stretch is synced before any event that carries its name.
+func (s *spells) look(now clock.Now, behind bool) {
+	look := boots.Look{KernelID: s.bootID, Uptime: now.Boot, Suspended: now.Suspended, Wall: now.WallOffset(), Behind: behind}
+	if s.Boots.Observe(look, s.maxSkew) {
+		s.newBoots, s.newUnlisted = true, true
+	}
+}
+
+// resumeBoots adds what the mark and the last record say of the previous process. If no stretches were saved,
+// as by release 0.3.0, the walls show the reboots and the steps.
+func (s *spells) resumeBoots(v vitals, lastAlive moment) {
+	if len(s.Boots) == 0 {
+		for _, w := range s.Walls {
+			s.Boots.Observe(boots.Look{KernelID: w.BootID, Uptime: w.Seen, Wall: w.Offset}, s.maxSkew)
+			s.Boots.Extend("", event.Uptime{BootID: w.BootID, Elapsed: w.To})
+		}
+	}
+	alive := event.Uptime{BootID: v.BootID, Elapsed: v.Boot}
+	if w := s.Walls.at(alive, event.Unset); w != nil {
+		offset := w.Kept
+		if p := s.named(lastAlive.Spell); p != nil {
+			offset = p.Offset
+		}
+		// A record is at most a mark's interval newer than the mark. More than that is a step of the clock.
+		if recorded := lastAlive.Time.Sub(offset.At(0)); recorded > v.Boot && recorded <= v.Boot+s.maxSkew {
+			alive.Elapsed = recorded
+		}
+	}
+	s.Boots.Extend(v.Stretch, alive)
+}
+
+// at returns the stretch of the wall clock that has a reading of the boot-time clock, or nil if the boot is not known.
+// Around a step, the time that the wall clock showed decides, if that is given.
+func (ws walls) at(read event.Uptime, shown event.Time) *wall {
+	var earliest *wall
+	for i := len(ws) - 1; i >= 0; i-- {
+		w := &ws[i]
+		if w.BootID != read.BootID {
+			continue
+		}
+		if w.Seen <= read.Elapsed || w.From <= read.Elapsed && w.Offset.Within(sameClock, clock.OffsetOf(shown, read.Elapsed)) {
+			return w
+		}
+		earliest = w
+	}
+	return earliest
+}
+
+// uptimeOf returns the reading that came with an event's own time, or the zero value. A reading from the future counts as none.
+func (j *Journal) uptimeOf(e *event.Event, at reading) event.Uptime {
+	if e.Hints == nil || e.Time == event.Unset || e.Hold != "" {
+		return event.Uptime{}
+	}
+	if read := e.Hints.Uptime; read.Elapsed >= 0 && (read.BootID != j.opt.BootID || read.Elapsed <= at.boot) {
+		return read
+	}
+	return event.Uptime{}
+}
+
+// dateByUptime takes a time that was read together with the boot-time clock. The journal knows the true time of any such
+// reading in a boot that it has seen, even if another copy watched the wall clock at that moment.
+func (j *Journal) dateByUptime(t event.Time, read event.Uptime, at reading) dating {
+	seen := j.spells.Walls.at(read, t)
+	if seen == nil {
+		d := j.dateByForeignClocks(dating{present: at.unchecked, given: t, callerClock: callerClock{Doubt: readElsewhere}}, at)
+		d.uptime = read
+		return d
+	}
+	w := *seen
+	w.Offset, w.To = clock.OffsetOf(t, read.Elapsed), max(w.To, min(read.Elapsed, w.To+lateWithin))
+	if !w.Unchecked && w.Offset.Within(j.opt.MaxSkew, w.Kept) && seen.right() { // a clock that was believed keeps its readings
+		w.Kept = w.Offset
+	}
+	d := j.dateByWall(t, &w, at)
+	d.uptime = read
+	return d
+}
+
+// bootOf returns the boot in which the journal saw a dated time, or the empty boot.
+func (s *spells) bootOf(d dating, at reading) event.Boot {
+	if i := s.stretchOf(d, at); i >= 0 {
+		return s.Boots[i].Boot()
+	}
+	return ""
+}
+
+// stretchOf returns the index of the stretch that has a dated time, or -1.
+func (s *spells) stretchOf(d dating, at reading) int {
+	if d.uptime.BootID != "" {
+		return s.Boots.Find(d.uptime, d.given, s.maxSkew)
+	}
+	t := d.given + event.Time(d.Delta)
+	if d.unchecked() && d.Doubt == readThere {
+		read := event.Uptime{BootID: s.bootID, Elapsed: at.bootAt(t)}
+		if p := s.named(d.Via); p != nil && !d.present {
+			read = event.Uptime{BootID: p.BootID, Elapsed: t.Sub(p.Offset.At(0))}
+		}
+		if i := s.Boots.Find(read, d.given, s.maxSkew); i >= 0 {
+			return i
+		}
+	}
+	for i, w := range slices.Backward(s.Walls) {
+		read := event.Uptime{BootID: w.BootID, Elapsed: t.Sub(w.Kept.At(0))}
+		lastOfBoot := i == len(s.Walls)-1 || s.Walls[i+1].BootID != w.BootID
+		if w.Unchecked || read.Elapsed < w.From-sameClock || read.Elapsed > w.To && !lastOfBoot {
+			continue
+		}
+		if i := s.Boots.Find(read, d.given, s.maxSkew); i >= 0 {
+			return i
+		}
+	}
+	return -1
+}
+
+// breaks lists those between the latest stretches, as far back as the walls can date them.
+func (s *spells) breaks() []Break {
+	var all []Break
+	for i := len(s.Boots) - 1; i > 0; i-- {
+		before, after := &s.Boots[i-1], &s.Boots[i]
+		down := event.Uptime{BootID: before.KernelID, Elapsed: before.To}
+		downBy, upBy := s.Walls.at(down, event.Unset), s.Walls.at(event.Uptime{BootID: after.KernelID, Elapsed: after.Seen}, event.Unset)
+		if downBy == nil || upBy == nil {
+			break
+		}
+		all = append(all, Break{
+			Down: max(downBy.Kept.At(before.To), 1), Up: max(upBy.Kept.At(after.From), 1), At: down, Rebooted: before.KernelID != after.KernelID,
+		})
+	}
+	slices.Reverse(all)
+	return all
+}
+
+// countBreaks returns how many of the last breaks followed a dated time. A time that the journal did not watch is taken
+// for true, and any break that an unchecked clock has dated may have followed it.
+func (s *spells) countBreaks(all []Break, d dating, at reading) int {
+	if i := s.stretchOf(d, at); i >= 0 {
+		return min(len(s.Boots)-1-i, len(all))
+	}
+	t := d.given + event.Time(d.Delta)
+	first := slices.IndexFunc(all, func(b Break) bool { return b.Down >= t || s.Walls.at(b.At, event.Unset).Unchecked })
+	if first < 0 {
+		return 0
+	}
+	return len(all) - first
+}
+
+// noteGuesses renames each lost boot in which some of the given spells are about to be shifted by an estimate.
+// The spells had no shift before.
+func (s *spells) noteGuesses(chosen []event.Time) {
+	for _, name := range chosen {
+		p := s.named(name)
+		if p.BootID == s.bootID || p.stray() || *p.Shift == 0 {
+			continue
+		}
+		began := time.Duration(1<<63 - 1)
+		for _, other := range s.List {
+			if other.sharesBoot(p) && !other.Done {
+				began = min(began, event.Time(other.Start).Sub(other.Offset.At(0)))
+			}
+		}
+		s.Boots.Guess(event.Uptime{BootID: p.BootID, Elapsed: began}, p.Offset+*p.Shift)
+	}
+}
+
+// unshifted names the spells that have no shift yet.
+func (s *spells) unshifted() (names []event.Time) {
+	for _, p := range s.List {
+		if p.Shift == nil {
+			names = append(names, p.From)
+		}
+	}
+	return names
+}
+
+// renameBoot follows the shift of an event, which had been billed at the given time. The spell is nil if it has no shift.
+func (s *spells) renameBoot(e *event.Event, was event.Time, p *spell, by callerClock) {
+	switch {
+	case e.Boot == "":
+	case p != nil && p.stray():
+		e.Boot = boots.Guessed(e.Boot, *p.Shift)
+	case p != nil && by.Doubt != readThere && trueTime(e) != was: // it had its boot as a true time, and has proved not to be one
+		e.Boot = ""
+	default:
+		e.Boot = s.Boots.Rename(e.Boot)
+	}
+}
