@@ -67,6 +67,9 @@ type Running struct {
 	// MaxLateMS is how old an event's own time may be.
 	MaxLateMS int64 `json:"max_late_ms,omitzero"`
 
+	// Source identifies the open journal within its process, so that a tracker can tell when it takes over from another.
+	Source any `json:"-"`
+
 	lookup LookupFunc // see LookupOf
 	names  uint64
 }

@@ -174,6 +174,7 @@ func (p *Producer) finish(job *journal.Job) error {
 // Running lists the sandboxes that the saved events leave running.
 func (p *Producer) Running() (r Running) {
 	p.locked(func() { r = p.journal.List(p.cfg.Clock.Now()) })
+	r.Source = p
 	return journal.WithLookup(r, func(ctx context.Context, events []event.Event) ([]Found, error) {
 		return p.Lookup(ctx, journal.Slice(events))
 	})

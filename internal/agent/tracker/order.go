@@ -1,0 +1,72 @@
+package tracker
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// inOrder takes a sandbox's changes in the order in which they were given, and returns pointers to them in the
+// order in which they happened. That is the order given, since a clock can step back. The times decide only if
+// they tell a likelier life, or an equally likely life when the clock cannot be to blame.
+func inOrder(changes []known) []*known {
+	given := make([]*known, len(changes))
+	for i := range changes {
+		given[i] = &changes[i]
+	}
+	if slices.IsSortedFunc(given, byTime) {
+		return given
+	}
+	sorted := slices.SortedStableFunc(slices.Values(given), byTime)
+	gain := oddities(given) - oddities(sorted)
+	if gain > 0 || gain == 0 && (newestFirst(given) || clockWasSteady(given)) {
+		return sorted
+	}
+	return given
+}
+
+func byTime(a, b *known) int { return cmp.Compare(a.sortTime(), b.sortTime()) }
+
+// sortTime puts the run that the journal listed before every change.
+func (k *known) sortTime() event.Time {
+	if k.has(fromList) {
+		return event.Unset
+	}
+	return k.at
+}
+
+// oddities counts the takes of a sandbox that runs, and the other changes of a sandbox that does not run.
+// The end of a paused sandbox is not odd.
+func oddities(life []*known) (n int) {
+	runs, paused := false, false
+	for _, k := range life {
+		if k.kind.IsTake() == runs && (!paused || k.kind != event.Reap) {
+			n++
+		}
+		runs, paused = k.runsAfter(runs), k.kind == event.Hibernate
+	}
+	return n
+}
+
+// newestFirst reports whether more than two changes were given, each dated before the one before.
+func newestFirst(given []*known) bool {
+	for i := 1; i < len(given); i++ {
+		if byTime(given[i], given[i-1]) >= 0 {
+			return false
+		}
+	}
+	return len(given) > 2
+}
+
+// clockWasSteady reports whether the tracker watched the clock that dated both changes of every pair that is out of order.
+func clockWasSteady(given []*known) bool {
+	for i, later := range given {
+		for _, earlier := range given[:i] {
+			if byTime(earlier, later) > 0 && (!earlier.has(watched) || !later.has(watched)) {
+				return false
+			}
+		}
+	}
+	return true
+}

@@ -1,0 +1,190 @@
+package tracker
+
+import (
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// MaxBatch is the most changes, or the most renews and notes, in one append.
+const MaxBatch = 1000
+
+type statementKind uint8
+
+const (
+	renewal statementKind = iota
+	missingNote
+	heardNote
+	assumedReap
+	signNote
+)
+
+// statement is an event that no change asked for. A tracker can queue one for every sandbox at once, so it is kept small.
+type statement struct {
+	sandbox     *sandbox
+	terms       *sharedTerms // of a renew
+	at          event.Time
+	hints       *event.Hints
+	after       uint32 // it waits until this many changes have left the queue, since any of them may be taken back
+	retractions uint16 // the sandbox's, when the statement was made
+	tag         tag    // of a heard note's change
+	kind        statementKind
+	sending     bool
+}
+
+// outbox is what waits for the journal. Changes have a queue of their own, and take turns with the
+// other queues, so a change never waits for more than one append of renews.
+type outbox struct {
+	pending queue[*Pending]
+	byID    map[string]*Pending
+	signs   queue[*statement] // go before the reports, as a renew takes its sandbox's breaks off the journal's list
+	reports queue[*statement]
+
+	batchLimit  int  // is halved while the journal refuses appends, to find the event at fault
+	changesWent bool // in the last append that the journal answered
+	lastHints   *event.Hints
+}
+
+// Batch is one append. The caller must give the journal's answer to Settle before it asks for another.
+type Batch struct {
+	Events []event.Event
+
+	changes    []outgoing
+	statements *queue[*statement] // if it has no changes, the queue whose head it has
+	count      int                // of those statements
+}
+
+// outgoing is a change in a Batch.
+type outgoing struct {
+	*Pending
+	index     int  // of its event
+	withHeard bool // its heard note follows that event
+}
+
+// Mark stands for everything that was queued at some time.
+type Mark struct{ changes, signs, reports uint64 }
+
+// Mark returns the mark of all that is queued now.
+func (c *Core) Mark() Mark { return Mark{c.pending.pushed(), c.signs.pushed(), c.reports.pushed()} }
+
+// Reached reports whether the journal has answered for everything up to a mark.
+func (c *Core) Reached(m Mark) bool {
+	return c.pending.popped >= m.changes && c.signs.popped >= m.signs && c.reports.popped >= m.reports
+}
+
+// say queues a report.
+func (c *Core) say(s *sandbox, kind statementKind, at Moment) *statement {
+	report := &statement{sandbox: s, kind: kind, at: at.Time, hints: c.hintsOf(at), after: uint32(c.pending.pushed()), retractions: s.retractions}
+	c.reports.push(report)
+	return report
+}
+
+func (c *Core) sayHeard(s *sandbox, change tag) {
+	if c.mayHear(s, change) {
+		c.say(s, heardNote, Moment{}).tag = change
+	}
+}
+
+// mayHear reports whether a heard note for a change is safe. The note makes the change hold until the next saved
+// change. So it is unsafe if the change that really came next is too old for the journal, and may never have been saved.
+func (c *Core) mayHear(s *sandbox, change tag) bool {
+	from, _ := s.around(change)
+	return len(from) < 2 || from[1].at >= c.horizon()
+}
+
+// hintsOf lets the statements of one moment share their hints.
+func (c *Core) hintsOf(at Moment) *event.Hints {
+	if at.Uptime == (event.Uptime{}) {
+		return nil
+	}
+	if c.lastHints == nil || c.lastHints.Uptime != at.Uptime {
+		c.lastHints = &event.Hints{Uptime: at.Uptime}
+	}
+	return c.lastHints
+}
+
+// Next returns the next append, or nil if nothing waits. The append can have no events, if all of its statements were taken back.
+func (c *Core) Next() *Batch {
+	statements := &c.signs
+	if statements.len() == 0 {
+		statements = &c.reports
+	}
+	switch ready := statements.len() > 0 && c.isFree(statements.items[0]); {
+	case ready && (c.changesWent || c.pending.len() == 0):
+		return c.statementBatch(statements)
+	case c.pending.len() > 0:
+		return c.changeBatch()
+	}
+	return nil
+}
+
+// isFree reports whether the journal has answered for every change that was queued before a statement.
+func (c *Core) isFree(s *statement) bool {
+	return s.kind == signNote || int32(uint32(c.pending.popped)-s.after) >= 0
+}
+
+func (c *Core) changeBatch() *Batch {
+	b := &Batch{}
+	for _, p := range c.pending.items[:min(c.pending.len(), c.batchLimit)] {
+		// While refusals split the history, its notes go apart. The changes that the journal has then cost no sync each.
+		apart := p.history && c.batchLimit < MaxBatch
+		out := outgoing{Pending: p, index: len(b.Events), withHeard: p.late && p.sandbox != nil && !apart && c.mayHear(p.sandbox, tagOf(p.id))}
+		b.changes, b.Events = append(b.changes, out), append(b.Events, c.eventOf(p))
+		if out.withHeard {
+			b.Events = append(b.Events, c.statementEvent(&statement{sandbox: p.sandbox, kind: heardNote, tag: tagOf(p.id)}))
+		}
+	}
+	return b
+}
+
+func (c *Core) eventOf(p *Pending) event.Event {
+	e, own := p.event, &p.own
+	// A new change with meters must be told from another of the same time, which only its content can do.
+	e.Hints = &event.Hints{Uptime: p.uptime, DerivedID: p.history || p.repeat || p.exact || len(e.Values) == 0}
+	if e.Tracked {
+		e.Change = tagOf(p.id).String()
+	}
+	if p.sandbox != nil {
+		own = &p.sandbox.changes[p.sandbox.find(tagOf(p.id))].terms.terms
+	}
+	if p.step.Sizes() {
+		own.fill(&e, c.cfg.Lease)
+	}
+	if p.bareStop {
+		e.Values, e.Hints.Ageless = nil, true
+	}
+	return e
+}
+
+func (c *Core) statementBatch(from *queue[*statement]) *Batch {
+	b := &Batch{statements: from}
+	head := from.items[:min(from.len(), c.batchLimit)]
+	b.Events = make([]event.Event, 0, len(head))
+	for _, s := range head {
+		if !c.isFree(s) {
+			break
+		}
+		b.count++
+		if s.sending = true; s.kind > missingNote || s.retractions == s.sandbox.retractions {
+			b.Events = append(b.Events, c.statementEvent(s))
+		}
+	}
+	return b
+}
+
+func (c *Core) statementEvent(s *statement) event.Event {
+	name := s.sandbox.name()
+	e := event.Event{Type: event.Note, Tenant: name.Tenant, Sandbox: name.Sandbox, Time: s.at, Tracked: true, Hints: s.hints}
+	switch s.kind {
+	case renewal:
+		e.Type = event.Renew
+		s.terms.fill(&e, c.cfg.Lease)
+	case assumedReap:
+		e.Type, e.Labels = event.Reap, []event.Label{{Name: event.AssumedLabel, Text: "true"}}
+	case missingNote:
+		e.Note = event.Missing
+	case heardNote:
+		e.Note, e.Change = event.Heard, s.tag.String()
+	case signNote:
+		e.Note = event.Sign
+	}
+	return e
+}

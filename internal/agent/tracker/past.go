@@ -1,0 +1,170 @@
+package tracker
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+)
+
+// past is what a tracker keeps of the journal's list, and its progress through the history.
+type past struct {
+	// listed has the sandboxes that an earlier tracker left running. After Start it has only those that the history left out.
+	listed    map[Name]*listing
+	breaks    []*knownBreak // the reboots and suspensions, oldest first
+	lastEvent event.Time    // the latest time that the journal had saved
+	// formerDropped is set if the list has dropped sandboxes of a tracker of release 0.3. That tracker had renewed them until about this time.
+	formerDropped event.Time
+	held          []*Pending // resizes of the history that lie in no known run
+	started       bool
+}
+
+// listing is what the journal's list says of one sandbox.
+type listing struct {
+	terms   terms
+	time    event.Time // of its last event
+	breaks  int        // how many of the last breaks came after that time
+	former  bool       // that event has no boot, as when a tracker of release 0.3 saved it
+	foreign bool       // no tracker is known to have begun it, so it is left alone unless the history has it
+	stopped bool       // this tracker has saved a stop of the sandbox
+}
+
+func (c *Core) readList(list journal.Running) {
+	c.listed, c.lastEvent = map[Name]*listing{}, list.LastEvent
+	c.addBreaks(list.Breaks)
+	for _, s := range list.Sandboxes {
+		own := terms{Size: Size{s.VCPUMilli, s.MemoryMiB}, sizes: s.Sizes.List(), dimensions: s.Dimensions.List()}
+		c.listed[s.Name] = &listing{terms: own, time: s.Time, breaks: s.Breaks, former: s.Former || !s.Tracked, foreign: !s.Tracked}
+		if list.Incomplete && s.Former && (c.formerDropped == event.Unset || s.Time < c.formerDropped) {
+			c.formerDropped = s.Time
+		}
+	}
+}
+
+// Unmentioned returns the listed sandboxes of which the history has said nothing so far.
+func (c *Core) Unmentioned() (names []Name) {
+	for name, l := range c.listed {
+		if s := c.get(name); !l.foreign && (s == nil || len(s.changes) == 0) {
+			names = append(names, name)
+		}
+	}
+	slices.SortFunc(names, func(a, b Name) int { return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Sandbox, b.Sandbox)) })
+	return names
+}
+
+// Vouch lets a listed sandbox that has no known change run on, with the terms of its last saved take or resize.
+// It reports whether the sandbox was such a one.
+func (c *Core) Vouch(name Name) bool {
+	l := c.listed[name]
+	return l != nil && !l.foreign && c.takeListed(name)
+}
+
+// takeListed begins a sandbox's known changes with its listed run, if it has no known change.
+func (c *Core) takeListed(name Name) bool {
+	l := c.listed[name]
+	if s := c.get(name); l == nil || s != nil && len(s.changes) > 0 {
+		return false
+	}
+	s := c.getOrAdd(name)
+	c.add(s, known{at: l.time, kind: event.Wake, flags: fromList}, l.terms)
+	if c.started {
+		delete(c.listed, name)
+		c.afterChange(s, true)
+	}
+	return true
+}
+
+// mention prepares for a change of the history. A history that has no take before the change begins within the listed run.
+func (c *Core) mention(change *Change) {
+	if !change.Step.Takes() {
+		c.takeListed(change.Name)
+		return
+	}
+	s := c.get(change.Name)
+	if s == nil || len(s.changes) == 0 || !s.changes[0].has(fromList) {
+		return
+	}
+	if len(s.changes) == 1 || event.TimeOf(change.At) <= s.changes[1].at { // this is the take of that run
+		c.remove(s, 0)
+	}
+}
+
+// withListedSets completes the terms of a sandbox's first known change. A wake or adopt keeps the sets of an earlier
+// run, which only the list may still know.
+func (c *Core) withListedSets(change *Change, own terms) terms {
+	l := c.listed[change.Name]
+	if l == nil || change.Step == Start || len(c.get(change.Name).changes) > 0 {
+		return own
+	}
+	if own.sizes == nil {
+		own.sizes = l.terms.sizes
+	}
+	if own.dimensions == nil {
+		own.dimensions = l.terms.dimensions
+	}
+	return own
+}
+
+// Start ends the history. The journal should have answered for the history's changes by now.
+// Start signs the breaks that the listed sandboxes came through. If renew is set, it renews every running sandbox
+// as of the tracker's beginning, when the history was true. It leaves the Unmentioned sandboxes to Vouch and Abandon.
+func (c *Core) Start(renew bool) {
+	if c.started {
+		return
+	}
+	c.releaseHeld(true)
+	c.started = true
+	for name, l := range c.listed {
+		if !l.foreign {
+			c.getOrAdd(name)
+		}
+	}
+	for _, s := range c.sorted() {
+		c.joinFormer(s)
+		if l := c.listed[s.name()]; l != nil {
+			c.signListed(s, l)
+		}
+		if s.runs && renew && !s.missing {
+			c.sayRenew(s, c.began.Moment)
+		}
+		c.afterChange(s, false)
+		c.tidy(s)
+	}
+}
+
+// joinFormer signs the last event that a tracker of release 0.3 saved. The sign has a boot, so the time from there to this tracker's events is covered.
+func (c *Core) joinFormer(s *sandbox) {
+	l := c.listed[s.name()]
+	switch {
+	case l != nil && l.former:
+		c.signs.push(&statement{sandbox: s, kind: signNote, at: l.time})
+	case l == nil && s.runs && c.formerDropped != event.Unset:
+		c.signs.push(&statement{sandbox: s, kind: signNote, at: c.formerDropped})
+	}
+}
+
+// signListed signs the breaks after a listed sandbox's last event. If the history has the sandbox, the listing has then served its purpose.
+func (c *Core) signListed(s *sandbox, l *listing) {
+	c.sign(s, l.breaks)
+	if len(s.changes) == 0 {
+		return
+	}
+	if !s.runs && !l.stopped { // the journal had its stop, and lists renews that overtook the stop
+		c.say(s, assumedReap, c.began.Moment)
+	}
+	delete(c.listed, s.name())
+}
+
+// Abandon assumes the end of a sandbox that was Unmentioned at Start. It reports whether it had yet to do so.
+func (c *Core) Abandon(name Name) bool {
+	l := c.listed[name]
+	if l == nil || l.stopped {
+		return false
+	}
+	l.stopped = true
+	s := c.getOrAdd(name)
+	c.say(s, assumedReap, c.began.Moment)
+	c.tidy(s)
+	return true
+}

@@ -1,0 +1,181 @@
+package tracker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// Pending is a change on its way to the journal.
+type Pending struct {
+	Done bool  // the journal has answered, or the tracker has refused the change
+	Err  error // the refusal, if any
+
+	identity
+	event    event.Event // without the terms of a take or resize, which depend on the changes around it
+	step     Step
+	sandbox  *sandbox // nil if the change has no place among the known changes, as for a meter or a repeat
+	own      terms
+	uptime   event.Uptime
+	queued   time.Duration // on the steady clock
+	history  bool
+	prompt   bool // when it was given
+	inTime   bool // when it was given, it was not past the journal's horizon
+	late     bool // renews may have overtaken it, so it needs a heard note
+	tried    bool // an append that failed may have saved it
+	bareStop bool // the journal refused this stop for its age, so it is sent again without its meters
+}
+
+// Record queues a change that has passed Check.
+func (c *Core) Record(change *Change) *Pending {
+	p := c.admit(change, false)
+	if p.Done || c.byID[p.id] != nil {
+		return p
+	}
+	if s := p.sandbox; s != nil {
+		if !c.inRun(p) {
+			c.retract(p)
+			c.recent.forget(p.id)
+			return &Pending{Done: true, Err: change.refusal(cell.Invalid, "it is not running, so it cannot have a resize")}
+		}
+		// The journal's order of two changes follows their times. If this change is not the last, the later
+		// changes may have been misread for want of it, and the renews after them too.
+		from, _ := s.around(tagOf(p.id))
+		p.late = !p.prompt || len(from) > 1 || p.event.Time <= max(s.lastRenew, c.steadySince)
+		c.enqueue(p)
+		for _, later := range from[1:] {
+			c.sayHeard(s, later.tag)
+		}
+		c.afterChange(s, p.step.Takes() && !p.prompt)
+		return p
+	}
+	c.enqueue(p)
+	return p
+}
+
+// Replay queues a part of the history, whose changes have passed Check. The error is for a history that is past MaxBytes.
+func (c *Core) Replay(part []Change) error {
+	var admitted []*Pending
+	var tooLarge error
+	for _, meters := range []bool{false, true} { // a meter needs the dimensions of the changes around it
+		for i := range part {
+			if (part[i].Step == Meter) != meters {
+				continue
+			}
+			c.mention(&part[i])
+			p := c.admit(&part[i], true)
+			if cell.CodeOf(p.Err) == cell.TooLarge {
+				tooLarge = p.Err
+			} else if !p.Done && !p.repeat && c.byID[p.id] == nil {
+				admitted = append(admitted, p)
+			}
+		}
+	}
+	c.held = append(c.held, admitted...)
+	c.releaseHeld(c.started)
+	return tooLarge
+}
+
+// releaseHeld queues the changes of the history that are known to lie in a run. A resize outside any run stays
+// held, since a later part may bring its take. At the last part it is dropped, as it was refused when it was recorded.
+func (c *Core) releaseHeld(last bool) {
+	c.held = slices.DeleteFunc(c.held, func(p *Pending) bool {
+		switch {
+		case c.inRun(p):
+			c.enqueue(p)
+			if p.sandbox != nil && c.started {
+				c.afterChange(p.sandbox, true)
+			}
+		case last:
+			c.retract(p)
+			c.recent.forget(p.id)
+		default:
+			return false
+		}
+		return true
+	})
+}
+
+// inRun is false only for a resize of a sandbox that was not running.
+func (c *Core) inRun(p *Pending) bool {
+	if p.step != Resize || p.sandbox == nil {
+		return true
+	}
+	_, ran := p.sandbox.around(tagOf(p.id))
+	return ran
+}
+
+// admit identifies a change, and adds a new take, resize or stop to its sandbox at once, so that renews need not wait
+// for the journal. It returns a Pending that is Done for a refusal, and the queued one for a change that is still queued.
+func (c *Core) admit(change *Change, history bool) *Pending {
+	id, err := c.recent.identify(change)
+	if err != nil {
+		return &Pending{Done: true, Err: err}
+	}
+	if queued := c.byID[id.id]; queued != nil {
+		return queued
+	}
+	p := &Pending{identity: id, event: change.event(), step: change.Step, own: change.terms(), uptime: change.Uptime, queued: c.now.Steady, history: history, late: history}
+	at, s := p.event.Time, c.get(change.Name)
+	p.event.ID, p.prompt, p.inTime = id.id, c.isPrompt(at), at >= c.horizon()
+	if p.prompt && !history && p.uptime.BootID == "" { // the journal may be away until that clock has been set
+		p.uptime = c.uptimeAt(at)
+	}
+	p.repeat = p.repeat || s != nil && change.Step != Meter && s.find(tagOf(id.id)) >= 0
+	if s != nil && len(s.changes) > 0 && len(change.Meters) > 0 && !change.Step.Sizes() && change.Dimensions == nil {
+		p.event.Dimensions = c.dimensionsOf(s, at)
+	}
+	if p.repeat || change.Step == Meter {
+		return p
+	}
+	if s == nil && change.Step.Takes() && !c.makeRoom() {
+		c.recent.forget(id.id)
+		return &Pending{Done: true, Err: change.refusal(cell.TooLarge, "the tracker has %d running sandboxes, which fill its %d MiB", c.running, c.limit>>20)}
+	}
+	p.sandbox = c.getOrAdd(change.Name)
+	k := known{at: at, tag: tagOf(id.id), kind: p.event.Type, flags: unsaved}
+	if !history && c.steadySince < at && at <= c.now.Time.Add(leastStep) {
+		k.flags |= watched
+	}
+	c.add(p.sandbox, k, c.withListedSets(change, p.own))
+	c.given++
+	p.sandbox.changed, p.sandbox.waiting = c.given, nil
+	if change.Step.Takes() {
+		p.sandbox.missing, p.sandbox.proven = false, false
+	}
+	return p
+}
+
+// dimensionsOf returns the dimensions for meters of a time. A time that the clock has just shown follows every
+// change, even if the clock has stepped back.
+func (c *Core) dimensionsOf(s *sandbox, at event.Time) []event.Label {
+	if last := s.last(); c.isPrompt(at) && last.at > c.now.Time {
+		return last.terms.dimensions
+	}
+	return s.dimensionsAt(at)
+}
+
+// enqueue queues a change, and a sign for each break that a take or resize happened before.
+func (c *Core) enqueue(p *Pending) {
+	c.pending.push(p)
+	c.byID[p.id] = p
+	if p.sandbox != nil && p.step.Sizes() && p.late {
+		c.sign(p.sandbox, c.breaksSince(Moment{p.event.Time, p.uptime}))
+	}
+}
+
+// retract takes a change away from its sandbox, with the renews that were made while the change counted.
+func (c *Core) retract(p *Pending) {
+	s := p.sandbox
+	c.remove(s, s.find(tagOf(p.id)))
+	c.follow(s)
+	if c.byID[p.id] == p {
+		s.retractions++
+		c.given++
+		s.changed, s.proven, s.waiting = c.given, false, nil
+		c.afterChange(s, true)
+	}
+	c.tidy(s)
+}

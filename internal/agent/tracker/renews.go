@@ -1,0 +1,99 @@
+package tracker
+
+import "time"
+
+// schedule says when to ask about each running sandbox. It is empty unless the Core is Paced.
+type schedule struct {
+	turns queue[turn]     // in order of time, since every sandbox has the same interval
+	soon  queue[*sandbox] // to be asked at once
+}
+
+type turn struct {
+	sandbox *sandbox
+	due     time.Duration
+}
+
+// Question is the sandboxes that are due for a renew if they are alive.
+type Question struct {
+	Names []Name
+	asked Moment // before any answer, so that no renew is dated after a death
+	given uint32
+}
+
+// afterChange gives a running sandbox its turns. A sandbox that is urgent is also asked about at once.
+func (c *Core) afterChange(s *sandbox, urgent bool) {
+	if !c.cfg.Paced || !c.started || !s.runs {
+		return
+	}
+	if urgent {
+		c.soon.push(s)
+	}
+	if !s.scheduled {
+		s.scheduled = true
+		c.turns.push(turn{s, c.now.Steady + c.cfg.Lease/3})
+	}
+}
+
+// Due returns up to MaxBatch sandboxes to ask about. Each is due every third of the lease.
+func (c *Core) Due() Question {
+	q := Question{asked: c.now.Moment, given: c.given}
+	for len(q.Names) < MaxBatch && c.soon.len() > 0 {
+		if s := c.soon.pop(); s.runs {
+			q.Names = append(q.Names, s.name())
+		}
+	}
+	for len(q.Names) < MaxBatch && c.turns.len() > 0 && c.turns.items[0].due <= c.now.Steady {
+		s := c.turns.pop().sandbox
+		if s.scheduled = false; s.runs {
+			q.Names = append(q.Names, s.name())
+			c.afterChange(s, false)
+		}
+	}
+	return q
+}
+
+// Answer takes whether each sandbox of a question is alive. An answer for a sandbox that has changed
+// since the question may be about either run, so that sandbox is asked about again.
+func (c *Core) Answer(q Question, alive []bool) {
+	for i, name := range q.Names {
+		switch s := c.get(name); {
+		case s == nil:
+		case int32(s.changed-q.given) > 0:
+			c.afterChange(s, true)
+		case alive[i]:
+			c.Report(q.asked, name, true)
+		default:
+			c.Report(c.now.Moment, name, false) // a no shows a death only by the time of the answer
+		}
+	}
+}
+
+// Report takes whether a running sandbox was alive at a time. A yes is a renew, and the first no of a row is a missing note.
+func (c *Core) Report(at Moment, name Name, alive bool) {
+	s := c.get(name)
+	switch {
+	case s == nil || !s.runs:
+	case alive:
+		s.missing = false
+		c.sayRenew(s, at)
+	case !s.missing:
+		s.missing, s.proven, s.waiting = true, false, nil
+		c.say(s, missingNote, at)
+	}
+}
+
+// sayRenew queues a renew. While the journal fails, a renew takes the place of the one before. The first renew after
+// a take, a no or a break stays, since it may be the first evidence that the sandbox ran.
+func (c *Core) sayRenew(s *sandbox, at Moment) {
+	s.lastRenew = max(s.lastRenew, at.Time)
+	if w := s.waiting; w != nil && !w.sending {
+		w.at, w.hints = at.Time, c.hintsOf(at)
+		return
+	}
+	renew := c.say(s, renewal, at)
+	renew.terms = s.last().terms
+	if s.proven {
+		s.waiting = renew
+	}
+	s.proven = true
+}

@@ -1,0 +1,92 @@
+package tracker
+
+import (
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// known is a take, resize or stop that a tracker has been given. There is one for each sandbox at least, so it is kept small.
+type known struct {
+	at    event.Time   // as the daemon dated it
+	terms *sharedTerms // the sandbox's terms after the change
+	tag   tag
+	kind  event.Type // a resize is a Renew
+	flags knownFlags
+}
+
+type knownFlags uint8
+
+const (
+	keepsSizes      knownFlags = 1 << iota // the change gave no sizes, so it has those of the change before
+	keepsDimensions                        // likewise
+	watched                                // the tracker saw the wall clock run from the change's time without a step back
+	fromList                               // no change: it stands for the run that the journal listed, and has no tag
+	unsaved                                // the journal has yet to answer for the change
+)
+
+func (k *known) has(flag knownFlags) bool { return k.flags&flag != 0 }
+
+// runsAfter takes whether the sandbox ran before the change.
+func (k *known) runsAfter(ran bool) bool { return k.kind.IsTake() || ran && !k.kind.IsStop() }
+
+// sandbox is all that a tracker keeps for one name.
+type sandbox struct {
+	names       string  // the tenant, then the sandbox
+	changes     []known // the latest, in the order in which they were given
+	lastRenew   event.Time
+	waiting     *statement // the last renew in the queue, if a later renew may take its place
+	tenantBytes uint32
+	changed     uint32 // Core.given at the latest change
+	retractions uint16 // counts the changes that were taken back; renews that were made before one are dropped
+	signed      uint8  // how many of the last breaks it has a sign for
+	runs        bool   // by its changes
+	proven      bool   // it has had a renew since the last take, no or break
+	missing     bool   // the daemon's last answer was no
+	scheduled   bool   // it has a place among the renews to come
+	retired     bool   // it has a place among the stopped sandboxes
+}
+
+func (s *sandbox) name() Name {
+	return Name{Tenant: s.names[:s.tenantBytes], Sandbox: s.names[s.tenantBytes:]}
+}
+
+// find returns the index in changes of the change with a tag, or -1.
+func (s *sandbox) find(t tag) int {
+	return slices.IndexFunc(s.changes, func(k known) bool { return k.tag == t })
+}
+
+// around returns the change with a tag and the changes that happened after it, and whether the sandbox ran before it.
+func (s *sandbox) around(t tag) (from []*known, ran bool) {
+	life := inOrder(s.changes)
+	for i, k := range life {
+		if k.tag == t {
+			return life[i:], ran
+		}
+		ran = k.runsAfter(ran)
+	}
+	return nil, ran
+}
+
+// last returns the change that happened last. The sandbox must have a change.
+func (s *sandbox) last() *known {
+	if len(s.changes) == 1 {
+		return &s.changes[0]
+	}
+	life := inOrder(s.changes)
+	return life[len(life)-1]
+}
+
+// dimensionsAt returns the dimensions that the sandbox had at a time, or the earliest that are known.
+func (s *sandbox) dimensionsAt(at event.Time) (dimensions []event.Label) {
+	for i, k := range inOrder(s.changes) {
+		if i == 0 || k.at <= at {
+			dimensions = k.terms.dimensions
+		}
+	}
+	return dimensions
+}
+
+func (s *sandbox) hasUnsaved() bool {
+	return slices.ContainsFunc(s.changes, func(k known) bool { return k.has(unsaved) })
+}

@@ -1,0 +1,60 @@
+package tracker
+
+import (
+	"context"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+)
+
+// grantPause is for how long no grant is waited for, after a wait that failed.
+const grantPause = 10 * time.Second
+
+// Recorder is what a tracker needs of a journal.
+type Recorder interface {
+	Append(ctx context.Context, events []event.Event) ([]journal.Saved, error)
+	Running() journal.Running
+}
+
+// The methods that a tracker uses if its Recorder has them.
+type (
+	ungrantedRecorder interface {
+		AppendUngranted(ctx context.Context, events []event.Event) ([]journal.Saved, error)
+	}
+	breakFinder interface {
+		BreaksSince(at event.Time, uptime event.Uptime) []journal.Break
+	}
+)
+
+// Connect returns the configuration with the questions that a Core asks of a journal.
+func (cfg Config) Connect(r Recorder) Config {
+	cfg.List = r.Running
+	if finder, can := r.(breakFinder); can {
+		cfg.BreaksSince = func(at Moment) int { return len(finder.BreaksSince(at.Time, at.Uptime)) }
+	}
+	return cfg
+}
+
+// Sender appends a tracker's batches. It does without a grant that cannot be had, since a change has already happened.
+type Sender struct {
+	Journal       Recorder
+	noGrantsUntil time.Duration
+}
+
+// Send makes one append. It takes a function that reads the steady clock.
+func (s *Sender) Send(ctx context.Context, b *Batch, steady func() time.Duration) ([]journal.Saved, error) {
+	if len(b.Events) == 0 {
+		return nil, nil
+	}
+	ungranted, can := s.Journal.(ungrantedRecorder)
+	if !can || steady() >= s.noGrantsUntil {
+		saved, err := s.Journal.Append(ctx, b.Events)
+		if !can || cell.CodeOf(err) != cell.NoGrant {
+			return saved, err
+		}
+		s.noGrantsUntil = steady() + grantPause
+	}
+	return ungranted.AppendUngranted(ctx, b.Events)
+}

@@ -1,0 +1,150 @@
+package tracker
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+)
+
+// IsRefusal reports whether an error of an append says that the journal will never take one of the events.
+func IsRefusal(err error) bool {
+	code := cell.CodeOf(err)
+	return code == cell.Invalid || code == cell.TooLarge || code == cell.IDConflict
+}
+
+// Settle takes the journal's answer to a batch. After an error that is no refusal, all of the batch stays queued,
+// and the caller should pause. Settle returns a refusal that is worth a line in the log, or nil.
+func (c *Core) Settle(b *Batch, saved []journal.Saved, err error) error {
+	size := len(b.changes) + b.count
+	if err != nil && (!IsRefusal(err) || size > 1) {
+		c.keep(b, IsRefusal(err))
+		if IsRefusal(err) || cell.CodeOf(err) == cell.JournalFull { // so many events may never fit
+			c.batchLimit = max(size/2, 1)
+		}
+		return nil
+	}
+	if c.changesWent = len(b.changes) > 0; err == nil {
+		c.batchLimit = min(2*c.batchLimit, MaxBatch)
+	}
+	for range b.count {
+		if s := b.statements.pop(); s.sandbox.waiting == s {
+			s.sandbox.waiting = nil
+		}
+	}
+	if err != nil && len(b.changes) > 0 {
+		return c.refused(b.changes[0].Pending, err)
+	}
+	list := sync.OnceValue(c.cfg.List)
+	for _, out := range b.changes {
+		c.accepted(out, out.index < len(saved) && saved[out.index].Duplicate, list)
+	}
+	return err
+}
+
+// keep leaves a batch in its queue.
+func (c *Core) keep(b *Batch, refused bool) {
+	for _, out := range b.changes {
+		out.tried = out.tried || !refused
+	}
+	for i := range b.count {
+		b.statements.items[i].sending = false
+	}
+}
+
+func (c *Core) accepted(out outgoing, duplicate bool, list func() journal.Running) {
+	p := out.Pending
+	if p.sandbox != nil && duplicate && !p.history && !c.isNews(p, list) {
+		c.retract(p)
+		p.sandbox = nil
+	}
+	if l := c.listed[Name{Tenant: p.event.Tenant, Sandbox: p.event.Sandbox}]; l != nil && p.step.Stops() && !duplicate {
+		l.stopped = true
+	}
+	c.finish(p, p.late && !out.withHeard)
+}
+
+// isNews reports whether a recorded change that the journal already had still says what runs. It does if an append
+// that failed, or the original of a restored journal, had just saved the change. An old change that is given again does not.
+func (c *Core) isNews(p *Pending, list func() journal.Running) bool {
+	s, at := p.sandbox, p.event.Time
+	earlier := s.changes[:s.find(tagOf(p.id))]
+	switch {
+	case p.tried && p.prompt:
+		return true
+	case len(earlier) > 0:
+		return at <= c.now.Time && slices.ContainsFunc(earlier, func(k known) bool { return k.at < at })
+	case !p.step.Takes():
+		return false
+	}
+	listed := slices.ContainsFunc(list().Sandboxes, func(l journal.Sandbox) bool { return l.Name == s.name() })
+	return listed || p.tried && list().Incomplete
+}
+
+// refused takes the refusal of a change. A change has passed Check, so the code Invalid means that it is too old.
+func (c *Core) refused(p *Pending, refusal error) error {
+	hasMeters, tooOld := len(p.event.Values) > 0, cell.CodeOf(refusal) == cell.Invalid
+	agedInQueue := tooOld && p.inTime && (p.tried || c.now.Steady-p.queued > prompt)
+	if cell.CodeOf(refusal) == cell.IDConflict {
+		refusal = errOtherAmounts(p.event.Sandbox, p.step)
+	}
+	switch {
+	case p.history:
+	case p.repeat || agedInQueue:
+		if hasMeters { // all else of the change takes effect
+			p.Err = refusal
+		}
+	default:
+		p.Err = refusal
+		c.recent.forget(p.id)
+		if p.sandbox != nil {
+			c.retract(p)
+			p.sandbox = nil
+		}
+	}
+	if p.sandbox != nil && tooOld && !p.bareStop && c.salvage(p, agedInQueue) {
+		return nil
+	}
+	c.finish(p, p.late)
+	if p.history && tooOld {
+		return nil
+	}
+	return refusal
+}
+
+// salvage states what the journal can still take of a change that is too old, if the journal may lack that change.
+// It reports whether the change stays in the queue.
+func (c *Core) salvage(p *Pending, agedInQueue bool) bool {
+	s := p.sandbox
+	from, _ := s.around(tagOf(p.id))
+	if p.step.Stops() { // the journal takes a stop of any age that has no meters, since a repeat changes no bill
+		l := c.listed[s.name()]
+		p.bareStop = agedInQueue || l != nil && (len(from) == 1 || p.event.Time > l.time)
+		return p.bareStop
+	}
+	// The sandbox ran with these terms at the horizon, unless the host has been down since. The margin is for the append.
+	oldest := c.horizon().Add(min(c.maxLate/10, 10*time.Second))
+	current := len(from) == 1 || from[1].at > oldest
+	if current && (agedInQueue || c.lastEvent < oldest) && (len(c.breaks) == 0 || c.breaks[len(c.breaks)-1].Up < p.event.Time) {
+		c.say(s, renewal, Moment{Time: oldest}).terms = from[0].terms
+	}
+	return false
+}
+
+// finish takes the first change off the queue.
+func (c *Core) finish(p *Pending, needsHeard bool) {
+	c.pending.pop()
+	delete(c.byID, p.id)
+	p.Done = true
+	s := p.sandbox
+	if s == nil {
+		return
+	}
+	if needsHeard {
+		c.sayHeard(s, tagOf(p.id))
+	}
+	s.changes[s.find(tagOf(p.id))].flags &^= unsaved
+	c.tidy(s)
+}

@@ -1,0 +1,107 @@
+package tracker
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// terms is what a sandbox is charged by. A nil set is one that the tracker does not know, and that its events
+// therefore leave as it is.
+type terms struct {
+	Size
+	sizes      []event.Value
+	dimensions []event.Label
+}
+
+// fill adds the terms and a lease to a take or renew.
+func (t *terms) fill(e *event.Event, lease time.Duration) {
+	e.Values = append([]event.Value{
+		{Name: event.LeaseMS, Amount: lease.Milliseconds()},
+		{Name: event.MemoryMiB, Amount: t.MemoryMiB},
+		{Name: event.VCPUMilli, Amount: t.VCPUMilli},
+	}, e.Values...)
+	e.Sizes, e.Dimensions = t.sizes, t.dimensions
+}
+
+// setsKey is a text that differs for any two pairs of sets. It is empty if both sets are nil.
+func (t *terms) setsKey() string {
+	var key []byte
+	if t.sizes != nil {
+		key = append(key, " sizes"...)
+	}
+	for _, v := range t.sizes {
+		key = fmt.Appendf(key, " %d %s %d", len(v.Name), v.Name, v.Amount)
+	}
+	if t.dimensions != nil {
+		key = append(key, " dimensions"...)
+	}
+	for _, l := range t.dimensions {
+		key = fmt.Appendf(key, " %d %s %d %s", len(l.Name), l.Name, len(l.Text), l.Text)
+	}
+	return string(key)
+}
+
+type termsKey struct {
+	Size
+	sets string
+}
+
+// sharedTerms is the one copy of some terms. Its terms never change.
+type sharedTerms struct {
+	terms
+	key   termsKey
+	users int
+}
+
+// bytes is about how much memory the copy takes, with its place in a termsTable.
+func (t *sharedTerms) bytes() int {
+	return 192 + 2*len(t.key.sets) + 32*(len(t.sizes)+len(t.dimensions))
+}
+
+// termsTable keeps one copy of the terms that known changes use, since most sandboxes have the same few.
+type termsTable struct {
+	byKey map[termsKey]*sharedTerms
+	bytes int
+}
+
+// acquire returns the shared copy of t. Each call needs one call of release.
+func (all *termsTable) acquire(t terms) *sharedTerms {
+	key := termsKey{t.Size, t.setsKey()}
+	shared := all.byKey[key]
+	if shared == nil {
+		t.sizes, t.dimensions = slices.Clone(t.sizes), slices.Clone(t.dimensions)
+		for i, v := range t.sizes { // the strings may be parts of a whole request
+			t.sizes[i].Name = strings.Clone(v.Name)
+		}
+		for i, l := range t.dimensions {
+			t.dimensions[i] = event.Label{Name: strings.Clone(l.Name), Text: strings.Clone(l.Text)}
+		}
+		shared = &sharedTerms{terms: t, key: key}
+		all.byKey[key] = shared
+		all.bytes += shared.bytes()
+	}
+	shared.users++
+	return shared
+}
+
+func (all *termsTable) release(shared *sharedTerms) {
+	if shared.users--; shared.users == 0 {
+		delete(all.byKey, shared.key)
+		all.bytes -= shared.bytes()
+	}
+}
+
+// exchange gives up a shared copy for that of other terms with the same Size.
+func (all *termsTable) exchange(was *sharedTerms, t terms) *sharedTerms {
+	if sameSet(was.sizes, t.sizes) && sameSet(was.dimensions, t.dimensions) {
+		return was
+	}
+	defer all.release(was)
+	return all.acquire(t)
+}
+
+func sameSet[T comparable](a, b []T) bool { return (a == nil) == (b == nil) && slices.Equal(a, b) }

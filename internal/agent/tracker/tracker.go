@@ -1,0 +1,340 @@
+package tracker
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+const (
+	retryPause = 100 * time.Millisecond
+	recallWait = 2 * time.Second // for a journal that may be a copy to bring its list up to date
+	warnEvery  = time.Minute     // while nothing can be saved
+)
+
+// Options may all be left out.
+type Options struct {
+	Lease    time.Duration // zero is DefaultLease
+	MaxBytes int           // limits the memory of the sandboxes; zero is no limit
+	Log      *slog.Logger
+	// Paced makes the tracker ask about its sandboxes by itself; see StartAsking. Otherwise it renews only through Report.
+	Paced bool
+}
+
+// Tracker runs a Core against a journal. Give it the history with AddHistory, call Start or StartAsking, and then
+// Record the changes. Its methods may be called concurrently. A method that waits for the journal returns when
+// its ctx ends, and what it has queued stays queued.
+type Tracker struct {
+	seat       any
+	log        *slog.Logger
+	now        func() Now
+	life       context.Context // ends when the tracker is closed or fenced
+	stop       context.CancelCauseFunc
+	queued     chan struct{} // wakes the sender
+	senderDone chan struct{}
+
+	mu       sync.Mutex
+	core     *Core
+	answered chan struct{} // is closed and replaced at each answer of the journal
+	problem  error         // why nothing is being saved
+	warned   time.Duration // when the log last had that, on the steady clock
+	draining bool          // no more renews fall due
+}
+
+// New fences any earlier tracker of the journal in this process, and reads the journal's list.
+func New(ctx context.Context, r Recorder, o Options) (*Tracker, error) {
+	lease := cmp.Or(o.Lease, DefaultLease)
+	if lease < MinLease {
+		return nil, cell.Errorf(cell.Invalid, "the lease must be at least %v, not %v", MinLease, lease)
+	}
+	t := &Tracker{
+		seat: seatOf(r), log: cmp.Or(o.Log, slog.Default()), now: newClock(),
+		queued: make(chan struct{}, 1), senderDone: make(chan struct{}), answered: make(chan struct{}),
+	}
+	t.life, t.stop = context.WithCancelCause(context.WithoutCancel(ctx))
+	t.takeSeat()
+	began := t.now()
+	for deadline := time.Now().Add(recallWait); mayChange(r.Running()) && time.Now().Before(deadline) && clock.Sleep(ctx, retryPause); {
+	}
+	t.core = NewCore(Config{Lease: lease, MaxBytes: o.MaxBytes, Paced: o.Paced}.Connect(r), began)
+	go t.send(&Sender{Journal: r})
+	return t, nil
+}
+
+// mayChange reports whether the cell may be about to correct a list. An image of a disk looks like a reboot until then.
+func mayChange(list journal.Running) bool {
+	return list.Behind || list.Unchecked && slices.ContainsFunc(list.Sandboxes, func(s journal.Sandbox) bool { return s.Ended != event.Unset })
+}
+
+// locked calls f under the lock with the time up to date, and then lets the sender see what f has queued.
+func (t *Tracker) locked(f func(*Core)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	before := t.core.Mark()
+	t.core.Observe(t.now())
+	f(t.core)
+	if t.core.Mark() != before {
+		select {
+		case t.queued <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// await returns once done, which it calls under the lock, is true.
+func (t *Tracker) await(ctx context.Context, done func() bool) error {
+	for {
+		t.mu.Lock()
+		finished, answered := done(), t.answered
+		t.mu.Unlock()
+		if finished {
+			return nil
+		}
+		select {
+		case <-answered:
+		case <-t.life.Done():
+			return context.Cause(t.life)
+		case <-ctx.Done():
+			return fmt.Errorf("not saved yet: %w", errors.Join(ctx.Err(), t.Problem()))
+		}
+	}
+}
+
+// save calls f under the lock, and returns once the journal has answered for everything that was then queued.
+func (t *Tracker) save(ctx context.Context, f func(*Core)) error {
+	if t.life.Err() != nil {
+		return context.Cause(t.life)
+	}
+	var mark Mark
+	t.locked(func(c *Core) {
+		f(c)
+		mark = c.Mark()
+	})
+	return t.await(ctx, func() bool { return t.core.Reached(mark) })
+}
+
+// flush also waits for the notes that follow from the journal's answers to the queued changes.
+func (t *Tracker) flush(ctx context.Context) error {
+	if err := t.save(ctx, func(*Core) {}); err != nil {
+		return err
+	}
+	return t.save(ctx, func(*Core) {})
+}
+
+// AddHistory saves a part of the history. Giving a change again is harmless. It refuses a part
+// that has a change which fails Check, and saves none of that part.
+func (t *Tracker) AddHistory(ctx context.Context, part []Change) error {
+	for i := range part {
+		if err := part[i].Check(); err != nil {
+			return Refusals{{i, err}}
+		}
+	}
+	for some := range slices.Chunk(part, MaxBatch) {
+		var tooLarge error
+		if err := t.save(ctx, func(c *Core) { tooLarge = c.Replay(some) }); err != nil {
+			return err
+		}
+		if tooLarge != nil {
+			return tooLarge
+		}
+	}
+	return nil
+}
+
+// Vouch says that sandboxes are alive, so those that the journal lists and the history leaves out run on. It renews none.
+func (t *Tracker) Vouch(names []Name) {
+	t.locked(func(c *Core) {
+		for _, name := range names {
+			c.Vouch(name)
+		}
+	})
+}
+
+// Start ends the history. It assumes the end of each listed sandbox that neither the history nor Vouch has named.
+// If renew is set, it renews the running sandboxes as of the call of New. A second call only waits for the journal.
+func (t *Tracker) Start(ctx context.Context, renew bool) error {
+	unmentioned, err := t.start(ctx, renew)
+	if err != nil {
+		return err
+	}
+	t.claim(unmentioned, make([]bool, len(unmentioned)))
+	return t.flush(ctx)
+}
+
+func (t *Tracker) start(ctx context.Context, renew bool) (unmentioned []Name, err error) {
+	if err := t.save(ctx, func(*Core) {}); err != nil {
+		return nil, err
+	}
+	t.locked(func(c *Core) {
+		c.Start(renew)
+		unmentioned = c.Unmentioned()
+	})
+	return unmentioned, nil
+}
+
+// claim lets each sandbox that the history left out run on if it is alive, and assumes the end of the others.
+func (t *Tracker) claim(names []Name, alive []bool) {
+	var ended []Name
+	t.locked(func(c *Core) {
+		for i, name := range names {
+			if alive[i] && c.Vouch(name) {
+				continue
+			}
+			if c.Abandon(name) {
+				ended = append(ended, name)
+			}
+		}
+	})
+	for _, name := range ended {
+		t.log.Warn("a listed sandbox is not in the history and is not known to be alive, so it is taken to have ended", "tenant", name.Tenant, "sandbox", name.Sandbox)
+	}
+}
+
+// Refusal is a change that will never be saved.
+type Refusal struct {
+	Index int // among the changes of the call, from 0
+	Err   error
+}
+
+// Refusals is the error of a call whose other changes were saved. It wraps the first refusal's error.
+type Refusals []Refusal
+
+func (r Refusals) Error() string { return r[0].Err.Error() }
+
+func (r Refusals) Unwrap() error { return r[0].Err }
+
+// Record returns once the journal has answered for every change. If any was refused, the error is Refusals.
+func (t *Tracker) Record(ctx context.Context, changes ...Change) error {
+	if t.life.Err() != nil {
+		return context.Cause(t.life)
+	}
+	all := make([]*Pending, len(changes))
+	for i := range changes {
+		if err := changes[i].Check(); err != nil {
+			all[i] = &Pending{Done: true, Err: err}
+		}
+	}
+	t.locked(func(c *Core) {
+		for i := range changes {
+			if all[i] == nil {
+				all[i] = c.Record(&changes[i])
+			}
+		}
+	})
+	if err := t.await(ctx, func() bool { return !slices.ContainsFunc(all, func(p *Pending) bool { return !p.Done }) }); err != nil {
+		return err
+	}
+	var refusals Refusals
+	for i, p := range all {
+		if p.Err != nil {
+			refusals = append(refusals, Refusal{i, p.Err})
+		}
+	}
+	if refusals != nil {
+		return refusals
+	}
+	return nil
+}
+
+// Report renews the sandboxes that were alive at a time, and doubts those that were missing. It ignores a name
+// that is not running. The caller must leave out any sandbox that has changed since it was asked about.
+func (t *Tracker) Report(ctx context.Context, at Moment, alive, missing []Name) error {
+	return t.save(ctx, func(c *Core) {
+		for _, name := range alive {
+			c.Report(at, name, true)
+		}
+		for _, name := range missing {
+			c.Report(at, name, false)
+		}
+	})
+}
+
+// Runs reports whether a sandbox is running, by the changes that the tracker has been given.
+func (t *Tracker) Runs(name Name) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.core.Runs(name)
+}
+
+// Status returns the tracker's size.
+func (t *Tracker) Status() Status {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.core.Status()
+}
+
+// Problem returns why the journal is saving nothing, or nil.
+func (t *Tracker) Problem() error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.problem
+}
+
+// Close saves what is queued, unless ctx ends first, and stops. It leaves the sandboxes running, for the next tracker.
+func (t *Tracker) Close(ctx context.Context) error {
+	defer t.end(errClosed)
+	if t.life.Err() != nil {
+		return nil
+	}
+	t.locked(func(*Core) { t.draining = true })
+	return t.flush(ctx)
+}
+
+// send appends what the Core has queued, until the tracker ends.
+func (t *Tracker) send(sender *Sender) {
+	defer close(t.senderDone)
+	for t.life.Err() == nil {
+		var batch *Batch
+		if t.locked(func(c *Core) { batch = c.Next() }); batch == nil {
+			select {
+			case <-t.queued:
+			case <-t.life.Done():
+			}
+			continue
+		}
+		saved, err := sender.Send(t.life, batch, func() time.Duration { return t.now().Steady })
+		var refusal error
+		t.locked(func(c *Core) {
+			refusal = c.Settle(batch, saved, err)
+			close(t.answered)
+			t.answered = make(chan struct{})
+		})
+		if refusal != nil {
+			t.log.Warn("the journal refused an event", "tenant", batch.Events[0].Tenant, "sandbox", batch.Events[0].Sandbox, "error", refusal)
+		}
+		if t.noteProblem(err) {
+			clock.Sleep(t.life, retryPause)
+		}
+	}
+}
+
+// noteProblem takes the result of an append, and reports whether it was a failure to retry.
+func (t *Tracker) noteProblem(err error) bool {
+	if IsRefusal(err) || t.life.Err() != nil {
+		err = nil
+	}
+	now := t.now().Steady
+	t.mu.Lock()
+	warn := err != nil && (t.problem == nil || now-t.warned >= warnEvery)
+	if t.problem = err; warn {
+		t.warned = now
+	}
+	t.mu.Unlock()
+	switch {
+	case warn && cell.CodeOf(err) == cell.Level:
+		t.log.Error("a tracker needs a cell of level 2, so changes stay queued and nothing is billed until `plimsoll cell upgrade` has run", "error", err)
+	case warn:
+		t.log.Warn("usage events cannot be saved, and will be retried", "error", err)
+	}
+	return err != nil
+}
