@@ -210,6 +210,78 @@ paths:
                   behind: {type: boolean, description: "The journal is a copy, and has yet to learn what its original went on to save."}
                   incomplete: {type: boolean, description: "Some were once left out: there were too many, or the file that lists them was lost or out of date. Or a start could not read some events, so one may be missing, or be listed though it has stopped."}
         default: {$ref: "#/components/responses/Error"}
+  /v1/trackers/{token}:
+    parameters: &trackerToken
+      - {name: token, in: path, required: true, schema: {type: string, pattern: "^[!-~]{1,128}$"}, description: "Random, and made once by each daemon process."}
+    put:
+      tags: [agent]
+      operationId: startTracker
+      summary: Start or resume a tracker, and fence any other. With the running tracker's token, add to its history.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                history: {type: array, items: {$ref: "#/components/schemas/Change"}}
+                alive: {type: array, items: {$ref: "#/components/schemas/Name"}, description: "Sandboxes that the daemon has found running. They are renewed, and a listed one runs on even with no change in the history."}
+                lease_ms: {type: integer, minimum: 300, maximum: 2147483647, default: 30000}
+                part: {type: integer, minimum: 1, description: "A part after the first gets 404 if the agent has restarted since."}
+                more: {type: boolean, description: "Another part follows, so no listed sandbox is ended yet."}
+                renew: {type: boolean, default: true, description: "With false, this request renews nothing."}
+                seq: {type: integer, format: int64, description: Has no effect here.}
+      responses: &trackerReplies
+        "200":
+          description: All of the request is synced to the host's disk.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [stopped]
+                properties:
+                  stopped: {type: array, maxItems: 2000, items: {$ref: "#/components/schemas/Name"}, description: "The request's sandboxes that do not run, which the daemon may forget."}
+                  ignored: {type: boolean, description: "An alive request was older than another request, or a repeat."}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/trackers/{token}/changes:
+    parameters: *trackerToken
+    post:
+      tags: [agent]
+      operationId: recordChanges
+      summary: Save changes. Sending one again is harmless.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [seq]
+              properties:
+                seq: &trackerSeq {type: integer, format: int64, minimum: 0, description: Rises with each request of either kind.}
+                changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
+      responses: *trackerReplies
+  /v1/trackers/{token}/alive:
+    parameters: *trackerToken
+    post:
+      tags: [agent]
+      operationId: reportAlive
+      summary: Renew some sandboxes and doubt others, 1,000 in all.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [seq, time]
+              properties:
+                seq: *trackerSeq
+                time: {$ref: "#/components/schemas/Time"}
+                alive: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Name"}}
+                missing: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Name"}}
+      responses: *trackerReplies
   /v1/holds/{hold}:
     delete:
       tags: [agent]
@@ -467,8 +539,9 @@ components:
                   code:
                     type: string
                     enum: [invalid, bad_cursor, forbidden, not_found, conflict, id_conflict, cursor_expired, cursor_diverged, resealed,
-                      sealed, too_large, bad_encoding, internal, unavailable, not_enrolled, journal_full, no_grant]
+                      sealed, too_large, bad_encoding, internal, unavailable, not_enrolled, journal_full, no_grant, level, fenced]
                   events: {type: array, maxItems: 1000, items: {type: integer}, description: "With no_grant, those that lack one, counted from 1."}
+                  changes: {type: array, maxItems: 2000, items: {type: integer}, description: "The changes of a tracker's request that were refused, counted from 1."}
                   tenants: {type: array, maxItems: 1000, items: {type: string}, description: "With no_grant, those whose grants did not come."}
   schemas:
     Time: {type: string, format: date-time, description: RFC 3339. Replies are in UTC with six decimals.}
@@ -685,6 +758,33 @@ components:
         agent_version: {type: string, description: The release that a connected host runs.}
         detail: {type: string, description: Only when one host is asked for.}
         remedy: {type: string, description: Only when one host is asked for.}
+    Name:
+      type: object
+      additionalProperties: false
+      required: [tenant, sandbox]
+      properties:
+        tenant: {type: string, minLength: 1}
+        sandbox: {type: string, minLength: 1}
+    Change:
+      type: object
+      additionalProperties: false
+      required: [tenant, sandbox, step, at]
+      properties:
+        tenant: {type: string, minLength: 1}
+        sandbox: {type: string, minLength: 1}
+        step: {type: string, enum: [start, adopt, wake, resize, meter, hibernate, end]}
+        at: {$ref: "#/components/schemas/Time"}
+        vcpu_milli: {type: integer, format: int64, minimum: 0}
+        memory_mib: {type: integer, format: int64, minimum: 0}
+        sizes: {type: object, maxProperties: 8, additionalProperties: {type: integer, format: int64, minimum: 0}}
+        dimensions: {type: object, maxProperties: 8, additionalProperties: {type: string}}
+        meters: {$ref: "#/components/schemas/Values"}
+        labels: {$ref: "#/components/schemas/Labels"}
+        uptime:
+          type: object
+          description: The kernel's boot id and boot-time clock, read together with `at`.
+          additionalProperties: false
+          properties: {boot_id: {type: string}, elapsed_ns: {type: integer, format: int64}}
     SavedCounts:
       type: object
       required: [saved, moved, duplicates]
@@ -731,6 +831,19 @@ components:
         grants: {type: integer, description: Tenants whose grants are held or asked for.}
         id_horizon_seconds: {type: integer, description: How far back every id is remembered.}
         ids_shortened: {type: boolean, description: The horizon is less than `--max-late`.}
+        tracker:
+          type: object
+          required: [running, sandboxes, bytes, max_bytes, queued, starts]
+          properties:
+            running: {type: boolean, description: A daemon has started or resumed a tracker since the agent started.}
+            sandboxes: {type: integer}
+            bytes: {type: integer}
+            max_bytes: {type: integer, description: New sandboxes are refused once `bytes` would pass this.}
+            queued: {type: integer}
+            starts: {type: integer}
+            lease_ms: {type: integer}
+            last_heard: {$ref: "#/components/schemas/Time"}
+            problem: {type: string, description: Why the tracker saves nothing.}
         refusal: {type: string, description: Why appends are refused.}
         detail: {type: string, description: Why shipping is held up.}
     ReplicaStatus:

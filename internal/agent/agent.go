@@ -72,6 +72,11 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, journal.Close()) }()
+	trackers, err := openTrackers(cfg, journal)
+	if err != nil {
+		return err
+	}
+	defer trackers.Close()
 
 	asked := ctx
 	ctx, stop := context.WithCancel(context.WithoutCancel(asked))
@@ -80,7 +85,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	appends, abandon := context.WithCancel(context.WithoutCancel(ctx))
 	defer abandon()
 	context.AfterFunc(ctx, func() { time.AfterFunc(finishTimeout, abandon) })
-	s := newServer(appends, cfg.Host, journal)
+	s := newServer(appends, cfg, journal, trackers)
 	network.Register(s.metrics.registry)
 	group.Go(func() error { return network.Serve(ctx, listener, s.routes()) })
 	group.Go(func() error { return serveMetrics(ctx, s.watchRoutes()) })

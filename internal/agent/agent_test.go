@@ -217,6 +217,9 @@ func TestOnlyTheHostAndOperatorsWriteOverTLS(t *testing.T) {
 		} else {
 			r.refuses(cell.Forbidden, name, events, renew)
 			r.refuses(cell.Forbidden, name, "/v1/holds", "")
+			for _, request := range []string{"PUT a", "POST a/changes", "POST a/alive"} {
+				r.denies(request, object{}, cell.Forbidden, name)
+			}
 		}
 	}
 }

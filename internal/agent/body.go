@@ -29,6 +29,7 @@ type body struct {
 	source io.Reader
 	buffer *bufio.Reader // from longBuffers, or nil
 	read   int64
+	limit  int64
 
 	// The time spent waiting for the client since it last sent growthBytes. While a read is under way,
 	// stallsAt is when that will come to stallAfter, on the clock of sinceStart; otherwise it is zero.
@@ -43,7 +44,12 @@ func sinceStart() time.Duration { return time.Since(started) }
 
 // openBody waits for room for a request's body. The caller must release it, even after an error.
 func openBody(w http.ResponseWriter, r *http.Request, room *budget) (*body, error) {
-	b := &body{w: w, r: r, budget: room, source: r.Body}
+	return openBodyUpTo(w, r, room, decode.MaxRequestBytes)
+}
+
+// openBodyUpTo is openBody with another limit. The caller must not keep more than decode.MaxRequestBytes in memory.
+func openBodyUpTo(w http.ResponseWriter, r *http.Request, room *budget, limit int64) (*body, error) {
+	b := &body{w: w, r: r, budget: room, source: r.Body, limit: limit}
 	switch encoding := strings.ToLower(strings.Join(r.Header.Values("Content-Encoding"), ", ")); encoding {
 	case "", "identity":
 		return b, room.admit(b, r.ContentLength)
@@ -52,7 +58,7 @@ func openBody(w http.ResponseWriter, r *http.Request, room *budget) (*body, erro
 		if err := room.admit(b, -1); err != nil {
 			return b, err
 		}
-		plain, err := gzip.NewReader(http.MaxBytesReader(w, r.Body, 2*decode.MaxRequestBytes))
+		plain, err := gzip.NewReader(http.MaxBytesReader(w, r.Body, 2*limit))
 		if err != nil {
 			return b, cell.Errorf(cell.Invalid, `the body is not gzip, as its "Content-Encoding" says: %v`, err)
 		}
@@ -70,16 +76,20 @@ func (b *body) Read(p []byte) (int, error) {
 	switch {
 	case b.cut.Load() && !errors.Is(err, io.EOF):
 		return 0, errStalled
-	case b.read > decode.MaxRequestBytes:
-		return 0, errRequestTooLarge
+	case b.read > b.limit:
+		return 0, b.tooLarge()
 	case err != nil && !errors.Is(err, io.EOF):
 		return 0, cell.Errorf(cell.Invalid, "the body did not arrive whole: %v", err)
-	case b.read > b.room.bytes():
+	case b.read > b.room.bytes() && b.room.large == 0:
 		if err := b.budget.grow(b); err != nil {
 			return 0, err
 		}
 	}
 	return n, err
+}
+
+func (b *body) tooLarge() error {
+	return cell.Errorf(cell.TooLarge, "the request is over %d bytes: split it", b.limit)
 }
 
 // readSource times the reads of a body that others may be waiting for.

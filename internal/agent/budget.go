@@ -32,9 +32,8 @@ const (
 )
 
 var (
-	errRequestTooLarge = cell.Errorf(cell.TooLarge, "the request is over %d bytes: split it", decode.MaxRequestBytes)
-	errBusy            = cell.Errorf(cell.Unavailable, "the agent is busy with other requests: try again")
-	errStalled         = cell.Errorf(cell.Unavailable, "the body stalled while other requests were waiting: send it again")
+	errBusy    = cell.Errorf(cell.Unavailable, "the agent is busy with other requests: try again")
+	errStalled = cell.Errorf(cell.Unavailable, "the body stalled while other requests were waiting: send it again")
 )
 
 // budget limits the memory that requests hold, by the size of their bodies.
@@ -60,10 +59,10 @@ func (s portion) bytes() int64 { return s.small + s.growing + s.large }
 // admit waits for room for a body of n bytes, or for the start of one whose length is unknown.
 func (b *budget) admit(in *body, n int64) error {
 	switch {
-	case n > decode.MaxRequestBytes:
-		return errRequestTooLarge
+	case n > in.limit:
+		return in.tooLarge()
 	case n > smallBodyBytes:
-		return b.takeLarge(in, n)
+		return b.takeLarge(in, min(n, largeBudgetBytes))
 	case n < 0:
 		n = smallBodyBytes
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/host"
 	"github.com/larchpoint/plimsoll/internal/agent/decode"
+	"github.com/larchpoint/plimsoll/internal/agent/hosted"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
@@ -32,13 +33,15 @@ const (
 // server is the agent's HTTP API.
 type server struct {
 	// appends outlasts the requests' contexts, so that a stopping agent can still say what it saved.
-	appends context.Context
-	host    string
-	journal *host.Journal
-	budget  *budget
-	metrics *metrics
-	scratch sync.Pool
-	bulk    bulk
+	appends  context.Context
+	host     string
+	dir      string // the journal's
+	journal  *host.Journal
+	trackers *hosted.Service
+	budget   *budget
+	metrics  *metrics
+	scratch  sync.Pool
+	bulk     bulk
 }
 
 // bulk is the memory that makes a long request quicker. One has it at a time, since several keep the
@@ -55,17 +58,26 @@ type scratch struct {
 	reply   []byte
 }
 
-func newServer(appends context.Context, name string, journal *host.Journal) *server {
+func newServer(appends context.Context, cfg Config, journal *host.Journal, trackers *hosted.Service) *server {
 	return &server{
-		appends: appends, host: name, journal: journal, budget: newBudget(), metrics: newMetrics(journal.Status),
+		appends: appends, host: cfg.Host, dir: cfg.Dir, journal: journal, trackers: trackers,
+		budget: newBudget(), metrics: newMetrics(journal.Status, trackers.Status),
 		scratch: sync.Pool{New: func() any { return new(scratch) }},
 	}
+}
+
+// Status is the reply to GET /v1/status.
+type Status struct {
+	host.Status
+	Tracker hosted.Status `json:"tracker"`
 }
 
 // watchRoutes change nothing.
 func (s *server) watchRoutes() *http.ServeMux {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /v1/status", func(w http.ResponseWriter, _ *http.Request) { httpapi.Reply(w, s.journal.Status()) })
+	mux.HandleFunc("GET /v1/status", func(w http.ResponseWriter, _ *http.Request) {
+		httpapi.Reply(w, Status{s.journal.Status(), s.trackers.Status()})
+	})
 	httpapi.Health(mux, s.ready, s.metrics.registry)
 	return mux
 }
@@ -81,6 +93,9 @@ func (s *server) routes() *http.ServeMux {
 	mux.HandleFunc("GET /v1/grants", s.writer(s.listGrants))
 	mux.HandleFunc("GET /v1/sandboxes", s.writer(s.listSandboxes))
 	mux.HandleFunc("DELETE /v1/holds/{hold}", s.writer(s.release))
+	mux.HandleFunc("PUT /v1/trackers/{token}", s.trackerHandler(s.trackers.Start))
+	mux.HandleFunc("POST /v1/trackers/{token}/changes", s.trackerHandler(s.trackers.Changes))
+	mux.HandleFunc("POST /v1/trackers/{token}/alive", s.trackerHandler(s.trackers.Alive))
 	return mux
 }
 

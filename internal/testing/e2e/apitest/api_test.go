@@ -230,6 +230,18 @@ func TestBothServersKeepToTheOpenAPIFile(t *testing.T) {
 	c.call(replica, "PUT /v1/readers/billing/dropped", "", 204)
 	c.call(replica, "DELETE /v1/cell/dropped", "", 204)
 	c.call(replica, "DELETE /v1/readers/billing", "", 204)
+
+	agent, _ = startAgent(t, store, "h3")
+	const name = `"tenant":"acme","sandbox":"sb-1"`
+	now := time.Now().Format(time.RFC3339Nano)
+	start := fmt.Sprintf(`{%s,"step":"start","at":%q,"vcpu_milli":1,"sizes":{"gpu":1},"dimensions":{"region":"eu"}}`, name, now)
+	c.call(agent, "PUT /v1/trackers/old", `{"history":[`+start+`],"alive":[{`+name+`}],"lease_ms":30000}`, 200)
+	c.call(agent, "POST /v1/trackers/old/alive", fmt.Sprintf(`{"seq":1,"time":%q,"alive":[{%s}],"missing":[]}`, now, name), 200)
+	c.call(agent, "POST /v1/trackers/old/changes", fmt.Sprintf(`{"seq":2,"changes":[{%s,"step":"end","at":%q}]}`, name, now), 200)
+	c.call(agent, "POST /v1/trackers/old/changes", `{"seq":3,"changes":[{}]}`, 400)
+	c.call(agent, "GET /v1/status", "", 200)
+	c.call(agent, "PUT /v1/trackers/new", `{}`, 200)
+	c.call(agent, "PUT /v1/trackers/old", `{}`, 409)
 	if len(c.unused) > 0 {
 		t.Errorf("never tried: %v", c.unused)
 	}

@@ -1,0 +1,255 @@
+package hosted
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/decode"
+	"github.com/larchpoint/plimsoll/internal/agent/tracker"
+)
+
+const (
+	// MaxNames is how many names an "alive" request may have, in its two lists together.
+	MaxNames = 1000
+	// maxNamed is how many stopped sandboxes a reply names, and how many changes a refusal does.
+	maxNamed = 2000
+)
+
+// Body is a request's JSON, which is read more than once.
+type Body = *io.SectionReader
+
+// Reply is the answer to a request that succeeded.
+type Reply struct {
+	// Stopped has those of the request's sandboxes that the tracker does not take to be running. The daemon may forget them.
+	Stopped []tracker.Name `json:"stopped"`
+	// Ignored says that an "alive" request was older than another request, or a repeat.
+	Ignored bool `json:"ignored,omitzero"`
+}
+
+// Start serves PUT /v1/trackers/{token}. With the token of the running tracker, it adds to that tracker's history.
+func (s *Service) Start(ctx context.Context, token string, body Body) (reply Reply, err error) {
+	request, err := s.checkStart(body)
+	if err != nil {
+		return reply, err
+	}
+	err = s.inTurn(ctx, token, true, func() error {
+		if err := s.resumeOrReplace(ctx, token, request); err != nil {
+			return err
+		}
+		if err := s.ready(); err != nil {
+			return err
+		}
+		s.running.newestSeq, s.running.reportedSeq = -1, -1
+		reply, err = s.running.takeHistory(ctx, request, body)
+		return err
+	})
+	return reply, err
+}
+
+// checkStart reads a PUT to its end, unless the sandboxes that its history has running could not fit.
+func (s *Service) checkStart(body Body) (decode.TrackerRequest, error) {
+	load := newLoad()
+	request, err := read(body, decode.StartForm, decode.TrackerLists{Change: func(c tracker.Change) error {
+		if c.Step.Takes() && load.bytes >= s.MaxBytes {
+			return cell.Errorf(cell.TooLarge, `"history" has more running sandboxes than the %d that fit in the %d bytes of an agent's tracker`, len(load.costs), s.MaxBytes)
+		}
+		load.add(&c)
+		return nil
+	}})
+	switch {
+	case err != nil:
+		return request, err
+	case request.Part != nil && *request.Part < 1:
+		return request, cell.Errorf(cell.Invalid, `"part" counts from 1, and cannot be %d`, *request.Part)
+	case request.LeaseMS == nil:
+		return request, nil
+	case *request.LeaseMS < tracker.MinLease.Milliseconds() || *request.LeaseMS > math.MaxInt32:
+		return request, cell.Errorf(cell.Invalid, `"lease_ms" must be from %d to %d, not %d`, tracker.MinLease.Milliseconds(), math.MaxInt32, *request.LeaseMS)
+	}
+	return request, nil
+}
+
+func (s *Service) resumeOrReplace(ctx context.Context, token string, request decode.TrackerRequest) error {
+	var lease time.Duration
+	if request.LeaseMS != nil {
+		lease = time.Duration(*request.LeaseMS) * time.Millisecond
+	}
+	switch r := s.running; {
+	case r != nil && r.token == token && (lease == 0 || lease == r.lease):
+		return nil
+	case request.Part != nil && *request.Part > 1: // the earlier parts went to an earlier process
+		return errNotStarted
+	}
+	return s.replace(ctx, token, cmp.Or(lease, tracker.DefaultLease))
+}
+
+func (r *run) takeHistory(ctx context.Context, request decode.TrackerRequest, body Body) (Reply, error) {
+	stopped := stoppedSet{run: r}
+	history := newBatch(body, func(changes []tracker.Change, _ int) error {
+		defer stopped.addChanges(changes)
+		return save(ctx, func(ctx context.Context) error { return r.AddHistory(ctx, changes) })
+	})
+	vouched := newBatch(body, func(names []tracker.Name, _ int) error {
+		r.Vouch(names)
+		return nil
+	})
+	if _, err := read(body, decode.StartForm, decode.TrackerLists{Change: history.add, Alive: vouched.add}); err != nil {
+		return Reply{}, err
+	}
+	if err := errors.Join(vouched.flush(), history.flush()); err != nil {
+		return Reply{}, err
+	}
+	// A daemon that gives no "alive" has only its history to go by, as a Go daemon with no Alive has.
+	renews := request.Renew == nil || *request.Renew
+	if request.More == nil || !*request.More {
+		if err := save(ctx, func(ctx context.Context) error { return r.Start(ctx, renews && !request.HasAlive) }); err != nil {
+			return Reply{}, err
+		}
+	}
+	if renews && request.HasAlive {
+		if err := r.renewVouched(ctx, body); err != nil {
+			return Reply{}, err
+		}
+	}
+	return stopped.reply(), nil
+}
+
+func (r *run) renewVouched(ctx context.Context, body Body) error {
+	now := tracker.Moment{Time: event.TimeOf(time.Now())}
+	renewed := newBatch(body, func(names []tracker.Name, _ int) error {
+		return save(ctx, func(ctx context.Context) error { return r.Report(ctx, now, names, nil) })
+	})
+	if _, err := read(body, decode.StartForm, decode.TrackerLists{Alive: renewed.add}); err != nil {
+		return err
+	}
+	return renewed.flush()
+}
+
+// Changes serves POST /v1/trackers/{token}/changes. A change is saved once however often it is given, so any seq will do.
+// If the tracker refuses some changes, the error names them, and the others are saved.
+func (s *Service) Changes(ctx context.Context, token string, body Body) (reply Reply, err error) {
+	request, err := read(body, decode.ChangesForm, decode.TrackerLists{})
+	if err = cmp.Or(err, checkSeq(request)); err != nil {
+		return reply, err
+	}
+	err = s.inTurn(ctx, token, false, func() error {
+		if err := s.ready(); err != nil {
+			return err
+		}
+		s.running.newestSeq = max(s.running.newestSeq, *request.Seq)
+		reply, err = s.running.record(ctx, body)
+		return err
+	})
+	return reply, err
+}
+
+func (r *run) record(ctx context.Context, body Body) (Reply, error) {
+	stopped := stoppedSet{run: r}
+	var refused *cell.Error
+	changes := newBatch(body, func(changes []tracker.Change, before int) error {
+		defer stopped.addChanges(changes)
+		err := save(ctx, func(ctx context.Context) error { return r.Record(ctx, changes...) })
+		refusals, _ := errors.AsType[tracker.Refusals](err)
+		if len(refusals) == 0 {
+			return err
+		}
+		if first := refusals[0]; refused == nil {
+			c := changes[first.Index]
+			message := fmt.Sprintf("change %d, the %s of sandbox %.200q of tenant %.200q, is refused: %v", before+first.Index+1, c.Step, c.Sandbox, c.Tenant, first.Err)
+			refused = &cell.Error{Code: cell.CodeOf(first.Err), Message: message}
+		}
+		for _, refusal := range refusals[:min(len(refusals), maxNamed-len(refused.Changes))] {
+			refused.Changes = append(refused.Changes, before+refusal.Index+1)
+		}
+		return nil
+	})
+	if _, err := read(body, decode.ChangesForm, decode.TrackerLists{Change: changes.add}); err != nil {
+		return Reply{}, err
+	}
+	if err := changes.flush(); err != nil {
+		return Reply{}, err
+	}
+	if refused != nil {
+		return Reply{}, refused
+	}
+	return stopped.reply(), nil
+}
+
+// Alive serves POST /v1/trackers/{token}/alive.
+func (s *Service) Alive(ctx context.Context, token string, body Body) (reply Reply, err error) {
+	request, alive, missing, err := readAlive(body)
+	if err != nil {
+		return reply, err
+	}
+	err = s.inTurn(ctx, token, false, func() error {
+		r, seq := s.running, *request.Seq
+		if seq < r.newestSeq || seq == r.reportedSeq {
+			reply = Reply{Stopped: []tracker.Name{}, Ignored: true}
+			return nil
+		}
+		if err := s.ready(); err != nil {
+			return err
+		}
+		r.newestSeq = seq
+		asked := tracker.Moment{Time: event.TimeOf(request.Time)}
+		if err := save(ctx, func(ctx context.Context) error { return r.Report(ctx, asked, alive, missing) }); err != nil {
+			return err
+		}
+		r.reportedSeq = seq
+		stopped := stoppedSet{run: r}
+		for _, name := range slices.Concat(alive, missing) {
+			stopped.add(name)
+		}
+		reply = stopped.reply()
+		return nil
+	})
+	return reply, err
+}
+
+func readAlive(body Body) (request decode.TrackerRequest, alive, missing []tracker.Name, err error) {
+	lists := map[tracker.Name]*[]tracker.Name{}
+	count := 0
+	addTo := func(list *[]tracker.Name) func(tracker.Name) error {
+		return func(name tracker.Name) error {
+			if count++; count > MaxNames {
+				return cell.Errorf(cell.TooLarge, `"alive" and "missing" may have %d names together: split the request`, MaxNames)
+			}
+			switch lists[name] {
+			case nil:
+				lists[name], *list = list, append(*list, name)
+			case list: // given twice
+			default:
+				return cell.Errorf(cell.Invalid, `sandbox %.200q of tenant %.200q is in both "alive" and "missing"`, name.Sandbox, name.Tenant)
+			}
+			return nil
+		}
+	}
+	request, err = read(body, decode.AliveForm, decode.TrackerLists{Alive: addTo(&alive), Missing: addTo(&missing)})
+	if err = cmp.Or(err, checkSeq(request)); err == nil && request.Time.IsZero() {
+		err = cell.Errorf(cell.Invalid, `"time" is required: give the time at which the daemon began to ask`)
+	}
+	return request, alive, missing, err
+}
+
+func checkSeq(request decode.TrackerRequest) error {
+	if request.Seq == nil || *request.Seq < 0 {
+		return cell.Errorf(cell.Invalid, `"seq" is required: give a number from 0 up that rises with each request`)
+	}
+	return nil
+}
+
+// read decodes a body from its start.
+func read(body Body, form decode.TrackerForm, lists decode.TrackerLists) (decode.TrackerRequest, error) {
+	if _, err := body.Seek(0, io.SeekStart); err != nil {
+		return decode.TrackerRequest{}, err
+	}
+	return decode.Tracker(body, form, lists)
+}
