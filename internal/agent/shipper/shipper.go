@@ -196,11 +196,8 @@ func (s *Shipper) Receive(down *wire.Down, now clock.Now) error {
 	case down.Welcome != nil:
 		s.patience.welcomed()
 		return s.welcome(down, now)
-	case down.Standing == nil:
+	case down.Standing == nil || s.state == stalled:
 		return nil
-	}
-	if err := s.own.RaiseLevel(wire.LevelOf(down.Level)); err != nil || s.state == stalled {
-		return err
 	}
 	s.own.GrantTable().Answer(down.Grants)
 	if err := s.reread(now); err != nil {
