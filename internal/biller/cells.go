@@ -148,8 +148,10 @@ func (b *biller) identify(ctx context.Context) (err error) {
 	}
 	b.announceDropped(was)
 	b.window, b.Name = b.pin.Window(), cmp.Or(b.Name, b.pin.Reader)
-	if err := cmp.Or(b.checkBilled(), b.checkAdded(), b.checkDropped(), b.checkLost()); err != nil {
-		return err
+	for _, check := range []func() error{b.checkBilled, b.checkAdded, b.checkDropped, b.checkLost} {
+		if err := check(); err != nil {
+			return err
+		}
 	}
 	if b.pin.WindowSeconds != want.WindowSeconds {
 		return fmt.Errorf("the database has windows of %ds, and the cells of %ds", b.pin.WindowSeconds, want.WindowSeconds)

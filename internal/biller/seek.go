@@ -67,7 +67,7 @@ func (b *biller) reread(ctx context.Context, i int, since event.Time, filter bil
 		defer page.Release()
 		onPage()
 		for _, batch := range page.Batches {
-			if !visit(core.BatchOf(i, batch)) {
+			if !visit(core.BatchOf(i, page, batch)) {
 				return io.EOF
 			}
 		}

@@ -66,7 +66,7 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 		older := slices.DeleteFunc(slices.Clone(kept), func(c *core.Checkpoint) bool { return c.AsOf >= w.Checkpoint.AsOf })
 		kept = core.Retain(append(older, w.Checkpoint), next.closedThrough)
 	}
-	lives := s.newLives(w)
+	lives, levels := s.newLives(w), s.newLevels(w.Windows)
 	newRuns, runRows := s.newRuns(w.Names)
 	lastLives, rebased := s.rebases(w)
 	err := s.commit(ctx, next, func(tx *transaction) error {
@@ -79,6 +79,9 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 			if _, err := tx.ExecContext(ctx, "UPDATE biller SET due_through = $1", int64(w.Due)); err != nil {
 				return err
 			}
+		}
+		if err := writeLevels(ctx, tx, levels); err != nil {
+			return err
 		}
 		for slot, life := range lives {
 			if err := s.setEarlierAside(ctx, tx, slot, life); err != nil {
@@ -109,6 +112,7 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 	s.directory.finish()
 	s.checkpoints, s.lastLives = kept, lastLives
 	maps.Copy(s.lives, lives)
+	maps.Copy(s.levels, levels)
 	s.noteRuns(newRuns)
 	for _, window := range w.Windows {
 		if window.Closed != nil {

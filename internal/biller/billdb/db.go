@@ -12,7 +12,12 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 )
 
-const schemaVersion = 4
+// The formats of the database. Each is named for what it was the first to have.
+const (
+	followVersion = 4 // release 0.3
+	levelsVersion = 5 // also steps with boots, and edition 2 of the rules
+	schemaVersion = levelsVersion
+)
 
 // Times are microseconds since 1970. See sheets.go for the lines.
 const (
@@ -137,7 +142,7 @@ var (
 // createSchema makes the tables. A name that is already taken is an error: that table is someone else's.
 func (db *DB) createSchema(ctx context.Context, tx *transaction) error {
 	tables := strings.Replace(lastingTables+newColumns+newTables, "{replace}", "", 1)
-	_, err := tx.ExecContext(ctx, db.types.Replace(tables)+db.tuneSchema+db.since3()+
+	_, err := tx.ExecContext(ctx, db.types.Replace(tables)+db.tuneSchema+db.since3()+"; "+levelsTable+
 		fmt.Sprintf("; INSERT INTO biller (id, version, pin, closed_through) VALUES (1, %d, '', 0)", schemaVersion))
 	return err
 }

@@ -66,7 +66,7 @@ func checkFollower(ctx context.Context, q querier, commit int64) error {
 		return err
 	case version == releasedVersion: // here and below, it has gone back to an earlier release, whose numbers are lower
 		query, hasBilled = "SELECT NOT EXISTS (SELECT 1 FROM windows WHERE window_end = $1)", "SELECT EXISTS (SELECT 1 FROM windows)"
-	case version < schemaVersion:
+	case version < followVersion:
 		query = fmt.Sprint("SELECT NOT EXISTS (SELECT 1 FROM sheets WHERE commit_number = $1 OR commit_number = 0 AND $1 = ", releasedCommit, ")")
 	}
 	var lost, billed bool
@@ -82,7 +82,7 @@ func checkFollower(ctx context.Context, q querier, commit int64) error {
 // mayLackFrom returns the start of the windows in which a follower may lack rows with lower numbers than its own, or
 // MaxTime. It gives ErrBehind if the database has lost that commit, and may have yet to close again what that had closed.
 func mayLackFrom(ctx context.Context, q querier, commit int64) (event.Time, error) {
-	if version, err := readVersion(ctx, q); err != nil || version < schemaVersion {
+	if version, err := readVersion(ctx, q); err != nil || version < followVersion {
 		return event.MaxTime, err
 	}
 	const query = `SELECT pin, closed_through, level_through, due_through, commit_number, EXISTS (SELECT 1 FROM sheets WHERE commit_number = $1) FROM biller`

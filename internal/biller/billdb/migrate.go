@@ -30,6 +30,16 @@ func (db *DB) migrate(ctx context.Context, tx *transaction) error {
 	if err != nil || version >= schemaVersion {
 		return err
 	}
+	if version < followVersion {
+		if err := db.upgradeTo4(ctx, tx, version); err != nil {
+			return err
+		}
+	}
+	return upgradeFrom4(ctx, tx)
+}
+
+// upgradeTo4 turns format 2 or 3 into format 4.
+func (db *DB) upgradeTo4(ctx context.Context, tx *transaction, version int) (err error) {
 	if version == releasedVersion {
 		err = db.upgradeFrom2(ctx, tx)
 	} else {
@@ -39,6 +49,18 @@ func (db *DB) migrate(ctx context.Context, tx *transaction) error {
 		return err
 	}
 	return db.upgradeFrom3(ctx, tx)
+}
+
+// upgradeFrom4 turns format 4 into format 5. No row or page changes, so no follower is told to start again.
+func upgradeFrom4(ctx context.Context, tx *transaction) error {
+	if _, _, err := check(ctx, tx); err != nil {
+		return err
+	}
+	if _, err := tx.ExecContext(ctx, "UPDATE biller SET version = $1, writer = $2", schemaVersion, newWriter()); err != nil {
+		return err
+	}
+	_, err := tx.ExecContext(ctx, levelsTable)
+	return err
 }
 
 // changeRules tells each checkpoint of format 3 how far the former rules have closed windows. The
@@ -62,7 +84,7 @@ func (db *DB) upgradeFrom3(ctx context.Context, tx *transaction) error {
 	if _, _, err := check(ctx, tx); err != nil {
 		return err
 	}
-	if _, err := tx.ExecContext(ctx, "UPDATE biller SET version = $1, writer = $2", schemaVersion, newWriter()); err != nil {
+	if _, err := tx.ExecContext(ctx, "UPDATE biller SET version = $1, writer = ''", followVersion); err != nil {
 		return err
 	}
 	// Release 0.2 gave 0 to the rows that it upgraded, and no follower asks for that.

@@ -160,6 +160,8 @@ type Record struct {
 	Runs    []cell.BilledRun
 	// Digests is those of the last windows that are closed for every tenant, by their starts.
 	Digests map[event.Time]event.Digest
+	// Level is the highest that the cell had shown when a window was closed.
+	Level int
 }
 
 // BilledNames returns the record of a cell. If it knows how far that is closed, it says so even with an error.
@@ -179,14 +181,18 @@ func (db *DB) BilledNames(ctx context.Context, cellID uint64) (Record, error) {
 	if closed.Tenants.Through == event.Unset {
 		return Record{}, errors.New("the biller has closed no window")
 	}
-	if db.released {
-		return Record{Closed: closed.Tenants}, errors.New("the database is from before billers kept the names of their events")
-	}
-	named, err := readNames(ctx, db.sql, slot)
+	level, err := readLevel(ctx, db.sql, slot)
 	if err != nil {
 		return Record{Closed: closed.Tenants}, err
 	}
-	record := Record{From: named.From, Closed: closed.Tenants, Names: named.Names}
+	if db.released {
+		return Record{Closed: closed.Tenants, Level: level}, errors.New("the database is from before billers kept the names of their events")
+	}
+	named, err := readNames(ctx, db.sql, slot)
+	if err != nil {
+		return Record{Closed: closed.Tenants, Level: level}, err
+	}
+	record := Record{From: named.From, Closed: closed.Tenants, Names: named.Names, Level: level}
 	if named.To < closed.Whole {
 		record.From = closed.Whole
 	}

@@ -77,7 +77,7 @@ func (s *Session) setEarlierAside(ctx context.Context, tx *transaction, slot int
 }
 
 func readEarlier(ctx context.Context, q querier, slot int) ([]Earlier, error) {
-	if version, err := readVersion(ctx, q); err != nil || version < schemaVersion {
+	if version, err := readVersion(ctx, q); err != nil || version < followVersion {
 		return nil, err
 	}
 	const query = "SELECT held, names FROM earlier_names WHERE slot = $1 ORDER BY number"

@@ -45,7 +45,7 @@ func (s *Session) noteRuns(committed map[slotRun]bool) {
 }
 
 func readRuns(ctx context.Context, q querier, slot int) ([]cell.BilledRun, error) {
-	if version, err := readVersion(ctx, q); err != nil || version < schemaVersion {
+	if version, err := readVersion(ctx, q); err != nil || version < followVersion {
 		return nil, err
 	}
 	const query = "SELECT run, host, epoch, since FROM run_hosts WHERE slot = $1 ORDER BY run"

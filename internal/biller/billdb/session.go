@@ -43,6 +43,7 @@ type Session struct {
 	unresolved  []billing.Unresolved // likewise, as in core.Saved
 	progress    billing.Progress     // table closed_tenants
 	lives       map[int]uint64       // that it has committed from, by slot
+	levels      map[int]int          // that it has written, by slot
 	lastLives   []uint64             // of the last window that it has committed, or else of the checkpoint
 	notedRuns   map[slotRun]bool     // in table run_hosts
 	least       int64                // number for a commit
@@ -60,7 +61,7 @@ func (db *DB) Load(ctx context.Context) (*Session, error) {
 			return nil, err
 		}
 	}
-	s := &Session{db: db, name: newWriter(), lives: map[int]uint64{}}
+	s := &Session{db: db, name: newWriter(), lives: map[int]uint64{}, levels: map[int]int{}}
 	err := db.transact(ctx, snapshot, func(tx *transaction) (err error) {
 		if s.head, s.checkpoints, err = check(ctx, tx); err != nil {
 			return err

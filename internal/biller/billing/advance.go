@@ -39,6 +39,7 @@ type worker struct {
 	cache
 	late       map[account]*Usage
 	unresolved []Unresolved
+	listed     map[listing]int64
 	counts     Counts
 	waiting    []*visitor
 	strays     []strays
@@ -160,7 +161,10 @@ func (b *Book) billShards(r *round, first int, some []*shard) error {
 	nanos := (6*r.size() + held*nanosPerSandbox + stowed*nanosPerStowed) / shards * len(some)
 	err := b.work(r, len(some), nanos, func(w *worker, i int) error {
 		had := some[i].heldBytes()
-		if err := cmp.Or(b.fetch(some[i]), w.gather(first+i)); err != nil {
+		if err := b.fetch(some[i]); err != nil {
+			return err
+		}
+		if err := w.gather(first + i); err != nil {
 			return err
 		}
 		if w.billShard(some[i]); r.rehearsal {

@@ -24,6 +24,21 @@ const (
 type meter struct {
 	tenant, name string
 	window       event.Time
+	use          use
+}
+
+// use says what a meter of a slice is a sum of.
+type use uint8
+
+const (
+	summed      use = iota // the value with its name
+	usageEvents            // events of the type usage, which are in no step
+	maybeBilled            // events with meters of the sandbox with its name, which may have been billed before a recovery
+)
+
+// countUsage counts one of a tenant's usage events.
+func (w *folder) countUsage(d *draft, tenant string) {
+	w.meter(d, meter{tenant: tenant, window: d.window, use: usageEvents}).addProduct(1, 1)
 }
 
 // draft is one worker's share of an open slice.
@@ -81,7 +96,7 @@ func (r *records) release() {
 // segment is some of a slice's arrivals, with a part for each shard and then one for the meters. A
 // part that is not empty ends with room for a CRC-32C, which is filled if it goes to a file.
 //
-//	meter  tenant text | name text | window | sum
+//	meter  tenant text | name text | window | use | sum
 type segment struct {
 	data   []byte // nil if it is only in file
 	file   *file
@@ -144,7 +159,7 @@ func newSegment(drafts ...*draft) segment {
 		all = append(all, d.chunks()...)
 		for m, sum := range d.meters {
 			sums = varint.AppendSized(varint.AppendSized(sums, m.tenant), m.name)
-			sums = sum.append(binary.AppendVarint(sums, int64(m.window)))
+			sums = sum.append(append(binary.AppendVarint(sums, int64(m.window)), byte(m.use)))
 		}
 	}
 	var at [meterPart + 1]uint32
@@ -202,9 +217,15 @@ func (r *round) addMeters(b *Book) error {
 		}
 		for in := varint.NewReader(data); in.Len() > 0; {
 			tenant, name := b.tenantNumber(string(in.Sized())), in.Sized()
-			window, sum := event.Time(in.Int()), readSum(&in)
-			if r.bills(tenant) {
+			window, what, sum := event.Time(in.Int()), use(in.Uint()), readSum(&in)
+			switch {
+			case !r.bills(tenant):
+			case what == summed:
 				r.totals.addMeter(account{window, tenant}, borrow(name), sum)
+			case what == usageEvents:
+				r.totals.add(tenant, &Usage{Events: sum[0]})
+			case r.window >= b.Since:
+				r.totals.listed[listing{account{window, tenant}, MaybeBilled, string(name)}] += int64(sum[0])
 			}
 		}
 	}

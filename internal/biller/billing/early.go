@@ -188,6 +188,7 @@ func (t *totals) split(p *party, number func(tenant string) uint32) *totals {
 	t.dropEmptyLines()
 	moveIf(theirs.late, t.late, func(a account) bool { return p.bills(a.tenant) })
 	moveIf(theirs.meters, t.meters, func(a account) bool { return p.bills(a.tenant) })
+	moveIf(theirs.listed, t.listed, func(l listing) bool { return p.bills(l.tenant) })
 	moveIf(theirs.unresolved, t.unresolved, func(u Unresolved) bool { return p.bills(number(u.Tenant)) })
 	return theirs
 }

@@ -114,10 +114,13 @@ func (b *Book) addReleased(tenant string, found map[key]*record, visit history.V
 	first, last := tenantLocators("")
 	return history.Range(b.Pages, b.Runs, first, last, func(locator int64, body []byte) error {
 		old, err := b.readRecord(body)
-		if r := byOldKey[old.key]; r != nil {
-			r.steps = append(r.steps, old.steps...)
+		if err != nil {
 			return err
 		}
-		return cmp.Or(err, visit(locator, body))
+		if r := byOldKey[old.key]; r != nil {
+			r.steps = append(r.steps, old.steps...)
+			return nil
+		}
+		return visit(locator, body)
 	})
 }

@@ -18,6 +18,7 @@ type Batch struct {
 	event.Producer
 	FirstSeq event.Seq
 	*event.Columns
+	AtLevel2 bool // whether the cell had reached level 2 when the events landed
 }
 
 // LateError says that a cell gave an event behind its watermark.
@@ -33,28 +34,34 @@ func (e *LateError) Error() string {
 // Folder holds the open slices. Its methods must not overlap with each other, though they may with
 // the Book's. After an error it can only be discarded.
 type Folder struct {
-	book      *Book
-	from      event.Time // the Book was loaded with all before this
-	sealed    event.Time
-	slicer    slicer
-	producers map[producerKey]*producer
-	all       []*producer
-	folded    []*producer // those of the last Fold
-	workers   []*folder
-	files     []*file
-	stuck     int64        // what the last Spill could not free, and so must not prompt the next
-	handed    atomic.Int64 // the bytes of sealed slices that the Book has yet to take
+	book         *Book
+	from         event.Time // the Book was loaded with all before this
+	sealed       event.Time
+	slicer       slicer
+	producers    map[producerKey]*producer
+	all          []*producer
+	folded       []*producer // those of the last Fold
+	workers      []*folder
+	closedBefore []event.Time // by cell; see Recovered
+	files        []*file
+	stuck        int64        // what the last Spill could not free, and so must not prompt the next
+	handed       atomic.Int64 // the bytes of sealed slices that the Book has yet to take
 }
 
 // Folder returns the Folder that fills the Book's slices. It passes over the events before AsOf.
 func (b *Book) Folder() *Folder {
 	f := &Folder{book: b, from: b.AsOf, sealed: b.AsOf, producers: map[producerKey]*producer{}}
 	f.slicer = slicer{grid: &b.grid, low: b.AsOf, owners: map[event.Time]event.Time{}}
+	f.closedBefore = make([]event.Time, b.Cells)
 	for range b.Workers {
 		f.workers = append(f.workers, &folder{Folder: f, drafts: map[event.Time]*draft{}})
 	}
 	return f
 }
+
+// Recovered says that a cell has been recovered, after the windows before some time were closed. The cell may
+// lack events that those billed, so the retry of a meter from then may be billed again, and is listed.
+func (f *Folder) Recovered(cell int, closed event.Time) { f.closedBefore[cell] = closed }
 
 type producerKey struct {
 	cell int
@@ -107,6 +114,7 @@ type folder struct {
 type placed struct {
 	firstSeq event.Seq
 	refs     []uint16
+	kinds    []event.Type
 	places   []event.Time
 }
 
@@ -114,6 +122,9 @@ type placed struct {
 type shapeSlot struct {
 	terms   rules.Terms
 	assumed bool // it has event.AssumedLabel
+	marks   rules.Marks
+	change  rules.Change
+	boot    rules.Boot
 	track   *track
 	meters  int32  // where the shape's sums start in folder.meters
 	draft   *draft // that meters is for
@@ -213,7 +224,7 @@ func (w *folder) fold(p *producer, batch *Batch) error {
 		p.reindex(len(c.Shapes))
 	}
 	warm.Slice(c.SizePool)
-	w.resolve(p, c.Shapes)
+	w.resolve(p, c.Shapes, batch.AtLevel2)
 	warm.Slice(c.Times)
 	warm.Slice(c.Refs)
 	warm.Slice(c.Types)
@@ -224,7 +235,7 @@ func (w *folder) fold(p *producer, batch *Batch) error {
 	if len(c.Moves) > 0 {
 		places = w.places
 	}
-	w.batch = placed{batch.FirstSeq, c.Refs, places}
+	w.batch = placed{batch.FirstSeq, c.Refs, c.Types, places}
 	for grain, tally := range c.TalliesBy(p.digest, batch.FirstSeq, w.book.GrainAt) {
 		to := from + int(tally.Events)
 		p.addSpan(grain.Window(w.book.Window), batch.FirstSeq+event.Seq(from)-1, batch.FirstSeq+event.Seq(to)-1)
@@ -239,7 +250,7 @@ func (w *folder) fold(p *producer, batch *Batch) error {
 		} else {
 			w.interrupt(p, c.Refs[from:to])
 		}
-		amounts = w.sumMeters(d, c.Shapes, c.Refs[from:to], places[from:to], amounts)
+		amounts = w.sumMeters(d, p, c.Shapes, c.Refs[from:to], places[from:to], amounts)
 		from = to
 	}
 	if p.trail.wanted {
@@ -267,7 +278,7 @@ func placesOf(c *event.Columns, room []event.Time) []event.Time {
 }
 
 // sumMeters adds the events' meters to d, unless it is nil. It returns the later amounts.
-func (w *folder) sumMeters(d *draft, shapes []event.Shape, refs []uint16, places []event.Time, amounts []int64) []int64 {
+func (w *folder) sumMeters(d *draft, p *producer, shapes []event.Shape, refs []uint16, places []event.Time, amounts []int64) []int64 {
 	for i := 0; i < len(refs) && len(amounts) > 0; i++ {
 		shape, s := &shapes[refs[i]], &w.shapes[refs[i]]
 		mine := amounts[:len(shape.Meters)]
@@ -276,15 +287,18 @@ func (w *folder) sumMeters(d *draft, shapes []event.Shape, refs []uint16, places
 			continue
 		}
 		if places[i] < d.window {
+			if closed := w.closedBefore[p.cell]; places[i] < closed && closed <= d.window {
+				w.meter(d, meter{shape.Tenant, shape.Sandbox, places[i].Window(w.book.Window), maybeBilled}).addProduct(1, 1)
+			}
 			for j, amount := range mine {
-				w.meter(d, meter{shape.Tenant, shape.Meters[j], places[i].Window(w.book.Window)}).addProduct(amount, 1)
+				w.meter(d, meter{shape.Tenant, shape.Meters[j], places[i].Window(w.book.Window), summed}).addProduct(amount, 1)
 			}
 			continue
 		}
 		if s.draft != d {
 			s.draft, s.meters = d, int32(len(w.meters))
 			for _, name := range shape.Meters {
-				w.meters = append(w.meters, w.meter(d, meter{shape.Tenant, name, d.window}))
+				w.meters = append(w.meters, w.meter(d, meter{shape.Tenant, name, d.window, summed}))
 			}
 		}
 		for j, amount := range mine {
@@ -301,7 +315,7 @@ func (w *folder) meter(d *draft, m meter) *Sum {
 			d.meters = map[meter]*Sum{}
 		}
 		sum = new(Sum)
-		d.meters[meter{strings.Clone(m.tenant), strings.Clone(m.name), m.window}] = sum
+		d.meters[meter{strings.Clone(m.tenant), strings.Clone(m.name), m.window, m.use}] = sum
 		w.bytes += meterBytes
 	}
 	return sum

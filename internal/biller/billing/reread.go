@@ -12,6 +12,7 @@ type search struct {
 	*visitor
 	step   rules.Step
 	places []event.Time
+	marks  []rules.Marks // in step with places
 
 	forLabel bool
 	stopSeq  event.Seq // once the reading has come to it
@@ -27,10 +28,10 @@ func (s *search) since() event.Time {
 }
 
 // see takes the next event of the step's sandbox and journal, and reports whether that ends a search for a label.
-func (s *search) see(seq event.Seq, kind event.Type, place event.Time, labels []event.Label) bool {
+func (s *search) see(seq event.Seq, kind event.Type, place event.Time, shape *event.Shape, atLevel2 bool) bool {
 	if !s.forLabel {
 		if s.step.Seq <= seq && seq <= s.step.LastSeq {
-			s.places = append(s.places, place)
+			s.places, s.marks = append(s.places, place), append(s.marks, rules.RereadMarks(kind, shape, atLevel2))
 		}
 		return false
 	}
@@ -38,7 +39,7 @@ func (s *search) see(seq event.Seq, kind event.Type, place event.Time, labels []
 		return false
 	}
 	if s.stopSeq = seq; rules.IsStop(kind) && place == s.step.Last() {
-		s.places, s.assumed = append(s.places, place), event.IsAssumed(labels)
+		s.places, s.assumed = append(s.places, place), event.IsAssumed(shape.Labels)
 	}
 	return true
 }
@@ -122,7 +123,7 @@ func (b *Book) search(cell int, searches []*search) error {
 		}
 		for i, ref := range batch.Refs {
 			for _, s := range byShape[ref] {
-				if s.see(batch.FirstSeq+event.Seq(i), batch.Types[i], places[i], batch.Shapes[ref].Labels) {
+				if batch.Types[i] != event.Usage && s.see(batch.FirstSeq+event.Seq(i), batch.Types[i], places[i], &batch.Shapes[ref], batch.AtLevel2) {
 					labelsLeft[batch.Producer]--
 				}
 			}
@@ -163,7 +164,11 @@ func (s *search) apply() (found bool) {
 			return part.Label(s.stopSeq, s.assumed)
 		}
 		if found {
-			return part.Split(s.places)
+			parts := part.Split(s.places)
+			for i := range parts {
+				parts[i].Marks = s.marks[i]
+			}
+			return parts
 		}
 		part.Flags |= rules.Vague
 		return []rules.Step{*part}

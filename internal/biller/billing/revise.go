@@ -14,8 +14,11 @@ import (
 // of no length: each name is judged as it was charged and as it is now, and the difference becomes
 // adjustments. A tenant is revised when its own billing reaches that time.
 
-// edition is that of the present rules. A state of format 3 has none.
-const edition = 1
+// The editions of the rules. A state of format 3 has none.
+const (
+	movesEdition = 1 // of release 0.3; the former rules are those before it
+	edition      = 2 // adds rules 10 to 13, which bear only on events that an earlier release cannot have read
+)
 
 // ChangeRules marks the state as an earlier release's. Its database has closed every tenant's windows
 // through one time, and no tenant's beyond another.
@@ -26,7 +29,7 @@ func (s *State) ChangeRules(closedThrough, latest event.Time) {
 
 // former reports whether the former rules hold for a tenant that has been billed up to a time.
 func (s *State) former(reached event.Time) bool {
-	return s.Edition < edition || s.FormerUntil != event.Unset && reached <= s.FormerUntil
+	return s.Edition < movesEdition || s.FormerUntil != event.Unset && reached <= s.FormerUntil
 }
 
 // revisesAt reports whether the tenants that have been billed up to a time are revised there.
@@ -69,7 +72,10 @@ func (b *Book) reviseShard(r *round, sh *shard, revised map[key]bool) error {
 		}
 		return !r.bills(sb.tenant)
 	})
-	return cmp.Or(b.serveVisitors(r), b.fit(sh, had))
+	if err := b.serveVisitors(r); err != nil {
+		return err
+	}
+	return b.fit(sh, had)
 }
 
 func (w *worker) waitForRevision(sh *shard, sb sandbox) {
@@ -91,7 +97,10 @@ func (b *Book) reviseArchive(r *round, runs []history.Run, inMemory map[key]bool
 		defer func() { found = found[:0] }()
 		return b.reviseNames(r, found)
 	})
-	return cmp.Or(err, b.reviseNames(r, found))
+	if err != nil {
+		return err
+	}
+	return b.reviseNames(r, found)
 }
 
 // needsRevision reports whether an archived name may be charged otherwise now, or has to wait in memory.
@@ -126,9 +135,11 @@ func (b *Book) reviseNames(r *round, names []record) error {
 	}
 	err := b.work(r, shards, 0, func(w *worker, i int) error {
 		w.shard = &b.shards[i]
-		err := b.fetch(w.shard)
+		if err := b.fetch(w.shard); err != nil {
+			return err
+		}
 		w.retireDormant(b.MaxDormant / shards)
-		return cmp.Or(err, b.fit(w.shard, had[i]))
+		return b.fit(w.shard, had[i])
 	})
 	if err == nil && b.retiredBytes() > b.MaxBytes/16 {
 		err = b.archive()

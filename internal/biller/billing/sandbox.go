@@ -44,7 +44,7 @@ func (w *worker) renew(sb *sandbox, a *arrival) bool {
 	tail, terms, reach := &sb.tail, sb.terms, sb.terms.Reach()
 	terms.Update(&a.Terms)
 	switch {
-	case a.Kind != event.Renew || a.Stop != 0 || a.Host != tail.Host || a.Epoch != tail.Epoch || a.Seq <= tail.LastSeq:
+	case a.Kind != event.Renew || a.Stop != 0 || a.Host != tail.Host || a.Epoch != tail.Epoch || a.Seq <= tail.LastSeq || a.Boot.Doubtful():
 		return false
 	case a.Place < w.Start || a.Place > sb.last+reach || a.Gap() > reach || !terms.Equal(&sb.terms):
 		return false
@@ -113,6 +113,7 @@ func (w *worker) rebill(sb *sandbox, old []rules.Step, arrivals []arrival) need 
 		}
 	}
 	after := w.after.Bill(w.steps)
+	early = early || len(arrivals) > 0 && after.Altered < sb.horizon
 	hasPast := !sb.whole || len(sb.older()) > 0
 	if hasPast && (early || after.NeedsPast || w.lacksBeginning(arrivals, after) || after.MayRepeat && w.shard.mayBeAbandoned(&sb.key)) {
 		return past
@@ -141,7 +142,7 @@ func (w *worker) join(a *arrival) bool {
 func (w *worker) splitArrivals(arrivals []arrival, inexact []int) (split bool) {
 	for _, i := range inexact {
 		for j := range arrivals {
-			if a := &arrivals[j]; len(a.gaps) > 0 && a.Step == w.steps[i] {
+			if a := &arrivals[j]; len(a.gaps) > 0 && a.Marks&rules.SomeMeters == 0 && a.Step == w.steps[i] {
 				w.steps = replace(w.steps, i, a.Split(a.places()))
 				split = true
 			}
@@ -171,6 +172,8 @@ func (w *worker) settle(sb *sandbox, arrivals []arrival) bool {
 	}
 	w.doubtTerms(sb, arrivals, after)
 	waits := w.doubtCuts(sb, arrivals, after)
+	w.countCollected(sb, before, -1)
+	w.countCollected(sb, after, 1)
 	if w.doubtOldHosts(sb, arrivals, after) || waits {
 		after.Last.Runs, after.Last.Apart = false, false // so that it keeps its steps, and is judged in each slice
 	}
@@ -181,6 +184,9 @@ func (w *worker) settle(sb *sandbox, arrivals []arrival) bool {
 		w.unresolve(sb, arrivals, w.book.Since, BeforeHistory)
 	} else {
 		w.chargeDifference(sb, arrivals, before.Charged, after.Charged)
+	}
+	if len(before.Listed)+len(after.Listed) > 0 {
+		w.listDifference(sb, arrivals, before.Listed, after.Listed)
 	}
 	if w.book.UpgradedCells > 0 {
 		w.doubtSummaries(sb, arrivals, after)
@@ -223,8 +229,15 @@ func (w *worker) settle(sb *sandbox, arrivals []arrival) bool {
 // keepSteps gives a sandbox w.steps. If it can, it puts away all but the latest.
 func (w *worker) keepSteps(sb *sandbox, verdict *rules.Verdict) {
 	steps, end, last := w.steps, len(w.steps)-1, &verdict.Last
-	if end >= manySteps && !w.shard.unnamed && sb.due < w.End && w.putAwayBygones(sb) {
-		return
+	if end >= manySteps && !w.shard.unnamed && sb.due < w.End {
+		bygones, found := w.after.FindIdleMeters(steps)
+		if !found {
+			bygones, found = w.after.FindBygones(steps, w.End)
+		}
+		if found {
+			w.putAwayBygones(sb, &bygones)
+			return
+		}
 	}
 	steps[last.Step], steps[end] = steps[end], steps[last.Step]
 	tail := &steps[end]
@@ -254,12 +267,8 @@ func (w *worker) keepSteps(sb *sandbox, verdict *rules.Verdict) {
 	}
 }
 
-// putAwayBygones gives a sandbox the steps of its last lives, and reports false if it cannot part those from the rest.
-func (w *worker) putAwayBygones(sb *sandbox) bool {
-	bygones, found := w.after.FindBygones(len(w.steps), w.End)
-	if !found {
-		return false
-	}
+// putAwayBygones gives a sandbox those of w.steps that are not bygone, and puts away the rest.
+func (w *worker) putAwayBygones(sb *sandbox, bygones *rules.Bygones) {
 	var older, kept []rules.Step
 	for i, s := range w.steps {
 		if bygones.Steps[i] {
@@ -274,7 +283,6 @@ func (w *worker) putAwayBygones(sb *sandbox) bool {
 	w.putAway(sb, older)
 	sb.setSteps(append(kept, w.steps[w.after.Last.Step]))
 	sb.horizon = max(sb.horizon, bygones.Horizon, sb.due+1)
-	return true
 }
 
 // lastStayOf returns the last stay of a host that has one.

@@ -2,6 +2,7 @@ package billing
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -16,7 +17,8 @@ import (
 //	part        number | text: a shard, numbered from 0; then the unnamed shard; then the totals
 //	shard       Bloom filter text | count | count × (whole + 2 × claimed | horizon | due | older steps text | record)
 //	totals      3 × count | count | count × (tenant text | usage) | count | count × (account | usage) |
-//	            count | count × (account | count | count × (name text | sum)) | count | count × unresolved
+//	            count | count × (account | count | count × (name text | sum)) | count | count × unresolved |
+//	            [count | count × (account | reason text | sandbox text | amount)]
 //	account     window | tenant text
 //	usage       events | 3 × sum, each as three words
 //	unresolved  window | 5 × text
@@ -179,7 +181,13 @@ func bit(set bool) byte {
 
 // Load fills a new Book with a saved one.
 func (b *Book) Load(state State) error {
+	if state.Edition > edition {
+		return fmt.Errorf("%w: it was billed by edition %d of the rules, and this release has edition %d", ErrBadState, state.Edition, edition)
+	}
 	b.State = state
+	if state.Edition == movesEdition { // it has no tracked event, so no bill changes
+		b.Edition = edition
+	}
 	b.reached.Store(int64(b.AsOf))
 	defer b.measure()
 	return b.eachPart(state.File, func(part int, r *varint.Reader) error {
@@ -300,6 +308,13 @@ func (b *Book) appendTotals(dst []byte) []byte {
 			dst = varint.AppendSized(dst, text)
 		}
 	}
+	if len(t.listed) > 0 {
+		dst = binary.AppendUvarint(dst, uint64(len(t.listed)))
+	}
+	for l, amount := range t.listed {
+		appendAccount(l.account)
+		dst = binary.AppendVarint(varint.AppendSized(varint.AppendSized(dst, string(l.reason)), l.sandbox), amount)
+	}
 	return dst
 }
 
@@ -325,6 +340,13 @@ func (b *Book) readTotals(r *varint.Reader) {
 	for range r.UpTo(r.Len()) {
 		text := func() string { return string(r.Sized()) }
 		t.unresolved[Unresolved{For: event.Time(r.Int()), Reason: Reason(text()), Tenant: text(), Sandbox: text(), Cell: text(), Detail: text()}] = true
+	}
+	if r.Len() == 0 {
+		return
+	}
+	for range r.UpTo(r.Len()) {
+		l := listing{readAccount(), Reason(r.Sized()), string(r.Sized())}
+		t.listed[l] = r.Int()
 	}
 }
 

@@ -25,6 +25,7 @@ type totals struct {
 	late       map[account]*Usage
 	meters     map[account]meters
 	unresolved map[Unresolved]bool
+	listed     map[listing]int64 // see listed.go
 	Counts
 }
 
@@ -41,7 +42,7 @@ type tenantUsage struct {
 }
 
 func newTotals() *totals {
-	return &totals{late: map[account]*Usage{}, meters: map[account]meters{}, unresolved: map[Unresolved]bool{}}
+	return &totals{late: map[account]*Usage{}, meters: map[account]meters{}, unresolved: map[Unresolved]bool{}, listed: map[listing]int64{}}
 }
 
 // add is safe for concurrent use. It gives the tenant a line, even if the usage is zero.
@@ -139,8 +140,11 @@ func (t *totals) take(w *worker) {
 	for _, u := range w.unresolved {
 		t.unresolved[u] = true
 	}
+	for l, amount := range w.listed {
+		t.listed[l] += amount
+	}
 	t.Counts.add(w.counts)
-	w.late, w.unresolved, w.counts = nil, nil, Counts{}
+	w.late, w.unresolved, w.listed, w.counts = nil, nil, nil, Counts{}
 }
 
 func (t *totals) clone() *totals {
@@ -160,6 +164,7 @@ func (t *totals) clone() *totals {
 
 // finish returns the bill of the window that starts at a time, and empties the totals.
 func (t *totals) finish(tenants *names[string], window event.Time) Bill {
+	t.finishListed(tenants)
 	bill := Bill{Counts: t.Counts, Unresolved: slices.SortedFunc(maps.Keys(t.unresolved), compareUnresolved)}
 	bill.Adjustments = t.adjust(tenants, window)
 	count := 0

@@ -45,28 +45,36 @@ func (w *folder) extend(p *producer, slice event.Time, seq event.Seq, shapes []e
 			break
 		}
 		shape, kind, place := &w.shapes[refs[i]], kinds[i], places[i]
+		if kind == event.Usage {
+			w.countUsage(w.draft(slice), shapes[refs[i]].Tenant)
+			continue
+		}
 		t := shape.track
 		w.endStride(t, seq)
+		justRenews := kind == event.Renew && t.Equal(&shape.terms) && t.Boot == shape.boot && shape.change == rules.Change{}
 		if t.isAhead(place) {
-			w.overtake(p, t, seq+event.Seq(i), place, kind == event.Renew && t.Equal(&shape.terms))
+			w.overtake(p, t, seq+event.Seq(i), place, justRenews)
 		}
 		gap := place - t.Until
 		goesOn := t.slice == slice && gap >= 0 && t.running()
 		switch {
-		case goesOn && kind == event.Renew && gap < t.limit && t.Equal(&shape.terms):
+		case goesOn && justRenews && gap < t.limit:
 			if t.lease == unknown {
 				w.keepGap(p, t, gap)
 			}
 			t.Before, t.Until, t.LastSeq = t.Until, place, seq+event.Seq(i)
 			t.Widen(gap)
 			t.Renews++
-		case goesOn && rules.IsStop(kind) && !shape.assumed:
-			t.Stop, t.StopAt = kind, place
+			t.Marks.Add(shape.marks)
+		case goesOn && rules.IsStop(kind) && !shape.assumed && t.Boot == shape.boot:
+			t.Stop, t.StopAt, t.StopChange = kind, place, shape.change
 			w.stop(p, t, kind)
 		default:
 			w.begin(p, t, slice, seq+event.Seq(i), kind, place, shape, shapes[refs[i]].Sandbox)
 		}
-		w.beginStride(t, refs[i])
+		if shape.change == (rules.Change{}) {
+			w.beginStride(t, refs[i])
+		}
 	}
 	w.endStrides(seq, refs)
 }
@@ -111,18 +119,18 @@ func (w *folder) keepGap(p *producer, t *track, gap event.Time) {
 
 // begin starts a track's next step.
 func (w *folder) begin(p *producer, t *track, slice event.Time, seq event.Seq, kind event.Type, place event.Time, shape *shapeSlot, name string) {
-	terms, flags := &shape.terms, rules.Flags(0)
+	terms, flags, marks := &shape.terms, rules.Flags(0), shape.marks
 	if rules.IsStop(kind) {
-		if terms = (&rules.Terms{}); shape.assumed {
+		if terms, marks = (&rules.Terms{}), 0; shape.assumed {
 			flags = rules.Assumed
 		}
 	}
-	racesStop := t.Kind != 0 && !t.running() && kind == event.Renew && place <= t.Last()+rules.Slack
+	racesStop := (t.Stop != 0 || rules.IsStop(t.Kind)) && kind == event.Renew && place <= t.Last()+rules.Slack
 	if t.slice == slice && t.body.length < longestBody {
 		w.record = t.appendStep(t.openBody(w.record[:0]))
 		p.write(t, w.record)
 		t.base.last, t.base.seq = t.Last(), t.LastSeq
-		t.base.follows, t.base.sameTerms = true, t.Equal(terms) && t.Flags == flags
+		t.base.follows, t.base.sameTerms = true, t.Equal(terms) && t.Flags == flags && t.Boot == shape.boot
 	} else {
 		w.beginRecord(p, t, slice, kind, place, name)
 	}
@@ -131,8 +139,13 @@ func (w *folder) begin(p *producer, t *track, slice event.Time, seq event.Seq, k
 	t.Place, t.Before, t.Until = place, place, place
 	t.Seq, t.LastSeq = seq, seq
 	t.Terms, t.Epoch, t.Kind, t.Flags = *terms, p.Epoch, kind, flags
+	t.Boot, t.Change, t.Marks = shape.boot, shape.change, marks
 	if rules.IsStop(kind) {
 		w.stop(p, t, kind)
+		return
+	}
+	if kind == event.Note {
+		t.limit = 0
 		return
 	}
 	if terms.Leased() {
@@ -182,7 +195,9 @@ func (w *folder) stop(p *producer, t *track, kind event.Type) {
 // running reports whether the track's last event is a take or a renew.
 func (t *track) running() bool { return endsRunning(&t.Step) }
 
-func endsRunning(s *rules.Step) bool { return s.Kind != 0 && s.Stop == 0 && !rules.IsStop(s.Kind) }
+func endsRunning(s *rules.Step) bool {
+	return s.Stop == 0 && (s.Kind == event.Renew || rules.IsTake(s.Kind))
+}
 
 // runs reports whether more renews are likely to follow one of the producer's tracks.
 func (p *producer) runs(t *track) bool { return t.running() && t.Until+t.limit > p.latest }

@@ -134,7 +134,7 @@ func (w *folder) count(p *producer) {
 
 // resolve finds or makes the track of each of a batch's shapes. Each loop is short, so that its
 // look-ups wait for memory together.
-func (w *folder) resolve(p *producer, shapes []event.Shape) {
+func (w *folder) resolve(p *producer, shapes []event.Shape, atLevel2 bool) {
 	w.keys, w.shapes = w.keys[:0], slices.Grow(w.shapes[:0], len(shapes))[:len(shapes)]
 	w.strides = slices.Grow(w.strides[:0], len(shapes))[:len(shapes)]
 	warm.Slice(shapes)
@@ -142,8 +142,12 @@ func (w *folder) resolve(p *producer, shapes []event.Shape) {
 		warm.Name(shapes[i].Sandbox)
 	}
 	for i := range shapes {
-		w.keys = append(w.keys, keyOf(shapes[i].Tenant, shapes[i].Sandbox))
-		w.shapes[i] = shapeSlot{terms: rules.TermsOf(shapes[i].Sizes), assumed: event.IsAssumed(shapes[i].Labels)}
+		shape, slot := &shapes[i], &w.shapes[i]
+		w.keys = append(w.keys, keyOf(shape.Tenant, shape.Sandbox))
+		*slot = shapeSlot{terms: rules.TermsOf(shape.Sizes), assumed: event.IsAssumed(shape.Labels), marks: rules.MarksOf(shape, atLevel2)}
+		if shape.Tracked {
+			slot.boot, slot.change = rules.BootOf(shape), rules.ChangeOf(shape)
+		}
 	}
 	if room := len(p.tracks) + len(shapes); room > cap(p.tracks) {
 		p.tracks = append(make([]track, 0, room+room/8), p.tracks...)

@@ -14,7 +14,7 @@ type trail struct {
 	wanted bool
 	next   event.Seq // of the event after its last
 	places []event.Time
-	tracks []uint32 // each event's track.number
+	tracks []uint32 // each event's track.number, or 0 for a usage event
 }
 
 const (
@@ -54,8 +54,12 @@ func (w *folder) extendTrail(p *producer) {
 		t.tracks = append(make([]uint32, 0, room), t.tracks[old:]...)
 	}
 	t.places = append(t.places, places...)
-	for _, ref := range refs {
-		t.tracks = append(t.tracks, w.shapes[ref].track.number)
+	for i, ref := range refs {
+		number := w.shapes[ref].track.number
+		if w.batch.kinds[first+i] == event.Usage {
+			number = 0
+		}
+		t.tracks = append(t.tracks, number)
 	}
 	t.next = w.batch.firstSeq + event.Seq(len(w.batch.refs))
 }
@@ -65,7 +69,7 @@ func (w *folder) eventsBefore(p *producer, t *track, seq event.Seq) iter.Seq[rul
 	return func(yield func(rules.Sighting) bool) {
 		batch, trail := &w.batch, &p.trail
 		for i, ref := range slices.Backward(batch.refs[:seq-batch.firstSeq]) {
-			if w.shapes[ref].track == t && !yield(rules.Sighting{Seq: batch.firstSeq + event.Seq(i), Place: batch.places[i]}) {
+			if w.shapes[ref].track == t && batch.kinds[i] != event.Usage && !yield(rules.Sighting{Seq: batch.firstSeq + event.Seq(i), Place: batch.places[i]}) {
 				return
 			}
 		}

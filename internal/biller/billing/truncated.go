@@ -92,6 +92,7 @@ func (w *worker) doubtCuts(sb *sandbox, arrivals []arrival, verdict *rules.Verdi
 		switch {
 		case c.To <= from:
 		case w.book.followsClaim(&verdict.Stays[c.Stay], verdict):
+			waits = waits || w.End <= w.book.Since // to be counted in the first window
 			// The stop is a collector's, or clears up an earlier life. Only a later event speaks for the second.
 			if c.Belied >= w.firstChanged(arrivals) {
 				w.unresolve(sb, arrivals, from, BeforeHistory)
@@ -103,6 +104,21 @@ func (w *worker) doubtCuts(sb *sandbox, arrivals []arrival, verdict *rules.Verdi
 		}
 	}
 	return waits
+}
+
+// countCollected counts the cuts of a verdict that doubtCuts does not list, or takes them back. Each is by a host with
+// no retained take. That is a collector, unless it clears up an earlier life of the name, and nothing can tell which.
+func (w *worker) countCollected(sb *sandbox, verdict *rules.Verdict, sign int64) {
+	for i := 0; i < len(verdict.Withheld) && w.book.Truncated; i++ {
+		c := &verdict.Withheld[i]
+		from, until := max(c.From, w.book.Since), w.End
+		if sign < 0 {
+			until = w.Start
+		}
+		if from < min(c.To, until) && c.Belied == event.Unset && w.book.followsClaim(&verdict.Stays[c.Stay], verdict) {
+			w.addListed(listing{account: account{from.Window(w.book.Window), sb.tenant}, reason: Collected}, sign)
+		}
+	}
 }
 
 // firstChanged returns the time from which the slice, with some arrivals, charges a sandbox.

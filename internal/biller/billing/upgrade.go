@@ -258,7 +258,7 @@ func (b *Book) readStraggler(r *varint.Reader) (k key, s rules.Step) {
 	if !rules.IsStop(s.Kind) {
 		s.Terms = rules.Terms{Lease: event.Time(fields[10]), Size: [rules.Dimensions]int64{int64(fields[11]), int64(fields[12])}, Given: uint8(tags >> 8)}
 	}
-	r.Check(body.Done() && s.Kind.Valid())
+	r.Check(body.Done() && s.Kind.IsLifecycle())
 	return k, s
 }
 

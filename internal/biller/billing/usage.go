@@ -163,7 +163,8 @@ type Unresolved struct {
 	For             event.Time // the start of the first window that it may concern
 	Reason          Reason
 	Tenant, Sandbox string // empty if any may be concerned
-	Cell, Detail    string // only with no tenant; Resealed has no cell if the window was closed by tenant
+	Cell            string // only with no tenant; Resealed has no cell if the window was closed by tenant
+	Detail          string // what is in doubt, or how much
 }
 
 // Reason is why an adjustment is unresolved.
@@ -175,4 +176,8 @@ const (
 	NotRetained   Reason = "not_retained"   // it depends on renews that the cell no longer has
 	UnknownSize   Reason = "unknown_size"   // retention had dropped the claim before billing began
 	Resealed      Reason = "resealed"       // a recovered cell has other events in a closed window
+	Unwatched     Reason = "unwatched"      // no journal watched the time between two tracked events
+	Guessed       Reason = "guessed"        // the time rests on an estimate of a clock's error
+	MaybeBilled   Reason = "maybe_billed"   // a meter may have been billed before its cell was recovered
+	Collected     Reason = "collected"      // a stop by a host with no retained take has cut a stay
 )

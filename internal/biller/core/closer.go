@@ -21,11 +21,12 @@ type Closer struct {
 	early SavedEarly // with the parts that it has returned
 
 	// As in Checkpoint, for the book as it is.
-	cursors  []cell.Cursor
-	lives    []uint64
-	tallies  []event.Tally
-	seqs     []Seqs
-	disputes []billing.Unresolved
+	cursors   []cell.Cursor
+	lives     []uint64
+	tallies   []event.Tally
+	seqs      []Seqs
+	disputes  []billing.Unresolved
+	recovered map[int]event.Time
 
 	recorded map[billing.Unresolved]bool // those of Saved, and those that carry has taken
 }
@@ -38,7 +39,7 @@ func (c *Closer) load(from *Checkpoint) error {
 		return fmt.Errorf("%w: its checkpoint is for other cells", billing.ErrBadState)
 	}
 	c.cursors, c.lives, c.tallies = from.Cursors, from.Lives, slices.Clone(from.Tallies)
-	c.seqs = cloneSeqs(from.Seqs, c.Cells)
+	c.seqs, c.recovered = cloneSeqs(from.Seqs, c.Cells), from.Recovered
 	for _, dispute := range from.Disputes {
 		if dispute.Reason != billing.Resealed {
 			c.carry(dispute)
@@ -156,13 +157,14 @@ func (c *Closer) carry(entries ...billing.Unresolved) {
 
 func (c *Closer) note(s *Sealed, cursor func(*sealedCell) cell.Cursor) {
 	c.cursors, c.lives = make([]cell.Cursor, c.Cells), make([]uint64, c.Cells)
+	c.recovered = s.recovered
 	for i := range s.cells {
 		c.cursors[i], c.lives[i] = cursor(&s.cells[i]), s.cells[i].life
 	}
 }
 
 func (c *Closer) closeWindow(s *Sealed, start event.Time) (fresh, repeated *Window) {
-	w := &Window{Start: start, End: s.End, Tallies: c.tallies, Seqs: c.seqs, Lives: c.lives, Bill: c.book.Close()}
+	w := &Window{Start: start, End: s.End, Tallies: c.tallies, Seqs: c.seqs, Lives: c.lives, CellLevels: s.levels(), Bill: c.book.Close()}
 	c.tallies, c.seqs = make([]event.Tally, c.Cells), make([]Seqs, c.Cells)
 	if start < c.saved.ClosedThrough {
 		c.carry(w.Unresolved...)
@@ -197,7 +199,7 @@ func (s *Sealed) matches(tallies []event.Tally) bool {
 // Checkpoint saves the book as it is, and returns how many bytes that took. A slice must have been closed.
 func (c *Closer) Checkpoint() (*Checkpoint, int64, error) {
 	state, written, err := c.book.Save()
-	return &Checkpoint{state, c.cursors, c.lives, slices.Clone(c.tallies), cloneSeqs(c.seqs, c.Cells), slices.Clone(c.disputes)}, written, err
+	return &Checkpoint{state, c.cursors, c.lives, slices.Clone(c.tallies), cloneSeqs(c.seqs, c.Cells), slices.Clone(c.disputes), c.recovered}, written, err
 }
 
 // check refuses a slice of the window at start, unless all that a cell has of it was read. An empty

@@ -59,6 +59,8 @@ type Checkpoint struct {
 	Tallies  []event.Tally        `json:"tallies"`
 	Seqs     []Seqs               `json:"seqs,omitzero"`     // at least the events of those tallies
 	Disputes []billing.Unresolved `json:"disputes,omitzero"` // that no window has recorded yet
+	// Recovered has, for each cell that has been recovered, the end of the last window that an earlier life may have closed.
+	Recovered map[int]event.Time `json:"recovered,omitzero"`
 }
 
 // Retain returns those to keep of some checkpoints, which are oldest first: the last, and the base.
@@ -101,6 +103,7 @@ type Window struct {
 	LacksEvents uint64
 	Seqs        []Seqs // by cell, in those Lives
 	Lives       []uint64
+	CellLevels  []int // the highest level that each cell has shown
 	Losses      []Loss
 	billing.Bill
 }

@@ -187,12 +187,12 @@ func (in *Intake) NextPart() *Part {
 		}
 		return handed
 	})
-	part := &Part{sealed: &Sealed{Slice: &billing.Slice{Start: in.next, End: in.next}}, copies: in.Copy(max(start, in.next)), next: in.early.handed}
+	part := &Part{sealed: &Sealed{recovered: in.recovered, Slice: &billing.Slice{Start: in.next, End: in.next}}, copies: in.Copy(max(start, in.next)), next: in.early.handed}
 	if _, more := in.due(open, sealed); more == event.MaxTime && open >= sealed {
 		part.level = in.early.handed.Through
 	}
 	for _, f := range in.feeds {
-		c := sealedCell{opening: f.opening, life: f.cursor.Life, before: f.resumeAt(in.next), seqs: f.seqs.copy(start)}
+		c := sealedCell{opening: f.opening, life: f.cursor.Life, level: f.level, before: f.resumeAt(in.next), seqs: f.seqs.copy(start)}
 		part.sealed.cells = append(part.sealed.cells, c)
 	}
 	return part
@@ -219,7 +219,7 @@ func (c *Closer) ClosePart(p *Part) (commit Commit, err error) {
 		return commit, err
 	}
 	start := p.copies[0].Start.Window(c.Window)
-	w := &Window{Start: start, End: start.Add(c.Window), Level: p.level, Bill: bill}
+	w := &Window{Start: start, End: start.Add(c.Window), Level: p.level, CellLevels: p.sealed.levels(), Bill: bill}
 	c.dropCommitted(w)
 	closed := c.early.Closed.Max(c.book.Ahead).Max(billing.Progress{Through: open})
 	if closed.Equal(c.early.Closed.Max(billing.Progress{Through: open})) {

@@ -3,6 +3,7 @@ package core
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,14 +17,15 @@ import (
 // methods must not overlap. After an error it can only be discarded.
 type Intake struct {
 	*billing.Folder
-	config Config
-	saved  Saved
-	book   *billing.Book // only for its grains
-	feeds  []*feed
-	next   event.Time // the start of the next slice to seal; Unset until a new database's is known
-	first  event.Time // the lowest watermark or manifest seen
-	early  earlyIntake
-	now    event.Time // about the highest time that any cell has shown
+	config    Config
+	saved     Saved
+	book      *billing.Book // only for its grains
+	feeds     []*feed
+	next      event.Time // the start of the next slice to seal; Unset until a new database's is known
+	first     event.Time // the lowest watermark or manifest seen
+	early     earlyIntake
+	recovered map[int]event.Time // as in Checkpoint; it is replaced, and never changed
+	now       event.Time         // about the highest time that any cell has shown
 }
 
 // feed is the position in one cell.
@@ -32,6 +34,8 @@ type feed struct {
 	opening   *Opening // nil until the first page
 	ended     bool     // the cell was dropped, and gives no page
 	watermark event.Time
+	level     int    // the highest that it has shown
+	life      uint64 // of its last page, or else of the checkpoint
 	manifests map[event.Time]cell.Manifest
 	seqs      seqsByWindow
 	marks     []mark           // rising
@@ -64,13 +68,24 @@ func (f *feed) resumeAt(t event.Time) cell.Cursor {
 // Sealed is a slice for the Closer.
 type Sealed struct {
 	*billing.Slice
-	cells []sealedCell
+	cells     []sealedCell
+	recovered map[int]event.Time // as in Checkpoint
+}
+
+// levels returns the highest that each cell has shown.
+func (s *Sealed) levels() []int {
+	levels := make([]int, len(s.cells))
+	for i := range s.cells {
+		levels[i] = s.cells[i].level
+	}
+	return levels
 }
 
 // sealedCell is what one cell has to do with a slice.
 type sealedCell struct {
 	opening       *Opening
 	life          uint64
+	level         int
 	before, after cell.Cursor   // to resume from the slice's start and end
 	seqs          Seqs          // of its window, as far as they have been read and no earlier slice has them
 	manifest      cell.Manifest // if the slice ends a window
@@ -89,13 +104,37 @@ func newIntake(config Config, saved Saved, book *billing.Book) *Intake {
 		}
 		in.feeds = append(in.feeds, f)
 	}
+	if c := saved.Checkpoint; c != nil {
+		in.recovered = c.Recovered
+		for slot, f := range in.feeds {
+			f.life = c.Lives[slot]
+			in.Recovered(slot, c.Recovered[slot])
+		}
+	}
 	return in
+}
+
+// noteLife finds that a cell has been recovered, and works out how far its earlier lives may have closed windows.
+func (in *Intake) noteLife(slot int, life uint64) {
+	f := in.feeds[slot]
+	if f.life != life && (f.opening != nil || in.saved.Checkpoint != nil) {
+		closed := max(in.saved.ClosedThrough, in.saved.Early.Closed.Through, in.next.Window(in.config.Window), in.early.handed.Through)
+		recovered := map[int]event.Time{}
+		maps.Copy(recovered, in.recovered)
+		recovered[slot] = max(recovered[slot], closed)
+		in.recovered = recovered
+		in.Recovered(slot, recovered[slot])
+	}
+	f.life = life
 }
 
 func (in *Intake) take(pages [][]*reader.Page) error {
 	var batches []billing.Batch
 	before := make([]cell.Cursor, len(in.feeds))
 	for i, f := range in.feeds {
+		if n := len(pages[i]); n > 0 {
+			in.noteLife(i, pages[i][n-1].Cursor.Life)
+		}
 		if f.opening == nil && len(pages[i]) > 0 {
 			first := pages[i][0]
 			f.opening = &Opening{first.Cursor, first.Watermark}
@@ -108,7 +147,7 @@ func (in *Intake) take(pages [][]*reader.Page) error {
 			}
 			for _, batch := range page.Batches {
 				if batch.Len() > 0 {
-					batches = append(batches, BatchOf(i, batch))
+					batches = append(batches, BatchOf(i, page, batch))
 					in.now = max(in.now, batch.Times[batch.Len()-1])
 				}
 			}
@@ -169,9 +208,9 @@ func latestIn(page *reader.Page) event.Time {
 	return latest
 }
 
-// BatchOf returns a batch of the cell with the given slot.
-func BatchOf(cell int, b reader.Batch) billing.Batch {
-	return billing.Batch{Cell: cell, Producer: b.Producer, FirstSeq: b.FirstSeq, Columns: b.Columns}
+// BatchOf returns a batch of a page, from the cell with the given slot.
+func BatchOf(cell int, page *reader.Page, b reader.Batch) billing.Batch {
+	return billing.Batch{Cell: cell, Producer: b.Producer, FirstSeq: b.FirstSeq, Columns: b.Columns, AtLevel2: page.Level >= 2}
 }
 
 // mustRewind reports whether a cursor shows that the checkpoint may hold events which its cell has lost.
@@ -183,7 +222,7 @@ func (in *Intake) mustRewind(i int, cursor cell.Cursor) bool {
 
 // note takes in all of a page but its events.
 func (in *Intake) note(f *feed, page *reader.Page) {
-	f.cursor = page.Cursor
+	f.cursor, f.level = page.Cursor, max(f.level, page.Level)
 	f.watermark = max(f.watermark, page.Watermark)
 	in.now = max(in.now, page.Watermark)
 	if page.Watermark != event.Unset {
@@ -258,9 +297,9 @@ func (in *Intake) nextSlice() *Sealed {
 	}
 	in.next = slice.End
 	in.noteSealed(slice)
-	sealed := &Sealed{Slice: slice}
+	sealed := &Sealed{Slice: slice, recovered: in.recovered}
 	for _, f := range in.feeds {
-		c := sealedCell{opening: f.opening, life: f.cursor.Life, before: f.resumeAt(slice.Start), after: f.resumeAt(slice.End)}
+		c := sealedCell{opening: f.opening, life: f.cursor.Life, level: f.level, before: f.resumeAt(slice.Start), after: f.resumeAt(slice.End)}
 		c.seqs = f.seqs.take(slice.Start.Window(window))
 		in.sealedAgain(f, &c)
 		if start := slice.Start.Window(window); slice.End == start.Add(window) {

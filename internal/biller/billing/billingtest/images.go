@@ -12,17 +12,16 @@ import (
 func GenerateImages(seed uint64) History {
 	r := rand.New(rand.NewPCG(seed, 11))
 	h := pick(r, GenerateLives, GenerateMoves, GenerateReuses)(seed)
-	assumed := []event.Label{{Name: event.AssumedLabel, Text: "true"}}
 	for _, original := range slices.Clone(h.Journals) {
 		image := Journal{Cell: original.Cell, Producer: event.Producer{Host: original.Host, Epoch: original.Epoch + 100}}
 		for i, e := range original.Events {
 			if e.Type == event.Reap && r.IntN(4) == 0 {
-				original.Events[i].Labels = assumed
+				original.Events[i].Labels = assumedLabels
 			}
 			if r.IntN(12) > 0 {
 				continue
 			}
-			stop := event.Event{Type: event.Reap, Tenant: e.Tenant, Sandbox: e.Sandbox, Labels: assumed, Time: e.Time + pick[event.Time](r, 0, 1, 300_000, 2e6)}
+			stop := event.Event{Type: event.Reap, Tenant: e.Tenant, Sandbox: e.Sandbox, Labels: assumedLabels, Time: e.Time + pick[event.Time](r, 0, 1, 300_000, 2e6)}
 			wake := event.Event{Type: event.Wake, Tenant: e.Tenant, Sandbox: e.Sandbox, Time: stop.Time + event.Time(r.IntN(30e6))}
 			if r.IntN(2) == 0 {
 				stop.Time, stop.ReportedTime = wake.Time+1, stop.Time

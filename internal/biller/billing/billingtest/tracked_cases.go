@@ -29,6 +29,7 @@ var TrackedCases = []Case{
 	{"a 0 claim lease=30 boot=A change=1; a 10 missing boot=A; a 40 renew lease=30 boot=A; a 45 reap boot=A change=2", 5, 0},
 	{"a 0 claim lease=30 boot=A change=1; a 10 missing boot=A; b 8 adopt lease=30 boot=B change=2; b 20 reap boot=B change=3", 20, 0},
 	{"a 0 claim lease=30 boot=A change=1; b 100 claim lease=30 boot=B change=2; b 110 reap boot=B change=3; a 500 reap boot=A change=4", 110, 0},
+	{"a 0 claim lease=30 boot=A change=1; a 2 missing boot=A; a 10 renew lease=30 boot=B; b 15 adopt lease=30; b 20 reap", 10, 0},
 	// Rule 13: unwatched time is charged if the later event has no boot.
 	{"a 0 claim lease=30 boot=A change=1; a#2 100 reap boot= change=2", 100, 0},
 	{"a#2 0 claim lease=30 boot= change=1; a#2 100 renew lease=30 boot=B; a#2 105 reap boot=B change=2", 5, 0},

@@ -32,6 +32,7 @@ type Closed struct {
 	// Adjustments are by window and then tenant. Start and End are those of the window that each is for.
 	Adjustments              []billing.Row
 	Lapsed, Ignored, Unsized int64
+	Listed                   []billing.Unresolved // by rule 13, InOrder
 }
 
 // Close gives the window at start as P9 defines it, by billing every name's whole history twice.
@@ -39,6 +40,7 @@ func (h History) Close(start event.Time) (c Closed) {
 	length := event.Time(h.Window.Microseconds())
 	end, sums := start+length, sums{length: length, rows: map[rowKey]*billing.Row{}}
 	for name, events := range h.Names() {
+		unwatched, guessed := listedTime{}, listedTime{}
 		for _, side := range []struct {
 			end  event.Time
 			sign int64
@@ -46,7 +48,10 @@ func (h History) Close(start event.Time) (c Closed) {
 			verdict := naive.Rules(slices.DeleteFunc(slices.Clone(events), func(e naive.Event) bool { return e.Time >= side.end }))
 			sums.addCovers(name.Tenant, verdict.Covers, side.end, side.sign)
 			c.count(verdict, start, side.end, side.sign)
+			unwatched.add(verdict.Unwatched, length, side.sign)
+			guessed.add(verdict.Guessed, length, side.sign)
 		}
+		c.Listed = InOrder(slices.Concat(c.Listed, unwatched.entries(name, billing.Unwatched), guessed.entries(name, billing.Guessed)))
 		for _, e := range events {
 			if start <= e.Time && e.Time < end {
 				sums.row(e.Tenant, start).Events++

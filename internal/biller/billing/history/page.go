@@ -23,8 +23,9 @@ import (
 //
 // The content of a run's page is records, in order of locator. Fixed numbers are big-endian.
 const (
-	formatVersion = 3
-	headerBytes   = 1 + 3*8
+	// formatVersion 4 may have steps with boots, changes and marks. Version 3 is the same without them.
+	formatVersion, oldestVersion = 4, 3
+	headerBytes                  = 1 + 3*8
 	// pageBytes is the content at which a run's page ends.
 	pageBytes = 24 << 10
 )
@@ -66,8 +67,8 @@ func (p Page) Open() (first int64, content []byte, err error) {
 	if !intact || len(body) < headerBytes {
 		return 0, nil, p.fault("its checksum is wrong")
 	}
-	if p.Data[0] != formatVersion {
-		return 0, nil, p.fault(fmt.Sprintf("it has format version %d, and this release reads version %d", p.Data[0], formatVersion))
+	if p.Data[0] < oldestVersion || p.Data[0] > formatVersion {
+		return 0, nil, p.fault(fmt.Sprintf("it has format version %d, and this release reads versions %d to %d", p.Data[0], oldestVersion, formatVersion))
 	}
 	if binary.BigEndian.Uint64(p.Data[1:]) != uint64(p.File) || binary.BigEndian.Uint64(p.Data[17:]) != uint64(p.Last) {
 		return 0, nil, p.fault("it belongs elsewhere")

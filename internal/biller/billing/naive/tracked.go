@@ -88,7 +88,7 @@ func applyHolds(own []*Event) (kept []*Event) {
 		case e.isNote(event.Heard):
 			continue
 		case change == nil:
-		case e.isStop() && e.isDoubt(), renews && change.isStop():
+		case e.isStop() && e.isDoubt(), renews && change.isStop() && !e.onlyMeters():
 			continue
 		case renews:
 			e.sizedBy = change

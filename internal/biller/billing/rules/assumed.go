@@ -36,6 +36,7 @@ func (j *Judge) dropDisproved(steps []Step) {
 	kept := j.points[:0]
 	for i, p := range j.points {
 		switch later := j.points[i+1:]; {
+		case p.tracked():
 		case p.step.Flags&Assumed != 0:
 			if j.doubtNeighbours(&p, later); runsThrough(&p, kept, later) {
 				j.disproved = true
@@ -53,7 +54,7 @@ func (j *Judge) dropDisproved(steps []Step) {
 func (j *Judge) doubtNeighbours(stop *point, later []point) {
 	for i := range later {
 		p := &later[i]
-		if p.host == stop.host && p.part == 1 && p.step.Renews > ShownRenews && p.step.Place <= stop.place && p.step.Flags&Vague == 0 {
+		if p.host == stop.host && p.part == beforePart && p.step.Renews > ShownRenews && p.step.Place <= stop.place && p.step.Flags&Vague == 0 {
 			j.addInexact(p.index)
 		}
 	}

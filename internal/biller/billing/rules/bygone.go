@@ -23,7 +23,7 @@ type Bygones struct {
 }
 
 // FindBygones looks for those among the steps that were last billed, which are all that came before some time.
-func (j *Judge) FindBygones(steps int, now event.Time) (b Bygones, found bool) {
+func (j *Judge) FindBygones(steps []Step, now event.Time) (b Bygones, found bool) {
 	if len(j.points) == 0 || j.disproved {
 		return b, false
 	}
@@ -46,13 +46,13 @@ func (j *Judge) FindBygones(steps int, now event.Time) (b Bygones, found bool) {
 		if i < kept || stopped && end(i) <= now {
 			b.Horizon = max(b.Horizon, end(i))
 		}
-		switch {
+		switch host := &j.hosts[j.points[stay.first].host]; {
 		case i >= kept && !stay.fresh:
 			return b, false
 		case i >= kept:
 		case end(i)-margin >= from && (!stay.fresh || !stopped || !j.precedes(stay, end(i), kept, now)):
 			return b, false
-		case j.hosts[j.points[stay.first].host].open == int32(i) && j.repeatable(stay):
+		case host.open == int32(i) && (host.awaitsBoot || j.repeatable(stay)):
 			b.Open = true
 		}
 	}
@@ -76,7 +76,7 @@ func (j *Judge) precedes(stay *Stay, end event.Time, kept int, now event.Time) b
 
 // stepsBefore marks the steps of the stays before one. It returns nil if an event from some time on is
 // of no stay, or if the steps or a journal's order do not part there.
-func (j *Judge) stepsBefore(steps, kept int, from event.Time) []bool {
+func (j *Judge) stepsBefore(steps []Step, kept int, from event.Time) []bool {
 	stays := make([]int32, len(j.points)) // of the stops too
 	for i := range j.points {
 		stays[i] = j.points[i].stay
@@ -90,11 +90,14 @@ func (j *Judge) stepsBefore(steps, kept int, from event.Time) []bool {
 		host  int32
 		epoch event.Epoch
 	}
-	before, lastSeq := make([]bool, steps), map[journal]event.Seq{}
+	before, lastSeq := make([]bool, len(steps)), map[journal]event.Seq{}
+	for i := range steps { // for those that rules 10 and 11 have left out
+		before[i] = steps[i].Last() < from
+	}
 	for i := range j.points {
 		p := &j.points[i]
 		bygone := int(stays[i]) < kept
-		if stays[i] == none && p.place >= from || p.part > 0 && bygone != before[p.index] || !bygone && p.step.Flags&Summary != 0 {
+		if stays[i] == none && p.place >= from || p.part > firstPart && bygone != before[p.index] || !bygone && p.step.Flags&Summary != 0 {
 			return nil
 		}
 		if before[p.index] = bygone; bygone {
@@ -108,6 +111,26 @@ func (j *Judge) stepsBefore(steps, kept int, from event.Time) []bool {
 		}
 	}
 	return before
+}
+
+// FindIdleMeters marks, among the steps that were last billed, the earlier ones that only carried meters after a stop.
+// They bear on no event that is placed after them. It reports false if there is none.
+func (j *Judge) FindIdleMeters(steps []Step) (b Bygones, found bool) {
+	if j.Ignored == 0 || slices.ContainsFunc(steps, func(s Step) bool { return s.Flags&Assumed != 0 || s.MayBeAssumed(j.Unlabelled) }) {
+		return b, false // an assumed stop may yet be left out
+	}
+	b.Steps = make([]bool, len(steps))
+	for i := range j.points {
+		p := &j.points[i]
+		idle := p.onlyMeters() && p.stay == none && int(p.index) != j.Last.Step
+		b.Steps[p.index] = idle && (p.part == firstPart || b.Steps[p.index])
+	}
+	for i := range steps {
+		if b.Steps[i] {
+			b.Horizon, found = max(b.Horizon, steps[i].Last()+margin), true
+		}
+	}
+	return b, found
 }
 
 // repeatable reports whether a claim can yet repeat an open stay: no other host of its cell has taken the sandbox since.

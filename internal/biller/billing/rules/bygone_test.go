@@ -76,7 +76,7 @@ func TestP9BygonesChangeNoLaterCharge(t *testing.T) {
 		const now = 125 * Slack
 		all := c.past(100*Slack, now)
 		undecided := j.Bill(all).Undecided
-		b, found := j.FindBygones(len(all), now)
+		b, found := j.FindBygones(all, now)
 		if !found || undecided >= now {
 			continue
 		}

@@ -3,19 +3,21 @@ package rules
 import "github.com/larchpoint/plimsoll/event"
 
 // Most histories are plain: their steps come from one journal, in the order of both seq and place,
-// no renew follows a stop, and no step hides a lapse. Nothing then overlaps, and no event bears on
+// no renew follows a stop, and no step hides a lapse. If they are tracked, they have one boot and no note or doubt.
+// Nothing then overlaps, and no event bears on
 // any but the one before it, so the rules come down to one pass over the steps. Bill gives the same
 // verdict with or without this file, which is tested.
 
 // billPlain fills in the verdict if the steps are plain, and reports whether they are.
 func (j *Judge) billPlain(steps []Step) bool {
-	if !inOrder(steps) {
+	tracked := steps[0].Boot != Untracked
+	if !inOrder(steps) || tracked && !undoubted(steps) {
 		return false
 	}
 	cover := Cover{Stay: none, Cell: int32(j.Hosts(steps[0].Host).Cell)}
 	var terms Terms
 	open := false
-	j.NeedsPast, j.MayRepeat = !IsTake(steps[0].Kind), steps[0].Kind == event.Claim
+	j.NeedsPast, j.MayRepeat = !IsTake(steps[0].Kind), steps[0].Kind == event.Claim || tracked
 	for i := range steps {
 		s := &steps[i]
 		switch {
@@ -42,6 +44,9 @@ func (j *Judge) billPlain(steps []Step) bool {
 		}
 		stay := &j.Stays[cover.Stay]
 		stay.To, stay.End = plainEnd(s.Until, &terms, nextKind, nextPlace)
+		if tracked && nextKind != 0 && !IsTake(nextKind) { // rule 12
+			stay.To, stay.End = nextPlace, endingAt(nextKind)
+		}
 		if stay.End == Lapsed {
 			j.Lapses = append(j.Lapses, stay.To)
 		}
@@ -55,15 +60,25 @@ func (j *Judge) billPlain(steps []Step) bool {
 	return true
 }
 
-// inOrder reports whether steps are of one journal, as it wrote them, and no place falls.
+// inOrder reports whether steps are of one journal and boot, as it wrote them, and no place falls.
 func inOrder(steps []Step) bool {
 	for i := 1; i < len(steps); i++ {
 		s, before := &steps[i], &steps[i-1]
-		if s.Host != before.Host || s.Epoch != before.Epoch || s.Seq <= before.LastSeq || s.Place < before.Last() {
+		if s.Host != before.Host || s.Epoch != before.Epoch || s.Boot != before.Boot || s.Seq <= before.LastSeq || s.Place < before.Last() {
 			return false
 		}
 	}
 	return true
+}
+
+// undoubted reports whether rules 10, 11 and 13 have nothing to say about tracked steps of one boot.
+func undoubted(steps []Step) bool {
+	for i := range steps {
+		if steps[i].Kind == event.Note || steps[i].Flags&Assumed != 0 {
+			return false
+		}
+	}
+	return !steps[0].Boot.Doubtful()
 }
 
 // plainTerms is rule 3 for the stay that a step begins, given the last terms and whether their stay is open.

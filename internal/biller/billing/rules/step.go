@@ -1,12 +1,9 @@
 package rules
 
 import (
-	"encoding/binary"
-	"math"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
 const (
@@ -91,13 +88,14 @@ func (t *Terms) Update(given *Terms) {
 }
 
 // IsTake reports whether an event is a claim, wake or adopt.
-func IsTake(kind event.Type) bool { return kind != event.Renew && !IsStop(kind) }
+func IsTake(kind event.Type) bool { return kind.IsTake() }
 
 // IsStop reports whether an event is a hibernate or reap.
-func IsStop(kind event.Type) bool { return kind == event.Hibernate || kind == event.Reap }
+func IsStop(kind event.Type) bool { return kind.IsStop() }
 
 // Step is an event, the renews that came next for its sandbox in its journal, and perhaps the stop
-// after those. The renews give the same terms as the first event, and no place falls.
+// after those. The renews give the same terms as the first event, all have one boot, and no place
+// falls. Usage events may lie between them. A note is a step by itself.
 //
 // A step keeps the places of its first event, its last two renews and its stop. Other renews are
 // hidden: where the rules depend on one, Bill says so.
@@ -107,12 +105,16 @@ type Step struct {
 	StopAt        event.Time
 	Seq, LastSeq  event.Seq // of the first event, and of the last but the stop
 	Terms
+	Boot       Boot
 	Host       uint32 // a number that the caller gives each Host
 	Epoch      event.Epoch
 	GapMS      uint32 // no two neighbours, the stop apart, are further from each other
 	Renews     uint32 // after the first event
 	Kind, Stop event.Type
 	Flags      Flags
+	Marks      Marks
+	// Change is that of the first event, and StopChange that of the stop. No later renew of a step has one.
+	Change, StopChange Change
 }
 
 // Flags say where a Step comes from.
@@ -161,6 +163,8 @@ func (s *Step) Join(next *Step) bool {
 	switch {
 	case s.Flags != 0 || s.Stop != 0 || IsStop(s.Kind) || next.Kind != event.Renew || !s.Equal(&next.Terms):
 		return false
+	case s.Kind == event.Note || s.Marks&WakeRead != 0 || next.Boot != s.Boot || next.Change != Change{}:
+		return false
 	case next.Place < s.Until || next.Place-s.Until > s.Reach() || next.Place-s.Place > longest:
 		return false
 	}
@@ -170,12 +174,14 @@ func (s *Step) Join(next *Step) bool {
 		s.Before = s.Until
 	}
 	s.Until, s.LastSeq = next.Until, next.LastSeq
-	s.Stop, s.StopAt = next.Stop, next.StopAt
+	s.Stop, s.StopAt, s.StopChange = next.Stop, next.StopAt, next.StopChange
+	s.Marks.Add(next.Marks)
 	s.Renews += 1 + next.Renews
 	return true
 }
 
-// Split returns a step for each event but the stop, given their places.
+// Split returns a step for each event but the stop, given their places. If the step has SomeMeters,
+// the caller must give each part its own marks.
 func (s *Step) Split(places []event.Time) []Step {
 	steps := make([]Step, len(places))
 	for i, place := range places {
@@ -183,12 +189,13 @@ func (s *Step) Split(places []event.Time) []Step {
 		steps[i] = Step{
 			Place: place, Before: place, Until: place, Seq: seq, LastSeq: seq,
 			Terms: s.Terms, Host: s.Host, Epoch: s.Epoch, Kind: event.Renew, Flags: s.Flags & (Reread | Labelled),
+			Boot: s.Boot, Marks: s.Marks & meterMarks,
 		}
 	}
 	last := &steps[len(steps)-1]
-	steps[0].Kind = s.Kind
+	steps[0].Kind, steps[0].Change, steps[0].Marks = s.Kind, s.Change, s.Marks
 	last.Seq, last.LastSeq = s.LastSeq, s.LastSeq
-	last.Stop, last.StopAt = s.Stop, s.StopAt
+	last.Stop, last.StopAt, last.StopChange = s.Stop, s.StopAt, s.StopChange
 	return steps
 }
 
@@ -206,7 +213,7 @@ type Sighting struct {
 func (s *Step) Peel(known []Sighting) []Step {
 	end := 1 + slices.IndexFunc(known, func(k Sighting) bool { return k.Seq == s.LastSeq })
 	known = known[max(end-1-int(s.Renews), 0):end]
-	if s.Renews <= ShownRenews || len(known) <= ShownRenews || s.Flags&^Archived != 0 {
+	if s.Renews <= ShownRenews || len(known) <= ShownRenews || s.Flags&^Archived != 0 || s.Marks&SomeMeters != 0 {
 		return nil
 	}
 	places := make([]event.Time, len(known))
@@ -223,6 +230,7 @@ func (s *Step) Peel(known []Sighting) []Step {
 	}
 	head := &parts[0]
 	head.Kind, head.Place, head.Before, head.Seq = s.Kind, s.Place, places[0], s.Seq
+	head.Change, head.Marks = s.Change, s.Marks
 	head.Renews, head.GapMS = s.Renews-uint32(len(parts)-1), s.GapMS
 	return parts
 }
@@ -238,10 +246,14 @@ func DropSplit(steps []Step) []Step {
 		return steps
 	}
 	hidden := func(s *Step) uint64 {
-		if s.Flags&Labelled != 0 {
-			return 2 * uint64(s.Renews)
+		unread := 4 * uint64(s.Renews)
+		if s.Flags&Labelled == 0 {
+			unread += 2
 		}
-		return 2*uint64(s.Renews) + 1
+		if s.Marks&WakeRead == 0 {
+			unread++
+		}
+		return unread
 	}
 	least := map[first]uint64{}
 	for i := range steps {
@@ -251,90 +263,4 @@ func DropSplit(steps []Step) []Step {
 		}
 	}
 	return slices.DeleteFunc(steps, func(s Step) bool { return s.Seq > 0 && hidden(&s) > least[first{s.Host, s.Epoch, s.Seq}] })
-}
-
-// sameTerms is the bit of an encoded step that says that it has the epoch and terms of its base.
-const sameTerms = 1 << 6
-
-// Append encodes all of a step but its host, as it differs from a base. Numbers are varints, and
-// brackets are left out if empty.
-//
-//	kind + 8 × stop + 64 × same terms | [epoch | terms given + 8 × flags | [lease in ms] | 2 × [size]] |
-//	place − base's last | seq − base's last | renews | [until − place | until − before | last seq − seq | gap in ms] | [stop − until]
-func (s *Step) Append(dst []byte, base *Step) []byte {
-	return s.AppendAfter(dst, base.Last(), base.LastSeq, s.Epoch == base.Epoch && s.Flags == base.Flags && s.Equal(&base.Terms))
-}
-
-// AppendAfter is Append, given the base's Last and LastSeq, and whether it has the same epoch, flags and terms.
-func (s *Step) AppendAfter(dst []byte, last event.Time, lastSeq event.Seq, same bool) []byte {
-	kinds := byte(s.Kind) | byte(s.Stop)<<3
-	if same {
-		dst = append(dst, kinds|sameTerms)
-	} else {
-		dst = s.appendTerms(append(dst, kinds))
-	}
-	dst = binary.AppendVarint(dst, int64(s.Place-last))
-	dst = binary.AppendVarint(dst, int64(s.Seq-lastSeq))
-	dst = binary.AppendUvarint(dst, uint64(s.Renews))
-	if s.Renews > 0 {
-		dst = binary.AppendUvarint(dst, uint64(s.Until-s.Place))
-		dst = binary.AppendUvarint(dst, uint64(s.Until-s.Before))
-		dst = binary.AppendUvarint(dst, uint64(s.LastSeq-s.Seq))
-		dst = binary.AppendUvarint(dst, uint64(s.GapMS))
-	}
-	if s.Stop != 0 {
-		dst = binary.AppendUvarint(dst, uint64(s.StopAt-s.Until))
-	}
-	return dst
-}
-
-func (s *Step) appendTerms(dst []byte) []byte {
-	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(s.Epoch)), uint64(s.Given)|uint64(s.Flags)<<3)
-	if s.Leased() {
-		dst = binary.AppendUvarint(dst, uint64(s.Lease)/1000)
-	}
-	for d, size := range s.Size {
-		if s.Given&(1<<d) != 0 {
-			dst = binary.AppendVarint(dst, size)
-		}
-	}
-	return dst
-}
-
-// Read decodes what Append wrote, into the step that was its base. It leaves Host as it is.
-func (s *Step) Read(r *varint.Reader) {
-	last, kinds := s.Last(), r.Uint()
-	s.Kind, s.Stop = event.Type(kinds&7), event.Type(kinds>>3&7)
-	if kinds&sameTerms == 0 {
-		s.readTerms(r)
-	}
-	s.Place = last + event.Time(r.Int())
-	s.Seq = s.LastSeq + event.Seq(r.Int())
-	s.Renews = uint32(r.Uint())
-	s.Before, s.Until, s.LastSeq = s.Place, s.Place, s.Seq
-	s.GapMS, s.StopAt = 0, 0
-	if s.Renews > 0 {
-		s.Until += event.Time(r.Uint())
-		s.Before = s.Until - event.Time(r.Uint())
-		s.LastSeq += event.Seq(r.Uint())
-		s.GapMS = uint32(r.Uint())
-	}
-	if s.Stop != 0 {
-		s.StopAt = s.Until + event.Time(r.Uint())
-	}
-	r.Check(s.Kind.Valid() && (s.Stop == 0 || IsStop(s.Stop)))
-}
-
-func (s *Step) readTerms(r *varint.Reader) {
-	s.Epoch = event.Epoch(r.Uint())
-	bits := r.Uint()
-	s.Terms, s.Flags = Terms{Given: uint8(bits & allTerms)}, Flags(bits>>3)
-	if s.Leased() {
-		s.Lease = event.Time(r.Limit(r.Uint(), math.MaxInt/1000)) * 1000
-	}
-	for d := range s.Size {
-		if s.Given&(1<<d) != 0 {
-			s.Size[d] = r.Int()
-		}
-	}
 }

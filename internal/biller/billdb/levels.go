@@ -1,0 +1,45 @@
+package billdb
+
+import (
+	"context"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
+)
+
+// levelsTable has the highest level that each cell has shown, for `cell recover --bills`. A cell at the first level has no row.
+const levelsTable = "CREATE TABLE cell_levels (slot INTEGER PRIMARY KEY, level INTEGER NOT NULL)"
+
+// newLevels returns, by slot, the levels of some windows that are higher than any that the Session has written.
+func (s *Session) newLevels(windows []*core.Window) map[int]int {
+	risen := map[int]int{}
+	for _, w := range windows {
+		for slot, level := range w.CellLevels {
+			if level > max(cell.FirstLevel, s.levels[slot], risen[slot]) {
+				risen[slot] = level
+			}
+		}
+	}
+	return risen
+}
+
+// writeLevels never lowers a level, since a recovered cell may show a lower one for a time.
+func writeLevels(ctx context.Context, tx *transaction, levels map[int]int) error {
+	const raise = `INSERT INTO cell_levels VALUES ($1, $2)
+		ON CONFLICT (slot) DO UPDATE SET level = excluded.level WHERE excluded.level > cell_levels.level`
+	for slot, level := range levels {
+		if _, err := tx.ExecContext(ctx, raise, int64(slot), int64(level)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readLevel returns the highest level that the cell in a slot had shown when a window was closed.
+func readLevel(ctx context.Context, q querier, slot int) (level int, err error) {
+	if version, err := readVersion(ctx, q); err != nil || version < levelsVersion {
+		return cell.FirstLevel, err
+	}
+	err = q.QueryRowContext(ctx, "SELECT coalesce(max(level), 0) FROM cell_levels WHERE slot = $1", int64(slot)).Scan(&level)
+	return max(level, cell.FirstLevel), err
+}

@@ -1,0 +1,46 @@
+package billingtest
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
+)
+
+// listedTime is how much more of each window's time rule 13 lists for one name and reason than before.
+type listedTime map[event.Time]int64
+
+func (l listedTime) add(spans []naive.Span, length event.Time, sign int64) {
+	for _, s := range spans {
+		for from := s.From; from < s.To; {
+			window := from - from%length
+			end := min(s.To, window+length)
+			l[window] += sign * int64(end-from)
+			from = end
+		}
+	}
+}
+
+// entries returns the one entry for the windows whose listed time has grown, if there are any.
+func (l listedTime) entries(name Name, reason billing.Reason) []billing.Unresolved {
+	maps.DeleteFunc(l, func(_ event.Time, micros int64) bool { return micros <= 0 })
+	if len(l) == 0 {
+		return nil
+	}
+	var sum int64
+	for _, micros := range l {
+		sum += micros
+	}
+	first := slices.Min(slices.Collect(maps.Keys(l)))
+	return []billing.Unresolved{{For: first, Reason: reason, Tenant: name.Tenant, Sandbox: name.Sandbox, Detail: reason.Describe(sum)}}
+}
+
+// InOrder returns unresolved entries by tenant, sandbox, reason and window.
+func InOrder(entries []billing.Unresolved) []billing.Unresolved {
+	return slices.SortedFunc(slices.Values(entries), func(a, b billing.Unresolved) int {
+		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Sandbox, b.Sandbox), cmp.Compare(a.Reason, b.Reason), cmp.Compare(a.For, b.For))
+	})
+}

@@ -1,0 +1,90 @@
+package billing
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+)
+
+// Some unresolved entries have an amount, which slices add to and take from as they do usage. A window
+// lists only what is left at its end, so its entries do not depend on how it was sliced.
+
+// listing is what is in doubt for one reason, in a tenant's part of a window.
+type listing struct {
+	account
+	reason  Reason
+	sandbox string // empty if it is for all of the tenant's
+}
+
+// listDifference counts the time that rule 13 lists now, less what it listed before the slice.
+func (w *worker) listDifference(sb *sandbox, arrivals []arrival, before, after []rules.Listing) {
+	for len(before) > 0 && len(after) > 0 && before[0] == after[0] {
+		before, after = before[1:], after[1:]
+	}
+	name := strings.Clone(nameOf(sb, arrivals))
+	add := func(l rules.Listing, sign int64) {
+		reason := Unwatched
+		if l.Guessed {
+			reason = Guessed
+		}
+		for from := max(l.From, w.book.Since); from < l.To; {
+			window := from.Window(w.book.Window)
+			end := min(l.To, window+w.book.length)
+			w.addListed(listing{account{window, sb.tenant}, reason, name}, sign*int64(end-from))
+			from = end
+		}
+	}
+	for _, l := range before {
+		add(l, -1)
+	}
+	for _, l := range after {
+		add(l, 1)
+	}
+}
+
+// addListed adds to the amount of a listing.
+func (w *worker) addListed(l listing, amount int64) {
+	if w.listed == nil {
+		w.listed = map[listing]int64{}
+	}
+	w.listed[l] += amount
+}
+
+// finishListed turns the amounts that have grown into one unresolved entry for each sandbox and reason.
+func (t *totals) finishListed(tenants *names[string]) {
+	type grown struct {
+		first  event.Time
+		amount int64
+	}
+	sums := map[Unresolved]grown{}
+	for l, amount := range t.listed {
+		if amount <= 0 {
+			continue
+		}
+		u := Unresolved{Reason: l.reason, Tenant: tenants.value(l.tenant), Sandbox: l.sandbox}
+		sum, found := sums[u]
+		if !found || l.window < sum.first {
+			sum.first = l.window
+		}
+		sum.amount += amount
+		sums[u] = sum
+	}
+	for u, sum := range sums {
+		u.For, u.Detail = sum.first, u.Reason.Describe(sum.amount)
+		t.unresolved[u] = true
+	}
+	t.listed = map[listing]int64{}
+}
+
+// Describe gives the Detail of an entry that has an amount: microseconds, or else a count.
+func (r Reason) Describe(amount int64) string {
+	switch r {
+	case MaybeBilled:
+		return fmt.Sprint("events: ", amount)
+	case Collected:
+		return fmt.Sprint("cuts: ", amount)
+	}
+	return fmt.Sprintf("seconds: %d.%06d", amount/1e6, amount%1e6)
+}

@@ -1,0 +1,100 @@
+package rules
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// Boot is an event.Boot as a number, or Untracked.
+type Boot uint64
+
+// The values of Boot that name no boot.
+const (
+	Untracked Boot = iota // the event has no boot field
+	Unwatched             // the event's boot is empty
+)
+
+// BootOf returns the boot of a shape's events.
+func BootOf(shape *event.Shape) Boot {
+	switch {
+	case !shape.Tracked:
+		return Untracked
+	case len(shape.Boot) != event.BootBytes:
+		return Unwatched
+	}
+	return Boot(binary.BigEndian.Uint64([]byte(shape.Boot)))
+}
+
+// Guessed is event.Boot.Guessed.
+func (b Boot) Guessed() bool { return byte(b>>56) == event.GuessedBootPrefix[0] }
+
+// Doubtful reports whether rule 13 lists the time between two events that both have this boot.
+func (b Boot) Doubtful() bool { return b == Unwatched || b.Guessed() }
+
+// Change is event.Event.Change as bytes. The zero value means that an event has none.
+type Change [event.ChangeBytes / 2]byte
+
+// ChangeOf returns the change that a shape's events name.
+func ChangeOf(shape *event.Shape) (c Change) {
+	if len(shape.Change) != event.ChangeBytes {
+		return c
+	}
+	_, _ = hex.Decode(c[:], []byte(shape.Change)) // the journal has checked the digits
+	if c == (Change{}) {
+		c[0] = 0xff // a name of all zeros is a name too
+	}
+	return c
+}
+
+// Marks are what the rules ask about a step's events, beyond their types and terms.
+type Marks uint8
+
+const (
+	// noteBits hold the event.NoteKind of a note.
+	noteBits Marks = 3
+	// OnlyMeters marks a step whose takes and renews all landed at level 2, and have meters and no terms.
+	OnlyMeters Marks = 1 << 2
+	// SomeMeters marks a step in which that is true of some events and not of others.
+	SomeMeters Marks = 1 << 3
+	// WakeRead marks an untracked wake that has been read again for event.AssumedLabel. Folding
+	// leaves that label out, because earlier releases did, and only rule 10 ever asks for it.
+	WakeRead Marks = 1 << 4
+	// WakeAssumed marks such a wake that has the label.
+	WakeAssumed Marks = 1 << 5
+
+	meterMarks = OnlyMeters | SomeMeters
+	allMarks   = 2*WakeAssumed - 1
+)
+
+// MarksOf returns the marks that folding gives to a shape's events.
+func MarksOf(shape *event.Shape, atLevel2 bool) Marks {
+	givesTerms := len(shape.Sizes) > 0 || shape.MoreSizes != nil || shape.Dimensions != nil
+	if atLevel2 && len(shape.Meters) > 0 && !givesTerms && !shape.Tracked {
+		return OnlyMeters
+	}
+	return Marks(shape.Note)
+}
+
+// RereadMarks is MarksOf for an event that has been read again.
+func RereadMarks(kind event.Type, shape *event.Shape, atLevel2 bool) Marks {
+	marks := MarksOf(shape, atLevel2)
+	switch {
+	case kind != event.Wake || shape.Tracked:
+		return marks
+	case event.IsAssumed(shape.Labels):
+		return marks | WakeRead | WakeAssumed
+	}
+	return marks | WakeRead
+}
+
+// Add makes the marks of a step allow for more renews, which have other marks.
+func (m *Marks) Add(renews Marks) {
+	if (*m^renews)&meterMarks != 0 {
+		*m = *m&^OnlyMeters | SomeMeters
+	}
+}
+
+// Note returns the kind of a note, or 0 for any other step.
+func (m Marks) Note() event.NoteKind { return event.NoteKind(m & noteBits) }
