@@ -215,7 +215,11 @@ func TestP7ACellThatIsDroppedKeepsItsHistory(t *testing.T) {
 			}
 			testkit.Check(t, billUntil(t.Context(), config, cells, h.End))
 			checkBills(t, config.DB, h, firstWindowOf(h))
-			if got := unresolvedIn(t, config.DB); slices.ContainsFunc(got, func(u billdb.Unresolved) bool { return u.Reason != billing.NotRetained }) {
+			unexpected := func(u billdb.Unresolved) bool {
+				followsRecovery := u.Reason == billing.MaybeBilled && u.For < middle && u.Start >= middle // stalledAt gave the cell another life
+				return u.Reason != billing.NotRetained && !followsRecovery
+			}
+			if got := unresolvedIn(t, config.DB); slices.ContainsFunc(got, unexpected) {
 				t.Errorf("unresolved: %+v", got)
 			}
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/biller/core/memdb"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
@@ -79,7 +80,7 @@ func (x *trial) position(slot int, since event.Time) uint64 {
 
 func (x *trial) reread(slot int, since event.Time, _ billing.Filter, visit func(billing.Batch) bool) error {
 	for _, page := range x.cells[slot][x.position(slot, since):] {
-		if x.forgets || !visit(core.BatchOf(slot, page.Batches[0])) {
+		if x.forgets || !visit(core.BatchOf(slot, &page, page.Batches[0])) {
 			break
 		}
 	}
@@ -158,12 +159,24 @@ func (x *trial) check(name string) {
 	const form = "%sadjustments\n%slapsed %d, ignored %d, unsized %d, unresolved %v"
 	for _, w := range x.db.Windows {
 		c := x.Close(w.Start)
-		want := fmt.Sprintf(form, billingtest.Text(c.Rows), billingtest.Text(c.Adjustments), c.Lapsed, c.Ignored, c.Unsized, "[]")
-		got := fmt.Sprintf(form, billingtest.Text(billingtest.RowsOf(w.Lines, w.Start, w.End)), billingtest.Text(x.adjustments(w)), w.Lapsed, w.Ignored, w.Unsized, w.Unresolved)
+		want := fmt.Sprintf(form, billingtest.Text(c.Rows), billingtest.Text(c.Adjustments), c.Lapsed, c.Ignored, c.Unsized, c.Listed)
+		got := fmt.Sprintf(form, billingtest.Text(billingtest.RowsOf(w.Lines, w.Start, w.End)), billingtest.Text(x.adjustments(w)), w.Lapsed, w.Ignored, w.Unsized, billingtest.InOrder(x.withoutRetries(w)))
 		if got != want {
 			x.Fatalf("%s: window %v\ngot\n%s\nwant\n%s", name, w.Start, got, want)
 		}
 	}
+}
+
+// withoutRetries returns a window's unresolved entries but for the meters that may be retries. It wants each of
+// those to follow a recovery, and to be of a sandbox with a meter that was moved into the window from an earlier one.
+func (x *trial) withoutRetries(w *core.Window) []billing.Unresolved {
+	return slices.DeleteFunc(slices.Clone(w.Unresolved), func(u billing.Unresolved) bool {
+		moved := func(e naive.Event) bool {
+			hasMeter := slices.ContainsFunc(e.Values, func(v event.Value) bool { return !event.IsSize(v.Name) })
+			return hasMeter && e.Time.Window(x.Window) == w.Start && e.Place().Window(x.Window) == u.For && u.For < w.Start
+		}
+		return u.Reason == billing.MaybeBilled && x.life > 1 && slices.ContainsFunc(x.Names()[billingtest.Name{Tenant: u.Tenant, Sandbox: u.Sandbox}], moved)
+	})
 }
 
 func (x *trial) checkFilesClosed() {
@@ -201,7 +214,7 @@ func (x *trial) checkExplained(name string, b *memdb.Biller) {
 }
 
 func TestP9WorkedExamples(t *testing.T) {
-	for i, c := range billingtest.Cases {
+	for i, c := range slices.Concat(billingtest.Cases, billingtest.TrackedCases) {
 		for _, window := range []time.Duration{time.Hour, 10 * time.Minute} {
 			x := newTrial(t, billingtest.Parse(c.Events, window), uint64(i))
 			x.config.MaxDormant = 0
@@ -226,6 +239,7 @@ func TestP9BillsAreThoseOfTheNaiveRules(t *testing.T) {
 	for kind, generate := range map[string]func(uint64) billingtest.History{
 		"dense": billingtest.Generate, "lives": billingtest.GenerateLives, "moves": billingtest.GenerateMoves,
 		"reuses": billingtest.GenerateReuses, "images": billingtest.GenerateImages, "busy": billingtest.GenerateBusy,
+		"tracked": billingtest.GenerateTracked, "scrambled": billingtest.GenerateScrambled,
 	} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()

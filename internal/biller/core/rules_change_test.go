@@ -90,8 +90,8 @@ func (x *trial) checkRevised(changed event.Time) (differed bool) {
 		switch {
 		case w.End <= changed:
 			differed = differed || len(excess) > 0
-		case len(excess) > 0 || len(w.Unresolved) > 0:
-			x.Fatalf("with window %v, the change at %v leaves %v unresolved and an excess of %v", w.Start, changed, w.Unresolved, excess)
+		case len(excess) > 0 || len(x.withoutRetries(w)) > 0:
+			x.Fatalf("with window %v, the change at %v leaves %v unresolved and an excess of %v", w.Start, changed, x.withoutRetries(w), excess)
 		}
 	}
 	return differed

@@ -10,7 +10,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // billWithFrom bills some events. Retention has dropped all before second 0, and the database begins with the window at 60.
@@ -21,11 +20,12 @@ func billWithFrom(t *testing.T, events string) *trial {
 	return x
 }
 
+// unresolvedWithFrom leaves out the counts of collectors' cuts, which TestP9ACollectorsCutsAreCountedInTheirWindow checks.
 func unresolvedWithFrom(t *testing.T, events string) (got []billing.Unresolved) {
 	for _, w := range billWithFrom(t, events).db.Windows {
 		got = append(got, w.Unresolved...)
 	}
-	return got
+	return slices.DeleteFunc(got, func(u billing.Unresolved) bool { return u.Reason == billing.Collected })
 }
 
 func TestP9ASandboxWhoseBeginningWasDroppedIsUnresolved(t *testing.T) {
@@ -179,9 +179,34 @@ func TestP9ACutOfANewLifeWhoseHostThenDiesIsChargedOrUnresolved(t *testing.T) {
 	x := billWithFrom(t, events)
 	w := x.db.Windows[slices.IndexFunc(x.db.Windows, func(w *core.Window) bool { return w.Start == x.config.From })]
 	got, want := billingtest.Text(billingtest.RowsOf(w.Lines, w.Start, w.End)), billingtest.Text(whole.Close(w.Start).Rows)
-	var wrong error
 	if got != want && len(w.Unresolved) == 0 {
-		wrong = fmt.Errorf("nothing is unresolved, and it is billed as\n%sand with the whole log as\n%s", got, want)
+		t.Errorf("nothing is unresolved, and it is billed as\n%sand with the whole log as\n%s", got, want)
 	}
-	testkit.KnownBug(t, 440, wrong)
+}
+
+// A window has one entry for each tenant, however many of its sandboxes a collector has cut.
+func TestP9ACollectorsCutsAreCountedInTheirWindow(t *testing.T) {
+	const terms = " lease=300 size=1 memory_mib=1; "
+	for events, want := range map[string]string{
+		"b 70 claim" + terms + "a 80 reap":                                    "1m0s cuts: 1; ",
+		"b 70 claim" + terms + "a 80 reap; b 200 reap":                        "1m0s cuts: 1; ", // the window closed before b's reap
+		"b 70 claim" + terms + "a 80 reap; c 90 claim" + terms + "d 100 reap": "1m0s cuts: 2; ",
+		"b 70 claim" + terms + "a 80 reap; c 90 claim" + terms + "d 130 reap": "1m0s cuts: 1; 2m0s cuts: 1; ",
+		"b 10 claim" + terms + "a 20 reap":                                    "1m0s cuts: 1; ",
+		"b 10 claim lease=20 size=1 memory_mib=1; a 20 reap":                  "",
+		"b 70 claim" + terms + "b 80 reap":                                    "",
+		"b 70 claim" + terms + "a 80 reap; b 90 renew; b 95 reap":             "",
+	} {
+		got := ""
+		for _, w := range billWithFrom(t, events).db.Windows {
+			for _, u := range w.Unresolved {
+				if u.Reason == billing.Collected && u.For == w.Start && u.Tenant == "acme" && u.Sandbox == "" {
+					got += fmt.Sprint(w.Start.Sub(billingtest.Start), " ", u.Detail, "; ")
+				}
+			}
+		}
+		if got != want {
+			t.Errorf("%s: got %q, want %q", events, got, want)
+		}
+	}
 }
