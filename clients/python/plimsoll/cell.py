@@ -54,14 +54,19 @@ def _times(start: datetime | None, end: datetime | None) -> dict[str, str]:
 
 
 class Cell:
-    """Tries each replica in turn for patience seconds, and keeps to the cell that answers first."""
+    """Tries each replica in turn for patience seconds, and keeps to the cell that answers first.
 
-    def __init__(self, replicas: Sequence[str], tls: ssl.SSLContext | None = None, patience: float = 60) -> None:
+    level is the highest level of a cell that the caller understands. With 1, a read fails with the code
+    "level" when it meets an event that needs level 2. A replica of release 0.3 serves only level 1.
+    """
+
+    def __init__(self, replicas: Sequence[str], tls: ssl.SSLContext | None = None, patience: float = 60, level: int = 2) -> None:
         if isinstance(replicas, str) or not replicas:
             raise ValueError("replicas must be a list of host:port")
         self._replicas = list(replicas)
         self._tls = tls
         self._patience = patience
+        self._level = None if level == 1 else str(level)  # release 0.3 refuses the parameter
         self._headers = {"Accept-Encoding": "gzip"}
 
     def _get(self, path: str, query: dict[str, str] | None = None) -> Any:
@@ -100,7 +105,7 @@ class Cell:
     def _pages(self, cursor: str | None, query: dict[str, str]) -> Iterator[Page]:
         done = False
         while not done:
-            reply = self._get("/v1/events", query | _given(limit="10000", cursor=cursor))
+            reply = self._get("/v1/events", query | _given(limit="10000", cursor=cursor, level=self._level))
             for event in reply["events"]:  # large integers come as strings
                 event["seq"] = int(event["seq"])
                 event["values"] = {name: int(amount) for name, amount in event.get("values", {}).items()}
