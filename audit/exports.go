@@ -146,7 +146,7 @@ func decodeCloudEvents(c *cell, file *os.File) (events []usage, err error) {
 		e.Host, e.Epoch, e.Time, e.Reported, e.ClockFault = ce.Host, ce.Epoch, ce.Time, ce.ReportedTime, ce.ClockFault
 		e.Type = strings.TrimPrefix(ce.Type, cloudEventType)
 		seq := fingerprint.ReplaceAllString(ce.ID, "")
-		if e.Seq, err = strconv.ParseUint(seq, 10, 64); err != nil || seq == ce.ID && !c.lab.upgrades() || ce.Type == e.Type ||
+		if e.Seq, err = strconv.ParseUint(seq, 10, 64); err != nil || seq == ce.ID && !c.upgrades() || ce.Type == e.Type ||
 			ce.Source != fmt.Sprintf("/plimsoll/%s/%s/%d", c.name, e.Host, e.Epoch) || ce.Sequence != fmt.Sprintf("%020d", e.Seq) {
 			return nil, fmt.Errorf("not the documented attributes: %+v", ce)
 		}
