@@ -22,7 +22,7 @@ const (
 
 	// Provisional bills come at most this often, take at most one part in previewShare of the biller's
 	// time, are written at about previewRate bytes a second, and cover at most so many windows.
-	previewInterval, previewShare, previewRate, previewWindows = time.Second, 20, 12 << 10, 64
+	previewInterval, previewShare, previewRate, previewWindows = time.Second, 20, 12 << 10, billdb.MaxDrafts
 )
 
 // checkpointPeriod is a little less than the most that a restart reads again, beside the open slices.

@@ -1,7 +1,6 @@
 package biller
 
 import (
-	"database/sql"
 	"errors"
 	"fmt"
 	"maps"
@@ -241,7 +240,7 @@ func TestP9AFollowerIsToldOfANewDatabase(t *testing.T) {
 	}
 }
 
-func TestP9AFollowerIsToldOfAReturnToAnEarlierRelease(t *testing.T) {
+func TestP9AFollowerIsToldOfABackupThatHasYetToBeUpgraded(t *testing.T) {
 	for _, frozen := range []string{"testdata/bills-v2", "testdata/bills-v3-parts"} {
 		dsn := tempDB(t).DB
 		billingtest.Thaw(t, frozen, dsn)
@@ -263,47 +262,6 @@ func TestP9AFollowerIsToldOfAReturnToAnEarlierRelease(t *testing.T) {
 			t.Errorf("%s does not refuse only the number of a later release", frozen)
 		}
 	}
-}
-
-// The follower polled a commit of release 0.2 that had closed one window. On a backup, 0.2 then gave its number to one that closed more.
-func TestP9AFollowerIsToldOfANumberThatAnEarlierReleaseGaveOutTwice(t *testing.T) {
-	dsn, c := tempDB(t).DB, charger{charged: map[rowKey]int64{}}
-	billingtest.Thaw(t, "testdata/bills-v3-parts", dsn)
-	raw := testkit.Must(sql.Open("sqlite", dsn))
-	testkit.Must(raw.ExecContext(t.Context(), "UPDATE sheets SET commit_number = (SELECT max(commit_number) FROM sheets)"))
-	testkit.Check(t, raw.Close())
-	for row, err := range openDB(t, dsn).RowsAfter(t.Context(), 0, "", 0, billingtest.Start.Add(upgradedHistory().Window)) {
-		testkit.Check(t, err)
-		c.highest, c.charged[rowKey{row.Start, row.Tenant}] = row.Commit, row.RunningUS.Int64()
-	}
-	if c.highest == 0 {
-		t.Fatal("the first window has no row")
-	}
-	testkit.KnownBug(t, 376, c.poll(t, dsn))
-}
-
-// On a backup, release 0.2 has passed the follower's number, and given it to a commit with no rows.
-func TestP9AFollowerIsToldOfANumberOfAnEarlierReleaseThatNoRowHas(t *testing.T) {
-	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
-		for _, frozen := range []string{"testdata/bills-v3-parts", "testdata/bills-v3-from-v2"} {
-			dsn, ofRows := fresh(), map[int64]bool{}
-			billingtest.Thaw(t, frozen, dsn)
-			db := openDB(t, dsn)
-			for row, err := range db.Rows(t.Context(), 0, 0) {
-				testkit.Check(t, err)
-				ofRows[row.Commit] = true
-			}
-			for commit := range min(testkit.Must(db.Closed(t.Context())).Commit, 40) {
-				var failure error
-				for _, failure = range db.RowsAfter(t.Context(), commit+1, "", 0, 0) {
-					break
-				}
-				if _, lost := errors.AsType[*billdb.LostRowsError](failure); lost == ofRows[commit+1] || !lost && failure != nil {
-					t.Errorf("%s, commit %d, with rows %v: %v", frozen, commit+1, ofRows[commit+1], failure)
-				}
-			}
-		}
-	})
 }
 
 // The follower's commit is lost. It came later than all of this database's rows, but had closed only the first window.

@@ -58,6 +58,7 @@ type listing struct {
 	closed billdb.Closed
 	end    event.Time    // of the closed windows to print
 	open   []billing.Row // if Provisional
+	notes  []string      // for standard error
 }
 
 func (cmd *billsCmd) Run(ctx context.Context, c *console) error {
@@ -68,6 +69,9 @@ func (cmd *billsCmd) Run(ctx context.Context, c *console) error {
 	defer func() { _ = db.Close() }()
 	l := &listing{billsCmd: cmd, db: db, out: newRecordWriter(c.Out, cmd.JSON || cmd.Format == "jsonl")}
 	if err := l.begin(ctx); err != nil {
+		return err
+	}
+	if err := l.noteDoubts(ctx); err != nil {
 		return err
 	}
 	switch {
@@ -88,7 +92,13 @@ func (cmd *billsCmd) Run(ctx context.Context, c *console) error {
 	if err != nil {
 		return l.withLeftOut(ctx, err)
 	}
-	return l.out.flush()
+	if err := l.out.flush(); err != nil {
+		return err
+	}
+	for _, note := range l.notes {
+		fmt.Fprintln(c.Err, "plimsoll:", note)
+	}
+	return nil
 }
 
 // withLeftOut keeps a follower that must start again from refunding the windows that the database never had.
@@ -107,7 +117,11 @@ func (l *listing) begin(ctx context.Context) (err error) {
 	if err := l.db.Check(ctx); err != nil {
 		return err
 	}
+	now, drafted := event.Time(time.Now().UnixMicro()), event.Unset
 	if l.Provisional {
+		if drafted, err = l.db.ProvisionalThrough(ctx); err != nil { // first, so that the rows reach at least as far
+			return err
+		}
 		if l.open, err = l.db.Provisional(ctx); err != nil {
 			return err
 		}
@@ -123,7 +137,13 @@ func (l *listing) begin(ctx context.Context) (err error) {
 		last = l.closed.Tenants.Through
 	}
 	l.end = max(min(cmp.Or(l.To, last), last), event.Unset+1)
-	if l.To == event.Unset || l.Provisional {
+	if err := l.checkCommitNumber(now); err != nil {
+		return err
+	}
+	if l.Provisional {
+		return l.checkProvisionalReach(drafted, now)
+	}
+	if l.To == event.Unset {
 		return nil
 	}
 	return l.checkRange(ctx)
@@ -258,7 +278,7 @@ func (l *listing) printAdjustments(ctx context.Context) error {
 func (l *listing) printUnresolved(ctx context.Context) error {
 	l.out.header("window_start", "for_window_start", "reason", "tenant", "sandbox", "cell", "detail")
 	for u, err := range l.db.Unresolved(ctx, l.From, l.end) {
-		if err == nil && (l.wants(u.Tenant) || u.Tenant == "") { // one with none may concern any
+		if err == nil && l.concerns(u) {
 			err = l.out.write(u.Start, u.For, string(u.Reason), u.Tenant, u.Sandbox, u.Cell, u.Detail)
 		}
 		if err != nil {
@@ -271,6 +291,9 @@ func (l *listing) printUnresolved(ctx context.Context) error {
 func (l *listing) printStays(ctx context.Context) error {
 	stays, err := l.explain(ctx)
 	if err != nil {
+		return err
+	}
+	if err := l.checkExplained(ctx, stays); err != nil {
 		return err
 	}
 	l.out.header("tenant", "sandbox", "cell", "host", "from", "to", "began", "ended", "running_us", "vcpu_milli_us", "memory_mib_us")
@@ -287,7 +310,7 @@ func (l *listing) printStays(ctx context.Context) error {
 // explain gives a running biller a little time to save the stays of a window that it has just closed.
 func (l *listing) explain(ctx context.Context) ([]billing.Stay, error) {
 	const patience, pause = 10 * time.Second, 100 * time.Millisecond
-	if l.closedThrough() == event.Unset {
+	if l.From >= l.closedThrough() {
 		return nil, nil
 	}
 	options := billing.Options{Cells: len(l.pin.Cells), Window: l.pin.Window(), Spread: spread.Tasks, Workers: runtime.GOMAXPROCS(0)}

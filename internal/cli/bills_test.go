@@ -18,13 +18,17 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
+// printBills returns the output and any error, without the notes that bills_caveats_test.go checks.
 func printBills(t *testing.T, status int, args ...string) string {
 	t.Helper()
 	var out strings.Builder
 	if got := Main(t.Context(), append([]string{"bills"}, args...), nil, &out, &out); got != status {
 		t.Fatalf("%v: exit status %d, want %d: %s", args, got, status, &out)
 	}
-	return out.String()
+	if status != 0 {
+		return out.String()
+	}
+	return testkit.WithoutNotes(out.String())
 }
 
 func TestBillsFormats(t *testing.T) {

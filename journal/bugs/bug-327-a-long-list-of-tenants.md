@@ -1,4 +1,4 @@
-# Bug 327: in SQLite, a long list of tenants was slow (partly fixed)
+# Bug 327: in SQLite, a long list of tenants was slow (a limit)
 
 **Partly fixed.**
 
@@ -22,3 +22,7 @@
 **What remains.** A tenant is on one sheet for good, so those that release 0.2 has dealt to large sheets stay there. Dealing them again would rewrite every row in the upgrade's transaction, and change each row's `line`. Making SQLite scan all sheets for any subquery was set aside too, as a list of two tenants would then read the whole database.
 
 **Tests.** `TestALongListOfTenantsReadsFewLinesForEach` fails without the fix. It replaces a test that asked for another plan. `TestALongListOfTenantsReadsFewLinesOfTheSheetsOfRelease02` shows what remains.
+
+## In 0.4.0
+
+What remains is a stated limit: no row is wrong, and a join is quick. `TestAListOfTenantsOnTheSheetsOfRelease02GetsItsRowsAndAJoinIsQuick` checks both, in place of the test that showed the slow plan.

@@ -1,4 +1,4 @@
-# Bug 376: after a return to 0.2 with an older backup, a follower missed rows (partly fixed)
+# Bug 376: after a return to 0.2 with an older backup, a follower missed rows (no longer supported)
 
 **Partly fixed.**
 
@@ -17,3 +17,7 @@
 **What changed besides.** The manual says to start followers from 0 after 0.2 has run on a backup, and the first kind of follower is under "What is not promised".
 
 **Tests.** `TestP9AFollowerIsToldOfANumberOfAnEarlierReleaseThatNoRowHas` fails without the fix. `TestP9AFollowerIsToldOfANumberThatAnEarlierReleaseGaveOutTwice` shows what remains.
+
+## In 0.4.0
+
+Release 0.2 writes the numbers, so no later release can help, and a return to it is no longer supported. The queries that looked for a follower's number among the rows of formats 2 and 3 are deleted, with the two tests above. A restored backup of those formats still refuses a number beyond its last commit, which `TestP9AFollowerIsToldOfABackupThatHasYetToBeUpgraded` checks.

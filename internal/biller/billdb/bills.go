@@ -47,12 +47,21 @@ func (db *DB) Pinned(ctx context.Context) (pin Pin, err error) {
 
 // Windows yields the closed windows that start in [from, to), in order. An Unset to has no limit.
 func (db *DB) Windows(ctx context.Context, from, to event.Time) iter.Seq2[Window, error] {
+	return db.windowsWhere(ctx, from, to, "")
+}
+
+// WindowsWithLosses is Windows, for those that a declared loss touches.
+func (db *DB) WindowsWithLosses(ctx context.Context, from, to event.Time) iter.Seq2[Window, error] {
+	return db.windowsWhere(ctx, from, to, " AND losses LIKE '[{%'")
+}
+
+func (db *DB) windowsWhere(ctx context.Context, from, to event.Time, condition string) iter.Seq2[Window, error] {
 	added := "lapsed, ignored, unsized, unresolved, adjustments, cells"
 	if db.released {
 		added = "0, 0, 0, 0, 0, ''"
 	}
 	query := "SELECT window_start, window_end, events, moved, digest, losses, closed_at, " + added +
-		" FROM windows WHERE window_start >= $1 AND window_start < $2 ORDER BY window_start LIMIT 4096"
+		" FROM windows WHERE window_start >= $1 AND window_start < $2" + condition + " ORDER BY window_start LIMIT 4096"
 	return batches(func() ([]Window, error) {
 		return readAll(ctx, db, query, between(from, to), func(rows *sql.Rows) (w Window, err error) {
 			var digest []byte

@@ -158,6 +158,9 @@ func (db *DB) checkVersion(ctx context.Context, writer bool) error {
 		return unknownVersion(version)
 	case !writer:
 		db.released = version == releasedVersion
+		if version < schemaVersion {
+			db.earlier = version
+		}
 	case version < schemaVersion:
 		if err := db.transact(ctx, nil, func(tx *transaction) error { return db.migrate(ctx, tx) }); err != nil {
 			return fmt.Errorf("upgrading it from format version %d, which it still has: %w", version, err)

@@ -14,6 +14,9 @@ import (
 
 // A draft is all the provisional lines of an open window, as one sheet in a Zstandard frame.
 
+// MaxDrafts is how many of the open windows, from the first on, have provisional rows.
+const MaxDrafts = 64
+
 // Neither can fail with these options.
 var (
 	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<20))
@@ -88,6 +91,18 @@ func (db *DB) Provisional(ctx context.Context) (rows []billing.Row, err error) {
 		rows = append(rows, row)
 	}
 	return rows, nil
+}
+
+// ProvisionalThrough returns the end of the last window that has provisional rows, or Unset.
+func (db *DB) ProvisionalThrough(ctx context.Context) (through event.Time, err error) {
+	table := "drafts"
+	if db.released {
+		table = "provisional"
+	}
+	err = db.reading(ctx)(func(q querier) error {
+		return q.QueryRowContext(ctx, "SELECT coalesce(max(window_end), 0) FROM "+table).Scan(&through)
+	})
+	return through, err
 }
 
 func scanDraft(rows *sql.Rows) (s sheet, err error) {

@@ -58,17 +58,9 @@ func (s *Session) rebases(w *Write) (lives []uint64, changed bool) {
 // checkFollower refuses a number that is of no row, and that was given out before the database was last rebased.
 // One that has billed nothing cannot say yet which windows it leaves out, so the follower must wait.
 func checkFollower(ctx context.Context, q querier, commit int64) error {
-	query := `SELECT NOT EXISTS (SELECT 1 FROM sheets WHERE commit_number = $1)
+	const query = `SELECT NOT EXISTS (SELECT 1 FROM sheets WHERE commit_number = $1)
 		AND NOT EXISTS (SELECT 1 FROM sheets WHERE commit_number > rebased_after AND commit_number < $1) FROM biller`
-	hasBilled := "SELECT EXISTS (SELECT 1 FROM windows) OR EXISTS (SELECT 1 FROM sheets)"
-	switch version, err := readVersion(ctx, q); {
-	case err != nil:
-		return err
-	case version == releasedVersion: // here and below, it has gone back to an earlier release, whose numbers are lower
-		query, hasBilled = "SELECT NOT EXISTS (SELECT 1 FROM windows WHERE window_end = $1)", "SELECT EXISTS (SELECT 1 FROM windows)"
-	case version < followVersion:
-		query = fmt.Sprint("SELECT NOT EXISTS (SELECT 1 FROM sheets WHERE commit_number = $1 OR commit_number = 0 AND $1 = ", releasedCommit, ")")
-	}
+	const hasBilled = "SELECT EXISTS (SELECT 1 FROM windows) OR EXISTS (SELECT 1 FROM sheets)"
 	var lost, billed bool
 	if err := q.QueryRowContext(ctx, query, commit).Scan(&lost); err != nil || !lost {
 		return err
@@ -82,9 +74,6 @@ func checkFollower(ctx context.Context, q querier, commit int64) error {
 // mayLackFrom returns the start of the windows in which a follower may lack rows with lower numbers than its own, or
 // MaxTime. It gives ErrBehind if the database has lost that commit, and may have yet to close again what that had closed.
 func mayLackFrom(ctx context.Context, q querier, commit int64) (event.Time, error) {
-	if version, err := readVersion(ctx, q); err != nil || version < followVersion {
-		return event.MaxTime, err
-	}
 	const query = `SELECT pin, closed_through, level_through, due_through, commit_number, EXISTS (SELECT 1 FROM sheets WHERE commit_number = $1) FROM biller`
 	var pin Pin
 	var closed, level, due event.Time
@@ -113,7 +102,7 @@ func (db *DB) FirstCommitFrom(ctx context.Context, commit int64, tenant string, 
 		const query = `SELECT min(number) FROM (SELECT min(commit_number) AS number FROM sheets WHERE commit_number > $1 AND window_start >= $2
 			UNION ALL SELECT min(commit_number + 0) FROM sheets WHERE window_start >= $3 UNION ALL SELECT CAST($4 AS BIGINT)) AS numbers`
 		err = db.reading(ctx)(func(q querier) error {
-			lacks, err := admitFollower(ctx, q, commit)
+			lacks, err := db.admitFollower(ctx, q, commit)
 			if err != nil {
 				return err
 			}
@@ -127,10 +116,28 @@ func (db *DB) FirstCommitFrom(ctx context.Context, commit int64, tenant string, 
 	return math.MaxInt64, nil
 }
 
+// FirstWindowSince returns the start of the first window with a row of a commit or of a later one, or Unset if there is none.
+func (db *DB) FirstWindowSince(ctx context.Context, commit int64) (first event.Time, err error) {
+	if commit <= 0 || db.released {
+		return event.Unset, nil
+	}
+	err = db.reading(ctx)(func(q querier) error {
+		return q.QueryRowContext(ctx, "SELECT coalesce(min(window_start + 0), 0) FROM sheets WHERE commit_number >= $1", commit).Scan(&first)
+	})
+	return first, err
+}
+
 // admitFollower is mayLackFrom for a number that checkFollower accepts.
-func admitFollower(ctx context.Context, q querier, commit int64) (event.Time, error) {
+func (db *DB) admitFollower(ctx context.Context, q querier, commit int64) (event.Time, error) {
 	if commit <= 0 {
 		return event.MaxTime, nil
+	}
+	if db.earlier != 0 && db.earlier < followVersion { // as when a backup from before the upgrade has been restored
+		closed, err := db.readClosed(ctx, q)
+		if err == nil && commit > closed.Commit {
+			err = &LostRowsError{commit}
+		}
+		return event.MaxTime, err
 	}
 	from, err := mayLackFrom(ctx, q, commit) // first, so that no change can come between the two
 	return from, cmp.Or(checkFollower(ctx, q, commit), err)
@@ -150,7 +157,7 @@ func (db *DB) RowsAfter(ctx context.Context, commit int64, tenant string, from, 
 	return func(yield func(billing.Row, error) bool) {
 		var first, lacks event.Time
 		err := db.reading(ctx)(func(q querier) (err error) {
-			if lacks, err = admitFollower(ctx, q, commit); err != nil {
+			if lacks, err = db.admitFollower(ctx, q, commit); err != nil {
 				return err
 			}
 			return q.QueryRowContext(ctx, query, commit, int64(event.MaxTime)).Scan(&first)

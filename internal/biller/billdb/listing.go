@@ -27,16 +27,40 @@ type reading func(work func(querier) error) error
 
 func (db *DB) reading(ctx context.Context) reading {
 	return func(work func(querier) error) error {
-		if db.listed == nil {
-			return work(db.sql)
+		err := db.readListed(ctx, work)
+		if changed := db.checkFormat(ctx); changed != nil {
+			return changed
 		}
-		return db.transact(ctx, snapshot, func(tx *transaction) error {
-			if err := db.checkListed(ctx, tx); err != nil {
-				return err
-			}
-			return work(tx)
-		})
+		return err
 	}
+}
+
+func (db *DB) readListed(ctx context.Context, work func(querier) error) error {
+	if db.listed == nil {
+		return work(db.sql)
+	}
+	return db.transact(ctx, snapshot, func(tx *transaction) error {
+		if err := db.checkListed(ctx, tx); err != nil {
+			return err
+		}
+		return work(tx)
+	})
+}
+
+// ErrUpgraded says that a biller changed the database's format during a listing.
+var ErrUpgraded = errors.New("the database has been upgraded while it was being read; the output is incomplete, so run it again")
+
+// checkFormat must come after a read's transaction, and not inside it. PostgreSQL shows a snapshot from
+// before an upgrade the old version, but the tables that the upgrade has made, and shows those as empty.
+func (db *DB) checkFormat(ctx context.Context) error {
+	if db.earlier == 0 {
+		return nil
+	}
+	version, err := readVersion(ctx, db.sql)
+	if err == nil && version != db.earlier {
+		return ErrUpgraded
+	}
+	return err
 }
 
 func (db *DB) checkListed(ctx context.Context, q querier) error {
@@ -45,10 +69,6 @@ func (db *DB) checkListed(ctx context.Context, q querier) error {
 		if h, err := readHead(ctx, q); err != nil || h.writer == db.listed.writer && h.commitNumber >= db.listed.Commit {
 			return err
 		}
-	} else if version, err := readVersion(ctx, q); err != nil {
-		return err
-	} else if version != releasedVersion {
-		return errors.New("the database has been upgraded while it was being read; the output is incomplete, so run it again")
 	}
 	now, err := db.readClosed(ctx, q)
 	if err != nil {

@@ -20,6 +20,7 @@ type DB struct {
 	header header     // of the SQLite file
 	// released says that it has format 2, which can only be read.
 	released bool
+	earlier  int    // the format that a reader found, if it is not the present one
 	place    string // see Created
 	created  bool
 	writes   bool

@@ -89,7 +89,7 @@ func parsePostgres(dsn string) (*pgx.ConnConfig, error) {
 			return nil, errUnparsable
 		}
 	}
-	return config, nil
+	return config, applyLibpqSettings(config)
 }
 
 // Secured returns dsn such that every server off this machine is reached by verified TLS. It makes

@@ -22,7 +22,11 @@ func (s *serving) refuseOtherUsers(r *http.Request, conn *meteredConn) error {
 	if slices.Contains(monitoringPaths, r.URL.Path) {
 		return nil
 	}
-	client, server := conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr)
+	client, isTCP := conn.RemoteAddr().(*net.TCPAddr)
+	if !isTCP { // a simulated network, within this process
+		return nil
+	}
+	server := conn.LocalAddr().(*net.TCPAddr)
 	if err := s.net.localUsers.Admit(client.AddrPort(), server.AddrPort()); err != nil {
 		return cell.Errorf(cell.Forbidden, "%s has no TLS, and %v: run this as root, as the service's user, or as a member of the group %s "+
 			"or of the service's --allow-group (an agent's --socket-group)", server, err, localuser.ServiceGroup)

@@ -32,7 +32,7 @@ func (b *billing) waitClosed(t event.Time) {
 	b.Helper()
 	b.eventually("the window of "+t.String()+" close", func() bool {
 		p := b.start("bills", "--db", b.db, "--windows", "--from", t.Window(time.Second).String())
-		return p.wait() == nil && strings.Count(p.output.String(), "\n") > 1
+		return p.wait() == nil && strings.Count(testkit.WithoutNotes(p.output.String()), "\n") > 1
 	})
 }
 

@@ -152,7 +152,7 @@ func (l *lab) run(args ...string) string {
 	l.Helper()
 	p := l.start(args...)
 	testkit.Check(l, p.wait())
-	return p.output()
+	return testkit.WithoutNotes(p.output())
 }
 
 // refused runs a command that must fail with the given words.

@@ -105,7 +105,7 @@ func (d *disaster) bills() map[row]int64 {
 		return p.wait()
 	})
 	rows := map[row]int64{}
-	for line := range strings.Lines(p.output()) {
+	for line := range strings.Lines(testkit.WithoutNotes(p.output())) {
 		var r struct {
 			row
 			Amount json.Number `json:"vcpu_milli_us"`
