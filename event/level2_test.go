@@ -144,3 +144,27 @@ func TestUsageWithNoSandboxStoresEachShapeOnce(t *testing.T) {
 		t.Fatalf("%d shapes, or the events differ", len(c.Shapes))
 	}
 }
+
+// Events that are drawn one by one hardly ever share a sandbox and all but one field.
+func TestEventsThatDifferInOneFieldOfLevel2KeepTheirOwnShapes(t *testing.T) {
+	base := event.Event{Type: event.Renew, Tenant: "t", Sandbox: "s", Time: 1, Tracked: true}
+	sign := base
+	sign.Type, sign.Note = event.Note, event.Sign
+	for name, change := range map[string]func(*event.Event){
+		"tracked":       func(e *event.Event) { e.Tracked = false },
+		"boot":          func(e *event.Event) { e.Boot = "01234567" },
+		"change":        func(e *event.Event) { e.Change = aChange },
+		"note":          func(e *event.Event) { *e = sign },
+		"no sizes":      func(e *event.Event) { e.Sizes = []event.Value{} },
+		"sizes":         func(e *event.Event) { e.Sizes = sizes("gpu") },
+		"no dimensions": func(e *event.Event) { e.Dimensions = []event.Label{} },
+		"dimensions":    func(e *event.Event) { e.Dimensions = []event.Label{{Name: "a"}} },
+	} {
+		other := base
+		change(&other)
+		events := []event.Event{base, other, base, other}
+		if c := eventtest.Columns(events); len(c.Shapes) != 2 || !reflect.DeepEqual(eventtest.Events(c), events) {
+			t.Errorf("%s: %d shapes give %+v", name, len(c.Shapes), eventtest.Events(c))
+		}
+	}
+}

@@ -116,3 +116,19 @@ func FuzzReadHead(f *testing.F) {
 		}
 	})
 }
+
+func TestUsageWithNoSandboxIsFoundByItsTenant(t *testing.T) {
+	var events event.Builder
+	events.Add(&event.Event{Type: event.Usage, Tenant: "acme", Time: 5 * second, Dimensions: []event.Label{{Name: "model", Text: "small"}}})
+	landing := &wire.Landing{Host: "h1", Epoch: 1, FirstSeq: 1, Count: 1, Block: block.Append(nil, &events.Columns)}
+	data := testkit.Must(proto.Marshal(&wire.Entry{Version: wire.EntryVersion, Term: 1, Level: 2, Batches: []*wire.Landing{landing}}))
+	log := testkit.Must(seglog.Open(memdisk.New(1), "log", seglog.Options{}))
+	testkit.OK(log.Append([]seglog.Entry{{Index: 1, Term: 1, Data: data}}))
+	file := bytes.NewReader(testkit.Must(build(log, seglog.Segment{First: 1, Last: 1}, time.Second, func() error { return nil })))
+	h := testkit.Must(readHead(file))
+	for wanted, want := range map[entry.Wanted]bool{{Tenant: "acme"}: true, {Tenant: "zeta"}: false, {Tenant: "acme", Sandbox: "sb-1"}: false} {
+		if testkit.Must(h.mayMatch(file, wanted)) != want {
+			t.Errorf("%+v: want %v", wanted, want)
+		}
+	}
+}
