@@ -45,3 +45,7 @@ Events of level 1, in millions a second on one core. The machine was busy, so ea
 | 16,000 | 113 | 122 | 39.9 | 44.0 |
 
 Building and encoding 8,000 events of 200 sandboxes is 8% slower, and of 8,000 sandboxes no slower. JSON Lines, CSV and CloudEvents are exported as fast as before. Parquet fell from 1.16–1.24 to 0.97 million a second on four cores, for seven more leaf columns of nulls. Working out each column's null once brought that to 1.04–1.06.
+
+## Planted bugs
+
+Six were planted. The property tests caught three: the type's spill into the time, an empty Parquet map written as null, and an unused shape of level 2 in a block of version 2. They missed the three in the builder's comparison of shapes (the boot, the change, and nil against empty), since events that are drawn one by one hardly ever differ in only one field. `TestEventsThatDifferInOneFieldOfLevel2KeepTheirOwnShapes` was added, and catches those.
