@@ -3,7 +3,6 @@ package main
 // What the lab reads once the load has ended: each format and filter of `plimsoll read`.
 
 import (
-	"cmp"
 	"encoding/csv"
 	"encoding/json"
 	"errors"
@@ -120,7 +119,7 @@ func decodeCSV(_ *cell, file *os.File) (events []usage, err error) {
 		row[7], row[8] = strconv.Quote(row[7]), strconv.Quote(row[8])
 		for column, field := range map[int]any{1: &e.Epoch, 2: &e.Seq, 7: &e.Time, 8: &e.Reported, 9: &e.ClockFault, 10: &e.Values, 11: &e.Labels} {
 			if cell := row[column]; cell != "" && cell != `""` {
-				err = cmp.Or(err, json.Unmarshal([]byte(cell), field))
+				err = errors.Join(err, json.Unmarshal([]byte(cell), field))
 			}
 		}
 		events = append(events, e)

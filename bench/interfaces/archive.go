@@ -72,11 +72,13 @@ func (t *archiveTrial) run(ctx context.Context) error {
 	url := cmp.Or(t.To, "file://"+t.dir+"/archive")
 	written := fmt.Sprintf("start=%v events=%d", start, t.Events)
 	matched := fmt.Sprintf("with %d events match", t.Events)
-	err = cmp.Or(
-		t.time(ctx, "archive", written, "archive", "--store", t.store, "--to", url, "--every", "1s"),
-		t.time(ctx, "archive verify", matched, "archive", "verify", "--to", url, "--cell", t.kind.name),
-		t.time(ctx, "cell recover --from", "holds cell", "cell", "recover", "--from", url, "--cell", t.kind.name, "--dir", t.dir+"/restored"),
-	)
+	err = t.time(ctx, "archive", written, "archive", "--store", t.store, "--to", url, "--every", "1s")
+	if err == nil {
+		err = t.time(ctx, "archive verify", matched, "archive", "verify", "--to", url, "--cell", t.kind.name)
+	}
+	if err == nil {
+		err = t.time(ctx, "cell recover --from", "holds cell", "cell", "recover", "--from", url, "--cell", t.kind.name, "--dir", t.dir+"/restored")
+	}
 	for _, part := range []string{"cell=" + t.kind.name, "recovery"} {
 		if bytes := sizeOf(filepath.Join(t.dir, "archive", part)); bytes > 0 {
 			fmt.Printf("  %-20s %.1f bytes an event\n", part, float64(bytes)/float64(t.Events))
@@ -112,11 +114,16 @@ func (t *archiveTrial) fill(ctx context.Context, start event.Time) error {
 				e := t.kind.make(random, n)
 				e.Type, e.Time = event.Reap, start+event.Time(int64(n-first)*archiveWindow.Microseconds()/int64(end-first))
 				if events = append(events, e); len(events) == t.Batch || n == end-1 {
-					_, err = journal.Append(ctx, events)
-					err, events = cmp.Or(err, journal.WaitLanded(ctx)), events[:0]
+					if _, err = journal.Append(ctx, events); err == nil {
+						err = journal.WaitLanded(ctx)
+					}
+					events = events[:0]
 				}
 			}
-			return cmp.Or(err, journal.Retire(ctx))
+			if err != nil {
+				return err
+			}
+			return journal.Retire(ctx)
 		})
 	}
 	return group.Wait()

@@ -3,7 +3,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -90,7 +89,7 @@ func run(o *options) error {
 		if o.Archive {
 			fmt.Printf("%s, %d events\n", k.name, o.Events)
 			t := archiveTrial{options: o, binary: binary, dir: root + "/run", kind: k}
-			if err := cmp.Or(t.run(context.Background()), os.RemoveAll(t.dir)); err != nil {
+			if err := errors.Join(t.run(context.Background()), os.RemoveAll(t.dir)); err != nil {
 				return err
 			}
 			continue
@@ -98,7 +97,7 @@ func run(o *options) error {
 		var sizes [2][]result
 		for i, events := range []int{o.Events, 10 * o.Events} {
 			t := trial{remembered: i * o.Remembered, waysInOnly: o.Remembered > 0, grants: o.Grants, binary: binary, dir: root + "/run", kind: k, events: events, random: rand.New(rand.NewPCG(o.Seed, 0))}
-			if err := cmp.Or(t.run(), os.RemoveAll(t.dir)); err != nil {
+			if err := errors.Join(t.run(), os.RemoveAll(t.dir)); err != nil {
 				return fmt.Errorf("%s, %d events: %w", k.name, events, err)
 			}
 			sizes[i] = t.results

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"os"
 	"slices"
@@ -57,19 +56,36 @@ func (a *agentCmd) checkFlags() error {
 	if a.MaxLate < journal.MinMaxLate {
 		return usagef("--max-late must be at least %v", journal.MinMaxLate)
 	}
-	return cmp.Or(usage(event.CheckHost(a.Host)), checkPositive("--max-skew", a.MaxSkew), checkPositive("--retire-timeout", a.RetireTimeout),
-		checkAgentAddr("--listen", a.Listen), checkHostPort("--metrics-listen", a.MetricsListen))
+	if err := event.CheckHost(a.Host); err != nil {
+		return usage(err)
+	}
+	if err := checkPositive("--max-skew", a.MaxSkew); err != nil {
+		return err
+	}
+	if err := checkPositive("--retire-timeout", a.RetireTimeout); err != nil {
+		return err
+	}
+	if err := checkAgentAddr("--listen", a.Listen); err != nil {
+		return err
+	}
+	return checkHostPort("--metrics-listen", a.MetricsListen)
 }
 
 func (a *agentCmd) checkConfig() error {
 	ports := slices.DeleteFunc([]string{a.Listen, a.MetricsListen}, agent.IsPath)
-	return cmp.Or(
-		a.allow(append(ports, a.Store...)...),
-		a.checkCertificate(a.certificateUse()),
-		agent.CheckSocket(a.Listen, a.Dir, a.SocketGroup),
-		disk.CheckOwner(disk.OS{}, a.Dir, disk.Journal),
-		a.checkDurable(a.Dir),
-	)
+	if err := a.allow(append(ports, a.Store...)...); err != nil {
+		return err
+	}
+	if err := a.checkCertificate(a.certificateUse()); err != nil {
+		return err
+	}
+	if err := agent.CheckSocket(a.Listen, a.Dir, a.SocketGroup); err != nil {
+		return err
+	}
+	if err := disk.CheckOwner(disk.OS{}, a.Dir, disk.Journal); err != nil {
+		return err
+	}
+	return a.checkDurable(a.Dir)
 }
 
 // certificateUse allows for an operator, who may ship as any host.

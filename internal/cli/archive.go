@@ -26,7 +26,10 @@ type s3Flags struct {
 
 func (f *s3Flags) open(url string, insecure bool) (bucket.Bucket, error) {
 	b, err := bucket.Open(bucket.Options{URL: url, Endpoint: f.Endpoint, Insecure: insecure, Timeout: f.S3Timeout, Getenv: os.Getenv})
-	return b, cmp.Or(usage(err), checkPositive("--s3-timeout", f.S3Timeout))
+	if err != nil {
+		return nil, usage(err)
+	}
+	return b, checkPositive("--s3-timeout", f.S3Timeout)
 }
 
 // find returns the archive of the named cell, or those of all cells. There is at least one.
@@ -57,20 +60,31 @@ type archiveCmd struct {
 
 func (cmd *archiveCmd) checkFlags() error {
 	_, err := cmd.open(cmd.To, cmd.Insecure)
-	return cmp.Or(err, checkPositive("--every", cmd.Every), cmd.metricsFlags.checkFlags())
+	if err != nil {
+		return err
+	}
+	if err := checkPositive("--every", cmd.Every); err != nil {
+		return err
+	}
+	return cmd.metricsFlags.checkFlags()
 }
 
 func (cmd *archiveCmd) checkConfig() error {
-	return cmp.Or(
-		cmd.storeFlags.checkConfig(),
-		cmd.checkCertificate(link.Use{Roles: []link.Role{link.Reader, link.Operator}}),
-		cmd.checkMetrics(cmd.netFlags),
-	)
+	if err := cmd.storeFlags.checkConfig(); err != nil {
+		return err
+	}
+	if err := cmd.checkCertificate(link.Use{Roles: []link.Role{link.Reader, link.Operator}}); err != nil {
+		return err
+	}
+	return cmd.checkMetrics(cmd.netFlags)
 }
 
 func (cmd *archiveCmd) Run(ctx context.Context, c *console) error {
 	b, err := cmd.open(cmd.To, cmd.Insecure)
-	if err = cmp.Or(err, cmd.checkConfig()); err != nil {
+	if err != nil {
+		return err
+	}
+	if err := cmd.checkConfig(); err != nil {
 		return err
 	}
 	network, err := cmd.net()

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"crypto/x509"
 	"fmt"
 	"path/filepath"
@@ -58,7 +57,10 @@ type certsIssueCmd struct {
 }
 
 func (cmd *certsIssueCmd) checkFlags() error {
-	return cmp.Or(usage(cmd.request().Check()), checkPositive("--valid", cmd.Valid))
+	if err := cmd.request().Check(); err != nil {
+		return usage(err)
+	}
+	return checkPositive("--valid", cmd.Valid)
 }
 
 func (cmd *certsIssueCmd) Run(c *console) error {

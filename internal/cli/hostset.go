@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -193,7 +192,7 @@ func (s *hostSet) report(c *console, targets []*target, describe func(cell.Host)
 	}
 	switch {
 	case s.JSON && s.many():
-		return cmp.Or(failure, c.JSON(done))
+		return errors.Join(failure, c.JSON(done))
 	case s.JSON && failure == nil:
 		return c.JSON(done[0])
 	}

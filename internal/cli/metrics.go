@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 
@@ -30,7 +29,10 @@ func (f *metricsFlags) checkMetrics(security netFlags) error {
 	if f.MetricsListen == "" {
 		return nil
 	}
-	return cmp.Or(security.allow(f.MetricsListen), security.checkCertificate(link.Use{Serves: true}))
+	if err := security.allow(f.MetricsListen); err != nil {
+		return err
+	}
+	return security.checkCertificate(link.Use{Serves: true})
 }
 
 // serveBeside runs a service, and serves its metrics, its health and any pages for as long as it runs.

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -42,7 +41,10 @@ func toFileOr(out io.Writer, path string, syncDir func(string) error, write func
 			return errors.Join(err, file.Close(), os.Remove(partial))
 		}
 	}
-	if err = cmp.Or(write(file), file.Sync(), file.Close()); err == nil {
+	if err = write(file); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
 		err = os.Rename(partial, target)
 	}
 	if err != nil {
@@ -102,7 +104,7 @@ func writeInPlace(path string, write func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(write(file), file.Close())
+	return errors.Join(write(file), file.Close())
 }
 
 // inheritAccess opens file to those who could use the old one, and to nobody else.

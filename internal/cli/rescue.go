@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"os/exec"
@@ -41,18 +40,26 @@ func (cmd *rescueCmd) checkFlags() error {
 	case cmd.MaxAway < 1:
 		return usagef("--max-away must be at least 1")
 	}
-	return cmp.Or(checkPositive("--after", cmd.After), checkPositive("--timeout", cmd.Timeout), cmd.metricsFlags.checkFlags())
+	if err := checkPositive("--after", cmd.After); err != nil {
+		return err
+	}
+	if err := checkPositive("--timeout", cmd.Timeout); err != nil {
+		return err
+	}
+	return cmd.metricsFlags.checkFlags()
 }
 
 func (cmd *rescueCmd) checkConfig() error {
 	if _, err := exec.LookPath(cmd.Program); err != nil {
 		return fmt.Errorf("--run takes one program, with no arguments: %w", err)
 	}
-	return cmp.Or(
-		cmd.allow(slices.Concat(cmd.cells()...)...),
-		cmd.checkCertificate(link.Use{Roles: []link.Role{link.Operator}}),
-		cmd.checkMetrics(cmd.netFlags),
-	)
+	if err := cmd.allow(slices.Concat(cmd.cells()...)...); err != nil {
+		return err
+	}
+	if err := cmd.checkCertificate(link.Use{Roles: []link.Role{link.Operator}}); err != nil {
+		return err
+	}
+	return cmd.checkMetrics(cmd.netFlags)
 }
 
 func (cmd *rescueCmd) Run(ctx context.Context, c *console) error {

@@ -33,7 +33,13 @@ func (s *storeCmd) checkFlags() error {
 	if s.MaxBytes != 0 && s.MaxBytes < leastStoreBytes {
 		return usagef("--max-bytes must be at least 1MiB")
 	}
-	return cmp.Or(checkPositive("--retain", s.Retain), checkHostPort("--listen", s.Listen), checkHostPort("--advertise", s.Advertise))
+	if err := checkPositive("--retain", s.Retain); err != nil {
+		return err
+	}
+	if err := checkHostPort("--listen", s.Listen); err != nil {
+		return err
+	}
+	return checkHostPort("--advertise", s.Advertise)
 }
 
 func (s *storeCmd) checkConfig() error {
@@ -46,7 +52,10 @@ func (s *storeCmd) checkConfig() error {
 	}
 	config := store.Config{Dir: s.Dir, Listen: s.Listen, Advertise: s.Advertise, Net: network, FS: disk.OS{}}
 	use := link.Use{Roles: []link.Role{link.Replica}, Serves: true, Addr: cmp.Or(s.Advertise, s.Listen)}
-	return cmp.Or(config.Check(), network.CheckCertificate(use))
+	if err := config.Check(); err != nil {
+		return err
+	}
+	return network.CheckCertificate(use)
 }
 
 func (s *storeCmd) Run(ctx context.Context, c *console) error {

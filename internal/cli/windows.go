@@ -20,7 +20,10 @@ type windowsCmd struct {
 }
 
 func (cmd *windowsCmd) checkFlags() error {
-	return cmp.Or(checkRange(cmd.From, cmd.To), checkPositive("--timeout", cmd.Timeout))
+	if err := checkRange(cmd.From, cmd.To); err != nil {
+		return err
+	}
+	return checkPositive("--timeout", cmd.Timeout)
 }
 
 func checkRange(from, to event.Time) error {

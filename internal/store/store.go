@@ -122,7 +122,16 @@ func (cfg Config) Check() error {
 	case host == "" || net.ParseIP(host).IsUnspecified():
 		err = fmt.Errorf("others cannot reach this replica at %q: give its name or address with --advertise", addr)
 	}
-	return cmp.Or(cfg.Net.Allow(cfg.Listen), err, cfg.Net.Allow(addr), disk.CheckOwner(cfg.FS, cfg.Dir, disk.Replica))
+	if err := cfg.Net.Allow(cfg.Listen); err != nil {
+		return err
+	}
+	if err != nil {
+		return err
+	}
+	if err := cfg.Net.Allow(addr); err != nil {
+		return err
+	}
+	return disk.CheckOwner(cfg.FS, cfg.Dir, disk.Replica)
 }
 
 func advertised(cfg Config, bound net.Addr) string {

@@ -137,7 +137,10 @@ func (r *run) renewVouched(ctx context.Context, body Body) error {
 // If the tracker refuses some changes, the error names them, and the others are saved.
 func (s *Service) Changes(ctx context.Context, token string, body Body) (reply Reply, err error) {
 	request, err := read(body, decode.ChangesForm, decode.TrackerLists{})
-	if err = cmp.Or(err, checkSeq(request)); err != nil {
+	if err != nil {
+		return reply, err
+	}
+	if err := checkSeq(request); err != nil {
 		return reply, err
 	}
 	err = s.inTurn(ctx, token, false, func() error {
@@ -233,7 +236,10 @@ func readAlive(body Body) (request decode.TrackerRequest, alive, missing []track
 		}
 	}
 	request, err = read(body, decode.AliveForm, decode.TrackerLists{Alive: addTo(&alive), Missing: addTo(&missing)})
-	if err = cmp.Or(err, checkSeq(request)); err == nil && request.Time.IsZero() {
+	if err == nil {
+		err = checkSeq(request)
+	}
+	if err == nil && request.Time.IsZero() {
 		err = cell.Errorf(cell.Invalid, `"time" is required: give the time at which the daemon began to ask`)
 	}
 	return request, alive, missing, err

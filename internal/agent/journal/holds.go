@@ -91,7 +91,10 @@ func (j *Journal) shiftHolds(present event.Time) {
 func (j *Journal) HoldSynced(token string) (bool, error) {
 	if cause := j.holds.refused[token]; cause != nil {
 		delete(j.holds.refused, token)
-		return false, cmp.Or(j.failed, holdRefusal(cause))
+		if j.failed != nil {
+			return false, j.failed
+		}
+		return false, holdRefusal(cause)
 	}
 	if h := j.holds.live[token]; h != nil && !h.synced {
 		return false, j.failed

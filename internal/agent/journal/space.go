@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"cmp"
 	"errors"
 	"math"
 
@@ -65,7 +64,10 @@ func (j *Journal) makeRoom(size int64) error {
 	if j.granting.closeActive || s.events() >= segmentEvents || s.bytes >= segmentBytes || j.opt.MaxBytes > 0 && s.bytes >= j.opt.MaxBytes/budgetSegments {
 		return j.rotate()
 	}
-	return cmp.Or(j.failed, j.restoreActive())
+	if j.failed != nil {
+		return j.failed
+	}
+	return j.restoreActive()
 }
 
 // dropLanded deletes landed segments, oldest first, until it has freed size bytes. It reports

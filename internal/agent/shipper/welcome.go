@@ -183,7 +183,9 @@ func (s *Shipper) mustSeal(st *wire.Standing, now clock.Now) bool {
 	fenced := s.j == s.own && st.State == wire.State_STATE_FENCED && s.own.State().Seal == nil
 	fenced = fenced && (!st.Adopted || s.own.State().Enrolment.Shared == nil)
 	if s.busy = nil; fenced && st.IfIdle {
-		s.busy = cmp.Or(s.own.Busy(now), s.own.ExpectsRetries(now))
+		busy := s.own.Busy(now)
+		retries := s.own.ExpectsRetries(now) // also when busy, since the call notes that the journal is attending
+		s.busy = cmp.Or(busy, retries)
 	}
 	return fenced && s.busy == nil
 }

@@ -89,7 +89,8 @@ func (u *upload) finish(err error) error {
 	if err == nil && u.id != "" {
 		err = u.sendPart()
 	}
-	err = cmp.Or(err, u.sending.Wait())
+	partsErr := u.sending.Wait() // also after a failure, so that no part is sent after the upload is aborted
+	err = cmp.Or(err, partsErr)
 	switch {
 	case err != nil:
 	case u.id == "":

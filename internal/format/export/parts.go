@@ -134,5 +134,7 @@ func together(n int, call func(i int) error) error {
 	for i := 1; i < n; i++ {
 		others.Go(func() error { return call(i) })
 	}
-	return cmp.Or(call(0), others.Wait())
+	firstErr := call(0)
+	othersErr := others.Wait()
+	return cmp.Or(firstErr, othersErr)
 }

@@ -1,7 +1,6 @@
 package intake
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -202,7 +201,10 @@ func (c *Core) take(d *draft, s *Session) {
 		c.refuse(s, wire.RefusalKind_REFUSAL_BAD_BATCH, err)
 		return
 	}
-	err := cmp.Or(b.fits(s), b.granted(d.head, p))
+	err := b.fits(s)
+	if err == nil {
+		err = b.granted(d.head, p)
+	}
 	if err == nil {
 		err = c.admitAmongRivals(d, s, b)
 	}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -79,7 +78,10 @@ func (r *run) outlastClients(ctx context.Context) error {
 		group.Go(func() error {
 			err := retry(ctx, drainPhases*r.patience(), "the other machines finishing", func(ctx context.Context) error {
 				for range unusedLooks {
-					if err := cmp.Or(fault.Sleep(ctx, lookEvery), r.inUse(ctx, p.cell)); err != nil {
+					if err := fault.Sleep(ctx, lookEvery); err != nil {
+						return err
+					}
+					if err := r.inUse(ctx, p.cell); err != nil {
 						return err
 					}
 				}

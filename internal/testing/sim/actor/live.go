@@ -103,7 +103,10 @@ func (h *host) run(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if err := cmp.Or(h.gather(ctx, max(due, h.elapsed())), h.appendLive(ctx)); err != nil {
+		if err := h.gather(ctx, max(due, h.elapsed())); err != nil {
+			return err
+		}
+		if err := h.appendLive(ctx); err != nil {
 			return err
 		}
 	}

@@ -80,7 +80,13 @@ func parseTraceLine(text []byte) (TraceEvent, error) {
 	if line.Note != "" {
 		e.Note, badNote = event.ParseNoteKind(line.Note)
 	}
-	err = cmp.Or(err, badValue, badSize, badNote, event.CheckHost(line.Host), e.Normalize())
+	err = cmp.Or(err, badValue, badSize, badNote)
+	if err == nil {
+		err = event.CheckHost(line.Host)
+	}
+	if err == nil {
+		err = e.Normalize()
+	}
 	return TraceEvent{Host: line.Host, Event: e}, err
 }
 

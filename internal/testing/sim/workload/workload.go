@@ -205,7 +205,10 @@ func Parse(text []byte, dir string, changes ...Change) (*Workload, error) {
 
 // Check refuses a workload that cannot be run.
 func (w *Workload) Check() error {
-	if err := cmp.Or(w.checkKeys(), w.checkTraffic()); err != nil {
+	if err := w.checkKeys(); err != nil {
+		return err
+	}
+	if err := w.checkTraffic(); err != nil {
 		return err
 	}
 	for i, f := range w.Faults {
