@@ -43,6 +43,7 @@ func (h *host) newFact() *fact {
 	h.check.facts = append(h.check.facts, f)
 	f.event = event.Event{Type: event.Renew, Tenant: "t", Sandbox: strconv.Itoa(f.number)}
 	h.giveTenant(&f.event)
+	h.useLevel2(&f.event)
 	return f
 }
 

@@ -35,6 +35,9 @@ func TestP9(t *testing.T) { runSeeds(t, RunWithLateCallers, (*seeds+1)/2) }
 // TestP1WithADamagedSurvivor does the same with a recovery that must go back before damage.
 func TestP1WithADamagedSurvivor(t *testing.T) { runSeeds(t, RunWithDamagedSurvivor, (*seeds+3)/4) }
 
+// TestLevels does the same with a cell that is upgraded from level 1.
+func TestLevels(t *testing.T) { runSeeds(t, RunWithUpgrade, (*seeds+2)/3) }
+
 func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, seeds uint64) {
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	var out io.Writer

@@ -84,6 +84,10 @@ type fault struct {
 	strike func(*world) string
 }
 
+func faultNamed(name string) fault {
+	return faults[slices.IndexFunc(faults, func(f fault) bool { return f.name == name })]
+}
+
 var faults = slices.Concat(
 	onBoth("kill", (*machine).kill),
 	onBoth("power loss", (*machine).powerLoss),

@@ -26,6 +26,7 @@ type history struct {
 	entries []committed
 	leaders map[uint64]string
 
+	level       int
 	watermark   event.Time
 	frontier    event.Time            // these two as a replica gives them
 	final       map[string]event.Time // each tenant's watermark
@@ -43,6 +44,7 @@ type committed struct {
 	data      []byte
 	rows      []row
 	watermark event.Time // after it
+	level     int        // likewise
 }
 
 // row is a landed event.
@@ -78,7 +80,7 @@ type producer struct {
 
 func newHistory(c *checker, id consensus.Identity) *history {
 	return &history{
-		check: c, id: id, entries: make([]committed, 1), leaders: map[uint64]string{},
+		check: c, id: id, level: cell.FirstLevel, entries: make([]committed, 1), leaders: map[uint64]string{},
 		landed: map[*fact]place{}, windows: map[event.Time]tally{}, final: map[string]event.Time{}, lastStamped: map[*host]*fact{},
 	}
 }
@@ -119,6 +121,7 @@ func (h *history) applied(by string, index, term uint64, data []byte) {
 	h.check.mix(uint64(crc32.ChecksumIEEE(data)))
 	c := committed{term: term, data: data}
 	if e := parse(data); len(data) > 0 && e.Term == term {
+		h.takeLevel(index, e)
 		c.rows = h.rows(e)
 		h.land(index, e, c.rows)
 		for _, n := range e.Namings {
@@ -131,7 +134,7 @@ func (h *history) applied(by string, index, term uint64, data []byte) {
 		}
 		h.advance(index, e)
 	}
-	c.watermark = h.watermark
+	c.watermark, c.level = h.watermark, h.level
 	h.entries = append(h.entries, c)
 }
 

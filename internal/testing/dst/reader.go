@@ -206,7 +206,7 @@ func (rd *reader) register() {
 	if r, at := rd.leader(), rd.at; r != nil && !at.IsZero() {
 		r.call(func() {
 			if at.Life == r.intake.Identity().Life {
-				r.intake.SetReader("tally", at, func(error) {}, r.clock())
+				r.registerReader(at, func(error) {})
 			}
 		})
 	}
@@ -214,6 +214,7 @@ func (rd *reader) register() {
 
 // page reads one frame, and checks it against the history.
 func (s source) page(request *wire.ReadRequest) (from, to cell.Cursor, err error) {
+	request.Level = cell.HighestLevel
 	stream, opening, err := feed.Open(context.Background(), s, request)
 	if err != nil {
 		return from, to, err
@@ -230,6 +231,7 @@ func (s source) page(request *wire.ReadRequest) (from, to cell.Cursor, err error
 	if to.Index > h.last()+1 {
 		fail("P3", "%s serves up to entry %d, and %d are committed", s.name, to.Index-1, h.last())
 	}
+	h.checkFrameLevel(frame)
 	var got, want []row
 	for i := from.Index; i <= min(to.Index, h.last()); i++ {
 		rows := h.entries[i].rows

@@ -32,6 +32,7 @@ type replica struct {
 	core    *consensus.Core
 	intake  *intake.Core
 	index   *catalog.Index
+	level   int // that its process states
 	polling bool
 	harmed  bool // its disk has lost synced data, at some time
 	heard   map[event.Producer]time.Duration
@@ -53,6 +54,7 @@ func (w *world) replicaAt(addr string) *replica { return w.replicas[addr[0]-'a']
 
 func (r *replica) open() (err error) {
 	p := r.process
+	r.level = r.chooseLevel()
 	r.intake = intake.New(intake.Config{
 		Retain: r.plan.retain, Reserve: storeReserve, Replicas: func() []string { return r.core.View().Status.Replicas },
 		Credit: r.paths.credit, AlwaysFanOut: r.paths.fanOut,
@@ -61,7 +63,7 @@ func (r *replica) open() (err error) {
 		Dir: storeDir, Addr: r.name, BootID: r.bootID, MaxBytes: r.plan.storeBytes, FS: mounts{r.disk, r.tmpfs},
 		Segments: seglog.Options{SegmentBytes: r.plan.segmentBytes, Unpack: pack.Unpack},
 		Rand:     rand.New(rand.NewPCG(r.rand.Uint64(), 0)), Log: r.logger(r.name),
-		EarlyBytes: int(r.plan.segmentBytes / 64), CopyBytes: r.paths.copyBytes,
+		EarlyBytes: int(r.plan.segmentBytes / 64), CopyBytes: r.paths.copyBytes, Level: r.level,
 	}
 	if r.plan.witness {
 		cfg.WitnessDir = "/run"
@@ -178,6 +180,7 @@ func (r *replica) serveShip(c *conn) {
 	var checker intake.Checker
 	send := func(down *wire.Down) {
 		if w := down.Welcome; w != nil {
+			checkWelcome(hello, down)
 			producer = event.Producer{Host: hello.Host, Epoch: event.Epoch(w.Epoch)}
 			checker, r.heard[producer] = intake.NewChecker(producer, window), r.now-r.lostTime
 			checker.Reserve, checker.Retain = storeReserve, r.plan.retain
@@ -234,6 +237,7 @@ func (a *watched) Restore(id consensus.Identity, index uint64, data []byte) erro
 	if index > a.history.last() {
 		fail("P3", "%s starts from entry %d, and only %d are known to be committed", a.replica.name, index, a.history.last())
 	}
+	defer a.checkUnderstood()
 	return a.Core.Restore(id, index, data)
 }
 
@@ -246,6 +250,7 @@ func (a *watched) Apply(index, term uint64, data []byte, now clock.Now) {
 	}
 	a.history.applied(a.replica.name, index, term, data)
 	a.Core.Apply(index, term, data, now)
+	a.checkUnderstood()
 	a.history.observe(a.replica, index)
 }
 

@@ -44,7 +44,7 @@ func (w *world) await(lacking func() string) {
 // found starts the cell, its hosts and its readers.
 func (w *world) found() {
 	for range w.plan.replicas {
-		w.addReplica()
+		w.install(w.addReplica())
 	}
 	w.runFor(30 * ms)
 	founding := consensus.Founding{Name: "east", Window: window}
@@ -57,7 +57,7 @@ func (w *world) found() {
 	rd := &reader{world: w}
 	if w.plan.registered {
 		leader := w.leader()
-		leader.intake.SetReader("tally", cell.Cursor{Index: 1}, func(err error) { rd.registered = err == nil }, leader.clock())
+		leader.registerReader(cell.Cursor{Index: 1}, func(err error) { rd.registered, w.readerRegistered = err == nil, err == nil })
 		w.runFor(100 * ms)
 		w.often(500*ms, rd.register)
 	}
@@ -90,6 +90,7 @@ func (w *world) storm() {
 func (w *world) calm() {
 	w.tell("CALM")
 	w.weighClocks()
+	w.upgradeProcesses()
 	clear(w.cut)
 	w.loss, w.jitter = 0, 0
 	for _, m := range w.machines {
@@ -134,6 +135,7 @@ func (w *world) calm() {
 		return cmp.Or(w.lackOfEvents(&owed, goal), w.lackOfLosses(goal))
 	})
 	w.runFor(max(w.readerBack+500*ms-w.now, 0))
+	w.finishUpgrade()
 	w.await(w.lackOfLogs)
 	w.await(w.lackOfReplicas)
 }

@@ -23,8 +23,7 @@ type rot struct {
 func RunWithDamagedSurvivor(seed uint64, story io.Writer) Result {
 	w := newWorld(seed, story)
 	w.rot.planned, w.plan.pack = true, false // a packed entry cannot be found by its bytes
-	destroy := faults[slices.IndexFunc(faults, func(f fault) bool { return f.name == "majority destroyed" })]
-	w.plan.faults = append(w.plan.faults, destroy)
+	w.plan.faults = append(w.plan.faults, faultNamed("majority destroyed"))
 	return w.play()
 }
 

@@ -31,15 +31,17 @@ type world struct {
 
 	network
 	operator
-	machines    []*machine
-	replicas    []*replica
-	hosts       []*host // one for each disk that has a journal, so copies share a name
-	check       *checker
-	readerBack  time.Duration // the end of its stall
-	billing     *billing      // nil unless daemons act out stories
-	granting    *granting     // nil unless hosts go by grants
-	stormy      bool
-	lateCallers bool
+	machines         []*machine
+	replicas         []*replica
+	hosts            []*host // one for each disk that has a journal, so copies share a name
+	check            *checker
+	readerBack       time.Duration // the end of its stall
+	billing          *billing      // nil unless daemons act out stories
+	granting         *granting     // nil unless hosts go by grants
+	upgrading        *upgrading    // nil unless the cell begins at level 1
+	stormy           bool
+	readerRegistered bool
+	lateCallers      bool
 
 	story   io.Writer
 	trace   uint64

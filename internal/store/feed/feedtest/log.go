@@ -32,7 +32,8 @@ type Row struct {
 	event.Producer
 	Seq event.Seq
 	event.Event
-	At cell.Cursor // just before it
+	At    cell.Cursor // just before it
+	Level int         // of the cell, when it landed
 }
 
 // Log is a committed log. Its exported fields may be read while nothing is being added.
@@ -46,15 +47,16 @@ type Log struct {
 	// Drift, if set, gives tenants and sandboxes new names after each so many entries, and has void entries be rare.
 	Drift int
 
-	mu         sync.Mutex
-	rand       *rand.Rand
-	history    feed.History  // once it is stored
-	records    []feed.Record // from index 1
-	watermarks []event.Time  // after each number of records
-	seqs       map[string]event.Seq
-	sums       map[string]event.Sum
-	open       map[event.Time]*wire.Window
-	grown      chan struct{} // closed and replaced at each entry
+	mu              sync.Mutex
+	raised, raising bool // the cell is at level 2; no live entry has said so yet
+	rand            *rand.Rand
+	history         feed.History  // once it is stored
+	records         []feed.Record // from index 1
+	watermarks      []event.Time  // after each number of records
+	seqs            map[string]event.Seq
+	sums            map[string]event.Sum
+	open            map[event.Time]*wire.Window
+	grown           chan struct{} // closed and replaced at each entry
 }
 
 // NewLog returns a log of so many random entries.
@@ -90,6 +92,13 @@ func (l *Log) Add(e *wire.Entry) {
 	defer l.mu.Unlock()
 	e.Version, e.Term = wire.EntryVersion, 1
 	l.add(e, event.Time(e.Watermark))
+}
+
+// Raise takes the cell to level 2 with the next live entry that Grow appends. Some of the events then need that level.
+func (l *Log) Raise() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.raised, l.raising = true, true
 }
 
 // Pad appends an entry of about so many bytes, which has a notice and leaves the watermark where it is.
@@ -136,6 +145,12 @@ func (l *Log) randomEntry(before event.Time) *wire.Entry {
 	floor := max(before, Origin)
 	after := floor.Add(time.Duration(l.rand.IntN(3)*l.rand.IntN(3)) * Window / 2)
 	e := &wire.Entry{Version: wire.EntryVersion, Term: 1, WatermarkBefore: int64(before), Watermark: int64(after)}
+	if l.raised {
+		e.Level = cell.HighestLevel
+	}
+	if l.raising {
+		e.Version, e.RaisedFrom, l.raising = wire.RaisingEntryVersion, cell.FirstLevel, false
+	}
 	at := Cursor(uint64(len(l.records) + 1))
 	earlier := len(l.Rows)
 	for range l.rand.IntN(4) {
@@ -193,6 +208,12 @@ func (l *Log) randomLanding(floor event.Time, at *cell.Cursor) *wire.Landing {
 			age := fmt.Sprint("-", len(l.records)/l.Drift)
 			e.Tenant, e.Sandbox = e.Tenant+age, e.Sandbox+age
 		}
+		level := cell.FirstLevel
+		if l.raised {
+			if level = cell.HighestLevel; l.rand.IntN(20) == 0 {
+				e.Dimensions = []event.Label{{Name: "region", Text: "eu"}}
+			}
+		}
 		start := e.Time.Window(Window)
 		if l.open[start] == nil {
 			l.open[start] = &wire.Window{Start: int64(start), FirstIndex: at.Index}
@@ -204,7 +225,7 @@ func (l *Log) randomLanding(floor event.Time, at *cell.Cursor) *wire.Landing {
 			w.Moved++
 		}
 		b.Add(&e)
-		l.Rows = append(l.Rows, Row{p, l.seqs[p.Host], e, *at})
+		l.Rows = append(l.Rows, Row{p, l.seqs[p.Host], e, *at, level})
 		at.Offset++
 	}
 	if b.Len() > 0 {

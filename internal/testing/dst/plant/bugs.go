@@ -36,6 +36,17 @@ var bugs = []bug{
 	{"missing events of a lost epoch are not owed", "store/intake/admit.go", "if len(missing) > 0 {\n\t\ta.enrolDebt", "if false {\n\t\ta.enrolDebt"},
 	{"earlier epoch is not sent again", "store/intake/admit.go", "!a.recovered() || c.GivenUp", "true || c.GivenUp"},
 
+	// Levels.
+	{"levels: upgrade does not wait for an old replica", "store/intake/level.go", "for _, addr := range lower {", "for _, addr := range lower[:0] {"},
+	{"levels: upgrade does not wait for an old reader", "store/intake/level.go", "if wire.LevelOf(r.Level) < level {", "if false {"},
+	{"levels: new cell ignores an old founder", "store/consensus/level.go", "level = min(level, max(m.Level, cell.FirstLevel))", "_ = m"},
+	{"levels: old replica is admitted", "store/consensus/level.go", "if stated >= c.cellLevel() {", "if stated >= 0 {"},
+	{"levels: recovered cell ignores a host's level", "store/intake/level.go", "|| !c.recovered() {", "|| true {"},
+	{"levels: salvaged events land at level 1", "store/intake/salvage.go", "d.raise(part.LevelAfter())", ""},
+	{"levels: checkpoint forgets the level", "store/ledger/checkpoint.go", "l.level = wire.LevelOf(s.Level)", ""},
+	{"levels: raising entry has the old version", "store/ledger/level.go", "l.level, e.Version = level, wire.RaisingEntryVersion", "l.level = level"},
+	{"levels: frame spans an upgrade", "store/feed/stream.go", "s.RaisesLevel() && len(frame.Entries) > 0", "false"},
+
 	// The store.
 	{"watermark is the highest bound", "store/ledger/ledger.go", "l.watermark = l.minimum[0].Bound", "l.watermark = max(before, l.minimum[len(l.minimum)-1].Bound)"},
 	{"fence removes a producer", "store/intake/admin.go", "step(d, p, by)\n\t\t}", "step(d, p, by)\n_ = d.head.Note(&wire.Notice{Kind: wire.NoticeKind_NOTICE_RETIRED, Host: p.Host, Epoch: uint32(p.Epoch)})\n" +
