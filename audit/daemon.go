@@ -1,6 +1,6 @@
 package main
 
-// A sandbox daemon's side of docs/hosts.md: it gives every event an id, and retries it with its true time until it is saved.
+// A sandbox daemon's side of docs/integrating/hosts.md: it gives every event an id, and retries it with its true time until it is saved.
 
 import (
 	"context"

@@ -1,6 +1,6 @@
 package main
 
-// A window's digest, written from docs/readers.md alone.
+// A window's digest, written from docs/integrating/readers.md alone.
 
 import (
 	"crypto/sha256"

@@ -29,7 +29,7 @@ func (l *lab) awaitBills(at micros) {
 	})
 }
 
-// changeFleet follows docs/fleet.md while the first cell's replicas fail. Sandboxes move into the new cell, and out of the old one.
+// changeFleet follows docs/operating/fleet.md while the first cell's replicas fail. Sandboxes move into the new cell, and out of the old one.
 func changeFleet(c *cell, rng *rand.Rand) {
 	failing := func(step func()) {
 		own := rand.New(rand.NewPCG(rng.Uint64(), 0))

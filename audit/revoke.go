@@ -1,6 +1,6 @@
 package main
 
-// Certificates that are revoked under load, as docs/certificates.md says.
+// Certificates that are revoked under load, as docs/operating/certificates.md says.
 
 import (
 	"math/rand/v2"

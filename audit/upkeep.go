@@ -143,7 +143,7 @@ func retention(c *cell, rng *rand.Rand) {
 	trim()
 }
 
-// rotate replaces the CA under load as docs/deploy.md says, with no restart. The old certificates must then be refused.
+// rotate replaces the CA under load as docs/operating/deploy.md says, with no restart. The old certificates must then be refused.
 func rotate(c *cell, _ *rand.Rand) {
 	read := func(name string) []byte {
 		content, err := os.ReadFile(c.path(name))

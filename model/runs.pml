@@ -66,7 +66,7 @@ byte nameAfter[8];        /* of each run: 1 + the name that it gave its event nu
 byte landedAt[EVENTS];
 byte billedNames, billedEvents, closedBefore;
 byte unmet;               /* the events that an image saved before the store knew of it */
-bool traceless;           /* docs/promises.md excuses what happens from here on */
+bool traceless;           /* docs/concepts/promises.md excuses what happens from here on */
 bool fellBehind, recovered, confirmed, anyLoss;
 
 /* Scratch. It is zero between steps. */

@@ -17,7 +17,8 @@ install -Dm755 -t "$root/usr/share/plimsoll" examples/rescue.sh
 install -Dm640 -t "$root/etc/plimsoll" packaging/config/*.yaml
 install -d "$root/etc/plimsoll/tls"
 install -Dm644 -t "$root/usr/share/plimsoll" packaging/monitoring/{alerts.yml,dashboard.json}
-install -Dm644 -t "$root/usr/share/doc/plimsoll" README.md CHANGELOG.md LICENSE docs/*.md
+install -Dm644 -t "$root/usr/share/doc/plimsoll" README.md CHANGELOG.md LICENSE
+cp -r --no-preserve=mode docs "$root/usr/share/doc/plimsoll"
 install -Dm755 -t "$root/DEBIAN" packaging/debian/{postinst,prerm}
 sed "s/@VERSION@/$version/; s/@ARCH@/$arch/" packaging/debian/control >"$root/DEBIAN/control"
 (cd "$root" && printf '/%s\n' etc/plimsoll/*.yaml) >"$root/DEBIAN/conffiles"

@@ -11,7 +11,7 @@ import (
 
 // The manual's vectors were computed by its Python function.
 func TestTheManualsDigestVectors(t *testing.T) {
-	manual, err := os.ReadFile("../docs/readers.md")
+	manual, err := os.ReadFile("../docs/integrating/readers.md")
 	if err != nil {
 		t.Fatal(err)
 	}

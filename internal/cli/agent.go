@@ -28,7 +28,7 @@ type agentCmd struct {
 	MaxLate       time.Duration `default:"24h" help:"How long ids are remembered, and so how old an event's own time may be."`
 	// LocalIDs shrinks the log, which keeps nine bytes for each id.
 	// It is off because readers then get no ids, and those of 0.1.0 did. Turn it on when ids
-	// serve only retries. See journal/169-local-ids.md and docs/performance.md.
+	// serve only retries. See journal/169-local-ids.md and docs/operating/performance.md.
 	LocalIDs bool `name:"local-ids" help:"Keep events' ids on this host: they stop duplicates, and are not shipped."`
 	// Grants keeps an absent host from holding up other tenants: in a simulated fleet 99.85% of tenants closed on
 	// time, against 14%. It is off because a claim may then be refused, and one that needs a new grant takes 7.8 ms

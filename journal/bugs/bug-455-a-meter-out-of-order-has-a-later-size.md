@@ -2,7 +2,7 @@
 
 **Open.**
 
-**Shows.** A sandbox sleeps 0.1 s after a meter, and wakes five times as large. Its tracker is given the meter only after the wake. That 0.1 s is billed at the new size. The error ends at the sandbox's next event, so within a third of the lease. [Daemons](../../docs/daemons.md#changes) are asked to give changes in order.
+**Shows.** A sandbox sleeps 0.1 s after a meter, and wakes five times as large. Its tracker is given the meter only after the wake. That 0.1 s is billed at the new size. The error ends at the sandbox's next event, so within a third of the lease. [Daemons](../../docs/integrating/daemons.md#changes) are asked to give changes in order.
 
 **Found by** the author of the fix of [bug 443](bug-443-a-late-meter-bills-a-sleep.md), in its test. It shows without that fix too.
 

@@ -28,7 +28,7 @@ class Page:
 
 @dataclass(frozen=True)
 class Window:
-    """A complete window, whose events match its manifest. See docs/readers.md on losses and moved events."""
+    """A complete window, whose events match its manifest. See docs/integrating/readers.md on losses and moved events."""
 
     start: datetime
     end: datetime

@@ -15,7 +15,7 @@ class Name(NamedTuple):
 
 
 class Event(TypedDict):
-    """An event as docs/api.md describes it. The last five fields are for readers only."""
+    """An event as docs/reference/api.md describes it. The last five fields are for readers only."""
 
     type: str
     tenant: str

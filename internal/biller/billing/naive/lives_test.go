@@ -60,7 +60,7 @@ type step struct {
 type life struct {
 	steps  []step
 	lease  event.Time // 0 for none
-	values int        // who gives the terms: 0 takes, as docs/hosts.md asks; 1 only claims; 2 every event, as the tracker does
+	values int        // who gives the terms: 0 takes, as docs/integrating/hosts.md asks; 1 only claims; 2 every event, as the tracker does
 	skews  [len(cellOf)]event.Time
 }
 

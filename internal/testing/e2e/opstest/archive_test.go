@@ -223,12 +223,12 @@ func TestTwoArchiversOutlastAServerThatFailsAndStalls(t *testing.T) {
 	})
 }
 
-// duckDB runs the query that docs/archive.md gives, on the lab's archive.
+// duckDB runs the query that docs/operating/archive.md gives, on the lab's archive.
 func (l *lab) duckDB() string {
 	if _, err := exec.LookPath("duckdb"); err != nil {
 		l.Skip("duckdb is not installed")
 	}
-	_, query, _ := strings.Cut(readFile("../../../../docs/archive.md"), "```sql\n")
+	_, query, _ := strings.Cut(readFile("../../../../docs/operating/archive.md"), "```sql\n")
 	query, _, _ = strings.Cut(query, "```")
 	query = "SET autoinstall_known_extensions = false;" + strings.ReplaceAll(query, "/mnt/archive", l.path("archive"))
 	out, err := exec.Command("duckdb", "-csv", "-noheader", "-init", os.DevNull, "-c", query).Output()

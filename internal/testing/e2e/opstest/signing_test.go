@@ -91,7 +91,7 @@ func TestAClientRefusesARevokedReplica(t *testing.T) {
 	l.refused("is revoked in crl.pem", "status", "--store", l.store, "--tls-dir", l.issue("operator", "second"))
 }
 
-// The commands are those of docs/certificates.md.
+// The commands are those of docs/operating/certificates.md.
 func TestAnotherAuthoritysCertificatesAndRevocationsWork(t *testing.T) {
 	if _, err := exec.LookPath("openssl"); err != nil {
 		t.Skip("openssl is not installed")
@@ -106,7 +106,7 @@ func TestAnotherAuthoritysCertificatesAndRevocationsWork(t *testing.T) {
 			t.Fatalf("%v: %s", err, output)
 		}
 	}
-	_, example, _ := strings.Cut(readFile("../../../../docs/certificates.md"), "With OpenSSL:\n\n```sh\n")
+	_, example, _ := strings.Cut(readFile("../../../../docs/operating/certificates.md"), "With OpenSSL:\n\n```sh\n")
 	example, _, _ = strings.Cut(example, "```")
 	shell(`openssl req -x509 -newkey rsa:2048 -nodes -keyout company-key.pem -out company.pem -subj /CN=Company -days 2
 		printf '[ca]\ndefault_ca=c\n[c]\ndatabase=index\ndefault_md=sha256\ndefault_crl_days=1\ncrlnumber=number\n' >ca.cnf
