@@ -66,12 +66,11 @@ type Config struct {
 	OnResumed func(closedThrough event.Time, window time.Duration)
 	// OnFirstWindow is called, while no window is closed, with the one that is to close first.
 	OnFirstWindow func(start, end event.Time)
-	// OnAdjusted is called before OnClosed or OnClosedEarly, with how many adjustments the window has made and how
-	// many it has left unresolved.
-	OnAdjusted func(made, unresolved int)
-	// OnUnresolved is called each time that the database has been loaded, with when it last left something
-	// unresolved, or Unset.
-	OnUnresolved func(event.Time)
+	// OnCommitted is called before OnClosed or OnClosedEarly, with the window or the part, which it must not keep.
+	OnCommitted func(*core.Window)
+	// OnRecalled is called each time that the database has been loaded, with when it last left something
+	// unresolved, and when it last closed a window with a loss. Either may be Unset.
+	OnRecalled func(unresolvedAt, lossAt event.Time)
 
 	patience, deference time.Duration // for tests
 	neverSaves          bool          // likewise: no checkpoint follows a close, as if the biller were killed first

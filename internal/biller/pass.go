@@ -97,18 +97,22 @@ func (b *biller) load(ctx context.Context, rewind bool) (*billdb.Session, error)
 	if b.OnResumed != nil {
 		b.OnResumed(closed, b.window)
 	}
-	return session, b.recallUnresolved(ctx)
+	return session, b.recallFindings(ctx)
 }
 
-// recallUnresolved tells of what an earlier biller left unresolved, and may not have lived to report.
-func (b *biller) recallUnresolved(ctx context.Context) error {
-	if b.OnUnresolved == nil {
+// recallFindings tells of what an earlier biller left unresolved or closed with a loss, and may not have lived to report.
+func (b *biller) recallFindings(ctx context.Context) error {
+	if b.OnRecalled == nil {
 		return nil
 	}
 	return b.ask(ctx, func(ctx context.Context) error {
-		at, err := b.db.LastUnresolved(ctx, event.TimeOf(time.Now()))
+		unresolvedAt, err := b.db.LastUnresolved(ctx, event.TimeOf(time.Now()))
+		if err != nil {
+			return err
+		}
+		lossAt, err := b.db.LastLoss(ctx)
 		if err == nil {
-			b.OnUnresolved(at)
+			b.OnRecalled(unresolvedAt, lossAt)
 		}
 		return err
 	})

@@ -130,7 +130,7 @@ func TestABillerTellsOfWhatAnEarlierOneLeftUnresolved(t *testing.T) {
 	testkit.Must(file.Exec("INSERT INTO unresolved VALUES ($1, 0, $1, 'not_retained', 't', 's', '', '')", int64(minute(0))))
 	testkit.Check(t, file.Close())
 	var at event.Time
-	config.OnUnresolved = func(last event.Time) { at = last }
+	config.OnRecalled = func(last, _ event.Time) { at = last }
 	if testkit.Check(t, billUntil(t.Context(), config, cellsOf(h, 1), h.End)); at < began {
 		t.Errorf("it told of %v", at)
 	}

@@ -321,8 +321,8 @@ func (b *biller) announce(windows []*core.Window) (lines int) {
 		lines += len(w.Lines)
 		adjustments += len(w.Adjustments)
 		unsized = max(unsized, w.Unsized)
-		if b.OnAdjusted != nil {
-			b.OnAdjusted(len(w.Adjustments), len(w.Unresolved))
+		if b.OnCommitted != nil {
+			b.OnCommitted(w)
 		}
 		if b.OnClosed != nil {
 			b.OnClosed(w.Start, w.End)
@@ -348,8 +348,8 @@ func (b *biller) announceParts(windows []*core.Window) (lines int) {
 	}
 	for _, w := range parts {
 		lines += len(w.Lines)
-		if b.OnAdjusted != nil {
-			b.OnAdjusted(len(w.Adjustments), len(w.Unresolved))
+		if b.OnCommitted != nil {
+			b.OnCommitted(w)
 		}
 		if len(w.Unresolved) > 0 {
 			b.warnUnresolved(w.Start, w.Unresolved)

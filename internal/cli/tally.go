@@ -151,7 +151,7 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 	config.OnClosed, config.OnWatermark = progress.Closed, progress.Watermark
 	config.OnClosedEarly, config.OnUnbilled = progress.ClosedEarly, progress.Unbilled
 	config.OnFirstWindow = progress.FirstWindow
-	config.OnResumed, config.OnAdjusted, config.OnUnresolved = progress.Resumed, progress.Adjusted, progress.Unresolved
+	config.OnResumed, config.OnCommitted, config.OnRecalled = progress.Resumed, progress.Committed, progress.Recalled
 	network, err := cmd.net()
 	if err != nil {
 		return err

@@ -197,6 +197,12 @@ groups:
         annotations:
           summary: The biller on {{ $labels.instance }} closed a window with an adjustment that it could not work out.
           action: Run `plimsoll bills --unresolved`, and correct those tenants' bills by hand.
+      - alert: PlimsollBillHasLoss
+        expr: increase(plimsoll_biller_losses_total[2h]) > 0 or time() - (plimsoll_biller_loss_timestamp_seconds > 0) < 7200
+        labels: {severity: warning}
+        annotations:
+          summary: The biller on {{ $labels.instance }} closed a window with a declared loss, so its bills may lack usage.
+          action: Run `plimsoll bills --windows` for each loss's host, cell and reason, before that period is invoiced.
       - alert: PlimsollHostsUnbilled
         expr: plimsoll_biller_unbilled_hosts > 0
         labels: {severity: page}

@@ -332,3 +332,25 @@ tests:
               action: Run `plimsoll bills --unresolved`, and correct those tenants' bills by hand.
       - {eval_time: 269m, alertname: PlimsollBillUnresolved, exp_alerts: *unresolved}
       - {eval_time: 271m, alertname: PlimsollBillUnresolved}
+
+  - interval: 1m
+    input_series: # a window with a loss closes at 150m: under one biller that is watched, and just before another restarts
+      - {series: 'plimsoll_biller_losses_total{instance="watched"}', values: 0x149 1x131}
+      - {series: 'plimsoll_biller_loss_timestamp_seconds{instance="watched"}', values: 0x149 9000x131}
+      - {series: 'plimsoll_biller_losses_total{instance="restarted"}', values: 0x281}
+      - {series: 'plimsoll_biller_loss_timestamp_seconds{instance="restarted"}', values: 0x150 9000x130}
+    alert_rule_test:
+      - {eval_time: 149m, alertname: PlimsollBillHasLoss}
+      - eval_time: 152m
+        alertname: PlimsollBillHasLoss
+        exp_alerts: &loss
+          - exp_labels: {instance: watched, severity: warning}
+            exp_annotations:
+              summary: The biller on watched closed a window with a declared loss, so its bills may lack usage.
+              action: Run `plimsoll bills --windows` for each loss's host, cell and reason, before that period is invoiced.
+          - exp_labels: {instance: restarted, severity: warning}
+            exp_annotations:
+              summary: The biller on restarted closed a window with a declared loss, so its bills may lack usage.
+              action: Run `plimsoll bills --windows` for each loss's host, cell and reason, before that period is invoiced.
+      - {eval_time: 268m, alertname: PlimsollBillHasLoss, exp_alerts: *loss}
+      - {eval_time: 271m, alertname: PlimsollBillHasLoss}

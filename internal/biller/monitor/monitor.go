@@ -21,19 +21,18 @@ const (
 
 // Monitor is a prometheus.Collector. Its methods may be called concurrently, and its zero value is ready to use.
 type Monitor struct {
-	mu                      sync.Mutex
-	watermark               event.Time
-	risenAt                 time.Time
-	closedThrough           event.Time
-	window                  time.Duration // zero while closedThrough is not known
-	firstStart, firstEnd    event.Time    // of the window that a new database closes first
-	dueSince                time.Time     // when a sealed window began to wait; zero if none does
-	closed                  uint64
-	adjustments, unresolved uint64
-	unresolvedAt            event.Time
-	closeDelay              time.Duration
-	early                   billing.Progress
-	unbilled                map[string]int // hosts, by dropped cell
+	mu                   sync.Mutex
+	watermark            event.Time
+	risenAt              time.Time
+	closedThrough        event.Time
+	window               time.Duration // zero while closedThrough is not known
+	firstStart, firstEnd event.Time    // of the window that a new database closes first
+	dueSince             time.Time     // when a sealed window began to wait; zero if none does
+	closed               uint64
+	findings             findings
+	closeDelay           time.Duration
+	early                billing.Progress
+	unbilled             map[string]int // hosts, by dropped cell
 }
 
 // Watermark takes the lowest of the cells' watermarks, as far as the biller has read.
@@ -63,24 +62,6 @@ func (m *Monitor) FirstWindow(start, end event.Time) {
 	defer m.mu.Unlock()
 	m.firstStart, m.firstEnd = start, end
 	m.noteDue()
-}
-
-// Adjusted takes the adjustments of a window that is being closed.
-func (m *Monitor) Adjusted(made, unresolved int) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.adjustments += uint64(made)
-	m.unresolved += uint64(unresolved)
-	if unresolved > 0 {
-		m.unresolvedAt = event.TimeOf(time.Now())
-	}
-}
-
-// Unresolved takes when the database last left something unresolved.
-func (m *Monitor) Unresolved(at event.Time) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.unresolvedAt = max(m.unresolvedAt, at)
 }
 
 // Closed takes a window whose bill has been committed.
@@ -162,15 +143,26 @@ func (m *Monitor) Reading() (watermark event.Time, waiting time.Duration) {
 	return m.watermark, m.waiting()
 }
 
+// metrics takes the series of one scrape.
+type metrics chan<- prometheus.Metric
+
+func (out metrics) gauge(name, help string, v float64) {
+	out.emit(prometheus.GaugeValue, name, help, v)
+}
+func (out metrics) counter(name, help string, v float64) {
+	out.emit(prometheus.CounterValue, name, help, v)
+}
+
+func (out metrics) emit(kind prometheus.ValueType, name, help string, v float64) {
+	out <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, nil), kind, v)
+}
+
 // Describe declares nothing, since a series is left out until its value is known.
 func (*Monitor) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector.
 func (m *Monitor) Collect(out chan<- prometheus.Metric) {
-	emit := func(kind prometheus.ValueType, name, help string, v float64) {
-		out <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, nil), kind, v)
-	}
-	gauge := func(name, help string, v float64) { emit(prometheus.GaugeValue, name, help, v) }
+	gauge := metrics(out).gauge
 	ready := 0.0
 	if m.Ready() == nil {
 		ready = 1
@@ -179,9 +171,8 @@ func (m *Monitor) Collect(out chan<- prometheus.Metric) {
 
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	emit(prometheus.CounterValue, "closed_windows_total", "Windows closed.", float64(m.closed))
-	emit(prometheus.CounterValue, "adjustments_total", "Adjustments made for earlier windows.", float64(m.adjustments))
-	emit(prometheus.CounterValue, "unresolved_total", "Adjustments that could not be worked out.", float64(m.unresolved))
+	metrics(out).counter("closed_windows_total", "Windows closed.", float64(m.closed))
+	m.findings.collect(out)
 	gauge("waiting_seconds", "How long a window has been sealed in every cell with none being closed.", m.waiting().Seconds())
 	unbilled := 0
 	for _, hosts := range m.unbilled {
@@ -198,7 +189,6 @@ func (m *Monitor) Collect(out chan<- prometheus.Metric) {
 		gauge("frontier_timestamp_seconds", "The end of the last window that is closed for the tenants that no host holds.", float64(closed.Through)/1e6)
 		gauge("held_tenants", "Tenants whose windows are not closed that far.", float64(len(closed.Held)))
 	}
-	gauge("unresolved_timestamp_seconds", "When a window last closed with an unresolved adjustment, also before this start, or 0.", float64(m.unresolvedAt)/1e6)
 	if m.closed > 0 {
 		gauge("close_delay_seconds", "From the end of the last closed window to its commit.", m.closeDelay.Seconds())
 	}

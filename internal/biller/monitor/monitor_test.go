@@ -10,6 +10,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -56,13 +58,41 @@ func TestWhatWasLeftUnresolvedShowsAtTheFirstScrape(t *testing.T) {
 		t.Fatal("there is no such metric")
 		return false
 	}
-	closed.Unresolved(event.Unset)
-	if closed.Adjusted(1, 0); shows(&closed) {
+	closed.Recalled(event.Unset, event.Unset)
+	if closed.Committed(new(core.Window)); shows(&closed) {
 		t.Error("nothing is unresolved yet")
 	}
-	closed.Adjusted(0, 1)
-	restarted.Unresolved(event.TimeOf(time.Now()))
+	closed.Committed(&core.Window{Bill: billing.Bill{Unresolved: []billing.Unresolved{{Reason: billing.NotRetained}}}})
+	restarted.Recalled(event.TimeOf(time.Now()), event.Unset)
 	if !shows(&closed) || !shows(&restarted) {
 		t.Errorf("after a close: %v; after a restart: %v", shows(&closed), shows(&restarted))
+	}
+}
+
+func TestEachFindingOfAWindowHasAMetric(t *testing.T) {
+	var m Monitor
+	bill := billing.Bill{Unresolved: []billing.Unresolved{{Reason: "unwatched"}, {Reason: "unwatched"}, {Reason: billing.Resealed}}}
+	m.Committed(&core.Window{Closed: new(billing.Progress), Bill: bill})
+	bill.Counts = billing.Counts{Lapsed: 3, Ignored: 5, Unsized: 7}
+	m.Committed(&core.Window{Losses: make([]core.Loss, 2), Bill: bill})
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(&m)
+	got := map[string]float64{}
+	for _, family := range testkit.Must(registry.Gather()) {
+		for _, series := range family.GetMetric() {
+			name := strings.TrimPrefix(family.GetName(), metricPrefix)
+			for _, label := range series.GetLabel() {
+				name += " " + label.GetValue()
+			}
+			got[name] = series.GetCounter().GetValue()
+		}
+	}
+	for name, want := range map[string]float64{
+		"losses_total": 2, "lapsed_total": 3, "ignored_total": 5, "unsized_total": 7, "unresolved_total": 6,
+		"unresolved_by_reason_total unwatched": 4, "unresolved_by_reason_total resealed": 2,
+	} {
+		if got[name] != want {
+			t.Errorf("%s is %v, want %v", name, got[name], want)
+		}
 	}
 }

@@ -25,6 +25,9 @@ func TestAlertsAndDocsNameOnlyMetricsThatTheOtherServicesHave(t *testing.T) {
 			t.Errorf("%s names none", path)
 		}
 		for _, metric := range found {
+			if metric[1] == "plimsoll_biller_unresolved_by_reason_total" { // a healthy biller has no such series; package monitor tests it
+				continue
+			}
 			l.await("\n"+metric[1], func() string { return get(servedAt[metric[2]], "/metrics") })
 		}
 	}
