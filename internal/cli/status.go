@@ -83,6 +83,12 @@ func (r *statusReport) printParts(table io.Writer) {
 	if words := shortOfRoom[r.Room]; words != "" {
 		fmt.Fprintf(table, "Store\t%s\n", words)
 	}
+	for _, trouble := range billingTroubles((*survey.Cell)(r)) {
+		fmt.Fprintf(table, "Billing\t%s\n", trouble)
+	}
+	for _, line := range lossLines((*survey.Cell)(r)) {
+		fmt.Fprintf(table, "Loss\t%s\n", line)
+	}
 	fmt.Fprint(table, "\nREPLICA\tROLE\tTERM\tAPPLIED\tSIZE\tVERSION\t\n")
 	for _, v := range r.Replicas {
 		if v.Role == cell.NoAnswer {
@@ -127,7 +133,7 @@ func (r *statusReport) printReaders(table io.Writer) {
 		if reader.PinsRetention && reader.Running {
 			note = "pins retention: it is running, and may be waiting for another cell or its database; see its log"
 		} else if reader.PinsRetention {
-			note = "pins retention: restart it, or remove it with DELETE /v1/readers/" + reader.Name
+			note = "pins retention: " + maybeWaiting + "; otherwise restart it, or remove it with DELETE /v1/readers/" + reader.Name
 		}
 		behind := roughly(time.Duration(reader.BehindSeconds * float64(time.Second)))
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", reader.Name, reader.CursorTime, behind, note)

@@ -202,7 +202,7 @@ func troublesOf(r *survey.Cell) (troubles []string) {
 			troubles = append(troubles, fmt.Sprintf("reader %s is %s behind", reader.Name, behind))
 		}
 	}
-	return troubles
+	return slices.Concat(troubles, billingTroubles(r), lossLines(r))
 }
 
 func printFleet(table io.Writer, f survey.Fleet) {

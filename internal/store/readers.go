@@ -13,7 +13,7 @@ import (
 )
 
 func (s *server) readers(_ http.ResponseWriter, r *http.Request) (any, error) {
-	readers, err := onLoop(r.Context(), s, func(clock.Now) ([]cell.ReaderStatus, error) { return s.core.Readers(), nil })
+	readers, err := onLoop(r.Context(), s, func(now clock.Now) ([]cell.ReaderStatus, error) { return s.core.ReadersAt(now.Wall), nil })
 	return map[string]any{"readers": readers}, err
 }
 

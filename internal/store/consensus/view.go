@@ -89,9 +89,9 @@ func (c *Core) obstacle() string {
 	case listed && me.Addr != c.cfg.Addr:
 		return fmt.Sprintf("its disk belongs to the replica at %s; advertise that address, or empty %s and run `plimsoll cell add`", me.Addr, c.cfg.Dir)
 	case c.knownOld() && c.leader == 0:
-		return "its disk lacks entries that it once acknowledged, so it waits for the replicas that have them; if their disks are destroyed, see `plimsoll cell recover --help`"
+		return "its disk lacks entries that it once acknowledged, so it waits for the replicas that have them; start those, and only if their disks are destroyed, see `plimsoll cell recover --help`"
 	case c.leader == 0 && c.lacksCommitted():
-		return fmt.Sprintf("entry %d was committed and no replica that is up has it, so it waits for one that does; if their disks are destroyed or were restored, see `plimsoll cell recover --help`", c.state.Fence.Committed.Index)
+		return fmt.Sprintf("entry %d was committed and no replica that is up has it, so it waits for one that does; start the others, and only if their disks are destroyed or were restored, see `plimsoll cell recover --help`", c.state.Fence.Committed.Index)
 	case c.gate != nil:
 		return fmt.Sprintf("its disk may be old, so it waits to hear from the other replicas (%s); if they cannot return and this disk was never restored or rolled back, run `%s`",
 			c.awaited(), c.vouchCommand())
@@ -106,7 +106,8 @@ func (c *Core) obstacle() string {
 	case leaderless && c.last.before(owed):
 		return fmt.Sprintf("it may have acknowledged entries up to %d, and waits for a leader that has them; if none can come and this disk was never restored or rolled back, run `%s`", owed.Index, c.vouchCommand())
 	case leaderless:
-		return "it knows of no leader, which takes a majority of the replicas; see the others' status, or `plimsoll cell recover --help` if most disks are destroyed"
+		return "it knows of no leader, which takes a majority of the replicas; start those that are stopped, and see their logs for " +
+			"one that cannot be reached or runs another version; only if most disks are destroyed, see `plimsoll cell recover --help`"
 	case !c.settled || !c.established():
 		return fmt.Sprintf("it is catching up with the log, at entry %d of at least %d", c.applied.Index, max(c.settleAt, c.commit))
 	}

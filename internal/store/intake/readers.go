@@ -23,7 +23,13 @@ const reportLag = time.Second
 // A reader may tell the cell only its cursor. One that has closed a window has passed the entry that
 // sealed it, or else waits at the first event of the next, which landed at most lossLead early. So the
 // window that holds the cursor's time, with that lead, is one that the reader has not closed.
-func (c *Core) Readers() []cell.ReaderStatus {
+func (c *Core) Readers() []cell.ReaderStatus { return c.ReadersAt(event.MaxTime) }
+
+// ReadersAt is Readers for a replica whose own clock shows now. A follower has no cell clock, and judges by that which readers run.
+func (c *Core) ReadersAt(now event.Time) []cell.ReaderStatus {
+	if c.tenure != nil {
+		now = c.tenure.cellClock
+	}
 	l, readers := c.applied, []cell.ReaderStatus{}
 	needed := l.KeepWithoutReaders(c.cfg.Retain)
 	for _, at := range l.Readers() {
@@ -40,7 +46,7 @@ func (c *Core) Readers() []cell.ReaderStatus {
 			Level:         wire.LevelOf(at.Level),
 			CursorTime:    landed,
 			ClosedThrough: closed,
-			Running:       c.tenure != nil && event.Time(at.SaidAt).Add(runningFor) > c.tenure.cellClock,
+			Running:       event.Time(at.SaidAt).Add(runningFor) > now,
 			BehindSeconds: behind.Seconds(),
 			PinsRetention: at.Index < needed && (behind > 0 || c.tenure != nil && c.tenure.room != ample),
 		})
@@ -118,6 +124,6 @@ func (c *Core) freeReaders() string {
 	if running {
 		return fmt.Sprintf("the registered reader %s pins retention: see its log, as one that is running may be waiting for another cell or its database; or ", strings.Join(names, " and "))
 	}
-	return fmt.Sprintf("the registered reader %s pins retention: restart it or, if it is gone for good, remove it with `DELETE /v1/readers/%s`; or ",
+	return fmt.Sprintf("the registered reader %s pins retention: see its log and, if it has stopped, restart it or, if it is gone for good, remove it with `DELETE /v1/readers/%s`; or ",
 		strings.Join(names, " and "), names[0])
 }

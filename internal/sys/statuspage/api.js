@@ -8,8 +8,9 @@
 /** @typedef {{cell_clock: string, held_by: Holder[], frontier?: string}} Holders */
 /** @typedef {Holders & {watermark: string, troubles?: {cause: string, detail: string, remedy: string}[], backlog_events: number, seconds_left?: number}} Watermark */
 /** @typedef {{cell: string, replica: string, role: string, replicas: string[] | null, window_seconds: number, term: number, bytes: number, detail?: string, room?: string, unconfirmed?: boolean}} Status */
-/** @typedef {{name: string, cursor_time: string, behind_seconds: number, pins_retention: boolean, running?: boolean}} Reader */
-/** @typedef {{start: string, sealed: boolean, events: number, moved: number, losses: unknown[]}} Manifest */
+/** @typedef {{name: string, cursor_time: string, behind_seconds: number, pins_retention: boolean, running?: boolean, closed_through?: string}} Reader */
+/** @typedef {{host: string, epoch: number, from: string, to: string, reason: string, cell?: string}} Loss */
+/** @typedef {{start: string, sealed: boolean, events: number, moved: number, losses: Loss[]}} Manifest */
 
 const POLL_MS = 1000;
 // An answer is stale once the next has been awaited this long. The request itself gets longer, for a slow cell.

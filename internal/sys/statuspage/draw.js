@@ -1,7 +1,7 @@
 // Words and elements. Text from the cell is only ever set as text.
 
 /** @typedef {import("./api.js").Explanation} Explanation */
-/** @typedef {import("./api.js").Producer} Producer */
+/** @typedef {import("./api.js").Loss} Loss */
 /** @typedef {string | {text: string, href?: string, finds?: string}} Cell Our own words, a user's text as it is, a link, or a button that searches the hosts. */
 
 /** @type {(id: string) => HTMLElement} */
@@ -18,7 +18,7 @@ export const plural = (n, noun) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
 export const clock = (time) => `${new Date(time).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 /** @type {(from: string, to: string) => number} */
 export const secondsBetween = (from, to) => (Date.parse(to) - Date.parse(from)) / 1000;
-/** @type {(p: Producer) => string} */
+/** @type {(p: {host: string, epoch: number}) => string} */
 export const name = (p) => `${p.host}/${p.epoch}`;
 /** @type {(text: string | undefined) => string} */
 export const sentence = (text) => (text ? `${text[0].toUpperCase()}${text.slice(1)}.` : "");
@@ -40,10 +40,16 @@ export function advice(h) {
   return [h.detail, backlog, h.remedy].map(sentence).join(" ").trim();
 }
 
-/** Text in backquotes is a command, on a line of its own. @type {(cell: Cell) => (HTMLElement | string)[]} */
+/** Gives a line for each cell and reason, since a whole rack can be lost at once. @type {(losses: Loss[]) => string[]} */
+export function lossLines(losses) {
+  const groups = Map.groupBy(losses, (loss) => `in ${loss.cell}: ${loss.reason}`);
+  return [...groups].map(([why, group]) => `Lost ${group.map(name).join(", ")} ${why}`);
+}
+
+/** Text in backquotes is a command. The punctuation around it stays, as it gives the meaning. @type {(cell: Cell) => (HTMLElement | string)[]} */
 function nodesOf(cell) {
   if (typeof cell === "string") {
-    return cell.split("`").map((part, i) => (i % 2 ? element("code", part) : part.replace(/^[;.] ?/, "")));
+    return cell.split("`").map((part, i) => (i % 2 ? element("code", part) : part));
   }
   if (cell.href) return [Object.assign(element("a", cell.text), { href: cell.href })];
   if (cell.finds === undefined) return [cell.text];

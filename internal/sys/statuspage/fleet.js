@@ -1,7 +1,7 @@
 // Draws the fleet's page from a biller's /v1/fleet. If that goes stale, the page loses its colours and says since when.
 
 import { get, Part } from "./api.js";
-import { advice, byId, clock, count, fill, fillList, name, pageOf, plural, put, secondsBetween, sentence, showFailure, showVerdict, span } from "./draw.js";
+import { advice, byId, clock, count, fill, fillList, lossLines, name, pageOf, plural, put, secondsBetween, sentence, showFailure, showVerdict, span } from "./draw.js";
 import { cellName, lagOf, ofCell, ofDropped, problemsOfFleet } from "./fleet-problems.js";
 import { showTenants } from "./tenants.js";
 
@@ -97,24 +97,30 @@ function billedRow(w) {
   const notes = [`Billed ${span(Math.max(0, secondsBetween(w.window_end, w.closed_at)))} after its end`];
   if (w.adjustments) notes.push(plural(w.adjustments, "adjustment"));
   if (w.unresolved) notes.push(`${count(w.unresolved)} unresolved`);
-  if (w.losses.length) notes.push(`${count(w.losses.length)} declared lost`);
-  return [clock(w.window_start), "billed", count(w.events), notes.join(", ")];
+  return [clock(w.window_start), "billed", count(w.events), { text: [notes.join(", "), ...lossLines(w.losses)].join("\n") }];
 }
 
 /** The windows that are not billed share a row for each state, as a stall can leave very many. @type {(f: Fleet) => void} */
 function showWindows({ bills, cells, watermark }) {
   const rows = (bills.windows ?? []).map(billedRow);
-  if (bills.closed_through) {
+  const losses = cells.flatMap((c) => (c.losses ?? []).map((loss) => ({ ...loss, cell: c.cell })));
+  /** @type {(note: string, from: number, to: number) => Cell} */
+  const withLosses = (note, from, to) => {
+    const touching = losses.filter((loss) => Date.parse(loss.to) >= from && Date.parse(loss.from) < to);
+    return { text: [note, ...lossLines(touching)].join("\n") };
+  };
+  const unbilledFrom = bills.closed_through ?? watermark;
+  if (unbilledFrom && bills.window_seconds) {
     const length = bills.window_seconds * 1000;
-    const closed = Date.parse(bills.closed_through);
+    const closed = Math.floor(Date.parse(unbilledFrom) / length) * length;
     /** @type {(time: string | undefined) => number} */
     const startOf = (time) => Math.max(closed, time ? Math.floor(Date.parse(time) / length) * length : 0);
     const sealed = startOf(watermark);
     const present = Math.max(sealed, ...cells.map((c) => startOf(c.cell_clock)));
     const waiting = cells.filter((c) => startOf(c.watermark) < present).length;
-    if (sealed > closed) rows.unshift([clock(closed), "due", "", `${plural((sealed - closed) / length, "window")} from here, sealed in every cell`]);
+    if (sealed > closed) rows.unshift([clock(closed), "due", "", withLosses(`${plural((sealed - closed) / length, "window")} from here, sealed in every cell`, closed, sealed)]);
     const awaited = waiting > 0 ? `, waiting for ${plural(waiting, "cell")}` : "";
-    rows.unshift([clock(sealed), "open", "", `${plural((present - sealed) / length + 1, "window")} from here${awaited}`]);
+    rows.unshift([clock(sealed), "open", "", withLosses(`${plural((present - sealed) / length + 1, "window")} from here${awaited}`, sealed, Infinity)]);
   }
   fill("windows", rows);
 }

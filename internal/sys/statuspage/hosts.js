@@ -20,15 +20,15 @@ let unexplained = [];
 /** @type {(h: Host) => string} */
 const condition = (h) => (h.cause === "recovery_unconfirmed" ? "unconfirmed" : (h.reason ?? h.state));
 
-/** Hosts that have left can be very many, so they are asked for only in a search, by state or by the start of a name. */
+/** Hosts that have left are asked for only in a search. Retired ones can be very many, so those are found only by state or by the start of a name. */
 export const search = new Part(async () => {
   const text = filter.value.trim();
   if (!text) return { text, departed: [], more: false, explained: [] };
-  const state = ["retired", "lost"].find((word) => word === text.toLowerCase());
-  const query = new URLSearchParams({ limit: String(MOST_DEPARTED), state: state ?? "retired,lost", prefix: state ? "" : text.split("/")[0] });
-  const paths = [`v1/hosts?${query}`, ...unexplained.map((h) => `v1/hosts?host=${encodeURIComponent(h.host)}`)];
-  const [departed, ...singles] = /** @type {HostPage[]} */ (await Promise.all(paths.map((path) => get(path))));
-  return { text, departed: departed.hosts, more: Boolean(departed.next), explained: singles.flatMap((page) => page.hosts) };
+  const prefix = text.toLowerCase() === "retired" ? "" : text.split("/")[0];
+  const query = new URLSearchParams({ limit: String(MOST_DEPARTED), state: "retired", prefix });
+  const paths = ["v1/hosts?state=lost", `v1/hosts?${query}`, ...unexplained.map((h) => `v1/hosts?host=${encodeURIComponent(h.host)}`)];
+  const [lost, retired, ...singles] = /** @type {HostPage[]} */ (await Promise.all(paths.map((path) => get(path))));
+  return { text, departed: [...lost.hosts, ...retired.hosts], more: Boolean(retired.next), explained: singles.flatMap((page) => page.hosts) };
 });
 
 /** @type {(page: HostPage) => void} */

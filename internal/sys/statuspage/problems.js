@@ -17,6 +17,7 @@ import { clock, count, name, plural, secondsBetween, span } from "./draw.js";
  * @property {Answer<import("./api.js").Status[]>} replicas
  * @property {Answer<Reader[]>} readers
  * @property {Answer<{hosts: Host[]}>} hosts
+ * @property {boolean} [askedByBiller] that biller runs, and is left out of the readers
  */
 
 const STALL_SECONDS = 5;
@@ -39,6 +40,20 @@ const STORE_CAUSES = {
 
 /** @type {(r: Reader) => boolean} */
 export const isBehind = (r) => r.behind_seconds > READER_BEHIND_SECONDS;
+
+/** The alerts tell archivers by their names too. @type {(r: Reader) => boolean} */
+export const isBiller = (r) => !r.name.startsWith("archive");
+
+/**
+ * The billers that have stopped repeating their registrations. Another kind of reader may register
+ * rarely, so one that has closed no window counts only if it is named as a biller, or no biller runs.
+ * @type {(readers: Reader[], anotherRuns?: boolean) => Reader[]}
+ */
+export function silentBillers(readers, anotherRuns = false) {
+  const billers = readers.filter(isBiller);
+  const someRun = anotherRuns || billers.some((r) => r.running);
+  return billers.filter((r) => !r.running && (!someRun || r.closed_through || r.name.startsWith("tally")));
+}
 
 /**
  * Hundreds can be away at once, so each cause is given once: by the host furthest behind, with the count of all.
@@ -99,6 +114,14 @@ function* ofTheReaders(parts) {
   yield { text: `Reader ${worst.name} is ${span(worst.behind_seconds)} behind${pins}${others}`, tone: "bad" };
 }
 
+/** A dead biller is not behind until a window ends, which can take an hour. @type {(parts: Answers) => Generator<Problem>} */
+function* ofTheBillers({ readers, watermark, askedByBiller }) {
+  if (!readers.fresh || !watermark.fresh) return; // with no leader, nobody can register
+  if (!askedByBiller && !readers.fresh.some(isBiller)) yield { text: "No biller is registered", tone: "warn" };
+  const silent = silentBillers(readers.fresh, askedByBiller).filter((r) => !isBehind(r) && !r.pins_retention);
+  for (const r of silent) yield { text: `Reader ${r.name} has stopped reporting`, tone: "warn" };
+}
+
 /** @type {(parts: Answers) => Generator<Problem>} */
 function* ofTheReplicas(parts) {
   const replicas = parts.replicas.fresh ?? [];
@@ -117,7 +140,7 @@ function* ofTheReplicas(parts) {
 export const worstFirst = (found) => found.toSorted((a, b) => TONES.indexOf(a.tone) - TONES.indexOf(b.tone));
 
 /** @type {(parts: Answers) => Problem[]} */
-export const problemsOfCell = (parts) => [...ofTheCell(parts), ...ofTheHosts(parts), ...ofTheReaders(parts), ...ofTheReplicas(parts)];
+export const problemsOfCell = (parts) => [...ofTheCell(parts), ...ofTheHosts(parts), ...ofTheReaders(parts), ...ofTheReplicas(parts), ...ofTheBillers(parts)];
 
 /** @type {(parts: Parts) => Problem[]} */
 export function problems(parts) {

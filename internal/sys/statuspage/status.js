@@ -4,7 +4,7 @@
 import { get, Part } from "./api.js";
 import { advice, byId, clock, count, fill, fillList, name, pageOf, put, secondsBetween, sentence, showFailure, showVerdict, span, toLand } from "./draw.js";
 import { listenForSearches, search, showHosts } from "./hosts.js";
-import { byCause, isBehind, problems } from "./problems.js";
+import { byCause, isBehind, isBiller, problems, silentBillers } from "./problems.js";
 import { showTenants } from "./tenants.js";
 import { askWindows, listenForPaging, showWindows } from "./windows.js";
 
@@ -79,15 +79,19 @@ function showReplicas(own, replicas) {
 
 /** @type {(readers: Reader[]) => void} */
 function showReaders(readers) {
-  fill("readers", readers.map((r) => [r.name, isBehind(r) || r.pins_retention ? "behind" : "current", span(r.behind_seconds)]));
-  const notes = readers.filter((r) => isBehind(r) || r.pins_retention).map((r) => {
+  const silent = silentBillers(readers);
+  /** @type {(r: Reader) => string} */
+  const stateOf = (r) => (isBehind(r) || r.pins_retention ? "behind" : silent.includes(r) ? "silent" : "current");
+  fill("readers", readers.map((r) => [r.name, stateOf(r), span(r.behind_seconds)]));
+  const notes = readers.filter((r) => stateOf(r) !== "current").map((r) => {
     const pins = r.pins_retention ? " Retention waits for it." : "";
     const remedy = r.running
       ? "It is running, and may be waiting for another cell or its database: see its log, or its fleet page."
-      : `Restart it or, if it is gone for good, remove it: \`DELETE /v1/readers/${r.name}\``;
+      : "If it is running, it may be waiting for another cell or its database: see its log. " +
+        `Otherwise restart it. Only if it is gone for good, remove it with \`DELETE /v1/readers/${r.name}\`.`;
     return `${r.name} has got to the events of ${clock(r.cursor_time)}.${pins} ${remedy}`;
   });
-  if (readers.length === 0) notes.push("No reader is registered, so the cell cannot tell whether its windows are billed.");
+  if (!readers.some(isBiller)) notes.push("No biller is registered. Start `plimsoll tally`, or have your own reader register.");
   fillList("reader-notes", "p", notes.map((content) => ({ content })));
 }
 
@@ -138,7 +142,7 @@ function render() {
   if (parts.holders.answer) showHolders(parts.holders.answer);
   if (parts.holders.answer) showTenants(parts.holders.answer);
   if (parts.readers.answer) showReaders(parts.readers.answer);
-  if (parts.windows.answer) showWindows(parts.windows.answer);
+  if (parts.windows.answer) showWindows(parts.windows.answer, status.answer?.cell ?? "");
   showHosts(parts);
   showStaleness("watermark-part", watermark);
   showStaleness("replicas-part", parts.replicas);

@@ -33,6 +33,8 @@ type Cell struct {
 	Room      cell.Room           `json:"room,omitzero"`
 	Readers   []cell.ReaderStatus `json:"readers,omitzero"`
 	Error     string              `json:"error,omitzero"`
+	// Losses has the latest declared losses that the cell retains, newest first.
+	Losses []cell.Loss `json:"losses,omitzero"`
 	// AgentVersions counts the connected hosts by the release that they run.
 	AgentVersions map[string]int `json:"agent_versions,omitempty"`
 }
@@ -105,7 +107,12 @@ func (r *Cell) ask(ctx context.Context, client *cellclient.Client) error {
 	}
 	r.HeldBy, r.CellClock = r.Watermark.HeldBy, r.Watermark.CellClock
 	r.addTenants(holders.HeldBy)
-	return nil
+	if r.Hosts.Lost == 0 {
+		return nil
+	}
+	losses, err := askLosses(ctx, client)
+	r.Losses = losses
+	return err
 }
 
 // AskReplicas fills in what each replica says of itself, within two seconds. It follows Ask, which finds them.

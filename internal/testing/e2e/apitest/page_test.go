@@ -23,6 +23,7 @@ func TestTheStatusPageShowsAStallAndItsEnd(t *testing.T) {
 	spare, stopSpare := serve(t, "store", "--witness-dir", t.TempDir())
 	run(t, "cell", "add", "--store", store, "--replica", spare)
 	startAgent(t, store, "steady")
+	background(t, "tally", "--store", store, "--db", t.TempDir()+"/bills.db")
 	_, stop := startAgent(t, store, "doomed")
 	_, stopOther := startAgent(t, store, "other")
 

@@ -61,7 +61,7 @@ func TestAnotherCellsStallIsNoReasonToRestartTheBiller(t *testing.T) {
 	p := l.open(l.store)
 	p.expect("#reader-notes", "It is running, and may be waiting for another cell")
 	_ = biller.end(syscall.SIGKILL)
-	p.expect("#reader-notes", "Restart it or")
+	p.expect("#reader-notes", "Otherwise restart it.")
 }
 
 func TestADroppedCellThatIsShutDownHoldsNothingAfterTheBillerRestarts(t *testing.T) {

@@ -63,7 +63,7 @@ func TestAStoppedBillerThatPinsRetentionIsNamedBeforeAndWhenTheStoreFills(t *tes
 	l.awaitMetric(l.store, `plimsoll_store_reader_behind_seconds{reader="`+name+`"}`, 1)
 	l.awaitMetric(l.store, "plimsoll_store_room_bytes", 4<<20)
 	status := func() string { return l.run("status", "--store", l.store) }
-	l.await("pins retention: restart it, or remove it with DELETE /v1/readers/"+name, status)
+	l.await("otherwise restart it, or remove it with DELETE /v1/readers/"+name, status)
 	testkit.Check(t, l.call(http.MethodPut, "/v1/readers/"+name, l.readers()[0], nil)) // an item can be sent back
 
 	// One that has closed every window is not behind, however old its cursor.

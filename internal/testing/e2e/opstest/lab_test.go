@@ -3,6 +3,7 @@
 package opstest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,6 +59,7 @@ type labOptions struct {
 	name       string
 	tls        bool
 	storeFlags []string
+	window     string // a second by default
 }
 
 func newLab(t *testing.T) *lab {
@@ -84,7 +86,7 @@ func startLab(t *testing.T, o labOptions) *lab {
 		l.replicas = append(l.replicas, l.startReplica(i, o.storeFlags...))
 	}
 	l.store = strings.Join(l.addrs, ",")
-	l.run(append([]string{"cell", "init", "--store", l.store, "--name", o.name, "--window", "1s"}, asOperator...)...)
+	l.run(append([]string{"cell", "init", "--store", l.store, "--name", o.name, "--window", cmp.Or(o.window, "1s")}, asOperator...)...)
 	l.client = testkit.Must(reader.Open(reader.Options{Replicas: l.addrs, TLSDir: operator}))
 	t.Cleanup(func() { l.client.Close() })
 	return l

@@ -111,6 +111,7 @@ func TestThePageSaysSinceWhenItIsStaleOnceItsReplicaHasDied(t *testing.T) {
 	needChromium(t)
 	l := startLab(t, labOptions{replicas: 3, name: "test"})
 	l.machine("h").boot(l.store)
+	l.startBiller()
 	own := l.leader()
 	p := l.open(l.addrs[own])
 	for _, end := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
@@ -155,6 +156,7 @@ func TestOnePartOfThePageFailsByItself(t *testing.T) {
 	needChromium(t)
 	l := startLab(t, labOptions{replicas: 1, name: "test"})
 	l.machine("h").boot(l.store)
+	l.startBiller()
 	var broken atomic.Value
 	broken.Store("nothing")
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: l.store})

@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/sys/survey"
+)
+
+// maybeWaiting comes before any advice to restart a reader. A biller that starts while one of its cells is down reports to none.
+const maybeWaiting = "if it is running, it may be waiting for another cell or its database: see its log"
+
+// billingTroubles says what shows, without waiting for a window to end, that a cell is not being billed.
+// The status page's ofTheBillers has the same rule.
+func billingTroubles(r *survey.Cell) (troubles []string) {
+	if !r.Serves() {
+		return nil
+	}
+	billers := slices.DeleteFunc(slices.Clone(r.Readers), func(b cell.ReaderStatus) bool { return strings.HasPrefix(b.Name, "archive") })
+	if len(billers) == 0 {
+		return []string{"no biller is registered: start `plimsoll tally`, or have your own reader register"}
+	}
+	someRun := slices.ContainsFunc(billers, func(b cell.ReaderStatus) bool { return b.Running })
+	for _, b := range billers {
+		if !b.Running && (!someRun || b.ClosedThrough > 0 || strings.HasPrefix(b.Name, "tally")) {
+			troubles = append(troubles, fmt.Sprintf("reader %s has stopped reporting; %s; otherwise restart it", b.Name, maybeWaiting))
+		}
+	}
+	return troubles
+}
+
+// lossLines describes a cell's latest declared losses.
+func lossLines(r *survey.Cell) (lines []string) {
+	const maxRows = 10
+	for _, loss := range r.Losses[:min(len(r.Losses), maxRows)] {
+		lines = append(lines, fmt.Sprintf("%s was declared lost, so windows from %s to %s may lack its events: %q", loss.Producer, loss.From, loss.To, loss.Reason))
+	}
+	if more := len(r.Losses) - maxRows; more > 0 {
+		lines = append(lines, fmt.Sprintf("%d more were declared lost, which --json lists", more))
+	}
+	return lines
+}
