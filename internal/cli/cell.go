@@ -137,7 +137,7 @@ type cellRecoverCmd struct {
 	// Force is the last way to land what hosts still keep, and has no gain to measure. It is off because windows then
 	// close without the hosts that the replica had not heard of, unless an operator brings them back. Turn it on only
 	// with no other disk and no archive. See journal/bugs/bug-247-a-survivor-with-no-log.md.
-	Force bool `help:"With --watermark: go on even if the replica has not finished copying the log. Only if there is no other disk and no archive."`
+	Force bool `help:"With --watermark: go on even if the replica has not finished copying the log, or has no room for the events after its damage. Only if there is no other disk and no archive."`
 	restoreFlags
 }
 

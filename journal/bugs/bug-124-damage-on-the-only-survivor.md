@@ -29,3 +29,5 @@ Two ways to declare only that entry lost were looked at once the salvage of bug 
 **Tests.** `TestP1ASurvivorGoesBackToBeforeDamageThatIsAwaited`, `TestASurvivorsDamageThatNobodyAwaitsStopsNoReaderOrCopy` and `TestP4ALoneReplicaThatDiesAsItGoesBackNeverLeadsItsEarlierLife` replace the test that showed the bug. `TestP1HostsLandAgainWhatTheOnlySurvivorCannotRead` has real processes and the biller. Also `TestP1ARecoveryEndsTheLogBeforeDamageThatNoCheckpointCovers`. `TestALogThatIsCutInsideAShelfGoesOnFromThere` cuts packed and shelved segments, at the level of the log; it found no fault. `TestP1ASurvivorGoesBackThoughRetentionFollowsItsReader` fails if the anchor is not advanced, and `TestP1ASurvivorThatCopiedTheLogGoesBackToItsPeersAnchor` if it is not asked for.
 
 `TestP1ASurvivorWithNoAnchorGetsPastDamageThatIsAwaited` failed until the second fix. `TestP1AStateThatIsWorkedOutBackwardsHasWhatHadLanded` compares the derived states of simulated logs with the true ones, and `TestP1AnAnchorThatWasWorkedOutIsAdvancedPastAChangeOfMembers` goes on from one. A cell of release 0.2's binary was also upgraded with its biller stopped, and recovered from a replica that was then damaged in an entry of that release: all 4,245 events were billed once. `TestP1ASurvivorThatNeverHadAnAnchorGetsPastDamageThatIsAwaited` shows what is left.
+
+**Now a limit.** What is left loses nothing and bills nothing wrongly: readers stall at the entry. The survivor's status now also names the way out, the archive. `TestP1ASurvivorThatNeverHadAnAnchorNamesTheDamageThatIsAwaited` checks that, in place of the expected failure.

@@ -35,3 +35,7 @@ An epoch stops at its first event that the damage took, and its host sends the r
 `TestP1AWipedHostWithManyRunsOutlivesDamageToItsEnrolment` and `TestP1AnEpochWhoseEnrolmentIsHiddenIsWaitedFor` fail without the third fix, except for the latter's cases with no room, which stalled before too. No test reaches the limit of 16,384 runs.
 
 **Still open.** `TestP1AWipedHostOfAnEarlierReleaseOutlivesDamageToItsEnrolment` shows an intact event that is waited for and does not land. Landing it under a made-up name, once its loss is declared, was designed and not built. If its disk then returned after the log had expired, nothing would match the two names, and it would land twice.
+
+**Sixth fix.** A recovery now measures the copy before it cuts anything. If that needs over half of the free space it refuses, and names the room that it needs. The events stay in the log until there is room, or the operator gives `--force`. That costs one more read of the entries after the damage. `TestP1ASurvivorWithNoRoomKeepsItsEventsUntilItHasSome` fails without it. A disk that fills between the measuring and the copy still cuts the copy short.
+
+The events whose names the damage hid stay a known issue. Room does not help them, and an operator's word cannot supply their names: under made-up ones they would be billed twice if the disk came back. A declared loss is the marked result, and a double bill would be silent.

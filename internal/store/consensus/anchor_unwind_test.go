@@ -6,10 +6,9 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
-
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // lookUp finds the earlier state in the cluster's history, once it has twice been given the entries since.
@@ -71,7 +70,8 @@ func TestP1ASurvivorWithNoAnchorGetsPastDamageThatIsAwaited(t *testing.T) {
 }
 
 // The entry is damaged before the upgrade, and the other disks are gone before they have repaired it.
-func TestP1ASurvivorThatNeverHadAnAnchorGetsPastDamageThatIsAwaited(t *testing.T) {
+// No earlier state can be worked out, so this is a limit: nothing awaited is skipped, and the stall is named.
+func TestP1ASurvivorThatNeverHadAnAnchorNamesTheDamageThatIsAwaited(t *testing.T) {
 	c, n, awaited := survives(t, 2000)
 	bad := awaited + 5
 	n.rots(bad)
@@ -80,11 +80,14 @@ func TestP1ASurvivorThatNeverHadAnAnchorGetsPastDamageThatIsAwaited(t *testing.T
 	if !n.isDamaged(bad) {
 		t.Fatalf("it has not met the damage at %d", bad)
 	}
-	var wrong error
-	if kept := n.recovers(); kept >= bad && !n.intact() {
-		wrong = fmt.Errorf("it keeps %d entries, so no host sends entry %d again, which it cannot read and a reader awaits", kept, bad)
+	if kept := n.recovers(); kept < bad {
+		t.Fatalf("with no anchor it went back to entry %d", kept)
 	}
-	testkit.KnownBug(t, 124, wrong)
+	c.runFor(2 * damageSettles)
+	stall := n.View().Status.Detail
+	if !strings.Contains(stall, fmt.Sprintf("entries %d to", bad)) || !strings.Contains(stall, "cell recover --from") || n.Log().FirstIndex() > awaited {
+		t.Fatalf("with damage at %d, its log begins at %d, and it says %q", bad, n.Log().FirstIndex(), stall)
+	}
 }
 
 // A replica has been replaced since what is awaited, and an entry must be repaired. Then the reader moves on, and retention follows.

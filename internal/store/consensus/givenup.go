@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -35,6 +36,7 @@ type givenUp struct {
 	wanted            bool   // the parts outlast that
 	reading, removing bool
 	since             stretch
+	size              copySize // of the next recovery's parts
 }
 
 // stretch is some entries of the log, for Salvage.Since.
@@ -56,19 +58,40 @@ type givenUpHead struct {
 
 func (h givenUpHead) partName(i int) string { return fmt.Sprintf("%s%x.%d", partPrefix, h.Life, i) }
 
-// giveUp returns the disk work that must come before a recovery keeps only the entries up to shared. It
-// returns the contents of the note's file, or nil if that is to stay as it is, and may run off the loop.
-func (c *Core) giveUp(shared uint64) func() []byte {
+// toGiveUp returns what a recovery cuts off if it keeps only the entries up to shared, followed by any parts that
+// it inherits. The sequence may be read off the loop. It is nil if nothing is to be copied aside.
+func (c *Core) toGiveUp(shared uint64) (givenUpHead, iter.Seq[CutEntry]) {
 	known, _ := c.knownCommitted()
 	applied := max(c.given().Index, c.restored.Index)
 	head, old := givenUpHead{Life: c.state.Charter.Life, Kept: shared, Through: max(known, applied)}, c.givenUp
 	interrupted := old.owed && old.Life == head.Life && old.Kept <= shared && old.Through >= head.Through
 	if shared >= head.Through || !c.holds(c.restored) || interrupted {
+		return head, nil
+	}
+	inherits := c.inheritsParts()
+	return head, func(yield func(CutEntry) bool) {
+		more := c.files.cutEntries(min(applied, shared), applied, head.Through, yield)
+		for i := 0; more && inherits && i < old.Parts; i++ {
+			part, err := c.files.readPart(old.partName(i))
+			c.warnOn("cannot read some entries that an earlier recovery kept", err)
+			more = err != nil || yield(CutEntry{Data: part, Part: true})
+		}
+	}
+}
+
+func (c *Core) inheritsParts() bool {
+	return c.givenUp.owed && c.state.Charter.comesFrom(c.givenUp.Life)
+}
+
+// giveUp returns the disk work that must come before a recovery keeps only the entries up to shared. It
+// returns the contents of the note's file, or nil if that is to stay as it is, and may run off the loop.
+func (c *Core) giveUp(shared uint64) func() []byte {
+	head, cutEntries := c.toGiveUp(shared)
+	if cutEntries == nil {
 		return func() []byte { return nil }
 	}
-	// The parts need room a second time, in the log.
-	note, room := c.app.GiveUp(old.note), c.space/2
-	inherits := old.owed && c.state.Charter.comesFrom(old.Life)
+	old, inherits := c.givenUp, c.inheritsParts()
+	note, room := c.app.GiveUp(old.note), c.roomForParts()
 	return func() []byte {
 		save := func(part []byte) bool {
 			err := errors.New("the disk has no room for a copy")
@@ -85,14 +108,7 @@ func (c *Core) giveUp(shared uint64) func() []byte {
 		if !inherits { // or they go with the new ones
 			c.warnOn("cannot remove the entries that an earlier recovery kept", c.files.removeParts(old.givenUpHead))
 		}
-		data := note(func(yield func(CutEntry) bool) {
-			more := c.files.cutEntries(min(applied, shared), applied, head.Through, yield)
-			for i := 0; more && inherits && i < old.Parts; i++ {
-				part, err := c.files.readPart(old.partName(i))
-				c.warnOn("cannot read some entries that an earlier recovery kept", err)
-				more = err != nil || yield(CutEntry{Data: part, Part: true})
-			}
-		}, save)
+		data := note(cutEntries, save)
 		return encodeJSON(kindGivenUp, head, data)
 	}
 }

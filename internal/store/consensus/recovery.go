@@ -178,7 +178,7 @@ func CheckPublished(published, now event.Time) error {
 // only the App can correct its watermark.
 func (c *Core) Recover(published event.Time) error { return c.recover(published, false) }
 
-// ForceRecover is Recover, but also takes a replica that has yet to get the log.
+// ForceRecover is Recover, but also takes a replica that has yet to get the log, or has no room for the events after its damage.
 func (c *Core) ForceRecover(published event.Time) error { return c.recover(published, true) }
 
 func (c *Core) recover(published event.Time, force bool) error {
@@ -218,6 +218,11 @@ func (c *Core) recover(published event.Time, force bool) error {
 	shared, err := c.keptEntries()
 	if err != nil {
 		return err
+	}
+	if !force {
+		if err := c.checkRoomForParts(shared); err != nil {
+			return err
+		}
 	}
 	id.Earlier = append(slices.Clone(id.Earlier), Life{id.Life, shared, c.neverConfirmed()})
 	for i := range id.Earlier {

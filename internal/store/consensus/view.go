@@ -57,6 +57,8 @@ func (c *Core) View() View {
 		v.Status.Detail = fmt.Sprintf("entries %d to %d are damaged, and are being fetched from the other replicas", c.damage[0].From, c.damage[0].To)
 		if _, ok := c.rewindTo(); ok && c.alone() {
 			v.Status.Detail += "; if none has them, run `plimsoll cell recover --watermark` again, and hosts will send what follows"
+		} else if c.alone() {
+			v.Status.Detail += "; if none has them, restore the cell from its archive with `plimsoll cell recover --from`"
 		}
 	}
 	return v

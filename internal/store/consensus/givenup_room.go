@@ -1,0 +1,43 @@
+package consensus
+
+import "github.com/larchpoint/plimsoll/cell"
+
+// copySize is how much a recovery would copy aside, if it kept the entries up to shared.
+type copySize struct {
+	shared    uint64
+	bytes     int64
+	known     bool
+	measuring bool
+}
+
+// roomForParts is how much the parts may take. They need as much again in the log.
+func (c *Core) roomForParts() int64 { return c.space / 2 }
+
+// checkRoomForParts refuses a recovery that would cut off readable events with no room to keep them.
+// The events then stay in the log, until the operator has made room or forces the recovery.
+func (c *Core) checkRoomForParts(shared uint64) error {
+	_, cutEntries := c.toGiveUp(shared)
+	if cutEntries == nil {
+		return nil
+	}
+	size := &c.givenUp.size
+	if !size.known || size.shared != shared {
+		if !size.measuring {
+			var bytes int64
+			count := func(part []byte) bool { bytes += int64(len(part)); return true }
+			note := c.app.GiveUp(c.givenUp.note)
+			c.chore(&size.measuring, func() error { note(cutEntries, count); return nil }, func(error) {
+				size.shared, size.bytes, size.known = shared, bytes, true
+			})
+		}
+		return cell.Errorf(cell.Unavailable, "%s is measuring the events that follow its damage", c.cfg.Addr)
+	}
+	size.known = false // the log may have grown by the next try
+	if size.bytes <= c.roomForParts() {
+		return nil
+	}
+	const mebibyte = 1 << 20
+	return cell.Errorf(cell.Conflict, "%s needs %d MiB free to keep the readable events that follow its damage, and has %d MiB: free some space or raise its --max-bytes, "+
+		"or recover from the archive with --from. With --force it keeps what fits, and the rest is lost unless hosts still have it",
+		c.cfg.Addr, 2*size.bytes/mebibyte+1, c.space/mebibyte)
+}
