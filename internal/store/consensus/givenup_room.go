@@ -1,6 +1,9 @@
 package consensus
 
-import "github.com/larchpoint/plimsoll/cell"
+import (
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/store/seglog"
+)
 
 // copySize is how much a recovery would copy aside, if it kept the entries up to shared.
 type copySize struct {
@@ -16,8 +19,12 @@ func (c *Core) roomForParts() int64 { return c.space / 2 }
 // checkRoomForParts refuses a recovery that would cut off readable events with no room to keep them.
 // The events then stay in the log, until the operator has made room or forces the recovery.
 func (c *Core) checkRoomForParts(shared uint64) error {
-	_, cutEntries := c.toGiveUp(shared)
+	head, cutEntries := c.toGiveUp(shared)
 	if cutEntries == nil {
+		return nil
+	}
+	mostParts := int64(head.Through-min(shared, c.restored.Index)) + int64(c.givenUp.Parts)
+	if mostParts <= c.roomForParts()/seglog.MaxEntryBytes { // they fit even if each is as large as an entry can be
 		return nil
 	}
 	size := &c.givenUp.size
