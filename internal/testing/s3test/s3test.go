@@ -32,7 +32,8 @@ var Env = map[string]string{
 
 const config = `metadata_dir = "meta"
 data_dir = "data"
-db_engine = "sqlite"
+db_engine = "lmdb"
+lmdb_map_size = "1G"
 replication_factor = 1
 rpc_bind_addr = "%s:%d"
 rpc_public_addr = "%[1]s:%[2]d"
