@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -51,23 +52,41 @@ func doomedAdopter(dir, store, steps string) int {
 	return 0
 }
 
+// Each step has a host of its own, and starts four processes. There are over twenty steps, so several
+// are tried at once: one after another, they outlast the lab on a busy machine.
 func TestP6ALanderKilledAtEachStepIsResumed(t *testing.T) {
+	const atOnce = 8
 	l := newLab(t)
-	for step, killed := 1, true; killed; step++ {
-		h := l.newHost(fmt.Sprint("h", step))
-		h.goAway(1000)
-		adopter := l.start("doomed-adopter", h.dir, l.store, fmt.Sprint(step))
-		if killed = adopter.wait() != nil; adopter.cmd.ProcessState.ExitCode() > 0 || !killed && step < 8 {
-			t.Fatalf("the adopter ended by itself before step %d", step)
+	for first, lastKilled := 1, true; lastKilled; first += atOnce {
+		var steps sync.WaitGroup
+		var killed [atOnce]bool
+		for i := range killed {
+			steps.Go(func() { killed[i] = l.killAndResumeLander(first + i) })
 		}
-		if step%2 == 0 && l.states(h.name) != "live" { // anyone may resume, the old agent too
-			l.start("agent", "--host", h.name, "--dir", h.dir, "--store", l.store)
-		} else {
-			l.run("host", "adopt", "--from", h.dir, "--store", l.store)
+		steps.Wait()
+		if t.Failed() {
+			return
 		}
-		l.wantStates(h.name, "retired")
+		lastKilled = killed[atOnce-1]
 	}
 	l.finish()
+}
+
+// killAndResumeLander reports whether the adopter got as far as the step at which it is killed.
+func (l *lab) killAndResumeLander(step int) (killed bool) {
+	h := l.newHost(fmt.Sprint("h", step))
+	h.goAway(1000)
+	adopter := l.start("doomed-adopter", h.dir, l.store, fmt.Sprint(step))
+	if killed = adopter.wait() != nil; adopter.cmd.ProcessState.ExitCode() > 0 || !killed && step < 8 {
+		l.Fatalf("the adopter ended by itself before step %d", step)
+	}
+	if step%2 == 0 && l.states(h.name) != "live" { // anyone may resume, the old agent too
+		l.start("agent", "--host", h.name, "--dir", h.dir, "--store", l.store)
+	} else {
+		l.run("host", "adopt", "--from", h.dir, "--store", l.store)
+	}
+	l.wantStates(h.name, "retired")
+	return killed
 }
 
 func TestP6AdoptersRaceEachOtherAndTheOldAgent(t *testing.T) {
