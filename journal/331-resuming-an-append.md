@@ -13,4 +13,6 @@ The record has the hash of the events that were sent, and the count that were co
 
 An input that shares only its beginning with an interrupted one may be that file mended, or its remainder, if the events repeat. Either guess bills wrongly, so the run refuses and asks. A stream cannot be read ahead. It is held until it has repeated what was sent, but a running program may begin with the same event every time, so a slow stream with no times counts as new.
 
-**Cost.** The events have ids, which readers see and the journal remembers.
+**Cost.** The events have ids, which readers see and the journal remembers. On four busy cores, a million events took 3.6 to 3.8 s, against 2.6 to 3.3 s before. One event took 23 to 32 ms, against 24 to 25.
+
+**Checked** with real processes: a file, a pipe and a stream of 300,000 events, each ended six to eight times by SIGINT, SIGKILL or the agent's death, were each billed exactly 300,000.

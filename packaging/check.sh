@@ -60,6 +60,8 @@ done
 agent_unit=root/lib/systemd/system/plimsoll-agent.service
 grep -q '^After=.*time-sync.target' "$agent_unit" || fail "the agent would start before the clock is set"
 grep -qx 'RuntimeDirectoryPreserve=yes' "$agent_unit" || fail "a restart would break bind mounts of the agent's socket directory"
+systemctl --root=root --quiet enable plimsoll-archive.service
+[ -L root/etc/systemd/system/var-lib-plimsoll-archive.mount.wants/plimsoll-archive.service ] || fail "the archiver would stay down when its mount returned"
 bill_an_event "$work/root/usr/bin/plimsoll"
 
 echo "== go install"

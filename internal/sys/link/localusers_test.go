@@ -61,7 +61,8 @@ func TestALoopbackPortWithNoTLSIsClosedToOtherUsers(t *testing.T) {
 			replies := bufio.NewReader(conn)
 			get := func(path string) int {
 				fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: localhost\r\n\r\n", path)
-				reply := testkit.Must(http.ReadResponse(replies, nil))
+				reply, err := http.ReadResponse(replies, nil)
+				testkit.Check(t, err)
 				defer reply.Body.Close()
 				return reply.StatusCode
 			}

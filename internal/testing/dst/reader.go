@@ -2,7 +2,6 @@ package dst
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"slices"
 
@@ -24,7 +23,10 @@ type source struct {
 var errNoBarrier = cell.Errorf(cell.Unavailable, "no barrier was passed")
 
 func (r *replica) serving() error {
-	return cmp.Or(r.core.View().Serving, r.intake.Serving())
+	if err := r.core.View().Serving; err != nil {
+		return err
+	}
+	return r.intake.Serving()
 }
 
 func (s source) Identity() (feed.Identity, error) {
