@@ -3,6 +3,7 @@ package billing
 import (
 	"slices"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 )
@@ -42,12 +43,23 @@ func (w *worker) enlist(v *visitor) {
 			v.inexact = append(v.inexact, before[i])
 		}
 		for _, i := range w.after.Inexact {
-			if !slices.Contains(v.inexact, w.steps[i]) {
-				v.inexact = append(v.inexact, w.steps[i])
+			if s := v.unsplit(w.steps[i]); !slices.Contains(v.inexact, s) {
+				v.inexact = append(v.inexact, s)
 			}
 		}
 	}
 	w.waiting = append(w.waiting, v)
+}
+
+// unsplit returns the arrival that a step is the first part of, if splitArrivals has taken that apart, or else
+// the step. Its gaps give the places of its events, but not the label of a wake.
+func (v *visitor) unsplit(s rules.Step) rules.Step {
+	for i := range v.arrivals {
+		if a := &v.arrivals[i]; len(a.gaps) > 0 && a.Host == s.Host && a.Epoch == s.Epoch && a.Seq == s.Seq && s.Kind == event.Wake {
+			return a.Step
+		}
+	}
+	return s
 }
 
 // serveVisitors bills the sandboxes that wait, and returns them to their shards.

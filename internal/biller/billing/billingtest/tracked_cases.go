@@ -10,6 +10,7 @@ var TrackedCases = []Case{
 	// It overrules the events of a tracker of release 0.3 too, but for the changes that that one saved.
 	{"a 0 claim lease=30; a 10 reap assumed; a 20 wake lease=30 assumed; a 25 renew lease=30; a 5 hibernate boot=A change=2; a 30 heard boot=A change=2", 5, 0},
 	{"a 0 claim lease=30; a 20 wake lease=30; a 25 renew lease=30; a 5 hibernate boot=A change=2; a 30 heard boot=A change=2; a 40 reap boot=A change=3", 25, 0},
+	{"a 0 claim lease=30; a 20 wake assumed; a 21 renew; a 22 renew; a 23 renew; a 24 renew; a 5 hibernate boot=A change=2; a 30 heard boot=A change=2", 5, 0},
 	// Rule 11: doubts and signs.
 	{"a 0 claim lease=30 boot=A change=1; a 10 renew lease=30 boot=A; a 100 reap assumed boot=A", 10, 0},
 	{"a 0 claim lease=30 boot=A change=1; a 10 reap assumed boot=A; a 20 reap boot=A change=2", 20, 0},
