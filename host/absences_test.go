@@ -71,9 +71,8 @@ func (w *world) longOutage() {
 func TestAChangeThatGrowsTooOldInTheQueueTakesEffect(t *testing.T) { runSeeds(t, (*world).longOutage) }
 
 func TestASandboxIsRenewedThoughAThirdOfItsLeaseIsPastMaxLate(t *testing.T) {
-	var script transcript
 	for _, lease := range []time.Duration{29 * time.Minute, 31 * time.Minute, 3 * time.Hour} {
-		w, l := quietWorld(t, &script)
+		w, l := quietWorld(t)
 		w.maxLate = 10 * time.Minute
 		w.restartJournal()
 		w.startWith(lease)
@@ -94,5 +93,4 @@ func TestASandboxIsRenewedThoughAThirdOfItsLeaseIsPastMaxLate(t *testing.T) {
 			t.Errorf("with a lease of %v, %v", lease, err)
 		}
 	}
-	script.replayInPython(t)
 }

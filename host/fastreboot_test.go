@@ -9,10 +9,9 @@ import (
 
 // The journal shows life after the changes, but does not have them, as when a power cut takes its last writes.
 func TestAChangeByAFastClockJustBeforeTheLastSignOfLifeIsBilledFromItsTrueTime(t *testing.T) {
-	var script transcript
 	for _, wakes := range []bool{false, true} {
 		for _, bootsWrong := range []time.Duration{0, time.Hour} {
-			w, l := overtakenWorld(t, &script)
+			w, l := overtakenWorld(t)
 			w.setClock(time.Hour)
 			w.quiet = true
 			w.pass(5 * time.Second)
@@ -38,5 +37,4 @@ func TestAChangeByAFastClockJustBeforeTheLastSignOfLifeIsBilledFromItsTrueTime(t
 			}
 		}
 	}
-	script.replayInPython(t)
 }

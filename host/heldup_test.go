@@ -21,10 +21,9 @@ func (w *world) happen(l *life, step Step, size int64) Change {
 }
 
 func TestALateChangeMendsItsRenewsHoweverManyLateMetersGoBeforeIt(t *testing.T) {
-	var script transcript
 	for step, size := range map[Step]int64{End: 0, Resize: 77} {
 		for _, inHistory := range []bool{false, true} {
-			w, l := overtakenWorld(t, &script)
+			w, l := overtakenWorld(t)
 			var late []Change
 			for range 300 {
 				late = append(late, w.happen(l, Meter, 0))
@@ -43,16 +42,14 @@ func TestALateChangeMendsItsRenewsHoweverManyLateMetersGoBeforeIt(t *testing.T) 
 			}
 		}
 	}
-	script.replayInPython(t)
 }
 
 func TestALateStopTakesBackTheRenewsThatFollowMetersWhichOvertookIt(t *testing.T) {
-	var script transcript
 	for _, c := range []struct {
 		meters int
 		given  string
 	}{{1, "recorded"}, {300, "recorded"}, {3, "last"}, {300, "last"}, {3, "in its place"}} {
-		w, l := overtakenWorld(t, &script)
+		w, l := overtakenWorld(t)
 		stop := w.happen(l, End, 0)
 		w.pass(1500 * time.Millisecond)
 		var meters []Change
@@ -75,12 +72,10 @@ func TestALateStopTakesBackTheRenewsThatFollowMetersWhichOvertookIt(t *testing.T
 			t.Errorf("%v: %.100v", c, err)
 		}
 	}
-	script.replayInPython(t)
 }
 
 func TestAStopFromOverADayAgoTakesBackItsRenewsIfTheJournalTakesIt(t *testing.T) {
-	var script transcript
-	w, l := quietWorld(t, &script)
+	w, l := quietWorld(t)
 	w.maxLate, w.trusting = 72*time.Hour, true
 	w.restartJournal()
 	w.startWith(3 * time.Hour)
@@ -97,12 +92,10 @@ func TestAStopFromOverADayAgoTakesBackItsRenewsIfTheJournalTakesIt(t *testing.T)
 	pass(30)
 	w.record(stop)
 	testkit.Check(t, w.end(l))
-	script.replayInPython(t)
 }
 
 func TestALateResizeOfASandboxThatTheListHadDroppedIsRepaired(t *testing.T) {
-	var script transcript
-	w, l := overtakenWorld(t, &script)
+	w, l := overtakenWorld(t)
 	resize := w.happen(l, Resize, 77)
 	w.pass(20 * time.Second)
 	w.relisted = event.TimeOf(resize.At)
@@ -110,14 +103,12 @@ func TestALateResizeOfASandboxThatTheListHadDroppedIsRepaired(t *testing.T) {
 	w.pass(worldTick)
 	w.relisted = 0
 	testkit.Check(t, w.end(l))
-	script.replayInPython(t)
 }
 
 // The tracker wakes the sandbox at its own start, and only then hears that it had stopped, and woken since the boot.
 func TestALateTakeFromBetweenABootAndItsTrackersWakeIsRenewedUpToThat(t *testing.T) {
-	var script transcript
 	for _, restarts := range []bool{false, true} {
-		w, l := overtakenWorld(t, &script)
+		w, l := overtakenWorld(t)
 		late := []Change{w.happen(l, Hibernate, 0)}
 		w.tracker = nil
 		w.powerCycle(time.Minute)
@@ -133,13 +124,11 @@ func TestALateTakeFromBetweenABootAndItsTrackersWakeIsRenewedUpToThat(t *testing
 		}
 		testkit.Check(t, w.end(l))
 	}
-	script.replayInPython(t)
 }
 
 func TestAStopJustBeforeAQuickRebootIsBilledThoughTheHostIsCutOff(t *testing.T) {
-	var script transcript
 	for _, inHistory := range []bool{false, true} {
-		w, l := overtakenWorld(t, &script)
+		w, l := overtakenWorld(t)
 		w.journal.NoteAlive(w.clocks())
 		testkit.Check(t, w.journal.Close())
 		w.now = w.now.Add(20 * time.Second)
@@ -156,5 +145,4 @@ func TestAStopJustBeforeAQuickRebootIsBilledThoughTheHostIsCutOff(t *testing.T) 
 		w.cutOff = false
 		testkit.Check(t, w.end(l))
 	}
-	script.replayInPython(t)
 }

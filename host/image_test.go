@@ -32,7 +32,7 @@ func (m *machine) recallEpoch(epoch event.Epoch, shared int, landed []naive.Even
 
 func TestAnImageThatIsCutOffTakesBackNothingThatItsOriginalLanded(t *testing.T) {
 	untilTheImage := func() (*world, *life) {
-		w, l := quietWorld(t, nil)
+		w, l := quietWorld(t)
 		w.change(l, false)
 		w.pass(2500 * time.Millisecond)
 		return w, l
@@ -88,7 +88,7 @@ func TestAnImageThatIsCutOffTakesBackNothingThatItsOriginalLanded(t *testing.T) 
 // The journal is the real one, and an image of it took its place during the outage.
 func TestAStopAtARealPowerCutStaysThereThoughAnImageHasWokenItsSandbox(t *testing.T) {
 	untilThePowerCut := func(outage time.Duration) (*world, *life, int) {
-		w, l := quietWorld(t, nil)
+		w, l := quietWorld(t)
 		w.change(l, false)
 		w.pass(2500 * time.Millisecond)
 		l.account(w.now)
@@ -114,9 +114,8 @@ func TestAStopAtARealPowerCutStaysThereThoughAnImageHasWokenItsSandbox(t *testin
 
 // The history has only the present run, so nothing in it says how the one that the image lists had ended.
 func TestAnImageTakesBackNothingOfASandboxThatRanAgainSince(t *testing.T) {
-	var script transcript
 	for _, stillRuns := range []bool{false, true} {
-		original, l := quietWorld(t, nil)
+		original, l := quietWorld(t)
 		original.change(l, false)
 		original.pass(12500 * time.Millisecond)
 		original.change(l, true)
@@ -127,7 +126,7 @@ func TestAnImageTakesBackNothingOfASandboxThatRanAgainSince(t *testing.T) {
 		original.pass(6 * time.Second)
 		events := original.events(l.Name)
 
-		image, restored := quietWorld(t, &script)
+		image, restored := quietWorld(t)
 		image.change(restored, false)
 		image.pass(2500 * time.Millisecond)
 		shared := len(image.events(l.Name))
@@ -154,18 +153,17 @@ func TestAnImageTakesBackNothingOfASandboxThatRanAgainSince(t *testing.T) {
 			t.Errorf("it still runs: %t; %v: %s", stillRuns, err, describe(events))
 		}
 	}
-	script.replayInPython(t)
 }
 
 func TestAnImageTakesBackNothingThatItsOriginalLandsAfterwards(t *testing.T) {
-	original, l := quietWorld(t, nil)
+	original, l := quietWorld(t)
 	original.change(l, false)
 	original.pass(12500 * time.Millisecond)
 	original.change(l, true)
 	original.pass(6 * time.Second)
 	events := original.events(l.Name)
 
-	image, forgotten := quietWorld(t, nil)
+	image, forgotten := quietWorld(t)
 	image.change(forgotten, false)
 	image.pass(2500 * time.Millisecond)
 	shared := len(image.events(l.Name))
@@ -185,17 +183,17 @@ func TestALateStopOnAnImageTakesBackItsOriginalsRenews(t *testing.T) {
 }
 
 func TestALateStopOnAnImageTakesBackWhatItsOriginalLandsAfterwards(t *testing.T) {
-	testkit.KnownBug(t, 378, lateStopOnAnImage(t, 4))
+	testkit.Check(t, lateStopOnAnImage(t, 4))
 }
 
 // lateStopOnAnImage has so many of the original's events land only after the image's recall.
 func lateStopOnAnImage(t *testing.T, afterwards int) error {
-	original, l := overtakenWorld(t, nil)
+	original, l := overtakenWorld(t)
 	original.pass(3 * time.Second)
 	stop := original.unheard(l, 10*time.Second)
 	events := original.events(l.Name)
 
-	image, _ := overtakenWorld(t, nil)
+	image, _ := overtakenWorld(t)
 	shared := len(image.events(l.Name))
 	image.cutOff = true
 	image.powerCycle(time.Minute)

@@ -16,8 +16,8 @@ import (
 // original ran. If the sandbox outlived it, a lease more may be billed, as for any host that is destroyed.
 func lateOnAnImage(t *testing.T, seed uint64) {
 	const lease = 3 * time.Second
-	original, l := overtakenWorld(t, nil)
-	image, restored := overtakenWorld(t, nil)
+	original, l := overtakenWorld(t)
+	image, restored := overtakenWorld(t)
 	shared := len(image.events(l.Name))
 	original.random = rand.New(rand.NewPCG(seed, 2))
 	var late []Change
@@ -44,9 +44,13 @@ func lateOnAnImage(t *testing.T, seed uint64) {
 	}
 	var last event.Time
 	for i := range events {
-		last = max(last, events[i].Place())
+		if events[i].Type.IsLifecycle() {
+			last = max(last, events[i].Place())
+		}
 	}
-	last = max(last, l.since)
+	if last = max(last, l.evidence); l.size == 0 { // a meter is no evidence that the sandbox ran on
+		last = max(last, l.since)
+	}
 	l.account(last)
 
 	restored.history = l.history[:len(l.history)-len(late)]
@@ -103,12 +107,12 @@ func TestAnImageCorrectsItsOriginalsRenewsForLateChanges(t *testing.T) {
 }
 
 func TestAnImageOfAnImageCorrectsTheRenewsThatFollowedIt(t *testing.T) {
-	original, l := overtakenWorld(t, nil)
+	original, l := overtakenWorld(t)
 	shared := len(original.events(l.Name))
 	original.pass(3 * time.Second)
 	events := original.events(l.Name)
 	untilTheSecondImage := func() (*world, *life) {
-		w, restored := overtakenWorld(t, nil)
+		w, restored := overtakenWorld(t)
 		w.advance(5 * time.Second)
 		w.restartJournal()
 		w.recall(shared, events)
@@ -142,10 +146,10 @@ func TestAnImageOfAnImageCorrectsTheRenewsThatFollowedIt(t *testing.T) {
 
 // The two ran side by side, each with its own copy of the sandbox.
 func TestAStopOnACloneTakesBackNoRenewOfItsOriginal(t *testing.T) {
-	original, l := overtakenWorld(t, nil)
+	original, l := overtakenWorld(t)
 	original.pass(3 * time.Minute)
 
-	clone, copied := overtakenWorld(t, nil)
+	clone, copied := overtakenWorld(t)
 	shared := len(clone.events(l.Name))
 	clone.cutOff = true
 	clone.cutPower(time.Minute)

@@ -12,7 +12,7 @@ import (
 // restoredWith restores an image of overtakenWorld a while after its original has died, and gives it a history
 // and then more changes. It returns all that the two land.
 func restoredWith(t *testing.T, original *world, history []Change, lease time.Duration, connected bool, recorded ...Change) []naive.Event {
-	image, l := overtakenWorld(t, nil)
+	image, l := overtakenWorld(t)
 	shared, events := len(image.events(l.Name)), original.events(l.Name)
 	image.cutOff = true
 	image.powerCycle(original.now.Sub(image.now) + 8*time.Second)
@@ -64,7 +64,7 @@ func (w *world) polled(l *life, n int) (meters []Change) {
 }
 
 func TestAnImageGivesNoLeaseToAMeterThatOvertookAStop(t *testing.T) {
-	original, l := overtakenWorld(t, nil)
+	original, l := overtakenWorld(t)
 	original.pass(time.Second)
 	stop := original.happen(l, Hibernate, 0)
 	meters := original.polled(l, 2)
@@ -82,7 +82,7 @@ func TestAnImageGivesNoLeaseToAMeterThatOvertookAStop(t *testing.T) {
 
 func TestALateStopOnAnImageTakesBackItsOriginalsMetersAndTheRenewsAmongThem(t *testing.T) {
 	for n := 1; n <= 3; n++ {
-		original, l := overtakenWorld(t, nil)
+		original, l := overtakenWorld(t)
 		original.pass(time.Second)
 		stop := original.happen(l, End, 0)
 		meters := original.polled(l, n)
@@ -93,7 +93,7 @@ func TestALateStopOnAnImageTakesBackItsOriginalsMetersAndTheRenewsAmongThem(t *t
 }
 
 func TestARecallMovesNoRealStopThatHasAMetersTime(t *testing.T) {
-	original, l := overtakenWorld(t, nil)
+	original, l := overtakenWorld(t)
 	original.pass(1300 * time.Millisecond)
 	meter, stop := original.happen(l, Meter, 0), original.happen(l, End, 0)
 	stop.Meters = nil
@@ -103,7 +103,7 @@ func TestARecallMovesNoRealStopThatHasAMetersTime(t *testing.T) {
 
 // outageAfterALateChange records one on an image whose lease is ten times its original's, and fails if the outage is billed.
 func outageAfterALateChange(t *testing.T, step Step, connected bool) error {
-	original, l := overtakenWorld(t, nil)
+	original, l := overtakenWorld(t)
 	original.pass(1300 * time.Millisecond)
 	late := original.happen(l, step, 7)
 	original.pass(5 * time.Second)
@@ -124,11 +124,11 @@ func TestAnImageWithALongerLeaseDoesNotLengthenItsOriginalsLast(t *testing.T) {
 }
 
 func TestATrackersRepairsOnAnImageDoNotLengthenItsOriginalsLastLease(t *testing.T) {
-	testkit.KnownBug(t, 456, outageAfterALateChange(t, Resize, true))
+	testkit.Check(t, outageAfterALateChange(t, Resize, true))
 }
 
 func TestAnImageLandsNoMeterAgainThatOvertookAResize(t *testing.T) {
-	original, l := overtakenWorld(t, nil)
+	original, l := overtakenWorld(t)
 	original.pass(1300 * time.Millisecond)
 	resize := original.happen(l, Resize, 7)
 	meters := original.polled(l, 2)
@@ -149,18 +149,18 @@ func (l *life) exactly(events []naive.Event) error {
 }
 
 func TestALateStopWakesARunAtAMeterThatOvertookALateResize(t *testing.T) {
-	original, l := overtakenWorld(t, nil)
+	original, l := overtakenWorld(t)
 	original.pass(1300 * time.Millisecond)
 	resize := original.happen(l, Resize, 7)
 	meter := original.polled(l, 1)[0]
 	original.pass(2 * time.Second)
 	end := original.happen(l, End, 0)
 	original.pass(3 * time.Second)
-	testkit.KnownBug(t, 458, l.exactly(restoredWith(t, original, []Change{l.history[0], meter}, 3*time.Second, false, resize, end)))
+	testkit.Check(t, l.exactly(restoredWith(t, original, []Change{l.history[0], meter}, 3*time.Second, false, resize, end)))
 }
 
 func TestAnImagesRepairOfAMeterDoesNotUndoItsOriginalsVoid(t *testing.T) {
-	original, l := overtakenWorld(t, nil)
+	original, l := overtakenWorld(t)
 	original.pass(1300 * time.Millisecond)
 	resize := original.happen(l, Resize, 7)
 	original.pass(2 * time.Second)
@@ -170,5 +170,5 @@ func TestAnImagesRepairOfAMeterDoesNotUndoItsOriginalsVoid(t *testing.T) {
 	original.pass(time.Second)
 	original.record(end)
 	original.pass(time.Second)
-	testkit.KnownBug(t, 459, l.exactly(restoredWith(t, original, append(append(l.history[:1:1], meters...), resize, end), 3*time.Second, false)))
+	testkit.Check(t, l.exactly(restoredWith(t, original, append(append(l.history[:1:1], meters...), resize, end), 3*time.Second, false)))
 }

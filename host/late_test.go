@@ -3,6 +3,8 @@ package host
 import (
 	"testing"
 	"time"
+
+	"github.com/larchpoint/plimsoll/internal/agent/tracker"
 )
 
 // lateStops has a sandbox renewed through its stops and takes, of which the daemon hears late. It may die at any point after that.
@@ -44,7 +46,6 @@ func (w *world) lateStops() {
 func TestATrackerTakesBackTheRenewsThatOvertookAStop(t *testing.T) { runSeeds(t, (*world).lateStops) }
 
 func TestANoFromAliveInAnOutageCostsOnlyItsOwnTime(t *testing.T) {
-	var script transcript
 	for name, test := range map[string]struct {
 		outage func(w *world, say func(bool, time.Duration))
 		lost   time.Duration
@@ -56,31 +57,35 @@ func TestANoFromAliveInAnOutageCostsOnlyItsOwnTime(t *testing.T) {
 				say(true, 8*time.Second)
 			}
 		}},
-		"it says no for long": {lost: 10 * time.Second, outage: func(_ *world, say func(bool, time.Duration)) {
+		// The time since the last yes before a no is free too, which is up to a third of the lease.
+		"it says no for long": {lost: 11 * time.Second, outage: func(_ *world, say func(bool, time.Duration)) {
 			say(false, 1200*time.Millisecond)
 			say(true, 8*time.Second)
 			say(false, 10*time.Second)
 			say(true, 8*time.Second)
 		}},
 	} {
-		w, l := quietWorld(t, &script)
+		w, l := quietWorld(t)
 		w.change(l, false)
 		w.pass(1300 * time.Millisecond)
 		w.failing, w.refusing = true, true
-		asked := w.tracker.clock.now
+		var asked tracker.Question
+		if test.lost == 0 {
+			w.advance(time.Second)
+			w.observe()
+			asked = w.tracker.Due()
+		}
 		test.outage(w, func(alive bool, d time.Duration) {
 			for ; d > 0; d -= worldTick {
 				w.advance(worldTick)
 				w.renew(func(Name) bool { return alive })
 				w.send(w.random)
 			}
-			asked = w.tracker.clock.now
 		})
 		w.change(l, true)
 		w.advance(worldTick)
 		w.observe()
-		script.add("heard", l.Name, asked, false)
-		w.tracker.heard(l.Name, asked, false)
+		w.answer(asked, func(Name) bool { return false })
 		w.failing, w.refusing = false, false
 		w.settle()
 		events := w.events(l.Name)
@@ -88,5 +93,4 @@ func TestANoFromAliveInAnOutageCostsOnlyItsOwnTime(t *testing.T) {
 			t.Errorf("%s: %v is not billed: %s", name, lost, describe(events))
 		}
 	}
-	script.replayInPython(t)
 }

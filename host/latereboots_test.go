@@ -9,12 +9,11 @@ import (
 
 // The daemon is away for a whole boot, in which the sandbox wakes. The next boot's tracker wakes it by itself, and only then hears of that.
 func TestALateTakeIsRenewedUpToTheOutageThatATrackersWakeFollows(t *testing.T) {
-	var script transcript
 	for _, c := range []struct {
 		ran, slept time.Duration
 		stops      bool
 	}{{10 * time.Second, 0, true}, {10 * time.Second, 0, false}, {5 * time.Second, 10 * time.Second, true}, {time.Second, 0, true}} {
-		w, l := overtakenWorld(t, &script)
+		w, l := overtakenWorld(t)
 		late := []Change{w.happen(l, Hibernate, 0)}
 		w.tracker = nil
 		w.powerCycle(time.Minute)
@@ -35,13 +34,11 @@ func TestALateTakeIsRenewedUpToTheOutageThatATrackersWakeFollows(t *testing.T) {
 			t.Errorf("%v: %.900v", c, err)
 		}
 	}
-	script.replayInPython(t)
 }
 
 func TestAStopByAFastClockJustBeforeAQuickRebootIsBilledToItsTrueTime(t *testing.T) {
-	var script transcript
 	for _, c := range []struct{ inHistory, setRight bool }{{false, false}, {false, true}, {true, false}} {
-		w, l := overtakenWorld(t, &script)
+		w, l := overtakenWorld(t)
 		w.cutOff = true
 		w.setClock(20 * time.Minute)
 		w.pass(2 * time.Second)
@@ -67,13 +64,11 @@ func TestAStopByAFastClockJustBeforeAQuickRebootIsBilledToItsTrueTime(t *testing
 			t.Errorf("%+v: %.900v", c, err)
 		}
 	}
-	script.replayInPython(t)
 }
 
 func TestAStopThatOutlivedItsJournalIsBilledThoughAMeterOvertakesItAfterTheBoot(t *testing.T) {
-	var script transcript
 	for _, inHistory := range []bool{false, true} {
-		w, l := overtakenWorld(t, &script)
+		w, l := overtakenWorld(t)
 		w.journal.NoteAlive(w.clocks())
 		testkit.Check(t, w.journal.Close())
 		w.now = w.now.Add(20 * time.Second)
@@ -95,5 +90,4 @@ func TestAStopThatOutlivedItsJournalIsBilledThoughAMeterOvertakesItAfterTheBoot(
 			t.Errorf("in the history: %t: %.900v", inHistory, err)
 		}
 	}
-	script.replayInPython(t)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	crand "crypto/rand"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/agent/producer"
+	"github.com/larchpoint/plimsoll/internal/agent/tracker"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
@@ -33,32 +35,37 @@ type machine struct {
 	now, booted event.Time    // true times
 	wrong       time.Duration // the wall clock's error
 	bootsWrong  time.Duration // the same, after a reboot
-	tracker     *lifecycles   // nil while the daemon is down
-	began       time.Duration // that error when the daemon started
-	out         saver
-	found       []Found // at the tracker's start
-	script      *transcript
+	tracker     *tracker.Core // nil while the daemon is down
+	lease       time.Duration
+	started     bool // the journal has answered for the history
+	sender      tracker.Sender
+	recorded    []recorded // stops that wait for the journal
 	maxLate     time.Duration
 	confirmed   map[Name]time.Time // the last stop
 
 	inFlight func() // an append of a daemon that has died
-	early    bool   // it is saved before the next one's list
+	early    bool   // it is saved before the next tracker reads the list
 
 	failing  bool       // appends fail, and some are saved all the same
 	refusing bool       // none are, and the journal does not see the clock
 	cutOff   bool       // from the cell
 	quiet    bool       // nothing happens to sandboxes
 	crowded  bool       // the list has room for only one sandbox
-	plain    bool       // the journal has no Lookup
-	wrapped  bool       // nor has it, but its list is the journal's own
+	plain    bool       // the tracker's Recorder has only Append and Running
 	relisted event.Time // if it is set, the list has this time, as for a sandbox that it had dropped before a late change
 	appends  int        // if it is set, the daemon dies after one fewer
 }
 
-func newMachine(t *testing.T, script *transcript) *machine {
-	m := &machine{t: t, disk: memdisk.New(0), now: worldStart, booted: worldStart.Add(-time.Minute), script: script, confirmed: map[Name]time.Time{}}
+type recorded struct {
+	Change
+	*tracker.Pending
+}
+
+func newMachine(t *testing.T) *machine {
+	m := &machine{t: t, disk: memdisk.New(0), now: worldStart, booted: worldStart.Add(-time.Minute), confirmed: map[Name]time.Time{}}
 	m.open()
 	testkit.Check(t, m.journal.Begin(1, 1, m.now, m.clocks()))
+	testkit.Check(t, m.journal.RaiseLevel(cell.HighestLevel))
 	m.advance(time.Second)
 	return m
 }
@@ -112,14 +119,14 @@ func (m *machine) restartJournal() {
 
 func (m *machine) Running() Running {
 	list := m.journal.RunningAt(m.clocks())
+	if !m.refusing {
+		list = m.journal.List(m.clocks())
+	}
 	if list.Incomplete = m.crowded; m.crowded && len(list.Sandboxes) > 0 {
 		list.Sandboxes = []Sandbox{slices.MaxFunc(list.Sandboxes, func(a, b Sandbox) int { return cmp.Compare(a.Time, b.Time) })}
 	}
 	for i := range list.Sandboxes {
 		list.Sandboxes[i].Time = cmp.Or(m.relisted, list.Sandboxes[i].Time)
-	}
-	if m.wrapped {
-		return journal.WithLookup(list, m.Lookup)
 	}
 	return list
 }
@@ -129,7 +136,7 @@ func (m *machine) Append(ctx context.Context, events []event.Event) ([]Saved, er
 	takes := func(e event.Event) bool {
 		return e.Type == event.Claim || e.Type == event.Wake || e.Type == event.Adopt
 	}
-	if m.cutOff && !new(journal.Call).In(ctx).SaveUngranted && slices.ContainsFunc(events, takes) {
+	if m.cutOff && slices.ContainsFunc(events, takes) {
 		return nil, cell.Errorf(cell.NoGrant, "the host is cut off")
 	}
 	return m.AppendUngranted(ctx, events)
@@ -155,36 +162,43 @@ func (m *machine) append(call *journal.Call, events []event.Event) ([]Saved, err
 
 func (m *machine) Lookup(_ context.Context, events []event.Event) ([]Found, error) {
 	testkit.Check(m.t, journal.Check(events))
-	found, err := m.journal.Lookup(journal.Slice(events), m.clocks())
-	if m.found = append(m.found, found...); m.early {
+	return m.journal.Lookup(journal.Slice(events), m.clocks())
+}
+
+func (m *machine) BreaksSince(at event.Time, uptime event.Uptime) []journal.Break {
+	if m.refusing {
+		return slices.DeleteFunc(m.Running().Breaks, func(b journal.Break) bool { return b.Down < at })
+	}
+	return m.journal.BreaksSince(at, uptime, m.clocks())
+}
+
+func (m *machine) uptime() event.Uptime {
+	return event.Uptime{BootID: fmt.Sprint(m.booted), Elapsed: m.now.Sub(m.booted)}
+}
+
+func (m *machine) steady() time.Duration { return m.now.Sub(worldStart) }
+
+func (m *machine) read() tracker.Now {
+	return tracker.Now{Moment: tracker.Moment{Time: m.wall(), Uptime: m.uptime()}, Steady: m.steady()}
+}
+
+func (m *machine) observe() { m.tracker.Observe(m.read()) }
+
+// track begins a tracker, which send then starts as Track does.
+func (m *machine) track(lease time.Duration, history []Change) {
+	var recorder Recorder = m
+	if m.plain {
+		recorder = struct{ Recorder }{m}
+	}
+	if m.early {
 		m.land()
 	}
-	return found, err
-}
-
-func (m *machine) read() reading { return reading{m.wall(), m.now.Add(m.began)} }
-
-func (m *machine) observe() {
-	now := m.read()
-	m.script.add("observe", now.wall, now.steady)
-	m.tracker.clock.observe(now)
-}
-
-func (m *machine) track(lease time.Duration, history []Change) {
-	m.began, m.out = m.wrong, saver{journal: m, now: m.read}
-	if m.out.recovery = m; m.plain || m.wrapped {
-		m.out.recovery = recovererOf(struct{ Recorder }{m})
-	}
-	m.tracker = newLifecycles(lease, reading{m.wall(), m.wall()})
-	m.tracker.queueHistory(history)
-	m.script.add("track", lease.Microseconds(), int64(m.wall()), history, describeAll(m.tracker.questions()))
-	m.found = []Found{}
-	if testkit.Check(m.t, m.tracker.survey(m.t.Context(), m, m.out.recovery, m.read)); m.out.recovery == nil {
-		m.script.add("reconcile", m.Running(), nil)
-	} else {
-		m.script.add("reconcile", m.Running(), m.found[len(m.found)-len(m.tracker.questions()):])
-	}
+	m.lease, m.started, m.recorded, m.sender = lease, false, nil, tracker.Sender{Journal: m}
+	m.tracker = tracker.NewCore(tracker.Config{Lease: lease, Paced: true}.Connect(recorder), m.read())
 	m.land()
+	for part := range slices.Chunk(bySandbox(history), tracker.MaxBatch) {
+		testkit.Check(m.t, m.tracker.Replay(part))
+	}
 }
 
 func (m *machine) land() {
@@ -194,70 +208,73 @@ func (m *machine) land() {
 	m.inFlight = nil
 }
 
-// record gives a change that is true, so any refusal is of a meter or resize that is given again after its stop.
+// record gives a change that is true, so any refusal is of a resize that is given again after its stop.
 func (m *machine) record(c Change) {
 	m.observe()
-	_, err := m.tracker.record(c, func(err error) {
-		if err == nil && c.Step.stops() && c.At.After(m.confirmed[c.Name]) {
-			m.confirmed[c.Name] = c.At
-		}
-	})
-	m.script.add("record", c, err != nil)
+	if pending := m.tracker.Record(&c); c.Step.Stops() {
+		m.recorded = append(m.recorded, recorded{c, pending})
+	}
 }
 
 func (m *machine) renew(alive func(Name) bool) {
 	m.observe()
-	due := m.tracker.due()
-	slices.SortFunc(due, func(a, b Name) int { return slices.Compare([]byte(a.Sandbox), []byte(b.Sandbox)) })
-	m.script.add("due", due)
-	for _, name := range due {
-		m.script.add("heard", name, m.tracker.clock.now, alive(name))
-		m.tracker.heard(name, m.tracker.clock.now, alive(name))
+	m.answer(m.tracker.Due(), alive)
+}
+
+func (m *machine) answer(q tracker.Question, alive func(Name) bool) {
+	said := make([]bool, len(q.Names))
+	for i, name := range q.Names {
+		said[i] = alive(name)
 	}
+	m.tracker.Answer(q, said)
 }
 
 // send does what a Tracker's sender does until an append fails, and reports whether all is saved.
 func (m *machine) send(random *rand.Rand) bool {
-	for limit := 1 + random.IntN(20); ; {
+	for m.observe(); ; {
 		if m.appends--; m.appends == 0 {
 			return true
 		}
-		if len(m.tracker.unsure) > 0 {
-			list := m.Running()
-			m.script.add("relist", list)
-			m.tracker.relist(list, m.tracker.clock.now)
+		batch := m.tracker.Next()
+		if batch == nil && !m.started {
+			m.start()
+			batch = m.tracker.Next()
 		}
-		steps := m.tracker.plan(limit)
-		m.script.plan(limit, steps)
-		if questions := m.tracker.lateQuestions(limit); len(steps) == 0 && len(questions) == 0 {
+		if batch == nil {
 			return true
-		} else if len(steps) == 0 && m.failing {
-			return false
-		} else if len(steps) == 0 {
-			found := testkit.Must(m.journal.Lookup(journal.Slice(questions), m.clocks()))
-			m.script.add("told", limit, describeAll(questions), found)
-			m.tracker.told(len(questions), found, m.tracker.clock.now)
-			continue
 		}
-		var saved []Saved
-		var err error
-		if !m.failing || !m.refusing && random.IntN(10) == 0 {
-			saved, err = m.out.save(m.t.Context(), steps)
-		}
-		switch {
-		case m.failing:
-			m.script.add("failed")
-			failed(steps)
+		if m.failing {
+			if !m.refusing && random.IntN(10) == 0 {
+				_, _ = m.sender.Send(m.t.Context(), batch, m.steady) // the answer is lost
+			}
+			testkit.Check(m.t, m.tracker.Settle(batch, nil, errors.New("the journal fails")))
 			return false
-		case err != nil && !isRefusal(err):
+		}
+		saved, err := m.sender.Send(m.t.Context(), batch, m.steady)
+		if err != nil && !tracker.IsRefusal(err) {
 			m.t.Fatal(err)
-		case err != nil && len(steps) > 1:
-			limit = len(steps) / 2
-		default:
-			m.script.answer(saved, err)
-			answer(steps, saved, err)
 		}
+		_ = m.tracker.Settle(batch, saved, err) // the bills show whether a refusal was right
+		m.noteConfirmed()
 	}
+}
+
+// start ends the history. The daemon's Alive knows none of the sandboxes that its history leaves out.
+func (m *machine) start() {
+	m.started = true
+	m.tracker.Start(true)
+	for _, name := range m.tracker.Unmentioned() {
+		m.tracker.Abandon(name)
+	}
+}
+
+func (m *machine) noteConfirmed() {
+	m.recorded = slices.DeleteFunc(m.recorded, func(r recorded) bool {
+		if r.Done && r.Err == nil && r.At.After(m.confirmed[r.Name]) {
+			m.confirmed[r.Name] = r.At
+		}
+		return r.Done
+	})
 }
 
 func (m *machine) events(name Name) (events []naive.Event) {

@@ -34,19 +34,21 @@ func (w *world) outliveJournals(meanwhile func()) {
 		w.journal.NoteAlive(w.clocks())
 		testkit.Check(w.t, w.journal.Close())
 		w.tell("the journal stops")
+		down := w.now
 		for range 1 + w.random.IntN(4) {
 			w.now = w.now.Add(1100*time.Millisecond + w.upTo(15*time.Second))
 			w.change(l, false)
 		}
 		unheard := l.unsent
 		l.history, l.unsent = l.history[:len(l.history)-len(unheard)], nil
-		l.account(w.now)
+		l.outlive(down, w.now)
 		w.now, w.cutOff = w.now.Add(30*time.Second+w.upTo(time.Minute)), w.one(2)
 		if w.one(4) {
 			w.wrong = time.Hour + w.upTo(time.Minute)
 		}
 		w.tell("the machine is back, off by", w.wrong, "and cut off:", w.cutOff)
-		w.booted, l.since = w.now.Add(-bootTime), w.now
+		w.booted = w.now.Add(-bootTime)
+		l.restore(w.now)
 		w.open()
 		w.advance(0)
 		w.startDaemon()
@@ -86,14 +88,13 @@ func TestATrackerBillsSuchChangesThoughItHearsOfThemAfterMoreReboots(t *testing.
 }
 
 func TestADaemonThatDiesWhileItSavesALateMeterBillsNoOutage(t *testing.T) {
-	var script transcript
 	for appends := 1; appends < 8; appends++ {
-		w, l := overtakenWorld(t, &script)
+		w, l := overtakenWorld(t)
 		w.journal.NoteAlive(w.clocks())
 		testkit.Check(t, w.journal.Close())
+		l.account(w.now) // a meter is no evidence that the sandbox ran on
 		w.now = w.now.Add(2500 * time.Millisecond)
 		meter := Change{Name: l.Name, Step: Meter, At: w.wall().Std(), Meters: map[string]int64{"egress": 1}}
-		l.account(w.now)
 		l.ran.egress++
 		w.now = w.now.Add(time.Minute)
 		w.booted, l.since = w.now.Add(-bootTime), w.now
@@ -111,12 +112,11 @@ func TestADaemonThatDiesWhileItSavesALateMeterBillsNoOutage(t *testing.T) {
 			t.Errorf("after %d appends: %v", appends-1, err)
 		}
 	}
-	script.replayInPython(t)
 }
 
 func TestARunThatOutlivedItsJournalIsBilledThoughItsStopIsHeardOfAfterTwoReboots(t *testing.T) {
 	misbilled := func(rebootsAgain bool) error {
-		w, l := overtakenWorld(t, nil)
+		w, l := overtakenWorld(t)
 		w.journal.NoteAlive(w.clocks())
 		testkit.Check(t, w.journal.Close())
 		w.now = w.now.Add(8 * time.Second)
@@ -139,16 +139,17 @@ func TestARunThatOutlivedItsJournalIsBilledThoughItsStopIsHeardOfAfterTwoReboots
 }
 
 func TestAChangeFromAfterItsJournalStoppedIsBilledThoughNoTrackerRanInTheNextBoot(t *testing.T) {
-	var script transcript
 	for _, step := range []Step{End, Meter} {
-		w, l := overtakenWorld(t, &script)
+		w, l := overtakenWorld(t)
 		w.journal.NoteAlive(w.clocks())
 		testkit.Check(t, w.journal.Close())
+		down := w.now
 		w.now = w.now.Add(8 * time.Second)
 		l.history = append(l.history, Change{Name: l.Name, Step: step, At: w.wall().Std()})
 		if l.account(w.now); step == End {
 			l.size = 0
 		}
+		l.outlive(down, w.now)
 		w.now = w.now.Add(time.Minute)
 		w.booted = w.now.Add(-bootTime)
 		w.open()
@@ -158,20 +159,18 @@ func TestAChangeFromAfterItsJournalStoppedIsBilledThoughNoTrackerRanInTheNextBoo
 		w.startWith(3 * time.Second)
 		testkit.Check(t, w.end(l))
 	}
-	script.replayInPython(t)
 }
 
 // Nothing says that it ran in the boot between, and it did not.
 func TestALateTakeFromBeforeTwoRebootsIsRenewedThroughNeitherOutage(t *testing.T) {
-	var script transcript
 	for _, inHistory := range []bool{false, true} {
-		w, l := quietWorld(t, &script)
+		w, l := quietWorld(t)
 		take := w.unheard(l, 5*time.Second)
 		l.account(w.now)
 		w.powerCycle(time.Minute)
 		w.advance(time.Second)
 		w.powerCycle(time.Minute)
-		if l.since = w.now; inHistory {
+		if l.restore(w.now); inHistory {
 			l.history = append(l.history, take)
 		}
 		if w.startWith(3 * time.Second); !inHistory {
@@ -179,5 +178,4 @@ func TestALateTakeFromBeforeTwoRebootsIsRenewedThroughNeitherOutage(t *testing.T
 		}
 		testkit.Check(t, w.end(l))
 	}
-	script.replayInPython(t)
 }

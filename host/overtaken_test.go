@@ -18,8 +18,8 @@ func (w *world) unheard(l *life, d time.Duration) Change {
 	return c
 }
 
-func overtakenWorld(t *testing.T, script *transcript) (*world, *life) {
-	w, l := quietWorld(t, script)
+func overtakenWorld(t *testing.T) (*world, *life) {
+	w, l := quietWorld(t)
 	w.trusting = true
 	w.change(l, false)
 	w.pass(2500 * time.Millisecond)
@@ -28,7 +28,7 @@ func overtakenWorld(t *testing.T, script *transcript) (*world, *life) {
 
 // end stops a sandbox that runs, and compares its bill with what ran.
 func (w *world) end(l *life) error {
-	if l.size != 0 {
+	if w.quiet = true; l.size != 0 {
 		w.pass(2 * time.Second)
 		w.change(l, true)
 	}
@@ -41,24 +41,21 @@ func (w *world) end(l *life) error {
 }
 
 func TestATakeIsRepairedHoweverLongAfterItsStopItIsHeardOf(t *testing.T) {
-	var script transcript
 	for _, restarts := range []bool{false, true} {
-		w, l := overtakenWorld(t, &script)
+		w, l := overtakenWorld(t)
 		stop, take := w.unheard(l, 4*time.Second), w.unheard(l, 4*time.Second)
 		w.record(stop)
 		if w.pass(time.Second); restarts {
 			w.track(3*time.Second, nil)
 		}
-		w.pass(maxOvertaken + time.Second)
+		w.pass(longWait + time.Second)
 		w.record(take)
 		testkit.Check(t, w.end(l))
 	}
-	script.replayInPython(t)
 }
 
 func TestALateTakeIsRepairedAfterARebootWhoseClockIsUnchecked(t *testing.T) {
-	var script transcript
-	w, l := overtakenWorld(t, &script)
+	w, l := overtakenWorld(t)
 	stop, take := w.unheard(l, 4*time.Second), w.unheard(l, 4*time.Second)
 	w.record(stop)
 	w.pass(time.Second)
@@ -69,13 +66,11 @@ func TestALateTakeIsRepairedAfterARebootWhoseClockIsUnchecked(t *testing.T) {
 	w.startWith(3 * time.Second)
 	w.cutOff = false
 	testkit.Check(t, w.end(l))
-	script.replayInPython(t)
 }
 
-func TestWithNoLookupALateStopIsMadeGoodThoughATrackerIsKilled(t *testing.T) {
-	var script transcript
+func TestWithOnlyAListALateStopIsMadeGoodThoughATrackerIsKilled(t *testing.T) {
 	for appends := 2; appends < 10; appends++ {
-		w, l := overtakenWorld(t, &script)
+		w, l := overtakenWorld(t)
 		l.history = append(l.history, w.unheard(l, 6*time.Second), w.unheard(l, 4*time.Second))
 		w.plain, w.appends = true, appends
 		w.startWith(3 * time.Second)
@@ -85,11 +80,10 @@ func TestWithNoLookupALateStopIsMadeGoodThoughATrackerIsKilled(t *testing.T) {
 			t.Errorf("after %d appends, %v", appends-1, err)
 		}
 	}
-	script.replayInPython(t)
 }
 
 func TestALateStopTakesBackRenewsFromBeforeAChangeOfLease(t *testing.T) {
-	w, l := overtakenWorld(t, nil)
+	w, l := overtakenWorld(t)
 	stop := w.unheard(l, 10*time.Second)
 	w.startWith(4 * time.Second)
 	w.pass(5 * time.Second)
@@ -99,7 +93,7 @@ func TestALateStopTakesBackRenewsFromBeforeAChangeOfLease(t *testing.T) {
 }
 
 func TestALateStopTakesBackTheRenewsOfASandboxThatTheListHasDropped(t *testing.T) {
-	w, l := overtakenWorld(t, nil)
+	w, l := overtakenWorld(t)
 	l.history = append(l.history, w.unheard(l, 10*time.Second))
 	other := &life{Name: Name{Tenant: "t", Sandbox: "b"}}
 	w.lives, w.crowded = append(w.lives, other), true
@@ -109,35 +103,33 @@ func TestALateStopTakesBackTheRenewsOfASandboxThatTheListHasDropped(t *testing.T
 	testkit.Check(t, w.end(l))
 }
 
-func TestWithNoLookupADroppedSandboxIsBilledThroughAnAbsenceAfterAReboot(t *testing.T) {
+func TestWithOnlyAListADroppedSandboxIsBilledThroughAnAbsenceAfterAReboot(t *testing.T) {
 	w, l := absenceAfterAReboot(t, false)
 	testkit.Check(t, w.end(l))
 }
 
 func TestADroppedSandboxThatLeftNoTraceIsBilledThroughAnAbsenceAfterAReboot(t *testing.T) {
 	w, l := absenceAfterAReboot(t, true)
-	testkit.KnownBug(t, 250, w.end(l))
+	testkit.Check(t, w.end(l))
 }
 
 func absenceAfterAReboot(t *testing.T, traceless bool) (*world, *life) {
-	w, l := overtakenWorld(t, nil)
-	w.wrapped = !traceless
+	w, l := overtakenWorld(t)
 	w.cutPower(time.Minute)
 	w.pass(5 * time.Second)
 	other := &life{Name: Name{Tenant: "t", Sandbox: "b"}}
 	w.lives = append(w.lives, other)
 	w.change(other, false)
 	w.pass(worldTick)
-	w.tracker, w.crowded, w.plain = nil, true, true
+	w.tracker, w.crowded, w.plain = nil, true, traceless
 	w.pass(time.Minute)
 	w.startWith(3 * time.Second)
 	return w, l
 }
 
 func TestALateChangeByAWrongClockThatOnlyAnEarlierTrackerSawIsChargedFromItsOwnTime(t *testing.T) {
-	var script transcript
 	for _, wrong := range []time.Duration{-72 * time.Hour, -time.Hour, time.Hour} {
-		w, l := overtakenWorld(t, &script)
+		w, l := overtakenWorld(t)
 		w.wrong = wrong
 		w.pass(2 * time.Second)
 		changes := []Change{w.unheard(l, 4*time.Second), w.unheard(l, 4*time.Second)}
@@ -151,11 +143,10 @@ func TestALateChangeByAWrongClockThatOnlyAnEarlierTrackerSawIsChargedFromItsOwnT
 			t.Errorf("off by %v: %v", wrong, err)
 		}
 	}
-	script.replayInPython(t)
 }
 
-func TestWithNoLookupALateStopByAnEarlierWrongClockIsChargedToItsOwnTime(t *testing.T) {
-	w, l := overtakenWorld(t, nil)
+func TestWithOnlyAListALateStopByAnEarlierWrongClockIsChargedToItsOwnTime(t *testing.T) {
+	w, l := overtakenWorld(t)
 	w.wrong = time.Hour
 	w.pass(2 * time.Second)
 	stop := w.unheard(l, 8*time.Second)
@@ -170,7 +161,7 @@ func TestWithNoLookupALateStopByAnEarlierWrongClockIsChargedToItsOwnTime(t *test
 // The cell's time takes a moment to arrive, so the corrected renews are out of step with the later ones.
 func TestALateStopTakesBackRenewsFromBeforeACorrectionOfTheClock(t *testing.T) {
 	bill := func(delay time.Duration) error {
-		w, l := quietWorld(t, nil)
+		w, l := quietWorld(t)
 		w.trusting, w.cutOff, w.bootsWrong = true, true, -time.Hour
 		w.powerCycle(time.Minute)
 		w.startWith(3 * time.Second)
@@ -189,7 +180,7 @@ func TestALateStopTakesBackRenewsFromBeforeACorrectionOfTheClock(t *testing.T) {
 }
 
 func TestALateStopTakesBackRenewsFromBeforeANoFromAlive(t *testing.T) {
-	w, l := overtakenWorld(t, nil)
+	w, l := overtakenWorld(t)
 	stop := w.unheard(l, 5*time.Second)
 	w.trusting = false
 	w.pass(1500 * time.Millisecond)
@@ -200,9 +191,8 @@ func TestALateStopTakesBackRenewsFromBeforeANoFromAlive(t *testing.T) {
 	testkit.Check(t, w.end(l))
 }
 
-func TestALateChangeWaitsForALookupThatFails(t *testing.T) {
-	var script transcript
-	w, l := overtakenWorld(t, &script)
+func TestALateChangeWaitsForAJournalThatFails(t *testing.T) {
+	w, l := overtakenWorld(t)
 	w.wrong = time.Hour
 	w.pass(2 * time.Second)
 	stop := w.unheard(l, 8*time.Second)
@@ -214,13 +204,11 @@ func TestALateChangeWaitsForALookupThatFails(t *testing.T) {
 	w.pass(2 * time.Second)
 	w.failing, w.refusing = false, false
 	testkit.Check(t, w.end(l))
-	script.replayInPython(t)
 }
 
 func TestALateStopTakesBackAWakeThatNoRenewHasFollowed(t *testing.T) {
-	var script transcript
 	for _, restarts := range []bool{false, true} {
-		w, l := overtakenWorld(t, &script)
+		w, l := overtakenWorld(t)
 		stop := w.unheard(l, 0)
 		if w.cutPower(time.Minute); restarts {
 			w.startWith(3 * time.Second)
@@ -231,23 +219,19 @@ func TestALateStopTakesBackAWakeThatNoRenewHasFollowed(t *testing.T) {
 		w.cutPower(time.Minute)
 		testkit.Check(t, w.end(l))
 	}
-	script.replayInPython(t)
 }
 
 func TestALateTakeFromBeforeARebootIsNotRenewedThroughTheOutage(t *testing.T) {
-	var script transcript
-	w, l := quietWorld(t, &script)
+	w, l := quietWorld(t)
 	take := w.unheard(l, 5*time.Second)
 	w.cutPower(time.Minute)
 	w.record(take)
 	testkit.Check(t, w.end(l))
-	script.replayInPython(t)
 }
 
 func TestALateResizeIsRepairedAfterAChangeOfLeaseThoughATrackerIsKilled(t *testing.T) {
-	var script transcript
 	for appends := 2; appends < 6; appends++ {
-		w, l := overtakenWorld(t, &script)
+		w, l := overtakenWorld(t)
 		l.account(w.now)
 		l.size = 77
 		resize := Change{Name: l.Name, Step: Resize, At: w.wall().Std(), Size: Size{VCPUMilli: l.size}}
@@ -262,20 +246,16 @@ func TestALateResizeIsRepairedAfterAChangeOfLeaseThoughATrackerIsKilled(t *testi
 			t.Errorf("after %d appends, %.100v", appends-1, err)
 		}
 	}
-	script.replayInPython(t)
-}
-
-func TestWithNoLookupALateStopTakesBackRenewsFromBeforeAChangeOfLease(t *testing.T) {
-	testkit.Check(t, lateStopAfterAChangeOfLease(t, true))
 }
 
 func TestWithOnlyAListALateStopTakesBackRenewsFromBeforeAChangeOfLease(t *testing.T) {
-	testkit.KnownBug(t, 269, lateStopAfterAChangeOfLease(t, false))
+	testkit.Check(t, lateStopAfterAChangeOfLease(t, false))
+	testkit.Check(t, lateStopAfterAChangeOfLease(t, true))
 }
 
-func lateStopAfterAChangeOfLease(t *testing.T, wrapped bool) error {
-	w, l := overtakenWorld(t, nil)
-	w.plain, w.wrapped = true, wrapped
+func lateStopAfterAChangeOfLease(t *testing.T, plain bool) error {
+	w, l := overtakenWorld(t)
+	w.plain = plain
 	stop := w.unheard(l, 10*time.Second)
 	w.startWith(4 * time.Second)
 	w.pass(5 * time.Second)
@@ -284,22 +264,15 @@ func lateStopAfterAChangeOfLease(t *testing.T, wrapped bool) error {
 	return w.end(l)
 }
 
-func TestWithNoLookupALateResizeByAnEarlierWrongClockIsChargedFromItsOwnTime(t *testing.T) {
-	w, l := lateResizeByAWrongClock(t, true)
-	testkit.Check(t, w.end(l))
-}
-
-// Nothing that it is told says by how much that clock was wrong.
-func TestWithOnlyAListALateResizeByAnEarlierWrongClockCostsNoTime(t *testing.T) {
-	w, l := lateResizeByAWrongClock(t, false)
-	wrong := w.end(l)
-	if got := billOf(w.events(l.Name)); got.running != l.ran.running || got.vcpu > l.ran.vcpu {
-		t.Error(wrong)
+func TestALateResizeByAnEarlierWrongClockIsChargedFromItsOwnTime(t *testing.T) {
+	for _, plain := range []bool{false, true} {
+		w, l := lateResizeByAWrongClock(t, plain)
+		testkit.Check(t, w.end(l))
 	}
 }
 
-func lateResizeByAWrongClock(t *testing.T, wrapped bool) (*world, *life) {
-	w, l := overtakenWorld(t, nil)
+func lateResizeByAWrongClock(t *testing.T, plain bool) (*world, *life) {
+	w, l := overtakenWorld(t)
 	w.wrong = time.Hour
 	w.pass(2 * time.Second)
 	l.account(w.now)
@@ -308,7 +281,7 @@ func lateResizeByAWrongClock(t *testing.T, wrapped bool) (*world, *life) {
 	w.pass(8 * time.Second)
 	w.wrong = 0
 	w.pass(3 * time.Second)
-	w.plain, w.wrapped = true, wrapped
+	w.plain = plain
 	w.startWith(3 * time.Second)
 	w.record(resize)
 	return w, l

@@ -9,8 +9,8 @@ import (
 )
 
 // meterBeforeASleep has a restarted tracker hear of a meter from before a saved sleep, from which the sandbox woke with that size.
-func meterBeforeASleep(t *testing.T, script *transcript, inHistory bool, size func(int64) int64) error {
-	w, l := overtakenWorld(t, script)
+func meterBeforeASleep(t *testing.T, inHistory bool, size func(int64) int64) error {
+	w, l := overtakenWorld(t)
 	meter, was := w.happen(l, Meter, 0), l.size
 	w.pass(worldTick)
 	sleep := w.happen(l, Hibernate, 0)
@@ -29,22 +29,19 @@ func meterBeforeASleep(t *testing.T, script *transcript, inHistory bool, size fu
 }
 
 func TestALateMeterFromBeforeASleepDoesNotBillTheSleep(t *testing.T) {
-	var script transcript
 	for _, inHistory := range []bool{false, true} {
-		if err := meterBeforeASleep(t, &script, inHistory, func(was int64) int64 { return was }); err != nil {
+		if err := meterBeforeASleep(t, inHistory, func(was int64) int64 { return was }); err != nil {
 			t.Errorf("in the history: %t: %.200v", inHistory, err)
 		}
 	}
-	script.replayInPython(t)
 }
 
 func TestAMeterThatIsGivenAfterALaterSizeHasTheSizeOfItsOwnTime(t *testing.T) {
-	testkit.KnownBug(t, 455, meterBeforeASleep(t, &transcript{}, false, func(was int64) int64 { return was + 4 }))
+	testkit.Check(t, meterBeforeASleep(t, false, func(was int64) int64 { return was + 4 }))
 }
 
 // A poller's meters are saved at once. The other changes are not, and the next tracker has them all in the order of their times.
 func TestSavedMetersDoNotKeepAnEarlierChangeOfTheHistoryFromBeingMended(t *testing.T) {
-	var script transcript
 	for _, steps := range [][]Step{
 		{Resize, Meter, Meter, Meter},
 		{Resize, End, Meter},
@@ -53,11 +50,11 @@ func TestSavedMetersDoNotKeepAnEarlierChangeOfTheHistoryFromBeingMended(t *testi
 		{Hibernate, Wake, Meter},
 		{Hibernate, Meter, Wake, Meter, Hibernate, Meter},
 	} {
-		w, l := overtakenWorld(t, &script)
+		w, l := overtakenWorld(t)
 		var changes []Change
 		for i, step := range steps {
 			size := int64(70 + i)
-			if step.stops() || step == Meter {
+			if step.Stops() || step == Meter {
 				size = 0
 			}
 			if changes = append(changes, w.happen(l, step, size)); step == Meter {
@@ -71,13 +68,11 @@ func TestSavedMetersDoNotKeepAnEarlierChangeOfTheHistoryFromBeingMended(t *testi
 			t.Errorf("%v: %.200v", steps, err)
 		}
 	}
-	script.replayInPython(t)
 }
 
 func TestAResizeThatSavedMetersFollowIsRepairedThoughATrackerIsKilled(t *testing.T) {
-	var script transcript
-	for appends, wait := range map[int]time.Duration{2: maxOvertaken, 3: 0, 4: 0, 5: 0} {
-		w, l := overtakenWorld(t, &script)
+	for appends, wait := range map[int]time.Duration{2: longWait, 3: 0, 4: 0, 5: 0} {
+		w, l := overtakenWorld(t)
 		l.history = append(l.history, w.happen(l, Resize, 77))
 		for _, ms := range []int{1000, 4500, 8000} {
 			w.pass(time.Duration(ms) * time.Millisecond)
@@ -94,13 +89,11 @@ func TestAResizeThatSavedMetersFollowIsRepairedThoughATrackerIsKilled(t *testing
 			t.Errorf("after %d appends, %.100v", appends-1, err)
 		}
 	}
-	script.replayInPython(t)
 }
 
 func TestAStopTakesBackItsRenewsThoughTheHistoryHasALaterMeterBeforeItsTake(t *testing.T) {
-	var script transcript
 	for _, inHistory := range []bool{false, true} {
-		w, l := overtakenWorld(t, &script)
+		w, l := overtakenWorld(t)
 		sleep := w.happen(l, Hibernate, 0)
 		w.pass(4500 * time.Millisecond)
 		wake := w.happen(l, Wake, 5)
@@ -122,5 +115,4 @@ func TestAStopTakesBackItsRenewsThoughTheHistoryHasALaterMeterBeforeItsTake(t *t
 			t.Errorf("in the history: %t: %.200v", inHistory, err)
 		}
 	}
-	script.replayInPython(t)
 }

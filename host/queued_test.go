@@ -11,27 +11,25 @@ func (w *world) meter(l *life, egress int64) Change {
 	return Change{Name: l.Name, Step: Meter, At: w.wall().Std(), Meters: map[string]int64{"egress": egress}}
 }
 
-func TestARepeatOfAQueuedMeterThatIsRefusedBeginsNoRun(t *testing.T) {
-	var script transcript
-	w, l := overtakenWorld(t, &script)
+func TestARepeatOfAQueuedMeterOfAStoppedSandboxBeginsNoRun(t *testing.T) {
+	w, l := overtakenWorld(t)
 	w.failing, w.refusing = true, true
 	w.change(l, true)
 	w.pass(worldTick)
 	meter := w.meter(l, 5)
+	l.ran.egress += 5
 	for range 3 {
 		w.record(meter)
 	}
 	w.failing, w.refusing = false, false
 	w.pass(10 * time.Second)
 	testkit.Check(t, w.end(l))
-	script.replayInPython(t)
 }
 
-func TestARefusedMeterInTheHistoryChangesNoOthersID(t *testing.T) {
-	var script transcript
+func TestTwoMetersOfOneTimeAroundATakeAreEachBilledOnce(t *testing.T) {
 	for variant := range 8 {
 		queued, kept, least := variant&1 != 0, variant&2 != 0, variant&4 != 0
-		w, l := overtakenWorld(t, &script)
+		w, l := overtakenWorld(t)
 		w.change(l, true)
 		if !queued {
 			w.pass(2 * time.Second)
@@ -40,9 +38,10 @@ func TestARefusedMeterInTheHistoryChangesNoOthersID(t *testing.T) {
 		if w.pass(2 * time.Second); least {
 			l.history = nil
 		}
-		refused, saved := w.meter(l, 1), w.meter(l, 500)
-		if w.record(refused); kept {
-			l.history = append(l.history, refused)
+		first, saved := w.meter(l, 1), w.meter(l, 500)
+		l.ran.egress++
+		if w.record(first); kept {
+			l.history = append(l.history, first)
 		}
 		w.change(l, false)
 		l.history, l.unsent, l.ran.egress = append(l.history, saved), append(l.unsent, saved), l.ran.egress+500
@@ -54,12 +53,11 @@ func TestARefusedMeterInTheHistoryChangesNoOthersID(t *testing.T) {
 			t.Errorf("queued: %t, kept: %t, least: %t; %v", queued, kept, least, err)
 		}
 	}
-	script.replayInPython(t)
 }
 
 func TestAnOldChangeThatIsGivenAgainChangesNothingThoughItsCallTimesOut(t *testing.T) {
 	for _, remembered := range []bool{true, false} {
-		w, l := quietWorld(t, nil)
+		w, l := quietWorld(t)
 		w.maxLate = 10 * time.Minute
 		w.restartJournal()
 		take := Change{Name: l.Name, Step: Start, At: w.wall().Std(), Size: Size{VCPUMilli: 1}}
@@ -69,7 +67,7 @@ func TestAnOldChangeThatIsGivenAgainChangesNothingThoughItsCallTimesOut(t *testi
 		w.advance(15 * time.Minute)
 		w.startWith(3 * time.Second)
 		w.trusting = true
-		testkit.Must(w.tracker.record(take, nil)).unheeded = true
+		w.record(take)
 		w.pass(5 * time.Second)
 		if err := w.end(l); err != nil {
 			t.Errorf("remembered: %t; %.300v", remembered, err)
@@ -78,8 +76,7 @@ func TestAnOldChangeThatIsGivenAgainChangesNothingThoughItsCallTimesOut(t *testi
 }
 
 func TestAnOldStopThatIsGivenAgainTakesBackNothingOfARunThatBeganAtItsTime(t *testing.T) {
-	var script transcript
-	w, l := overtakenWorld(t, &script)
+	w, l := overtakenWorld(t)
 	w.change(l, true)
 	w.change(l, false)
 	both := l.unsent
@@ -90,11 +87,9 @@ func TestAnOldStopThatIsGivenAgainTakesBackNothingOfARunThatBeganAtItsTime(t *te
 		w.record(c)
 	}
 	testkit.Check(t, w.end(l))
-	script.replayInPython(t)
 }
 
 func TestAliveIsAskedThroughAnOutageThoughAChangeWaits(t *testing.T) {
-	var script transcript
 	type spell struct {
 		alive   bool
 		seconds int
@@ -104,7 +99,7 @@ func TestAliveIsAskedThroughAnOutageThoughAChangeWaits(t *testing.T) {
 		"a long no":                   {{true, 2}, {false, 14}, {true, 4}},
 	} {
 		bill := func(waits Step) time.Duration {
-			w, l := quietWorld(t, &script)
+			w, l := quietWorld(t)
 			w.change(l, false)
 			if w.failing, w.refusing = waits == Start, waits == Start; waits == Meter {
 				l.unsent = append(l.unsent, w.meter(l, 5))
@@ -136,5 +131,4 @@ func TestAliveIsAskedThroughAnOutageThoughAChangeWaits(t *testing.T) {
 			}
 		}
 	}
-	script.replayInPython(t)
 }

@@ -51,7 +51,7 @@ func TestATrackerBillsChangesThatItHearsOfAfterAReboot(t *testing.T) {
 
 // The wall clock and the boot-time clock are never read at quite the same moment.
 func TestALateStopTakesBackRenewsByAnUncheckedClockThatWavers(t *testing.T) {
-	w, l := quietWorld(t, nil)
+	w, l := quietWorld(t)
 	w.trusting, w.cutOff = true, true
 	w.powerCycle(time.Minute)
 	w.startWith(3 * time.Second)
@@ -67,10 +67,9 @@ func TestALateStopTakesBackRenewsByAnUncheckedClockThatWavers(t *testing.T) {
 }
 
 func TestAStopJustBeforeAPowerCutIsChargedToItsOwnTimeThoughItIsRecordedAfterwards(t *testing.T) {
-	var script transcript
 	for variant := range 4 {
 		cutOff, restarts := variant&1 != 0, variant&2 != 0
-		w, l := overtakenWorld(t, &script)
+		w, l := overtakenWorld(t)
 		w.journal.NoteAlive(w.clocks())
 		testkit.Check(t, w.journal.Close())
 		w.now = w.now.Add(700 * time.Millisecond) // of which the journal has no sign
@@ -92,5 +91,4 @@ func TestAStopJustBeforeAPowerCutIsChargedToItsOwnTimeThoughItIsRecordedAfterwar
 			t.Errorf("cut off: %t, restarts: %t; %v", cutOff, restarts, err)
 		}
 	}
-	script.replayInPython(t)
 }

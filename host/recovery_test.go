@@ -11,7 +11,7 @@ import (
 )
 
 func TestALookupSavesNothing(t *testing.T) {
-	m := newMachine(t, nil)
+	m := newMachine(t)
 	claim := func(id string, at event.Time) event.Event {
 		return event.Event{ID: id, Type: event.Claim, Tenant: "t", Sandbox: "sb", Time: at}
 	}
@@ -35,7 +35,7 @@ func TestALookupSavesNothing(t *testing.T) {
 }
 
 func TestABackfillTakesNoOldEventThatCouldBeBilledTwice(t *testing.T) {
-	m := newMachine(t, nil)
+	m := newMachine(t)
 	stop := event.Event{ID: "stop", Type: event.Reap, Tenant: "t", Sandbox: "sb", Time: m.now.Add(-48 * time.Hour)}
 	metered, take := stop, stop
 	metered.Values, take.Type = []event.Value{{Name: "egress", Amount: 1}}, event.Claim

@@ -50,7 +50,7 @@ func TestP1AChangeThatIsGivenAgainToACutOffImageLandsOnce(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			untilTheImage := func() (*world, *life) {
-				w, l := quietWorld(t, nil)
+				w, l := quietWorld(t)
 				w.change(l, false)
 				w.pass(2500 * time.Millisecond)
 				return w, l
@@ -66,7 +66,7 @@ func TestP1AChangeThatIsGivenAgainToACutOffImageLandsOnce(t *testing.T) {
 			original.failing, original.refusing = false, false
 			original.pass(time.Second)
 			first := original.meters(l.Name)
-			if len(first) != 1 || (first[0] != event.TimeOf(meter.At)) != (c.wrong != 0) {
+			if len(first) != 1 || first[0] != event.TimeOf(meter.At) {
 				t.Fatalf("the original has %v for a meter of %v", first, meter.At)
 			}
 
@@ -81,7 +81,7 @@ func TestP1AChangeThatIsGivenAgainToACutOffImageLandsOnce(t *testing.T) {
 				image.record(meter)
 			}
 			image.pass(time.Second)
-			if again := image.meters(l.Name); len(again) != 1 || slices.Equal(again, first) != (c.wrong == 0) {
+			if again := image.meters(l.Name); !slices.Equal(again, first) {
 				t.Fatalf("the image has %v, and the original %v", again, first)
 			}
 			image.cutOff = false
@@ -98,7 +98,7 @@ func TestP1AChangeThatIsGivenAgainToACutOffImageLandsOnce(t *testing.T) {
 func resizeLandings(t *testing.T, originalLease, imageLease time.Duration) int {
 	const size = 77
 	untilTheImage := func() (*world, *life) {
-		w, l := quietWorld(t, nil)
+		w, l := quietWorld(t)
 		w.change(l, false)
 		w.pass(2500 * time.Millisecond)
 		return w, l
@@ -141,18 +141,19 @@ func TestP1AResizeThatIsGivenAgainToACutOffImageWithAnotherLeaseLandsOnce(t *tes
 
 // The image's next renew comes after the landed lease has run out, and nothing told it so.
 func TestP1AResizeThatIsGivenAgainAfterItsOriginalHasCutItsLeaseLandsOnce(t *testing.T) {
-	var wrong error
 	if n := resizeLandings(t, 600*time.Millisecond, time.Minute); n != 1 {
-		wrong = fmt.Errorf("it lands %d times", n)
+		t.Errorf("it lands %d times", n)
 	}
-	testkit.KnownBug(t, 304, wrong)
 }
 
 func TestP1ATakeWithNoTrackerThatIsGivenAgainWithALongerLeaseLandsOnce(t *testing.T) {
-	original, image := newMachine(t, nil), newMachine(t, nil)
-	take := event.Event{ID: "take", Type: event.Claim, Tenant: "t", Sandbox: "a", Time: original.now, Values: terms(Size{VCPUMilli: 1}, time.Second)}
+	leased := func(lease time.Duration) []event.Value {
+		return []event.Value{{Name: event.LeaseMS, Amount: lease.Milliseconds()}, {Name: event.MemoryMiB}, {Name: event.VCPUMilli, Amount: 1}}
+	}
+	original, image := newMachine(t), newMachine(t)
+	take := event.Event{ID: "take", Type: event.Claim, Tenant: "t", Sandbox: "a", Time: original.now, Values: leased(time.Second)}
 	testkit.Must(original.Append(t.Context(), []event.Event{take}))
-	image.cutOff, take.Values = true, terms(Size{VCPUMilli: 1}, time.Minute)
+	image.cutOff, take.Values = true, leased(time.Minute)
 	image.advance(10 * time.Second)
 	testkit.Must(image.AppendUngranted(t.Context(), []event.Event{take, {ID: "stop", Type: event.Reap, Tenant: "t", Sandbox: "a"}}))
 	image.cutOff = false
@@ -165,7 +166,7 @@ func TestP1ATakeWithNoTrackerThatIsGivenAgainWithALongerLeaseLandsOnce(t *testin
 }
 
 func TestAResizeByAWrongClockThatIsGivenAgainToACutOffImageBillsNothingMore(t *testing.T) {
-	original, l := overtakenWorld(t, nil)
+	original, l := overtakenWorld(t)
 	original.wrong = -10 * time.Minute
 	original.pass(time.Second)
 	resize := original.happen(l, Resize, 77)
@@ -178,7 +179,7 @@ func TestAResizeByAWrongClockThatIsGivenAgainToACutOffImageBillsNothingMore(t *t
 	testkit.Check(t, original.end(l))
 	events := original.events(l.Name)
 
-	image, restored := overtakenWorld(t, nil)
+	image, restored := overtakenWorld(t)
 	shared := image.journal.Saved().Seq
 	image.cutOff = true
 	image.powerCycle(time.Minute)

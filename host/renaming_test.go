@@ -24,7 +24,9 @@ type prefixed struct {
 func (j prefixed) Append(ctx context.Context, events []event.Event) ([]host.Saved, error) {
 	events = slices.Clone(events)
 	for i := range events {
-		events[i].Tenant, events[i].ID = "prod-"+events[i].Tenant, j.ids+events[i].ID
+		if events[i].Tenant = "prod-" + events[i].Tenant; events[i].ID != "" {
+			events[i].ID = j.ids + events[i].ID
+		}
 	}
 	return j.Recorder.Append(ctx, events)
 }
@@ -37,7 +39,7 @@ func (j prefixed) Running() host.Running {
 	return list
 }
 
-// embedding does the same, and has its journal's Lookup and Backfill by accident.
+// embedding does the same, and has its journal's other methods by accident.
 type embedding struct {
 	*memjournal.Journal
 	by prefixed
@@ -73,7 +75,9 @@ func savedThrough(t *testing.T, wrap func(*memjournal.Journal) host.Recorder) (s
 		b.until(150)
 		track(30 * time.Second)
 		b.stopAt(151)
-		saved = b.saved()
+		if saved = b.saved(); !strings.HasSuffix(b.billed(), "0-15 x1, 60-65 x2, 121-151 x1") {
+			t.Errorf("it is billed %s", b.billed())
+		}
 		for _, e := range b.journal.Events() {
 			tenants = append(tenants, e.Tenant)
 		}
@@ -90,17 +94,16 @@ func differs(t *testing.T, wrap, like func(*memjournal.Journal) host.Recorder) e
 	return nil
 }
 
-// As in release 0.2, the tracker then has only the list.
-func TestATrackerLooksNothingUpBehindARecorderThatRenamesItsList(t *testing.T) {
+func TestATrackerSavesTheSameThroughARecorderThatRenames(t *testing.T) {
 	for _, ids := range []string{"", "prod-"} {
 		testkit.Check(t, differs(t,
 			func(j *memjournal.Journal) host.Recorder { return prefixed{j, ids} },
-			func(j *memjournal.Journal) host.Recorder { return prefixed{plain{j}, ids} }))
+			func(j *memjournal.Journal) host.Recorder { return j }))
 	}
 }
 
 func TestATrackerSavesTheSameThroughARecorderThatRenamesAndEmbedsItsJournal(t *testing.T) {
-	testkit.KnownBug(t, 452, differs(t,
+	testkit.Check(t, differs(t,
 		func(j *memjournal.Journal) host.Recorder { return embedding{j, prefixed{j, "prod-"}} },
 		func(j *memjournal.Journal) host.Recorder { return j }))
 }

@@ -10,7 +10,7 @@ import (
 // gets only what it has heard of, and perhaps no more of that than it must.
 func (w *world) lateReports() {
 	w.quiet = true
-	lease, most := w.tracker.lease, []time.Duration{2 * time.Second, 8 * time.Second, 30 * time.Second}[w.random.IntN(3)]
+	lease, most := w.lease, []time.Duration{2 * time.Second, 8 * time.Second, 30 * time.Second}[w.random.IntN(3)]
 	heard, coming := map[*life][]Change{}, map[*life][]Change{}
 	restart := func() {
 		var history []Change
@@ -32,7 +32,7 @@ func (w *world) lateReports() {
 				}
 				coming[l], l.unsent, l.idle = append(coming[l], l.unsent...), nil, w.now.Add(1100*time.Millisecond)
 			}
-			for w.tracker != nil && w.tracker.isTakenUp() && len(coming[l]) > 0 && w.now >= l.sendAt {
+			for w.tracker != nil && w.started && len(coming[l]) > 0 && w.now >= l.sendAt {
 				c := coming[l][0]
 				w.tell("heard of", c.Sandbox, c.Step, c.At.Sub(worldStart.Std()))
 				w.record(c)
@@ -49,7 +49,7 @@ func (w *world) lateReports() {
 			w.failing = w.one(3)
 			w.tell("the journal fails:", w.failing)
 		}
-		if w.tracker.isTakenUp() {
+		if w.started {
 			w.renew(func(Name) bool { return true })
 		}
 		dies := w.one(60)
@@ -65,12 +65,7 @@ func (w *world) lateReports() {
 	w.settle()
 }
 
-// isTakenUp reports whether Track would have returned.
-func (l *lifecycles) isTakenUp() bool {
-	return !slices.ContainsFunc(l.ready, func(s *tracked) bool { return s.takeUp != nil })
-}
-
-func (w *world) lateReportsWithNoLookup() {
+func (w *world) lateReportsWithOnlyAList() {
 	w.plain = true
 	w.startDaemon()
 	w.lateReports()
@@ -78,6 +73,6 @@ func (w *world) lateReportsWithNoLookup() {
 
 func TestATrackerBillsChangesThatItHearsOfLate(t *testing.T) { runSeeds(t, (*world).lateReports) }
 
-func TestATrackerWithNoLookupBillsChangesThatItHearsOfLate(t *testing.T) {
-	runSeeds(t, (*world).lateReportsWithNoLookup)
+func TestATrackerWithOnlyAListBillsChangesThatItHearsOfLate(t *testing.T) {
+	runSeeds(t, (*world).lateReportsWithOnlyAList)
 }

@@ -14,10 +14,14 @@ const betweenBoots = 4 * time.Second
 
 // hearsAfterTwoSlowBoots has a sandbox change 8 s after its journal has stopped. The next two boots are slow and cut off,
 // and only the second's tracker has the change, in its history.
-func hearsAfterTwoSlowBoots(t *testing.T, script *transcript, step Step) (*world, *life) {
-	w, l := overtakenWorld(t, script)
+func hearsAfterTwoSlowBoots(t *testing.T, step Step) (*world, *life) {
+	w, l := overtakenWorld(t)
 	w.journal.NoteAlive(w.clocks())
 	testkit.Check(t, w.journal.Close())
+	if step == Meter { // which is no evidence that the sandbox ran on
+		l.account(w.now)
+		l.since = w.now.Add(8 * time.Second)
+	}
 	w.now = w.now.Add(8 * time.Second)
 	late := Change{Name: l.Name, Step: step, At: w.wall().Std(), Size: Size{VCPUMilli: l.size}}
 	l.account(w.now)
@@ -27,7 +31,7 @@ func hearsAfterTwoSlowBoots(t *testing.T, script *transcript, step Step) (*world
 	w.advance(0)
 	l.since = w.now
 	w.startWith(3 * time.Second)
-	if w.pass(betweenBoots); step.stops() {
+	if w.pass(betweenBoots); step.Stops() {
 		l.size = 0
 	}
 	l.account(w.now)
@@ -41,9 +45,8 @@ func hearsAfterTwoSlowBoots(t *testing.T, script *transcript, step Step) (*world
 }
 
 func TestALateChangeAfterTwoSlowBootsIsNotRenewedFromBeforeItsSandboxBegan(t *testing.T) {
-	var script transcript
 	for _, step := range []Step{End, Hibernate, Resize, Meter} {
-		w, l := hearsAfterTwoSlowBoots(t, &script, step)
+		w, l := hearsAfterTwoSlowBoots(t, step)
 		wrong := w.end(l)
 		events := w.events(l.Name)
 		if slices.ContainsFunc(events, func(e naive.Event) bool { return e.Place() < events[0].Place() }) {
@@ -53,10 +56,9 @@ func TestALateChangeAfterTwoSlowBootsIsNotRenewedFromBeforeItsSandboxBegan(t *te
 			t.Errorf("%s: %.300v", step, wrong)
 		}
 	}
-	script.replayInPython(t)
 }
 
 func TestALateStopAfterTwoSlowBootsIsChargedToItsOwnTime(t *testing.T) {
-	w, l := hearsAfterTwoSlowBoots(t, nil, End)
-	testkit.KnownBug(t, 437, w.end(l))
+	w, l := hearsAfterTwoSlowBoots(t, End)
+	testkit.Check(t, w.end(l))
 }

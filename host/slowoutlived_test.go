@@ -16,13 +16,15 @@ func (w *world) slowBootHearsLate() {
 	w.pass(2 * time.Second)
 	w.journal.NoteAlive(w.clocks())
 	testkit.Check(w.t, w.journal.Close())
+	down := w.now
 	w.now = w.now.Add(11 * time.Second)
 	w.change(l, false)
 	unheard := l.unsent
 	l.history, l.unsent = l.history[:len(l.history)-len(unheard)], nil
-	l.account(w.now)
+	l.outlive(down, w.now)
 	w.now, w.cutOff, w.wrong = w.now.Add(time.Minute), true, -time.Hour
-	w.booted, l.since = w.now.Add(-bootTime), w.now
+	w.booted = w.now.Add(-bootTime)
+	l.restore(w.now)
 	w.open()
 	w.advance(0)
 	w.startDaemon()

@@ -32,18 +32,17 @@ func (w *world) absence(meanwhile func()) {
 	w.startDaemon()
 }
 
-// dieInFlight has a change saved between the next tracker's lookup and its list, or just after those.
+// dieInFlight has a change saved just before the next tracker reads the list, or just after.
 func (w *world) dieInFlight(l *life) {
 	w.settle()
 	w.change(l, false)
 	for _, c := range l.unsent {
 		w.record(c)
 	}
-	steps, out := w.tracker.plan(maxSend), w.out
-	w.script.plan(maxSend, steps)
-	w.tell("the daemon dies with", len(steps), "events in flight")
-	if w.early = w.one(2); len(steps) > 0 {
-		w.inFlight = func() { _, _ = out.save(w.t.Context(), steps) } // nobody hears the answer
+	batch, sender := w.tracker.Next(), w.sender
+	w.tell("the daemon dies with an append in flight:", batch != nil)
+	if w.early = w.one(2); batch != nil {
+		w.inFlight = func() { _, _ = sender.Send(w.t.Context(), batch, w.steady) } // nobody hears the answer
 	}
 	w.startDaemon()
 }
@@ -61,11 +60,13 @@ func (w *world) latePause(l *life) {
 	w.settle()
 }
 
-// refusal has a meter or resize of a stopped sandbox refused, once the daemon has kept it.
+// refusal has a resize of a stopped sandbox refused, once the daemon has kept it. A meter of that sandbox is billed, and begins no run.
 func (w *world) refusal(l *life) {
 	if w.settle(); l.size == 0 {
 		c := Change{Name: l.Name, Step: []Step{Meter, Resize}[w.random.IntN(2)], At: w.wall().Std(), Size: Size{VCPUMilli: 50}, Meters: map[string]int64{"egress": 512}}
-		w.tell(l.Sandbox, "has a", c.Step, "refused")
+		if w.tell(l.Sandbox, "is stopped, and has a", c.Step); c.Step == Meter {
+			l.ran.egress += 512
+		}
 		l.history = append(l.history, c)
 		w.record(c)
 	}
@@ -103,7 +104,10 @@ func (w *world) hardStarts() {
 			w.settle()
 			w.cutOff, w.bootsWrong = w.one(2), w.anyWrongClock()
 			w.tell("the next boot is off by", w.bootsWrong, "and cut off:", w.cutOff)
+			// A slightly slow boot may show the times of the unsaved changes again. Only an uptime tells which clock gave one.
+			w.stamps = -2*time.Minute < w.bootsWrong && w.bootsWrong < 0
 			w.reboot()
+			w.stamps = false
 			if w.pass(w.upTo(10 * time.Second)); w.one(2) {
 				w.setClock(0)
 			}
@@ -127,8 +131,10 @@ func (w *world) hardStarts() {
 
 func TestATrackerBillsWhatRanThroughHardStarts(t *testing.T) { runSeeds(t, (*world).hardStarts) }
 
-// slowBoots has a boot's clock show again some of the time in which changes were left unsaved.
+// slowBoots has a boot's clock show again some of the time in which changes were left unsaved. A bare time does not say
+// which of the two clocks showed it, so the daemon gives uptimes.
 func (w *world) slowBoots() {
+	w.stamps = true
 	for range 3 {
 		w.pass(w.upTo(6 * time.Second))
 		w.settle()
@@ -153,14 +159,13 @@ func TestATrackerKeepsItsHistoryInOrderThroughASlowBoot(t *testing.T) {
 	runSeeds(t, (*world).slowBoots)
 }
 
-// A slow boot's clock shows the time of an unsaved resize again only after it has dated the next.
+// A slow boot's clock shows the time of an unsaved resize again only after it has dated the next. Only the uptime tells the two clocks apart.
 func TestAChangeStaysBeforeALaterOneThatASlowClockDatedEarlier(t *testing.T) {
-	var script transcript
 	for _, cutOff := range []bool{false, true} {
-		w, l := quietWorld(t, &script)
+		w, l := quietWorld(t)
 		resize := func(size int64) {
 			l.account(w.now)
-			l.size, l.history = size, append(l.history, Change{Name: l.Name, Step: Resize, At: w.wall().Std(), Size: Size{VCPUMilli: size}})
+			l.size, l.history = size, append(l.history, Change{Name: l.Name, Step: Resize, At: w.wall().Std(), Uptime: w.uptime(), Size: Size{VCPUMilli: size}})
 		}
 		w.change(l, false)
 		w.pass(2 * time.Second)
@@ -183,7 +188,6 @@ func TestAChangeStaysBeforeALaterOneThatASlowClockDatedEarlier(t *testing.T) {
 			t.Errorf("cut off: %v; %+v is billed as %+v: %s", cutOff, l.ran, billOf(events), describe(events))
 		}
 	}
-	script.replayInPython(t)
 }
 
 // uncheckedSteps has the clock of a boot that is cut off step while the daemon is down.
@@ -229,7 +233,7 @@ func TestATrackerBillsItsAbsencesThoughAnUncheckedClockSteps(t *testing.T) {
 
 func TestAnAbsenceIsBilledThoughAnUncheckedClockStepsBackInIt(t *testing.T) {
 	run := func(step time.Duration) error {
-		w, l := quietWorld(t, nil)
+		w, l := quietWorld(t)
 		w.cutOff = true
 		w.powerCycle(10 * time.Minute)
 		w.startWith(3 * time.Second)

@@ -11,11 +11,10 @@ import (
 
 // Each error of the wall clock lasts a minute, and a sandbox starts in it. The agent is down from the middle of one until the last.
 func TestP9AWrongClockThatReturnsDatesNoChange(t *testing.T) {
-	var script transcript
 	for _, wrong := range []time.Duration{time.Hour, -time.Hour} {
 		for _, errs := range [][]time.Duration{{wrong, 0, wrong, 0}, {0, wrong, 0, wrong}, {0, wrong, 0, wrong, 0}, {wrong, 0, wrong, 0, wrong}} {
 			for down := range len(errs) - 1 {
-				m, random := newMachine(t, &script), rand.New(rand.NewPCG(1, 2))
+				m, random := newMachine(t), rand.New(rand.NewPCG(1, 2))
 				m.bootsWrong, m.cutOff = errs[0], true
 				m.powerCycle(time.Minute)
 				m.track(time.Hour, nil)
@@ -53,5 +52,4 @@ func TestP9AWrongClockThatReturnsDatesNoChange(t *testing.T) {
 			}
 		}
 	}
-	script.replayInPython(t)
 }

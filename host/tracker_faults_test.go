@@ -79,10 +79,6 @@ func (j crowded) Running() host.Running {
 	return r
 }
 
-func (j crowded) Backfill(ctx context.Context, _ host.Clock, events []event.Event) ([]host.Saved, error) {
-	return j.Append(ctx, events)
-}
-
 func (j crowded) Append(ctx context.Context, events []event.Event) ([]host.Saved, error) {
 	saved := make([]host.Saved, len(events))
 	for i, e := range events {
@@ -97,8 +93,8 @@ func (j crowded) Append(ctx context.Context, events []event.Event) ([]host.Saved
 	return saved, nil
 }
 
-func TestATrackerSavesOnlyWhatRan(t *testing.T) {
-	for name, script := range map[string]func(*bench) (want string){
+func TestATrackerBillsOnlyWhatRan(t *testing.T) {
+	runScripts(t, map[string]func(*bench) (want string){
 		"a restart after a reboot, with a hibernate in the history": func(b *bench) string {
 			history := []host.Change{b.change(host.Start, 0, 1), b.record(host.Hibernate, 2, 0), b.record(host.Wake, 4, 1)}
 			b.stopAt(5)
@@ -108,7 +104,7 @@ func TestATrackerSavesOnlyWhatRan(t *testing.T) {
 			b.stopAt(101)
 			b.track(0, history...)
 			b.until(102)
-			return "hibernate 2, wake 4 x1, reap 5, wake 100 x1"
+			return "0-2 x1, 4-5 x1, 100-102 x1"
 		},
 		"a meter that the reboot kept from being saved": func(b *bench) string {
 			b.stopAt(5)
@@ -116,14 +112,15 @@ func TestATrackerSavesOnlyWhatRan(t *testing.T) {
 			b.until(100)
 			b.track(0, b.change(host.Start, 0, 1), b.meter(6, "egress", 1))
 			b.until(101)
-			return "renew 6 x1, reap 6, wake 100 x1"
+			b.wantMetered("egress", 1)
+			return "0-5 x1, 100-101 x1" // a meter is no evidence that the sandbox ran
 		},
 		"a stop that is dated after the outage": func(b *bench) string {
 			b.stopAt(5)
 			b.journal.RebootFor(90 * time.Second)
 			b.until(100)
 			b.track(0, b.change(host.Start, 0, 1), b.change(host.End, 99, 0))
-			return "reap 5, reap 99"
+			return "0-5 x1"
 		},
 		"a daemon that was down before the reboot": func(b *bench) string {
 			b.stopAt(1)
@@ -131,7 +128,7 @@ func TestATrackerSavesOnlyWhatRan(t *testing.T) {
 			b.journal.Reboot()
 			b.until(100)
 			b.track(0, b.change(host.Start, 0, 1))
-			return "renew 10 x1, renew 20 x1, renew 30 x1, reap 35, wake 100 x1"
+			return "0-35 x1"
 		},
 		"a reboot, with the sandbox dropped from the list": func(b *bench) string {
 			b.stopAt(25)
@@ -139,19 +136,19 @@ func TestATrackerSavesOnlyWhatRan(t *testing.T) {
 			b.until(100)
 			b.trackThrough(crowded{b.journal}, b.change(host.Start, 0, 1))
 			b.until(101)
-			return "renew 10 x1, renew 20 x1, reap 25, wake 100 x1"
+			return "0-25 x1, 100-101 x1"
 		},
 		"a much longer lease": func(b *bench) string {
 			b.stopAt(1)
 			b.track(5*time.Minute, b.change(host.Start, 0, 1))
 			b.until(111)
-			return "renew 10 x1, renew 110 x1"
+			return "0-111 x1"
 		},
 		"a take with no grant": func(b *bench) string {
 			hibernate := b.record(host.Hibernate, 1, 0)
 			b.stopAt(5)
 			b.trackThrough(cutOff{b.journal}, hibernate, b.change(host.Wake, 2, 1), b.change(host.End, 4, 0))
-			return "hibernate 1, wake 2 x1, reap 4"
+			return "0-1 x1, 2-4 x1"
 		},
 		"two meters of one time, given again under another lease": func(b *bench) string {
 			b.until(5)
@@ -162,7 +159,7 @@ func TestATrackerSavesOnlyWhatRan(t *testing.T) {
 			b.give(meters...)
 			b.wantMetered("egress", 100)
 			b.wantMetered("ingress", 7)
-			return "renew 5 x1, renew 5 x1"
+			return "0-6 x1"
 		},
 		"a meter that the history left out": func(b *bench) string {
 			b.until(5)
@@ -171,13 +168,13 @@ func TestATrackerSavesOnlyWhatRan(t *testing.T) {
 			b.track(time.Minute, b.change(host.Start, 0, 1))
 			b.wantRefused(b.meter(5, "ingress", 7), cell.IDConflict)
 			b.give(b.meter(5, "egress", 100))
-			return "renew 5 x1"
+			return "0-6 x1"
 		},
 		"a second end, with other meters": func(b *bench) string {
 			end := b.record(host.End, 5, 0)
 			end.Meters = map[string]int64{"egress": 1}
 			b.wantRefused(end, cell.IDConflict)
-			return "reap 5"
+			return "0-5 x1"
 		},
 		"a start that is given again after its end, and after a restart": func(b *bench) string {
 			b.record(host.End, 5, 0)
@@ -186,37 +183,37 @@ func TestATrackerSavesOnlyWhatRan(t *testing.T) {
 			b.track(time.Minute)
 			b.give(b.change(host.Start, 0, 1))
 			b.until(100)
-			return "reap 5"
+			return "0-5 x1"
 		},
 		"an end that is given again in a later run": func(b *bench) string {
 			end := b.record(host.End, 5, 0)
 			b.record(host.Start, 7, 2)
 			b.give(end)
 			b.until(18)
-			return "reap 5, claim 7 x2, renew 17 x2"
+			return "0-5 x1, 7-18 x2"
 		},
 		"a name that is started again after a death that was not reported": func(b *bench) string {
 			b.until(15)
 			b.dead.Store(true)
 			b.record(host.Start, 60, 2)
-			return "renew 10 x1, reap 10, claim 60 x2"
+			return "0-10 x1"
 		},
 		"a start that the journal refuses": func(b *bench) string {
 			b.record(host.End, 1, 0)
 			b.wantRefused(b.change(host.Start, -100_000, 1), cell.Invalid)
 			b.until(100)
-			return "reap 1"
+			return "0-1 x1"
 		},
 		"a resize that several renews overtake": func(b *bench) string {
 			b.until(35)
 			b.give(b.change(host.Resize, 9, 2))
 			b.until(36)
-			return "renew 10 x1, renew 20 x1, renew 30 x1, renew 9 x2, renew 10 x2, renew 20 x2, renew 30 x2"
+			return "0-9 x1, 9-36 x2"
 		},
 		"the same, and a crash before it is recorded": func(b *bench) string {
 			b.stopAt(25)
 			b.track(0, b.change(host.Start, 0, 1), b.change(host.Resize, 9, 2))
-			return "renew 10 x1, renew 20 x1, renew 9 x2, renew 10 x2, renew 20 x2"
+			return "0-9 x1, 9-25 x2"
 		},
 		"a history that is out of order": func(b *bench) string {
 			start := b.change(host.Start, 0, 1)
@@ -225,7 +222,7 @@ func TestATrackerSavesOnlyWhatRan(t *testing.T) {
 			b.track(0, b.change(host.Wake, 4, 2), b.change(host.Hibernate, 2, 0), start)
 			b.stopAt(15)
 			b.track(0, b.change(host.End, 15, 0), b.change(host.Wake, 4, 2))
-			return "hibernate 2, wake 4 x2, renew 14 x2, reap 15"
+			return "0-2 x1, 4-15 x2"
 		},
 		"a history that a fast clock dated": func(b *bench) string {
 			b.record(host.End, 1, 0)
@@ -235,22 +232,9 @@ func TestATrackerSavesOnlyWhatRan(t *testing.T) {
 			b.stopAt(5)
 			b.track(0, history...)
 			b.until(100)
-			return "reap 1, wake 3 x1, hibernate 2, reap 3"
+			return "0-1 x1"
 		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				b := &bench{T: t, journal: memjournal.New(), zero: time.Now()}
-				b.track(0)
-				b.record(host.Start, 0, 1)
-				want := "claim 0 x1, " + script(b)
-				testkit.Check(t, b.tracker.Close(t.Context()))
-				if got := b.saved(); got != want {
-					t.Errorf("saved %s\n want %s", got, want)
-				}
-			})
-		})
-	}
+	})
 }
 
 // cramped is a journal that never has room for more than two events at once.

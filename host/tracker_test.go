@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,6 +17,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/host"
 	"github.com/larchpoint/plimsoll/host/memjournal"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -57,7 +60,11 @@ func (b *bench) stopAt(second int) {
 func (b *bench) saved() string {
 	var all []string
 	for _, e := range b.journal.Events() {
-		text := fmt.Sprint(e.Type, " ", e.Time.Std().Sub(b.zero).Seconds())
+		kind := e.Type.String()
+		if e.Type == event.Note {
+			kind = e.Note.String()
+		}
+		text := fmt.Sprint(kind, " ", b.second(e.Time))
 		for _, v := range e.Values {
 			if v.Name == event.VCPUMilli {
 				text += fmt.Sprint(" x", v.Amount)
@@ -68,15 +75,61 @@ func (b *bench) saved() string {
 	return strings.Join(all, ", ")
 }
 
-func TestATrackerSavesWhatHappened(t *testing.T) {
-	for name, script := range map[string]func(*bench) (want string){
+func (b *bench) second(at event.Time) float64 { return at.Std().Sub(b.zero).Seconds() }
+
+// billed gives the seconds from which and to which each size is charged. A sandbox that the journal still lists is charged until now.
+func (b *bench) billed() string {
+	byName := map[string][]naive.Event{}
+	for i, e := range b.journal.Events() {
+		byName[e.Sandbox] = append(byName[e.Sandbox], naive.Event{Producer: event.Producer{Host: "h", Epoch: 1}, Seq: event.Seq(i + 1), Event: e})
+	}
+	var all []string
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		until := event.MaxTime
+		if slices.ContainsFunc(b.journal.Running().Sandboxes, func(s host.Sandbox) bool { return s.Sandbox == name }) {
+			until = event.TimeOf(time.Now())
+		}
+		covers := naive.Rules(byName[name]).Covers
+		for i := 0; i < len(covers); i++ {
+			c := covers[i]
+			for ; i+1 < len(covers) && covers[i+1].From == c.To && covers[i+1].VCPUMilli == c.VCPUMilli; i++ {
+				c.To = covers[i+1].To
+			}
+			if to := min(c.To, until); c.From < to {
+				all = append(all, fmt.Sprintf("%v-%v x%d", b.second(c.From), b.second(to), c.VCPUMilli))
+			}
+		}
+	}
+	return strings.Join(all, ", ")
+}
+
+// runScripts starts a sandbox of size 1 at second 0 for each script, and compares the bill with the one that the script returns.
+func runScripts(t *testing.T, scripts map[string]func(*bench) (want string)) {
+	for name, script := range scripts {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b := &bench{T: t, journal: memjournal.New(), zero: time.Now()}
+				b.track(0)
+				b.record(host.Start, 0, 1)
+				want := script(b)
+				testkit.Check(t, b.tracker.Close(t.Context()))
+				if got := b.billed(); got != want {
+					t.Errorf("billed %s\n  want %s\n saved %s", got, want, b.saved())
+				}
+			})
+		})
+	}
+}
+
+func TestATrackerBillsWhatHappened(t *testing.T) {
+	runScripts(t, map[string]func(*bench) (want string){
 		"a whole life": func(b *bench) string {
 			b.record(host.Resize, 15, 2)
 			b.record(host.Hibernate, 27, 0)
 			b.record(host.Wake, 100, 3)
 			b.record(host.End, 112, 0)
 			b.until(200)
-			return "renew 10 x1, renew 15 x2, renew 25 x2, hibernate 27, wake 100 x3, renew 110 x3, reap 112"
+			return "0-15 x1, 15-27 x2, 100-112 x3"
 		},
 		"an outage of the journal": func(b *bench) string {
 			b.journal.Fail(cell.Errorf(cell.JournalFull, "full"))
@@ -90,20 +143,20 @@ func TestATrackerSavesWhatHappened(t *testing.T) {
 			b.until(50)
 			b.journal.Fail(nil)
 			b.until(51)
-			return "renew 10 x1, renew 20 x1, renew 25 x2, renew 35 x2, renew 45 x2"
+			return "0-25 x1, 25-51 x2"
 		},
 		"a resize that a renew overtakes": func(b *bench) string {
 			b.until(11)
 			testkit.Check(b, b.tracker.Record(b.Context(), b.change(host.Resize, 9, 2)))
 			b.until(21)
-			return "renew 10 x1, renew 9 x2, renew 10 x2, renew 20 x2"
+			return "0-9 x1, 9-21 x2"
 		},
 		"a death that is reported late": func(b *bench) string {
 			b.until(15)
 			b.dead.Store(true)
 			b.until(60)
 			testkit.Check(b, b.tracker.Record(b.Context(), b.change(host.End, 15, 0)))
-			return "renew 10 x1, reap 15"
+			return "0-15 x1"
 		},
 		"changes while the daemon is down": func(b *bench) string {
 			resize := b.record(host.Resize, 5, 2)
@@ -111,26 +164,28 @@ func TestATrackerSavesWhatHappened(t *testing.T) {
 			b.until(65)
 			b.track(0, b.change(host.Start, 0, 1), resize, b.change(host.Hibernate, 28, 0), b.change(host.Wake, 50, 3))
 			b.until(66)
-			return "renew 5 x2, renew 15 x2, renew 25 x2, hibernate 28, wake 50 x3, renew 60 x3"
+			return "0-5 x1, 5-28 x2, 50-66 x3"
 		},
 		"a history that was all saved, under another lease": func(b *bench) string {
 			end := b.record(host.End, 5, 0)
 			b.stopAt(6)
 			b.track(time.Minute, b.change(host.Start, 0, 1), end)
-			return "reap 5"
+			return "0-5 x1"
 		},
 		"a sandbox that has vanished": func(b *bench) string {
 			b.stopAt(15)
 			b.until(100)
+			b.dead.Store(true)
 			b.track(0)
-			return "renew 10 x1, reap 10"
+			return "0-10 x1"
 		},
 		"a reboot": func(b *bench) string {
 			b.stopAt(15)
 			b.journal.Reboot()
 			b.until(100)
+			b.dead.Store(true)
 			b.track(0)
-			return "renew 10 x1, reap 15"
+			return "0-15 x1"
 		},
 		"a reboot, after which the sandbox is restored": func(b *bench) string {
 			b.stopAt(15)
@@ -141,7 +196,7 @@ func TestATrackerSavesWhatHappened(t *testing.T) {
 			b.until(111)
 			b.track(0, b.change(host.Start, 0, 1))
 			b.until(112)
-			return "renew 10 x1, reap 15, wake 100 x1, renew 110 x1"
+			return "0-15 x1, 100-112 x1"
 		},
 		"mistakes": func(b *bench) string {
 			tooOld, stranger := b.change(host.End, -100_000, 0), b.change(host.Resize, 0, 1)
@@ -153,22 +208,9 @@ func TestATrackerSavesWhatHappened(t *testing.T) {
 			}
 			b.stopAt(1)
 			b.track(0, tooOld, b.change(host.Start, 0, 1), b.change(host.End, 1, 0))
-			return "reap 1"
+			return "0-1 x1"
 		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				b := &bench{T: t, journal: memjournal.New(), zero: time.Now()}
-				b.track(0)
-				b.record(host.Start, 0, 1)
-				want := "claim 0 x1, " + script(b)
-				testkit.Check(t, b.tracker.Close(t.Context()))
-				if got := b.saved(); got != want {
-					t.Errorf("saved %s\n want %s", got, want)
-				}
-			})
-		})
-	}
+	})
 }
 
 // A change is recognized after an upgrade only if its id stays the same. The Python client's test has this one too.

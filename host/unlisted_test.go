@@ -9,7 +9,7 @@ import (
 
 func TestADroppedSandboxIsWokenThoughATrackerDiedBetweenARebootsReapsAndWakes(t *testing.T) {
 	run := func(appends int) error {
-		w, l := quietWorld(t, nil)
+		w, l := quietWorld(t)
 		w.crowded = true
 		w.change(l, false)
 		w.pass(5 * time.Second)
@@ -81,10 +81,9 @@ func TestATrackerBillsACrowdThroughReboots(t *testing.T) { runSeeds(t, (*world).
 
 // Nothing says when in the daemon's absence the sandbox started, so it is charged from the daemon's return.
 func TestAStartByAVerySlowClockThatTheJournalNeverSawIsNotBilledBeforeItRan(t *testing.T) {
-	var script transcript
 	for _, absence := range []time.Duration{time.Second, 10 * time.Hour, 25 * time.Hour} {
 		for _, otherRuns := range []bool{false, true} {
-			w, l := quietWorld(t, &script)
+			w, l := quietWorld(t)
 			w.advance(4 * 24 * time.Hour)
 			other := Name{Tenant: "t", Sandbox: "other"} // whose events show that the daemon was up
 			w.record(Change{Name: other, Step: Start, At: w.wall().Std(), Size: Size{VCPUMilli: 1}})
@@ -109,14 +108,12 @@ func TestAStartByAVerySlowClockThatTheJournalNeverSawIsNotBilledBeforeItRan(t *t
 			}
 		}
 	}
-	script.replayInPython(t)
 }
 
 // One's renews must not be taken to show that the other's start was misdated.
 func TestSandboxesThatAreTooOldForANewJournalAreRenewedThoughATrackerIsKilled(t *testing.T) {
-	var script transcript
 	for appends := 2; appends < 20; appends += 3 {
-		w, l := quietWorld(t, &script)
+		w, l := quietWorld(t)
 		w.tracker, w.maxLate = nil, 10*time.Minute
 		w.restartJournal()
 		w.lives = append(w.lives, &life{Name: Name{Tenant: "t", Sandbox: "b"}})
@@ -135,5 +132,4 @@ func TestSandboxesThatAreTooOldForANewJournalAreRenewedThoughATrackerIsKilled(t 
 			}
 		}
 	}
-	script.replayInPython(t)
 }

@@ -18,6 +18,9 @@ import (
 
 const worldTick = 100 * time.Millisecond
 
+// longWait is longer than a journal or a tracker of any release has kept the times of renews in memory.
+const longWait = 5 * time.Minute
+
 // usage is microseconds, those times the size, and meters.
 type usage struct{ running, vcpu, egress int64 }
 
@@ -37,6 +40,9 @@ type life struct {
 	// with its daemon down. So it may be charged for its last lease.
 	unreaped time.Duration
 	overpaid int64
+	// Time between a boot and a sandbox's first evidence in it is free, and so is time after its last. A meter is no evidence.
+	unseen   bool       // there has been no evidence in this boot
+	evidence event.Time // its last take or resize
 }
 
 // mark is what had run by a time, in microseconds times the size.
@@ -53,6 +59,7 @@ type world struct {
 	story  []string
 
 	trusting bool // the tracker has no Alive
+	stamps   bool // the daemon dates its changes with Now, so they have an uptime
 }
 
 func (w *world) tell(what ...any) {
@@ -66,16 +73,46 @@ func (w *world) upTo(d time.Duration) time.Duration {
 }
 
 func (l *life) account(now event.Time) {
-	if l.size != 0 {
+	if l.size != 0 && !l.unseen {
 		l.ran.running += int64(now - l.since)
 		l.ran.vcpu += int64(now-l.since) * l.size
 	}
 	l.since, l.marks = now, append(l.marks, mark{now, l.ran.vcpu})
 }
 
+// restore has a sandbox run again in a new boot, if it ran in the last.
+func (l *life) restore(now event.Time) { l.since, l.unseen = now, true }
+
+// see notes evidence that a sandbox runs.
+func (l *life) see(now event.Time) {
+	if l.unseen {
+		l.since, l.unseen = now, false
+	}
+}
+
+// outlive ends a boot whose journal last showed life at down. The time after that is charged only up to a take or resize.
+func (l *life) outlive(down, now event.Time) {
+	l.account(now)
+	if free := int64(now - max(down, l.evidence)); l.size != 0 {
+		l.ran.running, l.ran.vcpu = l.ran.running-free, l.ran.vcpu-free*l.size
+	}
+}
+
+// seeRunning is for a moment at which the tracker must renew each sandbox that has had no evidence in this boot.
+func (w *world) seeRunning() {
+	for _, l := range w.lives {
+		if w.tracker.Runs(l.Name) {
+			l.see(w.now)
+		}
+	}
+}
+
 // change makes something happen to a sandbox.
 func (w *world) change(l *life, stop bool) {
 	c := Change{Name: l.Name, At: w.wall().Std(), Size: Size{VCPUMilli: 1 + w.random.Int64N(9)}}
+	if w.stamps {
+		c.Uptime = w.uptime()
+	}
 	steps := []Step{Resize, Resize, Meter, Meter, Hibernate, End}
 	if stop {
 		steps = []Step{End}
@@ -84,13 +121,13 @@ func (w *world) change(l *life, stop bool) {
 	}
 	c.Step = steps[w.random.IntN(len(steps))]
 	l.account(w.now)
-	if c.Step.sizes() {
-		l.size = c.VCPUMilli
-	} else if c.Step.stops() {
+	if c.Step.Sizes() {
+		l.size, l.evidence, l.unseen = c.VCPUMilli, w.now, false
+	} else if c.Step.Stops() {
 		l.size = 0
 	}
 	for n := range int64(2) {
-		if !c.Step.takes() {
+		if !c.Step.Takes() {
 			c.Meters = map[string]int64{"egress": 1 + n*100 + w.random.Int64N(100)}
 			l.ran.egress += c.Meters["egress"]
 		}
@@ -101,7 +138,7 @@ func (w *world) change(l *life, stop bool) {
 		}
 	}
 	l.sendAt = w.now
-	if w.wrong == 0 && !c.Step.takes() && w.one(4) {
+	if w.wrong == 0 && !c.Step.Takes() && w.one(4) {
 		l.sendAt = w.now.Add(w.upTo(5 * time.Second))
 	}
 	l.idle = l.sendAt.Add(1100 * time.Millisecond) // billing takes what is closer for a race
@@ -123,6 +160,7 @@ func (w *world) pass(d time.Duration) {
 			}
 		}
 		if w.tracker != nil {
+			w.seeRunning()
 			w.renew(func(name Name) bool {
 				return w.trusting || slices.ContainsFunc(w.lives, func(l *life) bool { return l.Name == name && l.size != 0 })
 			})
@@ -149,6 +187,7 @@ func (w *world) startWith(lease time.Duration) {
 	}
 	w.tell("the daemon starts, with a lease of", lease)
 	w.track(lease, history)
+	w.seeRunning()
 	for w.failing = w.one(3); !w.send(w.random); {
 		w.failing = false
 	}
@@ -198,8 +237,8 @@ func (w *world) trouble() {
 		if w.settle(); l.size != 0 {
 			w.tell(l.Sandbox, "dies unreported")
 			l.account(w.now)
-			l.unproven += (w.tracker.interval() + 2*worldTick).Microseconds()
-			l.unreaped = w.tracker.lease
+			l.unproven += (w.lease/3 + 2*worldTick).Microseconds()
+			l.unreaped = w.lease
 			l.size, l.history, l.idle = 0, nil, w.now.Add(4*time.Second+3*worldTick)
 			w.settle()
 		}
@@ -247,7 +286,8 @@ func (w *world) cutPower(outage time.Duration) {
 	}
 	w.powerCycle(outage)
 	for _, l := range w.lives {
-		l.since, l.idle = w.now, w.now.Add(1100*time.Millisecond)
+		l.restore(w.now)
+		l.idle = w.now.Add(1100 * time.Millisecond)
 	}
 	w.startDaemon()
 }
@@ -300,8 +340,8 @@ func (w *world) mixedTrouble() {
 	}
 }
 
-func runWorld(t *testing.T, seed uint64, script *transcript, plot func(*world)) {
-	w := &world{machine: newMachine(t, script), random: rand.New(rand.NewPCG(seed, 1))}
+func runWorld(t *testing.T, seed uint64, plot func(*world)) {
+	w := &world{machine: newMachine(t), random: rand.New(rand.NewPCG(seed, 1))}
 	for _, name := range []string{"a", "b", "c"} {
 		w.lives = append(w.lives, &life{Name: Name{Tenant: "Zoë", Sandbox: name}})
 	}
@@ -315,9 +355,9 @@ func runWorld(t *testing.T, seed uint64, script *transcript, plot func(*world)) 
 	}
 	w.settle()
 	w.startDaemon()
-	saved := w.journal.Saved().Seq
-	if w.startDaemon(); w.journal.Saved().Seq != saved || len(w.journal.Running().Sandboxes) > 0 {
-		t.Errorf("seed %d: a restart saved more, or left %v running", seed, w.journal.Running().Sandboxes)
+	saved := w.savedOnce()
+	if w.startDaemon(); w.savedOnce() != saved || len(w.journal.Running().Sandboxes) > 0 {
+		t.Errorf("seed %d: a restart changed %s to %s, or left %v running", seed, saved, w.savedOnce(), w.journal.Running().Sandboxes)
 	}
 	for _, l := range w.lives {
 		events := w.events(l.Name)
@@ -327,6 +367,15 @@ func runWorld(t *testing.T, seed uint64, script *transcript, plot func(*world)) 
 			t.Fatalf("seed %d: %s is billed %+v, and ran %+v; they part %s\n%s%s", seed, l.Sandbox, got, l.ran, l.parting(events), strings.Join(w.story, ""), describe(events))
 		}
 	}
+}
+
+// savedOnce counts the saved events that are not notes or renews, which a restart may say again, and gives the bills.
+func (w *world) savedOnce() (text string) {
+	for _, l := range w.lives {
+		events := w.events(l.Name)
+		text += fmt.Sprint(billOf(events), len(slices.DeleteFunc(events, func(e naive.Event) bool { return e.Type == event.Note || e.Type == event.Renew && e.ID == "" })))
+	}
+	return text
 }
 
 func billOf(events []naive.Event) (u usage) {
@@ -364,7 +413,11 @@ func valueOf(e *event.Event, name string) int64 {
 
 func describe(events []naive.Event) (text string) {
 	for _, e := range events {
-		text += fmt.Sprintf("%v %v x%d, ", e.Type, e.Place().Sub(worldStart).Seconds(), valueOf(&e.Event, event.VCPUMilli))
+		kind := e.Type.String()
+		if e.Type == event.Note {
+			kind = e.Note.String()
+		}
+		text += fmt.Sprintf("%s%.3s %v x%d [%.2s], ", kind, " "+e.Change, e.Place().Sub(worldStart).Seconds(), valueOf(&e.Event, event.VCPUMilli), e.Boot)
 	}
 	return text
 }
@@ -375,15 +428,18 @@ func TestATrackerBillsWhatRanThroughAnyTrouble(t *testing.T) { runSeeds(t, (*wor
 func runSeeds(t *testing.T, plot func(*world)) {
 	t.Parallel()
 	seeds, _ := strconv.Atoi(os.Getenv("TRACKER_SEEDS"))
+	if seeds == 0 && testing.Short() {
+		seeds = 10
+	}
 	for seed := range uint64(cmp.Or(seeds, 200)) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { runWorld(t, seed, nil, plot) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runWorld(t, seed, plot) })
 	}
 }
 
 // quietWorld has one sandbox, to which nothing happens unless the test says so.
-func quietWorld(t *testing.T, script *transcript) (*world, *life) {
+func quietWorld(t *testing.T) (*world, *life) {
 	l := &life{Name: Name{Tenant: "t", Sandbox: "a"}}
-	w := &world{machine: newMachine(t, script), random: rand.New(rand.NewPCG(0, 1)), lives: []*life{l}}
+	w := &world{machine: newMachine(t), random: rand.New(rand.NewPCG(0, 1)), lives: []*life{l}}
 	w.quiet = true
 	w.startWith(3 * time.Second)
 	return w, l

@@ -3,7 +3,7 @@
 //
 //	plimsoll up &
 //	go run ./examples/daemon --dir /tmp/usage --runtime /tmp/sandboxes
-//	{"tenant": "acme", "sandbox": "sb-1", "step": "start", "vcpu_milli": 2000}
+//	{"tenant": "acme", "sandbox": "sb-1", "step": "start", "vcpu_milli": 2000, "sizes": {"gpu": 1}, "dimensions": {"gpu_type": "h100"}}
 //	{"tenant": "acme", "sandbox": "sb-1", "step": "end", "meters": {"egress": 512}}
 package main
 
@@ -27,8 +27,9 @@ func main() {
 	store := flag.String("store", "127.0.0.1:7401", "the cell's replicas, separated by commas")
 	sandboxes := flag.String("runtime", "sandboxes", "the directory that stands in for a runtime")
 	lease := flag.Duration("lease", 30*time.Second, "the most that a customer overpays if this host is destroyed")
+	tlsDir := flag.String("tls-dir", "", "this host's certificates, for mutual TLS")
 	flag.Parse()
-	options := host.Options{Host: *name, Dir: *dir, Replicas: strings.Split(*store, ",")}
+	options := host.Options{Host: *name, Dir: *dir, Replicas: strings.Split(*store, ","), TLSDir: *tlsDir}
 	if err := serve(context.Background(), options, runtime(*sandboxes), *lease); err != nil {
 		log.Fatal(err)
 	}
@@ -49,11 +50,12 @@ func serve(ctx context.Context, options host.Options, sandboxes runtime, lease t
 	}
 
 	// These sandboxes stop only when told to. One that is being changed is not renewed until that is recorded.
+	// A tracker also asks about any sandbox that the journal lists and the history leaves out.
 	var changing sync.Mutex
-	alive := func(host.Name) bool {
+	alive := func(name host.Name) bool {
 		changing.Lock()
 		defer changing.Unlock()
-		return true
+		return sandboxes.has(name)
 	}
 	tracker, err := host.Track(ctx, journal, host.TrackOptions{History: history, Lease: lease, Alive: alive})
 	if err != nil {
@@ -74,7 +76,7 @@ func serve(ctx context.Context, options host.Options, sandboxes runtime, lease t
 	return eachChange(os.Stdin, func(c host.Change) error {
 		changing.Lock()
 		defer changing.Unlock()
-		c.At = time.Now()
+		c.At, c.Uptime = host.Now()
 		if err := c.Check(); err != nil {
 			fmt.Println("refused:", err)
 			return nil

@@ -27,6 +27,11 @@ func (r runtime) do(c host.Change) error {
 	return errors.Join(json.NewEncoder(file).Encode(c), file.Sync(), file.Close())
 }
 
+func (r runtime) has(name host.Name) bool {
+	_, err := os.Stat(r.path(name))
+	return err == nil
+}
+
 // forget leaves a sandbox out of the history from now on.
 func (r runtime) forget(name host.Name) error { return os.Rename(r.path(name), r.path(name)+".done") }
 

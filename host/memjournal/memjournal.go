@@ -6,13 +6,13 @@
 package memjournal
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/host"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
@@ -28,18 +28,18 @@ type Journal struct {
 	journal *journal.Journal
 	booted  time.Time
 	failure error
-	saved   []event.Event
 }
 
 // firstUptime lets a test's sandboxes have run since before the journal was made.
 const firstUptime = 30 * 24 * time.Hour
 
-// New returns an empty journal that is enrolled.
+// New returns an empty journal that is enrolled in a cell of the highest level.
 func New() *Journal {
 	j := &Journal{disk: memdisk.New(0)}
 	j.boot(firstUptime)
 	now := j.now()
 	must(j.journal.Begin(1, 1, now.Wall.Add(-journal.DefaultMaxLate), now))
+	must(j.journal.RaiseLevel(cell.HighestLevel))
 	j.checkClock()
 	return j
 }
@@ -85,17 +85,35 @@ func (j *Journal) Backfill(ctx context.Context, by host.Clock, events []event.Ev
 func (j *Journal) Lookup(ctx context.Context, events []event.Event) ([]host.Found, error) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if err := cmp.Or(ctx.Err(), j.failure, journal.Check(events)); err != nil {
+	if err := j.check(ctx, events); err != nil {
 		return nil, err
 	}
 	return j.journal.Lookup(journal.Slice(events), j.now())
 }
 
+// check returns why a call cannot go ahead, or nil.
+func (j *Journal) check(ctx context.Context, events []event.Event) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if j.failure != nil {
+		return j.failure
+	}
+	return journal.Check(events)
+}
+
 func (j *Journal) append(ctx context.Context, call *journal.Call, events []event.Event) ([]host.Saved, error) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if err := cmp.Or(ctx.Err(), j.failure, journal.Check(events)); err != nil {
+	if err := j.check(ctx, events); err != nil {
 		return nil, err
+	}
+	events = slices.Clone(events)
+	for i, e := range events {
+		if e.Hints != nil {
+			events[i].Hints = new(*e.Hints)
+			events[i].Hints.Uptime = j.ownUptime(e.Hints.Uptime)
+		}
 	}
 	results := make([]host.Saved, len(events))
 	if _, err := j.journal.AppendCall(call.In(ctx), journal.Slice(events), results, j.now()); err != nil {
@@ -106,13 +124,6 @@ func (j *Journal) append(ctx context.Context, call *journal.Call, events []event
 		job.Run()
 		must(job.Finish())
 	}
-	for i, result := range results {
-		if !result.Duplicate {
-			e := events[i].Clone()
-			e.Time = result.Time
-			j.saved = append(j.saved, e)
-		}
-	}
 	return results, nil
 }
 
@@ -120,14 +131,38 @@ func (j *Journal) append(ctx context.Context, call *journal.Call, events []event
 func (j *Journal) Running() host.Running {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	return journal.WithLookup(j.journal.RunningAt(j.now()), j.Lookup)
+	list := j.journal.List(j.now())
+	list.Source = j
+	return list
 }
 
-// Events returns what has been saved, in order, with the times that the journal gave.
+// BreaksSince is host.Journal's.
+func (j *Journal) BreaksSince(at event.Time, uptime event.Uptime) []journal.Break {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.journal.BreaksSince(at, j.ownUptime(uptime), j.now())
+}
+
+// ownUptime drops a reading of the real machine's uptime, which says nothing of this journal's boots.
+func (j *Journal) ownUptime(uptime event.Uptime) event.Uptime {
+	if uptime.BootID == (clock.System{}).BootID() {
+		return event.Uptime{}
+	}
+	return uptime
+}
+
+// Events returns what has been saved, in order, with the times and boots that the journal gave.
 func (j *Journal) Events() []event.Event {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	return slices.Clone(j.saved)
+	var saved []event.Event
+	must(j.journal.Walk(0, func(_ event.Seq, _ int, c *event.Columns) error {
+		for _, e := range c.All() {
+			saved = append(saved, e.Clone())
+		}
+		return nil
+	}))
+	return saved
 }
 
 // Fail makes every append return err and save nothing, until it is called with nil.

@@ -27,6 +27,7 @@ func (j *Journal) RunningAt(now clock.Now) Running {
 	r, v := j.Running(), &j.sandboxes.vitals
 	at := j.read(now)
 	r.Time, r.Down, r.Unchecked, r.MaxLateMS = at.time, j.sandboxes.Down().Time, at.blind, j.opt.maxLate().Milliseconds()
+	r.ClockWasWrong = slices.ContainsFunc(j.spells.Walls, func(w wall) bool { return !w.right() })
 	r.Behind, r.LastEvent = j.mayBeBehind(), j.sandboxes.lastEvent
 	if at.blind {
 		r.Clock = Clock{j.opt.BootID, clock.OffsetOf(at.time, at.boot)}

@@ -51,6 +51,7 @@ func (j *Journal) date(e *event.Event, at reading) dating {
 	case at.byJournal:
 		return j.dateByJournal(e.Time, at)
 	}
+	at.byWall = at.byWall || e.Hints != nil // a tracker's daemon reads every time from the wall clock
 	d := j.dateOwnTime(e.Time, at)
 	if d.unchecked() && d.Delta != 0 && d.Doubt == readThere && !hasRoomForFirstTime(e) { // it may be shifted and lifted yet
 		d.given, d.Delta = d.given+event.Time(d.Delta), 0

@@ -67,11 +67,10 @@ type Running struct {
 	// MaxLateMS is how old an event's own time may be.
 	MaxLateMS int64 `json:"max_late_ms,omitzero"`
 
+	// ClockWasWrong says that the wall clock has been wrong or unchecked at some time that the journal remembers.
+	ClockWasWrong bool `json:"-"`
 	// Source identifies the open journal within its process, so that a tracker can tell when it takes over from another.
 	Source any `json:"-"`
-
-	lookup LookupFunc // see LookupOf
-	names  uint64
 }
 
 // sandboxes is the running sandboxes, the reboots that ended some, and how much of them is on the disk.

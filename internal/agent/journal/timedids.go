@@ -97,8 +97,5 @@ func (c *Call) In(ctx context.Context) *Call {
 		c = new(Call)
 	}
 	c.timedIDs = ctx.Value(timedIDsKey{}) != nil
-	if by, is := ctx.Value(backfillKey{}).(Clock); is {
-		c.SaveUngranted, c.ByJournal, c.ByClock = true, true, by
-	}
 	return c
 }

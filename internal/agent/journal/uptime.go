@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,9 +17,14 @@ import (
 type Break struct {
 	Down event.Time `json:"down"`
 	Up   event.Time `json:"up"`
-	// At names the clock of Down. An event that has Down as its time and At in its hints gets the boot that ended there.
+	// Shown and At are what the wall clock and the uptime showed at Down. An event that has Shown as its time and At in its
+	// hints gets the boot that ended there.
+	Shown    event.Time   `json:"shown"`
 	At       event.Uptime `json:"at"`
 	Rebooted bool         `json:"rebooted,omitzero"`
+	// Resumed and ResumedAt are what the wall clock and the uptime showed at Up. An event that has those gets the boot that began there.
+	Resumed   event.Time   `json:"resumed"`
+	ResumedAt event.Uptime `json:"resumed_at"`
 }
 
 // Boot names the stretch in which the host is running now.
@@ -162,6 +168,7 @@ func (s *spells) breaks() []Break {
 		}
 		all = append(all, Break{
 			Down: max(downBy.Kept.At(before.To), 1), Up: max(upBy.Kept.At(after.From), 1), At: down, Rebooted: before.KernelID != after.KernelID,
+			Shown: max(before.Wall.At(before.To), 1), Resumed: max(cmp.Or(after.Stepped, upBy.Offset).At(after.From), 1), ResumedAt: event.Uptime{BootID: after.KernelID, Elapsed: after.From},
 		})
 	}
 	slices.Reverse(all)

@@ -175,9 +175,7 @@ func (p *Producer) finish(job *journal.Job) error {
 func (p *Producer) Running() (r Running) {
 	p.locked(func() { r = p.journal.List(p.cfg.Clock.Now()) })
 	r.Source = p
-	return journal.WithLookup(r, func(ctx context.Context, events []event.Event) ([]Found, error) {
-		return p.Lookup(ctx, journal.Slice(events))
-	})
+	return r
 }
 
 // BreaksSince returns the reboots, suspensions and steps forward of the clock that followed a caller's time, oldest first.

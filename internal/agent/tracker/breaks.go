@@ -10,15 +10,15 @@ import (
 // maxBreaks is how many breaks a tracker keeps.
 const maxBreaks = 255
 
-// knownBreak is a reboot or suspension, with the hints that all of its signs share.
+// knownBreak is a reboot or suspension, with the hints that the statements of all sandboxes share.
 type knownBreak struct {
 	journal.Break
-	hints event.Hints
+	down, resumed event.Hints
 }
 
 func (c *Core) addBreaks(breaks []journal.Break) {
 	for _, b := range breaks {
-		c.breaks = append(c.breaks[max(len(c.breaks)+1-maxBreaks, 0):], &knownBreak{b, event.Hints{Uptime: b.At}})
+		c.breaks = append(c.breaks[max(len(c.breaks)+1-maxBreaks, 0):], &knownBreak{b, event.Hints{Uptime: b.At}, event.Hints{Uptime: b.ResumedAt}})
 	}
 }
 
@@ -40,41 +40,62 @@ func (c *Core) resume() {
 	}
 	for _, s := range c.sorted() {
 		if s.signed, s.proven, s.waiting = 0, false, nil; s.runs {
-			c.sign(s, len(fresh))
+			c.signBreaks(s, len(fresh))
+			c.renewAtResumes(s, len(fresh), s.last().terms)
 			c.afterChange(s, true)
 		}
 	}
 }
 
-// breaksSince counts the last breaks that came after a change. It leaves out those past the journal's horizon, since
-// every start would sign them again.
-func (c *Core) breaksSince(at Moment) int {
-	after := func(t event.Time) int {
-		return len(c.breaks) - 1 - lastIndex(c.breaks, func(b *knownBreak) bool { return b.Up <= t })
-	}
-	if len(c.breaks) == 0 || c.cfg.BreaksSince == nil {
-		return after(max(at.Time, c.horizon()))
-	}
-	if at.Time >= c.horizon() {
+// countBreaks counts the last breaks that came after a change.
+func (c *Core) countBreaks(at Moment) int {
+	if len(c.breaks) > 0 && c.cfg.BreaksSince != nil {
 		return c.cfg.BreaksSince(at)
 	}
-	return min(c.cfg.BreaksSince(at), after(c.horizon()))
+	return c.breaksAfter(at.Time)
 }
 
-func lastIndex[T any](items []T, is func(T) bool) int {
-	i := len(items) - 1
-	for i >= 0 && !is(items[i]) {
-		i--
+// breaksSince is countBreaks without the breaks that are past the journal's horizon, since every start would sign those again.
+func (c *Core) breaksSince(at Moment) int {
+	if at.Time >= c.horizon() {
+		return c.countBreaks(at)
 	}
-	return i
+	return min(c.countBreaks(at), c.breaksAfter(c.horizon()))
 }
 
-// sign says that the host was up until each of the last n breaks, unless this tracker has said so for the sandbox.
-func (c *Core) sign(s *sandbox, n int) {
-	n = min(n, len(c.breaks), maxBreaks)
-	for i := n; i > int(s.signed); i-- {
-		b := c.breaks[len(c.breaks)-i]
-		c.signs.push(&statement{sandbox: s, kind: signNote, at: b.Down, hints: &b.hints})
+// breaksAfter counts the last breaks that ended after a true time.
+func (c *Core) breaksAfter(t event.Time) (n int) {
+	for n < len(c.breaks) && c.breaks[len(c.breaks)-1-n].Up > t {
+		n++
 	}
-	s.signed = max(s.signed, uint8(n))
+	return n
+}
+
+// lastBreaks returns the last n breaks, or all that the tracker has.
+func (c *Core) lastBreaks(n int) []*knownBreak { return c.breaks[max(len(c.breaks)-n, 0):] }
+
+// signBreaks says that the host was up until each of the last n breaks, unless this tracker has said so for the sandbox.
+func (c *Core) signBreaks(s *sandbox, n int) {
+	breaks := c.lastBreaks(n)
+	for _, b := range breaks[:max(len(breaks)-int(s.signed), 0)] {
+		c.sign(s, b)
+	}
+	s.signed = max(s.signed, uint8(len(breaks)))
+}
+
+// renewAtResumes is for a sandbox that ran with some terms before the last n breaks. A suspension or a step of the
+// clock leaves a sandbox running, so each gets a renew at its end. A reboot does not. If the sandbox had changed
+// by then, the heard note of that change overrules the renew.
+func (c *Core) renewAtResumes(s *sandbox, n int, terms *sharedTerms) {
+	for _, b := range c.lastBreaks(n) {
+		if b.Rebooted || s.missing {
+			return
+		}
+		renew := c.say(s, renewal, Moment{Time: b.Resumed})
+		renew.terms, renew.hints = terms, &b.resumed
+	}
+}
+
+func (c *Core) sign(s *sandbox, b *knownBreak) {
+	c.signs.push(&statement{sandbox: s, kind: signNote, at: b.Shown, hints: &b.down})
 }

@@ -58,8 +58,9 @@ type Core struct {
 	now     Now
 	maxLate time.Duration
 	// steadySince is the latest time that the wall clock may have shown before the tracker began, or before a step back.
-	steadySince event.Time
-	steppedAt   time.Duration // on the steady clock: when the tracker began, or last saw the wall clock step
+	steadySince   event.Time
+	clockWasWrong bool          // by the journal's account, or it has stepped since
+	steppedAt     time.Duration // on the steady clock: when the tracker began, or last saw the wall clock step
 
 	table
 	recent recentChanges
@@ -87,7 +88,7 @@ func (c *Core) Observe(now Now) {
 		c.steadySince = max(c.steadySince, expected)
 	}
 	if step.Abs() > leastStep {
-		c.steppedAt = now.Steady
+		c.steppedAt, c.clockWasWrong = now.Steady, true
 	}
 	c.now = now
 	if step > leastStep {

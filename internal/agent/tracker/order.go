@@ -20,6 +20,10 @@ func inOrder(changes []known) []*known {
 	}
 	sorted := slices.SortedStableFunc(slices.Values(given), byTime)
 	gain := oddities(given) - oddities(sorted)
+	if slices.ContainsFunc(given, func(k *known) bool { return k.has(suspect) }) {
+		// A resize outside any run was refused, and a wrong clock may have dated it within a run.
+		gain = oddities(takesAndStops(given)) - oddities(takesAndStops(sorted))
+	}
 	if gain > 0 || gain == 0 && (newestFirst(given) || clockWasSteady(given)) {
 		return sorted
 	}
@@ -47,6 +51,10 @@ func oddities(life []*known) (n int) {
 		runs, paused = k.runsAfter(runs), k.kind == event.Hibernate
 	}
 	return n
+}
+
+func takesAndStops(life []*known) []*known {
+	return slices.DeleteFunc(slices.Clone(life), func(k *known) bool { return k.kind == event.Renew })
 }
 
 // newestFirst reports whether more than two changes were given, each dated before the one before.

@@ -1,11 +1,17 @@
 package tracker
 
 import (
+	"cmp"
+	"time"
+
 	"github.com/larchpoint/plimsoll/event"
 )
 
 // MaxBatch is the most changes, or the most renews and notes, in one append.
 const MaxBatch = 1000
+
+// appendMargin is how long an append may take to reach the journal, for a renew that is dated at its horizon.
+const appendMargin = 3 * time.Second
 
 type statementKind uint8
 
@@ -21,7 +27,7 @@ const (
 type statement struct {
 	sandbox     *sandbox
 	terms       *sharedTerms // of a renew
-	at          event.Time
+	at          event.Time   // a renew with no time is dated as far back as the journal allows
 	hints       *event.Hints
 	after       uint32 // it waits until this many changes have left the queue, since any of them may be taken back
 	retractions uint16 // the sandbox's, when the statement was made
@@ -108,7 +114,7 @@ func (c *Core) Next() *Batch {
 		statements = &c.reports
 	}
 	switch ready := statements.len() > 0 && c.isFree(statements.items[0]); {
-	case ready && (c.changesWent || c.pending.len() == 0):
+	case ready && (c.changesWent || c.pending.len() == 0 || !c.started):
 		return c.statementBatch(statements)
 	case c.pending.len() > 0:
 		return c.changeBatch()
@@ -143,7 +149,7 @@ func (c *Core) eventOf(p *Pending) event.Event {
 		e.Change = tagOf(p.id).String()
 	}
 	if p.sandbox != nil {
-		own = &p.sandbox.changes[p.sandbox.find(tagOf(p.id))].terms.terms
+		own = &p.known().terms.terms
 	}
 	if p.step.Sizes() {
 		own.fill(&e, c.cfg.Lease)
@@ -175,7 +181,7 @@ func (c *Core) statementEvent(s *statement) event.Event {
 	e := event.Event{Type: event.Note, Tenant: name.Tenant, Sandbox: name.Sandbox, Time: s.at, Tracked: true, Hints: s.hints}
 	switch s.kind {
 	case renewal:
-		e.Type = event.Renew
+		e.Type, e.Time = event.Renew, cmp.Or(s.at, c.horizon().Add(appendMargin))
 		s.terms.fill(&e, c.cfg.Lease)
 	case assumedReap:
 		e.Type, e.Labels = event.Reap, []event.Label{{Name: event.AssumedLabel, Text: "true"}}

@@ -3,6 +3,7 @@ package tracker
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
@@ -16,6 +17,7 @@ type past struct {
 	lastEvent event.Time    // the latest time that the journal had saved
 	// formerDropped is set if the list has dropped sandboxes of a tracker of release 0.3. That tracker had renewed them until about this time.
 	formerDropped event.Time
+	incomplete    bool       // the list has dropped some sandboxes
 	held          []*Pending // resizes of the history that lie in no known run
 	started       bool
 }
@@ -23,19 +25,26 @@ type past struct {
 // listing is what the journal's list says of one sandbox.
 type listing struct {
 	terms   terms
-	time    event.Time // of its last event
-	breaks  int        // how many of the last breaks came after that time
-	former  bool       // that event has no boot, as when a tracker of release 0.3 saved it
-	foreign bool       // no tracker is known to have begun it, so it is left alone unless the history has it
-	stopped bool       // this tracker has saved a stop of the sandbox
+	time    event.Time    // of its last event
+	lease   time.Duration // of that event
+	breaks  int           // how many of the last breaks came after that time
+	former  bool          // that event has no boot, as when a tracker of release 0.3 saved it
+	foreign bool          // no tracker is known to have begun it, so it is left alone unless the history has it
+	crossed bool          // its breaks have been dealt with
+	stopped bool          // this tracker has saved a stop of the sandbox
 }
 
 func (c *Core) readList(list journal.Running) {
 	c.listed, c.lastEvent = map[Name]*listing{}, list.LastEvent
+	c.incomplete, c.clockWasWrong = list.Incomplete, list.ClockWasWrong
 	c.addBreaks(list.Breaks)
 	for _, s := range list.Sandboxes {
+		// A step of the clock takes no time, so an event at its very moment may be on either side of it.
+		if i := len(list.Breaks) - 1 - s.Breaks; i >= 0 && list.Breaks[i].Down.Sub(s.Time).Abs() <= time.Millisecond {
+			s.Breaks++
+		}
 		own := terms{Size: Size{s.VCPUMilli, s.MemoryMiB}, sizes: s.Sizes.List(), dimensions: s.Dimensions.List()}
-		c.listed[s.Name] = &listing{terms: own, time: s.Time, breaks: s.Breaks, former: s.Former || !s.Tracked, foreign: !s.Tracked}
+		c.listed[s.Name] = &listing{terms: own, time: s.Time, lease: time.Duration(s.LeaseMS) * time.Millisecond, breaks: s.Breaks, former: s.Former || !s.Tracked, foreign: !s.Tracked}
 		if list.Incomplete && s.Former && (c.formerDropped == event.Unset || s.Time < c.formerDropped) {
 			c.formerDropped = s.Time
 		}
@@ -69,7 +78,7 @@ func (c *Core) takeListed(name Name) bool {
 	s := c.getOrAdd(name)
 	c.add(s, known{at: l.time, kind: event.Wake, flags: fromList}, l.terms)
 	if c.started {
-		delete(c.listed, name)
+		c.takeUp(s, l)
 		c.afterChange(s, true)
 	}
 	return true
@@ -77,6 +86,11 @@ func (c *Core) takeListed(name Name) bool {
 
 // mention prepares for a change of the history. A history that has no take before the change begins within the listed run.
 func (c *Core) mention(change *Change) {
+	// Saving the history moves the journal's list on, so what follows from the listing goes first.
+	l := c.listed[change.Name]
+	if l != nil && l.breaks > 0 && !l.crossed && c.countBreaks(Moment{event.TimeOf(change.At), change.Uptime}) >= l.breaks {
+		c.cross(c.getOrAdd(change.Name), l)
+	}
 	if !change.Step.Takes() {
 		c.takeListed(change.Name)
 		return
@@ -85,7 +99,8 @@ func (c *Core) mention(change *Change) {
 	if s == nil || len(s.changes) == 0 || !s.changes[0].has(fromList) {
 		return
 	}
-	if len(s.changes) == 1 || event.TimeOf(change.At) <= s.changes[1].at { // this is the take of that run
+	// The listed run stays only if the history has its stop, and this take is of a later run.
+	if len(s.changes) == 1 || !s.changes[1].kind.IsStop() || event.TimeOf(change.At) <= s.changes[1].at {
 		c.remove(s, 0)
 	}
 }
@@ -122,8 +137,8 @@ func (c *Core) Start(renew bool) {
 	}
 	for _, s := range c.sorted() {
 		c.joinFormer(s)
-		if l := c.listed[s.name()]; l != nil {
-			c.signListed(s, l)
+		if l := c.listed[s.name()]; l != nil && len(s.changes) > 0 {
+			c.takeUp(s, l)
 		}
 		if s.runs && renew && !s.missing {
 			c.sayRenew(s, c.began.Moment)
@@ -144,16 +159,36 @@ func (c *Core) joinFormer(s *sandbox) {
 	}
 }
 
-// signListed signs the breaks after a listed sandbox's last event. If the history has the sandbox, the listing has then served its purpose.
-func (c *Core) signListed(s *sandbox, l *listing) {
-	c.sign(s, l.breaks)
-	if len(s.changes) == 0 {
-		return
+// takeUp goes on from the listed event of a sandbox that has known changes. The listing has then served its purpose.
+func (c *Core) takeUp(s *sandbox, l *listing) {
+	delete(c.listed, s.name())
+	if s.changes[0].has(fromList) {
+		c.cross(s, l)
+	} else if !l.crossed {
+		c.signLastLease(s, l)
 	}
-	if !s.runs && !l.stopped { // the journal had its stop, and lists renews that overtook the stop
+	if !s.runs && !l.stopped { // the journal had the stop, and lists renews that overtook it
 		c.say(s, assumedReap, c.began.Moment)
 	}
-	delete(c.listed, s.name())
+}
+
+// cross is for a listed run that went on until the history says otherwise. It states what follows for the breaks since the listed event.
+func (c *Core) cross(s *sandbox, l *listing) {
+	if !l.crossed {
+		l.crossed = true
+		c.signBreaks(s, l.breaks)
+		c.renewAtResumes(s, l.breaks, &sharedTerms{terms: l.terms})
+	}
+}
+
+// signLastLease is for a listed run that ended at an unknown time. The run is taken to have ended with its
+// machine only if that went down within the run's last lease.
+func (c *Core) signLastLease(s *sandbox, l *listing) {
+	if n := min(l.breaks, len(c.breaks)); n > int(s.signed) {
+		if b := c.breaks[len(c.breaks)-n]; b.Rebooted && b.Down <= l.time.Add(l.lease) {
+			c.sign(s, b)
+		}
+	}
 }
 
 // Abandon assumes the end of a sandbox that was Unmentioned at Start. It reports whether it had yet to do so.
@@ -164,6 +199,7 @@ func (c *Core) Abandon(name Name) bool {
 	}
 	l.stopped = true
 	s := c.getOrAdd(name)
+	c.signLastLease(s, l)
 	c.say(s, assumedReap, c.began.Moment)
 	c.tidy(s)
 	return true

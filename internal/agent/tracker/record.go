@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,18 +15,29 @@ type Pending struct {
 	Err  error // the refusal, if any
 
 	identity
-	event    event.Event // without the terms of a take or resize, which depend on the changes around it
-	step     Step
-	sandbox  *sandbox // nil if the change has no place among the known changes, as for a meter or a repeat
-	own      terms
-	uptime   event.Uptime
-	queued   time.Duration // on the steady clock
-	history  bool
-	prompt   bool // when it was given
-	inTime   bool // when it was given, it was not past the journal's horizon
-	late     bool // renews may have overtaken it, so it needs a heard note
-	tried    bool // an append that failed may have saved it
-	bareStop bool // the journal refused this stop for its age, so it is sent again without its meters
+	event       event.Event // without the terms of a take or resize, which depend on the changes around it
+	step        Step
+	sandbox     *sandbox // nil if the change has no place among the known changes, as for a meter or a repeat
+	own         terms
+	uptime      event.Uptime
+	queued      time.Duration // on the steady clock
+	history     bool
+	prompt      bool // when it was given
+	inTime      bool // when it was given, it was not past the journal's horizon
+	late        bool // renews may have overtaken it, so it needs a heard note
+	tried       bool // an append that failed may have saved it
+	replacesRun bool // it is a take of a sandbox whose last run has ended at an unknown time
+	bareStop    bool // the journal refused this stop for its age, so it is sent again without its meters
+}
+
+// known returns the change's entry in its sandbox. The pointer lasts until the sandbox's changes are altered.
+func (p *Pending) known() *known { return &p.sandbox.changes[p.sandbox.find(tagOf(p.id))] }
+
+func (p *Pending) moment() Moment { return Moment{p.event.Time, p.uptime} }
+
+// mayPrecedeBreaks reports whether the change is a new take or resize that a reboot or suspension may have followed.
+func (p *Pending) mayPrecedeBreaks() bool {
+	return p.sandbox != nil && p.step.Sizes() && (p.history || !p.prompt)
 }
 
 // Record queues a change that has passed Check.
@@ -135,9 +147,12 @@ func (c *Core) admit(change *Change, history bool) *Pending {
 		return &Pending{Done: true, Err: change.refusal(cell.TooLarge, "the tracker has %d running sandboxes, which fill its %d MiB", c.running, c.limit>>20)}
 	}
 	p.sandbox = c.getOrAdd(change.Name)
+	p.replacesRun = !history && p.sandbox.runs && (change.Step == Start || change.Step.Takes() && p.sandbox.missing) && at > p.sandbox.last().at
 	k := known{at: at, tag: tagOf(id.id), kind: p.event.Type, flags: unsaved}
 	if !history && c.steadySince < at && at <= c.now.Time.Add(leastStep) {
 		k.flags |= watched
+	} else if c.clockWasWrong {
+		k.flags |= suspect
 	}
 	c.add(p.sandbox, k, c.withListedSets(change, p.own))
 	c.given++
@@ -154,15 +169,15 @@ func (c *Core) dimensionsOf(s *sandbox, at event.Time) []event.Label {
 	if last := s.last(); c.isPrompt(at) && last.at > c.now.Time {
 		return last.terms.dimensions
 	}
-	return s.dimensionsAt(at)
+	return cmp.Or(s.changeAt(at), &s.changes[0]).terms.dimensions
 }
 
-// enqueue queues a change, and a sign for each break that a take or resize happened before.
+// enqueue queues a change, and a sign for each break that came after a take or resize.
 func (c *Core) enqueue(p *Pending) {
 	c.pending.push(p)
 	c.byID[p.id] = p
-	if p.sandbox != nil && p.step.Sizes() && p.late {
-		c.sign(p.sandbox, c.breaksSince(Moment{p.event.Time, p.uptime}))
+	if p.mayPrecedeBreaks() {
+		c.signBreaks(p.sandbox, c.breaksSince(p.moment()))
 	}
 }
 

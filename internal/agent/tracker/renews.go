@@ -4,8 +4,9 @@ import "time"
 
 // schedule says when to ask about each running sandbox. It is empty unless the Core is Paced.
 type schedule struct {
-	turns queue[turn]     // in order of time, since every sandbox has the same interval
-	soon  queue[*sandbox] // to be asked at once
+	turns  queue[turn]     // in order of time, since every sandbox has the same interval
+	doubts queue[turn]     // the same for the sandboxes that are missing, which are asked about more often
+	soon   queue[*sandbox] // to be asked at once
 }
 
 type turn struct {
@@ -42,7 +43,13 @@ func (c *Core) Due() Question {
 			q.Names = append(q.Names, s.name())
 		}
 	}
-	for len(q.Names) < MaxBatch && c.turns.len() > 0 && c.turns.items[0].due <= c.now.Steady {
+	for len(q.Names) < MaxBatch && c.isDue(&c.doubts) {
+		s := c.doubts.pop().sandbox
+		if s.doubted = false; s.runs && s.missing {
+			q.Names = append(q.Names, s.name())
+		}
+	}
+	for len(q.Names) < MaxBatch && c.isDue(&c.turns) {
 		s := c.turns.pop().sandbox
 		if s.scheduled = false; s.runs {
 			q.Names = append(q.Names, s.name())
@@ -50,6 +57,10 @@ func (c *Core) Due() Question {
 		}
 	}
 	return q
+}
+
+func (c *Core) isDue(turns *queue[turn]) bool {
+	return turns.len() > 0 && turns.items[0].due <= c.now.Steady
 }
 
 // Answer takes whether each sandbox of a question is alive. An answer for a sandbox that has changed
@@ -64,7 +75,16 @@ func (c *Core) Answer(q Question, alive []bool) {
 			c.Report(q.asked, name, true)
 		default:
 			c.Report(c.now.Moment, name, false) // a no shows a death only by the time of the answer
+			c.askAgain(s)
 		}
+	}
+}
+
+// askAgain gives a missing sandbox an early turn, since the time until it is found again may be free.
+func (c *Core) askAgain(s *sandbox) {
+	if !s.doubted {
+		s.doubted = true
+		c.doubts.push(turn{s, c.now.Steady + c.cfg.Lease/30})
 	}
 }
 

@@ -21,6 +21,7 @@ const (
 	keepsSizes      knownFlags = 1 << iota // the change gave no sizes, so it has those of the change before
 	keepsDimensions                        // likewise
 	watched                                // the tracker saw the wall clock run from the change's time without a step back
+	suspect                                // a wrong clock may have dated the change
 	fromList                               // no change: it stands for the run that the journal listed, and has no tag
 	unsaved                                // the journal has yet to answer for the change
 )
@@ -44,6 +45,7 @@ type sandbox struct {
 	proven      bool   // it has had a renew since the last take, no or break
 	missing     bool   // the daemon's last answer was no
 	scheduled   bool   // it has a place among the renews to come
+	doubted     bool   // it has a place among the missing sandboxes to ask about again
 	retired     bool   // it has a place among the stopped sandboxes
 }
 
@@ -77,14 +79,14 @@ func (s *sandbox) last() *known {
 	return life[len(life)-1]
 }
 
-// dimensionsAt returns the dimensions that the sandbox had at a time, or the earliest that are known.
-func (s *sandbox) dimensionsAt(at event.Time) (dimensions []event.Label) {
-	for i, k := range inOrder(s.changes) {
-		if i == 0 || k.at <= at {
-			dimensions = k.terms.dimensions
+// changeAt returns the change that was in force at a time, or nil if all known changes are later.
+func (s *sandbox) changeAt(at event.Time) (change *known) {
+	for _, k := range inOrder(s.changes) {
+		if k.sortTime() <= at {
+			change = k
 		}
 	}
-	return dimensions
+	return change
 }
 
 func (s *sandbox) hasUnsaved() bool {

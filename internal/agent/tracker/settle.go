@@ -3,7 +3,6 @@ package tracker
 import (
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
@@ -39,7 +38,11 @@ func (c *Core) Settle(b *Batch, saved []journal.Saved, err error) error {
 	}
 	list := sync.OnceValue(c.cfg.List)
 	for _, out := range b.changes {
-		c.accepted(out, out.index < len(saved) && saved[out.index].Duplicate, list)
+		var result journal.Saved
+		if out.index < len(saved) {
+			result = saved[out.index]
+		}
+		c.accepted(out, result, list)
 	}
 	return err
 }
@@ -54,16 +57,37 @@ func (c *Core) keep(b *Batch, refused bool) {
 	}
 }
 
-func (c *Core) accepted(out outgoing, duplicate bool, list func() journal.Running) {
-	p := out.Pending
+func (c *Core) accepted(out outgoing, result journal.Saved, list func() journal.Running) {
+	p, duplicate := out.Pending, result.Duplicate
 	if p.sandbox != nil && duplicate && !p.history && !c.isNews(p, list) {
 		c.retract(p)
 		p.sandbox = nil
 	}
-	if l := c.listed[Name{Tenant: p.event.Tenant, Sandbox: p.event.Sandbox}]; l != nil && p.step.Stops() && !duplicate {
+	l := c.listed[Name{Tenant: p.event.Tenant, Sandbox: p.event.Sandbox}]
+	fresh := !duplicate || p.tried && result.Time > c.lastEvent
+	if l != nil && fresh && p.step.Stops() {
 		l.stopped = true
 	}
+	if p.sandbox != nil && fresh && p.replacesRun {
+		c.say(p.sandbox, assumedReap, Moment{p.event.Time - 1, p.uptime})
+	}
+	// The list says better which breaks followed a change that the journal had, as the clock may since have shown its time again.
+	dated := c.cfg.BreaksSince != nil || !c.clockWasWrong
+	if p.mayPrecedeBreaks() && dated && (fresh || l == nil && c.incomplete && p.known() == p.sandbox.last()) {
+		c.renewAtResumes(p.sandbox, c.breaksSince(p.moment()), p.known().terms)
+	}
+	if p.sandbox != nil && p.event.Time < c.horizon() {
+		c.hearPrevious(p)
+	}
 	c.finish(p, p.late && !out.withHeard)
+}
+
+// hearPrevious is for a change that the journal has taken although it looked too old. The change before it got no heard note for that reason.
+func (c *Core) hearPrevious(p *Pending) {
+	life := inOrder(p.sandbox.changes)
+	if i := slices.Index(life, p.known()); i > 0 && !life[i-1].has(fromList) {
+		c.say(p.sandbox, heardNote, Moment{}).tag = life[i-1].tag
+	}
 }
 
 // isNews reports whether a recorded change that the journal already had still says what runs. It does if an append
@@ -124,11 +148,13 @@ func (c *Core) salvage(p *Pending, agedInQueue bool) bool {
 		p.bareStop = agedInQueue || l != nil && (len(from) == 1 || p.event.Time > l.time)
 		return p.bareStop
 	}
-	// The sandbox ran with these terms at the horizon, unless the host has been down since. The margin is for the append.
-	oldest := c.horizon().Add(min(c.maxLate/10, 10*time.Second))
+	// The sandbox ran with these terms at the horizon, unless the host has been down since.
+	oldest := c.horizon()
 	current := len(from) == 1 || from[1].at > oldest
-	if current && (agedInQueue || c.lastEvent < oldest) && (len(c.breaks) == 0 || c.breaks[len(c.breaks)-1].Up < p.event.Time) {
-		c.say(s, renewal, Moment{Time: oldest}).terms = from[0].terms
+	// If a tracker has run since that time and not known of the change, then a very slow clock dated it.
+	unsaved := agedInQueue || c.lastEvent < min(oldest, p.event.Time.Add(c.cfg.Lease))
+	if current && unsaved && (len(c.breaks) == 0 || c.breaks[len(c.breaks)-1].Up < p.event.Time) {
+		c.say(s, renewal, Moment{}).terms = from[0].terms
 	}
 	return false
 }
@@ -145,6 +171,6 @@ func (c *Core) finish(p *Pending, needsHeard bool) {
 	if needsHeard {
 		c.sayHeard(s, tagOf(p.id))
 	}
-	s.changes[s.find(tagOf(p.id))].flags &^= unsaved
+	p.known().flags &^= unsaved
 	c.tidy(s)
 }

@@ -177,7 +177,7 @@ func (t Table) Find(at event.Uptime, shown event.Time, maxSkew time.Duration) in
 			continue
 		}
 		// Between the two looks around a step, only the wall clock says which side a reading is on.
-		beforeStep := s.Stepped != 0 && at.Elapsed < s.Seen && !clock.OffsetOf(shown, at.Elapsed).Within(maxSkew, s.Stepped)
+		beforeStep := s.Stepped != 0 && at.Elapsed <= s.Seen && !clock.OffsetOf(shown, at.Elapsed).Within(maxSkew, s.Stepped)
 		if !beforeStep {
 			return i
 		}
