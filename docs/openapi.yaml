@@ -51,6 +51,7 @@ paths:
       parameters:
         - {name: cursor, in: query, description: "Without it, the oldest retained event.", schema: {$ref: "#/components/schemas/Cursor"}}
         - {name: until, in: query, description: A cursor to stop at., schema: {$ref: "#/components/schemas/Cursor"}}
+        - {$ref: "#/components/parameters/Level"}
         - {name: limit, in: query, description: "More than 100,000 counts as that.", schema: {type: integer, minimum: 1, default: 1000}}
         - {name: wait, in: query, description: "How long to wait for an event, a notice or a newer watermark.", schema: {$ref: "#/components/schemas/Duration"}}
         - {name: host, in: query, description: Only this host's events and notices., schema: {type: string, minLength: 1}}
@@ -374,6 +375,7 @@ paths:
       tags: [store]
       operationId: registerReader
       summary: Have retention keep everything after a cursor.
+      parameters: [{$ref: "#/components/parameters/Level"}, {$ref: "#/components/parameters/Owner"}]
       requestBody:
         content:
           application/json:
@@ -387,6 +389,7 @@ paths:
       tags: [store]
       operationId: unregisterReader
       summary: Stop retention from waiting for a reader.
+      parameters: [{$ref: "#/components/parameters/Owner"}]
       responses: *done
   /v1/readers/{name}/dropped:
     parameters: [{name: name, in: path, required: true, schema: {type: string}}]
@@ -395,6 +398,16 @@ paths:
       operationId: markDropped
       summary: Have a cell whose hosts have all left refuse new ones, as this biller will bill it no more.
       responses: *done
+  /v1/cell/upgrade:
+    post:
+      tags: [store]
+      operationId: upgradeCell
+      summary: Raise the cell's level for good, once every replica and registered reader has stated it.
+      responses:
+        "200":
+          description: The level is committed.
+          content: {application/json: {schema: {type: object, required: [from, level], properties: {from: {type: integer}, level: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/cell/dropped:
     delete:
       tags: [store]
@@ -522,6 +535,9 @@ paths:
       operationId: getMetrics
       responses: {"200": {description: Prometheus metrics., content: {text/plain: {schema: {type: string}}}}}
 components:
+  parameters:
+    Level: {name: level, in: query, description: The highest level of a cell that the reader understands., schema: {type: integer, minimum: 1, default: 1}}
+    Owner: {name: owner, in: query, description: The database or archive that the position belongs to., schema: {type: string, maxLength: 64}}
   responses:
     Error:
       description: A refusal. 503 means try again, here or on another replica.
@@ -643,6 +659,7 @@ components:
         notices: {type: array, items: {$ref: "#/components/schemas/Notice"}}
         cursor: {$ref: "#/components/schemas/Cursor"}
         watermark: {$ref: "#/components/schemas/Time"}
+        level: {type: integer, description: "The cell's level at the cursor, at which all of the page's events landed."}
         done: {type: boolean, description: The page reaches until.}
         early:
           type: object
@@ -737,6 +754,8 @@ components:
       properties:
         name: {type: string}
         cursor: {$ref: "#/components/schemas/Cursor"}
+        owner: {type: string, description: The database or archive that the position belongs to.}
+        level: {type: integer, description: "In the list: the level that the reader stated."}
         closed_through: {$ref: "#/components/schemas/Time"}
         cursor_time: {$ref: "#/components/schemas/Time"}
         behind_seconds: {type: number, description: "In the list: how far the watermark is past the end of the window that the cursor is in."}
@@ -859,6 +878,9 @@ components:
         window_seconds: {type: integer}
         replicas: {type: array, nullable: true, items: {type: string}}
         version: {type: string, description: The release that the replica runs.}
-        ship_version: {type: integer, description: The version of the protocol that it speaks with hosts. Releases before 0.3 give none.}
+        ship_version: {type: integer, description: The version of the protocol that it speaks with hosts.}
+        level: {type: integer, description: "The cell's level. Release 0.3 gives none, which means 1."}
+        replica_level: {type: integer, description: "The highest level that this replica understands. Release 0.3 gives none, which means 1."}
+        too_old: {type: array, items: {type: string}, description: "The replicas that are not admitted, as they state a level below the cell's."}
         silent: {type: array, items: {type: string}, description: The replicas that this one does not hear.}
         detail: {type: string, description: Why the replica does not serve.}

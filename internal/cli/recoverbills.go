@@ -38,6 +38,11 @@ func (cmd *cellRecoverCmd) giveBills(ctx context.Context, c *console) error {
 	}
 	defer func() { _ = db.Close() }()
 	billed, unusable := db.BilledNames(ctx, m.Identity.Cell)
+	if billed.Level > cell.FirstLevel { // first, so that no billed event lands again at a lower level
+		if err := cmd.call(ctx, c, http.MethodPost, "/v1/cell/bills", cell.Bills{Level: billed.Level}, nil); err != nil {
+			return err
+		}
+	}
 	if billed.Closed.Through != event.Unset {
 		if err := cmd.expectBills(ctx, c, billed.Closed); err != nil {
 			return err

@@ -24,6 +24,7 @@ class Page:
     notices: list[dict[str, Any]]
     cursor: str
     watermark: datetime
+    level: int = 1  # of the cell, when the page's events landed
 
 
 @dataclass(frozen=True)
@@ -112,7 +113,7 @@ class Cell:
                 if "sizes" in event:
                     event["sizes"] = {name: int(amount) for name, amount in event["sizes"].items()}
             cursor, done = reply["cursor"], reply.get("done", False)
-            yield Page(reply["events"], reply["notices"], reply["cursor"], datetime.fromisoformat(reply["watermark"]))
+            yield Page(reply["events"], reply["notices"], reply["cursor"], datetime.fromisoformat(reply["watermark"]), reply.get("level", 1))
 
     def pages(
         self, cursor: str | None = None, *, host: str | None = None, tenant: str | None = None, sandbox: str | None = None,

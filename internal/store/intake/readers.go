@@ -92,11 +92,6 @@ func (r Registration) listedAs(l *ledger.Ledger) (name, owner string) {
 	return cell.OwnedName(r.Name, anonymousOwner), anonymousOwner
 }
 
-// SetReader is Register for a reader of this release that gives only its cursor.
-func (c *Core) SetReader(name string, at cell.Cursor, done func(error), now clock.Now) {
-	c.Register(Registration{Name: name, Cursor: at, Level: cell.HighestLevel}, Turn{}, func(_ cell.Reader, err error) { done(err) }, now)
-}
-
 // DeleteReader forgets a position, if it is registered. With a cell.OwnedName it forgets only that owner's.
 func (c *Core) DeleteReader(owned string, turn Turn, done func(error), now clock.Now) {
 	c.change(func(d *draft) error {

@@ -44,6 +44,7 @@ type rig struct {
 	recoveredAt      int              // the length of the log then
 	unreadable       int              // the log cannot be searched up to here
 	clocks           *celltime.Keeper // nil for a time that is proven
+	replicas         statedLevels
 }
 
 type proposal struct {
@@ -98,7 +99,7 @@ func (r *rig) run(d time.Duration) {
 }
 
 func (r *rig) poll() bool {
-	p := consensus.Pipeline{NextIndex: r.index + 1 + uint64(len(r.flying)), InFlightEntries: len(r.flying), CellClock: r.now.Wall, Clocks: cmp.Or(r.clocks, new(celltime.Keeper)), Space: r.space, RoundTrip: r.roundTrip, Woke: r.woke, GivenUp: r.givenUp}
+	p := consensus.Pipeline{NextIndex: r.index + 1 + uint64(len(r.flying)), InFlightEntries: len(r.flying), CellClock: r.now.Wall, Clocks: cmp.Or(r.clocks, new(celltime.Keeper)), Space: r.space, RoundTrip: r.roundTrip, Woke: r.woke, GivenUp: r.givenUp, Levels: r.replicas}
 	p.Salvage, p.Kept = r.parts.offer(r)
 	for _, f := range r.flying {
 		p.InFlightBytes += int64(len(f.data))

@@ -58,7 +58,7 @@ var bugs = []bug{
 	{"recovered cell serves an old watermark", "store/intake/core.go", "case l.Watermark() >= published:", "case true:"},
 	{"resealed window passes for the first", "format/entry/view.go", "m.End <= event.Time(e.SealedBefore)", "false"},
 	{"silent host counts as healthy", "store/intake/presence.go", "s.applied == nil || s.silent(now)", "s.applied == nil"},
-	{"page inside an entry takes its watermark", "store/feed/walk.go", "event.Time(s.WatermarkBefore), true", "event.Time(s.Watermark), true"},
+	{"page inside an entry takes its watermark", "store/feed/walk.go", "event.Time(e.WatermarkBefore), e.LevelBefore(), true", "event.Time(e.Watermark), e.LevelBefore(), true"},
 	{"cursor of a lost life is accepted", "store/feed/source.go", "!ok || c.Compare(id.Cursor(shared+1)) > 0", "!ok && shared > 0"},
 
 	// Replicas.

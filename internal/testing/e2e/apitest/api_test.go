@@ -229,6 +229,7 @@ func TestBothServersKeepToTheOpenAPIFile(t *testing.T) {
 	c.call(replica, "GET /v1/replicas", "", 200)
 	c.call(replica, "PUT /v1/readers/billing/dropped", "", 204)
 	c.call(replica, "DELETE /v1/cell/dropped", "", 204)
+	c.call(replica, "POST /v1/cell/upgrade", "", 200)
 	c.call(replica, "DELETE /v1/readers/billing", "", 204)
 
 	agent, _ = startAgent(t, store, "h3")
