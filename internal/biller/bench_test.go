@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"runtime"
 	"runtime/debug"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -22,7 +23,7 @@ import (
 const hostRate = 150
 
 // generate fills a batch for each host with its next events, which begin at start.
-func generate(hosts []*traffic.Host, builders []event.Builder, start event.Time, events int) {
+func generate(hosts []*traffic.Host, builders []event.Builder, start event.Time, events int, tracked bool) {
 	var parts sync.WaitGroup
 	cores := runtime.GOMAXPROCS(0)
 	for part := range cores {
@@ -34,12 +35,23 @@ func generate(hosts []*traffic.Host, builders []event.Builder, start event.Time,
 					now := start.Add(time.Duration(n) * time.Second / hostRate)
 					hosts[i].Next(now, &e)
 					e.Time = now
+					if tracked {
+						track(&e)
+					}
 					builders[i].Add(&e)
 				}
 			}
 		})
 	}
 	parts.Wait()
+}
+
+// track makes an event one that a tracker has saved in time.
+func track(e *event.Event) {
+	e.Tracked, e.Boot, e.Change = true, "0123abcd", ""
+	if e.Type != event.Renew {
+		e.Change = fmt.Sprintf("%012x", int64(e.Time)&(1<<48-1))
+	}
 }
 
 func cpuTime() time.Duration {
@@ -60,6 +72,8 @@ func BenchmarkWindow(b *testing.B) {
 		{"backlog-90s", 300, 200, 5000, 45_000, time.Hour, 90 * time.Second},
 		{"short-lives", 100, 200, 1_000_000, 45_000, time.Hour, 9 * time.Second},
 		{"real-hour", 333, 3200, 20_000, 9000, time.Hour, 17 * time.Minute},
+		{"backlog-90s-tracked", 300, 200, 5000, 45_000, time.Hour, 90 * time.Second},
+		{"real-hour-tracked", 333, 3200, 20_000, 9000, time.Hour, 17 * time.Minute},
 		{"overdue", 300, 200, 5000, 1500, 10 * time.Second, 17 * time.Minute},
 		{"fleet-second", 4000, 200, 5000, 3, time.Second, 17 * time.Minute},
 	} {
@@ -87,7 +101,7 @@ func BenchmarkWindow(b *testing.B) {
 			for end := now.Add(time.Duration(b.N) * c.window); now < end; seq += event.Seq(c.perBatch) {
 				for first := 0; first < c.hosts; first += len(builders) {
 					some := hosts[first:min(first+len(builders), c.hosts)]
-					generate(some, builders, now, c.perBatch)
+					generate(some, builders, now, c.perBatch, strings.HasSuffix(c.name, "-tracked"))
 					var batches []billing.Batch
 					for j := range some {
 						batches = append(batches, billing.Batch{Producer: event.Producer{Host: fmt.Sprint("host-", first+j), Epoch: 1}, FirstSeq: seq, Columns: &builders[j].Columns})

@@ -91,7 +91,7 @@ func (c *liveCell) each(ctx context.Context, _ reader.StreamOptions, visit func(
 // batches gives every host's events for some time.
 func (c *liveCell) batches(from event.Time, length time.Duration) (batches []reader.Batch) {
 	builders, events := make([]event.Builder, len(c.hosts)), int(length*hostRate/time.Second)
-	generate(c.hosts, builders, from, events)
+	generate(c.hosts, builders, from, events, false)
 	for i := range builders {
 		batch := reader.Batch{Producer: event.Producer{Host: fmt.Sprint("host-", i), Epoch: 1}, FirstSeq: c.seq, Columns: &builders[i].Columns}
 		for _, tally := range batch.Tallies(batch.DigestKey(), batch.FirstSeq, time.Hour) {

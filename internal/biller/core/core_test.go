@@ -236,11 +236,18 @@ func TestP9WorkedExamples(t *testing.T) {
 
 // The order of arrival, the slices, the memory, restarts and recoveries must all make no difference.
 func TestP9BillsAreThoseOfTheNaiveRules(t *testing.T) {
-	for kind, generate := range map[string]func(uint64) billingtest.History{
+	compareWithNaive(t, map[string]func(uint64) billingtest.History{
 		"dense": billingtest.Generate, "lives": billingtest.GenerateLives, "moves": billingtest.GenerateMoves,
 		"reuses": billingtest.GenerateReuses, "images": billingtest.GenerateImages, "busy": billingtest.GenerateBusy,
-		"tracked": billingtest.GenerateTracked, "scrambled": billingtest.GenerateScrambled,
-	} {
+	})
+}
+
+func TestP9TrackedBillsAreThoseOfTheNaiveRules(t *testing.T) {
+	compareWithNaive(t, map[string]func(uint64) billingtest.History{"tracked": billingtest.GenerateTracked, "scrambled": billingtest.GenerateScrambled})
+}
+
+func compareWithNaive(t *testing.T, kinds map[string]func(uint64) billingtest.History) {
+	for kind, generate := range kinds {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			count := *seeds

@@ -28,6 +28,7 @@ func newEarlyTrial(t *testing.T, h billingtest.History, seed uint64) *trial {
 func TestP10RowsClosedEarlyAreThoseOfTheWholeWindow(t *testing.T) {
 	for kind, generate := range map[string]func(uint64) billingtest.History{
 		"dense": billingtest.Generate, "lives": billingtest.GenerateLives, "busy": billingtest.GenerateBusy,
+		"tracked": billingtest.GenerateTracked,
 	} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()

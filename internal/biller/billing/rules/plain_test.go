@@ -57,6 +57,25 @@ func nearlyPlain(r *rand.Rand) (steps []Step) {
 	return steps
 }
 
+// track gives some steps a boot, and now and then another boot or a doubt.
+func track(r *rand.Rand, steps []Step) []Step {
+	for i := range steps {
+		s := &steps[i]
+		if s.Boot = 1 << 60; s.Kind != event.Renew {
+			s.Change = Change{byte(1 + i)}
+		}
+		switch r.IntN(40) {
+		case 0:
+			s.Boot = pick(r, Untracked, Unwatched, 2<<60, Boot(event.GuessedBootPrefix[0])<<56)
+		case 1:
+			if IsStop(s.Kind) {
+				s.Flags = Assumed
+			}
+		}
+	}
+	return steps
+}
+
 func describe(v Verdict) string {
 	for i, s := range v.Stays {
 		v.Stays[i] = Stay{Host: s.Host, Kind: s.Kind, From: s.From, To: s.To, End: s.End}
@@ -65,10 +84,18 @@ func describe(v Verdict) string {
 }
 
 func TestP9PlainHistoriesGetTheVerdictOfTheFullRules(t *testing.T) {
+	comparePlain(t, nearlyPlain)
+}
+
+func TestP9PlainTrackedHistoriesGetTheVerdictOfTheFullRules(t *testing.T) {
+	comparePlain(t, func(r *rand.Rand) []Step { return track(r, nearlyPlain(r)) })
+}
+
+func comparePlain(t *testing.T, generate func(*rand.Rand) []Step) {
 	hosts := func(number uint32) Host { return Host{Cell: 1 + int(number/2), Name: fmt.Sprint(number)} }
 	plain := uint64(0)
 	for seed := range *histories {
-		steps := nearlyPlain(rand.New(rand.NewPCG(seed, 0)))
+		steps := generate(rand.New(rand.NewPCG(seed, 0)))
 		direct, full := Judge{Hosts: hosts}, Judge{Hosts: hosts}
 		if direct.billPlain(steps) {
 			plain++

@@ -1,6 +1,21 @@
 package main
 
 var bugs = []bug{
+	// The biller, on tracked events. Each is caught by comparing it with the naive rules.
+	{"rules: a late stop leaves renews in", "biller/billing/rules/tracked.go", "case p.isGone(), renews && IsStop(change.kind) && !p.onlyMeters():", "case p.isGone():"},
+	{"rules: a late resize gives no size", "biller/billing/rules/tracked.go", "p.sizedBy = change.index", "p.sizedBy = none"},
+	{"rules: a heard needs no archived change", "biller/billing/rules/tracked.go", "j.NeedsPast = j.NeedsPast || !known", ""},
+	{"rules: a boot needs no archived boots", "biller/billing/rules/tracked.go", " || boot != Untracked && boot != p.step.Boot", ""},
+	{"rules: a take forgets an abandoned stay", "biller/billing/rules/tracked.go", "j.hosts[last.host].awaitsBoot = true", ""},
+	{"rules: hidden renews never matter", "biller/billing/rules/tracked.go", "j.doubtInterleaved(own)", ""},
+	{"rules: a boot outlasts another host's take", "biller/billing/rules/tracked.go", "return take.place", "continue"},
+	{"rules: a step joins another boot", "biller/billing/rules/step.go", " || next.Boot != s.Boot", ""},
+	{"rules: a step forgets its stop's change", "biller/billing/track.go", "kind, place, shape.change", "kind, place, rules.Change{}"},
+	{"rules: a step forgets its meters", "biller/billing/track.go", "t.Marks.Add(shape.marks)", ""},
+	{"rules: usage is read again as a renew", "biller/billing/reread.go", "batch.Types[i] != event.Usage && ", ""},
+	{"rules: a guessed boot is not listed as it runs", "biller/billing/sandbox.go", " || a.Boot.Doubtful()", ""},
+	{"rules: a checkpoint forgets listed time", "biller/billing/save.go", "t.listed[l] = r.Int()", "t.listed[l] = 0 * r.Int()"},
+
 	// Hosts.
 	{"journal confirms before its sync", "agent/journal/append.go", "fatal = w.file.Sync()", "fatal = nil"},
 	{"journal goes on after a failed sync", "agent/journal/append.go", "w.broken = fatal != nil", "fatal = nil"},

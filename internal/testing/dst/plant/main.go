@@ -64,7 +64,11 @@ func (b bug) hunt(root, scratch string, seeds int) (string, error) {
 	if err := errors.Join(err, os.WriteFile(planted, source, 0o600), os.WriteFile(overlay, replace, 0o600)); err != nil {
 		return "", err
 	}
-	if t, ok := byHand[b.name]; ok {
+	t, ok := byHand[b.name]
+	if strings.HasPrefix(b.name, "rules:") {
+		t, ok = test{"biller/core", "TestP9TrackedBillsAreThoseOfTheNaiveRules"}, true
+	}
+	if ok {
 		if out, _ := t.run("-overlay=" + overlay); !strings.Contains(string(out), "--- FAIL: "+t.name) {
 			return "", fmt.Errorf("%s does not fail\n%s", t.name, out)
 		} else if _, err := t.run(); err != nil {

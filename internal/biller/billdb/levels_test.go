@@ -1,0 +1,57 @@
+package billdb
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+func TestEachCellsHighestLevelIsKept(t *testing.T) {
+	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
+		db := testkit.Must(Open(t.Context(), fresh()))
+		defer func() { _ = db.Close() }()
+		testkit.Must(db.Pin(t.Context(), Pin{WindowSeconds: 3600, Cells: []Cell{{Name: "a", ID: 7}, {Name: "b", ID: 8}}}))
+		start := billingtest.Start
+		first := &Write{Checkpoint: &core.Checkpoint{State: billing.State{AsOf: start, File: 1}}, Pages: []history.Page{history.NewPage(1, 0, history.End, nil)}}
+		testkit.Check(t, testkit.Must(db.Load(t.Context())).Write(t.Context(), first))
+		for _, step := range []struct{ shown, want [2]int }{
+			{[2]int{0, 1}, [2]int{1, 1}}, {[2]int{1, 2}, [2]int{1, 2}}, {[2]int{3, 1}, [2]int{3, 2}}, {[2]int{2, 2}, [2]int{3, 2}},
+		} {
+			window := &core.Window{Start: start, End: start.Add(time.Hour), CellLevels: step.shown[:]}
+			testkit.Check(t, testkit.Must(db.Load(t.Context())).Write(t.Context(), &Write{Windows: []*core.Window{window}}))
+			start = window.End
+			for slot, want := range step.want {
+				if record, _ := db.BilledNames(t.Context(), uint64(7+slot)); record.Level != want {
+					t.Errorf("after %v, cell %d has level %d, want %d", step.shown, slot, record.Level, want)
+				}
+			}
+		}
+	})
+}
+
+// Release 0.3 would misread steps with boots. It refuses a later format at its start, and commits under a name that begins with its own.
+func TestFormat4IsUpgradedAndItsBillerCanThenCommitNothing(t *testing.T) {
+	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
+		dsn := fresh()
+		old := testkit.Must(Open(t.Context(), dsn))
+		defer func() { _ = old.Close() }()
+		const commit = "UPDATE biller SET writer = '4 ABCDEFGH'"
+		testkit.Must(old.sql.ExecContext(t.Context(), "DROP TABLE cell_levels; UPDATE biller SET version = 4, writer = ''; "+commit))
+		testkit.Check(t, testkit.Must(Open(t.Context(), dsn)).Close())
+		version, err := readVersion(t.Context(), old.sql)
+		_, levelErr := readLevel(t.Context(), old.sql, 0)
+		if err := errors.Join(err, levelErr); err != nil || version != levelsVersion {
+			t.Fatal(version, err)
+		}
+		if _, err := old.sql.ExecContext(t.Context(), commit); err == nil || !strings.Contains(err.Error(), "a_later_release") {
+			t.Error(err)
+		}
+	})
+}
