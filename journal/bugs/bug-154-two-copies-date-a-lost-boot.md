@@ -21,3 +21,5 @@
 **Tests.** `TestP9TwoCopiesDateALostBootAlike` shows the first fix. `TestP9TwoCopiesThatHaveBothSettledDateALostBootAlike` and `TestP9ACopyGoesByTheErrorThatItsOriginalHasMeasured` show the second. `TestP9TwoCopiesThatSettleAtOnceDateALostBootAlike` had no cell between its two journals, and now passes the guesses on as one does. `TestP9ACopyDoesNotFollowAGuessThatItKnowsToBeWrong` pins what cannot be mended. The simulation's `checkDuration` still leaves these stamps out.
 
 **Still open** once the ledger has dropped the guess for want of room. That was briefly listed as a limit that no system could avoid, and two readers disagreed. The ledger could keep a guess until its events have landed, but it does not know which those are, and that was not built. `TestP9TwoCopiesDateALostBootAlikeAfterManyMoreWrongClocks` shows it.
+
+**In the biller.** A guessed shift is part of a tracked event's `boot`. So rule 12 does not join two copies' parts, and rule 13 lists all time next to such an event as `guessed`. `TestP9UnwatchedAndGuessedTimeIsListed` shows it.

@@ -29,3 +29,5 @@
 **What was tried.** A host's new journal shortened its ids' horizon to the end of the billed windows, as it does when the log has expired. The retry was then refused. So was a meter of the same age that had never been sent, which lands today. That trades a double bill for a missing one, and was taken out. The horizon is also checked only at an append, so it cannot stop a retry that was saved before the bills were given.
 
 **Tests.** `TestP7ARetryWaitsForTheBilledEventsThatAnotherJournalHasYetToLandAgain`, `TestP7ARetryWaitsForAJournalThatTheSurvivorNeverKnew`, and the two whose names end in `DoNotWaitForEachOther`. `TestP7ARetryOfABilledEventThatARecoveryLacksIsNotBilledAgain` shows what remains.
+
+**Now listed.** The biller notes, in its checkpoint, how far windows were closed when a cell's life changed. Each later event with meters that is moved out of one of those windows is billed as before, and listed as `maybe_billed`. Listing only where the cell has resealed a window with other events was considered and dropped: a retry can land beside its first try, and the manifests then agree. `TestP7AMeterThatMayHaveBeenBilledBeforeARecoveryIsListed` shows it. The journal still cannot tell the retry, which is what the shipper's test shows.

@@ -15,3 +15,5 @@
 **What stays open.** If no such event comes, as when the new host dies, the bill ends at the reap, and with the whole log up to a lease later. I tried listing every such cut. That lists each sandbox that a collector reaps, for the life of the database, which `TestP9AMoveFromAHostWhoseClaimWasDroppedIsUnresolved` forbids. The time in question is a guess under the rules in either case.
 
 **Tests.** `TestP9ACutOfANewLifeThatALaterEventBeliesIsUnresolved`. `TestP9ACutOfANewLifeWhoseHostThenDiesIsChargedOrUnresolved` shows the open part.
+
+**Now a limit, and listed.** The events that could tell a collector from an old host are gone, so no biller could do better. Each window now has one `collected` entry for each tenant, with the number of such cuts. An entry for each sandbox was ruled out above, since a fleet with a collector would get one for every sandbox. `TestP9ACollectorsCutsAreCountedInTheirWindow` checks the counts, and the test of the open part is a plain assertion.

@@ -35,6 +35,7 @@ var TrackedCases = []Case{
 	{"a 0 claim lease=30 boot=A change=1; a#2 100 reap boot= change=2", 100, 0},
 	{"a#2 0 claim lease=30 boot= change=1; a#2 100 renew lease=30 boot=B; a#2 105 reap boot=B change=2", 5, 0},
 	{"a 0 claim lease=30 boot=A change=1; a#2 50 renew lease=30 boot= change=2; a 100 reap boot=A change=3", 100, 0},
+	{"a 0 claim lease=30 boot=~A change=1; a 20 reap boot=~A change=2", 20, 0},
 	// Meters prove no running time.
 	{"a 0 claim lease=30; a 20 usage tokens=5; a 100 usage tokens=5", 30, 0},
 	{"a 0 claim lease=30; a 1 hibernate; a 3 renew bytes=1; a 5 renew bytes=1; a 7 renew bytes=1", 1, 0},
