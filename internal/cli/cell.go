@@ -28,7 +28,10 @@ func checkCell(name string, window time.Duration, replicas int) error {
 }
 
 func (cmd *cellInitCmd) checkFlags() error {
-	return cmp.Or(checkCell(cmd.Name, cmd.Window, len(cmd.Store)), checkPositive("--timeout", cmd.Timeout))
+	if err := checkCell(cmd.Name, cmd.Window, len(cmd.Store)); err != nil {
+		return err
+	}
+	return checkPositive("--timeout", cmd.Timeout)
 }
 
 func (cmd *cellInitCmd) Run(ctx context.Context, c *console) error {
@@ -53,7 +56,9 @@ type replicaFlags struct {
 
 func (f *replicaFlags) checkFlags() error { return checkHostPort("--replica", f.Replica) }
 
-func (f *replicaFlags) checkConfig() error { return cmp.Or(f.allow(f.Store...), f.allow(f.Replica)) }
+func (f *replicaFlags) checkConfig() error {
+	return f.allow(append([]string{f.Replica}, f.Store...)...)
+}
 
 // ask calls the named replica itself.
 func (f *replicaFlags) ask(ctx context.Context, c *console, method, path string, in any) (m consensus.Member, err error) {

@@ -98,7 +98,10 @@ func (cmd *tallyCmd) checkFlags() error {
 			return usagef("cell %s is given to both --add-cell and --drop-cell", name)
 		}
 	}
-	return cmp.Or(cmd.checkDB(cmd.Insecure), cmd.metricsFlags.checkFlags())
+	if err := cmd.checkDB(cmd.Insecure); err != nil {
+		return err
+	}
+	return cmd.metricsFlags.checkFlags()
 }
 
 // checkStart makes the checks of this machine that both a start and --check-config need.
@@ -118,11 +121,13 @@ func (cmd *tallyCmd) checkConfig() error {
 	if _, err := os.ReadDir(cmd.ScratchDir); err != nil && cmd.ScratchDir != "" {
 		return fmt.Errorf("scratch directory: %w", err)
 	}
-	return cmp.Or(
-		cmd.allow(slices.Concat(cmd.cells()...)...),
-		cmd.checkCertificate(link.Use{Roles: []link.Role{link.Reader, link.Operator}}),
-		cmd.checkStart(),
-	)
+	if err := cmd.allow(slices.Concat(cmd.cells()...)...); err != nil {
+		return err
+	}
+	if err := cmd.checkCertificate(link.Use{Roles: []link.Role{link.Reader, link.Operator}}); err != nil {
+		return err
+	}
+	return cmd.checkStart()
 }
 
 func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {

@@ -198,7 +198,8 @@ func (p *Producer) Status() Status {
 	}
 	horizon := j.IDHorizon(now)
 	s.IDHorizonSeconds, s.IDsShortened = int64(horizon.Seconds()), horizon < p.cfg.MaxLate
-	if err := cmp.Or(j.Refusal(), j.Full()); err != nil {
+	refusal, full := j.Refusal(), j.Full()
+	if err := cmp.Or(refusal, full); err != nil {
 		s.Refusal = err.Error()
 	}
 	return s
