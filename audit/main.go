@@ -1,7 +1,7 @@
 // Command audit checks Plimsoll's promises from outside. It imports none of Plimsoll's packages:
 // it records what clients send and get back, and then checks the record against the docs.
 //
-// A record is a file of JSON Lines, one call and its reply on each. See docs/contributing/audit.md.
+// A record is a file of JSON Lines, one call and its reply on each. See audit/README.md.
 package main
 
 import (

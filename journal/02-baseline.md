@@ -6,7 +6,7 @@ under zstd, gRPC streams, live batches stored as they came, and a leader that se
 follower.
 
 These are single runs on a shared 32-core EPYC at a load average of 60 to 90, with the hosts' journals
-on tmpfs. They say that it worked, and little about speed. [Performance](../docs/operating/performance.md) compares
+on tmpfs. They say that it worked, and little about speed. [Performance](341-the-figures-of-three-releases.md) compares
 it with later commits on a quiet machine.
 
 | Workload | Result |

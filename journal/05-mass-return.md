@@ -3,7 +3,7 @@
 All figures are from a quiet 32-core EPYC virtual machine, with three replicas on one disk, the biller and
 the checker beside them, and journals on tmpfs. Such machines differ: one disk test gave 781 MB/s on one
 run and about 2,500 on the next. Figures marked * are single runs of a build with timers added, and show a
-direction only. [Performance](../docs/operating/performance.md) has the final ones.
+direction only. [Performance](341-the-figures-of-three-releases.md) has the final ones.
 
 ## 1. Bytes and decoding
 

@@ -21,7 +21,7 @@ read again by someone else.
 Both failed at 254a02c. In 221665 a start met a damaged page of ids, and asked for the restart that it was
 itself; it now rebuilds them at once. In 210537 the checker was wrong. A host retired, an earlier backup was
 restored in place, saved events while cut off, and was wiped. All that is left is a retired epoch and a
-new disk, which is the [second case that leaves no trace](../docs/concepts/promises.md#what-is-not-promised). The
+new disk, which is the [second case that leaves no trace](../docs/reference/limits.md). The
 checker knew that case only for block-level clones.
 
 ## Small errors that added up

@@ -1,6 +1,6 @@
 # The figures of release 0.1.0
 
-The manual once cited nine commits, each for the table that had last been measured on it. It now has [only current figures](../docs/operating/performance.md),
+The manual once cited nine commits, each for the table that had last been measured on it. It now has [only current figures](341-the-figures-of-three-releases.md),
 and these are the tables that it dropped, with their hashes. All are from builds on the way to the release, `4b87019`, and their goals are that release's.
 
 The machine was a 32-core AMD EPYC virtual machine with 125 GiB, Linux and Go 1.26.8. Three replicas synced to one ext4 disk, with the hosts, the biller
@@ -209,7 +209,7 @@ With ids, one TCP connection is the limit: it carries 1.6 to 2.5 GB a second on 
 
 ## Builds for separate machines
 
-The runs that [Scale](../docs/operating/scale.md) still lists had these commits and seeds.
+The runs that [Scale](341-the-figures-of-three-releases.md) still lists had these commits and seeds.
 
 | Run | Commit | Seeds |
 | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Against the release, after the large changes
 
 Stays in the biller, names for events, grants and fan-out had each been timed alone, mostly on a busy machine. This is the first comparison of all of them with the release, on an idle one.
-`df6ceb0` and `4b87019` took turns, each with its own simulator, under TLS and with journals on tmpfs. [Performance](../docs/operating/performance.md) has the shortened workloads. All 18 runs passed the checker.
+`df6ceb0` and `4b87019` took turns, each with its own simulator, under TLS and with journals on tmpfs. [Performance](341-the-figures-of-three-releases.md) has the shortened workloads. All 18 runs passed the checker.
 
 | Seeds 73301, 73302, 73303 | `4b87019` | `df6ceb0` |
 | --- | --- | --- |

@@ -10,7 +10,7 @@ the whole downtime. Now an earlier clock of that boot is tried first, and used i
 **The same with a small step** (seed 2,060). The last clock was 5.6 s ahead, and its stamps ended 3 s after the next boot began, which `--max-skew`
 allows. The first idea was to prefer whichever clock fits without that allowance. But a sound last clock, a quick reboot and a next clock that is 3 s
 slow leave the same readings, and the preference would then move sound stamps to a clock that had been corrected. This is
-[not promised](../docs/concepts/promises.md#what-is-not-promised), and one of the checker's two tests of it did not know. It now excuses a lost boot only
+[not promised](../docs/reference/limits.md), and one of the checker's two tests of it did not know. It now excuses a lost boot only
 if its wrong stamps could have been right, so it still catches the case above.
 
 **A list that was not shifted** (billed seeds 116 and 253). These looked like faults of the checker: a restarted journal had "forgotten" a sandbox.

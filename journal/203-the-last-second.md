@@ -43,7 +43,7 @@ So that close still grows with the absence. At 1acf608, on eight cores, a millio
 
 ## Every run
 
-Milliseconds from the hour's end to its commit. A star marks a run that failed because the biller was not level 20 s before. [Performance](../docs/operating/performance.md#a-real-hour) has the commits and seeds.
+Milliseconds from the hour's end to its commit. A star marks a run that failed because the biller was not level 20 s before. [Performance](341-the-figures-of-three-releases.md#a-real-hour) has the commits and seeds.
 
 | | Now | The release |
 | --- | --- | --- |

@@ -21,4 +21,4 @@ Only four clients gained. The higher limit also took the agent to 73 MiB with a 
 The filters now have 12 MiB in place of 16, and a merge drops its sources' filters before it reads the new one. Less must be live, or less garbage made: an event makes about 370 bytes.
 
 The rest is the price of safety. A commit made two writes and now makes six, and a `stat`: two for the [log of ids](116-ids-for-a-day.md), two for the [witnesses](125-a-witness-for-journals.md), and the check that
-the segment [still has its name](127-files-that-lose-their-names.md). One client waits for each of them in turn. [Performance](../docs/operating/performance.md#one-agent-and-one-reader) has the figures.
+the segment [still has its name](127-files-that-lose-their-names.md). One client waits for each of them in turn. [Performance](341-the-figures-of-three-releases.md#one-agent-and-one-reader) has the figures.

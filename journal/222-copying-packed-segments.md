@@ -32,7 +32,7 @@ other takes the rest of one segment as entries.
 
 ## Figures
 
-[Performance](../docs/operating/performance.md#history) has them. `TestP3RandomFaultsWithPackedSegments` runs the consensus faults with
+[Performance](341-the-figures-of-three-releases.md#history) has them. `TestP3RandomFaultsWithPackedSegments` runs the consensus faults with
 packing on, and the deterministic simulation packs in a share of its seeds.
 
 A copy still comes from the leader alone, and backlog that lies after the last packed segment still comes through Raft.

@@ -24,5 +24,5 @@ The writes stay. A witness that is written after the reply would not know of a c
 
 ## What is left
 
-[Batches are level with the release](../docs/operating/performance.md#one-agent-and-one-reader), and single requests a little slower. A day of ids costs a fifth to a half. Its filters have under 8 bits for each id, so lookups read pages in vain, under the lock.
+[Batches are level with the release](341-the-figures-of-three-releases.md#one-agent-and-one-reader), and single requests a little slower. A day of ids costs a fifth to a half. Its filters have under 8 bits for each id, so lookups read pages in vain, under the lock.
 Larger filters do not fit in 64 MiB. Reading the pages before the lock is taken is the next thing to try.

@@ -5,7 +5,7 @@ p99 was 94 to 195 ms. We had [blamed the leader's disk](33-leader-disk.md), and 
 
 Figures are single runs of a build with timers, for 81 million events with ids (30 minutes of backlog) and 9 to
 11 s of load. The machines were 32-core EPYCs that differ by about a tenth, so they show a direction only.
-[Performance](../docs/operating/performance.md) has the final ones.
+[Performance](341-the-figures-of-three-releases.md) has the final ones.
 
 ## Where a live event's time went
 

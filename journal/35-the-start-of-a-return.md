@@ -3,7 +3,7 @@
 **Problem.** With ids a return was 1.7 times PostgreSQL, and its first sixth took over a third of the time. We
 printed the leader's rate, sessions and watermark five times a second. The start had three faults, and none was in a profile.
 
-Figures are for 162 million events with ids on 32-core EPYC virtual machines. [Performance](../docs/operating/performance.md) has the final ones.
+Figures are for 162 million events with ids on 32-core EPYC virtual machines. [Performance](341-the-figures-of-three-releases.md) has the final ones.
 
 ## Two waits
 

@@ -22,5 +22,5 @@ that retention owes is lost, but the replica should call the entry expired. That
 - The journal's record header changed for [corrected stamps](90-stamps-that-a-copy-corrected.md), and its frozen files were written again under
   version 1. No release had that version yet. After the first, such a change takes a new one.
 - A review found the simulation excusing every destroyed disk of a host that was ever imaged. Eight of 5,000 seeds then lose an event that a recovery
-  forgot and an image replaced. No copy of it is left to tell of it, so it joined [what is not promised](../docs/concepts/promises.md#what-is-not-promised).
+  forgot and an image replaced. No copy of it is left to tell of it, so it joined [what is not promised](../docs/reference/limits.md).
   The excuse is still wider than those cases.

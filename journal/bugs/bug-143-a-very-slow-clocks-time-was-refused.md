@@ -16,6 +16,6 @@ Such a start is still too old. The first fix began its renews at the latest list
 
 **Cost.** The time from the true start to the daemon's return goes unbilled. No fix can bill it: a clock that is three days slow a second before that return, and one that is an hour less slow an hour before it, give the start the same time, and no process was there to see either.
 
-If the journal has saved nothing since, the sandbox can also have run for days with no daemon, and gets a day of renews. [Promises](../../docs/concepts/promises.md#what-is-not-promised) has both limits.
+If the journal has saved nothing since, the sandbox can also have run for days with no daemon, and gets a day of renews. [Promises](../../docs/reference/limits.md) has both limits.
 
 **Tests.** [Bug 311](bug-311-a-slow-start-on-an-idle-host.md) widened this fix. `TestAStartByAVerySlowClockThatTheJournalNeverSawIsNotBilledBeforeItRan` and `TestSandboxesThatAreTooOldForANewJournalAreRenewedThoughATrackerIsKilled`.

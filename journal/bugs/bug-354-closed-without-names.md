@@ -18,7 +18,7 @@
 
 ## What it cost
 
-`26bad912` took turns with release 0.2.0 on an idle 32-core machine, with seeds 95301 to 95303 and no warm-up. [Performance](../../docs/operating/performance.md#closes-and-local-ids) has the commands. All 18 runs passed the checker, and none is left out. The commit is from before the fix of the needless wait.
+`26bad912` took turns with release 0.2.0 on an idle 32-core machine, with seeds 95301 to 95303 and no warm-up. [Performance](../341-the-figures-of-three-releases.md#closes-and-local-ids) has the commands. All 18 runs passed the checker, and none is left out. The commit is from before the fix of the needless wait.
 
 | Workload | Figure | `26bad912` | 0.2.0 |
 | --- | --- | --- | --- |

@@ -12,6 +12,6 @@
 
 **Cost.** A new JSON field in the file of spells, so its version stays. While it shifts after a reboot, the journal keeps the name of each sandbox in the backlog, and it reads the landed events of those spells once.
 
-**Limits.** If the slow boot never reached the cell, its error can be [a guess](../../docs/concepts/promises.md#what-is-not-promised). A renew with a right time may then seem to be of that boot, and the stop stays with that boot's stamps.
+**Limits.** If the slow boot never reached the cell, its error can be [a guess](../../docs/reference/limits.md). A renew with a right time may then seem to be of that boot, and the stop stays with that boot's stamps.
 
 **Tests.** `TestP9ALateRenewDatesAStopAfterASlowBootThatNeverReachesTheCell`, `TestP9ALateRenewDatesAStopWhateverComesBetween`, and the others in `lateend_test.go`.

@@ -15,7 +15,7 @@ import (
 	"github.com/larchpoint/plimsoll/reader"
 )
 
-// These follow faults that other systems have reported. docs/contributing/reported-faults.md has the list.
+// These follow faults that other systems have reported. internal/testing/reported-faults.md has the list.
 
 func (l *lab) leader() (i int) {
 	l.eventually("a leader", func() bool {

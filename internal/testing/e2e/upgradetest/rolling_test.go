@@ -23,7 +23,7 @@ func TestMain(m *testing.M) { Main(m) }
 
 const usageEvent = `{"id":"usage","type":"usage","tenant":"acme","values":{"n":1}}`
 
-// TestP1ARollingUpgradeFromTheLastReleaseLosesNothing follows docs/operating/deploy.md. With -v it prints the slowest close of each step.
+// TestP1ARollingUpgradeFromTheLastReleaseLosesNothing follows docs/operating/upgrading.md. With -v it prints the slowest close of each step.
 func TestP1ARollingUpgradeFromTheLastReleaseLosesNothing(t *testing.T) {
 	r := Build(t)
 	l := Found(t, r, r.Old, r.Old, r.Old)

@@ -13,7 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/truth"
 )
 
-// Report is the outcome of a run. docs/contributing/simulator.md describes the fields.
+// Report is the outcome of a run. workloads/README.md describes the fields.
 type Report struct {
 	Name       string            `json:"name"`
 	Seed       uint64            `json:"seed"`

@@ -17,7 +17,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/yamldoc"
 )
 
-// Workload is a workload file. docs/contributing/simulator.md describes the keys.
+// Workload is a workload file. workloads/README.md describes the keys.
 type Workload struct {
 	Name             string        `yaml:"name"`
 	Seed             uint64        `yaml:"seed"`
