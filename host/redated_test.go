@@ -1,7 +1,6 @@
 package host
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -146,7 +145,8 @@ func TestP1AResizeThatIsGivenAgainAfterItsOriginalHasCutItsLeaseLandsOnce(t *tes
 	}
 }
 
-func TestP1ATakeWithNoTrackerThatIsGivenAgainWithALongerLeaseLandsOnce(t *testing.T) {
+// The stop counts on the longer lease, so the image lands its take too. That repeat bills no time twice.
+func TestP1ATakeWithNoTrackerThatIsGivenAgainWithALongerLeaseIsBilledOnce(t *testing.T) {
 	leased := func(lease time.Duration) []event.Value {
 		return []event.Value{{Name: event.LeaseMS, Amount: lease.Milliseconds()}, {Name: event.MemoryMiB}, {Name: event.VCPUMilli, Amount: 1}}
 	}
@@ -158,11 +158,18 @@ func TestP1ATakeWithNoTrackerThatIsGivenAgainWithALongerLeaseLandsOnce(t *testin
 	testkit.Must(image.AppendUngranted(t.Context(), []event.Event{take, {ID: "stop", Type: event.Reap, Tenant: "t", Sandbox: "a"}}))
 	image.cutOff = false
 	image.advance(time.Second)
-	var wrong error
-	if image.recallFrom(original.journal, 0); !image.journal.State().Enrolment.Disputed.Has(1) {
-		wrong = errors.New("it lands twice")
+	image.recallFrom(original.journal, 0)
+	name := Name{Tenant: "t", Sandbox: "a"}
+	events := original.events(name)
+	for _, e := range image.events(name) {
+		if e.Epoch++; !image.journal.State().Enrolment.Disputed.Has(e.Seq) {
+			events = append(events, e)
+		}
 	}
-	testkit.KnownBug(t, 304, wrong)
+	ran := (10 * time.Second).Microseconds()
+	if got := billOf(events); got != (usage{running: ran, vcpu: ran}) {
+		t.Errorf("10 s are billed as %+v: %s", got, describe(events))
+	}
 }
 
 func TestAResizeByAWrongClockThatIsGivenAgainToACutOffImageBillsNothingMore(t *testing.T) {

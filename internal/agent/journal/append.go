@@ -179,6 +179,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 	}
 	j.NoteAlive(now)
 	at := j.read(now)
+	at.called = call.began(now)
 	if at.stamp = call.stamp(at, now, j.opt.MaxSkew); call != nil {
 		at.byJournal, at.byClock, at.timedIDs = call.ByJournal, call.ByClock, call.timedIDs
 	}

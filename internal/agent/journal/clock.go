@@ -81,14 +81,15 @@ type reading struct {
 	time      event.Time
 	wall      event.Time
 	boot      time.Duration
-	fault     bool       // the wall clock is not believed, and time comes from the anchor
-	blind     bool       // there is no anchor
-	unchecked bool       // time may have to be shifted, so nothing may be promised by it
-	stamp     event.Time // only in an append: when it was called, which is before any wait for a grant
-	byWall    bool       // in a lookup, and for a tracker's event: a time that the wall clock has shown is its reading, though it be near the journal's
-	byJournal bool       // only in an append: its events' times are by the journal's clock
-	byClock   Clock      // and by this one, if it is set
-	timedIDs  bool       // only in an append: a retry may give another time, since its id stands for that
+	fault     bool          // the wall clock is not believed, and time comes from the anchor
+	blind     bool          // there is no anchor
+	unchecked bool          // time may have to be shifted, so nothing may be promised by it
+	stamp     event.Time    // only in an append: when it was called, which is before any wait for a grant
+	called    time.Duration // the same, on the boot-time clock
+	byWall    bool          // in a lookup, and for a tracker's event: a time that the wall clock has shown is its reading, though it be near the journal's
+	byJournal bool          // only in an append: its events' times are by the journal's clock
+	byClock   Clock         // and by this one, if it is set
+	timedIDs  bool          // only in an append: a retry may give another time, since its id stands for that
 }
 
 // read decides what time it is. The anchor moves only with the cell clock, so a series of small

@@ -81,6 +81,14 @@ type instant struct {
 	read, floor event.Time
 }
 
+// began is when a call was first made, on the boot-time clock.
+func (c *Call) began(now clock.Now) time.Duration {
+	if c == nil || c.tenants == nil {
+		return now.Boot
+	}
+	return c.since.boot
+}
+
 // stamp is the time at which a call was first made. If the clock has since been found wrong, it is
 // counted back from the new reading.
 func (c *Call) stamp(at reading, now clock.Now, maxSkew time.Duration) event.Time {

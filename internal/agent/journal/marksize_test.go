@@ -25,7 +25,7 @@ func TestTheFullestMarkFitsItsSlot(t *testing.T) {
 		Landings: slices.Repeat(landings{{epoch, seq, at}}, maxLandings),
 		Vitals: vitals{
 			Running: running.Census{Count: math.MaxInt32, LeaseMS: math.MaxInt64},
-			BootID:  id, Time: at, Boot: uptime, Opened: uptime, Least: offset, Step: step{time.Minute, at, at, offset, after},
+			BootID:  id, Time: at, Boot: uptime, Stretch: "~1234567", Opened: uptime, Least: offset, Step: step{time.Minute, at, at, offset, after},
 			Reboots: slices.Repeat([]reboot{{after, moment{Time: at, Spell: at}, boot{id, uptime, offset}}}, maxReboots),
 		},
 	}

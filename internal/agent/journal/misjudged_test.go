@@ -45,22 +45,29 @@ func TestP9ARightClockThatWasJudgedPastThePresentDatesNoLaterTime(t *testing.T) 
 	a.wantLastBilledAt(given)
 }
 
-// The copy is from before the step, and no other journal tells it of that clock.
+// The copy is from before the step, and no other journal tells it of that clock. Only the uptime says when the time was read.
 func TestP9ACopyCorrectsATimeFromAClockThatOnlyItsOriginalSaw(t *testing.T) {
-	a := newAway(t, 1)
-	a.keepUp(time.Minute)
-	copied := *a.rig
-	copied.disk = a.disk.Clone()
-	copied.options.FS = copied.disk
-	b := &away{rig: &copied, truth: a.truth}
-	a.now.Wall = a.truth.Add(-time.Hour)
-	claim, claimed := dated(about(event.Claim, "sb"), a.now.Wall), a.truth
-	claim.ID = "claim"
-	a.save(claim)
-	a.must(a.settle())
-	a.wantLastBilledAt(claimed)
-	b.reboot(0)
-	b.must(b.settle())
-	b.save(claim)
-	testkit.KnownBug(t, 403, b.lastMisbilled(claimed))
+	for _, wrong := range []time.Duration{-time.Hour, time.Hour, -80_000 * time.Hour} {
+		for _, checked := range []bool{true, false} {
+			a := newTracked(t, 1)
+			a.keepUp(time.Minute)
+			b := a.clone()
+			a.wait(2 * time.Second)
+			a.now.Wall = a.truth.Add(wrong)
+			claim, claimed := a.readNow(tracked(event.Claim, "sb")), a.truth
+			claim.ID = "claim"
+			a.save(claim)
+			a.must(a.settle())
+			a.wantLastBilledAt(claimed)
+			if b.reboot(0); checked {
+				b.must(b.settle())
+			}
+			b.save(claim)
+			b.must(b.settle())
+			testkit.Check(t, b.lastMisbilled(claimed))
+			if got := b.lastSaved().Boot; got != "" {
+				t.Errorf("the copy did not watch that time, and gives it the boot %q", got)
+			}
+		}
+	}
 }

@@ -62,6 +62,7 @@ type misnamed struct {
 	// The epoch's checksum is the journal's own, so all of them are alike. That needs no log.
 	sumAgrees bool
 	aliases   []Alias
+	expired   runs.Ranges // the events in doubt whose place in the epoch the log no longer has
 	passed    map[twinsIn]twinSearch
 }
 
@@ -80,6 +81,7 @@ type twinSearch struct {
 func (r *Recall) newMisnamed() (*misnamed, error) {
 	j := r.j
 	m := &misnamed{ids: j.ids, epoch: j.state.Epoch, doubts: r.doubts, aliases: r.landed.Aliases}
+	m.expired = r.doubts.Without(r.taken[m.epoch]).Without(runs.Between(0, j.state.Carried))
 	end := r.landed.Epochs[m.epoch]
 	if len(m.doubts) == 0 || end > j.Saved().Seq {
 		return m, nil
@@ -95,6 +97,26 @@ func (m *misnamed) landedOf(r *record) runs.Ranges {
 		return nil
 	}
 	return runs.Between(r.first-1, r.last()).Within(m.doubts)
+}
+
+// unvouched returns those of a record's events that may have landed under other names, though nothing can show it any more.
+// A record that names its run has the right names.
+func (m *misnamed) unvouched(r *record) runs.Ranges {
+	if r.run.id != 0 {
+		return nil
+	}
+	return runs.Between(r.first-1, r.last()).Within(m.expired)
+}
+
+// oweUnvouched gives those events up. Sending them could bill them twice, and leaving them out could lose them in silence.
+// So an epoch stalls until an operator declares their loss.
+func (r *Recall) oweUnvouched() error {
+	for _, some := range r.unvouched.Without(r.landed.Own).Without(r.ranges()) {
+		if err := r.j.Dispute(some); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // landed reports whether an event with no id is in doubt, and one just like it has been recalled from its place.

@@ -17,8 +17,9 @@ type dating struct {
 	given       event.Time
 	// read is the given time plus Delta, but no later than the journal has seen that clock go. It is
 	// set only for a clock that is not the present one.
-	read   event.Time
-	uptime event.Uptime // the reading that goes with the given time, if that is known
+	read    event.Time
+	uptime  event.Uptime // the reading that goes with the given time, if that is known
+	stamped bool         // the journal took that reading itself
 }
 
 // place gives an event a time that the floor and the clock allow. It returns the time that the
@@ -43,7 +44,7 @@ func (j *Journal) date(e *event.Event, at reading) dating {
 	case e.Hold != "":
 		return j.dateHold(e.Hold, at)
 	case e.Time == event.Unset:
-		return dating{present: at.unchecked, given: at.stamp, uptime: event.Uptime{BootID: j.opt.BootID, Elapsed: at.bootAt(at.stamp)}}
+		return dating{present: at.unchecked, given: at.stamp, uptime: event.Uptime{BootID: j.opt.BootID, Elapsed: at.called}, stamped: true}
 	case j.uptimeOf(e, at).BootID != "":
 		return j.dateByUptime(e.Time, e.Hints.Uptime, at)
 	case at.byJournal && at.byClock != Clock{}:

@@ -137,20 +137,22 @@ type Recall struct {
 	// LogBegan is when the oldest entry was made that the replica has, once it has said.
 	LogBegan event.Time
 
-	j        *Journal
-	landed   HostLandings
-	began    event.Time
-	rebooted event.Time // when the machine came back from its last outage, if it has had one
-	boot     time.Duration
-	wanted   map[event.Epoch]runs.Ranges
-	doubts   runs.Ranges
-	unseen   event.Seq
-	unlisted map[event.Epoch]runs.Ranges // the journal's own, which only its list of sandboxes lacks
-	lost     bool                        // some ids could not be stored
-	twins    bool                        // some events had none
-	alike    map[uint64]uint64           // by the key of such events: how many of the keys from it on are taken, if several are
-	leases   leaseRetries
-	base     event.Seq // the present epoch has landed up to here
+	j         *Journal
+	landed    HostLandings
+	began     event.Time
+	rebooted  event.Time // when the machine came back from its last outage, if it has had one
+	boot      time.Duration
+	wanted    map[event.Epoch]runs.Ranges
+	doubts    runs.Ranges
+	unseen    event.Seq
+	taken     map[event.Epoch]runs.Ranges // what the log still had of those that are wanted
+	unvouched runs.Ranges                 // see misnamed.unvouched
+	unlisted  map[event.Epoch]runs.Ranges // the journal's own, which only its list of sandboxes lacks
+	lost      bool                        // some ids could not be stored
+	twins     bool                        // some events had none
+	alike     map[uint64]uint64           // by the key of such events: how many of the keys from it on are taken, if several are
+	leases    leaseRetries
+	base      event.Seq // the present epoch has landed up to here
 	// By the epoch that saved them, and in no order. Weighty repeats would change a bill.
 	repeats, weighty map[event.Epoch][]runs.Range
 	stops            outageStops
@@ -173,6 +175,7 @@ func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, erro
 		r.findUnlisted()
 	}
 	r.repeats, r.weighty = map[event.Epoch][]runs.Range{}, map[event.Epoch][]runs.Range{}
+	r.taken = map[event.Epoch]runs.Ranges{}
 	covered := map[event.Epoch]event.Seq{}
 	j.recalled.enter(&landed)
 	for _, epoch := range slices.Sorted(maps.Keys(landed.Epochs)) {
@@ -281,6 +284,9 @@ func (r *Recall) Take(epoch event.Epoch, first event.Seq, c *event.Columns, clue
 	w := getScratch()
 	defer w.release()
 	r.listUnlisted(epoch, first, c)
+	taken := r.taken[epoch]
+	taken.Add(first-1, first-1+event.Seq(c.Len()))
+	r.taken[epoch] = taken
 	for i, e := range c.All() {
 		if at := (place{Epoch: epoch, Seq: first + event.Seq(i)}); r.wanted[epoch].Has(at.Seq) {
 			r.unseen--
@@ -387,6 +393,7 @@ func (r *Recall) findUnindexed() error {
 		if c == nil {
 			return nil
 		}
+		r.unvouched = r.unvouched.With(misnamed.unvouched(from).Without(landed))
 		for i, e := range c.All() {
 			seq := from.first + event.Seq(i)
 			if seq <= r.base || r.landed.Own.Has(seq) || landed.Has(seq) {
@@ -517,6 +524,9 @@ func (r *Recall) Done() (err error) {
 		return err
 	}
 	if err := r.moveOutageStops(); err != nil {
+		return err
+	}
+	if err := r.oweUnvouched(); err != nil {
 		return err
 	}
 	if err := j.dropRepeats(r.ranges()); err != nil {

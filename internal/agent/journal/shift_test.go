@@ -27,7 +27,7 @@ func newAway(t *testing.T, seed uint64) *away {
 }
 
 func (a *away) wait(d time.Duration) {
-	a.truth, a.now = a.truth.Add(d), clock.Now{Wall: a.now.Wall.Add(d), Boot: a.now.Boot + d}
+	a.truth, a.now.Wall, a.now.Boot = a.truth.Add(d), a.now.Wall.Add(d), a.now.Boot+d
 }
 
 func (a *away) reboot(wrong time.Duration) {

@@ -108,10 +108,8 @@ func (c *shiftChooser) shiftOf(s, later, newest *spell, earlier []spell) clock.O
 		shift = toSound
 	case fits(*later.Shift): // a hardware clock is often as wrong at one boot as at the next
 		shift = *later.Shift
-	case toLater < 0:
+	default: // as late as fits: the floor stands still while a host is cut off, so the boot before may have gone well past it
 		shift = toLater
-	default:
-		shift = min(c.leastShift(s, earlier, later.Start+int64(*later.Shift+skew)), toLater)
 	}
 	wrongBy := shift
 	if s.sharesBoot(later) {
@@ -138,27 +136,14 @@ func (c *shiftChooser) shiftOf(s, later, newest *spell, earlier []spell) clock.O
 	return shift + min(max(below, 0), skew)
 }
 
-// leastShift puts a spell as early as it can have been, and leaves room for the pending spells before it.
-// One of another boot stays where it is if its clock could have been right, which takes an end by limit.
-func (c *shiftChooser) leastShift(s *spell, earlier []spell, limit int64) clock.Offset {
-	start, floor, room := s.Start, int64(s.From), int64(0)
-	for _, e := range slices.Backward(earlier) {
-		switch {
-		case e.Done:
-		case e.sharesBoot(s):
-			start = e.Start + int64(s.Offset-e.Offset)
-		case c.clearsFloor(&e, 0) && e.End <= limit:
-			return clock.Offset(max(floor, e.End) + room - start)
-		default:
-			room += e.End - e.Start
-		}
-	}
-	return clock.Offset(floor + room - start)
-}
-
 // clearsFloor reports whether a spell, so shifted, begins no further below its floor than a sound clock can.
+// The last sign of life before its boot counts as a floor, if a checked clock gave that.
 func (c *shiftChooser) clearsFloor(s *spell, shift clock.Offset) bool {
-	return event.Time(s.Start+int64(shift)) >= s.From.Add(-c.maxSkew-ceilingLead)
+	floor := s.From
+	if s.Down.Spell == event.Unset && s.BootID != c.bootID {
+		floor = max(floor, s.Down.Time)
+	}
+	return event.Time(s.Start+int64(shift)) >= floor.Add(-c.maxSkew-ceilingLead)
 }
 
 // shiftToWall looks for the newest wall clock of a lost boot that stamped nothing and could have been right, which

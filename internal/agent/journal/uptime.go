@@ -2,6 +2,7 @@ package journal
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -59,35 +60,38 @@ func (s *spells) resumeBoots(v vitals, lastAlive moment) {
 			s.Boots.Extend("", event.Uptime{BootID: w.BootID, Elapsed: w.To})
 		}
 	}
-	alive := event.Uptime{BootID: v.BootID, Elapsed: v.Boot}
-	if w := s.Walls.at(alive, event.Unset); w != nil {
-		offset := w.Kept
-		if p := s.named(lastAlive.Spell); p != nil {
-			offset = p.Offset
-		}
-		// A record is at most a mark's interval newer than the mark. More than that is a step of the clock.
-		if recorded := lastAlive.Time.Sub(offset.At(0)); recorded > v.Boot && recorded <= v.Boot+s.maxSkew {
-			alive.Elapsed = recorded
-		}
+	s.Boots.Extend(v.Stretch, event.Uptime{BootID: v.BootID, Elapsed: v.Boot})
+	n := len(s.Walls)
+	if n == 0 || s.Walls[n-1].BootID != v.BootID || lastAlive.Time == v.Time {
+		return
 	}
-	s.Boots.Extend(v.Stretch, alive)
+	// The last record is newer than the mark. It is in the last stretch, as a stretch is saved before its first event.
+	offset := s.Walls[n-1].Kept
+	if p := s.named(lastAlive.Spell); p != nil {
+		offset = p.Offset
+	}
+	if recorded := lastAlive.Time.Sub(offset.At(0)); recorded > v.Boot+time.Millisecond {
+		s.Boots.Extend("", event.Uptime{BootID: v.BootID, Elapsed: recorded})
+	}
 }
 
 // at returns the stretch of the wall clock that has a reading of the boot-time clock, or nil if the boot is not known.
 // Around a step, the time that the wall clock showed decides, if that is given.
 func (ws walls) at(read event.Uptime, shown event.Time) *wall {
-	var earliest *wall
-	for i := len(ws) - 1; i >= 0; i-- {
+	var seen *wall // the last that was seen by then, or else the first of the boot
+	for i := range ws {
 		w := &ws[i]
 		if w.BootID != read.BootID {
 			continue
 		}
-		if w.Seen <= read.Elapsed || w.From <= read.Elapsed && w.Offset.Within(sameClock, clock.OffsetOf(shown, read.Elapsed)) {
+		if w.From <= read.Elapsed && read.Elapsed <= w.To && w.Offset.Within(sameClock, clock.OffsetOf(shown, read.Elapsed)) {
 			return w
 		}
-		earliest = w
+		if seen == nil || w.Seen <= read.Elapsed {
+			seen = w
+		}
 	}
-	return earliest
+	return seen
 }
 
 // uptimeOf returns the reading that came with an event's own time, or the zero value. A reading from the future counts as none.
@@ -130,6 +134,9 @@ func (s *spells) bootOf(d dating, at reading) event.Boot {
 
 // stretchOf returns the index of the stretch that has a dated time, or -1.
 func (s *spells) stretchOf(d dating, at reading) int {
+	if d.stamped {
+		return s.Boots.Seen(d.uptime.Elapsed)
+	}
 	if d.uptime.BootID != "" {
 		return s.Boots.Find(d.uptime, d.given, s.maxSkew)
 	}
@@ -139,7 +146,8 @@ func (s *spells) stretchOf(d dating, at reading) int {
 		if p := s.named(d.Via); p != nil && !d.present {
 			read = event.Uptime{BootID: p.BootID, Elapsed: t.Sub(p.Offset.At(0))}
 		}
-		if i := s.Boots.Find(read, d.given, s.maxSkew); i >= 0 {
+		// A time well before the last sign of life is by a slow clock, or an earlier wall would have shown it.
+		if i := s.Boots.Find(read, d.given, s.maxSkew); i >= 0 && (!s.predates(i, read, t) || t < s.downOf(i-1).Add(-s.maxSkew)) {
 			return i
 		}
 	}
@@ -149,11 +157,28 @@ func (s *spells) stretchOf(d dating, at reading) int {
 		if w.Unchecked || read.Elapsed < w.From-sameClock || read.Elapsed > w.To && !lastOfBoot {
 			continue
 		}
-		if i := s.Boots.Find(read, d.given, s.maxSkew); i >= 0 {
+		if i := s.Boots.Find(read, w.Offset.At(read.Elapsed), s.maxSkew); i >= 0 && !s.predates(i, read, t) {
 			return i
 		}
 	}
 	return -1
+}
+
+// predates reports whether a time is from before the journal came to the machine of a stretch. A kernel can have been up
+// for longer than the journal has been on it, as in a container or after a disk has been moved. Its boot then seems to
+// begin before the last sign of life, and says nothing of the host until the first look.
+func (s *spells) predates(stretch int, read event.Uptime, t event.Time) bool {
+	in := &s.Boots[stretch]
+	return stretch > 0 && in.From == 0 && read.Elapsed < in.Seen-time.Millisecond && t.Add(-read.Elapsed) <= s.downOf(stretch-1)
+}
+
+// downOf is the time of the last look at a stretch, or Unset if the walls no longer reach that far back.
+func (s *spells) downOf(stretch int) event.Time {
+	last := s.Boots[stretch].Last()
+	if w := s.Walls.at(last, s.Boots[stretch].Wall.At(last.Elapsed)); w != nil {
+		return max(w.Kept.At(last.Elapsed), 1)
+	}
+	return event.Unset
 }
 
 // breaks lists those between the latest stretches, as far back as the walls can date them.
@@ -161,14 +186,17 @@ func (s *spells) breaks() []Break {
 	var all []Break
 	for i := len(s.Boots) - 1; i > 0; i-- {
 		before, after := &s.Boots[i-1], &s.Boots[i]
-		down := event.Uptime{BootID: before.KernelID, Elapsed: before.To}
-		downBy, upBy := s.Walls.at(down, event.Unset), s.Walls.at(event.Uptime{BootID: after.KernelID, Elapsed: after.Seen}, event.Unset)
-		if downBy == nil || upBy == nil {
+		down, upBy := s.downOf(i-1), s.Walls.at(event.Uptime{BootID: after.KernelID, Elapsed: after.Seen}, event.Unset)
+		if down == event.Unset || upBy == nil {
 			break
 		}
+		up := event.Uptime{BootID: after.KernelID, Elapsed: after.From}
+		if after.From == 0 && upBy.Kept.At(0) <= down { // see predates
+			up.Elapsed = after.Seen
+		}
 		all = append(all, Break{
-			Down: max(downBy.Kept.At(before.To), 1), Up: max(upBy.Kept.At(after.From), 1), At: down, Rebooted: before.KernelID != after.KernelID,
-			Shown: max(before.Wall.At(before.To), 1), Resumed: max(cmp.Or(after.Stepped, upBy.Offset).At(after.From), 1), ResumedAt: event.Uptime{BootID: after.KernelID, Elapsed: after.From},
+			Down: down, Shown: max(before.Wall.At(before.To), 1), At: before.Last(), Rebooted: before.KernelID != after.KernelID,
+			Up: max(upBy.Kept.At(up.Elapsed), 1), Resumed: max(cmp.Or(after.Stepped, upBy.Offset).At(up.Elapsed), 1), ResumedAt: up,
 		})
 	}
 	slices.Reverse(all)
@@ -197,7 +225,7 @@ func (s *spells) noteGuesses(chosen []event.Time) {
 		if p.BootID == s.bootID || p.stray() || *p.Shift == 0 {
 			continue
 		}
-		began := time.Duration(1<<63 - 1)
+		began := time.Duration(math.MaxInt64)
 		for _, other := range s.List {
 			if other.sharesBoot(p) && !other.Done {
 				began = min(began, event.Time(other.Start).Sub(other.Offset.At(0)))

@@ -330,8 +330,8 @@ func TestP1DamageToBorrowedEventsLosesOnlyThose(t *testing.T) {
 	}
 }
 
-// Earlier releases kept no room for names.
-func TestP8ABacklogThatAnEarlierReleaseFilledItsDiskWithIsBorrowed(t *testing.T) {
+// Earlier releases kept no room for names. The host says that its disk is full, and loses nothing while it waits.
+func TestP8ABacklogThatAnEarlierReleaseFilledItsDiskWithWaitsForAFewPages(t *testing.T) {
 	w, m := newWorld(t, 1)
 	names := m.loseFull(3, 200)
 	paths := m.fs.Paths()
@@ -343,16 +343,17 @@ func TestP8ABacklogThatAnEarlierReleaseFilledItsDiskWithIsBorrowed(t *testing.T)
 	m.reboot()
 	m.cut = false
 	w.run(10 * time.Second)
-	var wrong error
-	if len(w.store.landed) < len(names) {
-		wrong = fmt.Errorf("%d of %d have landed: %s", len(w.store.landed), len(names), m.s.Status().Problem)
+	if problem := m.s.Status().Problem; !strings.Contains(problem, "no space left") {
+		t.Fatalf("%d of %d have landed, and the host says %q", len(w.store.landed), len(names), problem)
+	}
+	if held := w.store.holders(); len(held) != 1 || !strings.Contains(held[0].Detail, "no space left") {
+		t.Fatalf("the cell does not name the cause: %#v", held)
 	}
 	freed = true
 	m.fs.SetCapacity(full + 16<<10)
 	w.run(10 * time.Second)
 	w.wantAllLanded()
 	w.wantInOrder(names)
-	testkit.KnownBug(t, 323, wrong)
 }
 
 // fewNames has room for so many segments of the second epoch.

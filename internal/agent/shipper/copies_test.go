@@ -9,7 +9,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // The store fails a test in which an event lands twice.
@@ -65,8 +64,9 @@ func TestP1AnIntactCopyFillsEveryGapOfABranch(t *testing.T) {
 	w.wantAllLanded()
 }
 
-// Events that fail their checksum, unlike those that the device refuses, hold back no later ones.
-func TestP2AnIntactCopysEventsKeepTheirOrder(t *testing.T) {
+// Events that fail their checksum, unlike those that the device refuses, hold back no later ones. Waiting would put
+// those at risk, for an order that changes no bill. The watermark waits instead, so the gap lands at its own times.
+func TestP2EventsThatFailTheirChecksumLandAfterLaterOnesAtTheirOwnTimes(t *testing.T) {
 	w, m := newWorld(t, 1)
 	m.goAway()
 	gap, damage := m.saveDamaged(3)
@@ -75,14 +75,21 @@ func TestP2AnIntactCopysEventsKeepTheirOrder(t *testing.T) {
 	damage()
 	m.cut = false
 	w.run(3 * time.Second)
-	var wrong error
-	if _, overtook := w.store.landed[later]; overtook {
-		wrong = fmt.Errorf("%s lands before %s", later, gap[0])
+	if _, landed := w.store.landed[later]; !landed {
+		t.Fatalf("%s waits for damaged events", later)
+	}
+	if len(w.damagedEpochs()) != 1 || w.store.watermark > w.saved[gap[0]].Time {
+		t.Fatalf("the watermark is %v, and is held by %+v", w.store.watermark, w.store.holders())
 	}
 	w.add(intact)
 	w.run(6 * time.Second)
 	w.wantAllLanded()
-	testkit.KnownBug(t, 264, wrong)
+	for _, name := range gap {
+		if got := w.store.landed[name]; got.Time != w.saved[name].Time || got.Moved() {
+			t.Errorf("%s was saved as %+v, and lands as %+v", name, w.saved[name], got)
+		}
+	}
+	w.wantCurrentWatermark()
 }
 
 func TestP1AnIntactCopyOvertakesAPlannedBranch(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // settle connects until the journal knows the time, and is cut off before it has sent anything.
@@ -76,17 +75,19 @@ func TestP9TwoCopiesThatHaveBothSettledDateALostBootAlike(t *testing.T) {
 	}
 }
 
-// The backup goes through more wrong clocks than the cell keeps, before the original learns the time.
-func TestP9TwoCopiesDateALostBootAlikeAfterManyMoreWrongClocks(t *testing.T) {
-	apart := func(more int) time.Duration {
-		w, m := newWorld(t, 1)
+// The backup goes through more wrong clocks than the cell keeps, before the original learns the time. Each copy then
+// makes its own guess, and the boots of their parts differ, so that billing does not charge the time between the parts.
+func TestP9TwoCopiesDateALostBootAlikeOrGiveItTwoNames(t *testing.T) {
+	land := func(more int) (apart time.Duration, first, second event.Boot) {
+		w, m := newTrackedWorld(t, 1)
 		m.goAway()
 		w.elapsed += time.Minute
 		m.skew = time.Hour
 		m.reboot()
-		first, backup := m.save(1)[0], m.fs.Copy()
+		saveTracked := func() string { return m.stamp(1, func(e *event.Event) { e.Tracked = true })()[0] }
+		early, backup := saveTracked(), m.fs.Copy()
 		w.elapsed += time.Second
-		second := m.save(1)[0]
+		late := saveTracked()
 		w.elapsed += time.Minute
 		other := w.add(backup)
 		other.boots = 10
@@ -108,16 +109,14 @@ func TestP9TwoCopiesDateALostBootAlikeAfterManyMoreWrongClocks(t *testing.T) {
 		m.cut = false
 		w.run(10 * time.Second)
 		w.wantAllLanded()
-		return w.billedAt(second).Sub(w.billedAt(first))
+		return w.billedAt(late).Sub(w.billedAt(early)), w.store.landed[early].Boot, w.store.landed[late].Boot
 	}
-	if got := apart(wire.MaxClocks - 1); got != time.Second {
-		t.Errorf("while the cell keeps the guess, two events that were a second apart are billed %v apart", got)
+	if apart, first, second := land(wire.MaxClocks - 1); apart != time.Second || first != second || !first.Guessed() {
+		t.Errorf("while the cell keeps the guess, two events that were a second apart are billed %v apart, in boots %q and %q", apart, first, second)
 	}
-	var wrong error
-	if got := apart(wire.MaxClocks); got != time.Second {
-		wrong = fmt.Errorf("two events that were a second apart are billed %v apart", got)
+	if apart, first, second := land(wire.MaxClocks); apart == time.Second || first == second || !first.Guessed() || !second.Guessed() {
+		t.Errorf("once the cell has dropped the guess, the two are billed %v apart, in boots %q and %q", apart, first, second)
 	}
-	testkit.KnownBug(t, 154, wrong)
 }
 
 // The original is still in that boot, and so knows the error. The backup lands its part first.

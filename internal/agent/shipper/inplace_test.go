@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/format/crc"
@@ -266,9 +267,14 @@ func TestP1ABackupThatSpansARestartAndOutlastsTheLogLandsNothingTwice(t *testing
 	}
 }
 
+// Nothing shows whether its events have landed under other names, so they are owed.
 func TestP1ABackupOfAnEarlierReleaseThatOutlastsTheLogLandsNothingTwice(t *testing.T) {
-	_, m := newWorld(t, 1)
-	testkit.KnownBug(t, 276, m.outlastLog(1, false, spanning))
+	for _, restarts := range []int{1, 3} {
+		withAndWithoutLocalIDs(t, fmt.Sprintf("%d restarts", restarts), func(t *testing.T, w *world, m *machine) {
+			testkit.Check(t, m.outlastLog(restarts, false, spanning))
+			w.wantOneLoss()
+		})
+	}
 }
 
 // spanning is withOldState for events that release 0.2 saved, whose records name no run.
@@ -462,16 +468,16 @@ func TestP6ABackupWithALaterMarkOwesNothingThatHasLanded(t *testing.T) {
 	w.wantCurrentWatermark()
 }
 
-// Nothing in the backup names the later run, as its mark is from before the restart too.
-func TestP6ABackupThatSpansARestartAndHasNoIntactRecordOfItsLaterRunOwesNothing(t *testing.T) {
+// Nothing in the backup names the later run, as its mark is from before the restart too. So it cannot
+// know that the events which it lacks have landed. It owes them, and the stall says so.
+func TestP6ABackupThatSpansARestartAndHasNoIntactRecordOfItsLaterRunStallsByName(t *testing.T) {
 	w, m := newWorld(t, 1)
 	m.damageAcrossARestart(w, 1, 0, false, true)
 	w.wantAllLanded()
-	var wrong error
-	if epochs := w.damagedEpochs(); len(epochs) > 0 {
-		wrong = fmt.Errorf("epochs %v owe events that have landed", epochs)
+	if !slices.ContainsFunc(w.store.holders(), func(h cell.Holder) bool { return h.Reason == cell.Damaged && h.Remedy != "" }) {
+		t.Fatalf("no remedy is given for the stall: %+v", w.store.holders())
 	}
-	testkit.KnownBug(t, 426, wrong)
+	w.wantOneLoss()
 }
 
 // The first restore's start leaves the file of a run that saved nothing, and the record at its place is damaged.

@@ -57,9 +57,10 @@ func TestP9ASandboxWhoseStopHadLandedAndIsDamagedLeavesTheList(t *testing.T) {
 	}
 }
 
-// A tracker would end it at the listed time, and so take back what has been billed since.
-func TestP9ASandboxWhoseStopIsDamagedAndHasLeftTheLogLeavesTheList(t *testing.T) {
-	w, m := newWorld(t, 1)
+// Nobody has the stop any more, so the sandbox stays listed. A tracker's assumed reap is dated now, and billing places it.
+// Dating it at the listed time would take back what has been billed since.
+func TestP9ATrackerEndsASandboxWhoseStopIsDamagedAndHasLeftTheLog(t *testing.T) {
+	w, m := newTrackedWorld(t, 1)
 	m.tell(event.Claim, "stops", false)
 	w.run(time.Second)
 	path := m.segmentPaths()[0]
@@ -72,11 +73,19 @@ func TestP9ASandboxWhoseStopIsDamagedAndHasLeftTheLogLeavesTheList(t *testing.T)
 	m.reboot()
 	w.comeBack(m)
 	w.run(3 * time.Second)
-	var wrong error
-	if got := m.j.RunningAt(m.now()); len(got.Sandboxes) > 0 {
-		wrong = fmt.Errorf("the list is %+v", got)
+	if got := m.j.RunningAt(m.now()); !got.Incomplete {
+		t.Fatalf("the list does not say that it may be wrong: %+v", got)
 	}
-	testkit.KnownBug(t, 261, wrong)
+	assumed := m.now().Wall
+	delete(w.store.landed, "stops") // the store takes a second event of a sandbox for a repeat
+	m.give(event.Event{Type: event.Reap, Tenant: "t", Sandbox: "stops", Tracked: true, Labels: []event.Label{{Name: event.AssumedLabel}}})
+	w.run(time.Second)
+	if got := w.store.landed["stops"]; !got.Tracked || got.Moved() || got.Time != assumed || got.Boot != m.j.Boot(m.now()) {
+		t.Errorf("a reap that was assumed at %v lands as %+v", assumed, got)
+	}
+	if got := m.j.RunningAt(m.now()); len(got.Sandboxes) > 0 {
+		t.Errorf("the list is %+v", got)
+	}
 }
 
 func TestP9AfterAnyDamageTheListIsRightOrIncomplete(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 // suspensions measures how long the machine has been suspended since its boot. That is the boot-time
 // clock less the monotonic clock, which stands still during a suspension.
 type suspensions struct {
-	monotonic func() time.Duration // the kernel's clock, which takes a system call
-	running   func() time.Duration // the same clock from another origin, which takes none
+	boot, monotonic func() time.Duration // the kernel's clocks, each of which takes a system call
+	running         func() time.Duration // the monotonic clock from another origin, which takes none
 
 	mu       sync.Mutex
 	measured bool
@@ -19,22 +19,28 @@ type suspensions struct {
 	total    time.Duration
 }
 
-// remeasureAfter is the least growth of the lead that is worth a system call.
-const remeasureAfter = time.Millisecond
+const (
+	// remeasureAfter is the least growth of the lead that is worth the system calls.
+	remeasureAfter = time.Millisecond
+	measurements   = 4
+)
 
 var processStart = time.Now()
 
-var suspended = suspensions{monotonic: readMonotonic, running: func() time.Duration { return time.Since(processStart) }}
+var suspended = suspensions{boot: readBoot, monotonic: readMonotonic, running: func() time.Duration { return time.Since(processStart) }}
 
-// at takes a reading of the boot-time clock that has just been made. A pause of the process after that
-// reading can only make a measurement too low, so the highest measurement counts.
+// at takes a reading of the boot-time clock that has just been made. A pause of the process between two
+// readings can only make a measurement too low, so the highest of several counts.
 func (s *suspensions) at(boot time.Duration) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.measured && boot-s.running() < s.lead+remeasureAfter {
 		return s.total
 	}
-	s.total = max(s.total, boot-s.monotonic())
+	for range measurements {
+		boot = s.boot()
+		s.total = max(s.total, boot-s.monotonic())
+	}
 	s.lead, s.measured = boot-s.running(), true
 	return s.total
 }

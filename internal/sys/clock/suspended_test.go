@@ -6,27 +6,30 @@ import (
 )
 
 func TestOnlyASuspensionCountsAsOne(t *testing.T) {
-	awake := time.Hour
+	awake, slept := time.Hour, 10*time.Second
+	var pauses []time.Duration // each follows one reading of the boot-time clock
 	s := suspensions{monotonic: func() time.Duration { return awake }, running: func() time.Duration { return awake - time.Minute }}
-	slept := 10 * time.Second
-	read := func(pause time.Duration) time.Duration {
-		boot := awake + slept
-		awake += pause
-		return s.at(boot)
+	s.boot = func() time.Duration {
+		read := awake + slept
+		if len(pauses) > 0 {
+			awake, pauses = awake+pauses[0], pauses[1:]
+		}
+		return read
 	}
 	for _, step := range []struct {
-		name               string
-		sleep, pause, want time.Duration
+		name   string
+		sleep  time.Duration
+		pauses []time.Duration
 	}{
-		{"a pause during the first reading", 0, 4 * time.Second, 6 * time.Second},
-		{"the next reading", 0, 0, 10 * time.Second},
-		{"a later pause", 0, time.Minute, 10 * time.Second},
-		{"after that pause", 0, 0, 10 * time.Second},
-		{"a suspension", time.Minute, 0, 70 * time.Second},
+		{"pauses during the first reading", 0, []time.Duration{time.Second, time.Second, 0, time.Second, time.Second}},
+		{"the next reading", 0, nil},
+		{"a later pause", 0, []time.Duration{time.Minute}},
+		{"after that pause", 0, nil},
+		{"a suspension", time.Minute, nil},
 	} {
-		slept += step.sleep
-		if got := read(step.pause); got != step.want {
-			t.Errorf("%s: suspended for %v, want %v", step.name, got, step.want)
+		slept, pauses = slept+step.sleep, step.pauses
+		if got := s.at(s.boot()); got != slept {
+			t.Errorf("%s: suspended for %v, want %v", step.name, got, slept)
 		}
 	}
 }

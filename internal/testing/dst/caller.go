@@ -44,6 +44,7 @@ func (h *host) newFact() *fact {
 	f.event = event.Event{Type: event.Renew, Tenant: "t", Sandbox: strconv.Itoa(f.number)}
 	h.giveTenant(&f.event)
 	h.useLevel2(&f.event)
+	h.track(&f.event)
 	return f
 }
 

@@ -41,6 +41,7 @@ func (h *host) appendLate() {
 	}
 	f := h.newFact()
 	h.readWall(f, 0)
+	h.readUptime(f)
 	h.after(h.while()+pick(h.world, 0, 0, h.upTo(3*maxSkew)), func() {
 		if p := h.process; p != nil && !h.adopt {
 			p.after(0, func() { h.append(f) })

@@ -32,6 +32,9 @@ func TestP10(t *testing.T) { runSeeds(t, RunWithGrants, (*seeds+1)/2) }
 // TestP9 does the same with late callers on wrong clocks.
 func TestP9(t *testing.T) { runSeeds(t, RunWithLateCallers, (*seeds+1)/2) }
 
+// TestBoots does the same with events of level 2, and hosts that are suspended.
+func TestBoots(t *testing.T) { runSeeds(t, RunWithTrackers, (*seeds+3)/4) }
+
 // TestP1WithADamagedSurvivor does the same with a recovery that must go back before damage.
 func TestP1WithADamagedSurvivor(t *testing.T) { runSeeds(t, RunWithDamagedSurvivor, (*seeds+3)/4) }
 

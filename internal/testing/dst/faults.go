@@ -92,7 +92,7 @@ var faults = slices.Concat(
 	onBoth("kill", (*machine).kill),
 	onBoth("power loss", (*machine).powerLoss),
 	onBoth("death between two disk operations", func(m *machine) { m.disk.DieAfter(m.rand.IntN(pick(m.world, 4, 30))) }),
-	onBoth("pause", func(m *machine) { m.pausedUntil = m.now + m.while() }),
+	onBoth("pause", func(m *machine) { m.pausedUntil = max(m.now+m.while(), m.asleep.until) }),
 	clockFaults,
 	onBoth("isolation", (*machine).isolate),
 	onBoth("one-way cut", (*machine).cutOneWay),

@@ -172,6 +172,7 @@ func (h *history) rows(e *wire.Entry) (rows []row) {
 			at := place{event.Producer{Host: b.Host, Epoch: event.Epoch(b.Epoch)}, event.Seq(b.FirstSeq) + event.Seq(i), e.Time, e.ReportedTime, e.FirstTime(), e.ClockFault}
 			f := h.check.factOf(e)
 			f.checkID(e.ID)
+			h.check.checkTracked(f, e)
 			rows = append(rows, row{f, at})
 		}
 	}

@@ -23,6 +23,9 @@ func (h *host) noteID(f *fact) {
 // retry appends an event with an id, and again later, whatever has become of the first call.
 func (h *host) retry() {
 	f := h.newFact()
+	for f.event.Type == event.Note { // which has no id
+		f = h.newFact()
+	}
 	f.event.ID = f.event.Sandbox
 	h.append(f)
 	happened := h.clock().Wall

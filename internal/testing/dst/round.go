@@ -102,6 +102,7 @@ func (w *world) calm() {
 		m.disk.SetCapacity(memdisk.DefaultCapacity)
 		m.thaw()
 		m.diskDelay, m.pausedUntil, m.skew = 0, 0, w.usualSkew()
+		m.wake()
 		m.start()
 	}
 	began, goal := w.now, w.trueTime()

@@ -104,15 +104,16 @@ type doubt struct {
 
 // stamp is the circumstances in which a journal gave an event its time.
 type stamp struct {
-	by       *host
-	own      bool // the journal gave the time, and not the caller or a hold
-	at, wall event.Time
-	wrongBy  time.Duration // the journal's clock
-	floor    event.Time    // the highest bound that had been sent
-	bootID   string
-	lostTime time.Duration // the machine's, so far
-	unheard  time.Duration // of that, what no welcome had shown yet
-	doubt    *doubt        // nil if the journal knew the time
+	by        *host
+	own       bool // the journal gave the time, and not the caller or a hold
+	at, wall  event.Time
+	wrongBy   time.Duration // the journal's clock
+	floor     event.Time    // the highest bound that had been sent
+	bootID    string
+	suspended time.Duration // the machine, in that boot
+	lostTime  time.Duration // the machine's, so far
+	unheard   time.Duration // of that, what no welcome had shown yet
+	doubt     *doubt        // nil if the journal knew the time
 }
 
 // stampNow notes that the journal is about to read its clock, for an event or a hold.
@@ -129,6 +130,7 @@ func (h *host) circumstances() stamp {
 	return stamp{
 		doubt: h.doubt, by: h, at: h.trueTime(), wall: h.clock().Wall, floor: h.promised,
 		wrongBy: h.journal.Time(h.clock()).Sub(h.trueTime()), bootID: h.bootID, lostTime: h.lostTime, unheard: h.lostTime - h.lostTimeShown,
+		suspended: h.suspendedFor(),
 	}
 }
 

@@ -39,6 +39,7 @@ type world struct {
 	billing          *billing      // nil unless daemons act out stories
 	granting         *granting     // nil unless hosts go by grants
 	upgrading        *upgrading    // nil unless the cell begins at level 1
+	tracking         *tracking     // nil unless daemons save events of level 2
 	stormy           bool
 	readerRegistered bool
 	lateCallers      bool
@@ -167,6 +168,7 @@ type machine struct {
 	bootedAt time.Duration
 	skew     time.Duration
 	clockHistory
+	asleep      sleep
 	pausedUntil time.Duration
 	diskDelay   time.Duration
 	diskFloor   time.Duration // the least that each half of a job takes
@@ -184,13 +186,13 @@ func (w *world) newDisk() *memdisk.FS     { return memdisk.New(w.rand.Uint64()) 
 func (w *world) usualSkew() time.Duration { return w.upTo(400*ms) - 200*ms }
 
 func (m *machine) boot() {
-	m.count, m.lostTimeShown = 0, m.lostTime
+	m.count, m.lostTimeShown, m.asleep = 0, m.lostTime, sleep{}
 	m.bootID, m.bootedAt, m.tmpfs = fmt.Sprint(m.rand.Uint64()), m.now-10*time.Second, m.newDisk()
 }
 
 func (m *machine) clock() clock.Now {
 	lost := m.frozenFor()
-	return clock.Now{Wall: m.trueTime().Add(m.skew - lost), Boot: m.now - m.bootedAt - lost}
+	return clock.Now{Wall: m.trueTime().Add(m.skew - lost), Boot: m.now - m.bootedAt - lost, Suspended: m.suspendedFor()}
 }
 
 // diskTime is how long one half of a job takes: before its work is done, or before it is known to be.
@@ -205,6 +207,7 @@ func (m *machine) start() {
 	}
 	m.tell("%s starts", m.name)
 	m.thaw()
+	m.wake()
 	m.process, m.pausedUntil = &process{machine: m}, 0
 	if err := m.launch(); err != nil {
 		m.exit(err)

@@ -23,8 +23,8 @@ import (
 const (
 	// maxStretches bounds a table. A time in a stretch that has been forgotten counts as unwatched.
 	maxStretches = 64
-	// leastSuspension is far above the error of reading two clocks one after the other.
-	leastSuspension = 250 * time.Millisecond
+	// leastSuspension is above the error of the clocks' readings, and below the time that a machine takes to suspend.
+	leastSuspension = 10 * time.Millisecond
 	// reach is how long before the first look after a break a caller may have read a time that is in the new stretch.
 	reach = time.Second
 	// jitter allows for the rounding of a time to a reading of the boot-time clock.
@@ -74,6 +74,9 @@ func (s *Stretch) Boot() event.Boot {
 	return s.Name
 }
 
+// Last is the reading of the last look at the stretch.
+func (s *Stretch) Last() event.Uptime { return event.Uptime{BootID: s.KernelID, Elapsed: s.To} }
+
 // Table is a host's stretches, oldest first. The zero value is empty.
 type Table []Stretch
 
@@ -105,13 +108,12 @@ func (t *Table) Observe(look Look, maxSkew time.Duration) (mustSave bool) {
 func (s *Stretch) successor(look Look, maxSkew time.Duration) (next Stretch, broken bool) {
 	suspended := look.Suspended - s.Suspended
 	switch {
-	case look.KernelID != s.KernelID && look.Uptime >= s.To && look.Wall.Within(maxSkew, s.Wall):
-		return begin(look, look.Uptime), true // a container's boot-time clock is its host's, and does not say when the container began
 	case look.KernelID != s.KernelID:
 		return firstOfKernel(look), true
 	case suspended > leastSuspension:
+		// The suspension ended no earlier than awake before this look, and began no later than suspended before it.
 		awake := max(look.Uptime-s.To-suspended, 0)
-		return begin(look, look.Uptime-min(awake, reach)), true
+		return begin(look, look.Uptime-max(min(awake, suspended-2*jitter, reach), 0)), true
 	case look.Wall.At(0).Sub(s.Wall.At(0)) > maxSkew:
 		next = begin(look, min(max(look.Uptime-reach, s.To), look.Uptime))
 		next.Stepped = look.Wall
@@ -177,8 +179,19 @@ func (t Table) Find(at event.Uptime, shown event.Time, maxSkew time.Duration) in
 			continue
 		}
 		// Between the two looks around a step, only the wall clock says which side a reading is on.
-		beforeStep := s.Stepped != 0 && at.Elapsed <= s.Seen && !clock.OffsetOf(shown, at.Elapsed).Within(maxSkew, s.Stepped)
-		if !beforeStep {
+		beforeStep := s.Stepped != 0 && at.Elapsed <= s.Seen+jitter && !clock.OffsetOf(shown, at.Elapsed).Within(maxSkew, s.Stepped)
+		seenEarlier := i > 0 && t[i-1].KernelID == s.KernelID && at.Elapsed <= t[i-1].To && at.Elapsed < s.From
+		if !beforeStep && !seenEarlier {
+			return i
+		}
+	}
+	return -1
+}
+
+// Seen returns the index of the stretch that had a look at the present kernel's boot, or -1.
+func (t Table) Seen(uptime time.Duration) int {
+	for i := len(t) - 1; i >= 0 && t[i].KernelID == t[len(t)-1].KernelID; i-- {
+		if t[i].Seen <= uptime {
 			return i
 		}
 	}

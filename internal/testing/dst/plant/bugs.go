@@ -111,6 +111,12 @@ var bugs = []bug{
 	{"old events are looked for only at the welcome", "agent/shipper/recovery.go", "if floor < s.findings.sealedBefore {", "if floor < 0 {"},
 	{"commit has no receipt", "agent/journal/journal.go", "s.end = receipt", "_ = receipt"},
 
+	// Events of level 2.
+	{"boots: one outlasts a reboot", "agent/journal/boots/boots.go", "key := look.KernelID\n", "key := \"\"\n"},
+	{"boots: one outlasts a suspension", "agent/journal/boots/boots.go", "case suspended > leastSuspension:", "case false:"},
+	{"boots: a late event gets the present one", "agent/journal/append.go", "j.spells.bootOf(d, at)", "j.spells.Boots.Present()"},
+	{"boots: a carried event loses its dimensions", "agent/journal/carry.go", "o := shifts.apply(r, e)", "o := shifts.apply(r, e)\ne.Dimensions = nil"},
+
 	// Grants.
 	{"grants: one starts at the watermark", "store/ledger/grants.go", "max(l.Frontier(window),", "max(l.watermark,"},
 	{"grants: a recovered cell trusts them", "store/ledger/ledger.go", "l.forgetGrants()", "l.frontier = 0"},
