@@ -205,6 +205,22 @@ paths:
                         time: {$ref: "#/components/schemas/Time"}
                         lease_ms: {type: integer, format: int64}
                   last_event_time: {$ref: "#/components/schemas/Time"}
+                  boot: {type: string, description: "Names the stretch in which the host is running now."}
+                  breaks:
+                    type: array
+                    description: The reboots, suspensions and steps forward of the clock that ended earlier stretches, oldest first.
+                    items:
+                      type: object
+                      required: [down, up]
+                      properties:
+                        down: {$ref: "#/components/schemas/Time"}
+                        up: {$ref: "#/components/schemas/Time"}
+                        rebooted: {type: boolean}
+                        shown: {$ref: "#/components/schemas/Time"}
+                        at: {type: object, description: "The `boot_id` and `elapsed_ns` at `down`, when the wall clock showed `shown`."}
+                        resumed: {$ref: "#/components/schemas/Time"}
+                        resumed_at: {type: object, description: "The same at `up`, when the wall clock showed `resumed`."}
+                  level: {type: integer, description: "The cell's, as far as this host has learned it."}
                   max_late_ms: {type: integer, format: int64}
                   clock: {type: string, description: "Names the clock while it is unchecked, for a backfill."}
                   unchecked: {type: boolean, description: "The clock has not been checked since the boot."}
@@ -836,6 +852,12 @@ components:
         vcpu_milli: {type: integer, format: int64}
         memory_mib: {type: integer, format: int64}
         lease_ms: {type: integer, format: int64}
+        zero_lease: {type: boolean, description: "A lease of 0 was given, which covers no time."}
+        sizes: {type: object, additionalProperties: {type: integer, format: int64}}
+        dimensions: {type: object, additionalProperties: {type: string}}
+        tracked: {type: boolean, description: "A tracker began its present run, or has renewed it. Its size is then that of its last take or resize."}
+        former: {type: boolean, description: "A tracker of release 0.3 saved its last event."}
+        breaks: {type: integer, description: "How many of the list's last `breaks` came after its `time`."}
         ended: {$ref: "#/components/schemas/Time"}
     AgentStatus:
       type: object
@@ -847,6 +869,8 @@ components:
         landed_seq: {type: integer, format: int64}
         bound: {$ref: "#/components/schemas/Time"}
         connected: {type: boolean}
+        level: {type: integer, description: "The cell's, as far as this host has learned it."}
+        boot: {type: string, description: "Names the stretch in which the host is running now."}
         grants: {type: integer, description: Tenants whose grants are held or asked for.}
         id_horizon_seconds: {type: integer, description: How far back every id is remembered.}
         ids_shortened: {type: boolean, description: The horizon is less than `--max-late`.}

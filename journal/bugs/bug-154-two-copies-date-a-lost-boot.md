@@ -1,4 +1,4 @@
-# Bug 154: two copies of a journal date one lost boot differently (partly fixed)
+# Bug 154: two copies of a journal date one lost boot differently (fixed for tracked events)
 
 **How it shows.** A cut-off host stamps by a wrong clock, its journal is copied, and both copies start in a new boot. One lands some of those events, and the other the rest. The time between the two parts is billed wrongly, by up to the time between the copies' starts. The review of release 0.2.0 found it in 3 of 1,000 seeds, as part of bug 110.
 
@@ -23,3 +23,5 @@
 **Still open** once the ledger has dropped the guess for want of room. That was briefly listed as a limit that no system could avoid, and two readers disagreed. The ledger could keep a guess until its events have landed, but it does not know which those are, and that was not built. `TestP9TwoCopiesDateALostBootAlikeAfterManyMoreWrongClocks` shows it.
 
 **In the biller.** A guessed shift is part of a tracked event's `boot`. So rule 12 does not join two copies' parts, and rule 13 lists all time next to such an event as `guessed`. `TestP9UnwatchedAndGuessedTimeIsListed` shows it.
+
+**Release 0.4.** An estimated shift is now part of the boot's name ([310](../310-boots.md)). Two copies that estimate differently land their parts in two boots, so billing charges nothing between the parts and lists the time as `guessed`. `TestP9TwoCopiesDateALostBootAlikeOrGiveItTwoNames` replaces the expected failure. Untracked events have no boot, and are billed as before.

@@ -1,4 +1,4 @@
-# Bug 166: an undated stop of a dropped sandbox was billed across a reboot (partly fixed)
+# Bug 166: an undated stop of a dropped sandbox was billed across a reboot
 
 **Showed.** With 20,000 sandboxes running, the list dropped the oldest. After a reboot its reap, with no time, was stamped on arrival, a minute after the machine had gone down.
 
@@ -21,3 +21,5 @@
 **Third fix.** The loss or damage of that one file brought the bug back. It now has a copy (`running/buckets.go`). A bucket is read from the first file that has it intact, and the other is mended. A file that fails to take a write is removed, and a start makes it again. That doubles the table's reads, writes and size. The copy goes before a name is turned away, so the limit is as it was. `TestP9AStopWithNoTimeIsDatedAtTheRebootThoughTheFileOfTheDroppedIsLost` failed before, and `TestASpillKeepsEveryNameThoughOneFileFailsAfterTheOther` is new.
 
 **Still open.** A name that both files have lost, or that had no room, leaves on the host what a sandbox of another host leaves, and the two need different dates. `TestP9AStopWithNoTimeIsDatedAtTheRebootThoughBothFilesOfTheDroppedAreLost` shows it. This was briefly listed as a limit that no system could avoid. A second reader disagreed, as the cell's log may still have the take. Reading the list back from there has not been built.
+
+**Release 0.4.** The journal now refuses such a stop, and names `down` in the message. The spill file records whether it is whole, so a host that has only spilled names refuses nothing. The refusal lasts for `--max-late` after a reboot: the loss of trace is permanent, and without that limit no collector could ever reap a sleeping sandbox there with no time. A stop that comes later still is stamped. A tracker does not depend on the list for this. `TestP9AStopWithNoTimeIsRefusedOnceBothFilesOfTheDroppedAreLost` replaces the expected failure.

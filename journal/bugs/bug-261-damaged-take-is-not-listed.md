@@ -1,4 +1,4 @@
-# Bug 261: the list lacked a sandbox whose take was damaged, and did not say so (partly fixed)
+# Bug 261: the list lacked a sandbox whose take was damaged, and did not say so
 
 **Showed.** An adopt was saved, the agent was killed 13 ms later, and the record was damaged before it had landed. After the restart, `GET /v1/sandboxes` had neither the sandbox nor `incomplete`. The event's loss was reported and declared as usual. A damaged stop left its sandbox listed in the same way.
 
@@ -19,3 +19,5 @@
 **Still open.** `TestP9ASandboxWhoseStopIsDamagedAndHasLeftTheLogLeavesTheList` shows the sandbox that stays listed. Neither the journal nor the cell has its stop any more, so only saving the list at every stop would close that.
 
 **Considered, and not built.** Moving the listed time of each sandbox up to the gap would keep a tracker from filling in the renews of one that still runs. Dating a reap at the listed time at the gap instead is right if the gap held its stop, but bills a sandbox that died unseen before it for up to a lease. The journal cannot tell those two apart, and the present choice charges less.
+
+**Release 0.4.** The harm was the tracker's reap at the listed time. A tracker now dates an assumed reap at the present, the journal leaves a tracked stop where it is, and billing places it. The sandbox is still listed until then, beside `incomplete`. `TestP9ATrackerEndsASandboxWhoseStopIsDamagedAndHasLeftTheLog` replaces the expected failure.

@@ -1,4 +1,4 @@
-# Bug 264: a moment of read errors left epochs that held the watermark (partly fixed)
+# Bug 264: a moment of read errors left epochs that held the watermark (a limit)
 
 **Showed.** Every read of one busy host's journal gave `EIO` for 0.8 s. The host went from epoch 1 to epoch 9, and every saved event landed once. But epoch 2 held the watermark as `unreachable` to the end of the run, so no later window was closed, billed or archived. Also, 261 events landed under another epoch and seq, and some later events landed before earlier ones.
 
@@ -32,3 +32,5 @@
 **Still open.** Events that fail their checksum hold nothing back, so an intact copy lands them after later ones: `TestP2AnIntactCopysEventsKeepTheirOrder`. The same wait would fix that. It was not made, as both releases promise that the events after such damage land by themselves, and there is seldom a copy to wait for.
 
 **Tried, and taken out.** `FirstRefused` was made to count every gap. Eight of the shipper's tests of damage then failed, among them `TestP1DamageLosesOnlyItsRecord` and `TestP5RotNeverDoublesOrDelaysPastTheWatermark`, which want the later events to land with no operator. The journal and the cell are the same whether or not a backup exists somewhere, so the wait would hold for every flipped bit. It would keep all later events on a disk that has begun to fail, until that is full and refuses appends. That risks events to keep an order which changes no bill.
+
+**Release 0.4.** What remained is a limit. `TestP2EventsThatFailTheirChecksumLandAfterLaterOnesAtTheirOwnTimes` shows that the watermark waits by name, and that the events land unmoved.

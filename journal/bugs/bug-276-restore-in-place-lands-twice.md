@@ -1,4 +1,4 @@
-# Bug 276: a backup that was restored over a journal landed its newer segments again (open for events of release 0.2)
+# Bug 276: a backup that was restored over a journal landed its newer segments again
 
 **Showed.** An agent was backed up, restarted, and began a new segment. After `cp -a backup/. journal/`, the events of that segment landed again: 12,100 were billed as 12,500.
 
@@ -25,3 +25,5 @@
 **Tried.** Beginning a segment in each run closes the first case, unless the open segment is empty. But most restores in place then leave newer segments beside an old `state` and `mark`, which changed a test of the witness and a transcript, and there was no time to fuzz that.
 
 **Tests.** `TestP1ABackupThatIsRestoredOverNewerSegmentsLandsNoneOfThemAgain` and `TestP1ABackupThatSpansARestartLandsNothingAgain`. The tester's script now bills 12,100. The third fix has `TestP1ABackupThatSpansARestartAndShipsBeforeItsOriginalLandsNothingTwice` and `TestP1ABackupThatSpansARestartAndIsOvertakenLandsNothingTwice`. Those tests now take the runs out of the backup's records, so that they still reach the comparison. The fourth has `TestP1ABackupThatSpansARestartAndOutlastsTheLogLandsNothingTwice`, and `TestP1ABackupOfAnEarlierReleaseThatOutlastsTheLogLandsNothingTwice` shows what remains.
+
+**Release 0.4.** A recall now notes which places the log still had. An inherited event whose record names no run, whose place the log has lost, and which the checksum does not vouch for is owed, so the epoch stalls as `damaged`. An image of release 0.2 whose events never landed stalls too, and its loss is then real, but declared. The expected failure is now a plain test. An event whose twin landed at another seq is not covered, as the cell can point to that place only while it has the log.

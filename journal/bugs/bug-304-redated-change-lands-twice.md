@@ -1,4 +1,4 @@
-# Bug 304: a tracker's re-dated change landed twice (partly fixed)
+# Bug 304: a tracker's re-dated change landed twice (a limit with no tracker)
 
 **Showed.** A meter was recorded while the agent was down and the wall clock was wrong. The clock came back, so the tracker saved it at its true time. An image of the journal, cut off, was then given the same change, saved it at the wrong clock's time, and landed it again. So it did for a change at its first time, if the daemon had changed its lease.
 
@@ -21,3 +21,5 @@
 **Undone.** While its journal was cut off, a tracker saved a renew of the same time and terms with each such change, so that no later event counted on the change's own lease. The resize then landed once. But the renew outlived a change that the recall left out, and billed a lease if a wrong clock had dated it ([bug 434](bug-434-the-spare-renew-bills-a-lease.md)).
 
 **Tried.** A renew 0.1 s after every change from before a tracker's start would cover any lease of a tracker's. It added a renew to ordinary restarts and moved all the later ones, which three tests of the tracker's events refuse.
+
+**Release 0.4.** A tracked retry is left out whatever its lease. With no tracker the repeat is a limit, and `TestP1ATakeWithNoTrackerThatIsGivenAgainWithALongerLeaseIsBilledOnce` shows that it bills nothing.

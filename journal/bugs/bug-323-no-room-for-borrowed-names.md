@@ -1,4 +1,4 @@
-# Bug 323: a full ext4 directory had no room for the borrowed segments' names (partly fixed)
+# Bug 323: a full ext4 directory had no room for the borrowed segments' names (a limit)
 
 **Showed.** A host filled 400 MiB of ext4 while cut off, and was declared lost. On its return nothing landed, and it never said that the disk was full.
 
@@ -17,3 +17,5 @@
 **Still open.** A directory with no room even for those: `TestP8ABacklogThatAnEarlierReleaseFilledItsDiskWithIsBorrowed`. Two ways were weighed and not built. The state could list the segments in place of their names, but a start could then not tell one that has landed and gone from one that is damaged. Deleting a log of ids would free pages, and risk a double bill to end a stall.
 
 **Tried, and taken out.** The journal gave up the page that holds its receipt, once a synced mark vouched for the same events. That is the only page of such a journal that says nothing more. The test still landed nothing, as its disk counts bytes and the receipt has 512. On ext4 it would free one block where a directory's first split takes two, and leave the next commits with no receipt.
+
+**Release 0.4.** What remained is a limit. `TestP8ABacklogThatAnEarlierReleaseFilledItsDiskWithWaitsForAFewPages` shows that the host and the cell name the full disk, and that all lands in order once there is room.

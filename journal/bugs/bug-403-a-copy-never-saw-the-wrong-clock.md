@@ -1,4 +1,4 @@
-# Bug 403: a copy takes a time for true if only its original saw the clock (open in part)
+# Bug 403: a copy takes a time for true if only its original saw the clock (fixed for changes with an uptime)
 
 **How it shows.** In seed 970182 of `TestP1WithADamagedSurvivor`, a journal was copied, and its host's clock then stepped back an hour. The daemon dated an event by that clock. The original corrected it. The copy, cut off, saved a retry with the same time. A recovery and damage took the first try, so the retry landed, and was billed an hour early.
 
@@ -18,3 +18,5 @@
 - The event has no such id, or was saved before the journal last started. A record does not say that a time with no id was the caller's. An older event may have a true time from before the clock was read: with that guard taken out, `TestP9AnotherJournalsSlowClockMovesNoEventFromBeforeIt` bills one an hour late.
 
 **Tests.** `TestP9AJournalCorrectsATimeFromAClockThatOnlyAnotherSaw` shows the fix, and the others in `foreignclocks_test.go` its bounds. `TestP9ACopyCorrectsATimeFromAClockThatOnlyItsOriginalSaw`, in which nothing lands, is an expected failure. The simulation's checker makes no allowance for any of this, so a fresh seed can still fail by it.
+
+**Release 0.4.** A tracker's event can carry the kernel's boot id and the boot-time clock. Any copy that knows that boot dates the event by its own offset for the boot, and leaves `boot` empty if it did not watch the moment. `TestP9ACopyCorrectsATimeFromAClockThatOnlyItsOriginalSaw` now gives that reading, for three errors and a copy that is cut off or not. A bare time still cannot name its clock, which is a limit.

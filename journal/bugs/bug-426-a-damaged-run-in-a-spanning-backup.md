@@ -1,4 +1,4 @@
-# Bug 426: a backup that spans a restart misnamed a damaged run's events (partly fixed)
+# Bug 426: a backup that spans a restart misnamed a damaged run's events (a limit)
 
 **How it shows.** A backup has `state` from before a restart and a segment from after it. The later run's first record is damaged in it. The backup ships, and its intact original lands that event. An epoch still holds the watermark as `damaged`, until a false loss is declared. In the shipper's test, another event of that run also landed twice.
 
@@ -15,3 +15,5 @@
 **Tried.** The mark's own slots have no room for the run: `TestTheFullestMarkFitsItsSlot` failed.
 
 **Tests.** `TestP6ABackupThatSpansARestartNamesTheDamagedEventsOfItsLaterRun`, `TestP6ABackupThatSpansARestartNamesADamagedRunByItsMark`, `TestP6ABackupWithALaterMarkOwesNothingThatHasLanded` and `TestP1ANewerBackupWithDamageThatIsRestoredAfterAnOlderLandsNothingAgain` failed before the fix. `TestP6ABackupThatSpansARestartAndHasNoIntactRecordOfItsLaterRunOwesNothing` shows what remains.
+
+**Release 0.4.** What remained is a limit. `TestP6ABackupThatSpansARestartAndHasNoIntactRecordOfItsLaterRunStallsByName` shows that every event lands once, and that one epoch stalls with a remedy.

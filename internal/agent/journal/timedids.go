@@ -85,8 +85,8 @@ func isTrackersMeter(e *event.Event, key uint64) bool {
 
 type timedIDsKey struct{}
 
-// WithTimedIDs marks the appends that are made with the result as having such ids. A context gets through
-// whatever a daemon has wrapped its journal in.
+// WithTimedIDs marks the appends that are made with the result as having such ids. The Python tracker of release 0.3
+// asks for that with a header.
 func WithTimedIDs(ctx context.Context) context.Context {
 	return context.WithValue(ctx, timedIDsKey{}, true)
 }
