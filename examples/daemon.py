@@ -5,6 +5,7 @@ and answers each once it is saved. Kill it at any moment, and start it again.
     plimsoll up &
     PYTHONPATH=clients/python python3 examples/daemon.py --runtime /tmp/sandboxes
     {"tenant": "acme", "sandbox": "sb-1", "step": "start", "vcpu_milli": 2000}
+    {"tenant": "acme", "sandbox": "sb-1", "step": "resize", "vcpu_milli": 2000, "sizes": {"gpu": 1}, "dimensions": {"gpu_type": "h100"}}
     {"tenant": "acme", "sandbox": "sb-1", "step": "end", "meters": {"egress": 512}}
 """
 
@@ -24,7 +25,10 @@ from plimsoll import Agent, Change, Error, Name, Size, Tracker
 def parse(order: dict[str, Any]) -> Change:
     name = Name(order["tenant"], order["sandbox"])
     size = Size(order.get("vcpu_milli", 0), order.get("memory_mib", 0))
-    return Change(name, order["step"], datetime.fromisoformat(order["at"]), size, order.get("meters", {}), order.get("labels", {}))
+    return Change(
+        name, order["step"], datetime.fromisoformat(order["at"]), size, order.get("meters") or {}, order.get("labels") or {},
+        sizes=order.get("sizes"), dimensions=order.get("dimensions"),
+    )
 
 
 class Runtime:
@@ -47,6 +51,9 @@ class Runtime:
     def history(self) -> list[Change]:
         return [parse(json.loads(line)) for path in self._directory.glob("*.jsonl") for line in path.read_bytes().splitlines()]
 
+    def has(self, name: Name) -> bool:
+        return self._path(name).exists()
+
     def forget_if_ended(self, saved: Change) -> None:
         if saved.step == "end":
             self._path(saved.name).rename(f"{self._path(saved.name)}.done")
@@ -64,10 +71,10 @@ def main() -> None:
     def alive(name: Name) -> bool:
         """These sandboxes stop only when told to. One that is being changed is not renewed until that is recorded."""
         with changing:
-            return True
+            return runtime.has(name)
 
     history = runtime.history()
-    tracker = Tracker(Agent(args.agent), history, lease=timedelta(seconds=args.lease), alive=alive)
+    tracker = Tracker(Agent(args.agent), history, lease=timedelta(seconds=args.lease), alive=alive, timeout=None)
     for change in {change.name: change for change in history}.values():  # the last of each
         runtime.forget_if_ended(change)
     print("ready", flush=True)
@@ -81,6 +88,8 @@ def main() -> None:
                 runtime.do(change.name, order)
                 tracker.record(change)  # anything but a refusal is retried
             except (KeyError, ValueError, Error) as mistake:
+                if isinstance(mistake, Error) and mistake.code == "fenced":
+                    sys.exit(f"a newer daemon has taken over: {mistake}")
                 print("refused:", mistake, flush=True)
                 continue
             print("saved", flush=True)

@@ -3,64 +3,23 @@
 import os
 import time
 import unittest
-from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
 from typing import cast
 
-from plimsoll import Agent, Cell, Change, Error, Event, Name, Sandbox, Size, Tracker
-from plimsoll.events import Listing, Saved, from_micros, micros
-from plimsoll.lifecycle import Lifecycles, answer
-from plimsoll.timeline import Reading, Timeline
+from plimsoll import Agent, Cell, Change, Error, Name, Size, Tracker
+from plimsoll.events import micros
 
 NAME = Name("Zoë", "sb")
-SECOND = 1_000_000
-
-
-class CutOffAgent(Agent):
-    """Has no sandboxes and no grants."""
-
-    asked: tuple[bool, ...] = ()
-
-    def listing(self) -> Listing:
-        return {"sandboxes": []}
-
-    def append(self, events: Sequence[Event], *, ungranted: bool = False) -> list[Saved]:
-        self.asked += (ungranted,)
-        if not ungranted:
-            raise Error("no_grant", "this host has no grant")
-        return [Saved() for _ in events]
-
-
-def first_events(listed: list[Sandbox], history: list[Change], now: int) -> list[Event]:
-    """What a tracker saves as it starts, in a journal that has the history up to the listed time."""
-    cycles = Lifecycles(30 * SECOND, Timeline(Reading(now, now)), history)
-    cycles.reconcile({"sandboxes": listed}, now, None)
-    events = []
-    while steps := cycles.plan(1):
-        known = bool(listed) and steps[0].task is not None and steps[0].task.at <= micros(listed[0]["time"])
-        events += [] if known else [steps[0].event]
-        answer(steps, [Saved(duplicate=known)])
-    return events
 
 
 class ClientTest(unittest.TestCase):
-    def test_a_history_that_is_too_large_for_one_lookup_is_taken_up(self) -> None:
+    def test_a_history_that_is_too_large_for_one_request_is_taken_up(self) -> None:
         agent, at = Agent(os.environ["AGENT"]), datetime.now(UTC)
         names = [Name("large", str(i)) for i in range(200)]
         starts = [Change(name, "start", at, Size(1), labels={"prompt": "я" * 15_000}) for name in names]
         Tracker(agent, starts).close()
         self.assertEqual({Name(s["tenant"], s["sandbox"]) for s in agent.running()}, set(names))
         Tracker(agent).close()
-
-    def test_a_retry_of_a_change_may_give_another_time(self) -> None:
-        at = datetime.now(UTC)
-        end = Change(Name("redated", "sb"), "end", at)
-        tracker = Tracker(agent := Agent(os.environ["AGENT"]))
-        tracker.record(end)
-        tracker.close()
-        retry = first_events([], [end], micros(at.isoformat()))[0]
-        retry["time"] = (at - timedelta(seconds=1)).isoformat()
-        self.assertTrue(agent.append([retry])[0].duplicate)
 
     def test_a_window_is_read_whole_past_a_dead_replica(self) -> None:
         tracker = Tracker(Agent(os.environ["AGENT"]))
@@ -106,37 +65,11 @@ class ClientTest(unittest.TestCase):
         self.assertEqual([listed["tenant"] for listed in agent.running()], ["bystander"])
         tracker.record(Change(bystander, "end", datetime.now(UTC)))
 
-    def test_a_missing_grant_holds_up_nothing(self) -> None:
-        agent = CutOffAgent("nowhere")
-        tracker = Tracker(agent)
-        tracker.record(Change(NAME, "start", datetime.now(UTC), Size(1)), timeout=60)
-        tracker.close()
-        self.assertEqual(agent.asked, (False, True))
-
     def test_mistakes_are_named(self) -> None:
         with self.assertRaisesRegex(ValueError, "time zone"):
             Change(NAME, "end", datetime.now())
         with self.assertRaisesRegex(ValueError, "size"):
             Change(NAME, "wake", datetime.now(UTC))
-
-    def test_ids_are_those_of_the_go_tracker(self) -> None:
-        events = first_events([], [Change(NAME, "end", from_micros(SECOND))], SECOND)
-        self.assertEqual(events[0]["id"], "b5f6f3bf-9ad1-e7a8-7e1f-f1c82971a11c")
-
-    def test_a_run_with_no_known_end_is_charged_to_its_last_evidence(self) -> None:
-        listed: Sandbox = {"tenant": "Zoë", "sandbox": "sb", "last_event": "renew", "time": "1970-01-01T00:00:20Z", "vcpu_milli": 1}
-        rebooted = listed.copy()
-        rebooted["ended"] = "1970-01-01T00:00:25Z"
-        start = Change(NAME, "start", from_micros(0), Size(1))
-        cases: list[tuple[Sandbox, list[Change], list[tuple[str, int | None]]]] = [
-            (listed, [], [("reap", 20)]),
-            (rebooted, [], [("reap", None)]),
-            (rebooted, [start], [("reap", None), ("wake", 100)]),
-            (rebooted, [start, Change(NAME, "end", from_micros(35 * SECOND))], [("renew", 30), ("reap", 35)]),
-        ]
-        for sandbox, history, want in cases:
-            events = first_events([sandbox], history, 100 * SECOND)
-            self.assertEqual([(e["type"], micros(e["time"]) // SECOND if "time" in e else None) for e in events], want)
 
 
 if __name__ == "__main__":

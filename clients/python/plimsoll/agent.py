@@ -2,14 +2,11 @@
 
 import ssl
 from collections.abc import Sequence
+from typing import Any
 from urllib.parse import urlencode
 
 from .events import Event, Found, Listing, Sandbox, Saved, micros
 from .transport import call
-
-
-class TimedIDs(list[Event]):
-    """A tracker's events. Each id is made from the time of its change, so a retry may give another time."""
 
 
 class Agent:
@@ -39,8 +36,7 @@ class Agent:
         return [Found.of(found) for found in reply["found"]]
 
     def _save(self, path: str, events: Sequence[Event]) -> list[Saved]:
-        headers = {"Plimsoll-Ids": "timed"} if isinstance(events, TimedIDs) else None
-        reply, _ = call(self._address, self._tls, "POST", path, list(events), headers)
+        reply, _ = call(self._address, self._tls, "POST", path, list(events))
         return [Saved(micros(saved["time"]), saved["moved"], saved["duplicate"]) for saved in reply["saved"]]
 
     def running(self) -> list[Sandbox]:
@@ -51,3 +47,8 @@ class Agent:
         """Those, with the journal's time and what it knows of the last reboot."""
         listing: Listing = call(self._address, self._tls, "GET", "/v1/sandboxes")[0]
         return listing
+
+    def tracker_call(self, method: str, path: str, body: dict[str, Any]) -> dict[str, Any]:
+        """Makes one of a Tracker's requests, to a path under /v1/trackers/."""
+        reply: dict[str, Any] = call(self._address, self._tls, method, f"/v1/trackers/{path}", body, timeout=30)[0]
+        return reply

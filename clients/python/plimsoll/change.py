@@ -1,23 +1,20 @@
-"""What happens to a sandbox, and the events for it. Times are microseconds."""
+"""What happens to a sandbox."""
 
-import hashlib
-import uuid
+import time
 from collections.abc import Mapping
 from dataclasses import dataclass, field
-from datetime import datetime
-from typing import Literal, NamedTuple
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any, Literal, NamedTuple, get_args
 
-from .events import Event, Name, from_micros, micros
+from .events import Name, from_micros, micros
 from .transport import Error
 
 Step = Literal["start", "adopt", "wake", "resize", "meter", "hibernate", "end"]
 
-_EVENT_TYPES = {
-    "start": "claim", "adopt": "adopt", "wake": "wake", "resize": "renew", "meter": "renew", "hibernate": "hibernate", "end": "reap",
-}
 _TERMS = ("lease_ms", "vcpu_milli", "memory_mib")
 _FIRST_TIME_LABEL = "plimsoll.first_time"
-_ID_BYTES = 36
+_TRACKER_BYTES = 36 + 8 + 12  # an event's id, boot and change, which the agent adds
 
 
 class Size(NamedTuple):
@@ -27,11 +24,26 @@ class Size(NamedTuple):
     memory_mib: int = 0
 
 
+class Uptime(NamedTuple):
+    """A moment on Linux's boot-time clock, which dates a change even if the wall clock was wrong."""
+
+    boot_id: str
+    elapsed_ns: int
+
+
+def now() -> tuple[datetime, Uptime]:
+    """Reads a change's at and uptime together. Only a daemon on the agent's own machine may give the uptime."""
+    boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    return datetime.now(UTC), Uptime(boot_id, time.clock_gettime_ns(time.CLOCK_BOOTTIME))
+
+
 @dataclass(frozen=True)
 class Change:
     """Something that has happened to a sandbox. Its name, step, time and amounts identify it, so it is saved once.
 
     A start, adopt, wake or resize needs the size. meters are amounts used since they were last reported.
+    sizes are further sizes, such as {"gpu": 8}, and dimensions are strings to bill by, such as {"region": "eu"}.
+    Each of the two replaces the sandbox's earlier set whole: {} clears the set, and None keeps it.
     """
 
     name: Name
@@ -40,44 +52,53 @@ class Change:
     size: Size = Size()
     meters: Mapping[str, int] = field(default_factory=dict)
     labels: Mapping[str, str] = field(default_factory=dict)
+    sizes: Mapping[str, int] | None = None
+    dimensions: Mapping[str, str] | None = None
+    uptime: Uptime | None = None
 
     def __post_init__(self) -> None:
         micros(self.at)  # refuses a time with no zone
-        if self.step not in _EVENT_TYPES:
+        if self.step not in get_args(Step):
             raise ValueError(f"{self.step!r} is not a step")
         if len(self.name) != 2 or not all(self.name):
             raise ValueError("a change needs a tenant and a sandbox")
-        if self.sizes and (self.size == Size() or any(type(amount) is not int or amount < 0 for amount in self.size)):
+        if self.has_size and (self.size == Size() and not self.sizes or any(type(n) is not int or n < 0 for n in self.size)):
             raise ValueError(f"a {self.step} needs the sandbox's size, in whole numbers")
         if self.meters.keys() & set(_TERMS):
             raise ValueError("a size or a lease is not a meter")
 
     def check(self) -> None:
-        """Raises Error if no journal would take it. Call it before keeping one for the history."""
-        texts = [*self.name, *self.meters, *self.labels, *self.labels.values()]
-        if not all(isinstance(text, str) for text in texts):
-            raise Error("invalid", "a tenant, a sandbox, a meter's name and a label must be text")
-        try:
-            size = sum(len(text.encode()) for text in texts)
-        except UnicodeEncodeError as failure:
-            raise Error("invalid", f"{failure.object!r} is not valid UTF-8") from None
-        amounts = [*self.meters.values(), *(self.size if self.sizes else ())]
+        """Raises Error if no journal would take the change. Call it before keeping a change for the history."""
+        sizes, dimensions = self.sizes or {}, self.dimensions or {}
+        term_bytes = [_text_bytes(text) for text in (*sizes, *dimensions, *dimensions.values())]
+        text_bytes = sum(map(_text_bytes, (*self.name, *self.meters, *self.labels, *self.labels.values()))) + sum(term_bytes)
+        amounts = [*self.meters.values(), *sizes.values(), *(self.size if self.has_size else ())]
         if not all(type(amount) is int and -(2**63) <= amount < 2**63 for amount in amounts):
             raise Error("invalid", "a meter or a size must be a whole number of 64 bits")
+        if any(amount < 0 for amount in sizes.values()) or sizes.keys() & set(_TERMS):
+            raise Error("invalid", f"sizes must not be negative, or have any of the names {_TERMS}")
+        if "" in (*self.meters, *self.labels, *sizes, *dimensions):
+            raise Error("invalid", "a meter, label, size or dimension needs a name")
         if micros(self.at) <= 0 or _FIRST_TIME_LABEL in self.labels:
             raise Error("invalid", f"a change must be dated after 1970, and have no label {_FIRST_TIME_LABEL!r}")
-        self._check_limits(size)
-
-    def _check_limits(self, text_bytes: int) -> None:
-        terms = () if self.stops else _TERMS
-        values = len(self.meters) + len(terms)
-        if max(values, len(self.labels)) > 256 or _ID_BYTES + text_bytes + sum(map(len, terms)) + 8 * values > 64 << 10:
+        if max(len(sizes), len(dimensions)) > 8 or max(term_bytes, default=0) > 64:
+            raise Error("too_large", "a change can have 8 sizes and 8 dimensions, with names and texts of 64 bytes")
+        values = [*self.meters, *(_TERMS if self.has_size else ())]
+        text_bytes += sum(map(len, _TERMS)) * self.has_size + 8 * (len(values) + len(sizes)) + _TRACKER_BYTES
+        if max(len(values), len(self.labels)) > 256 or text_bytes > 64 << 10:
             raise Error("too_large", "an event can have 64 KiB, 256 values and 256 labels")
 
-    def event(self, size: Size, lease: int) -> Event:
-        event = new_event(self.name, _EVENT_TYPES[self.step], micros(self.at), self.step)
-        event["values"], event["labels"] = dict(self.meters) | ({} if self.stops else terms(size, lease)), dict(self.labels)
-        return event
+    def as_json(self) -> dict[str, Any]:
+        """A copy of the change in the form that the agent takes."""
+        tenant, sandbox = self.name
+        fields: dict[str, Any] = {"tenant": tenant, "sandbox": sandbox, "step": self.step, "at": from_micros(micros(self.at)).isoformat()}
+        if self.has_size:
+            fields |= zip(Size._fields, self.size)
+        fields |= {key: dict(given) for key, given in (("meters", self.meters), ("labels", self.labels)) if given}
+        fields |= {key: dict(given) for key, given in (("sizes", self.sizes), ("dimensions", self.dimensions)) if given is not None}
+        if self.uptime:
+            fields["uptime"] = dict(zip(Uptime._fields, self.uptime))
+        return fields
 
     @property
     def takes(self) -> bool:
@@ -88,19 +109,14 @@ class Change:
         return self.step in ("hibernate", "end")
 
     @property
-    def sizes(self) -> bool:
+    def has_size(self) -> bool:
         return self.takes or self.step == "resize"
 
 
-def terms(size: Size, lease: int) -> dict[str, int]:
-    return dict(zip(_TERMS, (lease // 1000, *size)))
-
-
-def event_id(name: Name, at: int, reason: str) -> str:
-    """One that any later process works out again."""
-    identity = f"{at} {reason} {len(name.tenant.encode())} {name.tenant}{name.sandbox}"
-    return str(uuid.UUID(bytes=hashlib.sha256(identity.encode()).digest()[:16]))
-
-
-def new_event(name: Name, kind: str, at: int, reason: str) -> Event:
-    return {"id": event_id(name, at, reason), "type": kind, "tenant": name.tenant, "sandbox": name.sandbox, "time": from_micros(at).isoformat()}
+def _text_bytes(text: object) -> int:
+    if not isinstance(text, str):
+        raise Error("invalid", f"{text!r} must be text, as names, labels and dimensions are")
+    try:
+        return len(text.encode())
+    except UnicodeEncodeError:
+        raise Error("invalid", f"{text!r} is not valid UTF-8") from None

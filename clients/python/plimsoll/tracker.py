@@ -1,28 +1,290 @@
-"""Owns the events of all of an agent's sandboxes."""
+"""Queues a daemon's changes, and posts them to the tracker that its agent runs."""
 
-import dataclasses
+import itertools
+import json
 import logging
-import math
+import secrets
 import threading
 import time
-from collections.abc import Callable, Iterable
-from datetime import timedelta
+from collections.abc import Callable, Iterable, Iterator
+from datetime import UTC, datetime, timedelta
+from typing import Any, TypeVar
 
-from .agent import Agent, TimedIDs
+from .agent import Agent
 from .change import Change
-from .events import MICROSECOND, Name, Saved
-from .lifecycle import Lifecycles, answer, events_of, failed
-from .renews import MIN_LEASE
-from .state import Planned
-from .survey import MAX_SEND, look_up, survey
-from .timeline import Clock, Timeline
+from .events import Name
+from .outbox import Entry, Outbox, Round, name_json
 from .transport import RETRY_PAUSE, Error
 
 _log = logging.getLogger("plimsoll")
 
-_RENEW_TICK = 0.05  # seconds; well within the journal's grace, so that renews are not moved
-_GRANT_PAUSE = 10  # seconds for which no grant is waited for, after a wait that failed
-_REFUSALS = ("invalid", "too_large", "id_conflict")  # the journal will never take the event
+_MIN_LEASE = timedelta(milliseconds=300)
+_TICK = 0.05  # seconds between looks for sandboxes that are due
+_START_WAIT = 2  # seconds for which a new tracker waits for a journal that is not ready
+_CLOCK_JUMP = 1  # seconds by which the wall clock outruns the monotonic one across a suspension
+_MAX_ITEMS, _MAX_BYTES = 1000, 1 << 19  # of one request
+
+_Item = TypeVar("_Item")
+
+
+class Tracker:
+    """Has the agent renew the sandboxes that run, and save their changes in order through any outage. Its methods
+    may be called from any thread.
+
+    It starts by giving the agent history, and waits up to timeout seconds until that is saved. An agent has one
+    tracker: starting this one fences the last, whose calls then raise Error with the code "fenced".
+
+    history is what really happened: the changes of every sandbox that is running, from the start, adopt or wake
+    of its present run or earlier, and of every one whose stop record has not confirmed, each sandbox's in the
+    order in which they happened. A sandbox that the journal lists and history leaves out runs on if alive says
+    so. Otherwise it is charged up to its last renew, or until its machine went down.
+
+    lease is the most that a customer overpays if the host is destroyed. alive is asked before each renew, so
+    that a sandbox is not renewed between its death and the report of it. It may wait for a lock that callers
+    of record hold, but not for one that is held while the Tracker is made.
+    """
+
+    def __init__(
+        self, agent: Agent, history: Iterable[Change] = (), *, lease: timedelta = timedelta(seconds=30),
+        alive: Callable[[Name], bool] | None = None, timeout: float | None = 60,
+    ) -> None:
+        if lease < _MIN_LEASE:
+            raise ValueError(f"the lease must be at least {_MIN_LEASE}, not {lease}")
+        self._agent = agent
+        self._alive = alive
+        self._lease = lease
+        self._token = secrets.token_hex(16)
+        self._seq = itertools.count(1)
+        self._closed = threading.Event()
+
+        self._changed = threading.Condition()  # guards all below
+        self._outbox = Outbox(lease.total_seconds() / 3, _checked(history))
+        self._started = False  # the agent's present process has the history
+        self._problem: Error | None = None  # why nothing is being saved
+        self._ending = Error("unavailable", "the tracker is closed")  # what calls raise once it has stopped
+        self._draining = False  # no more renews fall due
+
+        try:
+            with self._changed:
+                threading.Thread(target=self._ask, name="plimsoll-ask", daemon=True).start()
+                self._await_start(timeout)
+        except BaseException:
+            self._stop()
+            raise
+
+    def _await_start(self, timeout: float | None) -> None:
+        """With no history to save, a tracker that the journal is not ready for may start later, and queues changes meanwhile."""
+        hopeless, not_ready = ("not_found", "too_large", "invalid"), ("level", "not_enrolled", "sealed", "journal_full")
+        may_start_later = not self._outbox.history()
+        first_wait = _START_WAIT if timeout is None else min(timeout, _START_WAIT)
+        self._changed.wait_for(lambda: self._started or self._problem_is(*hopeless), first_wait)
+        self._await(
+            lambda: self._started or self._problem_is(*hopeless) or may_start_later and self._problem_is(*not_ready),
+            None if timeout is None else timeout - first_wait,
+        )
+        if self._problem and self._problem_is(*hopeless):
+            raise self._problem
+
+    def record(self, change: Change, timeout: float | None = None) -> None:
+        """Saves a change. Give each sandbox's changes in order, as soon as they have happened.
+
+        Error is a refusal, and changes nothing. After TimeoutError, which says what the change waits for, it stays in the
+        queue and is saved when the agent can. One that grows too old for the journal in the queue still takes effect,
+        and is an Error only if it has meters, which are lost.
+        """
+        try:
+            change.check()
+        except Error as refusal:
+            _log.warning("a change of %r is refused: %s", change.name, refusal)
+            raise
+        with self._changed:
+            if self._closed.is_set():
+                raise Error(self._ending.code, str(self._ending))
+            entry = self._outbox.record(change, time.monotonic(), late=datetime.now(UTC) - change.at > self._lease / 3)
+            self._changed.notify_all()
+            self._await(lambda: not entry.queued, timeout)
+        if entry.refusal:
+            raise entry.refusal
+
+    def close(self, timeout: float | None = 10) -> None:
+        """Saves what is queued, and stops renewing. Sandboxes are left running, for the next Tracker to take up."""
+        try:
+            with self._changed:
+                self._draining = True
+                self._await(lambda: not self._outbox.queue and (not self._outbox.rounds or self._closed.is_set()), timeout)
+        finally:
+            self._stop()
+
+    def _stop(self) -> None:
+        with self._changed:
+            self._closed.set()
+            self._changed.notify_all()
+
+    def _problem_is(self, *codes: str) -> bool:
+        return self._problem is not None and self._problem.code in codes
+
+    def _await(self, done: Callable[[], bool], timeout: float | None) -> None:
+        """The lock must be held."""
+        if not self._changed.wait_for(lambda: done() or self._closed.is_set(), timeout):
+            raise TimeoutError(f"not saved yet: {self._problem or 'the agent has not answered'}")
+        if not done():
+            raise Error(self._ending.code, str(self._ending))
+
+    def _note(self, problem: Error | None) -> None:
+        with self._changed:
+            is_new = problem is not None and not self._problem_is(problem.code)
+            self._problem = problem
+            self._changed.notify_all()
+        if is_new:
+            _log.warning("usage cannot be saved, and stays queued: %s", problem)
+
+    def _ask(self) -> None:
+        """Is the only caller of alive. The sender cannot be, since a caller of record may hold alive's lock and wait for it."""
+        while self._alive and not self._closed.is_set() and not self._adopt_listed():
+            self._closed.wait(RETRY_PAUSE)
+        while self._ask_those_due():
+            pass
+        threading.Thread(target=self._send, name="plimsoll-send", daemon=True).start()
+        offset = time.time() - time.monotonic()
+        while self._ask_those_due() or not self._closed.wait(_TICK):
+            offset, before = time.time() - time.monotonic(), offset
+            if offset - before > _CLOCK_JUMP:
+                with self._changed:
+                    self._outbox.ask_all()
+
+    def _adopt_listed(self) -> bool:
+        try:
+            listed = self._agent.running()
+        except Error as failure:
+            self._note(failure)
+            return False
+        with self._changed:
+            self._outbox.adopt(Name(sandbox["tenant"], sandbox["sandbox"]) for sandbox in listed)
+        return True
+
+    def _ask_those_due(self) -> bool:
+        """Returns whether more may be due."""
+        with self._changed:
+            if self._draining or self._closed.is_set():
+                return False
+            asked, names = self._outbox.begin_round(time.monotonic(), datetime.now(UTC), _MAX_ITEMS)
+        if answers := [(name, alive) for name in names if (alive := self._is_alive(name)) is not None]:
+            with self._changed:
+                self._outbox.end_round(asked, answers)
+                self._changed.notify_all()
+        return len(names) == _MAX_ITEMS
+
+    def _is_alive(self, name: Name) -> bool | None:
+        try:
+            return self._alive is None or bool(self._alive(name))
+        except Exception:  # or no sandbox would be renewed again
+            _log.exception("cannot tell whether %s is alive", name)
+            return None
+
+    def _send(self) -> None:
+        """Makes one request at a time."""
+        while not self._closed.is_set():
+            try:
+                if self._started:
+                    self._post_what_waits()
+                else:
+                    self._start()
+            except Error as failure:
+                self._recover_from(failure)
+            else:
+                self._note(None)
+
+    def _recover_from(self, failure: Error) -> None:
+        if failure.code == "fenced":
+            _log.error("this tracker has stopped for good: %s", failure)
+            self._ending = failure
+            self._stop()
+        elif failure.code == "not_found" and self._started:  # the agent has restarted
+            self._started = False
+        elif not self._closed.is_set():
+            self._note(failure)
+            self._closed.wait(RETRY_PAUSE)
+
+    def _start(self) -> None:
+        """Gives the history in parts. It asks for no renews, as those follow with the times of their answers."""
+        with self._changed:
+            history, vouched = self._outbox.history(), self._outbox.vouched()
+        parts: list[tuple[list[Entry], list[Name]]] = [([], names) for names in _batches(vouched, name_json)]
+        parts += [(entries, []) for entries in _batches(history, lambda entry: entry.json)]
+        stopped: set[Name] = set()
+        for number, (entries, names) in enumerate(parts or [([], [])], 1):
+            stopped -= {entry.name for entry in entries}
+            stopped |= self._put(entries, names, number, more=number < len(parts))
+        with self._changed:
+            self._outbox.started(stopped - set(vouched))
+            self._started = True
+            self._changed.notify_all()
+
+    def _put(self, entries: list[Entry], vouched: list[Name], part: int, more: bool) -> set[Name]:
+        body = {"history": [entry.json for entry in entries], "alive": [name_json(name) for name in vouched]}
+        try:
+            return self._call("PUT", "", body | {"lease_ms": self._lease // timedelta(milliseconds=1), "part": part, "more": more, "renew": False})
+        except Error as failure:
+            if failure.code == "not_found" and part == 1:
+                raise Error("not_found", "the agent is of a release before 0.4, and runs no tracker: upgrade the agent first") from failure
+            # The next try leaves out a change that is refused, or the takes that may not fit. Those in the queue are posted later.
+            if failure.changes:
+                left_out = _refused(entries, failure)
+            else:
+                left_out = [entry for entry in entries if failure.code == "too_large" and entry.takes and entry.queued]
+            for entry in left_out:
+                entry.in_history = False
+            if left_out or failure.code == "not_found":
+                raise Error("unavailable", f"the history must be given again: {failure}") from failure
+            raise
+
+    def _post_what_waits(self) -> None:
+        """Sends the changes first, since the oldest answers may follow some of them."""
+        with self._changed:
+            self._changed.wait_for(lambda: self._outbox.queue or self._outbox.rounds or self._closed.is_set())
+            waiting, asked = list(self._outbox.queue), next(iter(self._outbox.rounds.values()), None)
+        for entries in _batches(waiting, lambda entry: entry.json):
+            self._post_changes(entries)
+        if asked:
+            self._post_answers(asked)
+
+    def _call(self, method: str, path: str, body: dict[str, Any]) -> set[Name]:
+        """Returns the sandboxes of the request that do not run."""
+        if self._closed.is_set():
+            raise Error("closed", "the tracker is closed")
+        reply = self._agent.tracker_call(method, self._token + path, body | ({"seq": next(self._seq)} if path else {}))
+        return {Name(name["tenant"], name["sandbox"]) for name in reply.get("stopped", ())}
+
+    def _post_changes(self, entries: list[Entry]) -> None:
+        """After a refusal the others are sent again, which is harmless if the agent has saved them."""
+        while entries:
+            try:
+                finished, stopped = entries, self._call("POST", "/changes", {"changes": [entry.json for entry in entries]})
+            except Error as failure:
+                if not failure.changes:
+                    raise
+                finished, stopped = _refused(entries, failure), set()
+                finished[0].refusal = failure
+            with self._changed:
+                self._outbox.settle(finished, stopped, time.monotonic())
+                self._changed.notify_all()
+            entries = [entry for entry in entries if entry.queued]
+
+    def _post_answers(self, asked: Round) -> None:
+        with self._changed:
+            answers = self._outbox.answers(asked)
+        stopped: set[Name] = set()
+        for some in _batches(answers, lambda answer: answer[0]):
+            alive, missing = ([name_json(name) for name, answer in some if answer == wanted] for wanted in (True, False))
+            try:
+                stopped |= self._call("POST", "/alive", {"time": asked.time.isoformat(), "alive": alive, "missing": missing})
+            except Error as failure:
+                if failure.code not in ("invalid", "too_large"):
+                    raise
+                _log.warning("the agent refused the renews of %s: %s", asked.time, failure)
+        with self._changed:
+            self._outbox.rounds.pop(asked.number, None)
+            self._outbox.forget(stopped)
 
 
 def _checked(history: Iterable[Change]) -> Iterable[Change]:
@@ -36,202 +298,22 @@ def _checked(history: Iterable[Change]) -> Iterable[Change]:
             yield change
 
 
-class Tracker:
-    """Renews the sandboxes that run, gives every event an id, its true time, the lease and the size, and saves
-    them in order through any outage of the agent. Its methods may be called from any thread.
+def _refused(entries: list[Entry], refusal: Error) -> list[Entry]:
+    """Returns the first change that a refusal names, which is the one that its code and message are about."""
+    entry = entries[refusal.changes[0] - 1]
+    _log.warning("a change of %r is refused: %s", entry.name, refusal)
+    return [entry]
 
-    It starts by reconciling the journal with history, and waits up to timeout seconds for the agent to answer,
-    and again to save that. Any sandbox that the journal lists and history does not is ended, so an agent can
-    have only one Tracker.
 
-    history is what really happened: the changes of every sandbox that is running, from the start, adopt or wake
-    of its present run or earlier, and of every one whose stop record has not confirmed, each sandbox's in the
-    order in which they happened. Leave out a sandbox that stopped at an unknown time. It is charged up to its last
-    renew, or until its machine went down.
-
-    lease is the most that a customer overpays if the host is destroyed. alive is asked before each renew, so
-    that a sandbox is not renewed between its death and the report of it. It may wait for a lock that callers
-    of record hold.
-    """
-
-    def __init__(
-        self, agent: Agent, history: Iterable[Change] = (), *, lease: timedelta = timedelta(seconds=30),
-        alive: Callable[[Name], bool] = lambda name: True, timeout: float | None = 60,
-    ) -> None:
-        if lease // MICROSECOND < MIN_LEASE:
-            raise ValueError(f"the lease must be at least {MIN_LEASE * MICROSECOND}, not {lease}")
-        self._agent = agent
-        self._alive = alive
-        self._clock = Clock()
-        self._no_grants = -math.inf  # until then; only the sender uses it
-        self._closed = threading.Event()
-
-        self._changed = threading.Condition()  # guards the three below
-        self._cycles = Lifecycles(lease // MICROSECOND, Timeline(self._clock.read()), _checked(history))
-        self._problem: Error | None = None  # why nothing is being saved
-        self._draining = False  # no more renews fall due
-
-        survey(self._cycles, agent, self._clock, timeout)
-        threading.Thread(target=self._send, name="plimsoll-send", daemon=True).start()
-        try:
-            self._flush(timeout)
-        except BaseException:
-            self._stop()
-            raise
-        threading.Thread(target=self._renew, name="plimsoll-renew", daemon=True).start()
-
-    def record(self, change: Change, timeout: float | None = None) -> None:
-        """Saves a change. Give each sandbox's changes in order, as soon as they have happened.
-
-        Error is a refusal, and changes nothing. After TimeoutError the change stays in the queue, and is saved
-        when the agent can. One that grows too old for the journal in the queue still takes effect, and is an Error
-        only if it has meters, which are lost.
-        """
-        try:
-            change.check()
-        except Error as refusal:
-            _log.warning("a change of %r is refused: %s", change.name, refusal)
-            raise
-        change = dataclasses.replace(change, meters=dict(change.meters), labels=dict(change.labels))  # it may outlast the call
-        with self._changed:
-            self._read_clock()
-            task = self._cycles.record(change)
-            self._changed.notify_all()
-            try:
-                self._await(lambda: task.finished, timeout)
-            finally:
-                task.unheeded = True
-        if task.refusal:
-            raise task.refusal
-
-    def _look_up(self) -> None:
-        """Asks about the changes that happened before the tracker began. They wait while it fails."""
-        with self._changed:
-            asked, questions = self._read_clock(), self._cycles.late_questions(MAX_SEND)
-        if not questions:
-            return
-        try:
-            found = look_up(self._agent, questions)
-        except Error as failure:
-            if failure.code not in (*_REFUSALS, "not_found"):
-                raise
-            found = []
-        with self._changed:
-            self._read_clock()
-            self._cycles.told(len(questions), found, asked)
-
-    def close(self, timeout: float | None = 10) -> None:
-        """Saves what is queued, and stops renewing. Sandboxes are left running, for the next Tracker to take up."""
-        with self._changed:
-            self._draining = True
-        try:
-            self._flush(timeout)
-        finally:
-            self._stop()
-
-    def _stop(self) -> None:
-        with self._changed:
-            self._closed.set()
-            self._changed.notify_all()
-
-    def _read_clock(self) -> int:
-        """The lock must be held."""
-        self._cycles.clock.observe(self._clock.read())
-        return self._cycles.clock.now
-
-    def _flush(self, timeout: float | None) -> None:
-        with self._changed:
-            self._await(lambda: self._cycles.idle, timeout)
-
-    def _await(self, done: Callable[[], bool], timeout: float | None) -> None:
-        if not self._changed.wait_for(lambda: done() or self._closed.is_set(), timeout):
-            raise TimeoutError(f"not saved yet: {self._problem or 'the agent has not answered'}")
-        if not done():
-            raise Error("unavailable", "the tracker is closed")
-
-    def _is_alive(self, name: Name) -> bool | None:
-        try:
-            return bool(self._alive(name))
-        except Exception:  # or no sandbox would be renewed again
-            _log.exception("cannot tell whether %s is alive", name)
-            return None
-
-    def _renew(self) -> None:
-        """Only notes which sandboxes are alive, so nothing grows while the agent fails. The renews follow when it
-        is back, with the times at which they were due."""
-        while not self._closed.wait(_RENEW_TICK):
-            with self._changed:
-                asked = self._read_clock()  # before alive answers, so no renew is dated after a death
-                due = [] if self._draining else self._cycles.due()
-            if answers := [(name, alive) for name in due if (alive := self._is_alive(name)) is not None]:
-                with self._changed:
-                    for name, alive in answers:
-                        self._cycles.heard(name, asked, alive)
-                    self._changed.notify_all()
-
-    def _send(self) -> None:
-        """Saves what the sandboxes have to save. It halves a request that is refused, to find the event at fault."""
-        limit = MAX_SEND
-        while not self._closed.is_set():
-            steps: list[Planned] = []
-            results: list[Saved] | Error
-            try:
-                self._look_up()
-                if not (steps := self._plan(limit)):
-                    continue
-                results = self._save(steps)
-            except Error as failure:
-                results = failure
-            if isinstance(results, Error) and (results.code not in _REFUSALS or not steps):
-                if results.code == "journal_full":  # so many may never fit
-                    limit = max(len(steps) // 2, 1)
-                self._note_problem(steps, results)
-                self._closed.wait(RETRY_PAUSE)
-                continue
-            if isinstance(results, Error) and len(steps) > 1:
-                limit = len(steps) // 2
-                continue
-            if isinstance(results, Error) and results.code != "id_conflict":
-                _log.warning("the agent refused an event of %s: %s", steps[0].event["sandbox"], results)
-            else:
-                limit = min(2 * limit, MAX_SEND)
-            with self._changed:
-                self._read_clock()
-                answer(steps, results)
-                self._problem = None
-                self._changed.notify_all()
-
-    def _plan(self, limit: int) -> list[Planned]:
-        """Waits until a sandbox may have something to save."""
-        with self._changed:
-            self._changed.wait_for(lambda: not self._cycles.idle or self._closed.is_set())
-            asked, unsure = self._read_clock(), bool(self._cycles.unsure)
-        listing = self._agent.listing() if unsure else None
-        with self._changed:
-            self._read_clock()
-            if listing:
-                self._cycles.relist(listing, asked)
-            steps = [] if self._closed.is_set() else self._cycles.plan(limit)
-            self._changed.notify_all()
-            return steps
-
-    def _save(self, steps: list[Planned]) -> list[Saved]:
-        """Does without a grant that cannot be had, since a change has already happened."""
-        events = TimedIDs(events_of(steps))
-        if steps[0].basis.by_journal:
-            return self._agent.backfill(events, steps[0].basis.clock)
-        if time.monotonic() > self._no_grants:
-            try:
-                return self._agent.append(events)
-            except Error as failure:
-                if failure.code != "no_grant":
-                    raise
-            self._no_grants = time.monotonic() + _GRANT_PAUSE
-        return self._agent.append(events, ungranted=True)
-
-    def _note_problem(self, steps: list[Planned], problem: Error) -> None:
-        with self._changed:
-            first, self._problem = not self._problem, problem
-            failed(steps)
-        if first:
-            _log.warning("usage events cannot be saved, and will be retried: %s", problem)
+def _batches(items: list[_Item], content: Callable[[_Item], object]) -> Iterator[list[_Item]]:
+    """Splits items into lists that each fit in one request."""
+    batch: list[_Item] = []
+    size = 0
+    for item in items:
+        batch.append(item)
+        size += len(json.dumps(content(item)))
+        if len(batch) == _MAX_ITEMS or size >= _MAX_BYTES:
+            yield batch
+            batch, size = [], 0
+    if batch:
+        yield batch

@@ -8,6 +8,7 @@ import socket
 import ssl
 import sys
 import zlib
+from collections.abc import Sequence
 from typing import Any
 from weakref import WeakKeyDictionary
 
@@ -19,11 +20,15 @@ _revocations: WeakKeyDictionary[ssl.SSLContext, Revocations] = WeakKeyDictionary
 
 
 class Error(Exception):
-    """A failed request. code is one of the API's, and "unavailable" if nothing answered."""
+    """A failed request. code is one of the API's, and "unavailable" if nothing answered.
 
-    def __init__(self, code: str, message: str) -> None:
+    changes are those of a tracker's request that were refused, counted from 1.
+    """
+
+    def __init__(self, code: str, message: str, changes: Sequence[int] = ()) -> None:
         super().__init__(message)
         self.code = code
+        self.changes = changes
 
 
 def tls_context(tls_dir: str) -> ssl.SSLContext:
@@ -96,5 +101,5 @@ def call(
     except ValueError as failure:
         raise Error("unavailable", f"{address}: status {response.status}: {text[:200]!r}") from failure
     if response.status != 200:
-        raise Error(reply["error"]["code"], reply["error"]["message"])
+        raise Error(reply["error"]["code"], reply["error"]["message"], reply["error"].get("changes", ()))
     return reply, response.headers

@@ -6,3 +6,8 @@ func TestThePythonCellPassesOverReplicasThatCannotServeIt(t *testing.T) {
 	needPython(t)
 	output(t, python(module+"/clients/python/test_cell.py"))
 }
+
+func TestThePythonOutboxKeepsOnlyWhatTheAgentNeeds(t *testing.T) {
+	needPython(t)
+	output(t, python(module+"/clients/python/test_outbox.py"))
+}

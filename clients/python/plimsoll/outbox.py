@@ -1,0 +1,186 @@
+"""What a Tracker has yet to tell the agent, and what it must tell again after the agent's restart. No I/O and no locks."""
+
+import itertools
+from collections import OrderedDict, deque
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from datetime import datetime
+from typing import Any
+
+from .change import Change
+from .events import Name
+from .transport import Error
+
+_MAX_STOPS = 1 << 15  # how many stopped sandboxes keep their stop
+
+
+class Entry:
+    """A change on its way to the agent."""
+
+    def __init__(self, change: Change, queued: bool) -> None:
+        self.name = Name(*change.name)
+        self.json = change.as_json()
+        self.takes, self.stops, self.only_meters = change.takes, change.stops, change.step == "meter"
+        self.queued = queued  # the agent has yet to answer for it
+        self.in_history = True
+        self.refusal: Error | None = None
+
+
+@dataclass
+class Round:
+    """The answers of alive for the sandboxes that were due together."""
+
+    number: int
+    time: datetime  # before alive was asked, so that no renew is dated after a death
+    answers: dict[Name, bool] = field(default_factory=dict)
+
+
+@dataclass
+class _Sandbox:
+    """A sandbox that the agent may take to be running."""
+
+    kept: list[Entry] = field(default_factory=list)  # its confirmed takes, resizes and stops
+    queued: int = 0  # how many more of them are in the queue
+    changed_after: int = 0  # the last round that began before its last change
+    last: Round | None = None  # the round of its last answer
+    alive: bool = False  # that answer
+
+
+class Outbox:
+    """The agent decides which sandboxes run. Each reply names those that do not, and only then are they forgotten here."""
+
+    def __init__(self, period: float, history: Iterable[Change]) -> None:
+        self.queue: deque[Entry] = deque()
+        self.rounds: OrderedDict[int, Round] = OrderedDict()  # with answers to send, oldest first
+        self._period = period
+        self._sandboxes: dict[Name, _Sandbox] = {}
+        self._due: OrderedDict[Name, float] = OrderedDict()  # when to ask alive, soonest first
+        self._stops: OrderedDict[Name, list[Entry]] = OrderedDict()  # see _remains
+        self._first_history = [Entry(change, queued=False) for change in history]  # until the agent has saved it
+        self._round_number = 0
+
+    def record(self, change: Change, now: float, late: bool) -> Entry:
+        """late says that the change happened so long ago that a renew is due already."""
+        entry = Entry(change, queued=True)
+        self.queue.append(entry)
+        if not entry.only_meters:
+            sandbox = self._sandbox(entry.name)
+            sandbox.queued += 1
+            sandbox.changed_after = self._round_number
+            if entry.stops:
+                self._due.pop(entry.name, None)
+            elif late:
+                self._due[entry.name] = 0
+                self._due.move_to_end(entry.name, last=False)
+            else:
+                self._due.setdefault(entry.name, now + self._period)
+        return entry
+
+    def settle(self, entries: list[Entry], stopped: Iterable[Name], now: float) -> None:
+        """Takes changes off the queue once the agent has saved them, or has refused them."""
+        for entry in entries:
+            self.queue.remove(entry)
+            entry.queued, entry.in_history = False, True
+            if not entry.only_meters:
+                sandbox = self._sandboxes[entry.name]
+                sandbox.queued -= 1
+                if not entry.refusal:
+                    sandbox.kept.append(entry)
+                if not sandbox.queued:
+                    self._due.setdefault(entry.name, now + self._period)
+        self.forget(stopped)
+
+    def forget(self, stopped: Iterable[Name]) -> None:
+        for name in stopped:
+            sandbox = self._sandboxes.get(name)
+            if not sandbox or sandbox.queued:
+                continue
+            del self._sandboxes[name]
+            self._due.pop(name, None)
+            if remains := _remains(sandbox.kept):
+                self._stops[name] = remains
+            if len(self._stops) > _MAX_STOPS:
+                self._stops.popitem(last=False)
+
+    def _sandbox(self, name: Name) -> _Sandbox:
+        if name not in self._sandboxes:
+            self._sandboxes[name] = _Sandbox(self._stops.pop(name, []))
+        return self._sandboxes[name]
+
+    def history(self) -> list[Entry]:
+        """What starts the agent's tracker: each running sandbox's confirmed changes, and then all unconfirmed ones."""
+        kept = (entry for sandbox in self._sandboxes.values() for entry in sandbox.kept)
+        return [entry for entry in (*self._first_history, *kept, *self.queue) if entry.in_history]
+
+    def vouched(self) -> list[Name]:
+        """The sandboxes that run on only because alive last said so."""
+        return [name for name, sandbox in self._sandboxes.items() if sandbox.alive and not sandbox.kept and not sandbox.queued]
+
+    def started(self, stopped: Iterable[Name]) -> None:
+        """Takes the agent's reply to the history. Every sandbox that runs is then due."""
+        for entry in self._first_history:
+            if entry.in_history:
+                self._sandbox(entry.name).kept += [] if entry.only_meters else [entry]
+                self._due[entry.name] = 0
+        self._first_history = []
+        self.forget(stopped)
+        self.ask_all()
+
+    def adopt(self, listed: Iterable[Name]) -> None:
+        """Makes those sandboxes due that the journal lists and the history does not explain."""
+        explained = {entry.name for entry in self._first_history}
+        for name in listed:
+            if name not in explained:
+                self._sandbox(name)
+                self._due[name] = 0
+
+    def ask_all(self) -> None:
+        self._due = OrderedDict.fromkeys(self._due, 0)
+
+    def begin_round(self, now: float, time: datetime, limit: int) -> tuple[Round, list[Name]]:
+        """Returns the sandboxes that alive should be asked about now."""
+        names = list(itertools.islice(itertools.takewhile(lambda name: self._due[name] <= now, self._due), limit))
+        for name in names:
+            self._due[name] = now + self._period
+            self._due.move_to_end(name)
+        self._round_number += 1
+        return Round(self._round_number, time), names
+
+    def end_round(self, asked: Round, answers: Iterable[tuple[Name, bool]]) -> None:
+        """Of a row of equal answers, only the last yes or the first no waits, so nothing grows while the agent is away."""
+        for name, alive in answers:
+            sandbox = self._sandboxes.get(name)
+            if not sandbox or sandbox.changed_after >= asked.number:
+                continue
+            last = sandbox.last
+            if last and last.number in self.rounds and last.number > sandbox.changed_after and sandbox.alive == alive:
+                if not alive:
+                    continue
+                del last.answers[name]
+                if not last.answers:
+                    del self.rounds[last.number]
+            sandbox.last, sandbox.alive, asked.answers[name] = asked, alive, alive
+        if asked.answers:
+            self.rounds[asked.number] = asked
+
+    def answers(self, asked: Round) -> list[tuple[Name, bool]]:
+        """Leaves out the sandboxes that have changed since the round began."""
+        return [
+            (name, alive) for name, alive in asked.answers.items()
+            if (sandbox := self._sandboxes.get(name)) and sandbox.changed_after < asked.number
+        ]
+
+
+def _remains(kept: list[Entry]) -> list[Entry]:
+    """What a later history needs of a stopped sandbox: its last stop, so that a take that is given again begins no run,
+    and after a hibernate the changes that gave its sizes and dimensions, which a wake may keep."""
+    stop = [entry for entry in kept if entry.stops][-1:]
+    if not stop or stop[0].json["step"] == "end":
+        return stop
+    terms = [entry for key in ("sizes", "dimensions") for entry in [e for e in kept if key in e.json and not e.stops][-1:]]
+    first_take = [entry for entry in kept if entry.takes][:1] if terms else []
+    return [entry for entry in kept if entry in (*first_take, *terms, *stop)]
+
+
+def name_json(name: Name) -> dict[str, Any]:
+    return {"tenant": name.tenant, "sandbox": name.sandbox}

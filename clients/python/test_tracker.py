@@ -1,0 +1,193 @@
+"""The Tracker against real agents, which it kills. Run by internal/testing/e2e/kittest, with PLIMSOLL naming the
+program, and STORE and DB a `plimsoll up` whose windows are a second."""
+
+import json
+import os
+import subprocess
+import tempfile
+import threading
+import time
+import unittest
+from collections.abc import Callable, Iterable
+from datetime import UTC, datetime, timedelta
+from typing import Any
+
+from plimsoll import Agent, Change, Error, Name, Size, Step, Tracker
+from plimsoll.events import micros
+from plimsoll.transport import call
+
+LEASE = timedelta(seconds=0.6)
+PATIENCE = 60
+
+
+def eventually(holds: Callable[[], object]) -> None:
+    deadline = time.monotonic() + PATIENCE
+    while not holds():
+        assert time.monotonic() < deadline, "gave up waiting"
+        time.sleep(0.05)
+
+
+class RefusingAgent(Agent):
+    """Answers the requests of a tracker with an error for as long as it has one."""
+
+    refusal: Error | None = None
+
+    def tracker_call(self, method: str, path: str, body: dict[str, Any]) -> dict[str, Any]:
+        if self.refusal:
+            raise self.refusal
+        return super().tracker_call(method, path, body)
+
+
+class TrackerTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.dir = self.enterContext(tempfile.TemporaryDirectory())
+        self.tenant = self.id().rsplit(".", 1)[1][5:45].replace("_", "-").strip("-")
+        self.name, self.agent = Name(self.tenant, "sb"), Agent(self.dir)
+        self.start_agent()
+        self.addCleanup(self.retire)
+
+    def start_agent(self) -> None:
+        flags = ["--host", self.tenant, "--dir", self.dir, "--store", os.environ["STORE"], "--retire-on-exit", "--log-level", "error"]
+        self.process = subprocess.Popen([os.environ["PLIMSOLL"], "agent", *flags])
+        eventually(self.is_ready)
+
+    def is_ready(self) -> bool:
+        try:
+            return bool(call(self.dir, None, "GET", "/readyz"))
+        except Error:
+            return False
+
+    def kill_agent(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+    def retire(self) -> None:
+        """Lets the cell go on closing windows for the next test."""
+        self.process.terminate()
+        self.assertEqual(self.process.wait(PATIENCE), 0)
+
+    def track(self, history: Iterable[Change] = (), alive: Callable[[Name], bool] | None = None) -> Tracker:
+        tracker = Tracker(self.agent, history, lease=LEASE, alive=alive)
+        self.addCleanup(tracker.close)
+        return tracker
+
+    def change(self, step: Step, **more: Any) -> Change:
+        return Change(self.name, step, datetime.now(UTC), Size(1000), **more)
+
+    def await_renew(self) -> None:
+        after = micros(datetime.now(UTC))
+        eventually(lambda: any(micros(listed["time"]) > after for listed in self.agent.running()))
+
+    def bills(self) -> list[dict[str, Any]]:
+        end = (datetime.now(UTC) + 2 * LEASE + timedelta(seconds=1)).replace(microsecond=0).isoformat()
+        command = [os.environ["PLIMSOLL"], "bills", "--db", os.environ["DB"], "--format", "jsonl", "--to", end]
+        eventually(lambda: subprocess.run(command, capture_output=True, check=False).returncode == 0)
+        rows = map(json.loads, subprocess.run(command, capture_output=True, check=True).stdout.splitlines())
+        return [row for row in rows if row["tenant"] == self.tenant]
+
+    def assert_billed(self, start: Change, end: Change) -> None:
+        self.assertEqual(sum(int(row["running_us"]) for row in self.bills()), micros(end.at) - micros(start.at))
+
+    def test_bug_500_a_sandbox_with_no_history_runs_on_if_alive_says_so(self) -> None:
+        first = self.track()
+        first.record(start := self.change("start"))
+        first.close()
+        second = self.track(alive=lambda name: True)
+        self.await_renew()
+        self.kill_agent()  # only the answers of alive can keep it running now
+        time.sleep(2 * LEASE.total_seconds())
+        self.start_agent()
+        self.await_renew()
+        second.record(end := self.change("end"))
+        self.assert_billed(start, end)
+
+    def test_with_no_yes_a_sandbox_with_no_history_is_ended(self) -> None:
+        for alive in (None, lambda name: False):
+            first = self.track()
+            first.record(self.change("start"))
+            first.close()
+            self.track(alive=alive)
+            self.assertEqual(self.agent.running(), [])
+
+    def test_bug_501_an_earlier_tracker_is_fenced_for_good(self) -> None:
+        old = Tracker(self.agent, lease=LEASE)
+        old.record(start := self.change("start"))
+        with self.assertLogs("plimsoll", "ERROR") as logs:
+            new = self.track([start])
+            new.record(end := self.change("end"))
+            self.kill_agent()
+            self.start_agent()
+            with self.assertRaises(Error) as refused:
+                old.record(self.change("wake"))
+        self.assertEqual((refused.exception.code, "for good" in logs.output[0]), ("fenced", True))
+        new.record(self.change("meter", meters={"egress": 1}))
+        self.assert_billed(start, end)
+
+    def test_changes_wait_for_an_absent_agent(self) -> None:
+        lock = threading.Lock()  # as a daemon has
+
+        def alive(name: Name) -> bool:
+            with lock:
+                return True
+
+        tracker = self.track(alive=alive)
+        tracker.record(start := self.change("start", sizes={"gpu": 2}, dimensions={"region": "eu"}))
+        self.kill_agent()
+        with self.assertLogs("plimsoll"), self.assertRaisesRegex(TimeoutError, self.dir):
+            tracker.record(self.change("meter", meters={"egress": 5}), timeout=2 * LEASE.total_seconds())
+        with lock:
+            threading.Timer(LEASE.total_seconds(), self.start_agent).start()
+            tracker.record(resize := self.change("resize", sizes={"gpu": 3}), timeout=PATIENCE)
+        self.await_renew()
+        tracker.record(end := self.change("end"))
+        self.assert_billed(start, end)
+        rows, gpu_us = self.bills(), 2 * (micros(resize.at) - micros(start.at)) + 3 * (micros(end.at) - micros(resize.at))
+        self.assertEqual(sum(int(row.get("values", {}).get("egress", 0)) for row in rows), 5)
+        self.assertEqual(sum(int(row.get("sizes_us", {}).get("gpu", 0)) for row in rows), gpu_us)
+
+    def test_a_start_given_again_during_a_restart_begins_no_run(self) -> None:
+        tracker = self.track()
+        tracker.record(start := self.change("start"))
+        tracker.record(end := self.change("end"))
+        self.kill_agent()
+        self.start_agent()
+        tracker.record(start)
+        time.sleep(LEASE.total_seconds())
+        self.assert_billed(start, end)
+
+    def test_at_level_1_changes_stay_queued_and_the_cause_is_named(self) -> None:
+        self.agent = agent = RefusingAgent(self.dir)
+        agent.refusal = Error("level", "run `plimsoll cell upgrade`")
+        start = self.change("start")
+        with self.assertLogs("plimsoll"), self.assertRaisesRegex(TimeoutError, "cell upgrade"):
+            Tracker(agent, [start], timeout=0.5)
+        with self.assertLogs("plimsoll"):
+            tracker = self.track()
+        with self.assertRaisesRegex(TimeoutError, "cell upgrade"):
+            tracker.record(start, timeout=0.2)
+        agent.refusal = None
+        tracker.record(end := self.change("end"))
+        self.assert_billed(start, end)
+
+    def test_an_older_agent_is_refused_at_once(self) -> None:
+        agent = RefusingAgent(self.dir)
+        agent.refusal = Error("not_found", "this server has no PUT /v1/trackers/a")
+        with self.assertLogs("plimsoll"), self.assertRaisesRegex(Error, "upgrade the agent"):
+            Tracker(agent, timeout=None)
+
+    def test_retiring_waits_for_the_trackers_sandboxes(self) -> None:
+        tracker = self.track()
+        tracker.record(start := self.change("start"))
+        self.process.terminate()
+        time.sleep(4)  # longer than the agent waits for retries, and many leases
+        self.assertIsNone(self.process.poll())
+        tracker.record(end := self.change("end"))
+        self.assertEqual(self.process.wait(PATIENCE), 0)
+        self.assert_billed(start, end)
+        self.start_agent()  # under a new epoch
+        tracker.record(self.change("start"))
+        tracker.record(self.change("end"))
+
+
+if __name__ == "__main__":
+    unittest.main()
