@@ -31,6 +31,7 @@ type Cell struct {
 	Agent, Store, DB string
 	Guide            string // what it printed
 	up               *exec.Cmd
+	errs             strings.Builder // its standard error
 }
 
 // FreePorts returns the first of the four ports that `up` needs.
@@ -42,8 +43,7 @@ func Start(binary, dir string, port int) (*Cell, error) {
 		Agent: fmt.Sprint("127.0.0.1:", port), Store: fmt.Sprint("127.0.0.1:", port+1), DB: filepath.Join(dir, "bills.db"),
 		up: exec.Command(binary, "up", "--dir", dir, "--port", fmt.Sprint(port), "--window", "1s"),
 	}
-	var errs strings.Builder
-	c.up.Stderr, c.up.SysProcAttr = &errs, &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
+	c.up.Stderr, c.up.SysProcAttr = &c.errs, &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	out, err := c.up.StdoutPipe()
 	if err == nil {
 		err = c.up.Start()
@@ -57,11 +57,16 @@ func Start(binary, dir string, port int) (*Cell, error) {
 		}
 	}
 	err = c.up.Wait()
-	return nil, errors.Join(err, errors.New(errs.String()))
+	return nil, errors.Join(err, errors.New(c.errs.String()))
 }
 
-// Stop interrupts it, as Ctrl-C does, and waits.
-func (c *Cell) Stop() error { return errors.Join(c.up.Process.Signal(os.Interrupt), c.up.Wait()) }
+// Stop interrupts it, as Ctrl-C does, and waits. An error has what the cell logged.
+func (c *Cell) Stop() error {
+	if err := errors.Join(c.up.Process.Signal(os.Interrupt), c.up.Wait()); err != nil {
+		return fmt.Errorf("%w: %s", err, &c.errs)
+	}
+	return nil
+}
 
 // PIDs returns the processes that run a command, such as "agent".
 func (c *Cell) PIDs(command string) (pids []int) {
