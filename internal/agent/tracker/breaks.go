@@ -38,13 +38,13 @@ func (c *Core) resume() {
 	for _, l := range c.listed {
 		l.breaks += len(fresh)
 	}
-	for _, s := range c.sorted() {
+	c.each(func(s *sandbox) {
 		if s.signed, s.proven, s.waiting = 0, false, nil; s.runs {
 			c.signBreaks(s, len(fresh))
 			c.renewAtResumes(s, len(fresh), s.last().terms)
 			c.afterChange(s, true)
 		}
-	}
+	})
 }
 
 // countBreaks counts the last breaks that came after a change.

@@ -91,6 +91,7 @@ func (c *Core) Observe(now Now) {
 		c.steppedAt, c.clockWasWrong = now.Steady, true
 	}
 	c.now = now
+	c.packIdle()
 	if step > leastStep {
 		c.resume()
 	}

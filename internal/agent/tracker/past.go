@@ -131,11 +131,11 @@ func (c *Core) Start(renew bool) {
 	c.releaseHeld(true)
 	c.started = true
 	for name, l := range c.listed {
-		if !l.foreign {
+		if !l.foreign && !c.has(name) {
 			c.getOrAdd(name)
 		}
 	}
-	for _, s := range c.sorted() {
+	c.each(func(s *sandbox) {
 		c.joinFormer(s)
 		if l := c.listed[s.name()]; l != nil && len(s.changes) > 0 {
 			c.takeUp(s, l)
@@ -145,7 +145,7 @@ func (c *Core) Start(renew bool) {
 		}
 		c.afterChange(s, false)
 		c.tidy(s)
-	}
+	})
 }
 
 // joinFormer signs the last event that a tracker of release 0.3 saved. The sign has a boot, so the time from there to this tracker's events is covered.

@@ -10,11 +10,12 @@ import (
 )
 
 const (
-	// AgentBytes is the agent's limit on a tracker's sandboxes. It holds about 130,000 whose tenant and name take 50 bytes together.
-	AgentBytes = 24 << 20
+	// AgentBytes is the agent's limit on a tracker's sandboxes. It holds about 125,000 whose tenant and name take 50 bytes together.
+	AgentBytes = 21 << 19
 
-	sandboxBytes = 112 // a sandbox and its place in the map, without its names and changes
-	knownBytes   = 24
+	// What a sandbox takes without its names and changes, and what each change takes, once packed; see cold.go.
+	sandboxBytes = recordHeadBytes
+	knownBytes   = packedKnownBytes
 
 	// A change that comes late is put in order among this many of its sandbox's changes.
 	keptChanges = 32
@@ -31,6 +32,7 @@ func Cost(c *Change) int { return sandboxBytes + knownBytes + len(c.Tenant) + le
 type table struct {
 	// sandboxes is by the hash of the name, which halves the map. The chance that a name meets another in a full table is one in 10^14.
 	sandboxes map[uint64]*sandbox
+	cold      cold            // those that are not in sandboxes
 	stopped   queue[*sandbox] // oldest first; some may be running again
 	terms     termsTable
 	limit     int // of bytes; zero is none
@@ -40,19 +42,29 @@ type table struct {
 }
 
 func newTable(limit int) table {
-	return table{sandboxes: map[uint64]*sandbox{}, terms: termsTable{byKey: map[termsKey]*sharedTerms{}}, limit: limit}
+	return table{sandboxes: map[uint64]*sandbox{}, terms: termsTable{byKey: map[termsKey]*sharedTerms{}, byNumber: map[uint32]*sharedTerms{}}, limit: limit}
 }
 
+func (t *table) count() int { return len(t.sandboxes) + t.cold.count }
+
 func (t *table) bytes() int {
-	return len(t.sandboxes)*sandboxBytes + t.nameBytes + t.changes*knownBytes + t.terms.bytes
+	return t.count()*sandboxBytes + t.nameBytes + t.changes*knownBytes + t.terms.bytes
 }
 
 func (t *table) full() bool { return t.limit > 0 && t.bytes() >= t.limit }
 
 // get returns nil for a name that the table lacks.
-func (t *table) get(name Name) *sandbox { return t.sandboxes[maphash.Comparable(hashSeed, name)] }
+func (t *table) get(name Name) *sandbox {
+	if s := t.sandboxes[maphash.Comparable(hashSeed, name)]; s != nil {
+		return s
+	}
+	if bucket, offset := t.cold.find(name); offset >= 0 {
+		return t.unpack(bucket, offset)
+	}
+	return nil
+}
 
-// sorted returns the sandboxes in order of name, so that a seeded run saves the same events each time.
+// sorted returns the unpacked sandboxes in order of name, so that a seeded run saves the same events each time.
 func (t *table) sorted() []*sandbox {
 	all := slices.AppendSeq(make([]*sandbox, 0, len(t.sandboxes)), maps.Values(t.sandboxes))
 	slices.SortFunc(all, func(a, b *sandbox) int { return strings.Compare(a.names, b.names) })
@@ -181,10 +193,14 @@ func (t *table) makeRoom() bool {
 	if t.full() {
 		t.forgetStopped(0)
 	}
-	if t.full() && t.changes-len(t.sandboxes) >= min(worthShedding, len(t.sandboxes)) {
+	if t.full() && t.changes-t.count() >= min(worthShedding, t.count()) {
 		for _, s := range t.sandboxes {
 			t.trim(s, 1)
 		}
+		t.eachCold(func(s *sandbox) bool {
+			t.trim(s, 1)
+			return true
+		})
 	}
 	return !t.full()
 }

@@ -53,19 +53,22 @@ type termsKey struct {
 // sharedTerms is the one copy of some terms. Its terms never change.
 type sharedTerms struct {
 	terms
-	key   termsKey
-	users int
+	key    termsKey
+	users  int
+	number uint32 // by which a packed sandbox names the copy
 }
 
 // bytes is about how much memory the copy takes, with its place in a termsTable.
 func (t *sharedTerms) bytes() int {
-	return 192 + 2*len(t.key.sets) + 32*(len(t.sizes)+len(t.dimensions))
+	return 224 + 2*len(t.key.sets) + 32*(len(t.sizes)+len(t.dimensions))
 }
 
 // termsTable keeps one copy of the terms that known changes use, since most sandboxes have the same few.
 type termsTable struct {
-	byKey map[termsKey]*sharedTerms
-	bytes int
+	byKey    map[termsKey]*sharedTerms
+	byNumber map[uint32]*sharedTerms
+	last     uint32 // the number that was given last
+	bytes    int
 }
 
 // acquire returns the shared copy of t. Each call needs one call of release.
@@ -80,8 +83,11 @@ func (all *termsTable) acquire(t terms) *sharedTerms {
 		for i, l := range t.dimensions {
 			t.dimensions[i] = event.Label{Name: strings.Clone(l.Name), Text: strings.Clone(l.Text)}
 		}
-		shared = &sharedTerms{terms: t, key: key}
-		all.byKey[key] = shared
+		for all.last++; all.byNumber[all.last] != nil; { // the numbers have come round
+			all.last++
+		}
+		shared = &sharedTerms{terms: t, key: key, number: all.last}
+		all.byKey[key], all.byNumber[all.last] = shared, shared
 		all.bytes += shared.bytes()
 	}
 	shared.users++
@@ -91,6 +97,7 @@ func (all *termsTable) acquire(t terms) *sharedTerms {
 func (all *termsTable) release(shared *sharedTerms) {
 	if shared.users--; shared.users == 0 {
 		delete(all.byKey, shared.key)
+		delete(all.byNumber, shared.number)
 		all.bytes -= shared.bytes()
 	}
 }
