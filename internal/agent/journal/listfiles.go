@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"path/filepath"
 
+	jsonv2 "github.com/go-json-experiment/json"
+	jsonv1 "github.com/go-json-experiment/json/v1"
+
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -26,6 +29,30 @@ type listFiles struct {
 
 func newListFiles(opt Options) listFiles {
 	return listFiles{fs: opt.FS, path: filepath.Join(opt.Dir, runningFile), copyPath: filepath.Join(opt.Dir, runningCopy)}
+}
+
+// encodeList is encodeMeta in a third of the memory. The list can take megabytes, and so decides the agent's peak.
+// It is encoded twice: first to learn its size, and then into an array of that size.
+func encodeList(list *sandboxList) []byte {
+	encode := func(w writerFunc) {
+		if err := jsonv2.MarshalWrite(w, list, jsonv1.DefaultOptionsV1()); err != nil {
+			panic("journal: " + err.Error())
+		}
+	}
+	size := metaHead
+	encode(func(text []byte) { size += len(text) })
+	data := make([]byte, metaHead, size+(-size&(pageBytes-1)))
+	encode(func(text []byte) { data = append(data, text...) })
+	copy(data, frameHead(formatVersion, data[metaHead:]))
+	return data[:cap(data)]
+}
+
+// writerFunc is an io.Writer that cannot fail.
+type writerFunc func([]byte)
+
+func (w writerFunc) Write(p []byte) (int, error) {
+	w(p)
+	return len(p), nil
 }
 
 // read returns the first that is intact, and mends the other. With neither, it returns the zero list.

@@ -170,9 +170,13 @@ func metaSum(head, text []byte) uint32 {
 func frame(content []byte) []byte { return frameAs(formatVersion, content) }
 
 func frameAs(version byte, content []byte) []byte {
+	return append(frameHead(version, content), content...)
+}
+
+func frameHead(version byte, content []byte) []byte {
 	data := append([]byte(metaMagic), version)
 	data = le.AppendUint32(data, uint32(len(content)))
-	return append(le.AppendUint32(data, metaSum(data, content)), content...)
+	return le.AppendUint32(data, metaSum(data, content))
 }
 
 // unframe returns the content of the frame at the start of data.

@@ -284,10 +284,10 @@ func (s *sandboxes) write(needed place, lastChance bool) error {
 	s.vitals.Running = s.Census()
 	live, stopped := s.Store()
 	list := sandboxList{s.history.end(), live, s.Incomplete(), s.Down(), s.Dropped(), stopped, s.Spill.Spilled, s.Lost(), s.Traced(), s.lastEvent, s.downs, s.unread}
-	err := s.files.write(encodeMeta(list))
+	err := s.files.write(encodeList(&list))
 	if disk.IsFull(err) && lastChance {
 		list.Stopped = nil // the running ones matter more, and may fit in the old file
-		err = s.files.overwrite(encodeMeta(list))
+		err = s.files.overwrite(encodeList(&list))
 	}
 	if s.overdue = err != nil; s.overdue {
 		return err
