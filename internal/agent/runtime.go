@@ -16,7 +16,7 @@ const (
 	runtimeBytes = 6 << 20
 	// A day of ids keeps so much live that the soft limit would leave no room for garbage. Up to
 	// raisedLimitBytes, the limit rises to leave this much.
-	garbageBytes, raisedLimitBytes = 8 << 20, 39 << 20
+	garbageBytes, raisedLimitBytes = 8 << 20, 41 << 20
 )
 
 // TuneRuntime makes a process that runs only an agent a small guest on its host. GOMAXPROCS and
@@ -35,15 +35,16 @@ func TuneRuntime() {
 // since a limit that cannot be met makes the collector run without pause. All that is allocated during a
 // slow collection counts as live, so the limit rises only once two in a row agree.
 func followLiveHeap(before int64) {
-	sample := []gcmetrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	sample := []gcmetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}}
 	gcmetrics.Read(sample)
-	live := int64(sample[0].Value.Uint64())
-	debug.SetMemoryLimit(memoryLimit(min(live, before)))
+	live, gaps := int64(sample[0].Value.Uint64()), int64(sample[1].Value.Uint64())
+	debug.SetMemoryLimit(memoryLimit(min(live, before), gaps))
 	runtime.AddCleanup(new(*byte), followLiveHeap, live)
 }
 
-func memoryLimit(live int64) int64 {
-	roomy := min(live+runtimeBytes+garbageBytes, raisedLimitBytes)
+// memoryLimit takes the live bytes, and those of the gaps between them, which count against the limit too.
+func memoryLimit(live, gaps int64) int64 {
+	roomy := min(live+gaps+runtimeBytes+garbageBytes, raisedLimitBytes)
 	least := live*9/8 + runtimeBytes
 	return max(softLimitBytes, roomy, least)
 }

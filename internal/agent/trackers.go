@@ -64,12 +64,13 @@ func (s *server) trackerHandler(serve func(context.Context, string, hosted.Body)
 		if err != nil {
 			return err
 		}
-		held, err := io.ReadAll(io.LimitReader(body, heldBodyBytes))
+		held := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), heldBodyBytes)+bytes.MinRead))
+		size, err := held.ReadFrom(io.LimitReader(body, heldBodyBytes))
 		if err != nil {
 			return err
 		}
-		whole := io.NewSectionReader(bytes.NewReader(held), 0, int64(len(held)))
-		if len(held) == heldBodyBytes {
+		whole := io.NewSectionReader(bytes.NewReader(held.Bytes()), 0, size)
+		if size == heldBodyBytes {
 			file, size, err := spool(s.dir, io.MultiReader(whole, body))
 			if err != nil {
 				return err

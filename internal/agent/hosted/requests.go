@@ -20,7 +20,8 @@ const (
 	// MaxNames is how many names an "alive" request may have, in its two lists together.
 	MaxNames = 1000
 	// maxNamed is how many stopped sandboxes a reply names, and how many changes a refusal does.
-	maxNamed = 2000
+	maxNamed     = 2000
+	shortestName = int64(len(`{"tenant":"t","sandbox":"s"}`))
 )
 
 // Body is a request's JSON, which is read more than once.
@@ -34,10 +35,16 @@ type Reply struct {
 	Ignored bool `json:"ignored,omitzero"`
 }
 
+// startRequest is a PUT without its lists.
+type startRequest struct {
+	decode.TrackerRequest
+	arrived tracker.Moment // dates its renews, as a long history takes seconds to save
+}
+
 // Start serves PUT /v1/trackers/{token}. With the token of the running tracker, it adds to that tracker's history.
 func (s *Service) Start(ctx context.Context, token string, body Body) (reply Reply, err error) {
-	request, err := s.checkStart(body)
-	if err != nil {
+	request := startRequest{arrived: tracker.Moment{Time: event.TimeOf(time.Now())}}
+	if request.TrackerRequest, err = s.checkStart(body); err != nil {
 		return reply, err
 	}
 	err = s.inTurn(ctx, token, true, func() error {
@@ -77,7 +84,7 @@ func (s *Service) checkStart(body Body) (decode.TrackerRequest, error) {
 	return request, nil
 }
 
-func (s *Service) resumeOrReplace(ctx context.Context, token string, request decode.TrackerRequest) error {
+func (s *Service) resumeOrReplace(ctx context.Context, token string, request startRequest) error {
 	var lease time.Duration
 	if request.LeaseMS != nil {
 		lease = time.Duration(*request.LeaseMS) * time.Millisecond
@@ -91,7 +98,7 @@ func (s *Service) resumeOrReplace(ctx context.Context, token string, request dec
 	return s.replace(ctx, token, cmp.Or(lease, tracker.DefaultLease))
 }
 
-func (r *run) takeHistory(ctx context.Context, request decode.TrackerRequest, body Body) (Reply, error) {
+func (r *run) takeHistory(ctx context.Context, request startRequest, body Body) (Reply, error) {
 	stopped := stoppedSet{run: r}
 	history := newBatch(body, func(changes []tracker.Change, _ int) error {
 		defer stopped.addChanges(changes)
@@ -107,27 +114,35 @@ func (r *run) takeHistory(ctx context.Context, request decode.TrackerRequest, bo
 	if err := errors.Join(vouched.flush(), history.flush()); err != nil {
 		return Reply{}, err
 	}
-	// A daemon that gives no "alive" has only its history to go by, as a Go daemon with no Alive has.
-	renews := request.Renew == nil || *request.Renew
 	if request.More == nil || !*request.More {
-		if err := save(ctx, func(ctx context.Context) error { return r.Start(ctx, renews && !request.HasAlive) }); err != nil {
+		if err := save(ctx, func(ctx context.Context) error { return r.Start(ctx, false) }); err != nil {
 			return Reply{}, err
 		}
 	}
-	if renews && request.HasAlive {
-		if err := r.renewVouched(ctx, body); err != nil {
+	if request.Renew == nil || *request.Renew {
+		if err := r.renewAtStart(ctx, request, body); err != nil {
 			return Reply{}, err
 		}
 	}
 	return stopped.reply(), nil
 }
 
-func (r *run) renewVouched(ctx context.Context, body Body) error {
-	now := tracker.Moment{Time: event.TimeOf(time.Now())}
+// renewAtStart renews the sandboxes in "alive", a batch at a time. A daemon that gives no such list has only its history
+// to go by, as a Go daemon with no Alive has.
+func (r *run) renewAtStart(ctx context.Context, request startRequest, body Body) error {
 	renewed := newBatch(body, func(names []tracker.Name, _ int) error {
-		return save(ctx, func(ctx context.Context) error { return r.Report(ctx, now, names, nil) })
+		return save(ctx, func(ctx context.Context) error { return r.Report(ctx, request.arrived, names, nil) })
 	})
-	if _, err := read(body, decode.StartForm, decode.TrackerLists{Alive: renewed.add}); err != nil {
+	lists := decode.TrackerLists{Alive: renewed.add}
+	if !request.HasAlive {
+		lists.Change = func(c tracker.Change) error {
+			if !c.Step.Takes() {
+				return nil
+			}
+			return renewed.add(c.Name)
+		}
+	}
+	if _, err := read(body, decode.StartForm, lists); err != nil {
 		return err
 	}
 	return renewed.flush()
@@ -218,7 +233,7 @@ func (s *Service) Alive(ctx context.Context, token string, body Body) (reply Rep
 }
 
 func readAlive(body Body) (request decode.TrackerRequest, alive, missing []tracker.Name, err error) {
-	lists := map[tracker.Name]*[]tracker.Name{}
+	lists := make(map[tracker.Name]*[]tracker.Name, min(body.Size()/shortestName, MaxNames))
 	count := 0
 	addTo := func(list *[]tracker.Name) func(tracker.Name) error {
 		return func(name tracker.Name) error {

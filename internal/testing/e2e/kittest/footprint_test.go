@@ -1,0 +1,119 @@
+package kittest
+
+import (
+	"bytes"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"net/http"
+	"os/exec"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/agent/tracker"
+	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
+	"github.com/larchpoint/plimsoll/internal/testing/e2e/uptest"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+var renewRounds = flag.Int("renews", 2, "how often TestATrackerOf100000SandboxesFitsInTheAgent renews each sandbox in each of its parts")
+
+// trackerClient makes a tracker's requests as an outside program would.
+type trackerClient struct {
+	url string
+	seq int
+}
+
+func (c *trackerClient) call(method, path string, body map[string]any) error {
+	c.seq++
+	body["seq"] = c.seq
+	resp, err := http.DefaultClient.Do(testkit.Must(http.NewRequest(method, c.url+path, bytes.NewReader(testkit.Must(json.Marshal(body))))))
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return httpapi.Refusal(resp)
+	}
+	return nil
+}
+
+// manyStarts has names like UUIDs, a thousand tenants, and a few kinds of terms.
+func manyStarts(first, count int) (starts []tracker.Change, names []tracker.Name) {
+	for i := first; i < first+count; i++ {
+		name := tracker.Name{Tenant: fmt.Sprint("tenant-", i%1000), Sandbox: fmt.Sprintf("%08x-0000-4000-8000-%012x", uint32(i)*2654435761, i)}
+		start := tracker.Change{Name: name, Step: tracker.Start, At: time.Now(), Size: tracker.Size{VCPUMilli: 1000 << (i % 4), MemoryMiB: 512 << (i % 5)}}
+		start.Dimensions = map[string]string{"region": fmt.Sprint("eu-", i%3)}
+		starts, names = append(starts, start), append(names, name)
+	}
+	return starts, names
+}
+
+func TestATrackerOf100000SandboxesFitsInTheAgent(t *testing.T) {
+	needProcesses(t)
+	binary := testkit.Must(uptest.Build(module, t.TempDir()))
+	up := testkit.Must(uptest.Start(binary, t.TempDir(), uptest.FreePorts()))
+	t.Cleanup(func() { testkit.Check(t, up.Stop()) })
+	dir, addr := t.TempDir(), testkit.FreeAddr("127.0.0.1")
+	startAgent := func() *process {
+		return start(t, exec.Command(binary, "agent", "--host", "big", "--dir", dir, "--store", up.Store, "--listen", addr))
+	}
+	agent, began := startAgent(), time.Now()
+	report := func(what string) {
+		peak := uptest.PeakMiB(agent.cmd.Process.Pid)
+		if t.Logf("%s: %v, and a peak of %d MiB", what, time.Since(began).Round(time.Millisecond), peak); peak > 64 {
+			t.Error("that is over 64 MiB")
+		}
+		began = time.Now()
+	}
+	history, names := manyStarts(0, 100_000)
+	var client *trackerClient
+	renew := func() {
+		for range *renewRounds {
+			for some := range slices.Chunk(names, 1000) {
+				testkit.Check(t, client.call("POST", "/alive", map[string]any{"time": time.Now(), "alive": some}))
+			}
+		}
+		report(fmt.Sprint(*renewRounds*len(names), " renews"))
+	}
+	takeOver := func(token, what string) {
+		client = &trackerClient{url: "http://" + addr + "/v1/trackers/" + token}
+		testkit.Retry(t, func() error { return client.call("PUT", "", map[string]any{"history": history, "alive": names}) })
+		report(what)
+		renew()
+	}
+	takeOver("first", "the whole history in one request")
+	takeOver("second", "another daemon takes over")
+	agent.kill()
+	agent = startAgent()
+	takeOver("second", "the agent is killed, and the tracker resumes")
+
+	const replaced = 40_000 // which fills the tracker's memories of stopped sandboxes and of recent changes
+	for first := 0; first < replaced; first += 500 {
+		changes, more := manyStarts(len(names)+first, 500)
+		for _, name := range names[:500] {
+			changes = append(changes, tracker.Change{Name: name, Step: tracker.End, At: time.Now()})
+		}
+		testkit.Check(t, client.call("POST", "/changes", map[string]any{"changes": changes}))
+		names = append(names[500:], more...)
+	}
+	report(fmt.Sprint(replaced, " sandboxes are replaced"))
+	renew()
+
+	var err error
+	for err == nil {
+		starts, more := manyStarts(len(names)+replaced, 1000)
+		if err = client.call("POST", "/changes", map[string]any{"changes": starts}); err == nil {
+			names = append(names, more...)
+		}
+	}
+	if cell.CodeOf(err) != cell.TooLarge {
+		t.Fatal(err)
+	}
+	report(fmt.Sprintf("full, with over %d sandboxes", len(names)))
+	renew()
+	end := tracker.Change{Name: names[0], Step: tracker.End, At: time.Now()}
+	testkit.Check(t, client.call("POST", "/changes", map[string]any{"changes": []tracker.Change{end}}))
+}
