@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterable
 from datetime import UTC, datetime, timedelta
 from typing import Any
 
-from plimsoll import Agent, Change, Error, Name, Size, Step, Tracker
+from plimsoll import Agent, Cell, Change, Error, Name, Size, Step, Tracker
 from plimsoll.events import micros
 from plimsoll.transport import call
 
@@ -141,9 +141,13 @@ class TrackerTest(unittest.TestCase):
         self.await_renew()
         tracker.record(end := self.change("end"))
         self.assert_billed(start, end)
-        rows, gpu_us = self.bills(), 2 * (micros(resize.at) - micros(start.at)) + 3 * (micros(end.at) - micros(resize.at))
-        self.assertEqual(sum(int(row.get("values", {}).get("egress", 0)) for row in rows), 5)
-        self.assertEqual(sum(int(row.get("sizes_us", {}).get("gpu", 0)) for row in rows), gpu_us)
+        self.assertEqual(sum(int(row.get("values", {}).get("egress", 0)) for row in self.bills()), 5)
+        events = [event for event in Cell([os.environ["STORE"]]).search(tenant=self.tenant) if event["type"] in ("claim", "renew", "usage")]
+        for event in events:
+            gpus = 2 if micros(event.get("reported_time", event["time"])) < micros(resize.at) else 3
+            terms = (None if event["type"] == "usage" else {"gpu": gpus}, {"region": "eu"})
+            self.assertEqual((event.get("sizes"), event.get("dimensions")), terms, event)
+        self.assertGreater(len(events), 3)
 
     def test_a_start_given_again_during_a_restart_begins_no_run(self) -> None:
         tracker = self.track()
