@@ -108,6 +108,8 @@ type folder struct {
 	places  []event.Time
 	meters  []*Sum
 	record  []byte
+
+	lastShapes [4096]uint16 // by a hash of its sandbox, the last tracked shape that resolve has met in any batch
 }
 
 // placed is a batch's events, with their places.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/biller/warm"
@@ -132,6 +134,19 @@ func (w *folder) count(p *producer) {
 	p.counted = p.bytes()
 }
 
+// keyOfTracked returns the key of a batch's shape, given those of the shapes before it. Each change has a shape of its
+// own, so a tracked sandbox has several. Finding an earlier one takes a fraction of the time of hashing the name again.
+func (w *folder) keyOfTracked(shapes []event.Shape, i int) key {
+	shape := &shapes[i]
+	last := &w.lastShapes[xxh3.HashString(shape.Sandbox)%uint64(len(w.lastShapes))]
+	earlier := int(*last)
+	*last = uint16(i)
+	if earlier < i && shapes[earlier].Sandbox == shape.Sandbox && shapes[earlier].Tenant == shape.Tenant {
+		return w.keys[earlier]
+	}
+	return keyOf(shape.Tenant, shape.Sandbox)
+}
+
 // resolve finds or makes the track of each of a batch's shapes. Each loop is short, so that its
 // look-ups wait for memory together.
 func (w *folder) resolve(p *producer, shapes []event.Shape, atLevel2 bool) {
@@ -143,11 +158,13 @@ func (w *folder) resolve(p *producer, shapes []event.Shape, atLevel2 bool) {
 	}
 	for i := range shapes {
 		shape, slot := &shapes[i], &w.shapes[i]
-		w.keys = append(w.keys, keyOf(shape.Tenant, shape.Sandbox))
 		*slot = shapeSlot{terms: rules.TermsOf(shape.Sizes), assumed: event.IsAssumed(shape.Labels), marks: rules.MarksOf(shape, atLevel2)}
-		if shape.Tracked {
-			slot.boot, slot.change = rules.BootOf(shape), rules.ChangeOf(shape)
+		if !shape.Tracked {
+			w.keys = append(w.keys, keyOf(shape.Tenant, shape.Sandbox))
+			continue
 		}
+		slot.boot, slot.change = rules.BootOf(shape), rules.ChangeOf(shape)
+		w.keys = append(w.keys, w.keyOfTracked(shapes, i))
 	}
 	if room := len(p.tracks) + len(shapes); room > cap(p.tracks) {
 		p.tracks = append(make([]track, 0, room+room/8), p.tracks...)
