@@ -436,10 +436,10 @@ The checker passed in all four.
 
 | Workload | Result | Goal |
 | --- | --- | --- |
-| [`mass-return-full`](../docs/plots/mass-return-full.svg): 972 million events with ids, from cold journals on disk | Read in 127 s and billed in 130 s, the first hour in 26 s. That is 155 MB/s. Live hosts: 122 ms p99 to land. | 180 s: met. 70% of the link: 77% of the slower link, but 59% of the faster, which is all that a majority needs. |
-| [`one-big-cell`](../docs/plots/one-big-cell.svg): 4,000 hosts, 600,000 events/s | Steady close 0.45 s p50, 0.54 s p99, of 120 windows. Landed in 237 ms p99. No election. | 1 s: met |
-| [`fleet-10x-cell`](../docs/plots/fleet-10x-cell.svg): 3,333 hosts, 500,000 events/s | 81 million events of backlog were read in 12 s and billed in 30 s. Steady close 0.64 s at most, of 7 windows. One election, for the leader that was killed; the watermark then lagged by 5 s. | 1 s: met |
-| [`fleet`](../docs/plots/fleet.svg): 4,000 hosts in 12 cells, 600,000 events/s, one biller | The backlog was read in 48 s and billed in 88 s. The biller was level with live traffic 120 s after the return. Steady close 0.72 s p50 and 14.9 s at most, of 6 windows; the four after it was level took 0.53 to 0.80 s. | 1 s: **missed**, until the biller had caught up |
+| [`mass-return-full`](plots/mass-return-full.svg): 972 million events with ids, from cold journals on disk | Read in 127 s and billed in 130 s, the first hour in 26 s. That is 155 MB/s. Live hosts: 122 ms p99 to land. | 180 s: met. 70% of the link: 77% of the slower link, but 59% of the faster, which is all that a majority needs. |
+| [`one-big-cell`](plots/one-big-cell.svg): 4,000 hosts, 600,000 events/s | Steady close 0.45 s p50, 0.54 s p99, of 120 windows. Landed in 237 ms p99. No election. | 1 s: met |
+| [`fleet-10x-cell`](plots/fleet-10x-cell.svg): 3,333 hosts, 500,000 events/s | 81 million events of backlog were read in 12 s and billed in 30 s. Steady close 0.64 s at most, of 7 windows. One election, for the leader that was killed; the watermark then lagged by 5 s. | 1 s: met |
+| [`fleet`](plots/fleet.svg): 4,000 hosts in 12 cells, 600,000 events/s, one biller | The backlog was read in 48 s and billed in 88 s. The biller was level with live traffic 120 s after the return. Steady close 0.72 s p50 and 14.9 s at most, of 6 windows; the four after it was level took 0.53 to 0.80 s. | 1 s: **missed**, until the biller had caught up |
 | The same run's three dead hosts | Named within 0.29 s. Their windows closed 0.40 s after the adoption began. | 5 s and 2 s: met |
 
 `fleet` was cut from five minutes to 200 s, with its leader killed at 140 s and its hosts at 170 s, and also had the faults below. It ran on 67 machines: replicas with 3 cores, a biller with 8, checkers with 1, and 18 for hosts with 4. The others ran on 17: replicas and a biller with 8 cores, a checker with 4, and 12 for hosts with 4.
@@ -478,7 +478,7 @@ late in the return. Live events then waited up to 3 s, and the checker passed.
 
 ### Ten times the fleet
 
-`fleet-10x` has run once at full size, on 1,000 machines, and **failed P8**: one watermark stood for 5 s with no reason. All 2.77 billion events landed and were billed once, but the return took up to 295 s, no window closed steadily, and one cell had three elections too many ([plot](../docs/plots/fleet-10x.svg)). That build had almost none of today's [flow control](../docs/internals/intake.md).
+`fleet-10x` has run once at full size, on 1,000 machines, and **failed P8**: one watermark stood for 5 s with no reason. All 2.77 billion events landed and were billed once, but the return took up to 295 s, no window closed steadily, and one cell had three elections too many ([plot](plots/fleet-10x.svg)). That build had almost none of today's [flow control](../docs/internals/intake.md).
 
 - **Shown since:** one of its twelve cells, at the same size and with the same faults, passes and meets the goal (`fleet-10x-cell` above). [The journal](74-overload.md) has the causes.
 - **Not shown:** twelve such cells together, or a cell whose hosts are spread over 940 machines and not 12. The stall itself was never reproduced, though a bound that stands now always has a reason.
@@ -506,7 +506,7 @@ From the runs above, for one cell whose events have ids and three labels. They a
 
 ### Soak
 
-`soak` ran one cell for 70 minutes across a real hour boundary, on one busy machine without TLS. It passed the checker with 41.7 million events, and seven elections for seven killed leaders. Windows closed in 0.44 s p99. A replica levels off at about 100 MiB of disk and 700 MiB of memory, which is the limit that it sets for its collector ([plot](../docs/plots/soak.svg)).
+`soak` ran one cell for 70 minutes across a real hour boundary, on one busy machine without TLS. It passed the checker with 41.7 million events, and seven elections for seven killed leaders. Windows closed in 0.44 s p99. A replica levels off at about 100 MiB of disk and 700 MiB of memory, which is the limit that it sets for its collector ([plot](plots/soak.svg)).
 
 ## The archiver
 
