@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -70,10 +71,10 @@ func (c *Core) admitsLevel(m *Message) bool {
 
 // tooOld returns the addresses of the cell's replicas that are not admitted.
 func (c *Core) tooOld() []string {
-	if len(c.refusedLevels) == 0 {
+	if len(c.refusedLevels) == 0 { // this runs after every input
 		return nil
 	}
-	return slices.DeleteFunc(c.roster.addrs(), func(addr string) bool { return c.refusedLevels[addr] == 0 })
+	return slices.Sorted(maps.Keys(c.refusedLevels))
 }
 
 // CheckLevel refuses a replica that has stated a level below the cell's.

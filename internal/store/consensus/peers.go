@@ -50,6 +50,7 @@ func (c *Core) greetAll() {
 			c.greet(addr, false)
 		}
 	}
+	maps.DeleteFunc(c.refusedLevels, func(addr string, _ int) bool { return !slices.Contains(known, addr) })
 	maps.DeleteFunc(c.peers, func(addr string, p *peer) bool {
 		return c.now.Boot-p.at > strangerSilence && !slices.Contains(known, addr)
 	})

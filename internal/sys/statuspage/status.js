@@ -74,7 +74,9 @@ function showReplicas(own, replicas) {
     r.role === "unreachable" ? "" : `${count(Math.round(r.bytes / 2 ** 20))} MiB`,
   ]));
   const details = all.filter((r) => r.detail).map((r) => `${r.replica}: ${r.detail}.`);
-  fillList("replica", "p", [`Seen from ${own.replica}, in term ${own.term}.`, ...details].map((content) => ({ content })));
+  const tooOld = (own.too_old ?? []).map((addr) => `${addr} is not admitted, as its release is too old for the cell's level. Upgrade it.`);
+  const level = own.level ? ` The cell is at level ${own.level}.` : "";
+  fillList("replica", "p", [`Seen from ${own.replica}, in term ${own.term}.${level}`, ...tooOld, ...details].map((content) => ({ content })));
 }
 
 /** @type {(readers: Reader[]) => void} */

@@ -73,7 +73,12 @@ func TestP3AnOldReplicaIsNotAdmittedAtLevel2(t *testing.T) {
 	if s := l.Status(0); s.CellID != 0 {
 		t.Errorf("the old replica has joined: %+v", s)
 	}
-	l.RestartReplica(0, r.New)
+
+	l.Run(r.New, l.AsOperator("cell", "remove", "--force", "--replica", l.Addrs[0])...)
+	l.awaitClose(biller)
+	l.Replicas[0].Restart(r.New)
+	testkit.Eventually(t, "the empty replica", func() bool { return l.Status(0).ReplicaLevel == 2 })
+	l.Run(r.New, l.AsOperator("cell", "add", "--replica", l.Addrs[0])...)
 	l.awaitLevel(0, 2)
 }
 

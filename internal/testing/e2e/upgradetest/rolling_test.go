@@ -69,11 +69,12 @@ func TestP1ARollingUpgradeFromTheLastReleaseLosesNothing(t *testing.T) {
 	})
 	steps.take("cell upgrade", l.Upgrade)
 	hosts[0].save(usageEvent) // with no restart, and no new connection
+	restarts := make([]time.Duration, len(hosts))
 	steps.take("the agents, a tenth at a time", func() {
 		for some := range slices.Chunk(hosts[1:], (len(hosts)+9)/10) {
 			var restarting sync.WaitGroup
 			for _, h := range some {
-				restarting.Go(func() { h.Restart(r.New) })
+				restarting.Go(func() { restarts[slices.Index(hosts, h)] = h.timeRestart(r.New) })
 			}
 			restarting.Wait()
 			l.awaitClose(biller)
@@ -94,8 +95,19 @@ func TestP1ARollingUpgradeFromTheLastReleaseLosesNothing(t *testing.T) {
 	}
 	archiver.Stop()
 	l.Run(r.New, "archive", "verify", "--to", archive)
-	t.Logf("%d hosts saved %d events", len(hosts), saved)
+	t.Logf("%d hosts saved %d events; the longest restart of an agent took %.2f s", len(hosts), saved, slices.Max(restarts).Seconds())
 	steps.report()
+}
+
+// timeRestart returns how long the agent was away from its cell.
+func (h *Host) timeRestart(binary string) time.Duration {
+	began := time.Now()
+	for h.Restart(binary); time.Since(began) < testkit.Patience; time.Sleep(50 * time.Millisecond) {
+		if status, _ := h.Agent.Status(h.lab.Ctx); status.Connected { // an agent that is starting gives an error
+			break
+		}
+	}
+	return time.Since(began)
 }
 
 // wantUpgradeRefused expects a refusal that names each culprit.
