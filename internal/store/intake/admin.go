@@ -32,7 +32,7 @@ type request struct {
 }
 
 func (c *Core) submit(r request, now clock.Now) {
-	switch t := c.tenure; {
+	switch t := c.term; {
 	case t == nil:
 		r.done(errNotLeader, now)
 	case len(t.requests) >= maxRequests:
@@ -43,7 +43,7 @@ func (c *Core) submit(r request, now clock.Now) {
 }
 
 func (c *Core) takeRequests(d *draft) {
-	t := c.tenure
+	t := c.term
 	n := 0
 	for bytes := 0; n < min(len(t.requests), entryRequests) && bytes < entryRequestBytes; n++ {
 		r, e := t.requests[n], d.entry
@@ -99,13 +99,13 @@ func (c *Core) DeclareLost(id event.Producer, by, reason string, done func(error
 		if err != nil || p.State == wire.State_STATE_LOST {
 			return err
 		}
-		s := c.tenure.connection(id, d.now)
+		s := c.term.connection(id, d.now)
 		switch {
 		case p.Left():
 			return cell.Errorf(cell.Conflict, "%v has retired, and all its events have landed", id)
 		case s != nil && !s.cannotLand() && !c.mayAwaitConfirmation(s):
 			return cell.Errorf(cell.Conflict, "%v is connected and its journal is intact; to remove it, use `plimsoll host retire %s --epoch %d`", id, id.Host, id.Epoch)
-		case c.tenure.young(len(d.head.Minimum()), d.now):
+		case c.term.young(len(d.head.Minimum()), d.now):
 			return cell.Errorf(cell.Unavailable, "the leader is new, and %v may be about to reconnect", id)
 		}
 		c.lose(d, p, by, reason)
@@ -122,7 +122,7 @@ func (c *Core) lose(d *draft, p *ledger.Producer, by, reason string) {
 	d.fence(p, by)
 	d.note(p, &wire.Notice{Kind: wire.NoticeKind_NOTICE_LOST, Loss: &wire.Loss{
 		Host: p.Host, Epoch: uint32(p.Epoch), LandedSeq: uint64(p.Seq),
-		From: int64(d.head.LossFrom(p)), To: int64(max(p.Bound, c.tenure.cellClock).Add(leadOf(p))), By: clip(by), Reason: clip(reason),
+		From: int64(d.head.LossFrom(p)), To: int64(max(p.Bound, c.term.cellClock).Add(leadOf(p))), By: clip(by), Reason: clip(reason),
 	}})
 	c.branchOff(d, p)
 }

@@ -278,7 +278,7 @@ func (a *admission) role(c *claim) (wire.Role, error) {
 
 // owner returns a session of the run that owns p, unless all of those are closed or silent.
 func (a *admission) owner(p *ledger.Producer) *Session {
-	for _, s := range a.tenure.presenceOf(p).sessions {
+	for _, s := range a.term.presenceOf(p).sessions {
 		if s.owns() && !s.silent(a.draft.now) {
 			return s
 		}
@@ -295,7 +295,7 @@ func (a *admission) rename(c *claim, n *wire.Naming) {
 	}
 	n.Runs, n.MaxSkewMs = tail.Wire(), a.hello.MaxSkewMs
 	a.draft.name(p, n)
-	for _, s := range slices.Clone(a.tenure.presenceOf(p).sessions) {
+	for _, s := range slices.Clone(a.term.presenceOf(p).sessions) {
 		a.refuse(s, wire.RefusalKind_REFUSAL_BUSY, fmt.Errorf("another run of the journal has spoken for %v", p.Producer))
 	}
 }
@@ -412,7 +412,7 @@ func (c *Core) retireSettled(d *draft, host string) {
 	}
 	landed := d.head.Landed(host)
 	for _, p := range slices.Clone(members) {
-		if p.Closed && len(p.Owes.Without(landed).Without(c.tenure.presenceOf(p).repeats)) == 0 || isWrittenOff(d.head, p, landed) {
+		if p.Closed && len(p.Owes.Without(landed).Without(c.term.presenceOf(p).repeats)) == 0 || isWrittenOff(d.head, p, landed) {
 			d.retire(p)
 		}
 	}

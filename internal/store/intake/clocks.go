@@ -28,7 +28,7 @@ func newHostClock(reported int64, now clock.Now) hostClock {
 }
 
 // hearClock notes a host's time, and passes it on at once if it is proven.
-func (t *tenure) hearClock(s *Session, r *wire.Report, now clock.Now) {
+func (t *leaderTerm) hearClock(s *Session, r *wire.Report, now clock.Now) {
 	s.clock = newHostClock(r.Clock, now)
 	if s.clock.shown && r.ClockSteady {
 		t.clocks.Testify(s.clock.offset, now)
@@ -36,7 +36,7 @@ func (t *tenure) hearClock(s *Session, r *wire.Report, now clock.Now) {
 }
 
 // doubtFor is what a welcomed session is told of the cell clock.
-func (t *tenure) doubtFor(s *Session, now clock.Now) clock.Doubt {
+func (t *leaderTerm) doubtFor(s *Session, now clock.Now) clock.Doubt {
 	last := cmp.Or(s.clock, s.helloClock)
 	if !last.shown {
 		return t.clocks.Doubt(now)
@@ -45,7 +45,7 @@ func (t *tenure) doubtFor(s *Session, now clock.Now) clock.Doubt {
 }
 
 // allHeardAt is the time since which every host in the minimum has reported, for any of its epochs.
-func (t *tenure) allHeardAt() time.Duration {
+func (t *leaderTerm) allHeardAt() time.Duration {
 	heard := map[string]time.Duration{}
 	for _, s := range t.sessions {
 		if s.applied != nil {
@@ -60,14 +60,14 @@ func (t *tenure) allHeardAt() time.Duration {
 }
 
 // watchDoubt notes a copy that does not know the time. It holds no watermark, so no holder shows it.
-func (t *tenure) watchDoubt(s *Session) {
+func (t *leaderTerm) watchDoubt(s *Session) {
 	if s.applied != nil && !s.owns() && s.report.Trouble == wire.Trouble_TROUBLE_TIME_UNKNOWN {
 		t.doubtingCopy = s.applied.Host
 	}
 }
 
 // hostClocks gives the clock of every session of the producers in the minimum, and none for one that is away.
-func (t *tenure) hostClocks(yield func(clock.Offset, bool) bool) {
+func (t *leaderTerm) hostClocks(yield func(clock.Offset, bool) bool) {
 	for _, p := range t.head.Minimum() {
 		at := t.presence[p.Producer]
 		if at == nil || len(at.sessions) == 0 {
@@ -84,16 +84,16 @@ func (t *tenure) hostClocks(yield func(clock.Offset, bool) bool) {
 
 // AcceptClocks takes an operator's word that the replicas' wall clocks are right.
 func (c *Core) AcceptClocks() error {
-	if c.tenure == nil {
+	if c.term == nil {
 		return errNotLeader
 	}
-	return c.tenure.clocks.Accept()
+	return c.term.clocks.Accept()
 }
 
 // ahead is how far the watermark is ahead of the cell clock, or of the wall clocks if they are lower.
 func (c *Core) ahead() time.Duration {
-	walls := min(c.tenure.clocks.Verdict().Walls, 0)
-	return c.applied.Watermark().Sub(c.tenure.cellClock.Add(walls))
+	walls := min(c.term.clocks.Verdict().Walls, 0)
+	return c.applied.Watermark().Sub(c.term.cellClock.Add(walls))
 }
 
 // cellTroubles lists what is wrong with the cell's time. With no producers, no holder could show it.
@@ -101,13 +101,13 @@ func (c *Core) cellTroubles(now clock.Now) (troubles []cell.Trouble) {
 	add := func(cause cell.Cause, detail string) {
 		troubles = append(troubles, cell.Trouble{Cause: cause, Detail: detail, Remedy: c.remedy(cell.Holder{Cause: cause})})
 	}
-	switch v := c.tenure.clocks.Verdict(); {
+	switch v := c.term.clocks.Verdict(); {
 	case v.Walls.Abs() > celltime.Tolerance:
 		add(cell.CauseCellClock, fmt.Sprintf("the replicas' wall clocks are %v from the time that their boot-time clocks have kept", v.Walls.Round(time.Second)))
 	case v.Unsettled():
 		add(cell.CauseCellClock, "the clocks disagree, or a replica has not been heard since the others booted")
 	}
-	if host := c.tenure.doubtingCopy; host != "" && len(troubles) == 0 {
+	if host := c.term.doubtingCopy; host != "" && len(troubles) == 0 {
 		add(cell.CauseCellClock, fmt.Sprintf("a copy of the journal of %s does not know the time, and lands nothing", host))
 	}
 	if p := c.awaitsProof(now); p != nil && len(troubles) == 0 {

@@ -11,8 +11,8 @@ import (
 
 func TestP8ACopyThatDoesNotKnowTheTimeIsNamed(t *testing.T) {
 	r := newRig(t)
-	r.leader.tenure.clocks = new(celltime.Keeper)
-	r.leader.tenure.clocks.Judge(nil, 1, r.now)
+	r.leader.term.clocks = new(celltime.Keeper)
+	r.leader.term.clocks.Judge(nil, 1, r.now)
 	owner := r.enrol("original")
 	hello := owner.restarted(2)
 	r.connect(hello).wantRefusal(wire.RefusalKind_REFUSAL_BUSY)

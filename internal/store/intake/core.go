@@ -57,11 +57,11 @@ type Core struct {
 	appliedAt time.Duration // zero until this process has applied an entry, or found its disk full
 	parsed    entry.Entry   // reused
 	leader    string        // as last told by Follow
-	tenure    *tenure       // nil unless this replica leads
+	term      *leaderTerm   // nil unless this replica leads
 }
 
-// tenure is what a leader keeps in memory. It all ends with the term.
-type tenure struct {
+// leaderTerm is what a leader keeps in memory. It all ends with the term.
+type leaderTerm struct {
 	number uint64
 	began  time.Duration
 	woke   time.Duration  // when it last went on after a pause
@@ -131,7 +131,7 @@ func (c *Core) Ledger() (*ledger.Ledger, uint64) { return c.applied, c.index }
 func (c *Core) Identity() consensus.Identity { return c.id }
 
 // Leader reports whether this replica leads and, if not, which one does. That may be unknown.
-func (c *Core) Leader() (addr string, self bool) { return c.leader, c.tenure != nil }
+func (c *Core) Leader() (addr string, self bool) { return c.leader, c.term != nil }
 
 // Restore implements consensus.App.
 func (c *Core) Restore(id consensus.Identity, index uint64, data []byte) (err error) {
@@ -173,7 +173,7 @@ func (c *Core) Apply(index, term uint64, data []byte, now clock.Now) {
 			panic(fmt.Sprintf("intake: committed entry %d cannot be applied: %v", index, err))
 		}
 	}
-	t := c.tenure
+	t := c.term
 	if t == nil || len(t.flights) == 0 || t.flights[0].index != index {
 		return
 	}
@@ -220,7 +220,7 @@ func (c *Core) apply(term uint64, data []byte) error {
 // Lead implements consensus.App.
 func (c *Core) Lead(term uint64, now clock.Now) {
 	c.Follow("", now)
-	c.tenure = &tenure{
+	c.term = &leaderTerm{
 		number: term, began: now.Boot, head: c.applied.Clone(), presence: map[event.Producer]*presence{}, greetings: map[string][]*Session{},
 		turnedAway: map[string]turnedAway{}, namedIn: map[event.Producer]uint64{}, rivalry: newRivalry(),
 		cellClock: now.Wall, clocks: new(celltime.Keeper), proposedAt: now.Boot, ratedAt: now.Boot, pacer: newPacer(len(c.applied.Minimum()), now),
@@ -232,12 +232,12 @@ var errNotLeader = cell.Errorf(cell.Unavailable, "this replica does not lead the
 // Follow implements consensus.App.
 func (c *Core) Follow(leader string, now clock.Now) {
 	c.leader = leader
-	t := c.tenure
+	t := c.term
 	if t == nil {
 		return
 	}
 	c.refuseAll(wire.RefusalKind_REFUSAL_NOT_LEADER, errNotLeader)
-	c.tenure = nil
+	c.term = nil
 	for _, f := range t.flights {
 		for _, done := range f.done {
 			done(errNotLeader, now)
@@ -249,7 +249,7 @@ func (c *Core) Follow(leader string, now clock.Now) {
 }
 
 func (c *Core) refuseAll(kind wire.RefusalKind, why error) {
-	for t := c.tenure; len(t.sessions) > 0; {
+	for t := c.term; len(t.sessions) > 0; {
 		c.refuse(t.sessions[len(t.sessions)-1], kind, why)
 	}
 }

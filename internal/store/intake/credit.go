@@ -28,7 +28,7 @@ type account struct {
 	queuedBacklog    int64
 	lastBlock        int64
 	activeAt         time.Duration // the last grant or backlog batch
-	wanting          bool          // is in tenure.wanting
+	wanting          bool          // is in leaderTerm.wanting
 }
 
 func (a *account) spend(bytes int, now clock.Now) {
@@ -68,14 +68,14 @@ func (s *Session) smallBacklog() bool {
 	return s.report.BacklogBytes <= leastShare && s.queuedBacklog <= leastShare
 }
 
-func (t *tenure) enlist(s *Session) {
+func (t *leaderTerm) enlist(s *Session) {
 	if !s.wanting && s.hasBacklog() {
 		s.wanting, t.wanting = true, append(t.wanting, s)
 	}
 }
 
 func (c *Core) grant(now clock.Now) {
-	t := c.tenure
+	t := c.term
 	if len(t.wanting) == 0 || now.Boot-t.grantedAt < max(grantEvery, time.Duration(len(t.wanting))*grantEach) {
 		return
 	}
@@ -112,7 +112,7 @@ func (c *Core) grant(now clock.Now) {
 }
 
 // measureRate keeps the rate at which backlog lands, over the last few seconds of its landing.
-func (t *tenure) measureRate(now clock.Now) {
+func (t *leaderTerm) measureRate(now clock.Now) {
 	elapsed := now.Boot - t.ratedAt
 	if elapsed < time.Second {
 		return

@@ -77,7 +77,7 @@ func (r *rig) massReturn(all []*returner) (res returnResult) {
 		for _, h := range all {
 			h.step()
 		}
-		res.mostQueued = max(res.mostQueued, r.leader.tenure.queuedBytes)
+		res.mostQueued = max(res.mostQueued, r.leader.term.queuedBytes)
 		r.run(time.Millisecond)
 	}
 	return res

@@ -188,7 +188,7 @@ const leastRecoveredEpoch = 100_000_000
 // Readers have seen events under those numbers, and their journals may yet return. Nothing on the
 // survivor's disk can count them, as that disk may be recovered more than once, so the clock does.
 func (c *Core) highestForgotten(head *ledger.Ledger) event.Epoch {
-	now := max(c.tenure.cellClock, head.Watermark(), c.id.Published, epochOrigin)
+	now := max(c.term.cellClock, head.Watermark(), c.id.Published, epochOrigin)
 	return event.Epoch(min(now.Sub(epochOrigin)/time.Second, math.MaxInt32))
 }
 

@@ -84,7 +84,7 @@ func (f *fan) credit() int64 {
 }
 
 func (c *Core) judgeFan(now clock.Now) {
-	t := c.tenure
+	t := c.term
 	t.fan.judge(len(t.wanting) > 0 && t.room == ample, t.queuedBytes, now.Boot)
 	t.throttle.forCopies = 0
 	if t.fan.state == copying {
@@ -93,25 +93,25 @@ func (c *Core) judgeFan(now clock.Now) {
 }
 
 func (c *Core) fansOut() bool {
-	return c.tenure.copies != nil && (c.tenure.fan.state != direct || c.cfg.AlwaysFanOut)
+	return c.term.copies != nil && (c.term.fan.state != direct || c.cfg.AlwaysFanOut)
 }
 
 // credit is the backlog that may be on its way or queued.
-func (c *Core) credit() int64 { return cmp.Or(c.cfg.Credit, c.tenure.fan.credit()) }
+func (c *Core) credit() int64 { return cmp.Or(c.cfg.Credit, c.term.fan.credit()) }
 
 // copyTo lists the followers to which a session should copy its backlog.
 func (c *Core) copyTo(s *Session, now clock.Now) []string {
 	// Before the copying began, it may have been the leader's own link that was crowded.
-	thin := s.slowUntil > c.tenure.fan.since+silentAfter && now.Boot < s.slowUntil+thinFor
+	thin := s.slowUntil > c.term.fan.since+silentAfter && now.Boot < s.slowUntil+thinFor
 	if !c.fansOut() || !s.wanting || thin {
 		return nil
 	}
-	return c.tenure.copies.InStep()
+	return c.term.copies.InStep()
 }
 
 // awaitsCopies reports whether a backlog batch had better wait for the followers.
 func (c *Core) awaitsCopies(b *batch, now clock.Now) bool {
-	copies := c.tenure.copies
+	copies := c.term.copies
 	if copies == nil || len(b.CopiedTo) == 0 {
 		return false
 	}

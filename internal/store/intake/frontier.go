@@ -16,7 +16,7 @@ const connectWithin = 2 * time.Second
 // nextFrontier returns the frontier for an entry with the given clock, or Unset if it has nothing to
 // add to the watermark. Passing a host breaks no promise. Waiting for one spares its events a move.
 func (c *Core) nextFrontier(entryClock event.Time, now clock.Now) event.Time {
-	t, window := c.tenure, c.id.Window
+	t, window := c.term, c.id.Window
 	from, to := t.head.Frontier(window), min(entryClock, t.cellClock).Window(window)
 	if to <= from || !t.head.FrontierMayRise() {
 		return event.Unset
@@ -41,7 +41,7 @@ func (c *Core) nextFrontier(entryClock event.Time, now clock.Now) event.Time {
 // mayPass reports whether the frontier goes on without a producer.
 func (c *Core) mayPass(p *ledger.Producer, frontier event.Time, now clock.Now) bool {
 	// Until the time is proven, all who vouch for it may be wrong alike, and the host that is away right.
-	return !c.tenure.clocks.Verdict().Unproven && c.mayPassByProvenTime(p, frontier, now)
+	return !c.term.clocks.Verdict().Unproven && c.mayPassByProvenTime(p, frontier, now)
 }
 
 // HoldsOnlyItsTenants reports whether the tenants for which a producer has no grant go on without it.
@@ -51,7 +51,7 @@ func (c *Core) HoldsOnlyItsTenants(p *ledger.Producer, now clock.Now) bool {
 
 // awaitsProof returns a producer that the frontier would pass if the time were proven, or nil.
 func (c *Core) awaitsProof(now clock.Now) *ledger.Producer {
-	if t := c.tenure; t.clocks.Verdict().Unproven && now.Boot-t.began >= connectWithin {
+	if t := c.term; t.clocks.Verdict().Unproven && now.Boot-t.began >= connectWithin {
 		for p := range t.head.Behind(t.cellClock.Add(-celltime.Tolerance)) {
 			if c.mayPassByProvenTime(p, event.Unset, now) {
 				return p
@@ -65,7 +65,7 @@ func (c *Core) mayPassByProvenTime(p *ledger.Producer, frontier event.Time, now 
 	if p.Grants.HasAll() {
 		return false
 	}
-	if now.Boot-c.tenure.began < connectWithin && p.Bound >= frontier {
+	if now.Boot-c.term.began < connectWithin && p.Bound >= frontier {
 		return false
 	}
 	h := c.explain(p, now)

@@ -21,7 +21,7 @@ const mostBytesPerSecond = 32 << 20
 // pastHorizon reports whether a time is too far ahead of the watermark. Retain is never too far,
 // since the store is sized for that much traffic.
 func (c *Core) pastHorizon(at event.Time) bool {
-	t := c.tenure
+	t := c.term
 	ahead := at.Sub(t.head.Watermark())
 	roomFor := float64(t.free-t.reserve) / mostBytesPerSecond
 	return ahead > c.cfg.Retain && ahead.Seconds() > roomFor
@@ -37,7 +37,7 @@ func (c *Core) tooFarAhead(s *Session) bool {
 	switch {
 	case len(s.queue) == 0 || !c.reachesPastHorizon(s.queue[0]):
 		return false
-	case s.head.State == wire.State_STATE_FENCED, c.tenure.head.Unconfirmed():
+	case s.head.State == wire.State_STATE_FENCED, c.term.head.Unconfirmed():
 		return false // an operator or the rescuer may finish this before turning to the holder
 	case !s.owns():
 		return false // its own epoch ships only afterwards

@@ -38,7 +38,7 @@ type HostList struct {
 // ListHosts describes the producers in the minimum. Only the leader knows which are connected.
 // Those that have left take no time here: Page adds them, off the loop.
 func (c *Core) ListHosts(q HostQuery, now clock.Now) (*HostList, error) {
-	if c.tenure == nil {
+	if c.term == nil {
 		return nil, errNotLeader
 	}
 	list := &HostList{query: q, table: c.applied.Snapshot(), members: map[event.Producer]cell.Host{}}
@@ -105,7 +105,7 @@ func rowOf(p *ledger.Producer) cell.Host {
 func (c *Core) describe(p *ledger.Producer, withWords bool, now clock.Now) cell.Host {
 	h, why := rowOf(p), c.explain(p, now)
 	h.Reason, h.Cause, h.HostUp = why.Reason, why.Cause, c.hostIsUp(p.Host, now)
-	if s := c.tenure.connection(p.Producer, now); s != nil {
+	if s := c.term.connection(p.Producer, now); s != nil {
 		h.Connected, h.AgentVersion = true, s.agentVersion
 	}
 	if withWords {

@@ -191,11 +191,11 @@ func (s *salvage) beforeRepeat(host string, b *batch) int {
 
 // warnRivals is for the opposite order. It keeps the host's journals from landing a retry of a kept batch that has landed.
 func (c *Core) warnRivals(p *ledger.Producer, b *batch) {
-	if r := &c.tenure.rivalry; r.watches[p.Host] != nil {
+	if r := &c.term.rivalry; r.watches[p.Host] != nil {
 		r.note(p.Producer, keysOf(b))
 	}
-	for _, other := range c.tenure.head.Members(p.Host) {
-		for _, s := range c.tenure.presenceOf(other).sessions {
+	for _, other := range c.term.head.Members(p.Host) {
+		for _, s := range c.term.presenceOf(other).sessions {
 			s.rivalled = true
 		}
 	}

@@ -68,7 +68,7 @@ func (a *admission) atWork(p *ledger.Producer) bool {
 	if owner := a.owner(p); owner != nil {
 		return !p.Closed && !owner.cannotLand()
 	}
-	return p.State == wire.State_STATE_LIVE && !p.Closed && a.draft.now.Boot < a.tenure.presenceOf(p).expectedBy
+	return p.State == wire.State_STATE_LIVE && !p.Closed && a.draft.now.Boot < a.term.presenceOf(p).expectedBy
 }
 
 // owesOwn reports whether p waits for events of this journal, and not only for those of a copy. If the
@@ -111,11 +111,11 @@ func (c *Core) landedElsewhere(p *ledger.Producer) (count event.Seq) {
 // if others have landed events since their welcomes. Only a welcome makes a journal read those events' ids.
 func (c *Core) tellOfDepartures(notices []*wire.Notice) {
 	for _, n := range notices {
-		if c.tenure == nil || n.Kind != wire.NoticeKind_NOTICE_RETIRED && n.Kind != wire.NoticeKind_NOTICE_LOST {
+		if c.term == nil || n.Kind != wire.NoticeKind_NOTICE_RETIRED && n.Kind != wire.NoticeKind_NOTICE_LOST {
 			continue
 		}
 		for _, p := range c.applied.Members(n.Host) {
-			for _, s := range slices.Clone(c.tenure.presenceOf(p).sessions) {
+			for _, s := range slices.Clone(c.term.presenceOf(p).sessions) {
 				if s.applied != nil && s.elsewhere != c.landedElsewhere(p) {
 					c.refuse(s, wire.RefusalKind_REFUSAL_RESYNC, fmt.Errorf("another journal of %s has landed events, and epoch %d has left", n.Host, n.Epoch))
 				}

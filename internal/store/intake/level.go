@@ -27,7 +27,7 @@ func (c *Core) Upgrade(level int, done func(error), now clock.Now) {
 		if d.head.Unconfirmed() { // the recovery may yet be given up, and hosts would keep its level
 			return cell.Errorf(cell.Conflict, "the cell stays at level %d until its recovery is confirmed", d.head.Level())
 		}
-		if obstacles := obstaclesTo(level, d.head, c.tenure.levels); len(obstacles) > 0 {
+		if obstacles := obstaclesTo(level, d.head, c.term.levels); len(obstacles) > 0 {
 			return cell.Errorf(cell.Conflict, "the cell stays at level %d: %s", d.head.Level(), strings.Join(obstacles, "; "))
 		}
 		d.raise(level)
@@ -63,7 +63,7 @@ func (c *Core) regainLevel(d *draft, level int) error {
 	if level <= d.head.Level() || !c.recovered() {
 		return nil
 	}
-	if lower, _ := c.tenure.levels.Below(level); len(lower) > 0 {
+	if lower, _ := c.term.levels.Below(level); len(lower) > 0 {
 		return cell.Errorf(cell.Level, "the cell was at level %d before its recovery, which %s cannot serve: upgrade those replicas", level, strings.Join(lower, " and "))
 	}
 	d.raise(level)

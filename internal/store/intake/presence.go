@@ -39,7 +39,7 @@ type seat struct {
 	challenges map[runs.ID]uint64 // the entry in which each other run first asked for its epoch
 }
 
-func (t *tenure) presenceOf(p *ledger.Producer) *presence {
+func (t *leaderTerm) presenceOf(p *ledger.Producer) *presence {
 	at := t.presence[p.Producer]
 	if at == nil {
 		at = new(presence)
@@ -50,7 +50,7 @@ func (t *tenure) presenceOf(p *ledger.Producer) *presence {
 
 // join puts an admitted session among those of its producer.
 func (c *Core) join(s *Session) {
-	at := c.tenure.presenceOf(s.head)
+	at := c.term.presenceOf(s.head)
 	if len(at.sessions) == maxProducerSessions {
 		c.refuse(at.displacedBy(s), wire.RefusalKind_REFUSAL_BUSY, errors.New("this producer has too many connections"))
 	}
@@ -108,7 +108,7 @@ func (s *Session) challenge(run runs.ID, index uint64) uint64 {
 }
 
 // connection returns the producer's newest session that is not silent, an owner's if there is one, or nil.
-func (t *tenure) connection(id event.Producer, now clock.Now) (newest *Session) {
+func (t *leaderTerm) connection(id event.Producer, now clock.Now) (newest *Session) {
 	at := t.presence[id]
 	if at == nil {
 		return nil

@@ -56,7 +56,7 @@ type draft struct {
 
 // Propose implements consensus.App.
 func (c *Core) Propose(p consensus.Pipeline, now clock.Now) (data []byte, soon bool) {
-	t := c.tenure
+	t := c.term
 	if t == nil || !p.CellClock.Valid() {
 		return nil, false
 	}
@@ -73,7 +73,7 @@ func (c *Core) Propose(p consensus.Pipeline, now clock.Now) (data []byte, soon b
 }
 
 func (c *Core) build(p consensus.Pipeline, now clock.Now) []byte {
-	t, index := c.tenure, p.NextIndex
+	t, index := c.term, p.NextIndex
 	idle := now.Boot - t.proposedAt
 	newLife := t.head.Life() == nil || t.head.Life().Id != c.id.Life
 	overdue := idle >= clockEvery || idle >= idleEvery && len(t.head.Minimum()) == 0
@@ -129,7 +129,7 @@ func (c *Core) build(p consensus.Pipeline, now clock.Now) []byte {
 }
 
 // boundsDue reports whether what is queued may have an entry, even if it is only bounds.
-func (t *tenure) boundsDue(now clock.Now) bool {
+func (t *leaderTerm) boundsDue(now clock.Now) bool {
 	return len(t.ready) > 0 && now.Boot-t.proposedAt >= t.boundsEvery()
 }
 
@@ -137,12 +137,12 @@ func (t *tenure) boundsDue(now clock.Now) bool {
 type burst struct{ first, last time.Duration }
 
 // gathering reports whether more of a burst is likely to come soon.
-func (t *tenure) gathering(now clock.Now) bool {
+func (t *leaderTerm) gathering(now clock.Now) bool {
 	return now.Boot-t.burst.last < gatherLull && now.Boot-t.burst.first < gatherFor
 }
 
 // noteArrival begins a burst or adds to it. Events that wait already are not made to wait again.
-func (t *tenure) noteArrival(now clock.Now) {
+func (t *leaderTerm) noteArrival(now clock.Now) {
 	if !t.urgent && (len(t.ready) == 0 || now.Boot-t.burst.last >= gatherLull) {
 		t.burst.first = now.Boot
 	}
@@ -152,7 +152,7 @@ func (t *tenure) noteArrival(now clock.Now) {
 // pacedClock is the cell clock, except that it neither falls nor leaps ahead. The watermark of a
 // cell with no producers follows it, and so does retention. A host's bound shows that a leap is
 // real, as after an outage of the whole cell. While the clocks disagree, only such bounds raise it.
-func (t *tenure) pacedClock(e *wire.Entry, idle time.Duration) event.Time {
+func (t *leaderTerm) pacedClock(e *wire.Entry, idle time.Duration) event.Time {
 	if t.clocks.Verdict().Unsettled() {
 		idle = 0
 	} else if t.head.Clock() == event.Unset {
@@ -167,7 +167,7 @@ func (t *tenure) pacedClock(e *wire.Entry, idle time.Duration) event.Time {
 
 // takeBatches takes live batches in order of arrival, and then backlog, oldest bound first.
 func (c *Core) takeBatches(d *draft) {
-	t := c.tenure
+	t := c.term
 	for i, s := range t.ready {
 		for !d.fullOfLive() && c.mayLand(s) && !s.queue[0].Backlog {
 			c.take(d, s)
@@ -196,7 +196,7 @@ func (d *draft) fullOfBacklog() bool {
 
 // take moves the first batch of s into the draft, or refuses the session.
 func (c *Core) take(d *draft, s *Session) {
-	b, p := c.tenure.dequeue(s), s.head
+	b, p := c.term.dequeue(s), s.head
 	if err := checkBlockLevel(b, d.head); err != nil {
 		c.refuse(s, wire.RefusalKind_REFUSAL_BAD_BATCH, err)
 		return
@@ -215,8 +215,8 @@ func (c *Core) take(d *draft, s *Session) {
 	if !s.owns() {
 		b.Bound = int64(p.Bound)
 	}
-	c.tenure.use(b.size())
-	c.tenure.salvage.noteNewcomers(p, b)
+	c.term.use(b.size())
+	c.term.salvage.noteNewcomers(p, b)
 	if b.Backlog {
 		s.queuedBacklog -= int64(b.Load())
 		d.backlogBytes, d.backlogEvents = d.backlogBytes+b.size(), d.backlogEvents+int(b.Count)

@@ -27,8 +27,8 @@ func (c *Core) Readers() []cell.ReaderStatus { return c.ReadersAt(event.MaxTime)
 
 // ReadersAt is Readers for a replica whose own clock shows now. A follower has no cell clock, and judges by that which readers run.
 func (c *Core) ReadersAt(now event.Time) []cell.ReaderStatus {
-	if c.tenure != nil {
-		now = c.tenure.cellClock
+	if c.term != nil {
+		now = c.term.cellClock
 	}
 	l, readers := c.applied, []cell.ReaderStatus{}
 	needed := l.KeepWithoutReaders(c.cfg.Retain)
@@ -48,7 +48,7 @@ func (c *Core) ReadersAt(now event.Time) []cell.ReaderStatus {
 			ClosedThrough: closed,
 			Running:       event.Time(at.SaidAt).Add(runningFor) > now,
 			BehindSeconds: behind.Seconds(),
-			PinsRetention: at.Index < needed && (behind > 0 || c.tenure != nil && c.tenure.room != ample),
+			PinsRetention: at.Index < needed && (behind > 0 || c.term != nil && c.term.room != ample),
 		})
 	}
 	return readers
@@ -75,7 +75,7 @@ func (c *Core) Register(r Registration, turn Turn, done func(cell.Reader, error)
 		listed.Name, listed.Owner = r.listedAs(d.head)
 		position := &wire.ReaderPosition{
 			Name: clip(listed.Name), Owner: listed.Owner, Index: r.Cursor.Index, Offset: r.Cursor.Offset,
-			ClosedThrough: int64(r.ClosedThrough), SaidAt: int64(c.tenure.cellClock), Level: wire.LevelField(r.Level),
+			ClosedThrough: int64(r.ClosedThrough), SaidAt: int64(c.term.cellClock), Level: wire.LevelField(r.Level),
 		}
 		return c.inTurn(d, listed.Name, turn, controlling(&wire.Control{Change: &wire.Control_SetReader{SetReader: position}}))
 	}, func(err error) { done(listed, err) }, now)

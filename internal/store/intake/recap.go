@@ -20,7 +20,7 @@ const (
 )
 
 // addRecaps is the last step of a draft.
-func (t *tenure) addRecaps(d *draft) {
+func (t *leaderTerm) addRecaps(d *draft) {
 	t.built++
 	for _, n := range d.entry.Namings {
 		t.namedIn[event.Producer{Host: n.Host, Epoch: event.Epoch(n.Epoch)}] = t.built

@@ -111,7 +111,7 @@ func TestRecapsEnd(t *testing.T) {
 		r.settle()
 	}
 	recapped := slices.DeleteFunc(slices.Clone(r.log), func(e *wire.Entry) bool { return len(e.Recaps) == 0 })
-	if n := len(recapped); n == 0 || n > recapReach+1 || len(r.leader.tenure.namedIn) > 0 {
-		t.Fatalf("%d entries have a recap, and %d epochs are due more", n, len(r.leader.tenure.namedIn))
+	if n := len(recapped); n == 0 || n > recapReach+1 || len(r.leader.term.namedIn) > 0 {
+		t.Fatalf("%d entries have a recap, and %d epochs are due more", n, len(r.leader.term.namedIn))
 	}
 }

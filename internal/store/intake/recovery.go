@@ -71,7 +71,7 @@ func (c *Core) RaisePublished(published event.Time, done func(error), now clock.
 		case !d.head.Unconfirmed():
 			return cell.Errorf(cell.Conflict, "a recovery can be corrected only before `cell recover --confirm`")
 		}
-		if err := consensus.CheckPublished(published, c.tenure.cellClock); err != nil {
+		if err := consensus.CheckPublished(published, c.term.cellClock); err != nil {
 			return err
 		}
 		d.beginAgain(published, true)
@@ -155,7 +155,7 @@ func (c *Core) ConfirmRecovery(done func(error), now clock.Now) {
 // CheckNoneForgotten fails if the bills prove that there is a journal which the cell does not know, and so
 // would not wait for. An epoch that has listed its runs explains no other, whether or not it is still connected.
 func (c *Core) CheckNoneForgotten(now clock.Now) error {
-	l, t := c.applied, c.tenure
+	l, t := c.applied, c.term
 	if t == nil {
 		return errNotLeader
 	} else if !l.Unconfirmed() {

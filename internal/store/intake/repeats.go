@@ -27,7 +27,7 @@ func (a *admission) noteRepeats() {
 			default:
 				continue
 			}
-			at := a.tenure.presenceOf(p)
+			at := a.term.presenceOf(p)
 			if at.repeats == nil {
 				at.repeats = runs.Set{}
 			}

@@ -29,7 +29,7 @@ const (
 
 // rest is how much later an idle host's heartbeats may come at present.
 func (c *Core) rest() time.Duration {
-	t := c.tenure
+	t := c.term
 	awaited := t.cellClock.Add(wakeLead).Window(c.id.Window)
 	if c.applied.Watermark() < max(awaited, c.id.Published) {
 		return 0
@@ -39,7 +39,7 @@ func (c *Core) rest() time.Duration {
 }
 
 // boundsEvery is the least time between entries that have only bounds.
-func (t *tenure) boundsEvery() time.Duration {
+func (t *leaderTerm) boundsEvery() time.Duration {
 	if t.rest > 0 {
 		return restingBoundsEvery
 	}
@@ -47,7 +47,7 @@ func (t *tenure) boundsEvery() time.Duration {
 }
 
 // tickEvery is the time between visits to every session.
-func (t *tenure) tickEvery() time.Duration {
+func (t *leaderTerm) tickEvery() time.Duration {
 	if t.rest > 0 {
 		return restingTickEvery
 	}
@@ -72,7 +72,7 @@ func (s *Session) heartbeatDue() time.Duration {
 // heartbeat is for a host that has had no acknowledgement for a while. Any other message ends its rest.
 func (c *Core) heartbeat(s *Session, now clock.Now) {
 	if s.idle() {
-		c.tellToRest(s, nil, c.tenure.rest, now)
+		c.tellToRest(s, nil, c.term.rest, now)
 	} else {
 		c.tell(s, nil, now)
 	}
@@ -86,7 +86,7 @@ func (s *Session) standsForProducer(now clock.Now) bool {
 // appendAbsent adds to the lowest holders the other producers that count and are not connected. Beside
 // the older bounds of resting hosts, one that has just gone would take seconds to be among the lowest.
 func (c *Core) appendAbsent(holders []cell.Holder, counts func(*ledger.Producer) bool, now clock.Now) []cell.Holder {
-	if c.tenure.present == len(c.applied.Minimum()) {
+	if c.term.present == len(c.applied.Minimum()) {
 		return holders
 	}
 	listed := map[event.Producer]bool{}
@@ -95,7 +95,7 @@ func (c *Core) appendAbsent(holders []cell.Holder, counts func(*ledger.Producer)
 	}
 	var absent []*ledger.Producer
 	for _, p := range c.applied.Minimum() {
-		if c.tenure.connection(p.Producer, now) == nil && !listed[p.Producer] && counts(p) {
+		if c.term.connection(p.Producer, now) == nil && !listed[p.Producer] && counts(p) {
 			absent = append(absent, p)
 		}
 	}

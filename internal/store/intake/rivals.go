@@ -66,7 +66,7 @@ func (c *Core) admitAmongRivals(d *draft, s *Session, b *batch) error {
 	if b.Count == 0 {
 		return nil
 	}
-	r, p := &c.tenure.rivalry, s.head
+	r, p := &c.term.rivalry, s.head
 	w := r.watches[p.Host]
 	unread, err := r.unread(d, s, b)
 	if err != nil {
@@ -81,7 +81,7 @@ func (c *Core) admitAmongRivals(d *draft, s *Session, b *batch) error {
 	}
 	for _, other := range d.head.Members(p.Host) {
 		if other.Epoch != p.Epoch {
-			for _, rival := range c.tenure.presenceOf(other).sessions {
+			for _, rival := range c.term.presenceOf(other).sessions {
 				rival.rivalled = true
 			}
 		}
@@ -181,9 +181,9 @@ func keysOf(b *batch) (keys []eventKey) {
 // remindOfRivals has a journal connect again, and so read what its rivals have landed. It can then answer that a retry
 // is a duplicate. The waits double, so that two busy journals mostly ship.
 func (c *Core) remindOfRivals(now clock.Now) {
-	r := &c.tenure.rivalry
+	r := &c.term.rivalry
 	var due []*Session
-	for _, s := range c.tenure.sessions {
+	for _, s := range c.term.sessions {
 		if s.rivalled && s.applied != nil && now.Boot-s.welcomeTime >= firstReminder<<r.reminders[s.applied.Host] && s.elsewhere != c.landedElsewhere(s.applied) {
 			due = append(due, s)
 		}

@@ -32,7 +32,7 @@ type rota struct {
 
 // countEpoch takes an epoch that has been enrolled for the journal.
 func (a *admission) countEpoch() {
-	t, now := a.tenure.rivalry.rotas[a.hello.Host], a.draft.now.Boot
+	t, now := a.term.rivalry.rotas[a.hello.Host], a.draft.now.Boot
 	if t == nil {
 		return
 	}
@@ -50,7 +50,7 @@ func (a *admission) hasHad(epoch event.Epoch) bool {
 // takeTurn refuses a journal whose turn has yet to come.
 func (a *admission) takeTurn() error {
 	host, now := a.hello.Host, a.draft.now.Boot
-	t, own := a.tenure.rivalry.rotas[host], event.Epoch(max(a.present.Epoch, a.present.Branch.GetEpoch()))
+	t, own := a.term.rivalry.rotas[host], event.Epoch(max(a.present.Epoch, a.present.Branch.GetEpoch()))
 	if t == nil || own == 0 || a.hasHad(t.holder) {
 		return nil
 	}
@@ -73,7 +73,7 @@ func (a *admission) takeTurn() error {
 	}
 	t.holder, t.until, t.waiting = own, now+turnLength, t.waiting[1:]
 	for _, p := range a.draft.head.Members(host) {
-		for _, s := range slices.Clone(a.tenure.presenceOf(p).sessions) {
+		for _, s := range slices.Clone(a.term.presenceOf(p).sessions) {
 			a.refuse(s, wire.RefusalKind_REFUSAL_BUSY, wait)
 		}
 	}

@@ -30,13 +30,13 @@ func (c *census) take(r *wire.Running) {
 // be saved after a fence. It asks the host once for each value of since, and reports whether the
 // answer has come. A producer that is not connected cannot be asked, and passes.
 func (c *Core) CheckIdle(id event.Producer, since time.Duration, now clock.Now) (settled bool, err error) {
-	if c.tenure == nil {
+	if c.term == nil {
 		return true, errNotLeader
 	}
-	s := c.tenure.connection(id, now)
+	s := c.term.connection(id, now)
 	switch {
 	case s == nil:
-		return !c.tenure.young(len(c.applied.Minimum()), now), nil
+		return !c.term.young(len(c.applied.Minimum()), now), nil
 	case s.applied.State != wire.State_STATE_LIVE:
 		return true, nil
 	case s.census.asked < since:
@@ -60,6 +60,6 @@ func (c *census) describe(host string) string {
 }
 
 // young reports whether the leader is so new, or so lately paused, that a producer may be about to reconnect.
-func (t *tenure) young(producers int, now clock.Now) bool {
+func (t *leaderTerm) young(producers int, now clock.Now) bool {
 	return now.Boot-max(t.began, t.woke) < 2*silentAfter+reconnectPaces*paceOf(producers, maxStretch)
 }

@@ -27,12 +27,12 @@ import (
 //  2. An event is kept until it has landed. If its epoch is declared lost first, it lands under a new one, as
 //     a damaged journal's do. The ledger lists the kept events, so whichever replica leads then waits for them.
 //
-// Each step is judged by the ledger, so a new tenure can begin them again.
+// Each step is judged by the ledger, so a new term can begin them again.
 
 // reviewEvery is how often the leader looks for kept events that need wait no longer.
 const reviewEvery = 100 * time.Millisecond
 
-// salvage is what one tenure knows of the kept events.
+// salvage is what one term knows of the kept events.
 type salvage struct {
 	epochs     []*salvaged // by host and epoch, until nothing is left to do for them
 	byID       map[event.Producer]*salvaged
@@ -65,7 +65,7 @@ type keptEvents struct {
 
 // stepFirstPass reports whether it has taken a step, which needs an entry of its own.
 func (c *Core) stepFirstPass(d *draft, note []byte, parts consensus.Salvage) bool {
-	if s := c.tenure.salvage; s != nil {
+	if s := c.term.salvage; s != nil {
 		return s.passing && c.stepPass(d, s, parts)
 	}
 	s := c.loadSalvage(d, note)
@@ -82,7 +82,7 @@ func (c *Core) stepFirstPass(d *draft, note []byte, parts consensus.Salvage) boo
 
 // stepKept is stepFirstPass for the time after that, when hosts are heard too.
 func (c *Core) stepKept(d *draft, note []byte, parts consensus.Salvage) bool {
-	s := c.tenure.salvage
+	s := c.term.salvage
 	switch {
 	case parts == nil:
 		return false
@@ -117,7 +117,7 @@ func (c *Core) loadSalvage(d *draft, note []byte) *salvage {
 		}
 	}
 	s.watchNewcomers(d.head)
-	c.tenure.salvage = s
+	c.term.salvage = s
 	return s
 }
 
@@ -183,7 +183,7 @@ func (c *Core) branchOff(d *draft, p *ledger.Producer) {
 		Naming: &wire.Naming{Runs: kept.table.Select(rest, 0).Wire(), Closed: true, Owes: owes.Wire(), MaxSkewMs: p.MaxSkewMS},
 	})
 	must(err)
-	if s := c.tenure.salvage; s != nil && s.byID[p.Producer] != nil {
+	if s := c.term.salvage; s != nil && s.byID[p.Producer] != nil {
 		s.byID[p.Producer].findBranch(d.head)
 	}
 }
@@ -219,7 +219,7 @@ func (c *Core) next(e *salvaged) (*ledger.Producer, runs.Ranges) {
 }
 
 func (c *Core) attended(p *ledger.Producer) bool {
-	at := c.tenure.presence[p.Producer]
+	at := c.term.presence[p.Producer]
 	return at != nil && len(at.sessions) > 0
 }
 
@@ -324,7 +324,7 @@ func (c *Core) landAgain(d *draft, e *salvaged, old *wire.Landing, part *wire.En
 	if err != nil || NewChecker(p.Producer, c.id.Window).check(b) != nil || b.earliest < p.Bound {
 		return
 	}
-	if n := c.tenure.salvage.beforeRepeat(p.Host, b); n < count {
+	if n := c.term.salvage.beforeRepeat(p.Host, b); n < count {
 		e.readable = events[0].After + event.Seq(n)
 		c.landAgain(d, e, old, part)
 		return

@@ -30,7 +30,7 @@ const (
 // Session is one ship connection.
 type Session struct {
 	send func(*wire.Down) // nil once closed
-	slot int              // in tenure.sessions
+	slot int              // in leaderTerm.sessions
 
 	agentVersion string
 	grace        time.Duration
@@ -58,7 +58,7 @@ type Session struct {
 
 	queue       []*batch
 	queuedBytes int
-	ready       bool // is in tenure.ready
+	ready       bool // is in leaderTerm.ready
 	account
 	seat
 }
@@ -75,7 +75,7 @@ func (c *Core) Open(hello *wire.Hello, by string, send func(*wire.Down), now clo
 		c.refuse(s, wire.RefusalKind_REFUSAL_NOT_LEADER, errors.New("it was only asked for its cell"))
 		return s
 	}
-	t := c.tenure
+	t := c.term
 	if t == nil {
 		c.refuse(s, wire.RefusalKind_REFUSAL_NOT_LEADER, errNotLeader)
 		return s
@@ -130,7 +130,7 @@ func (c *Core) welcome(s *Session, now clock.Now) {
 	if s.send == nil {
 		return
 	}
-	t, p := c.tenure, c.applied.Producer(s.head.Producer)
+	t, p := c.term, c.applied.Producer(s.head.Producer)
 	t.answered(s)
 	delete(t.turnedAway, s.agentOf)
 	s.applied, s.heardAt, s.heard, s.since = p, now.Boot, t.cellClock, t.cellClock
@@ -164,13 +164,13 @@ func (c *Core) Receive(s *Session, m Message, now clock.Now) {
 		return
 	}
 	s.seen, s.excused = max(s.seen, m.seen), s.resting
-	s.heardAt, s.heard = now.Boot, c.tenure.cellClock
+	s.heardAt, s.heard = now.Boot, c.term.cellClock
 	s.census.take(m.running)
 	if r := m.report; r != nil {
 		if r.Trouble != s.report.Trouble || (r.BacklogBytes > 0) != (s.report.BacklogBytes > 0) {
-			s.since = c.tenure.cellClock
+			s.since = c.term.cellClock
 		}
-		c.tenure.hearClock(s, r, now)
+		c.term.hearClock(s, r, now)
 		// A copy, so that a session keeps nothing else of a message, however large.
 		s.report = &wire.Report{SavedSeq: r.SavedSeq, BacklogBytes: r.BacklogBytes, Trouble: r.Trouble, Detail: clip(r.Detail)}
 		s.noteRunsKnown()
@@ -194,12 +194,12 @@ func (c *Core) Receive(s *Session, m Message, now clock.Now) {
 		}
 	}
 	if s.send != nil {
-		c.tenure.enlist(s)
+		c.term.enlist(s)
 	}
 }
 
 func (c *Core) enqueue(s *Session, b *batch, now clock.Now) {
-	t := c.tenure
+	t := c.term
 	if n := len(s.queue); n > 0 && b.bare() {
 		if last := s.queue[n-1]; b.follows(last) {
 			last.Bound = max(last.Bound, b.Bound)
@@ -227,7 +227,7 @@ func (c *Core) enqueue(s *Session, b *batch, now clock.Now) {
 	}
 }
 
-func (t *tenure) dequeue(s *Session) *batch {
+func (t *leaderTerm) dequeue(s *Session) *batch {
 	b := s.queue[0]
 	s.queue[0], s.queue = nil, s.queue[1:]
 	s.queuedBytes, t.queuedBytes = s.queuedBytes-b.size(), t.queuedBytes-b.size()
@@ -241,7 +241,7 @@ func (c *Core) Close(s *Session) {
 	if !open {
 		return
 	}
-	t := c.tenure
+	t := c.term
 	t.answered(s)
 	t.present = 0
 	last := t.sessions[len(t.sessions)-1]
@@ -281,11 +281,11 @@ func (c *Core) tell(s *Session, w *wire.Welcome, now clock.Now) { c.tellToRest(s
 
 func (c *Core) tellToRest(s *Session, w *wire.Welcome, rest time.Duration, now clock.Now) {
 	if s.send != nil {
-		s.toldAt, s.pace, s.resting = now.Boot, c.tenure.pacer.pace, rest
+		s.toldAt, s.pace, s.resting = now.Boot, c.term.pacer.pace, rest
 		s.excused = max(s.excused, rest)
 		s.send(&wire.Down{
 			Welcome: w, Standing: s.applied.Standing(c.index), Credit: uint64(s.credit), AskRunning: int64(s.census.asked),
-			CellClock: int64(c.tenure.cellClock), ClockDoubt: uint32(c.tenure.doubtFor(s, now)),
+			CellClock: int64(c.term.cellClock), ClockDoubt: uint32(c.term.doubtFor(s, now)),
 			PaceMs: uint32(s.pace.Milliseconds()), RestMs: uint32(rest.Milliseconds()), Grants: s.grants.answer,
 			CopyTo: c.copyTo(s, now), Owing: c.stillOwing(s), Level: wire.LevelField(c.applied.Level()),
 		})
@@ -294,7 +294,7 @@ func (c *Core) tellToRest(s *Session, w *wire.Welcome, rest time.Duration, now c
 
 // tick sends the heartbeats. They also carry landed bounds and fences, which are in no hurry.
 func (c *Core) tick(roundTrip time.Duration, now clock.Now) {
-	t := c.tenure
+	t := c.term
 	if now.Boot-t.tickedAt < t.tickEvery() {
 		return
 	}

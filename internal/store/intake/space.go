@@ -70,12 +70,12 @@ func (c *Core) heldBack(s *Session) bool { return c.lacksRoom(s) || c.tooFarAhea
 
 // lacksRoom reports whether the store is too full for the events of s.
 func (c *Core) lacksRoom(s *Session) bool {
-	return c.tenure.room == full || c.tenure.room == tight && !c.holdsWindow(s.head.Bound)
+	return c.term.room == full || c.term.room == tight && !c.holdsWindow(s.head.Bound)
 }
 
 // holdsWindow reports whether the oldest unsealed window waits for a producer with this bound.
 func (c *Core) holdsWindow(bound event.Time) bool {
-	return bound.Window(c.id.Window) <= c.tenure.head.Watermark()
+	return bound.Window(c.id.Window) <= c.term.head.Watermark()
 }
 
 // liftBound puts the bound that a held-back queue implies in front of it, if that lets the oldest
@@ -88,6 +88,6 @@ func (c *Core) liftBound(s *Session) {
 	if first := s.queue[0]; !c.holdsWindow(bound) {
 		b := &batch{earliest: event.MaxTime, Batch: &wire.Batch{FirstSeq: first.FirstSeq, SumBefore: first.SumBefore, Sum: first.SumBefore, Bound: int64(bound)}}
 		s.queue = slices.Insert(s.queue, 0, b)
-		s.queuedBytes, c.tenure.queuedBytes = s.queuedBytes+b.size(), c.tenure.queuedBytes+b.size()
+		s.queuedBytes, c.term.queuedBytes = s.queuedBytes+b.size(), c.term.queuedBytes+b.size()
 	}
 }

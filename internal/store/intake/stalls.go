@@ -38,7 +38,7 @@ func (c *Core) Watermark(now clock.Now) (cell.Watermark, error) {
 
 // watermarkHeldBy lists only the producers that count.
 func (c *Core) watermarkHeldBy(counts func(*ledger.Producer) bool, now clock.Now) (cell.Watermark, error) {
-	t := c.tenure
+	t := c.term
 	if t == nil {
 		return cell.Watermark{}, errNotLeader
 	}
@@ -87,7 +87,7 @@ type Load struct {
 
 // Load looks at every producer in the minimum.
 func (c *Core) Load(now clock.Now) Load {
-	t := c.tenure
+	t := c.term
 	if t == nil {
 		return Load{Readers: c.Readers()}
 	}
@@ -107,7 +107,7 @@ func (c *Core) Load(now clock.Now) Load {
 	return load
 }
 
-func (t *tenure) backlogEvents(now clock.Now) (events uint64) {
+func (t *leaderTerm) backlogEvents(now clock.Now) (events uint64) {
 	for _, s := range t.wanting {
 		if t.connection(s.applied.Producer, now) == s {
 			events += s.unlanded()
@@ -122,7 +122,7 @@ func (s *Session) unlanded() uint64 {
 
 // stuck reports whether the landed bound is old and not rising. Reconnecting does not change that.
 // One that is within its host's grace is not old, as after an enrolment.
-func (t *tenure) stuck(s *Session, now clock.Now) bool {
+func (t *leaderTerm) stuck(s *Session, now clock.Now) bool {
 	at := s.presence
 	patience := stuckAfter + max(s.excused, t.rest)
 	return t.cellClock.Sub(s.applied.Bound) > patience+s.grace && (at.risenAt == 0 || now.Boot-at.risenAt > patience)
@@ -130,7 +130,7 @@ func (t *tenure) stuck(s *Session, now clock.Now) bool {
 
 // explain says why the bound of a producer in the minimum is where it is.
 func (c *Core) explain(p *ledger.Producer, now clock.Now) cell.Holder {
-	s := c.tenure.connection(p.Producer, now)
+	s := c.term.connection(p.Producer, now)
 	if s == nil {
 		h := c.explainAbsence(p, now)
 		if (h.Cause == cell.CauseAbsent || h.Cause == cell.CauseRefused) && c.keptWaiting(p, now) {
@@ -154,8 +154,8 @@ func (c *Core) explain(p *ledger.Producer, now clock.Now) cell.Holder {
 
 // causeOf returns what holds back a connected producer, if anything does.
 func (c *Core) causeOf(s *Session, now clock.Now) cell.Cause {
-	reported, stuck := troubles[s.report.Trouble], c.tenure.stuck(s, now)
-	slowStore := c.tenure.waiting(now) > slowCommit || (stuck || s.hasBacklog()) && c.tenure.lastCommitTook > slowCommit/2
+	reported, stuck := troubles[s.report.Trouble], c.term.stuck(s, now)
+	slowStore := c.term.waiting(now) > slowCommit || (stuck || s.hasBacklog()) && c.term.lastCommitTook > slowCommit/2
 	switch {
 	case reported.stops:
 		return reported.cause
@@ -191,7 +191,7 @@ func (c *Core) causeOf(s *Session, now clock.Now) cell.Cause {
 func (c *Core) explainAbsence(p *ledger.Producer, now clock.Now) cell.Holder {
 	h := cell.Holder{Producer: p.Producer, Bound: p.Bound, Since: p.Bound}
 	blame(&h, cell.CauseAbsent)
-	if at := c.tenure.presence[p.Producer]; at != nil {
+	if at := c.term.presence[p.Producer]; at != nil {
 		heard := at.heard
 		for _, s := range at.sessions {
 			heard = max(heard, s.heard)
@@ -202,7 +202,7 @@ func (c *Core) explainAbsence(p *ledger.Producer, now clock.Now) cell.Holder {
 		blame(&h, cell.CauseFenced)
 		h.Detail = "not connected"
 	}
-	if why, ok := c.tenure.refusalOf(p.Host, now); ok && !c.superseded(p) {
+	if why, ok := c.term.refusalOf(p.Host, now); ok && !c.superseded(p) {
 		blame(&h, cell.CauseRefused)
 		h.Detail = "it is turned away: " + why
 	}
@@ -244,7 +244,7 @@ func (c *Core) describeDebt(p *ledger.Producer) string {
 }
 
 // waiting is the age of the oldest entry that has not committed, or zero.
-func (t *tenure) waiting(now clock.Now) time.Duration {
+func (t *leaderTerm) waiting(now clock.Now) time.Duration {
 	if len(t.flights) == 0 {
 		return 0
 	}

@@ -82,7 +82,7 @@ func (c *Core) offersBacklog(s *Session, now clock.Now) bool {
 
 // takeBacklog fills the draft's share of backlog, in the order of compareBacklogs.
 func (c *Core) takeBacklog(d *draft) {
-	t := c.tenure
+	t := c.term
 	if !t.throttle.open(d.now.Boot) {
 		return
 	}

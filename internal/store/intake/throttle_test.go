@@ -79,16 +79,16 @@ func TestMoreIsInFlightWhileTheFollowersHaveCopies(t *testing.T) {
 	r := newRig(t)
 	h := r.returners(1, func(int) (int, time.Duration) { return 1000, 0 })[0]
 	r.run(time.Millisecond)
-	tenure := r.leader.tenure
-	alone := tenure.throttle.size()
-	tenure.fan = fan{state: copying, trialAt: r.now.Boot}
+	term := r.leader.term
+	alone := term.throttle.size()
+	term.fan = fan{state: copying, trialAt: r.now.Boot}
 	r.leader.judgeFan(r.now)
-	if got := tenure.throttle.size(); got != alone+copiedInFlight {
+	if got := term.throttle.size(); got != alone+copiedInFlight {
 		t.Errorf("%d bytes with copies, and %d without", got, alone)
 	}
 	r.leader.Close(h.session)
 	r.run(4 * tickEvery)
-	if got := tenure.throttle.size(); got != alone {
+	if got := term.throttle.size(); got != alone {
 		t.Errorf("%d bytes after the backlog, and %d before", got, alone)
 	}
 }

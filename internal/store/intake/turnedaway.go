@@ -34,13 +34,13 @@ func (c *Core) TurnedAway(hello *wire.Hello, r *wire.Refusal, now clock.Now) {
 // noteRefusal leaves out the kinds that are only a step on the way to a welcome.
 func (c *Core) noteRefusal(host string, r *wire.Refusal, heardAt time.Duration) {
 	lasts := r.Kind == wire.RefusalKind_REFUSAL_DENIED || r.Kind == wire.RefusalKind_REFUSAL_BAD_BATCH || r.Kind == wire.RefusalKind_REFUSAL_BUSY
-	if t := c.tenure; t != nil && lasts && len(c.applied.Epochs(host)) > 0 && heardAt >= t.turnedAway[host].heardAt {
+	if t := c.term; t != nil && lasts && len(c.applied.Epochs(host)) > 0 && heardAt >= t.turnedAway[host].heardAt {
 		t.turnedAway[host] = turnedAway{clip(r.Message), heardAt}
 	}
 }
 
 // refusalOf returns why a host's agent has lately been turned away, if it has.
-func (t *tenure) refusalOf(host string, now clock.Now) (why string, ok bool) {
+func (t *leaderTerm) refusalOf(host string, now clock.Now) (why string, ok bool) {
 	last, ok := t.turnedAway[host]
 	return last.why, ok && now.Boot-last.heardAt < refusalMemory
 }
@@ -60,7 +60,7 @@ func (c *Core) superseded(p *ledger.Producer) bool {
 
 // hostIsUp reports whether an agent of the host is in touch, whatever its epoch and whatever it is told.
 func (c *Core) hostIsUp(host string, now clock.Now) bool {
-	t := c.tenure
+	t := c.term
 	for _, p := range c.applied.Epochs(host) {
 		if at := t.presence[p.Producer]; at != nil && slices.ContainsFunc(at.sessions, func(s *Session) bool { return s.agentOf != "" && !s.silent(now) }) {
 			return true

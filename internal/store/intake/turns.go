@@ -25,7 +25,7 @@ var errStaleTurn = cell.Errorf(cell.Unavailable, "the request was held up on its
 
 // Turn returns one that follows all before it.
 func (c *Core) Turn() (Turn, error) {
-	t := c.tenure
+	t := c.term
 	if t == nil {
 		return Turn{}, errNotLeader
 	}
@@ -45,9 +45,9 @@ func (c *Core) inTurn(d *draft, subject string, turn Turn, run func(*draft) erro
 			return err
 		}
 	}
-	t := &c.tenure.turns
+	t := &c.term.turns
 	switch {
-	case turn.Term != c.tenure.number || turn.Number <= t.forgotten || turn.Number > t.given:
+	case turn.Term != c.term.number || turn.Number <= t.forgotten || turn.Number > t.given:
 		return errStaleTurn
 	case turn.Number <= t.last[subject]:
 		return nil

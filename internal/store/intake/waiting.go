@@ -25,13 +25,13 @@ func (c *Core) reassure(s *Session, now clock.Now) {
 }
 
 // awaitsWelcome counts a session among those that have said hello and have no answer yet.
-func (t *tenure) awaitsWelcome(s *Session, host string) {
+func (t *leaderTerm) awaitsWelcome(s *Session, host string) {
 	s.greeting = host
 	t.greetings[host] = append(t.greetings[host], s)
 }
 
 // answered ends awaitsWelcome.
-func (t *tenure) answered(s *Session) {
+func (t *leaderTerm) answered(s *Session) {
 	if s.greeting == "" {
 		return
 	}
@@ -45,7 +45,7 @@ func (t *tenure) answered(s *Session) {
 // keptWaiting reports whether the host of p, which is its latest epoch, has connected and waits
 // for its welcome because commits are slow.
 func (c *Core) keptWaiting(p *ledger.Producer, now clock.Now) bool {
-	if len(c.tenure.greetings[p.Host]) == 0 || c.tenure.waiting(now) < promptCommit {
+	if len(c.term.greetings[p.Host]) == 0 || c.term.waiting(now) < promptCommit {
 		return false
 	}
 	epochs := c.applied.Epochs(p.Host)
@@ -55,7 +55,7 @@ func (c *Core) keptWaiting(p *ledger.Producer, now clock.Now) bool {
 // Arriving notes that bytes have come of a message that is slow to arrive whole.
 func (c *Core) Arriving(s *Session, now clock.Now) {
 	if s.send != nil && s.applied != nil {
-		s.heardAt, s.heard = now.Boot, c.tenure.cellClock
+		s.heardAt, s.heard = now.Boot, c.term.cellClock
 		s.slowUntil = now.Boot + silentAfter
 	}
 }

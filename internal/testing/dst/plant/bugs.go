@@ -47,7 +47,7 @@ var bugs = []bug{
 	{"two epochs land one name", "store/ledger/names.go", "if len(members) == 1 {", "if len(members) > 0 {"},
 	{"copy owns an epoch without its last run", "store/intake/admit.go", " || !p.ByCopy && !c.table.Has(p.Runs.Tip())", ""},
 	{"clone takes the epoch of a connected run", "store/intake/admit.go", "if owner == nil ||", "if true || owner == nil ||"},
-	{"closed epoch owes nothing", "store/intake/admit.go", "p.Closed && len(p.Owes.Without(landed).Without(c.tenure.presenceOf(p).repeats)) == 0", "p.Closed && len(landed) >= 0"},
+	{"closed epoch owes nothing", "store/intake/admit.go", "p.Closed && len(p.Owes.Without(landed).Without(c.term.presenceOf(p).repeats)) == 0", "p.Closed && len(landed) >= 0"},
 	{"missing events of a lost epoch are not owed", "store/intake/admit.go", "if len(missing) > 0 {\n\t\ta.enrolDebt", "if false {\n\t\ta.enrolDebt"},
 	{"earlier epoch is not sent again", "store/intake/admit.go", "!a.recovered() || c.GivenUp", "true || c.GivenUp"},
 
@@ -88,7 +88,7 @@ var bugs = []bug{
 	{"election does not wait for disks", "store/consensus/election.go", "&& c.electionAwaitsDisks()", "&& false"},
 	{"election does not wait for distant replicas", "store/consensus/timing.go", "c.distance()/ticksPerRoundTrip", "0"},
 	{"welcome is given up on slow disks", "store/intake/waiting.go", "s.send(new(wire.Down))", "_ = new(wire.Down)"},
-	{"arriving bytes are no sign of life", "store/intake/waiting.go", "s.heardAt, s.heard = now.Boot, c.tenure.cellClock", ""},
+	{"arriving bytes are no sign of life", "store/intake/waiting.go", "s.heardAt, s.heard = now.Boot, c.term.cellClock", ""},
 	{"query needs no majority", "store/consensus/barrier.go", "passed := w.confirmed && c.settled && c.given().Index >= w.index", "passed := c.settled"},
 	{"follower answers before it has applied", "store/consensus/barrier.go", "c.settled && c.given().Index >= w.index", "c.settled"},
 	{"leader applies ahead what is not committed", "store/consensus/departures.go", "p.index > c.commit ||", "p.index > c.commit+1 ||"},
