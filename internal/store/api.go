@@ -13,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/intake"
+	"github.com/larchpoint/plimsoll/internal/store/stall"
 	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
@@ -53,7 +54,7 @@ func (s *server) status(w http.ResponseWriter, _ *http.Request) {
 	case p.serving != nil:
 		status.Detail = p.serving.Error()
 	case p.unconfirmed:
-		status.Detail = "the cell was recovered, and its watermark stands still; " + intake.ConfirmAdvice(status.Replicas)
+		status.Detail = "the cell was recovered, and its watermark stands still; " + stall.ConfirmAdvice(status.Replicas)
 	}
 	status.Unconfirmed = p.unconfirmed
 	if load := s.load.Load(); load != nil {

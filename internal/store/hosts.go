@@ -10,7 +10,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/store/intake"
+	"github.com/larchpoint/plimsoll/internal/store/stall"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 )
@@ -28,7 +28,7 @@ func (s *server) hosts(_ http.ResponseWriter, r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	list, err := onLoop(r.Context(), s, func(now clock.Now) (*intake.HostList, error) { return s.core.ListHosts(query, now) })
+	list, err := onLoop(r.Context(), s, func(now clock.Now) (*stall.HostList, error) { return s.core.ListHosts(query, now) })
 	if err != nil {
 		return nil, err
 	}
@@ -39,8 +39,8 @@ func (s *server) hosts(_ http.ResponseWriter, r *http.Request) (any, error) {
 	return page, nil
 }
 
-func parseHostQuery(params url.Values) (intake.HostQuery, error) {
-	q := intake.HostQuery{Host: params.Get("host"), Prefix: params.Get("prefix")}
+func parseHostQuery(params url.Values) (stall.HostQuery, error) {
+	q := stall.HostQuery{Host: params.Get("host"), Prefix: params.Get("prefix")}
 	single := maps.Clone(params)
 	single.Del("state") // which may be repeated
 	if err := httpapi.CheckParams(single, "host", "prefix", "state", "limit", "after", httpapi.LevelParam); err != nil {

@@ -2,18 +2,12 @@ package intake
 
 import (
 	"cmp"
-	"fmt"
 	"time"
 
-	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
-	"github.com/larchpoint/plimsoll/internal/store/celltime"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
-
-// AheadAfter is how far the watermark may be ahead of the cell clock before that is reported.
-const AheadAfter = 3 * time.Second
 
 // hostClock is the time that a session's host last reported.
 type hostClock struct {
@@ -88,35 +82,6 @@ func (c *Core) AcceptClocks() error {
 		return errNotLeader
 	}
 	return c.term.clocks.Accept()
-}
-
-// ahead is how far the watermark is ahead of the cell clock, or of the wall clocks if they are lower.
-func (c *Core) ahead() time.Duration {
-	walls := min(c.term.clocks.Verdict().Walls, 0)
-	return c.applied.Watermark().Sub(c.term.cellClock.Add(walls))
-}
-
-// cellTroubles lists what is wrong with the cell's time. With no producers, no holder could show it.
-func (c *Core) cellTroubles(now clock.Now) (troubles []cell.Trouble) {
-	add := func(cause cell.Cause, detail string) {
-		troubles = append(troubles, cell.Trouble{Cause: cause, Detail: detail, Remedy: c.remedy(cell.Holder{Cause: cause})})
-	}
-	switch v := c.term.clocks.Verdict(); {
-	case v.Walls.Abs() > celltime.Tolerance:
-		add(cell.CauseCellClock, fmt.Sprintf("the replicas' wall clocks are %v from the time that their boot-time clocks have kept", v.Walls.Round(time.Second)))
-	case v.Unsettled():
-		add(cell.CauseCellClock, "the clocks disagree, or a replica has not been heard since the others booted")
-	}
-	if host := c.term.doubtingCopy; host != "" && len(troubles) == 0 {
-		add(cell.CauseCellClock, fmt.Sprintf("a copy of the journal of %s does not know the time, and lands nothing", host))
-	}
-	if p := c.awaitsProof(now); p != nil && len(troubles) == 0 {
-		add(cell.CauseCellClock, fmt.Sprintf("no machine has carried the time through a reboot, so every tenant waits for %s to agree with it", p.Host))
-	}
-	if ahead := c.ahead(); ahead > AheadAfter {
-		add(cell.CauseWatermarkAhead, fmt.Sprintf("the watermark is %v ahead of the clocks", ahead.Round(time.Second)))
-	}
-	return troubles
 }
 
 // mayAwaitConfirmation reports whether a host may be keeping back events for windows that closed

@@ -25,6 +25,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
+	"github.com/larchpoint/plimsoll/internal/store/stall"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -75,9 +76,9 @@ type leaderTerm struct {
 	sessions    []*Session // those that are open, in no particular but a repeatable order
 	presence    map[event.Producer]*presence
 	greetings   map[string][]*Session // the sessions of each host that wait for a welcome
-	turnedAway  map[string]turnedAway // by host, until it is welcomed; only hosts that the ledger has
-	ready       []*Session            // those with queued batches
-	wanting     []*Session            // those with a backlog
+	refusals    stall.Refusals
+	ready       []*Session // those with queued batches
+	wanting     []*Session // those with a backlog
 	queuedBytes int
 	urgent      bool // something other than a bound is queued
 	burst       burst
@@ -222,7 +223,7 @@ func (c *Core) Lead(term uint64, now clock.Now) {
 	c.Follow("", now)
 	c.term = &leaderTerm{
 		number: term, began: now.Boot, head: c.applied.Clone(), presence: map[event.Producer]*presence{}, greetings: map[string][]*Session{},
-		turnedAway: map[string]turnedAway{}, namedIn: map[event.Producer]uint64{}, rivalry: newRivalry(),
+		refusals: stall.Refusals{}, namedIn: map[event.Producer]uint64{}, rivalry: newRivalry(),
 		cellClock: now.Wall, clocks: new(celltime.Keeper), proposedAt: now.Boot, ratedAt: now.Boot, pacer: newPacer(len(c.applied.Minimum()), now),
 	}
 }
@@ -254,11 +255,6 @@ func (c *Core) refuseAll(kind wire.RefusalKind, why error) {
 	}
 }
 
-// ConfirmAdvice tells an operator how to end a recovery.
-func ConfirmAdvice(replicas []string) string {
-	return "once every host has reconnected or been adopted again, run " + confirmCommand(replicas)
-}
-
 // Serving returns nil if the applied state may be shown to readers, or else why not.
 func (c *Core) Serving() error {
 	l, published := c.applied, c.id.Published
@@ -268,7 +264,7 @@ func (c *Core) Serving() error {
 	case l.Watermark() >= published:
 		return nil
 	case l.Unconfirmed():
-		return cell.Errorf(cell.Unavailable, "the cell was recovered, and serves no reads until its watermark is back at %v; %s", published, ConfirmAdvice(c.cfg.Replicas()))
+		return cell.Errorf(cell.Unavailable, "the cell was recovered, and serves no reads until its watermark is back at %v; %s", published, stall.ConfirmAdvice(c.cfg.Replicas()))
 	}
 	return cell.Errorf(cell.Unavailable, "the cell was recovered, and serves no reads until its watermark, now %v, is back at %v, except to those who follow its log", l.Watermark(), published)
 }

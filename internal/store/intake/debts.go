@@ -20,7 +20,7 @@ func writtenOff(head *ledger.Ledger, p *ledger.Producer) runs.Set {
 
 // isWrittenOff reports whether p is a debt that waits only for such events.
 func isWrittenOff(head *ledger.Ledger, p *ledger.Producer, landed runs.Set) bool {
-	if !isDebt(p) {
+	if !p.IsDebt() {
 		return false
 	}
 	of := head.Producer(event.Producer{Host: p.Host, Epoch: event.Epoch(p.Enrolled.Branch.GetEpoch())})
@@ -51,7 +51,7 @@ func standsIn(p *ledger.Producer, id event.Producer) bool {
 func (c *Core) retireWrittenOff(d *draft) {
 	var hosts []string
 	for _, p := range d.head.Minimum() {
-		if isDebt(p) {
+		if p.IsDebt() {
 			hosts = append(hosts, p.Host)
 		}
 	}

@@ -42,7 +42,7 @@ func (a *admission) find(e *wire.JournalEpoch) *ledger.Producer {
 		if bytes.Equal(p.Enrolled.JournalId, e.JournalId) && (sameNumber || e.Epoch == 0) {
 			return p
 		}
-		if sameNumber && len(p.Enrolled.JournalId) == 0 && !isDebt(p) { // declared lost in a cell that had forgotten it
+		if sameNumber && len(p.Enrolled.JournalId) == 0 && !p.IsDebt() { // declared lost in a cell that had forgotten it
 			return p
 		}
 	}
@@ -151,8 +151,6 @@ func journalless(id event.Producer, floor event.Time) *wire.Notice {
 		Naming: &wire.Naming{Runs: runs.Unnamed(nil).Wire()},
 	}
 }
-
-func isDebt(p *ledger.Producer) bool { return p.Closed && len(p.Enrolled.JournalId) == 0 }
 
 func (a *admission) notice(c *claim, epoch event.Epoch, floor event.Time) *wire.Notice {
 	return &wire.Notice{

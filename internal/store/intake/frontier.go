@@ -68,7 +68,8 @@ func (c *Core) mayPassByProvenTime(p *ledger.Producer, frontier event.Time, now 
 	if now.Boot-c.term.began < connectWithin && p.Bound >= frontier {
 		return false
 	}
-	h := c.explain(p, now)
+	v := c.view(now)
+	h := v.Explain(p)
 	switch h.Reason {
 	case cell.Unreachable, cell.Fenced, cell.Forked, cell.Damaged:
 		return true

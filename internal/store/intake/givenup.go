@@ -322,7 +322,7 @@ func (c *Core) enrolGivenUp(d *draft, note []byte) {
 		n.Floor = max(n.Floor, int64(d.head.Watermark()))
 		p, err := d.enrol(n)
 		must(err)
-		if len(n.JournalId) == 0 && !isDebt(p) { // it was enrolled only to be declared lost
+		if len(n.JournalId) == 0 && !p.IsDebt() { // it was enrolled only to be declared lost
 			c.lose(d, p, "cell recover", "it was declared lost in entries that a recovery gave up")
 		}
 	}

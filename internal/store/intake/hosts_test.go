@@ -12,6 +12,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
+	"github.com/larchpoint/plimsoll/internal/store/stall"
 )
 
 // withHosts starts the rig from a ledger in which each producer has been through the given notices.
@@ -48,7 +49,7 @@ func TestPagesOfHostsAddUpToWhatTheFiltersChoose(t *testing.T) {
 		states[h.State]++
 	}
 	counts := cell.HostCounts{Live: states["live"], Fenced: states["fenced"], Retired: states["retired"], Lost: states["lost"]}
-	for _, q := range []HostQuery{
+	for _, q := range []stall.HostQuery{
 		{Limit: 1}, {Limit: 60}, {Limit: 7, Prefix: "h1"}, {Limit: 2, Host: "h2"}, {Prefix: "x"}, {Host: "h2", Prefix: "h3"},
 		{Limit: 5, States: []cell.State{cell.StateLive, cell.StateFenced}}, {Limit: 3, Prefix: "h2", States: []cell.State{cell.StateLost}},
 	} {
@@ -104,7 +105,7 @@ func TestHostsThatHaveLeftCostTheLoopNothing(t *testing.T) {
 		return testing.AllocsPerRun(3, func() {
 			r.leader.Lead(99, r.now)
 			r.leader.Snapshot()
-			_, err := r.leader.ListHosts(HostQuery{}, r.now)
+			_, err := r.leader.ListHosts(stall.HostQuery{}, r.now)
 			r.check(err)
 		})
 	}

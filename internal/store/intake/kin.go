@@ -35,7 +35,7 @@ func (a *admission) kin() (k kin) {
 	for _, p := range head.Members(a.hello.Host) {
 		epoch := uint32(p.Epoch)
 		from := epoch // the epoch under which its events were saved
-		if isDebt(p) {
+		if p.IsDebt() {
 			from = p.Enrolled.Branch.GetEpoch()
 		}
 		owing := p != present && a.owesOwn(p, from, lineage[from])

@@ -1,8 +1,6 @@
 package intake
 
 import (
-	"fmt"
-	"strings"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -101,24 +99,4 @@ func (c *Core) DeleteReader(owned string, turn Turn, done func(error), now clock
 		}
 		return c.inTurn(d, name, turn, controlling(&wire.Control{Change: &wire.Control_DeleteReader{DeleteReader: clip(name)}}))
 	}, done, now)
-}
-
-// freeReaders tells how to free what stopped readers keep, or is empty if none keeps anything.
-func (c *Core) freeReaders() string {
-	const mostNamed = 3
-	var names []string
-	running := false
-	for _, r := range c.Readers() {
-		if r.PinsRetention && len(names) < mostNamed {
-			names, running = append(names, r.Name), running || r.Running
-		}
-	}
-	if len(names) == 0 {
-		return ""
-	}
-	if running {
-		return fmt.Sprintf("the registered reader %s pins retention: see its log, as one that is running may be waiting for another cell or its database; or ", strings.Join(names, " and "))
-	}
-	return fmt.Sprintf("the registered reader %s pins retention: see its log and, if it has stopped, restart it or, if it is gone for good, remove it with `DELETE /v1/readers/%s`; or ",
-		strings.Join(names, " and "), names[0])
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/stall"
 )
 
 // The survivor has forgotten epoch 1 of b. The machine comes back with a new disk before the old one is adopted.
@@ -74,7 +75,7 @@ func TestP6AForgottenEpochCanBeDeclaredLostUntilTheConfirmation(t *testing.T) {
 func TestP8ARecoveredCellListsAllThatKeepItFromServing(t *testing.T) {
 	r := newRig(t)
 	var hosts []*host
-	for i := range leastHolders + 2 {
+	for i := range stall.LeastHolders + 2 {
 		hosts = append(hosts, r.enrol(fmt.Sprint("h", i)))
 	}
 	r.id.Life, r.id.Published = 2, r.now.Wall.Add(time.Second)
@@ -85,7 +86,7 @@ func TestP8ARecoveredCellListsAllThatKeepItFromServing(t *testing.T) {
 	for _, h := range hosts {
 		r.connect(h.again())
 	}
-	if held := r.watermark().HeldBy; len(held) != len(hosts) || held[leastHolders].Reason != cell.Healthy {
+	if held := r.watermark().HeldBy; len(held) != len(hosts) || held[stall.LeastHolders].Reason != cell.Healthy {
 		t.Errorf("of %d producers it is held by %+v", len(hosts), held)
 	}
 }

@@ -22,7 +22,7 @@ func (a *admission) noteRepeats() {
 			switch {
 			case p == c.producer && p.Closed:
 				names = p.Runs.Names(seqs)
-			case isDebt(p) && p.Enrolled.Branch.GetEpoch() == c.Epoch:
+			case p.IsDebt() && p.Enrolled.Branch.GetEpoch() == c.Epoch:
 				names = p.Owes
 			default:
 				continue

@@ -1,14 +1,9 @@
 package intake
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
-	"github.com/larchpoint/plimsoll/cell"
-	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
-	"github.com/larchpoint/plimsoll/internal/store/ledger"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -81,29 +76,4 @@ func (c *Core) heartbeat(s *Session, now clock.Now) {
 // standsForProducer reports whether the session is connected, and the one to count its producer by.
 func (s *Session) standsForProducer(now clock.Now) bool {
 	return s.applied != nil && !s.applied.Left() && !s.silent(now) && s.presence.sessions[0] == s
-}
-
-// appendAbsent adds to the lowest holders the other producers that count and are not connected. Beside
-// the older bounds of resting hosts, one that has just gone would take seconds to be among the lowest.
-func (c *Core) appendAbsent(holders []cell.Holder, counts func(*ledger.Producer) bool, now clock.Now) []cell.Holder {
-	if c.term.present == len(c.applied.Minimum()) {
-		return holders
-	}
-	listed := map[event.Producer]bool{}
-	for _, h := range holders {
-		listed[h.Producer] = true
-	}
-	var absent []*ledger.Producer
-	for _, p := range c.applied.Minimum() {
-		if c.term.connection(p.Producer, now) == nil && !listed[p.Producer] && counts(p) {
-			absent = append(absent, p)
-		}
-	}
-	slices.SortStableFunc(absent, func(a, b *ledger.Producer) int { return cmp.Compare(a.Bound, b.Bound) })
-	for _, p := range absent[:min(len(absent), mostHolders-len(holders))] {
-		h := c.explain(p, now)
-		h.Remedy = c.remedy(h)
-		holders = append(holders, h)
-	}
-	return holders
 }

@@ -129,10 +129,8 @@ func (e keptEvents) unlanded() runs.Ranges {
 	return e.saved.Without(runs.Between(0, min(e.producer.Seq, e.shared())))
 }
 
-const branchPrefix = "salvage "
-
 func (e keptEvents) branchID() []byte {
-	return fmt.Appendf(nil, "%s%d %d", branchPrefix, e.producer.Epoch, e.producer.Seq)
+	return fmt.Appendf(nil, "%s%d %d", ledger.KeptPrefix, e.producer.Epoch, e.producer.Seq)
 }
 
 // findBranch follows the loss of e's epoch.
@@ -186,11 +184,6 @@ func (c *Core) branchOff(d *draft, p *ledger.Producer) {
 	if s := c.term.salvage; s != nil && s.byID[p.Producer] != nil {
 		s.byID[p.Producer].findBranch(d.head)
 	}
-}
-
-// awaitsKept reports whether p, which may be nil, is such an epoch.
-func awaitsKept(p *ledger.Producer) bool {
-	return p != nil && p.Closed && bytes.HasPrefix(p.Enrolled.JournalId, []byte(branchPrefix))
 }
 
 // next returns the epoch under which kept events may land now, and those events by the seqs that they had.

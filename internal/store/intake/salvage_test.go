@@ -304,6 +304,7 @@ func TestP6KeptEventsHoldTheWatermarkUntilTheyAreDeclaredLostToo(t *testing.T) {
 	r.check(r.declareLost(h))
 	r.run(time.Minute)
 	w := r.watermark()
+	const startSurvivor = "the replica from which the cell was recovered has these events: start it, and wait while it leads and lands them; failing that, "
 	if w.Watermark > saved || len(w.HeldBy) != 1 || !strings.HasPrefix(w.HeldBy[0].Remedy, startSurvivor) {
 		t.Fatalf("with events kept at %v, the watermark is %+v", saved, w)
 	}

@@ -132,7 +132,7 @@ func (c *Core) welcome(s *Session, now clock.Now) {
 	}
 	t, p := c.term, c.applied.Producer(s.head.Producer)
 	t.answered(s)
-	delete(t.turnedAway, s.agentOf)
+	t.refusals.Welcomed(s.agentOf)
 	s.applied, s.heardAt, s.heard, s.since = p, now.Boot, t.cellClock, t.cellClock
 	s.noteRunsKnown()
 	w := &wire.Welcome{

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/stall"
 )
 
 func (r *rig) epochOf(name string, i int) cell.Host {
@@ -40,7 +41,7 @@ func TestAHostThatIsTurnedAwayIsUpAndSaysWhy(t *testing.T) {
 		refuse(r, a.again())
 		r.run(3 * time.Second)
 		expect("between two tries", cell.CauseRefused, true)
-		r.run(refusalMemory)
+		r.run(stall.RefusalMemory)
 		expect("once it has stopped trying", cell.CauseAbsent, false)
 		refuse(r, a.again())
 		r.leader.Close(r.connect(a.again()).session)

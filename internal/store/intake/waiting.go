@@ -5,16 +5,12 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/format/wire"
-	"github.com/larchpoint/plimsoll/internal/store/ledger"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 // A host that waits for its welcome hears from the leader this often, which is well within its
 // patience. So it waits for as long as the replicas' disks take.
 const reassureEvery = 500 * time.Millisecond
-
-// A welcome that waits for less than this is no reason to blame the store.
-const promptCommit = 100 * time.Millisecond
 
 // reassure sends an empty message to a session whose welcome waits for a commit.
 func (c *Core) reassure(s *Session, now clock.Now) {
@@ -40,16 +36,6 @@ func (t *leaderTerm) answered(s *Session) {
 		delete(t.greetings, s.greeting)
 	}
 	s.greeting = ""
-}
-
-// keptWaiting reports whether the host of p, which is its latest epoch, has connected and waits
-// for its welcome because commits are slow.
-func (c *Core) keptWaiting(p *ledger.Producer, now clock.Now) bool {
-	if len(c.term.greetings[p.Host]) == 0 || c.term.waiting(now) < promptCommit {
-		return false
-	}
-	epochs := c.applied.Epochs(p.Host)
-	return epochs[len(epochs)-1] == p
 }
 
 // Arriving notes that bytes have come of a message that is slow to arrive whole.

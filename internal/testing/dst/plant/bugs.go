@@ -124,7 +124,7 @@ var bugs = []bug{
 	// Grants.
 	{"grants: one starts at the watermark", "store/ledger/grants.go", "max(l.Frontier(window),", "max(l.watermark,"},
 	{"grants: a recovered cell trusts them", "store/ledger/ledger.go", "l.forgetGrants()", "l.frontier = 0"},
-	{"grants: the frontier waits for no host", "store/intake/frontier.go", "h := c.explain(p, now)", "h := cell.Holder{Reason: cell.Unreachable}"},
+	{"grants: the frontier waits for no host", "store/intake/frontier.go", "h := v.Explain(p)", "_, h := v, cell.Holder{Reason: cell.Unreachable}"},
 	{"grants: the frontier waits for an absent host", "store/intake/frontier.go", "case cell.Unreachable, cell.Fenced", "case cell.Fenced"},
 	{"grants: an old connection changes them", "store/intake/grants.go", "case s.presence.newestOwner != s:", "case false:"},
 	{"grants: released before its events land", "agent/journal/grants/sweep.go", "min(e.lastSeq, p.Saved) <= p.Landed &&", ""},

@@ -1,4 +1,4 @@
-package intake
+package stall
 
 import (
 	"slices"
@@ -6,13 +6,13 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
-	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 // HostQuery chooses producers. The zero value chooses all.
 type HostQuery struct {
-	Host   string // only this one
+	Host   string // if set, only the host with this name
 	Prefix string // of the host's name
 	States []cell.State
 	After  event.Producer
@@ -27,33 +27,30 @@ func (q HostQuery) wantsState(state cell.State) bool {
 	return len(q.States) == 0 || slices.Contains(q.States, state)
 }
 
-// HostList is the answer to a query, as far as it needs the loop.
+// HostList is the part of the answer to a HostQuery that must be gathered on the replica's loop.
 type HostList struct {
 	query   HostQuery
 	table   *ledger.Snapshot
-	members map[event.Producer]cell.Host // those in the minimum that the query wants
+	members map[event.Producer]cell.Host // the producers in the minimum that the query wants
 	counts  cell.HostCounts
 }
 
-// ListHosts describes the producers in the minimum. Only the leader knows which are connected.
-// Those that have left take no time here: Page adds them, off the loop.
-func (c *Core) ListHosts(q HostQuery, now clock.Now) (*HostList, error) {
-	if c.term == nil {
-		return nil, errNotLeader
-	}
-	list := &HostList{query: q, table: c.applied.Snapshot(), members: map[event.Producer]cell.Host{}}
+// ListHosts describes the chosen producers that are in the minimum. The producers that have left cost no
+// time here: Page adds them, off the loop.
+func (v *View) ListHosts(q HostQuery) *HostList {
+	list := &HostList{query: q, table: v.Applied.Snapshot(), members: map[event.Producer]cell.Host{}}
 	list.counts.Retired, list.counts.Lost = list.table.Departed()
-	for _, p := range c.applied.Minimum() {
+	for _, p := range v.Applied.Minimum() {
 		if states[p.State] == cell.StateFenced {
 			list.counts.Fenced++
 		} else {
 			list.counts.Live++
 		}
 		if q.wantsHost(p.Host) && q.wantsState(states[p.State]) {
-			list.members[p.Producer] = c.describe(p, q.Host != "", now)
+			list.members[p.Producer] = v.describe(p, q.Host != "")
 		}
 	}
-	return list, nil
+	return list
 }
 
 // Page returns the chosen producers by host and epoch. It may run off the loop.
@@ -84,15 +81,6 @@ func (l *HostList) Page() cell.HostPage {
 	return page
 }
 
-// Hosts describes every epoch of a host, or of all if host is empty.
-func (c *Core) Hosts(host string, now clock.Now) ([]cell.Host, error) {
-	list, err := c.ListHosts(HostQuery{Host: host}, now)
-	if err != nil {
-		return nil, err
-	}
-	return list.Page().Hosts, nil
-}
-
 func rowOf(p *ledger.Producer) cell.Host {
 	return cell.Host{
 		Producer: p.Producer, State: states[p.State], LandedSeq: p.Seq, Bound: p.Bound,
@@ -100,16 +88,31 @@ func rowOf(p *ledger.Producer) cell.Host {
 	}
 }
 
-// describe gives the row of a producer in the minimum. For thousands of hosts, the words would be
-// most of the reply.
-func (c *Core) describe(p *ledger.Producer, withWords bool, now clock.Now) cell.Host {
-	h, why := rowOf(p), c.explain(p, now)
-	h.Reason, h.Cause, h.HostUp = why.Reason, why.Cause, c.hostIsUp(p.Host, now)
-	if s := c.term.connection(p.Producer, now); s != nil {
-		h.Connected, h.AgentVersion = true, s.agentVersion
+// describe returns the row of a producer in the minimum. The detail and the remedy are optional, because for
+// thousands of hosts they would be most of the reply.
+func (v *View) describe(p *ledger.Producer, withWords bool) cell.Host {
+	h, why := rowOf(p), v.Explain(p)
+	h.Reason, h.Cause, h.HostUp = why.Reason, why.Cause, v.hostIsUp(p.Host)
+	if c, ok := v.Leader.Connection(p.Producer, v.Now); ok {
+		h.Connected, h.AgentVersion = true, c.AgentVersion
 	}
 	if withWords {
-		h.Detail, h.Remedy = why.Detail, c.remedy(why)
+		h.Detail, h.Remedy = why.Detail, v.remedy(why)
 	}
 	return h
+}
+
+var states = map[wire.State]cell.State{
+	wire.State_STATE_LIVE: cell.StateLive, wire.State_STATE_FENCED: cell.StateFenced,
+	wire.State_STATE_RETIRED: cell.StateRetired, wire.State_STATE_LOST: cell.StateLost,
+}
+
+// hostIsUp reports whether a host's agent is in touch, whichever epoch it runs and even if it is refused.
+func (v *View) hostIsUp(host string) bool {
+	if v.Leader.HearsAgent(host, v.Now) {
+		return true
+	}
+	_, refused := v.Refusals.of(host, v.Now)
+	_, lapsed := v.lapseOf(host)
+	return refused || lapsed
 }

@@ -1,4 +1,4 @@
-package intake
+package stall
 
 import (
 	"fmt"
@@ -9,11 +9,14 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
 
-// explanation is what an operator is told of a cause.
+// explanation is what an operator is told about one cause.
 type explanation struct {
 	reason cell.Reason
-	detail string // if empty, the host's own words stand
-	remedy string // in which {adopt}, {lose}, {confirm} and {store} stand for commands and the flag, and {readers} for those that pin retention
+	// detail replaces the host's own description of its trouble, unless detail is empty.
+	detail string
+	// remedy is a template. {adopt}, {lose} and {confirm} stand for commands, {store} for the flag
+	// that names the replicas, and {readers} for advice about the readers that pin retention.
+	remedy string
 }
 
 const (
@@ -96,7 +99,8 @@ var explanations = map[cell.Cause]explanation{
 // trouble is what the leader makes of a host's report.
 type trouble struct {
 	cause cell.Cause
-	// stops says that no event lands meanwhile. Otherwise a backlog, a full store or a fence is named first.
+	// stops is true if the host can land no event during the trouble. If stops is false, a backlog,
+	// a full store or a fence is named in preference to the trouble.
 	stops bool
 }
 
@@ -110,7 +114,7 @@ var troubles = map[wire.Trouble]trouble{
 	wire.Trouble_TROUBLE_DAMAGED:      {cause: cell.CauseDamaged, stops: true},
 }
 
-// blame gives a holder its cause, and the reason and words that go with it.
+// blame sets a holder's cause, and the reason and detail that go with that cause.
 func blame(h *cell.Holder, cause cell.Cause) {
 	e := explanations[cause]
 	h.Cause, h.Reason = cause, e.reason
@@ -119,36 +123,62 @@ func blame(h *cell.Holder, cause cell.Cause) {
 	}
 }
 
-// remedy says what ends the holder's stall, with the commands spelled out.
-func (c *Core) remedy(h cell.Holder) string {
+// confirmCommand spells out the command that confirms a recovery. The command requires --replica, but
+// any replica will do, since the request goes to the leader.
+func confirmCommand(replicas []string) string {
+	store := strings.Join(replicas, ",")
+	first, _, _ := strings.Cut(store, ",")
+	return fmt.Sprintf("`plimsoll cell recover --confirm --store %s --replica %s`", store, first)
+}
+
+// remedy says what ends a holder's stall, with the commands spelled out.
+func (v *View) remedy(h cell.Holder) string {
 	remedy := explanations[h.Cause].remedy
-	if remedy == bringBack && c.superseded(c.applied.Producer(h.Producer)) {
+	if remedy == bringBack && v.superseded(v.Applied.Producer(h.Producer)) {
 		remedy = landOldDisk
 	}
-	if h.Cause == cell.CauseAwaitsConfirmation && c.applied.Bills().Before != event.Unset {
+	if h.Cause == cell.CauseAwaitsConfirmation && v.Applied.Bills().Before != event.Unset {
 		remedy = "the cell has the bills; " + thenConfirm
 	}
-	if strings.Contains(remedy, "{lose}") && awaitsKept(c.applied.Producer(h.Producer)) {
+	if strings.Contains(remedy, "{lose}") && v.Applied.Producer(h.Producer).AwaitsKept() {
 		remedy = startSurvivor + remedy
 	}
 	if !strings.Contains(remedy, "{") {
 		return remedy
 	}
 	if h.Cause == cell.CauseStoreFull {
-		return strings.Replace(remedy, "{readers}", c.freeReaders(), 1)
+		return strings.Replace(remedy, "{readers}", freeReaders(v.Leader.Readers()), 1)
 	}
-	store := "--store " + strings.Join(c.cfg.Replicas(), ",")
+	store := "--store " + strings.Join(v.Replicas(), ",")
 	return strings.NewReplacer(
 		"{store}", store,
-		"{confirm}", confirmCommand(c.cfg.Replicas()),
+		"{confirm}", confirmCommand(v.Replicas()),
 		"{adopt}", fmt.Sprintf("`plimsoll host adopt --from DIR %s`", store),
 		"{lose}", fmt.Sprintf("`plimsoll host declare-lost %s --epoch %d %s --reason TEXT`", h.Host, h.Epoch, store),
 	).Replace(remedy)
 }
 
-// confirmCommand names any replica, as the command requires one and asks the leader.
-func confirmCommand(replicas []string) string {
-	store := strings.Join(replicas, ",")
-	first, _, _ := strings.Cut(store, ",")
-	return fmt.Sprintf("`plimsoll cell recover --confirm --store %s --replica %s`", store, first)
+// ConfirmAdvice tells an operator how to end a recovery.
+func ConfirmAdvice(replicas []string) string {
+	return "once every host has reconnected or been adopted again, run " + confirmCommand(replicas)
+}
+
+// freeReaders tells an operator how to free the log that readers pin. It is empty if no reader pins any.
+func freeReaders(readers []cell.ReaderStatus) string {
+	const mostNamed = 3
+	var names []string
+	running := false
+	for _, r := range readers {
+		if r.PinsRetention && len(names) < mostNamed {
+			names, running = append(names, r.Name), running || r.Running
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	if running {
+		return fmt.Sprintf("the registered reader %s pins retention: see its log, as one that is running may be waiting for another cell or its database; or ", strings.Join(names, " and "))
+	}
+	return fmt.Sprintf("the registered reader %s pins retention: see its log and, if it has stopped, restart it or, if it is gone for good, remove it with `DELETE /v1/readers/%s`; or ",
+		strings.Join(names, " and "), names[0])
 }
