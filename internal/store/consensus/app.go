@@ -119,6 +119,9 @@ type Identity struct {
 	FoundedAt int `json:"founded_at_level,omitzero"`
 }
 
+// Recovered reports whether this life of the cell began with a recovery.
+func (id Identity) Recovered() bool { return len(id.Earlier) > 0 || id.Published != event.Unset }
+
 // Life is a life of the cell that a recovery ended.
 type Life struct {
 	ID uint64 `json:"id,string"`

@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/draft"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 )
 
@@ -25,7 +26,7 @@ import (
 // admission is one hello on its way into a draft.
 type admission struct {
 	*Core
-	draft   *draft
+	draft   *draft.Draft
 	session *Session
 	hello   *wire.Hello
 	present *claim
@@ -43,11 +44,11 @@ type claim struct {
 func (c *claim) saved() runs.Ranges { return runs.Between(0, event.Seq(c.Saved)) }
 
 // admit gives the session its producer and its role.
-func (c *Core) admit(d *draft, s *Session, h *wire.Hello, by string) error {
+func (c *Core) admit(d *draft.Draft, s *Session, h *wire.Hello, by string) error {
 	if s.send == nil {
 		return nil
 	}
-	a := &admission{Core: c, draft: d, session: s, hello: h, landed: d.head.Landed(h.Host)}
+	a := &admission{Core: c, draft: d, session: s, hello: h, landed: d.Head.Landed(h.Host)}
 	err := a.decide(by)
 	if _, classified := errors.AsType[refusal](err); err != nil && !classified {
 		return refusal{kind: wire.RefusalKind_REFUSAL_DENIED, error: err}
@@ -115,9 +116,7 @@ func (a *admission) decide(by string) error {
 		if reason := a.hello.FenceReason; reason != "" {
 			by += ": " + reason
 		}
-		if p.State == wire.State_STATE_LIVE { // an earlier fence keeps its condition, as the adopter seals in any case
-			a.draft.note(p, &wire.Notice{Kind: wire.NoticeKind_NOTICE_FENCED, By: clip(by), Adopted: true})
-		}
+		a.draft.FenceAdopted(p, by)
 	}
 	a.seat(a.present, role)
 	return nil
@@ -185,9 +184,9 @@ func (a *admission) inheritFence() {
 		if p == nil || !p.Closed || p.State != wire.State_STATE_FENCED || c.Epoch != a.present.Branch.GetEpoch() || c.Copy {
 			continue
 		}
-		fence := a.draft.force
+		fence := a.draft.Force
 		if p.IfIdle {
-			fence = a.draft.fenceIfIdle
+			fence = a.draft.FenceIfIdle
 		}
 		fence(a.present.producer, fmt.Sprintf("the fence of %v", p.Producer))
 	}
@@ -209,7 +208,7 @@ func (a *admission) missing(c *claim) runs.Set {
 // That takes a recovery: the journal had landed all it could before it left the epoch.
 func (a *admission) canLand(c *claim, missing runs.Set) bool {
 	p := c.producer
-	if !a.recovered() || c.GivenUp || p == nil || p.Left() {
+	if !a.id.Recovered() || c.GivenUp || p == nil || p.Left() {
 		return false
 	}
 	return a.reach(c) > p.Seq && c.table.Find(missing).Has(p.Seq+1)
@@ -220,11 +219,11 @@ func (a *admission) owe(c *claim, missing runs.Set) {
 	if len(missing) == 0 {
 		return
 	}
-	for _, p := range a.draft.head.Epochs(a.hello.Host) {
+	for _, p := range a.draft.Head.Epochs(a.hello.Host) {
 		missing = missing.Without(p.Owes)
 	}
 	// Those that need not land get an epoch too. It retires at once, and so later lives know of them.
-	if rest := missing.Without(writtenOff(a.draft.head, c.producer)); rest.Count() < missing.Count() {
+	if rest := missing.Without(writtenOff(a.draft.Head, c.producer)); rest.Count() < missing.Count() {
 		a.enrolDebt(c, missing.Without(rest))
 		missing = rest
 	}
@@ -268,7 +267,7 @@ func (a *admission) role(c *claim) (wire.Role, error) {
 	}
 	// The owner's connection may only have outlived its process. It is another copy if it answers an
 	// entry that was proposed after this run had begun.
-	since := owner.challenge(c.table.Tip(), a.draft.index)
+	since := owner.challenge(c.table.Tip(), a.draft.Index)
 	if owner.seen >= since {
 		return wire.Role_ROLE_COPY, nil
 	}
@@ -279,7 +278,7 @@ func (a *admission) role(c *claim) (wire.Role, error) {
 // owner returns a session of the run that owns p, unless all of those are closed or silent.
 func (a *admission) owner(p *ledger.Producer) *Session {
 	for _, s := range a.term.presenceOf(p).sessions {
-		if s.owns() && !s.silent(a.draft.now) {
+		if s.owns() && !s.silent(a.draft.Now) {
 			return s
 		}
 	}
@@ -294,7 +293,7 @@ func (a *admission) rename(c *claim, n *wire.Naming) {
 		return
 	}
 	n.Runs, n.MaxSkewMs = tail.Wire(), a.hello.MaxSkewMs
-	a.draft.name(p, n)
+	a.draft.Name(p, n)
 	for _, s := range slices.Clone(a.term.presenceOf(p).sessions) {
 		a.refuse(s, wire.RefusalKind_REFUSAL_BUSY, fmt.Errorf("another run of the journal has spoken for %v", p.Producer))
 	}
@@ -330,7 +329,7 @@ func (a *admission) seat(c *claim, role wire.Role) {
 
 // findings tells the journal, by its own seqs, what the cell knows of one epoch's events.
 func (a *admission) findings(c *claim) *wire.Findings {
-	head, bills := a.draft.head, a.draft.head.Bills()
+	head, bills := a.draft.Head, a.draft.Head.Bills()
 	f := &wire.Findings{
 		Life: a.id.Life, Watermark: int64(head.Watermark()), Landed: c.table.Find(a.landed).Wire(),
 		Published: int64(a.id.Published), SealedBefore: int64(a.id.Published.Window(a.id.Window)), Unconfirmed: head.Unconfirmed(),
@@ -391,7 +390,7 @@ func (a *admission) oldBranch(c *claim, p *ledger.Producer) *wire.OldBranch {
 	if branch == nil || p.Enrolled.Naming != nil || p == c.producer {
 		return nil
 	}
-	parent := a.draft.head.Producer(event.Producer{Host: p.Host, Epoch: event.Epoch(branch.Epoch)})
+	parent := a.draft.Head.Producer(event.Producer{Host: p.Host, Epoch: event.Epoch(branch.Epoch)})
 	if parent == nil {
 		return nil
 	}
@@ -405,15 +404,15 @@ func (a *admission) oldBranch(c *claim, p *ledger.Producer) *wire.OldBranch {
 }
 
 // retireSettled retires the closed epochs of a host that owe nothing more.
-func (c *Core) retireSettled(d *draft, host string) {
-	members := d.head.Members(host)
+func (c *Core) retireSettled(d *draft.Draft, host string) {
+	members := d.Head.Members(host)
 	if !slices.ContainsFunc(members, func(p *ledger.Producer) bool { return p.Closed }) {
 		return
 	}
-	landed := d.head.Landed(host)
+	landed := d.Head.Landed(host)
 	for _, p := range slices.Clone(members) {
-		if p.Closed && len(p.Owes.Without(landed).Without(c.term.presenceOf(p).repeats)) == 0 || isWrittenOff(d.head, p, landed) {
-			d.retire(p)
+		if p.Closed && len(p.Owes.Without(landed).Without(c.term.presenceOf(p).repeats)) == 0 || isWrittenOff(d.Head, p, landed) {
+			d.Retire(p)
 		}
 	}
 }

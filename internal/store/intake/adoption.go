@@ -12,7 +12,7 @@ func (a *admission) awaitOriginal() error {
 	if !a.hello.Fence || p == nil || p.State != wire.State_STATE_LIVE || p.Closed || a.mayOwn(a.present) || a.owner(p) != nil {
 		return nil
 	}
-	if !a.atWork(p) && !a.term.young(len(a.draft.head.Minimum()), a.draft.now) {
+	if !a.atWork(p) && !a.term.young(len(a.draft.Head.Minimum()), a.draft.Now) {
 		return nil
 	}
 	return refusal{kind: wire.RefusalKind_REFUSAL_BUSY, error: fmt.Errorf("this is a copy of the journal of %v, whose original may be about to reconnect", p.Producer)}

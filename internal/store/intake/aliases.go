@@ -14,7 +14,7 @@ import (
 
 // aliases lists such places for the present epoch's events that have not landed.
 func (a *admission) aliases() (all []*wire.Stretch) {
-	own, epochs := a.present.table, a.draft.head.Epochs(a.hello.Host)
+	own, epochs := a.present.table, a.draft.Head.Epochs(a.hello.Host)
 	unlanded := a.present.saved().Without(own.Find(a.landed))
 	if len(unlanded) == 0 {
 		return nil

@@ -12,11 +12,11 @@ import (
 // Until it has, the cell lacks their ids, and this journal cannot tell a retry of one from a new event.
 func (a *admission) awaited(ownDebts []uint32) event.Epoch {
 	sealedBefore := a.id.Published.Window(a.id.Window)
-	for _, p := range a.draft.head.Members(a.hello.Host) {
-		if !a.recovered() || p == a.present.producer || p.Bound >= sealedBefore || slices.Contains(ownDebts, uint32(p.Epoch)) {
+	for _, p := range a.draft.Head.Members(a.hello.Host) {
+		if !a.id.Recovered() || p == a.present.producer || p.Bound >= sealedBefore || slices.Contains(ownDebts, uint32(p.Epoch)) {
 			continue
 		}
-		bills := a.draft.head.Bills()
+		bills := a.draft.Head.Bills()
 		switch {
 		case p.Closed: // the other events that it owes may be those of a journal that waits in turn
 			if overlap(p.Owes.Without(a.landed), bills.All()) {
@@ -31,18 +31,18 @@ func (a *admission) awaited(ownDebts []uint32) event.Epoch {
 
 // billsAreFinal reports whether the cell has a record, and no later one could add to it.
 func (a *admission) billsAreFinal() bool {
-	before := a.draft.head.Bills().Before
-	return before != event.Unset && (before >= a.id.Published.Window(a.id.Window) || !a.draft.head.Unconfirmed())
+	before := a.draft.Head.Bills().Before
+	return before != event.Unset && (before >= a.id.Published.Window(a.id.Window) || !a.draft.Head.Unconfirmed())
 }
 
 // awaitsForgotten is awaited for a journal that the cell has no epoch of. The confirmation says that none is left.
 // Before the bills can prove one, a number that the host's epochs leave out is the only sign.
 func (a *admission) awaitsForgotten(proven bool) bool {
-	if !a.draft.head.Unconfirmed() {
+	if !a.draft.Head.Unconfirmed() {
 		return false
 	}
 	own, known := a.present.producer.Epoch, event.Epoch(0)
-	for _, p := range a.draft.head.Epochs(a.hello.Host) {
+	for _, p := range a.draft.Head.Epochs(a.hello.Host) {
 		if p.Epoch <= own {
 			known++
 		}
@@ -53,7 +53,7 @@ func (a *admission) awaitsForgotten(proven bool) bool {
 // billedForgotten returns the billed events of the host that neither this journal nor any other
 // that the cell knows can have saved. Their run is unknown, or went on past the point at which this is an image of it.
 func (a *admission) billedForgotten() runs.Set {
-	head, billed := a.draft.head, runs.Set{}
+	head, billed := a.draft.Head, runs.Set{}
 	bills := head.Bills()
 	if bills.Before == event.Unset {
 		return nil
@@ -84,7 +84,7 @@ func (a *admission) billedForgotten() runs.Set {
 // an older epoch, which this journal never had, is another journal's, and cannot have used this epoch's seqs.
 func (a *admission) mayBeACopys(forgotten runs.Set) bool {
 	for run := range forgotten {
-		epoch := a.draft.head.Bills().Runs[run].GetEpoch()
+		epoch := a.draft.Head.Bills().Runs[run].GetEpoch()
 		own := func(c *claim) bool { return c.Epoch == epoch || c.table.Has(run) }
 		if epoch == 0 || epoch >= a.present.Epoch || own(a.present) || slices.ContainsFunc(a.earlier, own) {
 			return true
@@ -98,7 +98,7 @@ func (a *admission) mayHaveBilled(p *ledger.Producer, bills ledger.Bills) bool {
 	if overlap(p.Runs.Names(runs.Between(p.Seq, runs.End)).Without(a.landed), bills.All()) {
 		return true
 	}
-	for run := range a.draft.head.BilledStrangers() {
+	for run := range a.draft.Head.BilledStrangers() {
 		if r := bills.Runs[run]; r == nil || r.Host == p.Host {
 			return true
 		}

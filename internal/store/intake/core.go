@@ -23,6 +23,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/celltime"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
+	"github.com/larchpoint/plimsoll/internal/store/draft"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 	"github.com/larchpoint/plimsoll/internal/store/stall"
@@ -68,10 +69,8 @@ type leaderTerm struct {
 	woke   time.Duration  // when it last went on after a pause
 	head   *ledger.Ledger // has taken every proposed entry
 
-	afterNaming uint32                    // for the next entry
-	built       uint64                    // counts its entries
-	namedIn     map[event.Producer]uint64 // the last of those that named each epoch which is due a recap
-	beganLife   bool                      // so no earlier leader has heard a host in it
+	series    draft.Series
+	beganLife bool // so no earlier leader has heard a host in it
 
 	sessions    []*Session // those that are open, in no particular but a repeatable order
 	presence    map[event.Producer]*presence
@@ -223,7 +222,7 @@ func (c *Core) Lead(term uint64, now clock.Now) {
 	c.Follow("", now)
 	c.term = &leaderTerm{
 		number: term, began: now.Boot, head: c.applied.Clone(), presence: map[event.Producer]*presence{}, greetings: map[string][]*Session{},
-		refusals: stall.Refusals{}, namedIn: map[event.Producer]uint64{}, rivalry: newRivalry(),
+		refusals: stall.Refusals{}, rivalry: newRivalry(),
 		cellClock: now.Wall, clocks: new(celltime.Keeper), proposedAt: now.Boot, ratedAt: now.Boot, pacer: newPacer(len(c.applied.Minimum()), now),
 	}
 }

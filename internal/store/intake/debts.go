@@ -6,6 +6,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/draft"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 )
 
@@ -32,15 +33,15 @@ var standInRun = runs.Derived(nil, "stand-in")
 
 // enrolStandIn enrols a debt for an epoch whose enrolment a survivor's damage hid. It holds the watermark until it
 // is declared lost, or a journal has had that epoch enrolled again, which then holds the watermark itself.
-func (c *Core) enrolStandIn(d *draft, id event.Producer) {
-	if slices.ContainsFunc(d.head.Epochs(id.Host), func(p *ledger.Producer) bool { return p.Producer == id || standsIn(p, id) }) {
+func (c *Core) enrolStandIn(d *draft.Draft, id event.Producer) {
+	if slices.ContainsFunc(d.Head.Epochs(id.Host), func(p *ledger.Producer) bool { return p.Producer == id || standsIn(p, id) }) {
 		return
 	}
-	n := journalless(event.Producer{Host: id.Host, Epoch: c.epochAbove(d.head, id.Host, id.Epoch)}, d.head.Watermark())
+	n := journalless(event.Producer{Host: id.Host, Epoch: c.epochAbove(d.Head, id.Host, id.Epoch)}, d.Head.Watermark())
 	n.Branch = &wire.Branch{Epoch: uint32(id.Epoch)}
 	n.Naming.Closed, n.Naming.Owes = true, runs.Set{standInRun: runs.Between(0, 1)}.Wire()
-	_, err := d.enrol(n)
-	must(err)
+	_, err := d.Enrol(n)
+	draft.Must(err)
 }
 
 func standsIn(p *ledger.Producer, id event.Producer) bool {
@@ -48,9 +49,9 @@ func standsIn(p *ledger.Producer, id event.Producer) bool {
 }
 
 // retireWrittenOff follows the bills, as a journal may have connected before them.
-func (c *Core) retireWrittenOff(d *draft) {
+func (c *Core) retireWrittenOff(d *draft.Draft) {
 	var hosts []string
-	for _, p := range d.head.Minimum() {
+	for _, p := range d.Head.Minimum() {
 		if p.IsDebt() {
 			hosts = append(hosts, p.Host)
 		}
@@ -66,5 +67,5 @@ func (c *Core) retireWrittenOff(d *draft) {
 func (a *admission) lacksForebears(oldest *claim) bool {
 	heardOf := func(p *ledger.Producer) bool { return p != nil && len(p.Enrolled.JournalId) > 0 }
 	parent := event.Producer{Host: a.hello.Host, Epoch: event.Epoch(oldest.Parent)}
-	return a.recovered() && oldest.Parent != 0 && !heardOf(oldest.producer) && !heardOf(a.draft.head.Producer(parent))
+	return a.id.Recovered() && oldest.Parent != 0 && !heardOf(oldest.producer) && !heardOf(a.draft.Head.Producer(parent))
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/draft"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 )
 
@@ -33,11 +34,9 @@ func (c *Core) checkHello(h *wire.Hello) error {
 	return event.CheckHost(h.Host)
 }
 
-func (c *Core) recovered() bool { return len(c.id.Earlier) > 0 || c.id.Published != event.Unset }
-
 // find returns the producer of a journal's epoch, or nil.
 func (a *admission) find(e *wire.JournalEpoch) *ledger.Producer {
-	for _, p := range a.draft.head.Epochs(a.hello.Host) {
+	for _, p := range a.draft.Head.Epochs(a.hello.Host) {
 		sameNumber := uint32(p.Epoch) == e.Epoch
 		if bytes.Equal(p.Enrolled.JournalId, e.JournalId) && (sameNumber || e.Epoch == 0) {
 			return p
@@ -61,7 +60,7 @@ func (a *admission) checkPlan() error {
 		why = errors.New("the cell has been recovered since the new epoch was planned")
 	case len(c.table.Find(a.landed)) > 0:
 		why = errors.New("another copy of the journal has landed events that the new epoch was to carry")
-	case plan.KeepFrom != 0 && a.draft.head.Watermark() > event.Time(plan.KeepFrom):
+	case plan.KeepFrom != 0 && a.draft.Head.Watermark() > event.Time(plan.KeepFrom):
 		why = errors.New("the watermark has passed events that must keep their times")
 	default:
 		return nil
@@ -74,7 +73,7 @@ func (a *admission) checkPlan() error {
 func (a *admission) closeAbandoned() error {
 	var abandoned []*claim
 	for _, c := range append(slices.Clone(a.earlier), a.present) {
-		for _, p := range a.draft.head.Members(a.hello.Host) {
+		for _, p := range a.draft.Head.Members(a.hello.Host) {
 			twice := c.Epoch != 0 && uint32(p.Epoch) > c.Epoch && bytes.Equal(p.Enrolled.JournalId, c.JournalId)
 			unused := p.Seq == 0 && p.Bound <= event.Time(p.Enrolled.Floor) && !p.Closed
 			if !twice || !unused || c.Copy || !c.table.Has(p.Runs.Tip()) {
@@ -95,19 +94,19 @@ func (a *admission) closeAbandoned() error {
 // recreateForgotten enrols again the epochs that the survivor of a recovery never heard of. Their
 // events keep their times, so that the windows come out as they did before.
 func (a *admission) recreateForgotten() error {
-	head := a.draft.head
+	head := a.draft.Head
 	for _, c := range append(slices.Clone(a.earlier), a.present) {
 		id := event.Producer{Host: a.hello.Host, Epoch: event.Epoch(c.Epoch)}
 		switch {
 		case c.producer != nil || c.Epoch == 0:
 			continue
-		case !a.recovered() && id.Epoch < leastRecoveredEpoch:
+		case !a.id.Recovered() && id.Epoch < leastRecoveredEpoch:
 			return fmt.Errorf("cell %q never enrolled this journal as %v", a.id.Name, id)
 		case head.Producer(id) != nil:
 			continue // another journal has the number
 		}
 		floor := head.Watermark()
-		if !a.recovered() { // it is from a recovery that was given up, so no window has waited for it
+		if !a.id.Recovered() { // it is from a recovery that was given up, so no window has waited for it
 			floor = head.Floor()
 		}
 		n := a.notice(c, id.Epoch, max(event.Time(c.EnrolFloor), floor))
@@ -116,7 +115,7 @@ func (a *admission) recreateForgotten() error {
 			n.Naming.Closed, n.Naming.Owes = true, a.missing(c).Wire()
 		}
 		var err error
-		if c.producer, err = a.draft.enrol(n); err != nil {
+		if c.producer, err = a.draft.Enrol(n); err != nil {
 			return err
 		}
 	}
@@ -124,24 +123,24 @@ func (a *admission) recreateForgotten() error {
 }
 
 func (a *admission) enrolPresent() (err error) {
-	floor := a.draft.head.Floor()
+	floor := a.draft.Head.Floor()
 	if a.hello.Plan.GetKeepTimes() {
-		floor = max(a.draft.head.Watermark(), a.draft.head.Frontier(a.id.Window))
+		floor = max(a.draft.Head.Watermark(), a.draft.Head.Frontier(a.id.Window))
 	}
-	a.present.producer, err = a.draft.enrol(a.notice(a.present, a.freeEpoch(), floor))
+	a.present.producer, err = a.draft.Enrol(a.notice(a.present, a.freeEpoch(), floor))
 	return err
 }
 
 // enrolDebt enrols an epoch that no journal has, to hold the watermark for events of another.
 func (a *admission) enrolDebt(of *claim, names runs.Set) {
-	n := journalless(event.Producer{Host: a.hello.Host, Epoch: a.freeEpoch()}, a.draft.head.Watermark())
+	n := journalless(event.Producer{Host: a.hello.Host, Epoch: a.freeEpoch()}, a.draft.Head.Watermark())
 	n.Branch = &wire.Branch{Epoch: of.Epoch}
 	if of.Epoch == 0 {
 		n.Branch.Epoch = of.Branch.GetEpoch()
 	}
 	n.Naming.Closed, n.Naming.Owes, n.Naming.MaxSkewMs = true, names.Wire(), a.hello.MaxSkewMs
-	_, err := a.draft.enrol(n)
-	must(err)
+	_, err := a.draft.Enrol(n)
+	draft.Must(err)
 }
 
 // journalless enrols a producer under which nothing will ever land.
@@ -165,7 +164,7 @@ func (a *admission) freeEpoch() event.Epoch {
 	for _, e := range a.hello.Epochs {
 		highest = max(highest, event.Epoch(e.Epoch))
 	}
-	return a.epochAbove(a.draft.head, a.hello.Host, highest)
+	return a.epochAbove(a.draft.Head, a.hello.Host, highest)
 }
 
 // epochAbove is a number above the one given, and all that the cell knows of.
@@ -173,7 +172,7 @@ func (c *Core) epochAbove(head *ledger.Ledger, host string, highest event.Epoch)
 	for _, p := range head.Epochs(host) {
 		highest = max(highest, p.Epoch)
 	}
-	if c.recovered() {
+	if c.id.Recovered() {
 		highest = max(highest, c.highestForgotten(head))
 	}
 	return highest + 1
@@ -195,12 +194,4 @@ func (c *Core) highestForgotten(head *ledger.Ledger) event.Epoch {
 func (c *Core) mayHaveForgotten(head *ledger.Ledger, epoch event.Epoch) bool {
 	const year = 366 * 24 * 60 * 60
 	return epoch <= c.highestForgotten(head)+year
-}
-
-func (d *draft) enrol(n *wire.Notice) (*ledger.Producer, error) {
-	if err := d.head.Note(n); err != nil {
-		return nil, err
-	}
-	d.entry.Notices = append(d.entry.Notices, n)
-	return d.head.Producer(event.Producer{Host: n.Host, Epoch: event.Epoch(n.Epoch)}), nil
 }

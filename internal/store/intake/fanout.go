@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/store/draft"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -125,13 +126,13 @@ type copied struct {
 }
 
 // placeCopies tells the board where the encoded draft has those blocks.
-func (d *draft) placeCopies(board *fanout.Board, data []byte) {
+func (d *filling) placeCopies(board *fanout.Board, data []byte) {
 	if board == nil || len(d.copied) == 0 {
 		return
 	}
 	offsets, err := entry.BlockOffsets(data)
-	must(err)
+	draft.Must(err)
 	for _, b := range d.copied {
-		board.Place(fanout.Piece{Digest: b.digest, Offset: offsets[b.landing], Size: len(d.entry.Batches[b.landing].Block)})
+		board.Place(fanout.Piece{Digest: b.digest, Offset: offsets[b.landing], Size: len(d.Entry.Batches[b.landing].Block)})
 	}
 }

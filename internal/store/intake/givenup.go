@@ -13,7 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
-	"github.com/larchpoint/plimsoll/internal/store/ledger"
+	"github.com/larchpoint/plimsoll/internal/store/draft"
 )
 
 // cutOff is what is known of the entries that a recovery cuts off. The applied state is exact, whatever is
@@ -49,7 +49,7 @@ func (c *Core) GiveUp(earlier []byte) func(iter.Seq[consensus.CutEntry], func([]
 		}
 		cut.note.Level = max(wire.LevelField(applied.Level()), noteOf(earlier).Level)
 		for p := range applied.Producers(event.Producer{}, true) {
-			cut.add(&wire.GivenUpEpoch{Enrolled: p.Enrolled, Seq: uint64(p.Seq), State: p.State, Naming: namingOf(p, p.Runs)})
+			cut.add(&wire.GivenUpEpoch{Enrolled: p.Enrolled, Seq: uint64(p.Seq), State: p.State, Naming: draft.NamingOf(p, p.Runs)})
 		}
 		var inherited map[event.Producer]bool
 		for e := range entries {
@@ -61,7 +61,7 @@ func (c *Core) GiveUp(earlier []byte) func(iter.Seq[consensus.CutEntry], func([]
 				inherited = cut.inherit(givenUpIn(earlier))
 			}
 			var part wire.Entry
-			must(proto.Unmarshal(e.Data, &part))
+			draft.Must(proto.Unmarshal(e.Data, &part))
 			cut.keepAll(part.Batches, &part, inherited)
 		}
 		cut.savePart() // even an empty one, as epochs may have left with no more events
@@ -81,7 +81,7 @@ func (c *Core) GiveUp(earlier []byte) func(iter.Seq[consensus.CutEntry], func([]
 }
 
 func (cut *cutOff) add(e *wire.GivenUpEpoch) {
-	if id := producerOf(e.Enrolled); cut.epochs[id] == nil {
+	if id := draft.ProducerOf(e.Enrolled); cut.epochs[id] == nil {
 		cut.note.Epochs, cut.epochs[id], cut.named[id] = append(cut.note.Epochs, e), e, e.Naming != nil
 	}
 }
@@ -111,15 +111,15 @@ func (cut *cutOff) take(from consensus.CutEntry) {
 	if e.AfterNaming < cut.unread {
 		cut.suspect, cut.paused = cut.paused, map[event.Producer]bool{}
 	}
-	if cut.unread > recapReach || e.Term != cut.holeTerm {
+	if cut.unread > draft.RecapReach || e.Term != cut.holeTerm {
 		cut.suspect = nil
 	}
 	for _, r := range e.Recaps {
-		delete(cut.suspect, producerOf(r.Enrolled))
+		delete(cut.suspect, draft.ProducerOf(r.Enrolled))
 	}
 	for _, n := range e.Notices {
 		if n.Departure != nil { // it stands for the recap
-			delete(cut.suspect, producerOf(n))
+			delete(cut.suspect, draft.ProducerOf(n))
 		}
 	}
 	cut.unread = 0
@@ -155,7 +155,7 @@ func (cut *cutOff) follow(e *entry.Entry) {
 		}
 	}
 	for _, n := range e.Notices {
-		id := producerOf(n)
+		id := draft.ProducerOf(n)
 		switch cut.seen[id] = true; {
 		case n.Kind == wire.NoticeKind_NOTICE_ENROLLED && n.Naming == nil:
 			cut.add(&wire.GivenUpEpoch{Enrolled: n, Naming: &wire.Naming{Runs: runs.Unnamed(n.JournalId).Wire()}})
@@ -168,12 +168,8 @@ func (cut *cutOff) follow(e *entry.Entry) {
 		}
 	}
 	for _, r := range e.Recaps {
-		cut.learn(producerOf(r.Enrolled), r)
+		cut.learn(draft.ProducerOf(r.Enrolled), r)
 	}
-}
-
-func namingOf(p *ledger.Producer, table runs.Table) *wire.Naming {
-	return &wire.Naming{Runs: table.Wire(), Closed: p.Closed, Owes: p.Owes.Wire(), MaxSkewMs: p.MaxSkewMS}
 }
 
 func (cut *cutOff) leave(id event.Producer, last *wire.Departure, state wire.State) {
@@ -229,7 +225,7 @@ func (cut *cutOff) inherit(earlier []*wire.GivenUpEpoch) map[event.Producer]bool
 		movedOn[id.Host] = movedOn[id.Host] || len(namesOf(e).Without(old)) > 0
 	}
 	for _, e := range earlier {
-		id := producerOf(e.Enrolled)
+		id := draft.ProducerOf(e.Enrolled)
 		if e.Naming == nil || movedOn[id.Host] {
 			continue
 		}
@@ -260,7 +256,7 @@ func (cut *cutOff) keep(b *wire.Landing, clues *wire.LandingClues) {
 	}
 	cut.part.Batches = append(cut.part.Batches, b)
 	cut.bytes, cut.weight = cut.bytes+proto.Size(b), cut.weight+block.Weight(b.Block)
-	if cut.bytes >= entryLiveBytes || cut.weight >= entryWeight {
+	if cut.bytes >= draft.LiveBytes || cut.weight >= draft.MostWeight {
 		cut.savePart()
 	}
 }
@@ -283,45 +279,41 @@ func (cut *cutOff) savePart() {
 
 func marshal(m proto.Message) []byte {
 	data, err := proto.Marshal(m)
-	must(err)
+	draft.Must(err)
 	return data
 }
 
 // tableOf is for a naming that a ledger has taken.
 func tableOf(n *wire.Naming) runs.Table {
 	table, err := runs.TableOf(n.Runs)
-	must(err)
+	draft.Must(err)
 	return table
 }
 
 func noteOf(note []byte) *wire.GivenUp {
 	all := new(wire.GivenUp)
-	must(proto.Unmarshal(note, all))
+	draft.Must(proto.Unmarshal(note, all))
 	return all
 }
 
 func givenUpIn(note []byte) []*wire.GivenUpEpoch { return noteOf(note).Epochs }
 
-func producerOf(n *wire.Notice) event.Producer {
-	return event.Producer{Host: n.Host, Epoch: event.Epoch(n.Epoch)}
-}
-
 // enrolGivenUp enrols again the producers that only the entries after a survivor's damage had. Each then
 // holds the watermark until its events have landed again, or it is declared lost.
-func (c *Core) enrolGivenUp(d *draft, note []byte) {
+func (c *Core) enrolGivenUp(d *draft.Draft, note []byte) {
 	var hidden []event.Producer
 	for _, e := range givenUpIn(note) {
 		n := e.Enrolled
 		if n.Kind != wire.NoticeKind_NOTICE_ENROLLED {
-			hidden = append(hidden, producerOf(n))
+			hidden = append(hidden, draft.ProducerOf(n))
 			continue
 		}
-		if d.head.Producer(producerOf(n)) != nil || e.State == wire.State_STATE_RETIRED && e.Seq == 0 {
+		if d.Head.Producer(draft.ProducerOf(n)) != nil || e.State == wire.State_STATE_RETIRED && e.Seq == 0 {
 			continue
 		}
-		n.Floor = max(n.Floor, int64(d.head.Watermark()))
-		p, err := d.enrol(n)
-		must(err)
+		n.Floor = max(n.Floor, int64(d.Head.Watermark()))
+		p, err := d.Enrol(n)
+		draft.Must(err)
 		if len(n.JournalId) == 0 && !p.IsDebt() { // it was enrolled only to be declared lost
 			c.lose(d, p, "cell recover", "it was declared lost in entries that a recovery gave up")
 		}

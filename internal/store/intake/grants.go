@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/draft"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -43,16 +44,16 @@ func (c *Core) changeGrants(s *Session, change *wire.GrantChange, now clock.Now)
 	}
 	answer := &wire.GrantAnswer{Changes: s.grants.received}
 	c.submit(request{
-		run: func(d *draft) error {
+		run: func(d *draft.Draft) error {
 			if err := s.mayChange(); err != nil {
 				return err
 			}
 			change.Host, change.Epoch = s.head.Host, uint32(s.head.Epoch)
-			if err := d.head.ChangeGrants(change, c.id.Window); err != nil {
+			if err := d.Head.ChangeGrants(change, c.id.Window); err != nil {
 				return err
 			}
-			d.entry.Grants = append(d.entry.Grants, change)
-			answer.Start = int64(d.head.GrantStart(c.id.Window))
+			d.Entry.Grants = append(d.Entry.Grants, change)
+			answer.Start = int64(d.Head.GrantStart(c.id.Window))
 			return nil
 		},
 		done: func(err error, now clock.Now) {

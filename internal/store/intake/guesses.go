@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/draft"
 )
 
 // The error of a clock whose boot never reached the cell is a guess, and every copy of a journal must go by
@@ -12,8 +13,8 @@ import (
 const maxBootIDBytes = 128
 
 // noteGuesses keeps those of a hello that are of clocks which have none yet.
-func (d *draft) noteGuesses(h *wire.Hello) {
-	known := d.head.Clocks(h.Host)
+func noteGuesses(d *draft.Draft, h *wire.Hello) {
+	known := d.Head.Clocks(h.Host)
 	all := slices.Clip(known)
 	for _, g := range h.Guesses[max(len(h.Guesses)-wire.MaxClocks, 0):] {
 		same := func(k *wire.WrongClock) bool { return k.BootId == g.BootId && k.Offset == g.Offset }
@@ -22,7 +23,7 @@ func (d *draft) noteGuesses(h *wire.Hello) {
 		}
 	}
 	if len(all) > len(known) {
-		kept := &wire.HostClocks{Host: h.Host, SaidAt: int64(d.head.Clock()), Clocks: all[max(len(all)-wire.MaxClocks, 0):]}
-		must(d.control(&wire.Control{Change: &wire.Control_Clocks{Clocks: kept}}))
+		kept := &wire.HostClocks{Host: h.Host, SaidAt: int64(d.Head.Clock()), Clocks: all[max(len(all)-wire.MaxClocks, 0):]}
+		draft.Must(d.Control(&wire.Control{Change: &wire.Control_Clocks{Clocks: kept}}))
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
+	"github.com/larchpoint/plimsoll/internal/store/draft"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 )
 
@@ -118,12 +119,12 @@ func (c *Core) awaitsSearch(s *salvage, e *salvaged, old *wire.Landing, part *wi
 }
 
 // advanceSearch follows a pass.
-func (s *salvage) advanceSearch(d *draft) {
+func (s *salvage) advanceSearch(d *draft.Draft) {
 	for _, n := range s.hosts {
 		n.waits = false
 	}
 	if s.search.stage == gathering && s.search.keys > 0 {
-		s.search = search{stage: reading, end: d.index}
+		s.search = search{stage: reading, end: d.Index}
 		for _, n := range s.hosts {
 			if n.sought != nil {
 				n.compared = runs.Set{}
@@ -141,7 +142,7 @@ func (s *salvage) advanceSearch(d *draft) {
 }
 
 // stepSearch goes through the entries that have been read.
-func (c *Core) stepSearch(d *draft, s *salvage, log consensus.Salvage) {
+func (c *Core) stepSearch(d *draft.Draft, s *salvage, log consensus.Salvage) {
 	for s.search.next < s.search.end {
 		entries, next := log.Since(s.search.next)
 		if next == 0 {
@@ -149,12 +150,12 @@ func (c *Core) stepSearch(d *draft, s *salvage, log consensus.Salvage) {
 		}
 		s.search.next = next
 		for _, from := range entries {
-			s.searchEntry(d.head, from)
+			s.searchEntry(d.Head, from)
 		}
 	}
 	s.search.stage = searched
 	for host, n := range s.hosts {
-		n.unknown = n.compared != nil && n.anyUncompared(d.head, host)
+		n.unknown = n.compared != nil && n.anyUncompared(d.Head, host)
 	}
 }
 

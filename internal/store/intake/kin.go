@@ -21,7 +21,7 @@ type kin struct {
 }
 
 func (a *admission) kin() (k kin) {
-	head, present := a.draft.head, a.present.producer
+	head, present := a.draft.Head, a.present.producer
 	k.own = a.ownParts()
 	lineage := map[uint32]bool{uint32(present.Epoch): true}
 	for _, c := range a.earlier {
@@ -68,7 +68,7 @@ func (a *admission) atWork(p *ledger.Producer) bool {
 	if owner := a.owner(p); owner != nil {
 		return !p.Closed && !owner.cannotLand()
 	}
-	return p.State == wire.State_STATE_LIVE && !p.Closed && a.draft.now.Boot < a.term.presenceOf(p).expectedBy
+	return p.State == wire.State_STATE_LIVE && !p.Closed && a.draft.Now.Boot < a.term.presenceOf(p).expectedBy
 }
 
 // owesOwn reports whether p waits for events of this journal, and not only for those of a copy. If the

@@ -8,6 +8,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
+	"github.com/larchpoint/plimsoll/internal/store/draft"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -20,17 +21,17 @@ func (c *Core) Level() int { return c.applied.Level() }
 
 // Upgrade raises the cell to a level for good. It is refused while a replica or a registered reader has not stated that level.
 func (c *Core) Upgrade(level int, done func(error), now clock.Now) {
-	c.change(func(d *draft) error {
-		if level <= d.head.Level() {
+	c.change(func(d *draft.Draft) error {
+		if level <= d.Head.Level() {
 			return nil
 		}
-		if d.head.Unconfirmed() { // the recovery may yet be given up, and hosts would keep its level
-			return cell.Errorf(cell.Conflict, "the cell stays at level %d until its recovery is confirmed", d.head.Level())
+		if d.Head.Unconfirmed() { // the recovery may yet be given up, and hosts would keep its level
+			return cell.Errorf(cell.Conflict, "the cell stays at level %d until its recovery is confirmed", d.Head.Level())
 		}
-		if obstacles := obstaclesTo(level, d.head, c.term.levels); len(obstacles) > 0 {
-			return cell.Errorf(cell.Conflict, "the cell stays at level %d: %s", d.head.Level(), strings.Join(obstacles, "; "))
+		if obstacles := obstaclesTo(level, d.Head, c.term.levels); len(obstacles) > 0 {
+			return cell.Errorf(cell.Conflict, "the cell stays at level %d: %s", d.Head.Level(), strings.Join(obstacles, "; "))
 		}
-		d.raise(level)
+		d.Raise(level)
 		return nil
 	}, done, now)
 }
@@ -54,19 +55,19 @@ func obstaclesTo(level int, l *ledger.Ledger, replicas consensus.Levels) (obstac
 
 // RegainLevel takes a recovered cell to the level at which its biller had read it.
 func (c *Core) RegainLevel(level int, done func(error), now clock.Now) {
-	c.change(func(d *draft) error { return c.regainLevel(d, level) }, done, now)
+	c.change(func(d *draft.Draft) error { return c.regainLevel(d, level) }, done, now)
 }
 
 // regainLevel takes a recovered cell to a level that an earlier life had reached. Readers are not asked, as they
 // have met that level already. Nor are replicas that are silent, as a recovery has lost most of those.
-func (c *Core) regainLevel(d *draft, level int) error {
-	if level <= d.head.Level() || !c.recovered() {
+func (c *Core) regainLevel(d *draft.Draft, level int) error {
+	if level <= d.Head.Level() || !c.id.Recovered() {
 		return nil
 	}
 	if lower, _ := c.term.levels.Below(level); len(lower) > 0 {
 		return cell.Errorf(cell.Level, "the cell was at level %d before its recovery, which %s cannot serve: upgrade those replicas", level, strings.Join(lower, " and "))
 	}
-	d.raise(level)
+	d.Raise(level)
 	return nil
 }
 
@@ -77,5 +78,3 @@ func checkBlockLevel(b *batch, l *ledger.Ledger) error {
 	}
 	return fmt.Errorf("the batch at seq %d needs level %d, and the cell is at level %d: run `plimsoll cell upgrade`", b.FirstSeq, block.Level(b.Block), l.Level())
 }
-
-func (d *draft) raise(level int) { d.head.Raise(level, d.entry) }

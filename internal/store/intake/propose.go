@@ -5,13 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
-	"github.com/larchpoint/plimsoll/internal/store/ledger"
+	"github.com/larchpoint/plimsoll/internal/store/draft"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -23,35 +21,23 @@ const (
 	// the watermark of a cell with no producers, and that only tell the time.
 	requestsEvery, boundsEvery, idleEvery, clockEvery = 4 * time.Millisecond, 25 * time.Millisecond, 200 * time.Millisecond, time.Second
 
-	// Each entry has room for both kinds of traffic, so neither starves. A batch is never split,
-	// so each kind may run over by one.
-	entryLiveBytes, entryBacklogBytes = 1 << 20, 512 << 10
-	// The same for each kind's block.Weight, since a reader decodes whole entries.
-	entryWeight        = 8 << 20
+	// Each entry has room for draft.LiveBytes of live batches and for this much backlog, so neither starves.
+	entryBacklogBytes = 512 << 10
+
 	maxInFlightBytes   = 24 << 20
 	maxInFlightEntries = 64
 
 	// The clock in entries rises at most this many times faster than real time.
 	maxClockSpeed = 4
-
-	mostAfterNaming = 127 // which takes one byte
 )
 
-// draft is an entry being built. Every step in it has been taken on head.
-//
-// The steps are taken as they come, though replicas take all batches, then all namings, then all
-// grants, then all notices. That gives the same result: batches are taken before requests, nothing follows a producer's
-// leaving, a naming never follows its enrolment in one entry, and a fence affects neither.
-type draft struct {
+// filling is a draft that takes hosts' batches, with what it has taken so far.
+type filling struct {
+	draft.Draft
 	flight
-	head                      *ledger.Ledger
-	entry                     *wire.Entry
-	added                     []ledger.Window
 	copied                    []copied
 	liveBytes                 int
 	liveWeight, backlogWeight int
-	departureRuns             int
-	now                       clock.Now
 }
 
 // Propose implements consensus.App.
@@ -83,19 +69,22 @@ func (c *Core) build(p consensus.Pipeline, now clock.Now) []byte {
 	if !newLife && !overdue && !due && p.Salvage == nil && p.Kept == nil {
 		return nil
 	}
-	d := &draft{flight: flight{index: index, proposedAt: now.Boot}, head: t.head, now: now, entry: &wire.Entry{Version: wire.EntryVersion, Term: t.number}}
+	f := &filling{flight: flight{index: index, proposedAt: now.Boot}, Draft: draft.Draft{
+		Head: t.head, Entry: &wire.Entry{Version: wire.EntryVersion, Term: t.number}, Index: index, Cell: c.id, Now: now, CellClock: t.cellClock,
+	}}
+	d := &f.Draft
 	if newLife { // alone, since it decides the floor of whoever enrols next
 		t.beganLife = true
-		d.raise(c.id.FoundedAt)
+		d.Raise(c.id.FoundedAt)
 		if p.Salvage == nil { // otherwise the events that were cut off land again at their own levels first
-			d.raise(wire.LevelOf(noteOf(p.GivenUp).Level))
+			d.Raise(wire.LevelOf(noteOf(p.GivenUp).Level))
 		}
 		c.enrolGivenUp(d, p.GivenUp)
 		life := &wire.Life{Id: c.id.Life, Published: int64(c.id.Published)}
-		if c.recovered() { // the ledger must know that, even if the survivor's log has no earlier life
+		if c.id.Recovered() { // the ledger must know that, even if the survivor's log has no earlier life
 			life.Published = max(life.Published, 1)
 		}
-		must(d.control(&wire.Control{Change: &wire.Control_BeginLife{BeginLife: life}}))
+		draft.Must(d.Control(&wire.Control{Change: &wire.Control_BeginLife{BeginLife: life}}))
 	} else if p.Salvage != nil {
 		if !c.stepFirstPass(d, p.GivenUp, p.Salvage) && !overdue {
 			return nil
@@ -104,27 +93,17 @@ func (c *Core) build(p consensus.Pipeline, now clock.Now) []byte {
 		if !overdue && !due {
 			return nil
 		}
-		c.takeBatches(d)
-		c.takeRequests(d)
-		if !overdue && len(d.entry.Batches) == 0 && len(d.entry.Notices) == 0 && len(d.done) == 0 {
+		c.takeBatches(f)
+		c.takeRequests(f)
+		if !overdue && len(d.Entry.Batches) == 0 && len(d.Entry.Notices) == 0 && len(f.done) == 0 {
 			return nil
 		}
 	}
-	for _, w := range d.added {
-		d.entry.Added = append(d.entry.Added, w.Wire())
-	}
-	d.entry.CellClock, d.entry.CommitLag = int64(t.pacedClock(d.entry, idle)), uint32(index-c.index)
-	d.entry.Frontier = int64(c.nextFrontier(event.Time(d.entry.CellClock), now))
-	d.entry.AfterNaming, t.afterNaming = t.afterNaming, min(t.afterNaming+1, mostAfterNaming)
-	if len(d.entry.Namings) > 0 {
-		t.afterNaming = 0
-	}
-	t.addRecaps(d)
-	must(t.head.Close(index, d.entry, c.id.Window))
-	data, err := proto.Marshal(d.entry)
-	must(err)
-	d.placeCopies(t.copies, data)
-	t.flights, t.proposedAt = append(t.flights, d.flight), now.Boot
+	d.Entry.CellClock, d.Entry.CommitLag = int64(t.pacedClock(d.Entry, idle)), uint32(index-c.index)
+	d.Entry.Frontier = int64(c.nextFrontier(event.Time(d.Entry.CellClock), now))
+	data := t.series.Finish(d)
+	f.placeCopies(t.copies, data)
+	t.flights, t.proposedAt = append(t.flights, f.flight), now.Boot
 	return data
 }
 
@@ -166,7 +145,7 @@ func (t *leaderTerm) pacedClock(e *wire.Entry, idle time.Duration) event.Time {
 }
 
 // takeBatches takes live batches in order of arrival, and then backlog, oldest bound first.
-func (c *Core) takeBatches(d *draft) {
+func (c *Core) takeBatches(d *filling) {
 	t := c.term
 	for i, s := range t.ready {
 		for !d.fullOfLive() && c.mayLand(s) && !s.queue[0].Backlog {
@@ -186,27 +165,27 @@ func (c *Core) takeBatches(d *draft) {
 	})
 }
 
-func (d *draft) fullOfLive() bool {
-	return d.liveBytes >= entryLiveBytes || d.liveWeight >= entryWeight
+func (d *filling) fullOfLive() bool {
+	return d.liveBytes >= draft.LiveBytes || d.liveWeight >= draft.MostWeight
 }
 
-func (d *draft) fullOfBacklog() bool {
-	return d.backlogBytes >= entryBacklogBytes || d.backlogWeight >= entryWeight
+func (d *filling) fullOfBacklog() bool {
+	return d.backlogBytes >= entryBacklogBytes || d.backlogWeight >= draft.MostWeight
 }
 
 // take moves the first batch of s into the draft, or refuses the session.
-func (c *Core) take(d *draft, s *Session) {
+func (c *Core) take(d *filling, s *Session) {
 	b, p := c.term.dequeue(s), s.head
-	if err := checkBlockLevel(b, d.head); err != nil {
+	if err := checkBlockLevel(b, d.Head); err != nil {
 		c.refuse(s, wire.RefusalKind_REFUSAL_BAD_BATCH, err)
 		return
 	}
 	err := b.fits(s)
 	if err == nil {
-		err = b.granted(d.head, p)
+		err = b.granted(d.Head, p)
 	}
 	if err == nil {
-		err = c.admitAmongRivals(d, s, b)
+		err = c.admitAmongRivals(&d.Draft, s, b)
 	}
 	if err != nil {
 		c.refuse(s, wire.RefusalKind_REFUSAL_RESYNC, err)
@@ -228,35 +207,24 @@ func (c *Core) take(d *draft, s *Session) {
 		landing := entry.Landing{Host: []byte(p.Host), Epoch: p.Epoch, Bound: max(event.Time(b.Bound), p.Bound)}
 		if b.Count > 0 {
 			landing.FirstSeq, landing.Count = event.Seq(b.FirstSeq), b.Count
-			landing.Sum, landing.Block, d.entry.AllKeyed = event.Sum(b.Sum), b.Block, true
+			landing.Sum, landing.Block, d.Entry.AllKeyed = event.Sum(b.Sum), b.Block, true
 		}
 		if landing.Bound > p.Bound {
 			d.risen = append(d.risen, s.presence)
 		}
-		must(d.head.Land(&landing))
 		if b.Count > 0 && len(b.CopiedTo) > 0 {
-			d.copied = append(d.copied, copied{len(d.entry.Batches), b.digest})
+			d.copied = append(d.copied, copied{len(d.Entry.Batches), b.digest})
 		}
-		d.entry.Batches = append(d.entry.Batches, landing.Wire())
-		d.addClues(p, b)
-	}
-	for _, w := range b.windows {
-		d.added = ledger.Merge(d.added, w)
+		draft.Must(d.Land(p, &landing, b.Clues, b.windows))
 	}
 	if b.Seal {
-		d.retire(p)
+		d.Retire(p)
 	}
 	if b.Count > 0 {
-		c.retireSettled(d, p.Host)
+		c.retireSettled(&d.Draft, p.Host)
 	}
 	if !b.bare() && !b.partial && (len(d.acks) == 0 || d.acks[len(d.acks)-1] != s) {
 		d.acks = append(d.acks, s)
-	}
-}
-
-func (d *draft) addClues(p *ledger.Producer, b *batch) {
-	if b.Count > 0 && b.Clues != nil {
-		d.entry.Clues = append(d.entry.Clues, &wire.LandingClues{Host: p.Host, Epoch: uint32(p.Epoch), FirstSeq: b.FirstSeq, Clues: b.Clues})
 	}
 }
 
@@ -277,55 +245,4 @@ func (b *batch) fits(s *Session) error {
 		return fmt.Errorf("the batch has an event at %v, and the bound of %v is %v", b.earliest, p.Producer, p.Bound)
 	}
 	return nil
-}
-
-func (d *draft) fence(p *ledger.Producer, by string) {
-	if p.State == wire.State_STATE_LIVE {
-		d.note(p, &wire.Notice{Kind: wire.NoticeKind_NOTICE_FENCED, By: clip(by)})
-	}
-}
-
-// fenceIfIdle leaves it to the journal to say when, since only that knows what is running at its seal.
-func (d *draft) fenceIfIdle(p *ledger.Producer, by string) {
-	if p.State == wire.State_STATE_LIVE {
-		d.note(p, &wire.Notice{Kind: wire.NoticeKind_NOTICE_FENCED, By: clip(by), IfIdle: true})
-	}
-}
-
-// force fences p whatever is running there, even if it has been fenced with a condition.
-func (d *draft) force(p *ledger.Producer, by string) {
-	if d.fence(p, by); p.IfIdle {
-		n := &wire.Notice{Kind: wire.NoticeKind_NOTICE_FENCED, Host: p.Host, Epoch: uint32(p.Epoch), By: clip(by)}
-		d.head.Force(n)
-		d.entry.Forced = append(d.entry.Forced, n)
-	}
-}
-
-func (d *draft) retire(p *ledger.Producer) {
-	d.fence(p, p.Host)
-	d.note(p, &wire.Notice{Kind: wire.NoticeKind_NOTICE_RETIRED})
-}
-
-func (d *draft) note(p *ledger.Producer, n *wire.Notice) {
-	n.Host, n.Epoch = p.Host, uint32(p.Epoch)
-	must(d.head.Note(n))
-	if p.Left() {
-		n.Departure = d.departureOf(p)
-	}
-	d.entry.Notices = append(d.entry.Notices, n)
-}
-
-func (d *draft) control(c *wire.Control) error {
-	if err := d.head.Control(c); err != nil {
-		return err
-	}
-	d.entry.Controls = append(d.entry.Controls, c)
-	return nil
-}
-
-// must is for steps that have already been checked.
-func must(err error) {
-	if err != nil {
-		panic("intake: building an entry: " + err.Error())
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/draft"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -19,7 +20,7 @@ const reportLag = time.Second
 // Readers says how far behind each registered reader is. Any replica knows.
 //
 // A reader may tell the cell only its cursor. One that has closed a window has passed the entry that
-// sealed it, or else waits at the first event of the next, which landed at most lossLead early. So the
+// sealed it, or else waits at the first event of the next, which landed at most draft.LossLead early. So the
 // window that holds the cursor's time, with that lead, is one that the reader has not closed.
 func (c *Core) Readers() []cell.ReaderStatus { return c.ReadersAt(event.MaxTime) }
 
@@ -32,7 +33,7 @@ func (c *Core) ReadersAt(now event.Time) []cell.ReaderStatus {
 	needed := l.KeepWithoutReaders(c.cfg.Retain)
 	for _, at := range l.Readers() {
 		landed := l.LandedBy(at.Index)
-		unclosedEnd := landed.Add(lossLead).Window(c.id.Window).Add(c.id.Window)
+		unclosedEnd := landed.Add(draft.LossLead).Window(c.id.Window).Add(c.id.Window)
 		closed := event.Time(at.ClosedThrough)
 		unclosedEnd = max(unclosedEnd, closed.Add(c.id.Window))
 		behind := max(l.Watermark(), unclosedEnd).Sub(unclosedEnd)
@@ -69,10 +70,10 @@ const anonymousOwner = "unnamed"
 // Register records a reader's position in the log, or moves it. Retention keeps everything from there on.
 func (c *Core) Register(r Registration, turn Turn, done func(cell.Reader, error), now clock.Now) {
 	listed := cell.Reader{Cursor: r.Cursor}
-	c.change(func(d *draft) error {
-		listed.Name, listed.Owner = r.listedAs(d.head)
+	c.change(func(d *draft.Draft) error {
+		listed.Name, listed.Owner = r.listedAs(d.Head)
 		position := &wire.ReaderPosition{
-			Name: clip(listed.Name), Owner: listed.Owner, Index: r.Cursor.Index, Offset: r.Cursor.Offset,
+			Name: draft.Clip(listed.Name), Owner: listed.Owner, Index: r.Cursor.Index, Offset: r.Cursor.Offset,
 			ClosedThrough: int64(r.ClosedThrough), SaidAt: int64(c.term.cellClock), Level: wire.LevelField(r.Level),
 		}
 		return c.inTurn(d, listed.Name, turn, controlling(&wire.Control{Change: &wire.Control_SetReader{SetReader: position}}))
@@ -92,11 +93,11 @@ func (r Registration) listedAs(l *ledger.Ledger) (name, owner string) {
 
 // DeleteReader forgets a position, if it is registered. With a cell.OwnedName it forgets only that owner's.
 func (c *Core) DeleteReader(owned string, turn Turn, done func(error), now clock.Now) {
-	c.change(func(d *draft) error {
+	c.change(func(d *draft.Draft) error {
 		name, owner := cell.SplitOwner(owned)
 		if owner != "" {
-			name = d.head.PositionName(name, owner)
+			name = d.Head.PositionName(name, owner)
 		}
-		return c.inTurn(d, name, turn, controlling(&wire.Control{Change: &wire.Control_DeleteReader{DeleteReader: clip(name)}}))
+		return c.inTurn(d, name, turn, controlling(&wire.Control{Change: &wire.Control_DeleteReader{DeleteReader: draft.Clip(name)}}))
 	}, done, now)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/draft"
 )
 
 // dropRecaps leaves the log as a release that wrote none would have.
@@ -82,7 +83,7 @@ func TestP1AMissingRecapProvesNothingWhereTheRuleDoesNotReach(t *testing.T) {
 			return h
 		},
 		"more runs than a recap has": func(r *rig, h *host) *host {
-			for run := range runs.ID(recapRuns) {
+			for run := range runs.ID(draft.RecapRuns) {
 				h.send(r.now.Wall, r.now.Wall)
 				r.settle()
 				h = h.reopens(100 + run)
@@ -106,12 +107,12 @@ func TestP1AMissingRecapProvesNothingWhereTheRuleDoesNotReach(t *testing.T) {
 func TestRecapsEnd(t *testing.T) {
 	r := newRig(t)
 	h := r.enrol("h")
-	for range 2 * recapReach {
+	for range 2 * draft.RecapReach {
 		h.send(r.now.Wall, r.now.Wall)
 		r.settle()
 	}
 	recapped := slices.DeleteFunc(slices.Clone(r.log), func(e *wire.Entry) bool { return len(e.Recaps) == 0 })
-	if n := len(recapped); n == 0 || n > recapReach+1 || len(r.leader.term.namedIn) > 0 {
-		t.Fatalf("%d entries have a recap, and %d epochs are due more", n, len(r.leader.term.namedIn))
+	if n := len(recapped); n == 0 || n > draft.RecapReach+1 || r.leader.term.series.RecapsDue() > 0 {
+		t.Fatalf("%d entries have a recap, and %d epochs are due more", n, r.leader.term.series.RecapsDue())
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
+	"github.com/larchpoint/plimsoll/internal/store/draft"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -40,12 +41,12 @@ func (c *Core) takeCorrections() {
 var errCorrected = errors.New("the recovery has been corrected")
 
 // correct is change for a request that may begin the life again. Every host must then judge its events anew.
-func (c *Core) correct(run func(*draft) error, done func(error), now clock.Now) {
+func (c *Core) correct(run func(*draft.Draft) error, done func(error), now clock.Now) {
 	var corrected bool
-	c.change(func(d *draft) error {
-		before := len(d.entry.Controls)
+	c.change(func(d *draft.Draft) error {
+		before := len(d.Entry.Controls)
 		err := run(d)
-		corrected = len(d.entry.Controls) > before
+		corrected = len(d.Entry.Controls) > before
 		return err
 	}, func(err error) {
 		if err == nil && corrected {
@@ -55,26 +56,26 @@ func (c *Core) correct(run func(*draft) error, done func(error), now clock.Now) 
 	}, now)
 }
 
-func (d *draft) published() event.Time { return event.Time(d.head.Life().GetPublished()) }
+func publishedOf(d *draft.Draft) event.Time { return event.Time(d.Head.Life().GetPublished()) }
 
-func (d *draft) beginAgain(published event.Time, keepsBills bool) {
-	life := &wire.Life{Id: d.head.Life().Id, Published: int64(published), KeepsBills: keepsBills}
-	must(d.control(&wire.Control{Change: &wire.Control_BeginLife{BeginLife: life}}))
+func beginAgain(d *draft.Draft, published event.Time, keepsBills bool) {
+	life := &wire.Life{Id: d.Head.Life().Id, Published: int64(published), KeepsBills: keepsBills}
+	draft.Must(d.Control(&wire.Control{Change: &wire.Control_BeginLife{BeginLife: life}}))
 }
 
 // RaisePublished corrects the watermark that a recovery was given. It keeps the bills.
 func (c *Core) RaisePublished(published event.Time, done func(error), now clock.Now) {
-	c.correct(func(d *draft) error {
+	c.correct(func(d *draft.Draft) error {
 		switch {
-		case published <= d.published():
+		case published <= publishedOf(d):
 			return nil
-		case !d.head.Unconfirmed():
+		case !d.Head.Unconfirmed():
 			return cell.Errorf(cell.Conflict, "a recovery can be corrected only before `cell recover --confirm`")
 		}
 		if err := consensus.CheckPublished(published, c.term.cellClock); err != nil {
 			return err
 		}
-		d.beginAgain(published, true)
+		beginAgain(d, published, true)
 		return nil
 	}, done, now)
 }
@@ -101,16 +102,16 @@ func reachOf(bills ledger.Bills) Reach {
 // seen a watermark at the end of its windows, so the recovery's is raised to there. Any record that
 // reaches less far is stale, and is forgotten.
 func (c *Core) ExpectBills(next Reach, done func(error), now clock.Now) {
-	c.correct(func(d *draft) error {
-		switch known := reachOf(d.head.Bills()); {
+	c.correct(func(d *draft.Draft) error {
+		switch known := reachOf(d.Head.Bills()); {
 		case next == known:
 			return nil
-		case !d.head.Unconfirmed():
+		case !d.Head.Unconfirmed():
 			return errTakesNoBills
 		case next.Before < known.Before || next.Before == known.Before && next.HeldSeconds > known.HeldSeconds:
 			return cell.Errorf(cell.Conflict, "the cell already has bills that have closed more, up to %v, and keeps them", known.Before)
-		case next.Before > d.published() || slices.ContainsFunc(d.head.BillParts(), func(b *wire.Bills) bool { return !b.Word.GetEarlier() }):
-			d.beginAgain(next.Before, false)
+		case next.Before > publishedOf(d) || slices.ContainsFunc(d.Head.BillParts(), func(b *wire.Bills) bool { return !b.Word.GetEarlier() }):
+			beginAgain(d, next.Before, false)
 		}
 		return nil
 	}, done, now)
@@ -120,26 +121,26 @@ var errTakesNoBills = cell.Errorf(cell.Conflict, "the cell takes bills only betw
 
 // TakeBills tells a recovered cell a part of what its biller had billed. The biller's record begins at from.
 func (c *Core) TakeBills(part *wire.Bills, from event.Time, done func(error), now clock.Now) {
-	c.change(func(d *draft) error {
-		known, watermark := d.head.Bills().Before, d.head.Watermark()
+	c.change(func(d *draft.Draft) error {
+		known, watermark := d.Head.Bills().Before, d.Head.Watermark()
 		switch {
 		case known != event.Unset && (part.Before == 0 || event.Time(part.Before) == known):
 			return nil // a repeat
 		case known != event.Unset:
 			return cell.Errorf(cell.Conflict, "the cell has already been given the bills up to %v", known)
-		case !d.head.Unconfirmed():
+		case !d.Head.Unconfirmed():
 			return errTakesNoBills
-		case event.Time(part.Before) > d.published():
+		case event.Time(part.Before) > publishedOf(d):
 			return cell.Errorf(cell.Conflict, "the biller has closed windows up to %v, and the recovery was given the lower watermark %v: correct that first",
-				event.Time(part.Before), d.published())
+				event.Time(part.Before), publishedOf(d))
 		case from > watermark.Window(c.id.Window):
 			return cell.Errorf(cell.Conflict, "the biller's record of events begins at %v, after the survivor's watermark, %v: go on without it", from, watermark)
 		}
 		part.From = int64(from)
 		part.Runs = slices.DeleteFunc(part.Runs, func(r *wire.BilledRun) bool {
-			return slices.ContainsFunc(d.head.Epochs(r.Host), func(p *ledger.Producer) bool { return p.Runs.Has(runs.ID(r.Run)) })
+			return slices.ContainsFunc(d.Head.Epochs(r.Host), func(p *ledger.Producer) bool { return p.Runs.Has(runs.ID(r.Run)) })
 		})
-		err := d.control(&wire.Control{Change: &wire.Control_Bills{Bills: part}})
+		err := d.Control(&wire.Control{Change: &wire.Control_Bills{Bills: part}})
 		if err == nil && part.Before != 0 {
 			c.retireWrittenOff(d)
 		}

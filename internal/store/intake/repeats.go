@@ -17,7 +17,7 @@ func (a *admission) noteRepeats() {
 		}
 		// A renaming leaves the span that it cuts, which so gives their former names.
 		former := slices.DeleteFunc(slices.Clone(c.table), func(span runs.Span) bool { return span.Run == runs.Repeats }).Names(seqs)
-		for _, p := range a.draft.head.Members(a.hello.Host) {
+		for _, p := range a.draft.Head.Members(a.hello.Host) {
 			var names runs.Set
 			switch {
 			case p == c.producer && p.Closed:

@@ -14,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/clue"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/draft"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -62,7 +63,7 @@ func newRivalry() rivalry {
 var errUnwatched = errors.New("another journal of the host has landed events whose ids this one has not read")
 
 // admitAmongRivals refuses a batch that may have a repeat, and otherwise notes that it lands.
-func (c *Core) admitAmongRivals(d *draft, s *Session, b *batch) error {
+func (c *Core) admitAmongRivals(d *draft.Draft, s *Session, b *batch) error {
 	if b.Count == 0 {
 		return nil
 	}
@@ -79,7 +80,7 @@ func (c *Core) admitAmongRivals(d *draft, s *Session, b *batch) error {
 		}
 		r.note(p.Producer, keys)
 	}
-	for _, other := range d.head.Members(p.Host) {
+	for _, other := range d.Head.Members(p.Host) {
 		if other.Epoch != p.Epoch {
 			for _, rival := range c.term.presenceOf(other).sessions {
 				rival.rivalled = true
@@ -91,7 +92,7 @@ func (c *Core) admitAmongRivals(d *draft, s *Session, b *batch) error {
 
 // unread returns how far a batch's journal has read the epochs that have gone further. If the watch does
 // not have all the rest, it begins one for the next try.
-func (r *rivalry) unread(d *draft, s *Session, b *batch) (extent, error) {
+func (r *rivalry) unread(d *draft.Draft, s *Session, b *batch) (extent, error) {
 	read := s.welcomedAt
 	if len(b.Recalled) > 0 {
 		read = b.Recalled
@@ -101,7 +102,7 @@ func (r *rivalry) unread(d *draft, s *Session, b *batch) (extent, error) {
 	host := s.head.Host
 	w, known, landed, unread := r.watches[host], extentOf(read), extent{}, extent{}
 	covered := true
-	for _, p := range d.head.Epochs(host) {
+	for _, p := range d.Head.Epochs(host) {
 		if landed[p.Epoch] = p.Seq; p.Epoch != s.head.Epoch && p.Seq > known[p.Epoch] {
 			unread[p.Epoch], covered = known[p.Epoch], covered && w != nil && w.from[p.Epoch] <= known[p.Epoch]
 		}
@@ -163,7 +164,7 @@ func keysOf(b *batch) (keys []eventKey) {
 	s, first := scratches.Get().(*scratch), event.Seq(b.FirstSeq)
 	defer scratches.Put(s)
 	clues, err := clue.Parse(b.Clues, first, int(b.Count))
-	must(errors.Join(err, block.View(b.Block, &s.columns))) // the batch has been checked
+	draft.Must(errors.Join(err, block.View(b.Block, &s.columns))) // the batch has been checked
 	for i, e := range s.columns.All() {
 		k := eventKey{seq: first + event.Seq(i)}
 		k.hash = xxh3.HashStringSeed(e.Sandbox, uint64(e.FirstTime())<<3|uint64(e.Type))

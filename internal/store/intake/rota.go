@@ -32,7 +32,7 @@ type rota struct {
 
 // countEpoch takes an epoch that has been enrolled for the journal.
 func (a *admission) countEpoch() {
-	t, now := a.term.rivalry.rotas[a.hello.Host], a.draft.now.Boot
+	t, now := a.term.rivalry.rotas[a.hello.Host], a.draft.Now.Boot
 	if t == nil {
 		return
 	}
@@ -49,7 +49,7 @@ func (a *admission) hasHad(epoch event.Epoch) bool {
 
 // takeTurn refuses a journal whose turn has yet to come.
 func (a *admission) takeTurn() error {
-	host, now := a.hello.Host, a.draft.now.Boot
+	host, now := a.hello.Host, a.draft.Now.Boot
 	t, own := a.term.rivalry.rotas[host], event.Epoch(max(a.present.Epoch, a.present.Branch.GetEpoch()))
 	if t == nil || own == 0 || a.hasHad(t.holder) {
 		return nil
@@ -58,7 +58,7 @@ func (a *admission) takeTurn() error {
 		t.holder, t.waiting = 0, nil
 		return nil
 	}
-	if p := a.draft.head.Producer(event.Producer{Host: host, Epoch: t.holder}); p == nil || p.Left() && now < t.until {
+	if p := a.draft.Head.Producer(event.Producer{Host: host, Epoch: t.holder}); p == nil || p.Left() && now < t.until {
 		t.until = now
 	}
 	if !slices.ContainsFunc(t.waiting, a.hasHad) {
@@ -72,7 +72,7 @@ func (a *admission) takeTurn() error {
 		return refusal{kind: wire.RefusalKind_REFUSAL_BUSY, error: wait}
 	}
 	t.holder, t.until, t.waiting = own, now+turnLength, t.waiting[1:]
-	for _, p := range a.draft.head.Members(host) {
+	for _, p := range a.draft.Head.Members(host) {
 		for _, s := range slices.Clone(a.term.presenceOf(p).sessions) {
 			a.refuse(s, wire.RefusalKind_REFUSAL_BUSY, wait)
 		}

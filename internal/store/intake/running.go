@@ -8,6 +8,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/draft"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -22,7 +23,7 @@ type census struct {
 
 func (c *census) take(r *wire.Running) {
 	if r != nil {
-		c.answered, c.count, c.names = time.Duration(r.Question), r.Count, clip(strings.Join(r.Names, ", "))
+		c.answered, c.count, c.names = time.Duration(r.Question), r.Count, draft.Clip(strings.Join(r.Names, ", "))
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
+	"github.com/larchpoint/plimsoll/internal/store/draft"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 )
 
@@ -64,7 +65,7 @@ type keptEvents struct {
 }
 
 // stepFirstPass reports whether it has taken a step, which needs an entry of its own.
-func (c *Core) stepFirstPass(d *draft, note []byte, parts consensus.Salvage) bool {
+func (c *Core) stepFirstPass(d *draft.Draft, note []byte, parts consensus.Salvage) bool {
 	if s := c.term.salvage; s != nil {
 		return s.passing && c.stepPass(d, s, parts)
 	}
@@ -72,7 +73,7 @@ func (c *Core) stepFirstPass(d *draft, note []byte, parts consensus.Salvage) boo
 	for _, e := range s.epochs { // each takes the last names that it had
 		p := e.producer
 		if tail := e.table.From(p.Seq); !p.Left() && !p.Closed && (!slices.Equal(tail, p.Runs.From(p.Seq)) || e.Naming.MaxSkewMs > p.MaxSkewMS) {
-			d.name(p, &wire.Naming{Runs: tail.Wire(), MaxSkewMs: e.Naming.MaxSkewMs})
+			d.Name(p, &wire.Naming{Runs: tail.Wire(), MaxSkewMs: e.Naming.MaxSkewMs})
 		}
 	}
 	c.markDue(s)
@@ -81,7 +82,7 @@ func (c *Core) stepFirstPass(d *draft, note []byte, parts consensus.Salvage) boo
 }
 
 // stepKept is stepFirstPass for the time after that, when hosts are heard too.
-func (c *Core) stepKept(d *draft, note []byte, parts consensus.Salvage) bool {
+func (c *Core) stepKept(d *draft.Draft, note []byte, parts consensus.Salvage) bool {
 	s := c.term.salvage
 	switch {
 	case parts == nil:
@@ -92,8 +93,8 @@ func (c *Core) stepKept(d *draft, note []byte, parts consensus.Salvage) bool {
 		return c.stepPass(d, s, parts)
 	case s.search.stage == reading:
 		c.stepSearch(d, s, parts)
-	case d.now.Boot-s.reviewedAt >= reviewEvery:
-		s.reviewedAt = d.now.Boot
+	case d.Now.Boot-s.reviewedAt >= reviewEvery:
+		s.reviewedAt = d.Now.Boot
 		if s.passing = c.markDue(s); !s.passing {
 			return c.release(d, s, parts)
 		}
@@ -101,12 +102,12 @@ func (c *Core) stepKept(d *draft, note []byte, parts consensus.Salvage) bool {
 	return false
 }
 
-func (c *Core) loadSalvage(d *draft, note []byte) *salvage {
+func (c *Core) loadSalvage(d *draft.Draft, note []byte) *salvage {
 	s := &salvage{byID: map[event.Producer]*salvaged{}, hosts: map[string]*newcomers{}, mostKeys: maxWatchedKeys, level: wire.LevelOf(noteOf(note).Level)}
 	for _, known := range givenUpIn(note) {
-		if p := d.head.Producer(producerOf(known.Enrolled)); known.Naming != nil && p != nil {
+		if p := d.Head.Producer(draft.ProducerOf(known.Enrolled)); known.Naming != nil && p != nil {
 			e := &salvaged{GivenUpEpoch: known, keptEvents: keptEvents{tableOf(known.Naming), runs.RangesOf(known.Saved), p}, readable: runs.End}
-			e.findBranch(d.head)
+			e.findBranch(d.Head)
 			s.byID[p.Producer] = e
 		}
 	}
@@ -116,7 +117,7 @@ func (c *Core) loadSalvage(d *draft, note []byte) *salvage {
 			e.earlier = s.epochs[i-1]
 		}
 	}
-	s.watchNewcomers(d.head)
+	s.watchNewcomers(d.Head)
 	c.term.salvage = s
 	return s
 }
@@ -148,7 +149,7 @@ func (e *salvaged) findBranch(head *ledger.Ledger) {
 }
 
 // listKept has the ledger list the events that a pass has left.
-func (s *salvage) listKept(d *draft) (changed bool) {
+func (s *salvage) listKept(d *draft.Draft) (changed bool) {
 	list := new(wire.Kept)
 	for _, e := range s.epochs {
 		if p, seqs := e.producer, e.unlanded(); !p.Left() && len(seqs) > 0 {
@@ -156,33 +157,33 @@ func (s *salvage) listKept(d *draft) (changed bool) {
 			list.Epochs = append(list.Epochs, &wire.KeptEpoch{Host: p.Host, Epoch: uint32(p.Epoch), Runs: names.Wire(), Seqs: seqs.Wire()})
 		}
 	}
-	if changed = !proto.Equal(list, &wire.Kept{Epochs: d.head.Kept()}); changed {
-		must(d.control(&wire.Control{Change: &wire.Control_Kept{Kept: list}}))
+	if changed = !proto.Equal(list, &wire.Kept{Epochs: d.Head.Kept()}); changed {
+		draft.Must(d.Control(&wire.Control{Change: &wire.Control_Kept{Kept: list}}))
 	}
 	return changed
 }
 
 // branchOff comes with the loss of p, on any leader. It enrols an epoch that holds the watermark for the kept events.
-func (c *Core) branchOff(d *draft, p *ledger.Producer) {
-	at := slices.IndexFunc(d.head.Kept(), func(k *wire.KeptEpoch) bool { return k.Host == p.Host && event.Epoch(k.Epoch) == p.Epoch })
+func (c *Core) branchOff(d *draft.Draft, p *ledger.Producer) {
+	at := slices.IndexFunc(d.Head.Kept(), func(k *wire.KeptEpoch) bool { return k.Host == p.Host && event.Epoch(k.Epoch) == p.Epoch })
 	if at < 0 || c.isPastRecovery(p) {
 		return
 	}
-	listed := d.head.Kept()[at]
+	listed := d.Head.Kept()[at]
 	kept := keptEvents{tableOf(&wire.Naming{Runs: listed.Runs}), runs.RangesOf(listed.Seqs), p}
 	rest := kept.unlanded()
-	owes := kept.table.Names(rest).Without(d.head.Landed(p.Host))
+	owes := kept.table.Names(rest).Without(d.Head.Landed(p.Host))
 	if delete(owes, runs.Repeats); len(owes) == 0 {
 		return
 	}
-	_, err := d.enrol(&wire.Notice{
-		Kind: wire.NoticeKind_NOTICE_ENROLLED, Host: p.Host, Epoch: uint32(c.epochAbove(d.head, p.Host, 0)), JournalId: kept.branchID(), Floor: int64(p.Bound),
+	_, err := d.Enrol(&wire.Notice{
+		Kind: wire.NoticeKind_NOTICE_ENROLLED, Host: p.Host, Epoch: uint32(c.epochAbove(d.Head, p.Host, 0)), JournalId: kept.branchID(), Floor: int64(p.Bound),
 		Branch: &wire.Branch{Epoch: uint32(p.Epoch), Seq: uint64(rest[0].After)},
 		Naming: &wire.Naming{Runs: kept.table.Select(rest, 0).Wire(), Closed: true, Owes: owes.Wire(), MaxSkewMs: p.MaxSkewMS},
 	})
-	must(err)
+	draft.Must(err)
 	if s := c.term.salvage; s != nil && s.byID[p.Producer] != nil {
-		s.byID[p.Producer].findBranch(d.head)
+		s.byID[p.Producer].findBranch(d.Head)
 	}
 }
 
@@ -242,11 +243,11 @@ func (c *Core) hasMovedOn(p *ledger.Producer) bool { return p.Left() || c.isPast
 
 // isPastRecovery reports whether p's bound is past all that was saved before the recovery.
 func (c *Core) isPastRecovery(p *ledger.Producer) bool {
-	return p.Bound > max(c.id.Began, c.id.Published).Add(leadOf(p))
+	return p.Bound > max(c.id.Began, c.id.Published).Add(draft.LeadOf(p))
 }
 
 // release gives up the parts if no epoch can have a use for them. It reports whether that has added to the entry.
-func (c *Core) release(d *draft, s *salvage, parts consensus.Salvage) bool {
+func (c *Core) release(d *draft.Draft, s *salvage, parts consensus.Salvage) bool {
 	s.epochs = slices.DeleteFunc(s.epochs, func(e *salvaged) bool {
 		if e.branch != nil {
 			return e.branch.Left()
@@ -267,8 +268,8 @@ func (c *Core) release(d *draft, s *salvage, parts consensus.Salvage) bool {
 }
 
 // stepPass reports whether it has taken a step.
-func (c *Core) stepPass(d *draft, s *salvage, parts consensus.Salvage) bool {
-	for len(d.entry.Batches) == 0 {
+func (c *Core) stepPass(d *draft.Draft, s *salvage, parts consensus.Salvage) bool {
+	for len(d.Entry.Batches) == 0 {
 		data, more := parts.Next()
 		if !more {
 			c.endPass(d, s)
@@ -280,7 +281,7 @@ func (c *Core) stepPass(d *draft, s *salvage, parts consensus.Salvage) bool {
 			return false
 		}
 		var part wire.Entry
-		must(proto.Unmarshal(data, &part))
+		draft.Must(proto.Unmarshal(data, &part))
 		for _, b := range part.Batches {
 			if e := s.byID[event.Producer{Host: b.Host, Epoch: event.Epoch(b.Epoch)}]; e != nil && e.due && !c.awaitsSearch(s, e, b, &part) {
 				c.landAgain(d, e, b, &part)
@@ -291,7 +292,7 @@ func (c *Core) stepPass(d *draft, s *salvage, parts consensus.Salvage) bool {
 }
 
 // landAgain lands as much of an old batch as follows what has landed.
-func (c *Core) landAgain(d *draft, e *salvaged, old *wire.Landing, part *wire.Entry) {
+func (c *Core) landAgain(d *draft.Draft, e *salvaged, old *wire.Landing, part *wire.Entry) {
 	p, events := c.next(e)
 	oldFirst := event.Seq(old.FirstSeq)
 	switch {
@@ -326,16 +327,12 @@ func (c *Core) landAgain(d *draft, e *salvaged, old *wire.Landing, part *wire.En
 	if !p.Closed {
 		landing.Bound = max(p.Bound, event.Time(b.Bound))
 	}
-	if d.head.Land(&landing) != nil {
+	if d.Land(p, &landing, b.Clues, b.windows) != nil {
 		return
 	}
-	d.raise(part.LevelAfter())
-	d.entry.Batches, d.entry.AllKeyed = append(d.entry.Batches, landing.Wire()), part.AllKeyed // it has no other part's
-	d.addClues(p, b)
+	d.Raise(part.LevelAfter())
+	d.Entry.AllKeyed = part.AllKeyed // the entry has no batch of another part
 	c.warnRivals(p, b)
-	for _, w := range b.windows {
-		d.added = ledger.Merge(d.added, w)
-	}
 }
 
 // narrow leaves b with only so many events, after its first skip, and sums those from where it now begins.
@@ -369,9 +366,9 @@ func (e *salvaged) complete() bool {
 
 func (c *Core) mayEnd(e *salvaged) bool { return e.complete() && !c.attended(e.producer) }
 
-func (c *Core) endPass(d *draft, s *salvage) {
+func (c *Core) endPass(d *draft.Draft, s *salvage) {
 	s.passing = false
-	d.raise(s.level)
+	d.Raise(s.level)
 	for _, e := range s.epochs {
 		if p, events := c.next(e); e.due && !s.hosts[p.Host].waits && len(events) > 0 && p.Seq == e.began {
 			e.readable = events[0].After
@@ -379,19 +376,13 @@ func (c *Core) endPass(d *draft, s *salvage) {
 		switch p := e.producer; {
 		case !c.mayEnd(e):
 		case e.Naming.Closed:
-			d.name(p, &wire.Naming{Runs: p.Runs.From(p.Seq).Wire(), Closed: true, Owes: e.Naming.Owes})
+			d.Name(p, &wire.Naming{Runs: p.Runs.From(p.Seq).Wire(), Closed: true, Owes: e.Naming.Owes})
 		default:
-			d.retire(p)
+			d.Retire(p)
 		}
 	}
 	for _, e := range s.epochs {
 		c.retireSettled(d, e.producer.Host)
 	}
 	s.advanceSearch(d)
-}
-
-func (d *draft) name(p *ledger.Producer, n *wire.Naming) {
-	n.Host, n.Epoch = p.Host, uint32(p.Epoch)
-	must(d.head.Name(n))
-	d.entry.Namings = append(d.entry.Namings, n)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/draft"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -96,12 +97,12 @@ func (c *Core) Open(hello *wire.Hello, by string, send func(*wire.Down), now clo
 	// A refusal waits too, as a deposed leader does not know the newest journals.
 	var verdict error
 	c.submit(request{
-		run: func(d *draft) error {
+		run: func(d *draft.Draft) error {
 			if verdict = c.regainLevel(d, wire.LevelOf(hello.CellLevel)); verdict != nil {
 				return nil
 			}
 			if verdict = c.admit(d, s, hello, by); verdict == nil {
-				d.noteGuesses(hello)
+				noteGuesses(d, hello)
 			}
 			return nil
 		},
@@ -123,7 +124,7 @@ func (c *Core) Open(hello *wire.Hello, by string, send func(*wire.Down), now clo
 // clipVersion keeps a list of thousands of hosts small, whatever they send.
 func clipVersion(version string) string {
 	const longest = 64
-	return clip(version[:min(len(version), longest)])
+	return draft.Clip(version[:min(len(version), longest)])
 }
 
 func (c *Core) welcome(s *Session, now clock.Now) {
@@ -172,7 +173,7 @@ func (c *Core) Receive(s *Session, m Message, now clock.Now) {
 		}
 		c.term.hearClock(s, r, now)
 		// A copy, so that a session keeps nothing else of a message, however large.
-		s.report = &wire.Report{SavedSeq: r.SavedSeq, BacklogBytes: r.BacklogBytes, Trouble: r.Trouble, Detail: clip(r.Detail)}
+		s.report = &wire.Report{SavedSeq: r.SavedSeq, BacklogBytes: r.BacklogBytes, Trouble: r.Trouble, Detail: draft.Clip(r.Detail)}
 		s.noteRunsKnown()
 	}
 	if m.grants != nil {

@@ -81,26 +81,26 @@ func (c *Core) offersBacklog(s *Session, now clock.Now) bool {
 }
 
 // takeBacklog fills the draft's share of backlog, in the order of compareBacklogs.
-func (c *Core) takeBacklog(d *draft) {
+func (c *Core) takeBacklog(d *filling) {
 	t := c.term
-	if !t.throttle.open(d.now.Boot) {
+	if !t.throttle.open(d.Now.Boot) {
 		return
 	}
 	var offers byBound
 	for _, s := range t.ready {
-		if c.offersBacklog(s, d.now) {
+		if c.offersBacklog(s, d.Now) {
 			offers = append(offers, s)
 		}
 	}
 	for heap.Init(&offers); len(offers) > 0 && !d.fullOfBacklog(); {
-		if s := offers[0]; c.offersBacklog(s, d.now) {
+		if s := offers[0]; c.offersBacklog(s, d.Now) {
 			c.take(d, s)
 			heap.Fix(&offers, 0)
 		} else {
 			heap.Pop(&offers)
 		}
 	}
-	t.throttle.sent(d.backlogBytes, d.now.Boot)
+	t.throttle.sent(d.backlogBytes, d.Now.Boot)
 }
 
 // byBound is a heap of sessions.

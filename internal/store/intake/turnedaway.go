@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/draft"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -23,6 +24,6 @@ func (c *Core) TurnedAway(hello *wire.Hello, r *wire.Refusal, now clock.Now) {
 // noteRefusal remembers that a host was turned away, if the ledger has that host.
 func (c *Core) noteRefusal(host string, r *wire.Refusal, heardAt time.Duration) {
 	if c.term != nil && len(c.applied.Epochs(host)) > 0 {
-		c.term.refusals.Note(host, r.Kind, clip(r.Message), heardAt)
+		c.term.refusals.Note(host, r.Kind, draft.Clip(r.Message), heardAt)
 	}
 }

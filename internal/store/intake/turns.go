@@ -2,6 +2,7 @@ package intake
 
 import (
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/store/draft"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -34,12 +35,12 @@ func (c *Core) Turn() (Turn, error) {
 }
 
 // changeInTurn is change for a step that has a turn.
-func (c *Core) changeInTurn(subject string, turn Turn, run func(*draft) error, done func(error), now clock.Now) {
-	c.change(func(d *draft) error { return c.inTurn(d, subject, turn, run) }, done, now)
+func (c *Core) changeInTurn(subject string, turn Turn, run func(*draft.Draft) error, done func(error), now clock.Now) {
+	c.change(func(d *draft.Draft) error { return c.inTurn(d, subject, turn, run) }, done, now)
 }
 
 // inTurn takes a step, but succeeds without it if a later turn has replaced what the step would do.
-func (c *Core) inTurn(d *draft, subject string, turn Turn, run func(*draft) error) (err error) {
+func (c *Core) inTurn(d *draft.Draft, subject string, turn Turn, run func(*draft.Draft) error) (err error) {
 	if turn == (Turn{}) {
 		if turn, err = c.Turn(); err != nil {
 			return err

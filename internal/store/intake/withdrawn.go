@@ -17,7 +17,7 @@ func (a *admission) findWithdrawn() (map[*claim][]*ledger.Producer, error) {
 	found := map[*claim][]*ledger.Producer{}
 	for _, c := range append(slices.Clone(a.earlier), a.present) {
 		for _, w := range c.Withdrawn {
-			for _, p := range a.draft.head.Members(a.hello.Host) {
+			for _, p := range a.draft.Head.Members(a.hello.Host) {
 				asked := len(w.JournalId) > 0 && slices.Equal(p.Enrolled.JournalId, w.JournalId) && slices.Contains(w.Runs, uint64(p.Runs.Tip()))
 				if !asked || p.Seq > event.Seq(w.Carried) || p.Bound > event.Time(p.Enrolled.Floor) {
 					continue

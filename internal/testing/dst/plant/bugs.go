@@ -49,15 +49,15 @@ var bugs = []bug{
 	{"clone takes the epoch of a connected run", "store/intake/admit.go", "if owner == nil ||", "if true || owner == nil ||"},
 	{"closed epoch owes nothing", "store/intake/admit.go", "p.Closed && len(p.Owes.Without(landed).Without(c.term.presenceOf(p).repeats)) == 0", "p.Closed && len(landed) >= 0"},
 	{"missing events of a lost epoch are not owed", "store/intake/admit.go", "if len(missing) > 0 {\n\t\ta.enrolDebt", "if false {\n\t\ta.enrolDebt"},
-	{"earlier epoch is not sent again", "store/intake/admit.go", "!a.recovered() || c.GivenUp", "true || c.GivenUp"},
+	{"earlier epoch is not sent again", "store/intake/admit.go", "!a.id.Recovered() || c.GivenUp", "true || c.GivenUp"},
 
 	// Levels.
 	{"levels: upgrade does not wait for an old replica", "store/intake/level.go", "for _, addr := range lower {", "for _, addr := range lower[:0] {"},
 	{"levels: upgrade does not wait for an old reader", "store/intake/level.go", "wire.LevelOf(r.Level) < level {", "wire.LevelOf(r.Level) < 0 {"},
 	{"levels: new cell ignores an old founder", "store/consensus/level.go", "level = min(level, max(m.Level, cell.FirstLevel))", "_ = m"},
 	{"levels: old replica is admitted", "store/consensus/level.go", "if stated >= c.cellLevel() {", "if stated >= 0 {"},
-	{"levels: recovered cell ignores a host's level", "store/intake/level.go", "|| !c.recovered() {", "|| true {"},
-	{"levels: salvaged events land at level 1", "store/intake/salvage.go", "d.raise(part.LevelAfter())", ""},
+	{"levels: recovered cell ignores a host's level", "store/intake/level.go", "|| !c.id.Recovered() {", "|| true {"},
+	{"levels: salvaged events land at level 1", "store/intake/salvage.go", "d.Raise(part.LevelAfter())", ""},
 	{"levels: checkpoint forgets the level", "store/ledger/checkpoint.go", "l.level = wire.LevelOf(s.Level)", ""},
 	{"levels: raising entry has the old version", "store/ledger/level.go", "l.level, e.Version = level, wire.RaisingEntryVersion", "l.level = level"},
 	{"levels: joined run spans an upgrade", "store/pack/join.go", "if i > from && (entry.RaisesLevel", "if false && (entry.RaisesLevel"},
@@ -68,8 +68,8 @@ var bugs = []bug{
 
 	// The store.
 	{"watermark is the highest bound", "store/ledger/ledger.go", "l.watermark = l.minimum[0].Bound", "l.watermark = max(before, l.minimum[len(l.minimum)-1].Bound)"},
-	{"fence removes a producer", "store/intake/admin.go", "step(d, p, by)\n\t\t}", "step(d, p, by)\n_ = d.head.Note(&wire.Notice{Kind: wire.NoticeKind_NOTICE_RETIRED, Host: p.Host, Epoch: uint32(p.Epoch)})\n" +
-		"d.entry.Notices = append(d.entry.Notices, &wire.Notice{Kind: wire.NoticeKind_NOTICE_RETIRED, Host: p.Host, Epoch: uint32(p.Epoch)})\n}"},
+	{"fence removes a producer", "store/intake/admin.go", "step(d, p, by)\n\t\t}", "step(d, p, by)\n_ = d.Head.Note(&wire.Notice{Kind: wire.NoticeKind_NOTICE_RETIRED, Host: p.Host, Epoch: uint32(p.Epoch)})\n" +
+		"d.Entry.Notices = append(d.Entry.Notices, &wire.Notice{Kind: wire.NoticeKind_NOTICE_RETIRED, Host: p.Host, Epoch: uint32(p.Epoch)})\n}"},
 	{"window leaves out its losses", "store/ledger/windows.go", "l.open[n:], l.lossesIn(start, end)", "l.open[n:], nil"},
 	{"checkpoint leaves out open windows", "store/ledger/checkpoint.go", "s.Open = append(s.Open, w.Wire())", "_ = w"},
 	{"retention outruns a reader", "store/ledger/retention.go", "keep = min(keep, r.Index)", "_ = r"},
