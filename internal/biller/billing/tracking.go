@@ -158,7 +158,9 @@ func (w *folder) resolve(p *producer, shapes []event.Shape, atLevel2 bool) {
 	}
 	for i := range shapes {
 		shape, slot := &shapes[i], &w.shapes[i]
-		*slot = shapeSlot{terms: rules.TermsOf(shape.Sizes), assumed: event.IsAssumed(shape.Labels), marks: rules.MarksOf(shape, atLevel2)}
+		*slot = shapeSlot{} // a fuller literal would be made elsewhere, and copied
+		slot.terms.Set(shape.Sizes)
+		slot.assumed, slot.marks = event.IsAssumed(shape.Labels), rules.MarksOf(shape, atLevel2)
 		if !shape.Tracked {
 			w.keys = append(w.keys, keyOf(shape.Tenant, shape.Sandbox))
 			continue

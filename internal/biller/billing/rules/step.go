@@ -36,6 +36,12 @@ const (
 
 // TermsOf reads the sizes of a shape.
 func TermsOf(sizes []event.Value) (t Terms) {
+	t.Set(sizes)
+	return t
+}
+
+// Set is TermsOf in place, for terms that are zero.
+func (t *Terms) Set(sizes []event.Value) {
 	for _, v := range sizes {
 		switch v.Name {
 		case event.LeaseMS:
@@ -49,7 +55,6 @@ func TermsOf(sizes []event.Value) (t Terms) {
 			t.Given |= 1 << Memory
 		}
 	}
-	return t
 }
 
 // Leased reports whether the terms have a lease.
@@ -105,7 +110,6 @@ type Step struct {
 	StopAt        event.Time
 	Seq, LastSeq  event.Seq // of the first event, and of the last but the stop
 	Terms
-	Boot       Boot
 	Host       uint32 // a number that the caller gives each Host
 	Epoch      event.Epoch
 	GapMS      uint32 // no two neighbours, the stop apart, are further from each other
@@ -115,6 +119,7 @@ type Step struct {
 	Marks      Marks
 	// Change is that of the first event, and StopChange that of the stop. No later renew of a step has one.
 	Change, StopChange Change
+	Boot               Boot
 }
 
 // Flags say where a Step comes from.
