@@ -16,7 +16,7 @@ func (w *worker) lacksBeginning(arrivals []arrival, verdict *rules.Verdict) bool
 	for i := 0; i < len(arrivals) && w.book.Truncated; i++ {
 		a := &arrivals[i].Step
 		switch {
-		case a.Place <= w.book.Since || a.Kind == event.Claim || a.Kind == event.Wake:
+		case a.Place <= w.book.Since || a.Kind == event.Claim || a.Kind == event.Wake || a.Kind == event.Note:
 		case slices.ContainsFunc(w.steps, func(s rules.Step) bool { return accountsForItsHost(&s, a) }):
 		case !slices.ContainsFunc(verdict.Stays, func(s rules.Stay) bool { return w.book.accountsFor(&s, a) }):
 			return true
@@ -28,7 +28,7 @@ func (w *worker) lacksBeginning(arrivals []arrival, verdict *rules.Verdict) bool
 // accountsForItsHost reports whether one step says what a later one's host was doing. That tells nothing
 // of where an adopt took its sandbox from.
 func accountsForItsHost(s, later *rules.Step) bool {
-	return s.Host == later.Host && later.Kind != event.Adopt && (s.Place < later.Place || s.Place == later.Place && s.Seq < later.Seq)
+	return s.Host == later.Host && s.Kind != event.Note && later.Kind != event.Adopt && (s.Place < later.Place || s.Place == later.Place && s.Seq < later.Seq)
 }
 
 // accountsFor reports whether a stay may be of the sandbox that a later step is about. One that begins with

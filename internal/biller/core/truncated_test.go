@@ -32,6 +32,8 @@ func TestP9ASandboxWhoseBeginningWasDroppedIsUnresolved(t *testing.T) {
 	for events, want := range map[string]bool{
 		"a 90 reap":      true,
 		"a 90 hibernate": true,
+		"a 30 heard boot=A change=1; a 90 reap boot=A change=2":                       true,
+		"a 90 heard boot=A change=1":                                                  false,
 		"a 200 renew lease=30 size=1; a 210 reap":                                     true,
 		"a 90 hibernate; a 100 wake size=1; a 110 reap":                               true,
 		"b 90 adopt lease=30 size=1; b 100 reap":                                      true,

@@ -5,7 +5,7 @@ var bugs = []bug{
 	{"rules: a late stop leaves renews in", "biller/billing/rules/tracked.go", "case p.isGone(), renews && IsStop(change.kind) && !p.onlyMeters():", "case p.isGone():"},
 	{"rules: a late resize gives no size", "biller/billing/rules/tracked.go", "p.sizedBy = change.index", "p.sizedBy = none"},
 	{"rules: a heard needs no archived change", "biller/billing/rules/tracked.go", "j.NeedsPast = j.NeedsPast || !known", ""},
-	{"rules: a boot needs no archived boots", "biller/billing/rules/tracked.go", " || boot != Untracked && boot != p.step.Boot", ""},
+	{"rules: a boot needs no archived boots", "biller/billing/rules/tracked.go", "boot = p.step.Boot", "boot = Untracked"},
 	{"rules: a take forgets an abandoned stay", "biller/billing/rules/tracked.go", "j.hosts[last.host].awaitsBoot = true", ""},
 	{"rules: hidden renews never matter", "biller/billing/rules/tracked.go", "j.doubtInterleaved(own)", ""},
 	{"rules: a boot outlasts another host's take", "biller/billing/rules/tracked.go", "return take.place", "continue"},
