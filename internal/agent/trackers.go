@@ -50,7 +50,7 @@ func admitTracker(status host.Status, rejoins bool) error {
 }
 
 // trackerHandler gives serve a request whose token may be used, with its whole body.
-func (s *server) trackerHandler(serve func(context.Context, string, hosted.Body) (hosted.Reply, error)) http.HandlerFunc {
+func (s *server) trackerHandler(serve func(context.Context, hosted.Request) (hosted.Reply, error)) http.HandlerFunc {
 	return s.writer(func(w http.ResponseWriter, r *http.Request) error {
 		token, starts, limit := r.PathValue("token"), r.Method == http.MethodPut, int64(decode.MaxRequestBytes)
 		if err := s.trackers.Check(token, starts); err != nil {
@@ -78,7 +78,7 @@ func (s *server) trackerHandler(serve func(context.Context, string, hosted.Body)
 			defer file.Close()
 			whole = io.NewSectionReader(file, 0, size)
 		}
-		reply, err := serve(s.appends, token, whole)
+		reply, err := serve(s.appends, hosted.Request{Token: token, Body: whole, Gone: r.Context().Done()})
 		if err == nil {
 			httpapi.Reply(w, reply)
 		}

@@ -287,3 +287,16 @@ func fenceIfIdle(ctx context.Context, replica string) error {
 	}
 	return nil
 }
+
+func TestALateChangeIsSavedWithItsNotesBeforeTheReply(t *testing.T) {
+	r := startForTracker(t)
+	r.does("PUT a", object{})
+	for i := range 50 {
+		name, now := fmt.Sprint(i), time.Now()
+		r.does("POST a/changes", object{"seq": 2 * i, "changes": []object{change(name, "start", now.Add(-time.Minute)), change(name, "end", now)}})
+		r.does("POST a/changes", object{"seq": 2*i + 1, "changes": []object{change(name, "resize", now.Add(-2*time.Second))}})
+		if queued := r.trackerStatus().Queued; queued > 0 {
+			t.Fatalf("%d events are still queued", queued)
+		}
+	}
+}

@@ -123,15 +123,20 @@ func (s *Service) Check(token string, starts bool) error {
 	return nil
 }
 
-// inTurn calls serve once earlier requests have ended, if the token is still good then.
-func (s *Service) inTurn(ctx context.Context, token string, starts bool, serve func() error) error {
+// inTurn calls serve once earlier requests have ended, if the token is still good then. It drops a request whose
+// client has gone, since the long PUT of a daemon that has died must not fence that daemon's successor.
+func (s *Service) inTurn(in Request, starts bool, serve func() error) error {
 	select {
 	case s.turn <- struct{}{}:
 		defer func() { <-s.turn }()
-	case <-ctx.Done():
-		return cell.Errorf(cell.Unavailable, "the tracker is busy with an earlier request: try again")
+	case <-in.Gone:
 	}
-	if err := s.Check(token, starts); err != nil {
+	select {
+	case <-in.Gone:
+		return cell.Errorf(cell.Unavailable, "the request was given up before its turn: send it again")
+	default:
+	}
+	if err := s.Check(in.Token, starts); err != nil {
 		return err
 	}
 	return serve()
@@ -177,16 +182,21 @@ func (s *Service) claim(token string) error {
 	return nil
 }
 
-// ready notes a request, and refuses it while the tracker has yet to save what an earlier request gave it.
+// ready notes a request, and returns nil once the tracker has saved all that earlier requests gave it.
 // The daemon has its own queue, and retries would make this one grow without limit.
-func (s *Service) ready() error {
+func (s *Service) ready(ctx context.Context) error {
 	s.mu.Lock()
 	s.heard = time.Now()
 	s.mu.Unlock()
-	if s.running.Status().Queued == 0 {
-		return nil
+	if problem := s.running.Problem(); problem != nil {
+		return notSaved(problem)
 	}
-	return notSaved(s.running.Problem())
+	return s.running.drain(ctx)
+}
+
+// drain waits until nothing is queued.
+func (r *run) drain(ctx context.Context) error {
+	return save(ctx, func(ctx context.Context) error { return r.Report(ctx, tracker.Moment{}, nil, nil) })
 }
 
 // save gives one call of the tracker its time.
@@ -202,9 +212,6 @@ func save(ctx context.Context, call func(context.Context) error) error {
 
 // notSaved keeps the code of the journal's refusal, if there is one.
 func notSaved(cause error) error {
-	if cause == nil {
-		return cell.Errorf(cell.Unavailable, "the tracker is still saving an earlier request: try again")
-	}
 	if cell.CodeOf(cause) == "" {
 		return cell.Errorf(cell.Unavailable, "the tracker cannot save at present, so send the request again: %v", cause)
 	}

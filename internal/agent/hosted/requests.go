@@ -27,6 +27,13 @@ const (
 // Body is a request's JSON, which is read more than once.
 type Body = *io.SectionReader
 
+// Request is one request of a daemon.
+type Request struct {
+	Token string
+	Body  Body
+	Gone  <-chan struct{} // is closed once nobody waits for the answer; may be nil
+}
+
 // Reply is the answer to a request that succeeded.
 type Reply struct {
 	// Stopped has those of the request's sandboxes that the tracker does not take to be running. The daemon may forget them.
@@ -42,20 +49,20 @@ type startRequest struct {
 }
 
 // Start serves PUT /v1/trackers/{token}. With the token of the running tracker, it adds to that tracker's history.
-func (s *Service) Start(ctx context.Context, token string, body Body) (reply Reply, err error) {
+func (s *Service) Start(ctx context.Context, in Request) (reply Reply, err error) {
 	request := startRequest{arrived: tracker.Moment{Time: event.TimeOf(time.Now())}}
-	if request.TrackerRequest, err = s.checkStart(body); err != nil {
+	if request.TrackerRequest, err = s.checkStart(in.Body); err != nil {
 		return reply, err
 	}
-	err = s.inTurn(ctx, token, true, func() error {
-		if err := s.resumeOrReplace(ctx, token, request); err != nil {
+	err = s.inTurn(in, true, func() error {
+		if err := s.resumeOrReplace(ctx, in.Token, request); err != nil {
 			return err
 		}
-		if err := s.ready(); err != nil {
+		if err := s.ready(ctx); err != nil {
 			return err
 		}
 		s.running.newestSeq, s.running.reportedSeq = -1, -1
-		reply, err = s.running.takeHistory(ctx, request, body)
+		reply, err = s.running.takeHistory(ctx, request, in.Body)
 		return err
 	})
 	return reply, err
@@ -150,20 +157,20 @@ func (r *run) renewAtStart(ctx context.Context, request startRequest, body Body)
 
 // Changes serves POST /v1/trackers/{token}/changes. A change is saved once however often it is given, so any seq will do.
 // If the tracker refuses some changes, the error names them, and the others are saved.
-func (s *Service) Changes(ctx context.Context, token string, body Body) (reply Reply, err error) {
-	request, err := read(body, decode.ChangesForm, decode.TrackerLists{})
+func (s *Service) Changes(ctx context.Context, in Request) (reply Reply, err error) {
+	request, err := read(in.Body, decode.ChangesForm, decode.TrackerLists{})
 	if err != nil {
 		return reply, err
 	}
 	if err := checkSeq(request); err != nil {
 		return reply, err
 	}
-	err = s.inTurn(ctx, token, false, func() error {
-		if err := s.ready(); err != nil {
+	err = s.inTurn(in, false, func() error {
+		if err := s.ready(ctx); err != nil {
 			return err
 		}
 		s.running.newestSeq = max(s.running.newestSeq, *request.Seq)
-		reply, err = s.running.record(ctx, body)
+		reply, err = s.running.record(ctx, in.Body)
 		return err
 	})
 	return reply, err
@@ -195,6 +202,9 @@ func (r *run) record(ctx context.Context, body Body) (Reply, error) {
 	if err := changes.flush(); err != nil {
 		return Reply{}, err
 	}
+	if err := r.drain(ctx); err != nil { // a late change makes notes for the changes after it
+		return Reply{}, err
+	}
 	if refused != nil {
 		return Reply{}, refused
 	}
@@ -202,18 +212,18 @@ func (r *run) record(ctx context.Context, body Body) (Reply, error) {
 }
 
 // Alive serves POST /v1/trackers/{token}/alive.
-func (s *Service) Alive(ctx context.Context, token string, body Body) (reply Reply, err error) {
-	request, alive, missing, err := readAlive(body)
+func (s *Service) Alive(ctx context.Context, in Request) (reply Reply, err error) {
+	request, alive, missing, err := readAlive(in.Body)
 	if err != nil {
 		return reply, err
 	}
-	err = s.inTurn(ctx, token, false, func() error {
+	err = s.inTurn(in, false, func() error {
 		r, seq := s.running, *request.Seq
 		if seq < r.newestSeq || seq == r.reportedSeq {
 			reply = Reply{Stopped: []tracker.Name{}, Ignored: true}
 			return nil
 		}
-		if err := s.ready(); err != nil {
+		if err := s.ready(ctx); err != nil {
 			return err
 		}
 		r.newestSeq = seq
