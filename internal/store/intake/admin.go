@@ -7,6 +7,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/draft"
+	"github.com/larchpoint/plimsoll/internal/store/enrol"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -86,8 +87,8 @@ func (c *Core) fence(id event.Producer, by string, step func(*draft.Draft, *ledg
 func (c *Core) DeclareLost(id event.Producer, by, reason string, done func(error), now clock.Now) {
 	c.change(func(d *draft.Draft) error {
 		p, err := d.Producer(id)
-		if err != nil && d.Head.Unconfirmed() && id.Epoch > 0 && c.mayHaveForgotten(d.Head, id.Epoch) && event.CheckHost(id.Host) == nil {
-			if p, err = d.Enrol(journalless(id, d.Head.Watermark())); err == nil {
+		if err != nil && enrol.MayHaveForgotten(d, id) {
+			if p, err = enrol.Forgotten(d, id); err == nil {
 				c.lose(d, p, by, reason)
 			}
 		}

@@ -24,6 +24,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/celltime"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/store/draft"
+	"github.com/larchpoint/plimsoll/internal/store/enrol"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 	"github.com/larchpoint/plimsoll/internal/store/stall"
@@ -69,6 +70,7 @@ type leaderTerm struct {
 	woke   time.Duration  // when it last went on after a pause
 	head   *ledger.Ledger // has taken every proposed entry
 
+	registrar *enrol.Registrar
 	series    draft.Series
 	beganLife bool // so no earlier leader has heard a host in it
 
@@ -222,7 +224,7 @@ func (c *Core) Lead(term uint64, now clock.Now) {
 	c.Follow("", now)
 	c.term = &leaderTerm{
 		number: term, began: now.Boot, head: c.applied.Clone(), presence: map[event.Producer]*presence{}, greetings: map[string][]*Session{},
-		refusals: stall.Refusals{}, rivalry: newRivalry(),
+		refusals: stall.Refusals{}, rivalry: newRivalry(), registrar: enrol.NewRegistrar(c.applied, leaderSessions{c}),
 		cellClock: now.Wall, clocks: new(celltime.Keeper), proposedAt: now.Boot, ratedAt: now.Boot, pacer: newPacer(len(c.applied.Minimum()), now),
 	}
 }

@@ -1,9 +1,6 @@
 package intake
 
 import (
-	"fmt"
-	"slices"
-
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/draft"
@@ -22,16 +19,4 @@ func (c *Core) SetDropped(by string, turn Turn, done func(error), now clock.Now)
 		}
 		return d.Control(&wire.Control{Change: &wire.Control_DroppedBy{DroppedBy: draft.Clip(by)}})
 	}, done, now)
-}
-
-// checkDropped refuses a hello that would enrol an epoch in a dropped cell. A journal that has left is
-// still told so.
-func (a *admission) checkDropped() error {
-	by := a.draft.Head.DroppedBy()
-	enrols := func(c *claim) bool { return c.producer == nil || c.OwesLoss || c != a.present && len(a.missing(c)) > 0 }
-	if by == "" || !enrols(a.present) && !slices.ContainsFunc(a.earlier, enrols) {
-		return nil
-	}
-	return fmt.Errorf("the biller %s has dropped cell %q, so nothing that landed here would be billed: give this host another cell and a new journal. "+
-		"If this journal has events to land, keep it, bill this cell with a database of its own, and let hosts in with `DELETE /v1/cell/dropped`", by, a.id.Name)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/store/enrol"
 )
 
 func TestP8NoLossIsDeclaredForAnEpochThatWouldLeaveItsHostNoNumber(t *testing.T) {
@@ -18,7 +19,7 @@ func TestP8NoLossIsDeclaredForAnEpochThatWouldLeaveItsHostNoNumber(t *testing.T)
 			t.Errorf("declaring epoch %d lost gives %v", epoch, err)
 		}
 	}
-	forgotten := event.Epoch(at(0).Sub(epochOrigin) / time.Second) // of a life that was itself a recovery
+	forgotten := event.Epoch(at(0).Sub(enrol.EpochOrigin) / time.Second) // of a life that was itself a recovery
 	r.check(r.declareLost(&host{id: event.Producer{Host: "h", Epoch: forgotten}}))
 	if h := r.enrol("h"); h.id.Epoch <= forgotten || h.id.Epoch > math.MaxInt32 {
 		t.Errorf("the host enrols as %v", h.id)

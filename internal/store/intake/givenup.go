@@ -14,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/store/draft"
+	"github.com/larchpoint/plimsoll/internal/store/enrol"
 )
 
 // cutOff is what is known of the entries that a recovery cuts off. The applied state is exact, whatever is
@@ -319,6 +320,6 @@ func (c *Core) enrolGivenUp(d *draft.Draft, note []byte) {
 		}
 	}
 	for _, id := range hidden { // last, as they take new numbers
-		c.enrolStandIn(d, id)
+		enrol.StandIn(d, id)
 	}
 }

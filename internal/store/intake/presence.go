@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -22,21 +21,8 @@ type presence struct {
 	runsKnown bool
 	// expectedBy is when an owner that could land, and was told to connect again, counts as silent.
 	expectedBy time.Duration
-	repeats    runs.Set // of those that it owes, the events that have landed as retries
 	// newestOwner is the only one that may change grants. It is nil once that has ended.
 	newestOwner *Session
-}
-
-// seat is what a session was admitted as.
-type seat struct {
-	role     wire.Role
-	reach    event.Seq // the last event that it may land
-	agrees   bool
-	findings *wire.Findings // until the welcome
-	kin
-
-	seen       uint64             // the last entry that its host is known to have heard of
-	challenges map[runs.ID]uint64 // the entry in which each other run first asked for its epoch
 }
 
 func (t *leaderTerm) presenceOf(p *ledger.Producer) *presence {
@@ -83,7 +69,7 @@ func (at *presence) leave(s *Session) {
 	}
 }
 
-func (s *Session) owns() bool { return s.role == wire.Role_ROLE_OWNER }
+func (s *Session) owns() bool { return s.seat.Role == wire.Role_ROLE_OWNER }
 
 func (s *Session) silent(now clock.Now) bool { return now.Boot-s.heardAt >= silentAfter+s.excused }
 
@@ -94,17 +80,6 @@ func (s *Session) noteRunsKnown() {
 	if s.owns() {
 		s.presence.runsKnown = !s.cannotLand()
 	}
-}
-
-// challenge notes that another run asks for the session's epoch, and returns the entry in which it first did.
-func (s *Session) challenge(run runs.ID, index uint64) uint64 {
-	if s.challenges == nil {
-		s.challenges = map[runs.ID]uint64{}
-	}
-	if s.challenges[run] == 0 {
-		s.challenges[run] = index
-	}
-	return s.challenges[run]
 }
 
 // connection returns the producer's newest session that is not silent, an owner's if there is one, or nil.

@@ -221,7 +221,7 @@ func (c *Core) take(d *filling, s *Session) {
 		d.Retire(p)
 	}
 	if b.Count > 0 {
-		c.retireSettled(&d.Draft, p.Host)
+		c.term.registrar.RetireSettled(&d.Draft, p.Host)
 	}
 	if !b.bare() && !b.partial && (len(d.acks) == 0 || d.acks[len(d.acks)-1] != s) {
 		d.acks = append(d.acks, s)
@@ -239,8 +239,8 @@ func (b *batch) fits(s *Session) error {
 		return fmt.Errorf("the journal's events up to seq %d are not those that landed for %v", p.Seq, p.Producer)
 	case p.Seq+event.Seq(b.Count) > p.Limit:
 		return fmt.Errorf("a copy of the journal has landed event %d of %v under another epoch", p.Limit+1, p.Producer)
-	case !s.owns() && (b.Seal || p.Seq+event.Seq(b.Count) > s.reach):
-		return fmt.Errorf("the journal does not speak for %v beyond seq %d", p.Producer, s.reach)
+	case !s.owns() && (b.Seal || p.Seq+event.Seq(b.Count) > s.seat.Reach):
+		return fmt.Errorf("the journal does not speak for %v beyond seq %d", p.Producer, s.seat.Reach)
 	case b.earliest < p.Bound:
 		return fmt.Errorf("the batch has an event at %v, and the bound of %v is %v", b.earliest, p.Producer, p.Bound)
 	}

@@ -142,7 +142,7 @@ func (c *Core) TakeBills(part *wire.Bills, from event.Time, done func(error), no
 		})
 		err := d.Control(&wire.Control{Change: &wire.Control_Bills{Bills: part}})
 		if err == nil && part.Before != 0 {
-			c.retireWrittenOff(d)
+			c.term.registrar.RetireWrittenOff(d)
 		}
 		return err
 	}, done, now)

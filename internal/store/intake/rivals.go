@@ -1,7 +1,6 @@
 package intake
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -51,13 +50,12 @@ type watch struct {
 // rivalry is what the leader knows of the hosts that have had two journals at work in its term.
 type rivalry struct {
 	watches   map[string]*watch
-	size      int              // of them all
-	rotas     map[string]*rota // of the hosts that have had a possible repeat
-	reminders map[string]int   // by host, as one can cost its journal an epoch
+	size      int            // of them all
+	reminders map[string]int // by host, as one can cost its journal an epoch
 }
 
 func newRivalry() rivalry {
-	return rivalry{watches: map[string]*watch{}, rotas: map[string]*rota{}, reminders: map[string]int{}}
+	return rivalry{watches: map[string]*watch{}, reminders: map[string]int{}}
 }
 
 var errUnwatched = errors.New("another journal of the host has landed events whose ids this one has not read")
@@ -76,6 +74,7 @@ func (c *Core) admitAmongRivals(d *draft.Draft, s *Session, b *batch) error {
 	if w != nil {
 		keys := keysOf(b)
 		if err := r.compare(p.Host, keys, unread); err != nil {
+			c.term.registrar.NoteRepeat(p.Host)
 			return err
 		}
 		r.note(p.Producer, keys)
@@ -123,7 +122,6 @@ func (r *rivalry) compare(host string, keys []eventKey, unread extent) error {
 		}
 		for epoch, read := range unread {
 			if r.watches[host].keys[epoch][k.hash] > read {
-				r.rotas[host] = cmp.Or(r.rotas[host], &rota{})
 				return fmt.Errorf("event %d may be a retry of one that another journal of the host has landed", k.seq)
 			}
 		}

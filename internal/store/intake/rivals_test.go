@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/enrol"
 )
 
 func watching(hosts ...string) *rivalry {
@@ -19,7 +20,7 @@ func watching(hosts ...string) *rivalry {
 func TestP1EventsAreStillComparedAfterManyRefusals(t *testing.T) {
 	r, renew, meter := watching("h"), []eventKey{{hash: 1, seq: 1}}, []eventKey{{hash: 2, seq: 2}}
 	r.note(event.Producer{Host: "h", Epoch: 1}, append(renew, meter...))
-	for i := range 2 * freeEpochs {
+	for i := range 2 * enrol.FreeEpochs {
 		if err := r.compare("h", renew, extent{1: 0}); err == nil {
 			t.Fatalf("repeat %d gets %v", i+1, err)
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/store/draft"
+	"github.com/larchpoint/plimsoll/internal/store/enrol"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 )
 
@@ -177,7 +178,7 @@ func (c *Core) branchOff(d *draft.Draft, p *ledger.Producer) {
 		return
 	}
 	_, err := d.Enrol(&wire.Notice{
-		Kind: wire.NoticeKind_NOTICE_ENROLLED, Host: p.Host, Epoch: uint32(c.epochAbove(d.Head, p.Host, 0)), JournalId: kept.branchID(), Floor: int64(p.Bound),
+		Kind: wire.NoticeKind_NOTICE_ENROLLED, Host: p.Host, Epoch: uint32(enrol.EpochAbove(d, p.Host, 0)), JournalId: kept.branchID(), Floor: int64(p.Bound),
 		Branch: &wire.Branch{Epoch: uint32(p.Epoch), Seq: uint64(rest[0].After)},
 		Naming: &wire.Naming{Runs: kept.table.Select(rest, 0).Wire(), Closed: true, Owes: owes.Wire(), MaxSkewMs: p.MaxSkewMS},
 	})
@@ -382,7 +383,7 @@ func (c *Core) endPass(d *draft.Draft, s *salvage) {
 		}
 	}
 	for _, e := range s.epochs {
-		c.retireSettled(d, e.producer.Host)
+		c.term.registrar.RetireSettled(d, e.producer.Host)
 	}
 	s.advanceSearch(d)
 }

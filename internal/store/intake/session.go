@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/draft"
+	"github.com/larchpoint/plimsoll/internal/store/enrol"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -61,7 +63,13 @@ type Session struct {
 	queuedBytes int
 	ready       bool // is in leaderTerm.ready
 	account
-	seat
+
+	// seat is what the journal was admitted as. Its Findings are dropped once the welcome has carried them.
+	seat enrol.Seat
+	// seen is the last entry that the host is known to have heard of.
+	seen uint64
+	// challenges has the entry in which each other run first asked for the session's epoch.
+	challenges map[runs.ID]uint64
 }
 
 // Open starts a session. by names the peer, which the caller has found to be allowed this hello.
@@ -81,7 +89,7 @@ func (c *Core) Open(hello *wire.Hello, by string, send func(*wire.Down), now clo
 		c.refuse(s, wire.RefusalKind_REFUSAL_NOT_LEADER, errNotLeader)
 		return s
 	}
-	if err := c.checkHello(hello); err != nil {
+	if err := enrol.CheckHello(hello, c.id); err != nil {
 		c.refuse(s, wire.RefusalKind_REFUSAL_DENIED, err)
 		return s
 	}
@@ -102,7 +110,7 @@ func (c *Core) Open(hello *wire.Hello, by string, send func(*wire.Down), now clo
 				return nil
 			}
 			if verdict = c.admit(d, s, hello, by); verdict == nil {
-				noteGuesses(d, hello)
+				enrol.NoteGuesses(d, hello)
 			}
 			return nil
 		},
@@ -112,8 +120,8 @@ func (c *Core) Open(hello *wire.Hello, by string, send func(*wire.Down), now clo
 				return
 			}
 			kind := wire.RefusalKind_REFUSAL_BUSY
-			if r, ok := errors.AsType[refusal](err); ok {
-				kind, s.findings = r.kind, r.findings
+			if r, ok := errors.AsType[enrol.Refusal](err); ok {
+				kind, s.seat.Findings = r.Kind, r.Findings
 			}
 			c.refuse(s, kind, err)
 		},
@@ -139,15 +147,15 @@ func (c *Core) welcome(s *Session, now clock.Now) {
 	w := &wire.Welcome{
 		CellId: c.id.Cell, Life: c.id.Life, Epoch: uint32(p.Epoch), EnrolFloor: p.Enrolled.Floor, Replicas: c.cfg.Replicas(),
 		WindowSeconds: uint32(c.id.Window / time.Second),
-		Role:          s.role, Agrees: s.agrees, Reach: uint64(s.reach), Findings: s.findings, Stranded: s.stranded, Others: s.others,
+		Role:          s.seat.Role, Agrees: s.seat.Agrees, Reach: uint64(s.seat.Reach), Findings: s.seat.Findings, Stranded: s.seat.Stranded, Others: s.seat.Others,
 		Grants: p.Grants.Wire(), Published: int64(c.id.Published), Guesses: c.applied.Clocks(p.Host),
 	}
 	for _, e := range c.applied.Epochs(p.Host) {
 		if e.Seq > 0 {
-			w.Landed = append(w.Landed, &wire.EpochLanded{Epoch: uint32(e.Epoch), Seq: uint64(e.Seq), Sum: uint64(e.Sum), Own: uint64(s.own[e.Epoch])})
+			w.Landed = append(w.Landed, &wire.EpochLanded{Epoch: uint32(e.Epoch), Seq: uint64(e.Seq), Sum: uint64(e.Sum), Own: uint64(s.seat.Own[e.Epoch])})
 		}
 	}
-	s.findings, s.elsewhere = nil, c.landedElsewhere(p)
+	s.seat.Findings, s.elsewhere = nil, c.landedElsewhere(p)
 	s.welcomedAt, s.welcomeTime = w.Landed, now.Boot
 	c.tell(s, w, now)
 }
@@ -255,19 +263,12 @@ func (c *Core) Close(s *Session) {
 	}
 }
 
-// refusal is an error that says how to refuse a session.
-type refusal struct {
-	kind wire.RefusalKind
-	error
-	findings *wire.Findings
-}
-
 func (c *Core) refuse(s *Session, kind wire.RefusalKind, why error) {
 	if s.send != nil {
 		r := &wire.Refusal{Kind: kind, Message: why.Error(), Leader: c.leader, Replicas: c.cfg.Replicas(), CellId: c.id.Cell}
 		c.noteRefusal(s.agentOf, r, s.heardAt)
 		if kind == wire.RefusalKind_REFUSAL_RENUMBER {
-			r.Findings = s.findings
+			r.Findings = s.seat.Findings
 		}
 		if kind == wire.RefusalKind_REFUSAL_RESYNC && s.presence != nil && s.owns() && !s.cannotLand() {
 			s.presence.expectedBy = s.heardAt + silentAfter + s.excused

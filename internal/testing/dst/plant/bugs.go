@@ -45,11 +45,11 @@ var bugs = []bug{
 	{"billed event lands in an open window", "agent/shipper/recovery.go", "v.move = r.closed.Without(r.billed)", "v.move, v.stay, r.billed = r.closed, nil, nil"},
 	{"unbilled event lands in a closed window", "agent/shipper/recovery.go", "v.move = r.closed.Without(r.billed)", ""},
 	{"two epochs land one name", "store/ledger/names.go", "if len(members) == 1 {", "if len(members) > 0 {"},
-	{"copy owns an epoch without its last run", "store/intake/admit.go", " || !p.ByCopy && !c.table.Has(p.Runs.Tip())", ""},
-	{"clone takes the epoch of a connected run", "store/intake/admit.go", "if owner == nil ||", "if true || owner == nil ||"},
-	{"closed epoch owes nothing", "store/intake/admit.go", "p.Closed && len(p.Owes.Without(landed).Without(c.term.presenceOf(p).repeats)) == 0", "p.Closed && len(landed) >= 0"},
-	{"missing events of a lost epoch are not owed", "store/intake/admit.go", "if len(missing) > 0 {\n\t\ta.enrolDebt", "if false {\n\t\ta.enrolDebt"},
-	{"earlier epoch is not sent again", "store/intake/admit.go", "!a.id.Recovered() || c.GivenUp", "true || c.GivenUp"},
+	{"copy owns an epoch without its last run", "store/enrol/admit.go", " || !p.ByCopy && !c.table.Has(p.Runs.Tip())", ""},
+	{"clone takes the epoch of a connected run", "store/enrol/admit.go", "if owner == nil ||", "if true || owner == nil ||"},
+	{"closed epoch owes nothing", "store/enrol/admit.go", "p.Closed && len(p.Owes.Without(landed).Without(r.repeats[p.Producer])) == 0", "p.Closed && len(landed) >= 0"},
+	{"missing events of a lost epoch are not owed", "store/enrol/admit.go", "if len(missing) > 0 {\n\t\ta.enrolDebt", "if false {\n\t\ta.enrolDebt"},
+	{"earlier epoch is not sent again", "store/enrol/admit.go", "!a.draft.Cell.Recovered() || c.GivenUp", "true || c.GivenUp"},
 
 	// Levels.
 	{"levels: upgrade does not wait for an old replica", "store/intake/level.go", "for _, addr := range lower {", "for _, addr := range lower[:0] {"},
@@ -105,8 +105,8 @@ var bugs = []bug{
 	{"damage to the last commit is cut as a tear", "agent/journal/journal.go", "s.end = whole", "_ = whole"},
 
 	// Seeds seldom or never reach these, so each has a test in byHand.
-	{"branch moves what was billed", "store/intake/enrol.go", "plan.KeepFrom != 0 &&", "false &&"},
-	{"restored image takes over an idle epoch", "store/intake/admit.go", "return !outrun &&", "return (true || !outrun) &&"},
+	{"branch moves what was billed", "store/enrol/epochs.go", "plan.KeepFrom != 0 &&", "false &&"},
+	{"restored image takes over an idle epoch", "store/enrol/admit.go", "return !outrun &&", "return (true || !outrun) &&"},
 	{"leader reads only its disk", "store/consensus/recent.go", "entries != nil &&", "false &&"},
 	{"unconfirmed cell takes unbilled events", "agent/shipper/recovery.go", "case f.unconfirmed:\n\t\tv.wait = doubt\n", ""},
 	{"stamp that a copy may have corrected is trusted", "agent/journal/select.go", "r.blind() && r.blindFrom < t", "false"},

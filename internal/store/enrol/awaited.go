@@ -1,4 +1,4 @@
-package intake
+package enrol
 
 import (
 	"slices"
@@ -8,17 +8,17 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 )
 
-// awaited returns an epoch of another journal that may yet land events which an earlier life had billed, or zero.
-// Until it has, the cell lacks their ids, and this journal cannot tell a retry of one from a new event.
+// awaited returns an epoch of another journal that may yet land events which an earlier life had billed, or zero. Until that
+// epoch has landed them, the cell lacks their ids, and this journal cannot tell a retry of such an event from a new event.
 func (a *admission) awaited(ownDebts []uint32) event.Epoch {
-	sealedBefore := a.id.Published.Window(a.id.Window)
+	sealedBefore := a.draft.Cell.Published.Window(a.draft.Cell.Window)
 	for _, p := range a.draft.Head.Members(a.hello.Host) {
-		if !a.id.Recovered() || p == a.present.producer || p.Bound >= sealedBefore || slices.Contains(ownDebts, uint32(p.Epoch)) {
+		if !a.draft.Cell.Recovered() || p == a.present.producer || p.Bound >= sealedBefore || slices.Contains(ownDebts, uint32(p.Epoch)) {
 			continue
 		}
 		bills := a.draft.Head.Bills()
 		switch {
-		case p.Closed: // the other events that it owes may be those of a journal that waits in turn
+		case p.Closed: // only billed events count: the rest may belong to a journal that waits for this one
 			if overlap(p.Owes.Without(a.landed), bills.All()) {
 				return p.Epoch
 			}
@@ -29,14 +29,14 @@ func (a *admission) awaited(ownDebts []uint32) event.Epoch {
 	return 0
 }
 
-// billsAreFinal reports whether the cell has a record, and no later one could add to it.
+// billsAreFinal reports whether the cell has the biller's record, and no later record could add to it.
 func (a *admission) billsAreFinal() bool {
 	before := a.draft.Head.Bills().Before
-	return before != event.Unset && (before >= a.id.Published.Window(a.id.Window) || !a.draft.Head.Unconfirmed())
+	return before != event.Unset && (before >= a.draft.Cell.Published.Window(a.draft.Cell.Window) || !a.draft.Head.Unconfirmed())
 }
 
-// awaitsForgotten is awaited for a journal that the cell has no epoch of. The confirmation says that none is left.
-// Before the bills can prove one, a number that the host's epochs leave out is the only sign.
+// awaitsForgotten reports whether this journal must wait for a journal of which the cell has no epoch. The confirmation of a recovery
+// says that no such journal is left. Until the bills can prove that one exists, the only sign is a gap in the host's epoch numbers.
 func (a *admission) awaitsForgotten(proven bool) bool {
 	if !a.draft.Head.Unconfirmed() {
 		return false
@@ -50,8 +50,8 @@ func (a *admission) awaitsForgotten(proven bool) bool {
 	return proven || known < own && !a.billsAreFinal()
 }
 
-// billedForgotten returns the billed events of the host that neither this journal nor any other
-// that the cell knows can have saved. Their run is unknown, or went on past the point at which this is an image of it.
+// billedForgotten returns the host's billed events that neither this journal nor any other known journal can have saved. Either
+// their run is unknown, or the run went on after the image was taken from which this journal was restored.
 func (a *admission) billedForgotten() runs.Set {
 	head, billed := a.draft.Head, runs.Set{}
 	bills := head.Bills()
@@ -80,8 +80,8 @@ func (a *admission) billedForgotten() runs.Set {
 	return billed.Without(a.landed)
 }
 
-// mayBeACopys reports whether a copy of this journal may have saved some of those events. A run that landed in
-// an older epoch, which this journal never had, is another journal's, and cannot have used this epoch's seqs.
+// mayBeACopys reports whether a copy of this journal may have saved some of the forgotten events. A run that landed in an
+// older epoch, which this journal never had, belongs to another journal and cannot have used this epoch's seqs.
 func (a *admission) mayBeACopys(forgotten runs.Set) bool {
 	for run := range forgotten {
 		epoch := a.draft.Head.Bills().Runs[run].GetEpoch()

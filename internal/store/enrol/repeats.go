@@ -1,4 +1,4 @@
-package intake
+package enrol
 
 import (
 	"slices"
@@ -7,15 +7,15 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 )
 
-// noteRepeats takes the events that the journal has found to be retries since their epochs were closed. Neither those
-// epochs nor the debts for them need wait. Every hello says so again, so the leader's memory will do.
+// noteRepeats notes the events that the journal has found to be retries since their epochs were closed. Neither those epochs
+// nor their debts need wait for such events. Every hello repeats the finding, so the log need not have it.
 func (a *admission) noteRepeats() {
 	for _, c := range a.earlier {
 		seqs := c.table.Of(runs.Repeats).Through(event.Seq(c.Saved))
 		if len(seqs) == 0 {
 			continue
 		}
-		// A renaming leaves the span that it cuts, which so gives their former names.
+		// Marking events as repeats leaves their earlier span in the table, so the table without the marks gives their former names.
 		former := slices.DeleteFunc(slices.Clone(c.table), func(span runs.Span) bool { return span.Run == runs.Repeats }).Names(seqs)
 		for _, p := range a.draft.Head.Members(a.hello.Host) {
 			var names runs.Set
@@ -27,11 +27,10 @@ func (a *admission) noteRepeats() {
 			default:
 				continue
 			}
-			at := a.term.presenceOf(p)
-			if at.repeats == nil {
-				at.repeats = runs.Set{}
+			if a.repeats[p.Producer] == nil {
+				a.repeats[p.Producer] = runs.Set{}
 			}
-			at.repeats.AddAll(names.Without(names.Without(former)))
+			a.repeats[p.Producer].AddAll(names.Without(names.Without(former)))
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package intake
+package enrol
 
 import (
 	"slices"
@@ -7,13 +7,13 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/draft"
 )
 
-// The error of a clock whose boot never reached the cell is a guess, and every copy of a journal must go by
-// the same one. So a journal gives its guess before it uses it, and the first that the cell hears stands.
+// If a host never reached the cell during some boot, the host can only guess the error of that boot's clock. Every copy of the journal
+// must apply the same correction. So a journal tells the cell its guess before using it, and the cell keeps the first guess that it hears.
 
 const maxBootIDBytes = 128
 
-// noteGuesses keeps those of a hello that are of clocks which have none yet.
-func noteGuesses(d *draft.Draft, h *wire.Hello) {
+// NoteGuesses stores a hello's guesses for the clocks that have no guess yet.
+func NoteGuesses(d *draft.Draft, h *wire.Hello) {
 	known := d.Head.Clocks(h.Host)
 	all := slices.Clip(known)
 	for _, g := range h.Guesses[max(len(h.Guesses)-wire.MaxClocks, 0):] {

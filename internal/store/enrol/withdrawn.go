@@ -1,4 +1,4 @@
-package intake
+package enrol
 
 import (
 	"slices"
@@ -8,8 +8,8 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 )
 
-// A journal can withdraw its request for an epoch after that was enrolled. Nothing else would ever speak for
-// the epoch, so each hello names such requests, for as long as it lists the epoch that they were made from.
+// A journal can withdraw its request for an epoch after the cell has enrolled that epoch. No journal would ever speak for
+// such an epoch. So each hello names the withdrawn requests, for as long as it lists the epoch from which they were made.
 
 // findWithdrawn returns the epochs that the journal has asked for and will never begin, by the claim that
 // they were to follow. It leaves out any that a copy has taken over, or has saved or promised more under.
@@ -32,8 +32,8 @@ func (a *admission) findWithdrawn() (map[*claim][]*ledger.Producer, error) {
 	return found, nil
 }
 
-// closeWithdrawn closes those that no longer keep their host in the minimum. An epoch closes when its journal
-// asks for the next, so until another has been enrolled, only the withdrawn one holds the watermark for its events.
+// closeWithdrawn closes the withdrawn epochs that are no longer needed to keep their host in the minimum. An epoch closes when its
+// journal asks for the next. So until a further epoch has been enrolled, only the withdrawn epoch holds the watermark for the journal's events.
 func (a *admission) closeWithdrawn(withdrawn map[*claim][]*ledger.Producer) {
 	claims := slices.Clone(a.earlier)
 	if c := a.present; len(withdrawn[c]) > 0 && (a.mayOwn(c) || a.hello.Sealed && len(c.saved().Without(c.table.Find(a.landed))) == 0) {

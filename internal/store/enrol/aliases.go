@@ -1,4 +1,4 @@
-package intake
+package enrol
 
 import (
 	"slices"
@@ -9,10 +9,11 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 )
 
-// A backup can have a run's events and no word of that run, and so name them as if the run before had gone on.
-// Either it or its original may land them first. The other is told where they would be, and compares them.
+// A backup of a journal can have the events of a run, and yet no record that the run began. The backup then names those events as
+// if the previous run had gone on. Either the backup or the original may land the events first. The cell tells the other journal
+// where the events would have landed, and that journal compares them with its own.
 
-// aliases lists such places for the present epoch's events that have not landed.
+// aliases lists where the present epoch's unlanded events may have landed under other names.
 func (a *admission) aliases() (all []*wire.Stretch) {
 	own, epochs := a.present.table, a.draft.Head.Epochs(a.hello.Host)
 	unlanded := a.present.saved().Without(own.Find(a.landed))
@@ -55,8 +56,8 @@ func (a *admission) aliases() (all []*wire.Stretch) {
 	return all
 }
 
-// landedAs returns the epoch's names from the first landed event that the journal calls otherwise, if it has
-// as many events. Their checksum can show it that they are its own.
+// landedAs returns the cell's names for the epoch's landed events, from the first event that the journal names differently. It returns
+// nil unless the journal has at least as many events. The journal can then tell from their checksum whether the events are its own.
 func (c *claim) landedAs() runs.Table {
 	p := c.producer
 	if p == nil || c.Copy || p.Left() || p.Closed || p.Seq > event.Seq(c.Saved) {
@@ -68,8 +69,8 @@ func (c *claim) landedAs() runs.Table {
 	return nil
 }
 
-// continuation is the journal's names for p's first events, if p is another journal's branch from one of its
-// epochs. A restart at that branch leaves no table with both runs. The present run's events are never misnamed.
+// continuation returns the journal's names for the first events of p, if p is another journal's branch from one of this journal's
+// epochs. After a restart at that branch, no table has both runs. The events of the present run are never misnamed.
 func continuation(claims []*claim, p *ledger.Producer) (named runs.Table, count event.Seq) {
 	branch := p.Enrolled.Branch
 	parent := slices.IndexFunc(claims, func(c *claim) bool { return branch != nil && c.Epoch == branch.Epoch })

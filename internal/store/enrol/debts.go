@@ -1,4 +1,4 @@
-package intake
+package enrol
 
 import (
 	"slices"
@@ -10,8 +10,8 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 )
 
-// writtenOff is the names for which nothing is owed if they are p's. An event that was billed is from before
-// the recovery, so a loss that has been declared again covers it. p may be nil.
+// writtenOff returns the names that no debt need wait for, if they are names of p's events. A billed event is from before
+// the recovery, so once p has been declared lost again, that loss covers the event. p may be nil.
 func writtenOff(head *ledger.Ledger, p *ledger.Producer) runs.Set {
 	if p == nil || p.State != wire.State_STATE_LOST {
 		return nil
@@ -19,7 +19,7 @@ func writtenOff(head *ledger.Ledger, p *ledger.Producer) runs.Set {
 	return head.Bills().All()
 }
 
-// isWrittenOff reports whether p is a debt that waits only for such events.
+// isWrittenOff reports whether p is a debt that waits only for written-off events, or stands in for an epoch that has been enrolled again.
 func isWrittenOff(head *ledger.Ledger, p *ledger.Producer, landed runs.Set) bool {
 	if !p.IsDebt() {
 		return false
@@ -31,13 +31,13 @@ func isWrittenOff(head *ledger.Ledger, p *ledger.Producer, landed runs.Set) bool
 // standInRun names an event that never lands, which only a stand-in owes.
 var standInRun = runs.Derived(nil, "stand-in")
 
-// enrolStandIn enrols a debt for an epoch whose enrolment a survivor's damage hid. It holds the watermark until it
-// is declared lost, or a journal has had that epoch enrolled again, which then holds the watermark itself.
-func (c *Core) enrolStandIn(d *draft.Draft, id event.Producer) {
+// StandIn enrols a debt in place of an epoch whose enrolment was hidden by a survivor's damage. The debt holds the watermark
+// until it is declared lost, or until a journal has the hidden epoch enrolled again, which then holds the watermark itself.
+func StandIn(d *draft.Draft, id event.Producer) {
 	if slices.ContainsFunc(d.Head.Epochs(id.Host), func(p *ledger.Producer) bool { return p.Producer == id || standsIn(p, id) }) {
 		return
 	}
-	n := journalless(event.Producer{Host: id.Host, Epoch: c.epochAbove(d.Head, id.Host, id.Epoch)}, d.Head.Watermark())
+	n := journalless(event.Producer{Host: id.Host, Epoch: EpochAbove(d, id.Host, id.Epoch)}, d.Head.Watermark())
 	n.Branch = &wire.Branch{Epoch: uint32(id.Epoch)}
 	n.Naming.Closed, n.Naming.Owes = true, runs.Set{standInRun: runs.Between(0, 1)}.Wire()
 	_, err := d.Enrol(n)
@@ -48,8 +48,9 @@ func standsIn(p *ledger.Producer, id event.Producer) bool {
 	return len(p.Owes[standInRun]) > 0 && p.Enrolled.Branch.GetEpoch() == uint32(id.Epoch)
 }
 
-// retireWrittenOff follows the bills, as a journal may have connected before them.
-func (c *Core) retireWrittenOff(d *draft.Draft) {
+// RetireWrittenOff retires the debts that the bills have written off. Call it when the cell has been given the bills, since
+// a journal may have connected before that.
+func (r *Registrar) RetireWrittenOff(d *draft.Draft) {
 	var hosts []string
 	for _, p := range d.Head.Minimum() {
 		if p.IsDebt() {
@@ -58,14 +59,14 @@ func (c *Core) retireWrittenOff(d *draft.Draft) {
 	}
 	slices.Sort(hosts)
 	for _, host := range slices.Compact(hosts) {
-		c.retireSettled(d, host)
+		r.RetireSettled(d, host)
 	}
 }
 
-// lacksForebears reports whether a recovered cell has never heard of the oldest epoch that a journal remembers, nor of
-// the one before it. Nothing then says what that one, and any before it, had saved.
+// lacksForebears reports whether a recovered cell has heard neither of the oldest epoch that a journal remembers, nor of that
+// epoch's parent. Nothing then says which events the parent, or any epoch before the parent, had saved.
 func (a *admission) lacksForebears(oldest *claim) bool {
 	heardOf := func(p *ledger.Producer) bool { return p != nil && len(p.Enrolled.JournalId) > 0 }
 	parent := event.Producer{Host: a.hello.Host, Epoch: event.Epoch(oldest.Parent)}
-	return a.id.Recovered() && oldest.Parent != 0 && !heardOf(oldest.producer) && !heardOf(a.draft.Head.Producer(parent))
+	return a.draft.Cell.Recovered() && oldest.Parent != 0 && !heardOf(oldest.producer) && !heardOf(a.draft.Head.Producer(parent))
 }

@@ -1,4 +1,4 @@
-package intake
+package enrol
 
 import (
 	"bytes"
@@ -17,22 +17,8 @@ import (
 
 const maxJournalIDBytes = 64
 
-// A recovered cell numbers new epochs by the seconds since epochOrigin. They fit 31 bits until 2088.
-var epochOrigin = event.TimeOf(time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC))
-
-func (c *Core) checkHello(h *wire.Hello) error {
-	switch {
-	case h.Version < wire.ShipVersion:
-		return fmt.Errorf("the host speaks protocol version %d, and this replica version %d: upgrade the host; its journal keeps its events meanwhile", h.Version, wire.ShipVersion)
-	case h.Version > wire.ShipVersion:
-		return fmt.Errorf("the host speaks protocol version %d, and this replica version %d: upgrade the replicas first", h.Version, wire.ShipVersion)
-	case len(h.Epochs) == 0:
-		return errors.New("the hello names no epoch")
-	case h.CellId != c.id.Cell && (h.CellId != 0 || h.Epochs[0].Epoch != 0):
-		return fmt.Errorf("the journal belongs to the cell with id %d, and this is cell %q, with id %d", h.CellId, c.id.Name, c.id.Cell)
-	}
-	return event.CheckHost(h.Host)
-}
+// EpochOrigin is the time from which a recovered cell counts seconds to number its new epochs. The numbers fit 31 bits until 2088.
+var EpochOrigin = event.TimeOf(time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC))
 
 // find returns the producer of a journal's epoch, or nil.
 func (a *admission) find(e *wire.JournalEpoch) *ledger.Producer {
@@ -56,7 +42,7 @@ func (a *admission) checkPlan() error {
 	}
 	var why error
 	switch {
-	case plan.Life != a.id.Life:
+	case plan.Life != a.draft.Cell.Life:
 		why = errors.New("the cell has been recovered since the new epoch was planned")
 	case len(c.table.Find(a.landed)) > 0:
 		why = errors.New("another copy of the journal has landed events that the new epoch was to carry")
@@ -65,11 +51,11 @@ func (a *admission) checkPlan() error {
 	default:
 		return nil
 	}
-	return refusal{kind: wire.RefusalKind_REFUSAL_RESYNC, error: why}
+	return Refusal{Kind: wire.RefusalKind_REFUSAL_RESYNC, error: why}
 }
 
-// closeAbandoned closes an epoch that the journal was given for a request which it turns out to have had
-// answered before a recovery. That takes a write of its state that failed, and reached the disk all the same.
+// closeAbandoned closes an epoch that a recovered cell enrolled for a request which an earlier life had already answered.
+// That happens if the journal's write of the first answer failed, and yet reached the disk.
 func (a *admission) closeAbandoned() error {
 	var abandoned []*claim
 	for _, c := range append(slices.Clone(a.earlier), a.present) {
@@ -100,13 +86,13 @@ func (a *admission) recreateForgotten() error {
 		switch {
 		case c.producer != nil || c.Epoch == 0:
 			continue
-		case !a.id.Recovered() && id.Epoch < leastRecoveredEpoch:
-			return fmt.Errorf("cell %q never enrolled this journal as %v", a.id.Name, id)
+		case !a.draft.Cell.Recovered() && id.Epoch < leastRecoveredEpoch:
+			return fmt.Errorf("cell %q never enrolled this journal as %v", a.draft.Cell.Name, id)
 		case head.Producer(id) != nil:
 			continue // another journal has the number
 		}
 		floor := head.Watermark()
-		if !a.id.Recovered() { // it is from a recovery that was given up, so no window has waited for it
+		if !a.draft.Cell.Recovered() { // the epoch is from a recovery that was given up, so no window has waited for it
 			floor = head.Floor()
 		}
 		n := a.notice(c, id.Epoch, max(event.Time(c.EnrolFloor), floor))
@@ -125,13 +111,13 @@ func (a *admission) recreateForgotten() error {
 func (a *admission) enrolPresent() (err error) {
 	floor := a.draft.Head.Floor()
 	if a.hello.Plan.GetKeepTimes() {
-		floor = max(a.draft.Head.Watermark(), a.draft.Head.Frontier(a.id.Window))
+		floor = max(a.draft.Head.Watermark(), a.draft.Head.Frontier(a.draft.Cell.Window))
 	}
 	a.present.producer, err = a.draft.Enrol(a.notice(a.present, a.freeEpoch(), floor))
 	return err
 }
 
-// enrolDebt enrols an epoch that no journal has, to hold the watermark for events of another.
+// enrolDebt enrols an epoch that no journal has, to hold the watermark for some events of another epoch.
 func (a *admission) enrolDebt(of *claim, names runs.Set) {
 	n := journalless(event.Producer{Host: a.hello.Host, Epoch: a.freeEpoch()}, a.draft.Head.Watermark())
 	n.Branch = &wire.Branch{Epoch: of.Epoch}
@@ -143,7 +129,7 @@ func (a *admission) enrolDebt(of *claim, names runs.Set) {
 	draft.Must(err)
 }
 
-// journalless enrols a producer under which nothing will ever land.
+// journalless returns the enrolment of a producer under which nothing will ever land.
 func journalless(id event.Producer, floor event.Time) *wire.Notice {
 	return &wire.Notice{
 		Kind: wire.NoticeKind_NOTICE_ENROLLED, Host: id.Host, Epoch: uint32(id.Epoch), Floor: int64(floor),
@@ -158,22 +144,22 @@ func (a *admission) notice(c *claim, epoch event.Epoch, floor event.Time) *wire.
 	}
 }
 
-// freeEpoch is a number above all that the cell and the journal know of.
+// freeEpoch returns a number above every epoch that the cell or the journal knows of.
 func (a *admission) freeEpoch() event.Epoch {
 	var highest event.Epoch
 	for _, e := range a.hello.Epochs {
 		highest = max(highest, event.Epoch(e.Epoch))
 	}
-	return a.epochAbove(a.draft.Head, a.hello.Host, highest)
+	return EpochAbove(a.draft, a.hello.Host, highest)
 }
 
-// epochAbove is a number above the one given, and all that the cell knows of.
-func (c *Core) epochAbove(head *ledger.Ledger, host string, highest event.Epoch) event.Epoch {
-	for _, p := range head.Epochs(host) {
+// EpochAbove returns a number that is above highest, and above every epoch that the host can have had in this cell.
+func EpochAbove(d *draft.Draft, host string, highest event.Epoch) event.Epoch {
+	for _, p := range d.Head.Epochs(host) {
 		highest = max(highest, p.Epoch)
 	}
-	if c.id.Recovered() {
-		highest = max(highest, c.highestForgotten(head))
+	if d.Cell.Recovered() {
+		highest = max(highest, highestForgotten(d))
 	}
 	return highest + 1
 }
@@ -181,17 +167,22 @@ func (c *Core) epochAbove(head *ledger.Ledger, host string, highest event.Epoch)
 // leastRecoveredEpoch is below every number that a recovered cell gives out.
 const leastRecoveredEpoch = 100_000_000
 
-// highestForgotten is at or above every epoch that the survivor of a recovery may have forgotten.
-// Readers have seen events under those numbers, and their journals may yet return. Nothing on the
-// survivor's disk can count them, as that disk may be recovered more than once, so the clock does.
-func (c *Core) highestForgotten(head *ledger.Ledger) event.Epoch {
-	now := max(c.term.cellClock, head.Watermark(), c.id.Published, epochOrigin)
-	return event.Epoch(min(now.Sub(epochOrigin)/time.Second, math.MaxInt32))
+// highestForgotten is at or above every epoch that the survivor of a recovery may have forgotten. Readers have seen
+// events under those numbers, and their journals may yet return. A counter on the survivor's disk would not do, since
+// the cell may be recovered from that disk more than once. So the number comes from the clock.
+func highestForgotten(d *draft.Draft) event.Epoch {
+	now := max(d.CellClock, d.Head.Watermark(), d.Cell.Published, EpochOrigin)
+	return event.Epoch(min(now.Sub(EpochOrigin)/time.Second, math.MaxInt32))
 }
 
-// mayHaveForgotten reports whether an earlier life can have given a number out, though its clock was a year fast. A host's
-// new epochs go on from its highest, so a mistyped one could leave it none.
-func (c *Core) mayHaveForgotten(head *ledger.Ledger, epoch event.Epoch) bool {
+// MayHaveForgotten reports whether an unconfirmed recovery can have forgotten an epoch, even if the earlier life's clock was a
+// year fast. A host's new epochs go on from its highest, so accepting a mistyped number could leave the host no numbers at all.
+func MayHaveForgotten(d *draft.Draft, id event.Producer) bool {
 	const year = 366 * 24 * 60 * 60
-	return epoch <= c.highestForgotten(head)+year
+	return d.Head.Unconfirmed() && id.Epoch > 0 && id.Epoch <= highestForgotten(d)+year && event.CheckHost(id.Host) == nil
+}
+
+// Forgotten enrols an epoch that the survivor of an unconfirmed recovery has never heard of, so that its loss can be declared.
+func Forgotten(d *draft.Draft, id event.Producer) (*ledger.Producer, error) {
+	return d.Enrol(journalless(id, d.Head.Watermark()))
 }
