@@ -27,7 +27,8 @@ func (j *Journal) RunningAt(now clock.Now) Running {
 	r, v := j.Running(), &j.sandboxes.vitals
 	at := j.read(now)
 	r.Time, r.Down, r.Unchecked, r.MaxLateMS = at.time, j.sandboxes.Down().Time, at.blind, j.opt.maxLate().Milliseconds()
-	r.ClockWasWrong = slices.ContainsFunc(j.spells.Walls, func(w wall) bool { return !w.right() })
+	r.ClockWasWrong = j.spells.Walls.wrongSince(at.time.Add(-j.opt.maxLate()))
+	r.Recalled = j.ids.RecalledUpTo() != event.Unset
 	r.Behind, r.LastEvent = j.mayBeBehind(), j.sandboxes.lastEvent
 	if at.blind {
 		r.Clock = Clock{j.opt.BootID, clock.OffsetOf(at.time, at.boot)}
@@ -100,4 +101,15 @@ func (j *Journal) overtaken(at reading) []running.Overtaken {
 // datingOf says which clock gave a listed time.
 func (s *sandboxes) datingOf(listed *Sandbox) dating {
 	return dating{callerClock: callerClock{Via: s.SpellOf(listed.Name)}, given: listed.Time}
+}
+
+// wrongSince reports whether the wall clock has been found wrong since a true time, or has gone back while it was unchecked.
+func (ws walls) wrongSince(since event.Time) bool {
+	for i, w := range ws {
+		wentBack := i > 0 && w.Offset.At(w.Seen) < ws[i-1].Offset.At(ws[i-1].To).Add(-sameClock)
+		if w.Unchecked && wentBack || !w.Unchecked && !w.right() && w.Kept.At(w.To) >= since {
+			return true
+		}
+	}
+	return false
 }

@@ -67,8 +67,10 @@ type Running struct {
 	// MaxLateMS is how old an event's own time may be.
 	MaxLateMS int64 `json:"max_late_ms,omitzero"`
 
-	// ClockWasWrong says that the wall clock has been wrong or unchecked at some time that the journal remembers.
+	// ClockWasWrong says that the wall clock is known to have been wrong within MaxLateMS, so callers' times may be out of order.
 	ClockWasWrong bool `json:"-"`
+	// Recalled says that the journal has learned from the cell of ids that another journal of its host saved.
+	Recalled bool `json:"-"`
 	// Source identifies the open journal within its process, so that a tracker can tell when it takes over from another.
 	Source any `json:"-"`
 }

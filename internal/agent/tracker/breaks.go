@@ -17,6 +17,7 @@ type knownBreak struct {
 }
 
 func (c *Core) addBreaks(breaks []journal.Break) {
+	c.breaksSeen += len(breaks)
 	for _, b := range breaks {
 		c.breaks = append(c.breaks[max(len(c.breaks)+1-maxBreaks, 0):], &knownBreak{b, event.Hints{Uptime: b.At}, event.Hints{Uptime: b.ResumedAt}})
 	}
@@ -39,12 +40,20 @@ func (c *Core) resume() {
 		l.breaks += len(fresh)
 	}
 	c.each(func(s *sandbox) {
-		if s.signed, s.proven, s.waiting = 0, false, nil; s.runs {
-			c.signBreaks(s, len(fresh))
-			c.renewAtResumes(s, len(fresh), s.last().terms)
-			c.afterChange(s, true)
-		}
+		s.signed, s.proven, s.waiting = 0, false, nil
+		c.goOn(s, len(fresh))
 	})
+}
+
+// goOn takes a sandbox through the last n breaks, which this tracker has lived through, if the sandbox runs. Its next renew is due at once.
+func (c *Core) goOn(s *sandbox, n int) {
+	if s.runs {
+		c.signBreaks(s, n)
+		c.afterChange(s, true)
+	}
+	if s.runs && !s.missing {
+		c.renewAtResumes(s, c.lastBreaks(n), s.last())
+	}
 }
 
 // countBreaks counts the last breaks that came after a change.
@@ -71,6 +80,21 @@ func (c *Core) breaksAfter(t event.Time) (n int) {
 	return n
 }
 
+// order is negative if a change is known to have happened before a break, positive if after, and otherwise zero.
+func (c *Core) order(change Moment, b *knownBreak) int {
+	switch read := change.Uptime; {
+	case read.BootID == b.At.BootID && read.Elapsed <= b.At.Elapsed:
+		return -1
+	case read.BootID == b.At.BootID || read.BootID == c.now.Uptime.BootID && read.BootID != "":
+		return 1
+	case c.clockWasWrong:
+		return 0
+	case change.Time < b.Up:
+		return -1
+	}
+	return 1
+}
+
 // lastBreaks returns the last n breaks, or all that the tracker has.
 func (c *Core) lastBreaks(n int) []*knownBreak { return c.breaks[max(len(c.breaks)-n, 0):] }
 
@@ -83,19 +107,41 @@ func (c *Core) signBreaks(s *sandbox, n int) {
 	s.signed = max(s.signed, uint8(len(breaks)))
 }
 
-// renewAtResumes is for a sandbox that ran with some terms before the last n breaks. A suspension or a step of the
+// renewAtResumes is for a sandbox that ran under a change before some breaks. A suspension or a step of the
 // clock leaves a sandbox running, so each gets a renew at its end. A reboot does not. If the sandbox had changed
 // by then, the heard note of that change overrules the renew.
-func (c *Core) renewAtResumes(s *sandbox, n int, terms *sharedTerms) {
-	for _, b := range c.lastBreaks(n) {
-		if b.Rebooted || s.missing {
+func (c *Core) renewAtResumes(s *sandbox, breaks []*knownBreak, change *known) {
+	for _, b := range breaks {
+		if b.Rebooted {
 			return
 		}
 		renew := c.say(s, renewal, Moment{Time: b.Resumed})
-		renew.terms, renew.hints = terms, &b.resumed
+		renew.terms, renew.tag, renew.hints = change.terms, change.tag, &b.resumed
+		s.lastRenew = max(s.lastRenew, b.Resumed)
 	}
 }
 
 func (c *Core) sign(s *sandbox, b *knownBreak) {
 	c.signs.push(&statement{sandbox: s, kind: signNote, at: b.Shown, hints: &b.down})
+}
+
+// canDate reports whether the journal surely knows when a change happened, even if it saved the change long ago.
+func (c *Core) canDate(p *Pending) bool {
+	return !c.clockWasWrong || p.uptime.BootID != ""
+}
+
+// renewAfter renews a sandbox at the end of each suspension that it went through under a take or resize.
+func (c *Core) renewAfter(p *Pending) {
+	breaks := c.lastBreaks(c.breaksSince(p.moment()))
+	if len(breaks) == 0 {
+		return
+	}
+	from, _ := p.sandbox.around(tagOf(p.id))
+	// A late change that the journal has yet to answer for may be an old one that is given again.
+	superseded := len(from) > 1 && (!from[1].has(unsaved) || from[1].has(replayed|justHappened))
+	breaks = slices.DeleteFunc(slices.Clone(breaks), func(b *knownBreak) bool {
+		early := c.order(p.moment(), b) > 0 || p.uptime.BootID != "" && p.uptime.BootID != b.At.BootID // for a time that it did not watch, the journal counts every break that may have followed
+		return early || superseded && c.order(Moment{from[1].at, c.uptimes[from[1].tag]}, b) < 0
+	})
+	c.renewAtResumes(p.sandbox, breaks, p.known())
 }

@@ -59,12 +59,13 @@ type Core struct {
 	maxLate time.Duration
 	// steadySince is the latest time that the wall clock may have shown before the tracker began, or before a step back.
 	steadySince   event.Time
-	clockWasWrong bool          // by the journal's account, or it has stepped since
+	clockWasWrong bool          // by the journal's account, or it has stepped back since
 	steppedAt     time.Duration // on the steady clock: when the tracker began, or last saw the wall clock step
 
 	table
-	recent recentChanges
-	given  uint32 // counts the changes that were added to the table
+	recent  recentChanges
+	uptimes map[tag]event.Uptime // of the unsaved changes that have one
+	given   uint32               // counts the changes that were added to the table
 	past
 	schedule
 	outbox
@@ -73,7 +74,7 @@ type Core struct {
 // NewCore returns a Core that is ready for the history, which must be true as of now.
 func NewCore(cfg Config, now Now) *Core {
 	list := cfg.List()
-	c := &Core{cfg: cfg, began: now, now: now, steadySince: now.Time, steppedAt: now.Steady, table: newTable(cfg.MaxBytes)}
+	c := &Core{cfg: cfg, began: now, now: now, steadySince: now.Time, steppedAt: now.Steady, uptimes: map[tag]event.Uptime{}, table: newTable(cfg.MaxBytes)}
 	c.maxLate = cmp.Or(time.Duration(list.MaxLateMS)*time.Millisecond, journal.DefaultMaxLate)
 	c.outbox = outbox{byID: map[string]*Pending{}, batchLimit: MaxBatch}
 	c.readList(list)
@@ -85,10 +86,10 @@ func (c *Core) Observe(now Now) {
 	expected := c.now.Time.Add(now.Steady - c.now.Steady)
 	step := now.Time.Sub(expected)
 	if step < -leastStep {
-		c.steadySince = max(c.steadySince, expected)
+		c.steadySince, c.clockWasWrong = max(c.steadySince, expected), true
 	}
 	if step.Abs() > leastStep {
-		c.steppedAt, c.clockWasWrong = now.Steady, true
+		c.steppedAt = now.Steady
 	}
 	c.now = now
 	c.packIdle()
@@ -118,8 +119,14 @@ func (c *Core) Status() Status {
 // horizon is the earliest time that the journal takes.
 func (c *Core) horizon() event.Time { return c.now.Time.Add(-c.maxLate) }
 
-// isPrompt reports whether the wall clock has only just shown a time.
-func (c *Core) isPrompt(at event.Time) bool { return c.now.Time.Sub(at).Abs() < prompt }
+// isPrompt reports whether the clocks have only just shown a reading.
+func (c *Core) isPrompt(at Moment) bool {
+	now := c.now.Uptime
+	if at.Uptime.BootID != "" && (at.Uptime.BootID != now.BootID || (now.Elapsed-at.Uptime.Elapsed).Abs() >= prompt) {
+		return false
+	}
+	return c.now.Time.Sub(at.Time).Abs() < prompt
+}
 
 // uptimeAt returns the uptime at which the wall clock showed a recent time, or the zero value if the clock may have stepped since.
 func (c *Core) uptimeAt(at event.Time) event.Uptime {

@@ -22,12 +22,27 @@ func inOrder(changes []known) []*known {
 	gain := oddities(given) - oddities(sorted)
 	if slices.ContainsFunc(given, func(k *known) bool { return k.has(suspect) }) {
 		// A resize outside any run was refused, and a wrong clock may have dated it within a run.
-		gain = oddities(takesAndStops(given)) - oddities(takesAndStops(sorted))
+		// A run may also have ended with no stop. So the times must tell a life with nothing odd in it.
+		if gain = oddities(takesAndStops(given)); oddities(takesAndStops(sorted)) > 0 || gain == 0 && !newestFirst(given) {
+			return given
+		}
 	}
-	if gain > 0 || gain == 0 && (newestFirst(given) || clockWasSteady(given)) {
+	if !movesJustHappened(given) && (gain > 0 || gain == 0 && (newestFirst(given) || clockWasSteady(given))) {
 		return sorted
 	}
 	return given
+}
+
+// movesJustHappened reports whether the times put a change that had only just happened well before one that was given earlier.
+func movesJustHappened(given []*known) bool {
+	var latest event.Time
+	for _, k := range given {
+		if k.has(justHappened) && latest.Sub(k.at) > prompt {
+			return true
+		}
+		latest = max(latest, k.sortTime())
+	}
+	return false
 }
 
 func byTime(a, b *known) int { return cmp.Compare(a.sortTime(), b.sortTime()) }
@@ -67,11 +82,12 @@ func newestFirst(given []*known) bool {
 	return len(given) > 2
 }
 
-// clockWasSteady reports whether the tracker watched the clock that dated both changes of every pair that is out of order.
+// clockWasSteady reports whether one steady clock dated both changes of every pair that is out of order. A pair within the
+// history never counts: its daemon states the order, and may know of a step that no journal saw.
 func clockWasSteady(given []*known) bool {
 	for i, later := range given {
 		for _, earlier := range given[:i] {
-			if byTime(earlier, later) > 0 && (!earlier.has(watched) || !later.has(watched)) {
+			if byTime(earlier, later) > 0 && (!earlier.has(watched) || !later.has(watched) || later.has(replayed)) {
 				return false
 			}
 		}

@@ -2,9 +2,11 @@ package tracker
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
 )
 
 // MaxBatch is the most changes, or the most renews and notes, in one append.
@@ -25,15 +27,15 @@ const (
 
 // statement is an event that no change asked for. A tracker can queue one for every sandbox at once, so it is kept small.
 type statement struct {
-	sandbox     *sandbox
-	terms       *sharedTerms // of a renew
-	at          event.Time   // a renew with no time is dated as far back as the journal allows
-	hints       *event.Hints
-	after       uint32 // it waits until this many changes have left the queue, since any of them may be taken back
-	retractions uint16 // the sandbox's, when the statement was made
-	tag         tag    // of a heard note's change
-	kind        statementKind
-	sending     bool
+	sandbox *sandbox
+	terms   *sharedTerms // of a renew
+	at      event.Time   // a renew with no time is dated as far back as the journal allows
+	hints   *event.Hints
+	after   uint32 // it waits until this many changes have left the queue, since any of them may be taken back
+	tag     tag    // of a heard note's change, or of the change that a renew or doubt rests on
+	kind    statementKind
+	dropped bool // it was made while a change counted that has been taken back
+	sending bool
 }
 
 // outbox is what waits for the journal. Changes have a queue of their own, and take turns with the
@@ -44,8 +46,9 @@ type outbox struct {
 	signs   queue[*statement] // go before the reports, as a renew takes its sandbox's breaks off the journal's list
 	reports queue[*statement]
 
-	batchLimit  int  // is halved while the journal refuses appends, to find the event at fault
-	changesWent bool // in the last append that the journal answered
+	batchLimit  int           // is halved while the journal refuses appends, to find the event at fault
+	changesWent bool          // in the last append that the journal answered
+	lastSaved   journal.Saved // the last new event that the journal has confirmed
 	lastHints   *event.Hints
 }
 
@@ -78,9 +81,30 @@ func (c *Core) Reached(m Mark) bool {
 
 // say queues a report.
 func (c *Core) say(s *sandbox, kind statementKind, at Moment) *statement {
-	report := &statement{sandbox: s, kind: kind, at: at.Time, hints: c.hintsOf(at), after: uint32(c.pending.pushed()), retractions: s.retractions}
+	report := &statement{sandbox: s, kind: kind, at: at.Time, hints: c.hintsOf(at), after: uint32(c.pending.pushed())}
+	if len(s.changes) > 0 {
+		report.tag = s.last().tag
+	}
 	c.reports.push(report)
 	return report
+}
+
+// rebaseReports is for the first queued change, which is about to be taken back. The renews and doubts that rest on
+// it go over to the change before it. If the sandbox did not run under that change, they are dropped.
+func (c *Core) rebaseReports(s *sandbox, change tag) {
+	_, ran := s.around(change)
+	for _, report := range slices.Backward(c.reports.items) {
+		switch {
+		case c.isFree(report):
+			return
+		case report.sandbox != s || report.tag != change || report.kind != renewal && report.kind != missingNote:
+		case ran:
+			previous := s.before(change)
+			report.tag, report.terms = previous.tag, previous.terms
+		default:
+			report.dropped, s.missing = true, false
+		}
+	}
 }
 
 func (c *Core) sayHeard(s *sandbox, change tag) {
@@ -169,7 +193,7 @@ func (c *Core) statementBatch(from *queue[*statement]) *Batch {
 			break
 		}
 		b.count++
-		if s.sending = true; s.kind > missingNote || s.retractions == s.sandbox.retractions {
+		if s.sending = true; !s.dropped {
 			b.Events = append(b.Events, c.statementEvent(s))
 		}
 	}

@@ -12,13 +12,15 @@ import (
 // past is what a tracker keeps of the journal's list, and its progress through the history.
 type past struct {
 	// listed has the sandboxes that an earlier tracker left running. After Start it has only those that the history left out.
-	listed    map[Name]*listing
-	breaks    []*knownBreak // the reboots and suspensions, oldest first
-	lastEvent event.Time    // the latest time that the journal had saved
+	listed     map[Name]*listing
+	breaks     []*knownBreak // the reboots and suspensions, oldest first
+	breaksSeen int           // counts those, with any that have been dropped
+	lastEvent  event.Time    // the latest time that the journal had saved
 	// formerDropped is set if the list has dropped sandboxes of a tracker of release 0.3. That tracker had renewed them until about this time.
 	formerDropped event.Time
-	incomplete    bool       // the list has dropped some sandboxes
-	held          []*Pending // resizes of the history that lie in no known run
+	incomplete    bool                // the list has dropped some sandboxes
+	held          []*Pending          // resizes of the history that lie in no known run
+	strays        map[Name][]*Pending // those that still did at its end
 	started       bool
 }
 
@@ -36,6 +38,7 @@ type listing struct {
 
 func (c *Core) readList(list journal.Running) {
 	c.listed, c.lastEvent = map[Name]*listing{}, list.LastEvent
+	c.strays = map[Name][]*Pending{}
 	c.incomplete, c.clockWasWrong = list.Incomplete, list.ClockWasWrong
 	c.addBreaks(list.Breaks)
 	for _, s := range list.Sandboxes {
@@ -143,7 +146,7 @@ func (c *Core) Start(renew bool) {
 		if s.runs && renew && !s.missing {
 			c.sayRenew(s, c.began.Moment)
 		}
-		c.afterChange(s, false)
+		c.afterChange(s, c.now.Steady-c.began.Steady > prompt)
 		c.tidy(s)
 	})
 }
@@ -177,7 +180,7 @@ func (c *Core) cross(s *sandbox, l *listing) {
 	if !l.crossed {
 		l.crossed = true
 		c.signBreaks(s, l.breaks)
-		c.renewAtResumes(s, l.breaks, &sharedTerms{terms: l.terms})
+		c.renewAtResumes(s, c.lastBreaks(l.breaks), &known{terms: &sharedTerms{terms: l.terms}})
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
 )
 
 // Pending is a change on its way to the journal.
@@ -22,12 +23,14 @@ type Pending struct {
 	uptime      event.Uptime
 	queued      time.Duration // on the steady clock
 	history     bool
-	prompt      bool // when it was given
-	inTime      bool // when it was given, it was not past the journal's horizon
-	late        bool // renews may have overtaken it, so it needs a heard note
-	tried       bool // an append that failed may have saved it
-	replacesRun bool // it is a take of a sandbox whose last run has ended at an unknown time
-	bareStop    bool // the journal refused this stop for its age, so it is sent again without its meters
+	prompt      bool          // when it was given
+	inTime      bool          // when it was given, it was not past the journal's horizon
+	late        bool          // renews may have overtaken it, so it needs a heard note
+	tried       bool          // an append that failed may have saved it
+	savedBefore journal.Saved // if so, the last event that was confirmed before that append
+	breaksSeen  int           // how many breaks the tracker had seen when it was given
+	replacesRun bool          // it is a take of a sandbox whose last run has ended at an unknown time
+	bareStop    bool          // the journal refused this stop for its age, so it is sent again without its meters
 }
 
 // known returns the change's entry in its sandbox. The pointer lasts until the sandbox's changes are altered.
@@ -55,10 +58,13 @@ func (c *Core) Record(change *Change) *Pending {
 		// The journal's order of two changes follows their times. If this change is not the last, the later
 		// changes may have been misread for want of it, and the renews after them too.
 		from, _ := s.around(tagOf(p.id))
-		p.late = !p.prompt || len(from) > 1 || p.event.Time <= max(s.lastRenew, c.steadySince)
+		p.late = !p.prompt || c.clockWasWrong || len(from) > 1 || p.event.Time <= max(s.lastRenew, c.steadySince)
 		c.enqueue(p)
 		for _, later := range from[1:] {
 			c.sayHeard(s, later.tag)
+		}
+		if p.step.Takes() {
+			c.recallStrays(s, p)
 		}
 		c.afterChange(s, p.step.Takes() && !p.prompt)
 		return p
@@ -91,7 +97,7 @@ func (c *Core) Replay(part []Change) error {
 }
 
 // releaseHeld queues the changes of the history that are known to lie in a run. A resize outside any run stays
-// held, since a later part may bring its take. At the last part it is dropped, as it was refused when it was recorded.
+// held, since a later part may bring its take. After the last part it is a stray: it was probably refused when it was recorded.
 func (c *Core) releaseHeld(last bool) {
 	c.held = slices.DeleteFunc(c.held, func(p *Pending) bool {
 		switch {
@@ -103,11 +109,31 @@ func (c *Core) releaseHeld(last bool) {
 		case last:
 			c.retract(p)
 			c.recent.forget(p.id)
+			c.strays[p.sandbox.name()] = append(c.strays[p.sandbox.name()], p)
 		default:
 			return false
 		}
 		return true
 	})
+}
+
+// recallStrays gives a sandbox its strays back when a take comes late, since they may belong to that take's run.
+func (c *Core) recallStrays(s *sandbox, take *Pending) {
+	strays := c.strays[s.name()]
+	delete(c.strays, s.name())
+	if take.prompt || c.clockWasWrong {
+		return
+	}
+	for _, p := range strays {
+		if p.event.Time < take.event.Time {
+			c.strays[s.name()] = append(c.strays[s.name()], p)
+		} else if s.find(tagOf(p.id)) < 0 {
+			c.addKnown(s, p)
+			p.known().flags &^= replayed // it no longer has its place in the history's order
+			c.held = append(c.held, p)
+		}
+	}
+	c.releaseHeld(true)
 }
 
 // inRun is false only for a resize of a sandbox that was not running.
@@ -129,9 +155,9 @@ func (c *Core) admit(change *Change, history bool) *Pending {
 	if queued := c.byID[id.id]; queued != nil {
 		return queued
 	}
-	p := &Pending{identity: id, event: change.event(), step: change.Step, own: change.terms(), uptime: change.Uptime, queued: c.now.Steady, history: history, late: history}
+	p := &Pending{identity: id, event: change.event(), step: change.Step, own: change.terms(), uptime: change.Uptime, queued: c.now.Steady, breaksSeen: c.breaksSeen, history: history, late: history}
 	at, s := p.event.Time, c.get(change.Name)
-	p.event.ID, p.prompt, p.inTime = id.id, c.isPrompt(at), at >= c.horizon()
+	p.event.ID, p.prompt, p.inTime = id.id, c.isPrompt(p.moment()), at >= c.horizon()
 	if p.prompt && !history && p.uptime.BootID == "" { // the journal may be away until that clock has been set
 		p.uptime = c.uptimeAt(at)
 	}
@@ -146,51 +172,72 @@ func (c *Core) admit(change *Change, history bool) *Pending {
 		c.recent.forget(id.id)
 		return &Pending{Done: true, Err: change.refusal(cell.TooLarge, "the tracker has %d running sandboxes, which fill its %d MiB", c.running, c.limit>>20)}
 	}
-	p.sandbox = c.getOrAdd(change.Name)
-	p.replacesRun = !history && p.sandbox.runs && (change.Step == Start || change.Step.Takes() && p.sandbox.missing) && at > p.sandbox.last().at
-	k := known{at: at, tag: tagOf(id.id), kind: p.event.Type, flags: unsaved}
-	if !history && c.steadySince < at && at <= c.now.Time.Add(leastStep) {
+	s = c.getOrAdd(change.Name)
+	p.replacesRun = !history && s.runs && (change.Step == Start || change.Step.Takes() && s.missing) && at > s.last().at
+	p.own = c.withListedSets(change, p.own)
+	c.addKnown(s, p)
+	return p
+}
+
+// addKnown adds a change to its sandbox's known changes.
+func (c *Core) addKnown(s *sandbox, p *Pending) {
+	k := known{at: p.event.Time, tag: tagOf(p.id), kind: p.event.Type, flags: unsaved}
+	switch {
+	case k.at <= c.now.Time.Add(leastStep) && (!c.clockWasWrong || !p.history && k.at > c.steadySince):
 		k.flags |= watched
-	} else if c.clockWasWrong {
+	case c.clockWasWrong:
 		k.flags |= suspect
 	}
-	c.add(p.sandbox, k, c.withListedSets(change, p.own))
-	c.given++
-	p.sandbox.changed, p.sandbox.waiting = c.given, nil
-	if change.Step.Takes() {
-		p.sandbox.missing, p.sandbox.proven = false, false
+	if p.history {
+		k.flags |= replayed
+	} else if p.prompt {
+		k.flags |= justHappened
 	}
-	return p
+	if p.uptime.BootID != "" && len(c.breaks) > 0 {
+		c.uptimes[k.tag] = p.uptime
+	}
+	c.add(s, k, p.own)
+	c.given++
+	p.sandbox, s.changed, s.waiting = s, c.given, nil
+	if p.step.Takes() {
+		s.missing, s.proven = false, false
+	}
 }
 
 // dimensionsOf returns the dimensions for meters of a time. A time that the clock has just shown follows every
 // change, even if the clock has stepped back.
 func (c *Core) dimensionsOf(s *sandbox, at event.Time) []event.Label {
-	if last := s.last(); c.isPrompt(at) && last.at > c.now.Time {
+	if last := s.last(); c.isPrompt(Moment{Time: at}) && last.at > c.now.Time {
 		return last.terms.dimensions
 	}
 	return cmp.Or(s.changeAt(at), &s.changes[0]).terms.dimensions
 }
 
-// enqueue queues a change, and a sign for each break that came after a take or resize.
+// enqueue queues a change, and what follows for each break that came after a take or resize.
 func (c *Core) enqueue(p *Pending) {
-	c.pending.push(p)
 	c.byID[p.id] = p
 	if p.mayPrecedeBreaks() {
 		c.signBreaks(p.sandbox, c.breaksSince(p.moment()))
 	}
+	if p.mayPrecedeBreaks() && p.history && c.canDate(p) { // a recorded change may yet be taken back, so its renews wait for the answer
+		c.renewAfter(p)
+	}
+	c.pending.push(p)
 }
 
 // retract takes a change away from its sandbox, with the renews that were made while the change counted.
 func (c *Core) retract(p *Pending) {
-	s := p.sandbox
+	s, queued := p.sandbox, c.byID[p.id] == p
+	if queued {
+		c.rebaseReports(s, tagOf(p.id))
+	}
 	c.remove(s, s.find(tagOf(p.id)))
+	delete(c.uptimes, tagOf(p.id))
 	c.follow(s)
-	if c.byID[p.id] == p {
-		s.retractions++
+	if queued {
 		c.given++
 		s.changed, s.proven, s.waiting = c.given, false, nil
-		c.afterChange(s, true)
+		c.goOn(s, c.breaksSeen-p.breaksSeen)
 	}
 	c.tidy(s)
 }

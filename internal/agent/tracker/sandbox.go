@@ -20,7 +20,9 @@ type knownFlags uint8
 const (
 	keepsSizes      knownFlags = 1 << iota // the change gave no sizes, so it has those of the change before
 	keepsDimensions                        // likewise
-	watched                                // the tracker saw the wall clock run from the change's time without a step back
+	watched                                // the wall clock is known to have run from the change's time without a step back
+	justHappened                           // when it was given, so no change that was given earlier can be later
+	replayed                               // it is from the history
 	suspect                                // a wrong clock may have dated the change
 	fromList                               // no change: it stands for the run that the journal listed, and has no tag
 	unsaved                                // the journal has yet to answer for the change
@@ -39,7 +41,6 @@ type sandbox struct {
 	waiting     *statement // the last renew in the queue, if a later renew may take its place
 	tenantBytes uint32
 	changed     uint32 // Core.given at the latest change
-	retractions uint16 // counts the changes that were taken back; renews that were made before one are dropped
 	signed      uint8  // how many of the last breaks it has a sign for
 	runs        bool   // by its changes
 	proven      bool   // it has had a renew since the last take, no or break
@@ -68,6 +69,15 @@ func (s *sandbox) around(t tag) (from []*known, ran bool) {
 		ran = k.runsAfter(ran)
 	}
 	return nil, ran
+}
+
+// before returns the change that happened before the change with a tag, or nil.
+func (s *sandbox) before(t tag) *known {
+	life := inOrder(s.changes)
+	if i := slices.IndexFunc(life, func(k *known) bool { return k.tag == t }); i > 0 {
+		return life[i-1]
+	}
+	return nil
 }
 
 // last returns the change that happened last. The sandbox must have a change.

@@ -36,6 +36,11 @@ func (c *Core) Settle(b *Batch, saved []journal.Saved, err error) error {
 	if err != nil && len(b.changes) > 0 {
 		return c.refused(b.changes[0].Pending, err)
 	}
+	for _, result := range saved {
+		if !result.Duplicate {
+			c.lastSaved = result
+		}
+	}
 	list := sync.OnceValue(c.cfg.List)
 	for _, out := range b.changes {
 		var result journal.Saved
@@ -50,7 +55,9 @@ func (c *Core) Settle(b *Batch, saved []journal.Saved, err error) error {
 // keep leaves a batch in its queue.
 func (c *Core) keep(b *Batch, refused bool) {
 	for _, out := range b.changes {
-		out.tried = out.tried || !refused
+		if !out.tried && !refused {
+			out.tried, out.savedBefore = true, c.lastSaved
+		}
 	}
 	for i := range b.count {
 		b.statements.items[i].sending = false
@@ -59,22 +66,25 @@ func (c *Core) keep(b *Batch, refused bool) {
 
 func (c *Core) accepted(out outgoing, result journal.Saved, list func() journal.Running) {
 	p, duplicate := out.Pending, result.Duplicate
-	if p.sandbox != nil && duplicate && !p.history && !c.isNews(p, list) {
+	fresh := !duplicate || c.savedByFailedTry(p, result)
+	if p.sandbox != nil && !fresh && !p.history && !c.isNews(p, result, list) {
 		c.retract(p)
 		p.sandbox = nil
 	}
 	l := c.listed[Name{Tenant: p.event.Tenant, Sandbox: p.event.Sandbox}]
-	fresh := !duplicate || p.tried && result.Time > c.lastEvent
 	if l != nil && fresh && p.step.Stops() {
 		l.stopped = true
 	}
 	if p.sandbox != nil && fresh && p.replacesRun {
 		c.say(p.sandbox, assumedReap, Moment{p.event.Time - 1, p.uptime})
 	}
-	// The list says better which breaks followed a change that the journal had, as the clock may since have shown its time again.
-	dated := c.cfg.BreaksSince != nil || !c.clockWasWrong
-	if p.mayPrecedeBreaks() && dated && (fresh || l == nil && c.incomplete && p.known() == p.sandbox.last()) {
-		c.renewAtResumes(p.sandbox, c.breaksSince(p.moment()), p.known().terms)
+	// The journal has just dated a fresh change. The wall clock may have shown the time of an older one again, so
+	// the list says better which breaks followed that, unless the list has dropped the sandbox.
+	dropped := l == nil && c.incomplete
+	switch {
+	case !p.mayPrecedeBreaks():
+	case c.canDate(p) && !p.history, !c.canDate(p) && c.cfg.BreaksSince != nil && (fresh || dropped && p.known() == p.sandbox.last()):
+		c.renewAfter(p)
 	}
 	if p.sandbox != nil && p.event.Time < c.horizon() {
 		c.hearPrevious(p)
@@ -84,23 +94,33 @@ func (c *Core) accepted(out outgoing, result journal.Saved, list func() journal.
 
 // hearPrevious is for a change that the journal has taken although it looked too old. The change before it got no heard note for that reason.
 func (c *Core) hearPrevious(p *Pending) {
-	life := inOrder(p.sandbox.changes)
-	if i := slices.Index(life, p.known()); i > 0 && !life[i-1].has(fromList) {
-		c.say(p.sandbox, heardNote, Moment{}).tag = life[i-1].tag
+	if previous := p.sandbox.before(tagOf(p.id)); previous != nil && !previous.has(fromList) {
+		c.say(p.sandbox, heardNote, Moment{}).tag = previous.tag
 	}
 }
 
-// isNews reports whether a recorded change that the journal already had still says what runs. It does if an append
-// that failed, or the original of a restored journal, had just saved the change. An old change that is given again does not.
-func (c *Core) isNews(p *Pending, list func() journal.Running) bool {
+// savedByFailedTry reports whether a duplicate is the work of one of this tracker's appends, whose answer was lost.
+func (c *Core) savedByFailedTry(p *Pending, result journal.Saved) bool {
+	if p.savedBefore.Epoch == result.Epoch {
+		return p.tried && result.Seq > p.savedBefore.Seq
+	}
+	return p.tried && result.Time > c.lastEvent // the tracker had saved nothing yet, or the epoch has changed
+}
+
+// isNews reports whether a recorded change that another tracker has saved still says what runs. It does if the
+// original of a restored journal saved it after the image was made. An old change that is given again does not.
+func (c *Core) isNews(p *Pending, result journal.Saved, list func() journal.Running) bool {
 	s, at := p.sandbox, p.event.Time
-	earlier := s.changes[:s.find(tagOf(p.id))]
+	i := s.find(tagOf(p.id))
+	earlier, later := s.changes[:i], s.changes[i+1:]
 	switch {
 	case p.tried && p.prompt:
 		return true
+	case len(earlier) > 0 && c.clockWasWrong:
+		return list().Recalled && result.Time > c.lastEvent
 	case len(earlier) > 0:
-		return at <= c.now.Time && slices.ContainsFunc(earlier, func(k known) bool { return k.at < at })
-	case !p.step.Takes():
+		return slices.ContainsFunc(earlier, func(k known) bool { return k.at < at })
+	case !p.step.Takes() || slices.ContainsFunc(later, func(k known) bool { return k.kind.IsTake() }):
 		return false
 	}
 	listed := slices.ContainsFunc(list().Sandboxes, func(l journal.Sandbox) bool { return l.Name == s.name() })
@@ -172,5 +192,6 @@ func (c *Core) finish(p *Pending, needsHeard bool) {
 		c.sayHeard(s, tagOf(p.id))
 	}
 	p.known().flags &^= unsaved
+	delete(c.uptimes, tagOf(p.id))
 	c.tidy(s)
 }

@@ -1,0 +1,244 @@
+package tracker_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/biller/core/memdb"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+	"github.com/larchpoint/plimsoll/reader"
+)
+
+var (
+	seeds     = flag.Uint64("seeds", 200, "how many histories to generate")
+	firstSeed = flag.Uint64("first-seed", 0, "the seed of the first history")
+)
+
+// bug is a fault that is planted between the tracker, the journal and the biller. The zero value is none.
+type bug struct {
+	keeps            func(*event.Event) bool // whether the journal gets an event, which it may alter
+	hidesDuplicates  bool                    // from the tracker
+	losesAdjustments bool
+}
+
+// landed returns all that the fleet's journals land, in windows short enough for late changes to need adjustments.
+func (f *fleet) landed() billingtest.History {
+	h := billingtest.History{Cells: 1, Window: pick(f, 5*time.Second, 20*time.Second, time.Minute), End: f.now}
+	for _, d := range f.hosts {
+		h.Journals = append(h.Journals, d.landed()...)
+	}
+	for _, j := range h.Journals {
+		for _, e := range j.Events {
+			h.End = max(h.End, e.Time)
+		}
+	}
+	h.End = core.Ceiling(h.End.Add(maxLease+time.Second), h.Window)
+	return h
+}
+
+// bill runs the real biller over a history, with checkpoints and kills at random.
+func (f *fleet) bill(h billingtest.History) (*memdb.DB, error) {
+	db, pages := new(memdb.DB), h.Pages(0, 1, 1)
+	from := func(since event.Time) uint64 { return db.Cursors(0, since)[0].Index }
+	config := core.Config{Names: []string{"cell"}, Options: billing.Options{
+		Window: h.Window, LongestSlice: h.Window / pick[time.Duration](f, 1, 2, 5), MaxBytes: 1 << 30, MaxDormant: pick(f, 0, 1<<20),
+		Reread: func(_ int, since event.Time, _ billing.Filter, visit func(billing.Batch) bool) error {
+			for _, page := range pages[from(since):] {
+				if !visit(core.BatchOf(0, &page, page.Batches[0])) {
+					break
+				}
+			}
+			return nil
+		},
+	}}
+	for faults := pick(f, 5, 50, 1<<30); db.ClosedThrough < h.End && len(pages) > 0; faults *= 2 {
+		b, err := db.Start(config)
+		if err != nil {
+			return nil, err
+		}
+		at := from(b.Book().AsOf)
+		opening := reader.Page{Cursor: cell.Cursor{Cell: 1, Life: 1, Index: at}}
+		if at > 0 {
+			opening.Watermark = pages[at-1].Watermark
+		}
+		for _, page := range append([]reader.Page{opening}, pages[at:]...) {
+			if err = b.Read(0, &page); err == nil && f.one(faults) {
+				err = b.Save()
+			}
+			if err != nil || f.one(4*faults) {
+				break
+			}
+		}
+		if b.Discard(); err != nil {
+			return nil, err
+		}
+	}
+	return db, nil
+}
+
+// charge is microseconds of running, those times the size, and the meter.
+type charge struct{ running, vcpu, egress int64 }
+
+func (c *charge) add(line billing.Line, sign int64) {
+	row := line.Row(0, 0)
+	c.running += sign * row.RunningUS.Int64()
+	c.vcpu += sign * row.VCPUMilliUS.Int64()
+	if egress := row.Values["egress"]; egress != nil {
+		c.egress += sign * egress.Int64()
+	}
+}
+
+// checkBills wants a sandbox's rows, with each adjustment moved to the window that it is for, to be its covers and its meters.
+func (f *fleet) checkBills(l *life, db *memdb.DB, window time.Duration, covers []naive.Cover) error {
+	left := map[event.Time]*charge{}
+	in := func(t event.Time) *charge {
+		if left[t.Window(window)] == nil {
+			left[t.Window(window)] = new(charge)
+		}
+		return left[t.Window(window)]
+	}
+	for _, w := range db.Windows {
+		for _, line := range w.Lines {
+			if line.Tenant == l.Tenant {
+				in(w.Start).add(line, 1)
+			}
+		}
+		for _, a := range w.Adjustments {
+			if a.Tenant == l.Tenant && !f.bug.losesAdjustments {
+				in(w.Start).add(a.Line, -1)
+				in(a.For).add(a.Line, 1)
+			}
+		}
+		for _, u := range w.Unresolved {
+			if u.Reason != billing.Unwatched && u.Reason != billing.Guessed {
+				return fmt.Errorf("the biller leaves %+v unresolved", u)
+			}
+		}
+	}
+	for _, c := range covers {
+		for from := c.From; from < c.To; from = from.Window(window).Add(window) {
+			micros := int64(min(c.To, from.Window(window).Add(window)) - from)
+			in(from).running -= micros
+			in(from).vcpu -= micros * c.VCPUMilli
+		}
+	}
+	var egress int64
+	for _, start := range slices.Sorted(maps.Keys(left)) {
+		if egress += left[start].egress; left[start].running != 0 || left[start].vcpu != 0 {
+			return fmt.Errorf("%s is billed %+v more than the rules give, in the window from %v", l.Sandbox, *left[start], f.since(start))
+		}
+	}
+	if egress != l.egress {
+		return fmt.Errorf("%s used %d, and is billed %d", l.Sandbox, l.egress, egress)
+	}
+	return nil
+}
+
+// try generates a history and bills it. The rules must give what ran at every instant, and the real biller must give the same in every window.
+func try(seed uint64, planted bug, counts map[limit]time.Duration) (adjustments int, err error) {
+	f := newFleet(seed, planted)
+	f.play()
+	h := f.landed()
+	db, err := f.bill(h)
+	if err != nil {
+		return 0, err
+	}
+	for _, l := range f.lives {
+		events := h.Names()[billingtest.Name(l.Name)]
+		verdict := naive.Rules(events)
+		if err := errors.Join(l.judge(verdict, counts, f.since), f.checkBills(l, db, h.Window, verdict.Covers)); err != nil {
+			return 0, fmt.Errorf("%w\n%s%s", err, strings.Join(f.story, ""), f.describe(events))
+		}
+	}
+	for _, w := range db.Windows {
+		adjustments += len(w.Adjustments)
+	}
+	return adjustments, nil
+}
+
+func (f *fleet) describe(events []naive.Event) string {
+	var text strings.Builder
+	for _, e := range events {
+		kind := e.Type.String()
+		if e.Type == event.Note {
+			kind = e.Note.String()
+		}
+		fmt.Fprintf(&text, "%v %v %s %.2s [%.3s] %v %v saved as of %v\n", f.since(e.Place()), e.Producer, kind, e.Change, e.Boot, e.Values, event.IsAssumed(e.Labels), f.since(e.Time))
+	}
+	return text.String()
+}
+
+// A real tracker, journal and biller meet late, repeated and disordered changes, killed daemons, failing journals, reboots,
+// suspensions, images, moves and wrong clocks. Run with -v to see how much time each limit excuses.
+func TestP9TheBillsOfTrackersAreWhatRan(t *testing.T) {
+	count := *seeds
+	if testing.Short() {
+		count /= 20
+	}
+	var mu sync.Mutex
+	total, adjustments := map[limit]time.Duration{}, 0
+	t.Run("seeds", func(t *testing.T) {
+		for seed := *firstSeed; seed < *firstSeed+count; seed++ {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				counts := map[limit]time.Duration{}
+				n, err := try(seed, bug{}, counts)
+				testkit.Check(t, err)
+				mu.Lock()
+				defer mu.Unlock()
+				adjustments += n
+				for kind, length := range counts {
+					total[kind] += length
+				}
+			})
+		}
+	})
+	t.Logf("%d adjustments; %v", adjustments, total)
+}
+
+func TestEveryPlantedBugIsCaught(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it tries many seeds for each bug")
+	}
+	without := func(note event.NoteKind) bug { return bug{keeps: func(e *event.Event) bool { return e.Note != note }} }
+	for name, planted := range map[string]bug{
+		"no heard": without(event.Heard), "no sign": without(event.Sign), "no missing": without(event.Missing),
+		"no assumed reap":  {keeps: func(e *event.Event) bool { return !event.IsAssumed(e.Labels) }},
+		"duplicates count": {hidesDuplicates: true},
+		"no adjustments":   {losesAdjustments: true},
+		"no uptime": {keeps: func(e *event.Event) bool {
+			if e.Hints != nil {
+				e.Hints = &event.Hints{DerivedID: e.Hints.DerivedID}
+			}
+			return true
+		}},
+		"no id": {keeps: func(e *event.Event) bool {
+			e.ID = ""
+			return true
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(200) {
+				if _, err := try(seed, planted, map[limit]time.Duration{}); err != nil {
+					t.Logf("seed %d catches it", seed)
+					return
+				}
+			}
+			t.Error("no seed catches it")
+		})
+	}
+}

@@ -1,0 +1,145 @@
+package tracker_test
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/tracker"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
+)
+
+// limit is a kind of time that no tracker can bill rightly. docs/integrating/daemons.md lists them.
+type limit string
+
+const (
+	beforeEvidence limit = "free between a boot and its first evidence"
+	afterEvidence  limit = "free after the last evidence"
+	unlistedDeath  limit = "charged within a lease of a death that has no time"
+	unwatched      limit = "wrong, and listed as unwatched"
+)
+
+type span struct {
+	from, to event.Time
+	size     int64 // of time that ran
+	limit    limit // of time that is excused
+}
+
+func (s span) has(t event.Time) bool { return s.from <= t && t < s.to }
+
+// life is what really happens to one sandbox.
+type life struct {
+	tracker.Name
+	host    *daemon // nil while it is stopped
+	size    int64
+	paused  bool
+	changed event.Time
+	died    event.Time // at an unknown time, when it last did so
+	egress  int64
+	ran     []span
+	excused []span
+
+	evidence event.Time // some event must show that it ran until then
+	restored bool       // its host has rebooted since its last take or resize
+	unseen   event.Time // if it has had no evidence in this boot: when it began to run
+}
+
+func (l *life) vanished(now event.Time) bool { return now < l.died.Add(1100*time.Millisecond) }
+
+func (l *life) excuse(why limit, from, to event.Time) {
+	l.excused = append(l.excused, span{from: from, to: to, limit: why})
+}
+
+// become takes a take, resize or stop, each of which is evidence.
+func (l *life) become(host *daemon, size int64, now event.Time) {
+	l.pause(now)
+	l.see(now)
+	if l.host, l.size, l.evidence, l.restored = host, size, now, false; size != 0 {
+		l.ran = append(l.ran, span{from: now, to: event.MaxTime, size: size})
+	}
+}
+
+func (l *life) pause(now event.Time) {
+	if n := len(l.ran); n > 0 {
+		l.ran[n-1].to = min(l.ran[n-1].to, now)
+	}
+}
+
+func (l *life) resume(now event.Time, rebooted bool) {
+	l.ran = append(l.ran, span{from: now, to: event.MaxTime, size: l.size})
+	l.restored = l.restored || rebooted
+	l.beginBoot(now)
+}
+
+// beginBoot takes a reboot, a suspension or a step forward of the clock. A take or resize shows that its sandbox ran on
+// after the last two. Only a renew can show that of a sandbox which a reboot has restored, and a killed daemon may lose the renew.
+func (l *life) beginBoot(now event.Time) {
+	if l.restored && l.unseen == event.Unset {
+		l.unseen = now
+	}
+}
+
+func (l *life) see(now event.Time) {
+	if l.unseen != event.Unset {
+		l.excuse(beforeEvidence, l.unseen, now)
+		l.unseen = event.Unset
+	}
+}
+
+// prove takes a moment at which a tracker has saved all that it knows, and renews the sandbox at some interval.
+func (l *life) prove(now event.Time, interval time.Duration) {
+	l.see(now)
+	l.evidence = max(l.evidence, now.Add(-interval))
+}
+
+// judge compares every instant of a verdict with what ran. It adds the time that it excuses, and the time that ran, to counts.
+func (l *life) judge(v naive.Verdict, counts map[limit]time.Duration, at func(event.Time) float64) error {
+	var billed []span
+	for _, c := range v.Covers {
+		billed = append(billed, span{from: c.From, to: c.To, size: c.VCPUMilli})
+	}
+	excused := slices.Clone(l.excused)
+	for _, s := range v.Unwatched {
+		excused = append(excused, span{from: s.From, to: s.To, limit: unwatched})
+	}
+	var edges []event.Time
+	for _, s := range slices.Concat(billed, l.ran, excused) {
+		edges = append(edges, s.from, s.to)
+	}
+	slices.Sort(edges)
+	for i := 1; i < len(edges); i++ {
+		from, length := edges[i-1], edges[i].Sub(edges[i-1])
+		charged, ran := sizeAt(billed, from), sizeAt(l.ran, from)
+		if ran != 0 {
+			counts["ran"] += length
+		}
+		if charged == ran {
+			continue
+		}
+		k := slices.IndexFunc(excused, func(s span) bool { return s.has(from) && s.limit.allows(charged, ran) })
+		if k < 0 && length > 0 {
+			return fmt.Errorf("%s ran at size %d from %v to %v, and is billed at size %d", l.Sandbox, ran, at(from), at(edges[i]), charged)
+		} else if k >= 0 {
+			counts[excused[k].limit] += length
+		}
+	}
+	return nil
+}
+
+func (l limit) allows(charged, ran int64) bool {
+	switch l {
+	case beforeEvidence, afterEvidence:
+		return charged == 0
+	case unlistedDeath:
+		return ran == 0
+	}
+	return true
+}
+
+func sizeAt(spans []span, t event.Time) int64 {
+	if i := slices.IndexFunc(spans, func(s span) bool { return s.has(t) }); i >= 0 {
+		return spans[i].size
+	}
+	return 0
+}
