@@ -22,7 +22,7 @@ type vitals struct {
 	Opened  time.Duration `json:"opened,omitzero"`
 	Least   clock.Offset  `json:"least,omitzero,string"`
 	Step    step          `json:"step,omitzero"`
-	Stretch event.Boot    `json:"stretch,omitzero"` // that Time is in
+	Stretch boots.Place   `json:"stretch,omitzero"` // that Time is in
 
 	Running running.Census `json:"running,omitzero"` // for a start that has lost the list
 }
@@ -68,7 +68,7 @@ func (j *Journal) noteVitals(now clock.Now) {
 	}
 	j.stepBack.resumed = true
 	j.spells.look(now, j.behind(now))
-	v.BootID, v.Time, v.Boot, v.Stretch = j.opt.BootID, at.time, now.Boot, j.spells.Boots.Present()
+	v.BootID, v.Time, v.Boot, v.Stretch = j.opt.BootID, at.time, now.Boot, j.spells.Boots.Place()
 	// A change of Least costs a sync, so a step back lowers it only if it must.
 	if !at.unchecked && (v.Least == 0 || at.time < max(v.Least.At(v.Opened), v.Least.At(now.Boot-j.opt.MaxSkew))) {
 		if v.Least != 0 {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/boots"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -25,7 +26,7 @@ func TestTheFullestMarkFitsItsSlot(t *testing.T) {
 		Landings: slices.Repeat(landings{{epoch, seq, at}}, maxLandings),
 		Vitals: vitals{
 			Running: running.Census{Count: math.MaxInt32, LeaseMS: math.MaxInt64},
-			BootID:  id, Time: at, Boot: uptime, Stretch: "~1234567", Opened: uptime, Least: offset, Step: step{time.Minute, at, at, offset, after},
+			BootID:  id, Time: at, Boot: uptime, Stretch: boots.Place{Name: "12345678", From: uptime}, Opened: uptime, Least: offset, Step: step{time.Minute, at, at, offset, after},
 			Reboots: slices.Repeat([]reboot{{after, moment{Time: at, Spell: at}, boot{id, uptime, offset}}}, maxReboots),
 		},
 	}

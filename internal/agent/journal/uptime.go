@@ -57,8 +57,9 @@ func (s *spells) resumeBoots(v vitals, lastAlive moment) {
 	if len(s.Boots) == 0 {
 		for _, w := range s.Walls {
 			s.Boots.Observe(boots.Look{KernelID: w.BootID, Uptime: w.Seen, Wall: w.Offset}, s.maxSkew)
-			s.Boots.Extend("", event.Uptime{BootID: w.BootID, Elapsed: w.To})
+			s.Boots.Extend(boots.Place{}, event.Uptime{BootID: w.BootID, Elapsed: w.To})
 		}
+		s.Boots.Recover(v.Stretch, v.BootID)
 	}
 	s.Boots.Extend(v.Stretch, event.Uptime{BootID: v.BootID, Elapsed: v.Boot})
 	n := len(s.Walls)
@@ -71,7 +72,7 @@ func (s *spells) resumeBoots(v vitals, lastAlive moment) {
 		offset = p.Offset
 	}
 	if recorded := lastAlive.Time.Sub(offset.At(0)); recorded > v.Boot+time.Millisecond {
-		s.Boots.Extend("", event.Uptime{BootID: v.BootID, Elapsed: recorded})
+		s.Boots.Extend(boots.Place{}, event.Uptime{BootID: v.BootID, Elapsed: recorded})
 	}
 }
 

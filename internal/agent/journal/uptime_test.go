@@ -312,3 +312,40 @@ func TestNoBootSpansABreak(t *testing.T) {
 		}
 	}
 }
+
+// The first machine has stayed up, and its kernel's id is the same on both sides of the absence.
+func TestADiskThatComesBackToItsMachineBeginsAnotherBoot(t *testing.T) {
+	a := newTracked(t, 1)
+	home, first := a.options.BootID, a.present()
+	a.do(a.NextMark(a.now))
+	left, uptime := a.truth, a.now.Boot
+	a.reboot(0)
+	away := a.present()
+	a.wait(time.Minute)
+	a.do(a.NextMark(a.now))
+	a.disk.Kill()
+	a.wait(time.Minute)
+	a.options.BootID, a.now.Boot = home, uptime+a.truth.Sub(left)
+	a.reopen()
+	if got := a.bootAt(a.truth.Add(-30 * time.Second)); got != "" {
+		t.Errorf("a time at which the disk was on neither machine has boot %q", got)
+	}
+	if got := a.present(); got == first || got == away {
+		t.Errorf("it is in boot %q, after %q and %q", got, first, away)
+	}
+}
+
+func TestTheMarkKeepsThePresentBootWhenTheSpellsAreLost(t *testing.T) {
+	a := newTracked(t, 1)
+	before := a.truth
+	a.suspend(time.Minute)
+	want := a.present()
+	a.wait(10 * time.Second)
+	a.do(a.NextMark(a.now))
+	a.disk.Kill()
+	a.must(a.spells.files.remove())
+	a.reopen()
+	if early, late := a.bootAt(before), a.bootAt(a.truth.Add(-5*time.Second)); early != "" || late != want {
+		t.Errorf("the times before and after the suspension have boots %q and %q, want none and %q", early, late, want)
+	}
+}

@@ -63,6 +63,7 @@ type Stretch struct {
 	// Guess is the offset that the journal has estimated for the true time of this stretch, or zero.
 	Guess clock.Offset `json:"guess,omitzero,string"`
 
+	left  bool          // the journal has since been under another kernel, whose stretch was not saved
 	drift time.Duration // of the wall clock, since Observe last asked for a save
 }
 
@@ -90,6 +91,9 @@ func (t *Table) Observe(look Look, maxSkew time.Duration) (mustSave bool) {
 	}
 	last := &(*t)[len(*t)-1]
 	next, broken := last.successor(look, maxSkew)
+	if broken && next.From == 0 && slices.ContainsFunc(*t, next.clashes) { // the journal has come back to a machine that stayed up
+		next = begin(look, look.Uptime)
+	}
 	if broken {
 		*t = append((*t)[max(len(*t)+1-maxStretches, 0):], next)
 		return true
@@ -104,12 +108,18 @@ func (t *Table) Observe(look Look, maxSkew time.Duration) (mustSave bool) {
 	return mustSave
 }
 
+func (s *Stretch) clashes(other Stretch) bool {
+	return s.KernelID == other.KernelID || s.Name == other.Name
+}
+
 // successor returns the stretch that begins with a look, if the host may have stood still since the last look at s.
 func (s *Stretch) successor(look Look, maxSkew time.Duration) (next Stretch, broken bool) {
 	suspended := look.Suspended - s.Suspended
 	switch {
 	case look.KernelID != s.KernelID:
 		return firstOfKernel(look), true
+	case s.left:
+		return begin(look, look.Uptime), true
 	case suspended > leastSuspension:
 		// The suspension ended no earlier than awake before this look, and began no later than suspended before it.
 		awake := max(look.Uptime-s.To-suspended, 0)
@@ -159,15 +169,38 @@ func (t Table) Present() event.Boot {
 	return t[len(t)-1].Boot()
 }
 
-// Extend says that an earlier process was still in the last stretch at an uptime. It does nothing if that process had
-// begun another stretch, which it could not save. An empty name is from a release that named no stretches.
-func (t Table) Extend(name event.Boot, at event.Uptime) {
+// Place names the last stretch in little room, for a file that is written more often than the table.
+type Place struct {
+	Name event.Boot    `json:"name"`
+	From time.Duration `json:"from,omitzero"`
+}
+
+// Place is the zero value for an empty table.
+func (t Table) Place() Place {
+	if len(t) == 0 {
+		return Place{}
+	}
+	return Place{t[len(t)-1].Name, t[len(t)-1].From}
+}
+
+// Recover corrects a table that was worked out anew, by the place that an earlier process recorded under a kernel.
+func (t Table) Recover(was Place, kernelID string) {
+	if n := len(t); n > 0 && was.Name != "" && t[n-1].KernelID == kernelID && t[n-1].Name != was.Name {
+		t[n-1].Name, t[n-1].From, t[n-1].Seen = was.Name, was.From, max(t[n-1].Seen, was.From)
+	}
+}
+
+// Extend says that an earlier process was in a stretch at an uptime. If that is not the last stretch, the process could not
+// save it, and nothing is extended. The zero place stands for the last stretch, if that has the uptime's kernel.
+func (t Table) Extend(was Place, at event.Uptime) {
 	if len(t) == 0 {
 		return
 	}
-	if last := &t[len(t)-1]; last.KernelID == at.BootID && (name == "" || name == last.Boot()) {
+	last := &t[len(t)-1]
+	if was.Name == last.Name || was.Name == "" && last.KernelID == at.BootID {
 		last.To = max(last.To, at.Elapsed)
 	}
+	last.left = at.BootID != "" && last.KernelID != at.BootID
 }
 
 // Find returns the index of the stretch that has a reading, or -1 if the journal did not watch that moment. The wall clock

@@ -44,7 +44,7 @@ func TestASuspensionBeforeTheFirstLookLeavesTheTimeBeforeUnwatched(t *testing.T)
 func TestAMarkOfAnUnsavedStretchDoesNotExtendTheOneBefore(t *testing.T) {
 	first := Look{KernelID: "k", Uptime: time.Hour, Wall: wall}
 	saved, lost := tableOf(first), tableOf(first, Look{KernelID: "k", Uptime: 2 * time.Hour, Suspended: time.Minute, Wall: wall})
-	if saved.Extend(lost.Present(), lost[1].Last()); saved[0].To != time.Hour {
+	if saved.Extend(lost.Place(), lost[1].Last()); saved[0].To != time.Hour {
 		t.Errorf("it reaches %v", saved[0].To)
 	}
 }
