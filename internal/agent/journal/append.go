@@ -171,13 +171,13 @@ func (j *Journal) AppendAll(events Events, saved []Saved, now clock.Now) (*Commi
 // AppendCall is AppendAll for a caller that will wait for grants.
 func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock.Now) (*Commit, error) {
 	count := events.Len()
+	j.NoteAlive(now) // even for a refusal, since its retry may give the time that the wall clock shows now
 	if err := j.Refusal(); err != nil || count == 0 {
 		return nil, err
 	}
 	if n := len(j.queue); n > 0 && !j.queue[n-1].closed && j.queue[n-1].bytes() >= MaxQueuedBytes {
 		return nil, cell.Errorf(cell.Unavailable, "the disk is behind: %d MiB of events are waiting for it", MaxQueuedBytes>>20)
 	}
-	j.NoteAlive(now)
 	at := j.read(now)
 	at.called = call.began(now)
 	if at.stamp = call.stamp(at, now, j.opt.MaxSkew); call != nil {

@@ -29,7 +29,7 @@ func (j *Journal) keepInLife(given, placed *event.Event, result *Saved, d dating
 		last = j.sandboxes.LastTurn(name)
 	}
 	t := given.Time
-	takenForTrue := t != event.Unset && given.Hold == "" && !at.byJournal && d.uptime.BootID == "" && trueTime(placed) == t && (!at.blind || !d.unchecked())
+	takenForTrue := t != event.Unset && given.Hold == "" && !at.byJournal && d.uptime == nil && trueTime(placed) == t && (!at.blind || !d.unchecked())
 	nearWall := t.Sub(at.wall).Abs() <= min(lateWithin, present.Sub(t))
 	// A true time is from before a boot that has no time yet, and so before a take or stop of that boot.
 	kind := orderedAs(given.Type)

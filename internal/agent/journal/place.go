@@ -14,12 +14,12 @@ const freshWithin = time.Second
 type dating struct {
 	callerClock      // with neither Via nor present, the time plus Delta is true
 	present     bool // Via is the spell of the append, which may have no name yet
+	stamped     bool // the journal gave the time, when the append was called
 	given       event.Time
 	// read is the given time plus Delta, but no later than the journal has seen that clock go. It is
 	// set only for a clock that is not the present one.
-	read    event.Time
-	uptime  event.Uptime // the reading that goes with the given time, if that is known
-	stamped bool         // the journal took that reading itself
+	read   event.Time
+	uptime *event.Uptime // the reading that the caller gave with the time, or nil
 }
 
 // place gives an event a time that the floor and the clock allow. It returns the time that the
@@ -29,7 +29,7 @@ func (j *Journal) place(e *event.Event, at reading) (asked ownTime) {
 	if e.Hold == "" {
 		asked = ownTime{e.Time, e.Time}
 	}
-	if asked.given != event.Unset && d.uptime.BootID != "" && !d.unchecked() {
+	if asked.given != event.Unset && d.uptime != nil && !d.unchecked() {
 		asked.age += event.Time(d.Delta)
 	}
 	j.placeBy(e, d, at)
@@ -44,9 +44,9 @@ func (j *Journal) date(e *event.Event, at reading) dating {
 	case e.Hold != "":
 		return j.dateHold(e.Hold, at)
 	case e.Time == event.Unset:
-		return dating{present: at.unchecked, given: at.stamp, uptime: event.Uptime{BootID: j.opt.BootID, Elapsed: at.called}, stamped: true}
+		return dating{present: at.unchecked, given: at.stamp, stamped: true}
 	case j.uptimeOf(e, at).BootID != "":
-		return j.dateByUptime(e.Time, e.Hints.Uptime, at)
+		return j.dateByUptime(e.Time, &e.Hints.Uptime, at)
 	case at.byJournal && at.byClock != Clock{}:
 		return j.dateByClock(e.Time, at.byClock, at)
 	case at.byJournal:

@@ -108,8 +108,8 @@ func (j *Journal) uptimeOf(e *event.Event, at reading) event.Uptime {
 
 // dateByUptime takes a time that was read together with the boot-time clock. The journal knows the true time of any such
 // reading in a boot that it has seen, even if another copy watched the wall clock at that moment.
-func (j *Journal) dateByUptime(t event.Time, read event.Uptime, at reading) dating {
-	seen := j.spells.Walls.at(read, t)
+func (j *Journal) dateByUptime(t event.Time, read *event.Uptime, at reading) dating {
+	seen := j.spells.Walls.at(*read, t)
 	if seen == nil {
 		d := j.dateByForeignClocks(dating{present: at.unchecked, given: t, callerClock: callerClock{Doubt: readElsewhere}}, at)
 		d.uptime = read
@@ -136,10 +136,10 @@ func (s *spells) bootOf(d dating, at reading) event.Boot {
 // stretchOf returns the index of the stretch that has a dated time, or -1.
 func (s *spells) stretchOf(d dating, at reading) int {
 	if d.stamped {
-		return s.Boots.Seen(d.uptime.Elapsed)
+		return s.Boots.Seen(at.called)
 	}
-	if d.uptime.BootID != "" {
-		return s.Boots.Find(d.uptime, d.given, s.maxSkew)
+	if d.uptime != nil {
+		return s.Boots.Find(*d.uptime, d.given, s.maxSkew)
 	}
 	t := d.given + event.Time(d.Delta)
 	if d.unchecked() && d.Doubt == readThere {

@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -348,4 +350,19 @@ func TestTheMarkKeepsThePresentBootWhenTheSpellsAreLost(t *testing.T) {
 	if early, late := a.bootAt(before), a.bootAt(a.truth.Add(-5*time.Second)); early != "" || late != want {
 		t.Errorf("the times before and after the suspension have boots %q and %q, want none and %q", early, late, want)
 	}
+}
+
+// The wall clock is wrong only between two rounds of the upkeep, and the caller's first try is refused.
+func TestP9ARefusedAppendShowsTheJournalAWrongClock(t *testing.T) {
+	a := newAway(t, 1)
+	a.keepUp(time.Minute)
+	a.unsettled = errors.New("the state cannot be written")
+	a.now.Wall = a.truth.Add(-25 * time.Second)
+	claim, claimed := dated(about(event.Claim, "sb"), a.now.Wall), a.truth
+	a.refuses(cell.Unavailable, claim)
+	a.wait(100 * time.Millisecond)
+	a.now.Wall, a.unsettled = a.truth, nil
+	a.save(claim)
+	a.must(a.settle())
+	a.wantLastBilledAt(claimed)
 }
