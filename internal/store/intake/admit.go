@@ -7,6 +7,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/draft"
 	"github.com/larchpoint/plimsoll/internal/store/enrol"
+	"github.com/larchpoint/plimsoll/internal/store/flow"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -21,6 +22,7 @@ func (c *Core) admit(d *draft.Draft, s *Session, hello *wire.Hello, by string) e
 		return err
 	}
 	s.head, s.seat = seat.Producer, seat
+	s.account = flow.NewAccount(s, s.head)
 	c.join(s)
 	return nil
 }

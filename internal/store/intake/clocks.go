@@ -46,7 +46,7 @@ func (t *leaderTerm) allHeardAt() time.Duration {
 			heard[s.applied.Host] = max(heard[s.applied.Host], s.clock.at)
 		}
 	}
-	since := t.tickedAt
+	since := t.schedule.TickedAt()
 	for _, p := range t.head.Minimum() {
 		since = min(since, heard[p.Host])
 	}

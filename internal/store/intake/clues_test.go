@@ -7,6 +7,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/clue"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/flow"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -21,7 +22,7 @@ func TestP1ABatchThatIsSplitKeepsItsClues(t *testing.T) {
 	checker, whole := NewChecker(h.id, time.Second), h.batch(at(time.Second), times...)
 	checker.Reserve, whole.Clues = int64(len(whole.Block)), given.Wire(1, len(times))
 	r.leader.Receive(h.session, checker.Check(&wire.Up{Batch: whole}), r.now)
-	r.run(boundsEvery)
+	r.run(flow.UsualBoundsEvery)
 	e := r.log[len(r.log)-1]
 	if len(e.Batches) < 10 {
 		t.Fatalf("it has %d parts", len(e.Batches))

@@ -26,6 +26,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/draft"
 	"github.com/larchpoint/plimsoll/internal/store/enrol"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
+	"github.com/larchpoint/plimsoll/internal/store/flow"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 	"github.com/larchpoint/plimsoll/internal/store/stall"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -63,48 +64,58 @@ type Core struct {
 	term      *leaderTerm   // nil unless this replica leads
 }
 
-// leaderTerm is what a leader keeps in memory. It all ends with the term.
+// leaderTerm is what a leader keeps in memory. All of it is dropped when the term ends. Its times are boot times.
 type leaderTerm struct {
+	// number is Raft's term.
 	number uint64
-	began  time.Duration
-	woke   time.Duration  // when it last went on after a pause
-	head   *ledger.Ledger // has taken every proposed entry
+	// began is when the term began, and woke is when the leader last went on after a pause.
+	began, woke time.Duration
+	// beganLife is true if this term proposed the first entry of the cell's life, so that no earlier leader has heard a host in that life.
+	beganLife bool
 
+	// head is the applied ledger plus every entry in flights.
+	head *ledger.Ledger
+	// flights has the entries that have been proposed and not yet applied, in order.
+	flights []flight
+	// proposedAt is when the last entry was proposed, and lastCommitTook is how long the last applied entry was in flight.
+	proposedAt, lastCommitTook time.Duration
+	series                     draft.Series
+	// requests wait for the next entry, in order of arrival.
+	requests []request
+	turns    turns
+
+	// sessions has every open session. The order has no meaning, but is repeatable.
+	sessions []*Session
+	// presence has an entry for at least each producer that has had a session in this term.
+	presence map[event.Producer]*presence
+	// greetings has the sessions whose hellos have not been answered, by host.
+	greetings map[string][]*Session
+	// present is a lower limit on the producers that are connected. It is counted only while hosts rest.
+	present   int
 	registrar *enrol.Registrar
-	series    draft.Series
-	beganLife bool // so no earlier leader has heard a host in it
+	refusals  stall.Refusals
+	rivalry   rivalry
 
-	sessions    []*Session // those that are open, in no particular but a repeatable order
-	presence    map[event.Producer]*presence
-	greetings   map[string][]*Session // the sessions of each host that wait for a welcome
-	refusals    stall.Refusals
-	ready       []*Session // those with queued batches
-	wanting     []*Session // those with a backlog
+	// ready has each session with queued batches, and queuedBytes is the size of all those batches.
+	ready       []*Session
 	queuedBytes int
-	urgent      bool // something other than a bound is queued
-	burst       burst
-	requests    []request
-	salvage     *salvage
-	turns       turns
-
-	flights        []flight // proposed and not yet applied, in order
-	lastCommitTook time.Duration
-	throttle       throttle
-	rivalry        rivalry
-	fan            fan
-	copies         *fanout.Board
-	levels         consensus.Levels
+	// urgent is true if something other than a bound is queued.
+	urgent   bool
+	burst    flow.Burst
+	schedule flow.Schedule
+	backlog  flow.Backlog[*Session]
 	space
-	pacer   pacer
-	rest    time.Duration // for idle hosts, as of the last tick
-	present int           // while hosts rest, at least so many producers were connected at the last tick, and still are
 
-	cellClock                    event.Time
-	clocks                       *celltime.Keeper
-	doubtingCopy                 string // its host, as of the last tick
-	proposedAt, tickedAt         time.Duration
-	grantedAt, ratedAt           time.Duration
-	backlogLanded, backlogPerSec float64 // events since ratedAt, and their smoothed rate
+	// salvage is nil until the term has met events that a recovery kept.
+	salvage *salvage
+
+	// cellClock, clocks, copies and levels are from the last consensus.Pipeline.
+	cellClock event.Time
+	clocks    *celltime.Keeper
+	copies    *fanout.Board
+	levels    consensus.Levels
+	// doubtingCopy is a host of whose journal a copy did not know the time at the last tick, or is empty.
+	doubtingCopy string
 }
 
 // flight is what is owed when a proposed entry has been applied.
@@ -186,9 +197,7 @@ func (c *Core) Apply(index, term uint64, data []byte, now clock.Now) {
 	f := t.flights[0]
 	t.flights[0], t.flights = flight{}, t.flights[1:]
 	t.lastCommitTook = now.Boot - f.proposedAt
-	t.throttle.committed(f.backlogBytes, t.lastCommitTook, now.Boot)
-	t.fan.landed += f.backlogBytes
-	t.backlogLanded += float64(f.backlogEvents)
+	t.backlog.Committed(f.backlogBytes, f.backlogEvents, t.lastCommitTook, now)
 	for _, at := range f.risen {
 		at.risenAt = now.Boot
 	}
@@ -225,7 +234,9 @@ func (c *Core) Lead(term uint64, now clock.Now) {
 	c.term = &leaderTerm{
 		number: term, began: now.Boot, head: c.applied.Clone(), presence: map[event.Producer]*presence{}, greetings: map[string][]*Session{},
 		refusals: stall.Refusals{}, rivalry: newRivalry(), registrar: enrol.NewRegistrar(c.applied, leaderSessions{c}),
-		cellClock: now.Wall, clocks: new(celltime.Keeper), proposedAt: now.Boot, ratedAt: now.Boot, pacer: newPacer(len(c.applied.Minimum()), now),
+		cellClock: now.Wall, clocks: new(celltime.Keeper), proposedAt: now.Boot,
+		schedule: flow.NewSchedule(len(c.applied.Minimum()), now),
+		backlog:  flow.NewBacklog[*Session](flow.Options{Credit: c.cfg.Credit, AlwaysFanOut: c.cfg.AlwaysFanOut}, now),
 	}
 }
 

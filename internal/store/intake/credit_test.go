@@ -10,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/flow"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 )
 
@@ -90,7 +91,7 @@ func TestBacklogGoesOldestFirstAndBehindLiveTraffic(t *testing.T) {
 		return int(400 / math.Pow(float64(i+1), 0.6)), 5 * time.Millisecond
 	}))
 	t.Logf("%+v", res)
-	if res.firstHour > res.total/4 || res.worstLive > r.commitDelay+2*requestsEvery || res.mostQueued > creditBudget+topShare {
+	if res.firstHour > res.total/4 || res.worstLive > r.commitDelay+2*requestsEvery || res.mostQueued > flow.CreditBudget+flow.TopShare {
 		t.Errorf("%+v", res)
 	}
 }
@@ -103,7 +104,7 @@ func TestHostsThatSitOnCreditDoNotStopOthers(t *testing.T) {
 		r.run(time.Millisecond)
 	}
 	all[200].wantLanded(100)
-	if credit := all[0].last.Credit; credit == 0 || credit > topShare {
+	if credit := all[0].last.Credit; credit == 0 || credit > flow.TopShare {
 		t.Errorf("a host that sent nothing has %d bytes of credit", credit)
 	}
 }
@@ -205,7 +206,7 @@ func TestP5ABatchThatIsSplitKeepsItsEventsAndItsBounds(t *testing.T) {
 	checker, whole := NewChecker(h.id, time.Second), h.batch(at(time.Second), times...)
 	checker.Reserve, whole.Seal = int64(len(whole.Block)), true
 	r.leader.Receive(h.session, checker.Check(&wire.Up{Batch: whole}), r.now)
-	r.run(boundsEvery)
+	r.run(flow.UsualBoundsEvery)
 	e := r.log[len(r.log)-1]
 	if got := h.last.Standing; len(e.Batches) < 10 || got.Seq != 500 || got.Sum != whole.Sum || got.State != wire.State_STATE_RETIRED {
 		t.Fatalf("%d parts left %v", len(e.Batches), got)

@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/flow"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -103,7 +104,7 @@ func TestANewRunOwnsTheEpochUnlessTheLastOneAnswers(t *testing.T) {
 		} else {
 			old.up(&wire.Up{Seen: before})
 			r.connect(old.restarted(2)).wantRefusal(wire.RefusalKind_REFUSAL_BUSY)
-			r.run(silentAfter)
+			r.run(flow.SilentAfter)
 			want = wire.Role_ROLE_OWNER
 		}
 		if h := r.connect(old.restarted(2)); h.welcome.GetRole() != want || (old.refusal == nil) != answers {

@@ -65,7 +65,7 @@ func (c *Core) watchHoldUp(s *Session, now clock.Now) {
 		return
 	}
 	switch h := &s.presence.holdUp; {
-	case !c.holdsWindow(s.head.Bound) && s.hasBacklog():
+	case !c.holdsWindow(s.head.Bound) && s.account.HasBacklog():
 		h.since = 0
 	case !c.holdsWindow(s.head.Bound):
 		*h = holdUp{}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/flow"
 )
 
 func TestOnlyALargeCellSlowsItsHostsAndMoreWhileMessagesQueue(t *testing.T) {
@@ -17,11 +18,11 @@ func TestOnlyALargeCellSlowsItsHostsAndMoreWhileMessagesQueue(t *testing.T) {
 		roundTrip time.Duration
 		paceMS    uint32
 	}{
-		{unpacedHosts, 2 * time.Millisecond, 0},
-		{unpacedHosts, 100 * time.Millisecond, 0},
-		{unpacedHosts + 500, 11 * time.Millisecond, 30},
-		{unpacedHosts + 500, 100 * time.Millisecond, 30 * maxStretch},
-		{unpacedHosts + 500, 2 * time.Millisecond, 30},
+		{flow.UnpacedHosts, 2 * time.Millisecond, 0},
+		{flow.UnpacedHosts, 100 * time.Millisecond, 0},
+		{flow.UnpacedHosts + 500, 11 * time.Millisecond, 30},
+		{flow.UnpacedHosts + 500, 100 * time.Millisecond, 30 * flow.MaxStretch},
+		{flow.UnpacedHosts + 500, 2 * time.Millisecond, 30},
 	} {
 		for ; enrolled < c.hosts; enrolled++ {
 			r.enrol(fmt.Sprint("h", enrolled))

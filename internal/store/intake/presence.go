@@ -51,7 +51,7 @@ func (c *Core) join(s *Session) {
 func (at *presence) displacedBy(newcomer *Session) *Session {
 	displaced := at.sessions[0]
 	for _, s := range at.sessions {
-		if newcomer.heardAt-s.heardAt >= silentAfter+s.excused || newcomer.owns() && s.owns() {
+		if newcomer.pulse.HeardAt() >= s.pulse.SilentAt() || newcomer.owns() && s.owns() {
 			return s
 		}
 		if !s.owns() {
@@ -71,7 +71,7 @@ func (at *presence) leave(s *Session) {
 
 func (s *Session) owns() bool { return s.seat.Role == wire.Role_ROLE_OWNER }
 
-func (s *Session) silent(now clock.Now) bool { return now.Boot-s.heardAt >= silentAfter+s.excused }
+func (s *Session) silent(now clock.Now) bool { return now.Boot >= s.pulse.SilentAt() }
 
 // cannotLand reports whether the host says that its next events may never land.
 func (s *Session) cannotLand() bool { return s.report.Trouble == wire.Trouble_TROUBLE_DAMAGED }

@@ -13,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/flow"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -188,7 +189,7 @@ func TestP6ALossIsDeclaredOnlyForAnAbsentHostAndMarksItsWindows(t *testing.T) {
 	var marked []int
 	for second := range 19 {
 		a.send(at(time.Duration(second+1) * time.Second))
-		r.run(2 * boundsEvery)
+		r.run(2 * flow.UsualBoundsEvery)
 		if losses := r.log[len(r.log)-1].Losses; len(losses) == 1 && losses[0].LandedSeq == 1 && losses[0].Reason == "fire" {
 			marked = append(marked, second)
 		}
@@ -210,7 +211,7 @@ func TestP8EachStallHasItsReason(t *testing.T) {
 	}
 	for want, cause := range map[cell.Reason]func(*rig, *host){
 		cell.Healthy:     report(&wire.Report{}),
-		cell.Unreachable: func(r *rig, _ *host) { r.run(silentAfter) },
+		cell.Unreachable: func(r *rig, _ *host) { r.run(flow.SilentAfter) },
 		cell.Backlog:     report(&wire.Report{SavedSeq: 9, BacklogBytes: 99}),
 		cell.Hold:        report(&wire.Report{Trouble: wire.Trouble_TROUBLE_HOLD}),
 		cell.Clock:       report(&wire.Report{Trouble: wire.Trouble_TROUBLE_CLOCK}),
@@ -274,7 +275,7 @@ func TestP7ARecoveredCellSealsTheSameWindows(t *testing.T) {
 	sealed := func() *wire.Window { return r.log[len(r.log)-1].Sealed[0] }
 	a.send(at(time.Second), t0)
 	b.send(at(time.Second), t0+1)
-	r.run(boundsEvery)
+	r.run(flow.UsualBoundsEvery)
 	want := sealed()
 
 	r.id.Life, r.id.Published = 2, at(time.Second)
@@ -392,7 +393,7 @@ func FuzzUp(f *testing.F) {
 		}
 		h.up(proto.CloneOf(up))
 		h.up(up)
-		r.run(2 * boundsEvery)
+		r.run(2 * flow.UsualBoundsEvery)
 		if r.failOver(); r.watermark().Watermark < before {
 			t.Error("the watermark fell")
 		}

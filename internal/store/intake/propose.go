@@ -10,16 +10,14 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/store/draft"
+	"github.com/larchpoint/plimsoll/internal/store/flow"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 const (
-	// Hosts send on a common beat, and one entry should take the whole burst. That has ended once
-	// nothing has come for gatherLull. Its first batch waits gatherFor at most.
-	gatherLull, gatherFor = 2 * time.Millisecond, 10 * time.Millisecond
-	// The least time between entries that have requests, that have only bounds, that only move
-	// the watermark of a cell with no producers, and that only tell the time.
-	requestsEvery, boundsEvery, idleEvery, clockEvery = 4 * time.Millisecond, 25 * time.Millisecond, 200 * time.Millisecond, time.Second
+	// These are the least times between entries that have requests, that only move the watermark of a cell
+	// with no producers, and that only tell the time.
+	requestsEvery, idleEvery, clockEvery = 4 * time.Millisecond, 200 * time.Millisecond, time.Second
 
 	// Each entry has room for draft.LiveBytes of live batches and for this much backlog, so neither starves.
 	entryBacklogBytes = 512 << 10
@@ -54,8 +52,8 @@ func (c *Core) Propose(p consensus.Pipeline, now clock.Now) (data []byte, soon b
 		data = c.build(p, now)
 		t.recent[0] += int64(len(data))
 	}
-	c.grant(now)
-	return data, t.gathering(now) && t.boundsDue(now) || t.room == ample && (t.urgent || len(t.wanting) > 0) || len(t.requests) > 0
+	t.backlog.Grant(c.heldBack, func(s *Session) { c.tell(s, nil, now) }, now)
+	return data, t.burst.Gathering(now) && t.boundsDue(now) || t.room == ample && (t.urgent || t.backlog.Wanted()) || len(t.requests) > 0
 }
 
 func (c *Core) build(p consensus.Pipeline, now clock.Now) []byte {
@@ -63,9 +61,9 @@ func (c *Core) build(p consensus.Pipeline, now clock.Now) []byte {
 	idle := now.Boot - t.proposedAt
 	newLife := t.head.Life() == nil || t.head.Life().Id != c.id.Life
 	overdue := idle >= clockEvery || idle >= idleEvery && len(t.head.Minimum()) == 0
-	due := !t.gathering(now) && (t.boundsDue(now) || t.urgent && t.room == ample) ||
+	due := !t.burst.Gathering(now) && (t.boundsDue(now) || t.urgent && t.room == ample) ||
 		idle >= requestsEvery && len(t.requests) > 0 ||
-		t.room == ample && t.throttle.open(now.Boot) && slices.ContainsFunc(t.wanting, func(s *Session) bool { return c.offersBacklog(s, now) })
+		c.backlogDue(now)
 	if !newLife && !overdue && !due && p.Salvage == nil && p.Kept == nil {
 		return nil
 	}
@@ -109,23 +107,7 @@ func (c *Core) build(p consensus.Pipeline, now clock.Now) []byte {
 
 // boundsDue reports whether what is queued may have an entry, even if it is only bounds.
 func (t *leaderTerm) boundsDue(now clock.Now) bool {
-	return len(t.ready) > 0 && now.Boot-t.proposedAt >= t.boundsEvery()
-}
-
-// burst is the batches that have come since the last entry took any, with no lull among them.
-type burst struct{ first, last time.Duration }
-
-// gathering reports whether more of a burst is likely to come soon.
-func (t *leaderTerm) gathering(now clock.Now) bool {
-	return now.Boot-t.burst.last < gatherLull && now.Boot-t.burst.first < gatherFor
-}
-
-// noteArrival begins a burst or adds to it. Events that wait already are not made to wait again.
-func (t *leaderTerm) noteArrival(now clock.Now) {
-	if !t.urgent && (len(t.ready) == 0 || now.Boot-t.burst.last >= gatherLull) {
-		t.burst.first = now.Boot
-	}
-	t.burst.last = now.Boot
+	return len(t.ready) > 0 && now.Boot-t.proposedAt >= t.schedule.BoundsEvery()
 }
 
 // pacedClock is the cell clock, except that it neither falls nor leaps ahead. The watermark of a
@@ -197,7 +179,7 @@ func (c *Core) take(d *filling, s *Session) {
 	c.term.use(b.size())
 	c.term.salvage.noteNewcomers(p, b)
 	if b.Backlog {
-		s.queuedBacklog -= int64(b.Load())
+		s.account.Dequeue(b.Load())
 		d.backlogBytes, d.backlogEvents = d.backlogBytes+b.size(), d.backlogEvents+int(b.Count)
 		d.backlogWeight += b.weight
 	} else {
@@ -245,4 +227,45 @@ func (b *batch) fits(s *Session) error {
 		return fmt.Errorf("the batch has an event at %v, and the bound of %v is %v", b.earliest, p.Producer, p.Bound)
 	}
 	return nil
+}
+
+// offersBacklog reports whether the next batch of s is backlog that may land now.
+func (c *Core) offersBacklog(s *Session, now clock.Now) bool {
+	return c.mayLand(s) && s.queue[0].Backlog && !c.awaitsCopies(s.queue[0], now)
+}
+
+// takeBacklog fills the draft's share of backlog, oldest bound first.
+func (c *Core) takeBacklog(d *filling) {
+	t := c.term
+	if !t.backlog.MayPropose(d.Now) {
+		return
+	}
+	offers := func(s *Session) bool { return c.offersBacklog(s, d.Now) }
+	var accounts []*flow.Account[*Session]
+	for _, s := range t.ready {
+		if offers(s) {
+			accounts = append(accounts, &s.account)
+		}
+	}
+	for s := range flow.InOrder(accounts, offers) {
+		c.take(d, s)
+		if d.fullOfBacklog() {
+			break
+		}
+	}
+	t.backlog.Proposed(d.backlogBytes, d.Now)
+}
+
+// backlogDue reports whether some backlog could go into an entry now.
+func (c *Core) backlogDue(now clock.Now) bool {
+	t := c.term
+	if t.room != ample || !t.backlog.MayPropose(now) {
+		return false
+	}
+	for s := range t.backlog.Sessions {
+		if c.offersBacklog(s, now) {
+			return true
+		}
+	}
+	return false
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/flow"
 )
 
 func TestIdleHostsOfALargeCellRestUntilABillWaitsForThem(t *testing.T) {
@@ -37,8 +38,8 @@ func TestIdleHostsOfALargeCellRestUntilABillWaitsForThem(t *testing.T) {
 			t.Fatalf("%v after the window's end, the rests are %d and %d ms", r.now.Wall.Sub(end), idle.last.RestMs, troubled.last.RestMs)
 		}
 	}
-	wantRest(end.Add(-wakeLead-time.Second), true)
-	wantRest(end.Add(-wakeLead+time.Second), false)
+	wantRest(end.Add(-flow.WakeLead-time.Second), true)
+	wantRest(end.Add(-flow.WakeLead+time.Second), false)
 	wantRest(end.Add(9*time.Second), false)
 	wantRest(end.Add(12*time.Second), true)
 
@@ -52,15 +53,15 @@ func TestIdleHostsOfALargeCellRestUntilABillWaitsForThem(t *testing.T) {
 	frozen, rest := hosts[len(hosts)-1], time.Duration(idle.last.RestMs)*time.Millisecond
 	hosts = hosts[:len(hosts)-1]
 	heard := r.now.Wall.Add(-step)
-	if wantRest(heard.Add(silentAfter), true); reasonOf(frozen) != cell.Healthy {
+	if wantRest(heard.Add(flow.SilentAfter), true); reasonOf(frozen) != cell.Healthy {
 		t.Errorf("a host that may still be resting is %v", reasonOf(frozen))
 	}
-	if wantRest(heard.Add(silentAfter+rest+step), true); reasonOf(frozen) != cell.Unreachable {
+	if wantRest(heard.Add(flow.SilentAfter+rest+step), true); reasonOf(frozen) != cell.Unreachable {
 		t.Errorf("a host that is silent after its rest is %v", reasonOf(frozen))
 	}
 
 	idle.send(r.now.Wall, r.now.Wall)
-	r.run(2 * gatherFor)
+	r.run(2 * flow.GatherFor)
 	if idle.last.Standing.Seq != 1 || idle.last.RestMs > 0 {
 		t.Errorf("an event of a resting host was answered with %v", idle.last)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/draft"
+	"github.com/larchpoint/plimsoll/internal/store/flow"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -62,5 +63,5 @@ func (c *census) describe(host string) string {
 
 // young reports whether the leader is so new, or so lately paused, that a producer may be about to reconnect.
 func (t *leaderTerm) young(producers int, now clock.Now) bool {
-	return now.Boot-max(t.began, t.woke) < 2*silentAfter+reconnectPaces*paceOf(producers, maxStretch)
+	return now.Boot-max(t.began, t.woke) < flow.ReconnectTime(producers)
 }

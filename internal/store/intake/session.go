@@ -11,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/draft"
 	"github.com/larchpoint/plimsoll/internal/store/enrol"
+	"github.com/larchpoint/plimsoll/internal/store/flow"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -23,11 +24,6 @@ const (
 	maxProducerSessions = 4
 	// Queued batches, of one session and of all.
 	maxSessionBytes, maxQueuedBytes = 32 << 20, 256 << 20
-
-	tickEvery      = 30 * time.Millisecond
-	heartbeatAfter = 140 * time.Millisecond
-	// A session that has been silent this long no longer counts as connected.
-	silentAfter = 2 * time.Second
 )
 
 // Session is one ship connection.
@@ -53,16 +49,12 @@ type Session struct {
 	rivalled      bool       // another of them has landed events since its admission
 	since         event.Time // when the report last changed in kind
 	heard         event.Time // the last message, by the cell clock
-	heardAt       time.Duration
-	slowUntil     time.Duration // till then it counts as being on a slow link
-	toldAt        time.Duration
-	pace, resting time.Duration // as it was told
-	excused       time.Duration // the longest rest that it has been told of since it was last heard
+	pulse         flow.Pulse
 
 	queue       []*batch
 	queuedBytes int
 	ready       bool // is in leaderTerm.ready
-	account
+	account     flow.Account[*Session]
 
 	// seat is what the journal was admitted as. Its Findings are dropped once the welcome has carried them.
 	seat enrol.Seat
@@ -77,7 +69,7 @@ type Session struct {
 // send gets each message for the host. Only empty ones come before the welcome, and a refusal is
 // the last. A message that is neither may be dropped in favour of a later one.
 func (c *Core) Open(hello *wire.Hello, by string, send func(*wire.Down), now clock.Now) *Session {
-	s := &Session{send: send, slot: -1, heardAt: now.Boot, report: new(wire.Report), agentVersion: clipVersion(hello.AgentVersion)}
+	s := &Session{send: send, slot: -1, pulse: flow.NewPulse(now), report: new(wire.Report), agentVersion: clipVersion(hello.AgentVersion)}
 	s.grace = time.Duration(hello.GraceMs) * time.Millisecond
 	s.agentOf = agentOf(hello)
 	if hello.Ask {
@@ -98,7 +90,7 @@ func (c *Core) Open(hello *wire.Hello, by string, send func(*wire.Down), now clo
 		return s
 	}
 	s.slot, t.sessions = len(t.sessions), append(t.sessions, s)
-	s.toldAt, s.helloClock = now.Boot, newHostClock(hello.Clock, now)
+	s.helloClock = newHostClock(hello.Clock, now)
 	t.awaitsWelcome(s, hello.Host)
 	// The welcome waits for an entry to commit, even an empty one. That shows that this replica
 	// still leads, and lands whatever the producer's earlier sessions had in flight.
@@ -142,7 +134,8 @@ func (c *Core) welcome(s *Session, now clock.Now) {
 	t, p := c.term, c.applied.Producer(s.head.Producer)
 	t.answered(s)
 	t.refusals.Welcomed(s.agentOf)
-	s.applied, s.heardAt, s.heard, s.since = p, now.Boot, t.cellClock, t.cellClock
+	s.applied, s.heard, s.since = p, t.cellClock, t.cellClock
+	s.pulse.Heard(now)
 	s.noteRunsKnown()
 	w := &wire.Welcome{
 		CellId: c.id.Cell, Life: c.id.Life, Epoch: uint32(p.Epoch), EnrolFloor: p.Enrolled.Floor, Replicas: c.cfg.Replicas(),
@@ -172,8 +165,8 @@ func (c *Core) Receive(s *Session, m Message, now clock.Now) {
 		c.refuse(s, wire.RefusalKind_REFUSAL_BAD_BATCH, m.err)
 		return
 	}
-	s.seen, s.excused = max(s.seen, m.seen), s.resting
-	s.heardAt, s.heard = now.Boot, c.term.cellClock
+	s.seen, s.heard = max(s.seen, m.seen), c.term.cellClock
+	s.pulse.Heard(now)
 	s.census.take(m.running)
 	if r := m.report; r != nil {
 		if r.Trouble != s.report.Trouble || (r.BacklogBytes > 0) != (s.report.BacklogBytes > 0) {
@@ -182,6 +175,7 @@ func (c *Core) Receive(s *Session, m Message, now clock.Now) {
 		c.term.hearClock(s, r, now)
 		// A copy, so that a session keeps nothing else of a message, however large.
 		s.report = &wire.Report{SavedSeq: r.SavedSeq, BacklogBytes: r.BacklogBytes, Trouble: r.Trouble, Detail: draft.Clip(r.Detail)}
+		s.account.Report(r.BacklogBytes)
 		s.noteRunsKnown()
 	}
 	if m.grants != nil {
@@ -191,7 +185,7 @@ func (c *Core) Receive(s *Session, m Message, now clock.Now) {
 	}
 	if b := m.batch; b != nil {
 		if b.Backlog {
-			s.spend(b.Load(), now)
+			s.account.Receive(b.Load(), now)
 		}
 		if m.parts == nil {
 			c.enqueue(s, b, now)
@@ -203,7 +197,7 @@ func (c *Core) Receive(s *Session, m Message, now clock.Now) {
 		}
 	}
 	if s.send != nil {
-		c.term.enlist(s)
+		c.term.backlog.Enlist(&s.account)
 	}
 }
 
@@ -226,10 +220,10 @@ func (c *Core) enqueue(s *Session, b *batch, now clock.Now) {
 	b.queuedAt = now.Boot
 	s.queue = append(s.queue, b)
 	s.queuedBytes, t.queuedBytes = s.queuedBytes+b.size(), t.queuedBytes+b.size()
-	t.noteArrival(now)
+	t.burst.Arrived(len(t.ready) > 0, t.urgent, now)
 	t.urgent = t.urgent || !b.bare()
 	if b.Backlog {
-		s.queuedBacklog += int64(b.Load())
+		s.account.Enqueue(b.Load())
 	}
 	if !s.ready {
 		s.ready, t.ready = true, append(t.ready, s)
@@ -247,6 +241,7 @@ func (t *leaderTerm) dequeue(s *Session) *batch {
 func (c *Core) Close(s *Session) {
 	open := s.send != nil && s.slot >= 0
 	s.send = nil
+	s.account.Close()
 	if !open {
 		return
 	}
@@ -266,14 +261,14 @@ func (c *Core) Close(s *Session) {
 func (c *Core) refuse(s *Session, kind wire.RefusalKind, why error) {
 	if s.send != nil {
 		r := &wire.Refusal{Kind: kind, Message: why.Error(), Leader: c.leader, Replicas: c.cfg.Replicas(), CellId: c.id.Cell}
-		c.noteRefusal(s.agentOf, r, s.heardAt)
+		c.noteRefusal(s.agentOf, r, s.pulse.HeardAt())
 		if kind == wire.RefusalKind_REFUSAL_RENUMBER {
 			r.Findings = s.seat.Findings
 		}
 		if kind == wire.RefusalKind_REFUSAL_RESYNC && s.presence != nil && s.owns() && !s.cannotLand() {
-			s.presence.expectedBy = s.heardAt + silentAfter + s.excused
+			s.presence.expectedBy = s.pulse.SilentAt()
 		}
-		s.send(&wire.Down{Refusal: r, PaceMs: uint32(paceOf(len(c.applied.Minimum()), 1).Milliseconds())})
+		s.send(&wire.Down{Refusal: r, PaceMs: uint32(flow.LeastPace(len(c.applied.Minimum())).Milliseconds())})
 		c.Close(s)
 	}
 }
@@ -283,12 +278,12 @@ func (c *Core) tell(s *Session, w *wire.Welcome, now clock.Now) { c.tellToRest(s
 
 func (c *Core) tellToRest(s *Session, w *wire.Welcome, rest time.Duration, now clock.Now) {
 	if s.send != nil {
-		s.toldAt, s.pace, s.resting = now.Boot, c.term.pacer.pace, rest
-		s.excused = max(s.excused, rest)
+		pace := c.term.schedule.Pace()
+		s.pulse.Told(pace, rest, now)
 		s.send(&wire.Down{
-			Welcome: w, Standing: s.applied.Standing(c.index), Credit: uint64(s.credit), AskRunning: int64(s.census.asked),
+			Welcome: w, Standing: s.applied.Standing(c.index), Credit: s.account.Credit(), AskRunning: int64(s.census.asked),
 			CellClock: int64(c.term.cellClock), ClockDoubt: uint32(c.term.doubtFor(s, now)),
-			PaceMs: uint32(s.pace.Milliseconds()), RestMs: uint32(rest.Milliseconds()), Grants: s.grants.answer,
+			PaceMs: uint32(pace.Milliseconds()), RestMs: uint32(rest.Milliseconds()), Grants: s.grants.answer,
 			CopyTo: c.copyTo(s, now), Owing: c.stillOwing(s), Level: wire.LevelField(c.applied.Level()),
 		})
 	}
@@ -297,19 +292,21 @@ func (c *Core) tellToRest(s *Session, w *wire.Welcome, rest time.Duration, now c
 // tick sends the heartbeats. They also carry landed bounds and fences, which are in no hurry.
 func (c *Core) tick(roundTrip time.Duration, now clock.Now) {
 	t := c.term
-	if now.Boot-t.tickedAt < t.tickEvery() {
+	if !t.schedule.Due(now) {
 		return
 	}
-	t.tickedAt = now.Boot
-	t.pacer.judge(len(c.applied.Minimum()), roundTrip, now)
-	t.rest, t.present, t.doubtingCopy = c.rest(), 0, ""
+	t.schedule.Tick(flow.Cell{
+		Producers: len(c.applied.Minimum()), RoundTrip: roundTrip, Clock: t.cellClock, Window: c.id.Window,
+		Watermark: c.applied.Watermark(), Published: c.id.Published,
+	}, now)
+	t.present, t.doubtingCopy = 0, ""
 	for _, s := range t.sessions {
-		if t.rest > 0 && s.standsForProducer(now) {
+		if t.schedule.Rest() > 0 && s.standsForProducer(now) {
 			t.present++
 		}
 		if s.applied == nil {
 			c.reassure(s, now)
-		} else if now.Boot >= s.heartbeatDue() {
+		} else if now.Boot >= s.pulse.HeartbeatAt(s.pulse.Resting() && s.idle()) {
 			c.heartbeat(s, now)
 		}
 		t.watchDoubt(s)
@@ -319,6 +316,5 @@ func (c *Core) tick(roundTrip time.Duration, now clock.Now) {
 	c.remindOfRivals(now)
 	t.clocks.Poll(t.hostClocks)
 	t.clocks.RollCall(t.allHeardAt, now)
-	t.measureRate(now)
-	c.judgeFan(now)
+	t.backlog.Tick(t.room == ample, t.queuedBytes, now)
 }

@@ -29,11 +29,9 @@ func (c *Core) watermarkHeldBy(counts func(*ledger.Producer) bool, now clock.Now
 		Watermark: c.applied.Watermark(), Cursor: cell.Cursor{Cell: c.id.Cell, Life: c.id.Life, Index: c.index + 1},
 		CellClock: t.cellClock, BacklogEvents: t.backlogEvents(now), Troubles: v.Troubles(t.doubtingCopy, c.awaitsProof(now)),
 	}
-	if t.backlogPerSec >= 1 {
-		w.SecondsLeft = float64(w.BacklogEvents) / t.backlogPerSec
-	}
+	w.SecondsLeft = t.backlog.SecondsToLand(w.BacklogEvents)
 	w.HeldBy = v.Holders(counts, w.SecondsLeft)
-	if t.rest > 0 && t.present != len(c.applied.Minimum()) {
+	if t.schedule.Rest() > 0 && t.present != len(c.applied.Minimum()) {
 		w.HeldBy = v.AppendAbsent(w.HeldBy, counts)
 	}
 	return w, nil
@@ -82,7 +80,7 @@ func (c *Core) Load(now clock.Now) Load {
 	v := c.view(now)
 	load := Load{
 		Readers: c.Readers(), Room: rooms[t.room], RoomBytes: max(t.free-t.reserve, 0),
-		Sessions: len(t.sessions), Pace: t.pacer.pace, QueuedBytes: t.queuedBytes, PushingBack: t.room != ample,
+		Sessions: len(t.sessions), Pace: t.schedule.Pace(), QueuedBytes: t.queuedBytes, PushingBack: t.room != ample,
 		BacklogEvents: t.backlogEvents(now), Troubles: v.Troubles(t.doubtingCopy, c.awaitsProof(now)), Ahead: max(v.Ahead(), 0),
 	}
 	load.Reasons, load.Furthest = v.Reasons()
@@ -90,7 +88,7 @@ func (c *Core) Load(now clock.Now) Load {
 }
 
 func (t *leaderTerm) backlogEvents(now clock.Now) (events uint64) {
-	for _, s := range t.wanting {
+	for s := range t.backlog.Sessions {
 		if t.connection(s.applied.Producer, now) == s {
 			events += s.unlanded()
 		}
@@ -115,7 +113,7 @@ func (c *Core) view(now clock.Now) stall.View {
 	t := c.term
 	return stall.View{
 		Leader: leaderMemory{c}, Applied: c.applied, Published: c.id.Published, Now: now, CellClock: t.cellClock, Clocks: t.clocks.Verdict(),
-		Uncommitted: t.waiting(now), LastCommit: t.lastCommitTook, Rest: t.rest,
+		Uncommitted: t.waiting(now), LastCommit: t.lastCommitTook, Rest: t.schedule.Rest(),
 		Refusals: t.refusals, Replicas: c.cfg.Replicas, Lapsed: c.cfg.Lapsed,
 	}
 }
@@ -134,9 +132,9 @@ func (m leaderMemory) Connection(id event.Producer, now clock.Now) (stall.Connec
 	}
 	return stall.Connection{
 		Applied: s.applied, AgentVersion: s.agentVersion, Trouble: s.report.Trouble, Detail: s.report.Detail, Since: s.since,
-		Unlanded: s.unlanded(), Backlog: s.hasBacklog(), Queued: len(s.queue) > 0, BoundInFlight: s.head.Bound > s.applied.Bound,
-		LacksRoom: m.lacksRoom(s), PastHorizon: m.tooFarAhead(s), SlowLink: now.Boot < s.slowUntil,
-		Grace: s.grace, Excused: s.excused, RisenAt: s.presence.risenAt,
+		Unlanded: s.unlanded(), Backlog: s.account.HasBacklog(), Queued: len(s.queue) > 0, BoundInFlight: s.head.Bound > s.applied.Bound,
+		LacksRoom: m.lacksRoom(s), PastHorizon: m.tooFarAhead(s), SlowLink: s.pulse.SlowLink(now),
+		Grace: s.grace, Excused: s.pulse.Excused(), RisenAt: s.presence.risenAt,
 	}, true
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/flow"
 )
 
 func TestAHostThatStumblesDoesNotWaitOutAReturn(t *testing.T) {
@@ -13,7 +14,7 @@ func TestAHostThatStumblesDoesNotWaitOutAReturn(t *testing.T) {
 	all := r.returners(200, func(int) (int, time.Duration) { return 400, 5 * time.Millisecond })
 	stumbler := &returner{host: r.enrol("live"), blocks: 1}
 	stumbler.send(at(5 * time.Hour))
-	r.run(2 * boundsEvery)
+	r.run(2 * flow.UsualBoundsEvery)
 	all = append(all, stumbler)
 	stumbler.up(&wire.Up{Report: stumbler.report()})
 	for step := 0; stumbler.last.Standing.Seq == 0; step++ {

@@ -2,20 +2,14 @@ package intake
 
 import (
 	"slices"
-	"time"
 
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
-// A host that waits for its welcome hears from the leader this often, which is well within its
-// patience. So it waits for as long as the replicas' disks take.
-const reassureEvery = 500 * time.Millisecond
-
 // reassure sends an empty message to a session whose welcome waits for a commit.
 func (c *Core) reassure(s *Session, now clock.Now) {
-	if now.Boot-s.toldAt >= reassureEvery {
-		s.toldAt = now.Boot
+	if s.pulse.Reassure(now) {
 		s.send(new(wire.Down))
 	}
 }
@@ -41,7 +35,7 @@ func (t *leaderTerm) answered(s *Session) {
 // Arriving notes that bytes have come of a message that is slow to arrive whole.
 func (c *Core) Arriving(s *Session, now clock.Now) {
 	if s.send != nil && s.applied != nil {
-		s.heardAt, s.heard = now.Boot, c.term.cellClock
-		s.slowUntil = now.Boot + silentAfter
+		s.heard = c.term.cellClock
+		s.pulse.Arriving(now)
 	}
 }

@@ -88,7 +88,7 @@ var bugs = []bug{
 	{"election does not wait for disks", "store/consensus/election.go", "&& c.electionAwaitsDisks()", "&& false"},
 	{"election does not wait for distant replicas", "store/consensus/timing.go", "c.distance()/ticksPerRoundTrip", "0"},
 	{"welcome is given up on slow disks", "store/intake/waiting.go", "s.send(new(wire.Down))", "_ = new(wire.Down)"},
-	{"arriving bytes are no sign of life", "store/intake/waiting.go", "s.heardAt, s.heard = now.Boot, c.term.cellClock", ""},
+	{"arriving bytes are no sign of life", "store/flow/pulse.go", "p.heardAt, p.slowUntil = now.Boot, ", "p.slowUntil = "},
 	{"query needs no majority", "store/consensus/barrier.go", "passed := w.confirmed && c.settled && c.given().Index >= w.index", "passed := c.settled"},
 	{"follower answers before it has applied", "store/consensus/barrier.go", "c.settled && c.given().Index >= w.index", "c.settled"},
 	{"leader applies ahead what is not committed", "store/consensus/departures.go", "p.index > c.commit ||", "p.index > c.commit+1 ||"},

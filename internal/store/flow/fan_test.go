@@ -1,4 +1,4 @@
-package intake
+package flow
 
 import (
 	"testing"
@@ -40,7 +40,7 @@ func TestCopiesAreAskedForOnlyWhileTheyHelp(t *testing.T) {
 func TestCopiesAreNotJudgedByWhatWasQueuedWithoutThem(t *testing.T) {
 	var f fan
 	for now := tickEvery; now < 3*copiesTrial; now += tickEvery {
-		f.judge(true, 2*creditBudget, now)
+		f.judge(true, 2*CreditBudget, now)
 		f.landed += 100
 		if now > 3*directTrial && f.state == direct {
 			t.Fatalf("copies were given up after %v, before any had landed", now)

@@ -1,9 +1,15 @@
-package intake
+package flow
 
 import (
 	"testing"
 	"time"
+
+	"github.com/larchpoint/plimsoll/internal/store/ledger"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
+
+// entryBacklogBytes is the backlog that a leader puts in one entry.
+const entryBacklogBytes = 512 << 10
 
 // pipe runs a throttle for three seconds against a path that carries bytesPerMS, adds delay, and
 // acknowledges only every syncEvery. It returns what it saw in the last two.
@@ -76,19 +82,23 @@ func TestTheThrottleOpensForDisksThatAreOrBecomeSlow(t *testing.T) {
 }
 
 func TestMoreIsInFlightWhileTheFollowersHaveCopies(t *testing.T) {
-	r := newRig(t)
-	h := r.returners(1, func(int) (int, time.Duration) { return 1000, 0 })[0]
-	r.run(time.Millisecond)
-	term := r.leader.term
-	alone := term.throttle.size()
-	term.fan = fan{state: copying, trialAt: r.now.Boot}
-	r.leader.judgeFan(r.now)
-	if got := term.throttle.size(); got != alone+copiedInFlight {
+	now := clock.Now{Boot: time.Second}
+	backlog, account := NewBacklog[string](Options{}, now), NewAccount("h", new(ledger.Producer))
+	account.Report(1 << 30)
+	backlog.Enlist(&account)
+	alone := backlog.throttle.size()
+	backlog.fan = fan{state: copying, trialAt: now.Boot}
+	backlog.Tick(true, 0, now)
+	if got := backlog.throttle.size(); got != alone+copiedInFlight {
 		t.Errorf("%d bytes with copies, and %d without", got, alone)
 	}
-	r.leader.Close(h.session)
-	r.run(4 * tickEvery)
-	if got := term.throttle.size(); got != alone {
+	account.Close()
+	for range 4 {
+		now.Boot += tickEvery
+		backlog.Tick(true, 0, now)
+		backlog.Grant(func(string) bool { return false }, func(string) {}, now)
+	}
+	if got := backlog.throttle.size(); got != alone {
 		t.Errorf("%d bytes after the backlog, and %d before", got, alone)
 	}
 }
