@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	gcmetrics "runtime/metrics"
+	"time"
 )
 
 const (
@@ -17,7 +18,13 @@ const (
 	// A day of ids keeps so much live that the soft limit would leave no room for garbage. Up to
 	// raisedLimitBytes, the limit rises to leave this much.
 	garbageBytes, raisedLimitBytes = 8 << 20, 41 << 20
+	// The program's mapped pages grow to about 22 MiB, though steady work needs a few MiB less. While more than
+	// crowdedBytes are live, as with a large tracker, those pages are given back at this interval.
+	crowdedBytes, releaseEvery = 24 << 20, time.Second / 4
 )
+
+// lastRelease is on the clock of sinceStart. Only followLiveHeap uses it, whose calls follow one another.
+var lastRelease time.Duration
 
 // TuneRuntime makes a process that runs only an agent a small guest on its host. GOMAXPROCS and
 // GOMEMLIMIT, if they are set, win.
@@ -39,6 +46,10 @@ func followLiveHeap(before int64) {
 	gcmetrics.Read(sample)
 	live, gaps := int64(sample[0].Value.Uint64()), int64(sample[1].Value.Uint64())
 	debug.SetMemoryLimit(memoryLimit(min(live, before), gaps))
+	if now := sinceStart(); live > crowdedBytes && now-lastRelease > releaseEvery {
+		lastRelease = now
+		releaseProgramPages()
+	}
 	runtime.AddCleanup(new(*byte), followLiveHeap, live)
 }
 

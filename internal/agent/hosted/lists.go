@@ -9,7 +9,7 @@ import (
 )
 
 // The most of a list that is in memory at once.
-const batchItems, batchBytes = 1000, 1 << 20
+const batchItems, batchBytes = 500, 1 << 20
 
 // batch gathers the items of a list as they are decoded.
 type batch[T any] struct {
