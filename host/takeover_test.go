@@ -1,0 +1,197 @@
+package host_test
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/host"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// saveAsFormer appends an event as a tracker of release 0.3 saved it. The reason is a step, or "renew".
+func (b *bench) saveAsFormer(kind event.Type, reason string, second int, vcpu int64, meters ...event.Value) {
+	b.until(second)
+	at := event.TimeOf(time.Now())
+	e := event.Event{ID: journal.TimedID(sandbox, at, reason), Type: kind, Tenant: sandbox.Tenant, Sandbox: sandbox.Sandbox, Time: at, Values: meters}
+	if !kind.IsStop() {
+		e.Values = append(e.Values, event.Value{Name: event.LeaseMS, Amount: 30_000}, event.Value{Name: event.MemoryMiB}, event.Value{Name: event.VCPUMilli, Amount: vcpu})
+	}
+	testkit.Must(b.journal.Append(b.Context(), []event.Event{e}))
+}
+
+// runAsFormer ends the bench's first run, and has a tracker of release 0.3 save a wake at second 5, a meter and two renews.
+func (b *bench) runAsFormer() []host.Change {
+	b.record(host.Hibernate, 1, 0)
+	b.stopAt(2)
+	b.saveAsFormer(event.Wake, "wake", 5, 2)
+	b.saveAsFormer(event.Renew, "meter", 6, 2, event.Value{Name: "egress", Amount: 7})
+	b.saveAsFormer(event.Renew, "renew", 16, 2)
+	b.saveAsFormer(event.Renew, "renew", 26, 2)
+	return []host.Change{b.change(host.Wake, 5, 2), b.meter(6, "egress", 7)}
+}
+
+func TestATrackerGoesOnFromOneOfRelease03(t *testing.T) {
+	runScripts(t, map[string]func(*bench) (want string){
+		"after an absence of several leases": func(b *bench) string {
+			history := b.runAsFormer()
+			b.until(200)
+			b.track(time.Minute, history...)
+			b.give(history...)
+			b.wantMetered("egress", 7)
+			if saved := b.saved(); strings.Count(saved, "wake") != 1 {
+				b.Errorf("it saved %s", saved)
+			}
+			return "0-1 x1, 5-200 x2"
+		},
+		"with a resize that its renews overtook": func(b *bench) string {
+			history := append(b.runAsFormer(), b.change(host.Resize, 10, 3))
+			b.until(200)
+			b.track(0, history...)
+			return "0-1 x1, 5-10 x2, 10-200 x3"
+		},
+		"with a stop that its renews overtook": func(b *bench) string {
+			b.track(0, append(b.runAsFormer(), b.change(host.End, 10, 0))...)
+			return "0-1 x1, 5-10 x2"
+		},
+		"after a reboot": func(b *bench) string {
+			history := b.runAsFormer()
+			b.until(100)
+			b.journal.RebootFor(50 * time.Second)
+			b.until(160)
+			b.track(0, history...)
+			b.until(170)
+			return "0-1 x1, 5-100 x2, 160-170 x2"
+		},
+		"with a sandbox that has vanished": func(b *bench) string {
+			b.runAsFormer()
+			b.until(200)
+			b.dead.Store(true)
+			b.track(0)
+			return "0-1 x1, 5-26 x2"
+		},
+		"with no history, and an Alive that says yes": func(b *bench) string {
+			b.runAsFormer()
+			b.until(200)
+			b.track(0)
+			return "0-1 x1, 5-200 x2"
+		},
+	})
+}
+
+func TestATrackerTakesOverTheListedSandboxes(t *testing.T) {
+	runScripts(t, map[string]func(*bench) (want string){
+		"one that Alive vouches for runs on, at its last size": func(b *bench) string {
+			b.until(25)
+			b.give(b.change(host.Resize, 5, 2))
+			b.stopAt(26)
+			b.until(100)
+			b.track(0)
+			b.record(host.Resize, 150, 3)
+			b.record(host.End, 160, 0)
+			return "0-5 x1, 5-150 x2, 150-160 x3"
+		},
+		"with no Alive, it has ended": func(b *bench) string {
+			b.stopAt(15)
+			b.until(100)
+			b.trackThrough(b.journal)
+			return "0-10 x1"
+		},
+		"a death long before a reboot is not charged until the reboot": func(b *bench) string {
+			b.stopAt(15)
+			b.until(1000)
+			b.journal.RebootFor(time.Minute)
+			b.trackThrough(b.journal)
+			return "0-10 x1"
+		},
+		"Alive may need a lock that the caller of Track holds": func(b *bench) string {
+			b.stopAt(15)
+			released := make(chan struct{})
+			b.tracker = testkit.Must(host.Track(b.Context(), b.journal, host.TrackOptions{Alive: func(host.Name) bool {
+				<-released
+				return true
+			}}))
+			close(released)
+			b.until(100)
+			return "0-100 x1"
+		},
+		"another program's sandbox is left alone": func(b *bench) string {
+			b.record(host.End, 5, 0)
+			b.stopAt(10)
+			testkit.Must(b.journal.Append(b.Context(), []event.Event{{
+				Type: event.Claim, Tenant: "t", Sandbox: "theirs", Values: []event.Value{{Name: event.LeaseMS, Amount: 60_000}, {Name: event.VCPUMilli, Amount: 9}},
+			}}))
+			b.trackThrough(b.journal)
+			b.stopAt(20)
+			b.track(0)
+			b.until(200)
+			return "0-5 x1, 10-70 x9"
+		},
+	})
+}
+
+func TestASecondTrackerFencesTheFirst(t *testing.T) {
+	for name, wrap := range map[string]func(host.Recorder) host.Recorder{
+		"on the journal":    func(r host.Recorder) host.Recorder { return r },
+		"through a wrapper": func(r host.Recorder) host.Recorder { return &plain{r} },
+	} {
+		runScripts(t, map[string]func(*bench) string{name: func(b *bench) string {
+			first := b.tracker
+			b.until(1)
+			b.trackThrough(wrap(b.journal), b.change(host.Start, 0, 1))
+			b.record(host.End, 2, 0)
+			b.until(100)
+			if err := first.Record(b.Context(), b.change(host.Wake, 100, 1)); cell.CodeOf(err) != cell.TrackerFenced {
+				b.Errorf("the first tracker gave %v", err)
+			}
+			testkit.Check(b, first.Close(b.Context()))
+			return "0-2 x1"
+		}})
+	}
+}
+
+// lockedBuffer is a log that a test may read while a tracker writes it.
+type lockedBuffer struct {
+	sync.Mutex
+	bytes.Buffer
+}
+
+func (l *lockedBuffer) Write(p []byte) (int, error) {
+	l.Lock()
+	defer l.Unlock()
+	return l.Buffer.Write(p)
+}
+
+func TestBelowLevel2ATrackerKeepsItsChangesAndSaysWhatToDo(t *testing.T) {
+	runScripts(t, map[string]func(*bench) string{"": func(b *bench) string {
+		var log lockedBuffer
+		b.stopAt(1)
+		b.tracker = testkit.Must(host.Track(b.Context(), b.journal, host.TrackOptions{Log: slog.New(slog.NewTextHandler(&log, nil)), Alive: func(host.Name) bool { return true }}))
+		b.journal.Fail(cell.Errorf(cell.Level, "the cell is at level 1"))
+		b.until(5)
+		ctx, cancel := context.WithTimeout(b.Context(), time.Second)
+		defer cancel()
+		if err := b.tracker.Record(ctx, b.change(host.Resize, 5, 2)); cell.CodeOf(err) != cell.Level {
+			b.Errorf("Record gave %v", err)
+		}
+		b.until(600)
+		b.journal.Fail(nil)
+		b.record(host.End, 601, 0)
+		log.Lock()
+		defer log.Unlock()
+		if n := strings.Count(log.String(), "plimsoll cell upgrade"); n < 2 || n > 11 {
+			b.Errorf("in ten minutes, the log has the remedy %d times", n)
+		}
+		if renews := strings.Count(b.saved(), "renew"); renews > 5 {
+			b.Errorf("%d renews waited for the journal", renews)
+		}
+		return "0-5 x1, 5-601 x2"
+	}})
+}
