@@ -1,4 +1,4 @@
-# Bug 250: with a full list, a tracker killed between a reboot's reaps and wakes left its absence billed (partly fixed)
+# Bug 250: with a full list, a tracker killed between a reboot's reaps and wakes left its absence billed
 
 **Showed.** 17,500 sandboxes ran, the machine rebooted, and others started before the daemon did. The tracker was killed among their claims. The next never woke the old ones, and renewed them from those claims on: 13 s were billed as 31.
 
@@ -19,3 +19,5 @@
 **With the file `running` lost,** the journal had no trace of the sandbox. That file now has a copy (bug 366).
 
 **Still open** where every trace on the host is destroyed, or a wrapper makes up its own list. A sandbox that an earlier tracker woke then looks like one that none did, and taking it to be awake would bill the second one's outage. `TestADroppedSandboxThatLeftNoTraceIsBilledThroughAnAbsenceAfterAReboot` shows it. That test was briefly changed to accept the lower bill. A second reader found it weaker, as the cell's log may still have the wake, so it is back as it was.
+
+**Ended in 0.4** by [the tracker that only states facts](../315-a-tracker-that-only-states-facts.md). A take in the history gets a sign for each reboot, and a start renews every running sandbox, so no trace in the list is needed. Its test is now a plain assertion.

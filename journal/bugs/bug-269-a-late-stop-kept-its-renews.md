@@ -1,4 +1,4 @@
-# Bug 269: a stop that a tracker heard of late was billed up to the renews that overtook it (partly fixed)
+# Bug 269: a stop that a tracker heard of late was billed up to the renews that overtook it
 
 **Showed.** With no `Alive`, an end was recorded 10 s late, and 2.5 s were billed as 10.5. So it was with a truthful `Alive`, if the changes waited in the daemon's own queue through an outage.
 
@@ -29,3 +29,5 @@
 **Still open** if those segments do not reach the change, as under a short `--keep`, if one lookup finds over 200,000 such events, or if the tracker has only a list. It then goes by the interval. `TestWithOnlyAListALateStopTakesBackRenewsFromBeforeAChangeOfLease` shows it.
 
 **Tests.** `TestALateStopTakesBackRenewsFromBeforeAChangeOfLease`, `TestALateStopTakesBackRenewsFromBeforeANoFromAlive`, `TestALateStopTakesBackRenewsFromBeforeACorrectionOfTheClock`, `TestALateStopTakesBackTheRenewsOfASandboxThatTheListHasDropped` and `TestALateResizeIsRepairedAfterAChangeOfLeaseThoughATrackerIsKilled`.
+
+**Ended in 0.4** by [the tracker that only states facts](../315-a-tracker-that-only-states-facts.md). The late stop's `heard` overrules the renews, whatever their lease, and nothing is looked up. Its test is now a plain assertion.

@@ -23,3 +23,5 @@
 **Tried.** A renew 0.1 s after every change from before a tracker's start would cover any lease of a tracker's. It added a renew to ordinary restarts and moved all the later ones, which three tests of the tracker's events refuse.
 
 **Release 0.4.** A tracked retry is left out whatever its lease. With no tracker the repeat is a limit, and `TestP1ATakeWithNoTrackerThatIsGivenAgainWithALongerLeaseIsBilledOnce` shows that it bills nothing.
+
+**Ended in 0.4 for trackers.** A tracked event's lease is no part of a retry's content, so the resize lands once. See [315](../315-a-tracker-that-only-states-facts.md).

@@ -1,4 +1,4 @@
-# Bug 378: an image could not correct its original's events for a late change (partly fixed)
+# Bug 378: an image could not correct its original's events for a late change
 
 **Showed.** A sandbox stopped, and its tracker renewed it for 10 s before the daemon heard. The host was then restored from an older image, whose tracker was given the stop. The original's renews were billed. A late resize left them at the old size.
 
@@ -19,3 +19,5 @@ A tester's fuzzer with real processes then showed two in the first form of this 
 **Still open** for renews that the original lands after both the change and the image's recall, as when its disk is rescued later. Nothing is corrected either if the journal is full just then, or for a change that its tracker dated anew because of a wrong clock. `TestALateStopOnAnImageTakesBackWhatItsOriginalLandsAfterwards` shows the first.
 
 **Tests.** `TestALateStopOnAnImageTakesBackItsOriginalsRenews`, `TestAnImageCorrectsItsOriginalsRenewsForLateChanges` and `TestAStopOnACloneTakesBackNoRenewOfItsOriginal`.
+
+**Ended in 0.4** by [the tracker that only states facts](../315-a-tracker-that-only-states-facts.md). The stop's `heard` overrules the original's renews whenever they land. Its test is now a plain assertion.

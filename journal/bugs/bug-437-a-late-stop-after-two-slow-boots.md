@@ -1,4 +1,4 @@
-# Bug 437: after two slow boots while cut off, a late stop billed the clock's whole error (partly fixed)
+# Bug 437: after two slow boots while cut off, a late stop billed the clock's whole error
 
 **Showed.** A journal stopped, and its sandbox ended 8 s later by a right clock. The host booted twice, cut off and an hour slow, and a tracker ran in each boot. Only the second had the end, in its history. With real processes, 10.2 s were billed as 3,587, in Go and in Python.
 
@@ -15,3 +15,5 @@
 **Cost.** None in formats or protocol.
 
 **Tests.** `TestALateChangeAfterTwoSlowBootsIsNotRenewedFromBeforeItsSandboxBegan`. `TestALateStopAfterTwoSlowBootsIsChargedToItsOwnTime` shows what is open.
+
+**Ended in 0.4** by [the tracker that only states facts](../315-a-tracker-that-only-states-facts.md). The stop has its own place, and the journal puts a lost slow boot as late as fits. Its test is now a plain assertion.

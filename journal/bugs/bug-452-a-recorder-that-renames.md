@@ -1,4 +1,4 @@
-# Bug 452: a Recorder that renames tenants, sandboxes or ids is billed wrongly (partly fixed)
+# Bug 452: a Recorder that renames tenants, sandboxes or ids is billed wrongly
 
 **Showed.** A `Recorder` written for release 0.2 put a prefix on each tenant, and took it off in its list. A late stop then took back the wrong renews. If it also changed ids, each restart took its whole history for new, and renewed sandboxes through their pauses. If it embedded its journal, backfills were saved under the names without the prefix.
 
@@ -13,3 +13,5 @@
 **Still open** for a wrapper that embeds its journal, that renames only ids, or whose list is empty when its tracker starts. Nothing then shows the renaming before the first lookup. The changelog tells such a wrapper to have its own `Lookup` and `Backfill`.
 
 **Tests.** `TestATrackerLooksNothingUpBehindARecorderThatRenamesItsList` shows the fix, and `TestATrackerSavesTheSameThroughARecorderThatRenamesAndEmbedsItsJournal` what is open.
+
+**Ended in 0.4** by [the tracker that only states facts](../315-a-tracker-that-only-states-facts.md). The tracker uses neither `Lookup` nor `Backfill`, so every event passes through the wrapper. Its test is now a plain assertion.

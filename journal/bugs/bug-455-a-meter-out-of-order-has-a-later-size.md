@@ -11,3 +11,5 @@
 **Tried.** No fix. A tracker could keep its sizes by time, or save such a meter with none. Either changes events that a restarted tracker must make again, and too little time was left before the release to test that.
 
 **Test.** `TestAMeterThatIsGivenAfterALaterSizeHasTheSizeOfItsOwnTime`.
+
+**Ended in 0.4** by [the tracker that only states facts](../315-a-tracker-that-only-states-facts.md). A meter is a `usage` event, which has no size. Its test is now a plain assertion.

@@ -1,4 +1,4 @@
-# Bug 456: an image's longer lease reaches into its original's outage (partly fixed)
+# Bug 456: an image's longer lease reaches into its original's outage
 
 **Showed.** An original had a lease of 6 s, and its image one of 30 s. The image recorded a late change, and the whole outage of 8 s was billed.
 
@@ -13,3 +13,5 @@
 **Still open** for a late resize that is recorded on an image which has reached the cell. Its tracker also repairs the original's listed renews, with the longer lease, and those come last. Repeating the wake only for a change after that renew would mend it, but the wake is saved before the journal sees the change. That was not tried.
 
 **Tests.** `TestAnImageWithALongerLeaseDoesNotLengthenItsOriginalsLast`. `TestATrackersRepairsOnAnImageDoNotLengthenItsOriginalsLastLease` shows what is open.
+
+**Ended in 0.4** by [the tracker that only states facts](../315-a-tracker-that-only-states-facts.md). No renew is said again, so no lease reaches into the outage. Billing also covers nothing across two boots. Its test is now a plain assertion.

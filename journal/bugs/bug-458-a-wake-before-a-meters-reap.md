@@ -1,4 +1,4 @@
-# Bug 458: a late change wakes a run before the reap that a meter has dated (open)
+# Bug 458: a late change wakes a run before the reap that a meter has dated
 
 **Showed.** A cut-off image had a meter from 6.5 s in its history, and so ended the run there. It then recorded a resize from 4.8 s and the end from 9.9 s. 8.9 s were billed as 7.7.
 
@@ -9,3 +9,5 @@
 **Not fixed.** The tracker would have to keep the time of that reap.
 
 **Test.** `TestALateStopWakesARunAtAMeterThatOvertookALateResize` shows it.
+
+**Ended in 0.4** by [the tracker that only states facts](../315-a-tracker-that-only-states-facts.md). A meter is a `usage` event, and the tracker makes no wakes. Its test is now a plain assertion.

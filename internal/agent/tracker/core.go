@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	// DefaultLease and MinLease bound how long a take or renew covers by itself.
+	// DefaultLease is how long a take or renew covers by itself, unless the daemon says otherwise.
 	DefaultLease = 30 * time.Second
-	MinLease     = 300 * time.Millisecond
+	// MinLease is the shortest lease that a tracker can keep renewed.
+	MinLease = 300 * time.Millisecond
 
 	// prompt is how old a change may be for no renew to have overtaken it unseen.
 	prompt = time.Second

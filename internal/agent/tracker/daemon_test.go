@@ -37,12 +37,20 @@ type daemon struct {
 
 func (d *daemon) observe() { d.core.Observe(tracker.Now{Moment: d.moment(), Steady: d.steady()}) }
 
+func (d *daemon) list() journal.Running {
+	list := d.journal.List(d.clocks())
+	for i := range list.Breaks {
+		list.Breaks[i].Rebooted = list.Breaks[i].Rebooted || d.bug.onlyReboots
+	}
+	return list
+}
+
 func (d *daemon) start() {
 	d.lease = pick(d.fleet, 3*time.Second, 4*time.Second, maxLease)
 	d.tell(d.name, "starts a tracker with a lease of", d.lease)
 	d.core = tracker.NewCore(tracker.Config{
 		Lease: d.lease, Paced: !d.pushes,
-		List:        func() journal.Running { return d.journal.List(d.clocks()) },
+		List:        d.list,
 		BreaksSince: func(at tracker.Moment) int { return len(d.journal.BreaksSince(at.Time, at.Uptime, d.clocks())) },
 	}, tracker.Now{Moment: d.moment(), Steady: d.steady()})
 	d.started, d.nextReport, d.appends = false, 0, 0

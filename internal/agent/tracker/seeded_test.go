@@ -32,6 +32,7 @@ type bug struct {
 	keeps            func(*event.Event) bool // whether the journal gets an event, which it may alter
 	hidesDuplicates  bool                    // from the tracker
 	losesAdjustments bool
+	onlyReboots      bool // the tracker takes a suspension for a reboot, and so does not renew at its end
 }
 
 // landed returns all that the fleet's journals land, in windows short enough for late changes to need adjustments.
@@ -218,6 +219,7 @@ func TestEveryPlantedBugIsCaught(t *testing.T) {
 		"no heard": without(event.Heard), "no sign": without(event.Sign), "no missing": without(event.Missing),
 		"no assumed reap":  {keeps: func(e *event.Event) bool { return !event.IsAssumed(e.Labels) }},
 		"duplicates count": {hidesDuplicates: true},
+		"only reboots":     {onlyReboots: true},
 		"no adjustments":   {losesAdjustments: true},
 		"no uptime": {keeps: func(e *event.Event) bool {
 			if e.Hints != nil {
