@@ -10,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/checked"
 	"github.com/larchpoint/plimsoll/internal/store/flow"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 )
@@ -50,8 +51,8 @@ func (h *returner) step() {
 	for ; len(h.arrivals) > 0 && h.arrivals[0] <= h.rig.now.Boot; h.arrivals = h.arrivals[1:] {
 		h.seq++
 		bound := at(6 * time.Hour * time.Duration(h.seq) / time.Duration(h.blocks))
-		b := &batch{Batch: &wire.Batch{FirstSeq: uint64(h.seq), Count: 1, Block: filler, Bound: int64(bound), Backlog: true}, earliest: bound}
-		b.windows = []ledger.Window{{Start: bound.Window(time.Second), Tally: event.Tally{Events: 1}}}
+		b := &checked.Batch{Batch: &wire.Batch{FirstSeq: uint64(h.seq), Count: 1, Block: filler, Bound: int64(bound), Backlog: true}, Earliest: bound}
+		b.Windows = []ledger.Window{{Start: bound.Window(time.Second), Tally: event.Tally{Events: 1}}}
 		h.rig.leader.Receive(h.session, Message{batch: b, report: h.report()}, h.rig.now)
 	}
 }

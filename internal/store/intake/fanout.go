@@ -2,6 +2,7 @@ package intake
 
 import (
 	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/store/checked"
 	"github.com/larchpoint/plimsoll/internal/store/draft"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
 	"github.com/larchpoint/plimsoll/internal/store/flow"
@@ -17,12 +18,12 @@ func (c *Core) copyTo(s *Session, now clock.Now) []string {
 }
 
 // awaitsCopies reports whether a backlog batch had better wait for the followers.
-func (c *Core) awaitsCopies(b *batch, now clock.Now) bool {
+func (c *Core) awaitsCopies(b *checked.Batch, now clock.Now) bool {
 	copies := c.term.copies
 	if copies == nil || len(b.CopiedTo) == 0 {
 		return false
 	}
-	return copies.Pauses() || now.Boot-b.queuedAt < flow.CopyPatience && copies.Awaits(b.digest, b.CopiedTo)
+	return copies.Pauses() || now.Boot-b.QueuedAt < flow.CopyPatience && copies.Awaits(b.Digest, b.CopiedTo)
 }
 
 // copied is a landing of a draft whose block has copies.

@@ -4,12 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
-	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/draft"
-	"github.com/larchpoint/plimsoll/internal/store/ledger"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -76,36 +73,6 @@ func (s *Session) mayChange() error {
 		return fmt.Errorf("the journal does not speak for %v", s.head.Producer)
 	case s.presence.newestOwner != s:
 		return fmt.Errorf("a later connection speaks for %v", s.head.Producer)
-	}
-	return nil
-}
-
-// earliestByTenant gives the time of each tenant's earliest event.
-func earliestByTenant(c *event.Columns) map[string]event.Time {
-	byShape := slices.Repeat([]event.Time{event.MaxTime}, len(c.Shapes))
-	for i, ref := range c.Refs {
-		byShape[ref] = min(byShape[ref], c.Times[i])
-	}
-	earliest := map[string]event.Time{}
-	for i, t := range byShape {
-		if known, ok := earliest[c.Shapes[i].Tenant]; !ok || t < known {
-			earliest[strings.Clone(c.Shapes[i].Tenant)] = t // or a waiting batch would keep all of its text
-		}
-	}
-	return earliest
-}
-
-// granted refuses an event behind the frontier that has no grant, as its window may be final.
-func (b *batch) granted(l *ledger.Ledger, p *ledger.Producer) error {
-	if b.earliest >= l.FloorForAll(p) {
-		return nil
-	}
-	covered := b.tenants != nil
-	for tenant, earliest := range b.tenants {
-		covered = covered && earliest >= l.FloorFor(p, tenant)
-	}
-	if !covered {
-		return fmt.Errorf("the batch at seq %d has an event behind the frontier for which %v has no grant", b.FirstSeq, p.Producer)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/checked"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -27,8 +28,8 @@ func (c *Core) pastHorizon(at event.Time) bool {
 	return ahead > c.cfg.Retain && ahead.Seconds() > roomFor
 }
 
-func (c *Core) reachesPastHorizon(b *batch) bool {
-	return len(b.windows) > 0 && c.pastHorizon(b.windows[len(b.windows)-1].Start)
+func (c *Core) reachesPastHorizon(b *checked.Batch) bool {
+	return len(b.Windows) > 0 && c.pastHorizon(b.Windows[len(b.Windows)-1].Start)
 }
 
 // tooFarAhead reports whether the next batch of s waits for the watermark. Nothing waits that the
@@ -42,7 +43,7 @@ func (c *Core) tooFarAhead(s *Session) bool {
 	case !s.owns():
 		return false // its own epoch ships only afterwards
 	case c.holdsWindow(s.head.Bound):
-		awaited := slices.ContainsFunc(s.queue, func(b *batch) bool { return c.holdsWindow(b.earliest) })
+		awaited := slices.ContainsFunc(s.queue, func(b *checked.Batch) bool { return c.holdsWindow(b.Earliest) })
 		stuck := s.presence.holdUp.spentBy == s.head.Runs.Tip() && c.holdsWindow(s.impliedBound())
 		return !awaited && !stuck
 	}
@@ -81,18 +82,10 @@ func (c *Core) watchHoldUp(s *Session, now clock.Now) {
 // impliedBound is the bound that holds before the whole queue of s.
 func (s *Session) impliedBound() (bound event.Time) {
 	for i, b := range slices.Backward(s.queue) {
-		if i+1 < len(s.queue) && !s.queue[i+1].follows(b) {
+		if i+1 < len(s.queue) && !s.queue[i+1].Follows(b) {
 			bound = event.Unset
 		}
-		bound = min(max(bound, event.Time(b.Bound)), b.earliest)
+		bound = min(max(bound, event.Time(b.Bound)), b.Earliest)
 	}
 	return bound
-}
-
-// span is how far apart the first and last windows of b start.
-func (b *batch) span() time.Duration {
-	if len(b.windows) == 0 {
-		return 0
-	}
-	return b.windows[len(b.windows)-1].Start.Sub(b.windows[0].Start)
 }

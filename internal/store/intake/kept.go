@@ -6,6 +6,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/checked"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/store/draft"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
@@ -64,7 +65,7 @@ func (n *newcomers) anyUncompared(head *ledger.Ledger, host string) bool {
 }
 
 // noteNewcomers takes a batch that a journal lands, or has landed, under p.
-func (s *salvage) noteNewcomers(p *ledger.Producer, b *batch) {
+func (s *salvage) noteNewcomers(p *ledger.Producer, b *checked.Batch) {
 	if s == nil || b.Count == 0 || s.hosts[p.Host] == nil {
 		return
 	}
@@ -74,21 +75,21 @@ func (s *salvage) noteNewcomers(p *ledger.Producer, b *batch) {
 		return
 	}
 	n.compared.AddAll(p.Runs.Names(seqs))
-	for _, k := range keysOf(b) {
-		if _, sought := n.sought[k.hash]; sought && !k.onlySought && seqs.Has(k.seq) {
-			n.sought[k.hash] = true
+	for _, k := range b.Keys() {
+		if _, sought := n.sought[k.Hash]; sought && !k.OnlySought && seqs.Has(k.Seq) {
+			n.sought[k.Hash] = true
 		}
 	}
 }
 
 // landedBatch is for a batch of the log or of a part, which was checked as it landed. It is nil if its clues are broken.
-func landedBatch(l *wire.Landing, e *wire.Entry) *batch {
+func landedBatch(l *wire.Landing, e *wire.Entry) *checked.Batch {
 	first := event.Seq(l.FirstSeq)
 	clues, err := clue.In(e, event.Producer{Host: l.Host, Epoch: event.Epoch(l.Epoch)}, first, int(l.Count))
 	if err != nil {
 		return nil
 	}
-	return &batch{Batch: &wire.Batch{FirstSeq: l.FirstSeq, Count: l.Count, Block: l.Block, Clues: clues.Wire(first, int(l.Count))}}
+	return &checked.Batch{Batch: &wire.Batch{FirstSeq: l.FirstSeq, Count: l.Count, Block: l.Block, Clues: clues.Wire(first, int(l.Count))}}
 }
 
 // awaitsSearch reports whether a kept batch of e must wait for a search, and gathers its keys for that.
@@ -108,9 +109,9 @@ func (c *Core) awaitsSearch(s *salvage, e *salvaged, old *wire.Landing, part *wi
 		n.sought = map[uint64]bool{}
 	}
 	if b := landedBatch(old, part); b != nil {
-		for _, k := range keysOf(b) {
-			if !k.onlyKept && (!k.onlySought || !part.AllKeyed) { // or the event is known to have no id
-				n.sought[k.hash] = false
+		for _, k := range b.Keys() {
+			if !k.OnlyKept && (!k.OnlySought || !part.AllKeyed) { // or the event is known to have no id
+				n.sought[k.Hash] = false
 			}
 		}
 	}
@@ -175,15 +176,15 @@ func (s *salvage) searchEntry(head *ledger.Ledger, from consensus.CutEntry) {
 }
 
 // beforeRepeat is how many of a batch's events come before the first of which a retry may have landed.
-func (s *salvage) beforeRepeat(host string, b *batch) int {
+func (s *salvage) beforeRepeat(host string, b *checked.Batch) int {
 	switch n := s.hosts[host]; {
 	case !n.exist:
 	case n.unknown:
 		return 0
 	default:
-		for _, k := range keysOf(b) {
-			if !k.onlyKept && n.sought[k.hash] {
-				return int(k.seq - event.Seq(b.FirstSeq))
+		for _, k := range b.Keys() {
+			if !k.OnlyKept && n.sought[k.Hash] {
+				return int(k.Seq - event.Seq(b.FirstSeq))
 			}
 		}
 	}
@@ -191,9 +192,9 @@ func (s *salvage) beforeRepeat(host string, b *batch) int {
 }
 
 // warnRivals is for the opposite order. It keeps the host's journals from landing a retry of a kept batch that has landed.
-func (c *Core) warnRivals(p *ledger.Producer, b *batch) {
+func (c *Core) warnRivals(p *ledger.Producer, b *checked.Batch) {
 	if r := &c.term.rivalry; r.watches[p.Host] != nil {
-		r.note(p.Producer, keysOf(b))
+		r.note(p.Producer, b.Keys())
 	}
 	for _, other := range c.term.head.Members(p.Host) {
 		for _, s := range c.term.presenceOf(other).sessions {

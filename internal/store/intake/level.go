@@ -7,6 +7,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/checked"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/store/draft"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
@@ -72,7 +73,7 @@ func (c *Core) regainLevel(d *draft.Draft, level int) error {
 }
 
 // checkBlockLevel refuses a batch that some of the cell's replicas or readers might not understand.
-func checkBlockLevel(b *batch, l *ledger.Ledger) error {
+func checkBlockLevel(b *checked.Batch, l *ledger.Ledger) error {
 	if b.Count == 0 || block.Level(b.Block) <= l.Level() {
 		return nil
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/checked"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/store/draft"
 	"github.com/larchpoint/plimsoll/internal/store/flow"
@@ -162,9 +163,9 @@ func (c *Core) take(d *filling, s *Session) {
 		c.refuse(s, wire.RefusalKind_REFUSAL_BAD_BATCH, err)
 		return
 	}
-	err := b.fits(s)
+	err := checkFits(b, s)
 	if err == nil {
-		err = b.granted(d.Head, p)
+		err = b.Granted(d.Head, p)
 	}
 	if err == nil {
 		err = c.admitAmongRivals(&d.Draft, s, b)
@@ -176,14 +177,14 @@ func (c *Core) take(d *filling, s *Session) {
 	if !s.owns() {
 		b.Bound = int64(p.Bound)
 	}
-	c.term.use(b.size())
+	c.term.use(b.Size())
 	c.term.salvage.noteNewcomers(p, b)
 	if b.Backlog {
 		s.account.Dequeue(b.Load())
-		d.backlogBytes, d.backlogEvents = d.backlogBytes+b.size(), d.backlogEvents+int(b.Count)
-		d.backlogWeight += b.weight
+		d.backlogBytes, d.backlogEvents = d.backlogBytes+b.Size(), d.backlogEvents+int(b.Count)
+		d.backlogWeight += b.Weight
 	} else {
-		d.liveBytes, d.liveWeight = d.liveBytes+b.size(), d.liveWeight+b.weight
+		d.liveBytes, d.liveWeight = d.liveBytes+b.Size(), d.liveWeight+b.Weight
 	}
 	if b.Count > 0 || event.Time(b.Bound) > p.Bound {
 		landing := entry.Landing{Host: []byte(p.Host), Epoch: p.Epoch, Bound: max(event.Time(b.Bound), p.Bound)}
@@ -195,9 +196,9 @@ func (c *Core) take(d *filling, s *Session) {
 			d.risen = append(d.risen, s.presence)
 		}
 		if b.Count > 0 && len(b.CopiedTo) > 0 {
-			d.copied = append(d.copied, copied{len(d.Entry.Batches), b.digest})
+			d.copied = append(d.copied, copied{len(d.Entry.Batches), b.Digest})
 		}
-		draft.Must(d.Land(p, &landing, b.Clues, b.windows))
+		draft.Must(d.Land(p, &landing, b.Clues, b.Windows))
 	}
 	if b.Seal {
 		d.Retire(p)
@@ -205,26 +206,27 @@ func (c *Core) take(d *filling, s *Session) {
 	if b.Count > 0 {
 		c.term.registrar.RetireSettled(&d.Draft, p.Host)
 	}
-	if !b.bare() && !b.partial && (len(d.acks) == 0 || d.acks[len(d.acks)-1] != s) {
+	if !b.Bare() && !b.Partial && (len(d.acks) == 0 || d.acks[len(d.acks)-1] != s) {
 		d.acks = append(d.acks, s)
 	}
 }
 
-func (b *batch) fits(s *Session) error {
+// checkFits refuses a batch that does not continue its producer, or that the session may not land.
+func checkFits(b *checked.Batch, s *Session) error {
 	p := s.head
 	switch {
 	case p.Left():
 		return fmt.Errorf("%v has left", p.Producer)
 	case event.Seq(b.FirstSeq) != p.Seq+1:
 		return fmt.Errorf("the batch starts at seq %d, and the next of %v is %d", b.FirstSeq, p.Producer, p.Seq+1)
-	case !b.continues(p.Seq, p.Sum):
+	case !b.Continues(p.Seq, p.Sum):
 		return fmt.Errorf("the journal's events up to seq %d are not those that landed for %v", p.Seq, p.Producer)
 	case p.Seq+event.Seq(b.Count) > p.Limit:
 		return fmt.Errorf("a copy of the journal has landed event %d of %v under another epoch", p.Limit+1, p.Producer)
 	case !s.owns() && (b.Seal || p.Seq+event.Seq(b.Count) > s.seat.Reach):
 		return fmt.Errorf("the journal does not speak for %v beyond seq %d", p.Producer, s.seat.Reach)
-	case b.earliest < p.Bound:
-		return fmt.Errorf("the batch has an event at %v, and the bound of %v is %v", b.earliest, p.Producer, p.Bound)
+	case b.Earliest < p.Bound:
+		return fmt.Errorf("the batch has an event at %v, and the bound of %v is %v", b.Earliest, p.Producer, p.Bound)
 	}
 	return nil
 }

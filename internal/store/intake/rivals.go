@@ -7,12 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/format/block"
-	"github.com/larchpoint/plimsoll/internal/format/clue"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/checked"
 	"github.com/larchpoint/plimsoll/internal/store/draft"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -61,7 +58,7 @@ func newRivalry() rivalry {
 var errUnwatched = errors.New("another journal of the host has landed events whose ids this one has not read")
 
 // admitAmongRivals refuses a batch that may have a repeat, and otherwise notes that it lands.
-func (c *Core) admitAmongRivals(d *draft.Draft, s *Session, b *batch) error {
+func (c *Core) admitAmongRivals(d *draft.Draft, s *Session, b *checked.Batch) error {
 	if b.Count == 0 {
 		return nil
 	}
@@ -72,7 +69,7 @@ func (c *Core) admitAmongRivals(d *draft.Draft, s *Session, b *batch) error {
 		return err
 	}
 	if w != nil {
-		keys := keysOf(b)
+		keys := b.Keys()
 		if err := r.compare(p.Host, keys, unread); err != nil {
 			c.term.registrar.NoteRepeat(p.Host)
 			return err
@@ -91,7 +88,7 @@ func (c *Core) admitAmongRivals(d *draft.Draft, s *Session, b *batch) error {
 
 // unread returns how far a batch's journal has read the epochs that have gone further. If the watch does
 // not have all the rest, it begins one for the next try.
-func (r *rivalry) unread(d *draft.Draft, s *Session, b *batch) (extent, error) {
+func (r *rivalry) unread(d *draft.Draft, s *Session, b *checked.Batch) (extent, error) {
 	read := s.welcomedAt
 	if len(b.Recalled) > 0 {
 		read = b.Recalled
@@ -115,14 +112,14 @@ func (r *rivalry) unread(d *draft.Draft, s *Session, b *batch) (extent, error) {
 	return nil, errUnwatched
 }
 
-func (r *rivalry) compare(host string, keys []eventKey, unread extent) error {
+func (r *rivalry) compare(host string, keys []checked.Key, unread extent) error {
 	for _, k := range keys {
-		if k.onlyKept {
+		if k.OnlyKept {
 			continue
 		}
 		for epoch, read := range unread {
-			if r.watches[host].keys[epoch][k.hash] > read {
-				return fmt.Errorf("event %d may be a retry of one that another journal of the host has landed", k.seq)
+			if r.watches[host].keys[epoch][k.Hash] > read {
+				return fmt.Errorf("event %d may be a retry of one that another journal of the host has landed", k.Seq)
 			}
 		}
 	}
@@ -130,14 +127,14 @@ func (r *rivalry) compare(host string, keys []eventKey, unread extent) error {
 }
 
 // note adds a landing to its host's watch. To make room, it ends the largest.
-func (r *rivalry) note(p event.Producer, keys []eventKey) {
+func (r *rivalry) note(p event.Producer, keys []checked.Key) {
 	w := r.watches[p.Host]
 	if w.keys[p.Epoch] == nil {
 		w.keys[p.Epoch] = map[uint64]event.Seq{}
 	}
 	for _, k := range keys {
-		if !k.onlySought {
-			w.keys[p.Epoch][k.hash] = k.seq
+		if !k.OnlySought {
+			w.keys[p.Epoch][k.Hash] = k.Seq
 		}
 	}
 	w.size, r.size = w.size+len(keys), r.size+len(keys)
@@ -146,35 +143,6 @@ func (r *rivalry) note(p event.Producer, keys []eventKey) {
 		r.size -= r.watches[largest].size
 		delete(r.watches, largest)
 	}
-}
-
-// eventKey is a hash that an event shares with its retry.
-type eventKey struct {
-	hash uint64
-	seq  event.Seq
-	// Most keys are both looked for and kept.
-	onlySought, onlyKept bool
-}
-
-// keysOf gives each event a key for its sandbox, type and first time, since a rival's ids may be local. Those whose ids
-// are known have another. A local id can be that of any such event of its tenant, sandbox and type, whatever the time.
-func keysOf(b *batch) (keys []eventKey) {
-	s, first := scratches.Get().(*scratch), event.Seq(b.FirstSeq)
-	defer scratches.Put(s)
-	clues, err := clue.Parse(b.Clues, first, int(b.Count))
-	draft.Must(errors.Join(err, block.View(b.Block, &s.columns))) // the batch has been checked
-	for i, e := range s.columns.All() {
-		k := eventKey{seq: first + event.Seq(i)}
-		k.hash = xxh3.HashStringSeed(e.Sandbox, uint64(e.FirstTime())<<3|uint64(e.Type))
-		keys = append(keys, k)
-		hash, known := clues.KeyOf(k.seq, e)
-		if k.hash = hash; known {
-			keys = append(keys, k)
-		}
-		k.hash, k.onlyKept, k.onlySought = xxh3.HashStringSeed(e.Sandbox, xxh3.HashStringSeed(e.Tenant, uint64(e.Type))), known, !known
-		keys = append(keys, k)
-	}
-	return keys
 }
 
 // remindOfRivals has a journal connect again, and so read what its rivals have landed. It can then answer that a retry

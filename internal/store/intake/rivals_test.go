@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/checked"
 	"github.com/larchpoint/plimsoll/internal/store/enrol"
 )
 
@@ -18,7 +19,7 @@ func watching(hosts ...string) *rivalry {
 }
 
 func TestP1EventsAreStillComparedAfterManyRefusals(t *testing.T) {
-	r, renew, meter := watching("h"), []eventKey{{hash: 1, seq: 1}}, []eventKey{{hash: 2, seq: 2}}
+	r, renew, meter := watching("h"), []checked.Key{{Hash: 1, Seq: 1}}, []checked.Key{{Hash: 2, Seq: 2}}
 	r.note(event.Producer{Host: "h", Epoch: 1}, append(renew, meter...))
 	for i := range 2 * enrol.FreeEpochs {
 		if err := r.compare("h", renew, extent{1: 0}); err == nil {
@@ -32,8 +33,8 @@ func TestP1EventsAreStillComparedAfterManyRefusals(t *testing.T) {
 
 func TestTheLargestWatchMakesWay(t *testing.T) {
 	r := watching("small", "large")
-	r.note(event.Producer{Host: "large", Epoch: 1}, make([]eventKey, maxWatchedKeys))
-	r.note(event.Producer{Host: "small", Epoch: 1}, make([]eventKey, 1))
+	r.note(event.Producer{Host: "large", Epoch: 1}, make([]checked.Key, maxWatchedKeys))
+	r.note(event.Producer{Host: "small", Epoch: 1}, make([]checked.Key, 1))
 	if r.watches["large"] != nil || r.watches["small"] == nil || r.size != 1 {
 		t.Errorf("%d watches have %d keys", len(r.watches), r.size)
 	}

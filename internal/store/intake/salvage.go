@@ -10,11 +10,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/clue"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/checked"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/store/draft"
 	"github.com/larchpoint/plimsoll/internal/store/enrol"
@@ -309,14 +309,14 @@ func (c *Core) landAgain(d *draft.Draft, e *salvaged, old *wire.Landing, part *w
 	clues, err := clue.In(part, e.producer.Producer, oldFirst, int(old.Count))
 	skip := int(events[0].After + 1 - oldFirst)
 	count := min(int(old.Count)-skip, int(events[0].Through-events[0].After))
-	b := &batch{Batch: &wire.Batch{
+	b := &checked.Batch{Batch: &wire.Batch{
 		FirstSeq: uint64(p.Seq + 1), SumBefore: uint64(p.Sum), Count: old.Count, Sum: old.Sum, Block: old.Block, Bound: old.Bound,
 		Clues: clues.Wire(events[0].After+1, count),
 	}}
 	if err == nil && (p == e.branch || count < int(old.Count)) {
-		err = b.narrow(skip, count)
+		err = b.Narrow(skip, count)
 	}
-	if err != nil || NewChecker(p.Producer, c.id.Window).check(b) != nil || b.earliest < p.Bound {
+	if err != nil || checked.NewChecker(p.Producer, c.id.Window).Check(b) != nil || b.Earliest < p.Bound {
 		return
 	}
 	if n := c.term.salvage.beforeRepeat(p.Host, b); n < count {
@@ -328,34 +328,12 @@ func (c *Core) landAgain(d *draft.Draft, e *salvaged, old *wire.Landing, part *w
 	if !p.Closed {
 		landing.Bound = max(p.Bound, event.Time(b.Bound))
 	}
-	if d.Land(p, &landing, b.Clues, b.windows) != nil {
+	if d.Land(p, &landing, b.Clues, b.Windows) != nil {
 		return
 	}
 	d.Raise(part.LevelAfter())
 	d.Entry.AllKeyed = part.AllKeyed // the entry has no batch of another part
 	c.warnRivals(p, b)
-}
-
-// narrow leaves b with only so many events, after its first skip, and sums those from where it now begins.
-func (b *batch) narrow(skip, count int) error {
-	var all event.Columns
-	if err := block.Decode(b.Block, &all); err != nil {
-		return err
-	}
-	var some event.Builder
-	for i, e := range all.All() {
-		if skip <= i && i < skip+count {
-			some.Add(e)
-		}
-	}
-	if skip+count < all.Len() { // its bound held only after the last
-		b.Bound = int64(event.Unset)
-	}
-	if count < all.Len() {
-		b.Count, b.Block = uint32(count), block.Append(nil, &some.Columns)
-	}
-	b.Sum = uint64(event.Sum(b.SumBefore).After(event.Seq(b.FirstSeq), some.Fingerprints(nil)))
-	return nil
 }
 
 // complete reports whether an epoch that had closed or retired has all its events, and has yet to do so again.

@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/checked"
 	"github.com/larchpoint/plimsoll/internal/store/draft"
 	"github.com/larchpoint/plimsoll/internal/store/enrol"
 	"github.com/larchpoint/plimsoll/internal/store/flow"
@@ -51,7 +52,7 @@ type Session struct {
 	heard         event.Time // the last message, by the cell clock
 	pulse         flow.Pulse
 
-	queue       []*batch
+	queue       []*checked.Batch
 	queuedBytes int
 	ready       bool // is in leaderTerm.ready
 	account     flow.Account[*Session]
@@ -201,10 +202,10 @@ func (c *Core) Receive(s *Session, m Message, now clock.Now) {
 	}
 }
 
-func (c *Core) enqueue(s *Session, b *batch, now clock.Now) {
+func (c *Core) enqueue(s *Session, b *checked.Batch, now clock.Now) {
 	t := c.term
-	if n := len(s.queue); n > 0 && b.bare() {
-		if last := s.queue[n-1]; b.follows(last) {
+	if n := len(s.queue); n > 0 && b.Bare() {
+		if last := s.queue[n-1]; b.Follows(last) {
 			last.Bound = max(last.Bound, b.Bound)
 			return
 		}
@@ -212,16 +213,16 @@ func (c *Core) enqueue(s *Session, b *batch, now clock.Now) {
 	// Batches that are held back must not keep out those that they wait for.
 	holdingBack := t.room != ample || c.pastHorizon(t.cellClock)
 	awaited := holdingBack && c.holdsWindow(s.head.Bound) && len(s.queue) == 0
-	crowded := t.queuedBytes+b.size() > maxQueuedBytes && !awaited
-	if crowded || s.queuedBytes+b.size() > maxSessionBytes {
+	crowded := t.queuedBytes+b.Size() > maxQueuedBytes && !awaited
+	if crowded || s.queuedBytes+b.Size() > maxSessionBytes {
 		c.refuse(s, wire.RefusalKind_REFUSAL_BUSY, errors.New("the leader's queue is full"))
 		return
 	}
-	b.queuedAt = now.Boot
+	b.QueuedAt = now.Boot
 	s.queue = append(s.queue, b)
-	s.queuedBytes, t.queuedBytes = s.queuedBytes+b.size(), t.queuedBytes+b.size()
+	s.queuedBytes, t.queuedBytes = s.queuedBytes+b.Size(), t.queuedBytes+b.Size()
 	t.burst.Arrived(len(t.ready) > 0, t.urgent, now)
-	t.urgent = t.urgent || !b.bare()
+	t.urgent = t.urgent || !b.Bare()
 	if b.Backlog {
 		s.account.Enqueue(b.Load())
 	}
@@ -230,10 +231,10 @@ func (c *Core) enqueue(s *Session, b *batch, now clock.Now) {
 	}
 }
 
-func (t *leaderTerm) dequeue(s *Session) *batch {
+func (t *leaderTerm) dequeue(s *Session) *checked.Batch {
 	b := s.queue[0]
 	s.queue[0], s.queue = nil, s.queue[1:]
-	s.queuedBytes, t.queuedBytes = s.queuedBytes-b.size(), t.queuedBytes-b.size()
+	s.queuedBytes, t.queuedBytes = s.queuedBytes-b.Size(), t.queuedBytes-b.Size()
 	return b
 }
 

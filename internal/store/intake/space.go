@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/checked"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -86,8 +87,8 @@ func (c *Core) liftBound(s *Session) {
 	}
 	bound := s.impliedBound()
 	if first := s.queue[0]; !c.holdsWindow(bound) {
-		b := &batch{earliest: event.MaxTime, Batch: &wire.Batch{FirstSeq: first.FirstSeq, SumBefore: first.SumBefore, Sum: first.SumBefore, Bound: int64(bound)}}
+		b := &checked.Batch{Earliest: event.MaxTime, Batch: &wire.Batch{FirstSeq: first.FirstSeq, SumBefore: first.SumBefore, Sum: first.SumBefore, Bound: int64(bound)}}
 		s.queue = slices.Insert(s.queue, 0, b)
-		s.queuedBytes, c.term.queuedBytes = s.queuedBytes+b.size(), c.term.queuedBytes+b.size()
+		s.queuedBytes, c.term.queuedBytes = s.queuedBytes+b.Size(), c.term.queuedBytes+b.Size()
 	}
 }

@@ -1,0 +1,170 @@
+package checked
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/format/clue"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/fanout"
+	"github.com/larchpoint/plimsoll/internal/store/ledger"
+)
+
+// Checker checks the batches of one producer. It is safe for concurrent use.
+type Checker struct {
+	key    event.DigestKey
+	window time.Duration
+}
+
+// NewChecker returns the checker for a producer in a cell with this length of window.
+func NewChecker(p event.Producer, window time.Duration) Checker {
+	return Checker{key: p.DigestKey(), window: window}
+}
+
+// Limits says how much of a batch may land at once. A limit of zero is no limit.
+type Limits struct {
+	// Load limits wire.Batch.Load.
+	Load int64
+	// Span limits how far apart the first and the last window start.
+	Span time.Duration
+}
+
+// Receive checks a batch from a host, and takes it over. If the batch is over the limits, Receive also returns
+// the parts that must land in its place. It may wait while other goroutines decode large blocks.
+func (c Checker) Receive(sent *wire.Batch, limits Limits) (whole *Batch, parts []*Batch, err error) {
+	whole = &Batch{Batch: sent, Earliest: event.MaxTime, Weight: block.Weight(sent.Block)}
+	if whole.Weight > lightWeight {
+		weight := min(int64(whole.Weight), maxDecodingWeight)
+		_ = decoding.Acquire(context.Background(), weight) // cannot fail
+		defer decoding.Release(weight)
+	}
+	if err := c.Check(whole); err != nil {
+		return whole, nil, fmt.Errorf("the batch at seq %d: %w", sent.FirstSeq, err)
+	}
+	if events, span := limits.forParts(whole); events < int(whole.Count) || span < whole.span() {
+		parts, err = c.split(sent, events, span)
+	}
+	return whole, parts, err
+}
+
+// forParts returns the most events of b that may land together, and how far apart their windows may start.
+func (l Limits) forParts(b *Batch) (events int, span time.Duration) {
+	events, span = int(b.Count), b.span()
+	if l.Load > 0 && int64(b.Load()) > l.Load {
+		events = max(1, int(int64(b.Count)*l.Load/int64(b.Load())))
+	}
+	if l.Span > 0 {
+		span = max(l.Span, span/mostSpans)
+	}
+	return events, span
+}
+
+type scratch struct {
+	columns event.Columns
+	prints  []event.Fingerprint
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+// decoding limits the weight of the blocks that are being checked, since thousands of hosts can each send a
+// few bytes that decode to megabytes. A block of up to lightWeight, as live blocks are, does not wait.
+var decoding = semaphore.NewWeighted(maxDecodingWeight)
+
+const maxDecodingWeight, lightWeight = 128 << 20, 32 << 10
+
+// mostSpans limits the parts that a block is split into for the sake of time.
+const mostSpans = 256
+
+// Check verifies that a batch's block has the events and the checksum that the batch claims, and fills in what follows from the events.
+func (c Checker) Check(b *Batch) error {
+	if event.Time(b.Bound) > event.MaxTime {
+		return errors.New("its bound is after the year 9999")
+	}
+	if b.Count == 0 {
+		if len(b.Block) > 0 {
+			return errors.New("it has a block and no events")
+		}
+		b.Sum = b.SumBefore
+		return nil
+	}
+	s := scratches.Get().(*scratch)
+	defer scratches.Put(s)
+	if err := block.View(b.Block, &s.columns); err != nil {
+		return err
+	}
+	if s.columns.Len() != int(b.Count) {
+		return fmt.Errorf("it claims %d events and has %d", b.Count, s.columns.Len())
+	}
+	first := event.Seq(b.FirstSeq)
+	if _, err := clue.Parse(b.Clues, first, int(b.Count)); err != nil {
+		return err
+	}
+	s.prints = s.columns.Fingerprints(s.prints[:0])
+	if event.Sum(b.SumBefore).After(first, s.prints) != event.Sum(b.Sum) {
+		return errors.New("its events do not match its checksum")
+	}
+	if len(b.CopiedTo) > 0 {
+		b.Digest = fanout.Of(b.Block).Digest
+	}
+	b.Earliest = slices.Min(s.columns.Times)
+	if b.ByGrant {
+		b.tenants = earliestByTenant(&s.columns)
+	}
+	for start, tally := range s.columns.Tallies(c.key, first, c.window) {
+		b.Windows = ledger.Merge(b.Windows, ledger.Window{Start: start, Tally: tally})
+	}
+	return nil
+}
+
+// split cuts a checked batch into parts, each with the bound that holds after that part. A part has at most the given number of
+// events. No event's window starts more than span after the window of the first event of its own part, or of an earlier part.
+func (c Checker) split(whole *wire.Batch, events int, span time.Duration) (parts []*Batch, err error) {
+	var columns event.Columns
+	if err := block.Decode(whole.Block, &columns); err != nil {
+		return nil, err
+	}
+	clues, err := clue.Parse(whole.Clues, event.Seq(whole.FirstSeq), int(whole.Count))
+	if err != nil {
+		return nil, err
+	}
+	var part event.Builder
+	seq, sum := event.Seq(whole.FirstSeq), event.Sum(whole.SumBefore)
+	var reach event.Time // the last window that the part may have; it only rises
+	for i, e := range columns.All() {
+		if part.Len() == 0 {
+			reach = max(reach, e.Time.Window(c.window).Add(span))
+		}
+		part.Add(e)
+		nextFits := i+1 < columns.Len() && columns.Times[i+1].Window(c.window) <= reach
+		if nextFits && part.Len() < events && part.Bytes() < block.FullBytes {
+			continue
+		}
+		after := sum.After(seq, part.Fingerprints(nil))
+		parts = append(parts, &Batch{Partial: true, Batch: &wire.Batch{
+			FirstSeq: uint64(seq), Count: uint32(part.Len()), SumBefore: uint64(sum), Sum: uint64(after),
+			Block: block.Append(nil, &part.Columns), Backlog: whole.Backlog, ByGrant: whole.ByGrant, Clues: clues.Wire(seq, part.Len()),
+			Recalled: whole.Recalled,
+		}})
+		seq, sum = seq+event.Seq(part.Len()), after
+		part.Reset()
+	}
+	bound := whole.Bound
+	for _, b := range slices.Backward(parts) {
+		if err := c.Check(b); err != nil {
+			return nil, err
+		}
+		b.Weight = block.Weight(b.Block)
+		b.Bound, bound = bound, min(bound, int64(b.Earliest))
+	}
+	last := parts[len(parts)-1]
+	last.Partial, last.Seal = false, whole.Seal
+	return parts, nil
+}
